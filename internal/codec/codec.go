@@ -1,0 +1,147 @@
+// Package codec holds the primitives of rove's binary formats: varints,
+// fixed-width integers and length-prefixed bytes.
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+	"unsafe"
+)
+
+// ErrMalformed reports input that ends early or holds an impossible value.
+var ErrMalformed = errors.New("malformed or truncated data")
+
+// Uint appends v as a varint.
+func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int | ~int64](b []byte, v T) []byte {
+	if uint64(v) < 0x80 {
+		return append(b, byte(v))
+	}
+	return binary.AppendUvarint(b, uint64(v))
+}
+
+// Fixed32 appends v as four bytes.
+func Fixed32(b []byte, v uint32) []byte { return binary.LittleEndian.AppendUint32(b, v) }
+
+// Fixed64 appends v as eight bytes.
+func Fixed64(b []byte, v uint64) []byte { return binary.LittleEndian.AppendUint64(b, v) }
+
+// Bool appends v as one byte.
+func Bool(b []byte, v bool) []byte {
+	if v {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
+
+// Bytes appends v behind its length.
+func Bytes[T ~string | ~[]byte](b []byte, v T) []byte { return append(Uint(b, len(v)), v...) }
+
+// View returns b as a string without copying. The string is valid only while b is unchanged.
+func View(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
+
+// Reader decodes what the append functions wrote. After the first failure every
+// read returns zero, so callers check Err once, at the end.
+type Reader struct {
+	rest   []byte
+	failed bool
+}
+
+// NewReader reads from b.
+func NewReader(b []byte) Reader { return Reader{rest: b} }
+
+// Err reports whether any read failed.
+func (r *Reader) Err() error {
+	if r.failed {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// Fail marks the input as malformed.
+func (r *Reader) Fail() { r.rest, r.failed = nil, true }
+
+// Len is the number of unread bytes.
+func (r *Reader) Len() int { return len(r.rest) }
+
+// Rest returns the unread bytes without consuming them.
+func (r *Reader) Rest() []byte { return r.rest }
+
+// Uint reads a varint.
+func (r *Reader) Uint() uint64 {
+	if len(r.rest) > 0 && r.rest[0] < 0x80 {
+		v := r.rest[0]
+		r.rest = r.rest[1:]
+		return uint64(v)
+	}
+	v, n := binary.Uvarint(r.rest)
+	if n <= 0 {
+		r.Fail()
+		return 0
+	}
+	r.rest = r.rest[n:]
+	return v
+}
+
+// Below reads a varint that must be less than limit.
+func (r *Reader) Below(limit int) int {
+	v := r.Uint()
+	if limit <= 0 || v >= uint64(limit) {
+		r.Fail()
+		return 0
+	}
+	return int(v)
+}
+
+// Count reads the length of a list whose items take at least a byte each, so
+// that a bad length cannot cause a large allocation.
+func (r *Reader) Count() int { return r.Below(len(r.rest)) }
+
+// Byte reads one byte.
+func (r *Reader) Byte() byte {
+	if b := r.Take(1); b != nil {
+		return b[0]
+	}
+	return 0
+}
+
+// Bool reads one byte as a truth value.
+func (r *Reader) Bool() bool { return r.Byte() != 0 }
+
+// Fixed32 reads four bytes.
+func (r *Reader) Fixed32() uint32 {
+	if b := r.Take(4); b != nil {
+		return binary.LittleEndian.Uint32(b)
+	}
+	return 0
+}
+
+// Fixed64 reads eight bytes.
+func (r *Reader) Fixed64() uint64 {
+	if b := r.Take(8); b != nil {
+		return binary.LittleEndian.Uint64(b)
+	}
+	return 0
+}
+
+// Take reads n bytes. The result aliases the input.
+func (r *Reader) Take(n int) []byte {
+	if n < 0 || n > len(r.rest) {
+		r.Fail()
+		return nil
+	}
+	b := r.rest[:n:n]
+	r.rest = r.rest[n:]
+	return b
+}
+
+// Bytes reads length-prefixed bytes. The result aliases the input.
+func (r *Reader) Bytes() []byte { return r.Take(r.Count()) }
+
+// View reads a length-prefixed string that aliases the input.
+func (r *Reader) View() string { return View(r.Bytes()) }
+
+// Text reads a length-prefixed string and copies it.
+func (r *Reader) Text() string { return string(r.Bytes()) }
+
+// Unview returns s as bytes without copying. The bytes must not be changed.
+func Unview(s string) []byte { return unsafe.Slice(unsafe.StringData(s), len(s)) }

@@ -1,0 +1,32 @@
+// Package disk is the storage that the state machines see. The store package
+// implements it on files, and the simulator in memory.
+package disk
+
+// Position counts journal records since the disk was opened. The first is 1.
+type Position uint64
+
+// Space is one ordered table of keys.
+type Space uint16
+
+// Disk is a journal and a set of tables, used from one goroutine.
+//
+// Only the journal makes anything durable. Tables are saved as a whole, and
+// atomically, at a checkpoint. After a crash they are as at the last finished
+// checkpoint, and the journal records written since that checkpoint began are
+// replayed: all that were reported as synced, and perhaps some that follow.
+//
+// No method returns an error: a disk that fails stops the node.
+type Disk interface {
+	// Journal appends one record, made of the parts, and copies them. It does not block.
+	Journal(parts ...[]byte) Position
+	// Get returns the value or nil. Values are never changed, so callers may keep them.
+	Get(space Space, key string) []byte
+	// Put copies the key if it needs it, and keeps the value, which is not empty.
+	Put(space Space, key string, value []byte)
+	Delete(space Space, key string)
+	// Clear deletes a whole table, in a time that does not depend on its size.
+	Clear(space Space)
+	// Scan visits the keys from `from` on, in order, until visit returns false.
+	// Key and value are valid only during the call, which must not write to the disk.
+	Scan(space Space, from string, visit func(key string, value []byte) bool)
+}

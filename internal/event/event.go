@@ -1,0 +1,39 @@
+// Package event defines an event and reads and writes it as JSON.
+package event
+
+// Size limits on input.
+const (
+	MaxBytes     = 256 << 10 // one event, as a JSON line or in a stream frame
+	MaxBodyBytes = 4 << 20   // one HTTP body or stream frame
+)
+
+// ID names an event within one key.
+type ID struct {
+	Source string `json:"source"`
+	Seq    uint64 `json:"seq"`
+}
+
+// Event is one thing that happened to one key.
+//
+// Its strings and slices may alias the buffer that it was decoded from. Code
+// that keeps any of them past the event's acknowledgement must copy it.
+type Event struct {
+	Entity, Key, Type string
+	ID
+	// After lists direct predecessors, sorted by source, one entry for each.
+	After []ID
+	// Attrs is a valid JSON object, or empty.
+	Attrs []byte
+	// Time is the sender's JSON value for "time", or empty. It is for display only.
+	Time []byte
+	// Dropped makes this a notice that the event with this ID was dropped.
+	Dropped bool
+	// Resumes says that Source has the form PROCESS#GENERATION, and that this
+	// event also follows all the key's events from that process's earlier
+	// generations. The sender sets it only once those are acknowledged.
+	Resumes bool
+	// Hint is the node where the sender believes that the monitor last ran, or 0.
+	Hint uint32
+	// Digest hashes the values of Type, After and Attrs, whatever their spelling.
+	Digest uint32
+}
