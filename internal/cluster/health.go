@@ -1,0 +1,27 @@
+package cluster
+
+// UnderReplicated counts the shards that are not fully copied.
+func (v *View) UnderReplicated() int {
+	n := 0
+	for i := range v.Shards {
+		if !v.FullyCopied(&v.Shards[i]) {
+			n++
+		}
+	}
+	return n
+}
+
+// FullyCopied reports whether the shard is Normal and has three working,
+// trusted members, of which two have the states.
+func (v *View) FullyCopied(s *Shard) bool {
+	trusted, holders := 0, 0
+	for _, m := range s.Members {
+		if m.Trusted() && v.Node(m.Node).Working() {
+			trusted++
+			if m.Has == States {
+				holders++
+			}
+		}
+	}
+	return s.Mode == Normal && trusted >= 3 && holders >= 2
+}
