@@ -1,0 +1,114 @@
+package stream
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"rove.example/rove/internal/codec"
+)
+
+// Where and how a stream is asked for.
+const (
+	Path     = "/v1/stream"
+	Protocol = "rove-stream/1"
+)
+
+// Conn is an open stream. Frames are read from Reader, and written to the connection itself.
+type Conn struct {
+	net.Conn
+	Reader *bufio.Reader
+	Node   uint32 // the id in the node's Hello
+}
+
+// ErrNotUpgrade means that a request does not ask for this version of the protocol.
+var ErrNotUpgrade = errors.New(`this call needs HTTP/1.1 with the header "Upgrade: ` + Protocol + `"`)
+
+// Accept takes over a request's connection, answers 101 and says hello. The
+// connection has no deadlines. After ErrNotUpgrade the caller still has to answer.
+func Accept(w http.ResponseWriter, r *http.Request, node uint32) (*Conn, error) {
+	if r.ProtoMajor != 1 || !strings.EqualFold(r.Header.Get("Upgrade"), Protocol) {
+		return nil, ErrNotUpgrade
+	}
+	conn, buffered, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return nil, fmt.Errorf("take over the connection: %w", err)
+	}
+	const head = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + Protocol + "\r\n\r\n"
+	if _, err := conn.Write(AppendNumber([]byte(head), Hello, uint64(node))); err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("say hello: %w", err)
+	}
+	return &Conn{Conn: conn, Reader: buffered.Reader, Node: node}, nil
+}
+
+// Dial opens a stream to the node at an http or https URL. The token and config are optional.
+func Dial(ctx context.Context, node *url.URL, token string, config *tls.Config) (*Conn, error) {
+	conn, err := connect(ctx, node, config)
+	if err != nil {
+		return nil, err
+	}
+	stop := context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Unix(1, 0)) })
+	c := &Conn{Conn: conn, Reader: bufio.NewReaderSize(conn, 1024)}
+	err = c.upgrade(node, token)
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("open a stream to %s: %w", node.Host, err)
+	}
+	return c, nil
+}
+
+func connect(ctx context.Context, node *url.URL, config *tls.Config) (net.Conn, error) {
+	port := node.Port()
+	if port == "" {
+		port = node.Scheme
+	}
+	address := net.JoinHostPort(node.Hostname(), port)
+	if node.Scheme != "https" {
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}
+	if config = config.Clone(); config != nil {
+		config.NextProtos = nil // HTTP/2 has no Upgrade
+	}
+	return (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address)
+}
+
+func (c *Conn) upgrade(node *url.URL, token string) error {
+	target := *node
+	target.Path = strings.TrimSuffix(node.Path, "/") + Path
+	request := &http.Request{Method: http.MethodGet, URL: &target, Header: http.Header{"Connection": {"Upgrade"}, "Upgrade": {Protocol}}}
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	if err := request.Write(c.Conn); err != nil {
+		return err
+	}
+	response, err := http.ReadResponse(c.Reader, request) //nolint:bodyclose // closing the connection ends it, without reading it all
+	if err != nil {
+		return err
+	}
+	if response.StatusCode != http.StatusSwitchingProtocols {
+		cause, _ := io.ReadAll(io.LimitReader(response.Body, maxCause))
+		return fmt.Errorf("the node answered %d: %q", response.StatusCode, strings.TrimSpace(string(cause)))
+	}
+	kind, payload, err := ReadFrame(c.Reader, nil)
+	if err != nil {
+		return err
+	}
+	r := codec.NewReader(payload)
+	if c.Node = readUint32(&r); kind != Hello {
+		r.Fail()
+	}
+	return r.Err()
+}
