@@ -1,0 +1,89 @@
+// Package cli holds the commands of the rove binary, one to a file.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/alecthomas/kong"
+)
+
+// root lists the commands.
+type root struct {
+	JSON bool `help:"Print JSON lines on a terminal too."`
+
+	Version VersionCmd `cmd:"" help:"Print the version."`
+}
+
+// Exit codes, beside 0.
+const (
+	ExitFound   = 1 // the command worked, and what it found is bad news
+	ExitFailure = 2 // bad input, or the command could not do its job
+)
+
+// ExitError ends the process with Code. Err, if there is one, is printed first.
+// Any other error from a command ends it with ExitFailure.
+type ExitError struct {
+	Code int
+	Err  error
+}
+
+func (e ExitError) Error() string {
+	if e.Err != nil {
+		return e.Err.Error()
+	}
+	return fmt.Sprintf("exit status %d", e.Code)
+}
+
+func (e ExitError) Unwrap() error { return e.Err }
+
+// Main runs the command that args name, and returns the exit code.
+func Main(ctx context.Context, args []string, out *Output) int {
+	err := run(ctx, args, out)
+	out.EndProgress()
+	if err == nil {
+		return 0
+	}
+	exit := ExitError{Code: ExitFailure, Err: err}
+	if pointer := (*ExitError)(nil); errors.As(err, &pointer) {
+		exit = *pointer
+	} else {
+		errors.As(err, &exit)
+	}
+	if exit.Err != nil {
+		out.Notef("rove: %v", exit.Err)
+	}
+	return exit.Code
+}
+
+func run(ctx context.Context, args []string, out *Output) error {
+	var commands root
+	helped := false
+	parser, err := kong.New(&commands,
+		kong.Name("rove"),
+		kong.Description("Checks business rules on a live fleet with migrating monitors."),
+		kong.Writers(out.Stdout, out.Stderr),
+		kong.Exit(func(int) { helped = true }),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.Vars{"default_url": DefaultURL},
+		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.Bind(out))
+	if err != nil {
+		return err
+	}
+	if len(args) == 0 {
+		args = []string{"--help"}
+	}
+	command, err := parser.Parse(args)
+	if helped {
+		return nil
+	}
+	if err != nil {
+		return fmt.Errorf("%w (see --help)", err)
+	}
+	if commands.JSON {
+		out.Terminal = false
+	}
+	return command.Run()
+}

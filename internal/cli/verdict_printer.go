@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"rove.example/rove/internal/verdict"
+)
+
+// verdictColumns has fixed widths, so that rows can be printed as they come.
+const verdictColumns = "%-12s  %-20s  %-24s  %-18s  %s\n"
+
+// VerdictPrinter writes verdicts one at a time: table rows on a terminal, else JSON lines.
+type VerdictPrinter struct {
+	out    *Output
+	w      io.Writer
+	line   []byte
+	headed bool
+}
+
+// Verdicts returns a printer that writes to w, which is Stdout or a buffer in front of it.
+func (o *Output) Verdicts(w io.Writer) *VerdictPrinter { return &VerdictPrinter{out: o, w: w} }
+
+// Print writes one verdict.
+func (p *VerdictPrinter) Print(v *verdict.Verdict) error {
+	p.line = p.line[:0]
+	if p.out.Terminal {
+		p.appendRow(v)
+	} else {
+		p.line = append(verdict.AppendJSON(p.line, v), '\n')
+	}
+	_, err := p.w.Write(p.line)
+	return err
+}
+
+func (p *VerdictPrinter) appendRow(v *verdict.Verdict) {
+	p.out.EndProgress()
+	if !p.headed {
+		p.headed = true
+		p.line = fmt.Appendf(p.line, verdictColumns, "OUTCOME", "RULE", "MONITOR", "TRIGGER", "WHY")
+	}
+	trigger, why := "-", v.Message
+	if v.Trigger.Seq != 0 {
+		trigger = fmt.Sprintf("%s:%d", v.Trigger.Source, v.Trigger.Seq)
+	}
+	if v.Outcome == verdict.Inconclusive {
+		why = v.Reason.String() + ": " + why
+	}
+	p.line = fmt.Appendf(p.line, verdictColumns, v.Outcome, Text(v.Rule), Text(v.Entity+"/"+v.Key), Text(trigger), Text(why))
+}

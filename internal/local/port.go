@@ -1,0 +1,45 @@
+package local
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+)
+
+// Ports are drawn from below the range that systems give to outgoing
+// connections and to listeners on port 0, so neither takes one while its node is down.
+const (
+	lowestPort  = 12000
+	highestPort = 32000
+)
+
+// port is a TCP port that no other local cluster will choose. The claim is a
+// UDP socket with the same number: it leaves TCP free, and ends with this process.
+type port struct {
+	addr  string
+	claim net.PacketConn
+}
+
+func (p port) release() { p.claim.Close() }
+
+func reservePort(number int) (port, error) {
+	addr := fmt.Sprintf("127.0.0.1:%d", number)
+	claim, err := net.ListenPacket("udp", addr)
+	if err == nil {
+		var trial net.Listener
+		if trial, err = net.Listen("tcp", addr); err == nil {
+			return port{addr, claim}, trial.Close()
+		}
+		claim.Close()
+	}
+	return port{}, fmt.Errorf("port %d is not free: %w", number, err)
+}
+
+func reserveAny() (p port, err error) {
+	for range 200 {
+		if p, err = reservePort(lowestPort + rand.IntN(highestPort-lowestPort)); err == nil {
+			break
+		}
+	}
+	return p, err
+}

@@ -1,0 +1,64 @@
+package local
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+)
+
+// TB is the part of testing.TB that this package uses.
+type TB interface {
+	Helper()
+	Fatalf(format string, args ...any)
+	Errorf(format string, args ...any)
+	Logf(format string, args ...any)
+	Failed() bool
+	Cleanup(func())
+	TempDir() string
+	Context() context.Context
+}
+
+// Build returns a rove binary for a test that runs inside this module: $ROVE_BINARY, or a fresh build.
+// Go's build cache keeps the linked program, so only the first call after a change takes long.
+func Build(tb TB) string {
+	tb.Helper()
+	if binary := os.Getenv("ROVE_BINARY"); binary != "" {
+		return binary
+	}
+	binary := filepath.Join(tb.TempDir(), "rove")
+	// `go run` caches the executable, which `go build` does not.
+	script := `sh -c 'cp "$1" "$ROVE_BINARY"' sh`
+	cmd := exec.CommandContext(tb.Context(), "go", "run", "-exec", script, "rove.example/rove/cmd/rove")
+	cmd.Env = append(os.Environ(), "ROVE_BINARY="+binary)
+	if output, err := cmd.CombinedOutput(); err != nil {
+		tb.Fatalf("building rove: %v\n%s", err, output)
+	}
+	return binary
+}
+
+// StartTest starts a cluster that ends with the test. A node that crashed
+// fails the test, and a failed test shows the end of each node's log.
+func StartTest(tb TB, o Options) *Cluster {
+	tb.Helper()
+	if o.Binary == "" {
+		o.Binary = Build(tb)
+	}
+	c, err := Start(tb.Context(), o)
+	if err != nil {
+		tb.Fatalf("starting a cluster: %v", err)
+	}
+	tb.Cleanup(func() {
+		for _, n := range c.All() {
+			if err := n.Crashed(); err != nil {
+				tb.Errorf("%v", err)
+			} else if tb.Failed() {
+				tb.Logf("log of %s:\n%s", n.Name, n.LogTail())
+			}
+		}
+		if err := c.Close(); err != nil {
+			tb.Errorf("closing the cluster: %v", err)
+		}
+	})
+	return c
+}
