@@ -62,7 +62,7 @@ const (
 // or a control character. Bits above that one mean nothing.
 func stops(w uint64) uint64 {
 	// Flipping bit 1 puts the quote, 0x22, right after the control characters.
-	return ((w ^ 0x02*eachByte - 0x21*eachByte) | (w ^ '\\'*eachByte - eachByte)) &^ w & highBits
+	return (((w ^ 0x02*eachByte) - 0x21*eachByte) | ((w ^ '\\'*eachByte) - eachByte)) &^ w & highBits
 }
 
 // at returns b[i], or 0 outside b.
