@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"bytes"
+
+	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/codec"
+	"rove.example/rove/internal/disk"
+	"rove.example/rove/internal/wire"
+)
+
+// A cursor is a table's letter and a key in it. The empty cursor is the beginning.
+const (
+	monitorsLetter = "m"
+	batchesLetter  = "v"
+)
+
+// ReadCopy returns about limit bytes of the tables, for a member that has come to cursor.
+func (r *Replica) ReadCopy(cursor string, has, wants cluster.Level, limit int) wire.Copy {
+	m := wire.Copy{At: r.Applied, From: cursor, LastVerdict: r.LastVerdict, Purged: r.Purged}
+	scan := func(letter string, space disk.Space) {
+		if m.Next != "" || cursor != "" && cursor[:1] > letter {
+			return
+		}
+		from := ""
+		if cursor > letter {
+			from = cursor[1:]
+		}
+		r.disk.Scan(space, from, func(key string, value []byte) bool {
+			if len(m.Items) >= limit {
+				m.Next = letter + key
+				return false
+			}
+			if space == r.monitors && wants < cluster.States {
+				_, state := splitValue(value)
+				value = value[:len(value)-len(state)]
+			}
+			m.Items = append(append(codec.Uint(m.Items, 1+len(key)), letter...), key...)
+			m.Items = codec.Bytes(m.Items, value)
+			return true
+		})
+	}
+	scan(monitorsLetter, r.monitors)
+	if has < cluster.Keys {
+		scan(batchesLetter, r.batches)
+	}
+	return m
+}
+
+// TakeCopy stores one stretch of the home's tables. It takes a stretch only at
+// the log index where it was read, so a copy never undoes a newer entry.
+func (r *Replica) TakeCopy(epoch uint64, m *wire.Copy) error {
+	if epoch != r.LogEpoch || r.Has >= r.Wants || m.From != r.Cursor || m.At < r.Applied || m.At > r.End() {
+		return ErrOutOfOrder
+	}
+	for in := codec.NewReader(m.Items); in.Len() > 0; {
+		if cursor, value := in.Bytes(), in.Bytes(); len(cursor) < 2 || len(value) == 0 {
+			return codec.ErrMalformed
+		}
+	}
+	r.Commit(m.At)
+	for in := codec.NewReader(m.Items); in.Len() > 0; {
+		cursor, space := in.View(), r.monitors
+		if cursor[:1] == batchesLetter {
+			space = r.batches
+		}
+		r.disk.Put(space, cursor[1:], bytes.Clone(in.Bytes()))
+	}
+	r.LastVerdict, r.Purged, r.Cursor, r.unsaved = m.LastVerdict, m.Purged, own(m.Next), true
+	if m.Next == "" {
+		r.Has = r.Wants
+	}
+	return nil
+}

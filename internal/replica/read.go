@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"encoding/binary"
+	"iter"
+
+	"rove.example/rove/internal/codec"
+)
+
+// Committed returns a monitor as the tables hold it.
+func (r *Replica) Committed(key string) Record { return readRecord(r.disk.Get(r.monitors, key)) }
+
+// Latest returns a monitor as of the log's end. ResolveTail has been called
+// since the last entry came from elsewhere.
+func (r *Replica) Latest(key string) Record { return readRecord(r.valueBefore(key, len(r.Tail))) }
+
+func (r *Replica) valueBefore(key string, position int) []byte {
+	for i := position - 1; i >= 0; i-- {
+		if r.Tail[i].Key == key {
+			return r.Tail[i].value
+		}
+	}
+	return r.disk.Get(r.monitors, key)
+}
+
+// ResolveTail works out the whole state that each entry of the tail leads to.
+func (r *Replica) ResolveTail() {
+	for i := range r.Tail {
+		if e := &r.Tail[i]; e.Op == Write {
+			e.value = e.after(r.valueBefore(e.Key, i))
+		}
+	}
+}
+
+// TailBytes is the size of the tail with whole states, once it is resolved.
+func (r *Replica) TailBytes() (n int) {
+	for i := range r.Tail {
+		n += len(r.Tail[i].value) + len(r.Tail[i].Verdicts)
+	}
+	return n
+}
+
+// Monitors yields the committed monitors from a key on. Key and record are valid
+// only in the loop's body, which must not change the replica.
+func (r *Replica) Monitors(from string) iter.Seq2[string, Record] {
+	return func(yield func(string, Record) bool) {
+		r.disk.Scan(r.monitors, from, func(key string, value []byte) bool { return yield(key, readRecord(value)) })
+	}
+}
+
+// Batches yields the committed verdicts after an index, under the terms of Monitors.
+func (r *Replica) Batches(after uint64) iter.Seq[Batch] {
+	return func(yield func(Batch) bool) {
+		if after >= r.LastVerdict {
+			return
+		}
+		var buffer [8]byte
+		r.disk.Scan(r.batches, batchKey(&buffer, after+1), func(key string, value []byte) bool {
+			return yield(readBatch(binary.BigEndian.Uint64(codec.Unview(key)), value))
+		})
+	}
+}
+
+// Chain yields one monitor's batches, from the one at index back to its first.
+func (r *Replica) Chain(index uint64) iter.Seq[Batch] {
+	return func(yield func(Batch) bool) {
+		for index != 0 && index <= r.End() {
+			var b Batch
+			if index > r.Applied {
+				b = r.Tail[index-r.Applied-1].Batch(index)
+			} else {
+				b = readBatch(index, r.disk.Get(r.batches, batchKey(&r.keyBuffer, index)))
+			}
+			if !yield(b) || b.Previous >= index {
+				return
+			}
+			index = b.Previous
+		}
+	}
+}

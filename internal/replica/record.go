@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"encoding/binary"
+	"time"
+
+	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/codec"
+	"rove.example/rove/internal/wire"
+)
+
+// Header is what every member, the witness too, stores about a monitor.
+type Header struct {
+	Version     uint64 // 0 if there is no such monitor
+	Rules       uint64
+	Host        cluster.NodeID
+	Hops        uint64
+	Flags       wire.Flags
+	Deadline    time.Duration
+	Touched     time.Duration // when its last event was committed
+	LastVerdict uint64        // log index of its newest verdicts, or 0
+}
+
+// Append encodes the header.
+func (h *Header) Append(b []byte) []byte {
+	b = codec.Uint(codec.Uint(codec.Uint(codec.Fixed64(b, h.Version), h.Rules), h.Host), h.Hops)
+	b = wire.AppendTime(wire.AppendTime(append(b, byte(h.Flags)), h.Deadline), h.Touched)
+	return codec.Uint(b, h.LastVerdict)
+}
+
+// Record is a stored monitor. On a witness it has no State. On a holder that has
+// everything, a missing State is a lost one.
+type Record struct {
+	Header
+	State []byte
+}
+
+// A stored value is the encoded header behind its length, then the state.
+func joinValue(header, kept, added []byte) []byte {
+	b := make([]byte, 0, 1+len(header)+len(kept)+len(added))
+	return append(append(codec.Bytes(b, header), kept...), added...)
+}
+
+func splitValue(value []byte) (header, state []byte) {
+	r := codec.NewReader(value)
+	return r.Bytes(), r.Rest()
+}
+
+func readRecord(value []byte) (rec Record) {
+	header, state := splitValue(value)
+	r := codec.NewReader(header)
+	rec.Version, rec.Rules, rec.Host, rec.Hops = r.Fixed64(), r.Uint(), cluster.NodeID(r.Uint()), r.Uint()
+	rec.Flags, rec.Deadline, rec.Touched = wire.Flags(r.Byte()), wire.ReadTime(&r), wire.ReadTime(&r)
+	rec.LastVerdict, rec.State = r.Uint(), state
+	return rec
+}
+
+// Batch is the verdicts of one commit. A monitor's batches form a chain, newest first.
+type Batch struct {
+	Index    uint64
+	Key      string
+	Previous uint64
+	Verdicts []byte
+}
+
+func readBatch(index uint64, value []byte) Batch {
+	r := codec.NewReader(value)
+	return Batch{Index: index, Key: r.View(), Previous: r.Uint(), Verdicts: r.Rest()}
+}
+
+func batchKey(buffer *[8]byte, index uint64) string {
+	binary.BigEndian.PutUint64(buffer[:], index)
+	return codec.View(buffer[:])
+}

@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+	"strconv"
+
+	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/codec"
+	"rove.example/rove/internal/disk"
+)
+
+// The disk's tables. Space 0 is the core's.
+const (
+	savedSpace      disk.Space = 1 // each replica's fields and tail, by shard
+	firstShardSpace disk.Space = 2 // then monitors and verdicts, for each shard
+)
+
+// Save writes the replica's fields and tail to its table, ahead of a checkpoint.
+func (r *Replica) Save() {
+	if !r.unsaved {
+		return
+	}
+	r.unsaved = false
+	if r.LogEpoch == 0 && r.Has == cluster.Nothing {
+		r.disk.Delete(savedSpace, strconv.Itoa(r.shard))
+		return
+	}
+	b := make([]byte, 0, 128)
+	for _, v := range [...]uint64{r.LogEpoch, r.Applied, r.AppliedEpoch, r.LastVerdict, r.Purged} {
+		b = codec.Uint(b, v)
+	}
+	b = codec.Bytes(append(b, byte(r.Wants), byte(r.Has)), r.Cursor)
+	for i := range r.Tail {
+		b = r.Tail[i].Append(b)
+	}
+	r.disk.Put(savedSpace, strconv.Itoa(r.shard), b)
+}
+
+// Load returns the replicas as of the disk's last checkpoint, by shard.
+func Load(d disk.Disk) (map[int]*Replica, error) {
+	replicas := map[int]*Replica{}
+	var err error
+	d.Scan(savedSpace, "", func(key string, value []byte) bool {
+		var shard int
+		if shard, err = strconv.Atoi(key); err != nil {
+			return false
+		}
+		r, in := New(d, shard), codec.NewReader(bytes.Clone(value))
+		r.LogEpoch, r.Applied, r.AppliedEpoch, r.LastVerdict, r.Purged = in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint()
+		r.Wants, r.Has, r.Cursor = cluster.Level(in.Byte()), cluster.Level(in.Byte()), in.Text()
+		for in.Len() > 0 {
+			r.Tail = append(r.Tail, Entry{})
+			r.Tail[len(r.Tail)-1].read(&in)
+		}
+		replicas[shard], err = r, in.Err()
+		return err == nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("reading a shard's position: %w", err)
+	}
+	return replicas, nil
+}

@@ -1,0 +1,155 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/codec"
+)
+
+// Prefix describes an older state that a summoner still has, so that only the rest need travel.
+type Prefix struct {
+	Length int
+	Hash   uint64
+}
+
+// PrefixOf describes state.
+func PrefixOf(state []byte) Prefix { return Prefix{len(state), xxhash.Sum64(state)} }
+
+// Shared returns how many leading bytes of state the summoner has.
+func (p Prefix) Shared(state []byte) int {
+	if p.Length > 0 && p.Length <= len(state) && xxhash.Sum64(state[:p.Length]) == p.Hash {
+		return p.Length
+	}
+	return 0
+}
+
+// Summon asks for a monitor on behalf of Host. As KindCall it goes to the
+// monitor's last host, which passes it on to the home if the monitor has left.
+type Summon struct {
+	Key  string
+	Host cluster.NodeID
+	Have Prefix
+}
+
+// Append encodes the message for the home.
+func (m *Summon) Append(b []byte, to Route) []byte { return m.fields(to.Append(b, KindSummon)) }
+
+// AppendCall encodes the message for the last host.
+func (m *Summon) AppendCall(b []byte) []byte { return m.fields(append(b, KindCall)) }
+
+func (m *Summon) fields(b []byte) []byte {
+	b = codec.Uint(codec.Uint(codec.Bytes(b, m.Key), m.Host), m.Have.Length)
+	if m.Have.Length > 0 {
+		b = codec.Fixed64(b, m.Have.Hash)
+	}
+	return b
+}
+
+// Read decodes the fields.
+func (m *Summon) Read(r *codec.Reader) {
+	m.Key, m.Host, m.Have.Length = r.View(), readNode(r), r.Below(maxLength)
+	if m.Have.Length > 0 {
+		m.Have.Hash = r.Fixed64()
+	}
+}
+
+// Grant carries a monitor to its next host. Version 0 means that there is none
+// yet, and that it is to be born under Rules or newer ones.
+type Grant struct {
+	Key     string
+	Version uint64
+	Rules   uint64
+	Keep    int // leading bytes of the state that the summoner has
+	Data    []byte
+	Direct  bool   // sent by the last host
+	Refused uint64 // the commit that this answers, or 0 for a summons
+}
+
+// Append encodes the message.
+func (m *Grant) Append(b []byte) []byte {
+	b = codec.Fixed64(codec.Bytes(append(b, KindGrant), m.Key), m.Version)
+	b = codec.Bytes(codec.Uint(codec.Uint(b, m.Rules), m.Keep), m.Data)
+	return codec.Uint(codec.Bool(b, m.Direct), m.Refused)
+}
+
+// Read decodes the fields.
+func (m *Grant) Read(r *codec.Reader) {
+	m.Key, m.Version = r.View(), r.Fixed64()
+	m.Rules, m.Keep, m.Data = r.Uint(), r.Below(maxLength), r.Bytes()
+	m.Direct, m.Refused = r.Bool(), r.Uint()
+}
+
+// Flags is what a shard's members know of a monitor without its state.
+type Flags uint8
+
+// The flags. Their values are stored.
+const (
+	Ended  Flags = 1 << iota
+	Open         // an instance has no verdict yet, or an event is not ready
+	Marked       // it has its "*" verdict
+	Reborn       // it lost a state, so it may not know all of its own verdicts
+)
+
+// Commit asks the home to replace version Base of a monitor with Version. A
+// version is a random number, so that it names one commit in any history.
+type Commit struct {
+	Key           string
+	Base, Version uint64
+	Rules         uint64
+	Flags         Flags
+	Deadline      time.Duration
+	Keep          int // the new state is this much of the old one, then Data
+	Data          []byte
+	Verdicts      []byte
+}
+
+// Append encodes the message.
+func (m *Commit) Append(b []byte, to Route) []byte {
+	b = codec.Fixed64(codec.Fixed64(codec.Bytes(to.Append(b, KindCommit), m.Key), m.Base), m.Version)
+	b = AppendTime(append(codec.Uint(b, m.Rules), byte(m.Flags)), m.Deadline)
+	return codec.Bytes(codec.Bytes(codec.Uint(b, m.Keep), m.Data), m.Verdicts)
+}
+
+// Read decodes the fields.
+func (m *Commit) Read(r *codec.Reader) {
+	m.Key, m.Base, m.Version = r.View(), r.Fixed64(), r.Fixed64()
+	m.Rules, m.Flags, m.Deadline = r.Uint(), Flags(r.Byte()), ReadTime(r)
+	m.Keep, m.Data, m.Verdicts = r.Below(maxLength), r.Bytes(), r.Bytes()
+}
+
+// Done says that a commit is on the disks of all the shard's members.
+type Done struct {
+	Key      string
+	Version  uint64
+	LastHost cluster.NodeID // where the monitor ran before, or 0
+	Wanted   bool           // another node has had the monitor since
+}
+
+// Append encodes the message.
+func (m *Done) Append(b []byte) []byte {
+	b = codec.Fixed64(codec.Bytes(append(b, KindDone), m.Key), m.Version)
+	return codec.Bool(codec.Uint(b, m.LastHost), m.Wanted)
+}
+
+// Read decodes the fields.
+func (m *Done) Read(r *codec.Reader) {
+	m.Key, m.Version, m.LastHost, m.Wanted = r.View(), r.Fixed64(), readNode(r), r.Bool()
+}
+
+// AppendTime appends a cluster time, rounded up to a millisecond.
+func AppendTime(b []byte, t time.Duration) []byte {
+	ms := t / time.Millisecond
+	if t%time.Millisecond != 0 {
+		ms++
+	}
+	return codec.Uint(b, ms)
+}
+
+// ReadTime reads what AppendTime wrote.
+func ReadTime(r *codec.Reader) time.Duration {
+	const most = uint64(1<<63-1) / uint64(time.Millisecond)
+	return time.Duration(min(r.Uint(), most)) * time.Millisecond
+}
