@@ -1,0 +1,99 @@
+package oracle
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/goccy/go-yaml"
+)
+
+// Rules is a compiled rules file. It is safe for concurrent use.
+type Rules struct {
+	entities map[string][]*rule
+}
+
+type kind int
+
+const (
+	require kind = iota
+	forbid
+	expect
+	never
+)
+
+type rule struct {
+	name    string
+	kind    kind
+	when    *term // nil for never
+	pattern *pattern
+	where   *expression // or nil
+}
+
+type ruleText struct {
+	Name, When, Require, Forbid, Expect, Never, Where string
+}
+
+// Compile reads a rules file. It refuses what it cannot give a meaning to, but
+// is no validator: it takes some files that the rules package refuses.
+func Compile(rulesYAML []byte) (*Rules, error) {
+	rules := &Rules{entities: map[string][]*rule{}}
+	decoder := yaml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(rulesYAML, []byte("\uFEFF"))))
+	for {
+		var doc struct {
+			Entity string
+			Rules  []ruleText
+		}
+		if err := decoder.Decode(&doc); errors.Is(err, io.EOF) {
+			return rules, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("read rules: %w", err)
+		}
+		var compiled []*rule
+		for _, text := range doc.Rules {
+			r, err := text.compile()
+			if err != nil {
+				return nil, fmt.Errorf("rule %q: %w", text.Name, err)
+			}
+			compiled = append(compiled, r)
+		}
+		rules.entities[doc.Entity] = compiled
+	}
+}
+
+func (t ruleText) compile() (*rule, error) {
+	r := &rule{name: t.Name}
+	var err error
+	for k, text := range [...]string{require: t.Require, forbid: t.Forbid, expect: t.Expect, never: t.Never} {
+		if text == "" {
+			continue
+		}
+		if r.pattern != nil {
+			return nil, errors.New("more than one of require, forbid, expect and never")
+		}
+		r.kind = kind(k)
+		if r.pattern, err = parsePattern(text, r.kind == require || r.kind == forbid); err != nil {
+			return nil, err
+		}
+	}
+	if r.pattern == nil {
+		return nil, errors.New("none of require, forbid, expect and never")
+	}
+	if r.kind != never {
+		when, err := parsePattern(t.When, false)
+		if err != nil {
+			return nil, fmt.Errorf("when: %w", err)
+		}
+		if len(when.terms) != 1 || r.kind == expect && len(r.pattern.terms) != 1 {
+			return nil, errors.New("when and expect take one term")
+		}
+		r.when = when.terms[0]
+	}
+	if t.Where != "" {
+		if r.where, err = compileExpression(t.Where); err != nil {
+			return nil, fmt.Errorf("where: %w", err)
+		}
+	}
+	return r, nil
+}
