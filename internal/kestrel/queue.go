@@ -1,0 +1,47 @@
+package kestrel
+
+import "time"
+
+type entry struct {
+	at   time.Duration
+	slot int32
+}
+
+// queue is a four-way min-heap by time. Unlike container/heap it boxes nothing,
+// and an entry's children share a cache line.
+type queue []entry
+
+const fanOut = 4
+
+func (q *queue) push(e entry) {
+	*q = append(*q, e)
+	h, i := *q, len(*q)-1
+	for ; i > 0 && e.at < h[(i-1)/fanOut].at; i = (i - 1) / fanOut {
+		h[i] = h[(i-1)/fanOut]
+	}
+	h[i] = e
+}
+
+func (q *queue) pop() {
+	last := (*q)[len(*q)-1]
+	if *q = (*q)[:len(*q)-1]; len(*q) > 0 {
+		q.replaceFirst(last)
+	}
+}
+
+func (q *queue) replaceFirst(e entry) {
+	h, i := *q, 0
+	for child := 1; child < len(h); child = fanOut*i + 1 {
+		least := child
+		for c := child + 1; c < min(child+fanOut, len(h)); c++ {
+			if h[c].at < h[least].at {
+				least = c
+			}
+		}
+		if h[least].at >= e.at {
+			break
+		}
+		h[i], i = h[least], least
+	}
+	h[i] = e
+}
