@@ -126,6 +126,8 @@ type RuleStatus struct {
 	Triggers []string `json:"triggers"`
 	// Seen means that an event with one of the trigger's types has arrived.
 	Seen bool `json:"seen"`
+	// UnseenTypes lists the types, anywhere in the rule, of which no event has arrived.
+	UnseenTypes []string `json:"unseen_types"`
 	Counts
 }
 

@@ -1,0 +1,144 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"strconv"
+	"time"
+
+	"rove.example/rove/internal/api/schema"
+	"rove.example/rove/internal/request"
+)
+
+// A refused body is read and thrown away within these bounds.
+const (
+	drainBytes   = 64 << 20
+	drainTimeout = 2 * time.Second
+)
+
+var statusOf = map[schema.Code]int{
+	schema.BadRequest:       http.StatusBadRequest,
+	schema.BadEvent:         http.StatusBadRequest,
+	schema.UnknownEntity:    http.StatusBadRequest,
+	schema.BadRules:         http.StatusBadRequest,
+	schema.BadCursor:        http.StatusBadRequest,
+	schema.Unauthorized:     http.StatusUnauthorized,
+	schema.Forbidden:        http.StatusForbidden,
+	schema.NotFound:         http.StatusNotFound,
+	schema.MethodNotAllowed: http.StatusMethodNotAllowed,
+	schema.CursorGone:       http.StatusGone,
+	schema.TooLarge:         http.StatusRequestEntityTooLarge,
+	schema.Busy:             http.StatusTooManyRequests,
+	schema.NotReady:         http.StatusServiceUnavailable,
+	schema.Unavailable:      http.StatusServiceUnavailable,
+}
+
+// answerError is an error that already has its answer.
+type answerError struct{ body schema.Error }
+
+func (e *answerError) Error() string { return e.body.Message }
+
+func refusal(code schema.Code, format string, args ...any) error {
+	return &answerError{schema.Error{Code: code, Message: fmt.Sprintf(format, args...)}}
+}
+
+func lineRefusal(code schema.Code, line int, cause error) error {
+	return &answerError{schema.Error{Code: code, Line: line, Message: fmt.Sprintf("line %d: %v", line, cause)}}
+}
+
+func notReady(standing *Standing) error {
+	return refusal(schema.NotReady, "this node is not ready: %s", standing.Why)
+}
+
+// describe gives the answer for an error. Whatever is not the caller's fault is worth another try.
+func describe(err error) schema.Error {
+	if known, ok := errors.AsType[*answerError](err); ok {
+		return known.body
+	}
+	code := schema.Unavailable
+	switch {
+	case errors.Is(err, request.ErrNotFound):
+		code = schema.NotFound
+	case errors.Is(err, request.ErrGone):
+		code = schema.CursorGone
+	case errors.Is(err, request.ErrBadCursor):
+		code = schema.BadCursor
+	}
+	return schema.Error{Code: code, Message: err.Error()}
+}
+
+// refuse answers with an error. It then reads the rest of the request's body,
+// because many clients see no answer until they have sent it all.
+func (s *Server) refuse(w http.ResponseWriter, r *http.Request, err error) {
+	body := describe(err)
+	status := statusOf[body.Code]
+	s.metrics.refusals.WithLabelValues(string(body.Code)).Inc()
+	s.log.LogAttrs(r.Context(), slog.LevelDebug, "call refused", slog.String("call", r.Pattern),
+		slog.String("from", r.RemoteAddr), slog.String("code", string(body.Code)), slog.String("cause", body.Message))
+	if status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
+		w.Header().Set("Retry-After", "1")
+	}
+	if r.ContentLength == 0 {
+		writeJSON(w, status, body)
+		return
+	}
+	// A failure below means that the caller has gone, or will not get its whole body in.
+	control := http.NewResponseController(w)
+	_ = control.EnableFullDuplex()
+	w.Header().Set("Connection", "close")
+	writeJSON(w, status, body)
+	_ = control.Flush()
+	_ = control.SetReadDeadline(time.Now().Add(drainTimeout))
+	_, _ = io.CopyN(io.Discard, r.Body, drainBytes)
+}
+
+// marshal is json.Marshal with a newline, and without the escapes that would respell users' text.
+func marshal(value any) ([]byte, error) {
+	var body bytes.Buffer
+	encoder := json.NewEncoder(&body)
+	encoder.SetEscapeHTML(false)
+	err := encoder.Encode(value)
+	return body.Bytes(), err
+}
+
+func writeJSON(w http.ResponseWriter, status int, value any) {
+	body, err := marshal(value)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	setType(w, "application/json")
+	w.WriteHeader(status)
+	_, _ = w.Write(body) // the caller may have gone
+}
+
+// setType also keeps browsers from taking users' text for a page.
+func setType(w http.ResponseWriter, contentType string) {
+	w.Header().Set("Content-Type", contentType)
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+}
+
+// asJSON makes a handler of a function that returns an answer's body.
+func (s *Server) asJSON(answer func(*http.Request) (any, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if value, err := answer(r); err != nil {
+			s.refuse(w, r, err)
+		} else {
+			writeJSON(w, http.StatusOK, value)
+		}
+	}
+}
+
+// orEmpty makes a nil list show as [] and not as null.
+func orEmpty[T any](list []T) []T {
+	if list == nil {
+		return []T{}
+	}
+	return list
+}

@@ -1,0 +1,261 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"rove.example/rove/internal/api/schema"
+	"rove.example/rove/internal/event"
+	"rove.example/rove/internal/request"
+)
+
+const (
+	// postPatience is how long a body waits for room before it gets 429.
+	postPatience = 400 * time.Millisecond
+	// answerTimeout runs from when a body has been read. With postPatience it stays under 5 s.
+	answerTimeout = 4400 * time.Millisecond
+	// firstChunk is the first guess at the size of a body that states none.
+	firstChunk = 16 << 10
+)
+
+var (
+	errBodyTooLarge = refusal(schema.TooLarge, "the body is over the limit of %d bytes: send it in parts", event.MaxBodyBytes)
+	errBusy         = refusal(schema.Busy, "this node has too many events waiting: send the same body again, to any node")
+	errNotStored    = refusal(schema.Unavailable, "some events are not known to be stored: send the same body again, to any node")
+
+	jsonType = []string{"application/json"}
+)
+
+// post is one body of events on its way through the core. It is the batch's Sink.
+type post struct {
+	body    *buffer
+	cost    int // its share of the budget
+	parser  event.Parser
+	events  []event.Event
+	lines   []int
+	results []request.Result
+
+	unanswered atomic.Int32
+	answered   chan struct{}
+	timeout    *time.Timer
+	reply      []byte
+}
+
+var posts = sync.Pool{New: func() any {
+	p := &post{answered: make(chan struct{}, 1), timeout: time.NewTimer(time.Hour)}
+	p.timeout.Stop()
+	return p
+}}
+
+// Done wakes the request's goroutine after the last event.
+func (p *post) Done(index int, result request.Result) {
+	p.results[index] = result
+	if p.unanswered.Add(-1) == 0 {
+		p.answered <- struct{}{}
+	}
+}
+
+// Flush does nothing, since the post may be in use again by now.
+func (*post) Flush() {}
+
+func (s *Server) postEvents(w http.ResponseWriter, r *http.Request) {
+	p := posts.Get().(*post)
+	standing, deadline, err := s.prepare(w, r, p)
+	if err == nil && len(p.events) > 0 && !s.submitAndWait(standing, p, deadline) {
+		go func() { // the core still has the buffers
+			<-p.answered
+			s.recycle(p)
+		}()
+		s.refuse(w, r, errNotStored)
+		return
+	}
+	if err == nil {
+		err = s.acknowledge(w, p)
+	}
+	s.recycle(p)
+	if err != nil {
+		s.refuse(w, r, err)
+	}
+}
+
+// prepare reads and checks the whole body, and says by when it must be answered.
+func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *post) (standing *Standing, deadline time.Time, err error) {
+	if r.ContentLength > event.MaxBodyBytes {
+		return nil, deadline, errBodyTooLarge
+	}
+	if standing = s.backend.Standing(); !standing.Ready {
+		return nil, deadline, notReady(standing)
+	}
+	if err := s.readBody(w, r, p); err != nil {
+		return nil, deadline, err
+	}
+	deadline = time.Now().Add(answerTimeout)
+	err = p.parse()
+	overhead := len(p.events) * eventOverhead
+	s.budget.charge(overhead)
+	p.cost += overhead
+	if err == nil && firstUnknown(standing, p.events) >= 0 {
+		ctx, cancel := context.WithDeadline(r.Context(), deadline)
+		defer cancel()
+		if standing, err = s.confirmed(ctx); err == nil {
+			if i := firstUnknown(standing, p.events); i >= 0 {
+				err = lineRefusal(schema.UnknownEntity, p.lines[i], noRules(p.events[i].Entity))
+			}
+		}
+	}
+	return standing, deadline, err
+}
+
+// confirmed returns a standing that is fit to say that an entity has no rules.
+func (s *Server) confirmed(ctx context.Context) (*Standing, error) {
+	if err := s.backend.Confirm(ctx); err != nil {
+		return nil, fmt.Errorf("this node can't confirm that it has the newest rules: %w", err)
+	}
+	standing := s.backend.Standing()
+	if !standing.Ready {
+		return nil, notReady(standing)
+	}
+	return standing, nil
+}
+
+func noRules(entity string) error {
+	return fmt.Errorf("there are no rules for the entity %.100q", entity)
+}
+
+// firstUnknown returns the index of the first event whose entity has no rules, or -1.
+func firstUnknown(standing *Standing, events []event.Event) int {
+	for i := range events {
+		if (i == 0 || events[i].Entity != events[i-1].Entity) && standing.Rules.Entity(events[i].Entity) == nil {
+			return i
+		}
+	}
+	return -1
+}
+
+// readBody fills p.body, taking its room from the budget first.
+func (s *Server) readBody(w http.ResponseWriter, r *http.Request, p *post) error {
+	size := int(r.ContentLength)
+	if size < 0 {
+		size = firstChunk
+	}
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout)) // not every ResponseWriter has deadlines
+	for filled := 0; ; size = min(size*4, event.MaxBodyBytes) {
+		if !s.grow(r.Context(), p, size) {
+			return errBusy
+		}
+		var err error
+		for n := 0; filled < size && err == nil; filled += n {
+			n, err = r.Body.Read(p.body.bytes[filled:])
+		}
+		if err == nil && r.ContentLength < 0 {
+			if size < event.MaxBodyBytes {
+				continue
+			}
+			if _, err = io.CopyN(io.Discard, r.Body, 1); err == nil {
+				return errBodyTooLarge
+			}
+		}
+		if err != nil && !errors.Is(err, io.EOF) {
+			return unreadable(err)
+		}
+		p.body.bytes = p.body.bytes[:filled]
+		return nil
+	}
+}
+
+// unreadable is the refusal of a body that did not arrive whole.
+func unreadable(err error) error {
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return refusal(schema.Unavailable, "the body did not arrive within %v: send it again, or in smaller parts", bodyTimeout)
+	}
+	return refusal(schema.BadRequest, "the body can't be read: %v", err)
+}
+
+// grow gives p a body of the size, which starts with what it had.
+func (s *Server) grow(ctx context.Context, p *post, size int) bool {
+	more := capacityFor(size) - p.cost
+	if !s.budget.acquire(ctx, more, p.cost, postPatience) {
+		return false
+	}
+	old := p.body
+	p.body, p.cost = newBuffer(size), p.cost+more
+	if old != nil {
+		copy(p.body.bytes, old.bytes)
+		old.free()
+	}
+	return true
+}
+
+func (p *post) parse() error {
+	for number, line := range event.Lines(p.body.bytes) {
+		p.events, p.lines = append(p.events, event.Event{}), append(p.lines, number)
+		if err := p.parser.Parse(line, &p.events[len(p.events)-1]); err != nil {
+			if len(line) > event.MaxBytes {
+				return lineRefusal(schema.TooLarge, number, err)
+			}
+			return lineRefusal(schema.BadEvent, number, err)
+		}
+	}
+	return nil
+}
+
+// submitAndWait reports whether every event was answered before the deadline.
+func (s *Server) submitAndWait(standing *Standing, p *post, deadline time.Time) bool {
+	p.results = slices.Grow(p.results, len(p.events))[:len(p.events)]
+	p.unanswered.Store(int32(len(p.events)))
+	s.submit(standing, p.events, p)
+	p.timeout.Reset(time.Until(deadline))
+	select {
+	case <-p.answered:
+		p.timeout.Stop()
+		return true
+	case <-p.timeout.C:
+		return false
+	}
+}
+
+// acknowledge answers 200 or 409, unless an event has to be sent again.
+func (s *Server) acknowledge(w http.ResponseWriter, p *post) error {
+	if slices.Contains(p.results, request.Retry) {
+		return errNotStored
+	}
+	var conflicts []schema.Conflict
+	for i, result := range p.results {
+		if e := &p.events[i]; result == request.Conflict {
+			conflicts = append(conflicts, schema.Conflict{Line: p.lines[i], Entity: e.Entity, Key: e.Key, ID: e.ID})
+		} else if e.Dropped {
+			s.drops.countNotice(e)
+		}
+	}
+	if conflicts != nil {
+		writeJSON(w, http.StatusConflict, schema.Acked{Acked: len(p.events) - len(conflicts), Conflicts: conflicts})
+		return nil
+	}
+	p.reply = append(strconv.AppendInt(append(p.reply[:0], `{"acked":`...), int64(len(p.events)), 10), "}\n"...)
+	w.Header()["Content-Type"] = jsonType
+	_, _ = w.Write(p.reply) // the sender may have gone
+	return nil
+}
+
+func (s *Server) recycle(p *post) {
+	if p.body != nil {
+		p.body.free()
+	}
+	s.budget.release(p.cost)
+	if cap(p.events) > pooledEvents {
+		return
+	}
+	clear(p.events)
+	p.parser.Reset()
+	p.body, p.cost, p.events, p.lines, p.results = nil, 0, p.events[:0], p.lines[:0], p.results[:0]
+	posts.Put(p)
+}

@@ -1,0 +1,448 @@
+openapi: 3.0.3
+info:
+  title: rove
+  version: "1"
+  description: >-
+    The HTTP interface of a rove node. Every node serves all of it. Answers may gain fields.
+servers:
+  - url: /
+security:
+  - token: []
+  - {}
+paths:
+  /v1/events:
+    post:
+      operationId: postEvents
+      summary: Send events
+      description: >-
+        The body has one Event as JSON on each line, at most 256 KiB a line and 4 MiB in all.
+        Blank lines are skipped, and repeats change nothing. The answer comes within 5 s.
+      requestBody:
+        content:
+          application/x-ndjson:
+            schema: {type: string}
+            example: |
+              {"entity":"parcel","key":"P1","type":"paid","source":"pay-3","seq":1,"attrs":{"amount":12}}
+      responses:
+        "200":
+          description: The effect of every event is on the disks of two machines.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Acked"}}}
+        "409":
+          description: The listed events reuse an identity with other content. The rest is acknowledged.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Acked"}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/TryAgain"}
+        "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/stream:
+    get:
+      operationId: openStream
+      summary: Switch to the client libraries' binary protocol
+      parameters:
+        - {name: Upgrade, in: header, required: true, schema: {type: string, enum: [rove-stream/1]}}
+      responses:
+        "101": {description: Binary frames follow.}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/verdicts:
+    get:
+      operationId: getVerdicts
+      summary: Read the whole cluster's verdicts
+      description: >-
+        Each line is a Verdict or a CursorLine. A cursor comes at least once a second. Without follow,
+        the answer is whole only if its last line has "complete". A stream that ends early has the
+        error's code in the trailer Rove-Error.
+      parameters:
+        - {name: follow, in: query, description: Go on with new verdicts., schema: {type: boolean, default: false}}
+        - name: outcome
+          in: query
+          explode: false
+          schema: {type: array, items: {$ref: "#/components/schemas/Outcome"}}
+        - {name: after, in: query, description: "A cursor from any node, for the same outcomes.", schema: {type: string}}
+      responses:
+        "200":
+          description: JSON lines.
+          content: {application/x-ndjson: {schema: {type: string}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "410":
+          description: The cursor is older than the verdicts that are kept.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+        "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/monitors/{entity}/{key}:
+    parameters:
+      - {$ref: "#/components/parameters/Entity"}
+      - {$ref: "#/components/parameters/Key"}
+    get:
+      operationId: getMonitor
+      summary: Look up one monitor
+      responses:
+        "200":
+          description: The monitor.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Monitor"}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/monitors/{entity}/{key}/events:
+    parameters:
+      - {$ref: "#/components/parameters/Entity"}
+      - {$ref: "#/components/parameters/Key"}
+    get:
+      operationId: getTrace
+      summary: Fetch one key's raw events from every node's trace log
+      responses:
+        "200":
+          description: What the nodes that answered still have.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Trace"}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/rules:
+    get:
+      operationId: getRules
+      summary: Read the newest rules file
+      responses:
+        "200":
+          description: The file as it was put.
+          headers:
+            Rove-Rules-Version: {required: true, schema: {type: integer}}
+          content: {application/yaml: {}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/TryAgain"}
+    put:
+      operationId: putRules
+      summary: Replace the rules of all entities
+      requestBody:
+        required: true
+        description: YAML, at most 1 MiB.
+        content: {application/yaml: {schema: {type: string}}}
+      responses:
+        "200":
+          description: New monitors everywhere get this version.
+          content:
+            application/json:
+              schema: {type: object, required: [version], properties: {version: {$ref: "#/components/schemas/Count"}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/rules/status:
+    get:
+      operationId: getRulesStatus
+      summary: List the rules, whether their triggers were seen, and their verdict counts
+      responses:
+        "200":
+          description: The rules.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RulesStatus"}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      summary: Read this node's picture of the cluster
+      responses:
+        "200":
+          description: The cluster.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/cluster/stats:
+    get:
+      operationId: getClusterStats
+      summary: Read every node's counters, cached for a second
+      responses:
+        "200":
+          description: The counters.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ClusterStats"}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/cluster/recover:
+    post:
+      operationId: recover
+      summary: Go on without data that is gone for good
+      responses:
+        "200":
+          description: Recovery has begun. GET /v1/cluster shows its progress.
+          content:
+            application/json:
+              schema: {type: object, required: [accepted], properties: {accepted: {type: boolean}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/openapi.yaml:
+    get:
+      operationId: getOpenAPI
+      summary: Read this description
+      responses:
+        "200": {description: The description., content: {application/yaml: {}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Read this node's metrics
+      responses:
+        "200": {description: Prometheus text., content: {text/plain: {schema: {type: string}}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+  /readyz:
+    get:
+      operationId: getReady
+      summary: Ask whether this node takes events
+      security: []
+      responses:
+        "200":
+          description: It does.
+          content:
+            application/json:
+              schema: {type: object, required: [ready], properties: {ready: {type: boolean}}}
+        "503": {$ref: "#/components/responses/TryAgain"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: Needed if the node has ROVE_TOKEN set.}
+  parameters:
+    Entity: {name: entity, in: path, required: true, schema: {type: string}}
+    Key: {name: key, in: path, required: true, description: "Any text, percent-encoded.", schema: {type: string}}
+  responses:
+    Bad:
+      description: The request is wrong, and nothing was taken.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Unauthorized:
+      description: The token is missing or wrong.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Forbidden:
+      description: A browser sent this for a page from another origin.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    NotFound:
+      description: There is no such thing.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    TooLarge:
+      description: The body or one of its lines is past the limit, and nothing was taken.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    TryAgain:
+      description: Make the same call again, on any node.
+      headers:
+        Retry-After: {required: true, description: Seconds., schema: {type: integer}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+  schemas:
+    Count: {type: integer, format: int64, minimum: 0}
+    Seq: {type: integer, format: int64, minimum: 1}
+    Names: {type: array, items: {type: string}}
+    Outcome: {type: string, enum: [satisfied, violated, inconclusive]}
+    NodeState: {type: string, enum: [up, leaving, down, left]}
+    EventID:
+      type: object
+      required: [source, seq]
+      properties:
+        source: {type: string}
+        seq: {$ref: "#/components/schemas/Seq"}
+    Event:
+      type: object
+      required: [entity, key, source, seq]
+      properties:
+        entity: {type: string, minLength: 1}
+        key: {type: string, minLength: 1}
+        type: {type: string, description: Needed unless dropped is true.}
+        source: {type: string, minLength: 1, description: One sequential writer.}
+        seq: {$ref: "#/components/schemas/Seq"}
+        after:
+          type: object
+          description: The seq of each other source's event that this one directly follows.
+          additionalProperties: {$ref: "#/components/schemas/Seq"}
+        attrs: {type: object, additionalProperties: true}
+        time: {description: For display only.}
+        dropped: {type: boolean, description: Says that the event with this source and seq was dropped.}
+        resumes: {type: boolean, description: Set by client libraries. The event follows all those of its process's earlier generations.}
+        hint: {type: integer, description: Set by client libraries. The node where the monitor last ran.}
+    Acked:
+      type: object
+      required: [acked]
+      properties:
+        acked: {$ref: "#/components/schemas/Count"}
+        conflicts:
+          type: array
+          items:
+            type: object
+            required: [line, entity, key, source, seq]
+            properties:
+              line: {type: integer}
+              entity: {type: string}
+              key: {type: string}
+              source: {type: string}
+              seq: {$ref: "#/components/schemas/Seq"}
+    Verdict:
+      type: object
+      required: [id, rule, entity, key, outcome, reason, message]
+      properties:
+        id: {type: string, description: "A function of rule, entity, key and trigger."}
+        rule: {type: string, description: "* means that the monitor may have missed something."}
+        entity: {type: string}
+        key: {type: string}
+        trigger: {$ref: "#/components/schemas/EventID"}
+        outcome: {$ref: "#/components/schemas/Outcome"}
+        reason: {type: string, enum: [match, no_match, missing_event, dropped, conflict, state_lost, overdue, rule_error, limit]}
+        message: {type: string}
+    CursorLine:
+      type: object
+      required: [cursor]
+      properties:
+        cursor: {type: string}
+        complete: {type: boolean}
+    Monitor:
+      type: object
+      required: [entity, key, status, host, holders, witnesses, hops, events, rules_version, waiting_for, verdicts]
+      properties:
+        entity: {type: string}
+        key: {type: string}
+        status: {type: string, enum: [live, pending, inconclusive, ended]}
+        host: {type: string, description: Where the monitor last ran.}
+        holders: {$ref: "#/components/schemas/Names"}
+        witnesses: {$ref: "#/components/schemas/Names"}
+        hops: {$ref: "#/components/schemas/Count"}
+        events: {$ref: "#/components/schemas/Count"}
+        rules_version: {$ref: "#/components/schemas/Count"}
+        waiting_for: {type: array, items: {$ref: "#/components/schemas/EventID"}}
+        verdicts: {type: array, items: {$ref: "#/components/schemas/Verdict"}}
+    Trace:
+      type: object
+      required: [events, unreachable]
+      properties:
+        events:
+          type: array
+          description: One entry for each arrival, repeats included.
+          items:
+            type: object
+            required: [node, at, event]
+            properties:
+              node: {type: string}
+              at: {type: string, format: date-time, description: By that node's clock.}
+              event: {$ref: "#/components/schemas/Event"}
+        unreachable: {$ref: "#/components/schemas/Names"}
+        truncated: {$ref: "#/components/schemas/Names"}
+    RulesStatus:
+      type: object
+      required: [version, rules, unreachable]
+      properties:
+        version: {$ref: "#/components/schemas/Count"}
+        unreachable: {$ref: "#/components/schemas/Names"}
+        rules:
+          type: array
+          items:
+            type: object
+            required: [entity, rule, kind, triggers, seen, unseen_types, satisfied, violated, inconclusive]
+            properties:
+              entity: {type: string}
+              rule: {type: string}
+              kind: {type: string, enum: [require, forbid, expect, never]}
+              triggers: {$ref: "#/components/schemas/Names"}
+              seen: {type: boolean, description: An event with one of the trigger's types has arrived.}
+              unseen_types: {$ref: "#/components/schemas/Names"}
+              satisfied: {$ref: "#/components/schemas/Count"}
+              violated: {$ref: "#/components/schemas/Count"}
+              inconclusive: {$ref: "#/components/schemas/Count"}
+    Cluster:
+      type: object
+      required: [id, self, version, ready, leader, voters, nodes, shards, under_replicated, shards_unavailable, shards_lost, epochs, rules_version]
+      properties:
+        id: {type: string}
+        self: {type: string, description: The node that answered.}
+        version: {type: string}
+        ready: {type: boolean}
+        leader: {type: string, description: Empty while this node hears from none.}
+        voters: {$ref: "#/components/schemas/Names"}
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [id, state, addr, voter, holds_shards, homes, seats]
+            properties:
+              id: {type: string}
+              state: {$ref: "#/components/schemas/NodeState"}
+              addr: {type: string}
+              voter: {type: boolean}
+              holds_shards: {type: boolean}
+              homes: {$ref: "#/components/schemas/Count"}
+              seats: {$ref: "#/components/schemas/Count"}
+        shards: {$ref: "#/components/schemas/Count"}
+        under_replicated: {$ref: "#/components/schemas/Count"}
+        shards_unavailable: {$ref: "#/components/schemas/Count"}
+        shards_lost: {$ref: "#/components/schemas/Count"}
+        epochs: {$ref: "#/components/schemas/Count"}
+        rules_version: {$ref: "#/components/schemas/Count"}
+        problem: {type: string, description: "What is wrong, in plain words. Absent if all is well."}
+    ClusterStats:
+      type: object
+      required: [nodes]
+      properties:
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [id, state, reachable]
+            properties:
+              id: {type: string}
+              state: {$ref: "#/components/schemas/NodeState"}
+              reachable: {type: boolean}
+              stats: {$ref: "#/components/schemas/Stats"}
+    Stats:
+      type: object
+      description: One node's counters since it started, and its gauges.
+      properties:
+        events_acked: {$ref: "#/components/schemas/Count"}
+        events_retried: {$ref: "#/components/schemas/Count"}
+        events_dropped: {$ref: "#/components/schemas/Count"}
+        conflicts: {$ref: "#/components/schemas/Count"}
+        events_waiting: {$ref: "#/components/schemas/Count"}
+        keys_in_flight: {$ref: "#/components/schemas/Count"}
+        resident: {$ref: "#/components/schemas/Count"}
+        births: {$ref: "#/components/schemas/Count"}
+        hops: {$ref: "#/components/schemas/Count"}
+        direct_hops: {$ref: "#/components/schemas/Count"}
+        hops_from: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
+        refolds: {$ref: "#/components/schemas/Count"}
+        commits: {$ref: "#/components/schemas/Count"}
+        homes: {$ref: "#/components/schemas/Count"}
+        seats: {$ref: "#/components/schemas/Count"}
+        subscribers: {$ref: "#/components/schemas/Count"}
+        bad_messages: {$ref: "#/components/schemas/Count"}
+        peer_sent_bytes: {$ref: "#/components/schemas/Count"}
+        peers: {$ref: "#/components/schemas/Count"}
+        syncs: {$ref: "#/components/schemas/Count"}
+        sync_seconds: {type: number}
+        verdicts:
+          type: array
+          items:
+            type: object
+            required: [entity, rule, satisfied, violated, inconclusive]
+            properties:
+              entity: {type: string}
+              rule: {type: string}
+              satisfied: {$ref: "#/components/schemas/Count"}
+              violated: {$ref: "#/components/schemas/Count"}
+              inconclusive: {$ref: "#/components/schemas/Count"}
+    Error:
+      type: object
+      required: [code, error]
+      properties:
+        code:
+          type: string
+          enum: [bad_request, bad_event, unknown_entity, bad_rules, bad_cursor, unauthorized, forbidden, not_found,
+            method_not_allowed, cursor_gone, too_large, busy, not_ready, unavailable]
+        error: {type: string, description: The cause in plain words.}
+        line: {type: integer, description: "The first bad line of the body, from 1."}
+        mistakes:
+          type: array
+          description: Everything that is wrong with a rules file.
+          items:
+            type: object
+            required: [line, column, message]
+            properties:
+              line: {type: integer}
+              column: {type: integer}
+              rule: {type: string}
+              message: {type: string}
+              hint: {type: string}
