@@ -30,8 +30,7 @@ const (
 	Filter
 	// Drops holds the number of events dropped since the client's last such
 	// frame. It is a stream's only source for the drop metric: notices with
-	// Dropped set are not counted again. The node acknowledges it at once, so
-	// a count of zero serves as a ping.
+	// Dropped set are not counted again. The node acknowledges it at once.
 	Drops
 	// Answers holds answers back to back: see AnswerWriter.
 	Answers

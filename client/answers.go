@@ -1,0 +1,154 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+
+	"rove.example/rove/internal/stream"
+)
+
+// answered is an item that has left the window.
+type answered struct {
+	*item
+	result stream.Result
+	cause  string
+}
+
+// settleAtOnce bounds how many items are finished under the client's lock, for which Emit may be waiting.
+const settleAtOnce = 32
+
+// readAnswers runs until the stream fails.
+func (l *link) readAnswers() error {
+	var (
+		payload []byte
+		answers []stream.Answer
+		done    []answered
+	)
+	for {
+		kind, frame, err := stream.ReadFrame(l.conn.Reader, payload)
+		if err != nil {
+			return fmt.Errorf("read answers: %w", err)
+		}
+		if payload = frame; kind == stream.Goodbye {
+			return fmt.Errorf("it ended the stream: %q", payload)
+		} else if kind != stream.Answers {
+			return fmt.Errorf("it sent a frame of kind %d", kind)
+		}
+		if answers, err = stream.ReadAnswers(answers[:0], payload); err != nil {
+			return fmt.Errorf("read answers: %w", err)
+		}
+		done, err = l.match(answers, done[:0])
+		for some := range slices.Chunk(done, settleAtOnce) {
+			l.sender.settle(some)
+		}
+		if err != nil {
+			return err
+		}
+		l.settled(done)
+		if clear(done); cap(done) > 1024 {
+			done = nil
+		}
+	}
+}
+
+// match takes the answered items out of the window, and appends to done those that need no resending.
+func (l *link) match(answers []stream.Answer, done []answered) ([]answered, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, a := range answers {
+		for number := a.First; number < a.First+a.Count; number++ {
+			i := number - l.base
+			if i >= uint64(len(l.sent)) || l.sent[i] == nil {
+				return done, fmt.Errorf("it answered item %d, which is not awaited", number)
+			}
+			it := l.sent[i]
+			l.sent[i] = nil
+			l.inFlight--
+			if a.Result == stream.Retry || it.isReport() && a.Result != stream.Acked {
+				l.later.push(it)
+				l.retried++
+				continue
+			}
+			done = append(done, answered{it, a.Result, a.Cause})
+			if it.kind != itemCount { // even a node that is cut off takes a count
+				l.heard, l.progressed, l.fruitful = true, true, true
+			}
+		}
+	}
+	gone := 0
+	for gone < len(l.sent) && l.sent[gone] == nil {
+		gone++
+	}
+	if l.base += uint64(gone); gone == len(l.sent) && cap(l.sent) <= 1024 {
+		l.sent = l.sent[:0]
+	} else {
+		l.sent = l.sent[gone:]
+	}
+	return done, nil
+}
+
+// settled wakes the writer if the answers gave it something to do.
+func (l *link) settled(done []answered) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	wake := l.waiting
+	for _, a := range done {
+		if a.item != nil && a.kind == itemCount {
+			l.counting = false
+		}
+		wake = wake || a.result == stream.Refused
+	}
+	if wake {
+		l.sender.wake.Reset(0)
+	}
+}
+
+// settle runs the hooks for answered items, and then finishes them. It leaves only the reports in done.
+func (c *Client) settle(done []answered) {
+	for i, a := range done {
+		if a.isReport() {
+			continue
+		}
+		c.announce(a)
+		if a.result == stream.Refused {
+			c.giveUp(a.item, true)
+			done[i].item = nil
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i, a := range done {
+		switch {
+		case a.item == nil:
+		case a.kind == itemCount:
+			c.drops.reported.dropped = a.order
+		case a.kind == itemFilter:
+			c.drops.reported.filtered = a.order
+		default:
+			if a.kind == itemEvent && a.result == stream.Acked {
+				c.stats.Acked++
+			} else if a.kind == itemEvent {
+				c.stats.Conflicts++
+			}
+			c.unbuffer(a.item)
+			c.finish(a.item)
+			done[i].item = nil
+		}
+	}
+	c.endFlushes()
+}
+
+// announce tells the hooks how an event or a notice ended.
+func (c *Client) announce(a answered) {
+	switch {
+	case a.result == stream.Acked && c.options.OnAck != nil:
+		e := (&item{data: slices.Clone(a.data)}).event()
+		c.options.OnAck(Ack{Entity: e.Entity, Key: e.Key, Type: e.Type, ID: e.ID, After: e.After, Resumes: e.Resumes, Dropped: e.Dropped})
+	case a.result != stream.Acked && a.kind == itemEvent:
+		if a.result == stream.Conflict {
+			a.cause = "its identity was used with other content"
+		}
+		e := a.event()
+		c.report(fmt.Errorf("%w: %.100q of %.100q %.100q: %s", ErrRefused, e.Type, e.Entity, e.Key, a.cause))
+	}
+}

@@ -1,0 +1,154 @@
+package client
+
+import (
+	"encoding/binary"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"rove.example/rove/internal/codec"
+)
+
+// Attr is one attribute of an event. The zero Attr is left out.
+type Attr struct {
+	name, text string
+	number     uint64
+	kind       attrKind
+}
+
+type attrKind uint8
+
+const (
+	kindNone attrKind = iota
+	kindString
+	kindInt
+	kindUint
+	kindFloat
+	kindJSON
+	kindObject
+)
+
+// String returns a text attribute. Bytes that are not UTF-8 become U+FFFD.
+func String(name, value string) Attr { return Attr{name: name, text: value, kind: kindString} }
+
+// Int returns an integer attribute.
+func Int[T ~int | ~int8 | ~int16 | ~int32 | ~int64](name string, value T) Attr {
+	return Attr{name: name, number: uint64(value), kind: kindInt}
+}
+
+// Uint returns an unsigned integer attribute.
+func Uint[T ~uint | ~uint8 | ~uint16 | ~uint32 | ~uint64](name string, value T) Attr {
+	return Attr{name: name, number: uint64(value), kind: kindUint}
+}
+
+// Float returns a number attribute. NaN and the infinities, which JSON lacks, become null.
+func Float(name string, value float64) Attr {
+	if math.IsNaN(value) || math.IsInf(value, 0) {
+		return Attr{name: name, text: "null", kind: kindJSON}
+	}
+	return Attr{name: name, number: math.Float64bits(value), kind: kindFloat}
+}
+
+// Bool returns a truth-valued attribute.
+func Bool(name string, value bool) Attr {
+	return Attr{name: name, text: strconv.FormatBool(value), kind: kindJSON}
+}
+
+// Time returns a text attribute that holds a time, in UTC and in RFC 3339's form.
+func Time(name string, value time.Time) Attr {
+	return String(name, value.UTC().Format(time.RFC3339Nano))
+}
+
+// JSON returns an attribute whose value is already JSON. The node checks it, and refuses the event if it is not.
+func JSON(name string, value []byte) Attr {
+	return Attr{name: name, text: codec.View(value), kind: kindJSON}
+}
+
+// Object stands for all the members of a JSON object. The node checks it, and refuses the event if it is not one.
+func Object(object []byte) Attr { return Attr{text: codec.View(object), kind: kindObject} }
+
+const jsonSpace = " \t\r\n"
+
+// appendAttrs appends a JSON object, or nothing if it would be empty.
+func appendAttrs(b []byte, attrs []Attr) []byte {
+	separator := byte('{')
+	for i := range attrs {
+		switch a := &attrs[i]; a.kind {
+		case kindNone:
+			continue
+		case kindObject:
+			text := strings.Trim(a.text, jsonSpace)
+			if text == "" {
+				continue
+			}
+			if text[0] != '{' || text[len(text)-1] != '}' {
+				return append(b, text...) // for the node to refuse, with its own words
+			}
+			if text = strings.Trim(text[1:len(text)-1], jsonSpace); text == "" {
+				continue
+			}
+			b = append(append(b, separator), text...)
+		default:
+			b = a.appendValue(append(appendString(append(b, separator), a.name), ':'))
+		}
+		separator = ','
+	}
+	if separator == ',' {
+		b = append(b, '}')
+	}
+	return b
+}
+
+func (a *Attr) appendValue(b []byte) []byte {
+	switch a.kind {
+	case kindString:
+		return appendString(b, a.text)
+	case kindInt:
+		return strconv.AppendInt(b, int64(a.number), 10)
+	case kindUint:
+		return strconv.AppendUint(b, a.number, 10)
+	case kindFloat:
+		return strconv.AppendFloat(b, math.Float64frombits(a.number), 'g', -1, 64)
+	default:
+		return append(b, a.text...)
+	}
+}
+
+func appendString(b []byte, s string) []byte {
+	const hex = "0123456789abcdef"
+	b = append(b, '"')
+	for {
+		n := plainPrefix(s)
+		b = append(b, s[:n]...)
+		if n == len(s) {
+			return append(b, '"')
+		}
+		r, size := utf8.DecodeRuneInString(s[n:])
+		switch s = s[n+size:]; {
+		case r == '"' || r == '\\':
+			b = append(b, '\\', byte(r))
+		case r < ' ':
+			b = append(b, '\\', 'u', '0', '0', hex[r>>4], hex[r&15])
+		default:
+			b = utf8.AppendRune(b, r)
+		}
+	}
+}
+
+// plainPrefix counts the leading bytes that are ASCII and need no escape, eight at a time while it can.
+func plainPrefix(s string) int {
+	const ones, highs = 0x0101010101010101, 0x8080808080808080
+	b, n := codec.Unview(s), 0
+	for ; n+8 <= len(b); n += 8 {
+		w := binary.LittleEndian.Uint64(b[n:])
+		if (w|(w-' '*ones)|((w^'"'*ones)-ones)|((w^'\\'*ones)-ones))&highs != 0 {
+			break
+		}
+	}
+	for n < len(b) && b[n] >= ' ' && b[n] < utf8.RuneSelf && b[n] != '"' && b[n] != '\\' {
+		n++
+	}
+	return n
+}

@@ -1,0 +1,112 @@
+package client
+
+import (
+	"sync"
+	"time"
+
+	"rove.example/rove/internal/codec"
+	"rove.example/rove/internal/event"
+	"rove.example/rove/internal/stream"
+)
+
+// item is one thing to send until it is answered.
+type item struct {
+	next   *item
+	data   []byte    // an encoded event or notice, or a report's whole frame
+	key    *keyState // held in the table until the item is finished; nil for joins and reports
+	order  uint64    // the count of events emitted, up to this one
+	born   time.Duration
+	sentAt time.Duration // when it was first sent on the current link, or 0
+	kind   itemKind
+}
+
+type itemKind uint8
+
+const (
+	itemEvent  itemKind = iota
+	itemNotice          // names a dropped event
+	itemCount           // reports how many events were dropped
+	itemFilter          // reports the keys of drops that have no notice
+)
+
+const (
+	itemOverhead = 80 // the size of an item without its data
+	sizeStep     = 64
+)
+
+// itemPools holds spare items by size, for all clients, so that an idle client keeps none.
+var itemPools [64]sync.Pool
+
+// newItem returns an item with room for size bytes.
+func newItem(size int) *item {
+	class := (size + sizeStep - 1) / sizeStep
+	if class < len(itemPools) {
+		if it, ok := itemPools[class].Get().(*item); ok {
+			return it
+		}
+	}
+	return &item{data: make([]byte, 0, class*sizeStep)}
+}
+
+func (it *item) recycle() {
+	if class := cap(it.data) / sizeStep; class < len(itemPools) {
+		*it = item{data: it.data[:0]}
+		itemPools[class].Put(it)
+	}
+}
+
+func (it *item) cost() int { return itemOverhead + cap(it.data) }
+
+func (it *item) isReport() bool { return it.kind >= itemCount }
+
+// event decodes an event or notice. The result aliases the item.
+func (it *item) event() (e event.Event) {
+	r := codec.NewReader(it.data)
+	stream.ReadEvent(&r, &e, nil)
+	return e
+}
+
+// queue is a list of items, first in, first out.
+type queue struct{ head, tail *item }
+
+func (q *queue) empty() bool { return q.head == nil }
+
+func (q *queue) push(it *item) { q.append(queue{it, it}) }
+
+func (q *queue) append(other queue) {
+	switch {
+	case other.empty():
+	case q.empty():
+		*q = other
+	default:
+		q.tail.next, q.tail = other.head, other.tail
+	}
+}
+
+// pop returns nil if the queue is empty.
+func (q *queue) pop() *item {
+	it := q.head
+	if it == nil {
+		return nil
+	}
+	if q.head, it.next = it.next, nil; q.head == nil {
+		q.tail = nil
+	}
+	return it
+}
+
+// take empties the queue and returns what it held.
+func (q *queue) take() queue {
+	all := *q
+	*q = queue{}
+	return all
+}
+
+// buffers holds scratch space for encoding attributes and batches.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func recycleBuffer(b *[]byte) {
+	if cap(*b) <= 1<<20 {
+		buffers.Put(b)
+	}
+}

@@ -1,0 +1,257 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"rove.example/rove/internal/stream"
+)
+
+const (
+	// tick is how often a link that has work checks on its node, and resends what the node asked for again.
+	tick = 250 * time.Millisecond
+	// batchBytes is the size at which a batch is written without waiting for the rest.
+	batchBytes = 128 << 10
+)
+
+var (
+	errSilent    = errors.New("it has stopped acknowledging events")
+	errReturning = errors.New("the first node is back")
+)
+
+// link is one stream to a node. The sender's goroutine writes, another reads
+// answers, and while anything is unanswered a timer watches for a stall.
+type link struct {
+	sender *sender
+	conn   *stream.Conn
+	index  int // of the node
+	ctx    context.Context
+	end    context.CancelCauseFunc
+	tasks  sync.WaitGroup
+
+	mu       sync.Mutex
+	sent     []*item // by number, from base; nil once answered
+	base     uint64
+	inFlight int
+	later    queue  // answered with Retry
+	retried  uint64 // how many those were, since the last tick's resending
+	due      bool   // a tick has passed: time to send later, and the drop filter
+	waiting  bool   // the writer has more to send, and wants to hear of answers
+	counting bool   // a count of drops is in flight
+	heard    bool   // something was acknowledged since the last batch
+	fruitful bool   // or at any time
+
+	watch      *time.Timer
+	watching   bool
+	progressed bool          // since the last tick
+	stalled    time.Duration // counted in ticks, so that a pause of this process blames no node
+	returnAt   time.Duration
+	first      *stream.Conn // a stream to the first node, once that is back
+}
+
+func newLink(s *sender, conn *stream.Conn, index int) *link {
+	return &link{sender: s, conn: conn, index: index, due: true, returnAt: s.now() + s.returnAfter}
+}
+
+// run sends until the link ends, and leaves what is unanswered in the backlog.
+// It returns a stream to the first node if that is why it ended.
+func (l *link) run(ctx context.Context) (*stream.Conn, error) {
+	s, opened := l.sender, l.sender.now()
+	s.node.Store(l.conn.Node)
+	s.mu.Lock()
+	s.stats.Connects++
+	s.mu.Unlock()
+	l.ctx, l.end = context.WithCancelCause(ctx)
+	context.AfterFunc(l.ctx, func() { _ = l.conn.SetDeadline(time.Unix(1, 0)) })
+	l.tasks.Go(func() { l.end(l.readAnswers()) })
+	for l.ctx.Err() == nil {
+		if err := l.write(); err != nil {
+			l.end(err)
+			break
+		}
+		select {
+		case <-s.wake.C:
+		case <-l.ctx.Done():
+		}
+	}
+	l.mu.Lock() // a tick that is under way ends first, and later ones do nothing
+	if l.watch != nil {
+		l.watch.Stop()
+	}
+	l.mu.Unlock()
+	l.tasks.Wait()
+	l.conn.Close()
+	l.requeue()
+	if l.fruitful {
+		s.patience = minPatience
+	}
+	if l.index == 0 && s.now()-opened > maxReturn {
+		s.returnAfter = minReturn
+	} else if l.first != nil {
+		s.returnAfter = min(2*s.returnAfter, maxReturn)
+	}
+	return l.first, context.Cause(l.ctx)
+}
+
+func (l *link) requeue() {
+	s, again := l.sender, queue{}
+	for _, it := range l.sent {
+		if it != nil {
+			again.push(it)
+		}
+	}
+	again.append(l.later)
+	again.append(s.backlog.take())
+	for it := again.pop(); it != nil; it = again.pop() {
+		if it.sentAt = 0; it.kind != itemCount { // a count is made afresh
+			s.backlog.push(it)
+		}
+	}
+	s.mu.Lock()
+	s.stats.Resent += uint64(l.inFlight) + l.retried
+	s.mu.Unlock()
+}
+
+// write sends all that the window has room for.
+func (l *link) write() error {
+	unreported := l.sender.collect()
+	buffer := buffers.Get().(*[]byte)
+	defer recycleBuffer(buffer)
+	for {
+		if *buffer = l.batch((*buffer)[:0], unreported); len(*buffer) == 0 {
+			return nil
+		}
+		if _, err := l.conn.Write(*buffer); err != nil || len(*buffer) < batchBytes {
+			return err
+		}
+	}
+}
+
+// batch moves items from the backlog into the window, and appends their frames to b.
+func (l *link) batch(b []byte, unreported bool) []byte {
+	s, now := l.sender, l.sender.now()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.addExtras(unreported)
+	frame := -1 // where the open Events frame starts
+	for len(b) < batchBytes && l.inFlight < s.options.Window && !s.backlog.empty() {
+		it := s.backlog.pop()
+		if s.expire(it, now) {
+			continue
+		}
+		if it.isReport() {
+			b, frame = append(b, it.data...), -1
+		} else {
+			if frame < 0 {
+				frame, b = len(b), stream.Begin(b, stream.Events)
+			}
+			b = append(b, it.data...)
+			stream.End(b[frame:])
+		}
+		if it.sentAt == 0 {
+			it.sentAt = now
+		}
+		l.sent = append(l.sent, it)
+		l.inFlight++
+	}
+	l.waiting = unreported || !s.backlog.empty()
+	if !l.watching && (l.inFlight > 0 || l.waiting) {
+		l.watching, l.progressed, l.stalled = true, false, 0
+		if l.watch == nil {
+			l.watch = time.AfterFunc(tick, l.check)
+		} else {
+			l.watch.Reset(tick)
+		}
+	}
+	return b
+}
+
+// addExtras puts reports and retries at the front of the backlog. The caller holds mu.
+func (l *link) addExtras(unreported bool) {
+	s, extras := l.sender, queue{}
+	// A count that waits in a frozen node's socket would be counted twice once
+	// it is resent, so it goes only to a node that has just shown life.
+	alive := l.heard || l.inFlight == 0 && s.backlog.empty() && l.later.empty()
+	if unreported && alive && !l.counting && l.inFlight < s.options.Window {
+		if it := s.takeCount(); it != nil {
+			extras.push(it)
+			l.counting = true
+		}
+	}
+	if l.due {
+		if it := s.takeFilter(); it != nil {
+			extras.push(it)
+		}
+		extras.append(l.later.take())
+		s.mu.Lock()
+		s.stats.Resent += l.retried
+		s.mu.Unlock()
+		l.retried = 0
+	}
+	l.heard, l.due = false, false
+	extras.append(s.backlog)
+	s.backlog = extras
+}
+
+// check runs on each tick.
+func (l *link) check() {
+	s, now := l.sender, l.sender.now()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.ctx.Err() != nil {
+		return
+	}
+	if l.index > 0 && now > l.returnAt {
+		l.returnAt = now + s.returnAfter
+		l.tasks.Go(l.tryFirst)
+	}
+	if l.stalled += tick; l.progressed {
+		l.stalled, l.progressed = 0, false
+	}
+	if l.watching = l.inFlight > 0 || l.waiting || !l.later.empty(); !l.watching {
+		return
+	}
+	if l.hopeless(now) {
+		l.end(errSilent)
+		return
+	}
+	if l.due = true; l.waiting || !l.later.empty() {
+		s.wake.Reset(0)
+	}
+	l.watch.Reset(tick)
+}
+
+// hopeless reports whether a new stream would do better. The caller holds mu.
+func (l *link) hopeless(now time.Duration) bool {
+	overdue := func(it *item) bool { return it != nil && now-it.sentAt > answerLimit }
+	if overdue(l.later.head) || slices.ContainsFunc(l.sent, overdue) {
+		return true
+	}
+	if len(l.sender.nodes) == 1 {
+		return false
+	}
+	patience := l.sender.patience
+	if l.fruitful {
+		patience = minPatience
+	}
+	refusing := l.stalled > 0 && !l.later.empty()
+	return l.stalled >= patience || refusing
+}
+
+// tryFirst ends the link if the first node takes streams again.
+func (l *link) tryFirst() {
+	conn, err := l.sender.dial(l.ctx, 0, minPatience)
+	if err != nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.first != nil {
+		l.first.Close()
+	}
+	l.first = conn
+	l.end(errReturning)
+}

@@ -1,0 +1,122 @@
+package client
+
+import (
+	"cmp"
+	"crypto/rand"
+	"crypto/tls"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"strings"
+	"time"
+
+	"rove.example/rove/internal/causal"
+)
+
+// Options configures a client. Zero values mean the defaults.
+type Options struct {
+	// Nodes lists the URLs of nodes' HTTP ports. The client uses the first, which
+	// should be on this machine, and the others only while the first does not
+	// work. The default is the comma-separated list in ROVE_URL.
+	Nodes []string
+	// Name is the service's name, of letters, digits, '.', '_' and '-'. Its first
+	// 20 bytes start the names of the client's sources, for people to read.
+	Name string
+	// Token is the cluster's bearer token. The default is ROVE_TOKEN.
+	Token string
+	// TLS configures https URLs. The default trusts the system's authorities.
+	TLS *tls.Config
+
+	// Linger is how long the first event of a batch waits for others. The default is 300 µs; negative means no wait.
+	Linger time.Duration
+	// BufferBytes bounds the memory of unanswered events. Past it, new events are dropped. The default is 32 MiB.
+	BufferBytes int
+	// DropBytes bounds the memory of the notices that name dropped events.
+	// Past it, only their keys are remembered, in a filter. The default is 8 MiB.
+	DropBytes int
+	// Window is the most events that are sent and not yet answered. The default is 16,384.
+	Window int
+	// Keys is how many keys with nothing unanswered are remembered. A key that
+	// comes back after that keeps its order, under a new source. The default is 32,768.
+	Keys int
+	// GiveUp is the age at which an unacknowledged event is dropped. It must be
+	// well below the cluster's --retain. The default is an hour.
+	GiveUp time.Duration
+	// HeaderBytes bounds a token in a header. The default, 7,000, suits common proxies and about 300 keys.
+	HeaderBytes int
+
+	// OnError hears of drops, refusals, lost context and failed connections. It is
+	// never called from Emit. Hooks may be called concurrently, must return
+	// quickly, and must not call Flush or Close.
+	OnError func(error)
+	// OnAck hears of each event and each drop notice that the cluster has acknowledged.
+	OnAck func(Ack)
+}
+
+// Ack describes what was acknowledged. The hook may keep it.
+type Ack struct {
+	Entity, Key, Type string
+	ID
+	After []ID
+	// Resumes says that the event also follows the key's events from this client's earlier sources.
+	Resumes bool
+	// Dropped says that this was the notice of a dropped event, which has no type.
+	Dropped bool
+}
+
+const (
+	maxName            = 20
+	defaultHeaderBytes = 7000
+)
+
+// complete fills in defaults, checks the options and parses the URLs.
+func (o *Options) complete() ([]*url.URL, error) {
+	o.Token = cmp.Or(o.Token, os.Getenv("ROVE_TOKEN"))
+	o.Linger = max(cmp.Or(o.Linger, 300*time.Microsecond), 0)
+	o.BufferBytes = cmp.Or(o.BufferBytes, 32<<20)
+	o.DropBytes = cmp.Or(o.DropBytes, 8<<20)
+	o.Window = cmp.Or(o.Window, 16<<10)
+	o.Keys = cmp.Or(o.Keys, 32<<10)
+	o.GiveUp = cmp.Or(o.GiveUp, time.Hour)
+	o.HeaderBytes = cmp.Or(o.HeaderBytes, defaultHeaderBytes)
+	switch {
+	case min(o.BufferBytes, o.DropBytes, o.Window, o.Keys) < 0 || o.GiveUp < 0:
+		return nil, errors.New("rove: BufferBytes, DropBytes, Window, Keys and GiveUp must not be negative")
+	case o.HeaderBytes < causal.KeyBudget:
+		return nil, fmt.Errorf("rove: HeaderBytes is %d, and must be at least %d", o.HeaderBytes, causal.KeyBudget)
+	case strings.ContainsFunc(o.Name, unfitForName):
+		return nil, fmt.Errorf("rove: the name %q may hold only letters, digits, '.', '_' and '-'", o.Name)
+	}
+	if len(o.Nodes) == 0 {
+		o.Nodes = strings.Fields(strings.ReplaceAll(os.Getenv("ROVE_URL"), ",", " "))
+	}
+	if len(o.Nodes) == 0 {
+		return nil, errors.New("rove: no nodes: set Options.Nodes or ROVE_URL")
+	}
+	nodes := make([]*url.URL, len(o.Nodes))
+	for i, text := range o.Nodes {
+		node, err := url.Parse(text)
+		if err != nil || node.Hostname() == "" || node.Scheme != "http" && node.Scheme != "https" {
+			return nil, fmt.Errorf("rove: the node %q is not a URL of the form http://HOST:PORT or https://HOST:PORT", text)
+		}
+		nodes[i] = node
+	}
+	return nodes, nil
+}
+
+func unfitForName(r rune) bool {
+	return (r < 'a' || r > 'z') && (r < 'A' || r > 'Z') && (r < '0' || r > '9') && !strings.ContainsRune("._-", r)
+}
+
+// processName adds 48 random bits to a name. It has to differ only from the
+// processes that write to the same key, so that is plenty.
+func processName(name string) string {
+	var random [6]byte
+	rand.Read(random[:])
+	if name != "" {
+		name = name[:min(len(name), maxName)] + "."
+	}
+	return name + base64.RawURLEncoding.EncodeToString(random[:])
+}

@@ -1,0 +1,162 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/url"
+	"time"
+
+	"rove.example/rove/internal/stream"
+)
+
+const (
+	// A node gets minPatience to connect or to acknowledge something. Each
+	// fruitless round of the nodes doubles that, so a slow cluster is still used.
+	minPatience = time.Second
+	// answerLimit is the longest that one item stays on a link. Nodes answer within 4 s.
+	answerLimit = 5 * time.Second
+
+	minPause, maxPause   = 20 * time.Millisecond, time.Second // between fruitless rounds
+	minReturn, maxReturn = 2 * time.Second, time.Minute       // between attempts to go back to the first node
+)
+
+var errTooOld = fmt.Errorf("%w: no node acknowledged them in time", ErrDropped)
+
+// sender is the goroutine that chooses a node and keeps a link to it. It sleeps while there is nothing to send.
+type sender struct {
+	*Client
+	nodes   []*url.URL
+	backlog queue // taken from the client, and not on a link
+
+	// filtered is what reported.filtered becomes once the filter on its way is acknowledged.
+	filtered uint64
+
+	patience    time.Duration
+	returnAfter time.Duration
+}
+
+func newSender(c *Client, nodes []*url.URL) *sender {
+	return &sender{Client: c, nodes: nodes, patience: minPatience, returnAfter: minReturn}
+}
+
+func (s *sender) run(ctx context.Context) {
+	defer s.abandon()
+	var conn *stream.Conn
+	for index, failures := 0, 0; ctx.Err() == nil; {
+		var err error
+		if conn == nil {
+			conn, err = s.dial(ctx, index, s.patience)
+		}
+		if err == nil {
+			l := newLink(s, conn, index)
+			if conn, err = l.run(ctx); l.fruitful {
+				failures = 0
+			}
+		}
+		if conn != nil {
+			index = 0
+			continue
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		s.report(fmt.Errorf("node %s: %w", s.nodes[index].Host, err))
+		index, failures = (index+1)%len(s.nodes), failures+1
+		if failures%len(s.nodes) == 0 {
+			s.rest(ctx, failures/len(s.nodes))
+		}
+		if s.awaitWork(ctx) {
+			index, failures = 0, 0
+		}
+	}
+	if conn != nil {
+		conn.Close()
+	}
+}
+
+func (s *sender) dial(ctx context.Context, index int, patience time.Duration) (*stream.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return stream.Dial(ctx, s.nodes[index], s.options.Token, s.options.TLS)
+}
+
+// rest follows the given number of fruitless rounds of all the nodes.
+func (s *sender) rest(ctx context.Context, rounds int) {
+	s.patience = min(2*s.patience, answerLimit)
+	pause := min(minPause<<min(rounds-1, 10), maxPause)
+	select {
+	case <-time.After(pause/2 + rand.N(pause/2)):
+	case <-ctx.Done():
+	}
+	s.collect()
+	all, now := s.backlog.take(), s.now()
+	for it := all.pop(); it != nil; it = all.pop() {
+		if !s.expire(it, now) {
+			s.backlog.push(it)
+		}
+	}
+}
+
+// awaitWork returns once there is something to send, and reports whether it had to wait.
+func (s *sender) awaitWork(ctx context.Context) (waited bool) {
+	for !s.collect() && s.backlog.empty() {
+		select {
+		case <-s.wake.C:
+			waited = true
+		case <-ctx.Done():
+			return waited
+		}
+	}
+	return waited
+}
+
+// collect moves the client's queue to the backlog, and reports whether some drops are not yet reported.
+func (s *sender) collect() (unreported bool) {
+	s.mu.Lock()
+	s.backlog.append(s.queue.take())
+	problem := s.problem
+	s.armed, s.problem = false, nil
+	unreported = !s.drops.reported.cover(s.dropCounts())
+	s.mu.Unlock()
+	s.report(problem)
+	return unreported
+}
+
+// expire drops the item if it is an event that is too old to send.
+func (s *sender) expire(it *item, now time.Duration) bool {
+	if it.kind != itemEvent || now-it.born <= s.options.GiveUp {
+		return false
+	}
+	s.giveUp(it, false)
+	s.mu.Lock()
+	s.problem = errTooOld
+	s.mu.Unlock()
+	s.wake.Reset(0)
+	return true
+}
+
+// takeFilter returns an item for the drop filter, unless that is empty or an earlier one is on its way.
+// The item's order is the number of drops that it accounts for.
+func (s *sender) takeFilter() *item {
+	s.mu.Lock()
+	filter := s.drops.filter
+	if filter == nil || s.filtered > s.drops.reported.filtered {
+		s.mu.Unlock()
+		return nil
+	}
+	s.drops.filter, s.filtered = nil, s.stats.Filtered
+	s.mu.Unlock()
+	return &item{kind: itemFilter, order: s.filtered, data: stream.AppendFrame(nil, stream.Filter, filter)}
+}
+
+// takeCount returns an item for the drops that no node has counted, if there are any.
+func (s *sender) takeCount() *item {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	count := s.stats.Dropped - s.drops.reported.dropped
+	if count == 0 {
+		return nil
+	}
+	return &item{kind: itemCount, order: s.stats.Dropped, data: stream.AppendNumber(nil, stream.Drops, count)}
+}
