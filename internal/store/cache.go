@@ -1,0 +1,226 @@
+package store
+
+import (
+	"slices"
+	"strings"
+
+	"rove.example/rove/internal/disk"
+)
+
+// table is what memory holds about one space.
+type table struct {
+	ids    []entryID // its cached entries; the first sorted are in key order
+	sorted int
+	// limit is above all its keys that only Pebble has. "" says that there are none.
+	limit string
+	// cleared says that the next checkpoint must delete what Pebble has of it.
+	cleared bool
+	// read says that Get is used on it, so its entries are worth keeping.
+	read bool
+}
+
+// lateWrite is a value that was put while its entry was frozen.
+type lateWrite struct {
+	id    entryID
+	value []byte
+}
+
+// cache holds every entry that Pebble lacks, and some that it has.
+//
+// A checkpoint freezes it. Writes to existing entries then go to late, and
+// entries are not reused, until the checkpoint has ended and thaw has caught up.
+type cache struct {
+	slab   slab
+	index  index
+	tables []table
+	inUse  bitset // a bit for each entry in the index
+	free   []entryID
+	bytes  int
+	writes uint64
+
+	frozen  bool
+	late    []lateWrite
+	retired []entryID // removed while frozen
+}
+
+func newCache() *cache { return &cache{index: index{slots: make([]uint64, 1024)}} }
+
+// clock orders entries by their last write. It may wrap.
+func (c *cache) clock() uint32 { return uint32(c.writes >> 4) }
+
+func (c *cache) table(space disk.Space) *table {
+	if missing := int(space) + 1 - len(c.tables); missing > 0 {
+		c.tables = append(c.tables, make([]table, missing)...)
+	}
+	return &c.tables[space]
+}
+
+func (c *cache) find(space disk.Space, key string, hash uint64) entryID {
+	x := &c.index
+	for i := x.home(uint32(hash)); x.slots[i] != 0; i = x.next(i) {
+		if slot := x.slots[i]; uint32(slot>>32) == uint32(hash) {
+			if id := entryID(slot); c.slab.at(id).space == space && c.slab.key(id) == key {
+				return id
+			}
+		}
+	}
+	return 0
+}
+
+func (c *cache) value(id entryID) []byte {
+	e := c.slab.at(id)
+	if e.late != 0 {
+		return c.late[e.late-1].value
+	}
+	return e.value
+}
+
+// add caches a key that is not cached yet.
+func (c *cache) add(space disk.Space, key string, hash uint64, value []byte) *entry {
+	if len(c.free) == 0 {
+		c.grow()
+	}
+	id := c.free[len(c.free)-1]
+	c.free = c.free[:len(c.free)-1]
+	e := c.slab.at(id)
+	*e = entry{value: value, hash: uint32(hash), written: c.clock(), space: space, keyLen: uint8(min(len(key), inlineKey+1))}
+	if len(key) <= inlineKey {
+		copy(e.key[:], key)
+	} else {
+		chunk := &c.slab[id/chunkEntries]
+		if chunk.long == nil {
+			chunk.long = new([chunkEntries]string)
+		}
+		chunk.long[id%chunkEntries] = strings.Clone(key)
+	}
+	c.index.add(e.hash, id)
+	c.inUse.add(id)
+	c.bytes += c.slab.size(id)
+	t := c.table(space)
+	t.ids = append(t.ids, id)
+	return e
+}
+
+func (c *cache) grow() {
+	first := entryID(len(c.slab) * chunkEntries)
+	c.slab = append(c.slab, chunk{entries: new([chunkEntries]entry)})
+	c.inUse = append(c.inUse, make([]uint64, chunkEntries/64)...)
+	for id := first + chunkEntries - 1; id >= max(first, 1); id-- {
+		c.free = append(c.free, id)
+	}
+}
+
+// set gives a cached entry a new value.
+func (c *cache) set(id entryID, value []byte) {
+	switch e := c.slab.at(id); {
+	case e.late != 0:
+		w := &c.late[e.late-1]
+		c.bytes += cap(value) - cap(w.value)
+		w.value = value
+	case c.frozen:
+		c.late = append(c.late, lateWrite{id, value})
+		e.late = uint32(len(c.late))
+		c.bytes += cap(value) - cap(e.value)
+	default:
+		c.bytes += cap(value) - cap(e.value)
+		e.value, e.written, e.clean = value, c.clock(), false
+	}
+}
+
+// unlink takes an entry out of the index. The caller takes it off its table's list.
+func (c *cache) unlink(id entryID) {
+	e := c.slab.at(id)
+	c.bytes -= c.slab.size(id) - cap(e.value) + cap(c.value(id))
+	c.index.remove(e.hash, id)
+	c.inUse.remove(id)
+}
+
+func (c *cache) release(id entryID) {
+	e := c.slab.at(id)
+	if e.keyLen > inlineKey {
+		c.slab[id/chunkEntries].long[id%chunkEntries] = ""
+	}
+	e.value = nil
+	c.free = append(c.free, id)
+}
+
+func (c *cache) clear(space disk.Space) {
+	t := c.table(space)
+	for _, id := range t.ids {
+		c.unlink(id)
+		if c.frozen || c.slab.at(id).late != 0 {
+			c.retired = append(c.retired, id)
+		} else {
+			c.release(id)
+		}
+	}
+	// A running checkpoint may be moving some of these entries into Pebble.
+	t.cleared = t.cleared || t.limit != "" || c.frozen && len(t.ids) > 0
+	t.ids, t.sorted, t.limit = nil, 0, ""
+}
+
+// evict drops entries that a finished checkpoint has moved into Pebble, unless they changed since.
+func (c *cache) evict(s spill) {
+	t := c.table(s.space)
+	if t.cleared {
+		return
+	}
+	t.limit = max(t.limit, s.limit)
+	for _, id := range s.ids {
+		if c.slab.at(id).late == 0 {
+			c.unlink(id)
+			c.release(id)
+		}
+	}
+	kept, sorted := t.ids[:0], 0
+	for i, id := range t.ids {
+		if c.inUse.has(id) {
+			kept = append(kept, id)
+			if i < t.sorted {
+				sorted++
+			}
+		}
+	}
+	if cap(kept) > 64+4*len(kept) {
+		kept = slices.Clone(kept)
+	}
+	t.ids, t.sorted = kept, sorted
+}
+
+// thaw applies up to n of the changes that waited for a checkpoint, and reports whether none is left.
+func (c *cache) thaw(n int) bool {
+	c.frozen = false
+	for ; n > 0 && len(c.late) > 0; n-- {
+		w := &c.late[len(c.late)-1]
+		e := c.slab.at(w.id)
+		e.value, e.written, e.clean, e.late = w.value, c.clock(), false, 0
+		w.value = nil
+		c.late = c.late[:len(c.late)-1]
+	}
+	for ; n > 0 && len(c.retired) > 0; n-- {
+		c.release(c.retired[len(c.retired)-1])
+		c.retired = c.retired[:len(c.retired)-1]
+	}
+	return n > 0
+}
+
+// ordered returns a table's cached entries from a key on, in order. It sorts only
+// those added since the last call, and merges them in from the back.
+func (c *cache) ordered(t *table, from string) []entryID {
+	search := func(ids []entryID, key string) int {
+		i, _ := slices.BinarySearchFunc(ids, key, func(id entryID, key string) int { return strings.Compare(c.slab.key(id), key) })
+		return i
+	}
+	if t.sorted < len(t.ids) {
+		added := append(make([]entryID, 0, 32), t.ids[t.sorted:]...)
+		slices.SortFunc(added, func(a, b entryID) int { return strings.Compare(c.slab.key(a), c.slab.key(b)) })
+		end := t.sorted
+		for i, id := range slices.Backward(added) {
+			at := search(t.ids[:end], c.slab.key(id))
+			copy(t.ids[at+i+1:], t.ids[at:end])
+			t.ids[at+i], end = id, at
+		}
+		t.sorted = len(t.ids)
+	}
+	return t.ids[search(t.ids, from):]
+}

@@ -1,0 +1,142 @@
+package store
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// keepPercent of the cache stays filled after a checkpoint.
+	keepPercent = 70
+	// The caller's share of a checkpoint is done in steps of about tidyEntries,
+	// one at each call of WantsCheckpoint and one every writesPerTidy writes.
+	tidyEntries   = 256
+	writesPerTidy = 32
+)
+
+// checkpoints is the part of a Store that schedules checkpoints. One goes through
+// three stages: saving, on another goroutine; evicting what it moved into Pebble;
+// and thawing the cache.
+type checkpoints struct {
+	last    marker
+	changed bool // since the last one began
+	age     *time.Timer
+	aged    atomic.Bool
+	scans   int // calls of Scan under way
+
+	busy   bool
+	saving chan saved // set during the first stage
+	spills []spill    // still to be evicted
+
+	finished   atomic.Uint64
+	cacheBytes atomic.Int64
+}
+
+// saved is the outcome of a checkpoint's first stage.
+type saved struct {
+	marker marker
+	spills []spill
+}
+
+func (s *Store) resetAge() {
+	if s.age == nil {
+		s.age = time.AfterFunc(s.opts.CheckpointAge, func() { s.aged.Store(true) })
+	}
+	s.age.Reset(s.opts.CheckpointAge)
+	s.aged.Store(false)
+}
+
+// WantsCheckpoint reports whether a checkpoint is due: the cache is full, the
+// journal is long, or changes are old. It is cheap, and should be called often,
+// since it also does a small step of tidying up after the last one.
+func (s *Store) WantsCheckpoint() bool {
+	s.tidy()
+	s.cacheBytes.Store(int64(s.cache.bytes))
+	if s.busy || s.health.err() != nil {
+		return false
+	}
+	return s.cache.bytes >= s.opts.CacheBytes ||
+		s.changed && (s.aged.Load() || s.journal.head.Load()-s.last.replayFrom.address >= s.opts.JournalBytes)
+}
+
+// Checkpoint begins saving the tables as they are now, in the background. They
+// must reflect every record journaled so far. It does nothing while an earlier
+// checkpoint is being saved.
+func (s *Store) Checkpoint() {
+	for s.tidy(); s.busy && s.saving == nil; {
+		s.tidy()
+	}
+	if s.busy || !s.journal.running || s.health.err() != nil {
+		return
+	}
+	s.busy, s.changed = true, false
+	s.resetAge()
+	snap, mark, previous := s.cache.freeze(), s.journal.mark(), s.last
+	done := make(chan saved, 1)
+	s.saving = done
+	go func() {
+		result, err := s.save(snap, mark, previous)
+		if err != nil {
+			s.health.fail(fmt.Errorf("write a checkpoint: %w", err))
+		}
+		done <- result
+	}()
+}
+
+// save writes a snapshot. It takes effect all at once, when Pebble ingests the
+// file that holds both the cold entries and the new marker.
+func (s *Store) save(snap *snapshot, mark <-chan point, m marker) (saved, error) {
+	m.number++
+	hot, spills := snap.split(s.opts.CacheBytes / 100 * keepPercent)
+	if err := writeHot(s.dir, &m, snap.slab, hot); err != nil {
+		return saved{}, err
+	}
+	select {
+	case m.replayFrom = <-mark:
+	case <-s.health.failed:
+		return saved{}, s.health.cause
+	}
+	if err := s.health.guard(func() error { return s.cold.ingest(snap, spills, m) }); err != nil {
+		return saved{}, err
+	}
+	s.journal.release(m.replayFrom)
+	s.finished.Add(1)
+	return saved{m, spills}, nil
+}
+
+func (s *Store) awaitCheckpoint() {
+	if s.saving != nil {
+		s.adopt(<-s.saving)
+	}
+}
+
+func (s *Store) adopt(result saved) {
+	s.saving = nil
+	if s.health.err() == nil {
+		s.last, s.spills = result.marker, result.spills
+	}
+}
+
+// tidy does one step of whatever a checkpoint has left for this goroutine.
+func (s *Store) tidy() {
+	switch {
+	case !s.busy:
+	case s.saving != nil:
+		select {
+		case result := <-s.saving:
+			s.adopt(result)
+		default:
+		}
+	case len(s.spills) > 0:
+		for n := 0; n < tidyEntries && len(s.spills) > 0; s.spills = s.spills[1:] {
+			n += len(s.spills[0].ids)
+			s.cache.evict(s.spills[0])
+		}
+	case s.health.err() != nil:
+		s.busy = false // an abandoned save may still be reading, so the cache stays frozen
+	default:
+		s.spills = nil
+		s.busy = !s.cache.thaw(tidyEntries)
+	}
+}

@@ -1,0 +1,120 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	formatName    = "FORMAT"
+	newFormatName = "FORMAT.new" // exists while the store is being made
+	formatText    = "rove store 1\n"
+	lockName      = "LOCK"
+	journalName   = "journal"
+	tablesName    = "tables"
+)
+
+// directory is a path on a file system.
+type directory struct {
+	fs   vfs.FS
+	path string
+}
+
+func (d directory) file(name string) string   { return d.fs.PathJoin(d.path, name) }
+func (d directory) sub(name string) directory { return directory{d.fs, d.file(name)} }
+
+func (d directory) sync() error {
+	f, err := d.fs.OpenDir(d.path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+// make creates the directory and any missing parents, durably.
+func (d directory) make() error {
+	if _, err := d.fs.Stat(d.path); err == nil {
+		return nil
+	}
+	parent := directory{d.fs, d.fs.PathDir(d.path)}
+	if parent.path != d.path {
+		if err := parent.make(); err != nil {
+			return err
+		}
+	}
+	if err := d.fs.MkdirAll(d.path, 0o700); err != nil {
+		return err
+	}
+	return parent.sync()
+}
+
+func (d directory) rename(from, to string) error {
+	if err := d.fs.Rename(d.file(from), d.file(to)); err != nil {
+		return err
+	}
+	return d.sync()
+}
+
+func (d directory) lock() (io.Closer, error) {
+	if err := d.make(); err != nil {
+		return nil, err
+	}
+	lock, err := d.fs.Lock(d.file(lockName))
+	if err != nil {
+		return nil, fmt.Errorf("can't lock %s (is another node using this directory?): %w", d.file(lockName), err)
+	}
+	return lock, nil
+}
+
+// checkFormat refuses a store of another version. If there is no store, or only
+// a half-made one, it begins a fresh one, which commitFormat completes.
+func (d directory) checkFormat() (fresh bool, err error) {
+	names, err := d.fs.List(d.path)
+	if err != nil {
+		return false, err
+	}
+	if slices.Contains(names, formatName) {
+		return false, d.readFormat()
+	}
+	for _, name := range []string{journalName, tablesName} {
+		if slices.Contains(names, name) && !slices.Contains(names, newFormatName) {
+			return false, fmt.Errorf("%s is missing, but %s exists", d.file(formatName), d.file(name))
+		}
+		if err := d.fs.RemoveAll(d.file(name)); err != nil {
+			return false, err
+		}
+	}
+	f, err := d.fs.OpenReadWrite(d.file(newFormatName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return false, err
+	}
+	_, err = f.WriteAt([]byte(formatText), 0)
+	return true, errors.Join(err, f.Sync(), f.Close(), d.sync())
+}
+
+func (d directory) readFormat() error {
+	f, err := d.fs.Open(d.file(formatName))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	text, err := io.ReadAll(io.LimitReader(f, 64))
+	if err != nil {
+		return err
+	}
+	if string(text) != formatText {
+		return fmt.Errorf("%s says %q, but this version of rove reads only %q", d.file(formatName), text, formatText)
+	}
+	return nil
+}
+
+func (d directory) commitFormat() error {
+	if err := d.sync(); err != nil {
+		return err
+	}
+	return d.rename(newFormatName, formatName)
+}

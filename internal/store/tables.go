@@ -1,0 +1,92 @@
+package store
+
+import (
+	"strings"
+
+	"rove.example/rove/internal/disk"
+)
+
+// Get implements disk.Disk.
+func (s *Store) Get(space disk.Space, key string) []byte {
+	c, hash := s.cache, hashKey(space, key)
+	t := c.table(space)
+	t.read = true
+	if id := c.find(space, key, hash); id != 0 {
+		return c.value(id)
+	}
+	if !s.cold.mayHave(hash) || key >= t.limit {
+		return nil
+	}
+	value := s.cold.get(space, key)
+	if value != nil && c.bytes < s.opts.CacheBytes && s.scans == 0 {
+		c.add(space, key, hash, value).clean = true
+	}
+	return value
+}
+
+// Put implements disk.Disk.
+func (s *Store) Put(space disk.Space, key string, value []byte) {
+	c, hash := s.cache, hashKey(space, key)
+	if id := c.find(space, key, hash); id != 0 {
+		c.set(id, value)
+	} else if value != nil || key < c.table(space).limit {
+		c.add(space, key, hash, value)
+	}
+	s.changed = true
+	if c.writes++; c.writes%writesPerTidy == 0 {
+		s.tidy()
+	}
+}
+
+// restore puts back an entry that was hot at the last checkpoint.
+func (s *Store) restore(space disk.Space, key string, value []byte) {
+	s.cache.add(space, key, hashKey(space, key), value)
+}
+
+// Delete implements disk.Disk.
+func (s *Store) Delete(space disk.Space, key string) { s.Put(space, key, nil) }
+
+// Clear implements disk.Disk. Its time follows the table's cached entries only.
+func (s *Store) Clear(space disk.Space) {
+	s.changed = true
+	s.cache.clear(space)
+}
+
+// Scan implements disk.Disk. It does not reach Pebble
+// when the table has no cold keys from `from` on.
+func (s *Store) Scan(space disk.Space, from string, visit func(key string, value []byte) bool) {
+	s.scans++
+	defer func() { s.scans-- }()
+	c := s.cache
+	t := c.table(space)
+	cached := c.ordered(t, from)
+	visitCached := func() bool {
+		id := cached[0]
+		cached = cached[1:]
+		value := c.value(id)
+		return value == nil || visit(c.slab.key(id), value)
+	}
+
+	more := true
+	if from < t.limit {
+		empty := true
+		s.cold.scan(space, from, func(key string, value []byte) bool {
+			empty = false
+			for more && len(cached) > 0 && c.slab.key(cached[0]) < key {
+				more = visitCached()
+			}
+			if more && len(cached) > 0 && c.slab.key(cached[0]) == key {
+				more = visitCached()
+			} else if more {
+				more = visit(key, value)
+			}
+			return more
+		})
+		if empty {
+			t.limit = strings.Clone(from)
+		}
+	}
+	for more && len(cached) > 0 {
+		more = visitCached()
+	}
+}
