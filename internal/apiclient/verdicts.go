@@ -35,6 +35,8 @@ type Query struct {
 	OnCursor func(cursor string)
 	// OnBreak is called from Next each time that the stream has to be resumed.
 	OnBreak func(cause error)
+	// OnWait is called from Next before it reads from the network, the moment to flush buffered output.
+	OnWait func()
 }
 
 // Verdicts reads the cluster's verdicts, for one goroutine. When a node fails it
@@ -140,7 +142,7 @@ func (s *Verdicts) connect() error {
 		hangUp(nil)
 		return err
 	}
-	s.response, s.lines = response, bufio.NewScanner(watchedReader{response.Body, s.watchdog})
+	s.response, s.lines = response, bufio.NewScanner(watchedReader{response.Body, s.watchdog, s.query.OnWait})
 	s.lines.Buffer(make([]byte, 64<<10), maxLineBytes)
 	return nil
 }
@@ -149,9 +151,13 @@ func (s *Verdicts) connect() error {
 type watchedReader struct {
 	body     io.Reader
 	watchdog *time.Timer
+	onWait   func()
 }
 
 func (r watchedReader) Read(p []byte) (int, error) {
+	if r.onWait != nil {
+		r.onWait()
+	}
 	r.watchdog.Reset(silenceLimit)
 	defer r.watchdog.Stop()
 	return r.body.Read(p)

@@ -5,15 +5,31 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 
 	"github.com/alecthomas/kong"
+
+	"rove.example/rove/internal/cluster"
 )
 
 // root lists the commands.
 type root struct {
 	JSON bool `help:"Print JSON lines on a terminal too."`
 
-	Version VersionCmd `cmd:"" help:"Print the version."`
+	Check  CheckCmd  `cmd:"" help:"Check a file of events, with no cluster."`
+	Replay ReplayCmd `cmd:"" help:"Turn a CSV, XES or vector-clock log into events."`
+
+	Up       UpCmd       `cmd:"" help:"Start a cluster on this machine."`
+	Node     NodeCmd     `cmd:"" help:"Run one node."`
+	Rules    RulesCmd    `cmd:"" help:"List, store and test rules."`
+	Emit     EmitCmd     `cmd:"" help:"Send events to a cluster."`
+	Verdicts VerdictsCmd `cmd:"" help:"Print a cluster's verdicts."`
+	Status   StatusCmd   `cmd:"" help:"Show a cluster, or one monitor."`
+	Forward  ForwardCmd  `cmd:"" help:"Deliver verdicts to a webhook or to Alertmanager."`
+	Recover  RecoverCmd  `cmd:"" help:"Go on without machines that are gone for good."`
+
+	Completion CompletionCmd `cmd:"" help:"Print a shell's completion script."`
+	Version    VersionCmd    `cmd:"" help:"Print the version."`
 }
 
 // Exit codes, beside 0.
@@ -66,11 +82,14 @@ func run(ctx context.Context, args []string, out *Output) error {
 		kong.Writers(out.Stdout, out.Stderr),
 		kong.Exit(func(int) { helped = true }),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-		kong.Vars{"default_url": DefaultURL},
+		kong.Vars{"default_url": DefaultURL, "default_shards": strconv.Itoa(cluster.DefaultShards)},
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Bind(out))
 	if err != nil {
 		return err
+	}
+	if completeLine(parser) {
+		return nil
 	}
 	if len(args) == 0 {
 		args = []string{"--help"}

@@ -1,0 +1,143 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"rove.example/rove/internal/api/schema"
+	"rove.example/rove/internal/apiclient"
+	"rove.example/rove/internal/event"
+)
+
+// emitBatchBytes is the size at which a body takes no more input.
+const emitBatchBytes = 512 << 10
+
+// EmitCmd is `rove emit`.
+type EmitCmd struct {
+	File    string        `arg:"" optional:"" default:"-" help:"Events as JSON lines, gzipped or not. The default is standard input."`
+	Timeout time.Duration `default:"1m" help:"How long to keep sending a batch that is not acknowledged."`
+	Connection
+}
+
+// Run sends the lines as they come, in order, and stops at the first batch that is refused.
+func (c *EmitCmd) Run(ctx context.Context, out *Output) error {
+	client, err := c.Reach(ctx)
+	if err != nil {
+		return err
+	}
+	in, err := out.OpenInput(c.File)
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	var total schema.Acked
+	for batches, lines := readBatches(ctx, in), 0; ; {
+		body, err := batches.next(ctx)
+		if errors.Is(err, io.EOF) {
+			return reportEmitted(out, total)
+		}
+		if err == nil {
+			err = c.send(ctx, client, body, lines, &total)
+		}
+		if errors.Is(err, bufio.ErrTooLong) {
+			err = fmt.Errorf("line %d: it is over the limit of %d bytes", lines+1, event.MaxBytes)
+		}
+		if err != nil {
+			return in.Wrap(fmt.Errorf("%w\n%d events, before line %d, were acknowledged. Sending them again changes nothing", err, total.Acked, lines+1))
+		}
+		lines += bytes.Count(body, []byte{'\n'})
+		out.Progress("%d events acknowledged (%s)", total.Acked, in.Done())
+	}
+}
+
+// send adds one body's answer to total, with line numbers that count from the start of the input.
+func (c *EmitCmd) send(ctx context.Context, client *apiclient.Client, body []byte, linesBefore int, total *schema.Acked) error {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	answer, err := client.Send(ctx, body)
+	if refusal, ok := errors.AsType[*apiclient.Error](err); ok && refusal.Body.Line > 0 {
+		_, cause, _ := strings.Cut(refusal.Body.Message, ": ")
+		return fmt.Errorf("line %d: %s", linesBefore+refusal.Body.Line, cause)
+	}
+	total.Acked += answer.Acked
+	for _, conflict := range answer.Conflicts {
+		conflict.Line += linesBefore
+		total.Conflicts = append(total.Conflicts, conflict)
+	}
+	return err
+}
+
+func reportEmitted(out *Output, total schema.Acked) error {
+	if out.Terminal {
+		for _, c := range total.Conflicts {
+			out.Printf("line %d: %q already has another event %d from %q\n", c.Line, c.Entity+"/"+c.Key, c.Seq, c.Source)
+		}
+		out.Printf("%d acknowledged, %d refused as conflicts\n", total.Acked, len(total.Conflicts))
+	} else if err := out.JSON(total); err != nil {
+		return err
+	}
+	if len(total.Conflicts) > 0 {
+		return ExitError{Code: ExitFound}
+	}
+	return nil
+}
+
+// lineBatches reads ahead in its own goroutine, so that a file goes in large bodies and a slow pipe without delay.
+type lineBatches struct {
+	chunks chan []byte // of whole lines
+	err    error       // set before chunks is closed
+}
+
+func readBatches(ctx context.Context, in io.Reader) *lineBatches {
+	b := &lineBatches{chunks: make(chan []byte, 16)}
+	scanner := bufio.NewScanner(in)
+	scanner.Buffer(make([]byte, 64<<10), 2*event.MaxBytes)
+	scanner.Split(func(data []byte, atEOF bool) (int, []byte, error) {
+		end := bytes.LastIndexByte(data, '\n') + 1
+		if atEOF {
+			end = len(data)
+		}
+		if end == 0 {
+			return 0, nil, nil
+		}
+		return end, data[:end], nil
+	})
+	go func() {
+		for scanner.Scan() {
+			select {
+			case b.chunks <- bytes.Clone(scanner.Bytes()):
+			case <-ctx.Done():
+				return
+			}
+		}
+		b.err = cmp.Or(scanner.Err(), io.EOF)
+		close(b.chunks)
+	}()
+	return b
+}
+
+// next waits for some lines, and adds those that are already read.
+func (b *lineBatches) next(ctx context.Context) ([]byte, error) {
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case body, ok := <-b.chunks:
+		if !ok {
+			return nil, b.err
+		}
+		for len(body) < emitBatchBytes && len(b.chunks) > 0 {
+			body = append(body, <-b.chunks...)
+		}
+		return body, nil
+	}
+}

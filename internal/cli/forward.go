@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"os"
+	"time"
+
+	"rove.example/rove/internal/forward"
+	"rove.example/rove/internal/verdict"
+)
+
+// ForwardCmd is `rove forward`.
+type ForwardCmd struct {
+	Webhook      string        `xor:"to" required:"" env:"ROVE_FORWARD_WEBHOOK" placeholder:"URL" help:"POST each verdict here."`
+	Alertmanager string        `xor:"to" required:"" placeholder:"URL" help:"Raise an alert for each verdict at this Prometheus Alertmanager."`
+	Cursor       string        `required:"" type:"path" placeholder:"FILE" help:"Where to remember what was delivered."`
+	Outcome      string        `default:"violated,inconclusive" help:"The outcomes to deliver."`
+	AlertFor     time.Duration `default:"1h" help:"How long an alert stays firing."`
+	Logging
+	Connection
+}
+
+// Help is the long part of the command's help.
+func (*ForwardCmd) Help() string {
+	return "Each verdict is delivered at least once, with its id as the idempotency key. " +
+		"ROVE_FORWARD_AUTHORIZATION, if set, is sent to the receiver as the Authorization header."
+}
+
+// Run forwards until ctx ends.
+func (c *ForwardCmd) Run(ctx context.Context, out *Output) error {
+	outcomes, err := verdict.ParseOutcomes(c.Outcome)
+	if err != nil {
+		return err
+	}
+	client, err := c.Client()
+	if err != nil {
+		return err
+	}
+	var receiver forward.Receiver
+	authorization := os.Getenv("ROVE_FORWARD_AUTHORIZATION")
+	if c.Webhook != "" {
+		receiver, err = forward.NewWebhook(c.Webhook, authorization)
+	} else {
+		receiver, err = forward.NewAlertmanager(c.Alertmanager, authorization, c.AlertFor)
+	}
+	if err != nil {
+		return err
+	}
+	err = forward.Run(ctx, forward.Config{Cluster: client, Outcomes: outcomes, CursorFile: c.Cursor, Receiver: receiver, Log: c.Logger(out)})
+	if errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}

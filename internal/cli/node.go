@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"rove.example/rove/internal/node"
+)
+
+// NodeCmd is `rove node`.
+type NodeCmd struct {
+	ID        string   `name:"id" required:"" placeholder:"NAME" help:"This node's name, the same at every start."`
+	Data      string   `required:"" type:"path" placeholder:"DIR" help:"Where it keeps its data."`
+	Listen    string   `required:"" placeholder:"HOST:PORT" help:"Where it listens for other nodes."`
+	HTTP      string   `name:"http" required:"" placeholder:"HOST:PORT" help:"Where it serves the HTTP interface."`
+	Seeds     []string `required:"" placeholder:"HOST:PORT" help:"The founding nodes' peer addresses: three or more, the same on every node."`
+	Advertise string   `placeholder:"HOST:PORT" help:"Where other nodes reach it, if that is not --listen."`
+
+	NoShards       bool          `help:"Hold no shards, as suits a short-lived machine."`
+	Shards         int           `default:"${default_shards}" help:"The number of shards. It counts only at founding."`
+	PendingTimeout time.Duration `default:"30s" help:"How long a monitor waits for a missing event."`
+	Retain         time.Duration `default:"24h" help:"How long an ended monitor is kept after its last event."`
+	RetainIdle     time.Duration `default:"720h" help:"How long any other monitor is kept after its last event."`
+	TraceSize      byteSize      `default:"1GiB" help:"The most disk that raw events may take."`
+
+	TLSCert string `name:"tls-cert" type:"path" placeholder:"FILE" help:"A PEM certificate chain, which turns on HTTPS."`
+	TLSKey  string `name:"tls-key" type:"path" placeholder:"FILE" help:"Its PEM private key."`
+	Logging
+
+	Tethered bool `hidden:"" help:"Exit at once when standard input closes."`
+}
+
+// Help is the long part of the command's help.
+func (*NodeCmd) Help() string {
+	return "The same line founds a cluster, joins it, or comes back with a whole, old or empty disk. " +
+		"SIGTERM hands the node's work over first.\n\n" +
+		"ROVE_TOKEN guards the HTTP interface, and ROVE_CLUSTER_KEY (16 or more characters) the traffic between nodes. " +
+		"A node listens beyond loopback only with both."
+}
+
+// Run runs the node until ctx ends.
+func (c *NodeCmd) Run(ctx context.Context, out *Output) error {
+	if min(c.PendingTimeout, c.Retain, c.RetainIdle) <= 0 || c.Shards <= 0 {
+		return errors.New("--pending-timeout, --retain, --retain-idle and --shards must be above zero")
+	}
+	if c.Tethered {
+		go func() {
+			_, _ = io.Copy(io.Discard, out.Stdin) // however it ends, the parent is gone
+			os.Exit(ExitFailure)
+		}()
+	}
+	return node.Run(ctx, node.Config{
+		Name: c.ID, Dir: c.Data, Listen: c.Listen, Advertise: c.Advertise, HTTP: c.HTTP, Seeds: c.Seeds,
+		Token: os.Getenv("ROVE_TOKEN"), ClusterKey: os.Getenv("ROVE_CLUSTER_KEY"), TLSCert: c.TLSCert, TLSKey: c.TLSKey,
+		NoShards: c.NoShards, Shards: c.Shards, PendingTimeout: c.PendingTimeout, Retain: c.Retain, RetainIdle: c.RetainIdle,
+		TraceBytes: int64(c.TraceSize), Version: Version(), Log: c.Logger(out).With("node", c.ID),
+	})
+}
+
+// Logging holds the log flags of the commands that run as services.
+type Logging struct {
+	LogLevel slog.Level `default:"info" env:"ROVE_LOG_LEVEL" help:"debug, info, warn or error."`
+}
+
+// Logger logs to Stderr: as text on a terminal, else as JSON lines.
+func (l *Logging) Logger(out *Output) *slog.Logger {
+	options := &slog.HandlerOptions{Level: l.LogLevel}
+	if isTerminal(out.Stderr) {
+		return slog.New(slog.NewTextHandler(out.Stderr, options))
+	}
+	return slog.New(slog.NewJSONHandler(out.Stderr, options))
+}
+
+// byteSize is a flag such as 512MiB.
+type byteSize int64
+
+var byteUnits = map[string]float64{
+	"": 1, "b": 1, "kb": 1e3, "mb": 1e6, "gb": 1e9, "tb": 1e12, "kib": 1 << 10, "mib": 1 << 20, "gib": 1 << 30, "tib": 1 << 40,
+}
+
+func (s *byteSize) UnmarshalText(text []byte) error {
+	lower := strings.ToLower(string(text))
+	digits := strings.TrimRight(lower, "kmgtib")
+	number, err := strconv.ParseFloat(strings.TrimSpace(digits), 64)
+	size := number * byteUnits[lower[len(digits):]]
+	if inRange := size >= 1 && size < math.MaxInt64; err != nil || !inRange {
+		return fmt.Errorf("%q is not a size such as 512MiB or 2GB", text)
+	}
+	*s = byteSize(size)
+	return nil
+}

@@ -1,0 +1,127 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"rove.example/rove/internal/api/schema"
+	"rove.example/rove/internal/apiclient"
+	"rove.example/rove/internal/rules"
+)
+
+// putRulesTimeout is how long a cluster that can't store rules just now is asked again.
+const putRulesTimeout = 20 * time.Second
+
+// RulesCmd is `rove rules`.
+type RulesCmd struct {
+	List RulesListCmd `cmd:"" default:"withargs" help:"List the cluster's rules with their verdict counts. This is the default."`
+	Get  RulesGetCmd  `cmd:"" help:"Print the cluster's rules file."`
+	Put  RulesPutCmd  `cmd:"" help:"Replace the cluster's rules. Monitors that exist keep theirs."`
+}
+
+// RulesListCmd is `rove rules list`.
+type RulesListCmd struct{ Connection }
+
+// Run lists the rules.
+func (c *RulesListCmd) Run(ctx context.Context, out *Output) error {
+	client, err := c.Reach(ctx)
+	if err != nil {
+		return err
+	}
+	status, err := client.RulesStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if status.Version == 0 {
+		out.Notef("There are no rules yet: `rove rules put FILE` stores some.")
+		return nil
+	}
+	if len(status.Unreachable) > 0 {
+		defer out.Notef("No answer from %s: the counts leave those nodes out.", strings.Join(status.Unreachable, ", "))
+	}
+	if !out.Terminal {
+		return jsonLines(out, status.Rules)
+	}
+	table := out.Table("ENTITY", "RULE", "KIND", "SATISFIED", "VIOLATED", "INCONCLUSIVE", "TRIGGER", "NEVER SEEN")
+	for _, r := range status.Rules {
+		table.Row(r.Entity, r.Rule, r.Kind, r.Satisfied, r.Violated, r.Inconclusive, strings.Join(r.Triggers, " | "), strings.Join(r.UnseenTypes, ", "))
+	}
+	err = table.Flush()
+	out.Printf("\nVersion %d. Counts are since each node's start.\n", status.Version)
+	for _, r := range slices.DeleteFunc(status.Rules, func(r schema.RuleStatus) bool { return r.Seen }) {
+		out.Printf("The trigger of %q has never been seen. Is %q spelled as your services send it?\n", r.Rule, strings.Join(r.Triggers, " | "))
+	}
+	return err
+}
+
+// RulesGetCmd is `rove rules get`.
+type RulesGetCmd struct{ Connection }
+
+// Run prints the file, byte for byte if piped.
+func (c *RulesGetCmd) Run(ctx context.Context, out *Output) error {
+	client, err := c.Reach(ctx)
+	if err != nil {
+		return err
+	}
+	text, err := client.Rules(ctx)
+	if err == nil && isTerminal(out.Stdout) {
+		out.Printf("%s", strings.ReplaceAll(string(text), "\r\n", "\n"))
+	} else if err == nil {
+		_, err = out.Stdout.Write(text)
+	}
+	return err
+}
+
+// RulesPutCmd is `rove rules put`.
+type RulesPutCmd struct {
+	File string `arg:"" help:"The rules of all entities, or - for standard input."`
+	Connection
+}
+
+// Run stores the file.
+func (c *RulesPutCmd) Run(ctx context.Context, out *Output) error {
+	text, err := readGoodRules(out, c.File)
+	if err != nil {
+		return err
+	}
+	client, err := c.Reach(ctx)
+	if err != nil {
+		return err
+	}
+	version, err := putRules(ctx, client, text)
+	if err != nil {
+		return err
+	}
+	if !out.Terminal {
+		return out.JSON(schema.RulesVersion{Version: version})
+	}
+	out.Printf("New monitors now get these rules, as version %d.\n", version)
+	return nil
+}
+
+func putRules(ctx context.Context, client *apiclient.Client, text []byte) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, putRulesTimeout)
+	defer cancel()
+	return client.PutRules(ctx, text)
+}
+
+// readGoodRules returns a rules file's text, if it parses.
+func readGoodRules(out *Output, path string) ([]byte, error) {
+	file, err := out.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	text, err := io.ReadAll(file)
+	if err == nil {
+		_, err = rules.Parse(text)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return text, nil
+}

@@ -1,0 +1,146 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"rove.example/rove/internal/api/schema"
+	"rove.example/rove/internal/apiclient"
+)
+
+// StatusCmd is `rove status`.
+type StatusCmd struct {
+	Entity string `arg:"" optional:"" help:"With a key: show that monitor."`
+	Key    string `arg:"" optional:""`
+	Events bool   `help:"Show the key's raw events, from the nodes where they arrived."`
+	Connection
+}
+
+// Run shows the cluster or one monitor.
+func (c *StatusCmd) Run(ctx context.Context, out *Output) error {
+	if c.Key == "" && (c.Entity != "" || c.Events) {
+		return errors.New("a monitor is named by an entity and a key, as in: rove status parcel P1")
+	}
+	client, err := c.Reach(ctx)
+	switch {
+	case err != nil:
+		return err
+	case c.Key == "":
+		return showCluster(ctx, out, client)
+	case c.Events:
+		return c.showEvents(ctx, out, client)
+	}
+	return c.showMonitor(ctx, out, client)
+}
+
+func showCluster(ctx context.Context, out *Output, client *apiclient.Client) error {
+	state, err := client.Cluster(ctx)
+	if err != nil {
+		return err
+	}
+	if out.Terminal {
+		stats, _ := client.Stats(ctx) // without them the table has dashes
+		err = printCluster(out, &state, stats)
+	} else {
+		err = out.JSON(state)
+	}
+	if err == nil && state.Problem != "" {
+		return ExitError{Code: ExitFound}
+	}
+	return err
+}
+
+func printCluster(out *Output, state *schema.Cluster, all schema.ClusterStats) error {
+	stats := map[string]*schema.Stats{}
+	for _, n := range all.Nodes {
+		stats[n.ID] = n.Stats
+	}
+	table := out.Table("NODE", "STATE", "ROLE", "PEER ADDRESS", "HOMES", "SEATS", "MONITORS", "EVENTS", "HOPS")
+	for _, n := range state.Nodes {
+		role := "-"
+		if n.ID == state.Leader {
+			role = "leader"
+		} else if n.Voter {
+			role = "voter"
+		}
+		counters := []any{"-", "-", "-"}
+		if s := stats[n.ID]; s != nil {
+			counters = []any{s.Resident, s.EventsAcked, s.Hops}
+		}
+		table.Row(append([]any{n.ID, n.State, role, n.Addr, n.Homes, n.Seats}, counters...)...)
+	}
+	err := table.Flush()
+	out.Printf("\n%s\n", cmp.Or(state.Problem, fmt.Sprintf("All %d shards are fully copied.", state.Shards)))
+	if state.RulesVersion == 0 {
+		out.Printf("There are no rules yet: `rove rules put FILE` stores some.\n")
+	}
+	return err
+}
+
+func (c *StatusCmd) showMonitor(ctx context.Context, out *Output, client *apiclient.Client) error {
+	m, err := client.Monitor(ctx, c.Entity, c.Key)
+	if apiclient.StatusOf(err) == http.StatusNotFound {
+		return ExitError{Code: ExitFound, Err: fmt.Errorf("there is no monitor for %q %q", c.Entity, c.Key)}
+	} else if err != nil {
+		return err
+	}
+	if !out.Terminal {
+		return out.JSON(m)
+	}
+	table := out.Table()
+	table.Row("monitor", m.Entity+"/"+m.Key)
+	table.Row("status", m.Status)
+	table.Row("host", cmp.Or(m.Host, "-"))
+	table.Row("holders", strings.Join(m.Holders, ", "))
+	table.Row("hops", m.Hops)
+	table.Row("events", m.Events)
+	table.Row("rules version", m.RulesVersion)
+	for _, id := range m.WaitingFor {
+		table.Row("waiting for", fmt.Sprintf("%s:%d", id.Source, id.Seq))
+	}
+	if err := table.Flush(); err != nil || len(m.Verdicts) == 0 {
+		return err
+	}
+	out.Printf("\n")
+	printer := out.Verdicts(out.Stdout)
+	for i := range m.Verdicts {
+		if err := printer.Print(&m.Verdicts[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *StatusCmd) showEvents(ctx context.Context, out *Output, client *apiclient.Client) error {
+	trace, err := client.Trace(ctx, c.Entity, c.Key)
+	if err != nil {
+		return err
+	}
+	if len(trace.Unreachable) > 0 {
+		defer out.Notef("No answer from %s: any events there are not shown.", strings.Join(trace.Unreachable, ", "))
+	}
+	if len(trace.Truncated) > 0 {
+		defer out.Notef("%s had more events than are shown.", strings.Join(trace.Truncated, ", "))
+	}
+	if !out.Terminal {
+		return jsonLines(out, trace.Events)
+	}
+	table := out.Table("ARRIVED", "NODE", "EVENT")
+	for _, arrival := range trace.Events {
+		table.Row(arrival.At.Local().Format("2006-01-02 15:04:05.000"), arrival.Node, string(arrival.Event))
+	}
+	return table.Flush()
+}
+
+func jsonLines[T any](out *Output, values []T) error {
+	for _, value := range values {
+		if err := out.JSON(value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
