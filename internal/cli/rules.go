@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -18,9 +19,11 @@ const putRulesTimeout = 20 * time.Second
 
 // RulesCmd is `rove rules`.
 type RulesCmd struct {
-	List RulesListCmd `cmd:"" default:"withargs" help:"List the cluster's rules with their verdict counts. This is the default."`
-	Get  RulesGetCmd  `cmd:"" help:"Print the cluster's rules file."`
-	Put  RulesPutCmd  `cmd:"" help:"Replace the cluster's rules. Monitors that exist keep theirs."`
+	List  RulesListCmd  `cmd:"" default:"withargs" help:"List the cluster's rules with their verdict counts. This is the default."`
+	Get   RulesGetCmd   `cmd:"" help:"Print the cluster's rules file."`
+	Put   RulesPutCmd   `cmd:"" help:"Replace the cluster's rules. Monitors that exist keep theirs."`
+	Check RulesCheckCmd `cmd:"" help:"Look for mistakes in a rules file, with no cluster."`
+	Test  RulesTestCmd  `cmd:"" help:"Run the tests written beside rules files, with no cluster."`
 }
 
 // RulesListCmd is `rove rules list`.
@@ -84,7 +87,7 @@ type RulesPutCmd struct {
 
 // Run stores the file.
 func (c *RulesPutCmd) Run(ctx context.Context, out *Output) error {
-	text, err := readGoodRules(out, c.File)
+	text, _, err := readRules(out, c.File)
 	if err != nil {
 		return err
 	}
@@ -109,19 +112,26 @@ func putRules(ctx context.Context, client *apiclient.Client, text []byte) (uint6
 	return client.PutRules(ctx, text)
 }
 
-// readGoodRules returns a rules file's text, if it parses.
-func readGoodRules(out *Output, path string) ([]byte, error) {
+// maxRulesFile stops a file of events that was given as the rules from being read whole.
+const maxRulesFile = 16 << 20
+
+// readRules returns a rules file's text and its compiled form. The error has a line for each mistake.
+func readRules(out *Output, path string) ([]byte, *rules.Set, error) {
 	file, err := out.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer file.Close()
-	text, err := io.ReadAll(file)
-	if err == nil {
-		_, err = rules.Parse(text)
-	}
+	text, err := io.ReadAll(io.LimitReader(file, maxRulesFile+1))
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, nil, err
 	}
-	return text, nil
+	if len(text) > maxRulesFile {
+		return nil, nil, fmt.Errorf("%s is too large to be a rules file", path)
+	}
+	set, err := rules.Parse(text)
+	if mistakes, ok := errors.AsType[rules.Errors](err); ok {
+		err = fmt.Errorf("%s has %s:\n  %s", path, plural(len(mistakes), "mistake"), strings.ReplaceAll(err.Error(), "\n", "\n  "))
+	}
+	return text, set, err
 }

@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+
+	"rove.example/rove/internal/check"
+	"rove.example/rove/internal/verdict"
+)
+
+// CheckCmd checks a file of events with no cluster.
+type CheckCmd struct {
+	Rules   string `required:"" placeholder:"FILE" help:"The rules."`
+	Outcome string `placeholder:"LIST" help:"Print only these outcomes, such as violated,inconclusive. The exit code still counts all."`
+	Events  string `arg:"" help:"Events as JSON lines, which may be gzipped, or - for standard input."`
+}
+
+// Help explains the exit codes.
+func (c *CheckCmd) Help() string {
+	return "All timeouts run out at the end of the file. " +
+		"The exit code is 0 if no verdict is violated or inconclusive, 1 if some are, and 2 for bad input."
+}
+
+// Run prints the verdicts, then a summary on Stderr.
+func (c *CheckCmd) Run(ctx context.Context, out *Output) error {
+	shown, err := verdict.ParseOutcomes(c.Outcome)
+	if err != nil {
+		return fmt.Errorf("--outcome: %w", err)
+	}
+	if c.Rules == "-" && c.Events == "-" {
+		return errors.New("the rules and the events can't both come from standard input")
+	}
+	_, set, err := readRules(out, c.Rules)
+	if err != nil {
+		return err
+	}
+	in, err := out.OpenInput(c.Events)
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+
+	buffer := bufio.NewWriterSize(out.Stdout, 64<<10)
+	printer := out.Verdicts(buffer)
+	var counts [verdict.Inconclusive + 1]int
+	events, err := check.Run(ctx, set, in, check.Options{
+		Verdict: func(v *verdict.Verdict) error {
+			if counts[v.Outcome]++; !shown.Has(v.Outcome) {
+				return nil
+			}
+			return printer.Print(v)
+		},
+		Progress: func(events int) error {
+			defer out.Progress("checked %d events (%s)", events, in.Done())
+			return buffer.Flush()
+		},
+	})
+	if flushErr := buffer.Flush(); flushErr != nil {
+		return flushErr
+	}
+	if err != nil {
+		return in.Wrap(err)
+	}
+	out.Notef("%s: %d satisfied, %d violated, %d inconclusive",
+		plural(events, "event"), counts[verdict.Satisfied], counts[verdict.Violated], counts[verdict.Inconclusive])
+	if counts[verdict.Violated]+counts[verdict.Inconclusive] > 0 {
+		return ExitError{Code: ExitFound}
+	}
+	return nil
+}
+
+func plural(n int, noun string) string {
+	if n == 1 {
+		return "1 " + noun
+	}
+	return fmt.Sprintf("%d %ss", n, noun)
+}

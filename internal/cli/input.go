@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+	"sync/atomic"
+
+	"github.com/klauspost/compress/gzip"
+)
+
+// gzipMagic starts every gzip stream.
+const gzipMagic = "\x1f\x8b"
+
+// Input is a file or standard input, unpacked if it is gzipped.
+type Input struct {
+	io.Reader
+	io.Closer
+	// Name is what messages call it.
+	Name string
+
+	size int64 // 0 if unknown
+	raw  countingReader
+}
+
+type countingReader struct {
+	from  io.Reader
+	count atomic.Int64
+}
+
+func (c *countingReader) Read(b []byte) (int, error) {
+	n, err := c.from.Read(b)
+	c.count.Add(int64(n))
+	return n, err
+}
+
+// OpenInput is Open for input that may be long or gzipped.
+func (o *Output) OpenInput(path string) (*Input, error) {
+	file, err := o.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	in := &Input{Closer: file, Name: path, raw: countingReader{from: file}}
+	if path == "-" {
+		in.Name = "standard input"
+	} else if info, err := os.Stat(path); err == nil {
+		in.size = info.Size()
+	}
+	buffered := bufio.NewReaderSize(&in.raw, 32<<10)
+	in.Reader = buffered
+	if start, _ := buffered.Peek(len(gzipMagic)); string(start) == gzipMagic {
+		if in.Reader, err = gzip.NewReader(buffered); err != nil {
+			file.Close()
+			return nil, in.Wrap(err)
+		}
+	}
+	return in, nil
+}
+
+// Wrap puts the input's name before an error about its contents.
+func (in *Input) Wrap(err error) error { return fmt.Errorf("%s: %w", in.Name, err) }
+
+// Done says how much has been read.
+func (in *Input) Done() string {
+	if in.size > 0 {
+		return fmt.Sprintf("%d%%", 100*in.raw.count.Load()/in.size)
+	}
+	return fmt.Sprintf("%d MiB", in.raw.count.Load()>>20)
+}
