@@ -1,14 +1,13 @@
 package client
 
 import (
-	"encoding/binary"
 	"math"
 	"strconv"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"rove.example/rove/internal/codec"
+	"rove.example/rove/internal/event"
 )
 
 // Attr is one attribute of an event. The zero Attr is left out.
@@ -91,7 +90,7 @@ func appendAttrs(b []byte, attrs []Attr) []byte {
 			}
 			b = append(append(b, separator), text...)
 		default:
-			b = a.appendValue(append(appendString(append(b, separator), a.name), ':'))
+			b = a.appendValue(append(event.AppendString(append(b, separator), a.name), ':'))
 		}
 		separator = ','
 	}
@@ -104,7 +103,7 @@ func appendAttrs(b []byte, attrs []Attr) []byte {
 func (a *Attr) appendValue(b []byte) []byte {
 	switch a.kind {
 	case kindString:
-		return appendString(b, a.text)
+		return event.AppendString(b, a.text)
 	case kindInt:
 		return strconv.AppendInt(b, int64(a.number), 10)
 	case kindUint:
@@ -114,41 +113,4 @@ func (a *Attr) appendValue(b []byte) []byte {
 	default:
 		return append(b, a.text...)
 	}
-}
-
-func appendString(b []byte, s string) []byte {
-	const hex = "0123456789abcdef"
-	b = append(b, '"')
-	for {
-		n := plainPrefix(s)
-		b = append(b, s[:n]...)
-		if n == len(s) {
-			return append(b, '"')
-		}
-		r, size := utf8.DecodeRuneInString(s[n:])
-		switch s = s[n+size:]; {
-		case r == '"' || r == '\\':
-			b = append(b, '\\', byte(r))
-		case r < ' ':
-			b = append(b, '\\', 'u', '0', '0', hex[r>>4], hex[r&15])
-		default:
-			b = utf8.AppendRune(b, r)
-		}
-	}
-}
-
-// plainPrefix counts the leading bytes that are ASCII and need no escape, eight at a time while it can.
-func plainPrefix(s string) int {
-	const ones, highs = 0x0101010101010101, 0x8080808080808080
-	b, n := codec.Unview(s), 0
-	for ; n+8 <= len(b); n += 8 {
-		w := binary.LittleEndian.Uint64(b[n:])
-		if (w|(w-' '*ones)|((w^'"'*ones)-ones)|((w^'\\'*ones)-ones))&highs != 0 {
-			break
-		}
-	}
-	for n < len(b) && b[n] >= ' ' && b[n] < utf8.RuneSelf && b[n] != '"' && b[n] != '\\' {
-		n++
-	}
-	return n
 }

@@ -9,6 +9,7 @@ package stream
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -80,7 +81,7 @@ func ReadHeader(r io.ByteReader) (Kind, int, error) {
 	var header [HeaderBytes]byte
 	for i := range header {
 		var err error
-		if header[i], err = r.ReadByte(); err == io.EOF && i > 0 {
+		if header[i], err = r.ReadByte(); errors.Is(err, io.EOF) && i > 0 {
 			return 0, 0, io.ErrUnexpectedEOF
 		} else if err != nil {
 			return 0, 0, err
@@ -111,7 +112,7 @@ func ReadFrame(r Source, buf []byte) (Kind, []byte, error) {
 	if size > cap(buf) {
 		buf = make([]byte, size)
 	}
-	if _, err := io.ReadFull(r, buf[:size]); err == io.EOF {
+	if _, err := io.ReadFull(r, buf[:size]); errors.Is(err, io.EOF) {
 		return 0, nil, io.ErrUnexpectedEOF
 	} else if err != nil {
 		return 0, nil, err

@@ -1,0 +1,161 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"rove.example/rove/client"
+	"rove.example/rove/internal/event"
+	"rove.example/rove/internal/stream/streamtest"
+)
+
+func TestAttrsBecomeJSON(t *testing.T) {
+	node := streamtest.Start(t, 1)
+	c := start(t, client.Options{}, node)
+	raw := []byte(` {"o": [1]} `)
+	c.Emit(t.Context(), "parcel", "P1", "paid", client.Attr{}, client.String("s", "a\"\n\xffé"), client.Int("i", math.MinInt64),
+		client.Uint("u", uint64(math.MaxUint64)), client.Float("f", 0.5), client.Float("nan", math.NaN()), client.Bool("b", true),
+		client.Time("t", time.Unix(0, 0)), client.JSON("j", []byte("[1]")), client.Object(raw), client.Object([]byte("{ }")))
+	clear(raw)
+	flush(c)
+	const want = `{"s":"a\"\u000a` + "\ufffd" + `é","i":-9223372036854775808,"u":18446744073709551615,"f":0.5,"nan":null,"b":true,"t":"1970-01-01T00:00:00Z","j":[1],"o": [1]}`
+	if got := string(node.Events()[0].Attrs); got != want {
+		t.Fatalf("got  %s\nwant %s", got, want)
+	}
+}
+
+func TestReceiptsAndAcksAgree(t *testing.T) {
+	node, acks := streamtest.Start(t, 1), make(chan client.Ack, 2)
+	c := start(t, client.Options{Name: "depot", OnAck: func(a client.Ack) { acks <- a }}, node)
+	_, first := c.EmitAfter(client.Token{}, "parcel", "P1", "scanned")
+	_, second := c.EmitAfter(client.Token{}, "parcel", "P1", "loaded")
+	flush(c)
+	if a, b := <-acks, <-acks; a.ID != first.ID || b.ID != second.ID || b.Type != "loaded" || b.Seq != 2 || !strings.HasPrefix(b.Source, "depot.") {
+		t.Fatalf("emitted %v and %v, and heard of %v and %v", first, second, a, b)
+	}
+	wantPast(t, node, "P1", "loaded", "scanned")
+}
+
+func TestLingerMakesOneBatch(t *testing.T) {
+	node := streamtest.Start(t, 1)
+	c := start(t, client.Options{Linger: time.Hour}, node)
+	c.Emit(t.Context(), "parcel", "P0", "scanned")
+	flush(c)
+	for range 100 {
+		c.Emit(t.Context(), "parcel", "P1", "scanned")
+	}
+	flush(c)
+	if node.Frames() > 3 || len(node.Events()) != 101 {
+		t.Fatalf("%d events came in %d frames", len(node.Events()), node.Frames())
+	}
+}
+
+func TestEvictedKeysResume(t *testing.T) {
+	node := streamtest.Start(t, 1)
+	c := start(t, client.Options{Keys: 2}, node)
+	for round := range 3 {
+		for i := range 5 {
+			c.Emit(t.Context(), "parcel", fmt.Sprint("P", i), fmt.Sprint("round", round))
+			flush(c)
+		}
+	}
+	sources := map[string]bool{}
+	for _, e := range node.Events() {
+		if e.Seq != 1 || sources[e.Key+e.Source] || e.Type != "round0" && !e.Resumes {
+			t.Errorf("%+v does not resume under a new source", e)
+		}
+		sources[e.Key+e.Source] = true
+	}
+}
+
+func TestUnacknowledgedKeysAreNotEvicted(t *testing.T) {
+	node := streamtest.Start(t, 1)
+	node.SetDown(true)
+	c := start(t, client.Options{Keys: 2}, node)
+	for _, eventType := range []string{"paid", "released"} {
+		for i := range 50 {
+			c.Emit(t.Context(), "parcel", fmt.Sprint("P", i), eventType)
+		}
+	}
+	node.SetDown(false)
+	flush(c)
+	for i := range 50 {
+		wantPast(t, node, fmt.Sprint("P", i), "released", "paid")
+	}
+	if evicted := c.Stats().Evicted; evicted != 48 {
+		t.Errorf("evicted %d keys", evicted)
+	}
+}
+
+func TestHintNamesTheLastHost(t *testing.T) {
+	one, two := streamtest.Start(t, 1), streamtest.Start(t, 2)
+	a, b := start(t, client.Options{}, one), start(t, client.Options{}, two)
+	eventually(t, "both are connected", func() bool { return a.Stats().Connects+b.Stats().Connects == 2 })
+	message := a.Export(a.Emit(t.Context(), "parcel", "P1", "loaded"))
+	b.Emit(b.Import(t.Context(), message), "parcel", "P1", "scanned")
+	reply := b.Export(b.Emit(b.Import(t.Context(), message), "parcel", "P1", "scanned"))
+	a.Emit(a.Import(t.Context(), reply), "parcel", "P1", "billed")
+	flush(a, b)
+	if got := [...]uint32{one.Events()[0].Hint, two.Events()[0].Hint, two.Events()[1].Hint, one.Events()[1].Hint}; got != [...]uint32{0, 1, 2, 2} {
+		t.Fatalf("got the hints %v", got)
+	}
+}
+
+func TestEmitNeverPanics(t *testing.T) {
+	node := streamtest.Start(t, 1)
+	c := start(t, client.Options{}, node)
+	var none *client.Client
+	var noContext context.Context
+	huge := strings.Repeat("x", event.MaxBodyBytes+1)
+	for _, c := range []*client.Client{none, c.Client} {
+		c.Export(c.Emit(noContext, "", "", ""))
+		c.Emit(noContext, "parcel", huge, "paid")
+		c.Emit(noContext, "parcel", "P1", "paid", client.String("note", huge))
+		c.Emit(noContext, "parcel", "P2", "paid", client.Object([]byte("{")))
+		c.Emit(noContext, "parcel", "P3", "paid", client.JSON("n", nil))
+	}
+	flush(c)
+	if count, _ := node.Drops(); count != 5 || c.Stats().Refused != 3 || len(node.Events()) != 3 {
+		t.Fatalf("the node counted %d drops and has %d notices; %+v", count, len(node.Events()), c.Stats())
+	}
+	if err := c.Close(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if _, receipt := c.EmitAfter(client.Token{}, "parcel", "P4", "paid"); !receipt.Dropped || !errors.Is(c.Flush(t.Context()), client.ErrClosed) {
+		t.Fatal("a closed client took an event")
+	}
+}
+
+func TestBadOptions(t *testing.T) {
+	t.Setenv("ROVE_URL", "")
+	nodes := []string{streamtest.Start(t, 1).URL}
+	for want, options := range map[string]client.Options{
+		"no nodes":     {},
+		"not a URL":    {Nodes: []string{strings.TrimPrefix(nodes[0], "http://")}},
+		"only letters": {Nodes: nodes, Name: "a#b"},
+		"negative":     {Nodes: nodes, Window: -1},
+		"at least 128": {Nodes: nodes, HeaderBytes: 5},
+	} {
+		if _, err := client.New(options); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestLinksNoStoreRaftOrCEL(t *testing.T) {
+	out, err := exec.Command("go", "list", "-deps", "-f", "{{with .Module}}{{.Path}}{{end}}", ".").Output()
+	if err != nil || len(out) == 0 {
+		t.Fatalf("go list: %v", err)
+	}
+	for module := range strings.FieldsSeq(string(out)) {
+		if module != "rove.example/rove" && module != "github.com/cespare/xxhash/v2" {
+			t.Errorf("the client links %s", module)
+		}
+	}
+}
