@@ -26,6 +26,7 @@ type root struct {
 	Verdicts VerdictsCmd `cmd:"" help:"Print a cluster's verdicts."`
 	Status   StatusCmd   `cmd:"" help:"Show a cluster, or one monitor."`
 	Forward  ForwardCmd  `cmd:"" help:"Deliver verdicts to a webhook or to Alertmanager."`
+	Load     LoadCmd     `cmd:"" help:"Run the Kestrel Parcel workload, and check and time every verdict."`
 	Recover  RecoverCmd  `cmd:"" help:"Go on without machines that are gone for good."`
 
 	Completion CompletionCmd `cmd:"" help:"Print a shell's completion script."`

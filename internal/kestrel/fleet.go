@@ -32,6 +32,7 @@ type Process struct {
 	Name    string
 	Machine int
 	Lag     time.Duration // from its emitting an event to that event being due at its machine's node
+	Share   float64       // about what share of parcels it handles
 	phase   time.Duration
 	first   string // the source name of incarnation 0
 }
@@ -68,6 +69,10 @@ func newFleet(c Config) *fleet {
 	}
 	for r, group := range byRole {
 		f.picks[r] = weighted(group, zipfExponent*float64(btoi(role(r) == depot)))
+		visits := 1 + btoi(role(r) == depot)
+		for _, p := range f.picks[r] {
+			f.Fleet[p].Share += float64(visits) / float64(len(f.picks[r]))
+		}
 	}
 
 	f.remoteCustoms = add("customs-remote", ordinary, c.Lag)

@@ -1,0 +1,218 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime/debug"
+	"strconv"
+	"strings"
+	"time"
+
+	"rove.example/rove/internal/apiclient"
+	"rove.example/rove/internal/kestrel"
+	"rove.example/rove/internal/load"
+)
+
+// LoadCmd is `rove load`.
+type LoadCmd struct {
+	Connection
+	LoadWorkload `group:"Workload"`
+
+	Via          load.Via      `enum:"client,http,stream,dry" default:"client" help:"How to send events: client, http, stream or dry."`
+	Duration     time.Duration `default:"30s" help:"Length of the measured window."`
+	Warmup       time.Duration `default:"3s" help:"Time under load before the measured window."`
+	FullSpeed    bool          `help:"Send as fast as events are acknowledged."`
+	Window       int           `default:"32768" help:"Most unacknowledged events at full speed and while populating."`
+	Tick         time.Duration `help:"How often due events are sent (default 250us, or 1ms for http)."`
+	Linger       time.Duration `help:"How long the client library waits to fill a batch (default: its own)."`
+	Lanes        int           `help:"Generating goroutines (default: by the rate)."`
+	Settle       time.Duration `default:"15s" help:"How long to wait for answers that have stopped coming."`
+	OneRule      bool          `help:"Check release-order alone."`
+	ReplaceRules bool          `help:"Replace the cluster's rules even if they are not the workload's."`
+
+	Part    string    `default:"1/1" group:"Several load machines" placeholder:"I/N" help:"Send and check only part I of N of the parcels."`
+	StartAt time.Time `group:"Several load machines" placeholder:"TIME" help:"Populate, then begin the warm-up at this RFC 3339 time."`
+	Merge   []string  `xor:"mode" group:"Several load machines" placeholder:"FILE" help:"Print the sum of the parts' JSON reports, and send nothing."`
+
+	Out        string `xor:"mode" group:"Without a cluster" placeholder:"FILE" help:"Write events to a file (- for standard output)."`
+	Parcels    int    `default:"100000" group:"Without a cluster" help:"How many parcels --out writes."`
+	PrintRules bool   `xor:"mode" group:"Without a cluster" help:"Print the workload's rules."`
+}
+
+// LoadWorkload holds the flags that shape the Kestrel workload.
+type LoadWorkload struct {
+	Rate       float64       `default:"33000" help:"Events a second, over all parts."`
+	Live       int           `default:"80000" help:"Live parcels, over all parts."`
+	EventBytes int           `default:"600" help:"Mean size of an event as JSON."`
+	RunLength  int           `default:"3" help:"Mean number of scans in a run at one depot."`
+	ScanGap    time.Duration `help:"Time between the scans of a run (default: as between other events)."`
+	BusyKeys   int           `default:"4" help:"Live parcels with about 5,000 events."`
+	Processes  int           `default:"1000" help:"Emitting processes."`
+	Lifetime   time.Duration `default:"10m" help:"How long a process runs before a new one replaces it; 0 for ever."`
+	Machines   int           `help:"Machines that the processes run on (default: one for each URL)."`
+	Seed       uint64        `default:"1" help:"Chooses the workload."`
+	Prefix     *string       `help:"Goes before every key (default: a new one for each run on a cluster)."`
+
+	BurstFor      time.Duration `help:"Length of a burst at the first machine."`
+	BurstAt       time.Duration `default:"5s" help:"When the burst begins, in the measured window."`
+	BurstFactor   float64       `default:"10" help:"That machine's rate in the burst, as a multiple of the mean machine's."`
+	BurstParcels  int           `default:"20000" help:"Live parcels that the burst draws there."`
+	SharedWriters int           `help:"Machines that write one key at once."`
+	SharedRate    float64       `default:"1000" help:"Events a second on that key."`
+}
+
+func (f *LoadWorkload) config(machines int, prefix string) kestrel.Config {
+	c := kestrel.Default()
+	c.Rate, c.Live, c.EventBytes, c.RunLength, c.ScanGap = f.Rate, f.Live, f.EventBytes, f.RunLength, f.ScanGap
+	c.BusyKeys, c.Processes, c.Lifetime, c.Seed = f.BusyKeys, f.Processes, f.Lifetime, f.Seed
+	c.Burst = kestrel.Burst{At: f.BurstAt, For: f.BurstFor, Factor: f.BurstFactor, Parcels: f.BurstParcels}
+	c.Shared = kestrel.Shared{Writers: f.SharedWriters, Rate: f.SharedRate}
+	if c.Machines = machines; f.Machines != 0 {
+		c.Machines = f.Machines
+	}
+	if c.Prefix = prefix; f.Prefix != nil {
+		c.Prefix = *f.Prefix
+	}
+	return c
+}
+
+// Run runs the workload, or does what a flag asks instead.
+func (c *LoadCmd) Run(ctx context.Context, out *Output) error {
+	rules := kestrel.Rules
+	if c.OneRule {
+		rules = kestrel.ReleaseOrderRules
+	}
+	var report *load.Report
+	var err error
+	switch {
+	case c.PrintRules:
+		_, err := io.WriteString(out.Stdout, rules)
+		return err
+	case c.Out != "":
+		return c.writeFile(ctx, out)
+	case len(c.Merge) > 0:
+		report, err = mergeLoadReports(out, c.Merge)
+	default:
+		report, err = c.drive(ctx, out, rules)
+	}
+	if err != nil {
+		return err
+	}
+	out.EndProgress()
+	if err := printLoadReport(out, report); err != nil {
+		return err
+	}
+	if report.Faults() > 0 {
+		return ExitError{Code: ExitFound}
+	}
+	return nil
+}
+
+func (c *LoadCmd) drive(ctx context.Context, out *Output, rules string) (*load.Report, error) {
+	index, of, _ := strings.Cut(c.Part, "/")
+	i, indexErr := strconv.Atoi(index)
+	n, ofErr := strconv.Atoi(of)
+	if indexErr != nil || ofErr != nil || i < 1 || i > n {
+		return nil, fmt.Errorf("--part must be I/N with I from 1 to N, not %q", c.Part)
+	}
+	if os.Getenv("GOGC") == "" {
+		defer debug.SetGCPercent(debug.SetGCPercent(load.GCPercent))
+	}
+	report, err := load.Run(ctx, load.Options{
+		Workload: c.config(len(c.URL), load.NewPrefix()), Rules: rules, ReplaceRules: c.ReplaceRules,
+		Cluster: apiclient.Config{URLs: c.URL, Token: c.Token, CAFile: c.CAFile}, Via: c.Via,
+		Warmup: c.Warmup, Duration: c.Duration, Settle: c.Settle,
+		FullSpeed: c.FullSpeed, Window: c.Window, Tick: c.Tick, Linger: c.Linger, Lanes: c.Lanes,
+		Part: kestrel.Slice{Index: i - 1, Of: n}, StartAt: c.StartAt,
+		OnSecond: func(p load.Progress) {
+			out.Progress("%s: %d events sent, %d acknowledged, %d verdicts", p.Phase, p.Emitted, p.Acked, p.Verdicts)
+		},
+	})
+	if errors.Is(err, load.ErrOtherRules) {
+		err = fmt.Errorf("%w: use another cluster, or pass --replace-rules", err)
+	}
+	return report, err
+}
+
+func (c *LoadCmd) writeFile(ctx context.Context, out *Output) (err error) {
+	w, err := kestrel.New(c.config(kestrel.Default().Machines, ""))
+	switch {
+	case err != nil:
+		return err
+	case c.Parcels < 1:
+		return fmt.Errorf("--parcels must be 1 or more, not %d", c.Parcels)
+	}
+	to := out.Stdout
+	if c.Out != "-" {
+		file, createErr := os.Create(c.Out)
+		if createErr != nil {
+			return createErr
+		}
+		defer func() { err = errors.Join(err, file.Close()) }()
+		to = file
+	}
+	events, err := load.WriteEvents(ctx, to, w, c.Parcels, func(events int) { out.Progress("%d events written", events) })
+	if err == nil {
+		out.Notef("wrote %d events of %d parcels", events, c.Parcels)
+	}
+	return err
+}
+
+func mergeLoadReports(out *Output, paths []string) (*load.Report, error) {
+	sum := &load.Report{}
+	for _, path := range paths {
+		in, err := out.OpenInput(path)
+		if err != nil {
+			return nil, err
+		}
+		for decoder := json.NewDecoder(in); err == nil; {
+			var part load.Report
+			if err = decoder.Decode(&part); err == nil {
+				err = sum.Merge(&part)
+			}
+		}
+		if in.Close(); !errors.Is(err, io.EOF) {
+			return nil, in.Wrap(err)
+		}
+	}
+	if sum.Parts == 0 {
+		return nil, errors.New("there is no report to merge")
+	}
+	return sum, nil
+}
+
+func printLoadReport(out *Output, r *load.Report) error {
+	if !out.Terminal {
+		return out.JSON(r)
+	}
+	v, a := r.Verdicts, r.ArrivalOrder
+	out.Printf("%d events in %.1f s via %s: %.0f a second, with at least %d live parcels\n", r.Events, r.Seconds, r.Via, r.Rate, r.Live)
+	out.Printf("%d verdicts expected, %d of them violations: %d wrong, %d missing, %d doubled, %d inconclusive\n",
+		v.Expected, v.Violations, v.Wrong, v.Missing, v.Doubled, v.Inconclusive)
+	for _, example := range v.Examples {
+		out.Printf("  %s\n", Text(example))
+	}
+	out.Printf("checking %d releases in arrival order would raise %d false alarms and miss %d violations\n", a.Releases, a.FalseAlarms, a.Missed)
+	out.Printf("%d events never acknowledged; at most %d waiting; longest stall %.1f ms\n", r.Unacknowledged, r.PeakBacklog, r.LongestStall)
+	if r.BurstDrained != nil {
+		out.Printf("the burst was drained %.0f ms after its end\n", *r.BurstDrained)
+	}
+	out.Printf("\n")
+	table := out.Table("MILLISECONDS", "COUNT", "P50", "P99", "P99.9", "MAX")
+	row := func(name string, l *load.Latency) {
+		if l != nil {
+			table.Row(name, l.Count, l.P50, l.P99, l.P999, l.Max)
+		}
+	}
+	row("to verdict", r.ToVerdict)
+	row("  hot keys", r.Hot)
+	row("  other keys", r.Others)
+	row("  before the burst", r.BeforeBurst)
+	row("to acknowledgement", r.ToAck)
+	row("generator's lateness", r.Pacing)
+	return table.Flush()
+}

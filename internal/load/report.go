@@ -1,0 +1,189 @@
+package load
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+	"time"
+)
+
+// Report is the result of a run. Rates and times are for the measured window; verdicts are for the whole run.
+type Report struct {
+	Via       Via     `json:"via"`
+	FullSpeed bool    `json:"full_speed"`
+	Parts     int     `json:"parts"` // how many runs were merged into this
+	Seconds   float64 `json:"seconds"`
+	Events    int64   `json:"events"` // acknowledged
+	Rate      float64 `json:"events_per_s"`
+	Live      int64   `json:"live"` // the fewest live parcels at any moment
+
+	// Unacknowledged counts the whole run's events that were dropped, refused or never answered.
+	Unacknowledged int64        `json:"unacknowledged"`
+	Verdicts       Verdicts     `json:"verdicts"`
+	ArrivalOrder   ArrivalOrder `json:"arrival_order"`
+
+	// ToVerdict runs from when the event that makes an instance decidable is due, to when the verdict is here.
+	ToVerdict *Latency `json:"to_verdict,omitempty"`
+	ToAck     *Latency `json:"to_ack,omitempty"`
+	// Pacing is how late the generator was with the oldest event of each tick. It is part of the other times.
+	Pacing *Latency `json:"pacing,omitempty"`
+	// With a burst or a shared key, ToVerdict is split: Hot for those keys, Others
+	// for the rest (during the burst), and BeforeBurst for the rest until it begins.
+	Hot         *Latency `json:"hot_keys,omitempty"`
+	Others      *Latency `json:"other_keys,omitempty"`
+	BeforeBurst *Latency `json:"before_burst,omitempty"`
+	// BurstDrained is how long after the burst the backlog was back under a tenth
+	// of a second's events, or the rest of the window if it never was.
+	BurstDrained *float64 `json:"burst_drained_ms,omitempty"`
+
+	LongestStall float64  `json:"longest_stall_ms"` // with no verdict at all
+	StreamBreaks int64    `json:"stream_breaks"`
+	PeakBacklog  int64    `json:"peak_backlog"`
+	Series       []Second `json:"series"`
+}
+
+// Verdicts compares the verdicts heard with the oracle's.
+type Verdicts struct {
+	Expected     int64    `json:"expected"`
+	Violations   int64    `json:"violations"` // among those expected
+	Received     int64    `json:"received"`
+	Wrong        int64    `json:"wrong"`
+	Missing      int64    `json:"missing"`
+	Doubled      int64    `json:"doubled"`
+	Inconclusive int64    `json:"inconclusive"`
+	Examples     []string `json:"examples,omitempty"`
+}
+
+const maxExamples = 10
+
+// ArrivalOrder is how a checker of release-order would do that took events in the order that they are due.
+type ArrivalOrder struct {
+	Releases    int64 `json:"releases"`
+	FalseAlarms int64 `json:"false_alarms"`
+	Missed      int64 `json:"missed_violations"`
+}
+
+// Second is one second of the measured window. Its times are for the instances that became decidable in it.
+type Second struct {
+	Emitted  int64   `json:"emitted"`
+	Acked    int64   `json:"acked"`
+	Verdicts int     `json:"verdicts"`
+	P50      float64 `json:"p50_ms"`
+	P99      float64 `json:"p99_ms"`
+	Max      float64 `json:"max_ms"`
+}
+
+// Faults counts all that went wrong: bad verdicts, and events that were not acknowledged.
+func (r *Report) Faults() int64 {
+	v := r.Verdicts
+	return v.Wrong + v.Missing + v.Doubled + v.Inconclusive + r.Unacknowledged
+}
+
+func (r *run) report(t *tally, stall time.Duration) *Report {
+	acked, _ := r.driver.answered()
+	seconds, events := (r.closed.at - r.opened.at).Seconds(), r.closed.acked-r.opened.acked
+	var pacing latency
+	for _, l := range r.lanes {
+		pacing.merge(l.lateness)
+	}
+	report := &Report{
+		Via: r.Via, FullSpeed: r.FullSpeed, Parts: 1, Seconds: math.Round(seconds*1000) / 1000,
+		Events: events, Rate: math.Round(float64(events) / seconds), Live: r.opened.live,
+		Unacknowledged: r.emitted.Load() - acked, Verdicts: t.Verdicts, ArrivalOrder: t.ArrivalOrder,
+		ToVerdict: t.all.summary(), ToAck: r.acks.summary(), Pacing: pacing.summary(),
+		LongestStall: milliseconds(stall), StreamBreaks: r.heard.breaks.Load(), Series: r.series(t.seconds),
+	}
+	for _, s := range r.samplesFrom(r.opened.at) {
+		report.Live, report.PeakBacklog = min(report.Live, s.live), max(report.PeakBacklog, s.emitted-s.acked)
+	}
+	if r.w.Burst.For > 0 || r.w.Shared.Writers > 0 {
+		report.Hot, report.Others, report.BeforeBurst = t.hot.summary(), t.others.summary(), t.beforeBurst.summary()
+	}
+	if r.w.Burst.For > 0 {
+		report.BurstDrained = new(milliseconds(r.burstDrained()))
+	}
+	return report
+}
+
+// samplesFrom returns the samples from a time on, and at least the last.
+func (r *run) samplesFrom(at time.Duration) []sample {
+	i, _ := slices.BinarySearchFunc(r.samples, at, func(s sample, at time.Duration) int { return cmp.Compare(s.at, at) })
+	return r.samples[min(i, len(r.samples)-1):]
+}
+
+func (r *run) burstDrained() time.Duration {
+	end := r.zero + r.w.Burst.At + r.w.Burst.For
+	for _, s := range r.samplesFrom(end) {
+		if float64(s.emitted-s.acked) < r.w.Rate/float64(r.Part.Of)/10 {
+			return s.at - end
+		}
+	}
+	return r.closed.at - end
+}
+
+func (r *run) series(times [][]time.Duration) []Second {
+	series, from := make([]Second, len(times)), r.opened
+	for i, took := range times {
+		to := r.samplesFrom(r.opened.at + time.Duration(i+1)*time.Second - sampleEvery/2)[0]
+		s := Second{Emitted: to.emitted - from.emitted, Acked: to.acked - from.acked, Verdicts: len(took)}
+		if n := len(took); n > 0 {
+			slices.Sort(took)
+			s.P50, s.P99, s.Max = milliseconds(took[n/2]), milliseconds(took[n*99/100]), milliseconds(took[n-1])
+		}
+		series[i], from = s, to
+	}
+	return series
+}
+
+func (v *Verdicts) add(o Verdicts) {
+	v.Expected += o.Expected
+	v.Violations += o.Violations
+	v.Received += o.Received
+	v.Wrong += o.Wrong
+	v.Missing += o.Missing
+	v.Doubled += o.Doubled
+	v.Inconclusive += o.Inconclusive
+	v.Examples = append(v.Examples, o.Examples...)
+	v.Examples = v.Examples[:min(len(v.Examples), maxExamples)]
+}
+
+func (a *ArrivalOrder) add(o ArrivalOrder) {
+	a.Releases += o.Releases
+	a.FalseAlarms += o.FalseAlarms
+	a.Missed += o.Missed
+}
+
+// Merge adds the report of another part of the same run to r, which may be
+// empty. Counts add up and latencies merge exactly. The stall, the time to drain
+// and the times in the series become the worst part's.
+func (r *Report) Merge(o *Report) error {
+	if o.Parts < 1 {
+		return errors.New("this is not a load report")
+	}
+	if r.Parts > 0 && (r.Via != o.Via || r.FullSpeed != o.FullSpeed || len(r.Series) != len(o.Series)) {
+		return errors.New("the reports are not parts of one run")
+	}
+	r.Via, r.FullSpeed, r.Seconds = o.Via, o.FullSpeed, max(r.Seconds, o.Seconds)
+	r.Parts += o.Parts
+	r.Events += o.Events
+	r.Rate += o.Rate
+	r.Live += o.Live
+	r.Unacknowledged += o.Unacknowledged
+	r.StreamBreaks += o.StreamBreaks
+	r.PeakBacklog += o.PeakBacklog
+	r.LongestStall = max(r.LongestStall, o.LongestStall)
+	r.Verdicts.add(o.Verdicts)
+	r.ArrivalOrder.add(o.ArrivalOrder)
+	if o.BurstDrained != nil && (r.BurstDrained == nil || *o.BurstDrained > *r.BurstDrained) {
+		r.BurstDrained = o.BurstDrained
+	}
+	r.Series = append(r.Series, make([]Second, len(o.Series)-len(r.Series))...)
+	for i, s := range o.Series {
+		t := r.Series[i]
+		r.Series[i] = Second{t.Emitted + s.Emitted, t.Acked + s.Acked, t.Verdicts + s.Verdicts, max(t.P50, s.P50), max(t.P99, s.P99), max(t.Max, s.Max)}
+	}
+	return errors.Join(
+		mergeLatency(&r.ToVerdict, o.ToVerdict), mergeLatency(&r.ToAck, o.ToAck), mergeLatency(&r.Pacing, o.Pacing),
+		mergeLatency(&r.Hot, o.Hot), mergeLatency(&r.Others, o.Others), mergeLatency(&r.BeforeBurst, o.BeforeBurst))
+}

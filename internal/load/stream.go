@@ -1,0 +1,131 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"rove.example/rove/internal/event"
+	"rove.example/rove/internal/kestrel"
+	"rove.example/rove/internal/stream"
+)
+
+const (
+	streamTimeout = 5 * time.Second // a node answers within 4
+	retryPause    = 20 * time.Millisecond
+)
+
+func newStreamDriver(ctx context.Context, r *run) (driver, error) {
+	d := newBatchDriver(ctx, r)
+	routes, ids := make([]route, r.w.Machines), make([]uint32, r.w.Machines)
+	first := make([]*streamSender, r.w.Machines)
+	for m := range routes {
+		var err error
+		if routes[m], err = newRoute(r.nearestFirst(m)); err != nil {
+			return nil, err
+		}
+		first[m] = &streamSender{route: routes[m]}
+		if err := first[m].dial(ctx); err != nil {
+			return nil, err
+		}
+		ids[m] = first[m].conn.Node
+		d.outboxes[m].idle = []sender{first[m].send}
+	}
+	d.newSender = func(m int) sender { return (&streamSender{route: routes[m]}).send }
+	d.encode = func(body []byte, e *event.Event, item kestrel.Item) []byte {
+		// As a token would, the hint names the node of the latest event that this one is known to follow.
+		steps := item.Parcel.Steps
+		if after := max(steps[item.Step].After[0], steps[item.Step].After[1]); after != kestrel.NoStep {
+			e.Hint = ids[r.w.Fleet[steps[after].Process].Machine]
+		} else if e.Seq > 1 {
+			e.Hint = ids[r.w.Fleet[steps[item.Step].Process].Machine]
+		}
+		return stream.AppendEvent(body, e)
+	}
+	return d, nil
+}
+
+// streamSender sends one batch at a time on its own stream. Repeats are
+// harmless, so after any trouble it sends the whole batch again.
+type streamSender struct {
+	route   route
+	node    int // in route.urls
+	conn    *stream.Conn
+	release func() bool
+	buffer  []byte
+	answers []stream.Answer
+}
+
+var errRefused = errors.New("the node refused an event")
+
+func (s *streamSender) send(ctx context.Context, b *batch) (conflicts int, err error) {
+	for {
+		var results [stream.Refused]int
+		err := s.exchange(ctx, b, &results)
+		if errors.Is(err, errRefused) || err == nil && results[stream.Retry] == 0 {
+			return results[stream.Conflict], err
+		}
+		if err != nil {
+			s.hangUp()
+		}
+		if !wait(ctx, retryPause) {
+			return 0, ctx.Err()
+		}
+	}
+}
+
+func (s *streamSender) exchange(ctx context.Context, b *batch, results *[stream.Refused]int) error {
+	if s.conn == nil {
+		if err := s.dial(ctx); err != nil {
+			return err
+		}
+	}
+	if err := s.conn.SetDeadline(time.Now().Add(streamTimeout)); err != nil {
+		return err
+	}
+	s.buffer = stream.AppendFrame(s.buffer[:0], stream.Events, b.body)
+	if _, err := s.conn.Write(s.buffer); err != nil {
+		return err
+	}
+	for left := len(b.due); left > 0; {
+		kind, payload, err := stream.ReadFrame(s.conn.Reader, s.buffer)
+		if err != nil {
+			return err
+		}
+		if kind != stream.Answers {
+			return fmt.Errorf("the node ended the stream: %q", payload)
+		}
+		if s.answers, err = stream.ReadAnswers(s.answers[:0], payload); err != nil {
+			return err
+		}
+		for _, a := range s.answers {
+			if a.Result == stream.Refused {
+				return fmt.Errorf("%w: %s", errRefused, a.Cause)
+			}
+			results[a.Result] += int(a.Count)
+			left -= int(a.Count)
+		}
+	}
+	return nil
+}
+
+// dial connects to the current node, for as long as ctx lasts.
+func (s *streamSender) dial(ctx context.Context) error {
+	dialing, cancel := context.WithTimeout(ctx, streamTimeout)
+	defer cancel()
+	conn, err := stream.Dial(dialing, s.route.urls[s.node], s.route.token, s.route.tls)
+	if err == nil {
+		s.conn, s.release = conn, context.AfterFunc(ctx, func() { conn.Close() })
+	}
+	return err
+}
+
+// hangUp gives up on the current node.
+func (s *streamSender) hangUp() {
+	if s.conn != nil {
+		s.release()
+		s.conn.Close()
+	}
+	s.conn, s.node = nil, (s.node+1)%len(s.route.urls)
+}
