@@ -117,14 +117,17 @@ func (s *Server) readFrame(l *link) error {
 	case err != nil || size == 0:
 		s.recycleFrame(f)
 	case kind == stream.Events:
-		s.takeEvents(l, f)
+		standing := s.backend.Standing()
+		if s.takeEvents(standing, l, f); !standing.Ready {
+			return notReady(standing) // the client moves to another node at once
+		}
 	default:
 		go s.takeFilter(l, f, l.admit(f, 1))
 	}
 	return err
 }
 
-// takeDrops needs neither window nor budget: it is also the client's ping.
+// takeDrops answers at once, and so needs neither window nor budget.
 func (s *Server) takeDrops(l *link, size int) error {
 	payload, err := l.conn.Reader.Peek(size)
 	if err != nil {
@@ -157,8 +160,8 @@ type doubt struct {
 
 // takeEvents submits a frame's good events and answers the others, so that none waits for another.
 // Once the last of them is answered, the frame is gone.
-func (s *Server) takeEvents(l *link, f *frame) {
-	events, standing := f.batch.Events, s.backend.Standing()
+func (s *Server) takeEvents(standing *Standing, l *link, f *frame) {
+	events := f.batch.Events
 	s.budget.charge(len(events) * eventOverhead)
 	f.cost += len(events) * eventOverhead
 	first := l.admit(f, len(events))

@@ -1,0 +1,87 @@
+package api
+
+import (
+	"bufio"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"rove.example/rove/internal/api/schema"
+	"rove.example/rove/internal/apiclient"
+	"rove.example/rove/internal/request"
+	"rove.example/rove/internal/verdict"
+)
+
+func (h *harness) publish(key string, outcome verdict.Outcome, message string) {
+	h.locked(func() {
+		h.verdicts = append(h.verdicts, verdict.Verdict{Entity: "parcel", Key: key, Outcome: outcome, Message: message})
+	})
+}
+
+func TestListingEndsWithACompleteLine(t *testing.T) {
+	h := start(t)
+	h.publish("A", verdict.Satisfied, "")
+	h.publish("B", verdict.Violated, "")
+	h.publish("C", verdict.Inconclusive, "")
+	for query, want := range map[string]int{
+		"": 3, "?follow=false&outcome=&after=": 3, "?outcome=violated,inconclusive": 2, "?outcome=violated&outcome=satisfied": 2, "?after=2": 1,
+	} {
+		body := h.get("/v1/verdicts"+query, 200)
+		if strings.Count(body, `"id"`) != want || !strings.HasSuffix(body, `{"cursor":"3","complete":true}`+"\n") {
+			t.Errorf("%q gave %s", query, body)
+		}
+	}
+}
+
+func TestVerdictRefusals(t *testing.T) {
+	h := start(t)
+	h.refused(h.get("/v1/verdicts?outcome=pending", 400), schema.BadRequest, 0)
+	h.refused(h.get("/v1/verdicts?follow=maybe", 400), schema.BadRequest, 0)
+	h.refused(h.get("/v1/verdicts?after=junk", 400), schema.BadCursor, 0)
+	h.locked(func() { h.feedError = request.ErrGone })
+	h.refused(h.get("/v1/verdicts?after=0&follow=true", 410), schema.CursorGone, 0)
+	h.locked(func() { h.feedError = request.ErrUnavailable })
+	h.refused(h.get("/v1/verdicts", 503), schema.Unavailable, 0)
+}
+
+func TestStreamThatFailsLateIsNotComplete(t *testing.T) {
+	h := start(t)
+	h.publish("A", verdict.Violated, strings.Repeat("x", holdBytes))
+	h.locked(func() { h.feedError = request.ErrGone })
+	if strings.Contains(h.get("/v1/verdicts", 200), "complete") {
+		t.Error("the listing claims to be complete")
+	}
+	verdicts, err := h.client.Verdicts(t.Context(), apiclient.Query{})
+	h.must(err)
+	defer verdicts.Close()
+	_, err = verdicts.Next()
+	h.must(err)
+	if _, err := verdicts.Next(); apiclient.StatusOf(err) != http.StatusGone {
+		t.Errorf("the client got %v, not the cause in the trailer", err)
+	}
+}
+
+func TestFollowerGetsVerdictsAndCursorsUntilClose(t *testing.T) {
+	h := start(t)
+	resp, err := h.http.Client().Do(h.request(http.MethodGet, "/v1/verdicts?follow=true", nil))
+	h.must(err)
+	defer resp.Body.Close()
+	lines := bufio.NewReader(resp.Body)
+	skipTo := func(part string) {
+		for line := ""; !strings.Contains(line, part); {
+			line, err = lines.ReadString('\n')
+			h.must(err)
+		}
+	}
+	skipTo(`{"cursor":"0"}`)
+	h.publish("A", verdict.Violated, "")
+	skipTo(`"key":"A"`)
+	skipTo(`{"cursor":"1"}`)
+	skipTo(`{"cursor":"1"}`)
+	h.server.Close()
+	rest, err := io.ReadAll(lines)
+	if h.must(err); strings.Contains(string(rest), "complete") {
+		t.Errorf("a follower got %s", rest)
+	}
+}
