@@ -1,0 +1,92 @@
+# Prometheus alerts on the health of a rove cluster. They expect one cluster for each
+# scrape job, and a job name that starts with "rove". Verdicts themselves come from `rove forward`.
+groups:
+  - name: rove
+    rules:
+      - alert: RoveShardsLost
+        expr: max by (job) (rove_shards_lost) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards have no complete copy on a running node"
+          description: Bring the missing machines back. If they are gone for good, run `rove recover`.
+
+      - alert: RoveShardsUnavailable
+        expr: max by (job) (rove_shards_unavailable) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards are not serving"
+          description: Events for their keys are not acknowledged. `rove status` names the nodes that are down.
+
+      - alert: RoveNoLeader
+        expr: max by (job) (rove_has_leader) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The control group has no leader
+          description: No shard can fail over, and rules can't change. Bring most of the voters back.
+
+      - alert: RoveUnderReplicated
+        expr: max by (job) (rove_shards_under_replicated) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards are not fully copied"
+          description: Another failure could lose state. Full copies need three working nodes that hold shards.
+
+      - alert: RoveNodeDown
+        expr: up{job=~"rove.*"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} can't be scraped"
+          description: Services that send only to this node fill their buffers, and then drop events.
+
+      - alert: RoveNodeNotReady
+        expr: rove_ready == 0 or rove_core_responding == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} takes no events"
+          description: Its /readyz and its log say why.
+
+      - alert: RoveEventsDropped
+        expr: sum by (job) (increase(rove_events_dropped_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Services dropped events
+          description: Their buffers overflowed, and the monitors of those events are inconclusive.
+
+      - alert: RoveEventsPushedBack
+        expr: >-
+          rate(rove_events_retried_total[2m]) > 0
+          or ignoring (code) rate(rove_http_refusals_total{code="busy"}[2m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps telling senders to try again"
+          description: It is overloaded, or can't reach some shards.
+
+      - alert: RoveConflicts
+        expr: sum by (job) (increase(rove_conflicts_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A sender reuses event identities
+          description: Two writers probably share a source name. See `rove verdicts --outcome inconclusive`.
+
+      - alert: RoveSlowDisk
+        expr: rate(rove_sync_seconds_total[5m]) / rate(rove_syncs_total[5m]) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A sync on {{ $labels.instance }} takes {{ $value | humanizeDuration }}"
+          description: Every verdict of this node's shards waits for its disk.
+
+      - alert: RoveTriggerNeverSeen
+        expr: max by (job, entity, rule) (rove_rule_trigger_seen) == 0
+        for: 24h
+        labels: {severity: info}
+        annotations:
+          summary: "Rule {{ $labels.rule }} of {{ $labels.entity }} has never been triggered"
+          description: It checks nothing. Compare the type in the rule with what services send.

@@ -1,0 +1,35 @@
+# promtool test rules deploy/alerts_test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: a healthy cluster with a short failover raises nothing
+    input_series:
+      - {series: 'up{job="rove",instance="a"}', values: 1x30}
+      - {series: 'rove_ready{job="rove",instance="a"}', values: 1x30}
+      - {series: 'rove_has_leader{job="rove",instance="a"}', values: 1x30}
+      - {series: 'rove_has_leader{job="rove",instance="b"}', values: 0x30}
+      - {series: 'rove_shards_under_replicated{job="rove",instance="a"}', values: 0x26 600x3}
+      - {series: 'rove_events_dropped_total{job="rove",instance="a"}', values: 7x30}
+      - {series: 'rove_syncs_total{job="rove",instance="a"}', values: 0+6000x30}
+      - {series: 'rove_sync_seconds_total{job="rove",instance="a"}', values: 0+6x30}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 30m, exp_samples: []}
+
+  - name: each fault raises its alert
+    interval: 1m
+    input_series:
+      - {series: 'up{job="rove",instance="b"}', values: 0x1500}
+      - {series: 'rove_ready{job="rove",instance="a"}', values: 0x1500}
+      - {series: 'rove_has_leader{job="rove",instance="a"}', values: 0x1500}
+      - {series: 'rove_shards_lost{job="rove",instance="a"}', values: 3x1500}
+      - {series: 'rove_shards_unavailable{job="rove",instance="a"}', values: 3x1500}
+      - {series: 'rove_shards_under_replicated{job="rove",instance="a"}', values: 3x1500}
+      - {series: 'rove_events_dropped_total{job="rove",instance="a"}', values: 0+1x1500}
+      - {series: 'rove_conflicts_total{job="rove",instance="a"}', values: 0+1x1500}
+      - {series: 'rove_http_refusals_total{job="rove",instance="a",code="busy"}', values: 0+1x1500}
+      - {series: 'rove_syncs_total{job="rove",instance="a"}', values: 0+600x1500}
+      - {series: 'rove_sync_seconds_total{job="rove",instance="a"}', values: 0+59x1500}
+      - {series: 'rove_rule_trigger_seen{job="rove",instance="a",entity="parcel",rule="typo"}', values: 0x1500}
+    promql_expr_test:
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 25h
+        exp_samples: [{labels: "{}", value: 11}]
