@@ -1,0 +1,210 @@
+package transport
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	minBackoff = 5 * time.Millisecond
+	maxBackoff = 200 * time.Millisecond
+	// mismatchBackoff follows a failed handshake, which costs more and seldom mends by itself.
+	mismatchBackoff = time.Second
+	// Most dials give up quickly, so that a healed network is noticed soon. Every
+	// fourth is patient enough for a distant peer or a slow name lookup.
+	quickDial, patientDial = 400 * time.Millisecond, 3 * time.Second
+	// Connections made within crossing of each other are taken as dialled from both ends at once.
+	crossing = time.Second
+)
+
+// peer is the sending side for one address.
+type peer struct {
+	t    *Transport
+	addr string
+
+	mu sync.Mutex
+	// link carries frames. If both ends dialled at once, both choose the same
+	// one, and go on reading from the spare.
+	link, spare *link
+	queue       [][]byte // frames that wait for a link
+	queued      allowance
+	dialling    bool
+	attempts    int // dials since a link last proved stable
+	nextDial    time.Time
+}
+
+func newPeer(t *Transport, addr string) *peer { return &peer{t: t, addr: strings.Clone(addr)} }
+
+// allowance bounds a queue, and yet lets a frame of any size through.
+type allowance struct{ bytes, largest int }
+
+func (a *allowance) admit(frameBytes int) bool {
+	const overhead = 32
+	a.bytes, a.largest = a.bytes+overhead+frameBytes, max(a.largest, frameBytes)
+	return a.bytes-a.largest <= maxQueueBytes
+}
+
+func (p *peer) send(frame []byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.link != nil {
+		p.link.send(frame)
+		return
+	}
+	if !p.queued.admit(len(frame)) {
+		p.dropQueue() // the newest frames are the likeliest to matter still
+		p.queued.admit(len(frame))
+	}
+	p.queue = append(p.queue, bytes.Clone(frame))
+	p.startDial()
+}
+
+func (p *peer) dropQueue() {
+	p.t.dropped.Add(uint64(len(p.queue)))
+	p.queue, p.queued = nil, allowance{}
+}
+
+// warm reports whether it began a dial.
+func (p *peer) warm() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.startDial()
+}
+
+func (p *peer) idle() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.link == nil && !p.dialling
+}
+
+func (p *peer) startDial() bool {
+	if p.link != nil || p.dialling {
+		return false
+	}
+	timeout := quickDial
+	if p.attempts++; p.attempts%4 == 0 {
+		timeout = patientDial
+	}
+	p.dialling = true
+	go p.dial(time.Until(p.nextDial), timeout)
+	return true
+}
+
+// dial makes one attempt. If it fails, the frames that waited for it are dropped.
+func (p *peer) dial(wait, timeout time.Duration) {
+	sleep(p.t.ctx, wait)
+	p.mu.Lock()
+	tried, connected := len(p.queue), p.link != nil
+	p.nextDial = time.Now().Add(min(maxBackoff, minBackoff<<min(p.attempts-1, 10)))
+	p.dialling = !connected
+	p.mu.Unlock()
+	if connected {
+		return
+	}
+
+	l, err := p.connect(timeout)
+	if err == nil {
+		p.attach(l)
+	}
+	p.mu.Lock()
+	p.dialling = false
+	if errors.As(err, new(mismatchError)) {
+		p.nextDial = time.Now().Add(mismatchBackoff)
+	}
+	failed := err != nil && p.link == nil
+	if failed {
+		later := p.queue[min(tried, len(p.queue)):]
+		p.queue = p.queue[:len(p.queue)-len(later)]
+		p.dropQueue()
+		for _, frame := range later {
+			p.queue = append(p.queue, frame)
+			p.queued.admit(len(frame))
+		}
+	}
+	if len(p.queue) > 0 {
+		p.startDial()
+	}
+	p.mu.Unlock()
+	if failed && p.t.ctx.Err() == nil {
+		p.report(err)
+	}
+}
+
+func (p *peer) connect(timeout time.Duration) (*link, error) {
+	dialer := net.Dialer{Timeout: timeout, KeepAlive: keepAlive}
+	conn, err := dialer.DialContext(p.t.ctx, "tcp", p.addr)
+	if err != nil {
+		return nil, err
+	}
+	return p.t.handshake(conn, p.addr)
+}
+
+func (p *peer) report(err error) {
+	if errors.As(err, new(mismatchError)) {
+		p.t.log.warn("can't talk to a peer", p.addr, err)
+		return
+	}
+	p.t.log.info("can't reach a peer", p.addr, err)
+	if unreachable := p.t.config.Unreachable; unreachable != nil && hungUp(err) {
+		unreachable(p.addr)
+	}
+}
+
+// hungUp reports whether the other machine answered that nothing is there for us.
+func hungUp(err error) bool {
+	for _, cause := range []error{io.EOF, io.ErrUnexpectedEOF, syscall.ECONNREFUSED, syscall.ECONNRESET, syscall.EPIPE} {
+		if errors.Is(err, cause) {
+			return true
+		}
+	}
+	return false
+}
+
+// attach starts using a new link.
+func (p *peer) attach(l *link) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	old := p.link
+	p.spare.abort(nil)
+	p.link, p.spare = l, nil
+	if old != nil && old.outbound != l.outbound && old.remote.incarnation == l.remote.incarnation && time.Since(old.since) < crossing {
+		if p.spare = old; old.outbound == (p.t.Addr() < p.addr) {
+			p.link, p.spare = old, l
+		}
+	} else {
+		old.abort(nil) // the peer would not have dialled if it still had this one
+	}
+	for _, frame := range p.queue {
+		p.link.send(frame)
+	}
+	p.queue, p.queued = nil, allowance{}
+	// A fresh goroutine has a small stack, where the handshake's has grown.
+	go func() { p.detach(l, l.serve()) }()
+}
+
+func (p *peer) detach(l *link, cause error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch l {
+	case p.spare:
+		p.spare = nil
+	case p.link:
+		p.link, p.spare = p.spare, nil
+		if time.Since(l.since) > maxBackoff {
+			p.attempts = 0
+		}
+		if errors.Is(cause, syscall.ETIMEDOUT) {
+			p.link.abort(nil) // it takes the same path
+			p.link = nil
+		}
+		if hungUp(cause) {
+			p.startDial() // to learn whether the process is gone
+		}
+	}
+}
