@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"rove.example/rove/internal/blockio"
 	"rove.example/rove/internal/codec"
 	"rove.example/rove/internal/disk"
 )
@@ -57,7 +58,7 @@ func openColdTables(dir directory, fresh bool, h *health, log *slog.Logger) (*co
 		DisableWAL:         true,
 		MemTableSize:       256 << 10, // never written
 		CacheSize:          4 << 20,
-		BytesPerSync:       trickleBytes,
+		BytesPerSync:       blockio.TrickleBytes,
 		// Every checkpoint's file spans all keys, so each merge rewrites the level below: merge seldom.
 		L0CompactionThreshold: 16,
 		L0StopWritesThreshold: 1000,
@@ -175,7 +176,7 @@ func (c *coldTables) ingest(snap *snapshot, spills []spill, m marker) error {
 	if err != nil {
 		return err
 	}
-	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: trickleBytes})
+	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: blockio.TrickleBytes})
 	w := sstable.NewWriter(objstorageprovider.NewFileWritable(f), c.opts.MakeWriterOptions(0, c.db.TableFormat()))
 	var change keyChange
 	if snap != nil {

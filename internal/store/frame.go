@@ -3,6 +3,8 @@ package store
 import (
 	"encoding/binary"
 	"hash/crc32"
+
+	"rove.example/rove/internal/blockio"
 )
 
 // The journal is a row of frames. Each starts on a block, lies within one
@@ -26,7 +28,7 @@ type frame struct {
 }
 
 // size is the room that the frame takes in a segment.
-func (f frame) size() int { return wholeBlocks(frameHeaderBytes + len(f.payload)) }
+func (f frame) size() int { return blockio.RoundUp(frameHeaderBytes + len(f.payload)) }
 
 // encode writes the frame to the start of buf, and returns those blocks.
 func (f frame) encode(buf []byte, address int64, salt uint32) []byte {

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 
+	"rove.example/rove/internal/blockio"
 	"rove.example/rove/internal/codec"
 	"rove.example/rove/internal/disk"
 )
@@ -21,7 +22,7 @@ func writeHot(dir directory, m *marker, entries slab, ids bitset) error {
 	if err != nil {
 		return err
 	}
-	w := blockWriter{file: f, buf: make([]byte, 0, trickleBytes)}
+	w := blockWriter{file: f, buf: make([]byte, 0, blockio.TrickleBytes)}
 	var head []byte
 	for id := range ids.all() {
 		e := entries.at(id)
@@ -54,7 +55,7 @@ func (w *blockWriter) write(p []byte) {
 
 func (w *blockWriter) flush() {
 	if w.err == nil && len(w.buf) > 0 {
-		w.err = w.file.write(w.buf[:wholeBlocks(len(w.buf))], w.size)
+		w.err = w.file.WriteBlocks(w.buf[:blockio.RoundUp(len(w.buf))], w.size)
 	}
 	w.size += int64(len(w.buf))
 	w.sum = crc32.Update(w.sum, castagnoli, w.buf)

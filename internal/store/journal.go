@@ -204,7 +204,7 @@ func (s *syncer) write(f frame) (int, error) {
 	blocks := f.encode(s.buf, address, s.salt)
 
 	began := time.Now()
-	if err := file.write(blocks, offset); err != nil {
+	if err := file.WriteBlocks(blocks, offset); err != nil {
 		return 0, err
 	}
 	if err := file.sync(); err != nil {

@@ -8,6 +8,8 @@ import (
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"rove.example/rove/internal/blockio"
 )
 
 // replay applies the records from j.start on, then starts writing after them.
@@ -29,7 +31,7 @@ func (j *journal) replay(apply func(record []byte) error) error {
 			f, ok := decodeFrame(data[address-base:], address, j.salt)
 			switch {
 			case !ok:
-				address += blockBytes
+				address += blockio.BlockBytes
 				continue
 			case address != head:
 				return j.corruptAt(head)

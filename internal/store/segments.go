@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+
+	"rove.example/rove/internal/blockio"
 )
 
 const (
@@ -119,9 +121,9 @@ func (s *segments) create(number int64) error {
 	if err != nil {
 		return err
 	}
-	zeros := make([]byte, min(trickleBytes, s.size))
+	zeros := make([]byte, min(blockio.TrickleBytes, s.size))
 	for offset := int64(0); offset < s.size && err == nil; offset += int64(len(zeros)) {
-		err = f.write(zeros, offset)
+		err = f.WriteBlocks(zeros, offset)
 	}
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err

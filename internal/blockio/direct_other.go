@@ -1,6 +1,6 @@
 //go:build !linux
 
-package store
+package blockio
 
 // setDirect reports that writes always go through the page cache on this system.
 func setDirect(uintptr, bool) bool { return false }

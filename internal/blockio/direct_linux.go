@@ -1,4 +1,4 @@
-package store
+package blockio
 
 import "golang.org/x/sys/unix"
 
