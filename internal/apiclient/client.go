@@ -33,6 +33,22 @@ type Config struct {
 	CAFile string
 }
 
+// TLS returns the settings that trust CAFile, or nil without one.
+func (c Config) TLS() (*tls.Config, error) {
+	if c.CAFile == "" {
+		return nil, nil
+	}
+	pem, err := os.ReadFile(c.CAFile)
+	if err != nil {
+		return nil, fmt.Errorf("reading the CA file: %w", err)
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(pem) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", c.CAFile)
+	}
+	return &tls.Config{RootCAs: roots}, nil
+}
+
 // Client calls one node, and moves to the next when that one can't answer.
 // It is safe for concurrent use.
 type Client struct {
@@ -47,22 +63,16 @@ func New(c Config) (*Client, error) {
 	if len(c.URLs) == 0 {
 		return nil, errors.New("no node's URL was given")
 	}
+	secure, err := c.TLS()
+	if err != nil {
+		return nil, err
+	}
 	transport := &http.Transport{
+		TLSClientConfig:     secure,
 		DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
 		MaxIdleConnsPerHost: 256,
 		IdleConnTimeout:     30 * time.Second,
 		DisableCompression:  true,
-	}
-	if c.CAFile != "" {
-		pem, err := os.ReadFile(c.CAFile)
-		if err != nil {
-			return nil, fmt.Errorf("reading the CA file: %w", err)
-		}
-		roots := x509.NewCertPool()
-		if !roots.AppendCertsFromPEM(pem) {
-			return nil, fmt.Errorf("%s holds no PEM certificate", c.CAFile)
-		}
-		transport.TLSClientConfig = &tls.Config{RootCAs: roots}
 	}
 	client := &Client{token: c.Token, http: &http.Client{Transport: transport}}
 	for _, raw := range c.URLs {
