@@ -2,17 +2,196 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"rove.example/rove/internal/api"
+	"rove.example/rove/internal/core"
+	"rove.example/rove/internal/machine"
+	"rove.example/rove/internal/store"
+	"rove.example/rove/internal/tracelog"
+	"rove.example/rove/internal/transport"
+	"rove.example/rove/internal/wire"
 )
 
+const (
+	// handOverLimit is how long a stopping node waits for others to take its shards.
+	// Whatever it still holds then fails over, as after a crash.
+	handOverLimit = 25 * time.Second
+	drainLimit    = 4 * time.Second
+	pollEvery     = 20 * time.Millisecond
+)
+
+// node is the core with its sockets and disk. It implements api.Backend.
+type node struct {
+	cfg   Config
+	began time.Time
+	core  *core.Core // used on the loop's goroutine only
+	store *store.Store
+	peers *transport.Transport
+	inbox *inbox
+	asks  asks
+
+	standing atomic.Pointer[api.Standing]
+	closing  atomic.Bool
+	admitted time.Time
+	complain rate.Sometimes
+}
+
 // Run runs a node until ctx ends, then hands its work over and stops.
-func Run(_ context.Context, cfg Config) error {
+func Run(ctx context.Context, cfg Config) error {
 	cfg.fillDefaults()
 	if err := cfg.validate(); err != nil {
 		return err
 	}
-	if _, err := cfg.listenAddress("--listen", cfg.Listen); err != nil {
+	peerAddr, err := cfg.listenAddress("--listen", cfg.Listen)
+	if err != nil {
 		return err
 	}
-	return errors.New("the node is not built yet")
+	listener, err := listenHTTP(&cfg)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+
+	n := &node{cfg: cfg, began: time.Now(), inbox: newInbox(), complain: rate.Sometimes{Interval: 5 * time.Second}}
+	n.asks.answering = make(chan struct{}, maxAnswering)
+	n.standing.Store(&api.Standing{Why: "this node is starting"})
+	failed := make(chan error, 3)
+	n.store, err = store.Open(filepath.Join(cfg.Dir, "store"), store.Options{
+		Synced: n.inbox.addSynced, Log: cfg.Log,
+		Failed: func(err error) { failed <- fmt.Errorf("the disk has failed: %w", err) },
+	})
+	if err != nil {
+		return err
+	}
+	trace, err := tracelog.Open(filepath.Join(cfg.Dir, "trace"), tracelog.Options{MaxBytes: cfg.TraceBytes, Retain: cfg.Retain, Log: cfg.Log})
+	if err != nil {
+		return errors.Join(err, n.store.Close())
+	}
+	defer trace.Close()
+	if err := n.connect(peerAddr.String()); err != nil {
+		return errors.Join(err, n.store.Close())
+	}
+	defer n.peers.Close()
+
+	loopCtx, stopLoop := context.WithCancel(context.Background())
+	defer stopLoop()
+	go func() { failed <- n.loop(loopCtx) }()
+	handler := api.New(n, api.Options{Token: cfg.Token, Trace: trace, Log: cfg.Log, Version: cfg.Version})
+	server := &http.Server{
+		Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 256 << 10,
+		ErrorLog: slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
+	}
+	defer server.Close()
+	go func() {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			failed <- err
+		}
+	}()
+	cfg.Log.Info("node started", "id", cfg.Name, "peer", cfg.Advertise, "http", listener.Addr().String())
+
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+	}
+	n.handOver(server, handler)
+	stopLoop()
+	return errors.Join(<-failed, n.store.Close())
+}
+
+func listenHTTP(cfg *Config) (net.Listener, error) {
+	addr, err := cfg.listenAddress("--http", cfg.HTTP)
+	if err != nil {
+		return nil, err
+	}
+	var secure *tls.Config
+	if cfg.TLSCert != "" {
+		cert, err := tls.LoadX509KeyPair(cfg.TLSCert, cfg.TLSKey)
+		if err != nil {
+			return nil, fmt.Errorf("--tls-cert and --tls-key: %w", err)
+		}
+		// HTTP/1.1 only: the client library's stream is a protocol upgrade.
+		secure = &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}}
+	}
+	listener, err := net.ListenTCP("tcp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("--http: %w", err)
+	}
+	if secure != nil {
+		return tls.NewListener(listener, secure), nil
+	}
+	return listener, nil
+}
+
+// connect opens the peer port and recovers the core from the disk.
+func (n *node) connect(listen string) (err error) {
+	cfg := &n.cfg
+	n.peers, err = transport.Listen(transport.Config{
+		Listen: listen, Advertise: cfg.Advertise, Key: cfg.ClusterKey, Log: cfg.Log, Deliver: n.deliver,
+		Unreachable: func(addr string) { n.inbox.addCall(func() { n.core.Control().Unreachable(addr) }) },
+	})
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	n.core, err = core.New(core.Config{
+		Name: cfg.Name, Addr: cfg.Advertise, Seeds: cfg.Seeds, Holds: !cfg.NoShards, Shards: cfg.Shards,
+		Timeouts: machine.Timeouts{Pending: cfg.PendingTimeout, Retain: cfg.Retain, RetainIdle: cfg.RetainIdle},
+		Disk:     n.store, Replay: n.store.Replay, Send: n.peers.Send, Log: cfg.Log,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	}, time.Since(n.began))
+	if err != nil {
+		n.inbox.close()
+		return errors.Join(fmt.Errorf("%s: %w", cfg.Dir, err), n.peers.Close())
+	}
+	return nil
+}
+
+func (n *node) deliver(frame []byte) {
+	switch {
+	case len(frame) == 0:
+	case frame[0] == wire.Ask:
+		n.receiveAsk(frame[1:])
+	default:
+		n.inbox.addFrame(frame)
+	}
+}
+
+// handOver gives the node's shards and its vote to others, then answers the events that it has taken.
+func (n *node) handOver(server *http.Server, handler *api.Server) {
+	n.cfg.Log.Info("handing over")
+	n.inbox.addCall(func() { n.core.Control().Leave() })
+	if !n.await(handOverLimit, func() bool { return n.core.View() == nil || n.core.Control().Left() }) {
+		n.cfg.Log.Warn("stopping before all shards were handed over; the others will copy them again")
+	}
+	n.closing.Store(true)
+	n.await(drainLimit, func() bool { return !n.core.Busy() })
+	handler.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	_ = server.Shutdown(ctx) // what is left is cut off by Close
+}
+
+// await polls a condition on the core's goroutine, and reports whether it came true in time.
+func (n *node) await(limit time.Duration, condition func() bool) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
+	for ctx.Err() == nil {
+		if met, _ := call(ctx, n, func(done func(bool, error)) { done(condition(), nil) }); met {
+			return true
+		}
+		time.Sleep(pollEvery)
+	}
+	return false
 }

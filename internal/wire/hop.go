@@ -18,12 +18,18 @@ type Prefix struct {
 // PrefixOf describes state.
 func PrefixOf(state []byte) Prefix { return Prefix{len(state), xxhash.Sum64(state)} }
 
-// Shared returns how many leading bytes of state the summoner has.
-func (p Prefix) Shared(state []byte) int {
-	if p.Length > 0 && p.Length <= len(state) && xxhash.Sum64(state[:p.Length]) == p.Hash {
-		return p.Length
+func (p Prefix) append(b []byte) []byte {
+	if b = codec.Uint(b, p.Length); p.Length > 0 {
+		b = codec.Fixed64(b, p.Hash)
 	}
-	return 0
+	return b
+}
+
+func readPrefix(r *codec.Reader) (p Prefix) {
+	if p.Length = r.Below(maxLength); p.Length > 0 {
+		p.Hash = r.Fixed64()
+	}
+	return p
 }
 
 // Summon asks for a monitor on behalf of Host. As KindCall it goes to the
@@ -41,19 +47,12 @@ func (m *Summon) Append(b []byte, to Route) []byte { return m.fields(to.Append(b
 func (m *Summon) AppendCall(b []byte) []byte { return m.fields(append(b, KindCall)) }
 
 func (m *Summon) fields(b []byte) []byte {
-	b = codec.Uint(codec.Uint(codec.Bytes(b, m.Key), m.Host), m.Have.Length)
-	if m.Have.Length > 0 {
-		b = codec.Fixed64(b, m.Have.Hash)
-	}
-	return b
+	return m.Have.append(codec.Uint(codec.Bytes(b, m.Key), m.Host))
 }
 
 // Read decodes the fields.
 func (m *Summon) Read(r *codec.Reader) {
-	m.Key, m.Host, m.Have.Length = r.View(), readNode(r), r.Below(maxLength)
-	if m.Have.Length > 0 {
-		m.Have.Hash = r.Fixed64()
-	}
+	m.Key, m.Host, m.Have = r.View(), readNode(r), readPrefix(r)
 }
 
 // Grant carries a monitor to its next host. Version 0 means that there is none
@@ -62,23 +61,30 @@ type Grant struct {
 	Key     string
 	Version uint64
 	Rules   uint64
-	Keep    int // leading bytes of the state that the summoner has
+	Keep    Prefix // the state is this, which the summoner has, then Data
 	Data    []byte
 	Direct  bool   // sent by the last host
 	Refused uint64 // the commit that this answers, or 0 for a summons
 }
 
+// SetState puts in the state, less what the summoner has of it.
+func (m *Grant) SetState(state []byte, have Prefix) {
+	if m.Data = state; have.Length > 0 && have.Length <= len(state) && PrefixOf(state[:have.Length]) == have {
+		m.Keep, m.Data = have, state[have.Length:]
+	}
+}
+
 // Append encodes the message.
 func (m *Grant) Append(b []byte) []byte {
 	b = codec.Fixed64(codec.Bytes(append(b, KindGrant), m.Key), m.Version)
-	b = codec.Bytes(codec.Uint(codec.Uint(b, m.Rules), m.Keep), m.Data)
+	b = codec.Bytes(m.Keep.append(codec.Uint(b, m.Rules)), m.Data)
 	return codec.Uint(codec.Bool(b, m.Direct), m.Refused)
 }
 
 // Read decodes the fields.
 func (m *Grant) Read(r *codec.Reader) {
 	m.Key, m.Version = r.View(), r.Fixed64()
-	m.Rules, m.Keep, m.Data = r.Uint(), r.Below(maxLength), r.Bytes()
+	m.Rules, m.Keep, m.Data = r.Uint(), readPrefix(r), r.Bytes()
 	m.Direct, m.Refused = r.Bool(), r.Uint()
 }
 

@@ -1,0 +1,245 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/machine"
+	"rove.example/rove/internal/monitor"
+	"rove.example/rove/internal/request"
+	"rove.example/rove/internal/wire"
+)
+
+const (
+	// largeState is the size from which a monitor is kept loaded, and only the new part of its state travels.
+	largeState = 1 << 10
+	// A commit takes no more events past these sizes, so that one key cannot hold up the node.
+	maxFold         = 512
+	maxVerdictBytes = 1 << 20
+)
+
+// phase is where a visit stands.
+type phase uint8
+
+const (
+	starting     phase = iota // nothing is in flight
+	calling                   // the last host was asked for the monitor
+	summoning                 // the home was asked
+	lackingRules              // the monitor's rules have not reached this node
+	committing
+)
+
+// visit is the work on one monitor that has events waiting here.
+type visit struct {
+	phase  phase
+	shard  int
+	epoch  uint64 // in which the last message was sent
+	sentAt time.Duration
+	events []waiting
+	folded int         // this many of them are in the commit
+	commit wire.Commit // its Data is part of the stay's state
+	direct bool        // the monitor came straight from its last host
+}
+
+func (h *Host) beginVisit(s *stay) {
+	if n := len(h.spare); n > 0 {
+		s.visit, h.spare = h.spare[n-1], h.spare[:n-1]
+	} else {
+		s.visit = &visit{}
+	}
+	s.shard = h.env.View.ShardOf(s.key)
+	h.stays.makeBusy(s)
+	h.starting = append(h.starting, s)
+}
+
+// endVisit lets the monitor stay, or forgets it.
+func (h *Host) endVisit(s *stay, keep bool) {
+	const maxSpare = 4096
+	if v := s.visit; len(h.spare) < maxSpare && cap(v.events) <= 16 && cap(v.commit.Verdicts) <= largeState {
+		clear(v.events)
+		*v = visit{events: v.events[:0], commit: wire.Commit{Verdicts: v.commit.Verdicts[:0]}}
+		h.spare = append(h.spare, v)
+	}
+	s.visit = nil
+	h.stays.makeIdle(s, h.env.Now)
+	if !keep {
+		h.stays.forget(s)
+	}
+}
+
+// start folds at once where the monitor is here or is new, and otherwise sends for it.
+// Both guesses may be wrong: the home then refuses the commit and sends the real state.
+func (h *Host) start(s *stay) {
+	newest := s.events[len(s.events)-1].event()
+	lastHost := cluster.NodeID(newest.Hint)
+	switch first := s.events[0].event(); {
+	case s.version != 0 && !s.shared:
+		h.fold(s)
+	case s.version == 0 && lastHost == 0 && first.Seq == 1 && len(first.After) == 0:
+		s.rules = h.env.NewestRules()
+		h.fold(s)
+	case lastHost != h.env.Self() && h.env.View.Node(lastHost).Working():
+		s.phase, s.sentAt = calling, h.env.Now
+		summon := h.summons(s)
+		h.env.Out.Send(lastHost, summon.AppendCall(h.env.Out.Scratch()))
+	default:
+		h.sendHome(s)
+	}
+}
+
+func (h *Host) summons(s *stay) wire.Summon {
+	m := wire.Summon{Key: s.key, Host: h.env.Self()}
+	if len(s.state) >= largeState {
+		m.Have = wire.PrefixOf(s.state)
+	}
+	return m
+}
+
+// sendHome sends the commit in flight, or else a summons.
+func (h *Host) sendHome(s *stay) {
+	out := &h.env.Out
+	home, route := h.env.Route(s.shard)
+	s.sentAt, s.epoch = h.env.Now, route.Epoch
+	if s.phase == committing {
+		out.Send(home, s.commit.Append(out.Scratch(), route))
+		return
+	}
+	s.phase = summoning
+	summon := h.summons(s)
+	out.Send(home, summon.Append(out.Scratch(), route))
+}
+
+// called hands a monitor to the next host, even while its last commit is in
+// flight. If the monitor is not here, or is still needed, the home is asked.
+func (h *Host) called(m *wire.Summon) {
+	out, s := &h.env.Out, h.stays.find(m.Key)
+	free := s != nil && s.version != 0 && !s.away &&
+		(s.visit == nil || s.phase == committing && s.folded == len(s.events))
+	if !free {
+		home, route := h.env.Route(h.env.View.ShardOf(m.Key))
+		out.Send(home, m.Append(out.Scratch(), route))
+		return
+	}
+	g := wire.Grant{Key: s.key, Version: s.version, Rules: s.rules, Direct: true}
+	g.SetState(s.state, m.Have)
+	out.Send(m.Host, g.Append(out.Scratch()))
+	s.away, s.shared = true, true
+	if s.visit == nil && len(s.state) < largeState {
+		h.stays.forget(s)
+	}
+}
+
+// granted takes in a monitor that has arrived, and folds what waits for it.
+func (h *Host) granted(g *wire.Grant) {
+	s := h.stays.find(g.Key)
+	switch {
+	case s == nil || s.visit == nil || s.phase == starting:
+		return
+	case s.phase == committing && g.Refused != s.commit.Version:
+		return // it answers an earlier question
+	case g.Keep.Length > 0 && g.Keep != wire.PrefixOf(s.state):
+		return // it builds on a state that is no longer here
+	}
+	if s.loaded != nil && (g.Keep.Length == 0 || g.Rules != s.rules || s.loaded.Extend(slices.Clone(g.Data)) != nil) {
+		s.loaded = nil
+	}
+	// Sending for a large state first costs less than having a fold refused.
+	s.shared = g.Version != s.version && g.Keep.Length+len(g.Data) >= largeState
+	s.version, s.rules, s.direct, s.away = g.Version, g.Rules, g.Direct, false
+	if s.phase == committing {
+		h.env.Stats.Refolds++
+	}
+	s.setState(g.Keep.Length, g.Data)
+	if g.Version == 0 {
+		s.rules = max(g.Rules, h.env.NewestRules())
+	}
+	h.fold(s)
+}
+
+// fold runs the monitor over its waiting events, and commits the result.
+func (h *Host) fold(s *stay) {
+	m := h.load(s)
+	if m == nil {
+		return
+	}
+	c := &s.commit
+	*c = wire.Commit{Key: s.key, Base: s.version, Version: h.env.NewVersion(), Rules: s.rules, Verdicts: c.Verdicts[:0]}
+	for s.folded = 0; s.folded < min(len(s.events), maxFold) && len(c.Verdicts) < maxVerdictBytes; s.folded++ {
+		w := &s.events[s.folded]
+		w.result = request.Acked
+		if m.Fold(w.event(), h.env.Now, h.env.Pending) == monitor.Conflict {
+			w.result = request.Conflict
+		}
+		c.Verdicts = machine.AppendVerdicts(c.Verdicts, m)
+	}
+	machine.Describe(c, m)
+	s.setState(c.Keep, c.Data)
+	c.Data = s.state[c.Keep:]
+	s.version, s.phase = c.Version, committing
+	h.sendHome(s)
+}
+
+// load returns the stay's monitor, or nil if it has put the visit off or ended it.
+func (h *Host) load(s *stay) *monitor.Monitor {
+	if s.loaded != nil {
+		return s.loaded
+	}
+	if s.rules > h.env.NewestRules() {
+		s.phase, s.sentAt = lackingRules, h.env.Now
+		return nil
+	}
+	entity, key := cluster.SplitKey(s.key)
+	rules := h.env.Rules(s.rules).Entity(entity)
+	if rules == nil { // the entity has just lost its rules
+		h.giveUp(s)
+		return nil
+	}
+	m, state := &h.monitor, s.state
+	if len(state) >= largeState {
+		m, state = &monitor.Monitor{}, slices.Clone(state)
+		s.loaded = m
+	}
+	if err := m.Load(rules, key, state); err != nil {
+		h.env.Log.Error("a monitor arrived unreadable", "entity", entity, "key", key, "error", err)
+		h.giveUp(s)
+		return nil
+	}
+	return m
+}
+
+// done ends a hop: the commit is on every member's disk, so its events are acknowledged.
+func (h *Host) done(d *wire.Done) {
+	s := h.stays.find(d.Key)
+	if s == nil || s.visit == nil || s.phase != committing || s.commit.Version != d.Version {
+		return
+	}
+	h.count(s, d.LastHost)
+	for i := range s.events[:s.folded] {
+		h.answer(&s.events[i], s.events[i].result)
+	}
+	s.events, s.folded = slices.Delete(s.events, 0, s.folded), 0
+	if d.Wanted {
+		s.away, s.shared = true, true
+	}
+	if len(s.events) > 0 {
+		s.phase = starting
+		h.starting = append(h.starting, s)
+		return
+	}
+	h.endVisit(s, s.commit.Flags&wire.Ended == 0 && (!s.away || len(s.state) >= largeState))
+}
+
+func (h *Host) count(s *stay, lastHost cluster.NodeID) {
+	stats := &h.env.Stats
+	if s.commit.Base == 0 {
+		stats.Births++
+	} else if lastHost != 0 && lastHost != h.env.Self() {
+		stats.Hops++
+		stats.HopsFrom[lastHost]++
+		if s.direct {
+			stats.DirectHops++
+		}
+	}
+	s.direct = false
+}

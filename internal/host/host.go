@@ -1,0 +1,175 @@
+// Package host runs monitors at the node where their events arrive. It summons
+// a monitor, folds the waiting events, commits the result to the monitor's home,
+// and keeps the monitor until another node calls for it.
+package host
+
+import (
+	"time"
+
+	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/codec"
+	"rove.example/rove/internal/event"
+	"rove.example/rove/internal/machine"
+	"rove.example/rove/internal/monitor"
+	"rove.example/rove/internal/request"
+	"rove.example/rove/internal/wire"
+)
+
+const (
+	// giveUpAfter is how long an event may wait before its sender is told to try again.
+	giveUpAfter = 3500 * time.Millisecond
+	// resendAfter is how long a home may take to answer.
+	resendAfter = 400 * time.Millisecond
+	// callTimeout is how long a last host may take, before the home is asked instead.
+	callTimeout = 40 * time.Millisecond
+)
+
+// Host is a node's visiting monitors. It is a state machine without I/O.
+type Host struct {
+	env   *machine.Env
+	stays stays
+
+	starting []*stay  // have waiting events and nothing in flight
+	answered []*batch // have had Done since their last Flush
+	spare    []*visit
+	monitor  monitor.Monitor // for small states, which are loaded for each fold
+	name     []byte
+}
+
+// New returns a host with no monitors.
+func New(env *machine.Env) *Host {
+	env.Stats.HopsFrom = map[cluster.NodeID]uint64{}
+	h := &Host{env: env}
+	h.stays.init()
+	return h
+}
+
+type batch struct {
+	request.Batch
+	answered bool
+}
+
+// waiting is an event that has no result yet.
+type waiting struct {
+	batch  *batch
+	index  int
+	since  time.Duration
+	result request.Result // once folded: what it gets when the commit is done
+}
+
+func (w *waiting) event() *event.Event { return &w.batch.Events[w.index] }
+
+// Submit queues events at their monitors. Work on them begins in Start, so that
+// all that arrive together share a commit.
+func (h *Host) Submit(r request.Batch) {
+	b := &batch{Batch: r}
+	h.env.Stats.EventsWaiting += uint64(len(r.Events))
+	for i := range r.Events {
+		w := waiting{batch: b, index: i, since: h.env.Now}
+		if h.env.View == nil {
+			h.answer(&w, request.Retry)
+			continue
+		}
+		h.name = cluster.AppendKey(h.name[:0], r.Events[i].Entity, r.Events[i].Key)
+		s := h.stays.open(codec.View(h.name))
+		if s.visit == nil {
+			h.beginVisit(s)
+		}
+		s.events = append(s.events, w)
+	}
+}
+
+// Start sets off the monitors that have events waiting and nothing in flight.
+func (h *Host) Start() {
+	for i := 0; i < len(h.starting); i++ {
+		if s := h.starting[i]; s.visit != nil && s.phase == starting && len(s.events) > 0 {
+			h.start(s)
+		}
+	}
+	clear(h.starting)
+	h.starting = h.starting[:0]
+}
+
+// Flush wakes the senders of the events that were answered.
+func (h *Host) Flush() {
+	for _, b := range h.answered {
+		b.answered = false
+		b.Sink.Flush()
+	}
+	clear(h.answered)
+	h.answered = h.answered[:0]
+	h.env.Stats.KeysInFlight, h.env.Stats.Resident = uint64(h.stays.busy.len), uint64(h.stays.idle.len)
+}
+
+func (h *Host) answer(w *waiting, result request.Result) {
+	stats := &h.env.Stats
+	stats.EventsWaiting--
+	switch result {
+	case request.Acked:
+		stats.EventsAcked++
+	case request.Conflict:
+		stats.Conflicts++
+	case request.Retry:
+		stats.EventsRetried++
+	}
+	w.batch.Sink.Done(w.index, result)
+	if !w.batch.answered {
+		w.batch.answered = true
+		h.answered = append(h.answered, w.batch)
+	}
+}
+
+// Receive handles a call, a grant or a done.
+func (h *Host) Receive(message []byte) error {
+	r := codec.NewReader(message)
+	switch r.Byte() {
+	case wire.KindCall:
+		var m wire.Summon
+		if m.Read(&r); r.Err() == nil {
+			h.called(&m)
+		}
+	case wire.KindGrant:
+		var m wire.Grant
+		if m.Read(&r); r.Err() == nil {
+			h.granted(&m)
+		}
+	case wire.KindDone:
+		var m wire.Done
+		if m.Read(&r); r.Err() == nil {
+			h.done(&m)
+		}
+	}
+	return r.Err()
+}
+
+// Tick repeats what went unanswered, and gives up on events that have waited too long.
+func (h *Host) Tick() {
+	now := h.env.Now
+	for s := range h.stays.busy.all {
+		switch {
+		case s.phase == starting:
+		case now-s.events[0].since >= giveUpAfter:
+			h.giveUp(s)
+		case s.phase == calling && now-s.sentAt >= callTimeout, now-s.sentAt >= resendAfter:
+			h.sendHome(s)
+		}
+	}
+	h.stays.evict(now)
+}
+
+// ViewChanged repeats at once what was sent to a shard that has since changed.
+func (h *Host) ViewChanged() {
+	for s := range h.stays.busy.all {
+		if s.phase > calling && (s.phase == lackingRules || s.epoch != h.env.View.Shards[s.shard].Epoch) {
+			h.sendHome(s)
+		}
+	}
+}
+
+// giveUp tells the senders to try again. A commit in flight may still count, which makes their events repeats.
+func (h *Host) giveUp(s *stay) {
+	for i := range s.events {
+		h.answer(&s.events[i], request.Retry)
+	}
+	h.endVisit(s, false)
+}

@@ -1,0 +1,34 @@
+package machine
+
+import (
+	"rove.example/rove/internal/monitor"
+	"rove.example/rove/internal/verdict"
+	"rove.example/rove/internal/wire"
+)
+
+// AppendVerdicts drains the monitor's new verdicts onto b.
+func AppendVerdicts(b []byte, m *monitor.Monitor) []byte {
+	verdicts := m.Verdicts()
+	for i := range verdicts {
+		b = verdict.AppendBinary(b, &verdicts[i])
+	}
+	return b
+}
+
+// Describe fills in what a commit says of the monitor's state. c.Data is valid
+// until the next call on m.
+func Describe(c *wire.Commit, m *monitor.Monitor) {
+	s := m.Summary()
+	c.Deadline = s.Deadline
+	if s.Ended {
+		c.Flags |= wire.Ended
+	}
+	if s.Open || s.Waiting {
+		c.Flags |= wire.Open
+	}
+	if s.Marked {
+		c.Flags |= wire.Marked
+	}
+	state, keep := m.State()
+	c.Keep, c.Data = keep, state[keep:]
+}

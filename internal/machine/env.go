@@ -1,0 +1,69 @@
+// Package machine holds what a node's state machines share: the time, the view
+// and the outbox. The core sets them before each step.
+package machine
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/request"
+	"rove.example/rove/internal/rules"
+	"rove.example/rove/internal/wire"
+)
+
+// TickEvery is how often the state machines are ticked.
+const TickEvery = 20 * time.Millisecond
+
+// Timeouts are the operator's settings that the state machines use.
+type Timeouts struct {
+	Pending, Retain, RetainIdle time.Duration
+}
+
+// Env is the world as the state machines see it.
+type Env struct {
+	Timeouts
+	Now   time.Duration // cluster time
+	View  *cluster.View // nil until this process is admitted
+	Out   wire.Outbox
+	Rand  *rand.Rand
+	Log   *slog.Logger
+	Stats request.Stats
+	// Compile parses a rules file.
+	Compile func(text []byte) (*rules.Set, error)
+
+	compiled map[uint64]*rules.Set
+	verdicts map[request.RuleOutcome]*uint64
+}
+
+// Self is this node.
+func (e *Env) Self() cluster.NodeID { return e.Out.Self }
+
+// Route returns a shard's home, and the route for a message to it.
+func (e *Env) Route(shard int) (cluster.NodeID, wire.Route) {
+	s := &e.View.Shards[shard]
+	return s.Home(), wire.Route{Shard: shard, Epoch: s.Epoch}
+}
+
+// NewVersion draws the name of a commit, or of a call. It is never 0.
+func (e *Env) NewVersion() uint64 { return e.Rand.Uint64() | 1 }
+
+// NewestRules is the version of the rules under which monitors are born.
+func (e *Env) NewestRules() uint64 { return uint64(len(e.View.Rules)) }
+
+// Rules returns one version of the rules, or nil if this node does not have it yet.
+func (e *Env) Rules(version uint64) *rules.Set {
+	if set, ok := e.compiled[version]; ok || version == 0 || version > e.NewestRules() {
+		return set
+	}
+	set, err := e.Compile([]byte(e.View.Rules[version-1]))
+	if err != nil {
+		e.Log.Error("stored rules do not compile", "version", version, "error", err)
+	}
+	if e.compiled == nil {
+		e.compiled = map[uint64]*rules.Set{}
+	}
+	e.compiled[version] = set
+	return set
+}

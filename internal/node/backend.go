@@ -1,0 +1,154 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/api"
+	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/dropfilter"
+	"rove.example/rove/internal/request"
+)
+
+const (
+	// callTimeout bounds a call into the core, also if the core itself is stuck.
+	callTimeout = 4 * time.Second
+	// settleTime is how long a new process waits for every shard to be in order before it says that it is ready anyway.
+	settleTime = 3 * time.Second
+)
+
+// call runs start on the core's goroutine, and waits until it has called done.
+func call[T any](ctx context.Context, n *node, start func(done func(T, error))) (T, error) {
+	type result struct {
+		value T
+		err   error
+	}
+	results := make(chan result, 1)
+	n.inbox.addCall(func() {
+		start(func(value T, err error) {
+			n.publishStanding()
+			results <- result{value, err}
+		})
+	})
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	select {
+	case r := <-results:
+		return r.value, r.err
+	case <-ctx.Done():
+		var zero T
+		return zero, request.ErrUnavailable
+	}
+}
+
+// command is call for work that has no result.
+func (n *node) command(ctx context.Context, start func(done func(error))) error {
+	_, err := call(ctx, n, func(done func(struct{}, error)) { start(func(err error) { done(struct{}{}, err) }) })
+	return err
+}
+
+// publishStanding runs on the core's goroutine.
+func (n *node) publishStanding() {
+	control, last := n.core.Control(), n.Standing()
+	s := api.Standing{Self: control.Self(), View: n.core.View(), Leader: control.Leader(), Why: control.Why()}
+	if s.View != nil {
+		if n.admitted.IsZero() {
+			n.admitted = time.Now()
+		}
+		s.Rules = n.core.Rules()
+		s.Ready = last.Ready || time.Since(n.admitted) > settleTime ||
+			!slices.ContainsFunc(s.View.Shards, func(s cluster.Shard) bool { return s.Mode != cluster.Normal })
+		if s.View != last.View {
+			n.warm(s.View, last.View)
+		}
+	}
+	switch {
+	case n.closing.Load():
+		s.Ready, s.Why = false, "this node is shutting down"
+	case !s.Ready && s.Why == "":
+		s.Why = "this node is catching up"
+	}
+	if s != *last {
+		fresh := s
+		n.standing.Store(&fresh)
+	}
+}
+
+// warm connects to nodes that have joined, so that no event waits for a handshake.
+func (n *node) warm(view, last *cluster.View) {
+	var addrs []string
+	for _, peer := range view.Nodes {
+		if peer.Addr == n.cfg.Advertise || !peer.Working() {
+			continue
+		}
+		if last != nil {
+			if old := last.Node(peer.ID); old.Working() && old.Incarnation == peer.Incarnation {
+				continue
+			}
+		}
+		addrs = append(addrs, peer.Addr)
+	}
+	if len(addrs) > 0 {
+		n.peers.Warm(addrs)
+	}
+}
+
+// Standing implements api.Backend.
+func (n *node) Standing() *api.Standing { return n.standing.Load() }
+
+// Confirm implements api.Backend.
+func (n *node) Confirm(ctx context.Context) error {
+	if err := n.command(ctx, func(done func(error)) { n.core.Control().Confirm(done) }); err != nil {
+		return err
+	}
+	// The core takes up the confirmed view by the end of that turn.
+	return n.command(ctx, func(done func(error)) { done(nil) })
+}
+
+// Submit implements api.Backend.
+func (n *node) Submit(b request.Batch) {
+	if !n.inbox.addBatch(b) {
+		for i := range b.Events {
+			b.Sink.Done(i, request.Retry)
+		}
+		b.Sink.Flush()
+	}
+}
+
+// AddDrops implements api.Backend.
+func (n *node) AddDrops(ctx context.Context, f dropfilter.Filter) error {
+	return n.command(ctx, func(done func(error)) { n.core.Control().AddDrops(f, n.cfg.Retain, done) })
+}
+
+// Monitor implements api.Backend.
+func (n *node) Monitor(ctx context.Context, entity, key string) (request.Monitor, error) {
+	if n.Standing().View == nil {
+		return request.Monitor{}, request.ErrUnavailable
+	}
+	return call(ctx, n, func(done func(request.Monitor, error)) { n.core.Calls().Lookup(entity, key, done) })
+}
+
+// PutRules implements api.Backend.
+func (n *node) PutRules(ctx context.Context, text string) (uint64, error) {
+	return call(ctx, n, func(done func(uint64, error)) { n.core.PutRules(text, done) })
+}
+
+// AddSeen implements api.Backend.
+func (n *node) AddSeen(ctx context.Context, names []string) error {
+	return n.command(ctx, func(done func(error)) { n.core.Control().AddSeen(names, done) })
+}
+
+// Recover implements api.Backend.
+func (n *node) Recover(ctx context.Context) error {
+	return n.command(ctx, func(done func(error)) { n.core.Control().Recover(done) })
+}
+
+// Stats implements api.Backend.
+func (n *node) Stats(ctx context.Context) (request.Stats, error) {
+	stats, err := call(ctx, n, func(done func(request.Stats, error)) { done(n.core.Stats(), nil) })
+	peers, disk := n.peers.Stats(), n.store.Stats()
+	stats.PeerSentBytes, stats.Peers = peers.SentBytes, uint64(peers.Connections)
+	stats.Syncs, stats.SyncSeconds = disk.Syncs, disk.SyncTime.Seconds()
+	return stats, err
+}

@@ -1,0 +1,212 @@
+// Package query asks the shards' homes on behalf of readers: about one monitor,
+// for proof that they are current, and for the stream of verdicts.
+package query
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/codec"
+	"rove.example/rove/internal/machine"
+	"rove.example/rove/internal/request"
+	"rove.example/rove/internal/wire"
+)
+
+const (
+	resendAfter = 300 * time.Millisecond
+	giveUpAfter = 3 * time.Second
+)
+
+// Calls is the questions that a node has open. It is a state machine without I/O.
+type Calls struct {
+	env     *machine.Env
+	lookups []*lookup
+	fences  []*fence
+	feeds   []*Feed
+}
+
+// New returns a node's calls. No call may begin before the node has a view.
+func New(env *machine.Env) *Calls { return &Calls{env: env} }
+
+// call is what every open question has.
+type call struct {
+	id             uint64
+	sendAt, giveUp time.Duration
+}
+
+func (c *Calls) newCall(patience time.Duration) call {
+	return call{id: c.env.NewVersion(), giveUp: c.env.Now + patience}
+}
+
+type lookup struct {
+	call
+	name string
+	done func(request.Monitor, error)
+}
+
+// Lookup asks a monitor's home about it.
+func (c *Calls) Lookup(entity, key string, done func(request.Monitor, error)) {
+	l := &lookup{c.newCall(giveUpAfter), string(cluster.AppendKey(nil, entity, key)), done}
+	c.lookups = append(c.lookups, l)
+	c.sendLookup(l)
+}
+
+func (c *Calls) sendLookup(l *lookup) {
+	home, route := c.env.Route(c.env.View.ShardOf(l.name))
+	m := wire.Lookup{ID: l.id, Key: l.name}
+	c.env.Out.Send(home, m.Append(c.env.Out.Scratch(), route))
+	l.sendAt = c.env.Now + resendAfter
+}
+
+func (c *Calls) found(m *wire.Found) {
+	i := slices.IndexFunc(c.lookups, func(l *lookup) bool { return l.id == m.ID })
+	if i < 0 {
+		return
+	}
+	l := c.lookups[i]
+	c.lookups = slices.Delete(c.lookups, i, i+1)
+	if m.Status == "" {
+		l.done(request.Monitor{}, request.ErrNotFound)
+		return
+	}
+	answer := request.Monitor{
+		Status: m.Status, Host: m.Host, Hops: m.Hops, Events: m.Events, RulesVersion: m.Rules, WaitingFor: m.WaitingFor,
+		Verdicts: slices.Collect(wire.Verdicts(l.name, bytes.Clone(m.Verdicts))),
+	}
+	for _, member := range c.env.View.Shards[c.env.View.ShardOf(l.name)].Members {
+		if member.Wants == cluster.States {
+			answer.Holders = append(answer.Holders, member.Node)
+		} else {
+			answer.Witnesses = append(answer.Witnesses, member.Node)
+		}
+	}
+	l.done(answer, nil)
+}
+
+// fence is one question to every shard.
+type fence struct {
+	call
+	rules   uint64
+	answers []wire.Fenced // by shard; ID is 0 until it has answered
+	missing int
+	done    func(answers []wire.Fenced, complete bool)
+}
+
+// Fence succeeds once every shard has a proven home that knows a version of the rules.
+func (c *Calls) Fence(rules uint64, done func(error)) {
+	c.fence(rules, giveUpAfter, func(_ []wire.Fenced, complete bool) {
+		if complete {
+			done(nil)
+		} else {
+			done(request.ErrUnavailable)
+		}
+	})
+}
+
+func (c *Calls) fence(rules uint64, patience time.Duration, done func([]wire.Fenced, bool)) {
+	shards := len(c.env.View.Shards)
+	f := &fence{c.newCall(patience), rules, make([]wire.Fenced, shards), shards, done}
+	c.fences = append(c.fences, f)
+	c.sendFence(f)
+}
+
+func (c *Calls) sendFence(f *fence) {
+	m := wire.Fence{ID: f.id, Rules: f.rules}
+	for shard := range f.answers {
+		if f.answers[shard].ID == 0 {
+			home, route := c.env.Route(shard)
+			c.env.Out.Send(home, m.Append(c.env.Out.Scratch(), route))
+		}
+	}
+	f.sendAt = c.env.Now + resendAfter
+}
+
+func (c *Calls) fenced(m *wire.Fenced) {
+	i := slices.IndexFunc(c.fences, func(f *fence) bool { return f.id == m.ID })
+	if i < 0 || m.Shard >= len(c.fences[i].answers) || c.fences[i].answers[m.Shard].ID != 0 {
+		return
+	}
+	f := c.fences[i]
+	f.answers[m.Shard] = *m
+	if f.missing--; f.missing == 0 {
+		c.fences = slices.Delete(c.fences, i, i+1)
+		f.done(f.answers, true)
+	}
+}
+
+// Receive handles a home's answer.
+func (c *Calls) Receive(message []byte) error {
+	r := codec.NewReader(message)
+	switch r.Byte() {
+	case wire.KindFound:
+		var m wire.Found
+		if m.Read(&r); r.Err() == nil {
+			c.found(&m)
+		}
+	case wire.KindFenced:
+		var m wire.Fenced
+		if m.Read(&r); r.Err() == nil {
+			c.fenced(&m)
+		}
+	case wire.KindPage:
+		var m wire.Page
+		m.Read(&r)
+		for _, f := range c.feeds {
+			if f.id == m.ID && r.Err() == nil && m.Shard < len(f.shards) {
+				f.page(&m)
+			}
+		}
+	}
+	return r.Err()
+}
+
+// ViewChanged makes the next tick repeat the questions whose home may have changed.
+func (c *Calls) ViewChanged() {
+	for _, f := range c.fences {
+		f.sendAt = min(f.sendAt, c.env.Now+resendAfter/8)
+	}
+	for _, l := range c.lookups {
+		l.sendAt = 0
+	}
+	for _, f := range c.feeds {
+		f.viewChanged()
+	}
+}
+
+// Tick repeats questions, and gives up on old ones.
+func (c *Calls) Tick() {
+	now := c.env.Now
+	c.lookups = slices.DeleteFunc(c.lookups, func(l *lookup) bool {
+		if now >= l.giveUp {
+			l.done(request.Monitor{}, request.ErrUnavailable)
+		} else if now >= l.sendAt {
+			c.sendLookup(l)
+		}
+		return now >= l.giveUp
+	})
+	c.fences = slices.DeleteFunc(c.fences, func(f *fence) bool {
+		if now >= f.giveUp {
+			f.done(f.answers, false)
+		} else if now >= f.sendAt {
+			c.sendFence(f)
+		}
+		return now >= f.giveUp
+	})
+	c.feeds = slices.DeleteFunc(c.feeds, func(f *Feed) bool { return f.closed })
+	for _, f := range c.feeds {
+		f.tick()
+	}
+	c.env.Stats.Subscribers = uint64(len(c.feeds))
+}
+
+// Flush wakes the readers that have been given something.
+func (c *Calls) Flush() {
+	for _, f := range c.feeds {
+		if f.offered {
+			f.offered = false
+			f.reader.Flush()
+		}
+	}
+}

@@ -1,0 +1,54 @@
+package query
+
+import (
+	"encoding/base64"
+	"hash/crc32"
+	"time"
+
+	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/codec"
+	"rove.example/rove/internal/request"
+	"rove.example/rove/internal/wire"
+)
+
+const cursorVersion = 1
+
+// Cursor is a place in the verdicts: one log index for each shard.
+type Cursor struct {
+	Cluster uint64
+	// Since is when the reading began from the start. Verdicts that had expired
+	// by then are not owed to the reader.
+	Since time.Duration
+	After []uint64
+}
+
+// ParseCursor reads a cursor of this cluster. The empty text is the start.
+func ParseCursor(text string, view *cluster.View, now time.Duration) (Cursor, error) {
+	c := Cursor{Cluster: view.Cluster, Since: now, After: make([]uint64, len(view.Shards))}
+	if text == "" {
+		return c, nil
+	}
+	b, err := base64.RawURLEncoding.DecodeString(text)
+	r := codec.NewReader(b)
+	if err != nil || r.Byte() != cursorVersion || r.Fixed32() != crc32.ChecksumIEEE(r.Rest()) || r.Fixed64() != view.Cluster {
+		return Cursor{}, request.ErrBadCursor
+	}
+	c.Since = wire.ReadTime(&r)
+	for i := range c.After {
+		c.After[i] = r.Uint()
+	}
+	if r.Err() != nil || r.Len() > 0 {
+		return Cursor{}, request.ErrBadCursor
+	}
+	return c, nil
+}
+
+// String is the cursor as readers see it.
+func (c *Cursor) String() string {
+	body := wire.AppendTime(codec.Fixed64(nil, c.Cluster), c.Since)
+	for _, index := range c.After {
+		body = codec.Uint(body, index)
+	}
+	head := codec.Fixed32([]byte{cursorVersion}, crc32.ChecksumIEEE(body))
+	return base64.RawURLEncoding.EncodeToString(append(head, body...))
+}

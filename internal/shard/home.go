@@ -1,0 +1,220 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/machine"
+	"rove.example/rove/internal/replica"
+	"rove.example/rove/internal/wire"
+)
+
+const (
+	// resendAfter is how long a member may be silent before it is sent the tail again.
+	resendAfter = 200 * time.Millisecond
+	// stalledAfter is how long it may hold up commits before the control group is told.
+	stalledAfter = 600 * time.Millisecond
+	// reportEvery paces reports that the view does not show yet.
+	reportEvery = 300 * time.Millisecond
+
+	// A home with a tail this long takes no commits, so that a start always fits a frame.
+	maxTailEntries = 4096
+	maxTailBytes   = 16 << 20
+)
+
+// home leads one shard for one epoch.
+type home struct {
+	*seat
+	set *Set
+	env *machine.Env
+
+	members  []member // this node first
+	holders  int
+	started  time.Duration
+	reportAt time.Duration
+
+	waiters  []waiter
+	tours    []*tour
+	watchers []watcher
+	timers   *timers
+}
+
+// member is what the home knows of one member, itself included.
+type member struct {
+	node       cluster.NodeID
+	wants, has cluster.Level
+	started    bool // it has synced this epoch's start
+	acked      uint64
+	// Since owedAt it has owed an answer, and the tail was last sent at sentAt.
+	owedAt, sentAt time.Duration
+	cursor         string
+	copyAt         time.Duration // when the next stretch may be sent
+}
+
+// needsWhole reports whether the member may lack the state that an entry builds on.
+func (m *member) needsWhole() bool { return m.wants == cluster.States && m.has < cluster.States }
+
+func newHome(s *Set, st *seat, last *home) *home {
+	h := &home{seat: st, set: s, env: s.env, started: s.env.Now}
+	for _, m := range s.placement(st).Members {
+		h.members = append(h.members, member{node: m.Node, wants: m.Wants, owedAt: s.env.Now})
+		if m.Wants == cluster.States {
+			h.holders++
+		}
+	}
+	if last != nil {
+		h.timers, h.watchers = last.timers, last.watchers
+	} else {
+		h.timers = &timers{}
+	}
+	st.replica.ResolveTail()
+	own := h.tailFor(&h.members[0])
+	start := own.Append(nil, h.Route)
+	if err := st.replica.Append(h.Epoch, &own); err != nil {
+		h.env.Log.Error("cannot start an epoch", "shard", h.Shard, "epoch", h.Epoch, "error", err)
+		return nil
+	}
+	s.store(st, s.env.Self(), wire.KindAppend, start)
+	st.replica.ResolveTail()
+	for i := range h.members[1:] {
+		h.sendTail(&h.members[i+1])
+	}
+	return h
+}
+
+// serving reports whether commits could now reach two holders.
+func (h *home) serving() bool {
+	return h.holders >= 2 && h.set.placement(h.seat).Mode == cluster.Normal
+}
+
+func (h *home) full() bool {
+	n := len(h.replica.Tail)
+	return n >= maxTailEntries || n > 2 && h.replica.TailBytes() > maxTailBytes
+}
+
+// tailFor returns the entries that the member has not acknowledged: the start, if it owes that.
+func (h *home) tailFor(m *member) wire.Append {
+	r := h.replica
+	a := wire.Append{Prev: max(r.Applied, m.acked), Commit: r.Applied}
+	if !m.started {
+		a.Wants, a.PrevEpoch = m.wants, r.AppliedEpoch
+	}
+	for i := a.Prev - r.Applied; i < uint64(len(r.Tail)); i++ {
+		a.Entries = r.Tail[i].AppendWhole(a.Entries)
+	}
+	return a
+}
+
+func (h *home) sendTail(m *member) {
+	a := h.tailFor(m)
+	h.env.Out.Send(m.node, a.Append(h.env.Out.Scratch(), h.Route))
+	m.sentAt = h.env.Now
+}
+
+// propose adds an entry to the log, and sends it to the members while its own sync runs.
+func (h *home) propose(e *replica.Entry, old []byte) {
+	r, out := h.replica, &h.env.Out
+	a := wire.Append{Prev: r.End(), Commit: r.Applied}
+	e.Epoch = h.Epoch
+	e, a.Entries = r.Propose(e, old)
+	message := a.Append(out.Scratch(), h.Route)
+	h.set.store(h.seat, h.env.Self(), wire.KindAppend, message)
+	for i := range h.members[1:] {
+		m := &h.members[i+1]
+		if m.started && m.acked == a.Prev {
+			m.owedAt, m.sentAt = h.env.Now, h.env.Now
+		}
+		if e.Keep > 0 && m.needsWhole() {
+			whole := wire.Append{Prev: a.Prev, Commit: a.Commit, Entries: e.AppendWhole(nil)}
+			out.Send(m.node, whole.Append(nil, h.Route))
+		} else {
+			out.Send(m.node, message)
+		}
+	}
+}
+
+// acked notes what a member has synced, and commits what all have.
+func (h *home) acked(from cluster.NodeID, kind wire.Kind, a *wire.Ack) {
+	commit := h.replica.End()
+	for i := range h.members {
+		m := &h.members[i]
+		if m.node == from && a.Index <= h.replica.End() {
+			h.noteAck(m, kind, a)
+		}
+		if !m.started {
+			commit = 0
+		}
+		commit = min(commit, m.acked)
+	}
+	if r := h.replica; commit > r.Applied {
+		for i := range r.Tail[:commit-r.Applied] {
+			if e := &r.Tail[i]; len(e.Verdicts) > 0 {
+				h.publish(e.Batch(r.Applied + 1 + uint64(i)))
+			}
+		}
+		r.Commit(commit)
+	}
+	h.answerWaiters()
+}
+
+func (h *home) noteAck(m *member, kind wire.Kind, a *wire.Ack) {
+	if !m.started || a.Index > m.acked {
+		m.owedAt, m.sentAt = h.env.Now, h.env.Now
+	}
+	if !m.started || a.Has > m.has {
+		h.reportAt = 0
+	}
+	if !m.started || kind == wire.KindCopied {
+		m.cursor, m.copyAt = string([]byte(a.Cursor)), 0
+	}
+	m.started, m.acked, m.has = true, max(m.acked, a.Index), max(m.has, a.Has)
+}
+
+// allStarted reports whether every member has synced this epoch's start.
+func (h *home) allStarted() bool {
+	return !slices.ContainsFunc(h.members, func(m member) bool { return !m.started })
+}
+
+func (h *home) tick() {
+	now := h.env.Now
+	for i := range h.members[1:] {
+		m := &h.members[i+1]
+		if h.owes(m) && now-m.sentAt >= max(resendAfter, min(time.Second, (now-m.owedAt)/2)) {
+			h.sendTail(m)
+		}
+		if m.started && m.has < m.wants && now >= m.copyAt {
+			h.sendCopy(m)
+		}
+	}
+	if now >= h.reportAt {
+		h.reportMembers()
+	}
+	if h.serving() {
+		h.endOverdueTurns()
+		h.sweep()
+		h.fireTimers()
+	}
+}
+
+func (h *home) owes(m *member) bool { return !m.started || m.acked < h.replica.End() }
+
+// reportMembers tells the control group what the view does not show yet.
+func (h *home) reportMembers() {
+	placement := h.set.placement(h.seat)
+	fresh := placement.Mode == cluster.Fresh
+	for i := range h.members {
+		m, seat := &h.members[i], placement.Members[i]
+		report := cluster.Report{Shard: h.Shard, Epoch: h.Epoch, Node: m.node, Has: m.has}
+		switch {
+		case i > 0 && h.owes(m) && h.env.Now-m.owedAt >= stalledAfter:
+			report.Kind = cluster.Stalled
+		case fresh && h.allStarted(), !fresh && m.started && (seat.Restarted || seat.Has != m.has):
+			report.Kind = cluster.Verified
+		default:
+			continue
+		}
+		h.set.report(report)
+		h.reportAt = h.env.Now + reportEvery
+	}
+}

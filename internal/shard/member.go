@@ -1,0 +1,74 @@
+package shard
+
+import (
+	"errors"
+	"slices"
+
+	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/codec"
+	"rove.example/rove/internal/disk"
+	"rove.example/rove/internal/replica"
+	"rove.example/rove/internal/wire"
+)
+
+// unsyncedAck is an answer that may be given once the journal is synced through `at`.
+type unsyncedAck struct {
+	at    disk.Position
+	to    cluster.NodeID
+	route wire.Route
+	kind  wire.Kind
+	ack   wire.Ack
+}
+
+// obey handles a message from the first member of the current epoch.
+func (s *Set) obey(st *seat, home cluster.NodeID, kind wire.Kind, r *codec.Reader, message []byte) {
+	out := &s.env.Out
+	switch kind {
+	case wire.KindAppend, wire.KindCopy:
+		switch err := st.replica.Redo(kind, st.Epoch, r); {
+		case err == nil:
+			s.store(st, home, kind, message)
+		case errors.Is(err, replica.ErrAhead):
+			s.env.Log.Error("refusing a home that lacks committed data", "shard", st.Shard, "epoch", st.Epoch, "home", home)
+		case kind == wire.KindCopy && st.replica.LogEpoch == st.Epoch:
+			// Say where the copy stands, behind an empty record that carries the answer through a sync.
+			empty := wire.Append{Prev: st.replica.Applied, Commit: st.replica.Applied}
+			s.store(st, home, kind, empty.Append(out.Scratch(), st.Route))
+		}
+	case wire.KindProbe:
+		position := st.replica.Position()
+		out.Send(home, position.Append(out.Scratch(), st.Route))
+	case wire.KindFetch:
+		var m wire.States
+		if m.Read(r); r.Err() == nil {
+			m.Items = st.replica.Find(m.Items, maxFetchBytes)
+			out.Send(home, m.Append(out.Scratch(), st.Route, wire.KindStates))
+		}
+	}
+}
+
+// store journals a message that the replica has taken, and answers it after the sync.
+func (s *Set) store(st *seat, home cluster.NodeID, kind wire.Kind, message []byte) {
+	answer := unsyncedAck{
+		at: s.disk.Journal(message), to: home, route: st.Route, kind: wire.KindAck,
+		ack: wire.Ack{Index: st.replica.End(), Has: st.replica.Has, Cursor: st.replica.Cursor},
+	}
+	if kind == wire.KindCopy {
+		answer.kind = wire.KindCopied
+	}
+	s.unsynced = append(s.unsynced, answer)
+}
+
+// Synced gives the answers that waited for the journal to reach a position.
+func (s *Set) Synced(through disk.Position) {
+	n := 0
+	for ; n < len(s.unsynced) && s.unsynced[n].at <= through; n++ {
+		a := s.unsynced[n]
+		if a.to != s.env.Self() {
+			s.env.Out.Send(a.to, a.ack.Append(s.env.Out.Scratch(), a.route, a.kind))
+		} else if st := s.seats[a.route.Shard]; st != nil && st.home != nil && st.Epoch == a.route.Epoch {
+			st.home.acked(a.to, a.kind, &a.ack)
+		}
+	}
+	s.unsynced = slices.Delete(s.unsynced, 0, n)
+}

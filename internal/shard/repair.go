@@ -1,0 +1,112 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/wire"
+)
+
+const (
+	fetchKeys     = 512
+	maxFetchBytes = 4 << 20
+	fetchResend   = 500 * time.Millisecond
+	// fetchGrace puts off giving up while states are still arriving.
+	fetchGrace = 2 * time.Second
+)
+
+// repair is a witness that has become the home because both holders are gone. It
+// knows every monitor's version, and asks all who ever held the shard for those
+// states. The shard waits until none is missing, or until the pending timeout;
+// the states that are missing then are lost.
+type repair struct {
+	set    *Set
+	seat   *seat
+	giveUp time.Duration
+	donors []*donor
+}
+
+// donor is one pass through the missing states, with one node that may have them.
+type donor struct {
+	node         cluster.NodeID
+	serial       uint64
+	asked        []wire.State
+	cursor, next string
+	askAt        time.Duration
+	lacked       bool // it has lacked a state in this pass
+}
+
+func newRepair(s *Set, st *seat, last *repair) *repair {
+	p := &repair{set: s, seat: st, giveUp: s.env.Now + s.env.Pending}
+	st.replica.ResolveTail()
+	if last != nil {
+		p.giveUp = last.giveUp
+	}
+	for _, node := range s.others(st) {
+		p.donors = append(p.donors, &donor{node: node})
+	}
+	return p
+}
+
+func (p *repair) tick() {
+	env := p.set.env
+	if env.Now >= p.giveUp {
+		env.Log.Error("both holders of a shard are gone: its monitors without a state become inconclusive", "shard", p.seat.Shard)
+		p.finish()
+		return
+	}
+	for _, d := range p.donors {
+		if env.Now >= d.askAt && env.View.Node(d.node).Working() {
+			p.ask(d)
+		}
+	}
+}
+
+// ask sends the next stretch of the pass. The last one includes the tail.
+func (p *repair) ask(d *donor) {
+	env, r := p.set.env, p.seat.replica
+	if d.asked, d.next = r.Missing(d.cursor, fetchKeys); d.next == "" {
+		d.asked = append(d.asked, r.MissingInTail()...)
+	}
+	d.serial, d.askAt = env.NewVersion(), env.Now+fetchResend
+	question := wire.States{Serial: d.serial, Items: d.asked}
+	env.Out.Send(d.node, question.Append(nil, p.seat.Route, wire.KindFetch))
+}
+
+func (p *repair) heard(from cluster.NodeID, m *wire.States, message []byte) {
+	i := slices.IndexFunc(p.donors, func(d *donor) bool { return d.node == from && d.serial == m.Serial })
+	if i < 0 {
+		return
+	}
+	d, env, r := p.donors[i], p.set.env, p.seat.replica
+	if slices.ContainsFunc(m.Items, func(s wire.State) bool { return len(s.State) > 0 }) {
+		p.set.disk.Journal(message)
+		r.Fill(m.Items)
+		p.giveUp = max(p.giveUp, env.Now+fetchGrace)
+	}
+	knownLost := map[uint64]bool{}
+	for _, s := range m.Items {
+		knownLost[s.Version] = true
+	}
+	for _, s := range d.asked {
+		rec := r.Latest(s.Key)
+		if rec.Version == s.Version && len(rec.State) == 0 && !knownLost[s.Version] {
+			d.lacked = true
+		}
+	}
+	switch d.cursor, d.serial = d.next, 0; {
+	case d.next != "":
+		p.ask(d)
+	case d.lacked:
+		d.lacked, d.askAt = false, env.Now+fetchResend
+	default:
+		p.finish()
+	}
+}
+
+func (p *repair) finish() {
+	p.seat.repair = nil
+	p.set.assume(p.seat, 0)
+	p.set.becomeHome(p.seat, nil)
+}

@@ -1,0 +1,90 @@
+package shard
+
+import (
+	"time"
+
+	"rove.example/rove/internal/codec"
+	"rove.example/rove/internal/replica"
+	"rove.example/rove/internal/wire"
+)
+
+const (
+	// sweepPerTick is how many monitors a node looks at in one tick: 50,000 a second.
+	sweepPerTick = 1000
+	// Opening a table, and expiring one monitor, count as this many looks.
+	sweepOverhead = 20
+	expiryCost    = 4
+)
+
+// sweepPeriod is the time between two sweeps of a shard.
+func (h *home) sweepPeriod() time.Duration {
+	return max(time.Second, min(h.env.Retain/4, h.env.RetainIdle/4, time.Hour))
+}
+
+// sweep walks the shard a little further. It finds timers that an earlier home
+// had, lost states, keys in a drop filter, and monitors past their retention.
+func (h *home) sweep() {
+	t, budget := h.timers, &h.set.sweepBudget
+	if !t.sweeping && h.env.Now < t.sweepAt || *budget <= 0 || !h.allStarted() || h.full() {
+		return
+	}
+	if !t.sweeping {
+		if len(h.replica.Tail) > 0 && h.replica.Tail[0].Epoch < h.Epoch {
+			return // the tables do not show the entries of earlier epochs yet
+		}
+		t.sweeping, t.sweepCursor = true, ""
+	}
+	var keys []string
+	next := ""
+	*budget -= sweepOverhead
+	for key, rec := range h.replica.Monitors(t.sweepCursor) {
+		if *budget--; *budget < -sweepOverhead*2 {
+			next = own(key)
+			break
+		}
+		if h.expired(&rec) {
+			*budget -= expiryCost
+			keys = append(keys, own(key))
+		} else if rec.Deadline != 0 || h.inDoubt(key, &rec) {
+			keys = append(keys, own(key))
+		}
+	}
+	for _, key := range keys {
+		switch rec := h.replica.Latest(key); {
+		case rec.Version == 0:
+		case h.inDoubt(key, &rec):
+			h.scheduleAt(key, h.env.Now)
+		case h.expired(&rec):
+			h.expire(key, &rec)
+		default:
+			h.schedule(key, &rec.Header)
+		}
+	}
+	if t.sweepCursor = next; next == "" {
+		t.sweeping, t.sweepAt = false, h.env.Now+h.sweepPeriod()
+	}
+}
+
+// inDoubt reports whether a monitor is owed its "*" verdict now.
+func (h *home) inDoubt(key string, rec *replica.Record) bool {
+	if len(rec.State) == 0 || h.forgetful(rec) {
+		return rec.Flags&wire.Ended == 0 || rec.Flags&wire.Open != 0
+	}
+	return rec.Flags&wire.Marked == 0 && h.dropped(key)
+}
+
+func (h *home) expired(rec *replica.Record) bool {
+	keep := h.env.RetainIdle
+	if rec.Flags&wire.Ended != 0 {
+		keep = h.env.Retain
+	}
+	return rec.Deadline == 0 && h.env.Now-rec.Touched > keep
+}
+
+func (h *home) expire(key string, rec *replica.Record) {
+	e := replica.Entry{Op: replica.Expire, Key: key}
+	for b := range h.replica.Chain(rec.LastVerdict) {
+		e.Data = codec.Uint(e.Data, b.Index)
+	}
+	h.propose(&e, nil)
+}
