@@ -1,0 +1,124 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// beforeWrites calls hook before each operation that changes fs. An error fails the operation.
+func beforeWrites(fs vfs.FS, hook func() error) vfs.FS {
+	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() != errorfs.OpIsWrite {
+			return nil
+		}
+		return hook()
+	}))
+}
+
+// Each round cuts the power before every write and sync, from the store's
+// creation or recovery on, and checks each disk so left. The next round goes on from one of them.
+func TestPowerLossAtEveryPoint(t *testing.T) {
+	type crash struct {
+		fs     *vfs.MemFS
+		synced int64
+	}
+	w, fs := newWorkload(t, rand.Uint64()), vfs.NewCrashableMem()
+	for range 4 {
+		var mu sync.Mutex
+		var crashes []crash
+		luck := rand.New(rand.NewPCG(w.rand.Uint64(), 0))
+		w.open("a/data", tiny(beforeWrites(fs, func() error {
+			mu.Lock()
+			defer mu.Unlock()
+			synced := w.synced.Load()
+			crashes = append(crashes, crash{fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: luck.IntN(3) * 50, RNG: luck}), synced})
+			return nil
+		})))
+		w.run(700)
+		w.close()
+
+		next := crashes[len(crashes)/2+luck.IntN(len(crashes)/2)]
+		fs = next.fs.CrashClone(vfs.CrashCloneCfg{})
+		w.synced.Store(next.synced)
+		for _, c := range crashes {
+			after := newWorkload(t, 0)
+			after.history = slices.Clip(w.history)
+			after.synced.Store(c.synced)
+			after.open("a/data", tiny(c.fs))
+			after.close()
+		}
+		t.Logf("checked %d crashes", len(crashes))
+	}
+}
+
+func TestFullDiskFailsOnceAndLosesNothingSynced(t *testing.T) {
+	for seed := range uint64(40) {
+		w, fs := newWorkload(t, seed), vfs.NewCrashableMem()
+		var left, failures atomic.Int64
+		left.Store(1 << 30)
+		failed := make(chan error, 2)
+		o := tiny(beforeWrites(fs, func() error {
+			if left.Add(-1) == 0 { // only once: a disk that recovers must not be trusted again
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		o.Failed = func(err error) { failures.Add(1); failed <- err }
+		w.open("data", o)
+		for w.store.health.err() == nil {
+			if left.Load() < -100 || len(w.history) == 0 { // Pebble gets over some errors
+				left.Store(int64(1 + seed*3))
+			}
+			w.write()
+		}
+		written := len(w.history)
+		for range 100 {
+			w.write()
+		}
+		if err := w.store.Close(); err == nil || !errors.Is(err, <-failed) || failures.Load() != 1 {
+			t.Fatalf("Close: %v, after %d failures", err, failures.Load())
+		}
+		if int(w.synced.Load()) > written {
+			t.Fatalf("change %d was reported as synced after the failure", w.synced.Load())
+		}
+		w.open("data", tiny(fs.CrashClone(vfs.CrashCloneCfg{})))
+		w.close()
+	}
+}
+
+func TestLargeRecordSpansSegments(t *testing.T) {
+	dir, big := t.TempDir(), make([]byte, 64<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(big)
+	var want [][]byte
+	for range 2 {
+		s, err := Open(dir, Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		var got [][]byte
+		if err := s.Replay(func(record []byte) error { got = append(got, record); return nil }); err != nil {
+			t.Fatal(err)
+		}
+		if !slices.EqualFunc(got, want, bytes.Equal) {
+			t.Fatalf("replayed %d records, which differ", len(got))
+		}
+		if want == nil {
+			want = [][]byte{[]byte("first"), big, {}, []byte("last")}
+			for _, record := range want {
+				s.Journal(record)
+			}
+		}
+		if err := s.Close(); err != nil || s.Backlog() != 0 {
+			t.Fatalf("Close: %v, with a backlog of %d", err, s.Backlog())
+		}
+	}
+}
