@@ -1,0 +1,90 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"rove.example/rove/internal/api"
+	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/codec"
+	"rove.example/rove/internal/dropfilter"
+	"rove.example/rove/internal/request"
+	"rove.example/rove/internal/verdict"
+)
+
+// backend is as much of api.Backend as a load needs.
+type backend struct {
+	node     *node
+	standing api.Standing
+	verdicts chan []byte // for the one subscriber
+}
+
+func (b *backend) publish(verdicts []byte) { b.verdicts <- bytes.Clone(verdicts) }
+
+func (b *backend) Standing() *api.Standing    { return &b.standing }
+func (b *backend) Submit(batch request.Batch) { b.node.submit(batch) }
+
+func (b *backend) Stats(context.Context) (request.Stats, error) {
+	disk := b.node.store.Stats()
+	return request.Stats{
+		EventsAcked: b.node.collector.acked.Load(), PeerSentBytes: b.node.peers.Stats().SentBytes,
+		Syncs: disk.Syncs, SyncSeconds: disk.SyncTime.Seconds(),
+	}, nil
+}
+
+func (b *backend) Subscribe(_ string, _ verdict.Outcomes, follow bool) (api.Subscription, error) {
+	return &subscription{from: b.verdicts, follow: follow, quiet: time.NewTicker(400 * time.Millisecond)}, nil
+}
+
+func (*backend) Confirm(context.Context) error                                { return nil }
+func (*backend) AddSeen(context.Context, []string) error                      { return nil }
+func (*backend) Handle(string, func(context.Context, []byte) ([]byte, error)) {}
+
+func (*backend) AddDrops(context.Context, dropfilter.Filter) error { return errors.ErrUnsupported }
+func (*backend) PutRules(context.Context, string) (uint64, error)  { return 0, errors.ErrUnsupported }
+func (*backend) Recover(context.Context) error                     { return errors.ErrUnsupported }
+
+func (*backend) Monitor(context.Context, string, string) (request.Monitor, error) {
+	return request.Monitor{}, errors.ErrUnsupported
+}
+
+func (*backend) Ask(context.Context, cluster.NodeID, string, []byte) ([]byte, error) {
+	return nil, errors.ErrUnsupported
+}
+
+// subscription gives each verdict once, to whoever follows. It has no past to read.
+type subscription struct {
+	from     chan []byte
+	follow   bool
+	quiet    *time.Ticker
+	verdicts []verdict.Verdict
+}
+
+func (s *subscription) Next(ctx context.Context) ([]verdict.Verdict, error) {
+	if !s.follow {
+		return nil, io.EOF
+	}
+	s.verdicts = s.verdicts[:0]
+	select {
+	case items := <-s.from:
+		for s.decode(items); len(s.from) > 0; {
+			s.decode(<-s.from)
+		}
+	case <-s.quiet.C:
+	case <-ctx.Done():
+	}
+	return s.verdicts, ctx.Err()
+}
+
+func (s *subscription) decode(items []byte) {
+	for r := codec.NewReader(items); r.Len() > 0 && r.Err() == nil; {
+		entity, key := cluster.SplitKey(r.View())
+		s.verdicts = append(s.verdicts, verdict.ReadBinary(&r, entity, key))
+	}
+}
+
+func (*subscription) Cursor() string { return "now" }
+func (s *subscription) Close()       { s.quiet.Stop() }

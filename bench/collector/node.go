@@ -1,0 +1,150 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"rove.example/rove/internal/api"
+	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/codec"
+	"rove.example/rove/internal/disk"
+	"rove.example/rove/internal/kestrel"
+	"rove.example/rove/internal/request"
+	"rove.example/rove/internal/rules"
+	"rove.example/rove/internal/store"
+	"rove.example/rove/internal/tracelog"
+	"rove.example/rove/internal/transport"
+)
+
+// nodeCmd takes the flags that the local package gives a node. The seeds are the whole cluster.
+type nodeCmd struct {
+	ID        string   `name:"id" required:""`
+	Data      string   `required:""`
+	Listen    string   `required:""`
+	Advertise string   `required:""`
+	HTTP      string   `name:"http" required:""`
+	Seeds     []string `required:""`
+	Tethered  bool     `required:"" help:"Exit when standard input closes."`
+	Mode      string   `required:"" enum:"copy-events,copy-states"`
+}
+
+// node gives a collector its sockets and disk, in the way that a rove node does for its core.
+type node struct {
+	backend
+	collector *collector
+	peers     *transport.Transport
+	store     *store.Store
+
+	mu      sync.Mutex
+	frames  []byte // each behind its length
+	batches []request.Batch
+	synced  atomic.Uint64
+	wake    chan struct{}
+}
+
+// Run serves until ctx ends, standard input closes or something fails.
+func (c *nodeCmd) Run(ctx context.Context) error {
+	self := slices.Index(c.Seeds, c.Advertise)
+	if self < 0 || len(c.Seeds) < 3 {
+		return errors.New("a collector node must be one of three or more seeds")
+	}
+	set, err := rules.Parse([]byte(kestrel.Rules))
+	if err != nil {
+		return err
+	}
+	n := &node{wake: make(chan struct{}, 1)}
+	n.backend = backend{node: n, verdicts: make(chan []byte, 1<<16), standing: api.Standing{
+		Self: cluster.NodeID(self + 1), View: &cluster.View{Rules: []string{kestrel.Rules}}, Rules: set, Ready: true, Leader: 1,
+	}}
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	log := slog.Default()
+	n.store, err = store.Open(filepath.Join(c.Data, "store"), store.Options{Log: log, Failed: fail, Synced: func(p disk.Position) {
+		n.synced.Store(uint64(p))
+		n.signal()
+	}})
+	if err != nil {
+		return err
+	}
+	if err := n.store.Replay(func([]byte) error { return errors.New("a collector needs an empty disk") }); err != nil {
+		return err
+	}
+	trace, err := tracelog.Open(filepath.Join(c.Data, "trace"), tracelog.Options{MaxBytes: 1 << 30, Retain: time.Hour, Log: log})
+	if err != nil {
+		return err
+	}
+	if n.peers, err = transport.Listen(transport.Config{Listen: c.Listen, Advertise: c.Advertise, Log: log, Deliver: n.deliver}); err != nil {
+		return err
+	}
+	n.collector = newCollector(self, len(c.Seeds), c.Mode == "copy-events", set, n.store, n.publish)
+
+	server := &http.Server{Addr: c.HTTP, Handler: api.New(&n.backend, api.Options{Trace: trace, Log: log}), ReadHeaderTimeout: time.Minute}
+	go func() { fail(server.ListenAndServe()) }()
+	go func() { fail(n.loop(c.Seeds)) }()
+	go func() {
+		_, err := io.Copy(io.Discard, os.Stdin)
+		fail(err)
+	}()
+	<-ctx.Done()
+	return context.Cause(ctx)
+}
+
+func (n *node) signal() {
+	select {
+	case n.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (n *node) deliver(frame []byte) {
+	n.mu.Lock()
+	n.frames = codec.Bytes(n.frames, frame)
+	n.mu.Unlock()
+	n.signal()
+}
+
+func (n *node) submit(b request.Batch) {
+	n.mu.Lock()
+	n.batches = append(n.batches, b)
+	n.mu.Unlock()
+	n.signal()
+}
+
+// loop gives the collector a turn whenever something has arrived.
+func (n *node) loop(addrs []string) error {
+	var frames []byte
+	var batches []request.Batch
+	send := func(to int, frame []byte) { n.peers.Send(addrs[to], frame) }
+	for range n.wake {
+		n.mu.Lock()
+		frames, n.frames = n.frames, frames[:0]
+		batches, n.batches = n.batches, batches[:0]
+		n.mu.Unlock()
+		for r := codec.NewReader(frames); r.Len() > 0; {
+			if err := n.collector.receive(r.Bytes()); err != nil {
+				return fmt.Errorf("a peer's frame: %w", err)
+			}
+		}
+		for _, b := range batches {
+			n.collector.submit(b)
+		}
+		clear(batches)
+		if err := n.collector.endTurn(disk.Position(n.synced.Load()), send); err != nil {
+			return err
+		}
+		if n.store.Flush(); n.store.WantsCheckpoint() {
+			n.store.Checkpoint()
+		}
+	}
+	return nil
+}
