@@ -1,0 +1,76 @@
+package control
+
+import "time"
+
+const ms = time.Millisecond
+
+// Failure detection. A silent node is noticed within beat, and is dead silence
+// later. A silent leader is replaced after electionTimeout, and is dead probeTimeout after that.
+const (
+	beat            = 100 * ms // between heartbeats to voters, and to all nodes of a small cluster
+	retry           = 50 * ms  // between pings to a node that owes an answer
+	silence         = 420 * ms // without an answer to any ping
+	probeTimeout    = 240 * ms // the same, for a node that something else points to
+	refusedTimeout  = 120 * ms // the same, for a node whose connection broke
+	electionTimeout = 440 * ms
+	electionStagger = 40 * ms // between voters, so that they rarely split the vote
+	ownStall        = 100 * ms
+	wariness        = 1500 * ms // added when many nodes are silent at once
+	restartGrace    = 2000 * ms // for other nodes to start too, when the leader itself has just started
+	steady          = 250 * ms  // of prompt answers bring a node back
+	stallPersists   = 500 * ms  // of Stalled reports about a node that answers, before it is replaced
+	stallInterval   = 2000 * ms // between replacements that one node can ask for
+)
+
+// A cluster of more than smallCluster nodes gets slow heartbeats, and its nodes watch each other in a ring.
+const (
+	smallCluster = 32
+	beatPerNode  = 5 * ms
+	ringBeat     = 125 * ms
+	ringSilence  = 400 * ms
+)
+
+// Membership.
+const (
+	listenFirst   = 1000 * ms // founders listen for a living cluster
+	compareGrace  = 1500 * ms // a restarted voter waits for the other voters' disks
+	voterGrace    = 3000 * ms // a dead voter keeps its vote
+	rebalanceHold = 10 * time.Second
+	leaveAlone    = 1000 * ms        // a leaving node waits for a leader
+	leavePatience = 20 * time.Second // a leaving node's seats may stand still
+	forgetAfter   = time.Hour
+	groupLost     = 5 * time.Second // without a leader, before Why mentions recovery
+	recoverListen = 1500 * ms
+)
+
+// Requests and saving.
+const (
+	callTimeout   = 2900 * ms
+	callRetry     = 200 * ms
+	lazySave      = 2 * time.Second
+	clockSave     = 10 * time.Second
+	changePerNode = ms / 4 // between changes that only move shards, since each goes to every node
+)
+
+// beatFor is the time between the leader's pings to a node that does not vote.
+func beatFor(nodes int) time.Duration {
+	if nodes <= smallCluster {
+		return beat
+	}
+	return time.Duration(nodes) * beatPerNode
+}
+
+// timer limits how often something happens. The zero value is due.
+type timer struct {
+	at  time.Duration
+	set bool
+}
+
+// due reports whether the timer has run out, and if so starts it again.
+func (t *timer) due(now, every time.Duration) bool {
+	if t.set && now < t.at {
+		return false
+	}
+	*t = timer{now + every, true}
+	return true
+}
