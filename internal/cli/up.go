@@ -45,7 +45,7 @@ func (c *UpCmd) Run(ctx context.Context, out *Output) (err error) {
 	}
 	var text []byte
 	if c.Rules != "" {
-		if text, err = readGoodRules(out, c.Rules); err != nil {
+		if text, _, err = readRules(out, c.Rules); err != nil {
 			return err
 		}
 	}

@@ -178,6 +178,7 @@ func TestUnusableCursorFileIsLeftAlone(t *testing.T) {
 			t.Errorf("want %q: got %v, and the file is %s", cause, err, after)
 		}
 	}
+	must(t, os.Remove(c.CursorFile))
 	first, err := openCursorFile(c.CursorFile, c.Outcomes)
 	must(t, err)
 	defer first.close()
