@@ -1,0 +1,177 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"rove.example/rove/internal/core"
+	"rove.example/rove/internal/machine"
+)
+
+// checkpointChance is how often a turn ends in a checkpoint, for each record journaled.
+const checkpointChance = 0.01
+
+// Node is one simulated machine.
+type Node struct {
+	Name string
+	Core *core.Core // nil while no process runs
+	// Disk is what the next process starts from. Crash sets it, and a test may replace it.
+	Disk Image
+	// What it has done so far.
+	Turns, Frames, Bytes, Syncs uint64
+
+	world    *World
+	addr     string
+	holds    bool
+	disk     *memDisk
+	boot     time.Duration // world time at which its clock read zero
+	arrivals map[*Node]time.Duration
+
+	paused     bool
+	held       []func() // inputs that arrived during a pause
+	syncing    bool
+	diskStuck  bool
+	mute, deaf bool
+	refuses    bool // its port answers with a reset
+	leaving    bool
+}
+
+// Start runs a process on n.Disk.
+func (n *Node) Start() {
+	w := n.world
+	w.Notef("%s starts", n.Name)
+	n.disk, n.boot = openDisk(n.Disk), w.Now-w.Between(0, 1000*time.Hour)
+	n.paused, n.held, n.syncing, n.diskStuck, n.leaving = false, nil, false, false, false
+	c, err := core.New(core.Config{
+		Name: n.Name, Addr: n.addr, Seeds: w.seeds, Holds: n.holds, Shards: w.Shards, Timeouts: w.Timeouts,
+		Disk: n.disk, Replay: n.disk.replay, Send: func(addr string, frame []byte) { w.send(n, addr, frame) },
+		Rand: rand.New(rand.NewPCG(w.Rand.Uint64(), 0)), Log: w.logger(n.Name), Compile: w.compile,
+	}, w.Now-n.boot)
+	if err != nil {
+		w.Failf("%s cannot start: %v", n.Name, err)
+		return
+	}
+	n.Core = c
+	var tick func()
+	tick = func() {
+		if n.Core != c {
+			return
+		}
+		w.After(machine.TickEvery, tick)
+		if n.paused {
+			return
+		}
+		n.input(c.Tick)
+		if err := c.Control().Fatal(); err != nil {
+			w.Failf("%s stopped: %v", n.Name, err)
+		} else if n.leaving && c.Control().Left() {
+			n.Kill()
+		}
+	}
+	w.After(w.Between(0, machine.TickEvery), tick)
+}
+
+// input runs one turn of the core, now or after the pause.
+func (n *Node) input(do func()) {
+	switch {
+	case n.Core == nil:
+	case n.paused:
+		n.held = append(n.held, do)
+	default:
+		n.Turns++
+		before := n.disk.written
+		n.Core.Advance(n.world.Now - n.boot)
+		do()
+		n.Core.Flush()
+		if !n.diskStuck && n.world.chance(checkpointChance*float64(n.disk.written-before)) && len(n.world.Nodes) < 100 {
+			n.Core.PrepareCheckpoint()
+			n.disk.takeCheckpoint()
+		}
+		n.sync()
+	}
+}
+
+// Do runs a call into the core as one turn. It does nothing if no process runs.
+func (n *Node) Do(call func(*core.Core)) { n.input(func() { call(n.Core) }) }
+
+func (n *Node) sync() {
+	d := n.disk
+	if n.syncing || n.diskStuck || d.written == d.synced {
+		return
+	}
+	n.syncing = true
+	n.Syncs++
+	through := d.written
+	n.world.After(time.Duration(n.world.Rand.ExpFloat64()*float64(n.world.SyncTime)), func() {
+		if n.disk != d || n.Core == nil {
+			return
+		}
+		if n.syncing = false; !n.diskStuck {
+			d.synced = through
+			n.input(func() { n.Core.Synced(through) })
+		}
+	})
+}
+
+// Snapshot returns the disk as a backup taken now would have it.
+func (n *Node) Snapshot() Image {
+	if n.Core == nil {
+		return n.Disk
+	}
+	return n.disk.image(0)
+}
+
+// Kill ends the process. Its peers see their connections reset.
+func (n *Node) Kill() { n.stop("is killed", true) }
+
+// PowerOff ends the process without a word, and loses some unsynced writes.
+func (n *Node) PowerOff() { n.stop("loses power", false) }
+
+func (n *Node) stop(how string, refuses bool) {
+	if n.Core == nil {
+		return
+	}
+	n.world.Notef("%s %s", n.Name, how)
+	n.Disk = n.disk.image(n.world.Rand.IntN(2) * n.world.Rand.IntN(int(n.disk.written-n.disk.synced)+1))
+	n.Core, n.refuses = nil, refuses
+}
+
+// Leave hands the node's work over, and then ends its process.
+func (n *Node) Leave() {
+	n.world.Notef("%s leaves", n.Name)
+	n.leaving = true
+	n.Do(func(c *core.Core) { c.Control().Leave() })
+}
+
+// Pause freezes or wakes the process.
+func (n *Node) Pause(paused bool) {
+	n.world.Notef("%s paused=%v", n.Name, paused)
+	held := n.held
+	n.paused, n.held = paused, nil
+	for _, do := range held {
+		n.input(do)
+	}
+}
+
+// Cut drops the frames that the node sends, those sent to it, both or neither.
+func (n *Node) Cut(out, in bool) {
+	n.world.Notef("%s cut out=%v in=%v", n.Name, out, in)
+	n.mute, n.deaf = out, in
+}
+
+// StickDisk makes syncs hang, or lets them go on.
+func (n *Node) StickDisk(stuck bool) {
+	n.world.Notef("%s disk stuck=%v", n.Name, stuck)
+	if n.diskStuck = stuck; n.Core != nil {
+		n.sync()
+	}
+}
+
+// JumpClock moves the process's clock forward.
+func (n *Node) JumpClock(by time.Duration) {
+	n.world.Notef("%s clock jumps %v", n.Name, by)
+	n.boot -= by
+}
+
+// Ready reports whether the node would take a call.
+func (n *Node) Ready() bool { return n.Core != nil && n.Core.View() != nil && !n.paused }
