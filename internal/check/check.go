@@ -135,7 +135,9 @@ func Events(set *rules.Set, events []event.Event) ([]verdict.Verdict, error) {
 // appendCopies appends verdicts that no longer alias a monitor or an event.
 func appendCopies(list, verdicts []verdict.Verdict) []verdict.Verdict {
 	for _, v := range verdicts {
-		v.Key, v.Trigger.Source, v.Message = strings.Clone(v.Key), strings.Clone(v.Trigger.Source), strings.Clone(v.Message)
+		for _, text := range [...]*string{&v.Rule, &v.Key, &v.Trigger.Source, &v.Message} {
+			*text = strings.Clone(*text)
+		}
 		list = append(list, v)
 	}
 	return list

@@ -2,10 +2,12 @@ package event
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"iter"
 	"math"
+	"math/bits"
 	"unicode/utf8"
 
 	"rove.example/rove/internal/codec"
@@ -98,6 +100,13 @@ func (p *Parser) Parse(line []byte, e *Event) error {
 func (p *Parser) member(b []byte, i int) (name string, next int, err error) {
 	if at(b, i) != '"' {
 		return "", 0, syntaxError(b, i)
+	}
+	if i+9 < len(b) { // most names are short and plain, with no space around the colon
+		w := binary.LittleEndian.Uint64(b[i+1 : i+9])
+		end := i + 1 + bits.TrailingZeros64(stops(w)|w&highBits)>>3
+		if b[end] == '"' && at(b, end+1) == ':' {
+			return codec.View(b[i+1 : end]), skipSpace(b, end+2), nil
+		}
 	}
 	if name, i, err = p.name(b, i, "a name"); err != nil {
 		return "", 0, err

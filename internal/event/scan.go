@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"unicode/utf8"
+	"unsafe"
 )
 
 // The scanner checks JSON and hashes it by value in one pass. Each function
@@ -85,20 +86,21 @@ func scanString(b []byte, i int) (h uint64, next int, escaped bool) {
 	i++
 	start := i
 	h = seedString
-	var w, seen uint64
-	for {
-		if i+8 > len(b) {
+	var w, seen, stop uint64
+	for ; ; i += 8 {
+		if uint(i)+8 <= uint(len(b)) {
+			// The compiler cannot see that the line above is the bounds check, and its own costs a tenth of the scan.
+			w = binary.LittleEndian.Uint64((*[8]byte)(unsafe.Add(unsafe.Pointer(unsafe.SliceData(b)), i))[:])
+		} else {
 			w = lastWord(b, i)
-			break
 		}
-		if w = binary.LittleEndian.Uint64(b[i : i+8]); stops(w) != 0 {
+		if stop = stops(w); stop != 0 {
 			break
 		}
 		h = mix(h, w)
 		seen |= w
-		i += 8
 	}
-	n := uint(bits.TrailingZeros64(stops(w))) >> 3 & 7
+	n := uint(bits.TrailingZeros64(stop)) >> 3 & 7
 	i += int(n)
 	if byte(w>>(8*n)) != '"' {
 		h, next = scanEscaped(b, start, i)

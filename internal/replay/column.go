@@ -25,6 +25,7 @@ type column struct {
 var (
 	pointNumber = regexp.MustCompile(`^[-+]?(\d*|\d{1,3}([,' \x{a0}\x{202f}]\d{3})+)(\.\d+)?([eE][-+]?\d+)?$`)
 	commaNumber = regexp.MustCompile(`^[-+]?(\d*|\d{1,3}([.' \x{a0}\x{202f}]\d{3})+)(,\d+)?([eE][-+]?\d+)?$`)
+	withUnit    = regexp.MustCompile(`^-?\p{Sc} ?-?[\d.,]+$|^-?[\d.,]+(\pZ?[%\p{Sc}]|\pZ\pL{1,3})$`)
 	fromPoint   = strings.NewReplacer(",", "", "'", "", " ", "", "\u00a0", "", "\u202f", "")
 	fromComma   = strings.NewReplacer(",", ".", ".", "", "'", "", " ", "", "\u00a0", "", "\u202f", "")
 )
@@ -94,10 +95,13 @@ func isJSONNumber(text string) bool {
 	return text != "" && (text[0] == '-' || text[0]-'0' <= 9) && json.Valid(codec.Unview(text))
 }
 
-// finish warns about a column on which a numeric comparison would sometimes fail.
+// finish warns about a column on which a numeric comparison would fail.
 func (c *column) finish(to *Sink) {
 	if c.hasNumbers && c.textLine > 0 {
 		to.Note("column %q has numbers and also text, first %.40q on line %d; --text makes all of it text",
+			c.name, c.firstText, c.textLine)
+	} else if withUnit.MatchString(c.firstText) {
+		to.Note("column %q is text, because %.40q on line %d has a unit; remove the units to compare it as a number",
 			c.name, c.firstText, c.textLine)
 	}
 }

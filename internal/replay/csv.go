@@ -199,7 +199,8 @@ func (h header) step(line int, row []string, columns []*column, buffer attrs) (s
 			return s, fmt.Errorf("line %d has no value for %q", line, h.names[i])
 		}
 	}
-	s = step{line: line, activity: cell(h.activity), time: cell(h.stamp), attrs: buffer}
+	// A no-break space looks like the space in a rule, but would never match it.
+	s = step{line: line, activity: strings.ReplaceAll(cell(h.activity), "\u00a0", " "), time: cell(h.stamp), attrs: buffer}
 	for _, column := range columns {
 		if s.attrs, err = column.add(s.attrs, line, cell(column.index)); err != nil {
 			return s, err

@@ -1,0 +1,202 @@
+package check
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"rove.example/rove/internal/event"
+	"rove.example/rove/internal/oracle"
+	"rove.example/rove/internal/rules"
+	"rove.example/rove/internal/verdict"
+)
+
+const orderRules = `
+entity: order
+ends: [closed]
+rules:
+  - {name: paid-first, when: shipped as s, require: placed -> paid as p, where: p.n >= s.n}
+  - {name: closed-once, never: "closed, closed"}
+  - {name: answered, when: asked, expect: paid, within: 1m}
+`
+
+func orderSet(t testing.TB) *rules.Set {
+	t.Helper()
+	set, err := rules.Parse([]byte(orderRules))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return set
+}
+
+// randomEvents interleaves the histories of many keys, with repeats and gaps.
+// Most keys end early and get more events much later, and a few are long.
+func randomEvents(t testing.TB, keys int) (events []event.Event, lines []byte) {
+	random := rand.New(rand.NewPCG(1, 2))
+	types := []string{"placed", "paid", "shipped", "closed", "closed", "asked"}
+	for k := range keys {
+		seqs := map[string]uint64{}
+		var last event.ID
+		length := 6
+		if k%1000 == 0 {
+			length = 150
+		}
+		for range length {
+			source := fmt.Sprint("s", random.IntN(length/2))
+			seqs[source]++
+			e := event.Event{
+				Entity: "order", Key: fmt.Sprint("k", k), Type: types[random.IntN(len(types))],
+				ID: event.ID{Source: source, Seq: seqs[source]}, Attrs: fmt.Appendf(nil, `{"n":%d}`, random.IntN(100)),
+			}
+			if last.Seq > 0 && random.IntN(4) > 0 {
+				e.After = []event.ID{last}
+			}
+			if last = e.ID; e.Seal() != nil {
+				t.Fatalf("bad event %+v", e)
+			}
+			for range []int{0, 2, 1}[min(random.IntN(200), 2)] {
+				events = append(events, e)
+			}
+		}
+	}
+	for i := range events {
+		j := min(i+random.IntN(50), len(events)-1)
+		if random.IntN(20) == 0 {
+			j = random.IntN(len(events))
+		}
+		events[i], events[j] = events[j], events[i]
+	}
+	for i := range events {
+		lines = append(event.AppendJSON(lines, &events[i]), '\n')
+	}
+	return events, lines
+}
+
+func collect(ctx context.Context, set *rules.Set, in io.Reader, workers int) (verdicts []verdict.Verdict, err error) {
+	_, err = Run(ctx, set, in, Options{Workers: workers, Verdict: func(v *verdict.Verdict) error {
+		verdicts = appendCopies(verdicts, []verdict.Verdict{*v})
+		return nil
+	}})
+	return verdicts, err
+}
+
+func outcomes(verdicts []verdict.Verdict) (lines []string) {
+	for _, v := range verdicts {
+		lines = append(lines, fmt.Sprint(v.Key, v.Instance, v.Outcome, v.Reason))
+	}
+	slices.Sort(lines)
+	return lines
+}
+
+func TestAnyNumberOfCoresGivesTheOraclesVerdictsInOneOrder(t *testing.T) {
+	set := orderSet(t)
+	events, lines := randomEvents(t, 10_000)
+	truth, err := oracle.Evaluate([]byte(orderRules), events)
+	if err != nil {
+		t.Fatal(err)
+	}
+	want, err := Events(set, events)
+	if err != nil || !slices.Equal(outcomes(want), outcomes(truth)) {
+		t.Fatalf("%d verdicts differ from the oracle's %d (%v)", len(want), len(truth), err)
+	}
+	for _, workers := range []int{1, 3, 8} {
+		got, err := collect(t.Context(), set, iotest.DataErrReader(bytes.NewReader(lines)), workers)
+		if err != nil || len(got) != len(want) {
+			t.Fatalf("%d workers: %d verdicts, want %d (%v)", workers, len(got), len(want), err)
+		}
+		for i := range got {
+			if got[i] != want[i] {
+				t.Fatalf("%d workers: verdict %d is\n%+v, want\n%+v", workers, i, got[i], want[i])
+			}
+		}
+	}
+}
+
+func TestEndedKeysLeaveMemoryAndKeepTheirPast(t *testing.T) {
+	const keys = 20_000
+	entity := orderSet(t).Entity("order")
+	f := newFolder()
+	defer f.close()
+	for seq := range uint64(2) {
+		for k := range keys {
+			e := event.Event{Key: fmt.Sprint(k), Type: "closed", ID: event.ID{Source: "web", Seq: seq + 1}}
+			if verdicts, err := f.fold(entity, &e); err != nil || len(verdicts) != int(seq) {
+				t.Fatalf("event %d of key %d gave %v, %v", e.Seq, k, verdicts, err)
+			}
+		}
+	}
+	if len(f.keys) > lingering || f.archive.written == 0 {
+		t.Errorf("%d keys are in memory, and %d bytes on disk", len(f.keys), f.archive.written)
+	}
+}
+
+func TestArchiveTellsKeysWithOneHashApart(t *testing.T) {
+	var a archive
+	defer a.close()
+	for _, r := range [][2]string{{"order", "old"}, {"parcel", "other"}, {"order", "new"}} {
+		if err := a.put(r[0], "k", []byte(r[1])); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for entity, want := range map[string]string{"order": "new", "parcel": "other", "loan": ""} {
+		if got, err := a.get(entity, "k"); err != nil || string(got) != want {
+			t.Errorf("%s: got %q, %v", entity, got, err)
+		}
+	}
+}
+
+func TestBadInputNamesItsLine(t *testing.T) {
+	set := orderSet(t)
+	events, good := randomEvents(t, 2000)
+	for want, bad := range map[string]string{
+		`"key" is missing`:            `{"entity":"order"}`,
+		`no rules for entity "other"`: `{"entity":"other","key":"k","type":"t","source":"s","seq":1}`,
+		"over the limit":              strings.Repeat("x", event.MaxBytes+1),
+		"longer than the limit":       strings.Repeat("x", 3*event.MaxBytes),
+	} {
+		got, err := collect(t.Context(), set, strings.NewReader(string(good)+"\n"+bad+"\n"+string(good)), 3)
+		if at, ok := errors.AsType[*LineError](err); !ok || at.Line != len(events)+2 || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q on line %d", err, want, len(events)+2)
+		}
+		if len(got) == 0 || slices.ContainsFunc(got, func(v verdict.Verdict) bool { return v.Outcome == verdict.Inconclusive }) {
+			t.Errorf("%s: want the verdicts so far, and none from a timeout", want)
+		}
+	}
+	broken := errors.New("the disk is gone")
+	if _, err := collect(t.Context(), set, io.MultiReader(bytes.NewReader(good[:1000]), iotest.ErrReader(broken)), 2); !errors.Is(err, broken) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAnOpenPipeGetsVerdictsAndCanBeCancelled(t *testing.T) {
+	r, w := io.Pipe()
+	defer w.Close()
+	go fmt.Fprintln(w, `{"entity":"order","key":"k","type":"shipped","source":"s","seq":1}`)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err := Run(ctx, orderSet(t), r, Options{Verdict: func(*verdict.Verdict) error {
+		cancel()
+		return nil
+	}})
+	if !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func BenchmarkRun(b *testing.B) {
+	set := orderSet(b)
+	events, lines := randomEvents(b, 20_000)
+	for b.Loop() {
+		if _, err := Run(b.Context(), set, bytes.NewReader(lines), Options{Verdict: func(*verdict.Verdict) error { return nil }}); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(b.N*len(events))/b.Elapsed().Seconds(), "events/s")
+}
