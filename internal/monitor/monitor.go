@@ -1,8 +1,12 @@
 // Package monitor checks one key's events against its entity's rules.
+//
+// A monitor is a pure value: it has no clock, and the same calls give the same results.
+// Its state is a log of records (see record.go). Every change appends a record and then
+// decodes it, so a monitor that was loaded is the same as the one that wrote the log.
 package monitor
 
 import (
-	"errors"
+	"fmt"
 	"math"
 	"time"
 
@@ -19,29 +23,145 @@ type Result uint8
 
 // The results of Fold.
 const (
-	Taken Result = iota
-	Repeat
-	Conflict
+	Taken    Result = iota // the event is new
+	Repeat                 // the event changed nothing
+	Conflict               // the event reuses an identity with other values, and was refused
 )
 
 // Summary is what a monitor's holders need to know about it.
 type Summary struct {
-	Events                       uint64
-	Ended, Waiting, Open, Marked bool
-	Deadline                     time.Duration
+	// Events counts the distinct events taken in, ready or not.
+	Events uint64
+	// Ended says that an event of one of the entity's "ends" types is ready.
+	Ended bool
+	// Waiting says that some events are not ready.
+	Waiting bool
+	// Open says that some instance has a trigger and no verdict yet.
+	Open bool
+	// Marked says that the monitor has its "*" verdict.
+	Marked bool
+	// Deadline is the earliest time at which Expire has work, or 0.
+	Deadline time.Duration
 }
 
-// Monitor is one key's checker.
-type Monitor struct{}
+// Monitor is one key's checker. Load must come first, and can be called again to reuse
+// the monitor's memory for another key. A Monitor must not be copied after that.
+type Monitor struct {
+	rules *rules.Entity
+	key   string
 
-var errUnimplemented = errors.New("not implemented")
+	log     []byte // the state
+	decoded int    // how much of log the fields below reflect
+	kept    int    // how much of log the caller already has
+	garbage int    // about how much of log a compaction would save
+	flags   flags
+	events  uint64
 
-func (m *Monitor) Load(r *rules.Entity, key string, state []byte) error          { return errUnimplemented }
-func (m *Monitor) Extend(suffix []byte) error                                    { return errUnimplemented }
-func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result { return Taken }
-func (m *Monitor) Expire(now time.Duration)                                      {}
-func (m *Monitor) Mark(reason verdict.Reason, message string)                    {}
-func (m *Monitor) Verdicts() []verdict.Verdict                                   { return nil }
-func (m *Monitor) State() (state []byte, keep int)                               { return nil, 0 }
-func (m *Monitor) Summary() Summary                                              { return Summary{} }
-func (m *Monitor) Needs() []event.ID                                             { return nil }
+	history   history
+	waiting   waitingRoom
+	instances instances
+	timers    timers
+
+	// The rest is scratch memory.
+	current arrival
+	search  search
+	out     outbox
+}
+
+// Load makes m the monitor for key with the given state. An empty state is a newborn monitor.
+// The state must come from a monitor with the same rules. After an error, m is newborn.
+func (m *Monitor) Load(r *rules.Entity, key string, state []byte) error {
+	if len(state) < smallState && (cap(m.log) > largeMemory || 8*cap(m.history.words) > largeMemory) {
+		*m = Monitor{}
+	}
+	m.rules, m.key = r, key
+	m.reset()
+	return m.Extend(state)
+}
+
+// Extend is Load of the present state followed by suffix, without decoding the present state again.
+func (m *Monitor) Extend(suffix []byte) error {
+	m.out.discard()
+	m.log = append(m.log, suffix...)
+	m.kept, m.waiting.watching = len(m.log), false
+	if err := m.decode(); err != nil {
+		m.reset()
+		return fmt.Errorf("monitor state of key %.80q: %w", m.key, err)
+	}
+	return nil
+}
+
+// reset makes m newborn, but leaves its undrained verdicts.
+func (m *Monitor) reset() {
+	m.log, m.decoded, m.kept, m.garbage, m.flags, m.events = m.log[:0], 0, 0, 0, 0, 0
+	m.history.reset()
+	m.waiting.reset()
+	m.instances.reset()
+	m.search.reset()
+	m.timers = m.timers[:0]
+}
+
+// Fold takes in one event, or a notice that one was dropped. If the event is not ready,
+// it has until now+pendingTimeout to become so. The monitor keeps nothing that aliases e.
+func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result {
+	at := place{m.history.find(e.Source), e.Seq}
+	if m.arrived(at) {
+		if digest, known := m.digest(at); e.Dropped || !known || digest == e.Digest {
+			return Repeat
+		}
+		m.Mark(verdict.Conflict, "event "+name(e.ID)+" arrived again with another type, after or attrs; the first one stands")
+		return Conflict
+	}
+	if e.Dropped && m.waiting.isDropped(at) {
+		return Repeat
+	}
+	m.current.now, m.current.timeout = now, pendingTimeout
+	if e.Dropped {
+		m.drop(e.ID)
+	} else {
+		m.take(e, at)
+	}
+	m.tidy()
+	return Taken
+}
+
+// Mark gives the monitor its one "*" verdict, unless it has it. After StateLost, an event that
+// resumes an earlier generation never becomes ready, because its past is no longer known.
+func (m *Monitor) Mark(reason verdict.Reason, message string) {
+	if m.flags&marked == 0 {
+		m.out.say(message)
+		m.give(verdict.Monitor, event.ID{}, verdict.Inconclusive, reason)
+	}
+	if reason == verdict.StateLost {
+		m.raise(marked | forgetful)
+	} else {
+		m.raise(marked)
+	}
+}
+
+// Verdicts returns the verdicts made since it was last called, or since Load or Extend.
+// They are valid until the next call on m that can make a verdict.
+func (m *Monitor) Verdicts() []verdict.Verdict {
+	verdicts := m.out.verdicts
+	m.out.discard()
+	return verdicts
+}
+
+// State returns the monitor's encoding, which is valid until the next call that changes m.
+// Its first keep bytes equal the state that was last loaded, extended or returned.
+func (m *Monitor) State() (state []byte, keep int) {
+	keep, m.kept = m.kept, len(m.log)
+	return m.log[:len(m.log):len(m.log)], keep
+}
+
+// Summary describes the monitor as it is now.
+func (m *Monitor) Summary() Summary {
+	return Summary{
+		Events:   m.events,
+		Ended:    m.flags&ended != 0,
+		Waiting:  m.waiting.count > 0,
+		Open:     m.waiting.triggers > 0 || m.instances.count > 0,
+		Marked:   m.flags&marked != 0,
+		Deadline: m.nextTimer().at,
+	}
+}

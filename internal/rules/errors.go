@@ -39,3 +39,37 @@ func (es Errors) Error() string {
 	}
 	return strings.Join(lines, "\n")
 }
+
+// mistake is an error inside one YAML value.
+type mistake struct {
+	offset        int // in bytes, from the start of the value
+	message, hint string
+}
+
+// suggest returns a hint that names the option that word is a misspelling of, or else lists all options.
+func suggest(word, noun string, options []string) string {
+	for _, o := range options {
+		if editDistance(strings.ToLower(word), o) <= min(2, len(o)/2) {
+			return fmt.Sprintf("did you mean %q?", o)
+		}
+	}
+	return "the " + noun + " here are " + strings.Join(options, ", ")
+}
+
+func editDistance(a, b string) int {
+	row := make([]int, len(b)+1)
+	for j := range row {
+		row[j] = j
+	}
+	for i := range len(a) {
+		diagonal := row[0]
+		row[0]++
+		for j := range len(b) {
+			if a[i] != b[j] {
+				diagonal++
+			}
+			diagonal, row[j+1] = row[j+1], min(diagonal, row[j]+1, row[j+1]+1)
+		}
+	}
+	return row[len(b)]
+}

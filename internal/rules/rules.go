@@ -3,7 +3,10 @@
 // A Set and everything reached from it is immutable and safe for concurrent use.
 package rules
 
-import "time"
+import (
+	"strings"
+	"time"
+)
 
 // Set holds the rules of every entity in one file.
 type Set struct {
@@ -33,7 +36,17 @@ type Entity struct {
 	// Ends lists the event types after which a monitor no longer counts as live.
 	Ends  []string
 	Rules []*Rule
+
+	// Types lists every event type that the document names. Stored monitor states refer to its indexes.
+	Types []*Type
+	// Terms is the number of terms in all rules.
+	Terms int
+
+	typeByName map[string]*Type
 }
+
+// Type returns what the rules do with events of the named type, or nil if they never name it.
+func (e *Entity) Type(name string) *Type { return e.typeByName[name] }
 
 // Kind says what a rule asks of its pattern.
 type Kind uint8
@@ -52,7 +65,9 @@ func (k Kind) String() string { return [...]string{"require", "forbid", "expect"
 // Rule is one compiled rule.
 type Rule struct {
 	Name string
-	Kind Kind
+	// Index is the rule's place in Entity.Rules, and Line its place in the file.
+	Index, Line int
+	Kind        Kind
 	// When is the trigger's term. It is nil for Never.
 	When    *Term
 	Pattern Pattern
@@ -60,6 +75,9 @@ type Rule struct {
 	Where *Where
 	// Within is the time that an Expect rule allows.
 	Within time.Duration
+
+	// Plans find a match for a trigger, one for each chain that may hold the match's newest event.
+	Plans []*Plan
 }
 
 // Pattern is a list of chains in no order.
@@ -79,6 +97,30 @@ type Step struct {
 	Not *Term
 }
 
+// String writes the pattern as a rules file would.
+func (p Pattern) String() string {
+	chains := make([]string, len(p.Chains))
+	for i, c := range p.Chains {
+		chains[i] = c.String()
+	}
+	if p.Concurrent {
+		return strings.Join(chains, " || ")
+	}
+	return strings.Join(chains, ", ")
+}
+
+// String writes the chain as a rules file would.
+func (c Chain) String() string {
+	var parts []string
+	for _, s := range c {
+		parts = append(parts, s.Term.String())
+		if s.Not != nil {
+			parts = append(parts, "not "+s.Not.String())
+		}
+	}
+	return strings.Join(parts, " -> ")
+}
+
 // Term matches single events.
 type Term struct {
 	Types []string
@@ -86,10 +128,67 @@ type Term struct {
 	Guard *Guard
 	// Name is what "as" binds, or empty.
 	Name string
+
+	// Index numbers the terms of an entity.
+	Index int
+	// Label is the term without its name, for messages.
+	Label string
+	// Paths lists the attributes of the term's event that "where" reads.
+	Paths []Path
+	// Prefix, if set, finds a match of the term's chain that ends with this term.
+	Prefix *Plan
+	// Whole, if set, finds a match of the whole pattern whose newest event is this term's.
+	// Neither plan looks at a trigger.
+	Whole *Plan
+
+	roles []*Role
+}
+
+// String writes the term as a rules file would.
+func (t *Term) String() string {
+	if t.Name == "" {
+		return t.Label
+	}
+	return t.Label + " as " + t.Name
+}
+
+// Role returns the role that events of type typ have in the term, or nil.
+func (t *Term) Role(typ *Type) *Role {
+	for _, r := range t.roles {
+		if r.Type == typ {
+			return r
+		}
+	}
+	return nil
 }
 
 // Guard is a condition on one event's attributes.
-type Guard struct{ Source string }
+type Guard struct {
+	Source string
+
+	conditions []*Condition
+}
 
 // Where is a condition on the attributes of a match's events.
-type Where struct{ Source string }
+type Where struct {
+	Source string
+
+	conditions []*Condition
+}
+
+// Truth is a value of three-valued logic. "And" is min and "or" is max. The numbers are stored.
+type Truth uint8
+
+// The truth values.
+const (
+	False Truth = iota
+	Unknown
+	True
+)
+
+func truthOf(b bool) Truth {
+	if b {
+		return True
+	}
+	return False
+}

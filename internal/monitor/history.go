@@ -1,0 +1,234 @@
+package monitor
+
+import (
+	"slices"
+	"strings"
+
+	"rove.example/rove/internal/codec"
+	"rove.example/rove/internal/event"
+)
+
+// none stands for no source, fact or waiter.
+const none = -1
+
+// place is an event's identity, with the source as an index.
+type place struct {
+	source int
+	seq    uint64
+}
+
+// span is a range of the log.
+type span struct{ start, end uint32 }
+
+// history is what a monitor knows about its ready events.
+//
+// A fact is a ready event that a rule can still use. All that matters about any ready event is
+// the set of facts at or before it, and a step is an event where that set differs from the one
+// of its source's previous event. Events between steps cost nothing. Steps and facts are numbered
+// as they became ready, so everything in an event's past has a lower number.
+type history struct {
+	sources []source
+	steps   []step // step 0 has the empty set and comes before every source
+	facts   []fact
+	words   []uint64 // the steps' sets
+	recent  []digest // in order of arrival
+
+	// previous is the source of the last event record.
+	previous int
+	// byName indexes the first len(byName) sources, once there are many.
+	byName map[string]int
+}
+
+type source struct {
+	name  string // aliases the log
+	ready uint64 // the events up to this seq are ready
+	top   uint64 // the highest seq that arrived or was dropped
+	first uint32 // the digest of seq 1
+	last  int32  // the latest step
+}
+
+type step struct {
+	seq    uint64
+	source int32
+	fact   int32
+	// previous is the source's step before this one. jump is an earlier one, chosen from depth so
+	// that a search backward takes logarithmic time (a skew-binary list).
+	previous, jump, depth int32
+	words                 span // in history.words
+	tag                   byte
+	body                  span // the record's edges and fact
+}
+
+type fact struct {
+	step int32
+	typ  int32
+	// marks and values are offsets in the log. marks is 0 if all are sure.
+	marks, values uint32
+	// parsed is the place of the values in search.values, counting from 1, or 0.
+	parsed int32
+}
+
+type digest struct {
+	seq    uint64
+	source int32
+	value  uint32
+}
+
+// manySources is where a map finds a name faster than a scan does.
+const manySources = 32
+
+func (h *history) reset() {
+	h.sources, h.facts, h.words, h.recent = h.sources[:0], h.facts[:0], h.words[:0], h.recent[:0]
+	h.steps = append(h.steps[:0], step{fact: none})
+	h.previous, h.byName = none, nil
+}
+
+// find returns the index of the named source, or none.
+func (h *history) find(name string) int {
+	if len(h.sources) > manySources {
+		return h.lookUp(name)
+	}
+	for i := len(h.sources) - 1; i >= 0; i-- {
+		// Names tend to differ at the end.
+		if s := h.sources[i].name; len(s) == len(name) && s[len(s)-1] == name[len(s)-1] && s == name {
+			return i
+		}
+	}
+	return none
+}
+
+func (h *history) lookUp(name string) int {
+	if h.byName == nil {
+		h.byName = make(map[string]int, len(h.sources))
+	}
+	for i := len(h.byName); i < len(h.sources); i++ {
+		h.byName[h.sources[i].name] = i
+	}
+	if i, ok := h.byName[name]; ok {
+		return i
+	}
+	return none
+}
+
+// readyCount is how many events of a source are ready. The source may be none.
+func (h *history) readyCount(source int) uint64 {
+	if source == none {
+		return 0
+	}
+	return h.sources[source].ready
+}
+
+func (h *history) isReady(at place) bool { return at.seq <= h.readyCount(at.source) }
+
+// stepAt returns the step that holds for a ready event, or for seq 0.
+func (h *history) stepAt(at place) int32 {
+	if at.source == none {
+		return 0
+	}
+	i := h.sources[at.source].last
+	for s := &h.steps[i]; s.seq > at.seq; s = &h.steps[i] {
+		if i = s.previous; h.steps[s.jump].seq > at.seq {
+			i = s.jump
+		}
+	}
+	return i
+}
+
+// setOf returns the facts at or before a step.
+func (h *history) setOf(step int32) set {
+	w := h.steps[step].words
+	return h.words[w.start:w.end]
+}
+
+// upTo returns fact f and the facts in its past.
+func (h *history) upTo(f int) set { return h.setOf(h.facts[f].step) }
+
+func (h *history) id(at place) event.ID {
+	return event.ID{Source: h.sources[at.source].name, Seq: at.seq}
+}
+
+func (h *history) factID(f int) event.ID {
+	s := &h.steps[h.facts[f].step]
+	return h.id(place{int(s.source), s.seq})
+}
+
+// addStep makes the latest ready event of source a step, with the set of the step before it.
+// The set has room for the step's own fact.
+func (h *history) addStep(source int, tag byte) (*step, set) {
+	from := &h.sources[source]
+	previous := &h.steps[from.last]
+	jump, depth := from.last, previous.depth+1
+	if j := &h.steps[previous.jump]; previous.depth-j.depth == j.depth-h.steps[j.jump].depth {
+		jump = j.jump
+	}
+	start, size := len(h.words), wordsFor(len(h.facts)+1)
+	h.words = slices.Grow(h.words, size)[:start+size]
+	facts, inherited := set(h.words[start:]), h.setOf(from.last)
+	if size == 1 {
+		facts[0] = inherited.word(0)
+	} else {
+		clear(facts[copy(facts, inherited):])
+	}
+	h.steps = append(h.steps, step{})
+	s := &h.steps[len(h.steps)-1]
+	s.seq, s.source, s.fact, s.tag = from.ready, int32(source), none, tag
+	s.previous, s.jump, s.depth = from.last, jump, depth
+	s.words = span{uint32(start), uint32(start + size)}
+	from.last = int32(len(h.steps) - 1)
+	return s, facts
+}
+
+// full reports whether another step would pass a limit.
+func (h *history) full() bool { return len(h.steps) >= maxSteps || len(h.words) >= maxWords }
+
+// remember notes the digest of an event that has just arrived.
+func (h *history) remember(at place, value uint32) {
+	if at.seq == 1 {
+		h.sources[at.source].first = value
+	}
+	h.recent = append(h.recent, digest{at.seq, int32(at.source), value})
+}
+
+func (h *history) latestDigests() []digest { return h.recent[max(0, len(h.recent)-recentDigests):] }
+
+// earlierGenerations appends the last known event of each earlier generation of a PROCESS#GENERATION source.
+func (h *history) earlierGenerations(edges []place, name string) []place {
+	process := name[:strings.LastIndexByte(name, '#')+1]
+	for i := range h.sources {
+		s := &h.sources[i]
+		// Generations are numbers without leading zeros, so a shorter one is lower.
+		if s.top > 0 && len(s.name) <= len(name) && strings.HasPrefix(s.name, process) &&
+			(len(s.name) < len(name) || s.name < name) && strings.IndexByte(s.name[len(process):], '#') < 0 {
+			edges = append(edges, place{i, s.top})
+		}
+	}
+	return edges
+}
+
+// arrived reports whether the monitor has taken in the event, ready or not.
+func (m *Monitor) arrived(at place) bool { return m.history.isReady(at) || m.waiting.find(at) != none }
+
+// digest returns the digest of an event that has arrived, if it is still known.
+func (m *Monitor) digest(at place) (value uint32, known bool) {
+	if w := m.waiting.find(at); w != none {
+		return m.waiting.waiters[w].digest, true
+	}
+	if at.seq == 1 {
+		return m.history.sources[at.source].first, true
+	}
+	for _, d := range slices.Backward(m.history.latestDigests()) {
+		if d.seq == at.seq && int(d.source) == at.source {
+			return d.value, true
+		}
+	}
+	return 0, false
+}
+
+// intern returns the index of the named source, which it adds if need be.
+func (m *Monitor) intern(name string) int {
+	if i := m.history.find(name); i != none {
+		return i
+	}
+	m.commit(codec.Fixed32(codec.Bytes(m.begin(tagSource), name), 0))
+	return len(m.history.sources) - 1
+}

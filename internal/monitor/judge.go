@@ -1,0 +1,209 @@
+package monitor
+
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/codec"
+	"rove.example/rove/internal/event"
+	"rove.example/rove/internal/rules"
+	"rove.example/rove/internal/verdict"
+)
+
+// doubtGrace is how long a never rule with an unknown match waits for a sure one before it marks
+// the monitor. Without it, events that arrive together would give results that depend on their order.
+const doubtGrace = 2 * time.Second
+
+// instance is an instance that stays open after its events are ready: an expect rule with its
+// trigger's fact, or a never rule that hangs on an unknown, with no fact.
+type instance struct {
+	rule, fact int
+	deadline   time.Duration // 0 once it is settled
+}
+
+type instances struct {
+	list []instance
+	// count counts those that are open. None lies before first.
+	count, first int
+	violated     []int // never rules
+}
+
+func (s *instances) reset() { s.list, s.violated, s.count, s.first = s.list[:0], s.violated[:0], 0, 0 }
+
+func (s *instances) settle(i int) {
+	if s.list[i].deadline != 0 {
+		s.list[i].deadline = 0
+		s.count--
+	}
+	for s.first < len(s.list) && s.list[s.first].deadline == 0 {
+		s.first++
+	}
+}
+
+// doubt returns the open instance of a never rule, or none.
+func (s *instances) doubt(rule *rules.Rule) int {
+	for i := s.first; i < len(s.list); i++ {
+		if s.list[i].rule == rule.Index && s.list[i].deadline != 0 {
+			return i
+		}
+	}
+	return none
+}
+
+func (m *Monitor) settle(i int) { m.commit(codec.Uint(m.begin(tagSettle), i)) }
+
+// judge gives the verdicts that the current event decides, and works out its marks.
+func (m *Monitor) judge() {
+	c := &m.current
+	c.marks = c.marks[:0]
+	for i, role := range c.typ.Roles {
+		guard := c.guards[i]
+		k := newMark(guard, guard, guard)
+		switch {
+		case guard == rules.False:
+		case c.triggers(role):
+			m.judgeTrigger(role, guard)
+		case role.Use == rules.AsStep:
+			k = m.judgeStep(role, guard)
+		case role.Use == rules.AsAwaited && guard == rules.True:
+			m.judgeAwaited(role)
+		}
+		if i < c.typ.Kept {
+			c.marks = append(c.marks, k)
+		}
+	}
+}
+
+func (m *Monitor) judgeTrigger(role *rules.Role, guard rules.Truth) {
+	rule, id := role.Rule, m.current.id
+	if guard == rules.Unknown {
+		m.out.say("the guard of ", rule.When.Label, unknownCause)
+		m.give(rule.Name, id, verdict.Inconclusive, verdict.RuleError)
+		return
+	}
+	if rule.Kind == rules.Expect {
+		return
+	}
+	found, plan := m.matchBefore(role)
+	onMatch, onNoMatch := verdict.Satisfied, verdict.Violated
+	if rule.Kind == rules.Forbid {
+		onMatch, onNoMatch = onNoMatch, onMatch
+	}
+	switch {
+	case m.search.exhausted():
+		message := m.overran(rule)
+		m.out.say(message)
+		m.give(rule.Name, id, verdict.Inconclusive, verdict.Limit)
+	case found == rules.True:
+		m.sayMatch(rule, plan)
+		m.give(rule.Name, id, onMatch, verdict.Match)
+	case found == rules.Unknown:
+		m.out.say("no match is sure: a guard or where", unknownCause)
+		m.give(rule.Name, id, verdict.Inconclusive, verdict.RuleError)
+	default:
+		m.sayNoMatch(rule)
+		m.give(rule.Name, id, onNoMatch, verdict.NoMatch)
+	}
+}
+
+// overran marks the monitor because a search ran out of work, and returns the message.
+func (m *Monitor) overran(rule *rules.Rule) string {
+	message := "rule " + clip(rule.Name) + " has too many combinations of events to try"
+	m.Mark(verdict.Limit, message)
+	m.raise(overrun)
+	return message
+}
+
+// judgeStep returns the current event's mark for a term of a pattern, and checks a never rule.
+func (m *Monitor) judgeStep(role *rules.Role, guard rules.Truth) mark {
+	rule, term := role.Rule, role.Term
+	if rule.Kind == rules.Never && slices.Contains(m.instances.violated, rule.Index) {
+		return newMark(guard, guard, guard)
+	}
+	prefix := m.narrow(term.Prefix, role, guard)
+	if rule.Kind != rules.Never {
+		return newMark(guard, prefix, m.narrow(term.Whole, role, prefix))
+	}
+	if term.Whole != nil && prefix != rules.False {
+		m.judgeNever(role, prefix)
+	}
+	return newMark(guard, prefix, prefix)
+}
+
+// narrow lowers bound to the truth of a match of plan that ends with the current event. The result
+// only prunes later searches, so it is safe to leave it as it is when the search takes too long.
+func (m *Monitor) narrow(plan *rules.Plan, role *rules.Role, bound rules.Truth) rules.Truth {
+	if plan == nil || bound == rules.False {
+		return bound
+	}
+	m.search.allow(false)
+	if found := m.matchEndingHere(plan, role, bound); !m.search.exhausted() {
+		return found
+	}
+	return bound
+}
+
+func (m *Monitor) judgeNever(role *rules.Role, bound rules.Truth) {
+	rule, c := role.Rule, &m.current
+	m.search.allow(true)
+	switch found := m.matchEndingHere(role.Term.Whole, role, bound); {
+	case m.search.exhausted():
+		m.overran(rule)
+	case found == rules.True:
+		m.sayMatch(rule, role.Term.Whole)
+		m.give(rule.Name, event.ID{}, verdict.Violated, verdict.Match)
+		m.commit(codec.Uint(m.begin(tagViolated), rule.Index))
+		if i := m.instances.doubt(rule); i != none {
+			m.settle(i)
+		}
+	case found == rules.Unknown && m.flags&marked == 0 && m.instances.doubt(rule) == none:
+		m.commit(m.appendOpen(instance{rule.Index, none, later(c.now, min(c.timeout, doubtGrace))}))
+	}
+}
+
+// judgeAwaited satisfies the open instances of an expect rule that the current event answers.
+func (m *Monitor) judgeAwaited(role *rules.Role) {
+	rule, c, s := role.Rule, &m.current, &m.search
+	if m.instances.count == 0 {
+		return
+	}
+	s.allow(true)
+	s.plan, s.sure = rule.Plans[0], true
+	s.picks = append(s.picks[:0], m.pickCurrent(role))
+	for i := m.instances.first; i < len(m.instances.list); i++ {
+		in := m.instances.list[i]
+		if in.rule != rule.Index || in.deadline == 0 || !c.past.has(in.fact) {
+			continue
+		}
+		if s.exhausted() {
+			m.overran(rule)
+			return
+		}
+		if m.pickFact(&s.trigger, rule.When, in.fact); m.failedCheck(0) == nil {
+			m.sayMatch(rule, s.plan)
+			m.give(rule.Name, m.history.factID(in.fact), verdict.Satisfied, verdict.Match)
+			m.settle(i)
+		}
+	}
+}
+
+// openExpectations opens the expect instances of the current event, which is the latest fact if it has any.
+func (m *Monitor) openExpectations() {
+	c := &m.current
+	for i, role := range c.typ.Roles[:c.typ.Kept] {
+		if c.triggers(role) && c.guards[i] == rules.True {
+			m.commit(m.appendOpen(instance{role.Rule.Index, len(m.history.facts) - 1, later(c.now, role.Rule.Within)}))
+		}
+	}
+}
+
+func (m *Monitor) expireInstance(i int) {
+	in := m.instances.list[i]
+	if rule := m.rules.Rules[in.rule]; in.fact == none {
+		m.Mark(verdict.RuleError, "rule "+clip(rule.Name)+" may have a match: a guard or where"+unknownCause)
+	} else {
+		m.sayOverdue(rule)
+		m.give(rule.Name, m.history.factID(in.fact), verdict.Inconclusive, verdict.Overdue)
+	}
+	m.settle(i)
+}

@@ -1,0 +1,282 @@
+package monitor
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"rove.example/rove/internal/codec"
+	"rove.example/rove/internal/event"
+	"rove.example/rove/internal/rules"
+)
+
+// waiter is an event that was not ready when it arrived. Most of it stays in its record.
+type waiter struct {
+	at     place
+	digest uint32
+	// deadline is 0 once the waiter is closed: it has timed out, or needs a dropped event.
+	deadline time.Duration
+	trigger  bool // it has instances
+	left     bool // it has become ready
+	start    uint32
+	body     span // its record from the type on
+	edges    edgeReader
+}
+
+// watcher is a source's next event, parked on the first of its edges that is not ready.
+type watcher struct {
+	waiter int
+	needs  uint64
+	rest   edgeReader
+}
+
+// waitingRoom holds unready events and notices of drops.
+type waitingRoom struct {
+	waiters []waiter
+	drops   []place
+	// byPlace gives a waiter's index, or dropped.
+	byPlace map[place]int
+	// count counts the waiters that have not left, triggers those with open instances,
+	// and dropped the dropped events that have not arrived after all.
+	count, triggers, dropped int
+
+	// watchers has a list for each source. It is built when first needed, which watching records.
+	watchers [][]watcher
+	watching bool
+	ready    []int // waiters that can leave
+	doom     doom
+}
+
+const dropped = -2
+
+func (w *waitingRoom) reset() {
+	// Clearing a map takes as long as its greatest size.
+	if used := len(w.waiters) + len(w.drops); used > 64 {
+		w.byPlace = nil
+	} else if used > 0 {
+		clear(w.byPlace)
+	}
+	w.waiters, w.drops = w.waiters[:0], w.drops[:0]
+	w.count, w.triggers, w.dropped = 0, 0, 0
+	w.watching, w.doom.valid = false, false
+}
+
+// find returns the index of the waiter at a place, or none.
+func (w *waitingRoom) find(at place) int {
+	if w.count > 0 {
+		if i, ok := w.byPlace[at]; ok && i != dropped {
+			return i
+		}
+	}
+	return none
+}
+
+func (w *waitingRoom) isDropped(at place) bool { return w.dropped > 0 && w.byPlace[at] == dropped }
+
+func (w *waitingRoom) put(at place, value int) {
+	if w.byPlace == nil {
+		w.byPlace = map[place]int{}
+	}
+	w.leave(at)
+	w.byPlace[at] = value
+}
+
+func (w *waitingRoom) enter(x waiter) {
+	w.put(x.at, len(w.waiters))
+	w.waiters = append(w.waiters, x)
+	if w.count++; x.trigger && x.deadline != 0 {
+		w.triggers++
+	}
+}
+
+func (w *waitingRoom) addDrop(at place) {
+	w.put(at, dropped)
+	w.drops = append(w.drops, at)
+	w.dropped++
+}
+
+// leave removes whatever is at a place, and returns it if it is a waiter.
+func (w *waitingRoom) leave(at place) *waiter {
+	i, ok := w.byPlace[at]
+	if !ok {
+		return nil
+	}
+	delete(w.byPlace, at)
+	if i == dropped {
+		w.dropped--
+		w.doom.valid = false
+		return nil
+	}
+	x := &w.waiters[i]
+	w.close(x)
+	x.left = true
+	w.count--
+	return x
+}
+
+func (w *waitingRoom) close(x *waiter) {
+	if x.trigger && x.deadline != 0 {
+		w.triggers--
+	}
+	x.deadline = 0
+}
+
+// wait stores the current event, which is e. A stuck event gets an edge to itself.
+func (m *Monitor) wait(e *event.Event, stuck bool) {
+	c := &m.current
+	c.at.source = m.intern(e.Source)
+	for i, id := range e.After {
+		if c.edges[i].source == none {
+			c.edges[i].source = m.intern(id.Source)
+		}
+	}
+	if stuck {
+		c.edges = append(c.edges, c.at)
+	}
+	// A timeout could tell nothing new if the monitor is marked and the event is no trigger.
+	var deadline time.Duration
+	if m.flags&marked == 0 || slices.ContainsFunc(c.roles(), c.triggers) {
+		deadline = later(c.now, c.timeout)
+	}
+	m.writeWait(deadline)
+	if m.waiting.watching && c.at.seq == m.history.readyCount(c.at.source)+1 {
+		m.parkNext(c.at.source)
+	}
+	m.spreadDrops()
+}
+
+// watch builds the lists of watchers, unless they are up to date or nothing waits.
+func (m *Monitor) watch() {
+	w := &m.waiting
+	if w.watching || w.count == 0 {
+		return
+	}
+	w.watching, w.watchers, w.ready = true, w.watchers[:0], w.ready[:0]
+	for source := range m.history.sources {
+		m.parkNext(source)
+	}
+}
+
+// parkNext parks a source's next event, if it has arrived.
+func (m *Monitor) parkNext(source int) {
+	s := &m.history.sources[source]
+	if s.top == s.ready {
+		return
+	}
+	if i := m.waiting.find(place{source, s.ready + 1}); i != none {
+		m.park(i, m.waiting.waiters[i].edges)
+	}
+}
+
+// park makes a waiter watch the first of edges that is not ready. With none, it can leave.
+func (m *Monitor) park(waiter int, edges edgeReader) {
+	w := &m.waiting
+	for edge, ok := edges.next(m.log); ok; edge, ok = edges.next(m.log) {
+		if !m.history.isReady(edge) {
+			w.watchers = withList(w.watchers, edge.source)
+			w.watchers[edge.source] = append(w.watchers[edge.source], watcher{waiter, edge.seq, edges})
+			return
+		}
+	}
+	w.ready = append(w.ready, waiter)
+}
+
+// withList grows lists to have an index i. The new lists are empty, and reuse old memory.
+func withList[T any](lists [][]T, i int) [][]T {
+	for n := len(lists); n <= i; n++ {
+		lists = slices.Grow(lists, 1)[:n+1]
+		lists[n] = lists[n][:0]
+	}
+	return lists
+}
+
+// release admits every waiter that becomes ready now that source has advanced.
+func (m *Monitor) release(source int) {
+	w := &m.waiting
+	m.wake(source)
+	for next := 0; next < len(w.ready); next++ {
+		m.recall(w.ready[next])
+		m.admit()
+		m.wake(m.current.at.source)
+	}
+	w.ready = w.ready[:0]
+}
+
+// wake moves on the waiters that needed the latest ready event of source.
+func (m *Monitor) wake(source int) {
+	w := &m.waiting
+	m.parkNext(source)
+	if source >= len(w.watchers) {
+		return
+	}
+	ready := m.history.sources[source].ready
+	// A waiter may park on this source again, so the list is changed in place.
+	for i := len(w.watchers[source]) - 1; i >= 0; i-- {
+		list := w.watchers[source]
+		if x := list[i]; x.needs <= ready {
+			list[i] = list[len(list)-1]
+			w.watchers[source] = list[:len(list)-1]
+			m.park(x.waiter, x.rest)
+		}
+	}
+}
+
+// recall makes a waiter the current event.
+func (m *Monitor) recall(i int) {
+	c, w := &m.current, &m.waiting.waiters[i]
+	c.id, c.at, c.waited, c.closed = m.history.id(w.at), w.at, true, w.deadline == 0
+	c.typ, c.guards, c.raw, c.edges = nil, c.guards[:0], c.raw[:0], c.edges[:0]
+	r := codec.NewReader(m.log[w.body.start:])
+	if typ := r.Uint(); typ > 0 {
+		c.typ = m.rules.Types[typ-1]
+		for range c.typ.Roles {
+			c.guards = append(c.guards, rules.Truth(r.Byte()))
+		}
+		for range c.typ.Paths {
+			c.raw = append(c.raw, r.Bytes())
+		}
+	}
+	edges := w.edges
+	for edge, ok := edges.next(m.log); ok; edge, ok = edges.next(m.log) {
+		c.edges = append(c.edges, edge)
+	}
+}
+
+// The most events that Needs lists from one source, and from all.
+const (
+	maxNeedsOfSource = 64
+	maxNeeds         = 4096
+)
+
+// Needs lists the missing events that the monitor waits for, sorted. Of a gap of more than
+// 64 events it gives the start and the end. The result is the caller's to keep.
+func (m *Monitor) Needs() []event.ID {
+	if m.waiting.count == 0 {
+		return nil
+	}
+	highest := make([]uint64, len(m.history.sources))
+	for _, w := range m.waiting.waiters {
+		if w.left {
+			continue
+		}
+		highest[w.at.source] = max(highest[w.at.source], w.at.seq-1)
+		for edge, ok := w.edges.next(m.log); ok; edge, ok = w.edges.next(m.log) {
+			highest[edge.source] = max(highest[edge.source], edge.seq)
+		}
+	}
+	var needs []event.ID
+	for i, s := range m.history.sources {
+		listed := 0
+		for seq := s.ready; seq < highest[i] && len(needs) < maxNeeds; {
+			if seq++; listed == maxNeedsOfSource-1 {
+				seq = highest[i]
+			}
+			if !m.arrived(place{i, seq}) {
+				needs, listed = append(needs, event.ID{Source: strings.Clone(s.name), Seq: seq}), listed+1
+			}
+		}
+	}
+	slices.SortStableFunc(needs, func(a, b event.ID) int { return cmp.Compare(a.Source, b.Source) })
+	return needs
+}

@@ -1,0 +1,212 @@
+package rules
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"cel.dev/cel-go/cel"
+	"cel.dev/cel-go/common"
+	"cel.dev/cel-go/common/ast"
+	"cel.dev/cel-go/common/operators"
+	"cel.dev/cel-go/common/types"
+	"cel.dev/cel-go/interpreter"
+)
+
+// costLimit stops one evaluation of an expression with loops. The result is then unknown.
+const costLimit = 1_000_000
+
+// inputPrefix starts the variables that stand for attributes. No user can write it.
+const inputPrefix = "@in"
+
+// environment is CEL's standard library with arithmetic by value. It never changes once built.
+var environment = sync.OnceValues(func() (*cel.Env, error) { return cel.NewEnv(arithmeticFunctions()...) })
+
+var (
+	identifier = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_]*$`)
+	reserved   = strings.Fields("as break const continue else false for function if import in let loop namespace null package return true var void while")
+	typeNames  = strings.Fields("bool bytes double int list map null_type string type uint")
+)
+
+func isIdentifier(s string) bool { return identifier.MatchString(s) && !slices.Contains(reserved, s) }
+
+const unknownName = "unknown name "
+
+func isUnknownName(m mistake) bool { return strings.HasPrefix(m.message, unknownName) }
+
+// compileCEL compiles an expression over the given names into one condition for each operand
+// of its outermost "&&", so that a search can test each as soon as its events are chosen.
+//
+// CEL's type checker is not used: it would refuse sums of integers and doubles, and
+// attributes have no declared types for it to check.
+func compileCEL(text string, names []string) ([]*Condition, []mistake) {
+	env, err := environment()
+	if err != nil {
+		return nil, []mistake{{message: "CEL is not available: " + err.Error()}}
+	}
+	parsed, issues := env.Parse(text)
+	if issues.Err() != nil {
+		first := issues.Errors()[0]
+		return nil, []mistake{{byteOffset(text, first.Location), "bad CEL: " + first.Message, `write a condition such as attrs.route == "import" or p.amount >= c.duty`}}
+	}
+	c := &celCompiler{env: env, text: text, info: parsed.NativeRep().SourceInfo(), names: names}
+	c.split(parsed.NativeRep().Expr())
+	return c.conditions, c.mistakes
+}
+
+func byteOffset(text string, at common.Location) int {
+	line, column := 1, 0
+	for offset, r := range text {
+		if line > at.Line() || line == at.Line() && column >= at.Column() {
+			return offset
+		}
+		if column++; r == '\n' {
+			line, column = line+1, 0
+		}
+	}
+	return len(text)
+}
+
+// celCompiler rewrites a parsed expression in place: each attribute becomes a variable of its
+// own, and each arithmetic operator a function that computes by value.
+type celCompiler struct {
+	env   *cel.Env
+	text  string
+	info  *ast.SourceInfo
+	names []string
+
+	current    *Condition
+	conditions []*Condition
+	mistakes   []mistake
+}
+
+func (c *celCompiler) report(e ast.Expr, message, hint string) {
+	c.mistakes = append(c.mistakes, mistake{byteOffset(c.text, c.info.GetStartLocation(e.ID())), message, hint})
+}
+
+func (c *celCompiler) split(e ast.Expr) {
+	if e.Kind() == ast.CallKind && e.AsCall().FunctionName() == operators.LogicalAnd {
+		for _, operand := range e.AsCall().Args() {
+			c.split(operand)
+		}
+		return
+	}
+	c.current = &Condition{}
+	before := len(c.mistakes)
+	if c.rewrite(e, nil); len(c.mistakes) > before {
+		return
+	}
+	options := []cel.ProgramOption{cel.OptimizeRegex(interpreter.MatchesRegexOptimization)}
+	if c.current.loops {
+		options = append(options, cel.CostLimit(costLimit))
+	}
+	program, err := c.env.PlanProgram(ast.NewAST(e, c.info), options...)
+	if err != nil {
+		c.report(e, "bad CEL: "+err.Error(), "matches takes an RE2 expression, and only lists and maps can be constructed")
+		return
+	}
+	c.current.program, c.current.comparison = program, asComparison(e)
+	c.conditions = append(c.conditions, c.current)
+}
+
+// rewrite rewrites e and all below it. locals are the loop variables in scope.
+func (c *celCompiler) rewrite(e ast.Expr, locals []string) {
+	factory := ast.NewExprFactory()
+	if in, ok := c.asInput(e, locals); ok {
+		c.current.inputs = append(c.current.inputs, in)
+		e.SetKindCase(factory.NewIdent(e.ID(), inputPrefix+strconv.Itoa(len(c.current.inputs)-1)))
+		return
+	}
+	var children []ast.Expr
+	switch e.Kind() {
+	case ast.IdentKind:
+		if name := e.AsIdent(); !slices.Contains(locals, name) && !slices.Contains(typeNames, name) {
+			hint := `bind a name with "as", as in paid as p`
+			if len(c.names) > 0 {
+				hint = suggest(name, "names", c.names)
+			}
+			c.report(e, unknownName+strconv.Quote(name), hint)
+		}
+	case ast.LiteralKind:
+		if f, ok := e.AsLiteral().(types.Double); ok {
+			e.SetKindCase(factory.NewLiteral(e.ID(), floatValue(float64(f)).box()))
+		}
+	case ast.SelectKind:
+		children = append(children, e.AsSelect().Operand())
+	case ast.ListKind:
+		children = e.AsList().Elements()
+	case ast.MapKind:
+		for _, entry := range e.AsMap().Entries() {
+			children = append(children, entry.AsMapEntry().Key(), entry.AsMapEntry().Value())
+		}
+	case ast.CallKind:
+		children = c.rewriteCall(e)
+	case ast.ComprehensionKind:
+		loop := e.AsComprehension()
+		c.current.loops = true
+		c.rewrite(loop.IterRange(), locals)
+		locals = append(slices.Clone(locals), loop.IterVar(), loop.AccuVar())
+		children = append(children, loop.AccuInit(), loop.LoopCondition(), loop.LoopStep(), loop.Result())
+	default:
+		c.report(e, "bad CEL: messages cannot be constructed", `write a map as {"a": 1}`)
+	}
+	for _, child := range children {
+		c.rewrite(child, locals)
+	}
+}
+
+// rewriteCall returns the call's operands.
+func (c *celCompiler) rewriteCall(e ast.Expr) []ast.Expr {
+	call := e.AsCall()
+	name, operands := call.FunctionName(), call.Args()
+	if !c.env.HasFunction(name) {
+		c.report(e, fmt.Sprintf("unknown function %q", name), "CEL's standard functions are available, such as size, has, contains, startsWith and matches")
+	}
+	if call.IsMemberFunction() {
+		return append([]ast.Expr{call.Target()}, operands...)
+	}
+	if isArithmetic(name) {
+		e.SetKindCase(ast.NewExprFactory().NewCall(e.ID(), byValue+name, operands...))
+		return e.AsCall().Args()
+	}
+	return operands
+}
+
+// asInput recognises a name followed by constant keys, and a test for such a key's presence.
+func (c *celCompiler) asInput(e ast.Expr, locals []string) (input, bool) {
+	var parent, key ast.Expr
+	var field string
+	presence := false
+	switch e.Kind() {
+	case ast.IdentKind:
+		name := e.AsIdent()
+		return input{name: name}, slices.Contains(c.names, name) && !slices.Contains(locals, name)
+	case ast.SelectKind:
+		parent, field, presence = e.AsSelect().Operand(), e.AsSelect().FieldName(), e.AsSelect().IsTestOnly()
+	case ast.CallKind:
+		switch args := e.AsCall().Args(); {
+		case e.AsCall().FunctionName() == operators.Index:
+			parent, key = args[0], args[1]
+		case e.AsCall().FunctionName() == operators.In && args[1].Kind() == ast.IdentKind:
+			parent, key, presence = args[1], args[0], true
+		default:
+			return input{}, false
+		}
+		literal, ok := key.AsLiteral().(types.String)
+		if !ok {
+			return input{}, false
+		}
+		field = string(literal)
+	default:
+		return input{}, false
+	}
+	in, ok := c.asInput(parent, locals)
+	if !ok || in.path.Presence {
+		return input{}, false
+	}
+	in.path = Path{Keys: append(in.path.Keys, field), Presence: presence}
+	return in, true
+}
