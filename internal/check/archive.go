@@ -82,7 +82,8 @@ func (a *archive) get(entity, key string) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if r := codec.NewReader(body); r.View() == entity && r.View() == key {
+		r := codec.NewReader(body)
+		if itsEntity, itsKey := r.View(), r.View(); itsEntity == entity && itsKey == key {
 			return r.Rest(), nil
 		}
 		address = binary.LittleEndian.Uint32(header[4:])

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"sync/atomic"
 
-	"github.com/cespare/xxhash/v2"
-
 	"rove.example/rove/internal/codec"
 	"rove.example/rove/internal/event"
 	"rove.example/rove/internal/rules"
@@ -31,13 +29,14 @@ type block struct {
 // entry is one event, and the verdicts that it decided.
 type entry struct {
 	event.Event
-	rules    *rules.Entity
+	name     name
 	verdicts []byte // in binary, within a share's buffer
 }
 
 // share is the part of a block that belongs to one folder.
 type share struct {
 	entries  []int32
+	hashes   []uint64 // of those entries' keys
 	verdicts []byte
 	err      error
 }
@@ -49,7 +48,8 @@ func (b *block) reset(folders int) {
 	b.text, b.entries = b.text[:0], b.entries[:0]
 	b.parser.Reset()
 	for i := range b.shares {
-		b.shares[i].entries = b.shares[i].entries[:0]
+		s := &b.shares[i]
+		s.entries, s.hashes = s.entries[:0], s.hashes[:0]
 	}
 	b.parsed, b.folded = make(chan struct{}), make(chan struct{})
 	b.folding.Store(int32(folders))
@@ -72,18 +72,21 @@ func (b *block) parse(set *rules.Set) {
 			b.entries, b.err = b.entries[:i], &LineError{n, err}
 			return
 		}
-		e.rules = entity
-		s := &b.shares[xxhash.Sum64String(e.Key)>>32*uint64(len(b.shares))>>32]
-		s.entries = append(s.entries, int32(i))
+		e.name = newName(entity, e.Key)
+		s := &b.shares[e.name.hash>>32*uint64(len(b.shares))>>32]
+		s.entries, s.hashes = append(s.entries, int32(i)), append(s.hashes, e.name.hash)
 	}
 	b.lines = bytes.Count(b.text, []byte{'\n'})
 }
 
 func (b *block) fold(s *share, f *folder) error {
 	out := s.verdicts[:0]
-	for _, i := range s.entries {
+	for n, i := range s.entries {
+		if n%warmBatch == 0 {
+			f.keys.warm(s.hashes[n:min(n+warmBatch, len(s.hashes))])
+		}
 		e := &b.entries[i]
-		verdicts, err := f.fold(e.rules, &e.Event)
+		verdicts, err := f.fold(e.name, &e.Event)
 		if err != nil {
 			return err
 		}
@@ -109,7 +112,7 @@ func (b *block) report(to func(*verdict.Verdict) error) error {
 	for i := range b.entries {
 		e := &b.entries[i]
 		for r := codec.NewReader(e.verdicts); r.Len() > 0; {
-			v = verdict.ReadBinary(&r, e.rules.Name, e.Key)
+			v = verdict.ReadBinary(&r, e.name.rules.Name, e.Key)
 			if err := to(&v); err != nil {
 				return err
 			}

@@ -116,7 +116,7 @@ func Events(set *rules.Set, events []event.Event) ([]verdict.Verdict, error) {
 		if entity == nil {
 			return nil, noRules(set, e.Entity)
 		}
-		verdicts, err := f.fold(entity, e)
+		verdicts, err := f.fold(newName(entity, e.Key), e)
 		if err != nil {
 			return nil, err
 		}

@@ -127,13 +127,13 @@ func TestEndedKeysLeaveMemoryAndKeepTheirPast(t *testing.T) {
 	for seq := range uint64(2) {
 		for k := range keys {
 			e := event.Event{Key: fmt.Sprint(k), Type: "closed", ID: event.ID{Source: "web", Seq: seq + 1}}
-			if verdicts, err := f.fold(entity, &e); err != nil || len(verdicts) != int(seq) {
+			if verdicts, err := f.fold(newName(entity, e.Key), &e); err != nil || len(verdicts) != int(seq) {
 				t.Fatalf("event %d of key %d gave %v, %v", e.Seq, k, verdicts, err)
 			}
 		}
 	}
-	if len(f.keys) > lingering || f.archive.written == 0 {
-		t.Errorf("%d keys are in memory, and %d bytes on disk", len(f.keys), f.archive.written)
+	if f.keys.count > lingering || f.archive.written == 0 {
+		t.Errorf("%d keys are in memory, and %d bytes on disk", f.keys.count, f.archive.written)
 	}
 }
 

@@ -2,12 +2,10 @@ package check
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	"rove.example/rove/internal/event"
 	"rove.example/rove/internal/monitor"
-	"rove.example/rove/internal/rules"
 	"rove.example/rove/internal/verdict"
 )
 
@@ -19,13 +17,15 @@ const (
 	// A key whose state passes bigState bytes keeps a monitor of its own, since
 	// decoding the state for each event would make its cost quadratic.
 	bigState = 1024
+	// firstRoom is the bytes that a new key gets for its name and state.
+	firstRoom = 128
 	// lingering is how many ended keys wait in memory for stragglers.
 	lingering = 512
 )
 
 // folder holds the monitors of some of the keys.
 type folder struct {
-	keys    map[name]*slot
+	keys    table
 	scratch *monitor.Monitor // serves every key that has no monitor of its own
 	ended   [lingering]*slot // a ring, whose oldest slot is at next
 	next    int
@@ -34,28 +34,13 @@ type folder struct {
 	timeouts []verdict.Verdict
 }
 
-type name struct {
-	rules *rules.Entity
-	key   string
-}
-
-// slot is one key. Its state is in own if that is set.
-type slot struct {
-	name
-	state   []byte
-	own     *monitor.Monitor
-	waits   bool // a timeout could still give a verdict
-	queued  bool // it is in the ring of ended keys
-	revived bool // it came back from the archive
-}
-
-func newFolder() *folder { return &folder{keys: map[name]*slot{}, scratch: new(monitor.Monitor)} }
+func newFolder() *folder { return &folder{keys: newTable(), scratch: new(monitor.Monitor)} }
 
 func (f *folder) close() { f.archive.close() }
 
 // fold gives an event to its monitor. The verdicts are valid until the next call.
-func (f *folder) fold(entity *rules.Entity, e *event.Event) ([]verdict.Verdict, error) {
-	s, err := f.find(name{entity, e.Key})
+func (f *folder) fold(n name, e *event.Event) ([]verdict.Verdict, error) {
+	s, err := f.find(n)
 	if err != nil {
 		return nil, err
 	}
@@ -76,15 +61,19 @@ func (f *folder) fold(entity *rules.Entity, e *event.Event) ([]verdict.Verdict, 
 }
 
 func (f *folder) find(n name) (*slot, error) {
-	if s := f.keys[n]; s != nil {
+	if s := f.keys.get(n); s != nil {
 		return s, nil
 	}
 	state, err := f.archive.get(n.rules.Name, n.key)
 	if err != nil {
 		return nil, err
 	}
-	s := &slot{name: name{n.rules, strings.Clone(n.key)}, state: state, revived: state != nil}
-	f.keys[s.name] = s
+	data := make([]byte, 0, max(len(n.key)+len(state), firstRoom))
+	s := &slot{
+		hash: n.hash, rules: n.rules, revived: state != nil,
+		data: append(append(data, n.key...), state...), keySize: int32(len(n.key)),
+	}
+	f.keys.add(s)
 	return s, nil
 }
 
@@ -92,8 +81,8 @@ func (f *folder) monitorOf(s *slot) (*monitor.Monitor, error) {
 	if s.own != nil {
 		return s.own, nil
 	}
-	if err := f.scratch.Load(s.rules, s.key, s.state); err != nil {
-		return nil, fmt.Errorf("loading the monitor of %s %q: %w", s.rules.Name, s.key, err)
+	if err := f.scratch.Load(s.rules, s.key(), s.state()); err != nil {
+		return nil, fmt.Errorf("loading the monitor of %s %q: %w", s.rules.Name, s.key(), err)
 	}
 	return f.scratch, nil
 }
@@ -102,16 +91,10 @@ func (f *folder) monitorOf(s *slot) (*monitor.Monitor, error) {
 func (f *folder) save(s *slot) {
 	state, keep := f.scratch.State()
 	if len(state) > bigState {
-		s.state, s.own, f.scratch = nil, f.scratch, new(monitor.Monitor)
+		s.data, s.own, f.scratch = s.data[:s.keySize], f.scratch, new(monitor.Monitor)
 		return
 	}
-	if keep < len(s.state) {
-		s.state, keep = nil, 0 // the monitor's verdicts may alias the old bytes
-	}
-	if s.state == nil {
-		s.state = make([]byte, 0, max(2*len(state), 128))
-	}
-	s.state = append(s.state[:keep], state[keep:]...)
+	s.data = append(s.data[:int(s.keySize)+keep], state[keep:]...)
 }
 
 // linger queues an ended key, and moves the one that has waited longest to the archive.
@@ -125,16 +108,17 @@ func (f *folder) linger(s *slot) error {
 	if oldest.queued = false; oldest.waits {
 		return nil
 	}
+	state := oldest.state()
 	if oldest.own != nil {
-		oldest.state, _ = oldest.own.State()
+		state, _ = oldest.own.State()
 	}
-	delete(f.keys, oldest.name)
-	return f.archive.put(oldest.rules.Name, oldest.key, oldest.state)
+	f.keys.remove(oldest)
+	return f.archive.put(oldest.rules.Name, oldest.key(), state)
 }
 
 // expire lets every timeout run out.
 func (f *folder) expire() error {
-	for _, s := range f.keys {
+	for s := range f.keys.all() {
 		if !s.waits {
 			continue
 		}

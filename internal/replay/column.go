@@ -57,7 +57,7 @@ func (c *column) add(a attrs, line int, cell string) (attrs, error) {
 
 // number spells a cell as a JSON number, or returns "" if it is text.
 func (c *column) number(cell string) (number string, sure bool) {
-	if !strings.Contains("+-.,0123456789", cell[:1]) {
+	if !strings.ContainsAny(cell[:1], "+-.,0123456789") {
 		return "", true
 	}
 	if isJSONNumber(cell) && (c.decimal != "comma" || !strings.Contains(cell, ".")) {
@@ -70,10 +70,10 @@ func (c *column) number(cell string) (number string, sure bool) {
 	if commaNumber.MatchString(cell) {
 		asComma = tidyNumber(fromComma.Replace(cell))
 	}
-	switch {
-	case c.decimal == "comma":
+	switch c.decimal {
+	case "comma":
 		return asComma, true
-	case c.decimal == "point":
+	case "point":
 		return asPoint, true
 	}
 	return asPoint, asPoint+asComma == "" || !strings.Contains(cell, ",")

@@ -101,7 +101,7 @@ func expectWarnings(t *testing.T, got []Warning, want ...string) {
 func TestLint(t *testing.T) {
 	expectWarnings(t, Lint(parseRules(t, `
 entity: order
-ends: [shiped]
+ends: [shippd]
 rules:
   - {name: a, when: shipped, require: paid}
   - {name: b, when: shipped, require: paid}
@@ -112,7 +112,7 @@ rules:
 entity: loan
 rules:
   - {name: a, never: "x, y"}
-`)), `"ends" has shiped, which is almost shipped`, `line 7: rule "c": type piad is almost paid`, `the same as rule "a"`,
+`)), `"ends" has shippd, which is almost shipped`, `line 7: rule "c": type piad is almost paid`, `the same as rule "a"`,
 		"first asked can never satisfy it", `the opposite of rule "d"`, `entity "loan": it has no "ends"`)
 }
 
@@ -121,7 +121,7 @@ func TestSurvey(t *testing.T) {
 entity: order
 ends: [closed]
 rules:
-  - {name: a, when: shiped, require: paid as p, where: p.sum > p.fee}
+  - {name: a, when: shippd, require: paid as p, where: p.sum > p.fee}
   - {name: b, when: paid, forbid: seized}
 `)
 	var lines string
@@ -132,7 +132,7 @@ rules:
 	if err != nil {
 		t.Fatal(err)
 	}
-	expectWarnings(t, got, `its trigger shiped is never seen; the events have "shipped"`,
+	expectWarnings(t, got, `its trigger shippd is never seen; the events have "shipped"`,
 		`no paid event has the attribute "fee"`, `closed of "ends"`, `entity "loan": it has events but no rules`)
 	if _, err := Survey(set, strings.NewReader(lines+"{"), nil); err == nil || !strings.HasPrefix(err.Error(), "line 9:") {
 		t.Errorf("got %v", err)
