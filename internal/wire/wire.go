@@ -54,6 +54,7 @@ const (
 	KindFenced
 	KindPage
 	KindControlState
+	KindClock
 )
 
 // Route names a shard, and the epoch in which the sender believes it to be.
