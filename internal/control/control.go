@@ -27,8 +27,11 @@ type Config struct {
 	Seeds      []string // the founders' addresses
 	Holds      bool     // may be a member of shards
 	Shards     int      // counts only at founding; 0 means cluster.DefaultShards
-	Rand       *rand.Rand
-	Log        *slog.Logger
+	// NotBefore is the last cluster time that this node wrote down elsewhere. After a
+	// power cut, time goes on from there, and not from the last change of the view.
+	NotBefore time.Duration
+	Rand      *rand.Rand
+	Log       *slog.Logger
 }
 
 // Env is the network and the disk. Its methods must not call the Control.
@@ -145,7 +148,7 @@ func (c *Control) Receive(now time.Duration, msg []byte) error {
 	if ours, err := c.checkCluster(&m); !ours {
 		return err
 	}
-	if m.cluster != 0 {
+	if m.cluster != 0 && c.cluster != 0 {
 		c.offset = max(c.offset, m.time-now)
 		c.noteIndex(m.from, m.index)
 	}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,16 +17,17 @@ type peer struct {
 	state       cluster.NodeState // in the committed state
 	since       time.Duration     // when this leader first saw that state
 
-	pingAt   time.Duration // of the next ping
-	deadline time.Duration // for an answer; 0 if none is owed
-	answered time.Duration // when the last answered ping was sent
-	wellFrom time.Duration // start of the present run of good answers, or 0
-	silent   bool          // the leader has given up on it
+	pingAt        time.Duration // of the next ping
+	deadline      time.Duration // for an answer; 0 if none is owed
+	answered      time.Duration // when the last answered ping was sent
+	wellFrom      time.Duration // start of the present run of good answers, or 0
+	stuckAt       time.Duration // when it began to say that its disk hangs, or 0
+	silent, stuck bool          // the leader has given up on it, for either cause
 
-	leaving, stalled bool
-	accusedAt        time.Duration // when it last had another node replaced
-	seats            int           // while it is leaving: how many it had at progressAt
-	progressAt       time.Duration
+	leaving    bool
+	accusedAt  time.Duration // when it last had another node replaced
+	seats      int           // while it is leaving: how many it had at progressAt
+	progressAt time.Duration
 }
 
 // joiner is a process that answered a ping and is not yet in the state.
@@ -44,7 +46,7 @@ func (p *peer) wants(now time.Duration) cluster.NodeState {
 	switch {
 	case p.state == cluster.Left:
 		return cluster.Left
-	case p.silent, p.stalled, p.state == cluster.Down && !back:
+	case p.silent, p.stuck, p.state == cluster.Down && !back:
 		return cluster.Down
 	case p.leaving || p.state == cluster.Leaving:
 		return cluster.Leaving
@@ -82,7 +84,7 @@ func (l *leader) tickPeers() {
 		}
 		if n.Working() {
 			working++
-			if p.deadline != 0 && l.now >= p.deadline-beat {
+			if p.deadline != 0 && l.now >= p.deadline-beat || p.stuckAt != 0 {
 				late++
 			}
 		}
@@ -97,6 +99,7 @@ func (l *leader) tickPeers() {
 		if p.deadline != 0 && l.now >= p.deadline+patience {
 			p.silent, p.wellFrom = true, 0
 		}
+		p.stuck = p.stuckAt != 0 && l.now >= p.stuckAt+stalledWait+patience
 		l.urgent = l.urgent || p.wants(l.now) != p.state
 	}
 	l.joiners = slices.DeleteFunc(l.joiners, func(j joiner) bool { return j.drafted && l.now-j.at > restartGrace })
@@ -129,6 +132,9 @@ func (l *leader) probe(id cluster.NodeID, timeout time.Duration) {
 		return
 	}
 	p := l.peer(n)
+	if p.wellFrom == 0 && l.now < l.graceUntil {
+		return
+	}
 	if p.deadline == 0 {
 		l.pingPeer(n, p)
 	}
@@ -171,15 +177,15 @@ func (l *leader) onStatus(s status) {
 	if sent < p.answered {
 		return
 	}
-	p.answered, p.deadline, p.silent, p.leaving, p.stalled = sent, 0, false, s.leaving, s.stalled
+	p.answered, p.deadline, p.silent, p.leaving = sent, 0, false, s.leaving
 	if p.pingAt = sent + beat; !n.Voter && n.Working() && len(l.state.Nodes) > smallCluster {
 		every := beatFor(len(l.state.Nodes))
 		p.pingAt = sent + every - (sent+time.Duration(n.ID)*beatPerNode)%every // spread over the period
 	}
 	if s.stalled {
-		p.wellFrom = 0
-	} else if p.wellFrom == 0 {
-		p.wellFrom = l.now
+		p.wellFrom, p.stuckAt = 0, cmp.Or(p.stuckAt, l.now)
+	} else {
+		p.wellFrom, p.stuckAt, p.stuck = cmp.Or(p.wellFrom, l.now), 0, false
 	}
 	l.urgent = l.urgent || p.wants(l.now) != p.state
 }

@@ -35,11 +35,10 @@ func (c *Control) persist(changed bool) uint64 {
 	return c.disk.begun
 }
 
-// flushDisk saves at once for Raft. A state that is already committed, and the clock, can wait.
+// flushDisk saves at once for Raft. A state that is already committed can wait.
 func (c *Control) flushDisk() {
 	d := &c.disk
-	age := c.now - d.begunAt
-	due := d.wanted || d.begunIndex != c.state.Index && (age >= lazySave || d.begun == 0) || c.voter.group != nil && age >= clockSave
+	due := d.wanted || d.begunIndex != c.state.Index && (c.now-d.begunAt >= lazySave || d.begun == 0)
 	if !due || d.synced < d.begun || c.state.Index == 0 {
 		return
 	}
@@ -62,6 +61,6 @@ func (c *Control) load(saved []byte) error {
 	if name != c.cfg.Name {
 		return fmt.Errorf("this data directory belongs to node %q, not %q", name, c.cfg.Name)
 	}
-	c.cluster, c.offset = c.state.Cluster, clock-c.now
+	c.cluster, c.offset = c.state.Cluster, max(clock, c.cfg.NotBefore)-c.now
 	return nil
 }

@@ -3,6 +3,7 @@ package control_test
 import (
 	"flag"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -16,7 +17,7 @@ var seeds = flag.Uint64("seeds", 60, "number of random histories")
 // evicted reports whether every other node has a view in which the victim has no seat.
 func (w *world) evicted(victim *machine, id cluster.NodeID) bool {
 	for _, m := range w.alive() {
-		if m != victim && m.View().Node(id).Working() {
+		if m != victim && !m.paused && m.View().Node(id).Working() {
 			return false
 		}
 	}
@@ -86,7 +87,7 @@ func TestAnyOneNodeIsReplacedWithinASecondAndComesBack(t *testing.T) {
 
 func TestNoFailoverOnASlowLossyNetworkOrAfterAStallOfAll(t *testing.T) {
 	w := running(t, 1, 7, 64)
-	index := w.newest.Index
+	shards := w.newest.Shards
 	w.loss, w.duplicate, w.delay = 0.02, 0.05, 60*ms
 	for range 20 {
 		w.run(5 * time.Second)
@@ -95,9 +96,15 @@ func TestNoFailoverOnASlowLossyNetworkOrAfterAStallOfAll(t *testing.T) {
 		}
 		w.run(w.upTo(3 * time.Second))
 		w.heal()
+		w.run(time.Second)
+		for _, m := range w.nodes {
+			w.after(w.upTo(40*ms), m.stickDisk)
+		}
+		w.run(40*ms + w.upTo(3*time.Second))
+		w.heal()
 	}
-	if w.deaths != 0 || w.newest.Index != index {
-		t.Fatalf("%d deaths and %d changes in a healthy cluster", w.deaths, w.newest.Index-index)
+	if w.deaths != 0 || !reflect.DeepEqual(w.newest.Shards, shards) {
+		t.Fatalf("%d deaths in a healthy cluster, or shards moved", w.deaths)
 	}
 }
 
@@ -128,7 +135,7 @@ func TestPowerCutHealsDespiteOneBadDiskOrMissingMachine(t *testing.T) {
 					}
 					w.run(300 * ms)
 					t.Log("healed after", 300*ms+w.until("healing", 5*time.Second, w.well))
-					if !slices.Equal(w.newest.Rules, []string{"kept"}) || w.leader().clock < clock-10*time.Second {
+					if !slices.Equal(w.newest.Rules, []string{"kept"}) || w.leader().clock < clock {
 						t.Fatalf("rules %q at %v, after %v", w.newest.Rules, w.leader().clock, clock)
 					}
 				})

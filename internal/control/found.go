@@ -21,6 +21,9 @@ type founding struct {
 	blanks  map[string]blank // by address
 	foreign []string         // seeds that belong to another cluster
 	timer   timer
+	// living means that the cluster that this node heard of, at heard, has committed something.
+	living bool
+	heard  time.Duration
 }
 
 type blank struct {
@@ -34,6 +37,9 @@ func (c *Control) seedList() string { return strings.Join(c.cfg.Seeds, ",") }
 func (c *Control) founder() bool { return slices.Contains(c.cfg.Seeds, c.cfg.Addr) }
 
 func (c *Control) tickFounding() {
+	if f := &c.founding; c.cluster != 0 && c.state.Index == 0 && !f.living && c.now-f.heard > listenFirst {
+		c.join(0, 0) // its founder crashed before anyone had its state
+	}
 	if c.cluster != 0 || !c.founder() || c.now-c.started < listenFirst || !c.founding.timer.due(c.now, retry) {
 		return
 	}
@@ -131,14 +137,17 @@ func (c *Control) join(id uint64, clock time.Duration) {
 // joins the first cluster that it hears of. It leaves one only if that never
 // committed anything, as when a founder crashed half-way and founded again.
 func (c *Control) checkCluster(m *message) (ours bool, err error) {
+	if m.cluster != c.cluster && (c.cluster == 0 && m.index > 0 || c.state.Index <= foundingIndex && m.index > foundingIndex) {
+		c.join(m.cluster, m.time)
+	}
 	switch {
 	case m.cluster == c.cluster:
+		if m.index > 0 {
+			c.founding.heard, c.founding.living = c.now, c.founding.living || m.index > foundingIndex
+		}
 		return true, nil
-	case m.cluster == 0:
+	case m.cluster == 0 || c.cluster == 0:
 		return m.kind == kindStatus, nil
-	case c.cluster == 0, c.state.Index <= foundingIndex && m.index > foundingIndex:
-		c.join(m.cluster, m.time)
-		return true, nil
 	case m.kind == kindStatus:
 		c.send(c.begin(kindForeign), m.from)
 	case m.kind == kindForeign && m.index > foundingIndex:

@@ -23,12 +23,13 @@ const (
 // works out the next state, and proposes the difference, one at a time.
 type leader struct {
 	*Control
-	term      uint64
-	group     *consensus.Group
-	elected   time.Duration
-	planner   placement.Planner
-	beatTimer timer
-	seedTimer timer
+	term       uint64
+	group      *consensus.Group
+	elected    time.Duration
+	graceUntil time.Duration // nodes that have not answered yet may still be starting
+	planner    placement.Planner
+	beatTimer  timer
+	seedTimer  timer
 
 	voterHeard map[uint64]time.Duration // by Raft id
 	peers      map[cluster.NodeID]*peer
@@ -62,8 +63,9 @@ func (c *Control) becomeLeader() {
 	l.tickPeers()
 	switch {
 	case !c.admitted || f.leader == 0:
+		l.graceUntil = c.now + restartGrace
 		for _, p := range l.peers {
-			p.deadline = c.now + restartGrace
+			p.deadline = l.graceUntil
 		}
 	case c.voter.refused == f.term && f.lost:
 		l.probe(f.leader, refusedTimeout)

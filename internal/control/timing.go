@@ -13,7 +13,8 @@ const (
 	probeTimeout    = 240 * ms // the same, for a node that something else points to
 	refusedTimeout  = 120 * ms // the same, for a node whose connection broke
 	electionTimeout = 440 * ms
-	electionStagger = 40 * ms // between voters, so that they rarely split the vote
+	electionStagger = 40 * ms  // between voters, so that they rarely split the vote
+	stalledWait     = 100 * ms // after a node says that its disk hangs, in case all share that disk
 	ownStall        = 100 * ms
 	wariness        = 1500 * ms // added when many nodes are silent at once
 	restartGrace    = 2000 * ms // for other nodes to start too, when the leader itself has just started
@@ -48,7 +49,6 @@ const (
 	callTimeout   = 2900 * ms
 	callRetry     = 200 * ms
 	lazySave      = 2 * time.Second
-	clockSave     = 10 * time.Second
 	changePerNode = ms / 4 // between changes that only move shards, since each goes to every node
 )
 

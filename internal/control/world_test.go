@@ -41,6 +41,7 @@ type world struct {
 	noHints         bool                 // a dead machine refuses no connections
 	noWinner        bool                 // comparing disks ends in Lost unless forced
 	messages, bytes int
+	tap             func(msg []byte)
 
 	checker
 }
@@ -237,7 +238,7 @@ func kill(machines ...*machine) {
 func (m *machine) start() {
 	w := m.w
 	kill(m)
-	cfg := control.Config{Name: m.name, Addr: m.addr, Seeds: w.seeds, Holds: m.holds, Shards: w.shards, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 2))}
+	cfg := control.Config{Name: m.name, Addr: m.addr, Seeds: w.seeds, Holds: m.holds, Shards: w.shards, NotBefore: m.clock, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 2))}
 	if *trace {
 		cfg.Log = slog.New(slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
 			if a.Key == slog.TimeKey {
@@ -317,7 +318,9 @@ func (m *machine) Send(addr string, msg []byte) {
 	if to == nil || w.cut[[2]*machine{m, to}] || w.rand.Float64() < w.loss {
 		return
 	}
-	msg = bytes.Clone(msg)
+	if msg = bytes.Clone(msg); w.tap != nil {
+		w.tap(msg)
+	}
 	deliver := func() {
 		if c := to.Control; c != nil {
 			to.do(c, func() {
