@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"rove.example/rove/internal/check"
+	"rove.example/rove/internal/rules"
 	"rove.example/rove/internal/verdict"
 )
 
@@ -45,8 +47,12 @@ func (c *CheckCmd) Run(ctx context.Context, out *Output) error {
 	buffer := bufio.NewWriterSize(out.Stdout, 64<<10)
 	printer := out.Verdicts(buffer)
 	var counts [verdict.Inconclusive + 1]int
+	decided := map[ruleName]bool{}
 	events, err := check.Run(ctx, set, in, check.Options{
 		Verdict: func(v *verdict.Verdict) error {
+			if !decided[ruleName{v.Entity, v.Rule}] {
+				decided[ruleName{v.Entity, strings.Clone(v.Rule)}] = true
+			}
 			if counts[v.Outcome]++; !shown.Has(v.Outcome) {
 				return nil
 			}
@@ -63,12 +69,30 @@ func (c *CheckCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return in.Wrap(err)
 	}
-	out.Notef("%s: %d satisfied, %d violated, %d inconclusive",
+	noteSilentRules(out, set, decided)
+	out.Notef("checked %s; verdicts: %d satisfied, %d violated, %d inconclusive",
 		plural(events, "event"), counts[verdict.Satisfied], counts[verdict.Violated], counts[verdict.Inconclusive])
 	if counts[verdict.Violated]+counts[verdict.Inconclusive] > 0 {
 		return ExitError{Code: ExitFound}
 	}
 	return nil
+}
+
+type ruleName struct{ entity, rule string }
+
+// noteSilentRules keeps a mistyped trigger from passing for a rule that holds.
+func noteSilentRules(out *Output, set *rules.Set, decided map[ruleName]bool) {
+	var silent []string
+	for _, entity := range set.Entities() {
+		for _, rule := range entity.Rules {
+			if rule.When != nil && !decided[ruleName{entity.Name, rule.Name}] {
+				silent = append(silent, entity.Name+"/"+rule.Name)
+			}
+		}
+	}
+	if len(silent) > 0 {
+		out.Notef("no event triggered %s; `rove rules check --events` looks for the cause", strings.Join(silent, ", "))
+	}
 }
 
 func plural(n int, noun string) string {

@@ -1,0 +1,41 @@
+# Reading an event in one pass
+
+**Problem.** Every event is parsed once (HTTP, `rove check`) or validated once (the client library's binary frames),
+out of a budget of 7 to 14 µs of CPU. Telling a repeat from a conflict also needs a digest of `type`, `after` and
+`attrs` by value: `{"n":12,"s":"x"}` and `{"s":"x","n":12.0}` are the same event, and 2^53 and 2^53+1 are not.
+
+**Options.** Two events of about 590 bytes: one with 21 short values, one that is mostly a single string. One run of
+Go's benchmark on a quiet AMD EPYC virtual machine; ns an event, and allocations.
+
+| option | many values | one long string | gives the digest |
+|---|---|---|---|
+| `encoding/json`, attributes kept raw | 8,575 (18) | 8,454 (16) | no |
+| goccy/go-json, attributes kept raw | 1,480 (10) | 1,275 (9) | no |
+| goccy/go-json, attributes as a map | 4,124 (75) | 1,714 (15) | after a further walk, and not for 64-bit integers |
+| **our scanner, `Parse`** | **590 (0)** | **429 (0)** | yes |
+| our scanner, `Seal` | 368 (0) | 165 (0) | yes |
+
+Hashing the raw bytes of `attrs` was weighed on paper and dropped: a sender that serialises a map again for a retry
+would make a false conflict, and a conflict marks the monitor for good.
+
+**Chosen: a hand-written scanner** that checks the syntax and hashes values as it goes. Strings are read eight bytes
+at a time, and the word that is tested for a quote is the word that is hashed. An object's hash is the sum of its
+members', so nothing is sorted. Whole numbers are exact to 64 bits however they are spelled; the rest count as
+float64, so `0.1` and `0.10000000000000001` are one value. The digest keeps 32 bits, so about one conflict in four
+billion passes for a repeat.
+
+**Tuning.** The machine was busy by then and medians moved by half, so these are minimums of 25 alternating runs, on
+the event with many values.
+
+| step | `Parse` | `Seal` |
+|---|---|---|
+| first version | 494 | 376 |
+| a field's name matched in one word | 450 | 364 |
+| also, the string loop written over a shrinking slice to shed its bounds check | 485 | 396 |
+| **instead, one explicit check and an unchecked load** | **413** | **332** |
+
+We expected the slice form to equal the unchecked load. It was slower than doing nothing.
+
+**The price** is a JSON reader of our own. Three fuzz targets hold it to `encoding/json` and `math/big`; their first
+1.6 million runs found nothing. It is stricter than the standard library where that would lose information: bytes
+that are not UTF-8, and half a surrogate pair in a name, are refused, since U+FFFD could merge two keys into one.
