@@ -1,0 +1,18 @@
+module rove.example/rove/contrib/rovegrpc
+
+go 1.26.0
+
+require (
+	google.golang.org/grpc v1.85.0
+	rove.example/rove v0.0.0
+)
+
+require (
+	golang.org/x/net v0.60.0 // indirect
+	golang.org/x/sys v0.48.0 // indirect
+	golang.org/x/text v0.42.0 // indirect
+	google.golang.org/genproto/googleapis/rpc v0.0.0-20261214173527-5f09e1c32006 // indirect
+	google.golang.org/protobuf v1.36.12 // indirect
+)
+
+replace rove.example/rove => ../..
