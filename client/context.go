@@ -20,6 +20,9 @@ type flow struct {
 	mu    sync.Mutex
 	token causal.Token
 	owned bool // nothing else shares token.Clocks
+
+	imported bool // Import made it, from text
+	text     string
 }
 
 type flowKey struct{}
@@ -56,17 +59,18 @@ func ensureFlow(ctx context.Context) (context.Context, *flow) {
 	return f, f
 }
 
-// set records a key's clock. It returns false if that made the flow lossy. The caller holds mu.
-func (f *flow) set(clock causal.Clock) bool {
-	if !f.owned {
-		f.token, f.owned = f.token.Clone(), true
-	}
-	if len(f.token.Clocks) >= maxFlowKeys && !f.token.Has(clock.Entity, clock.Key) {
+// advance records a key's latest event. It returns false if that made the flow lossy. The caller holds mu.
+func (f *flow) advance(entity, key string, latest ID, hint uint32) bool {
+	switch {
+	case len(f.token.Clocks) >= maxFlowKeys && !f.token.Has(entity, key):
 		wasLossy := f.token.Lossy
 		f.token.Lossy = true
 		return wasLossy
+	case f.owned:
+		f.token.Set(causal.Clock{Entity: entity, Key: key, Latest: []ID{latest}, Hint: hint})
+	default:
+		f.token, f.owned = f.token.With(entity, key, latest, hint), true
 	}
-	f.token.Set(clock)
 	return true
 }
 
@@ -127,15 +131,24 @@ func (c *Client) Header(ctx context.Context) string {
 
 // Import returns a context for handling a message: a new flow, which follows ctx
 // and the tokens' texts. Damaged text is reported, and makes what follows inconclusive.
+//
+// Importing the same texts again keeps the flow, so that a second layer of
+// middleware does not hide a handler's events from the first layer's response.
 func (c *Client) Import(ctx context.Context, texts ...string) context.Context {
-	return WithToken(ctx, c.parse(texts))
+	text := strings.Join(texts, ",")
+	if f := flowOf(ctx); f != nil && f.imported && f.text == text {
+		return ctx
+	}
+	f := newFlow(ctx, TokenOf(ctx).Join(c.parse(text)).token)
+	f.imported, f.text = true, text
+	return f
 }
 
-var errNoFlow = errors.New("a reply brought a token, but the call's context has no flow to hold it; start one with Fork")
+var errNoFlow = errors.New("a token came back, but the context has no flow to hold it; start one with Fork")
 
-// Absorb adds the tokens of a reply to the flow in ctx, so that the caller's next events follow them.
+// Absorb adds the tokens of a reply, or of a row that was read, to the flow in ctx, so that its next events follow them.
 func (c *Client) Absorb(ctx context.Context, texts ...string) {
-	t := c.parse(texts)
+	t := c.parse(strings.Join(texts, ","))
 	if t.token.Empty() {
 		return
 	}
@@ -146,8 +159,8 @@ func (c *Client) Absorb(ctx context.Context, texts ...string) {
 	}
 }
 
-func (c *Client) parse(texts []string) Token {
-	t, err := ParseToken(strings.Join(texts, ","))
+func (c *Client) parse(text string) Token {
+	t, err := ParseToken(text)
 	if err != nil {
 		c.forgot(err)
 	}

@@ -42,7 +42,7 @@ func (c *Client) Emit(ctx context.Context, entity, key, eventType string, attrs 
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	receipt := c.emit(f.token.Clock(entity, key), eventType, attrs)
-	if !f.set(causal.Clock{Entity: entity, Key: key, Latest: []ID{receipt.ID}, Hint: c.node.Load()}) {
+	if !f.advance(entity, key, receipt.ID, c.node.Load()) {
 		c.mu.Lock()
 		c.stats.Forgotten++
 		c.problem = errTooWide
@@ -58,13 +58,7 @@ func (c *Client) EmitAfter(after Token, entity, key, eventType string, attrs ...
 		return after, Receipt{}
 	}
 	receipt := c.emit(after.token.Clock(entity, key), eventType, attrs)
-	one := &struct { // one allocation for the usual token, of one key
-		clock  [1]causal.Clock
-		latest [1]ID
-	}{latest: [1]ID{receipt.ID}}
-	next := causal.Token{Clocks: append(one.clock[:0], after.token.Clocks...), Lossy: after.token.Lossy}
-	next.Set(causal.Clock{Entity: entity, Key: key, Latest: one.latest[:], Hint: c.node.Load()})
-	return Token{next}, receipt
+	return Token{after.token.With(entity, key, receipt.ID, c.node.Load())}, receipt
 }
 
 func (c *Client) emit(past causal.Clock, eventType string, attrs []Attr) Receipt {

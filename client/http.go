@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"slices"
 )
 
 // HeaderName is the HTTP header that carries a token, in requests and in responses.
@@ -21,6 +22,13 @@ func (c *Client) Middleware(next http.Handler) http.Handler {
 	})
 }
 
+// addToken keeps tokens that a proxy or another layer has put there: the receiver joins them all.
+func addToken(header http.Header, text string) {
+	if !slices.Contains(header.Values(HeaderName), text) {
+		header.Add(HeaderName, text)
+	}
+}
+
 // responseWriter adds the token just before the headers leave.
 type responseWriter struct {
 	http.ResponseWriter
@@ -35,7 +43,7 @@ func (w *responseWriter) stamp() {
 	}
 	w.stamped = true
 	if text := w.client.Header(w.ctx); text != "" {
-		w.Header().Set(HeaderName, text)
+		addToken(w.Header(), text)
 	}
 }
 
@@ -85,7 +93,7 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 		if r.Header == nil {
 			r.Header = http.Header{}
 		}
-		r.Header.Add(HeaderName, text)
+		addToken(r.Header, text)
 	}
 	response, err := t.base.RoundTrip(r)
 	if err == nil {

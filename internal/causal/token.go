@@ -104,6 +104,17 @@ func (t *Token) Set(c Clock) {
 	}
 }
 
+// With returns a copy, which the caller owns, in which one event stands for a key's past.
+func (t Token) With(entity, key string, latest event.ID, hint uint32) Token {
+	one := &struct { // a single allocation for the usual token, of one key
+		clock  [1]Clock
+		latest [1]event.ID
+	}{latest: [1]event.ID{latest}}
+	t.Clocks = append(one.clock[:0], t.Clocks...)
+	t.Set(Clock{entity, key, one.latest[:], hint})
+	return t
+}
+
 // Clone returns a token that the caller owns.
 func (t Token) Clone() Token { return Token{slices.Clone(t.Clocks), t.Lossy} }
 

@@ -1,0 +1,91 @@
+package client_test
+
+import (
+	"fmt"
+	"testing"
+
+	"rove.example/rove/client"
+	"rove.example/rove/internal/local/localtest"
+	"rove.example/rove/internal/verdict"
+)
+
+const rules = `entity: parcel
+rules:
+  - name: paid-first
+    when: released
+    require: paid
+`
+
+func TestOnARealCluster(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, rules, "--pending-timeout=2s")
+	nodes := cluster.Nodes
+	connect := func(t *testing.T, options client.Options) *tested {
+		if options.Nodes == nil {
+			options.Nodes = []string{nodes[0].URL}
+		}
+		return start(t, options)
+	}
+	// evict pushes every other key out of a table of one.
+	evict := func(c *tested) {
+		flush(c)
+		c.Emit(t.Context(), "parcel", "filler", "scanned")
+		flush(c)
+	}
+
+	t.Run("an evicted key keeps its order", func(t *testing.T) {
+		c := connect(t, client.Options{Keys: 1})
+		for _, eventType := range []string{"paid", "scanned", "released"} {
+			c.Emit(t.Context(), "parcel", "evicted", eventType)
+			evict(c)
+		}
+		localtest.Want(t, nodes[1], "evicted", "paid-first", verdict.Satisfied)
+	})
+
+	t.Run("a damaged token decides nothing", func(t *testing.T) {
+		c := connect(t, client.Options{})
+		c.Emit(c.Import(t.Context(), "r1.cut"), "parcel", "damaged", "released")
+		localtest.Want(t, nodes[1], "damaged", "paid-first", verdict.Inconclusive)
+	})
+
+	for name, dropBytes := range map[string]int{"notice": 0, "filter": 1} {
+		t.Run("a drop with a "+name+" outlasts eviction", func(t *testing.T) {
+			c := connect(t, client.Options{Keys: 1, BufferBytes: 1000, DropBytes: dropBytes})
+			tooBig := client.String("note", string(make([]byte, 1000)))
+			c.Emit(t.Context(), "parcel", name, "paid", tooBig)
+			c.Emit(t.Context(), "parcel", name+"-only", "paid", tooBig)
+			evict(c)
+			c.Emit(t.Context(), "parcel", name, "released")
+			localtest.Want(t, nodes[1], name, "paid-first", verdict.Inconclusive)
+			if name == "filter" { // a filter cannot name a monitor that has no event
+				c.Emit(t.Context(), "parcel", name+"-only", "scanned")
+			}
+			localtest.Want(t, nodes[1], name+"-only", "*", verdict.Inconclusive)
+		})
+	}
+
+	t.Run("refusals are counted at the node", func(t *testing.T) {
+		c := connect(t, client.Options{Nodes: []string{nodes[1].URL}})
+		c.Emit(t.Context(), "crate", "C1", "paid")
+		c.Emit(t.Context(), "parcel", "refused", "paid", client.JSON("n", []byte("{")))
+		flush(c)
+		localtest.Want(t, nodes[1], "refused", "*", verdict.Inconclusive)
+		if metrics, err := nodes[1].Client().Metrics(t.Context()); err != nil || metrics["rove_events_dropped_total"] != 2 || c.Stats().Refused != 2 {
+			t.Errorf("the node counted %v, %v; %+v", metrics["rove_events_dropped_total"], err, c.Stats())
+		}
+	})
+
+	t.Run("a killed node loses nothing", func(t *testing.T) {
+		c := connect(t, client.Options{Nodes: cluster.URLs()})
+		for _, eventType := range []string{"paid", "released"} {
+			for i := range 100 {
+				c.Emit(t.Context(), "parcel", fmt.Sprint("P", i), eventType)
+			}
+			nodes[0].Kill()
+		}
+		flush(c)
+		for i := range 100 {
+			localtest.Want(t, nodes[1], fmt.Sprint("P", i), "paid-first", verdict.Satisfied)
+		}
+	})
+}

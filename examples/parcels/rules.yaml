@@ -1,0 +1,6 @@
+entity: parcel
+ends: [released]
+rules:
+  - name: release-order
+    when: released
+    require: cleared -> paid
