@@ -9,5 +9,6 @@ trap 'rm -rf "$clone"' EXIT
 git clone --quiet -- "$1" "$clone"
 cd "$clone"
 [ $# -lt 2 ] || git checkout --quiet "$2" --
-CGO_ENABLED=0 go install -trimpath ./cmd/rove
+version=$(git describe --tags --match 'v[0-9]*' --always)
+CGO_ENABLED=0 go install -trimpath -ldflags "-X rove.example/rove/internal/cli.release=$version" ./cmd/rove
 echo "installed $(go list -f '{{.Target}}' ./cmd/rove)"

@@ -72,7 +72,7 @@ func describe(err error) schema.Error {
 	return schema.Error{Code: code, Message: err.Error()}
 }
 
-// refuse answers with an error. It then reads the rest of the request's body,
+// refuse answers with an error. It also reads the rest of the request's body,
 // because many clients see no answer until they have sent it all.
 func (s *Server) refuse(w http.ResponseWriter, r *http.Request, err error) {
 	body := describe(err)
@@ -83,18 +83,27 @@ func (s *Server) refuse(w http.ResponseWriter, r *http.Request, err error) {
 	if status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
 		w.Header().Set("Retry-After", "1")
 	}
-	if r.ContentLength == 0 {
+	switch {
+	case status == http.StatusRequestEntityTooLarge:
+		// The answer goes first, since the body may never end. A failure here means that the caller has gone.
+		control := http.NewResponseController(w)
+		_ = control.EnableFullDuplex()
+		w.Header().Set("Connection", "close")
 		writeJSON(w, status, body)
+		_ = control.Flush()
+		drain(w, r)
 		return
+	case r.ContentLength != 0 && r.Header.Get("Expect") == "" && !drain(w, r):
+		w.Header().Set("Connection", "close")
 	}
-	// A failure below means that the caller has gone, or will not get its whole body in.
-	control := http.NewResponseController(w)
-	_ = control.EnableFullDuplex()
-	w.Header().Set("Connection", "close")
 	writeJSON(w, status, body)
-	_ = control.Flush()
-	_ = control.SetReadDeadline(time.Now().Add(drainTimeout))
-	_, _ = io.CopyN(io.Discard, r.Body, drainBytes)
+}
+
+// drain throws away the rest of a body, and reports whether it reached the end.
+func drain(w http.ResponseWriter, r *http.Request) bool {
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(drainTimeout)) // not every ResponseWriter has deadlines
+	_, err := io.CopyN(io.Discard, r.Body, drainBytes)
+	return errors.Is(err, io.EOF)
 }
 
 // marshal is json.Marshal with a newline, and without the escapes that would respell users' text.

@@ -37,14 +37,16 @@ func (s *Server) getReady(*http.Request) (any, error) {
 	return map[string]bool{"ready": true}, nil
 }
 
-// getCluster refuses before the node has a view, when a count of 0 would claim too much.
+// getCluster says that no shard is under-replicated only if it can know: with a view, and a leader to keep that fresh.
 func (s *Server) getCluster(*http.Request) (any, error) {
 	standing := s.backend.Standing()
 	if standing.View == nil {
 		return nil, notReady(standing)
 	}
 	state := describeCluster(standing)
-	state.Version = s.options.Version
+	if state.Version = s.options.Version; standing.Leader == 0 {
+		state.UnderReplicated = state.Shards
+	}
 	return state, nil
 }
 

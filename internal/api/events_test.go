@@ -1,7 +1,10 @@
 package api
 
 import (
+	"bufio"
+	"bytes"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -85,6 +88,24 @@ func TestBodyLimitWithAndWithoutALength(t *testing.T) {
 		h.contains(send(full[:lineBytes], 200), `{"acked":1}`)
 		h.refused(send(full+"\n", 413), schema.TooLarge, 0)
 		h.refused(send(strings.Repeat(full, 5), 413), schema.TooLarge, 0)
+	}
+}
+
+// Simple clients write the whole request before they read.
+func TestRefusalsReachAClientThatWritesFirst(t *testing.T) {
+	h := start(t)
+	h.change(func(s *Standing) { s.Ready = false })
+	conn, err := net.Dial("tcp", h.http.Listener.Addr().String())
+	h.must(err)
+	defer conn.Close()
+	answers := bufio.NewReader(conn)
+	for _, c := range []struct{ size, status int }{{event.MaxBodyBytes, 503}, {10, 503}, {4 * event.MaxBodyBytes, 413}} {
+		h.must(h.request(http.MethodPost, "/v1/events", bytes.NewReader(make([]byte, c.size))).Write(conn))
+		resp, err := http.ReadResponse(answers, nil)
+		h.must(err)
+		if h.must(resp.Body.Close()); resp.StatusCode != c.status {
+			t.Errorf("%d bytes: status %d, want %d", c.size, resp.StatusCode, c.status)
+		}
 	}
 }
 

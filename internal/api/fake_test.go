@@ -23,17 +23,18 @@ import (
 type fake struct {
 	standing atomic.Pointer[Standing]
 
-	mu        sync.Mutex
-	quiet     bool // keep no record of events
-	submitted []string
-	stalled   []func()
-	filters   []dropfilter.Filter
-	handlers  map[string]func(context.Context, []byte) ([]byte, error)
-	confirm   func() error
-	verdicts  []verdict.Verdict
-	feedError error // what a subscription ends with
-	asked     int
-	recovered bool
+	mu          sync.Mutex
+	quiet       bool // keep no record of events
+	submitted   []string
+	stalled     []func()
+	filters     []dropfilter.Filter
+	handlers    map[string]func(context.Context, []byte) ([]byte, error)
+	confirm     func() error
+	verdicts    []verdict.Verdict
+	feedError   error // what a subscription ends with
+	feedsClosed int
+	asked       int
+	recovered   bool
 }
 
 func newFake() *fake {
@@ -215,4 +216,4 @@ func (s *fakeFeed) Next(context.Context) (verdicts []verdict.Verdict, err error)
 }
 
 func (s *fakeFeed) Cursor() string { return strconv.Itoa(s.next) }
-func (s *fakeFeed) Close()         {}
+func (s *fakeFeed) Close()         { s.fake.locked(func() { s.fake.feedsClosed++ }) }

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"rove.example/rove/internal/api/schema"
 	"rove.example/rove/internal/event"
@@ -40,6 +41,8 @@ type Server struct {
 	tokenHash [sha256.Size]byte
 	origins   http.CrossOriginProtection
 	mux       *http.ServeMux
+	// subscriberTimeout is how long a subscriber may leave its stream unread.
+	subscriberTimeout time.Duration
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
@@ -59,7 +62,7 @@ type Server struct {
 func New(b Backend, o Options) *Server {
 	s := &Server{
 		backend: b, options: o, log: o.Log, tokenHash: sha256.Sum256([]byte(o.Token)), mux: http.NewServeMux(),
-		budget: newBudget(budgetBytes), acker: newAcker(), seen: newSeenTypes(),
+		budget: newBudget(budgetBytes), acker: newAcker(), seen: newSeenTypes(), subscriberTimeout: time.Minute,
 	}
 	if s.log == nil {
 		s.log = slog.New(slog.DiscardHandler)

@@ -153,7 +153,9 @@ func TestClusterSaysWhatIsWrong(t *testing.T) {
 	if strings.Contains(healthy, "problem") {
 		t.Errorf("got %s", healthy)
 	}
-	h.change(func(s *Standing) { s.View.Nodes[2].State = cluster.Down })
+	h.change(func(s *Standing) { s.Leader = 0 })
+	h.contains(h.get("/v1/cluster", 200), `"under_replicated":1`, "no leader")
+	h.change(func(s *Standing) { s.View.Nodes[2].State, s.Leader = cluster.Down, 1 })
 	h.contains(h.get("/v1/cluster", 200), `"under_replicated":1,"shards_unavailable":0`, "Down: n3.")
 	h.change(func(s *Standing) { s.View.Shards[0].Mode, s.View.Shards[0].Lost, s.Leader = cluster.Compare, true, 0 })
 	h.contains(h.get("/v1/cluster", 200), `"shards_unavailable":1,"shards_lost":1`, "rove recover", "no leader")

@@ -16,8 +16,6 @@ import (
 const (
 	// cursorInterval, plus the half second that Next may take, stays under a second.
 	cursorInterval = 400 * time.Millisecond
-	// subscriberTimeout is how long a subscriber may leave its stream unread.
-	subscriberTimeout = time.Minute
 	// holdBytes is how much a listing gathers before it writes.
 	holdBytes = 256 << 10
 )
@@ -28,6 +26,7 @@ type verdictWriter struct {
 	control  *http.ResponseController
 	sub      Subscription
 	follow   bool
+	patience time.Duration
 	lines    []byte
 	cursorAt time.Time
 	started  bool // the status is sent
@@ -49,7 +48,9 @@ func (s *Server) getVerdicts(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
 
-	out := verdictWriter{w: w, control: http.NewResponseController(w), sub: sub, follow: follow, cursorAt: time.Now()}
+	out := verdictWriter{
+		w: w, control: http.NewResponseController(w), sub: sub, follow: follow, patience: s.subscriberTimeout, cursorAt: time.Now(),
+	}
 	if follow && after == "" { // nothing can refuse this call any more
 		out.appendCursor(false)
 		err = out.send()
@@ -126,7 +127,7 @@ func (o *verdictWriter) appendCursor(complete bool) {
 }
 
 func (o *verdictWriter) extendDeadline() {
-	_ = o.control.SetWriteDeadline(time.Now().Add(subscriberTimeout)) // not every ResponseWriter has deadlines
+	_ = o.control.SetWriteDeadline(time.Now().Add(o.patience)) // not every ResponseWriter has deadlines
 }
 
 func (o *verdictWriter) send() error {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"rove.example/rove/internal/api/schema"
 	"rove.example/rove/internal/apiclient"
@@ -84,4 +85,19 @@ func TestFollowerGetsVerdictsAndCursorsUntilClose(t *testing.T) {
 	if h.must(err); strings.Contains(string(rest), "complete") {
 		t.Errorf("a follower got %s", rest)
 	}
+}
+
+func TestSubscriberThatStopsReadingIsCutOff(t *testing.T) {
+	h := start(t)
+	h.server.subscriberTimeout = time.Second
+	for range 64 { // more than the sockets hold
+		h.publish("A", verdict.Violated, strings.Repeat("x", 1<<20))
+	}
+	resp, err := h.http.Client().Do(h.request(http.MethodGet, "/v1/verdicts?follow=true", nil))
+	h.must(err)
+	defer resp.Body.Close()
+	h.eventually("the subscription is closed", func() (closed bool) {
+		h.locked(func() { closed = h.feedsClosed == 1 })
+		return closed
+	})
 }

@@ -52,8 +52,11 @@ func (c *EmitCmd) Run(ctx context.Context, out *Output) error {
 		if errors.Is(err, bufio.ErrTooLong) {
 			err = fmt.Errorf("line %d: it is over the limit of %d bytes", lines+1, event.MaxBytes)
 		}
+		if err != nil && lines > 0 {
+			err = fmt.Errorf("%w\n%d events before line %d were acknowledged, and sending them again changes nothing", err, total.Acked, lines+1)
+		}
 		if err != nil {
-			return in.Wrap(fmt.Errorf("%w\n%d events, before line %d, were acknowledged. Sending them again changes nothing", err, total.Acked, lines+1))
+			return in.Wrap(err)
 		}
 		lines += bytes.Count(body, []byte{'\n'})
 		out.Progress("%d events acknowledged (%s)", total.Acked, in.Done())

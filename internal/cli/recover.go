@@ -3,7 +3,15 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
+	"time"
+
+	"rove.example/rove/internal/api/schema"
+	"rove.example/rove/internal/apiclient"
 )
+
+// recoveryTimeout is how long the command watches a recovery, which goes on without it.
+const recoveryTimeout = 2 * time.Minute
 
 // RecoverCmd is `rove recover`.
 type RecoverCmd struct {
@@ -27,7 +35,7 @@ func (c *RecoverCmd) Run(ctx context.Context, out *Output) error {
 	switch {
 	case err != nil:
 		out.Notef("%v", err)
-	case state.Leader != "" && state.Unavailable == 0:
+	case serving(&state):
 		return errors.New("there is nothing to recover: the cluster has a leader, and every shard is serving")
 	default:
 		out.Notef("%s", state.Problem)
@@ -38,6 +46,37 @@ func (c *RecoverCmd) Run(ctx context.Context, out *Output) error {
 	if err := client.Recover(ctx); err != nil {
 		return err
 	}
-	out.Notef("Recovery has begun. `rove status` shows its progress.")
+	if err := awaitRecovery(ctx, out, client); err != nil {
+		return err
+	}
+	out.Notef("Every shard is serving again. `rove status` shows what is left to copy.")
 	return nil
 }
+
+// awaitRecovery waits until every shard serves. A cluster that had no leader
+// finds its lost shards only once it has one, and needs the word again for them.
+func awaitRecovery(ctx context.Context, out *Output, client *apiclient.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	var last schema.Cluster
+	for tick := time.Tick(time.Second); ; {
+		select {
+		case <-tick:
+		case <-ctx.Done():
+			return fmt.Errorf("recovery has begun, but is not finished. %s", last.Problem)
+		}
+		state, err := client.Cluster(ctx)
+		if err != nil {
+			continue
+		}
+		if last = state; serving(&state) {
+			return nil
+		}
+		out.Progress("%d of %d shards are not serving yet", state.Unavailable, state.Shards)
+		if state.Leader != "" && state.Lost > 0 {
+			_ = client.Recover(ctx) // a failure shows as shards that stay lost
+		}
+	}
+}
+
+func serving(state *schema.Cluster) bool { return state.Leader != "" && state.Unavailable == 0 }

@@ -35,7 +35,7 @@ func (c *VerdictsCmd) Run(ctx context.Context, out *Output) error {
 	query.OnWait = func() { _ = buffered.Flush() } // the next write returns any error
 	broken := false
 	query.OnBreak = func(cause error) {
-		if !broken {
+		if c.Follow && !broken {
 			out.Notef("%v; resuming", cause)
 		}
 		broken = true

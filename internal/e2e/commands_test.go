@@ -81,6 +81,23 @@ func TestFollowerOutlivesItsNode(t *testing.T) {
 	u.contains(u.run(1, "", "status"), "Down: n1.")
 }
 
+func TestOneRecoverCommandGoesOnWithoutMostNodes(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	c := u.cluster(local.Options{Nodes: 5, Args: []string{"--shards", "64", "--pending-timeout", "2s"}})
+	for _, n := range c.Nodes[2:] {
+		n.Kill()
+	}
+	u.eventually("the leader is missed", func() bool {
+		state, err := c.Nodes[0].Client().Cluster(t.Context())
+		return err == nil && state.Leader == ""
+	})
+	u.contains(u.run(1, "", "status"), "rove recover")
+	u.contains(u.run(2, "", "recover"), "nothing was changed")
+	u.run(0, "", "recover", "--yes")
+	u.contains(u.run(0, histories("P", 100), "emit"), `{"acked":300}`)
+}
+
 func TestKillingTheForwarderLosesNothing(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
