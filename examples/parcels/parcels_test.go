@@ -1,13 +1,10 @@
 package main
 
 import (
-	"bufio"
 	_ "embed"
 	"net/http"
-	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"rove.example/rove/internal/local/localtest"
@@ -17,35 +14,15 @@ import (
 //go:embed rules.yaml
 var rules string
 
-// startService runs a service as a process until the test ends, and returns its URL.
-func startService(t *testing.T, binary, node string, args ...string) string {
-	t.Helper()
-	cmd := exec.CommandContext(t.Context(), binary, args...)
-	cmd.Env, cmd.Stderr = []string{"ROVE_URL=" + node}, os.Stderr
-	out, err := cmd.StdoutPipe()
-	if err == nil {
-		err = cmd.Start()
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = cmd.Wait() })
-	url, err := bufio.NewReader(out).ReadString('\n')
-	if err != nil {
-		t.Fatal(err)
-	}
-	return strings.TrimSpace(url)
-}
-
 func TestGoodAndRacingParcels(t *testing.T) {
 	binary := filepath.Join(t.TempDir(), "parcels")
 	if out, err := exec.Command("go", "build", "-o", binary, ".").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
 	nodes := localtest.Start(t, rules).Nodes
-	depotURL := startService(t, binary, nodes[0].URL,
-		"-customs", startService(t, binary, nodes[1].URL, "customs"),
-		"-payments", startService(t, binary, nodes[2].URL, "payments"), "depot")
+	depotURL := localtest.StartService(t, nodes[0], binary,
+		"-customs", localtest.StartService(t, nodes[1], binary, "customs"),
+		"-payments", localtest.StartService(t, nodes[2], binary, "payments"), "depot")
 	for _, path := range []string{"/release/good", "/express/racing"} {
 		response, err := http.Post(depotURL+path, "", nil)
 		if err != nil || response.StatusCode != http.StatusOK {

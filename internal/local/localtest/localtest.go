@@ -2,6 +2,10 @@
 package localtest
 
 import (
+	"bufio"
+	"os"
+	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,6 +21,26 @@ func Start(t *testing.T, rules string, args ...string) *local.Cluster {
 		t.Fatal(err)
 	}
 	return cluster
+}
+
+// StartService runs a process that sends to a node until the test ends, and returns the URL that it prints.
+func StartService(t *testing.T, node *local.Node, binary string, args ...string) string {
+	t.Helper()
+	cmd := exec.CommandContext(t.Context(), binary, args...)
+	cmd.Env, cmd.Stderr = []string{"ROVE_URL=" + node.URL}, os.Stderr
+	out, err := cmd.StdoutPipe()
+	if err == nil {
+		err = cmd.Start()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = cmd.Wait() })
+	url, err := bufio.NewReader(out).ReadString('\n')
+	if err != nil {
+		t.Fatal(err)
+	}
+	return strings.TrimSpace(url)
 }
 
 // Want waits until a node shows a verdict of the rule for the parcel, and checks its outcome.

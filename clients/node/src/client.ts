@@ -1,0 +1,167 @@
+import type { Clock } from "./clock.js";
+import { currentToken, Flow, flows, MAX_FLOW_KEYS } from "./flow.js";
+import { CLOSED, Ledger, type Receipt, type Stats } from "./ledger.js";
+import { complete, type Options, RoveError, type Settings } from "./options.js";
+import { Sender } from "./sender.js";
+import { encode, KEY_BUDGET } from "./text.js";
+import { Token } from "./token.js";
+
+/** An object for `JSON.stringify`, or the text of a JSON object, which can hold any 64-bit integer. */
+export type Attrs = Readonly<Record<string, unknown>> | string;
+
+/** A token's text as it comes from a header, a message or a row. */
+export type TokenText = string | readonly string[] | null | undefined;
+
+const NO_FLOW = "there is no flow to hold it; run the work inside fork(), import() or handler()";
+
+/** One process's writer of events. It keeps the process alive only during `flush` and `close`. */
+export class Client {
+  readonly #settings: Settings;
+  readonly #ledger: Ledger;
+  readonly #sender: Sender;
+  #emittedOutsideFlow = false;
+
+  /** Works whether or not a node is up, and throws only at bad options. */
+  constructor(options: Options = {}) {
+    this.#settings = complete(options);
+    this.#ledger = new Ledger(this.#settings);
+    this.#sender = new Sender(this.#ledger, this.#settings);
+  }
+
+  /**
+   * Records an event that follows the key's events in the current flow, and this client's earlier ones, and adds
+   * it to that flow. It copies the event into a buffer and returns: it never waits, and never throws.
+   */
+  emit(entity: string, key: string, type: string, attrs?: Attrs): Receipt {
+    const flow = flows.getStore();
+    this.#emittedOutsideFlow ||= !flow;
+    return this.#emit(flow ?? new Flow(Token.empty), entity, key, type, attrs);
+  }
+
+  /** `emit` for code that keeps tokens itself. It ignores the current flow. */
+  emitAfter(after: Token, entity: string, key: string, type: string, attrs?: Attrs): Receipt & { token: Token } {
+    const flow = new Flow(after);
+    return { ...this.#emit(flow, entity, key, type, attrs), token: flow.token };
+  }
+
+  #emit(flow: Flow, entity: string, key: string, type: string, attrs?: Attrs): Receipt {
+    const json = toJSON(attrs); // first, since a toJSON method may itself emit
+    const past = flow.clock(asName(entity), asName(key));
+    const receipt = this.#ledger.emit(past, asName(type), json);
+    if (!flow.advance(this.#after(past, receipt))) {
+      this.#forgot(`one flow holds ${MAX_FLOW_KEYS} keys; give each unit of work its own, with fork()`);
+    }
+    return receipt;
+  }
+
+  /** Schedules the sending of an event, and returns the clock in which it stands for its past. */
+  #after(past: Clock, { source, seq }: Receipt): Clock {
+    this.#sender.sendSoon();
+    return { entity: past.entity, key: past.key, latest: [{ source, seq }], hint: this.#ledger.node };
+  }
+
+  /** A token with the same past, in which a silent event stands for each key's clock that would pass 128 bytes. */
+  narrow(token: Token): Token {
+    const clocks = Array.from(token.clocks.values(), (clock) => {
+      const wide = clock.latest.length > 1 && encode([clock], false).text.length > KEY_BUDGET;
+      return wide ? this.#after(clock, this.#ledger.join(clock)) : clock;
+    });
+    return Token.of(clocks, token.lossy);
+  }
+
+  #narrowFlow(): Token {
+    const flow = flows.getStore();
+    if (flow) return (flow.token = this.narrow(flow.token));
+    if (this.#emittedOutsideFlow) this.#forgot(`an event was emitted, but ${NO_FLOW}`);
+    this.#emittedOutsideFlow = false;
+    return Token.empty;
+  }
+
+  /** The current flow's past as text, for a message's body or a database row. It leaves nothing out. */
+  export(): string {
+    return this.#narrowFlow().toString();
+  }
+
+  /** `export` within `headerBytes`. If keys are left out, the receiver's events on unlisted keys are inconclusive. */
+  header(): string {
+    const { headerBytes } = this.#settings;
+    const { text, omitted } = this.#narrowFlow().fit(headerBytes);
+    if (omitted > 0)
+      this.#forgot(`${omitted} keys do not fit a header of ${headerBytes} bytes; send the token in the body`);
+    return text;
+  }
+
+  /** Runs `work` in a new flow that follows the current one and the text. Importing the same text again keeps the flow. */
+  import<T>(text: TokenText, work: () => T): T {
+    const joined = joinText(text);
+    if (flows.getStore()?.imported === joined) return work();
+    return flows.run(new Flow(currentToken().join(this.#parse(joined)), joined), work);
+  }
+
+  /** Adds the token of a reply, or of a row that was read, to the current flow. */
+  absorb(text: TokenText): void {
+    const [token, flow] = [this.#parse(joinText(text)), flows.getStore()];
+    if (flow) flow.token = flow.token.join(token);
+    else if (!token.isEmpty) this.#forgot(`a token came back, but ${NO_FLOW}`);
+  }
+
+  #parse(text: string): Token {
+    return Token.parse(text, (cause) => this.#forgot(cause));
+  }
+
+  #forgot(cause: string): void {
+    this.#ledger.counts.forgotten++;
+    this.#settings.onError(new RoveError("forgotten", `causal context was lost: ${cause}`));
+  }
+
+  stats(): Stats {
+    return this.#ledger.stats();
+  }
+
+  /** Waits until every event emitted so far is acknowledged, or the cluster knows that it was dropped. */
+  flush(timeoutMs = 30_000): Promise<void> {
+    if (this.#ledger.closed) return Promise.reject(new Error(CLOSED));
+    return new Promise((resolve, reject) => {
+      const flush = this.#ledger.awaitAll((error) => {
+        clearTimeout(timer);
+        this.#ledger.flushes.delete(flush);
+        if (error) reject(error);
+        else resolve();
+      });
+      const late = (): void =>
+        flush.done(new Error(`rove: ${flush.open} events or drop notices are not acknowledged after ${timeoutMs} ms`));
+      const timer = setTimeout(late, Math.min(timeoutMs, 2 ** 31 - 1));
+      this.#sender.send();
+      this.#ledger.endFlushes();
+    });
+  }
+
+  /** Flushes, then stops. What is unanswered then, or is emitted later, counts as dropped, but the cluster is not told. */
+  async close(timeoutMs?: number): Promise<void> {
+    if (this.#ledger.closed) return;
+    try {
+      await this.flush(timeoutMs);
+    } finally {
+      this.#sender.stop();
+      this.#ledger.close();
+    }
+  }
+}
+
+/** Untyped callers may pass anything. What cannot be a name becomes empty, for the node to refuse. */
+function asName(value: unknown): string {
+  if (typeof value === "string") return value.toWellFormed();
+  return typeof value === "number" || typeof value === "bigint" ? String(value) : "";
+}
+
+function toJSON(attrs: Attrs | undefined): string | Error {
+  try {
+    return typeof attrs === "string" ? attrs : (JSON.stringify(attrs ?? undefined) ?? "");
+  } catch (error) {
+    return error instanceof Error ? error : new Error("a toJSON method threw");
+  }
+}
+
+function joinText(text: TokenText): string {
+  return [text ?? ""].flat().join();
+}

@@ -1,0 +1,67 @@
+import http from "node:http";
+import https from "node:https";
+import type { Socket } from "node:net";
+import { malformed, Reader } from "./bytes.js";
+import { type Frame, FrameReader, Kind } from "./frames.js";
+import type { Settings } from "./options.js";
+
+/** An open stream to a node. It does not keep the process alive. */
+export class Connection {
+  /** The id in the node's hello. */
+  node = 0;
+  onFrame: (frame: Frame) => void = () => {};
+  /** Resolves with the cause once the stream has ended. */
+  readonly ended: Promise<Error>;
+  readonly #frames = new FrameReader();
+
+  private constructor(readonly socket: Socket) {
+    this.ended = new Promise((resolve) => {
+      socket.on("error", resolve).on("close", () => resolve(new Error("it closed the stream")));
+    });
+    socket.setNoDelay().on("data", (chunk: Buffer) => this.#read(chunk));
+  }
+
+  #read(chunk: Buffer): void {
+    try {
+      for (const frame of this.#frames.push(chunk)) this.onFrame(frame);
+    } catch (error) {
+      this.socket.destroy(error as Error);
+    }
+  }
+
+  /** Opens a stream and waits for the node's hello, for at most `patienceMs`. */
+  static open(node: URL, settings: Settings, patienceMs: number): Promise<Connection> {
+    const url = new URL(`${node.pathname.replace(/\/$/, "")}/v1/stream`, node);
+    const headers = {
+      connection: "Upgrade",
+      upgrade: "rove-stream/1",
+      ...(settings.token && { authorization: `Bearer ${settings.token}` }),
+    };
+    return new Promise((resolve, reject) => {
+      const request = (url.protocol === "https:" ? https : http).get(url, { ...settings.tls, headers, agent: false });
+      const timer = setTimeout(() => fail(new Error("it did not answer in time")), patienceMs).unref();
+      const fail = (error: Error): void => {
+        clearTimeout(timer);
+        reject(error);
+        request.destroy().socket?.destroy();
+      };
+      request.on("error", fail).on("socket", (socket) => socket.unref());
+      request.on("response", (response) => {
+        const refused = (body = ""): void =>
+          fail(new Error(`the node answered ${response.statusCode}: ${JSON.stringify(body.trim().slice(0, 512))}`));
+        response.setEncoding("utf8").on("error", fail).on("data", refused).on("end", refused);
+      });
+      request.on("upgrade", (_response, socket, head) => {
+        const connection = new Connection(socket);
+        void connection.ended.then(fail);
+        connection.onFrame = ({ kind, payload }) => {
+          if (kind !== Kind.hello) throw malformed();
+          connection.node = new Reader(payload).uint();
+          clearTimeout(timer);
+          resolve(connection);
+        };
+        connection.#read(head);
+      });
+    });
+  }
+}

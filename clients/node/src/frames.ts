@@ -1,0 +1,78 @@
+import { malformed, Reader, Writer } from "./bytes.js";
+import type { EventID } from "./clock.js";
+
+export const Kind = { hello: 1, events: 2, filter: 3, drops: 4, answers: 5, goodbye: 6 } as const;
+export const Result = { acked: 0, conflict: 1, retry: 2, refused: 3 } as const;
+export const MAX_EVENT_BYTES = 256 << 10;
+const MAX_PAYLOAD = 4 << 20;
+const HEADER_BYTES = 5;
+
+/** An event, or the notice of a dropped one, without its attributes. */
+export interface StampedEvent extends EventID {
+  readonly entity: string;
+  readonly key: string;
+  readonly type: string;
+  readonly after: readonly EventID[];
+  readonly hint: number;
+  /** It also follows the key's events from this client's earlier sources. */
+  readonly resumes: boolean;
+  /** It is the notice of a dropped event, and has no type. */
+  readonly dropped: boolean;
+}
+
+export function encodeEvent(e: StampedEvent, attrs: string): Buffer {
+  const writer = new Writer(96 + e.key.length + 32 * e.after.length + attrs.length);
+  writer.uint((e.dropped ? 1 : 0) | (e.resumes ? 2 : 0));
+  writer.text(e.entity).text(e.key).text(e.source).uint(e.seq).text(e.type).uint(e.hint).uint(e.after.length);
+  for (const id of e.after) writer.text(id.source).uint(id.seq);
+  return writer.text(attrs).bytes();
+}
+
+export function encodeFrame(kind: number, parts: readonly Buffer[]): Buffer {
+  const frame = Buffer.concat([Buffer.alloc(HEADER_BYTES), ...parts]);
+  frame.writeUInt32LE(frame.length - HEADER_BYTES);
+  frame[4] = kind;
+  return frame;
+}
+
+export interface Frame {
+  kind: number;
+  payload: Buffer;
+}
+
+/** Cuts a stream of bytes into frames. */
+export class FrameReader {
+  #rest: Buffer = Buffer.alloc(0);
+
+  push(chunk: Buffer): Frame[] {
+    const frames: Frame[] = [];
+    let data = this.#rest.length > 0 ? Buffer.concat([this.#rest, chunk]) : chunk;
+    while (data.length >= HEADER_BYTES) {
+      const end = HEADER_BYTES + data.readUInt32LE();
+      if (end > HEADER_BYTES + MAX_PAYLOAD) throw malformed();
+      if (end > data.length) break;
+      frames.push({ kind: data[4]!, payload: data.subarray(HEADER_BYTES, end) });
+      data = data.subarray(end);
+    }
+    this.#rest = data;
+    return frames;
+  }
+}
+
+/** One result for `count` items, numbered from `first`. */
+export interface Answer {
+  first: number;
+  count: number;
+  result: number;
+  cause: string;
+}
+
+export function decodeAnswers(payload: Buffer): Answer[] {
+  const answers: Answer[] = [];
+  for (const reader = new Reader(payload); !reader.done;) {
+    const [first, count, result] = [reader.uint(), reader.uint(), reader.uint()];
+    if (count === 0 || result > Result.refused) throw malformed();
+    answers.push({ first, count, result, cause: result === Result.refused ? reader.text() : "" });
+  }
+  return answers;
+}

@@ -1,0 +1,260 @@
+import { Writer } from "./bytes.js";
+import { type Clock, type EventID, forget, nameOf } from "./clock.js";
+import { DropFilter, UnnamedDrops } from "./filter.js";
+import { encodeEvent, Kind, MAX_EVENT_BYTES, Result, type StampedEvent } from "./frames.js";
+import { type KeyState, KeyTable } from "./keys.js";
+import { RoveError, type Settings } from "./options.js";
+import { Queue } from "./queue.js";
+
+/** The type of the silent events that stand for a wide clock. */
+export const JOIN_TYPE = "rove.join";
+export const CLOSED = "rove: the client is closed";
+/** About what an item's objects take on the heap, beside its data. */
+const ITEM_OVERHEAD = 400;
+
+/** What emitting made of an event. One that was dropped on the spot uses up its ID all the same. */
+export interface Receipt extends EventID {
+  readonly dropped: boolean;
+}
+
+/** Counters. `emitted` is always `acked + conflicts + dropped + buffered`. */
+export type Stats = Ledger["counts"] & { buffered: number; evicted: number };
+
+interface Sendable {
+  readonly data: Buffer;
+  /** When it was first sent on the current link. */
+  sentAt?: number | undefined;
+}
+
+/** An event or a notice. */
+interface EventItem extends Sendable {
+  readonly kind: typeof Kind.events;
+  readonly event: StampedEvent;
+  readonly state: KeyState | undefined;
+  /** The count of events emitted, up to this one. */
+  readonly order: number;
+  readonly born: number;
+}
+
+/** A count of drops or a filter, which accounts for the first `upTo` of them. */
+interface Report extends Sendable {
+  readonly kind: typeof Kind.drops | typeof Kind.filter;
+  readonly upTo: number;
+}
+
+/** One thing to send until it is answered. */
+export type Item = EventItem | Report;
+
+interface Flush {
+  readonly upTo: number;
+  open: number;
+  /** What must be reported too, known once `open` is 0. */
+  drops?: { dropped: number; filtered: number };
+  readonly done: (error?: Error) => void;
+}
+
+/** Stamps events, and accounts for each until it is acknowledged or the cluster knows of its drop. It does no I/O. */
+export class Ledger {
+  readonly counts = {
+    emitted: 0,
+    acked: 0,
+    conflicts: 0,
+    dropped: 0,
+    bufferedBytes: 0,
+    refused: 0,
+    filtered: 0,
+    joins: 0,
+    forgotten: 0,
+    resent: 0,
+    connects: 0,
+  };
+  /** The id of the node last connected to. */
+  node = 0;
+  closed = false;
+  /** Items to send, oldest first. */
+  queue = new Queue<Item>();
+  readonly flushes = new Set<Flush>();
+
+  readonly #keys: KeyTable;
+  readonly #unnamed = new UnnamedDrops();
+  readonly #reported = { dropped: 0, filtered: 0 };
+  #filter: DropFilter | undefined;
+  #filterSent = 0;
+  #noticeBytes = 0;
+  #open = 0;
+  #complainedAt = -Infinity;
+
+  constructor(private readonly settings: Settings) {
+    this.#keys = new KeyTable(settings.process, settings.keys);
+  }
+
+  stats(): Stats {
+    const { emitted, acked, conflicts, dropped } = this.counts;
+    return { ...this.counts, buffered: emitted - acked - conflicts - dropped, evicted: this.#keys.evicted };
+  }
+
+  /** Stamps and queues an event. `attrs` is JSON, or the error that making it gave. */
+  emit(past: Clock, type: string, attrs: string | Error): Receipt {
+    const { entity, key } = past;
+    const state = this.#keys.hold(nameOf(entity, key));
+    const [source, seq] = [state.source, ++state.seq];
+    const resumes = seq === 1 && this.#keys.generation > 0;
+    if (resumes && this.#unnamed.has(entity, key)) past = forget(past);
+    const after = past.latest.filter((id) => id.source !== source);
+    const followed = after.map((id) => `${id.source} ${id.seq}`).join();
+    const news = seq === 1 || (after.length > 0 && followed !== state.followed);
+    if (news) state.followed = followed;
+    const hint = news ? past.hint : this.node;
+    return this.#submit({ entity, key, type, source, seq, after, hint, resumes, dropped: false }, attrs, state);
+  }
+
+  /** Emits a join, under a source of its own so that it adds no order to the client's other events. */
+  join({ entity, key, latest, hint }: Clock): Receipt {
+    const source = `${this.settings.process}+${(++this.counts.joins).toString(36)}`;
+    return this.#submit(
+      { entity, key, type: JOIN_TYPE, source, seq: 1, after: latest, hint, resumes: false, dropped: false },
+      "",
+    );
+  }
+
+  #submit(event: StampedEvent, attrs: string | Error, state?: KeyState): Receipt {
+    const data = encodeEvent(event, attrs instanceof Error ? "" : attrs);
+    const item = { kind: Kind.events, data, event, state, order: ++this.counts.emitted, born: performance.now() };
+    const receipt = { source: event.source, seq: event.seq, dropped: true };
+    this.#open++;
+    if (this.closed) {
+      this.counts.dropped++;
+      this.#finish(item);
+    } else if (attrs instanceof Error) {
+      this.#drop(item, `the attributes are not JSON: ${attrs.message}`);
+    } else if (data.length > MAX_EVENT_BYTES) {
+      this.#drop(item, `an event passes the limit of ${MAX_EVENT_BYTES} bytes`);
+    } else if (this.counts.bufferedBytes + cost(item) > this.settings.bufferBytes) {
+      this.#drop(item, "the buffer is full");
+    } else {
+      this.counts.bufferedBytes += cost(item);
+      this.queue.push(item);
+      receipt.dropped = false;
+    }
+    return receipt;
+  }
+
+  /** Replaces an event with a notice, or failing that with an entry in the filter. */
+  #drop(item: EventItem, cause?: string): void {
+    this.counts.dropped++;
+    if (cause && performance.now() - this.#complainedAt > 1000) {
+      this.#complainedAt = performance.now();
+      this.settings.onError(new RoveError("dropped", `events were dropped: ${cause}`));
+    }
+    const event = { ...item.event, type: "", after: [], hint: 0, resumes: false, dropped: true };
+    const notice = { ...item, event, data: encodeEvent(event, ""), sentAt: undefined };
+    if (notice.data.length > MAX_EVENT_BYTES) {
+      this.#finish(item); // no monitor can have such a name
+    } else if (this.#noticeBytes + cost(notice) > this.settings.dropBytes) {
+      this.counts.filtered++;
+      (this.#filter ??= new DropFilter()).add(event.entity, event.key);
+      this.#unnamed.add(event.entity, event.key);
+      this.#finish(item);
+    } else {
+      this.#noticeBytes += cost(notice);
+      this.queue.push(notice);
+    }
+  }
+
+  #unbuffer(item: EventItem): void {
+    if (item.event.dropped) this.#noticeBytes -= cost(item);
+    else this.counts.bufferedBytes -= cost(item);
+  }
+
+  #finish(item: EventItem): void {
+    if (item.state) this.#keys.release(item.state);
+    this.#open--;
+    for (const flush of this.flushes) if (item.order <= flush.upTo) flush.open--;
+  }
+
+  /** Drops the item if it is an event that is too old to send. */
+  expire(item: Item, now: number): boolean {
+    if (item.kind !== Kind.events || item.event.dropped || now - item.born <= this.settings.giveUpMs) return false;
+    this.#unbuffer(item);
+    this.#drop(item, "no node acknowledged them in time");
+    return true;
+  }
+
+  /** Takes an answer other than "retry". */
+  settle(item: Item, result: number, cause: string): void {
+    if (item.kind !== Kind.events) {
+      this.#reported[item.kind === Kind.drops ? "dropped" : "filtered"] = item.upTo;
+      return;
+    }
+    const { event } = item;
+    this.#unbuffer(item);
+    if (result === Result.acked) {
+      if (!event.dropped) this.counts.acked++;
+      this.settings.onAck(event);
+    } else if (event.dropped) {
+      this.#unnamed.add(event.entity, event.key); // there is no monitor to mark, until the entity gets rules
+    } else {
+      const [type, entity, key] = [event.type, event.entity, event.key].map((text) =>
+        JSON.stringify(text.slice(0, 100)),
+      );
+      cause ||= "its identity was used with other content";
+      this.settings.onError(
+        new RoveError("refused", `the node refused an event: ${type} of ${entity} ${key}: ${cause}`),
+      );
+      this.counts[result === Result.refused ? "refused" : "conflicts"]++;
+      if (result === Result.refused) return this.#drop(item);
+    }
+    this.#finish(item);
+  }
+
+  /** Whether there is anything to send. */
+  get busy(): boolean {
+    return this.queue.length > 0 || !this.#hasReported(this.counts);
+  }
+
+  #hasReported(drops: { dropped: number; filtered: number }): boolean {
+    return this.#reported.dropped >= drops.dropped && this.#reported.filtered >= drops.filtered;
+  }
+
+  /** An item for the drops that no node has counted, if there are any. */
+  takeCount(): Item | undefined {
+    const count = this.counts.dropped - this.#reported.dropped;
+    return count > 0
+      ? { kind: Kind.drops, data: new Writer(8).uint(count).bytes(), upTo: this.counts.dropped }
+      : undefined;
+  }
+
+  /** An item for the drop filter, unless that is empty or an earlier one is on its way. */
+  takeFilter(): Item | undefined {
+    const filter = this.#filter;
+    if (!filter || this.#filterSent > this.#reported.filtered) return undefined;
+    [this.#filter, this.#filterSent] = [undefined, this.counts.filtered];
+    return { kind: Kind.filter, data: filter.bytes, upTo: this.#filterSent };
+  }
+
+  /** Calls `done` once all that was emitted so far is accounted for. It must take the flush out of `flushes`. */
+  awaitAll(done: (error?: Error) => void): Flush {
+    const flush = { upTo: this.counts.emitted, open: this.#open, done };
+    this.flushes.add(flush);
+    return flush;
+  }
+
+  endFlushes(): void {
+    for (const flush of this.flushes) {
+      if (flush.open === 0 && this.#hasReported((flush.drops ??= { ...this.counts }))) flush.done();
+    }
+  }
+
+  /** Counts all that is unanswered, now and later, as dropped. */
+  close(): void {
+    this.closed = true;
+    this.queue = new Queue();
+    this.counts.dropped += this.stats().buffered;
+    this.counts.bufferedBytes = 0;
+    for (const flush of this.flushes) flush.done(new Error(CLOSED));
+  }
+}
+
+function cost(item: Item): number {
+  return ITEM_OVERHEAD + item.data.length;
+}

@@ -1,0 +1,88 @@
+import { randomBytes } from "node:crypto";
+import type { SecureContextOptions } from "node:tls";
+import type { StampedEvent } from "./frames.js";
+import { KEY_BUDGET } from "./text.js";
+
+/** What `onError` hears of. */
+export class RoveError extends Error {
+  constructor(
+    readonly code: "dropped" | "refused" | "forgotten" | "connection",
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
+export interface Options {
+  /** URLs of nodes. The first, on this machine, is used whenever it works. Default: the list in `ROVE_URL`. */
+  nodes?: readonly string[];
+  /** The service's name, of letters, digits, '.', '_' and '-'. Its first 20 start the names of its sources. */
+  name?: string;
+  /** The cluster's bearer token. Default: `ROVE_TOKEN`. */
+  token?: string;
+  /** For https URLs, such as `{ ca }`. */
+  tls?: SecureContextOptions;
+  /** How long the first event of a batch waits for others. Default: 1. */
+  lingerMs?: number;
+  /** Bounds the memory of unanswered events. Past it, new events are dropped. Default: 32 MiB. */
+  bufferBytes?: number;
+  /** Bounds the memory of the notices that name dropped events. Past it, keys go in a filter. Default: 8 MiB. */
+  dropBytes?: number;
+  /** The most events that are sent and not yet answered. Default: 16,384. */
+  window?: number;
+  /** How many keys with nothing unanswered are remembered. Default: 32,768. */
+  keys?: number;
+  /** The age at which an unacknowledged event is dropped; well below the cluster's `--retain`. Default: an hour. */
+  giveUpMs?: number;
+  /** Bounds a token in a header. Default: 7,000, about 300 keys. */
+  headerBytes?: number;
+  /** Hears of drops, refusals, lost context and failed connections. */
+  onError?: (error: RoveError) => void;
+  /** Hears of each event and each drop notice that the cluster has acknowledged. */
+  onAck?: (event: StampedEvent) => void;
+}
+
+export interface Settings extends Required<Omit<Options, "nodes" | "name">> {
+  nodes: URL[];
+  /** The name, and 48 random bits. */
+  process: string;
+}
+
+/** Fills in defaults, and throws at bad options. */
+export function complete(options: Options): Settings {
+  const { name = "" } = options;
+  if (/[^\w.-]/.test(name))
+    throw new TypeError(`rove: the name "${name}" may hold only letters, digits, '.', '_' and '-'`);
+  const nodes = options.nodes ?? process.env["ROVE_URL"]?.match(/[^,\s]+/g) ?? [];
+  if (nodes.length === 0) throw new TypeError("rove: no nodes: set options.nodes or ROVE_URL");
+  const number = <K extends keyof Options>(option: K, fallback: number, least = 1): number => {
+    const value = options[option] ?? fallback;
+    if (typeof value === "number" && value >= least) return value;
+    throw new RangeError(`rove: ${option} must be a number, at least ${least}`);
+  };
+  return {
+    nodes: nodes.map(parseNode),
+    process: (name && `${name.slice(0, 20)}.`) + randomBytes(6).toString("base64url"),
+    token: options.token ?? process.env["ROVE_TOKEN"] ?? "",
+    tls: options.tls ?? {},
+    lingerMs: number("lingerMs", 1, 0),
+    bufferBytes: number("bufferBytes", 32 << 20),
+    dropBytes: number("dropBytes", 8 << 20),
+    window: number("window", 16 << 10),
+    keys: number("keys", 32 << 10),
+    giveUpMs: number("giveUpMs", 3_600_000),
+    headerBytes: number("headerBytes", 7000, KEY_BUDGET),
+    onError: deferred(options.onError),
+    onAck: deferred(options.onAck),
+  };
+}
+
+/** Runs a hook after the client's own step, so that it can neither throw into the client nor see it half changed. */
+function deferred<T>(hook?: (value: T) => void): (value: T) => void {
+  return hook ? (value) => queueMicrotask(() => hook(value)) : () => {};
+}
+
+function parseNode(text: string): URL {
+  if (/^https?:\/\//.test(text) && URL.canParse(text)) return new URL(text);
+  throw new TypeError(`rove: the node "${text}" is not a URL of the form http://HOST:PORT or https://HOST:PORT`);
+}

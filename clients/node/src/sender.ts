@@ -1,0 +1,111 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { Connection } from "./connection.js";
+import type { Ledger } from "./ledger.js";
+import { ANSWER_LIMIT_MS, Link, MIN_PATIENCE_MS } from "./link.js";
+import { RoveError, type Settings } from "./options.js";
+
+const [MIN_PAUSE_MS, MAX_PAUSE_MS] = [20, 1000]; // between fruitless rounds of the nodes
+const [MIN_RETURN_MS, MAX_RETURN_MS] = [2000, 60_000]; // between attempts to go back to the first node
+
+/** Chooses a node and keeps a link to it. With nothing to send it sets no timers. */
+export class Sender {
+  #link: Link | undefined;
+  #linger: NodeJS.Timeout | undefined;
+  #running = false;
+  #stopped = false;
+  #patienceMs = MIN_PATIENCE_MS;
+  #returnMs = MIN_RETURN_MS;
+  /** A stream to the first node, once that is back. */
+  #first: Connection | undefined;
+
+  constructor(
+    private readonly ledger: Ledger,
+    private readonly settings: Settings,
+  ) {
+    this.send();
+  }
+
+  sendSoon(): void {
+    this.#linger ??= setTimeout(() => this.send(), this.settings.lingerMs).unref();
+  }
+
+  send(): void {
+    clearTimeout(this.#linger);
+    this.#linger = undefined;
+    if (this.#link) this.#link.send();
+    else if (!this.#running && !this.#stopped) void this.#run();
+  }
+
+  stop(): void {
+    this.#stopped = true;
+    this.#link?.end("the client is closed");
+    this.#first?.socket.destroy();
+  }
+
+  /** Goes from node to node, until a link ends with nothing left to send. */
+  async #run(): Promise<void> {
+    const { nodes } = this.settings;
+    let [index, failures] = [0, 0];
+    this.#running = true;
+    do {
+      const { cause, fruitful } = await this.#visit(index);
+      if (this.#stopped) break;
+      if (fruitful) [failures, this.#patienceMs] = [0, MIN_PATIENCE_MS];
+      if (this.#first) {
+        index = 0;
+        continue;
+      }
+      this.settings.onError(new RoveError("connection", `node ${nodes[index]!.host}: ${cause.message}`));
+      index = (index + 1) % nodes.length;
+      if (++failures % nodes.length === 0) await this.#rest(failures / nodes.length);
+    } while (!this.#stopped && (this.#first || this.ledger.busy));
+    this.#running = false;
+  }
+
+  async #visit(index: number): Promise<{ cause: Error; fruitful: boolean }> {
+    const connection = this.#first ?? (await this.#dial(index, this.#patienceMs));
+    this.#first = undefined;
+    if (connection instanceof Error) return { cause: connection, fruitful: false };
+    if (this.#stopped) connection.socket.destroy();
+    this.ledger.node = connection.node;
+    this.ledger.counts.connects++;
+    const opened = performance.now();
+    let triedAt = opened;
+    const link = new Link(connection, this.ledger, this.settings, this.#patienceMs, () => {
+      if (index === 0 || performance.now() - triedAt < this.#returnMs) return;
+      triedAt = performance.now();
+      void this.#tryFirst(link);
+    });
+    this.#link = link;
+    const cause = await link.run();
+    this.#link = undefined;
+    if (index === 0 && performance.now() - opened > MAX_RETURN_MS) this.#returnMs = MIN_RETURN_MS;
+    return { cause, fruitful: link.fruitful };
+  }
+
+  #dial(index: number, patienceMs: number): Promise<Connection | Error> {
+    return Connection.open(this.settings.nodes[index]!, this.settings, patienceMs).catch((error: Error) => error);
+  }
+
+  /** Ends the link if the first node takes streams again. */
+  async #tryFirst(link: Link): Promise<void> {
+    const connection = await this.#dial(0, MIN_PATIENCE_MS);
+    if (connection instanceof Error) return;
+    if (this.#link !== link || this.#stopped) {
+      connection.socket.destroy();
+      return;
+    }
+    this.#first = connection;
+    this.#returnMs = Math.min(2 * this.#returnMs, MAX_RETURN_MS);
+    link.end("the first node is back");
+  }
+
+  async #rest(rounds: number): Promise<void> {
+    this.#patienceMs = Math.min(2 * this.#patienceMs, ANSWER_LIMIT_MS);
+    const pause = Math.min(MIN_PAUSE_MS * 2 ** (rounds - 1), MAX_PAUSE_MS);
+    await sleep((pause * (1 + Math.random())) / 2, undefined, { ref: false });
+    if (this.#stopped) return;
+    const [{ queue }, now] = [this.ledger, performance.now()];
+    queue.prepend(queue.takeAll().filter((item) => !this.ledger.expire(item, now)));
+  }
+}

@@ -1,0 +1,84 @@
+import { type Clock, forget, joinClocks, nameOf } from "./clock.js";
+import { decode, encode, type Fitted } from "./text.js";
+
+const MAX_TEXT = 4 << 20;
+
+/** A causal past: for each of some keys, the events that the next one follows. It is immutable. */
+export class Token {
+  static readonly empty = Token.of([]);
+
+  constructor(
+    readonly clocks: ReadonlyMap<string, Clock>,
+    /** Keys that are not listed may have had events that were forgotten. */
+    readonly lossy: boolean,
+  ) {}
+
+  static of(clocks: readonly Clock[], lossy = false): Token {
+    return new Token(new Map(clocks.map((clock) => [nameOf(clock.entity, clock.key), clock])), lossy);
+  }
+
+  /**
+   * Reads a token, or several with commas between, which it joins. It does not throw: damaged text gives a
+   * token that makes whatever follows it inconclusive, where an empty one could cause a false violation.
+   */
+  static parse(text: string, onDamage?: (cause: string) => void): Token {
+    try {
+      if (text.length > MAX_TEXT) throw new Error(`${text.length} bytes, past the limit of ${MAX_TEXT}`);
+      const parts = text.split(",").map((part) => part.trim());
+      return joinAll(
+        parts
+          .filter(Boolean)
+          .map(decode)
+          .map(({ clocks, lossy }) => Token.of(clocks, lossy)),
+      );
+    } catch (error) {
+      onDamage?.(`damaged token: ${(error as Error).message}`);
+      return Token.of([], true);
+    }
+  }
+
+  get isEmpty(): boolean {
+    return this.clocks.size === 0 && !this.lossy;
+  }
+
+  /** What the token knows of a key. */
+  clock(entity: string, key: string): Clock {
+    const unlisted = { entity, key, latest: [], hint: 0 };
+    return this.clocks.get(nameOf(entity, key)) ?? (this.lossy ? forget(unlisted) : unlisted);
+  }
+
+  /** The token that follows this one and all the others. Giving the most recent last makes for the best hint. */
+  join(...others: Token[]): Token {
+    return joinAll([this, ...others]);
+  }
+
+  /** The token for a message that is about these keys alone. */
+  only(entity: string, ...keys: string[]): Token {
+    const clocks = keys.map((key) => this.clock(entity.toWellFormed(), key.toWellFormed()));
+    return Token.of(clocks.filter((clock) => clock.latest.length > 0));
+  }
+
+  /** The token as text of at most `budget` bytes. If keys are left out, the text is of a lossy token. */
+  fit(budget: number): Fitted {
+    return encode(this.clocks.values(), this.lossy, budget);
+  }
+
+  toString(): string {
+    return this.fit(Infinity).text;
+  }
+
+  toJSON(): string {
+    return this.toString();
+  }
+}
+
+function joinAll(tokens: Token[]): Token {
+  if (tokens.length < 2) return tokens[0] ?? Token.empty;
+  const half = tokens.length >> 1;
+  const [a, b] = [joinAll(tokens.slice(0, half)), joinAll(tokens.slice(half))];
+  if (a.isEmpty || b.isEmpty) return a.isEmpty ? b : a;
+  const clocks = new Map<string, Clock>();
+  for (const [name, clock] of b.clocks) clocks.set(name, a.lossy ? forget(clock) : clock);
+  for (const [name, clock] of a.clocks) clocks.set(name, joinClocks(clock, b.clock(clock.entity, clock.key)));
+  return new Token(clocks, a.lossy || b.lossy);
+}

@@ -1,0 +1,138 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Result } from "../src/frames.js";
+import { Client } from "../src/index.js";
+import { connect, eventually, FakeNode } from "./fake.js";
+
+const failures: Record<string, (node: FakeNode) => void> = {
+  down: (node) => node.setDown(true),
+  silent: (node) => (node.policy = () => undefined),
+  refusing: (node) => (node.policy = () => Result.retry),
+};
+for (const [name, fail] of Object.entries(failures)) {
+  test(`leaves a node that is ${name}, and comes back`, async (t) => {
+    const [first, second] = [await FakeNode.start(t, 1), await FakeNode.start(t, 2)];
+    const rove = connect(t, [first, second]);
+    rove.emit("parcel", "P1", "before");
+    await rove.flush();
+    fail(first);
+    rove.emit("parcel", "P1", "during", { n: 1 });
+    await rove.flush();
+    assert.deepEqual(
+      second.events.map((e) => [e.type, e.seq, e.attrs]),
+      [["during", 2, '{"n":1}']],
+    );
+    first.policy = () => Result.acked;
+    first.setDown(false);
+    await eventually(() => rove.emit("parcel", "P1", "after") && first.events.length > 1);
+  });
+}
+
+test("loses nothing through breaks and retries", async (t) => {
+  const node = await FakeNode.start(t);
+  let seen = 0;
+  node.policy = () => {
+    if (++seen % 700 === 0) node.setDown(false);
+    return seen % 97 === 0 ? Result.retry : Result.acked;
+  };
+  const rove = connect(t, [node], { window: 100, keys: 4 });
+  for (let i = 0; i < 3000; i++) rove.emit("parcel", `P${i % 50}`, "scanned");
+  await rove.flush();
+  assert.equal(new Set(node.events.map((e) => `${e.key} ${e.source} ${e.seq}`)).size, 3000);
+  const { acked, buffered, bufferedBytes, evicted } = rove.stats();
+  assert.deepEqual([acked, buffered, bufferedBytes, evicted], [3000, 0, 0, 46]);
+});
+
+test("an evicted key resumes under a new source", async (t) => {
+  const node = await FakeNode.start(t);
+  const rove = connect(t, [node], { keys: 1 });
+  for (const key of ["P1", "P2", "P1"]) {
+    rove.emit("parcel", key, "scanned");
+    await rove.flush();
+  }
+  assert.deepEqual(
+    node.events.map((e) => [e.source.split("#")[1], e.seq, e.resumes]),
+    [
+      ["0", 1, false],
+      ["0", 1, false],
+      ["1", 1, true],
+    ],
+  );
+});
+
+test("overflow is counted exactly and marks every key", async (t) => {
+  const node = await FakeNode.start(t);
+  node.setDown(true);
+  const rove = connect(t, [node], { bufferBytes: 10_000, dropBytes: 10_000, keys: 1 });
+  const dropped = Array.from({ length: 500 }, (_, i) => `P${i}`).filter(
+    (key) => rove.emit("parcel", key, "paid").dropped,
+  );
+  node.setDown(false);
+  await rove.flush();
+  const named = node.events.filter((e) => e.dropped).map((e) => e.key);
+  assert.ok(named.length > 0 && rove.stats().filtered > 0);
+  assert.deepEqual([node.dropped, rove.stats().dropped], [dropped.length, dropped.length]);
+  assert.ok(dropped.every((key) => named.includes(key) || node.filter.has("parcel", key)));
+
+  for (const key of ["P400", "new"]) rove.emit("parcel", key, "released");
+  await rove.flush();
+  assert.deepEqual([node.past("P400", "released"), node.past("new", "released")], [["missing"], []]);
+});
+
+test("bad events become drops, and emit never throws", async (t) => {
+  const node = await FakeNode.start(t);
+  node.policy = (e) => (e.key === "" || e.type === "bad" ? Result.refused : Result.acked);
+  const rove = connect(t, [node]);
+  const cycle: Record<string, unknown> = {};
+  cycle["self"] = cycle;
+  rove.emit("parcel", "cycle", "paid", cycle);
+  rove.emit("parcel", "huge", "paid", { note: "x".repeat(5 << 20) });
+  rove.emit("parcel", "refused", "bad");
+  rove.emit("parcel", undefined as never, "paid");
+  await rove.close();
+  assert.deepEqual(
+    node.events.map((e) => [e.key, e.dropped]),
+    [
+      ["cycle", true],
+      ["huge", true],
+      ["refused", true],
+    ],
+  );
+  assert.deepEqual([node.dropped, rove.stats().refused], [4, 2]);
+  assert.deepEqual(
+    rove.errors.map((e) => e.code),
+    ["dropped", "refused", "refused"],
+  );
+  assert.ok(rove.emit("parcel", "late", "paid").dropped);
+  await assert.rejects(rove.flush(), /closed/);
+});
+
+test("gives up on old events", async (t) => {
+  const node = await FakeNode.start(t);
+  node.setDown(true);
+  const rove = connect(t, [node], { giveUpMs: 1 });
+  rove.emit("parcel", "P1", "paid");
+  await eventually(() => rove.stats().dropped === 1);
+  await assert.rejects(rove.flush(10), /1 events or drop notices/);
+  node.setDown(false);
+  await rove.flush();
+  assert.deepEqual([node.dropped, node.events.map((e) => e.dropped)], [1, [true]]);
+});
+
+test("sends the bearer token, and reports a wrong one", async (t) => {
+  const node = await FakeNode.start(t);
+  node.token = "secret";
+  const [right, wrong] = [connect(t, [node], { token: "secret" }), connect(t, [node], { token: "guess" })];
+  right.emit("parcel", "P1", "paid");
+  await right.flush();
+  await eventually(() => wrong.errors.some((e) => e.message.includes("401")));
+  assert.equal(node.events.length, 1);
+});
+
+test("refuses bad options", async (t) => {
+  const nodes = [(await FakeNode.start(t)).url];
+  assert.throws(() => new Client({ nodes: [] }), /no nodes/);
+  assert.throws(() => new Client({ nodes: ["nowhere"] }), /not a URL/);
+  assert.throws(() => new Client({ nodes, name: "a#b" }), /only letters/);
+  assert.throws(() => new Client({ nodes, window: 0 }), /window/);
+});

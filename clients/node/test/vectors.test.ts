@@ -1,0 +1,48 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { filterBits } from "../src/filter.js";
+import { type Answer, decodeAnswers, encodeEvent, FrameReader, type StampedEvent } from "../src/frames.js";
+import { type Clock, Token } from "../src/index.js";
+
+interface Vectors {
+  tokens: { clocks: Clock[]; lossy: boolean; text: string }[];
+  joins: { input: string; budget: number; output: string }[];
+  damaged: string[];
+  events: (StampedEvent & { attrs: string; hex: string })[];
+  answers: { hex: string; list: Answer[] };
+  filters: { entity: string; key: string; bits: number[] }[];
+}
+
+const vectors = JSON.parse(readFileSync(new URL("../../../testdata/vectors.json", import.meta.url), "utf8")) as Vectors;
+
+test("tokens read and write as in Go", () => {
+  for (const { clocks, lossy, text } of vectors.tokens) {
+    assert.equal(Token.of(clocks.toReversed(), lossy).toString(), text);
+    assert.deepEqual(Token.parse(text, assert.fail), Token.of(clocks, lossy));
+  }
+});
+
+test("tokens join and shrink as in Go", () => {
+  for (const { input, budget, output } of vectors.joins)
+    assert.equal(Token.parse(input, assert.fail).fit(budget).text, output);
+});
+
+test("damage is noticed as in Go", () => {
+  for (const text of vectors.damaged) assert.deepEqual(Token.parse(text), Token.of([], true), text);
+});
+
+test("events, answers and filters are as in Go", () => {
+  for (const event of vectors.events) assert.equal(encodeEvent(event, event.attrs).toString("hex"), event.hex);
+  const reader = new FrameReader();
+  const frames = [...Buffer.from(vectors.answers.hex, "hex")].flatMap((byte) => reader.push(Buffer.of(byte)));
+  assert.deepEqual(
+    frames.flatMap((frame) => decodeAnswers(frame.payload)),
+    vectors.answers.list,
+  );
+  for (const { entity, key, bits } of vectors.filters)
+    assert.deepEqual(
+      filterBits(entity, key).toSorted((a, b) => a - b),
+      bits,
+    );
+});

@@ -1,0 +1,86 @@
+package clients_test
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"rove.example/rove/client"
+	"rove.example/rove/internal/local"
+	"rove.example/rove/internal/local/localtest"
+	"rove.example/rove/internal/verdict"
+)
+
+const rules = `entity: parcel
+rules:
+  - name: whole-chain
+    when: delivered
+    require: cleared as c -> paid as p -> released
+    where: p.amount >= c.duty
+`
+
+// buildNodeService compiles the Node.js client, and returns the path of its test service.
+func buildNodeService(t *testing.T) string {
+	const compiler = "node/node_modules/.bin/tsc"
+	if _, err := exec.LookPath("node"); err != nil {
+		t.Skip("Node.js is not installed")
+	}
+	if _, err := os.Stat(compiler); err != nil {
+		t.Skip("the TypeScript compiler is missing: run `npm ci` in clients/node")
+	}
+	dir := t.TempDir()
+	if out, err := exec.Command(compiler, "--project", "node", "--outDir", dir).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	if err := os.WriteFile(filepath.Join(dir, "package.json"), []byte(`{"type":"module"}`), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	return filepath.Join(dir, "test", "payments.js")
+}
+
+func connect(t *testing.T, node *local.Node) *client.Client {
+	c, err := client.New(client.Options{Nodes: []string{node.URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = c.Close(t.Context()) })
+	return c
+}
+
+func TestGoToNodeToGo(t *testing.T) {
+	script := buildNodeService(t)
+	nodes := localtest.Start(t, rules).Nodes
+	customs, depot := connect(t, nodes[0]), connect(t, nodes[2])
+	last := httptest.NewServer(depot.Middleware(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		depot.Emit(r.Context(), "parcel", r.URL.Path[1:], "released")
+	})))
+	defer last.Close()
+	payments := localtest.StartService(t, nodes[1], "node", script, last.URL)
+
+	pay := func(ctx context.Context, parcel string) {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, payments+"/"+parcel, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		response, err := customs.Transport(nil).RoundTrip(request)
+		if err != nil || response.StatusCode != http.StatusOK {
+			t.Fatalf("%v, %v", response, err)
+		}
+		response.Body.Close()
+	}
+	good := customs.Emit(t.Context(), "parcel", "good", "cleared", client.Int("duty", 12))
+	pay(good, "good")
+	customs.Emit(good, "parcel", "good", "delivered")
+
+	racing := client.Fork(t.Context())
+	customs.Emit(client.Fork(racing), "parcel", "racing", "cleared", client.Int("duty", 12))
+	pay(racing, "racing")
+	customs.Emit(racing, "parcel", "racing", "delivered")
+
+	localtest.Want(t, nodes[0], "good", "whole-chain", verdict.Satisfied)
+	localtest.Want(t, nodes[0], "racing", "whole-chain", verdict.Violated)
+}
