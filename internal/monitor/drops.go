@@ -36,7 +36,7 @@ type doomedWaiter struct {
 
 // drop folds a notice about an event that has not arrived.
 func (m *Monitor) drop(id event.ID) {
-	m.Mark(verdict.Dropped, "event "+name(id)+" was dropped by its sender")
+	m.mark(verdict.Dropped, "event "+name(id)+" was dropped by its sender")
 	if len(m.waiting.byPlace) >= maxWaiting || len(m.history.sources) >= maxSources || !m.fits(len(id.Source)+recordOverhead) {
 		m.forget()
 		return
@@ -69,15 +69,15 @@ func (m *Monitor) spreadDrops() {
 			}
 		}
 	}
-	for next := 0; next < len(d.todo); next++ {
-		t := d.todo[next]
+	for len(d.todo) > 0 {
+		t := d.todo[len(d.todo)-1]
+		d.todo = d.todo[:len(d.todo)-1]
 		x := &w.waiters[t.waiter]
 		if x.deadline != 0 {
 			m.closeWaiter(t.waiter, verdict.Dropped, "its past has event "+name(m.history.id(t.cause))+", which was dropped")
 		}
 		d.condemn(x.at, t.cause)
 	}
-	d.todo = d.todo[:0]
 }
 
 func (d *doom) depend(waiter int, need place) {

@@ -68,7 +68,7 @@ func (m *Monitor) take(e *event.Event, at place) {
 	case newSources > 0 && (len(h.sources)+newSources > maxSources || !m.fits(newBytes)):
 		m.forget()
 	case ready && !stuck:
-		m.search.refill(m.flags&overrun == 0)
+		m.allowFold()
 		m.watch()
 		m.admit()
 		if m.waiting.count > 0 {
@@ -83,7 +83,7 @@ func (m *Monitor) take(e *event.Event, at place) {
 
 // forget is what becomes of an event that there is no room to remember at all.
 func (m *Monitor) forget() {
-	m.Mark(verdict.Limit, "the key has too many sources or unready events; further ones are not checked")
+	m.mark(verdict.Limit, "the key has too many sources or unready events; further ones are not checked")
 	m.raise(forgetful)
 }
 
@@ -186,7 +186,7 @@ func (c *arrival) kind(isFact bool) byte {
 // becomes a verdict, every event that follows it is blind too.
 func (m *Monitor) admitBlind(own int32) {
 	const message = "the key has more history than a monitor can hold"
-	m.Mark(verdict.Limit, message)
+	m.mark(verdict.Limit, message)
 	m.endInstances(verdict.Limit, message)
 	m.current.steps = m.current.steps[:0]
 	if m.history.steps[own].tag == blindStep {

@@ -35,8 +35,9 @@ type history struct {
 
 	// previous is the source of the last event record.
 	previous int
-	// byName indexes the first len(byName) sources, once there are many.
+	// byName indexes the first len(byName) sources, once many have been scanned many times.
 	byName map[string]int
+	scans  int
 }
 
 type source struct {
@@ -74,18 +75,21 @@ type digest struct {
 	value  uint32
 }
 
-// manySources is where a map finds a name faster than a scan does.
-const manySources = 32
+// A map finds a name faster than a scan of manySources, and costs about manyScans to build.
+const (
+	manySources = 32
+	manyScans   = 16
+)
 
 func (h *history) reset() {
 	h.sources, h.facts, h.words, h.recent = h.sources[:0], h.facts[:0], h.words[:0], h.recent[:0]
 	h.steps = append(h.steps[:0], step{fact: none})
-	h.previous, h.byName = none, nil
+	h.previous, h.byName, h.scans = none, nil, 0
 }
 
 // find returns the index of the named source, or none.
 func (h *history) find(name string) int {
-	if len(h.sources) > manySources {
+	if h.scans++; len(h.sources) > manySources && h.scans > manyScans {
 		return h.lookUp(name)
 	}
 	for i := len(h.sources) - 1; i >= 0; i-- {

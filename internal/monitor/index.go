@@ -1,8 +1,6 @@
 package monitor
 
 import (
-	"slices"
-
 	"rove.example/rove/internal/codec"
 	"rove.example/rove/internal/rules"
 )
@@ -23,6 +21,7 @@ type valueIndex struct {
 	facts   int
 	byHash  map[uint64]int32 // the latest fact, counting from 1
 	earlier []int32          // for each fact, the one before it with the same hash
+	ranges  []rules.Range    // for each 64 facts
 	missing set
 }
 
@@ -89,65 +88,87 @@ func (m *Monitor) valuesOf(i int) []rules.Value {
 	return s.values[f.parsed-1:]
 }
 
-func (m *Monitor) valueIndexOf(term *rules.Term, path int) *valueIndex {
+// valueIndexOf indexes an attribute of a term's facts: by hash for equality, else by range.
+func (m *Monitor) valueIndexOf(term *rules.Term, path int, equality bool) *valueIndex {
 	x := m.indexOf(term)
 	if x.byValue == nil {
-		x.byValue = make([]valueIndex, len(term.Paths))
+		x.byValue = make([]valueIndex, 2*len(term.Paths))
 	}
-	v := &x.byValue[path]
-	if v.byHash == nil {
-		v.byHash = map[uint64]int32{}
+	v := &x.byValue[2*path]
+	if equality {
+		if v = &x.byValue[2*path+1]; v.byHash == nil {
+			v.byHash = map[uint64]int32{}
+		}
 	}
 	for ; v.facts < x.facts; v.facts++ {
 		f := v.facts
 		if v.earlier = append(v.earlier, 0); f&63 == 0 {
-			v.missing = append(v.missing, 0)
+			v.missing, v.ranges = append(v.missing, 0), append(v.ranges, rules.Range{})
 		}
 		if !x.possible[prefixLayer].has(f) && !x.possible[wholeLayer].has(f) {
 			continue
 		}
 		var p pick
 		m.pickFact(&p, term, f)
-		if value := p.value(path); value.Missing() {
+		switch value := p.value(path); {
+		case value.Missing():
 			v.missing.add(f)
-		} else {
+		case equality:
 			hash := value.Hash()
 			v.earlier[f], v.byHash[hash] = v.byHash[hash], int32(f+1)
+		default:
+			v.ranges[f>>6].Add(value)
 		}
 	}
 	return v
 }
 
-// join removes the candidates of level i that cannot pass its equalities, without trying each.
+// mayPass returns a set that has every fact of term that can pass a check which compares the
+// attribute at level with one that is already picked.
+func (m *Monitor) mayPass(check *rules.Check, term *rules.Term, level int) set {
+	s := &m.search
+	mine, other, relation := check.Args[0], check.Args[1], check.Compares
+	if mine.Level != level {
+		mine, other, relation = other, mine, relation.Flipped()
+	}
+	wanted, v := s.argument(other), m.valueIndexOf(term, mine.Path, relation == rules.Equal)
+	s.unsure = s.unsure || wanted.Missing() || v.missing.last() != none
+	s.joined = s.joined.emptied(len(v.missing))
+	switch {
+	case wanted.Missing() && s.sure:
+	case relation == rules.Equal && !wanted.Missing():
+		for f := v.byHash[wanted.Hash()]; f != 0; f = v.earlier[f-1] {
+			s.joined.add(int(f - 1))
+			s.evaluator.Work++
+		}
+	default:
+		for i := range v.ranges {
+			if !v.ranges[i].Excludes(relation, wanted) {
+				s.joined[i] = ^uint64(0)
+			}
+		}
+		s.evaluator.Work += candidateWork * int64(len(v.ranges))
+	}
+	if !s.sure {
+		s.joined.include(v.missing)
+	}
+	return s.joined
+}
+
+// join removes candidates of level i that cannot pass its comparisons, without trying each.
 // It returns the levels whose attributes it relied on.
 func (m *Monitor) join(i int) (levels uint64) {
 	s := &m.search
-	level, candidates := &s.plan.Levels[i], s.candidates(i)
-	for _, check := range level.Checks {
-		if !check.Join {
-			continue
-		}
-		mine := slices.IndexFunc(check.Args, func(a rules.Arg) bool { return a.Level == i })
-		wanted := s.argument(check.Args[1-mine])
-		s.joined = s.joined.emptied(s.width)
-		switch {
-		case !wanted.Missing():
-			v := m.valueIndexOf(level.Term, check.Args[mine].Path)
-			for f := v.byHash[wanted.Hash()]; f != 0; f = v.earlier[f-1] {
-				s.joined.add(int(f - 1))
-				s.evaluator.Work++
+	level := &s.plan.Levels[i]
+	for k := range level.Checks {
+		if check := &level.Checks[k]; check.Compares != 0 {
+			passing := m.mayPass(check, level.Term, i)
+			if s.candidates(i).keep(passing) {
+				levels |= check.Levels
 			}
-			if s.unsure = s.unsure || v.missing.last() != none; !s.sure {
-				s.joined.include(v.missing)
+			if check.Levels&^s.fixed == 1<<i {
+				s.domain(i).keep(passing)
 			}
-		case s.sure:
-			s.unsure = true
-		default:
-			continue
-		}
-		candidates.keep(s.joined)
-		if levels |= check.Levels; check.Levels&^s.fixed == 1<<i {
-			s.domain(i).keep(s.joined)
 		}
 	}
 	return levels

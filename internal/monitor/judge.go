@@ -109,7 +109,7 @@ func (m *Monitor) judgeTrigger(role *rules.Role, guard rules.Truth) {
 // overran marks the monitor because a search ran out of work, and returns the message.
 func (m *Monitor) overran(rule *rules.Rule) string {
 	message := "rule " + clip(rule.Name) + " has too many combinations of events to try"
-	m.Mark(verdict.Limit, message)
+	m.mark(verdict.Limit, message)
 	m.raise(overrun)
 	return message
 }
@@ -136,16 +136,17 @@ func (m *Monitor) narrow(plan *rules.Plan, role *rules.Role, bound rules.Truth) 
 	if plan == nil || bound == rules.False {
 		return bound
 	}
-	m.search.allow(false)
+	m.allowHint()
 	if found := m.matchEndingHere(plan, role, bound); !m.search.exhausted() {
 		return found
 	}
+	m.raise(costlyHints)
 	return bound
 }
 
 func (m *Monitor) judgeNever(role *rules.Role, bound rules.Truth) {
 	rule, c := role.Rule, &m.current
-	m.search.allow(true)
+	m.allowSearch()
 	switch found := m.matchEndingHere(role.Term.Whole, role, bound); {
 	case m.search.exhausted():
 		m.overran(rule)
@@ -167,12 +168,22 @@ func (m *Monitor) judgeAwaited(role *rules.Role) {
 	if m.instances.count == 0 {
 		return
 	}
-	s.allow(true)
+	m.allowSearch()
 	s.plan, s.sure = rule.Plans[0], true
 	s.picks = append(s.picks[:0], m.pickCurrent(role))
+	s.sets = append(s.sets[:0], c.past...)
+	triggers, checks := s.sets, s.plan.Levels[0].Checks
+	for i := range checks {
+		if checks[i].Compares != 0 && m.instances.count > joinAfter {
+			triggers.keep(m.mayPass(&checks[i], rule.When, rules.Trigger))
+		}
+	}
+	if !triggers.meets(m.matching(rule.When, guardLayer, true)) {
+		return
+	}
 	for i := m.instances.first; i < len(m.instances.list); i++ {
 		in := m.instances.list[i]
-		if in.rule != rule.Index || in.deadline == 0 || !c.past.has(in.fact) {
+		if in.rule != rule.Index || in.deadline == 0 || !triggers.has(in.fact) {
 			continue
 		}
 		if s.exhausted() {
@@ -200,7 +211,7 @@ func (m *Monitor) openExpectations() {
 func (m *Monitor) expireInstance(i int) {
 	in := m.instances.list[i]
 	if rule := m.rules.Rules[in.rule]; in.fact == none {
-		m.Mark(verdict.RuleError, "rule "+clip(rule.Name)+" may have a match: a guard or where"+unknownCause)
+		m.mark(verdict.RuleError, "rule "+clip(rule.Name)+" may have a match: a guard or where"+unknownCause)
 	} else {
 		m.sayOverdue(rule)
 		m.give(rule.Name, m.history.factID(in.fact), verdict.Inconclusive, verdict.Overdue)

@@ -21,10 +21,13 @@ const (
 
 // The work of matching is counted in units of a few nanoseconds.
 const (
-	// searchWork is what each search may always use: enough to test 10,000 events with CEL, twice.
-	searchWork = 3_000_000
-	// spareWork is what all searches of one Fold may use on top, until the monitor has passed a limit.
-	spareWork = 100_000_000
+	// searchWork is what each search may use: enough to test 10,000 events with CEL, twice.
+	// reducedWork replaces it once searches have shown that they need more.
+	searchWork  = 4_000_000
+	reducedWork = 200_000
+	// spareWork is what the searches of one Fold may use on top of that, within the promised
+	// sizes: enough to compare all pairs of 10,000 events.
+	spareWork = 1_000_000_000
 )
 
 // Load gives up buffers of more than largeMemory bytes when it is given a state under smallState.
@@ -38,3 +41,29 @@ func (m *Monitor) fits(n int) bool {
 	size := len(m.log) - m.garbage + n
 	return size <= maxBytes || m.events <= promisedEvents && size <= promisedBytes
 }
+
+// allowFold starts a Fold's account of work.
+func (m *Monitor) allowFold() {
+	s := &m.search
+	if s.spare, s.lent = 0, 0; m.flags&overrun == 0 && m.events <= promisedEvents {
+		s.spare = spareWork
+	}
+}
+
+// allowSearch starts the account of a search that a verdict depends on.
+func (m *Monitor) allowSearch() { m.search.allow(m.flags&overrun != 0, true) }
+
+// allowHint starts the account of a search whose result only prunes later ones.
+func (m *Monitor) allowHint() { m.search.allow(m.flags&(overrun|costlyHints) != 0, false) }
+
+func (s *search) allow(reduced, borrow bool) {
+	s.spare += min(s.lent, max(s.limit-s.evaluator.Work, 0))
+	if s.lent = 0; borrow {
+		s.lent, s.spare = s.spare, 0
+	}
+	if s.limit = s.evaluator.Work + s.lent + searchWork; reduced {
+		s.limit -= searchWork - reducedWork
+	}
+}
+
+func (s *search) exhausted() bool { return s.evaluator.Work > s.limit }

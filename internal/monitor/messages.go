@@ -211,7 +211,7 @@ func (m *Monitor) describeGap(i int) string {
 			blocker, ok = w.edges.next(m.log)
 		}
 		if blocker == w.at {
-			return prefix + " follows events that the monitor has lost"
+			return prefix + " may follow events that were lost or dropped"
 		}
 		blocker.seq = h.readyCount(blocker.source) + 1
 		if blocker == start {

@@ -109,7 +109,7 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 		if digest, known := m.digest(at); e.Dropped || !known || digest == e.Digest {
 			return Repeat
 		}
-		m.Mark(verdict.Conflict, "event "+name(e.ID)+" arrived again with another type, after or attrs; the first one stands")
+		m.mark(verdict.Conflict, "event "+name(e.ID)+" arrived again with another type, after or attrs; the first one stands")
 		return Conflict
 	}
 	if e.Dropped && m.waiting.isDropped(at) {
@@ -125,16 +125,20 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 	return Taken
 }
 
-// Mark gives the monitor its one "*" verdict, unless it has it. After StateLost, an event that
-// resumes an earlier generation never becomes ready, because its past is no longer known.
+// Mark gives the monitor its one "*" verdict, unless it has it. StateLost and Dropped say that the
+// monitor lacks events that it cannot name. From then on, an event that resumes an earlier
+// generation never becomes ready, because its past is not known.
 func (m *Monitor) Mark(reason verdict.Reason, message string) {
+	m.mark(reason, message)
+	if reason == verdict.StateLost || reason == verdict.Dropped {
+		m.raise(forgetful)
+	}
+}
+
+func (m *Monitor) mark(reason verdict.Reason, message string) {
 	if m.flags&marked == 0 {
 		m.out.say(message)
 		m.give(verdict.Monitor, event.ID{}, verdict.Inconclusive, reason)
-	}
-	if reason == verdict.StateLost {
-		m.raise(marked | forgetful)
-	} else {
 		m.raise(marked)
 	}
 }

@@ -57,11 +57,12 @@ const (
 type flags byte
 
 const (
-	ended     flags = 1 << iota
-	marked          // has its "*" verdict
-	forgetful       // may have lost events that were acknowledged
-	overrun         // a search has passed its limit
-	allFlags  = ended | marked | forgetful | overrun
+	ended       flags = 1 << iota
+	marked            // has its "*" verdict
+	forgetful         // may have lost events that were acknowledged
+	overrun           // a search for a verdict has been given up
+	costlyHints       // a search for a mark has been given up
+	allFlags    = costlyHints<<1 - 1
 )
 
 // mark holds a fact's truth values for one role, two bits for each layer. The layers after the

@@ -60,24 +60,6 @@ func (s *search) reset() {
 	s.values = s.values[:0]
 }
 
-// refill starts a Fold's account of work.
-func (s *search) refill(withSpare bool) {
-	if s.spare, s.lent = 0, 0; withSpare {
-		s.spare = spareWork
-	}
-}
-
-// allow starts a search's account of work.
-func (s *search) allow(borrow bool) {
-	s.spare += min(s.lent, max(s.limit-s.evaluator.Work, 0))
-	if s.lent = 0; borrow {
-		s.lent, s.spare = s.spare, 0
-	}
-	s.limit = s.evaluator.Work + searchWork + s.lent
-}
-
-func (s *search) exhausted() bool { return s.evaluator.Work > s.limit }
-
 // domain holds the facts that a level may take, whatever the other levels take.
 func (s *search) domain(level int) set { return s.sets[2*level*s.width:][:s.width] }
 
@@ -106,11 +88,14 @@ func (m *Monitor) upTo(f int) set {
 // After a sure one, the picks hold it, in the order of the plan returned.
 func (m *Monitor) matchBefore(trigger *rules.Role) (rules.Truth, *rules.Plan) {
 	s := &m.search
-	s.allow(true)
+	m.allowSearch()
 	s.trigger, s.fixed, s.unsure = m.pickCurrent(trigger), 0, false
 	for found := rules.True; found == rules.True || found == rules.Unknown && s.unsure; found-- {
 		for _, plan := range trigger.Rule.Plans {
-			if m.prepare(plan, found) && m.fill(0, new(blame)) {
+			if !m.prepare(plan, found) {
+				continue
+			}
+			if _, ok := m.fill(0); ok {
 				return found, plan
 			}
 		}
@@ -124,10 +109,12 @@ func (m *Monitor) matchEndingHere(plan *rules.Plan, role *rules.Role, bound rule
 	s := &m.search
 	s.fixed, s.unsure = 1, bound == rules.Unknown
 	for found := bound; found == rules.True || found == rules.Unknown && s.unsure; found-- {
-		if m.prepare(plan, found) {
-			if s.picks[0] = m.pickCurrent(role); m.try(0, new(blame)) {
-				return found
-			}
+		if !m.prepare(plan, found) {
+			continue
+		}
+		s.picks[0] = m.pickCurrent(role)
+		if _, ok := m.try(0); ok {
+			return found
 		}
 	}
 	return rules.False
@@ -217,61 +204,58 @@ func (m *Monitor) restrict(i int) (culprits uint64) {
 	return culprits
 }
 
-// joinAfter is how many candidates fail before a level uses an index for its equalities.
-const joinAfter = 16
+// joinAfter is how many candidates fail before a level uses an index for its comparisons.
+const joinAfter = 8
 
-// fill gives events to level i and all later ones. If it cannot, it sets why.
-func (m *Monitor) fill(i int, why *blame) bool {
+// fill gives events to level i and all later ones. If it cannot, it says why.
+func (m *Monitor) fill(i int) (why blame, ok bool) {
 	s := &m.search
 	if i == len(s.plan.Levels) {
-		return true
+		return blame{}, true
 	}
-	total := blame{identity: m.restrict(i)}
+	why = blame{identity: m.restrict(i)}
 	term, candidates, me := s.plan.Levels[i].Term, s.candidates(i), uint64(1)<<i
 	var hopeless hopelessValues
 	for f, tried := candidates.last(), 1; f != none; f, tried = candidates.before(f), tried+1 {
 		if s.evaluator.Work += candidateWork; s.exhausted() {
-			*why = blame{}
-			return false
+			return blame{}, false
 		}
 		m.pickFact(&s.picks[i], term, f)
 		b, seen := hopeless.find(&s.picks[i], len(term.Paths))
-		if !seen && m.try(i, &b) {
-			return true
+		if !seen {
+			if b, ok = m.try(i); ok {
+				return blame{}, true
+			}
 		}
 		switch {
 		case b.levels()&me == 0:
-			*why = b
-			return false
+			return b, false
 		case b.levels()&^s.fixed == me:
 			s.domain(i).remove(f)
 		}
 		if !seen && b.identity&me == 0 {
 			hopeless.add(s.picks[i], b)
 		}
-		total.identity, total.attributes = total.identity|b.identity&^me, total.attributes|b.attributes&^me
+		why.identity, why.attributes = why.identity|b.identity&^me, why.attributes|b.attributes&^me
 		if tried == joinAfter {
-			total.attributes |= m.join(i) &^ me
+			why.attributes |= m.join(i) &^ me
 		}
 	}
-	*why = total
-	return false
+	return why, false
 }
 
-// try tests level i's pick and fills the later levels. If it fails, it sets why.
-func (m *Monitor) try(i int, why *blame) bool {
+// try tests level i's pick and fills the later levels. If it fails, it says why.
+func (m *Monitor) try(i int) (why blame, ok bool) {
 	if check := m.failedCheck(i); check != nil {
-		*why = blame{attributes: check.Levels}
-		return false
+		return blame{attributes: check.Levels}, false
 	}
 	picks := m.search.picks
 	for j := range i {
 		if picks[j].fact == picks[i].fact {
-			*why = blame{identity: 1<<i | 1<<j}
-			return false
+			return blame{identity: 1<<i | 1<<j}, false
 		}
 	}
-	return m.fill(i+1, why)
+	return m.fill(i + 1)
 }
 
 // failedCheck returns the first of a level's checks that the picks do not pass, or nil.

@@ -57,11 +57,12 @@ func (s set) meets(t set) bool {
 // keep removes the members that t lacks, and reports whether there were any.
 func (s set) keep(t set) bool {
 	var removed uint64
-	for i, w := range s {
-		s[i] = w & t.word(i)
-		removed |= w ^ s[i]
+	t = t[:min(len(s), len(t))]
+	for i, w := range t {
+		removed |= s[i] &^ w
+		s[i] &= w
 	}
-	return removed != 0
+	return s.keepBelow(len(t)<<6) || removed != 0
 }
 
 // exclude removes the members of t, and reports whether there were any.

@@ -80,7 +80,7 @@ func (m *Monitor) Expire(now time.Duration) {
 			continue
 		}
 		message := m.describeGap(t.index)
-		m.Mark(verdict.MissingEvent, message)
+		m.mark(verdict.MissingEvent, message)
 		m.closeWaiter(t.index, verdict.MissingEvent, message)
 	}
 	m.tidy()

@@ -195,12 +195,12 @@ func withList[T any](lists [][]T, i int) [][]T {
 func (m *Monitor) release(source int) {
 	w := &m.waiting
 	m.wake(source)
-	for next := 0; next < len(w.ready); next++ {
-		m.recall(w.ready[next])
+	for len(w.ready) > 0 {
+		m.recall(w.ready[len(w.ready)-1])
+		w.ready = w.ready[:len(w.ready)-1]
 		m.admit()
 		m.wake(m.current.at.source)
 	}
-	w.ready = w.ready[:0]
 }
 
 // wake moves on the waiters that needed the latest ready event of source.

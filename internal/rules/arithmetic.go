@@ -19,6 +19,17 @@ const byValue = "@value"
 // maxConcatenation is the longest string or list that "+" builds.
 const maxConcatenation = 1 << 20
 
+// operator is a place in binaryOperators.
+type operator int
+
+const (
+	add operator = iota
+	subtract
+	multiply
+	divide
+	modulo
+)
+
 var binaryOperators = []string{operators.Add, operators.Subtract, operators.Multiply, operators.Divide, operators.Modulo}
 
 func isArithmetic(function string) bool {
@@ -30,9 +41,9 @@ func arithmeticFunctions() []cel.EnvOption {
 		return cel.Function(byValue+op, cel.Overload(byValue+op+"dyn", operands, cel.DynType, binding))
 	}
 	options := []cel.EnvOption{declare(operators.Negate, cel.UnaryBinding(negate), cel.DynType)}
-	for _, op := range binaryOperators {
-		binding := cel.BinaryBinding(func(a, b ref.Val) ref.Val { return calculate(op, a, b) })
-		options = append(options, declare(op, binding, cel.DynType, cel.DynType))
+	for op, name := range binaryOperators {
+		binding := cel.BinaryBinding(func(a, b ref.Val) ref.Val { return calculate(operator(op), a, b) })
+		options = append(options, declare(name, binding, cel.DynType, cel.DynType))
 	}
 	return options
 }
@@ -41,56 +52,63 @@ func negate(v ref.Val) ref.Val {
 	if d, ok := v.(types.Duration); ok {
 		return d.Negate()
 	}
-	return calculate(operators.Subtract, types.IntZero, v)
+	return calculate(subtract, types.IntZero, v)
 }
 
-func calculate(op string, left, right ref.Val) ref.Val {
+func calculate(op operator, left, right ref.Val) ref.Val {
 	a, _ := plainValue(left)
 	b, _ := plainValue(right)
-	switch {
-	case !a.isNumber() || !b.isNumber():
+	if !a.isNumber() || !b.isNumber() {
 		return calculateOther(op, left, right)
-	case (op == operators.Divide || op == operators.Modulo) && b.float() == 0:
-		return types.NewErrFromString("division by zero")
 	}
-	result := calculateFloats(op, a.float(), b.float())
+	return calculateNumbers(op, a.number, b.number).box()
+}
+
+// calculateNumbers gives a missing value for a division by zero.
+func calculateNumbers(op operator, a, b number) number {
+	x, y := a.float(), b.float()
+	if (op == divide || op == modulo) && y == 0 {
+		return number{}
+	}
+	result := calculateFloats(op, x, y)
 	// Doubles are exact for integers below 2^53.
-	if a.kind == kindFloat || b.kind == kindFloat || max(math.Abs(a.float()), math.Abs(b.float()), math.Abs(result)) < 1<<53 {
-		return floatValue(result).box()
+	if a.kind == kindFloat || b.kind == kindFloat || math.Abs(x)+math.Abs(y)+math.Abs(result) < 1<<53 {
+		return floatNumber(result)
 	}
-	return ratValue(calculateIntegers(op, a.integer(), b.integer())).box()
+	return ratNumber(calculateIntegers(op, a.integer(), b.integer()))
 }
 
-func calculateFloats(op string, a, b float64) float64 {
+func calculateFloats(op operator, a, b float64) float64 {
 	switch op {
-	case operators.Add:
+	case add:
 		return a + b
-	case operators.Subtract:
+	case subtract:
 		return a - b
-	case operators.Multiply:
+	case multiply:
 		return a * b
-	case operators.Divide:
+	case divide:
 		return a / b
+	default:
+		return math.Mod(a, b)
 	}
-	return math.Mod(a, b)
 }
 
-func (v *Value) integer() *big.Int {
+func (v number) integer() *big.Int {
 	if v.kind == kindUint {
 		return new(big.Int).SetUint64(v.bits)
 	}
 	return big.NewInt(int64(v.bits))
 }
 
-func calculateIntegers(op string, a, b *big.Int) *big.Rat {
+func calculateIntegers(op operator, a, b *big.Int) *big.Rat {
 	switch op {
-	case operators.Add:
+	case add:
 		a.Add(a, b)
-	case operators.Subtract:
+	case subtract:
 		a.Sub(a, b)
-	case operators.Multiply:
+	case multiply:
 		a.Mul(a, b)
-	case operators.Divide:
+	case divide:
 		return new(big.Rat).SetFrac(a, b)
 	default:
 		a.Rem(a, b)
@@ -99,14 +117,14 @@ func calculateIntegers(op string, a, b *big.Int) *big.Rat {
 }
 
 // calculateOther leaves strings, lists, times and durations to CEL's own operators.
-func calculateOther(op string, left, right ref.Val) ref.Val {
-	if adder, ok := left.(traits.Adder); ok && op == operators.Add {
+func calculateOther(op operator, left, right ref.Val) ref.Val {
+	if adder, ok := left.(traits.Adder); ok && op == add {
 		if length(left)+length(right) > maxConcatenation {
 			return types.NewErrFromString("the result of + is too long")
 		}
 		return adder.Add(right)
 	}
-	if subtractor, ok := left.(traits.Subtractor); ok && op == operators.Subtract {
+	if subtractor, ok := left.(traits.Subtractor); ok && op == subtract {
 		return subtractor.Subtract(right)
 	}
 	return types.NoSuchOverloadErr()

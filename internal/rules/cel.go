@@ -108,7 +108,7 @@ func (c *celCompiler) split(e ast.Expr) {
 		c.report(e, "bad CEL: "+err.Error(), "matches takes an RE2 expression, and only lists and maps can be constructed")
 		return
 	}
-	c.current.program, c.current.comparison = program, asComparison(e)
+	c.current.program, c.current.shortcut = program, asShortcut(e)
 	c.conditions = append(c.conditions, c.current)
 }
 
@@ -132,7 +132,7 @@ func (c *celCompiler) rewrite(e ast.Expr, locals []string) {
 		}
 	case ast.LiteralKind:
 		if f, ok := e.AsLiteral().(types.Double); ok {
-			e.SetKindCase(factory.NewLiteral(e.ID(), floatValue(float64(f)).box()))
+			e.SetKindCase(factory.NewLiteral(e.ID(), floatNumber(float64(f)).box()))
 		}
 	case ast.SelectKind:
 		children = append(children, e.AsSelect().Operand())

@@ -6,8 +6,6 @@ import (
 	"strings"
 
 	"cel.dev/cel-go/cel"
-	"cel.dev/cel-go/common/ast"
-	"cel.dev/cel-go/common/operators"
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/interpreter"
 
@@ -60,29 +58,8 @@ type Condition struct {
 	inputs  []input
 	program cel.Program
 	loops   bool
-	// comparison, if set, gives the program's result for plain values without running it.
-	comparison *comparison
-}
-
-// comparison is an expression that only compares two attributes or constants.
-type comparison struct {
-	// holds is the result if the left operand is less, equal or greater.
-	holds    [3]bool
-	operands [2]operand
-}
-
-type operand struct {
-	input    int // if constant is nil
-	constant *Value
-}
-
-var comparisons = map[string][3]bool{
-	operators.Equals:        {false, true, false},
-	operators.NotEquals:     {true, false, true},
-	operators.Less:          {true, false, false},
-	operators.LessEquals:    {true, true, false},
-	operators.Greater:       {false, false, true},
-	operators.GreaterEquals: {false, true, true},
+	// shortcut, if set, gives the program's result for plain values without running it.
+	shortcut *shortcut
 }
 
 func inputIndex(variable string) (int, bool) {
@@ -94,42 +71,11 @@ func inputIndex(variable string) (int, bool) {
 	return i, err == nil
 }
 
-func asComparison(e ast.Expr) *comparison {
-	holds, ok := comparisons[e.AsCall().FunctionName()]
-	if !ok {
-		return nil
-	}
-	c := &comparison{holds: holds}
-	for i, arg := range e.AsCall().Args() {
-		if c.operands[i].input, ok = inputIndex(arg.AsIdent()); ok {
-			continue
-		}
-		constant, ok := plainValue(arg.AsLiteral())
-		if !ok {
-			return nil
-		}
-		c.operands[i].constant = &constant
-	}
-	return c
-}
-
-func (o operand) value(args []*Value) *Value {
-	if o.constant != nil {
-		return o.constant
-	}
-	return args[o.input]
-}
-
-// isEquality reports whether the condition says just that its two arguments are equal.
-func (c *Condition) isEquality() bool {
-	return c.comparison != nil && len(c.inputs) == 2 && c.comparison.holds == comparisons[operators.Equals]
-}
-
 // The work of one evaluation, in units of a few nanoseconds.
 const (
-	comparisonWork = 4
-	programWork    = 100
-	celCostWork    = 20
+	operatorWork = 4
+	programWork  = 150
+	celCostWork  = 20
 )
 
 // Evaluator evaluates conditions. It holds scratch memory, so it serves one goroutine.
@@ -165,14 +111,10 @@ func (ev *Evaluator) Guard(g *Guard, attrs []byte) Truth {
 
 // Test evaluates c on ev.Args.
 func (ev *Evaluator) Test(c *Condition) Truth {
-	if k := c.comparison; k != nil {
-		ev.Work += comparisonWork
-		a, b := k.operands[0].value(ev.Args), k.operands[1].value(ev.Args)
-		if a.Missing() || b.Missing() {
-			return Unknown
-		}
-		if order, ok := compare(a, b); ok {
-			return truthOf(k.holds[order+1])
+	if c.shortcut != nil {
+		ev.Work += c.shortcut.work
+		if truth, ok := c.shortcut.test(ev.Args); ok {
+			return truth
 		}
 	}
 	ev.Work += programWork

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -48,10 +49,10 @@ type mistake struct {
 
 // suggest returns a hint that names the option that word is a misspelling of, or else lists all options.
 func suggest(word, noun string, options []string) string {
-	for _, o := range options {
-		if editDistance(strings.ToLower(word), o) <= min(2, len(o)/2) {
-			return fmt.Sprintf("did you mean %q?", o)
-		}
+	distance := func(option string) int { return editDistance(strings.ToLower(word), option) }
+	nearest := slices.MinFunc(options, func(a, b string) int { return distance(a) - distance(b) })
+	if distance(nearest) <= min(2, len(nearest)/2) {
+		return fmt.Sprintf("did you mean %q?", nearest)
 	}
 	return "the " + noun + " here are " + strings.Join(options, ", ")
 }

@@ -154,10 +154,10 @@ func (p *patternParser) eventType() string {
 		return p.quotedType(rest)
 	}
 	word := leadingWord(rest)
-	switch {
-	case word == "not":
+	switch word {
+	case "not":
 		p.stop("an event type", `one "not" fits between two terms; for several types, write not (x | y)`)
-	case word == "" || word == "as":
+	case "", "as":
 		p.stop("an event type", `a pattern looks like a -> b; `+quoteHint)
 	default:
 		p.pos += len(word)

@@ -34,8 +34,9 @@ type Check struct {
 	Args      []Arg
 	// Levels has a bit for each level that Args name.
 	Levels uint64
-	// Join says that the check is Args[0] == Args[1], for attributes of two different events.
-	Join bool
+	// Compares, unless it is 0, says that the check only compares Args[0] with Args[1],
+	// which belong to different events.
+	Compares Relation
 }
 
 // Arg is an attribute of the event at one level, or of the trigger.
@@ -133,6 +134,8 @@ func (p *Plan) addCheck(c *Condition, trigger *Term) {
 		}
 		check.Args = append(check.Args, Arg{level, addPath(&term.Paths, in.path)})
 	}
-	check.Join = c.isEquality() && check.Args[0].Level != check.Args[1].Level
+	if len(check.Args) == 2 && check.Args[0].Level != check.Args[1].Level {
+		check.Compares = c.shortcut.comparesInputs()
+	}
 	p.Levels[last].Checks = append(p.Levels[last].Checks, check)
 }

@@ -169,6 +169,19 @@ type Guard struct {
 	conditions []*Condition
 }
 
+// Paths lists the attributes that the guard reads. g may be nil.
+func (g *Guard) Paths() (paths []Path) {
+	if g == nil {
+		return nil
+	}
+	for _, c := range g.conditions {
+		for _, in := range c.inputs {
+			addPath(&paths, in.path)
+		}
+	}
+	return paths
+}
+
 // Where is a condition on the attributes of a match's events.
 type Where struct {
 	Source string

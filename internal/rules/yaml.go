@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -24,6 +25,8 @@ const (
 
 	yamlHint = `check the indentation; put a value that starts with a quote or holds ": " or " #" in single quotes`
 )
+
+var documentMarker = regexp.MustCompile(`^(---|\.\.\.)(\s|$)`)
 
 // reader walks a file's YAML and collects its errors.
 type reader struct {
@@ -64,20 +67,24 @@ func (r *reader) documents(text []byte) (bodies []ast.Node) {
 		return nil
 	}
 	// Documents are parsed one by one, so that a syntax error in one does not hide the errors of others.
-	var document token.Tokens
-	for _, t := range lexer.Tokenize(source) {
-		switch t.Type {
-		case token.DocumentHeaderType, token.DocumentEndType:
-			bodies, document = append(bodies, r.document(document)...), nil
-		case token.CommentType:
-		default:
-			document = append(document, t)
+	start := 0
+	for i, line := range r.lines {
+		if documentMarker.MatchString(line) {
+			bodies = append(bodies, r.document(start, i)...)
+			start, r.lines[i] = i, "   "+line[3:]
 		}
 	}
-	return append(bodies, r.document(document)...)
+	return append(bodies, r.document(start, len(r.lines))...)
 }
 
-func (r *reader) document(tokens token.Tokens) (bodies []ast.Node) {
+// document parses lines[start:end].
+func (r *reader) document(start, end int) (bodies []ast.Node) {
+	var tokens token.Tokens
+	for _, t := range lexer.Tokenize(strings.Join(r.lines[start:end], "\n") + "\n") {
+		if t.Position.Line += start; t.Type != token.CommentType {
+			tokens = append(tokens, t)
+		}
+	}
 	if len(tokens) == 0 || tokens[0].Type == token.DirectiveType || !r.shallow(tokens) {
 		return nil
 	}

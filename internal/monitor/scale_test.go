@@ -1,0 +1,291 @@
+package monitor
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"rove.example/rove/internal/event"
+	"rove.example/rove/internal/verdict"
+)
+
+// shape makes n events of the given types from n/10 sources.
+type shape func(n int, types ...string) []event.Event
+
+// linked makes a shape in which event i follows the events that links returns.
+func linked(links func(i, sources int, rng *rand.Rand) []int) shape {
+	return func(n int, types ...string) []event.Event {
+		rng, sources := rand.New(rand.NewPCG(7, 7)), n/10
+		events := make([]event.Event, n)
+		for i := range events {
+			var after []event.ID
+			for _, j := range links(i, sources, rng) {
+				if j >= 0 {
+					after = append(after, events[j].ID)
+				}
+			}
+			attrs := fmt.Sprintf(`{"id":%d,"user":%d,"site":"north"}`, i, rng.IntN(2))
+			events[i] = newEvent(fmt.Sprint("source-", i%sources), i/sources+1, types[rng.IntN(len(types))], attrs, after...)
+		}
+		return events
+	}
+}
+
+var (
+	line  = linked(func(i, _ int, _ *rand.Rand) []int { return []int{i - 1} })
+	apart = linked(func(int, int, *rand.Rand) []int { return nil })
+	web   = linked(func(i, sources int, rng *rand.Rand) []int {
+		return []int{i - 1 - rng.IntN(sources), i - 1 - rng.IntN(sources)}
+	})
+)
+
+func backward(s shape) shape {
+	return func(n int, types ...string) []event.Event {
+		events := s(n, types...)
+		slices.Reverse(events)
+		return events
+	}
+}
+
+func shuffled(s shape) shape {
+	return func(n int, types ...string) []event.Event {
+		events := s(n, types...)
+		rand.New(rand.NewPCG(3, 3)).Shuffle(n, func(i, j int) { events[i], events[j] = events[j], events[i] })
+		return events
+	}
+}
+
+// largeCases mostly have no match, so that a search cannot stop early.
+var largeCases = []struct {
+	name, rule string
+	shape      shape
+}{
+	{"chain", "when: t; require: a -> b", line},
+	{"chain-backward", "when: t; require: a -> b", backward(line)},
+	{"chain-shuffled", "when: t; require: a -> b", shuffled(web)},
+	{"chain-apart", "when: t; require: a -> b", apart},
+	{"long-chain", "when: t; require: z -> a -> b -> a -> b -> a -> b", web},
+	{"not-between", "when: t; require: a -> not b -> t -> not a", web},
+	{"not-blocks-all", "when: t; forbid: a -> not (a | b | t) -> b -> not (a | b | t)", line},
+	{"concurrent", "when: t; forbid: a || b", line},
+	{"concurrent-where", "when: t; forbid: a as x || b as y; where: x.id == y.id", web},
+	{"commas", "never: a, a, a, b, b, b, t -> t, z", web},
+	{"duplicate", "never: (a | b) as x, (a | b) as y; where: x.id == y.id", web},
+	{"join-trigger", "when: t as t; require: a as x -> b; where: x.id == t.id", web},
+	{"join-ends", "never: a as x -> b -> t as y; where: x.id == y.id", line},
+	{"join-chains", "when: t; require: a as x, b as y; where: x.id == y.id", web},
+	{"inequality", "when: t; require: a as x -> b as y; where: x.id > y.id", line},
+	{"same-user", "never: a as x -> a as y; where: x.site != y.site", line},
+	{"three-users", "never: a as x, a as y, a as z; where: x.user != y.user && y.user != z.user && x.user != z.user", web},
+	{"expect", "when: t; expect: a; within: 1h", web},
+	{"expect-unanswered", "when: t as t; expect: a as x; within: 1h; where: x.id == t.id", line},
+}
+
+func TestNoLimitWithinPromisedSizes(t *testing.T) {
+	for _, c := range largeCases {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			m := load(t, compile(t, c.rule), nil)
+			events := c.shape(promisedEvents, "a", "b", "t")
+			foldAll(m, events)
+			m.Expire(Forever)
+			want := 0
+			for _, e := range events {
+				if e.Type == "t" && strings.HasPrefix(c.rule, "when") {
+					want++
+				}
+			}
+			if s, got := m.Summary(), len(m.Verdicts()); s != (Summary{Events: promisedEvents}) || got != want {
+				t.Errorf("%+v with %d verdicts, want %d", s, got, want)
+			}
+			if size := len(stateOf(m)); size > 400<<10 {
+				t.Errorf("the state has %d bytes", size)
+			}
+		})
+	}
+}
+
+func TestRunOfScansIsOneEntry(t *testing.T) {
+	for _, rule := range []string{
+		"when: t; require: a", "when: t; require: scan -> scan", "when: t; require: scan -> not a", "never: scan || a", "when: scan; forbid: a",
+	} {
+		for _, order := range []string{"forward", "backward"} {
+			m := load(t, compile(t, rule), nil)
+			for i := range promisedEvents {
+				seq := i + 1
+				if order == "backward" {
+					seq = promisedEvents - i
+				}
+				e := newEvent("depot", seq, "scan", "")
+				m.Fold(&e, 0, timeout)
+			}
+			if size := len(stateOf(m)); size > 4<<10 {
+				t.Errorf("%s, %s: the state has %d bytes", rule, order, size)
+			}
+		}
+	}
+}
+
+func TestLateEventMayNameAnyOldSeq(t *testing.T) {
+	r := compile(t, "when: t; require: scan, scan, scan -> not x", "when: t; require: mark")
+	m := load(t, r, nil)
+	for seq := 1; seq <= 2000; seq++ {
+		e := newEvent("depot", seq, map[bool]string{true: "mark", false: "scan"}[seq == 1000], "")
+		m.Fold(&e, 0, timeout)
+	}
+	m = load(t, r, stateOf(m))
+	foldAll(m, script("a:1 t depot:2; b:1 t depot:999; c:1 t depot:1000"))
+	wantVerdicts(t, m, "r0 a:1 violated", "r0 b:1 satisfied", "r0 c:1 satisfied", "r1 a:1 violated", "r1 b:1 violated", "r1 c:1 satisfied")
+}
+
+// Each event follows every event of the round before, so no edge implies another.
+func TestDenseClocks(t *testing.T) {
+	t.Parallel()
+	const sources, rounds = 200, 10
+	r := compile(t, "when: a; require: a -> a")
+	var events []event.Event
+	for round := range rounds {
+		for s := range sources {
+			var after []event.ID
+			for _, e := range events[max(0, round-1)*sources : round*sources] {
+				after = append(after, e.ID)
+			}
+			events = append(events, newEvent(fmt.Sprint("s", s), round+1, "a", "", after...))
+		}
+	}
+	slices.Reverse(events)
+	m := load(t, r, nil)
+	foldAll(m, events)
+	violated := slices.DeleteFunc(m.Verdicts(), func(v verdict.Verdict) bool { return v.Outcome == verdict.Satisfied })
+	if s := load(t, r, stateOf(m)).Summary(); len(violated) != 2*sources || s != (Summary{Events: sources * rounds}) {
+		t.Errorf("%d violated, %+v", len(violated), s)
+	}
+}
+
+func TestFarPastTheSizes(t *testing.T) {
+	big := strings.Repeat("x", 60_000)
+	for _, c := range []struct {
+		name, rule string
+		events     int
+		event      func(i int) event.Event
+		maxSize    int
+		// each says that every event is remembered, and so gets a verdict.
+		each bool
+	}{
+		{"facts", "when: a; require: a -> not b", 40_000, func(i int) event.Event { return newEvent("s", i, "a", "") }, 8 << 20, true},
+		{"sources", "when: t; require: a", 70_000, func(i int) event.Event { return newEvent(fmt.Sprint("s", i), 1, "x", "") }, 8 << 20, false},
+		{"unready", "when: t; require: a", 70_000, func(i int) event.Event { return newEvent("s", i+1, "x", "") }, 8 << 20, false},
+		{"attributes", "when: a as t; require: a as x; where: x.v != t.v", 500, func(i int) event.Event {
+			return newEvent("s", i, "a", fmt.Sprintf(`{"v":"%d%s"}`, i, big))
+		}, 24 << 20, true},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			r := compile(t, c.rule)
+			m := load(t, r, nil)
+			for i := range c.events {
+				e := c.event(i + 1)
+				m.Fold(&e, 0, timeout)
+			}
+			got := outcomes(m.Verdicts())
+			if len(got) == 0 || got[0] != "* limit" || c.each && len(got) != c.events+1 {
+				t.Errorf("%d verdicts, starting with %q", len(got), got[:min(len(got), 1)])
+			}
+			if state := stateOf(m); len(state) > c.maxSize || load(t, r, state).Summary() != m.Summary() {
+				t.Errorf("the state has %d bytes, or does not load", len(state))
+			}
+		})
+	}
+}
+
+func TestWorkOfOneFoldIsBounded(t *testing.T) {
+	t.Parallel()
+	m := load(t, compile(t, "when: t as t; require: a as x, a as y, a as z; where: x.n + y.n + z.n == t.n", "when: t; require: a"), nil)
+	const n = promisedEvents + 500
+	for seq := 1; seq <= n; seq++ {
+		e := newEvent("s", seq, map[bool]string{true: "a", false: "other"}[seq <= 500], fmt.Sprintf(`{"n":%d}`, seq))
+		m.Fold(&e, 0, timeout)
+	}
+	foldAll(m, script(`x:1 t s:500 {"n":0}; y:1 t s:500 {"n":1497}; z:1 t s:3 {"n":0}`))
+	wantVerdicts(t, m, "* limit", "r0 x:1 limit", "r0 y:1 satisfied", "r0 z:1 violated", "r1 x:1 satisfied", "r1 y:1 satisfied", "r1 z:1 satisfied")
+}
+
+func TestAllPairsWithinPromisedSizes(t *testing.T) {
+	t.Parallel()
+	m := load(t, compile(t, "when: t as t; require: a as x -> b as y; where: x.id + y.id == t.id"), nil)
+	events := line(promisedEvents-10, "a", "b")
+	foldAll(m, append(events, newEvent("x", 1, "t", `{"id":-1}`, events[len(events)-1].ID)))
+	wantVerdicts(t, m, "r0 x:1 violated")
+}
+
+func TestForgottenEdgeGivesNoVerdict(t *testing.T) {
+	t.Parallel()
+	m := load(t, compile(t, "when: t; require: b", "when: t; forbid: a -> not c"), nil)
+	seq := 0
+	for !m.Summary().Marked {
+		seq++
+		e := newEvent("s", seq, "a", "")
+		m.Fold(&e, 0, timeout)
+	}
+	foldAll(m, script(fmt.Sprintf("s:%d b; x:1 other s:%d; y:1 t x:1; y:1 t x:1; z:1 t", seq+1, seq+1)))
+	wantVerdicts(t, m, "* limit", "r0 y:1 limit", "r0 z:1 violated", "r1 y:1 limit", "r1 z:1 satisfied")
+}
+
+// BenchmarkHop is the work for one event in a cluster: load the state, fold, and take the results.
+func BenchmarkHop(b *testing.B) {
+	r, events := compile(b, parcelRules...), parcel()
+	var m Monitor
+	var state []byte
+	b.ReportAllocs()
+	for i := 0; b.Loop(); i++ {
+		if i%len(events) == 0 {
+			state = state[:0]
+		}
+		if err := m.Load(r, "k", state); err != nil {
+			b.Fatal(err)
+		}
+		m.Fold(&events[i%len(events)], 0, timeout)
+		m.Verdicts()
+		m.Summary()
+		next, keep := m.State()
+		state = append(state[:keep], next[keep:]...)
+	}
+	m2 := load(b, r, nil)
+	foldAll(m2, events)
+	b.ReportMetric(float64(len(stateOf(m2))), "state-bytes")
+}
+
+// BenchmarkLarge folds whole histories of one key, at two sizes.
+func BenchmarkLarge(b *testing.B) {
+	for _, c := range largeCases {
+		for _, n := range []int{promisedEvents / 10, promisedEvents} {
+			b.Run(fmt.Sprint(c.name, "/", n), func(b *testing.B) {
+				r, events := compile(b, c.rule), c.shape(n, "a", "b", "t")
+				m := load(b, r, nil)
+				for b.Loop() {
+					if err := m.Load(r, "k", nil); err != nil {
+						b.Fatal(err)
+					}
+					foldAll(m, events)
+				}
+				b.ReportMetric(float64(b.Elapsed())/float64(b.N*n), "ns/event")
+				b.ReportMetric(float64(len(stateOf(m))), "state-bytes")
+			})
+		}
+	}
+}
+
+// BenchmarkLoadLarge loads the state of 10,000 events from 1,000 sources.
+func BenchmarkLoadLarge(b *testing.B) {
+	r := compile(b, "when: t; require: a -> b")
+	m := load(b, r, nil)
+	foldAll(m, web(promisedEvents, "a", "b", "t"))
+	state := stateOf(m)
+	for b.Loop() {
+		if err := m.Load(r, "k", state); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package rules
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func compileGuard(t *testing.T, text string) *Guard {
+	t.Helper()
+	conditions, mistakes := compileCEL(text, []string{"attrs"})
+	if len(mistakes) > 0 {
+		t.Fatalf("%s: %v", text, mistakes)
+	}
+	return &Guard{Source: text, conditions: conditions}
+}
+
+func TestGuards(t *testing.T) {
+	attrs := []byte(`{"n": 12, "f": 12.0, "e": 1.2e1, "half": 0.5, "big": 9007199254740993, "bigf": 9007199254740993.0, "max": 18446744073709551615,
+		"s": "caf\u00e9", "ok": true, "nil": null, "o": { "k": 1, "j": [1.0, 2] }, "odd key": 1, "at": "2020-01-01T00:00:00Z", "l": [` + strings.Repeat("1,", 999) + `1]}`)
+	for want, texts := range map[Truth][]string{
+		True: {
+			"attrs.n == attrs.f && attrs.e == 12.0", "attrs.n + 1 == 13.0", "attrs.n * 0.5 == 6", "7 / 2 == 3.5", "attrs.f % 5 == 2", "-attrs.half < 0",
+			"attrs.big != 9007199254740992", "attrs.big > 9007199254740992.0", "attrs.big == attrs.bigf", "attrs.big + 1 == 9007199254740994",
+			"attrs.big * 2 / 2 == attrs.big", "attrs.max > 18446744073709551614u", "attrs.max - 1 != attrs.max", "attrs.max > -1",
+			"9223372036854775807 + 1 == 9223372036854775808u", "size(attrs.s) / 8 == 0.5", "attrs.n in [12.0]", "attrs.o.j == [1, 2.0]", "attrs.o.j[attrs.o.k] == 2",
+			`attrs.s == "café"`, `attrs.s + "!" == "café!"`, `attrs.s.matches("^c")`, `attrs.s != 1`, "attrs.nil == null", `attrs["odd key"] == 1`,
+			"attrs.gone > 1 || attrs.ok", "has(attrs.nil) && !has(attrs.gone) && has(attrs.o.k)", `"n" in attrs`, `"k" in attrs.o`, "size(attrs) == 14",
+			`attrs.o.map(k, k) == ["j", "k"]`, "attrs.l.all(attrs, attrs == 1)", "size(attrs.l.filter(x, x + 1 == 2)) == 1000", `attrs.o == {"k": 1, "j": [1, 2]}`,
+			`timestamp(attrs.at) + duration("1h") - timestamp(attrs.at) == -duration("-60m")`, "type(attrs.s) == string", "(attrs.ok ? 1 : 0.5) == 1",
+		},
+		False: {"attrs.gone > 1 && !attrs.ok", "attrs.n && false", "attrs.n == attrs.s", "has(attrs.n.k)", "attrs.big == 9007199254740992"},
+		Unknown: {
+			"attrs.gone", "attrs.gone == attrs.gone", "!attrs.gone", "attrs.n", "attrs.s && true", "attrs.s < 1", "attrs.n / 0 > 1", "attrs.n % 0 > 1", "attrs.s * 2 == 1",
+			"attrs.n.k == 1", "has(attrs.gone.k)", "attrs.o.j.k == 1", "attrs.l.all(a, attrs.l.all(b, attrs.l.all(c, true)))",
+			"size([attrs.s]" + strings.Repeat(".map(x, x + x + x + x)", 20) + "[0]) > 0",
+		},
+	} {
+		for _, text := range texts {
+			if got := new(Evaluator).Guard(compileGuard(t, text), attrs); got != want {
+				t.Errorf("%s: got %d, want %d", text, got, want)
+			}
+		}
+	}
+}
+
+var samples = []string{
+	"", "0", "1", "-3", "2.5", "1.0", "9007199254740993", "-9223372036854775808", "9223372036854775808", "18446744073709551615", "1e30", "1e999",
+	`""`, `"a"`, `"b"`, "true", "false", "null", "[1]", `{"a":1}`,
+}
+
+func TestShortcutsAgreeWithCEL(t *testing.T) {
+	for _, text := range []string{
+		"A == B", "A != B", "A < B", "A <= B", "A > B", "A >= B", "A || !B", "!(A && B)", "A + B == 2", "A - B < 0.5", "A * B >= A", "A / B != 1",
+		"A % B == 0", "(A < B) == true", `A + B == "ab"`, "A + B", "A > 1 || B == false",
+	} {
+		text = strings.NewReplacer("A", "attrs.a", "B", "attrs.b").Replace(text)
+		quick, slow := compileGuard(t, text), compileGuard(t, text)
+		if slow.conditions[0].shortcut = nil; quick.conditions[0].shortcut == nil {
+			t.Errorf("%s has no shortcut", text)
+		}
+		for _, a := range samples {
+			for _, b := range samples {
+				attrs := strings.NewReplacer(`"a":,`, "", `"b":,`, "").Replace(fmt.Sprintf(`{"a":%s,"b":%s,"c":0}`, a, b))
+				var ev Evaluator
+				if got, want := ev.Guard(quick, []byte(attrs)), ev.Guard(slow, []byte(attrs)); got != want {
+					t.Errorf("%s on %s: got %d, CEL gives %d", text, attrs, got, want)
+				}
+			}
+		}
+	}
+}
+
+func TestIndexesExcludeOnlyWhatIsFalse(t *testing.T) {
+	exclusions := 0
+	for _, op := range []string{"==", "!=", "<", "<=", ">", ">="} {
+		c := compileGuard(t, "attrs.a "+op+" attrs.b").conditions[0]
+		for i := range len(samples) * len(samples) * len(samples) {
+			var v [3]Value
+			for k := range v {
+				v[k], i = ParseValue([]byte(samples[i%len(samples)])), i/len(samples)
+			}
+			var r Range
+			r.Add(&v[0])
+			r.Add(&v[1])
+			excluded := r.Excludes(c.shortcut.relation, &v[2])
+			for k := range 2 {
+				truth := (&Evaluator{Args: []*Value{&v[k], &v[2]}}).Test(c)
+				if excluded && truth != False || op == "==" && truth == True && v[k].Hash() != v[2].Hash() {
+					t.Fatalf("%s: %+v", op, v)
+				}
+			}
+			if excluded {
+				exclusions++
+			}
+		}
+	}
+	if exclusions == 0 {
+		t.Error("no range excluded anything")
+	}
+}

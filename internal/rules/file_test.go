@@ -1,0 +1,205 @@
+package rules
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+const example = `# parcels
+entity: parcel
+ends: [delivered, returned]     # still checked
+rules:
+  - name: duty-covered
+    when: &import released[attrs.route == "import"]
+    require: >-
+      cleared as c->not (revoked|"Send Fine")
+      -> paid as p
+    where: p.amount >= c.duty
+  - {name: 7, never: "rerouted || order.loaded-v2"}
+  - name: hold-resolved
+    when: *import
+    expect: ('W_Completeren aanvraag')[attrs.tags[0] in ["]", r'\', """a"]"""]]
+    within: 1h30m
+---
+---
+# nothing here
+---
+entity: empty
+rules: []
+...
+`
+
+func describe(s *Set) string {
+	var b strings.Builder
+	for _, e := range s.Entities() {
+		fmt.Fprintln(&b, e.Name, e.Ends)
+		for _, r := range e.Rules {
+			fmt.Fprintln(&b, r.Line, r.Name, r.When, r.Kind, r.Pattern, r.Within)
+		}
+	}
+	return b.String()
+}
+
+func TestParse(t *testing.T) {
+	const want = `parcel [delivered returned]
+5 duty-covered released[attrs.route == "import"] require cleared as c -> not (revoked | "Send Fine") -> paid as p 0s
+11 7 <nil> never rerouted || order.loaded-v2 0s
+12 hold-resolved released[attrs.route == "import"] expect "W_Completeren aanvraag"[attrs.tags[0] in ["]", r'\', """a"]"""]] 1h30m0s
+empty []
+`
+	for name, text := range map[string]string{"clean": example, "BOM and CRLF": "\ufeff" + strings.ReplaceAll(example, "\n", "\r\n")} {
+		set, err := Parse([]byte(text))
+		if err != nil {
+			t.Fatal(name, err)
+		}
+		if got := describe(set); got != want {
+			t.Errorf("%s:\n%s", name, got)
+		}
+		parcel := set.Entity("parcel")
+		if got := fmt.Sprint(parcel.Type("paid").Paths, parcel.Type("released").Paths, parcel.Rules[0].When.Guard.Paths()); got != "[{[amount] false}] [] [{[route] false}]" {
+			t.Errorf("paths: %s", got)
+		}
+		if parcel.Rules[2].Within != 90*time.Minute || !parcel.Type("returned").Ends || parcel.Type("other") != nil || set.Entity("other") != nil {
+			t.Errorf("%+v", parcel)
+		}
+	}
+	if none := (*Set)(nil); none.Entity("parcel") != nil || none.Entities() != nil {
+		t.Error("a nil set has entities")
+	}
+}
+
+func errorsOf(t *testing.T, text string) Errors {
+	t.Helper()
+	var found Errors
+	if _, err := Parse([]byte(text)); !errors.As(err, &found) {
+		t.Errorf("no error for:\n%s", text)
+	}
+	return found
+}
+
+// In each case, "^" stands before the place of the one error.
+func TestOneError(t *testing.T) {
+	const head = "entity: e\nrules:\n  - "
+	for text, want := range map[string]string{
+		"^":                                   "no entity",
+		"^- a":                                "must be a mapping",
+		"^rules: []":                          `missing field "entity"`,
+		"^entity: e":                          `missing field "rules"`,
+		"entity: e\n^rules: 3":                "must be a list",
+		"entity: e\nrules: []\n^end: [a]":     `did you mean "ends"`,
+		"entity: e\nrules: []\n^ends: a":      "must be a list",
+		"entity: e\nrules: []\nends: [a, ^~]": "must be text",
+		"entity: e\nrules: []\n^rules: []":    "appears twice",
+		"entity: e\n^\xff":                    "not UTF-8",
+		"entity: e\nrules: ^[":                "bad YAML",
+		"entity: e\nrules: []\n---\n^entity: e\nrules: []":               `entity "e" appears twice`,
+		"a: " + strings.Repeat("[", 32) + "^" + strings.Repeat("[", 1e5): "nested too deeply",
+
+		"|^never: a":           `missing field "name"`,
+		"|^name: '*'|never: a": `cannot be named "*"`,
+		"|^name: r":            "nothing to check",
+		"|name: r|never: a\n  - ^name: r|never: a":             "another rule has this name",
+		"|name: r|never: a|^whre: true":                        `did you mean "where"`,
+		"|^name: r|require: a":                                 `needs a "when"`,
+		"|name: r|^when: t|never: a":                           "never takes no when",
+		"|name: r|when: t|require: a|^forbid: b":               "both require and forbid",
+		"|^name: r|when: t|expect: a":                          `needs a "within"`,
+		"|name: r|when: t|forbid: a|^within: 1s":               "only with expect",
+		"|name: r|when: t|expect: a|within: ^10":               "positive duration",
+		"|name: r|when: t|expect: a|within: ^0s":               "positive duration",
+		"|name: r|when: t|expect: ^a -> b|within: 1s":          "one term",
+		"|name: r|when: t ^-> u|forbid: a":                     "when takes one term",
+		"|name: r|^never:":                                     "must be text",
+		"|name: r|never: a ->^":                                "found the end",
+		"|name: r|never: ^not a":                               "cannot start with",
+		"|name: r|never: Send ^Fine":                           `("Send Fine")`,
+		"|name: r|never: 'é -> é ^é'":                          `found "é"`,
+		"|name: r|never: >\n      a ->\n      b ^c":            `found "c"`,
+		"|name: r|never: a ^¦ b":                               "need parentheses",
+		"|name: r|never: (a ¦ b^":                              `expected "|" or ")"`,
+		`|name: r|never: (^"a)`:                                "matching quotes",
+		"|name: r|never: a -> b ^¦¦ c":                         "exactly two terms",
+		"|name: r|never: a ¦¦ b^, c":                           "exactly two terms",
+		"|name: r|never: a -> not ^b":                          `cannot end with "not"`,
+		"|name: r|never: a -> not b -> ^not c -> d":            `one "not" fits`,
+		"|name: r|never: a -> not ^b as x -> c":                "cannot have a name",
+		"|name: r|when: t as x|forbid: ^a as x":                "bound twice",
+		"|name: r|never: a as ^in":                             "a name after",
+		"|name: r|never: a[attrs.n > 1^":                       `expected "]"`,
+		"|name: r|never: a[attrs.n ^= 1]":                      "bad CEL",
+		"|name: r|never: a[^]":                                 "bad CEL",
+		"|name: r|never: a[^atrs.n > 1]":                       `did you mean "attrs"`,
+		"|name: r|never: a[attrs.s.lower^() == 'a']":           `unknown function "lower"`,
+		"|name: r|never: a[attrs.s.matches^('(')]":             "bad CEL",
+		"|name: r|never: a as x|where: x.n > ^other.n":         `unknown name "other"`,
+		"|name: r|never: a -> ^-> b as x|where: x.n":           "expected an event type",
+		"|name: r|never: ^a" + strings.Repeat(", a", MaxSteps): "the limit is 64",
+	} {
+		if fields, ok := strings.CutPrefix(text, "|"); ok {
+			text = head + strings.NewReplacer("|", "\n    ", "¦", "|").Replace(fields)
+		}
+		before, after, _ := strings.Cut(text, "^")
+		line, column := 1+strings.Count(before, "\n"), 1+len([]rune(before[strings.LastIndex(before, "\n")+1:]))
+		found := errorsOf(t, before+after)
+		if len(found) != 1 || found[0].Line != line || found[0].Column != column || found[0].Hint == "" || !strings.Contains(found.Error(), want) {
+			t.Errorf("%.200s\nwant %q at %d:%d, got: %v", text, want, line, column, found)
+		}
+	}
+}
+
+func TestEveryErrorAtOnce(t *testing.T) {
+	var got []string
+	for _, e := range errorsOf(t, `entity: a
+rules: [
+---
+entity: b
+colour: red
+rules:
+  - when: t[x] as p
+    name: one
+    require: a[attrs.n >] -> b[y] as p
+  - name: two
+    never: a ->
+    within: soon
+`) {
+		got = append(got, fmt.Sprint(e.Line, e.Rule))
+	}
+	if want := "[2 5 7one 9one 9one 9one 11two 12two 12two]"; fmt.Sprint(got) != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add([]byte(example))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		var found Errors
+		if set, err := Parse(text); err == nil && len(set.Entities()) == 0 || err != nil && (!errors.As(err, &found) || found[0].Line < 1 || found[0].Column < 1) {
+			t.Fatalf("%v, %v", set, err)
+		}
+	})
+}
+
+func FuzzPattern(f *testing.F) {
+	f.Add(`(a | "b c")[attrs.n in [1, "]"]] as x -> not y -> z, w -> not 'v\n'`)
+	f.Add(`a[attrs.l.all(i, i * 2 > -attrs["n"])] || b as y`)
+	f.Fuzz(func(t *testing.T, text string) {
+		p := newPatternParser(text)
+		pattern := p.pattern()
+		for _, m := range p.mistakes {
+			if m.offset < 0 || m.offset > len(text) {
+				t.Fatalf("%+v lies outside the text", m)
+			}
+		}
+		if len(p.mistakes) > 0 {
+			return
+		}
+		again := newPatternParser(pattern.String())
+		if got := again.pattern().String(); len(again.mistakes) > 0 || got != pattern.String() {
+			t.Fatalf("%q reads back as %q, %v", pattern, got, again.mistakes)
+		}
+		new(Evaluator).Guard(pattern.Chains[0][0].Term.Guard, []byte(`{"n":1,"l":[1,2.5],"s":"x"}`))
+	})
+}

@@ -1,0 +1,188 @@
+package rules
+
+import (
+	"slices"
+	"strings"
+
+	"cel.dev/cel-go/common/ast"
+	"cel.dev/cel-go/common/operators"
+)
+
+// shortcut evaluates the most common expressions in a few nanoseconds and with no allocation:
+// logic over comparisons of attributes, constants and sums. It gives up on any value that is
+// not plain, and CEL's interpreter then decides.
+type shortcut struct {
+	form     form
+	input    int
+	constant Value
+	operator operator
+	relation Relation
+	a, b     *shortcut
+	work     int64
+}
+
+type form uint8
+
+const (
+	inputForm form = iota
+	constantForm
+	arithmeticForm
+	comparisonForm
+	notForm
+	andForm
+	orForm
+)
+
+// Relation is a comparison operator, as the set of orders for which it holds.
+type Relation uint8
+
+// The orders of two values.
+const (
+	Less Relation = 1 << iota
+	Equal
+	Greater
+)
+
+// Flipped returns the relation with its operands exchanged.
+func (r Relation) Flipped() Relation { return r&Equal | r&Less<<2 | r&Greater>>2 }
+
+var relations = map[string]Relation{
+	operators.Equals: Equal, operators.NotEquals: Less | Greater,
+	operators.Less: Less, operators.LessEquals: Less | Equal,
+	operators.Greater: Greater, operators.GreaterEquals: Greater | Equal,
+}
+
+var logicForms = map[string]form{operators.LogicalNot: notForm, operators.LogicalAnd: andForm, operators.LogicalOr: orForm}
+
+// asShortcut converts a rewritten expression, or returns nil.
+func asShortcut(e ast.Expr) *shortcut {
+	if i, ok := inputIndex(e.AsIdent()); ok {
+		return &shortcut{form: inputForm, input: i}
+	}
+	if constant, ok := plainValue(e.AsLiteral()); ok {
+		return &shortcut{form: constantForm, constant: constant}
+	}
+	function, args := e.AsCall().FunctionName(), e.AsCall().Args()
+	s := &shortcut{form: logicForms[function], relation: relations[function], work: operatorWork}
+	switch op := slices.Index(binaryOperators, strings.TrimPrefix(function, byValue)); {
+	case op >= 0:
+		s.form, s.operator = arithmeticForm, operator(op)
+	case s.relation != 0:
+		s.form = comparisonForm
+	case s.form == inputForm:
+		return nil
+	}
+	for i, operand := range []**shortcut{&s.a, &s.b}[:len(args)] {
+		if *operand = asShortcut(args[i]); *operand == nil {
+			return nil
+		}
+		s.work += (*operand).work
+	}
+	return s
+}
+
+// comparesInputs returns the relation if s, which may be nil, only compares two inputs.
+func (s *shortcut) comparesInputs() Relation {
+	if s == nil || s.form != comparisonForm || s.a.form != inputForm || s.b.form != inputForm {
+		return 0
+	}
+	return s.relation
+}
+
+func (s *shortcut) test(args []*Value) (truth Truth, ok bool) {
+	var left, right Value
+	switch s.form {
+	case comparisonForm:
+		a, b := s.a.value(args, &left), s.b.value(args, &right)
+		if a == nil || b == nil {
+			return Unknown, false
+		}
+		if a.Missing() || b.Missing() {
+			return Unknown, true
+		}
+		order, ok := compare(a, b)
+		return truthOf(s.relation&(Less<<(order+1)) != 0), ok
+	case notForm:
+		a, ok := s.a.test(args)
+		return True - a, ok
+	case andForm, orForm:
+		a, okA := s.a.test(args)
+		b, okB := s.b.test(args)
+		if s.form == andForm {
+			return min(a, b), okA && okB
+		}
+		return max(a, b), okA && okB
+	default:
+		v := s.value(args, &left)
+		if v == nil || v.kind != kindBool {
+			return Unknown, v != nil
+		}
+		return truthOf(v.bits != 0), true
+	}
+}
+
+// value returns the value of s, which it may put in scratch, or nil to give up.
+func (s *shortcut) value(args []*Value, scratch *Value) *Value {
+	switch s.form {
+	case inputForm:
+		return args[s.input]
+	case constantForm:
+		return &s.constant
+	default:
+		var ok bool
+		if scratch.number, ok = s.number(args); !ok {
+			return nil
+		}
+		return scratch
+	}
+}
+
+// number returns the value of s if it is a number or missing.
+func (s *shortcut) number(args []*Value) (n number, ok bool) {
+	switch s.form {
+	case inputForm:
+		n = args[s.input].number
+	case constantForm:
+		n = s.constant.number
+	case arithmeticForm:
+		a, okA := s.a.number(args)
+		b, okB := s.b.number(args)
+		if !a.isNumber() || !b.isNumber() {
+			return number{}, okA && okB
+		}
+		n = calculateNumbers(s.operator, a, b)
+	default:
+		return n, false
+	}
+	return n, n.isNumber() || n.kind == kindMissing
+}
+
+// Range bounds a group of values. The zero Range is empty.
+type Range struct {
+	low, high Value
+	// mixed says that some value is missing, or has no order with the others.
+	mixed bool
+}
+
+// Add widens the range to hold v.
+func (r *Range) Add(v *Value) {
+	if r.low.Missing() {
+		r.low, r.high = *v, *v
+	}
+	if order, ok := compare(v, &r.low); !ok {
+		r.mixed = true
+	} else if order < 0 {
+		r.low = *v
+	} else if order, _ = compare(v, &r.high); order > 0 {
+		r.high = *v
+	}
+}
+
+// Excludes reports whether "x relation v" is surely false for every x in the range.
+func (r *Range) Excludes(relation Relation, v *Value) bool {
+	low, ok := compare(&r.low, v)
+	high, _ := compare(&r.high, v)
+	// The orders that occur lie between those of the two ends.
+	possible := Less<<(high+2) - Less<<(low+1)
+	return ok && !r.mixed && possible&relation == 0
+}
