@@ -122,7 +122,7 @@ entity: order
 ends: [closed]
 rules:
   - {name: a, when: shippd, require: paid as p, where: p.sum > p.fee}
-  - {name: b, when: paid, forbid: seized}
+  - {name: b, when: "paid[attrs.late && !has(attrs.waived)]", forbid: seized}
 `)
 	var lines string
 	for _, e := range [][3]string{{"order", "shipped", "{}"}, {"order", "paid", "{}"}, {"order", "paid", `{"sum":1}`}, {"loan", "x", "{}"}} {
@@ -133,7 +133,8 @@ rules:
 		t.Fatal(err)
 	}
 	expectWarnings(t, got, `its trigger shippd is never seen; the events have "shipped"`,
-		`no paid event has the attribute "fee"`, `closed of "ends"`, `entity "loan": it has events but no rules`)
+		`no paid event has the attribute "fee"`, `rule "b": no paid event has the attribute "late"`,
+		`closed of "ends"`, `entity "loan": it has events but no rules`)
 	if _, err := Survey(set, strings.NewReader(lines+"{"), nil); err == nil || !strings.HasPrefix(err.Error(), "line 9:") {
 		t.Errorf("got %v", err)
 	}

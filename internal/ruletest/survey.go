@@ -78,7 +78,7 @@ func usesOf(entity *rules.Entity, name string) (uses []use) {
 		return nil
 	}
 	for _, role := range entity.Type(name).Roles {
-		for _, path := range role.Term.Paths {
+		for _, path := range slices.Concat(role.Term.Paths, role.Term.Guard.Paths()) {
 			uses = append(uses, use{role.Rule, path})
 		}
 	}

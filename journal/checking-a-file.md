@@ -1,0 +1,52 @@
+# Checking a file in memory that follows live keys
+
+**Problem.** `rove check` should do 500,000 events/s a core from JSON, on all cores, without keeping every key. But an
+ended key may get another event at any later line, and that must be checked against its whole past.
+
+**Where a monitor waits between events.** Weighed on paper:
+
+- A decoded monitor for every key. No decoding, but many slices a key, all for the collector to scan.
+- State bytes for every key, and one monitor that loads them for each event. Compact, but a key with 10,000 events
+  costs quadratic time.
+- **Chosen: bytes until a state passes 1 KiB, then a monitor of its own.** Ten keys of 10,000 events from 1,000 sources
+  take 0.56 s of CPU, and a hundred take 3.3 s. Such a key is large, though: about 7 MiB of resident memory.
+
+**Ended keys.** Forgetting them gives false violations. Reading the file twice fails on a pipe. So an ended key that
+waits for nothing lingers behind the next 512, then goes to an unnamed temporary file. The index maps 32 bits of the
+key's hash to an address, and records with one hash are chained on disk. Memory thus still grows with all keys, but
+slowly: 500,000 ended keys peaked at 85 MiB and 5 million at 241 MiB, or 36 bytes a key with the collector's slack.
+
+**All cores.** Blocks of lines are parsed in parallel, and each key belongs to one folder, which sees the blocks in
+order. Verdicts are written in the order of their lines, so the output is the same bytes on any number of cores.
+
+**What was slow.** The input is 5,998,381 parcel events of 593 bytes, with 80,000 keys live and the rule "released
+after cleared, then paid". We expected JSON to dominate. The first profile, on one core, said otherwise:
+
+| part | share |
+|---|---|
+| finding the key in a Go map | 24% |
+| parsing | 23% |
+| loading the state, a third of it waiting for its bytes | 20% |
+| folding the event | 12% |
+
+A lookup was four cache misses in a row: the map's group, the slot, the key's bytes, the state's bytes. The key and
+the state now share one buffer, the table is our own, and a folder reads ahead for 32 events at once so that the misses
+overlap. Alternating runs on one core of a machine under other load:
+
+| | seconds | events/s |
+|---|---|---|
+| Go map | 9.7, 11.7 | 510,000 to 620,000 |
+| own table, reading ahead | 8.3, 7.9 | 720,000 to 760,000 |
+
+**Result.** The same file from the page cache, three runs each, on a 32-core AMD EPYC virtual machine with a load
+average near 20 from other work. The 4,941 violations are exactly those that the generator planted.
+
+| cores | seconds | CPU-seconds | peak memory |
+|---|---|---|---|
+| 1 | 8.0, 7.7, 8.3 | 8.0, 7.7, 8.4 | 105 MiB |
+| 4 | 3.2, 2.8, 2.6 | 12.5, 10.6, 10.0 | 120 MiB |
+| 32 | 1.05, 1.00, 1.03 | 17.3, 16.3, 17.6 | 194 MiB |
+
+One core does about 750,000 events/s, or 600,000 with the six rules of `examples/rules`. More cores cost more CPU an
+event: 480,000 to 600,000 events a CPU-second on four, and only 350,000 on 32, which misses the target. We did not
+separate the causes: an event is parsed on one core and folded on another, one goroutine reads, and the cores were shared.
