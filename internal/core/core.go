@@ -53,7 +53,7 @@ type Core struct {
 	now     time.Duration // the process's own clock
 	control *control.Control
 	saver   *controlEnv
-	disk    *watchedDisk
+	disk    *nodeDisk
 	host    *host.Host
 	shards  *shard.Set
 	calls   *query.Calls
@@ -66,15 +66,15 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 	if cfg.Compile == nil {
 		c.env.Compile = rules.Parse
 	}
-	c.disk = &watchedDisk{Disk: cfg.Disk, now: &c.now}
+	c.disk = &nodeDisk{Disk: cfg.Disk, now: &c.now}
 	c.saver, c.host, c.calls = &controlEnv{disk: c.disk, send: cfg.Send}, host.New(&c.env), query.New(&c.env)
 	var err error
 	if c.shards, err = shard.NewSet(&c.env, c.disk, func(r cluster.Report) { c.control.Report(r) }); err != nil {
 		return nil, err
 	}
 	err = cfg.Replay(func(record []byte) error {
-		if len(record) > 0 && record[0] == wire.KindControlState {
-			c.saver.replay(record[1:])
+		if len(record) > 1 && record[0] > wire.LastRouted {
+			c.disk.keep(record)
 			return nil
 		}
 		return c.shards.Replay(record)
@@ -84,7 +84,8 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 	}
 	c.control, err = control.New(control.Config{
 		Name: cfg.Name, Addr: cfg.Addr, Seeds: cfg.Seeds, Holds: cfg.Holds, Shards: cfg.Shards, Rand: cfg.Rand, Log: cfg.Log,
-	}, c.saver, c.saver.saved(), now)
+		NotBefore: c.disk.savedClock(),
+	}, c.saver, c.disk.saved(wire.KindControlState), now)
 	return c, err
 }
 
@@ -102,6 +103,7 @@ func (c *Core) Tick() {
 		c.shards.Tick()
 		c.host.Tick()
 		c.calls.Tick()
+		c.disk.saveClock(c.env.Now)
 	}
 }
 

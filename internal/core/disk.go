@@ -1,24 +1,36 @@
 package core
 
 import (
+	"bytes"
 	"time"
 
+	"rove.example/rove/internal/codec"
 	"rove.example/rove/internal/disk"
+	"rove.example/rove/internal/wire"
 )
 
-// stalledAfter is how long a sync may take before the node asks to be evicted.
-const stalledAfter = 500 * time.Millisecond
+const (
+	// ownSpace holds the node's own values, each under the kind of its journal record.
+	ownSpace disk.Space = 0
+	// stalledAfter is how long a sync may take before the node asks to be evicted.
+	stalledAfter = 500 * time.Millisecond
+	// Cluster time is saved this often while there are other writes, and while there are none.
+	busyClock, idleClock = 500 * time.Millisecond, 10 * time.Second
+)
 
-// watchedDisk notices when the journal has stopped making progress.
-type watchedDisk struct {
+// nodeDisk keeps the node's own values, and notices when the journal stops making progress.
+type nodeDisk struct {
 	disk.Disk
 	now             *time.Duration
 	written, synced disk.Position
 	waitingSince    time.Duration
+
+	clock   time.Duration // as last saved
+	clockAt disk.Position
 }
 
 // Journal implements disk.Disk.
-func (d *watchedDisk) Journal(parts ...[]byte) disk.Position {
+func (d *nodeDisk) Journal(parts ...[]byte) disk.Position {
 	if d.written == d.synced {
 		d.waitingSince = *d.now
 	}
@@ -26,8 +38,31 @@ func (d *watchedDisk) Journal(parts ...[]byte) disk.Position {
 	return d.written
 }
 
-func (d *watchedDisk) noteSynced(through disk.Position) { d.synced, d.waitingSince = through, *d.now }
+func (d *nodeDisk) noteSynced(through disk.Position) { d.synced, d.waitingSince = through, *d.now }
 
-func (d *watchedDisk) stalled() bool {
+func (d *nodeDisk) stalled() bool {
 	return d.written > d.synced && *d.now-d.waitingSince >= stalledAfter
+}
+
+func (d *nodeDisk) save(kind wire.Kind, value []byte) disk.Position {
+	record := append([]byte{kind}, value...)
+	d.keep(record)
+	return d.Journal(record)
+}
+
+// keep puts a record that save made in the tables.
+func (d *nodeDisk) keep(record []byte) { d.Put(ownSpace, string(record[:1]), bytes.Clone(record[1:])) }
+
+func (d *nodeDisk) saved(kind wire.Kind) []byte { return d.Get(ownSpace, string([]byte{kind})) }
+
+// saveClock keeps a power cut from turning cluster time back, which would put off every deadline.
+func (d *nodeDisk) saveClock(now time.Duration) {
+	if age := now - d.clock; age >= idleClock || age >= busyClock && d.written > d.clockAt {
+		d.clock, d.clockAt = now, d.save(wire.KindClock, wire.AppendTime(nil, now))
+	}
+}
+
+func (d *nodeDisk) savedClock() time.Duration {
+	r := codec.NewReader(d.saved(wire.KindClock))
+	return wire.ReadTime(&r)
 }

@@ -75,23 +75,18 @@ func (n *node) publishStanding() {
 	}
 }
 
-// warm connects to nodes that have joined, so that no event waits for a handshake.
+// warm connects to the working nodes, so that no event waits for a handshake.
 func (n *node) warm(view, last *cluster.View) {
+	if last != nil && slices.Equal(view.Nodes, last.Nodes) {
+		return
+	}
 	var addrs []string
 	for _, peer := range view.Nodes {
-		if peer.Addr == n.cfg.Advertise || !peer.Working() {
-			continue
+		if peer.Working() {
+			addrs = append(addrs, peer.Addr)
 		}
-		if last != nil {
-			if old := last.Node(peer.ID); old.Working() && old.Incarnation == peer.Incarnation {
-				continue
-			}
-		}
-		addrs = append(addrs, peer.Addr)
 	}
-	if len(addrs) > 0 {
-		n.peers.Warm(addrs)
-	}
+	n.peers.Warm(addrs)
 }
 
 // Standing implements api.Backend.

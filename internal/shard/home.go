@@ -16,7 +16,7 @@ const (
 	// stalledAfter is how long it may hold up commits before the control group is told.
 	stalledAfter = 600 * time.Millisecond
 	// reportEvery paces reports that the view does not show yet.
-	reportEvery = 300 * time.Millisecond
+	reportEvery = 150 * time.Millisecond
 
 	// A home with a tail this long takes no commits, so that a start always fits a frame.
 	maxTailEntries = 4096
