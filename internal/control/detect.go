@@ -94,9 +94,11 @@ func (l *leader) tickPeers() {
 	if late > max(2, working/8) {
 		patience = wariness
 	}
+	// A leader that has gone deaf can still propose, and its successor would commit that.
+	hears := l.hasMajority(l.state.Voters, 2*beat)
 	for i := range l.state.Nodes {
 		p := l.peers[l.state.Nodes[i].ID]
-		if p.deadline != 0 && l.now >= p.deadline+patience {
+		if hears && p.deadline != 0 && l.now >= p.deadline+patience {
 			p.silent, p.wellFrom = true, 0
 		}
 		p.stuck = p.stuckAt != 0 && l.now >= p.stuckAt+stalledWait+patience

@@ -330,3 +330,39 @@ func (w *world) finishLeaving() {
 		}
 	}
 }
+
+func TestALaggardAndAnOldDiskDoNotOutvoteTheNewestDisk(t *testing.T) {
+	for seed := range uint64(20) {
+		w := running(t, seed, 3, 16)
+		partner, laggard := w.voters()[1], w.voters()[2]
+		old := partner.disk
+		w.isolate(laggard, true, true)
+		if _, err := w.putRules(w.leader(), "kept"); err != nil {
+			t.Fatal(err)
+		}
+		clear(w.cut)
+		kill(w.nodes...)
+		partner.disk = old
+		w.run(time.Second)
+		start(w.nodes...)
+		if w.settle(); len(laggard.View().Rules) != 1 {
+			t.Fatalf("seed %d: acknowledged rules are lost", seed)
+		}
+	}
+}
+
+// A leader that hears nothing can still send, so what it proposes may be committed by the next.
+func TestADeafLeaderEvictsNoOther(t *testing.T) {
+	for seed := range uint64(40) {
+		w := running(t, seed, 3+int(seed%3), 16)
+		w.run(w.upTo(time.Second))
+		leader := w.leader()
+		w.isolate(leader, false, true)
+		if seed%2 == 0 {
+			leader.Suspect(w.voters()[1].Self())
+		}
+		if w.run(2 * time.Second); w.deaths != 1 {
+			t.Fatalf("seed %d: %d deaths", seed, w.deaths)
+		}
+	}
+}

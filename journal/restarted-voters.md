@@ -1,0 +1,49 @@
+# How a restarted voter gets its vote back
+
+## Problem
+
+Raft assumes that a disk never goes back. The contract lets any one machine return with an old or empty
+disk, and a power cut of all machines must heal by itself. A voter that forgot an entry, together with
+one that never had it, is a majority of three. They would give one epoch number to two sets of members.
+
+## Options (the first two weighed on paper)
+
+1. **A fresh Raft id for each process**, swapped in by a change of voters. Simple while a majority stays
+   up. After a power cut no old id exists, so the group must be founded again, and doing that safely
+   against a voter that was only cut off needs ballots, promises and accepts: a second consensus protocol.
+2. **A new group for each change of voters**, ended by a stop entry. Planned changes and recovery become
+   alike, but recovery still needs that second protocol, and must follow stop entries in uncommitted tails.
+3. **Keep the id, and compare disks before voting.** The restarted voter asks the others for their logs,
+   takes the most up to date, and counts its vote in the highest term as spent. Chosen: a power cut is then
+   an ordinary election, and the whole rule is one function, `consensus.Compare`.
+
+A comparison is *sure* if it holds even with one old disk. It is *likely* if it holds only with none, as
+with two answers out of three. A likely one waits 1.5 s, then jumps the term. The next leader sees the jump
+and moves the index and every epoch far ahead, so even after two faults a lost number does not come again.
+
+Two things follow from the choice. States travel outside Raft, by the path that every node uses, so Raft's
+snapshots are empty and a lagging voter is simply started again from the newer state. And an epoch is the
+index of the change that began it, so unique indexes give unique epochs.
+
+## Evidence
+
+On the seeded network, with machines starting within 300 ms of each other, a power cut of 3, 5 or 8 nodes
+healed in at most 0.83 s, also with one old or empty disk, and in 2.2 s with one of three voters away.
+5,000 random histories (3 to 8 nodes, up to 12% loss) broke no invariant.
+
+Planted bugs were caught: sending before the sync, no jump, and trusting one's own disk. The last was
+caught by only one test at first, and that one was about something else. Random histories rarely have a
+lagging voter and an old disk at the same moment, so that case now has a script.
+
+## What went wrong
+
+The first founder could crash after others had heard the new cluster's id but before any had its state.
+All three then waited for ever for that state, and none would found again. A test that restarts founders
+in that half second found it. A node now forgets an id under which it has seen no commit and got no state.
+
+Cluster time was first saved every 10 s. The whole-system simulator showed deadlines firing late after a
+power cut, since time went back by that much. The caller now passes in a floor from its own log.
+
+## Limit
+
+Two empty disks among three voters need an operator, even if the survivor has everything: nothing can show that it has.
