@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -52,15 +53,15 @@ type coldTables struct {
 
 func openColdTables(dir directory, fresh bool, h *health, log *slog.Logger) (*coldTables, error) {
 	o := &pebble.Options{
-		FS:                 dir.fs,
+		FS:                 manifestFirst{dir.fs},
 		ErrorIfNotExists:   !fresh,
-		FormatMajorVersion: pebble.FormatTableFormatV6,
+		FormatMajorVersion: pebble.FormatFlushableIngestExcises, // the last with row blocks, which are cheaper to write
 		DisableWAL:         true,
 		MemTableSize:       256 << 10, // never written
 		CacheSize:          4 << 20,
 		BytesPerSync:       blockio.TrickleBytes,
 		// Every checkpoint's file spans all keys, so each merge rewrites the level below: merge seldom.
-		L0CompactionThreshold: 16,
+		L0CompactionThreshold: 32,
 		L0StopWritesThreshold: 1000,
 		Logger:                pebbleLogger{log, h},
 		EventListener: &pebble.EventListener{
@@ -76,7 +77,9 @@ func openColdTables(dir directory, fresh bool, h *health, log *slog.Logger) (*co
 	}
 	o.Experimental.FileCacheShards = 1
 	o.Experimental.ReadSamplingMultiplier = -1 // reads cause no merges
-	o.TargetFileSizes[0] = 4 << 20
+	for level := range o.TargetFileSizes {
+		o.TargetFileSizes[level] = 2 << 20 // a lookup that misses the block cache reads a file's whole filter
+	}
 	o.Levels[0] = pebble.LevelOptions{BlockSize: 8 << 10, FilterPolicy: bloom.FilterPolicy(10)}
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	o.EnsureDefaults()
@@ -220,6 +223,20 @@ func (c *coldTables) writeChanges(w *sstable.Writer, snap *snapshot, spills []sp
 		}
 	}
 	return change, nil
+}
+
+// manifestFirst syncs the directory once Pebble has created a manifest. Pebble
+// next creates a file that points to it, which a power cut must not leave alone.
+type manifestFirst struct{ vfs.FS }
+
+func (fs manifestFirst) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := fs.FS.Create(name, category)
+	if err == nil && strings.HasPrefix(fs.PathBase(name), "MANIFEST") {
+		if err := (directory{fs.FS, fs.PathDir(name)}).sync(); err != nil {
+			return nil, errors.Join(err, f.Close())
+		}
+	}
+	return f, err
 }
 
 // pebbleLogger passes Pebble's messages on, and turns its fatal errors into a failed disk.

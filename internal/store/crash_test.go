@@ -31,7 +31,9 @@ func TestPowerLossAtEveryPoint(t *testing.T) {
 		fs     *vfs.MemFS
 		synced int64
 	}
-	w, fs := newWorkload(t, rand.Uint64()), vfs.NewCrashableMem()
+	seed := rand.Uint64()
+	t.Log("seed", seed)
+	w, fs := newWorkload(t, seed), vfs.NewCrashableMem()
 	for range 4 {
 		var mu sync.Mutex
 		var crashes []crash

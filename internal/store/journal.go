@@ -155,8 +155,8 @@ func (s *syncer) run() error {
 	var durable disk.Position
 	for !b.final {
 		<-s.wake
-		if cap(b.data) > 2*maxFrameBytes {
-			b.data = nil
+		if cap(b.data) > max(2*maxFrameBytes, 4*min(len(b.data), 2*maxFrameBytes)) {
+			b.data = nil // it grew for a burst
 		}
 		s.mu.Lock()
 		b, s.pending = s.pending, batch{data: b.data[:0]}

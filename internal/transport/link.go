@@ -50,7 +50,7 @@ func (l *link) send(frame []byte) {
 // abort closes the link, if there is one. cause may be nil.
 func (l *link) abort(cause error) {
 	if l != nil {
-		l.socket.abort(cause)
+		_ = l.socket.abort(cause)
 	}
 }
 

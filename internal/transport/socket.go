@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -75,9 +76,7 @@ func (s *socket) Write(p []byte) (int, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.staged == nil {
-		s.staged = borrow()
-	}
+	s.reserve(len(p))
 	*s.staged = append(*s.staged, p...)
 	return len(p), nil
 }
@@ -88,11 +87,22 @@ func (s *socket) writeBlocking(p []byte) (int, error) {
 	return n, err
 }
 
-// admit reports whether a frame may be written.
+// admit reports whether a frame may be written, and makes room for it.
 func (s *socket) admit(frameBytes int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.cause == nil && s.waiting.admit(frameBytes)
+	if s.cause != nil || !s.waiting.admit(frameBytes) {
+		return false
+	}
+	s.reserve(frameBytes + frameBytes/64) // TLS adds about 1%
+	return true
+}
+
+func (s *socket) reserve(n int) {
+	if s.staged == nil {
+		s.staged = borrow()
+	}
+	*s.staged = slices.Grow(*s.staged, n)
 }
 
 func (s *socket) flush() {
@@ -128,7 +138,7 @@ func (s *socket) take() *[]byte {
 func (s *socket) drain(buf *[]byte, from int) {
 	for ; buf != nil; from = 0 {
 		if _, err := s.writeBlocking((*buf)[from:]); err != nil {
-			s.abort(err)
+			_ = s.abort(err)
 		}
 		giveBack(buf)
 		s.mu.Lock()

@@ -219,7 +219,7 @@ func (t *Transport) admit(conn net.Conn) {
 		t.peer(l.remote.addr).attach(l)
 	default:
 		// The peer knows this node by another name too, and may hold a connection for each.
-		go l.serve()
+		go func() { _ = l.serve() }()
 	}
 }
 

@@ -1,0 +1,58 @@
+package store
+
+import (
+	"math/rand/v2"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestDiskUseLevelsOffWhenKeysAreDeleted(t *testing.T) {
+	const rounds, perRound, valueBytes = 200, 200, 1000
+	fs, noise := vfs.NewMem(), rand.NewChaCha8([32]byte{})
+	s := must(reopen("data", Options{fs: fs, segmentBytes: 256 << 10, CacheBytes: 100 << 10, JournalBytes: 1 << 20}))
+	defer s.Close()
+	key := func(n int) string { return strconv.Itoa(n * 7919 % 1_000_003) }
+	for n := range rounds * perRound {
+		value := make([]byte, valueBytes)
+		_, _ = noise.Read(value)
+		s.Journal(value)
+		s.Put(0, key(n), value)
+		s.Delete(0, key(n-5*perRound))
+		if n%perRound == 0 {
+			s.Checkpoint()
+			s.awaitCheckpoint()
+		}
+	}
+	used := func() (bytes int64) {
+		for _, dir := range []directory{s.dir.sub(journalName), s.dir.sub(tablesName)} {
+			for _, name := range must(fs.List(dir.path)) {
+				if info, err := fs.Stat(dir.file(name)); err == nil {
+					bytes += info.Size()
+				}
+			}
+		}
+		return bytes
+	}
+	for deadline := time.Now().Add(20 * time.Second); used() > rounds*perRound*valueBytes/4; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("%d bytes on disk, for 1 MB of live values", used())
+		}
+	}
+}
+
+func TestCheckpointIsDueByAgeOnlyAfterAChange(t *testing.T) {
+	s := must(reopen("data", Options{fs: vfs.NewMem(), CheckpointAge: time.Millisecond}))
+	defer s.Close()
+	for !s.aged.Load() {
+		time.Sleep(time.Millisecond)
+	}
+	if s.WantsCheckpoint() {
+		t.Fatal("due with no change")
+	}
+	if s.Put(0, "k", []byte("v")); !s.WantsCheckpoint() {
+		t.Fatal("not due after a change")
+	}
+}
