@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -48,6 +47,8 @@ type link struct {
 	watching   bool
 	progressed bool          // since the last tick
 	stalled    time.Duration // counted in ticks, so that a pause of this process blames no node
+	head       uint64        // base at the last tick
+	stuck      time.Duration // how long that item has been the oldest unanswered one
 	returnAt   time.Duration
 	first      *stream.Conn // a stream to the first node, once that is back
 }
@@ -159,7 +160,7 @@ func (l *link) batch(b []byte, unreported bool) []byte {
 	}
 	l.waiting = unreported || !s.backlog.empty()
 	if !l.watching && (l.inFlight > 0 || l.waiting) {
-		l.watching, l.progressed, l.stalled = true, false, 0
+		l.watching, l.progressed, l.stalled, l.stuck = true, false, 0, 0
 		if l.watch == nil {
 			l.watch = time.AfterFunc(tick, l.check)
 		} else {
@@ -211,6 +212,9 @@ func (l *link) check() {
 	if l.stalled += tick; l.progressed {
 		l.stalled, l.progressed = 0, false
 	}
+	if l.stuck += tick; l.head != l.base || l.inFlight == 0 {
+		l.head, l.stuck = l.base, 0
+	}
 	if l.watching = l.inFlight > 0 || l.waiting || !l.later.empty(); !l.watching {
 		return
 	}
@@ -226,18 +230,14 @@ func (l *link) check() {
 
 // hopeless reports whether a new stream would do better. The caller holds mu.
 func (l *link) hopeless(now time.Duration) bool {
-	overdue := func(it *item) bool { return it != nil && now-it.sentAt > answerLimit }
-	if overdue(l.later.head) || slices.ContainsFunc(l.sent, overdue) {
-		return true
-	}
-	if len(l.sender.nodes) == 1 {
-		return false
+	if len(l.sender.nodes) == 1 || l.stuck >= answerLimit {
+		return l.stuck >= answerLimit
 	}
 	patience := l.sender.patience
 	if l.fruitful {
 		patience = minPatience
 	}
-	refusing := l.stalled > 0 && !l.later.empty()
+	refusing := !l.later.empty() && (l.stalled > 0 || now-l.later.head.sentAt > answerLimit)
 	return l.stalled >= patience || refusing
 }
 

@@ -14,7 +14,7 @@ const (
 	// A node gets minPatience to connect or to acknowledge something. Each
 	// fruitless round of the nodes doubles that, so a slow cluster is still used.
 	minPatience = time.Second
-	// answerLimit is the longest that one item stays on a link. Nodes answer within 4 s.
+	// answerLimit is the longest that a link waits for its oldest item. Nodes answer within 4 s of reading one.
 	answerLimit = 5 * time.Second
 
 	minPause, maxPause   = 20 * time.Millisecond, time.Second // between fruitless rounds

@@ -7,7 +7,7 @@ import type { Settings } from "./options.js";
 const TICK_MS = 250;
 /** What a node gets at first to connect or to acknowledge something. */
 export const MIN_PATIENCE_MS = 1000;
-/** The longest that one item stays on a link. Nodes answer within 4 s. */
+/** The longest that a link waits for its oldest item. Nodes answer within 4 s of reading one. */
 export const ANSWER_LIMIT_MS = 5000;
 const BATCH_BYTES = 128 << 10;
 
@@ -24,6 +24,9 @@ export class Link {
   #progressed = false;
   /** Counted in ticks, so that a blocked event loop blames no node. */
   #stalledMs = 0;
+  /** The number of the oldest unanswered item at the last tick, and how long it has been that. */
+  #head: number | undefined;
+  #stuckMs = 0;
 
   constructor(
     private readonly connection: Connection,
@@ -129,6 +132,9 @@ export class Link {
     this.#watch = undefined;
     this.#stalledMs = this.#progressed || !this.#busy ? 0 : this.#stalledMs + TICK_MS;
     this.#progressed = false;
+    const [head] = this.#sent.keys();
+    this.#stuckMs = head !== undefined && head === this.#head ? this.#stuckMs + TICK_MS : 0;
+    this.#head = head;
     this.onTick();
     if (this.#hopeless()) this.end("it has stopped acknowledging events");
     else this.#sendDue();
@@ -136,9 +142,9 @@ export class Link {
 
   /** Whether a new stream would do better. */
   #hopeless(): boolean {
+    if (this.#stuckMs >= ANSWER_LIMIT_MS) return true;
     const limit = performance.now() - ANSWER_LIMIT_MS;
-    if ([...this.#sent.values(), ...this.#later].some((item) => item.sentAt! < limit)) return true;
-    const refusing = this.#stalledMs > 0 && this.#later.length > 0;
+    const refusing = this.#later.some((item) => this.#stalledMs > 0 || item.sentAt! < limit);
     const silent = this.#stalledMs >= (this.fruitful ? MIN_PATIENCE_MS : this.patienceMs);
     return this.settings.nodes.length > 1 && (refusing || silent);
   }
