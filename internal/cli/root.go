@@ -29,6 +29,9 @@ type root struct {
 	Load     LoadCmd     `cmd:"" help:"Run the Kestrel Parcel workload, and check and time every verdict."`
 	Recover  RecoverCmd  `cmd:"" help:"Go on without machines that are gone for good."`
 
+	Demo  DemoCmd  `cmd:"" help:"Start a cluster, run a workload, kill a node, and audit the verdicts."`
+	Audit AuditCmd `cmd:"" help:"Check a cluster's promises from outside."`
+
 	Completion CompletionCmd `cmd:"" help:"Print a shell's completion script."`
 	Version    VersionCmd    `cmd:"" help:"Print the version."`
 }

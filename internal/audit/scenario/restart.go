@@ -1,0 +1,95 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"os"
+	"time"
+
+	"rove.example/rove/internal/audit"
+	"rove.example/rove/internal/local"
+)
+
+const oneCluster audit.Promise = "There is only ever one cluster"
+
+func (s *stage) rest() { s.sleep(pick(s, 300*time.Millisecond, 2*time.Second)) }
+
+// restoreOldDisk copies a node's disk, lets the node work on, and then puts the copy back.
+func (s *stage) restoreOldDisk(n *local.Node) {
+	backup := n.LogFile + ".backup"
+	kill.start(s, n)
+	s.must("copying the disk", os.CopyFS(backup, os.DirFS(n.Dir)))
+	kill.end(s, n)
+	s.awaitHealth()
+	s.rest()
+	s.Say("%s comes back with an old disk.", n.Name)
+	n.Kill()
+	s.must("restoring the disk", errors.Join(os.RemoveAll(n.Dir), os.CopyFS(n.Dir, os.DirFS(backup)), os.RemoveAll(backup)))
+	if volume := s.volumes[n.Name]; volume != nil {
+		// Mounting afresh syncs the copy, which has to outlast a power cut as a real restore would.
+		s.must("syncing the disk", volume.PowerOn())
+	}
+	s.start(n)
+	s.awaitHealth()
+}
+
+func (s *stage) wipe(n *local.Node) {
+	s.start(s.destroy(n.Name)...)
+	s.awaitHealth()
+}
+
+func (s *stage) stop(n *local.Node) {
+	s.Say("%s gets SIGTERM.", n.Name)
+	s.patiently("stopping "+n.Name, n.Stop)
+}
+
+func (s *stage) restartGently(n *local.Node) {
+	s.stop(n)
+	s.start(n)
+	s.awaitHealth()
+}
+
+// oldDisks kills another node after each restore, so that the caught-up copy has to serve.
+func oldDisks(s *stage) {
+	for _, choose := range []func() *local.Node{s.leader, func() *local.Node { return s.anyNode(s.leader()) }} {
+		restored := choose()
+		s.restoreOldDisk(restored)
+		s.wipe(s.anyNode(restored))
+	}
+}
+
+func emptyDisks(s *stage) {
+	id := s.state().ID
+	for _, n := range s.nodes() {
+		s.wipe(n)
+		if state, err := n.Client().Cluster(s.ctx); s.must("asking "+n.Name, err) {
+			s.Assert(oneCluster, state.ID == id, "%s came back in cluster %s, not %s", n.Name, state.ID, id)
+		}
+		s.rest()
+	}
+}
+
+func rollingRestart(s *stage) {
+	for _, n := range s.nodes() {
+		s.restartGently(n)
+		s.rest()
+	}
+}
+
+// replaceQuarter retires the leader gently, and loses one more node without warning.
+func replaceQuarter(s *stage) {
+	for _, gently := range []bool{true, false} {
+		s.patiently("adding a node", func(ctx context.Context) error {
+			_, err := s.running.Add(ctx)
+			return err
+		})
+		if gently {
+			s.stop(s.leader())
+		} else {
+			s.destroy(s.anyNode().Name)
+		}
+		s.must("changing the list of nodes", s.Use(urlsOf(s.nodes())))
+		s.awaitHealth()
+		s.rest()
+	}
+}
