@@ -147,6 +147,9 @@ func (m *Monitor) prepare(plan *rules.Plan, wanted rules.Truth) bool {
 		if i > 0 && level.Twins > 0 && domain.count() <= level.Twins {
 			return false
 		}
+		if i > 0 && s.fixed == 0 {
+			s.domain(0).dropUpToFirst(domain) // level 0 takes the newest event
+		}
 	}
 	return true
 }

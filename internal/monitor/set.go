@@ -98,6 +98,15 @@ func (s set) before(f int) int {
 
 func (s set) last() int { return s.before(len(s) << 6) }
 
+// dropUpToFirst removes the members that are not above the least member of t.
+func (s set) dropUpToFirst(t set) {
+	for i := range min(len(s), len(t)) {
+		if s[i] &^= t[i] ^ (t[i] - 1); t[i] != 0 {
+			return
+		}
+	}
+}
+
 func (s set) count() (n int) {
 	for _, w := range s {
 		n += bits.OnesCount64(w)
