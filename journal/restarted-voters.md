@@ -28,7 +28,8 @@ index of the change that began it, so unique indexes give unique epochs.
 ## Evidence
 
 On the seeded network, with machines starting within 300 ms of each other, a power cut of 3, 5 or 8 nodes
-healed in at most 0.83 s, also with one old or empty disk, and in 2.2 s with one of three voters away.
+healed in at most 0.6 s, also with one old or empty disk. With one machine away it took 2.5 s among five voters
+and 3.8 s among three: a leader that has just started gives the others 2 s to start too, before it moves their shards.
 5,000 random histories (3 to 8 nodes, up to 12% loss) broke no invariant.
 
 Planted bugs were caught: sending before the sync, no jump, and trusting one's own disk. The last was
@@ -40,6 +41,9 @@ lagging voter and an old disk at the same moment, so that case now has a script.
 The first founder could crash after others had heard the new cluster's id but before any had its state.
 All three then waited for ever for that state, and none would found again. A test that restarts founders
 in that half second found it. A node now forgets an id under which it has seen no commit and got no state.
+
+A voter that came back during an election raised the term and so deposed the winner. The others stayed loyal
+to it until their timeout, which cost 0.85 s in a simulator trace. A deposed leader now tells them.
 
 Cluster time was first saved every 10 s. The whole-system simulator showed deadlines firing late after a
 power cut, since time went back by that much. The caller now passes in a floor from its own log.

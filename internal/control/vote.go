@@ -133,6 +133,8 @@ func (c *Control) settleVoter() {
 	switch leads := v.group != nil && v.group.Leads(); {
 	case leads && (c.leader == nil || c.leader.term != v.group.Term()):
 		c.becomeLeader()
+	case !leads && c.leader != nil && !c.leaving:
+		c.abdicate() // a higher term ended it, perhaps a restarted voter's, and no election need be under way
 	case !leads:
 		c.leader = nil
 	}
@@ -208,11 +210,16 @@ func (c *Control) onRaft(m *message) error {
 	return err
 }
 
-// stepDown gives up leadership, and tells the voters not to wait for the timeout.
 func (c *Control) stepDown(cause string) {
 	c.log.Warn("giving up the leadership of the control group", "cause", cause)
-	c.send(codec.Uint(c.begin(kindAbdicate), c.leader.term), c.voterAddrs()...)
+	c.abdicate()
 	c.restartVoter()
+}
+
+// abdicate ends this node's leadership, and tells the voters not to wait for the timeout.
+func (c *Control) abdicate() {
+	c.send(codec.Uint(c.begin(kindAbdicate), c.leader.term), c.voterAddrs()...)
+	c.leader = nil
 	c.loseLeader()
 }
 
