@@ -69,11 +69,22 @@ func (c *Client) emit(past causal.Clock, eventType string, attrs []Attr) Receipt
 	it := c.itemFor(&e, past.Latest)
 	hash := hashKey(e.Entity, e.Key)
 
-	c.mu.Lock()
+	c.lockSoon()
 	it.key = c.keys.hold(hash)
 	var room [4]ID
 	e.After = c.stamp(&e, it.key, past, room[:0])
 	return c.submit(&e, it)
+}
+
+// lockSoon takes mu, and spins for a few microseconds before it sleeps. A plain
+// Lock does not spin while other goroutines are runnable, and then waits behind them all.
+func (c *Client) lockSoon() {
+	for range 5000 {
+		if c.mu.TryLock() {
+			return
+		}
+	}
+	c.mu.Lock()
 }
 
 // itemFor returns an item that very likely has room for e once it is stamped, so
@@ -83,9 +94,7 @@ func (c *Client) itemFor(e *event.Event, after []ID) *item {
 	for _, id := range after {
 		size += len(id.Source) + 4
 	}
-	it := newItem(size)
-	it.born = c.now()
-	return it
+	return newItem(size)
 }
 
 // stamp gives e its place in the key's order, and appends its After list to after. The caller holds mu.

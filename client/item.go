@@ -12,10 +12,10 @@ import (
 // item is one thing to send until it is answered.
 type item struct {
 	next   *item
-	data   []byte    // an encoded event or notice, or a report's whole frame
-	key    *keyState // held in the table until the item is finished; nil for joins and reports
-	order  uint64    // the count of events emitted, up to this one
-	born   time.Duration
+	data   []byte        // an encoded event or notice, or a report's whole frame
+	key    *keyState     // held in the table until the item is finished; nil for joins and reports
+	order  uint64        // the count of events emitted, up to this one
+	born   time.Duration // when the sender first looked at it, or 0
 	sentAt time.Duration // when it was first sent on the current link, or 0
 	kind   itemKind
 }

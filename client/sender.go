@@ -125,6 +125,9 @@ func (s *sender) collect() (unreported bool) {
 
 // expire drops the item if it is an event that is too old to send.
 func (s *sender) expire(it *item, now time.Duration) bool {
+	if it.born == 0 {
+		it.born = now
+	}
 	if it.kind != itemEvent || now-it.born <= s.options.GiveUp {
 		return false
 	}
