@@ -44,6 +44,7 @@ type collector struct {
 	answered int      // how many of rounds are acknowledged
 	stored   []uint64 // the latest round that each node has synced
 	copies   []copied // as a backup or witness: rounds that wait for the disk
+	followed []uint64 // how many rounds each home has sent
 }
 
 type ticket struct {
@@ -69,7 +70,7 @@ type copied struct {
 func newCollector(self, nodes int, copyEvents bool, set *rules.Set, d disk.Disk, publish func([]byte)) *collector {
 	return &collector{
 		self: self, out: make([][]byte, nodes), publish: publish, disk: d, keeper: keeper{rules: set, disk: d, copyEvents: copyEvents},
-		sinks: map[request.Sink]struct{}{}, open: round{number: 1}, stored: make([]uint64, nodes),
+		sinks: map[request.Sink]struct{}{}, open: round{number: 1}, stored: make([]uint64, nodes), followed: make([]uint64, nodes),
 	}
 }
 
@@ -110,6 +111,9 @@ func (c *collector) receive(frame []byte) (err error) {
 			err = c.keeper.take(&r)
 		case msgRound:
 			number, changes, verdicts := r.Uint(), r.Bytes(), r.Bytes()
+			if c.followed[from]++; c.self == (from+1)%len(c.out) && number != c.followed[from] {
+				return fmt.Errorf("round %d came in place of %d, and a collector can't recover", number, c.followed[from])
+			}
 			c.copies = append(c.copies, copied{from, number, c.disk.Journal(changes, verdicts)})
 			c.keeper.keepVerdicts(from, number, verdicts)
 			err = c.keeper.apply(changes)

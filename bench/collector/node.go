@@ -87,16 +87,27 @@ func (c *nodeCmd) Run(ctx context.Context) error {
 		return err
 	}
 	n.collector = newCollector(self, len(c.Seeds), c.Mode == "copy-events", set, n.store, n.publish)
-
-	server := &http.Server{Addr: c.HTTP, Handler: api.New(&n.backend, api.Options{Trace: trace, Log: log}), ReadHeaderTimeout: time.Minute}
-	go func() { fail(server.ListenAndServe()) }()
 	go func() { fail(n.loop(c.Seeds)) }()
 	go func() {
 		_, err := io.Copy(io.Discard, os.Stdin)
 		fail(err)
 	}()
+	n.connect(ctx, self, c.Seeds)
+
+	server := &http.Server{Addr: c.HTTP, Handler: api.New(&n.backend, api.Options{Trace: trace, Log: log}), ReadHeaderTimeout: time.Minute}
+	go func() { fail(server.ListenAndServe()) }()
 	<-ctx.Done()
 	return context.Cause(ctx)
+}
+
+// connect waits for a connection to every peer, dialled from one end only. When
+// both ends dial at once frames can pass each other, and a collector needs their order.
+func (n *node) connect(ctx context.Context, self int, addrs []string) {
+	for ; n.peers.Stats().Connections < len(addrs)-1 && ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		for _, addr := range addrs[self+1:] {
+			n.peers.Send(addr, []byte{byte(self)})
+		}
+	}
 }
 
 func (n *node) signal() {
