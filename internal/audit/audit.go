@@ -131,7 +131,8 @@ func (a *Audit) prepare(rules []byte) (err error) {
 func newWorkload(c Config, prefix string) (*kestrel.Workload, error) {
 	k := kestrel.Default()
 	k.Seed, k.Prefix, k.Rate, k.Live, k.Machines, k.Burst = c.Seed, prefix, c.Rate, c.Live, len(c.Cluster.URLs), c.Burst
-	k.Violations, k.Late = 0.05, 0.05 // more than in life, since these are the hard cases
+	k.Violations, k.Late = 0.05, 0.05                                                          // more than in life, since these are the hard cases
+	k.Shared = kestrel.Shared{Writers: min(k.Machines, 50), Rate: min(max(1, k.Rate/20), 300)} // nodes race for this key
 	w, err := kestrel.New(k)
 	if err != nil || k.Burst.For == 0 {
 		return w, err

@@ -95,7 +95,7 @@ func (a *Audit) recordAcks() {
 		h := a.History(ack.key)
 		h.change(func() {
 			if i := slices.IndexFunc(h.sends, func(s send) bool { return s.event.ID == ack.id }); i >= 0 {
-				h.ack(i, ack.at)
+				h.ack(h.sent-len(h.sends)+i, ack.at)
 			} else {
 				a.Assert(Counted, false, "%s: %v was acknowledged twice, or never emitted", h.Key, ack.id)
 			}

@@ -51,7 +51,7 @@ func (a *Audit) generate(ctx context.Context, slice kestrel.Slice) {
 func (a *Audit) beginJourney(p *kestrel.Parcel) *journey {
 	j := &journey{number: p.Number, history: a.History(p.Key)}
 	// A stride that shares no factor with 100 spreads the library's parcels evenly.
-	if float64(p.Number*37%100) < 100*a.config.LibraryShare {
+	if float64(max(p.Number, -p.Number)*63%100) < 100*a.config.LibraryShare {
 		j.emitted, j.latest = make([]emission, len(p.Steps)), map[*emitter]event.ID{}
 	}
 	return j

@@ -144,7 +144,7 @@ func (h *History) Ack(index int, at time.Duration) {
 }
 
 func (h *History) ack(index int, at time.Duration) {
-	if h.truth != nil || h.sends[index].ackAt != never {
+	if index -= h.sent - len(h.sends); index < 0 || h.sends[index].ackAt != never {
 		return
 	}
 	h.sends[index].ackAt = at
@@ -161,7 +161,8 @@ func (h *History) Conflict() { h.change(func() { h.conflicted = true }) }
 // Spare notes that the key keeps a holder, so that no Tolerance for lost state applies to it.
 func (h *History) Spare() { h.change(func() { h.spared = true }) }
 
-// Finish notes that the key gets no more events, so that they can be forgotten once acknowledged.
+// Finish notes that the key gets no more events that a rule reads, so that
+// those so far can be forgotten once they are acknowledged.
 func (h *History) Finish() {
 	h.change(func() {
 		if h.finished = true; h.acked == h.sent {

@@ -32,6 +32,7 @@ type AuditCmd struct {
 	Patience       time.Duration `group:"On a running cluster" default:"1m" help:"How long the cluster gets to recover after the load has stopped."`
 
 	Scenario []string `group:"On a cluster of its own" placeholder:"NAME" help:"Scenarios to play, or all, or list."`
+	Nodes    int      `group:"On a cluster of its own" help:"How many nodes, where a scenario does not need a certain number (default 5)."`
 	Short    bool     `group:"On a cluster of its own" help:"Play the short forms, and judge no figures."`
 	Dir      string   `group:"On a cluster of its own" type:"existingdir" help:"Where the nodes' data and logs go. They are kept if a scenario fails."`
 	Connection
@@ -126,7 +127,7 @@ func (c *AuditCmd) playScenarios(ctx context.Context, out *Output) error {
 	var failed, skipped []string
 	for _, s := range scenarios {
 		out.Notef("\n%s: %s", s.Name, s.About)
-		options := scenario.Options{Dir: c.Dir, Seed: c.Seed, Short: c.Short, Rate: c.Rate, Duration: c.Duration}
+		options := scenario.Options{Dir: c.Dir, Seed: c.Seed, Short: c.Short, Rate: c.Rate, Duration: c.Duration, Nodes: c.Nodes}
 		good, err := play(ctx, out, s, options, func(r *audit.Report) bool { return r.Held() && (c.Short || r.InTime()) })
 		switch {
 		case errors.Is(err, fault.ErrUnsupported) && len(scenarios) > 1:

@@ -95,6 +95,7 @@ func (b breakage) strike(s *stage, victim *local.Node, role string) {
 	during := c.nextRound()
 	b.end(s, victim)
 	s.awaitHealth()
+	s.rest()
 	after := c.nextRound()
 	c.stop()
 	s.measure(

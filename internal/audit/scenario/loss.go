@@ -72,9 +72,8 @@ func (s *stage) destroy(names ...string) []*local.Node {
 		nodes = append(nodes, s.node(name))
 	}
 	s.Say("Destroying %v.", names)
-	s.freeze(nodes...)
+	s.killTogether(nodes...)
 	for _, n := range nodes {
-		n.Kill()
 		s.must("wiping "+n.Name, os.RemoveAll(n.Dir))
 	}
 	return nodes

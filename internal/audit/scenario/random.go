@@ -10,7 +10,7 @@ import (
 
 func prepareRandom(s *stage) { s.wantsNetwork, s.wantsVolumes, s.makesDo = true, true, true }
 
-// randomMix never destroys a disk while another fault lasts, so nothing may be lost.
+// randomMix harms one disk at a time, and waits for health in between, so nothing may be lost.
 func randomMix(s *stage) {
 	kinds := []breakage{kill, pause}
 	if s.network != nil {
@@ -21,7 +21,7 @@ func randomMix(s *stage) {
 	}
 	end := time.Now().Add(cmp.Or(s.Duration, pick(s, 8*time.Second, time.Minute)))
 	for time.Now().Before(end) && s.ctx.Err() == nil {
-		switch victim := s.anyNode(); s.random.IntN(12) {
+		switch victim := s.anyNode(); s.random.IntN(14) {
 		case 0:
 			s.wipe(victim)
 		case 1:
@@ -34,6 +34,10 @@ func randomMix(s *stage) {
 			s.overlap(kinds, victim, s.anyNode(victim))
 		case 8:
 			s.overlap(kinds, s.nodes()...)
+		case 9:
+			s.wipe(victim, s.others(victim)...)
+		case 10:
+			s.restoreOldDisk(victim, s.others(victim)...)
 		default:
 			s.overlap(kinds, victim)
 		}

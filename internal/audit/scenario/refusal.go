@@ -88,22 +88,24 @@ func strangers(s *stage) {
 	s.Say("%s comes back with the wrong key.", n.Name)
 	n.Kill()
 	n.Env = []string{"ROVE_CLUSTER_KEY=the key of some other cluster"}
-	rejected("key")
+	rejected("cluster key")
 	n.Env = nil
 
 	s.Say("%s comes back with a disk from another cluster.", n.Name)
-	foreign, err := local.Start(s.ctx, local.Options{Binary: s.Binary, Dir: filepath.Join(s.Dir, "foreign"), ClusterKey: s.cluster.ClusterKey})
+	foreign, err := local.Start(s.ctx, local.Options{Binary: s.Binary, Dir: filepath.Join(s.Dir, "foreign"), Nodes: s.cluster.Nodes, ClusterKey: s.cluster.ClusterKey})
 	if !s.must("starting another cluster", err) {
 		return
 	}
 	defer foreign.Close() // until then its ports stay reserved, so the stranger can reach nothing else
+	twinState, err := foreign.Nodes[0].Client().Cluster(s.ctx)
+	s.must("asking the other cluster", err)
 	own := n.Dir
 	for _, twin := range foreign.Nodes {
 		if twin.Kill(); twin.Name == n.Name {
 			n.Dir = twin.Dir
 		}
 	}
-	rejected("another cluster")
+	rejected("cluster " + twinState.ID)
 	n.Dir = own
 	s.start(n)
 	s.awaitHealth()

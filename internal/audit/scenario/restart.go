@@ -15,7 +15,8 @@ const oneCluster audit.Promise = "There is only ever one cluster"
 func (s *stage) rest() { s.sleep(pick(s, 300*time.Millisecond, 2*time.Second)) }
 
 // restoreOldDisk copies a node's disk, lets the node work on, and then puts the copy back.
-func (s *stage) restoreOldDisk(n *local.Node) {
+// The bystanders are killed with it, and keep their disks.
+func (s *stage) restoreOldDisk(n *local.Node, bystanders ...*local.Node) {
 	backup := n.LogFile + ".backup"
 	kill.start(s, n)
 	s.must("copying the disk", os.CopyFS(backup, os.DirFS(n.Dir)))
@@ -23,18 +24,29 @@ func (s *stage) restoreOldDisk(n *local.Node) {
 	s.awaitHealth()
 	s.rest()
 	s.Say("%s comes back with an old disk.", n.Name)
-	n.Kill()
+	all := append(bystanders, n)
+	s.killTogether(all...)
 	s.must("restoring the disk", errors.Join(os.RemoveAll(n.Dir), os.CopyFS(n.Dir, os.DirFS(backup)), os.RemoveAll(backup)))
 	if volume := s.volumes[n.Name]; volume != nil {
 		// Mounting afresh syncs the copy, which has to outlast a power cut as a real restore would.
 		s.must("syncing the disk", volume.PowerOn())
 	}
-	s.start(n)
+	s.start(all...)
 	s.awaitHealth()
 }
 
-func (s *stage) wipe(n *local.Node) {
-	s.start(s.destroy(n.Name)...)
+func (s *stage) killTogether(nodes ...*local.Node) {
+	s.freeze(nodes...)
+	for _, n := range nodes {
+		n.Kill()
+	}
+}
+
+// wipe restarts a node on an empty disk. The bystanders are killed with it, and keep their disks.
+func (s *stage) wipe(n *local.Node, bystanders ...*local.Node) {
+	s.freeze(append(bystanders, n)...)
+	s.killTogether(bystanders...)
+	s.start(append(s.destroy(n.Name), bystanders...)...)
 	s.awaitHealth()
 }
 
@@ -56,6 +68,20 @@ func oldDisks(s *stage) {
 		s.restoreOldDisk(restored)
 		s.wipe(s.anyNode(restored))
 	}
+}
+
+func killAllStale(s *stage) {
+	leader := s.leader()
+	s.restoreOldDisk(leader, s.others(leader)...)
+	s.rest()
+	wiped := s.anyNode()
+	s.wipe(wiped, s.others(wiped)...)
+}
+
+func threeNodes(s *stage) {
+	kill.strike(s, s.leader(), "killed leader")
+	pause.strike(s, s.anyNode(s.leader()), "frozen follower")
+	s.wipe(s.anyNode())
 }
 
 func emptyDisks(s *stage) {

@@ -22,6 +22,8 @@ type Options struct {
 	// Rate and Duration, if set, replace the scenario's load and the length of one that has no natural end.
 	Rate     float64
 	Duration time.Duration
+	// Nodes, if set, replaces the five that most scenarios have.
+	Nodes int
 	// Say hears what is happening.
 	Say func(format string, args ...any)
 }
@@ -52,6 +54,8 @@ func All() []Scenario {
 		{"overflow-filter", "Clients drop more events than they can list.", prepareFilter, overflowUnder(pause)},
 		{"kill-all", "All nodes are killed at once.", nil, kill.strikeAll},
 		{"power-loss-all", "All nodes lose power, and their unsynced writes, at once.", withVolumes, powerLoss.strikeAll},
+		{"kill-all-stale", "All nodes are killed at once, and one comes back with an old or empty disk.", nil, killAllStale},
+		{"three-nodes", "A cluster of three carries on with one node down.", func(s *stage) { s.cluster.Nodes = 3 }, threeNodes},
 		{"old-disk", "The leader, and then another node, comes back with an old disk.", nil, oldDisks},
 		{"empty-disks", "Every founder in turn comes back with an empty disk.", nil, emptyDisks},
 		{"rolling-restart", "Every node in turn is stopped and started.", nil, rollingRestart},

@@ -57,7 +57,7 @@ func newStage(ctx context.Context, o Options) *stage {
 		s.Say = func(string, ...any) {}
 	}
 	s.ctx, s.abandon = context.WithCancel(ctx)
-	s.cluster = local.Options{Binary: o.Binary, Dir: o.Dir, Nodes: 5, Prepare: s.equip}
+	s.cluster = local.Options{Binary: o.Binary, Dir: o.Dir, Nodes: cmp.Or(o.Nodes, 5), Prepare: s.equip}
 	rate := cmp.Or(o.Rate, pick(s, 600.0, 10_000.0))
 	s.config = audit.Config{
 		Seed: o.Seed, Rate: rate, Live: max(1, int(rate/pick(s, 6.0, 2.0))), LibraryShare: 0.5,
@@ -135,7 +135,7 @@ func (s *stage) close() {
 	s.abandon()
 	s.background.Wait()
 	if s.Audit != nil {
-		s.Audit.Close()
+		s.Close()
 	}
 	var err error
 	for _, volume := range s.volumes {
