@@ -24,6 +24,18 @@ func beforeWrites(fs vfs.FS, hook func() error) vfs.FS {
 	}))
 }
 
+// linkAlone keeps Link from running beside CrashClone, with which it can deadlock.
+type linkAlone struct {
+	vfs.FS
+	cloning *sync.Mutex
+}
+
+func (fs linkAlone) Link(from, to string) error {
+	fs.cloning.Lock()
+	defer fs.cloning.Unlock()
+	return fs.FS.Link(from, to)
+}
+
 // Each round cuts the power before every write and sync, from the store's
 // creation or recovery on, and checks each disk so left. The next round goes on from one of them.
 func TestPowerLossAtEveryPoint(t *testing.T) {
@@ -38,7 +50,7 @@ func TestPowerLossAtEveryPoint(t *testing.T) {
 		var mu sync.Mutex
 		var crashes []crash
 		luck := rand.New(rand.NewPCG(w.rand.Uint64(), 0))
-		w.open("a/data", tiny(beforeWrites(fs, func() error {
+		w.open("a/data", tiny(beforeWrites(linkAlone{fs, &mu}, func() error {
 			mu.Lock()
 			defer mu.Unlock()
 			synced := w.synced.Load()
@@ -122,5 +134,26 @@ func TestLargeRecordSpansSegments(t *testing.T) {
 		if err := s.Close(); err != nil || s.Backlog() != 0 {
 			t.Fatalf("Close: %v, with a backlog of %d", err, s.Backlog())
 		}
+	}
+}
+
+func TestRecordCutShortByACrashIsDroppedForGood(t *testing.T) {
+	w, fs := newWorkload(t, 0), vfs.NewCrashableMem()
+	w.open("data", tiny(fs))
+	w.store.Journal(change{serial: 1, value: make([]byte, 100_000)}.encode())
+	w.history = make([]change, 1)
+	w.close()
+	for number := int64(1); number <= w.store.journal.segments.last; number++ { // as if only its first frame had landed
+		f := must(openBlockFile(w.store.dir.sub(journalName), segmentName(number)))
+		if err := errors.Join(f.WriteBlocks(make([]byte, w.store.opts.segmentBytes), 0), f.Close()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	w.synced.Store(0)
+	for range 2 {
+		w.open("data", tiny(fs))
+		w.history = append(w.history, change{serial: len(w.history) + 1, key: "k", value: []byte("after")})
+		w.store.Journal(w.history[len(w.history)-1].encode())
+		w.close()
 	}
 }
