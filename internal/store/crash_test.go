@@ -53,6 +53,9 @@ func TestPowerLossAtEveryPoint(t *testing.T) {
 		w.open("a/data", tiny(beforeWrites(linkAlone{fs, &mu}, func() error {
 			mu.Lock()
 			defer mu.Unlock()
+			if luck.IntN(thinning) > 0 && len(crashes) > 1 {
+				return nil
+			}
 			synced := w.synced.Load()
 			crashes = append(crashes, crash{fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: luck.IntN(3) * 50, RNG: luck}), synced})
 			return nil
@@ -75,7 +78,7 @@ func TestPowerLossAtEveryPoint(t *testing.T) {
 }
 
 func TestFullDiskFailsOnceAndLosesNothingSynced(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range uint64(40 / thinning) {
 		w, fs := newWorkload(t, seed), vfs.NewCrashableMem()
 		var left, failures atomic.Int64
 		left.Store(1 << 30)

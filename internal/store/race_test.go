@@ -1,0 +1,6 @@
+//go:build race
+
+package store
+
+// thinning makes the crash tests try fewer cases, since the race detector slows the memory file system a lot.
+const thinning = 20
