@@ -39,7 +39,7 @@ func (h *home) serve(from cluster.NodeID, kind wire.Kind, r *codec.Reader) {
 	case wire.KindLookup:
 		var m wire.Lookup
 		if m.Read(r); r.Err() == nil {
-			h.current(m.Key, false)
+			h.resolveDoubt(m.Key)
 			h.afterBarrier(waiter{kind: kind, node: from, id: m.ID, key: own(m.Key)})
 		}
 	case wire.KindFence:
@@ -57,7 +57,7 @@ func (h *home) serve(from cluster.NodeID, kind wire.Kind, r *codec.Reader) {
 
 // commit is the one point of agreement: it accepts a host's new state only on top of the latest version.
 func (h *home) commit(host cluster.NodeID, c *wire.Commit) {
-	old, ok := h.current(c.Key, true)
+	old, ok := h.current(c.Key)
 	if !ok {
 		return
 	}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"rove.example/rove/internal/cluster"
@@ -60,7 +61,7 @@ func (c *comparison) tick() {
 		return
 	case placement.Mode == cluster.Force:
 		report.Node, report.Has = best, cmp.Or(c.positions[best].Has, cluster.States)
-	case complete && c.enoughAnswers(placement, waited):
+	case complete && c.enoughAnswers(placement, best, waited):
 		report.Node, report.Has = best, c.positions[best].Has
 	case placement.Lost || waited < waitForAll:
 		return
@@ -80,7 +81,7 @@ func (c *comparison) newest() (best cluster.NodeID, complete bool) {
 		committed = max(committed, p.Applied)
 		if cmp.Or(
 			cmp.Compare(min(p.Has, cluster.Keys), min(b.Has, cluster.Keys)),
-			cmp.Compare(p.LogEpoch, b.LogEpoch), cmp.Compare(p.End, b.End), cmp.Compare(p.Has, b.Has),
+			compareLogs(p, b), cmp.Compare(p.Has, b.Has),
 		) > 0 {
 			best = node
 		}
@@ -88,9 +89,9 @@ func (c *comparison) newest() (best cluster.NodeID, complete bool) {
 	return best, c.positions[best].Has >= cluster.Keys && c.positions[best].End >= committed
 }
 
-// enoughAnswers reports whether the members that had everything have answered, or in time two of them with data.
-func (c *comparison) enoughAnswers(placement *cluster.Shard, waited time.Duration) bool {
-	silent, withData := 0, 0
+// enoughAnswers reports whether a disk that has every commit must be among those that answered, given that at most one is old or empty.
+func (c *comparison) enoughAnswers(placement *cluster.Shard, best cluster.NodeID, waited time.Duration) bool {
+	silent, withData, empty := 0, 0, 0
 	for _, m := range placement.Members {
 		switch p, answered := c.positions[m.Node]; {
 		case m.Has < cluster.Keys:
@@ -98,7 +99,18 @@ func (c *comparison) enoughAnswers(placement *cluster.Shard, waited time.Duratio
 			silent++
 		case p.Has >= cluster.Keys:
 			withData++
+		default:
+			empty++
 		}
 	}
-	return silent == 0 && withData > 0 || withData >= 2 && waited >= waitForAll
+	if silent == 0 && withData == 0 {
+		// The last member that had everything is empty. A former one will do if no log anywhere is newer.
+		ahead := func(node cluster.NodeID) bool { return compareLogs(c.positions[node], c.positions[best]) > 0 }
+		return empty == 1 && len(c.positions) == len(c.nodes) && !slices.ContainsFunc(c.nodes, ahead)
+	}
+	return silent == 0 || withData >= 2 && waited >= waitForAll
+}
+
+func compareLogs(a, b wire.Position) int {
+	return cmp.Or(cmp.Compare(a.LogEpoch, b.LogEpoch), cmp.Compare(a.End, b.End))
 }

@@ -31,9 +31,7 @@ func (s *Set) obey(st *seat, home cluster.NodeID, kind wire.Kind, r *codec.Reade
 		case errors.Is(err, replica.ErrAhead):
 			s.env.Log.Error("refusing a home that lacks committed data", "shard", st.Shard, "epoch", st.Epoch, "home", home)
 		case kind == wire.KindCopy && st.replica.LogEpoch == st.Epoch:
-			// Say where the copy stands, behind an empty record that carries the answer through a sync.
-			empty := wire.Append{Prev: st.replica.Applied, Commit: st.replica.Applied}
-			s.store(st, home, kind, empty.Append(out.Scratch(), st.Route))
+			s.store(st, home, kind, s.commitRecord(st)) // say where the copy stands
 		}
 	case wire.KindProbe:
 		position := st.replica.Position()
@@ -45,6 +43,12 @@ func (s *Set) obey(st *seat, home cluster.NodeID, kind wire.Kind, r *codec.Reade
 			out.Send(home, m.Append(out.Scratch(), st.Route, wire.KindStates))
 		}
 	}
+}
+
+// commitRecord is a journal record that says only how far the log is committed.
+func (s *Set) commitRecord(st *seat) []byte {
+	m := wire.Append{Prev: st.replica.Applied, Commit: st.replica.Applied}
+	return m.Append(s.env.Out.Scratch(), st.Route)
 }
 
 // store journals a message that the replica has taken, and answers it after the sync.

@@ -81,11 +81,7 @@ func (h *home) read(from cluster.NodeID, m *wire.Read) {
 // describe says what is committed about a monitor. It fails while the rules are still on their way.
 func (h *home) describe(key string) (found wire.Found, ok bool) {
 	rec := h.replica.Committed(key)
-	doubted := h.dropped(key) || rec.Version != 0 && len(rec.State) == 0
 	if rec.Version == 0 {
-		if doubted {
-			found.Status = request.Inconclusive
-		}
 		return found, true
 	}
 	if !h.load(key, &rec) {
@@ -94,7 +90,7 @@ func (h *home) describe(key string) (found wire.Found, ok bool) {
 	summary := h.set.monitor.Summary()
 	found = wire.Found{Host: rec.Host, Hops: rec.Hops, Rules: rec.Rules, Events: summary.Events, WaitingFor: h.set.monitor.Needs()}
 	switch {
-	case doubted || rec.Flags&wire.Marked != 0:
+	case len(rec.State) == 0 || h.forgetful(&rec) || rec.Flags&wire.Marked != 0:
 		found.Status = request.Inconclusive
 	case summary.Waiting:
 		found.Status = request.Pending

@@ -130,6 +130,10 @@ func (s *Set) ViewChanged() {
 
 func (s *Set) beginEpoch(st *seat, placement *cluster.Shard) {
 	lastHome, lastRepair := st.home, st.repair
+	if lastHome != nil {
+		// A home commits without a record. What follows must find the same index committed in a replay.
+		s.disk.Journal(s.commitRecord(st))
+	}
 	st.Epoch, st.home, st.repair, st.compare = placement.Epoch, nil, nil, nil
 	switch {
 	case placement.Home() != s.env.Self():

@@ -112,13 +112,25 @@ func (h *home) forgetful(rec *replica.Record) bool {
 
 // current returns a monitor's latest version. If that is not fit for a host to
 // build on, it first makes one that is. It fails while the rules are still on their way.
-func (h *home) current(key string, forHost bool) (rec replica.Record, ok bool) {
+func (h *home) current(key string) (rec replica.Record, ok bool) {
 	rec = h.replica.Latest(key)
-	if rec.Version == 0 || !h.forgetful(&rec) && (len(rec.State) > 0 || !forHost) {
+	if rec.Version == 0 || !h.forgetful(&rec) && len(rec.State) > 0 {
 		return rec, true
 	}
 	ok = h.settle(key, &rec, 0)
 	return h.replica.Latest(key), ok
+}
+
+// resolveDoubt gives a monitor the "*" verdict that it is owed, ahead of the sweep.
+// A key that only a drop filter knows gets its monitor this way.
+func (h *home) resolveDoubt(key string) {
+	rec := h.replica.Latest(key)
+	if rec.Version == 0 && h.dropped(key) {
+		rec.Rules, rec.Touched = h.env.NewestRules(), h.env.Now
+		h.settle(key, &rec, 0)
+	} else if rec.Version != 0 && h.inDoubt(key, &rec) {
+		h.settle(key, &rec, 0)
+	}
 }
 
 // load puts a record's state in the set's monitor. A lost state loads as a new monitor.
@@ -144,7 +156,7 @@ func (h *home) settle(key string, rec *replica.Record, deadlines time.Duration) 
 	}
 	m, c := &h.set.monitor, wire.Commit{Key: key, Version: h.env.NewVersion()}
 	switch {
-	case len(rec.State) == 0:
+	case len(rec.State) == 0 && rec.Version != 0:
 		m.Mark(verdict.StateLost, "both machines that held this monitor's state are gone")
 		c.Flags = wire.Reborn
 	case h.forgetful(rec):

@@ -53,7 +53,7 @@ func (h *home) wanted(key string) bool {
 }
 
 func (h *home) summon(key string, wish turn) {
-	rec, ok := h.current(key, true)
+	rec, ok := h.current(key)
 	if !ok {
 		return
 	}
