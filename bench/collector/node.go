@@ -10,15 +10,16 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"rove.example/rove/internal/api"
 	"rove.example/rove/internal/cluster"
-	"rove.example/rove/internal/codec"
 	"rove.example/rove/internal/disk"
 	"rove.example/rove/internal/kestrel"
+	"rove.example/rove/internal/machine"
+	rovenode "rove.example/rove/internal/node"
+	"rove.example/rove/internal/poll"
 	"rove.example/rove/internal/request"
 	"rove.example/rove/internal/rules"
 	"rove.example/rove/internal/store"
@@ -45,11 +46,8 @@ type node struct {
 	peers     *transport.Transport
 	store     *store.Store
 
-	mu      sync.Mutex
-	frames  []byte // each behind its length
-	batches []request.Batch
-	synced  atomic.Uint64
-	wake    chan struct{}
+	poller *poll.Poller
+	synced atomic.Uint64
 }
 
 // Run serves until ctx ends, standard input closes or something fails.
@@ -62,7 +60,11 @@ func (c *nodeCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	n := &node{wake: make(chan struct{}, 1)}
+	rovenode.TuneRuntime()
+	n := &node{}
+	if n.poller, err = poll.New(); err != nil {
+		return err
+	}
 	n.backend = backend{node: n, verdicts: make(chan []byte, 1<<16), standing: api.Standing{
 		Self: cluster.NodeID(self + 1), View: &cluster.View{Rules: []string{kestrel.Rules}}, Rules: set, Ready: true, Leader: 1,
 	}}
@@ -71,7 +73,7 @@ func (c *nodeCmd) Run(ctx context.Context) error {
 	log := slog.Default()
 	n.store, err = store.Open(filepath.Join(c.Data, "store"), store.Options{Log: log, Failed: fail, Synced: func(p disk.Position) {
 		n.synced.Store(uint64(p))
-		n.signal()
+		n.poller.Wake()
 	}})
 	if err != nil {
 		return err
@@ -83,18 +85,24 @@ func (c *nodeCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if n.peers, err = transport.Listen(transport.Config{Listen: c.Listen, Advertise: c.Advertise, Log: log, Deliver: n.deliver}); err != nil {
+	deliver := func(frame []byte) {
+		if err := n.collector.receive(frame); err != nil {
+			fail(fmt.Errorf("a peer's frame: %w", err))
+		}
+	}
+	n.peers, err = transport.Listen(transport.Config{Listen: c.Listen, Advertise: c.Advertise, Log: log, Poller: n.poller, Deliver: deliver})
+	if err != nil {
 		return err
 	}
 	n.collector = newCollector(self, len(c.Seeds), c.Mode == "copy-events", set, n.store, n.publish)
-	go func() { fail(n.loop(c.Seeds)) }()
+	go func() { fail(n.loop(ctx, c.Seeds)) }()
 	go func() {
 		_, err := io.Copy(io.Discard, os.Stdin)
 		fail(err)
 	}()
 	n.connect(ctx, self, c.Seeds)
 
-	server := &http.Server{Addr: c.HTTP, Handler: api.New(&n.backend, api.Options{Trace: trace, Log: log}), ReadHeaderTimeout: time.Minute}
+	server := &http.Server{Addr: c.HTTP, Handler: api.New(&n.backend, api.Options{Poller: n.poller, Trace: trace, Log: log}), ReadHeaderTimeout: time.Minute}
 	go func() { fail(server.ListenAndServe()) }()
 	<-ctx.Done()
 	return context.Cause(ctx)
@@ -110,52 +118,17 @@ func (n *node) connect(ctx context.Context, self int, addrs []string) {
 	}
 }
 
-func (n *node) signal() {
-	select {
-	case n.wake <- struct{}{}:
-	default:
-	}
-}
-
-func (n *node) deliver(frame []byte) {
-	n.mu.Lock()
-	n.frames = codec.Bytes(n.frames, frame)
-	n.mu.Unlock()
-	n.signal()
-}
-
-func (n *node) submit(b request.Batch) {
-	n.mu.Lock()
-	n.batches = append(n.batches, b)
-	n.mu.Unlock()
-	n.signal()
-}
+func (n *node) submit(b request.Batch) { n.poller.Post(func() { n.collector.submit(b) }) }
 
 // loop gives the collector a turn whenever something has arrived.
-func (n *node) loop(addrs []string) error {
-	var frames []byte
-	var batches []request.Batch
+func (n *node) loop(ctx context.Context, addrs []string) error {
 	send := func(to int, frame []byte) { n.peers.Send(addrs[to], frame) }
-	for range n.wake {
-		n.mu.Lock()
-		frames, n.frames = n.frames, frames[:0]
-		batches, n.batches = n.batches, batches[:0]
-		n.mu.Unlock()
-		for r := codec.NewReader(frames); r.Len() > 0; {
-			if err := n.collector.receive(r.Bytes()); err != nil {
-				return fmt.Errorf("a peer's frame: %w", err)
-			}
-		}
-		for _, b := range batches {
-			n.collector.submit(b)
-		}
-		clear(batches)
-		if err := n.collector.endTurn(disk.Position(n.synced.Load()), send); err != nil {
-			return err
-		}
+	return n.poller.Run(ctx, poll.Turns{Tick: machine.TickEvery, Dedicated: true, End: func(bool) error {
+		n.store.Flush()
+		err := n.collector.endTurn(disk.Position(n.synced.Load()), send)
 		if n.store.Flush(); n.store.WantsCheckpoint() {
 			n.store.Checkpoint()
 		}
-	}
-	return nil
+		return err
+	}})
 }

@@ -43,20 +43,34 @@ func newBudget(bytes int) *budget {
 	return &budget{light: lane{limit: bytes}, heavy: lane{limit: bytes / 4 * 3}}
 }
 
-// acquire takes bytes for a sender that already holds some, unless patience or ctx runs out first.
-func (b *budget) acquire(ctx context.Context, bytes, held int, patience time.Duration) bool {
-	lane := &b.light
-	if bytes+held > lightBytes {
-		lane = &b.heavy
+func (b *budget) laneFor(holding int) *lane {
+	if holding > lightBytes {
+		return &b.heavy
 	}
+	return &b.light
+}
+
+// tryAcquire takes bytes for a sender that already holds some, if there is room now.
+func (b *budget) tryAcquire(bytes, held int) bool {
 	b.mu.Lock()
-	if len(lane.waiting) == 0 && b.used+bytes <= lane.limit {
+	defer b.mu.Unlock()
+	lane := b.laneFor(bytes + held)
+	room := len(lane.waiting) == 0 && b.used+bytes <= lane.limit
+	if room {
 		b.used += bytes
-		b.mu.Unlock()
+	}
+	return room
+}
+
+// acquire waits for room, unless patience or ctx runs out first.
+func (b *budget) acquire(ctx context.Context, bytes, held int, patience time.Duration) bool {
+	if b.tryAcquire(bytes, held) {
 		return true
 	}
-	c := &claim{bytes: bytes, granted: make(chan struct{})}
+	lane, c := b.laneFor(bytes+held), &claim{bytes: bytes, granted: make(chan struct{})}
+	b.mu.Lock()
 	lane.waiting = append(lane.waiting, c)
+	b.grant(lane)
 	b.mu.Unlock()
 
 	select {

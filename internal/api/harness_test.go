@@ -1,9 +1,11 @@
 package api
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -12,6 +14,7 @@ import (
 
 	"rove.example/rove/internal/api/schema"
 	"rove.example/rove/internal/apiclient"
+	"rove.example/rove/internal/poll"
 )
 
 const (
@@ -42,8 +45,13 @@ func startWith(tb testing.TB, o Options, listen func(*httptest.Server)) *harness
 	_, err := h.PutRules(tb.Context(), testRules)
 	h.must(err)
 	o.Token = testToken
+	polling, stopPolling := context.WithCancel(context.Background())
+	tb.Cleanup(stopPolling)
+	o.Poller, err = poll.Start(polling)
+	h.must(err)
 	h.server = New(h.fake, o)
 	h.http = httptest.NewUnstartedServer(h.server)
+	h.http.Listener = poll.Listener{TCPListener: h.http.Listener.(*net.TCPListener)}
 	listen(h.http)
 	h.client, err = apiclient.New(apiclient.Config{URLs: []string{h.http.URL}, Token: testToken})
 	h.must(err)

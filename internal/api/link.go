@@ -4,118 +4,75 @@ import (
 	"errors"
 	"io"
 	"sync"
-	"syscall"
 	"time"
 
+	"rove.example/rove/internal/poll"
 	"rove.example/rove/internal/stream"
 )
 
 const (
 	// A stream may have windowBytes unanswered from each sliceTime. Older frames
 	// don't count: they wait for a stalled shard, and must not hold up other keys.
-	windowBytes = 512 << 10
+	windowBytes = 2 << 20
 	sliceTime   = 25 * time.Millisecond
-	// unwrittenLimit is how many answers may wait for a client that does not read, before its frames wait too.
-	unwrittenLimit = 4096
-	writeTimeout   = 10 * time.Second
+	// unsentLimit is how many bytes of answers may wait for a client that does not read, before its frames wait too.
+	unsentLimit = 64 << 10
+	// retryEvery is how often a stream that is held back looks for room again.
+	retryEvery = 2 * time.Millisecond
+	// stragglerTime bounds how long an answer waits for the rest of its frame.
+	stragglerTime = 20 * time.Millisecond
 	// lingerTime is how long a stream that is ending waits for its last answers.
 	lingerTime = time.Second
 )
 
-// link is the node's end of one client's stream. One goroutine reads it.
-// Answers come from any goroutine, and are written by the acker.
+// link is the node's end of one client's stream. The poller reads it, and answers come from any goroutine.
 type link struct {
 	server *Server
-	conn   *stream.Conn
-	raw    syscall.RawConn // nil with TLS
+	conn   *poll.Conn
+	ended  chan struct{}
 
-	nextItem uint64 // belongs to the reader
+	// These belong to the poller's goroutine.
+	nextItem  uint64
+	heldSince time.Time // when it was first refused room, or zero
+	ending    bool
 
 	mu         sync.Mutex
-	changed    sync.Cond // wakes the reader
-	held       int       // the cost of its unanswered frames
+	held       int // the cost of its unanswered frames
 	slice      uint64
 	sliceStart time.Time
 	sliceHeld  int // the part of held that came in this slice
 	answers    stream.AnswerWriter
-	unwritten  int
-	queued     urgency
-	writing    bool
-
-	// These belong to whoever set writing.
-	out, rest []byte
-	writeRaw  func(fd uintptr) bool
+	out        []byte
+	due        bool // a frame is fully answered
+	straggling bool // it is among the server's stragglers
 }
 
-func newLink(s *Server, conn *stream.Conn) *link {
-	l := &link{server: s, conn: conn}
-	l.changed.L = &l.mu
-	if plain, ok := conn.Conn.(syscall.Conn); ok {
-		l.raw, _ = plain.SyscallConn() // without it, every write gets a goroutine
-	}
-	l.writeRaw = func(fd uintptr) bool {
-		if n, err := syscall.Write(int(fd), l.rest); err == nil {
-			l.rest = l.rest[n:]
-		}
-		return true
-	}
-	return l
-}
-
-// read fills a payload whose room is already taken from the budget, and so does not wait for ever.
-func (l *link) read(payload []byte) error {
-	if l.conn.Reader.Buffered() < len(payload) {
-		_ = l.conn.SetReadDeadline(time.Now().Add(bodyTimeout)) // the read reports a closed connection
-		defer l.conn.SetReadDeadline(time.Time{})               //nolint:errcheck // so does the next
-	}
-	_, err := io.ReadFull(l.conn.Reader, payload)
-	return err
-}
-
-// interrupt ends a read, and soon any write.
-func (l *link) interrupt() {
-	_ = l.conn.SetReadDeadline(time.Now()) // it may be closed already
-	time.AfterFunc(lingerTime, func() { l.conn.Close() })
-}
-
-// awaitWindow returns once another frame may come in, with the bytes that the link holds.
-func (l *link) awaitWindow() int {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.awaitWriter()
-	if l.sliceHeld >= windowBytes {
-		l.waitUntil(l.sliceStart.Add(sliceTime), func() bool { return l.sliceHeld < windowBytes })
-	}
-	return l.held
-}
-
-// awaitWriter holds the reader back while the client leaves its answers unread.
-func (l *link) awaitWriter() {
-	for l.writing && l.unwritten > unwrittenLimit {
-		l.changed.Wait()
-	}
-}
-
-// waitUntil waits, with mu held, for a condition or a deadline.
-func (l *link) waitUntil(deadline time.Time, met func() bool) {
-	timer := time.AfterFunc(time.Until(deadline), func() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.changed.Signal()
-	})
-	defer timer.Stop()
-	for !met() && time.Now().Before(deadline) {
-		l.changed.Wait()
-	}
-}
-
-// admit counts a frame as held until its items are answered, and returns the first one's number.
-func (l *link) admit(f *frame, items int) uint64 {
+// admit takes room for a frame, unless the stream or the node has too much waiting.
+func (l *link) admit(size int) bool {
 	now := time.Now()
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	if now.Sub(l.sliceStart) >= sliceTime {
 		l.slice, l.sliceStart, l.sliceHeld = l.slice+1, now, 0
 	}
+	return l.sliceHeld < windowBytes && l.conn.Unsent() < unsentLimit && l.server.budget.tryAcquire(size, l.held)
+}
+
+// holdBack stops reading for a moment. It fails once the stream has had no room for too long.
+func (l *link) holdBack() error {
+	if l.heldSince.IsZero() {
+		l.heldSince = time.Now()
+	} else if time.Since(l.heldSince) > streamPatience {
+		return errBusy
+	}
+	l.conn.Pause()
+	time.AfterFunc(retryEvery, func() { l.server.poller.Post(l.conn.Resume) })
+	return nil
+}
+
+// hold counts a frame as held until its items are answered, and returns the first one's number.
+func (l *link) hold(f *frame, items int) uint64 {
+	l.mu.Lock()
 	f.slice, f.unanswered = l.slice, items
 	l.held += f.cost
 	l.sliceHeld += f.cost
@@ -128,103 +85,99 @@ func (l *link) admit(f *frame, items int) uint64 {
 func (l *link) answer(f *frame, item uint64, result stream.Result, cause string) {
 	l.mu.Lock()
 	l.answers.Add(item, result, cause)
-	l.unwritten++
 	f.unanswered--
-	finished, need := f.unanswered == 0, lazy
+	finished := f.unanswered == 0
 	if finished {
-		need = urgent
-		if l.held -= f.cost; f.slice == l.slice {
+		if l.held, l.due = l.held-f.cost, true; f.slice == l.slice {
 			l.sliceHeld -= f.cost
 		}
-		l.changed.Signal()
 	}
-	raised := need > l.queued
-	if raised {
-		l.queued = need
-	}
+	straggling := !finished && !l.straggling
+	l.straggling = l.straggling || straggling
 	l.mu.Unlock()
-	if raised {
-		l.server.acker.enqueue(l, need)
-	}
 	if finished {
 		l.server.recycleFrame(f)
+	} else if straggling {
+		l.server.stragglers.add(l)
 	}
 }
 
 // ackNext acknowledges the next item at once.
 func (l *link) ackNext() {
 	l.mu.Lock()
-	l.awaitWriter()
 	l.answers.Add(l.nextItem, stream.Acked, "")
-	l.unwritten++
+	l.due = true
 	l.mu.Unlock()
 	l.nextItem++
 	l.flush()
 }
 
-// flush writes the answers so far. What the socket won't take at once goes to a goroutine.
+// flush writes the answers so far if a frame is finished, so that most frames cost one write.
 func (l *link) flush() {
 	l.mu.Lock()
-	l.queued = idle
-	mine := !l.writing && l.takeAnswers()
-	l.mu.Unlock()
-	for ; mine; mine = l.wrote() {
-		if l.raw != nil {
-			_ = l.raw.Write(l.writeRaw) // writeSlowly meets any error again
-		}
-		if len(l.rest) > 0 {
-			go l.writeSlowly()
-			return
-		}
-	}
-}
-
-// takeAnswers moves any answers to out, and reports whether the caller now has to write them.
-func (l *link) takeAnswers() bool {
-	if l.writing = !l.answers.Empty(); l.writing {
-		l.out, l.unwritten = l.answers.Take(l.out), 0
-		l.rest = l.out
-	}
-	return l.writing
-}
-
-// wrote ends a write, and reports whether another is due.
-func (l *link) wrote() bool {
-	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.changed.Signal()
-	return l.takeAnswers()
-}
-
-func (l *link) writeSlowly() {
-	for more := true; more; more = l.wrote() {
-		l.write(l.rest)
+	if l.due && !l.answers.Empty() {
+		l.out = l.answers.Take(l.out)
+		l.conn.Write(nil, l.out)
 	}
+	l.due = false
 }
 
-// write closes the connection if the client does not take the bytes in time.
-func (l *link) write(b []byte) {
-	_ = l.conn.SetWriteDeadline(time.Now().Add(writeTimeout)) // the write reports a closed connection
-	if _, err := l.conn.Write(b); err != nil {
-		l.conn.Close()
-	}
-	_ = l.conn.SetWriteDeadline(time.Time{})
-}
-
-// finish sends the last answers and the cause, and closes the connection.
-func (l *link) finish(cause error) {
-	defer l.conn.Close()
-	l.mu.Lock()
-	l.waitUntil(time.Now().Add(lingerTime), func() bool { return l.held == 0 && !l.writing })
-	if l.writing {
-		l.mu.Unlock()
+// end stops reading, and closes the stream after its last answers and the cause. It runs on the poller's goroutine.
+func (l *link) end(cause error) {
+	if l.ending {
 		return
 	}
-	last := l.answers.Take(nil)
-	l.writing = true // for good
-	l.mu.Unlock()
-	if !errors.Is(cause, io.EOF) {
-		last = stream.AppendFrame(last, stream.Goodbye, []byte(cause.Error()))
+	l.ending = true
+	l.conn.Pause()
+	go func() {
+		for limit := time.Now().Add(lingerTime); l.holding() && time.Now().Before(limit); {
+			time.Sleep(retryEvery)
+		}
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.conn.Write(l.answers.Take(nil), stream.AppendFrame(nil, stream.Goodbye, []byte(cause.Error())))
+		l.conn.Close(cause)
+	}()
+}
+
+func (l *link) holding() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.held > 0 || l.conn.Unsent() > 0
+}
+
+// Closed implements poll.Handler.
+func (l *link) Closed(cause error) {
+	if !errors.Is(cause, io.EOF) && !errors.Is(cause, errStopping) {
+		l.server.log.Debug("stream ended", "error", cause)
 	}
-	l.write(last)
+	close(l.ended)
+}
+
+// stragglers is the links that have answers to frames which are not finished.
+type stragglers struct {
+	mu    sync.Mutex
+	links []*link
+}
+
+func (s *stragglers) add(l *link) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.links = append(s.links, l); len(s.links) == 1 {
+		time.AfterFunc(stragglerTime, s.flush)
+	}
+}
+
+func (s *stragglers) flush() {
+	s.mu.Lock()
+	links := s.links
+	s.links = nil
+	s.mu.Unlock()
+	for _, l := range links {
+		l.mu.Lock()
+		l.due, l.straggling = true, false
+		l.mu.Unlock()
+		l.flush()
+	}
 }

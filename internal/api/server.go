@@ -16,6 +16,7 @@ import (
 
 	"rove.example/rove/internal/api/schema"
 	"rove.example/rove/internal/event"
+	"rove.example/rove/internal/poll"
 	"rove.example/rove/internal/request"
 	"rove.example/rove/internal/stream"
 	"rove.example/rove/internal/tracelog"
@@ -23,8 +24,10 @@ import (
 
 const readyPath = "/readyz"
 
-// Options configure a Server. All are optional.
+// Options configure a Server. All but Poller are optional.
 type Options struct {
+	// Poller reads the client libraries' streams. With TLS, the listener under it must be a poll.Listener.
+	Poller *poll.Poller
 	// Token is the bearer token that every call but /readyz needs.
 	Token   string
 	Trace   *tracelog.Log
@@ -49,31 +52,31 @@ type Server struct {
 	closing sync.Mutex // orders spawn and Close
 	running sync.WaitGroup
 
-	budget  *budget
-	frames  sync.Pool // of *frame
-	acker   *acker
-	seen    *seenTypes
-	drops   dropCounter
-	stats   statsCache
-	metrics *metrics
+	budget     *budget
+	frames     sync.Pool // of *frame
+	poller     *poll.Poller
+	stragglers stragglers
+	seen       *seenTypes
+	drops      dropCounter
+	stats      statsCache
+	metrics    *metrics
 }
 
 // New returns a server, and registers its topics with the backend.
 func New(b Backend, o Options) *Server {
 	s := &Server{
 		backend: b, options: o, log: o.Log, tokenHash: sha256.Sum256([]byte(o.Token)), mux: http.NewServeMux(),
-		budget: newBudget(budgetBytes), acker: newAcker(), seen: newSeenTypes(), subscriberTimeout: time.Minute,
+		budget: newBudget(budgetBytes), poller: o.Poller, seen: newSeenTypes(), subscriberTimeout: time.Minute,
 	}
 	if s.log == nil {
 		s.log = slog.New(slog.DiscardHandler)
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.frames.New = func() any { return &frame{acker: s.acker} }
+	s.frames.New = func() any { return new(frame) }
 	s.metrics = newMetrics(s)
 	s.addRoutes()
 	b.Handle(statsTopic, s.answerStats)
 	b.Handle(traceTopic, s.answerTrace)
-	s.spawn(func() { s.acker.run(s.ctx) })
 	s.spawn(func() { s.seen.publish(s.ctx, b, s.log) })
 	return s
 }

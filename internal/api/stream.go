@@ -2,10 +2,8 @@ package api
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"time"
 
@@ -20,11 +18,8 @@ const streamPatience = 30 * time.Second
 
 var errStopping = errors.New("the node is stopping")
 
-// frame is one frame from a client, held until all its items are answered. It is the batch's Sink.
+// frame is one frame from a client, held until all its items are answered.
 type frame struct {
-	acker *acker // never changes, so Flush is safe on a frame that is in use again
-
-	link       *link
 	payload    *buffer
 	cost       int    // its share of the budget
 	slice      uint64 // the link's time slice in which it came
@@ -33,17 +28,24 @@ type frame struct {
 	unanswered int      // guarded by link.mu
 }
 
+// frameSink is a frame's request.Sink. It names the link itself, since the frame may be in use again by the time of Flush.
+type frameSink struct {
+	link  *link
+	frame *frame
+}
+
 // Done passes an event's result to the link.
-func (f *frame) Done(index int, result request.Result) {
-	f.link.answer(f, f.items[index], stream.Result(result), "")
+func (s frameSink) Done(index int, result request.Result) {
+	s.link.answer(s.frame, s.frame.items[index], stream.Result(result), "")
 }
 
 // Flush has the answers written.
-func (f *frame) Flush() { f.acker.flush() }
+func (s frameSink) Flush() { s.link.flush() }
 
-func (s *Server) newFrame(l *link, size int) *frame {
+func (s *Server) newFrame(payload []byte) *frame {
 	f := s.frames.Get().(*frame)
-	f.link, f.payload, f.cost = l, newBuffer(size), capacityFor(size)
+	f.payload, f.cost = newBuffer(len(payload)), capacityFor(len(payload))
+	copy(f.payload.bytes, payload)
 	return f
 }
 
@@ -52,7 +54,7 @@ func (s *Server) recycleFrame(f *frame) {
 	s.budget.release(f.cost)
 	if cap(f.batch.Events) <= pooledEvents {
 		clear(f.batch.Events)
-		f.link, f.payload, f.batch.Events, f.items = nil, nil, f.batch.Events[:0], f.items[:0]
+		f.payload, f.batch.Events, f.items = nil, f.batch.Events[:0], f.items[:0]
 		s.frames.Put(f)
 	}
 }
@@ -71,76 +73,86 @@ func (s *Server) getStream(w http.ResponseWriter, r *http.Request) {
 		s.log.Debug("stream not opened", "from", r.RemoteAddr, "error", err)
 		return
 	}
-	// A new goroutine lets the request, its buffers and net/http's deep stack go.
-	if !s.spawn(func() { s.serveStream(conn) }) {
-		conn.Close()
+	early, _ := conn.Reader.Peek(conn.Reader.Buffered())
+	l := &link{server: s, ended: make(chan struct{})}
+	if l.conn, err = s.poller.Adopt(conn.Conn); err != nil {
+		s.log.Warn("stream not opened", "from", r.RemoteAddr, "error", err)
+		return
+	}
+	l.conn.Serve(l, early)
+	if !s.spawn(l.attend) {
+		l.conn.Close(errStopping)
 	}
 }
 
-func (s *Server) serveStream(conn *stream.Conn) {
-	s.metrics.streams.Inc()
-	defer s.metrics.streams.Dec()
-	l := newLink(s, conn)
-	defer context.AfterFunc(s.ctx, l.interrupt)()
+// attend counts the stream while it lasts, and ends it when the server closes.
+func (l *link) attend() {
+	l.server.metrics.streams.Inc()
+	defer l.server.metrics.streams.Dec()
+	select {
+	case <-l.ended:
+	case <-l.server.ctx.Done():
+		l.server.poller.Post(func() { l.end(errStopping) })
+		<-l.ended
+	}
+}
+
+// Data takes in whole frames while there is room. It implements poll.Handler.
+func (l *link) Data(unused []byte) (used int, _ error) {
 	var err error
-	for err == nil && s.ctx.Err() == nil {
-		err = s.readFrame(l)
+	for err == nil && !l.ending && len(unused)-used >= stream.HeaderBytes {
+		var kind stream.Kind
+		var size int
+		if kind, size, err = parseClientHeader(unused[used:]); err != nil || used+stream.HeaderBytes+size > len(unused) {
+			break
+		}
+		if !l.admit(capacityFor(size)) {
+			err = l.holdBack()
+			break
+		}
+		used += stream.HeaderBytes + size
+		l.heldSince, err = time.Time{}, l.server.takeFrame(l, kind, l.server.newFrame(unused[used-size:used]))
 	}
-	if s.ctx.Err() != nil {
-		err = errStopping
-	} else if !errors.Is(err, io.EOF) {
-		s.log.Debug("stream ended", "from", conn.RemoteAddr().String(), "error", err)
+	if err != nil {
+		l.end(err)
+	} else if l.ending {
+		l.conn.Pause()
 	}
-	l.finish(err)
+	return used, nil
 }
 
-// readFrame takes in one frame. While there is no room it does not read, which holds the sender back.
-func (s *Server) readFrame(l *link) error {
-	kind, size, err := stream.ReadHeader(l.conn.Reader)
-	if err != nil {
+func parseClientHeader(header []byte) (stream.Kind, int, error) {
+	kind, size, err := stream.ParseHeader(header)
+	if err == nil && kind != stream.Events && kind != stream.Drops && (kind != stream.Filter || size != dropfilter.Size) {
+		err = fmt.Errorf("a client may not send a frame of kind %d with %d bytes", kind, size)
+	}
+	return kind, size, err
+}
+
+func (s *Server) takeFrame(l *link, kind stream.Kind, f *frame) error {
+	switch kind {
+	case stream.Filter:
+		go s.takeFilter(l, f, l.hold(f, 1))
+		return nil
+	case stream.Drops:
+		defer s.recycleFrame(f)
+		count, err := stream.ReadNumber(f.payload.bytes)
+		if err != nil {
+			return fmt.Errorf("reading a count of drops: %w", err)
+		}
+		s.drops.total.Add(count)
+		l.ackNext()
+		return nil
+	}
+	if err := f.batch.Decode(f.payload.bytes); err != nil || len(f.batch.Events) == 0 {
+		s.recycleFrame(f)
 		return err
 	}
-	if kind == stream.Drops {
-		return s.takeDrops(l, size)
+	standing := s.backend.Standing()
+	if s.takeEvents(standing, l, f); !standing.Ready {
+		return notReady(standing) // the client moves to another node at once
 	}
-	if kind != stream.Events && (kind != stream.Filter || size != dropfilter.Size) {
-		return fmt.Errorf("a client may not send a frame of kind %d with %d bytes", kind, size)
-	}
-	if !s.budget.acquire(s.ctx, capacityFor(size), l.awaitWindow(), streamPatience) {
-		return errBusy
-	}
-	f := s.newFrame(l, size)
-	if err = l.read(f.payload.bytes); err == nil && kind == stream.Events {
-		err = f.batch.Decode(f.payload.bytes)
-	}
-	switch {
-	case err != nil || size == 0:
-		s.recycleFrame(f)
-	case kind == stream.Events:
-		standing := s.backend.Standing()
-		if s.takeEvents(standing, l, f); !standing.Ready {
-			return notReady(standing) // the client moves to another node at once
-		}
-	default:
-		go s.takeFilter(l, f, l.admit(f, 1))
-	}
-	return err
-}
-
-// takeDrops answers at once, and so needs neither window nor budget.
-func (s *Server) takeDrops(l *link, size int) error {
-	payload, err := l.conn.Reader.Peek(size)
-	if err != nil {
-		return fmt.Errorf("reading a count of drops: %w", err)
-	}
-	count, err := stream.ReadNumber(payload)
-	if err != nil {
-		return fmt.Errorf("reading a count of drops: %w", err)
-	}
-	s.drops.total.Add(count)
-	l.ackNext()
-	_, err = l.conn.Reader.Discard(size)
-	return err
+	return nil
 }
 
 func (s *Server) takeFilter(l *link, f *frame, item uint64) {
@@ -149,7 +161,7 @@ func (s *Server) takeFilter(l *link, f *frame, item uint64) {
 		result = stream.Retry
 	}
 	l.answer(f, item, result, "")
-	s.acker.flush()
+	l.flush()
 }
 
 // doubt is an event whose entity has no rules, as far as this node knows.
@@ -164,7 +176,7 @@ func (s *Server) takeEvents(standing *Standing, l *link, f *frame) {
 	events := f.batch.Events
 	s.budget.charge(len(events) * eventOverhead)
 	f.cost += len(events) * eventOverhead
-	first := l.admit(f, len(events))
+	first := l.hold(f, len(events))
 
 	var doubts []doubt
 	var known string // an entity that has rules
@@ -186,13 +198,13 @@ func (s *Server) takeEvents(standing *Standing, l *link, f *frame) {
 		}
 	}
 	if good > 0 {
-		s.submit(standing, events[:good], f)
+		s.submit(standing, events[:good], frameSink{l, f})
 	}
 	if len(doubts) > 0 {
 		go s.settle(l, f, doubts)
 	}
 	if good < len(events) {
-		s.acker.flush()
+		l.flush()
 	}
 }
 
@@ -206,5 +218,5 @@ func (s *Server) settle(l *link, f *frame, doubts []doubt) {
 			l.answer(f, d.item, stream.Retry, "")
 		}
 	}
-	s.acker.flush()
+	l.flush()
 }

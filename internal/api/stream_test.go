@@ -173,9 +173,7 @@ func TestBurstingStreamIsHeldBackAndOthersAreNot(t *testing.T) {
 		}
 	}()
 	h.eventually("the burst waits for room", func() bool {
-		h.server.budget.mu.Lock()
-		defer h.server.budget.mu.Unlock()
-		return len(h.server.budget.heavy.waiting) > 0
+		return h.server.budget.inUse()+(256<<10) > h.server.budget.heavy.limit
 	})
 	if used := h.server.budget.inUse(); used > budgetBytes {
 		t.Errorf("%d bytes are held", used)

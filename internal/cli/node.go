@@ -51,6 +51,7 @@ func (c *NodeCmd) Run(ctx context.Context, out *Output) error {
 	if min(c.PendingTimeout, c.Retain, c.RetainIdle) <= 0 || c.Shards <= 0 {
 		return errors.New("--pending-timeout, --retain, --retain-idle and --shards must be above zero")
 	}
+	node.TuneRuntime()
 	if c.Tethered {
 		go func() {
 			_, _ = io.Copy(io.Discard, out.Stdin) // however it ends, the parent is gone

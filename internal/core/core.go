@@ -46,7 +46,7 @@ type Config struct {
 }
 
 // Core is one node. Its caller uses it from one goroutine, in turns: Advance,
-// any number of inputs, and Flush. Then it starts syncing the journal.
+// any number of inputs, and Flush.
 type Core struct {
 	env     machine.Env
 	send    func(addr string, frame []byte)
@@ -167,12 +167,14 @@ func (c *Core) receiveData(r *codec.Reader) error {
 }
 
 // Flush ends a turn: it sends what the turn produced, and wakes those who were answered.
-func (c *Core) Flush() {
+// Before any of that it calls startSync, since the turn's journal is then complete.
+func (c *Core) Flush(startSync func()) {
 	c.noticeView()
 	for more := true; more; {
 		c.host.Start()
 		more = c.env.Out.TakeOwn(func(frame []byte) { _ = c.Receive(frame) })
 	}
+	startSync()
 	c.env.Out.Drain(func(to cluster.NodeID, frame []byte) {
 		if node := c.env.View.Node(to); node != nil {
 			c.send(node.Addr, frame)

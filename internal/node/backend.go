@@ -25,7 +25,7 @@ func call[T any](ctx context.Context, n *node, start func(done func(T, error))) 
 		err   error
 	}
 	results := make(chan result, 1)
-	n.inbox.addCall(func() {
+	n.poller.Post(func() {
 		start(func(value T, err error) {
 			n.publishStanding()
 			results <- result{value, err}

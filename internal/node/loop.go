@@ -6,60 +6,28 @@ import (
 	"sync/atomic"
 	"time"
 
-	"rove.example/rove/internal/codec"
 	"rove.example/rove/internal/disk"
 	"rove.example/rove/internal/machine"
+	"rove.example/rove/internal/poll"
 	"rove.example/rove/internal/request"
 	"rove.example/rove/internal/wire"
 )
 
-const (
-	// maxInbox is how many bytes of frames may wait for the core before their readers do.
-	maxInbox = 4 << 20
-	// maxBacklog is how many bytes may wait for the disk before the node stops storing for others.
-	maxBacklog = 128 << 20
-)
+// maxBacklog is how many bytes may wait for the disk before the node stops storing for others.
+const maxBacklog = 128 << 20
 
-// inputs is what waits for the core's next turn.
-type inputs struct {
-	frames  []byte // each behind its length
-	batches []request.Batch
-	calls   []func()
-}
-
-// inbox carries inputs from any goroutine to the core's.
+// inbox carries events and syncs from any goroutine to the core's next turn.
 type inbox struct {
+	poller *poll.Poller
+	synced atomic.Uint64
+
 	mu      sync.Mutex
-	room    sync.Cond
-	waiting inputs
+	batches []request.Batch
 	closed  bool
-	synced  atomic.Uint64
-	wake    chan struct{}
-}
 
-func newInbox() *inbox {
-	in := &inbox{wake: make(chan struct{}, 1)}
-	in.room.L = &in.mu
-	return in
-}
-
-func (in *inbox) signal() {
-	select {
-	case in.wake <- struct{}{}:
-	default:
-	}
-}
-
-func (in *inbox) addFrame(frame []byte) {
-	in.mu.Lock()
-	for len(in.waiting.frames) > maxInbox && !in.closed {
-		in.room.Wait()
-	}
-	if !in.closed {
-		in.waiting.frames = codec.Bytes(in.waiting.frames, frame)
-	}
-	in.mu.Unlock()
-	in.signal()
+	// These belong to the core's goroutine.
+	taken    []request.Batch
+	reported disk.Position
 }
 
 // addBatch reports false once the core has stopped.
@@ -67,103 +35,73 @@ func (in *inbox) addBatch(b request.Batch) bool {
 	in.mu.Lock()
 	open := !in.closed
 	if open {
-		in.waiting.batches = append(in.waiting.batches, b)
+		in.batches = append(in.batches, b)
 	}
 	in.mu.Unlock()
-	in.signal()
+	in.poller.Wake()
 	return open
-}
-
-func (in *inbox) addCall(call func()) {
-	in.mu.Lock()
-	if !in.closed {
-		in.waiting.calls = append(in.waiting.calls, call)
-	}
-	in.mu.Unlock()
-	in.signal()
 }
 
 func (in *inbox) addSynced(through disk.Position) {
 	in.synced.Store(uint64(through))
-	in.signal()
+	in.poller.Wake()
 }
 
-// swap returns what waits, and keeps the buffers of the last turn for the next.
-func (in *inbox) swap(used inputs) inputs {
-	clear(used.batches)
-	clear(used.calls)
-	if cap(used.frames) > maxInbox/4 {
-		used.frames = nil
-	}
+// takeBatches returns what waits, valid until the next call.
+func (in *inbox) takeBatches() []request.Batch {
+	clear(in.taken)
 	in.mu.Lock()
-	taken := in.waiting
-	in.waiting = inputs{used.frames[:0], used.batches[:0], used.calls[:0]}
-	in.mu.Unlock()
-	in.room.Broadcast()
-	return taken
+	defer in.mu.Unlock()
+	in.taken, in.batches = in.batches, in.taken[:0]
+	return in.taken
 }
 
 func (in *inbox) close() {
 	in.mu.Lock()
+	defer in.mu.Unlock()
 	in.closed = true
-	in.mu.Unlock()
-	in.room.Broadcast()
 }
 
-// loop runs the core until ctx ends or the node can't go on.
+// loop runs the core on the poller's goroutine, until ctx ends or the node can't go on.
+// In each turn the poller gives it frames from peers, events from streams, and posted calls.
 func (n *node) loop(ctx context.Context) error {
 	defer n.inbox.close()
-	ticker := time.NewTicker(machine.TickEvery)
-	defer ticker.Stop()
-	var in inputs
-	var synced disk.Position
-	for {
-		tick := false
-		select {
-		case <-n.inbox.wake:
-		case <-ticker.C:
-			tick = true
-		}
-		in = n.inbox.swap(in)
-		n.core.Advance(time.Since(n.began))
-		if through := disk.Position(n.inbox.synced.Load()); through > synced {
-			synced = through
-			n.core.Synced(through)
-		}
-		n.feed(in)
-		if tick {
-			n.core.Tick()
-		}
-		n.core.Flush()
-		n.store.Flush()
-		if n.store.WantsCheckpoint() {
-			n.core.PrepareCheckpoint()
-			n.store.Checkpoint()
-		}
-		if tick || n.core.View() != n.Standing().View {
-			n.publishStanding()
-			if err := n.core.Control().Fatal(); err != nil || ctx.Err() != nil {
-				return err
-			}
-		}
-	}
+	return n.poller.Run(ctx, poll.Turns{
+		Begin: func() { n.core.Advance(time.Since(n.began)) }, End: n.endTurn, Tick: machine.TickEvery, Dedicated: true,
+	})
 }
 
-func (n *node) feed(in inputs) {
-	overloaded := n.store.Backlog() > maxBacklog
-	for r := codec.NewReader(in.frames); r.Len() > 0; {
-		frame := r.Bytes()
-		if overloaded && frame[0] == wire.Data {
-			continue
-		}
+func (n *node) deliver(frame []byte) {
+	switch {
+	case len(frame) > 0 && frame[0] == wire.Ask:
+		n.receiveAsk(frame[1:])
+	case len(frame) > 0 && frame[0] == wire.Data && n.store.Backlog() > maxBacklog:
+	default:
 		if err := n.core.Receive(frame); err != nil {
 			n.complain.Do(func() { n.cfg.Log.Warn("refused a peer's message", "error", err) })
 		}
 	}
-	for _, b := range in.batches {
+}
+
+func (n *node) endTurn(tick bool) error {
+	for _, b := range n.inbox.takeBatches() {
 		n.core.Submit(b)
 	}
-	for _, call := range in.calls {
-		call()
+	if through := disk.Position(n.inbox.synced.Load()); through > n.inbox.reported {
+		n.inbox.reported = through
+		n.core.Synced(through)
 	}
+	if tick {
+		n.core.Tick()
+	}
+	n.core.Flush(n.store.Flush)
+	if n.store.WantsCheckpoint() {
+		n.core.PrepareCheckpoint()
+		n.store.Checkpoint()
+	}
+	if tick || n.core.View() != n.Standing().View {
+		n.publishStanding()
+		return n.core.Control().Fatal()
+	}
+	return nil
 }

@@ -18,10 +18,10 @@ import (
 	"rove.example/rove/internal/api"
 	"rove.example/rove/internal/core"
 	"rove.example/rove/internal/machine"
+	"rove.example/rove/internal/poll"
 	"rove.example/rove/internal/store"
 	"rove.example/rove/internal/tracelog"
 	"rove.example/rove/internal/transport"
-	"rove.example/rove/internal/wire"
 )
 
 const (
@@ -34,13 +34,14 @@ const (
 
 // node is the core with its sockets and disk. It implements api.Backend.
 type node struct {
-	cfg   Config
-	began time.Time
-	core  *core.Core // used on the loop's goroutine only
-	store *store.Store
-	peers *transport.Transport
-	inbox *inbox
-	asks  asks
+	cfg    Config
+	began  time.Time
+	core   *core.Core // used on the loop's goroutine only
+	store  *store.Store
+	peers  *transport.Transport
+	poller *poll.Poller
+	inbox  inbox
+	asks   asks
 
 	standing atomic.Pointer[api.Standing]
 	closing  atomic.Bool
@@ -64,7 +65,11 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer listener.Close()
 
-	n := &node{cfg: cfg, began: time.Now(), inbox: newInbox(), complain: rate.Sometimes{Interval: 5 * time.Second}}
+	n := &node{cfg: cfg, began: time.Now(), complain: rate.Sometimes{Interval: 5 * time.Second}}
+	if n.poller, err = poll.New(); err != nil {
+		return err
+	}
+	n.inbox.poller = n.poller
 	n.asks.answering = make(chan struct{}, maxAnswering)
 	n.standing.Store(&api.Standing{Why: "this node is starting"})
 	failed := make(chan error, 3)
@@ -88,7 +93,7 @@ func Run(ctx context.Context, cfg Config) error {
 	loopCtx, stopLoop := context.WithCancel(context.Background())
 	defer stopLoop()
 	go func() { failed <- n.loop(loopCtx) }()
-	handler := api.New(n, api.Options{Token: cfg.Token, Trace: trace, Log: cfg.Log, Version: cfg.Version})
+	handler := api.New(n, api.Options{Token: cfg.Token, Poller: n.poller, Trace: trace, Log: cfg.Log, Version: cfg.Version})
 	server := &http.Server{
 		Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 256 << 10,
 		ErrorLog: slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
@@ -130,7 +135,7 @@ func listenHTTP(cfg *Config) (net.Listener, error) {
 		return nil, fmt.Errorf("--http: %w", err)
 	}
 	if secure != nil {
-		return tls.NewListener(listener, secure), nil
+		return tls.NewListener(poll.Listener{TCPListener: listener}, secure), nil
 	}
 	return listener, nil
 }
@@ -139,8 +144,8 @@ func listenHTTP(cfg *Config) (net.Listener, error) {
 func (n *node) connect(listen string) (err error) {
 	cfg := &n.cfg
 	n.peers, err = transport.Listen(transport.Config{
-		Listen: listen, Advertise: cfg.Advertise, Key: cfg.ClusterKey, Log: cfg.Log, Deliver: n.deliver,
-		Unreachable: func(addr string) { n.inbox.addCall(func() { n.core.Control().Unreachable(addr) }) },
+		Listen: listen, Advertise: cfg.Advertise, Key: cfg.ClusterKey, Log: cfg.Log, Poller: n.poller, Deliver: n.deliver,
+		Unreachable: func(addr string) { n.poller.Post(func() { n.core.Control().Unreachable(addr) }) },
 	})
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
@@ -152,26 +157,15 @@ func (n *node) connect(listen string) (err error) {
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, time.Since(n.began))
 	if err != nil {
-		n.inbox.close()
 		return errors.Join(fmt.Errorf("%s: %w", cfg.Dir, err), n.peers.Close())
 	}
 	return nil
 }
 
-func (n *node) deliver(frame []byte) {
-	switch {
-	case len(frame) == 0:
-	case frame[0] == wire.Ask:
-		n.receiveAsk(frame[1:])
-	default:
-		n.inbox.addFrame(frame)
-	}
-}
-
 // handOver gives the node's shards and its vote to others, then answers the events that it has taken.
 func (n *node) handOver(server *http.Server, handler *api.Server) {
 	n.cfg.Log.Info("handing over")
-	n.inbox.addCall(func() { n.core.Control().Leave() })
+	n.poller.Post(func() { n.core.Control().Leave() })
 	if !n.await(handOverLimit, func() bool { return n.core.View() == nil || n.core.Control().Left() }) {
 		n.cfg.Log.Warn("stopping before all shards were handed over; the others will copy them again")
 	}

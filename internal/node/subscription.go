@@ -122,7 +122,7 @@ func (s *subscription) Cursor() string { return s.cursor.String() }
 
 // Close implements api.Subscription.
 func (s *subscription) Close() {
-	s.node.inbox.addCall(func() {
+	s.node.poller.Post(func() {
 		if s.feed != nil {
 			s.feed.Close()
 		}

@@ -82,12 +82,11 @@ func (n *Node) input(do func()) {
 		before := n.disk.written
 		n.Core.Advance(n.world.Now - n.boot)
 		do()
-		n.Core.Flush()
+		n.Core.Flush(n.sync)
 		if !n.diskStuck && n.world.chance(checkpointChance*float64(n.disk.written-before)) && len(n.world.Nodes) < 100 {
 			n.Core.PrepareCheckpoint()
 			n.disk.takeCheckpoint()
 		}
-		n.sync()
 	}
 }
 

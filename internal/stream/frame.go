@@ -75,19 +75,9 @@ func ReadNumber(payload []byte) (uint64, error) {
 	return n, r.Err()
 }
 
-// ReadHeader waits for the next frame, and returns its kind and its payload's size.
-// It returns io.EOF if the stream ends between frames.
-func ReadHeader(r io.ByteReader) (Kind, int, error) {
-	var header [HeaderBytes]byte
-	for i := range header {
-		var err error
-		if header[i], err = r.ReadByte(); errors.Is(err, io.EOF) && i > 0 {
-			return 0, 0, io.ErrUnexpectedEOF
-		} else if err != nil {
-			return 0, 0, err
-		}
-	}
-	size, kind := binary.LittleEndian.Uint32(header[:]), Kind(header[4])
+// ParseHeader returns the kind and the payload's size of the frame that starts with these HeaderBytes.
+func ParseHeader(header []byte) (Kind, int, error) {
+	size, kind := binary.LittleEndian.Uint32(header), Kind(header[4])
 	if kind < Hello || kind > Goodbye {
 		return 0, 0, fmt.Errorf("frame of unknown kind %d: %w", kind, codec.ErrMalformed)
 	}
@@ -97,15 +87,14 @@ func ReadHeader(r io.ByteReader) (Kind, int, error) {
 	return kind, int(size), nil
 }
 
-// Source is what frames are read from, usually a *bufio.Reader.
-type Source interface {
-	io.Reader
-	io.ByteReader
-}
-
 // ReadFrame reads the next frame. Its payload uses buf if it fits there.
-func ReadFrame(r Source, buf []byte) (Kind, []byte, error) {
-	kind, size, err := ReadHeader(r)
+// It returns io.EOF if the stream ends between frames.
+func ReadFrame(r io.Reader, buf []byte) (Kind, []byte, error) {
+	buf = append(buf[:0], make([]byte, HeaderBytes)...)
+	if _, err := io.ReadFull(r, buf); err != nil {
+		return 0, nil, err
+	}
+	kind, size, err := ParseHeader(buf)
 	if err != nil {
 		return 0, nil, err
 	}

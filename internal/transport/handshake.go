@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/codec"
+	"rove.example/rove/internal/poll"
 )
 
 // Both ends begin with a preamble in the clear: the magic, the version, and
@@ -47,31 +48,37 @@ func (t *Transport) handshake(conn net.Conn, dialled string) (l *link, err error
 	if err := conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return nil, err
 	}
-	s, err := newSocket(conn.(*net.TCPConn), &t.sentBytes)
+	s := &poll.Socket{TCPConn: conn.(*net.TCPConn)}
+	raw, err := s.SyscallConn()
 	if err != nil {
+		return nil, err
+	}
+	if err := raw.Control(setAckTimeout); err != nil {
 		return nil, err
 	}
 	if err := exchangePreambles(s, t.tls != nil); err != nil {
 		return nil, err
 	}
-	l = &link{t: t, socket: s, stream: s, outbound: dialled != ""}
+	var stream net.Conn = s
+	l = &link{t: t, outbound: dialled != ""}
 	if t.tls != nil && l.outbound {
-		l.stream = tls.Client(s, t.tls)
+		stream = tls.Client(s, t.tls)
 	} else if t.tls != nil {
-		l.stream = tls.Server(s, t.tls)
+		stream = tls.Server(s, t.tls)
 	}
-	if err := writeHello(l.stream, hello{t.incarnation, t.Addr(), dialled}); err != nil {
+	if err := writeHello(stream, hello{t.incarnation, t.Addr(), dialled}); err != nil {
 		return nil, explainTLS(err)
 	}
-	if l.remote, err = readHello(l.stream); err != nil {
+	if l.remote, err = readHello(stream); err != nil {
 		return nil, explainTLS(err)
 	}
 	if l.outbound && l.remote.dialled != "" {
 		// A dial to a free port of this machine can be given that very port as its own.
 		return nil, errors.New("the connection met itself")
 	}
-	s.staging, l.since = true, time.Now()
-	return l, conn.SetDeadline(time.Time{})
+	l.since = time.Now()
+	l.conn, err = t.config.Poller.Adopt(stream)
+	return l, err
 }
 
 func exchangePreambles(conn io.ReadWriter, keyed bool) error {

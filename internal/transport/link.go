@@ -5,65 +5,65 @@ import (
 	"errors"
 	"net"
 	"time"
-)
 
-// recordBytes caps TLS records, because the receiver keeps a buffer for the largest it has seen.
-const recordBytes = 4 << 10
+	"rove.example/rove/internal/poll"
+)
 
 var errQueueFull = errors.New("the peer is not reading, and too much waits for it")
 
 // link is an established connection.
 type link struct {
 	t        *Transport
-	socket   *socket
-	stream   net.Conn // the socket, or TLS over it
+	conn     *poll.Conn
 	remote   hello
 	outbound bool
 	since    time.Time
+	largest  int // of the frames that wait for the kernel
+	header   [headerBytes]byte
+	closed   func(cause error)
 }
 
 // send is called under the peer's lock.
 func (l *link) send(frame []byte) {
-	if !l.socket.admit(len(frame)) {
+	unsent := l.conn.Unsent()
+	if unsent == 0 {
+		l.largest = 0
+	}
+	if l.largest = max(l.largest, len(frame)); unsent+len(frame)-l.largest > maxQueueBytes {
 		l.t.dropped.Add(1)
 		l.abort(errQueueFull)
 		return
 	}
-	buf := borrow()
-	first := min(len(frame), recordBytes-headerBytes)
-	*buf = append(appendHeader(*buf, len(frame)), frame[:first]...)
-	_, err := l.stream.Write(*buf)
-	giveBack(buf)
-	for rest := frame[first:]; len(rest) > 0 && err == nil; {
-		n := min(len(rest), recordBytes)
-		_, err = l.stream.Write(rest[:n])
-		rest = rest[n:]
-	}
-	if err != nil {
-		l.abort(err)
-		return
-	}
-	l.socket.flush()
+	l.t.sentBytes.Add(uint64(l.conn.Write(appendHeader(l.header[:0], len(frame)), frame)))
 	l.t.sentFrames.Add(1)
 }
 
 // abort closes the link, if there is one. cause may be nil.
 func (l *link) abort(cause error) {
 	if l != nil {
-		_ = l.socket.abort(cause)
+		l.conn.Close(cause)
 	}
 }
 
-// serve delivers frames until the link ends, and returns why it did.
-func (l *link) serve() error {
-	t := l.t
-	t.connections.Add(1)
-	defer t.connections.Add(-1)
-	defer context.AfterFunc(t.ctx, func() { _ = l.socket.Close() })()
-
-	cause := l.socket.abort(readFrames(l.stream, t.config.Deliver))
-	if !hungUp(cause) && !errors.Is(cause, net.ErrClosed) {
-		t.log.warn("dropped the connection to a peer", l.remote.addr, cause)
+// serve has frames delivered until the link ends, and then calls closed.
+func (l *link) serve(closed func(cause error)) {
+	l.t.connections.Add(1)
+	stop := context.AfterFunc(l.t.ctx, func() { l.abort(nil) })
+	l.closed = func(cause error) {
+		stop()
+		closed(cause)
 	}
-	return cause
+	l.conn.Serve(l, nil)
+}
+
+// Data implements poll.Handler.
+func (l *link) Data(unused []byte) (int, error) { return readFrames(unused, l.t.config.Deliver) }
+
+// Closed implements poll.Handler.
+func (l *link) Closed(cause error) {
+	l.t.connections.Add(-1)
+	if !hungUp(cause) && !errors.Is(cause, net.ErrClosed) {
+		l.t.log.warn("dropped the connection to a peer", l.remote.addr, cause)
+	}
+	l.closed(cause)
 }

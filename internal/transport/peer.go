@@ -184,8 +184,7 @@ func (p *peer) attach(l *link) {
 		p.link.send(frame)
 	}
 	p.queue, p.queued = nil, allowance{}
-	// A fresh goroutine has a small stack, where the handshake's has grown.
-	go func() { p.detach(l, l.serve()) }()
+	l.serve(func(cause error) { p.detach(l, cause) })
 }
 
 func (p *peer) detach(l *link, cause error) {

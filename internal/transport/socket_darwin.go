@@ -6,6 +6,3 @@ func setAckTimeout(fd uintptr) {
 	// Where the option is missing, connections recover at TCP's own pace.
 	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(ackTimeout.Seconds()))
 }
-
-func readNow(fd uintptr, p []byte) (int, error)  { return unix.Read(int(fd), p) }
-func writeNow(fd uintptr, p []byte) (int, error) { return unix.Write(int(fd), p) }

@@ -19,6 +19,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"rove.example/rove/internal/poll"
 )
 
 const (
@@ -43,8 +45,9 @@ type Config struct {
 	Advertise string
 	// Key, if set, makes peers prove that they have it too, and encrypts the traffic.
 	Key string
-	// Deliver is called for each frame, on one goroutine for each connection. It
-	// may block, which holds the sender back. The frame is valid only during the call.
+	// Poller reads the connections.
+	Poller *poll.Poller
+	// Deliver is called for each frame, on the poller's goroutine. The frame is valid only during the call.
 	Deliver func(frame []byte)
 	// Unreachable, if set, is called on another goroutine each time a dial is
 	// refused or reset. A connection that the peer closes or resets is dialled
@@ -83,8 +86,8 @@ type Transport struct {
 
 // Listen starts a Transport.
 func Listen(c Config) (*Transport, error) {
-	if c.Deliver == nil {
-		return nil, errors.New("transport: Config.Deliver is not set")
+	if c.Deliver == nil || c.Poller == nil {
+		return nil, errors.New("transport: Config.Deliver or Config.Poller is not set")
 	}
 	t := &Transport{
 		incarnation: rand.Uint64(),
@@ -219,7 +222,7 @@ func (t *Transport) admit(conn net.Conn) {
 		t.peer(l.remote.addr).attach(l)
 	default:
 		// The peer knows this node by another name too, and may hold a connection for each.
-		go func() { _ = l.serve() }()
+		l.serve(func(error) {})
 	}
 }
 

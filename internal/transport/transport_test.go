@@ -12,6 +12,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"rove.example/rove/internal/poll"
 )
 
 const (
@@ -53,6 +55,9 @@ func start(t testing.TB, c Config) *node {
 	c.Unreachable = func(addr string) { n.unreachable <- addr }
 	c.Log = slog.New(slog.NewTextHandler(n, nil))
 	var err error
+	if c.Poller, err = poll.Start(t.Context()); err != nil {
+		t.Fatal(err)
+	}
 	if n.Transport, err = Listen(c); err != nil {
 		t.Fatal(err)
 	}
@@ -97,7 +102,7 @@ func TestFramesArriveInOrderOverOneConnection(t *testing.T) {
 	plainAndKeyed(t, func(t *testing.T, c Config) {
 		a, b := start(t, c), start(t, c)
 		source := rand.NewChaCha8([32]byte{})
-		sizes := []int{0, 1, readBytes - 1, readBytes, readBytes + 1, recordBytes - headerBytes, recordBytes, 5 << 20, MaxFrameBytes}
+		sizes := []int{0, 1, 2048 - 1, 2048, 2048 + 1, 4096 - headerBytes, 4096, 5 << 20, MaxFrameBytes}
 		for range 1000 {
 			sizes = append(sizes, int(source.Uint64()%9000))
 		}
@@ -297,7 +302,7 @@ func FuzzReadFrames(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		_, _ = readHello(bytes.NewReader(input))
 		var again []byte
-		_ = readFrames(bytes.NewReader(input), func(frame []byte) { again = append(appendHeader(again, len(frame)), frame...) })
+		_, _ = readFrames(input, func(frame []byte) { again = append(appendHeader(again, len(frame)), frame...) })
 		rest, ok := bytes.CutPrefix(input, again)
 		if !ok || len(rest) >= headerBytes && int(binary.LittleEndian.Uint32(rest)) <= len(rest)-headerBytes {
 			t.Fatalf("delivered %q of %q", again, input)

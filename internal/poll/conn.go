@@ -1,0 +1,291 @@
+package poll
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// recordBytes caps TLS records, because the receiver keeps a buffer for the largest it has seen.
+const recordBytes = 4 << 10
+
+// Handler is one connection's reader. The poller's goroutine calls it, so it must not block.
+type Handler interface {
+	// Data is given all bytes that it has not used yet, valid during the call.
+	// It returns how many it used. An error closes the connection.
+	Data(unused []byte) (used int, err error)
+	// Closed is the last call.
+	Closed(cause error)
+}
+
+// Conn is a connection that a poller reads. Its writes never block.
+type Conn struct {
+	poller  *Poller
+	handler Handler
+	fd      int
+	secure  *tls.Conn
+
+	// These belong to the poller's goroutine.
+	unused    []byte
+	encrypted []byte
+	watched   interest
+	paused    bool
+	finished  bool
+
+	writing sync.Mutex // keeps a Write's TLS records together
+	mu      sync.Mutex
+	unsent  *[]byte // borrowed
+	sentTo  int     // this much of unsent has been written
+	stuck   bool    // the kernel's buffer is full
+	cause   error
+}
+
+// Adopt takes over a TCP connection, or a TLS one over a Socket. Only the Conn
+// may be used afterwards. Nothing is read until Serve.
+func (p *Poller) Adopt(stream net.Conn) (*Conn, error) {
+	socket, secure, err := socketUnder(stream)
+	if err != nil {
+		return nil, errors.Join(err, stream.Close())
+	}
+	c := &Conn{poller: p, secure: secure}
+	if c.fd, err = socket.detach(); err != nil {
+		return nil, err
+	}
+	socket.conn = c
+	return c, nil
+}
+
+// Serve starts reading, after bytes that were read before the adoption. It must be called once.
+func (c *Conn) Serve(h Handler, alreadyRead []byte) {
+	c.handler, c.unused = h, slices.Clone(alreadyRead)
+	begin := func() {
+		c.poller.conns[c.fd] = c
+		c.Resume()
+	}
+	if !c.poller.Post(begin) {
+		c.Close(nil)
+		_ = unix.Close(c.fd)
+		go h.Closed(net.ErrClosed)
+	}
+}
+
+// Pause stops reading, which in time holds the sender back. Only handlers and posted functions call it.
+func (c *Conn) Pause() {
+	c.paused = true
+	c.update()
+}
+
+// Resume offers the handler its unused bytes, and reads on. Only posted functions call it.
+func (c *Conn) Resume() {
+	c.paused = false
+	if c.update(); !c.finished {
+		c.take(nil)
+	}
+}
+
+// update has the socket watched for what the connection now waits for.
+func (c *Conn) update() {
+	if c.finished || c.poller.conns[c.fd] != c {
+		return
+	}
+	var want interest
+	if !c.paused {
+		want = readable
+	}
+	c.mu.Lock()
+	if c.stuck {
+		want |= writable
+	}
+	closed := c.cause != nil
+	c.mu.Unlock()
+	if closed {
+		c.finish()
+	} else if err := c.poller.watch.set(c.fd, c.watched, want); err != nil {
+		c.Close(err)
+	} else {
+		c.watched = want
+	}
+}
+
+func (c *Conn) ready(now interest) {
+	if now&c.watched&writable != 0 {
+		c.mu.Lock()
+		c.stuck = false
+		c.flush()
+		c.mu.Unlock()
+		c.update()
+	}
+	if now&c.watched&readable == 0 {
+		return
+	}
+	switch n, err := readSocket(c.fd, c.poller.raw); {
+	case errors.Is(err, unix.EAGAIN), errors.Is(err, unix.EINTR):
+	case err != nil || n == 0:
+		c.Close(cmp.Or(err, io.EOF))
+	default:
+		c.take(c.poller.raw[:n])
+	}
+}
+
+// take passes newly read bytes to the handler, and keeps what it leaves.
+func (c *Conn) take(fresh []byte) {
+	var ended error
+	if c.secure != nil {
+		fresh, ended = c.decrypt(fresh)
+	}
+	if len(c.unused) > 0 {
+		c.unused = append(c.unused, fresh...)
+		fresh = c.unused
+	}
+	if len(fresh) > 0 {
+		used, err := c.handler.Data(fresh)
+		ended = cmp.Or(err, ended)
+		if used > 0 || len(c.unused) == 0 {
+			c.unused = append([]byte(nil), fresh[used:]...)
+		}
+	}
+	if ended != nil {
+		c.Close(ended)
+	}
+}
+
+func (c *Conn) decrypt(encrypted []byte) ([]byte, error) {
+	const maxRecord = 16 << 10
+	plain := c.poller.plain[:0]
+	for c.encrypted = encrypted; ; {
+		plain = slices.Grow(plain, maxRecord)
+		n, err := c.secure.Read(plain[len(plain):cap(plain)])
+		if plain = plain[:len(plain)+n]; err != nil {
+			if c.poller.plain, c.encrypted = plain, nil; errors.Is(err, errDry) {
+				err = nil
+			}
+			return plain, err
+		}
+	}
+}
+
+// Write sends head and body, now or as soon as the kernel has room. It returns
+// how many bytes that takes. The caller bounds Unsent.
+func (c *Conn) Write(head, body []byte) int {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	before := c.Unsent()
+	if c.secure != nil {
+		c.encrypt(head, body)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.secure == nil {
+		c.stage(head)
+		c.stage(body)
+	}
+	size := c.waiting() - before
+	c.flush()
+	return max(size, len(head)+len(body))
+}
+
+func (c *Conn) encrypt(head, body []byte) {
+	first := borrow()
+	defer giveBack(first)
+	n := min(len(body), max(0, recordBytes-len(head)))
+	*first = append(append(*first, head...), body[:n]...)
+	_, err := c.secure.Write(*first)
+	for record := range slices.Chunk(body[n:], recordBytes) {
+		if err == nil {
+			_, err = c.secure.Write(record)
+		}
+	}
+	if err != nil {
+		c.Close(err)
+	}
+}
+
+// Unsent is the number of bytes that wait for room in the kernel.
+func (c *Conn) Unsent() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.waiting()
+}
+
+func (c *Conn) waiting() int {
+	if c.unsent == nil {
+		return 0
+	}
+	return len(*c.unsent) - c.sentTo
+}
+
+func (c *Conn) stage(p []byte) {
+	switch {
+	case c.cause != nil || len(p) == 0:
+		return
+	case c.unsent == nil:
+		c.unsent = borrow()
+	case c.sentTo > len(*c.unsent)/2:
+		*c.unsent, c.sentTo = slices.Delete(*c.unsent, 0, c.sentTo), 0
+	}
+	*c.unsent = append(*c.unsent, p...)
+}
+
+func (c *Conn) flush() {
+	if c.stuck || c.unsent == nil || c.cause != nil {
+		return
+	}
+	n, err := writeSocket(c.fd, (*c.unsent)[c.sentTo:])
+	switch c.sentTo += max(n, 0); {
+	case err != nil && !errors.Is(err, unix.EAGAIN) && !errors.Is(err, unix.EINTR):
+		c.close(err)
+	case c.sentTo < len(*c.unsent):
+		c.stuck = true
+		c.poller.Post(c.update)
+	default:
+		giveBack(c.unsent)
+		c.unsent, c.sentTo = nil, 0
+	}
+}
+
+// Close ends the connection, and the handler hears the first cause given. What
+// the kernel has taken is still delivered, unless more was waiting behind it.
+func (c *Conn) Close(cause error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.close(cause)
+}
+
+func (c *Conn) close(cause error) {
+	if c.cause != nil {
+		return
+	}
+	if c.unsent != nil { // stale bytes must not trickle out later
+		_ = unix.SetsockoptLinger(c.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	}
+	c.cause, c.unsent, c.sentTo = cmp.Or(cause, net.ErrClosed), nil, 0
+	c.poller.Post(c.update)
+}
+
+// finish runs on the poller's goroutine, once cause is set and so nothing writes any more.
+func (c *Conn) finish() {
+	_ = c.poller.watch.set(c.fd, c.watched, 0)
+	delete(c.poller.conns, c.fd)
+	_ = unix.Close(c.fd)
+	c.finished, c.watched, c.unused = true, 0, nil
+	c.handler.Closed(c.cause)
+}
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// borrow returns an empty buffer. Connections hold none while they are idle.
+func borrow() *[]byte { return buffers.Get().(*[]byte) }
+
+func giveBack(buf *[]byte) {
+	const maxPooledBytes = 1 << 20
+	if cap(*buf) <= maxPooledBytes {
+		*buf = (*buf)[:0]
+		buffers.Put(buf)
+	}
+}

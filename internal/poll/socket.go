@@ -1,0 +1,80 @@
+package poll
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+
+	"golang.org/x/sys/unix"
+)
+
+// Socket is a TCP connection that a poller can take over from under TLS. Until
+// then it is an ordinary connection, fit for handshakes.
+type Socket struct {
+	*net.TCPConn
+	conn *Conn // once adopted
+}
+
+// errDry ends a TLS read for now. TLS takes a temporary error as harmless.
+var errDry net.Error = unix.EAGAIN
+
+// Read gives TLS what the poller has read.
+func (s *Socket) Read(p []byte) (int, error) {
+	if s.conn == nil {
+		return s.TCPConn.Read(p)
+	}
+	n := copy(p, s.conn.encrypted)
+	if s.conn.encrypted = s.conn.encrypted[n:]; n == 0 {
+		return 0, errDry
+	}
+	return n, nil
+}
+
+// Write takes what TLS has encrypted.
+func (s *Socket) Write(p []byte) (int, error) {
+	if s.conn == nil {
+		return s.TCPConn.Write(p)
+	}
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	s.conn.stage(p)
+	return len(p), nil
+}
+
+// Listener accepts Sockets.
+type Listener struct{ *net.TCPListener }
+
+// Accept implements net.Listener.
+func (l Listener) Accept() (net.Conn, error) {
+	conn, err := l.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	return &Socket{TCPConn: conn}, nil
+}
+
+// socketUnder returns the socket that a stream is, or runs on.
+func socketUnder(stream net.Conn) (*Socket, *tls.Conn, error) {
+	secure, _ := stream.(*tls.Conn)
+	if secure != nil {
+		stream = secure.NetConn()
+	}
+	if socket, ok := stream.(*Socket); ok {
+		return socket, secure, nil
+	}
+	if tcp, ok := stream.(*net.TCPConn); ok && secure == nil {
+		return &Socket{TCPConn: tcp}, nil, nil
+	}
+	return nil, nil, errors.New("a poller takes only TCP, or TLS over its own Socket")
+}
+
+// detach moves the connection to a new descriptor, which Go's own poller does not watch.
+func (s *Socket) detach() (fd int, err error) {
+	defer s.Close()
+	raw, err := s.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	controlErr := raw.Control(func(old uintptr) { fd, err = unix.FcntlInt(old, unix.F_DUPFD_CLOEXEC, 0) })
+	return fd, errors.Join(controlErr, err)
+}

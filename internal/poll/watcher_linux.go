@@ -1,0 +1,97 @@
+package poll
+
+import (
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// watcher is an epoll set.
+type watcher struct {
+	fd     int
+	events [512]unix.EpollEvent
+	ready  []readiness
+}
+
+func newWatcher() (*watcher, error) {
+	fd, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	return &watcher{fd: fd}, err
+}
+
+func (w *watcher) close() { _ = unix.Close(w.fd) }
+
+// set changes what fd is watched for. With no interest it is out of the set, where a hang-up would be reported for ever.
+func (w *watcher) set(fd int, old, want interest) error {
+	event, op := unix.EpollEvent{Fd: int32(fd)}, unix.EPOLL_CTL_MOD
+	if want&readable != 0 {
+		event.Events |= unix.EPOLLIN
+	}
+	if want&writable != 0 {
+		event.Events |= unix.EPOLLOUT
+	}
+	switch {
+	case old == want:
+		return nil
+	case old == 0:
+		op = unix.EPOLL_CTL_ADD
+	case want == 0:
+		op = unix.EPOLL_CTL_DEL
+	}
+	return unix.EpollCtl(w.fd, op, fd, &event)
+}
+
+func (w *watcher) wait(milliseconds int, dedicated bool) []readiness {
+	n := 0
+	if dedicated {
+		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(w.fd),
+			uintptr(unsafe.Pointer(&w.events)), uintptr(len(w.events)), uintptr(milliseconds), 0, 0)
+		if errno == 0 {
+			n = int(count)
+		}
+	} else {
+		n, _ = unix.EpollWait(w.fd, w.events[:], milliseconds) // an interrupted wait is an empty turn
+	}
+	w.ready = w.ready[:0]
+	for _, e := range w.events[:max(n, 0)] {
+		r := readiness{fd: int(e.Fd)}
+		if e.Events&^unix.EPOLLOUT != 0 {
+			r.interest |= readable
+		}
+		if e.Events&^unix.EPOLLIN != 0 {
+			r.interest |= writable
+		}
+		w.ready = append(w.ready, r)
+	}
+	return w.ready
+}
+
+// nap sleeps for less than the millisecond to which Go's timers are rounded.
+func nap(d time.Duration, dedicated bool) {
+	length := unix.NsecToTimespec(int64(d))
+	if dedicated {
+		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&length)), 0, 0)
+	} else {
+		_ = unix.Nanosleep(&length, nil)
+	}
+}
+
+func readSocket(fd int, p []byte) (int, error) { return transfer(unix.SYS_RECVFROM, fd, p, 0) }
+
+func writeSocket(fd int, p []byte) (int, error) {
+	return transfer(unix.SYS_SENDTO, fd, p, unix.MSG_NOSIGNAL)
+}
+
+func readPipe(fd int, p []byte) (int, error) { return transfer(unix.SYS_READ, fd, p, 0) }
+
+func writePipe(fd int) (int, error) { return transfer(unix.SYS_WRITE, fd, []byte{0}, 0) }
+
+// transfer makes a call that can't block. It does not tell the scheduler, which
+// would wake its monitor thread, and might hand this thread's work to another.
+func transfer(call uintptr, fd int, p []byte, flags uintptr) (int, error) {
+	n, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), flags, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
+}
