@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"rove.example/rove/client"
+	"rove.example/rove/internal/local"
 	"rove.example/rove/internal/local/localtest"
 	"rove.example/rove/internal/verdict"
 )
@@ -15,6 +16,18 @@ rules:
     when: released
     require: paid
 `
+
+func sum(t *testing.T, nodes []*local.Node, metric string) (total float64) {
+	t.Helper()
+	for _, node := range nodes {
+		metrics, err := node.Client().Metrics(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		total += metrics[metric]
+	}
+	return total
+}
 
 func TestOnARealCluster(t *testing.T) {
 	t.Parallel()
@@ -70,8 +83,27 @@ func TestOnARealCluster(t *testing.T) {
 		c.Emit(t.Context(), "parcel", "refused", "paid", client.JSON("n", []byte("{")))
 		flush(c)
 		localtest.Want(t, nodes[1], "refused", "*", verdict.Inconclusive)
-		if metrics, err := nodes[1].Client().Metrics(t.Context()); err != nil || metrics["rove_events_dropped_total"] != 2 || c.Stats().Refused != 2 {
-			t.Errorf("the node counted %v, %v; %+v", metrics["rove_events_dropped_total"], err, c.Stats())
+		if count := sum(t, nodes[1:2], "rove_events_dropped_total"); count != 2 || c.Stats().Refused != 2 {
+			t.Errorf("the node counted %v; %+v", count, c.Stats())
+		}
+	})
+
+	t.Run("hops come straight from the last host", func(t *testing.T) {
+		var clients []*tested
+		for _, node := range nodes {
+			clients = append(clients, connect(t, client.Options{Nodes: []string{node.URL}}))
+			eventually(t, "it is connected", func() bool { return clients[len(clients)-1].Stats().Connects > 0 })
+		}
+		hops, direct := sum(t, nodes, "rove_hops_total"), sum(t, nodes, "rove_direct_hops_total")
+		message := ""
+		for i := range 31 {
+			c := clients[i%len(clients)]
+			message = c.Export(c.Emit(c.Import(t.Context(), message), "parcel", "touring", "scanned"))
+			flush(c)
+		}
+		hops, direct = sum(t, nodes, "rove_hops_total")-hops, sum(t, nodes, "rove_direct_hops_total")-direct
+		if hops < 30 || direct < 0.8*hops {
+			t.Errorf("%v of %v hops were direct", direct, hops)
 		}
 	})
 
