@@ -223,7 +223,7 @@ func (w *workload) close() {
 }
 
 func TestTablesMatchAModel(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range uint64(max(1, 8/thinning)) {
 		w, o, dir := newWorkload(t, seed), tiny(vfs.NewMem()), "data"
 		if seed == 0 {
 			o.fs, dir = vfs.Default, t.TempDir()

@@ -2,5 +2,5 @@
 
 package store
 
-// thinning makes the crash tests try fewer cases, since the race detector slows the memory file system a lot.
+// thinning makes the random tests try fewer cases, since the race detector slows the memory file system a lot.
 const thinning = 20
