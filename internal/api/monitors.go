@@ -35,6 +35,8 @@ func (s *Server) getMonitor(r *http.Request) (any, error) {
 				return s.monitor(r.Context(), entity, key)
 			case "events":
 				return s.trace(r.Context(), entity, key)
+			case "explanation":
+				return s.explanation(r.Context(), entity, key)
 			}
 		}
 	}

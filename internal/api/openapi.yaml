@@ -101,6 +101,21 @@ paths:
         "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/monitors/{entity}/{key}/explanation:
+    parameters:
+      - {$ref: "#/components/parameters/Entity"}
+      - {$ref: "#/components/parameters/Key"}
+    get:
+      operationId: getExplanation
+      summary: Say why one key's verdicts are what they are
+      responses:
+        "200":
+          description: The causal graph, the monitor's route, and the causes of each verdict.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/TryAgain"}
   /v1/rules:
     get:
       operationId: getRules
@@ -307,6 +322,85 @@ components:
         rules_version: {$ref: "#/components/schemas/Count"}
         waiting_for: {type: array, items: {$ref: "#/components/schemas/EventID"}}
         verdicts: {type: array, items: {$ref: "#/components/schemas/Verdict"}}
+    Explanation:
+      type: object
+      required: [entity, key, status, hops, events_taken, route, gaps, events, awaited, findings]
+      properties:
+        entity: {type: string}
+        key: {type: string}
+        status: {type: string, enum: [live, pending, inconclusive, ended]}
+        rules_version: {$ref: "#/components/schemas/Count"}
+        host: {type: string}
+        holders: {$ref: "#/components/schemas/Names"}
+        hops: {$ref: "#/components/schemas/Count"}
+        events_taken: {$ref: "#/components/schemas/Count"}
+        route:
+          type: array
+          description: Where the events arrived, in the order of the nodes' own clocks.
+          items:
+            type: object
+            required: [node, arrivals]
+            properties: {node: {type: string}, arrivals: {$ref: "#/components/schemas/Count"}}
+        gaps: {type: array, items: {type: string}, description: Why the key may have events that are not shown.}
+        events: {type: array, items: {$ref: "#/components/schemas/GraphEvent"}, description: In causal order.}
+        awaited:
+          type: array
+          items:
+            type: object
+            required: [event, text]
+            properties:
+              event: {$ref: "#/components/schemas/Place"}
+              last_node: {type: string, description: Where its source last sent an event of this key.}
+              text: {type: string}
+        findings: {type: array, items: {$ref: "#/components/schemas/Finding"}, description: The worst first.}
+    Place: {type: integer, minimum: 0, description: An index into an explanation's events.}
+    GraphEvent:
+      type: object
+      required: [source, seq, state, follows]
+      properties:
+        source: {type: string}
+        seq: {$ref: "#/components/schemas/Count"}
+        run: {type: integer, description: "It stands for this many absent events, up to seq."}
+        state: {type: string, enum: [ready, waiting, missing, dropped, expired, unreachable]}
+        type: {type: string}
+        follows: {type: array, items: {$ref: "#/components/schemas/Place"}}
+        attrs: {type: string, description: "JSON text, cut short if it is long."}
+        nodes: {$ref: "#/components/schemas/Names"}
+        at: {type: string, format: date-time}
+        conflict: {type: boolean}
+    Finding:
+      type: object
+      required: [rule, outcome, causes, marks]
+      properties:
+        rule: {type: string}
+        definition: {type: string}
+        trigger: {$ref: "#/components/schemas/EventID"}
+        outcome: {type: string, enum: [violated, inconclusive, pending, satisfied]}
+        verdict_id: {type: string}
+        reason: {type: string}
+        message: {type: string}
+        causes:
+          type: array
+          items:
+            type: object
+            required: [kind, text]
+            properties:
+              kind:
+                type: string
+                enum: [never_happened, afterwards, unlinked, wrong_order, guard, where, intervened, matched, late, awaiting, undetermined]
+              text: {type: string}
+              link:
+                type: object
+                required: [from, to]
+                properties: {from: {$ref: "#/components/schemas/Place"}, to: {$ref: "#/components/schemas/Place"}}
+        marks:
+          type: array
+          items:
+            type: object
+            required: [event, role]
+            properties:
+              event: {$ref: "#/components/schemas/Place"}
+              role: {type: string, enum: [trigger, step, offender, awaited]}
     Trace:
       type: object
       required: [events, unreachable]

@@ -45,7 +45,7 @@ func describedPath(req *http.Request) string {
 	case !isMonitor:
 		return req.URL.Path
 	case strings.Count(rest, "/") == 2:
-		return monitorsPath + "{entity}/{key}/events"
+		return monitorsPath + "{entity}/{key}" + rest[strings.LastIndexByte(rest, '/'):]
 	}
 	return monitorsPath + "{entity}/{key}"
 }

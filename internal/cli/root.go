@@ -25,6 +25,7 @@ type root struct {
 	Emit     EmitCmd     `cmd:"" help:"Send events to a cluster."`
 	Verdicts VerdictsCmd `cmd:"" help:"Print a cluster's verdicts."`
 	Status   StatusCmd   `cmd:"" help:"Show a cluster, or one monitor."`
+	Explain  ExplainCmd  `cmd:"" help:"Say why a key got its verdicts, on a cluster or in a file."`
 	Forward  ForwardCmd  `cmd:"" help:"Deliver verdicts to a webhook or to Alertmanager."`
 	Load     LoadCmd     `cmd:"" help:"Run the Kestrel Parcel workload, and check and time every verdict."`
 	Recover  RecoverCmd  `cmd:"" help:"Go on without machines that are gone for good."`

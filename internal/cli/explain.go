@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"rove.example/rove/internal/api/schema"
+	"rove.example/rove/internal/apiclient"
+	"rove.example/rove/internal/explain"
+)
+
+// ExplainCmd is `rove explain`.
+type ExplainCmd struct {
+	Entity string `arg:""`
+	Key    string `arg:""`
+	Rules  string `and:"file" placeholder:"FILE" help:"With --events: explain a file, with no cluster."`
+	Events string `and:"file" placeholder:"FILE" help:"Events as JSON lines, which may be gzipped, or - for standard input."`
+	All    bool   `help:"Show every event and verdict of a long history."`
+	Text   bool   `help:"Print text into a pipe too."`
+	Connection
+}
+
+// Run prints the explanation of one key.
+func (c *ExplainCmd) Run(ctx context.Context, out *Output) error {
+	fetch := c.fromCluster
+	if c.Events != "" || c.Rules != "" {
+		fetch = c.fromFile
+	}
+	x, err := fetch(ctx, out)
+	switch {
+	case apiclient.StatusOf(err) == http.StatusNotFound || errors.Is(err, explain.ErrNoEvents):
+		return ExitError{Code: ExitFound, Err: fmt.Errorf("nothing is known of %q %q: %w", c.Entity, c.Key, err)}
+	case err != nil:
+		return err
+	case out.Terminal || c.Text:
+		return (&explanationPrinter{out, &x, c.All}).print()
+	}
+	return out.JSON(x)
+}
+
+func (c *ExplainCmd) fromCluster(ctx context.Context, _ *Output) (x schema.Explanation, err error) {
+	client, err := c.Reach(ctx)
+	if err != nil {
+		return x, err
+	}
+	return client.Explain(ctx, c.Entity, c.Key)
+}
+
+func (c *ExplainCmd) fromFile(ctx context.Context, out *Output) (x schema.Explanation, err error) {
+	if c.Rules == "-" && c.Events == "-" {
+		return x, errors.New("the rules and the events can't both come from standard input")
+	}
+	_, set, err := readRules(out, c.Rules)
+	if err != nil {
+		return x, err
+	}
+	entity := set.Entity(c.Entity)
+	if entity == nil {
+		return x, fmt.Errorf("%s has no rules for entity %q", c.Rules, c.Entity)
+	}
+	file, err := out.OpenInput(c.Events)
+	if err != nil {
+		return x, err
+	}
+	defer file.Close()
+	in, err := explain.FromFile(ctx, entity, c.Key, file)
+	if err != nil {
+		return x, file.Wrap(err)
+	}
+	return explain.Explain(in), nil
+}
