@@ -38,7 +38,7 @@ var (
 // post is one body of events on its way through the core. It is the batch's Sink.
 type post struct {
 	body    *buffer
-	cost    int // its share of the budget
+	share   share
 	parser  event.Parser
 	events  []event.Event
 	lines   []int
@@ -100,9 +100,7 @@ func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *post) (stand
 	}
 	deadline = time.Now().Add(answerTimeout)
 	err = p.parse()
-	overhead := len(p.events) * eventOverhead
-	s.budget.charge(overhead)
-	p.cost += overhead
+	s.budget.charge(&p.share, len(p.events)*eventOverhead)
 	if err == nil && firstUnknown(standing, p.events) >= 0 {
 		ctx, cancel := context.WithDeadline(r.Context(), deadline)
 		defer cancel()
@@ -182,12 +180,11 @@ func unreadable(err error) error {
 
 // grow gives p a body of the size, which starts with what it had.
 func (s *Server) grow(ctx context.Context, p *post, size int) bool {
-	more := capacityFor(size) - p.cost
-	if !s.budget.acquire(ctx, more, p.cost, postPatience) {
+	if !s.budget.acquire(ctx, &p.share, capacityFor(size)-p.share.bytes, postPatience) {
 		return false
 	}
 	old := p.body
-	p.body, p.cost = newBuffer(size), p.cost+more
+	p.body = newBuffer(size)
 	if old != nil {
 		copy(p.body.bytes, old.bytes)
 		old.free()
@@ -250,12 +247,12 @@ func (s *Server) recycle(p *post) {
 	if p.body != nil {
 		p.body.free()
 	}
-	s.budget.release(p.cost)
+	s.budget.release(&p.share)
 	if cap(p.events) > pooledEvents {
 		return
 	}
 	clear(p.events)
 	p.parser.Reset()
-	p.body, p.cost, p.events, p.lines, p.results = nil, 0, p.events[:0], p.lines[:0], p.results[:0]
+	p.body, p.events, p.lines, p.results = nil, p.events[:0], p.lines[:0], p.results[:0]
 	posts.Put(p)
 }

@@ -11,14 +11,10 @@ import (
 )
 
 const (
-	// A stream may have windowBytes unanswered from each sliceTime. Older frames
-	// don't count: they wait for a stalled shard, and must not hold up other keys.
-	windowBytes = 2 << 20
-	sliceTime   = 25 * time.Millisecond
 	// unsentLimit is how many bytes of answers may wait for a client that does not read, before its frames wait too.
 	unsentLimit = 64 << 10
-	// retryEvery is how often a stream that is held back looks for room again.
-	retryEvery = 2 * time.Millisecond
+	// recheckEvery is how often a stream that waits for its client, or for its last answers, looks again.
+	recheckEvery = 5 * time.Millisecond
 	// stragglerTime bounds how long an answer waits for the rest of its frame.
 	stragglerTime = 20 * time.Millisecond
 	// lingerTime is how long a stream that is ending waits for its last answers.
@@ -32,50 +28,55 @@ type link struct {
 	ended  chan struct{}
 
 	// These belong to the poller's goroutine.
-	nextItem  uint64
-	heldSince time.Time // when it was first refused room, or zero
-	ending    bool
+	nextItem uint64
+	room     share  // for the next frame
+	claim    *claim // waits for that room
+	granted  func()
+	ending   bool
 
 	mu         sync.Mutex
 	held       int // the cost of its unanswered frames
-	slice      uint64
-	sliceStart time.Time
-	sliceHeld  int // the part of held that came in this slice
 	answers    stream.AnswerWriter
 	out        []byte
 	due        bool // a frame is fully answered
 	straggling bool // it is among the server's stragglers
 }
 
-// admit takes room for a frame, unless the stream or the node has too much waiting.
-func (l *link) admit(size int) bool {
-	now := time.Now()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if now.Sub(l.sliceStart) >= sliceTime {
-		l.slice, l.sliceStart, l.sliceHeld = l.slice+1, now, 0
+func newLink(s *Server, conn *poll.Conn) *link {
+	l := &link{server: s, conn: conn, ended: make(chan struct{})}
+	resume := func() {
+		l.claim = nil
+		l.conn.Resume()
 	}
-	return l.sliceHeld < windowBytes && l.conn.Unsent() < unsentLimit && l.server.budget.tryAcquire(size, l.held)
+	l.granted = func() { s.poller.Post(resume) }
+	return l
 }
 
-// holdBack stops reading for a moment. It fails once the stream has had no room for too long.
-func (l *link) holdBack() error {
-	if l.heldSince.IsZero() {
-		l.heldSince = time.Now()
-	} else if time.Since(l.heldSince) > streamPatience {
-		return errBusy
+// admit reports whether there is room for the next frame. If not, reading stops until there is.
+func (l *link) admit(size int) bool {
+	switch {
+	case l.claim != nil:
+	case l.room.bytes > 0:
+		return true
+	case l.conn.Unsent() >= unsentLimit:
+		time.AfterFunc(recheckEvery, l.granted)
+	default:
+		l.mu.Lock()
+		held := l.held
+		l.mu.Unlock()
+		if l.claim = l.server.budget.ask(newClaim(&l.room, capacityFor(size), held, l.granted)); l.claim == nil {
+			return true
+		}
 	}
 	l.conn.Pause()
-	time.AfterFunc(retryEvery, func() { l.server.poller.Post(l.conn.Resume) })
-	return nil
+	return false
 }
 
 // hold counts a frame as held until its items are answered, and returns the first one's number.
 func (l *link) hold(f *frame, items int) uint64 {
 	l.mu.Lock()
-	f.slice, f.unanswered = l.slice, items
-	l.held += f.cost
-	l.sliceHeld += f.cost
+	f.unanswered = items
+	l.held += f.share.bytes
 	l.mu.Unlock()
 	l.nextItem += uint64(items)
 	return l.nextItem - uint64(items)
@@ -88,9 +89,7 @@ func (l *link) answer(f *frame, item uint64, result stream.Result, cause string)
 	f.unanswered--
 	finished := f.unanswered == 0
 	if finished {
-		if l.held, l.due = l.held-f.cost, true; f.slice == l.slice {
-			l.sliceHeld -= f.cost
-		}
+		l.held, l.due = l.held-f.share.bytes, true
 	}
 	straggling := !finished && !l.straggling
 	l.straggling = l.straggling || straggling
@@ -132,7 +131,7 @@ func (l *link) end(cause error) {
 	l.conn.Pause()
 	go func() {
 		for limit := time.Now().Add(lingerTime); l.holding() && time.Now().Before(limit); {
-			time.Sleep(retryEvery)
+			time.Sleep(recheckEvery)
 		}
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -152,6 +151,10 @@ func (l *link) Closed(cause error) {
 	if !errors.Is(cause, io.EOF) && !errors.Is(cause, errStopping) {
 		l.server.log.Debug("stream ended", "error", cause)
 	}
+	if l.claim != nil {
+		l.server.budget.withdraw(l.claim)
+	}
+	l.server.budget.release(&l.room)
 	close(l.ended)
 }
 

@@ -66,7 +66,7 @@ type Server struct {
 func New(b Backend, o Options) *Server {
 	s := &Server{
 		backend: b, options: o, log: o.Log, tokenHash: sha256.Sum256([]byte(o.Token)), mux: http.NewServeMux(),
-		budget: newBudget(budgetBytes), poller: o.Poller, seen: newSeenTypes(), subscriberTimeout: time.Minute,
+		budget: newBudget(), poller: o.Poller, seen: newSeenTypes(), subscriberTimeout: time.Minute,
 	}
 	if s.log == nil {
 		s.log = slog.New(slog.DiscardHandler)
@@ -126,6 +126,8 @@ func (s *Server) routes() map[string]methods {
 // ServeHTTP checks who is calling, and routes the call.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch {
+	case isPage(r):
+		s.getPage(w, r)
 	case r.URL.Path != readyPath && !s.authorized(r):
 		w.Header().Set("WWW-Authenticate", `Bearer realm="rove"`)
 		s.refuse(w, r, refusal(schema.Unauthorized, "this call needs the cluster's token (ROVE_TOKEN), as Authorization: Bearer TOKEN"))

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"time"
 
 	"rove.example/rove/internal/api/schema"
 	"rove.example/rove/internal/dropfilter"
@@ -13,16 +12,12 @@ import (
 	"rove.example/rove/internal/stream"
 )
 
-// streamPatience is how long a frame waits for room before its stream is ended.
-const streamPatience = 30 * time.Second
-
 var errStopping = errors.New("the node is stopping")
 
 // frame is one frame from a client, held until all its items are answered.
 type frame struct {
 	payload    *buffer
-	cost       int    // its share of the budget
-	slice      uint64 // the link's time slice in which it came
+	share      share
 	batch      stream.Batch
 	items      []uint64 // the item number of each submitted event
 	unanswered int      // guarded by link.mu
@@ -42,16 +37,17 @@ func (s frameSink) Done(index int, result request.Result) {
 // Flush has the answers written.
 func (s frameSink) Flush() { s.link.flush() }
 
-func (s *Server) newFrame(payload []byte) *frame {
-	f := s.frames.Get().(*frame)
-	f.payload, f.cost = newBuffer(len(payload)), capacityFor(len(payload))
+// newFrame copies a payload into the room that admit found.
+func (l *link) newFrame(payload []byte) *frame {
+	f := l.server.frames.Get().(*frame)
+	f.payload, f.share, l.room = newBuffer(len(payload)), l.room, share{}
 	copy(f.payload.bytes, payload)
 	return f
 }
 
 func (s *Server) recycleFrame(f *frame) {
 	f.payload.free()
-	s.budget.release(f.cost)
+	s.budget.release(&f.share)
 	if cap(f.batch.Events) <= pooledEvents {
 		clear(f.batch.Events)
 		f.payload, f.batch.Events, f.items = nil, f.batch.Events[:0], f.items[:0]
@@ -74,11 +70,12 @@ func (s *Server) getStream(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	early, _ := conn.Reader.Peek(conn.Reader.Buffered())
-	l := &link{server: s, ended: make(chan struct{})}
-	if l.conn, err = s.poller.Adopt(conn.Conn); err != nil {
+	adopted, err := s.poller.Adopt(conn.Conn)
+	if err != nil {
 		s.log.Warn("stream not opened", "from", r.RemoteAddr, "error", err)
 		return
 	}
+	l := newLink(s, adopted)
 	l.conn.Serve(l, early)
 	if !s.spawn(l.attend) {
 		l.conn.Close(errStopping)
@@ -106,12 +103,11 @@ func (l *link) Data(unused []byte) (used int, _ error) {
 		if kind, size, err = parseClientHeader(unused[used:]); err != nil || used+stream.HeaderBytes+size > len(unused) {
 			break
 		}
-		if !l.admit(capacityFor(size)) {
-			err = l.holdBack()
+		if !l.admit(size) {
 			break
 		}
 		used += stream.HeaderBytes + size
-		l.heldSince, err = time.Time{}, l.server.takeFrame(l, kind, l.server.newFrame(unused[used-size:used]))
+		err = l.server.takeFrame(l, kind, l.newFrame(unused[used-size:used]))
 	}
 	if err != nil {
 		l.end(err)
@@ -174,8 +170,7 @@ type doubt struct {
 // Once the last of them is answered, the frame is gone.
 func (s *Server) takeEvents(standing *Standing, l *link, f *frame) {
 	events := f.batch.Events
-	s.budget.charge(len(events) * eventOverhead)
-	f.cost += len(events) * eventOverhead
+	s.budget.charge(&f.share, len(events)*eventOverhead)
 	first := l.hold(f, len(events))
 
 	var doubts []doubt

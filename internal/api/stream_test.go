@@ -173,7 +173,7 @@ func TestBurstingStreamIsHeldBackAndOthersAreNot(t *testing.T) {
 		}
 	}()
 	h.eventually("the burst waits for room", func() bool {
-		return h.server.budget.inUse()+(256<<10) > h.server.budget.heavy.limit
+		return h.server.budget.inUse()+(256<<10) > heavyBytes
 	})
 	if used := h.server.budget.inUse(); used > budgetBytes {
 		t.Errorf("%d bytes are held", used)

@@ -1,0 +1,35 @@
+package api
+
+import (
+	"math/bits"
+	"sync"
+
+	"rove.example/rove/internal/event"
+)
+
+// buffer is pooled memory whose capacity is a power of two.
+type buffer struct{ bytes []byte }
+
+const (
+	smallestBuffer = 1 << 10
+	// pooledEvents is the longest list of events that is kept for reuse.
+	pooledEvents = 8192
+)
+
+// buffers has a pool for each capacity, by the number of bits in it.
+var buffers = make([]sync.Pool, bits.Len(event.MaxBodyBytes)+1)
+
+// capacityFor is the capacity of the buffer that newBuffer(size) returns.
+func capacityFor(size int) int { return 1 << bits.Len(uint(max(size, smallestBuffer)-1)) }
+
+func newBuffer(size int) *buffer {
+	capacity := capacityFor(size)
+	b, _ := buffers[bits.Len(uint(capacity))].Get().(*buffer)
+	if b == nil {
+		b = &buffer{make([]byte, capacity)}
+	}
+	b.bytes = b.bytes[:size]
+	return b
+}
+
+func (b *buffer) free() { buffers[bits.Len(uint(cap(b.bytes)))].Put(b) }
