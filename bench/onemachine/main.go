@@ -34,7 +34,7 @@ type flags struct {
 	Binary   string        `type:"existingfile" help:"The rove binary to measure, in place of a fresh build."`
 	NodeArg  []string      `sep:"none" help:"An argument for every node, as in --node-arg=--shards=256."`
 	NodeEnv  []string      `sep:"none" help:"NAME=VALUE for every node."`
-	Holders  int           `help:"Let only this many nodes hold shards."`
+	Holders  int           `help:"Let only this many nodes hold shards: five or more, since the founders must."`
 	Profiles string        `type:"path" placeholder:"DIR" help:"Save the binary there, with pprof profiles of one node and of the load."`
 	JSON     string        `type:"path" placeholder:"FILE" help:"Append each scenario's whole result to a file."`
 
