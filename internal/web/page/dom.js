@@ -1,0 +1,77 @@
+// Every string reaches the page through these functions, as a text node or an attribute's value.
+
+/**
+ * @template {Element} T
+ * @param {string} id
+ * @param {new () => T} type
+ * @returns {T}
+ */
+function byID(id, type) {
+  const found = document.getElementById(id);
+  if (!(found instanceof type)) throw new Error(`the page has no #${id}`);
+  return found;
+}
+
+/** @param {string} id */
+const part = (id) => byID(id, HTMLElement);
+
+/**
+ * Spells out the characters that would be invisible, or would reorder the text around them.
+ * @param {string} text
+ */
+function visible(text) {
+  return text.replace(/[\p{Cc}\p{Bidi_Control}]/gu, (c) => `\\u${c.charCodeAt(0).toString(16).padStart(4, "0")}`);
+}
+
+/** @typedef {Record<string, string | number>} Attributes */
+/** @typedef {Node | string | false | undefined} Child */
+
+/**
+ * Replaces an element's children.
+ * @template {Element} T
+ * @param {T} element
+ * @param {Child[]} children
+ */
+function fill(element, ...children) {
+  element.replaceChildren(...children.flatMap((c) => (!c ? [] : [typeof c === "string" ? visible(c) : c])));
+  return element;
+}
+
+/**
+ * @template {Element} T
+ * @param {T} element
+ * @param {Attributes} attributes
+ */
+function withAttributes(element, attributes) {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
+  return element;
+}
+
+/** @type {(tag: string, attributes: Attributes, ...children: Child[]) => HTMLElement} */
+const html = (tag, attributes, ...children) =>
+  fill(withAttributes(document.createElement(tag), attributes), ...children);
+
+/** @type {(tag: string, attributes: Attributes, ...children: Child[]) => SVGElement} */
+const svg = (tag, attributes, ...children) =>
+  fill(withAttributes(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes), ...children);
+
+/** @param {string} outcome */
+const badge = (outcome) => html("span", { class: `badge ${outcome}` }, outcome);
+
+/** @type {(text: string, most: number) => string} */
+const shorten = (text, most) => (text.length > most ? `${text.slice(0, most - 1)}…` : text);
+
+/** @param {number} n */
+const count = (n) => n.toLocaleString("en", { maximumFractionDigits: n < 10 ? 1 : 0 });
+
+/** @type {(n: number, noun: string) => string} */
+const plural = (n, noun) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
+
+/** @type {<T>(list: Iterable<T>, value: (item: T) => number) => number} */
+const sum = (list, value) => [...list].reduce((total, item) => total + value(item), 0);
+
+/** @type {(ms: number) => Promise<void>} */
+const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));
+
+/** @param {unknown} error */
+const messageOf = (error) => (error instanceof Error ? error.message : String(error));
