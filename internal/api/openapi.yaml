@@ -10,6 +10,18 @@ security:
   - token: []
   - {}
 paths:
+  /:
+    get:
+      operationId: getPage
+      summary: The web page
+      responses:
+        "200":
+          description: The page. It holds no data, and makes the calls below.
+          content: {"text/html; charset=utf-8": {schema: {type: string}}}
+        "401":
+          description: The same page, which asks for the token.
+          headers: {WWW-Authenticate: {schema: {type: string}}}
+          content: {"text/html; charset=utf-8": {schema: {type: string}}}
   /v1/events:
     post:
       operationId: postEvents

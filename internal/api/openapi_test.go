@@ -109,6 +109,7 @@ func TestOpenAPIListsEveryRoute(t *testing.T) {
 			served = append(served, method+" "+path)
 		}
 	}
+	served = append(served, "GET /") // the page comes before the routes, since it is the body of a 401 too
 	slices.Sort(described)
 	if slices.Sort(served); !slices.Equal(slices.Compact(described), served) {
 		t.Errorf("described: %v\nserved: %v", described, served)

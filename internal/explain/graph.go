@@ -17,6 +17,8 @@ const (
 	maxVertices = 30_000
 	// maxQuoted is how many bytes of attributes or of a rule an explanation repeats.
 	maxQuoted = 600
+	// listedInFull is how many of a source's missing events a monitor lists before it skips to the last.
+	listedInFull = 63
 )
 
 // vertex is an event, or a stand-in for absent ones that something refers to.
@@ -123,28 +125,19 @@ func (g *graph) addStandIns(known []*vertex, m *schema.Monitor) (added []*vertex
 			}
 		}
 	}
-	waits := map[event.ID]bool{}
-	for _, id := range m.WaitingFor {
-		waits[id] = true
-	}
-	for _, id := range m.WaitingFor {
-		// A run of missing events is one vertex, apart from any expired ones before it.
-		if !waits[event.ID{Source: id.Source, Seq: id.Seq + 1}] {
+	for i, id := range m.WaitingFor {
+		// The ends of each source's list keep missing events apart from expired ones around them.
+		if i == 0 || m.WaitingFor[i-1].Source != id.Source {
+			need(event.ID{Source: id.Source, Seq: id.Seq - 1})
+		}
+		if i == len(m.WaitingFor)-1 || m.WaitingFor[i+1].Source != id.Source {
 			need(id)
 		}
-	}
-	for _, id := range firstOfEachSource(m.WaitingFor) {
-		need(event.ID{Source: id.Source, Seq: id.Seq - 1})
 	}
 	for _, v := range m.Verdicts {
 		need(v.Trigger)
 	}
 	return added
-}
-
-// firstOfEachSource thins out a sorted list.
-func firstOfEachSource(ids []event.ID) []event.ID {
-	return slices.CompactFunc(slices.Clone(ids), func(a, b event.ID) bool { return a.Source == b.Source })
 }
 
 // linkLane chains the vertices of one source.
@@ -164,17 +157,17 @@ func linkLane(lane []*vertex) {
 
 // classify works out why each stand-in's events are absent.
 func (g *graph) classify(all []*vertex, in *Input) {
-	firstAwaited := map[string]uint64{}
-	for _, id := range firstOfEachSource(in.Monitor.WaitingFor) {
-		firstAwaited[id.Source] = id.Seq
+	awaited := map[string][]uint64{}
+	for _, id := range in.Monitor.WaitingFor {
+		awaited[id.Source] = append(awaited[id.Source], id.Seq)
 	}
 	var seen, gone uint64
 	for _, v := range all {
-		switch first := firstAwaited[v.Source]; {
+		switch seqs := awaited[v.Source]; {
 		case v.event != nil:
 			seen++
 		case v.State == schema.EventDropped:
-		case first != 0 && v.Seq >= first:
+		case slices.Contains(seqs, v.Seq) || len(seqs) > listedInFull && v.Seq > seqs[0]:
 			v.State = schema.EventMissing
 		case len(in.Unread) > 0 || g.cut:
 			v.State, gone = schema.EventUnreachable, gone+1
