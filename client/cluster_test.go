@@ -70,9 +70,6 @@ func TestOnARealCluster(t *testing.T) {
 			evict(c)
 			c.Emit(t.Context(), "parcel", name, "released")
 			localtest.Want(t, nodes[1], name, "paid-first", verdict.Inconclusive)
-			if name == "filter" { // a filter cannot name a monitor that has no event
-				c.Emit(t.Context(), "parcel", name+"-only", "scanned")
-			}
 			localtest.Want(t, nodes[1], name+"-only", "*", verdict.Inconclusive)
 		})
 	}
