@@ -5,8 +5,10 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"testing"
 
+	"rove.example/rove/internal/audit"
 	"rove.example/rove/internal/audit/fault"
 	"rove.example/rove/internal/local"
 )
@@ -47,5 +49,21 @@ func showLogs(t *testing.T, dir string) {
 		if text, err := os.ReadFile(path); err == nil && t.Failed() {
 			t.Logf("%s ends:\n%s", filepath.Base(path), text[max(0, len(text)-3000):])
 		}
+	}
+}
+
+// TestUnexpectedLossFailsTheAudit shows that real damage reaches the report.
+func TestUnexpectedLossFailsTheAudit(t *testing.T) {
+	t.Parallel()
+	unexpected := Scenario{play: bothHolders, prepare: func(s *stage) {
+		prepareBothHolders(s)
+		s.config.Tolerance = audit.Tolerance{}
+	}}
+	report, err := unexpected.Run(t.Context(), Options{Binary: local.Build(t), Dir: t.TempDir(), Seed: 1, Short: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !slices.ContainsFunc(report.Findings, func(f audit.Finding) bool { return f.Promise == audit.Caused && f.Broken > 0 }) {
+		t.Errorf("two nodes were destroyed, and the audit found %+v", report.Findings)
 	}
 }
