@@ -16,6 +16,10 @@ func TestExplainKeepsEventTextFromSteeringTheTerminal(t *testing.T) {
 	if code != 0 || strings.ContainsAny(text, "\x1b\u009b\u202e") || !strings.Contains(text, `missing from pay\x1b[2J\n\u009b\u202e to depot.`) {
 		t.Errorf("exit %d:\n%s%s", code, text, notes)
 	}
+	_, line, _ := runOnFiles(t, events, "explain", "parcel", "P1", "--rules", rules, "--events", "-")
+	if strings.ContainsAny(line, "\x1b\u009b\u202e") || !strings.Contains(line, `"source":"pay\u001b[2J\n\u009b\u202e"`) {
+		t.Errorf("as JSON: %s", line)
+	}
 }
 
 func TestExplainFoldsALongHistory(t *testing.T) {

@@ -72,20 +72,20 @@ func (q *inquiry) blameStep(step rules.Step, target *vertex) *vertex {
 	case target.before(v):
 		q.blame(schema.WrongOrder, "%v happened after %v, and the rule wants it before.", v, target)
 	default:
-		q.blameLink(v, target, v)
+		q.blameLink(v, target)
 	}
 	q.mark(v, schema.AsOffender)
 	return v
 }
 
 // blameLink is for two events that the graph does not order, where from should precede to.
-func (q *inquiry) blameLink(from, to, subject *vertex) {
+func (q *inquiry) blameLink(from, to *vertex) {
 	if from.hazy || to.hazy {
-		q.blame(schema.Undetermined, "%v happened, but part of the history is absent, so how %v and %v are ordered is not known.", subject, from, to)
+		q.blame(schema.Undetermined, "%v and %v both happened, but their order is not known: part of their past is absent.", from, to)
 		return
 	}
-	q.blame(schema.Unlinked, "%v happened, but no context links %v to %v. The link is missing from %s to %s.",
-		subject, from, to, from.Source, to.Source).Link = &schema.Link{From: from.index, To: to.index}
+	q.blame(schema.Unlinked, "%v and %v both happened, but no context links them. The link is missing from %s to %s.",
+		from, to, from.source(), to.source()).Link = &schema.Link{From: from.index, To: to.index}
 }
 
 // blameAbsence is for a term with no event to spare. Of those that fail its guard, it prefers one that is well placed.
@@ -136,7 +136,7 @@ func (q *inquiry) blameWhere() {
 	slices.SortFunc(picks, func(a, b pick) int { return a.index - b.index })
 	for _, p := range picks {
 		if len(p.term.Paths) > 0 {
-			read = append(read, strings.Join(values(p.term.Name, p.term.Paths, p.vertex), " and ")+" in "+p.vertex.String())
+			read = append(read, strings.Join(values(p.term.Name, p.term.Paths, p.vertex), " and ")+" in "+p.String())
 			if p.vertex != q.trigger {
 				q.mark(p.vertex, schema.AsOffender)
 			}
@@ -168,7 +168,7 @@ func (q *inquiry) seekAnswer() {
 	case v.before(q.trigger):
 		q.blame(schema.WrongOrder, "%v happened before %v, and the rule wants it after.", v, q.trigger)
 	case !q.trigger.before(v):
-		q.blameLink(q.trigger, v, v)
+		q.blameLink(q.trigger, v)
 	case v.stuck:
 		q.blame(schema.Awaiting, "%v follows it, but does not count until its own past has arrived.", v)
 	case !q.answers(v):

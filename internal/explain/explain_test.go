@@ -113,7 +113,7 @@ func TestCauses(t *testing.T) {
 		{"drop", order, "x p:1 dropped; released d:1 <p:1", []string{"p:1 (dropped)"}},
 		{"cycle", order, "x p:1 <d:1; released d:1 <p:1", []string{"cycle"}},
 		{"it may be the missing one", order, "cleared c:1; released c:2; x p:2", []string{"[undetermined] paid is not among"}},
-		{"its past is missing", order, "cleared c:1; released c:2; paid p:2", []string{"[undetermined] paid (p:2) happened, but"}},
+		{"its past is missing", order, "cleared c:1; released c:2; paid p:2", []string{"[undetermined] paid (p:2) and released (c:2) both"}},
 	} {
 		t.Run(c.name, func(t *testing.T) { wantParts(t, summary(Explain(input(t, c.rule, c.history))), c.want...) })
 	}

@@ -150,7 +150,7 @@ func (q *inquiry) showMatch() {
 	case role != schema.AsOffender || found == nil:
 	case q.rule.Pattern.Concurrent && len(matched) == 2:
 		q.blame(schema.Matched, "%v and %v raced: no context passed either way between %s and %s.",
-			matched[0], matched[1], matched[0].Source, matched[1].Source)
+			matched[0], matched[1], matched[0].source(), matched[1].source())
 	case q.trigger != nil:
 		q.blame(schema.Matched, "The past of %v has what the rule forbids: %s.", q.trigger, strings.Join(names, ", "))
 	default:

@@ -15,7 +15,8 @@ const (
 	// maxEvents and maxVertices bound the pasts, which take a bit for each pair of vertices.
 	maxEvents   = 20_000
 	maxVertices = 30_000
-	// maxQuoted is how many bytes of attributes or of a rule an explanation repeats.
+	// An explanation's sentences repeat maxName bytes of a name or a value, and maxQuoted of attributes or a rule.
+	maxName   = 120
 	maxQuoted = 600
 	// listedInFull is how many of a source's missing events a monitor lists before it skips to the last.
 	listedInFull = 63
@@ -36,12 +37,14 @@ type vertex struct {
 func (v *vertex) String() string {
 	switch {
 	case v.event != nil:
-		return fmt.Sprintf("%s (%s:%d)", v.Type, v.Source, v.Seq)
+		return fmt.Sprintf("%s (%s:%d)", clip(v.Type, maxName), v.source(), v.Seq)
 	case v.Run > 1:
-		return fmt.Sprintf("%s:%d..%d", v.Source, v.Seq-v.Run+1, v.Seq)
+		return fmt.Sprintf("%s:%d..%d", v.source(), v.Seq-v.Run+1, v.Seq)
 	}
-	return fmt.Sprintf("%s:%d", v.Source, v.Seq)
+	return fmt.Sprintf("%s:%d", v.source(), v.Seq)
 }
+
+func (v *vertex) source() string { return clip(v.Source, maxName) }
 
 func (v *vertex) before(w *vertex) bool { return w.past.Bit(v.index) == 1 }
 

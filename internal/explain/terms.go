@@ -109,13 +109,12 @@ func guardValues(term *rules.Term, v *vertex) string {
 
 // values spells out the attributes of an event that a condition reads under a name.
 func values(name string, paths []rules.Path, v *vertex) (list []string) {
-	const maxValue = 120
 	for _, path := range paths {
 		label, value := strings.Join(append([]string{name}, path.Keys...), "."), path.Extract(v.event.Attrs)
 		if path.Presence {
 			label = "has(" + label + ")"
 		}
-		list = append(list, label+" is "+cmp.Or(clip(string(value), maxValue), "missing"))
+		list = append(list, label+" is "+cmp.Or(clip(string(value), maxName), "missing"))
 	}
 	return list
 }

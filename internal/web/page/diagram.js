@@ -1,9 +1,7 @@
 // The space-time diagram: a line for each source, with causal order running to the right.
 
-/** A longer history is drawn this many events at a time, together with the marked ones. */
-const DIAGRAM_EVENTS = 60;
 const LANE_HEIGHT = 42;
-const SOURCES_WIDTH = 150;
+const SOURCE_LETTERS = 28;
 
 /** @typedef {Point & {event: GraphEvent}} Spot */
 
@@ -12,15 +10,17 @@ const eventName = (e) => `${e.source}:${e.run ? `${e.seq - e.run + 1}..` : ""}${
 
 /**
  * @param {GraphEvent[]} events
- * @param {number} first the start of the window
+ * @param {(place: number) => boolean} inWindow the events to draw, beside the marked ones
  * @param {Finding | undefined} finding
  */
-function drawDiagram(events, first, finding) {
+function drawDiagram(events, inWindow, finding) {
   const box = part("diagram");
   const roles = new Map(finding?.marks.map((mark) => [mark.event, mark.role]));
   /** @param {number} place */
-  const shown = (place) => roles.has(place) || (place >= first && place < first + DIAGRAM_EVENTS);
-  const { spots, lanes, width } = layOut(events, shown, box.clientWidth - SOURCES_WIDTH);
+  const shown = (place) => roles.has(place) || inWindow(place);
+  const letters = Math.max(...events.filter((_, place) => shown(place)).map((e) => e.source.length), 0);
+  const margin = Math.ceil(28 + 7.3 * Math.min(letters, SOURCE_LETTERS));
+  const { spots, lanes, width } = layOut(events, shown, box.clientWidth - margin);
   const height = lanes.size * LANE_HEIGHT + 16;
   const arrow = svg(
     "marker",
@@ -36,10 +36,10 @@ function drawDiagram(events, first, finding) {
     },
     svg("path", { d: "M0 0L8 4L0 8z" }),
   );
-  const sources = svg("svg", { class: "sources", width: SOURCES_WIDTH, height });
+  const sources = svg("svg", { class: "sources", width: margin, height });
   const plot = svg("svg", { width, height, role: "group", "aria-label": "Events in causal order" }, arrow);
   for (const [source, y] of lanes) {
-    sources.append(svg("text", { x: 16, y: y + 4 }, shorten(source, 18), svg("title", {}, source)));
+    sources.append(svg("text", { x: 16, y: y + 4 }, shorten(source, SOURCE_LETTERS), svg("title", {}, source)));
     plot.append(svg("line", { class: "lane", x1: 0, x2: width - 16, y1: y, y2: y }));
   }
   for (const to of spots.values()) {
@@ -58,10 +58,8 @@ function drawDiagram(events, first, finding) {
   }
   for (const [place, spot] of spots) plot.append(eventDot(spot, roles.get(place) ?? "plain"));
   fill(box, sources, plot);
-  const focus = [...spots]
-    .filter(([place]) => roles.has(place) && place >= first && place < first + DIAGRAM_EVENTS)
-    .at(-1)?.[1];
-  box.scrollTo((focus?.x ?? 0) - (box.clientWidth - SOURCES_WIDTH) * 0.75, (focus?.y ?? 0) - box.clientHeight / 2);
+  const focus = spots.get(finding?.marks[0]?.event ?? 0);
+  box.scrollTo((focus?.x ?? 0) - (box.clientWidth - margin) * 0.75, (focus?.y ?? 0) - box.clientHeight / 2);
 }
 
 /**
@@ -75,7 +73,7 @@ function layOut(events, shown, room) {
   const depths = [];
   for (const e of events) depths.push(e.follows.reduce((depth, place) => Math.max(depth, (depths[place] ?? 0) + 1), 0));
   const columns = [...new Set(depths.filter((_, place) => shown(place)))].sort((a, b) => a - b);
-  const step = Math.min(150, Math.max(66, (room - 16) / columns.length));
+  const step = Math.min(150, Math.max(62, (room - 16) / columns.length));
   /** @type {Map<string, number>} */
   const lanes = new Map();
   /** @type {Map<number, Spot>} */

@@ -58,8 +58,11 @@ const svg = (tag, attributes, ...children) =>
 /** @param {string} outcome */
 const badge = (outcome) => html("span", { class: `badge ${outcome}` }, outcome);
 
-/** @type {(text: string, most: number) => string} */
-const shorten = (text, most) => (text.length > most ? `${text.slice(0, most - 1)}…` : text);
+/**
+ * Cuts out the middle, since names tend to differ at the end.
+ * @type {(text: string, most: number) => string}
+ */
+const shorten = (text, most) => (text.length > most ? `${text.slice(0, most - 5)}…${text.slice(-4)}` : text);
 
 /** @param {number} n */
 const count = (n) => n.toLocaleString("en", { maximumFractionDigits: n < 10 ? 1 : 0 });

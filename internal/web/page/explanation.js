@@ -2,6 +2,9 @@
 
 const FINDINGS_SHOWN = 100;
 const STOPS_SHOWN = 12;
+/** A history of more than WHOLE_EVENTS is drawn a window at a time, which leaves the marked events in view. */
+const WHOLE_EVENTS = 40;
+const WINDOW_EVENTS = 9;
 
 /** @param {{rule: string, trigger?: EventID}} instance */
 const instanceName = ({ rule, trigger }) => (trigger ? `${rule} ${trigger.source}:${trigger.seq}` : rule);
@@ -91,7 +94,7 @@ function showFindings(x, selected) {
   /** @param {Finding | undefined} finding */
   const select = (finding) => {
     for (const [f, card] of cards) card.ariaCurrent = String(f === finding);
-    showWindow(x.events, (finding?.marks[0]?.event ?? 0) - DIAGRAM_EVENTS / 2, finding);
+    showWindow(x.events, (finding?.marks[0]?.event ?? 0) - Math.floor(WINDOW_EVENTS / 2), finding);
   };
   for (const [f, card] of cards) card.onclick = () => select(f);
   const hidden = x.findings.length - cards.size;
@@ -129,20 +132,22 @@ function findingCard(f) {
  * @param {Finding | undefined} finding
  */
 function showWindow(events, from, finding) {
-  const last = Math.max(0, events.length - DIAGRAM_EVENTS);
+  const last = events.length > WHOLE_EVENTS ? events.length - WINDOW_EVENTS : 0;
   const first = Math.max(0, Math.min(from, last));
   part("pager").hidden = last === 0;
   fill(
     part("page-range"),
-    `events ${count(first + 1)} to ${count(first + DIAGRAM_EVENTS)} of ${count(events.length)}, and the marked ones`,
+    `events ${count(first + 1)} to ${count(first + WINDOW_EVENTS)} of ${count(events.length)}, and the marked ones`,
   );
   Object.assign(part("earlier"), {
     disabled: first === 0,
-    onclick: () => showWindow(events, first - DIAGRAM_EVENTS, finding),
+    onclick: () => showWindow(events, first - WINDOW_EVENTS, finding),
   });
   Object.assign(part("later"), {
     disabled: first === last,
-    onclick: () => showWindow(events, first + DIAGRAM_EVENTS, finding),
+    onclick: () => showWindow(events, first + WINDOW_EVENTS, finding),
   });
-  drawDiagram(events, first, finding);
+  const slider = byID("position", HTMLInputElement);
+  Object.assign(slider, { max: last, value: first, oninput: () => showWindow(events, slider.valueAsNumber, finding) });
+  drawDiagram(events, (place) => last === 0 || (place >= first && place < first + WINDOW_EVENTS), finding);
 }

@@ -58,9 +58,13 @@ class Feed {
   /** The node filters by outcome, and a cursor holds for one choice of outcomes. */
   restart() {
     this.stop();
+    this.forget();
+    this.start();
+  }
+
+  forget() {
     [this.kept, this.received, this.cursor] = [[], 0, ""];
     this.refilter();
-    this.start();
   }
 
   /** @param {AbortSignal} signal */
@@ -69,7 +73,8 @@ class Feed {
       .filter((box) => box.checked)
       .map((box) => box.value)
       .join();
-    let after = this.cursor || (this.total > FEED_REPLAYED ? "now" : "");
+    const beginning = () => (this.total > FEED_REPLAYED ? "now" : "");
+    let after = this.cursor || beginning();
     while (outcome && !signal.aborted) {
       try {
         await this.read(
@@ -79,7 +84,8 @@ class Feed {
       } catch (error) {
         if (signal.aborted) return;
         if (after && refusedWith(error, 400, 410)) {
-          after = this.cursor = "";
+          after = after === "now" ? "" : beginning();
+          this.forget();
           continue;
         }
       }

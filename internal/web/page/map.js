@@ -162,14 +162,13 @@ class NodeMap {
       const colour = isUp ? up : node.state === "leaving" ? leaving : down;
       use(card, 1);
       disc(pen, at, radius);
-      use(colour, isUp ? 0.12 + (named ? 0.2 : 0.55) * (node.events / busiest) : 1);
+      use(colour, isUp ? 0.12 + (named ? 0.2 : 0.4) * (node.events / busiest) : 1);
       disc(pen, at, radius);
       if (!named) continue;
       use(colour, 1);
       pen.stroke();
       use(isUp ? ink : card, 1);
-      // Names tend to differ at the end.
-      pen.fillText(visible(node.id.length > 5 ? `…${node.id.slice(-4)}` : node.id), at.x, at.y, 2 * radius - 4);
+      pen.fillText(visible(shorten(node.id, 6)), at.x, at.y, 2 * radius - 4);
     }
   }
 }
