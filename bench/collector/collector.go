@@ -32,6 +32,7 @@ type collector struct {
 	own     []byte   // a spare for this node's
 	publish func(verdicts []byte)
 	disk    disk.Disk
+	record  []byte // scratch for the journal
 	keeper  keeper
 
 	tickets []ticket // events taken here and not yet acknowledged
@@ -77,6 +78,11 @@ func newCollector(self, nodes int, copyEvents bool, set *rules.Set, d disk.Disk,
 func (c *collector) backup() int  { return (c.self + 1) % len(c.out) }
 func (c *collector) witness() int { return (c.self + 2) % len(c.out) }
 
+func (c *collector) journal(changes, verdicts []byte) disk.Position {
+	c.record = append(append(c.record[:0], changes...), verdicts...)
+	return c.disk.Journal(c.record)
+}
+
 // begin starts a message. The caller appends the rest, and stores the result in c.out[to].
 func (c *collector) begin(to int, kind byte) []byte {
 	if len(c.out[to]) == 0 {
@@ -114,7 +120,7 @@ func (c *collector) receive(frame []byte) (err error) {
 			if c.followed[from]++; c.self == (from+1)%len(c.out) && number != c.followed[from] {
 				return fmt.Errorf("round %d came in place of %d, and a collector can't recover", number, c.followed[from])
 			}
-			c.copies = append(c.copies, copied{from, number, c.disk.Journal(changes, verdicts)})
+			c.copies = append(c.copies, copied{from, number, c.journal(changes, verdicts)})
 			c.keeper.keepVerdicts(from, number, verdicts)
 			err = c.keeper.apply(changes)
 		case msgStored:
@@ -172,7 +178,7 @@ func (c *collector) closeRound() {
 		return
 	}
 	changes, verdicts := c.keeper.drain()
-	r.position, r.verdicts = c.disk.Journal(changes, verdicts), verdicts
+	r.position, r.verdicts = c.journal(changes, verdicts), verdicts
 	c.keeper.keepVerdicts(c.self, r.number, verdicts)
 	copyTo := func(node int, changes []byte) {
 		c.out[node] = codec.Bytes(codec.Bytes(codec.Uint(c.begin(node, msgRound), r.number), changes), verdicts)

@@ -30,11 +30,11 @@ type nodeDisk struct {
 }
 
 // Journal implements disk.Disk.
-func (d *nodeDisk) Journal(parts ...[]byte) disk.Position {
+func (d *nodeDisk) Journal(record []byte) disk.Position {
 	if d.written == d.synced {
 		d.waitingSince = *d.now
 	}
-	d.written = d.Disk.Journal(parts...)
+	d.written = d.Disk.Journal(record)
 	return d.written
 }
 
@@ -51,9 +51,11 @@ func (d *nodeDisk) save(kind wire.Kind, value []byte) disk.Position {
 }
 
 // keep puts a record that save made in the tables.
-func (d *nodeDisk) keep(record []byte) { d.Put(ownSpace, string(record[:1]), bytes.Clone(record[1:])) }
+func (d *nodeDisk) keep(record []byte) { d.Put(ownSpace, string(record[:1]), record[1:]) }
 
-func (d *nodeDisk) saved(kind wire.Kind) []byte { return d.Get(ownSpace, string([]byte{kind})) }
+func (d *nodeDisk) saved(kind wire.Kind) []byte {
+	return bytes.Clone(d.Get(ownSpace, string([]byte{kind})))
+}
 
 // saveClock keeps a power cut from turning cluster time back, which would put off every deadline.
 func (d *nodeDisk) saveClock(now time.Duration) {

@@ -17,12 +17,14 @@ type Space uint16
 //
 // No method returns an error: a disk that fails stops the node.
 type Disk interface {
-	// Journal appends one record, made of the parts, and copies them. It does not block.
-	Journal(parts ...[]byte) Position
-	// Get returns the value or nil. Values are never changed, so callers may keep them.
+	// Journal appends a copy of one record. It does not block.
+	Journal(record []byte) Position
+	// Get returns the value or nil. The value is valid until the next change to any table.
 	Get(space Space, key string) []byte
-	// Put copies the key if it needs it, and keeps the value, which is not empty.
+	// Put copies the key and the value, which is not empty.
 	Put(space Space, key string, value []byte)
+	// Splice keeps the first bytes of a value, which has that many, and copies rest behind them.
+	Splice(space Space, key string, keep int, rest []byte)
 	Delete(space Space, key string)
 	// Clear deletes a whole table, in a time that does not depend on its size.
 	Clear(space Space)

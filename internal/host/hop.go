@@ -33,6 +33,7 @@ const (
 // visit is the work on one monitor that has events waiting here.
 type visit struct {
 	phase  phase
+	place  int // among the busy stays
 	shard  int
 	epoch  uint64 // in which the last message was sent
 	sentAt time.Duration
@@ -43,28 +44,30 @@ type visit struct {
 }
 
 func (h *Host) beginVisit(s *stay) {
+	var v *visit
 	if n := len(h.spare); n > 0 {
-		s.visit, h.spare = h.spare[n-1], h.spare[:n-1]
+		v, h.spare = h.spare[n-1], h.spare[:n-1]
 	} else {
-		s.visit = &visit{}
+		v = &visit{}
 	}
-	s.shard = h.env.View.ShardOf(s.key)
-	h.stays.makeBusy(s)
+	v.shard = h.env.View.ShardOf(s.key())
+	h.stays.makeBusy(s, v, h.env.Now)
 	h.starting = append(h.starting, s)
 }
 
 // endVisit lets the monitor stay, or forgets it.
 func (h *Host) endVisit(s *stay, keep bool) {
 	const maxSpare = 4096
-	if v := s.visit; len(h.spare) < maxSpare && cap(v.events) <= 16 && cap(v.commit.Verdicts) <= largeState {
+	v := s.visit
+	if h.stays.makeIdle(s, h.env.Now); keep {
+		h.stays.makeRoom(s)
+	} else {
+		h.stays.forget(s)
+	}
+	if len(h.spare) < maxSpare && cap(v.events) <= 16 && cap(v.commit.Verdicts) <= largeState {
 		clear(v.events)
 		*v = visit{events: v.events[:0], commit: wire.Commit{Verdicts: v.commit.Verdicts[:0]}}
 		h.spare = append(h.spare, v)
-	}
-	s.visit = nil
-	h.stays.makeIdle(s, h.env.Now)
-	if !keep {
-		h.stays.forget(s)
 	}
 }
 
@@ -89,9 +92,9 @@ func (h *Host) start(s *stay) {
 }
 
 func (h *Host) summons(s *stay) wire.Summon {
-	m := wire.Summon{Key: s.key, Host: h.env.Self()}
-	if len(s.state) >= largeState {
-		m.Have = wire.PrefixOf(s.state)
+	m := wire.Summon{Key: s.key(), Host: h.env.Self()}
+	if len(s.state()) >= largeState {
+		m.Have = wire.PrefixOf(s.state())
 	}
 	return m
 }
@@ -121,11 +124,23 @@ func (h *Host) called(m *wire.Summon) {
 		out.Send(home, m.Append(out.Scratch(), route))
 		return
 	}
-	g := wire.Grant{Key: s.key, Version: s.version, Rules: s.rules, Direct: true}
-	g.SetState(s.state, m.Have)
+	g := wire.Grant{Key: s.key(), Version: s.version, Rules: s.rules, Direct: true}
+	g.SetState(s.state(), m.Have)
 	out.Send(m.Host, g.Append(out.Scratch()))
+	h.letGo(s)
+}
+
+// moved hears from the home that another node has committed to a monitor.
+func (h *Host) moved(m *wire.Moved) {
+	if s := h.stays.find(m.Key); s != nil && s.version == m.Version {
+		h.letGo(s)
+	}
+}
+
+// letGo forgets a copy that is out of date. A large one stays, so that only the rest need travel.
+func (h *Host) letGo(s *stay) {
 	s.away, s.shared = true, true
-	if s.visit == nil && len(s.state) < largeState {
+	if s.visit == nil && len(s.state()) < largeState {
 		h.stays.forget(s)
 	}
 }
@@ -138,7 +153,7 @@ func (h *Host) granted(g *wire.Grant) {
 		return
 	case s.phase == committing && g.Refused != s.commit.Version:
 		return // it answers an earlier question
-	case g.Keep.Length > 0 && g.Keep != wire.PrefixOf(s.state):
+	case g.Keep.Length > 0 && g.Keep != wire.PrefixOf(s.state()):
 		return // it builds on a state that is no longer here
 	}
 	if s.loaded != nil && (g.Keep.Length == 0 || g.Rules != s.rules || s.loaded.Extend(slices.Clone(g.Data)) != nil) {
@@ -164,7 +179,10 @@ func (h *Host) fold(s *stay) {
 		return
 	}
 	c := &s.commit
-	*c = wire.Commit{Key: s.key, Base: s.version, Version: h.env.NewVersion(), Rules: s.rules, Verdicts: c.Verdicts[:0]}
+	*c = wire.Commit{
+		Base: s.version, Version: h.env.NewVersion(), Rules: s.rules, Verdicts: c.Verdicts[:0],
+		Ticket: uint32(s.id), Direct: s.direct,
+	}
 	for s.folded = 0; s.folded < min(len(s.events), maxFold) && len(c.Verdicts) < maxVerdictBytes; s.folded++ {
 		w := &s.events[s.folded]
 		w.result = request.Acked
@@ -175,7 +193,7 @@ func (h *Host) fold(s *stay) {
 	}
 	machine.Describe(c, m)
 	s.setState(c.Keep, c.Data)
-	c.Data = s.state[c.Keep:]
+	c.Key, c.Data = s.key(), s.state()[c.Keep:]
 	s.version, s.phase = c.Version, committing
 	h.sendHome(s)
 }
@@ -189,13 +207,13 @@ func (h *Host) load(s *stay) *monitor.Monitor {
 		s.phase, s.sentAt = lackingRules, h.env.Now
 		return nil
 	}
-	entity, key := cluster.SplitKey(s.key)
+	entity, key := cluster.SplitKey(s.key())
 	rules := h.env.Rules(s.rules).Entity(entity)
 	if rules == nil { // the entity has just lost its rules
 		h.giveUp(s)
 		return nil
 	}
-	m, state := &h.monitor, s.state
+	m, state := &h.monitor, s.state()
 	if len(state) >= largeState {
 		m, state = &monitor.Monitor{}, slices.Clone(state)
 		s.loaded = m
@@ -210,8 +228,11 @@ func (h *Host) load(s *stay) *monitor.Monitor {
 
 // done ends a hop: the commit is on every member's disk, so its events are acknowledged.
 func (h *Host) done(d *wire.Done) {
-	s := h.stays.find(d.Key)
-	if s == nil || s.visit == nil || s.phase != committing || s.commit.Version != d.Version {
+	if stayID(d.Ticket) >= h.stays.places() {
+		return
+	}
+	s := h.stays.at(stayID(d.Ticket))
+	if s.visit == nil || s.phase != committing || s.commit.Version != d.Version {
 		return
 	}
 	h.count(s, d.LastHost)
@@ -227,7 +248,7 @@ func (h *Host) done(d *wire.Done) {
 		h.starting = append(h.starting, s)
 		return
 	}
-	h.endVisit(s, s.commit.Flags&wire.Ended == 0 && (!s.away || len(s.state) >= largeState))
+	h.endVisit(s, s.commit.Flags&wire.Ended == 0 && (!s.away || len(s.state()) >= largeState))
 }
 
 func (h *Host) count(s *stay, lastHost cluster.NodeID) {

@@ -4,6 +4,7 @@
 package host
 
 import (
+	"slices"
 	"time"
 
 	"rove.example/rove/internal/cluster"
@@ -39,9 +40,7 @@ type Host struct {
 // New returns a host with no monitors.
 func New(env *machine.Env) *Host {
 	env.Stats.HopsFrom = map[cluster.NodeID]uint64{}
-	h := &Host{env: env}
-	h.stays.init()
-	return h
+	return &Host{env: env}
 }
 
 type batch struct {
@@ -98,7 +97,7 @@ func (h *Host) Flush() {
 	}
 	clear(h.answered)
 	h.answered = h.answered[:0]
-	h.env.Stats.KeysInFlight, h.env.Stats.Resident = uint64(h.stays.busy.len), uint64(h.stays.idle.len)
+	h.env.Stats.KeysInFlight, h.env.Stats.Resident = uint64(len(h.stays.busy)), uint64(h.stays.idle)
 }
 
 func (h *Host) answer(w *waiting, result request.Result) {
@@ -119,7 +118,7 @@ func (h *Host) answer(w *waiting, result request.Result) {
 	}
 }
 
-// Receive handles a call, a grant or a done.
+// Receive handles a call, a grant, a moved or a done.
 func (h *Host) Receive(message []byte) error {
 	r := codec.NewReader(message)
 	switch r.Byte() {
@@ -133,6 +132,11 @@ func (h *Host) Receive(message []byte) error {
 		if m.Read(&r); r.Err() == nil {
 			h.granted(&m)
 		}
+	case wire.KindMoved:
+		var m wire.Moved
+		if m.Read(&r); r.Err() == nil {
+			h.moved(&m)
+		}
 	case wire.KindDone:
 		var m wire.Done
 		if m.Read(&r); r.Err() == nil {
@@ -145,22 +149,22 @@ func (h *Host) Receive(message []byte) error {
 // Tick repeats what went unanswered, and gives up on events that have waited too long.
 func (h *Host) Tick() {
 	now := h.env.Now
-	for s := range h.stays.busy.all {
-		switch {
-		case s.phase == starting:
+	for _, b := range slices.Backward(h.stays.busy) {
+		switch s := b.stay; {
+		case now-b.since < callTimeout, s.phase == starting:
 		case now-s.events[0].since >= giveUpAfter:
 			h.giveUp(s)
 		case s.phase == calling && now-s.sentAt >= callTimeout, now-s.sentAt >= resendAfter:
 			h.sendHome(s)
 		}
 	}
-	h.stays.evict(now)
+	h.stays.forgetAged(now)
 }
 
 // ViewChanged repeats at once what was sent to a shard that has since changed.
 func (h *Host) ViewChanged() {
-	for s := range h.stays.busy.all {
-		if s.phase > calling && (s.phase == lackingRules || s.epoch != h.env.View.Shards[s.shard].Epoch) {
+	for _, b := range h.stays.busy {
+		if s := b.stay; s.phase > calling && (s.phase == lackingRules || s.epoch != h.env.View.Shards[s.shard].Epoch) {
 			h.sendHome(s)
 		}
 	}

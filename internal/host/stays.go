@@ -1,140 +1,187 @@
 package host
 
 import (
+	"hash/maphash"
+	"slices"
 	"time"
 
 	"rove.example/rove/internal/codec"
+	"rove.example/rove/internal/hashindex"
 	"rove.example/rove/internal/monitor"
 )
 
 const (
 	// residentBytes bounds the monitors that stay here with no events waiting.
 	// One that is forgotten is fetched from its home.
-	residentBytes = 12 << 20
+	residentBytes = 8 << 20
 	residentFor   = 10 * time.Minute
-	// stayOverhead is a stay's memory besides its buffers, and loadedFactor how much larger a loaded monitor is than its state.
-	stayOverhead = 176
+	// agedPerTick is how many stays a tick checks against residentFor.
+	agedPerTick = 16
+	// stayOverhead is a stay's memory besides its buffer, and loadedFactor how much larger a loaded monitor is than its state.
+	stayOverhead = 96
 	loadedFactor = 8
-	spareStays   = 4096
+	// spareBuffers is how many free stays keep their buffers.
+	spareBuffers = 2048
+	chunkStays   = 128
 )
+
+// stayID is a stay's place. 0 is no stay.
+type stayID uint32
 
 // stay is a monitor that is at this node, or is expected. It is only ever a
 // copy: the home's version check decides whether it is the latest.
 type stay struct {
 	*visit // nil while no events wait
 
-	key     string // aliases name
-	name    []byte
+	bytes   []byte // the key, then the state; empty while the stay is free
+	keyLen  uint32
+	hash    uint32
 	version uint64 // 0 while the monitor is not here
-	rules   uint64
-	state   []byte
-	loaded  *monitor.Monitor // the state, loaded, if it is large
-	shared  bool             // ask for the monitor before folding: this copy is probably not the latest
-	away    bool             // it certainly is not
+	id      stayID
+	shared  bool // ask for the monitor before folding: this copy is probably not the latest
+	away    bool // it certainly is not
+	recent  bool // it has had a visit since the hand last passed
 
-	idleSince  time.Duration
-	weight     int // as counted in idleBytes
-	prev, next *stay
+	rules     uint64
+	loaded    *monitor.Monitor // the state, loaded, if it is large
+	idleSince time.Duration
 }
+
+func (s *stay) key() string   { return codec.View(s.bytes[:s.keyLen]) }
+func (s *stay) state() []byte { return s.bytes[s.keyLen:] }
+func (s *stay) idle() bool    { return s.visit == nil && len(s.bytes) > 0 }
 
 // setState keeps the first bytes of the state and adds the rest.
-func (s *stay) setState(keep int, rest []byte) { s.state = append(s.state[:keep], rest...) }
+func (s *stay) setState(keep int, rest []byte) {
+	kept := s.bytes[:int(s.keyLen)+keep]
+	if size := len(kept) + len(rest); size > cap(kept) {
+		kept = append(slices.Grow([]byte(nil), size+size/4), kept...)
+	}
+	s.bytes = append(kept, rest...)
+}
 
-// stays indexes the stays. Each is in one of two lists, which give every walk a fixed order.
+// weight is the memory that a stay takes. It does not change while the stay is idle.
+func (s *stay) weight() int {
+	if s.loaded != nil {
+		return stayOverhead + cap(s.bytes) + loadedFactor*len(s.bytes)
+	}
+	return stayOverhead + cap(s.bytes)
+}
+
+// busyStay is a stay with a visit, which a tick can skip without reading either.
+type busyStay struct {
+	*stay
+	since time.Duration
+}
+
+// stays holds the stays at fixed places. Every walk goes by place, so its order never depends on a hash.
 type stays struct {
-	byKey      map[string]*stay
-	busy, idle list
-	idleBytes  int
-	spare      []*stay
+	index  hashindex.Index[stayID]
+	chunks []*[chunkStays]stay
+	free   []stayID
+	busy   []busyStay
+
+	idle, idleBytes int
+	hand            stayID // goes round the places, and forgets idle stays
 }
 
-func (t *stays) init() {
-	t.byKey = map[string]*stay{}
-	t.busy.init()
-	t.idle.init()
-}
+// hashSeed differs for each process, so senders can't choose keys that collide.
+var hashSeed = maphash.MakeSeed()
 
-func (t *stays) find(key string) *stay { return t.byKey[key] }
+func hashKey(key string) uint32 { return uint32(maphash.String(hashSeed, key)) }
+
+func (t *stays) at(id stayID) *stay { return &t.chunks[id/chunkStays][id%chunkStays] }
+
+func (t *stays) places() stayID { return stayID(len(t.chunks) * chunkStays) }
+
+func (t *stays) find(key string) *stay { return t.findHashed(key, hashKey(key)) }
+
+func (t *stays) findHashed(key string, hash uint32) *stay {
+	for id := range t.index.Matches(hash) {
+		if s := t.at(id); s.key() == key {
+			return s
+		}
+	}
+	return nil
+}
 
 // open returns the key's stay, which it makes if there is none.
 func (t *stays) open(key string) *stay {
-	s := t.byKey[key]
-	if s != nil {
+	hash := hashKey(key)
+	if s := t.findHashed(key, hash); s != nil {
 		return s
 	}
-	if n := len(t.spare); n > 0 {
-		s, t.spare = t.spare[n-1], t.spare[:n-1]
-	} else {
-		s = &stay{}
+	if len(t.free) == 0 {
+		first := t.places()
+		t.chunks = append(t.chunks, new([chunkStays]stay))
+		for id := t.places() - 1; id >= max(first, 1); id-- {
+			t.free = append(t.free, id)
+		}
 	}
-	s.name = append(s.name, key...)
-	s.key = codec.View(s.name)
-	t.byKey[s.key] = s
-	t.idle.push(s)
+	id := t.free[len(t.free)-1]
+	t.free = t.free[:len(t.free)-1]
+	s := t.at(id)
+	s.id, s.hash, s.keyLen, s.bytes = id, hash, uint32(len(key)), append(s.bytes, key...)
+	t.index.Add(hash, id)
+	t.countIdle(s, 1)
 	return s
 }
 
-func (t *stays) makeBusy(s *stay) {
-	t.idle.remove(s)
-	t.idleBytes, s.weight = t.idleBytes-s.weight, 0
-	t.busy.push(s)
+func (t *stays) countIdle(s *stay, n int) {
+	t.idle += n
+	t.idleBytes += n * s.weight()
 }
 
+func (t *stays) makeBusy(s *stay, v *visit, now time.Duration) {
+	t.countIdle(s, -1)
+	s.visit, v.place = v, len(t.busy)
+	t.busy = append(t.busy, busyStay{s, now})
+}
+
+// makeIdle moves the last busy stay into the place of this one, so walks over busy go backward.
 func (t *stays) makeIdle(s *stay, now time.Duration) {
-	t.busy.remove(s)
-	t.idle.push(s)
-	if s.idleSince, s.weight = now, stayOverhead+cap(s.name)+cap(s.state); s.loaded != nil {
-		s.weight += loadedFactor * len(s.state)
-	}
-	t.idleBytes += s.weight
+	last := t.busy[len(t.busy)-1]
+	t.busy[s.place], last.place = last, s.place
+	t.busy = t.busy[:len(t.busy)-1]
+	s.visit, s.idleSince, s.recent = nil, now, true
+	t.countIdle(s, 1)
 }
 
 // forget drops an idle stay.
 func (t *stays) forget(s *stay) {
-	t.idle.remove(s)
-	t.idleBytes -= s.weight
-	delete(t.byKey, s.key)
-	if len(t.spare) < spareStays && cap(s.state) <= largeState && cap(s.name) <= largeState {
-		*s = stay{name: s.name[:0], state: s.state[:0]}
-		t.spare = append(t.spare, s)
+	t.countIdle(s, -1)
+	t.index.Remove(s.hash, s.id)
+	t.free = append(t.free, s.id)
+	if *s = (stay{bytes: s.bytes[:0]}); len(t.free) > spareBuffers || cap(s.bytes) > largeState {
+		s.bytes = nil
 	}
 }
 
-// evict forgets the stays that have been idle longest. The newest stays whatever its size.
-func (t *stays) evict(now time.Duration) {
-	for s := range t.idle.all {
-		if now-s.idleSince < residentFor && (t.idleBytes <= residentBytes || t.idle.len == 1) {
-			return
+func (t *stays) advance() *stay {
+	if t.hand++; t.hand >= t.places() {
+		t.hand = 0
+	}
+	return t.at(t.hand)
+}
+
+// makeRoom forgets stays with no recent visit until the rest fit. The newest stays whatever its size.
+func (t *stays) makeRoom(newest *stay) {
+	for t.idleBytes > residentBytes && t.idle > 1 {
+		switch s := t.advance(); {
+		case !s.idle() || s == newest:
+		case s.recent:
+			s.recent = false
+		default:
+			t.forget(s)
 		}
-		t.forget(s)
 	}
 }
 
-// list is a ring of stays, oldest first.
-type list struct {
-	root stay
-	len  int
-}
-
-func (l *list) init() { l.root.prev, l.root.next = &l.root, &l.root }
-
-func (l *list) push(s *stay) {
-	s.prev, s.next = l.root.prev, &l.root
-	s.prev.next, l.root.prev = s, s
-	l.len++
-}
-
-func (l *list) remove(s *stay) {
-	s.prev.next, s.next.prev = s.next, s.prev
-	s.prev, s.next = nil, nil
-	l.len--
-}
-
-// all yields the stays. The loop's body may remove the one that it was given.
-func (l *list) all(yield func(*stay) bool) {
-	for s, next := l.root.next, l.root.next.next; s != &l.root; s, next = next, next.next {
-		if !yield(s) {
-			return
+// forgetAged looks at a few stays, and forgets those that have long been idle.
+func (t *stays) forgetAged(now time.Duration) {
+	for i := 0; i < agedPerTick && t.idle > 0; i++ {
+		if s := t.advance(); s.idle() && now-s.idleSince >= residentFor {
+			t.forget(s)
 		}
 	}
 }

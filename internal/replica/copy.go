@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"bytes"
-
 	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/codec"
 	"rove.example/rove/internal/disk"
@@ -33,7 +31,7 @@ func (r *Replica) ReadCopy(cursor string, has, wants cluster.Level, limit int) w
 			}
 			if space == r.monitors && wants < cluster.States {
 				_, state := splitValue(value)
-				value = value[:len(value)-len(state)]
+				value = value[len(state):]
 			}
 			m.Items = append(append(codec.Uint(m.Items, 1+len(key)), letter...), key...)
 			m.Items = codec.Bytes(m.Items, value)
@@ -64,8 +62,9 @@ func (r *Replica) TakeCopy(epoch uint64, m *wire.Copy) error {
 		if cursor[:1] == batchesLetter {
 			space = r.batches
 		}
-		r.disk.Put(space, cursor[1:], bytes.Clone(in.Bytes()))
+		r.disk.Put(space, cursor[1:], in.Bytes())
 	}
+	r.forgetValues()
 	r.LastVerdict, r.Purged, r.Cursor, r.unsaved = m.LastVerdict, m.Purged, own(m.Next), true
 	if m.Next == "" {
 		r.Has = r.Wants

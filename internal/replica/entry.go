@@ -24,7 +24,7 @@ type Entry struct {
 	Verdicts []byte
 	Previous uint64
 
-	value []byte // the monitor's stored value after this entry, where that is known
+	ending []byte // once decoded: Data and Header as they end a stored value
 }
 
 // Append encodes the entry.
@@ -33,46 +33,36 @@ func (e *Entry) Append(b []byte) []byte {
 	if e.Op == Barrier {
 		return b
 	}
-	b = codec.Bytes(codec.Uint(codec.Bytes(codec.Bytes(b, e.Key), e.Header), e.Keep), e.Data)
-	if b = codec.Bytes(b, e.Verdicts); len(e.Verdicts) > 0 {
+	b = codec.Uint(codec.Uint(codec.Bytes(b, e.Key), e.Keep), len(e.Data)+len(e.Header)+1)
+	if b = codec.Bytes(appendValue(b, e.Data, e.Header), e.Verdicts); len(e.Verdicts) > 0 {
 		b = codec.Uint(b, e.Previous)
 	}
 	return b
-}
-
-// AppendWhole encodes the entry with the whole state, for a member that may lack
-// the old one. The entry is one of a home's Tail.
-func (e *Entry) AppendWhole(b []byte) []byte {
-	whole := *e
-	if e.Op == Write {
-		whole.Keep = 0
-		_, whole.Data = splitValue(e.value)
-	}
-	return whole.Append(b)
 }
 
 func (e *Entry) read(r *codec.Reader) {
 	if e.Epoch, e.Op = r.Uint(), Op(r.Below(int(Expire)+1)); e.Op == Barrier {
 		return
 	}
-	e.Key, e.Header, e.Keep, e.Data = r.View(), r.Bytes(), r.Below(1<<30), r.Bytes()
+	e.Key, e.Keep, e.ending = r.View(), r.Below(1<<30), r.Bytes()
+	if e.Header, e.Data = splitValue(e.ending); e.Header == nil {
+		r.Fail()
+	}
 	if e.Verdicts = r.Bytes(); len(e.Verdicts) > 0 {
 		e.Previous = r.Uint()
 	}
 }
 
-// after returns the monitor's value once the entry is applied to the old one.
-// Without the old state that it builds on, the result has no state.
-func (e *Entry) after(old []byte) []byte {
-	if e.Op == Expire {
-		return nil
+// change says how the entry turns the monitor's old value into the new one: so many
+// bytes stay, and rest follows. Without the state that it builds on, the result has no state.
+func (e *Entry) change(old []byte) (keep int, rest []byte) {
+	if _, state := splitValue(old); e.Keep > len(state) {
+		return 0, e.withoutState()
 	}
-	_, state := splitValue(old)
-	if e.Keep > len(state) {
-		return joinValue(e.Header, nil, nil)
-	}
-	return joinValue(e.Header, state[:e.Keep], e.Data)
+	return e.Keep, e.ending
 }
+
+func (e *Entry) withoutState() []byte { return e.ending[len(e.Data):] }
 
 func (e *Entry) version() uint64 {
 	r := codec.NewReader(e.Header)

@@ -10,35 +10,8 @@ import (
 // Committed returns a monitor as the tables hold it.
 func (r *Replica) Committed(key string) Record { return readRecord(r.disk.Get(r.monitors, key)) }
 
-// Latest returns a monitor as of the log's end. ResolveTail has been called
-// since the last entry came from elsewhere.
-func (r *Replica) Latest(key string) Record { return readRecord(r.valueBefore(key, len(r.Tail))) }
-
-func (r *Replica) valueBefore(key string, position int) []byte {
-	for i := position - 1; i >= 0; i-- {
-		if r.Tail[i].Key == key {
-			return r.Tail[i].value
-		}
-	}
-	return r.disk.Get(r.monitors, key)
-}
-
-// ResolveTail works out the whole state that each entry of the tail leads to.
-func (r *Replica) ResolveTail() {
-	for i := range r.Tail {
-		if e := &r.Tail[i]; e.Op == Write {
-			e.value = e.after(r.valueBefore(e.Key, i))
-		}
-	}
-}
-
-// TailBytes is the size of the tail with whole states, once it is resolved.
-func (r *Replica) TailBytes() (n int) {
-	for i := range r.Tail {
-		n += len(r.Tail[i].value) + len(r.Tail[i].Verdicts)
-	}
-	return n
-}
+// Latest returns a monitor as of the log's end. Its State is valid until any replica changes.
+func (r *Replica) Latest(key string) Record { return readRecord(r.valueBefore(key, len(r.tail))) }
 
 // Monitors yields the committed monitors from a key on. Key and record are valid
 // only in the loop's body, which must not change the replica.
@@ -67,9 +40,10 @@ func (r *Replica) Chain(index uint64) iter.Seq[Batch] {
 		for index != 0 && index <= r.End() {
 			var b Batch
 			if index > r.Applied {
-				b = r.Tail[index-r.Applied-1].Batch(index)
+				e := r.Entry(int(index - r.Applied - 1))
+				b = e.Batch(index)
 			} else {
-				b = readBatch(index, r.disk.Get(r.batches, batchKey(&r.keyBuffer, index)))
+				b = readBatch(index, r.disk.Get(r.batches, batchKey(&r.disk.batchKey, index)))
 			}
 			if !yield(b) || b.Previous >= index {
 				return

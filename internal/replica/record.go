@@ -35,18 +35,25 @@ type Record struct {
 	State []byte
 }
 
-// A stored value is the encoded header behind its length, then the state.
-func joinValue(header, kept, added []byte) []byte {
-	b := make([]byte, 0, 1+len(header)+len(kept)+len(added))
-	return append(append(codec.Bytes(b, header), kept...), added...)
+// A stored value is the state, then the encoded header and its length in one
+// byte. So a commit changes only the end of a value.
+func appendValue(b, state, header []byte) []byte {
+	return append(append(append(b, state...), header...), byte(len(header)))
 }
 
 func splitValue(value []byte) (header, state []byte) {
-	r := codec.NewReader(value)
-	return r.Bytes(), r.Rest()
+	last := len(value) - 1
+	if last < 0 || int(value[last]) > last {
+		return nil, nil
+	}
+	at := last - int(value[last])
+	return value[at:last], value[:at:at]
 }
 
 func readRecord(value []byte) (rec Record) {
+	if len(value) == 0 {
+		return rec
+	}
 	header, state := splitValue(value)
 	r := codec.NewReader(header)
 	rec.Version, rec.Rules, rec.Host, rec.Hops = r.Fixed64(), r.Uint(), cluster.NodeID(r.Uint()), r.Uint()

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"bytes"
-
 	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/wire"
 )
@@ -23,9 +21,8 @@ func (r *Replica) Missing(from string, limit int) (wanted []wire.State, next str
 
 // MissingInTail lists the tail's versions that have no state.
 func (r *Replica) MissingInTail() (wanted []wire.State) {
-	r.ResolveTail()
-	for i := range r.Tail {
-		if e := &r.Tail[i]; e.Op == Write && len(readRecord(e.value).State) == 0 {
+	for i := range r.tail {
+		if e := r.Entry(i); e.Op == Write && len(readRecord(r.valueAfter(i)).State) == 0 {
 			wanted = append(wanted, wire.State{Key: e.Key, Version: e.version()})
 		}
 	}
@@ -36,12 +33,11 @@ func (r *Replica) MissingInTail() (wanted []wire.State) {
 // old it is: a version names one commit. An empty state says that this holder
 // already knew the version to be lost. It stops after about limit bytes.
 func (r *Replica) Find(wanted []wire.State, limit int) (found []wire.State) {
-	r.ResolveTail()
 	for _, w := range wanted {
 		rec := r.Committed(w.Key)
-		for i := range r.Tail {
-			if e := &r.Tail[i]; e.Key == w.Key && e.version() == w.Version {
-				rec = readRecord(e.value)
+		for i := range r.tail {
+			if e := r.Entry(i); e.Key == w.Key && e.version() == w.Version {
+				rec = readRecord(r.valueAfter(i))
 			}
 		}
 		if rec.Version == w.Version && (len(rec.State) > 0 || r.Has == cluster.States) {
@@ -63,14 +59,15 @@ func (r *Replica) Fill(states []wire.State) {
 		}
 		if value := r.disk.Get(r.monitors, s.Key); value != nil && readRecord(value).Version == s.Version {
 			header, _ := splitValue(value)
-			r.disk.Put(r.monitors, s.Key, joinValue(header, nil, s.State))
+			r.disk.Put(r.monitors, s.Key, appendValue(nil, s.State, header))
 		}
-		for i := range r.Tail {
-			if e := &r.Tail[i]; e.Key == s.Key && e.version() == s.Version {
-				e.Keep, e.Data = 0, bytes.Clone(s.State)
+		for i := range r.tail {
+			if e := r.Entry(i); e.Key == s.Key && e.version() == s.Version {
+				e.Keep, e.Data = 0, s.State
+				r.tail[i].encoded = e.Append(nil)
 			}
 		}
 	}
 	r.unsaved = true
-	r.ResolveTail()
+	r.forgetValues()
 }

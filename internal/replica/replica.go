@@ -7,9 +7,7 @@
 package replica
 
 import (
-	"bytes"
 	"errors"
-	"slices"
 	"strings"
 
 	"rove.example/rove/internal/cluster"
@@ -26,30 +24,32 @@ var (
 
 // Replica is one member's copy of one shard. Callers only read its fields.
 type Replica struct {
+	// What every entry needs comes first, to share cache lines.
+	tail              []logged
+	tailBytes         int
+	disk              *Disk
+	monitors, batches disk.Space
+	unsaved           bool
+
+	Wants, Has   cluster.Level
 	LogEpoch     uint64 // the last epoch whose start it has
 	Applied      uint64 // the tables hold the log through this index
 	AppliedEpoch uint64 // the epoch that made entry Applied
-	Wants, Has   cluster.Level
 	Cursor       string // how far a copy towards Wants has come
 	LastVerdict  uint64 // index of the newest verdicts
 	Purged       uint64 // index of the newest verdicts that expired
-	Tail         []Entry
 
-	disk              disk.Disk
-	shard             int
-	monitors, batches disk.Space
-	unsaved           bool
-	keyBuffer         [8]byte
+	shard int
 }
 
 // New returns the shard's replica on a disk that has none.
-func New(d disk.Disk, shard int) *Replica {
+func New(d *Disk, shard int) *Replica {
 	first := firstShardSpace + 2*disk.Space(shard)
 	return &Replica{disk: d, shard: shard, monitors: first, batches: first + 1}
 }
 
 // End is the index of the last entry.
-func (r *Replica) End() uint64 { return r.Applied + uint64(len(r.Tail)) }
+func (r *Replica) End() uint64 { return r.Applied + uint64(len(r.tail)) }
 
 // Position says how far this disk has come.
 func (r *Replica) Position() wire.Position {
@@ -58,15 +58,14 @@ func (r *Replica) Position() wire.Position {
 
 // Append takes entries from the home of an epoch.
 func (r *Replica) Append(epoch uint64, m *wire.Append) error {
-	var room [4]Entry
-	entries := room[:0]
-	for in := codec.NewReader(bytes.Clone(m.Entries)); in.Len() > 0; {
-		entries = append(entries, Entry{})
-		if entries[len(entries)-1].read(&in); in.Err() != nil {
+	var last Entry
+	end := m.Prev
+	for in := codec.NewReader(m.Entries); in.Len() > 0; end++ {
+		last = Entry{}
+		if last.read(&in); in.Err() != nil {
 			return in.Err()
 		}
 	}
-	end := m.Prev + uint64(len(entries))
 	switch {
 	case epoch > r.LogEpoch && m.Wants != cluster.Nothing:
 		if r.Applied > end {
@@ -77,17 +76,18 @@ func (r *Replica) Append(epoch uint64, m *wire.Append) error {
 		return ErrOutOfOrder
 	}
 	r.Commit(m.Commit)
-	if end > r.End() {
-		r.Tail = append(r.Tail, entries[r.End()-m.Prev:]...)
-	}
 	r.unsaved = true
-	return nil
+	if m.Prev == r.End() && end == m.Prev+1 { // the usual case needs no second reading
+		r.push(&last, append(r.disk.buffer(), m.Entries...))
+		return nil
+	}
+	return r.pushAll(m.Entries, r.End()-m.Prev)
 }
 
 // start keeps what the new home's log shares with this one, and drops the rest.
 // A replica that missed a committed entry begins again from nothing.
 func (r *Replica) start(epoch uint64, m *wire.Append) {
-	if r.Applied >= m.Prev || m.Prev <= r.End() && r.Tail[m.Prev-r.Applied-1].Epoch == m.PrevEpoch {
+	if r.Applied >= m.Prev || m.Prev <= r.End() && r.Entry(int(m.Prev-r.Applied-1)).Epoch == m.PrevEpoch {
 		r.Commit(m.Prev)
 	} else {
 		r.Drop()
@@ -96,72 +96,71 @@ func (r *Replica) start(epoch uint64, m *wire.Append) {
 	if r.Wants != m.Wants {
 		r.Cursor = ""
 	}
-	r.LogEpoch, r.Wants, r.Has, r.Tail = epoch, m.Wants, min(r.Has, m.Wants), nil
+	r.pop(len(r.tail))
+	r.LogEpoch, r.Wants, r.Has = epoch, m.Wants, min(r.Has, m.Wants)
 	if r.Applied == 0 {
 		r.Has = m.Wants
 	}
 }
 
-// Propose adds the home's own next entry, which builds on the state `old`. It
-// returns the entry as the tail holds it, and its encoding.
-func (r *Replica) Propose(e *Entry, old []byte) (*Entry, []byte) {
-	const overhead = 48
-	encoded := e.Append(make([]byte, 0, overhead+len(e.Key)+len(e.Header)+len(e.Data)+len(e.Verdicts)))
-	r.Tail = append(r.Tail, Entry{})
-	kept, in := &r.Tail[len(r.Tail)-1], codec.NewReader(encoded)
-	if kept.read(&in); e.Op == Write {
-		kept.value = joinValue(e.Header, old[:e.Keep], e.Data)
-	}
+// Propose adds the home's own next entry. It returns the encoding, which is valid until the replica changes.
+func (r *Replica) Propose(e *Entry) []byte {
+	encoded := e.Append(r.disk.buffer())
+	r.push(e, encoded)
 	r.unsaved = true
-	return kept, encoded
+	return encoded
 }
 
 // Commit applies the tail through an index.
-func (r *Replica) Commit(index uint64) {
+func (r *Replica) Commit(index uint64) { r.Publish(index, func(Batch) {}) }
+
+// Publish is Commit, and passes on each batch of verdicts that it commits. publish must not use the replica.
+func (r *Replica) Publish(index uint64, publish func(Batch)) {
 	if index <= r.Applied {
 		return
 	}
 	n := int(min(index, r.End()) - r.Applied)
-	for i := range r.Tail[:n] {
+	for i := range n {
+		e := r.Entry(i)
 		r.Applied++
-		r.apply(&r.Tail[i])
+		if r.apply(&e); len(e.Verdicts) > 0 {
+			publish(e.Batch(r.Applied))
+		}
 	}
-	r.Tail = slices.Delete(r.Tail, 0, n)
+	r.pop(n)
 	r.unsaved = true
 }
 
 func (r *Replica) apply(e *Entry) {
 	r.AppliedEpoch = e.Epoch
-	switch e.Op {
+	switch d := r.disk; e.Op {
 	case Write:
-		r.disk.Put(r.monitors, e.Key, r.valueToStore(e))
+		keep, rest := r.changeToStore(e)
+		d.Splice(r.monitors, e.Key, keep, rest)
 		if len(e.Verdicts) > 0 {
-			value := make([]byte, 0, 12+len(e.Key)+len(e.Verdicts))
-			value = append(codec.Uint(codec.Bytes(value, e.Key), e.Previous), e.Verdicts...)
-			r.disk.Put(r.batches, batchKey(&r.keyBuffer, r.Applied), value)
+			d.scratch = append(codec.Uint(codec.Bytes(d.scratch[:0], e.Key), e.Previous), e.Verdicts...)
+			d.Put(r.batches, batchKey(&d.batchKey, r.Applied), d.scratch)
 			r.LastVerdict = r.Applied
 		}
 	case Expire:
-		r.disk.Delete(r.monitors, e.Key)
+		d.Delete(r.monitors, e.Key)
 		for in := codec.NewReader(e.Data); in.Len() > 0; {
 			index := in.Uint()
-			r.disk.Delete(r.batches, batchKey(&r.keyBuffer, index))
+			d.Delete(r.batches, batchKey(&d.batchKey, index))
 			r.Purged = max(r.Purged, index)
 		}
 	case Barrier:
 	}
 }
 
-func (r *Replica) valueToStore(e *Entry) []byte {
+func (r *Replica) changeToStore(e *Entry) (keep int, rest []byte) {
 	switch {
 	case r.Wants < cluster.States:
-		return joinValue(e.Header, nil, nil)
-	case e.value != nil:
-		return e.value
+		return 0, e.withoutState()
 	case e.Keep == 0:
-		return e.after(nil)
+		return e.change(nil)
 	}
-	return e.after(r.disk.Get(r.monitors, e.Key))
+	return e.change(r.disk.Get(r.monitors, e.Key))
 }
 
 // Assume declares the replica complete: the states that it lacks are lost. With

@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"bytes"
+	"errors"
 	"fmt"
 	"strconv"
 
@@ -26,19 +26,19 @@ func (r *Replica) Save() {
 		r.disk.Delete(savedSpace, strconv.Itoa(r.shard))
 		return
 	}
-	b := make([]byte, 0, 128)
+	b := r.disk.scratch[:0]
 	for _, v := range [...]uint64{r.LogEpoch, r.Applied, r.AppliedEpoch, r.LastVerdict, r.Purged} {
 		b = codec.Uint(b, v)
 	}
 	b = codec.Bytes(append(b, byte(r.Wants), byte(r.Has)), r.Cursor)
-	for i := range r.Tail {
-		b = r.Tail[i].Append(b)
+	for i := range r.tail {
+		b = append(b, r.tail[i].encoded...)
 	}
 	r.disk.Put(savedSpace, strconv.Itoa(r.shard), b)
 }
 
 // Load returns the replicas as of the disk's last checkpoint, by shard.
-func Load(d disk.Disk) (map[int]*Replica, error) {
+func Load(d *Disk) (map[int]*Replica, error) {
 	replicas := map[int]*Replica{}
 	var err error
 	d.Scan(savedSpace, "", func(key string, value []byte) bool {
@@ -46,14 +46,10 @@ func Load(d disk.Disk) (map[int]*Replica, error) {
 		if shard, err = strconv.Atoi(key); err != nil {
 			return false
 		}
-		r, in := New(d, shard), codec.NewReader(bytes.Clone(value))
+		r, in := New(d, shard), codec.NewReader(value)
 		r.LogEpoch, r.Applied, r.AppliedEpoch, r.LastVerdict, r.Purged = in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint()
 		r.Wants, r.Has, r.Cursor = cluster.Level(in.Byte()), cluster.Level(in.Byte()), in.Text()
-		for in.Len() > 0 {
-			r.Tail = append(r.Tail, Entry{})
-			r.Tail[len(r.Tail)-1].read(&in)
-		}
-		replicas[shard], err = r, in.Err()
+		replicas[shard], err = r, errors.Join(in.Err(), r.pushAll(in.Rest(), 0))
 		return err == nil
 	})
 	if err != nil {

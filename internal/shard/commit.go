@@ -12,11 +12,15 @@ import (
 
 // waiter is an answer that may be given once the log is committed through index.
 type waiter struct {
-	index    uint64
-	kind     wire.Kind // of the question
-	node     cluster.NodeID
-	id       uint64 // the commit's version, or the call's id
-	key      string
+	index uint64
+	kind  wire.Kind // of the question
+	node  cluster.NodeID
+	id    uint64 // the commit's version, or the call's id
+	key   string // of a lookup
+
+	// Of a commit:
+	hash     replica.KeyHash
+	ticket   uint32
 	lastHost cluster.NodeID
 }
 
@@ -61,9 +65,8 @@ func (h *home) commit(host cluster.NodeID, c *wire.Commit) {
 	if !ok {
 		return
 	}
-	done := waiter{kind: wire.KindCommit, node: host, id: c.Version}
+	done := waiter{kind: wire.KindCommit, node: host, id: c.Version, ticket: c.Ticket, hash: replica.HashKey(c.Key)}
 	if old.Version == c.Version { // sent again
-		done.key = own(c.Key)
 		h.wait(done)
 		return
 	}
@@ -78,8 +81,12 @@ func (h *home) commit(host cluster.NodeID, c *wire.Commit) {
 	header.Rules, header.Host, header.Touched = c.Rules, host, h.env.Now
 	if done.lastHost = old.Host; old.Host != 0 && old.Host != host {
 		header.Hops++
+		if !c.Direct {
+			moved := wire.Moved{Key: c.Key, Version: old.Version}
+			h.env.Out.Send(old.Host, moved.Append(h.env.Out.Scratch()))
+		}
 	}
-	done.key = h.write(c, &old, header)
+	h.write(c, &old, header)
 	h.wait(done)
 	h.env.Stats.Commits++
 	if t != nil {
@@ -87,8 +94,8 @@ func (h *home) commit(host cluster.NodeID, c *wire.Commit) {
 	}
 }
 
-// write proposes a monitor's next version. It returns the key as the log holds it.
-func (h *home) write(c *wire.Commit, old *replica.Record, header replica.Header) string {
+// write proposes a monitor's next version.
+func (h *home) write(c *wire.Commit, old *replica.Record, header replica.Header) {
 	header.Version, header.Deadline = c.Version, c.Deadline
 	header.Flags = c.Flags | old.Flags&^wire.Open
 	e := replica.Entry{Op: replica.Write, Key: c.Key, Keep: c.Keep, Data: c.Data, Verdicts: c.Verdicts, Previous: old.LastVerdict}
@@ -100,10 +107,8 @@ func (h *home) write(c *wire.Commit, old *replica.Record, header replica.Header)
 	}
 	var room [80]byte
 	e.Header = header.Append(room[:0])
-	h.propose(&e, old.State)
-	key := h.replica.Tail[len(h.replica.Tail)-1].Key
-	h.schedule(key, &header)
-	return key
+	h.propose(&e)
+	h.schedule(c.Key, &header)
 }
 
 // withoutRepeats drops the verdicts of instances that already have one, which a
@@ -125,7 +130,7 @@ func (h *home) withoutRepeats(key string, verdicts []byte, lastBatch uint64) (ke
 
 // afterBarrier answers only once all members have taken a new entry, which a deposed home cannot bring about.
 func (h *home) afterBarrier(w waiter) {
-	h.propose(&replica.Entry{Op: replica.Barrier}, nil)
+	h.propose(&replica.Entry{Op: replica.Barrier})
 	h.wait(w)
 }
 
@@ -140,7 +145,7 @@ func (h *home) answerWaiters() {
 	for ; n < len(h.waiters) && h.waiters[n].index <= h.replica.Applied; n++ {
 		switch w := &h.waiters[n]; w.kind {
 		case wire.KindCommit:
-			done := wire.Done{Key: w.key, Version: w.id, LastHost: w.lastHost, Wanted: h.wanted(w.key)}
+			done := wire.Done{Ticket: w.ticket, Version: w.id, LastHost: w.lastHost, Wanted: h.wanted(w.hash)}
 			out.Send(w.node, done.Append(out.Scratch()))
 		case wire.KindLookup:
 			if found, ok := h.describe(w.key); ok {

@@ -68,7 +68,6 @@ func newHome(s *Set, st *seat, last *home) *home {
 	} else {
 		h.timers = &timers{}
 	}
-	st.replica.ResolveTail()
 	own := h.tailFor(&h.members[0])
 	start := own.Append(nil, h.Route)
 	if err := st.replica.Append(h.Epoch, &own); err != nil {
@@ -76,7 +75,6 @@ func newHome(s *Set, st *seat, last *home) *home {
 		return nil
 	}
 	s.store(st, s.env.Self(), wire.KindAppend, start)
-	st.replica.ResolveTail()
 	for i := range h.members[1:] {
 		h.sendTail(&h.members[i+1])
 	}
@@ -89,7 +87,7 @@ func (h *home) serving() bool {
 }
 
 func (h *home) full() bool {
-	n := len(h.replica.Tail)
+	n := h.replica.TailLen()
 	return n >= maxTailEntries || n > 2 && h.replica.TailBytes() > maxTailBytes
 }
 
@@ -100,8 +98,8 @@ func (h *home) tailFor(m *member) wire.Append {
 	if !m.started {
 		a.Wants, a.PrevEpoch = m.wants, r.AppliedEpoch
 	}
-	for i := a.Prev - r.Applied; i < uint64(len(r.Tail)); i++ {
-		a.Entries = r.Tail[i].AppendWhole(a.Entries)
+	for i := int(a.Prev - r.Applied); i < r.TailLen(); i++ {
+		a.Entries = r.AppendWhole(a.Entries, i)
 	}
 	return a
 }
@@ -113,11 +111,11 @@ func (h *home) sendTail(m *member) {
 }
 
 // propose adds an entry to the log, and sends it to the members while its own sync runs.
-func (h *home) propose(e *replica.Entry, old []byte) {
+func (h *home) propose(e *replica.Entry) {
 	r, out := h.replica, &h.env.Out
 	a := wire.Append{Prev: r.End(), Commit: r.Applied}
 	e.Epoch = h.Epoch
-	e, a.Entries = r.Propose(e, old)
+	a.Entries = r.Propose(e)
 	message := a.Append(out.Scratch(), h.Route)
 	h.set.store(h.seat, h.env.Self(), wire.KindAppend, message)
 	for i := range h.members[1:] {
@@ -126,7 +124,7 @@ func (h *home) propose(e *replica.Entry, old []byte) {
 			m.owedAt, m.sentAt = h.env.Now, h.env.Now
 		}
 		if e.Keep > 0 && m.needsWhole() {
-			whole := wire.Append{Prev: a.Prev, Commit: a.Commit, Entries: e.AppendWhole(nil)}
+			whole := wire.Append{Prev: a.Prev, Commit: a.Commit, Entries: r.AppendWhole(nil, r.TailLen()-1)}
 			out.Send(m.node, whole.Append(nil, h.Route))
 		} else {
 			out.Send(m.node, message)
@@ -147,14 +145,7 @@ func (h *home) acked(from cluster.NodeID, kind wire.Kind, a *wire.Ack) {
 		}
 		commit = min(commit, m.acked)
 	}
-	if r := h.replica; commit > r.Applied {
-		for i := range r.Tail[:commit-r.Applied] {
-			if e := &r.Tail[i]; len(e.Verdicts) > 0 {
-				h.publish(e.Batch(r.Applied + 1 + uint64(i)))
-			}
-		}
-		r.Commit(commit)
-	}
+	h.replica.Publish(commit, h.publish)
 	h.answerWaiters()
 }
 

@@ -39,7 +39,6 @@ type donor struct {
 
 func newRepair(s *Set, st *seat, last *repair) *repair {
 	p := &repair{set: s, seat: st, giveUp: s.env.Now + s.env.Pending}
-	st.replica.ResolveTail()
 	if last != nil {
 		p.giveUp = last.giveUp
 	}

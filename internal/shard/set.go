@@ -25,7 +25,7 @@ const maxParked = 8 << 20
 // Set is all the shards of one node. It is a state machine without I/O.
 type Set struct {
 	env    *machine.Env
-	disk   disk.Disk
+	disk   *replica.Disk
 	report func(cluster.Report)
 
 	seats    []*seat // by shard; nil where this node has neither a seat nor data
@@ -59,8 +59,8 @@ type parkedMessage struct {
 
 // NewSet loads the shards as of the disk's last checkpoint. The journal follows through Replay.
 func NewSet(env *machine.Env, d disk.Disk, report func(cluster.Report)) (*Set, error) {
-	replicas, err := replica.Load(d)
-	s := &Set{env: env, disk: d, report: report}
+	s := &Set{env: env, disk: &replica.Disk{Disk: d}, report: report}
+	replicas, err := replica.Load(s.disk)
 	for shard, r := range replicas {
 		s.seat(shard).replica = r
 	}

@@ -29,7 +29,7 @@ func (h *home) sweep() {
 		return
 	}
 	if !t.sweeping {
-		if len(h.replica.Tail) > 0 && h.replica.Tail[0].Epoch < h.Epoch {
+		if h.replica.TailLen() > 0 && h.replica.Entry(0).Epoch < h.Epoch {
 			return // the tables do not show the entries of earlier epochs yet
 		}
 		t.sweeping, t.sweepCursor = true, ""
@@ -86,5 +86,5 @@ func (h *home) expire(key string, rec *replica.Record) {
 	for b := range h.replica.Chain(rec.LastVerdict) {
 		e.Data = codec.Uint(e.Data, b.Index)
 	}
-	h.propose(&e, nil)
+	h.propose(&e)
 }

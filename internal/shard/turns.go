@@ -43,13 +43,8 @@ func (h *home) tour(key string) *tour {
 }
 
 // wanted reports whether the committed version of a monitor is about to be replaced.
-func (h *home) wanted(key string) bool {
-	for i := range h.replica.Tail {
-		if h.replica.Tail[i].Key == key {
-			return true
-		}
-	}
-	return h.tour(key) != nil
+func (h *home) wanted(key replica.KeyHash) bool {
+	return h.replica.InTail(key) || slices.ContainsFunc(h.tours, func(t *tour) bool { return replica.HashKey(t.key) == key })
 }
 
 func (h *home) summon(key string, wish turn) {
@@ -57,7 +52,7 @@ func (h *home) summon(key string, wish turn) {
 	if !ok {
 		return
 	}
-	if t := h.tour(key); t != nil || h.wanted(key) {
+	if t := h.tour(key); t != nil || h.wanted(replica.HashKey(key)) {
 		h.refuse(t, key, &rec, wish)
 	} else {
 		h.grant(key, &rec, wish)

@@ -30,6 +30,7 @@ type memDisk struct {
 	Image
 	live            tables
 	written, synced disk.Position
+	lent            [][]byte // what Get has returned since the last change
 }
 
 func openDisk(image Image) *memDisk {
@@ -54,24 +55,47 @@ func (d *memDisk) replay(apply func([]byte) error) error {
 	return nil
 }
 
-func (d *memDisk) Journal(parts ...[]byte) disk.Position {
-	d.journal = append(d.journal, bytes.Join(parts, nil))
+func (d *memDisk) Journal(record []byte) disk.Position {
+	d.journal = append(d.journal, bytes.Clone(record))
 	d.written++
 	return d.written
 }
 
-func (d *memDisk) Get(space disk.Space, key string) []byte { return d.live[space][key] }
+func (d *memDisk) Get(space disk.Space, key string) []byte {
+	value := bytes.Clone(d.live[space][key])
+	d.lent = append(d.lent, value)
+	return value
+}
 
-func (d *memDisk) Put(space disk.Space, key string, value []byte) {
+// spoilLent ruins the values that a change makes invalid, so that any later use shows.
+func (d *memDisk) spoilLent() {
+	for _, value := range d.lent {
+		for i := range value {
+			value[i] = 0xa5
+		}
+	}
+	d.lent = d.lent[:0]
+}
+
+func (d *memDisk) Put(space disk.Space, key string, value []byte) { d.Splice(space, key, 0, value) }
+
+func (d *memDisk) Splice(space disk.Space, key string, keep int, rest []byte) {
 	if d.live[space] == nil {
 		d.live[space] = map[string][]byte{}
 	}
-	d.live[space][strings.Clone(key)] = value
+	d.live[space][strings.Clone(key)] = slices.Concat(slices.Clip(d.live[space][key])[:keep], rest)
+	d.spoilLent()
 }
 
-func (d *memDisk) Delete(space disk.Space, key string) { delete(d.live[space], key) }
+func (d *memDisk) Delete(space disk.Space, key string) {
+	delete(d.live[space], key)
+	d.spoilLent()
+}
 
-func (d *memDisk) Clear(space disk.Space) { delete(d.live, space) }
+func (d *memDisk) Clear(space disk.Space) {
+	delete(d.live, space)
+	d.spoilLent()
+}
 
 func (d *memDisk) Scan(space disk.Space, from string, visit func(string, []byte) bool) {
 	for _, key := range slices.Sorted(maps.Keys(d.live[space])) {

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"rove.example/rove/internal/disk"
+	"rove.example/rove/internal/hashindex"
 )
 
 // table is what memory holds about one space.
@@ -31,7 +32,7 @@ type lateWrite struct {
 // entries are not reused, until the checkpoint has ended and thaw has caught up.
 type cache struct {
 	slab   slab
-	index  index
+	index  hashindex.Index[entryID]
 	tables []table
 	inUse  bitset // a bit for each entry in the index
 	free   []entryID
@@ -42,8 +43,6 @@ type cache struct {
 	late    []lateWrite
 	retired []entryID // removed while frozen
 }
-
-func newCache() *cache { return &cache{index: index{slots: make([]uint64, 1024)}} }
 
 // clock orders entries by their last write. It may wrap.
 func (c *cache) clock() uint32 { return uint32(c.writes >> 4) }
@@ -56,12 +55,9 @@ func (c *cache) table(space disk.Space) *table {
 }
 
 func (c *cache) find(space disk.Space, key string, hash uint64) entryID {
-	x := &c.index
-	for i := x.home(uint32(hash)); x.slots[i] != 0; i = x.next(i) {
-		if slot := x.slots[i]; uint32(slot>>32) == uint32(hash) {
-			if id := entryID(slot); c.slab.at(id).space == space && c.slab.key(id) == key {
-				return id
-			}
+	for id := range c.index.Matches(uint32(hash)) {
+		if c.slab.at(id).space == space && c.slab.key(id) == key {
+			return id
 		}
 	}
 	return 0
@@ -93,7 +89,7 @@ func (c *cache) add(space disk.Space, key string, hash uint64, value []byte) *en
 		}
 		chunk.long[id%chunkEntries] = strings.Clone(key)
 	}
-	c.index.add(e.hash, id)
+	c.index.Add(e.hash, id)
 	c.inUse.add(id)
 	c.bytes += c.slab.size(id)
 	t := c.table(space)
@@ -110,28 +106,43 @@ func (c *cache) grow() {
 	}
 }
 
-// set gives a cached entry a new value.
-func (c *cache) set(id entryID, value []byte) {
-	switch e := c.slab.at(id); {
+// splice changes a cached entry's value.
+func (c *cache) splice(id entryID, keep int, rest []byte) {
+	e := c.slab.at(id)
+	before := cap(c.value(id))
+	switch {
 	case e.late != 0:
 		w := &c.late[e.late-1]
-		c.bytes += cap(value) - cap(w.value)
-		w.value = value
+		w.value = spliced(w.value, keep, rest)
 	case c.frozen:
-		c.late = append(c.late, lateWrite{id, value})
+		c.late = append(c.late, lateWrite{id, spliced(e.value[:keep:keep], keep, rest)})
 		e.late = uint32(len(c.late))
-		c.bytes += cap(value) - cap(e.value)
 	default:
-		c.bytes += cap(value) - cap(e.value)
-		e.value, e.written, e.clean = value, c.clock(), false
+		e.value, e.written, e.clean = spliced(e.value, keep, rest), c.clock(), false
 	}
+	c.bytes += cap(c.value(id)) - before
+}
+
+// spliced returns the first bytes of value, then rest: in place if that fits well, and nil if it is empty.
+func spliced(value []byte, keep int, rest []byte) []byte {
+	size := keep + len(rest)
+	switch {
+	case size == 0:
+		return nil
+	case size > cap(value) || size < cap(value)/4:
+		if keep > 0 {
+			size += size/8 + 16 // what has grown will grow again
+		}
+		value = append(slices.Grow([]byte(nil), size), value[:keep]...)
+	}
+	return append(value[:keep], rest...)
 }
 
 // unlink takes an entry out of the index. The caller takes it off its table's list.
 func (c *cache) unlink(id entryID) {
 	e := c.slab.at(id)
 	c.bytes -= c.slab.size(id) - cap(e.value) + cap(c.value(id))
-	c.index.remove(e.hash, id)
+	c.index.Remove(e.hash, id)
 	c.inUse.remove(id)
 }
 

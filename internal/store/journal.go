@@ -11,6 +11,9 @@ import (
 	"rove.example/rove/internal/disk"
 )
 
+// stagedBytes is how many bytes of records gather before they are handed to the syncer.
+const stagedBytes = 8 << 10
+
 // point is a place between two journal records: skip records after the frame at address.
 type point struct{ address, skip int64 }
 
@@ -38,6 +41,10 @@ type journal struct {
 	wake     chan struct{}
 	workers  sync.WaitGroup
 
+	// Records gather here first, which needs no lock and stays in the processor's cache.
+	staged        []byte
+	stagedRecords int64
+
 	mu      sync.Mutex
 	pending batch
 
@@ -54,34 +61,38 @@ func openJournal(dir directory, m marker, o Options, h *health) (*journal, error
 	return j, j.segments.check(m.replayFrom.address / o.segmentBytes)
 }
 
-func (j *journal) append(parts [][]byte) disk.Position {
-	size := 0
-	for _, part := range parts {
-		size += len(part)
-	}
+func (j *journal) append(record []byte) disk.Position {
 	j.position++
 	switch {
 	case !j.running:
 		j.health.fail(errors.New("the journal was written before it was replayed, or after it was closed"))
-	case size > MaxRecordBytes:
-		j.health.fail(fmt.Errorf("a journal record has %d bytes, and the limit is %d", size, MaxRecordBytes))
+	case len(record) > MaxRecordBytes:
+		j.health.fail(fmt.Errorf("a journal record has %d bytes, and the limit is %d", len(record), MaxRecordBytes))
 	default:
-		j.unsynced.Add(int64(recordHeaderBytes + size))
-		j.mu.Lock()
-		data := binary.LittleEndian.AppendUint32(j.pending.data, uint32(size))
-		for _, part := range parts {
-			data = append(data, part...)
+		j.staged = append(binary.LittleEndian.AppendUint32(j.staged, uint32(len(record))), record...)
+		if j.stagedRecords++; len(j.staged) >= stagedBytes {
+			j.handOver()
 		}
-		j.pending.data = data
-		j.pending.records++
-		j.mu.Unlock()
 	}
 	return j.position
+}
+
+// handOver moves the staged records to where the syncer takes them.
+func (j *journal) handOver() {
+	j.unsynced.Add(int64(len(j.staged)))
+	j.mu.Lock()
+	j.pending.data = append(j.pending.data, j.staged...)
+	j.pending.records += j.stagedRecords
+	j.mu.Unlock()
+	if j.staged, j.stagedRecords = j.staged[:0], 0; cap(j.staged) > maxFrameBytes {
+		j.staged = nil
+	}
 }
 
 func (j *journal) flush() {
 	if j.flushed != j.position {
 		j.flushed = j.position
+		j.handOver()
 		j.signal()
 	}
 }
@@ -96,6 +107,7 @@ func (j *journal) signal() {
 // mark delivers the point after the last record appended, once that record is synced.
 func (j *journal) mark() <-chan point {
 	mark := make(chan point, 1)
+	j.handOver()
 	j.mu.Lock()
 	j.pending.mark, j.pending.markAfter = mark, j.pending.records
 	j.mu.Unlock()
@@ -111,6 +123,7 @@ func (j *journal) close() {
 		return
 	}
 	j.running = false
+	j.handOver()
 	j.mu.Lock()
 	j.pending.final = true
 	j.mu.Unlock()

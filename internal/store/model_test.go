@@ -43,7 +43,7 @@ func randomChange(r *rand.Rand, serial int) change {
 	case n == 1:
 		c.value = bytes.Repeat([]byte{byte(serial)}, 1+r.IntN(50_000))
 	case n > 40:
-		c.value = fmt.Appendf(nil, "%d%*s", serial, r.IntN(60), "")
+		c.value = fmt.Appendf(nil, "%*s%d", r.IntN(60), "", serial)
 	}
 	return c
 }
@@ -67,7 +67,11 @@ func (c change) applyTo(s *Store) {
 	case len(c.value) == 0:
 		s.Delete(c.space, c.key)
 	default:
-		s.Put(c.space, c.key, c.value)
+		old, keep := s.Get(c.space, c.key), 0
+		for keep < min(len(old), len(c.value)-1) && old[keep] == c.value[keep] {
+			keep++
+		}
+		s.Splice(c.space, c.key, keep, c.value[keep:])
 	}
 	s.Put(serialSpace, "", codec.Uint(nil, c.serial))
 }
@@ -183,7 +187,7 @@ func (w *workload) open(dir string, o Options) {
 func (w *workload) write() {
 	c := randomChange(w.rand, len(w.history)+1)
 	record := c.encode()
-	w.store.Journal(record[:1], record[1:])
+	w.store.Journal(record)
 	c.applyTo(w.store)
 	w.history = append(w.history, c)
 	w.model.apply(c)

@@ -95,7 +95,7 @@ var _ disk.Disk = (*Store)(nil)
 // Open opens the store in dir, or makes one there. Call Replay next.
 func Open(dir string, o Options) (*Store, error) {
 	o = o.withDefaults()
-	s := &Store{opts: o, dir: directory{o.fs, dir}, health: newHealth(o.Failed), cache: newCache()}
+	s := &Store{opts: o, dir: directory{o.fs, dir}, health: newHealth(o.Failed), cache: &cache{}}
 	if err := s.open(); err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", dir, errors.Join(err, s.Close()))
 	}
@@ -155,9 +155,9 @@ func (s *Store) Replay(apply func(record []byte) error) error {
 }
 
 // Journal implements disk.Disk.
-func (s *Store) Journal(parts ...[]byte) disk.Position {
+func (s *Store) Journal(record []byte) disk.Position {
 	s.changed = true
-	return s.journal.append(parts)
+	return s.journal.append(record)
 }
 
 // Flush starts syncing what was journaled. It never blocks.
@@ -166,7 +166,7 @@ func (s *Store) Flush() { s.journal.flush() }
 // Backlog is the number of bytes held in memory that wait for the disk: records
 // not yet synced, and entries past the cache's size.
 func (s *Store) Backlog() int {
-	return int(s.journal.unsynced.Load()) + max(0, s.cache.bytes-s.opts.CacheBytes)
+	return len(s.journal.staged) + int(s.journal.unsynced.Load()) + max(0, s.cache.bytes-s.opts.CacheBytes)
 }
 
 // Stats returns the counters.

@@ -25,12 +25,20 @@ func (s *Store) Get(space disk.Space, key string) []byte {
 }
 
 // Put implements disk.Disk.
-func (s *Store) Put(space disk.Space, key string, value []byte) {
+func (s *Store) Put(space disk.Space, key string, value []byte) { s.Splice(space, key, 0, value) }
+
+// Splice implements disk.Disk. It works in place where the value has room.
+func (s *Store) Splice(space disk.Space, key string, keep int, rest []byte) {
 	c, hash := s.cache, hashKey(space, key)
-	if id := c.find(space, key, hash); id != 0 {
-		c.set(id, value)
-	} else if value != nil || key < c.table(space).limit {
-		c.add(space, key, hash, value)
+	switch id := c.find(space, key, hash); {
+	case id != 0:
+		c.splice(id, keep, rest)
+	case keep > 0:
+		if old := s.cold.get(space, key); old != nil { // nil if the disk has failed
+			c.add(space, key, hash, spliced(old, keep, rest))
+		}
+	case len(rest) > 0 || key < c.table(space).limit:
+		c.add(space, key, hash, spliced(nil, 0, rest))
 	}
 	s.changed = true
 	if c.writes++; c.writes%writesPerTidy == 0 {

@@ -110,13 +110,16 @@ type Commit struct {
 	Keep          int // the new state is this much of the old one, then Data
 	Data          []byte
 	Verdicts      []byte
+	Ticket        uint32 // comes back in Done, and tells the host which monitor is meant
+	Direct        bool   // the last host gave the monitor up, so it needs no Moved
 }
 
 // Append encodes the message.
 func (m *Commit) Append(b []byte, to Route) []byte {
 	b = codec.Fixed64(codec.Fixed64(codec.Bytes(to.Append(b, KindCommit), m.Key), m.Base), m.Version)
 	b = AppendTime(append(codec.Uint(b, m.Rules), byte(m.Flags)), m.Deadline)
-	return codec.Bytes(codec.Bytes(codec.Uint(b, m.Keep), m.Data), m.Verdicts)
+	b = codec.Bytes(codec.Bytes(codec.Uint(b, m.Keep), m.Data), m.Verdicts)
+	return codec.Bool(codec.Uint(b, m.Ticket), m.Direct)
 }
 
 // Read decodes the fields.
@@ -124,11 +127,12 @@ func (m *Commit) Read(r *codec.Reader) {
 	m.Key, m.Base, m.Version = r.View(), r.Fixed64(), r.Fixed64()
 	m.Rules, m.Flags, m.Deadline = r.Uint(), Flags(r.Byte()), ReadTime(r)
 	m.Keep, m.Data, m.Verdicts = r.Below(maxLength), r.Bytes(), r.Bytes()
+	m.Ticket, m.Direct = uint32(r.Below(maxLength)), r.Bool()
 }
 
 // Done says that a commit is on the disks of all the shard's members.
 type Done struct {
-	Key      string
+	Ticket   uint32
 	Version  uint64
 	LastHost cluster.NodeID // where the monitor ran before, or 0
 	Wanted   bool           // another node has had the monitor since
@@ -136,14 +140,28 @@ type Done struct {
 
 // Append encodes the message.
 func (m *Done) Append(b []byte) []byte {
-	b = codec.Fixed64(codec.Bytes(append(b, KindDone), m.Key), m.Version)
+	b = codec.Fixed64(codec.Uint(append(b, KindDone), m.Ticket), m.Version)
 	return codec.Bool(codec.Uint(b, m.LastHost), m.Wanted)
 }
 
 // Read decodes the fields.
 func (m *Done) Read(r *codec.Reader) {
-	m.Key, m.Version, m.LastHost, m.Wanted = r.View(), r.Fixed64(), readNode(r), r.Bool()
+	m.Ticket, m.Version, m.LastHost, m.Wanted = uint32(r.Below(maxLength)), r.Fixed64(), readNode(r), r.Bool()
 }
+
+// Moved tells a monitor's last host that its copy, of this version, is no longer the latest.
+type Moved struct {
+	Key     string
+	Version uint64
+}
+
+// Append encodes the message.
+func (m *Moved) Append(b []byte) []byte {
+	return codec.Fixed64(codec.Bytes(append(b, KindMoved), m.Key), m.Version)
+}
+
+// Read decodes the fields.
+func (m *Moved) Read(r *codec.Reader) { m.Key, m.Version = r.View(), r.Fixed64() }
 
 // AppendTime appends a cluster time, rounded up to a millisecond.
 func AppendTime(b []byte, t time.Duration) []byte {

@@ -35,6 +35,7 @@ type Outbox struct {
 
 	frames  []frame
 	open    map[cluster.NodeID]int // index into frames
+	recent  [64]int                // a guess at open, by the low bits of a node's id
 	spare   [][]byte
 	scratch [2048]byte
 }
@@ -44,18 +45,26 @@ type frame struct {
 	bytes []byte
 }
 
+func (f *frame) takes(to cluster.NodeID) bool {
+	return f.to == to && f.bytes != nil && len(f.bytes) < frameTarget
+}
+
 // Scratch returns an empty buffer for building one message.
 func (o *Outbox) Scratch() []byte { return o.scratch[:0] }
 
 // Send copies a message into the frame for a node.
 func (o *Outbox) Send(to cluster.NodeID, message []byte) {
-	f := o.frameFor(to)
+	guess := &o.recent[int(to)%len(o.recent)]
+	if *guess >= len(o.frames) || !o.frames[*guess].takes(to) {
+		*guess = o.frameFor(to)
+	}
+	f := &o.frames[*guess]
 	f.bytes = codec.Bytes(f.bytes, message)
 }
 
-func (o *Outbox) frameFor(to cluster.NodeID) *frame {
-	if i, ok := o.open[to]; ok && len(o.frames[i].bytes) < frameTarget {
-		return &o.frames[i]
+func (o *Outbox) frameFor(to cluster.NodeID) int {
+	if i, ok := o.open[to]; ok && o.frames[i].takes(to) {
+		return i
 	}
 	var buffer []byte
 	if n := len(o.spare); n > 0 {
@@ -66,7 +75,7 @@ func (o *Outbox) frameFor(to cluster.NodeID) *frame {
 	}
 	o.open[to] = len(o.frames)
 	o.frames = append(o.frames, frame{to, Header{o.Cluster, o.Self, to}.Append(buffer, Data)})
-	return &o.frames[len(o.frames)-1]
+	return len(o.frames) - 1
 }
 
 // TakeOwn passes the frames that the node addressed to itself to receive, which

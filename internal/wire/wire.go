@@ -49,6 +49,7 @@ const (
 const (
 	KindCall Kind = 32 + iota
 	KindGrant
+	KindMoved
 	KindDone
 	KindFound
 	KindFenced
