@@ -22,3 +22,5 @@ That first version, with a reading goroutine for each connection, on loopback wi
 | round trip | 50 µs | 63 µs |
 | its CPU, both ends | 57 µs | 67 µs |
 | heap and stack of an idle end | 7.9 kB | 21.9 kB |
+
+Reading has since moved to the core's thread: see `one-thread-reads-the-sockets.md`. The other choices stand.

@@ -46,9 +46,12 @@ connections has many windows, as every HTTP sender does. It also did harm: it he
 One window for all of a node's heavy senders, in which bytes count for 100 ms, does what was wanted. At 2 MiB it cut the
 light sender's p99 to a quarter, and cost a lone hot node about a quarter of its throughput. With five nodes at full speed,
 HTTP ran as fast with it as with no window (97 and 168 against 100 and 168 thousand events/s), on 3% to 13% fewer
-events for each CPU-second. It was tried as a patch and is not in the product, where each stream still has its own window.
+events for each CPU-second. The product has that window at 4 MiB. Streams now queue for it with HTTP bodies.
 
 ## Writing answers
+
+This section describes the first version. Since `one-thread-reads-the-sockets.md`, the core's thread writes answers itself,
+without blocking, under the same rule for whole and partial frames.
 
 The core must not write to sockets that may block, and a goroutine for each stream would cost a wake-up for each
 stream in each round. One goroutine writes all answers, without blocking, and gives a slow or TLS connection to a

@@ -25,7 +25,7 @@ type Backend interface {
 	AddDrops(ctx context.Context, filter dropfilter.Filter) error
 	// Monitor may return request.ErrNotFound.
 	Monitor(ctx context.Context, entity, key string) (request.Monitor, error)
-	// Subscribe reads verdicts after a cursor ("" for the start). It may return request.ErrBadCursor.
+	// Subscribe reads verdicts after a cursor ("" for the start, "now" for the end so far). It may return request.ErrBadCursor.
 	Subscribe(after string, outcomes verdict.Outcomes, follow bool) (Subscription, error)
 
 	// PutRules stores a file that parses, and returns once new monitors everywhere get it.

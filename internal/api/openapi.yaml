@@ -73,7 +73,7 @@ paths:
           in: query
           explode: false
           schema: {type: array, items: {$ref: "#/components/schemas/Outcome"}}
-        - {name: after, in: query, description: "A cursor from any node, for the same outcomes.", schema: {type: string}}
+        - {name: after, in: query, description: "A cursor from any node, for the same outcomes, or `now` to skip all verdicts so far.", schema: {type: string}}
       responses:
         "200":
           description: JSON lines.

@@ -1,12 +1,10 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
-	"regexp"
 
 	"rove.example/rove/internal/api/schema"
 	"rove.example/rove/internal/apiclient"
@@ -39,23 +37,8 @@ func (c *ExplainCmd) Run(ctx context.Context, out *Output) error {
 	case out.Terminal || c.Text:
 		return (&explanationPrinter{out, &x, c.All}).print()
 	}
-	return printInertJSON(out, x)
+	return out.JSON(x)
 }
-
-// printInertJSON also escapes what JSON allows and a terminal would obey.
-func printInertJSON(out *Output, value any) error {
-	var line bytes.Buffer
-	if err := (&Output{Stdout: &line}).JSON(value); err != nil {
-		return err
-	}
-	_, err := out.Stdout.Write(steering.ReplaceAllFunc(line.Bytes(), func(c []byte) []byte {
-		return fmt.Appendf(nil, `\u%04x`, bytes.Runes(c)[0])
-	}))
-	return err
-}
-
-// steering matches DEL, the C1 controls and the bidirectional controls.
-var steering = regexp.MustCompile(`[\x7f-\x9f\x{61c}\x{200e}\x{200f}\x{202a}-\x{202e}\x{2066}-\x{2069}]`)
 
 func (c *ExplainCmd) fromCluster(ctx context.Context, _ *Output) (x schema.Explanation, err error) {
 	client, err := c.Reach(ctx)

@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -55,10 +57,20 @@ func (o *Output) Open(path string) (io.ReadCloser, error) {
 // JSON writes v as one line.
 func (o *Output) JSON(v any) error {
 	o.EndProgress()
-	encoder := json.NewEncoder(o.Stdout)
+	var line bytes.Buffer
+	encoder := json.NewEncoder(&line)
 	encoder.SetEscapeHTML(false)
-	return encoder.Encode(v)
+	if err := encoder.Encode(v); err != nil {
+		return err
+	}
+	_, err := o.Stdout.Write(steering.ReplaceAllFunc(line.Bytes(), func(c []byte) []byte {
+		return fmt.Appendf(nil, `\u%04x`, bytes.Runes(c)[0])
+	}))
+	return err
 }
+
+// steering matches what JSON allows and a terminal would obey: DEL, the C1 controls and the bidirectional controls.
+var steering = regexp.MustCompile(`[\x7f-\x9f\x{61c}\x{200e}\x{200f}\x{202a}-\x{202e}\x{2066}-\x{2069}]`)
 
 // Printf writes text for a person to Stdout. Control characters other than newlines and tabs are escaped.
 func (o *Output) Printf(format string, args ...any) {

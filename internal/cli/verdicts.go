@@ -15,7 +15,7 @@ import (
 type VerdictsCmd struct {
 	Follow  bool   `short:"f" help:"Go on with new verdicts, also when a node fails."`
 	Outcome string `default:"satisfied,violated,inconclusive" help:"The outcomes to show."`
-	After   string `placeholder:"CURSOR" help:"Start after this cursor."`
+	After   string `placeholder:"CURSOR" help:"Start after this cursor, or with now, after all verdicts so far."`
 	Cursors bool   `help:"Print cursor lines too, for --after."`
 	Connection
 }

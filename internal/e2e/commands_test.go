@@ -34,6 +34,9 @@ func TestFromRulesToAVerdict(t *testing.T) {
 	u.contains(u.run(0, "", "status"), `"under_replicated":0`)
 	u.contains(u.run(2, "", "recover", "--yes"), "nothing to recover")
 
+	if later := u.run(0, "", "verdicts", "--after", "now"); later != "" {
+		t.Errorf("after now: %s", later)
+	}
 	listing := strings.Split(strings.TrimSpace(u.run(0, "", "verdicts", "--cursors")), "\n")
 	var last struct{ Cursor string }
 	u.must(json.Unmarshal([]byte(listing[len(listing)-1]), &last))

@@ -22,9 +22,12 @@ const (
 // subscription carries a feed's verdicts from the core's goroutine to a subscriber's.
 type subscription struct {
 	node     *node
-	feed     *query.Feed // used on the core's goroutine only
 	outcomes verdict.Outcomes
 	wake     chan struct{}
+
+	// These belong to the core's goroutine.
+	feed   *query.Feed
+	closed bool
 
 	mu     sync.Mutex
 	unread offers
@@ -49,12 +52,13 @@ func (n *node) Subscribe(after string, outcomes verdict.Outcomes, follow bool) (
 	}
 	s := &subscription{node: n, outcomes: outcomes, wake: make(chan struct{}, 1), quiet: time.NewTimer(maxQuiet)}
 	err := n.command(context.Background(), func(done func(error)) {
-		cursor, err := query.ParseCursor(after, n.core.View(), n.core.Now())
-		if err == nil {
-			s.cursor, s.after = cursor, slices.Clone(cursor.After)
-			s.feed = n.core.Calls().Subscribe(cursor, outcomes, follow, s)
-		}
-		done(err)
+		n.core.Calls().Resolve(after, func(cursor query.Cursor, err error) {
+			if err == nil && !s.closed {
+				s.cursor, s.after = cursor, slices.Clone(cursor.After)
+				s.feed = n.core.Calls().Subscribe(cursor, outcomes, follow, s)
+			}
+			done(err)
+		})
 	})
 	if err != nil {
 		s.Close()
@@ -123,7 +127,7 @@ func (s *subscription) Cursor() string { return s.cursor.String() }
 // Close implements api.Subscription.
 func (s *subscription) Close() {
 	s.node.poller.Post(func() {
-		if s.feed != nil {
+		if s.closed = true; s.feed != nil {
 			s.feed.Close()
 		}
 	})

@@ -22,6 +22,28 @@ type Cursor struct {
 	After []uint64
 }
 
+// present is the cursor text that stands for the end of the verdicts so far.
+const present = "now"
+
+// Resolve turns what a reader gave for "after" into a cursor.
+func (c *Calls) Resolve(after string, done func(Cursor, error)) {
+	if after != present {
+		done(ParseCursor(after, c.env.View, c.env.Now))
+		return
+	}
+	c.fence(0, giveUpAfter, func(fences []wire.Fenced, complete bool) {
+		if !complete {
+			done(Cursor{}, request.ErrUnavailable)
+			return
+		}
+		cursor := Cursor{Cluster: c.env.View.Cluster, Since: c.env.Now}
+		for _, f := range fences {
+			cursor.After = append(cursor.After, f.LastVerdict)
+		}
+		done(cursor, nil)
+	})
+}
+
 // ParseCursor reads a cursor of this cluster. The empty text is the start.
 func ParseCursor(text string, view *cluster.View, now time.Duration) (Cursor, error) {
 	c := Cursor{Cluster: view.Cluster, Since: now, After: make([]uint64, len(view.Shards))}
