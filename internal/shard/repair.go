@@ -25,6 +25,8 @@ type repair struct {
 	seat   *seat
 	giveUp time.Duration
 	donors []*donor
+	// heardAt is when a donor last answered.
+	heardAt time.Duration
 }
 
 // donor is one pass through the missing states, with one node that may have them.
@@ -50,6 +52,10 @@ func newRepair(s *Set, st *seat, last *repair) *repair {
 
 func (p *repair) tick() {
 	env := p.set.env
+	if env.Now-p.heardAt > fetchGrace {
+		// A node that hears nobody could publish nothing, and whoever it hears next may have the states.
+		p.giveUp = max(p.giveUp, env.Now+fetchGrace)
+	}
 	if env.Now >= p.giveUp {
 		env.Log.Error("both holders of a shard are gone: its monitors without a state become inconclusive", "shard", p.seat.Shard)
 		p.finish()
@@ -79,6 +85,7 @@ func (p *repair) heard(from cluster.NodeID, m *wire.States, message []byte) {
 		return
 	}
 	d, env, r := p.donors[i], p.set.env, p.seat.replica
+	p.heardAt = env.Now
 	if slices.ContainsFunc(m.Items, func(s wire.State) bool { return len(s.State) > 0 }) {
 		p.set.disk.Journal(message)
 		r.Fill(m.Items)
