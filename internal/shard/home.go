@@ -67,6 +67,7 @@ func newHome(s *Set, st *seat, last *home) *home {
 		h.timers, h.watchers = last.timers, last.watchers
 	} else {
 		h.timers = &timers{}
+		h.sweepSoon()
 	}
 	own := h.tailFor(&h.members[0])
 	start := own.Append(nil, h.Route)
@@ -156,10 +157,14 @@ func (h *home) noteAck(m *member, kind wire.Kind, a *wire.Ack) {
 	if !m.started || a.Has > m.has {
 		h.reportAt = 0
 	}
+	advanced := kind == wire.KindCopied && a.Cursor > m.cursor
 	if !m.started || kind == wire.KindCopied {
 		m.cursor, m.copyAt = string([]byte(a.Cursor)), 0
 	}
 	m.started, m.acked, m.has = true, max(m.acked, a.Index), max(m.has, a.Has)
+	if advanced && m.has < m.wants { // waiting for the tick would hold one shard to a stretch for each
+		h.sendCopy(m)
+	}
 }
 
 // allStarted reports whether every member has synced this epoch's start.

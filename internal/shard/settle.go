@@ -30,6 +30,16 @@ type timers struct {
 	sweepAt     time.Duration // when the next sweep begins
 	sweepCursor string
 	sweeping    bool
+	// A sweep sees only the tables, so it waits until they hold the log through this index.
+	sweepAfter uint64
+	// urgent says that verdicts may be waiting for this sweep.
+	urgent bool
+}
+
+// sweepSoon starts the sweep again, for every monitor that the log has now.
+func (h *home) sweepSoon() {
+	t := h.timers
+	t.sweepAt, t.sweeping, t.sweepAfter, t.urgent = 0, false, h.replica.End(), true
 }
 
 // schedule sets or clears a monitor's timer. Distant ones are left to a later sweep.
@@ -181,7 +191,7 @@ func (s *Set) noticeDrops() {
 		if d.ID > s.dropsID {
 			s.dropsID = d.ID
 			for _, h := range s.homes {
-				h.timers.sweepAt, h.timers.sweeping = 0, false
+				h.sweepSoon()
 			}
 		}
 	}

@@ -9,11 +9,12 @@ import (
 )
 
 const (
-	// sweepPerTick is how many monitors a node looks at in one tick: 50,000 a second.
-	sweepPerTick = 1000
-	// Opening a table, and expiring one monitor, count as this many looks.
-	sweepOverhead = 20
-	expiryCost    = 4
+	// sweepPerTick is how many monitors a node's urgent sweeps look at in one tick: 500,000 a second.
+	sweepPerTick = 10_000
+	// A look in a routine sweep, opening a table, and acting on one monitor count as this many.
+	routineLook   = 10
+	sweepOverhead = 200
+	actionCost    = 40
 )
 
 // sweepPeriod is the time between two sweeps of a shard.
@@ -29,23 +30,24 @@ func (h *home) sweep() {
 		return
 	}
 	if !t.sweeping {
-		if h.replica.TailLen() > 0 && h.replica.Entry(0).Epoch < h.Epoch {
-			return // the tables do not show the entries of earlier epochs yet
+		if h.replica.Applied < t.sweepAfter {
+			return
 		}
 		t.sweeping, t.sweepCursor = true, ""
 	}
 	var keys []string
-	next := ""
+	next, look := "", routineLook
+	if t.urgent {
+		look = 1
+	}
 	*budget -= sweepOverhead
 	for key, rec := range h.replica.Monitors(t.sweepCursor) {
-		if *budget--; *budget < -sweepOverhead*2 {
+		if *budget -= look; *budget < -sweepOverhead*2 {
 			next = own(key)
 			break
 		}
-		if h.expired(&rec) {
-			*budget -= expiryCost
-			keys = append(keys, own(key))
-		} else if rec.Deadline != 0 || h.inDoubt(key, &rec) {
+		if rec.Deadline != 0 || h.expired(&rec) || h.inDoubt(key, &rec) {
+			*budget -= actionCost
 			keys = append(keys, own(key))
 		}
 	}
@@ -61,7 +63,7 @@ func (h *home) sweep() {
 		}
 	}
 	if t.sweepCursor = next; next == "" {
-		t.sweeping, t.sweepAt = false, h.env.Now+h.sweepPeriod()
+		t.sweeping, t.urgent, t.sweepAt = false, false, h.env.Now+h.sweepPeriod()
 	}
 }
 
