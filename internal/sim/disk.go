@@ -77,6 +77,8 @@ func (d *memDisk) spoilLent() {
 	d.lent = d.lent[:0]
 }
 
+func (d *memDisk) Warm([]disk.Key) {}
+
 func (d *memDisk) Put(space disk.Space, key string, value []byte) { d.Splice(space, key, 0, value) }
 
 func (d *memDisk) Splice(space disk.Space, key string, keep int, rest []byte) {

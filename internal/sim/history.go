@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync"
 
 	"rove.example/rove/internal/event"
+	"rove.example/rove/internal/oracle"
+	"rove.example/rove/internal/rules"
 )
 
 // Entity is what the simulated events are about.
@@ -22,9 +25,35 @@ rules:
   - {name: answered, when: "d[attrs.n > 2]", expect: end, within: 40s}
 `
 
+// edition is Rules with one more rule, which tells it from every other edition.
+func edition(n int) string {
+	return Rules + fmt.Sprintf("  - {name: edition-%d, when: \"a[attrs.n >= %d]\", require: b}\n", n, n%3)
+}
+
+// Compiled rules never change, so all worlds share them.
+var (
+	compileRules  = memoize(rules.Parse)
+	compileOracle = memoize(oracle.Compile)
+)
+
+func memoize[T any](compile func([]byte) (T, error)) func([]byte) (T, error) {
+	var known sync.Map
+	return func(text []byte) (T, error) {
+		if v, ok := known.Load(string(text)); ok {
+			return v.(T), nil
+		}
+		v, err := compile(text)
+		if err == nil {
+			known.Store(string(text), v)
+		}
+		return v, err
+	}
+}
+
 // history returns one key's events, in an order that their causality allows.
-// With bulk, the sources have long names, so that the state is large.
-func history(r *rand.Rand, key string, length int, bulk bool) []event.Event {
+// A long one has sources with long names, so that its state is large.
+func history(r *rand.Rand, key string, length int) []event.Event {
+	const short = 20
 	sources := 1 + r.IntN(min(length, 12))
 	seqs := make([]uint64, sources)
 	events := make([]event.Event, length)
@@ -36,8 +65,11 @@ func history(r *rand.Rand, key string, length int, bulk bool) []event.Event {
 			ID:    event.ID{Source: fmt.Sprint("s", source), Seq: seqs[source]},
 			Attrs: fmt.Appendf(nil, `{"n":%d}`, r.IntN(4)),
 		}
-		if bulk {
-			e.Source += strings.Repeat("-", 60)
+		if length > short {
+			e.Source += strings.Repeat("-", 150)
+		}
+		if r.IntN(length) > 2*short { // the oracle's cost grows fast with the events that rules name
+			e.Type = "x"
 		}
 		if i > 0 && r.IntN(5) > 0 {
 			if before := events[max(0, i-1-r.IntN(2))].ID; before.Source != e.Source {

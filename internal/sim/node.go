@@ -11,14 +11,21 @@ import (
 // checkpointChance is how often a turn ends in a checkpoint, for each record journaled.
 const checkpointChance = 0.01
 
+// Counts is what a machine has done so far.
+type Counts struct {
+	Turns, Syncs                uint64
+	Frames, Bytes               uint64 // sent, the control group's included
+	ControlFrames, ControlBytes uint64
+	FramesIn, BytesIn           uint64
+}
+
 // Node is one simulated machine.
 type Node struct {
 	Name string
 	Core *core.Core // nil while no process runs
 	// Disk is what the next process starts from. Crash sets it, and a test may replace it.
 	Disk Image
-	// What it has done so far.
-	Turns, Frames, Bytes, Syncs uint64
+	Counts
 
 	world    *World
 	addr     string
@@ -45,7 +52,7 @@ func (n *Node) Start() {
 	c, err := core.New(core.Config{
 		Name: n.Name, Addr: n.addr, Seeds: w.seeds, Holds: n.holds, Shards: w.Shards, Timeouts: w.Timeouts,
 		Disk: n.disk, Replay: n.disk.replay, Send: func(addr string, frame []byte) { w.send(n, addr, frame) },
-		Rand: rand.New(rand.NewPCG(w.Rand.Uint64(), 0)), Log: w.logger(n.Name), Compile: w.compile,
+		Rand: rand.New(rand.NewPCG(w.Rand.Uint64(), 0)), Log: w.logger(n.Name), Compile: compileRules,
 	}, w.Now-n.boot)
 	if err != nil {
 		w.Failf("%s cannot start: %v", n.Name, err)

@@ -1,37 +1,63 @@
 package sim
 
 import (
+	"errors"
 	"io"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/core"
 	"rove.example/rove/internal/machine"
+	"rove.example/rove/internal/request"
+	"rove.example/rove/internal/verdict"
 )
 
-// faultSpan is how long the load and the faults of a random run last.
-const faultSpan = 10 * time.Second
+const (
+	// faultSpan is how long the load and the faults of a random run last.
+	faultSpan = 10 * time.Second
+	// markWithin is how long after the pending timeout a lost monitor must have its verdict.
+	markWithin = 15 * time.Second
+)
+
+// Timeouts are long enough that no storm should make a verdict inconclusive.
+var Timeouts = machine.Timeouts{Pending: 40 * time.Second, Retain: 10 * time.Minute, RetainIdle: 20 * time.Minute}
+
+func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
 
 // RunSeed runs one random cluster under load and faults, heals it, and checks every promise.
 func RunSeed(seed uint64, log io.Writer) error {
 	r := rand.New(rand.NewPCG(seed, 1))
-	w := New(Options{
-		Seed: seed, Nodes: []int{3, 3, 4, 5, 5, 5, 6, 8}[r.IntN(8)], Shards: []int{1, 2, 4, 12}[r.IntN(4)], Log: log,
-		Timeouts: machine.Timeouts{Pending: 40 * time.Second, Retain: time.Hour, RetainIdle: time.Hour},
-	})
-	w.SyncTime = []time.Duration{200 * time.Microsecond, 2 * time.Millisecond, 15 * time.Millisecond}[r.IntN(3)]
+	o := Options{Seed: seed, Nodes: pick(r, 3, 3, 4, 5, 5, 5, 6, 8), Shards: pick(r, 1, 2, 4, 12), Log: log, Timeouts: Timeouts}
+	mix := Mix{Keys: 40, MaxEvents: 11, Hot: 0.05, Gaps: 0.15}
+	switch r.IntN(24) {
+	case 0: // a repair takes several stretches
+		o.Shards, mix.Keys, mix.MaxEvents, mix.Hot = 1, 900, 2, 0
+	case 1, 2, 3: // a copy does
+		o.Shards, mix.Padding = pick(r, 1, 2), 4000
+	}
+	w := New(o)
+	w.SyncTime = pick(r, 200*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond)
 	if err := w.Found(Rules); err != nil {
 		return err
 	}
-	load := NewWorkload(w)
-	load.Add(40, faultSpan, 0.1)
-	if len(w.Nodes) >= 5 && r.IntN(6) == 0 {
-		destroyHolders(w, load)
-	} else {
-		(&storm{world: w}).blow()
+	l := NewWorkload(w)
+	switch plot := r.IntN(12); {
+	case plot < 4 && o.Nodes >= 5:
+		l.Add(mix, faultSpan)
+		l.loseHolders()
+	case plot == 4 && o.Nodes >= 5:
+		l.Add(mix, faultSpan)
+		l.loseShard()
+		l.Add(mix, time.Second)
+	case plot == 5:
+		l.weather(mix)
+		return l.outliveRetention(mix)
+	default:
+		l.weather(mix)
 	}
-	return load.Check()
+	return l.Check()
 }
 
 // Found runs until the cluster is whole and has the rules.
@@ -43,31 +69,30 @@ func (w *World) Found(rules string) error {
 	return w.PutRules(rules)
 }
 
-// destroyHolders takes two machines and their disks away at about the same time.
-func destroyHolders(w *World, load *Workload) {
+// weather sends load, conflicts, new rules and drop filters through a storm.
+func (l *Workload) weather(mix Mix) {
+	w := l.world
+	mix.Conflicts = 0.1
+	l.Add(mix, faultSpan)
+	for n := range pick(w.Rand, 0, 0, 1, 4) {
+		w.After(w.Between(0, faultSpan), func() { l.ChangeRules(n) })
+	}
+	for range pick(w.Rand, 0, 0, 0, 0, 0, 0, 1, 2) {
+		w.After(w.Between(0, faultSpan), func() { l.ReportDrops(0.3) })
+	}
+	(&storm{world: w}).blow()
+}
+
+// victims waits for a random moment at which the cluster is whole, and returns the members of one shard.
+func (w *World) victims() (nodes []*Node) {
 	w.Run(w.Between(time.Second, faultSpan))
 	w.RunUntil(time.Minute, func() bool { return w.Healthy() && w.votersAtLeast(5) })
-	view := w.View()
-	victims := view.Shards[w.Rand.IntN(len(view.Shards))].Holders()[:2]
-	exposed := make([]bool, len(view.Shards))
-	for i, id := range victims {
-		// A shard is exposed if, when either machine goes, it has no other complete holder.
-		for shard, s := range w.View().Shards {
-			exposed[shard] = exposed[shard] || !slices.ContainsFunc(s.Members, func(m cluster.Member) bool {
-				return m.Has == cluster.States && !slices.Contains(victims, m.Node)
-			})
-		}
-		n := w.Node(id)
-		n.PowerOff()
-		if n.Disk = (Image{}); w.chance(0.5) {
-			w.After(w.Between(0, 5*time.Second), n.Start)
-		}
-		if i == 0 && w.chance(0.5) {
-			w.Run(w.Between(0, time.Second))
-		}
+	members := slices.Clone(pick(w.Rand, w.View().Shards...).Members)
+	slices.SortStableFunc(members, func(a, b cluster.Member) int { return int(b.Wants) - int(a.Wants) })
+	for _, m := range members {
+		nodes = append(nodes, w.Node(m.Node))
 	}
-	load.MayLose = func(key string) bool { return exposed[view.ShardOf(string(cluster.AppendKey(nil, Entity, key)))] }
-	w.Run(5 * time.Second)
+	return nodes
 }
 
 func (w *World) votersAtLeast(want int) bool {
@@ -79,140 +104,114 @@ func (w *World) votersAtLeast(want int) bool {
 	return want <= 0
 }
 
-// storm is a run of overlapping faults in which at most one disk is lost or old
-// at a time. Nothing may be lost in it.
-type storm struct {
-	world  *World
-	active int
-	// wounded is set from when a disk is lost until the cluster is whole again.
-	wounded bool
-	backups map[*Node]Image
-}
-
-func (s *storm) blow() {
-	w := s.world
-	s.backups = map[*Node]Image{}
-	faults := []func(*Node){s.restart, s.restart, s.loseDisk, s.pause, s.cut, s.stickDisk, s.partition, s.powerCut, s.churn, s.badNetwork, s.jumpClock}
-	w.Rand.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
-	faults = faults[:1+w.Rand.IntN(len(faults))] // each run has its own mix
-	gap := []time.Duration{500 * time.Millisecond, 2 * time.Second, 4 * time.Second}[w.Rand.IntN(3)]
-	for end := w.Now + faultSpan; w.Now < end && w.Err() == nil; {
-		w.Run(w.Between(0, gap))
-		s.wounded = s.wounded && (s.active > 0 || !w.Healthy())
-		if n := w.Nodes[w.Rand.IntN(len(w.Nodes))]; n.Core != nil && !n.leaving {
-			if _, ok := s.backups[n]; !ok || w.chance(0.5) {
-				s.backups[n] = n.Snapshot()
-			}
-		}
-		if n := w.Nodes[w.Rand.IntN(len(w.Nodes))]; n.Core != nil && !n.leaving {
-			faults[w.Rand.IntN(len(faults))](n)
-		}
-	}
-	w.RunUntil(time.Minute, func() bool { return s.active == 0 })
-}
-
-// lasting undoes a fault after a while.
-func (s *storm) lasting(undo func()) {
-	s.active++
-	longest := []time.Duration{100 * time.Millisecond, time.Second, 4 * time.Second}[s.world.Rand.IntN(3)]
-	s.world.After(s.world.Between(0, longest), func() {
-		s.active--
-		undo()
-	})
-}
-
-func (s *storm) restart(n *Node) {
-	if s.world.chance(0.5) {
-		n.Kill()
-	} else {
-		n.PowerOff()
-	}
-	s.lasting(n.Start)
-}
-
-func (s *storm) loseDisk(n *Node) {
-	if s.wounded || s.active > 0 || !s.world.Healthy() {
-		return
-	}
-	s.wounded = true
-	s.restart(n)
-	if n.Disk = s.backups[n]; s.world.chance(0.5) {
-		n.Disk = Image{}
-	}
-	s.world.Notef("%s will come back with an old or empty disk", n.Name)
-}
-
-func (s *storm) powerCut(first *Node) {
-	s.loseDisk(first)
-	for _, n := range s.world.Nodes {
-		if n.Core != nil && !n.leaving {
-			n.PowerOff()
-			s.lasting(n.Start)
-		}
-	}
-}
-
-func (s *storm) pause(n *Node) {
-	n.Pause(true)
-	s.lasting(func() { n.Pause(false) })
-}
-
-func (s *storm) cut(n *Node) {
-	ways := 1 + s.world.Rand.IntN(3)
-	n.Cut(ways&1 != 0, ways&2 != 0)
-	s.lasting(func() { n.Cut(false, false) })
-}
-
-func (s *storm) stickDisk(n *Node) {
-	n.StickDisk(true)
-	s.lasting(func() { n.StickDisk(false) })
-}
-
-func (s *storm) jumpClock(n *Node) { n.JumpClock(s.world.Between(0, time.Second/4)) }
-
-// partition splits the machines in three sets. The first can't reach the second, and perhaps the reverse.
-func (s *storm) partition(*Node) {
-	w, side := s.world, map[*Node]int{}
-	sides, oneWay := 2+w.Rand.IntN(2), w.chance(0.3)
+// loseHolders takes two machines away at about the same time. Each comes back
+// with a whole, old or empty disk, before or after the pending timeout, or never.
+func (l *Workload) loseHolders() {
+	w := l.world
+	w.Run(w.Between(0, time.Second))
+	old := map[*Node]Image{}
 	for _, n := range w.Nodes {
-		side[n] = 1 + w.Rand.IntN(sides)
-		w.Notef("%s is on side %d, one way=%v", n.Name, side[n], oneWay)
+		old[n] = n.Snapshot()
 	}
-	w.Net.Blocked = func(from, to *Node, _ []byte) bool {
-		return side[from] == 1 && side[to] == 2 || !oneWay && side[from] == 2 && side[to] == 1
+	victims, gap := w.victims()[:2], pick(w.Rand, 0, w.Between(0, time.Second))
+	exposed, wholeInTime := make([]bool, w.Shards), 0
+	for i, n := range victims {
+		w.Run(gap * time.Duration(i))
+		// A shard is exposed if, when either machine goes, it has no other complete holder.
+		for shard, s := range w.View().Shards {
+			exposed[shard] = exposed[shard] || !slices.ContainsFunc(s.Members, func(m cluster.Member) bool {
+				return m.Has == cluster.States && !slices.Contains(victims, w.Node(m.Node))
+			})
+		}
+		n.PowerOff()
+		whole := w.chance(0.4)
+		if !whole {
+			n.Disk = pick(w.Rand, Image{}, old[n])
+		}
+		away := pick(w.Rand, w.Between(0, 5*time.Second), w.Between(0, w.Pending-5*time.Second), w.Pending+w.Between(-time.Second, 10*time.Second), time.Hour)
+		if w.After(away, n.Start); whole && away < w.Pending-5*time.Second {
+			wholeInTime++
+		}
+		w.Notef("%s will be back in %v, with a whole disk: %v", n.Name, away, whole)
 	}
-	s.lasting(func() {
-		w.Notef("the partition heals")
-		w.Net.Blocked = nil
-	})
-}
-
-func (s *storm) badNetwork(*Node) {
-	net := &s.world.Net
-	s.world.Notef("frames are lost, repeated and late")
-	net.Loss, net.Repeat, net.Late, net.LateBy = 0.2*s.world.Rand.Float64(), 0.1, 0.2, s.world.Between(0, time.Second)
-	s.lasting(func() { net.Loss, net.Repeat, net.Late = 0, 0, 0 })
-}
-
-// churn adds a machine, or lets one hand over and come back.
-func (s *storm) churn(n *Node) {
-	w := s.world
-	if len(w.Nodes) < 10 && w.chance(0.4) {
-		w.AddNode(w.chance(0.7))
+	if wholeInTime == 2 {
 		return
 	}
-	n.Leave()
-	s.active++
-	deadline := w.Now + 5*time.Second
-	var comeBack func()
-	comeBack = func() {
-		if n.Core != nil && w.Now < deadline {
-			w.After(100*time.Millisecond, comeBack)
+	for _, k := range l.keys {
+		if exposed[w.ShardOf(k.name)] && k.first <= w.Now {
+			k.fate = mayLose
+		}
+	}
+	w.Run(w.Pending + markWithin)
+	l.followers[0].OnVerdict = func(v verdict.Verdict) {
+		if v.Reason == verdict.StateLost {
+			w.Failf("a lost state was reported late: %+v", v)
+		}
+	}
+}
+
+// loseShard destroys all three members of a shard, and has an operator recover the cluster.
+func (l *Workload) loseShard() {
+	w := l.world
+	for _, n := range w.victims()[:3] {
+		n.PowerOff()
+		if n.Disk = (Image{}); w.chance(0.5) {
+			w.After(w.Between(0, 5*time.Second), n.Start)
+		} else {
+			w.After(w.Between(0, 5*time.Second), func() { w.AddNode(true) })
+		}
+	}
+	for _, k := range l.keys {
+		k.fate = forsaken
+	}
+	w.Run(w.Between(5*time.Second, 15*time.Second))
+	for range 3 {
+		w.AnyReady().Do(func(c *core.Core) { c.Control().Recover(func(error) {}) })
+		if w.RunUntil(w.Pending+markWithin, w.Healthy) {
+			w.Run(time.Second)
 			return
 		}
-		s.active--
-		n.Kill()
-		s.lasting(n.Start)
 	}
-	comeBack()
+	w.Failf("the cluster does not recover: %s", w.describe())
+}
+
+// outliveRetention lets the monitors so far expire in a second storm, and checks what remains.
+func (l *Workload) outliveRetention(mix Mix) error {
+	w := l.world
+	if err := l.Check(); err != nil {
+		return err
+	}
+	behind := w.NewReader(verdict.AllOutcomes, w.chance(0.5))
+	behind.Connect(w.AnyReady())
+	behind.Disconnect()
+	// Only a monitor that has ended may expire before RetainIdle, and the status "inconclusive" hides whether it has.
+	age := pick(w.Rand, w.Retain, w.RetainIdle)
+	var due []*key
+	for _, k := range l.keys {
+		if age == w.RetainIdle || k.status != request.Live {
+			k.fate = mayExpire
+		}
+		if age == w.RetainIdle || k.status == request.Ended {
+			due = append(due, k)
+		}
+	}
+	w.Run(5 * time.Second)
+	w.AnyReady().JumpClock(age)
+	w.Run(time.Second)
+	l.Add(mix, faultSpan)
+	(&storm{world: w}).blow()
+	if err := l.Check(); err != nil {
+		return err
+	}
+	for _, k := range due {
+		if k.status != "" {
+			w.Failf("%s has outlived its retention", k.name)
+		}
+	}
+	behind.Connect(w.AnyReady())
+	w.RunUntil(10*time.Second, func() bool { return behind.Ended != nil })
+	if len(behind.Verdicts) < len(l.final) && !errors.Is(behind.Ended, request.ErrGone) {
+		w.Failf("a cursor behind the horizon gave %d of %d verdicts, and ended with: %v", len(behind.Verdicts), len(l.final), behind.Ended)
+	}
+	return w.Err()
 }

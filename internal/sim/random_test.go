@@ -1,18 +1,21 @@
 package sim
 
 import (
+	"errors"
 	"flag"
 	"io"
 	"os"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 )
 
 var (
-	firstSeed = flag.Uint64("seed", 1, "the first seed")
-	seeds     = flag.Uint64("seeds", 300, "how many seeds to run; a single one is logged")
+	firstSeed   = flag.Uint64("seed", 1, "the first seed")
+	seeds       = flag.Uint64("seeds", 300, "how many seeds to run; a single one is logged")
+	maxFailures = flag.Uint64("failures", 20, "stop after this many seeds have failed")
 )
 
 func TestRandomFaults(t *testing.T) {
@@ -24,7 +27,7 @@ func TestRandomFaults(t *testing.T) {
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for i := next.Add(1) - 1; i < *seeds && failures.Load() < 20; i = next.Add(1) - 1 {
+			for i := next.Add(1) - 1; i < *seeds && failures.Load() < *maxFailures; i = next.Add(1) - 1 {
 				if err := RunSeed(*firstSeed+i, log); err != nil {
 					failures.Add(1)
 					t.Error(err)
@@ -33,4 +36,16 @@ func TestRandomFaults(t *testing.T) {
 		})
 	}
 	workers.Wait()
+}
+
+func TestSeedReplaysIdentically(t *testing.T) {
+	for seed := range uint64(12) {
+		var first, second strings.Builder
+		if err := errors.Join(RunSeed(seed, &first), RunSeed(seed, &second)); err != nil {
+			t.Fatal(err)
+		}
+		if first.String() != second.String() || !strings.Contains(first.String(), "digest") {
+			t.Errorf("seed %d gave two different runs", seed)
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"container/heap"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -13,7 +14,7 @@ import (
 
 	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/machine"
-	"rove.example/rove/internal/rules"
+	"rove.example/rove/internal/wire"
 )
 
 const founders = 3
@@ -33,7 +34,9 @@ type Network struct {
 	Delay, Jitter time.Duration
 	// Shares of frames that are lost, sent twice, and held back for up to LateBy.
 	Loss, Repeat, Late float64
-	LateBy             time.Duration
+	// Damage is the share of frames that are followed by a truncated copy, or by garbage.
+	Damage float64
+	LateBy time.Duration
 	// Blocked, if set, drops the frames for which it returns true.
 	Blocked func(from, to *Node, frame []byte) bool
 }
@@ -47,12 +50,12 @@ type World struct {
 	Rand     *rand.Rand
 	Now      time.Duration
 
-	queue    agenda
-	serial   uint64
-	byAddr   map[string]*Node
-	seeds    []string
-	compiled map[string]*rules.Set
-	failure  error
+	queue   agenda
+	serial  uint64
+	byAddr  map[string]*Node
+	seeds   []string
+	failure error
+	digest  uint32 // of every frame so far, if there is a log
 }
 
 // New starts a cluster's nodes. They found it once the world runs.
@@ -60,7 +63,7 @@ func New(o Options) *World {
 	w := &World{
 		Options: o, Rand: rand.New(rand.NewPCG(o.Seed, 0)), SyncTime: 500 * time.Microsecond,
 		Net:    Network{Delay: 100 * time.Microsecond, Jitter: 200 * time.Microsecond},
-		byAddr: map[string]*Node{}, compiled: map[string]*rules.Set{},
+		byAddr: map[string]*Node{},
 	}
 	for i := range founders {
 		w.seeds = append(w.seeds, address(i))
@@ -151,23 +154,24 @@ func (w *World) Between(lo, hi time.Duration) time.Duration {
 
 func (w *World) chance(p float64) bool { return p > 0 && w.Rand.Float64() < p }
 
-func (w *World) compile(text []byte) (set *rules.Set, err error) {
-	if set = w.compiled[string(text)]; set == nil {
-		set, err = rules.Parse(text)
-		w.compiled[string(text)] = set
-	}
-	return set, err
-}
-
 func (w *World) send(from *Node, addr string, frame []byte) {
 	to := w.byAddr[addr]
+	if w.Log != nil {
+		w.digest = crc32.Update(w.digest^uint32(w.Now), crc32.IEEETable, frame)
+	}
 	from.Frames++
 	from.Bytes += uint64(len(frame))
+	if frame[0] == wire.Control {
+		from.ControlFrames++
+		from.ControlBytes += uint64(len(frame))
+	}
 	if to == nil || w.Net.Blocked != nil && w.Net.Blocked(from, to, frame) || from.mute || to.deaf || w.chance(w.Net.Loss) {
 		return
 	}
 	frame = bytes.Clone(frame)
 	deliver := func() {
+		to.FramesIn++
+		to.BytesIn += uint64(len(frame))
 		if to.Core == nil && to.refuses {
 			from.input(func() { from.Core.Control().Unreachable(addr) })
 		}
@@ -180,9 +184,28 @@ func (w *World) send(from *Node, addr string, frame []byte) {
 		arrives += w.Between(0, w.Net.LateBy)
 	}
 	w.After(arrives-w.Now, deliver)
+	if w.chance(w.Net.Damage) {
+		damaged := w.damage(frame)
+		w.After(arrives-w.Now, func() { to.input(func() { _ = to.Core.Receive(damaged) }) })
+	}
 	if w.chance(w.Net.Repeat) {
 		w.After(arrives-w.Now+w.Between(0, w.Net.LateBy), deliver)
 	}
+}
+
+func (w *World) damage(frame []byte) []byte {
+	damaged := bytes.Clone(frame[:w.Rand.IntN(len(frame))])
+	if w.chance(0.5) {
+		for i := 1; i < len(damaged); i++ {
+			damaged[i] = byte(w.Rand.Uint32())
+		}
+	}
+	return damaged
+}
+
+// ShardOf returns the shard of one of Entity's keys.
+func (w *World) ShardOf(key string) int {
+	return w.View().ShardOf(string(cluster.AppendKey(nil, Entity, key)))
 }
 
 // View returns the newest view that any running node has, or nil.

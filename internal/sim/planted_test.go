@@ -1,0 +1,168 @@
+package sim
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+var withAudit = flag.Bool("audit", false, "also show the planted bugs to the outside audit, on real processes")
+
+// bug is a fault to plant in internal/, as an exact replacement in one file.
+// In with, PLANTED is true only in the runs that are meant to have this bug.
+type bug struct {
+	name, file, old, with string
+	tests                 []string // each must fail
+	scenario              string   // of the audit, which must fail too
+}
+
+var bugs = []bug{
+	{
+		name: "no-version-check", file: "shard/commit.go",
+		old: "stale := old.Version != c.Base", with: "stale := old.Version != c.Base && !PLANTED",
+		tests: []string{"TestRandomFaults", "TestVersionNamesOneCommit"}, scenario: "healthy",
+	},
+	{
+		name: "one-copy", file: "shard/home.go", // the home acknowledges after its own sync
+		old: "commit = min(commit, m.acked)", with: "if i == 0 || !PLANTED { commit = min(commit, m.acked) }",
+		tests: []string{"TestRandomFaults", "TestRepeatAndConflictWaitForEveryMember"}, scenario: "cut",
+	},
+	{
+		name: "no-fencing", file: "shard/set.go", // members acknowledge the entries of a deposed home
+		old: "return nil // the fence",
+		with: `var m wire.Append
+			if m.Read(&r); PLANTED && kind == wire.KindAppend {
+				ack := wire.Ack{Index: m.Prev + 1}
+				s.env.Out.Send(from, ack.Append(nil, route, wire.KindAck))
+			}
+			return nil`,
+		tests: []string{"TestRandomFaults", "TestDeposedHomeAnswersNothing"}, scenario: "pause",
+	},
+	{
+		name: "home-goes-on-alone", file: "shard/home.go", // the fence is there, and the home walks round it
+		old: "if h.owes(m) && now-m.sentAt >=",
+		with: `if PLANTED && h.owes(m) && now-m.owedAt >= stalledAfter {
+				h.acked(m.node, wire.KindAck, &wire.Ack{Index: h.replica.End()})
+			}
+			if h.owes(m) && now-m.sentAt >=`,
+		tests: []string{"TestRandomFaults", "TestDeposedHomeAnswersNothing"}, scenario: "cut",
+	},
+	// These undo the fixes of real bugs, to show that their scripts reach them.
+	{
+		name: "clock-not-saved", file: "core/core.go",
+		old: "c.disk.saveClock(c.env.Now)", with: "if !PLANTED { c.disk.saveClock(c.env.Now) }",
+		tests: []string{"TestPowerCutKeepsClusterTime"},
+	},
+	{
+		name: "commit-index-not-journaled", file: "shard/set.go",
+		old: "s.disk.Journal(s.commitRecord(st))", with: "if !PLANTED { s.disk.Journal(s.commitRecord(st)) }",
+		tests: []string{"TestReplayKeepsAFormerHomesLastState"},
+	},
+	{
+		name: "former-members-ignored", file: "shard/compare.go",
+		old: "return empty == 1 &&", with: "return !PLANTED && empty == 1 &&",
+		tests: []string{"TestFormerMemberStandsInForAnEmptyDisk"},
+	},
+}
+
+const plantedVariable = "ROVE_PLANTED_BUG"
+
+// overlay writes a build overlay that has every bug, each switched on by the environment.
+func overlay(t *testing.T) string {
+	dir, sources := t.TempDir(), map[string]string{}
+	for _, b := range bugs {
+		path, err := filepath.Abs(filepath.Join("..", b.file))
+		if _, read := sources[path]; !read && err == nil {
+			var text []byte
+			text, err = os.ReadFile(path)
+			sources[path] = string(text)
+		}
+		if n := strings.Count(sources[path], b.old); n != 1 || err != nil {
+			t.Fatalf("%s: %s has %q %d times, so the patch must be updated (%v)", b.name, b.file, b.old, n, err)
+		}
+		sources[path] = strings.Replace(sources[path], b.old, strings.ReplaceAll(b.with, "PLANTED", `(planted == "`+b.name+`")`), 1)
+		sources[filepath.Join(filepath.Dir(path), "planted.go")] =
+			"package " + filepath.Dir(b.file) + "\nimport \"os\"\nvar planted = os.Getenv(\"" + plantedVariable + "\")\n"
+	}
+	write := func(name string, text []byte) string {
+		path := filepath.Join(dir, name)
+		if err := os.WriteFile(path, text, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return path
+	}
+	for path, text := range sources {
+		sources[path] = write(filepath.Base(filepath.Dir(path))+"-"+filepath.Base(path), []byte(text))
+	}
+	text, err := json.Marshal(map[string]any{"Replace": sources})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return write("overlay.json", text)
+}
+
+func buildMutant(t *testing.T, pkg string, command ...string) string {
+	binary := filepath.Join(t.TempDir(), "mutant")
+	args := append(command, "-overlay", overlay(t), "-o", binary, pkg) //nolint:gocritic // command is not used again
+	if out, err := exec.CommandContext(t.Context(), "go", args...).CombinedOutput(); err != nil {
+		t.Fatalf("building the mutant: %v\n%s", err, out)
+	}
+	return binary
+}
+
+// runMutant returns the output and the exit code.
+func runMutant(t *testing.T, binary, planted string, args ...string) (string, int) {
+	cmd := exec.CommandContext(t.Context(), binary, args...)
+	cmd.Env = append(os.Environ(), plantedVariable+"="+planted, "TMPDIR="+t.TempDir())
+	out, err := cmd.CombinedOutput()
+	if exit := new(exec.ExitError); err != nil && !errors.As(err, &exit) {
+		t.Fatal(err)
+	}
+	return string(out), cmd.ProcessState.ExitCode()
+}
+
+func TestSimulatorFindsPlantedBugs(t *testing.T) {
+	binary := buildMutant(t, ".", "test", "-c", "-vet=off")
+	for _, b := range bugs {
+		for _, test := range b.tests {
+			t.Run(b.name+"/"+test, func(t *testing.T) {
+				only := "-test.run=^" + test + "$"
+				if out, code := runMutant(t, binary, "", only, "-seeds=2"); code != 0 {
+					t.Fatalf("it fails without the bug:\n%s", out)
+				}
+				out, code := runMutant(t, binary, b.name, only, "-seeds=3000", "-failures=1")
+				if code != 1 || !strings.Contains(out, "--- FAIL: "+test) {
+					t.Fatalf("no check failed, and the exit code is %d:\n%s", code, out)
+				}
+				t.Logf("%.300s", out)
+			})
+		}
+	}
+}
+
+func TestAuditFindsPlantedBugs(t *testing.T) {
+	if !*withAudit {
+		t.Skip("give -audit to run this")
+	}
+	binary := buildMutant(t, "../../cmd/rove", "build")
+	for _, b := range bugs {
+		if b.scenario == "" {
+			continue
+		}
+		t.Run(b.name, func(t *testing.T) {
+			args := []string{"audit", "--short", "--scenario", b.scenario}
+			if out, code := runMutant(t, binary, "", args...); code != 0 {
+				t.Fatalf("it fails without the bug:\n%s", out)
+			}
+			out, code := runMutant(t, binary, b.name, args...)
+			if t.Log(out); code != 1 {
+				t.Errorf("the audit's exit code is %d", code)
+			}
+		})
+	}
+}
