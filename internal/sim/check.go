@@ -6,9 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/event"
-	"rove.example/rove/internal/replica"
 	"rove.example/rove/internal/request"
 	"rove.example/rove/internal/verdict"
 )
@@ -165,42 +163,6 @@ func (l *Workload) checkVerdicts(k *key, want, got []verdict.Verdict) {
 	if len(k.causes) > 0 && !marked && !excused {
 		w.Failf("%s had a conflict or a drop, and is not marked", k.name)
 	}
-}
-
-// CheckCopies requires that the members of an idle shard have the same monitors
-// and verdicts on their disks, and that its holders have the same states.
-func (w *World) CheckCopies() {
-	if !w.RunUntil(time.Minute, w.Healthy) {
-		w.Failf("the cluster is not whole: %s", w.describe())
-		return
-	}
-	if _, err := w.ReadAll(); err != nil { // its barrier tells every member how far the log is committed
-		w.Failf("%v", err)
-	}
-	for shard, placement := range w.View().Shards {
-		home := w.Node(placement.Home())
-		for _, m := range placement.Members[1:] {
-			if n := w.Node(m.Node); m.Trusted() && !slices.Equal(home.contents(shard, m.Has), n.contents(shard, m.Has)) {
-				w.Failf("%s and %s have different copies of shard %d", home.Name, n.Name, shard)
-			}
-		}
-	}
-}
-
-// contents lists what the node's tables hold of a shard, up to a level.
-func (n *Node) contents(shard int, level cluster.Level) (list []string) {
-	r := replica.New(&replica.Disk{Disk: n.disk}, shard)
-	r.LastVerdict = 1 << 63
-	for name, rec := range r.Monitors("") {
-		if level < cluster.States {
-			rec.State = nil
-		}
-		list = append(list, name+string(rec.Append(nil))+string(rec.State))
-	}
-	for b := range r.Batches(0) {
-		list = append(list, fmt.Sprint(b.Index, b.Previous)+b.Key+string(b.Verdicts))
-	}
-	return list
 }
 
 // describe says where a cluster that does not heal stands.

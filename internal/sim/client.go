@@ -57,6 +57,7 @@ func (n *Node) Submit(e event.Event, done func(request.Result)) {
 	if err := e.Seal(); err != nil {
 		w.Failf("bad event: %v", err)
 	}
+	n.Events++
 	w.After(clientPatience, func() { answer(request.Retry) })
 	n.Do(func(c *core.Core) { c.Submit(request.Batch{Events: []event.Event{e}, Sink: answerFunc(answer)}) })
 }

@@ -13,6 +13,7 @@ const checkpointChance = 0.01
 
 // Counts is what a machine has done so far.
 type Counts struct {
+	Events, Verdicts            uint64 // submitted here, and given to readers here
 	Turns, Syncs                uint64
 	Frames, Bytes               uint64 // sent, the control group's included
 	ControlFrames, ControlBytes uint64

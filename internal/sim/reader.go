@@ -74,6 +74,7 @@ func (c *connection) Offer(shard int, through uint64, items []byte) bool {
 	}
 	c.cursor.After[shard] = through
 	for _, v := range query.ReadItems(nil, bytes.Clone(items), c.outcomes) {
+		c.node.Verdicts++
 		if c.Verdicts = append(c.Verdicts, v); c.OnVerdict != nil {
 			c.OnVerdict(v)
 		}
@@ -97,7 +98,7 @@ func (w *World) ReadAll() ([]verdict.Verdict, error) {
 		return errors.Is(r.Ended, io.EOF)
 	})
 	if !complete {
-		return nil, errors.Join(w.Err(), errors.New("the verdicts could not be read"), r.Ended)
+		w.Failf("the verdicts could not be read: %v", r.Ended)
 	}
-	return r.Verdicts, nil
+	return r.Verdicts, w.Err()
 }

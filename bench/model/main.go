@@ -1,0 +1,147 @@
+// Command model runs the Kestrel workload on a simulated cluster, counts what
+// each node does, and prices the counts. The prices are flags: set them so that
+// the model gives a real run's CPU, and then ask it about a larger cluster.
+package main
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"log"
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/sim"
+)
+
+// prices is the CPU time of each thing that the simulator counts.
+type prices struct{ send, receive, turn, sync, event, verdict, kiB time.Duration }
+
+// cores is the CPU that a node needs to do so much in so long.
+func (p prices) cores(c sim.Counts, span time.Duration) float64 {
+	total := p.send*time.Duration(c.Frames) + p.receive*time.Duration(c.FramesIn) + p.turn*time.Duration(c.Turns) +
+		p.sync*time.Duration(c.Syncs) + p.event*time.Duration(c.Events) + p.verdict*time.Duration(c.Verdicts) +
+		p.kiB*time.Duration(c.Bytes+c.BytesIn)/1024
+	return float64(total) / float64(span)
+}
+
+// fleet is what a short run cannot count.
+type fleet struct {
+	live              float64
+	retain            time.Duration
+	sweepRate, copyMB float64
+	connectionKiB     float64
+}
+
+func main() {
+	var (
+		t sim.Trial
+		p prices
+		f fleet
+	)
+	flag.Uint64Var(&t.Seed, "seed", 1, "of the workload and the simulation")
+	flag.IntVar(&t.Nodes, "nodes", 1000, "nodes")
+	flag.IntVar(&t.Holders, "holders", 0, "nodes that hold shards; 0 for all")
+	flag.IntVar(&t.Shards, "shards", cluster.DefaultShards, "shards")
+	flag.Float64Var(&t.Rate, "rate", 1e6, "events a second")
+	flag.DurationVar(&t.Life, "life", 300*time.Millisecond, "of a simulated parcel")
+	flag.DurationVar(&t.For, "for", 300*time.Millisecond, "how long to measure")
+	flag.BoolVar(&t.NoHints, "no-hints", false, "send every hop through the home")
+	flag.BoolVar(&t.Kill, "kill", false, "then cut the power of the control group's leader")
+	flag.DurationVar(&p.send, "send", 10*time.Microsecond, "CPU to send a frame")
+	flag.DurationVar(&p.receive, "receive", 5*time.Microsecond, "CPU to read a frame")
+	flag.DurationVar(&p.turn, "turn", 10*time.Microsecond, "CPU to wake for a turn")
+	flag.DurationVar(&p.sync, "sync", 50*time.Microsecond, "CPU for a sync")
+	flag.DurationVar(&p.event, "event", 7*time.Microsecond, "CPU for an event, apart from frames and syncs")
+	flag.DurationVar(&p.verdict, "verdict", time.Microsecond, "CPU to give a subscriber a verdict")
+	flag.DurationVar(&p.kiB, "kib", time.Microsecond, "CPU for a KiB sent or read")
+	flag.Float64Var(&f.live, "live", 1e7, "live monitors")
+	flag.DurationVar(&f.retain, "retain", 24*time.Hour, "how long ended monitors are kept")
+	flag.Float64Var(&f.sweepRate, "sweep", 500_000, "monitors that a node sweeps in a second, after a failure")
+	flag.Float64Var(&f.copyMB, "copy", 25, "MB that a node copies in a second")
+	flag.Float64Var(&f.connectionKiB, "connection", 22, "KiB of memory for a peer connection")
+	flag.Parse()
+	if t.Holders = cmp.Or(t.Holders, t.Nodes); t.Holders < 3 || t.Holders > t.Nodes {
+		log.Fatal("from 3 nodes to all of them can hold shards")
+	}
+	figures, err := t.Run()
+	if err != nil {
+		log.Fatal(err)
+	}
+	fmt.Printf("%v. Every verdict was right.\n", t)
+	printCounts(&figures)
+	printCPU(&figures, p)
+	printStorage(t, &figures, f)
+}
+
+var counts = []struct {
+	name string
+	of   func(sim.Counts) uint64
+}{
+	{"events", events},
+	{"frames sent", func(c sim.Counts) uint64 { return c.Frames }},
+	{"frames read", func(c sim.Counts) uint64 { return c.FramesIn }},
+	{"bytes sent", func(c sim.Counts) uint64 { return c.Bytes }},
+	{"syncs", func(c sim.Counts) uint64 { return c.Syncs }},
+	{"turns", func(c sim.Counts) uint64 { return c.Turns }},
+	{"control frames", func(c sim.Counts) uint64 { return c.ControlFrames }},
+	{"control bytes", controlBytes},
+}
+
+func events(c sim.Counts) uint64       { return c.Events }
+func controlBytes(c sim.Counts) uint64 { return c.ControlBytes }
+
+// spread describes a figure over the nodes: its median, 99th percentile and largest.
+func spread(s sim.Span, format string, of func(sim.Counts) float64) string {
+	var values []float64
+	for _, c := range s.Nodes {
+		values = append(values, of(c))
+	}
+	slices.Sort(values)
+	last := len(values) - 1
+	return fmt.Sprintf(format+" / "+format+" / "+format, values[last/2], values[last*99/100], values[last])
+}
+
+func printCounts(f *sim.Figures) {
+	fmt.Println("\n| count | an event | a node, each second: median / p99 / most | the same, idle | the subscriber's node |\n|---|---|---|---|---|")
+	for _, count := range counts {
+		rate := func(s sim.Span) func(sim.Counts) float64 {
+			return func(c sim.Counts) float64 { return float64(count.of(c)) / s.Length.Seconds() }
+		}
+		fmt.Printf("| %s | %.2f | %s | %s | %.0f |\n", count.name, f.Loaded.Sum(count.of)/f.Loaded.Sum(events),
+			spread(f.Loaded, "%.0f", rate(f.Loaded)), spread(f.Idle, "%.0f", rate(f.Idle)), rate(f.Loaded)(f.Loaded.Nodes[f.Subscriber]))
+	}
+	fmt.Printf("\nHops: %.2f an event, %.1f%% direct. Simulated time to a verdict: p50 %v, p99 %v.\n",
+		float64(f.Hops)/float64(f.AllEvents), 100*float64(f.DirectHops)/float64(f.Hops), f.Latency(0.5), f.Latency(0.99))
+	if f.Failover.Nodes != nil {
+		fmt.Printf("After the kill: longest wait %v, fully copied in %v, control bytes a node %s.\n", f.LongestWait.Round(time.Millisecond),
+			f.WholeAfter, spread(f.Failover, "%.0f", func(c sim.Counts) float64 { return float64(controlBytes(c)) }))
+	}
+}
+
+func printCPU(f *sim.Figures, p prices) {
+	cores := func(s sim.Span) func(sim.Counts) float64 {
+		return func(c sim.Counts) float64 { return p.cores(c, s.Length) }
+	}
+	total := 0.0
+	for _, c := range f.Loaded.Nodes {
+		total += cores(f.Loaded)(c)
+	}
+	subscriber := f.Loaded.Nodes[f.Subscriber]
+	fmt.Printf("\nCores a node (median / p99 / most): %s; idle %s. In all %.1f, or %.0f µs an event.\n", spread(f.Loaded, "%.3f", cores(f.Loaded)),
+		spread(f.Idle, "%.4f", cores(f.Idle)), total, 1e6*total*f.Loaded.Length.Seconds()/f.Loaded.Sum(events))
+	fmt.Printf("The subscriber's node: %.3f cores, for %.0f verdicts a second.\n", cores(f.Loaded)(subscriber), float64(subscriber.Verdicts)/f.Loaded.Length.Seconds())
+}
+
+func printStorage(t sim.Trial, figures *sim.Figures, f fleet) {
+	const eventsPerParcel = 12
+	stored := f.live + t.Rate/eventsPerParcel*f.retain.Seconds()
+	homes := (t.Shards + t.Holders - 1) / t.Holders
+	perHome := stored / float64(t.Shards) * float64(homes)
+	bytes := perHome * figures.StoredBytes
+	fmt.Printf("\nWith %.0f live monitors and --retain %v, the fullest home (%d shards) has %.0f monitors of %.0f bytes: %.1f MB.\n",
+		f.live, f.retain, homes, perHome, figures.StoredBytes, bytes/1e6)
+	fmt.Printf("When it fails, the sweep for deadlines and lost states takes %.1f s, and copying %.1f s.\n", perHome/f.sweepRate, bytes/1e6/f.copyMB)
+	fmt.Printf("A node sends to up to %d peers: %.1f MiB of connections.\n", figures.Peers, float64(figures.Peers)*f.connectionKiB/1024)
+}
