@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/replica"
 	"rove.example/rove/internal/wire"
 )
 
@@ -58,7 +59,10 @@ func (p *repair) tick() {
 	}
 	if env.Now >= p.giveUp {
 		env.Log.Error("both holders of a shard are gone: its monitors without a state become inconclusive", "shard", p.seat.Shard)
-		p.finish()
+		if p.finish(); p.seat.home != nil {
+			// A holder that returns lacks this entry, so it is copied anew, and keeps no state that its peer has not.
+			p.seat.home.propose(&replica.Entry{Op: replica.Barrier})
+		}
 		return
 	}
 	for _, d := range p.donors {
@@ -70,7 +74,7 @@ func (p *repair) tick() {
 
 // ask sends the next stretch of the pass. The last one includes the tail.
 func (p *repair) ask(d *donor) {
-	env, r := p.set.env, p.seat.replica
+	env, r := p.set.env, &p.seat.replica
 	if d.asked, d.next = r.Missing(d.cursor, fetchKeys); d.next == "" {
 		d.asked = append(d.asked, r.MissingInTail()...)
 	}
