@@ -47,6 +47,8 @@ func main() {
 	flag.Float64Var(&t.Rate, "rate", 1e6, "events a second")
 	flag.DurationVar(&t.Life, "life", 300*time.Millisecond, "of a simulated parcel")
 	flag.DurationVar(&t.For, "for", 300*time.Millisecond, "how long to measure")
+	flag.DurationVar(&t.Pace.Every, "pace", 600*time.Microsecond, "the least time between a busy node's turns")
+	flag.Float64Var(&t.Pace.Above, "busy", 3000, "inputs a second from which a node is busy")
 	flag.BoolVar(&t.NoHints, "no-hints", false, "send every hop through the home")
 	flag.BoolVar(&t.Kill, "kill", false, "then cut the power of the control group's leader")
 	flag.DurationVar(&p.send, "send", 10*time.Microsecond, "CPU to send a frame")

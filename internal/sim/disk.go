@@ -30,7 +30,8 @@ type memDisk struct {
 	Image
 	live            tables
 	written, synced disk.Position
-	lent            [][]byte // what Get has returned since the last change
+	flushed         disk.Position // written as of the last turn
+	lent            [][]byte      // what Get has returned since the last change
 }
 
 func openDisk(image Image) *memDisk {

@@ -35,6 +35,11 @@ type Node struct {
 	boot     time.Duration // world time at which its clock read zero
 	arrivals map[*Node]time.Duration
 
+	inputs    int  // since the last tick
+	busy      bool // its turns are paced
+	gathering bool // a turn is open
+	turnEnd   time.Duration
+
 	paused     bool
 	held       []func() // inputs that arrived during a pause
 	syncing    bool
@@ -50,6 +55,7 @@ func (n *Node) Start() {
 	w.Notef("%s starts", n.Name)
 	n.disk, n.boot = openDisk(n.Disk), w.Now-w.Between(0, 1000*time.Hour)
 	n.paused, n.held, n.syncing, n.diskStuck, n.leaving = false, nil, false, false, false
+	n.gathering = false
 	c, err := core.New(core.Config{
 		Name: n.Name, Addr: n.addr, Seeds: w.seeds, Holds: n.holds, Shards: w.Shards, Timeouts: w.Timeouts,
 		Disk: n.disk, Replay: n.disk.replay, Send: func(addr string, frame []byte) { w.send(n, addr, frame) },
@@ -69,6 +75,7 @@ func (n *Node) Start() {
 		if n.paused {
 			return
 		}
+		n.busy, n.inputs = float64(n.inputs) >= w.Pace.Above*machine.TickEvery.Seconds(), 0
 		n.input(c.Tick)
 		if err := c.Control().Fatal(); err != nil {
 			w.Failf("%s stopped: %v", n.Name, err)
@@ -79,23 +86,42 @@ func (n *Node) Start() {
 	w.After(w.Between(0, machine.TickEvery), tick)
 }
 
-// input runs one turn of the core, now or after the pause.
+// input gives the core one input, now or after the pause. The turn ends at once, unless turns are paced.
 func (n *Node) input(do func()) {
+	w, c := n.world, n.Core
 	switch {
-	case n.Core == nil:
+	case c == nil:
+		return
 	case n.paused:
 		n.held = append(n.held, do)
-	default:
-		n.Turns++
-		before := n.disk.written
-		n.Core.Advance(n.world.Now - n.boot)
-		do()
-		n.Core.Flush(n.sync)
-		if !n.diskStuck && n.world.chance(checkpointChance*float64(n.disk.written-before)) && len(n.world.Nodes) < 100 {
-			n.Core.PrepareCheckpoint()
-			n.disk.takeCheckpoint()
-		}
+		return
 	}
+	n.inputs++
+	c.Advance(w.Now - n.boot)
+	do()
+	switch {
+	case !n.busy || w.Now >= n.turnEnd:
+		n.endTurn()
+	case !n.gathering:
+		n.gathering = true
+		w.After(n.turnEnd-w.Now, func() {
+			if n.Core == c && n.gathering {
+				n.input(func() {})
+			}
+		})
+	}
+}
+
+func (n *Node) endTurn() {
+	w, d := n.world, n.disk
+	n.Turns++
+	n.gathering, n.turnEnd = false, w.Now+w.Pace.Every
+	n.Core.Flush(n.sync)
+	if !n.diskStuck && w.chance(checkpointChance*float64(d.written-d.flushed)) && len(w.Nodes) < 100 {
+		n.Core.PrepareCheckpoint()
+		d.takeCheckpoint()
+	}
+	d.flushed = d.written
 }
 
 // Do runs a call into the core as one turn. It does nothing if no process runs.

@@ -19,6 +19,7 @@ type bug struct {
 	name, file, old, with string
 	tests                 []string // each must fail
 	scenario              string   // of the audit, which must fail too
+	given                 string   // another patch, which the audit runs with and without the bug
 }
 
 var bugs = []bug{
@@ -41,7 +42,17 @@ var bugs = []bug{
 				s.env.Out.Send(from, ack.Append(nil, route, wire.KindAck))
 			}
 			return nil`,
-		tests: []string{"TestRandomFaults", "TestDeposedHomeAnswersNothing"}, scenario: "pause",
+		tests: []string{"TestRandomFaults", "TestDeposedHomeAnswersNothing"}, scenario: "pause", given: "late-news",
+	},
+	{
+		// Not a bug, since views may be late. The audit's faults can't delay them alone, so a home would hear that it is deposed before it met the fence.
+		name: "late-news", file: "core/core.go",
+		old: "c.env.View, c.env.Out.Cluster, c.env.Out.Self =",
+		with: `if self := c.control.Self(); PLANTED && c.env.View != nil && plantedUntil == 0 && !view.Node(self).Working() {
+				plantedUntil = c.now + 2*time.Second
+			}
+			if plantedUntil != 0 && c.now < plantedUntil { return }
+			c.env.View, c.env.Out.Cluster, c.env.Out.Self =`,
 	},
 	{
 		name: "home-goes-on-alone", file: "shard/home.go", // the fence is there, and the home walks round it
@@ -68,9 +79,20 @@ var bugs = []bug{
 		old: "return empty == 1 &&", with: "return !PLANTED && empty == 1 &&",
 		tests: []string{"TestFormerMemberStandsInForAnEmptyDisk"},
 	},
+	{
+		name: "late-holder-matches", file: "shard/repair.go",
+		old: "p.seat.home != nil", with: "p.seat.home != nil && !PLANTED",
+		tests: []string{"TestLateHolderKeepsNoStateThatWasWrittenOff"},
+	},
 }
 
-const plantedVariable = "ROVE_PLANTED_BUG"
+// plantedSource is added to each patched package.
+const plantedSource = `
+import ("os"; "strings"; "time")
+var plantedNames = os.Getenv("ROVE_PLANTED")
+var plantedUntil time.Duration
+func planted(name string) bool { return strings.Contains(plantedNames, name) }
+`
 
 // overlay writes a build overlay that has every bug, each switched on by the environment.
 func overlay(t *testing.T) string {
@@ -85,9 +107,9 @@ func overlay(t *testing.T) string {
 		if n := strings.Count(sources[path], b.old); n != 1 || err != nil {
 			t.Fatalf("%s: %s has %q %d times, so the patch must be updated (%v)", b.name, b.file, b.old, n, err)
 		}
-		sources[path] = strings.Replace(sources[path], b.old, strings.ReplaceAll(b.with, "PLANTED", `(planted == "`+b.name+`")`), 1)
+		sources[path] = strings.Replace(sources[path], b.old, strings.ReplaceAll(b.with, "PLANTED", `planted("`+b.name+`")`), 1)
 		sources[filepath.Join(filepath.Dir(path), "planted.go")] =
-			"package " + filepath.Dir(b.file) + "\nimport \"os\"\nvar planted = os.Getenv(\"" + plantedVariable + "\")\n"
+			"package " + filepath.Dir(b.file) + plantedSource
 	}
 	write := func(name string, text []byte) string {
 		path := filepath.Join(dir, name)
@@ -118,7 +140,7 @@ func buildMutant(t *testing.T, pkg string, command ...string) string {
 // runMutant returns the output and the exit code.
 func runMutant(t *testing.T, binary, planted string, args ...string) (string, int) {
 	cmd := exec.CommandContext(t.Context(), binary, args...)
-	cmd.Env = append(os.Environ(), plantedVariable+"="+planted, "TMPDIR="+t.TempDir())
+	cmd.Env = append(os.Environ(), "ROVE_PLANTED="+planted, "TMPDIR="+t.TempDir())
 	out, err := cmd.CombinedOutput()
 	if exit := new(exec.ExitError); err != nil && !errors.As(err, &exit) {
 		t.Fatal(err)
@@ -156,10 +178,10 @@ func TestAuditFindsPlantedBugs(t *testing.T) {
 		}
 		t.Run(b.name, func(t *testing.T) {
 			args := []string{"audit", "--short", "--scenario", b.scenario}
-			if out, code := runMutant(t, binary, "", args...); code != 0 {
+			if out, code := runMutant(t, binary, b.given, args...); code != 0 {
 				t.Fatalf("it fails without the bug:\n%s", out)
 			}
-			out, code := runMutant(t, binary, b.name, args...)
+			out, code := runMutant(t, binary, b.given+" "+b.name, args...)
 			if t.Log(out); code != 1 {
 				t.Errorf("the audit's exit code is %d", code)
 			}

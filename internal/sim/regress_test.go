@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -95,4 +96,20 @@ func TestLoneWitnessWaitsForTheHolders(t *testing.T) {
 	s.CheckCopies()
 	s.wantVerdicts()
 	s.wantMonitor(s.home, "k", request.Live, 2)
+}
+
+// Only ended monitors are lost, so no verdict moves the log on before the holders are given seats again.
+func TestLateHolderKeepsNoStateThatWasWrittenOff(t *testing.T) {
+	s := newStage(t, 5, 10)
+	for i := range 50 {
+		s.ack(s.home, ev(fmt.Sprint("k", i), "a", "s", 1), ev(fmt.Sprint("k", i), "end", "s", 2))
+	}
+	s.wantVerdicts()
+	s.home.PowerOff()
+	s.backup.PowerOff()
+	s.Run(s.Pending + 5*time.Second)
+	s.home.Start()
+	s.backup.Start()
+	s.Run(10 * time.Second)
+	s.CheckCopies()
 }

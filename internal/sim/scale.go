@@ -19,8 +19,9 @@ type Trial struct {
 	Rate           float64       // events a second
 	Life           time.Duration // of a parcel
 	For            time.Duration // how long the steady load is measured
-	NoHints        bool          // every hop goes through the home
-	Kill           bool          // then cut the power of the control group's leader, under load
+	Pace           Pace
+	NoHints        bool // every hop goes through the home
+	Kill           bool // then cut the power of the control group's leader, under load
 }
 
 // Span is what each node did in a stretch of time.
@@ -74,6 +75,7 @@ func (c Trial) Run() (Figures, error) {
 		return Figures{}, err
 	}
 	w := New(Options{Seed: c.Seed, Nodes: c.Holders, Shards: c.Shards, Timeouts: Timeouts})
+	w.Pace = c.Pace
 	for len(w.Nodes) < c.Nodes {
 		w.AddNode(false)
 	}

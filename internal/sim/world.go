@@ -41,10 +41,17 @@ type Network struct {
 	Blocked func(from, to *Node, frame []byte) bool
 }
 
+// Pace makes a busy node gather its inputs into fewer turns, as a real one does.
+type Pace struct {
+	Every time.Duration // the least time between two turns
+	Above float64       // inputs a second from which that applies
+}
+
 // World is one simulated cluster.
 type World struct {
 	Options
 	Net      Network
+	Pace     Pace
 	SyncTime time.Duration // the mean
 	Nodes    []*Node
 	Rand     *rand.Rand
