@@ -3,6 +3,7 @@ package node
 import (
 	"os"
 	"runtime"
+	"runtime/debug"
 )
 
 // processors is one for the core, one for the journal, and two for HTTP and the
@@ -10,9 +11,17 @@ import (
 // also on one CPU, a goroutine waits for another's system call.
 const processors = 4
 
-// TuneRuntime sets the Go runtime up for a process that runs one node. The environment's GOMAXPROCS wins.
+// gcPercent lets the heap grow by this much between collections. Most of it is
+// caches that change in place, so little garbage is made, and collections stay rare.
+const gcPercent = 20
+
+// TuneRuntime sets the Go runtime up for a process that runs one node. The environment's GOMAXPROCS and GOGC win.
 func TuneRuntime() {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(processors)
+	}
+	askForHugePages()
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
 	}
 }

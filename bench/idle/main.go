@@ -1,0 +1,133 @@
+// Command idle fills a cluster of real nodes with monitors that get one event each,
+// and shows how memory and the time to acknowledge follow their number.
+//
+//	go run ./bench/idle --monitors 10000000
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/alecthomas/kong"
+	"github.com/prometheus/procfs"
+
+	"rove.example/rove/bench/internal/measure"
+	"rove.example/rove/internal/kestrel"
+	"rove.example/rove/internal/local"
+)
+
+const (
+	bodyEvents     = 250
+	sendersPerNode = 4
+	// wakings is how many old monitors get a second event after each step.
+	wakings = 25_000
+)
+
+type flags struct {
+	Monitors int      `default:"10000000" help:"Monitors to start."`
+	Step     int      `default:"1000000" help:"Print a line after this many."`
+	Nodes    int      `default:"5" help:"Node processes."`
+	Binary   string   `type:"existingfile" help:"The rove binary to measure, in place of a fresh build."`
+	NodeEnv  []string `sep:"none" help:"NAME=VALUE for every node."`
+}
+
+func main() {
+	var f flags
+	command := kong.Parse(&f)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := f.run(ctx)
+	stop()
+	command.FatalIfErrorf(err)
+}
+
+func (f *flags) run(ctx context.Context) error {
+	dir, err := os.MkdirTemp("", "idle")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	if f.Binary == "" {
+		if f.Binary, err = measure.Build(ctx, dir); err != nil {
+			return err
+		}
+	}
+	cluster, err := local.Start(ctx, local.Options{Binary: f.Binary, Nodes: f.Nodes, Env: f.NodeEnv})
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.fill(ctx, cluster), cluster.Close())
+}
+
+func (f *flags) fill(ctx context.Context, cluster *local.Cluster) error {
+	if _, err := cluster.Nodes[0].Client().PutRules(ctx, []byte(kestrel.Rules)); err != nil {
+		return err
+	}
+	for born, seq := 0, 2; born < f.Monitors; born, seq = born+f.Step, seq+1 {
+		births, err := send(ctx, cluster, f.Step, func(b []byte, i int) []byte { return appendEvent(b, born+i, 1) })
+		if err != nil {
+			return err
+		}
+		woken, err := send(ctx, cluster, min(wakings, f.Step), func(b []byte, i int) []byte { return appendEvent(b, i, seq) })
+		if err != nil {
+			return err
+		}
+		fmt.Printf("%9d monitors: births %s; old monitors %s; %d MiB in the largest node\n", born+f.Step, births, woken, largestRSS(cluster))
+	}
+	return nil
+}
+
+// appendEvent scatters the monitors' keys, as real ones are.
+func appendEvent(b []byte, monitor, seq int) []byte {
+	const line = `{"entity":"parcel","key":"P%012x","type":"scanned","source":"depot-1","seq":%d}` + "\n"
+	return fmt.Appendf(b, line, uint64(monitor)*0x9e3779b97f4a7c15%(1<<48), seq)
+}
+
+// send posts about n events to all nodes as fast as they are acknowledged, and describes the speed.
+func send(ctx context.Context, cluster *local.Cluster, n int, appendLine func(b []byte, i int) []byte) (string, error) {
+	began, took := time.Now(), make([]time.Duration, (n+bodyEvents-1)/bodyEvents)
+	var next atomic.Int64
+	var senders sync.WaitGroup
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	for _, node := range slices.Repeat(cluster.Nodes, sendersPerNode) {
+		senders.Go(func() {
+			client := node.Client()
+			defer client.Close()
+			for at := int(next.Add(1) - 1); at < len(took); at = int(next.Add(1) - 1) {
+				var body []byte
+				for i := at * bodyEvents; i < min(n, (at+1)*bodyEvents); i++ {
+					body = appendLine(body, i)
+				}
+				sent := time.Now()
+				if _, err := client.Send(ctx, body); err != nil {
+					fail(err)
+					return
+				}
+				took[at] = time.Since(sent)
+			}
+		})
+	}
+	senders.Wait()
+	slices.Sort(took)
+	p99 := took[len(took)*99/100].Round(time.Millisecond)
+	return fmt.Sprintf("%.0f a second, p99 %v", float64(n)/time.Since(began).Seconds(), p99), context.Cause(ctx)
+}
+
+// largestRSS is in MiB, or 0 where the system has no /proc.
+func largestRSS(cluster *local.Cluster) (most int) {
+	for _, node := range cluster.Nodes {
+		if process, err := procfs.NewProc(node.PID()); err == nil {
+			status, _ := process.NewStatus()
+			most = max(most, int(status.VmRSS>>20))
+		}
+	}
+	return most
+}
