@@ -57,6 +57,8 @@ type Core struct {
 	host    *host.Host
 	shards  *shard.Set
 	calls   *query.Calls
+
+	messages [64][]byte // those of a frame whose memory is warmed together
 }
 
 // New recovers a node from its disk. now is the process's monotonic time.
@@ -117,6 +119,9 @@ func (c *Core) Synced(through disk.Position) {
 	c.shards.Synced(through)
 }
 
+// UseBackground gives the core a place for slow folds.
+func (c *Core) UseBackground(b host.Background) { c.host.UseBackground(b) }
+
 // Submit takes events in.
 func (c *Core) Submit(b request.Batch) { c.host.Submit(b) }
 
@@ -147,23 +152,33 @@ func (c *Core) receiveData(r *codec.Reader) error {
 	case header.Cluster != c.env.View.Cluster || header.To != c.env.Self():
 		return ErrStranger
 	}
+	defer c.shards.CommitAgreed()
 	for r.Len() > 0 {
-		var err error
-		switch message := r.Bytes(); {
-		case len(message) == 0:
-			err = codec.ErrMalformed
-		case message[0] <= wire.LastRouted:
-			err = c.shards.Receive(header.From, message)
-		case message[0] <= wire.KindDone:
-			err = c.host.Receive(message)
-		default:
-			err = c.calls.Receive(message)
+		messages := c.messages[:0]
+		for r.Len() > 0 && len(messages) < cap(messages) {
+			if messages = append(messages, r.Bytes()); len(messages[len(messages)-1]) == 0 {
+				return codec.ErrMalformed
+			}
 		}
-		if err != nil {
-			return err
+		c.shards.Warm(messages)
+		c.host.Warm(messages)
+		for _, message := range messages {
+			if err := c.receiveMessage(header.From, message); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+func (c *Core) receiveMessage(from cluster.NodeID, message []byte) error {
+	switch {
+	case message[0] <= wire.LastRouted:
+		return c.shards.Receive(from, message)
+	case message[0] <= wire.KindDone:
+		return c.host.Receive(message)
+	}
+	return c.calls.Receive(message)
 }
 
 // Flush ends a turn: it sends what the turn produced, and wakes those who were answered.

@@ -8,6 +8,12 @@ type Position uint64
 // Space is one ordered table of keys.
 type Space uint16
 
+// Key is a key in one table.
+type Key struct {
+	Space Space
+	Name  string
+}
+
 // Disk is a journal and a set of tables, used from one goroutine.
 //
 // Only the journal makes anything durable. Tables are saved as a whole, and
@@ -26,6 +32,8 @@ type Disk interface {
 	// Splice keeps the first bytes of a value, which has that many, and copies rest behind them.
 	Splice(space Space, key string, keep int, rest []byte)
 	Delete(space Space, key string)
+	// Warm is a hint that these keys are about to be used. Memory is slow, and many reads of it at once take as long as one.
+	Warm(keys []Key)
 	// Clear deletes a whole table, in a time that does not depend on its size.
 	Clear(space Space)
 	// Scan visits the keys from `from` on, in order, until visit returns false.

@@ -48,6 +48,15 @@ func (x *Index[ID]) Guess(ids []ID, hashes []uint32) []ID {
 	return ids
 }
 
+// Touch reads the start, middle and end of b, which brings a short b into the processor's cache.
+// The caller must keep the result, or the compiler leaves the reads out.
+func Touch(b []byte) byte {
+	if len(b) == 0 {
+		return 0
+	}
+	return b[0] + b[len(b)/2] + b[len(b)-1]
+}
+
 // Add adds an id that is not in the index.
 func (x *Index[ID]) Add(hash uint32, id ID) {
 	if x.used++; x.used*4 > len(x.slots)*3 {

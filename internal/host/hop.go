@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/event"
 	"rove.example/rove/internal/machine"
 	"rove.example/rove/internal/monitor"
 	"rove.example/rove/internal/request"
@@ -27,6 +28,8 @@ const (
 	calling                   // the last host was asked for the monitor
 	summoning                 // the home was asked
 	lackingRules              // the monitor's rules have not reached this node
+	queued                    // the fold is slow, and waits for the background
+	searching                 // the fold runs in the background
 	committing
 )
 
@@ -41,6 +44,8 @@ type visit struct {
 	folded int         // this many of them are in the commit
 	commit wire.Commit // its Data is part of the stay's state
 	direct bool        // the monitor came straight from its last host
+
+	copies []event.Event // of the first events, while the phase is searching
 }
 
 func (h *Host) beginVisit(s *stay) {
@@ -99,13 +104,18 @@ func (h *Host) summons(s *stay) wire.Summon {
 	return m
 }
 
-// sendHome sends the commit in flight, or else a summons.
+// sendHome sends the commit in flight, word that one is on its way, or else a summons.
 func (h *Host) sendHome(s *stay) {
 	out := &h.env.Out
 	home, route := h.env.Route(s.shard)
 	s.sentAt, s.epoch = h.env.Now, route.Epoch
 	if s.phase == committing {
 		out.Send(home, s.commit.Append(out.Scratch(), route))
+		return
+	}
+	if s.phase == queued || s.phase == searching {
+		hold := wire.Summon{Key: s.key(), Host: h.env.Self(), Hold: true}
+		out.Send(home, hold.Append(out.Scratch(), route))
 		return
 	}
 	s.phase = summoning
@@ -149,7 +159,7 @@ func (h *Host) letGo(s *stay) {
 func (h *Host) granted(g *wire.Grant) {
 	s := h.stays.find(g.Key)
 	switch {
-	case s == nil || s.visit == nil || s.phase == starting:
+	case s == nil || s.visit == nil || s.phase == starting || s.phase == queued || s.phase == searching:
 		return
 	case s.phase == committing && g.Refused != s.commit.Version:
 		return // it answers an earlier question
@@ -178,18 +188,34 @@ func (h *Host) fold(s *stay) {
 	if m == nil {
 		return
 	}
+	m.Supervise(h.slow.inTime)
 	c := &s.commit
-	*c = wire.Commit{
-		Base: s.version, Version: h.env.NewVersion(), Rules: s.rules, Verdicts: c.Verdicts[:0],
-		Ticket: uint32(s.id), Direct: s.direct,
-	}
+	c.Verdicts = c.Verdicts[:0]
 	for s.folded = 0; s.folded < min(len(s.events), maxFold) && len(c.Verdicts) < maxVerdictBytes; s.folded++ {
 		w := &s.events[s.folded]
-		w.result = request.Acked
-		if m.Fold(w.event(), h.env.Now, h.env.Pending) == monitor.Conflict {
-			w.result = request.Conflict
+		result := m.Fold(w.event(), h.env.Now, h.env.Pending)
+		if result == monitor.Abandoned {
+			h.putAside(s)
+			return
 		}
-		c.Verdicts = machine.AppendVerdicts(c.Verdicts, m)
+		w.result, c.Verdicts = resultOf(result), machine.AppendVerdicts(c.Verdicts, m)
+	}
+	h.commit(s, m)
+}
+
+func resultOf(r monitor.Result) request.Result {
+	if r == monitor.Conflict {
+		return request.Conflict
+	}
+	return request.Acked
+}
+
+// commit sends a folded monitor home, with the verdicts that s.commit holds.
+func (h *Host) commit(s *stay, m *monitor.Monitor) {
+	c := &s.commit
+	*c = wire.Commit{
+		Base: s.version, Version: h.env.NewVersion(), Rules: s.rules, Verdicts: c.Verdicts,
+		Ticket: uint32(s.id), Direct: s.direct,
 	}
 	machine.Describe(c, m)
 	s.setState(c.Keep, c.Data)

@@ -34,7 +34,9 @@ type Host struct {
 	answered []*batch // have had Done since their last Flush
 	spare    []*visit
 	monitor  monitor.Monitor // for small states, which are loaded for each fold
+	slow     slowFolds
 	name     []byte
+	warming  warming
 }
 
 // New returns a host with no monitors.
@@ -64,6 +66,9 @@ func (h *Host) Submit(r request.Batch) {
 	b := &batch{Batch: r}
 	h.env.Stats.EventsWaiting += uint64(len(r.Events))
 	for i := range r.Events {
+		if i%warmEvents == 0 {
+			h.warmFor(r.Events[i:min(i+warmEvents, len(r.Events))])
+		}
 		w := waiting{batch: b, index: i, since: h.env.Now}
 		if h.env.View == nil {
 			h.answer(&w, request.Retry)
@@ -101,6 +106,9 @@ func (h *Host) Flush() {
 }
 
 func (h *Host) answer(w *waiting, result request.Result) {
+	if w.batch.Sink == nil { // a slow fold's copy
+		return
+	}
 	stats := &h.env.Stats
 	stats.EventsWaiting--
 	switch result {
@@ -175,5 +183,9 @@ func (h *Host) giveUp(s *stay) {
 	for i := range s.events {
 		h.answer(&s.events[i], request.Retry)
 	}
-	h.endVisit(s, false)
+	if s.phase == searching {
+		h.keepCopies(s)
+	} else {
+		h.endVisit(s, false)
+	}
 }

@@ -33,17 +33,40 @@ type Env struct {
 	// Compile parses a rules file.
 	Compile func(text []byte) (*rules.Set, error)
 
-	compiled map[uint64]*rules.Set
-	verdicts map[request.RuleOutcome]*uint64
+	leaders   []Leader
+	leadersOf *cluster.View
+	compiled  map[uint64]*rules.Set
+	verdicts  map[request.RuleOutcome]*uint64
 }
 
 // Self is this node.
 func (e *Env) Self() cluster.NodeID { return e.Out.Self }
 
+// Leader is a shard's first member in an epoch.
+type Leader struct {
+	Epoch uint64
+	Home  cluster.NodeID
+}
+
+// Leaders has them by shard. Every message needs one, and here they lie close together.
+func (e *Env) Leaders() []Leader {
+	if e.leadersOf != e.View {
+		e.listLeaders()
+	}
+	return e.leaders
+}
+
+func (e *Env) listLeaders() {
+	e.leaders, e.leadersOf = e.leaders[:0], e.View
+	for i := range e.View.Shards {
+		e.leaders = append(e.leaders, Leader{e.View.Shards[i].Epoch, e.View.Shards[i].Home()})
+	}
+}
+
 // Route returns a shard's home, and the route for a message to it.
 func (e *Env) Route(shard int) (cluster.NodeID, wire.Route) {
-	s := &e.View.Shards[shard]
-	return s.Home(), wire.Route{Shard: shard, Epoch: s.Epoch}
+	l := e.Leaders()[shard]
+	return l.Home, wire.Route{Shard: shard, Epoch: l.Epoch}
 }
 
 // NewVersion draws the name of a commit, or of a call. It is never 0.

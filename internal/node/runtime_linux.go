@@ -13,8 +13,6 @@ const hugeHeapBytes = 96 << 20
 // its caches at random, and would otherwise spend much of its time in page-table walks.
 // The block is never touched, so it takes no memory, and the mark outlives it.
 func askForHugePages() {
-		return
-	}
 	block := make([]byte, hugeHeapBytes)
 	_ = unix.Madvise(block, unix.MADV_HUGEPAGE) // a kernel without them refuses, which does no harm
 	runtime.GC()

@@ -53,6 +53,14 @@ func (e *Entry) read(r *codec.Reader) {
 	}
 }
 
+// keyOf reads only the key of an encoded entry.
+func keyOf(encoded []byte) string {
+	r := codec.NewReader(encoded)
+	r.Uint()
+	r.Byte()
+	return r.View()
+}
+
 // change says how the entry turns the monitor's old value into the new one: so many
 // bytes stay, and rest follows. Without the state that it builds on, the result has no state.
 func (e *Entry) change(old []byte) (keep int, rest []byte) {

@@ -17,7 +17,7 @@ type Header struct {
 	Hops        uint64
 	Flags       wire.Flags
 	Deadline    time.Duration
-	Touched     time.Duration // when its last event was committed
+	Touched     time.Duration // when its last event or verdict was committed
 	LastVerdict uint64        // log index of its newest verdicts, or 0
 }
 

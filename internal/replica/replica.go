@@ -44,7 +44,7 @@ type Replica struct {
 
 // New returns the shard's replica on a disk that has none.
 func New(d *Disk, shard int) *Replica {
-	first := firstShardSpace + 2*disk.Space(shard)
+	first := monitorsOf(shard)
 	return &Replica{disk: d, shard: shard, monitors: first, batches: first + 1}
 }
 

@@ -16,6 +16,8 @@ const (
 	firstShardSpace disk.Space = 2 // then monitors and verdicts, for each shard
 )
 
+func monitorsOf(shard int) disk.Space { return firstShardSpace + 2*disk.Space(shard) }
+
 // Save writes the replica's fields and tail to its table, ahead of a checkpoint.
 func (r *Replica) Save() {
 	if !r.unsaved {

@@ -20,6 +20,7 @@ type Disk struct {
 	spare    [][]byte // the last one freed is the first used, since the processor still has it
 	scratch  []byte
 	batchKey [8]byte
+	expected
 }
 
 func (d *Disk) buffer() []byte {
@@ -48,17 +49,18 @@ func HashKey(key string) KeyHash { return KeyHash(maphash.String(hashSeed, key))
 
 // logged is an entry in the tail.
 type logged struct {
-	key     KeyHash
-	size    int // with the whole state
-	encoded []byte
-	value   []byte // the monitor's stored value after this entry, once that was asked for
+	key         KeyHash
+	size        int32 // with the whole state
+	hasVerdicts bool
+	encoded     []byte
+	value       []byte // the monitor's stored value after this entry, once that was asked for
 }
 
 // push adds e to the tail, and keeps its encoding.
 func (r *Replica) push(e *Entry, encoded []byte) {
-	size := len(encoded) + e.Keep
-	r.tail = append(r.tail, logged{key: HashKey(e.Key), size: size, encoded: encoded})
-	r.tailBytes += size
+	size := int32(len(encoded) + e.Keep)
+	r.tail = append(r.tail, logged{key: HashKey(e.Key), size: size, hasVerdicts: len(e.Verdicts) > 0, encoded: encoded})
+	r.tailBytes += int(size)
 }
 
 // pushAll adds copies of encoded entries to the tail, but for the first `skip`.
@@ -82,7 +84,7 @@ func (r *Replica) pushAll(entries []byte, skip uint64) error {
 func (r *Replica) pop(n int) {
 	for i := range r.tail[:n] {
 		l := &r.tail[i]
-		r.tailBytes -= l.size
+		r.tailBytes -= int(l.size)
 		r.disk.recycle(l.value)
 		r.disk.recycle(l.encoded)
 	}
@@ -128,7 +130,7 @@ func (r *Replica) AppendWhole(b []byte, position int) []byte {
 func (r *Replica) valueBefore(key string, position int) []byte {
 	hash := HashKey(key)
 	for i := position - 1; i >= 0; i-- {
-		if r.tail[i].key == hash && r.Entry(i).Key == key {
+		if r.tail[i].key == hash && keyOf(r.tail[i].encoded) == key {
 			return r.valueAfter(i)
 		}
 	}

@@ -32,7 +32,9 @@ func (h *home) serve(from cluster.NodeID, kind wire.Kind, r *codec.Reader) {
 	switch kind {
 	case wire.KindSummon:
 		var m wire.Summon
-		if m.Read(r); r.Err() == nil {
+		if m.Read(r); r.Err() == nil && m.Hold {
+			h.holdTurn(m.Key, m.Host)
+		} else if r.Err() == nil {
 			h.summon(m.Key, turn{host: m.Host, have: m.Have})
 		}
 	case wire.KindCommit:

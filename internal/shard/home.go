@@ -30,11 +30,12 @@ type home struct {
 	env *machine.Env
 
 	members  []member // this node first
+	agreed   uint64   // all members have synced the log through this index
+	waiters  []waiter
 	holders  int
 	started  time.Duration
 	reportAt time.Duration
 
-	waiters  []waiter
 	tours    []*tour
 	watchers []watcher
 	timers   *timers
@@ -94,7 +95,7 @@ func (h *home) full() bool {
 
 // tailFor returns the entries that the member has not acknowledged: the start, if it owes that.
 func (h *home) tailFor(m *member) wire.Append {
-	r := h.replica
+	r := &h.replica
 	a := wire.Append{Prev: max(r.Applied, m.acked), Commit: r.Applied}
 	if !m.started {
 		a.Wants, a.PrevEpoch = m.wants, r.AppliedEpoch
@@ -113,7 +114,7 @@ func (h *home) sendTail(m *member) {
 
 // propose adds an entry to the log, and sends it to the members while its own sync runs.
 func (h *home) propose(e *replica.Entry) {
-	r, out := h.replica, &h.env.Out
+	r, out := &h.replica, &h.env.Out
 	a := wire.Append{Prev: r.End(), Commit: r.Applied}
 	e.Epoch = h.Epoch
 	a.Entries = r.Propose(e)
@@ -133,7 +134,7 @@ func (h *home) propose(e *replica.Entry) {
 	}
 }
 
-// acked notes what a member has synced, and commits what all have.
+// acked notes what a member has synced, and how far all have.
 func (h *home) acked(from cluster.NodeID, kind wire.Kind, a *wire.Ack) {
 	commit := h.replica.End()
 	for i := range h.members {
@@ -146,8 +147,25 @@ func (h *home) acked(from cluster.NodeID, kind wire.Kind, a *wire.Ack) {
 		}
 		commit = min(commit, m.acked)
 	}
-	h.replica.Publish(commit, h.publish)
-	h.answerWaiters()
+	if commit > h.agreed {
+		h.agreed, h.set.agreed = commit, append(h.set.agreed, h)
+	}
+}
+
+// CommitAgreed commits what all members have synced, for many shards at a time.
+func (s *Set) CommitAgreed() {
+	const together = 32
+	for homes := range slices.Chunk(s.agreed, together) {
+		for _, h := range homes {
+			s.disk.ExpectCommit(&h.replica, h.agreed)
+		}
+		s.disk.WarmExpected()
+		for _, h := range homes {
+			h.replica.Publish(h.agreed, h.publish)
+			h.answerWaiters()
+		}
+	}
+	s.agreed = s.agreed[:0]
 }
 
 func (h *home) noteAck(m *member, kind wire.Kind, a *wire.Ack) {

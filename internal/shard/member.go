@@ -67,7 +67,7 @@ func (s *Set) store(st *seat, home cluster.NodeID, kind wire.Kind, message []byt
 func (s *Set) Synced(through disk.Position) {
 	n := 0
 	for ; n < len(s.unsynced) && s.unsynced[n].at <= through; n++ {
-		a := s.unsynced[n]
+		a := &s.unsynced[n]
 		if a.to != s.env.Self() {
 			s.env.Out.Send(a.to, a.ack.Append(s.env.Out.Scratch(), a.route, a.kind))
 		} else if st := s.seats[a.route.Shard]; st != nil && st.home != nil && st.Epoch == a.route.Epoch {
@@ -75,4 +75,5 @@ func (s *Set) Synced(through disk.Position) {
 		}
 	}
 	s.unsynced = slices.Delete(s.unsynced, 0, n)
+	s.CommitAgreed()
 }

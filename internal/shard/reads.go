@@ -47,7 +47,7 @@ func (h *home) publish(b replica.Batch) {
 
 // read answers with committed verdicts. Those are right even from a deposed home, only perhaps not all.
 func (h *home) read(from cluster.NodeID, m *wire.Read) {
-	r := h.replica
+	r := &h.replica
 	page := wire.Page{ID: m.ID, Shard: h.Shard, After: m.After, Through: max(m.After, r.Applied), Answer: true}
 	upToDate := false
 	h.watchers = slices.DeleteFunc(h.watchers, func(w watcher) bool {

@@ -31,6 +31,7 @@ type Set struct {
 	seats    []*seat // by shard; nil where this node has neither a seat nor data
 	homes    []*home
 	unsynced []unsyncedAck
+	agreed   []*home // have entries that all members have synced, and that wait for CommitAgreed
 	parked   []parkedMessage
 	parkedN  int
 	dropsID  uint64
@@ -39,17 +40,21 @@ type Set struct {
 	// Work that each tick may still spend, shared by all homes.
 	copyBudget, sweepBudget int
 
+	warming []*seat
+	warmSum uint64
+
 	monitor monitor.Monitor // for the home's own look at a state
 }
 
 // seat is this node's place in one shard, for one epoch.
 type seat struct {
 	wire.Route
-	replica *replica.Replica
 	// At most one of these is set, on the shard's first member.
 	home    *home
 	repair  *repair
 	compare *comparison
+
+	replica replica.Replica
 }
 
 type parkedMessage struct {
@@ -62,7 +67,7 @@ func NewSet(env *machine.Env, d disk.Disk, report func(cluster.Report)) (*Set, e
 	s := &Set{env: env, disk: &replica.Disk{Disk: d}, report: report}
 	replicas, err := replica.Load(s.disk)
 	for shard, r := range replicas {
-		s.seat(shard).replica = r
+		s.seat(shard).replica = *r
 	}
 	return s, err
 }
@@ -72,7 +77,7 @@ func (s *Set) seat(shard int) *seat {
 		s.seats = append(s.seats, make([]*seat, shard+1-len(s.seats))...)
 	}
 	if s.seats[shard] == nil {
-		s.seats[shard] = &seat{Route: wire.Route{Shard: shard}, replica: replica.New(s.disk, shard)}
+		s.seats[shard] = &seat{Route: wire.Route{Shard: shard}, replica: *replica.New(s.disk, shard)}
 		if s.env.View != nil {
 			s.seats[shard].Epoch = s.env.View.Shards[shard].Epoch
 		}
@@ -126,6 +131,7 @@ func (s *Set) ViewChanged() {
 	for _, p := range parked {
 		_ = s.Receive(p.from, p.message) // a malformed one changes nothing
 	}
+	s.CommitAgreed()
 }
 
 func (s *Set) beginEpoch(st *seat, placement *cluster.Shard) {
@@ -219,6 +225,7 @@ func (s *Set) Tick() {
 }
 
 // Receive handles a routed message. It keeps one from a newer epoch until the view has caught up.
+// CommitAgreed is due after a run of these.
 func (s *Set) Receive(from cluster.NodeID, message []byte) error {
 	r := codec.NewReader(message)
 	kind, route := r.Byte(), wire.ReadRoute(&r)
@@ -226,27 +233,27 @@ func (s *Set) Receive(from cluster.NodeID, message []byte) error {
 	switch {
 	case r.Err() != nil || route.Shard >= len(view.Shards):
 		return codec.ErrMalformed
-	case route.Epoch > view.Shards[route.Shard].Epoch:
+	case route.Epoch > s.env.Leaders()[route.Shard].Epoch:
 		if s.parkedN += len(message); s.parkedN <= maxParked {
 			s.parked = append(s.parked, parkedMessage{from, bytes.Clone(message)})
 		}
 		return nil
 	}
-	placement := &view.Shards[route.Shard]
+	leader := s.env.Leaders()[route.Shard]
 	switch kind {
 	case wire.KindSummon, wire.KindCommit, wire.KindLookup, wire.KindFence, wire.KindRead:
-		if placement.Home() == s.env.Self() {
+		if leader.Home == s.env.Self() {
 			if h := s.seats[route.Shard].home; h != nil && h.serving() {
 				h.serve(from, kind, &r)
 			}
 		}
 	default:
-		if route.Epoch != placement.Epoch {
+		if route.Epoch != leader.Epoch {
 			return nil // the fence
 		}
-		if from == placement.Home() {
+		if from == leader.Home {
 			s.obey(s.seat(route.Shard), from, kind, &r, message)
-		} else if placement.Home() == s.env.Self() {
+		} else if leader.Home == s.env.Self() {
 			s.hear(s.seats[route.Shard], from, kind, &r, message)
 		}
 	}

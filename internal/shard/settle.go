@@ -179,7 +179,9 @@ func (h *home) settle(key string, rec *replica.Record, deadlines time.Duration) 
 		return true
 	}
 	m.Expire(deadlines)
-	c.Verdicts = machine.AppendVerdicts(nil, m)
+	if c.Verdicts = machine.AppendVerdicts(nil, m); len(c.Verdicts) > 0 {
+		rec.Touched = h.env.Now // or a verdict that comes long after the last event would expire at once
+	}
 	machine.Describe(&c, m)
 	h.write(&c, rec, rec.Header)
 	return true

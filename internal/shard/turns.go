@@ -15,6 +15,8 @@ import (
 const (
 	turnLength = 100 * time.Millisecond
 	turnPerMiB = 200 * time.Millisecond
+	// heldTurn is how long a turn goes on after its host has said that it is still folding.
+	heldTurn = time.Second
 )
 
 // tour shares out a monitor that several hosts want, so that none starves. Each
@@ -80,6 +82,13 @@ func (h *home) refuse(t *tour, key string, rec *replica.Record, wish turn) {
 func (h *home) beginTurn(t *tour, rec *replica.Record, wish turn) {
 	t.host, t.until = wish.host, h.env.Now+turnLength+turnPerMiB*time.Duration(len(rec.State))>>20
 	h.grant(t.key, rec, wish)
+}
+
+// holdTurn keeps quick commits of other hosts from making a slow fold stale each time that it is tried.
+func (h *home) holdTurn(key string, host cluster.NodeID) {
+	if t := h.tour(key); t != nil && t.host == host {
+		t.until = max(t.until, h.env.Now+heldTurn)
+	}
 }
 
 func (h *home) nextTurn(t *tour) {

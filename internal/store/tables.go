@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"rove.example/rove/internal/disk"
+	"rove.example/rove/internal/hashindex"
 )
 
 // Get implements disk.Disk.
@@ -43,6 +44,30 @@ func (s *Store) Splice(space disk.Space, key string, keep int, rest []byte) {
 	s.changed = true
 	if c.writes++; c.writes%writesPerTidy == 0 {
 		s.tidy()
+	}
+}
+
+// warming is Warm's memory.
+type warming struct {
+	hashes []uint32
+	ids    []entryID
+	values [][]byte
+	sum    byte // of the bytes read, which keeps the compiler from leaving the reads out
+}
+
+// Warm implements disk.Disk. It goes from index to entries to values, one step for all keys at a time.
+func (s *Store) Warm(keys []disk.Key) {
+	c, w := s.cache, &s.warming
+	w.hashes, w.values = w.hashes[:0], w.values[:0]
+	for _, key := range keys {
+		w.hashes = append(w.hashes, uint32(hashKey(key.Space, key.Name)))
+	}
+	w.ids = c.index.Guess(w.ids[:0], w.hashes)
+	for _, id := range w.ids {
+		w.values = append(w.values, c.slab.at(id).value)
+	}
+	for _, value := range w.values {
+		w.sum += hashindex.Touch(value)
 	}
 }
 
