@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,7 @@ var (
 )
 
 func TestRandomFaults(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(800)) // the heap is small, so the collector would never rest
 	var log io.Writer
 	if *seeds == 1 {
 		log = os.Stdout

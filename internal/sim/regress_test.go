@@ -113,3 +113,15 @@ func TestLateHolderKeepsNoStateThatWasWrittenOff(t *testing.T) {
 	s.Run(10 * time.Second)
 	s.CheckCopies()
 }
+
+// The monitor's last event is already older than its retention when its deadline fires.
+func TestLateVerdictIsKeptForItsRetention(t *testing.T) {
+	timeouts := Timeouts
+	timeouts.Retain, timeouts.RetainIdle = 20*time.Second, 20*time.Second
+	s := stageOn(t, New(Options{Seed: 1, Nodes: 3, Shards: 1, Timeouts: timeouts}))
+	s.ack(s.home, ev("k", "x", "s", 2))
+	s.Run(s.Pending + s.Retain - time.Second)
+	s.wantVerdicts("k * inconclusive missing_event")
+	s.Run(s.Retain / 2)
+	s.wantVerdicts()
+}
