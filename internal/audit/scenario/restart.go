@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -24,7 +25,7 @@ func (s *stage) restoreOldDisk(n *local.Node, bystanders ...*local.Node) {
 	s.awaitHealth()
 	s.rest()
 	s.Say("%s comes back with an old disk.", n.Name)
-	all := append(bystanders, n)
+	all := append([]*local.Node{n}, bystanders...)
 	s.killTogether(all...)
 	s.must("restoring the disk", errors.Join(os.RemoveAll(n.Dir), os.CopyFS(n.Dir, os.DirFS(backup)), os.RemoveAll(backup)))
 	if volume := s.volumes[n.Name]; volume != nil {
@@ -88,9 +89,7 @@ func emptyDisks(s *stage) {
 	id := s.state().ID
 	for _, n := range s.nodes() {
 		s.wipe(n)
-		if state, err := n.Client().Cluster(s.ctx); s.must("asking "+n.Name, err) {
-			s.Assert(oneCluster, state.ID == id, "%s came back in cluster %s, not %s", n.Name, state.ID, id)
-		}
+		s.requireCluster(id, n)
 		s.rest()
 	}
 }
@@ -118,4 +117,36 @@ func replaceQuarter(s *stage) {
 		s.awaitHealth()
 		s.rest()
 	}
+}
+
+func prepareFounders(s *stage) { s.cluster.Nodes, s.config.LibraryShare = 8, 0 }
+
+// foundersReturn retires all five founders, and then starts them together on
+// empty disks. They could found a cluster among themselves, and must not.
+func foundersReturn(s *stage) {
+	id, all := s.state().ID, s.nodes()
+	founders := all[:min(5, len(all))]
+	s.must("changing the list of nodes", s.Use(urlsOf(s.others(founders...))))
+	for _, n := range founders {
+		s.stop(n)
+		s.awaitHealth()
+		s.must("wiping "+n.Name, os.RemoveAll(n.Dir))
+	}
+	s.sleep(cmp.Or(s.Duration, pick(s, time.Second, 20*time.Second)))
+	s.Say("The founders come back empty.")
+	s.start(founders...)
+	s.patiently("waiting for the founders", s.running.WaitReady)
+	if s.requireCluster(id, founders...) {
+		s.awaitHealth()
+	}
+}
+
+// requireCluster reports whether all the nodes are in the cluster with this id.
+func (s *stage) requireCluster(id string, nodes ...*local.Node) bool {
+	all := true
+	for _, n := range nodes {
+		state, err := n.Client().Cluster(s.ctx)
+		all = s.must("asking "+n.Name, err) && s.Assert(oneCluster, state.ID == id, "%s came back in cluster %s, not %s", n.Name, state.ID, id) && all
+	}
+	return all
 }

@@ -58,6 +58,7 @@ func All() []Scenario {
 		{"three-nodes", "A cluster of three carries on with one node down.", func(s *stage) { s.cluster.Nodes = 3 }, threeNodes},
 		{"old-disk", "The leader, and then another node, comes back with an old disk.", nil, oldDisks},
 		{"empty-disks", "Every founder in turn comes back with an empty disk.", nil, emptyDisks},
+		{"founders-return", "All founders leave, and come back empty together beside the living cluster.", prepareFounders, foundersReturn},
 		{"rolling-restart", "Every node in turn is stopped and started.", nil, rollingRestart},
 		{"replace", "A quarter of the nodes are replaced.", func(s *stage) { s.cluster.Nodes = 8 }, replaceQuarter},
 		{"rules-change", "The rules keep changing under load.", nil, rulesChange},
