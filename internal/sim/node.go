@@ -66,6 +66,7 @@ func (n *Node) Start() {
 		return
 	}
 	n.Core = c
+	c.UseBackground(background{n, c})
 	var tick func()
 	tick = func() {
 		if n.Core != c {

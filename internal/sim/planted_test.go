@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -62,6 +63,12 @@ var bugs = []bug{
 			}
 			if h.owes(m) && now-m.sentAt >=`,
 		tests: []string{"TestRandomFaults", "TestDeposedHomeAnswersNothing"}, scenario: "cut",
+	},
+	{
+		// Not a bug either: the simulated histories are too short for a fold ever to ask whether it is late.
+		name: "long-folds", file: "monitor/limits.go",
+		old:  "s.goOn, s.askAt = goOn, s.evaluator.Work+supervisedWork",
+		with: "s.goOn, s.askAt = goOn, s.evaluator.Work+supervisedWork; if PLANTED { s.askAt = s.evaluator.Work }",
 	},
 	// These undo the fixes of real bugs, to show that their scripts reach them.
 	{
@@ -165,6 +172,24 @@ func TestSimulatorFindsPlantedBugs(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestRandomFaultsWithLongFolds(t *testing.T) {
+	binary := buildMutant(t, ".", "test", "-c", "-vet=off")
+	run := func(seed, seeds uint64) string {
+		out, code := runMutant(t, binary, "long-folds", "-test.run=^TestRandomFaults$", fmt.Sprint("-seed=", seed), fmt.Sprint("-seeds=", seeds))
+		if code != 0 {
+			t.Fatal(out)
+		}
+		return out
+	}
+	run(*firstSeed, max(1, *seeds/3))
+	for seed := range uint64(10) {
+		if strings.Contains(run(seed, 1), "in the background") {
+			return
+		}
+	}
+	t.Error("no fold ran in the background")
 }
 
 func TestAuditFindsPlantedBugs(t *testing.T) {

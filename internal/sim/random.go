@@ -39,6 +39,7 @@ func RunSeed(seed uint64, log io.Writer) error {
 	}
 	w := New(o)
 	w.SyncTime = pick(r, 200*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond)
+	w.LateTurns = pick(r, 0, 0.05, 0.5)
 	w.Pace.Every = pick(r, 0, 600*time.Microsecond, 5*time.Millisecond)
 	if err := w.Found(Rules); err != nil {
 		return err

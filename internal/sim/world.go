@@ -53,9 +53,11 @@ type World struct {
 	Net      Network
 	Pace     Pace
 	SyncTime time.Duration // the mean
-	Nodes    []*Node
-	Rand     *rand.Rand
-	Now      time.Duration
+	// LateTurns is how often a long fold is told to move to the background.
+	LateTurns float64
+	Nodes     []*Node
+	Rand      *rand.Rand
+	Now       time.Duration
 
 	queue   agenda
 	serial  uint64
