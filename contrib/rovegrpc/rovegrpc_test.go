@@ -15,8 +15,18 @@ import (
 
 	"rove.example/rove/client"
 	"rove.example/rove/contrib/rovegrpc"
-	"rove.example/rove/internal/stream/streamtest"
+	"rove.example/rove/internal/local/localtest"
+	"rove.example/rove/internal/verdict"
 )
+
+const rules = `
+entity: parcel
+rules:
+  - {name: there, when: paid, require: cleared}
+  - {name: back, when: released, require: cleared -> paid}
+  - {name: trailer, when: delivered, require: billed}
+  - {name: too-soon, when: released, forbid: billed}
+`
 
 type service struct {
 	pb.UnimplementedTestServiceServer
@@ -45,9 +55,9 @@ func (s service) StreamingOutputCall(_ *pb.StreamingOutputCallRequest, stream pb
 }
 
 // connect returns a stub, and the context of a caller that has cleared the parcel.
-func connect(t *testing.T) (context.Context, *streamtest.Fleet, *client.Client, pb.TestServiceClient) {
+func connect(t *testing.T) (context.Context, *localtest.Fleet, *client.Client, pb.TestServiceClient) {
 	t.Helper()
-	fleet := streamtest.NewFleet(t)
+	fleet := localtest.NewFleet(t, rules)
 	caller, callee := fleet.Client(), fleet.Client()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -91,8 +101,7 @@ func TestCallsWithOneReply(t *testing.T) {
 				t.Fatal(err)
 			}
 			caller.Emit(ctx, "parcel", "P1", "released")
-			fleet.WantPast("P1", "paid", "cleared")
-			fleet.WantPast("P1", "released", "cleared", "paid")
+			fleet.Want("P1", verdict.Satisfied, "there", "back")
 		})
 	}
 }
@@ -111,6 +120,5 @@ func TestServerStream(t *testing.T) {
 		t.Fatal(err)
 	}
 	caller.Emit(ctx, "parcel", "P1", "delivered")
-	fleet.WantPast("P1", "released", "cleared", "paid")
-	fleet.WantPast("P1", "delivered", "billed", "cleared", "paid", "released")
+	fleet.Want("P1", verdict.Satisfied, "back", "trailer", "too-soon")
 }

@@ -8,23 +8,33 @@ import (
 	"go.opentelemetry.io/otel/propagation"
 
 	"rove.example/rove/contrib/roveotel"
-	"rove.example/rove/internal/stream/streamtest"
+	"rove.example/rove/internal/local/localtest"
+	"rove.example/rove/internal/verdict"
 )
+
+const rules = `
+entity: parcel
+rules:
+  - {name: there, when: paid, require: cleared}
+  - {name: back, when: released, require: cleared -> paid}
+`
 
 func TestMessagesCarryOrder(t *testing.T) {
 	for _, carrier := range []propagation.TextMapCarrier{propagation.MapCarrier{}, propagation.HeaderCarrier{}} {
-		fleet := streamtest.NewFleet(t)
+		fleet := localtest.NewFleet(t, rules)
 		producer, consumer := fleet.Client(), fleet.Client()
 		both := propagation.NewCompositeTextMapPropagator(propagation.TraceContext{}, roveotel.Propagator(producer))
 		both.Inject(producer.Emit(t.Context(), "parcel", "P1", "cleared"), carrier)
 		consumer.Emit(roveotel.Propagator(consumer).Extract(t.Context(), carrier), "parcel", "P1", "paid")
-		fleet.WantPast("P1", "paid", "cleared")
+		producer.Emit(t.Context(), "parcel", "P1", "released")
+		fleet.Want("P1", verdict.Satisfied, "there")
+		fleet.Want("P1", verdict.Violated, "back") // a propagator goes one way
 	}
 }
 
 // Tracing middleware often sits inside rove's, and must not cut the way back.
 func TestInsideTheMiddleware(t *testing.T) {
-	fleet := streamtest.NewFleet(t)
+	fleet := localtest.NewFleet(t, rules)
 	caller, callee := fleet.Client(), fleet.Client()
 	server := httptest.NewServer(callee.Middleware(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		callee.Emit(roveotel.Propagator(callee).Extract(r.Context(), propagation.HeaderCarrier(r.Header)), "parcel", "P1", "paid")
@@ -41,5 +51,5 @@ func TestInsideTheMiddleware(t *testing.T) {
 	}
 	response.Body.Close()
 	caller.Emit(ctx, "parcel", "P1", "released")
-	fleet.WantPast("P1", "released", "cleared", "paid")
+	fleet.Want("P1", verdict.Satisfied, "there", "back")
 }

@@ -12,8 +12,17 @@ import (
 	"github.com/nats-io/nats.go/jetstream"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/stream/streamtest"
+	"rove.example/rove/internal/local/localtest"
+	"rove.example/rove/internal/verdict"
 )
+
+const rules = `
+entity: parcel
+rules:
+  - {name: there, when: paid, require: cleared}
+  - {name: back, when: released, require: cleared -> paid}
+  - {name: manifest, when: unloaded, require: loaded}
+`
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -36,7 +45,7 @@ func startNATS(t *testing.T) *nats.Conn {
 }
 
 func TestManifestOfManyParcelsDeliveredTwice(t *testing.T) {
-	fleet, js := streamtest.NewFleet(t), must(jetstream.New(startNATS(t)))
+	fleet, js := localtest.NewFleet(t, rules), must(jetstream.New(startNATS(t)))
 	depot, hub := fleet.Client(), fleet.Client()
 	stream := must(js.CreateStream(t.Context(), jetstream.StreamConfig{Name: "manifests"}))
 
@@ -63,12 +72,12 @@ func TestManifestOfManyParcelsDeliveredTwice(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, parcel := range parcels {
-		fleet.WantPast(parcel, "unloaded", "loaded")
+		fleet.Want(parcel, verdict.Satisfied, "manifest")
 	}
 }
 
 func TestRequestAndReply(t *testing.T) {
-	fleet, conn := streamtest.NewFleet(t), startNATS(t)
+	fleet, conn := localtest.NewFleet(t, rules), startNATS(t)
 	depot, payments := fleet.Client(), fleet.Client()
 	must(Serve(t.Context(), payments, conn, "pay", func(ctx context.Context, parcel []byte) []byte {
 		payments.Emit(ctx, "parcel", string(parcel), "paid")
@@ -77,6 +86,5 @@ func TestRequestAndReply(t *testing.T) {
 	ctx := depot.Emit(t.Context(), "parcel", "P1", "cleared")
 	must(Request(ctx, depot, conn, "pay", []byte("P1")))
 	depot.Emit(ctx, "parcel", "P1", "released")
-	fleet.WantPast("P1", "paid", "cleared")
-	fleet.WantPast("P1", "released", "cleared", "paid")
+	fleet.Want("P1", verdict.Satisfied, "there", "back")
 }

@@ -10,8 +10,18 @@ import (
 	_ "modernc.org/sqlite"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/stream/streamtest"
+	"rove.example/rove/internal/local/localtest"
+	"rove.example/rove/internal/verdict"
 )
+
+const rules = `
+entity: parcel
+rules:
+  - {name: there, when: paid, require: cleared}
+  - {name: back, when: released, require: cleared -> paid}
+  - {name: joined, when: released, require: weighed}
+  - {name: last, when: delivered, require: paid}
+`
 
 func check(t *testing.T, err error) {
 	t.Helper()
@@ -26,7 +36,7 @@ func TestOrderCrossesTheDatabase(t *testing.T) {
 	defer db.Close()
 	_, err = db.Exec(Schema)
 	check(t, err)
-	fleet := streamtest.NewFleet(t)
+	fleet := localtest.NewFleet(t, rules, "--pending-timeout", "5s")
 	customs, payments, scanner, depot := fleet.Client(), fleet.Client(), fleet.Client(), fleet.Client()
 
 	check(t, Clear(t.Context(), customs, db, "P1", 12))
@@ -42,8 +52,7 @@ func TestOrderCrossesTheDatabase(t *testing.T) {
 	_, err = Load(ctx, depot, db, "P1")
 	check(t, err)
 	depot.Emit(ctx, "parcel", "P1", "released")
-	fleet.WantPast("P1", "paid", "cleared")
-	fleet.WantPast("P1", "released", "cleared", "paid", "weighed")
+	fleet.Want("P1", verdict.Satisfied, "there", "back", "joined")
 
 	// A column that is too short cuts the token, which must not look like an empty past.
 	_, err = db.Exec(`UPDATE parcels SET rove = substr(rove, 1, 20)`)
@@ -52,5 +61,5 @@ func TestOrderCrossesTheDatabase(t *testing.T) {
 	_, err = Load(ctx, depot, db, "P1")
 	check(t, err)
 	fleet.Client().Emit(ctx, "parcel", "P1", "delivered")
-	fleet.WantPast("P1", "delivered", "missing")
+	fleet.Want("P1", verdict.Inconclusive, "last")
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 )
 
 // TB is the part of testing.TB that this package uses.
@@ -26,11 +27,16 @@ func Build(tb TB) string {
 	if binary := os.Getenv("ROVE_BINARY"); binary != "" {
 		return binary
 	}
+	// A test in another module, such as an example, lacks the dependencies of a node.
+	root, err := exec.CommandContext(tb.Context(), "go", "list", "-m", "-f", "{{.Dir}}", "rove.example/rove").Output()
+	if err != nil {
+		tb.Fatalf("finding rove's module: %v", err)
+	}
 	binary := filepath.Join(tb.TempDir(), "rove")
 	// `go run` caches the executable, which `go build` does not.
 	script := `sh -c 'cp "$1" "$ROVE_BINARY"' sh`
 	cmd := exec.CommandContext(tb.Context(), "go", "run", "-exec", script, "rove.example/rove/cmd/rove")
-	cmd.Env = append(os.Environ(), "ROVE_BINARY="+binary)
+	cmd.Dir, cmd.Env = strings.TrimSpace(string(root)), append(os.Environ(), "ROVE_BINARY="+binary)
 	if output, err := cmd.CombinedOutput(); err != nil {
 		tb.Fatalf("building rove: %v\n%s", err, output)
 	}
