@@ -353,6 +353,7 @@ components:
             type: object
             required: [node, arrivals]
             properties: {node: {type: string}, arrivals: {$ref: "#/components/schemas/Count"}}
+        hints: {type: array, items: {type: string}, description: Event types that look like typing errors.}
         gaps: {type: array, items: {type: string}, description: Why the key may have events that are not shown.}
         events: {type: array, items: {$ref: "#/components/schemas/GraphEvent"}, description: In causal order.}
         awaited:
@@ -479,6 +480,7 @@ components:
         shards_lost: {$ref: "#/components/schemas/Count"}
         epochs: {$ref: "#/components/schemas/Count"}
         rules_version: {$ref: "#/components/schemas/Count"}
+        retain_ms: {type: integer, minimum: 1, description: "How long a repeated event is recognised. A sender must give up sooner."}
         problem: {type: string, description: "What is wrong, in plain words. Absent if all is well."}
     ClusterStats:
       type: object

@@ -39,6 +39,9 @@ func (p *explanationPrinter) print() error {
 	for _, gap := range p.Gaps {
 		p.line("  ! %s", gap)
 	}
+	for _, hint := range p.Hints {
+		p.line("  ? %s", hint)
+	}
 	p.printRoute()
 	findings := p.shownFindings()
 	p.heading("Events, in causal order")

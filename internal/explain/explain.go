@@ -41,7 +41,7 @@ func Explain(in *Input) schema.Explanation {
 	x := schema.Explanation{
 		Entity: m.Entity, Key: m.Key, Status: m.Status, RulesVersion: m.RulesVersion,
 		Host: m.Host, Holders: m.Holders, Hops: m.Hops, Taken: m.Events,
-		Route: route(in.Arrivals), Gaps: gaps(in, g), Awaited: awaited(in, g),
+		Route: route(in.Arrivals), Gaps: gaps(in, g), Awaited: awaited(in, g), Hints: misspellings(in.Rules, g),
 		Events: make([]schema.GraphEvent, len(g.order)),
 	}
 	for i, v := range g.order {
@@ -94,6 +94,36 @@ func gaps(in *Input, g *graph) []string {
 		add(v.Rule == verdict.Monitor && forgot, "The monitor may have missed events: %s.", v.Message)
 	}
 	return list
+}
+
+// maxHints bounds the hints for one key.
+const maxHints = 5
+
+// misspellings points out types that no rule names, and that are almost one that a rule names and the key lacks.
+func misspellings(entity *rules.Entity, g *graph) (hints []string) {
+	if entity == nil {
+		return nil
+	}
+	present, named := map[string]bool{}, map[string]bool{}
+	for _, v := range g.order {
+		present[v.Type] = true
+	}
+	var lacking []string
+	for _, t := range entity.Types {
+		if named[t.Name] = true; !present[t.Name] {
+			lacking = append(lacking, t.Name)
+		}
+	}
+	for _, v := range g.order {
+		if !present[v.Type] || named[v.Type] || len(hints) == maxHints {
+			continue
+		}
+		present[v.Type] = false // one hint for each type
+		if i := slices.IndexFunc(lacking, func(name string) bool { return rules.OneSlipApart(v.Type, name) }); i >= 0 {
+			hints = append(hints, fmt.Sprintf("The rules name %s, and the key has %v: is it a typing error?", clip(lacking[i], maxName), v))
+		}
+	}
+	return hints
 }
 
 func awaited(in *Input, g *graph) []schema.Awaited {

@@ -119,6 +119,19 @@ func TestCauses(t *testing.T) {
 	}
 }
 
+func TestMisspelledTypesGetAHint(t *testing.T) {
+	for history, want := range map[string]string{
+		"cleared c:1; pain c:2; pain c:3; released c:4": "The rules name paid, and the key has pain (c:2): is it a typing error?",
+		"cleared c:1; pahyd c:2; released c:3":          "The rules name paid, and the key has pahyd (c:2): is it a typing error?",
+		"cleared c:1; paid c:2; relaesed c:3":           "The rules name released, and the key has relaesed (c:3): is it a typing error?",
+		"paid c:1; pain c:2; scanned c:3":               "",
+	} {
+		if got := strings.Join(Explain(input(t, order, history)).Hints, "\n"); got != want {
+			t.Errorf("%s: got %q, want %q", history, got, want)
+		}
+	}
+}
+
 func TestAbsentEventsAreNeverSaidNotToHaveHappened(t *testing.T) {
 	const history = "cleared c:1; released d:1 <c:1; paid p:1"
 	for _, c := range []struct {

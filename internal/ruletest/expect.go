@@ -6,7 +6,9 @@ import (
 	"slices"
 	"strings"
 
+	"rove.example/rove/internal/api/schema"
 	"rove.example/rove/internal/event"
+	"rove.example/rove/internal/explain"
 	"rove.example/rove/internal/rules"
 	"rove.example/rove/internal/verdict"
 )
@@ -82,8 +84,8 @@ func parseWant(value any) (string, error) {
 
 // compare lists the differences. A verdict that nothing covers may only be satisfied.
 func compare(entity *rules.Entity, h *history, expectations []expectation, verdicts []verdict.Verdict) (failures []Failure) {
-	fail := func(instance verdict.Instance, want, got, why string) {
-		f := Failure{Rule: instance.Rule, Want: want, Got: got, Details: []string{why}}
+	fail := func(instance verdict.Instance, want, got string, why ...string) {
+		f := Failure{Rule: instance.Rule, Want: want, Got: got, Details: why}
 		if i := h.index(instance.Trigger); i >= 0 {
 			f.Trigger, f.Details = h.label(i), append(f.Details, h.around(i)...)
 		}
@@ -96,9 +98,9 @@ func compare(entity *rules.Entity, h *history, expectations []expectation, verdi
 		}
 		i := slices.IndexFunc(expectations, func(x expectation) bool { return x.covers(v) })
 		if i < 0 && v.Outcome != verdict.Satisfied {
-			fail(v.Instance, "satisfied or "+none, got, v.Message)
+			fail(v.Instance, "satisfied or "+none, got, whyVerdict(entity, h, v)...)
 		} else if i >= 0 && !expectations[i].accepts(v) {
-			fail(v.Instance, expectations[i].want, got, v.Message)
+			fail(v.Instance, expectations[i].want, got, whyVerdict(entity, h, v)...)
 		}
 	}
 	for _, x := range expectations {
@@ -107,6 +109,23 @@ func compare(entity *rules.Entity, h *history, expectations []expectation, verdi
 		}
 	}
 	return failures
+}
+
+// whyVerdict returns a verdict's message, and then the attribute values that stood in the way, which no message holds.
+func whyVerdict(entity *rules.Entity, h *history, v verdict.Verdict) []string {
+	in := explain.Input{Rules: entity, Monitor: schema.Monitor{Verdicts: []verdict.Verdict{v}}}
+	for _, e := range h.arrivals(asWritten(len(h.events))) {
+		in.Arrivals = append(in.Arrivals, explain.Arrival{Event: e})
+	}
+	lines := []string{v.Message}
+	for _, finding := range explain.Explain(&in).Findings {
+		for _, cause := range finding.Causes {
+			if finding.VerdictID == v.ID() && (cause.Kind == schema.GuardFailed || cause.Kind == schema.WhereFailed) {
+				lines = append(lines, cause.Text)
+			}
+		}
+	}
+	return lines
 }
 
 // whyNoVerdict explains the silence of a rule.

@@ -3,8 +3,6 @@ package ruletest
 import (
 	"fmt"
 	"slices"
-	"strings"
-	"unicode"
 
 	"rove.example/rove/internal/rules"
 )
@@ -62,7 +60,7 @@ func Lint(set *rules.Set) []Warning {
 func (ws *warnings) nearTypes(entity *rules.Entity) {
 	for i, a := range entity.Types {
 		for _, b := range entity.Types[:i] {
-			if !oneSlipApart(a.Name, b.Name) {
+			if !rules.OneSlipApart(a.Name, b.Name) {
 				continue
 			}
 			rare, common := a, b
@@ -113,24 +111,4 @@ func body(rule *rules.Rule) string {
 		text += " where " + rule.Where.Source
 	}
 	return text
-}
-
-// oneSlipApart reports whether two different names are the same but for case,
-// or for one character that is added, changed or swapped with its neighbour.
-// Short names and numbered ones, like step1 and step2, differ so on purpose.
-func oneSlipApart(a, b string) bool {
-	x, y := []rune(strings.ToLower(a)), []rune(strings.ToLower(b))
-	if a == b || max(len(x), len(y)) < 4 {
-		return false
-	}
-	for len(x) > 0 && len(y) > 0 && x[0] == y[0] {
-		x, y = x[1:], y[1:]
-	}
-	for len(x) > 0 && len(y) > 0 && x[len(x)-1] == y[len(y)-1] {
-		x, y = x[:len(x)-1], y[:len(y)-1]
-	}
-	if slices.ContainsFunc(slices.Concat(x, y), unicode.IsDigit) {
-		return false
-	}
-	return len(x) <= 1 && len(y) <= 1 || len(x) == 2 && len(y) == 2 && x[0] == y[1] && x[1] == y[0]
 }

@@ -96,10 +96,7 @@ func (t *Test) entity(set *rules.Set) (*rules.Entity, error) {
 // orders yields the same arrival orders on every run, the written one first.
 func orders(n int) iter.Seq[[]int] {
 	return func(yield func([]int) bool) {
-		order := make([]int, n)
-		for i := range order {
-			order[i] = i
-		}
+		order := asWritten(n)
 		if n <= exhaustive {
 			if !permute(order, 0, yield) {
 				return
@@ -121,6 +118,14 @@ func orders(n int) iter.Seq[[]int] {
 			}
 		}
 	}
+}
+
+func asWritten(n int) []int {
+	order := make([]int, n)
+	for i := range order {
+		order[i] = i
+	}
+	return order
 }
 
 // permute yields every order of order[from:], and reports whether to go on.

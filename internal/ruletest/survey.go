@@ -129,7 +129,7 @@ func (ws *warnings) unseen(entity *rules.Entity, t *rules.Type, hint string) {
 
 func didYouMean[T any](name string, seen map[string]T) string {
 	for _, other := range slices.Sorted(maps.Keys(seen)) {
-		if oneSlipApart(name, other) {
+		if rules.OneSlipApart(name, other) {
 			return fmt.Sprintf("; the events have %q", other)
 		}
 	}

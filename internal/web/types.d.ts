@@ -95,6 +95,7 @@ interface Explanation {
   events_taken: number;
   route: { node: string }[];
   gaps: string[];
+  hints?: string[];
   events: GraphEvent[];
   awaited: { text: string }[];
   findings: Finding[];

@@ -20,6 +20,8 @@ type Explanation struct {
 	Taken uint64 `json:"events_taken"`
 	// Route is where the events arrived, in the order of the nodes' own clocks.
 	Route []Stop `json:"route"`
+	// Hints point out event types that look like typing errors.
+	Hints []string `json:"hints,omitempty"`
 	// Gaps says why the key may have events that are not shown. It is empty if all are.
 	Gaps []string `json:"gaps"`
 	// Events is the causal graph. Each event comes after those that it follows: a cycle lacks one edge.

@@ -75,7 +75,7 @@ function showExplanation(x, wanted) {
   fill(part("key-facts"), facts.filter(Boolean).join(" · "));
   const awaited = x.awaited.map((a) => a.text);
   if (awaited.length > 4) awaited.splice(3, Infinity, `It waits for ${count(awaited.length - 3)} more.`);
-  showNotices([...x.gaps, ...awaited]);
+  showNotices([...x.gaps, ...(x.hints ?? []), ...awaited]);
   const stops = x.route.slice(-STOPS_SHOWN).map((stop) => stop.node);
   fill(part("route"), stops.length > 0 && `route ${x.route.length > STOPS_SHOWN ? "… → " : ""}${stops.join(" → ")}`);
   fill(part("event-detail"), "Select an event to see its attributes.");
