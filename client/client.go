@@ -1,7 +1,7 @@
 // Package client sends a service's events to a rove cluster, and carries their
 // causal order from one service to the next.
 //
-//	rove, err := client.New(client.Options{Name: "depot", Nodes: []string{"http://127.0.0.1:7400"}})
+//	rove, err := client.New(client.Options{Name: "depot", Nodes: []string{"http://127.0.0.1:7701"}})
 //	...
 //	defer rove.Close(ctx)
 //	ctx = rove.Emit(ctx, "parcel", "P1", "released", client.String("route", "import"))

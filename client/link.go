@@ -155,6 +155,9 @@ func (l *link) batch(b []byte, unreported bool) []byte {
 		if it.sentAt == 0 {
 			it.sentAt = now
 		}
+		if l.conn.Retain > 0 { // a later repeat might start a new monitor, and get a second verdict
+			it.expiry = min(it.expiry, now+l.conn.Retain/2)
+		}
 		l.sent = append(l.sent, it)
 		l.inFlight++
 	}

@@ -41,8 +41,8 @@ type Options struct {
 	// Keys is how many keys with nothing unanswered are remembered. A key that
 	// comes back after that keeps its order, under a new source. The default is 32,768.
 	Keys int
-	// GiveUp is the age at which an unacknowledged event is dropped. It must be
-	// well below the cluster's --retain. The default is an hour.
+	// GiveUp is the age at which an unacknowledged event is dropped. The default is an hour.
+	// Whatever it says, an event is resent for at most half the cluster's --retain.
 	GiveUp time.Duration
 	// HeaderBytes bounds a token in a header. The default, 7,000, suits common proxies and about 300 keys.
 	HeaderBytes int

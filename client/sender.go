@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/url"
 	"time"
@@ -125,10 +126,10 @@ func (s *sender) collect() (unreported bool) {
 
 // expire drops the item if it is an event that is too old to send.
 func (s *sender) expire(it *item, now time.Duration) bool {
-	if it.born == 0 {
-		it.born = now
+	if it.expiry == 0 {
+		it.expiry = now + min(s.options.GiveUp, math.MaxInt64-now)
 	}
-	if it.kind != itemEvent || now-it.born <= s.options.GiveUp {
+	if it.kind != itemEvent || now <= it.expiry {
 		return false
 	}
 	s.giveUp(it, false)

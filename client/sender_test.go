@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -157,6 +158,27 @@ func TestGivesUpOnOldEvents(t *testing.T) {
 	flush(c)
 	if count, _ := node.Drops(); count != 1 || len(node.Events()) != 1 || !node.Events()[0].Dropped {
 		t.Fatalf("the node has %+v and counted %d", node.Events(), count)
+	}
+}
+
+func TestRepeatsEndWithinTheNodesRetention(t *testing.T) {
+	node := streamtest.Start(t, 1)
+	node.SetRetain(2 * time.Millisecond)
+	node.SetPolicy(func(e *event.Event) stream.Result {
+		if e.Type == "paid" {
+			return stream.Retry
+		}
+		return stream.Acked
+	})
+	node.SetDown(true)
+	c := start(t, client.Options{GiveUp: math.MaxInt64}, node)
+	c.Emit(t.Context(), "parcel", "P1", "paid")
+	c.Emit(t.Context(), "parcel", "P2", "cleared")
+	time.Sleep(100 * time.Millisecond) // a first sending is no repeat, however late
+	node.SetDown(false)
+	flush(c)
+	if stats := c.Stats(); stats.Dropped != 1 || stats.Acked != 1 {
+		t.Fatalf("%+v", stats)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"hash/crc32"
 	"os"
 	"testing"
+	"time"
 
 	"rove.example/rove/internal/causal"
 	"rove.example/rove/internal/codec"
@@ -109,6 +110,11 @@ func answerVector() object {
 	return object{"hex": hex.EncodeToString(w.Take(nil)), "list": list}
 }
 
+func helloVector() object {
+	g := stream.Greeting{Node: 300, Retain: 2000 * time.Hour}
+	return object{"hex": hex.EncodeToString(stream.AppendHello(nil, g)), "node": g.Node, "retainMs": g.Retain.Milliseconds()}
+}
+
 func filterVectors() (vectors []object) {
 	for _, key := range []string{"P1", "📦"} {
 		filter := dropfilter.New()
@@ -130,7 +136,7 @@ func TestVectors(t *testing.T) {
 	plain, joins := tokenVectors(t)
 	got, err := json.MarshalIndent(object{
 		"tokens": plain, "joins": joins, "damaged": damagedVectors(t),
-		"events": eventVectors(), "answers": answerVector(), "filters": filterVectors(),
+		"hello": helloVector(), "events": eventVectors(), "answers": answerVector(), "filters": filterVectors(),
 	}, "", " ")
 	if got = append(got, '\n'); err == nil && *update {
 		err = os.WriteFile(path, got, 0o644)

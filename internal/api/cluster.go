@@ -44,7 +44,8 @@ func (s *Server) getCluster(*http.Request) (any, error) {
 		return nil, notReady(standing)
 	}
 	state := describeCluster(standing)
-	if state.Version = s.options.Version; standing.Leader == 0 {
+	state.Version, state.RetainMS = s.options.Version, s.options.Retain.Milliseconds()
+	if standing.Leader == 0 {
 		state.UnderReplicated = state.Shards
 	}
 	return state, nil

@@ -33,6 +33,8 @@ type Options struct {
 	Trace   *tracelog.Log
 	Log     *slog.Logger
 	Version string
+	// Retain is how long repeats are recognised. Senders are told, so that they give up sooner.
+	Retain time.Duration
 }
 
 // Server is the HTTP interface. It sets its own deadlines on bodies and

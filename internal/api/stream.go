@@ -61,7 +61,7 @@ func (s *Server) getStream(w http.ResponseWriter, r *http.Request) {
 		s.refuse(w, r, notReady(standing))
 		return
 	}
-	conn, err := stream.Accept(w, r, uint32(standing.Self))
+	conn, err := stream.Accept(w, r, stream.Greeting{Node: uint32(standing.Self), Retain: s.options.Retain})
 	if errors.Is(err, stream.ErrNotUpgrade) {
 		s.refuse(w, r, refusal(schema.BadRequest, "%v", err))
 		return

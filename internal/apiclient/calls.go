@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 
 	"rove.example/rove/internal/api/schema"
 )
@@ -18,19 +19,31 @@ func (c *Client) Post(ctx context.Context, lines []byte) (schema.Acked, error) {
 
 // Send is Post, repeated until the events are acknowledged or refused for good, or ctx ends.
 func (c *Client) Send(ctx context.Context, lines []byte) (schema.Acked, error) {
-	return retry(ctx, func() (schema.Acked, error) { return c.Post(ctx, lines) })
+	return Retry(ctx, func() (schema.Acked, error) { return c.Post(ctx, lines) })
+}
+
+// Patience returns how long Send may go on: most, or half the cluster's retention
+// if that is less, since a later repeat might get a second verdict. It asks for as long as most.
+func (c *Client) Patience(ctx context.Context, most time.Duration) (time.Duration, error) {
+	ctx, cancel := context.WithTimeout(ctx, most)
+	defer cancel()
+	cluster, err := Retry(ctx, func() (schema.Cluster, error) { return c.Cluster(ctx) })
+	if cluster.RetainMS > 0 {
+		most = min(most, time.Duration(cluster.RetainMS)*time.Millisecond/2)
+	}
+	return most, err
 }
 
 // PutRules replaces the rules and returns their version. It tries until it succeeds, is refused, or ctx ends.
 func (c *Client) PutRules(ctx context.Context, yaml []byte) (uint64, error) {
-	answer, err := retry(ctx, func() (schema.RulesVersion, error) {
+	answer, err := Retry(ctx, func() (schema.RulesVersion, error) {
 		return call[schema.RulesVersion](ctx, c, http.MethodPut, "/v1/rules", yaml)
 	})
 	return answer.Version, err
 }
 
-// retry returns the first result that is not a temporary failure. If ctx ends first, the error names the last failure.
-func retry[T any](ctx context.Context, try func() (T, error)) (T, error) {
+// Retry returns the first result that is not a temporary failure. If ctx ends first, the error names the last failure.
+func Retry[T any](ctx context.Context, try func() (T, error)) (T, error) {
 	var last error
 	for attempt := 0; ; attempt++ {
 		value, err := try()

@@ -37,6 +37,16 @@ func answering(status int, body string, calls *atomic.Int32) http.HandlerFunc {
 	}
 }
 
+func TestPatienceEndsWithinTheRetention(t *testing.T) {
+	var calls atomic.Int32
+	client := clientOf(t, answering(503, "", &calls), answering(200, `{"retain_ms":60000}`, &calls))
+	for most, want := range map[time.Duration]time.Duration{time.Hour: 30 * time.Second, 20 * time.Second: 20 * time.Second} {
+		if got, err := client.Patience(t.Context(), most); err != nil || got != want {
+			t.Errorf("for %v: got %v, %v", most, got, err)
+		}
+	}
+}
+
 func TestSendStaysWithTheNodeThatWorks(t *testing.T) {
 	var bad, good atomic.Int32
 	client := clientOf(t, answering(503, "", &bad), answering(429, "", &bad), answering(409, `{"acked":1,"conflicts":[{"line":2}]}`, &good))

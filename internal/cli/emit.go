@@ -22,7 +22,7 @@ const emitBatchBytes = 512 << 10
 // EmitCmd is `rove emit`.
 type EmitCmd struct {
 	File    string        `arg:"" optional:"" default:"-" help:"Events as JSON lines, gzipped or not. The default is standard input."`
-	Timeout time.Duration `default:"1m" help:"How long to keep sending a batch that is not acknowledged."`
+	Timeout time.Duration `default:"1m" help:"How long to keep sending a batch that is not acknowledged. It is cut to half the cluster's --retain."`
 	Connection
 }
 
@@ -30,6 +30,9 @@ type EmitCmd struct {
 func (c *EmitCmd) Run(ctx context.Context, out *Output) error {
 	client, err := c.Reach(ctx)
 	if err != nil {
+		return err
+	}
+	if c.Timeout, err = client.Patience(ctx, c.Timeout); err != nil {
 		return err
 	}
 	in, err := out.OpenInput(c.File)

@@ -123,8 +123,12 @@ func (c *ReplayCmd) destination(ctx context.Context, out *Output) (func(lines []
 	if err != nil {
 		return nil, err
 	}
+	patience, err := client.Patience(ctx, replayPatience)
+	if err != nil {
+		return nil, err
+	}
 	return func(lines []byte) error {
-		ctx, cancel := context.WithTimeout(ctx, replayPatience)
+		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		answer, err := client.Send(ctx, lines)
 		if err == nil && len(answer.Conflicts) > 0 {

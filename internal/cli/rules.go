@@ -5,13 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"rove.example/rove/internal/api/schema"
 	"rove.example/rove/internal/apiclient"
 	"rove.example/rove/internal/rules"
+	"rove.example/rove/internal/ruletest"
 )
 
 // putRulesTimeout is how long a cluster that can't store rules just now is asked again.
@@ -81,13 +84,14 @@ func (c *RulesGetCmd) Run(ctx context.Context, out *Output) error {
 
 // RulesPutCmd is `rove rules put`.
 type RulesPutCmd struct {
-	File string `arg:"" help:"The rules of all entities, or - for standard input."`
+	File           string `arg:"" help:"The rules of all entities, or - for standard input."`
+	RemoveEntities bool   `help:"Go ahead although the file leaves out entities that the cluster has rules for."`
 	Connection
 }
 
 // Run stores the file.
 func (c *RulesPutCmd) Run(ctx context.Context, out *Output) error {
-	text, _, err := readRules(out, c.File)
+	text, set, err := readRules(out, c.File)
 	if err != nil {
 		return err
 	}
@@ -95,15 +99,50 @@ func (c *RulesPutCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
+	if !c.RemoveEntities {
+		if err := keepsEntities(ctx, client, set); err != nil {
+			return err
+		}
+	}
 	version, err := putRules(ctx, client, text)
 	if err != nil {
 		return err
+	}
+	for _, w := range ruletest.Lint(set) {
+		out.Notef("warning: %s", w)
 	}
 	if !out.Terminal {
 		return out.JSON(schema.RulesVersion{Version: version})
 	}
 	out.Printf("New monitors now get these rules, as version %d.\n", version)
 	return nil
+}
+
+// keepsEntities fails if the cluster has rules for an entity that next leaves out.
+func keepsEntities(ctx context.Context, client *apiclient.Client, next *rules.Set) error {
+	ctx, cancel := context.WithTimeout(ctx, putRulesTimeout)
+	defer cancel()
+	text, err := apiclient.Retry(ctx, func() ([]byte, error) { return client.Rules(ctx) })
+	if apiclient.StatusOf(err) == http.StatusNotFound {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	current, err := rules.Parse(text)
+	if err != nil {
+		return fmt.Errorf("reading the cluster's rules: %w", err)
+	}
+	var lost []string
+	for _, entity := range current.Entities() {
+		if next.Entity(entity.Name) == nil {
+			lost = append(lost, strconv.Quote(entity.Name))
+		}
+	}
+	if len(lost) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the file replaces all rules, and leaves out %s, whose events would then be refused\n"+
+		"add to the file what `rove rules get` prints, after a line of ---, or pass --remove-entities", strings.Join(lost, ", "))
 }
 
 func putRules(ctx context.Context, client *apiclient.Client, text []byte) (uint64, error) {

@@ -31,7 +31,7 @@ func TestFromRulesToAVerdict(t *testing.T) {
 	u.contains(u.run(0, "", "status", "parcel", key), `"status":"live"`, `"host":"n2"`, `"hops":1,"events":3`, `"outcome":"violated"`)
 	u.contains(u.run(0, "", "status", "parcel", key, "--events"), `"node":"n1"`, `"node":"n2"`, "private-name")
 	u.contains(u.run(1, "", "status", "parcel", "P2"), "no monitor")
-	u.contains(u.run(0, "", "status"), `"under_replicated":0`)
+	u.contains(u.run(0, "", "status"), `"under_replicated":0`, `"retain_ms":86400000`)
 	u.contains(u.run(2, "", "recover", "--yes"), "nothing to recover")
 
 	if later := u.run(0, "", "verdicts", "--after", "now"); later != "" {
@@ -49,6 +49,10 @@ func TestFromRulesToAVerdict(t *testing.T) {
 		duty, misspelled, _ := strings.Cut(u.run(0, "", "rules"), "\n")
 		return strings.Contains(duty, `"seen":true`) && strings.Contains(duty, `"violated":1`) && strings.Contains(misspelled, `"seen":false`)
 	})
+
+	const orders = "entity: order\nrules: []\n"
+	u.contains(u.run(2, orders, "rules", "put", "-"), `leaves out "parcel"`)
+	u.contains(u.run(0, orders, "rules", "put", "-", "--remove-entities"), `{"version":2}`, "it has no rules")
 }
 
 func TestEmitNamesTheBadLineOfALongFile(t *testing.T) {

@@ -32,7 +32,7 @@ func reservePort(number int) (port, error) {
 		}
 		claim.Close()
 	}
-	return port{}, fmt.Errorf("port %d is not free: %w", number, err)
+	return port{}, fmt.Errorf("port %d is not free (--port chooses others): %w", number, err)
 }
 
 func reserveAny() (p port, err error) {

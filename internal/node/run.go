@@ -93,7 +93,9 @@ func Run(ctx context.Context, cfg Config) error {
 	loopCtx, stopLoop := context.WithCancel(context.Background())
 	defer stopLoop()
 	go func() { failed <- n.loop(loopCtx) }()
-	handler := api.New(n, api.Options{Token: cfg.Token, Poller: n.poller, Trace: trace, Log: cfg.Log, Version: cfg.Version})
+	handler := api.New(n, api.Options{
+		Token: cfg.Token, Poller: n.poller, Trace: trace, Log: cfg.Log, Version: cfg.Version, Retain: min(cfg.Retain, cfg.RetainIdle),
+	})
 	server := &http.Server{
 		Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 256 << 10,
 		ErrorLog: slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
@@ -153,7 +155,7 @@ func (n *node) connect(listen string) (err error) {
 	n.core, err = core.New(core.Config{
 		Name: cfg.Name, Addr: cfg.Advertise, Seeds: cfg.Seeds, Holds: !cfg.NoShards, Shards: cfg.Shards,
 		Timeouts: machine.Timeouts{Pending: cfg.PendingTimeout, Retain: cfg.Retain, RetainIdle: cfg.RetainIdle},
-		Disk:     n.store, Replay: n.store.Replay, Send: n.peers.Send, Log: cfg.Log,
+		Disk:     n.store, Replay: n.store.Replay, Send: n.send, Log: cfg.Log,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, time.Since(n.began))
 	if err != nil {

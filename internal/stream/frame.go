@@ -23,7 +23,7 @@ type Kind byte
 
 // The kinds of frame.
 const (
-	// Hello is the node's first frame, and holds its id.
+	// Hello is the node's first frame, and holds a Greeting.
 	Hello Kind = iota + 1
 	// Events holds events back to back: see AppendEvent.
 	Events
@@ -60,7 +60,7 @@ func AppendFrame(b []byte, kind Kind, payload []byte) []byte {
 	return b
 }
 
-// AppendNumber appends a Hello or a Drops frame.
+// AppendNumber appends a Drops frame.
 func AppendNumber(b []byte, kind Kind, n uint64) []byte {
 	start := len(b)
 	b = codec.Uint(Begin(b, kind), n)
@@ -68,7 +68,7 @@ func AppendNumber(b []byte, kind Kind, n uint64) []byte {
 	return b
 }
 
-// ReadNumber decodes the payload of a Hello or a Drops frame.
+// ReadNumber decodes the payload of a Drops frame.
 func ReadNumber(payload []byte) (uint64, error) {
 	r := codec.NewReader(payload)
 	n := r.Uint()

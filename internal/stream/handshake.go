@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"net/url"
@@ -22,11 +23,36 @@ const (
 	Protocol = "rove-stream/1"
 )
 
+// Greeting is what a node says in its Hello.
+type Greeting struct {
+	Node uint32
+	// Retain is how long the node recognises a repeated event, in whole milliseconds. 0 means for ever.
+	Retain time.Duration
+}
+
+// AppendHello appends a Hello frame.
+func AppendHello(b []byte, g Greeting) []byte {
+	return AppendFrame(b, Hello, codec.Uint(codec.Uint(nil, g.Node), uint64(g.Retain.Milliseconds())))
+}
+
+func readHello(from io.Reader) (Greeting, error) {
+	kind, payload, err := ReadFrame(from, nil)
+	if err != nil {
+		return Greeting{}, err
+	}
+	r := codec.NewReader(payload)
+	node, retain := readUint32(&r), r.Uint()
+	if kind != Hello || retain > math.MaxInt64/uint64(time.Millisecond) {
+		r.Fail()
+	}
+	return Greeting{node, time.Duration(retain) * time.Millisecond}, r.Err()
+}
+
 // Conn is an open stream. Frames are read from Reader, and written to the connection itself.
 type Conn struct {
 	net.Conn
 	Reader *bufio.Reader
-	Node   uint32 // the id in the node's Hello
+	Greeting
 }
 
 // ErrNotUpgrade means that a request does not ask for this version of the protocol.
@@ -34,7 +60,7 @@ var ErrNotUpgrade = errors.New(`this call needs HTTP/1.1 with the header "Upgrad
 
 // Accept takes over a request's connection, answers 101 and says hello. The
 // connection has no deadlines. After ErrNotUpgrade the caller still has to answer.
-func Accept(w http.ResponseWriter, r *http.Request, node uint32) (*Conn, error) {
+func Accept(w http.ResponseWriter, r *http.Request, g Greeting) (*Conn, error) {
 	if r.ProtoMajor != 1 || !strings.EqualFold(r.Header.Get("Upgrade"), Protocol) {
 		return nil, ErrNotUpgrade
 	}
@@ -43,11 +69,11 @@ func Accept(w http.ResponseWriter, r *http.Request, node uint32) (*Conn, error) 
 		return nil, fmt.Errorf("take over the connection: %w", err)
 	}
 	const head = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + Protocol + "\r\n\r\n"
-	if _, err := conn.Write(AppendNumber([]byte(head), Hello, uint64(node))); err != nil {
+	if _, err := conn.Write(AppendHello([]byte(head), g)); err != nil {
 		conn.Close()
 		return nil, fmt.Errorf("say hello: %w", err)
 	}
-	return &Conn{Conn: conn, Reader: buffered.Reader, Node: node}, nil
+	return &Conn{Conn: conn, Reader: buffered.Reader, Greeting: g}, nil
 }
 
 // Dial opens a stream to the node at an http or https URL. The token and config are optional.
@@ -102,13 +128,6 @@ func (c *Conn) upgrade(node *url.URL, token string) error {
 		cause, _ := io.ReadAll(io.LimitReader(response.Body, maxCause))
 		return fmt.Errorf("the node answered %d: %q", response.StatusCode, strings.TrimSpace(string(cause)))
 	}
-	kind, payload, err := ReadFrame(c.Reader, nil)
-	if err != nil {
-		return err
-	}
-	r := codec.NewReader(payload)
-	if c.Node = readUint32(&r); kind != Hello {
-		r.Fail()
-	}
-	return r.Err()
+	c.Greeting, err = readHello(c.Reader)
+	return err
 }

@@ -1,14 +1,12 @@
 import http from "node:http";
 import https from "node:https";
 import type { Socket } from "node:net";
-import { malformed, Reader } from "./bytes.js";
-import { type Frame, FrameReader, Kind } from "./frames.js";
+import { decodeHello, type Frame, FrameReader, type Hello } from "./frames.js";
 import type { Settings } from "./options.js";
 
 /** An open stream to a node. It does not keep the process alive. */
 export class Connection {
-  /** The id in the node's hello. */
-  node = 0;
+  hello: Hello = { node: 0, retainMs: 0 };
   onFrame: (frame: Frame) => void = () => {};
   /** Resolves with the cause once the stream has ended. */
   readonly ended: Promise<Error>;
@@ -54,9 +52,8 @@ export class Connection {
       request.on("upgrade", (_response, socket, head) => {
         const connection = new Connection(socket);
         void connection.ended.then(fail);
-        connection.onFrame = ({ kind, payload }) => {
-          if (kind !== Kind.hello) throw malformed();
-          connection.node = new Reader(payload).uint();
+        connection.onFrame = (frame) => {
+          connection.hello = decodeHello(frame);
           clearTimeout(timer);
           resolve(connection);
         };

@@ -59,6 +59,18 @@ export class FrameReader {
   }
 }
 
+export interface Hello {
+  node: number;
+  /** How long the node recognises a repeated event. 0 means for ever. */
+  retainMs: number;
+}
+
+export function decodeHello({ kind, payload }: Frame): Hello {
+  if (kind !== Kind.hello) throw malformed();
+  const reader = new Reader(payload);
+  return { node: reader.uint(), retainMs: reader.uint() };
+}
+
 /** One result for `count` items, numbered from `first`. */
 export interface Answer {
   first: number;

@@ -33,7 +33,8 @@ interface EventItem extends Sendable {
   readonly state: KeyState | undefined;
   /** The count of events emitted, up to this one. */
   readonly order: number;
-  readonly born: number;
+  /** When it is given up. */
+  expiry: number;
 }
 
 /** A count of drops or a filter, which accounts for the first `upTo` of them. */
@@ -119,7 +120,14 @@ export class Ledger {
 
   #submit(event: StampedEvent, attrs: string | Error, state?: KeyState): Receipt {
     const data = encodeEvent(event, attrs instanceof Error ? "" : attrs);
-    const item = { kind: Kind.events, data, event, state, order: ++this.counts.emitted, born: performance.now() };
+    const item = {
+      kind: Kind.events,
+      data,
+      event,
+      state,
+      order: ++this.counts.emitted,
+      expiry: performance.now() + this.settings.giveUpMs,
+    };
     const receipt = { source: event.source, seq: event.seq, dropped: true };
     this.#open++;
     if (this.closed) {
@@ -174,7 +182,7 @@ export class Ledger {
 
   /** Drops the item if it is an event that is too old to send. */
   expire(item: Item, now: number): boolean {
-    if (item.kind !== Kind.events || item.event.dropped || now - item.born <= this.settings.giveUpMs) return false;
+    if (item.kind !== Kind.events || item.event.dropped || now <= item.expiry) return false;
     this.#unbuffer(item);
     this.#drop(item, "no node acknowledged them in time");
     return true;

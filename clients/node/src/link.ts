@@ -87,8 +87,11 @@ export class Link {
       item.sentAt ??= now;
       this.#sent.set(this.#next++, item);
       size += item.data.length;
-      if (item.kind === Kind.events) events.push(item.data);
-      else report = item;
+      if (item.kind === Kind.events) {
+        events.push(item.data);
+        // A later repeat might start a new monitor, and get a second verdict.
+        item.expiry = Math.min(item.expiry, now + (this.connection.hello.retainMs || Infinity) / 2);
+      } else report = item;
     }
     if (events.length > 0) this.connection.socket.write(encodeFrame(Kind.events, events));
     if (report) this.connection.socket.write(encodeFrame(report.kind, [report.data]));

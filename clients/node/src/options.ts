@@ -32,7 +32,7 @@ export interface Options {
   window?: number;
   /** How many keys with nothing unanswered are remembered. Default: 32,768. */
   keys?: number;
-  /** The age at which an unacknowledged event is dropped; well below the cluster's `--retain`. Default: an hour. */
+  /** The age at which an unacknowledged event is dropped. Default: an hour. Repeats end by half of `--retain` anyway. */
   giveUpMs?: number;
   /** Bounds a token in a header. Default: 7,000, about 300 keys. */
   headerBytes?: number;

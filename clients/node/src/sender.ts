@@ -67,7 +67,7 @@ export class Sender {
     this.#first = undefined;
     if (connection instanceof Error) return { cause: connection, fruitful: false };
     if (this.#stopped) connection.socket.destroy();
-    this.ledger.node = connection.node;
+    this.ledger.node = connection.hello.node;
     this.ledger.counts.connects++;
     const opened = performance.now();
     let triedAt = opened;

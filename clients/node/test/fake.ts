@@ -25,6 +25,7 @@ export class FakeNode {
   readonly events: (StampedEvent & { attrs: string })[] = [];
   readonly filter = new DropFilter();
   dropped = 0;
+  retainMs = 0;
   #down = false;
   readonly #sockets: Duplex[] = [];
 
@@ -49,7 +50,7 @@ export class FakeNode {
   #accept(socket: Duplex, id: number): void {
     this.#sockets.push(socket);
     socket.write("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: rove-stream/1\r\n\r\n");
-    socket.write(encodeFrame(Kind.hello, [Buffer.of(id)]));
+    socket.write(encodeFrame(Kind.hello, [new Writer().uint(id).uint(this.retainMs).bytes()]));
     const frames = new FrameReader();
     let next = 0;
     socket.on("data", (chunk: Buffer) => {

@@ -119,6 +119,16 @@ test("gives up on old events", async (t) => {
   assert.deepEqual([node.dropped, node.events.map((e) => e.dropped)], [1, [true]]);
 });
 
+test("stops repeating within the node's retention", async (t) => {
+  const node = await FakeNode.start(t);
+  node.retainMs = 2;
+  node.policy = (event) => (event.type === "paid" ? Result.retry : Result.acked);
+  const rove = connect(t, [node]);
+  rove.emit("parcel", "P1", "paid");
+  await rove.flush();
+  assert.deepEqual([rove.stats().dropped, node.events.map((e) => e.dropped)], [1, [true]]);
+});
+
 test("sends the bearer token, and reports a wrong one", async (t) => {
   const node = await FakeNode.start(t);
   node.token = "secret";

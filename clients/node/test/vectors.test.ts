@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { filterBits } from "../src/filter.js";
-import { type Answer, decodeAnswers, encodeEvent, FrameReader, type StampedEvent } from "../src/frames.js";
+import { type Answer, decodeAnswers, decodeHello, encodeEvent, FrameReader, type StampedEvent } from "../src/frames.js";
 import { type Clock, Token } from "../src/index.js";
 
 interface Vectors {
@@ -10,6 +10,7 @@ interface Vectors {
   joins: { input: string; budget: number; output: string }[];
   damaged: string[];
   events: (StampedEvent & { attrs: string; hex: string })[];
+  hello: { hex: string; node: number; retainMs: number };
   answers: { hex: string; list: Answer[] };
   filters: { entity: string; key: string; bits: number[] }[];
 }
@@ -30,6 +31,11 @@ test("tokens join and shrink as in Go", () => {
 
 test("damage is noticed as in Go", () => {
   for (const text of vectors.damaged) assert.deepEqual(Token.parse(text), Token.of([], true), text);
+});
+
+test("a hello reads as in Go", () => {
+  const { hex, ...hello } = vectors.hello;
+  assert.deepEqual(new FrameReader().push(Buffer.from(hex, "hex")).map(decodeHello), [hello]);
 });
 
 test("events, answers and filters are as in Go", () => {

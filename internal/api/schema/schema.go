@@ -163,6 +163,8 @@ type Cluster struct {
 	Epochs uint64 `json:"epochs"`
 
 	RulesVersion uint64 `json:"rules_version"`
+	// RetainMS is how long the node recognises a repeated event, in milliseconds.
+	RetainMS int64 `json:"retain_ms,omitempty"`
 	// Problem says in plain words what is wrong. It is empty if all is well.
 	Problem string `json:"problem,omitempty"`
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"rove.example/rove/internal/dropfilter"
 	"rove.example/rove/internal/event"
@@ -26,6 +27,7 @@ type Node struct {
 	id  uint32
 
 	mu      sync.Mutex
+	retain  time.Duration
 	policy  Policy
 	down    bool
 	conns   []*stream.Conn
@@ -55,6 +57,13 @@ func (n *Node) SetPolicy(policy Policy) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.policy = policy
+}
+
+// SetRetain sets the retention that new streams are told of.
+func (n *Node) SetRetain(retain time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.retain = retain
 }
 
 // SetDown breaks the open streams, and says whether to refuse new ones.
@@ -100,7 +109,7 @@ func (n *Node) accept(w http.ResponseWriter, r *http.Request) (*stream.Conn, err
 	if n.down {
 		return nil, errors.New("the node is down")
 	}
-	conn, err := stream.Accept(w, r, n.id)
+	conn, err := stream.Accept(w, r, stream.Greeting{Node: n.id, Retain: n.retain})
 	if err == nil {
 		n.conns = append(n.conns, conn)
 	}
