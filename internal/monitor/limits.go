@@ -28,6 +28,8 @@ const (
 	// spareWork is what the searches of one Fold may use on top of that, within the promised
 	// sizes: enough to compare all pairs of 10,000 events.
 	spareWork = 1_000_000_000
+	// supervisedWork is what is done between two questions to a supervisor.
+	supervisedWork = 50_000
 )
 
 // Load gives up buffers of more than largeMemory bytes when it is given a state under smallState.
@@ -66,4 +68,20 @@ func (s *search) allow(reduced, borrow bool) {
 	}
 }
 
-func (s *search) exhausted() bool { return s.evaluator.Work > s.limit }
+func (s *search) exhausted() bool { return s.evaluator.Work > s.limit || s.stopped() }
+
+// Supervise makes later Folds call goOn after each fraction of a millisecond's
+// matching, and return Abandoned if it says no. goOn may be nil. It holds until the next Load.
+func (m *Monitor) Supervise(goOn func() bool) {
+	s := &m.search
+	s.goOn, s.askAt = goOn, s.evaluator.Work+supervisedWork
+}
+
+func (s *search) stopped() bool { return s.evaluator.Work > s.askAt && s.ask() }
+
+func (s *search) ask() (stop bool) {
+	if s.abandoned = s.abandoned || s.goOn != nil && !s.goOn(); !s.abandoned {
+		s.askAt = s.evaluator.Work + supervisedWork
+	}
+	return s.abandoned
+}

@@ -26,6 +26,8 @@ const (
 	Taken    Result = iota // the event is new
 	Repeat                 // the event changed nothing
 	Conflict               // the event reuses an identity with other values, and was refused
+	// Abandoned says that the supervisor stopped the work. The monitor is useless until the next Load.
+	Abandoned
 )
 
 // Summary is what a monitor's holders need to know about it.
@@ -104,6 +106,9 @@ func (m *Monitor) reset() {
 // Fold takes in one event, or a notice that one was dropped. If the event is not ready,
 // it has until now+pendingTimeout to become so. The monitor keeps nothing that aliases e.
 func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result {
+	if m.search.stopped() {
+		return Abandoned
+	}
 	at := place{m.history.find(e.Source), e.Seq}
 	if m.arrived(at) {
 		if digest, known := m.digest(at); e.Dropped || !known || digest == e.Digest {
@@ -120,6 +125,9 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 		m.drop(e.ID)
 	} else {
 		m.take(e, at)
+	}
+	if m.search.abandoned {
+		return Abandoned
 	}
 	m.tidy()
 	return Taken

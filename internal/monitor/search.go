@@ -31,6 +31,10 @@ type search struct {
 	// The search gives up when evaluator.Work passes limit. spare is what this Fold has left,
 	// and lent how much of it the present limit includes.
 	limit, spare, lent int64
+	// goOn, if set, is asked once evaluator.Work passes askAt.
+	goOn      func() bool
+	askAt     int64
+	abandoned bool
 
 	// What was derived from the facts since the state was loaded:
 	epoch  uint64
@@ -57,6 +61,7 @@ const candidateWork = 4
 
 func (s *search) reset() {
 	s.epoch++
+	s.goOn, s.abandoned = nil, false
 	s.values = s.values[:0]
 }
 

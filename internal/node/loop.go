@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,9 +67,15 @@ func (in *inbox) close() {
 // In each turn the poller gives it frames from peers, events from streams, and posted calls.
 func (n *node) loop(ctx context.Context) error {
 	defer n.inbox.close()
-	return n.poller.Run(ctx, poll.Turns{
-		Begin: func() { n.core.Advance(time.Since(n.began)) }, End: n.endTurn, Tick: machine.TickEvery, Dedicated: true,
-	})
+	slow := &background{ctx: ctx, poller: n.poller, processor: make(chan struct{}, 1)}
+	n.core.UseBackground(slow)
+	begin := func() {
+		slow.turnBegan = time.Now()
+		n.core.Advance(slow.turnBegan.Sub(n.began))
+	}
+	// A core that kept the only processor would make each sync wait for the scheduler to take it away.
+	dedicated := runtime.GOMAXPROCS(0) > 2
+	return n.poller.Run(ctx, poll.Turns{Begin: begin, End: n.endTurn, Tick: machine.TickEvery, Dedicated: dedicated})
 }
 
 func (n *node) deliver(frame []byte) {

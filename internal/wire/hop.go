@@ -38,6 +38,7 @@ type Summon struct {
 	Key  string
 	Host cluster.NodeID
 	Have Prefix
+	Hold bool // the host has the monitor, and only asks that its turn last until it commits
 }
 
 // Append encodes the message for the home.
@@ -47,12 +48,12 @@ func (m *Summon) Append(b []byte, to Route) []byte { return m.fields(to.Append(b
 func (m *Summon) AppendCall(b []byte) []byte { return m.fields(append(b, KindCall)) }
 
 func (m *Summon) fields(b []byte) []byte {
-	return m.Have.append(codec.Uint(codec.Bytes(b, m.Key), m.Host))
+	return codec.Bool(m.Have.append(codec.Uint(codec.Bytes(b, m.Key), m.Host)), m.Hold)
 }
 
 // Read decodes the fields.
 func (m *Summon) Read(r *codec.Reader) {
-	m.Key, m.Host, m.Have = r.View(), readNode(r), readPrefix(r)
+	m.Key, m.Host, m.Have, m.Hold = r.View(), readNode(r), readPrefix(r), r.Bool()
 }
 
 // Grant carries a monitor to its next host. Version 0 means that there is none
