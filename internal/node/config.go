@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"rove.example/rove/internal/cluster"
@@ -42,12 +44,31 @@ type Config struct {
 }
 
 func (c *Config) fillDefaults() {
-	orDefault(&c.Advertise, c.Listen)
+	if c.Advertise == "" {
+		c.Advertise = nameAmong(c.Seeds, c.Listen)
+	}
 	orDefault(&c.Shards, cluster.DefaultShards)
 	orDefault(&c.PendingTimeout, 30*time.Second)
 	orDefault(&c.Retain, 24*time.Hour)
 	orDefault(&c.RetainIdle, 720*time.Hour)
 	orDefault(&c.Log, slog.Default())
+}
+
+// nameAmong returns the seed that is another name for addr, as localhost is for 127.0.0.1, or else addr.
+func nameAmong(seeds []string, addr string) string {
+	own, err := net.ResolveTCPAddr("tcp", addr)
+	if err != nil || slices.Contains(seeds, addr) {
+		return addr
+	}
+	for _, seed := range seeds {
+		if !strings.HasSuffix(seed, ":"+strconv.Itoa(own.Port)) {
+			continue
+		}
+		if resolved, err := net.ResolveTCPAddr("tcp", seed); err == nil && resolved.IP.Equal(own.IP) {
+			return seed
+		}
+	}
+	return addr
 }
 
 func orDefault[T comparable](field *T, value T) {
