@@ -78,6 +78,14 @@ func (n *node) loop(ctx context.Context) error {
 	return n.poller.Run(ctx, poll.Turns{Begin: begin, End: n.endTurn, Tick: machine.TickEvery, Dedicated: dedicated})
 }
 
+// send is silent once the disk has failed. A block that could not be read looks like no
+// entry, and in the moment before the process ends a peer must not store what the core made of that.
+func (n *node) send(addr string, frame []byte) {
+	if !n.store.Failed() {
+		n.peers.Send(addr, frame)
+	}
+}
+
 func (n *node) deliver(frame []byte) {
 	switch {
 	case len(frame) > 0 && frame[0] == wire.Ask:

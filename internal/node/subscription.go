@@ -71,7 +71,7 @@ func (n *node) Subscribe(after string, outcomes verdict.Outcomes, follow bool) (
 func (s *subscription) Offer(shard int, through uint64, items []byte) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.unread.items)+8*len(s.unread.shards) > maxUnread {
+	if len(s.unread.items)+8*len(s.unread.shards) > maxUnread || s.node.store.Failed() {
 		return false
 	}
 	s.unread.items, s.unread.shards = append(s.unread.items, items...), append(s.unread.shards, shard)

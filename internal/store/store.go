@@ -170,6 +170,10 @@ func (s *Store) Backlog() int {
 	return len(s.journal.staged) + int(s.journal.unsynced.Load()) + max(0, s.cache.bytes-s.opts.CacheBytes)
 }
 
+// Failed reports whether the disk has failed. From then on, Get and Scan may miss entries.
+// Any goroutine may call it.
+func (s *Store) Failed() bool { return s.health.err() != nil }
+
 // Stats returns the counters.
 func (s *Store) Stats() Stats {
 	return Stats{
