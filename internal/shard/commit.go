@@ -82,7 +82,11 @@ func (h *home) commit(host cluster.NodeID, c *wire.Commit) {
 	header := old.Header
 	header.Rules, header.Host, header.Touched = c.Rules, host, h.env.Now
 	if done.lastHost = old.Host; old.Host != 0 && old.Host != host {
-		header.Hops++
+		if c.Keep == len(old.State) && len(c.Data) == 0 { // only repeats, which change nothing
+			header.Host, done.lastHost = old.Host, host
+		} else {
+			header.Hops++
+		}
 		if !c.Direct {
 			moved := wire.Moved{Key: c.Key, Version: old.Version}
 			h.env.Out.Send(old.Host, moved.Append(h.env.Out.Scratch()))
