@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// postPatience is how long a body waits for room before it gets 429.
+	// postPatience is how long a body waits for room, in all, before it gets 429.
 	postPatience = 400 * time.Millisecond
 	// answerTimeout runs from when a body has been read. With postPatience it stays under 5 s.
 	answerTimeout = 4400 * time.Millisecond
@@ -146,10 +146,12 @@ func (s *Server) readBody(w http.ResponseWriter, r *http.Request, p *post) error
 		size = firstChunk
 	}
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout)) // not every ResponseWriter has deadlines
-	for filled := 0; ; size = min(size*4, event.MaxBodyBytes) {
-		if !s.grow(r.Context(), p, size) {
+	for filled, patience := 0, postPatience; ; size = min(size*4, event.MaxBodyBytes) {
+		asked := time.Now()
+		if !s.grow(r.Context(), p, size, patience) {
 			return errBusy
 		}
+		patience -= time.Since(asked)
 		var err error
 		for n := 0; filled < size && err == nil; filled += n {
 			n, err = r.Body.Read(p.body.bytes[filled:])
@@ -179,8 +181,8 @@ func unreadable(err error) error {
 }
 
 // grow gives p a body of the size, which starts with what it had.
-func (s *Server) grow(ctx context.Context, p *post, size int) bool {
-	if !s.budget.acquire(ctx, &p.share, capacityFor(size)-p.share.bytes, postPatience) {
+func (s *Server) grow(ctx context.Context, p *post, size int, patience time.Duration) bool {
+	if !s.budget.acquire(ctx, &p.share, capacityFor(size)-p.share.bytes, patience) {
 		return false
 	}
 	old := p.body
@@ -234,6 +236,8 @@ func (s *Server) acknowledge(w http.ResponseWriter, p *post) error {
 		}
 	}
 	if conflicts != nil {
+		// The list may be too long for the socket, and the body holds its room until it is written.
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(bodyTimeout)) // not every ResponseWriter has deadlines
 		writeJSON(w, http.StatusConflict, schema.Acked{Acked: len(p.events) - len(conflicts), Conflicts: conflicts})
 		return nil
 	}
