@@ -28,8 +28,9 @@ const now, pendingTimeout = time.Second, 30 * time.Second
 
 // keeper folds events into stored monitors, and describes the changes for a backup.
 type keeper struct {
-	rules *rules.Set
-	disk  disk.Disk
+	rules  *rules.Set
+	disk   disk.Disk
+	loaded []byte
 	// copyEvents makes the changes the raw events, which the backup folds too.
 	// Otherwise they are the changed ends of the states, as in rove.
 	copyEvents bool
@@ -48,7 +49,8 @@ func (k *keeper) fold(r *codec.Reader) (state []byte, keep int, verdicts []verdi
 		return nil, 0, nil, r.Err()
 	}
 	e.Digest, k.name = digest, cluster.AppendKey(k.name[:0], e.Entity, e.Key)
-	if err := k.monitor.Load(k.rules.Entity(e.Entity), e.Key, k.disk.Get(states, codec.View(k.name))); err != nil {
+	k.loaded = append(k.loaded[:0], k.disk.Get(states, codec.View(k.name))...) // the verdicts may refer to it after Put
+	if err := k.monitor.Load(k.rules.Entity(e.Entity), e.Key, k.loaded); err != nil {
 		return nil, 0, nil, err
 	}
 	if k.monitor.Fold(e, now, pendingTimeout) == monitor.Conflict {

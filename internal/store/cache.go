@@ -22,8 +22,8 @@ type table struct {
 
 // lateWrite is a value that was put while its entry was frozen.
 type lateWrite struct {
-	id    entryID
-	value []byte
+	id   entryID
+	cell cell
 }
 
 // cache holds every entry that Pebble lacks, and some that it has.
@@ -31,13 +31,13 @@ type lateWrite struct {
 // A checkpoint freezes it. Writes to existing entries then go to late, and
 // entries are not reused, until the checkpoint has ended and thaw has caught up.
 type cache struct {
-	slab   slab
-	index  hashindex.Index[entryID]
-	tables []table
-	inUse  bitset // a bit for each entry in the index
-	free   []entryID
-	bytes  int
-	writes uint64
+	cells
+	index   hashindex.Index[entryID]
+	tables  []table
+	inUse   bitset[entryID] // a bit for each entry in the index
+	freeIDs []entryID
+	bytes   int
+	writes  uint64
 
 	frozen  bool
 	late    []lateWrite
@@ -56,110 +56,98 @@ func (c *cache) table(space disk.Space) *table {
 
 func (c *cache) find(space disk.Space, key string, hash uint64) entryID {
 	for id := range c.index.Matches(uint32(hash)) {
-		if c.slab.at(id).space == space && c.slab.key(id) == key {
+		if c.at(id).space == space && c.key(id) == key {
 			return id
 		}
 	}
 	return 0
 }
 
-func (c *cache) value(id entryID) []byte {
-	e := c.slab.at(id)
+// current is the cell that has an entry's newest value.
+func (c *cache) current(id entryID) *cell {
+	e := c.at(id)
 	if e.late != 0 {
-		return c.late[e.late-1].value
+		return &c.late[e.late-1].cell
 	}
-	return e.value
+	return &e.cell
 }
+
+func (c *cache) get(id entryID) []byte { return c.value(*c.current(id)) }
 
 // add caches a key that is not cached yet.
 func (c *cache) add(space disk.Space, key string, hash uint64, value []byte) *entry {
-	if len(c.free) == 0 {
+	if len(c.freeIDs) == 0 {
 		c.grow()
 	}
-	id := c.free[len(c.free)-1]
-	c.free = c.free[:len(c.free)-1]
-	e := c.slab.at(id)
-	*e = entry{value: value, hash: uint32(hash), written: c.clock(), space: space, keyLen: uint8(min(len(key), inlineKey+1))}
-	if len(key) <= inlineKey {
-		copy(e.key[:], key)
-	} else {
-		chunk := &c.slab[id/chunkEntries]
-		if chunk.long == nil {
-			chunk.long = new([chunkEntries]string)
-		}
-		chunk.long[id%chunkEntries] = strings.Clone(key)
-	}
+	id := c.freeIDs[len(c.freeIDs)-1]
+	c.freeIDs = c.freeIDs[:len(c.freeIDs)-1]
+	e := c.at(id)
+	*e = entry{cell: c.take(len(key) + len(value)), hash: uint32(hash), written: c.clock()}
+	e.space, e.keyLen, e.length = space, uint32(len(key)), uint32(len(key)+len(value))
+	bytes := c.contents(e.cell)
+	copy(bytes[copy(bytes, key):], value)
 	c.index.Add(e.hash, id)
 	c.inUse.add(id)
-	c.bytes += c.slab.size(id)
+	c.bytes += c.size(id)
 	t := c.table(space)
 	t.ids = append(t.ids, id)
 	return e
 }
 
 func (c *cache) grow() {
-	first := entryID(len(c.slab) * chunkEntries)
-	c.slab = append(c.slab, chunk{entries: new([chunkEntries]entry)})
+	first := entryID(len(c.chunks) * chunkEntries)
+	c.chunks = append(c.chunks, new([chunkEntries]entry))
 	c.inUse = append(c.inUse, make([]uint64, chunkEntries/64)...)
 	for id := first + chunkEntries - 1; id >= max(first, 1); id-- {
-		c.free = append(c.free, id)
+		c.freeIDs = append(c.freeIDs, id)
 	}
 }
 
-// splice changes a cached entry's value.
+// splice changes a cached entry's value, in place if its cell is about the right size.
 func (c *cache) splice(id entryID, keep int, rest []byte) {
-	e := c.slab.at(id)
-	before := cap(c.value(id))
-	switch {
-	case e.late != 0:
-		w := &c.late[e.late-1]
-		w.value = spliced(w.value, keep, rest)
-	case c.frozen:
-		c.late = append(c.late, lateWrite{id, spliced(e.value[:keep:keep], keep, rest)})
+	e, at := c.at(id), c.current(id)
+	old, kept := *at, int(e.keyLen)+keep
+	length, room := kept+len(rest), c.room(old)
+	shared := c.frozen && e.late == 0 // a checkpoint reads the old cell
+	if shared {
+		c.late = append(c.late, lateWrite{id, old})
 		e.late = uint32(len(c.late))
-	default:
-		e.value, e.written, e.clean = spliced(e.value, keep, rest), c.clock(), false
+		at = c.current(id)
+	} else if e.late == 0 {
+		e.written, e.clean = c.clock(), false
 	}
-	c.bytes += cap(c.value(id)) - before
-}
-
-// spliced returns the first bytes of value, then rest: in place if that fits well, and nil if it is empty.
-func spliced(value []byte, keep int, rest []byte) []byte {
-	size := keep + len(rest)
-	switch {
-	case size == 0:
-		return nil
-	case size > cap(value) || size < cap(value)/4:
-		if keep > 0 {
-			size += size/8 + 16 // what has grown will grow again
-		}
-		value = append(slices.Grow([]byte(nil), size), value[:keep]...)
+	if shared || length > room || length < room/4 {
+		fresh := c.take(length + min(keep, length/8+16)) // what has grown will grow again
+		at.page, at.offset = fresh.page, fresh.offset
+		c.bytes += c.room(fresh) - room
 	}
-	return append(value[:keep], rest...)
+	at.length = uint32(length)
+	bytes, moved := c.contents(*at), at.page != old.page || at.offset != old.offset
+	if copy(bytes[kept:], rest); moved {
+		copy(bytes, c.contents(old)[:kept])
+	}
+	if moved && !shared {
+		c.free(old)
+	}
 }
 
 // unlink takes an entry out of the index. The caller takes it off its table's list.
 func (c *cache) unlink(id entryID) {
-	e := c.slab.at(id)
-	c.bytes -= c.slab.size(id) - cap(e.value) + cap(c.value(id))
-	c.index.Remove(e.hash, id)
+	c.bytes -= entryBytes + c.room(*c.current(id))
+	c.index.Remove(c.at(id).hash, id)
 	c.inUse.remove(id)
 }
 
 func (c *cache) release(id entryID) {
-	e := c.slab.at(id)
-	if e.keyLen > inlineKey {
-		c.slab[id/chunkEntries].long[id%chunkEntries] = ""
-	}
-	e.value = nil
-	c.free = append(c.free, id)
+	c.free(c.at(id).cell)
+	c.freeIDs = append(c.freeIDs, id)
 }
 
 func (c *cache) clear(space disk.Space) {
 	t := c.table(space)
 	for _, id := range t.ids {
 		c.unlink(id)
-		if c.frozen || c.slab.at(id).late != 0 {
+		if c.frozen || c.at(id).late != 0 {
 			c.retired = append(c.retired, id)
 		} else {
 			c.release(id)
@@ -178,7 +166,7 @@ func (c *cache) evict(s spill) {
 	}
 	t.limit = max(t.limit, s.limit)
 	for _, id := range s.ids {
-		if c.slab.at(id).late == 0 {
+		if c.at(id).late == 0 {
 			c.unlink(id)
 			c.release(id)
 		}
@@ -203,9 +191,9 @@ func (c *cache) thaw(n int) bool {
 	c.frozen = false
 	for ; n > 0 && len(c.late) > 0; n-- {
 		w := &c.late[len(c.late)-1]
-		e := c.slab.at(w.id)
-		e.value, e.written, e.clean, e.late = w.value, c.clock(), false, 0
-		w.value = nil
+		e := c.at(w.id)
+		c.free(e.cell)
+		e.cell, e.written, e.clean, e.late = w.cell, c.clock(), false, 0
 		c.late = c.late[:len(c.late)-1]
 	}
 	for ; n > 0 && len(c.retired) > 0; n-- {
@@ -219,15 +207,15 @@ func (c *cache) thaw(n int) bool {
 // those added since the last call, and merges them in from the back.
 func (c *cache) ordered(t *table, from string) []entryID {
 	search := func(ids []entryID, key string) int {
-		i, _ := slices.BinarySearchFunc(ids, key, func(id entryID, key string) int { return strings.Compare(c.slab.key(id), key) })
+		i, _ := slices.BinarySearchFunc(ids, key, func(id entryID, key string) int { return strings.Compare(c.key(id), key) })
 		return i
 	}
 	if t.sorted < len(t.ids) {
 		added := append(make([]entryID, 0, 32), t.ids[t.sorted:]...)
-		slices.SortFunc(added, func(a, b entryID) int { return strings.Compare(c.slab.key(a), c.slab.key(b)) })
+		slices.SortFunc(added, func(a, b entryID) int { return strings.Compare(c.key(a), c.key(b)) })
 		end := t.sorted
 		for i, id := range slices.Backward(added) {
-			at := search(t.ids[:end], c.slab.key(id))
+			at := search(t.ids[:end], c.key(id))
 			copy(t.ids[at+i+1:], t.ids[at:end])
 			t.ids[at+i], end = id, at
 		}

@@ -89,7 +89,7 @@ func (s *Store) Checkpoint() {
 func (s *Store) save(snap *snapshot, mark <-chan point, m marker) (saved, error) {
 	m.number++
 	hot, spills := snap.split(s.opts.CacheBytes / 100 * keepPercent)
-	if err := writeHot(s.dir, &m, snap.slab, hot); err != nil {
+	if err := writeHot(s.dir, &m, &snap.slab, hot); err != nil {
 		return saved{}, err
 	}
 	select {

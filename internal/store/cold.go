@@ -210,9 +210,9 @@ func (c *coldTables) writeChanges(w *sstable.Writer, snap *snapshot, spills []sp
 			buf = appendColdKey(buf[:0], int(s.space), key)
 			switch hash := hashKey(s.space, key); {
 			case e.clean:
-			case e.value != nil:
+			case !e.deleted():
 				change.added = append(change.added, hash)
-				err = w.Set(buf, e.value)
+				err = w.Set(buf, snap.slab.value(e.cell))
 			case c.mayHave(hash):
 				change.deleted++
 				err = w.Delete(buf)

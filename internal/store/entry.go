@@ -4,75 +4,82 @@ import (
 	"hash/maphash"
 	"iter"
 	"math/bits"
+	"slices"
 
 	"rove.example/rove/internal/codec"
 	"rove.example/rove/internal/disk"
 )
 
 const (
-	chunkEntries = 512
-	inlineKey    = 24
+	chunkEntries = 1024
 	// entryBytes is an entry's own memory and its share of the index and its table's list.
-	entryBytes = 80
+	entryBytes = 56
 )
 
 // entryID is an entry's place in a slab. 0 is no entry.
 type entryID uint32
 
-// entry is one cached key, in one cache line.
+// entry is one cached key, in half a cache line.
 //
-// While the cache is frozen a checkpoint reads it from another goroutine, and
-// only late may be written.
+// While the cache is frozen a checkpoint reads it and its cell from another
+// goroutine, and only late may be written.
 type entry struct {
-	value   []byte // nil if the key is deleted
+	cell
 	hash    uint32
 	written uint32 // the cache's clock at the last write
-	late    uint32 // if not 0, the current value is cache.late[late-1]
-	space   disk.Space
-	keyLen  uint8 // past inlineKey, the key is in the chunk's long
-	clean   bool  // Pebble has this value
-	key     [inlineKey]byte
+	late    uint32 // if not 0, the current cell is cache.late[late-1]
+	clean   bool   // Pebble has this value
 }
 
-type chunk struct {
-	entries *[chunkEntries]entry
-	long    *[chunkEntries]string // made on first use
-}
+func (c cell) deleted() bool { return c.length == c.keyLen }
 
 // slab holds entries at fixed places, in few allocations.
-type slab []chunk
-
-func (s slab) at(id entryID) *entry { return &s[id/chunkEntries].entries[id%chunkEntries] }
-
-// key is valid until the entry is freed.
-func (s slab) key(id entryID) string {
-	if e := s.at(id); e.keyLen <= inlineKey {
-		return codec.View(e.key[:e.keyLen])
-	}
-	return s[id/chunkEntries].long[id%chunkEntries]
+type slab struct {
+	chunks []*[chunkEntries]entry
+	pages  []page
 }
+
+func (s *slab) at(id entryID) *entry { return &s.chunks[id/chunkEntries][id%chunkEntries] }
+
+func (s *slab) contents(c cell) []byte { return s.pages[c.page].bytes[c.offset:][:c.length:c.length] }
+
+// key is valid until the entry changes.
+func (s *slab) key(id entryID) string {
+	c := s.at(id).cell
+	return codec.View(s.contents(c)[:c.keyLen])
+}
+
+// value is nil if the key is deleted.
+func (s *slab) value(c cell) []byte {
+	if c.deleted() {
+		return nil
+	}
+	return s.contents(c)[c.keyLen:]
+}
+
+func (s *slab) room(c cell) int { return s.pages[c.page].size }
 
 // size is the memory that an entry takes.
-func (s slab) size(id entryID) int {
-	e := s.at(id)
-	if e.keyLen > inlineKey {
-		return entryBytes + cap(e.value) + 16 + len(s.key(id))
-	}
-	return entryBytes + cap(e.value)
+func (s *slab) size(id entryID) int { return entryBytes + s.room(s.at(id).cell) }
+
+// bitset is a set of small numbers.
+type bitset[T ~int | ~uint32] []uint64
+
+func (b bitset[T]) add(n T)      { b[n/64] |= 1 << (n % 64) }
+func (b bitset[T]) remove(n T)   { b[n/64] &^= 1 << (n % 64) }
+func (b bitset[T]) has(n T) bool { return b[n/64]&(1<<(n%64)) != 0 }
+
+// firstAbsent needs a set that is not full.
+func (b bitset[T]) firstAbsent() T {
+	i := slices.IndexFunc(b, func(word uint64) bool { return ^word != 0 })
+	return T(i*64 + bits.TrailingZeros64(^b[i]))
 }
 
-// bitset is a set of entries.
-type bitset []uint64
-
-func (b bitset) add(id entryID)      { b[id/64] |= 1 << (id % 64) }
-func (b bitset) remove(id entryID)   { b[id/64] &^= 1 << (id % 64) }
-func (b bitset) has(id entryID) bool { return b[id/64]&(1<<(id%64)) != 0 }
-
-func (b bitset) all() iter.Seq[entryID] {
-	return func(yield func(entryID) bool) {
+func (b bitset[T]) all() iter.Seq[T] {
+	return func(yield func(T) bool) {
 		for i, word := range b {
 			for ; word != 0; word &= word - 1 {
-				if !yield(entryID(i*64 + bits.TrailingZeros64(word))) {
+				if !yield(T(i*64 + bits.TrailingZeros64(word))) {
 					return
 				}
 			}

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -17,7 +16,7 @@ import (
 func hotName(m marker) string { return fmt.Sprintf("hot.%d", m.number%2) }
 
 // writeHot writes the hot file of checkpoint m, and describes it in m.
-func writeHot(dir directory, m *marker, entries slab, ids bitset) error {
+func writeHot(dir directory, m *marker, entries *slab, ids bitset[entryID]) error {
 	f, err := openBlockFile(dir, hotName(*m))
 	if err != nil {
 		return err
@@ -26,9 +25,10 @@ func writeHot(dir directory, m *marker, entries slab, ids bitset) error {
 	var head []byte
 	for id := range ids.all() {
 		e := entries.at(id)
-		head = codec.Uint(codec.Bytes(codec.Uint(head[:0], e.space), entries.key(id)), len(e.value))
+		value := entries.value(e.cell)
+		head = codec.Uint(codec.Bytes(codec.Uint(head[:0], e.space), entries.key(id)), len(value))
 		w.write(head)
-		w.write(e.value)
+		w.write(value)
 	}
 	w.flush()
 	m.hotBytes, m.hotSum = w.size, w.sum
@@ -62,7 +62,7 @@ func (w *blockWriter) flush() {
 	w.buf = w.buf[:0]
 }
 
-// readHot passes each entry in the hot file of checkpoint m to restore, which may keep the value.
+// readHot passes each entry in the hot file of checkpoint m to restore.
 func readHot(dir directory, m marker, restore func(space disk.Space, key string, value []byte)) error {
 	if m.hotBytes == 0 {
 		return nil
@@ -85,7 +85,7 @@ func readHot(dir directory, m marker, restore func(space disk.Space, key string,
 		if r.Err() != nil {
 			return fmt.Errorf("%s is corrupt: %w", path, r.Err())
 		}
-		restore(space, key, bytes.Clone(value))
+		restore(space, key, value)
 	}
 	return nil
 }

@@ -11,7 +11,7 @@ import (
 // snapshot is a frozen cache, as another goroutine may read it.
 type snapshot struct {
 	slab    slab
-	inUse   bitset
+	inUse   bitset[entryID]
 	clock   uint32
 	read    []bool // for each space: is Get used on it?
 	cleared []disk.Space
@@ -27,7 +27,10 @@ type spill struct {
 // freeze takes a snapshot, in a time that follows the number of spaces.
 func (c *cache) freeze() *snapshot {
 	c.frozen = true
-	s := &snapshot{slab: slices.Clone(c.slab), inUse: slices.Clone(c.inUse), clock: c.clock(), read: make([]bool, len(c.tables))}
+	s := &snapshot{
+		slab: slab{slices.Clone(c.chunks), slices.Clone(c.pages)}, inUse: slices.Clone(c.inUse),
+		clock: c.clock(), read: make([]bool, len(c.tables)),
+	}
 	for i := range c.tables {
 		t := &c.tables[i]
 		s.read[i] = t.read
@@ -58,10 +61,10 @@ func (s *snapshot) rank(e *entry) int {
 
 // split keeps the best-ranked entries, up to keepBytes, and spills the others
 // and all deletions. It returns the kept entries that Pebble lacks.
-func (s *snapshot) split(keepBytes int) (hot bitset, spills []spill) {
+func (s *snapshot) split(keepBytes int) (hot bitset[entryID], spills []spill) {
 	var bytesAt [ranks]int
 	for id := range s.inUse.all() {
-		if e := s.slab.at(id); e.value != nil {
+		if e := s.slab.at(id); !e.deleted() {
 			bytesAt[s.rank(e)] += s.slab.size(id)
 		}
 	}
@@ -70,12 +73,12 @@ func (s *snapshot) split(keepBytes int) (hot bitset, spills []spill) {
 		keepBytes -= bytesAt[edge]
 	}
 
-	hot = make(bitset, len(s.inUse))
+	hot = make(bitset[entryID], len(s.inUse))
 	bySpace := make([][]entryID, len(s.read))
 	for id := range s.inUse.all() {
 		e := s.slab.at(id)
 		rank := s.rank(e)
-		keep := e.value != nil && (rank < edge || rank == edge && s.slab.size(id) <= keepBytes)
+		keep := !e.deleted() && (rank < edge || rank == edge && s.slab.size(id) <= keepBytes)
 		if keep && rank == edge {
 			keepBytes -= s.slab.size(id)
 		}
@@ -97,7 +100,7 @@ func (s *snapshot) split(keepBytes int) (hot bitset, spills []spill) {
 // limit returns a key just above the last of these that is not deleted, or "".
 func (s *snapshot) limit(ids []entryID) string {
 	for _, id := range slices.Backward(ids) {
-		if s.slab.at(id).value != nil {
+		if !s.slab.at(id).deleted() {
 			return s.slab.key(id) + "\x00"
 		}
 	}

@@ -39,7 +39,7 @@ type Options struct {
 	Failed func(error)
 	Log    *slog.Logger
 	// CacheBytes is the memory for table entries: 17 MiB unless set. About 70%
-	// of it stays filled after a checkpoint. An entry costs 80 bytes and its value.
+	// of it stays filled after a checkpoint. An entry costs about 60 bytes, its key and its value.
 	CacheBytes int
 	// JournalBytes of journal make a checkpoint due: 128 MiB unless set.
 	JournalBytes int64

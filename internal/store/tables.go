@@ -13,7 +13,7 @@ func (s *Store) Get(space disk.Space, key string) []byte {
 	t := c.table(space)
 	t.read = true
 	if id := c.find(space, key, hash); id != 0 {
-		return c.value(id)
+		return c.get(id)
 	}
 	if !s.cold.mayHave(hash) || key >= t.limit {
 		return nil
@@ -36,10 +36,10 @@ func (s *Store) Splice(space disk.Space, key string, keep int, rest []byte) {
 		c.splice(id, keep, rest)
 	case keep > 0:
 		if old := s.cold.get(space, key); old != nil { // nil if the disk has failed
-			c.add(space, key, hash, spliced(old, keep, rest))
+			c.add(space, key, hash, append(old[:keep], rest...))
 		}
 	case len(rest) > 0 || key < c.table(space).limit:
-		c.add(space, key, hash, spliced(nil, 0, rest))
+		c.add(space, key, hash, rest)
 	}
 	s.changed = true
 	if c.writes++; c.writes%writesPerTidy == 0 {
@@ -64,7 +64,7 @@ func (s *Store) Warm(keys []disk.Key) {
 	}
 	w.ids = c.index.Guess(w.ids[:0], w.hashes)
 	for _, id := range w.ids {
-		w.values = append(w.values, c.slab.at(id).value)
+		w.values = append(w.values, c.contents(c.at(id).cell))
 	}
 	for _, value := range w.values {
 		w.sum += hashindex.Touch(value)
@@ -96,8 +96,8 @@ func (s *Store) Scan(space disk.Space, from string, visit func(key string, value
 	visitCached := func() bool {
 		id := cached[0]
 		cached = cached[1:]
-		value := c.value(id)
-		return value == nil || visit(c.slab.key(id), value)
+		value := c.get(id)
+		return value == nil || visit(c.key(id), value)
 	}
 
 	more := true
@@ -105,10 +105,10 @@ func (s *Store) Scan(space disk.Space, from string, visit func(key string, value
 		empty := true
 		s.cold.scan(space, from, func(key string, value []byte) bool {
 			empty = false
-			for more && len(cached) > 0 && c.slab.key(cached[0]) < key {
+			for more && len(cached) > 0 && c.key(cached[0]) < key {
 				more = visitCached()
 			}
-			if more && len(cached) > 0 && c.slab.key(cached[0]) == key {
+			if more && len(cached) > 0 && c.key(cached[0]) == key {
 				more = visitCached()
 			} else if more {
 				more = visit(key, value)
