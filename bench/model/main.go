@@ -144,6 +144,7 @@ func printStorage(t sim.Trial, figures *sim.Figures, f fleet) {
 	bytes := perHome * figures.StoredBytes
 	fmt.Printf("\nWith %.0f live monitors and --retain %v, the fullest home (%d shards) has %.0f monitors of %.0f bytes: %.1f MB.\n",
 		f.live, f.retain, homes, perHome, figures.StoredBytes, bytes/1e6)
-	fmt.Printf("When it fails, the sweep for deadlines and lost states takes %.1f s, and copying %.1f s.\n", perHome/f.sweepRate, bytes/1e6/f.copyMB)
+	fmt.Printf("When it fails, finding its deadlines takes %.1f s, and copying %.1f s. Lost states are found in time if the first is within --pending-timeout.\n",
+		perHome/f.sweepRate, bytes/1e6/f.copyMB)
 	fmt.Printf("A node sends to up to %d peers: %.1f MiB of connections.\n", figures.Peers, float64(figures.Peers)*f.connectionKiB/1024)
 }

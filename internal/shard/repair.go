@@ -28,6 +28,11 @@ type repair struct {
 	donors []*donor
 	// heardAt is when a donor last answered.
 	heardAt time.Duration
+
+	// The wait is used to find the monitors that will be owed a verdict, since a large shard takes long to sweep.
+	owed         []string
+	surveyCursor string
+	surveyed     bool
 }
 
 // donor is one pass through the missing states, with one node that may have them.
@@ -58,18 +63,34 @@ func (p *repair) tick() {
 		p.giveUp = max(p.giveUp, env.Now+fetchGrace)
 	}
 	if env.Now >= p.giveUp {
-		env.Log.Error("both holders of a shard are gone: its monitors without a state become inconclusive", "shard", p.seat.Shard)
-		if p.finish(); p.seat.home != nil {
-			// A holder that returns lacks this entry, so it is copied anew, and keeps no state that its peer has not.
-			p.seat.home.propose(&replica.Entry{Op: replica.Barrier})
-		}
+		p.writeOff()
 		return
 	}
+	p.survey()
 	for _, d := range p.donors {
 		if env.Now >= d.askAt && env.View.Node(d.node).Working() {
 			p.ask(d)
 		}
 	}
+}
+
+// survey looks a little further for monitors that are unfinished and have no state.
+func (p *repair) survey() {
+	r, budget := &p.seat.replica, &p.set.sweepBudget
+	if p.surveyed || *budget <= 0 {
+		return
+	}
+	*budget -= sweepOverhead
+	for key, rec := range r.Monitors(p.surveyCursor) {
+		if *budget--; *budget < -sweepOverhead*2 {
+			p.surveyCursor = own(key)
+			return
+		}
+		if len(rec.State) == 0 && unfinished(&rec) && !r.InTail(replica.HashKey(key)) {
+			p.owed = append(p.owed, own(key))
+		}
+	}
+	p.surveyed = true
 }
 
 // ask sends the next stretch of the pass. The last one includes the tail.
@@ -112,6 +133,25 @@ func (p *repair) heard(from cluster.NodeID, m *wire.States, message []byte) {
 		d.lacked, d.askAt = false, env.Now+fetchResend
 	default:
 		p.finish()
+	}
+}
+
+// writeOff gives the missing states up.
+func (p *repair) writeOff() {
+	env, r := p.set.env, &p.seat.replica
+	env.Log.Error("both holders of a shard are gone: its monitors without a state become inconclusive", "shard", p.seat.Shard)
+	for _, s := range r.MissingInTail() {
+		if rec := r.Latest(s.Key); unfinished(&rec) {
+			p.owed = append(p.owed, own(s.Key))
+		}
+	}
+	if p.finish(); p.seat.home == nil {
+		return
+	}
+	// A holder that returns lacks this entry, so it is copied anew, and keeps no state that its peer has not.
+	p.seat.home.propose(&replica.Entry{Op: replica.Barrier})
+	for _, key := range p.owed {
+		p.seat.home.scheduleAt(key, env.Now)
 	}
 }
 

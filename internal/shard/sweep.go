@@ -70,9 +70,13 @@ func (h *home) sweep() {
 // inDoubt reports whether a monitor is owed its "*" verdict now.
 func (h *home) inDoubt(key string, rec *replica.Record) bool {
 	if len(rec.State) == 0 || h.forgetful(rec) {
-		return rec.Flags&wire.Ended == 0 || rec.Flags&wire.Open != 0
+		return unfinished(rec)
 	}
 	return rec.Flags&wire.Marked == 0 && h.dropped(key)
+}
+
+func unfinished(rec *replica.Record) bool {
+	return rec.Flags&wire.Ended == 0 || rec.Flags&wire.Open != 0
 }
 
 func (h *home) expired(rec *replica.Record) bool {

@@ -70,6 +70,11 @@ var bugs = []bug{
 		old:  "s.goOn, s.askAt = goOn, s.evaluator.Work+supervisedWork",
 		with: "s.goOn, s.askAt = goOn, s.evaluator.Work+supervisedWork; if PLANTED { s.askAt = s.evaluator.Work }",
 	},
+	{
+		// This stands for a shard too large to sweep in time.
+		name: "endless-sweep", file: "shard/sweep.go",
+		old: "if h.replica.Applied < t.sweepAfter {", with: "if h.replica.Applied < t.sweepAfter || PLANTED {",
+	},
 	// These undo the fixes of real bugs, to show that their scripts reach them.
 	{
 		name: "clock-not-saved", file: "core/core.go",
@@ -88,7 +93,7 @@ var bugs = []bug{
 	},
 	{
 		name: "late-holder-matches", file: "shard/repair.go",
-		old: "p.seat.home != nil", with: "p.seat.home != nil && !PLANTED",
+		old: "p.seat.home.propose(&replica.Entry{Op: replica.Barrier})", with: "if !PLANTED { p.seat.home.propose(&replica.Entry{Op: replica.Barrier}) }",
 		tests: []string{"TestLateHolderKeepsNoStateThatWasWrittenOff"},
 	},
 }
@@ -190,6 +195,13 @@ func TestRandomFaultsWithLongFolds(t *testing.T) {
 		}
 	}
 	t.Error("no fold ran in the background")
+}
+
+func TestLostStatesAreFoundWithoutASweep(t *testing.T) {
+	binary := buildMutant(t, ".", "test", "-c", "-vet=off")
+	if out, code := runMutant(t, binary, "endless-sweep", "-test.run=^TestLostStateRepeatsNoVerdict$"); code != 0 {
+		t.Fatal(out)
+	}
 }
 
 func TestAuditFindsPlantedBugs(t *testing.T) {
