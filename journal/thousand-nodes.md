@@ -1,0 +1,51 @@
+# A thousand nodes
+
+**Problem.** The target is 1,000 nodes, 1 million events/s and 10 million live monitors, and we can't rent that. What breaks first?
+
+**Method.** `bench/model` runs the production core at the full size and rate, for 0.3 s of steady load and then through the
+leader's death, and checks every verdict. Parcels live 0.3 s there, so storage is worked out from the bytes a monitor. Counts are
+exact. The prices are guesses, not yet calibrated: 10 µs to send a frame, 5 to read one, 10 a turn, 50 a sync and 7 an event.
+
+| nodes | events/s | frames an event | bytes | syncs | cores a node: median, most | wait after the kill | whole again |
+|---|---|---|---|---|---|---|---|
+| 5 | 33,000 | 1.0 | 280 | 0.18 | 0.22, 0.23 | | |
+| 100 | 100,000 | 5.7 | 361 | 1.05 | 0.16, 0.27 | 0.73 s | 0.80 s |
+| 400 | 100,000 | 6.8 | 386 | 2.46 | 0.08, 0.15 | 0.68 s | 0.78 s |
+| 1,000 | 1,000,000 | 5.7 | 384 | 1.05 | 0.16, 0.69 | 0.70 s | 0.95 s |
+
+At the same rate a node, 100 and 1,000 nodes cost the same for each event. "Whole again" is for nearly empty shards.
+The first row comes to 34 µs an event, where real nodes on one machine took 66 µs at that time, so the prices may be too low by half.
+
+## The suspects
+
+**Retained monitors broke first, and we had not suspected their number.** 10 million live monitors are only 10,000 a node. But a
+day's retention at this rate is 7 billion, or 14 million and 4.3 GB on a home with two shards. Three things followed.
+
+| | before | change | after |
+|---|---|---|---|
+| a new home finds its deadlines | 280 s | a sweep that verdicts wait for runs ten times as fast | 28 s |
+| lost states are reported, after the timeout | 280 s | the witness looks for them while it waits for the holders | at once, up to 15 million a node |
+| copying one shard | 11 min | send a stretch when the last is answered, not at the next tick | 86 s |
+
+These follow from the pacing constants, and were not timed on a real disk of that size. **This is not fully fixed.** After a failover,
+deadlines can still be late by 2 s for each million monitors that the dead home kept. Five nodes at 33,000 events/s keep 47 million each.
+An index of unfinished monitors would end that. We weighed it on paper and left it: it adds two writes for each monitor on each of
+three members, on the hot path, to shorten a delay that only makes `inconclusive` verdicts late. A shorter `--retain` has the same effect.
+
+**One subscriber's node breaks next.** Following all verdicts, it reads 84,000 frames/s, since each home has too few verdicts to batch
+them. That is 0.69 of its core's thread, so it fills at about 1.4 million events/s, or before the target if prices are double.
+A filter on `violated,inconclusive` is applied at the homes, and leaves about one verdict in a hundred. Making homes wait to fill a
+page would trade the main number, latency, for one node's CPU, and was not built.
+
+**A wrong reading.** The first model gave that node 1.65 cores. It charged a wake-up for each frame, while a busy node takes a turn
+every 600 µs. The simulator now paces turns the same way.
+
+**The rest hold.**
+
+| suspect | at 1,000 nodes |
+|---|---|
+| 1,024 shards are uneven | 24 homes have two. The workload's busy depots matter more: 12,900 events/s at one node, against a median of 750. |
+| view changes | The leader's death costs a median node 331 bytes of control traffic, and the new leader 339 kB. |
+| idle cost | 7 frames/s a node, and 286 on the leader. |
+| connections | Every host talks to every home: 999 connections, or 21 MiB with TLS. |
+| every version of the rules is kept | Independent of size, and not fixed. Each save of the view writes them all, and a joining node gets them in one frame of at most 64 MiB. |
