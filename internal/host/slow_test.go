@@ -35,7 +35,7 @@ func slowHost() (*Host, *heldBackground) {
 		Rand: rand.New(rand.NewPCG(1, 2)), Compile: rules.Parse,
 		View: &cluster.View{
 			Shards: make([]cluster.Shard, 1),
-			Rules:  []string{"entity: f\nrules:\n- {name: r, when: t as t, require: x as x, where: t.path.startsWith(x.path)}\n"},
+			Rules:  []string{"entity: f\nrules:\n- {name: r, when: t as t, require: x as x, where: string(t.path) == x.path}\n"},
 		},
 	}), &heldBackground{}
 	h.UseBackground(b)
@@ -89,7 +89,7 @@ func TestSlowFoldsQueue(t *testing.T) {
 	if len(b.jobs) != maxSlowFolds {
 		t.Fatalf("%d folds run at once", len(b.jobs))
 	}
-	for i := 0; i < len(b.jobs); i++ {
+	for i := range keys { // the end of one starts the next
 		b.jobs[i]()
 	}
 	if len(b.jobs) != keys || slices.ContainsFunc(h.stays.busy, func(s busyStay) bool { return s.phase != committing }) {

@@ -74,14 +74,17 @@ func (s *search) exhausted() bool { return s.evaluator.Work > s.limit || s.stopp
 // matching, and return Abandoned if it says no. goOn may be nil. It holds until the next Load.
 func (m *Monitor) Supervise(goOn func() bool) {
 	s := &m.search
-	s.goOn, s.askAt = goOn, s.evaluator.Work+supervisedWork
+	s.goOn, s.askAt = goOn, s.effort()+supervisedWork
 }
 
-func (s *search) stopped() bool { return s.evaluator.Work > s.askAt && s.ask() }
+// effort follows time more closely than work does, since a function may read all of a long attribute.
+func (s *search) effort() int64 { return s.evaluator.Work + s.evaluator.Read }
+
+func (s *search) stopped() bool { return s.effort() > s.askAt && s.ask() }
 
 func (s *search) ask() (stop bool) {
 	if s.abandoned = s.abandoned || s.goOn != nil && !s.goOn(); !s.abandoned {
-		s.askAt = s.evaluator.Work + supervisedWork
+		s.askAt = s.effort() + supervisedWork
 	}
 	return s.abandoned
 }

@@ -220,6 +220,17 @@ func TestAllPairsWithinPromisedSizes(t *testing.T) {
 	wantVerdicts(t, m, "r0 x:1 violated")
 }
 
+func TestAllPairsOfTextsWithinPromisedSizes(t *testing.T) {
+	t.Parallel()
+	m := load(t, compile(t, "when: t; require: a as x, b as y; where: x.path.startsWith(y.path)"), nil)
+	for seq := 1; seq < promisedEvents; seq++ {
+		e := newEvent("s", seq, []string{"a", "b"}[seq%2], fmt.Sprintf(`{"path":"/%d/"}`, seq))
+		m.Fold(&e, 0, timeout)
+	}
+	foldAll(m, script(fmt.Sprintf("x:1 t s:%d", promisedEvents-1)))
+	wantVerdicts(t, m, "r0 x:1 violated")
+}
+
 func TestForgottenEdgeGivesNoVerdict(t *testing.T) {
 	t.Parallel()
 	m := load(t, compile(t, "when: t; require: b", "when: t; forbid: a -> not c"), nil)

@@ -31,7 +31,7 @@ type search struct {
 	// The search gives up when evaluator.Work passes limit. spare is what this Fold has left,
 	// and lent how much of it the present limit includes.
 	limit, spare, lent int64
-	// goOn, if set, is asked once evaluator.Work passes askAt.
+	// goOn, if set, is asked once the effort passes askAt.
 	goOn      func() bool
 	askAt     int64
 	abandoned bool

@@ -85,6 +85,8 @@ type Evaluator struct {
 	Args []*Value
 	// Work grows with every evaluation by a deterministic estimate of its cost.
 	Work int64
+	// Read grows by the bytes of text that CEL is given. Their cost is not in Work.
+	Read int64
 
 	values []Value
 }
@@ -118,6 +120,9 @@ func (ev *Evaluator) Test(c *Condition) Truth {
 		}
 	}
 	ev.Work += programWork
+	for _, arg := range ev.Args {
+		ev.Read += int64(len(arg.text))
+	}
 	result, details, err := c.program.Eval((*activation)(ev))
 	if c.loops {
 		cost := uint64(costLimit)

@@ -46,13 +46,14 @@ func TestGuards(t *testing.T) {
 
 var samples = []string{
 	"", "0", "1", "-3", "2.5", "1.0", "9007199254740993", "-9223372036854775808", "9223372036854775808", "18446744073709551615", "1e30", "1e999",
-	`""`, `"a"`, `"b"`, "true", "false", "null", "[1]", `{"a":1}`,
+	`""`, `"a"`, `"b"`, `"ab"`, "true", "false", "null", "[1]", `{"a":1}`,
 }
 
 func TestShortcutsAgreeWithCEL(t *testing.T) {
 	for _, text := range []string{
 		"A == B", "A != B", "A < B", "A <= B", "A > B", "A >= B", "A || !B", "!(A && B)", "A + B == 2", "A - B < 0.5", "A * B >= A", "A / B != 1",
 		"A % B == 0", "(A < B) == true", `A + B == "ab"`, "A + B", "A > 1 || B == false",
+		"A.startsWith(B)", "A.endsWith(B)", "!A.contains(B)", `"ab".endsWith(A) || B`,
 	} {
 		text = strings.NewReplacer("A", "attrs.a", "B", "attrs.b").Replace(text)
 		quick, slow := compileGuard(t, text), compileGuard(t, text)

@@ -6,17 +6,19 @@ import (
 
 	"cel.dev/cel-go/common/ast"
 	"cel.dev/cel-go/common/operators"
+	"cel.dev/cel-go/common/overloads"
 )
 
 // shortcut evaluates the most common expressions in a few nanoseconds and with no allocation:
-// logic over comparisons of attributes, constants and sums. It gives up on any value that is
-// not plain, and CEL's interpreter then decides.
+// logic over comparisons and text tests of attributes, constants and sums. It gives up on any value
+// that is not plain, and CEL's interpreter then decides.
 type shortcut struct {
 	form     form
 	input    int
 	constant Value
 	operator operator
 	relation Relation
+	textTest func(text, part string) bool
 	a, b     *shortcut
 	work     int64
 }
@@ -28,6 +30,7 @@ const (
 	constantForm
 	arithmeticForm
 	comparisonForm
+	textForm
 	notForm
 	andForm
 	orForm
@@ -54,6 +57,10 @@ var relations = map[string]Relation{
 
 var logicForms = map[string]form{operators.LogicalNot: notForm, operators.LogicalAnd: andForm, operators.LogicalOr: orForm}
 
+var textTests = map[string]func(text, part string) bool{
+	overloads.StartsWith: strings.HasPrefix, overloads.EndsWith: strings.HasSuffix, overloads.Contains: strings.Contains,
+}
+
 // asShortcut converts a rewritten expression, or returns nil.
 func asShortcut(e ast.Expr) *shortcut {
 	if i, ok := inputIndex(e.AsIdent()); ok {
@@ -69,6 +76,8 @@ func asShortcut(e ast.Expr) *shortcut {
 		s.form, s.operator = arithmeticForm, operator(op)
 	case s.relation != 0:
 		s.form = comparisonForm
+	case textTests[function] != nil && e.AsCall().IsMemberFunction() && len(args) == 1:
+		s.form, s.textTest, args = textForm, textTests[function], []ast.Expr{e.AsCall().Target(), args[0]}
 	case s.form == inputForm:
 		return nil
 	}
@@ -102,6 +111,12 @@ func (s *shortcut) test(args []*Value) (truth Truth, ok bool) {
 		}
 		order, ok := compare(a, b)
 		return truthOf(s.relation&(Less<<(order+1)) != 0), ok
+	case textForm:
+		a, b := s.a.value(args, &left), s.b.value(args, &right)
+		if a == nil || b == nil || a.kind != kindString || b.kind != kindString {
+			return Unknown, false
+		}
+		return truthOf(s.textTest(a.text, b.text)), true
 	case notForm:
 		a, ok := s.a.test(args)
 		return True - a, ok
