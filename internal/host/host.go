@@ -35,7 +35,6 @@ type Host struct {
 	spare    []*visit
 	monitor  monitor.Monitor // for small states, which are loaded for each fold
 	slow     slowFolds
-	name     []byte
 	warming  warming
 }
 
@@ -65,17 +64,17 @@ func (w *waiting) event() *event.Event { return &w.batch.Events[w.index] }
 func (h *Host) Submit(r request.Batch) {
 	b := &batch{Batch: r}
 	h.env.Stats.EventsWaiting += uint64(len(r.Events))
+	var names []name
 	for i := range r.Events {
 		if i%warmEvents == 0 {
-			h.warmFor(r.Events[i:min(i+warmEvents, len(r.Events))])
+			names = h.warmFor(r.Events[i:min(i+warmEvents, len(r.Events))])
 		}
 		w := waiting{batch: b, index: i, since: h.env.Now}
 		if h.env.View == nil {
 			h.answer(&w, request.Retry)
 			continue
 		}
-		h.name = cluster.AppendKey(h.name[:0], r.Events[i].Entity, r.Events[i].Key)
-		s := h.stays.open(codec.View(h.name))
+		s := h.stays.open(names[i%warmEvents])
 		if s.visit == nil {
 			h.beginVisit(s)
 		}

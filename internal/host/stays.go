@@ -90,15 +90,21 @@ var hashSeed = maphash.MakeSeed()
 
 func hashKey(key string) uint32 { return uint32(maphash.String(hashSeed, key)) }
 
+// name is a monitor's key with its hash.
+type name struct {
+	key  string
+	hash uint32
+}
+
 func (t *stays) at(id stayID) *stay { return &t.chunks[id/chunkStays][id%chunkStays] }
 
 func (t *stays) places() stayID { return stayID(len(t.chunks) * chunkStays) }
 
-func (t *stays) find(key string) *stay { return t.findHashed(key, hashKey(key)) }
+func (t *stays) find(key string) *stay { return t.findNamed(name{key, hashKey(key)}) }
 
-func (t *stays) findHashed(key string, hash uint32) *stay {
-	for id := range t.index.Matches(hash) {
-		if s := t.at(id); s.key() == key {
+func (t *stays) findNamed(n name) *stay {
+	for id := range t.index.Matches(n.hash) {
+		if s := t.at(id); s.key() == n.key {
 			return s
 		}
 	}
@@ -106,9 +112,8 @@ func (t *stays) findHashed(key string, hash uint32) *stay {
 }
 
 // open returns the key's stay, which it makes if there is none.
-func (t *stays) open(key string) *stay {
-	hash := hashKey(key)
-	if s := t.findHashed(key, hash); s != nil {
+func (t *stays) open(n name) *stay {
+	if s := t.findNamed(n); s != nil {
 		return s
 	}
 	if len(t.free) == 0 {
@@ -121,8 +126,8 @@ func (t *stays) open(key string) *stay {
 	id := t.free[len(t.free)-1]
 	t.free = t.free[:len(t.free)-1]
 	s := t.at(id)
-	s.id, s.hash, s.keyLen, s.bytes = id, hash, uint32(len(key)), append(s.bytes, key...)
-	t.index.Add(hash, id)
+	s.id, s.hash, s.keyLen, s.bytes = id, n.hash, uint32(len(n.key)), append(s.bytes, n.key...)
+	t.index.Add(n.hash, id)
 	t.countIdle(s, 1)
 	return s
 }

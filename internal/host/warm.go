@@ -16,6 +16,8 @@ type warming struct {
 	hashes []uint32
 	ids    []stayID
 	stays  []*stay
+	names  []name
+	keys   []byte // what names alias
 	sum    byte
 }
 
@@ -33,12 +35,21 @@ func (h *Host) Warm(messages [][]byte) {
 	h.warm()
 }
 
-func (h *Host) warmFor(events []event.Event) {
+// warmFor returns the names of some events' monitors, valid until the next call, and warms their stays.
+func (h *Host) warmFor(events []event.Event) []name {
+	w := &h.warming
+	w.names, w.keys = w.names[:0], w.keys[:0]
 	for i := range events {
-		h.name = cluster.AppendKey(h.name[:0], events[i].Entity, events[i].Key)
-		h.warming.hashes = append(h.warming.hashes, hashKey(codec.View(h.name)))
+		start := len(w.keys)
+		w.keys = cluster.AppendKey(w.keys, events[i].Entity, events[i].Key)
+		w.names = append(w.names, name{key: codec.View(w.keys[start:])})
+	}
+	for i := range w.names {
+		w.names[i].hash = hashKey(w.names[i].key)
+		w.hashes = append(w.hashes, w.names[i].hash)
 	}
 	h.warm()
+	return w.names
 }
 
 // warm goes from the index to stays to their contents, one step for all at a time.
@@ -54,7 +65,7 @@ func (h *Host) warm() {
 		if w.sum += byte(s.idleSince); s.visit == nil {
 			w.sum += hashindex.Touch(s.bytes)
 		} else if len(s.events) > 0 {
-			w.sum += byte(s.events[0].index) + byte(s.commit.Version) + byte(s.commit.Ticket)
+			w.sum += byte(s.events[0].index) + byte(s.commit.Version) + byte(s.commit.Ticket) + byte(h.stays.busy[s.place].since)
 		}
 	}
 	w.hashes, w.ids, w.stays = w.hashes[:0], w.ids[:0], w.stays[:0]

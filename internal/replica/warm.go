@@ -41,6 +41,15 @@ func (d *Disk) ExpectCommit(r *Replica, through uint64) {
 	d.commits = append(d.commits, expectedCommit{r, through})
 }
 
+// TouchTail reads the tail's first and next places. The caller keeps the result, as for hashindex.Touch.
+func (r *Replica) TouchTail() uint64 {
+	if cap(r.tail) == 0 {
+		return 0
+	}
+	room := r.tail[:cap(r.tail)]
+	return uint64(room[0].key + room[min(len(r.tail), len(room)-1)].key)
+}
+
 // WarmExpected brings what was noted into the processor's cache. Each loop follows one pointer for all items.
 func (d *Disk) WarmExpected() {
 	for _, c := range d.commits {

@@ -30,7 +30,10 @@ func (s *Set) Warm(messages [][]byte) {
 	}
 	for _, st := range s.warming {
 		if h := st.home; h != nil {
-			s.warmSum += uint64(len(h.waiters)) + h.members[0].acked + h.members[len(h.members)-1].acked
+			s.warmSum += uint64(len(h.waiters)+len(h.timers.due)) + uint64(s.placement(st).ResetAt) + st.replica.TouchTail()
+			for i := range h.members {
+				s.warmSum += h.members[i].acked
+			}
 		}
 	}
 	s.disk.WarmExpected()

@@ -61,6 +61,7 @@ func (s *Store) Warm(keys []disk.Key) {
 	w.hashes, w.values = w.hashes[:0], w.values[:0]
 	for _, key := range keys {
 		w.hashes = append(w.hashes, uint32(hashKey(key.Space, key.Name)))
+		w.sum += byte(c.table(key.Space).sorted)
 	}
 	w.ids = c.index.Guess(w.ids[:0], w.hashes)
 	for _, id := range w.ids {
