@@ -142,6 +142,7 @@ func (m *Monitor) admit() {
 	c, h := &m.current, &m.history
 	own := h.stepAt(place{c.at.source, c.at.seq - 1})
 	blind := !m.gatherPast(own)
+	m.search.edges += int64(len(c.edges))
 	isFact := false
 	if c.typ != nil && !blind {
 		c.values = c.values[:0]

@@ -77,8 +77,11 @@ func (m *Monitor) Supervise(goOn func() bool) {
 	s.goOn, s.askAt = goOn, s.effort()+supervisedWork
 }
 
-// effort follows time more closely than work does, since a function may read all of a long attribute.
-func (s *search) effort() int64 { return s.evaluator.Work + s.evaluator.Read }
+// effort follows time more closely than work does. It includes what no limit applies to.
+func (s *search) effort() int64 {
+	const edgeWork = 16
+	return s.evaluator.Work + s.evaluator.Read + edgeWork*s.edges
+}
 
 func (s *search) stopped() bool { return s.effort() > s.askAt && s.ask() }
 

@@ -220,6 +220,21 @@ func TestAllPairsWithinPromisedSizes(t *testing.T) {
 	wantVerdicts(t, m, "r0 x:1 violated")
 }
 
+func TestSupervisorStopsALongRelease(t *testing.T) {
+	m := load(t, compile(t, "when: t; require: a"), nil)
+	var events []event.Event
+	var clock []event.ID
+	for i := range 300 {
+		events = append(events, newEvent(fmt.Sprint("s", i), 1, "other", "", slices.Clone(clock)...))
+		clock = append(clock, events[i].ID)
+	}
+	foldAll(m, events[1:])
+	m.Supervise(func() bool { return false })
+	if result := m.Fold(&events[0], 0, timeout); result != Abandoned {
+		t.Errorf("got result %d", result)
+	}
+}
+
 func TestAllPairsOfTextsWithinPromisedSizes(t *testing.T) {
 	t.Parallel()
 	m := load(t, compile(t, "when: t; require: a as x, b as y; where: x.path.startsWith(y.path)"), nil)

@@ -35,6 +35,7 @@ type search struct {
 	goOn      func() bool
 	askAt     int64
 	abandoned bool
+	edges     int64 // of the events that have become ready
 
 	// What was derived from the facts since the state was loaded:
 	epoch  uint64

@@ -195,7 +195,7 @@ func withList[T any](lists [][]T, i int) [][]T {
 func (m *Monitor) release(source int) {
 	w := &m.waiting
 	m.wake(source)
-	for len(w.ready) > 0 && !m.search.abandoned {
+	for len(w.ready) > 0 && !m.search.stopped() {
 		m.recall(w.ready[len(w.ready)-1])
 		w.ready = w.ready[:len(w.ready)-1]
 		m.admit()
