@@ -44,7 +44,7 @@ flat, with unions of sets on top at 15%. Storing sets without their leading full
 fold, which by calculation refuses a sum over all pairs of 10,000 events, and that is within the promised sizes. So a
 key's first 10,000 events get a billion units, a few seconds, and later ones about 10 ms a rule. Logic, comparisons and
 arithmetic on plain values bypass CEL's interpreter, and a test holds the two equal. The all-pairs test takes 1.6 s.
-The cost is that such a rule stalls its node for that long.
+Such a rule stalled its node for that long, until [slow folds moved to the background](review-against-the-manuals.md).
 
 ## Numbers
 

@@ -1,0 +1,83 @@
+# Review against the manuals
+
+The finished code was read against the documentation and source of what it relies on. The public interface was then
+tried, sentence by sentence, with scripts on local clusters of three and five nodes. The machine was shared and busy, so
+the times are rough, and each is from one run unless it says otherwise.
+
+## A slow search could take a cluster down with it
+
+**Problem.** The manual warned that other keys wait while a search runs. The warning hid worse. The test: one key with
+4,900 facts and 4,900 triggers, all waiting for one event, three rules with `where: t.path.startsWith(x.path)`, and five
+nodes. The sender retried at the next node after each 503. In the busy variant, another node committed a cheap event to
+the same key every 50 ms.
+
+| | the event is acknowledged after | slowest other key | log lines of nodes going down | verdicts |
+|---|---|---|---|---|
+| before, quiet key | 11 s | 4.4 s, the 503 | 2 | right |
+| before, busy key | 32 s | 4.4 s, the 503 | 6 | all 14,700 `missing_event` |
+| after, quiet key | 22 s | 12 ms | 0 | right |
+| after, busy key | 21 s | 30 ms | 0 | right |
+
+On the busy key it was a livelock. Each try froze a node, its commit was stale when it came, and the next try froze the
+next node. It ended only when the pending timeout closed the triggers, which left nothing to search for. The bound on
+work did not help: it applies to each search, and one event can release thousands.
+
+| option | result |
+|---|---|
+| A smaller bound | Weighed on paper. It gives `limit` within the promised sizes. |
+| A search that can be suspended, as a coroutine on the core | Weighed on paper. It is deterministic, but every fold pays for it or is done twice, and it still takes the core's time. |
+| Abandon the fold and repeat it on another goroutine | Chosen. |
+
+A monitor asks a supervisor after each 50,000 units whether to go on. Ordinary folds never get that far. If the turn is
+5 ms old, the host drops the half-done monitor and repeats the fold in the background, on copies of the state and
+events. Eight such folds share one processor, and further ones queue. Two more things make it end:
+
+- When the senders are told to try again, the fold goes on with its copies, and its commit makes their next try a repeat.
+- The host tells the home that it is still folding, and the home keeps its turn open. So the second attempt is not stale.
+
+The slow key itself took twice as long as before. That was not looked into; the retries start the same fold on several
+nodes, and the machine was busy. The simulator has no background, so these paths are covered by the tests in
+`internal/host` and one on real processes.
+
+Work alone was a poor measure of time. A key with 10,000 shuffled events, each with a full clock of 1,000 entries, got a
+node marked down in one run of three while doing almost no matching. Edges, and bytes that CEL reads, now count towards
+the supervisor's question but not towards the limit. No node went down in two further runs. One evaluation of an expression
+still can't be interrupted: the worst one tried, two nested loops up to CEL's cost limit, took about 0.1 s.
+
+## Other faults
+
+| read against | fault | now |
+|---|---|---|
+| Pebble's read errors | A failed `Get` returns no entry, and the process ends a moment later. In that moment a home could take a first event as a birth and send it to the backup, over the real monitor, or a feed could step past verdicts. Found by reading; the race was not reproduced. | No frame or verdict leaves once the store has failed. |
+| The Go scheduler | The core waits in a raw system call and keeps its processor. With `GOMAXPROCS=1`, each sync waited for preemption: 54 ms for an acknowledgement. | It keeps the processor only if there are three or more: 3 ms. |
+| "A repeat changes nothing" | A repeat at another node changed `host` and `hops`. | A commit that leaves the state as it was leaves them too. |
+| The command line | With `--listen 127.0.0.1:PORT` and seeds that say `localhost`, or the reverse, no cluster was founded. | A node advertises the seed that resolves to its own address. |
+| "The answer comes within 5 s" | A body of no stated length could wait 400 ms for room at each of five sizes. Found by reading; it has no test. | 400 ms in all. |
+| `net/http` has no write timeout | A sender that never read a long 409 held its share of memory for good. Found by reading; it has no test. | 10 s. |
+| No `limit` within the promised sizes | By calculation, all pairs of 10,000 events under `startsWith` pass the bound on work. | `startsWith`, `endsWith` and `contains` bypass CEL: 2 s. |
+
+## What held
+
+- **Pebble.** The ingested file is synced before `Ingest`, as it demands. A failed sync of the journal is never tried again.
+  Segments are written in full and synced before use, so `fdatasync` after a direct write is enough.
+- **Raft.** With asynchronous storage, answers wait for the save that holds their entries and vote, in order. Changes of
+  voters are applied when they commit.
+- **The poller.** Only its own goroutine closes a descriptor, after writes have been shut out, and new ones join only
+  between dispatches, so a reused number never gets an old event. An interrupted wait is an empty turn. The collector can
+  stop a raw wait, because the runtime repeats its signal. `openssl s_client` asked for a TLS key update on an adopted
+  stream and got it with the next write. A stream ends with a goodbye frame but no `close_notify`, which OpenSSL reports.
+- **The race detector** found nothing in the tests of `poll`, `transport`, `api` and `e2e`, nor in three nodes with TLS,
+  a token and a cluster key, under both kinds of load, a SIGTERM and a slow fold.
+- **CEL.** Loops have a cost limit, and visit a map's keys in order. **Alertmanager** gets both times, and a redirect is a failure.
+- **The interface.** Status codes, counts, sizes, cursors, retention of 3 s, SIGTERM, one of three nodes down and exit codes
+  were as documented. Ids and outcomes equalled those of `rove check` on a key with over 5,000 verdicts.
+
+## Left as it is
+
+- Other functions on two terms, and sums over three, can still reach `limit` under 10,000 events.
+- JSON nested more than 1,000 deep is refused, though it fits in 64 KiB.
+- No deadline fires in a home's first 2 s. On a new cluster, a pending timeout of 1 s took 1.8 s.
+- The keys `.` and `..` must be written `%2E` in a path, or `net/http` redirects the call.
+- The other warnings in the manual need two or more failures, an operator's `recover`, or events that were never acknowledged
+  or are past retention. The exceptions are the drop filter, which errs towards `inconclusive`, the 32-bit digest that
+  detects conflicts, and Alertmanager's own memory.
