@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"hash/maphash"
 	"slices"
 	"strconv"
 
@@ -67,10 +66,9 @@ func (c *Client) emit(past causal.Clock, eventType string, attrs []Attr) Receipt
 	*scratch = appendAttrs((*scratch)[:0], attrs)
 	e := event.Event{Entity: past.Entity, Key: past.Key, Type: eventType, Attrs: *scratch}
 	it := c.itemFor(&e, past.Latest)
-	hash := hashKey(e.Entity, e.Key)
+	it.key = hashKey(e.Entity, e.Key)
 
 	c.lockSoon()
-	it.key = c.keys.hold(hash)
 	var room [4]ID
 	e.After = c.stamp(&e, it.key, past, room[:0])
 	return c.submit(&e, it)
@@ -98,24 +96,20 @@ func (c *Client) itemFor(e *event.Event, after []ID) *item {
 }
 
 // stamp gives e its place in the key's order, and appends its After list to after. The caller holds mu.
-func (c *Client) stamp(e *event.Event, k *keyState, past causal.Clock, after []ID) []ID {
-	k.seq++
-	e.ID = ID{Source: k.source, Seq: k.seq}
-	e.Resumes = k.seq == 1 && c.keys.generation > 0
+func (c *Client) stamp(e *event.Event, key keyHash, past causal.Clock, after []ID) []ID {
+	var stale bool
+	e.ID, stale = c.keys.next(key, past.Latest)
+	e.Resumes = e.Seq == 1 && c.keys.generation > 0
 	if e.Resumes && c.drops.unnamed(e.Entity, e.Key, c.now) {
 		past = past.Forget() // the monitor cannot know all of the earlier generations
 	}
-	var followed uint64
 	for _, id := range past.Latest {
 		if id.Source != e.Source {
 			after = append(after, id)
-			followed += maphash.String(hashSeed, id.Source) * (2*id.Seq + 1)
 		}
 	}
-	if e.Hint = past.Hint; k.seq > 1 && (len(after) == 0 || followed == k.followed) {
-		e.Hint = c.node.Load() // the context brings no news, so this client's own event is the latest
-	} else {
-		k.followed = followed
+	if e.Hint = past.Hint; stale {
+		e.Hint = c.node.Load() // this client's own event is the latest
 	}
 	return after
 }

@@ -74,6 +74,22 @@ func TestEvictedKeysResume(t *testing.T) {
 	}
 }
 
+func TestABusyKeyKeepsItsSource(t *testing.T) {
+	c := start(t, client.Options{Keys: 16, Linger: -1}, streamtest.Start(t, 1))
+	for round := range uint64(50) {
+		if _, receipt := c.EmitAfter(client.Token{}, "parcel", "busy", "scanned"); receipt.Seq != round+1 {
+			t.Fatalf("in round %d the key started again, as %+v", round, receipt)
+		}
+		for i := range 3 {
+			c.Emit(t.Context(), "parcel", fmt.Sprint(round, "-", i), "scanned")
+		}
+		flush(c)
+	}
+	if evicted := c.Stats().Evicted; evicted != 151-16 {
+		t.Errorf("evicted %d keys", evicted)
+	}
+}
+
 func TestUnacknowledgedKeysAreNotEvicted(t *testing.T) {
 	node := streamtest.Start(t, 1)
 	node.SetDown(true)

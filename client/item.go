@@ -13,7 +13,7 @@ import (
 type item struct {
 	next   *item
 	data   []byte        // an encoded event or notice, or a report's whole frame
-	key    *keyState     // held in the table until the item is finished; nil for joins and reports
+	key    keyHash       // held in the table until the item is finished; 0 for joins and reports
 	order  uint64        // the count of events emitted, up to this one
 	expiry time.Duration // when an event is given up; 0 until the sender first looks at it
 	sentAt time.Duration // when it was first sent on the current link, or 0

@@ -5,94 +5,116 @@ import (
 	"strconv"
 )
 
+// keyHash stands for an entity and a key. It is never 0.
+//
+// Two keys that collided would share their numbers, and both monitors would see gaps: inconclusive, never wrong.
+type keyHash uint64
+
+var hashSeed = maphash.MakeSeed()
+
+func hashKey(entity, key string) keyHash {
+	return max(keyHash(maphash.String(hashSeed, entity)*31+maphash.String(hashSeed, key)), 1)
+}
+
 // keyState is this process's place in one key's order.
 type keyState struct {
-	hash         uint64
-	source       string
-	seq          uint64
-	followed     uint64 // a hash of the other sources' events that the latest event followed
-	holds        int    // unfinished items
-	older, newer *keyState
+	key      keyHash
+	source   string
+	seq      uint64
+	followed uint32 // a hash of the other sources' events that the latest event followed
+	holds    uint32 // unfinished items
+	usedAt   uint32 // the table's count of listings at the last release
+	listed   bool   // it is in the ring
 }
+
+// maxSpared bounds the keys that one eviction passes over, since Emit may be waiting.
+const maxSpared = 16
 
 // keyTable numbers each key's events, in bounded memory.
 //
-// Only keys with nothing unanswered are evicted, least recently used first. The
-// rest need no bound of their own, since each has an item in a bounded buffer.
-// A key that returns gets a source of a later generation, whose first event asks
-// the monitor to put it after the earlier generations.
-//
-// Keys are known by a 64-bit hash. Two that collided would share their numbers,
-// and both monitors would see gaps: inconclusive, never wrong.
+// A key enters a ring once it has nothing unanswered, and takes the place of the
+// oldest one there that was not used lately. Keys outside the ring need no
+// bound of their own, since each has an item in a bounded buffer.
+// A key that returns after its eviction gets a source of a later generation, whose
+// first event asks the monitor to put it after the earlier generations.
 type keyTable struct {
-	states     map[uint64]*keyState
-	idle       keyState // the head of a ring of the keys with no holds
-	idleCount  int
+	states     stateMap
+	ring       []keyHash
+	hand       int // the oldest place in a full ring
 	limit      int
-	spare      *keyState // evicted states, linked by older
+	listings   uint32
 	process    string
 	generation uint64
 	source     string // PROCESS#GENERATION
 	evicted    uint64
 }
 
-var hashSeed = maphash.MakeSeed()
-
-func hashKey(entity, key string) uint64 {
-	return maphash.String(hashSeed, entity)*31 + maphash.String(hashSeed, key)
-}
-
 func (t *keyTable) init(process string, limit int) {
-	*t = keyTable{states: map[uint64]*keyState{}, limit: limit, process: process, source: process + "#0"}
-	t.idle.older, t.idle.newer = &t.idle, &t.idle
+	*t = keyTable{states: newStateMap(limit), limit: limit, process: process, source: process + "#0"}
 }
 
-// hold returns a key's state, which stays in the table until release.
-func (t *keyTable) hold(hash uint64) *keyState {
-	k := t.states[hash]
-	switch {
-	case k == nil:
-		if k = t.spare; k != nil {
-			t.spare = k.older
-		} else {
-			k = new(keyState)
-		}
-		*k = keyState{hash: hash, source: t.source}
-		t.states[hash] = k
-	case k.holds == 0:
-		t.unlink(k)
+// next numbers a key's next event, and holds the key in the table until release. It reports
+// whether the event's past is stale: whether it brings no news from other sources since the last event.
+func (t *keyTable) next(key keyHash, past []ID) (id ID, stale bool) {
+	k := t.states.add(key)
+	if k.seq == 0 {
+		k.source = t.source
 	}
+	k.seq++
 	k.holds++
-	return k
+	var followed uint32
+	for _, id := range past {
+		if id.Source != k.source {
+			followed += uint32(maphash.String(hashSeed, id.Source) * (2*id.Seq + 1))
+		}
+	}
+	if stale = k.seq > 1 && (followed == 0 || followed == k.followed); !stale {
+		k.followed = followed
+	}
+	return ID{Source: k.source, Seq: k.seq}, stale
 }
 
-// release ends one hold. It ignores nil.
-func (t *keyTable) release(k *keyState) {
-	if k == nil {
+// release ends one hold. It ignores 0.
+func (t *keyTable) release(key keyHash) {
+	if key == 0 {
 		return
 	}
-	if k.holds--; k.holds > 0 {
+	k := t.states.find(key)
+	k.usedAt = t.listings
+	if k.holds--; k.holds == 0 && !k.listed {
+		k.listed = true
+		t.list(key)
+	}
+}
+
+// list puts a key in the ring.
+func (t *keyTable) list(key keyHash) {
+	t.listings++
+	if len(t.ring) < t.limit {
+		t.ring = append(t.ring, key)
 		return
 	}
-	k.older, k.newer = t.idle.older, &t.idle
-	k.older.newer, t.idle.older = k, k
-	if t.idleCount++; t.idleCount > t.limit {
-		t.evict(t.idle.newer)
+	for spared := 0; ; spared++ {
+		place := &t.ring[t.hand]
+		t.hand = (t.hand + 1) % len(t.ring)
+		switch old := t.states.find(*place); {
+		case old.holds > 0: // its release lists it again
+			old.listed = false
+		case int(t.listings-old.usedAt) <= t.limit/2 && spared < maxSpared:
+			continue
+		default:
+			t.evict(*place, old.source)
+		}
+		*place = key
+		return
 	}
 }
 
-func (t *keyTable) unlink(k *keyState) {
-	k.older.newer, k.newer.older = k.newer, k.older
-	t.idleCount--
-}
-
-func (t *keyTable) evict(k *keyState) {
-	t.unlink(k)
-	delete(t.states, k.hash)
+func (t *keyTable) evict(key keyHash, source string) {
+	t.states.remove(key)
 	t.evicted++
-	if k.source == t.source {
+	if source == t.source {
 		t.generation++
 		t.source = t.process + "#" + strconv.FormatUint(t.generation, 10)
 	}
-	k.older, t.spare = t.spare, k
 }

@@ -42,3 +42,48 @@ The median misses its target here, and so does the tail with 64 goroutines: over
 No run was on a quiet machine. In a tight loop on one key, `Emit` takes 0.60 µs, a quarter of it in scanning a 450-byte string for escapes;
 the rest of the median is probably cold caches. Saving one allocation in four, and moving the reading of the clock to the sender,
 changed less than the noise.
+
+## The key table
+
+**Problem.** At full speed (`onemachine client-full`, 40 clients, 80,000 live keys) the library took about 5 µs an event. In its
+profile the key table was 28% of that, and `write` 19%. Nearly all of the table's time was cache misses: the map's control word and
+slot, the state behind a pointer, and the state's two neighbours in the list of least recent use.
+
+The first step was to put the states in Go's map by value, and to replace the list with a ring in which keys that were used lately
+get another lap. The guess was that the list was the cost. It gained nothing that could be told from noise: the map's own misses stayed,
+and each change now needed a second lookup. A table with linear probing and the states in its slots has one miss. It is cut into parts that
+grow one at a time, since moving all states at once would hold the lock for milliseconds.
+
+Whole runs could not rank them: on the shared machine the same binary gave 5.2 and 8.5 µs an event for the load process. So they were timed
+alternately, four times each, with `BenchmarkColdKeys`, which is an event's life without its sending:
+
+| table | µs an event |
+|---|---|
+| Go's map of pointers, and a list | 1.66–1.75 |
+| Go's map of values, and a ring | 1.49–1.88 |
+| linear probing, and a ring (chosen) | 1.16–1.32 |
+
+That is about 0.45 µs, or a tenth of the library's cost. The price is a rougher order of eviction: an idle key is kept for between
+half of `Keys` and all of `Keys` other keys.
+
+**`Emit` itself.** Scanning for escapes 32 bytes at a time took a 450-byte string from 160 to 97 ns. Neither change shows in the median of
+`bench/emit`, whose table is small and warm. These are runs of 4 s on two cores, at a load average of about 10:
+
+| node | goroutines | p50 before | p50 after | p99.99 before | p99.99 after | p99.99 after, `GOGC=off` |
+|---|---|---|---|---|---|---|
+| up | 1 | 1.08 µs | 1.16 µs | 0.13 ms | 0.19 ms | 0.13 ms |
+| up | 64 | 1.60 µs | 1.54 µs | 0.55 ms | 0.51 ms | 3.29 ms |
+| frozen | 1 | 0.92 µs | 0.92 µs | 0.10 ms | 0.15 ms | 0.11 ms |
+| frozen | 64 | 2.22 µs | 1.81 µs | 0.46 ms | 1.34 ms | 1.53 ms |
+| dead | 1 | 0.91 µs | 0.94 µs | 0.10 ms | 0.09 ms | 0.11 ms |
+| dead | 64 | 2.18 µs | 1.68 µs | 1.29 ms | 0.32 ms | 1.18 ms |
+
+Both misses stand. The collector was the suspect for the tail, and turning it off did not help. What remains is untested: the 99.99th
+percentile is 20 calls here, so one holder of the lock that loses its core for a millisecond, with 63 goroutines behind it, decides the figure.
+
+## Giving up in time
+
+A repeat that comes after `--retain` starts a new monitor, and can get a second verdict. `GiveUp` was a fixed hour, and the user had to
+keep it below the cluster's setting. The node's hello now carries its retention. Capping `GiveUp` with it was weighed on paper, but that
+would also drop events that waited out an outage and were never sent, which are no repeats. So the half of the retention counts from an event's
+first sending. `rove emit` and `rove replay` read the same time from `/v1/cluster`.

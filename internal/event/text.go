@@ -92,7 +92,8 @@ func AppendString(b []byte, s string) []byte {
 	const hex = "0123456789abcdef"
 	b = append(b, '"')
 	for {
-		n := plainPrefix(codec.Unview(s))
+		n := plainBlocks(codec.Unview(s))
+		n += plainPrefix(codec.Unview(s[n:]))
 		b, s = append(b, s[:n]...), s[n:]
 		if s == "" {
 			return append(b, '"')
@@ -107,6 +108,18 @@ func AppendString(b []byte, s string) []byte {
 			b = utf8.AppendRune(b, r)
 		}
 	}
+}
+
+// plainBlocks is plainPrefix in whole blocks of 32 bytes, which is faster for long texts.
+func plainBlocks(s []byte) (n int) {
+	for ; len(s) >= 32; n, s = n+32, s[32:] {
+		a, b := binary.LittleEndian.Uint64(s), binary.LittleEndian.Uint64(s[8:])
+		c, d := binary.LittleEndian.Uint64(s[16:]), binary.LittleEndian.Uint64(s[24:])
+		if stops(a)|stops(b)|stops(c)|stops(d)|(a|b|c|d)&highBits != 0 {
+			break
+		}
+	}
+	return n
 }
 
 // plainPrefix counts the leading bytes of s that are ASCII and need no escape.
