@@ -63,7 +63,7 @@ alternately, four times each, with `BenchmarkColdKeys`, which is an event's life
 | Go's map of values, and a ring | 1.49–1.88 |
 | linear probing, and a ring (chosen) | 1.16–1.32 |
 
-That is about 0.45 µs, or a tenth of the library's cost. The price is a rougher order of eviction: an idle key is kept for between
+That is about 0.45 µs, or a tenth of the library's cost. The price is a rougher order of eviction: an idle key is kept for roughly between
 half of `Keys` and all of `Keys` other keys.
 
 **`Emit` itself.** Scanning for escapes 32 bytes at a time took a 450-byte string from 160 to 97 ns. Neither change shows in the median of
