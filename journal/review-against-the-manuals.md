@@ -36,8 +36,8 @@ events. Eight such folds share one processor, and further ones queue. Two more t
 - The host tells the home that it is still folding, and the home keeps its turn open. So the second attempt is not stale.
 
 The slow key itself took twice as long as before. That was not looked into; the retries start the same fold on several
-nodes, and the machine was busy. The simulator has no background, so these paths are covered by the tests in
-`internal/host` and one on real processes.
+nodes, and the machine was busy. These paths are covered by the tests in `internal/host`, one on real processes, and
+simulated runs in which turns are late at random.
 
 Work alone was a poor measure of time. A key with 10,000 shuffled events, each with a full clock of 1,000 entries, got a
 node marked down in one run of three while doing almost no matching. Edges, and bytes that CEL reads, now count towards

@@ -67,8 +67,8 @@ var bugs = []bug{
 	{
 		// Not a bug either: the simulated histories are too short for a fold ever to ask whether it is late.
 		name: "long-folds", file: "monitor/limits.go",
-		old:  "s.goOn, s.askAt = goOn, s.evaluator.Work+supervisedWork",
-		with: "s.goOn, s.askAt = goOn, s.evaluator.Work+supervisedWork; if PLANTED { s.askAt = s.evaluator.Work }",
+		old:  "s.goOn, s.askAt = goOn, s.effort()+supervisedWork",
+		with: "s.goOn, s.askAt = goOn, s.effort()+supervisedWork; if PLANTED { s.askAt = s.effort() }",
 	},
 	{
 		// This stands for a shard too large to sweep in time.
