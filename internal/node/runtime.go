@@ -13,7 +13,7 @@ const processors = 4
 
 // gcPercent lets the heap grow by this much between collections. Most of it is
 // caches that change in place, so little garbage is made, and collections stay rare.
-const gcPercent = 20
+const gcPercent = 15
 
 // TuneRuntime sets the Go runtime up for a process that runs one node. The environment's GOMAXPROCS and GOGC win.
 func TuneRuntime() {

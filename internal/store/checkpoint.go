@@ -8,7 +8,7 @@ import (
 
 const (
 	// keepPercent of the cache stays filled after a checkpoint.
-	keepPercent = 70
+	keepPercent = 75
 	// The caller's share of a checkpoint is done in steps of about tidyEntries,
 	// one at each call of WantsCheckpoint and one every writesPerTidy writes.
 	tidyEntries   = 256

@@ -38,7 +38,7 @@ type journal struct {
 	position disk.Position // of the last record appended
 	flushed  disk.Position
 	running  bool
-	wake     chan struct{}
+	wake     bell
 	workers  sync.WaitGroup
 
 	// Records gather here first, which needs no lock and stays in the processor's cache.
@@ -56,7 +56,7 @@ type journal struct {
 func openJournal(dir directory, m marker, o Options, h *health) (*journal, error) {
 	j := &journal{
 		segments: &segments{dir: dir, size: o.segmentBytes, spare: int(o.JournalBytes/o.segmentBytes) + 4},
-		salt:     m.salt, start: m.replayFrom, synced: o.Synced, health: h, wake: make(chan struct{}, 1),
+		salt:     m.salt, start: m.replayFrom, synced: o.Synced, health: h,
 	}
 	return j, j.segments.check(m.replayFrom.address / o.segmentBytes)
 }
@@ -98,9 +98,8 @@ func (j *journal) flush() {
 }
 
 func (j *journal) signal() {
-	select {
-	case j.wake <- struct{}{}:
-	default:
+	if err := j.wake.ring(); err != nil {
+		j.health.fail(fmt.Errorf("wake the journal's writer: %w", err))
 	}
 }
 
@@ -129,6 +128,7 @@ func (j *journal) close() {
 	j.mu.Unlock()
 	j.signal()
 	j.workers.Wait()
+	j.wake.close()
 }
 
 // run starts the goroutines that write from head on.
@@ -167,7 +167,9 @@ func (s *syncer) run() error {
 	var b batch
 	var durable disk.Position
 	for !b.final {
-		<-s.wake
+		if err := s.wake.wait(); err != nil {
+			return err
+		}
 		if cap(b.data) > max(2*maxFrameBytes, 4*min(len(b.data), 2*maxFrameBytes)) {
 			b.data = nil // it grew for a burst
 		}

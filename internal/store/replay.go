@@ -48,6 +48,9 @@ func (j *journal) replay(apply func(record []byte) error) error {
 	if records.skip > 0 {
 		return j.corruptAt(head)
 	}
+	if err := j.wake.open(); err != nil {
+		return err
+	}
 	j.run(head)
 	return nil
 }

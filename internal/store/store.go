@@ -38,7 +38,7 @@ type Options struct {
 	// No later record is reported as synced, and the tables can't be trusted.
 	Failed func(error)
 	Log    *slog.Logger
-	// CacheBytes is the memory for table entries: 17 MiB unless set. About 70%
+	// CacheBytes is the memory for table entries: 15 MiB unless set. About 75%
 	// of it stays filled after a checkpoint. An entry costs about 60 bytes, its key and its value.
 	CacheBytes int
 	// JournalBytes of journal make a checkpoint due: 128 MiB unless set.
@@ -58,7 +58,7 @@ func (o Options) withDefaults() Options {
 		o.Failed = func(error) {}
 	}
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
-	o.CacheBytes = cmp.Or(o.CacheBytes, 17<<20)
+	o.CacheBytes = cmp.Or(o.CacheBytes, 15<<20)
 	o.JournalBytes = cmp.Or(o.JournalBytes, 128<<20)
 	o.CheckpointAge = cmp.Or(o.CheckpointAge, time.Minute)
 	o.fs = cmp.Or(o.fs, vfs.Default)
