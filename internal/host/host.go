@@ -84,8 +84,8 @@ func (h *Host) Submit(r request.Batch) {
 
 // Start sets off the monitors that have events waiting and nothing in flight.
 func (h *Host) Start() {
-	for i := 0; i < len(h.starting); i++ {
-		if s := h.starting[i]; s.visit != nil && s.phase == starting && len(s.events) > 0 {
+	for _, s := range h.starting {
+		if s.visit != nil && s.phase == starting && len(s.events) > 0 {
 			h.start(s)
 		}
 	}

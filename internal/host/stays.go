@@ -53,11 +53,11 @@ func (s *stay) idle() bool    { return s.visit == nil && len(s.bytes) > 0 }
 
 // setState keeps the first bytes of the state and adds the rest.
 func (s *stay) setState(keep int, rest []byte) {
-	kept := s.bytes[:int(s.keyLen)+keep]
-	if size := len(kept) + len(rest); size > cap(kept) {
-		kept = append(slices.Grow([]byte(nil), size+size/4), kept...)
+	s.bytes = s.bytes[:int(s.keyLen)+keep]
+	if size := len(s.bytes) + len(rest); size > cap(s.bytes) {
+		s.bytes = append(slices.Grow([]byte(nil), size+size/4), s.bytes...)
 	}
-	s.bytes = append(kept, rest...)
+	s.bytes = append(s.bytes, rest...)
 }
 
 // weight is the memory that a stay takes. It does not change while the stay is idle.

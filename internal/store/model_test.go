@@ -227,7 +227,8 @@ func (w *workload) close() {
 }
 
 func TestTablesMatchAModel(t *testing.T) {
-	for seed := range uint64(max(1, 8/thinning)) {
+	const seeds uint64 = max(1, 8/thinning)
+	for seed := range seeds {
 		w, o, dir := newWorkload(t, seed), tiny(vfs.NewMem()), "data"
 		if seed == 0 {
 			o.fs, dir = vfs.Default, t.TempDir()
@@ -245,7 +246,7 @@ func TestTablesMatchAModel(t *testing.T) {
 				w.store.tidy()
 			}
 			for id := range w.store.cache.inUse.all() {
-				counted += w.store.cache.slab.size(id)
+				counted += w.store.cache.size(id)
 			}
 			if counted != w.store.cache.bytes {
 				t.Fatalf("the cache holds %d bytes, but believes %d", counted, w.store.cache.bytes)
