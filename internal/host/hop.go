@@ -62,7 +62,7 @@ func (h *Host) beginVisit(s *stay) {
 
 // endVisit lets the monitor stay, or forgets it.
 func (h *Host) endVisit(s *stay, keep bool) {
-	const maxSpare = 4096
+	const maxSpare = 2048
 	v := s.visit
 	if h.stays.makeIdle(s, h.env.Now); keep {
 		h.stays.makeRoom(s)

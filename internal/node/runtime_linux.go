@@ -6,8 +6,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// hugeHeapBytes is about the heap of a busy node.
-const hugeHeapBytes = 96 << 20
+// hugeHeapBytes is about the heap that a busy node keeps. What a burst takes
+// beyond it stays in small pages, which the runtime can give back one by one.
+const hugeHeapBytes = 40 << 20
 
 // askForHugePages marks the addresses that the heap will grow into, since a node reads
 // its caches at random, and would otherwise spend much of its time in page-table walks.

@@ -88,7 +88,7 @@ func (r *Replica) pop(n int) {
 		r.disk.recycle(l.value)
 		r.disk.recycle(l.encoded)
 	}
-	if r.tail = slices.Delete(r.tail, 0, n); cap(r.tail) > 64 && len(r.tail) == 0 {
+	if r.tail = slices.Delete(r.tail, 0, n); cap(r.tail) > 16 && len(r.tail) == 0 {
 		r.tail = nil
 	}
 }
