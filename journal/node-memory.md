@@ -1,0 +1,46 @@
+# A node's memory
+
+**Problem.** With 80,000 live monitors on five nodes, at 33,000 events a second and four rules, a node took about 135 MiB.
+The limit is 100. The live heap was 49 MB, and Go let it double.
+
+| change | largest node, client | through HTTP |
+|---|---|---|
+| values change in place, smaller stays with an 8 MiB budget, `Moved`, `GOGC=30`, huge pages (20 s) | 104 | 113 |
+| cache in pointer-free pages, 17 MiB; `GOGC=20`; one malloc arena (57 s) | 99 | 109 |
+| cache 15 MiB, `GOGC=15` (60 s) | 94 | 111, and 136 at its peak |
+| huge pages for 40 MiB of heap and not 96; long tails shrink sooner (30 s and 60 s) | 90 | 100, and 100 at its peak |
+
+Each figure is one run of `onemachine` on a busy machine. Direct hops stayed at 92% through the client.
+
+**A low `GOGC`, not a memory limit.** A limit would make a node with large monitors or many connections collect without end.
+A low percentage is cheap only if there is little garbage and little to mark. `GOGC=20` cost 5.7% of the CPU at full speed
+while each cached value was an object, and 2.0% once they lay in pages.
+
+**What the heap profile did not show.**
+
+- glibc gave each thread an arena, and Pebble's 4 MiB block cache grew in all of them: 19 MB. With one arena it is about 1 MB
+  in the runs above. A build without cgo has no arenas.
+- The program's file is 34 MB of a node's resident memory, though processes share it. I tried unmapping it after the
+  package initialisers had run, with and without `MADV_NOHUGEPAGE`. All of it was back within seconds, probably because
+  this kernel maps a whole large folio on each fault. That code was removed.
+- Through HTTP, the node with the most connections rose to 104 MiB in the opening burst, when the others had 91 to 97, and
+  gave little back. Small pages above 40 MiB helped, in one run. HTTP still has no margin.
+
+**Stale copies.** HTTP senders give no hint of the last host, so nobody asked it for the monitor, and it kept its copy.
+Now the home tells it: see [CPU for an event](cpu-per-event.md).
+
+## Ten million idle monitors
+
+`go run ./bench/idle` starts monitors through HTTP on five nodes as fast as they are acknowledged, in bodies of 250.
+After each step it gives 25,000 of the oldest another event.
+
+| build | monitors | births a second | old monitors a second | largest node, MiB |
+|---|---|---|---|---|
+| the table's first row | 1 million | 235,000 | 69,000 | 114 |
+| | 10 million | 199,000 | 90,000 | 134 |
+| the last row | 2 million | 277,000 | 36,000 | 91 |
+| | 10 million | 209,000 | 31,000 | 97 |
+
+An old monitor is read from Pebble on the core's goroutine, at both holders, so a burst of them delays other keys.
+The filter of absent keys holds verdicts' keys too, and has a fixed size. So on a node that retains some tens of millions of
+keys, births will cost a read as well. That was not measured. Reading in the background would mend both.
