@@ -50,3 +50,15 @@ to the background. It now does both, and neither showed a bug.
 the fence is never needed. The audit's faults hold back all of a node's frames or none, and can't delay the view alone. So the test
 also patches a deposed node to take the news up 2 s late, which the protocol must allow. With that alone the audit passes, and with
 the fence gone too it fails. The simulator needs no such help.
+
+## Two more, after the simulator's last run
+
+**Deadlines fired early after a pause.** The audit's `overflow-filter` scenario failed in two to five of six copies on three cores,
+with `missing_event` before the timeout had passed. A node read its clock once, at the start of a turn. Our first fix read it again after
+taking events in, and all six copies still failed. The real cause was cluster time: a node frozen in mid-turn woke, read a newer
+heartbeat, took the whole pause for the lag of its own clock, and moved everyone's time forward by that much. It now also reads
+the clock after each control frame has come. The simulator pauses nodes only between turns, so it could not see this.
+
+**A false violation after `rove recover`.** Found by reading. An event that resumes a client's earlier generation follows events
+that it does not name. If their monitor had vanished with its shard, the new one took that past for empty. For `--retain` after a
+recovery, such an event now marks its monitor.

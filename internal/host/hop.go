@@ -9,6 +9,7 @@ import (
 	"rove.example/rove/internal/machine"
 	"rove.example/rove/internal/monitor"
 	"rove.example/rove/internal/request"
+	"rove.example/rove/internal/verdict"
 	"rove.example/rove/internal/wire"
 )
 
@@ -191,6 +192,9 @@ func (h *Host) fold(s *stay) {
 	m.Supervise(h.slow.inTime)
 	c := &s.commit
 	c.Verdicts = c.Verdicts[:0]
+	if h.mayHaveForgotten(s) {
+		m.Mark(verdict.StateLost, forgottenMessage)
+	}
 	for s.folded = 0; s.folded < min(len(s.events), maxFold) && len(c.Verdicts) < maxVerdictBytes; s.folded++ {
 		w := &s.events[s.folded]
 		result := m.Fold(w.event(), h.env.Now, h.env.Pending)
@@ -201,6 +205,16 @@ func (h *Host) fold(s *stay) {
 		w.result, c.Verdicts = resultOf(result), machine.AppendVerdicts(c.Verdicts, m)
 	}
 	h.commit(s, m)
+}
+
+const forgottenMessage = "an operator gave up data in this monitor's shard, which may have held its earlier events"
+
+// mayHaveForgotten reports whether a waiting event follows earlier ones without
+// naming them, in a shard where those may be gone without trace.
+func (h *Host) mayHaveForgotten(s *stay) bool {
+	shard := &h.env.View.Shards[s.shard]
+	return shard.Resets > 0 && h.env.Now < shard.ResetAt+h.env.Retain &&
+		slices.ContainsFunc(s.events, func(w waiting) bool { return w.event().Resumes })
 }
 
 func resultOf(r monitor.Result) request.Result {

@@ -11,6 +11,7 @@ import (
 	"rove.example/rove/internal/monitor"
 	"rove.example/rove/internal/request"
 	"rove.example/rove/internal/rules"
+	"rove.example/rove/internal/verdict"
 )
 
 const (
@@ -49,6 +50,7 @@ type slowFold struct {
 	state        []byte
 	events       []event.Event
 	now, pending time.Duration
+	forgotten    bool
 
 	monitor  monitor.Monitor
 	results  []request.Result // of the events that were folded
@@ -60,6 +62,9 @@ func (f *slowFold) run(goOn func() bool) {
 	m, pauses := &f.monitor, 0
 	if f.failed = m.Load(f.rules, f.key, f.state) != nil; f.failed {
 		return
+	}
+	if f.forgotten {
+		m.Mark(verdict.StateLost, forgottenMessage)
 	}
 	m.Supervise(func() bool { pauses++; return goOn() })
 	for i := 0; i < len(f.events) && len(f.verdicts) < maxVerdictBytes && pauses < slowPauses; i++ {
@@ -84,7 +89,7 @@ func (h *Host) startSlowFold(s *stay) {
 	entity, key := cluster.SplitKey(s.key())
 	f := &slowFold{
 		rules: h.env.Rules(s.rules).Entity(entity), key: strings.Clone(key), state: slices.Clone(s.state()),
-		now: h.env.Now, pending: h.env.Pending,
+		now: h.env.Now, pending: h.env.Pending, forgotten: h.mayHaveForgotten(s),
 	}
 	for i := range s.events[:min(len(s.events), maxFold)] {
 		f.events = append(f.events, s.events[i].event().Clone())

@@ -78,6 +78,8 @@ func (n *node) loop(ctx context.Context) error {
 	return n.poller.Run(ctx, poll.Turns{Begin: begin, End: n.endTurn, Tick: machine.TickEvery, Dedicated: dedicated})
 }
 
+func (n *node) advance() { n.core.Advance(time.Since(n.began)) }
+
 // send is silent once the disk has failed. A block that could not be read looks like no
 // entry, and in the moment before the process ends a peer must not store what the core made of that.
 func (n *node) send(addr string, frame []byte) {
@@ -92,6 +94,10 @@ func (n *node) deliver(frame []byte) {
 		n.receiveAsk(frame[1:])
 	case len(frame) > 0 && frame[0] == wire.Data && n.store.Backlog() > maxBacklog:
 	default:
+		if len(frame) > 0 && frame[0] == wire.Control {
+			// It carries the cluster's time. Set against a clock read before it came, that time would run ahead.
+			n.advance()
+		}
 		if err := n.core.Receive(frame); err != nil {
 			n.complain.Do(func() { n.cfg.Log.Warn("refused a peer's message", "error", err) })
 		}
@@ -99,7 +105,10 @@ func (n *node) deliver(frame []byte) {
 }
 
 func (n *node) endTurn(tick bool) error {
-	for _, b := range n.inbox.takeBatches() {
+	batches := n.inbox.takeBatches()
+	// The process may have been frozen since the turn began, and no deadline may count from before its event came.
+	n.advance()
+	for _, b := range batches {
 		n.core.Submit(b)
 	}
 	if through := disk.Position(n.inbox.synced.Load()); through > n.inbox.reported {

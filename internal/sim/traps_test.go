@@ -112,6 +112,21 @@ func TestLostShardWaitsForAnOperator(t *testing.T) {
 	n.Do(func(c *core.Core) { c.Control().Recover(func(error) {}) })
 	s.await(20*time.Second, "the cluster is whole", s.Healthy)
 	s.ack(n, ev("new", "a", "s", 1))
+
+	// A client that had evicted "k" goes on with it. What it follows is gone, so this must not count as a violation.
+	resumed := ev("k", "c", "s#1", 1)
+	resumed.Resumes = true
+	s.ack(n, resumed)
+	s.Run(2 * s.Pending)
+	verdicts, err := s.ReadAll()
+	if err != nil || len(verdicts) == 0 {
+		t.Fatalf("no verdicts: %v", err)
+	}
+	for _, v := range verdicts {
+		if v.Outcome != verdict.Inconclusive {
+			t.Errorf("after the loss: %+v", v)
+		}
+	}
 }
 
 func TestIncompleteMemberKnowsOfNoNewKey(t *testing.T) {
