@@ -5,12 +5,12 @@ both shares the machine with the nodes, so its own pauses and CPU end up in what
 
 ## Where the truth comes from
 
-The oracle (`internal/oracle`) was written from the contract alone, before the monitor existed. It keeps whole
+The oracle (`internal/oracle`) was written from the rule language's specification alone, before the monitor existed. It keeps whole
 histories, computes each event's past as a set, and tries every assignment of events to terms. It has its own pattern
 parser, and does arithmetic on exact fractions where the monitor has to be fast. It passed the 39 conformance cases on
 its first run.
 
-The contract leaves some things open, and the oracle had to choose. A trigger that is not ready is `missing_event`
+The specification leaves some things open, and the oracle had to choose. A trigger that is not ready is `missing_event`
 even if its guard is unknown. A drop notice ends the triggers that wait for that event at once, so the result
 depends on arrival order. Of several causes for the `*` verdict, a drop or conflict goes first, then an unknown, then a gap.
 

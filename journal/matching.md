@@ -53,7 +53,7 @@ each number one form, so `12.0` is the integer 12. CEL's type checker is skipped
 operands; the compiler checks names and functions itself. The same pass turns each attribute path into a variable,
 which is how the monitor knows exactly which values to keep.
 
-## Two readings of the contract
+## Two readings of the specification
 
 - An unknown match of `never` marks the monitor only if the match "hangs on" it. Marking at once would make the verdicts
   depend on whether a sure match arrived first. The mark waits 2 s for one, and in a file until the end.

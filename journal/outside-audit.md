@@ -1,7 +1,7 @@
 # The outside audit
 
 The simulator runs the state machines, but not sockets, files, HTTP or the client library. The audit
-checks the same promises on real processes. It was written from the contract, without reading the
+checks the same promises on real processes. It was written from the stated promises, without reading the
 protocol's code, so that it would not share that code's assumptions.
 
 ## Decisions

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Raft assumes that a disk never goes back. The contract lets any one machine return with an old or empty
+Raft assumes that a disk never goes back. rove lets any one machine return with an old or empty
 disk, and a power cut of all machines must heal by itself. A voter that forgot an entry, together with
 one that never had it, is a majority of three. They would give one epoch number to two sets of members.
 
