@@ -168,9 +168,6 @@ func (c *Control) Unreachable(addr string) {
 	}
 }
 
-// Suspect hints that a node is slow to answer, so that it is probed at once.
-func (c *Control) Suspect(id cluster.NodeID) { c.suspect(id, false) }
-
 // SetDiskStalled says whether this node's syncs hang. While they do, it gives up its seats and its leadership.
 func (c *Control) SetDiskStalled(stalled bool) {
 	if c.diskStalled != stalled {

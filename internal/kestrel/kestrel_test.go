@@ -93,12 +93,12 @@ func TestOracleFindsExactlyThePlantedFlaws(t *testing.T) {
 					got = append(got, v.Rule)
 				}
 			}
-			if p.Flaw.BreaksOrder() {
+			if breaksOrder(p.Flaw) {
 				want = append(want, ReleaseOrder)
 			} else {
 				good, falseAlarms = good+1, falseAlarms+float64(btoi(!w.LooksInOrder(&p)))
 			}
-			if p.Flaw == Underpaid || p.Flaw.BreaksOrder() && p.imported {
+			if p.Flaw == Underpaid || breaksOrder(p.Flaw) && p.imported {
 				want = append(want, DutyCovered)
 			}
 			if p.Flaw == Raced {
@@ -213,3 +213,6 @@ func BenchmarkEvent(b *testing.B) {
 		w.Event(item.Parcel, item.Step, &e)
 	}
 }
+
+// breaksOrder reports whether the flaw violates release-order.
+func breaksOrder(f Flaw) bool { return f == Missing || f == Reversed || f == Concurrent }

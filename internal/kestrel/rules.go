@@ -69,6 +69,3 @@ const (
 	Underpaid       // breaks duty-covered
 	Raced           // breaks no-reroute-race
 )
-
-// BreaksOrder reports whether the flaw violates release-order.
-func (f Flaw) BreaksOrder() bool { return f == Missing || f == Reversed || f == Concurrent }

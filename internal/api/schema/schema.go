@@ -64,12 +64,6 @@ type Conflict struct {
 	event.ID
 }
 
-// CursorLine is a line of GET /v1/verdicts that is not a verdict.
-type CursorLine struct {
-	Cursor   string `json:"cursor"`
-	Complete bool   `json:"complete,omitempty"`
-}
-
 // ErrorTrailer is the HTTP trailer that holds the Code for which a verdict stream ended early.
 const ErrorTrailer = "Rove-Error"
 

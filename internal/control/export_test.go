@@ -1,0 +1,6 @@
+package control
+
+import "rove.example/rove/internal/cluster"
+
+// Suspect hints that a node is slow to answer, so that it is probed at once.
+func (c *Control) Suspect(id cluster.NodeID) { c.suspect(id, false) }
