@@ -14,6 +14,8 @@ const (
 	tick = 250 * time.Millisecond
 	// batchBytes is the size at which a batch is written without waiting for the rest.
 	batchBytes = 128 << 10
+	// patientItems is how many items may be unanswered while the node gathers answers.
+	patientItems = 32
 )
 
 var (
@@ -39,6 +41,7 @@ type link struct {
 	retried  uint64 // how many those were, since the last tick's resending
 	due      bool   // a tick has passed: time to send later, and the drop filter
 	waiting  bool   // the writer has more to send, and wants to hear of answers
+	patient  bool   // what the node was last told
 	counting bool   // a count of drops is in flight
 	heard    bool   // something was acknowledged since the last batch
 	fruitful bool   // or at any time
@@ -162,6 +165,7 @@ func (l *link) batch(b []byte, unreported bool) []byte {
 		l.inFlight++
 	}
 	l.waiting = unreported || !s.backlog.empty()
+	b = l.appendPatience(b)
 	if !l.watching && (l.inFlight > 0 || l.waiting) {
 		l.watching, l.progressed, l.stalled, l.stuck = true, false, 0, 0
 		if l.watch == nil {
@@ -171,6 +175,20 @@ func (l *link) batch(b []byte, unreported bool) []byte {
 		}
 	}
 	return b
+}
+
+// appendPatience lets the node gather answers while nothing waits for them. A process with
+// few events is otherwise woken once for each. The caller holds mu.
+func (l *link) appendPatience(b []byte) []byte {
+	o := &l.sender.options
+	patient := !l.sender.hurried && !l.waiting && o.OnAck == nil && l.inFlight < min(patientItems, o.Window/4)
+	if patient == l.patient || patient && len(b) == 0 {
+		return b
+	}
+	if l.patient = patient; patient {
+		return stream.AppendNumber(b, stream.Patience, 1)
+	}
+	return stream.AppendNumber(b, stream.Patience, 0)
 }
 
 // addExtras puts reports and retries at the front of the backlog. The caller holds mu.

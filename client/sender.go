@@ -32,6 +32,7 @@ type sender struct {
 
 	// filtered is what reported.filtered becomes once the filter on its way is acknowledged.
 	filtered uint64
+	hurried  bool // a Flush waits, or the buffer is filling
 
 	patience    time.Duration
 	returnAfter time.Duration
@@ -118,6 +119,7 @@ func (s *sender) collect() (unreported bool) {
 	s.backlog.append(s.queue.take())
 	problem := s.problem
 	s.armed, s.problem = false, nil
+	s.hurried = len(s.flushes) > 0 || int(s.stats.BufferedBytes) > s.options.BufferBytes/8
 	unreported = !s.drops.reported.cover(s.dropCounts())
 	s.mu.Unlock()
 	s.report(problem)

@@ -87,3 +87,20 @@ A repeat that comes after `--retain` starts a new monitor, and can get a second 
 keep it below the cluster's setting. The node's hello now carries its retention. Capping `GiveUp` with it was weighed on paper, but that
 would also drop events that waited out an outage and were never sent, which are no repeats. So the half of the retention counts from an event's
 first sending. `rove emit` and `rove replay` read the same time from `/v1/cluster`.
+
+## Answers that nobody waits for
+
+With 1,000 processes at 33 events/s each, every event was answered by a write of its own, which woke its process. Reading
+answers was a quarter of the load process's profile. But a service only waits for an answer in `Flush`.
+
+A limit on how often the node writes would need no new frame, and would make each `Emit` and `Flush` in a loop take that long.
+So the client says when it is patient: with no `Flush` waiting, no `OnAck`, and fewer than 32 events unanswered. The node then
+gathers answers for 100 ms.
+
+| five nodes and the load on 8 cores, two runs each | load process, µs an event | nodes |
+|---|---|---|
+| an answer for each frame | 70.0, 71.5 | 98.4, 101.4 |
+| patient | 57.7, 56.7 | 99.9, 96.5 |
+
+We expected the nodes to gain as much, since those writes were 13% of their profile. They gained nothing that we could measure.
+Turning the sender's linger off, in the same setting, changed neither the median time to a verdict nor the CPU.

@@ -17,6 +17,8 @@ const (
 	recheckEvery = 5 * time.Millisecond
 	// stragglerTime bounds how long an answer waits for the rest of its frame.
 	stragglerTime = 20 * time.Millisecond
+	// patientTime is how long answers gather for a client that is not waiting for them.
+	patientTime = 100 * time.Millisecond
 	// lingerTime is how long a stream that is ending waits for its last answers.
 	lingerTime = time.Second
 )
@@ -34,12 +36,13 @@ type link struct {
 	granted  func()
 	ending   bool
 
-	mu         sync.Mutex
-	held       int // the cost of its unanswered frames
-	answers    stream.AnswerWriter
-	out        []byte
-	due        bool // a frame is fully answered
-	straggling bool // it is among the server's stragglers
+	mu        sync.Mutex
+	held      int // the cost of its unanswered frames
+	answers   stream.AnswerWriter
+	out       []byte
+	due       bool        // a frame is fully answered
+	patient   bool        // answers are never due before their time
+	waitingIn *stragglers // the queue that will have its answers written, or nil
 }
 
 func newLink(s *Server, conn *poll.Conn) *link {
@@ -89,16 +92,28 @@ func (l *link) answer(f *frame, item uint64, result stream.Result, cause string)
 	f.unanswered--
 	finished := f.unanswered == 0
 	if finished {
-		l.held, l.due = l.held-f.share.bytes, true
+		l.held, l.due = l.held-f.share.bytes, !l.patient
 	}
-	straggling := !finished && !l.straggling
-	l.straggling = l.straggling || straggling
+	queue := &l.server.stragglers
+	if l.patient {
+		queue = &l.server.patients
+	}
+	if !l.due && l.waitingIn != queue {
+		l.waitingIn = queue
+		queue.add(l)
+	}
 	l.mu.Unlock()
 	if finished {
 		l.server.recycleFrame(f)
-	} else if straggling {
-		l.server.stragglers.add(l)
 	}
+}
+
+// setPatient says whether answers may gather. If not, those that have are written.
+func (l *link) setPatient(patient bool) {
+	l.mu.Lock()
+	l.patient, l.due = patient, l.due || !patient
+	l.mu.Unlock()
+	l.flush()
 }
 
 // ackNext acknowledges the next item at once.
@@ -158,29 +173,45 @@ func (l *link) Closed(cause error) {
 	close(l.ended)
 }
 
-// stragglers is the links that have answers to frames which are not finished.
+// stragglers is links whose answers are written after a fixed wait, in the order that they came.
 type stragglers struct {
+	wait  time.Duration
 	mu    sync.Mutex
-	links []*link
+	links []straggler
+}
+
+type straggler struct {
+	link *link
+	due  time.Time
 }
 
 func (s *stragglers) add(l *link) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.links = append(s.links, l); len(s.links) == 1 {
-		time.AfterFunc(stragglerTime, s.flush)
+	if s.links = append(s.links, straggler{l, time.Now().Add(s.wait)}); len(s.links) == 1 {
+		time.AfterFunc(s.wait, s.flush)
 	}
 }
 
+// flush writes for the links that are due. It runs at most once in recheckEvery.
 func (s *stragglers) flush() {
+	now := time.Now()
 	s.mu.Lock()
-	links := s.links
-	s.links = nil
+	n := 0
+	for n < len(s.links) && !s.links[n].due.After(now) {
+		n++
+	}
+	due := s.links[:n]
+	if s.links = s.links[n:]; len(s.links) > 0 {
+		time.AfterFunc(max(recheckEvery, s.links[0].due.Sub(now)), s.flush)
+	}
 	s.mu.Unlock()
-	for _, l := range links {
+	for _, entry := range due {
+		l := entry.link
 		l.mu.Lock()
-		l.due, l.straggling = true, false
+		l.due, l.waitingIn = true, nil
 		l.mu.Unlock()
 		l.flush()
 	}
+	clear(due)
 }

@@ -54,14 +54,14 @@ type Server struct {
 	closing sync.Mutex // orders spawn and Close
 	running sync.WaitGroup
 
-	budget     *budget
-	frames     sync.Pool // of *frame
-	poller     *poll.Poller
-	stragglers stragglers
-	seen       *seenTypes
-	drops      dropCounter
-	stats      statsCache
-	metrics    *metrics
+	budget               *budget
+	frames               sync.Pool // of *frame
+	poller               *poll.Poller
+	stragglers, patients stragglers
+	seen                 *seenTypes
+	drops                dropCounter
+	stats                statsCache
+	metrics              *metrics
 }
 
 // New returns a server, and registers its topics with the backend.
@@ -74,6 +74,7 @@ func New(b Backend, o Options) *Server {
 		s.log = slog.New(slog.DiscardHandler)
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.stragglers.wait, s.patients.wait = stragglerTime, patientTime
 	s.frames.New = func() any { return new(frame) }
 	s.metrics = newMetrics(s)
 	s.addRoutes()

@@ -119,7 +119,7 @@ func (l *link) Data(unused []byte) (used int, _ error) {
 
 func parseClientHeader(header []byte) (stream.Kind, int, error) {
 	kind, size, err := stream.ParseHeader(header)
-	if err == nil && kind != stream.Events && kind != stream.Drops && (kind != stream.Filter || size != dropfilter.Size) {
+	if err == nil && kind != stream.Events && kind != stream.Drops && kind != stream.Patience && (kind != stream.Filter || size != dropfilter.Size) {
 		err = fmt.Errorf("a client may not send a frame of kind %d with %d bytes", kind, size)
 	}
 	return kind, size, err
@@ -130,6 +130,11 @@ func (s *Server) takeFrame(l *link, kind stream.Kind, f *frame) error {
 	case stream.Filter:
 		go s.takeFilter(l, f, l.hold(f, 1))
 		return nil
+	case stream.Patience:
+		defer s.recycleFrame(f)
+		patient, err := stream.ReadNumber(f.payload.bytes)
+		l.setPatient(patient != 0)
+		return err
 	case stream.Drops:
 		defer s.recycleFrame(f)
 		count, err := stream.ReadNumber(f.payload.bytes)

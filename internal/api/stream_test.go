@@ -235,3 +235,17 @@ func BenchmarkStream100Events(b *testing.B) {
 		s.must(err)
 	}
 }
+
+func TestPatientStreamGetsEveryAnswer(t *testing.T) {
+	t.Parallel()
+	s := start(t).dial()
+	s.write(stream.AppendNumber(nil, stream.Patience, 1))
+	for range 3 {
+		s.write(eventsFrame(parcel("paid")))
+	}
+	for item := range uint64(3) {
+		s.expect(item, stream.Acked)
+	}
+	s.write(stream.AppendNumber(eventsFrame(parcel("paid")), stream.Patience, 0))
+	s.expect(3, stream.Acked) // the frames of patience took no number
+}

@@ -44,7 +44,7 @@ func (l *leader) updateNodes(next *state.State) {
 	admitted := map[cluster.NodeID]bool{}
 	for i, j := range l.joiners {
 		if !j.drafted {
-			l.log.Info("admitting a node", "node", j.node.Name, "addr", j.node.Addr)
+			l.log.Info("admitting a node", "member", j.node.Name, "addr", j.node.Addr)
 			admitted[admit(next, j.node)], l.joiners[i].drafted = true, true
 		}
 	}
@@ -54,7 +54,7 @@ func (l *leader) updateNodes(next *state.State) {
 }
 
 func (l *leader) setState(n *cluster.Node, s cluster.NodeState) {
-	l.log.Info("a node changes state", "node", n.Name, "state", stateNames[s])
+	l.log.Info("a node changes state", "member", n.Name, "state", stateNames[s])
 	if n.State = s; s == cluster.Down {
 		l.lastDeath = l.now
 	}

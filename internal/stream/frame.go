@@ -37,6 +37,9 @@ const (
 	Answers
 	// Goodbye holds the text of the cause for which the node ends the stream.
 	Goodbye
+	// Patience holds 1 if the node may from now on gather answers for about
+	// 100 ms, or 0 if it may not, as at the start. It is not an item.
+	Patience
 )
 
 const (
@@ -78,7 +81,7 @@ func ReadNumber(payload []byte) (uint64, error) {
 // ParseHeader returns the kind and the payload's size of the frame that starts with these HeaderBytes.
 func ParseHeader(header []byte) (Kind, int, error) {
 	size, kind := binary.LittleEndian.Uint32(header), Kind(header[4])
-	if kind < Hello || kind > Goodbye {
+	if kind < Hello || kind > Patience {
 		return 0, 0, fmt.Errorf("frame of unknown kind %d: %w", kind, codec.ErrMalformed)
 	}
 	if size > MaxPayload {

@@ -120,6 +120,8 @@ func (n *Node) take(kind stream.Kind, payload []byte, answer func(stream.Result,
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	switch kind {
+	case stream.Patience: // answering at once is always allowed
+		return nil
 	case stream.Filter:
 		n.filter.Merge(payload)
 		answer(stream.Acked, "")
