@@ -175,6 +175,7 @@ func TestBurstingStreamIsHeldBackAndOthersAreNot(t *testing.T) {
 	h.eventually("the burst waits for room", func() bool {
 		return h.server.budget.inUse()+(256<<10) > heavyBytes
 	})
+	time.Sleep(5 * sliceTime) // without a cap, the window would let more in by now
 	if used := h.server.budget.inUse(); used > budgetBytes {
 		t.Errorf("%d bytes are held", used)
 	}

@@ -2,32 +2,45 @@ package transport
 
 import (
 	"net"
-	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
 )
 
-func TestConnectionGivesUpOnUnacknowledgedData(t *testing.T) {
+func TestBothEndsGiveUpOnUnacknowledgedData(t *testing.T) {
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
 	a, b := start(t, Config{}), start(t, Config{})
-	conn := dial(t, b.Addr()).(*net.TCPConn)
-	// The handshake takes the descriptor away, so look at the socket through another.
-	file, err := conn.File()
-	if err != nil {
-		t.Fatal(err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(err)
+	defer listener.Close()
+	dialled := dial(t, listener.Addr().String())
+	accepted, err := listener.Accept()
+	must(err)
+
+	// A handshake takes the descriptor away, so look at each socket through another.
+	var copies []int
+	for _, conn := range []net.Conn{dialled, accepted} {
+		raw, err := conn.(*net.TCPConn).SyscallConn()
+		must(err)
+		must(raw.Control(func(fd uintptr) {
+			copied, err := unix.Dup(int(fd))
+			must(err)
+			copies = append(copies, copied)
+			t.Cleanup(func() { _ = unix.Close(copied) })
+		}))
 	}
-	defer file.Close()
-	l, err := a.handshake(conn, b.Addr())
-	if err != nil {
-		t.Fatal(err)
-	}
+	go b.admit(accepted)
+	l, err := a.handshake(dialled, b.Addr())
+	must(err)
 	l.serve(func(error) {})
-	var millis int
-	var raw syscall.RawConn
-	if raw, err = file.SyscallConn(); err == nil {
-		err = raw.Control(func(fd uintptr) { millis, _ = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT) })
-	}
-	if err != nil || int64(millis) != ackTimeout.Milliseconds() {
-		t.Fatalf("the timeout is %d ms: %v", millis, err)
+	for i, fd := range copies {
+		if millis, err := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT); err != nil || int64(millis) != ackTimeout.Milliseconds() {
+			t.Errorf("end %d: the timeout is %d ms: %v", i, millis, err)
+		}
 	}
 }
