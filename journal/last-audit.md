@@ -111,3 +111,8 @@ a death, which fell inside the second fault. It gave the node seats, and those s
 | The audit's record takes acknowledgements for a finished parcel | Stricter. They were ignored, and now those events count as owed. No assertion changed. |
 | `TestBurstingStreamIsHeldBackAndOthersAreNot`, in `0e6d4e4` | **Weaker.** It waited until a stream was held back, and now only until the budget is nearly full. With the budget's cap removed it passed five times of five, though the test of 429 failed. Waiting five slices before it reads the bytes held makes it fail without the cap, and pass with it. |
 | The test of `TCP_USER_TIMEOUT`, in `0e6d4e4` | **Weaker.** It checked both ends, and now only the one that dials. With the option left off accepted sockets, the whole package passed. The code sets it on both, in one line. |
+
+## Afterwards
+
+Both weaker tests were made strict again: the first waits before it reads the bytes held, and the second looks at both ends.
+The simulator ran 100,000 seeds (from 1,000,000) on the audited commit, and none failed. The product's code has not changed since.
