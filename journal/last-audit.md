@@ -115,4 +115,5 @@ a death, which fell inside the second fault. It gave the node seats, and those s
 ## Afterwards
 
 Both weaker tests were made strict again: the first waits before it reads the bytes held, and the second looks at both ends.
-The simulator ran 100,000 seeds (from 1,000,000) on the audited commit, and none failed. One change to pacing and limits followed: see `overload.md`.
+The simulator ran 100,000 seeds (from 1,000,000) on the audited commit, and none failed. A change to pacing and limits followed, failed a repeat of this audit, and was taken back
+(see `overload.md`). The product's code is that of the audited commit.

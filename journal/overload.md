@@ -1,7 +1,7 @@
 # Overload
 
-**Problem.** One benchmark run, on a host that withheld much of its CPU, fell 88 s behind at 150,000 events/s. We first took it for
-noise. Five nodes and the load on three cores, offered that rate for 5 s through 1,000 clients, showed a collapse that fed itself.
+**Problem.** One benchmark run, on a host that withheld much of its CPU, fell 88 s behind at 150,000 events/s.
+Five nodes and the load on three cores, offered that rate for 5 s through 1,000 clients, showed a collapse that fed itself.
 
 **What fed it.**
 
@@ -17,8 +17,14 @@ noise. Five nodes and the load on three cores, offered that rate for 5 s through
 | streams read 64 KiB a turn and peers 2 MiB; streams dropped after 5 s without room; resending backs off; a member that answers in other shards gets five times as long | one run not finished after 75 s; another 29,000 events/s, p99 34 s, 153 `missing_event`, about 290 MB |
 | the same, with 8 MiB of room | 54,000 events/s, p99 10 s, no bad verdict, nothing sent again in the nodes sampled, about 135 MB |
 
-The room mattered most. We did not try it alone.
+The room mattered most. We did not try it alone. The last row is commit `ee26265`, and it left p99 and CPU at 33,000 events/s unchanged.
 
-**Cost.** Events for a stalled shard hold room too. At 33,000 events/s a failover's worth is about 3.4 MiB by arithmetic, and fits. At
-100,000/s on five nodes it does not, so other keys then wait for the failover as well. A limit that follows the measured time to an answer
-would serve both, and is not built. No test covers the collapse: it needs a starved machine and minutes.
+**It was taken back, so the collapse is not fixed.** A repeat of the audit (35 scenarios, on a machine at a load of 44 to 83) and the tests found:
+
+- One body of 50,000 small events is charged more than 8 MiB, so a one-event POST beside it got 429, three times of three.
+- The burst scenario dropped 32,861 events, all counted and marked. We did not learn whether the change or the load did that.
+- `TestSlowFoldEndsOnABusyKey` failed. Our guess: a slow fold keeps its turn by resending, which now backed off.
+
+Next to try: keep 24 MiB for bodies, limit the *events* in the core by the measured time to an answer, and exempt slow folds from the backoff.
+
+No test covers the collapse. To see it: `taskset -c 0-2 go run ./bench/onemachine client-33k --rate 150000 --duration 4s --warmup 1s`.

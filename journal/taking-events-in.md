@@ -46,7 +46,7 @@ connections has many windows, as every HTTP sender does. It also did harm: it he
 One window for all of a node's heavy senders, in which bytes count for 100 ms, does what was wanted. At 2 MiB it cut the
 light sender's p99 to a quarter, and cost a lone hot node about a quarter of its throughput. With five nodes at full speed,
 HTTP ran as fast with it as with no window (97 and 168 against 100 and 168 thousand events/s), on 3% to 13% fewer
-events for each CPU-second. The product has that window at 4 MiB, and 8 MiB of room (see `overload.md`). Streams now queue for it with HTTP bodies.
+events for each CPU-second. The product has that window at 4 MiB. Streams now queue for it with HTTP bodies.
 
 ## Writing answers
 

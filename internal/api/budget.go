@@ -9,8 +9,7 @@ import (
 
 const (
 	// budgetBytes bounds the memory of events that were read and not yet answered.
-	// It must also be little enough for a slow node to answer before they are sent again.
-	budgetBytes = 8 << 20
+	budgetBytes = 24 << 20
 	// lightBytes is the most that a sender may hold and still count as light.
 	// Light senders queue apart, and the budget past heavyBytes is kept for them.
 	lightBytes = 128 << 10

@@ -126,11 +126,10 @@ func TestBurstGets429AndLeavesRoomForOthers(t *testing.T) {
 	h := start(t)
 	body := strings.Repeat(paddedLine("stall", 64<<10), 64)
 	var wg sync.WaitGroup
-	fitting := heavyBytes / capacityFor(len(body))
-	for range fitting {
+	for range 4 {
 		wg.Go(func() { _, _ = h.client.Post(t.Context(), []byte(body)) })
 	}
-	h.eventually("all bodies that fit are waiting", func() bool { return h.waiting() == fitting*64 })
+	h.eventually("four bodies are waiting", func() bool { return h.waiting() == 4*64 })
 	h.refused(h.post(body, 429), schema.Busy, 0)
 	h.post(line("A", "paid"), 200)
 	h.release()

@@ -11,10 +11,6 @@ import (
 )
 
 const (
-	// readRation is how much a stream is read in a turn. Peers get far more: they bring the answers that make room.
-	readRation = 64 << 10
-	// roomPatience is how long a stream waits for room. Its client has sent those events elsewhere by then.
-	roomPatience = 5 * time.Second
 	// unsentLimit is how many bytes of answers may wait for a client that does not read, before its frames wait too.
 	unsentLimit = 64 << 10
 	// recheckEvery is how often a stream that waits for its client, or for its last answers, looks again.
@@ -51,7 +47,6 @@ type link struct {
 
 func newLink(s *Server, conn *poll.Conn) *link {
 	l := &link{server: s, conn: conn, ended: make(chan struct{})}
-	conn.Ration(readRation)
 	resume := func() {
 		l.claim = nil
 		l.conn.Resume()
@@ -75,19 +70,9 @@ func (l *link) admit(size int) bool {
 		if l.claim = l.server.budget.ask(newClaim(&l.room, capacityFor(size), held, l.granted)); l.claim == nil {
 			return true
 		}
-		l.dropUnlessGranted(l.claim)
 	}
 	l.conn.Pause()
 	return false
-}
-
-// dropUnlessGranted closes a stream that waits too long for room. While it is not read, nobody sees that its client has left.
-func (l *link) dropUnlessGranted(c *claim) {
-	time.AfterFunc(roomPatience, func() {
-		if l.server.budget.withdraw(c) {
-			l.conn.Close(errBusy)
-		}
-	})
 }
 
 // hold counts a frame as held until its items are answered, and returns the first one's number.

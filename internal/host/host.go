@@ -161,7 +161,7 @@ func (h *Host) Tick() {
 		case now-b.since < callTimeout, s.phase == starting:
 		case now-s.events[0].since >= giveUpAfter:
 			h.giveUp(s)
-		case s.phase == calling && now-s.sentAt >= callTimeout, now-s.sentAt >= max(resendAfter, s.sentAt-s.events[0].since):
+		case s.phase == calling && now-s.sentAt >= callTimeout, now-s.sentAt >= resendAfter:
 			h.sendHome(s)
 		}
 	}

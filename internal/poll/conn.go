@@ -30,7 +30,6 @@ type Conn struct {
 	handler Handler
 	fd      int
 	secure  *tls.Conn
-	ration  int // the most that it is read in a turn
 
 	// These belong to the poller's goroutine.
 	unused    []byte
@@ -54,16 +53,13 @@ func (p *Poller) Adopt(stream net.Conn) (*Conn, error) {
 	if err != nil {
 		return nil, errors.Join(err, stream.Close())
 	}
-	c := &Conn{poller: p, secure: secure, ration: readBytes}
+	c := &Conn{poller: p, secure: secure}
 	if c.fd, err = socket.detach(); err != nil {
 		return nil, err
 	}
 	socket.conn = c
 	return c, nil
 }
-
-// Ration lowers how much is read in a turn, so that many such connections don't crowd out the others. Call it before Serve.
-func (c *Conn) Ration(bytes int) { c.ration = min(bytes, readBytes) }
 
 // Serve starts reading, after bytes that were read before the adoption. It must be called once.
 func (c *Conn) Serve(h Handler, alreadyRead []byte) {
@@ -128,7 +124,7 @@ func (c *Conn) ready(now interest) {
 	if now&c.watched&readable == 0 {
 		return
 	}
-	switch n, err := readSocket(c.fd, c.poller.raw[:c.ration]); {
+	switch n, err := readSocket(c.fd, c.poller.raw); {
 	case errors.Is(err, unix.EAGAIN), errors.Is(err, unix.EINTR):
 	case err != nil || n == 0:
 		c.Close(cmp.Or(err, io.EOF))

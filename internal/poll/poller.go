@@ -19,7 +19,7 @@ import (
 
 const (
 	// readBytes is the most that one socket is read in a turn.
-	readBytes = 2 << 20
+	readBytes = 256 << 10
 	// A poller that had busyInputs or more in the last busyWindow begins at most one turn each pace.
 	busyInputs = 60
 	busyWindow = 20 * time.Millisecond

@@ -170,7 +170,7 @@ func (s *Set) CommitAgreed() {
 
 func (h *home) noteAck(m *member, kind wire.Kind, a *wire.Ack) {
 	if !m.started || a.Index > m.acked {
-		m.owedAt, m.sentAt, h.set.heardAt[m.node] = h.env.Now, h.env.Now, h.env.Now
+		m.owedAt, m.sentAt = h.env.Now, h.env.Now
 	}
 	if !m.started || a.Has > m.has {
 		h.reportAt = 0
@@ -194,7 +194,7 @@ func (h *home) tick() {
 	now := h.env.Now
 	for i := range h.members[1:] {
 		m := &h.members[i+1]
-		if h.owes(m) && h.overdue(m, m.sentAt, max(resendAfter, min(time.Second, (now-m.owedAt)/2))) {
+		if h.owes(m) && now-m.sentAt >= max(resendAfter, min(time.Second, (now-m.owedAt)/2)) {
 			h.sendTail(m)
 		}
 		if m.started && m.has < m.wants && now >= m.copyAt {
@@ -213,14 +213,6 @@ func (h *home) tick() {
 
 func (h *home) owes(m *member) bool { return !m.started || m.acked < h.replica.End() }
 
-// overdue reports whether a member's time is up. One that answers in other shards is more likely
-// behind than cut off, and gets longer: to send it more, or to replace it, would feed an overload.
-func (h *home) overdue(m *member, since, limit time.Duration) bool {
-	const busyFactor = 5
-	waited := h.env.Now - since
-	return waited >= limit && (waited >= busyFactor*limit || h.env.Now-h.set.heardAt[m.node] >= limit)
-}
-
 // reportMembers tells the control group what the view does not show yet.
 func (h *home) reportMembers() {
 	placement := h.set.placement(h.seat)
@@ -229,7 +221,7 @@ func (h *home) reportMembers() {
 		m, seat := &h.members[i], placement.Members[i]
 		report := cluster.Report{Shard: h.Shard, Epoch: h.Epoch, Node: m.node, Has: m.has}
 		switch {
-		case i > 0 && h.owes(m) && h.overdue(m, m.owedAt, stalledAfter):
+		case i > 0 && h.owes(m) && h.env.Now-m.owedAt >= stalledAfter:
 			report.Kind = cluster.Stalled
 		case fresh && h.allStarted(), !fresh && m.started && (seat.Restarted || seat.Has != m.has):
 			report.Kind = cluster.Verified

@@ -9,7 +9,6 @@ package shard
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/codec"
@@ -36,7 +35,6 @@ type Set struct {
 	parked   []parkedMessage
 	parkedN  int
 	dropsID  uint64
-	heardAt  map[cluster.NodeID]time.Duration // when each member last made progress, in any shard
 	ticks    int
 
 	// Work that each tick may still spend, shared by all homes.
@@ -66,7 +64,7 @@ type parkedMessage struct {
 
 // NewSet loads the shards as of the disk's last checkpoint. The journal follows through Replay.
 func NewSet(env *machine.Env, d disk.Disk, report func(cluster.Report)) (*Set, error) {
-	s := &Set{env: env, disk: &replica.Disk{Disk: d}, report: report, heardAt: map[cluster.NodeID]time.Duration{}}
+	s := &Set{env: env, disk: &replica.Disk{Disk: d}, report: report}
 	replicas, err := replica.Load(s.disk)
 	for shard, r := range replicas {
 		s.seat(shard).replica = *r
