@@ -34,9 +34,10 @@ type LoadCmd struct {
 	OneRule      bool          `help:"Check release-order alone."`
 	ReplaceRules bool          `help:"Replace the cluster's rules even if they are not the workload's."`
 
-	Part    string    `default:"1/1" group:"Several load machines" placeholder:"I/N" help:"Send and check only part I of N of the parcels."`
-	StartAt time.Time `group:"Several load machines" placeholder:"TIME" help:"Populate, then begin the warm-up at this RFC 3339 time."`
-	Merge   []string  `xor:"mode" group:"Several load machines" placeholder:"FILE" help:"Print the sum of the parts' JSON reports, and send nothing."`
+	Part        string    `default:"1/1" group:"Several load machines" placeholder:"I/N" help:"Send and check only part I of N of the parcels."`
+	StartAt     time.Time `group:"Several load machines" placeholder:"TIME" help:"Populate, then begin the warm-up at this RFC 3339 time."`
+	SubscribeAt string    `group:"Several load machines" placeholder:"URL" help:"Read verdicts from this node, which need not be one that gets events."`
+	Merge       []string  `xor:"mode" group:"Several load machines" placeholder:"FILE" help:"Print the sum of the parts' JSON reports, and send nothing."`
 
 	Out        string `xor:"mode" group:"Without a cluster" placeholder:"FILE" help:"Write events to a file (- for standard output)."`
 	Parcels    int    `default:"100000" group:"Without a cluster" help:"How many parcels --out writes."`
@@ -127,7 +128,7 @@ func (c *LoadCmd) drive(ctx context.Context, out *Output, rules string) (*load.R
 		Cluster: apiclient.Config{URLs: c.URL, Token: c.Token, CAFile: c.CAFile}, Via: c.Via,
 		Warmup: c.Warmup, Duration: c.Duration, Settle: c.Settle,
 		FullSpeed: c.FullSpeed, Window: c.Window, Tick: c.Tick, Linger: c.Linger, Lanes: c.Lanes,
-		Part: kestrel.Slice{Index: i - 1, Of: n}, StartAt: c.StartAt,
+		Part: kestrel.Slice{Index: i - 1, Of: n}, StartAt: c.StartAt, SubscribeAt: c.SubscribeAt,
 		OnSecond: func(p load.Progress) {
 			out.Progress("%s: %d events sent, %d acknowledged, %d verdicts", p.Phase, p.Emitted, p.Acked, p.Verdicts)
 		},

@@ -82,8 +82,8 @@ func TestOnCluster(t *testing.T) {
 	})
 
 	t.Run("every kind of bad verdict is caught", func(t *testing.T) {
-		o := small([]string{tamperingProxy(t, urls[0])}, HTTP)
-		o.Settle = 3 * time.Second
+		o := small(urls, HTTP)
+		o.SubscribeAt, o.Settle = tamperingProxy(t, urls[0]), 3*time.Second
 		r, err := Run(t.Context(), o)
 		if err != nil {
 			t.Fatal(err)

@@ -54,6 +54,8 @@ type Options struct {
 
 	Part    kestrel.Slice // the parcels that this run sends and checks; default all
 	StartAt time.Time     // when the warm-up begins, if not as soon as it can
+	// SubscribeAt is the URL of the node that gives the verdicts. By default each part uses another of Cluster.URLs.
+	SubscribeAt string
 
 	// OnSecond is called about once a second. OnWindow is called as the measured
 	// window opens and closes. Both are optional, and should return quickly.
@@ -102,6 +104,15 @@ func (o *Options) nearestFirst(m int) apiclient.Config {
 	c.URLs = nil
 	for i := range min(len(urls), 1+fallbacks) {
 		c.URLs = append(c.URLs, urls[(m+i)%len(urls)])
+	}
+	return c
+}
+
+// verdictSource returns the nodes that a run's subscriber uses.
+func (o *Options) verdictSource() apiclient.Config {
+	c := o.nearestFirst(o.Part.Index)
+	if o.SubscribeAt != "" {
+		c.URLs = []string{o.SubscribeAt}
 	}
 	return c
 }

@@ -102,8 +102,7 @@ func (r *run) connect(ctx context.Context) (err error) {
 		r.driver = dryDriver{r}
 		return nil
 	}
-	// Parts listen at different nodes.
-	cluster, err := apiclient.New(r.nearestFirst(r.Part.Index))
+	cluster, err := apiclient.New(r.verdictSource())
 	if err != nil {
 		return err
 	}
