@@ -19,21 +19,31 @@ const (
 	// wait for a stalled shard, and must not hold up other keys.
 	windowBytes = 4 << 20
 	sliceTime   = 100 * time.Millisecond
+	// firstAllowance holds until the core has said how many events may wait for it.
+	firstAllowance = 1024
 	// eventOverhead is about what an unanswered event takes beside its bytes.
 	eventOverhead = 192
 	// bodyTimeout bounds how long a slow sender can hold a share of the budget.
 	bodyTimeout = 10 * time.Second
 )
 
-// budget decides when a body or a frame may be taken in. Each of its two lanes is first come, first served.
+// budget decides when a body or a frame may be taken in. It needs room in memory, and a turn at the core,
+// which gives turns as fast as the cluster works. Each queue is first come, first served.
 type budget struct {
 	mu           sync.Mutex
 	used         int
-	light, heavy []*claim
+	light, heavy lane
+	allowance    int // of each lane's unstarted events
 
 	sliceStart time.Time
 	inWindow   int         // the heavy bytes of this slice that are still held
 	nextSlice  *time.Timer // runs while the window holds a claim back
+}
+
+// lane is for senders of one weight.
+type lane struct {
+	forRoom, forTurn []*claim
+	unstarted        int // events that have their turn, and that the core has not set off yet
 }
 
 // share is what one body or frame holds of the budget.
@@ -41,45 +51,59 @@ type share struct {
 	bytes      int
 	inWindow   int
 	sliceStart time.Time
+
+	unstarted int
+	lane      *lane // which counts those
 }
 
-// claim is a wish for more bytes in a share.
+// claim is a wish either for more bytes in a share, or for a turn for its events.
 type claim struct {
-	share *share
-	bytes int
-	heavy bool
-	// granted is called, with the budget locked, if the bytes come later.
+	share         *share
+	lane          *lane
+	bytes, events int
+	// granted is called, with the budget locked, if the wish is granted later.
 	granted func()
 }
 
+func (c *claim) queue() *[]*claim {
+	if c.events > 0 {
+		return &c.lane.forTurn
+	}
+	return &c.lane.forRoom
+}
+
 func newBudget() *budget {
-	b := &budget{}
+	b := &budget{allowance: firstAllowance}
 	b.nextSlice = time.AfterFunc(time.Hour, func() { b.release(&share{}) })
 	return b
 }
 
-// newClaim is for a sender that already holds some bytes.
-func newClaim(s *share, bytes, held int, granted func()) claim {
-	return claim{share: s, bytes: bytes, heavy: bytes+held > lightBytes, granted: granted}
-}
-
-func (b *budget) lane(c *claim) *[]*claim {
-	if c.heavy {
+// laneFor returns the lane of a sender that would hold so many bytes.
+func (b *budget) laneFor(bytes int) *lane {
+	if bytes > lightBytes {
 		return &b.heavy
 	}
 	return &b.light
 }
 
-// ask takes the bytes now, or else queues the claim and returns it.
+// portion is the most events that a stream may bring in one turn. The more senders wait, the fewer
+// it is, so that every client hears from the node often, and none gives up and sends it all again.
+func (b *budget) portion() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return max(1, b.allowance/(1+len(b.light.forTurn)+len(b.heavy.forTurn)))
+}
+
+// ask grants the claim now, or else queues it and returns it.
 func (b *budget) ask(c claim) (queued *claim) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	lane := b.lane(&c)
-	if len(*lane) == 0 && b.take(&c) {
+	queue := c.queue()
+	if len(*queue) == 0 && b.take(&c) {
 		return nil
 	}
 	queued = new(c)
-	*lane = append(*lane, queued)
+	*queue = append(*queue, queued)
 	return queued
 }
 
@@ -87,18 +111,19 @@ func (b *budget) ask(c claim) (queued *claim) {
 func (b *budget) withdraw(c *claim) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	lane := b.lane(c)
-	i := slices.Index(*lane, c)
+	queue := c.queue()
+	i := slices.Index(*queue, c)
 	if i >= 0 {
-		*lane = b.grant(slices.Delete(*lane, i, i+1))
+		*queue = b.grant(slices.Delete(*queue, i, i+1))
 	}
 	return i >= 0
 }
 
-// acquire waits until it can add bytes to a sender's only share, unless patience or ctx runs out first.
-func (b *budget) acquire(ctx context.Context, s *share, bytes int, patience time.Duration) bool {
+// acquire waits until the claim is granted, unless patience or ctx runs out first.
+func (b *budget) acquire(ctx context.Context, c claim, patience time.Duration) bool {
 	wake := make(chan struct{})
-	queued := b.ask(newClaim(s, bytes, s.bytes, func() { close(wake) }))
+	c.granted = func() { close(wake) }
+	queued := b.ask(c)
 	if queued == nil {
 		return true
 	}
@@ -112,10 +137,28 @@ func (b *budget) acquire(ctx context.Context, s *share, bytes int, patience time
 }
 
 func (b *budget) take(c *claim) bool {
-	if b.used+c.bytes > budgetBytes || c.heavy && b.used+c.bytes > heavyBytes {
+	if c.events > 0 {
+		return b.takeTurn(c)
+	}
+	return b.takeRoom(c)
+}
+
+// takeTurn lets a claim of any size through while the lane is below its allowance.
+func (b *budget) takeTurn(c *claim) bool {
+	if c.lane.unstarted >= b.allowance {
 		return false
 	}
-	if s := c.share; c.heavy {
+	c.lane.unstarted += c.events
+	c.share.unstarted, c.share.lane = c.events, c.lane
+	return true
+}
+
+func (b *budget) takeRoom(c *claim) bool {
+	heavy := c.lane == &b.heavy
+	if b.used+c.bytes > budgetBytes || heavy && b.used+c.bytes > heavyBytes {
+		return false
+	}
+	if s := c.share; heavy {
 		if age := time.Since(b.sliceStart); age >= sliceTime {
 			b.sliceStart, b.inWindow = time.Now(), 0
 		} else if b.inWindow >= windowBytes {
@@ -148,15 +191,31 @@ func (b *budget) release(s *share) {
 	if b.used -= s.bytes; s.sliceStart.Equal(b.sliceStart) {
 		b.inWindow -= s.inWindow
 	}
+	b.endTurn(s)
 	*s = share{}
-	b.light, b.heavy = b.grant(b.light), b.grant(b.heavy)
+	b.light.forRoom, b.heavy.forRoom = b.grant(b.light.forRoom), b.grant(b.heavy.forRoom)
 }
 
-func (b *budget) grant(lane []*claim) []*claim {
-	for ; len(lane) > 0 && b.take(lane[0]); lane = lane[1:] {
-		lane[0].granted()
+// started ends a share's turn, and takes the core's word for how many events may wait for it.
+func (b *budget) started(s *share, allowance int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.allowance = allowance
+	b.endTurn(s)
+}
+
+func (b *budget) endTurn(s *share) {
+	if s.unstarted > 0 {
+		s.lane.unstarted, s.unstarted = s.lane.unstarted-s.unstarted, 0
+		b.light.forTurn, b.heavy.forTurn = b.grant(b.light.forTurn), b.grant(b.heavy.forTurn)
 	}
-	return lane
+}
+
+func (b *budget) grant(queue []*claim) []*claim {
+	for ; len(queue) > 0 && b.take(queue[0]); queue = queue[1:] {
+		queue[0].granted()
+	}
+	return queue
 }
 
 func (b *budget) inUse() int {

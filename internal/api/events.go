@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,8 @@ import (
 const (
 	// postPatience is how long a body waits for room, in all, before it gets 429.
 	postPatience = 400 * time.Millisecond
+	// turnPatience is how long a body that has been read waits for its turn, before it gets 429.
+	turnPatience = 800 * time.Millisecond
 	// answerTimeout runs from when a body has been read. With postPatience it stays under 5 s.
 	answerTimeout = 4400 * time.Millisecond
 	// firstChunk is the first guess at the size of a body that states none.
@@ -37,6 +40,7 @@ var (
 
 // post is one body of events on its way through the core. It is the batch's Sink.
 type post struct {
+	budget  *budget
 	body    *buffer
 	share   share
 	parser  event.Parser
@@ -64,11 +68,15 @@ func (p *post) Done(index int, result request.Result) {
 	}
 }
 
+// Started implements host.Pacer.
+func (p *post) Started(allowance int) { p.budget.started(&p.share, allowance) }
+
 // Flush does nothing, since the post may be in use again by now.
 func (*post) Flush() {}
 
 func (s *Server) postEvents(w http.ResponseWriter, r *http.Request) {
 	p := posts.Get().(*post)
+	p.budget = s.budget
 	standing, deadline, err := s.prepare(w, r, p)
 	if err == nil && len(p.events) > 0 && !s.submitAndWait(standing, p, deadline) {
 		go func() { // the core still has the buffers
@@ -99,6 +107,10 @@ func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *post) (stand
 		return nil, deadline, err
 	}
 	deadline = time.Now().Add(answerTimeout)
+	lines := bytes.Count(p.body.bytes, []byte{'\n'}) + 1
+	if !s.budget.acquire(r.Context(), claim{share: &p.share, lane: s.budget.laneFor(p.share.bytes), events: lines}, turnPatience) {
+		return nil, deadline, errBusy
+	}
 	err = p.parse()
 	s.budget.charge(&p.share, len(p.events)*eventOverhead)
 	if err == nil && firstUnknown(standing, p.events) >= 0 {
@@ -182,7 +194,8 @@ func unreadable(err error) error {
 
 // grow gives p a body of the size, which starts with what it had.
 func (s *Server) grow(ctx context.Context, p *post, size int, patience time.Duration) bool {
-	if !s.budget.acquire(ctx, &p.share, capacityFor(size)-p.share.bytes, patience) {
+	capacity := capacityFor(size)
+	if !s.budget.acquire(ctx, claim{share: &p.share, lane: s.budget.laneFor(capacity), bytes: capacity - p.share.bytes}, patience) {
 		return false
 	}
 	old := p.body

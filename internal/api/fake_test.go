@@ -12,6 +12,7 @@ import (
 	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/dropfilter"
 	"rove.example/rove/internal/event"
+	"rove.example/rove/internal/host"
 	"rove.example/rove/internal/request"
 	"rove.example/rove/internal/rules"
 	"rove.example/rove/internal/verdict"
@@ -76,6 +77,7 @@ func (f *fake) Confirm(context.Context) error {
 func (f *fake) Submit(batch request.Batch) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	batch.Sink.(host.Pacer).Started(firstAllowance)
 	for i := range batch.Events {
 		e := &batch.Events[i]
 		done := func(result request.Result) {

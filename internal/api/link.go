@@ -6,11 +6,14 @@ import (
 	"sync"
 	"time"
 
+	"rove.example/rove/internal/event"
 	"rove.example/rove/internal/poll"
 	"rove.example/rove/internal/stream"
 )
 
 const (
+	// minRation is how much is read at a time of a stream that has had to wait. The rest stays with its client.
+	minRation = 16 << 10
 	// unsentLimit is how many bytes of answers may wait for a client that does not read, before its frames wait too.
 	unsentLimit = 64 << 10
 	// recheckEvery is how often a stream that waits for its client, or for its last answers, looks again.
@@ -31,8 +34,12 @@ type link struct {
 
 	// These belong to the poller's goroutine.
 	nextItem uint64
-	room     share  // for the next frame
-	claim    *claim // waits for that room
+	left     int    // the bytes of an Events frame that have not been taken yet
+	next     piece  // what is being admitted
+	room     share  // for that
+	claim    *claim // waits for its turn, or its room
+	ration   int
+	arena    [4]event.ID // for measuring events
 	granted  func()
 	ending   bool
 
@@ -47,6 +54,7 @@ type link struct {
 
 func newLink(s *Server, conn *poll.Conn) *link {
 	l := &link{server: s, conn: conn, ended: make(chan struct{})}
+	l.setRation(minRation)
 	resume := func() {
 		l.claim = nil
 		l.conn.Resume()
@@ -55,25 +63,37 @@ func newLink(s *Server, conn *poll.Conn) *link {
 	return l
 }
 
-// admit reports whether there is room for the next frame. If not, reading stops until there is.
-func (l *link) admit(size int) bool {
+// admit reports whether the next piece has its turn and its room. If not, reading stops until it may have.
+func (l *link) admit() bool {
 	switch {
 	case l.claim != nil:
 	case l.room.bytes > 0:
 		return true
 	case l.conn.Unsent() >= unsentLimit:
 		time.AfterFunc(recheckEvery, l.granted)
-	default:
-		l.mu.Lock()
-		held := l.held
-		l.mu.Unlock()
-		if l.claim = l.server.budget.ask(newClaim(&l.room, capacityFor(size), held, l.granted)); l.claim == nil {
-			return true
-		}
+	case l.next.events > 0 && l.room.lane == nil && !l.ask(claim{events: l.next.events}):
+	case l.ask(claim{bytes: capacityFor(l.next.size)}):
+		return true
 	}
 	l.conn.Pause()
 	return false
 }
+
+// ask makes a claim for the next piece, and reports whether it was granted at once.
+func (l *link) ask(c claim) bool {
+	l.mu.Lock()
+	held := l.held
+	l.mu.Unlock()
+	c.share, c.lane, c.granted = &l.room, l.server.budget.laneFor(held+capacityFor(l.next.size)), l.granted
+	if l.claim = l.server.budget.ask(c); l.claim != nil {
+		l.setRation(minRation)
+	} else if c.events > 0 {
+		l.setRation(2 * l.ration)
+	}
+	return l.claim == nil
+}
+
+func (l *link) setRation(bytes int) { l.ration = l.conn.Ration(bytes) }
 
 // hold counts a frame as held until its items are answered, and returns the first one's number.
 func (l *link) hold(f *frame, items int) uint64 {

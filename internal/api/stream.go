@@ -7,14 +7,16 @@ import (
 	"net/http"
 
 	"rove.example/rove/internal/api/schema"
+	"rove.example/rove/internal/codec"
 	"rove.example/rove/internal/dropfilter"
+	"rove.example/rove/internal/event"
 	"rove.example/rove/internal/request"
 	"rove.example/rove/internal/stream"
 )
 
 var errStopping = errors.New("the node is stopping")
 
-// frame is one frame from a client, held until all its items are answered.
+// frame is one piece from a client, held until all its items are answered.
 type frame struct {
 	payload    *buffer
 	share      share
@@ -33,6 +35,9 @@ type frameSink struct {
 func (s frameSink) Done(index int, result request.Result) {
 	s.link.answer(s.frame, s.frame.items[index], stream.Result(result), "")
 }
+
+// Started implements host.Pacer.
+func (s frameSink) Started(allowance int) { s.link.server.budget.started(&s.frame.share, allowance) }
 
 // Flush has the answers written.
 func (s frameSink) Flush() { s.link.flush() }
@@ -94,20 +99,28 @@ func (l *link) attend() {
 	}
 }
 
-// Data takes in whole frames while there is room. It implements poll.Handler.
+// piece is what a stream takes in at once: some events of an Events frame, or a whole frame of another kind.
+type piece struct {
+	kind         stream.Kind // 0 for no piece
+	header, size int         // the bytes to skip, and those to take
+	events       int
+}
+
+// Data takes in pieces while they are admitted. It implements poll.Handler.
 func (l *link) Data(unused []byte) (used int, _ error) {
 	var err error
-	for err == nil && !l.ending && len(unused)-used >= stream.HeaderBytes {
-		var kind stream.Kind
-		var size int
-		if kind, size, err = parseClientHeader(unused[used:]); err != nil || used+stream.HeaderBytes+size > len(unused) {
+	for err == nil && !l.ending {
+		if l.next.kind == 0 {
+			if l.next, err = l.nextPiece(unused[used:]); l.next.kind == 0 {
+				break
+			}
+		}
+		if !l.admit() {
 			break
 		}
-		if !l.admit(size) {
-			break
-		}
-		used += stream.HeaderBytes + size
-		err = l.server.takeFrame(l, kind, l.newFrame(unused[used-size:used]))
+		p := l.next
+		l.next, used = piece{}, used+p.header+p.size
+		err = l.server.takeFrame(l, p.kind, l.newFrame(unused[used-p.size:used]))
 	}
 	if err != nil {
 		l.end(err)
@@ -115,6 +128,44 @@ func (l *link) Data(unused []byte) (used int, _ error) {
 		l.conn.Pause()
 	}
 	return used, nil
+}
+
+// nextPiece returns the piece that data starts with, or none if too little has arrived.
+func (l *link) nextPiece(data []byte) (piece, error) {
+	p, left := piece{kind: stream.Events}, l.left
+	if left == 0 {
+		if len(data) < stream.HeaderBytes {
+			return piece{}, nil
+		}
+		var err error
+		if p.kind, left, err = parseClientHeader(data); err != nil {
+			return piece{}, err
+		}
+		p.header, data = stream.HeaderBytes, data[stream.HeaderBytes:]
+	}
+	if p.kind == stream.Events {
+		p.size, p.events = l.wholeEvents(data[:min(left, len(data))], l.server.budget.portion())
+	}
+	if p.events == 0 {
+		if len(data) < left {
+			return piece{}, nil
+		}
+		p.size = left // if these are events, they are malformed, and decoding says so
+	}
+	l.left = left - p.size
+	return p, nil
+}
+
+// wholeEvents measures the events that data starts with, up to a limit.
+func (l *link) wholeEvents(data []byte, limit int) (size, events int) {
+	var e event.Event
+	defer clear(l.arena[:]) // it points into data
+	for r := codec.NewReader(data); events < limit && r.Len() > 0; size, events = len(data)-r.Len(), events+1 {
+		if stream.ReadEvent(&r, &e, l.arena[:0]); r.Err() != nil {
+			break
+		}
+	}
+	return size, events
 }
 
 func parseClientHeader(header []byte) (stream.Kind, int, error) {

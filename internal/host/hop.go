@@ -46,6 +46,9 @@ type visit struct {
 	commit wire.Commit // its Data is part of the stay's state
 	direct bool        // the monitor came straight from its last host
 
+	counted                bool // it has a place in the window
+	startedAt, committedAt time.Duration
+
 	copies []event.Event // of the first events, while the phase is searching
 }
 
@@ -58,13 +61,14 @@ func (h *Host) beginVisit(s *stay) {
 	}
 	v.shard = h.env.View.ShardOf(s.key())
 	h.stays.makeBusy(s, v, h.env.Now)
-	h.starting = append(h.starting, s)
+	h.line.add(place{stay: s})
 }
 
 // endVisit lets the monitor stay, or forgets it.
 func (h *Host) endVisit(s *stay, keep bool) {
 	const maxSpare = 2048
 	v := s.visit
+	h.leaveWindow(v)
 	if h.stays.makeIdle(s, h.env.Now); keep {
 		h.stays.makeRoom(s)
 	} else {
@@ -80,6 +84,7 @@ func (h *Host) endVisit(s *stay, keep bool) {
 // start folds at once where the monitor is here or is new, and otherwise sends for it.
 // Both guesses may be wrong: the home then refuses the commit and sends the real state.
 func (h *Host) start(s *stay) {
+	s.startedAt = h.env.Now
 	newest := s.events[len(s.events)-1].event()
 	lastHost := cluster.NodeID(newest.Hint)
 	switch first := s.events[0].event(); {
@@ -234,7 +239,7 @@ func (h *Host) commit(s *stay, m *monitor.Monitor) {
 	machine.Describe(c, m)
 	s.setState(c.Keep, c.Data)
 	c.Key, c.Data = s.key(), s.state()[c.Keep:]
-	s.version, s.phase = c.Version, committing
+	s.version, s.phase, s.committedAt = c.Version, committing, h.env.Now
 	h.sendHome(s)
 }
 
@@ -276,6 +281,9 @@ func (h *Host) done(d *wire.Done) {
 		return
 	}
 	h.count(s, d.LastHost)
+	h.leaveWindow(s.visit)
+	h.window.answered(s.committedAt, h.env.Now, h.line.waiting())
+	delete(h.silent, s.shard)
 	for i := range s.events[:s.folded] {
 		h.answer(&s.events[i], s.events[i].result)
 	}
@@ -285,7 +293,7 @@ func (h *Host) done(d *wire.Done) {
 	}
 	if len(s.events) > 0 {
 		s.phase = starting
-		h.starting = append(h.starting, s)
+		h.line.add(place{stay: s})
 		return
 	}
 	h.endVisit(s, s.commit.Flags&wire.Ended == 0 && (!s.away || len(s.state()) >= largeState))

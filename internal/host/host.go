@@ -19,9 +19,9 @@ import (
 const (
 	// giveUpAfter is how long an event may wait before its sender is told to try again.
 	giveUpAfter = 3500 * time.Millisecond
-	// resendAfter is how long a home may take to answer.
+	// resendAfter is how long a home may take to answer, while commits are quick.
 	resendAfter = 400 * time.Millisecond
-	// callTimeout is how long a last host may take, before the home is asked instead.
+	// callTimeout is the same for a last host, after which the home is asked instead.
 	callTimeout = 40 * time.Millisecond
 )
 
@@ -30,7 +30,11 @@ type Host struct {
 	env   *machine.Env
 	stays stays
 
-	starting []*stay  // have waiting events and nothing in flight
+	window window
+	line   line
+	// silent is the shards that let a visit run out, and have not answered since. Their visits need no place in the window.
+	silent map[int]bool
+
 	answered []*batch // have had Done since their last Flush
 	spare    []*visit
 	monitor  monitor.Monitor // for small states, which are loaded for each fold
@@ -41,12 +45,14 @@ type Host struct {
 // New returns a host with no monitors.
 func New(env *machine.Env) *Host {
 	env.Stats.HopsFrom = map[cluster.NodeID]uint64{}
-	return &Host{env: env}
+	return &Host{env: env, window: newWindow(), silent: map[int]bool{}}
 }
 
 type batch struct {
 	request.Batch
-	answered bool
+	pacer      Pacer // until it is told
+	unanswered int
+	answered   bool
 }
 
 // waiting is an event that has no result yet.
@@ -62,7 +68,8 @@ func (w *waiting) event() *event.Event { return &w.batch.Events[w.index] }
 // Submit queues events at their monitors. Work on them begins in Start, so that
 // all that arrive together share a commit.
 func (h *Host) Submit(r request.Batch) {
-	b := &batch{Batch: r}
+	b := &batch{Batch: r, unanswered: len(r.Events)}
+	b.pacer, _ = r.Sink.(Pacer)
 	h.env.Stats.EventsWaiting += uint64(len(r.Events))
 	var names []name
 	for i := range r.Events {
@@ -80,17 +87,7 @@ func (h *Host) Submit(r request.Batch) {
 		}
 		s.events = append(s.events, w)
 	}
-}
-
-// Start sets off the monitors that have events waiting and nothing in flight.
-func (h *Host) Start() {
-	for _, s := range h.starting {
-		if s.visit != nil && s.phase == starting && len(s.events) > 0 {
-			h.start(s)
-		}
-	}
-	clear(h.starting)
-	h.starting = h.starting[:0]
+	h.line.add(place{end: b})
 }
 
 // Flush wakes the senders of the events that were answered.
@@ -117,6 +114,9 @@ func (h *Host) answer(w *waiting, result request.Result) {
 		stats.Conflicts++
 	case request.Retry:
 		stats.EventsRetried++
+	}
+	if w.batch.unanswered--; w.batch.unanswered == 0 {
+		h.started(w.batch)
 	}
 	w.batch.Sink.Done(w.index, result)
 	if !w.batch.answered {
@@ -156,22 +156,46 @@ func (h *Host) Receive(message []byte) error {
 // Tick repeats what went unanswered, and gives up on events that have waited too long.
 func (h *Host) Tick() {
 	now := h.env.Now
+	h.window.tick(now)
+	horizon := h.window.horizon(now)
 	for _, b := range slices.Backward(h.stays.busy) {
-		switch s := b.stay; {
-		case now-b.since < callTimeout, s.phase == starting:
+		if now-b.since < callTimeout {
+			continue
+		}
+		s := b.stay
+		if now-s.startedAt >= horizon {
+			h.leaveWindow(s.visit)
+		}
+		switch {
 		case now-s.events[0].since >= giveUpAfter:
+			if (s.phase == summoning || s.phase == committing) && now-s.startedAt >= giveUpAfter-crowdedHorizon {
+				h.silent[s.shard] = true
+			}
 			h.giveUp(s)
-		case s.phase == calling && now-s.sentAt >= callTimeout, now-s.sentAt >= resendAfter:
+		case s.phase != starting && now-s.sentAt >= h.patience(s.phase):
 			h.sendHome(s)
 		}
 	}
 	h.stays.forgetAged(now)
 }
 
+// patience is how long a visit waits before it sends to the home again. To repeat what is only slow would feed an overload.
+func (h *Host) patience(p phase) time.Duration {
+	switch p {
+	case calling:
+		return callTimeout + 2*h.window.lag
+	case queued, searching: // each message keeps the fold's turn open
+		return resendAfter
+	}
+	return resendAfter + 3*h.window.lag
+}
+
 // ViewChanged repeats at once what was sent to a shard that has since changed.
 func (h *Host) ViewChanged() {
+	h.window.fit(h.env.View, h.env.Now)
 	for _, b := range h.stays.busy {
 		if s := b.stay; s.phase > calling && (s.phase == lackingRules || s.epoch != h.env.View.Shards[s.shard].Epoch) {
+			s.committedAt = h.env.Now // its wait so far says nothing of the load
 			h.sendHome(s)
 		}
 	}

@@ -32,6 +32,7 @@ type Conn struct {
 	secure  *tls.Conn
 
 	// These belong to the poller's goroutine.
+	ration    int
 	unused    []byte
 	encrypted []byte
 	watched   interest
@@ -53,12 +54,19 @@ func (p *Poller) Adopt(stream net.Conn) (*Conn, error) {
 	if err != nil {
 		return nil, errors.Join(err, stream.Close())
 	}
-	c := &Conn{poller: p, secure: secure}
+	c := &Conn{poller: p, secure: secure, ration: readBytes}
 	if c.fd, err = socket.detach(); err != nil {
 		return nil, err
 	}
 	socket.conn = c
 	return c, nil
+}
+
+// Ration sets how much is read in a turn, as far as the poller allows, and returns that.
+// Only handlers and posted functions call it, once Serve has been called.
+func (c *Conn) Ration(bytes int) int {
+	c.ration = min(bytes, readBytes)
+	return c.ration
 }
 
 // Serve starts reading, after bytes that were read before the adoption. It must be called once.
@@ -83,10 +91,13 @@ func (c *Conn) Pause() {
 
 // Resume offers the handler its unused bytes, and reads on. Only posted functions call it.
 func (c *Conn) Resume() {
-	c.paused = false
-	if c.update(); !c.finished {
-		c.take(nil)
+	c.mu.Lock()
+	open := c.cause == nil
+	c.mu.Unlock()
+	if c.paused = false; open {
+		c.take(nil) // first, since the handler may pause again
 	}
+	c.update()
 }
 
 // update has the socket watched for what the connection now waits for.
@@ -124,7 +135,7 @@ func (c *Conn) ready(now interest) {
 	if now&c.watched&readable == 0 {
 		return
 	}
-	switch n, err := readSocket(c.fd, c.poller.raw); {
+	switch n, err := readSocket(c.fd, c.poller.raw[:c.ration]); {
 	case errors.Is(err, unix.EAGAIN), errors.Is(err, unix.EINTR):
 	case err != nil || n == 0:
 		c.Close(cmp.Or(err, io.EOF))
@@ -146,7 +157,9 @@ func (c *Conn) take(fresh []byte) {
 	if len(fresh) > 0 {
 		used, err := c.handler.Data(fresh)
 		ended = cmp.Or(err, ended)
-		if used > 0 || len(c.unused) == 0 {
+		if c.paused && len(c.unused) > 0 && used < len(fresh) { // it will soon take more, so a copy would be wasted
+			c.unused = fresh[used:]
+		} else if used > 0 || len(c.unused) == 0 {
 			c.unused = append([]byte(nil), fresh[used:]...)
 		}
 	}

@@ -49,6 +49,7 @@ type member struct {
 	acked      uint64
 	// Since owedAt it has owed an answer, and the tail was last sent at sentAt.
 	owedAt, sentAt time.Duration
+	heardAt        *time.Duration // when its node last made progress, in any of this node's homes
 	cursor         string
 	copyAt         time.Duration // when the next stretch may be sent
 }
@@ -56,10 +57,17 @@ type member struct {
 // needsWhole reports whether the member may lack the state that an entry builds on.
 func (m *member) needsWhole() bool { return m.wants == cluster.States && m.has < cluster.States }
 
+// overdue reports whether the member's time is up. One that answers in other shards is more likely
+// behind than cut off, and gets longer: to send it more, or to replace it, would feed an overload.
+func (m *member) overdue(now, since, limit time.Duration) bool {
+	const behindFactor = 5
+	return now-since >= limit && (now-*m.heardAt >= limit || now-since >= behindFactor*limit)
+}
+
 func newHome(s *Set, st *seat, last *home) *home {
 	h := &home{seat: st, set: s, env: s.env, started: s.env.Now}
 	for _, m := range s.placement(st).Members {
-		h.members = append(h.members, member{node: m.Node, wants: m.Wants, owedAt: s.env.Now})
+		h.members = append(h.members, member{node: m.Node, wants: m.Wants, owedAt: s.env.Now, heardAt: s.lastHeard(m.Node)})
 		if m.Wants == cluster.States {
 			h.holders++
 		}
@@ -170,7 +178,7 @@ func (s *Set) CommitAgreed() {
 
 func (h *home) noteAck(m *member, kind wire.Kind, a *wire.Ack) {
 	if !m.started || a.Index > m.acked {
-		m.owedAt, m.sentAt = h.env.Now, h.env.Now
+		m.owedAt, m.sentAt, *m.heardAt = h.env.Now, h.env.Now, h.env.Now
 	}
 	if !m.started || a.Has > m.has {
 		h.reportAt = 0
@@ -194,7 +202,7 @@ func (h *home) tick() {
 	now := h.env.Now
 	for i := range h.members[1:] {
 		m := &h.members[i+1]
-		if h.owes(m) && now-m.sentAt >= max(resendAfter, min(time.Second, (now-m.owedAt)/2)) {
+		if h.owes(m) && m.overdue(now, m.sentAt, max(resendAfter, min(time.Second, (now-m.owedAt)/2))) {
 			h.sendTail(m)
 		}
 		if m.started && m.has < m.wants && now >= m.copyAt {
@@ -221,7 +229,7 @@ func (h *home) reportMembers() {
 		m, seat := &h.members[i], placement.Members[i]
 		report := cluster.Report{Shard: h.Shard, Epoch: h.Epoch, Node: m.node, Has: m.has}
 		switch {
-		case i > 0 && h.owes(m) && h.env.Now-m.owedAt >= stalledAfter:
+		case i > 0 && h.owes(m) && m.overdue(h.env.Now, m.owedAt, stalledAfter):
 			report.Kind = cluster.Stalled
 		case fresh && h.allStarted(), !fresh && m.started && (seat.Restarted || seat.Has != m.has):
 			report.Kind = cluster.Verified

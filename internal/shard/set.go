@@ -9,6 +9,7 @@ package shard
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/codec"
@@ -36,6 +37,7 @@ type Set struct {
 	parkedN  int
 	dropsID  uint64
 	ticks    int
+	heardAt  map[cluster.NodeID]*time.Duration // each is shared by a node's members
 
 	// Work that each tick may still spend, shared by all homes.
 	copyBudget, sweepBudget int
@@ -64,7 +66,7 @@ type parkedMessage struct {
 
 // NewSet loads the shards as of the disk's last checkpoint. The journal follows through Replay.
 func NewSet(env *machine.Env, d disk.Disk, report func(cluster.Report)) (*Set, error) {
-	s := &Set{env: env, disk: &replica.Disk{Disk: d}, report: report}
+	s := &Set{env: env, disk: &replica.Disk{Disk: d}, report: report, heardAt: map[cluster.NodeID]*time.Duration{}}
 	replicas, err := replica.Load(s.disk)
 	for shard, r := range replicas {
 		s.seat(shard).replica = *r
@@ -83,6 +85,13 @@ func (s *Set) seat(shard int) *seat {
 		}
 	}
 	return s.seats[shard]
+}
+
+func (s *Set) lastHeard(node cluster.NodeID) *time.Duration {
+	if s.heardAt[node] == nil {
+		s.heardAt[node] = new(time.Duration)
+	}
+	return s.heardAt[node]
 }
 
 // Replay repeats one journal record.

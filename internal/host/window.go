@@ -1,0 +1,148 @@
+package host
+
+import (
+	"math"
+	"time"
+
+	"rove.example/rove/internal/cluster"
+)
+
+const (
+	// The window never shrinks below minWindow.
+	minWindow = 16
+	// Where every node holds shards, a window is at most maxHeadroom ahead of its use.
+	// Where few do, it is less, since all hosts may fill theirs at once.
+	minHeadroom, maxHeadroom = 128, 1024
+	// promptGrowth is how many places a prompt answer adds. It outgrows the visits
+	// that stall even when a failed node has a seat in three shards of four.
+	promptGrowth = 3
+
+	// A commit is late after a time between these, which is shorter for a larger window.
+	minTarget, maxTarget = 60 * time.Millisecond, 300 * time.Millisecond
+	targetScale          = 6 * time.Second
+	// A round is late if lateCommits of its commits are, and one in lateShare. A few slow keys can't make it so.
+	lateCommits, lateShare = 4, 32
+	// crowdedFor is how long the cluster counts as crowded after a late round.
+	crowdedFor = time.Second
+	// A visit that goes unanswered for this long is taken to wait for a stalled shard, and gives up its place.
+	calmHorizon, crowdedHorizon = 200 * time.Millisecond, time.Second
+	// maxLag bounds how far slow answers put off sending again.
+	maxLag = 500 * time.Millisecond
+)
+
+// window limits the visits that a host has in flight, by how long commits take. A cluster that is
+// offered too much thus has short queues, and the excess waits with its senders. See journal/overload.md.
+type window struct {
+	size, used int
+	headroom   int
+	// lag is how long commits have lately taken.
+	lag time.Duration
+
+	target time.Duration
+	calmAt time.Duration
+	cutAt  time.Duration
+	round  round
+}
+
+// round is what a window has seen since it last took stock.
+type round struct {
+	ends      time.Duration
+	all, late timings
+	afterCut  int  // late commits that were sent since the window last shrank
+	filled    bool // a visit had to wait
+}
+
+type timings struct {
+	count int
+	total time.Duration
+}
+
+func (t *timings) add(took time.Duration) { t.count, t.total = t.count+1, t.total+took }
+
+// mean is 0 for too few timings to go by.
+func (t *timings) mean() time.Duration {
+	if t.count < lateCommits {
+		return 0
+	}
+	return t.total / time.Duration(t.count)
+}
+
+func newWindow() window { return window{size: minHeadroom, headroom: maxHeadroom, target: maxTarget} }
+
+// fit sets the headroom by the share of nodes that hold shards.
+func (w *window) fit(view *cluster.View, now time.Duration) {
+	hosts, holders := 0, 0
+	for i := range view.Nodes {
+		if n := &view.Nodes[i]; n.Working() {
+			if hosts++; n.Holds {
+				holders++
+			}
+		}
+	}
+	if w.headroom = max(minHeadroom, maxHeadroom*holders/max(hosts, 1)); !w.crowded(now) {
+		w.size = max(w.size, w.headroom)
+	}
+}
+
+func (w *window) crowded(now time.Duration) bool { return now < w.calmAt }
+
+// hasRoom is asked for a visit that is waiting.
+func (w *window) hasRoom() bool {
+	w.round.filled = w.round.filled || w.used >= w.size
+	return w.used < w.size
+}
+
+func (w *window) horizon(now time.Duration) time.Duration {
+	if w.crowded(now) {
+		return crowdedHorizon
+	}
+	return calmHorizon
+}
+
+// allowance is how many events may wait for a place, so that they wait about as long as a commit takes.
+func (w *window) allowance(now time.Duration) int {
+	if w.crowded(now) {
+		return w.size / 2
+	}
+	return w.size
+}
+
+// answered notes the end of a commit, while so many visits wait for a place.
+func (w *window) answered(sentAt, now time.Duration, waiting int) {
+	took, r := now-sentAt, &w.round
+	switch r.all.add(took); {
+	case took > w.target:
+		if r.late.add(took); sentAt >= w.cutAt {
+			r.afterCut++
+		}
+	case took <= w.target/4 && !w.crowded(now):
+		w.size = min(w.size+promptGrowth, w.used+waiting+w.headroom)
+	}
+}
+
+// tick takes stock when a round is over.
+func (w *window) tick(now time.Duration) {
+	r := &w.round
+	if now < r.ends {
+		return
+	}
+	switch {
+	case r.late.count >= lateCommits && r.late.count*lateShare >= r.all.count:
+		w.calmAt, w.lag = now+crowdedFor, min(r.late.mean(), maxLag)
+		if r.afterCut >= lateCommits {
+			keep := min(max(float64(w.target)/float64(r.late.mean()), 0.25), 0.8)
+			w.size, w.cutAt = max(minWindow, int(keep*float64(w.size))), now
+		}
+	case !w.crowded(now):
+		w.size, w.lag = max(w.size, w.headroom), min(r.all.mean(), w.target)
+		fallthrough
+	default:
+		if r.filled && r.all.count > r.late.count {
+			w.size += w.size / 8
+		}
+	}
+	// A host with a small window bears longer waits. So hosts even out, and a delay
+	// that no window can shorten, such as a slow disk's, stops the shrinking early.
+	w.target = min(max(targetScale/time.Duration(math.Sqrt(float64(w.size))), minTarget), maxTarget)
+	*r = round{ends: now + w.target}
+}
