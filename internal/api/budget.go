@@ -91,7 +91,8 @@ func (b *budget) laneFor(bytes int) *lane {
 func (b *budget) portion() int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return max(1, b.allowance/(1+len(b.light.forTurn)+len(b.heavy.forTurn)))
+	const roundAllowances = 3 // all that wait are served within so many
+	return max(1, roundAllowances*b.allowance/(roundAllowances+len(b.light.forTurn)+len(b.heavy.forTurn)))
 }
 
 // ask grants the claim now, or else queues it and returns it.
