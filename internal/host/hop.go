@@ -195,21 +195,44 @@ func (h *Host) fold(s *stay) {
 		return
 	}
 	m.Supervise(h.slow.inTime)
-	c := &s.commit
-	c.Verdicts = c.Verdicts[:0]
-	if h.mayHaveForgotten(s) {
+	f := h.folding(s, s.events)
+	if f.verdicts = s.commit.Verdicts[:0]; !f.run(m, func() bool { return true }) {
+		h.putAside(s)
+		return
+	}
+	h.commit(s, m, &f)
+}
+
+// folding is one run of a monitor over events that wait for it.
+type folding struct {
+	events       []waiting // each that is folded gets its result
+	now, pending time.Duration
+	forgotten    bool
+
+	folded   int
+	verdicts []byte
+}
+
+func (h *Host) folding(s *stay, events []waiting) folding {
+	return folding{
+		events: events[:min(len(events), maxFold)], now: h.env.Now, pending: h.env.Pending, forgotten: h.mayHaveForgotten(s),
+	}
+}
+
+// run folds events while more allows. It reports false if the monitor's supervisor abandoned one.
+func (f *folding) run(m *monitor.Monitor, more func() bool) bool {
+	if f.forgotten {
 		m.Mark(verdict.StateLost, forgottenMessage)
 	}
-	for s.folded = 0; s.folded < min(len(s.events), maxFold) && len(c.Verdicts) < maxVerdictBytes; s.folded++ {
-		w := &s.events[s.folded]
-		result := m.Fold(w.event(), h.env.Now, h.env.Pending)
+	for ; f.folded < len(f.events) && len(f.verdicts) < maxVerdictBytes && more(); f.folded++ {
+		w := &f.events[f.folded]
+		result := m.Fold(w.event(), f.now, f.pending)
 		if result == monitor.Abandoned {
-			h.putAside(s)
-			return
+			return false
 		}
-		w.result, c.Verdicts = resultOf(result), machine.AppendVerdicts(c.Verdicts, m)
+		w.result, f.verdicts = resultOf(result), machine.AppendVerdicts(f.verdicts, m)
 	}
-	h.commit(s, m)
+	return true
 }
 
 const forgottenMessage = "an operator gave up data in this monitor's shard, which may have held its earlier events"
@@ -229,11 +252,12 @@ func resultOf(r monitor.Result) request.Result {
 	return request.Acked
 }
 
-// commit sends a folded monitor home, with the verdicts that s.commit holds.
-func (h *Host) commit(s *stay, m *monitor.Monitor) {
+// commit sends a folded monitor home.
+func (h *Host) commit(s *stay, m *monitor.Monitor, f *folding) {
 	c := &s.commit
+	s.folded = f.folded
 	*c = wire.Commit{
-		Base: s.version, Version: h.env.NewVersion(), Rules: s.rules, Verdicts: c.Verdicts,
+		Base: s.version, Version: h.env.NewVersion(), Rules: s.rules, Verdicts: f.verdicts,
 		Ticket: uint32(s.id), Direct: s.direct,
 	}
 	machine.Describe(c, m)

@@ -3,15 +3,11 @@ package host
 import (
 	"slices"
 	"strings"
-	"time"
 
 	"rove.example/rove/internal/cluster"
-	"rove.example/rove/internal/event"
-	"rove.example/rove/internal/machine"
 	"rove.example/rove/internal/monitor"
 	"rove.example/rove/internal/request"
 	"rove.example/rove/internal/rules"
-	"rove.example/rove/internal/verdict"
 )
 
 const (
@@ -45,35 +41,22 @@ func (h *Host) UseBackground(b Background) {
 
 // slowFold is a fold in the background. It shares no memory with the host.
 type slowFold struct {
-	rules        *rules.Entity
-	key          string
-	state        []byte
-	events       []event.Event
-	now, pending time.Duration
-	forgotten    bool
+	folding
+	rules *rules.Entity
+	key   string
+	state []byte
 
-	monitor  monitor.Monitor
-	results  []request.Result // of the events that were folded
-	verdicts []byte
-	failed   bool
+	monitor monitor.Monitor
+	failed  bool
 }
 
-func (f *slowFold) run(goOn func() bool) {
+func (f *slowFold) work(goOn func() bool) {
 	m, pauses := &f.monitor, 0
 	if f.failed = m.Load(f.rules, f.key, f.state) != nil; f.failed {
 		return
 	}
-	if f.forgotten {
-		m.Mark(verdict.StateLost, forgottenMessage)
-	}
 	m.Supervise(func() bool { pauses++; return goOn() })
-	for i := 0; i < len(f.events) && len(f.verdicts) < maxVerdictBytes && pauses < slowPauses; i++ {
-		result := m.Fold(&f.events[i], f.now, f.pending)
-		if f.failed = result == monitor.Abandoned; f.failed {
-			return
-		}
-		f.results, f.verdicts = append(f.results, resultOf(result)), machine.AppendVerdicts(f.verdicts, m)
-	}
+	f.failed = !f.run(m, func() bool { return pauses < slowPauses })
 }
 
 // putAside has a fold that was abandoned done again in the background.
@@ -87,16 +70,16 @@ func (h *Host) putAside(s *stay) {
 
 func (h *Host) startSlowFold(s *stay) {
 	entity, key := cluster.SplitKey(s.key())
-	f := &slowFold{
-		rules: h.env.Rules(s.rules).Entity(entity), key: strings.Clone(key), state: slices.Clone(s.state()),
-		now: h.env.Now, pending: h.env.Pending, forgotten: h.mayHaveForgotten(s),
-	}
+	s.phase, s.copies = searching, nil
 	for i := range s.events[:min(len(s.events), maxFold)] {
-		f.events = append(f.events, s.events[i].event().Clone())
+		s.copies = append(s.copies, s.events[i].event().Clone())
 	}
-	s.phase, s.copies = searching, f.events
+	f := &slowFold{
+		folding: h.folding(s, h.waitingCopies(s)),
+		rules:   h.env.Rules(s.rules).Entity(entity), key: strings.Clone(key), state: slices.Clone(s.state()),
+	}
 	h.slow.running++
-	h.slow.background.Run(f.run, func() { h.endSlowFold(s, f) })
+	h.slow.background.Run(f.work, func() { h.endSlowFold(s, f) })
 }
 
 // endSlowFold commits the fold, and starts one that is queued.
@@ -105,16 +88,15 @@ func (h *Host) endSlowFold(s *stay, f *slowFold) {
 	if s.phase, s.copies = starting, nil; f.failed {
 		h.giveUp(s)
 	} else {
-		for i, result := range f.results {
-			s.events[i].result = result
+		for i, w := range f.events[:f.folded] {
+			s.events[i].result = w.result
 		}
 		for i := range s.events {
-			if w := &s.events[i]; i < len(f.results) || w.batch.Sink == nil {
+			if w := &s.events[i]; i < f.folded || w.batch.Sink == nil {
 				w.since = h.env.Now // a refusal of the commit must not end the visit
 			}
 		}
-		s.folded, s.commit.Verdicts = len(f.results), f.verdicts
-		if h.commit(s, &f.monitor); len(s.state()) >= largeState {
+		if h.commit(s, &f.monitor, &f.folding); len(s.state()) >= largeState {
 			s.loaded = &f.monitor
 		}
 	}
@@ -126,11 +108,14 @@ func (h *Host) endSlowFold(s *stay, f *slowFold) {
 // keepCopies goes on with a slow fold whose senders have been told to try again.
 // Its commit will make their events repeats. To drop it would be to start afresh
 // with each try, and never finish.
-func (h *Host) keepCopies(s *stay) {
+func (h *Host) keepCopies(s *stay) { s.events = h.waitingCopies(s) }
+
+// waitingCopies returns the visit's copies as events that no sender waits for.
+func (h *Host) waitingCopies(s *stay) []waiting {
 	copies := &batch{Batch: request.Batch{Events: s.copies}}
-	clear(s.events)
-	s.events = s.events[:0]
-	for i := range s.copies {
-		s.events = append(s.events, waiting{batch: copies, index: i, since: h.env.Now})
+	events := make([]waiting, len(s.copies))
+	for i := range events {
+		events[i] = waiting{batch: copies, index: i, since: h.env.Now}
 	}
+	return events
 }
