@@ -40,9 +40,14 @@ var scenarios = []scenario{
 	{name: "shared-key", via: load.Client, rate: peak, adjust: func(s *measure.Scenario) {
 		s.Load.Workload.Shared = kestrel.Shared{Writers: 50, Rate: 1000}
 	}},
+	{name: "overload", via: load.Client, rate: peak, fullSpeed: true, adjust: overload},
+	{name: "http-overload", via: load.HTTP, rate: peak, fullSpeed: true, adjust: overload},
 	{name: "stream-33k", via: load.Stream, rate: peak, costed: true},
 	{name: "stream-full", via: load.Stream, rate: peak, fullSpeed: true, costed: true},
 }
+
+// overload keeps far more events unanswered than the nodes have room for, however fast the machine is.
+func overload(s *measure.Scenario) { s.Load.Window = 500_000 }
 
 // summary prints each scenario's result, and keeps the figures for the last line.
 type summary struct {

@@ -26,6 +26,7 @@ type fake struct {
 
 	mu          sync.Mutex
 	quiet       bool // keep no record of events
+	behind      bool // start no batch
 	submitted   []string
 	stalled     []func()
 	filters     []dropfilter.Filter
@@ -77,7 +78,9 @@ func (f *fake) Confirm(context.Context) error {
 func (f *fake) Submit(batch request.Batch) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	batch.Sink.(host.Pacer).Started(firstAllowance)
+	if !f.behind {
+		batch.Sink.(host.Pacer).Started(firstAllowance)
+	}
 	for i := range batch.Events {
 		e := &batch.Events[i]
 		done := func(result request.Result) {

@@ -26,6 +26,7 @@ type phase uint8
 
 const (
 	starting     phase = iota // nothing is in flight
+	parked                    // nor will be, until the view shows its shard serving
 	calling                   // the last host was asked for the monitor
 	summoning                 // the home was asked
 	lackingRules              // the monitor's rules have not reached this node
@@ -84,7 +85,6 @@ func (h *Host) endVisit(s *stay, keep bool) {
 // start folds at once where the monitor is here or is new, and otherwise sends for it.
 // Both guesses may be wrong: the home then refuses the commit and sends the real state.
 func (h *Host) start(s *stay) {
-	s.startedAt = h.env.Now
 	newest := s.events[len(s.events)-1].event()
 	lastHost := cluster.NodeID(newest.Hint)
 	switch first := s.events[0].event(); {
@@ -165,7 +165,7 @@ func (h *Host) letGo(s *stay) {
 func (h *Host) granted(g *wire.Grant) {
 	s := h.stays.find(g.Key)
 	switch {
-	case s == nil || s.visit == nil || s.phase == starting || s.phase == queued || s.phase == searching:
+	case s == nil || s.visit == nil || s.phase <= parked || s.phase == queued || s.phase == searching:
 		return
 	case s.phase == committing && g.Refused != s.commit.Version:
 		return // it answers an earlier question
@@ -307,7 +307,6 @@ func (h *Host) done(d *wire.Done) {
 	h.count(s, d.LastHost)
 	h.leaveWindow(s.visit)
 	h.window.answered(s.committedAt, h.env.Now, h.line.waiting())
-	delete(h.silent, s.shard)
 	for i := range s.events[:s.folded] {
 		h.answer(&s.events[i], s.events[i].result)
 	}

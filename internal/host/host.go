@@ -32,8 +32,6 @@ type Host struct {
 
 	window window
 	line   line
-	// silent is the shards that let a visit run out, and have not answered since. Their visits need no place in the window.
-	silent map[int]bool
 
 	answered []*batch // have had Done since their last Flush
 	spare    []*visit
@@ -45,7 +43,7 @@ type Host struct {
 // New returns a host with no monitors.
 func New(env *machine.Env) *Host {
 	env.Stats.HopsFrom = map[cluster.NodeID]uint64{}
-	return &Host{env: env, window: newWindow(), silent: map[int]bool{}}
+	return &Host{env: env, window: newWindow()}
 }
 
 type batch struct {
@@ -157,22 +155,21 @@ func (h *Host) Receive(message []byte) error {
 func (h *Host) Tick() {
 	now := h.env.Now
 	h.window.tick(now)
-	horizon := h.window.horizon(now)
 	for _, b := range slices.Backward(h.stays.busy) {
 		if now-b.since < callTimeout {
 			continue
 		}
 		s := b.stay
-		if now-s.startedAt >= horizon {
+		if h.window.overtaken(s.startedAt) {
 			h.leaveWindow(s.visit)
 		}
 		switch {
 		case now-s.events[0].since >= giveUpAfter:
-			if (s.phase == summoning || s.phase == committing) && now-s.startedAt >= giveUpAfter-crowdedHorizon {
-				h.silent[s.shard] = true
+			if s.counted {
+				h.window.lose()
 			}
 			h.giveUp(s)
-		case s.phase != starting && now-s.sentAt >= h.patience(s.phase):
+		case s.phase > parked && now-s.sentAt >= h.patience(s.phase):
 			h.sendHome(s)
 		}
 	}
@@ -194,7 +191,10 @@ func (h *Host) patience(p phase) time.Duration {
 func (h *Host) ViewChanged() {
 	h.window.fit(h.env.View, h.env.Now)
 	for _, b := range h.stays.busy {
-		if s := b.stay; s.phase > calling && (s.phase == lackingRules || s.epoch != h.env.View.Shards[s.shard].Epoch) {
+		if s := b.stay; s.phase == parked {
+			s.phase = starting
+			h.line.add(place{stay: s})
+		} else if s.phase > calling && (s.phase == lackingRules || s.epoch != h.env.View.Shards[s.shard].Epoch) {
 			s.committedAt = h.env.Now // its wait so far says nothing of the load
 			h.sendHome(s)
 		}

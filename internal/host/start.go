@@ -1,6 +1,10 @@
 package host
 
-import "slices"
+import (
+	"slices"
+
+	"rove.example/rove/internal/cluster"
+)
 
 // Pacer is a request.Sink that takes events in no faster than the host sets them off.
 type Pacer interface {
@@ -39,11 +43,13 @@ func (h *Host) Start() {
 		case p.end != nil:
 			h.started(p.end)
 		case p.stay.visit == nil || p.stay.phase != starting: // it was given up while it waited
-		case h.silent[p.stay.shard]:
-			h.start(p.stay)
+		case h.env.View.Shards[p.stay.shard].Mode != cluster.Normal:
+			p.stay.phase = parked
+		case h.window.crowded(h.env.Now) && h.env.Now-p.stay.events[0].since >= giveUpAfter-2*maxLag:
+			h.giveUp(p.stay) // its answer would come too late for its sender
 		case h.window.hasRoom():
 			h.window.used++
-			p.stay.counted = true
+			p.stay.counted, p.stay.startedAt = true, h.env.Now
 			h.start(p.stay)
 		default:
 			return

@@ -9,10 +9,10 @@ import (
 
 const (
 	// The window never shrinks below minWindow.
-	minWindow = 16
+	minWindow = 8
 	// Where every node holds shards, a window is at most maxHeadroom ahead of its use.
 	// Where few do, it is less, since all hosts may fill theirs at once.
-	minHeadroom, maxHeadroom = 128, 1024
+	minHeadroom, maxHeadroom = 32, 1024
 	// promptGrowth is how many places a prompt answer adds. It outgrows the visits
 	// that stall even when a failed node has a seat in three shards of four.
 	promptGrowth = 3
@@ -24,8 +24,11 @@ const (
 	lateCommits, lateShare = 4, 32
 	// crowdedFor is how long the cluster counts as crowded after a late round.
 	crowdedFor = time.Second
-	// A visit that goes unanswered for this long is taken to wait for a stalled shard, and gives up its place.
-	calmHorizon, crowdedHorizon = 200 * time.Millisecond, time.Second
+	// A visit gives up its place once a commit that was sent this much later has been answered promptly.
+	// It then waits for a stalled shard, and not in a queue that others share.
+	overtakenAfter = 100 * time.Millisecond
+	// probes is how many places are added to a full window in a round without answers, to find shards that work.
+	probes = 4
 	// maxLag bounds how far slow answers put off sending again.
 	maxLag = 500 * time.Millisecond
 )
@@ -38,10 +41,11 @@ type window struct {
 	// lag is how long commits have lately taken.
 	lag time.Duration
 
-	target time.Duration
-	calmAt time.Duration
-	cutAt  time.Duration
-	round  round
+	target   time.Duration
+	calmAt   time.Duration
+	cutAt    time.Duration
+	promptAt time.Duration // when the last commit was sent that was answered promptly
+	round    round
 }
 
 // round is what a window has seen since it last took stock.
@@ -92,12 +96,12 @@ func (w *window) hasRoom() bool {
 	return w.used < w.size
 }
 
-func (w *window) horizon(now time.Duration) time.Duration {
-	if w.crowded(now) {
-		return crowdedHorizon
-	}
-	return calmHorizon
+func (w *window) overtaken(startedAt time.Duration) bool {
+	return w.promptAt-startedAt >= overtakenAfter
 }
+
+// lose takes a place away, since its visit was never answered.
+func (w *window) lose() { w.size = max(minWindow, w.size-1) }
 
 // allowance is how many events may wait for a place, so that they wait about as long as a commit takes.
 func (w *window) allowance(now time.Duration) int {
@@ -116,7 +120,7 @@ func (w *window) answered(sentAt, now time.Duration, waiting int) {
 			r.afterCut++
 		}
 	case took <= w.target/4 && !w.crowded(now):
-		w.size = min(w.size+promptGrowth, w.used+waiting+w.headroom)
+		w.size, w.promptAt = min(w.size+promptGrowth, w.used+waiting+w.headroom), sentAt
 	}
 }
 
@@ -133,12 +137,14 @@ func (w *window) tick(now time.Duration) {
 			keep := min(max(float64(w.target)/float64(r.late.mean()), 0.25), 0.8)
 			w.size, w.cutAt = max(minWindow, int(keep*float64(w.size))), now
 		}
+	case r.filled && r.all.count == 0:
+		w.size, w.lag = w.size+probes, min(w.lag+w.target, maxLag)
 	case !w.crowded(now):
 		w.size, w.lag = max(w.size, w.headroom), min(r.all.mean(), w.target)
 		fallthrough
 	default:
 		if r.filled && r.all.count > r.late.count {
-			w.size += w.size / 8
+			w.size += max(1, w.size/8)
 		}
 	}
 	// A host with a small window bears longer waits. So hosts even out, and a delay

@@ -39,6 +39,7 @@ type Node struct {
 	busy      bool // its turns are paced
 	gathering bool // a turn is open
 	turnEnd   time.Duration
+	workEnd   time.Duration // when it will be through with the frames that have arrived
 
 	paused     bool
 	held       []func() // inputs that arrived during a pause

@@ -53,6 +53,8 @@ type World struct {
 	Net      Network
 	Pace     Pace
 	SyncTime time.Duration // the mean
+	// ByteTime is how long a node works on each byte of the data frames that it gets. Later ones wait for that.
+	ByteTime time.Duration
 	// LateTurns is how often a long fold is told to move to the background.
 	LateTurns float64
 	Nodes     []*Node
@@ -178,13 +180,20 @@ func (w *World) send(from *Node, addr string, frame []byte) {
 		return
 	}
 	frame = bytes.Clone(frame)
-	deliver := func() {
+	receive := func() {
 		to.FramesIn++
 		to.BytesIn += uint64(len(frame))
 		if to.Core == nil && to.refuses {
 			from.input(func() { from.Core.Control().Unreachable(addr) })
 		}
 		to.input(func() { _ = to.Core.Receive(frame) })
+	}
+	deliver := receive
+	if w.ByteTime > 0 && frame[0] == wire.Data {
+		deliver = func() {
+			to.workEnd = max(to.workEnd, w.Now) + w.ByteTime*time.Duration(len(frame))
+			w.After(to.workEnd-w.Now, receive)
+		}
 	}
 	// A connection keeps frames in order, unless one is late.
 	arrives := max(from.arrivals[to], w.Now+w.Net.Delay+w.Between(0, w.Net.Jitter))

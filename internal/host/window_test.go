@@ -1,0 +1,170 @@
+package host
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/event"
+	"rove.example/rove/internal/machine"
+	"rove.example/rove/internal/request"
+	"rove.example/rove/internal/rules"
+	"rove.example/rove/internal/wire"
+)
+
+// pacedHost is a host of one shard, whose commits the test answers.
+type pacedHost struct {
+	*Host
+	keys int
+}
+
+func newPacedHost() *pacedHost {
+	h := New(&machine.Env{
+		Rand: rand.New(rand.NewPCG(1, 2)), Compile: rules.Parse,
+		View: &cluster.View{
+			Shards: make([]cluster.Shard, 1), Nodes: []cluster.Node{{ID: 1, Holds: true}},
+			Rules: []string{"entity: f\nrules:\n- {name: r, never: 'a, a'}\n"},
+		},
+	})
+	h.ViewChanged()
+	return &pacedHost{Host: h}
+}
+
+// pacedSink records when its batch was started.
+type pacedSink struct {
+	results
+	startedAfter []int // so many results
+}
+
+func (s *pacedSink) Started(int) { s.startedAfter = append(s.startedAfter, len(s.results)) }
+
+// submit gives the host the first event of so many new keys.
+func (h *pacedHost) submit(keys int) *pacedSink {
+	events, sink := make([]event.Event, keys), &pacedSink{}
+	for i := range events {
+		h.keys++
+		events[i] = event.Event{Entity: "f", Key: fmt.Sprint(h.keys), Type: "a", ID: event.ID{Source: "s", Seq: 1}}
+	}
+	h.Submit(request.Batch{Events: events, Sink: sink})
+	h.Start()
+	return sink
+}
+
+func (h *pacedHost) inFlight() (commits []wire.Done) {
+	for _, s := range h.stays.busy {
+		if s.phase == committing {
+			commits = append(commits, wire.Done{Ticket: s.commit.Ticket, Version: s.commit.Version})
+		}
+	}
+	return commits
+}
+
+func (h *pacedHost) wait(d time.Duration) {
+	for end := h.env.Now + d; h.env.Now < end; h.Start() {
+		h.env.Now = min(end, h.env.Now+machine.TickEvery)
+		h.Tick()
+	}
+}
+
+func (h *pacedHost) answerAfter(d time.Duration, commits []wire.Done) {
+	h.wait(d)
+	for i := range commits {
+		h.done(&commits[i])
+	}
+	h.Start()
+}
+
+func TestBatchIsStartedOnceAllOfItHasAPlace(t *testing.T) {
+	h := newPacedHost()
+	sink := h.submit(2 * maxHeadroom)
+	if n := len(h.inFlight()); n != maxHeadroom || sink.startedAfter != nil {
+		t.Fatalf("%d commits are in flight; started after %v answers", n, sink.startedAfter)
+	}
+	h.answerAfter(time.Millisecond, h.inFlight())
+	h.answerAfter(time.Millisecond, h.inFlight())
+	if !slices.Equal(sink.startedAfter, []int{maxHeadroom}) || len(sink.results) != 2*maxHeadroom || h.window.used != 0 {
+		t.Errorf("started after %v of %d answers; %d places are held", sink.startedAfter, len(sink.results), h.window.used)
+	}
+}
+
+func TestEventsWithoutAPlaceAreAnsweredInTime(t *testing.T) {
+	const keys = 30 * maxHeadroom
+	h := newPacedHost()
+	sink := h.submit(keys)
+	h.wait(giveUpAfter)
+	if len(sink.results) != keys || !slices.Equal(sink.startedAfter, []int{keys - 1}) || h.window.used != 0 {
+		t.Errorf("started after %v of %d answers; %d places are held", sink.startedAfter, len(sink.results), h.window.used)
+	}
+}
+
+func TestWindowFollowsTheTimeToCommit(t *testing.T) {
+	h := newPacedHost()
+	rounds := func(n int, took time.Duration) int {
+		for range n {
+			h.submit(max(0, 4*h.window.size-len(h.stays.busy)))
+			h.answerAfter(took, h.inFlight())
+		}
+		return len(h.inFlight())
+	}
+	if n := rounds(12, 2*maxTarget); n > maxHeadroom/8 {
+		t.Errorf("%d commits are in flight while each is late", n)
+	}
+	h.answerAfter(time.Millisecond, h.inFlight())
+	h.wait(crowdedFor + 2*maxTarget)
+	if n := rounds(1, time.Millisecond); n < maxHeadroom {
+		t.Errorf("%d commits are in flight once they are quick again", n)
+	}
+}
+
+func TestAFewSlowKeysLeaveTheWindowAlone(t *testing.T) {
+	h := newPacedHost()
+	for range 10 {
+		h.submit(lateCommits - 1)
+		h.answerAfter(time.Second, h.inFlight())
+	}
+	if sink := h.submit(maxHeadroom); sink.startedAfter == nil {
+		t.Errorf("the window has shrunk to %d", h.window.size)
+	}
+}
+
+func TestStalledKeysHoldUpNoOthers(t *testing.T) {
+	h := newPacedHost()
+	for range 100 { // two keys of three stall, and fill many windows
+		stalled := len(h.inFlight())
+		if sink := h.submit(300); sink.startedAfter == nil {
+			t.Fatalf("keys wait behind %d that have stalled", stalled)
+		}
+		h.answerAfter(time.Millisecond, h.inFlight()[stalled:][:100])
+	}
+}
+
+func TestFullWindowOfStalledKeysIsProbed(t *testing.T) {
+	h := newPacedHost()
+	h.submit(maxHeadroom)
+	sink := h.submit(maxHeadroom / 2)
+	h.wait(overtakenAfter)
+	stalled := len(h.inFlight())
+	for len(h.inFlight()) == stalled && h.env.Now < time.Second {
+		h.wait(machine.TickEvery)
+	}
+	h.answerAfter(time.Millisecond, h.inFlight()[stalled:])
+	if h.wait(machine.TickEvery); sink.startedAfter == nil {
+		t.Errorf("%d commits are in flight, and the other keys still wait", len(h.inFlight()))
+	}
+}
+
+func TestKeysOfAShardThatIsNotServingNeedNoPlace(t *testing.T) {
+	h := newPacedHost()
+	h.env.View.Shards[0].Mode = cluster.Compare
+	if sink := h.submit(10 * maxHeadroom); sink.startedAfter == nil || h.window.used > 0 {
+		t.Errorf("they hold %d places, or their sender's turn", h.window.used)
+	}
+	h.env.View.Shards[0].Mode = cluster.Normal
+	h.ViewChanged()
+	if h.Start(); len(h.inFlight()) != maxHeadroom {
+		t.Errorf("%d commits are in flight once it serves", len(h.inFlight()))
+	}
+}
