@@ -55,7 +55,7 @@ func TestBodiesGet429WhileTheCoreIsBehind(t *testing.T) {
 	h.post(line("B", "paid"), 200)
 	h.refused(h.post(strings.Repeat(line("C", "paid"), 5000), 429), schema.Busy, 0)
 	h.release()
-	<-answered
+	h.must(<-answered)
 	h.post(strings.Repeat(line("C", "paid"), 5000), 200)
 }
 
