@@ -94,6 +94,7 @@ func script(t *testing.T, wantAfter, words string) http.HandlerFunc {
 		if after := r.URL.Query().Get("after"); after != wantAfter {
 			t.Errorf("asked for after=%q, want %q", after, wantAfter)
 		}
+		w.Header().Set("Content-Type", streamType)
 		for word := range strings.FieldsSeq(words) {
 			switch {
 			case word == "end":
@@ -137,6 +138,16 @@ func TestVerdictsResumeWithNoLossAndNoRepeat(t *testing.T) {
 	}
 }
 
+func TestVerdictsRefuseAServerThatIsNotRove(t *testing.T) {
+	var calls atomic.Int32
+	for _, body := range []string{"", "<html>Welcome</html>", `{"status":"ok"}`} {
+		_, err := clientOf(t, answering(200, body, &calls)).Verdicts(t.Context(), Query{Follow: true})
+		if err == nil || !strings.Contains(err.Error(), "is not a rove node") {
+			t.Errorf("for the answer %q: got %v", body, err)
+		}
+	}
+}
+
 func TestEndingTheContextEndsNext(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	stream, err := clientOf(t, script(t, "", "#1 hang")).Verdicts(ctx, Query{Follow: true})
@@ -155,6 +166,7 @@ func BenchmarkVerdicts(b *testing.B) {
 	v.Rule, v.Trigger.Source, v.Trigger.Seq = "release-order", "depot-4", 1
 	lines := strings.Repeat(string(verdict.AppendJSON(nil, &v))+"\n", 1000) + `{"cursor":"c"}` + "\n"
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", streamType)
 		for r.Context().Err() == nil {
 			fmt.Fprint(w, lines)
 		}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	json "github.com/goccy/go-json"
@@ -24,6 +25,7 @@ const (
 	// resumeLimit is how long a stream that does not follow goes on trying without progress.
 	resumeLimit  = 10 * time.Second
 	maxLineBytes = 16 << 20
+	streamType   = "application/x-ndjson"
 )
 
 // Query selects verdicts.
@@ -141,6 +143,11 @@ func (s *Verdicts) connect() error {
 	if err != nil {
 		hangUp(nil)
 		return err
+	}
+	if kind := response.Header.Get("Content-Type"); !strings.HasPrefix(kind, streamType) {
+		hangUp(nil)
+		response.Body.Close()
+		return fmt.Errorf("%s is not a rove node: its /v1/verdicts has the content type %q, not %s", s.client.urls[s.node], kind, streamType)
 	}
 	s.response, s.lines = response, bufio.NewScanner(watchedReader{response.Body, s.watchdog, s.query.OnWait})
 	s.lines.Buffer(make([]byte, 64<<10), maxLineBytes)
