@@ -53,6 +53,7 @@ func (l *link) readAnswers() error {
 
 // match takes the answered items out of the window, and appends to done those that need no resending.
 func (l *link) match(answers []stream.Answer, done []answered) ([]answered, error) {
+	now := l.sender.now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, a := range answers {
@@ -64,6 +65,7 @@ func (l *link) match(answers []stream.Answer, done []answered) ([]answered, erro
 			it := l.sent[i]
 			l.sent[i] = nil
 			l.inFlight--
+			l.pace.answered(number, now)
 			if a.Result == stream.Retry || it.isReport() && a.Result != stream.Acked {
 				l.later.push(it)
 				l.retried++

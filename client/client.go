@@ -69,16 +69,17 @@ type Client struct {
 	stop    context.CancelFunc
 	stopped chan struct{} // closed once the sender is gone
 
-	mu      sync.Mutex // held only for short, bounded steps, since Emit takes it
-	stats   Stats
-	keys    keyTable
-	queue   queue // items that the sender has not yet taken
-	armed   bool  // wake is set
-	closed  bool
-	open    int // events and notices that are not finished
-	drops   dropRecord
-	problem error // for the sender to report, since Emit runs no hooks
-	flushes []*flush
+	mu        sync.Mutex // held only for short, bounded steps, since Emit takes it
+	stats     Stats
+	keys      keyTable
+	queue     queue         // items that the sender has not yet taken
+	armed     bool          // wake is set
+	nextBatch time.Duration // the earliest time for the sender to take the queue again
+	closed    bool
+	open      int // events and notices that are not finished
+	drops     dropRecord
+	problem   error // for the sender to report, since Emit runs no hooks
+	flushes   []*flush
 }
 
 // New returns a client at once, whether or not a node is up. It fails only for bad options.

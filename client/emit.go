@@ -135,12 +135,14 @@ func (c *Client) submit(e *event.Event, it *item) Receipt {
 		c.queue.push(it)
 		receipt.Dropped = false
 	}
-	armed := c.armed
+	if c.armed {
+		c.mu.Unlock()
+		return receipt
+	}
+	linger := c.linger()
 	c.armed = true
 	c.mu.Unlock()
-	if !armed {
-		c.wake.Reset(c.options.Linger)
-	}
+	c.wake.Reset(linger)
 	return receipt
 }
 

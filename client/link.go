@@ -45,6 +45,7 @@ type link struct {
 	counting bool   // a count of drops is in flight
 	heard    bool   // something was acknowledged since the last batch
 	fruitful bool   // or at any time
+	pace     pace
 
 	watch      *time.Timer
 	watching   bool
@@ -121,7 +122,10 @@ func (l *link) requeue() {
 
 // write sends all that the window has room for.
 func (l *link) write() error {
-	unreported := l.sender.collect()
+	l.mu.Lock()
+	gap := l.pace.gap()
+	l.mu.Unlock()
+	unreported := l.sender.collect(gap)
 	buffer := buffers.Get().(*[]byte)
 	defer recycleBuffer(buffer)
 	for {
@@ -161,11 +165,14 @@ func (l *link) batch(b []byte, unreported bool) []byte {
 		if l.conn.Retain > 0 { // a later repeat might start a new monitor, and get a second verdict
 			it.expiry = min(it.expiry, now+l.conn.Retain/2)
 		}
+		l.pace.sent(l.base+uint64(len(l.sent)), now)
 		l.sent = append(l.sent, it)
 		l.inFlight++
 	}
 	l.waiting = unreported || !s.backlog.empty()
-	b = l.appendPatience(b)
+	if b = l.appendPatience(b); l.patient {
+		l.pace = pace{} // gathered answers say nothing of the node's speed
+	}
 	if !l.watching && (l.inFlight > 0 || l.waiting) {
 		l.watching, l.progressed, l.stalled, l.stuck = true, false, 0, 0
 		if l.watch == nil {

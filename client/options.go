@@ -29,7 +29,8 @@ type Options struct {
 	// TLS configures https URLs. The default trusts the system's authorities.
 	TLS *tls.Config
 
-	// Linger is how long the first event of a batch waits for others. The default is 300 µs; negative means no wait.
+	// Linger is how long the first event of a batch waits for others. Negative means no wait. By default a
+	// lone event does not wait, and batches are 300 µs apart, or up to 20 ms while the node is slow to answer.
 	Linger time.Duration
 	// BufferBytes bounds the memory of unanswered events. Past it, new events are dropped. The default is 32 MiB.
 	BufferBytes int
@@ -74,7 +75,6 @@ const (
 // complete fills in defaults, checks the options and parses the URLs.
 func (o *Options) complete() ([]*url.URL, error) {
 	o.Token = cmp.Or(o.Token, os.Getenv("ROVE_TOKEN"))
-	o.Linger = max(cmp.Or(o.Linger, 300*time.Microsecond), 0)
 	o.BufferBytes = cmp.Or(o.BufferBytes, 32<<20)
 	o.DropBytes = cmp.Or(o.DropBytes, 8<<20)
 	o.Window = cmp.Or(o.Window, 16<<10)

@@ -91,7 +91,7 @@ func (s *sender) rest(ctx context.Context, rounds int) {
 	case <-time.After(pause/2 + rand.N(pause/2)):
 	case <-ctx.Done():
 	}
-	s.collect()
+	s.collect(minGap)
 	all, now := s.backlog.take(), s.now()
 	for it := all.pop(); it != nil; it = all.pop() {
 		if !s.expire(it, now) {
@@ -102,7 +102,7 @@ func (s *sender) rest(ctx context.Context, rounds int) {
 
 // awaitWork returns once there is something to send, and reports whether it had to wait.
 func (s *sender) awaitWork(ctx context.Context) (waited bool) {
-	for !s.collect() && s.backlog.empty() {
+	for !s.collect(minGap) && s.backlog.empty() {
 		select {
 		case <-s.wake.C:
 			waited = true
@@ -114,12 +114,20 @@ func (s *sender) awaitWork(ctx context.Context) (waited bool) {
 }
 
 // collect moves the client's queue to the backlog, and reports whether some drops are not yet reported.
-func (s *sender) collect() (unreported bool) {
+// The next batch is due after the gap.
+func (s *sender) collect(gap time.Duration) (unreported bool) {
+	now := s.now()
 	s.mu.Lock()
-	s.backlog.append(s.queue.take())
 	problem := s.problem
 	s.armed, s.problem = false, nil
 	s.hurried = len(s.flushes) > 0 || int(s.stats.BufferedBytes) > s.options.BufferBytes/8
+	if s.hurried {
+		gap = minGap
+	}
+	if !s.queue.empty() {
+		s.nextBatch = now + gap
+	}
+	s.backlog.append(s.queue.take())
 	unreported = !s.drops.reported.cover(s.dropCounts())
 	s.mu.Unlock()
 	s.report(problem)

@@ -1,0 +1,46 @@
+package client
+
+import "time"
+
+const (
+	// Batches are between minGap and maxGap apart.
+	minGap, maxGap = 300 * time.Microsecond, 20 * time.Millisecond
+	// gapsInAnswer is how many batches are sent in the time that a node takes to answer one.
+	gapsInAnswer = 8
+)
+
+// pace chooses the time between a link's batches. A write costs both ends more than the events in it,
+// so the slower the node answers, the fuller the batches get. It times one item at once, as TCP does.
+type pace struct {
+	timing bool
+	number uint64 // of the timed item
+	sentAt time.Duration
+	took   [2]time.Duration // the last two answers
+}
+
+// sent starts to time an item, unless one is being timed.
+func (p *pace) sent(number uint64, now time.Duration) {
+	if !p.timing {
+		p.timing, p.number, p.sentAt = true, number, now
+	}
+}
+
+// answered takes note of an item's answer.
+func (p *pace) answered(number uint64, now time.Duration) {
+	if p.timing && number == p.number {
+		p.timing, p.took = false, [2]time.Duration{p.took[1], now - p.sentAt}
+	}
+}
+
+// gap goes by the quicker of the last two answers, so that one stalled key does not slow the others.
+func (p *pace) gap() time.Duration {
+	return min(max(min(p.took[0], p.took[1])/gapsInAnswer, minGap), maxGap)
+}
+
+// linger returns how long the first event of a batch waits. The caller holds mu.
+func (c *Client) linger() time.Duration {
+	if c.options.Linger != 0 {
+		return c.options.Linger
+	}
+	return c.nextBatch - c.now()
+}

@@ -1,0 +1,31 @@
+package client
+
+import (
+	"testing"
+	"time"
+)
+
+func TestPaceFollowsTheTimeToAnAnswer(t *testing.T) {
+	const ms = time.Millisecond
+	var p pace
+	var now time.Duration
+	for i, step := range []struct{ took, gap time.Duration }{
+		{ms, minGap},
+		{4 * time.Second, minGap}, // one stalled key
+		{ms, minGap},
+		{80 * ms, minGap},
+		{96 * ms, 10 * ms},
+		{time.Second, 12 * ms},
+		{time.Second, maxGap},
+		{ms, minGap},
+	} {
+		timed := uint64(2 * i)
+		p.sent(timed, now)
+		p.sent(timed+1, now+step.took/2)
+		p.answered(timed+1, now+step.took/2)
+		now += step.took
+		if p.answered(timed, now); p.gap() != step.gap {
+			t.Errorf("step %d: the gap is %v, want %v", i, p.gap(), step.gap)
+		}
+	}
+}
