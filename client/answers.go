@@ -107,10 +107,12 @@ func (l *link) settled(done []answered) {
 
 // settle runs the hooks for answered items, and then finishes them. It leaves only the reports in done.
 func (c *Client) settle(done []answered) {
+	keys := make([]keyHash, 0, settleAtOnce)
 	for i, a := range done {
 		if a.isReport() {
 			continue
 		}
+		keys = append(keys, a.key)
 		c.announce(a)
 		if a.result == stream.Refused {
 			c.giveUp(a.item, true)
@@ -119,6 +121,7 @@ func (c *Client) settle(done []answered) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.keys.states.warm(keys)
 	for i, a := range done {
 		switch {
 		case a.item == nil:
@@ -144,7 +147,7 @@ func (c *Client) settle(done []answered) {
 func (c *Client) announce(a answered) {
 	switch {
 	case a.result == stream.Acked && c.options.OnAck != nil:
-		e := (&item{data: slices.Clone(a.data)}).event()
+		e := a.event()
 		c.options.OnAck(Ack{Entity: e.Entity, Key: e.Key, Type: e.Type, ID: e.ID, After: e.After, Resumes: e.Resumes, Dropped: e.Dropped})
 	case a.result != stream.Acked && a.kind == itemEvent:
 		if a.result == stream.Conflict {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"math"
+	"math/bits"
 	"strconv"
 	"strings"
 	"time"
@@ -69,6 +70,17 @@ func JSON(name string, value []byte) Attr {
 func Object(object []byte) Attr { return Attr{text: codec.View(object), kind: kindObject} }
 
 const jsonSpace = " \t\r\n"
+
+// attrsSize is about the most that appendAttrs appends, if nothing needs an escape.
+func attrsSize(attrs []Attr) int {
+	size := 0
+	for i := range attrs {
+		a := &attrs[i]
+		digits := bits.Len64(a.number) / 3 // a float's bits, or a negative number's, give 20 or so
+		size += len(`,"":""`) + len(a.name) + len(a.text) + digits
+	}
+	return size
+}
 
 // appendAttrs appends a JSON object, or nothing if it would be empty.
 func appendAttrs(b []byte, attrs []Attr) []byte {

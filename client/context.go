@@ -19,7 +19,7 @@ type flow struct {
 	context.Context
 	mu    sync.Mutex
 	token causal.Token
-	owned bool // nothing else shares token.Clocks
+	own   *causal.Clock // the clock of the last event, while nothing else shares it or token.Clocks; or nil
 
 	imported bool // Import made it, from text
 	text     string
@@ -62,14 +62,16 @@ func ensureFlow(ctx context.Context) (context.Context, *flow) {
 // advance records a key's latest event. It returns false if that made the flow lossy. The caller holds mu.
 func (f *flow) advance(entity, key string, latest ID, hint uint32) bool {
 	switch {
+	case f.own != nil && f.own.Key == key && f.own.Entity == entity:
+		f.own.Latest[0], f.own.Hint = latest, hint
 	case len(f.token.Clocks) >= maxFlowKeys && !f.token.Has(entity, key):
 		wasLossy := f.token.Lossy
 		f.token.Lossy = true
 		return wasLossy
-	case f.owned:
-		f.token.Set(causal.Clock{Entity: entity, Key: key, Latest: []ID{latest}, Hint: hint})
+	case f.own != nil:
+		f.own = f.token.Set(causal.Clock{Entity: entity, Key: key, Latest: []ID{latest}, Hint: hint})
 	default:
-		f.token, f.owned = f.token.With(entity, key, latest, hint), true
+		f.own = f.token.Detach(entity, key, latest, hint)
 	}
 	return true
 }
@@ -81,7 +83,7 @@ func (f *flow) update(change func(Token) Token) Token {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.token, f.owned = change(Token{f.token}).token, false
+	f.token, f.own = change(Token{f.token}).token, nil
 	return Token{f.token}
 }
 

@@ -61,12 +61,9 @@ func (c *Client) EmitAfter(after Token, entity, key, eventType string, attrs ...
 }
 
 func (c *Client) emit(past causal.Clock, eventType string, attrs []Attr) Receipt {
-	scratch := buffers.Get().(*[]byte)
-	defer recycleBuffer(scratch)
-	*scratch = appendAttrs((*scratch)[:0], attrs)
-	e := event.Event{Entity: past.Entity, Key: past.Key, Type: eventType, Attrs: *scratch}
-	it := c.itemFor(&e, past.Latest)
-	it.key = hashKey(e.Entity, e.Key)
+	e := event.Event{Entity: past.Entity, Key: past.Key, Type: eventType}
+	it := itemWith(attrs, c.headSize(&e, past.Latest))
+	e.Attrs, it.key = it.data, hashKey(e.Entity, e.Key)
 
 	c.lockSoon()
 	var room [4]ID
@@ -85,14 +82,14 @@ func (c *Client) lockSoon() {
 	c.mu.Lock()
 }
 
-// itemFor returns an item that very likely has room for e once it is stamped, so
+// headSize is very likely room enough for e's head once it is stamped, so
 // that nothing is allocated under the lock.
-func (c *Client) itemFor(e *event.Event, after []ID) *item {
-	size := 24 + len(c.process) + len(e.Entity) + len(e.Key) + len(e.Type) + len(e.Attrs)
+func (c *Client) headSize(e *event.Event, after []ID) int {
+	size := 24 + len(c.process) + len(e.Entity) + len(e.Key) + len(e.Type)
 	for _, id := range after {
 		size += len(id.Source) + 4
 	}
-	return newItem(size)
+	return size
 }
 
 // stamp gives e its place in the key's order, and appends its After list to after. The caller holds mu.
@@ -118,7 +115,7 @@ func (c *Client) stamp(e *event.Event, key keyHash, past causal.Clock, after []I
 func (c *Client) submit(e *event.Event, it *item) Receipt {
 	c.stats.Emitted++
 	c.open++
-	it.order, it.data = c.stats.Emitted, stream.AppendEvent(it.data, e)
+	it.order, it.data = c.stats.Emitted, stream.AppendHead(it.data, e)
 	receipt := Receipt{ID: e.ID, Dropped: true}
 	switch {
 	case c.closed:
@@ -178,7 +175,7 @@ func (c *Client) Narrow(t Token) Token {
 func (c *Client) emitJoin(clock causal.Clock) causal.Clock {
 	e := event.Event{Entity: clock.Entity, Key: clock.Key, Type: JoinType, After: clock.Latest, Hint: clock.Hint}
 	e.ID = ID{Source: c.process + "+" + strconv.FormatUint(c.joins.Add(1), 36), Seq: 1}
-	it := c.itemFor(&e, e.After)
+	it := newItem(c.headSize(&e, e.After))
 	c.mu.Lock()
 	c.stats.Joins++
 	clock.Latest, clock.Hint = []ID{c.submit(&e, it).ID}, c.node.Load()

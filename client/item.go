@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -12,11 +13,12 @@ import (
 // item is one thing to send until it is answered.
 type item struct {
 	next   *item
-	data   []byte        // an encoded event or notice, or a report's whole frame
+	data   []byte        // an event's attributes and then its head, or a notice, or a report's whole frame
 	key    keyHash       // held in the table until the item is finished; 0 for joins and reports
 	order  uint64        // the count of events emitted, up to this one
 	expiry time.Duration // when an event is given up; 0 until the sender first looks at it
 	sentAt time.Duration // when it was first sent on the current link, or 0
+	head   uint32        // where the head starts in data
 	kind   itemKind
 }
 
@@ -48,6 +50,20 @@ func newItem(size int) *item {
 	return &item{data: make([]byte, 0, class*sizeStep)}
 }
 
+// itemWith returns an item that holds the attributes, and has room for a head of the given size.
+func itemWith(attrs []Attr, head int) *item {
+	it := newItem(attrsSize(attrs) + head)
+	encoded := appendAttrs(it.data, attrs)
+	if len(encoded)+head > cap(it.data) { // escapes made it longer
+		small := it
+		it = newItem(len(encoded) + head)
+		encoded = append(it.data, encoded...) //nolint:gocritic // it becomes it.data below
+		small.recycle()
+	}
+	it.data, it.head = encoded, uint32(len(encoded))
+	return it
+}
+
 func (it *item) recycle() {
 	if class := cap(it.data) / sizeStep; class < len(itemPools) {
 		*it = item{data: it.data[:0]}
@@ -59,10 +75,15 @@ func (it *item) cost() int { return itemOverhead + cap(it.data) }
 
 func (it *item) isReport() bool { return it.kind >= itemCount }
 
-// event decodes an event or notice. The result aliases the item.
+// appendTo appends the item as it is sent.
+func (it *item) appendTo(b []byte) []byte {
+	return append(append(b, it.data[it.head:]...), it.data[:it.head]...)
+}
+
+// event decodes an event or notice, but for its attributes. The result does not alias the item.
 func (it *item) event() (e event.Event) {
-	r := codec.NewReader(it.data)
-	stream.ReadEvent(&r, &e, nil)
+	r := codec.NewReader(slices.Clone(it.data[it.head:]))
+	stream.ReadHead(&r, &e, nil)
 	return e
 }
 
@@ -102,7 +123,7 @@ func (q *queue) take() queue {
 	return all
 }
 
-// buffers holds scratch space for encoding attributes and batches.
+// buffers holds scratch space for encoding batches.
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func recycleBuffer(b *[]byte) {

@@ -156,7 +156,7 @@ func (l *link) batch(b []byte, unreported bool) []byte {
 			if frame < 0 {
 				frame, b = len(b), stream.Begin(b, stream.Events)
 			}
-			b = append(b, it.data...)
+			b = it.appendTo(b)
 			stream.End(b[frame:])
 		}
 		if it.sentAt == 0 {

@@ -10,6 +10,7 @@ import "math/bits"
 type stateMap struct {
 	parts []statePart // made at the first add, so that an idle client is small
 	shift int         // of a hash, to get its part
+	read  keyHash     // keeps the compiler from leaving out warm's reads
 }
 
 // statePart probes linearly. Its length is 0 or a power of two, and a free slot has the key 0.
@@ -27,6 +28,16 @@ func newStateMap(expected int) stateMap {
 func (m *stateMap) find(key keyHash) *keyState {
 	p := &m.parts[key>>m.shift]
 	return &p.slots[p.place(key)]
+}
+
+// warm brings the keys' states into the cache. These reads don't wait for each other, as those of separate finds would.
+func (m *stateMap) warm(keys []keyHash) {
+	for _, key := range keys {
+		if key != 0 {
+			slots := m.parts[key>>m.shift].slots
+			m.read += slots[key&keyHash(len(slots)-1)].key
+		}
+	}
 }
 
 // add returns a key's state, which holds only the key if it is new.

@@ -13,7 +13,10 @@ const (
 )
 
 // AppendEvent appends every field of e but its digest.
-func AppendEvent(b []byte, e *event.Event) []byte {
+func AppendEvent(b []byte, e *event.Event) []byte { return append(AppendHead(b, e), e.Attrs...) }
+
+// AppendHead appends all of an event that comes before the text of its attributes.
+func AppendHead(b []byte, e *event.Event) []byte {
 	var flags byte
 	if e.Dropped {
 		flags |= flagDropped
@@ -38,13 +41,22 @@ func AppendEvent(b []byte, e *event.Event) []byte {
 	if len(e.Time) > 0 {
 		b = codec.Bytes(b, e.Time)
 	}
-	return codec.Bytes(b, e.Attrs)
+	return codec.Uint(b, len(e.Attrs))
 }
 
 // ReadEvent decodes one event into e, which then aliases r's input. It puts
 // e.After at the end of arena (which may be nil), and returns the longer arena.
 // The caller checks r.Err, and then e.Seal if the sender is not trusted.
 func ReadEvent(r *codec.Reader, e *event.Event, arena []event.ID) []event.ID {
+	arena = ReadHead(r, e, arena)
+	if attrs := r.Bytes(); len(attrs) > 0 {
+		e.Attrs = attrs
+	}
+	return arena
+}
+
+// ReadHead is ReadEvent, but stops before the attributes and their length.
+func ReadHead(r *codec.Reader, e *event.Event, arena []event.ID) []event.ID {
 	flags := r.Byte()
 	if flags&^flagsKnown != 0 {
 		r.Fail()
@@ -65,9 +77,6 @@ func ReadEvent(r *codec.Reader, e *event.Event, arena []event.ID) []event.ID {
 	}
 	if flags&flagTime != 0 {
 		e.Time = r.Bytes()
-	}
-	if attrs := r.Bytes(); len(attrs) > 0 {
-		e.Attrs = attrs
 	}
 	return arena
 }
