@@ -3,8 +3,9 @@ package kestrel
 import "time"
 
 type entry struct {
-	at   time.Duration
-	slot int32
+	at     time.Duration
+	slot   int32
+	unborn bool // the slot has only its parcel's number
 }
 
 // queue is a four-way min-heap by time. Unlike container/heap it boxes nothing,

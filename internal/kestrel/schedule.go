@@ -71,12 +71,18 @@ type Schedule struct {
 	queue   queue
 }
 
+// slot holds a live parcel. It is nearly always cold, so a parcel of the usual length lies all in it.
 type slot struct {
 	Parcel
 	order []int16 // the steps to give, in order
 	next  int
-	built bool
+
+	fewOrder [UsualSteps]int16
+	fewSteps [UsualSteps]Step
 }
+
+// UsualSteps is a number of steps that few parcels pass.
+const UsualSteps = 16
 
 // NewSchedule starts a schedule at Workload.Start.
 func (w *Workload) NewSchedule(plan Plan) *Schedule {
@@ -97,12 +103,14 @@ func (s *Schedule) expect(n int64) {
 	}
 	if len(s.free) == 0 {
 		s.free = append(s.free, int32(len(s.slots)))
-		s.slots = append(s.slots, &slot{Parcel: Parcel{Steps: make([]Step, 0, 16)}, order: make([]int16, 0, 16)})
+		p := new(slot)
+		p.Steps, p.order = p.fewSteps[:0], p.fewOrder[:0]
+		s.slots = append(s.slots, p)
 	}
 	i := s.free[len(s.free)-1]
 	s.free = s.free[:len(s.free)-1]
-	s.slots[i].Number, s.slots[i].built = n, false
-	s.queue.push(entry{at, i})
+	s.slots[i].Number = n
+	s.queue.push(entry{at: at, slot: i, unborn: true})
 }
 
 func (s *Schedule) time(step *Step) time.Duration {
@@ -115,13 +123,13 @@ func (s *Schedule) time(step *Step) time.Duration {
 // Peek returns the time of the next step, or Forever. It leaves the last Item valid no longer.
 func (s *Schedule) Peek() time.Duration {
 	for len(s.queue) > 0 {
-		p := s.slots[s.queue[0].slot]
-		if p.built {
+		if !s.queue[0].unborn {
 			return s.queue[0].at
 		}
+		p := s.slots[s.queue[0].slot]
 		n := p.Number
 		s.builder.Build(n, &p.Parcel)
-		p.order, p.next, p.built = p.order[:0], 0, true
+		p.order, p.next = p.order[:0], 0
 		for i := range p.Steps {
 			if p.Steps[i].At < s.plan.End {
 				p.order = append(p.order, int16(i))
@@ -151,7 +159,7 @@ func (s *Schedule) Next() Item {
 // advance requeues the parcel at the head of the queue for its next step, or frees its slot.
 func (s *Schedule) advance(p *slot) {
 	if p.next < len(p.order) {
-		s.queue.replaceFirst(entry{s.time(&p.Steps[p.order[p.next]]), s.queue[0].slot})
+		s.queue.replaceFirst(entry{at: s.time(&p.Steps[p.order[p.next]]), slot: s.queue[0].slot})
 		return
 	}
 	s.free = append(s.free, s.queue[0].slot)

@@ -181,22 +181,36 @@ func (d *clientDriver) close() {
 // clientEmitter keeps, for each of a lane's live parcels, the tokens that later steps will follow.
 type clientEmitter struct {
 	*clientDriver
-	tokens [][]client.Token // by slot, then by step
+	tokens []*[kestrel.UsualSteps]client.Token // by slot, then by step
+	more   map[int][]client.Token              // in their place, for longer parcels
 	attrs  []byte
 }
 
-func (d *clientDriver) newEmitter() emitter { return &clientEmitter{clientDriver: d} }
+// tokensOf returns the tokens of an item's parcel, by step.
+func (e *clientEmitter) tokensOf(item kestrel.Item) []client.Token {
+	if steps := len(item.Parcel.Steps); steps > kestrel.UsualSteps {
+		if len(e.more[item.Slot]) < steps {
+			e.more[item.Slot] = make([]client.Token, steps)
+		}
+		return e.more[item.Slot]
+	}
+	for len(e.tokens) <= item.Slot {
+		e.tokens = append(e.tokens, new([kestrel.UsualSteps]client.Token))
+	}
+	return e.tokens[item.Slot][:]
+}
+
+func (d *clientDriver) newEmitter() emitter {
+	return &clientEmitter{clientDriver: d, more: map[int][]client.Token{}}
+}
 
 func (e *clientEmitter) emit(item kestrel.Item, due time.Duration) {
 	parcel := item.Parcel
 	step := &parcel.Steps[item.Step]
-	for len(e.tokens) <= item.Slot {
-		e.tokens = append(e.tokens, nil)
-	}
+	tokens := e.tokensOf(item)
 	if item.Step == 0 {
-		e.tokens[item.Slot] = append(e.tokens[item.Slot][:0], make([]client.Token, len(parcel.Steps))...)
+		clear(tokens)
 	}
-	tokens := e.tokens[item.Slot]
 	var after client.Token
 	if earlier, later := min(step.After[0], step.After[1]), max(step.After[0], step.After[1]); earlier != kestrel.NoStep {
 		after = tokens[earlier].Join(tokens[later])
