@@ -17,7 +17,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -68,8 +67,9 @@ type Client struct {
 	wake    *time.Timer   // fires when the sender has work
 	stop    context.CancelFunc
 	stopped chan struct{} // closed once the sender is gone
+	arena   arena
 
-	mu        sync.Mutex // held only for short, bounded steps, since Emit takes it
+	mu        spinMutex // held only for short, bounded steps, since Emit takes it
 	stats     Stats
 	keys      keyTable
 	queue     queue         // items that the sender has not yet taken
@@ -98,6 +98,7 @@ func New(options Options) (*Client, error) {
 		stopped: make(chan struct{}),
 	}
 	c.keys.init(c.process, options.Keys)
+	c.arena.spare.Store(int64(options.BufferBytes / 8))
 	go newSender(c, nodes).run(ctx)
 	return c, nil
 }

@@ -62,24 +62,13 @@ func (c *Client) EmitAfter(after Token, entity, key, eventType string, attrs ...
 
 func (c *Client) emit(past causal.Clock, eventType string, attrs []Attr) Receipt {
 	e := event.Event{Entity: past.Entity, Key: past.Key, Type: eventType}
-	it := itemWith(attrs, c.headSize(&e, past.Latest))
+	it := c.arena.itemWith(attrs, c.headSize(&e, past.Latest))
 	e.Attrs, it.key = it.data, hashKey(e.Entity, e.Key)
 
-	c.lockSoon()
+	c.mu.Lock()
 	var room [4]ID
 	e.After = c.stamp(&e, it.key, past, room[:0])
 	return c.submit(&e, it)
-}
-
-// lockSoon takes mu, and spins for a few microseconds before it sleeps. A plain
-// Lock does not spin while other goroutines are runnable, and then waits behind them all.
-func (c *Client) lockSoon() {
-	for range 5000 {
-		if c.mu.TryLock() {
-			return
-		}
-	}
-	c.mu.Lock()
 }
 
 // headSize is very likely room enough for e's head once it is stamped, so

@@ -13,6 +13,7 @@ import (
 // item is one thing to send until it is answered.
 type item struct {
 	next   *item
+	slab   *slab         // where it lies, or nil if it is from the pools
 	data   []byte        // an event's attributes and then its head, or a notice, or a report's whole frame
 	key    keyHash       // held in the table until the item is finished; 0 for joins and reports
 	order  uint64        // the count of events emitted, up to this one
@@ -51,12 +52,12 @@ func newItem(size int) *item {
 }
 
 // itemWith returns an item that holds the attributes, and has room for a head of the given size.
-func itemWith(attrs []Attr, head int) *item {
-	it := newItem(attrsSize(attrs) + head)
+func (a *arena) itemWith(attrs []Attr, head int) *item {
+	it := a.newItem(attrsSize(attrs) + head)
 	encoded := appendAttrs(it.data, attrs)
 	if len(encoded)+head > cap(it.data) { // escapes made it longer
 		small := it
-		it = newItem(len(encoded) + head)
+		it = a.newItem(len(encoded) + head)
 		encoded = append(it.data, encoded...) //nolint:gocritic // it becomes it.data below
 		small.recycle()
 	}
@@ -65,7 +66,9 @@ func itemWith(attrs []Attr, head int) *item {
 }
 
 func (it *item) recycle() {
-	if class := cap(it.data) / sizeStep; class < len(itemPools) {
+	if it.slab != nil {
+		it.slab.release(1)
+	} else if class := cap(it.data) / sizeStep; class < len(itemPools) {
 		*it = item{data: it.data[:0]}
 		itemPools[class].Put(it)
 	}

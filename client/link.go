@@ -244,6 +244,7 @@ func (l *link) check() {
 		l.head, l.stuck = l.base, 0
 	}
 	if l.watching = l.inFlight > 0 || l.waiting || !l.later.empty(); !l.watching {
+		s.arena.rest()
 		return
 	}
 	if l.hopeless(now) {

@@ -121,6 +121,7 @@ func (s *sender) collect(gap time.Duration) (unreported bool) {
 	problem := s.problem
 	s.armed, s.problem = false, nil
 	s.hurried = len(s.flushes) > 0 || int(s.stats.BufferedBytes) > s.options.BufferBytes/8
+	s.arena.busy.Store(s.open >= busyItems)
 	if s.hurried {
 		gap = minGap
 	}
