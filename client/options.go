@@ -33,6 +33,7 @@ type Options struct {
 	// lone event does not wait, and batches are 300 µs apart, or up to 20 ms while the node is slow to answer.
 	Linger time.Duration
 	// BufferBytes bounds the memory of unanswered events. Past it, new events are dropped. The default is 32 MiB.
+	// Stalled events can keep up to an eighth more in use.
 	BufferBytes int
 	// DropBytes bounds the memory of the notices that name dropped events.
 	// Past it, only their keys are remembered, in a filter. The default is 8 MiB.
