@@ -58,7 +58,7 @@ func (a *arena) itemWith(attrs []Attr, head int) *item {
 	if len(encoded)+head > cap(it.data) { // escapes made it longer
 		small := it
 		it = a.newItem(len(encoded) + head)
-		encoded = append(it.data, encoded...) //nolint:gocritic // it becomes it.data below
+		encoded = append(it.data, encoded...)
 		small.recycle()
 	}
 	it.data, it.head = encoded, uint32(len(encoded))

@@ -139,7 +139,7 @@ func (s *Verdicts) connect() error {
 	silent := fmt.Errorf("%s has gone silent", s.client.urls[s.node])
 	s.hangUp, s.watchdog = hangUp, time.AfterFunc(silenceLimit, func() { hangUp(silent) })
 	defer s.watchdog.Stop()
-	response, err := s.client.open(ctx, s.node, http.MethodGet, "/v1/verdicts?"+query.Encode(), nil) //nolint:bodyclose // Close does
+	response, err := s.client.open(ctx, s.node, http.MethodGet, "/v1/verdicts?"+query.Encode(), nil)
 	if err != nil {
 		hangUp(nil)
 		return err
