@@ -1,12 +1,14 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
 	"time"
 
 	"rove.example/rove/internal/api"
+	"rove.example/rove/internal/bell"
 	"rove.example/rove/internal/query"
 	"rove.example/rove/internal/request"
 	"rove.example/rove/internal/verdict"
@@ -23,7 +25,7 @@ const (
 type subscription struct {
 	node     *node
 	outcomes verdict.Outcomes
-	wake     chan struct{}
+	wake     *bell.Bell
 
 	// These belong to the core's goroutine.
 	feed   *query.Feed
@@ -50,8 +52,12 @@ func (n *node) Subscribe(after string, outcomes verdict.Outcomes, follow bool) (
 	if n.Standing().View == nil {
 		return nil, request.ErrUnavailable
 	}
-	s := &subscription{node: n, outcomes: outcomes, wake: make(chan struct{}, 1), quiet: time.NewTimer(maxQuiet)}
-	err := n.command(context.Background(), func(done func(error)) {
+	wake, err := bell.New()
+	if err != nil {
+		return nil, err
+	}
+	s := &subscription{node: n, outcomes: outcomes, wake: wake, quiet: time.AfterFunc(maxQuiet, wake.Ring)}
+	err = n.command(context.Background(), func(done func(error)) {
 		n.core.Calls().Resolve(after, func(cursor query.Cursor, err error) {
 			if err == nil && !s.closed {
 				s.cursor, s.after = cursor, slices.Clone(cursor.After)
@@ -87,21 +93,15 @@ func (s *subscription) End(err error) {
 }
 
 // Flush implements query.Reader.
-func (s *subscription) Flush() {
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
-}
+func (s *subscription) Flush() { s.wake.Ring() }
 
 // Next implements api.Subscription.
 func (s *subscription) Next(ctx context.Context) ([]verdict.Verdict, error) {
 	s.quiet.Reset(maxQuiet)
-	select {
-	case <-s.wake:
-	case <-s.quiet.C:
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	stop := context.AfterFunc(ctx, s.Flush)
+	err := cmp.Or(s.wake.Wait(), ctx.Err())
+	if stop(); err != nil {
+		return nil, err
 	}
 	s.mu.Lock()
 	s.taken, s.unread = s.unread, offers{s.taken.items[:0], s.taken.shards[:0]}
@@ -126,6 +126,8 @@ func (s *subscription) Cursor() string { return s.cursor.String() }
 
 // Close implements api.Subscription.
 func (s *subscription) Close() {
+	s.quiet.Stop()
+	_ = s.wake.Close() // it holds no data
 	s.node.poller.Post(func() {
 		if s.closed = true; s.feed != nil {
 			s.feed.Close()

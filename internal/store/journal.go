@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rove.example/rove/internal/bell"
 	"rove.example/rove/internal/disk"
 )
 
@@ -38,7 +39,7 @@ type journal struct {
 	position disk.Position // of the last record appended
 	flushed  disk.Position
 	running  bool
-	wake     bell
+	wake     *bell.Bell
 	workers  sync.WaitGroup
 
 	// Records gather here first, which needs no lock and stays in the processor's cache.
@@ -90,16 +91,10 @@ func (j *journal) handOver() {
 }
 
 func (j *journal) flush() {
-	if j.flushed != j.position {
+	if j.flushed != j.position && j.running {
 		j.flushed = j.position
 		j.handOver()
-		j.signal()
-	}
-}
-
-func (j *journal) signal() {
-	if err := j.wake.ring(); err != nil {
-		j.health.fail(fmt.Errorf("wake the journal's writer: %w", err))
+		j.wake.Ring()
 	}
 }
 
@@ -110,7 +105,7 @@ func (j *journal) mark() <-chan point {
 	j.mu.Lock()
 	j.pending.mark, j.pending.markAfter = mark, j.pending.records
 	j.mu.Unlock()
-	j.signal()
+	j.wake.Ring()
 	return mark
 }
 
@@ -126,13 +121,16 @@ func (j *journal) close() {
 	j.mu.Lock()
 	j.pending.final = true
 	j.mu.Unlock()
-	j.signal()
+	j.wake.Ring()
 	j.workers.Wait()
-	j.wake.close()
+	_ = j.wake.Close() // it holds no data
 }
 
 // run starts the goroutines that write from head on.
-func (j *journal) run(head int64) {
+func (j *journal) run(head int64) (err error) {
+	if j.wake, err = bell.NewBlocking(); err != nil {
+		return err
+	}
 	j.running = true
 	j.head.Store(head)
 	ready, stop := make(chan *blockFile), make(chan struct{})
@@ -148,6 +146,7 @@ func (j *journal) run(head int64) {
 			j.health.fail(fmt.Errorf("write the journal: %w", err))
 		}
 	})
+	return nil
 }
 
 // syncer is the state of the goroutine that writes the journal.
@@ -167,7 +166,7 @@ func (s *syncer) run() error {
 	var b batch
 	var durable disk.Position
 	for !b.final {
-		if err := s.wake.wait(); err != nil {
+		if err := s.wake.Wait(); err != nil {
 			return err
 		}
 		if cap(b.data) > max(2*maxFrameBytes, 4*min(len(b.data), 2*maxFrameBytes)) {

@@ -48,11 +48,7 @@ func (j *journal) replay(apply func(record []byte) error) error {
 	if records.skip > 0 {
 		return j.corruptAt(head)
 	}
-	if err := j.wake.open(); err != nil {
-		return err
-	}
-	j.run(head)
-	return nil
+	return j.run(head)
 }
 
 func (j *journal) corruptAt(address int64) error {
