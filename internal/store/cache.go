@@ -28,8 +28,8 @@ type lateWrite struct {
 
 // cache holds every entry that Pebble lacks, and some that it has.
 //
-// A checkpoint freezes it. Writes to existing entries then go to late, and
-// entries are not reused, until the checkpoint has ended and thaw has caught up.
+// A checkpoint freezes it. Writes to existing entries go to late while the checkpoint
+// reads them, and entries are not reused until it has ended and thaw has caught up.
 type cache struct {
 	cells
 	index   hashindex.Index[entryID]
@@ -39,13 +39,18 @@ type cache struct {
 	bytes   int
 	writes  uint64
 
-	frozen  bool
-	late    []lateWrite
-	retired []entryID // removed while frozen
+	frozen   bool
+	frozenAt uint32 // the first time of the clock that the snapshot lacks
+	shared   bool   // another goroutine reads the snapshot
+	late     []lateWrite
+	retired  []entryID // removed while frozen
 }
 
+// writesPerClock is how many writes share a time of the clock.
+const writesPerClock = 16
+
 // clock orders entries by their last write. It may wrap.
-func (c *cache) clock() uint32 { return uint32(c.writes >> 4) }
+func (c *cache) clock() uint32 { return uint32(c.writes / writesPerClock) }
 
 func (c *cache) table(space disk.Space) *table {
 	if missing := int(space) + 1 - len(c.tables); missing > 0 {
@@ -108,7 +113,7 @@ func (c *cache) splice(id entryID, keep int, rest []byte) {
 	e, at := c.at(id), c.current(id)
 	old, kept := *at, int(e.keyLen)+keep
 	length, room := kept+len(rest), c.room(old)
-	shared := c.frozen && e.late == 0 // a checkpoint reads the old cell
+	shared := c.shared && e.late == 0 // a checkpoint reads the old cell
 	if shared {
 		c.late = append(c.late, lateWrite{id, old})
 		e.late = uint32(len(c.late))
@@ -158,6 +163,11 @@ func (c *cache) clear(space disk.Space) {
 	t.ids, t.sorted, t.limit = nil, 0, ""
 }
 
+// changedSinceFreeze may say so wrongly once the clock has wrapped, which only keeps an entry cached.
+func (c *cache) changedSinceFreeze(e *entry) bool {
+	return e.late != 0 || e.written-c.frozenAt <= c.clock()-c.frozenAt
+}
+
 // evict drops entries that a finished checkpoint has moved into Pebble, unless they changed since.
 func (c *cache) evict(s spill) {
 	t := c.table(s.space)
@@ -166,7 +176,7 @@ func (c *cache) evict(s spill) {
 	}
 	t.limit = max(t.limit, s.limit)
 	for _, id := range s.ids {
-		if c.at(id).late == 0 {
+		if !c.changedSinceFreeze(c.at(id)) {
 			c.unlink(id)
 			c.release(id)
 		}

@@ -11,8 +11,11 @@ const (
 	keepPercent = 75
 	// The caller's share of a checkpoint is done in steps of about tidyEntries,
 	// one at each call of WantsCheckpoint and one every writesPerTidy writes.
-	tidyEntries   = 256
-	writesPerTidy = 32
+	// That is just enough to outrun the writes. More would slow a busy caller for a while.
+	tidyEntries   = 32
+	writesPerTidy = 16
+	// Once the cache is hurryPercent full, the steps are hurryFactor times as long.
+	hurryPercent, hurryFactor = 125, 8
 )
 
 // checkpoints is the part of a Store that schedules checkpoints. One goes through
@@ -114,12 +117,16 @@ func (s *Store) awaitCheckpoint() {
 func (s *Store) adopt(result saved) {
 	s.saving = nil
 	if s.health.err() == nil {
-		s.last, s.spills = result.marker, result.spills
+		s.last, s.spills, s.cache.shared = result.marker, result.spills, false
 	}
 }
 
 // tidy does one step of whatever a checkpoint has left for this goroutine.
 func (s *Store) tidy() {
+	step := tidyEntries
+	if s.cache.bytes > s.opts.CacheBytes/100*hurryPercent {
+		step *= hurryFactor
+	}
 	switch {
 	case !s.busy:
 	case s.saving != nil:
@@ -129,7 +136,7 @@ func (s *Store) tidy() {
 		default:
 		}
 	case len(s.spills) > 0:
-		for n := 0; n < tidyEntries && len(s.spills) > 0; s.spills = s.spills[1:] {
+		for n := 0; n < step && len(s.spills) > 0; s.spills = s.spills[1:] {
 			n += len(s.spills[0].ids)
 			s.cache.evict(s.spills[0])
 		}
@@ -137,6 +144,6 @@ func (s *Store) tidy() {
 		s.busy = false // an abandoned save may still be reading, so the cache stays frozen
 	default:
 		s.spills = nil
-		s.busy = !s.cache.thaw(tidyEntries)
+		s.busy = !s.cache.thaw(step)
 	}
 }

@@ -26,7 +26,8 @@ type spill struct {
 
 // freeze takes a snapshot, in a time that follows the number of spaces.
 func (c *cache) freeze() *snapshot {
-	c.frozen = true
+	c.writes += writesPerClock
+	c.frozen, c.shared, c.frozenAt = true, true, c.clock()
 	s := &snapshot{
 		slab: slab{slices.Clone(c.chunks), slices.Clone(c.pages)}, inUse: slices.Clone(c.inUse),
 		clock: c.clock(), read: make([]bool, len(c.tables)),
