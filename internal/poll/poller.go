@@ -23,7 +23,7 @@ const (
 	// A poller that had busyInputs or more in the last busyWindow begins at most one turn each pace.
 	busyInputs = 60
 	busyWindow = 20 * time.Millisecond
-	pace       = 600 * time.Microsecond
+	pace       = 250 * time.Microsecond
 )
 
 // Poller owns a set of connections. Run calls their handlers. Its other methods are for any goroutine.
