@@ -2,15 +2,11 @@ package host
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
-	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/event"
-	"rove.example/rove/internal/machine"
 	"rove.example/rove/internal/request"
-	"rove.example/rove/internal/rules"
 	"rove.example/rove/internal/wire"
 )
 
@@ -31,13 +27,8 @@ func (*results) Flush()                              {}
 const slowPairs = 50
 
 func slowHost() (*Host, *heldBackground) {
-	h, b := New(&machine.Env{
-		Rand: rand.New(rand.NewPCG(1, 2)), Compile: rules.Parse,
-		View: &cluster.View{
-			Shards: make([]cluster.Shard, 1),
-			Rules:  []string{"entity: f\nrules:\n- {name: r, when: t as t, require: x as x, where: string(t.path) == x.path}\n"},
-		},
-	}), &heldBackground{}
+	h := hostOfOneShard("entity: f\nrules:\n- {name: r, when: t as t, require: x as x, where: string(t.path) == x.path}\n")
+	b := &heldBackground{}
 	h.UseBackground(b)
 	return h, b
 }

@@ -10,9 +10,11 @@ import (
 const (
 	// The window never shrinks below minWindow.
 	minWindow = 8
-	// Where every node holds shards, a window is at most maxHeadroom ahead of its use.
-	// Where few do, it is less, since all hosts may fill theirs at once.
-	minHeadroom, maxHeadroom = 32, 1024
+	// An idle host's window is firstWindow where every node holds shards. Where few do
+	// it is smaller, since all hosts may fill theirs at once.
+	firstWindow = 256
+	// calmAllowance is the least that may wait for a place while commits are quick.
+	calmAllowance = 1024
 	// promptGrowth is how many places a prompt answer adds. It outgrows the visits
 	// that stall even when a failed node has a seat in three shards of four.
 	promptGrowth = 3
@@ -37,7 +39,8 @@ const (
 // offered too much thus has short queues, and the excess waits with its senders. See journal/overload.md.
 type window struct {
 	size, used int
-	headroom   int
+	// The size runs ahead of the use by no more than idle and proven, which is how many commits were in time in the last round.
+	idle, proven int
 	// lag is how long commits have lately taken.
 	lag time.Duration
 
@@ -71,9 +74,9 @@ func (t *timings) mean() time.Duration {
 	return t.total / time.Duration(t.count)
 }
 
-func newWindow() window { return window{size: minHeadroom, headroom: maxHeadroom, target: maxTarget} }
+func newWindow() window { return window{size: minWindow, idle: minWindow, target: maxTarget} }
 
-// fit sets the headroom by the share of nodes that hold shards.
+// fit sets the idle size by the share of nodes that hold shards.
 func (w *window) fit(view *cluster.View, now time.Duration) {
 	hosts, holders := 0, 0
 	for i := range view.Nodes {
@@ -83,8 +86,8 @@ func (w *window) fit(view *cluster.View, now time.Duration) {
 			}
 		}
 	}
-	if w.headroom = max(minHeadroom, maxHeadroom*holders/max(hosts, 1)); !w.crowded(now) {
-		w.size = max(w.size, w.headroom)
+	if w.idle = max(minWindow, firstWindow*holders/max(hosts, 1)); !w.crowded(now) {
+		w.size = max(w.size, w.idle)
 	}
 }
 
@@ -108,7 +111,7 @@ func (w *window) allowance(now time.Duration) int {
 	if w.crowded(now) {
 		return w.size / 2
 	}
-	return w.size
+	return max(w.size, calmAllowance)
 }
 
 // answered notes the end of a commit, while so many visits wait for a place.
@@ -120,7 +123,7 @@ func (w *window) answered(sentAt, now time.Duration, waiting int) {
 			r.afterCut++
 		}
 	case took <= w.target/4 && !w.crowded(now):
-		w.size, w.promptAt = min(w.size+promptGrowth, w.used+waiting+w.headroom), sentAt
+		w.size, w.promptAt = min(w.size+promptGrowth, w.used+waiting+w.idle+w.proven), sentAt
 	}
 }
 
@@ -130,7 +133,7 @@ func (w *window) tick(now time.Duration) {
 	if now < r.ends {
 		return
 	}
-	switch {
+	switch w.proven = r.all.count - r.late.count; {
 	case r.late.count >= lateCommits && r.late.count*lateShare >= r.all.count:
 		w.calmAt, w.lag = now+crowdedFor, min(r.late.mean(), maxLag)
 		if r.afterCut >= lateCommits {
@@ -140,10 +143,10 @@ func (w *window) tick(now time.Duration) {
 	case r.filled && r.all.count == 0:
 		w.size, w.lag = w.size+probes, min(w.lag+w.target, maxLag)
 	case !w.crowded(now):
-		w.size, w.lag = max(w.size, w.headroom), min(r.all.mean(), w.target)
+		w.size, w.lag = max(w.size, w.idle+w.proven), min(r.all.mean(), w.target)
 		fallthrough
 	default:
-		if r.filled && r.all.count > r.late.count {
+		if r.filled && w.proven > 0 {
 			w.size += max(1, w.size/8)
 		}
 	}

@@ -22,15 +22,16 @@ type pacedHost struct {
 }
 
 func newPacedHost() *pacedHost {
+	return &pacedHost{Host: hostOfOneShard("entity: f\nrules:\n- {name: r, never: 'a, a'}\n")}
+}
+
+func hostOfOneShard(text string) *Host {
 	h := New(&machine.Env{
 		Rand: rand.New(rand.NewPCG(1, 2)), Compile: rules.Parse,
-		View: &cluster.View{
-			Shards: make([]cluster.Shard, 1), Nodes: []cluster.Node{{ID: 1, Holds: true}},
-			Rules: []string{"entity: f\nrules:\n- {name: r, never: 'a, a'}\n"},
-		},
+		View: &cluster.View{Shards: make([]cluster.Shard, 1), Nodes: []cluster.Node{{ID: 1, Holds: true}}, Rules: []string{text}},
 	})
 	h.ViewChanged()
-	return &pacedHost{Host: h}
+	return h
 }
 
 // pacedSink records when its batch was started.
@@ -79,19 +80,19 @@ func (h *pacedHost) answerAfter(d time.Duration, commits []wire.Done) {
 
 func TestBatchIsStartedOnceAllOfItHasAPlace(t *testing.T) {
 	h := newPacedHost()
-	sink := h.submit(2 * maxHeadroom)
-	if n := len(h.inFlight()); n != maxHeadroom || sink.startedAfter != nil {
+	sink := h.submit(2 * firstWindow)
+	if n := len(h.inFlight()); n != firstWindow || sink.startedAfter != nil {
 		t.Fatalf("%d commits are in flight; started after %v answers", n, sink.startedAfter)
 	}
 	h.answerAfter(time.Millisecond, h.inFlight())
 	h.answerAfter(time.Millisecond, h.inFlight())
-	if !slices.Equal(sink.startedAfter, []int{maxHeadroom}) || len(sink.results) != 2*maxHeadroom || h.window.used != 0 {
+	if !slices.Equal(sink.startedAfter, []int{firstWindow}) || len(sink.results) != 2*firstWindow || h.window.used != 0 {
 		t.Errorf("started after %v of %d answers; %d places are held", sink.startedAfter, len(sink.results), h.window.used)
 	}
 }
 
 func TestEventsWithoutAPlaceAreAnsweredInTime(t *testing.T) {
-	const keys = 30 * maxHeadroom
+	const keys = 30 * firstWindow
 	h := newPacedHost()
 	sink := h.submit(keys)
 	h.wait(giveUpAfter)
@@ -109,12 +110,12 @@ func TestWindowFollowsTheTimeToCommit(t *testing.T) {
 		}
 		return len(h.inFlight())
 	}
-	if n := rounds(12, 2*maxTarget); n > maxHeadroom/8 {
+	if n := rounds(12, 2*maxTarget); n > firstWindow/8 {
 		t.Errorf("%d commits are in flight while each is late", n)
 	}
 	h.answerAfter(time.Millisecond, h.inFlight())
 	h.wait(crowdedFor + 2*maxTarget)
-	if n := rounds(1, time.Millisecond); n < maxHeadroom {
+	if n := rounds(1, time.Millisecond); n < firstWindow {
 		t.Errorf("%d commits are in flight once they are quick again", n)
 	}
 }
@@ -125,7 +126,7 @@ func TestAFewSlowKeysLeaveTheWindowAlone(t *testing.T) {
 		h.submit(lateCommits - 1)
 		h.answerAfter(time.Second, h.inFlight())
 	}
-	if sink := h.submit(maxHeadroom); sink.startedAfter == nil {
+	if sink := h.submit(firstWindow); sink.startedAfter == nil {
 		t.Errorf("the window has shrunk to %d", h.window.size)
 	}
 }
@@ -134,17 +135,17 @@ func TestStalledKeysHoldUpNoOthers(t *testing.T) {
 	h := newPacedHost()
 	for range 100 { // two keys of three stall, and fill many windows
 		stalled := len(h.inFlight())
-		if sink := h.submit(300); sink.startedAfter == nil {
+		if sink := h.submit(150); sink.startedAfter == nil {
 			t.Fatalf("keys wait behind %d that have stalled", stalled)
 		}
-		h.answerAfter(time.Millisecond, h.inFlight()[stalled:][:100])
+		h.answerAfter(time.Millisecond, h.inFlight()[stalled:][:50])
 	}
 }
 
 func TestFullWindowOfStalledKeysIsProbed(t *testing.T) {
 	h := newPacedHost()
-	h.submit(maxHeadroom)
-	sink := h.submit(maxHeadroom / 2)
+	h.submit(firstWindow)
+	sink := h.submit(firstWindow / 2)
 	h.wait(overtakenAfter)
 	stalled := len(h.inFlight())
 	for len(h.inFlight()) == stalled && h.env.Now < time.Second {
@@ -159,12 +160,12 @@ func TestFullWindowOfStalledKeysIsProbed(t *testing.T) {
 func TestKeysOfAShardThatIsNotServingNeedNoPlace(t *testing.T) {
 	h := newPacedHost()
 	h.env.View.Shards[0].Mode = cluster.Compare
-	if sink := h.submit(10 * maxHeadroom); sink.startedAfter == nil || h.window.used > 0 {
+	if sink := h.submit(10 * firstWindow); sink.startedAfter == nil || h.window.used > 0 {
 		t.Errorf("they hold %d places, or their sender's turn", h.window.used)
 	}
 	h.env.View.Shards[0].Mode = cluster.Normal
 	h.ViewChanged()
-	if h.Start(); len(h.inFlight()) != maxHeadroom {
+	if h.Start(); len(h.inFlight()) != firstWindow {
 		t.Errorf("%d commits are in flight once it serves", len(h.inFlight()))
 	}
 }

@@ -55,13 +55,16 @@ func (s *stage) drain(name string, unanswered, each int) (took time.Duration, by
 // The times here are simulated.
 func TestOverloadedClusterRunsAtItsCapacity(t *testing.T) {
 	t.Parallel()
-	for _, c := range []struct{ nodes, holders, each int }{{5, 5, 8000}, {80, 5, 500}} {
+	for _, c := range []struct {
+		nodes, holders, each int
+		byteTime             time.Duration
+	}{{5, 5, 3000, 10 * time.Microsecond}, {80, 5, 500, 2 * time.Microsecond}} {
 		t.Run(fmt.Sprintf("%d hosts on %d holders", c.nodes, c.holders), func(t *testing.T) {
 			t.Parallel()
 			s := slowStage(t, c.nodes, c.holders)
-			s.ByteTime = 2 * time.Microsecond
+			s.ByteTime = c.byteTime
 			view := s.View().Index
-			capacity, needed := s.drain("calm", 160/c.nodes, c.each/5)
+			capacity, needed := s.drain("calm", max(2, 40/c.nodes), c.each/5)
 			took, bytes := s.drain("flood", c.each, c.each)
 			t.Logf("an event takes %v and %.0f bytes; in the flood, %v and %.0f", capacity, needed, took, bytes)
 			if took > capacity*5/4 || bytes > needed*5/4 {
