@@ -27,7 +27,7 @@ func (*results) Flush()                              {}
 const slowPairs = 50
 
 func slowHost() (*Host, *heldBackground) {
-	h := hostOfOneShard("entity: f\nrules:\n- {name: r, when: t as t, require: x as x, where: string(t.path) == x.path}\n")
+	h := hostOfOneShard("entity: f\nrules:\n- {name: r, when: t as t, require: x as x, where: string(t.path + x.path) == x.path}\n")
 	b := &heldBackground{}
 	h.UseBackground(b)
 	return h, b
