@@ -205,6 +205,13 @@ func (b *budget) started(s *share, allowance int) {
 	b.endTurn(s)
 }
 
+// pass ends the turn of a share that has something else to wait for.
+func (b *budget) pass(s *share) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.endTurn(s)
+}
+
 func (b *budget) endTurn(s *share) {
 	if s.unstarted > 0 {
 		s.lane.unstarted, s.unstarted = s.lane.unstarted-s.unstarted, 0

@@ -3,6 +3,7 @@ package api
 import (
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"rove.example/rove/internal/api/schema"
@@ -102,4 +103,23 @@ func TestStreamTakesAFrameThatArrivesByteByByte(t *testing.T) {
 	s.expect(0, stream.Acked)
 	s.expect(1, stream.Conflict)
 	s.expect(2, stream.Retry)
+}
+
+func TestDoubtsAboutAnEntityHoldUpNoOthers(t *testing.T) {
+	h := start(t)
+	asked, confirmed := make(chan struct{}, 100), make(chan struct{})
+	h.locked(func() { h.confirm = func() error { asked <- struct{}{}; <-confirmed; return nil } })
+	unknown := parcel("paid")
+	unknown.Entity = "pallet"
+	var posting sync.WaitGroup
+	defer posting.Wait()
+	defer close(confirmed)
+	posting.Go(func() {
+		_, _ = h.client.Post(t.Context(), []byte(strings.Repeat(strings.Replace(line("A", "paid"), "parcel", "pallet", 1), firstAllowance)))
+	})
+	<-asked
+	s := h.dial()
+	s.write(eventsFrame(append(slices.Repeat([]event.Event{unknown}, firstAllowance), parcel("paid"))...))
+	s.expect(firstAllowance, stream.Acked)
+	h.post(line("B", "paid"), 200)
 }

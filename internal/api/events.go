@@ -114,6 +114,7 @@ func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *post) (stand
 	err = p.parse()
 	s.budget.charge(&p.share, len(p.events)*eventOverhead)
 	if err == nil && firstUnknown(standing, p.events) >= 0 {
+		s.budget.pass(&p.share)
 		ctx, cancel := context.WithDeadline(r.Context(), deadline)
 		defer cancel()
 		if standing, err = s.confirmed(ctx); err == nil {

@@ -65,13 +65,16 @@ func newLink(s *Server, conn *poll.Conn) *link {
 
 // admit reports whether the next piece has its turn and its room. If not, reading stops until it may have.
 func (l *link) admit() bool {
-	switch {
-	case l.claim != nil:
+	if l.claim != nil { // the budget may be filling l.room
+		l.conn.Pause()
+		return false
+	}
+	switch hasTurn := l.room.unstarted > 0; {
 	case l.room.bytes > 0:
 		return true
-	case l.conn.Unsent() >= unsentLimit:
+	case !hasTurn && l.conn.Unsent() >= unsentLimit: // with a turn, it would hold up others
 		time.AfterFunc(recheckEvery, l.granted)
-	case l.next.events > 0 && l.room.lane == nil && !l.ask(claim{events: l.next.events}):
+	case l.next.events > 0 && !hasTurn && !l.ask(claim{events: l.next.events}):
 	case l.ask(claim{bytes: capacityFor(l.next.size)}):
 		return true
 	}
@@ -164,6 +167,7 @@ func (l *link) end(cause error) {
 	}
 	l.ending = true
 	l.conn.Pause()
+	l.stopWaiting()
 	go func() {
 		for limit := time.Now().Add(lingerTime); l.holding() && time.Now().Before(limit); {
 			time.Sleep(recheckEvery)
@@ -186,11 +190,16 @@ func (l *link) Closed(cause error) {
 	if !errors.Is(cause, io.EOF) && !errors.Is(cause, errStopping) {
 		l.server.log.Debug("stream ended", "error", cause)
 	}
+	l.stopWaiting()
+	close(l.ended)
+}
+
+// stopWaiting gives back what was claimed for the next piece.
+func (l *link) stopWaiting() {
 	if l.claim != nil {
 		l.server.budget.withdraw(l.claim)
 	}
 	l.server.budget.release(&l.room)
-	close(l.ended)
 }
 
 // stragglers is links whose answers are written after a fixed wait, in the order that they came.

@@ -252,6 +252,9 @@ func (s *Server) takeEvents(standing *Standing, l *link, f *frame) {
 		s.submit(standing, events[:good], frameSink{l, f})
 	}
 	if len(doubts) > 0 {
+		if good == 0 {
+			s.budget.pass(&f.share)
+		}
 		go s.settle(l, f, doubts)
 	}
 	if good < len(events) {
