@@ -11,6 +11,9 @@ import (
 // DefaultShards is the number of shards that a new cluster gets.
 const DefaultShards = 1024
 
+// MaxShards is the most shards that a cluster can have. The layout of the disk depends on it.
+const MaxShards = 4096
+
 // NodeID is the number that the control group gives a node's name. Numbers
 // start at 1 and are never given to another name.
 type NodeID uint32

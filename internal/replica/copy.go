@@ -58,11 +58,15 @@ func (r *Replica) TakeCopy(epoch uint64, m *wire.Copy) error {
 	}
 	r.Commit(m.At)
 	for in := codec.NewReader(m.Items); in.Len() > 0; {
-		cursor, space := in.View(), r.monitors
+		cursor, value := in.View(), in.Bytes()
 		if cursor[:1] == batchesLetter {
-			space = r.batches
+			r.disk.Put(r.batches, cursor[1:], value)
+			continue
 		}
-		r.disk.Put(space, cursor[1:], in.Bytes())
+		r.disk.Put(r.monitors, cursor[1:], value)
+		if rec := readRecord(value); rec.Standing() != Finished {
+			r.enter(cursor[1:], rec.Standing())
+		}
 	}
 	r.forgetValues()
 	r.LastVerdict, r.Purged, r.Cursor, r.unsaved = m.LastVerdict, m.Purged, own(m.Next), true

@@ -8,6 +8,7 @@ package replica
 
 import (
 	"errors"
+	"strconv"
 	"strings"
 
 	"rove.example/rove/internal/cluster"
@@ -40,12 +41,17 @@ type Replica struct {
 	Purged       uint64 // index of the newest verdicts that expired
 
 	shard int
+	name  string // its key in the tables that all replicas share
+	index index
 }
 
 // New returns the shard's replica on a disk that has none.
 func New(d *Disk, shard int) *Replica {
 	first := monitorsOf(shard)
-	return &Replica{disk: d, shard: shard, monitors: first, batches: first + 1}
+	return &Replica{
+		disk: d, shard: shard, name: strconv.Itoa(shard), monitors: first, batches: first + 1,
+		index: index{table: firstIndexSpace + disk.Space(shard)},
+	}
 }
 
 // End is the index of the last entry.
@@ -93,6 +99,9 @@ func (r *Replica) start(epoch uint64, m *wire.Append) {
 		r.Drop()
 		r.Applied, r.AppliedEpoch = m.Prev, m.PrevEpoch
 	}
+	if r.LogEpoch == 0 {
+		r.dropIndex() // a program that keeps no index leaves it behind when it drops the replica
+	}
 	if r.Wants != m.Wants {
 		r.Cursor = ""
 	}
@@ -137,6 +146,7 @@ func (r *Replica) apply(e *Entry) {
 	case Write:
 		keep, rest := r.changeToStore(e)
 		d.Splice(r.monitors, e.Key, keep, rest)
+		r.noteWrite(e)
 		if len(e.Verdicts) > 0 {
 			d.scratch = append(codec.Uint(codec.Bytes(d.scratch[:0], e.Key), e.Previous), e.Verdicts...)
 			d.Put(r.batches, batchKey(&d.batchKey, r.Applied), d.scratch)
@@ -144,6 +154,7 @@ func (r *Replica) apply(e *Entry) {
 		}
 	case Expire:
 		d.Delete(r.monitors, e.Key)
+		r.note(note{key: e.Key, standing: Finished})
 		for in := codec.NewReader(e.Data); in.Len() > 0; {
 			index := in.Uint()
 			d.Delete(r.batches, batchKey(&d.batchKey, index))
@@ -177,6 +188,7 @@ func (r *Replica) Assume(jumpTo uint64) {
 func (r *Replica) Drop() {
 	r.disk.Clear(r.monitors)
 	r.disk.Clear(r.batches)
+	r.dropIndex()
 	*r = *New(r.disk, r.shard)
 	r.unsaved = true
 }

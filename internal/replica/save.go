@@ -3,6 +3,8 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 
 	"rove.example/rove/internal/cluster"
@@ -14,6 +16,11 @@ import (
 const (
 	savedSpace      disk.Space = 1 // each replica's fields and tail, by shard
 	firstShardSpace disk.Space = 2 // then monitors and verdicts, for each shard
+
+	// The indexes of unfinished monitors.
+	indexedSpace    = firstShardSpace + 2*cluster.MaxShards // how far each is built, by shard
+	notesSpace      = indexedSpace + 1                      // their notes, by shard
+	firstIndexSpace = indexedSpace + 2                      // then a table for each shard
 )
 
 func monitorsOf(shard int) disk.Space { return firstShardSpace + 2*disk.Space(shard) }
@@ -25,18 +32,23 @@ func (r *Replica) Save() {
 	}
 	r.unsaved = false
 	if r.LogEpoch == 0 && r.Has == cluster.Nothing {
-		r.disk.Delete(savedSpace, strconv.Itoa(r.shard))
+		r.disk.Delete(savedSpace, r.name)
+		r.disk.Delete(indexedSpace, r.name)
 		return
 	}
-	b := r.disk.scratch[:0]
-	for _, v := range [...]uint64{r.LogEpoch, r.Applied, r.AppliedEpoch, r.LastVerdict, r.Purged} {
-		b = codec.Uint(b, v)
-	}
-	b = codec.Bytes(append(b, byte(r.Wants), byte(r.Has)), r.Cursor)
+	b := r.appendPosition(r.disk.scratch[:0])
+	r.saveIndex(b)
 	for i := range r.tail {
 		b = append(b, r.tail[i].encoded...)
 	}
-	r.disk.Put(savedSpace, strconv.Itoa(r.shard), b)
+	r.disk.Put(savedSpace, r.name, b)
+}
+
+func (r *Replica) appendPosition(b []byte) []byte {
+	for _, v := range [...]uint64{r.LogEpoch, r.Applied, r.AppliedEpoch, r.LastVerdict, r.Purged} {
+		b = codec.Uint(b, v)
+	}
+	return codec.Bytes(append(b, byte(r.Wants), byte(r.Has)), r.Cursor)
 }
 
 // Load returns the replicas as of the disk's last checkpoint, by shard.
@@ -56,6 +68,9 @@ func Load(d *Disk) (map[int]*Replica, error) {
 	})
 	if err != nil {
 		return nil, fmt.Errorf("reading a shard's position: %w", err)
+	}
+	for _, shard := range slices.Sorted(maps.Keys(replicas)) {
+		replicas[shard].loadIndex()
 	}
 	return replicas, nil
 }

@@ -21,6 +21,7 @@ type Disk struct {
 	scratch  []byte
 	batchKey [8]byte
 	expected
+	sifting
 }
 
 func (d *Disk) buffer() []byte {

@@ -29,7 +29,7 @@ type repair struct {
 	// heardAt is when a donor last answered.
 	heardAt time.Duration
 
-	// The wait is used to find the monitors that will be owed a verdict, since a large shard takes long to sweep.
+	// The wait is used to find the monitors that may be owed a verdict.
 	owed         []string
 	surveyCursor string
 	surveyed     bool
@@ -74,19 +74,19 @@ func (p *repair) tick() {
 	}
 }
 
-// survey looks a little further for monitors that are unfinished and have no state.
+// survey looks a little further for monitors that are unfinished.
 func (p *repair) survey() {
-	r, budget := &p.seat.replica, &p.set.sweepBudget
+	r, budget := &p.seat.replica, &p.set.indexBudget
 	if p.surveyed || *budget <= 0 {
 		return
 	}
 	*budget -= sweepOverhead
-	for key, rec := range r.Monitors(p.surveyCursor) {
+	for key, standing := range r.Standings(p.surveyCursor) {
 		if *budget--; *budget < -sweepOverhead*2 {
 			p.surveyCursor = own(key)
 			return
 		}
-		if len(rec.State) == 0 && unfinished(&rec) && !r.InTail(replica.HashKey(key)) {
+		if standing != replica.Finished && !r.InTail(replica.HashKey(key)) {
 			p.owed = append(p.owed, own(key))
 		}
 	}
@@ -141,7 +141,7 @@ func (p *repair) writeOff() {
 	env, r := p.set.env, &p.seat.replica
 	env.Log.Error("both holders of a shard are gone: its monitors without a state become inconclusive", "shard", p.seat.Shard)
 	for _, s := range r.MissingInTail() {
-		if rec := r.Latest(s.Key); unfinished(&rec) {
+		if rec := r.Latest(s.Key); rec.Standing() != replica.Finished {
 			p.owed = append(p.owed, own(s.Key))
 		}
 	}

@@ -40,7 +40,7 @@ type Set struct {
 	heardAt  map[cluster.NodeID]*time.Duration // each is shared by a node's members
 
 	// Work that each tick may still spend, shared by all homes.
-	copyBudget, sweepBudget int
+	copyBudget, sweepBudget, indexBudget int
 
 	warming []*seat
 	warmSum uint64
@@ -217,8 +217,9 @@ func (s *Set) others(st *seat) []cluster.NodeID {
 // Tick does what is due: sending again, timeouts, copying and expiry.
 func (s *Set) Tick() {
 	s.ticks++
-	s.copyBudget, s.sweepBudget = copyBytesPerTick, sweepPerTick
+	s.copyBudget, s.sweepBudget, s.indexBudget = copyBytesPerTick, sweepPerTick, sweepPerTick
 	s.env.Stats.Homes = uint64(len(s.homes))
+	s.review()
 	for i := range s.homes { // from a moving start, so that all get a share of the budgets
 		s.homes[(i+s.ticks*31)%len(s.homes)].tick()
 	}
@@ -229,6 +230,8 @@ func (s *Set) Tick() {
 			st.compare.tick()
 		case st.repair != nil:
 			st.repair.tick()
+		case !st.replica.Indexed():
+			s.buildIndex(&st.replica)
 		}
 	}
 }

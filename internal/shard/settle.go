@@ -34,12 +34,17 @@ type timers struct {
 	sweepAfter uint64
 	// urgent says that verdicts may be waiting for this sweep.
 	urgent bool
+
+	// reviewing is the standing that the review looks for now, or Finished once it has ended.
+	reviewing    replica.Standing
+	reviewCursor string
 }
 
 // sweepSoon starts the sweep again, for every monitor that the log has now.
 func (h *home) sweepSoon() {
 	t := h.timers
 	t.sweepAt, t.sweeping, t.sweepAfter, t.urgent = 0, false, h.replica.End(), true
+	t.reviewing, t.reviewCursor = replica.Timed, ""
 }
 
 // schedule sets or clears a monitor's timer. Distant ones are left to a later sweep.
@@ -86,7 +91,7 @@ func (h *home) fireTimers() {
 	for _, key := range keys[:min(len(keys), settlesPerLook)] {
 		rec := h.replica.Latest(key)
 		switch {
-		case rec.Version == 0:
+		case rec.Version == 0, h.lost(&rec) && rec.Standing() == replica.Finished: // the index may overstate
 			delete(t.due, key)
 		case h.full():
 		case h.tour(key) == nil || now > t.due[key]+graceAfterStart: // hosts in the queue go first
@@ -120,11 +125,14 @@ func (h *home) forgetful(rec *replica.Record) bool {
 	return rec.Touched <= h.set.placement(h.seat).ResetAt && rec.Flags&wire.Reborn == 0
 }
 
+// lost reports whether the record lacks the state of its latest commit, or may.
+func (h *home) lost(rec *replica.Record) bool { return len(rec.State) == 0 || h.forgetful(rec) }
+
 // current returns a monitor's latest version. If that is not fit for a host to
 // build on, it first makes one that is. It fails while the rules are still on their way.
 func (h *home) current(key string) (rec replica.Record, ok bool) {
 	rec = h.replica.Latest(key)
-	if rec.Version == 0 || !h.forgetful(&rec) && len(rec.State) > 0 {
+	if rec.Version == 0 || !h.lost(&rec) {
 		return rec, true
 	}
 	ok = h.settle(key, &rec, 0)

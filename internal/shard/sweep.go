@@ -52,31 +52,33 @@ func (h *home) sweep() {
 		}
 	}
 	for _, key := range keys {
-		switch rec := h.replica.Latest(key); {
-		case rec.Version == 0:
-		case h.inDoubt(key, &rec):
-			h.scheduleAt(key, h.env.Now)
-		case h.expired(&rec):
-			h.expire(key, &rec)
-		default:
-			h.schedule(key, &rec.Header)
-		}
+		h.attend(key)
 	}
 	if t.sweepCursor = next; next == "" {
 		t.sweeping, t.urgent, t.sweepAt = false, false, h.env.Now+h.sweepPeriod()
+		t.reviewing = replica.Finished
+	}
+}
+
+// attend sets a monitor's timer, or expires it.
+func (h *home) attend(key string) {
+	switch rec := h.replica.Latest(key); {
+	case rec.Version == 0:
+	case h.inDoubt(key, &rec):
+		h.scheduleAt(key, h.env.Now)
+	case h.expired(&rec):
+		h.expire(key, &rec)
+	default:
+		h.schedule(key, &rec.Header)
 	}
 }
 
 // inDoubt reports whether a monitor is owed its "*" verdict now.
 func (h *home) inDoubt(key string, rec *replica.Record) bool {
-	if len(rec.State) == 0 || h.forgetful(rec) {
-		return unfinished(rec)
+	if h.lost(rec) {
+		return rec.Standing() != replica.Finished
 	}
 	return rec.Flags&wire.Marked == 0 && h.dropped(key)
-}
-
-func unfinished(rec *replica.Record) bool {
-	return rec.Flags&wire.Ended == 0 || rec.Flags&wire.Open != 0
 }
 
 func (h *home) expired(rec *replica.Record) bool {

@@ -20,6 +20,7 @@ func (w *World) CheckCopies() {
 	if _, err := w.ReadAll(); err != nil { // its barrier tells every member how far the log is committed
 		return
 	}
+	w.checkIndexes()
 	for shard, placement := range w.View().Shards {
 		home := w.Node(placement.Home())
 		for _, m := range placement.Members[1:] {

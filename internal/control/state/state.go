@@ -11,7 +11,7 @@ import (
 )
 
 // MaxShards is the most shards that a cluster can have.
-const MaxShards = 1 << 16
+const MaxShards = cluster.MaxShards
 
 // Voter is a node's place in the Raft group.
 type Voter struct {
