@@ -55,9 +55,10 @@ func (l *leader) updateNodes(next *state.State) {
 
 func (l *leader) setState(n *cluster.Node, s cluster.NodeState) {
 	l.log.Info("a node changes state", "member", n.Name, "state", stateNames[s])
-	if n.State = s; s == cluster.Down {
+	if s == cluster.Down || n.State == cluster.Down { // a process that comes round may well stall again
 		l.lastDeath = l.now
 	}
+	n.State = s
 }
 
 // retireNodes lets leaving nodes go, and forgets nodes that have long been gone.

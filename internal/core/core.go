@@ -105,7 +105,7 @@ func (c *Core) Tick() {
 		c.shards.Tick()
 		c.host.Tick()
 		c.calls.Tick()
-		c.disk.saveClock(c.env.Now)
+		c.disk.saveClock(c.env.Now, c.shards.AwaitsSeats())
 	}
 }
 

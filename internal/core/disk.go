@@ -16,6 +16,8 @@ const (
 	stalledAfter = 500 * time.Millisecond
 	// Cluster time is saved this often while there are other writes, and while there are none.
 	busyClock, idleClock = 500 * time.Millisecond, 10 * time.Second
+	// probeClock applies to a node that waits for seats. It writes nothing else, and must not get them with a disk that hangs.
+	probeClock = 100 * time.Millisecond
 )
 
 // nodeDisk keeps the node's own values, and notices when the journal stops making progress.
@@ -58,8 +60,8 @@ func (d *nodeDisk) saved(kind wire.Kind) []byte {
 }
 
 // saveClock keeps a power cut from turning cluster time back, which would put off every deadline.
-func (d *nodeDisk) saveClock(now time.Duration) {
-	if age := now - d.clock; age >= idleClock || age >= busyClock && d.written > d.clockAt {
+func (d *nodeDisk) saveClock(now time.Duration, probe bool) {
+	if age := now - d.clock; age >= idleClock || age >= busyClock && d.written > d.clockAt || probe && age >= probeClock && d.written == d.synced {
 		d.clock, d.clockAt = now, d.save(wire.KindClock, wire.AppendTime(nil, now))
 	}
 }

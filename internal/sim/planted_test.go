@@ -78,7 +78,7 @@ var bugs = []bug{
 	// These undo the fixes of real bugs, to show that their scripts reach them.
 	{
 		name: "clock-not-saved", file: "core/core.go",
-		old: "c.disk.saveClock(c.env.Now)", with: "if !PLANTED { c.disk.saveClock(c.env.Now) }",
+		old: "c.disk.saveClock(c.env.Now, c.shards.AwaitsSeats())", with: "if !PLANTED { c.disk.saveClock(c.env.Now, c.shards.AwaitsSeats()) }",
 		tests: []string{"TestPowerCutKeepsClusterTime"},
 	},
 	{
