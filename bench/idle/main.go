@@ -1,5 +1,6 @@
 // Command idle fills a cluster of real nodes with monitors that get one event each,
-// and shows how memory and the time to acknowledge follow their number.
+// and shows how memory and the time to acknowledge follow their number. With
+// --failover the monitors end at once, and it shows how they delay deadlines after a kill.
 //
 //	go run ./bench/idle --monitors 10000000
 package main
@@ -37,6 +38,10 @@ type flags struct {
 	Nodes    int      `default:"5" help:"Node processes."`
 	Binary   string   `type:"existingfile" help:"The rove binary to measure, in place of a fresh build."`
 	NodeEnv  []string `sep:"none" help:"NAME=VALUE for every node."`
+
+	Failover bool          `help:"End each monitor with its event, and then time the deadlines after a kill."`
+	Rest     time.Duration `help:"Time to leave the cluster alone before that kill."`
+	Dir      string        `type:"existingdir" help:"Keep the nodes' data there, for later runs with --monitors=0."`
 }
 
 func main() {
@@ -59,23 +64,32 @@ func (f *flags) run(ctx context.Context) error {
 			return err
 		}
 	}
-	cluster, err := local.Start(ctx, local.Options{Binary: f.Binary, Nodes: f.Nodes, Env: f.NodeEnv})
+	args := []string{"--pending-timeout", gapTimeout.String()}
+	cluster, err := local.Start(ctx, local.Options{Binary: f.Binary, Dir: f.Dir, Nodes: f.Nodes, Args: args, Env: f.NodeEnv})
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.fill(ctx, cluster), cluster.Close())
+	if err = f.fill(ctx, cluster); err == nil && f.Failover {
+		time.Sleep(f.Rest)
+		err = failOver(ctx, cluster)
+	}
+	return errors.Join(err, cluster.Close())
 }
 
 func (f *flags) fill(ctx context.Context, cluster *local.Cluster) error {
 	if _, err := cluster.Nodes[0].Client().PutRules(ctx, []byte(kestrel.Rules)); err != nil {
 		return err
 	}
+	first := "scanned"
+	if f.Failover {
+		first = "delivered"
+	}
 	for born, seq := 0, 2; born < f.Monitors; born, seq = born+f.Step, seq+1 {
-		births, err := send(ctx, cluster, f.Step, func(b []byte, i int) []byte { return appendEvent(b, born+i, 1) })
+		births, err := send(ctx, cluster, f.Step, func(b []byte, i int) []byte { return appendEvent(b, born+i, first, 1) })
 		if err != nil {
 			return err
 		}
-		woken, err := send(ctx, cluster, min(wakings, f.Step), func(b []byte, i int) []byte { return appendEvent(b, i, seq) })
+		woken, err := send(ctx, cluster, min(wakings, f.Step), func(b []byte, i int) []byte { return appendEvent(b, i, "scanned", seq) })
 		if err != nil {
 			return err
 		}
@@ -85,9 +99,9 @@ func (f *flags) fill(ctx context.Context, cluster *local.Cluster) error {
 }
 
 // appendEvent scatters the monitors' keys, as real ones are.
-func appendEvent(b []byte, monitor, seq int) []byte {
-	const line = `{"entity":"parcel","key":"P%012x","type":"scanned","source":"depot-1","seq":%d}` + "\n"
-	return fmt.Appendf(b, line, uint64(monitor)*0x9e3779b97f4a7c15%(1<<48), seq)
+func appendEvent(b []byte, monitor int, typ string, seq int) []byte {
+	const line = `{"entity":"parcel","key":"P%012x","type":%q,"source":"depot-1","seq":%d}` + "\n"
+	return fmt.Appendf(b, line, uint64(monitor)*0x9e3779b97f4a7c15%(1<<48), typ, seq)
 }
 
 // send posts about n events to all nodes as fast as they are acknowledged, and describes the speed.

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"bytes"
 	"iter"
+	"strconv"
 
 	"rove.example/rove/internal/codec"
 	"rove.example/rove/internal/disk"
@@ -34,10 +36,10 @@ func (h *Header) Standing() Standing {
 // understates one. Each member derives its own, and it is in no message.
 //
 // A change of standing is first a note. Only a monitor that outlives the room
-// for notes gets an entry in the index's table.
+// for notes gets an entry.
 type index struct {
-	table disk.Space
 	notes
+	table disk.Space // the pages of notes, and then an entry for each monitor
 	// building is set while the monitors from buildFrom on may be missing.
 	building  bool
 	buildFrom string
@@ -53,7 +55,9 @@ func (r *Replica) Standings(from string) iter.Seq2[string, Standing] {
 	return func(yield func(string, Standing) bool) {
 		if r.Indexed() {
 			r.sift(0)
-			r.disk.Scan(r.index.table, from, func(key string, value []byte) bool { return yield(key, Standing(value[0])) })
+			r.disk.Scan(r.index.table, max(from, firstMonitor), func(key string, value []byte) bool {
+				return yield(key, Standing(value[0]))
+			})
 			return
 		}
 		for key, rec := range r.Monitors(from) {
@@ -85,7 +89,7 @@ func (r *Replica) BuildIndex(limit int) (looked int) {
 	return looked
 }
 
-// enter puts a standing in the index's table.
+// enter sets a monitor's entry.
 func (r *Replica) enter(key string, standing Standing) {
 	if standing == Finished {
 		r.disk.Delete(r.index.table, key)
@@ -98,25 +102,25 @@ var storedStandings = []byte{byte(Finished), byte(Unfinished), byte(Timed)}
 
 func (r *Replica) dropIndex() {
 	r.disk.Clear(r.index.table)
-	r.putNotes(nil)
+	r.index = index{table: r.index.table}
 }
 
-// saveIndex records the position of the replica for which the index holds.
+// saveIndex writes the index's fields, with the position of the replica for which they hold.
 func (r *Replica) saveIndex(position []byte) {
-	d := r.disk
-	d.text = codec.Bytes(codec.Bool(codec.Bytes(d.text[:0], position), r.index.building), r.index.buildFrom)
-	d.Put(indexedSpace, r.name, d.text)
+	d, x := r.disk, &r.index
+	d.text = codec.Bytes(codec.Bool(codec.Bytes(d.text[:0], position), x.building), x.buildFrom)
+	d.text = codec.Bytes(codec.Uint(d.text, x.pages), x.open)
+	d.Put(indexedSpace, strconv.Itoa(r.shard), d.text)
 }
 
-// loadIndex starts the index again unless it was saved at this position. Otherwise
-// the last program to write the replica was one that keeps no index.
+// loadIndex starts the index again unless it was saved at the replica's position.
+// Otherwise the last program to write the replica was one that keeps no index.
 func (r *Replica) loadIndex() {
-	in := codec.NewReader(r.disk.Get(indexedSpace, r.name))
+	in, x := codec.NewReader(r.disk.Get(indexedSpace, strconv.Itoa(r.shard))), &r.index
 	savedAt := in.View()
-	r.index.building, r.index.buildFrom = in.Bool(), in.Text()
-	current := in.Err() == nil && savedAt == string(r.appendPosition(nil))
-	if r.countNotes(len(r.disk.Get(notesSpace, r.name))); !current {
+	x.building, x.buildFrom, x.pages, x.open = in.Bool(), in.Text(), in.Below(maxPages+1), bytes.Clone(in.Bytes())
+	if in.Err() != nil || savedAt != string(r.appendPosition(nil)) {
 		r.dropIndex()
-		r.index.building, r.index.buildFrom = true, ""
+		x.building = true
 	}
 }

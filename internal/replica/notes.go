@@ -6,25 +6,27 @@ import (
 )
 
 const (
-	// Notes are sifted when they have grown by half of what the last sifting kept, and by minGrowth bytes.
-	minGrowth = 256
-	// A sifting keeps at most this many bytes for one replica, which bounds its
-	// pause, and for all replicas, which bounds their share of the disk's cache.
-	maxKept    = 16 << 10
-	maxKeptSum = 3 << 19
+	// Notes go to the disk in pages of about pageBytes, and are sifted when there are maxPages.
+	pageBytes = 512
+	maxPages  = 32
+	// maxKept is how many notes a sifting keeps. With maxPages, it bounds the pause.
+	maxKept = 512
+	// The pages' keys sort before firstMonitor, and no monitor's does: its entity has a name.
+	firstMonitor = "\x01"
 )
 
-// notes describes a replica's latest changes of standing. They are one value on the
-// disk, oldest first, so a birth and an end cost one append each and then cancel out.
+// notes is a replica's latest changes of standing, oldest first. A birth and an
+// end cost one append each, and cancel out at the next sifting.
 type notes struct {
-	size, kept int // bytes now, and after the last sifting
+	open  []byte // the newest, which are in no page yet
+	pages int    // at the start of the index's table
 }
 
 // note is a monitor's standing after a commit.
 type note struct {
 	key      string
 	standing Standing
-	// birth says that the index's table probably lacks the key. If it is wrong, an entry stays there until the monitor expires.
+	// birth says that the key probably has no entry. If it is wrong, an entry stays there until the monitor expires.
 	birth bool
 }
 
@@ -45,59 +47,78 @@ func (r *Replica) noteWrite(e *Entry) {
 }
 
 func (r *Replica) note(n note) {
-	d, x := r.disk, &r.index
-	d.scratch = n.append(d.scratch[:0])
-	d.Splice(notesSpace, r.name, x.size, d.scratch)
-	if x.size += len(d.scratch); x.size > x.kept+max(minGrowth, x.kept/2) {
-		r.sift(min(maxKept, maxKeptSum-d.keptSum+x.kept))
-	}
-}
-
-// sifting is the memory for sifting notes.
-type sifting struct {
-	keptSum int
-	text    []byte
-	latest  []note
-	places  map[string]int // in latest
-}
-
-// sift leaves one note for each of the youngest unfinished monitors, up
-// to room bytes, and moves the effect of the others to the index's table.
-func (r *Replica) sift(room int) {
-	d := r.disk
-	if r.index.size == 0 {
+	x := &r.index
+	if x.open = n.append(x.open); len(x.open) < pageBytes {
 		return
 	}
-	latest := d.latestNotes(d.Get(notesSpace, r.name))
-	kept := d.scratch[:0]
-	first := len(latest)
-	for ; first > 0; first-- {
-		if n := latest[first-1]; n.standing != Finished {
-			if room -= len(n.append(kept)); room < 0 {
-				break
-			}
+	if x.pages < maxPages {
+		r.addPage(x.open)
+	} else {
+		r.sift(maxKept)
+	}
+	if x.open = x.open[:0]; cap(x.open) > 2*pageBytes {
+		x.open = nil
+	}
+}
+
+// addPage overwrites any page that an earlier sifting has left behind.
+func (r *Replica) addPage(page []byte) {
+	r.disk.Put(r.index.table, string([]byte{0, byte(r.index.pages)}), page)
+	r.index.pages++
+}
+
+// sift leaves one note for each of the youngest unfinished monitors, up to
+// keep of them, and moves the effect of the other notes to the index's entries.
+func (r *Replica) sift(keep int) {
+	latest, kept := r.disk.merge(r.takeNotes()), r.disk.scratch[:0]
+	for _, n := range latest {
+		if n.standing != Finished {
+			keep--
 		}
 	}
-	for i, n := range latest {
+	for _, n := range latest {
 		switch {
 		case n.standing == Finished && n.birth:
-		case n.standing == Finished || i < first:
+		case n.standing == Finished:
+			r.enter(n.key, Finished)
+		case keep < 0:
 			r.enter(n.key, n.standing)
+			keep++
 		default:
 			kept = n.append(kept)
 		}
 	}
-	d.scratch = kept
-	r.putNotes(kept)
+	if r.disk.scratch = kept; len(kept) > 0 {
+		r.addPage(kept)
+	}
 }
 
-// latestNotes merges the notes of each key, in the order of their first. The result is valid until the next call.
-func (s *sifting) latestNotes(text []byte) []note {
-	if s.places == nil {
+// takeNotes removes and returns all notes. The result is valid until the next call.
+func (r *Replica) takeNotes() []byte {
+	d, x := r.disk, &r.index
+	if d.text = d.text[:0]; x.pages > 0 {
+		d.Scan(x.table, "", func(_ string, page []byte) bool {
+			d.text, x.pages = append(d.text, page...), x.pages-1
+			return x.pages > 0
+		})
+	}
+	d.text, x.notes, r.unsaved = append(d.text, x.open...), notes{open: x.open[:0]}, true
+	return d.text
+}
+
+// sifting is the memory for sifting notes.
+type sifting struct {
+	text   []byte
+	latest []note
+	places map[string]int // in latest
+}
+
+// merge returns one note for each key, in the order of their first. The result is valid until the next call.
+func (s *sifting) merge(text []byte) []note {
+	if s.latest = s.latest[:0]; s.places == nil {
 		s.places = map[string]int{}
 	}
-	s.text, s.latest = append(s.text[:0], text...), s.latest[:0]
-	for in := codec.NewReader(s.text); in.Len() > 0; {
+	for in := codec.NewReader(text); in.Len() > 0; {
 		n := readNote(&in)
 		if i, seen := s.places[n.key]; seen {
 			s.latest[i].standing = n.standing
@@ -107,18 +128,4 @@ func (s *sifting) latestNotes(text []byte) []note {
 	}
 	clear(s.places)
 	return s.latest
-}
-
-func (r *Replica) putNotes(text []byte) {
-	if len(text) == 0 {
-		r.disk.Delete(notesSpace, r.name)
-	} else {
-		r.disk.Put(notesSpace, r.name, text)
-	}
-	r.countNotes(len(text))
-}
-
-func (r *Replica) countNotes(size int) {
-	r.disk.keptSum += size - r.index.kept
-	r.index.notes = notes{size, size}
 }

@@ -8,7 +8,6 @@ package replica
 
 import (
 	"errors"
-	"strconv"
 	"strings"
 
 	"rove.example/rove/internal/cluster"
@@ -41,7 +40,6 @@ type Replica struct {
 	Purged       uint64 // index of the newest verdicts that expired
 
 	shard int
-	name  string // its key in the tables that all replicas share
 	index index
 }
 
@@ -49,7 +47,7 @@ type Replica struct {
 func New(d *Disk, shard int) *Replica {
 	first := monitorsOf(shard)
 	return &Replica{
-		disk: d, shard: shard, name: strconv.Itoa(shard), monitors: first, batches: first + 1,
+		disk: d, shard: shard, monitors: first, batches: first + 1,
 		index: index{table: firstIndexSpace + disk.Space(shard)},
 	}
 }

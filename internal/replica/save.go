@@ -18,9 +18,8 @@ const (
 	firstShardSpace disk.Space = 2 // then monitors and verdicts, for each shard
 
 	// The indexes of unfinished monitors.
-	indexedSpace    = firstShardSpace + 2*cluster.MaxShards // how far each is built, by shard
-	notesSpace      = indexedSpace + 1                      // their notes, by shard
-	firstIndexSpace = indexedSpace + 2                      // then a table for each shard
+	indexedSpace    = firstShardSpace + 2*cluster.MaxShards // each one's fields, by shard
+	firstIndexSpace = indexedSpace + 1                      // then a table for each shard
 )
 
 func monitorsOf(shard int) disk.Space { return firstShardSpace + 2*disk.Space(shard) }
@@ -32,8 +31,8 @@ func (r *Replica) Save() {
 	}
 	r.unsaved = false
 	if r.LogEpoch == 0 && r.Has == cluster.Nothing {
-		r.disk.Delete(savedSpace, r.name)
-		r.disk.Delete(indexedSpace, r.name)
+		r.disk.Delete(savedSpace, strconv.Itoa(r.shard))
+		r.disk.Delete(indexedSpace, strconv.Itoa(r.shard))
 		return
 	}
 	b := r.appendPosition(r.disk.scratch[:0])
@@ -41,7 +40,7 @@ func (r *Replica) Save() {
 	for i := range r.tail {
 		b = append(b, r.tail[i].encoded...)
 	}
-	r.disk.Put(savedSpace, r.name, b)
+	r.disk.Put(savedSpace, strconv.Itoa(r.shard), b)
 }
 
 func (r *Replica) appendPosition(b []byte) []byte {

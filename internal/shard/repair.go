@@ -80,7 +80,6 @@ func (p *repair) survey() {
 	if p.surveyed || *budget <= 0 {
 		return
 	}
-	*budget -= sweepOverhead
 	for key, standing := range r.Standings(p.surveyCursor) {
 		if *budget--; *budget < -sweepOverhead*2 {
 			p.surveyCursor = own(key)
@@ -90,7 +89,7 @@ func (p *repair) survey() {
 			p.owed = append(p.owed, own(key))
 		}
 	}
-	p.surveyed = true
+	p.surveyed, *budget = true, *budget-indexOverhead
 }
 
 // ask sends the next stretch of the pass. The last one includes the tail.

@@ -2,6 +2,9 @@ package shard
 
 import "rove.example/rove/internal/replica"
 
+// indexOverhead is what opening an index costs, in the unit of sweepPerTick. It includes sifting the notes.
+const indexOverhead = 1000
+
 // review lets new homes walk their indexes of unfinished monitors a little further. Those
 // with a deadline go first, in all shards. A review finds what a home owes sooner than
 // its sweep does, unless most monitors are unfinished, so the two run side by side.
@@ -22,7 +25,6 @@ func (h *home) review() {
 	}
 	var keys []string
 	next := ""
-	*budget -= sweepOverhead
 	for key, standing := range r.Standings(t.reviewCursor) {
 		if *budget--; *budget < -sweepOverhead*2 {
 			next = own(key)
@@ -33,6 +35,7 @@ func (h *home) review() {
 			keys = append(keys, own(key))
 		}
 	}
+	*budget -= indexOverhead
 	for _, key := range keys {
 		h.attend(key)
 	}

@@ -12,6 +12,9 @@ import (
 	"rove.example/rove/internal/request"
 )
 
+// maxNotePages is how many entries hold the notes of an index, at most.
+const maxNotePages = 32
+
 // ackAll has one event of each of many keys acknowledged, all at once.
 func (s *stage) ackAll(prefix string, keys int, typ string, seq uint64) {
 	s.t.Helper()
@@ -74,7 +77,7 @@ func TestNewHomeReadsOnlyUnfinishedMonitors(t *testing.T) {
 		owed := s.openGaps("")
 		for range 3 {
 			s.failOver()
-			if reads := s.readsToList(); reads > len(owed)+1 {
+			if reads := s.readsToList(); reads > len(owed)+maxNotePages {
 				t.Errorf("with %d,000 retained monitors, listing %d unfinished ones takes %d reads", thousands, len(owed), reads)
 			}
 		}
@@ -138,7 +141,7 @@ func TestDisksOfAVersionWithoutTheIndexKeepTheirDeadlines(t *testing.T) {
 			s.Run(time.Second)
 			s.checkIndexes()
 			s.failOver()
-			if reads := s.readsToList(); reads > len(owed)+1 {
+			if reads := s.readsToList(); reads > len(owed)+maxNotePages {
 				t.Errorf("once the index is built, listing %d unfinished monitors takes %d reads", len(owed), reads)
 			}
 			s.Run(s.Pending)

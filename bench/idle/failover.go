@@ -1,0 +1,65 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"rove.example/rove/internal/apiclient"
+	"rove.example/rove/internal/local"
+	"rove.example/rove/internal/verdict"
+)
+
+const (
+	// gaps is how many monitors wait for an event when a node is killed.
+	gaps = 3000
+	// gapTimeout is the nodes' --pending-timeout.
+	gapTimeout = time.Second
+)
+
+// failOver leaves a gap in some new monitors, kills a node, and prints how long their verdicts take.
+func failOver(ctx context.Context, cluster *local.Cluster) error {
+	client, query := cluster.Nodes[0].Client(), apiclient.Query{Outcomes: 1 << verdict.Inconclusive}
+	query.OnCursor = func(cursor string) { query.After = cursor }
+	if err := skipEarlier(ctx, client, query); err != nil {
+		return err
+	}
+	query.Follow = true
+	marks, err := client.Verdicts(ctx, query)
+	if err != nil {
+		return err
+	}
+	defer marks.Close()
+	firstMonitor := int(time.Now().UnixMilli()) // beyond those of any earlier run
+	_, err = send(ctx, cluster, gaps, func(b []byte, i int) []byte { return appendEvent(b, firstMonitor+i, "scanned", 2) })
+	if err != nil {
+		return err
+	}
+	cluster.Nodes[len(cluster.Nodes)-1].Kill()
+	killed := time.Now()
+	for range gaps {
+		if _, err := marks.Next(); err != nil {
+			return err
+		}
+	}
+	fmt.Printf("the last of %d timeouts of %v was reported %v after the kill\n", gaps, gapTimeout, time.Since(killed).Round(10*time.Millisecond))
+	return nil
+}
+
+// skipEarlier reads the verdicts of earlier runs.
+func skipEarlier(ctx context.Context, client *apiclient.Client, query apiclient.Query) error {
+	earlier, err := client.Verdicts(ctx, query)
+	if err != nil {
+		return err
+	}
+	defer earlier.Close()
+	for err == nil {
+		_, err = earlier.Next()
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
