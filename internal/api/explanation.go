@@ -58,10 +58,14 @@ func (s *Server) rulesOfVersion(ctx context.Context, entity string, version uint
 			return nil, err
 		}
 	}
-	versions := s.backend.Standing().View.Rules
-	if version == 0 || version > uint64(len(versions)) {
+	view := s.backend.Standing().View
+	if version == 0 || version > uint64(len(view.Rules)) {
 		return nil, nil
 	}
-	set, err := rules.Parse([]byte(versions[version-1]))
+	text, err := view.RulesText(version)
+	if err != nil {
+		return nil, err
+	}
+	set, err := rules.Parse(text)
 	return set.Entity(entity), err
 }

@@ -15,6 +15,11 @@ const maxRulesBytes = 1 << 20
 
 func (s *Server) putRules(w http.ResponseWriter, r *http.Request) {
 	text, err := readRules(w, r)
+	if view := s.backend.Standing().View; err == nil && view != nil {
+		if full := view.RoomForRules(text); full != nil {
+			err = refusal(schema.TooLarge, "%v", full)
+		}
+	}
 	var version uint64
 	if err == nil {
 		version, err = s.backend.PutRules(r.Context(), string(text))
@@ -55,14 +60,17 @@ func (s *Server) getRules(w http.ResponseWriter, r *http.Request) {
 	if err == nil && len(standing.View.Rules) == 0 {
 		err = refusal(schema.NotFound, "the cluster has no rules yet")
 	}
+	var text []byte
+	if err == nil {
+		text, err = standing.View.RulesText(uint64(len(standing.View.Rules)))
+	}
 	if err != nil {
 		s.refuse(w, r, err)
 		return
 	}
-	versions := standing.View.Rules
 	setType(w, "application/yaml")
-	w.Header().Set("Rove-Rules-Version", strconv.Itoa(len(versions)))
-	_, _ = io.WriteString(w, versions[len(versions)-1]) // the caller may have gone
+	w.Header().Set("Rove-Rules-Version", strconv.Itoa(len(standing.View.Rules)))
+	_, _ = w.Write(text) // the caller may have gone
 }
 
 func (s *Server) getRulesStatus(*http.Request) (any, error) {

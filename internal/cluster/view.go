@@ -145,7 +145,7 @@ type View struct {
 	Index   uint64 // grows with every change
 	Nodes   []Node // sorted by ID
 	Shards  []Shard
-	// Rules holds every rules file so far. Version n is Rules[n-1].
+	// Rules holds every rules file so far. Version n is Rules[n-1], which only RulesText can read.
 	Rules []string
 	Drops []Drops
 	// Seen is a sorted set of names, for the rules whose trigger has occurred.

@@ -197,9 +197,7 @@ func serve(s *state.State, r request, now time.Duration) {
 		if slices.ContainsFunc(s.Puts, func(p state.Put) bool { return p.Request == r.id }) {
 			return
 		}
-		if len(s.Rules) == 0 || s.Rules[len(s.Rules)-1] != string(r.data) {
-			s.Rules = append(s.Rules, string(r.data))
-		}
+		s.AddRules(r.data)
 		s.Puts = append(s.Puts[max(0, len(s.Puts)+1-maxPuts):], state.Put{Request: r.id, Version: uint64(len(s.Rules))})
 	case opDrops:
 		addDrops(s, cluster.Drops{Filter: r.data, Until: now + r.keep})

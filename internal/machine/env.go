@@ -35,7 +35,7 @@ type Env struct {
 
 	leaders   []Leader
 	leadersOf *cluster.View
-	compiled  map[uint64]*rules.Set
+	compiled  map[uint64]*compiledRules
 	verdicts  map[request.RuleOutcome]*uint64
 }
 
@@ -71,22 +71,3 @@ func (e *Env) Route(shard int) (cluster.NodeID, wire.Route) {
 
 // NewVersion draws the name of a commit, or of a call. It is never 0.
 func (e *Env) NewVersion() uint64 { return e.Rand.Uint64() | 1 }
-
-// NewestRules is the version of the rules under which monitors are born.
-func (e *Env) NewestRules() uint64 { return uint64(len(e.View.Rules)) }
-
-// Rules returns one version of the rules, or nil if this node does not have it yet.
-func (e *Env) Rules(version uint64) *rules.Set {
-	if set, ok := e.compiled[version]; ok || version == 0 || version > e.NewestRules() {
-		return set
-	}
-	set, err := e.Compile([]byte(e.View.Rules[version-1]))
-	if err != nil {
-		e.Log.Error("stored rules do not compile", "version", version, "error", err)
-	}
-	if e.compiled == nil {
-		e.compiled = map[uint64]*rules.Set{}
-	}
-	e.compiled[version] = set
-	return set
-}

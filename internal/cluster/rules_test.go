@@ -1,0 +1,79 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+)
+
+// deploys returns a function that gives a file of so many rules, with one of them rewritten at each call.
+func deploys(rules int) func() []byte {
+	random := rand.New(rand.NewPCG(1, 2))
+	rule := func() string {
+		const text = "  - name: rule-%x\n    when: t%x\n    require: t%x as a -> t%x as b\n    where: a.n + %d < b.n\n"
+		return fmt.Sprintf(text, random.Uint32(), random.IntN(4096), random.IntN(4096), random.IntN(4096), random.IntN(1000))
+	}
+	file := make([]string, rules)
+	for i := range file {
+		file[i] = rule()
+	}
+	return func() []byte {
+		file[random.IntN(rules)] = rule()
+		return []byte("entity: parcel\nrules:\n" + strings.Join(file, ""))
+	}
+}
+
+func TestManyVersionsOfTheRulesTakeLittleRoom(t *testing.T) {
+	const versions = 1000
+	v, next := &View{Nodes: []Node{{Incarnation: NewIncarnation(1)}}}, deploys(200)
+	for range versions {
+		text := next()
+		v.AddRules(text)
+		v.AddRules(text)
+	}
+	_, packed := v.rulesBytes()
+	if t.Log(packed/versions, "bytes a version, for a file of", len(next())); len(v.Rules) != versions || packed > 400*versions {
+		t.Fatalf("%d versions take %d bytes", len(v.Rules), packed)
+	}
+	next = deploys(200)
+	for version := range uint64(versions) {
+		if text, err := v.RulesText(version + 1); err != nil || string(text) != string(next()) {
+			t.Fatalf("version %d reads as other text (%v)", version+1, err)
+		}
+	}
+}
+
+func TestRulesAreNotPackedWhileAnOlderProgramMayReadThem(t *testing.T) {
+	v, next := &View{Nodes: []Node{{Incarnation: NewIncarnation(1)}, {Incarnation: 0x9e3779b97f4a7c15, State: Down}}}, deploys(2000)
+	for range 5 {
+		text := next()
+		if v.AddRules(text); v.Rules[len(v.Rules)-1] != string(text) {
+			t.Fatalf("version %d is not stored as it was given", len(v.Rules))
+		}
+	}
+	v.Nodes[1].Incarnation = NewIncarnation(2)
+	if v.AddRules(next()); !strings.HasPrefix(v.Rules[5], packedMark) {
+		t.Error("after the upgrade, a new version is not packed")
+	}
+}
+
+func TestFullHistoryOfRulesRefusesOnlyNewText(t *testing.T) {
+	for name, test := range map[string]struct {
+		filler string
+		full   bool
+	}{
+		"packed":                {packedMark + strings.Repeat("x", maxPackedRules), true},
+		"plain":                 {strings.Repeat("x", maxStoredRules), true},
+		"plain, and not as big": {strings.Repeat("x", 2*maxPackedRules), false},
+	} {
+		v := &View{Rules: []string{test.filler, "newest"}}
+		if err := v.RoomForRules([]byte("other")); errors.Is(err, ErrRulesFull) != test.full {
+			t.Errorf("%s: new text got %v", name, err)
+		}
+		if err := v.RoomForRules([]byte("newest")); err != nil {
+			t.Errorf("%s: the same text got %v", name, err)
+		}
+	}
+}
