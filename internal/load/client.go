@@ -146,22 +146,28 @@ func addAnswers(sum *client.Stats, s client.Stats) {
 	sum.Acked += s.Acked
 	sum.Dropped += s.Dropped
 	sum.Conflicts += s.Conflicts
+	sum.Resent += s.Resent
+}
+
+// stats sums the counters of all clients so far.
+func (d *clientDriver) stats() (sum client.Stats) {
+	for i := range d.processes {
+		p := &d.processes[i]
+		p.Lock()
+		addAnswers(&sum, p.ended)
+		for _, c := range p.running {
+			addAnswers(&sum, c.Stats())
+		}
+		p.Unlock()
+	}
+	return sum
 }
 
 func (d *clientDriver) answered() (acked, failed int64) {
 	d.counting.Lock()
 	defer d.counting.Unlock()
 	if d.now() > d.counted+countEvery {
-		var sum client.Stats
-		for i := range d.processes {
-			p := &d.processes[i]
-			p.Lock()
-			addAnswers(&sum, p.ended)
-			for _, c := range p.running {
-				addAnswers(&sum, c.Stats())
-			}
-			p.Unlock()
-		}
+		sum := d.stats()
 		d.counted, d.acked, d.failed = d.now(), int64(sum.Acked), int64(sum.Dropped+sum.Conflicts)
 	}
 	return d.acked, d.failed

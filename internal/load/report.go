@@ -19,9 +19,11 @@ type Report struct {
 	Live      int64   `json:"live"` // the fewest live parcels at any moment
 
 	// Unacknowledged counts the whole run's events that were dropped, refused or never answered.
-	Unacknowledged int64        `json:"unacknowledged"`
-	Verdicts       Verdicts     `json:"verdicts"`
-	ArrivalOrder   ArrivalOrder `json:"arrival_order"`
+	Unacknowledged int64 `json:"unacknowledged"`
+	// Resent counts the client library's sendings beyond the first, in the whole run.
+	Resent       int64        `json:"resent,omitempty"`
+	Verdicts     Verdicts     `json:"verdicts"`
+	ArrivalOrder ArrivalOrder `json:"arrival_order"`
 
 	// ToVerdict runs from when the event that makes an instance decidable is due, to when the verdict is here.
 	ToVerdict *Latency `json:"to_verdict,omitempty"`
@@ -93,6 +95,9 @@ func (r *run) report(t *tally, stall time.Duration) *Report {
 		Unacknowledged: r.emitted.Load() - acked, Verdicts: t.Verdicts, ArrivalOrder: t.ArrivalOrder,
 		ToVerdict: t.all.summary(), ToAck: r.acks.summary(), Pacing: pacing.summary(),
 		LongestStall: milliseconds(stall), StreamBreaks: r.heard.breaks.Load(), Series: r.series(t.seconds),
+	}
+	if clients, ok := r.driver.(*clientDriver); ok {
+		report.Resent = int64(clients.stats().Resent)
 	}
 	for _, s := range r.samplesFrom(r.opened.at) {
 		report.Live, report.PeakBacklog = min(report.Live, s.live), max(report.PeakBacklog, s.emitted-s.acked)
@@ -170,6 +175,7 @@ func (r *Report) Merge(o *Report) error {
 	r.Rate += o.Rate
 	r.Live += o.Live
 	r.Unacknowledged += o.Unacknowledged
+	r.Resent += o.Resent
 	r.StreamBreaks += o.StreamBreaks
 	r.PeakBacklog += o.PeakBacklog
 	r.LongestStall = max(r.LongestStall, o.LongestStall)
