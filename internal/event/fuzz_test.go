@@ -11,14 +11,20 @@ import (
 	"unicode/utf8"
 )
 
+// stdDepth is the deepest nesting that the standard library reads.
+const stdDepth = 10_000
+
 // FuzzParse holds the parser to the standard library's reading of the same line.
 func FuzzParse(f *testing.F) {
 	f.Add(typical)
 	f.Add([]byte(`{"entity":"e","key":"\u00e9\n","source":"a#1","seq":1e0,"dropped":true,"resumes":true,"after":null}`))
 	f.Fuzz(func(t *testing.T, line []byte) {
+		if len(line) > stdDepth {
+			t.Skip()
+		}
 		var e Event
 		if err := new(Parser).Parse(line, &e); err != nil {
-			if json.Valid(line) && len(line) < MaxDepth && strings.HasPrefix(err.Error(), "invalid JSON") {
+			if json.Valid(line) && strings.HasPrefix(err.Error(), "invalid JSON") {
 				t.Fatalf("valid JSON: %v", err)
 			}
 			return
@@ -46,10 +52,13 @@ func FuzzAttrs(f *testing.F) {
 		f.Add([]byte(seed))
 	}
 	f.Fuzz(func(t *testing.T, value []byte) {
+		if len(value) >= stdDepth {
+			t.Skip()
+		}
 		e := parse(t, head+"}")
 		e.Attrs = []byte(`{"v":` + string(value) + `}`)
 		valid := json.Valid(e.Attrs) && utf8.Valid(value)
-		if err := e.Seal(); (err == nil) != valid && len(value) < MaxDepth {
+		if err := e.Seal(); (err == nil) != valid {
 			t.Fatalf("valid is %v, but Seal gave %v", valid, err)
 		} else if err != nil || !json.Valid(value) {
 			return

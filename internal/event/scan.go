@@ -12,7 +12,8 @@ import (
 // A negative offset, ^i, means that the text is wrong at byte i.
 
 // MaxDepth is how deeply arrays and objects may nest inside one field.
-const MaxDepth = 1000
+// No event of 64 KiB can reach it.
+const MaxDepth = 32 << 10
 
 // Each kind of value hashes from its own seed. Digests are stored in monitor
 // states, so these constants are part of the disk format.

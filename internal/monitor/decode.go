@@ -118,27 +118,34 @@ func (m *Monitor) decodeStep(r *codec.Reader, source int, tag byte) {
 		return
 	}
 	latest := len(h.steps) - 1
-	s, facts := h.addStep(source, tag)
+	s := h.addStep(source, tag)
 	s.body.start = m.offset(r)
 	switch tag & edgeBits {
 	case latestEdge:
-		facts.include(h.setOf(int32(latest)))
+		h.addParent(s, latest)
 	case listedEdge:
 		for range r.Count() {
-			facts.include(h.setOf(int32(latest - r.Below(latest))))
+			h.addParent(s, latest-r.Below(latest))
 		}
 	case spelledSet:
-		for i := range wordsFor(len(h.facts)) {
-			facts[i] = r.Fixed64()
-		}
-		if facts.keepBelow(len(h.facts)) {
-			r.Fail()
-		}
+		h.decodeSet(r, s)
 	}
 	if tag&factBits != 0 {
-		m.decodeFact(r, s, facts)
+		m.decodeFact(r, s)
 	}
 	s.body.end = m.offset(r)
+}
+
+func (h *history) decodeSet(r *codec.Reader, s *step) {
+	s.links.start = uint32(len(h.words))
+	for block := range blocksFor(len(h.facts)) {
+		word := r.Fixed64()
+		if word != 0 && newestIn(block, word) >= len(h.facts) {
+			r.Fail()
+		}
+		h.words = append(h.words, word)
+	}
+	s.links.end = uint32(len(h.words))
 }
 
 // addBlindStep adds a step with no set. A source has at most one, so no limit applies.
@@ -147,18 +154,17 @@ func (h *history) addBlindStep(r *codec.Reader, source int) {
 		r.Fail()
 		return
 	}
-	s, _ := h.addStep(source, blindStep)
-	h.words, s.words = h.words[:s.words.start], span{}
+	h.addStep(source, blindStep)
 }
 
-func (m *Monitor) decodeFact(r *codec.Reader, s *step, facts set) {
+func (m *Monitor) decodeFact(r *codec.Reader, s *step) {
 	h := &m.history
 	i := index(r, len(m.rules.Types))
 	if i == none {
 		return
 	}
 	typ := m.rules.Types[i]
-	f := fact{step: int32(len(h.steps) - 1), typ: int32(i)}
+	f := fact{typ: int32(i)}
 	if s.tag&factBits == markedFact {
 		f.marks = m.offset(r)
 		r.Take(typ.Kept)
@@ -167,9 +173,7 @@ func (m *Monitor) decodeFact(r *codec.Reader, s *step, facts set) {
 	for range typ.Paths {
 		r.Bytes()
 	}
-	s.fact = int32(len(h.facts))
-	facts.add(len(h.facts))
-	h.facts = append(h.facts, f)
+	h.addFact(s, f)
 }
 
 func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
@@ -288,6 +292,9 @@ func (m *Monitor) decodeOpen(r *codec.Reader) {
 		return
 	}
 	m.timers.push(timer{in.deadline, instanceTimer, len(m.instances.list)})
+	if in.fact == none {
+		m.instances.doubts = append(m.instances.doubts, len(m.instances.list))
+	}
 	m.instances.list = append(m.instances.list, in)
 	m.instances.count++
 }
@@ -314,11 +321,9 @@ func (m *Monitor) decodeAgain(r *codec.Reader) {
 			return
 		}
 		m.advance(int(model.source))
-		s, facts := h.addStep(int(model.source), model.tag)
-		f := h.facts[model.fact]
-		f.step, s.fact, s.body = int32(len(h.steps)-1), int32(len(h.facts)), model.body
-		facts.add(len(h.facts))
-		h.facts = append(h.facts, f)
+		s := h.addStep(int(model.source), model.tag)
+		s.body = model.body
+		h.addFact(s, h.facts[model.fact])
 	}
 }
 

@@ -28,10 +28,12 @@ type arrival struct {
 	raw    [][]byte      // for each of typ.Paths: its JSON, or nil if it is missing or not needed
 
 	// Once it is ready:
-	past   set     // the facts in its past
-	steps  []int32 // the fewest steps that give past, with its source's previous one
+	steps  []int32 // the steps that give its past, with its source's previous one
+	links  links
 	values []rules.Value
 	marks  []mark // for each kept role
+
+	past, needed set // scratch memory for dropImplied
 }
 
 // recordOverhead is at least the size of a record without its names, values and edges.
@@ -68,7 +70,6 @@ func (m *Monitor) take(e *event.Event, at place) {
 	case newSources > 0 && (len(h.sources)+newSources > maxSources || !m.fits(newBytes)):
 		m.forget()
 	case ready && !stuck:
-		m.allowFold()
 		m.watch()
 		m.admit()
 		if m.waiting.count > 0 {
@@ -100,10 +101,23 @@ func (m *Monitor) classify(e *event.Event) {
 	for slot, path := range c.typ.Paths {
 		var raw []byte
 		if c.reads(c.typ.Roles, slot) {
-			raw = path.Extract(e.Attrs)
+			raw = m.abridge(slot, path.Extract(e.Attrs))
 		}
 		c.raw = append(c.raw, raw)
 	}
+}
+
+// abridge returns what to keep of one of the current event's attributes.
+func (m *Monitor) abridge(slot int, raw []byte) []byte {
+	if len(m.log) < abridgeAfter && m.flags&abridged == 0 {
+		return raw
+	}
+	short := m.search.evaluator.Abridge(m.current.typ, slot, raw)
+	if short == nil {
+		return raw
+	}
+	m.raise(abridged)
+	return short
 }
 
 // reads reports whether the event may match one of roles that reads a slot.
@@ -125,6 +139,14 @@ func (c *arrival) size() int {
 	return n
 }
 
+// linksSize is at least the size of the event's links in its record, once it is ready.
+func (c *arrival) linksSize() int {
+	if c.links.spelled != nil {
+		return 8 * len(c.links.spelled)
+	}
+	return 3 * len(c.steps)
+}
+
 // triggers reports whether the event has an instance in the rule of role.
 func (c *arrival) triggers(role *rules.Role) bool {
 	return role.Use == rules.AsTrigger && c.guards[role.Index] != rules.False && !c.closed
@@ -142,7 +164,8 @@ func (m *Monitor) admit() {
 	c, h := &m.current, &m.history
 	own := h.stepAt(place{c.at.source, c.at.seq - 1})
 	blind := !m.gatherPast(own)
-	m.search.edges += int64(len(c.edges))
+	m.search.edges += int64(len(c.edges)) + h.filled/fillsPerEdge
+	h.filled %= fillsPerEdge
 	isFact := false
 	if c.typ != nil && !blind {
 		c.values = c.values[:0]
@@ -152,7 +175,7 @@ func (m *Monitor) admit() {
 		isFact = m.worthKeeping(own)
 	}
 	if isFact || len(c.steps) > 0 {
-		blind = blind || h.full() || !m.fits(c.size()+min(3*len(c.steps), 8*len(c.past)+32))
+		blind = blind || h.full() || !m.fits(c.size()+c.linksSize())
 	}
 
 	switch {
@@ -205,36 +228,6 @@ func (m *Monitor) endInstances(reason verdict.Reason, message string) {
 			m.give(role.Rule.Name, m.current.id, verdict.Inconclusive, reason)
 		}
 	}
-}
-
-// gatherPast works out the current event's past from own, the step of its source's previous event,
-// and from its edges. It returns false if the past has a blind step.
-func (m *Monitor) gatherPast(own int32) bool {
-	c, h := &m.current, &m.history
-	c.steps = c.steps[:0]
-	for _, edge := range c.edges {
-		c.steps = append(c.steps, h.stepAt(edge))
-	}
-	c.past = c.past.emptied(wordsFor(len(h.facts) + 1))
-	c.past.include(h.setOf(own))
-	known := h.steps[own].tag != blindStep
-	if len(c.steps) > 1 {
-		// Later steps tend to imply earlier ones.
-		slices.Sort(c.steps)
-		slices.Reverse(c.steps)
-	}
-	needed := c.steps[:0]
-	for _, i := range c.steps {
-		s := &h.steps[i]
-		known = known && s.tag != blindStep
-		if s.fact != none && c.past.has(int(s.fact)) || c.past.covers(h.setOf(i)) {
-			continue
-		}
-		c.past.include(h.setOf(i))
-		needed = append(needed, i)
-	}
-	c.steps = needed
-	return known
 }
 
 // worthKeeping reports whether a rule can still use the current event. It drops from c.raw the

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"iter"
 	"slices"
 	"strings"
 
@@ -24,20 +25,31 @@ type span struct{ start, end uint32 }
 //
 // A fact is a ready event that a rule can still use. All that matters about any ready event is
 // the set of facts at or before it, and a step is an event where that set differs from the one
-// of its source's previous event. Events between steps cost nothing. Steps and facts are numbered
+// of its source's previous event, or may do so. Events between steps cost nothing. Steps and facts are numbered
 // as they became ready, so everything in an event's past has a lower number.
 type history struct {
 	sources []source
 	steps   []step // step 0 has the empty set and comes before every source
 	facts   []fact
-	words   []uint64 // the steps' sets
+	parents []int32  // the links of most steps
+	words   []uint64 // those of steps whose past is spelled out
 	recent  []digest // in order of arrival
+
+	// reach holds the steps' sets, as far as they have been asked for. All of them would take
+	// area words. filled counts the rows of all tables that have been worked out lately.
+	reach  table
+	rows   rowPool
+	area   int
+	filled int64
 
 	// previous is the source of the last event record.
 	previous int
 	// byName indexes the first len(byName) sources, once many have been scanned many times.
 	byName map[string]int
 	scans  int
+	// byProcess indexes the first grouped sources, once byName is in use.
+	byProcess map[string][]int
+	grouped   int
 }
 
 type source struct {
@@ -52,10 +64,11 @@ type step struct {
 	seq    uint64
 	source int32
 	fact   int32
+	facts  int32 // how many there are up to this step
 	// previous is the source's step before this one. jump is an earlier one, chosen from depth so
 	// that a search backward takes logarithmic time (a skew-binary list).
 	previous, jump, depth int32
-	words                 span // in history.words
+	links                 span // in history.parents or history.words
 	tag                   byte
 	body                  span // the record's edges and fact
 }
@@ -83,8 +96,11 @@ const (
 
 func (h *history) reset() {
 	h.sources, h.facts, h.words, h.recent = h.sources[:0], h.facts[:0], h.words[:0], h.recent[:0]
+	h.parents, h.area = h.parents[:0], 0
+	h.reach.empty()
+	h.rows.reset()
 	h.steps = append(h.steps[:0], step{fact: none})
-	h.previous, h.byName, h.scans = none, nil, 0
+	h.previous, h.byName, h.scans, h.byProcess, h.grouped = none, nil, 0, nil, 0
 }
 
 // find returns the index of the named source, or none.
@@ -138,14 +154,8 @@ func (h *history) stepAt(at place) int32 {
 	return i
 }
 
-// setOf returns the facts at or before a step.
-func (h *history) setOf(step int32) set {
-	w := h.steps[step].words
-	return h.words[w.start:w.end]
-}
-
-// upTo returns fact f and the facts in its past.
-func (h *history) upTo(f int) set { return h.setOf(h.facts[f].step) }
+// large reports whether the facts take more than one block, which makes indexes worth their cost.
+func (h *history) large() bool { return len(h.facts) > blockSize }
 
 func (h *history) id(at place) event.ID {
 	return event.ID{Source: h.sources[at.source].name, Seq: at.seq}
@@ -156,34 +166,48 @@ func (h *history) factID(f int) event.ID {
 	return h.id(place{int(s.source), s.seq})
 }
 
-// addStep makes the latest ready event of source a step, with the set of the step before it.
-// The set has room for the step's own fact.
-func (h *history) addStep(source int, tag byte) (*step, set) {
+// addStep makes the latest ready event of source a step. If its links are steps, they are
+// so far only the source's step before it, and addParent adds more.
+func (h *history) addStep(source int, tag byte) *step {
 	from := &h.sources[source]
 	previous := &h.steps[from.last]
 	jump, depth := from.last, previous.depth+1
 	if j := &h.steps[previous.jump]; previous.depth-j.depth == j.depth-h.steps[j.jump].depth {
 		jump = j.jump
 	}
-	start, size := len(h.words), wordsFor(len(h.facts)+1)
-	h.words = slices.Grow(h.words, size)[:start+size]
-	facts, inherited := set(h.words[start:]), h.setOf(from.last)
-	if size == 1 {
-		facts[0] = inherited.word(0)
-	} else {
-		clear(facts[copy(facts, inherited):])
-	}
 	h.steps = append(h.steps, step{})
 	s := &h.steps[len(h.steps)-1]
-	s.seq, s.source, s.fact, s.tag = from.ready, int32(source), none, tag
+	s.seq, s.source, s.fact, s.facts, s.tag = from.ready, int32(source), none, int32(len(h.facts)), tag
 	s.previous, s.jump, s.depth = from.last, jump, depth
-	s.words = span{uint32(start), uint32(start + size)}
 	from.last = int32(len(h.steps) - 1)
-	return s, facts
+	if tag == blindStep {
+		return s
+	}
+	h.area += blocksFor(len(h.facts) + 1)
+	if tag&edgeBits != spelledSet {
+		s.links = span{uint32(len(h.parents)), uint32(len(h.parents))}
+		h.addParent(s, int(s.previous))
+	}
+	return s
+}
+
+// addFact makes s, the latest step, a fact.
+func (h *history) addFact(s *step, f fact) {
+	f.step, s.fact = int32(len(h.steps)-1), s.facts
+	s.facts++
+	h.facts = append(h.facts, f)
+}
+
+// addParent makes s, the latest step, follow another.
+func (h *history) addParent(s *step, parent int) {
+	if parent != 0 {
+		h.parents = append(h.parents, int32(parent))
+		s.links.end++
+	}
 }
 
 // full reports whether another step would pass a limit.
-func (h *history) full() bool { return len(h.steps) >= maxSteps || len(h.words) >= maxWords }
+func (h *history) full() bool { return len(h.steps) >= maxSteps || h.area >= maxWords }
 
 // remember notes the digest of an event that has just arrived.
 func (h *history) remember(at place, value uint32) {
@@ -197,16 +221,40 @@ func (h *history) latestDigests() []digest { return h.recent[max(0, len(h.recent
 
 // earlierGenerations appends the last known event of each earlier generation of a PROCESS#GENERATION source.
 func (h *history) earlierGenerations(edges []place, name string) []place {
-	process := name[:strings.LastIndexByte(name, '#')+1]
-	for i := range h.sources {
+	process := processOf(name)
+	for i := range h.generationsOf(process) {
 		s := &h.sources[i]
 		// Generations are numbers without leading zeros, so a shorter one is lower.
-		if s.top > 0 && len(s.name) <= len(name) && strings.HasPrefix(s.name, process) &&
-			(len(s.name) < len(name) || s.name < name) && strings.IndexByte(s.name[len(process):], '#') < 0 {
+		if s.top > 0 && (len(s.name) < len(name) || len(s.name) == len(name) && s.name < name) {
 			edges = append(edges, place{i, s.top})
 		}
 	}
 	return edges
+}
+
+// processOf returns a source's name up to its last "#", or nothing.
+func processOf(name string) string { return name[:strings.LastIndexByte(name, '#')+1] }
+
+// generationsOf yields the sources of a process.
+func (h *history) generationsOf(process string) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		if h.byName == nil {
+			for i := range h.sources {
+				if name := h.sources[i].name; strings.HasPrefix(name, process) && processOf(name) == process && !yield(i) {
+					return
+				}
+			}
+			return
+		}
+		if h.byProcess == nil {
+			h.byProcess = map[string][]int{}
+		}
+		for ; h.grouped < len(h.sources); h.grouped++ {
+			p := processOf(h.sources[h.grouped].name)
+			h.byProcess[p] = append(h.byProcess[p], h.grouped)
+		}
+		slices.Values(h.byProcess[process])(yield)
+	}
 }
 
 // arrived reports whether the monitor has taken in the event, ready or not.

@@ -26,9 +26,12 @@ type instances struct {
 	// count counts those that are open. None lies before first.
 	count, first int
 	violated     []int // never rules
+	doubts       []int // their instances
 }
 
-func (s *instances) reset() { s.list, s.violated, s.count, s.first = s.list[:0], s.violated[:0], 0, 0 }
+func (s *instances) reset() {
+	s.list, s.violated, s.doubts, s.count, s.first = s.list[:0], s.violated[:0], s.doubts[:0], 0, 0
+}
 
 func (s *instances) settle(i int) {
 	if s.list[i].deadline != 0 {
@@ -42,7 +45,7 @@ func (s *instances) settle(i int) {
 
 // doubt returns the open instance of a never rule, or none.
 func (s *instances) doubt(rule *rules.Rule) int {
-	for i := s.first; i < len(s.list); i++ {
+	for _, i := range s.doubts {
 		if s.list[i].rule == rule.Index && s.list[i].deadline != 0 {
 			return i
 		}
@@ -159,52 +162,6 @@ func (m *Monitor) judgeNever(role *rules.Role, bound rules.Truth) {
 		}
 	case found == rules.Unknown && m.flags&marked == 0 && m.instances.doubt(rule) == none:
 		m.commit(m.appendOpen(instance{rule.Index, none, later(c.now, min(c.timeout, doubtGrace))}))
-	}
-}
-
-// judgeAwaited satisfies the open instances of an expect rule that the current event answers.
-func (m *Monitor) judgeAwaited(role *rules.Role) {
-	rule, c, s := role.Rule, &m.current, &m.search
-	if m.instances.count == 0 {
-		return
-	}
-	m.allowSearch()
-	s.plan, s.sure = rule.Plans[0], true
-	s.picks = append(s.picks[:0], m.pickCurrent(role))
-	s.sets = append(s.sets[:0], c.past...)
-	triggers, checks := s.sets, s.plan.Levels[0].Checks
-	for i := range checks {
-		if checks[i].Compares != 0 && m.instances.count > joinAfter {
-			triggers.keep(m.mayPass(&checks[i], rule.When, rules.Trigger))
-		}
-	}
-	if !triggers.meets(m.matching(rule.When, guardLayer, true)) {
-		return
-	}
-	for i := m.instances.first; i < len(m.instances.list); i++ {
-		in := m.instances.list[i]
-		if in.rule != rule.Index || in.deadline == 0 || !triggers.has(in.fact) {
-			continue
-		}
-		if s.exhausted() {
-			m.overran(rule)
-			return
-		}
-		if m.pickFact(&s.trigger, rule.When, in.fact); m.failedCheck(0) == nil {
-			m.sayMatch(rule, s.plan)
-			m.give(rule.Name, m.history.factID(in.fact), verdict.Satisfied, verdict.Match)
-			m.settle(i)
-		}
-	}
-}
-
-// openExpectations opens the expect instances of the current event, which is the latest fact if it has any.
-func (m *Monitor) openExpectations() {
-	c := &m.current
-	for i, role := range c.typ.Roles[:c.typ.Kept] {
-		if c.triggers(role) && c.guards[i] == rules.True {
-			m.commit(m.appendOpen(instance{role.Rule.Index, len(m.history.facts) - 1, later(c.now, role.Rule.Within)}))
-		}
 	}
 }
 

@@ -1,5 +1,7 @@
 package monitor
 
+import "math"
+
 // The limits of one key. All lie well past 10,000 events from 1,000 sources.
 const (
 	maxSources = 1 << 16
@@ -15,21 +17,24 @@ const (
 	promisedBytes  = 22 << 20
 	maxBytes       = 7 << 20
 
+	// Once a state has abridgeAfter bytes, it keeps of each new value only what the rules need.
+	abridgeAfter = 1 << 20
+
 	// recentDigests is how many of the latest events are remembered well enough to see a conflict.
 	recentDigests = 256
 )
 
 // The work of matching is counted in units of a few nanoseconds.
 const (
-	// searchWork is what each search may use: enough to test 10,000 events with CEL, twice.
+	// searchWork is what a search may use past the promised sizes, or for a mark:
+	// enough to test 10,000 events with CEL, twice.
 	// reducedWork replaces it once searches have shown that they need more.
 	searchWork  = 4_000_000
 	reducedWork = 200_000
-	// spareWork is what the searches of one Fold may use on top of that, within the promised
-	// sizes: enough to compare all pairs of 10,000 events.
-	spareWork = 1_000_000_000
 	// supervisedWork is what is done between two questions to a supervisor.
 	supervisedWork = 50_000
+	// fillsPerEdge is how many rows of a table take as long as one edge of an event.
+	fillsPerEdge = 4
 )
 
 // Load gives up buffers of more than largeMemory bytes when it is given a state under smallState.
@@ -44,27 +49,22 @@ func (m *Monitor) fits(n int) bool {
 	return size <= maxBytes || m.events <= promisedEvents && size <= promisedBytes
 }
 
-// allowFold starts a Fold's account of work.
-func (m *Monitor) allowFold() {
-	s := &m.search
-	if s.spare, s.lent = 0, 0; m.flags&overrun == 0 && m.events <= promisedEvents {
-		s.spare = spareWork
+// allowSearch starts the account of a search that a verdict depends on.
+// Within the promised sizes it may take as long as it needs.
+func (m *Monitor) allowSearch() {
+	if m.events <= promisedEvents {
+		m.search.limit = math.MaxInt64
+	} else {
+		m.search.allow(m.flags&overrun != 0)
 	}
 }
 
-// allowSearch starts the account of a search that a verdict depends on.
-func (m *Monitor) allowSearch() { m.search.allow(m.flags&overrun != 0, true) }
-
 // allowHint starts the account of a search whose result only prunes later ones.
-func (m *Monitor) allowHint() { m.search.allow(m.flags&(overrun|costlyHints) != 0, false) }
+func (m *Monitor) allowHint() { m.search.allow(m.flags&(overrun|costlyHints) != 0) }
 
-func (s *search) allow(reduced, borrow bool) {
-	s.spare += min(s.lent, max(s.limit-s.evaluator.Work, 0))
-	if s.lent = 0; borrow {
-		s.lent, s.spare = s.spare, 0
-	}
-	if s.limit = s.evaluator.Work + s.lent + searchWork; reduced {
-		s.limit -= searchWork - reducedWork
+func (s *search) allow(reduced bool) {
+	if s.limit = s.evaluator.Work + searchWork; reduced {
+		s.limit = s.evaluator.Work + reducedWork
 	}
 }
 

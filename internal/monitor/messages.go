@@ -103,7 +103,7 @@ func (m *Monitor) sayNoMatch(rule *rules.Rule) {
 	o, chains := &m.out, rule.Pattern.Chains
 	for _, chain := range chains {
 		for _, step := range chain {
-			if !m.inPast(step.Term, guardLayer) {
+			if !m.hasEvent(step.Term, guardLayer) {
 				o.say("no ", clip(step.Term.Label), " in its past")
 				return
 			}
@@ -131,19 +131,20 @@ func (m *Monitor) sayWhere(rule *rules.Rule) {
 	}
 }
 
-func (m *Monitor) inPast(term *rules.Term, l layer) bool {
-	return m.matching(term, l, false).meets(m.current.past)
+// hasEvent reports whether the current event's past may have an event of term.
+func (m *Monitor) hasEvent(term *rules.Term, l layer) bool {
+	return m.inPast(m.matching(term, l, false), nil)
 }
 
-// beforeAny returns the facts that precede an event of term in the current event's past.
-func (m *Monitor) beforeAny(term *rules.Term, sure bool) set {
-	return m.pastOfAny(m.matching(term, guardLayer, sure), m.current.past, len(m.history.facts))
+// hasPair reports whether it may have an event of first before one of second.
+func (m *Monitor) hasPair(first *rules.Term, l layer, second *rules.Term) bool {
+	return m.history.precedes(m.current.links, m.matching(first, l, false), m.matching(second, guardLayer, false))
 }
 
 // sayBrokenChain says where a chain breaks whose terms all have events, or returns false if it does not.
 func (m *Monitor) sayBrokenChain(rule *rules.Rule, chain rules.Chain) bool {
 	o := &m.out
-	k := slices.IndexFunc(chain, func(s rules.Step) bool { return !m.inPast(s.Term, prefixLayer) })
+	k := slices.IndexFunc(chain, func(s rules.Step) bool { return !m.hasEvent(s.Term, prefixLayer) })
 	switch {
 	case k == 0:
 		o.say("its past has ", clip(chain[0].Term.Label), ", but none")
@@ -154,13 +155,7 @@ func (m *Monitor) sayBrokenChain(rule *rules.Rule, chain rules.Chain) bool {
 		return true
 	}
 	last := chain[len(chain)-1]
-	if last.Not == nil {
-		return false
-	}
-	s := &m.search
-	s.joined = append(s.joined[:0], m.matching(last.Term, prefixLayer, false)...)
-	s.joined.keep(m.current.past)
-	if !m.beforeAny(last.Not, true).covers(s.joined) {
+	if last.Not == nil || m.inPast(m.matching(last.Term, prefixLayer, false), m.matching(last.Not, guardLayer, true)) {
 		return false
 	}
 	o.say(clip(last.Term.Label), " was followed by ", clip(last.Not.Label), " in its past")
@@ -171,19 +166,18 @@ func (m *Monitor) sayBrokenChain(rule *rules.Rule, chain rules.Chain) bool {
 func (m *Monitor) sayBrokenLink(rule *rules.Rule, chain rules.Chain, k int) {
 	o, first, second := &m.out, chain[k-1].Term, chain[k].Term
 	a, b := clip(first.Label), clip(second.Label)
-	beforeSecond := m.beforeAny(second, false)
 	switch not := chain[k-1].Not; {
-	case beforeSecond.meets(m.matching(first, prefixLayer, false)):
+	case m.hasPair(first, prefixLayer, second):
 		o.say(a, " happened before ", b, ", but never")
 		if not != nil {
 			o.say(" without ", clip(not.Label), " between them")
 		}
 		m.sayWhere(rule)
-	case beforeSecond.meets(m.matching(first, guardLayer, false)):
+	case m.hasPair(first, guardLayer, second):
 		o.say("no ", b, " in its past follows a match of ", clip(chain[:k].String()))
 	case first.Label == second.Label:
 		o.say("no ", b, " in its past follows another")
-	case m.beforeAny(first, false).meets(m.matching(second, guardLayer, false)):
+	case m.hasPair(second, guardLayer, first):
 		o.say(b, " happened before ", a, ", not after it")
 	default:
 		o.say(a, " and ", b, " both happened, but no context links them")

@@ -62,7 +62,7 @@ type Monitor struct {
 	history   history
 	waiting   waitingRoom
 	instances instances
-	timers    timers
+	timers    heap[timer] // a timer stays after its owner is done, until it comes to the top
 
 	// The rest is scratch memory.
 	current arrival
@@ -73,7 +73,7 @@ type Monitor struct {
 // Load makes m the monitor for key with the given state. An empty state is a newborn monitor.
 // The state must come from a monitor with the same rules. After an error, m is newborn.
 func (m *Monitor) Load(r *rules.Entity, key string, state []byte) error {
-	if len(state) < smallState && (cap(m.log) > largeMemory || 8*cap(m.history.words) > largeMemory) {
+	if len(state) < smallState && (cap(m.log) > largeMemory || 8*m.history.area > largeMemory) {
 		*m = Monitor{}
 	}
 	m.rules, m.key = r, key

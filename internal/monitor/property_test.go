@@ -22,6 +22,7 @@ type generator struct {
 	*rand.Rand
 	values int // attributes lie below this
 	names  []string
+	big    bool // the rules read the attribute "big"
 }
 
 func (g *generator) chance(percent int) bool { return g.IntN(100) < percent }
@@ -76,10 +77,14 @@ func (g *generator) rule(maxTerms int) string {
 	}
 	var conditions []string
 	for range 1 + g.IntN(3) {
-		form := g.oneOf("X.n == Y.n", "X.n == Y.n", "X.n != Y.n", "X.n < Y.n", "X.n >= Y.n", "X.n + Y.n == Z.n", "(X.ok || Y.n >= 2)", "X.n != 1", "has(X.ok)")
+		form := g.oneOf("X.n == Y.n", "X.n == Y.n", "X.n != Y.n", "X.n < Y.n", "X.n >= Y.n", "X.n + Y.n == Z.n", "(X.ok || Y.n >= 2)", "X.n != 1", "has(X.ok)",
+			"X.n + 1 == Y.n", "X.n - Y.n > Z.n", "X.n * 0.1 + Y.n * 0.1 == 0.3", "X.big == Y.big", "X.big != Y.big", "size(X.big) < Y.n + 100",
+			"(X.big == Y.big || string(Y.n) == string(Z.n + X.n))", "X.big.exists(i, i == 1) == Y.ok", "double(X.n) <= double(Y.n)", "[X.n] == [Y.n]")
 		conditions = append(conditions, strings.NewReplacer("X", g.oneOf(g.names...), "Y", g.oneOf(g.names...), "Z", g.oneOf(g.names...)).Replace(form))
 	}
-	return spec + "; where: " + strings.Join(conditions, " && ")
+	where := strings.Join(conditions, " && ")
+	g.big = g.big || strings.Contains(where, ".big")
+	return spec + "; where: (" + where + ")"
 }
 
 func (g *generator) attrs(flaws int) string {
@@ -90,13 +95,25 @@ func (g *generator) attrs(flaws int) string {
 	if !g.chance(flaws) {
 		fields = append(fields, `"ok":`+g.oneOf("true", "false"))
 	}
+	if g.big && !g.chance(flaws) {
+		fields = append(fields, `"big":`+g.bigValue())
+	}
 	return "{" + strings.Join(fields, ",") + "}"
+}
+
+// bigValue makes one of a few values that are long enough to abridge, in several spellings.
+func (g *generator) bigValue() string {
+	n, pad := g.IntN(g.values), strings.Repeat("x", 99)
+	return fmt.Sprintf(g.oneOf(`"%[2]s%[1]d"`, `"%[2]s\u003%[1]d"`, `[%d,"%s"]`, `[ %d.0, "%s" ]`, `{"n":%d,"s":"%s"}`, `{"s":"%[2]s","n":%[1]d}`), n, pad)
 }
 
 // history makes up to n events. A faulty one has gaps, drops, conflicts and cycles.
 func (g *generator) history(n int, faulty bool) (events []event.Event) {
 	counts := make([]int, 1+g.IntN(2+n/3))
 	flaws, links, runs := g.IntN(3)*g.IntN(15), g.IntN(100), g.IntN(2)*g.IntN(80)
+	if n > 100 && g.chance(70) {
+		links = 1 + g.IntN(20)
+	}
 	source, typ, attrs := 0, "a", "{}"
 	for range n {
 		if !g.chance(runs) {
@@ -159,6 +176,9 @@ func (g *generator) tour(t *testing.T, r *rules.Entity, events []event.Event) []
 		}
 	}
 	for i := range events {
+		if g.big && g.chance(20) {
+			m.raise(abridged)
+		}
 		m.Fold(&events[i], 0, timeout)
 		if g.chance(10) {
 			m.compact()
@@ -191,6 +211,8 @@ func TestVerdictsEqualBruteForce(t *testing.T) {
 			events, maxTerms, g.values = 150, 2, 1+g.IntN(2)*40
 		case 1, 2:
 			events, maxTerms, g.values = 60, 3, 12
+		case 3: // past the size at which implied edges are kept
+			events, maxTerms, g.values = 600, 1, 2+g.IntN(2)*200
 		}
 		specs := []string{g.rule(maxTerms), g.rule(maxTerms), g.rule(maxTerms)}[:1+g.IntN(3)]
 		r, faulty := compile(t, specs...), g.chance(25)

@@ -62,7 +62,8 @@ const (
 	forgetful         // may have lost events that were acknowledged
 	overrun           // a search for a verdict has been given up
 	costlyHints       // a search for a mark has been given up
-	allFlags    = costlyHints<<1 - 1
+	abridged          // some values are abridged. Versions that cannot read those refuse this flag
+	allFlags    = abridged<<1 - 1
 )
 
 // mark holds a fact's truth values for one role, two bits for each layer. The layers after the
@@ -125,7 +126,7 @@ func (m *Monitor) writeReady(kind byte) {
 	case kind == blindStep || len(c.steps) == 0:
 	case len(c.steps) == 1 && int(c.steps[0]) == len(h.steps)-1:
 		tag |= latestEdge
-	case len(c.steps) > len(c.past)+8:
+	case c.links.spelled != nil:
 		tag |= spelledSet
 	default:
 		tag |= listedEdge
@@ -144,8 +145,8 @@ func (m *Monitor) writeReady(kind byte) {
 			b = codec.Uint(b, len(h.steps)-1-int(s))
 		}
 	case spelledSet:
-		for i := range wordsFor(len(h.facts)) {
-			b = codec.Fixed64(b, c.past.word(i))
+		for _, word := range c.links.spelled {
+			b = codec.Fixed64(b, word)
 		}
 	}
 	if kind == sureFact || kind == markedFact {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"rove.example/rove/internal/event"
+	"rove.example/rove/internal/oracle"
 	"rove.example/rove/internal/verdict"
 )
 
@@ -79,6 +80,9 @@ var largeCases = []struct {
 	{"inequality", "when: t; require: a as x -> b as y; where: x.id > y.id", line},
 	{"same-user", "never: a as x -> a as y; where: x.site != y.site", line},
 	{"three-users", "never: a as x, a as y, a as z; where: x.user != y.user && y.user != z.user && x.user != z.user", web},
+	{"last-not", "when: t; require: a -> not b", web},
+	{"never-concurrent", "never: a as x || b as y; where: x.site != y.site", web},
+	{"join-old", "when: t as t; require: a as x; where: x.id * 2 == t.id", line},
 	{"expect", "when: t; expect: a; within: 1h", web},
 	{"expect-unanswered", "when: t as t; expect: a as x; within: 1h; where: x.id == t.id", line},
 }
@@ -177,7 +181,7 @@ func TestFarPastTheSizes(t *testing.T) {
 		{"facts", "when: a; require: a -> not b", 40_000, func(i int) event.Event { return newEvent("s", i, "a", "") }, 8 << 20, true},
 		{"sources", "when: t; require: a", 70_000, func(i int) event.Event { return newEvent(fmt.Sprint("s", i), 1, "x", "") }, 8 << 20, false},
 		{"unready", "when: t; require: a", 70_000, func(i int) event.Event { return newEvent("s", i+1, "x", "") }, 8 << 20, false},
-		{"attributes", "when: a as t; require: a as x; where: x.v != t.v", 500, func(i int) event.Event {
+		{"attributes", "when: a as t; require: a as x; where: x.v < t.v", 500, func(i int) event.Event {
 			return newEvent("s", i, "a", fmt.Sprintf(`{"v":"%d%s"}`, i, big))
 		}, 24 << 20, true},
 	} {
@@ -218,6 +222,89 @@ func TestAllPairsWithinPromisedSizes(t *testing.T) {
 	events := line(promisedEvents-10, "a", "b")
 	foldAll(m, append(events, newEvent("x", 1, "t", `{"id":-1}`, events[len(events)-1].ID)))
 	wantVerdicts(t, m, "r0 x:1 violated")
+}
+
+func TestSumOfThreeWithinPromisedSizes(t *testing.T) {
+	t.Parallel()
+	m := load(t, compile(t, "when: t as t; require: a as x, b as y, c as z; where: x.id + y.id + z.id == t.id"), nil)
+	events := line(4000, "a", "b", "c")
+	foldAll(m, append(events, newEvent("x", 1, "t", `{"id":-1}`, events[len(events)-1].ID)))
+	wantVerdicts(t, m, "r0 x:1 violated")
+}
+
+// No index serves this rule, and CEL's loop makes each pair count as a great deal of work.
+func TestWorkIsUnboundedWithinPromisedSizes(t *testing.T) {
+	t.Parallel()
+	m := load(t, compile(t, "when: t; require: a as x, b as y; where: x.list.exists(i, i == y.n)"), nil)
+	const n = 50
+	for seq := 1; seq <= n; seq++ {
+		e := newEvent("s", seq, []string{"a", "b"}[seq%2], fmt.Sprintf(`{"list":[%s-%d],"n":%[2]d}`, strings.Repeat("0,", 1000), seq))
+		m.Fold(&e, 0, timeout)
+	}
+	before := m.search.evaluator.Work
+	foldAll(m, script(fmt.Sprintf("x:1 t s:%d", n)))
+	wantVerdicts(t, m, "r0 x:1 violated")
+	if work := m.search.evaluator.Work - before; work < 10*searchWork {
+		t.Errorf("the search took only %d units of work", work)
+	}
+}
+
+// The values add up to 60 MB, and the triggers compare with early ones and with late ones.
+func TestLargeValuesAreAbridged(t *testing.T) {
+	t.Parallel()
+	const n = 1000
+	big := strings.Repeat("x", 30_000)
+	attrs := func(i int) string { return fmt.Sprintf(`{"text":"%s%d","list":[%[2]d,"%[1]s"]}`, big, i) }
+	r := compile(t,
+		"when: t as t; require: a as x; where: x.text == t.text",
+		"when: t as t; require: a as x; where: x.list == t.list && size(x.text) > size(t.list) && x.text.endsWith('9')")
+	m := load(t, r, nil)
+	for seq := 1; seq <= n; seq++ {
+		e := newEvent("s", seq, "a", attrs(seq))
+		m.Fold(&e, 0, timeout)
+	}
+	if m = load(t, r, stateOf(m)); len(stateOf(m)) > 2*abridgeAfter {
+		t.Errorf("the state has %d bytes", len(stateOf(m)))
+	}
+	for i, value := range []int{9, 998, 999, 1009} {
+		e := newEvent("x", i+1, "t", attrs(value), event.ID{Source: "s", Seq: n})
+		m.Fold(&e, 0, timeout)
+	}
+	wantVerdicts(t, m, "r0 x:1 satisfied", "r0 x:2 satisfied", "r0 x:3 satisfied", "r0 x:4 violated",
+		"r1 x:1 satisfied", "r1 x:2 violated", "r1 x:3 satisfied", "r1 x:4 violated")
+}
+
+func TestDeepValuesAreCompared(t *testing.T) {
+	deep := func(n string) string {
+		return `{"v":` + strings.Repeat("[", 32_700) + n + strings.Repeat("]", 32_700) + "}"
+	}
+	m := load(t, compile(t, "when: t as t; require: a as x; where: x.v == t.v && [x.v] == [t.v]"), nil)
+	foldAll(m, []event.Event{newEvent("s", 1, "a", deep("1")), newEvent("s", 2, "t", deep("1.0")), newEvent("s", 3, "t", deep("2"))})
+	wantVerdicts(t, m, "r0 s:2 satisfied", "r0 s:3 violated")
+}
+
+// These histories have several bands of facts. Few events are triggers, for the sake of the brute force.
+func TestLongHistoriesEqualBruteForce(t *testing.T) {
+	specs := []string{
+		"when: t; require: a -> not b", "when: t; forbid: c -> not (a | b)", "when: t; require: c || b",
+		"when: t as t; require: a as x; where: x.id * 2 == t.id", "never: c as x || c as y; where: x.id < 300 && y.id > 1200",
+		"when: c; expect: t; within: 1h", "when: c as c; expect: t as t; within: 1h; where: c.user == t.user",
+	}
+	types := append(slices.Repeat([]string{"a", "b"}, 30), "c", "t")
+	for name, shape := range scalingShapes {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			events := shape(1700, types...)
+			want, err := oracle.Evaluate(document(specs...), events)
+			if err != nil {
+				t.Fatal(err)
+			}
+			m := load(t, compile(t, specs...), nil)
+			foldAll(m, events)
+			m.Expire(Forever)
+			wantVerdicts(t, m, outcomes(want)...)
+		})
+	}
 }
 
 func TestSupervisorStopsALongRelease(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 
 // search finds a match by backtracking over the levels of a plan, newest candidates first.
 //
-// Order constraints are operations on sets, and the facts' marks prune most dead ends. Each failure
+// Cursors give the candidates that are in order, and the facts' marks prune most dead ends. Each failure
 // also names the choices that are to blame, which keeps what remains from growing exponentially:
 // the search jumps back past innocent levels, drops for good a candidate that fails by itself,
 // and skips candidates whose attributes equal those of one that failed by its attributes alone.
@@ -20,17 +20,15 @@ type search struct {
 	fixed   uint64
 	picks   []pick
 	trigger pick
+	levels  []level
 
-	// sets holds two sets of width words for each level: see domain and candidates.
-	sets   set
-	width  int
-	shadow set
-	joined set
+	spare   cursor
+	answers []int // instances
+	todo    []int32
 
 	evaluator rules.Evaluator
-	// The search gives up when evaluator.Work passes limit. spare is what this Fold has left,
-	// and lent how much of it the present limit includes.
-	limit, spare, lent int64
+	// The search gives up when evaluator.Work passes limit.
+	limit int64
 	// goOn, if set, is asked once the effort passes askAt.
 	goOn      func() bool
 	askAt     int64
@@ -38,9 +36,23 @@ type search struct {
 	edges     int64 // of the events that have become ready
 
 	// What was derived from the facts since the state was loaded:
-	epoch  uint64
-	terms  []termIndex
-	values []rules.Value
+	epoch      uint64
+	selections []*selection
+	values     []rules.Value
+}
+
+// level is what a search knows about one level of its plan. The level's domain is the facts
+// that it may take, whatever the other levels take.
+type level struct {
+	among, not *selection
+	candidates cursor
+	// dropped has the facts that have failed by themselves.
+	dropped  set
+	hopeless hopelessValues
+	// witness is a fact of the domain, and no newer one is of any use. joined says that it also
+	// passes the domain's joins.
+	witness int
+	joined  bool
 }
 
 // pick is the event that a term has been given.
@@ -52,10 +64,28 @@ type pick struct {
 
 func (p *pick) value(path int) *rules.Value { return &p.values[p.slots[path]] }
 
+// among returns the place of the first of some picks for the same term that has p's attributes, or none.
+func (p *pick) among(picks []pick) int {
+	for i := range picks {
+		same := true
+		for path := 0; same && path < len(p.slots); path++ {
+			same = p.value(path).Same(picks[i].value(path))
+		}
+		if same {
+			return i
+		}
+	}
+	return none
+}
+
 // blame names the levels whose picks explain a failure, by their identity or by their attributes alone.
 type blame struct{ identity, attributes uint64 }
 
 func (b blame) levels() uint64 { return b.identity | b.attributes }
+
+func (b *blame) add(other blame, except uint64) {
+	b.identity, b.attributes = b.identity|other.identity&^except, b.attributes|other.attributes&^except
+}
 
 // The work of trying a candidate, apart from its checks.
 const candidateWork = 4
@@ -66,28 +96,20 @@ func (s *search) reset() {
 	s.values = s.values[:0]
 }
 
-// domain holds the facts that a level may take, whatever the other levels take.
-func (s *search) domain(level int) set { return s.sets[2*level*s.width:][:s.width] }
-
-// candidates holds those that it may take, given the earlier levels.
-func (s *search) candidates(level int) set { return s.sets[(2*level+1)*s.width:][:s.width] }
+func (s *search) start(plan *rules.Plan, sure bool) {
+	n := len(plan.Levels)
+	s.plan, s.sure = plan, sure
+	s.picks, s.levels = slices.Grow(s.picks[:0], n)[:n], slices.Grow(s.levels[:0], n)[:n]
+}
 
 func (m *Monitor) pickCurrent(role *rules.Role) pick {
 	return pick{len(m.history.facts), role.Slots, m.current.values}
 }
 
 func (m *Monitor) pickFact(p *pick, term *rules.Term, f int) {
-	if p.fact = f; len(term.Paths) > 0 {
+	if p.fact, p.slots = f, nil; len(term.Paths) > 0 {
 		p.slots, p.values = term.Role(m.typeOf(f)).Slots, m.valuesOf(f)
 	}
-}
-
-// upTo returns the facts in the past of a pick, and the pick itself if it is a fact.
-func (m *Monitor) upTo(f int) set {
-	if f == len(m.history.facts) {
-		return m.current.past
-	}
-	return m.history.upTo(f)
 }
 
 // matchBefore looks for a match of a rule in the past of the current event, its trigger.
@@ -126,94 +148,99 @@ func (m *Monitor) matchEndingHere(plan *rules.Plan, role *rules.Role, bound rule
 	return rules.False
 }
 
-// prepare works out the domains for a match that is at least as true as wanted.
-// It returns false if one is too small.
+// prepare sets the levels up for a match that is at least as true as wanted.
+// It returns false if a domain is too small.
 func (m *Monitor) prepare(plan *rules.Plan, wanted rules.Truth) bool {
 	s := &m.search
-	n := len(plan.Levels)
-	s.plan, s.sure, s.width = plan, wanted == rules.True, wordsFor(len(m.history.facts))
-	s.picks = slices.Grow(s.picks[:0], n)[:n]
-	s.sets = slices.Grow(s.sets[:0], 2*n*s.width)[:2*n*s.width]
-	for i := int(s.fixed); i < n; i++ {
-		level, domain := &plan.Levels[i], s.domain(i)
+	s.start(plan, wanted == rules.True)
+	for i := int(s.fixed); i < len(plan.Levels); i++ {
+		step, l := &plan.Levels[i], &s.levels[i]
 		layer := prefixLayer
 		if i == 0 {
 			layer = wholeLayer
 		}
-		copy(domain, m.matching(level.Term, layer, s.sure))
-		if s.fixed == 0 {
-			domain.keep(m.current.past)
-		}
-		if domain.last() == none {
+		if l.among = m.matching(step.Term, layer, s.sure); l.among.newest == none {
 			return false
 		}
-		if level.Next == rules.None && level.Not != nil {
-			domain.exclude(m.shadowOf(level.Not, len(m.history.facts)))
+		if l.not, l.dropped, l.joined = nil, l.dropped[:0], false; step.Not != nil {
+			// An unknown x counts against a sure match, and only a sure x counts against any.
+			l.not = m.matching(step.Not, guardLayer, !s.sure)
 		}
-		if i > 0 && level.Twins > 0 && domain.count() <= level.Twins {
+		if i == 0 {
+			continue
+		}
+		m.openDomain(&s.spare, i, len(m.history.facts))
+		if l.witness = m.next(&s.spare); l.witness == none {
 			return false
 		}
-		if i > 0 && s.fixed == 0 {
-			s.domain(0).dropUpToFirst(domain) // level 0 takes the newest event
+		for range step.Twins {
+			if m.next(&s.spare) == none {
+				return false
+			}
 		}
 	}
 	return true
 }
 
-// shadowOf returns the facts that have an event of term strictly between them and fact f.
-func (m *Monitor) shadowOf(term *rules.Term, f int) set {
-	// An unknown x counts against a sure match, and only a sure x counts against any.
-	return m.pastOfAny(m.matching(term, guardLayer, !m.search.sure), m.upTo(f), f)
+// openDomain starts c on the facts of level i's domain that lie below limit.
+func (m *Monitor) openDomain(c *cursor, i, limit int) {
+	s := &m.search
+	switch l, trigger := &s.levels[i], len(m.history.facts); {
+	case s.fixed != 0:
+		m.open(c, l.among, limit, none, nil)
+	case s.plan.Levels[i].Next == rules.None:
+		m.open(c, l.among, limit, trigger, l.not)
+	default:
+		m.open(c, l.among, limit, trigger, nil)
+	}
+	c.skip = s.levels[i].dropped
 }
 
-// pastOfAny returns the facts that happened before any fact below limit that is in both a and b.
-func (m *Monitor) pastOfAny(a, b set, limit int) set {
+// openCandidates starts level i's cursor, given the earlier levels. It returns those that restrict it.
+//
+// Level 0 takes the newest event, so all others lie below it. That is not held against it:
+// its later picks are older, and would leave even less.
+func (m *Monitor) openCandidates(i int) (culprits uint64) {
 	s := &m.search
-	s.shadow = s.shadow.emptied(wordsFor(len(m.history.facts) + 1))
-	for i := min(len(a), len(b)) - 1; i >= 0; i-- {
-		// A fact that is in the result already brings nothing new.
-		todo := set{a[i] & b[i] &^ s.shadow[i]}
-		for bit := todo.before(max(limit-i<<6, 0)); bit != none; bit = todo.before(bit) {
-			past := m.history.upTo(i<<6 + bit)
-			s.shadow.include(past)
-			s.shadow.remove(i<<6 + bit)
-			todo[0] &^= s.shadow[i]
-			s.evaluator.Work += int64(len(past) / 4)
-		}
-	}
-	return s.shadow
-}
-
-// restrict works out a level's candidates, and returns the levels that ruled any out.
-func (m *Monitor) restrict(i int) (culprits uint64) {
-	s := &m.search
-	level, candidates := &s.plan.Levels[i], s.candidates(i)
-	copy(candidates, s.domain(i))
-	s.evaluator.Work += int64(s.width)
-	note := func(level int, removed bool) {
-		if removed {
-			culprits |= 1 << level
-		}
-	}
+	step, l := &s.plan.Levels[i], &s.levels[i]
+	c := &l.candidates
 	switch {
-	case level.Next != rules.None:
-		next := s.picks[level.Next].fact
-		note(level.Next, candidates.keep(m.upTo(next)))
-		note(level.Next, candidates.keepBelow(next))
-		if level.Not != nil && candidates.last() != none {
-			note(level.Next, candidates.exclude(m.shadowOf(level.Not, next)))
-		}
-	case i > 0:
-		note(0, candidates.keepBelow(s.picks[0].fact))
-		note(0, s.plan.Concurrent && candidates.exclude(m.upTo(s.picks[0].fact)))
-		if level.Twin != rules.None {
-			note(level.Twin, candidates.keepBelow(s.picks[level.Twin].fact))
-		}
+	case i == 0:
+		m.openDomain(c, i, len(m.history.facts))
+	case step.Next != rules.None:
+		next := s.picks[step.Next].fact
+		m.open(c, l.among, next, next, l.not)
+		c.skip, culprits = l.dropped, 1<<step.Next
+	case step.Twin != rules.None:
+		m.openDomain(c, i, s.picks[step.Twin].fact)
+		culprits = 1 << step.Twin
+	default:
+		m.openDomain(c, i, s.picks[0].fact)
+	}
+	if i > 0 && s.plan.Concurrent {
+		c.apart, culprits = s.picks[0].fact, 1
 	}
 	return culprits
 }
 
+// barren reports whether level i's domain has nothing left below level 0's pick, which ends the search.
+// With joined, it uses the indexes.
+func (m *Monitor) barren(i int, joined bool) bool {
+	s := &m.search
+	step, l := &s.plan.Levels[i], &s.levels[i]
+	if l.witness == none || l.witness < s.picks[0].fact && !l.dropped.has(l.witness) && (l.joined || !joined) {
+		return l.witness == none
+	}
+	m.openDomain(&s.spare, i, min(l.witness+1, s.picks[0].fact))
+	if l.joined = l.joined || joined; l.joined {
+		m.join(&s.spare, step.Checks, step.Term, i, s.fixed|1<<i)
+	}
+	l.witness = m.next(&s.spare)
+	return l.witness == none
+}
+
 // joinAfter is how many candidates fail before a level uses an index for its comparisons.
+// In a large history, one is enough.
 const joinAfter = 8
 
 // fill gives events to level i and all later ones. If it cannot, it says why.
@@ -222,15 +249,17 @@ func (m *Monitor) fill(i int) (why blame, ok bool) {
 	if i == len(s.plan.Levels) {
 		return blame{}, true
 	}
-	why = blame{identity: m.restrict(i)}
-	term, candidates, me := s.plan.Levels[i].Term, s.candidates(i), uint64(1)<<i
-	var hopeless hopelessValues
-	for f, tried := candidates.last(), 1; f != none; f, tried = candidates.before(f), tried+1 {
+	why = blame{identity: m.openCandidates(i)}
+	step, l, me := &s.plan.Levels[i], &s.levels[i], uint64(1)<<i
+	hopeless := &l.hopeless
+	hopeless.n, hopeless.misses, hopeless.surveyed = 0, 0, 0
+	joined, tried := false, 0
+	for f := m.next(&l.candidates); f != none; f = m.next(&l.candidates) {
 		if s.evaluator.Work += candidateWork; s.exhausted() {
 			return blame{}, false
 		}
-		m.pickFact(&s.picks[i], term, f)
-		b, seen := hopeless.find(&s.picks[i], len(term.Paths))
+		m.pickFact(&s.picks[i], step.Term, f)
+		b, seen := hopeless.find(&s.picks[i])
 		if !seen {
 			if b, ok = m.try(i); ok {
 				return blame{}, true
@@ -240,17 +269,46 @@ func (m *Monitor) fill(i int) (why blame, ok bool) {
 		case b.levels()&me == 0:
 			return b, false
 		case b.levels()&^s.fixed == me:
-			s.domain(i).remove(f)
+			l.dropped.add(f)
 		}
 		if !seen && b.identity&me == 0 {
 			hopeless.add(s.picks[i], b)
 		}
-		why.identity, why.attributes = why.identity|b.identity&^me, why.attributes|b.attributes&^me
-		if tried == joinAfter {
-			why.attributes |= m.join(i) &^ me
+		why.add(b, me)
+		if tried++; !joined && (tried == joinAfter || m.history.large()) {
+			why.attributes |= m.join(&l.candidates, step.Checks, step.Term, i, ^uint64(0)) &^ me
+			joined = true
+		}
+		if seen && tried >= maxKinds && m.allHopeless(i, hopeless, &why) {
+			break
 		}
 	}
+	if i > 0 && why.levels()&^s.fixed != 0 && m.barren(i, joined) {
+		return blame{}, false
+	}
 	return why, false
+}
+
+// allHopeless reports whether level i's term has few combinations of attributes, and each fails
+// by those alone. If so, it adds to why.
+func (m *Monitor) allHopeless(i int, hopeless *hopelessValues, why *blame) bool {
+	s := &m.search
+	if hopeless.surveyed == hopeless.n {
+		return false
+	}
+	hopeless.surveyed = hopeless.n
+	kinds, all := m.kindsOf(s.levels[i].among, s.plan.Levels[i].Term), *why
+	for _, s.picks[i] = range kinds {
+		if _, seen := hopeless.find(&s.picks[i]); !seen {
+			check := m.failedCheck(i)
+			if check == nil {
+				return false
+			}
+			all.add(blame{attributes: check.Levels}, 1<<i)
+		}
+	}
+	*why = all
+	return kinds != nil
 }
 
 // try tests level i's pick and fills the later levels. If it fails, it says why.
@@ -272,10 +330,7 @@ func (m *Monitor) failedCheck(level int) *rules.Check {
 	s := &m.search
 	checks := s.plan.Levels[level].Checks
 	for i := range checks {
-		s.evaluator.Args = s.evaluator.Args[:0]
-		for _, arg := range checks[i].Args {
-			s.evaluator.Args = append(s.evaluator.Args, s.argument(arg))
-		}
+		s.loadArgs(&checks[i], none)
 		truth := s.evaluator.Test(checks[i].Condition)
 		s.unsure = s.unsure || truth == rules.Unknown
 		if truth == rules.False || truth == rules.Unknown && s.sure {
@@ -285,18 +340,29 @@ func (m *Monitor) failedCheck(level int) *rules.Check {
 	return nil
 }
 
-func (s *search) argument(arg rules.Arg) *rules.Value {
-	if arg.Level == rules.Trigger {
-		return s.trigger.value(arg.Path)
+// loadArgs gives the evaluator a check's arguments, with nil in the place that is left out, if any.
+func (s *search) loadArgs(check *rules.Check, leftOut int) {
+	args := s.evaluator.Args[:0]
+	for i, arg := range check.Args {
+		switch {
+		case i == leftOut:
+			args = append(args, nil)
+		case arg.Level == rules.Trigger:
+			args = append(args, s.trigger.value(arg.Path))
+		default:
+			args = append(args, s.picks[arg.Level].value(arg.Path))
+		}
 	}
-	return s.picks[arg.Level].value(arg.Path)
+	s.evaluator.Args = args
 }
 
 // hopelessValues remembers the first few picks of a level that failed by their attributes alone.
 type hopelessValues struct {
-	n     int
-	picks [4]pick
-	why   [4]blame
+	n        int
+	misses   int
+	surveyed int // n, when allHopeless last looked
+	picks    [maxKinds]pick
+	why      [maxKinds]blame
 }
 
 func (h *hopelessValues) add(p pick, why blame) {
@@ -306,15 +372,14 @@ func (h *hopelessValues) add(p pick, why blame) {
 	}
 }
 
-func (h *hopelessValues) find(p *pick, paths int) (blame, bool) {
-	for i := range h.n {
-		same := true
-		for path := 0; same && path < paths; path++ {
-			same = p.value(path).Same(h.picks[i].value(path))
-		}
-		if same {
-			return h.why[i], true
-		}
+// find stops looking once it has missed so often in a row that values seem not to repeat.
+func (h *hopelessValues) find(p *pick) (blame, bool) {
+	if h.misses++; h.misses > 4*maxKinds {
+		return blame{}, false
+	}
+	if i := p.among(h.picks[:h.n]); i != none {
+		h.misses = 0
+		return h.why[i], true
 	}
 	return blame{}, false
 }

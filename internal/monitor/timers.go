@@ -21,34 +21,8 @@ type timer struct {
 	index int
 }
 
-func (t timer) before(u timer) bool {
+func (t timer) Before(u timer) bool {
 	return cmp.Or(cmp.Compare(t.at, u.at), cmp.Compare(t.kind, u.kind), cmp.Compare(t.index, u.index)) < 0
-}
-
-// timers is a binary heap. A timer stays in it after its owner is done, until it comes to the top.
-// (container/heap would allocate for each push.)
-type timers []timer
-
-func (ts *timers) push(t timer) {
-	h := append(*ts, t)
-	for i := len(h) - 1; i > 0 && h[i].before(h[(i-1)/2]); i = (i - 1) / 2 {
-		h[i], h[(i-1)/2] = h[(i-1)/2], h[i]
-	}
-	*ts = h
-}
-
-func (ts *timers) pop() {
-	h, n := *ts, len(*ts)-1
-	h[0], *ts = h[n], h[:n]
-	for i, child := 0, 1; child < n; i, child = child, 2*child+1 {
-		if child+1 < n && h[child+1].before(h[child]) {
-			child++
-		}
-		if !h[child].before(h[i]) {
-			return
-		}
-		h[i], h[child] = h[child], h[i]
-	}
 }
 
 // later returns the deadline that lies d after now. It is never 0, which means none.

@@ -31,6 +31,8 @@ type watcher struct {
 	rest   edgeReader
 }
 
+func (w watcher) Before(other watcher) bool { return w.needs < other.needs }
+
 // waitingRoom holds unready events and notices of drops.
 type waitingRoom struct {
 	waiters []waiter
@@ -41,8 +43,8 @@ type waitingRoom struct {
 	// and dropped the dropped events that have not arrived after all.
 	count, triggers, dropped int
 
-	// watchers has a list for each source. It is built when first needed, which watching records.
-	watchers [][]watcher
+	// watchers has a heap for each source. It is built when first needed, which watching records.
+	watchers []heap[watcher]
 	watching bool
 	ready    []int // waiters that can leave
 	doom     doom
@@ -146,7 +148,7 @@ func (m *Monitor) wait(e *event.Event, stuck bool) {
 	m.spreadDrops()
 }
 
-// watch builds the lists of watchers, unless they are up to date or nothing waits.
+// watch builds the heaps of watchers, unless they are up to date or nothing waits.
 func (m *Monitor) watch() {
 	w := &m.waiting
 	if w.watching || w.count == 0 {
@@ -175,20 +177,11 @@ func (m *Monitor) park(waiter int, edges edgeReader) {
 	for edge, ok := edges.next(m.log); ok; edge, ok = edges.next(m.log) {
 		if !m.history.isReady(edge) {
 			w.watchers = withList(w.watchers, edge.source)
-			w.watchers[edge.source] = append(w.watchers[edge.source], watcher{waiter, edge.seq, edges})
+			w.watchers[edge.source].push(watcher{waiter, edge.seq, edges})
 			return
 		}
 	}
 	w.ready = append(w.ready, waiter)
-}
-
-// withList grows lists to have an index i. The new lists are empty, and reuse old memory.
-func withList[T any](lists [][]T, i int) [][]T {
-	for n := len(lists); n <= i; n++ {
-		lists = slices.Grow(lists, 1)[:n+1]
-		lists[n] = lists[n][:0]
-	}
-	return lists
 }
 
 // release admits every waiter that becomes ready now that source has advanced.
@@ -211,14 +204,10 @@ func (m *Monitor) wake(source int) {
 		return
 	}
 	ready := m.history.sources[source].ready
-	// A waiter may park on this source again, so the list is changed in place.
-	for i := len(w.watchers[source]) - 1; i >= 0; i-- {
-		list := w.watchers[source]
-		if x := list[i]; x.needs <= ready {
-			list[i] = list[len(list)-1]
-			w.watchers[source] = list[:len(list)-1]
-			m.park(x.waiter, x.rest)
-		}
+	for len(w.watchers[source]) > 0 && w.watchers[source][0].needs <= ready {
+		x := w.watchers[source][0]
+		w.watchers[source].pop()
+		m.park(x.waiter, x.rest)
 	}
 }
 

@@ -36,10 +36,11 @@ func isArithmetic(function string) bool {
 	return function == operators.Negate || slices.Contains(binaryOperators, function)
 }
 
+func declare(op string, binding cel.OverloadOpt, operands ...*cel.Type) cel.EnvOption {
+	return cel.Function(byValue+op, cel.Overload(byValue+op+"dyn", operands, cel.DynType, binding))
+}
+
 func arithmeticFunctions() []cel.EnvOption {
-	declare := func(op string, binding cel.OverloadOpt, operands ...*cel.Type) cel.EnvOption {
-		return cel.Function(byValue+op, cel.Overload(byValue+op+"dyn", operands, cel.DynType, binding))
-	}
 	options := []cel.EnvOption{declare(operators.Negate, cel.UnaryBinding(negate), cel.DynType)}
 	for op, name := range binaryOperators {
 		binding := cel.BinaryBinding(func(a, b ref.Val) ref.Val { return calculate(operator(op), a, b) })

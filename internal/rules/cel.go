@@ -2,6 +2,7 @@ package rules
 
 import (
 	"fmt"
+	"iter"
 	"regexp"
 	"slices"
 	"strconv"
@@ -23,7 +24,9 @@ const costLimit = 1_000_000
 const inputPrefix = "@in"
 
 // environment is CEL's standard library with arithmetic by value. It never changes once built.
-var environment = sync.OnceValues(func() (*cel.Env, error) { return cel.NewEnv(arithmeticFunctions()...) })
+var environment = sync.OnceValues(func() (*cel.Env, error) {
+	return cel.NewEnv(append(arithmeticFunctions(), equalityFunctions()...)...)
+})
 
 var (
 	identifier = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_]*$`)
@@ -42,7 +45,7 @@ func isUnknownName(m mistake) bool { return strings.HasPrefix(m.message, unknown
 //
 // CEL's type checker is not used: it would refuse sums of integers and doubles, and
 // attributes have no declared types for it to check.
-func compileCEL(text string, names []string) ([]*Condition, []mistake) {
+func compileCEL(text string, names []string, views bool) ([]*Condition, []mistake) {
 	env, err := environment()
 	if err != nil {
 		return nil, []mistake{{message: "CEL is not available: " + err.Error()}}
@@ -52,7 +55,7 @@ func compileCEL(text string, names []string) ([]*Condition, []mistake) {
 		first := issues.Errors()[0]
 		return nil, []mistake{{byteOffset(text, first.Location), "bad CEL: " + first.Message, `write a condition such as attrs.route == "import" or p.amount >= c.duty`}}
 	}
-	c := &celCompiler{env: env, text: text, info: parsed.NativeRep().SourceInfo(), names: names}
+	c := &celCompiler{env: env, text: text, info: parsed.NativeRep().SourceInfo(), names: names, views: views}
 	c.split(parsed.NativeRep().Expr())
 	return c.conditions, c.mistakes
 }
@@ -77,6 +80,7 @@ type celCompiler struct {
 	text  string
 	info  *ast.SourceInfo
 	names []string
+	views bool // parts that read one attribute become views
 
 	current    *Condition
 	conditions []*Condition
@@ -94,33 +98,53 @@ func (c *celCompiler) split(e ast.Expr) {
 		}
 		return
 	}
-	c.current = &Condition{}
-	before := len(c.mistakes)
+	if condition := c.compile(e); condition != nil {
+		c.conditions = append(c.conditions, condition)
+	}
+}
+
+// compile returns nil after a mistake.
+func (c *celCompiler) compile(e ast.Expr) *Condition {
+	condition, before := &Condition{}, len(c.mistakes)
+	c.current = condition
 	if c.rewrite(e, nil); len(c.mistakes) > before {
-		return
+		return nil
 	}
 	options := []cel.ProgramOption{cel.OptimizeRegex(interpreter.MatchesRegexOptimization)}
-	if c.current.loops {
+	if condition.loops {
 		options = append(options, cel.CostLimit(costLimit))
 	}
 	program, err := c.env.PlanProgram(ast.NewAST(e, c.info), options...)
 	if err != nil {
 		c.report(e, "bad CEL: "+err.Error(), "matches takes an RE2 expression, and only lists and maps can be constructed")
-		return
+		return nil
 	}
-	c.current.program, c.current.shortcut = program, asShortcut(e)
-	c.conditions = append(c.conditions, c.current)
+	if condition.program, condition.shortcut = program, asShortcut(e); condition.shortcut != nil {
+		condition.work = condition.shortcut.work
+	}
+	for _, in := range condition.inputs {
+		if in.view != nil {
+			condition.hasViews, condition.work = true, condition.work+max(in.view.condition.work, operatorWork)
+		}
+	}
+	return condition
+}
+
+// replace makes e the variable for a new input of the current condition.
+func (c *celCompiler) replace(e ast.Expr, in input) {
+	e.SetKindCase(ast.NewExprFactory().NewIdent(e.ID(), inputPrefix+strconv.Itoa(len(c.current.inputs))))
+	c.current.inputs = append(c.current.inputs, in)
 }
 
 // rewrite rewrites e and all below it. locals are the loop variables in scope.
 func (c *celCompiler) rewrite(e ast.Expr, locals []string) {
-	factory := ast.NewExprFactory()
 	if in, ok := c.asInput(e, locals); ok {
-		c.current.inputs = append(c.current.inputs, in)
-		e.SetKindCase(factory.NewIdent(e.ID(), inputPrefix+strconv.Itoa(len(c.current.inputs)-1)))
+		c.replace(e, in)
 		return
 	}
-	var children []ast.Expr
+	if c.asView(e, locals) {
+		return
+	}
 	switch e.Kind() {
 	case ast.IdentKind:
 		if name := e.AsIdent(); !slices.Contains(locals, name) && !slices.Contains(typeNames, name) {
@@ -132,47 +156,70 @@ func (c *celCompiler) rewrite(e ast.Expr, locals []string) {
 		}
 	case ast.LiteralKind:
 		if f, ok := e.AsLiteral().(types.Double); ok {
-			e.SetKindCase(factory.NewLiteral(e.ID(), floatNumber(float64(f)).box()))
+			e.SetKindCase(ast.NewExprFactory().NewLiteral(e.ID(), floatNumber(float64(f)).box()))
 		}
-	case ast.SelectKind:
-		children = append(children, e.AsSelect().Operand())
-	case ast.ListKind:
-		children = e.AsList().Elements()
-	case ast.MapKind:
-		for _, entry := range e.AsMap().Entries() {
-			children = append(children, entry.AsMapEntry().Key(), entry.AsMapEntry().Value())
-		}
+	case ast.SelectKind, ast.ListKind, ast.MapKind:
 	case ast.CallKind:
-		children = c.rewriteCall(e)
+		if name := e.AsCall().FunctionName(); !c.env.HasFunction(name) {
+			c.report(e, fmt.Sprintf("unknown function %q", name), "CEL's standard functions are available, such as size, has, contains, startsWith and matches")
+		}
 	case ast.ComprehensionKind:
-		loop := e.AsComprehension()
 		c.current.loops = true
-		c.rewrite(loop.IterRange(), locals)
-		locals = append(slices.Clone(locals), loop.IterVar(), loop.AccuVar())
-		children = append(children, loop.AccuInit(), loop.LoopCondition(), loop.LoopStep(), loop.Result())
 	default:
 		c.report(e, "bad CEL: messages cannot be constructed", `write a map as {"a": 1}`)
 	}
-	for _, child := range children {
-		c.rewrite(child, locals)
+	for child, bound := range children(e) {
+		c.rewrite(child, slices.Concat(locals, bound))
+	}
+	if call := e.AsCall(); e.Kind() == ast.CallKind && !call.IsMemberFunction() && (isArithmetic(call.FunctionName()) || c.equates(call)) {
+		e.SetKindCase(ast.NewExprFactory().NewCall(e.ID(), byValue+call.FunctionName(), call.Args()...))
 	}
 }
 
-// rewriteCall returns the call's operands.
-func (c *celCompiler) rewriteCall(e ast.Expr) []ast.Expr {
-	call := e.AsCall()
-	name, operands := call.FunctionName(), call.Args()
-	if !c.env.HasFunction(name) {
-		c.report(e, fmt.Sprintf("unknown function %q", name), "CEL's standard functions are available, such as size, has, contains, startsWith and matches")
+// equates reports whether a rewritten call tests two inputs for equality, and if so marks them.
+func (c *celCompiler) equates(call ast.CallExpr) bool {
+	if name := call.FunctionName(); name != operators.Equals && name != operators.NotEquals {
+		return false
 	}
-	if call.IsMemberFunction() {
-		return append([]ast.Expr{call.Target()}, operands...)
+	a, okA := inputIndex(call.Args()[0].AsIdent())
+	b, okB := inputIndex(call.Args()[1].AsIdent())
+	if okA && okB {
+		c.current.inputs[a].equated, c.current.inputs[b].equated = true, true
 	}
-	if isArithmetic(name) {
-		e.SetKindCase(ast.NewExprFactory().NewCall(e.ID(), byValue+name, operands...))
-		return e.AsCall().Args()
+	return okA && okB
+}
+
+// children yields the parts of e, each with the loop variables that e binds in it.
+func children(e ast.Expr) iter.Seq2[ast.Expr, []string] {
+	var parts []ast.Expr
+	var bound []string // in all parts but the first
+	switch e.Kind() {
+	case ast.SelectKind:
+		parts = append(parts, e.AsSelect().Operand())
+	case ast.ListKind:
+		parts = e.AsList().Elements()
+	case ast.MapKind:
+		for _, entry := range e.AsMap().Entries() {
+			parts = append(parts, entry.AsMapEntry().Key(), entry.AsMapEntry().Value())
+		}
+	case ast.CallKind:
+		if e.AsCall().IsMemberFunction() {
+			parts = append(parts, e.AsCall().Target())
+		}
+		parts = append(parts, e.AsCall().Args()...)
+	case ast.ComprehensionKind:
+		loop := e.AsComprehension()
+		parts = []ast.Expr{loop.IterRange(), loop.AccuInit(), loop.LoopCondition(), loop.LoopStep(), loop.Result()}
+		bound = []string{loop.IterVar(), loop.AccuVar()}
+	default:
 	}
-	return operands
+	return func(yield func(ast.Expr, []string) bool) {
+		for i, part := range parts {
+			if i == 0 && !yield(part, nil) || i > 0 && !yield(part, bound) {
+				return
+			}
+		}
+	}
 }
 
 // asInput recognises a name followed by constant keys, and a test for such a key's presence.

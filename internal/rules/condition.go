@@ -7,6 +7,7 @@ import (
 
 	"cel.dev/cel-go/cel"
 	"cel.dev/cel-go/common/types"
+	"cel.dev/cel-go/common/types/ref"
 	"cel.dev/cel-go/interpreter"
 
 	"rove.example/rove/internal/event"
@@ -51,13 +52,17 @@ func (p Path) equal(q Path) bool { return p.Presence == q.Presence && slices.Equ
 type input struct {
 	name string // "attrs", or a name bound with "as"
 	path Path
+	view *View // if set, the condition sees only its result
+	// equated says that the condition only asks whether it equals another input.
+	equated bool
 }
 
 // Condition is a compiled CEL expression. Its arguments are the attributes that it reads.
 type Condition struct {
-	inputs  []input
-	program cel.Program
-	loops   bool
+	inputs          []input
+	program         cel.Program
+	loops, hasViews bool
+	work            int64 // of its shortcut and those of its views
 	// shortcut, if set, gives the program's result for plain values without running it.
 	shortcut *shortcut
 }
@@ -85,10 +90,13 @@ type Evaluator struct {
 	Args []*Value
 	// Work grows with every evaluation by a deterministic estimate of its cost.
 	Work int64
-	// Read grows by the bytes of text that CEL is given. Their cost is not in Work.
+	// Read grows by the bytes of text that CEL is given, and by the work of views that need CEL.
+	// Neither cost is in Work.
 	Read int64
 
-	values []Value
+	values, viewed []Value
+	seen           []*Value
+	outer, inner   activation // for a condition, and for a view
 }
 
 // Guard evaluates g on an event's attributes. A nil guard is true.
@@ -111,34 +119,58 @@ func (ev *Evaluator) Guard(g *Guard, attrs []byte) Truth {
 	return result
 }
 
+// operands returns ev.Args as c sees them, through its views. A nil argument stays nil.
+func (ev *Evaluator) operands(c *Condition) []*Value {
+	if !c.hasViews {
+		return ev.Args
+	}
+	ev.viewed, ev.seen = slices.Grow(ev.viewed[:0], len(c.inputs))[:len(c.inputs)], append(ev.seen[:0], ev.Args...)
+	for i, arg := range ev.Args {
+		if arg != nil {
+			ev.seen[i] = ev.Through(c.inputs[i].view, arg, &ev.viewed[i])
+		}
+	}
+	return ev.seen
+}
+
 // Test evaluates c on ev.Args.
 func (ev *Evaluator) Test(c *Condition) Truth {
-	if c.shortcut != nil {
-		ev.Work += c.shortcut.work
-		if truth, ok := c.shortcut.test(ev.Args); ok {
+	args := ev.operands(c)
+	if ev.Work += c.work; c.shortcut != nil {
+		if truth, ok := c.shortcut.test(args); ok {
 			return truth
 		}
 	}
-	ev.Work += programWork
-	for _, arg := range ev.Args {
-		ev.Read += int64(len(arg.text))
-	}
-	result, details, err := c.program.Eval((*activation)(ev))
-	if c.loops {
-		cost := uint64(costLimit)
-		if details != nil && details.ActualCost() != nil {
-			cost = min(cost, *details.ActualCost())
-		}
-		ev.Work += celCostWork * int64(cost)
-	}
-	if b, ok := result.(types.Bool); ok && err == nil {
+	ev.outer.args = args
+	result, work := ev.run(c, &ev.outer)
+	ev.Work += work
+	if b, ok := result.(types.Bool); ok {
 		return truthOf(bool(b))
 	}
 	return Unknown
 }
 
-// activation shows an Evaluator's arguments to CEL.
-type activation Evaluator
+// run gives c to CEL's interpreter. The result is nil after an error.
+func (ev *Evaluator) run(c *Condition, a *activation) (result ref.Val, work int64) {
+	for _, arg := range a.args {
+		ev.Read += int64(len(arg.text))
+	}
+	result, details, err := c.program.Eval(a)
+	if work = programWork; c.loops {
+		cost := uint64(costLimit)
+		if details != nil && details.ActualCost() != nil {
+			cost = min(cost, *details.ActualCost())
+		}
+		work += celCostWork * int64(cost)
+	}
+	if err != nil {
+		return nil, work
+	}
+	return result, work
+}
+
+// activation shows arguments to CEL.
+type activation struct{ args []*Value }
 
 func (a *activation) Parent() interpreter.Activation { return nil }
 
@@ -147,9 +179,5 @@ func (a *activation) ResolveName(name string) (any, bool) {
 	if !ok {
 		return nil, false
 	}
-	v := a.Args[i]
-	if v.boxed == nil {
-		v.boxed = v.box()
-	}
-	return v.boxed, true
+	return a.args[i].boxed(), true
 }

@@ -2,13 +2,14 @@ package rules
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 )
 
 func compileGuard(t *testing.T, text string) *Guard {
 	t.Helper()
-	conditions, mistakes := compileCEL(text, []string{"attrs"})
+	conditions, mistakes := compileCEL(text, []string{"attrs"}, false)
 	if len(mistakes) > 0 {
 		t.Fatalf("%s: %v", text, mistakes)
 	}
@@ -73,30 +74,39 @@ func TestShortcutsAgreeWithCEL(t *testing.T) {
 }
 
 func TestIndexesExcludeOnlyWhatIsFalse(t *testing.T) {
-	exclusions := 0
-	for _, op := range []string{"==", "!=", "<", "<=", ">", ">="} {
-		c := compileGuard(t, "attrs.a "+op+" attrs.b").conditions[0]
-		for i := range len(samples) * len(samples) * len(samples) {
-			var v [3]Value
-			for k := range v {
-				v[k], i = ParseValue([]byte(samples[i%len(samples)])), i/len(samples)
-			}
-			var r Range
-			r.Add(&v[0])
-			r.Add(&v[1])
-			excluded := r.Excludes(c.shortcut.relation, &v[2])
-			for k := range 2 {
-				truth := (&Evaluator{Args: []*Value{&v[k], &v[2]}}).Test(c)
-				if excluded && truth != False || op == "==" && truth == True && v[k].Hash() != v[2].Hash() {
-					t.Fatalf("%s: %+v", op, v)
+	values := append(slices.Clone(samples), "0.1", "0.2", "0.3", "1e-30", "[1.0]", "9007199254740992")
+	for _, form := range []string{"A OP B", "B OP A", "A + B OP 0.3", "B - A OP 1", "2.5 OP A - B + 1", "A OP B * 2"} {
+		exclusions := 0
+		for _, op := range []string{"==", "!=", "<", "<=", ">", ">="} {
+			text := strings.NewReplacer("A", "attrs.a", "B", "attrs.b", "OP", op).Replace(form)
+			c := compileGuard(t, text).conditions[0]
+			unknown := slices.IndexFunc(c.inputs, func(in input) bool { return in.path.Keys[0] == "a" })
+			for i := range len(values) * len(values) * len(values) {
+				var v [3]Value
+				for k := range v {
+					v[k], i = ParseValue([]byte(values[i%len(values)])), i/len(values)
+				}
+				ev := &Evaluator{Args: []*Value{&v[2], &v[2]}}
+				ev.Args[unknown] = nil
+				probe, ok := ev.Solve(c, unknown)
+				var r Range
+				r.Add(&v[0])
+				r.Add(&v[1])
+				for k := 0; ok && k < 2; k++ {
+					ev.Args[unknown] = &v[k]
+					hash, placed := probe.Hashing.Of(&v[k])
+					excluded := !probe.Missing && (r.Excludes(&probe) || placed && hash != probe.Hash)
+					if truth := ev.Test(c); excluded && truth != False || probe.Missing && truth != Unknown {
+						t.Fatalf("%s: %+v", text, v)
+					}
+					if excluded {
+						exclusions++
+					}
 				}
 			}
-			if excluded {
-				exclusions++
-			}
 		}
-	}
-	if exclusions == 0 {
-		t.Error("no range excluded anything")
+		if exclusions == 0 {
+			t.Errorf("%s: no index excluded anything", form)
+		}
 	}
 }

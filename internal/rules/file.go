@@ -210,7 +210,7 @@ func (r *reader) where(f field, names bindings) *Where {
 	if !ok {
 		return nil
 	}
-	conditions, mistakes := compileCEL(text, names.names)
+	conditions, mistakes := compileCEL(text, names.names, true)
 	if !names.complete {
 		mistakes = slices.DeleteFunc(mistakes, isUnknownName)
 	}

@@ -197,7 +197,7 @@ func (p *patternParser) guard() *Guard {
 	p.pos = start + length + 1
 	g := &Guard{Source: strings.TrimSpace(p.text[start : start+length])}
 	var mistakes []mistake
-	g.conditions, mistakes = compileCEL(g.Source, []string{"attrs"})
+	g.conditions, mistakes = compileCEL(g.Source, []string{"attrs"}, false)
 	for _, m := range mistakes {
 		p.report(start+m.offset, m.message, m.hint)
 	}

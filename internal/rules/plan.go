@@ -34,16 +34,20 @@ type Check struct {
 	Args      []Arg
 	// Levels has a bit for each level that Args name.
 	Levels uint64
-	// Compares, unless it is 0, says that the check only compares Args[0] with Args[1],
-	// which belong to different events.
-	Compares Relation
 }
 
 // Arg is an attribute of the event at one level, or of the trigger.
 type Arg struct {
 	Level int
-	// Path is a place in that term's Paths.
+	Operand
+}
+
+// Operand is what a condition sees of a term's event.
+type Operand struct {
+	// Path is a place in the term's Paths.
 	Path int
+	// View, if set, is applied to that attribute. Evaluator.Test does so itself.
+	View *View
 }
 
 // plan fills in the plans of the rule and its terms, and the terms' paths.
@@ -132,10 +136,7 @@ func (p *Plan) addCheck(c *Condition, trigger *Term) {
 		default:
 			return
 		}
-		check.Args = append(check.Args, Arg{level, addPath(&term.Paths, in.path)})
-	}
-	if len(check.Args) == 2 && check.Args[0].Level != check.Args[1].Level {
-		check.Compares = c.shortcut.comparesInputs()
+		check.Args = append(check.Args, Arg{level, Operand{addPath(&term.Paths, in.path), in.view}})
 	}
 	p.Levels[last].Checks = append(p.Levels[last].Checks, check)
 }

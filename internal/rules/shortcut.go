@@ -46,8 +46,8 @@ const (
 	Greater
 )
 
-// Flipped returns the relation with its operands exchanged.
-func (r Relation) Flipped() Relation { return r&Equal | r&Less<<2 | r&Greater>>2 }
+// flipped returns the relation with its operands exchanged.
+func (r Relation) flipped() Relation { return r&Equal | r&Less<<2 | r&Greater>>2 }
 
 var relations = map[string]Relation{
 	operators.Equals: Equal, operators.NotEquals: Less | Greater,
@@ -70,7 +70,7 @@ func asShortcut(e ast.Expr) *shortcut {
 		return &shortcut{form: constantForm, constant: constant}
 	}
 	function, args := e.AsCall().FunctionName(), e.AsCall().Args()
-	s := &shortcut{form: logicForms[function], relation: relations[function], work: operatorWork}
+	s := &shortcut{form: logicForms[function], relation: relations[strings.TrimPrefix(function, byValue)], work: operatorWork}
 	switch op := slices.Index(binaryOperators, strings.TrimPrefix(function, byValue)); {
 	case op >= 0:
 		s.form, s.operator = arithmeticForm, operator(op)
@@ -90,12 +90,18 @@ func asShortcut(e ast.Expr) *shortcut {
 	return s
 }
 
-// comparesInputs returns the relation if s, which may be nil, only compares two inputs.
-func (s *shortcut) comparesInputs() Relation {
-	if s == nil || s.form != comparisonForm || s.a.form != inputForm || s.b.form != inputForm {
-		return 0
+// result puts the value of s, which is neither an input nor a constant, in v. It returns false to give up.
+func (s *shortcut) result(args []*Value, v *Value) (ok bool) {
+	*v = Value{}
+	if s.form == arithmeticForm {
+		v.number, ok = s.number(args)
+		return ok
 	}
-	return s.relation
+	truth, ok := s.test(args)
+	if truth != Unknown {
+		*v = boolValue(truth == True)
+	}
+	return ok
 }
 
 func (s *shortcut) test(args []*Value) (truth Truth, ok bool) {
@@ -110,6 +116,10 @@ func (s *shortcut) test(args []*Value) (truth Truth, ok bool) {
 			return Unknown, true
 		}
 		order, ok := compare(a, b)
+		if !ok && (s.relation == Equal || s.relation == Less|Greater) {
+			same, ok := equal(a, b)
+			return truthOf(same == (s.relation == Equal)), ok
+		}
 		return truthOf(s.relation&(Less<<(order+1)) != 0), ok
 	case textForm:
 		a, b := s.a.value(args, &left), s.b.value(args, &right)
@@ -170,34 +180,4 @@ func (s *shortcut) number(args []*Value) (n number, ok bool) {
 		return n, false
 	}
 	return n, n.isNumber() || n.kind == kindMissing
-}
-
-// Range bounds a group of values. The zero Range is empty.
-type Range struct {
-	low, high Value
-	// mixed says that some value is missing, or has no order with the others.
-	mixed bool
-}
-
-// Add widens the range to hold v.
-func (r *Range) Add(v *Value) {
-	if r.low.Missing() {
-		r.low, r.high = *v, *v
-	}
-	if order, ok := compare(v, &r.low); !ok {
-		r.mixed = true
-	} else if order < 0 {
-		r.low = *v
-	} else if order, _ = compare(v, &r.high); order > 0 {
-		r.high = *v
-	}
-}
-
-// Excludes reports whether "x relation v" is surely false for every x in the range.
-func (r *Range) Excludes(relation Relation, v *Value) bool {
-	low, ok := compare(&r.low, v)
-	high, _ := compare(&r.high, v)
-	// The orders that occur lie between those of the two ends.
-	possible := Less<<(high+2) - Less<<(low+1)
-	return ok && !r.mixed && possible&relation == 0
 }

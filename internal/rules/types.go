@@ -19,6 +19,8 @@ type Type struct {
 	// Copies, unless it is 0, says how many events of a run of equal ones can matter:
 	// any match that uses a later one is also a match with the first Copies alone.
 	Copies int
+
+	usage []usage // for each of Paths
 }
 
 // Use says where in a rule a term stands.
@@ -54,8 +56,9 @@ func (r *Role) kept() bool {
 // link derives the plans and the tables by event type from the parsed rules.
 func (e *Entity) link() {
 	e.typeByName = map[string]*Type{}
+	views := 0
 	for i, rule := range e.Rules {
-		rule.Index = i
+		rule.Index, views = i, rule.numberViews(views)
 		rule.plan()
 		if rule.When != nil {
 			e.addTerm(Role{Rule: rule, Term: rule.When, Use: AsTrigger, latest: true})
@@ -76,7 +79,39 @@ func (e *Entity) link() {
 	}
 	for _, t := range e.Types {
 		t.arrangeRoles()
+		t.noteUsage()
 	}
+}
+
+// noteUsage works out what conditions need of each of the type's paths.
+func (t *Type) noteUsage() {
+	t.usage = make([]usage, len(t.Paths))
+	for _, role := range t.Roles {
+		for _, c := range role.Rule.conditions() {
+			for _, in := range c.inputs {
+				slot := slices.IndexFunc(t.Paths, in.path.equal)
+				switch {
+				case in.name != role.Term.Name || slot < 0:
+				case in.view != nil:
+					t.usage[slot].views = append(t.usage[slot].views, in.view)
+				case !in.equated:
+					t.usage[slot].whole = true
+				}
+			}
+		}
+	}
+}
+
+// numberViews gives the rule's views the ids from first on, and returns the next.
+func (r *Rule) numberViews(first int) int {
+	for _, c := range r.conditions() {
+		for _, in := range c.inputs {
+			if in.view != nil {
+				in.view.id, first = first, first+1
+			}
+		}
+	}
+	return first
 }
 
 func (e *Entity) addType(name string) *Type {

@@ -2,20 +2,18 @@ package rules
 
 import (
 	"cmp"
-	"encoding/json"
-	"maps"
+	"encoding/binary"
 	"math"
-	"slices"
 	"strings"
 
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
-	"cel.dev/cel-go/common/types/traits"
 	"github.com/cespare/xxhash/v2"
 
 	"rove.example/rove/internal/codec"
 )
 
+// valueKind is part of what fingerprints hash, so its numbers are stored.
 type valueKind uint8
 
 const (
@@ -25,22 +23,40 @@ const (
 	kindFloat
 	kindBool
 	kindString
-	kindJSON // null, a list or an object, still as text
+	kindJSON     // null, a list or an object, still as text
+	kindAbridged // a string or the above, of which only the extras are left. Its bits are its hash
+	kindOther    // a view's result that only CEL can handle
 )
 
 // Value is an attribute's value. The zero Value is a missing attribute.
 type Value struct {
 	number // its kind is the value's, and its bits are 1 for true
 	text   string
-	boxed  ref.Val // made when CEL first needs it
+	more   *extras
 }
 
-// ParseValue reads one JSON value, which it may alias. Empty or damaged text gives a missing value.
+// extras holds what has been worked out from a value, each part when it was first needed.
+type extras struct {
+	boxed       ref.Val
+	fingerprint *fingerprint
+	views       []viewed
+}
+
+func (v *Value) extras() *extras {
+	if v.more == nil {
+		v.more = new(extras)
+	}
+	return v.more
+}
+
+// ParseValue reads one JSON value or an abridged one, which it may alias. Empty or damaged text gives a missing value.
 func ParseValue(raw []byte) Value {
 	text := codec.View(raw)
 	switch {
 	case text == "":
 		return Value{}
+	case text[0] == abridgedTag:
+		return parseAbridged(raw)
 	case text == "true":
 		return boolValue(true)
 	case text == "false":
@@ -52,8 +68,8 @@ func ParseValue(raw []byte) Value {
 	case len(text) > 1 && strings.IndexByte(text, '\\') < 0:
 		return Value{number: number{kind: kindString}, text: text[1 : len(text)-1]}
 	}
-	var unescaped string
-	if json.Unmarshal(raw, &unescaped) != nil {
+	unescaped, ok := unquote(raw)
+	if !ok {
 		return Value{}
 	}
 	return Value{number: number{kind: kindString}, text: unescaped}
@@ -89,11 +105,14 @@ func (v *Value) Missing() bool { return v.kind == kindMissing }
 // Same reports whether no condition can tell v from w. It may miss lists and objects that are spelled differently.
 func (v *Value) Same(w *Value) bool { return v.number == w.number && v.text == w.text }
 
-// Hash is the same for values that CEL's "==" holds equal.
+// Hash is the same for values that CEL's "==" holds equal. Abridged values store it.
 func (v *Value) Hash() uint64 {
 	switch v.kind {
 	case kindString:
 		return xxhash.Sum64String(v.text)
+	case kindJSON:
+		sum := v.fingerprint()
+		return binary.LittleEndian.Uint64(sum[:])
 	case kindInt, kindUint, kindFloat:
 		// CEL compares an integer with a double as two doubles.
 		if f := v.float(); f <= -(1<<63) || f >= 1<<64 {
@@ -115,7 +134,29 @@ func compare(a, b *Value) (order int, ok bool) {
 	return a.compare(b.number)
 }
 
-// box converts v for CEL. A missing value becomes an error.
+// equal reports whether two values that are not missing are equal, if it can tell without CEL.
+func equal(a, b *Value) (same, ok bool) {
+	if order, ok := compare(a, b); ok {
+		return order == 0, true
+	}
+	switch {
+	case a.kind == kindOther || b.kind == kindOther || a.isNumber() && b.isNumber():
+		return false, false
+	case a.kind < kindString || b.kind < kindString, a.kind != b.kind && max(a.kind, b.kind) != kindAbridged:
+		return false, true
+	}
+	return a.fingerprint() == b.fingerprint(), true
+}
+
+// boxed returns v for CEL. A missing value becomes an error.
+func (v *Value) boxed() ref.Val {
+	more := v.extras()
+	if more.boxed == nil {
+		more.boxed = v.box()
+	}
+	return more.boxed
+}
+
 func (v *Value) box() ref.Val {
 	switch v.kind {
 	case kindBool:
@@ -123,39 +164,10 @@ func (v *Value) box() ref.Val {
 	case kindString:
 		return types.String(v.text)
 	case kindJSON:
-		decoder := json.NewDecoder(strings.NewReader(v.text))
-		decoder.UseNumber()
-		var decoded any
-		if decoder.Decode(&decoded) == nil {
-			return boxJSON(decoded)
+		if boxed, _ := boxJSON(v.text); boxed != nil {
+			return boxed
 		}
 	default:
 	}
 	return v.number.box()
 }
-
-func boxJSON(decoded any) ref.Val {
-	switch v := decoded.(type) {
-	case json.Number:
-		return parseNumber(string(v)).box()
-	case []any:
-		for i, item := range v {
-			v[i] = boxJSON(item)
-		}
-	case map[string]any:
-		for key, item := range v {
-			v[key] = boxJSON(item)
-		}
-		adapter := types.DefaultTypeAdapter
-		return sortedMap{types.NewStringInterfaceMap(adapter, v), types.NewStringList(adapter, slices.Sorted(maps.Keys(v)))}
-	}
-	return types.DefaultTypeAdapter.NativeToValue(decoded)
-}
-
-// sortedMap is a CEL map whose loops visit the keys in order, so that results do not vary between runs.
-type sortedMap struct {
-	traits.Mapper
-	keys traits.Lister
-}
-
-func (m sortedMap) Iterator() traits.Iterator { return m.keys.Iterator() }

@@ -1,0 +1,99 @@
+package rules
+
+import (
+	"math"
+	"slices"
+
+	"cel.dev/cel-go/common/ast"
+	"cel.dev/cel-go/common/types"
+	"cel.dev/cel-go/common/types/ref"
+)
+
+// View is a part of "where" that reads one attribute and nothing else, such as size(x.items).
+// It is worked out once for an event, not once for each combination of events, and it can be indexed.
+type View struct {
+	// id numbers the views of an entity in the order of their text. Abridged values refer to it.
+	id        int
+	condition *Condition
+}
+
+// viewed is the result of a view.
+type viewed struct {
+	id    int
+	value Value
+}
+
+// Through returns what view makes of v, or v itself if view is nil. The result may be in scratch.
+func (ev *Evaluator) Through(view *View, v, scratch *Value) *Value {
+	if view == nil {
+		return v
+	}
+	if v.more != nil {
+		for i := range v.more.views {
+			if v.more.views[i].id == view.id {
+				return &v.more.views[i].value
+			}
+		}
+	}
+	c, inner := view.condition, &ev.inner
+	inner.args = inner.args[:0]
+	for range c.inputs {
+		inner.args = append(inner.args, v)
+	}
+	if c.shortcut != nil && c.shortcut.result(inner.args, scratch) {
+		return scratch
+	}
+	// Whether the result was remembered must not change Work.
+	result, work := ev.run(c, inner)
+	ev.Read += work
+	more := v.extras()
+	more.views = append(more.views, viewed{view.id, valueOf(result)})
+	return &more.views[len(more.views)-1].value
+}
+
+// valueOf converts a result of CEL, which is nil after an error.
+func valueOf(result ref.Val) Value {
+	if result == nil {
+		return Value{}
+	}
+	v, plain := plainValue(result)
+	// CEL compares a double with an integer as two doubles, which rounds large integers.
+	if d, ok := result.(types.Double); !plain || ok && !(math.Abs(float64(d)) < 1<<53) {
+		v = Value{number: number{kind: kindOther}}
+	}
+	v.extras().boxed = result
+	return v
+}
+
+// asView replaces e with a view, and reports whether it could.
+func (c *celCompiler) asView(e ast.Expr, locals []string) bool {
+	var inputs []input
+	if !c.views || !c.collectInputs(e, locals, nil, &inputs) || len(inputs) == 0 ||
+		slices.ContainsFunc(inputs, func(in input) bool { return in.name != inputs[0].name || !in.path.equal(inputs[0].path) }) {
+		return false
+	}
+	outer, in := c.current, inputs[0]
+	c.views = false
+	in.view = &View{condition: c.compile(ast.NewExprFactory().CopyExpr(e))}
+	c.views, c.current = true, outer
+	c.replace(e, in)
+	return true
+}
+
+// collectInputs appends the attributes that e reads. It returns false if e reads one of
+// the outer loop variables that its own loops, whose variables are inner, do not hide.
+func (c *celCompiler) collectInputs(e ast.Expr, outer, inner []string, inputs *[]input) bool {
+	if in, ok := c.asInput(e, slices.Concat(outer, inner)); ok {
+		*inputs = append(*inputs, in)
+		return true
+	}
+	if name := e.AsIdent(); slices.Contains(outer, name) && !slices.Contains(inner, name) {
+		return false
+	}
+	for child, bound := range children(e) {
+		if !c.collectInputs(child, outer, slices.Concat(inner, bound), inputs) {
+			return false
+		}
+	}
+	return true
+}
