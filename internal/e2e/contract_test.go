@@ -27,7 +27,7 @@ func TestSlowFoldEndsOnABusyKey(t *testing.T) {
 	const pairs = 3000
 	u := newUser(t)
 	c := u.cluster(local.Options{Nodes: 3, Args: []string{"--pending-timeout", "10m"}})
-	u.run(0, "entity: f\nrules:\n- {name: r, when: t as t, require: x as x, where: string(t.path) == x.path}\n", "rules", "put", "--remove-entities", "-")
+	u.run(0, "entity: f\nrules:\n- {name: r, when: t as t, require: x as x, where: string(t.path + x.path) == x.path}\n", "rules", "put", "--remove-entities", "-")
 	line := func(eventType, source string, seq int) string {
 		return fmt.Sprintf(`{"entity":"f","key":"k","type":%q,"source":%q,"seq":%d,"attrs":{"path":"/%d/"}}`+"\n", eventType, source, seq, seq)
 	}
