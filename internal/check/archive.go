@@ -22,12 +22,13 @@ const (
 // event must still be checked against a key's whole past. In memory a key costs
 // only its place in the index. The zero value is ready to use.
 type archive struct {
-	index   map[uint32]uint32 // from a key's hash to its newest record. Addresses count from 1
+	index   index // addresses count from 1
 	file    *os.File
 	written int64
 	tail    []byte // records that follow the file's
 }
 
+// archiveHash is the low half of a name's hash.
 func archiveHash(key string) uint32 { return uint32(xxhash.Sum64String(key)) }
 
 func (a *archive) put(entity, key string, state []byte) error {
@@ -36,15 +37,10 @@ func (a *archive) put(entity, key string, state []byte) error {
 	if address > math.MaxUint32 {
 		return errors.New("the states of ended keys take more than 64 GiB for each core: split the input by key")
 	}
-	if a.index == nil {
-		a.index = map[uint32]uint32{}
-	}
-	hash := archiveHash(key)
-	a.tail = codec.Fixed32(codec.Fixed32(a.tail, 0), a.index[hash])
+	a.tail = codec.Fixed32(codec.Fixed32(a.tail, 0), a.index.swap(archiveHash(key), uint32(address)))
 	a.tail = append(codec.Bytes(codec.Bytes(a.tail, entity), key), state...)
 	binary.LittleEndian.PutUint32(a.tail[start:], uint32(len(a.tail)-start-recordHeader))
 	a.tail = append(a.tail, make([]byte, -len(a.tail)&(recordUnit-1))...)
-	a.index[hash] = uint32(address)
 	if len(a.tail) < archiveBuffer {
 		return nil
 	}
@@ -72,7 +68,7 @@ func (a *archive) flush() (err error) {
 
 // get returns a copy of the state that was put last for a key, or nil.
 func (a *archive) get(entity, key string) ([]byte, error) {
-	for address := a.index[archiveHash(key)]; address != 0; {
+	for address := a.index.get(archiveHash(key)); address != 0; {
 		offset := int64(address-1) * recordUnit
 		header, err := a.read(offset, recordHeader)
 		if err != nil {

@@ -12,89 +12,125 @@ import (
 
 // block is a run of whole lines on its way through the pipeline.
 type block struct {
-	text []byte
-	last bool  // the input ends here
-	err  error // the input can't be used past the entries; a LineError counts from this block's start
+	// A stream's block comes with its text. A file's has the offset at which its lines start.
+	text   []byte
+	offset int64
+	last   bool  // the input ends here
+	err    error // the input can't be used past the events; a LineError counts from this block's start
 
-	parser  event.Parser
 	lines   int
-	entries []entry
-	shares  []share // by folder
+	folders []uint16 // for each event
+	shares  []share  // by folder
 	parsed  chan struct{}
 
 	folding atomic.Int32 // folders that are not done
 	folded  chan struct{}
 }
 
-// entry is one event, and the verdicts that it decided.
-type entry struct {
-	event.Event
-	name     name
-	verdicts []byte // in binary, within a share's buffer
-}
-
-// share is the part of a block that belongs to one folder.
+// share is the part of a block that belongs to one folder. Another core wrote it, and each cache
+// line that crosses costs as much as a tenth of an event. So it is packed, and points at nothing.
 type share struct {
-	entries  []int32
-	hashes   []uint64 // of those entries' keys
-	verdicts []byte
+	events   []byte // see appendEvent
+	verdicts []byte // for each: the place of its event in the share, the entity, the key and the rest
 	err      error
 }
 
 func (b *block) reset(folders int) {
-	if b.text == nil {
-		b.text, b.shares = make([]byte, 0, blockBytes), make([]share, folders)
-	}
-	b.text, b.entries = b.text[:0], b.entries[:0]
-	b.parser.Reset()
-	for i := range b.shares {
-		s := &b.shares[i]
-		s.entries, s.hashes = s.entries[:0], s.hashes[:0]
+	if b.shares == nil {
+		b.shares = make([]share, folders)
 	}
 	b.parsed, b.folded = make(chan struct{}), make(chan struct{})
 	b.folding.Store(int32(folders))
 }
 
 // parse reads events up to the first bad line, and deals them to the folders by key.
-func (b *block) parse(set *rules.Set) {
+func (b *block) parse(text []byte, set *rules.Set, parser *event.Parser) {
+	b.folders = b.folders[:0]
+	for i := range b.shares {
+		b.shares[i].events = b.shares[i].events[:0]
+	}
+	var e event.Event
 	var entity *rules.Entity
-	for n, line := range event.Lines(b.text) {
-		i := len(b.entries)
-		b.entries = append(b.entries, entry{})
-		e := &b.entries[i]
-		err := b.parser.Parse(line, &e.Event)
+	for n, line := range event.Lines(text) {
+		parser.Reset()
+		err := parser.Parse(line, &e)
 		if err == nil && (entity == nil || entity.Name != e.Entity) {
 			if entity = set.Entity(e.Entity); entity == nil {
 				err = noRules(set, e.Entity)
 			}
 		}
 		if err != nil {
-			b.entries, b.err = b.entries[:i], &LineError{n, err}
+			b.err = &LineError{n, err}
 			return
 		}
-		e.name = newName(entity, e.Key)
-		s := &b.shares[e.name.hash>>32*uint64(len(b.shares))>>32]
-		s.entries, s.hashes = append(s.entries, int32(i)), append(s.hashes, e.name.hash)
+		key := newName(entity, e.Key)
+		folder := key.hash >> 32 * uint64(len(b.shares)) >> 32
+		b.shares[folder].events = appendEvent(b.shares[folder].events, key, &e)
+		b.folders = append(b.folders, uint16(folder))
 	}
-	b.lines = bytes.Count(b.text, []byte{'\n'})
+	b.lines = bytes.Count(text, []byte{'\n'})
 }
 
-func (b *block) fold(s *share, f *folder) error {
-	out := s.verdicts[:0]
-	for n, i := range s.entries {
-		if n%warmBatch == 0 {
-			f.keys.warm(s.hashes[n:min(n+warmBatch, len(s.hashes))])
+// appendEvent packs what a monitor needs of an event.
+func appendEvent(b []byte, key name, e *event.Event) []byte {
+	b = codec.Bytes(codec.Uint(codec.Fixed64(b, key.hash), key.rules.Index), key.key)
+	b = codec.Fixed32(codec.Uint(codec.Bytes(b, e.Source), e.Seq), e.Digest)
+	b = codec.Uint(codec.Bool(codec.Bool(b, e.Dropped), e.Resumes), len(e.After))
+	for _, id := range e.After {
+		b = codec.Uint(codec.Bytes(b, id.Source), id.Seq)
+	}
+	switch typ := key.rules.Type(e.Type); {
+	case typ == nil:
+		return append(b, 0)
+	case typ.ReadsAttrs:
+		return codec.Bytes(codec.Uint(b, typ.Index+1), e.Attrs)
+	default:
+		return append(codec.Uint(b, typ.Index+1), 0)
+	}
+}
+
+// batch is the events whose keys a folder fetches from memory at once.
+type batch struct {
+	names  [warmBatch]name
+	events [warmBatch]event.Event
+	after  []event.ID
+}
+
+// unpack reads as many of a share's events as fit, and returns their names.
+func (b *batch) unpack(r *codec.Reader, set *rules.Set) []name {
+	b.after = b.after[:0]
+	n := 0
+	for ; n < warmBatch && r.Len() > 0; n++ {
+		key, e := &b.names[n], &b.events[n]
+		key.hash, key.rules, key.key = r.Fixed64(), set.Entities()[r.Uint()], r.View()
+		e.Source, e.Seq, e.Digest, e.Dropped, e.Resumes = r.View(), r.Uint(), r.Fixed32(), r.Bool(), r.Bool()
+		first := len(b.after)
+		for range r.Uint() {
+			b.after = append(b.after, event.ID{Source: r.View(), Seq: r.Uint()})
 		}
-		e := &b.entries[i]
-		verdicts, err := f.fold(e.name, &e.Event)
-		if err != nil {
-			return err
+		e.After, e.Type, e.Attrs = b.after[first:], "", nil
+		if typ := r.Uint(); typ > 0 {
+			e.Type, e.Attrs = key.rules.Types[typ-1].Name, r.Bytes()
 		}
-		if start := len(out); len(verdicts) > 0 {
-			for i := range verdicts {
-				out = verdict.AppendBinary(out, &verdicts[i])
+	}
+	return b.names[:n]
+}
+
+func (s *share) fold(f *folder, set *rules.Set, batch *batch) error {
+	out, place := s.verdicts[:0], 0
+	for r := codec.NewReader(s.events); r.Len() > 0; {
+		names := batch.unpack(&r, set)
+		f.warm(names)
+		for i, key := range names {
+			verdicts, err := f.fold(key, &batch.events[i])
+			if err != nil {
+				return err
 			}
-			e.verdicts = out[start:]
+			for k := range verdicts {
+				out = codec.Bytes(codec.Uint(codec.Uint(out, place), key.rules.Index), key.key)
+				out = verdict.AppendBinary(out, &verdicts[k])
+			}
+			place++
 		}
 	}
 	s.verdicts = out
@@ -102,21 +138,31 @@ func (b *block) fold(s *share, f *folder) error {
 }
 
 // report gives the block's verdicts in the order of its lines.
-func (b *block) report(to func(*verdict.Verdict) error) error {
+func (b *block) report(set *rules.Set, to func(*verdict.Verdict) error) error {
+	type unread struct {
+		verdicts codec.Reader
+		// events counts those that have been passed, and next is the place of the next one with a verdict.
+		events, next uint64
+	}
+	shares := make([]unread, len(b.shares))
 	for i := range b.shares {
 		if err := b.shares[i].err; err != nil {
 			return err
 		}
+		shares[i].verdicts = codec.NewReader(b.shares[i].verdicts)
+		shares[i].next = shares[i].verdicts.Uint()
 	}
 	var v verdict.Verdict
-	for i := range b.entries {
-		e := &b.entries[i]
-		for r := codec.NewReader(e.verdicts); r.Len() > 0; {
-			v = verdict.ReadBinary(&r, e.name.rules.Name, e.Key)
+	for _, folder := range b.folders {
+		s := &shares[folder]
+		for r := &s.verdicts; s.next == s.events && r.Len() > 0; s.next = r.Uint() {
+			entity, key := set.Entities()[r.Uint()], r.View()
+			v = verdict.ReadBinary(r, entity.Name, key)
 			if err := to(&v); err != nil {
 				return err
 			}
 		}
+		s.events++
 	}
 	return nil
 }

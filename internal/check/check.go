@@ -1,6 +1,6 @@
 // Package check runs the monitors over a file of events, with no cluster.
 //
-// One goroutine cuts the input into blocks of lines. Blocks are parsed in
+// The input is cut into blocks of lines. Blocks are parsed in
 // parallel, and each key then goes to one of several folders, which see the
 // blocks in order. So the verdicts, and their order, do not depend on the
 // number of cores.
@@ -44,7 +44,8 @@ func (e *LineError) Unwrap() error { return e.Err }
 
 // Run checks the JSON lines of in, as if all timeouts ran out at their end, and
 // returns how many events it read. It stops at the first bad line, after giving
-// the verdicts that the lines before it decided.
+// the verdicts that the lines before it decided. If in is an *io.SectionReader, all
+// cores read it, from its start.
 func Run(ctx context.Context, set *rules.Set, in io.Reader, o Options) (events int, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	p := newPipeline(set, cmp.Or(o.Workers, runtime.GOMAXPROCS(0)))
@@ -52,10 +53,13 @@ func Run(ctx context.Context, set *rules.Set, in io.Reader, o Options) (events i
 	defer workers.Wait()
 	defer cancel()
 
-	go p.read(ctx, in) // not waited for: nothing can interrupt a read from a pipe
+	if p.file, _ = in.(*io.SectionReader); p.file != nil {
+		workers.Go(func() { p.divideFile(ctx) })
+	} else {
+		go p.readStream(ctx, in) // not waited for: nothing can interrupt a read from a pipe
+	}
 	for i := range p.folders {
-		workers.Go(func() { p.parse(ctx) })
-		workers.Go(func() { p.fold(ctx, i) })
+		workers.Go(func() { (&worker{pipeline: p, index: i}).run(ctx) })
 	}
 	lines := 0
 	for {
@@ -66,10 +70,10 @@ func Run(ctx context.Context, set *rules.Set, in io.Reader, o Options) (events i
 		if !ok {
 			return events, ctx.Err()
 		}
-		if err := b.report(o.Verdict); err != nil {
+		if err := b.report(set, o.Verdict); err != nil {
 			return events, err
 		}
-		events += len(b.entries)
+		events += len(b.folders)
 		if b.err != nil {
 			if bad := (*LineError)(nil); errors.As(b.err, &bad) {
 				bad.Line += lines

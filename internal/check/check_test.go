@@ -87,6 +87,10 @@ func collect(ctx context.Context, set *rules.Set, in io.Reader, workers int) (ve
 	return verdicts, err
 }
 
+func asFile(text string) *io.SectionReader {
+	return io.NewSectionReader(strings.NewReader(text), 0, int64(len(text)))
+}
+
 func outcomes(verdicts []verdict.Verdict) (lines []string) {
 	for _, v := range verdicts {
 		lines = append(lines, fmt.Sprint(v.Key, v.Instance, v.Outcome, v.Reason))
@@ -106,14 +110,36 @@ func TestAnyNumberOfCoresGivesTheOraclesVerdictsInOneOrder(t *testing.T) {
 	if err != nil || !slices.Equal(outcomes(want), outcomes(truth)) {
 		t.Fatalf("%d verdicts differ from the oracle's %d (%v)", len(want), len(truth), err)
 	}
-	for _, workers := range []int{1, 3, 8} {
-		got, err := collect(t.Context(), set, iotest.DataErrReader(bytes.NewReader(lines)), workers)
+	for _, workers := range []int{1, 2, 3, 8} {
+		in := iotest.DataErrReader(bytes.NewReader(lines))
+		if workers%2 == 0 {
+			in = asFile(string(lines))
+		}
+		got, err := collect(t.Context(), set, in, workers)
 		if err != nil || len(got) != len(want) {
 			t.Fatalf("%d workers: %d verdicts, want %d (%v)", workers, len(got), len(want), err)
 		}
 		for i := range got {
 			if got[i] != want[i] {
 				t.Fatalf("%d workers: verdict %d is\n%+v, want\n%+v", workers, i, got[i], want[i])
+			}
+		}
+	}
+}
+
+func TestEachLineOfAFileIsInOnePart(t *testing.T) {
+	buffer := make([]byte, 2*(blockBytes+filePage))
+	for _, first := range []int{0, blockBytes - 3, blockBytes - 2, blockBytes - 1} {
+		for _, rest := range []string{"", "b", "b\n", "\n\nb\nc", strings.Repeat("b", blockBytes-1) + "\nc"} {
+			text, got := strings.Repeat("a", first)+"\n"+rest, ""
+			for offset := 0; offset < len(text); offset += blockBytes {
+				part, err := readPart(asFile(text), int64(offset), buffer)
+				if got += string(part); err != nil || got != text && !strings.HasSuffix(got, "\n") {
+					t.Fatalf("lines of %d and %d bytes: a part ends after %d (%v)", first, len(rest), len(got), err)
+				}
+			}
+			if got != text {
+				t.Errorf("lines of %d and %d bytes: the parts have %d", first, len(rest), len(got))
 			}
 		}
 	}
@@ -161,12 +187,15 @@ func TestBadInputNamesItsLine(t *testing.T) {
 		"over the limit":              strings.Repeat("x", event.MaxBytes+1),
 		"longer than the limit":       strings.Repeat("x", 3*event.MaxBytes),
 	} {
-		got, err := collect(t.Context(), set, strings.NewReader(string(good)+"\n"+bad+"\n"+string(good)), 3)
-		if at, ok := errors.AsType[*LineError](err); !ok || at.Line != len(events)+2 || !strings.Contains(err.Error(), want) {
-			t.Errorf("got %v, want %q on line %d", err, want, len(events)+2)
-		}
-		if len(got) == 0 || slices.ContainsFunc(got, func(v verdict.Verdict) bool { return v.Outcome == verdict.Inconclusive }) {
-			t.Errorf("%s: want the verdicts so far, and none from a timeout", want)
+		text := string(good) + "\n" + bad + "\n" + string(good)
+		for _, in := range []io.Reader{strings.NewReader(text), asFile(text)} {
+			got, err := collect(t.Context(), set, in, 3)
+			if at, ok := errors.AsType[*LineError](err); !ok || at.Line != len(events)+2 || !strings.Contains(err.Error(), want) {
+				t.Errorf("got %v, want %q on line %d", err, want, len(events)+2)
+			}
+			if len(got) == 0 || slices.ContainsFunc(got, func(v verdict.Verdict) bool { return v.Outcome == verdict.Inconclusive }) {
+				t.Errorf("%s: want the verdicts so far, and none from a timeout", want)
+			}
 		}
 	}
 	broken := errors.New("the disk is gone")

@@ -19,6 +19,8 @@ const (
 	bigState = 1024
 	// firstRoom is the bytes that a new key gets for its name and state.
 	firstRoom = 128
+	// spareRoom is the most that it inherits from an archived key.
+	spareRoom = 512
 	// lingering is how many ended keys wait in memory for stragglers.
 	lingering = 512
 )
@@ -30,13 +32,43 @@ type folder struct {
 	ended   [lingering]*slot // a ring, whose oldest slot is at next
 	next    int
 	archive archive
+	spare   []*slot // of archived keys, for new ones
 	// timeouts holds the verdicts that expire gave.
 	timeouts []verdict.Verdict
+	touched  byte // keeps warm's reads from being compiled away
 }
 
 func newFolder() *folder { return &folder{keys: newTable(), scratch: new(monitor.Monitor)} }
 
 func (f *folder) close() { f.archive.close() }
+
+// warmBatch is how many keys' memory is fetched at once.
+const warmBatch = 32
+
+// warm brings what finding up to warmBatch keys will read into the processor's cache.
+// The reads within each loop are independent, so their waits overlap.
+func (f *folder) warm(names []name) {
+	const cacheLine = 64
+	var slots [warmBatch]*slot
+	var data [warmBatch][]byte
+	var touched byte
+	for i, n := range names {
+		slots[i] = *f.keys.bucket(n.hash)
+	}
+	for i, s := range slots[:len(names)] {
+		if s != nil {
+			data[i] = s.data
+		} else if x := &f.archive.index; x.count > 0 {
+			touched += byte(x.entries[x.home(uint32(names[i].hash))].address)
+		}
+	}
+	for _, b := range data[:len(names)] {
+		if len(b) > 0 {
+			touched += b[0] + b[min(cacheLine, len(b)-1)] + b[len(b)-1]
+		}
+	}
+	f.touched = touched
+}
 
 // fold gives an event to its monitor. The verdicts are valid until the next call.
 func (f *folder) fold(n name, e *event.Event) ([]verdict.Verdict, error) {
@@ -68,10 +100,15 @@ func (f *folder) find(n name) (*slot, error) {
 	if err != nil {
 		return nil, err
 	}
-	data := make([]byte, 0, max(len(n.key)+len(state), firstRoom))
-	s := &slot{
+	var s *slot
+	if last := len(f.spare) - 1; last >= 0 {
+		s, f.spare = f.spare[last], f.spare[:last]
+	} else {
+		s = &slot{data: make([]byte, 0, firstRoom)}
+	}
+	*s = slot{
 		hash: n.hash, rules: n.rules, revived: state != nil,
-		data: append(append(data, n.key...), state...), keySize: int32(len(n.key)),
+		data: append(append(s.data[:0], n.key...), state...), keySize: int32(len(n.key)),
 	}
 	f.keys.add(s)
 	return s, nil
@@ -112,7 +149,9 @@ func (f *folder) linger(s *slot) error {
 	if oldest.own != nil {
 		state, _ = oldest.own.State()
 	}
-	f.keys.remove(oldest)
+	if f.keys.remove(oldest); oldest.own == nil && cap(oldest.data) <= spareRoom && len(f.spare) < lingering {
+		f.spare = append(f.spare, oldest)
+	}
 	return f.archive.put(oldest.rules.Name, oldest.key(), state)
 }
 

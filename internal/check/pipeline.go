@@ -1,39 +1,40 @@
 package check
 
 import (
-	"bytes"
 	"context"
-	"errors"
-	"fmt"
 	"io"
 
 	"rove.example/rove/internal/event"
 	"rove.example/rove/internal/rules"
 )
 
-// blockBytes has room for the longest event after any unfinished one.
-const blockBytes = 2*event.MaxBytes + 1024
-
 // pipeline passes a fixed set of blocks round. Every channel has room for all of them.
 type pipeline struct {
-	set      *rules.Set
-	folders  []*folder
+	set     *rules.Set
+	file    *io.SectionReader // nil if the input is a stream
+	folders []*folder
+
 	free     chan *block
+	texts    chan []byte // buffers for the blocks of a stream
 	toParse  chan *block
 	toFold   []chan *block // by folder
 	toReport chan *block
 }
 
 func newPipeline(set *rules.Set, workers int) *pipeline {
-	blocks := min(2*workers, workers+8)
+	// With blocks to spare, the others need not wait for a worker that is held up for a moment.
+	blocks, texts := 4*workers, min(2*workers, workers/2+4)
 	queue := func() chan *block { return make(chan *block, blocks) }
-	p := &pipeline{set: set, free: queue(), toParse: queue(), toReport: queue()}
+	p := &pipeline{set: set, free: queue(), texts: make(chan []byte, texts), toParse: queue(), toReport: queue()}
 	for range workers {
 		p.folders = append(p.folders, newFolder())
 		p.toFold = append(p.toFold, queue())
 	}
 	for range blocks {
 		p.free <- new(block)
+	}
+	for range texts {
+		p.texts <- nil
 	}
 	return p
 }
@@ -48,72 +49,76 @@ func receive[T any](ctx context.Context, c <-chan T) (v T, ok bool) {
 	}
 }
 
-// read hands on whole lines as soon as it has some, so that a slow pipe gets prompt verdicts.
-func (p *pipeline) read(ctx context.Context, in io.Reader) {
-	var unfinished []byte
-	for last := false; !last; {
-		b, ok := receive(ctx, p.free)
-		if !ok {
-			return
-		}
-		b.reset(len(p.folders))
-		text, err := readLines(in, append(b.text, unfinished...))
-		b.last = errors.Is(err, io.EOF)
-		end := len(text)
-		if !b.last {
-			end, b.err = bytes.LastIndexByte(text, '\n')+1, err
-		}
-		b.text, unfinished = text[:end], append(unfinished[:0], text[end:]...)
-		last = err != nil
-		p.toParse <- b
-		for _, queue := range p.toFold {
-			queue <- b
-		}
-		p.toReport <- b
+// start sends a block on its way.
+func (p *pipeline) start(b *block) {
+	b.reset(len(p.folders))
+	p.toParse <- b
+	for _, queue := range p.toFold {
+		queue <- b
 	}
+	p.toReport <- b
 }
 
-// readLines appends to text, which has no line break, until it has one.
-func readLines(in io.Reader, text []byte) ([]byte, error) {
-	for len(text) < cap(text) {
-		n, err := in.Read(text[len(text):cap(text)])
-		fresh := text[len(text) : len(text)+n]
-		if text = text[:len(text)+n]; err != nil || bytes.IndexByte(fresh, '\n') >= 0 {
-			return text, err
-		}
-	}
-	return text, &LineError{1, fmt.Errorf("the line is longer than the limit of %d bytes for an event", event.MaxBytes)}
+// worker runs one folder, and parses blocks while that has nothing to do. It seldom sleeps, so
+// it tends to stay on one core, whose cache then holds the folder's keys.
+type worker struct {
+	*pipeline
+	index  int
+	parser event.Parser
+	buffer []byte // for a part of the file
+	batch  batch
 }
 
-func (p *pipeline) parse(ctx context.Context) {
+func (w *worker) run(ctx context.Context) {
+	defer w.folders[w.index].close()
 	for {
-		b, ok := receive(ctx, p.toParse)
-		if !ok {
+		b, ok := receive(ctx, w.toFold[w.index])
+		if !ok || !w.parseUntil(ctx, b.parsed) {
 			return
 		}
-		b.parse(p.set)
-		close(b.parsed)
+		w.fold(b)
 	}
 }
 
-// fold runs one folder over its share of every block.
-func (p *pipeline) fold(ctx context.Context, index int) {
-	f := p.folders[index]
-	defer f.close()
+// parseUntil parses blocks until parsed is closed. It reports false if ctx ends first.
+func (w *worker) parseUntil(ctx context.Context, parsed <-chan struct{}) bool {
 	for {
-		b, ok := receive(ctx, p.toFold[index])
-		if ok {
-			_, ok = receive(ctx, b.parsed)
+		select {
+		case <-parsed:
+			return true
+		default:
 		}
-		if !ok {
-			return
+		select {
+		case <-parsed:
+		case b := <-w.toParse:
+			w.parse(b)
+		case <-ctx.Done():
+			return false
 		}
-		s := &b.shares[index]
-		if s.err = b.fold(s, f); s.err == nil && b.last && b.err == nil {
-			s.err = f.expire()
-		}
-		if b.folding.Add(-1) == 0 {
-			close(b.folded)
-		}
+	}
+}
+
+func (w *worker) parse(b *block) {
+	defer close(b.parsed)
+	if w.file == nil {
+		b.parse(b.text, w.set, &w.parser)
+		w.texts <- b.text
+		return
+	}
+	if w.buffer == nil {
+		w.buffer = make([]byte, 2*(blockBytes+filePage))
+	}
+	var text []byte
+	text, b.err = readPart(w.file, b.offset, w.buffer)
+	b.parse(text, w.set, &w.parser)
+}
+
+func (w *worker) fold(b *block) {
+	f, s := w.folders[w.index], &b.shares[w.index]
+	if s.err = s.fold(f, w.set, &w.batch); s.err == nil && b.last && b.err == nil {
+		s.err = f.expire()
+	}
+	if b.folding.Add(-1) == 0 {
+		close(b.folded)
 	}
 }

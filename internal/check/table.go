@@ -38,11 +38,10 @@ func (s *slot) key() string   { return codec.View(s.data[:s.keySize]) }
 func (s *slot) state() []byte { return s.data[s.keySize:] }
 
 // table is a chained hash table of slots. It stands in for a map because of
-// warm: with many live keys, waiting for memory is most of a lookup's cost.
+// folder.warm: with many live keys, waiting for memory is most of a lookup's cost.
 type table struct {
 	buckets []*slot
 	count   int
-	touched byte // keeps warm's reads from being compiled away
 }
 
 func newTable() table { return table{buckets: make([]*slot, 16)} }
@@ -92,30 +91,6 @@ func (t *table) all() iter.Seq[*slot] {
 				}
 				s = next
 			}
-		}
-	}
-}
-
-// warmBatch is how many keys' memory is fetched at once.
-const warmBatch = 32
-
-// warm brings the slots of up to warmBatch hashes into the processor's cache.
-// The reads within each loop are independent, so their waits overlap.
-func (t *table) warm(hashes []uint64) {
-	const cacheLine = 64
-	var slots [warmBatch]*slot
-	var data [warmBatch][]byte
-	for i, hash := range hashes {
-		slots[i] = *t.bucket(hash)
-	}
-	for i, s := range slots {
-		if s != nil {
-			data[i] = s.data
-		}
-	}
-	for _, b := range data {
-		for i := 0; i < len(b); i += cacheLine {
-			t.touched += b[i]
 		}
 	}
 }

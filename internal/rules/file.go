@@ -52,6 +52,7 @@ func (r *reader) entity(document ast.Node, set *Set) {
 	} else if e.Name, ok = r.text(f); ok && set.byName[e.Name] != nil {
 		r.report(f.at, fmt.Sprintf("entity %q appears twice", e.Name), "put all its rules in one document")
 	}
+	e.Index = len(set.entities)
 	set.entities, set.byName[e.Name] = append(set.entities, e), e
 
 	if f, ok := fields["ends"]; ok {

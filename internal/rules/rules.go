@@ -33,6 +33,8 @@ func (s *Set) Entities() []*Entity {
 // Entity is one YAML document: the rules for one kind of thing.
 type Entity struct {
 	Name string
+	// Index is the entity's place in Set.Entities.
+	Index int
 	// Ends lists the event types after which a monitor no longer counts as live.
 	Ends  []string
 	Rules []*Rule

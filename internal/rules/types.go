@@ -16,6 +16,8 @@ type Type struct {
 	Kept  int
 	// Paths lists the attributes that any "where" reads from events of this type.
 	Paths []Path
+	// ReadsAttrs says that some guard or "where" reads an attribute of such events.
+	ReadsAttrs bool
 	// Copies, unless it is 0, says how many events of a run of equal ones can matter:
 	// any match that uses a later one is also a match with the first Copies alone.
 	Copies int
@@ -87,6 +89,7 @@ func (e *Entity) link() {
 func (t *Type) noteUsage() {
 	t.usage = make([]usage, len(t.Paths))
 	for _, role := range t.Roles {
+		t.ReadsAttrs = t.ReadsAttrs || len(t.Paths) > 0 || role.Term.Guard != nil
 		for _, c := range role.Rule.conditions() {
 			for _, in := range c.inputs {
 				slot := slices.IndexFunc(t.Paths, in.path.equal)
