@@ -235,14 +235,14 @@ func TestSumOfThreeWithinPromisedSizes(t *testing.T) {
 // No index serves this rule, and CEL's loop makes each pair count as a great deal of work.
 func TestWorkIsUnboundedWithinPromisedSizes(t *testing.T) {
 	t.Parallel()
-	m := load(t, compile(t, "when: t; require: a as x, b as y; where: x.list.exists(i, i == y.n)"), nil)
+	m := load(t, compile(t, "when: t as t; require: a as x, b as y; where: x.list.exists(i, i == y.n * t.n)"), nil)
 	const n = 50
 	for seq := 1; seq <= n; seq++ {
 		e := newEvent("s", seq, []string{"a", "b"}[seq%2], fmt.Sprintf(`{"list":[%s-%d],"n":%[2]d}`, strings.Repeat("0,", 1000), seq))
 		m.Fold(&e, 0, timeout)
 	}
 	before := m.search.evaluator.Work
-	foldAll(m, script(fmt.Sprintf("x:1 t s:%d", n)))
+	foldAll(m, script(fmt.Sprintf(`x:1 t s:%d {"n":1}`, n)))
 	wantVerdicts(t, m, "r0 x:1 violated")
 	if work := m.search.evaluator.Work - before; work < 10*searchWork {
 		t.Errorf("the search took only %d units of work", work)
