@@ -75,7 +75,7 @@ func (n *node) loop(ctx context.Context) error {
 	}
 	// A core that kept the only processor would make each sync wait for the scheduler to take it away.
 	dedicated := runtime.GOMAXPROCS(0) > 2
-	return n.poller.Run(ctx, poll.Turns{Begin: begin, End: n.endTurn, Tick: machine.TickEvery, Dedicated: dedicated})
+	return n.poller.Run(ctx, poll.Turns{Begin: begin, End: n.endTurn, Tick: machine.TickEvery, Dedicated: dedicated, Paced: true})
 }
 
 func (n *node) advance() { n.core.Advance(time.Since(n.began)) }

@@ -60,9 +60,12 @@ func New() (*Poller, error) {
 	return p, errors.Join(err, p.watch.set(p.wakeUp[0], 0, readable))
 }
 
-// Start returns a poller that runs on a new goroutine until ctx ends.
+// Start returns a poller that runs on a new goroutine until ctx ends. It holds no thread while it waits, and never rests.
 func Start(ctx context.Context) (*Poller, error) {
 	p, err := New()
+	if err == nil {
+		err = p.watch.share()
+	}
 	if err == nil {
 		go func() { _ = p.Run(ctx, Turns{Tick: time.Second}) }() // only Turns.End can fail it
 	}
@@ -103,6 +106,8 @@ type Turns struct {
 	// Dedicated says that the program has a processor (in GOMAXPROCS) to spare
 	// for Run. It then keeps that while it waits, which saves the scheduler much work.
 	Dedicated bool
+	// Paced has a busy poller rest between turns.
+	Paced bool
 }
 
 // Run takes turns until ctx ends, and then closes all connections.
@@ -114,7 +119,7 @@ func (p *Poller) Run(ctx context.Context, turns Turns) error {
 	inputs, busy := 0, false
 	for ctx.Err() == nil {
 		now := time.Since(began)
-		if rest := turnAt + pace - now; busy && rest > 0 {
+		if rest := turnAt + pace - now; turns.Paced && busy && rest > 0 {
 			nap(rest, turns.Dedicated)
 			now += rest
 		}

@@ -55,6 +55,9 @@ func (l Listener) Accept() (net.Conn, error) {
 
 // socketUnder returns the socket that a stream is, or runs on.
 func socketUnder(stream net.Conn) (*Socket, *tls.Conn, error) {
+	if released, ok := stream.(*Released); ok && len(released.Unread) == 0 {
+		stream = released.Conn
+	}
 	secure, _ := stream.(*tls.Conn)
 	if secure != nil {
 		stream = secure.NetConn()
@@ -75,6 +78,8 @@ func (s *Socket) detach() (fd int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	controlErr := raw.Control(func(old uintptr) { fd, err = unix.FcntlInt(old, unix.F_DUPFD_CLOEXEC, 0) })
+	controlErr := raw.Control(func(old uintptr) { fd, err = duplicate(old) })
 	return fd, errors.Join(controlErr, err)
 }
+
+func duplicate(fd uintptr) (int, error) { return unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }

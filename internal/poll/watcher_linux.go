@@ -1,6 +1,8 @@
 package poll
 
 import (
+	"os"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -10,16 +12,57 @@ import (
 // watcher is an epoll set.
 type watcher struct {
 	fd     int
+	file   *os.File // the set itself, for Go's own poller to watch
+	raw    syscall.RawConn
 	events [512]unix.EpollEvent
 	ready  []readiness
 }
 
 func newWatcher() (*watcher, error) {
 	fd, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	return &watcher{fd: fd}, err
+	if err != nil {
+		return nil, err
+	}
+	return &watcher{fd: fd}, nil
 }
 
-func (w *watcher) close() { _ = unix.Close(w.fd) }
+func (w *watcher) close() {
+	if w.file != nil {
+		_ = w.file.Close()
+	} else {
+		_ = unix.Close(w.fd)
+	}
+}
+
+// share makes waits that are not dedicated park the goroutine, so that they hold no thread and no processor.
+func (w *watcher) share() (err error) {
+	if err := unix.SetNonblock(w.fd, true); err != nil {
+		return err
+	}
+	w.file = os.NewFile(uintptr(w.fd), "epoll")
+	w.raw, err = w.file.SyscallConn()
+	return err
+}
+
+// rawWait does not tell the scheduler. An interrupted wait is an empty one.
+func (w *watcher) rawWait(milliseconds int) int {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(w.fd),
+		uintptr(unsafe.Pointer(&w.events)), uintptr(len(w.events)), uintptr(milliseconds), 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(count)
+}
+
+func (w *watcher) park(milliseconds int) (n int) {
+	// Each error means that the time is up.
+	_ = w.file.SetReadDeadline(time.Now().Add(time.Duration(milliseconds) * time.Millisecond))
+	_ = w.raw.Read(func(uintptr) bool {
+		n = w.rawWait(0)
+		return n > 0
+	})
+	return n
+}
 
 // set changes what fd is watched for. With no interest it is out of the set, where a hang-up would be reported for ever.
 func (w *watcher) set(fd int, old, want interest) error {
@@ -42,14 +85,13 @@ func (w *watcher) set(fd int, old, want interest) error {
 }
 
 func (w *watcher) wait(milliseconds int, dedicated bool) []readiness {
-	n := 0
-	if dedicated {
-		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(w.fd),
-			uintptr(unsafe.Pointer(&w.events)), uintptr(len(w.events)), uintptr(milliseconds), 0, 0)
-		if errno == 0 {
-			n = int(count)
-		}
-	} else {
+	var n int
+	switch {
+	case dedicated || milliseconds == 0:
+		n = w.rawWait(milliseconds)
+	case w.file != nil:
+		n = w.park(milliseconds)
+	default:
 		n, _ = unix.EpollWait(w.fd, w.events[:], milliseconds) // an interrupted wait is an empty turn
 	}
 	w.ready = w.ready[:0]

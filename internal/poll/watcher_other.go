@@ -19,6 +19,8 @@ func newWatcher() (*watcher, error) { return &watcher{wanted: map[int]interest{}
 
 func (*watcher) close() {}
 
+func (*watcher) share() error { return nil }
+
 func (w *watcher) set(fd int, _, want interest) error {
 	if w.wanted[fd] = want; want == 0 {
 		delete(w.wanted, fd)

@@ -1,0 +1,221 @@
+package api
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"rove.example/rove/internal/poll"
+	"rove.example/rove/internal/request"
+)
+
+var errEarly = errors.New("a request came before the last one was answered")
+
+// expressStage is how far a connection's request has come.
+type expressStage uint8
+
+const (
+	idle      expressStage = iota
+	receiving              // its body is on the way
+	checking               // the core has its events
+	detoured               // postEvents has it, and keeps to the deadlines itself
+	over                   // the connection is closed or released
+)
+
+// expressConn is one connection in the lane. It has one request at a time.
+type expressConn struct {
+	lane *expressLane
+	conn *poll.Conn
+	from string
+
+	mu       sync.Mutex
+	stage    expressStage
+	deadline time.Time // of the stage
+	timer    *time.Timer
+	request  *http.Request
+	paused   bool // until the answer is sent
+	answer   recordedAnswer
+}
+
+func (c *expressConn) enter(stage expressStage, limit time.Duration) {
+	c.stage, c.deadline = stage, time.Now().Add(limit)
+	c.timer.Reset(limit)
+}
+
+// Data implements poll.Handler.
+func (c *expressConn) Data(unused []byte) (used int, err error) {
+	c.conn.Ration(expressHeadBytes + expressBodyBytes)
+	for more := true; more && used < len(unused); {
+		var n int
+		var body []byte
+		n, body, err = c.read(unused[used:])
+		if used, more = used+n, body != nil; more {
+			c.post(body)
+		}
+	}
+	if errors.Is(err, errEarly) {
+		c.conn.Pause()
+		return used, nil
+	}
+	return used, err
+}
+
+// read takes what it can of the next request, and returns its body once that is whole.
+func (c *expressConn) read(data []byte) (used int, body []byte, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch c.stage {
+	case idle:
+		// Some clients end a body with a line break that they did not count.
+		if used = len(data) - len(bytes.TrimLeft(data, "\r\n")); used == len(data) {
+			return used, nil, nil
+		}
+		r, headBytes := c.lane.readHead(data[used:])
+		if r == nil || c.conn.Unsent() >= unsentLimit {
+			return len(data), nil, c.release(data[used:])
+		}
+		used, c.request, r.RemoteAddr = used+headBytes, r, c.from
+		c.enter(receiving, bodyTimeout)
+	case receiving:
+	default:
+		c.paused = true
+		return 0, nil, errEarly
+	}
+	end := used + int(c.request.ContentLength)
+	if end > len(data) {
+		return used, nil, nil
+	}
+	c.request.Body = http.NoBody
+	c.enter(checking, answerTimeout)
+	return end, data[used:end], nil
+}
+
+// release hands the connection back to net/http. It fails for a sender that leaves its answers unread.
+func (c *expressConn) release(unused []byte) error {
+	released, err := c.conn.Release(unused)
+	if err == nil {
+		c.stage = over
+		c.timer.Stop()
+		go c.lane.returns.give(released)
+	}
+	return err
+}
+
+// post submits a body. One that is bad, or has to wait for anything, makes a detour through postEvents.
+func (c *expressConn) post(body []byte) {
+	s, p := c.lane.server, posts.Get().(*post)
+	if standing := s.backend.Standing(); standing.Ready && s.prepareAtOnce(standing, p, body) {
+		s.submit(standing, p.events, expressSink{p, c})
+		return
+	}
+	s.recycle(p)
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.stage != checking {
+		return
+	}
+	r := c.request.WithContext(s.ctx)
+	c.stage, r.Body = detoured, io.NopCloser(bytes.NewReader(bytes.Clone(body)))
+	go func() {
+		var answer recordedAnswer
+		s.ServeHTTP(&answer, r)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.send(&answer)
+	}()
+}
+
+// prepareAtOnce is prepare for a body that is all here. It reports whether the events may be submitted.
+func (s *Server) prepareAtOnce(standing *Standing, p *post, body []byte) bool {
+	p.budget = s.budget
+	turn := claim{share: &p.share, lane: s.budget.laneFor(len(body)), events: bytes.Count(body, []byte{'\n'}) + 1}
+	if !s.grow(s.ctx, p, len(body), 0) || !s.budget.acquire(s.ctx, turn, 0) {
+		return false
+	}
+	copy(p.body.bytes, body)
+	if p.parse() != nil || len(p.events) == 0 || firstUnknown(standing, p.events) >= 0 {
+		return false
+	}
+	s.budget.charge(&p.share, len(p.events)*eventOverhead)
+	p.results = slices.Grow(p.results, len(p.events))[:len(p.events)]
+	p.unanswered.Store(int32(len(p.events)))
+	return true
+}
+
+// expressSink is a post that nobody waits for.
+type expressSink struct {
+	*post
+	to *expressConn
+}
+
+// Done answers the request after the last event.
+func (e expressSink) Done(index int, result request.Result) {
+	e.post.Done(index, result)
+	select {
+	case <-e.answered:
+		e.to.acknowledge(e.post)
+	default:
+	}
+}
+
+func (c *expressConn) acknowledge(p *post) {
+	s := c.lane.server
+	defer s.recycle(p)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.stage != checking {
+		return
+	}
+	if err := s.acknowledge(&c.answer, p); err != nil {
+		s.refuse(&c.answer, c.request, err)
+	}
+	c.send(&c.answer)
+}
+
+// send writes the request's answer, and makes ready for the next.
+func (c *expressConn) send(answer *recordedAnswer) {
+	if c.stage == over {
+		return
+	}
+	c.conn.Write(answer.take())
+	c.request = nil
+	if c.enter(idle, c.lane.idleTime); c.paused {
+		c.paused = false
+		c.lane.poller.Post(c.conn.Resume)
+	}
+}
+
+// expire closes a connection whose stage has lasted too long, after a refusal if one is owed.
+func (c *expressConn) expire() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.stage == over || c.stage == detoured || time.Now().Before(c.deadline) {
+		return
+	}
+	if c.stage != idle {
+		err := errNotStored
+		if c.stage == receiving {
+			err = unreadable(os.ErrDeadlineExceeded)
+		}
+		c.request.Body = http.NoBody
+		c.answer.Header().Set("Connection", "close")
+		c.lane.server.refuse(&c.answer, c.request, err)
+		c.conn.Write(c.answer.take())
+	}
+	c.stage = over
+	c.conn.Close(nil)
+}
+
+// Closed implements poll.Handler.
+func (c *expressConn) Closed(error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.stage = over
+	c.timer.Stop()
+}
