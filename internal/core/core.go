@@ -45,8 +45,8 @@ type Config struct {
 	Compile func(text []byte) (*rules.Set, error)
 }
 
-// Core is one node. Its caller uses it from one goroutine, in turns: Advance,
-// any number of inputs, and Flush.
+// Core is one node. Its caller uses it from one goroutine, in turns: any number
+// of inputs, and Flush. On a real clock it goes through Timed.
 type Core struct {
 	env     machine.Env
 	send    func(addr string, frame []byte)
@@ -91,7 +91,7 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 	return c, err
 }
 
-// Advance begins a turn at a time of the process's monotonic clock.
+// Advance sets the process's monotonic clock for the inputs that follow.
 func (c *Core) Advance(now time.Duration) {
 	c.now = now
 	c.env.Now = max(c.env.Now, c.control.Now(now))

@@ -50,13 +50,13 @@ func (n *node) command(ctx context.Context, start func(done func(error))) error 
 
 // publishStanding runs on the core's goroutine.
 func (n *node) publishStanding() {
-	control, last := n.core.Control(), n.Standing()
-	s := api.Standing{Self: control.Self(), View: n.core.View(), Leader: control.Leader(), Why: control.Why()}
+	control, last := n.core.Peek().Control(), n.Standing()
+	s := api.Standing{Self: control.Self(), View: n.core.Peek().View(), Leader: control.Leader(), Why: control.Why()}
 	if s.View != nil {
 		if n.admitted.IsZero() {
 			n.admitted = time.Now()
 		}
-		s.Rules = n.core.Rules()
+		s.Rules = n.core.Peek().Rules()
 		s.Ready = last.Ready || time.Since(n.admitted) > settleTime ||
 			!slices.ContainsFunc(s.View.Shards, func(s cluster.Shard) bool { return s.Mode != cluster.Normal })
 		if s.View != last.View {
@@ -94,7 +94,7 @@ func (n *node) Standing() *api.Standing { return n.standing.Load() }
 
 // Confirm implements api.Backend.
 func (n *node) Confirm(ctx context.Context) error {
-	if err := n.command(ctx, func(done func(error)) { n.core.Control().Confirm(done) }); err != nil {
+	if err := n.command(ctx, func(done func(error)) { n.core.Enter().Control().Confirm(done) }); err != nil {
 		return err
 	}
 	// The core takes up the confirmed view by the end of that turn.
@@ -113,7 +113,7 @@ func (n *node) Submit(b request.Batch) {
 
 // AddDrops implements api.Backend.
 func (n *node) AddDrops(ctx context.Context, f dropfilter.Filter) error {
-	return n.command(ctx, func(done func(error)) { n.core.Control().AddDrops(f, n.cfg.Retain, done) })
+	return n.command(ctx, func(done func(error)) { n.core.Enter().Control().AddDrops(f, n.cfg.Retain, done) })
 }
 
 // Monitor implements api.Backend.
@@ -121,27 +121,27 @@ func (n *node) Monitor(ctx context.Context, entity, key string) (request.Monitor
 	if n.Standing().View == nil {
 		return request.Monitor{}, request.ErrUnavailable
 	}
-	return call(ctx, n, func(done func(request.Monitor, error)) { n.core.Calls().Lookup(entity, key, done) })
+	return call(ctx, n, func(done func(request.Monitor, error)) { n.core.Enter().Calls().Lookup(entity, key, done) })
 }
 
 // PutRules implements api.Backend.
 func (n *node) PutRules(ctx context.Context, text string) (uint64, error) {
-	return call(ctx, n, func(done func(uint64, error)) { n.core.PutRules(text, done) })
+	return call(ctx, n, func(done func(uint64, error)) { n.core.Enter().PutRules(text, done) })
 }
 
 // AddSeen implements api.Backend.
 func (n *node) AddSeen(ctx context.Context, names []string) error {
-	return n.command(ctx, func(done func(error)) { n.core.Control().AddSeen(names, done) })
+	return n.command(ctx, func(done func(error)) { n.core.Enter().Control().AddSeen(names, done) })
 }
 
 // Recover implements api.Backend.
 func (n *node) Recover(ctx context.Context) error {
-	return n.command(ctx, func(done func(error)) { n.core.Control().Recover(done) })
+	return n.command(ctx, func(done func(error)) { n.core.Enter().Control().Recover(done) })
 }
 
 // Stats implements api.Backend.
 func (n *node) Stats(ctx context.Context) (request.Stats, error) {
-	stats, err := call(ctx, n, func(done func(request.Stats, error)) { done(n.core.Stats(), nil) })
+	stats, err := call(ctx, n, func(done func(request.Stats, error)) { done(n.core.Peek().Stats(), nil) })
 	peers, disk := n.peers.Stats(), n.store.Stats()
 	stats.PeerSentBytes, stats.Peers = peers.SentBytes, uint64(peers.Connections)
 	stats.Syncs, stats.SyncSeconds = disk.Syncs, disk.SyncTime.Seconds()

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"time"
 
+	"rove.example/rove/internal/core"
 	"rove.example/rove/internal/poll"
 )
 
@@ -14,6 +15,7 @@ const lateAfter = 5 * time.Millisecond
 // background is a host.Background. Its jobs take turns on one processor.
 type background struct {
 	ctx       context.Context
+	core      core.Timed
 	poller    *poll.Poller
 	processor chan struct{}
 	turnBegan time.Time
@@ -28,7 +30,10 @@ func (b *background) Run(work func(goOn func() bool), done func()) {
 		b.processor <- struct{}{}
 		work(b.yield)
 		<-b.processor
-		b.poller.Post(done)
+		b.poller.Post(func() {
+			b.core.Enter()
+			done()
+		})
 	}()
 }
 

@@ -67,18 +67,13 @@ func (in *inbox) close() {
 // In each turn the poller gives it frames from peers, events from streams, and posted calls.
 func (n *node) loop(ctx context.Context) error {
 	defer n.inbox.close()
-	slow := &background{ctx: ctx, poller: n.poller, processor: make(chan struct{}, 1)}
-	n.core.UseBackground(slow)
-	begin := func() {
-		slow.turnBegan = time.Now()
-		n.core.Advance(slow.turnBegan.Sub(n.began))
-	}
+	slow := &background{ctx: ctx, core: n.core, poller: n.poller, processor: make(chan struct{}, 1)}
+	n.core.Enter().UseBackground(slow)
+	begin := func() { slow.turnBegan = time.Now() }
 	// A core that kept the only processor would make each sync wait for the scheduler to take it away.
 	dedicated := runtime.GOMAXPROCS(0) > 2
 	return n.poller.Run(ctx, poll.Turns{Begin: begin, End: n.endTurn, Tick: machine.TickEvery, Dedicated: dedicated, Paced: true})
 }
-
-func (n *node) advance() { n.core.Advance(time.Since(n.began)) }
 
 // send is silent once the disk has failed. A block that could not be read looks like no
 // entry, and in the moment before the process ends a peer must not store what the core made of that.
@@ -94,38 +89,31 @@ func (n *node) deliver(frame []byte) {
 		n.receiveAsk(frame[1:])
 	case len(frame) > 0 && frame[0] == wire.Data && n.store.Backlog() > maxBacklog:
 	default:
-		if len(frame) > 0 && frame[0] == wire.Control {
-			// It carries the cluster's time. Set against a clock read before it came, that time would run ahead.
-			n.advance()
-		}
-		if err := n.core.Receive(frame); err != nil {
+		if err := n.core.Enter().Receive(frame); err != nil {
 			n.complain.Do(func() { n.cfg.Log.Warn("refused a peer's message", "error", err) })
 		}
 	}
 }
 
 func (n *node) endTurn(tick bool) error {
-	batches := n.inbox.takeBatches()
-	// The process may have been frozen since the turn began, and no deadline may count from before its event came.
-	n.advance()
-	for _, b := range batches {
-		n.core.Submit(b)
+	for _, b := range n.inbox.takeBatches() {
+		n.core.Enter().Submit(b)
 	}
 	if through := disk.Position(n.inbox.synced.Load()); through > n.inbox.reported {
 		n.inbox.reported = through
-		n.core.Synced(through)
+		n.core.Enter().Synced(through)
 	}
 	if tick {
-		n.core.Tick()
+		n.core.Enter().Tick()
 	}
-	n.core.Flush(n.store.Flush)
+	n.core.Enter().Flush(n.store.Flush)
 	if n.store.WantsCheckpoint() {
-		n.core.PrepareCheckpoint()
+		n.core.Enter().PrepareCheckpoint()
 		n.store.Checkpoint()
 	}
-	if tick || n.core.View() != n.Standing().View {
+	if tick || n.core.Peek().View() != n.Standing().View {
 		n.publishStanding()
-		return n.core.Control().Fatal()
+		return n.core.Peek().Control().Fatal()
 	}
 	return nil
 }

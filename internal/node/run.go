@@ -36,7 +36,7 @@ const (
 type node struct {
 	cfg    Config
 	began  time.Time
-	core   *core.Core // used on the loop's goroutine only
+	core   core.Timed // used on the loop's goroutine only
 	store  *store.Store
 	peers  *transport.Transport
 	poller *poll.Poller
@@ -151,17 +151,17 @@ func (n *node) connect(listen string) (err error) {
 	cfg := &n.cfg
 	n.peers, err = transport.Listen(transport.Config{
 		Listen: listen, Advertise: cfg.Advertise, Key: cfg.ClusterKey, Log: cfg.Log, Poller: n.poller, Deliver: n.deliver,
-		Unreachable: func(addr string) { n.poller.Post(func() { n.core.Control().Unreachable(addr) }) },
+		Unreachable: func(addr string) { n.poller.Post(func() { n.core.Enter().Control().Unreachable(addr) }) },
 	})
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	n.core, err = core.New(core.Config{
+	n.core, err = core.NewTimed(core.Config{
 		Name: cfg.Name, Addr: cfg.Advertise, Seeds: cfg.Seeds, Holds: !cfg.NoShards, Shards: cfg.Shards,
 		Timeouts: machine.Timeouts{Pending: cfg.PendingTimeout, Retain: cfg.Retain, RetainIdle: cfg.RetainIdle},
 		Disk:     n.store, Replay: n.store.Replay, Send: n.send, Log: cfg.Log,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-	}, time.Since(n.began))
+	}, func() time.Duration { return time.Since(n.began) })
 	if err != nil {
 		return errors.Join(fmt.Errorf("%s: %w", cfg.Dir, err), n.peers.Close())
 	}
@@ -171,12 +171,12 @@ func (n *node) connect(listen string) (err error) {
 // handOver gives the node's shards and its vote to others, then answers the events that it has taken.
 func (n *node) handOver(server *http.Server, handler *api.Server) {
 	n.cfg.Log.Info("handing over")
-	n.poller.Post(func() { n.core.Control().Leave() })
-	if !n.await(handOverLimit, func() bool { return n.core.View() == nil || n.core.Control().Left() }) {
+	n.poller.Post(func() { n.core.Enter().Control().Leave() })
+	if !n.await(handOverLimit, func() bool { return n.core.Peek().View() == nil || n.core.Peek().Control().Left() }) {
 		n.cfg.Log.Warn("stopping before all shards were handed over; the others will copy them again")
 	}
 	n.closing.Store(true)
-	n.await(drainLimit, func() bool { return !n.core.Busy() })
+	n.await(drainLimit, func() bool { return !n.core.Peek().Busy() })
 	handler.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()

@@ -58,10 +58,11 @@ func (n *node) Subscribe(after string, outcomes verdict.Outcomes, follow bool) (
 	}
 	s := &subscription{node: n, outcomes: outcomes, wake: wake, quiet: time.AfterFunc(maxQuiet, wake.Ring)}
 	err = n.command(context.Background(), func(done func(error)) {
-		n.core.Calls().Resolve(after, func(cursor query.Cursor, err error) {
+		calls := n.core.Enter().Calls()
+		calls.Resolve(after, func(cursor query.Cursor, err error) {
 			if err == nil && !s.closed {
 				s.cursor, s.after = cursor, slices.Clone(cursor.After)
-				s.feed = n.core.Calls().Subscribe(cursor, outcomes, follow, s)
+				s.feed = calls.Subscribe(cursor, outcomes, follow, s)
 			}
 			done(err)
 		})
