@@ -92,10 +92,10 @@ func (x *expressLane) adopt(w http.ResponseWriter, r *http.Request) bool {
 		x.server.log.Warn("dropped a sender's connection", "from", r.RemoteAddr, "error", err)
 		return true
 	}
-	c := &expressConn{lane: x, conn: adopted, from: r.RemoteAddr, request: r.Clone(x.server.ctx)}
+	c := &expressConn{lane: x, conn: adopted, from: r.RemoteAddr}
 	c.mu.Lock()
 	c.timer = time.AfterFunc(bodyTimeout, c.expire)
-	c.enter(receiving, bodyTimeout)
+	c.begin(r.Clone(x.server.ctx))
 	c.mu.Unlock()
 	adopted.Serve(c, early)
 	return true

@@ -38,6 +38,8 @@ type expressConn struct {
 	deadline time.Time // of the stage
 	timer    *time.Timer
 	request  *http.Request
+	body     *buffer // while it is being received
+	filled   int
 	paused   bool // until the answer is sent
 	answer   recordedAnswer
 }
@@ -47,15 +49,23 @@ func (c *expressConn) enter(stage expressStage, limit time.Duration) {
 	c.timer.Reset(limit)
 }
 
+// begin takes up a request whose body comes next.
+func (c *expressConn) begin(r *http.Request) {
+	r.Body = http.NoBody
+	c.request, c.body, c.filled = r, newBuffer(int(r.ContentLength)), 0
+	c.enter(receiving, bodyTimeout)
+}
+
 // Data implements poll.Handler.
 func (c *expressConn) Data(unused []byte) (used int, err error) {
 	c.conn.Ration(expressHeadBytes + expressBodyBytes)
 	for more := true; more && used < len(unused); {
 		var n int
-		var body []byte
+		var body *buffer
 		n, body, err = c.read(unused[used:])
 		if used, more = used+n, body != nil; more {
-			c.post(body)
+			c.post(body.bytes)
+			body.free()
 		}
 	}
 	if errors.Is(err, errEarly) {
@@ -66,7 +76,7 @@ func (c *expressConn) Data(unused []byte) (used int, err error) {
 }
 
 // read takes what it can of the next request, and returns its body once that is whole.
-func (c *expressConn) read(data []byte) (used int, body []byte, err error) {
+func (c *expressConn) read(data []byte) (used int, body *buffer, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch c.stage {
@@ -79,20 +89,19 @@ func (c *expressConn) read(data []byte) (used int, body []byte, err error) {
 		if r == nil || c.conn.Unsent() >= unsentLimit {
 			return len(data), nil, c.release(data[used:])
 		}
-		used, c.request, r.RemoteAddr = used+headBytes, r, c.from
-		c.enter(receiving, bodyTimeout)
+		used, r.RemoteAddr = used+headBytes, c.from
+		c.begin(r)
 	case receiving:
 	default:
 		c.paused = true
 		return 0, nil, errEarly
 	}
-	end := used + int(c.request.ContentLength)
-	if end > len(data) {
-		return used, nil, nil
+	n := copy(c.body.bytes[c.filled:], data[used:])
+	if c.filled += n; c.filled == len(c.body.bytes) {
+		body, c.body = c.body, nil
+		c.enter(checking, answerTimeout)
 	}
-	c.request.Body = http.NoBody
-	c.enter(checking, answerTimeout)
-	return end, data[used:end], nil
+	return used + n, body, nil
 }
 
 // release hands the connection back to net/http. It fails for a sender that leaves its answers unread.
@@ -203,7 +212,6 @@ func (c *expressConn) expire() {
 		if c.stage == receiving {
 			err = unreadable(os.ErrDeadlineExceeded)
 		}
-		c.request.Body = http.NoBody
 		c.answer.Header().Set("Connection", "close")
 		c.lane.server.refuse(&c.answer, c.request, err)
 		c.conn.Write(c.answer.take())

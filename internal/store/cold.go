@@ -203,6 +203,11 @@ func (c *coldTables) writeChanges(w *sstable.Writer, snap *snapshot, spills []sp
 			return change, err
 		}
 	}
+	entries := 0
+	for _, s := range spills {
+		entries += len(s.ids)
+	}
+	change.added = make([]uint64, 0, entries)
 	var buf []byte
 	for _, s := range spills {
 		for _, id := range s.ids {
