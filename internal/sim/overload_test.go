@@ -89,3 +89,29 @@ func TestSlowNetworkLeavesAUsefulWindow(t *testing.T) {
 	acked := s.flood("far", s.Nodes[:1], 3000, 40_000)
 	s.await(8*time.Second, "5,000 events a second are acknowledged", func() bool { return *acked == 40_000 })
 }
+
+func TestKeysOfAPausedNodeFillNoWindow(t *testing.T) {
+	t.Parallel()
+	s := slowStage(t, 5, 5)
+	s.SyncTime = ms
+	victim, view := s.witness.Core.Control().Self(), s.View()
+	var longest time.Duration
+	for i := range 20_000 {
+		if i == 2000 {
+			s.witness.Pause(true)
+		}
+		key, sent := fmt.Sprint(i), s.Now
+		spared := view.Shards[s.ShardOf(key)].Member(victim) == nil
+		s.Send(s.home, ev(key, "scanned", "s", 1), func(request.Result) {
+			if spared {
+				longest = max(longest, s.Now-sent)
+			}
+		})
+		if i%100 == 99 { // 20,000 events a second, in clumps
+			s.Run(5 * ms)
+		}
+	}
+	if s.Run(time.Second); longest == 0 || longest > 30*ms {
+		t.Errorf("a key without a member on the paused node waited %v", longest)
+	}
+}
