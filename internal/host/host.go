@@ -160,7 +160,7 @@ func (h *Host) Tick() {
 			continue
 		}
 		s := b.stay
-		if h.window.overtaken(s.startedAt) {
+		if s.startedAt < h.window.overtakenUntil {
 			h.leaveWindow(s.visit)
 		}
 		switch {

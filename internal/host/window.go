@@ -26,7 +26,7 @@ const (
 	lateCommits, lateShare = 4, 32
 	// crowdedFor is how long the cluster counts as crowded after a late round.
 	crowdedFor = time.Second
-	// A visit gives up its place once a commit that was sent this much later has been answered promptly.
+	// A visit gives up its place once a commit that was sent this much later has been answered in time.
 	// It then waits for a stalled shard, and not in a queue that others share.
 	overtakenAfter = 100 * time.Millisecond
 	// probes is how many places are added to a full window in a round without answers, to find shards that work.
@@ -44,11 +44,12 @@ type window struct {
 	// lag is how long commits have lately taken.
 	lag time.Duration
 
-	target   time.Duration
-	calmAt   time.Duration
-	cutAt    time.Duration
-	promptAt time.Duration // when the last commit was sent that was answered promptly
-	round    round
+	target time.Duration
+	calmAt time.Duration
+	cutAt  time.Duration
+	// Visits that started before this, and are still in flight, have been overtaken.
+	overtakenUntil time.Duration
+	round          round
 }
 
 // round is what a window has seen since it last took stock.
@@ -99,10 +100,6 @@ func (w *window) hasRoom() bool {
 	return w.used < w.size
 }
 
-func (w *window) overtaken(startedAt time.Duration) bool {
-	return w.promptAt-startedAt >= overtakenAfter
-}
-
 // lose takes a place away, since its visit was never answered.
 func (w *window) lose() { w.size = max(minWindow, w.size-1) }
 
@@ -122,8 +119,12 @@ func (w *window) answered(sentAt, now time.Duration, waiting int) {
 		if r.late.add(took); sentAt >= w.cutAt {
 			r.afterCut++
 		}
-	case took <= w.target/4 && !w.crowded(now):
-		w.size, w.promptAt = min(w.size+promptGrowth, w.used+waiting+w.idle+w.proven), sentAt
+	case !w.crowded(now):
+		// A visit may also have to send for its monitor, and to commit twice.
+		w.overtakenUntil = max(w.overtakenUntil, sentAt-2*took-overtakenAfter)
+		if took <= w.target/4 {
+			w.size = min(w.size+promptGrowth, w.used+waiting+w.idle+w.proven)
+		}
 	}
 }
 

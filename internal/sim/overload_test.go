@@ -93,17 +93,17 @@ func TestSlowNetworkLeavesAUsefulWindow(t *testing.T) {
 func TestKeysOfAPausedNodeFillNoWindow(t *testing.T) {
 	t.Parallel()
 	s := slowStage(t, 5, 5)
-	s.SyncTime = ms
+	s.SyncTime, s.Net.Delay = ms, 15*ms // commits are in time, and yet too slow to make a window grow fast
 	victim, view := s.witness.Core.Control().Self(), s.View()
 	var longest time.Duration
-	for i := range 20_000 {
-		if i == 2000 {
+	for i := range 60_000 {
+		if i == 40_000 {
 			s.witness.Pause(true)
 		}
 		key, sent := fmt.Sprint(i), s.Now
 		spared := view.Shards[s.ShardOf(key)].Member(victim) == nil
 		s.Send(s.home, ev(key, "scanned", "s", 1), func(request.Result) {
-			if spared {
+			if spared && i > 40_000 {
 				longest = max(longest, s.Now-sent)
 			}
 		})
@@ -111,7 +111,7 @@ func TestKeysOfAPausedNodeFillNoWindow(t *testing.T) {
 			s.Run(5 * ms)
 		}
 	}
-	if s.Run(time.Second); longest == 0 || longest > 30*ms {
+	if s.Run(time.Second); longest == 0 || longest > 100*ms {
 		t.Errorf("a key without a member on the paused node waited %v", longest)
 	}
 }
