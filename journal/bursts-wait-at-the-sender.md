@@ -6,7 +6,7 @@ The starting design had events wait on disk, in the trace log, and monitors summ
 An event that is only in an unsynced local log can't be acknowledged, so its sender must keep it anyway. A second copy on
 disk would free nothing at the sender, and would need a reader and an index on the hot path.
 
-Instead a node takes in at most 24 MiB of unanswered events. Past that a stream is not read and a POST gets 429, so the excess waits in
+Instead a node takes events in as fast as the cluster commits them (`overload.md`), and holds at most 24 MiB. Past that a stream is not read and a POST gets 429, so the excess waits in
 the sender's buffer. The trace log is written for `rove explain` alone.
 
 This holds only while a node can take the burst's rate, or the sender's buffer can hold the excess. A burst beyond both ends in
