@@ -81,6 +81,10 @@ func (m *Monitor) next(c *cursor) int {
 // enter works out which facts of a band meet the cursor's conditions on order.
 func (m *Monitor) enter(c *cursor, band int) {
 	h := &m.history
+	if !h.large() {
+		c.band, c.ordered[0] = 0, m.orderedInSmall(c)
+		return
+	}
 	if c.bands++; c.bands == longScan {
 		// Old facts tend to be ruled out all together.
 		if c.not != nil {
@@ -108,6 +112,24 @@ func (m *Monitor) enter(c *cursor, band int) {
 		m.pastOf(&out, c.apart, band)
 		c.ordered.exclude(&out)
 	}
+}
+
+// orderedInSmall is enter for a history whose facts are one block, which needs no columns.
+func (m *Monitor) orderedInSmall(c *cursor) uint64 {
+	word := ^uint64(0)
+	if c.anchor != none {
+		word = m.smallPastOf(c.anchor)
+	}
+	if c.not != nil {
+		for blockers := word & c.not.facts[0]; blockers != 0; blockers &= word {
+			x := newestIn(0, blockers)
+			word, blockers = word&^m.smallPastOf(x), blockers&^(1<<x)
+		}
+	}
+	if c.apart != none {
+		word &^= m.smallPastOf(c.apart)
+	}
+	return word
 }
 
 // learn lets later cursors stop sooner than c, which has come to its end.

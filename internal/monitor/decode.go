@@ -56,7 +56,9 @@ func (m *Monitor) decodeSource(r *codec.Reader) int {
 		r.Fail()
 		return none
 	}
-	h.sources = append(h.sources, source{name: name})
+	// Filling it in place is faster than copying a literal.
+	h.sources = append(h.sources, source{})
+	h.sources[len(h.sources)-1].name = name
 	return len(h.sources) - 1
 }
 
@@ -145,7 +147,7 @@ func (h *history) decodeSet(r *codec.Reader, s *step) {
 		}
 		h.words = append(h.words, word)
 	}
-	s.links.end = uint32(len(h.words))
+	s.links.end, s.word = uint32(len(h.words)), set(h.words[s.links.start:]).word(0)
 }
 
 // addBlindStep adds a step with no set. A source has at most one, so no limit applies.

@@ -66,10 +66,8 @@ func (t *trail) extentBefore(l links, s *selection) extent {
 	for _, p := range l.steps {
 		e = e.with(t.unblocked[p])
 	}
-	for block, word := range l.spelled {
-		if word &= s.facts.word(block); word != 0 {
-			e = e.with(extent{int32(newestIn(block, word&-word)), int32(newestIn(block, word))})
-		}
+	for f := range l.spelled.common(s.facts, 0) {
+		return extent{int32(l.spelled.firstCommon(s.facts)), int32(f)}
 	}
 	return e
 }

@@ -61,7 +61,9 @@ type source struct {
 }
 
 type step struct {
-	seq    uint64
+	seq uint64
+	// word has the facts of the first block that lie at or before the step. Most keys have no others.
+	word   uint64
 	source int32
 	fact   int32
 	facts  int32 // how many there are up to this step
@@ -194,7 +196,7 @@ func (h *history) addStep(source int, tag byte) *step {
 // addFact makes s, the latest step, a fact.
 func (h *history) addFact(s *step, f fact) {
 	f.step, s.fact = int32(len(h.steps)-1), s.facts
-	s.facts++
+	s.facts, s.word = s.facts+1, s.word|bitIn(0, int(s.fact))
 	h.facts = append(h.facts, f)
 }
 
@@ -202,7 +204,7 @@ func (h *history) addFact(s *step, f fact) {
 func (h *history) addParent(s *step, parent int) {
 	if parent != 0 {
 		h.parents = append(h.parents, int32(parent))
-		s.links.end++
+		s.links.end, s.word = s.links.end+1, s.word|h.steps[parent].word
 	}
 }
 

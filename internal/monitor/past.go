@@ -90,6 +90,19 @@ func (m *Monitor) pastOf(r *row, anchor, band int) {
 	r.flip(band, anchor)
 }
 
+// smallPastOf returns the facts of the first block that happened before an anchor.
+func (m *Monitor) smallPastOf(anchor int) uint64 {
+	h := &m.history
+	if anchor < len(h.facts) {
+		return h.steps[h.facts[anchor].step].word &^ bitIn(0, anchor)
+	}
+	word := m.current.links.spelled.word(0)
+	for _, p := range m.current.links.steps {
+		word |= h.steps[p].word
+	}
+	return word
+}
+
 // gatherPast works out the current event's links from own, the step of its source's previous event,
 // and from its edges. It returns false if the past has a blind step.
 func (m *Monitor) gatherPast(own int32) bool {
@@ -123,14 +136,24 @@ const spellAfter = 8
 // affords reports whether to store n more edges as they are. Finding the implied ones takes a whole
 // past, which is worth it while pasts are small, and again when edges or steps become many.
 func (h *history) affords(n int) bool {
-	const smallPast, parentsPerStep = 4 * blockSize, 8
-	return len(h.facts) > smallPast && len(h.steps) <= promisedEvents && len(h.parents)+n <= parentsPerStep*len(h.steps)
+	const smallPast, fewEdges = 4 * blockSize, 4
+	return len(h.facts) > smallPast && len(h.steps) <= promisedEvents && n <= fewEdges
 }
 
 // dropImplied removes from the current event's steps those that add no fact to own and to
 // the ones before them, and leaves the whole past in c.past.
 func (m *Monitor) dropImplied(own int32) {
 	c, h := &m.current, &m.history
+	if !h.large() {
+		word, kept := h.steps[own].word, c.steps[:0]
+		for _, step := range c.steps {
+			if w := h.steps[step].word; w&^word != 0 {
+				word, kept = word|w, append(kept, step)
+			}
+		}
+		c.steps, c.past = kept, append(c.past[:0], word)
+		return
+	}
 	c.past = c.past.emptied(blocksFor(len(h.facts)))
 	c.needed = c.needed.emptied(blocksFor(len(c.steps)))
 	for band := 0; band*bandSize < len(h.facts); band++ {

@@ -63,6 +63,16 @@ func (s set) common(t set, lowest int) iter.Seq[int] {
 	}
 }
 
+// firstCommon returns the least member that s shares with t, or none.
+func (s set) firstCommon(t set) int {
+	for block := range min(len(s), len(t)) {
+		if w := s[block] & t[block]; w != 0 {
+			return block<<6 + bits.TrailingZeros64(w)
+		}
+	}
+	return none
+}
+
 // withList grows lists to have an index i. The new lists are empty, and reuse old memory.
 func withList[L ~[]T, T any](lists []L, i int) []L {
 	for n := len(lists); n <= i; n++ {
