@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"net/http"
 	"net/url"
@@ -97,7 +98,7 @@ func (s *Server) answerTrace(_ context.Context, question []byte) ([]byte, error)
 	var answer nodeTrace
 	size := 0
 	for i := range entries {
-		line := event.AppendJSON(nil, &entries[i].Event)
+		line := traceLine(entries[i].Event)
 		if size += len(line); size > traceBytes {
 			answer.Truncated = true
 			break
@@ -105,4 +106,16 @@ func (s *Server) answerTrace(_ context.Context, question []byte) ([]byte, error)
 		answer.Events = append(answer.Events, schema.Arrival{At: entries[i].At.UTC(), Event: line})
 	}
 	return marshal(answer)
+}
+
+// traceLine writes an event for a trace. It leaves out the attributes and the time if they nest too
+// deep for encoding/json, which would otherwise refuse the whole answer.
+func traceLine(e event.Event) []byte {
+	const room, deepest = 8, 10_000 // room is for the answer around the event
+	line := event.AppendJSON(nil, &e)
+	if len(line) < deepest || json.Valid([]byte(strings.Repeat("[", room)+string(line)+strings.Repeat("]", room))) {
+		return line
+	}
+	e.Attrs, e.Time = nil, nil
+	return event.AppendJSON(nil, &e)
 }

@@ -81,6 +81,13 @@ func TestTraceComesFromEveryNodeThatAnswers(t *testing.T) {
 	if second := trace.Events[1]; second.Node != "n2" || second.At.IsZero() || string(second.Event) != wanted {
 		t.Errorf("got %s at %v from %s", second.Event, second.At, second.Node)
 	}
+
+	const head = `{"entity":"parcel","key":"deep","type":"paid","source":"s","seq":1`
+	h.post(head+`,"attrs":{"v":`+strings.Repeat("[", 32_700)+strings.Repeat("]", 32_700)+"}}", 200)
+	trace = decode[schema.Trace](h, h.get("/v1/monitors/parcel/deep/events", 200))
+	if len(trace.Events) != 2 || string(trace.Events[0].Event) != head+"}" {
+		t.Errorf("the deep event's trace has %d events", len(trace.Events))
+	}
 }
 
 func TestRulesArePutAndRead(t *testing.T) {

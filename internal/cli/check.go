@@ -48,7 +48,7 @@ func (c *CheckCmd) Run(ctx context.Context, out *Output) error {
 	printer := out.Verdicts(buffer)
 	var counts [verdict.Inconclusive + 1]int
 	decided := map[ruleName]bool{}
-	events, err := check.Run(ctx, set, in, check.Options{
+	events, err := check.Run(ctx, set, in.Contents(), check.Options{
 		Verdict: func(v *verdict.Verdict) error {
 			if !decided[ruleName{v.Entity, v.Rule}] {
 				decided[ruleName{v.Entity, strings.Clone(v.Rule)}] = true

@@ -22,6 +22,7 @@ type Input struct {
 
 	size int64 // 0 if unknown
 	raw  countingReader
+	file *os.File // if it is a regular one, and not gzipped
 }
 
 type countingReader struct {
@@ -31,6 +32,18 @@ type countingReader struct {
 
 func (c *countingReader) Read(b []byte) (int, error) {
 	n, err := c.from.Read(b)
+	c.count.Add(int64(n))
+	return n, err
+}
+
+// countingFile counts what is read of a file at any offset.
+type countingFile struct {
+	file  *os.File
+	count *atomic.Int64
+}
+
+func (c countingFile) ReadAt(b []byte, offset int64) (int, error) {
+	n, err := c.file.ReadAt(b, offset)
 	c.count.Add(int64(n))
 	return n, err
 }
@@ -45,11 +58,14 @@ func (o *Output) OpenInput(path string) (*Input, error) {
 	if path == "-" {
 		in.Name = "standard input"
 	} else if info, err := os.Stat(path); err == nil {
-		in.size = info.Size()
+		if in.size = info.Size(); info.Mode().IsRegular() && in.size > 0 {
+			in.file, _ = file.(*os.File)
+		}
 	}
 	buffered := bufio.NewReaderSize(&in.raw, 32<<10)
 	in.Reader = buffered
 	if start, _ := buffered.Peek(len(gzipMagic)); string(start) == gzipMagic {
+		in.file = nil
 		if in.Reader, err = gzip.NewReader(buffered); err != nil {
 			file.Close()
 			return nil, in.Wrap(err)
@@ -58,13 +74,21 @@ func (o *Output) OpenInput(path string) (*Input, error) {
 	return in, nil
 }
 
+// Contents is for use in place of Read. For a plain file it is an *io.SectionReader, which many cores can read at once.
+func (in *Input) Contents() io.Reader {
+	if in.file == nil {
+		return in.Reader
+	}
+	return io.NewSectionReader(countingFile{in.file, &in.raw.count}, 0, in.size)
+}
+
 // Wrap puts the input's name before an error about its contents.
 func (in *Input) Wrap(err error) error { return fmt.Errorf("%s: %w", in.Name, err) }
 
 // Done says how much has been read.
 func (in *Input) Done() string {
 	if in.size > 0 {
-		return fmt.Sprintf("%d%%", 100*in.raw.count.Load()/in.size)
+		return fmt.Sprintf("%d%%", min(100*in.raw.count.Load()/in.size, 100))
 	}
 	return fmt.Sprintf("%d MiB", in.raw.count.Load()>>20)
 }

@@ -215,7 +215,7 @@ func TestVerdictsEqualBruteForce(t *testing.T) {
 			events, maxTerms, g.values = 600, 1, 2+g.IntN(2)*200
 		}
 		specs := []string{g.rule(maxTerms), g.rule(maxTerms), g.rule(maxTerms)}[:1+g.IntN(3)]
-		r, faulty := compile(t, specs...), g.chance(25)
+		r, faulty := compile(t, specs...), g.chance(25) && events < 600 // the brute force is too slow for a long faulty one
 		history := g.history(events, faulty)
 		var want []string
 		explanations := map[verdict.Instance]string{}
