@@ -36,8 +36,8 @@ Weighed on paper:
 |---|---|
 | time whole frames and bodies in `api` | One slow key makes every frame late. The host sees single commits, and the simulator can run it. |
 | count events, not visits | 10,000 events of one stalled key would fill the window, though they cost one commit. |
-| go by the quickest answer, as CoDel does | The queue gathers at the slowest holder, and shards without it stay quick. A round is late if one commit in 32 is. |
-| one fixed time for "late" | A slow disk or a distant peer would shrink the window to nothing. As in Swift, the target grows as the window shrinks: 6 s over the root of its size, from 60 to 300 ms. |
+| go by the quickest answer | The queue gathers at the slowest holder, and shards without it stay quick. A round is late if one commit in 32 is. |
+| one fixed time for "late" | A slow disk or a distant peer would shrink the window to nothing. So the target grows as the window shrinks: 6 s over the root of its size, from 60 to 300 ms. |
 | a window for each shard | Stalls would stay apart for free, but the smallest total is 1,024 visits for each host. |
 
 ## What the simulator changed
@@ -70,10 +70,14 @@ Five nodes, on a machine that other work kept at a load of 20 to 70. Single runs
 | the same | 250,000 for 5 s, HTTP | 44,000 | 130 MiB | all right |
 | two | 100,000 for 7 s, and one node killed | 25,000 | 105 MiB | all right |
 | one, good for 23,600 | 50,000 for 21 s | 20,000 | 113 MiB | 11,562 of 145,173 inconclusive |
-| the same, without the change | | stopped acknowledging | | |
+| the same, with `--pending-timeout 2m`, later | the same | 15,000 | 110 MiB | all right |
+| the fourth row, without the change | the same | stopped acknowledging | | |
 
 Below capacity nothing moved beyond the noise. Three alternate runs on six cores, before and after: 87, 97, 94 and 92, 94, 94 thousand events/s
-at full speed through the library; 141, 147, 124 and 128, 141, 149 over HTTP. The audit's kill, deaf and burst scenarios gave the same waits, and no drop.
+at full speed through the library; 141, 147, 124 and 128, 141, 149 over HTTP.
+With one rule and 40 processes, p99 was 8.5, 11.1, 7.2, 5.8 and 6.9, 11.2, 8.5, 9.7 ms at 33,000 events/s, and 50, 75, 51, 41 and 63, 67, 37, 43 ms at 100,000.
+The audit's kill, deaf and burst scenarios, once each, gave like waits and no drop. With a stuck disk, other keys waited at most 118 ms before and 205 ms after.
+Our guess was that no commit was prompt enough to count as overtaking, so now any that is in time does; one more run then gave 62 ms.
 
 ## What is left
 

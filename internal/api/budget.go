@@ -99,14 +99,15 @@ func (b *budget) portion() int {
 func (b *budget) ask(c claim) (queued *claim) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	queue := c.queue()
-	if len(*queue) == 0 && b.take(&c) {
+	if b.takeAtOnce(&c) {
 		return nil
 	}
 	queued = new(c)
-	*queue = append(*queue, queued)
+	*c.queue() = append(*c.queue(), queued)
 	return queued
 }
+
+func (b *budget) takeAtOnce(c *claim) bool { return len(*c.queue()) == 0 && b.take(c) }
 
 // withdraw reports whether the claim was still waiting.
 func (b *budget) withdraw(c *claim) bool {
@@ -122,6 +123,12 @@ func (b *budget) withdraw(c *claim) bool {
 
 // acquire waits until the claim is granted, unless patience or ctx runs out first.
 func (b *budget) acquire(ctx context.Context, c claim, patience time.Duration) bool {
+	b.mu.Lock()
+	taken := b.takeAtOnce(&c)
+	b.mu.Unlock()
+	if taken || patience <= 0 {
+		return taken
+	}
 	wake := make(chan struct{})
 	c.granted = func() { close(wake) }
 	queued := b.ask(c)
