@@ -29,8 +29,8 @@ type Options struct {
 	// TLS configures https URLs. The default trusts the system's authorities.
 	TLS *tls.Config
 
-	// Linger is how long the first event of a batch waits for others. Negative means no wait. By default a
-	// lone event does not wait, and batches are 300 µs apart, or up to 20 ms while the node is slow to answer.
+	// Linger is how long the first event of a batch waits for others. Negative means no wait. The default
+	// adapts: no wait after 3 ms with no events, else 300 µs, or up to 20 ms while the node is slow to answer.
 	Linger time.Duration
 	// BufferBytes bounds the memory of unanswered events. Past it, new events are dropped. The default is 32 MiB.
 	// Stalled events can keep up to an eighth more in use.

@@ -5,6 +5,8 @@ import "time"
 const (
 	// Batches are between minGap and maxGap apart.
 	minGap, maxGap = 300 * time.Microsecond, 20 * time.Millisecond
+	// After a lull, an event is not likely to get company, and goes at once.
+	lull = 3 * time.Millisecond
 	// gapsInAnswer is how many batches are sent in the time that a node takes to answer one.
 	gapsInAnswer = 8
 )
@@ -42,5 +44,9 @@ func (c *Client) linger() time.Duration {
 	if c.options.Linger != 0 {
 		return c.options.Linger
 	}
-	return c.nextBatch - c.now()
+	wait := c.nextBatch - c.now()
+	if wait < -lull {
+		return 0
+	}
+	return max(wait, minGap)
 }

@@ -10,6 +10,7 @@ clients share. 1,000 idle clients take 14 KB each, stacks included, and 3.4 ms o
 **Waking the sender.** The first event of a batch sets a timer on which the sender already waits, so a batch costs one wake-up
 to write and one to read. The guess that a 300 µs linger costs 300 µs was wrong. A lone event's median acknowledgement
 took 2.8–2.9 ms with it and 1.8 ms without, as expected if an idle Go process rounds short timers up to the millisecond of `epoll_wait`.
+[The wait now adapts](filling-a-batch.md).
 
 **The lock.** One mutex covers the key table and the queue; attributes are encoded outside it. With 64 goroutines on two
 cores, the 99th percentile was 177–455 µs, and the mutex profile showed `Emit` waiting for `Emit`. Go's mutex does not spin
@@ -78,8 +79,87 @@ half of `Keys` and all of `Keys` other keys.
 | dead | 1 | 0.91 µs | 0.94 µs | 0.10 ms | 0.09 ms | 0.11 ms |
 | dead | 64 | 2.18 µs | 1.68 µs | 1.29 ms | 0.32 ms | 1.18 ms |
 
-Both misses stand. The collector was the suspect for the tail, and turning it off did not help. What remains is untested: the 99.99th
+Both misses stood. The collector was the suspect for the tail, and turning it off did not help. What remains is untested: the 99.99th
 percentile is 20 calls here, so one holder of the lock that loses its core for a millisecond, with 63 goroutines behind it, decides the figure.
+
+## Memory in order
+
+**Problem.** The median stayed at 1.0 to 1.6 µs. We took that for work, and removed some: attributes are encoded straight into the item, and a
+flow overwrites its own clock instead of allocating one. With the node up, the median hardly moved (1.82 and 1.58 µs before, 1.54 and 1.61 after).
+Samples by `perf` then put most of `Emit`'s time at the first touch of the item, and at the lock, which waits for the stores into it.
+An item from the pools was last touched by the sender, on another core, and lies anywhere.
+
+Two throwaway builds, with no safe reuse, showed what was to be had. One goroutine, the node up, three runs each, in turn:
+
+| items come from | p50, µs |
+|---|---|
+| the pools | 1.69, 1.40, 0.93 |
+| one ring, in order | 0.94, 0.70, 0.76 |
+| the ring, with a prefetch instruction for the next item | 0.65, 0.59, 0.58 |
+
+So the ring that was turned down on paper was right about speed. What was chosen keeps its order without its faults: a client with 32 or more
+unfinished events cuts items from slabs of 32 KiB, and a slab is used again when its last item ends. A stalled event pins one slab.
+Slabs may take an eighth of `BufferBytes`, and past that the pools serve, so nothing has to be moved. An idle client keeps none.
+The prefetch needs assembly in a library that others import, and was left out.
+
+`GOMAXPROCS=2 bench/emit -for 2s`, three runs each, in turn, on six cores shared with the nodes, at a load average of 13 to 25 on 32:
+
+| node | goroutines | p50 before, µs | after | p99.99 before, ms | after |
+|---|---|---|---|---|---|
+| up | 1 | 1.58, 1.41, 0.85 | 0.89, 0.96, 0.75 | 0.30, 0.27, 0.17 | 0.14, 0.14, 0.16 |
+| frozen | 1 | 1.13, 1.11, 1.11 | 0.84, 0.91, 0.91 | 0.16, 0.14, 0.23 | 0.19, 0.20, 0.18 |
+| dead | 1 | 1.10, 1.18, 1.20 | 0.91, 0.71, 0.96 | 0.06, 0.11, 0.11 | 0.06, 0.16, 0.07 |
+| up | 64 | 1.79, 1.71, 1.60 | 1.34, 1.11, 1.41 | 1.74, 0.44, 0.49 | 0.72, 0.56, 1.40 |
+| frozen | 64 | 1.61, 1.57, 1.70 | 1.05, 1.51, 1.48 | 1.42, 2.62, 3.80 | 0.50, 1.99, 0.71 |
+| dead | 64 | 1.09, 1.58, 2.09 | 1.13, 1.06, 1.89 | 0.15, 0.71, 2.00 | 0.27, 0.44, 0.43 |
+
+One goroutine now meets both targets, though two earlier runs had medians of up to 1.10 µs. With 64 the median still misses, and the tail did in two runs of nine.
+They all wake at the same moment, so both processors fight for the lock, and a new key's cache miss happens under it.
+The sender now spins for that lock too. Spinning 40 times as long made the tail worse (0.3 to 8.2 ms, against 0.8 to 3.4), and doing so only
+while nobody sleeps made no difference that we could see.
+
+These figures are for a busy client. A lone `Emit` in an idle process, every 10 ms, took 62 to 68 µs, with or without a linger.
+It has to wake a thread for the sender, and all its memory is cold.
+
+## Where the sending process's time goes
+
+`onemachine client-full --one-rule --processes 40 --window 8192`, as shares of one profile each:
+
+| part | before | after |
+|---|---|---|
+| `EmitAfter` | 27% | 34% |
+| of that, the key table | 9% | 12% |
+| of that, attributes and their item | not seen apart | 5% |
+| of that, tokens in and out | 4% | 6% |
+| the sender, with its writes | 21% | 14% |
+| reading answers | 12% | 12% |
+| the scheduler, and the garbage collector | 5% and 4% | 6% and 2% |
+| the subscriber | 1% | 1% |
+| the generator, and its store of tokens | 29% | 30% |
+| µs an event, in three other runs, in turn | 9.5, 8.8, 8.8 | 7.2, 7.9, 7.3 |
+
+Nearly all but the writes is cache misses: the nodes share the cores. Beside the slabs and the pacing, answers now fetch 32 keys' states
+at once, and the generator keeps a parcel in one piece. The nodes took 19 to 21 µs in these runs, so events per CPU-second moved little:
+34,000, 36,800 and 37,200 before, and 39,700, 36,000 and 37,300 after. A library that cost nothing would not reach 68,000.
+
+The benchmark subtracts what the generator takes when it runs alone, 0.6 to 1.0 µs. Beside the nodes it takes about 2.3, so the figure is
+about 6% too low. We left that as it is, since only a profile can tell the parts apart. The load also passes tokens as values, where
+services would export and import text.
+
+## Slow nodes
+
+Does leaving a silent node after a second feed an overload? With 1,000 clients, once the nodes [took streams in turns](overload.md):
+
+| nodes' cores, and the load | streams left as silent | events sent again |
+|---|---|---|
+| three, shared with the load; 150,000 events/s | 0 | 0 |
+| two; 150,000 events/s for 5 s | 9 | 263 |
+| one; 100,000 events/s for 3 s, five runs | 2,742, 411, 2,267, 762, 102 | 167,000, 53,000, 145,000, 48,000, 9,000 |
+
+All these runs ended with every verdict right. We built a patience of twice the recent time to an answer, which a silence also raised.
+On one core it sent 51,000, 34,000 and 26,000 events again, in turn with the last three runs above, and the p99 was 12 to 15 s against 15 to 16.
+In a run that we traced, 96% of the streams that were left had never had an answer, so there was nothing to learn from. It was dropped:
+the gain is within the noise, and a node that slows down before it dies would be left later.
 
 ## Giving up in time
 
