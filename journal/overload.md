@@ -63,6 +63,7 @@ Without the change, neither case of `TestOverloadedClusterRunsAtItsCapacity` end
 ## Real nodes
 
 Five nodes, on a machine that other work kept at a load of 20 to 70. Single runs, with every verdict checked.
+The first two rows are of the first version; the last gave 45,500 events/s and 108 MiB for the first row.
 
 | nodes' cores | offered, events/s | acknowledged | largest node | verdicts |
 |---|---|---|---|---|
