@@ -30,3 +30,34 @@ member within one 20 ms tick, so real copies are slower.
 | 997 nodes join three founders | 4.4 s | 106 KB |
 
 No view during a rolling restart of five nodes had an under-replicated shard.
+
+## How even, and how much moves
+
+Counted with the planner alone and 1,024 shards, over 20 deaths and returns. A copy is one member that gains keys or states.
+The least that a death, a return or a join could cost is the node's seats.
+
+| nodes | homes a node | seats a node | mean seats | most copies: repair | evening out | return | join |
+|---|---|---|---|---|---|---|---|
+| 5 | 204–205 | 614–615 | 614 | 1,025 | 256 | 767 | 681 |
+| 25 | 40–41 | 122–123 | 123 | 205 | 113 | 195 | 191 |
+| 400 | 2–3 | 6–9 | 7.7 | 15 | 9 | 12 | 12 |
+| 1,000 | 1–2 | 3–6 | 3.1 | 5 | 0 | 3 | 5 |
+
+So movement follows one node's share and not the cluster's size, but it is not the least. At 400 nodes a join takes 10.9 copies on
+average, a return 9.2, and a death 11.5 and then 4.8, against 7.7. That is the ring's price for batching, and we left it.
+`TestChangesMoveOnlyOneNodesShare` holds these bounds.
+
+## Seats for a node that has just come back
+
+The audit's `stuck-disk` scenario with seed 9007 hangs one node's disk twice, and the second time it held up keys that had nothing on that node for 570 to 600 ms.
+The logs of another run agreed with [our reading](last-audit.md): rebalancing resumed 1.2 s into the second fault, and the node was declared down only
+after that, 2.8 s in. With no seats it wrote nothing but the cluster's time, every 10 s. Two simulator scripts then showed two causes.
+
+| cause | change |
+|---|---|
+| Nothing notices a disk that hangs while its node has no seat. | A node that waits for seats syncs every 100 ms. In three runs of that seed it was declared down 0.7 s into the fault. |
+| A process that stalls again and again gets seats 250 ms after each recovery, if it was down for over 10 s. | The wait of 10 s starts again when it comes round. |
+
+The second change alone would have moved the rebalancing out of that seed's fault, and left the blind spot. A disk that hangs in the 0.7 s before
+its node gets seats still holds those shards up, as does one that hangs just after. Only members that join without holding up commits
+would avoid that. We weighed it on paper and left it, since fencing rests on every member taking every commit.

@@ -27,10 +27,10 @@ day's retention at this rate is 7 billion, or 14 million and 4.3 GB on a home wi
 | lost states are reported, after the timeout | 280 s | the witness looks for them while it waits for the holders | at once, up to 15 million a node |
 | copying one shard | 11 min | send a stretch when the last is answered, not at the next tick | 86 s |
 
-These follow from the pacing constants, and were not timed on a real disk of that size. **This is not fully fixed.** After a failover,
-deadlines can still be late by 2 s for each million monitors that the dead home kept. Five nodes at 33,000 events/s keep 47 million each.
-An index of unfinished monitors would end that. We weighed it on paper and left it: it adds two writes for each monitor on each of
-three members, on the hot path, to shorten a delay that only makes `inconclusive` verdicts late. A shorter `--retain` has the same effect.
+These follow from the pacing constants, and were not timed on a real disk of that size. They left deadlines late after a
+failover, by 2 s for each million monitors that the dead home kept. Five nodes at 33,000 events/s keep 47 million each.
+We first weighed an index of unfinished monitors on paper and left it, for its two writes a monitor on each of three members.
+[A cheaper one](finding-deadlines.md) has since ended that delay.
 
 **One subscriber's node breaks next.** Following all verdicts, it reads 84,000 frames/s, since each home has too few verdicts to batch
 them. That is 0.69 of its core's thread, so it fills at about 1.4 million events/s, or before the target if prices are double.
@@ -48,4 +48,4 @@ every 600 µs. The simulator now paces turns the same way.
 | view changes | The leader's death costs a median node 331 bytes of control traffic, and the new leader 339 kB. |
 | idle cost | 7 frames/s a node, and 286 on the leader. |
 | connections | Every host talks to every home: 999 connections, or 21 MiB with TLS. |
-| every version of the rules is kept | Independent of size, and not fixed. Each save of the view writes them all, and a joining node gets them in one frame of at most 64 MiB. |
+| every version of the rules is kept | Independent of size. They are now [stored as differences](versions-of-the-rules.md). |

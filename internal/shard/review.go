@@ -5,15 +5,19 @@ import "rove.example/rove/internal/replica"
 // indexOverhead is what opening an index costs, in the unit of sweepPerTick. It includes sifting the notes.
 const indexOverhead = 1000
 
-// review lets new homes walk their indexes of unfinished monitors a little further. Those
-// with a deadline go first, in all shards. A review finds what a home owes sooner than
-// its sweep does, unless most monitors are unfinished, so the two run side by side.
+// review lets new homes walk their indexes of unfinished monitors a little further.
+// Those with a deadline go first, in all shards, and the sweeps wait for that. The
+// rest are reviewed beside the sweeps, which are sooner done if most monitors are unfinished.
 func (s *Set) review() {
-	for _, standing := range [...]replica.Standing{replica.Timed, replica.Unfinished} {
-		for _, h := range s.homes {
-			if h.timers.reviewing == standing && s.indexBudget > 0 {
-				h.review()
-			}
+	s.reviewAll(replica.Timed)
+	s.sweepBudget = s.indexBudget
+	s.reviewAll(replica.Unfinished)
+}
+
+func (s *Set) reviewAll(standing replica.Standing) {
+	for _, h := range s.homes {
+		if h.timers.reviewing == standing && s.indexBudget > 0 {
+			h.review()
 		}
 	}
 }
