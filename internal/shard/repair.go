@@ -37,12 +37,15 @@ type repair struct {
 
 // donor is one pass through the missing states, with one node that may have them.
 type donor struct {
+	repair       *repair
 	node         cluster.NodeID
 	serial       uint64
 	asked        []wire.State
 	cursor, next string
 	askAt        time.Duration
 	lacked       bool // it has lacked a state in this pass
+	waiting      bool // for its turn in the node's fetchQueue
+	fruitless    bool // its last question has brought no state
 }
 
 func newRepair(s *Set, st *seat, last *repair) *repair {
@@ -51,15 +54,17 @@ func newRepair(s *Set, st *seat, last *repair) *repair {
 		p.giveUp = last.giveUp
 	}
 	for _, node := range s.others(st) {
-		p.donors = append(p.donors, &donor{node: node})
+		p.donors = append(p.donors, &donor{repair: p, node: node})
 	}
 	return p
 }
 
 func (p *repair) tick() {
 	env := p.set.env
-	if env.Now-p.heardAt > fetchGrace {
+	hopeful := func(d *donor) bool { return d.waiting && !d.fruitless && env.View.Node(d.node).Working() }
+	if env.Now-p.heardAt > fetchGrace || slices.ContainsFunc(p.donors, hopeful) {
 		// A node that hears nobody could publish nothing, and whoever it hears next may have the states.
+		// Nor is a state given up because other shards were ahead in the queue.
 		p.giveUp = max(p.giveUp, env.Now+fetchGrace)
 	}
 	if env.Now >= p.giveUp {
@@ -69,10 +74,15 @@ func (p *repair) tick() {
 	p.survey()
 	for _, d := range p.donors {
 		if env.Now >= d.askAt && env.View.Node(d.node).Working() {
-			p.ask(d)
+			q := p.set.fetchQueue(d.node)
+			q.join(d)
+			q.advance()
 		}
 	}
 }
+
+// over reports whether the repair has ended, or a new epoch has replaced it.
+func (p *repair) over() bool { return p.seat.repair != p }
 
 // survey looks a little further for monitors that are unfinished.
 func (p *repair) survey() {
@@ -98,7 +108,7 @@ func (p *repair) ask(d *donor) {
 	if d.asked, d.next = r.Missing(d.cursor, fetchKeys); d.next == "" {
 		d.asked = append(d.asked, r.MissingInTail()...)
 	}
-	d.serial, d.askAt = env.NewVersion(), env.Now+fetchResend
+	d.serial, d.askAt, d.fruitless = env.NewVersion(), env.Now+fetchResend, true
 	question := wire.States{Serial: d.serial, Items: d.asked}
 	env.Out.Send(d.node, question.Append(nil, p.seat.Route, wire.KindFetch))
 }
@@ -113,7 +123,7 @@ func (p *repair) heard(from cluster.NodeID, m *wire.States, message []byte) {
 	if slices.ContainsFunc(m.Items, func(s wire.State) bool { return len(s.State) > 0 }) {
 		p.set.disk.Journal(message)
 		r.Fill(m.Items)
-		p.giveUp = max(p.giveUp, env.Now+fetchGrace)
+		p.giveUp, d.fruitless = max(p.giveUp, env.Now+fetchGrace), false
 	}
 	knownLost := map[uint64]bool{}
 	for _, s := range m.Items {
@@ -125,9 +135,11 @@ func (p *repair) heard(from cluster.NodeID, m *wire.States, message []byte) {
 			d.lacked = true
 		}
 	}
+	q := p.set.fetchQueue(from)
+	defer q.advance()
 	switch d.cursor, d.serial = d.next, 0; {
 	case d.next != "":
-		p.ask(d)
+		q.join(d)
 	case d.lacked:
 		d.lacked, d.askAt = false, env.Now+fetchResend
 	default:

@@ -36,6 +36,7 @@ type Set struct {
 	parked   []parkedMessage
 	parkedN  int
 	dropsID  uint64
+	fetches  map[cluster.NodeID]*fetchQueue
 	ticks    int
 	heardAt  map[cluster.NodeID]*time.Duration // each is shared by a node's members
 

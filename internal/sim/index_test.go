@@ -10,6 +10,7 @@ import (
 	"rove.example/rove/internal/disk"
 	"rove.example/rove/internal/event"
 	"rove.example/rove/internal/request"
+	"rove.example/rove/internal/wire"
 )
 
 // maxNotePages is how many entries hold the notes of an index, at most.
@@ -148,4 +149,30 @@ func TestDisksOfAVersionWithoutTheIndexKeepTheirDeadlines(t *testing.T) {
 			s.wantVerdicts(owed...)
 		})
 	}
+}
+
+// Holders that return are asked for the states of many shards, and get only a few stretches at a time.
+func TestReturningHoldersAreNotFloodedWithQuestions(t *testing.T) {
+	const shards, mostInOneTurn = 100, 64 << 10
+	s := newStage(t, 5, shards)
+	for i := range 60 {
+		s.ackAll(fmt.Sprint("k", i, "-"), 1000, "a", 1)
+	}
+	s.home.PowerOff()
+	s.backup.PowerOff()
+	s.Run(5 * time.Second)
+	most := 0
+	s.Net.Blocked = func(_, _ *Node, frame []byte) bool {
+		if carries(frame, wire.KindFetch) {
+			most = max(most, len(frame))
+		}
+		return false
+	}
+	s.home.Start()
+	s.backup.Start()
+	s.Run(s.Pending + 5*time.Second)
+	if most == 0 || most > mostInOneTurn {
+		t.Errorf("a node was sent %d bytes of questions at once", most)
+	}
+	s.wantVerdicts()
 }
