@@ -38,7 +38,7 @@ overlap. Alternating runs on one core of a machine under other load:
 | Go map | 9.7, 11.7 | 510,000 to 620,000 |
 | own table, reading ahead | 8.3, 7.9 | 720,000 to 760,000 |
 
-**Result.** The same file from the page cache, three runs each, on a 32-core AMD EPYC virtual machine with a load
+**First result.** The same file from the page cache, three runs each, on a 32-core AMD EPYC virtual machine with a load
 average near 20 from other work. The 4,941 violations are exactly those that the generator planted.
 
 | cores | seconds | CPU-seconds | peak memory |
@@ -48,5 +48,29 @@ average near 20 from other work. The 4,941 violations are exactly those that the
 | 32 | 1.05, 1.00, 1.03 | 17.3, 16.3, 17.6 | 194 MiB |
 
 One core does about 750,000 events/s, or 600,000 with the six rules of `examples/rules`. More cores cost more CPU an
-event: 480,000 to 600,000 events a CPU-second on four, and only 350,000 on 32, which misses the target. We did not
-separate the causes: an event is parsed on one core and folded on another, one goroutine reads, and the cores were shared.
+event: 480,000 to 600,000 events a CPU-second on four, and only 350,000 on 32, which misses the target.
+
+**Why more cores cost more.** Profiles on 1 and on 32 cores put parsing at 4.1 and 4.3 s, and folding at 6.6 and 14.8 s.
+The extra time was in the first touch of the key, the source and the type: a folder followed pointers into text that
+another core had parsed, several cache misses an event. So:
+
+- The parser packs what a monitor needs into one buffer for each folder, without attributes that no rule reads.
+- One goroutine a core both folds and parses, so it seldom sleeps and moves.
+- Each worker reads its own part of a plain file. With one reader, 32 cores took 1.3 to 1.4 s; with this, 1.0 to 1.2.
+- The index of ended keys is an open hash table that is read ahead too, and archived keys' memory serves new ones.
+
+6,120,772 events, alternating runs, with a load average of 20 from other work. The output is the same bytes.
+
+| cores | seconds before | now | CPU-seconds before | now |
+|---|---|---|---|---|
+| 1 | 8.5, 9.5, 9.1 | 8.0, 8.1, 7.6 | 8.5, 9.5, 9.1 | 8.0, 8.1, 7.6 |
+| 2 | 3.9, 3.7, 3.9 | 4.0, 4.3, 4.2 | 7.7, 7.3, 7.6 | 7.7, 8.6, 8.3 |
+| 32 | 1.41, 1.27, 1.21 | 0.86, 0.82, 0.80 | 20.4, 20.2, 18.9 | 15.9, 14.9, 13.5 |
+
+On 32 cores that is 390,000 to 450,000 events a CPU-second, up from 300,000 to 320,000, and **still a miss**. Two cores
+lost in these runs, and won in eight more on a third of the file (2.4 to 3.1 CPU-seconds against 3.1 to 3.6). The profile is now flat, with parsing at 28%.
+
+We guessed that the 32 are 16 cores with two threads each, and could not confirm it. The virtual machine reports one
+thread a core. A loop of no-ops on one core took either about 210 or about 290 µs, which looks like a shared core, but
+it made no difference whether we loaded the next core or all of them. On one core, the same program and file gave
+500,000 to 780,000 events a CPU-second within half an hour.

@@ -8,7 +8,7 @@ backtracking costs n^k for each trigger, and the worst case is the common one: a
 - *An automaton with partial matches*, as in event-processing engines. Weighed on paper: it assumes a total order, and
   with `where` the partial matches multiply in the state.
 - *A cache of results in memory.* Weighed on paper: every hop would lose it.
-- **Chosen: backtracking on bit sets, pruned by marks stored with each fact.** When a fact becomes ready, the monitor
+- **Chosen: backtracking over sets of facts, pruned by marks stored with each fact.** When a fact becomes ready, the monitor
   works out whether a match of its chain, and of the whole pattern, can end there. That depends only on earlier facts,
   so it is done once and costs at most a byte a term. Triggers start only from marked facts. Marks only prune, so a
   search for one can be given up safely.
@@ -17,12 +17,12 @@ Each failure names the choices to blame. The search jumps back past the others, 
 themselves, and skips those with the same attributes as one that failed by attributes alone. Three-valued logic is two
 passes, and the second runs only if the first met an unknown.
 
-## What the measurements changed
+## What the first measurements changed
 
 Time for each event, 10,000 events from 1,000 sources, mostly with no match. Shared machine; runs differ by up to two
 times.
 
-| rule | first version | now | change |
+| rule | first version | second | change |
 |---|---|---|---|
 | `a -> b` | 0.6 µs | 0.6 to 1.3 µs | |
 | two events with the same `id` | 5.3 µs | 2.4 to 5.2 µs | had a hash index from the start |
@@ -34,17 +34,80 @@ Of 438 random rules of up to five terms, on up to 10,000 events, ten took more t
 (four of the ten were stopped after 3 s). Most had arithmetic across terms. One had no `where`: it tried "newest" events
 that were older than every candidate of another term. Ruling those out took it from over 3 s to 66 ms.
 
-**A miss.** Ten times the events and sources costs 13 to 34 times the time for plain chains, `||` and `expect`, and 60
-to 80 times with `not` on wide histories, not 10. The absolute cost stays under about 10 µs an event. The profile is
-flat, with unions of sets on top at 15%. Storing sets without their leading full words might help, and was not tried.
+## Ten times the events
+
+That version kept a bit set of all facts for each step, and every event made about ten passes over such sets. Ten times
+the events and sources of one key cost 13 to 34 times the time for plain rules, and 60 to 80 with `not`. We had thought
+of dropping the sets' leading full words. On paper that helps a line and nothing else: in a random graph whose edges
+reach back a tenth of the history, almost no word is full.
+
+So a step now stores only its edges, and a question takes the cheapest of these that answers it:
+
+- **A few numbers for each step**, which follow from those of its parents: a term's oldest and newest fact in its past.
+  With the marks, the newest is a sure first candidate, so a plain chain never looks at a set.
+- **Indexes before order.** A cursor goes through 64 facts at a time and applies its joins first. It asks about order
+  only for a block that still has candidates.
+- **Sets on demand**, for one band of 512 facts and only for the steps between the question and that band. `not` has
+  sets of its own (what lies before some x), in place of a union over every x for each question.
+- `expect` without `where` walks back over steps that it has never visited, so each is visited once.
+- If a term's attributes have at most eight combinations and each has failed by itself, the level is over.
+
+Most of the effort went into `not` on random graphs. Time for each event at 10,000 events and the ratio to 1,000, for
+`a -> not b -> t -> not a`, one run each on a machine where runs differed by two times:
+
+| how sets are worked out | a line | a random graph |
+|---|---|---|
+| all of them, always (before) | 1.2 µs, 25 | 3.3 µs, 38 |
+| 64 facts at a time, for every step up to the question | 6.3 µs, 73 | 10.2 µs, 54 |
+| the same with 512 at a time | 4.1 µs, 26 | 7.0 µs, 47 |
+| also a walk backward with a priority queue, until it has cost as much as the sets | 4.6 µs, 57 | 2.2 µs, 25 |
+| also equal rows shared | 3.1 µs, 25 | 7.2 µs, 47 |
+| **no walk; shared rows, only for the steps that a question reaches** | 2.6 µs, 21 | 3.2 µs, 31 |
+
+We expected few questions about old facts. There are few, but one is enough to fill its band for every step since, so
+the first lazy versions did all the old work at a higher price. The walk failed on the line: a source's previous event
+lies 1,000 steps back, and stays in the queue until the walk gets there. Only the last version was committed.
+
+**Result.** `go test ./internal/monitor -run xxx -bench Scaling -benchtime 3x` runs 19 rules on 8 shapes: a line,
+unlinked sources, fans, random edges of three reaches, and reversed and shuffled arrival. Old and new ran alternately
+three times. A case's ratio is the median of its three; the table gives the median and the worst case of each group.
+
+| rules | arrival | ratio before | ratio now | µs an event, before and now |
+|---|---|---|---|---|
+| 14 without `not` | in order | 16, worst 41 | 10, worst 19 | 1.2, 0.9 |
+| | reversed or shuffled | 19, worst 24 | 14, worst 19 | 2.7, 2.2 |
+| 3 with `not` | in order | 25, worst 112 | 16, worst 28 | 1.6, 1.6 |
+| | reversed or shuffled | 22, worst 28 | 19, worst 26 | 3.0, 3.7 |
+| three different users, of two | in order | 99 | 10 | 81, 1.7 |
+| `x.id * 2 == t.id` | in order | 72 | 11 | 18, 1.0 |
+
+The worst single run now is 34. **`not` and `||` on random graphs still miss**, as they ask whether one event precedes
+another, for which we know no linear method. The `not` rules' ratio fell partly because small keys got slower: their
+median time at 10,000 events did not improve. For late arrival, profiles show mostly map lookups and no pass that grows.
+
+**The price.** A parcel's hop first became a sixth slower. Histories of at most 64 facts now keep one word in each step,
+and it takes 466 ns against 472 (medians of 25). Loading a large state and folding ten events takes 1 ms in place of
+2.5 on a random graph, but 4 to 8 ms in place of 2 where every event carries a full clock of 1,000 sources. With 20
+random edges an event, folding is up to 1.7 times slower.
+
+Finding an event's implied edges takes its whole past. So past 256 facts, up to four edges are stored as they come. A
+budget of eight edges a step on average was tried first, and full clocks used all of it: 193 KB of state for 72.
 
 ## Bounding work
 
-`x.n + y.n + z.n == t.n` is cubic for any search of this kind. The first bound was 100 million units of work for a
-fold, which by calculation refuses a sum over all pairs of 10,000 events, and that is within the promised sizes. So a
-key's first 10,000 events get a billion units, a few seconds, and later ones about 10 ms a rule. Logic, comparisons and
-arithmetic on plain values bypass CEL's interpreter, and a test holds the two equal. The all-pairs test takes 1.6 s.
-Such a rule stalled its node for that long, until [slow folds moved to the background](review-against-the-manuals.md).
+`x.n * y.n * z.n == t.n` is cubic for any search of this kind. A key's first 10,000 events once had a billion units of
+work for each fold, a few seconds, and then got `limit`. The contract allows no `limit` there, so those searches now
+have no bound, and later events get about 10 ms a rule. A bound of an hour's work was weighed on paper: it would still
+break the promise, and nobody would wait for it. The price is that such a rule can hold one of a node's eight
+[background folds](review-against-the-manuals.md) for hours, and eight such keys hold up other slow ones.
+
+Three things make that rarer:
+
+- Logic, comparisons and arithmetic on plain values bypass CEL's interpreter, and a test holds the two equal.
+- A part of `where` that reads one attribute, such as `size(x.items)`, is a *view*: worked out once for an event, and
+  indexed like an attribute.
+- A sum is solved for its last term. Doubles round, so the answer is an interval. The index hashes intervals of 1/128,
+  and the comparison itself still decides. A sum of three over 4,000 events with no match takes 1.2 s.
 
 ## Numbers
 
@@ -62,6 +125,8 @@ which is how the monitor knows exactly which values to keep.
 
 ## Checks
 
-30,000 seeds of random rules and histories, each in four orders with repeats, reloads and compactions, gave the
-brute-force evaluator's verdicts; 8,000 were run again after the last change to the search. They found no
-disagreement. Repeat with `go test ./internal/monitor -run BruteForce -seeds 30000`.
+Random rules and histories, each in four orders with repeats, reloads and compactions, are held to the brute-force
+evaluator: `go test ./internal/monitor -run BruteForce -seeds 8000` passes for the present search. Brute force is too
+slow for thousands of events with several terms, so 700 random cases of up to 3,500 events were also run once on the
+search before it. The outcomes were equal in all that both finished within 0.4 s, which was nearly all. Some messages
+name another event of a run of equal ones; with implied edges dropped as before, the messages were equal too.

@@ -16,10 +16,11 @@ All weighed on paper; only the last was built.
 
 A *fact* is a ready event that a rule can still use. All that matters about any other event is which facts precede it,
 so an event that brings no new fact into its source's past is only a counter. Scans cost nothing even when they go back
-and forth between depots. The log stores the fewest edges that give each set, and loading rebuilds the sets. Where
-that is more edges than the set has words, it stores the set.
+and forth between depots. The log stores the edges that give each set, or the set where that is shorter.
 
-The price is a quadratic term, n²/64, and a ceiling: sets may take 32 MiB, which is about 23,000 facts.
+The price is a quadratic term, n²/64, and a ceiling: a full table of sets may take 32 MiB, which is about 23,000 facts.
+Loading used to rebuild every set. They are now [worked out on demand](matching.md#ten-times-the-events), from the same
+log.
 
 ## A log, not a snapshot
 
@@ -39,6 +40,25 @@ and the sets depend on facts being numbered in order. Two simpler things were bu
 
 Runs of `expect` triggers, and unready events, cost a record each until they are settled, because each has a deadline.
 
+## Large compared values
+
+The contract promises 10,000 events of 64 KiB. If `where` compares all of each, that is 640 MiB, and a state must fit a
+frame of 64 MiB. States stop at 22 MiB, so 10,000 events with a compared text of 64,000 bytes gave only `limit`.
+
+| option | why not |
+|---|---|
+| a higher ceiling | on paper: under three times as much, where thirty is needed |
+| values stored apart from the state, and fetched | on paper: they too need two copies, so a second kind of replicated data |
+| **keep only what the rules can tell apart** | chosen |
+
+If `where` only tests a value for equality, or looks at it through [views](matching.md#bounding-work), the state keeps
+a SHA-256 of its canonical form, its hash for the index, and each view's result. That file now gets its 5,000 verdicts
+from `rove check` in 1.4 s and 74 MB. Abridging starts when a state reaches 1 MiB, so ordinary states keep their bytes.
+It raises a flag that earlier versions refuse to load, because they would take an abridged value for a missing one.
+
+**Still a miss.** `x.text < y.text` or `y.id in x.ids` needs the whole value, and sources' names are needed for verdicts.
+More than 22 MiB of those gives `limit` below 10,000 events.
+
 ## Past the limits
 
 Refusing an event outright would let its successors be judged on a past with a hole. An event with no room becomes a
@@ -48,7 +68,7 @@ source or an unready event is an event forgotten, and then resuming events stop 
 ## Figures
 
 `go test ./internal/monitor -bench .` on a shared AMD EPYC virtual machine with a load average of 12 to 20. Runs
-differed by up to two times. The dense rows come from a one-off run.
+differed by up to two times. The dense rows come from a one-off run. All are from before sets were made on demand.
 
 | case | result |
 |---|---|

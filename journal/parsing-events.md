@@ -36,6 +36,13 @@ the event with many values.
 
 We expected the slice form to equal the unchecked load. It was slower than doing nothing.
 
+A later try read short names inside `attrs` without a call. It was no faster (468 ns against 443, minimums of 30), and
+was dropped.
+
+**Depth.** The scanner recurses, and first refused more than 1,000 levels. An event of 64 KiB can have 32,700, so the
+limit is now 32,768. `encoding/json` stops at 10,000, so rules got a small reader of their own for lists and objects,
+and a key's trace leaves out attributes that deep.
+
 **The price** is a JSON reader of our own. Three fuzz targets hold it to `encoding/json` and `math/big`; their first
 1.6 million runs found nothing. It is stricter than the standard library where that would lose information: bytes
 that are not UTF-8, and half a surrogate pair in a name, are refused, since U+FFFD could merge two keys into one.
