@@ -32,9 +32,9 @@ released program wrote the data. With no retained monitors it is 2.2 s, since a 
 | without the index | 17.5, 10.0, 12.2 |
 | just upgraded, index not yet built | 16.9 |
 | index, with the sweep running beside all of the review | 5.5, 5.4, 5.2 |
-| index, with the sweep waiting for the deadlines' review | 4.5, 11.0, 4.5, 12.4 |
+| index, with the sweep waiting for the deadlines' review | 4.5, 11.0, 4.5, 12.4, 7.0, 6.7 |
 
-Two of the last four had temporary logging. In one of 4.5 s, the log showed the review ending about 2 s after the kill, and the timers firing then.
+Two of the last six had temporary logging, and they show no gain over the row before. In one of 4.5 s, the log showed the review ending about 2 s after the kill, and the timers firing then.
 **The slow runs are not explained.** In the run of 11.0 s, and in runs without the index, the surviving witness stopped reading its peer for seconds while
 2.3 million states were copied to it. A watchdog in the run of 12.4 s saw no long turn of the core at that time.
 
@@ -44,3 +44,7 @@ That watchdog found another fault, which the released program has too. When the 
 for 512 states at once, and again every 500 ms. Asker and holder stalled for seconds, the holder was declared down, and with the benchmark's timeout of
 1 s its states were written off. Now the shards queue for each node, which is asked about 2,048 monitors at a time. A shard does not give up while it
 waits its turn at a node that it has not tried, or whose last answer brought states.
+
+In the simulator, a frame of questions shrank from 213 kB to under 64 KiB. The real runs don't yet show the gain. In two restarts with the queue, a node was
+still declared down for up to 5 s, for a cause that we did not look for. Shards were still written off, now over 5 to 10 s as their turns came,
+but earlier runs had already lost states on those disks.

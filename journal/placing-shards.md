@@ -58,6 +58,9 @@ after that, 2.8 s in. With no seats it wrote nothing but the cluster's time, eve
 | Nothing notices a disk that hangs while its node has no seat. | A node that waits for seats syncs every 100 ms. In three runs of that seed it was declared down 0.7 s into the fault. |
 | A process that stalls again and again gets seats 250 ms after each recovery, if it was down for over 10 s. | The wait of 10 s starts again when it comes round. |
 
+Run alternately on two cores, other keys waited 84, 130 and 67 ms in the second fault, against 582 and 665 ms before. Three earlier runs on a busier machine
+gave 277, 176 and 222 ms. The scenario still missed the limit on `Emit` in all of them, and in four of the six the limit on other keys in the first fault (277 to 1,010 ms; 150 to 449 before).
+
 The second change alone would have moved the rebalancing out of that seed's fault, and left the blind spot. A disk that hangs in the 0.7 s before
 its node gets seats still holds those shards up, as does one that hangs just after. Only members that join without holding up commits
 would avoid that. We weighed it on paper and left it, since fencing rests on every member taking every commit.
