@@ -11,6 +11,7 @@ import (
 	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/codec"
 	"rove.example/rove/internal/dropfilter"
+	"rove.example/rove/internal/host"
 	"rove.example/rove/internal/request"
 	"rove.example/rove/internal/verdict"
 )
@@ -24,8 +25,15 @@ type backend struct {
 
 func (b *backend) publish(verdicts []byte) { b.verdicts <- bytes.Clone(verdicts) }
 
-func (b *backend) Standing() *api.Standing    { return &b.standing }
-func (b *backend) Submit(batch request.Batch) { b.node.submit(batch) }
+func (b *backend) Standing() *api.Standing { return &b.standing }
+
+// Submit starts every event at once. The collector has no window, so only the HTTP interface's memory bounds it.
+func (b *backend) Submit(batch request.Batch) {
+	if pacer, ok := batch.Sink.(host.Pacer); ok {
+		pacer.Started(1 << 20)
+	}
+	b.node.submit(batch)
+}
 
 func (b *backend) Stats(context.Context) (request.Stats, error) {
 	disk := b.node.store.Stats()
