@@ -56,8 +56,10 @@ the fence gone too it fails. The simulator needs no such help.
 **Deadlines fired early after a pause.** The audit's `overflow-filter` scenario failed in two to five of six copies on three cores,
 with `missing_event` before the timeout had passed. A node read its clock once, at the start of a turn. Our first fix read it again after
 taking events in, and all six copies still failed. The real cause was cluster time: a node frozen in mid-turn woke, read a newer
-heartbeat, took the whole pause for the lag of its own clock, and moved everyone's time forward by that much. It now also reads
-the clock after each control frame has come. The simulator pauses nodes only between turns, so it could not see this.
+heartbeat, took the whole pause for the lag of its own clock, and moved everyone's time forward by that much. The second fix read
+the clock after each control frame too, which made three readings and still left out data frames and posted calls. Now the way
+into the core reads it for each input (`core.Timed`). The simulator pauses nodes only between turns, so it could not see this.
+`core/timed_test.go` freezes a node within one, and shows both harms with the old reading and neither with the new.
 
 **A false violation after `rove recover`.** Found by reading. An event that resumes a client's earlier generation follows events
 that it does not name. If their monitor had vanished with its shard, the new one took that past for empty. For `--retain` after a

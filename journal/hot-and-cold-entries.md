@@ -33,7 +33,8 @@ One 4 MiB Bloom filter over all cold keys makes it one memory access. It is rebu
 With 10 million keys it passes 21% of absent keys, at about 20 µs for the average one.
 
 **The caller's share.** Copying the changed entries would pause the node for milliseconds (weighed on paper).
-So the cache is frozen in place: later writes to its entries go to a side list, and eviction follows in steps of 256.
+So the cache is frozen in place: later writes to its entries go to a side list, and eviction follows in steps of 256
+([since cut to 32](the-slowest-verdicts.md)).
 The longest pause in 19 checkpoints was 0.55 ms. Syncs meanwhile took 130 µs at p50, 327 µs at p99 and 663 µs at p99.9.
 
 | operation, less the 45 ns that makes its key; quiet machine | time |

@@ -37,7 +37,8 @@ where the two then queue, while a thread that wakes from its own timer stays whe
 alone to do most of the work; without the pause it saved only a quarter.
 
 **Chosen:** the poller, a pause of 600 µs, and four processors. The pause applies only above 3,000 inputs a second. At
-250 events/s a node it would add wake-ups and gather nothing.
+250 events/s a node it would add wake-ups and gather nothing. The pause was
+[later cut to 250 µs](the-slowest-verdicts.md).
 
 **Not tried.** Asynchronous disk I/O would save the syncer's thread, but moves its CPU to kernel workers, where a
 process's figures no longer show it. Syncing on the core's own thread would make a slow disk stall every hop.
