@@ -20,15 +20,16 @@ time, and whatever slows it for a moment leaves a queue.
 
 ## The pace
 
-A verdict crosses about eight turns. Through the library at 33,000 events/s, one run each, from four sittings:
+A verdict crosses about eight turns. Through the library at 33,000 events/s, single runs from five sittings and several builds:
 
 | least time between turns | p50, ms | p99, ms | nodes' µs an event | syncs a second |
 |---|---|---|---|---|
 | 600 µs | 5.8, 5.2 | 8.5, 7.9 | 90, 85 | 1,380 |
 | 400 | 4.7 | 6.9 | 99 | 1,890 |
 | 300 | 4.2, 4.2 | 6.6, 6.3 | 103, 103 | 2,200 |
-| **250** | 3.5, 3.6 | 5.8, 5.7 | 108, 110 | 2,300 |
-| 120 | 2.8 | 4.9 | 118 | 2,500 |
+| **250** | 4.2, 3.5, 3.6 | 7.2, 5.8, 5.7 | 113, 108, 110 | 2,300 |
+| 200 | 3.6 | 6.8 | 112 | 2,320 |
+| 120; 100 | 2.8; 3.3 | 4.9; 5.5 | 118; 123 | 2,450 |
 | none | 2.9 | 8.4 | 132 | 2,140 |
 | 130, with at most one sync in 600 µs | 3.1, 3.1, 3.2 | 5.3, 5.7, 5.3 | 114, 114, 116 | 1,340 |
 
