@@ -5,7 +5,7 @@ Migration is only worth its protocol if it wins something that can be measured. 
 peer bytes on the Kestrel workload.
 
 **Result.** Migration sends far fewer bytes once events are larger than about 330 B, and its bytes don't depend on
-event size. It loses on bytes for small events, and on CPU and latency at every size that was tried.
+event size. It loses on bytes for small events. The best collector takes less CPU at every size that was tried, and is mostly a little quicker.
 
 ## The baseline
 
@@ -21,40 +21,75 @@ only verdicts. So some of rove's extra cost below buys those things, not migrati
 
 ## Figures
 
-Commit 3f9602a, before any tuning. Five nodes and the load shared four cores of a virtual machine that was heavily
-loaded by other work. One run of 4 or 5 s each, 20,000 live parcels, the binary stream, every verdict checked.
-Bytes repeat to within a few percent. CPU and latency show only which way the difference goes.
+Commit 5d19718. Five nodes and the load shared six cores of a virtual machine that other work loaded heavily. One run of 3 or 4 s each,
+20,000 live parcels, the binary stream, every verdict checked. Bytes repeat to within a few percent. CPU and latency do not.
 `go run ./bench/collector` repeats the comparison, and `--rate 0` does so at full speed.
 
 Peer bytes an event, at 33,000 events/s:
 
 | event | run of scans | hops an event | rove | copy-events | copy-states | rove as a share of each |
 |---|---|---|---|---|---|---|
-| 200 B | 3 | 0.36 | 292 | 310 | 193 | 94%, **151%** |
-| 600 B | 3 | 0.36 | 294 | 1,031 | 513 | 29%, 57% |
-| 2 KB | 3 | 0.36 | 291 | 3,551 | 1,638 | 8%, 18% |
-| 600 B | 1 | 0.53 | 339 | 1,056 | 539 | 32%, 63% |
-| 600 B | 10 | 0.17 | 250 | 1,006 | 491 | 25%, 51% |
-| 600 B | 50 | 0.04 | 220 | 984 | 472 | 22%, 47% |
+| 200 B | 3 | 0.36 | 294 | 317 | 194 | 93%, **152%** |
+| 600 B | 3 | 0.36 | 296 | 1,030 | 516 | 29%, 57% |
+| 2 KB | 3 | 0.36 | 292 | 3,551 | 1,638 | 8%, 18% |
+| 600 B | 1 | 0.53 | 338 | 1,055 | 536 | 32%, 63% |
+| 600 B | 10 | 0.17 | 242 | 1,003 | 486 | 24%, 50% |
+| 600 B | 50 | 0.04 | 209 | 983 | 469 | 21%, 45% |
 
-Time to verdict at 33,000 events/s (p50 / p99, ms), and the nodes' CPU at full speed (µs an event):
+At full speed, where messages share more frames, the 600 B row is 269, 1,038 and 505: 26% and 53%.
 
-| event | run | rove | copy-events | copy-states | CPU: rove | copy-events | copy-states |
+Time to verdict at 33,000 events/s (p50 / p99, ms). The first of each pair is from a quieter sitting, a few commits earlier, with the throttle that is described below.
+
+| event | run | rove | copy-events | copy-states |
+|---|---|---|---|---|
+| 200 B | 3 | 3.6 / 22, 3.9 / 15 | 1.2 / 12, 2.0 / 6 | 1.6 / 13, 3.5 / 10 |
+| 600 B | 3 | 2.9 / 7, 3.4 / 9 | 2.5 / 7, 8.2 / 26 | 1.2 / 3, 3.6 / 13 |
+| 2 KB | 3 | 2.8 / 62, 5.2 / 20 | 3.0 / 8, 4.7 / 33 | 3.1 / 13, 4.2 / 13 |
+| 600 B | 1 | 2.6 / 6, 4.8 / 15 | 3.4 / 11, 7.9 / 24 | 2.2 / 8, 8.5 / 48 |
+| 600 B | 10 | 3.2 / 54, 4.6 / 14 | 1.7 / 5, 5.3 / 18 | 2.2 / 6, 6.6 / 19 |
+| 600 B | 50 | 2.9 / 27, 4.2 / 12 | 3.5 / 9, 7.2 / 24 | 2.8 / 11, 4.8 / 17 |
+
+The nodes' CPU at full speed, in µs an event. In brackets is commit 3f9602a, before any tuning, on four cores and in another sitting.
+
+| event | run | rove | copy-events | copy-states |
+|---|---|---|---|---|
+| 200 B | 3 | 17.0 (22.3) | 15.9 (10.7) | 12.4 (10.0) |
+| 600 B | 3 | 16.2 (23.4) | 24.3 (15.3) | 15.4 (11.4) |
+| 2 KB | 3 | 40.0 (25.3) | 67.1 (23.3) | 36.9 (14.3) |
+| 600 B | 50 | 17.0 (16.9) | 19.2 (12.6) | 12.6 (8.8) |
+
+At 33,000 events/s all three used 70 to 100 µs an event, which says little more than that each filled the cores it had.
+
+## Where the bytes go
+
+A throwaway build counted each message that left a node, on the 600 B workload with runs of 3. In bytes an event:
+
+| message | for each event | all | keys | versions | state | verdicts | the rest |
 |---|---|---|---|---|---|---|---|
-| 200 B | 3 | 22 / 77 | 8 / 26 | 9 / 35 | 22.3 | 10.7 | 10.0 |
-| 600 B | 3 | 16 / 84 | 10 / 46 | 11 / 36 | 23.4 | 15.3 | 11.4 |
-| 2 KB | 3 | 23 / 56 | 20 / 93 | 9 / 29 | 25.3 | 23.3 | 14.3 |
-| 600 B | 1 | 21 / 68 | 9 / 30 | 9 / 29 | | | |
-| 600 B | 10 | 10 / 74 | 5 / 18 | 4 / 11 | | | |
-| 600 B | 50 | 9 / 36 | 8 / 24 | 5 / 17 | 16.9 | 12.6 | 8.8 |
+| `Append`, to backup and witness | 1.95 | 136 | 25 | 16 | 26 | 21 | 49 |
+| `Commit` | 0.78 | 53 | 10 | 13 | 10 | 8 | 12 |
+| `Grant` | 0.35 | 39 | 5 | 3 | 29 | | 3 |
+| `Ack` | 1.96 | 15 | | | | | 15 |
+| `Done` | 0.78 | 11 | | 6 | | | 5 |
+| `Page`, to the subscriber's node | 0.08 | 11 | 1 | | | 8 | 2 |
+| `Call`, `Summon`, `Moved` and others | 0.40 | 8 | 5 | | | | 3 |
+| frames' headers, and control | | 21 | | | | | 21 |
+| all | | 294 | 46 | 37 | 64 | 37 | 109 |
 
-At 33,000 events/s all three used 60 to 80 µs an event, which says only that each filled the cores it had.
+A hop is 16% of the bytes, and replication 51%. State is only 22%. Of `Append`'s rest, 17 bytes are the stored header (host, hops, two times), and
+most of the others are routes, indexes and lengths, since an `Append` nearly always holds one entry.
+
+Half of copy-states is 258 bytes, so 38 must go. On paper, a number in place of the entity's name in each key saves about 21, and
+versions of four bytes 19, though those would collide sooner. Verdicts with their text left out, to be worded by the reader, would save up to about 25.
+None was built: an `Append` is also the journal's record, so each changes the released disk and peer formats.
 
 ## Where migration loses
 
 - **Latency.** A collector needs one message to the home before the copies are made. A hop first fetches the monitor, and
-  then commits to the home. rove's median was the worst in every row.
-- **CPU.** About twice that of copy-states. On loopback, moving 600 bytes costs less than a hop's messages and bookkeeping.
+  then commits to the home. Before tuning, rove's median was the worst in every row, at 9 to 23 ms against 4 to 20. In the quieter sitting it is now
+  level with copy-states or up to 2 ms behind. In the other, the machine's load decided the order.
+- **CPU.** 5% to 37% more than copy-states, where it was twice as much. Part of that is the collector's getting dearer, and we did not find out
+  whether the machine or the code that it shares with rove did that. From 600 B on, rove is cheaper than copy-events.
 - **Small events.** The lines cross at about 330 B against copy-states, and just under 200 B against copy-events.
 - **The aim of half the bytes** is met against copy-events (29%) and missed against copy-states (57%). It would take
   events of about 700 B.
@@ -65,8 +100,8 @@ would grow by a quarter. That is arithmetic, and was not measured.
 
 ## A wrong guess: long runs
 
-Runs of 50 scans at one depot cut hops ninefold, and were expected to cut bytes nearly as much. They cut them by a
-quarter. Scans come seconds apart, so each is still its own commit to home, backup and witness, and the commit is most of
+Runs of 50 scans at one depot cut hops ninefold, and were expected to cut bytes nearly as much. They cut them by
+under a third. Scans come seconds apart, so each is still its own commit to home, backup and witness, and the commit is most of
 the cost. Only when a run arrives together (`--scan-gap 1us`, measured at commit 789b2cc) is it folded into one commit:
 
 | run | rove | copy-states |
@@ -82,3 +117,6 @@ So to send fewer bytes on the Kestrel workload, shrink the commit, not the hop.
 Some early copy-states runs died at once on a change that didn't fit the stored state. Numbering the rounds showed round 4
 arriving before round 3: two nodes had dialled each other at the same moment, and the transport orders frames only within
 one connection. The collector has no recovery, so it now connects from one end before it serves.
+
+The first repeat after tuning had rove at half the collectors' CPU, which was too good. The HTTP interface had learnt to wait until the core
+starts its events, and the collector never said so. It was held to 1,024 events a node, and took 30 to 49 µs for an event of 200 B. It now starts them at once.
