@@ -3,7 +3,6 @@ package cluster
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/klauspost/compress/zstd"
@@ -56,7 +55,7 @@ func (v *View) AddRules(text []byte) {
 		return
 	}
 	stored := string(text)
-	if all, _ := v.rulesBytes(); all > packAbove && !slices.ContainsFunc(v.Nodes, Node.cannotUnpack) {
+	if all, _ := v.rulesBytes(); all > packAbove && v.Upgraded() {
 		if packed, err := v.pack(text); err == nil { // otherwise it only takes more room
 			stored = packedMark + string(packed)
 		}
@@ -108,16 +107,3 @@ func unpack(packed, base []byte) ([]byte, error) {
 	defer decoder.Close()
 	return decoder.DecodeAll(packed, nil)
 }
-
-// A process that can unpack rules says so in the top bits of its incarnation,
-// which every version of the program passes on unread.
-const (
-	unpacksTag = 0x7a31
-	tagShift   = 48
-)
-
-// NewIncarnation makes the name of this process from a random number.
-func NewIncarnation(random uint64) uint64 { return unpacksTag<<tagShift | random&(1<<tagShift-1) }
-
-// cannotUnpack reports whether the node runs an older program, as during an upgrade.
-func (n Node) cannotUnpack() bool { return n.Incarnation>>tagShift != unpacksTag }

@@ -33,10 +33,12 @@ type Env struct {
 	// Compile parses a rules file.
 	Compile func(text []byte) (*rules.Set, error)
 
-	leaders   []Leader
-	leadersOf *cluster.View
-	compiled  map[uint64]*compiledRules
-	verdicts  map[request.RuleOutcome]*uint64
+	studied  *cluster.View // from which the next two come
+	leaders  []Leader
+	upgraded bool
+
+	compiled map[uint64]*compiledRules
+	verdicts map[request.RuleOutcome]*uint64
 }
 
 // Self is this node.
@@ -50,14 +52,22 @@ type Leader struct {
 
 // Leaders has them by shard. Every message needs one, and here they lie close together.
 func (e *Env) Leaders() []Leader {
-	if e.leadersOf != e.View {
-		e.listLeaders()
+	if e.studied != e.View {
+		e.study()
 	}
 	return e.leaders
 }
 
-func (e *Env) listLeaders() {
-	e.leaders, e.leadersOf = e.leaders[:0], e.View
+// Upgraded is View.Upgraded, and cheap enough for every fold.
+func (e *Env) Upgraded() bool {
+	if e.studied != e.View {
+		e.study()
+	}
+	return e.upgraded
+}
+
+func (e *Env) study() {
+	e.studied, e.leaders, e.upgraded = e.View, e.leaders[:0], e.View.Upgraded()
 	for i := range e.View.Shards {
 		e.leaders = append(e.leaders, Leader{e.View.Shards[i].Epoch, e.View.Shards[i].Home()})
 	}

@@ -109,7 +109,7 @@ func (m *Monitor) classify(e *event.Event) {
 
 // abridge returns what to keep of one of the current event's attributes.
 func (m *Monitor) abridge(slot int, raw []byte) []byte {
-	if len(m.log) < abridgeAfter && m.flags&abridged == 0 {
+	if m.flags&abridged == 0 && (len(m.log) < abridgeAfter || m.keepWhole) {
 		return raw
 	}
 	short := m.search.evaluator.Abridge(m.current.typ, slot, raw)

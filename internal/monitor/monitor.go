@@ -51,6 +51,8 @@ type Summary struct {
 type Monitor struct {
 	rules *rules.Entity
 	key   string
+	// keepWhole says that the state must not start to abridge values.
+	keepWhole bool
 
 	log     []byte // the state
 	decoded int    // how much of log the fields below reflect
@@ -76,7 +78,7 @@ func (m *Monitor) Load(r *rules.Entity, key string, state []byte) error {
 	if len(state) < smallState && (cap(m.log) > largeMemory || 8*m.history.area > largeMemory) {
 		*m = Monitor{}
 	}
-	m.rules, m.key = r, key
+	m.rules, m.key, m.keepWhole = r, key, false
 	m.reset()
 	return m.Extend(state)
 }
@@ -92,6 +94,9 @@ func (m *Monitor) Extend(suffix []byte) error {
 	}
 	return nil
 }
+
+// KeepWhole says whether a program that can't read abridged values may have to load the state. It holds until the next Load.
+func (m *Monitor) KeepWhole(keep bool) { m.keepWhole = keep }
 
 // reset makes m newborn, but leaves its undrained verdicts.
 func (m *Monitor) reset() {
