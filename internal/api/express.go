@@ -6,6 +6,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"rove.example/rove/internal/poll"
@@ -107,8 +108,19 @@ func (x *expressLane) readHead(data []byte) (*http.Request, int) {
 	x.head.Reset(data)
 	x.reader.Reset(&x.head)
 	r, err := http.ReadRequest(x.reader)
-	if err != nil || !x.suits(r) {
+	if err != nil || !x.suits(r) || !plainHead(r) {
 		return nil, 0
 	}
 	return r, len(data) - x.head.Len() - x.reader.Buffered()
+}
+
+// plainHead reports whether a head surely passes the checks that an http.Server adds to those of
+// http.ReadRequest. Those refuse a bad host, and a space in a field's name (RFC 9112, 3.2 and 5.1).
+func plainHead(r *http.Request) bool {
+	for name := range r.Header {
+		if strings.Contains(name, " ") {
+			return false
+		}
+	}
+	return strings.Trim(r.Host, "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789.-_:[]") == ""
 }

@@ -207,17 +207,34 @@ func (c *expressConn) expire() {
 	if c.stage == over || c.stage == detoured || time.Now().Before(c.deadline) {
 		return
 	}
-	if c.stage != idle {
-		err := errNotStored
-		if c.stage == receiving {
-			err = unreadable(os.ErrDeadlineExceeded)
-		}
-		c.answer.Header().Set("Connection", "close")
-		c.lane.server.refuse(&c.answer, c.request, err)
-		c.conn.Write(c.answer.take())
+	switch c.stage {
+	case receiving:
+		c.refuseLast(unreadable(os.ErrDeadlineExceeded))
+	case checking:
+		c.refuseLast(errNotStored)
+	default:
 	}
 	c.stage = over
 	c.conn.Close(nil)
+}
+
+// refuseLast writes the answer after which the connection is closed.
+func (c *expressConn) refuseLast(err error) {
+	c.answer.Header().Set("Connection", "close")
+	c.lane.server.refuse(&c.answer, c.request, err)
+	c.conn.Write(c.answer.take())
+	c.stage = over
+}
+
+// Owes implements poll.Answerer.
+func (c *expressConn) Owes() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.stage == receiving {
+		c.refuseLast(unreadable(io.ErrUnexpectedEOF))
+	}
+	c.paused = c.stage == checking || c.stage == detoured
+	return c.paused
 }
 
 // Closed implements poll.Handler.

@@ -171,6 +171,58 @@ func TestExpressLaneKeepsPipelinedRequestsInOrderHoweverTheyAreCut(t *testing.T)
 	}
 }
 
+func TestExpressLaneRefusesTheHeadsThatNetHTTPDoes(t *testing.T) {
+	good := rawPost(line("P", "paid"))
+	for _, change := range [][2]string{
+		{"Host: rove", "Host: ro ve"}, {"Host: rove", "Host: rove/x"}, {"Host: rove\r\n", ""}, {"Host: rove", "Host: rove\r\nHost: other"},
+		{"Host:", "Transfer-Encoding : chunked\r\nHost:"}, {"Host:", "Transfer-Encoding: gzip\r\nHost:"},
+		{"Host:", "Content-Length: 1\r\nHost:"}, {"Host:", "Content-Length : 1\r\nHost:"}, {"Content-Length: ", "Content-Length: +"},
+		{"Host:", "Note: a\x00b\r\nHost:"}, {"Host:", "N(te: a\r\nHost:"}, {"Host:", ": a\r\nHost:"}, {"Host:", "Expect: more\r\nHost:"},
+	} {
+		express, ordinary := startExpress(t, listens["plain"], time.Minute), &caller{}
+		ordinary.connect(startWith(t, Options{}, listens["plain"]))
+		var answers []string
+		for _, c := range []*caller{express, ordinary} {
+			c.join()
+			c.write(strings.Replace(good, change[0], change[1], 1))
+			answers = append(answers, c.answer())
+		}
+		if answers[0] != answers[1] || len(express.taken()) != len(ordinary.taken()) {
+			t.Errorf("%q got\n%s, not\n%s", change[1], answers[0], answers[1])
+		}
+	}
+}
+
+func TestExpressLaneAnswersASenderThatHasStoppedWriting(t *testing.T) {
+	stalled := rawPost(line("P", "stall"))
+	for name, listen := range listens {
+		for _, c := range []struct {
+			requests string
+			stalled  int
+			want     []string
+		}{
+			{stalled, 1, []string{`{"acked":1}`}},
+			{stalled + rawPost(line("Q", "paid")+line("R", "paid")), 1, []string{`{"acked":1}`, `{"acked":2}`}},
+			{rawPost("{\n"), 0, []string{"bad_event"}},
+			{stalled[:len(stalled)-1], 0, []string{"the body can't be read"}},
+		} {
+			t.Run(name, func(t *testing.T) {
+				sender := startExpress(t, listen, time.Minute)
+				sender.join()
+				sender.write(c.requests)
+				sender.must(sender.conn.(interface{ CloseWrite() error }).CloseWrite())
+				sender.eventually("the body is in", func() bool { return sender.waiting() == c.stalled })
+				time.Sleep(20 * time.Millisecond) // so that the lane meets the end before it has the answer
+				sender.release()
+				for _, want := range c.want {
+					sender.contains(sender.answer(), want)
+				}
+				sender.expectEnd()
+			})
+		}
+	}
+}
+
 func TestExpressLaneHoldsTheNextRequestUntilTheAnswer(t *testing.T) {
 	c := startExpress(t, listens["plain"], time.Minute)
 	c.join()

@@ -24,6 +24,13 @@ type Handler interface {
 	Closed(cause error)
 }
 
+// Answerer is a Handler whose sender may stop writing and still wait for an answer.
+type Answerer interface {
+	// Owes is called at the end of the input. If it reports true, the connection
+	// is paused and not closed, and it meets the end again after Resume.
+	Owes() bool
+}
+
 // Conn is a connection that a poller reads. Its writes never block.
 type Conn struct {
 	poller  *Poller
@@ -138,7 +145,7 @@ func (c *Conn) ready(now interest) {
 	switch n, err := readSocket(c.fd, c.poller.raw[:c.ration]); {
 	case errors.Is(err, unix.EAGAIN), errors.Is(err, unix.EINTR):
 	case err != nil || n == 0:
-		c.Close(cmp.Or(err, io.EOF))
+		c.end(cmp.Or(err, io.EOF))
 	default:
 		c.take(c.poller.raw[:n])
 	}
@@ -164,7 +171,16 @@ func (c *Conn) take(fresh []byte) {
 		}
 	}
 	if ended != nil {
-		c.Close(ended)
+		c.end(ended)
+	}
+}
+
+// end closes a connection that has no more to read, unless its handler has more to answer.
+func (c *Conn) end(cause error) {
+	if h, ok := c.handler.(Answerer); ok && errors.Is(cause, io.EOF) && (c.paused || h.Owes()) {
+		c.Pause()
+	} else {
+		c.Close(cause)
 	}
 }
 
