@@ -43,6 +43,8 @@ type contents struct {
 	AfterCursor []string `json:"after_cursor"`
 	// Tokens follow a clearance and a payment of the parcel that names them.
 	Tokens map[string]string `json:"tokens"`
+	// Abridged is a key whose state has abridged labels, and whose rules are packed. The first release has none.
+	Abridged string `json:"abridged,omitempty"`
 }
 
 // monitor is the part of a monitor that a restart must not change.
@@ -84,6 +86,14 @@ func paid(key string, amount int) string {
 }
 
 func released(key string) string { return line(key, "released", "depot", 1, `"bank":1`, ``) }
+
+// labels is how many make a state so large that it abridges the last ones.
+const labels = 24
+
+// label is the attributes of a parcel's nth label.
+func label(n int) string {
+	return fmt.Sprintf(`"form":{"n":%d,"copies":[1,2.5,null],"by":"%s"},"text":"%s%[1]d"`, n, strings.Repeat("y", 99), strings.Repeat("x", 50_000))
+}
 
 func (f fleet) send(node int, lines ...string) schema.Acked {
 	f.Helper()

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strconv"
 	"testing"
 
 	"rove.example/rove/client"
@@ -27,6 +28,9 @@ func TestEveryFixtureOpens(t *testing.T) {
 			f.checkContents(c)
 			f.checkGoesOn(c, "old-", nil)
 			f.checkGoesOn(c, "new-", outcomes{"inspected": verdict.Violated})
+			if c.Abridged != "" {
+				f.checkLabels(c.Abridged)
+			}
 		})
 	}
 }
@@ -129,4 +133,20 @@ func (f fleet) checkGoesOn(c contents, prefix string, added outcomes) {
 	}
 	want("ended", outcomes{"duty-covered": verdict.Satisfied})
 	want("underpaid", outcomes{"duty-covered": verdict.Violated, "*": verdict.Inconclusive})
+}
+
+// checkLabels compares new events with whole and with abridged values.
+func (f fleet) checkLabels(key string) {
+	want := map[int]verdict.Outcome{1: verdict.Satisfied, labels - 1: verdict.Violated, labels: verdict.Satisfied, labels + 1: verdict.Violated}
+	for n := range want {
+		f.send(1, line(key, "read", fmt.Sprint(n), 1, fmt.Sprintf(`"printer":%d`, labels), label(n)+`,"least":50000`))
+	}
+	got := map[int]verdict.Outcome{}
+	for _, v := range f.monitor(key).Verdicts {
+		n, _ := strconv.Atoi(v.Trigger.Source) // a stray verdict shows as 0
+		got[n] = v.Outcome
+	}
+	if !maps.Equal(got, want) {
+		f.Errorf("the labels got %v, want %v", got, want)
+	}
 }

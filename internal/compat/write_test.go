@@ -38,6 +38,12 @@ const secondRules = firstRules + `  - name: inspected
     require: inspected
 `
 
+const thirdRules = secondRules + `  - name: label-known
+    when: read as r
+    require: labelled as l
+    where: l.text == r.text && l.form == r.form && size(l.text) > r.least && !l.text.endsWith("3")
+`
+
 // writersHost is a loopback address that nothing else uses, since later nodes will look for their peers there.
 const writersHost = "127.82.79.86"
 
@@ -50,7 +56,7 @@ func TestWriteFixture(t *testing.T) {
 	}
 	options := clusterOptions()
 	options.Dir = t.TempDir()
-	c := contents{Rules: secondRules, Monitors: map[string]monitor{}, Tokens: map[string]string{}}
+	c := contents{Rules: thirdRules, Monitors: map[string]monitor{}, Tokens: map[string]string{}}
 	options.Prepare = func(n *local.Node) error {
 		n.PeerAddr = strings.Replace(n.PeerAddr, "127.0.0.1", writersHost, 1)
 		n.Advertise, n.LogFile = n.PeerAddr, filepath.Join(t.TempDir(), "log")
@@ -70,6 +76,7 @@ func TestWriteFixture(t *testing.T) {
 
 	// All that follows is only in the journals. Some of it builds on states in the checkpoints.
 	keys = append(keys, f.sendParcels("new-", secondRules, &c)...)
+	keys = append(keys, f.sendLabels(&c))
 	f.send(2, line("old-large", "scanned", "gate", 1, ``, ``), line("old-ended", "scanned", "gate", 1, ``, ``))
 	c.AfterCursor, _ = f.verdictsAfter(c.Cursor)
 	for _, key := range keys {
@@ -113,6 +120,19 @@ func (f fleet) sendParcels(prefix, rules string, c *contents) (keys []string) {
 		c.Tokens[key] = service.Export(service.Emit(ctx, "parcel", key, "paid", client.Int("amount", 10)))
 	})
 	return keys
+}
+
+// sendLabels stores so many rules that the last are packed, makes an abridged monitor under those, and returns its key.
+func (f fleet) sendLabels(c *contents) string {
+	for _, rules := range []string{secondRules + strings.Repeat("# filler\n", 30_000), thirdRules} {
+		_, err := f.api().PutRules(f.Context(), []byte(rules))
+		must(f.T, err)
+	}
+	c.Abridged = "labels"
+	for n := 1; n <= labels; n++ {
+		f.send(0, line(c.Abridged, "labelled", "printer", n, ``, label(n)))
+	}
+	return c.Abridged
 }
 
 func (f fleet) killAll() {
