@@ -81,8 +81,8 @@ func New(cfg Config, env Env, saved []byte, now time.Duration) (*Control, error)
 		return nil, errors.New("a node needs a name, an address and a source of randomness")
 	case len(cfg.Seeds) == 0:
 		return nil, errors.New("a node needs the addresses of the seeds")
-	case cfg.Shards < 1 || cfg.Shards > state.MaxShards:
-		return nil, fmt.Errorf("the number of shards must be from 1 to %d, not %d", state.MaxShards, cfg.Shards)
+	case cfg.Shards < 1 || cfg.Shards > cluster.MaxShards:
+		return nil, fmt.Errorf("the number of shards must be from 1 to %d, not %d", cluster.MaxShards, cfg.Shards)
 	}
 	c := &Control{
 		cfg: cfg, env: env, log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),

@@ -207,7 +207,7 @@ func (c *Control) tickCaller() {
 func (c *Control) onReports(m *message) error {
 	reports := list.Read(&m.body, func(r *codec.Reader) cluster.Report {
 		return cluster.Report{
-			Kind: cluster.ReportKind(r.Below(int(cluster.Lost) + 1)), Shard: r.Below(state.MaxShards), Epoch: r.Uint(),
+			Kind: cluster.ReportKind(r.Below(int(cluster.Lost) + 1)), Shard: r.Below(cluster.MaxShards), Epoch: r.Uint(),
 			Node: state.ReadNodeID(r), Has: cluster.Level(r.Below(int(cluster.States) + 1)),
 		}
 	})

@@ -18,7 +18,6 @@ import (
 const (
 	minClusterKey = 16
 	minSeeds      = 3
-	maxShards     = 4096
 )
 
 // Config is everything that a node is started with. Zero values take the defaults.
@@ -90,8 +89,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("ROVE_CLUSTER_KEY needs %d or more characters", minClusterKey)
 	case (c.TLSCert == "") != (c.TLSKey == ""):
 		return errors.New("--tls-cert and --tls-key go together")
-	case c.Shards < 1 || c.Shards > maxShards:
-		return fmt.Errorf("--shards must be from 1 to %d", maxShards)
+	case c.Shards < 1 || c.Shards > cluster.MaxShards:
+		return fmt.Errorf("--shards must be from 1 to %d", cluster.MaxShards)
 	case c.PendingTimeout < 0 || c.Retain < 0 || c.RetainIdle < 0:
 		return errors.New("--pending-timeout, --retain and --retain-idle must be positive")
 	case c.NoShards && slices.Contains(c.Seeds, c.Advertise):

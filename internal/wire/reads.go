@@ -78,7 +78,7 @@ func (m *Fenced) Append(b []byte) []byte {
 
 // Read decodes the fields.
 func (m *Fenced) Read(r *codec.Reader) {
-	m.ID, m.Shard, m.LastVerdict, m.Purged = r.Uint(), r.Below(maxShards), r.Uint(), r.Uint()
+	m.ID, m.Shard, m.LastVerdict, m.Purged = r.Uint(), r.Below(cluster.MaxShards), r.Uint(), r.Uint()
 }
 
 // Read asks a home for the verdicts after a log index. With Follow, a reader
@@ -123,7 +123,7 @@ func (m *Page) Append(b []byte) []byte {
 
 // Read decodes the fields.
 func (m *Page) Read(r *codec.Reader) {
-	m.ID, m.Shard, m.After, m.Through, m.Purged = r.Uint(), r.Below(maxShards), r.Uint(), r.Uint(), r.Uint()
+	m.ID, m.Shard, m.After, m.Through, m.Purged = r.Uint(), r.Below(cluster.MaxShards), r.Uint(), r.Uint(), r.Uint()
 	m.Answer, m.More, m.Items = r.Bool(), r.Bool(), r.Take(r.Len())
 }
 

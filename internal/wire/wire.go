@@ -69,11 +69,10 @@ func (t Route) Append(b []byte, kind Kind) []byte {
 	return codec.Uint(codec.Uint(append(b, kind), t.Shard), t.Epoch)
 }
 
-// maxShards bounds a shard number before anything is allocated for it.
-const maxShards = 1 << 14
-
 // ReadRoute reads what follows the kind of a routed message.
-func ReadRoute(r *codec.Reader) Route { return Route{Shard: r.Below(maxShards), Epoch: r.Uint()} }
+func ReadRoute(r *codec.Reader) Route {
+	return Route{Shard: r.Below(cluster.MaxShards), Epoch: r.Uint()}
+}
 
 // maxLength bounds the lengths and offsets in messages.
 const maxLength = 1 << 30

@@ -144,7 +144,7 @@ func appendShard(b []byte, s *cluster.Shard, index uint64) []byte {
 }
 
 func (s *State) readShards(r *codec.Reader) {
-	total, changed := r.Below(MaxShards+1), r.Count()
+	total, changed := r.Below(cluster.MaxShards+1), r.Count()
 	if changed > 0 || total != len(s.Shards) {
 		old := s.Shards
 		s.Shards = make([]cluster.Shard, total)

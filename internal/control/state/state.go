@@ -10,9 +10,6 @@ import (
 	"rove.example/rove/internal/control/consensus"
 )
 
-// MaxShards is the most shards that a cluster can have.
-const MaxShards = cluster.MaxShards
-
 // Voter is a node's place in the Raft group.
 type Voter struct {
 	// ID is the Raft id. No two appointments share one.
