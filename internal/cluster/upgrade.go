@@ -12,7 +12,9 @@ const (
 // NewIncarnation makes the name of this process from a random number.
 func NewIncarnation(random uint64) uint64 { return upgradedTag<<tagShift | random&(1<<tagShift-1) }
 
-// Upgraded reports whether every node can read packed rules and abridged states. Until then, none may be written.
-func (v *View) Upgraded() bool {
-	return !slices.ContainsFunc(v.Nodes, func(n Node) bool { return n.Incarnation>>tagShift != upgradedTag })
-}
+// Outdated reports whether the node's process can't read packed rules and abridged states.
+func (n Node) Outdated() bool { return n.Incarnation>>tagShift != upgradedTag }
+
+// Upgraded reports whether no node is outdated. Until then no rules are packed and
+// no state is abridged, and from then on no outdated process is admitted.
+func (v *View) Upgraded() bool { return !slices.ContainsFunc(v.Nodes, Node.Outdated) }

@@ -33,6 +33,19 @@ func admit(s *state.State, n cluster.Node) cluster.NodeID {
 	return n.ID
 }
 
+// turnsAway reports whether a process is too old to join. It would take packed
+// rules for none, and refuse good events, and it would take an abridged state for a lost one.
+func (l *leader) turnsAway(n cluster.Node) bool {
+	if !n.Outdated() || !l.state.Upgraded() {
+		return false
+	}
+	if l.turnedAway[n.Name] != n.Incarnation {
+		l.turnedAway[n.Name] = n.Incarnation
+		l.log.Error("refused a node whose program is too old for this cluster's data: upgrade it", "member", n.Name, "addr", n.Addr)
+	}
+	return true
+}
+
 // updateNodes puts what the leader has found out about nodes in a draft.
 func (l *leader) updateNodes(next *state.State) {
 	for i := range next.Nodes {

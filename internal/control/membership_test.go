@@ -163,6 +163,31 @@ func TestADiskFromAnotherClusterIsRefused(t *testing.T) {
 	}
 }
 
+func TestAnOutdatedProcessJoinsOnlyUntilTheLastIsUpgraded(t *testing.T) {
+	w := newWorld(t, 12, 5, 16)
+	start(w.nodes...)
+	first, last := w.nodes[3], w.nodes[0]
+	last.Outdate()
+	w.settle()
+	first.start()
+	first.Outdate()
+	w.settle()
+
+	for _, m := range []*machine{first, last} {
+		m.start()
+		w.settle()
+	}
+	for _, m := range []*machine{first, last} {
+		m.start()
+		m.Outdate()
+		if w.run(5 * time.Second); m.Why() == "" || m.View() != nil || !w.newest.Upgraded() {
+			t.Fatalf("%s was admitted", m.name)
+		}
+		m.start()
+		w.settle()
+	}
+}
+
 func TestAllNodesMoveToNewAddresses(t *testing.T) {
 	w := running(t, 10, 5, 16)
 	kill(w.nodes...)
