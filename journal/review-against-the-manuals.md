@@ -74,10 +74,57 @@ still can't be interrupted: the worst one tried, two nested loops up to CEL's co
 
 ## Left as it is
 
-- Other functions on two terms, and sums over three, can still reach `limit` under 10,000 events.
-- JSON nested more than 1,000 deep is refused, though it fits in 64 KiB.
 - No deadline fires in a home's first 2 s. On a new cluster, a pending timeout of 1 s took 1.8 s.
 - The keys `.` and `..` must be written `%2E` in a path, or `net/http` redirects the call.
 - The other warnings in the manual need two or more failures, an operator's `recover`, or events that were never acknowledged
   or are past retention. The exceptions are the drop filter, which errs towards `inconclusive`, the 32-bit digest that
   detects conflicts, and Alertmanager's own memory.
+
+## Second review: the changes since the first release
+
+This one covered what came after 2a34841: the express lane for small posts, the matcher's indexes and abridged values, the
+index of unfinished monitors, packed rules, pacing and the client's slabs.
+
+### Two versions in one cluster
+
+Both new stored forms were thought safe because the first release "refuses" them. Running it showed what refusing means.
+
+| form | what the first release did | now |
+|---|---|---|
+| An abridged state | Its home takes a state that it can't load for a lost one, and commits a new one over it. With one of three nodes upgraded, 6 of 9 keys with 1.2 MB of values got `state_lost` at their first deadline. | No state is abridged while the view lists an older process: 0 of 9. |
+| Packed rules | They were already withheld during an upgrade. But a node taken back afterwards said that it was ready, and answered good events with 400 `unknown_entity`, which senders take as final. | The leader does not admit it, so it answers 503. |
+
+We had first only documented the second case, as a stall that loses nothing. The run that was to confirm that sentence refuted it.
+
+| option | result |
+|---|---|
+| Refuse an older process only once something new was written | Weighed on paper. The view shows packed rules, but an abridged state would need a mark agreed by the control group before each cluster's first. |
+| Refuse it once every node is upgraded | Chosen. It needs no new state. The price is that a harmless step back is refused too. |
+
+An older process that becomes the leader still admits itself. Raising the store's format version would stop that, but not a node with an empty disk; it was not built.
+
+### The express lane against `net/http`
+
+| read against | fault | now |
+|---|---|---|
+| RFC 9112, 9.6 | A sender that shut down its writing half lost its last answer, with TLS too. Its events were taken. | The connection pauses at the end of its input while an answer is owed. A cut body gets its 400. |
+| RFC 9112, 3.2 and 5.1 | `http.ReadRequest` makes fewer checks than `http.Server`. The lane took `Host: ro ve`, and `Transfer-Encoding : chunked` beside a length, which a proxy may frame otherwise. | Such heads go back to `net/http`, which refuses them. |
+
+Both tests fail on the code before. Tokens, origins, `Expect`, chunks, two lengths, pipelining, deadlines and the count of refusals were right.
+Two differences remain. At shutdown, a post that is still arriving or waiting for its turn is cut off and gets no 503. A panic in the lane ends the node, as one in a stream does.
+
+### What held
+
+- **States pass between the versions.** In 9,000 random cases each event went to either version's matcher at random, on the other's state, and the verdicts equalled the
+  brute force's. The two wrote different bytes in 405 of them. The harness needs a copy of the old code, so it is not in the repository.
+- **Views and abridged values.** We added 35 forms of `where` (times, durations, types, bytes, conditionals) and awkward values (2^53 + 1, `-0.0`, `null`) to the
+  random test. Three of 3,000 cases differed, each with a sum of `double(x)` where `x` could be `"NaN"` or `"Inf"`. On those the brute force gives an error, and both versions
+  compute as IEEE 754 does. Without those two values, 9,000 cases agreed.
+- **A rolling change.** Three nodes were upgraded, taken back and upgraded again, by SIGTERM and by SIGKILL, under three loads: the old library, the new one, and HTTP.
+  All 25,332 verdicts were right. This ran before the leader refused the step back.
+- **By reading only:** the index's notes against copies and expiry, the store's writes in place after a checkpoint, the bell, the slabs' counts and zstd's raw dictionaries.
+- **Changed tests.** None checks less than its feature now promises. Three have another rule, since the old one became fast or small: the two on slow folds, and
+  `TestFarPastTheSizes`. The parser's fuzz tests skip inputs over 10,000 bytes, where they used to check that an accepted line is valid JSON, and so they no longer compare long lines.
+
+The most shards stood in four constants with three values, and messages could name a shard whose tables are now the index's. There is one constant.
+`internal/compat` has a second fixture, with an index, packed rules and an abridged state.
