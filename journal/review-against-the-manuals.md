@@ -117,14 +117,14 @@ Two differences remain. At shutdown, a post that is still arriving or waiting fo
 
 - **States pass between the versions.** In 9,000 random cases each event went to either version's matcher at random, on the other's state, and the verdicts equalled the
   brute force's. The two wrote different bytes in 405 of them. The harness needs a copy of the old code, so it is not in the repository.
-- **Views and abridged values.** We added 35 forms of `where` (times, durations, types, bytes, conditionals) and awkward values (2^53 + 1, `-0.0`, `null`) to the
+- **Views and abridged values.** We added some thirty forms of `where` (times, durations, types, bytes, conditionals) and awkward values (2^53 + 1, `-0.0`, `null`) to the
   random test. Three of 3,000 cases differed, each with a sum of `double(x)` where `x` could be `"NaN"` or `"Inf"`. On those the brute force gives an error, and both versions
   compute as IEEE 754 does. Without those two values, 9,000 cases agreed.
 - **A rolling change.** Three nodes were upgraded, taken back and upgraded again, by SIGTERM and by SIGKILL, under three loads: the old library, the new one, and HTTP.
   All 25,332 verdicts were right. This ran before the leader refused the step back.
 - **By reading only:** the index's notes against copies and expiry, the store's writes in place after a checkpoint, the bell, the slabs' counts and zstd's raw dictionaries.
-- **Changed tests.** None checks less than its feature now promises. Three have another rule, since the old one became fast or small: the two on slow folds, and
-  `TestFarPastTheSizes`. The parser's fuzz tests skip inputs over 10,000 bytes, where they used to check that an accepted line is valid JSON, and so they no longer compare long lines.
+- **Changed tests.** Three have another rule, since the old one became fast or small: the two on slow folds, and
+  `TestFarPastTheSizes`. The parser's fuzz tests had become looser, by skipping every input over 10,000 bytes. They now skip only those with 10,000 brackets.
 
 The most shards stood in four constants with three values, and messages could name a shard whose tables are now the index's. There is one constant.
 `internal/compat` has a second fixture, with an index, packed rules and an abridged state.

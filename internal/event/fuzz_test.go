@@ -11,15 +11,18 @@ import (
 	"unicode/utf8"
 )
 
-// stdDepth is the deepest nesting that the standard library reads.
-const stdDepth = 10_000
+// mayBeTooDeep reports whether text, inside one more object, could nest deeper than the standard library reads.
+func mayBeTooDeep(text []byte) bool {
+	const stdDepth = 10_000
+	return bytes.Count(text, []byte("["))+bytes.Count(text, []byte("{")) >= stdDepth
+}
 
 // FuzzParse holds the parser to the standard library's reading of the same line.
 func FuzzParse(f *testing.F) {
 	f.Add(typical)
 	f.Add([]byte(`{"entity":"e","key":"\u00e9\n","source":"a#1","seq":1e0,"dropped":true,"resumes":true,"after":null}`))
 	f.Fuzz(func(t *testing.T, line []byte) {
-		if len(line) > stdDepth {
+		if mayBeTooDeep(line) {
 			t.Skip()
 		}
 		var e Event
@@ -52,7 +55,7 @@ func FuzzAttrs(f *testing.F) {
 		f.Add([]byte(seed))
 	}
 	f.Fuzz(func(t *testing.T, value []byte) {
-		if len(value) >= stdDepth {
+		if mayBeTooDeep(value) {
 			t.Skip()
 		}
 		e := parse(t, head+"}")
