@@ -99,7 +99,7 @@ budget of eight edges a step on average was tried first, and full clocks used al
 work for each fold, a few seconds, and then got `limit`. The contract allows no `limit` there, so those searches now
 have no bound, and later events get about 10 ms a rule. A bound of an hour's work was weighed on paper: it would still
 break the promise, and nobody would wait for it. The price is that such a rule can hold one of a node's eight
-[background folds](review-against-the-manuals.md) for hours, and eight such keys hold up other slow ones.
+[background folds](review-against-the-manuals.md) for hours, so [short folds had to be able to pass it](sharing-the-background.md).
 
 Three things make that rarer:
 

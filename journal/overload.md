@@ -80,12 +80,41 @@ With one rule and 40 processes, p99 was 8.5, 11.1, 7.2, 5.8 and 6.9, 11.2, 8.5, 
 The audit's kill, deaf and burst scenarios, once each, gave like waits and no drop. With a stuck disk, other keys waited at most 118 ms before and 205 ms after.
 Our guess was that no commit was prompt enough to count as overtaking, so now any that is in time does; one more run then gave 62 ms.
 
+## A stall that lasts
+
+With no control group there is no failover, so a dead node's shards stall for good. `TestLastingStallDelaysNoHealthyKey` offers
+one host up to 5,000 new keys a second, and sends the stalled ones again. The table has the longest simulated wait of a healthy key.
+
+| cluster | healthy new keys | no window (`2a34841`) | window | with silent shards set aside |
+|---|---|---|---|---|
+| 5 nodes, 1 dead | 40% | 6 ms | 6 ms | 6 ms |
+| 12 nodes, 5 dead | 9% | 6 ms | 377 ms | 176 ms |
+| 5 nodes, 1 dead | 3% | 5 ms | 717 ms | 216 ms |
+
+In every run the later half of the keys waited under 7 ms. We had expected worse, but once a healthy key gets through, it overtakes the rest.
+The harm came while none did, since four probes in 300 ms seldom hit a healthy shard.
+
+A host now notes which shards owe it an answer (`host/silence.go`). After 100 ms their further visits leave the line, and take no place
+from other keys. A full window that hears nothing also probes at every tick. The difficulty is that the start of an overload is silent too.
+These are the times for an event in the flood of 5 slow nodes, where few events in flight take 490 µs:
+
+| visits to silent shards get | flood |
+|---|---|
+| (before the change) | 481 µs |
+| half a window of their own | 622 µs, which fails the test |
+| the same, without the probes at each tick | 686 µs |
+| eight places of their own | 545 µs |
+| places only while the window has room (chosen) | 545 µs |
+
+So the shorter wait costs these very slow nodes 11% over a flood of 8 s. With 80 hosts on 5 holders it was 95 µs, against 97 before.
+Eight places did as well, but stalled shards could fill them and keep out a healthy shard that is silent only because of one slow key. That was weighed on paper.
+
 ## What is left
 
 - **Senders that fall more than `--pending-timeout` behind cause inconclusive verdicts**, as in the fourth row, where the backlog was 45 s.
   Turns are equal, so a quiet sender's event arrives at once, while the busy sender's event that it follows is still waiting.
   The contract fixes that timeout, and a node does not know the age of what waits at a sender.
 - Simulated nodes good for only 150 events/s each still collapse under their first window.
-- If the control group is down too, a whole window of keys that all wait for one dead member holds up the host's other keys until a probe finds one.
+- When more than nine keys in ten stall at once, the others wait about 200 ms, once. Without a window they did not wait.
 
 To see it: `go run ./bench/onemachine overload http-overload`.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"rove.example/rove/internal/cluster"
-	"rove.example/rove/internal/event"
 	"rove.example/rove/internal/machine"
 	"rove.example/rove/internal/monitor"
 	"rove.example/rove/internal/request"
@@ -26,7 +25,7 @@ type phase uint8
 
 const (
 	starting     phase = iota // nothing is in flight
-	parked                    // nor will be, until the view shows its shard serving
+	parked                    // nor will be, while its shard is silent or not serving
 	calling                   // the last host was asked for the monitor
 	summoning                 // the home was asked
 	lackingRules              // the monitor's rules have not reached this node
@@ -47,10 +46,10 @@ type visit struct {
 	commit wire.Commit // its Data is part of the stay's state
 	direct bool        // the monitor came straight from its last host
 
-	counted                bool // it has a place in the window
+	countedIn              *int // the window's count that includes it, or nil
 	startedAt, committedAt time.Duration
 
-	copies []event.Event // of the first events, while the phase is searching
+	slow *slowFold // while the phase is searching
 }
 
 func (h *Host) beginVisit(s *stay) {
@@ -69,7 +68,7 @@ func (h *Host) beginVisit(s *stay) {
 func (h *Host) endVisit(s *stay, keep bool) {
 	const maxSpare = 2048
 	v := s.visit
-	h.leaveWindow(v)
+	v.leaveWindow()
 	if h.stays.makeIdle(s, h.env.Now); keep {
 		h.stays.makeRoom(s)
 	} else {
@@ -111,6 +110,7 @@ func (h *Host) summons(s *stay) wire.Summon {
 }
 
 // sendHome sends the commit in flight, word that one is on its way, or else a summons.
+// A long search sends a summons too, whose answer shows whether its state is still the latest.
 func (h *Host) sendHome(s *stay) {
 	out := &h.env.Out
 	home, route := h.env.Route(s.shard)
@@ -121,10 +121,12 @@ func (h *Host) sendHome(s *stay) {
 	}
 	if s.phase == queued || s.phase == searching {
 		hold := wire.Summon{Key: s.key(), Host: h.env.Self(), Hold: true}
-		out.Send(home, hold.Append(out.Scratch(), route))
-		return
+		if out.Send(home, hold.Append(out.Scratch(), route)); s.phase == queued || !s.slow.lasts(h.env.Now) {
+			return
+		}
+	} else {
+		s.phase = summoning
 	}
-	s.phase = summoning
 	summon := h.summons(s)
 	out.Send(home, summon.Append(out.Scratch(), route))
 }
@@ -165,7 +167,12 @@ func (h *Host) letGo(s *stay) {
 func (h *Host) granted(g *wire.Grant) {
 	s := h.stays.find(g.Key)
 	switch {
-	case s == nil || s.visit == nil || s.phase <= parked || s.phase == queued || s.phase == searching:
+	case s == nil || s.visit == nil || s.phase <= parked || s.phase == queued:
+		return
+	case s.phase == searching:
+		if !g.Direct && g.Version != s.version {
+			h.dropStale(s)
+		}
 		return
 	case s.phase == committing && g.Refused != s.commit.Version:
 		return // it answers an earlier question
@@ -305,7 +312,8 @@ func (h *Host) done(d *wire.Done) {
 		return
 	}
 	h.count(s, d.LastHost)
-	h.leaveWindow(s.visit)
+	s.leaveWindow()
+	h.heard(s.shard)
 	h.window.answered(s.committedAt, h.env.Now, h.line.waiting())
 	for i := range s.events[:s.folded] {
 		h.answer(&s.events[i], s.events[i].result)

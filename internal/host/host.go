@@ -30,8 +30,10 @@ type Host struct {
 	env   *machine.Env
 	stays stays
 
-	window window
-	line   line
+	window    window
+	silences  silences
+	mayUnpark bool
+	line      line
 
 	answered []*batch // have had Done since their last Flush
 	spare    []*visit
@@ -154,25 +156,28 @@ func (h *Host) Receive(message []byte) error {
 // Tick repeats what went unanswered, and gives up on events that have waited too long.
 func (h *Host) Tick() {
 	now := h.env.Now
-	h.window.tick(now)
+	h.window.tick(now, h.line.waiting())
 	for _, b := range slices.Backward(h.stays.busy) {
 		if now-b.since < callTimeout {
 			continue
 		}
 		s := b.stay
 		if s.startedAt < h.window.overtakenUntil {
-			h.leaveWindow(s.visit)
+			s.leaveWindow()
 		}
 		switch {
 		case now-s.events[0].since >= giveUpAfter:
-			if s.counted {
+			if s.countedIn == &h.window.used {
 				h.window.lose()
 			}
 			h.giveUp(s)
+		case s.phase == parked && h.serving(s.shard) && !h.tooLate(s):
+			h.trySilent(s)
 		case s.phase > parked && now-s.sentAt >= h.patience(s.phase):
 			h.sendHome(s)
 		}
 	}
+	h.shareBackground()
 	h.stays.forgetAged(now)
 }
 
@@ -190,11 +195,10 @@ func (h *Host) patience(p phase) time.Duration {
 // ViewChanged repeats at once what was sent to a shard that has since changed.
 func (h *Host) ViewChanged() {
 	h.window.fit(h.env.View, h.env.Now)
+	h.silences.fit(h.env.View)
+	h.mayUnpark = true
 	for _, b := range h.stays.busy {
-		if s := b.stay; s.phase == parked {
-			s.phase = starting
-			h.line.add(place{stay: s})
-		} else if s.phase > calling && (s.phase == lackingRules || s.epoch != h.env.View.Shards[s.shard].Epoch) {
+		if s := b.stay; s.phase > calling && (s.phase == lackingRules || s.epoch != h.env.View.Shards[s.shard].Epoch) {
 			s.committedAt = h.env.Now // its wait so far says nothing of the load
 			h.sendHome(s)
 		}
@@ -209,6 +213,6 @@ func (h *Host) giveUp(s *stay) {
 	if s.phase == searching {
 		h.keepCopies(s)
 	} else {
-		h.endVisit(s, false)
+		h.endVisit(s, s.phase == queued) // its cost must be known at the next try
 	}
 }

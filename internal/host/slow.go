@@ -1,13 +1,19 @@
 package host
 
 import (
+	"cmp"
+	"math/bits"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/event"
 	"rove.example/rove/internal/monitor"
 	"rove.example/rove/internal/request"
 	"rove.example/rove/internal/rules"
+	"rove.example/rove/internal/wire"
 )
 
 const (
@@ -16,6 +22,8 @@ const (
 	// A slow fold takes no further event after this many pauses, about a second's
 	// work, so that what it has done is committed and other hosts get their turn.
 	slowPauses = 4096
+	// No fold is stopped for another before it has had this many.
+	trialPauses = 512
 )
 
 // Background runs the folds that would hold the node up. Without one, every fold runs in place.
@@ -31,7 +39,7 @@ type Background interface {
 type slowFolds struct {
 	background Background
 	inTime     func() bool
-	running    int
+	running    []*slowFold
 }
 
 // UseBackground makes the host move folds to b once they make a turn late.
@@ -39,69 +47,120 @@ func (h *Host) UseBackground(b Background) {
 	h.slow = slowFolds{background: b, inTime: func() bool { return !b.Late() }}
 }
 
-// slowFold is a fold in the background. It shares no memory with the host.
+// slowFold is a fold in the background. Its work shares only pauses and stopped with the host.
 type slowFold struct {
 	folding
-	rules *rules.Entity
-	key   string
-	state []byte
+	rules  *rules.Entity
+	key    string
+	state  []byte
+	copies []event.Event // of the stay's first events
 
 	monitor monitor.Monitor
 	failed  bool
+
+	stay    *stay
+	pauses  atomic.Int64
+	stopped atomic.Bool // the stay no longer waits for it
 }
 
 func (f *slowFold) work(goOn func() bool) {
-	m, pauses := &f.monitor, 0
+	m := &f.monitor
 	if f.failed = m.Load(f.rules, f.key, f.state) != nil; f.failed {
 		return
 	}
-	m.Supervise(func() bool { pauses++; return goOn() })
-	f.failed = !f.run(m, func() bool { return pauses < slowPauses })
+	m.Supervise(func() bool { f.pauses.Add(1); return goOn() && !f.stopped.Load() })
+	f.failed = !f.run(m, func() bool { return f.pauses.Load() < slowPauses })
 }
+
+// lasts reports whether the fold has run for long enough to ask if it is still of use.
+func (f *slowFold) lasts(now time.Duration) bool { return now-f.now >= resendAfter }
+
+// need is how many pauses the fold is taken to need.
+func (f *slowFold) need() int64 { return max(f.pauses.Load(), 1<<f.stay.cost) }
 
 // putAside has a fold that was abandoned done again in the background.
 func (h *Host) putAside(s *stay) {
+	s.leaveWindow()
 	s.loaded, s.folded, s.phase = nil, 0, queued
 	h.sendHome(s)
-	if h.slow.running < maxSlowFolds {
+	if len(h.slow.running) < maxSlowFolds {
 		h.startSlowFold(s)
 	}
 }
 
 func (h *Host) startSlowFold(s *stay) {
 	entity, key := cluster.SplitKey(s.key())
-	s.phase, s.copies = searching, nil
+	f := &slowFold{stay: s, rules: h.env.Rules(s.rules).Entity(entity), key: strings.Clone(key), state: slices.Clone(s.state())}
 	for i := range s.events[:min(len(s.events), maxFold)] {
-		s.copies = append(s.copies, s.events[i].event().Clone())
+		f.copies = append(f.copies, s.events[i].event().Clone())
 	}
-	f := &slowFold{
-		folding: h.folding(s, h.waitingCopies(s)),
-		rules:   h.env.Rules(s.rules).Entity(entity), key: strings.Clone(key), state: slices.Clone(s.state()),
+	s.phase, s.slow = searching, f
+	f.folding = h.folding(s, h.waitingCopies(s))
+	h.slow.running = append(h.slow.running, f)
+	h.slow.background.Run(f.work, func() { h.endSlowFold(f) })
+}
+
+// cheapestQueued returns the queued fold that is taken to need least, and of those the oldest. It may be nil.
+func (h *Host) cheapestQueued() (best *stay) {
+	for _, s := range h.stays.busy {
+		if s.phase == queued && (best == nil || cmp.Or(cmp.Compare(s.cost, best.cost), cmp.Compare(s.startedAt, best.startedAt)) < 0) {
+			best = s.stay
+		}
 	}
-	h.slow.running++
-	h.slow.background.Run(f.work, func() { h.endSlowFold(s, f) })
+	return best
+}
+
+// shareBackground stops the dearest fold if a much cheaper one is queued. The stopped fold starts afresh
+// later, and is then taken to need several times what it has had. So long folds lose a bounded share of their work.
+func (h *Host) shareBackground() {
+	running := h.slow.running
+	if len(running) < maxSlowFolds || slices.ContainsFunc(running, func(f *slowFold) bool { return f.stopped.Load() }) {
+		return
+	}
+	dearest := slices.MaxFunc(running, func(a, b *slowFold) int { return cmp.Compare(a.need(), b.need()) })
+	if next := h.cheapestQueued(); next != nil && dearest.need() >= trialPauses+2<<next.cost {
+		s := dearest.stay
+		s.cost = max(s.cost, uint8(bits.Len64(uint64(2*dearest.pauses.Load()))))
+		dearest.stopped.Store(true)
+		s.phase, s.slow = queued, nil
+	}
+}
+
+// dropStale stops a fold whose state another host has replaced. It sends a commit that builds on no
+// version, because the home's refusal brings a turn, without which a busy key's next fold would be stale too.
+func (h *Host) dropStale(s *stay) {
+	s.slow.stopped.Store(true)
+	s.phase, s.slow, s.cost = committing, nil, 0
+	s.commit = wire.Commit{Key: s.key(), Base: h.env.NewVersion(), Version: h.env.NewVersion(), Rules: s.rules}
+	h.sendHome(s)
 }
 
 // endSlowFold commits the fold, and starts one that is queued.
-func (h *Host) endSlowFold(s *stay, f *slowFold) {
-	h.slow.running--
-	if s.phase, s.copies = starting, nil; f.failed {
+func (h *Host) endSlowFold(f *slowFold) {
+	h.slow.running = slices.DeleteFunc(h.slow.running, func(other *slowFold) bool { return other == f })
+	if !f.stopped.Load() {
+		h.commitSlowFold(f.stay, f)
+	}
+	if next := h.cheapestQueued(); next != nil {
+		h.startSlowFold(next)
+	}
+}
+
+func (h *Host) commitSlowFold(s *stay, f *slowFold) {
+	if s.phase, s.slow, s.cost = starting, nil, 0; f.failed {
 		h.giveUp(s)
-	} else {
-		for i, w := range f.events[:f.folded] {
-			s.events[i].result = w.result
-		}
-		for i := range s.events {
-			if w := &s.events[i]; i < f.folded || w.batch.Sink == nil {
-				w.since = h.env.Now // a refusal of the commit must not end the visit
-			}
-		}
-		if h.commit(s, &f.monitor, &f.folding); len(s.state()) >= largeState {
-			s.loaded = &f.monitor
+		return
+	}
+	for i, w := range f.events[:f.folded] {
+		s.events[i].result = w.result
+	}
+	for i := range s.events {
+		if w := &s.events[i]; i < f.folded || w.batch.Sink == nil {
+			w.since = h.env.Now // a refusal of the commit must not end the visit
 		}
 	}
-	if i := slices.IndexFunc(h.stays.busy, func(b busyStay) bool { return b.phase == queued }); i >= 0 {
-		h.startSlowFold(h.stays.busy[i].stay)
+	if h.commit(s, &f.monitor, &f.folding); len(s.state()) >= largeState {
+		s.loaded = &f.monitor
 	}
 }
 
@@ -112,8 +171,8 @@ func (h *Host) keepCopies(s *stay) { s.events = h.waitingCopies(s) }
 
 // waitingCopies returns the visit's copies as events that no sender waits for.
 func (h *Host) waitingCopies(s *stay) []waiting {
-	copies := &batch{Batch: request.Batch{Events: s.copies}}
-	events := make([]waiting, len(s.copies))
+	copies := &batch{Batch: request.Batch{Events: s.slow.copies}}
+	events := make([]waiting, len(s.slow.copies))
 	for i := range events {
 		events[i] = waiting{batch: copies, index: i, since: h.env.Now}
 	}

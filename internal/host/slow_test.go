@@ -87,3 +87,83 @@ func TestSlowFoldsQueue(t *testing.T) {
 		t.Errorf("%d of %d folds ran, or one was not committed", len(b.jobs), keys)
 	}
 }
+
+// workFor makes every running fold look as if it had had so many more pauses.
+func workFor(h *Host, pauses int64) {
+	for _, f := range h.slow.running {
+		f.pauses.Add(pauses)
+	}
+	h.env.Now += callTimeout
+	h.Tick()
+}
+
+func stopped(h *Host) (places []int) {
+	for i, f := range h.slow.running {
+		if f.stopped.Load() {
+			places = append(places, i)
+		}
+	}
+	return places
+}
+
+func TestShortFoldPassesEndlessOnes(t *testing.T) {
+	h, b := slowHost()
+	for key := range maxSlowFolds {
+		submitSlow(h, fmt.Sprint(key))
+	}
+	submitSlow(h, "short")
+	dearest, short := h.stays.busy[3].stay, h.stays.busy[maxSlowFolds].stay
+	if workFor(h, trialPauses/2); stopped(h) != nil {
+		t.Fatal("a fold was stopped during its trial")
+	}
+	dearest.slow.pauses.Add(1)
+	workFor(h, 100*trialPauses)
+	if workFor(h, 1); !slices.Equal(stopped(h), []int{3}) || len(b.jobs) != maxSlowFolds {
+		t.Fatalf("folds %v were stopped, and %d started", stopped(h), len(b.jobs))
+	}
+	b.jobs[3]()
+	if workFor(h, 1); stopped(h) != nil || short.phase != searching {
+		t.Fatalf("folds %v were stopped, and the short one is in phase %d", stopped(h), short.phase)
+	}
+	b.jobs[maxSlowFolds]()
+	if short.phase != committing || dearest.phase != searching {
+		t.Fatalf("the short fold is in phase %d, and the stopped one in %d", short.phase, dearest.phase)
+	}
+	if b.jobs[maxSlowFolds+1](); dearest.phase != committing || dearest.folded != 2*slowPairs {
+		t.Errorf("the stopped fold is in phase %d, with %d events", dearest.phase, dearest.folded)
+	}
+}
+
+// If each try came as a newcomer, long folds would stop each other for ever.
+func TestStoppedFoldIsNoNewcomerAtItsNextTry(t *testing.T) {
+	h, b := slowHost()
+	for key := range maxSlowFolds + 1 {
+		submitSlow(h, fmt.Sprint(key))
+	}
+	workFor(h, 100*trialPauses)
+	b.jobs[0]()
+	h.env.Now += giveUpAfter
+	h.Tick()
+	submitSlow(h, "0")
+	s := h.stays.busy[maxSlowFolds].stay
+	if workFor(h, 1); s.phase != queued || stopped(h) != nil {
+		t.Errorf("it is in phase %d, and has stopped folds %v", s.phase, stopped(h))
+	}
+}
+
+func TestStaleFoldIsStopped(t *testing.T) {
+	h, b := slowHost()
+	submitSlow(h, "k")
+	s := h.stays.busy[0].stay
+	if h.granted(&wire.Grant{Key: s.key(), Version: s.version, Rules: s.rules}); stopped(h) != nil {
+		t.Fatal("a fold of the latest state was stopped")
+	}
+	if h.granted(&wire.Grant{Key: s.key(), Version: 7, Rules: s.rules}); stopped(h) == nil {
+		t.Fatal("a fold of an old state goes on")
+	}
+	b.jobs[0]()
+	h.granted(&wire.Grant{Key: s.key(), Version: 7, Rules: s.rules, Refused: s.commit.Version})
+	if b.jobs[1](); s.commit.Base != 7 || s.folded != 2*slowPairs || len(h.slow.running) > 0 {
+		t.Errorf("%d events were committed on version %d, and %d folds run", s.folded, s.commit.Base, len(h.slow.running))
+	}
+}

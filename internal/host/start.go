@@ -1,10 +1,6 @@
 package host
 
-import (
-	"slices"
-
-	"rove.example/rove/internal/cluster"
-)
+import "slices"
 
 // Pacer is a request.Sink that takes events in no faster than the host sets them off.
 type Pacer interface {
@@ -37,24 +33,40 @@ func (l *line) compact() {
 
 // Start sets off the monitors that have events waiting and nothing in flight, as far as the window allows.
 func (h *Host) Start() {
+	if h.mayUnpark {
+		h.unpark()
+	}
 	defer h.line.compact()
 	for ; h.line.waiting() > 0; h.line.next++ {
 		switch p := h.line.places[h.line.next]; {
 		case p.end != nil:
 			h.started(p.end)
 		case p.stay.visit == nil || p.stay.phase != starting: // it was given up while it waited
-		case h.env.View.Shards[p.stay.shard].Mode != cluster.Normal:
+		case !h.serving(p.stay.shard):
 			p.stay.phase = parked
-		case h.window.crowded(h.env.Now) && h.env.Now-p.stay.events[0].since >= giveUpAfter-2*maxLag:
-			h.giveUp(p.stay) // its answer would come too late for its sender
+		case h.tooLate(p.stay):
+			h.giveUp(p.stay)
+		case h.silent(p.stay.shard):
+			h.trySilent(p.stay)
 		case h.window.hasRoom():
-			h.window.used++
-			p.stay.counted, p.stay.startedAt = true, h.env.Now
-			h.start(p.stay)
+			h.enter(p.stay, &h.window.used)
 		default:
 			return
 		}
 	}
+}
+
+// tooLate reports whether a visit's answer would come after its sender has been told to try again.
+func (h *Host) tooLate(s *stay) bool {
+	return h.window.crowded(h.env.Now) && h.env.Now-s.events[0].since >= giveUpAfter-2*maxLag
+}
+
+// enter starts a visit, whose place counts in used.
+func (h *Host) enter(s *stay, used *int) {
+	*used++
+	s.countedIn, s.startedAt = used, h.env.Now
+	h.silences[s.shard].asked(h.env.Now)
+	h.start(s)
 }
 
 func (h *Host) started(b *batch) {
@@ -65,9 +77,9 @@ func (h *Host) started(b *batch) {
 }
 
 // leaveWindow frees a visit's place, if it has one.
-func (h *Host) leaveWindow(v *visit) {
-	if v.counted {
-		v.counted = false
-		h.window.used--
+func (v *visit) leaveWindow() {
+	if v.countedIn != nil {
+		*v.countedIn--
+		v.countedIn = nil
 	}
 }

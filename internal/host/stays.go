@@ -38,9 +38,10 @@ type stay struct {
 	hash    uint32
 	version uint64 // 0 while the monitor is not here
 	id      stayID
-	shared  bool // ask for the monitor before folding: this copy is probably not the latest
-	away    bool // it certainly is not
-	recent  bool // it has had a visit since the hand last passed
+	shared  bool  // ask for the monitor before folding: this copy is probably not the latest
+	away    bool  // it certainly is not
+	recent  bool  // it has had a visit since the hand last passed
+	cost    uint8 // a slow fold that was stopped is taken to need 1<<cost pauses
 
 	rules     uint64
 	loaded    *monitor.Monitor // the state, loaded, if it is large

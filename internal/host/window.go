@@ -30,6 +30,7 @@ const (
 	// It then waits for a stalled shard, and not in a queue that others share.
 	overtakenAfter = 100 * time.Millisecond
 	// probes is how many places are added to a full window in a round without answers, to find shards that work.
+	// Unless the cluster is crowded, each tick without answers adds some too: as many, where every node holds shards.
 	probes = 4
 	// maxLag bounds how far slow answers put off sending again.
 	maxLag = 500 * time.Millisecond
@@ -39,6 +40,8 @@ const (
 // offered too much thus has short queues, and the excess waits with its senders. See journal/overload.md.
 type window struct {
 	size, used int
+	// Visits to silent shards are counted apart, so that they take no place from other keys.
+	usedBySilent int
 	// The size runs ahead of the use by no more than idle and proven, which is how many commits were in time in the last round.
 	idle, proven int
 	// lag is how long commits have lately taken.
@@ -46,7 +49,9 @@ type window struct {
 
 	target time.Duration
 	calmAt time.Duration
-	cutAt  time.Duration
+	// The last answer came at heardAt, and took so long.
+	heardAt, took time.Duration
+	cutAt         time.Duration
 	// Visits that started before this, and are still in flight, have been overtaken.
 	overtakenUntil time.Duration
 	round          round
@@ -94,11 +99,22 @@ func (w *window) fit(view *cluster.View, now time.Duration) {
 
 func (w *window) crowded(now time.Duration) bool { return now < w.calmAt }
 
+// silentAfter is how long a shard may owe an answer before it counts as silent.
+func (w *window) silentAfter(now time.Duration) time.Duration {
+	if w.crowded(now) {
+		return overtakenAfter + 3*maxLag
+	}
+	return overtakenAfter + 2*min(w.took, maxLag)
+}
+
 // hasRoom is asked for a visit that is waiting.
 func (w *window) hasRoom() bool {
 	w.round.filled = w.round.filled || w.used >= w.size
 	return w.used < w.size
 }
+
+// hasRoomForSilent is the same for a visit to a silent shard. Overload makes shards silent too, so a full window admits none.
+func (w *window) hasRoomForSilent() bool { return w.hasRoom() && w.used+2*w.usedBySilent < w.size }
 
 // lose takes a place away, since its visit was never answered.
 func (w *window) lose() { w.size = max(minWindow, w.size-1) }
@@ -114,6 +130,7 @@ func (w *window) allowance(now time.Duration) int {
 // answered notes the end of a commit, while so many visits wait for a place.
 func (w *window) answered(sentAt, now time.Duration, waiting int) {
 	took, r := now-sentAt, &w.round
+	w.heardAt, w.took = now, took
 	switch r.all.add(took); {
 	case took > w.target:
 		if r.late.add(took); sentAt >= w.cutAt {
@@ -128,9 +145,12 @@ func (w *window) answered(sentAt, now time.Duration, waiting int) {
 	}
 }
 
-// tick takes stock when a round is over.
-func (w *window) tick(now time.Duration) {
+// tick probes, and takes stock when a round is over.
+func (w *window) tick(now time.Duration, waiting int) {
 	r := &w.round
+	if waiting > 0 && w.used >= w.size && now-w.heardAt >= overtakenAfter && !w.crowded(now) {
+		w.size += max(1, probes*w.idle/firstWindow)
+	}
 	if now < r.ends {
 		return
 	}

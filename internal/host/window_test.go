@@ -96,7 +96,8 @@ func TestEventsWithoutAPlaceAreAnsweredInTime(t *testing.T) {
 	h := newPacedHost()
 	sink := h.submit(keys)
 	h.wait(giveUpAfter)
-	if len(sink.results) != keys || !slices.Equal(sink.startedAfter, []int{keys - 1}) || h.window.used != 0 {
+	if len(sink.results) != keys || len(sink.startedAfter) != 1 || sink.startedAfter[0] >= keys ||
+		h.window.used != 0 || h.window.usedBySilent != 0 {
 		t.Errorf("started after %v of %d answers; %d places are held", sink.startedAfter, len(sink.results), h.window.used)
 	}
 }
@@ -167,5 +168,30 @@ func TestKeysOfAShardThatIsNotServingNeedNoPlace(t *testing.T) {
 	h.ViewChanged()
 	if h.Start(); len(h.inFlight()) != firstWindow {
 		t.Errorf("%d commits are in flight once it serves", len(h.inFlight()))
+	}
+}
+
+func TestSilentShardIsAlwaysTriedAndGoesOnAtItsFirstAnswer(t *testing.T) {
+	h := newPacedHost()
+	h.submit(1)
+	h.wait(giveUpAfter)
+	if sink := h.submit(10 * firstWindow); sink.startedAfter == nil || h.window.used > 0 || len(h.inFlight()) == 0 {
+		t.Fatalf("its keys hold %d places or their sender's turn, with %d in flight", h.window.used, len(h.inFlight()))
+	}
+	if h.answerAfter(0, h.inFlight()[:1]); h.window.used < firstWindow {
+		t.Errorf("%d more commits are in flight once it has answered", h.window.used)
+	}
+}
+
+// A crowded host's window is always full, so a shard that waited for spare room would starve.
+func TestCrowdedHostTriesASilentShardAgain(t *testing.T) {
+	h := newPacedHost()
+	h.submit(1)
+	h.wait(giveUpAfter)
+	h.window.calmAt, h.window.used = h.env.Now+crowdedFor, h.window.size
+	h.submit(1)
+	h.window.used--
+	if h.Start(); len(h.inFlight()) != 1 {
+		t.Error("its key did not get the next place")
 	}
 }
