@@ -109,6 +109,10 @@ These are the times for an event in the flood of 5 slow nodes, where few events 
 So the shorter wait costs these very slow nodes 11% over a flood of 8 s. With 80 hosts on 5 holders it was 95 µs, against 97 before.
 Eight places did as well, but stalled shards could fill them and keep out a healthy shard that is silent only because of one slow key. That was weighed on paper.
 
+Five real nodes on two shared cores, in alternate runs of `onemachine overload`, acknowledged 45, 49, 43 and 26 thousand events/s before,
+and 45, 44, 35 and 25 after, with every verdict right. The last pair had 1,000 clients, and the others 200. In the run of 35 the load's own CPU
+for an event rose by a quarter too, so the machine was probably slower. A loss of a few percent can't be ruled out.
+
 ## What is left
 
 - **Senders that fall more than `--pending-timeout` behind cause inconclusive verdicts**, as in the fourth row, where the backlog was 45 s.
