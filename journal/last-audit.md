@@ -1,5 +1,70 @@
 # The last audit
 
+The promises were listed afresh from the README, the docs and the contract, and checked from outside at `5d19718`, without
+having written any of the code. **No verdict was wrong, lost or doubled. One kind of post got no answer, overload caused
+inconclusive verdicts, and some time limits were missed.**
+
+| run | what |
+|---|---|
+| one machine | All 35 scenarios in full form, and `random` on 3 and 7 nodes (seeds 61001 to 61037), at 4,000 events/s. Up to six clusters shared six cores. 4.6 million events and 658,180 verdicts. |
+| a script | What no scenario covers, on the same cores. The script is not kept. |
+| 47 machines | Two cores each, and the load on another of eight. Four audits: 1.2 million events and 139,955 verdicts. Three had `rove load` beside them, with 3.4 million more verdicts. |
+| one idle machine | Eleven scenarios at their own rates on eight cores, for the time limits (seeds 61032 to 61042). |
+
+Every promise of `rove audit` held in every run, and no node crashed. The conformance cases passed at `ebe1615`.
+
+## On 47 machines
+
+| faults | events/s, audit and load | longest wait for an acknowledgement | inconclusive |
+|---|---|---|---|
+| Power lost on the leader, on one, on two and on all; a pause; an old and an empty disk | 3,000 and 8,000 | 7.0 s | none |
+| Partitions of 3 against 44 and 23 against 24, and one-way in each direction; a disk of 20 operations a second; 3% packet loss; clocks 12 hours apart | 3,000 and 8,000 | 10.6 s | none |
+| Full speed, with power lost on the leader, a pause and an empty disk | 2,000 and 343,000 | 8.7 s in the audit, 27 s in the load | none |
+| Both holders of 22 shards back with empty disks; SIGTERM | 3,000 | 30.9 s | 1,058 `state_lost`, most of earlier runs' monitors; 30 `missing_event` |
+
+The waits include the faults' own lengths. All 22 idle monitors that were known to be on the lost pair were marked.
+At full speed the audit's subscriber had verdicts up to 36 s late (p99 23 s), far behind the acknowledgements. We did not find out
+whether the nodes or the load machine held them up.
+
+## What the script checked
+
+| subject | result |
+|---|---|
+| Small posts on kept-alive connections, with and without TLS: bad lines, wrong tokens, pipelining, pieces, stalls and node failures | **A sender that half-closed after a run of small posts got no answer, 20 times of 20.** Fixed in `655e75e`, and passed at `ebe1615`. With all peers frozen, 503 came in 3.5 s. |
+| 7,500 timeouts with no query, after empty disks, after killing all, and on the first release's disks | All had fired within 3.2 s of their time. |
+| `state_lost` for about 400 unfinished monitors | Marked after 8.3 s, with a timeout of 6 s |
+| 60 versions of 33 kB of rules, through empty disks and an upgrade | Each monitor kept its own. |
+| 10,000 events from 1,000 sources, and 1,500 values of 60 kB, through lost disks | The same 5,091 verdicts as `rove check` |
+| A rolling upgrade from `2a34841` under the audit, with a kill at each step; large keys on a mixed cluster | All held, and again at `ebe1615`. |
+| 500,000 events waiting at the senders, with a kill and a pause | **206 and 24,107 `missing_event` over streams, and 292 over HTTP.** None was wrong. Posts were answered within 4.5 s, and nodes took at most 232 MiB. |
+
+In the worst overload, the traces show events first reaching a node 45 s after others of their key, which is the limit that
+[overload.md](overload.md) describes. With a timeout of 3 minutes, streams, HTTP and the library (200,000 waiting) had no inconclusive
+verdict. One run put 500,000 on only 100 libraries, which overflowed: the nodes counted 237,966 drops, exactly the events never acknowledged.
+
+**A wrong guess.** The `state_lost` check first required a mark on every monitor whose holders were destroyed, and failed in four runs.
+The unmarked monitors that we then looked at were whole: they had their event counts, and later verdicts showed their pasts. Most likely
+a former holder supplied them, as the repair allows. The check now requires a mark in time or that proof.
+
+## Time limits
+
+A bold figure is a miss.
+
+| figure | shared cores | the idle machine |
+|---|---|---|
+| affected keys, in the eight faults and on three nodes (2 s) | **2.5 s** with a stuck disk, **2.1 s** on three nodes | at most 0.74 s |
+| other keys (250 ms) | **0.30 to 1.9 s**, in all eight | at most 188 ms |
+| other keys, with stalled subscribers (2 s) | **34.7 s**, and 2,861 `missing_event`; 80 ms when repeated on less busy cores | 84 ms |
+| other keys' p99 in a burst (at most doubled) | met, with only **7,790** of 20,000 hops at this rate | **16 to 60 ms** |
+| `Emit`'s p99.99 (1 ms) | **3 to 118 ms** | 0.25 to 0.84 ms; **1.3 ms** with stalled subscribers, **1.8 ms** in the burst |
+
+Beside the 47 machines, `Emit`'s p99.99 was under 1 ms, and **4.7 ms** at full speed.
+
+Not checked again since the earlier audit below: `host` and `hops`, which attributes travel, encryption, the token on other calls than
+posts, `--retain-idle`, `--no-shards`, `rove forward`, the README's commands, and the figures for speed.
+
+## An earlier audit, of `e58ce6a`
+
 The promises were listed afresh from the README, the docs and the contract, and checked from outside at commit
 `e58ce6a`, without having written any of the code. **No promise was broken. Some time limits were missed, and two
 tests had become weaker.** Everything ran on one machine, on 16 of its 32 cores, while a simulator kept the others busy.
@@ -11,7 +76,7 @@ tests had become weaker.** Everything ran on one machine, on 16 of its 32 cores,
 | conformance | 43 cases, through `rove check` and on a cluster. All passed. |
 | `bench/onemachine client-33k --duration 60s` | 331,252 verdicts: none wrong, missing, doubled or inconclusive. Arrival order would have raised 2,201 false alarms. p99 8.7 ms, 92 MiB, 92% of hops direct, 90 µs of the nodes' CPU an event. |
 
-## Promises that the audit checks
+### Promises that the audit checks
 
 All held. The cases leave out `stuck-disk`, whose first report was overwritten after its results had been read.
 
@@ -39,7 +104,7 @@ All held. The cases leave out `stuck-disk`, whose first report was overwritten a
 | A burst drops nothing | `burst` | 1 |
 | No node crashes | all | 204 |
 
-## Promises checked by other means
+### Promises checked by other means
 
 All held.
 
@@ -67,7 +132,7 @@ Not checked here: separate machines, clocks set apart, a drive's own write cache
 were run), the page, a real Alertmanager, installing and packaging, and the NATS and outbox examples. No check here
 asserts that a post is answered within 5 s, or gets 429 when a node is full.
 
-## Waits and misses
+### Waits and misses
 
 38 of the 40 runs missed a time limit. To find the cause, six were run once more, alone, with the same seed and
 limits. The first results stand. A bold figure is a miss.
@@ -103,7 +168,7 @@ a death, which fell inside the second fault. It gave the node seats, and those s
 2.3 and 3.4 s into the fault. So a key can become affected during a fault, and then waits as affected keys do.
 `mute` also struck one node twice, and was not run again.
 
-## Four tests that had been changed
+### Four tests that had been changed
 
 | change | finding |
 |---|---|
@@ -112,7 +177,7 @@ a death, which fell inside the second fault. It gave the node seats, and those s
 | `TestBurstingStreamIsHeldBackAndOthersAreNot`, in `0e6d4e4` | **Weaker.** It waited until a stream was held back, and now only until the budget is nearly full. With the budget's cap removed it passed five times of five, though the test of 429 failed. Waiting five slices before it reads the bytes held makes it fail without the cap, and pass with it. |
 | The test of `TCP_USER_TIMEOUT`, in `0e6d4e4` | **Weaker.** It checked both ends, and now only the one that dials. With the option left off accepted sockets, the whole package passed. The code sets it on both, in one line. |
 
-## Afterwards
+### Afterwards
 
 Both weaker tests were made strict again: the first waits before it reads the bytes held, and the second looks at both ends.
 The simulator ran 100,000 seeds (from 1,000,000) on the audited commit, and none failed. A change to pacing and limits followed, failed a repeat of this audit, and was taken back
