@@ -211,6 +211,9 @@ func (c *Core) noticeView() {
 	c.calls.ViewChanged()
 }
 
+// Pace is the least time that should pass between the turns of a busy node.
+func (c *Core) Pace() time.Duration { return c.host.Pace() }
+
 // PrepareCheckpoint makes the disk's tables reflect the whole journal.
 func (c *Core) PrepareCheckpoint() { c.shards.Save() }
 

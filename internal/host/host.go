@@ -31,6 +31,7 @@ type Host struct {
 	stays stays
 
 	window    window
+	pace      pace
 	silences  silences
 	mayUnpark bool
 	line      line

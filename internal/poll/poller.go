@@ -20,10 +20,9 @@ import (
 const (
 	// readBytes is the most that one socket is read in a turn.
 	readBytes = 256 << 10
-	// A poller that had busyInputs or more in the last busyWindow begins at most one turn each pace.
+	// A poller that had busyInputs or more in the last busyWindow is busy.
 	busyInputs = 60
 	busyWindow = 20 * time.Millisecond
-	pace       = 250 * time.Microsecond
 )
 
 // Poller owns a set of connections. Run calls their handlers. Its other methods are for any goroutine.
@@ -106,8 +105,8 @@ type Turns struct {
 	// Dedicated says that the program has a processor (in GOMAXPROCS) to spare
 	// for Run. It then keeps that while it waits, which saves the scheduler much work.
 	Dedicated bool
-	// Paced has a busy poller rest between turns.
-	Paced bool
+	// Pace, if set, gives the least time from the start of a busy poller's turn to the next.
+	Pace func() time.Duration
 }
 
 // Run takes turns until ctx ends, and then closes all connections.
@@ -119,9 +118,11 @@ func (p *Poller) Run(ctx context.Context, turns Turns) error {
 	inputs, busy := 0, false
 	for ctx.Err() == nil {
 		now := time.Since(began)
-		if rest := turnAt + pace - now; turns.Paced && busy && rest > 0 {
-			nap(rest, turns.Dedicated)
-			now += rest
+		if busy && turns.Pace != nil {
+			if rest := turnAt + turns.Pace() - now; rest > 0 {
+				nap(rest, turns.Dedicated)
+				now += rest
+			}
 		}
 		ready := p.wait(tickAt-now, turns.Dedicated)
 		if turns.Begin != nil {
