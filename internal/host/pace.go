@@ -4,8 +4,9 @@ import "time"
 
 const (
 	minPace, maxPace = 250 * time.Microsecond, 2500 * time.Microsecond
-	// turnsInCommit is how many turns a busy node takes in the time of a usual commit.
-	turnsInCommit = 10
+	// The pace grows by 1 for each slowness that the median commit takes beyond quickCommit.
+	quickCommit = 5 * time.Millisecond
+	slowness    = 6
 	// paceSteps sets how far one commit moves the pace: by this fraction of it.
 	paceSteps = 64
 )
@@ -18,7 +19,7 @@ func (p *pace) get() time.Duration { return minPace + p.aboveMin }
 
 func (p *pace) answered(took time.Duration) {
 	step := p.get() / paceSteps
-	if took < turnsInCommit*p.get() {
+	if took < quickCommit+slowness*p.aboveMin {
 		step = -step
 	}
 	p.aboveMin = min(max(p.aboveMin+step, 0), maxPace-minPace)

@@ -13,8 +13,8 @@ func TestPaceFollowsTheUsualCommit(t *testing.T) {
 		took     []time.Duration
 		from, to time.Duration
 	}{
-		{"quick commits", []time.Duration{ms, 2 * ms}, minPace, minPace},
-		{"a slow network", []time.Duration{8 * ms, 12 * ms, 16 * ms}, 1100 * time.Microsecond, 1300 * time.Microsecond},
+		{"quick commits", []time.Duration{ms, 4 * ms}, minPace, minPace},
+		{"a slow network", []time.Duration{8 * ms, 12 * ms, 16 * ms}, 1300 * time.Microsecond, 1500 * time.Microsecond},
 		{"a very slow one", []time.Duration{time.Second}, maxPace, maxPace},
 		{"one key in three stalls", []time.Duration{time.Second, ms, ms}, minPace, minPace},
 	} {
