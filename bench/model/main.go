@@ -1,6 +1,6 @@
 // Command model runs the Kestrel workload on a simulated cluster, counts what
-// each node does, and prices the counts. The prices are flags: set them so that
-// the model gives a real run's CPU, and then ask it about a larger cluster.
+// each node does, and prices the counts. The prices are flags. Their defaults
+// fit runs on real machines (journal/thousand-nodes.md); set others for your own.
 package main
 
 import (
@@ -47,20 +47,20 @@ func main() {
 	flag.Float64Var(&t.Rate, "rate", 1e6, "events a second")
 	flag.DurationVar(&t.Life, "life", 300*time.Millisecond, "of a simulated parcel")
 	flag.DurationVar(&t.For, "for", 300*time.Millisecond, "how long to measure")
-	flag.DurationVar(&t.Pace.Every, "pace", 600*time.Microsecond, "the least time between a busy node's turns")
+	flag.DurationVar(&t.Pace.Every, "pace", 250*time.Microsecond, "the least time between a busy node's turns")
 	flag.Float64Var(&t.Pace.Above, "busy", 3000, "inputs a second from which a node is busy")
 	flag.BoolVar(&t.NoHints, "no-hints", false, "send every hop through the home")
 	flag.BoolVar(&t.Kill, "kill", false, "then cut the power of the control group's leader")
-	flag.DurationVar(&p.send, "send", 10*time.Microsecond, "CPU to send a frame")
-	flag.DurationVar(&p.receive, "receive", 5*time.Microsecond, "CPU to read a frame")
-	flag.DurationVar(&p.turn, "turn", 10*time.Microsecond, "CPU to wake for a turn")
-	flag.DurationVar(&p.sync, "sync", 50*time.Microsecond, "CPU for a sync")
-	flag.DurationVar(&p.event, "event", 7*time.Microsecond, "CPU for an event, apart from frames and syncs")
-	flag.DurationVar(&p.verdict, "verdict", time.Microsecond, "CPU to give a subscriber a verdict")
-	flag.DurationVar(&p.kiB, "kib", time.Microsecond, "CPU for a KiB sent or read")
+	flag.DurationVar(&p.send, "send", 21*time.Microsecond, "CPU to send a frame")
+	flag.DurationVar(&p.receive, "receive", 11*time.Microsecond, "CPU to read a frame")
+	flag.DurationVar(&p.turn, "turn", 21*time.Microsecond, "CPU to wake for a turn")
+	flag.DurationVar(&p.sync, "sync", 108*time.Microsecond, "CPU for a sync")
+	flag.DurationVar(&p.event, "event", 23*time.Microsecond, "CPU for an event, apart from frames and syncs")
+	flag.DurationVar(&p.verdict, "verdict", 2*time.Microsecond, "CPU to give a subscriber a verdict")
+	flag.DurationVar(&p.kiB, "kib", 2*time.Microsecond, "CPU for a KiB sent or read")
 	flag.Float64Var(&f.live, "live", 1e7, "live monitors")
 	flag.DurationVar(&f.retain, "retain", 24*time.Hour, "how long ended monitors are kept")
-	flag.Float64Var(&f.sweepRate, "sweep", 500_000, "monitors that a node sweeps in a second, after a failure")
+	flag.Float64Var(&f.sweepRate, "sweep", 500_000, "unfinished monitors that a node looks at in a second, after a failure")
 	flag.Float64Var(&f.copyMB, "copy", 25, "MB that a node copies in a second")
 	flag.Float64Var(&f.connectionKiB, "connection", 22, "KiB of memory for a peer connection")
 	flag.Parse()
@@ -144,7 +144,7 @@ func printStorage(t sim.Trial, figures *sim.Figures, f fleet) {
 	bytes := perHome * figures.StoredBytes
 	fmt.Printf("\nWith %.0f live monitors and --retain %v, the fullest home (%d shards) has %.0f monitors of %.0f bytes: %.1f MB.\n",
 		f.live, f.retain, homes, perHome, figures.StoredBytes, bytes/1e6)
-	fmt.Printf("When it fails, finding its deadlines takes %.1f s, and copying %.1f s. Lost states are found in time if the first is within --pending-timeout.\n",
-		perHome/f.sweepRate, bytes/1e6/f.copyMB)
+	fmt.Printf("When it fails, finding its deadlines takes %.2f s, and copying %.1f s.\n",
+		perHome*f.live/stored/f.sweepRate, bytes/1e6/f.copyMB)
 	fmt.Printf("A node sends to up to %d peers: %.1f MiB of connections.\n", figures.Peers, float64(figures.Peers)*f.connectionKiB/1024)
 }
