@@ -39,6 +39,24 @@ We had expected the extra syncs to be most of that cost, but pacing them apart f
 
 Weighed on paper: hurrying only the turns that carry a trigger. Triggers are so common that nearly every turn would hurry.
 
+## The pace on a real network
+
+On 25 two-core machines at 33,000 events/s, a pace of 250 µs gave a p99 of 50 ms, nine times one machine's. The machines' TCP counters showed 650,000 to
+780,000 segments a second at 33,000, 100,000 and 327,000 events/s alike: the network, a tunnel, was at its limit of packets, and queues did the batching.
+
+| pace | p99 there, ms | on one machine at 33,000/s | at 100,000/s |
+|---|---|---|---|
+| 250 µs | 49, 50, 51, 55 | 5.5, 5.7, 5.6, 5.6, 5.6, 5.9 | 14.4, 14.7, 16.2, 12.9, 12.5, 18.9 |
+| 1.5 ms; 3 ms | 37; 37 | | |
+| a tenth of the median commit | not run | 6.0, 6.0, 6.0 | 17.8, 18.7, 16.8 |
+| **250 µs, and a sixth of what the median commit takes beyond 5 ms** | 43, 38, 41 | 5.3, 5.6, 5.6 | 13.5, 14.6, 15.7 |
+
+No fixed pace suits both, so it follows the commits. A plain tenth fed on itself on one machine, since a longer pace makes longer commits.
+The median is a running estimate that moves one step for each commit, so a failover's few late answers don't slow the other keys.
+
+A wrong reading: 100,000 events/s through 1,000 clients first gave a median of 284 ms there, and we blamed the pace. With the same events batched for each
+machine it was 41 to 44 ms at any pace from 0.25 to 5 ms (p99 91, 87, 71). The one load machine had run out of packets.
+
 ## The tail at 100,000 events/s
 
 One run each, at a pace of 200 µs. The unchanged build gave 12.4 and 14.2 ms.

@@ -17,6 +17,16 @@ doubled. So it lists the ids since the last cursor, and makes a set of them only
 set when its repeat arrives, not at the next cursor: shards answer in any order, so a cursor can come first.
 A verdict costs the reader about 1.1 µs, the test server included.
 
+## Catching up
+
+On 47 machines at full speed, the audit's subscriber was up to 36 s late while acknowledgements took at most 8.7 s. A plain follower
+at 250,000 events/s on 60 machines was not late at all (p99 0.31 s, against 0.43 s to an acknowledgement). So we looked at subscribers
+that have fallen behind once. Each shard with more than 1 KiB to give waited for one of 16 large pages, which is 64 round trips
+however little it had, and a round trip under overload is 0.1 s or more.
+
+Pages now grow fourfold from 1 KiB, and the limit is on the bytes asked for. In the simulator, with 256 shards, catching up fell from 14 round
+trips to 2. We did not prove that this was the whole of the 36 s.
+
 ## Failing after the status
 
 An error line in the stream would be taken for a verdict by simple readers. So the stream ends without its

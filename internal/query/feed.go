@@ -13,9 +13,11 @@ import (
 const (
 	// renewEvery is how often a follower confirms its place with each home.
 	renewEvery = 2 * time.Second
-	// Every shard is asked for a small page at once. Only a few are asked for large ones.
+	// Every shard is asked for a small page at once. While one has more, its pages grow, and
+	// only askedBytes of those are in flight. So many shards that are a little behind catch up together.
 	smallPage, largePage = 1 << 10, 64 << 10
-	largePagesAtOnce     = 16
+	pageGrowth           = 4
+	askedBytes           = 1 << 20
 	// horizonCheck is how long a follower's first verdicts wait for the news that its cursor has expired.
 	horizonCheck = 300 * time.Millisecond
 )
@@ -44,7 +46,7 @@ type Feed struct {
 
 	shards  []feedShard
 	unread  int // without follow: shards that have not reached their target
-	large   int // large pages in flight
+	asked   int // the sum of the shards' asked
 	backlog []int
 	giveUp  time.Duration
 	begun   bool
@@ -57,7 +59,8 @@ type feedShard struct {
 	target uint64 // without follow: where to stop
 	epoch  uint64 // in which it was last asked
 	askAt  time.Duration
-	large  bool // a large page is in flight
+	limit  int  // of its largest page since it was last up to date
+	asked  int  // the same, while a grown page is in flight
 	queued bool // it is in the backlog
 }
 
@@ -149,24 +152,21 @@ func (f *Feed) ask(shard, limit int) {
 	home, route := env.Route(shard)
 	m := wire.Read{ID: f.id, After: s.after, Limit: limit, Outcomes: f.outcomes, Follow: f.follow}
 	env.Out.Send(home, m.Append(env.Out.Scratch(), route))
-	s.epoch, s.askAt = route.Epoch, env.Now+resendAfter
-	f.setLarge(s, limit == largePage)
+	s.epoch, s.askAt, s.limit = route.Epoch, env.Now+resendAfter, max(s.limit, limit)
+	if f.setAsked(s, 0); limit > smallPage {
+		f.setAsked(s, limit)
+	}
 }
 
-func (f *Feed) setLarge(s *feedShard, large bool) {
-	if s.large {
-		f.large--
-	}
-	if s.large = large; large {
-		f.large++
-	}
+func (f *Feed) setAsked(s *feedShard, bytes int) {
+	f.asked, s.asked = f.asked-s.asked+bytes, bytes
 }
 
 func (f *Feed) askForMore() {
-	for len(f.backlog) > 0 && f.large < largePagesAtOnce {
+	for len(f.backlog) > 0 && f.asked < askedBytes {
 		shard := f.backlog[0]
 		f.backlog, f.shards[shard].queued = f.backlog[1:], false
-		f.ask(shard, largePage)
+		f.ask(shard, min(pageGrowth*f.shards[shard].limit, largePage))
 	}
 }
 
@@ -176,8 +176,11 @@ func (f *Feed) page(p *wire.Page) {
 	}
 	s, now := &f.shards[p.Shard], f.calls.env.Now
 	if p.Answer {
-		f.setLarge(s, false)
+		f.setAsked(s, 0)
 		f.giveUp = now + giveUpAfter
+		if !p.More && !s.queued {
+			s.limit = smallPage
+		}
 	}
 	switch {
 	case p.After > s.after: // a page was lost or refused
