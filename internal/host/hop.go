@@ -215,6 +215,7 @@ type folding struct {
 	events       []waiting // each that is folded gets its result
 	now, pending time.Duration
 	forgotten    bool
+	keepWhole    bool // some node runs an older program, whose home would take an abridged state for a lost one
 
 	folded   int
 	verdicts []byte
@@ -223,11 +224,13 @@ type folding struct {
 func (h *Host) folding(s *stay, events []waiting) folding {
 	return folding{
 		events: events[:min(len(events), maxFold)], now: h.env.Now, pending: h.env.Pending, forgotten: h.mayHaveForgotten(s),
+		keepWhole: !h.env.Upgraded(),
 	}
 }
 
 // run folds events while more allows. It reports false if the monitor's supervisor abandoned one.
 func (f *folding) run(m *monitor.Monitor, more func() bool) bool {
+	m.KeepWhole(f.keepWhole)
 	if f.forgotten {
 		m.Mark(verdict.StateLost, forgottenMessage)
 	}
