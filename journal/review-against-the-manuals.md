@@ -121,7 +121,7 @@ Two differences remain. At shutdown, a post that is still arriving or waiting fo
   random test. Three of 3,000 cases differed, each with a sum of `double(x)` where `x` could be `"NaN"` or `"Inf"`. On those the brute force gives an error, and both versions
   compute as IEEE 754 does. Without those two values, 9,000 cases agreed.
 - **A rolling change.** Three nodes were upgraded, taken back and upgraded again, by SIGTERM and by SIGKILL, under three loads: the old library, the new one, and HTTP.
-  All 25,332 verdicts were right. This ran before the leader refused the step back.
+  All 25,332 verdicts were right. This ran before the leader refused the step back. An upgrade alone, repeated afterwards, gave 15,093 right verdicts.
 - **By reading only:** the index's notes against copies and expiry, the store's writes in place after a checkpoint, the bell, the slabs' counts and zstd's raw dictionaries.
 - **Changed tests.** Three have another rule, since the old one became fast or small: the two on slow folds, and
   `TestFarPastTheSizes`. The parser's fuzz tests had become looser, by skipping every input over 10,000 bytes. They now skip only those with 10,000 brackets.
