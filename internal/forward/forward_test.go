@@ -35,6 +35,7 @@ func configFor(t *testing.T, count int, receiver Receiver) Config {
 			w.WriteHeader(http.StatusGone)
 			return
 		}
+		w.Header().Set("Content-Type", "application/x-ndjson")
 		for i := first; i < count; i++ {
 			if fmt.Fprintf(w, "%s\n", verdict.AppendJSON(nil, violation(i))); i%10 == 9 {
 				fmt.Fprintf(w, "{\"cursor\":\"%d\"}\n", i+1)
