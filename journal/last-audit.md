@@ -1,184 +1,129 @@
 # The last audit
 
-The promises were listed afresh from the README, the docs and the contract, and checked from outside at `5d19718`, without
-having written any of the code. **No verdict was wrong, lost or doubled. One kind of post got no answer, overload caused
-inconclusive verdicts, and some time limits were missed.**
+The promises of the README, the docs and the contract were checked from outside at `e7f3ece`, with new seeds, and without
+having written any of the code. **No verdict was wrong, lost or doubled, and no node crashed. Under overload, one shared key
+stalled for 90 s, a backlog caused many inconclusive verdicts, and the audit's subscribers were late.** None of the three is fixed.
 
 | run | what |
 |---|---|
-| one machine | All 35 scenarios in full form, and `random` on 3 and 7 nodes (seeds 61001 to 61037), at 4,000 events/s. Up to six clusters shared six cores. 4.6 million events and 658,180 verdicts. |
-| a script | What no scenario covers, on the same cores. The script is not kept. |
-| 47 machines | Two cores each, and the load on another of eight. Four audits: 1.2 million events and 139,955 verdicts. Three had `rove load` beside them, with 3.4 million more verdicts. |
-| one idle machine | Eleven scenarios at their own rates on eight cores, for the time limits (seeds 61032 to 61042). |
-
-Every promise of `rove audit` held in every run, and no node crashed. The conformance cases passed at `ebe1615`.
-
-## On 47 machines
-
-| faults | events/s, audit and load | longest wait for an acknowledgement | inconclusive |
-|---|---|---|---|
-| Power lost on the leader, on one, on two and on all; a pause; an old and an empty disk | 3,000 and 8,000 | 7.0 s | none |
-| Partitions of 3 against 44 and 23 against 24, and one-way in each direction; a disk of 20 operations a second; 3% packet loss; clocks 12 hours apart | 3,000 and 8,000 | 10.6 s | none |
-| Full speed, with power lost on the leader, a pause and an empty disk | 2,000 and 343,000 | 8.7 s in the audit, 27 s in the load | none |
-| Both holders of 22 shards back with empty disks; SIGTERM | 3,000 | 30.9 s | 1,058 `state_lost`, most of earlier runs' monitors; 30 `missing_event` |
-
-The waits include the faults' own lengths. All 22 idle monitors that were known to be on the lost pair were marked.
-At full speed the audit's subscriber had verdicts up to 36 s late (p99 23 s), far behind the acknowledgements. We did not find out
-whether the nodes or the load machine held them up.
-
-## What the script checked
-
-| subject | result |
-|---|---|
-| Small posts on kept-alive connections, with and without TLS: bad lines, wrong tokens, pipelining, pieces, stalls and node failures | **A sender that half-closed after a run of small posts got no answer, 20 times of 20.** Fixed in `655e75e`, and passed at `ebe1615`. With all peers frozen, 503 came in 3.5 s. |
-| 7,500 timeouts with no query, after empty disks, after killing all, and on the first release's disks | All had fired within 3.2 s of their time. |
-| `state_lost` for about 400 unfinished monitors | Marked after 8.3 s, with a timeout of 6 s |
-| 60 versions of 33 kB of rules, through empty disks and an upgrade | Each monitor kept its own. |
-| 10,000 events from 1,000 sources, and 1,500 values of 60 kB, through lost disks | The same 5,091 verdicts as `rove check` |
-| A rolling upgrade from `2a34841` under the audit, with a kill at each step; large keys on a mixed cluster | All held, and again at `ebe1615`. |
-| 500,000 events waiting at the senders, with a kill and a pause | **206 and 24,107 `missing_event` over streams, and 292 over HTTP.** None was wrong. Posts were answered within 4.5 s, and nodes took at most 232 MiB. |
-
-In the worst overload, the traces show events first reaching a node 45 s after others of their key, which is the limit that
-[overload.md](overload.md) describes. With a timeout of 3 minutes, streams, HTTP and the library (200,000 waiting) had no inconclusive
-verdict. One run put 500,000 on only 100 libraries, which overflowed: the nodes counted 237,966 drops, exactly the events never acknowledged.
-
-**A wrong guess.** The `state_lost` check first required a mark on every monitor whose holders were destroyed, and failed in four runs.
-The unmarked monitors that we then looked at were whole: they had their event counts, and later verdicts showed their pasts. Most likely
-a former holder supplied them, as the repair allows. The check now requires a mark in time or that proof.
-
-## Time limits
-
-A bold figure is a miss.
-
-| figure | shared cores | the idle machine |
-|---|---|---|
-| affected keys, in the eight faults and on three nodes (2 s) | **2.5 s** with a stuck disk, **2.1 s** on three nodes | at most 0.74 s |
-| other keys (250 ms) | **0.30 to 1.9 s**, in all eight | at most 188 ms |
-| other keys, with stalled subscribers (2 s) | **34.7 s**, and 2,861 `missing_event`; 80 ms when repeated on less busy cores | 84 ms |
-| other keys' p99 in a burst (at most doubled) | met, with only **7,790** of 20,000 hops at this rate | **16 to 60 ms** |
-| `Emit`'s p99.99 (1 ms) | **3 to 118 ms** | 0.25 to 0.84 ms; **1.3 ms** with stalled subscribers, **1.8 ms** in the burst |
-
-Beside the 47 machines, `Emit`'s p99.99 was under 1 ms, and **4.7 ms** at full speed.
-
-Not checked again since the earlier audit below: `host` and `hops`, which attributes travel, encryption, the token on other calls than
-posts, `--retain-idle`, `--no-shards`, `rove forward`, the README's commands, and the figures for speed.
-
-## An earlier audit, of `e58ce6a`
-
-The promises were listed afresh from the README, the docs and the contract, and checked from outside at commit
-`e58ce6a`, without having written any of the code. **No promise was broken. Some time limits were missed, and two
-tests had become weaker.** Everything ran on one machine, on 16 of its 32 cores, while a simulator kept the others busy.
-
-| run | what |
-|---|---|
-| the audit | All 34 named scenarios in full form (seeds 9001 to 9034), and `random` twice each on 3, 5 and 7 nodes (9035 to 9040). Four ran at a time, at a load of 26 to 69. 10.8 million events. |
-| a script | 60 checks of what no scenario covers, on real nodes with a tap before each peer port. The main cluster was under a light load, and one node was killed and came back empty. The script is not kept. |
+| 60 machines | Two cores each, and the load on another of eight. Five audits: 1.3 million events and 156,374 verdicts. Four had `rove load` beside them, with 6.1 million more verdicts. |
+| one busy machine | All 35 scenarios in full form, and `random` on 3 and 7 nodes (seeds 74001 to 74037), three at a time. 9.5 million events and 1,196,277 verdicts. |
+| scripts | What no scenario covers, mostly on the same 32 cores at the same time. They are not kept. |
+| the same machine, idle | Seven scenarios, one at a time, for the time limits (seeds 77001 to 77007), and `stuck-disk` with seed 9007. |
 | conformance | 43 cases, through `rove check` and on a cluster. All passed. |
-| `bench/onemachine client-33k --duration 60s` | 331,252 verdicts: none wrong, missing, doubled or inconclusive. Arrival order would have raised 2,201 false alarms. p99 8.7 ms, 92 MiB, 92% of hops direct, 90 µs of the nodes' CPU an event. |
 
-### Promises that the audit checks
+## On 60 machines
 
-All held. The cases leave out `stuck-disk`, whose first report was overwritten after its results had been read.
+| faults | events/s, audit and load | the audit's longest wait: acknowledgement, verdict | inconclusive |
+|---|---|---|---|
+| Power lost on the leader, on one, on two and on all; a pause; an old and an empty disk | 3,000 and 8,000 | 7.0 s, 6.9 s | none |
+| Partitions of 3 against 57 and 30 against 30, and one-way in each direction; a disk of 20 operations a second; 3% packet loss; clocks 12 hours apart | 3,000 and 8,000 | 10.7 s, 10.2 s | none |
+| Full speed, with power lost on the leader, a pause and an empty disk | 2,000 and 320,000 | 7.4 s, **43 s** | none |
+| Two holders back with empty disks; SIGTERM | 3,000 | 31.2 s, 27 s | 1,089 `state_lost`, most of earlier runs' monitors; 30 `missing_event` |
+| Full speed with those three faults again, and plain followers on another machine | 2,000 and 329,000 | **92.6 s, 88 s** | **60 `missing_event`** |
 
-| promise | scenarios | cases |
-|---|---|---|
-| Verdicts follow the recorded order | all | 1,304,646 |
-| An instance has one verdict, which always reads the same | all | 2,669,612 |
-| Every acknowledged event is checked | all | 1,315,991 |
-| No acknowledged event is lost, also with an old or empty disk or no power | all | 669,199 |
-| A published verdict stays | all, `both-holders` | 1,996,050 |
-| Nothing is inconclusive without a cause | all | 30,181 |
-| A monitor that may have missed something is marked | `overflow-*`, `both-holders*`, `needed-node`, `bad-input` | 21,658 |
-| A cursor resumes exactly, on any node | all | 4,042,105 |
-| A complete read has all that was final | all | 1,271,146 |
-| Calls get the documented answers | all | 4,512,602 |
-| Once faults end, every call gets through | all | 1,533,921 |
-| The client counts its drops exactly | those with the library | 542 |
-| A gap is pending, and names what it waits for | `needed-node` | 40 |
-| A monitor without holders is pending or 503, then inconclusive | `both-holders` | 1,470 |
-| There is only ever one cluster | `founders-return`, `strangers` and others | 12 |
-| A monitor keeps the rules of its birth | `rules-change` | 195 |
-| Bad files, peers and input get a clear refusal | `corrupt-files`, `strangers`, `bad-input` | 207 |
-| Data lost for good is said so, and `rove recover` goes on | `lost-shard`, `lost-majority` | 14 |
-| What is past `--retain` goes, and its cursor gets 410 | `retention` | 2 |
-| A burst drops nothing | `burst` | 1 |
-| No node crashes | all | 204 |
+The waits include the faults' own lengths. At full speed the load's events waited up to 28 s. All 40 idle monitors that were known to be on
+the lost pair were marked, once each. The machines' traffic goes through tunnels, which are slower than a real network.
 
-### Promises checked by other means
+## What failed
+
+**One shared key stalled for about 90 s.** This was in the last run above. The audit writes one key from 50 machines at 100 events/s. After
+some 5,500 events, and 30 s after the last fault, that key's posts began to time out. About 720 events were each tried on 10 to 38 nodes.
+The load ended within 20 s, so the stall went on mostly in an idle cluster. Every event was acknowledged in the end, and all 60 inconclusive verdicts were that key's.
+
+The cause is not known. From reading the code, we suspect the home's queue of turns: 60 hosts with turns of up to 100 ms take longer than the
+3.5 s after which a host gives up, and retries on other nodes keep the queue full. A fresh cluster on those machines took such a key at 1,000 events/s
+for 10 s, with verdicts within 0.15 s. Four tries with 50 or 60 nodes on one machine, three with pauses and one at full speed, did not repeat the stall.
+
+**A backlog at the senders caused 86,231 inconclusive verdicts,** where 270,871 verdicts were expected. Five nodes and the load shared eight cores of the
+busy machine, with 500,000 events waiting, a kill, a pause and the default timeout of 30 s. The examples that we read were all `missing_event`, and their traces show events first
+reaching a node 50 s after others of their key. That is the limit that [overload.md](overload.md) describes. With a timeout of 3 minutes, streams, HTTP and the library (200,000 waiting) had no
+inconclusive verdict. Small posts were answered within 2.2 s, and nodes took at most 188 MiB.
+
+**The audit's subscribers were up to 43 s late at full speed** (p99 32 s). The first pass had 36 s, so `3289451` did not cure it. In the next full-speed run, two plain followers on another machine,
+one with no filter, saw 621 probes' verdicts within 1.0 s. They started from `now`, and overlapped at least 35 s of the load. The audit's subscribers start from an older cursor and share the load's machine, whose
+processors were 44 to 64% busy. With 60 nodes on one machine, at 436,000 events/s and with no fault, they waited no longer than acknowledgements did. We did not separate slow catching up from that machine's network.
+
+## Promises that the audit checks
+
+All held, in every run. The cases are those of the 37 scenarios, and of five audits that ran beside the scripts.
+
+| promise | cases |
+|---|---|
+| Verdicts follow the recorded order | 1,202,931 |
+| An instance has one verdict, which always reads the same | 2,457,632 |
+| Every acknowledged event is checked; none is lost | 1,213,671; 642,557 |
+| A published verdict stays | 1,748,253 |
+| Nothing is inconclusive without a cause; a monitor that may have missed something is marked | 25,891; 20,294 |
+| A cursor resumes exactly on any node; a complete read has all that was final | 3,731,516; 1,169,796 |
+| Calls get the documented answers, and get through once faults end | 4,352,991; 1,427,587 |
+| The client counts its drops exactly | 588 |
+| A gap is pending; a monitor without holders is pending, then inconclusive | 40; 1,485 |
+| A monitor keeps the rules of its birth | 195 |
+| Bad files, peers and input get a clear refusal; there is only ever one cluster | 207; 12 |
+| Data lost for good is said so; what is past `--retain` goes | 14; 2 |
+
+## Promises checked by the scripts
 
 All held.
 
-| promise | how, and what came back |
+| subject | result |
 |---|---|
-| A monitor moves to its events; `host`, `hops` and `events` are exact | 100 events to random nodes, each followed by a lookup |
-| Attributes that no rule compares stay on their node | An unread and a guard-only value were absent from the tapped traffic. A compared one was there, and so was the unread one once its event was asked for. |
-| A cluster key encrypts peer traffic | No key, entity or value in the tapped bytes |
-| A token guards all but `/readyz`; HTTPS; 403 across origins | 16 calls, with no token and with a wrong one |
-| No listening beyond loopback without both secrets; no short key; one node to a directory | Eight starts, each refused |
-| `overdue` and `missing_event` come on time | 2.04 s for 2 s, and 4.06 s for 4 s |
-| A late event leaves verdicts alone; marked and ended monitors go on; a cycle is never ready; drop notices; `rule_error`; `time` is ignored | A small history for each, and the conformance cases |
-| 10,000 events from 1,000 sources; 250 kB events in a 4 MB body | Shuffled over four nodes, and decided in 0.5 s. A conflict with the first event then got 409. |
-| `rove check` gives a cluster's ids and outcomes | 10,680 events, sent through the kill |
-| A cursor comes every second; `after=now`; `rove verdicts --follow` prints each once | The longest gap through the kill was 0.45 s. 3,575 verdicts. |
-| `rove forward` delivers at least once | All 902, to a webhook and to a mock of Alertmanager, with some 500s and the node's kill. The webhook's forwarder was killed three times. |
-| `--retain` and `--retain-idle` | Gone after 4.4 s for 4 s, and 25.6 s for 25 s |
-| `--no-shards` runs monitors and stores none | 50 keys, none lost when that node was killed |
-| SIGTERM hands over within 25 s | 1.1 s |
-| Rules come back byte for byte, and apply everywhere once stored; unseen triggers; 20 named metrics | Read back from the nodes |
-| The README's example, `demo`, `up`, `emit`, `status`, `explain`, `replay` (three formats), `rules test`; `recover` refuses a healthy cluster | Output and exit codes |
-| Context crosses HTTP, gRPC, OpenTelemetry and Node.js | Only those packages' own tests |
+| Small posts on kept-alive connections, with and without TLS: bad lines, pipelining, pieces, stalls, half-closing and node failures | The documented answers |
+| 7,500 timeouts with no query, after empty disks, after killing all, and on the first release's disks | All had fired within 0.9 s of their time. |
+| `state_lost` for about 400 unfinished monitors | Marked after 8.3 to 8.6 s, with a timeout of 6 s. See also the changed tests. |
+| 60 versions of 33 kB of rules, through empty disks and an upgrade | Each monitor kept its own. |
+| 10,000 events from 1,000 sources, and 1,500 values of 60 kB, through lost disks | The same 5,235 verdicts as `rove check` |
+| A rolling upgrade from `2a34841` under the audit, with a kill at each step; large keys on a mixed cluster | Nothing lost |
+| `host`, `hops` and `events` | Exact after each of 200 events to random nodes |
+| Attributes, with a tap before each peer port | An unread and a guard-only value stayed on their node. A compared one travelled, and so did the unread one once it was asked for. |
+| A cluster key | No key or value in the tapped bytes |
+| The token; listening beyond loopback without both secrets | 401 on 17 calls, and 200 on `/readyz`; six starts refused |
+| A cursor every second; the contract's four metrics | The longest gap through a kill was 0.45 s. |
+| `--retain`, `--retain-idle` | Gone after 5.5 s for 4 s, and 25.8 s for 25 s |
+| `--no-shards` | It ran 200 monitors and held none. The 100 that went on after its death were whole. |
+| `rove forward` to a webhook, with some 500s, a node killed and the forwarder killed three times | All 900 verdicts, in 1,312 deliveries |
+| The README's example, `up`, `status`, `explain` and `demo` | As described |
 
-Not checked here: separate machines, clocks set apart, a drive's own write cache, 30 minutes of retention (90 s
-were run), the page, a real Alertmanager, installing and packaging, and the NATS and outbox examples. No check here
-asserts that a post is answered within 5 s, or gets 429 when a node is full.
+One check never got its cluster, because the script gave it the ports of another check's killed nodes. It passed on ports of its own.
 
-### Waits and misses
+Not checked: the figures for speed, `replay`, `rules test`, the page, Alertmanager, the Node.js, gRPC and OpenTelemetry packages, installing, and a drive's own write cache.
 
-38 of the 40 runs missed a time limit. To find the cause, six were run once more, alone, with the same seed and
-limits. The first results stand. A bold figure is a miss.
+## Time limits
 
-| fault, on the leader or another node | affected keys (limit 2 s) | other keys (250 ms) | alone: affected, other |
-|---|---|---|---|
-| kill | 0.61 s | **265 ms** | 0.28 s, 24 ms |
-| SIGSTOP | 0.87 s | 161 ms | |
-| cut | 0.99 s | 230 ms | |
-| mute | 0.71 s | **256 ms** | |
-| deaf | 1.13 s | **467 ms** | 0.67 s, 42 ms |
-| stuck disk | 0.83 s | **692 ms** | 0.67 s, **600 ms** |
-| full disk | 0.45 s | **302 ms** | |
-| power loss | 0.56 s | **282 ms** | |
+A bold figure is a miss. On the busy machine, 22 of the 37 scenarios missed a limit of this table, and so exited with 1.
 
-| figure | four at a time | alone |
+| figure | busy machine | idle machine |
 |---|---|---|
-| `Emit`'s p99.99 (limit 1 ms), in every run with the library | **1.5 to 27 ms** | 0.15 to 0.38 ms |
-| the same in overflow, and the longest call | **1.7 to 3.3 ms**, 25 ms | 0.28 ms, 1.04 ms |
-| other keys' p99 in a burst (at most doubled) | **22 to 169 ms** | 11 to 15.7 ms |
-| the burst's drain, and the hub's peak memory | 0.70 s, 88 MiB | 30 ms, 76 MiB |
-| monitors in flight at a kill, none lost | 19,000 | |
-| failovers in a healthy, busy cluster | 0 | |
-| marking 1,007 lost live monitors, with a timeout of 10 s | 12.7 s | |
-| full health after all were killed, or lost power | 0.74 s, 0.53 s | |
-| retention, second to last quarter: memory, disk | 61 to 67 MiB, 166 to 169 MiB | |
-| with stalled subscribers: the longest wait, and memory | 462 ms, 52 to 85 MiB | |
+| affected keys, after a kill, a pause, a cut, deafness or a stuck disk (2 s) | met | at most 0.76 s |
+| other keys (250 ms) | met | at most 116 ms; 29 ms for the stuck disk with seed 9007 |
+| other keys, with stalled subscribers (2 s) | met | 66 ms |
+| other keys' p99 in a burst (at most doubled) | **12.8 to 38.5 ms** | 7.0 to 11.1 ms |
+| `Emit`'s p99.99 (1 ms) | **1.04 to 4.9 ms** in those 22, and **1.5 to 5.3 ms** beside the scripts | 0.24 to 0.91 ms |
 
-**The stuck disk's miss does not come from the busy machine.** That seed strikes the same node twice. At the second
-strike only the 12 keys that it hosted counted as affected, and those waited 14 ms in the run alone. The likely cause, from
-the logs' times and the code: the node had just come back and had no seats, so nothing noticed its disk. Rebalancing resumes 10 s after
-a death, which fell inside the second fault. It gave the node seats, and those shards waited until it was declared down,
-2.3 and 3.4 s into the fault. So a key can become affected during a fault, and then waits as affected keys do.
-`mute` also struck one node twice, and was not run again.
+Beside the 60 machines, `Emit`'s p99.99 was at most 0.7 ms, and **3.1 and 3.7 ms** at full speed. It was **1.7 to 25 ms** with 50 or 60 nodes on one machine.
 
-### Four tests that had been changed
+## Four tests that had been changed
 
 | change | finding |
 |---|---|
-| `strangers` looks for other words in the logs | Stricter: "cluster key" for "key", and the other cluster's id for a fixed phrase. It still requires that the stranger takes no events. |
-| The audit's record takes acknowledgements for a finished parcel | Stricter. They were ignored, and now those events count as owed. No assertion changed. |
-| `TestBurstingStreamIsHeldBackAndOthersAreNot`, in `0e6d4e4` | **Weaker.** It waited until a stream was held back, and now only until the budget is nearly full. With the budget's cap removed it passed five times of five, though the test of 429 failed. Waiting five slices before it reads the bytes held makes it fail without the cap, and pass with it. |
-| The test of `TCP_USER_TIMEOUT`, in `0e6d4e4` | **Weaker.** It checked both ends, and now only the one that dials. With the option left off accepted sockets, the whole package passed. The code sets it on both, in one line. |
+| `TestEventsWithoutAPlaceAreAnsweredInTime`, in `ac32b89` | **Weaker.** Its visits are now set aside as silent, so it no longer sees a batch that never gets a place. With `Started` left out before the last answer, the whole package passed; before the change it failed. A test with a full window catches that. |
+| The script's `state_lost` check accepts a timely mark, or proof that the monitor is whole | **Too weak,** though the contract's aim allows a whole monitor. No event followed the moving of shards, so an outdated copy could not be told from a whole one. After a rolling upgrade, all 395 passed as whole. With one more event for each key before the loss, all 395 were marked, as they must be. |
+| The tampering test of `rove load`, in `22608c9` | As strict. The verdicts still pass the proxy, and it still requires exactly one of each fault. |
+| The parser's fuzz tests, in `d36e978` and `ebe1615` | As strict up to 10,000 brackets, and stricter on lines of over 1,000 bytes. Deeper input is skipped, since the standard library cannot judge it. 15 s of each passed. |
 
-### Afterwards
+Reading `3289451` showed no bug.
 
-Both weaker tests were made strict again: the first waits before it reads the bytes held, and the second looks at both ends.
-The simulator ran 100,000 seeds (from 1,000,000) on the audited commit, and none failed. A change to pacing and limits followed, failed a repeat of this audit, and was taken back
-(see `overload.md`). The product's code is that of the audited commit.
+## Earlier passes
+
+**At `5d19718`,** on one machine and on 47, no verdict was wrong, lost or doubled in 5.8 million audited events.
+
+- A sender that half-closed after a run of small posts got no answer, 20 times of 20. `655e75e` fixed that.
+- The backlog above caused 206 and 24,107 `missing_event` over streams, and 292 over HTTP.
+- With six clusters on six cores, most time limits were missed, and stalled subscribers held other keys up for 34.7 s. On an idle machine of eight cores the burst
+  missed its limit (16 to 60 ms), and so did `Emit` twice (1.3 and 1.8 ms).
+- A wrong guess: the `state_lost` check first required a mark on every monitor whose holders were destroyed, and failed in four runs. Those monitors were whole, most likely from a former holder.
+
+**At `e58ce6a`,** on one machine, no promise was broken in 10.8 million events. Two tests had become weaker, and were made strict again.
+With seed 9007, a stuck disk held other keys up for 600 ms even on an idle machine. Our reading was that the node had just come back and had no seats, so nothing noticed its disk until
+rebalancing gave it some. [placing-shards.md](placing-shards.md) has what followed.
