@@ -2,6 +2,7 @@ package host
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -193,5 +194,16 @@ func TestCrowdedHostTriesASilentShardAgain(t *testing.T) {
 	h.window.used--
 	if h.Start(); len(h.inFlight()) != 1 {
 		t.Error("its key did not get the next place")
+	}
+}
+
+func TestBatchThatNeverGetsAPlaceIsStartedBeforeItsLastAnswer(t *testing.T) {
+	const keys = 10
+	h := newPacedHost()
+	h.window.used = math.MaxInt32
+	sink := h.submit(keys)
+	h.wait(giveUpAfter)
+	if len(sink.results) != keys || !slices.Equal(sink.startedAfter, []int{keys - 1}) {
+		t.Errorf("started after %v of %d answers", sink.startedAfter, len(sink.results))
 	}
 }
