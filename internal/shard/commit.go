@@ -74,7 +74,7 @@ func (h *home) commit(host cluster.NodeID, c *wire.Commit) {
 	}
 	t := h.tour(c.Key)
 	stale := old.Version != c.Base
-	if stale || t != nil && t.host != host || c.Base == 0 && c.Rules < h.env.NewestRules() || c.Keep > len(old.State) {
+	if stale || !t.admits(host) || c.Base == 0 && c.Rules < h.env.NewestRules() || c.Keep > len(old.State) {
 		h.refuse(t, c.Key, &old, turn{host: host, refused: c.Version})
 		return
 	}
@@ -96,6 +96,7 @@ func (h *home) commit(host cluster.NodeID, c *wire.Commit) {
 	h.wait(done)
 	h.env.Stats.Commits++
 	if t != nil {
+		t.overdue = t.overdue[:0]
 		h.nextTurn(t)
 	}
 }

@@ -23,9 +23,17 @@ const (
 // gets it as soon as the one before has committed, without waiting for the sync.
 type tour struct {
 	key   string
-	host  cluster.NodeID // only this node's commit is taken
+	host  cluster.NodeID // whose turn it is
 	until time.Duration
 	queue []turn
+	// overdue lists the hosts whose turns have run out since the last commit.
+	overdue []cluster.NodeID
+}
+
+// admits reports whether a host may commit. One that is overdue still may, or a key
+// whose every turn takes too long would never move.
+func (t *tour) admits(host cluster.NodeID) bool {
+	return t == nil || t.host == host || slices.Contains(t.overdue, host)
 }
 
 // turn is one host's wish for a monitor.
@@ -104,6 +112,9 @@ func (h *home) nextTurn(t *tour) {
 func (h *home) endOverdueTurns() {
 	for i := len(h.tours) - 1; i >= 0; i-- {
 		if t := h.tours[i]; h.env.Now >= t.until {
+			if !slices.Contains(t.overdue, t.host) {
+				t.overdue = append(t.overdue, t.host)
+			}
 			h.nextTurn(t)
 		}
 	}
