@@ -34,4 +34,4 @@ monitor on before its last commit is synced.
 
 A few holders batch their replication and their syncs, so the fleet needs about a third of the CPU, at nearly the same latency.
 The price is in failures: one holder of five keeps a fifth of all keys waiting, and a day's data takes 28 minutes to copy, against 25 s.
-Every node holds shards by default, since that needs no planning. For a large fleet, about one holder for each 4,000 events/s is the better trade.
+Every node holds shards by default, since that needs no planning. [On real machines](real-machines.md#a-few-holders) a few holders halved the CPU, and doubled the p99.

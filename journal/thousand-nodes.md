@@ -4,7 +4,7 @@
 
 **Method.** `bench/model` runs the production core at the full size and rate, for 0.3 s of steady load and then through the
 leader's death, and checks every verdict. Parcels live 0.3 s there, so storage is worked out from the bytes a monitor. Counts are
-exact. The prices are guesses, not yet calibrated: 10 µs to send a frame, 5 to read one, 10 a turn, 50 a sync and 7 an event.
+exact. The prices in this first table were guesses: 10 µs to send a frame, 5 to read one, 10 a turn, 50 a sync and 7 an event.
 
 | nodes | events/s | frames an event | bytes | syncs | cores a node: median, most | wait after the kill | whole again |
 |---|---|---|---|---|---|---|---|
@@ -15,6 +15,23 @@ exact. The prices are guesses, not yet calibrated: 10 µs to send a frame, 5 to 
 
 At the same rate a node, 100 and 1,000 nodes cost the same for each event. "Whole again" is for nearly empty shards.
 The first row comes to 34 µs an event, where real nodes on one machine took 66 µs at that time, so the prices may be too low by half.
+
+## Checked against real machines
+
+The guesses gave under half of the real CPU. We fitted two numbers, the price of an event and one factor for the rest, to the first three runs below.
+The prices are now 21 µs to send a frame, 11 to read one, 21 a turn, 108 a sync and 23 an event. The model was given each run's pace, and the longest for full speed.
+
+| run | µs an event: real, model | syncs an event: real, model |
+|---|---|---|
+| 5 machines, 173,000 events/s | 26, 27 | 0.01, 0.01 |
+| 23 machines, 5,700/s | 759, 734 | 2.51, 2.66 |
+| 25 machines with 5 holders, 6,100/s | 425, 456 | 0.97, 1.15 |
+| not fitted: 47 machines, 11,700/s | 671, 731 | 2.61, 2.64 |
+| not fitted: 25 machines, 33,000/s, a pace of 1.5 ms | 185, 211 | 0.45, 0.48 |
+| not fitted: the same at 250 µs | 228, 382 | 0.88, 1.07 |
+
+In the last run the network was saturated, and its queues batched frames that the model counts singly. The model knows no limit on packets, which is what
+bounded those machines. With the new prices and pace, 1,000 nodes at 1 million events/s take 0.43 core at the median, 0.91 at the 99th percentile and 1.6 at the subscriber's node.
 
 ## The suspects
 
@@ -33,7 +50,8 @@ We first weighed an index of unfinished monitors on paper and left it, for its t
 [A cheaper one](finding-deadlines.md) has since ended that delay.
 
 **One subscriber's node breaks next.** Following all verdicts, it reads 84,000 frames/s, since each home has too few verdicts to batch
-them. That is 0.69 of its core's thread, so it fills at about 1.4 million events/s, or before the target if prices are double.
+them. That is 0.69 of its core's thread at the guessed prices, and 1.6 at the fitted ones. **So by the model it fills before the target, and this is not fixed.** We expect longer turns and not
+a breakdown, since one read then brings several frames, but could not try it. With 60 homes, real followers kept up with 50,000 verdicts a second.
 A filter on `violated,inconclusive` is applied at the homes, and leaves about one verdict in a hundred. Making homes wait to fill a
 page would trade the main number, latency, for one node's CPU, and was not built.
 

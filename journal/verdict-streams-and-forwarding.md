@@ -25,7 +25,7 @@ that have fallen behind once. Each shard with more than 1 KiB to give waited for
 however little it had, and a round trip under overload is 0.1 s or more.
 
 Pages now grow fourfold from 1 KiB, and the limit is on the bytes asked for. In the simulator, with 256 shards, catching up fell from 14 round
-trips to 2. We did not prove that this was the whole of the 36 s.
+trips to 2. **That did not cure it:** the next audit's subscribers were 43 s late, while plain followers on another machine stayed within 1 s.
 
 ## Failing after the status
 
