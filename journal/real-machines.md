@@ -40,7 +40,7 @@ limit of packets. Larger holders should do better, and we had none. Shards on ev
 | 60 | 405,000; 380,000 from two load machines |
 
 Past 25 machines there was no gain. A second load machine changed nothing, and nodes used 0.3 of their two cores. Each machine sent about 30,000 TCP segments a second,
-the tunnel's own included, at 25 machines and at 60, and lost a tenth to a fifth of a core to its host. So we take the limit to be packets. It is partly the design's, too:
+the tunnel's own included, at 25 machines and at 60, and lost up to a quarter of a core to its host. So we take the limit to be packets. It is partly the design's, too:
 every host talks to every home, so at 60 machines an event took 5.4 segments, against 1.7 at 25. Placing each node's backups on a few fixed partners would
 batch the replication, which is over half of the frames. We weighed that on paper and did not build it: a death would then load those few partners.
 
