@@ -108,8 +108,13 @@ func (v *Volume) Fill() error {
 	return nil
 }
 
-// Free gives back what Fill took.
-func (v *Volume) Free() error { return os.Remove(filepath.Join(v.mount, fillerName)) }
+// Free gives back what Fill took, and syncs so that a power cut does not fill the volume again.
+func (v *Volume) Free() error {
+	if err := os.Remove(filepath.Join(v.mount, fillerName)); err != nil {
+		return err
+	}
+	return v.root.Sync()
+}
 
 // CutPower stops the file system at once, so that all that was not synced is lost.
 func (v *Volume) CutPower() error { return v.ioctl(ioctlShutdown, shutdownNoFlush) }
