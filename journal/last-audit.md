@@ -2,7 +2,8 @@
 
 The promises of the README, the docs and the contract were checked from outside at `e7f3ece`, with new seeds, and without
 having written any of the code. **No verdict was wrong, lost or doubled, and no node crashed. Under overload, one shared key
-stalled for 90 s, a backlog caused many inconclusive verdicts, and the audit's subscribers were late.** None of the three is fixed.
+stalled for 90 s, a backlog caused many inconclusive verdicts, and the audit's subscribers were late.** One change followed, aimed at the first, and
+[the audit was repeated on it](#repeated-at-9120927). The other two are not fixed.
 
 | run | what |
 |---|---|
@@ -113,6 +114,22 @@ Beside the 60 machines, `Emit`'s p99.99 was at most 0.7 ms, and **3.1 and 3.7 ms
 | The parser's fuzz tests, in `d36e978` and `ebe1615` | As strict up to 10,000 brackets, and stricter on lines of over 1,000 bytes. Deeper input is skipped, since the standard library cannot judge it. 15 s of each passed. |
 
 Reading `3289451` showed no bug.
+
+## Repeated at 9120927
+
+That commit lets [a host whose turn has run out](overdue-turns.md) still commit. Again no verdict was wrong, lost or doubled.
+
+| run | result |
+|---|---|
+| 25 machines, the first four kinds of run above: 1.2 million audited events, and 2.3 million more verdicts from the load | All promises that the audit checks held. The shared key did not stall, but it had stalled in only one of two runs, on 60 machines. |
+| the full-speed run among those | **The load failed its check, with 1,567 `missing_event` for 2,044,165 verdicts.** Its events waited up to 43 s, past the timeout. The four keys that we looked at all ended on one host, which had no fault. We did not find why. |
+| one busy machine: 37 scenarios and the scripts, 9.35 million events; conformance | One scenario failed, through the audit's own fault (below). Ten others missed only `Emit`'s p99.99, with 1.06 to 8.1 ms. The backlog caused 100 inconclusive verdicts. |
+| the same machine, idle: nine scenarios | Affected keys waited at most 0.71 s, and others 153 ms. `Emit`'s p99.99 was **1.28 and 1.34 ms** in two. |
+
+In `random` with seed 91003, a node stopped on a full disk after the audit had freed it. The audit had not synced the removal of its filler, so a power cut brought that back:
+three times of three in a test, and never with a sync. With `c426393` that seed breaks no promise.
+
+The weaker host test has since been joined by one with a full window.
 
 ## Earlier passes
 

@@ -18,3 +18,6 @@ host that has given up is sent the whole state again. **We did not prove that th
 
 The version check alone makes a commit safe, and turns only make hosts equal, so this risks no verdict. It is still slow: 60 hosts take longer to serve than the 3.5 s
 after which a sender tries another node. A host that could decline a grant would help, but that needs a new message.
+
+**It is not fair there, either.** With 12 writers that never change nodes, at the same 140 ms, one got no acknowledgement in 60 s and two got 3 or 4, where others got up to 62.
+Before the change none got any, and at 60 ms all are served alike. The likely cause is that an overdue commit ends the present host's turn too. That is not fixed.
