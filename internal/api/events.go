@@ -60,6 +60,17 @@ var posts = sync.Pool{New: func() any {
 	return p
 }}
 
+// turnFor returns the claim to a turn for a body that p already has room for.
+func (p *post) turnFor(body []byte) claim {
+	return claim{share: &p.share, lane: p.budget.laneFor(p.share.bytes), events: bytes.Count(body, []byte{'\n'}) + 1}
+}
+
+// expectAnswers makes ready for a Done for each event.
+func (p *post) expectAnswers() {
+	p.results = slices.Grow(p.results, len(p.events))[:len(p.events)]
+	p.unanswered.Store(int32(len(p.events)))
+}
+
 // Done wakes the request's goroutine after the last event.
 func (p *post) Done(index int, result request.Result) {
 	p.results[index] = result
@@ -107,8 +118,7 @@ func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *post) (stand
 		return nil, deadline, err
 	}
 	deadline = time.Now().Add(answerTimeout)
-	lines := bytes.Count(p.body.bytes, []byte{'\n'}) + 1
-	if !s.budget.acquire(r.Context(), claim{share: &p.share, lane: s.budget.laneFor(p.share.bytes), events: lines}, turnPatience) {
+	if !s.budget.acquire(r.Context(), p.turnFor(p.body.bytes), turnPatience) {
 		return nil, deadline, errBusy
 	}
 	err = p.parse()
@@ -223,8 +233,7 @@ func (p *post) parse() error {
 
 // submitAndWait reports whether every event was answered before the deadline.
 func (s *Server) submitAndWait(standing *Standing, p *post, deadline time.Time) bool {
-	p.results = slices.Grow(p.results, len(p.events))[:len(p.events)]
-	p.unanswered.Store(int32(len(p.events)))
+	p.expectAnswers()
 	s.submit(standing, p.events, p)
 	p.timeout.Reset(time.Until(deadline))
 	select {

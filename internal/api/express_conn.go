@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"slices"
 	"sync"
 	"time"
 
@@ -143,8 +142,7 @@ func (c *expressConn) post(body []byte) {
 // prepareAtOnce is prepare for a body that is all here. It reports whether the events may be submitted.
 func (s *Server) prepareAtOnce(standing *Standing, p *post, body []byte) bool {
 	p.budget = s.budget
-	turn := claim{share: &p.share, lane: s.budget.laneFor(len(body)), events: bytes.Count(body, []byte{'\n'}) + 1}
-	if !s.grow(s.ctx, p, len(body), 0) || !s.budget.acquire(s.ctx, turn, 0) {
+	if !s.grow(s.ctx, p, len(body), 0) || !s.budget.acquire(s.ctx, p.turnFor(body), 0) {
 		return false
 	}
 	copy(p.body.bytes, body)
@@ -152,8 +150,7 @@ func (s *Server) prepareAtOnce(standing *Standing, p *post, body []byte) bool {
 		return false
 	}
 	s.budget.charge(&p.share, len(p.events)*eventOverhead)
-	p.results = slices.Grow(p.results, len(p.events))[:len(p.events)]
-	p.unanswered.Store(int32(len(p.events)))
+	p.expectAnswers()
 	return true
 }
 
