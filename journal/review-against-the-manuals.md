@@ -111,7 +111,7 @@ An older process that becomes the leader still admits itself. Raising the store'
 | RFC 9112, 3.2 and 5.1 | `http.ReadRequest` makes fewer checks than `http.Server`. The lane took `Host: ro ve`, and `Transfer-Encoding : chunked` beside a length, which a proxy may frame otherwise. | Such heads go back to `net/http`, which refuses them. |
 
 Both tests fail on the code before. Tokens, origins, `Expect`, chunks, two lengths, pipelining, deadlines and the count of refusals were right.
-Two differences remain. At shutdown, a post that is still arriving or waiting for its turn is cut off and gets no 503. A panic in the lane ends the node, as one in a stream does.
+One difference remains: a panic in the lane ends the node, as one in a stream does. Another, [at shutdown](small-posts.md), was mended later.
 
 ### What held
 

@@ -20,5 +20,8 @@ The tests send the same bytes down both paths, whole, pipelined and in pieces, a
 **A wrong start.** A body that came in two reads waited in the connection's own growing buffer, and five nodes collected 62 times in 5 s at 100,000 events/s.
 It now fills a pooled one.
 
-**Cost.** About 550 lines. A sender that half-closes a connection in the lane loses its last answer, though not its events.
+**Shutdown.** The lane's poller first ended with the server's context, and cut off a post that was arriving or waiting. `http.Server.Shutdown` knows
+nothing of hijacked connections, so the lane drains its own: an idle one is closed, and any other gets a second for its answer, or else a 503.
+
+**Cost.** About 600 lines.
 The [quicker pace](the-slowest-verdicts.md) spent half of the gain.

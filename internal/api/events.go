@@ -60,15 +60,23 @@ var posts = sync.Pool{New: func() any {
 	return p
 }}
 
-// turnFor returns the claim to a turn for a body that p already has room for.
-func (p *post) turnFor(body []byte) claim {
-	return claim{share: &p.share, lane: p.budget.laneFor(p.share.bytes), events: bytes.Count(body, []byte{'\n'}) + 1}
+func (s *Server) newPost() *post {
+	p := posts.Get().(*post)
+	p.budget = s.budget
+	return p
 }
 
-// expectAnswers makes ready for a Done for each event.
-func (p *post) expectAnswers() {
+// takeIn waits for the turn of a body that is all here, parses it, and makes ready for a Done for each event.
+func (p *post) takeIn(ctx context.Context, patience time.Duration) error {
+	lines := bytes.Count(p.body.bytes, []byte{'\n'}) + 1
+	if !p.budget.acquire(ctx, claim{share: &p.share, lane: p.budget.laneFor(p.share.bytes), events: lines}, patience) {
+		return errBusy
+	}
+	err := p.parse()
+	p.budget.charge(&p.share, len(p.events)*eventOverhead)
 	p.results = slices.Grow(p.results, len(p.events))[:len(p.events)]
 	p.unanswered.Store(int32(len(p.events)))
+	return err
 }
 
 // Done wakes the request's goroutine after the last event.
@@ -86,8 +94,7 @@ func (p *post) Started(allowance int) { p.budget.started(&p.share, allowance) }
 func (*post) Flush() {}
 
 func (s *Server) postEvents(w http.ResponseWriter, r *http.Request) {
-	p := posts.Get().(*post)
-	p.budget = s.budget
+	p := s.newPost()
 	standing, deadline, err := s.prepare(w, r, p)
 	if err == nil && len(p.events) > 0 && !s.submitAndWait(standing, p, deadline) {
 		go func() { // the core still has the buffers
@@ -118,12 +125,7 @@ func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *post) (stand
 		return nil, deadline, err
 	}
 	deadline = time.Now().Add(answerTimeout)
-	if !s.budget.acquire(r.Context(), p.turnFor(p.body.bytes), turnPatience) {
-		return nil, deadline, errBusy
-	}
-	err = p.parse()
-	s.budget.charge(&p.share, len(p.events)*eventOverhead)
-	if err == nil && firstUnknown(standing, p.events) >= 0 {
+	if err = p.takeIn(r.Context(), turnPatience); err == nil && firstUnknown(standing, p.events) >= 0 {
 		s.budget.pass(&p.share)
 		ctx, cancel := context.WithDeadline(r.Context(), deadline)
 		defer cancel()
@@ -233,7 +235,6 @@ func (p *post) parse() error {
 
 // submitAndWait reports whether every event was answered before the deadline.
 func (s *Server) submitAndWait(standing *Standing, p *post, deadline time.Time) bool {
-	p.expectAnswers()
 	s.submit(standing, p.events, p)
 	p.timeout.Reset(time.Until(deadline))
 	select {

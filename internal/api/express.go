@@ -6,8 +6,10 @@ import (
 	"context"
 	"net"
 	"net/http"
-	"strings"
+	"sync"
 	"time"
+
+	"golang.org/x/net/http/httpguts"
 
 	"rove.example/rove/internal/poll"
 )
@@ -30,6 +32,11 @@ type expressLane struct {
 	returns  *returnListener
 	idleTime time.Duration
 
+	conns sync.Map // has each *expressConn as a key, until it is closed or released
+	open  sync.WaitGroup
+	// joining is held to add a connection, and to stop adding them.
+	joining sync.RWMutex
+
 	// These belong to the poller's goroutine.
 	head   bytes.Reader
 	reader *bufio.Reader
@@ -41,8 +48,10 @@ type streakKey struct{}
 // Attach makes s the handler of a server that has an IdleTimeout, and does not serve yet.
 // With TLS, the listener under that server must be a poll.Listener.
 func (s *Server) Attach(server *http.Server) error {
-	poller, err := poll.Start(s.ctx)
+	polling, stopPolling := context.WithCancel(context.Background())
+	poller, err := poll.Start(polling)
 	if err != nil {
+		stopPolling()
 		return err
 	}
 	lane := &expressLane{
@@ -54,7 +63,22 @@ func (s *Server) Attach(server *http.Server) error {
 		return context.WithValue(ctx, streakKey{}, new(int))
 	}
 	go func() { _ = server.Serve(lane.returns) }() // it ends when the server does
+	s.spawn(func() {
+		<-s.ctx.Done()
+		lane.drain()
+		stopPolling()
+	})
 	return nil
+}
+
+// drain returns once every request that has begun is answered, and every connection closed.
+func (x *expressLane) drain() {
+	x.joining.Lock()
+	for c := range x.conns.Range {
+		c.(*expressConn).finishUp()
+	}
+	x.joining.Unlock()
+	x.open.Wait()
 }
 
 // ServeHTTP takes the connection over once it has earned that.
@@ -77,6 +101,8 @@ func (x *expressLane) suits(r *http.Request) bool {
 
 // adopt moves a connection to the lane, with a request whose body is unread. It reports whether w is used up.
 func (x *expressLane) adopt(w http.ResponseWriter, r *http.Request) bool {
+	x.joining.RLock()
+	defer x.joining.RUnlock()
 	if x.server.ctx.Err() != nil {
 		return false
 	}
@@ -94,6 +120,8 @@ func (x *expressLane) adopt(w http.ResponseWriter, r *http.Request) bool {
 		return true
 	}
 	c := &expressConn{lane: x, conn: adopted, from: r.RemoteAddr}
+	x.open.Add(1)
+	x.conns.Store(c, nil)
 	c.mu.Lock()
 	c.timer = time.AfterFunc(bodyTimeout, c.expire)
 	c.begin(r.Clone(x.server.ctx))
@@ -108,19 +136,23 @@ func (x *expressLane) readHead(data []byte) (*http.Request, int) {
 	x.head.Reset(data)
 	x.reader.Reset(&x.head)
 	r, err := http.ReadRequest(x.reader)
-	if err != nil || !x.suits(r) || !plainHead(r) {
+	if err != nil || !x.suits(r) || !validHead(r) {
 		return nil, 0
 	}
 	return r, len(data) - x.head.Len() - x.reader.Buffered()
 }
 
-// plainHead reports whether a head surely passes the checks that an http.Server adds to those of
-// http.ReadRequest. Those refuse a bad host, and a space in a field's name (RFC 9112, 3.2 and 5.1).
-func plainHead(r *http.Request) bool {
-	for name := range r.Header {
-		if strings.Contains(name, " ") {
+// validHead makes the checks that an http.Server adds to those of http.ReadRequest, with the same functions.
+func validHead(r *http.Request) bool {
+	for name, values := range r.Header {
+		if !httpguts.ValidHeaderFieldName(name) {
 			return false
 		}
+		for _, value := range values {
+			if !httpguts.ValidHeaderFieldValue(value) {
+				return false
+			}
+		}
 	}
-	return strings.Trim(r.Host, "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789.-_:[]") == ""
+	return httpguts.ValidHostHeader(r.Host)
 }

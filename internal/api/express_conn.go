@@ -22,7 +22,7 @@ const (
 	idle      expressStage = iota
 	receiving              // its body is on the way
 	checking               // the core has its events
-	detoured               // postEvents has it, and keeps to the deadlines itself
+	detoured               // postEvents has it
 	over                   // the connection is closed or released
 )
 
@@ -40,10 +40,14 @@ type expressConn struct {
 	body     *buffer // while it is being received
 	filled   int
 	paused   bool // until the answer is sent
+	last     bool // the server is closing, so this request is the last
 	answer   recordedAnswer
 }
 
 func (c *expressConn) enter(stage expressStage, limit time.Duration) {
+	if c.last {
+		limit = min(limit, time.Until(c.deadline))
+	}
 	c.stage, c.deadline = stage, time.Now().Add(limit)
 	c.timer.Reset(limit)
 }
@@ -107,8 +111,7 @@ func (c *expressConn) read(data []byte) (used int, body *buffer, err error) {
 func (c *expressConn) release(unused []byte) error {
 	released, err := c.conn.Release(unused)
 	if err == nil {
-		c.stage = over
-		c.timer.Stop()
+		c.leave()
 		go c.lane.returns.give(released)
 	}
 	return err
@@ -116,7 +119,8 @@ func (c *expressConn) release(unused []byte) error {
 
 // post submits a body. One that is bad, or has to wait for anything, makes a detour through postEvents.
 func (c *expressConn) post(body []byte) {
-	s, p := c.lane.server, posts.Get().(*post)
+	s := c.lane.server
+	p := s.newPost()
 	if standing := s.backend.Standing(); standing.Ready && s.prepareAtOnce(standing, p, body) {
 		s.submit(standing, p.events, expressSink{p, c})
 		return
@@ -129,7 +133,8 @@ func (c *expressConn) post(body []byte) {
 		return
 	}
 	r := c.request.WithContext(s.ctx)
-	c.stage, r.Body = detoured, io.NopCloser(bytes.NewReader(bytes.Clone(body)))
+	r.Body = io.NopCloser(bytes.NewReader(bytes.Clone(body)))
+	c.enter(detoured, bodyTimeout) // postEvents keeps to shorter deadlines itself
 	go func() {
 		var answer recordedAnswer
 		s.ServeHTTP(&answer, r)
@@ -141,17 +146,11 @@ func (c *expressConn) post(body []byte) {
 
 // prepareAtOnce is prepare for a body that is all here. It reports whether the events may be submitted.
 func (s *Server) prepareAtOnce(standing *Standing, p *post, body []byte) bool {
-	p.budget = s.budget
-	if !s.grow(s.ctx, p, len(body), 0) || !s.budget.acquire(s.ctx, p.turnFor(body), 0) {
+	if !s.grow(s.ctx, p, len(body), 0) {
 		return false
 	}
 	copy(p.body.bytes, body)
-	if p.parse() != nil || len(p.events) == 0 || firstUnknown(standing, p.events) >= 0 {
-		return false
-	}
-	s.budget.charge(&p.share, len(p.events)*eventOverhead)
-	p.expectAnswers()
-	return true
+	return p.takeIn(s.ctx, 0) == nil && len(p.events) > 0 && firstUnknown(standing, p.events) < 0
 }
 
 // expressSink is a post that nobody waits for.
@@ -184,16 +183,44 @@ func (c *expressConn) acknowledge(p *post) {
 	c.send(&c.answer)
 }
 
-// send writes the request's answer, and makes ready for the next.
+// send writes the request's answer, and then closes the connection or makes ready for the next.
 func (c *expressConn) send(answer *recordedAnswer) {
 	if c.stage == over {
 		return
 	}
+	if c.last {
+		answer.Header().Set("Connection", "close")
+	}
 	c.conn.Write(answer.take())
 	c.request = nil
-	if c.enter(idle, c.lane.idleTime); c.paused {
+	if c.last {
+		c.close()
+	} else if c.enter(idle, c.lane.idleTime); c.paused {
 		c.paused = false
 		c.lane.poller.Post(c.conn.Resume)
+	}
+}
+
+// refuseLast answers with an error, and closes the connection.
+func (c *expressConn) refuseLast(err error) {
+	c.last = true
+	c.lane.server.refuse(&c.answer, c.request, err)
+	c.send(&c.answer)
+}
+
+func (c *expressConn) close() {
+	c.stage = over
+	c.conn.Close(nil)
+}
+
+// finishUp closes an idle connection, and gives any other lingerTime for its answer.
+func (c *expressConn) finishUp() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.last = true; c.stage == idle {
+		c.close()
+	} else if c.stage != over {
+		c.enter(c.stage, lingerTime)
 	}
 }
 
@@ -201,26 +228,15 @@ func (c *expressConn) send(answer *recordedAnswer) {
 func (c *expressConn) expire() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.stage == over || c.stage == detoured || time.Now().Before(c.deadline) {
-		return
-	}
-	switch c.stage {
-	case receiving:
+	switch {
+	case c.stage == over || time.Now().Before(c.deadline):
+	case c.stage == idle:
+		c.close()
+	case c.stage == receiving && !c.last:
 		c.refuseLast(unreadable(os.ErrDeadlineExceeded))
-	case checking:
-		c.refuseLast(errNotStored)
 	default:
+		c.refuseLast(errNotStored)
 	}
-	c.stage = over
-	c.conn.Close(nil)
-}
-
-// refuseLast writes the answer after which the connection is closed.
-func (c *expressConn) refuseLast(err error) {
-	c.answer.Header().Set("Connection", "close")
-	c.lane.server.refuse(&c.answer, c.request, err)
-	c.conn.Write(c.answer.take())
-	c.stage = over
 }
 
 // Owes implements poll.Answerer.
@@ -238,6 +254,13 @@ func (c *expressConn) Owes() bool {
 func (c *expressConn) Closed(error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.leave()
+}
+
+// leave takes the connection out of the lane.
+func (c *expressConn) leave() {
 	c.stage = over
 	c.timer.Stop()
+	c.lane.conns.Delete(c)
+	c.lane.open.Done()
 }

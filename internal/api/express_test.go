@@ -256,6 +256,50 @@ func TestExpressLaneKeepsTheDeadlines(t *testing.T) {
 	}
 }
 
+func TestExpressLaneAnswersEveryBegunPostAtShutdown(t *testing.T) {
+	t.Parallel()
+	good, stalled := rawPost(line("P", "paid")), rawPost(line("P", "stall"))
+	cut := len(good) - 1
+	for name, c := range map[string]struct {
+		before string
+		during func(*caller)
+		want   []string
+	}{
+		"idle":                {"", func(*caller) {}, nil},
+		"the body arrives":    {good[:cut], func(c *caller) { c.write(good[cut:]) }, []string{`{"acked":1}`}},
+		"the body never ends": {good[:cut], func(*caller) {}, []string{"503", "Retry-After"}},
+		"the core answers":    {stalled, func(c *caller) { c.release() }, []string{`{"acked":1}`}},
+		"the core is silent":  {stalled, func(*caller) {}, []string{"503", "Retry-After"}},
+	} {
+		for kind, listen := range listens {
+			t.Run(name+" "+kind, func(t *testing.T) {
+				t.Parallel()
+				sender := startExpress(t, listen, time.Minute)
+				sender.join()
+				sender.write(c.before)
+				sender.eventually("the request has begun", func() bool { return c.before == "" || sender.laneIsBusy() })
+				go sender.server.Close()
+				<-sender.server.ctx.Done()
+				sender.eventually("the core has the events", func() bool { return c.before != stalled || sender.waiting() == 1 })
+				if c.during(sender); c.want != nil {
+					sender.contains(sender.answer(), c.want...)
+				}
+				sender.expectEnd()
+			})
+		}
+	}
+}
+
+func (c *caller) laneIsBusy() (busy bool) {
+	for key := range c.http.Config.Handler.(*expressLane).conns.Range {
+		conn := key.(*expressConn)
+		conn.mu.Lock()
+		busy = busy || conn.stage != idle
+		conn.mu.Unlock()
+	}
+	return busy
+}
+
 func TestExpressLaneRefusesWhileTheCoreIsBehind(t *testing.T) {
 	c := startExpress(t, listens["plain"], time.Minute)
 	c.join()

@@ -172,7 +172,7 @@ func (s *Server) spawn(f func()) bool {
 	return true
 }
 
-// Close ends verdict streams, and event streams after a second at most for their last answers.
+// Close ends verdict streams. Event streams and the express lane get a second at most for their last answers.
 // Call it before http.Server.Shutdown, which would wait for the verdict streams.
 func (s *Server) Close() {
 	s.closing.Lock()
