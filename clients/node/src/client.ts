@@ -14,12 +14,27 @@ export type TokenText = string | readonly string[] | null | undefined;
 
 const NO_FLOW = "there is no flow to hold it; run the work inside fork(), import() or handler()";
 
-/** One process's writer of events. It keeps the process alive only during `flush` and `close`. */
+/** How long a process that has nothing else to do waits for its last events. */
+const EXIT_PATIENCE_MS = 10_000;
+
+/** One process's writer of events. It keeps the process alive only to flush, which it does by itself at the end. */
 export class Client {
+  /** The clients that have emitted since the event loop last ran dry. */
+  static readonly #unflushed = new Set<Client>();
+
+  static {
+    process.on("beforeExit", () => {
+      for (const client of Client.#unflushed) client.#flushAtExit();
+      Client.#unflushed.clear();
+    });
+  }
+
   readonly #settings: Settings;
   readonly #ledger: Ledger;
   readonly #sender: Sender;
   #emittedOutsideFlow = false;
+  /** A flush at exit has failed, so another would only hold the process again. */
+  #stranded = false;
 
   /** Works whether or not a node is up, and throws only at bad options. */
   constructor(options: Options = {}) {
@@ -57,6 +72,7 @@ export class Client {
   /** Schedules the sending of an event, and returns the clock in which it stands for its past. */
   #after(past: Clock, { source, seq }: Receipt): Clock {
     this.#sender.sendSoon();
+    if (!this.#ledger.closed && !this.#stranded) Client.#unflushed.add(this);
     return { entity: past.entity, key: past.key, latest: [{ source, seq }], hint: this.#ledger.node };
   }
 
@@ -136,6 +152,13 @@ export class Client {
     });
   }
 
+  #flushAtExit(): void {
+    this.flush(EXIT_PATIENCE_MS).catch((error: Error) => {
+      this.#stranded = true;
+      this.#settings.onError(new RoveError("dropped", `the process ends with events unsent (${error.message})`));
+    });
+  }
+
   /** Flushes, then stops. What is unanswered then, or is emitted later, counts as dropped, but the cluster is not told. */
   async close(timeoutMs?: number): Promise<void> {
     if (this.#ledger.closed) return;
@@ -144,6 +167,7 @@ export class Client {
     } finally {
       this.#sender.stop();
       this.#ledger.close();
+      Client.#unflushed.delete(this);
     }
   }
 }

@@ -36,7 +36,7 @@ export interface Options {
   giveUpMs?: number;
   /** Bounds a token in a header. Default: 7,000, about 300 keys. */
   headerBytes?: number;
-  /** Hears of drops, refusals, lost context and failed connections. */
+  /** Hears of drops, refusals, lost context and failed connections. Default: a process warning. */
   onError?: (error: RoveError) => void;
   /** Hears of each event and each drop notice that the cluster has acknowledged. */
   onAck?: (event: StampedEvent) => void;
@@ -72,8 +72,18 @@ export function complete(options: Options): Settings {
     keys: number("keys", 32 << 10),
     giveUpMs: number("giveUpMs", 3_600_000),
     headerBytes: number("headerBytes", 7000, KEY_BUDGET),
-    onError: deferred(options.onError),
+    onError: deferred(options.onError ?? warner()),
     onAck: deferred(options.onAck),
+  };
+}
+
+/** Makes a hook that warns of each kind of error at most once a minute. */
+function warner(): (error: RoveError) => void {
+  const warnedAt = new Map<string, number>();
+  return ({ code, message }) => {
+    if (performance.now() - (warnedAt.get(code) ?? -Infinity) < 60_000) return;
+    warnedAt.set(code, performance.now());
+    process.emitWarning(message, { type: "RoveWarning", code });
   };
 }
 
