@@ -65,6 +65,8 @@ func (m *Monitor) judgeAwaited(role *rules.Role) {
 	}
 	if !complete {
 		m.overran(rule)
+	} else if s.evaluator.Undecided {
+		m.undecided(rule)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 // arrival is the event being folded, reduced to its place in the order and what rules can see of it.
 type arrival struct {
 	now, timeout time.Duration
+	awaited      time.Duration // see Awaited
 
 	id     event.ID
 	at     place // the source is none if it is new
@@ -26,6 +27,7 @@ type arrival struct {
 	typ    *rules.Type   // nil if no rule names it
 	guards []rules.Truth // for each of typ.Roles
 	raw    [][]byte      // for each of typ.Paths: its JSON, or nil if it is missing or not needed
+	given  [][]byte      // raw before any was shortened, unless the event waited
 
 	// Once it is ready:
 	steps  []int32 // the steps that give its past, with its source's previous one
@@ -75,7 +77,7 @@ func (m *Monitor) take(e *event.Event, at place) {
 		if m.waiting.count > 0 {
 			m.release(h.previous)
 		}
-	case len(m.waiting.byPlace) >= maxWaiting || !m.fits(newBytes+c.size()+len(c.edges)*4):
+	case len(m.waiting.byPlace) >= maxWaiting || !m.makeRoom(newBytes+len(c.edges)*4):
 		m.forget()
 	default:
 		m.wait(e, stuck)
@@ -91,7 +93,7 @@ func (m *Monitor) forget() {
 // classify evaluates the event's guards and picks out the attributes that "where" may read.
 func (m *Monitor) classify(e *event.Event) {
 	c := &m.current
-	c.guards, c.raw = c.guards[:0], c.raw[:0]
+	c.guards, c.raw, c.given = c.guards[:0], c.raw[:0], c.given[:0]
 	if c.typ = m.rules.Type(e.Type); c.typ == nil {
 		return
 	}
@@ -101,23 +103,10 @@ func (m *Monitor) classify(e *event.Event) {
 	for slot, path := range c.typ.Paths {
 		var raw []byte
 		if c.reads(c.typ.Roles, slot) {
-			raw = m.abridge(slot, path.Extract(e.Attrs))
+			raw = path.Extract(e.Attrs)
 		}
-		c.raw = append(c.raw, raw)
+		c.given, c.raw = append(c.given, raw), append(c.raw, m.abridge(slot, raw))
 	}
-}
-
-// abridge returns what to keep of one of the current event's attributes.
-func (m *Monitor) abridge(slot int, raw []byte) []byte {
-	if m.flags&abridged == 0 && (len(m.log) < abridgeAfter || m.keepWhole) {
-		return raw
-	}
-	short := m.search.evaluator.Abridge(m.current.typ, slot, raw)
-	if short == nil {
-		return raw
-	}
-	m.raise(abridged)
-	return short
 }
 
 // reads reports whether the event may match one of roles that reads a slot.
@@ -175,7 +164,7 @@ func (m *Monitor) admit() {
 		isFact = m.worthKeeping(own)
 	}
 	if isFact || len(c.steps) > 0 {
-		blind = blind || h.full() || !m.fits(c.size()+c.linksSize())
+		blind = blind || h.full() || !m.makeRoom(c.linksSize())
 	}
 
 	switch {

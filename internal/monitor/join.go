@@ -50,7 +50,11 @@ func (m *Monitor) valueIndexOf(s *selection, term *rules.Term, operand rules.Ope
 		if s.facts.has(f) {
 			var p pick
 			m.pickFact(&p, term, f)
-			v.add(f, m.search.evaluator.Through(operand.View, p.value(operand.Path), &v.scratch))
+			value := m.search.evaluator.Through(operand.View, p.value(operand.Path), &v.scratch)
+			if hashed == rules.Unhashed {
+				value = m.search.evaluator.Restore(value)
+			}
+			v.add(f, value)
 		}
 	}
 	return v

@@ -14,11 +14,14 @@ const (
 	// A state may use promisedBytes for its first promisedEvents, and maxBytes after them.
 	// Garbage adds at most a fifteenth.
 	promisedEvents = 10_000
-	promisedBytes  = 22 << 20
+	promisedBytes  = 32 << 20
 	maxBytes       = 7 << 20
 
 	// Once a state has abridgeAfter bytes, it keeps of each new value only what the rules need.
 	abridgeAfter = 1 << 20
+	// Past condenseAfter, it keeps at most eventRoom bytes of an event's values, so that the promised events fit.
+	condenseAfter = 22 << 20
+	eventRoom     = 900
 
 	// recentDigests is how many of the latest events are remembered well enough to see a conflict.
 	recentDigests = 256
@@ -52,6 +55,7 @@ func (m *Monitor) fits(n int) bool {
 // allowSearch starts the account of a search that a verdict depends on.
 // Within the promised sizes it may take as long as it needs.
 func (m *Monitor) allowSearch() {
+	m.search.evaluator.Undecided = false
 	if m.events <= promisedEvents {
 		m.search.limit = math.MaxInt64
 	} else {

@@ -49,10 +49,10 @@ type Summary struct {
 // Monitor is one key's checker. Load must come first, and can be called again to reuse
 // the monitor's memory for another key. A Monitor must not be copied after that.
 type Monitor struct {
-	rules *rules.Entity
-	key   string
-	// keepWhole says that the state must not start to abridge values.
-	keepWhole bool
+	rules         *rules.Entity
+	key           string
+	encoding      Encoding
+	condenseAfter int // the constant, except in tests
 
 	log     []byte // the state
 	decoded int    // how much of log the fields below reflect
@@ -78,7 +78,7 @@ func (m *Monitor) Load(r *rules.Entity, key string, state []byte) error {
 	if len(state) < smallState && (cap(m.log) > largeMemory || 8*m.history.area > largeMemory) {
 		*m = Monitor{}
 	}
-	m.rules, m.key, m.keepWhole = r, key, false
+	m.rules, m.key, m.encoding, m.condenseAfter = r, key, CondensedValues, condenseAfter
 	m.reset()
 	return m.Extend(state)
 }
@@ -94,9 +94,6 @@ func (m *Monitor) Extend(suffix []byte) error {
 	}
 	return nil
 }
-
-// KeepWhole says whether a program that can't read abridged values may have to load the state. It holds until the next Load.
-func (m *Monitor) KeepWhole(keep bool) { m.keepWhole = keep }
 
 // reset makes m newborn, but leaves its undrained verdicts.
 func (m *Monitor) reset() {
@@ -114,6 +111,7 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 	if m.search.stopped() {
 		return Abandoned
 	}
+	m.current.awaited = 0
 	at := place{m.history.find(e.Source), e.Seq}
 	if m.arrived(at) {
 		if digest, known := m.digest(at); e.Dropped || !known || digest == e.Digest {

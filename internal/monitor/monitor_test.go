@@ -253,3 +253,13 @@ func TestMessages(t *testing.T) {
 		}
 	}
 }
+
+func TestAwaitedIsTheLongestWaitThatAFoldEnded(t *testing.T) {
+	m := load(t, compile(t, "when: t; require: a"), nil)
+	want := []time.Duration{0, 0, 2 * time.Second, 0}
+	for i, e := range script("s:3 t; s:2 a; s:1 a; s:4 t") {
+		if m.Fold(&e, time.Duration(i)*time.Second, timeout); m.Awaited() != want[i] {
+			t.Errorf("event %d: got %v, want %v", i, m.Awaited(), want[i])
+		}
+	}
+}

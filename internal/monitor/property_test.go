@@ -23,6 +23,8 @@ type generator struct {
 	values int // attributes lie below this
 	names  []string
 	big    bool // the rules read the attribute "big"
+	// condenses says that the rules read "long" in ways that need it whole, and that the state has no room for some.
+	condenses bool
 }
 
 func (g *generator) chance(percent int) bool { return g.IntN(100) < percent }
@@ -80,6 +82,9 @@ func (g *generator) rule(maxTerms int) string {
 		form := g.oneOf("X.n == Y.n", "X.n == Y.n", "X.n != Y.n", "X.n < Y.n", "X.n >= Y.n", "X.n + Y.n == Z.n", "(X.ok || Y.n >= 2)", "X.n != 1", "has(X.ok)",
 			"X.n + 1 == Y.n", "X.n - Y.n > Z.n", "X.n * 0.1 + Y.n * 0.1 == 0.3", "X.big == Y.big", "X.big != Y.big", "size(X.big) < Y.n + 100",
 			"(X.big == Y.big || string(Y.n) == string(Z.n + X.n))", "X.big.exists(i, i == 1) == Y.ok", "double(X.n) <= double(Y.n)", "[X.n] == [Y.n]")
+		if g.condenses && g.chance(70) {
+			form = g.oneOf(longForms...)
+		}
 		conditions = append(conditions, strings.NewReplacer("X", g.oneOf(g.names...), "Y", g.oneOf(g.names...), "Z", g.oneOf(g.names...)).Replace(form))
 	}
 	where := strings.Join(conditions, " && ")
@@ -97,6 +102,9 @@ func (g *generator) attrs(flaws int) string {
 	}
 	if g.big && !g.chance(flaws) {
 		fields = append(fields, `"big":`+g.bigValue())
+	}
+	if g.condenses && !g.chance(flaws) {
+		fields = append(fields, `"long":`+g.longValue())
 	}
 	return "{" + strings.Join(fields, ",") + "}"
 }
@@ -178,6 +186,9 @@ func (g *generator) tour(t *testing.T, r *rules.Entity, events []event.Event) []
 	for i := range events {
 		if g.big && g.chance(20) {
 			m.raise(abridged)
+		}
+		if g.condenses && g.chance(50) {
+			m.condenseAfter = 0
 		}
 		m.Fold(&events[i], 0, timeout)
 		if g.chance(10) {

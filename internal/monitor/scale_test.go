@@ -181,9 +181,10 @@ func TestFarPastTheSizes(t *testing.T) {
 		{"facts", "when: a; require: a -> not b", 40_000, func(i int) event.Event { return newEvent("s", i, "a", "") }, 8 << 20, true},
 		{"sources", "when: t; require: a", 70_000, func(i int) event.Event { return newEvent(fmt.Sprint("s", i), 1, "x", "") }, 8 << 20, false},
 		{"unready", "when: t; require: a", 70_000, func(i int) event.Event { return newEvent("s", i+1, "x", "") }, 8 << 20, false},
-		{"attributes", "when: a as t; require: a as x; where: x.v < t.v", 500, func(i int) event.Event {
-			return newEvent("s", i, "a", fmt.Sprintf(`{"v":"%d%s"}`, i, big))
-		}, 24 << 20, true},
+		{"names", "when: t; require: a", 700, func(i int) event.Event { return newEvent(fmt.Sprint(big, i), 1, "a", "") }, 35 << 20, false},
+		{"attributes", "when: a as t; require: a as x; where: x.v < t.v", 12_000, func(i int) event.Event {
+			return newEvent("s", i, "a", fmt.Sprintf(`{"v":"%d%s"}`, i, noise(4000)))
+		}, 35 << 20, true},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
@@ -247,31 +248,6 @@ func TestWorkIsUnboundedWithinPromisedSizes(t *testing.T) {
 	if work := m.search.evaluator.Work - before; work < 10*searchWork {
 		t.Errorf("the search took only %d units of work", work)
 	}
-}
-
-// The values add up to 60 MB, and the triggers compare with early ones and with late ones.
-func TestLargeValuesAreAbridged(t *testing.T) {
-	t.Parallel()
-	const n = 1000
-	big := strings.Repeat("x", 30_000)
-	attrs := func(i int) string { return fmt.Sprintf(`{"text":"%s%d","list":[%[2]d,"%[1]s"]}`, big, i) }
-	r := compile(t,
-		"when: t as t; require: a as x; where: x.text == t.text",
-		"when: t as t; require: a as x; where: x.list == t.list && size(x.text) > size(t.list) && x.text.endsWith('9')")
-	m := load(t, r, nil)
-	for seq := 1; seq <= n; seq++ {
-		e := newEvent("s", seq, "a", attrs(seq))
-		m.Fold(&e, 0, timeout)
-	}
-	if m = load(t, r, stateOf(m)); len(stateOf(m)) > 2*abridgeAfter {
-		t.Errorf("the state has %d bytes", len(stateOf(m)))
-	}
-	for i, value := range []int{9, 998, 999, 1009} {
-		e := newEvent("x", i+1, "t", attrs(value), event.ID{Source: "s", Seq: n})
-		m.Fold(&e, 0, timeout)
-	}
-	wantVerdicts(t, m, "r0 x:1 satisfied", "r0 x:2 satisfied", "r0 x:3 satisfied", "r0 x:4 violated",
-		"r1 x:1 satisfied", "r1 x:2 violated", "r1 x:3 satisfied", "r1 x:4 violated")
 }
 
 func TestDeepValuesAreCompared(t *testing.T) {

@@ -215,6 +215,7 @@ func (m *Monitor) wake(source int) {
 func (m *Monitor) recall(i int) {
 	c, w := &m.current, &m.waiting.waiters[i]
 	c.id, c.at, c.waited, c.closed = m.history.id(w.at), w.at, true, w.deadline == 0
+	c.awaited = max(c.awaited, c.timeout-max(w.deadline-c.now, 0))
 	c.typ, c.guards, c.raw, c.edges = nil, c.guards[:0], c.raw[:0], c.edges[:0]
 	r := codec.NewReader(m.log[w.body.start:])
 	if typ := r.Uint(); typ > 0 {
@@ -231,6 +232,9 @@ func (m *Monitor) recall(i int) {
 		c.edges = append(c.edges, edge)
 	}
 }
+
+// Awaited is the longest wait, up to the pending timeout, of the events that the last Fold made ready.
+func (m *Monitor) Awaited() time.Duration { return m.current.awaited }
 
 // The most events that Needs lists from one source, and from all.
 const (

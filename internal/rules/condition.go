@@ -93,10 +93,15 @@ type Evaluator struct {
 	// Read grows by the bytes of text that CEL is given, and by the work of views that need CEL.
 	// Neither cost is in Work.
 	Read int64
+	// Undecided is set when a test is unknown and has an argument of which some is lost. The caller clears it.
+	Undecided bool
 
 	values, viewed []Value
 	seen           []*Value
 	outer, inner   activation // for a condition, and for a view
+	// expanded is a ring of the latest compressed values that were restored.
+	expanded   [maxRestored]*remains
+	expansions int
 }
 
 // Guard evaluates g on an event's attributes. A nil guard is true.
@@ -121,13 +126,17 @@ func (ev *Evaluator) Guard(g *Guard, attrs []byte) Truth {
 
 // operands returns ev.Args as c sees them, through its views. A nil argument stays nil.
 func (ev *Evaluator) operands(c *Condition) []*Value {
-	if !c.hasViews {
+	if !c.hasViews && !slices.ContainsFunc(ev.Args, func(v *Value) bool { return v != nil && v.kind == kindAbridged }) {
 		return ev.Args
 	}
 	ev.viewed, ev.seen = slices.Grow(ev.viewed[:0], len(c.inputs))[:len(c.inputs)], append(ev.seen[:0], ev.Args...)
 	for i, arg := range ev.Args {
-		if arg != nil {
-			ev.seen[i] = ev.Through(c.inputs[i].view, arg, &ev.viewed[i])
+		switch in := &c.inputs[i]; {
+		case arg == nil:
+		case in.view != nil:
+			ev.seen[i] = ev.Through(in.view, arg, &ev.viewed[i])
+		case !in.equated:
+			ev.seen[i] = ev.Restore(arg)
 		}
 	}
 	return ev.seen
@@ -135,7 +144,14 @@ func (ev *Evaluator) operands(c *Condition) []*Value {
 
 // Test evaluates c on ev.Args.
 func (ev *Evaluator) Test(c *Condition) Truth {
-	args := ev.operands(c)
+	truth := ev.test(c, ev.operands(c))
+	if truth == Unknown && slices.ContainsFunc(ev.Args, (*Value).partial) {
+		ev.Undecided = true
+	}
+	return truth
+}
+
+func (ev *Evaluator) test(c *Condition, args []*Value) Truth {
 	if ev.Work += c.work; c.shortcut != nil {
 		if truth, ok := c.shortcut.test(args); ok {
 			return truth

@@ -131,20 +131,23 @@ func (r *Range) Add(v *Value) {
 	if r.low.Missing() {
 		r.low, r.high = *v, *v
 	}
-	if order, ok := compare(v, &r.low); !ok {
+	toLow, lowOK := compare(v, &r.low)
+	toHigh, highOK := compare(v, &r.high)
+	switch {
+	case !lowOK || !highOK:
 		r.mixed = true
-	} else if order < 0 {
+	case toLow < 0:
 		r.low = *v
-	} else if order, _ = compare(v, &r.high); order > 0 {
+	case toHigh > 0:
 		r.high = *v
 	}
 }
 
 // Excludes reports whether p's comparison is surely false for every value in the range.
 func (r *Range) Excludes(p *Probe) bool {
-	low, ok := compare(&r.low, &p.high)
-	high, _ := compare(&r.high, &p.low)
+	low, lowOK := compare(&r.low, &p.high)
+	high, highOK := compare(&r.high, &p.low)
 	// The orders that occur lie between those of the two ends.
 	possible := Less<<(high+2) - Less<<(low+1)
-	return ok && !r.mixed && possible&p.relation == 0
+	return lowOK && highOK && !r.mixed && possible&p.relation == 0
 }

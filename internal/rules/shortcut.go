@@ -18,7 +18,7 @@ type shortcut struct {
 	constant Value
 	operator operator
 	relation Relation
-	textTest func(text, part string) bool
+	textTest textTest
 	a, b     *shortcut
 	work     int64
 }
@@ -57,8 +57,18 @@ var relations = map[string]Relation{
 
 var logicForms = map[string]form{operators.LogicalNot: notForm, operators.LogicalAnd: andForm, operators.LogicalOr: orForm}
 
-var textTests = map[string]func(text, part string) bool{
-	overloads.StartsWith: strings.HasPrefix, overloads.EndsWith: strings.HasSuffix, overloads.Contains: strings.Contains,
+// textTest is one of CEL's tests of two strings. It returns false to give up.
+type textTest func(text, part *Value) (holds, ok bool)
+
+var textTests = map[string]textTest{
+	overloads.StartsWith: startsWith, overloads.EndsWith: onStrings(strings.HasSuffix), overloads.Contains: onStrings(strings.Contains),
+}
+
+func onStrings(test func(text, part string) bool) textTest {
+	return func(text, part *Value) (holds, ok bool) {
+		ok = text.kind == kindString && part.kind == kindString
+		return ok && test(text.text, part.text), ok
+	}
 }
 
 // asShortcut converts a rewritten expression, or returns nil.
@@ -122,11 +132,12 @@ func (s *shortcut) test(args []*Value) (truth Truth, ok bool) {
 		}
 		return truthOf(s.relation&(Less<<(order+1)) != 0), ok
 	case textForm:
-		a, b := s.a.value(args, &left), s.b.value(args, &right)
-		if a == nil || b == nil || a.kind != kindString || b.kind != kindString {
+		a, b := s.a.leaf(args), s.b.leaf(args)
+		if a == nil || b == nil {
 			return Unknown, false
 		}
-		return truthOf(s.textTest(a.text, b.text)), true
+		holds, ok := s.textTest(a, b)
+		return truthOf(holds), ok
 	case notForm:
 		a, ok := s.a.test(args)
 		return True - a, ok
@@ -146,20 +157,28 @@ func (s *shortcut) test(args []*Value) (truth Truth, ok bool) {
 	}
 }
 
-// value returns the value of s, which it may put in scratch, or nil to give up.
-func (s *shortcut) value(args []*Value, scratch *Value) *Value {
+// leaf returns the value of an input or a constant, or else nil.
+func (s *shortcut) leaf(args []*Value) *Value {
 	switch s.form {
 	case inputForm:
 		return args[s.input]
 	case constantForm:
 		return &s.constant
 	default:
-		var ok bool
-		if scratch.number, ok = s.number(args); !ok {
-			return nil
-		}
-		return scratch
+		return nil
 	}
+}
+
+// value returns the value of s, which it may put in scratch, or nil to give up.
+func (s *shortcut) value(args []*Value, scratch *Value) *Value {
+	if v := s.leaf(args); v != nil {
+		return v
+	}
+	var ok bool
+	if scratch.number, ok = s.number(args); !ok {
+		return nil
+	}
+	return scratch
 }
 
 // number returns the value of s if it is a number or missing.

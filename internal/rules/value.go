@@ -25,7 +25,8 @@ const (
 	kindString
 	kindJSON     // null, a list or an object, still as text
 	kindAbridged // a string or the above, of which only the extras are left. Its bits are its hash
-	kindOther    // a view's result that only CEL can handle
+	kindOther    // a view's result that only CEL can handle, or a value that is lost, which is an error there
+	kindHead     // the start of a longer string. Its bits are the whole string's hash
 )
 
 // Value is an attribute's value. The zero Value is a missing attribute.
@@ -40,6 +41,7 @@ type extras struct {
 	boxed       ref.Val
 	fingerprint *fingerprint
 	views       []viewed
+	remains     *remains // of a condensed value
 }
 
 func (v *Value) extras() *extras {
@@ -49,13 +51,13 @@ func (v *Value) extras() *extras {
 	return v.more
 }
 
-// ParseValue reads one JSON value or an abridged one, which it may alias. Empty or damaged text gives a missing value.
+// ParseValue reads one JSON value or an abridged or condensed one, which it may alias. Empty or damaged text gives a missing value.
 func ParseValue(raw []byte) Value {
 	text := codec.View(raw)
 	switch {
 	case text == "":
 		return Value{}
-	case text[0] == abridgedTag:
+	case text[0] == abridgedTag || text[0] == condensedTag:
 		return parseAbridged(raw)
 	case text == "true":
 		return boolValue(true)
@@ -130,6 +132,8 @@ func compare(a, b *Value) (order int, ok bool) {
 		return strings.Compare(a.text, b.text), true
 	case a.kind == kindBool && b.kind == kindBool:
 		return cmp.Compare(a.bits, b.bits), true
+	case a.kind == kindHead || b.kind == kindHead:
+		return compareHeads(a, b)
 	}
 	return a.compare(b.number)
 }
@@ -140,7 +144,7 @@ func equal(a, b *Value) (same, ok bool) {
 		return order == 0, true
 	}
 	switch {
-	case a.kind == kindOther || b.kind == kindOther || a.isNumber() && b.isNumber():
+	case max(a.kind, b.kind) >= kindOther || a.isNumber() && b.isNumber():
 		return false, false
 	case a.kind < kindString || b.kind < kindString, a.kind != b.kind && max(a.kind, b.kind) != kindAbridged:
 		return false, true
