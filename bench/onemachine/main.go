@@ -42,6 +42,7 @@ type flags struct {
 	Via        load.Via      `enum:",client,http,stream" default:"" help:"The way to send, in place of each scenario's."`
 	Live       int           `default:"80000" help:"Live parcels."`
 	Processes  int           `default:"1000" help:"Emitting processes."`
+	Skew       float64       `default:"0.8" help:"How unevenly depots are busy; 0 for evenly."`
 	EventBytes int           `default:"600" help:"Mean size of an event."`
 	OneRule    bool          `help:"Check release-order alone, as the peers do."`
 	Seed       uint64        `default:"1" help:"Chooses the workload."`
@@ -138,6 +139,7 @@ func (f *flags) measure(ctx context.Context, s scenario, out *summary) error {
 func (f *flags) setUp(s scenario) measure.Scenario {
 	w := kestrel.Default()
 	w.Seed, w.Live, w.Processes, w.EventBytes, w.Rate = f.Seed, f.Live, f.Processes, f.EventBytes, s.rate
+	w.Skew = f.Skew
 	started := 0
 	setup := measure.Scenario{
 		Name: s.name, Profiles: f.Profiles,

@@ -54,6 +54,7 @@ type LoadWorkload struct {
 	BusyKeys   int           `default:"4" help:"Live parcels with about 5,000 events."`
 	Processes  int           `default:"1000" help:"Emitting processes."`
 	Lifetime   time.Duration `default:"10m" help:"How long a process runs before a new one replaces it; 0 for ever."`
+	Skew       float64       `default:"0.8" help:"How unevenly depots are busy, as the exponent of Zipf's law; 0 for evenly."`
 	Machines   int           `help:"Machines that the processes run on (default: one for each URL)."`
 	Seed       uint64        `default:"1" help:"Chooses the workload."`
 	Prefix     *string       `help:"Goes before every key (default: a new one for each run on a cluster)."`
@@ -69,7 +70,7 @@ type LoadWorkload struct {
 func (f *LoadWorkload) config(machines int, prefix string) kestrel.Config {
 	c := kestrel.Default()
 	c.Rate, c.Live, c.EventBytes, c.RunLength, c.ScanGap = f.Rate, f.Live, f.EventBytes, f.RunLength, f.ScanGap
-	c.BusyKeys, c.Processes, c.Lifetime, c.Seed = f.BusyKeys, f.Processes, f.Lifetime, f.Seed
+	c.BusyKeys, c.Processes, c.Lifetime, c.Skew, c.Seed = f.BusyKeys, f.Processes, f.Lifetime, f.Skew, f.Seed
 	c.Burst = kestrel.Burst{At: f.BurstAt, For: f.BurstFor, Factor: f.BurstFactor, Parcels: f.BurstParcels}
 	c.Shared = kestrel.Shared{Writers: f.SharedWriters, Rate: f.SharedRate}
 	if c.Machines = machines; f.Machines != 0 {

@@ -22,6 +22,7 @@ type Config struct {
 	Services  int
 	Processes int           // running at any moment
 	Lifetime  time.Duration // of a process, before a new one takes its place; 0 is for ever
+	Skew      float64       // the exponent of Zipf's law by which depots are busy; 0 makes them even
 
 	Violations float64       // share of parcels that break release-order
 	Late       float64       // share of good parcels that look wrong in arrival order
@@ -48,7 +49,7 @@ type Shared struct {
 func Default() Config {
 	return Config{
 		Seed: 1, Rate: 33000, Live: 80000, EventBytes: 600, RunLength: 3, BusyKeys: 4,
-		Machines: 5, Services: 600, Processes: 1000, Lifetime: 10 * time.Minute,
+		Machines: 5, Services: 600, Processes: 1000, Lifetime: 10 * time.Minute, Skew: 0.8,
 		Violations: 0.01, Late: 0.01, Lag: 80 * time.Millisecond,
 	}
 }
@@ -70,6 +71,7 @@ func (c *Config) validate() error {
 		{"services", float64(c.Services), roleCount, 1e4},
 		{"processes", float64(c.Processes), roleCount + remotes, 1e4},
 		{"the process lifetime in hours", c.Lifetime.Hours(), 0, 1e4},
+		{"the skew", c.Skew, 0, 4},
 		{"the share of violations", c.Violations, 0, 1},
 		{"the share of late parcels", c.Late, 0, 1},
 		{"the lag in seconds", c.Lag.Seconds(), 0, 10},

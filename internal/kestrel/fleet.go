@@ -23,7 +23,6 @@ var roleNames = [roleCount]string{"depot", "customs", "pay", "shop", "security"}
 const (
 	remotes      = 2 // one customs office and one payment gateway sit behind slow links
 	hubProcesses = 8
-	zipfExponent = 0.8
 	pickSlots    = 1 << 14
 )
 
@@ -68,7 +67,7 @@ func newFleet(c Config) *fleet {
 		byRole[roleOf(s)] = append(byRole[roleOf(s)], processes)
 	}
 	for r, group := range byRole {
-		f.picks[r] = weighted(group, zipfExponent*float64(btoi(role(r) == depot)))
+		f.picks[r] = weighted(group, c.Skew*float64(btoi(role(r) == depot)))
 		visits := 1 + btoi(role(r) == depot)
 		for _, p := range f.picks[r] {
 			f.Fleet[p].Share += float64(visits) / float64(len(f.picks[r]))

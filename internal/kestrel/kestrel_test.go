@@ -185,6 +185,18 @@ func TestBurstDrawsParcelsToOneMachine(t *testing.T) {
 	near(t, "hub scans", scans, 9*3300/5*10, 0.05)
 }
 
+func TestSkewSetsTheBusiestMachinesShare(t *testing.T) {
+	for skew, want := range map[float64]float64{0: 0.015, Default().Skew: 0.045} {
+		w := workload(t, func(c *Config) { c.Machines, c.Skew, c.BusyKeys = 100, skew, 0 })
+		events, all := make([]float64, w.Machines), 0.0
+		for a := range w.Arrivals(5000) {
+			events[a.Machine]++
+			all++
+		}
+		near(t, "the busiest machine's share", slices.Max(events)/all, want, 0.2)
+	}
+}
+
 func TestBadConfigIsRefused(t *testing.T) {
 	for name, change := range map[string]func(*Config){
 		"rate":      func(c *Config) { c.Rate = math.NaN() },
