@@ -1,20 +1,49 @@
 package cluster
 
-import "slices"
+// Release says which messages and stored forms a process understands.
+type Release uint8
 
-// A process that can read packed rules and abridged states says so in the top bits
-// of its incarnation, which every version of the program passes on unread.
+// The releases, oldest first.
 const (
-	upgradedTag = 0x7a31
-	tagShift    = 48
+	FirstRelease  Release = iota
+	SecondRelease         // reads packed rules and abridged states
+	ThirdRelease          // reads condensed values
+)
+
+// A process gives its release in the top bits of its incarnation, which every version of the program
+// passes on unread. Each release adds 16 bits to the tag before it, so an older program still finds its own.
+const (
+	secondTag = 0x7a31
+	thirdTag  = secondTag<<16 | 0xc5e3
 )
 
 // NewIncarnation makes the name of this process from a random number.
-func NewIncarnation(random uint64) uint64 { return upgradedTag<<tagShift | random&(1<<tagShift-1) }
+func NewIncarnation(random uint64) uint64 { return thirdTag<<32 | uint64(uint32(random^random>>32)) }
+
+// Release is that of the node's latest process.
+func (n Node) Release() Release {
+	switch {
+	case n.Incarnation>>32 == thirdTag:
+		return ThirdRelease
+	case n.Incarnation>>48 == secondTag:
+		return SecondRelease
+	}
+	return FirstRelease
+}
+
+// OldestRelease is the oldest that any listed node runs, up or down. Nothing newer may be sent or stored.
+// It goes back to SecondRelease if such a process joins.
+func (v *View) OldestRelease() Release {
+	oldest := ThirdRelease
+	for i := range v.Nodes {
+		oldest = min(oldest, v.Nodes[i].Release())
+	}
+	return oldest
+}
 
 // Outdated reports whether the node's process can't read packed rules and abridged states.
-func (n Node) Outdated() bool { return n.Incarnation>>tagShift != upgradedTag }
+func (n Node) Outdated() bool { return n.Release() == FirstRelease }
 
 // Upgraded reports whether no node is outdated. Until then no rules are packed and
 // no state is abridged, and from then on no outdated process is admitted.
-func (v *View) Upgraded() bool { return !slices.ContainsFunc(v.Nodes, Node.Outdated) }
+func (v *View) Upgraded() bool { return v.OldestRelease() > FirstRelease }

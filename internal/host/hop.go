@@ -215,22 +215,27 @@ type folding struct {
 	events       []waiting // each that is folded gets its result
 	now, pending time.Duration
 	forgotten    bool
-	keepWhole    bool // some node runs an older program, whose home would take an abridged state for a lost one
+	encoding     monitor.Encoding
 
 	folded   int
 	verdicts []byte
 }
 
+// encodings has the newest that each release reads.
+var encodings = [...]monitor.Encoding{
+	cluster.FirstRelease: monitor.WholeValues, cluster.SecondRelease: monitor.AbridgedValues, cluster.ThirdRelease: monitor.CondensedValues,
+}
+
 func (h *Host) folding(s *stay, events []waiting) folding {
 	return folding{
 		events: events[:min(len(events), maxFold)], now: h.env.Now, pending: h.env.Pending, forgotten: h.mayHaveForgotten(s),
-		keepWhole: !h.env.Upgraded(),
+		encoding: encodings[h.env.OldestRelease()],
 	}
 }
 
 // run folds events while more allows. It reports false if the monitor's supervisor abandoned one.
 func (f *folding) run(m *monitor.Monitor, more func() bool) bool {
-	m.KeepWhole(f.keepWhole)
+	m.WriteAtMost(f.encoding)
 	if f.forgotten {
 		m.Mark(verdict.StateLost, forgottenMessage)
 	}

@@ -33,9 +33,9 @@ type Env struct {
 	// Compile parses a rules file.
 	Compile func(text []byte) (*rules.Set, error)
 
-	studied  *cluster.View // from which the next two come
-	leaders  []Leader
-	upgraded bool
+	studied *cluster.View // from which the next two come
+	leaders []Leader
+	oldest  cluster.Release
 
 	compiled map[uint64]*compiledRules
 	verdicts map[request.RuleOutcome]*uint64
@@ -58,16 +58,16 @@ func (e *Env) Leaders() []Leader {
 	return e.leaders
 }
 
-// Upgraded is View.Upgraded, and cheap enough for every fold.
-func (e *Env) Upgraded() bool {
+// OldestRelease is View.OldestRelease, and cheap enough for every fold.
+func (e *Env) OldestRelease() cluster.Release {
 	if e.studied != e.View {
 		e.study()
 	}
-	return e.upgraded
+	return e.oldest
 }
 
 func (e *Env) study() {
-	e.studied, e.leaders, e.upgraded = e.View, e.leaders[:0], e.View.Upgraded()
+	e.studied, e.leaders, e.oldest = e.View, e.leaders[:0], e.View.OldestRelease()
 	for i := range e.View.Shards {
 		e.leaders = append(e.leaders, Leader{e.View.Shards[i].Epoch, e.View.Shards[i].Home()})
 	}

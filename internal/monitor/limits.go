@@ -46,6 +46,9 @@ const (
 	smallState  = 4 << 10
 )
 
+// largeLog is the size from which a log grows by doubling.
+const largeLog = 1 << 20
+
 // fits reports whether the state has room for n more bytes.
 func (m *Monitor) fits(n int) bool {
 	size := len(m.log) - m.garbage + n

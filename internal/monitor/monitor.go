@@ -86,7 +86,7 @@ func (m *Monitor) Load(r *rules.Entity, key string, state []byte) error {
 // Extend is Load of the present state followed by suffix, without decoding the present state again.
 func (m *Monitor) Extend(suffix []byte) error {
 	m.out.discard()
-	m.log = append(m.log, suffix...)
+	m.log = append(withRoom(m.log, len(suffix)), suffix...)
 	m.kept, m.waiting.watching = len(m.log), false
 	if err := m.decode(); err != nil {
 		m.reset()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/codec"
+	"rove.example/rove/internal/event"
 	"rove.example/rove/internal/rules"
 )
 
@@ -90,7 +91,16 @@ func (m *Monitor) begin(tag byte) []byte {
 	if len(m.log) == 0 {
 		return append(m.log, version, tag)
 	}
-	return append(m.log, tag)
+	return append(withRoom(m.log, event.MaxBytes), tag)
+}
+
+// withRoom doubles a large log that has no room for n more bytes. Names and values keep the
+// buffers that it has outgrown alive, and with append's smaller steps those add up to four times its size.
+func withRoom(log []byte, n int) []byte {
+	if len(log) < largeLog || cap(log)-len(log) >= n {
+		return log
+	}
+	return append(make([]byte, 0, 2*len(log)+n), log...)
 }
 
 // commit takes the log with the records that were appended to it.

@@ -15,13 +15,6 @@ const (
 // It holds until the next Load, which allows every encoding.
 func (m *Monitor) WriteAtMost(e Encoding) { m.encoding = e }
 
-// KeepWhole is WriteAtMost for a caller that knows only whether abridged values are understood.
-func (m *Monitor) KeepWhole(keep bool) {
-	if m.encoding = AbridgedValues; keep {
-		m.encoding = WholeValues
-	}
-}
-
 // abridge returns what to keep of one of the current event's attributes, so that no rule can tell the difference.
 func (m *Monitor) abridge(slot int, raw []byte) []byte {
 	if m.flags&abridged == 0 && (len(m.log) < abridgeAfter || m.encoding < AbridgedValues) {
