@@ -322,7 +322,7 @@ func (h *Host) done(d *wire.Done) {
 	h.count(s, d.LastHost)
 	s.leaveWindow()
 	h.heard(s.shard)
-	h.pace.answered(h.env.Now - s.committedAt)
+	h.pace.answered(h.env.Now-s.committedAt, len(h.env.View.Nodes))
 	h.window.answered(s.committedAt, h.env.Now, h.line.waiting())
 	for i := range s.events[:s.folded] {
 		h.answer(&s.events[i], s.events[i].result)

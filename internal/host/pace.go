@@ -3,7 +3,10 @@ package host
 import "time"
 
 const (
-	minPace, maxPace = 250 * time.Microsecond, 2500 * time.Microsecond
+	minPace = 250 * time.Microsecond
+	// A turn sends a packet to each peer, so the longest pace grows with the cluster, between these bounds.
+	pacePerNode                = 100 * time.Microsecond
+	fewNodesPace, anyNodesPace = 2500 * time.Microsecond, 20 * time.Millisecond
 	// The pace grows by 1 for each slowness that the median commit takes beyond quickCommit.
 	quickCommit = 5 * time.Millisecond
 	slowness    = 6
@@ -17,12 +20,14 @@ type pace struct{ aboveMin time.Duration }
 
 func (p *pace) get() time.Duration { return minPace + p.aboveMin }
 
-func (p *pace) answered(took time.Duration) {
+// answered notes how long a commit took, in a cluster of so many nodes.
+func (p *pace) answered(took time.Duration, nodes int) {
 	step := p.get() / paceSteps
 	if took < quickCommit+slowness*p.aboveMin {
 		step = -step
 	}
-	p.aboveMin = min(max(p.aboveMin+step, 0), maxPace-minPace)
+	longest := min(max(time.Duration(nodes)*pacePerNode, fewNodesPace), anyNodesPace)
+	p.aboveMin = min(max(p.aboveMin+step, 0), longest-minPace)
 }
 
 // Pace is the least time that should pass between the turns of a busy node.

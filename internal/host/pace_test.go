@@ -10,17 +10,21 @@ func TestPaceFollowsTheUsualCommit(t *testing.T) {
 	var p pace
 	for _, c := range []struct {
 		name     string
+		nodes    int
 		took     []time.Duration
 		from, to time.Duration
 	}{
-		{"quick commits", []time.Duration{ms, 4 * ms}, minPace, minPace},
-		{"a slow network", []time.Duration{8 * ms, 12 * ms, 16 * ms}, 1300 * time.Microsecond, 1500 * time.Microsecond},
-		{"a very slow one", []time.Duration{time.Second}, maxPace, maxPace},
-		{"one key in three stalls", []time.Duration{time.Second, ms, ms}, minPace, minPace},
+		{"quick commits", 5, []time.Duration{ms, 4 * ms}, minPace, minPace},
+		{"a slow network", 5, []time.Duration{8 * ms, 12 * ms, 16 * ms}, 1300 * time.Microsecond, 1500 * time.Microsecond},
+		{"a very slow one", 5, []time.Duration{time.Second}, fewNodesPace, fewNodesPace},
+		{"a full cluster of 100", 100, []time.Duration{100 * ms}, 10 * ms, 10 * ms},
+		{"one of 1,000", 1000, []time.Duration{time.Second}, anyNodesPace, anyNodesPace},
+		{"which has room again", 1000, []time.Duration{4 * ms}, minPace, minPace},
+		{"one key in three stalls", 5, []time.Duration{time.Second, ms, ms}, minPace, minPace},
 	} {
 		for range 500 {
 			for _, took := range c.took {
-				p.answered(took)
+				p.answered(took, c.nodes)
 			}
 		}
 		if got := p.get(); got < c.from || got > c.to {
