@@ -134,7 +134,7 @@ func (o *verdictWriter) send() error {
 	if !o.started {
 		o.started = true
 		o.extendDeadline()
-		setType(o.w, "application/x-ndjson")
+		setType(o.w, schema.VerdictsType)
 		o.w.Header().Set("Cache-Control", "no-store")
 		o.w.Header().Set("Trailer", schema.ErrorTrailer)
 	}

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/api/schema"
 	"rove.example/rove/internal/verdict"
 )
 
@@ -94,7 +95,7 @@ func script(t *testing.T, wantAfter, words string) http.HandlerFunc {
 		if after := r.URL.Query().Get("after"); after != wantAfter {
 			t.Errorf("asked for after=%q, want %q", after, wantAfter)
 		}
-		w.Header().Set("Content-Type", streamType)
+		w.Header().Set("Content-Type", schema.VerdictsType)
 		for word := range strings.FieldsSeq(words) {
 			switch {
 			case word == "end":
@@ -166,7 +167,7 @@ func BenchmarkVerdicts(b *testing.B) {
 	v.Rule, v.Trigger.Source, v.Trigger.Seq = "release-order", "depot-4", 1
 	lines := strings.Repeat(string(verdict.AppendJSON(nil, &v))+"\n", 1000) + `{"cursor":"c"}` + "\n"
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Content-Type", streamType)
+		w.Header().Set("Content-Type", schema.VerdictsType)
 		for r.Context().Err() == nil {
 			fmt.Fprint(w, lines)
 		}

@@ -25,7 +25,6 @@ const (
 	// resumeLimit is how long a stream that does not follow goes on trying without progress.
 	resumeLimit  = 10 * time.Second
 	maxLineBytes = 16 << 20
-	streamType   = "application/x-ndjson"
 )
 
 // Query selects verdicts.
@@ -144,10 +143,10 @@ func (s *Verdicts) connect() error {
 		hangUp(nil)
 		return err
 	}
-	if kind := response.Header.Get("Content-Type"); !strings.HasPrefix(kind, streamType) {
+	if kind := response.Header.Get("Content-Type"); !strings.HasPrefix(kind, schema.VerdictsType) {
 		hangUp(nil)
 		response.Body.Close()
-		return fmt.Errorf("%s is not a rove node: its /v1/verdicts has the content type %q, not %s", s.client.urls[s.node], kind, streamType)
+		return fmt.Errorf("%s is not a rove node: its /v1/verdicts has the content type %q, not %s", s.client.urls[s.node], kind, schema.VerdictsType)
 	}
 	s.response, s.lines = response, bufio.NewScanner(watchedReader{response.Body, s.watchdog, s.query.OnWait})
 	s.lines.Buffer(make([]byte, 64<<10), maxLineBytes)

@@ -185,6 +185,7 @@ func (c *Core) receiveMessage(from cluster.NodeID, message []byte) error {
 // Before any of that it calls startSync, since the turn's journal is then complete.
 func (c *Core) Flush(startSync func()) {
 	c.noticeView()
+	c.calls.Start()
 	for more := true; more; {
 		c.host.Start()
 		more = c.env.Out.TakeOwn(func(frame []byte) { _ = c.Receive(frame) })

@@ -28,13 +28,13 @@ func TestNothingLeavesOnceTheDiskHasFailed(t *testing.T) {
 	}
 	defer disk.Close()
 	n := &node{store: disk} // with no transport, a frame that is sent panics
-	s := &subscription{node: n, after: make([]uint64, 1)}
+	s := &subscription{node: n}
 	if !s.Offer(0, 1, nil) {
 		t.Fatal("a sound node offers nothing")
 	}
 	disk.Journal([]byte("before Replay, this fails the store"))
 	n.send("127.0.0.1:1", []byte("frame"))
-	if s.Offer(0, 2, nil) || s.after[0] != 1 {
+	if s.Offer(0, 2, nil) || len(s.unread.pages) != 1 {
 		t.Error("the cursor moved past verdicts that may have been unreadable")
 	}
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -15,8 +14,10 @@ import (
 )
 
 const (
-	// maxUnread is how many bytes wait for a subscriber. Past it, verdicts wait on their homes' disks.
-	maxUnread = 2 << 20
+	// maxUnread is how many bytes may wait for a subscriber before its feed is paused.
+	maxUnread = 1 << 20
+	// batchBytes is how much Next decodes at a time, so that a slow subscriber still gets its cursors.
+	batchBytes = 32 << 10
 	// maxQuiet is the longest that Next waits.
 	maxQuiet = 450 * time.Millisecond
 )
@@ -33,18 +34,39 @@ type subscription struct {
 
 	mu     sync.Mutex
 	unread offers
-	after  []uint64 // the cursor's indexes once unread is taken
 	end    error
 
+	// These belong to the subscriber's goroutine.
 	cursor   query.Cursor
 	taken    offers
+	returned int // how many of taken's pages Next has returned
 	verdicts []verdict.Verdict
 	quiet    *time.Timer
 }
 
+// offers is a run of pages, with their items in one buffer.
 type offers struct {
-	items  []byte
-	shards []int // whose index has moved
+	items []byte
+	pages []page
+}
+
+type page struct {
+	shard      int
+	through    uint64
+	start, end int // in items
+}
+
+func (o *offers) full() bool {
+	const pageBytes = 32
+	return len(o.items)+pageBytes*len(o.pages) > maxUnread
+}
+
+// emptied keeps the buffers, unless they are left over from catching up.
+func (o *offers) emptied() offers {
+	if cap(o.items) > maxUnread && len(o.items) < batchBytes {
+		return offers{}
+	}
+	return offers{o.items[:0], o.pages[:0]}
 }
 
 // Subscribe implements api.Backend.
@@ -61,7 +83,7 @@ func (n *node) Subscribe(after string, outcomes verdict.Outcomes, follow bool) (
 		calls := n.core.Enter().Calls()
 		calls.Resolve(after, func(cursor query.Cursor, err error) {
 			if err == nil && !s.closed {
-				s.cursor, s.after = cursor, slices.Clone(cursor.After)
+				s.cursor = cursor
 				s.feed = calls.Subscribe(cursor, outcomes, follow, s)
 			}
 			done(err)
@@ -76,13 +98,17 @@ func (n *node) Subscribe(after string, outcomes verdict.Outcomes, follow bool) (
 
 // Offer implements query.Reader.
 func (s *subscription) Offer(shard int, through uint64, items []byte) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.unread.items)+8*len(s.unread.shards) > maxUnread || s.node.store.Failed() {
+	if s.node.store.Failed() {
 		return false
 	}
-	s.unread.items, s.unread.shards = append(s.unread.items, items...), append(s.unread.shards, shard)
-	s.after[shard] = through
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	o := &s.unread
+	o.pages = append(o.pages, page{shard, through, len(o.items), len(o.items) + len(items)})
+	if o.items = append(o.items, items...); o.full() {
+		s.feed.Pause()
+		s.Flush()
+	}
 	return true
 }
 
@@ -98,28 +124,48 @@ func (s *subscription) Flush() { s.wake.Ring() }
 
 // Next implements api.Subscription.
 func (s *subscription) Next(ctx context.Context) ([]verdict.Verdict, error) {
+	if s.returned == len(s.taken.pages) {
+		if err := s.take(ctx); err != nil {
+			return nil, err
+		}
+	}
+	s.verdicts = s.verdicts[:0]
+	for bytes := 0; bytes < batchBytes && s.returned < len(s.taken.pages); s.returned++ {
+		p := s.taken.pages[s.returned]
+		s.verdicts = query.ReadItems(s.verdicts, s.taken.items[p.start:p.end], s.outcomes)
+		s.cursor.After[p.shard], bytes = p.through, bytes+p.end-p.start
+	}
+	return s.verdicts, nil
+}
+
+// take waits for offers, and takes all that there are. It returns the feed's end once none are left.
+func (s *subscription) take(ctx context.Context) error {
 	s.quiet.Reset(maxQuiet)
 	stop := context.AfterFunc(ctx, s.Flush)
 	err := cmp.Or(s.wake.Wait(), ctx.Err())
 	if stop(); err != nil {
-		return nil, err
+		return err
 	}
 	s.mu.Lock()
-	s.taken, s.unread = s.unread, offers{s.taken.items[:0], s.taken.shards[:0]}
-	for _, shard := range s.taken.shards {
-		s.cursor.After[shard] = s.after[shard]
-	}
+	s.taken, s.unread, s.returned = s.unread, s.taken.emptied(), 0
 	end := s.end
 	s.mu.Unlock()
 
-	s.verdicts = query.ReadItems(s.verdicts[:0], s.taken.items, s.outcomes)
+	if s.taken.full() {
+		s.node.poller.Post(func() {
+			s.node.core.Enter()
+			s.feed.Resume()
+		})
+	} else if len(s.taken.items) >= batchBytes {
+		s.node.poller.Wake() // a feed reads this node's own shards a page to a turn
+	}
 	if end != nil {
 		s.Flush() // the next call must not wait
-		if len(s.verdicts) == 0 {
-			return nil, end
-		}
 	}
-	return s.verdicts, nil
+	if len(s.taken.pages) > 0 {
+		return nil
+	}
+	return end
 }
 
 // Cursor implements api.Subscription.

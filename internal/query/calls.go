@@ -201,6 +201,13 @@ func (c *Calls) Tick() {
 	c.env.Stats.Subscribers = uint64(len(c.feeds))
 }
 
+// Start asks for more history. It is due once in each turn, which bounds how long this node's own shards can hold it up.
+func (c *Calls) Start() {
+	for _, f := range c.feeds {
+		f.askForMore()
+	}
+}
+
 // Flush wakes the readers that have been given something.
 func (c *Calls) Flush() {
 	for _, f := range c.feeds {

@@ -11,22 +11,19 @@ import (
 )
 
 const (
-	// renewEvery is how often a follower confirms its place with each home.
-	renewEvery = 2 * time.Second
-	// Every shard is asked for a small page at once. While one has more, its pages grow, and
-	// only askedBytes of those are in flight. So many shards that are a little behind catch up together.
-	smallPage, largePage = 1 << 10, 64 << 10
-	pageGrowth           = 4
-	askedBytes           = 1 << 20
 	// horizonCheck is how long a follower's first verdicts wait for the news that its cursor has expired.
 	horizonCheck = 300 * time.Millisecond
+	// refusalPause is how long a page that the reader refused waits to be read again.
+	refusalPause = 100 * time.Millisecond
+	// maxOverrun is how many bytes of new verdicts a paused reader is still given.
+	maxOverrun = 1 << 20
 )
 
 // Reader takes a feed's verdicts. The core calls it, so it must not block.
 type Reader interface {
 	// Offer gives all of a shard's wanted verdicts up to a log index, as the items
-	// of a wire.Page, which the reader must copy. A reader that is full returns
-	// false, and is offered them again later.
+	// of a wire.Page, which the reader must copy. A reader that returns false is
+	// offered them again later. One that is merely slow should Pause the feed.
 	Offer(shard int, through uint64, items []byte) bool
 	// Flush follows a run of offers, and End.
 	Flush()
@@ -45,24 +42,36 @@ type Feed struct {
 	oldAt time.Duration
 
 	shards  []feedShard
+	behind  int // shards that wait for a turn
+	turn    int // the shard whose turn came last
+	window  window
 	unread  int // without follow: shards that have not reached their target
-	asked   int // the sum of the shards' asked
-	backlog []int
 	giveUp  time.Duration
+	overrun int // bytes pushed since the pause began
 	begun   bool
+	paused  bool
 	offered bool
 	closed  bool
 }
 
+// feedShard is a feed's place in one shard.
 type feedShard struct {
-	after  uint64
+	after  uint64 // the reader has all through this index
+	known  uint64 // the home has sent all through this one, since the last read
 	target uint64 // without follow: where to stop
-	epoch  uint64 // in which it was last asked
-	askAt  time.Duration
-	limit  int  // of its largest page since it was last up to date
-	asked  int  // the same, while a grown page is in flight
-	queued bool // it is in the backlog
+	stage  stage
+	askAt  time.Duration // when it is asked next, unless it is behind
+	read   read          // the latest
 }
+
+// stage is what a feed waits for in one shard.
+type stage uint8
+
+const (
+	resting stage = iota // for new verdicts, or for askAt
+	behind               // for its turn to be asked
+	asked                // for the home's answer
+)
 
 // Subscribe feeds a reader the verdicts after a cursor: all that are final now, or with follow also all to come.
 func (c *Calls) Subscribe(from Cursor, outcomes verdict.Outcomes, follow bool, reader Reader) *Feed {
@@ -70,6 +79,7 @@ func (c *Calls) Subscribe(from Cursor, outcomes verdict.Outcomes, follow bool, r
 		calls: c, id: c.env.NewVersion(), reader: reader, outcomes: outcomes, follow: follow,
 		oldAt: from.Since + min(c.env.Retain, c.env.RetainIdle), shards: make([]feedShard, len(from.After)),
 	}
+	f.turn = int(f.id % uint64(len(f.shards))) // so that short visits don't all favour the same shards
 	for i, after := range from.After {
 		f.shards[i].after = after
 	}
@@ -83,6 +93,14 @@ func (c *Calls) Subscribe(from Cursor, outcomes verdict.Outcomes, follow bool, r
 		f.begin(nil, false)
 	}
 	return f
+}
+
+// Pause leaves verdicts on their homes' disks until Resume. The pages that are on their way are still offered.
+func (f *Feed) Pause() { f.paused = true }
+
+// Resume ends a pause.
+func (f *Feed) Resume() {
+	f.paused, f.overrun, f.giveUp = false, 0, f.calls.env.Now+giveUpAfter
 }
 
 // Close ends the feed without a word to its reader.
@@ -100,6 +118,9 @@ func (f *Feed) end(err error) {
 func (f *Feed) missed(s *feedShard, purged uint64) bool {
 	return purged > s.after && f.calls.env.Now > f.oldAt
 }
+
+// wants reports whether the feed has more to read from a shard.
+func (f *Feed) wants(s *feedShard) bool { return f.follow || s.after < s.target }
 
 func (f *Feed) begin(fences []wire.Fenced, complete bool) {
 	for i, fence := range fences {
@@ -123,82 +144,42 @@ func (f *Feed) begin(fences []wire.Fenced, complete bool) {
 }
 
 func (f *Feed) tick() {
-	if f.closed || !f.begun {
+	if f.closed || !f.begun || f.paused {
 		return
 	}
-	now := f.calls.env.Now
-	if !f.follow && now >= f.giveUp {
+	if !f.follow && f.calls.env.Now >= f.giveUp {
 		f.end(request.ErrUnavailable)
 		return
 	}
-	for i := range f.shards {
-		if s := &f.shards[i]; now >= s.askAt && !s.queued && (f.follow || s.after < s.target) {
-			f.ask(i, smallPage)
-		}
-	}
-	f.askForMore()
+	f.askWhatIsDue()
 }
 
-func (f *Feed) viewChanged() {
-	for i := range f.shards {
-		if s := &f.shards[i]; s.epoch != f.calls.env.View.Shards[i].Epoch {
-			s.askAt = 0
-		}
-	}
-}
-
-func (f *Feed) ask(shard, limit int) {
-	env, s := f.calls.env, &f.shards[shard]
-	home, route := env.Route(shard)
-	m := wire.Read{ID: f.id, After: s.after, Limit: limit, Outcomes: f.outcomes, Follow: f.follow}
-	env.Out.Send(home, m.Append(env.Out.Scratch(), route))
-	s.epoch, s.askAt, s.limit = route.Epoch, env.Now+resendAfter, max(s.limit, limit)
-	if f.setAsked(s, 0); limit > smallPage {
-		f.setAsked(s, limit)
-	}
-}
-
-func (f *Feed) setAsked(s *feedShard, bytes int) {
-	f.asked, s.asked = f.asked-s.asked+bytes, bytes
-}
-
-func (f *Feed) askForMore() {
-	for len(f.backlog) > 0 && f.asked < askedBytes {
-		shard := f.backlog[0]
-		f.backlog, f.shards[shard].queued = f.backlog[1:], false
-		f.ask(shard, min(pageGrowth*f.shards[shard].limit, largePage))
-	}
-}
-
+// page takes a home's answer to a read, or new verdicts that it pushes. Pages may be lost, repeated or late.
 func (f *Feed) page(p *wire.Page) {
 	if f.closed {
 		return
 	}
 	s, now := &f.shards[p.Shard], f.calls.env.Now
-	if p.Answer {
-		f.setAsked(s, 0)
-		f.giveUp = now + giveUpAfter
-		if !p.More && !s.queued {
-			s.limit = smallPage
-		}
-	}
-	switch {
-	case p.After > s.after: // a page was lost or refused
-		s.askAt = min(s.askAt, now+resendAfter/3)
-		return
-	case f.missed(s, p.Purged) && p.After == s.after:
+	if f.missed(s, p.Purged) && p.After == s.after {
 		f.end(request.ErrGone)
 		return
-	case p.Through > s.after && !f.offer(p):
-		s.askAt = now + resendAfter/3
-		return
-	case p.More && !s.queued && (f.follow || s.after < s.target):
-		s.queued, f.backlog = true, append(f.backlog, p.Shard)
-	case p.Answer && f.follow:
-		// Spread the renewals, so that they don't all fall on one tick.
-		s.askAt = now + renewEvery/2 + time.Duration(f.calls.env.Rand.Int64N(int64(renewEvery)))
 	}
-	f.askForMore()
+	// Only one answer may lead to the next read, or each repeated read would be repeated for good.
+	if p.Answer && s.stage == asked && p.After == s.read.after {
+		f.answered(s, p)
+	}
+	if f.paused && !p.Answer {
+		f.overrun += len(p.Items)
+	}
+	s.known = max(s.known, p.Through)
+	fits := p.After <= s.after && p.Through > s.after && (p.Answer || f.overrun <= maxOverrun)
+	switch {
+	case fits && !f.offer(p):
+		s.askAt = min(s.askAt, now+refusalPause)
+	case s.stage == resting && (p.More || s.after < s.known) && f.wants(s):
+		s.stage = behind
+		f.behind++
+	}
 	if !f.follow && f.unread == 0 {
 		f.end(io.EOF)
 	}

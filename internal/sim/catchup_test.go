@@ -1,10 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"strings"
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/core"
 	"rove.example/rove/internal/verdict"
 )
 
@@ -28,5 +32,59 @@ func TestSubscriberCatchesUpInFewRoundTrips(t *testing.T) {
 		t.Errorf("catching up took %d round trips", trips)
 	} else {
 		t.Logf("%d verdicts in %d round trips", len(all), trips)
+	}
+}
+
+// longHistory is a cluster of 256 shards with some 8 MB of verdicts, and how many those are.
+func longHistory(t *testing.T) (*stage, int) {
+	t.Helper()
+	s := newStage(t, 5, 256)
+	for i := range 16 {
+		s.ackAll(fmt.Sprint(strings.Repeat("long-key-", 25), i, "-"), 1000, "c", 1)
+	}
+	return s, 32_000
+}
+
+// Round trips are long in an overloaded network, which is just when verdicts come fastest.
+func TestLongRoundTripsNeitherSlowNorRepeatTheReading(t *testing.T) {
+	t.Parallel()
+	s, all := longHistory(t)
+	var bytes []uint64
+	for _, roundTrip := range []time.Duration{100 * ms, 400 * ms} {
+		s.Net.Delay = roundTrip / 2
+		r, began, before := s.NewReader(verdict.AllOutcomes, true), s.Now, s.home.BytesIn
+		r.Connect(s.home)
+		s.await(time.Minute, "the subscriber has caught up", func() bool { return len(r.Verdicts) == all })
+		if trips := (s.Now - began) / roundTrip; trips > 5 {
+			t.Errorf("catching up took %d round trips of %v", trips, roundTrip)
+		}
+		bytes = append(bytes, s.home.BytesIn-before)
+		r.Disconnect()
+		s.Run(time.Second)
+	}
+	if bytes[1] > bytes[0]*5/4 {
+		t.Errorf("the same verdicts took %d bytes, and %d with slow answers", bytes[0], bytes[1])
+	}
+}
+
+func TestPausedFeedLeavesVerdictsAtTheirHomes(t *testing.T) {
+	t.Parallel()
+	s, all := longHistory(t)
+	r := s.NewReader(verdict.AllOutcomes, false)
+	r.OnVerdict = func(verdict.Verdict) {
+		if len(r.Verdicts) == 1000 {
+			r.current.feed.Pause()
+		}
+	}
+	r.Connect(s.home)
+	s.Run(time.Second)
+	given := len(r.Verdicts)
+	if s.Run(10 * time.Second); len(r.Verdicts) != given || given > all/4 || r.Ended != nil {
+		t.Fatalf("a paused reader got %d and then %d of %d verdicts, and the end %v", given, len(r.Verdicts), all, r.Ended)
+	}
+	s.home.Do(func(*core.Core) { r.current.feed.Resume() })
+	s.await(time.Second, "the read is complete", func() bool { return errors.Is(r.Ended, io.EOF) })
+	if len(r.Verdicts) != all {
+		t.Errorf("%d of %d verdicts", len(r.Verdicts), all)
 	}
 }

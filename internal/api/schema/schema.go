@@ -67,6 +67,9 @@ type Conflict struct {
 // ErrorTrailer is the HTTP trailer that holds the Code for which a verdict stream ended early.
 const ErrorTrailer = "Rove-Error"
 
+// VerdictsType is the content type of a verdict stream.
+const VerdictsType = "application/x-ndjson"
+
 // Monitor answers GET /v1/monitors/{entity}/{key}.
 type Monitor struct {
 	Entity       string            `json:"entity"`

@@ -1,0 +1,44 @@
+package query
+
+import "time"
+
+const (
+	// The window widens by stepBytes with each stepEvery that a round trip takes. So a quick network
+	// has little history in the way of live traffic, and a slow one still carries it fast.
+	stepBytes = 256 << 10
+	stepEvery = 4 * time.Millisecond
+	maxWindow = 8 << 20
+)
+
+// window limits the bytes of history that are on their way to one feed.
+type window struct {
+	step  time.Duration // when the present one began
+	asked int
+	fresh int // the part of asked that is from this step
+}
+
+// claim is one page's part of the window.
+type claim struct {
+	bytes int
+	step  time.Duration
+}
+
+func (w *window) open(now time.Duration) bool {
+	if now >= w.step+stepEvery {
+		w.step, w.fresh = now, 0
+	}
+	return w.fresh < stepBytes && w.asked < maxWindow
+}
+
+func (w *window) claim(bytes int) claim {
+	w.asked, w.fresh = w.asked+bytes, w.fresh+bytes
+	return claim{bytes, w.step}
+}
+
+// release empties the claim, so that a second call does nothing.
+func (w *window) release(c *claim) {
+	if w.asked -= c.bytes; c.step == w.step {
+		w.fresh -= c.bytes
+	}
+	c.bytes = 0
+}
