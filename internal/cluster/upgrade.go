@@ -7,7 +7,7 @@ type Release uint8
 const (
 	FirstRelease  Release = iota
 	SecondRelease         // reads packed rules and abridged states
-	ThirdRelease          // reads condensed values
+	ThirdRelease          // reads condensed values, and relays verdicts
 )
 
 // A process gives its release in the top bits of its incarnation, which every version of the program

@@ -25,6 +25,7 @@ type Calls struct {
 	lookups []*lookup
 	fences  []*fence
 	feeds   []*Feed
+	relay   relay
 }
 
 // New returns a node's calls. No call may begin before the node has a view.
@@ -158,6 +159,11 @@ func (c *Calls) Receive(message []byte) error {
 				f.page(&m)
 			}
 		}
+	case wire.KindRelay:
+		var m wire.Relay
+		if m.Read(&r); r.Err() == nil {
+			c.relay.hold(m)
+		}
 	}
 	return r.Err()
 }
@@ -201,8 +207,10 @@ func (c *Calls) Tick() {
 	c.env.Stats.Subscribers = uint64(len(c.feeds))
 }
 
-// Start asks for more history. It is due once in each turn, which bounds how long this node's own shards can hold it up.
+// Start passes on relayed pages and asks for more history. It is due once in each turn,
+// which bounds how long reading this node's own shards can hold it up.
 func (c *Calls) Start() {
+	c.relay.pass(&c.env.Out, c.env.Now)
 	for _, f := range c.feeds {
 		f.askForMore()
 	}

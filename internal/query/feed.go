@@ -44,6 +44,7 @@ type Feed struct {
 	shards  []feedShard
 	behind  int // shards that wait for a turn
 	turn    int // the shard whose turn came last
+	lanes   [lanes]lane
 	window  window
 	unread  int // without follow: shards that have not reached their target
 	giveUp  time.Duration
@@ -151,6 +152,7 @@ func (f *Feed) tick() {
 		f.end(request.ErrUnavailable)
 		return
 	}
+	f.steerLanes()
 	f.askWhatIsDue()
 }
 
@@ -168,8 +170,10 @@ func (f *Feed) page(p *wire.Page) {
 	if p.Answer && s.stage == asked && p.After == s.read.after {
 		f.answered(s, p)
 	}
-	if f.paused && !p.Answer {
-		f.overrun += len(p.Items)
+	if !p.Answer {
+		if f.notePush(p.Shard); f.paused {
+			f.overrun += len(p.Items)
+		}
 	}
 	s.known = max(s.known, p.Through)
 	fits := p.After <= s.after && p.Through > s.after && (p.Answer || f.overrun <= maxOverrun)

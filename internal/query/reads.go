@@ -3,6 +3,7 @@ package query
 import (
 	"time"
 
+	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/wire"
 )
 
@@ -13,8 +14,8 @@ const (
 	// So many shards that are a little behind catch up together.
 	smallPage, largePage = 1 << 10, 64 << 10
 	pageGrowth           = 4
-	// lostAfter is when a page stops counting as on its way, and the longest wait before a read is repeated.
-	lostAfter = time.Second
+	// longestResend is the longest wait before a read is repeated.
+	longestResend = time.Second
 )
 
 // read is a question for a page, with its repeats.
@@ -22,6 +23,7 @@ type read struct {
 	after uint64
 	limit int
 	epoch uint64
+	via   cluster.NodeID
 	began time.Duration
 	claim claim
 }
@@ -31,11 +33,11 @@ func (f *Feed) askWhatIsDue() {
 	now := f.calls.env.Now
 	for i := range f.shards {
 		s := &f.shards[i]
-		if now < s.askAt || s.stage == behind {
+		if due := now >= s.askAt || s.read.via != f.via(i); !due || s.stage == behind {
 			continue
 		}
-		if s.stage == asked && now-s.read.began >= lostAfter {
-			f.window.release(&s.read.claim)
+		if _, route := f.calls.env.Route(i); route.Epoch != s.read.epoch || now-s.read.began >= giveUpAfter {
+			f.window.release(&s.read.claim) // its page is not likely to come
 		}
 		switch {
 		case !f.wants(s):
@@ -69,10 +71,10 @@ func (f *Feed) ask(shard, limit int) {
 func (f *Feed) send(shard, limit int) {
 	env, s := f.calls.env, &f.shards[shard]
 	home, route := env.Route(shard)
-	m := wire.Read{ID: f.id, After: s.after, Limit: limit, Outcomes: f.outcomes, Follow: f.follow}
+	m := wire.Read{ID: f.id, After: s.after, Limit: limit, Outcomes: f.outcomes, Follow: f.follow, Via: f.via(shard)}
 	env.Out.Send(home, m.Append(env.Out.Scratch(), route))
-	s.read.after, s.read.epoch, s.known = s.after, route.Epoch, 0
-	s.askAt = env.Now + min(max(resendAfter, env.Now-s.read.began), lostAfter)
+	s.read.after, s.read.epoch, s.read.via, s.known = s.after, route.Epoch, m.Via, 0
+	s.askAt = env.Now + min(max(resendAfter, env.Now-s.read.began), longestResend)
 }
 
 // answered ends a shard's read.

@@ -16,11 +16,11 @@ const watchLease = 6 * time.Second
 
 // watcher is a follower that has been sent every wanted verdict through `sent`, and none lies beyond.
 type watcher struct {
-	node     cluster.NodeID
-	id       uint64
-	outcomes verdict.Outcomes
-	sent     uint64
-	until    time.Duration
+	node, via cluster.NodeID
+	id        uint64
+	outcomes  verdict.Outcomes
+	sent      uint64
+	until     time.Duration
 }
 
 // publish counts a commit's verdicts and sends them to the followers.
@@ -38,10 +38,18 @@ func (h *home) publish(b replica.Batch) {
 	h.watchers = slices.DeleteFunc(h.watchers, func(w watcher) bool { return w.until < h.env.Now })
 	for i := range h.watchers {
 		if w := &h.watchers[i]; w.outcomes&outcomes != 0 {
-			page := wire.Page{ID: w.id, Shard: h.Shard, After: w.sent, Through: b.Index, Items: items}
-			h.env.Out.Send(w.node, page.Append(h.env.Out.Scratch()))
-			w.sent = b.Index
+			h.push(w, b.Index, items)
 		}
+	}
+}
+
+func (h *home) push(w *watcher, index uint64, items []byte) {
+	out := &h.env.Out
+	m := wire.Relay{To: w.node, Page: wire.Page{ID: w.id, Shard: h.Shard, After: w.sent, Through: index, Items: items}}
+	if w.sent = index; w.via != 0 && h.env.OldestRelease() >= cluster.ThirdRelease {
+		out.Send(w.via, m.Append(out.Scratch()))
+	} else {
+		out.Send(w.node, m.Page.Append(out.Scratch()))
 	}
 }
 
@@ -73,7 +81,7 @@ func (h *home) read(from cluster.NodeID, m *wire.Read) {
 		}
 	}
 	if m.Follow && !page.More {
-		h.watchers = append(h.watchers, watcher{from, m.ID, m.Outcomes, page.Through, h.env.Now + watchLease})
+		h.watchers = append(h.watchers, watcher{from, m.Via, m.ID, m.Outcomes, page.Through, h.env.Now + watchLease})
 	}
 	h.env.Out.Send(from, page.Append(h.env.Out.Scratch()))
 }

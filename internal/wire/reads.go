@@ -89,18 +89,26 @@ type Read struct {
 	Limit    int // bytes to scan
 	Outcomes verdict.Outcomes
 	Follow   bool
+	// Via is the node through which new verdicts should go, or 0. It needs cluster.ThirdRelease.
+	Via cluster.NodeID
 }
 
 // Append encodes the message.
 func (m *Read) Append(b []byte, to Route) []byte {
 	b = codec.Uint(codec.Uint(codec.Uint(to.Append(b, KindRead), m.ID), m.After), m.Limit)
-	return codec.Bool(append(b, byte(m.Outcomes)), m.Follow)
+	if b = codec.Bool(append(b, byte(m.Outcomes)), m.Follow); m.Via != 0 {
+		b = codec.Uint(b, m.Via)
+	}
+	return b
 }
 
 // Read decodes the fields.
 func (m *Read) Read(r *codec.Reader) {
 	m.ID, m.After, m.Limit = r.Uint(), r.Uint(), r.Below(maxLength)
 	m.Outcomes, m.Follow = verdict.Outcomes(r.Byte()), r.Bool()
+	if r.Len() > 0 {
+		m.Via = readNode(r)
+	}
 }
 
 // Page holds a shard's wanted verdicts with a log index in (After, Through].
@@ -125,6 +133,25 @@ func (m *Page) Append(b []byte) []byte {
 func (m *Page) Read(r *codec.Reader) {
 	m.ID, m.Shard, m.After, m.Through, m.Purged = r.Uint(), r.Below(cluster.MaxShards), r.Uint(), r.Uint(), r.Uint()
 	m.Answer, m.More, m.Items = r.Bool(), r.Bool(), r.Take(r.Len())
+}
+
+// Relay asks a node to pass a Page on, with others for the same reader. It needs cluster.ThirdRelease.
+type Relay struct {
+	To   cluster.NodeID
+	Page Page
+}
+
+// Append encodes the message.
+func (m *Relay) Append(b []byte) []byte {
+	return m.Page.Append(codec.Uint(append(b, KindRelay), m.To))
+}
+
+// Read decodes the fields.
+func (m *Relay) Read(r *codec.Reader) {
+	if m.To = readNode(r); r.Byte() != KindPage {
+		r.Fail()
+	}
+	m.Page.Read(r)
 }
 
 // AppendItem adds the verdicts of one commit to a page's items.

@@ -56,6 +56,7 @@ const (
 	KindPage
 	KindControlState
 	KindClock
+	KindRelay
 )
 
 // Route names a shard, and the epoch in which the sender believes it to be.
