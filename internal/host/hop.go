@@ -42,9 +42,10 @@ type visit struct {
 	epoch  uint64 // in which the last message was sent
 	sentAt time.Duration
 	events []waiting
-	folded int         // this many of them are in the commit
-	commit wire.Commit // its Data is part of the stay's state
-	direct bool        // the monitor came straight from its last host
+	folded int          // this many of them are in the commit
+	commit wire.Commit  // its Data is part of the stay's state
+	direct bool         // the monitor came straight from its last host
+	errand *wire.Errand // the first events, while they are left at the home
 
 	countedIn              *int // the window's count that includes it, or nil
 	startedAt, committedAt time.Duration
@@ -87,6 +88,9 @@ func (h *Host) start(s *stay) {
 	newest := s.events[len(s.events)-1].event()
 	lastHost := cluster.NodeID(newest.Hint)
 	switch first := s.events[0].event(); {
+	case s.crowded: // it would be invited anyway
+		s.errand = h.packErrand(s)
+		h.sendHome(s)
 	case s.version != 0 && !s.shared:
 		h.fold(s)
 	case s.version == 0 && lastHost == 0 && first.Seq == 1 && len(first.After) == 0:
@@ -102,7 +106,7 @@ func (h *Host) start(s *stay) {
 }
 
 func (h *Host) summons(s *stay) wire.Summon {
-	m := wire.Summon{Key: s.key(), Host: h.env.Self()}
+	m := wire.Summon{Key: s.key(), Host: h.env.Self(), Turn: s.phase == searching, Errand: s.errand}
 	if len(s.state()) >= largeState {
 		m.Have = wire.PrefixOf(s.state())
 	}
@@ -110,7 +114,7 @@ func (h *Host) summons(s *stay) wire.Summon {
 }
 
 // sendHome sends the commit in flight, word that one is on its way, or else a summons.
-// A long search sends a summons too, whose answer shows whether its state is still the latest.
+// A long search also asks for a turn, whose grant shows whether its state is still the latest.
 func (h *Host) sendHome(s *stay) {
 	out := &h.env.Out
 	home, route := h.env.Route(s.shard)
@@ -150,7 +154,11 @@ func (h *Host) called(m *wire.Summon) {
 
 // moved hears from the home that another node has committed to a monitor.
 func (h *Host) moved(m *wire.Moved) {
-	if s := h.stays.find(m.Key); s != nil && s.version == m.Version {
+	switch s := h.stays.find(m.Key); {
+	case s == nil:
+	case m.Invites != 0:
+		h.invited(s, m)
+	case s.version == m.Version:
 		h.letGo(s)
 	}
 }
@@ -169,15 +177,16 @@ func (h *Host) granted(g *wire.Grant) {
 	switch {
 	case s == nil || s.visit == nil || s.phase <= parked || s.phase == queued:
 		return
-	case s.phase == searching:
-		if !g.Direct && g.Version != s.version {
-			h.dropStale(s)
-		}
-		return
+	case s.phase == searching && (g.Direct || g.Version == s.version):
+		return // the search is still of use
 	case s.phase == committing && g.Refused != s.commit.Version:
 		return // it answers an earlier question
 	case g.Keep.Length > 0 && g.Keep != wire.PrefixOf(s.state()):
 		return // it builds on a state that is no longer here
+	}
+	if s.phase == searching {
+		s.stopSearch()
+		s.cost = 0
 	}
 	if s.loaded != nil && (g.Keep.Length == 0 || g.Rules != s.rules || s.loaded.Extend(slices.Clone(g.Data)) != nil) {
 		s.loaded = nil
@@ -192,6 +201,9 @@ func (h *Host) granted(g *wire.Grant) {
 	if g.Version == 0 {
 		s.rules = max(g.Rules, h.env.NewestRules())
 	}
+	s.errand, s.crowded = nil, len(g.Errands) > 0
+	s.dropErrands()
+	h.takeErrands(s, g.Errands)
 	h.fold(s)
 }
 
@@ -273,7 +285,7 @@ func (h *Host) commit(s *stay, m *monitor.Monitor, f *folding) {
 	s.folded = f.folded
 	*c = wire.Commit{
 		Base: s.version, Version: h.env.NewVersion(), Rules: s.rules, Verdicts: f.verdicts,
-		Ticket: uint32(s.id), Direct: s.direct,
+		Ticket: uint32(s.id), Direct: s.direct, Receipts: receipts(s.events[:f.folded]),
 	}
 	machine.Describe(c, m)
 	s.setState(c.Keep, c.Data)
@@ -316,27 +328,35 @@ func (h *Host) done(d *wire.Done) {
 		return
 	}
 	s := h.stays.at(stayID(d.Ticket))
-	if s.visit == nil || s.phase != committing || s.commit.Version != d.Version {
-		return
+	switch {
+	case s.visit == nil:
+	case s.errand != nil && s.errand.ID == d.Version:
+		h.errandDone(s, d.Conflicts)
+	case s.phase == committing && s.commit.Version == d.Version:
+		h.count(s, d.LastHost)
+		s.leaveWindow()
+		h.pace.answered(h.env.Now-s.committedAt, len(h.env.View.Nodes))
+		h.window.answered(s.committedAt, h.env.Now, h.line.waiting())
+		if d.Wanted {
+			s.away, s.shared = true, true
+		}
+		h.acknowledge(s)
 	}
-	h.count(s, d.LastHost)
-	s.leaveWindow()
+}
+
+// acknowledge answers the events that were folded, and then ends the visit or starts it again for the rest.
+func (h *Host) acknowledge(s *stay) {
 	h.heard(s.shard)
-	h.pace.answered(h.env.Now-s.committedAt, len(h.env.View.Nodes))
-	h.window.answered(s.committedAt, h.env.Now, h.line.waiting())
 	for i := range s.events[:s.folded] {
 		h.answer(&s.events[i], s.events[i].result)
 	}
 	s.events, s.folded = slices.Delete(s.events, 0, s.folded), 0
-	if d.Wanted {
-		s.away, s.shared = true, true
-	}
-	if len(s.events) > 0 {
+	if s.dropErrands(); len(s.events) > 0 {
 		s.phase = starting
 		h.line.add(place{stay: s})
 		return
 	}
-	h.endVisit(s, s.commit.Flags&wire.Ended == 0 && (!s.away || len(s.state()) >= largeState))
+	h.endVisit(s, s.commit.Flags&wire.Ended == 0 && (!s.away || s.crowded || len(s.state()) >= largeState))
 }
 
 func (h *Host) count(s *stay, lastHost cluster.NodeID) {

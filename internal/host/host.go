@@ -54,6 +54,7 @@ type batch struct {
 	pacer      Pacer // until it is told
 	unanswered int
 	answered   bool
+	errand     uint64 // its id, if the events are another host's
 }
 
 // waiting is an event that has no result yet.
@@ -103,7 +104,7 @@ func (h *Host) Flush() {
 }
 
 func (h *Host) answer(w *waiting, result request.Result) {
-	if w.batch.Sink == nil { // a slow fold's copy
+	if w.batch.Sink == nil { // a slow fold's copy, or part of an errand
 		return
 	}
 	stats := &h.env.Stats
@@ -214,6 +215,7 @@ func (h *Host) giveUp(s *stay) {
 	if s.phase == searching {
 		h.keepCopies(s)
 	} else {
-		h.endVisit(s, s.phase == queued) // its cost must be known at the next try
+		// The next try must know a queued fold's cost, and need not fetch all of a large state again.
+		h.endVisit(s, s.phase == queued || s.phase == summoning && s.shared && len(s.state()) >= largeState)
 	}
 }

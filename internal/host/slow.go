@@ -13,7 +13,6 @@ import (
 	"rove.example/rove/internal/monitor"
 	"rove.example/rove/internal/request"
 	"rove.example/rove/internal/rules"
-	"rove.example/rove/internal/wire"
 )
 
 const (
@@ -121,18 +120,14 @@ func (h *Host) shareBackground() {
 	if next := h.cheapestQueued(); next != nil && dearest.need() >= trialPauses+2<<next.cost {
 		s := dearest.stay
 		s.cost = max(s.cost, uint8(bits.Len64(uint64(2*dearest.pauses.Load()))))
-		dearest.stopped.Store(true)
-		s.phase, s.slow = queued, nil
+		s.stopSearch()
 	}
 }
 
-// dropStale stops a fold whose state another host has replaced. It sends a commit that builds on no
-// version, because the home's refusal brings a turn, without which a busy key's next fold would be stale too.
-func (h *Host) dropStale(s *stay) {
-	s.slow.stopped.Store(true)
-	s.phase, s.slow, s.cost = committing, nil, 0
-	s.commit = wire.Commit{Key: s.key(), Base: h.env.NewVersion(), Version: h.env.NewVersion(), Rules: s.rules}
-	h.sendHome(s)
+// stopSearch leaves the visit's slow fold to end unheard.
+func (v *visit) stopSearch() {
+	v.slow.stopped.Store(true)
+	v.phase, v.slow = queued, nil
 }
 
 // endSlowFold commits the fold, and starts one that is queued.
@@ -169,12 +164,15 @@ func (h *Host) commitSlowFold(s *stay, f *slowFold) {
 // with each try, and never finish.
 func (h *Host) keepCopies(s *stay) { s.events = h.waitingCopies(s) }
 
-// waitingCopies returns the visit's copies as events that no sender waits for.
+// waitingCopies returns the visit's copies in place of its events.
 func (h *Host) waitingCopies(s *stay) []waiting {
-	copies := &batch{Batch: request.Batch{Events: s.slow.copies}}
-	events := make([]waiting, len(s.slow.copies))
-	for i := range events {
-		events[i] = waiting{batch: copies, index: i, since: h.env.Now}
+	return h.appendUnawaited(nil, &batch{Batch: request.Batch{Events: s.slow.copies}})
+}
+
+// appendUnawaited appends the events of a batch that has no sender here.
+func (h *Host) appendUnawaited(events []waiting, b *batch) []waiting {
+	for i := range b.Events {
+		events = append(events, waiting{batch: b, index: i, since: h.env.Now})
 	}
 	return events
 }

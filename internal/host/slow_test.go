@@ -162,7 +162,6 @@ func TestStaleFoldIsStopped(t *testing.T) {
 		t.Fatal("a fold of an old state goes on")
 	}
 	b.jobs[0]()
-	h.granted(&wire.Grant{Key: s.key(), Version: 7, Rules: s.rules, Refused: s.commit.Version})
 	if b.jobs[1](); s.commit.Base != 7 || s.folded != 2*slowPairs || len(h.slow.running) > 0 {
 		t.Errorf("%d events were committed on version %d, and %d folds run", s.folded, s.commit.Base, len(h.slow.running))
 	}

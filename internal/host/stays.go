@@ -40,6 +40,7 @@ type stay struct {
 	id      stayID
 	shared  bool  // ask for the monitor before folding: this copy is probably not the latest
 	away    bool  // it certainly is not
+	crowded bool  // other hosts were waiting for it too at its last visit
 	recent  bool  // it has had a visit since the hand last passed
 	cost    uint8 // a slow fold that was stopped is taken to need 1<<cost pauses
 

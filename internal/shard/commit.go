@@ -18,10 +18,11 @@ type waiter struct {
 	id    uint64 // the commit's version, or the call's id
 	key   string // of a lookup
 
-	// Of a commit:
-	hash     replica.KeyHash
-	ticket   uint32
-	lastHost cluster.NodeID
+	// Of a commit or an errand:
+	hash      replica.KeyHash
+	ticket    uint32
+	lastHost  cluster.NodeID
+	conflicts uint64
 }
 
 // serve handles a message from a host or a reader. What it cannot take now, the sender repeats.
@@ -35,7 +36,7 @@ func (h *home) serve(from cluster.NodeID, kind wire.Kind, r *codec.Reader) {
 		if m.Read(r); r.Err() == nil && m.Hold {
 			h.holdTurn(m.Key, m.Host)
 		} else if r.Err() == nil {
-			h.summon(m.Key, turn{host: m.Host, have: m.Have})
+			h.summon(&m)
 		}
 	case wire.KindCommit:
 		var m wire.Commit
@@ -68,14 +69,17 @@ func (h *home) commit(host cluster.NodeID, c *wire.Commit) {
 		return
 	}
 	done := waiter{kind: wire.KindCommit, node: host, id: c.Version, ticket: c.Ticket, hash: replica.HashKey(c.Key)}
-	if old.Version == c.Version { // sent again
+	t := h.tour(c.Key)
+	if old.Version == c.Version || t.hasServed(host, c.Version) { // sent again
 		h.wait(done)
 		return
 	}
-	t := h.tour(c.Key)
+	if p := t.find(host); p != nil && p.refused != c.Version {
+		h.answered(p)
+	}
 	stale := old.Version != c.Base
 	if stale || !t.admits(host) || c.Base == 0 && c.Rules < h.env.NewestRules() || c.Keep > len(old.State) {
-		h.refuse(t, c.Key, &old, turn{host: host, refused: c.Version})
+		h.enqueue(c.Key, &old, wish{host: host, refused: c.Version})
 		return
 	}
 
@@ -93,12 +97,12 @@ func (h *home) commit(host cluster.NodeID, c *wire.Commit) {
 		}
 	}
 	h.write(c, &old, header)
-	h.wait(done)
 	h.env.Stats.Commits++
 	if t != nil {
-		t.overdue = t.overdue[:0]
-		h.nextTurn(t)
+		h.answerErrands(t, c.Receipts) // first, so that the monitor's host is the last to acknowledge
+		h.endTurn(t, host, c.Version)
 	}
+	h.wait(done)
 }
 
 // write proposes a monitor's next version.
@@ -152,7 +156,7 @@ func (h *home) answerWaiters() {
 	for ; n < len(h.waiters) && h.waiters[n].index <= h.replica.Applied; n++ {
 		switch w := &h.waiters[n]; w.kind {
 		case wire.KindCommit:
-			done := wire.Done{Ticket: w.ticket, Version: w.id, LastHost: w.lastHost, Wanted: h.wanted(w.hash)}
+			done := wire.Done{Ticket: w.ticket, Version: w.id, LastHost: w.lastHost, Wanted: h.wanted(w.hash), Conflicts: w.conflicts}
 			out.Send(w.node, done.Append(out.Scratch()))
 		case wire.KindLookup:
 			if found, ok := h.describe(w.key); ok {

@@ -36,9 +36,10 @@ type home struct {
 	started  time.Duration
 	reportAt time.Duration
 
-	tours    []*tour
-	watchers []watcher
-	timers   *timers
+	tours     []*tour
+	usualTook time.Duration // how long the last host took to answer the grant of a turn
+	watchers  []watcher
+	timers    *timers
 }
 
 // member is what the home knows of one member, itself included.
@@ -213,7 +214,7 @@ func (h *home) tick() {
 		h.reportMembers()
 	}
 	if h.serving() {
-		h.endOverdueTurns()
+		h.tickTours()
 		h.sweep()
 		h.fireTimers()
 	}

@@ -94,7 +94,7 @@ func (h *home) fireTimers() {
 		case rec.Version == 0, h.lost(&rec) && rec.Standing() == replica.Finished: // the index may overstate
 			delete(t.due, key)
 		case h.full():
-		case h.tour(key) == nil || now > t.due[key]+graceAfterStart: // hosts in the queue go first
+		case !h.tour(key).active() || now > t.due[key]+graceAfterStart: // hosts in the queue go first
 			h.settle(key, &rec, now)
 		}
 	}

@@ -10,39 +10,27 @@ import (
 	"rove.example/rove/internal/wire"
 )
 
-// turnLength is how long a host may keep others waiting for a monitor. A large
-// state adds turnPerMiB, since it takes longer to send and to load.
+// When several hosts want one monitor, the home gives them turns. No host starves, because:
+//
+//   - Only the holder may commit, so no other host can spoil its turn.
+//   - At least every second turn goes to the front of the queue.
+//   - A turn lasts over twice as long as its host took to answer its last one, in time or not.
+//
+// A grant also brings the errands of the hosts that wait, so most need no turn of their own.
+// See journal/overdue-turns.md.
 const (
+	// The shortest turn. A large state adds turnPerMiB, since it takes longer to send and to load.
 	turnLength = 100 * time.Millisecond
 	turnPerMiB = 200 * time.Millisecond
+	// maxTook bounds the answers that lengthen a host's turn. With slower ones its senders give up anyway.
+	maxTook = 1500 * time.Millisecond
+	// maxUsualTook does the same for the last answer of any host, which stands for hosts that have had no turn yet.
+	maxUsualTook = 300 * time.Millisecond
 	// heldTurn is how long a turn goes on after its host has said that it is still folding.
 	heldTurn = time.Second
 )
 
-// tour shares out a monitor that several hosts want, so that none starves. Each
-// gets it as soon as the one before has committed, without waiting for the sync.
-type tour struct {
-	key   string
-	host  cluster.NodeID // whose turn it is
-	until time.Duration
-	queue []turn
-	// overdue lists the hosts whose turns have run out since the last commit.
-	overdue []cluster.NodeID
-}
-
-// admits reports whether a host may commit. One that is overdue still may, or a key
-// whose every turn takes too long would never move.
-func (t *tour) admits(host cluster.NodeID) bool {
-	return t == nil || t.host == host || slices.Contains(t.overdue, host)
-}
-
-// turn is one host's wish for a monitor.
-type turn struct {
-	host    cluster.NodeID
-	have    wire.Prefix
-	refused uint64
-}
-
+// tour returns a monitor's tour, or nil.
 func (h *home) tour(key string) *tour {
 	for _, t := range h.tours {
 		if t.key == key {
@@ -54,79 +42,137 @@ func (h *home) tour(key string) *tour {
 
 // wanted reports whether the committed version of a monitor is about to be replaced.
 func (h *home) wanted(key replica.KeyHash) bool {
-	return h.replica.InTail(key) || slices.ContainsFunc(h.tours, func(t *tour) bool { return replica.HashKey(t.key) == key })
+	return h.replica.InTail(key) || slices.ContainsFunc(h.tours, func(t *tour) bool { return t.hash == key && t.active() })
 }
 
-func (h *home) summon(key string, wish turn) {
-	rec, ok := h.current(key)
+func (h *home) summon(m *wire.Summon) {
+	rec, ok := h.current(m.Key)
 	if !ok {
 		return
 	}
-	if t := h.tour(key); t != nil || h.wanted(replica.HashKey(key)) {
-		h.refuse(t, key, &rec, wish)
-	} else {
-		h.grant(key, &rec, wish)
-	}
-}
-
-// refuse gives a host that is behind the next turn, or a place in the queue.
-func (h *home) refuse(t *tour, key string, rec *replica.Record, wish turn) {
-	switch {
-	case t == nil:
-		t = &tour{key: own(key)}
-		h.tours = append(h.tours, t)
-		h.beginTurn(t, rec, wish)
-	case t.host == wish.host:
-		h.grant(key, rec, wish)
-	default:
-		if i := slices.IndexFunc(t.queue, func(q turn) bool { return q.host == wish.host }); i >= 0 {
-			t.queue[i] = wish
-		} else {
-			t.queue = append(t.queue, wish)
+	w := wish{host: m.Host, have: m.Have, errand: m.Errand}
+	if e := m.Errand; e != nil {
+		if t := h.tour(m.Key); t.hasServed(m.Host, e.ID) {
+			h.answerErrand(t, t.find(m.Host), e.Ticket)
+			return
 		}
+		e.Events = slices.Clone(e.Events)
+	}
+	if m.Turn || m.Errand != nil || h.wanted(replica.HashKey(m.Key)) {
+		h.enqueue(m.Key, &rec, w)
+	} else {
+		h.grant(m.Key, &rec, w, nil)
 	}
 }
 
-func (h *home) beginTurn(t *tour, rec *replica.Record, wish turn) {
-	t.host, t.until = wish.host, h.env.Now+turnLength+turnPerMiB*time.Duration(len(rec.State))>>20
-	h.grant(t.key, rec, wish)
+// enqueue gives a host the turn, or a place in the queue.
+func (h *home) enqueue(key string, rec *replica.Record, w wish) {
+	t := h.tour(key)
+	if t == nil {
+		t = &tour{key: own(key), hash: replica.HashKey(key)}
+		h.tours = append(h.tours, t)
+	}
+	p := t.join(w.host, h.env.Now)
+	last := p.wish
+	switch p.wish = w; {
+	case t.holder == nil:
+		t.advance(false)
+		h.beginTurn(t, rec)
+	case p != t.holder:
+		if w.errand == nil && p != t.front() && rec.Version != 0 {
+			invitation := wire.Moved{Key: key, Version: w.refused, Invites: rec.Rules}
+			h.env.Out.Send(w.host, invitation.Append(h.env.Out.Scratch()))
+		}
+	case w.refused != 0 && w.refused != last.refused: // it folded an older state, so its turn is still to come
+		h.beginTurn(t, rec)
+	case w.errand == nil || last.errand != nil: // not the errand that crossed its grant
+		h.grant(key, rec, w, t)
+	}
+}
+
+func (h *home) beginTurn(t *tour, rec *replica.Record) {
+	t.until = h.env.Now + turnLength + turnPerMiB*time.Duration(len(rec.State))>>20
+	t.holder.granted(h.env.Now)
+	h.grant(t.key, rec, t.holder.wish, t)
+}
+
+// overdue reports whether the present turn has run out.
+func (h *home) overdue(t *tour) bool {
+	return t.active() && h.env.Now >= t.until+2*max(t.holder.took, h.usualTook)
+}
+
+// answered learns from a commit or a hold how long its host needs for a turn. p may be nil.
+func (h *home) answered(p *place) {
+	if p != nil && p.firstGrant != 0 {
+		p.took, h.usualTook = min(h.env.Now-p.firstGrant, maxTook), min(h.env.Now-p.lastGrant, maxUsualTook)
+		p.firstGrant = 0
+	}
 }
 
 // holdTurn keeps quick commits of other hosts from making a slow fold stale each time that it is tried.
 func (h *home) holdTurn(key string, host cluster.NodeID) {
-	if t := h.tour(key); t != nil && t.host == host {
-		t.until = max(t.until, h.env.Now+heldTurn)
+	t := h.tour(key)
+	if h.answered(t.find(host)); t.active() && t.holder.host == host {
+		t.until, t.holder.heardAt = max(t.until, h.env.Now+heldTurn), h.env.Now
 	}
 }
 
-func (h *home) nextTurn(t *tour) {
-	if len(t.queue) == 0 {
-		h.tours = slices.DeleteFunc(h.tours, func(other *tour) bool { return other == t })
-		return
-	}
-	wish, rec := t.queue[0], h.replica.Latest(t.key)
-	t.queue = slices.Delete(t.queue, 0, 1)
-	h.beginTurn(t, &rec, wish)
-}
-
-func (h *home) endOverdueTurns() {
-	for i := len(h.tours) - 1; i >= 0; i-- {
-		if t := h.tours[i]; h.env.Now >= t.until {
-			if !slices.Contains(t.overdue, t.host) {
-				t.overdue = append(t.overdue, t.host)
+// answerErrands tells the hosts whose errands a commit has run, once it is on every disk.
+func (h *home) answerErrands(t *tour, receipts []wire.Receipt) {
+	for _, p := range t.places {
+		if e := p.errand; e != nil {
+			if i := slices.IndexFunc(receipts, func(r wire.Receipt) bool { return r.ID == e.ID }); i >= 0 {
+				p.serve(receipts[i])
+				h.answerErrand(t, p, e.Ticket)
 			}
-			h.nextTurn(t)
 		}
 	}
 }
 
-func (h *home) grant(key string, rec *replica.Record, wish turn) {
-	g := wire.Grant{Key: key, Version: rec.Version, Rules: rec.Rules, Refused: wish.refused}
-	g.SetState(rec.State, wish.have)
+func (h *home) answerErrand(t *tour, p *place, ticket uint32) {
+	h.wait(waiter{kind: wire.KindCommit, node: p.host, id: p.served.ID, ticket: ticket, hash: t.hash, conflicts: p.served.Conflicts})
+}
+
+// endTurn goes on to the next host without waiting for the commit's sync.
+func (h *home) endTurn(t *tour, host cluster.NodeID, version uint64) {
+	switch p := t.find(host); {
+	case p == nil:
+	case len(t.places) == 1: // the usual case: one wrong guess, and no crowd
+		h.tours = slices.DeleteFunc(h.tours, func(other *tour) bool { return other == t })
+	default:
+		p.serve(wire.Receipt{ID: version})
+		p.heardAt = h.env.Now
+		h.nextTurn(t, false)
+	}
+}
+
+func (h *home) nextTurn(t *tour, lapsed bool) {
+	if t.advance(lapsed); t.active() {
+		rec := h.replica.Latest(t.key)
+		h.beginTurn(t, &rec)
+	}
+}
+
+// tickTours ends the turns that have run out, and the tours that nobody needs any more.
+func (h *home) tickTours() {
+	for _, t := range h.tours {
+		if t.forgetSilent(h.env.Now); h.overdue(t) {
+			h.nextTurn(t, true)
+		}
+	}
+	h.tours = slices.DeleteFunc(h.tours, func(t *tour) bool { return len(t.places) == 0 })
+}
+
+// grant sends a monitor to a host. t is nil unless it is that host's turn.
+func (h *home) grant(key string, rec *replica.Record, w wish, t *tour) {
+	g := wire.Grant{Key: key, Version: rec.Version, Rules: rec.Rules, Refused: w.refused}
+	g.SetState(rec.State, w.have)
 	if rec.Version == 0 {
 		g.Rules = h.env.NewestRules()
+	} else if t != nil {
+		g.Errands = t.errands(rec.Rules)
 	}
-	h.env.Out.Send(wish.host, g.Append(h.env.Out.Scratch()))
+	h.env.Out.Send(w.host, g.Append(h.env.Out.Scratch()))
 }
 
 // own copies a string that aliases a message or a table.

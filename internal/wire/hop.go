@@ -39,6 +39,10 @@ type Summon struct {
 	Host cluster.NodeID
 	Have Prefix
 	Hold bool // the host has the monitor, and only asks that its turn last until it commits
+
+	// Optional:
+	Turn   bool // the host wants a turn, even if no other host is waiting
+	Errand *Errand
 }
 
 // Append encodes the message for the home.
@@ -48,12 +52,22 @@ func (m *Summon) Append(b []byte, to Route) []byte { return m.fields(to.Append(b
 func (m *Summon) AppendCall(b []byte) []byte { return m.fields(append(b, KindCall)) }
 
 func (m *Summon) fields(b []byte) []byte {
-	return codec.Bool(m.Have.append(codec.Uint(codec.Bytes(b, m.Key), m.Host)), m.Hold)
+	b = codec.Bool(m.Have.append(codec.Uint(codec.Bytes(b, m.Key), m.Host)), m.Hold)
+	if m.Turn || m.Errand != nil {
+		b = codec.Bool(b, m.Turn)
+	}
+	if m.Errand != nil {
+		b = m.Errand.append(b)
+	}
+	return b
 }
 
 // Read decodes the fields.
 func (m *Summon) Read(r *codec.Reader) {
 	m.Key, m.Host, m.Have, m.Hold = r.View(), readNode(r), readPrefix(r), r.Bool()
+	if m.Turn = r.Len() > 0 && r.Bool(); r.Len() > 0 {
+		m.Errand = readErrand(r)
+	}
 }
 
 // Grant carries a monitor to its next host. Version 0 means that there is none
@@ -66,6 +80,8 @@ type Grant struct {
 	Data    []byte
 	Direct  bool   // sent by the last host
 	Refused uint64 // the commit that this answers, or 0 for a summons
+
+	Errands []*Errand // optional: other hosts' events, to be folded too
 }
 
 // SetState puts in the state, less what the summoner has of it.
@@ -79,7 +95,11 @@ func (m *Grant) SetState(state []byte, have Prefix) {
 func (m *Grant) Append(b []byte) []byte {
 	b = codec.Fixed64(codec.Bytes(append(b, KindGrant), m.Key), m.Version)
 	b = codec.Bytes(m.Keep.append(codec.Uint(b, m.Rules)), m.Data)
-	return codec.Uint(codec.Bool(b, m.Direct), m.Refused)
+	b = codec.Uint(codec.Bool(b, m.Direct), m.Refused)
+	for _, e := range m.Errands {
+		b = e.append(b)
+	}
+	return b
 }
 
 // Read decodes the fields.
@@ -87,6 +107,9 @@ func (m *Grant) Read(r *codec.Reader) {
 	m.Key, m.Version = r.View(), r.Fixed64()
 	m.Rules, m.Keep, m.Data = r.Uint(), readPrefix(r), r.Bytes()
 	m.Direct, m.Refused = r.Bool(), r.Uint()
+	for r.Len() > 0 && r.Err() == nil {
+		m.Errands = append(m.Errands, readErrand(r))
+	}
 }
 
 // Flags is what a shard's members know of a monitor without its state.
@@ -113,6 +136,8 @@ type Commit struct {
 	Verdicts      []byte
 	Ticket        uint32 // comes back in Done, and tells the host which monitor is meant
 	Direct        bool   // the last host gave the monitor up, so it needs no Moved
+
+	Receipts []Receipt // optional
 }
 
 // Append encodes the message.
@@ -120,7 +145,11 @@ func (m *Commit) Append(b []byte, to Route) []byte {
 	b = codec.Fixed64(codec.Fixed64(codec.Bytes(to.Append(b, KindCommit), m.Key), m.Base), m.Version)
 	b = AppendTime(append(codec.Uint(b, m.Rules), byte(m.Flags)), m.Deadline)
 	b = codec.Bytes(codec.Bytes(codec.Uint(b, m.Keep), m.Data), m.Verdicts)
-	return codec.Bool(codec.Uint(b, m.Ticket), m.Direct)
+	b = codec.Bool(codec.Uint(b, m.Ticket), m.Direct)
+	for _, receipt := range m.Receipts {
+		b = codec.Uint(codec.Fixed64(b, receipt.ID), receipt.Conflicts)
+	}
+	return b
 }
 
 // Read decodes the fields.
@@ -129,40 +158,61 @@ func (m *Commit) Read(r *codec.Reader) {
 	m.Rules, m.Flags, m.Deadline = r.Uint(), Flags(r.Byte()), ReadTime(r)
 	m.Keep, m.Data, m.Verdicts = r.Below(maxLength), r.Bytes(), r.Bytes()
 	m.Ticket, m.Direct = uint32(r.Below(maxLength)), r.Bool()
+	for r.Len() > 0 && r.Err() == nil {
+		m.Receipts = append(m.Receipts, Receipt{r.Fixed64(), r.Uint()})
+	}
 }
 
-// Done says that a commit is on the disks of all the shard's members.
+// Done says that a commit, or an errand, is on the disks of all the shard's members.
 type Done struct {
 	Ticket   uint32
 	Version  uint64
 	LastHost cluster.NodeID // where the monitor ran before, or 0
 	Wanted   bool           // another node has had the monitor since
+
+	Conflicts uint64 // optional: from an errand's Receipt
 }
 
 // Append encodes the message.
 func (m *Done) Append(b []byte) []byte {
 	b = codec.Fixed64(codec.Uint(append(b, KindDone), m.Ticket), m.Version)
-	return codec.Bool(codec.Uint(b, m.LastHost), m.Wanted)
+	if b = codec.Bool(codec.Uint(b, m.LastHost), m.Wanted); m.Conflicts != 0 {
+		b = codec.Uint(b, m.Conflicts)
+	}
+	return b
 }
 
 // Read decodes the fields.
 func (m *Done) Read(r *codec.Reader) {
 	m.Ticket, m.Version, m.LastHost, m.Wanted = uint32(r.Below(maxLength)), r.Fixed64(), readNode(r), r.Bool()
+	if r.Len() > 0 {
+		m.Conflicts = r.Uint()
+	}
 }
 
 // Moved tells a monitor's last host that its copy, of this version, is no longer the latest.
 type Moved struct {
 	Key     string
 	Version uint64
+	// Invites is optional. It tells a host that must wait for its turn to send an Errand, for this
+	// version of the rules. Version is then that of its refused commit, or 0 for a summons.
+	Invites uint64
 }
 
 // Append encodes the message.
 func (m *Moved) Append(b []byte) []byte {
-	return codec.Fixed64(codec.Bytes(append(b, KindMoved), m.Key), m.Version)
+	if b = codec.Fixed64(codec.Bytes(append(b, KindMoved), m.Key), m.Version); m.Invites != 0 {
+		b = codec.Uint(b, m.Invites)
+	}
+	return b
 }
 
 // Read decodes the fields.
-func (m *Moved) Read(r *codec.Reader) { m.Key, m.Version = r.View(), r.Fixed64() }
+func (m *Moved) Read(r *codec.Reader) {
+	if m.Key, m.Version = r.View(), r.Fixed64(); r.Len() > 0 {
+		m.Invites = r.Uint()
+	}
+}
 
 // AppendTime appends a cluster time, rounded up to a millisecond.
 func AppendTime(b []byte, t time.Duration) []byte {

@@ -4,6 +4,9 @@
 // each behind its length. Decoded messages alias the frame. Append, Copy,
 // States, Assume and Drop are also the journal's records, so a change to them
 // changes the disk format.
+//
+// A node refuses an unknown kind, but ignores what follows the fields that it knows. So the fields
+// that are called optional come last, are left out when empty, and may be sent to any release.
 package wire
 
 import (

@@ -1,0 +1,118 @@
+package host
+
+import (
+	"slices"
+
+	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/request"
+	"rove.example/rove/internal/wire"
+)
+
+// maxErrandBytes lets the errands of many hosts fit one turn. A larger event waits for its own host's turn.
+const maxErrandBytes = 16 << 10
+
+// invited hears that other hosts are ahead in the queue for a monitor, and leaves the waiting events for them to fold.
+func (h *Host) invited(s *stay, m *wire.Moved) {
+	switch {
+	case s.visit == nil:
+		return
+	case s.phase == committing && s.commit.Version == m.Version:
+		h.takeBack(s)
+	case s.phase != summoning:
+		return
+	}
+	s.away, s.shared, s.crowded = true, true, true
+	if s.rules != m.Invites {
+		s.rules, s.loaded = m.Invites, nil
+	}
+	if s.errand == nil {
+		s.errand = h.packErrand(s)
+	}
+	if s.errand != nil || s.phase == committing {
+		s.phase = summoning
+		h.sendHome(s)
+	}
+}
+
+// takeBack undoes a commit that was refused. What remains of the state need not travel again.
+func (h *Host) takeBack(s *stay) {
+	h.env.Stats.Refolds++
+	s.setState(s.commit.Keep, nil)
+	s.loaded = nil
+	s.dropErrands()
+}
+
+// packErrand returns the first waiting events with only the attributes that the rules read, or nil.
+func (h *Host) packErrand(s *stay) *wire.Errand {
+	entity, _ := cluster.SplitKey(s.key())
+	rules := h.env.Rules(s.rules).Entity(entity)
+	if rules == nil {
+		return nil
+	}
+	errand := wire.Errand{ID: h.env.NewVersion(), Ticket: uint32(s.id), Rules: s.rules}
+	var attrs []byte
+	for i := range s.events[:min(len(s.events), wire.MaxErrandEvents)] {
+		e, longer := *s.events[i].event(), errand
+		attrs = rules.Type(e.Type).Trim(attrs[:0], e.Attrs)
+		e.Attrs = attrs
+		if longer.Add(&e); len(longer.Events) > maxErrandBytes {
+			break
+		}
+		errand = longer
+	}
+	if errand.Count == 0 {
+		return nil
+	}
+	return &errand
+}
+
+// errandDone acknowledges the events that another host has committed.
+func (h *Host) errandDone(s *stay, conflicts uint64) {
+	s.folded, s.errand, s.away, s.shared = s.errand.Count, nil, true, true
+	for i := range s.events[:s.folded] {
+		if s.events[i].result = request.Acked; conflicts>>i&1 != 0 {
+			s.events[i].result = request.Conflict
+		}
+	}
+	s.leaveWindow()
+	h.acknowledge(s)
+}
+
+// takeErrands adds other hosts' events to those that wait here.
+func (h *Host) takeErrands(s *stay, errands []*wire.Errand) {
+	for _, errand := range errands {
+		errand.Events = slices.Clone(errand.Events)
+		events, err := errand.Unpack(cluster.SplitKey(s.key()))
+		if err != nil {
+			h.env.Stats.BadMessages++
+			continue
+		}
+		s.events = h.appendUnawaited(s.events, &batch{Batch: request.Batch{Events: events}, errand: errand.ID})
+	}
+}
+
+// dropErrands forgets other hosts' events. The home keeps those that are not committed.
+func (v *visit) dropErrands() {
+	v.events = slices.DeleteFunc(v.events, func(w waiting) bool { return w.batch.errand != 0 })
+}
+
+// receipts lists the errands whose events were all folded.
+func receipts(folded []waiting) (all []wire.Receipt) {
+	var receipt wire.Receipt
+	for i := range folded {
+		w := &folded[i]
+		if w.batch.errand == 0 {
+			continue
+		}
+		if w.index == 0 {
+			receipt = wire.Receipt{ID: w.batch.errand}
+		}
+		if w.result == request.Conflict {
+			receipt.Conflicts |= 1 << w.index
+		}
+		if w.index == len(w.batch.Events)-1 {
+			all = append(all, receipt)
+		}
+	}
+	return all
+}
