@@ -41,7 +41,7 @@ func (m *Monitor) compact() {
 			m.log = m.appendOpen(in)
 		}
 	}
-	for _, rule := range m.instances.violated {
+	for rule := range m.instances.violated.members() {
 		m.log = codec.Uint(m.begin(tagViolated), rule)
 	}
 	m.compactDigests()

@@ -11,6 +11,8 @@ type cursor struct {
 	apart int
 	skip  set
 	joins []join
+	// gap is two facts. Those between them are left out.
+	gap struct{ below, above int }
 
 	// The facts left are those of word in block, and those from floor up to limit.
 	word                uint64
@@ -27,7 +29,7 @@ type cursor struct {
 func (m *Monitor) open(c *cursor, among *selection, limit, anchor int, not *selection) {
 	c.among, c.anchor, c.not, c.apart, c.skip, c.joins = among, anchor, not, none, nil, c.joins[:0]
 	c.word, c.floor, c.limit, c.sure = 0, 0, min(limit, int(among.newest)+1), none
-	c.band, c.bands = none, 0
+	c.band, c.bands, c.gap.above = none, 0, 0
 	m.search.evaluator.Work += int64(len(among.facts)) // the most that its scan can take
 	if anchor == none || !m.history.large() || c.limit == 0 {
 		return
@@ -40,9 +42,25 @@ func (m *Monitor) open(c *cursor, among *selection, limit, anchor int, not *sele
 	}
 }
 
+// reconsider makes c test again what is left of the present block, after it has got another condition.
+func (c *cursor) reconsider() {
+	if c.word != 0 {
+		c.limit, c.word = newestIn(c.block, c.word)+1, 0
+	}
+}
+
+// leaveOut makes c skip the facts that lie strictly between two.
+func (c *cursor) leaveOut(below, above int) {
+	c.gap.below, c.gap.above = below, above
+	c.reconsider()
+}
+
 // next returns the cursor's next fact, or none.
 func (m *Monitor) next(c *cursor) int {
 	for c.word == 0 {
+		if c.limit <= c.gap.above {
+			c.limit = min(c.limit, c.gap.below+1)
+		}
 		if c.limit <= c.floor {
 			if c.bands >= longScan {
 				m.learn(c)
@@ -52,6 +70,9 @@ func (m *Monitor) next(c *cursor) int {
 		top := c.limit - 1
 		c.block = top >> 6
 		word := c.among.facts[c.block] &^ c.skip.word(c.block) & (^uint64(0) >> (63 - top&63))
+		if c.gap.above > 0 {
+			word &= bitsBelow(c.block, c.gap.below+1) | ^bitsBelow(c.block, c.gap.above)
+		}
 		c.limit = int(c.among.below[c.block]) + 1
 		for i := range c.joins {
 			passing, next := c.joins[i].passing(c.block)

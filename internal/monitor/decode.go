@@ -207,7 +207,7 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 		}
 	case tagViolated:
 		if i := index(r, len(m.rules.Rules)); i != none {
-			m.instances.violated = append(m.instances.violated, i)
+			m.instances.violated.add(i)
 		}
 	case tagRun:
 		m.decodeRun(r)

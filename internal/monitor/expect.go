@@ -9,7 +9,6 @@ import (
 
 // triggerIndex finds the open instances of one expect rule.
 type triggerIndex struct {
-	seen int // how many instances it covers
 	// instances has for each fact its instance, or none.
 	instances []int32
 	// hopeless has facts that are known to have no instance that an event could still answer,
@@ -18,18 +17,21 @@ type triggerIndex struct {
 }
 
 func (x *triggerIndex) reset() {
-	x.seen, x.instances, x.hopeless, x.answered = 0, x.instances[:0], x.hopeless[:0], x.answered[:0]
+	x.instances, x.hopeless, x.answered = x.instances[:0], x.hopeless[:0], x.answered[:0]
 }
 
-func (x *triggerIndex) update(all []instance, rule *rules.Rule) {
-	for ; x.seen < len(all); x.seen++ {
-		if in := all[x.seen]; in.rule == rule.Index {
+// triggersOf returns the triggers of an expect rule, whose index is up to date.
+func (m *Monitor) triggersOf(rule *rules.Rule) *selection {
+	for s := &m.search; s.indexed < len(m.instances.list); s.indexed++ {
+		if in := m.instances.list[s.indexed]; in.fact != none {
+			x := &m.selection(m.rules.Rules[in.rule].When, guardLayer, true).triggers
 			for len(x.instances) <= in.fact {
 				x.instances = append(x.instances, none)
 			}
-			x.instances[in.fact] = int32(x.seen)
+			x.instances[in.fact] = int32(s.indexed)
 		}
 	}
+	return m.matching(rule.When, guardLayer, true)
 }
 
 // open returns the open instance of fact f, which may be none, or else none.
@@ -49,8 +51,7 @@ func (m *Monitor) judgeAwaited(role *rules.Role) {
 	m.allowSearch()
 	s.start(rule.Plans[0], true)
 	s.picks[0], s.answers = m.pickCurrent(role), s.answers[:0]
-	triggers := m.matching(rule.When, guardLayer, true)
-	triggers.triggers.update(m.instances.list, rule)
+	triggers := m.triggersOf(rule)
 	oldest, complete := max(m.instances.list[m.instances.first].fact, 0), true
 	if rule.Where == nil && len(m.history.words) == 0 && m.current.links.spelled == nil {
 		m.answerAll(&triggers.triggers, oldest)

@@ -126,7 +126,7 @@ func (h *history) noteCovered(l links, s, by *selection) {
 
 // someSteps returns the steps of l, or the newest step of a spelled past.
 func (h *history) someSteps(l links) []int32 {
-	for f := range l.spelled.common(l.spelled, 0) {
+	for f := range l.spelled.members() {
 		return []int32{h.facts[f].step}
 	}
 	return l.steps

@@ -36,6 +36,7 @@ type arrival struct {
 	marks  []mark // for each kept role
 
 	past, needed set // scratch memory for dropImplied
+	read         set // and for findRead
 }
 
 // recordOverhead is at least the size of a record without its names, values and edges.
@@ -100,23 +101,26 @@ func (m *Monitor) classify(e *event.Event) {
 	for _, role := range c.typ.Roles {
 		c.guards = append(c.guards, m.search.evaluator.Guard(role.Term.Guard, e.Attrs))
 	}
+	c.findRead(c.typ.Roles)
 	for slot, path := range c.typ.Paths {
 		var raw []byte
-		if c.reads(c.typ.Roles, slot) {
+		if c.read.has(slot) {
 			raw = path.Extract(e.Attrs)
 		}
 		c.given, c.raw = append(c.given, raw), append(c.raw, m.abridge(slot, raw))
 	}
 }
 
-// reads reports whether the event may match one of roles that reads a slot.
-func (c *arrival) reads(roles []*rules.Role, slot int) bool {
+// findRead sets c.read to the slots of those of roles that the event may match.
+func (c *arrival) findRead(roles []*rules.Role) {
+	c.read = c.read[:0]
 	for _, role := range roles {
-		if c.guards[role.Index] != rules.False && slices.Contains(role.Slots, slot) {
-			return true
+		for _, slot := range role.Slots {
+			if c.guards[role.Index] != rules.False {
+				c.read.add(slot)
+			}
 		}
 	}
-	return false
 }
 
 // size is at least the size of the event's record without its source and edges.
@@ -175,6 +179,7 @@ func (m *Monitor) admit() {
 	default:
 		m.judge()
 		m.writeReady(c.kind(isFact))
+		m.setPrecedents()
 		m.openExpectations()
 	}
 	if c.typ != nil && c.typ.Ends {
@@ -227,8 +232,9 @@ func (m *Monitor) worthKeeping(own int32) bool {
 	if !slices.ContainsFunc(c.guards[:len(kept)], func(g rules.Truth) bool { return g != rules.False }) {
 		return false
 	}
+	c.findRead(kept)
 	for slot := range c.raw {
-		if !c.reads(kept, slot) {
+		if !c.read.has(slot) {
 			c.raw[slot] = nil
 		}
 	}

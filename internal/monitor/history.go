@@ -31,9 +31,10 @@ type history struct {
 	sources []source
 	steps   []step // step 0 has the empty set and comes before every source
 	facts   []fact
-	parents []int32  // the links of most steps
-	words   []uint64 // those of steps whose past is spelled out
-	recent  []digest // in order of arrival
+	parents []int32       // the links of most steps
+	words   []uint64      // those of steps whose past is spelled out
+	recent  []digest      // in order of arrival
+	strands []strandPlace // for each step, as far as they have been asked for
 
 	// reach holds the steps' sets, as far as they have been asked for. All of them would take
 	// area words. filled counts the rows of all tables that have been worked out lately.
@@ -98,7 +99,7 @@ const (
 
 func (h *history) reset() {
 	h.sources, h.facts, h.words, h.recent = h.sources[:0], h.facts[:0], h.words[:0], h.recent[:0]
-	h.parents, h.area = h.parents[:0], 0
+	h.parents, h.strands, h.area = h.parents[:0], h.strands[:0], 0
 	h.reach.empty()
 	h.rows.reset()
 	h.steps = append(h.steps[:0], step{fact: none})

@@ -145,9 +145,6 @@ func (m *Monitor) join(c *cursor, checks []rules.Check, term *rules.Term, level 
 		}
 		c.joins, levels = append(c.joins, j), levels|check.Levels
 	}
-	// What is left of the present block must pass the joins too.
-	if c.word != 0 {
-		c.limit, c.word = newestIn(c.block, c.word)+1, 0
-	}
+	c.reconsider()
 	return levels
 }

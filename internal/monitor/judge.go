@@ -1,7 +1,6 @@
 package monitor
 
 import (
-	"slices"
 	"time"
 
 	"rove.example/rove/internal/codec"
@@ -25,8 +24,8 @@ type instances struct {
 	list []instance
 	// count counts those that are open. None lies before first.
 	count, first int
-	violated     []int // never rules
-	doubts       []int // their instances
+	violated     set   // of never rules, by index
+	doubts       []int // the instances of never rules
 }
 
 func (s *instances) reset() {
@@ -129,7 +128,7 @@ func (m *Monitor) undecided(rule *rules.Rule) string {
 // judgeStep returns the current event's mark for a term of a pattern, and checks a never rule.
 func (m *Monitor) judgeStep(role *rules.Role, guard rules.Truth) mark {
 	rule, term := role.Rule, role.Term
-	if rule.Kind == rules.Never && slices.Contains(m.instances.violated, rule.Index) {
+	if rule.Kind == rules.Never && m.instances.violated.has(rule.Index) {
 		return newMark(guard, guard, guard)
 	}
 	prefix := m.narrow(term.Prefix, role, guard)

@@ -12,16 +12,16 @@ const (
 	maxWords = 1 << 22
 
 	// A state may use promisedBytes for its first promisedEvents, and maxBytes after them.
-	// Garbage adds at most a fifteenth.
+	// Garbage adds at most a fifteenth, and two such states still fit the queue to a peer.
 	promisedEvents = 10_000
-	promisedBytes  = 32 << 20
+	promisedBytes  = 29 << 20
 	maxBytes       = 7 << 20
 
 	// Once a state has abridgeAfter bytes, it keeps of each new value only what the rules need.
 	abridgeAfter = 1 << 20
 	// Past condenseAfter, it keeps at most eventRoom bytes of an event's values, so that the promised events fit.
 	condenseAfter = 22 << 20
-	eventRoom     = 900
+	eventRoom     = 512
 
 	// recentDigests is how many of the latest events are remembered well enough to see a conflict.
 	recentDigests = 256

@@ -107,6 +107,9 @@ func (m *Monitor) smallPastOf(anchor int) uint64 {
 // and from its edges. It returns false if the past has a blind step.
 func (m *Monitor) gatherPast(own int32) bool {
 	c, h := &m.current, &m.history
+	if h.large() {
+		h.findStrands()
+	}
 	known := h.steps[own].tag != blindStep
 	c.steps, c.links.steps, c.links.spelled = c.steps[:0], c.links.steps[:0], nil
 	for _, edge := range c.edges {
@@ -126,7 +129,9 @@ func (m *Monitor) gatherPast(own int32) bool {
 			return true
 		}
 	}
-	c.links.steps = append(append(c.links.steps, c.steps...), own)
+	if c.links.steps = append(append(c.links.steps, c.steps...), own); h.large() {
+		c.links.steps = h.latestOfStrands(c.links.steps)
+	}
 	return known
 }
 

@@ -2,7 +2,6 @@ package monitor
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -11,52 +10,6 @@ import (
 	"rove.example/rove/internal/oracle"
 	"rove.example/rove/internal/verdict"
 )
-
-// shape makes n events of the given types from n/10 sources.
-type shape func(n int, types ...string) []event.Event
-
-// linked makes a shape in which event i follows the events that links returns.
-func linked(links func(i, sources int, rng *rand.Rand) []int) shape {
-	return func(n int, types ...string) []event.Event {
-		rng, sources := rand.New(rand.NewPCG(7, 7)), n/10
-		events := make([]event.Event, n)
-		for i := range events {
-			var after []event.ID
-			for _, j := range links(i, sources, rng) {
-				if j >= 0 {
-					after = append(after, events[j].ID)
-				}
-			}
-			attrs := fmt.Sprintf(`{"id":%d,"user":%d,"site":"north"}`, i, rng.IntN(2))
-			events[i] = newEvent(fmt.Sprint("source-", i%sources), i/sources+1, types[rng.IntN(len(types))], attrs, after...)
-		}
-		return events
-	}
-}
-
-var (
-	line  = linked(func(i, _ int, _ *rand.Rand) []int { return []int{i - 1} })
-	apart = linked(func(int, int, *rand.Rand) []int { return nil })
-	web   = linked(func(i, sources int, rng *rand.Rand) []int {
-		return []int{i - 1 - rng.IntN(sources), i - 1 - rng.IntN(sources)}
-	})
-)
-
-func backward(s shape) shape {
-	return func(n int, types ...string) []event.Event {
-		events := s(n, types...)
-		slices.Reverse(events)
-		return events
-	}
-}
-
-func shuffled(s shape) shape {
-	return func(n int, types ...string) []event.Event {
-		events := s(n, types...)
-		rand.New(rand.NewPCG(3, 3)).Shuffle(n, func(i, j int) { events[i], events[j] = events[j], events[i] })
-		return events
-	}
-}
 
 // largeCases mostly have no match, so that a search cannot stop early.
 var largeCases = []struct {
@@ -92,7 +45,7 @@ func TestNoLimitWithinPromisedSizes(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			m := load(t, compile(t, c.rule), nil)
-			events := c.shape(promisedEvents, "a", "b", "t")
+			events := c.shape(tenEach(promisedEvents), "a", "b", "t")
 			foldAll(m, events)
 			m.Expire(Forever)
 			want := 0
@@ -181,10 +134,10 @@ func TestFarPastTheSizes(t *testing.T) {
 		{"facts", "when: a; require: a -> not b", 40_000, func(i int) event.Event { return newEvent("s", i, "a", "") }, 8 << 20, true},
 		{"sources", "when: t; require: a", 70_000, func(i int) event.Event { return newEvent(fmt.Sprint("s", i), 1, "x", "") }, 8 << 20, false},
 		{"unready", "when: t; require: a", 70_000, func(i int) event.Event { return newEvent("s", i+1, "x", "") }, 8 << 20, false},
-		{"names", "when: t; require: a", 700, func(i int) event.Event { return newEvent(fmt.Sprint(big, i), 1, "a", "") }, 35 << 20, false},
+		{"names", "when: t; require: a", 700, func(i int) event.Event { return newEvent(fmt.Sprint(big, i), 1, "a", "") }, 31 << 20, false},
 		{"attributes", "when: a as t; require: a as x; where: x.v < t.v", 12_000, func(i int) event.Event {
 			return newEvent("s", i, "a", fmt.Sprintf(`{"v":"%d%s"}`, i, noise(4000)))
-		}, 35 << 20, true},
+		}, 31 << 20, true},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
@@ -220,7 +173,7 @@ func TestWorkOfOneFoldIsBounded(t *testing.T) {
 func TestAllPairsWithinPromisedSizes(t *testing.T) {
 	t.Parallel()
 	m := load(t, compile(t, "when: t as t; require: a as x -> b as y; where: x.id + y.id == t.id"), nil)
-	events := line(promisedEvents-10, "a", "b")
+	events := line(tenEach(promisedEvents-10), "a", "b")
 	foldAll(m, append(events, newEvent("x", 1, "t", `{"id":-1}`, events[len(events)-1].ID)))
 	wantVerdicts(t, m, "r0 x:1 violated")
 }
@@ -228,7 +181,7 @@ func TestAllPairsWithinPromisedSizes(t *testing.T) {
 func TestSumOfThreeWithinPromisedSizes(t *testing.T) {
 	t.Parallel()
 	m := load(t, compile(t, "when: t as t; require: a as x, b as y, c as z; where: x.id + y.id + z.id == t.id"), nil)
-	events := line(4000, "a", "b", "c")
+	events := line(tenEach(4000), "a", "b", "c")
 	foldAll(m, append(events, newEvent("x", 1, "t", `{"id":-1}`, events[len(events)-1].ID)))
 	wantVerdicts(t, m, "r0 x:1 violated")
 }
@@ -264,13 +217,14 @@ func TestLongHistoriesEqualBruteForce(t *testing.T) {
 	specs := []string{
 		"when: t; require: a -> not b", "when: t; forbid: c -> not (a | b)", "when: t; require: c || b",
 		"when: t as t; require: a as x; where: x.id * 2 == t.id", "never: c as x || c as y; where: x.id < 300 && y.id > 1200",
+		"when: t; require: c as x, c as y; where: x.id + 300 < y.id && x.user != y.user", "when: t; forbid: c -> not t, c",
 		"when: c; expect: t; within: 1h", "when: c as c; expect: t as t; within: 1h; where: c.user == t.user",
 	}
 	types := append(slices.Repeat([]string{"a", "b"}, 30), "c", "t")
 	for name, shape := range scalingShapes {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			events := shape(1700, types...)
+			events := shape(tenEach(1700), types...)
 			want, err := oracle.Evaluate(document(specs...), events)
 			if err != nil {
 				t.Fatal(err)
@@ -346,31 +300,11 @@ func BenchmarkHop(b *testing.B) {
 	b.ReportMetric(float64(len(stateOf(m2))), "state-bytes")
 }
 
-// BenchmarkLarge folds whole histories of one key, at two sizes.
-func BenchmarkLarge(b *testing.B) {
-	for _, c := range largeCases {
-		for _, n := range []int{promisedEvents / 10, promisedEvents} {
-			b.Run(fmt.Sprint(c.name, "/", n), func(b *testing.B) {
-				r, events := compile(b, c.rule), c.shape(n, "a", "b", "t")
-				m := load(b, r, nil)
-				for b.Loop() {
-					if err := m.Load(r, "k", nil); err != nil {
-						b.Fatal(err)
-					}
-					foldAll(m, events)
-				}
-				b.ReportMetric(float64(b.Elapsed())/float64(b.N*n), "ns/event")
-				b.ReportMetric(float64(len(stateOf(m))), "state-bytes")
-			})
-		}
-	}
-}
-
 // BenchmarkLoadLarge loads the state of 10,000 events from 1,000 sources.
 func BenchmarkLoadLarge(b *testing.B) {
 	r := compile(b, "when: t; require: a -> b")
 	m := load(b, r, nil)
-	foldAll(m, web(promisedEvents, "a", "b", "t"))
+	foldAll(m, web(tenEach(promisedEvents), "a", "b", "t"))
 	state := stateOf(m)
 	for b.Loop() {
 		if err := m.Load(r, "k", state); err != nil {

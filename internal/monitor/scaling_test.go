@@ -3,7 +3,6 @@ package monitor
 import (
 	"maps"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -12,54 +11,67 @@ import (
 	"rove.example/rove/internal/rules"
 )
 
-// scalingShapes are the histories that BenchmarkScaling tries with every rule.
-var scalingShapes = map[string]shape{
-	"line": line, "apart": apart, "web": web, "backward": backward(web), "shuffled": shuffled(line),
-	"near": linked(func(i, _ int, rng *rand.Rand) []int { return []int{i - 1 - rng.IntN(8), i - 1 - rng.IntN(8)} }),
-	"far":  linked(func(i, _ int, rng *rand.Rand) []int { return []int{rng.IntN(i+1) - 1, rng.IntN(i+1) - 1} }),
-	"fans": linked(func(i, sources int, _ *rand.Rand) (links []int) {
-		if i%sources > 0 {
-			return []int{i - i%sources}
-		}
-		for j := i - sources + 1; j < i; j++ {
-			links = append(links, j)
-		}
-		return links
-	}),
+// workload is what one key's checker is given.
+type workload struct {
+	size
+	rules int // copies of one rule
 }
 
-// BenchmarkScaling reports how many times longer ten times the events and sources of one key take.
+// dimensions has a workload and one that is ten times as large, for each way to grow. Keys are in package check.
+var dimensions = []struct {
+	name         string
+	small, large workload
+}{
+	{"events", workload{size{1000, 100}, 1}, workload{size{10_000, 100}, 1}},
+	{"sources", workload{size{10_000, 100}, 1}, workload{size{10_000, 1000}, 1}},
+	{"both", workload{size{1000, 100}, 1}, workload{size{10_000, 1000}, 1}},
+	{"rules", workload{size{1000, 100}, 10}, workload{size{1000, 100}, 100}},
+}
+
+// BenchmarkScaling reports how many times longer the larger workload of each dimension takes.
 func BenchmarkScaling(b *testing.B) {
-	tried := map[string]bool{}
-	for _, c := range largeCases {
-		if tried[c.rule] {
-			continue
-		}
-		tried[c.rule] = true
-		for _, name := range slices.Sorted(maps.Keys(scalingShapes)) {
-			b.Run(c.name+"/"+name, func(b *testing.B) {
-				r, shape := compile(b, c.rule), scalingShapes[name]
-				small, large := shape(promisedEvents/10, "a", "b", "t"), shape(promisedEvents, "a", "b", "t")
-				var forSmall, forLarge Monitor
-				short, long := time.Duration(math.MaxInt64), time.Duration(math.MaxInt64)
-				for b.Loop() {
-					short, long = min(short, timeFolds(b, &forSmall, r, small)), min(long, timeFolds(b, &forLarge, r, large))
-				}
-				b.ReportMetric(float64(long)/promisedEvents, "ns/event")
-				b.ReportMetric(float64(long)/float64(short), "times")
-			})
+	for _, d := range dimensions {
+		tried := map[string]bool{}
+		for _, c := range largeCases {
+			if tried[c.rule] {
+				continue
+			}
+			tried[c.rule] = true
+			for _, name := range slices.Sorted(maps.Keys(scalingShapes)) {
+				b.Run(d.name+"/"+c.name+"/"+name, func(b *testing.B) {
+					small, large := newTrial(b, d.small, c.rule, scalingShapes[name]), newTrial(b, d.large, c.rule, scalingShapes[name])
+					for b.Loop() {
+						small.run(b)
+						large.run(b)
+					}
+					b.ReportMetric(float64(large.best)/float64(d.large.events), "ns/event")
+					b.ReportMetric(float64(large.best)/float64(small.best), "times")
+				})
+			}
 		}
 	}
 }
 
-func timeFolds(b *testing.B, m *Monitor, r *rules.Entity, events []event.Event) time.Duration {
+// trial folds one history again and again, and keeps the shortest time.
+type trial struct {
+	rules   *rules.Entity
+	events  []event.Event
+	monitor Monitor
+	best    time.Duration
+}
+
+func newTrial(b *testing.B, w workload, rule string, s shape) *trial {
+	return &trial{rules: compile(b, slices.Repeat([]string{rule}, w.rules)...), events: s(w.size, "a", "b", "t"), best: math.MaxInt64}
+}
+
+func (t *trial) run(b *testing.B) {
 	start := time.Now()
-	if err := m.Load(r, "k", nil); err != nil {
+	if err := t.monitor.Load(t.rules, "k", nil); err != nil {
 		b.Fatal(err)
 	}
-	for i := range events {
-		m.Fold(&events[i], 0, timeout)
-		m.Verdicts()
+	for i := range t.events {
+		t.monitor.Fold(&t.events[i], 0, timeout)
+		t.monitor.Verdicts()
 	}
-	return time.Since(start)
+	t.best = min(t.best, time.Since(start))
 }

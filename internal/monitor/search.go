@@ -25,6 +25,7 @@ type search struct {
 	spare   cursor
 	answers []int // instances
 	todo    []int32
+	rulings []ruling
 
 	evaluator rules.Evaluator
 	// The search gives up when evaluator.Work passes limit.
@@ -38,6 +39,7 @@ type search struct {
 	// What was derived from the facts since the state was loaded:
 	epoch      uint64
 	selections []*selection
+	indexed    int // how many instances the selections' trigger indexes cover
 	values     []rules.Value
 }
 
@@ -49,6 +51,7 @@ type level struct {
 	// dropped has the facts that have failed by themselves.
 	dropped  set
 	hopeless hopelessValues
+	tried    int // candidates that have failed since the cursor was opened
 	// witness is a fact of the domain, and no newer one is of any use. joined says that it also
 	// passes the domain's joins.
 	witness int
@@ -93,7 +96,7 @@ const candidateWork = 4
 func (s *search) reset() {
 	s.epoch++
 	s.goOn, s.abandoned = nil, false
-	s.values = s.values[:0]
+	s.values, s.rulings, s.indexed = s.values[:0], s.rulings[:0], 0
 }
 
 func (s *search) start(plan *rules.Plan, sure bool) {
@@ -117,13 +120,17 @@ func (m *Monitor) pickFact(p *pick, term *rules.Term, f int) {
 func (m *Monitor) matchBefore(trigger *rules.Role) (rules.Truth, *rules.Plan) {
 	s := &m.search
 	m.allowSearch()
+	if trigger.Rule.Pattern.Concurrent && m.history.large() && m.history.totallyOrdered(m.current.links) {
+		return rules.False, nil
+	}
 	s.trigger, s.fixed, s.unsure = m.pickCurrent(trigger), 0, false
 	for found := rules.True; found == rules.True || found == rules.Unknown && s.unsure; found-- {
 		for _, plan := range trigger.Rule.Plans {
 			if !m.prepare(plan, found) {
 				continue
 			}
-			if _, ok := m.fill(0); ok {
+			_, ok := m.fill(0)
+			if m.noteRuling(ok); ok {
 				return found, plan
 			}
 		}
@@ -253,7 +260,8 @@ func (m *Monitor) fill(i int) (why blame, ok bool) {
 	step, l, me := &s.plan.Levels[i], &s.levels[i], uint64(1)<<i
 	hopeless := &l.hopeless
 	hopeless.n, hopeless.misses, hopeless.surveyed = 0, 0, 0
-	joined, tried := false, 0
+	joined := false
+	l.tried = 0
 	for f := m.next(&l.candidates); f != none; f = m.next(&l.candidates) {
 		if s.evaluator.Work += candidateWork; s.exhausted() {
 			return blame{}, false
@@ -275,11 +283,14 @@ func (m *Monitor) fill(i int) (why blame, ok bool) {
 			hopeless.add(s.picks[i], b)
 		}
 		why.add(b, me)
-		if tried++; !joined && (tried == joinAfter || m.history.large()) {
+		if l.tried++; !joined && (l.tried == joinAfter || m.history.large()) {
 			why.attributes |= m.join(&l.candidates, step.Checks, step.Term, i, ^uint64(0)) &^ me
 			joined = true
 		}
-		if seen && tried >= maxKinds && m.allHopeless(i, hopeless, &why) {
+		if i == 0 && l.tried == precedentAfter && m.followsPrecedents() {
+			l.candidates.leaveOut(m.ruledOut())
+		}
+		if seen && l.tried >= maxKinds && m.allHopeless(i, hopeless, &why) {
 			break
 		}
 	}

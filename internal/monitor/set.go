@@ -22,6 +22,9 @@ func bitIn(block, f int) uint64 {
 	return 1 << (f & 63)
 }
 
+// bitsBelow returns the word of a block that has its facts below limit.
+func bitsBelow(block, limit int) uint64 { return 1<<max(limit-block<<6, 0) - 1 }
+
 // newestIn returns the greatest fact of a block's word, which must not be empty.
 func newestIn(block int, word uint64) int { return block<<6 + bits.Len64(word) - 1 }
 
@@ -43,11 +46,14 @@ func (s set) has(f int) bool { return s.word(f>>6)>>(f&63)&1 != 0 }
 
 // add grows the set if need be.
 func (s *set) add(f int) {
-	if n := f>>6 + 1 - len(*s); n > 0 {
-		*s = append(*s, make(set, n)...)
+	for len(*s) <= f>>6 {
+		*s = append(*s, 0)
 	}
 	(*s)[f>>6] |= 1 << (f & 63)
 }
+
+// members yields them newest first.
+func (s set) members() iter.Seq[int] { return s.common(s, 0) }
 
 // common yields the members that s shares with t, newest first, down to a block.
 func (s set) common(t set, lowest int) iter.Seq[int] {

@@ -15,6 +15,8 @@ type Plan struct {
 	Levels []Level
 	// Concurrent says that level 1's event must not be in the past of level 0's.
 	Concurrent bool
+	// ReadsTrigger says that some check reads an attribute of the trigger.
+	ReadsTrigger bool
 }
 
 // Level is one term of a Plan, with what can be tested once it has an event.
@@ -132,7 +134,7 @@ func (p *Plan) addCheck(c *Condition, trigger *Term) {
 			term, last = p.Levels[level].Term, max(last, level)
 			check.Levels |= 1 << level
 		case trigger != nil && trigger.Name == in.name:
-			level = Trigger
+			level, p.ReadsTrigger = Trigger, true
 		default:
 			return
 		}

@@ -17,10 +17,11 @@ type selection struct {
 	below  []int32
 	newest int32
 
-	shadows table // its columns as a "not" term
-	trails  []*trail
-	byValue []*valueIndex
-	kinds   kinds
+	shadows    table // its columns as a "not" term
+	trails     []*trail
+	byValue    []*valueIndex
+	kinds      kinds
+	precedents precedents
 	// triggers is for the trigger of an expect rule.
 	triggers triggerIndex
 }
@@ -31,16 +32,17 @@ func (s *selection) reset(epoch uint64) {
 	s.shadows.empty()
 	s.byValue, s.kinds = nil, kinds{}
 	s.triggers.reset()
+	s.precedents.reset()
 	for _, t := range s.trails {
 		t.reset()
 	}
 }
 
-// matching returns the facts that surely match a term, or that possibly do.
-func (m *Monitor) matching(term *rules.Term, l layer, sure bool) *selection {
-	i, least := (term.Index*int(layers)+int(l))*2, rules.Unknown
+// selection is matching, but may lack the latest facts.
+func (m *Monitor) selection(term *rules.Term, l layer, sure bool) *selection {
+	i := (term.Index*int(layers) + int(l)) * 2
 	if sure {
-		i, least = i+1, rules.True
+		i++
 	}
 	all := &m.search.selections
 	for len(*all) <= i {
@@ -52,6 +54,15 @@ func (m *Monitor) matching(term *rules.Term, l layer, sure bool) *selection {
 	s := (*all)[i]
 	if s.epoch != m.search.epoch {
 		s.reset(m.search.epoch)
+	}
+	return s
+}
+
+// matching returns the facts that surely match a term, or that possibly do.
+func (m *Monitor) matching(term *rules.Term, l layer, sure bool) *selection {
+	s, least := m.selection(term, l, sure), rules.Unknown
+	if sure {
+		least = rules.True
 	}
 	for ; s.seen < len(m.history.facts); s.seen++ {
 		f := s.seen
