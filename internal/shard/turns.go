@@ -2,7 +2,6 @@ package shard
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"rove.example/rove/internal/cluster"
@@ -174,6 +173,3 @@ func (h *home) grant(key string, rec *replica.Record, w wish, t *tour) {
 	}
 	h.env.Out.Send(w.host, g.Append(h.env.Out.Scratch()))
 }
-
-// own copies a string that aliases a message or a table.
-func own(s string) string { return strings.Clone(s) }

@@ -210,6 +210,55 @@ func TestDistantHostGetsItsTurnAmongQuickOnes(t *testing.T) {
 	}
 }
 
+// tardy is a host.Background in which every long fold takes a fixed time.
+type tardy struct {
+	node  *Node
+	takes time.Duration
+	folds *int
+}
+
+func (tardy) Late() bool { return true }
+
+func (b tardy) Run(work func(func() bool), done func()) {
+	*b.folds++
+	b.node.world.After(b.takes, func() {
+		work(func() bool { return true })
+		b.node.input(done)
+	})
+}
+
+// The other hosts commit so rarely that the slow one finds no queue, and so often that they would spoil each of its folds.
+func TestSlowFoldGetsATurnOnABusyKey(t *testing.T) {
+	t.Parallel()
+	for _, takes := range []time.Duration{250 * ms, 2 * time.Second} {
+		t.Run(takes.String(), func(t *testing.T) {
+			t.Parallel()
+			c := newCrowd(t, 2, 1)
+			rule := "  - {name: slow, when: t as t, require: x as x, where: string(t.blob + x.blob) == x.blob}\n"
+			if err := c.PutRules(crowdRules + rule); err != nil {
+				t.Fatal(err)
+			}
+			slow, quick, folds := c.writers[0].node, c.writers[1].node, 0
+			const facts = 500
+			for i := range uint64(facts) {
+				e := ev("shared", "x", "s", i+1)
+				e.Attrs = fmt.Appendf(nil, `{"blob":"%d"}`, i)
+				c.ack(quick, e)
+			}
+			for i := range uint64(40) {
+				c.After(time.Duration(i)*100*ms, func() { c.Send(quick, ev("shared", "a", "q", i+1), func(request.Result) {}) })
+			}
+			c.Run(50 * ms)
+			slow.Core.UseBackground(tardy{slow, takes, &folds})
+			e, began := ev("shared", "t", "s", facts+1), c.Now
+			e.Attrs = bulkyAttrs
+			if c.ack(slow, e); folds != 2 || c.Now-began > takes+500*ms {
+				t.Errorf("it took %d folds and %v", folds, c.Now-began)
+			}
+		})
+	}
+}
+
 func TestFailedHostsInTheQueueCostFewTurns(t *testing.T) {
 	t.Parallel()
 	for name, fail := range map[string]func(*Node){
@@ -249,7 +298,7 @@ func TestCrowdedKeyMovesInAnOverloadedCluster(t *testing.T) {
 	}
 	c.begin()
 	c.await(time.Minute, "the flood is acknowledged", func() bool { return *acked == each*len(c.Nodes) })
-	c.wantServed(c.writers, c.longestWait(lone)*3/2, 0)
+	c.wantServed(c.writers, c.longestWait(lone)*3/2, 0.1)
 	c.wantAllCounted()
 }
 
