@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"rove.example/rove/internal/event"
@@ -12,8 +13,13 @@ import (
 )
 
 const (
-	streamTimeout = 5 * time.Second // a node answers within 4
-	retryPause    = 20 * time.Millisecond
+	// streamTimeout is how long a node may neither read nor answer. It answers within 4 s of reading.
+	streamTimeout = 5 * time.Second
+	// writeBytes is how much of a batch a node must read in that time. An overloaded one reads slowly.
+	writeBytes = 64 << 10
+	// returnAfter is how long a sender uses other nodes before it tries its machine's own again.
+	returnAfter = 2 * streamTimeout
+	retryPause  = 20 * time.Millisecond
 )
 
 func newStreamDriver(ctx context.Context, r *run) (driver, error) {
@@ -50,7 +56,8 @@ func newStreamDriver(ctx context.Context, r *run) (driver, error) {
 // harmless, so after any trouble it sends the whole batch again.
 type streamSender struct {
 	route   route
-	node    int // in route.urls
+	node    int       // in route.urls
+	leftAt  time.Time // when it last gave up on a node
 	conn    *stream.Conn
 	release func() bool
 	buffer  []byte
@@ -60,6 +67,9 @@ type streamSender struct {
 var errRefused = errors.New("the node refused an event")
 
 func (s *streamSender) send(ctx context.Context, b *batch) (conflicts int, err error) {
+	if s.node > 0 && time.Since(s.leftAt) > returnAfter {
+		s.moveTo(0)
+	}
 	for {
 		var results [stream.Refused]int
 		err := s.exchange(ctx, b, &results)
@@ -67,7 +77,7 @@ func (s *streamSender) send(ctx context.Context, b *batch) (conflicts int, err e
 			return results[stream.Conflict], err
 		}
 		if err != nil {
-			s.hangUp()
+			s.moveTo((s.node + 1) % len(s.route.urls))
 		}
 		if !wait(ctx, retryPause) {
 			return 0, ctx.Err()
@@ -81,14 +91,15 @@ func (s *streamSender) exchange(ctx context.Context, b *batch, results *[stream.
 			return err
 		}
 	}
-	if err := s.conn.SetDeadline(time.Now().Add(streamTimeout)); err != nil {
-		return err
-	}
 	s.buffer = stream.AppendFrame(s.buffer[:0], stream.Events, b.body)
-	if _, err := s.conn.Write(s.buffer); err != nil {
-		return err
+	for part := range slices.Chunk(s.buffer, writeBytes) {
+		_ = s.conn.SetWriteDeadline(time.Now().Add(streamTimeout)) // the write reports a closed connection
+		if _, err := s.conn.Write(part); err != nil {
+			return err
+		}
 	}
 	for left := len(b.due); left > 0; {
+		_ = s.conn.SetReadDeadline(time.Now().Add(streamTimeout)) // and so does the read
 		kind, payload, err := stream.ReadFrame(s.conn.Reader, s.buffer)
 		if err != nil {
 			return err
@@ -121,11 +132,11 @@ func (s *streamSender) dial(ctx context.Context) error {
 	return err
 }
 
-// hangUp gives up on the current node.
-func (s *streamSender) hangUp() {
+// moveTo gives up on the current node.
+func (s *streamSender) moveTo(node int) {
 	if s.conn != nil {
 		s.release()
 		s.conn.Close()
 	}
-	s.conn, s.node = nil, (s.node+1)%len(s.route.urls)
+	s.conn, s.node, s.leftAt = nil, node, time.Now()
 }
