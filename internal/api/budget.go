@@ -34,6 +34,7 @@ type budget struct {
 	used         int
 	light, heavy lane
 	allowance    int // of each lane's unstarted events
+	favours      int // the sum over the claims that wait
 
 	sliceStart time.Time
 	inWindow   int         // the heavy bytes of this slice that are still held
@@ -61,6 +62,7 @@ type claim struct {
 	share         *share
 	lane          *lane
 	bytes, events int
+	favour        int // how many portions its sender gets beyond one
 	// granted is called, with the budget locked, if the wish is granted later.
 	granted func()
 }
@@ -88,11 +90,13 @@ func (b *budget) laneFor(bytes int) *lane {
 
 // portion is the most events that a stream may bring in one turn. The more senders wait, the fewer
 // it is, so that every client hears from the node often, and none gives up and sends it all again.
-func (b *budget) portion() int {
+// A sender that is behind gets more portions, as a favour.
+func (b *budget) portion(favour int) int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	const roundAllowances = 3 // all that wait are served within so many
-	return max(1, roundAllowances*b.allowance/(roundAllowances+len(b.light.forTurn)+len(b.heavy.forTurn)))
+	portions := roundAllowances + favour + len(b.light.forTurn) + len(b.heavy.forTurn) + b.favours
+	return max(1, (1+favour)*roundAllowances*b.allowance/portions)
 }
 
 // ask grants the claim now, or else queues it and returns it.
@@ -103,7 +107,7 @@ func (b *budget) ask(c claim) (queued *claim) {
 		return nil
 	}
 	queued = new(c)
-	*c.queue() = append(*c.queue(), queued)
+	*c.queue(), b.favours = append(*c.queue(), queued), b.favours+c.favour
 	return queued
 }
 
@@ -116,6 +120,7 @@ func (b *budget) withdraw(c *claim) bool {
 	queue := c.queue()
 	i := slices.Index(*queue, c)
 	if i >= 0 {
+		b.favours -= c.favour
 		*queue = b.grant(slices.Delete(*queue, i, i+1))
 	}
 	return i >= 0
@@ -228,6 +233,7 @@ func (b *budget) endTurn(s *share) {
 
 func (b *budget) grant(queue []*claim) []*claim {
 	for ; len(queue) > 0 && b.take(queue[0]); queue = queue[1:] {
+		b.favours -= queue[0].favour
 		queue[0].granted()
 	}
 	return queue

@@ -77,7 +77,7 @@ func TestStreamsTakeSmallTurnsWhileTheCoreIsBehind(t *testing.T) {
 	if n := h.waiting(); n > 4*firstAllowance {
 		t.Errorf("the core was given %d events", n)
 	}
-	if n := h.server.budget.portion(); n*streams > 4*firstAllowance {
+	if n := h.server.budget.portion(0); n*streams > 4*firstAllowance {
 		t.Errorf("each stream may bring %d events in its turn", n)
 	}
 	released := 0
@@ -89,6 +89,24 @@ func TestStreamsTakeSmallTurnsWhileTheCoreIsBehind(t *testing.T) {
 		for item := range uint64(each) {
 			s.expect(item, stream.Acked)
 		}
+	}
+}
+
+func TestSenderThatIsBehindGetsALargerPortion(t *testing.T) {
+	b := newBudget()
+	var first share
+	b.ask(claim{share: &first, lane: &b.light, events: firstAllowance})
+	var waiting []*claim
+	for i := range 40 {
+		waiting = append(waiting, b.ask(claim{share: &share{}, lane: &b.light, events: 1, favour: i % 2 * 9, granted: func() {}}))
+	}
+	usual, favoured := b.portion(0), b.portion(9)
+	if favoured < 9*usual || 20*(usual+favoured) > 3*firstAllowance {
+		t.Errorf("the portions are %d and %d events, for 20 senders each", usual, favoured)
+	}
+	b.withdraw(waiting[1])
+	if b.release(&first); b.portion(0) != firstAllowance {
+		t.Errorf("with nobody waiting, a portion is %d events", b.portion(0))
 	}
 }
 

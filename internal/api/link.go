@@ -45,6 +45,7 @@ type link struct {
 
 	mu        sync.Mutex
 	held      int // the cost of its unanswered frames
+	favour    int // how many portions it gets beyond one, since its client is behind others
 	answers   stream.AnswerWriter
 	out       []byte
 	due       bool        // a frame is fully answered
@@ -74,7 +75,7 @@ func (l *link) admit() bool {
 		return true
 	case !hasTurn && l.conn.Unsent() >= unsentLimit: // with a turn, it would hold up others
 		time.AfterFunc(recheckEvery, l.granted)
-	case l.next.events > 0 && !hasTurn && !l.ask(claim{events: l.next.events}):
+	case l.next.events > 0 && !hasTurn && !l.ask(claim{events: l.next.events, favour: l.next.favour}):
 	case l.ask(claim{bytes: capacityFor(l.next.size)}):
 		return true
 	}
@@ -89,11 +90,26 @@ func (l *link) ask(c claim) bool {
 	l.mu.Unlock()
 	c.share, c.lane, c.granted = &l.room, l.server.budget.laneFor(held+capacityFor(l.next.size)), l.granted
 	if l.claim = l.server.budget.ask(c); l.claim != nil {
-		l.setRation(minRation)
+		l.setRation(l.next.ration())
 	} else if c.events > 0 {
 		l.setRation(2 * l.ration)
 	}
 	return l.claim == nil
+}
+
+func (l *link) grantFavour(favour int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.favour = max(l.favour, favour)
+}
+
+// takeFavour returns the favour for one piece. It fades, unless more events turn out to be late.
+func (l *link) takeFavour() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	favour := l.favour
+	l.favour = favour * 15 / 16
+	return favour
 }
 
 func (l *link) setRation(bytes int) { l.ration = l.conn.Ration(bytes) }

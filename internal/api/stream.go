@@ -39,6 +39,9 @@ func (s frameSink) Done(index int, result request.Result) {
 // Started implements host.Pacer.
 func (s frameSink) Started(allowance int) { s.link.server.budget.started(&s.frame.share, allowance) }
 
+// Behind implements host.Laggard.
+func (s frameSink) Behind(weight int) { s.link.grantFavour(weight - 1) }
+
 // Flush has the answers written.
 func (s frameSink) Flush() { s.link.flush() }
 
@@ -104,6 +107,13 @@ type piece struct {
 	kind         stream.Kind // 0 for no piece
 	header, size int         // the bytes to skip, and those to take
 	events       int
+	// Its sender had this favour, and could have brought so many events.
+	favour, portion int
+}
+
+// ration is how much to read at a time of a stream whose piece has to wait: about its next portion.
+func (p *piece) ration() int {
+	return min(max(p.portion*p.size/max(p.events, 1), minRation), (1+p.favour)*minRation)
 }
 
 // Data takes in pieces while they are admitted. It implements poll.Handler.
@@ -144,7 +154,9 @@ func (l *link) nextPiece(data []byte) (piece, error) {
 		p.header, data = stream.HeaderBytes, data[stream.HeaderBytes:]
 	}
 	if p.kind == stream.Events {
-		p.size, p.events = l.wholeEvents(data[:min(left, len(data))], l.server.budget.portion())
+		p.favour = l.takeFavour()
+		p.portion = l.server.budget.portion(p.favour)
+		p.size, p.events = l.wholeEvents(data[:min(left, len(data))], p.portion)
 	}
 	if p.events == 0 {
 		if len(data) < left {

@@ -257,7 +257,7 @@ func (f *folding) run(m *monitor.Monitor, more func() bool) bool {
 		if result == monitor.Abandoned {
 			return false
 		}
-		w.result, f.verdicts = resultOf(result), machine.AppendVerdicts(f.verdicts, m)
+		w.result, w.awaited, f.verdicts = resultOf(result), m.Awaited(), machine.AppendVerdicts(f.verdicts, m)
 	}
 	return true
 }

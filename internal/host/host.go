@@ -59,10 +59,12 @@ type batch struct {
 
 // waiting is an event that has no result yet.
 type waiting struct {
-	batch  *batch
-	index  int
-	since  time.Duration
-	result request.Result // once folded: what it gets when the commit is done
+	batch *batch
+	index int
+	since time.Duration
+	// Once folded: what it gets when the commit is done, and how long other events had waited for it.
+	result  request.Result
+	awaited time.Duration
 }
 
 func (w *waiting) event() *event.Event { return &w.batch.Events[w.index] }
@@ -112,6 +114,7 @@ func (h *Host) answer(w *waiting, result request.Result) {
 	switch result {
 	case request.Acked:
 		stats.EventsAcked++
+		h.noteArrears(w)
 	case request.Conflict:
 		stats.Conflicts++
 	case request.Retry:

@@ -19,16 +19,16 @@ const (
 	// that stall even when a failed node has a seat in three shards of four.
 	promptGrowth = 3
 
-	// A commit is late after a time between these, which is shorter for a larger window.
-	minTarget, maxTarget = 60 * time.Millisecond, 300 * time.Millisecond
-	targetScale          = 6 * time.Second
+	// A commit is late after a time between these. It is targetScale over the root of the window's size, but grows more slowly past longTarget.
+	minTarget, maxTarget    = 60 * time.Millisecond, time.Second
+	targetScale, longTarget = 6 * time.Second, 300 * time.Millisecond
 	// A round is late if lateCommits of its commits are, and one in lateShare. A few slow keys can't make it so.
 	lateCommits, lateShare = 4, 32
 	// crowdedFor is how long the cluster counts as crowded after a late round.
 	crowdedFor = time.Second
 	// A visit gives up its place once a commit that was sent this much later has been answered in time.
-	// It then waits for a stalled shard, and not in a queue that others share.
-	overtakenAfter = 100 * time.Millisecond
+	// It then waits for a stalled shard, and not in a queue that others share. After a very quick commit, overtakenTimes its time is enough.
+	overtakenAfter, overtakenTimes = 100 * time.Millisecond, 10
 	// probes is how many places are added to a full window in a round without answers, to find shards that work.
 	// Unless the cluster is crowded, each tick without answers adds some too: as many, where every node holds shards.
 	probes = 4
@@ -55,6 +55,7 @@ type window struct {
 	// Visits that started before this, and are still in flight, have been overtaken.
 	overtakenUntil time.Duration
 	round          round
+	arrears        arrears
 }
 
 // round is what a window has seen since it last took stock.
@@ -80,7 +81,7 @@ func (t *timings) mean() time.Duration {
 	return t.total / time.Duration(t.count)
 }
 
-func newWindow() window { return window{size: minWindow, idle: minWindow, target: maxTarget} }
+func newWindow() window { return window{size: minWindow, idle: minWindow, target: longTarget} }
 
 // fit sets the idle size by the share of nodes that hold shards.
 func (w *window) fit(view *cluster.View, now time.Duration) {
@@ -138,7 +139,7 @@ func (w *window) answered(sentAt, now time.Duration, waiting int) {
 		}
 	case !w.crowded(now):
 		// A visit may also have to send for its monitor, and to commit twice.
-		w.overtakenUntil = max(w.overtakenUntil, sentAt-2*took-overtakenAfter)
+		w.overtakenUntil = max(w.overtakenUntil, sentAt-2*took-min(overtakenTimes*took, overtakenAfter))
 		if took <= w.target/4 {
 			w.size = min(w.size+promptGrowth, w.used+waiting+w.idle+w.proven)
 		}
@@ -163,16 +164,24 @@ func (w *window) tick(now time.Duration, waiting int) {
 		}
 	case r.filled && r.all.count == 0:
 		w.size, w.lag = w.size+probes, min(w.lag+w.target, maxLag)
+	case r.all.count == 0 && w.used == 0 && !w.crowded(now): // what the cluster once took says nothing of the next flood
+		w.size, w.lag = w.idle, 0
 	case !w.crowded(now):
-		w.size, w.lag = max(w.size, w.idle+w.proven), min(r.all.mean(), w.target)
+		w.size, w.lag = max(w.size, w.idle+w.proven), min(r.all.mean(), w.target, maxLag)
 		fallthrough
 	default:
 		if r.filled && w.proven > 0 {
 			w.size += max(1, w.size/8)
 		}
 	}
-	// A host with a small window bears longer waits. So hosts even out, and a delay
-	// that no window can shorten, such as a slow disk's, stops the shrinking early.
-	w.target = min(max(targetScale/time.Duration(math.Sqrt(float64(w.size))), minTarget), maxTarget)
+	w.target = targetFor(w.size, w.arrears.endRound())
 	*r = round{ends: now + w.target}
+}
+
+// targetFor is longer for a smaller window and for a greater weight. So among hosts that meet the same delay, none is squeezed
+// out and the weightier get more. And a delay that no window can shorten, such as a slow disk's, stops the shrinking early.
+func targetFor(size int, weight float64) time.Duration {
+	target := max(float64(targetScale)/math.Sqrt(float64(size)), float64(minTarget))
+	target = min(target, math.Sqrt(target*float64(longTarget)))
+	return min(time.Duration(target*math.Sqrt(weight)), maxTarget)
 }

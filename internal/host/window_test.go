@@ -122,6 +122,17 @@ func TestWindowFollowsTheTimeToCommit(t *testing.T) {
 	}
 }
 
+func TestIdleHostForgetsItsLargeWindow(t *testing.T) {
+	h := newPacedHost()
+	for h.submit(20 * firstWindow); len(h.inFlight()) > 0; {
+		h.answerAfter(time.Millisecond, h.inFlight())
+	}
+	h.wait(time.Second)
+	if h.submit(20 * firstWindow); len(h.inFlight()) != firstWindow {
+		t.Errorf("%d commits are in flight", len(h.inFlight()))
+	}
+}
+
 func TestAFewSlowKeysLeaveTheWindowAlone(t *testing.T) {
 	h := newPacedHost()
 	for range 10 {

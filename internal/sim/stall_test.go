@@ -47,12 +47,10 @@ func TestLastingStallDelaysNoHealthyKey(t *testing.T) {
 				}
 			}
 			s.await(time.Minute, "the healthy keys are acknowledged", func() bool { return len(waits) == healthy })
-			later := slices.Max(waits[len(waits)-healthy/2:])
 			slices.Sort(waits)
 			median, longest := waits[healthy/2], waits[healthy-1]
-			t.Logf("%d healthy keys waited: median %v, p99 %v, longest %v; the later half at most %v",
-				healthy, median, waits[healthy*99/100], longest, later)
-			if median > 10*ms || later > 30*ms || longest > 300*ms {
+			t.Logf("%d healthy keys waited: median %v, p99 %v, longest %v", healthy, median, waits[healthy*99/100], longest)
+			if median > 10*ms || longest > 30*ms {
 				t.Error("stalled keys delayed them")
 			}
 		})
