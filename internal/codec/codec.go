@@ -5,6 +5,7 @@ package codec
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 	"unsafe"
 )
 
@@ -42,12 +43,13 @@ func View(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 // Reader decodes what the append functions wrote. After the first failure every
 // read returns zero, so callers check Err once, at the end.
 type Reader struct {
-	rest   []byte
+	data   []byte
+	at     int // a number, since moving a pointer on costs more
 	failed bool
 }
 
 // NewReader reads from b.
-func NewReader(b []byte) Reader { return Reader{rest: b} }
+func NewReader(b []byte) Reader { return Reader{data: b} }
 
 // Err reports whether any read failed.
 func (r *Reader) Err() error {
@@ -58,28 +60,28 @@ func (r *Reader) Err() error {
 }
 
 // Fail marks the input as malformed.
-func (r *Reader) Fail() { r.rest, r.failed = nil, true }
+func (r *Reader) Fail() { r.data, r.at, r.failed = nil, 0, true }
 
 // Len is the number of unread bytes.
-func (r *Reader) Len() int { return len(r.rest) }
+func (r *Reader) Len() int { return len(r.data) - r.at }
 
 // Rest returns the unread bytes without consuming them.
-func (r *Reader) Rest() []byte { return r.rest }
+func (r *Reader) Rest() []byte { return r.data[r.at:] }
 
 // Uint reads a varint.
-func (r *Reader) Uint() uint64 {
-	if len(r.rest) > 0 && r.rest[0] < 0x80 {
-		v := r.rest[0]
-		r.rest = r.rest[1:]
-		return uint64(v)
+func (r *Reader) Uint() (v uint64) {
+	for at, shift := r.at, 0; uint(at) < uint(len(r.data)); at, shift = at+1, shift+7 {
+		b := uint64(r.data[at])
+		if shift == 63 && b > 1 {
+			break
+		}
+		if v |= b & 0x7f << (shift & 63); b < 0x80 {
+			r.at = at + 1
+			return v
+		}
 	}
-	v, n := binary.Uvarint(r.rest)
-	if n <= 0 {
-		r.Fail()
-		return 0
-	}
-	r.rest = r.rest[n:]
-	return v
+	r.Fail()
+	return 0
 }
 
 // Below reads a varint that must be less than limit.
@@ -94,7 +96,7 @@ func (r *Reader) Below(limit int) int {
 
 // Count reads the length of a list whose items take at least a byte each, so
 // that a bad length cannot cause a large allocation.
-func (r *Reader) Count() int { return r.Below(len(r.rest)) }
+func (r *Reader) Count() int { return r.Below(r.Len()) }
 
 // Byte reads one byte.
 func (r *Reader) Byte() byte {
@@ -125,17 +127,16 @@ func (r *Reader) Fixed64() uint64 {
 
 // Take reads n bytes. The result aliases the input.
 func (r *Reader) Take(n int) []byte {
-	if n < 0 || n > len(r.rest) {
+	if uint(n) > uint(r.Len()) {
 		r.Fail()
 		return nil
 	}
-	b := r.rest[:n:n]
-	r.rest = r.rest[n:]
-	return b
+	r.at += n
+	return r.data[r.at-n : r.at : r.at]
 }
 
 // Bytes reads length-prefixed bytes. The result aliases the input.
-func (r *Reader) Bytes() []byte { return r.Take(r.Count()) }
+func (r *Reader) Bytes() []byte { return r.Take(int(min(r.Uint(), math.MaxInt))) }
 
 // View reads a length-prefixed string that aliases the input.
 func (r *Reader) View() string { return View(r.Bytes()) }

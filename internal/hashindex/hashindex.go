@@ -4,7 +4,11 @@
 // line, and the garbage collector has nothing to follow.
 package hashindex
 
-import "iter"
+import (
+	"iter"
+
+	"rove.example/rove/internal/prefetch"
+)
 
 const firstSlots = 256
 
@@ -32,29 +36,26 @@ func (x *Index[ID]) Matches(hash uint32) iter.Seq[ID] {
 	}
 }
 
-// Guess appends to ids one match for each hash that has any. It first reads all their
-// slots in a loop with no branch, so that the processor waits for memory once, not for each.
-func (x *Index[ID]) Guess(ids []ID, hashes []uint32) []ID {
-	var seen uint64
-	for i := 0; i < len(hashes) && x.used > 0; i++ {
-		seen |= x.slots[x.home(hashes[i])]
+// Prefetch fetches the slot where a search for the hash starts.
+func (x *Index[ID]) Prefetch(hash uint32) {
+	if x.used > 0 {
+		prefetch.Value(&x.slots[x.home(hash)])
 	}
-	for i := 0; i < len(hashes) && seen != 0; i++ {
-		for id := range x.Matches(hashes[i]) {
+}
+
+// Guess appends to ids one match for each hash that has any. It first
+// fetches all their slots, so that the processor waits for memory once, not for each.
+func (x *Index[ID]) Guess(ids []ID, hashes []uint32) []ID {
+	for _, hash := range hashes {
+		x.Prefetch(hash)
+	}
+	for _, hash := range hashes {
+		for id := range x.Matches(hash) {
 			ids = append(ids, id)
 			break
 		}
 	}
 	return ids
-}
-
-// Touch reads the start, middle and end of b, which brings a short b into the processor's cache.
-// The caller must keep the result, or the compiler leaves the reads out.
-func Touch(b []byte) byte {
-	if len(b) == 0 {
-		return 0
-	}
-	return b[0] + b[len(b)/2] + b[len(b)-1]
 }
 
 // Add adds an id that is not in the index.

@@ -4,7 +4,7 @@ import (
 	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/codec"
 	"rove.example/rove/internal/event"
-	"rove.example/rove/internal/hashindex"
+	"rove.example/rove/internal/prefetch"
 	"rove.example/rove/internal/wire"
 )
 
@@ -15,10 +15,8 @@ const warmEvents = 32
 type warming struct {
 	hashes []uint32
 	ids    []stayID
-	stays  []*stay
 	names  []name
 	keys   []byte // what names alias
-	sum    byte
 }
 
 // Warm brings what some messages will need into the processor's cache. It changes nothing.
@@ -29,7 +27,9 @@ func (h *Host) Warm(messages [][]byte) {
 		case wire.KindCall, wire.KindGrant, wire.KindMoved:
 			w.hashes = append(w.hashes, hashKey(r.View()))
 		case wire.KindDone:
-			w.ids = append(w.ids, stayID(r.Below(int(h.stays.places()))))
+			if id := r.Below(int(h.stays.places())); id != 0 {
+				w.ids = append(w.ids, stayID(id))
+			}
 		}
 	}
 	h.warm()
@@ -57,16 +57,44 @@ func (h *Host) warm() {
 	w := &h.warming
 	w.ids = h.stays.index.Guess(w.ids, w.hashes)
 	for _, id := range w.ids {
-		if id != 0 && len(h.stays.at(id).bytes) > 0 {
-			w.stays = append(w.stays, h.stays.at(id))
+		prefetch.Value(h.stays.at(id))
+	}
+	for _, id := range w.ids {
+		s := h.stays.at(id)
+		prefetch.Slice(s.bytes)
+		if s.visit != nil {
+			prefetch.Value(s.visit)
+			prefetch.Value(&h.stays.busy[s.place])
 		}
 	}
-	for _, s := range w.stays {
-		if w.sum += byte(s.idleSince); s.visit == nil {
-			w.sum += hashindex.Touch(s.bytes)
-		} else if len(s.events) > 0 {
-			w.sum += byte(s.events[0].index) + byte(s.commit.Version) + byte(s.commit.Ticket) + byte(h.stays.busy[s.place].since)
+	for _, id := range w.ids {
+		if s := h.stays.at(id); s.visit != nil {
+			prefetch.Slice(s.events)
 		}
 	}
-	w.hashes, w.ids, w.stays = w.hashes[:0], w.ids[:0], w.stays[:0]
+	w.hashes, w.ids = w.hashes[:0], w.ids[:0]
+}
+
+// warmAhead fetches what the next places of the line will need. Each is followed one pointer further as it comes nearer.
+func (l *line) warmAhead() {
+	if s := l.ahead(6); s != nil {
+		prefetch.Value(s)
+	}
+	if s := l.ahead(4); s != nil && s.visit != nil {
+		prefetch.Value(s.visit)
+		prefetch.Slice(s.bytes)
+	}
+	if s := l.ahead(2); s != nil && s.visit != nil {
+		prefetch.Slice(s.events)
+	}
+	if s := l.ahead(1); s != nil && s.visit != nil && len(s.events) > 0 {
+		prefetch.Value(s.events[0].event())
+	}
+}
+
+func (l *line) ahead(places int) *stay {
+	if places >= l.waiting() {
+		return nil
+	}
+	return l.places[l.next+places].stay
 }

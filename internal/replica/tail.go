@@ -6,6 +6,7 @@ import (
 
 	"rove.example/rove/internal/codec"
 	"rove.example/rove/internal/disk"
+	"rove.example/rove/internal/prefetch"
 )
 
 // Spare buffers are at least minBuffer and at most maxBuffer large.
@@ -30,7 +31,10 @@ func (d *Disk) buffer() []byte {
 		return make([]byte, 0, minBuffer)
 	}
 	b := d.spare[last]
-	d.spare = d.spare[:last]
+	if d.spare = d.spare[:last]; last > 0 {
+		next := d.spare[last-1]
+		prefetch.Slice(next[:min(minBuffer, cap(next))])
+	}
 	return b
 }
 
@@ -89,7 +93,7 @@ func (r *Replica) pop(n int) {
 		r.disk.recycle(l.value)
 		r.disk.recycle(l.encoded)
 	}
-	if r.tail = slices.Delete(r.tail, 0, n); cap(r.tail) > 16 && len(r.tail) == 0 {
+	if r.tail = slices.Delete(r.tail, 0, n); cap(r.tail) > 32 && len(r.tail) == 0 {
 		r.tail = nil
 	}
 }

@@ -5,7 +5,7 @@ import (
 
 	"rove.example/rove/internal/codec"
 	"rove.example/rove/internal/disk"
-	"rove.example/rove/internal/hashindex"
+	"rove.example/rove/internal/prefetch"
 )
 
 // maxExpected bounds the entries of one replica that are warmed together.
@@ -17,7 +17,6 @@ type expected struct {
 	names   []byte // of the batches among keys
 	commits []expectedCommit
 	entries []expectedEntry
-	sum     byte
 }
 
 type expectedCommit struct {
@@ -41,17 +40,17 @@ func (d *Disk) ExpectCommit(r *Replica, through uint64) {
 	d.commits = append(d.commits, expectedCommit{r, through})
 }
 
-// TouchTail reads the tail's first and next places. The caller keeps the result, as for hashindex.Touch.
-func (r *Replica) TouchTail() uint64 {
-	if cap(r.tail) == 0 {
-		return 0
-	}
-	room := r.tail[:cap(r.tail)]
-	return uint64(room[0].key + room[min(len(r.tail), len(room)-1)].key)
+// PrefetchTail fetches the tail's first places, and its next one.
+func (r *Replica) PrefetchTail() {
+	prefetch.Slice(r.tail)
+	prefetch.Next(r.tail)
 }
 
 // WarmExpected brings what was noted into the processor's cache. Each loop follows one pointer for all items.
 func (d *Disk) WarmExpected() {
+	for _, c := range d.commits {
+		c.replica.PrefetchTail()
+	}
 	for _, c := range d.commits {
 		r := c.replica
 		for i := 0; i < min(len(r.tail), maxExpected) && r.Applied+uint64(i) < c.through; i++ {
@@ -59,7 +58,7 @@ func (d *Disk) WarmExpected() {
 		}
 	}
 	for _, e := range d.entries {
-		d.sum += hashindex.Touch(e.encoded)
+		prefetch.Slice(e.encoded)
 	}
 	for _, e := range d.entries {
 		if d.ExpectRead(e.replica.shard, keyOf(e.encoded)); e.hasVerdicts {

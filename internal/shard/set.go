@@ -44,7 +44,6 @@ type Set struct {
 	copyBudget, sweepBudget, indexBudget int
 
 	warming []*seat
-	warmSum uint64
 
 	monitor monitor.Monitor // for the home's own look at a state
 }

@@ -2,12 +2,12 @@ package shard
 
 import (
 	"rove.example/rove/internal/codec"
+	"rove.example/rove/internal/prefetch"
 	"rove.example/rove/internal/wire"
 )
 
 // Warm brings what some messages will need into the processor's cache. It changes nothing.
 func (s *Set) Warm(messages [][]byte) {
-	s.warming = s.warming[:0]
 	for _, message := range messages {
 		kind := message[0]
 		if kind != wire.KindCommit && kind != wire.KindSummon && kind != wire.KindAppend && kind != wire.KindAck {
@@ -19,6 +19,7 @@ func (s *Set) Warm(messages [][]byte) {
 			continue
 		}
 		st := s.seats[shard]
+		prefetch.Value(st)
 		switch s.warming = append(s.warming, st); kind {
 		case wire.KindAppend:
 			var m wire.Append
@@ -28,13 +29,36 @@ func (s *Set) Warm(messages [][]byte) {
 			s.disk.ExpectRead(shard, r.View())
 		}
 	}
-	for _, st := range s.warming {
-		if h := st.home; h != nil {
-			s.warmSum += uint64(len(h.waiters)+len(h.timers.due)) + uint64(s.placement(st).ResetAt) + st.replica.TouchTail()
-			for i := range h.members {
-				s.warmSum += h.members[i].acked
-			}
+	s.warmSeats()
+	s.disk.WarmExpected()
+}
+
+// warmOwn is Warm for the answers that this node's homes are about to give themselves.
+func (s *Set) warmOwn(acks []unsyncedAck) {
+	for i := range acks {
+		if st := s.seats[acks[i].route.Shard]; st != nil && acks[i].to == s.env.Self() {
+			prefetch.Value(st)
+			s.warming = append(s.warming, st)
 		}
 	}
-	s.disk.WarmExpected()
+	s.warmSeats()
+}
+
+func (s *Set) warmSeats() {
+	for _, st := range s.warming {
+		if st.home != nil {
+			prefetch.Value(st.home)
+			prefetch.Value(s.placement(st))
+			st.replica.PrefetchTail()
+		}
+	}
+	for _, st := range s.warming {
+		if h := st.home; h != nil {
+			prefetch.Value(h.timers)
+			prefetch.Slice(h.members)
+			prefetch.Slice(h.waiters)
+			prefetch.Next(h.waiters)
+		}
+	}
+	s.warming = s.warming[:0]
 }

@@ -6,6 +6,7 @@ import (
 
 	"rove.example/rove/internal/disk"
 	"rove.example/rove/internal/hashindex"
+	"rove.example/rove/internal/prefetch"
 )
 
 // table is what memory holds about one space.
@@ -86,6 +87,9 @@ func (c *cache) add(space disk.Space, key string, hash uint64, value []byte) *en
 	}
 	id := c.freeIDs[len(c.freeIDs)-1]
 	c.freeIDs = c.freeIDs[:len(c.freeIDs)-1]
+	if len(c.freeIDs) > 0 {
+		prefetch.Value(c.at(c.freeIDs[len(c.freeIDs)-1]))
+	}
 	e := c.at(id)
 	*e = entry{cell: c.take(len(key) + len(value)), hash: uint32(hash), written: c.clock()}
 	e.space, e.keyLen, e.length = space, uint32(len(key)), uint32(len(key)+len(value))
@@ -175,6 +179,12 @@ func (c *cache) evict(s spill) {
 		return
 	}
 	t.limit = max(t.limit, s.limit)
+	for _, id := range s.ids {
+		prefetch.Value(c.at(id))
+	}
+	for _, id := range s.ids {
+		c.index.Prefetch(c.at(id).hash)
+	}
 	for _, id := range s.ids {
 		if !c.changedSinceFreeze(c.at(id)) {
 			c.unlink(id)

@@ -210,7 +210,7 @@ func (c *coldTables) writeChanges(w *sstable.Writer, snap *snapshot, spills []sp
 	change.added = make([]uint64, 0, entries)
 	var buf []byte
 	for _, s := range spills {
-		for _, id := range s.ids {
+		for id := range snap.slab.prefetched(s.ids) {
 			e, key := snap.slab.at(id), snap.slab.key(id)
 			buf = appendColdKey(buf[:0], int(s.space), key)
 			switch hash := hashKey(s.space, key); {

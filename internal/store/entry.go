@@ -8,6 +8,7 @@ import (
 
 	"rove.example/rove/internal/codec"
 	"rove.example/rove/internal/disk"
+	"rove.example/rove/internal/prefetch"
 )
 
 const (
@@ -42,6 +43,30 @@ type slab struct {
 func (s *slab) at(id entryID) *entry { return &s.chunks[id/chunkEntries][id%chunkEntries] }
 
 func (s *slab) contents(c cell) []byte { return s.pages[c.page].bytes[c.offset:][:c.length:c.length] }
+
+// prefetch fetches some entries, and then their keys and values.
+func (s *slab) prefetch(ids []entryID) {
+	for _, id := range ids {
+		prefetch.Value(s.at(id))
+	}
+	for _, id := range ids {
+		prefetch.Slice(s.contents(s.at(id).cell))
+	}
+}
+
+// prefetched yields the ids, and prefetches them some at a time.
+func (s *slab) prefetched(ids []entryID) iter.Seq[entryID] {
+	return func(yield func(entryID) bool) {
+		for some := range slices.Chunk(ids, 32) {
+			s.prefetch(some)
+			for _, id := range some {
+				if !yield(id) {
+					return
+				}
+			}
+		}
+	}
+}
 
 // key is valid until the entry changes.
 func (s *slab) key(id entryID) string {

@@ -16,14 +16,14 @@ import (
 func hotName(m marker) string { return fmt.Sprintf("hot.%d", m.number%2) }
 
 // writeHot writes the hot file of checkpoint m, and describes it in m.
-func writeHot(dir directory, m *marker, entries *slab, ids bitset[entryID]) error {
+func writeHot(dir directory, m *marker, entries *slab, ids []entryID) error {
 	f, err := openBlockFile(dir, hotName(*m))
 	if err != nil {
 		return err
 	}
 	w := blockWriter{file: f, buf: make([]byte, 0, blockio.TrickleBytes)}
 	var head []byte
-	for id := range ids.all() {
+	for id := range entries.prefetched(ids) {
 		e := entries.at(id)
 		value := entries.value(e.cell)
 		head = codec.Uint(codec.Bytes(codec.Uint(head[:0], e.space), entries.key(id)), len(value))

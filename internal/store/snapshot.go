@@ -62,7 +62,7 @@ func (s *snapshot) rank(e *entry) int {
 
 // split keeps the best-ranked entries, up to keepBytes, and spills the others
 // and all deletions. It returns the kept entries that Pebble lacks.
-func (s *snapshot) split(keepBytes int) (hot bitset[entryID], spills []spill) {
+func (s *snapshot) split(keepBytes int) (hot []entryID, spills []spill) {
 	var bytesAt [ranks]int
 	for id := range s.inUse.all() {
 		if e := s.slab.at(id); !e.deleted() {
@@ -74,7 +74,7 @@ func (s *snapshot) split(keepBytes int) (hot bitset[entryID], spills []spill) {
 		keepBytes -= bytesAt[edge]
 	}
 
-	hot = make(bitset[entryID], len(s.inUse))
+	hot = make([]entryID, 0, 64*len(s.inUse))
 	bySpace := make([][]entryID, len(s.read))
 	for id := range s.inUse.all() {
 		e := s.slab.at(id)
@@ -86,11 +86,12 @@ func (s *snapshot) split(keepBytes int) (hot bitset[entryID], spills []spill) {
 		if !keep {
 			bySpace[e.space] = append(bySpace[e.space], id)
 		} else if !e.clean {
-			hot.add(id)
+			hot = append(hot, id)
 		}
 	}
 	for space, ids := range bySpace {
 		if len(ids) > 0 {
+			s.slab.prefetch(ids)
 			slices.SortFunc(ids, func(a, b entryID) int { return strings.Compare(s.slab.key(a), s.slab.key(b)) })
 			spills = append(spills, spill{disk.Space(space), ids, s.limit(ids)})
 		}

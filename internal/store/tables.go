@@ -4,7 +4,7 @@ import (
 	"strings"
 
 	"rove.example/rove/internal/disk"
-	"rove.example/rove/internal/hashindex"
+	"rove.example/rove/internal/prefetch"
 )
 
 // Get implements disk.Disk.
@@ -51,25 +51,18 @@ func (s *Store) Splice(space disk.Space, key string, keep int, rest []byte) {
 type warming struct {
 	hashes []uint32
 	ids    []entryID
-	values [][]byte
-	sum    byte // of the bytes read, which keeps the compiler from leaving the reads out
 }
 
 // Warm implements disk.Disk. It goes from index to entries to values, one step for all keys at a time.
 func (s *Store) Warm(keys []disk.Key) {
 	c, w := s.cache, &s.warming
-	w.hashes, w.values = w.hashes[:0], w.values[:0]
+	w.hashes = w.hashes[:0]
 	for _, key := range keys {
 		w.hashes = append(w.hashes, uint32(hashKey(key.Space, key.Name)))
-		w.sum += byte(c.table(key.Space).sorted)
+		prefetch.Value(c.table(key.Space))
 	}
 	w.ids = c.index.Guess(w.ids[:0], w.hashes)
-	for _, id := range w.ids {
-		w.values = append(w.values, c.contents(c.at(id).cell))
-	}
-	for _, value := range w.values {
-		w.sum += hashindex.Touch(value)
-	}
+	c.prefetch(w.ids)
 }
 
 // restore puts back an entry that was hot at the last checkpoint.
