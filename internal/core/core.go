@@ -185,6 +185,7 @@ func (c *Core) receiveMessage(from cluster.NodeID, message []byte) error {
 // Before any of that it calls startSync, since the turn's journal is then complete.
 func (c *Core) Flush(startSync func()) {
 	c.noticeView()
+	c.shards.ResumeFetched()
 	c.calls.Start()
 	for more := true; more; {
 		c.host.Start()

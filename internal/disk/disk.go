@@ -32,6 +32,9 @@ type Disk interface {
 	// Splice keeps the first bytes of a value, which has that many, and copies rest behind them.
 	Splice(space Space, key string, keep int, rest []byte)
 	Delete(space Space, key string)
+	// Fetch reports whether Get would answer without waiting for the disk. If not, the key is read
+	// in the background, and a later call will say so. It changes no table.
+	Fetch(space Space, key string) (ready bool)
 	// Warm is a hint that these keys are about to be used. Memory is slow, and many reads of it at once take as long as one.
 	Warm(keys []Key)
 	// Clear deletes a whole table, in a time that does not depend on its size.

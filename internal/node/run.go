@@ -74,7 +74,7 @@ func Run(ctx context.Context, cfg Config) error {
 	n.standing.Store(&api.Standing{Why: "this node is starting"})
 	failed := make(chan error, 3)
 	n.store, err = store.Open(filepath.Join(cfg.Dir, "store"), store.Options{
-		Synced: n.inbox.addSynced, Log: cfg.Log,
+		Synced: n.inbox.addSynced, Fetched: n.poller.Wake, Log: cfg.Log,
 		Failed: func(err error) { failed <- fmt.Errorf("the disk has failed: %w", err) },
 	})
 	if err != nil {

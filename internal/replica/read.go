@@ -13,6 +13,9 @@ func (r *Replica) Committed(key string) Record { return readRecord(r.disk.Get(r.
 // Latest returns a monitor as of the log's end. Its State is valid until any replica changes.
 func (r *Replica) Latest(key string) Record { return readRecord(r.valueBefore(key, len(r.tail))) }
 
+// Fetch reports whether a monitor can be read without waiting for the disk. If not, it is read in the background.
+func (r *Replica) Fetch(key string) bool { return r.disk.Fetch(r.monitors, key) }
+
 // Monitors yields the committed monitors from a key on. Key and record are valid
 // only in the loop's body, which must not change the replica.
 func (r *Replica) Monitors(from string) iter.Seq2[string, Record] {

@@ -83,6 +83,9 @@ func (r *Replica) Append(epoch uint64, m *wire.Append) error {
 	r.unsaved = true
 	if m.Prev == r.End() && end == m.Prev+1 { // the usual case needs no second reading
 		r.push(&last, append(r.disk.buffer(), m.Entries...))
+		if last.Keep > 0 && r.Wants == cluster.States {
+			r.Fetch(last.Key) // for when it is committed
+		}
 		return nil
 	}
 	return r.pushAll(m.Entries, r.End()-m.Prev)

@@ -35,6 +35,7 @@ type Set struct {
 	agreed   []*home // have entries that all members have synced, and that wait for CommitAgreed
 	parked   []parkedMessage
 	parkedN  int
+	cold     coldMessages
 	dropsID  uint64
 	fetches  map[cluster.NodeID]*fetchQueue
 	ticks    int
@@ -255,7 +256,7 @@ func (s *Set) Receive(from cluster.NodeID, message []byte) error {
 	switch kind {
 	case wire.KindSummon, wire.KindCommit, wire.KindLookup, wire.KindFence, wire.KindRead:
 		if leader.Home == s.env.Self() {
-			if h := s.seats[route.Shard].home; h != nil && h.serving() {
+			if h := s.seats[route.Shard].home; h != nil && h.serving() && !s.awaitsDisk(h, from, message, r) {
 				h.serve(from, kind, &r)
 			}
 		}

@@ -31,6 +31,7 @@ type memDisk struct {
 	live            tables
 	written, synced disk.Position
 	flushed         disk.Position // written as of the last turn
+	cold            func() bool   // says that a key is still being read
 	lent            [][]byte      // what Get has returned since the last change
 }
 
@@ -77,6 +78,8 @@ func (d *memDisk) spoilLent() {
 	}
 	d.lent = d.lent[:0]
 }
+
+func (d *memDisk) Fetch(disk.Space, string) bool { return d.cold == nil || !d.cold() }
 
 func (d *memDisk) Warm([]disk.Key) {}
 

@@ -55,6 +55,7 @@ func (n *Node) Start() {
 	w := n.world
 	w.Notef("%s starts", n.Name)
 	n.disk, n.boot = openDisk(n.Disk), w.Now-w.Between(0, 1000*time.Hour)
+	n.disk.cold = func() bool { return w.chance(w.ColdReads) }
 	n.paused, n.held, n.syncing, n.diskStuck, n.leaving = false, nil, false, false, false
 	n.gathering = false
 	c, err := core.New(core.Config{

@@ -40,6 +40,9 @@ func RunSeed(seed uint64, log io.Writer) error {
 	w := New(o)
 	w.SyncTime = pick(r, 200*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond)
 	w.LateTurns = pick(r, 0, 0.05, 0.5)
+	if seed%4 == 3 {
+		w.ColdReads = 0.4
+	}
 	w.Pace.Every = pick(r, 0, 600*time.Microsecond, 5*time.Millisecond)
 	if err := w.Found(Rules); err != nil {
 		return err

@@ -57,6 +57,8 @@ type World struct {
 	ByteTime time.Duration
 	// LateTurns is how often a long fold is told to move to the background.
 	LateTurns float64
+	// ColdReads is how often a disk says that a key has yet to be read, each time that it is asked.
+	ColdReads float64
 	Nodes     []*Node
 	Rand      *rand.Rand
 	Now       time.Duration

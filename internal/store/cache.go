@@ -19,6 +19,8 @@ type table struct {
 	cleared bool
 	// read says that Get is used on it, so its entries are worth keeping.
 	read bool
+	// departures counts the times that entries have left the cache.
+	departures uint32
 }
 
 // lateWrite is a value that was put while its entry was frozen.
@@ -165,6 +167,7 @@ func (c *cache) clear(space disk.Space) {
 	// A running checkpoint may be moving some of these entries into Pebble.
 	t.cleared = t.cleared || t.limit != "" || c.frozen && len(t.ids) > 0
 	t.ids, t.sorted, t.limit = nil, 0, ""
+	t.departures++
 }
 
 // changedSinceFreeze may say so wrongly once the clock has wrapped, which only keeps an entry cached.
@@ -179,6 +182,7 @@ func (c *cache) evict(s spill) {
 		return
 	}
 	t.limit = max(t.limit, s.limit)
+	t.departures++
 	for _, id := range s.ids {
 		prefetch.Value(c.at(id))
 	}

@@ -55,6 +55,7 @@ func (s *Store) resetAge() {
 // since it also does a small step of tidying up after the last one.
 func (s *Store) WantsCheckpoint() bool {
 	s.tidy()
+	s.adoptFetched()
 	s.cacheBytes.Store(int64(s.cache.bytes))
 	if s.busy || s.health.err() != nil {
 		return false

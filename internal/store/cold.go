@@ -45,7 +45,6 @@ type coldTables struct {
 	db     *pebble.DB
 	opts   *pebble.Options
 	health *health
-	key    []byte // scratch for get
 	filters
 
 	reads, writes atomic.Uint64
@@ -137,8 +136,7 @@ func (c *coldTables) get(space disk.Space, key string) []byte {
 		return nil
 	}
 	c.reads.Add(1)
-	c.key = appendColdKey(c.key[:0], int(space), key)
-	value, closer, err := c.db.Get(c.key)
+	value, closer, err := c.db.Get(appendColdKey(make([]byte, 0, prefixBytes+len(key)), int(space), key))
 	if err != nil {
 		if !errors.Is(err, pebble.ErrNotFound) {
 			c.check(err)

@@ -205,6 +205,7 @@ func (w *workload) write() {
 func (w *workload) run(steps int) {
 	w.Helper()
 	for range steps {
+		w.store.Fetch(testSpaces[w.rand.IntN(len(testSpaces))], randomKey(w.rand))
 		w.write()
 		space, key := testSpaces[w.rand.IntN(len(testSpaces))], randomKey(w.rand)
 		if got, want := w.store.Get(space, key), w.model[space][key]; !bytes.Equal(got, want) || (got == nil) != (want == nil) {

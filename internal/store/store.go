@@ -37,7 +37,9 @@ type Options struct {
 	// Failed is called once, on a goroutine of its own, when the disk has failed.
 	// No later record is reported as synced, and the tables can't be trusted.
 	Failed func(error)
-	Log    *slog.Logger
+	// Fetched is called, from other goroutines, when Fetch may give a new answer.
+	Fetched func()
+	Log     *slog.Logger
 	// CacheBytes is the memory for table entries: 15 MiB unless set. About 75%
 	// of it stays filled after a checkpoint. An entry costs about 60 bytes, its key and its value.
 	CacheBytes int
@@ -57,6 +59,9 @@ func (o Options) withDefaults() Options {
 	if o.Failed == nil {
 		o.Failed = func(error) {}
 	}
+	if o.Fetched == nil {
+		o.Fetched = func() {}
+	}
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	o.CacheBytes = cmp.Or(o.CacheBytes, 15<<20)
 	o.JournalBytes = cmp.Or(o.JournalBytes, 128<<20)
@@ -72,7 +77,7 @@ type Stats struct {
 	SyncTime     time.Duration
 	JournalBytes uint64 // with padding
 	Checkpoints  uint64
-	ColdReads    uint64 // calls of Get and Scan that reached Pebble
+	ColdReads    uint64 // calls of Get, Fetch and Scan that reached Pebble
 	ColdWrites   uint64 // entries moved into Pebble
 	CacheBytes   int64  // as of the last call of WantsCheckpoint
 }
@@ -88,6 +93,7 @@ type Store struct {
 	cache   *cache
 	cold    *coldTables
 	warming warming
+	fetches fetches
 	checkpoints
 }
 
@@ -97,6 +103,7 @@ var _ disk.Disk = (*Store)(nil)
 func Open(dir string, o Options) (*Store, error) {
 	o = o.withDefaults()
 	s := &Store{opts: o, dir: directory{o.fs, dir}, health: newHealth(o.Failed), cache: &cache{}}
+	s.fetches.begun = map[uint64]struct{}{}
 	if err := s.open(); err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", dir, errors.Join(err, s.Close()))
 	}
@@ -199,7 +206,10 @@ func (s *Store) Close() error {
 	}
 	var err error
 	if s.cold != nil {
-		err = s.health.guard(s.cold.close)
+		err = s.health.guard(func() error {
+			s.fetches.stop()
+			return s.cold.close()
+		})
 	}
 	if s.lock != nil {
 		err = errors.Join(err, s.lock.Close())

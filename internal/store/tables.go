@@ -10,12 +10,12 @@ import (
 // Get implements disk.Disk.
 func (s *Store) Get(space disk.Space, key string) []byte {
 	c, hash := s.cache, hashKey(space, key)
-	t := c.table(space)
-	t.read = true
+	c.table(space).read = true
+	s.adoptFetched()
 	if id := c.find(space, key, hash); id != 0 {
 		return c.get(id)
 	}
-	if !s.cold.mayHave(hash) || key >= t.limit {
+	if !s.mayBeCold(space, key, hash) {
 		return nil
 	}
 	value := s.cold.get(space, key)
@@ -23,6 +23,11 @@ func (s *Store) Get(space disk.Space, key string) []byte {
 		c.add(space, key, hash, value).clean = true
 	}
 	return value
+}
+
+// mayBeCold reports whether Pebble has to be asked for a key that is not cached.
+func (s *Store) mayBeCold(space disk.Space, key string, hash uint64) bool {
+	return s.cold.mayHave(hash) && key < s.cache.table(space).limit
 }
 
 // Put implements disk.Disk.
