@@ -40,6 +40,7 @@ type cache struct {
 	inUse   bitset[entryID] // a bit for each entry in the index
 	freeIDs []entryID
 	bytes   int
+	large   int // the part of bytes that is in large cells
 	writes  uint64
 
 	frozen   bool
@@ -48,6 +49,23 @@ type cache struct {
 	late     []lateWrite
 	retired  []entryID // removed while frozen
 }
+
+// Large cells have room of their own beside the cache's size. Otherwise a value that fills the cache
+// by itself would be written to Pebble, and read back, for each small change to it.
+const (
+	largeCell = 2 << 20
+	largeRoom = 96 << 20
+)
+
+func largePart(room int) int {
+	if room < largeCell {
+		return 0
+	}
+	return room
+}
+
+// load is how many bytes count against the cache's size.
+func (c *cache) load() int { return c.bytes - min(c.large, largeRoom) }
 
 // writesPerClock is how many writes share a time of the clock.
 const writesPerClock = 16
@@ -99,7 +117,7 @@ func (c *cache) add(space disk.Space, key string, hash uint64, value []byte) *en
 	copy(bytes[copy(bytes, key):], value)
 	c.index.Add(e.hash, id)
 	c.inUse.add(id)
-	c.bytes += c.size(id)
+	c.bytes, c.large = c.bytes+c.size(id), c.large+largePart(c.room(e.cell))
 	t := c.table(space)
 	t.ids = append(t.ids, id)
 	return e
@@ -131,6 +149,7 @@ func (c *cache) splice(id entryID, keep int, rest []byte) {
 		fresh := c.take(length + min(keep, length/8+16)) // what has grown will grow again
 		at.page, at.offset = fresh.page, fresh.offset
 		c.bytes += c.room(fresh) - room
+		c.large += largePart(c.room(fresh)) - largePart(room)
 	}
 	at.length = uint32(length)
 	bytes, moved := c.contents(*at), at.page != old.page || at.offset != old.offset
@@ -144,7 +163,8 @@ func (c *cache) splice(id entryID, keep int, rest []byte) {
 
 // unlink takes an entry out of the index. The caller takes it off its table's list.
 func (c *cache) unlink(id entryID) {
-	c.bytes -= entryBytes + c.room(*c.current(id))
+	room := c.room(*c.current(id))
+	c.bytes, c.large = c.bytes-entryBytes-room, c.large-largePart(room)
 	c.index.Remove(c.at(id).hash, id)
 	c.inUse.remove(id)
 }

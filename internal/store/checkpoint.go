@@ -60,7 +60,7 @@ func (s *Store) WantsCheckpoint() bool {
 	if s.busy || s.health.err() != nil {
 		return false
 	}
-	return s.cache.bytes >= s.opts.CacheBytes ||
+	return s.cache.load() >= s.opts.CacheBytes ||
 		s.changed && (s.aged.Load() || s.journal.head.Load()-s.last.replayFrom.address >= s.opts.JournalBytes)
 }
 
@@ -125,7 +125,7 @@ func (s *Store) adopt(result saved) {
 // tidy does one step of whatever a checkpoint has left for this goroutine.
 func (s *Store) tidy() {
 	step := tidyEntries
-	if s.cache.bytes > s.opts.CacheBytes/100*hurryPercent {
+	if s.cache.load() > s.opts.CacheBytes/100*hurryPercent {
 		step *= hurryFactor
 	}
 	switch {

@@ -56,3 +56,20 @@ func TestCheckpointIsDueByAgeOnlyAfterAChange(t *testing.T) {
 		t.Fatal("not due after a change")
 	}
 }
+
+func TestLargeValuesFillTheCacheOnlyPastTheirOwnRoom(t *testing.T) {
+	s := must(reopen("data", Options{fs: vfs.NewMem(), segmentBytes: 256 << 10, CacheBytes: 1 << 20}))
+	defer s.Close()
+	value := make([]byte, largeRoom/3)
+	s.Put(0, "a", value)
+	if s.Splice(0, "a", len(value), value); s.WantsCheckpoint() || s.Backlog() > 0 {
+		t.Error("one large value fills the cache")
+	}
+	if s.Put(0, "b", value); !s.WantsCheckpoint() {
+		t.Error("large values never fill the cache")
+	}
+	s.Delete(0, "a")
+	if s.Clear(0); s.cache.large != 0 {
+		t.Errorf("an empty cache has %d large bytes", s.cache.large)
+	}
+}

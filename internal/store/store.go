@@ -174,7 +174,7 @@ func (s *Store) Flush() { s.journal.flush() }
 // Backlog is the number of bytes held in memory that wait for the disk: records
 // not yet synced, and entries past the cache's size.
 func (s *Store) Backlog() int {
-	return len(s.journal.staged) + int(s.journal.unsynced.Load()) + max(0, s.cache.bytes-s.opts.CacheBytes)
+	return len(s.journal.staged) + int(s.journal.unsynced.Load()) + max(0, s.cache.load()-s.opts.CacheBytes)
 }
 
 // Failed reports whether the disk has failed. From then on, Get and Scan may miss entries.

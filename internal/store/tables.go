@@ -19,7 +19,7 @@ func (s *Store) Get(space disk.Space, key string) []byte {
 		return nil
 	}
 	value := s.cold.get(space, key)
-	if value != nil && c.bytes < s.opts.CacheBytes && s.scans == 0 {
+	if value != nil && c.load() < s.opts.CacheBytes && s.scans == 0 {
 		c.add(space, key, hash, value).clean = true
 	}
 	return value
