@@ -39,3 +39,6 @@ about 7.5 messages and 210 bytes a second.
   nobody unless it has heard a majority in the last 200 ms.
 - A stalled disk first meant eviction at once. Nodes on one machine share a disk and stall together, so
   stalls now wait 100 ms and count among the late nodes. Found by reading; a test now stalls all disks.
+- At a round trip of 120 ms, a lost leader was not replaced. Each voter stood again after 100 to 300 ms, and a pre-vote and a vote take two
+  round trips. Random faults on a slow network found it. A voter now doubles its wait after four campaigns, and again after eight. With five simulated
+  nodes and 12 seeds, the median time to a new leader is unchanged at 2 and 60 ms. It is 2.6 s at 120 ms, 3.2 s at 200 and 4.1 s at 300, where it was about 30 s, our limit.

@@ -22,6 +22,7 @@ type voter struct {
 	addrs map[uint64]string
 
 	campaignAt         time.Duration // 0 while a leader is heard
+	campaigns          int           // since one was last heard
 	lagging            time.Duration // since when the state has been ahead of the group, or 0
 	abdicated, refused uint64        // the last terms whose leader gave up, and refused a connection
 }
@@ -158,7 +159,7 @@ func (c *Control) tickVoter() {
 		c.restartVoter()
 	}
 	if c.led() || c.diskStalled {
-		v.campaignAt = 0
+		v.campaignAt, v.campaigns = 0, 0
 		return
 	}
 	if v.campaignAt == 0 {
@@ -166,7 +167,9 @@ func (c *Control) tickVoter() {
 	}
 	// A slow disk delays votes, and a new campaign would waste those under way.
 	if c.now >= v.campaignAt && c.disk.synced == c.disk.begun {
-		v.campaignAt = c.now + beat + time.Duration(c.cfg.Rand.Int64N(int64(2*beat)))
+		// An election takes two round trips, so the wait grows until one has time to end.
+		wait := beat << min(v.campaigns/4, 2)
+		v.campaignAt, v.campaigns = c.now+wait+time.Duration(c.cfg.Rand.Int64N(int64(2*wait))), v.campaigns+1
 		v.group.Campaign()
 	}
 }
