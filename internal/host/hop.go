@@ -119,20 +119,19 @@ func (h *Host) sendHome(s *stay) {
 	out := &h.env.Out
 	home, route := h.env.Route(s.shard)
 	s.sentAt, s.epoch = h.env.Now, route.Epoch
-	if s.phase == committing {
+	send := func(m wire.Summon) { out.Send(home, m.Append(out.Scratch(), route)) }
+	switch s.phase {
+	case committing:
 		out.Send(home, s.commit.Append(out.Scratch(), route))
-		return
-	}
-	if s.phase == queued || s.phase == searching {
-		hold := wire.Summon{Key: s.key(), Host: h.env.Self(), Hold: true}
-		if out.Send(home, hold.Append(out.Scratch(), route)); s.phase == queued || !s.slow.lasts(h.env.Now) {
-			return
+	case queued, searching:
+		if s.phase == searching && s.slow.lasts(h.env.Now) {
+			send(h.summons(s))
 		}
-	} else {
+		send(wire.Summon{Key: s.key(), Host: h.env.Self(), Hold: true})
+	default:
 		s.phase = summoning
+		send(h.summons(s))
 	}
-	summon := h.summons(s)
-	out.Send(home, summon.Append(out.Scratch(), route))
 }
 
 // called hands a monitor to the next host, even while its last commit is in
