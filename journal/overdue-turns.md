@@ -61,13 +61,13 @@ With 500 events a second at random writers, and a node's turns 1 ms apart (p50 /
 | 1.7 ms | 50 | 15 / 23 ms | 10 / 15 ms |
 | 2.5 ms | 50 | 55 / 78 ms | 13 / 21 ms |
 | 2.5 ms | 400 | 401 / 466 ms | 13 / 17 ms |
-| 140 ms | 400 | 24 / 65 s, and 41% never | 0.64 / 1.1 s |
+| 140 ms | 400 | 24 / 65 s, with 41% unanswered a minute later | 0.64 / 1.1 s |
 
 The jump between the first two rows is the queue filling once a turn takes longer than the 2 ms between events. That fits the 102 ms on real machines,
 which were not measured again. With 70 of 100 writers failed, the rest now wait 0.23 s at most, or 0.74 s if the 70 are deaf. In a flood of other keys,
 some writers got no acknowledgement in 9 s. Now each gets 3 to 20, and waits about as long as for a key of its own.
 
-Sixteen real processes on five cores, with 4,000 events a second on the key and 2,000 on others, run alternately (p50 / p99 of the hot keys' verdicts, ms):
+Sixteen real processes on five cores, with 4,000 events a second on the key and 2,000 on others, run alternately; the new build had a few unrelated changes too (p50 / p99 of the hot keys' verdicts, ms):
 
 | | run 1 | run 2 | run 3 |
 |---|---|---|---|

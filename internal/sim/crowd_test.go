@@ -355,3 +355,17 @@ func TestErrandsKeepThePromisesOfAHop(t *testing.T) {
 		t.Errorf("after an event at %s, the monitor is %+v (%v)", alone.Name, m, err)
 	}
 }
+
+// Every key here has a long history that arrives at many nodes, on a network slow enough for queues to form.
+func TestRandomFaultsWithCrowds(t *testing.T) {
+	eachSeed(t, max(1, *seeds/10), func(seed uint64) error {
+		w := New(Options{Seed: seed, Nodes: 6 + int(seed%7), Shards: 2, Timeouts: Timeouts})
+		if err := w.Found(Rules); err != nil {
+			return err
+		}
+		w.Net.Delay, w.LateTurns = pick(w.Rand, 2*ms, 15*ms, 60*ms), 0.2
+		l := NewWorkload(w)
+		l.weather(Mix{Keys: 12, MaxEvents: 2, Hot: 1, Gaps: 0.15})
+		return l.Check()
+	})
+}

@@ -65,6 +65,11 @@ var bugs = []bug{
 		tests: []string{"TestRandomFaults", "TestDeposedHomeAnswersNothing"}, scenario: "cut",
 	},
 	{
+		name: "errand-not-run", file: "shard/turns.go", // a commit answers errands that came after its grant
+		old: "if e := p.errand; e != nil {", with: "if e := p.errand; e != nil { if PLANTED { receipts = append(receipts, wire.Receipt{ID: e.ID}) }",
+		tests: []string{"TestRandomFaultsWithCrowds"},
+	},
+	{
 		// Not a bug either: the simulated histories are too short for a fold ever to ask whether it is late.
 		name: "long-folds", file: "monitor/limits.go",
 		old:  "s.goOn, s.askAt = goOn, s.effort()+supervisedWork",

@@ -20,17 +20,22 @@ var (
 )
 
 func TestRandomFaults(t *testing.T) {
-	defer debug.SetGCPercent(debug.SetGCPercent(800)) // the heap is small, so the collector would never rest
 	var log io.Writer
 	if *seeds == 1 {
 		log = os.Stdout
 	}
+	eachSeed(t, *seeds, func(seed uint64) error { return RunSeed(seed, log) })
+}
+
+// eachSeed runs so many seeds, on all processors.
+func eachSeed(t *testing.T, count uint64, run func(seed uint64) error) {
+	defer debug.SetGCPercent(debug.SetGCPercent(800)) // the heap is small, so the collector would never rest
 	var next, failures atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for i := next.Add(1) - 1; i < *seeds && failures.Load() < *maxFailures; i = next.Add(1) - 1 {
-				if err := RunSeed(*firstSeed+i, log); err != nil {
+			for i := next.Add(1) - 1; i < count && failures.Load() < *maxFailures; i = next.Add(1) - 1 {
+				if err := run(*firstSeed + i); err != nil {
 					failures.Add(1)
 					t.Error(err)
 				}
