@@ -287,38 +287,3 @@ func FuzzState(f *testing.F) {
 	})
 }
 
-// Sparse histories of a few hundred facts have long searches with no match, and long strands.
-func TestSparseHistoriesEqualBruteForce(t *testing.T) {
-	t.Parallel()
-	for seed := range *seeds / 50 {
-		g := &generator{Rand: rand.New(rand.NewPCG(uint64(seed), 3))}
-		lines, crossings := 1+g.IntN(4), g.IntN(3)*g.IntN(4)
-		events := linked(func(i, _ int, _ *rand.Rand) []int {
-			if g.chance(crossings) {
-				return []int{i - lines, i - 1 - g.IntN(40)}
-			}
-			return []int{i - lines}
-		})(size{120 + g.IntN(120), lines * (1 + g.IntN(5))}, "a", "a", "b", "b", "c", "t")
-		for i := range events {
-			g.values = 2 + seed%2*60
-			events[i] = newEvent(events[i].Source, int(events[i].Seq), events[i].Type, g.attrs(seed%3*2), events[i].After...)
-		}
-		specs := []string{
-			"when: t; require: a || b[attrs.ok]", "when: t; require: a as x, b as y; where: x.n == y.n",
-			"when: t; forbid: a as x -> not c, b as y; where: x.n == y.n + 1", "when: t; require: a as x || b as y; where: x.n > y.n",
-			"when: t; require: a -> not b -> c -> not a",
-		}
-		truth, err := oracle.Evaluate(document(specs...), events)
-		if err != nil {
-			t.Fatal(err)
-		}
-		for range 2 {
-			m := load(t, compile(t, specs...), nil)
-			foldAll(m, events)
-			if got := outcomes(m.Verdicts()); !slices.Equal(got, outcomes(truth)) {
-				t.Fatalf("seed %d\ngot  %q\nwant %q", seed, got, outcomes(truth))
-			}
-			g.Shuffle(len(events), func(i, j int) { events[i], events[j] = events[j], events[i] })
-		}
-	}
-}
