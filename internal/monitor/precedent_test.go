@@ -14,6 +14,7 @@ var sparseRules = []string{
 	"when: t; require: a || b[attrs.ok]", "when: t; require: a as x, b as y; where: x.n == y.n",
 	"when: t; forbid: a as x -> not c, b as y; where: x.n == y.n + 1", "when: t; require: a as x || b as y; where: x.n > y.n",
 	"when: t; require: a -> not b -> c -> not a", "when: t; require: a as x, b as y; where: (x.n == y.n || x.ok && x.n < 0)",
+	"when: a; require: b as x, a as y; where: x.n == y.n",
 }
 
 // sparseHistory makes a few lines of events that seldom meet.

@@ -286,4 +286,3 @@ func FuzzState(f *testing.F) {
 		}
 	})
 }
-

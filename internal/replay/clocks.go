@@ -62,10 +62,14 @@ func (t timelines) news(s *stamped) (previous *stamped, latest []*stamped) {
 func (t timelines) place(s *stamped) (id event.ID, after []event.ID) {
 	idOf := func(s *stamped) event.ID { return event.ID{Source: s.host, Seq: uint64(t.upTo(s.host, s.count))} }
 	_, latest := t.news(s)
-	for _, a := range latest {
-		if !slices.ContainsFunc(latest, func(b *stamped) bool { return b != a && b.follows(a) }) {
-			after = append(after, idOf(a))
+	var direct []*stamped                       // those so far that no other follows
+	for _, a := range slices.Backward(latest) { // later lines tend to imply earlier ones
+		if !slices.ContainsFunc(direct, func(b *stamped) bool { return b.follows(a) }) {
+			direct = append(slices.DeleteFunc(direct, a.follows), a)
 		}
+	}
+	for _, a := range slices.Backward(direct) {
+		after = append(after, idOf(a))
 	}
 	return idOf(s), after
 }

@@ -30,14 +30,8 @@ type ShiViz struct {
 	Runs string
 }
 
-const (
-	clockFirst = `(?<host>\S+) (?<clock>\{.*\})[ \t]*\n(?<event>.*)`
-	textFirst  = `(?<event>.*)\n(?<host>\S+) (?<clock>\{.*\})`
-	// otherType is for events that no type's pattern matches.
-	otherType = "other"
-)
-
-var clockLine = regexp.MustCompile(`^\S+ \{.*\}\s*$`)
+// otherType is for events that no type's pattern matches.
+const otherType = "other"
 
 // logReader is a compiled ShiViz.
 type logReader struct {
@@ -96,7 +90,7 @@ func (s ShiViz) Read(in io.Reader, to *Sink) error {
 func (s ShiViz) compile(text string, to *Sink) (r *logReader, err error) {
 	compile := func(flag, source string) (re *regexp.Regexp) {
 		if source != "" && err == nil {
-			if re, err = regexp.Compile("(?m)" + source); err != nil {
+			if re, err = regexp.Compile(multiLine + source); err != nil {
 				err = fmt.Errorf("%s: %w", flag, err)
 			}
 		}
@@ -122,25 +116,11 @@ func (s ShiViz) compile(text string, to *Sink) (r *logReader, err error) {
 	return r, err
 }
 
-// layoutOf returns the pattern for a log whose clocks stand plainly above, or plainly below, their texts.
-func layoutOf(text string) string {
-	text = strings.TrimSpace(text)
-	first, _, _ := strings.Cut(text, "\n")
-	last := text[strings.LastIndexByte(text, '\n')+1:]
-	switch {
-	case clockLine.MatchString(first):
-		return clockFirst
-	case clockLine.MatchString(last):
-		return textFirst
-	}
-	return ""
-}
-
 // match finds the events of one run, whose text starts on the given line.
 func (r *logReader) match(text string, line int) ([]*logged, error) {
 	var events []*logged
 	counted := 0
-	for _, at := range r.pattern.FindAllStringSubmatchIndex(text, -1) {
+	for _, at := range findEvents(r.pattern, text) {
 		line, counted = line+strings.Count(text[counted:at[0]], "\n"), at[0]
 		e := &logged{stamped: stamped{line: line}, groups: make([]string, len(at)/2)}
 		for i := range e.groups {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -91,5 +93,23 @@ func addPast(events map[event.ID]event.Event, id event.ID, past map[event.ID]boo
 	addPast(events, event.ID{Source: id.Source, Seq: id.Seq - 1}, past)
 	for _, before := range events[id].After {
 		addPast(events, before, past)
+	}
+}
+
+func TestUsualLayoutsAreCutAsTheirPatternsWould(t *testing.T) {
+	lines := []string{`a {"a":1}`, `a {"a":1}`, "text", "text", "", `a {}`, `a {"a":1} `, `x a {}`, ` a {}`, `a {`, `a {} b`, "a\t{}", "é {é}"}
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, layout := range []string{clockFirst, textFirst} {
+		pattern := regexp.MustCompile(multiLine + layout)
+		for range 30_000 {
+			log := make([]string, random.IntN(8))
+			for i := range log {
+				log[i] = lines[random.IntN(1+random.IntN(len(lines)))]
+			}
+			text := strings.Join(log, "\n")
+			if got, want := findEvents(pattern, text), pattern.FindAllStringSubmatchIndex(text, -1); !slices.EqualFunc(got, want, slices.Equal) {
+				t.Fatalf("%s on %q: got %v, want %v", layout, text, got, want)
+			}
+		}
 	}
 }

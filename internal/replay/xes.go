@@ -1,9 +1,7 @@
 package replay
 
 import (
-	"bufio"
 	"cmp"
-	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -30,36 +28,25 @@ type xesAttribute struct{ kind, key, value string }
 // Read implements Format.
 func (x XES) Read(in io.Reader, to *Sink) error {
 	x = XES{cmp.Or(x.Case, "concept:name"), cmp.Or(x.Activity, "concept:name"), cmp.Or(x.Time, "time:timestamp")}
-	decoder := xml.NewDecoder(bufio.NewReaderSize(in, 64<<10))
-	decoder.CharsetReader = func(_ string, decoded io.Reader) (io.Reader, error) { return decoded, nil }
-	log := newCases(to)
-	var path []string // the open elements
+	tags, log := newTagReader(in), newCases(to)
 	var trace xesTrace
 	for isLog := false; ; {
-		token, err := decoder.Token()
-		line, _ := decoder.InputPos()
+		t, err := tags.next()
 		switch {
 		case errors.Is(err, io.EOF) && isLog:
 			log.finish()
 			return nil
 		case errors.Is(err, io.EOF):
 			return errors.New("this is not an XES file: it has no <log> element")
-		case err != nil && strings.HasSuffix(err.Error(), "invalid UTF-8"):
-			return notUTF8(line)
 		case err != nil:
 			return err
 		}
-		switch element := token.(type) {
-		case xml.StartElement:
-			path = append(path, element.Name.Local)
-			if isLog = isLog || path[0] == "log"; isLog && len(path) > 1 {
-				err = x.open(&trace, path[1:], line, element)
-			}
-		case xml.EndElement:
-			if isLog && len(path) == 2 && path[1] == "trace" {
-				err = x.emit(&trace, log)
-			}
-			path = path[:len(path)-1]
+		path := tags.open
+		if isLog = isLog || path[0] == "log"; isLog && t.opens && len(path) > 1 {
+			err = x.open(&trace, path[1:], tags.line, xesAttribute{t.name, t.key, t.value})
+		}
+		if err == nil && isLog && t.closes && len(path) == 2 && t.name == "trace" {
+			err = x.emit(&trace, log)
 		}
 		if err != nil {
 			return err
@@ -68,16 +55,7 @@ func (x XES) Read(in io.Reader, to *Sink) error {
 }
 
 // open takes in an element, given its path below the log. Nested attributes are left out.
-func (x XES) open(trace *xesTrace, path []string, line int, element xml.StartElement) error {
-	a := xesAttribute{kind: element.Name.Local}
-	for _, attr := range element.Attr {
-		switch attr.Name.Local {
-		case "key":
-			a.key = attr.Value
-		case "value":
-			a.value = attr.Value
-		}
-	}
+func (x XES) open(trace *xesTrace, path []string, line int, a xesAttribute) error {
 	switch {
 	case path[0] == "event":
 		return fmt.Errorf("line %d: an event outside a trace has no case", line)
