@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"regexp"
 	"strconv"
 	"strings"
 	"sync"
 	"text/tabwriter"
 	"time"
 	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/term"
 )
@@ -63,14 +63,20 @@ func (o *Output) JSON(v any) error {
 	if err := encoder.Encode(v); err != nil {
 		return err
 	}
-	_, err := o.Stdout.Write(steering.ReplaceAllFunc(line.Bytes(), func(c []byte) []byte {
-		return fmt.Appendf(nil, `\u%04x`, bytes.Runes(c)[0])
-	}))
+	safe, rest := make([]byte, 0, line.Len()), line.Bytes()
+	for at := bytes.IndexFunc(rest, steersInJSON); at >= 0; at = bytes.IndexFunc(rest, steersInJSON) {
+		r, size := utf8.DecodeRune(rest[at:])
+		safe, rest = fmt.Appendf(append(safe, rest[:at]...), `\u%04x`, r), rest[at+size:]
+	}
+	_, err := o.Stdout.Write(append(safe, rest...))
 	return err
 }
 
-// steering matches what JSON allows and a terminal would obey: DEL, the C1 controls and the bidirectional controls.
-var steering = regexp.MustCompile(`[\x7f-\x9f\x{61c}\x{200e}\x{200f}\x{202a}-\x{202e}\x{2066}-\x{2069}]`)
+// steers reports whether a terminal would obey a character, and not show it.
+func steers(r rune) bool { return unicode.IsControl(r) || unicode.Is(unicode.Bidi_Control, r) }
+
+// steersInJSON leaves out the characters that JSON escapes by itself.
+func steersInJSON(r rune) bool { return r > '~' && steers(r) }
 
 // Printf writes text for a person to Stdout. Control characters other than newlines and tabs are escaped.
 func (o *Output) Printf(format string, args ...any) {
@@ -140,7 +146,7 @@ func Text(s string) string { return escape(s, "") }
 func escape(s, keep string) string {
 	var b strings.Builder
 	for _, r := range s {
-		if (unicode.IsControl(r) || unicode.Is(unicode.Bidi_Control, r)) && !strings.ContainsRune(keep, r) {
+		if steers(r) && !strings.ContainsRune(keep, r) {
 			b.WriteString(strings.Trim(strconv.QuoteRuneToASCII(r), "'"))
 		} else {
 			b.WriteRune(r)
