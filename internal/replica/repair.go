@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"bytes"
+	"iter"
+
 	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/wire"
 )
@@ -29,19 +32,47 @@ func (r *Replica) MissingInTail() (wanted []wire.State) {
 	return wanted
 }
 
+// valuesOf yields each state with its monitor's committed value, or nil, under the terms of Monitors.
+// The keys come from Missing, so most are neighbours in order, and one scan is far cheaper than a read for each.
+func (r *Replica) valuesOf(states []wire.State) iter.Seq2[wire.State, []byte] {
+	return func(yield func(wire.State, []byte) bool) {
+		const mostSkipped = 1024
+		next, skipped, more := 0, 0, true
+		if len(states) > 0 {
+			r.disk.Scan(r.monitors, states[0].Key, func(key string, value []byte) bool {
+				for ; more && next < len(states) && states[next].Key <= key; next++ {
+					switch s := states[next]; {
+					case next > 0 && s.Key <= states[next-1].Key:
+						return false
+					case s.Key == key:
+						more, skipped = yield(s, value), skipped-1
+					default:
+						more = yield(s, nil)
+					}
+				}
+				skipped++
+				return more && next < len(states) && skipped < mostSkipped
+			})
+		}
+		for ; more && next < len(states); next++ {
+			more = yield(states[next], r.disk.Get(r.monitors, states[next].Key))
+		}
+	}
+}
+
 // Find returns the states of the wanted versions that this disk has, however
 // old it is: a version names one commit. An empty state says that this holder
 // already knew the version to be lost. It stops after about limit bytes.
 func (r *Replica) Find(wanted []wire.State, limit int) (found []wire.State) {
-	for _, w := range wanted {
-		rec := r.Committed(w.Key)
+	for w, value := range r.valuesOf(wanted) {
+		rec := readRecord(value)
 		for i := range r.tail {
 			if e := r.Entry(i); e.Key == w.Key && e.version() == w.Version {
 				rec = readRecord(r.valueAfter(i))
 			}
 		}
 		if rec.Version == w.Version && (len(rec.State) > 0 || r.Has == cluster.States) {
-			w.State = rec.State
+			w.State = bytes.Clone(rec.State)
 			found = append(found, w)
 			if limit -= len(rec.State); limit < 0 {
 				break
@@ -53,13 +84,15 @@ func (r *Replica) Find(wanted []wire.State, limit int) (found []wire.State) {
 
 // Fill puts states that Find returned on another disk in their places.
 func (r *Replica) Fill(states []wire.State) {
-	for _, s := range states {
+	var keys []string
+	var values [][]byte
+	for s, value := range r.valuesOf(states) {
 		if len(s.State) == 0 {
 			continue
 		}
-		if value := r.disk.Get(r.monitors, s.Key); value != nil && readRecord(value).Version == s.Version {
+		if value != nil && readRecord(value).Version == s.Version {
 			header, _ := splitValue(value)
-			r.disk.Put(r.monitors, s.Key, appendValue(nil, s.State, header))
+			keys, values = append(keys, s.Key), append(values, appendValue(nil, s.State, header))
 		}
 		for i := range r.tail {
 			if e := r.Entry(i); e.Key == s.Key && e.version() == s.Version {
@@ -67,6 +100,9 @@ func (r *Replica) Fill(states []wire.State) {
 				r.tail[i].encoded = e.Append(nil)
 			}
 		}
+	}
+	for i, key := range keys {
+		r.disk.Put(r.monitors, key, values[i])
 	}
 	r.unsaved = true
 	r.forgetValues()

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"rove.example/rove/internal/cluster"
 )
@@ -12,11 +13,21 @@ const (
 	maxAsked = 4 * fetchKeys
 	// askOverhead is what a question costs, in the same unit.
 	askOverhead = 16
+	// answerPatience is how long a working node may answer no question before states are given up without it.
+	answerPatience = 10 * time.Second
 )
 
 // fetchQueue gives the repairs that ask one node a turn each.
 type fetchQueue struct {
 	waiting, asking []*donor
+	// owedAt is when the node was first asked since its last answer, or 0.
+	owedAt time.Duration
+	// awaitedUntil is a pending timeout after it last brought a state.
+	awaitedUntil time.Duration
+}
+
+func (q *fetchQueue) silent(now time.Duration) bool {
+	return q.owedAt != 0 && now-q.owedAt > answerPatience
 }
 
 func (s *Set) fetchQueue(node cluster.NodeID) *fetchQueue {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,8 +20,8 @@ const (
 
 // repair is a witness that has become the home because both holders are gone. It
 // knows every monitor's version, and asks all who ever held the shard for those
-// states. The shard waits until none is missing, or until the pending timeout;
-// the states that are missing then are lost.
+// states. The shard waits until none is missing, or until the pending timeout has
+// passed and no donor is hopeful; the states that are missing then are lost.
 type repair struct {
 	set    *Set
 	seat   *seat
@@ -45,7 +46,18 @@ type donor struct {
 	askAt        time.Duration
 	lacked       bool // it has lacked a state in this pass
 	waiting      bool // for its turn in the node's fetchQueue
-	fruitless    bool // its last question has brought no state
+	fruitless    bool // when it was last asked for states, it had none
+	away         bool // its node is not working
+}
+
+// hopeful reports whether the donor may yet bring states, however slow it is. One that
+// has come back with states and gone again gets a whole pending timeout anew.
+func (d *donor) hopeful() bool {
+	env, q := d.repair.set.env, d.repair.set.fetchQueue(d.node)
+	if d.away {
+		return !d.fruitless && env.Now < q.awaitedUntil
+	}
+	return !d.fruitless && !q.silent(env.Now)
 }
 
 func newRepair(s *Set, st *seat, last *repair) *repair {
@@ -61,10 +73,14 @@ func newRepair(s *Set, st *seat, last *repair) *repair {
 
 func (p *repair) tick() {
 	env := p.set.env
-	hopeful := func(d *donor) bool { return d.waiting && !d.fruitless && env.View.Node(d.node).Working() }
-	if env.Now-p.heardAt > fetchGrace || slices.ContainsFunc(p.donors, hopeful) {
+	for _, d := range p.donors {
+		if away := !env.View.Node(d.node).Working(); away != d.away {
+			// It may come back with another disk, and owes no answer to what was asked before.
+			d.away, d.fruitless, p.set.fetchQueue(d.node).owedAt = away, d.fruitless && away, 0
+		}
+	}
+	if env.Now-p.heardAt > fetchGrace || slices.ContainsFunc(p.donors, (*donor).hopeful) {
 		// A node that hears nobody could publish nothing, and whoever it hears next may have the states.
-		// Nor is a state given up because other shards were ahead in the queue.
 		p.giveUp = max(p.giveUp, env.Now+fetchGrace)
 	}
 	if env.Now >= p.giveUp {
@@ -73,7 +89,7 @@ func (p *repair) tick() {
 	}
 	p.survey()
 	for _, d := range p.donors {
-		if env.Now >= d.askAt && env.View.Node(d.node).Working() {
+		if env.Now >= d.askAt && !d.away {
 			q := p.set.fetchQueue(d.node)
 			q.join(d)
 			q.advance()
@@ -91,7 +107,7 @@ func (p *repair) survey() {
 		return
 	}
 	for key, standing := range r.Standings(p.surveyCursor) {
-		if *budget--; *budget < -sweepOverhead*2 {
+		if *budget--; *budget < overdraft {
 			p.surveyCursor = own(key)
 			return
 		}
@@ -103,12 +119,17 @@ func (p *repair) survey() {
 }
 
 // ask sends the next stretch of the pass. The last one includes the tail.
+// An unanswered question is repeated as it was, so that a late answer counts.
 func (p *repair) ask(d *donor) {
 	env, r := p.set.env, &p.seat.replica
-	if d.asked, d.next = r.Missing(d.cursor, fetchKeys); d.next == "" {
-		d.asked = append(d.asked, r.MissingInTail()...)
+	if d.serial == 0 {
+		if d.asked, d.next = r.Missing(d.cursor, fetchKeys); d.next == "" {
+			d.asked = append(d.asked, r.MissingInTail()...)
+		}
+		d.serial = env.NewVersion()
 	}
-	d.serial, d.askAt, d.fruitless = env.NewVersion(), env.Now+fetchResend, true
+	q := p.set.fetchQueue(d.node)
+	d.askAt, q.owedAt = env.Now+fetchResend, cmp.Or(q.owedAt, env.Now)
 	question := wire.States{Serial: d.serial, Items: d.asked}
 	env.Out.Send(d.node, question.Append(nil, p.seat.Route, wire.KindFetch))
 }
@@ -118,24 +139,16 @@ func (p *repair) heard(from cluster.NodeID, m *wire.States, message []byte) {
 	if i < 0 {
 		return
 	}
-	d, env, r := p.donors[i], p.set.env, p.seat.replica
-	p.heardAt = env.Now
+	d, env, q := p.donors[i], p.set.env, p.set.fetchQueue(from)
+	p.heardAt, q.owedAt = env.Now, 0
 	if slices.ContainsFunc(m.Items, func(s wire.State) bool { return len(s.State) > 0 }) {
 		p.set.disk.Journal(message)
-		r.Fill(m.Items)
-		p.giveUp, d.fruitless = max(p.giveUp, env.Now+fetchGrace), false
+		p.seat.replica.Fill(m.Items)
+		p.giveUp, q.awaitedUntil, d.fruitless = max(p.giveUp, env.Now+fetchGrace), env.Now+env.Pending, false
+	} else if len(m.Items) < len(d.asked) {
+		d.fruitless = true
 	}
-	knownLost := map[uint64]bool{}
-	for _, s := range m.Items {
-		knownLost[s.Version] = true
-	}
-	for _, s := range d.asked {
-		rec := r.Latest(s.Key)
-		if rec.Version == s.Version && len(rec.State) == 0 && !knownLost[s.Version] {
-			d.lacked = true
-		}
-	}
-	q := p.set.fetchQueue(from)
+	d.lacked = d.lacked || len(m.Items) < len(d.asked) // it lists the states that it knows to be lost too
 	defer q.advance()
 	switch d.cursor, d.serial = d.next, 0; {
 	case d.next != "":

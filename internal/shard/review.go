@@ -30,7 +30,7 @@ func (h *home) review() {
 	var keys []string
 	next := ""
 	for key, standing := range r.Standings(t.reviewCursor) {
-		if *budget--; *budget < -sweepOverhead*2 {
+		if *budget--; *budget < overdraft {
 			next = own(key)
 			break
 		}

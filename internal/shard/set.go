@@ -41,8 +41,7 @@ type Set struct {
 	ticks    int
 	heardAt  map[cluster.NodeID]*time.Duration // each is shared by a node's members
 
-	// Work that each tick may still spend, shared by all homes.
-	copyBudget, sweepBudget, indexBudget int
+	budgets
 
 	warming []*seat
 
@@ -218,7 +217,7 @@ func (s *Set) others(st *seat) []cluster.NodeID {
 // Tick does what is due: sending again, timeouts, copying and expiry.
 func (s *Set) Tick() {
 	s.ticks++
-	s.copyBudget, s.sweepBudget, s.indexBudget = copyBytesPerTick, sweepPerTick, sweepPerTick
+	s.renew(s.env.Now)
 	s.env.Stats.Homes = uint64(len(s.homes))
 	s.review()
 	for i := range s.homes { // from a moving start, so that all get a share of the budgets

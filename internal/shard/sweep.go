@@ -15,6 +15,8 @@ const (
 	routineLook   = 10
 	sweepOverhead = 200
 	actionCost    = 40
+	// overdraft is how far a walk may take its budget below zero, so that it gets somewhere for having opened a table.
+	overdraft = -2 * sweepOverhead
 )
 
 // sweepPeriod is the time between two sweeps of a shard.
@@ -42,7 +44,7 @@ func (h *home) sweep() {
 	}
 	*budget -= sweepOverhead
 	for key, rec := range h.replica.Monitors(t.sweepCursor) {
-		if *budget -= look; *budget < -sweepOverhead*2 {
+		if *budget -= look; *budget < overdraft {
 			next = own(key)
 			break
 		}
