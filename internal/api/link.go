@@ -12,16 +12,8 @@ import (
 )
 
 const (
-	// minRation is how much is read at a time of a stream that has had to wait. The rest stays with its client.
-	minRation = 16 << 10
-	// unsentLimit is how many bytes of answers may wait for a client that does not read, before its frames wait too.
-	unsentLimit = 64 << 10
 	// recheckEvery is how often a stream that waits for its client, or for its last answers, looks again.
 	recheckEvery = 5 * time.Millisecond
-	// stragglerTime bounds how long an answer waits for the rest of its frame.
-	stragglerTime = 20 * time.Millisecond
-	// patientTime is how long answers gather for a client that is not waiting for them.
-	patientTime = 100 * time.Millisecond
 	// lingerTime is how long a stream that is ending waits for its last answers.
 	lingerTime = time.Second
 )
@@ -63,56 +55,6 @@ func newLink(s *Server, conn *poll.Conn) *link {
 	l.granted = func() { s.poller.Post(resume) }
 	return l
 }
-
-// admit reports whether the next piece has its turn and its room. If not, reading stops until it may have.
-func (l *link) admit() bool {
-	if l.claim != nil { // the budget may be filling l.room
-		l.conn.Pause()
-		return false
-	}
-	switch hasTurn := l.room.unstarted > 0; {
-	case l.room.bytes > 0:
-		return true
-	case !hasTurn && l.conn.Unsent() >= unsentLimit: // with a turn, it would hold up others
-		time.AfterFunc(recheckEvery, l.granted)
-	case l.next.events > 0 && !hasTurn && !l.ask(claim{events: l.next.events, favour: l.next.favour}):
-	case l.ask(claim{bytes: capacityFor(l.next.size)}):
-		return true
-	}
-	l.conn.Pause()
-	return false
-}
-
-// ask makes a claim for the next piece, and reports whether it was granted at once.
-func (l *link) ask(c claim) bool {
-	l.mu.Lock()
-	held := l.held
-	l.mu.Unlock()
-	c.share, c.lane, c.granted = &l.room, l.server.budget.laneFor(held+capacityFor(l.next.size)), l.granted
-	if l.claim = l.server.budget.ask(c); l.claim != nil {
-		l.setRation(l.next.ration())
-	} else if c.events > 0 {
-		l.setRation(2 * l.ration)
-	}
-	return l.claim == nil
-}
-
-func (l *link) grantFavour(favour int) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.favour = max(l.favour, favour)
-}
-
-// takeFavour returns the favour for one piece. It fades, unless more events turn out to be late.
-func (l *link) takeFavour() int {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	favour := l.favour
-	l.favour = favour * 15 / 16
-	return favour
-}
-
-func (l *link) setRation(bytes int) { l.ration = l.conn.Ration(bytes) }
 
 // hold counts a frame as held until its items are answered, and returns the first one's number.
 func (l *link) hold(f *frame, items int) uint64 {
@@ -208,55 +150,4 @@ func (l *link) Closed(cause error) {
 	}
 	l.stopWaiting()
 	close(l.ended)
-}
-
-// stopWaiting gives back what was claimed for the next piece.
-func (l *link) stopWaiting() {
-	if l.claim != nil {
-		l.server.budget.withdraw(l.claim)
-	}
-	l.server.budget.release(&l.room)
-}
-
-// stragglers is links whose answers are written after a fixed wait, in the order that they came.
-type stragglers struct {
-	wait  time.Duration
-	mu    sync.Mutex
-	links []straggler
-}
-
-type straggler struct {
-	link *link
-	due  time.Time
-}
-
-func (s *stragglers) add(l *link) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.links = append(s.links, straggler{l, time.Now().Add(s.wait)}); len(s.links) == 1 {
-		time.AfterFunc(s.wait, s.flush)
-	}
-}
-
-// flush writes for the links that are due. It runs at most once in recheckEvery.
-func (s *stragglers) flush() {
-	now := time.Now()
-	s.mu.Lock()
-	n := 0
-	for n < len(s.links) && !s.links[n].due.After(now) {
-		n++
-	}
-	due := s.links[:n]
-	if s.links = s.links[n:]; len(s.links) > 0 {
-		time.AfterFunc(max(recheckEvery, s.links[0].due.Sub(now)), s.flush)
-	}
-	s.mu.Unlock()
-	for _, entry := range due {
-		l := entry.link
-		l.mu.Lock()
-		l.due, l.waitingIn = true, nil
-		l.mu.Unlock()
-		l.flush()
-	}
-	clear(due)
 }

@@ -23,10 +23,12 @@ func seenName(entity, eventType string) string { return strconv.Quote(entity) + 
 
 // unseen returns those of the types that are not in the view's Seen set.
 func unseen(view *cluster.View, entity string, types []string) []string {
-	return slices.DeleteFunc(slices.Clone(types), func(eventType string) bool {
-		_, seen := slices.BinarySearch(view.Seen, seenName(entity, eventType))
-		return seen
-	})
+	return slices.DeleteFunc(slices.Clone(types), func(eventType string) bool { return hasSeen(view, seenName(entity, eventType)) })
+}
+
+func hasSeen(view *cluster.View, name string) bool {
+	_, seen := slices.BinarySearch(view.Seen, name)
+	return seen
 }
 
 // typesOf returns the types that trigger a rule, and all the types that it names. Any term triggers a never rule.
@@ -126,9 +128,7 @@ func (s *seenTypes) publish(ctx context.Context, backend Backend, log *slog.Logg
 		s.unposted = nil
 		s.mu.Unlock()
 		slices.Sort(names)
-		names = slices.DeleteFunc(slices.Compact(names), func(name string) bool {
-			return slices.Contains(backend.Standing().View.Seen, name)
-		})
+		names = slices.DeleteFunc(slices.Compact(names), func(name string) bool { return hasSeen(backend.Standing().View, name) })
 		if len(names) == 0 {
 			continue
 		}

@@ -7,9 +7,6 @@ import (
 	"net/http"
 
 	"rove.example/rove/internal/api/schema"
-	"rove.example/rove/internal/codec"
-	"rove.example/rove/internal/dropfilter"
-	"rove.example/rove/internal/event"
 	"rove.example/rove/internal/request"
 	"rove.example/rove/internal/stream"
 )
@@ -100,92 +97,6 @@ func (l *link) attend() {
 		l.server.poller.Post(func() { l.end(errStopping) })
 		<-l.ended
 	}
-}
-
-// piece is what a stream takes in at once: some events of an Events frame, or a whole frame of another kind.
-type piece struct {
-	kind         stream.Kind // 0 for no piece
-	header, size int         // the bytes to skip, and those to take
-	events       int
-	// Its sender had this favour, and could have brought so many events.
-	favour, portion int
-}
-
-// ration is how much to read at a time of a stream whose piece has to wait: about its next portion.
-func (p *piece) ration() int {
-	return min(max(p.portion*p.size/max(p.events, 1), minRation), (1+p.favour)*minRation)
-}
-
-// Data takes in pieces while they are admitted. It implements poll.Handler.
-func (l *link) Data(unused []byte) (used int, _ error) {
-	var err error
-	for err == nil && !l.ending {
-		if l.next.kind == 0 {
-			if l.next, err = l.nextPiece(unused[used:]); l.next.kind == 0 {
-				break
-			}
-		}
-		if !l.admit() {
-			break
-		}
-		p := l.next
-		l.next, used = piece{}, used+p.header+p.size
-		err = l.server.takeFrame(l, p.kind, l.newFrame(unused[used-p.size:used]))
-	}
-	if err != nil {
-		l.end(err)
-	} else if l.ending {
-		l.conn.Pause()
-	}
-	return used, nil
-}
-
-// nextPiece returns the piece that data starts with, or none if too little has arrived.
-func (l *link) nextPiece(data []byte) (piece, error) {
-	p, left := piece{kind: stream.Events}, l.left
-	if left == 0 {
-		if len(data) < stream.HeaderBytes {
-			return piece{}, nil
-		}
-		var err error
-		if p.kind, left, err = parseClientHeader(data); err != nil {
-			return piece{}, err
-		}
-		p.header, data = stream.HeaderBytes, data[stream.HeaderBytes:]
-	}
-	if p.kind == stream.Events {
-		p.favour = l.takeFavour()
-		p.portion = l.server.budget.portion(p.favour)
-		p.size, p.events = l.wholeEvents(data[:min(left, len(data))], p.portion)
-	}
-	if p.events == 0 {
-		if len(data) < left {
-			return piece{}, nil
-		}
-		p.size = left // if these are events, they are malformed, and decoding says so
-	}
-	l.left = left - p.size
-	return p, nil
-}
-
-// wholeEvents measures the events that data starts with, up to a limit.
-func (l *link) wholeEvents(data []byte, limit int) (size, events int) {
-	var e event.Event
-	defer clear(l.arena[:]) // it points into data
-	for r := codec.NewReader(data); events < limit && r.Len() > 0; size, events = len(data)-r.Len(), events+1 {
-		if stream.ReadEvent(&r, &e, l.arena[:0]); r.Err() != nil {
-			break
-		}
-	}
-	return size, events
-}
-
-func parseClientHeader(header []byte) (stream.Kind, int, error) {
-	kind, size, err := stream.ParseHeader(header)
-	if err == nil && kind != stream.Events && kind != stream.Drops && kind != stream.Patience && (kind != stream.Filter || size != dropfilter.Size) {
-		err = fmt.Errorf("a client may not send a frame of kind %d with %d bytes", kind, size)
-	}
-	return kind, size, err
 }
 
 func (s *Server) takeFrame(l *link, kind stream.Kind, f *frame) error {

@@ -3,65 +3,16 @@ package node
 import (
 	"context"
 	"runtime"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"rove.example/rove/internal/disk"
 	"rove.example/rove/internal/machine"
 	"rove.example/rove/internal/poll"
-	"rove.example/rove/internal/request"
 	"rove.example/rove/internal/wire"
 )
 
 // maxBacklog is how many bytes may wait for the disk before the node stops storing for others.
 const maxBacklog = 128 << 20
-
-// inbox carries events and syncs from any goroutine to the core's next turn.
-type inbox struct {
-	poller *poll.Poller
-	synced atomic.Uint64
-
-	mu      sync.Mutex
-	batches []request.Batch
-	closed  bool
-
-	// These belong to the core's goroutine.
-	taken    []request.Batch
-	reported disk.Position
-}
-
-// addBatch reports false once the core has stopped.
-func (in *inbox) addBatch(b request.Batch) bool {
-	in.mu.Lock()
-	open := !in.closed
-	if open {
-		in.batches = append(in.batches, b)
-	}
-	in.mu.Unlock()
-	in.poller.Wake()
-	return open
-}
-
-func (in *inbox) addSynced(through disk.Position) {
-	in.synced.Store(uint64(through))
-	in.poller.Wake()
-}
-
-// takeBatches returns what waits, valid until the next call.
-func (in *inbox) takeBatches() []request.Batch {
-	clear(in.taken)
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.taken, in.batches = in.batches, in.taken[:0]
-	return in.taken
-}
-
-func (in *inbox) close() {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.closed = true
-}
 
 // loop runs the core on the poller's goroutine, until ctx ends or the node can't go on.
 // In each turn the poller gives it frames from peers, events from streams, and posted calls.
