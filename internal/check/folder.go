@@ -6,6 +6,7 @@ import (
 
 	"rove.example/rove/internal/event"
 	"rove.example/rove/internal/monitor"
+	"rove.example/rove/internal/prefetch"
 	"rove.example/rove/internal/verdict"
 )
 
@@ -35,7 +36,6 @@ type folder struct {
 	spare   []*slot // of archived keys, for new ones
 	// timeouts holds the verdicts that expire gave.
 	timeouts []verdict.Verdict
-	touched  byte // keeps warm's reads from being compiled away
 }
 
 func newFolder() *folder { return &folder{keys: newTable(), scratch: new(monitor.Monitor)} }
@@ -46,28 +46,23 @@ func (f *folder) close() { f.archive.close() }
 const warmBatch = 32
 
 // warm brings what finding up to warmBatch keys will read into the processor's cache.
-// The reads within each loop are independent, so their waits overlap.
+// Each loop asks for what the next one reads, so the waits overlap.
 func (f *folder) warm(names []name) {
-	const cacheLine = 64
-	var slots [warmBatch]*slot
-	var data [warmBatch][]byte
-	var touched byte
-	for i, n := range names {
-		slots[i] = *f.keys.bucket(n.hash)
+	for _, n := range names {
+		prefetch.Value(f.keys.bucket(n.hash))
 	}
-	for i, s := range slots[:len(names)] {
-		if s != nil {
-			data[i] = s.data
+	for _, n := range names {
+		if s := *f.keys.bucket(n.hash); s != nil {
+			prefetch.Value(s)
 		} else if x := &f.archive.index; x.count > 0 {
-			touched += byte(x.entries[x.home(uint32(names[i].hash))].address)
+			prefetch.Value(&x.entries[x.home(uint32(n.hash))])
 		}
 	}
-	for _, b := range data[:len(names)] {
-		if len(b) > 0 {
-			touched += b[0] + b[min(cacheLine, len(b)-1)] + b[len(b)-1]
+	for _, n := range names {
+		if s := *f.keys.bucket(n.hash); s != nil {
+			prefetch.Slice(s.data)
 		}
 	}
-	f.touched = touched
 }
 
 // fold gives an event to its monitor. The verdicts are valid until the next call.

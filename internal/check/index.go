@@ -37,7 +37,7 @@ func (x *index) get(hash uint32) uint32 {
 func (x *index) swap(hash, address uint32) (previous uint32) {
 	if 4*x.count >= 3*len(x.entries) {
 		old := x.entries
-		x.entries = make([]indexEntry, max(len(old)*3/2, 64))
+		x.entries = makeWritten[indexEntry](max(len(old)*3/2, 64))
 		for _, e := range old {
 			if e.address != 0 {
 				*x.find(e.hash) = e

@@ -59,7 +59,7 @@ func (t *table) get(n name) *slot {
 func (t *table) add(s *slot) {
 	if t.count++; t.count > len(t.buckets)/4 {
 		old := *t
-		t.buckets = make([]*slot, 2*len(t.buckets))
+		t.buckets = makeWritten[*slot](2 * len(t.buckets))
 		for moved := range old.all() {
 			t.link(moved)
 		}
@@ -93,4 +93,12 @@ func (t *table) all() iter.Seq[*slot] {
 			}
 		}
 	}
+}
+
+// makeWritten is make for a hash table, whose entries are read before they are written. A fresh page that
+// is read first costs a second fault at its first write, which interrupts every core of the process.
+func makeWritten[T any](n int) []T {
+	s := make([]T, n)
+	clear(s)
+	return s
 }
