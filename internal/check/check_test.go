@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"rove.example/rove/internal/event"
 	"rove.example/rove/internal/oracle"
@@ -219,11 +221,35 @@ func TestAnOpenPipeGetsVerdictsAndCanBeCancelled(t *testing.T) {
 	}
 }
 
+// BenchmarkScaling reports how many times longer ten times the keys take on one core.
+func BenchmarkScaling(b *testing.B) {
+	set := orderSet(b)
+	for _, keys := range []int{1000, 10_000} {
+		b.Run(fmt.Sprint("keys/", keys), func(b *testing.B) {
+			_, few := randomEvents(b, keys)
+			_, many := randomEvents(b, 10*keys)
+			best := [2]time.Duration{math.MaxInt64, math.MaxInt64}
+			for b.Loop() {
+				for i, lines := range [][]byte{few, many} {
+					start := time.Now()
+					if _, err := Run(b.Context(), set, bytes.NewReader(lines), Options{Workers: 1, Verdict: discard}); err != nil {
+						b.Fatal(err)
+					}
+					best[i] = min(best[i], time.Since(start))
+				}
+			}
+			b.ReportMetric(float64(best[1])/float64(best[0]), "times")
+		})
+	}
+}
+
+func discard(*verdict.Verdict) error { return nil }
+
 func BenchmarkRun(b *testing.B) {
 	set := orderSet(b)
 	events, lines := randomEvents(b, 20_000)
 	for b.Loop() {
-		if _, err := Run(b.Context(), set, bytes.NewReader(lines), Options{Verdict: func(*verdict.Verdict) error { return nil }}); err != nil {
+		if _, err := Run(b.Context(), set, bytes.NewReader(lines), Options{Verdict: discard}); err != nil {
 			b.Fatal(err)
 		}
 	}

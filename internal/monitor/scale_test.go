@@ -252,6 +252,16 @@ func TestSupervisorStopsALongRelease(t *testing.T) {
 	}
 }
 
+func TestSupervisorStopsALongGuard(t *testing.T) {
+	m := load(t, compile(t, "when: t[attrs.a.all(x, !(x in attrs.b))]; require: a"), nil)
+	e := newEvent("s", 1, "t", `{"a":[`+strings.Repeat("1,", 2000)+`1],"b":[`+strings.Repeat("2,", 2000)+`2]}`)
+	asked := 0
+	m.Supervise(func() bool { asked++; return asked < 10 })
+	if result := m.Fold(&e, 0, timeout); result != Abandoned || asked != 10 {
+		t.Errorf("got result %d after %d questions", result, asked)
+	}
+}
+
 func TestAllPairsOfTextsWithinPromisedSizes(t *testing.T) {
 	t.Parallel()
 	m := load(t, compile(t, "when: t; require: a as x, b as y; where: x.path.startsWith(y.path)"), nil)

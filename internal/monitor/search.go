@@ -67,20 +67,6 @@ type pick struct {
 
 func (p *pick) value(path int) *rules.Value { return &p.values[p.slots[path]] }
 
-// among returns the place of the first of some picks for the same term that has p's attributes, or none.
-func (p *pick) among(picks []pick) int {
-	for i := range picks {
-		same := true
-		for path := 0; same && path < len(p.slots); path++ {
-			same = p.value(path).Same(picks[i].value(path))
-		}
-		if same {
-			return i
-		}
-	}
-	return none
-}
-
 // blame names the levels whose picks explain a failure, by their identity or by their attributes alone.
 type blame struct{ identity, attributes uint64 }
 
@@ -300,28 +286,6 @@ func (m *Monitor) fill(i int) (why blame, ok bool) {
 	return why, false
 }
 
-// allHopeless reports whether level i's term has few combinations of attributes, and each fails
-// by those alone. If so, it adds to why.
-func (m *Monitor) allHopeless(i int, hopeless *hopelessValues, why *blame) bool {
-	s := &m.search
-	if hopeless.surveyed == hopeless.n {
-		return false
-	}
-	hopeless.surveyed = hopeless.n
-	kinds, all := m.kindsOf(s.levels[i].among, s.plan.Levels[i].Term), *why
-	for _, s.picks[i] = range kinds {
-		if _, seen := hopeless.find(&s.picks[i]); !seen {
-			check := m.failedCheck(i)
-			if check == nil {
-				return false
-			}
-			all.add(blame{attributes: check.Levels}, 1<<i)
-		}
-	}
-	*why = all
-	return kinds != nil
-}
-
 // try tests level i's pick and fills the later levels. If it fails, it says why.
 func (m *Monitor) try(i int) (why blame, ok bool) {
 	if check := m.failedCheck(i); check != nil {
@@ -365,32 +329,4 @@ func (s *search) loadArgs(check *rules.Check, leftOut int) {
 		}
 	}
 	s.evaluator.Args = args
-}
-
-// hopelessValues remembers the first few picks of a level that failed by their attributes alone.
-type hopelessValues struct {
-	n        int
-	misses   int
-	surveyed int // n, when allHopeless last looked
-	picks    [maxKinds]pick
-	why      [maxKinds]blame
-}
-
-func (h *hopelessValues) add(p pick, why blame) {
-	if h.n < len(h.picks) {
-		h.picks[h.n], h.why[h.n] = p, why
-		h.n++
-	}
-}
-
-// find stops looking once it has missed so often in a row that values seem not to repeat.
-func (h *hopelessValues) find(p *pick) (blame, bool) {
-	if h.misses++; h.misses > 4*maxKinds {
-		return blame{}, false
-	}
-	if i := p.among(h.picks[:h.n]); i != none {
-		h.misses = 0
-		return h.why[i], true
-	}
-	return blame{}, false
 }

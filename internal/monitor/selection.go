@@ -93,31 +93,3 @@ func (m *Monitor) valuesOf(i int) []rules.Value {
 	}
 	return s.values[f.parsed-1:]
 }
-
-// kinds has one member of a selection for each combination of attributes, while those are few.
-type kinds struct {
-	seen  int
-	picks []pick
-	many  bool
-}
-
-// maxKinds is how many combinations of attributes count as few.
-const maxKinds = 8
-
-// kindsOf returns a member of s for each combination of the term's attributes, or nil if they are many.
-func (m *Monitor) kindsOf(s *selection, term *rules.Term) []pick {
-	k := &s.kinds
-	for ; k.seen < s.seen && !k.many; k.seen++ {
-		if !s.facts.has(k.seen) {
-			continue
-		}
-		var p pick
-		if m.pickFact(&p, term, k.seen); p.among(k.picks) != none {
-			continue
-		}
-		if k.picks = append(k.picks, p); len(k.picks) > maxKinds {
-			k.picks, k.many = nil, true
-		}
-	}
-	return k.picks
-}

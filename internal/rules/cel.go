@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	_ "time/tzdata" // so that getHours("Asia/Tokyo") does not depend on what a node has installed
 
 	"cel.dev/cel-go/cel"
 	"cel.dev/cel-go/common"
@@ -25,7 +26,7 @@ const inputPrefix = "@in"
 
 // environment is CEL's standard library with arithmetic by value. It never changes once built.
 var environment = sync.OnceValues(func() (*cel.Env, error) {
-	return cel.NewEnv(append(arithmeticFunctions(), equalityFunctions()...)...)
+	return cel.NewEnv(slices.Concat(arithmeticFunctions(), equalityFunctions(), []cel.EnvOption{sortFunction()})...)
 })
 
 var (
@@ -171,7 +172,10 @@ func (c *celCompiler) rewrite(e ast.Expr, locals []string) {
 	for child, bound := range children(e) {
 		c.rewrite(child, slices.Concat(locals, bound))
 	}
-	if call := e.AsCall(); e.Kind() == ast.CallKind && !call.IsMemberFunction() && (isArithmetic(call.FunctionName()) || c.equates(call)) {
+	if e.Kind() == ast.MapKind {
+		factory := ast.NewExprFactory()
+		e.SetKindCase(factory.NewCall(e.ID(), byValue+sortKeys, factory.NewMap(e.ID(), e.AsMap().Entries())))
+	} else if call := e.AsCall(); e.Kind() == ast.CallKind && !call.IsMemberFunction() && (isArithmetic(call.FunctionName()) || c.equates(call)) {
 		e.SetKindCase(ast.NewExprFactory().NewCall(e.ID(), byValue+call.FunctionName(), call.Args()...))
 	}
 }

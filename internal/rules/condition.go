@@ -9,44 +9,7 @@ import (
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
 	"cel.dev/cel-go/interpreter"
-
-	"rove.example/rove/internal/event"
 )
-
-// Path names an attribute, or a part of one. With no keys it names all of an event's attributes.
-type Path struct {
-	Keys []string
-	// Presence makes the path stand for whether the last key exists, not for its value.
-	Presence bool
-}
-
-var jsonTrue, jsonFalse, jsonEmpty = []byte("true"), []byte("false"), []byte("{}")
-
-// Extract returns the JSON text that the path names in attrs, or nil. The caller must not change it.
-func (p Path) Extract(attrs []byte) []byte {
-	if len(attrs) == 0 {
-		attrs = jsonEmpty
-	}
-	for i, key := range p.Keys {
-		if attrs == nil || attrs[0] == '[' {
-			return nil
-		}
-		if attrs[0] == '{' {
-			attrs = event.Attr(attrs, key)
-		} else {
-			attrs = nil
-		}
-		if p.Presence && i == len(p.Keys)-1 {
-			if attrs == nil {
-				return jsonFalse
-			}
-			return jsonTrue
-		}
-	}
-	return attrs
-}
-
-func (p Path) equal(q Path) bool { return p.Presence == q.Presence && slices.Equal(p.Keys, q.Keys) }
 
 // input is an attribute that a condition reads.
 type input struct {
@@ -81,6 +44,8 @@ const (
 	operatorWork = 4
 	programWork  = 150
 	celCostWork  = 20
+	// bytesPerWork is how much text a shortcut compares in one unit.
+	bytesPerWork = 32
 )
 
 // Evaluator evaluates conditions. It holds scratch memory, so it serves one goroutine.
@@ -90,9 +55,11 @@ type Evaluator struct {
 	Args []*Value
 	// Work grows with every evaluation by a deterministic estimate of its cost.
 	Work int64
-	// Read grows by the bytes of text that CEL is given, and by the work of views that need CEL.
+	// Read grows with the text that evaluations go through, and by the work of views that need CEL.
 	// Neither cost is in Work.
 	Read int64
+	// Stopped, if set, is asked while CEL runs. Once it says yes, results mean nothing.
+	Stopped func() bool
 	// Undecided is set when a test is unknown and has an argument of which some is lost. The caller clears it.
 	Undecided bool
 
@@ -153,6 +120,9 @@ func (ev *Evaluator) Test(c *Condition) Truth {
 
 func (ev *Evaluator) test(c *Condition, args []*Value) Truth {
 	if ev.Work += c.work; c.shortcut != nil {
+		for _, arg := range args {
+			ev.Read += int64(len(arg.text) / bytesPerWork)
+		}
 		if truth, ok := c.shortcut.test(args); ok {
 			return truth
 		}
@@ -168,9 +138,7 @@ func (ev *Evaluator) test(c *Condition, args []*Value) Truth {
 
 // run gives c to CEL's interpreter. The result is nil after an error.
 func (ev *Evaluator) run(c *Condition, a *activation) (result ref.Val, work int64) {
-	for _, arg := range a.args {
-		ev.Read += int64(len(arg.text))
-	}
+	a.evaluator = ev
 	result, details, err := c.program.Eval(a)
 	if work = programWork; c.loops {
 		cost := uint64(costLimit)
@@ -186,14 +154,23 @@ func (ev *Evaluator) run(c *Condition, a *activation) (result ref.Val, work int6
 }
 
 // activation shows arguments to CEL.
-type activation struct{ args []*Value }
+type activation struct {
+	evaluator *Evaluator
+	args      []*Value
+}
 
 func (a *activation) Parent() interpreter.Activation { return nil }
 
+// ResolveName is called at each use of an argument, so also at each turn of a loop. CEL's own
+// count of cost cannot stand in for this: without the type checker it ignores the sizes of operands.
 func (a *activation) ResolveName(name string) (any, bool) {
 	i, ok := inputIndex(name)
 	if !ok {
 		return nil, false
 	}
-	return a.args[i].boxed(), true
+	ev, arg := a.evaluator, a.args[i]
+	if ev.Read += int64(len(arg.text)); ev.Stopped != nil && ev.Stopped() {
+		return types.NewErrFromString("stopped"), true
+	}
+	return arg.boxed(), true
 }

@@ -28,6 +28,8 @@ func TestGuards(t *testing.T) {
 			`attrs.s == "café"`, `attrs.s + "!" == "café!"`, `attrs.s.matches("^c")`, `attrs.s != 1`, "attrs.nil == null", `attrs["odd key"] == 1`,
 			"attrs.gone > 1 || attrs.ok", "has(attrs.nil) && !has(attrs.gone) && has(attrs.o.k)", `"n" in attrs`, `"k" in attrs.o`, "size(attrs) == 14",
 			`attrs.o.map(k, k) == ["j", "k"]`, "attrs.l.all(attrs, attrs == 1)", "size(attrs.l.filter(x, x + 1 == 2)) == 1000", `attrs.o == {"k": 1, "j": [1, 2]}`,
+			`{"c": 1, "b": 1, "e": 1, "a": 1, "d": 1}.map(k, k) == ["a", "b", "c", "d", "e"]`, `{"a": 1, 10: 1, true: 1, 9: 1}.map(k, k) == [9, 10, true, "a"]`,
+			`{"a": {"b": attrs.n}}.a.b == 12`, `"a" in {"a": 1}`, `has({"a": 1}.a)`, `{12: "x"}[attrs.n] == "x"`, `timestamp(attrs.at).getHours("Asia/Tokyo") == 9`,
 			`timestamp(attrs.at) + duration("1h") - timestamp(attrs.at) == -duration("-60m")`, "type(attrs.s) == string", "(attrs.ok ? 1 : 0.5) == 1",
 		},
 		False: {"attrs.gone > 1 && !attrs.ok", "attrs.n && false", "attrs.n == attrs.s", "has(attrs.n.k)", "attrs.big == 9007199254740992"},

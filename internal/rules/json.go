@@ -2,13 +2,11 @@ package rules
 
 import (
 	"encoding/json"
-	"maps"
 	"slices"
 	"strings"
 
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
-	"cel.dev/cel-go/common/types/traits"
 
 	"rove.example/rove/internal/codec"
 )
@@ -36,7 +34,7 @@ func boxJSON(text string) (v ref.Val, rest string) {
 			key, _ := member[0].(types.String)
 			members[string(key)] = member[1]
 		}
-		return sortedMap{types.NewStringInterfaceMap(adapter, members), types.NewStringList(adapter, slices.Sorted(maps.Keys(members)))}, rest
+		return newSortedMap(types.NewStringInterfaceMap(adapter, members)), rest
 	case strings.HasPrefix(text, "null"):
 		return types.NullValue, text[len("null"):]
 	}
@@ -84,11 +82,3 @@ func unquote(raw []byte) (text string, ok bool) {
 	err := json.Unmarshal(raw, &text)
 	return text, err == nil
 }
-
-// sortedMap is a CEL map whose loops visit the keys in order, so that results do not vary between runs.
-type sortedMap struct {
-	traits.Mapper
-	keys traits.Lister
-}
-
-func (m sortedMap) Iterator() traits.Iterator { return m.keys.Iterator() }

@@ -141,15 +141,6 @@ func (e *Entity) addTerm(role Role) {
 	}
 }
 
-// addPath returns the place of path in paths, where it adds it if need be.
-func addPath(paths *[]Path, path Path) int {
-	if i := slices.IndexFunc(*paths, path.equal); i >= 0 {
-		return i
-	}
-	*paths = append(*paths, path)
-	return len(*paths) - 1
-}
-
 // arrangeRoles moves the kept roles to the front, and works out Copies.
 func (t *Type) arrangeRoles() {
 	kept := slices.DeleteFunc(slices.Clone(t.Roles), func(r *Role) bool { return !r.kept() })

@@ -71,7 +71,7 @@ var bugs = []bug{
 	},
 	{
 		// Not a bug either: the simulated histories are too short for a fold ever to ask whether it is late.
-		name: "long-folds", file: "monitor/limits.go",
+		name: "long-folds", file: "monitor/work.go",
 		old:  "s.goOn, s.askAt = goOn, s.effort()+supervisedWork",
 		with: "s.goOn, s.askAt = goOn, s.effort()+supervisedWork; if PLANTED { s.askAt = s.effort() }",
 	},

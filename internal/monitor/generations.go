@@ -1,0 +1,45 @@
+package monitor
+
+import (
+	"iter"
+	"slices"
+	"strings"
+)
+
+// earlierGenerations appends the last known event of each earlier generation of a PROCESS#GENERATION source.
+func (h *history) earlierGenerations(edges []place, name string) []place {
+	process := processOf(name)
+	for i := range h.generationsOf(process) {
+		s := &h.sources[i]
+		// Generations are numbers without leading zeros, so a shorter one is lower.
+		if s.top > 0 && (len(s.name) < len(name) || len(s.name) == len(name) && s.name < name) {
+			edges = append(edges, place{i, s.top})
+		}
+	}
+	return edges
+}
+
+// processOf returns a source's name up to its last "#", or nothing.
+func processOf(name string) string { return name[:strings.LastIndexByte(name, '#')+1] }
+
+// generationsOf yields the sources of a process.
+func (h *history) generationsOf(process string) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		if h.byName == nil {
+			for i := range h.sources {
+				if name := h.sources[i].name; strings.HasPrefix(name, process) && processOf(name) == process && !yield(i) {
+					return
+				}
+			}
+			return
+		}
+		if h.byProcess == nil {
+			h.byProcess = map[string][]int{}
+		}
+		for ; h.grouped < len(h.sources); h.grouped++ {
+			p := processOf(h.sources[h.grouped].name)
+			h.byProcess[p] = append(h.byProcess[p], h.grouped)
+		}
+		slices.Values(h.byProcess[process])(yield)
+	}
+}
