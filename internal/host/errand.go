@@ -21,7 +21,8 @@ func (h *Host) invited(s *stay, m *wire.Moved) {
 	case s.phase != summoning:
 		return
 	}
-	s.away, s.shared, s.crowded = true, true, true
+	s.outdate()
+	s.crowded = true
 	if s.rules != m.Invites {
 		s.rules, s.loaded = m.Invites, nil
 	}
@@ -44,16 +45,15 @@ func (h *Host) takeBack(s *stay) {
 
 // packErrand returns the first waiting events with only the attributes that the rules read, or nil.
 func (h *Host) packErrand(s *stay) *wire.Errand {
-	entity, _ := cluster.SplitKey(s.key())
-	rules := h.env.Rules(s.rules).Entity(entity)
-	if rules == nil {
+	entity, _ := h.rulesOf(s)
+	if entity == nil {
 		return nil
 	}
 	errand := wire.Errand{ID: h.env.NewVersion(), Ticket: uint32(s.id), Rules: s.rules}
 	var attrs []byte
 	for i := range s.events[:min(len(s.events), wire.MaxErrandEvents)] {
 		e, longer := *s.events[i].event(), errand
-		attrs = rules.Type(e.Type).Trim(attrs[:0], e.Attrs)
+		attrs = entity.Type(e.Type).Trim(attrs[:0], e.Attrs)
 		e.Attrs = attrs
 		if longer.Add(&e); len(longer.Events) > maxErrandBytes {
 			break
@@ -68,7 +68,8 @@ func (h *Host) packErrand(s *stay) *wire.Errand {
 
 // errandDone acknowledges the events that another host has committed.
 func (h *Host) errandDone(s *stay, conflicts uint64) {
-	s.folded, s.errand, s.away, s.shared = s.errand.Count, nil, true, true
+	s.outdate()
+	s.folded, s.errand = s.errand.Count, nil
 	for i := range s.events[:s.folded] {
 		if s.events[i].result = request.Acked; conflicts>>i&1 != 0 {
 			s.events[i].result = request.Conflict

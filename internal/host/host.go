@@ -219,6 +219,6 @@ func (h *Host) giveUp(s *stay) {
 		h.keepCopies(s)
 	} else {
 		// The next try must know a queued fold's cost, and need not fetch all of a large state again.
-		h.endVisit(s, s.phase == queued || s.phase == summoning && s.shared && len(s.state()) >= largeState)
+		h.endVisit(s, s.phase == queued || s.phase == summoning && s.shared && s.large())
 	}
 }

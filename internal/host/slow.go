@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/event"
 	"rove.example/rove/internal/monitor"
 	"rove.example/rove/internal/request"
@@ -88,8 +87,8 @@ func (h *Host) putAside(s *stay) {
 }
 
 func (h *Host) startSlowFold(s *stay) {
-	entity, key := cluster.SplitKey(s.key())
-	f := &slowFold{stay: s, rules: h.env.Rules(s.rules).Entity(entity), key: strings.Clone(key), state: slices.Clone(s.state())}
+	entity, key := h.rulesOf(s)
+	f := &slowFold{stay: s, rules: entity, key: strings.Clone(key), state: slices.Clone(s.state())}
 	for i := range s.events[:min(len(s.events), maxFold)] {
 		f.copies = append(f.copies, s.events[i].event().Clone())
 	}
@@ -154,7 +153,7 @@ func (h *Host) commitSlowFold(s *stay, f *slowFold) {
 			w.since = h.env.Now // a refusal of the commit must not end the visit
 		}
 	}
-	if h.commit(s, &f.monitor, &f.folding); len(s.state()) >= largeState {
+	if h.commit(s, &f.monitor, &f.folding); s.large() {
 		s.loaded = &f.monitor
 	}
 }

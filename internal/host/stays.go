@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// largeState is the size from which a monitor is kept loaded, and only the new part of its state travels.
+	largeState = 1 << 10
 	// residentBytes bounds the monitors that stay here with no events waiting.
 	// One that is forgotten is fetched from its home.
 	residentBytes = 8 << 20
@@ -52,6 +54,10 @@ type stay struct {
 func (s *stay) key() string   { return codec.View(s.bytes[:s.keyLen]) }
 func (s *stay) state() []byte { return s.bytes[s.keyLen:] }
 func (s *stay) idle() bool    { return s.visit == nil && len(s.bytes) > 0 }
+func (s *stay) large() bool   { return len(s.state()) >= largeState }
+
+// outdate notes that another host has had the monitor since this copy was made.
+func (s *stay) outdate() { s.away, s.shared = true, true }
 
 // setState keeps the first bytes of the state and adds the rest.
 func (s *stay) setState(keep int, rest []byte) {

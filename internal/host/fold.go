@@ -1,0 +1,140 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/machine"
+	"rove.example/rove/internal/monitor"
+	"rove.example/rove/internal/request"
+	"rove.example/rove/internal/rules"
+	"rove.example/rove/internal/verdict"
+	"rove.example/rove/internal/wire"
+)
+
+// A commit takes no more events past these sizes, so that one key cannot hold up the node.
+const (
+	maxFold         = 512
+	maxVerdictBytes = 1 << 20
+)
+
+// fold runs the monitor over its waiting events, and commits the result.
+func (h *Host) fold(s *stay) {
+	m := h.load(s)
+	if m == nil {
+		return
+	}
+	m.Supervise(h.slow.inTime)
+	f := h.folding(s, s.events)
+	if f.verdicts = s.commit.Verdicts[:0]; !f.run(m, func() bool { return true }) {
+		h.putAside(s)
+		return
+	}
+	h.commit(s, m, &f)
+}
+
+// folding is one run of a monitor over events that wait for it.
+type folding struct {
+	events       []waiting // each that is folded gets its result
+	now, pending time.Duration
+	forgotten    bool
+	encoding     monitor.Encoding
+
+	folded   int
+	verdicts []byte
+}
+
+// encodings has the newest that each release reads.
+var encodings = [...]monitor.Encoding{
+	cluster.FirstRelease: monitor.WholeValues, cluster.SecondRelease: monitor.AbridgedValues, cluster.ThirdRelease: monitor.CondensedValues,
+}
+
+func (h *Host) folding(s *stay, events []waiting) folding {
+	return folding{
+		events: events[:min(len(events), maxFold)], now: h.env.Now, pending: h.env.Pending, forgotten: h.mayHaveForgotten(s),
+		encoding: encodings[h.env.OldestRelease()],
+	}
+}
+
+// run folds events while more allows. It reports false if the monitor's supervisor abandoned one.
+func (f *folding) run(m *monitor.Monitor, more func() bool) bool {
+	m.WriteAtMost(f.encoding)
+	if f.forgotten {
+		m.Mark(verdict.StateLost, forgottenMessage)
+	}
+	for ; f.folded < len(f.events) && len(f.verdicts) < maxVerdictBytes && more(); f.folded++ {
+		w := &f.events[f.folded]
+		result := m.Fold(w.event(), f.now, f.pending)
+		if result == monitor.Abandoned {
+			return false
+		}
+		w.result, w.awaited, f.verdicts = resultOf(result), m.Awaited(), machine.AppendVerdicts(f.verdicts, m)
+	}
+	return true
+}
+
+const forgottenMessage = "an operator gave up data in this monitor's shard, which may have held its earlier events"
+
+// mayHaveForgotten reports whether a waiting event follows earlier ones without
+// naming them, in a shard where those may be gone without trace.
+func (h *Host) mayHaveForgotten(s *stay) bool {
+	shard := &h.env.View.Shards[s.shard]
+	return shard.Resets > 0 && h.env.Now < shard.ResetAt+h.env.Retain &&
+		slices.ContainsFunc(s.events, func(w waiting) bool { return w.event().Resumes })
+}
+
+func resultOf(r monitor.Result) request.Result {
+	if r == monitor.Conflict {
+		return request.Conflict
+	}
+	return request.Acked
+}
+
+// commit sends a folded monitor home.
+func (h *Host) commit(s *stay, m *monitor.Monitor, f *folding) {
+	c := &s.commit
+	s.folded = f.folded
+	*c = wire.Commit{
+		Base: s.version, Version: h.env.NewVersion(), Rules: s.rules, Verdicts: f.verdicts,
+		Ticket: uint32(s.id), Direct: s.direct, Receipts: receipts(s.events[:f.folded]),
+	}
+	machine.Describe(c, m)
+	s.setState(c.Keep, c.Data)
+	c.Key, c.Data = s.key(), s.state()[c.Keep:]
+	s.version, s.phase, s.committedAt = c.Version, committing, h.env.Now
+	h.sendHome(s)
+}
+
+// load returns the stay's monitor, or nil if it has put the visit off or ended it.
+func (h *Host) load(s *stay) *monitor.Monitor {
+	if s.loaded != nil {
+		return s.loaded
+	}
+	if s.rules > h.env.NewestRules() {
+		s.phase, s.sentAt = lackingRules, h.env.Now
+		return nil
+	}
+	entity, key := h.rulesOf(s)
+	if entity == nil { // the entity has just lost its rules
+		h.giveUp(s)
+		return nil
+	}
+	m, state := &h.monitor, s.state()
+	if s.large() {
+		m, state = &monitor.Monitor{}, slices.Clone(state)
+		s.loaded = m
+	}
+	if err := m.Load(entity, key, state); err != nil {
+		h.env.Log.Error("a monitor arrived unreadable", "entity", entity.Name, "key", key, "error", err)
+		h.giveUp(s)
+		return nil
+	}
+	return m
+}
+
+// rulesOf returns the rules that a stay's monitor runs under, or nil if this node lacks them.
+func (h *Host) rulesOf(s *stay) (_ *rules.Entity, key string) {
+	entity, key := cluster.SplitKey(s.key())
+	return h.env.Rules(s.rules).Entity(entity), key
+}
