@@ -1,5 +1,6 @@
 // Command emit measures how long the client library's Emit takes, while the
-// client's only node is up, frozen and dead.
+// client's only node is up, frozen and dead. Beside it is the tail of a control: a
+// microsecond of arithmetic between the same calls, which only the machine and the runtime can delay.
 //
 //	go build -o rove ./cmd/rove && go run ./bench/emit -rove ./rove
 package main
@@ -55,7 +56,7 @@ func run(ctx context.Context) error {
 	if _, err := node.Client().PutRules(ctx, []byte(rules)); err != nil {
 		return err
 	}
-	fmt.Println("| node | goroutines | p50 | p99 | p99.99 | max | emitted | dropped | evicted |\n|---|---|---|---|---|---|---|---|---|")
+	fmt.Println("| node | goroutines | p50 | p99 | p99.99 | max | over 1 ms | control p99.99 | control over 1 ms | emitted | dropped | evicted |\n|---|---|---|---|---|---|---|---|---|---|---|---|")
 	for _, state := range []struct {
 		name  string
 		enter func() error
@@ -82,19 +83,21 @@ func measure(ctx context.Context, url, state string, goroutines int) error {
 	if err != nil {
 		return err
 	}
-	parts := make([]*hdrhistogram.Histogram, goroutines)
+	parts := make([]times, goroutines)
 	var wg sync.WaitGroup
 	for g := range parts {
-		parts[g] = hdrhistogram.New(1, int64(time.Minute), 2)
+		parts[g] = times{newHistogram(), newHistogram()}
 		wg.Go(func() { emit(ctx, c, fmt.Sprintf("%s-%d-%d-", state, goroutines, g), *rate/goroutines, parts[g]) })
 	}
 	wg.Wait()
 	all, stats := parts[0], c.Stats()
 	for _, part := range parts[1:] {
-		all.Merge(part)
+		all.emit.Merge(part.emit.Histogram)
+		all.control.Merge(part.control.Histogram)
 	}
-	at := func(percentile float64) time.Duration { return time.Duration(all.ValueAtPercentile(percentile)) }
-	fmt.Printf("| %s | %d | %v | %v | %v | %v | %d | %d | %d |\n", state, goroutines, at(50), at(99), at(99.99), at(100), stats.Emitted, stats.Dropped, stats.Evicted)
+	fmt.Printf("| %s | %d | %v | %v | %v | %v | %d | %v | %d | %d | %d | %d |\n", state, goroutines,
+		all.emit.at(50), all.emit.at(99), all.emit.at(99.99), all.emit.at(100), all.emit.slow(),
+		all.control.at(99.99), all.control.slow(), stats.Emitted, stats.Dropped, stats.Evicted)
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	_ = c.Close(ctx) // it cannot flush to a node that is not up
@@ -102,7 +105,7 @@ func measure(ctx context.Context, url, state string, goroutines int) error {
 }
 
 // emit sends events of about 600 bytes at a steady rate. Each time includes one reading of the clock.
-func emit(ctx context.Context, c *client.Client, prefix string, perSecond int, times *hdrhistogram.Histogram) {
+func emit(ctx context.Context, c *client.Client, prefix string, perSecond int, took times) {
 	note, start := strings.Repeat("x", 450), time.Now()
 	for n := 0; time.Since(start) < *duration; {
 		time.Sleep(time.Until(start.Add(time.Duration(n) * time.Second / time.Duration(max(perSecond, 1)))))
@@ -110,8 +113,45 @@ func emit(ctx context.Context, c *client.Client, prefix string, perSecond int, t
 		for _, eventType := range life {
 			before := time.Since(start)
 			flow = c.Emit(flow, "parcel", key, eventType, client.Int("grams", n), client.String("depot", "Leeds"), client.String("note", note))
-			_ = times.RecordValue(int64(time.Since(start) - before)) // fails only past a minute
+			between := time.Since(start)
+			control()
+			after := time.Since(start)
+			took.emit.add(between - before)
+			took.control.add(after - between)
 			n++
 		}
 	}
+}
+
+// control takes about as long as Emit, and so is as likely to lose its processor. An empty function would not be.
+//
+//go:noinline
+func control() (sum uint64) {
+	for i := range uint64(800) {
+		sum = sum*0x9e3779b97f4a7c15 + i
+	}
+	return sum
+}
+
+// times is what one goroutine measures.
+type times struct{ emit, control histogram }
+
+type histogram struct{ *hdrhistogram.Histogram }
+
+func newHistogram() histogram { return histogram{hdrhistogram.New(1, int64(time.Minute), 2)} }
+
+func (h histogram) add(d time.Duration) { _ = h.RecordValue(int64(d)) } // fails only past a minute
+
+func (h histogram) at(percentile float64) time.Duration {
+	return time.Duration(h.ValueAtPercentile(percentile))
+}
+
+// slow counts the times over a millisecond.
+func (h histogram) slow() (count int64) {
+	for _, bar := range h.Distribution() {
+		if bar.From >= int64(time.Millisecond) {
+			count += bar.Count
+		}
+	}
+	return count
 }
