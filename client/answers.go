@@ -14,7 +14,7 @@ type answered struct {
 	cause  string
 }
 
-// settleAtOnce bounds how many items are finished under the client's lock, for which Emit may be waiting.
+// settleAtOnce bounds how many items are finished under the client's lock, for which a drop may be waiting.
 const settleAtOnce = 32
 
 // readAnswers runs until the stream fails.
@@ -107,12 +107,11 @@ func (l *link) settled(done []answered) {
 
 // settle runs the hooks for answered items, and then finishes them. It leaves only the reports in done.
 func (c *Client) settle(done []answered) {
-	keys := make([]keyHash, 0, settleAtOnce)
 	for i, a := range done {
 		if a.isReport() {
 			continue
 		}
-		keys = append(keys, a.key)
+		c.keys.prefetch(a.key)
 		c.announce(a)
 		if a.result == stream.Refused {
 			c.giveUp(a.item, true)
@@ -121,7 +120,6 @@ func (c *Client) settle(done []answered) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.keys.states.warm(keys)
 	for i, a := range done {
 		switch {
 		case a.item == nil:
@@ -135,7 +133,7 @@ func (c *Client) settle(done []answered) {
 			} else if a.kind == itemEvent {
 				c.stats.Conflicts++
 			}
-			c.unbuffer(a.item)
+			c.intake.unbuffer(a.item)
 			c.finish(a.item)
 			done[i].item = nil
 		}

@@ -3,6 +3,8 @@ package client
 import (
 	"sync"
 	"sync/atomic"
+
+	"rove.example/rove/internal/prefetch"
 )
 
 const (
@@ -52,6 +54,8 @@ func (a *arena) newItem(size int) *item {
 	it := &s.items[a.items]
 	*it = item{slab: s, data: s.bytes[a.bytes : a.bytes : a.bytes+size]}
 	a.items, a.bytes = a.items+1, a.bytes+size
+	prefetch.Next(s.items[:a.items])
+	prefetch.Slice(s.bytes[a.bytes:])
 	return it
 }
 

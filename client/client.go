@@ -15,8 +15,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -59,27 +57,25 @@ type Stats struct {
 // Client is one process's writer of events. It is safe for concurrent use.
 // A nil *Client emits nothing and still passes context along.
 type Client struct {
-	options Options
-	process string
-	started time.Time
-	node    atomic.Uint32 // the id of the node last connected to
-	joins   atomic.Uint64 // numbers the sources of join events
-	wake    *time.Timer   // fires when the sender has work
-	stop    context.CancelFunc
-	stopped chan struct{} // closed once the sender is gone
-	arena   arena
+	options  Options
+	process  string
+	started  time.Time
+	node     atomic.Uint32 // the id of the node last connected to
+	joins    atomic.Uint64 // numbers the sources of join events
+	wake     *time.Timer   // fires when the sender has work
+	stop     context.CancelFunc
+	stopped  chan struct{} // closed once the sender is gone
+	keys     keyStripes
+	problems problemLog
 
-	mu        spinMutex // held only for short, bounded steps, since Emit takes it
-	stats     Stats
-	keys      keyTable
-	queue     queue         // items that the sender has not yet taken
-	armed     bool          // wake is set
-	nextBatch time.Duration // the earliest time for the sender to take the queue again
-	closed    bool
-	open      int // events and notices that are not finished
-	drops     dropRecord
-	problem   error // for the sender to report, since Emit runs no hooks
-	flushes   []*flush
+	arena  arena
+	intake intake
+
+	mu       spinMutex // held only for short, bounded steps, since Emit may take it
+	stats    Stats     // but for what the intake and the keys count
+	finished uint64    // events for which the client has nothing left to send
+	drops    dropRecord
+	flushes  []*flush
 }
 
 // New returns a client at once, whether or not a node is up. It fails only for bad options.
@@ -97,7 +93,7 @@ func New(options Options) (*Client, error) {
 		stop:    stop,
 		stopped: make(chan struct{}),
 	}
-	c.keys.init(c.process, options.Keys)
+	c.keys = newKeyStripes(c.process, options.Keys)
 	c.arena.spare.Store(int64(options.BufferBytes / 8))
 	go newSender(c, nodes).run(ctx)
 	return c, nil
@@ -111,66 +107,13 @@ func (c *Client) Stats() Stats {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	stats := c.stats
+	stats.Dropped = c.intake.dropped.Load() // before Emitted, which it must not pass
+	stats.Emitted, stats.BufferedBytes, stats.Evicted = c.intake.emitted.Load(), uint64(c.intake.bytes.Load()), c.keys.evicted()
 	stats.Buffered = stats.Emitted - stats.Acked - stats.Conflicts - stats.Dropped
-	stats.Evicted = c.keys.evicted
+	if c.intake.closed.Load() {
+		stats.Dropped, stats.Buffered, stats.BufferedBytes = stats.Dropped+stats.Buffered, 0, 0
+	}
 	return stats
-}
-
-// flush is a call of Flush that waits.
-type flush struct {
-	upTo  uint64      // the order of the last event that it waits for
-	open  int         // how many of those are not finished
-	drops *dropCounts // what must be reported too, known once open is 0
-	done  chan struct{}
-}
-
-// Flush waits until every event emitted before the call is acknowledged, or the cluster knows that it was dropped.
-func (c *Client) Flush(ctx context.Context) error {
-	if c == nil {
-		return nil
-	}
-	c.mu.Lock()
-	if c.closed {
-		c.mu.Unlock()
-		return ErrClosed
-	}
-	f := &flush{upTo: c.stats.Emitted, open: c.open, done: make(chan struct{})}
-	c.flushes = append(c.flushes, f)
-	c.endFlushes()
-	waiting := slices.Contains(c.flushes, f)
-	c.mu.Unlock()
-	if !waiting {
-		return nil
-	}
-	c.wake.Reset(0)
-	select {
-	case <-f.done:
-		return nil
-	case <-c.stopped:
-		return ErrClosed
-	case <-ctx.Done():
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.flushes = slices.DeleteFunc(c.flushes, func(other *flush) bool { return other == f })
-		return fmt.Errorf("%d events or drop notices are not acknowledged: %w", f.open, ctx.Err())
-	}
-}
-
-// endFlushes releases the calls of Flush whose wait is over. The caller holds mu.
-func (c *Client) endFlushes() {
-	c.flushes = slices.DeleteFunc(c.flushes, func(f *flush) bool {
-		if f.open > 0 {
-			return false
-		}
-		if f.drops == nil {
-			f.drops = new(c.dropCounts())
-		}
-		if !c.drops.reported.cover(*f.drops) {
-			return false
-		}
-		close(f.done)
-		return true
-	})
 }
 
 // Close flushes until ctx ends, and then stops the client. Events that are
@@ -191,28 +134,9 @@ func (c *Client) Close(ctx context.Context) error {
 
 // abandon is the sender's last act.
 func (c *Client) abandon() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.closed, c.queue = true, queue{}
-	c.stats.Dropped, c.stats.BufferedBytes = c.stats.Emitted-c.stats.Acked-c.stats.Conflicts, 0
+	c.intake.closed.Store(true)
+	c.intake.take()
 	close(c.stopped)
-}
-
-func (c *Client) report(err error) {
-	if err != nil && c.options.OnError != nil {
-		c.options.OnError(err)
-	}
-}
-
-// forgot counts and reports a loss of context.
-func (c *Client) forgot(cause error) {
-	if c == nil {
-		return
-	}
-	c.mu.Lock()
-	c.stats.Forgotten++
-	c.mu.Unlock()
-	c.report(fmt.Errorf("%w: %w", ErrForgotten, cause))
 }
 
 func (c *Client) now() time.Duration { return time.Since(c.started) }

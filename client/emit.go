@@ -44,8 +44,8 @@ func (c *Client) Emit(ctx context.Context, entity, key, eventType string, attrs 
 	if !f.advance(entity, key, receipt.ID, c.node.Load()) {
 		c.mu.Lock()
 		c.stats.Forgotten++
-		c.problem = errTooWide
 		c.mu.Unlock()
+		c.intake.problem.Store(&errTooWide)
 	}
 	return ctx
 }
@@ -61,18 +61,16 @@ func (c *Client) EmitAfter(after Token, entity, key, eventType string, attrs ...
 }
 
 func (c *Client) emit(past causal.Clock, eventType string, attrs []Attr) Receipt {
-	e := event.Event{Entity: past.Entity, Key: past.Key, Type: eventType}
+	e, key := event.Event{Entity: past.Entity, Key: past.Key, Type: eventType}, hashKey(past.Entity, past.Key)
+	c.keys.prefetch(key)
 	it := c.arena.itemWith(attrs, c.headSize(&e, past.Latest))
-	e.Attrs, it.key = it.data, hashKey(e.Entity, e.Key)
-
-	c.mu.Lock()
+	e.Attrs, it.key = it.data, key
 	var room [4]ID
-	e.After = c.stamp(&e, it.key, past, room[:0])
+	e.After = c.stamp(&e, key, past, room[:0])
 	return c.submit(&e, it)
 }
 
-// headSize is very likely room enough for e's head once it is stamped, so
-// that nothing is allocated under the lock.
+// headSize is very likely room enough for e's head once it is stamped.
 func (c *Client) headSize(e *event.Event, after []ID) int {
 	size := 24 + len(c.process) + len(e.Entity) + len(e.Key) + len(e.Type)
 	for _, id := range after {
@@ -81,12 +79,10 @@ func (c *Client) headSize(e *event.Event, after []ID) int {
 	return size
 }
 
-// stamp gives e its place in the key's order, and appends its After list to after. The caller holds mu.
+// stamp gives e its place in the key's order, and appends its After list to after.
 func (c *Client) stamp(e *event.Event, key keyHash, past causal.Clock, after []ID) []ID {
-	var stale bool
-	e.ID, stale = c.keys.next(key, past.Latest)
-	e.Resumes = e.Seq == 1 && c.keys.generation > 0
-	if e.Resumes && c.drops.unnamed(e.Entity, e.Key, c.now) {
+	place := c.keys.next(key, past.Latest)
+	if e.ID, e.Resumes = place.ID, place.resumes; e.Resumes && c.hasUnnamedDrop(e.Entity, e.Key) {
 		past = past.Forget() // the monitor cannot know all of the earlier generations
 	}
 	for _, id := range past.Latest {
@@ -94,48 +90,43 @@ func (c *Client) stamp(e *event.Event, key keyHash, past causal.Clock, after []I
 			after = append(after, id)
 		}
 	}
-	if e.Hint = past.Hint; stale {
+	if e.Hint = past.Hint; place.stale {
 		e.Hint = c.node.Load() // this client's own event is the latest
 	}
 	return after
 }
 
-// submit queues or drops a stamped event. The caller holds mu, which submit releases.
+// submit queues or drops a stamped event. It takes the client's lock only if there is no room for a notice either.
 func (c *Client) submit(e *event.Event, it *item) Receipt {
-	c.stats.Emitted++
-	c.open++
-	it.order, it.data = c.stats.Emitted, stream.AppendHead(it.data, e)
+	it.data = stream.AppendHead(it.data, e)
+	it.order = c.intake.emitted.Add(1)
 	receipt := Receipt{ID: e.ID, Dropped: true}
 	switch {
-	case c.closed:
-		c.stats.Dropped++
+	case c.intake.closed.Load():
+		c.mu.Lock()
 		c.finish(it)
-	case len(it.data) > event.MaxBytes:
-		c.problem = errTooLarge
-		c.drop(it, e)
-	case int(c.stats.BufferedBytes)+it.cost() > c.options.BufferBytes:
-		c.problem = errOverflow
-		c.drop(it, e)
-	default:
-		c.stats.BufferedBytes += uint64(it.cost())
-		c.queue.push(it)
-		receipt.Dropped = false
-	}
-	if c.armed {
 		c.mu.Unlock()
 		return receipt
+	case len(it.data) > event.MaxBytes:
+		c.intake.problem.Store(&errTooLarge)
+		c.drop(it, e)
+	case !c.intake.bytes.reserve(it, c.options.BufferBytes):
+		c.intake.problem.Store(&errOverflow)
+		c.drop(it, e)
+	default:
+		c.intake.push(it)
+		receipt.Dropped = false
 	}
-	linger := c.linger()
-	c.armed = true
-	c.mu.Unlock()
-	c.wake.Reset(linger)
+	if !c.intake.armed.Load() && !c.intake.armed.Swap(true) {
+		c.wake.Reset(c.linger())
+	}
 	return receipt
 }
 
 // finish ends the client's duty for an event or a notice. The caller holds mu.
 func (c *Client) finish(it *item) {
 	c.keys.release(it.key)
-	c.open--
+	c.finished++
 	for _, f := range c.flushes {
 		if it.order <= f.upTo {
 			f.open--
@@ -167,6 +158,7 @@ func (c *Client) emitJoin(clock causal.Clock) causal.Clock {
 	it := newItem(c.headSize(&e, e.After))
 	c.mu.Lock()
 	c.stats.Joins++
+	c.mu.Unlock()
 	clock.Latest, clock.Hint = []ID{c.submit(&e, it).ID}, c.node.Load()
 	return clock
 }

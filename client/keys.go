@@ -53,9 +53,15 @@ func (t *keyTable) init(process string, limit int) {
 	*t = keyTable{states: newStateMap(limit), limit: limit, process: process, source: process + "#0"}
 }
 
-// next numbers a key's next event, and holds the key in the table until release. It reports
-// whether the event's past is stale: whether it brings no news from other sources since the last event.
-func (t *keyTable) next(key keyHash, past []ID) (id ID, stale bool) {
+// place is where an event stands in its key's order.
+type place struct {
+	ID
+	resumes bool // it is its source's first, and the key may have had an earlier one
+	stale   bool // its past brings no news from other sources since the last event
+}
+
+// next numbers a key's next event, and holds the key in the table until release.
+func (t *keyTable) next(key keyHash, past []ID) place {
 	k := t.states.add(key)
 	if k.seq == 0 {
 		k.source = t.source
@@ -68,17 +74,15 @@ func (t *keyTable) next(key keyHash, past []ID) (id ID, stale bool) {
 			followed += uint32(maphash.String(hashSeed, id.Source) * (2*id.Seq + 1))
 		}
 	}
-	if stale = k.seq > 1 && (followed == 0 || followed == k.followed); !stale {
+	stale := k.seq > 1 && (followed == 0 || followed == k.followed)
+	if !stale {
 		k.followed = followed
 	}
-	return ID{Source: k.source, Seq: k.seq}, stale
+	return place{ID{Source: k.source, Seq: k.seq}, k.seq == 1 && t.generation > 0, stale}
 }
 
-// release ends one hold. It ignores 0.
+// release ends one hold.
 func (t *keyTable) release(key keyHash) {
-	if key == 0 {
-		return
-	}
 	k := t.states.find(key)
 	k.usedAt = t.listings
 	if k.holds--; k.holds == 0 && !k.listed {
@@ -95,17 +99,18 @@ func (t *keyTable) list(key keyHash) {
 		return
 	}
 	for spared := 0; ; spared++ {
-		place := &t.ring[t.hand]
+		t.states.prefetch(t.ring[(t.hand+4)%len(t.ring)])
+		oldest := &t.ring[t.hand]
 		t.hand = (t.hand + 1) % len(t.ring)
-		switch old := t.states.find(*place); {
+		switch old := t.states.find(*oldest); {
 		case old.holds > 0: // its release lists it again
 			old.listed = false
 		case int(t.listings-old.usedAt) <= t.limit/2 && spared < maxSpared:
 			continue
 		default:
-			t.evict(*place, old.source)
+			t.evict(*oldest, old.source)
 		}
-		*place = key
+		*oldest = key
 		return
 	}
 }

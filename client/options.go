@@ -51,7 +51,8 @@ type Options struct {
 
 	// OnError hears of drops, refusals, lost context and failed connections. It is
 	// never called from Emit. Hooks may be called concurrently, must return
-	// quickly, and must not call Flush or Close.
+	// quickly, and must not call Flush or Close. The default logs each kind
+	// of problem with [log/slog.Warn], at most once a minute.
 	OnError func(error)
 	// OnAck hears of each event and each drop notice that the cluster has acknowledged.
 	OnAck func(Ack)

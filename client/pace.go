@@ -39,12 +39,12 @@ func (p *pace) gap() time.Duration {
 	return min(max(min(p.took[0], p.took[1])/gapsInAnswer, minGap), maxGap)
 }
 
-// linger returns how long the first event of a batch waits. The caller holds mu.
+// linger returns how long the first event of a batch waits.
 func (c *Client) linger() time.Duration {
 	if c.options.Linger != 0 {
 		return c.options.Linger
 	}
-	wait := c.nextBatch - c.now()
+	wait := time.Duration(c.intake.nextBatch.Load()) - c.now()
 	if wait < -lull {
 		return 0
 	}

@@ -32,10 +32,10 @@ func TestPaceFollowsTheTimeToAnAnswer(t *testing.T) {
 
 func TestOnlyAnEventAfterALullGoesAtOnce(t *testing.T) {
 	c := &Client{started: time.Now()}
-	if c.nextBatch = -time.Hour; c.linger() != 0 {
+	if c.intake.nextBatch.Store(int64(-time.Hour)); c.linger() != 0 {
 		t.Errorf("after a lull it waits %v", c.linger())
 	}
-	if c.nextBatch = time.Hour; c.linger() < time.Hour/2 {
+	if c.intake.nextBatch.Store(int64(time.Hour)); c.linger() < time.Hour/2 {
 		t.Errorf("long before the next batch is due it waits %v", c.linger())
 	}
 	if c.options.Linger = time.Second; c.linger() != time.Second {

@@ -113,25 +113,26 @@ func (s *sender) awaitWork(ctx context.Context) (waited bool) {
 	return waited
 }
 
-// collect moves the client's queue to the backlog, and reports whether some drops are not yet reported.
+// collect moves the intake's items to the backlog, and reports whether some drops are not yet reported.
 // The next batch is due after the gap.
 func (s *sender) collect(gap time.Duration) (unreported bool) {
-	now := s.now()
+	in := &s.intake
+	in.armed.Store(false) // whatever this call misses sets the timer again
 	s.mu.Lock()
-	problem := s.problem
-	s.armed, s.problem = false, nil
-	s.hurried = len(s.flushes) > 0 || int(s.stats.BufferedBytes) > s.options.BufferBytes/8
-	s.arena.busy.Store(s.open >= busyItems)
+	s.hurried = len(s.flushes) > 0 || int(in.bytes.Load()) > s.options.BufferBytes/8
+	s.arena.busy.Store(in.emitted.Load()-s.finished >= busyItems)
+	unreported = !s.drops.reported.cover(s.dropCounts())
+	s.mu.Unlock()
 	if s.hurried {
 		gap = minGap
 	}
-	if !s.queue.empty() {
-		s.nextBatch = now + gap
+	if items := in.take(); !items.empty() {
+		in.nextBatch.Store(int64(s.now() + gap))
+		s.backlog.append(items)
 	}
-	s.backlog.append(s.queue.take())
-	unreported = !s.drops.reported.cover(s.dropCounts())
-	s.mu.Unlock()
-	s.report(problem)
+	if problem := in.problem.Swap(nil); problem != nil {
+		s.report(*problem)
+	}
 	return unreported
 }
 
@@ -144,9 +145,7 @@ func (s *sender) expire(it *item, now time.Duration) bool {
 		return false
 	}
 	s.giveUp(it, false)
-	s.mu.Lock()
-	s.problem = errTooOld
-	s.mu.Unlock()
+	s.intake.problem.Store(&errTooOld)
 	s.wake.Reset(0)
 	return true
 }
@@ -169,9 +168,10 @@ func (s *sender) takeFilter() *item {
 func (s *sender) takeCount() *item {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	count := s.stats.Dropped - s.drops.reported.dropped
+	dropped := s.intake.dropped.Load()
+	count := dropped - s.drops.reported.dropped
 	if count == 0 {
 		return nil
 	}
-	return &item{kind: itemCount, order: s.stats.Dropped, data: stream.AppendNumber(nil, stream.Drops, count)}
+	return &item{kind: itemCount, order: dropped, data: stream.AppendNumber(nil, stream.Drops, count)}
 }

@@ -1,6 +1,10 @@
 package client
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"rove.example/rove/internal/prefetch"
+)
 
 // stateMap is a hash table of key states. A key's state is usually cold, and
 // this reaches it with one cache miss where Go's map takes two or three.
@@ -10,7 +14,6 @@ import "math/bits"
 type stateMap struct {
 	parts []statePart // made at the first add, so that an idle client is small
 	shift int         // of a hash, to get its part
-	read  keyHash     // keeps the compiler from leaving out warm's reads
 }
 
 // statePart probes linearly. Its length is 0 or a power of two, and a free slot has the key 0.
@@ -30,13 +33,14 @@ func (m *stateMap) find(key keyHash) *keyState {
 	return &p.slots[p.place(key)]
 }
 
-// warm brings the keys' states into the cache. These reads don't wait for each other, as those of separate finds would.
-func (m *stateMap) warm(keys []keyHash) {
-	for _, key := range keys {
-		if key != 0 {
-			slots := m.parts[key>>m.shift].slots
-			m.read += slots[key&keyHash(len(slots)-1)].key
-		}
+// prefetch fetches the slots where a search for the key starts.
+func (m *stateMap) prefetch(key keyHash) {
+	if m.parts == nil {
+		return
+	}
+	if slots := m.parts[key>>m.shift].slots; len(slots) > 0 {
+		first := int(key) & (len(slots) - 1)
+		prefetch.Slice(slots[first:min(first+3, len(slots))])
 	}
 }
 

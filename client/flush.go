@@ -1,0 +1,65 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+)
+
+// flush is a call of Flush that waits.
+type flush struct {
+	upTo  uint64      // the order of the last event that it waits for
+	open  int         // how many of those are not finished
+	drops *dropCounts // what must be reported too, known once open is 0
+	done  chan struct{}
+}
+
+// Flush waits until every event emitted before the call is acknowledged, or the cluster knows that it was dropped.
+func (c *Client) Flush(ctx context.Context) error {
+	if c == nil {
+		return nil
+	}
+	c.mu.Lock()
+	if c.intake.closed.Load() {
+		c.mu.Unlock()
+		return ErrClosed
+	}
+	emitted := c.intake.emitted.Load()
+	f := &flush{upTo: emitted, open: int(emitted - c.finished), done: make(chan struct{})}
+	c.flushes = append(c.flushes, f)
+	c.endFlushes()
+	waiting := slices.Contains(c.flushes, f)
+	c.mu.Unlock()
+	if !waiting {
+		return nil
+	}
+	c.wake.Reset(0)
+	select {
+	case <-f.done:
+		return nil
+	case <-c.stopped:
+		return ErrClosed
+	case <-ctx.Done():
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.flushes = slices.DeleteFunc(c.flushes, func(other *flush) bool { return other == f })
+		return fmt.Errorf("%d events or drop notices are not acknowledged: %w", f.open, ctx.Err())
+	}
+}
+
+// endFlushes releases the calls of Flush whose wait is over. The caller holds mu.
+func (c *Client) endFlushes() {
+	c.flushes = slices.DeleteFunc(c.flushes, func(f *flush) bool {
+		if f.open > 0 {
+			return false
+		}
+		if f.drops == nil {
+			f.drops = new(c.dropCounts())
+		}
+		if !c.drops.reported.cover(*f.drops) {
+			return false
+		}
+		close(f.done)
+		return true
+	})
+}

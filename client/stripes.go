@@ -1,0 +1,59 @@
+package client
+
+// A client has a key table for every stripeKeys keys that it remembers, up to maxStripes.
+const stripeKeys, maxStripes = 2048, 16
+
+// keyStripes spreads keys over tables with a lock each, so that a stalled holder of one delays few calls.
+// Each table counts its own generations, which is enough since a key never changes tables.
+// A stripe's lock may be taken under the client's, and never the other way round.
+type keyStripes []stripe
+
+type stripe struct {
+	mu spinMutex
+	keyTable
+}
+
+func newKeyStripes(process string, keys int) keyStripes {
+	stripes := make(keyStripes, min(max(keys/stripeKeys, 1), maxStripes))
+	for i := range stripes {
+		stripes[i].init(process, (keys+i)/len(stripes))
+	}
+	return stripes
+}
+
+// of goes by the hash's middle bits, since a table uses both ends.
+func (s keyStripes) of(key keyHash) *stripe { return &s[int(uint16(key>>32))*len(s)>>16] }
+
+// prefetch fetches a key's state, which is usually cold. It never waits.
+func (s keyStripes) prefetch(key keyHash) {
+	if t := s.of(key); t.mu.TryLock() {
+		t.states.prefetch(key)
+		t.mu.Unlock()
+	}
+}
+
+func (s keyStripes) next(key keyHash, past []ID) place {
+	t := s.of(key)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.next(key, past)
+}
+
+// release ignores 0.
+func (s keyStripes) release(key keyHash) {
+	if key != 0 {
+		t := s.of(key)
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.release(key)
+	}
+}
+
+func (s keyStripes) evicted() (sum uint64) {
+	for i := range s {
+		s[i].mu.Lock()
+		sum += s[i].evicted
+		s[i].mu.Unlock()
+	}
+	return sum
+}
