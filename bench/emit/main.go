@@ -107,6 +107,7 @@ func measure(ctx context.Context, url, state string, goroutines int) error {
 // emit sends events of about 600 bytes at a steady rate. Each time includes one reading of the clock.
 func emit(ctx context.Context, c *client.Client, prefix string, perSecond int, took times) {
 	note, start := strings.Repeat("x", 450), time.Now()
+	var sum uint64
 	for n := 0; time.Since(start) < *duration; {
 		time.Sleep(time.Until(start.Add(time.Duration(n) * time.Second / time.Duration(max(perSecond, 1)))))
 		flow, key := ctx, prefix+strconv.Itoa(n)
@@ -114,7 +115,7 @@ func emit(ctx context.Context, c *client.Client, prefix string, perSecond int, t
 			before := time.Since(start)
 			flow = c.Emit(flow, "parcel", key, eventType, client.Int("grams", n), client.String("depot", "Leeds"), client.String("note", note))
 			between := time.Since(start)
-			control()
+			sum = control(sum)
 			after := time.Since(start)
 			took.emit.add(between - before)
 			took.control.add(after - between)
@@ -126,7 +127,7 @@ func emit(ctx context.Context, c *client.Client, prefix string, perSecond int, t
 // control takes about as long as Emit, and so is as likely to lose its processor. An empty function would not be.
 //
 //go:noinline
-func control() (sum uint64) {
+func control(sum uint64) uint64 {
 	for i := range uint64(800) {
 		sum = sum*0x9e3779b97f4a7c15 + i
 	}
