@@ -187,7 +187,7 @@ func TestBadInputNamesItsLine(t *testing.T) {
 		`"key" is missing`:            `{"entity":"order"}`,
 		`no rules for entity "other"`: `{"entity":"other","key":"k","type":"t","source":"s","seq":1}`,
 		"over the limit":              strings.Repeat("x", event.MaxBytes+1),
-		"longer than the limit":       strings.Repeat("x", 3*event.MaxBytes),
+		"it is over the limit":        strings.Repeat("x", 3*event.MaxBytes),
 	} {
 		text := string(good) + "\n" + bad + "\n" + string(good)
 		for _, in := range []io.Reader{strings.NewReader(text), asFile(text)} {

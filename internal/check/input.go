@@ -15,7 +15,7 @@ import (
 const blockBytes = 2*event.MaxBytes + 1024
 
 func tooLong(line int) error {
-	return &LineError{line, fmt.Errorf("the line is longer than the limit of %d bytes for an event", event.MaxBytes)}
+	return &LineError{line, fmt.Errorf("it is over the limit of %d bytes for an event", event.MaxBytes)}
 }
 
 // readStream hands on whole lines as soon as it has some, so that a slow pipe gets prompt verdicts.

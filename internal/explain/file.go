@@ -1,15 +1,13 @@
 package explain
 
 import (
-	"bufio"
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"time"
 
 	"rove.example/rove/internal/api/schema"
+	"rove.example/rove/internal/check"
 	"rove.example/rove/internal/event"
 	"rove.example/rove/internal/monitor"
 	"rove.example/rove/internal/request"
@@ -21,7 +19,13 @@ var ErrNoEvents = errors.New("no event has that entity and key")
 
 // FromFile runs a monitor over one key's JSON lines, as if all timeouts ran out at their end.
 func FromFile(ctx context.Context, entity *rules.Entity, key string, lines io.Reader) (*Input, error) {
-	arrivals, err := readKey(ctx, entity.Name, key, lines)
+	var arrivals []Arrival
+	err := check.Scan(lines, func(_ int, e *event.Event) error {
+		if e.Entity == entity.Name && e.Key == key {
+			arrivals = append(arrivals, Arrival{Event: e.Clone()})
+		}
+		return ctx.Err()
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -45,28 +49,4 @@ func FromFile(ctx context.Context, entity *rules.Entity, key string, lines io.Re
 	return &Input{Rules: entity, Arrivals: arrivals, Monitor: schema.Monitor{
 		Entity: entity.Name, Key: key, Status: status, Events: summary.Events, WaitingFor: m.Needs(), Verdicts: m.Verdicts(),
 	}}, nil
-}
-
-func readKey(ctx context.Context, entity, key string, lines io.Reader) (arrivals []Arrival, err error) {
-	var scratch, keeper event.Parser
-	scanner := bufio.NewScanner(lines)
-	scanner.Buffer(make([]byte, 64<<10), 2*event.MaxBytes)
-	number := 1
-	for ; scanner.Scan() && ctx.Err() == nil; number++ {
-		for _, line := range event.Lines(scanner.Bytes()) {
-			var a Arrival
-			scratch.Reset()
-			if err = scratch.Parse(line, &a.Event); err == nil && a.Entity == entity && a.Key == key {
-				err = keeper.Parse(bytes.Clone(line), &a.Event)
-				arrivals = append(arrivals, a)
-			}
-			if err != nil {
-				return nil, fmt.Errorf("line %d: %w", number, err)
-			}
-		}
-	}
-	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
-		return nil, fmt.Errorf("line %d: it is over the limit of %d bytes", number, event.MaxBytes)
-	}
-	return arrivals, errors.Join(scanner.Err(), ctx.Err())
 }

@@ -1,14 +1,13 @@
 package ruletest
 
 import (
-	"bufio"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
 	"strings"
 
+	"rove.example/rove/internal/check"
 	"rove.example/rove/internal/event"
 	"rove.example/rove/internal/rules"
 )
@@ -28,28 +27,13 @@ type use struct {
 // It calls progress now and then, and stops if that fails.
 func Survey(set *rules.Set, in io.Reader, progress func(lines int) error) ([]Warning, error) {
 	seen := survey{}
-	lines := bufio.NewScanner(in)
-	lines.Buffer(make([]byte, 2*event.MaxBytes), 0)
-	var parser event.Parser
-	var e event.Event
-	n := 1
-	for ; lines.Scan(); n++ {
-		for _, line := range event.Lines(lines.Bytes()) {
-			parser.Reset()
-			if err := parser.Parse(line, &e); err != nil {
-				return nil, fmt.Errorf("line %d: %w", n, err)
-			}
-			seen.add(set, &e)
+	err := check.Scan(in, func(line int, e *event.Event) error {
+		if seen.add(set, e); line%4096 == 0 {
+			return progress(line)
 		}
-		if n%4096 == 0 {
-			if err := progress(n); err != nil {
-				return nil, err
-			}
-		}
-	}
-	if err := lines.Err(); errors.Is(err, bufio.ErrTooLong) {
-		return nil, fmt.Errorf("line %d is longer than the limit of %d bytes for an event", n, event.MaxBytes)
-	} else if err != nil {
+		return nil
+	})
+	if err != nil {
 		return nil, err
 	}
 	return seen.warnings(set), nil
