@@ -26,6 +26,7 @@ type Calls struct {
 	fences  []*fence
 	feeds   []*Feed
 	relay   relay
+	traffic uint64 // the node's count of events and commits, at the last tick
 }
 
 // New returns a node's calls. No call may begin before the node has a view.
@@ -201,7 +202,11 @@ func (c *Calls) Tick() {
 		return now >= f.giveUp
 	})
 	c.feeds = slices.DeleteFunc(c.feeds, func(f *Feed) bool { return f.closed })
+	traffic := c.env.Stats.EventsAcked + c.env.Stats.Commits
+	busy := traffic != c.traffic
+	c.traffic = traffic
 	for _, f := range c.feeds {
+		f.window.paced = busy
 		f.tick()
 	}
 	c.env.Stats.Subscribers = uint64(len(c.feeds))

@@ -14,7 +14,9 @@ const (
 type window struct {
 	step  time.Duration // when the present one began
 	asked int
-	fresh int // the part of asked that is from this step
+	fresh int // asked for in this step, and still counting against it
+	// paced keeps a page counting against its step after it has come, which leaves the cluster time for its events.
+	paced bool
 }
 
 // claim is one page's part of the window.
@@ -37,7 +39,7 @@ func (w *window) claim(bytes int) claim {
 
 // release empties the claim, so that a second call does nothing.
 func (w *window) release(c *claim) {
-	if w.asked -= c.bytes; c.step == w.step {
+	if w.asked -= c.bytes; c.step == w.step && !w.paced {
 		w.fresh -= c.bytes
 	}
 	c.bytes = 0

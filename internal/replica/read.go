@@ -37,6 +37,11 @@ func (r *Replica) Batches(after uint64) iter.Seq[Batch] {
 	}
 }
 
+// Batch returns the committed verdicts at an index, or none if they have expired. They are valid until any replica changes.
+func (r *Replica) Batch(index uint64) Batch {
+	return readBatch(index, r.disk.Get(r.batches, batchKey(&r.disk.batchKey, index)))
+}
+
 // Chain yields one monitor's batches, from the one at index back to its first.
 func (r *Replica) Chain(index uint64) iter.Seq[Batch] {
 	return func(yield func(Batch) bool) {
@@ -46,7 +51,7 @@ func (r *Replica) Chain(index uint64) iter.Seq[Batch] {
 				e := r.Entry(int(index - r.Applied - 1))
 				b = e.Batch(index)
 			} else {
-				b = readBatch(index, r.disk.Get(r.batches, batchKey(&r.disk.batchKey, index)))
+				b = r.Batch(index)
 			}
 			if !yield(b) || b.Previous >= index {
 				return

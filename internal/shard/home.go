@@ -39,6 +39,7 @@ type home struct {
 	tours     []*tour
 	usualTook time.Duration // how long the last host took to answer the grant of a turn
 	watchers  []watcher
+	alarms    alarms
 	timers    *timers
 }
 
@@ -74,7 +75,7 @@ func newHome(s *Set, st *seat, last *home) *home {
 		}
 	}
 	if last != nil {
-		h.timers, h.watchers = last.timers, last.watchers
+		h.timers, h.watchers, h.alarms = last.timers, last.watchers, last.alarms
 	} else {
 		h.timers = &timers{}
 		h.sweepSoon()
@@ -85,6 +86,7 @@ func newHome(s *Set, st *seat, last *home) *home {
 		h.env.Log.Error("cannot start an epoch", "shard", h.Shard, "epoch", h.Epoch, "error", err)
 		return nil
 	}
+	h.alarms.goOnFrom(st.replica.LastVerdict)
 	s.store(st, s.env.Self(), wire.KindAppend, start)
 	for i := range h.members[1:] {
 		h.sendTail(&h.members[i+1])

@@ -6,13 +6,17 @@ import (
 
 	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/replica"
-	"rove.example/rove/internal/request"
 	"rove.example/rove/internal/verdict"
 	"rove.example/rove/internal/wire"
 )
 
-// watchLease is how long a follower is sent verdicts after its last Read.
-const watchLease = 6 * time.Second
+const (
+	// watchLease is how long a follower is sent verdicts after its last Read.
+	watchLease = 6 * time.Second
+	// Fetching one batch is as much work as scanning the log entries since the last,
+	// at workPerEntry bytes each, until they are so far apart that it takes a block of its own.
+	workPerEntry, farApart = 16, 256
+)
 
 // watcher is a follower that has been sent every wanted verdict through `sent`, and none lies beyond.
 type watcher struct {
@@ -30,7 +34,7 @@ func (h *home) publish(b replica.Batch) {
 		outcomes |= 1 << v.Outcome
 		h.env.CountVerdict(&v)
 	}
-	if len(h.watchers) == 0 {
+	if h.alarms.note(b.Index, outcomes); len(h.watchers) == 0 {
 		return
 	}
 	var room [512]byte
@@ -65,20 +69,7 @@ func (h *home) read(from cluster.NodeID, m *wire.Read) {
 	})
 	if !upToDate {
 		page.Purged = r.Purged
-		scanned := 0
-		for b := range r.Batches(m.After) {
-			if scanned >= m.Limit {
-				page.Through, page.More = b.Index-1, true
-				break
-			}
-			scanned += len(b.Key) + len(b.Verdicts)
-			for v := range wire.Verdicts(b.Key, b.Verdicts) {
-				if m.Outcomes.Has(v.Outcome) {
-					page.Items = wire.AppendItem(page.Items, b.Index, b.Key, b.Verdicts)
-					break
-				}
-			}
-		}
+		h.fill(&page, m)
 	}
 	if m.Follow && !page.More {
 		h.watchers = append(h.watchers, watcher{from, m.Via, m.ID, m.Outcomes, page.Through, h.env.Now + watchLease})
@@ -86,29 +77,47 @@ func (h *home) read(from cluster.NodeID, m *wire.Read) {
 	h.env.Out.Send(from, page.Append(h.env.Out.Scratch()))
 }
 
-// describe says what is committed about a monitor. It fails while the rules are still on their way.
-func (h *home) describe(key string) (found wire.Found, ok bool) {
-	rec := h.replica.Committed(key)
-	if rec.Version == 0 {
-		return found, true
+// fill adds the wanted batches to a page, until it has done the work of scanning m.Limit bytes.
+func (h *home) fill(page *wire.Page, m *wire.Read) {
+	work := 0
+	take := func(b replica.Batch) {
+		if work += len(b.Key) + len(b.Verdicts); outcomesOf(b)&m.Outcomes != 0 {
+			page.Items = wire.AppendItem(page.Items, b.Index, b.Key, b.Verdicts)
+		}
 	}
-	if !h.load(key, &rec) {
-		return found, false
+	endsBefore := func(index uint64) bool {
+		if work >= m.Limit {
+			page.Through, page.More = index-1, true
+		}
+		return page.More
 	}
-	summary := h.set.monitor.Summary()
-	found = wire.Found{Host: rec.Host, Hops: rec.Hops, Rules: rec.Rules, Events: summary.Events, WaitingFor: h.set.monitor.Needs()}
-	switch {
-	case len(rec.State) == 0 || h.forgetful(&rec) || rec.Flags&wire.Marked != 0:
-		found.Status = request.Inconclusive
-	case summary.Waiting:
-		found.Status = request.Pending
-	case rec.Flags&wire.Ended != 0:
-		found.Status = request.Ended
-	default:
-		found.Status = request.Live
+
+	alarms, listed := h.alarms.after(m.After, m.Outcomes)
+	if !listed {
+		for b := range h.replica.Batches(m.After) {
+			if endsBefore(b.Index) {
+				return
+			}
+			take(b)
+		}
 	}
-	for _, b := range slices.Backward(slices.Collect(h.replica.Chain(rec.LastVerdict))) {
-		found.Verdicts = append(found.Verdicts, b.Verdicts...)
+	last := m.After
+	for _, a := range alarms {
+		if a.outcomes()&m.Outcomes == 0 {
+			continue
+		}
+		if endsBefore(a.index()) {
+			return
+		}
+		work += int(min(a.index()-last, farApart)) * workPerEntry
+		last = a.index()
+		take(h.replica.Batch(last))
 	}
-	return found, true
+}
+
+func outcomesOf(b replica.Batch) (outcomes verdict.Outcomes) {
+	for v := range wire.Verdicts(b.Key, b.Verdicts) {
+		outcomes |= 1 << v.Outcome
+	}
+	return outcomes
 }

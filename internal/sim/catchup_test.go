@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -87,4 +88,36 @@ func TestPausedFeedLeavesVerdictsAtTheirHomes(t *testing.T) {
 	if len(r.Verdicts) != all {
 		t.Errorf("%d of %d verdicts", len(r.Verdicts), all)
 	}
+}
+
+// A home lists its latest alarms. Older ones, and those from before it was the home, are found by scanning.
+func TestFilteredListingHasEveryAlarm(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 1)
+	check := func(when string) {
+		all, err := s.ReadAll()
+		if err != nil {
+			t.Fatal(err)
+		}
+		want := slices.DeleteFunc(all, func(v verdict.Verdict) bool { return v.Outcome != verdict.Violated })
+		r := s.NewReader(1<<verdict.Violated, false)
+		r.Connect(s.others[0])
+		s.await(time.Minute, "the listing ends", func() bool { return r.Ended != nil })
+		if len(want) == 0 || !slices.Equal(r.Verdicts, want) || !errors.Is(r.Ended, io.EOF) {
+			t.Fatalf("%s: %d of %d violations, and the end %v", when, len(r.Verdicts), len(want), r.Ended)
+		}
+	}
+	for seq, typ := range []string{"a", "b", "c"} {
+		s.ackAll("satisfied-", 100, typ, uint64(seq+1))
+	}
+	s.ackAll("first-", 1000, "c", 1)
+	check("with all listed")
+	for i := range 5 {
+		s.ackAll(fmt.Sprint("more-", i, "-"), 1000, "c", 1)
+	}
+	check("with more than are listed")
+	s.home.Kill()
+	s.await(time.Minute, "the shard has a new home", s.Healthy)
+	s.ackAll("last-", 100, "c", 1)
+	check("at a new home")
 }
