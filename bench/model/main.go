@@ -133,7 +133,9 @@ func printCPU(f *sim.Figures, p prices) {
 	subscriber := f.Loaded.Nodes[f.Subscriber]
 	fmt.Printf("\nCores a node (median / p99 / most): %s; idle %s. In all %.1f, or %.0f µs an event.\n", spread(f.Loaded, "%.3f", cores(f.Loaded)),
 		spread(f.Idle, "%.4f", cores(f.Idle)), total, 1e6*total*f.Loaded.Length.Seconds()/f.Loaded.Sum(events))
-	fmt.Printf("The subscriber's node: %.3f cores, for %.0f verdicts a second.\n", cores(f.Loaded)(subscriber), float64(subscriber.Verdicts)/f.Loaded.Length.Seconds())
+	rendering := cores(f.Loaded)(sim.Counts{Verdicts: subscriber.Verdicts})
+	fmt.Printf("The subscriber's node: %.3f cores for %.0f verdicts a second, of which %.3f render them off the core's thread.\n",
+		cores(f.Loaded)(subscriber), float64(subscriber.Verdicts)/f.Loaded.Length.Seconds(), rendering)
 }
 
 func printStorage(t sim.Trial, figures *sim.Figures, f fleet) {

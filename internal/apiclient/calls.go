@@ -79,6 +79,11 @@ func (c *Client) Trace(ctx context.Context, entity, key string) (schema.Trace, e
 	return call[schema.Trace](ctx, c, http.MethodGet, monitorPath(entity, key)+"/events", nil)
 }
 
+// Explain says why one key's verdicts are what they are. An unknown key gives an *Error with status 404.
+func (c *Client) Explain(ctx context.Context, entity, key string) (schema.Explanation, error) {
+	return call[schema.Explanation](ctx, c, http.MethodGet, monitorPath(entity, key)+"/explanation", nil)
+}
+
 // monitorPath escapes dots too, so that "." and ".." stay names.
 func monitorPath(entity, key string) string {
 	return "/v1/monitors/" + strings.ReplaceAll(url.PathEscape(entity)+"/"+url.PathEscape(key), ".", "%2E")

@@ -33,6 +33,24 @@ type Config struct {
 	CAFile string
 }
 
+// ParseURLs checks the nodes' URLs, and returns them with a scheme and without a final slash.
+func (c Config) ParseURLs() (urls []*url.URL, err error) {
+	if len(c.URLs) == 0 {
+		return nil, errors.New("no node's URL was given")
+	}
+	for _, raw := range c.URLs {
+		if raw = strings.TrimSpace(raw); !strings.Contains(raw, "://") {
+			raw = "http://" + raw
+		}
+		u, err := url.Parse(strings.TrimRight(raw, "/"))
+		if err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
+			return nil, fmt.Errorf("%q is not an http or https URL", raw)
+		}
+		urls = append(urls, u)
+	}
+	return urls, nil
+}
+
 // TLS returns the settings that trust CAFile, or nil without one.
 func (c Config) TLS() (*tls.Config, error) {
 	if c.CAFile == "" {
@@ -60,8 +78,9 @@ type Client struct {
 
 // New checks the configuration. It does not connect.
 func New(c Config) (*Client, error) {
-	if len(c.URLs) == 0 {
-		return nil, errors.New("no node's URL was given")
+	urls, err := c.ParseURLs()
+	if err != nil {
+		return nil, err
 	}
 	secure, err := c.TLS()
 	if err != nil {
@@ -75,15 +94,8 @@ func New(c Config) (*Client, error) {
 		DisableCompression:  true,
 	}
 	client := &Client{token: c.Token, http: &http.Client{Transport: transport}}
-	for _, raw := range c.URLs {
-		raw = strings.TrimSpace(raw)
-		if !strings.Contains(raw, "://") {
-			raw = "http://" + raw
-		}
-		if u, err := url.Parse(raw); err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
-			return nil, fmt.Errorf("%q is not an http or https URL", raw)
-		}
-		client.urls = append(client.urls, strings.TrimRight(raw, "/"))
+	for _, u := range urls {
+		client.urls = append(client.urls, u.String())
 	}
 	return client, nil
 }

@@ -3,11 +3,9 @@
 package query
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
-	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/codec"
 	"rove.example/rove/internal/machine"
 	"rove.example/rove/internal/request"
@@ -40,102 +38,6 @@ type call struct {
 
 func (c *Calls) newCall(patience time.Duration) call {
 	return call{id: c.env.NewVersion(), giveUp: c.env.Now + patience}
-}
-
-type lookup struct {
-	call
-	name string
-	done func(request.Monitor, error)
-}
-
-// Lookup asks a monitor's home about it.
-func (c *Calls) Lookup(entity, key string, done func(request.Monitor, error)) {
-	l := &lookup{c.newCall(giveUpAfter), string(cluster.AppendKey(nil, entity, key)), done}
-	c.lookups = append(c.lookups, l)
-	c.sendLookup(l)
-}
-
-func (c *Calls) sendLookup(l *lookup) {
-	home, route := c.env.Route(c.env.View.ShardOf(l.name))
-	m := wire.Lookup{ID: l.id, Key: l.name}
-	c.env.Out.Send(home, m.Append(c.env.Out.Scratch(), route))
-	l.sendAt = c.env.Now + resendAfter
-}
-
-func (c *Calls) found(m *wire.Found) {
-	i := slices.IndexFunc(c.lookups, func(l *lookup) bool { return l.id == m.ID })
-	if i < 0 {
-		return
-	}
-	l := c.lookups[i]
-	c.lookups = slices.Delete(c.lookups, i, i+1)
-	if m.Status == "" {
-		l.done(request.Monitor{}, request.ErrNotFound)
-		return
-	}
-	answer := request.Monitor{
-		Status: m.Status, Host: m.Host, Hops: m.Hops, Events: m.Events, RulesVersion: m.Rules, WaitingFor: m.WaitingFor,
-		Verdicts: slices.Collect(wire.Verdicts(l.name, bytes.Clone(m.Verdicts))),
-	}
-	for _, member := range c.env.View.Shards[c.env.View.ShardOf(l.name)].Members {
-		if member.Wants == cluster.States {
-			answer.Holders = append(answer.Holders, member.Node)
-		} else {
-			answer.Witnesses = append(answer.Witnesses, member.Node)
-		}
-	}
-	l.done(answer, nil)
-}
-
-// fence is one question to every shard.
-type fence struct {
-	call
-	rules   uint64
-	answers []wire.Fenced // by shard; ID is 0 until it has answered
-	missing int
-	done    func(answers []wire.Fenced, complete bool)
-}
-
-// Fence succeeds once every shard has a proven home that knows a version of the rules.
-func (c *Calls) Fence(rules uint64, done func(error)) {
-	c.fence(rules, giveUpAfter, func(_ []wire.Fenced, complete bool) {
-		if complete {
-			done(nil)
-		} else {
-			done(request.ErrUnavailable)
-		}
-	})
-}
-
-func (c *Calls) fence(rules uint64, patience time.Duration, done func([]wire.Fenced, bool)) {
-	shards := len(c.env.View.Shards)
-	f := &fence{c.newCall(patience), rules, make([]wire.Fenced, shards), shards, done}
-	c.fences = append(c.fences, f)
-	c.sendFence(f)
-}
-
-func (c *Calls) sendFence(f *fence) {
-	m := wire.Fence{ID: f.id, Rules: f.rules}
-	for shard := range f.answers {
-		if f.answers[shard].ID == 0 {
-			home, route := c.env.Route(shard)
-			c.env.Out.Send(home, m.Append(c.env.Out.Scratch(), route))
-		}
-	}
-	f.sendAt = c.env.Now + resendAfter
-}
-
-func (c *Calls) fenced(m *wire.Fenced) {
-	i := slices.IndexFunc(c.fences, func(f *fence) bool { return f.id == m.ID })
-	if i < 0 || m.Shard >= len(c.fences[i].answers) || c.fences[i].answers[m.Shard].ID != 0 {
-		return
-	}
-	f := c.fences[i]
-	f.answers[m.Shard] = *m
-	if f.missing--; f.missing == 0 {
-		c.fences = slices.Delete(c.fences, i, i+1)
-		f.done(f.answers, true)
-	}
 }
 
 // Receive handles a home's answer.
