@@ -12,7 +12,7 @@ const (
 	renewEvery = 2 * time.Second
 	// Every shard is asked for a small page at once, and its pages grow while it has more.
 	// So many shards that are a little behind catch up together.
-	smallPage, largePage = 1 << 10, 64 << 10
+	smallPage, largePage = wire.SmallPage, 64 << 10
 	pageGrowth           = 4
 	// longestResend is the longest wait before a read is repeated.
 	longestResend = time.Second
@@ -84,6 +84,8 @@ func (f *Feed) answered(s *feedShard, p *wire.Page) {
 	s.stage, f.giveUp = resting, env.Now+giveUpAfter
 	if !p.More {
 		s.read.limit = smallPage
+	} else if p.Through == p.After { // the home says that it is far behind
+		s.read.limit = largePage
 	}
 	if home, route := env.Route(p.Shard); f.follow && route.Epoch == s.read.epoch {
 		// A home's shards are renewed together, in one frame, and different homes at different times.

@@ -13,6 +13,9 @@ import (
 const (
 	// watchLease is how long a follower is sent verdicts after its last Read.
 	watchLease = 6 * time.Second
+	// A reader that is farBehind log entries is told to ask for a larger page. Its verdicts may have left the
+	// cache, where finding the place costs more than a large page, and it asks all shards for a small one at once.
+	farBehind = 500
 	// Fetching one batch is as much work as scanning the log entries since the last,
 	// at workPerEntry bytes each, until they are so far apart that it takes a block of its own.
 	workPerEntry, farApart = 16, 256
@@ -94,6 +97,10 @@ func (h *home) fill(page *wire.Page, m *wire.Read) {
 
 	alarms, listed := h.alarms.after(m.After, m.Outcomes)
 	if !listed {
+		if m.Limit <= wire.SmallPage && h.replica.LastVerdict-min(m.After, h.replica.LastVerdict) > farBehind {
+			page.Through, page.More = m.After, true
+			return
+		}
 		for b := range h.replica.Batches(m.After) {
 			if endsBefore(b.Index) {
 				return

@@ -81,6 +81,9 @@ func (m *Fenced) Read(r *codec.Reader) {
 	m.ID, m.Shard, m.LastVerdict, m.Purged = r.Uint(), r.Below(cluster.MaxShards), r.Uint(), r.Uint()
 }
 
+// SmallPage is the Limit of a first Read. Only with a larger one must the home's Page make progress.
+const SmallPage = 1 << 10
+
 // Read asks a home for the verdicts after a log index. With Follow, a reader
 // that has reached the end is sent new ones too, for a while.
 type Read struct {
