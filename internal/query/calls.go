@@ -108,7 +108,7 @@ func (c *Calls) Tick() {
 	busy := traffic != c.traffic
 	c.traffic = traffic
 	for _, f := range c.feeds {
-		f.window.paced = busy
+		f.window.yield(busy, len(c.env.View.Nodes))
 		f.tick()
 	}
 	c.env.Stats.Subscribers = uint64(len(c.feeds))

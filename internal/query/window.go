@@ -1,6 +1,9 @@
 package query
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// The window widens by stepBytes with each stepEvery that a round trip takes. So a quick network
@@ -8,6 +11,8 @@ const (
 	stepBytes = 256 << 10
 	stepEvery = 4 * time.Millisecond
 	maxWindow = 8 << 20
+	// bytesPerNode is a step in a small cluster that has events to handle, since fewer homes share the reading.
+	bytesPerNode = 24 << 10
 )
 
 // window limits the bytes of history that are on their way to one feed.
@@ -15,8 +20,8 @@ type window struct {
 	step  time.Duration // when the present one began
 	asked int
 	fresh int // asked for in this step, and still counting against it
-	// paced keeps a page counting against its step after it has come, which leaves the cluster time for its events.
-	paced bool
+	// pace, unless 0, replaces stepBytes, and a page then counts against its step even after it has come.
+	pace int
 }
 
 // claim is one page's part of the window.
@@ -25,11 +30,18 @@ type claim struct {
 	step  time.Duration
 }
 
+// yield leaves a cluster of so many nodes time for its events, or stops doing so.
+func (w *window) yield(busy bool, nodes int) {
+	if w.pace = 0; busy {
+		w.pace = min(nodes*bytesPerNode, stepBytes)
+	}
+}
+
 func (w *window) open(now time.Duration) bool {
 	if now >= w.step+stepEvery {
 		w.step, w.fresh = now, 0
 	}
-	return w.fresh < stepBytes && w.asked < maxWindow
+	return w.fresh < cmp.Or(w.pace, stepBytes) && w.asked < maxWindow
 }
 
 func (w *window) claim(bytes int) claim {
@@ -39,7 +51,7 @@ func (w *window) claim(bytes int) claim {
 
 // release empties the claim, so that a second call does nothing.
 func (w *window) release(c *claim) {
-	if w.asked -= c.bytes; c.step == w.step && !w.paced {
+	if w.asked -= c.bytes; c.step == w.step && w.pace == 0 {
 		w.fresh -= c.bytes
 	}
 	c.bytes = 0
