@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/machine"
 )
 
 const (
@@ -13,8 +14,8 @@ const (
 	maxAsked = 4 * fetchKeys
 	// askOverhead is what a question costs, in the same unit.
 	askOverhead = 16
-	// answerPatience is how long a working node may answer no question before states are given up without it.
-	answerPatience = 10 * time.Second
+	// leastPatience stands in for a shorter pending timeout, which a busy node could miss.
+	leastPatience = 10 * time.Second
 )
 
 // fetchQueue gives the repairs that ask one node a turn each.
@@ -26,8 +27,9 @@ type fetchQueue struct {
 	awaitedUntil time.Duration
 }
 
-func (q *fetchQueue) silent(now time.Duration) bool {
-	return q.owedAt != 0 && now-q.owedAt > answerPatience
+// silent reports whether the node has answered nothing for the pending timeout, and so is as good as gone.
+func (q *fetchQueue) silent(env *machine.Env) bool {
+	return q.owedAt != 0 && env.Now-q.owedAt > max(env.Pending, leastPatience)
 }
 
 func (s *Set) fetchQueue(node cluster.NodeID) *fetchQueue {

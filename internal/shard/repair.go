@@ -57,7 +57,7 @@ func (d *donor) hopeful() bool {
 	if d.away {
 		return !d.fruitless && env.Now < q.awaitedUntil
 	}
-	return !d.fruitless && !q.silent(env.Now)
+	return !d.fruitless && !q.silent(env)
 }
 
 func newRepair(s *Set, st *seat, last *repair) *repair {

@@ -60,10 +60,12 @@ func TestHolderThatGoesAgainGetsAnotherTimeout(t *testing.T) {
 	s.wantNothingLost()
 }
 
-func TestHolderThatNeverAnswersIsGivenUpInTime(t *testing.T) {
+func TestHolderThatNeverAnswersCountsAsGone(t *testing.T) {
 	s := loseHolders(t, 2, time.Hour)
 	s.Run(s.Pending - 3*time.Second)
 	s.home.Start()
-	s.Run(15 * time.Second)
+	s.Run(s.Pending - 5*time.Second)
+	s.wantUnavailable(s.witness, "k0-0")
+	s.Run(10 * time.Second)
 	s.wantMonitor(s.witness, "k0-0", request.Inconclusive, 0)
 }
