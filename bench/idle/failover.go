@@ -23,7 +23,7 @@ const (
 func failOver(ctx context.Context, cluster *local.Cluster) error {
 	client, query := cluster.Nodes[0].Client(), apiclient.Query{Outcomes: 1 << verdict.Inconclusive}
 	query.OnCursor = func(cursor string) { query.After = cursor }
-	if err := skipEarlier(ctx, client, query); err != nil {
+	if _, err := countVerdicts(ctx, client, query); err != nil { // skips those of earlier runs
 		return err
 	}
 	query.Follow = true
@@ -48,18 +48,18 @@ func failOver(ctx context.Context, cluster *local.Cluster) error {
 	return nil
 }
 
-// skipEarlier reads the verdicts of earlier runs.
-func skipEarlier(ctx context.Context, client *apiclient.Client, query apiclient.Query) error {
-	earlier, err := client.Verdicts(ctx, query)
+// countVerdicts reads a listing to its end.
+func countVerdicts(ctx context.Context, client *apiclient.Client, query apiclient.Query) (n int, err error) {
+	listing, err := client.Verdicts(ctx, query)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	defer earlier.Close()
-	for err == nil {
-		_, err = earlier.Next()
+	defer listing.Close()
+	for _, err = listing.Next(); err == nil; _, err = listing.Next() {
+		n++
 	}
 	if errors.Is(err, io.EOF) {
-		return nil
+		return n, nil
 	}
-	return err
+	return n, err
 }

@@ -1,6 +1,7 @@
 // Command idle fills a cluster of real nodes with monitors that get one event each,
 // and shows how memory and the time to acknowledge follow their number. With
 // --failover the monitors end at once, and it shows how they delay deadlines after a kill.
+// With --pause it shows how long they take to be whole again after both holders were away.
 //
 //	go run ./bench/idle --monitors 10000000
 package main
@@ -39,8 +40,9 @@ type flags struct {
 	Binary   string   `type:"existingfile" help:"The rove binary to measure, in place of a fresh build."`
 	NodeEnv  []string `sep:"none" help:"NAME=VALUE for every node."`
 
-	Failover bool          `help:"End each monitor with its event, and then time the deadlines after a kill."`
-	Rest     time.Duration `help:"Time to leave the cluster alone before that kill."`
+	Pause    time.Duration `xor:"fault" help:"Freeze two nodes for this long at the end, and time the repair."`
+	Failover bool          `xor:"fault" help:"End each monitor with its event, and then time the deadlines after a kill."`
+	Rest     time.Duration `help:"Time to leave the cluster alone before the pause or the kill."`
 	Dir      string        `type:"existingdir" help:"Keep the nodes' data there, for later runs with --monitors=0."`
 }
 
@@ -64,7 +66,10 @@ func (f *flags) run(ctx context.Context) error {
 			return err
 		}
 	}
-	args := []string{"--pending-timeout", gapTimeout.String()}
+	var args []string
+	if f.Failover {
+		args = []string{"--pending-timeout", gapTimeout.String()}
+	}
 	cluster, err := local.Start(ctx, local.Options{Binary: f.Binary, Dir: f.Dir, Nodes: f.Nodes, Args: args, Env: f.NodeEnv})
 	if err != nil {
 		return err
@@ -72,6 +77,9 @@ func (f *flags) run(ctx context.Context) error {
 	if err = f.fill(ctx, cluster); err == nil && f.Failover {
 		time.Sleep(f.Rest)
 		err = failOver(ctx, cluster)
+	} else if err == nil && f.Pause > 0 {
+		time.Sleep(f.Rest)
+		err = pauseHolders(ctx, cluster, f.Pause)
 	}
 	return errors.Join(err, cluster.Close())
 }

@@ -1,0 +1,35 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"time"
+
+	"rove.example/rove/internal/apiclient"
+	"rove.example/rove/internal/local"
+	"rove.example/rove/internal/verdict"
+)
+
+// pauseHolders freezes both holders of some shards for a while, and prints how long the cluster
+// then takes to be whole. It fails if any monitor has become inconclusive.
+func pauseHolders(ctx context.Context, cluster *local.Cluster, length time.Duration) error {
+	pair := cluster.Nodes[len(cluster.Nodes)-2:]
+	signal := func(s os.Signal) error { return errors.Join(pair[0].Signal(s), pair[1].Signal(s)) }
+	if err := signal(syscall.SIGSTOP); err != nil {
+		return err
+	}
+	time.Sleep(length)
+	resumed := time.Now()
+	if err := errors.Join(signal(syscall.SIGCONT), cluster.WaitHealthy(ctx)); err != nil {
+		return err
+	}
+	fmt.Printf("whole %v after a pause of %v; %d MiB in the largest node\n", time.Since(resumed).Round(time.Second), length, largestRSS(cluster))
+	marked, err := countVerdicts(ctx, cluster.Nodes[0].Client(), apiclient.Query{Outcomes: 1 << verdict.Inconclusive})
+	if err == nil && marked > 0 {
+		err = fmt.Errorf("%d verdicts are inconclusive", marked)
+	}
+	return err
+}
