@@ -1,6 +1,9 @@
 package shard
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// copyBytesPerTick keeps copying, over all of a node's shards, near 25 MB/s.
@@ -11,14 +14,32 @@ const (
 	copyResend   = 500 * time.Millisecond
 )
 
+// copyPlaces holds the members on one node that have a stretch on its way. A node that
+// stores them more slowly than the budget sends them would otherwise fall seconds behind.
+type copyPlaces [4]*member
+
+// placeFor returns m's place, or else a free one, or -1.
+func (p *copyPlaces) placeFor(m *member, now time.Duration) int {
+	if i := slices.Index(p[:], m); i >= 0 {
+		return i
+	}
+	return slices.IndexFunc(p[:], func(other *member) bool { return other == nil || now >= other.copyAt })
+}
+
 // sendCopy sends the next stretch of older data to a member that lacks it. New
 // commits reach that member all the while.
 func (h *home) sendCopy(m *member) {
-	if h.set.copyBudget <= 0 {
+	places := h.set.copying[m.node]
+	place := places.placeFor(m, h.env.Now)
+	if h.set.copyBudget <= 0 || place < 0 {
 		return
 	}
 	stretch := h.replica.ReadCopy(m.cursor, m.has, m.wants, copyStretch)
 	h.env.Out.Send(m.node, stretch.Append(h.env.Out.Scratch(), h.Route))
 	h.set.copyBudget -= copyOverhead + len(stretch.Items)
 	m.copyAt = h.env.Now + copyResend
+	if len(stretch.Items) >= copyOverhead {
+		places[place] = m
+		h.set.copying[m.node] = places
+	}
 }

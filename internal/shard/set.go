@@ -40,6 +40,7 @@ type Set struct {
 	fetches  map[cluster.NodeID]*fetchQueue
 	ticks    int
 	heardAt  map[cluster.NodeID]*time.Duration // each is shared by a node's members
+	copying  map[cluster.NodeID]copyPlaces
 
 	budgets
 
@@ -66,7 +67,10 @@ type parkedMessage struct {
 
 // NewSet loads the shards as of the disk's last checkpoint. The journal follows through Replay.
 func NewSet(env *machine.Env, d disk.Disk, report func(cluster.Report)) (*Set, error) {
-	s := &Set{env: env, disk: &replica.Disk{Disk: d}, report: report, heardAt: map[cluster.NodeID]*time.Duration{}}
+	s := &Set{
+		env: env, disk: &replica.Disk{Disk: d}, report: report,
+		heardAt: map[cluster.NodeID]*time.Duration{}, copying: map[cluster.NodeID]copyPlaces{},
+	}
 	replicas, err := replica.Load(s.disk)
 	for shard, r := range replicas {
 		s.seat(shard).replica = *r
