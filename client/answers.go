@@ -14,7 +14,7 @@ type answered struct {
 	cause  string
 }
 
-// settleAtOnce bounds how many items are finished under the client's lock, for which a drop may be waiting.
+// settleAtOnce bounds how many items are finished under the client's lock, for which Emit may be waiting.
 const settleAtOnce = 32
 
 // readAnswers runs until the stream fails.

@@ -284,3 +284,12 @@ func (l *link) tryFirst() {
 	l.first = conn
 	l.end(errReturning)
 }
+
+// buffers holds scratch space for encoding batches.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func recycleBuffer(b *[]byte) {
+	if cap(*b) <= 1<<20 {
+		buffers.Put(b)
+	}
+}

@@ -32,8 +32,7 @@ type checkpoints struct {
 	saving chan saved // set during the first stage
 	spills []spill    // still to be evicted
 
-	finished   atomic.Uint64
-	cacheBytes atomic.Int64
+	finished atomic.Uint64
 }
 
 // saved is the outcome of a checkpoint's first stage.
@@ -56,7 +55,6 @@ func (s *Store) resetAge() {
 func (s *Store) WantsCheckpoint() bool {
 	s.tidy()
 	s.adoptFetched()
-	s.cacheBytes.Store(int64(s.cache.bytes))
 	if s.busy || s.health.err() != nil {
 		return false
 	}

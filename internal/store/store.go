@@ -18,7 +18,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -79,7 +78,6 @@ type Stats struct {
 	Checkpoints  uint64
 	ColdReads    uint64 // calls of Get, Fetch and Scan that reached Pebble
 	ColdWrites   uint64 // entries moved into Pebble
-	CacheBytes   int64  // as of the last call of WantsCheckpoint
 }
 
 // Store is a disk.Disk. Stats may be called from any goroutine, and the other
@@ -190,7 +188,6 @@ func (s *Store) Stats() Stats {
 		Checkpoints:  s.finished.Load(),
 		ColdReads:    s.cold.reads.Load(),
 		ColdWrites:   s.cold.writes.Load(),
-		CacheBytes:   s.cacheBytes.Load(),
 	}
 }
 
@@ -216,52 +213,4 @@ func (s *Store) Close() error {
 		s.lock = nil
 	}
 	return cmp.Or(s.health.err(), err)
-}
-
-// health records the first failure of the disk.
-type health struct {
-	report    func(error)
-	failOnce  sync.Once
-	cause     error
-	failed    chan struct{} // closed once cause is set
-	wedgeOnce sync.Once
-	wedged    chan struct{} // closed when Pebble has given up, and calls into it may never return
-}
-
-func newHealth(report func(error)) *health {
-	return &health{report: report, failed: make(chan struct{}), wedged: make(chan struct{})}
-}
-
-func (h *health) fail(err error) {
-	h.failOnce.Do(func() {
-		h.cause = err
-		close(h.failed)
-		go h.report(err)
-	})
-}
-
-func (h *health) wedge(err error) {
-	h.fail(err)
-	h.wedgeOnce.Do(func() { close(h.wedged) })
-}
-
-func (h *health) err() error {
-	select {
-	case <-h.failed:
-		return h.cause
-	default:
-		return nil
-	}
-}
-
-// guard runs a call into Pebble, and abandons it if Pebble gives up.
-func (h *health) guard(call func() error) error {
-	done := make(chan error, 1)
-	go func() { done <- call() }()
-	select {
-	case err := <-done:
-		return err
-	case <-h.wedged:
-		return h.cause
-	}
 }

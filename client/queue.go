@@ -1,0 +1,37 @@
+package client
+
+// queue is a list of items, first in, first out.
+type queue struct{ head, tail *item }
+
+func (q *queue) empty() bool { return q.head == nil }
+
+func (q *queue) push(it *item) { q.append(queue{it, it}) }
+
+func (q *queue) append(other queue) {
+	switch {
+	case other.empty():
+	case q.empty():
+		*q = other
+	default:
+		q.tail.next, q.tail = other.head, other.tail
+	}
+}
+
+// pop returns nil if the queue is empty.
+func (q *queue) pop() *item {
+	it := q.head
+	if it == nil {
+		return nil
+	}
+	if q.head, it.next = it.next, nil; q.head == nil {
+		q.tail = nil
+	}
+	return it
+}
+
+// take empties the queue and returns what it held.
+func (q *queue) take() queue {
+	all := *q
+	*q = queue{}
+	return all
+}

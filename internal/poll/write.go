@@ -1,0 +1,104 @@
+package poll
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// recordBytes caps TLS records, because the receiver keeps a buffer for the largest it has seen.
+const recordBytes = 4 << 10
+
+// Write sends head and body, now or as soon as the kernel has room. It returns
+// how many bytes that takes. The caller bounds Unsent.
+func (c *Conn) Write(head, body []byte) int {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	before := c.Unsent()
+	if c.secure != nil {
+		c.encrypt(head, body)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.secure == nil {
+		c.stage(head)
+		c.stage(body)
+	}
+	size := c.waiting() - before
+	c.flush()
+	return max(size, len(head)+len(body))
+}
+
+func (c *Conn) encrypt(head, body []byte) {
+	first := borrow()
+	defer giveBack(first)
+	n := min(len(body), max(0, recordBytes-len(head)))
+	*first = append(append(*first, head...), body[:n]...)
+	_, err := c.secure.Write(*first)
+	for record := range slices.Chunk(body[n:], recordBytes) {
+		if err == nil {
+			_, err = c.secure.Write(record)
+		}
+	}
+	if err != nil {
+		c.Close(err)
+	}
+}
+
+// Unsent is the number of bytes that wait for room in the kernel.
+func (c *Conn) Unsent() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.waiting()
+}
+
+func (c *Conn) waiting() int {
+	if c.unsent == nil {
+		return 0
+	}
+	return len(*c.unsent) - c.sentTo
+}
+
+func (c *Conn) stage(p []byte) {
+	switch {
+	case c.cause != nil || len(p) == 0:
+		return
+	case c.unsent == nil:
+		c.unsent = borrow()
+	case c.sentTo > len(*c.unsent)/2:
+		*c.unsent, c.sentTo = slices.Delete(*c.unsent, 0, c.sentTo), 0
+	}
+	*c.unsent = append(*c.unsent, p...)
+}
+
+func (c *Conn) flush() {
+	if c.stuck || c.unsent == nil || c.cause != nil {
+		return
+	}
+	n, err := writeSocket(c.fd, (*c.unsent)[c.sentTo:])
+	switch c.sentTo += max(n, 0); {
+	case err != nil && !errors.Is(err, unix.EAGAIN) && !errors.Is(err, unix.EINTR):
+		c.close(err)
+	case c.sentTo < len(*c.unsent):
+		c.stuck = true
+		c.poller.Post(c.update)
+	default:
+		giveBack(c.unsent)
+		c.unsent, c.sentTo = nil, 0
+	}
+}
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// borrow returns an empty buffer. Connections hold none while they are idle.
+func borrow() *[]byte { return buffers.Get().(*[]byte) }
+
+func giveBack(buf *[]byte) {
+	const maxPooledBytes = 1 << 20
+	if cap(*buf) <= maxPooledBytes {
+		*buf = (*buf)[:0]
+		buffers.Put(buf)
+	}
+}

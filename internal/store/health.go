@@ -1,0 +1,51 @@
+package store
+
+import "sync"
+
+// health records the first failure of the disk.
+type health struct {
+	report    func(error)
+	failOnce  sync.Once
+	cause     error
+	failed    chan struct{} // closed once cause is set
+	wedgeOnce sync.Once
+	wedged    chan struct{} // closed when Pebble has given up, and calls into it may never return
+}
+
+func newHealth(report func(error)) *health {
+	return &health{report: report, failed: make(chan struct{}), wedged: make(chan struct{})}
+}
+
+func (h *health) fail(err error) {
+	h.failOnce.Do(func() {
+		h.cause = err
+		close(h.failed)
+		go h.report(err)
+	})
+}
+
+func (h *health) wedge(err error) {
+	h.fail(err)
+	h.wedgeOnce.Do(func() { close(h.wedged) })
+}
+
+func (h *health) err() error {
+	select {
+	case <-h.failed:
+		return h.cause
+	default:
+		return nil
+	}
+}
+
+// guard runs a call into Pebble, and abandons it if Pebble gives up.
+func (h *health) guard(call func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- call() }()
+	select {
+	case err := <-done:
+		return err
+	case <-h.wedged:
+		return h.cause
+	}
+}
