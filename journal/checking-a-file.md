@@ -74,3 +74,16 @@ We guessed that the 32 are 16 cores with two threads each, and could not confirm
 thread a core. A loop of no-ops on one core took either about 210 or about 290 µs, which looks like a shared core, but
 it made no difference whether we loaded the next core or all of them. On one core, the same program and file gave
 500,000 to 780,000 events a CPU-second within half an hour.
+
+**Page faults.** A profile with the kernel in it put 12% of a run on 32 cores in page faults, nearly all in the two hash
+tables as they grew. A table reads a fresh page before it writes it, so the kernel maps the zero page, then copies it and
+interrupts every core. Clearing a new table first halved the system time. Five alternating runs, with a load average near 38:
+
+| | system seconds | thousand events a CPU-second |
+|---|---|---|
+| before | 1.6 to 2.4 | 418, 440, 448, 465, 495 |
+| tables cleared | 0.9 to 1.3 | 464, 483, 487, 500, 500 |
+| also prefetches in place of reads | 0.9 to 1.4 | 477, 478, 493, 499, 540 |
+
+Six later runs of the last gave 427 to 472, so it is **still a miss**. Prefetching a folder's share of a block, and the
+ended keys that are next to leave, changed nothing in those runs, and was dropped.

@@ -68,7 +68,7 @@ We expected few questions about old facts. There are few, but one is enough to f
 the first lazy versions did all the old work at a higher price. The walk failed on the line: a source's previous event
 lies 1,000 steps back, and stays in the queue until the walk gets there. Only the last version was committed.
 
-**Result.** `go test ./internal/monitor -run xxx -bench Scaling -benchtime 3x` runs 19 rules on 8 shapes: a line,
+**Result.** The benchmark then ran 19 rules on 8 shapes: a line,
 unlinked sources, fans, random edges of three reaches, and reversed and shuffled arrival. Old and new ran alternately
 three times. A case's ratio is the median of its three; the table gives the median and the worst case of each group.
 
@@ -93,6 +93,44 @@ random edges an event, folding is up to 1.7 times slower.
 Finding an event's implied edges takes its whole past. So past 256 facts, up to four edges are stored as they come. A
 budget of eight edges a step on average was tried first, and full clocks used all of it: 193 KB of state for 72.
 
+## One dimension at a time
+
+That benchmark grew events and sources together, so each source always had ten events. Growing them apart, and adding a
+shape of two lines that never meet, showed a term that it had hidden: `when: t; forbid: a || b` took **334 times** as
+long for ten times the events. A mark looks at all older facts, not at a trigger's past. So where two parts of a history
+are unlinked, every mark promises a match, and every trigger tries every candidate.
+
+| change | result |
+|---|---|
+| **Precedents**: a search skips what one for a trigger in its past has ruled out | on 100 unlinked sources, 95 times became 30 |
+| **Strands**: a link to a step is dropped if another link goes to a later step of the same chain | `not` on a line: 1.5 µs an event and 18 times became 0.7 and 11. A totally ordered past skips `\|\|` |
+| strands worked out while decoding | dropped: a parcel's hop took 7% longer. Only histories of over 64 facts have them now |
+| a walk of at most 128 edges to prove the first candidate unblocked | dropped: no change beyond noise. We had guessed that searches with a match fill the sets |
+| one pass over instances, violated rules and attributes for all rules, in place of one for each | found by reading; not visible at 100 rules |
+
+Our first test of precedents, against the brute force, missed two of three faults that we planted at the edges of what
+a precedent rules out. A second compares a resident monitor with one that is loaded for each event, on many more cases.
+
+`go test ./internal/monitor ./internal/check -run xxx -bench Scaling -benchtime 3x`: 19 rules on 9 shapes, old and new
+alternately three times, on one core of a machine with a load average of 35. Each cell is the median case and the worst.
+
+| ten times the | no `not`, in order | no `not`, late | `not`, in order | `not`, late |
+|---|---|---|---|---|
+| events, from 100 sources: before | 9.7, 334 | 11.4, 15 | 12.0, 31 | 13.2, 14 |
+| now | 9.9, 18 | 11.0, 15 | 10.9, 28 | 12.0, 14 |
+| events and sources: before | 9.8, 304 | 13.0, 16 | 14.6, 26 | 15.7, 23 |
+| now | 10.0, 19 | 13.8, 17 | 12.6, 26 | 14.2, 23 |
+| sources, for 10,000 events: now | 1.0, 1.3 | 1.2, 1.4 | 1.1, 2.0 | 1.2, 1.9 |
+| rules, 10 to 100: before | 9.6, 16 | 8.1, 13 | 12.2, 24 | 11.7, 14 |
+| now | 9.1, 16 | 7.9, 13 | 11.9, 19 | 8.9, 15 |
+
+Ten times the keys take 9.6 to 11.0 times as long in `rove check`, from 1,000 keys and from 10,000.
+
+**The worst cases still miss**, and they are `not` and `||` on random graphs, at up to 5 µs an event. On paper, no
+method can be linear there: "is there an a with no x between it and the trigger", asked for each trigger, is the search
+for two disjoint sets among many, for which nothing much better than all pairs is known. Late arrival's profile has no pass
+that grows. Its time goes to the first touch of names, map entries and records, so we take its ratio for the cache's.
+
 ## Bounding work
 
 `x.n * y.n * z.n == t.n` is cubic for any search of this kind. A key's first 10,000 events once had a billion units of
@@ -115,6 +153,16 @@ CEL refuses `1 + 0.5` and makes `7 / 2` 3. The compiler replaces the arithmetic 
 each number one form, so `12.0` is the integer 12. CEL's type checker is skipped, since it would refuse mixed
 operands; the compiler checks names and functions itself. The same pass turns each attribute path into a variable,
 which is how the monitor knows exactly which values to keep.
+
+## CEL, read against its source
+
+Three faults, each of which follows from something that the library leaves to its caller:
+
+- A loop over a map literal followed Go's map order: one guard was true in 69 of 100 evaluations. Literals are now sorted like attributes.
+- Named time zones came from each machine's files. The binary now carries a copy, for machines that have none.
+- Without the type checker, CEL's cost ignores the sizes of operands. `attrs.a.all(x, !(x in attrs.b))` on a 60 KB event
+  ran for 1.1 s within the cost limit, and could not be moved off the node's thread. Counting sizes would turn today's
+  results into unknown, so the supervisor is instead asked each time that CEL reads an attribute.
 
 ## Two readings of the specification
 

@@ -43,7 +43,7 @@ Runs of `expect` triggers, and unready events, cost a record each until they are
 ## Large compared values
 
 The contract promises 10,000 events of 64 KiB. If `where` compares all of each, that is 640 MiB, and a state must fit a
-frame of 64 MiB. States stop at 22 MiB, so 10,000 events with a compared text of 64,000 bytes gave only `limit`.
+frame of 64 MiB. States stopped at 22 MiB, so 10,000 events with a compared text of 64,000 bytes gave only `limit`.
 
 | option | why not |
 |---|---|
@@ -56,8 +56,48 @@ a SHA-256 of its canonical form, its hash for the index, and each view's result.
 from `rove check` in 1.4 s and 74 MB. Abridging starts when a state reaches 1 MiB, so ordinary states keep their bytes.
 It raises a flag that earlier versions refuse to load, because they would take an abridged value for a missing one.
 
-**Still a miss.** `x.text < y.text` or `y.id in x.ids` needs the whole value, and sources' names are needed for verdicts.
-More than 22 MiB of those gives `limit` below 10,000 events.
+### Values that must be seen whole
+
+`x.text < y.text` and `y.id in x.ids` were left. Past 22 MiB of those, the monitor went blind, and every later trigger of
+every rule got `limit`. No encoding can close this: a later event may ask about any of 640 MiB of random ids.
+
+| option | why not |
+|---|---|
+| compress every value past 1 MiB | on paper: random text gains nothing, and each `in` would expand and parse a list again, in states that work today |
+| a Bloom filter of a list | on paper: 5,000 ids in 512 bytes leave under a bit each |
+| **past 22 MiB, keep 512 bytes an event, and treat what they cannot decide as unknown** | chosen |
+
+A *condensed* value is an abridged one with its text compressed, if that fits, or else a string's start. Three-valued
+logic already lets a sure match decide beside unknowns, so only the reason changes, from `rule_error` to `limit`.
+Nothing is condensed below 22 MiB, so no key that had its verdicts loses one. A test runs random rules with half the
+values condensed, and holds every verdict that is not `limit` or `overdue` to the brute force.
+
+`rove check` on 10,000 events of 64 KB with `x.v > t.v`, and 5,000 triggers. One run each, with 900 bytes an event, as first built:
+
+| values | `limit` before | now |
+|---|---|---|
+| random text | 4,641 | none |
+| one letter repeated, then a number | 4,641 | none |
+| the same 63 KB of random text, then a number | 4,634 | 4,634 |
+
+Parsed values alias the log, and so keep every buffer that it has outgrown. Growing a large log by doubling took the
+first case from 384 to 218 MB. The ceiling is 29 MiB, after 32 at first: with garbage, two states must fit a peer's
+queue. That also holds 10,000 unready events with clocks of 1,000 sources, which 22 MiB did not.
+
+**Still a miss**, in the two cases that [the manual](../docs/rules.md#when-limit-comes-before-10000-events) lists.
+
+### What a cluster does with such a state
+
+Until now, such states had been tried in `rove check` only. We sent two of these keys at once to three or four nodes
+that shared three cores of a busy machine, and found three faults, none of them in the monitor:
+
+- A state larger than the store's cache went to Pebble and came back for each commit. The second release peaked at 690
+  to 890 MB a node. With room of their own for large values, it was 215 to 400.
+- A shard's tail could hold three whole states, which is more than a frame. Once a member had to be sent that tail,
+  the shard never went on.
+- Once a member falls behind, whole states are sent to it again and again, nodes are taken for down, and the key can
+  stall for over a minute, with 1 GB a node or more. **This is not fixed.** On one core the stalls remained when we gave a
+  member 0.1 s more for each megabyte sent, so that was dropped. No run got all 10,000 events of both keys in.
 
 ## Past the limits
 

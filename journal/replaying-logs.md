@@ -25,5 +25,22 @@ and a no-break space in an activity gave a type that no rule could match. The fi
 plain space. Lone carriage returns, total rows and unit rows are refused, with the cause. Event and rule files, 31 ways
 each, gave the same verdicts or a message with the line and the cause.
 
-**Speed.** A CSV log of 34,724 events takes 0.15 s, and 5,000 events with clocks 0.15 s. The 262,200 XES events of
-BPI 2012 take 3.7 s with `encoding/xml`; we did not try another parser.
+**Speed.** XES was the worst gap: a tenth of the rate of `rove check`, which it feeds. The time was in `encoding/xml`.
+For clocks it was in the regular expression, and in comparing every pair of an event's new predecessors.
+
+Another XML library was weighed on paper, and left: the standard one's errors name the line and the cause. Instead, plain
+tags and plain pairs of lines are cut directly, and everything else still goes to the library. A fuzz test and a random
+test hold the two ways equal. Text between XES tags, which has no meaning there, is no longer checked.
+
+The output is the same bytes. The first row is three alternating runs on one core, and the others one run each, on a busy machine:
+
+| log | events | seconds before | now |
+|---|---|---|---|
+| XES, BPI 2012, gzipped | 262,200 | 2.4, 2.6, 4.3 | 0.64, 0.67, 0.78 |
+| XES, small | 8,577 | 0.17 | 0.08 |
+| CSV, not changed | 34,724; 1,041,720 | 0.14; 3.9 | 0.10; 3.5 |
+| clocks of 10 hosts | 10,000; 100,000 | 0.31; 2.9 | 0.17; 1.5 |
+| clocks of 100 hosts | 10,000 | 4.0 | 1.5 |
+| clocks of 1,000 hosts | 10,000 | 11.7 | 4.2 |
+
+What is left for many hosts is mostly lookups in the clocks, which are maps.
