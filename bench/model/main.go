@@ -45,7 +45,7 @@ func main() {
 	flag.IntVar(&t.Holders, "holders", 0, "nodes that hold shards; 0 for all")
 	flag.IntVar(&t.Shards, "shards", cluster.DefaultShards, "shards")
 	flag.Float64Var(&t.Rate, "rate", 1e6, "events a second")
-	flag.DurationVar(&t.Life, "life", 300*time.Millisecond, "of a simulated parcel")
+	flag.DurationVar(&t.Life, "life", 800*time.Millisecond, "of a simulated parcel, and so of the warm-up")
 	flag.DurationVar(&t.For, "for", 300*time.Millisecond, "how long to measure")
 	flag.DurationVar(&t.Pace.Every, "pace", 250*time.Microsecond, "the least time between a busy node's turns")
 	flag.Float64Var(&t.Pace.Above, "busy", 3000, "inputs a second from which a node is busy")

@@ -4,6 +4,7 @@ import (
 	"io"
 	"time"
 
+	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/codec"
 	"rove.example/rove/internal/request"
 	"rove.example/rove/internal/verdict"
@@ -62,7 +63,9 @@ type feedShard struct {
 	target uint64 // without follow: where to stop
 	stage  stage
 	askAt  time.Duration // when it is asked next, unless it is behind
-	read   read          // the latest
+	// unproven is the relay that the home has agreed to push through, until a page has come that way.
+	unproven cluster.NodeID
+	read     read // the latest
 }
 
 // stage is what a feed waits for in one shard.
@@ -168,6 +171,7 @@ func (f *Feed) page(p *wire.Page) {
 	}
 	// Only one answer may lead to the next read, or each repeated read would be repeated for good.
 	if p.Answer && s.stage == asked && p.After == s.read.after {
+		f.noteAnswer(s, p)
 		f.answered(s, p)
 	}
 	if !p.Answer {

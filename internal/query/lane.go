@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/wire"
 )
 
 const (
@@ -31,6 +32,8 @@ type lane struct {
 	shunning bool // until judgeAt
 }
 
+func (l *lane) shun(now time.Duration) { *l = lane{judgeAt: now + shunFor, shunning: true} }
+
 func (f *Feed) laneOf(home cluster.NodeID) *lane { return &f.lanes[home%lanes] }
 
 // via returns the node through which a shard's new verdicts should come, or 0.
@@ -46,11 +49,24 @@ func (f *Feed) via(shard int) cluster.NodeID {
 func (f *Feed) notePush(shard int) {
 	env := f.calls.env
 	home, _ := env.Route(shard)
+	f.shards[shard].unproven = 0
 	if l := f.laneOf(home); home != env.Self() {
 		if l.heardAt = env.Now; home != l.lastHome {
 			l.lastHome = home
 			l.frames++
 		}
+	}
+}
+
+// noteAnswer leaves a relay that a home seems unable to reach: the home has verdicts, and pushed none since its last answer.
+func (f *Feed) noteAnswer(s *feedShard, p *wire.Page) {
+	env := f.calls.env
+	home, _ := env.Route(p.Shard)
+	if l := f.laneOf(home); l.via != 0 && s.unproven == l.via && (p.More || len(p.Items) > 0) {
+		l.shun(env.Now)
+	}
+	if s.unproven = s.read.via; p.More {
+		s.unproven = 0
 	}
 }
 
@@ -61,7 +77,7 @@ func (f *Feed) steerLanes() {
 	for i := range f.lanes {
 		l := &f.lanes[i]
 		if l.via != 0 && env.Now-l.heardAt >= silentFor {
-			*l = lane{judgeAt: env.Now + shunFor, shunning: true}
+			l.shun(env.Now)
 		}
 		if env.Now < l.judgeAt {
 			continue

@@ -97,6 +97,24 @@ func TestFeedLeavesASilentRelay(t *testing.T) {
 	}
 }
 
+func TestFeedLeavesARelayThatOneHomeCannotReach(t *testing.T) {
+	t.Parallel()
+	f := newBusyFeed(t, 1)
+	keys := f.load(time.Second)
+	var cutOff, relay *Node
+	f.Net.Blocked = func(from, to *Node, frame []byte) bool {
+		if cutOff == nil && carries(frame, wire.KindRelay) {
+			cutOff, relay = from, to
+		}
+		return from == cutOff && to == relay && carries(frame, wire.KindRelay)
+	}
+	keys += f.load(6200 * ms) // the second renewal at the latest shows the loss
+	f.worst = 0
+	if f.awaitAll(keys + f.load(2*time.Second)); cutOff == nil || f.worst > 250*ms {
+		t.Errorf("a verdict came %v after its acknowledgement", f.worst)
+	}
+}
+
 func TestRelayedFeedIsWholeOnABadNetwork(t *testing.T) {
 	t.Parallel()
 	f := newBusyFeed(t, *firstSeed)
