@@ -31,7 +31,7 @@ The prices are now 21 µs to send a frame, 11 to read one, 21 a turn, 108 a sync
 | not fitted: the same at 250 µs | 228, 382 | 0.88, 1.07 |
 
 In the last run the network was saturated, and its queues batched frames that the model counts singly. The model knows no limit on packets, which is what
-bounded those machines. With the new prices and pace, 1,000 nodes at 1 million events/s take 0.43 core at the median, 0.91 at the 99th percentile and 1.6 at the subscriber's node.
+bounded those machines. With the new prices and pace, 1,000 nodes at 1 million events/s take 0.43 core at the median, 0.91 at the 99th percentile and, before relays, 1.6 at the subscriber's node.
 
 ## The suspects
 
@@ -49,11 +49,8 @@ failover, by 2 s for each million monitors that the dead home kept. Five nodes a
 We first weighed an index of unfinished monitors on paper and left it, for its two writes a monitor on each of three members.
 [A cheaper one](finding-deadlines.md) has since ended that delay.
 
-**One subscriber's node breaks next.** Following all verdicts, it reads 84,000 frames/s, since each home has too few verdicts to batch
-them. That is 0.69 of its core's thread at the guessed prices, and 1.6 at the fitted ones. **So by the model it fills before the target, and this is not fixed.** We expect longer turns and not
-a breakdown, since one read then brings several frames, but could not try it. With 60 homes, real followers kept up with 50,000 verdicts a second.
-A filter on `violated,inconclusive` is applied at the homes, and leaves about one verdict in a hundred. Making homes wait to fill a
-page would trade the main number, latency, for one node's CPU, and was not built.
+**One subscriber's node broke next.** Following all verdicts, it read 84,000 frames/s, since each home has too few verdicts to batch
+them. That was 0.69 core at the guessed prices, and 1.6 at the fitted ones. [Relays](#relays) have since ended that.
 
 **A wrong reading.** The first model gave that node 1.65 cores. It charged a wake-up for each frame, while a busy node takes a turn
 every 600 µs. The simulator now paces turns the same way.
@@ -67,3 +64,28 @@ every 600 µs. The simulator now paces turns the same way.
 | idle cost | 7 frames/s a node, and 286 on the leader. |
 | connections | Every host talks to every home: 999 connections, or 21 MiB with TLS. |
 | every version of the rules is kept | Independent of size. They are now [stored as differences](versions-of-the-rules.md). |
+
+## Relays
+
+Two cures for the subscriber's node were weighed on paper. Rendering was already off the core's thread, and is only 0.25 of the 1.6 cores: the cost is frames.
+And homes can't batch. At 400 nodes each has a verdict every 30 ms, so a wait short enough for a p99 of 25 ms saves little.
+
+So pages are merged on the way. A busy feed splits the homes into eight lanes, and each lane sends through one of its homes, which passes pages on every 2 ms.
+A relay keeps no state that matters, since a feed already survives lost, late and repeated pages.
+
+| in the model | frames read a second | the node's cores | simulated p50, p99, ms |
+|---|---|---|---|
+| 400 nodes, 100,000 events/s, direct | 10,494 | 0.35 | 2.5, 4.8 |
+| with relays | 5,170 | 0.28 | 3.8, 6.7 |
+| 1,000 nodes, 1 million events/s, direct | 85,853 | 1.60 | 3.2, 5.7 |
+| with relays | 10,030 | 0.76 | 4.5, 7.2 |
+
+The runs were `-life 1s -for 1s` and `-life 800ms`, since a feed takes 0.3 s to see that it is busy. A median node reads 1,657 and 5,757 frames. Renewing a home's shards in one frame
+also cut what the subscriber's node sends, from 2,241 to 1,778 frames at 400 nodes. The busiest node at 1,000 is now the workload's busiest depot, at **1.28 cores**.
+
+With 48 processes on five cores and 10,000 verdicts a second, the subscriber's node took 0.21, 0.23 and 0.22 core before, and 0.17 three times with relays. Its reads barely fell, from 3,100 to 4,000 a second to 2,700 to 3,500,
+and the p99 was 14 to 24 ms before and 14 to 20 after. Those cores were crowded, which batches by itself. At 7,000 a second on 40, the quietest runs had a p50 of 2.0 ms before and 3.8 after.
+
+**The price is about 2 ms, and one more machine in a verdict's way.** A lane leaves a relay that is silent for 80 ms, and in the simulator a paused one held no verdict back for 250 ms.
+A relay that only some homes can't reach is noticed and left at their next renewal, so their verdicts wait up to 3 s, or 6 if one page had got through. So small clusters and quiet feeds go direct. Five nodes were unchanged within the noise of a
+crowded machine: a p99 of 21, 15 and 11 ms before and 11, 10 and 34 after at 33,000 events/s, and 40, 30 and 68 against 44, 31 and 47 at 100,000.
