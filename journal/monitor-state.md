@@ -99,6 +99,8 @@ that shared three cores of a busy machine, and found three faults, none of them 
   stall for over a minute, with 1 GB a node or more. **This is not fixed.** On one core the stalls remained when we gave a
   member 0.1 s more for each megabyte sent, so that was dropped. No run got all 10,000 events of both keys in.
 
+One such key alone, on three nodes and four cores, took 7.9 s and at most 227 MB a node, and got as many of each verdict as in `rove check`.
+
 ## Past the limits
 
 Refusing an event outright would let its successors be judged on a past with a hole. An event with no room becomes a
