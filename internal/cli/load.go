@@ -30,6 +30,7 @@ type LoadCmd struct {
 	Tick         time.Duration `help:"How often due events are sent (default 250us, or 1ms for http)."`
 	Linger       time.Duration `help:"How long the client library waits to fill a batch (default: its own)."`
 	Lanes        int           `help:"Generating goroutines (default: by the rate)."`
+	Calls        int           `default:"64" help:"Most batches under way for each machine, with http and stream. Each needs a connection."`
 	Settle       time.Duration `default:"15s" help:"How long to wait for answers that have stopped coming."`
 	OneRule      bool          `help:"Check release-order alone."`
 	ReplaceRules bool          `help:"Replace the cluster's rules even if they are not the workload's."`
@@ -128,7 +129,7 @@ func (c *LoadCmd) drive(ctx context.Context, out *Output, rules string) (*load.R
 		Workload: c.config(len(c.URL), load.NewPrefix()), Rules: rules, ReplaceRules: c.ReplaceRules,
 		Cluster: apiclient.Config{URLs: c.URL, Token: c.Token, CAFile: c.CAFile}, Via: c.Via,
 		Warmup: c.Warmup, Duration: c.Duration, Settle: c.Settle,
-		FullSpeed: c.FullSpeed, Window: c.Window, Tick: c.Tick, Linger: c.Linger, Lanes: c.Lanes,
+		FullSpeed: c.FullSpeed, Window: c.Window, Tick: c.Tick, Linger: c.Linger, Lanes: c.Lanes, Calls: c.Calls,
 		Part: kestrel.Slice{Index: i - 1, Of: n}, StartAt: c.StartAt, SubscribeAt: c.SubscribeAt,
 		OnSecond: func(p load.Progress) {
 			out.Progress("%s: %d events sent, %d acknowledged, %d verdicts", p.Phase, p.Emitted, p.Acked, p.Verdicts)

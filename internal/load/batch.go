@@ -12,11 +12,7 @@ import (
 	"rove.example/rove/internal/kestrel"
 )
 
-const (
-	maxBatchBytes = 512 << 10
-	// maxCalls is how many batches one machine has under way. Further ones are merged while they wait.
-	maxCalls = 64
-)
+const maxBatchBytes = 512 << 10
 
 // batch is encoded events for one machine, and when each is due.
 type batch struct {
@@ -82,7 +78,7 @@ func (d *batchDriver) post(machine int, b *batch) {
 	box := &d.outboxes[machine]
 	box.Lock()
 	defer box.Unlock()
-	if box.busy < maxCalls {
+	if box.busy < d.Calls {
 		if len(box.idle) == 0 {
 			box.idle = append(box.idle, d.newSender(machine))
 		}

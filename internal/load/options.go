@@ -51,6 +51,7 @@ type Options struct {
 	Tick      time.Duration // how often due events are sent; default 250 µs, or 1 ms for HTTP
 	Linger    time.Duration // the client library's, if not its default
 	Lanes     int           // generating goroutines; by default as many as the rate needs
+	Calls     int           // batches under way for each machine, beyond which they merge; default 64
 
 	Part    kestrel.Slice // the parcels that this run sends and checks; default all
 	StartAt time.Time     // when the warm-up begins, if not as soon as it can
@@ -78,14 +79,14 @@ func (o *Options) complete() error {
 	if o.Via == HTTP {
 		o.Tick = cmp.Or(o.Tick, time.Millisecond)
 	}
-	o.Tick = cmp.Or(o.Tick, 250*time.Microsecond)
+	o.Tick, o.Calls = cmp.Or(o.Tick, 250*time.Microsecond), cmp.Or(o.Calls, 64)
 	switch {
 	case o.Part.Index < 0 || o.Part.Index >= o.Part.Of:
 		return fmt.Errorf("there is no part %d of %d", o.Part.Index+1, o.Part.Of)
 	case o.Duration <= 0 || o.Warmup < 0:
 		return errors.New("the duration must be above zero, and the warm-up not below it")
-	case o.Settle < 0 || o.Window < 0 || o.Tick < 0 || o.Lanes < 0 || o.Lanes > 1024:
-		return errors.New("the settling time, window, tick and lanes can't be negative, and there are 1024 lanes at most")
+	case o.Settle < 0 || o.Window < 0 || o.Tick < 0 || o.Calls < 0 || o.Lanes < 0 || o.Lanes > 1024:
+		return errors.New("the settling time, window, tick, calls and lanes can't be negative, and there are 1024 lanes at most")
 	case o.Workload.Burst.For > 0 && (o.FullSpeed || o.Workload.Burst.At+o.Workload.Burst.For > o.Duration):
 		return errors.New("a burst must end within the measured window of a run at a fixed rate")
 	}
