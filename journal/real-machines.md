@@ -1,7 +1,10 @@
 # On real machines
 
-**Problem.** The target is 400 machines. We asked for 400 twice, and could never have more than 60, which we gathered a few at a time. So we kept the target's
-rate for each machine, 250 events/s, and shrank the fleet. The current figures are in `docs/performance.md`, and the faults in [last-audit.md](last-audit.md).
+**Problem.** The target is 400 machines. For a long time we could have at most 60, so we kept the target's rate for each machine, 250 events/s,
+and shrank the fleet. Later we had 400. The current figures are in `docs/performance.md`, and the faults in [last-audit.md](last-audit.md).
+
+Every machine was virtual, and its network was a tunnel that ran on its own cores. Two cores carried about 11,000 packets a second, and eight about 40,000.
+That limit is behind most of what follows.
 
 ## At the target's rate for each machine
 
@@ -13,11 +16,32 @@ rate for each machine, 250 events/s, and shrank the fleet. The current figures a
 | 47 | `023efc2` | 7.2, 12.0 | 0.165 |
 | 60 | `e7f3ece` | 7.0 to 7.4, 12.4 to 15.4 | 0.17 |
 
-Neither figure grows with the fleet, since nothing batches even at 9 machines. That is our reason to expect the same at 400, and it is not a measurement.
-A verdict crosses the network about eight times, so 7 ms is mostly four round trips.
+Neither figure grew with the fleet, since nothing batches even at 9 machines, so we expected the same at 400. That was right for CPU and wrong for latency.
 
 **A tenth of a core is out of reach with shards on every node.** An event costs 7 frames and 2.6 syncs, and the profile is flat: see [the slowest verdicts](the-slowest-verdicts.md).
-The tunnel and the kernel's threads took another 0.45 core on each machine.
+The tunnel and the kernel's threads took another 0.5 core on each machine.
+
+## 400 machines of two cores
+
+At `0da1a9b`, with 100,000 events/s through the client library. Every verdict was right in every run. A median node took 0.18 core.
+
+| load machines | the seven busiest machines have | p50, p99, ms |
+|---|---|---|
+| 6 | two cores | 21, 94 |
+| 6 | four | 16, 73 |
+| 6, with even depots | two | 24, 97 |
+| 14 | two | 13, 119 |
+| 10 | four | 15, 36 |
+| 14 | four | 13, 27; 16, 33 |
+| 14, with the pace held at 0.25 ms | four | 15, 32; 15, 31 |
+
+Two things stood in the way, and neither shows in a small fleet.
+
+- **The load machines.** Even depots did not help, which pointed away from the nodes. An event spent 5.5 ms in its node, while some load machines waited 45 ms for the answer.
+  Their own tunnels were full. In a real fleet that hop is local. More load machines cure it, but each subscribes to every verdict, which adds a quarter to the nodes' frames.
+- **The busiest depots.** The mean machine has 250 events/s, but two have over 3,000. With 400 peers their messages never share a packet, so two cores could not carry them.
+
+The pace, our first suspect, made no difference that we could measure. A verdict crosses the network about eight times.
 
 ## A few holders
 
@@ -32,17 +56,30 @@ limit of packets. Larger holders should do better, and we had none. Shards on ev
 
 ## Full speed
 
-| machines | events/s |
-|---|---|
-| 5 | 174,000 at `023efc2`; 163,000 |
-| 25 | 328,000 at `023efc2`; 398,000 |
-| 47 | 423,000 at `023efc2` |
-| 60 | 405,000; 380,000 from two load machines |
+We first measured 163,000 events/s on 5 machines, 398,000 on 25 and 405,000 on 60. We blamed packets, and proposed fixed partners for the backups.
+[The ring](placing-shards.md) already gave us those, so that proposal was a misreading of our own code. There were three causes.
 
-Past 25 machines there was no gain. A second load machine changed nothing, and nodes used 0.3 of their two cores. Each machine sent about 30,000 TCP segments a second,
-the tunnel's own included, at 25 machines and at 60, and lost up to a quarter of a core to its host. So we take the limit to be packets. It is partly the design's, too:
-every host talks to every home, so at 60 machines an event took 5.4 segments, against 1.7 at 25. Placing each node's backups on a few fixed partners would
-batch the replication, which is over half of the frames. We weighed that on paper and did not build it: a death would then load those few partners.
+1. **The workload.** Its busiest machine took 13% of the events at 25 machines, and 11% at 60. That is 45,000 to 50,000 events/s, all that one node can do.
+   We saw it when 100 local nodes had most of their backlog at a few senders. `--skew 0` takes it away.
+2. **The load's connections.** Each part kept up to 64 streams to each machine, and a turn answers each in its own packet. `--calls 3` takes that away.
+3. **The pace.** A turn sends a packet to each peer, so the packets grew with the cluster while the longest pace stayed 2.5 ms. The model priced an event
+   at 54 µs on 25 nodes and 92 on 100, and at 51 on 100 with a pace of 10 ms. The longest pace is now 0.1 ms for each node.
+
+Two-core machines, one rule, once each. Repeats differ by about a tenth.
+
+| | 25 machines | 100 |
+|---|---|---|
+| uneven depots | | 499,000 |
+| even depots, 64 streams, a pace of up to 2.5 ms | 419,000 | 623,000 |
+| the same, up to 10 ms | | 662,000 |
+| 3 streams, up to 2.5 ms | 481,000 | 714,000 |
+| the same, up to 10 ms (chosen) | | 903,000 |
+| up to 20 ms | | 807,000 |
+| up to 7.5 ms at 25; up to 30 ms, and growing sooner, at 100 | 547,000 | 971,000 |
+
+A machine's share still halves. The pace only grows to a sixth of a commit's time, and the window keeps that near 100 ms, so 100 peers never get batches as
+large as 25 do. Equal shares would need commits of a quarter of a second. We kept the shorter wait. Routing through a grid, with 18 links for
+each of 100 nodes, was weighed on paper: it adds a hop and nearly doubles the bytes between hosts and homes.
 
 ## Earlier
 
