@@ -94,7 +94,7 @@ that shared three cores of a busy machine, and found three faults, none of them 
 - A state larger than the store's cache went to Pebble and came back for each commit. The second release peaked at 690
   to 890 MB a node. With room of their own for large values, it was 215 to 400.
 - A shard's tail could hold three whole states, which is more than a frame. Once a member had to be sent that tail,
-  the shard never went on.
+  the shard never went on. A tail of over 28 MiB now counts as full.
 - Once a member falls behind, whole states are sent to it again and again, nodes are taken for down, and the key can
   stall for over a minute, with 1 GB a node or more. **This is not fixed.** On one core the stalls remained when we gave a
   member 0.1 s more for each megabyte sent, so that was dropped. No run got all 10,000 events of both keys in.

@@ -21,6 +21,8 @@ const (
 	// A home with a tail this long takes no commits, so that a start always fits a frame.
 	maxTailEntries = 4096
 	maxTailBytes   = 16 << 20
+	// One or two large states may pass that, as long as a frame has room for the largest entry after them.
+	maxShortTailBytes = 28 << 20
 )
 
 // home leads one shard for one epoch.
@@ -100,8 +102,8 @@ func (h *home) serving() bool {
 }
 
 func (h *home) full() bool {
-	n := h.replica.TailLen()
-	return n >= maxTailEntries || n > 2 && h.replica.TailBytes() > maxTailBytes
+	n, bytes := h.replica.TailLen(), h.replica.TailBytes()
+	return n >= maxTailEntries || n > 2 && bytes > maxTailBytes || bytes > maxShortTailBytes
 }
 
 // tailFor returns the entries that the member has not acknowledged: the start, if it owes that.
