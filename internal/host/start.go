@@ -38,7 +38,6 @@ func (h *Host) Start() {
 	}
 	defer h.line.compact()
 	for ; h.line.waiting() > 0; h.line.next++ {
-		h.line.warmAhead()
 		switch p := h.line.places[h.line.next]; {
 		case p.end != nil:
 			h.started(p.end)

@@ -74,27 +74,3 @@ func (h *Host) warm() {
 	}
 	w.hashes, w.ids = w.hashes[:0], w.ids[:0]
 }
-
-// warmAhead fetches what the next places of the line will need. Each is followed one pointer further as it comes nearer.
-func (l *line) warmAhead() {
-	if s := l.ahead(6); s != nil {
-		prefetch.Value(s)
-	}
-	if s := l.ahead(4); s != nil && s.visit != nil {
-		prefetch.Value(s.visit)
-		prefetch.Slice(s.bytes)
-	}
-	if s := l.ahead(2); s != nil && s.visit != nil {
-		prefetch.Slice(s.events)
-	}
-	if s := l.ahead(1); s != nil && s.visit != nil && len(s.events) > 0 {
-		prefetch.Value(s.events[0].event())
-	}
-}
-
-func (l *line) ahead(places int) *stay {
-	if places >= l.waiting() {
-		return nil
-	}
-	return l.places[l.next+places].stay
-}

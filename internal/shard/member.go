@@ -3,7 +3,6 @@ package shard
 import (
 	"errors"
 	"slices"
-	"sort"
 
 	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/codec"
@@ -66,10 +65,9 @@ func (s *Set) store(st *seat, home cluster.NodeID, kind wire.Kind, message []byt
 
 // Synced gives the answers that waited for the journal to reach a position.
 func (s *Set) Synced(through disk.Position) {
-	n := sort.Search(len(s.unsynced), func(i int) bool { return s.unsynced[i].at > through })
-	s.warmOwn(s.unsynced[:n])
-	for i := range n {
-		a := &s.unsynced[i]
+	n := 0
+	for ; n < len(s.unsynced) && s.unsynced[n].at <= through; n++ {
+		a := &s.unsynced[n]
 		if a.to != s.env.Self() {
 			s.env.Out.Send(a.to, a.ack.Append(s.env.Out.Scratch(), a.route, a.kind))
 		} else if st := s.seats[a.route.Shard]; st != nil && st.home != nil && st.Epoch == a.route.Epoch {

@@ -29,22 +29,6 @@ func (s *Set) Warm(messages [][]byte) {
 			s.disk.ExpectRead(shard, r.View())
 		}
 	}
-	s.warmSeats()
-	s.disk.WarmExpected()
-}
-
-// warmOwn is Warm for the answers that this node's homes are about to give themselves.
-func (s *Set) warmOwn(acks []unsyncedAck) {
-	for i := range acks {
-		if st := s.seats[acks[i].route.Shard]; st != nil && acks[i].to == s.env.Self() {
-			prefetch.Value(st)
-			s.warming = append(s.warming, st)
-		}
-	}
-	s.warmSeats()
-}
-
-func (s *Set) warmSeats() {
 	for _, st := range s.warming {
 		if st.home != nil {
 			prefetch.Value(st.home)
@@ -61,4 +45,5 @@ func (s *Set) warmSeats() {
 		}
 	}
 	s.warming = s.warming[:0]
+	s.disk.WarmExpected()
 }
