@@ -59,6 +59,35 @@ After step 4, at full speed:
 No function outside the kernel is above 4%, but for `memmove`. Reaching 5 µs would take fewer messages for an
 event, not faster handling of them. At 33,000 events a second the cost is mostly turns: each node syncs 1,400 times a second.
 
+## A second round, for the client library
+
+**Problem.** Through the library a CPU-second took 33,000 to 39,000 events, and through HTTP 47,000. The target is 82,000. One run each, in one minute, on eight cores:
+
+| way | nodes, µs | load process, µs | peer bytes an event |
+|---|---|---|---|
+| library | 19.1 | 7.3 | 299 |
+| HTTP | 18.6 | 3.3 | 259 |
+| the stream, with events stamped beforehand | 16.5 | 2.5 | 258 |
+
+Hops were 0.38 an event in all three. So most of the gap is in the sender, which alone stamps events and keeps tokens. We take the nodes' part to come from
+the library's longer source names, and from smaller writes, but did not test those apart.
+The generator and its store of tokens were 24 to 26% of the load process in two profiles, or about 2 µs, and the benchmark subtracts only the 0.8 that it takes alone.
+Subtracting all of it would raise the library's figure by about 5%.
+
+The same build's CPU varied by a quarter between runs. But the nodes' CPU divided by the load process's varied by about 5%, so nodes are compared by that ratio, with one load program:
+
+| nodes | ratio, in runs in turn |
+|---|---|
+| before | 2.53, 2.48, 2.53 |
+| real prefetch instructions, also in checkpoints and evictions; a varint reader that moves an offset; tails kept up to 32 entries | 1.98, 2.30, 2.12 |
+| that, with the core locked to its thread (dropped) | 2.05, 2.05, 2.30 |
+| that, with six processors (dropped) | 2.02, 2.11, 2.28 |
+
+The warm passes had made real reads, and kept a sum of them. Prefetching also along the host's line, and for a home's own answers, gave 2.17 to 2.28 against 2.17 to 2.31, and was removed.
+[Reading cold monitors in the background](reading-cold-monitors.md) then gave a third of the gain back. In the end the nodes took 18.5, 18.0 and 19.1 µs against 19.7, 19.8 and 20.9.
+With the new library's runs, 30,600, 39,400 and 37,000 events a CPU-second stand against 37,400, 37,100 and 35,600. **That is no clear gain, and the target is far off.**
+It allows 12 µs for everything. The nodes' profile is flat, so it would take fewer messages or fewer copies for an event.
+
 ## Stalls
 
 A build that logged each step over 1 ms ran for 30 s at 33,000 events a second. Beginning a checkpoint took 0.09 ms at the

@@ -121,6 +121,28 @@ while nobody sleeps made no difference that we could see.
 These figures are for a busy client. A lone `Emit` in an idle process, every 10 ms, took 62 to 68 µs, with or without a linger.
 It has to wake a thread for the sender, and all its memory is cold.
 
+## No shared lock
+
+**Problem.** With 64 goroutines the 99.99th percentile still passed 1 ms in some runs, and we had blamed the machine. So `bench/emit` now times a control between the calls:
+a microsecond of arithmetic, since an empty function would hardly ever be interrupted. Its p99.99 was 0.04 to 0.16 ms, so the tail was the library's.
+
+In an execution trace, 255 of the 280 calls over 1 ms had slept on the client's lock. They came in clumps of up to 63, most at the start of a collection. Other calls had been
+preempted under the lock, or had to assist the collector there, as when the key table grew. The collector is not the only cause: with it off, the p99.99 was still 0.7 to 0.9 ms.
+
+Now the queue is an atomic stack that the sender reverses, the counts are atomic, and the key table has up to 16 stripes. A first version still took the lock for a drop, and had a clump of 65 in one
+of six cases. So notices are queued without it too. The client now does use prefetch instructions, for the next item and for the key's slot. Without the second, `BenchmarkColdKeys` took 1.43 to 1.64 µs, and with it 1.22 to 1.49.
+
+`GOMAXPROCS=2 bench/emit -for 2s`, 64 goroutines, three runs each, in turn:
+
+| node | p50 before, µs | after | p99.99 before, ms | after |
+|---|---|---|---|---|
+| up | 1.38, 1.52, 1.54 | 1.26, 1.25, 0.93 | 0.41, 0.48, 0.52 | 0.12, 0.19, 0.16 |
+| frozen | 1.92, 1.34, 1.78 | 1.74, 1.58, 1.22 | 1.52, 0.75, 1.61 | 0.22, 0.70, 0.21 |
+| dead | 1.33, 1.26, 1.64 | 1.37, 0.98, 0.98 | 0.69, 0.82, 0.59 | 0.14, 0.06, 0.23 |
+
+Of 900,000 calls, those over 1 ms fell from 55 to 7, and the control had 3 and 2. One goroutine's median is 0.70 to 1.00 µs. **With 64 the median still misses.**
+`Emit` still allocates for a new flow, and for an item past the slabs, so it can be made to assist the collector. At full speed the sender costs no less than before, and perhaps 3% more.
+
 ## Where the sending process's time goes
 
 `onemachine client-full --one-rule --processes 40 --window 8192`, as shares of one profile each:

@@ -41,6 +41,6 @@ After each step it gives 25,000 of the oldest another event.
 | the last row | 2 million | 277,000 | 36,000 | 91 |
 | | 10 million | 209,000 | 31,000 | 97 |
 
-An old monitor is read from Pebble on the core's goroutine, at both holders, so a burst of them delays other keys.
+An old monitor was read from Pebble on the core's goroutine, at both holders, so a burst of them delayed other keys.
 The filter of absent keys holds verdicts' keys too, and has a fixed size. So on a node that retains some tens of millions of
-keys, births will cost a read as well. That was not measured. Reading in the background would mend both.
+keys, births will cost a read as well. That was not measured. Both reads [are now made in the background](reading-cold-monitors.md).
