@@ -79,7 +79,7 @@ func run(ctx context.Context) error {
 
 // measure prints one row of the table, for a client with the default options.
 func measure(ctx context.Context, url, state string, goroutines int) error {
-	c, err := client.New(client.Options{Name: "depot", Nodes: []string{url}})
+	c, err := client.New(client.Options{Name: "depot", Nodes: []string{url}, OnError: func(error) {}}) // the table counts the drops
 	if err != nil {
 		return err
 	}
