@@ -47,4 +47,4 @@ waits its turn at a node that it has not tried, or whose last answer brought sta
 
 In the simulator, a frame of questions shrank from 213 kB to under 64 KiB. The real runs don't yet show the gain. In two restarts with the queue, a node was
 still declared down for up to 5 s, for a cause that we did not look for. Shards were still written off, now over 5 to 10 s as their turns came,
-but earlier runs had already lost states on those disks.
+but earlier runs had already lost states on those disks. [Slow holders](slow-holders.md) has the sequel.

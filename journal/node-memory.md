@@ -40,6 +40,8 @@ After each step it gives 25,000 of the oldest another event.
 | | 10 million | 199,000 | 90,000 | 134 |
 | the last row | 2 million | 277,000 | 36,000 | 91 |
 | | 10 million | 209,000 | 31,000 | 97 |
+| ff59586, on three busy cores | 1 million | 77,000 | 25,000 | 95 |
+| | 10 million | 32,000 | 12,000 | 102 |
 
 An old monitor was read from Pebble on the core's goroutine, at both holders, so a burst of them delayed other keys.
 The filter of absent keys holds verdicts' keys too, and has a fixed size. So on a node that retains some tens of millions of

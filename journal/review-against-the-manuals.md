@@ -128,3 +128,28 @@ One difference remains: a panic in the lane ends the node, as one in a stream do
 
 The most shards stood in four constants with three values, and messages could name a shard whose tables are now the index's. There is one constant.
 `internal/compat` has a second fixture, with an index, packed rules and an abridged state.
+
+## Third review: warnings, and the time of a lookup
+
+| a warning covered for | now |
+|---|---|
+| A Node.js program that ended without `close()` lost its last events. | It flushes when its event loop runs dry, for at most 10 s. |
+| Without `OnError`, a wrong token or a misspelled entity lost every event with no word. | Both clients log each kind of problem, at most once a minute. |
+
+The express lane now [answers at shutdown](small-posts.md), and checks heads with the functions that `net/http` uses. Reading the poller against epoll and `crypto/tls`, the
+voter against Raft's asynchronous storage, and the journal and checkpoints against Pebble showed no new mismatch. Restarting a large store did: see [slow holders](slow-holders.md).
+
+Lookups were timed on five nodes that shared three busy cores, with six million idle monitors, and with 10,000 events/s beside them. The counts of events and verdicts in each monitor's answer were checked.
+These are medians in ms, of 30 calls, 10 commands and 3 explanations. Starting the program took 18 ms, and 44 under load.
+
+| key | `GET` | under load | `rove status` | under load | explanation | under load |
+|---|---|---|---|---|---|---|
+| live | 1.6 | 2.9 | 24 | 38 | 35 | 63 |
+| cold | 1.5 | 6.7 | 20 | 65 | 44 | 98 |
+| 10,000 events from 1,000 sources, each sent three or four times | 1.4 | 4.5 | 22 | 49 | 346 | 546 |
+| 10,000 verdicts from as many commits | 51 | 105 | 196 | 290 | 235 | 409 |
+| the cluster | 0.4 | 3.5 | 21 | 67 | | |
+
+A small store was timed only while other work filled the same cores, and was no faster. The worst gap is a key with many verdicts. The command searched its 2 MB of
+output with a regular expression; without that it took 202, 163 and 215 ms, against 272, 290 and 198. The home still reads such a key's verdicts in one turn, with a lookup for
+each commit. The first call on a cold one took 199 ms, and the next two 98 and 67.

@@ -106,10 +106,14 @@ func (f *flags) fill(ctx context.Context, cluster *local.Cluster) error {
 	return nil
 }
 
-// appendEvent scatters the monitors' keys, as real ones are.
+// keyOf scatters the monitors' keys, as real ones are.
+func keyOf(monitor int) string {
+	return fmt.Sprintf("P%012x", uint64(monitor)*0x9e3779b97f4a7c15%(1<<48))
+}
+
 func appendEvent(b []byte, monitor int, typ string, seq int) []byte {
-	const line = `{"entity":"parcel","key":"P%012x","type":%q,"source":"depot-1","seq":%d}` + "\n"
-	return fmt.Appendf(b, line, uint64(monitor)*0x9e3779b97f4a7c15%(1<<48), typ, seq)
+	const line = `{"entity":"parcel","key":%q,"type":%q,"source":"depot-1","seq":%d}` + "\n"
+	return fmt.Appendf(b, line, keyOf(monitor), typ, seq)
 }
 
 // send posts about n events to all nodes as fast as they are acknowledged, and describes the speed.

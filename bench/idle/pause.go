@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -16,7 +17,11 @@ import (
 // pauseHolders freezes both holders of some shards for a while, and prints how long the cluster
 // then takes to be whole. It fails if any monitor has become inconclusive.
 func pauseHolders(ctx context.Context, cluster *local.Cluster, length time.Duration) error {
-	pair := cluster.Nodes[len(cluster.Nodes)-2:]
+	first, err := cluster.Nodes[0].Client().Monitor(ctx, "parcel", keyOf(0))
+	if err != nil {
+		return err
+	}
+	pair := slices.DeleteFunc(cluster.All(), func(n *local.Node) bool { return !slices.Contains(first.Holders[:2], n.Name) })
 	signal := func(s os.Signal) error { return errors.Join(pair[0].Signal(s), pair[1].Signal(s)) }
 	if err := signal(syscall.SIGSTOP); err != nil {
 		return err

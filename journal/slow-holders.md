@@ -1,0 +1,47 @@
+# A slow holder is not a lost one
+
+**Problem.** To time lookups on a large store, we restarted five nodes with ten million idle monitors, on three cores of a busy machine. No machine failed.
+Ten minutes later the cluster was still not whole, and two of its nodes alone had given 470,000 `state_lost` verdicts. [An earlier run](finding-deadlines.md#asking-for-lost-states)
+had shown nodes being declared down after a restart, and we had not looked for the cause. We still don't know what stalled the first node. The logs, a profile and the code show the rest:
+
+1. Two nodes were declared down together, and came back after 5 s. The witnesses of their shards became homes and asked them for the states.
+2. Each state cost a lookup in Pebble at the holder, and two at the asker. Lookups were 31% of the profile, all on the core's goroutine.
+3. A question was repeated after 500 ms under a new number, so a later answer was thrown away. A donor that had not answered yet counted as one that had nothing.
+   So states were written off while their holders were up.
+4. Each home then marked 256 monitors in every 100 ms. With 200 homes that is 50,000 lookups in one tick, so that node was declared down in its turn.
+
+By reading we found one more way. A new epoch starts the pass again, and a stretch with nothing left to ask for counted as fruitless.
+
+## Options
+
+| option | finding |
+|---|---|
+| A longer time before a node is declared down | Weighed on paper. It slows every failover, and a larger store would pass it again. |
+| Smaller fixed budgets | Weighed on paper. A lookup's price depends on the disk and the load, so any number is too slow for one machine and too much for another. |
+| Never give up while a donor is up | Weighed on paper. A donor that the leader hears and the home does not would stop the shard for good. |
+| Give up by what donors answer, and budgets that follow the ticks | Chosen. |
+
+- **A shard waits for any donor that may have states.** That ends when the donor answers without them, or has answered nothing for a whole pending timeout. One that
+  brought states and went down again gets another timeout. A repeated question keeps its number.
+- **Neighbouring states are read in one scan**, at both ends, and the answer itself says what the donor lacked.
+- **Deadlines share one budget** of 1,024 a tick. A tick that comes 60 ms after the last halves all budgets, down to a sixteenth, and a punctual one adds a sixteenth.
+  The core needs no clock for that, so the simulator runs the same rule.
+
+## Measured
+
+Six million idle monitors on five nodes and three cores, at a load average of 30 to 70 on 32. Each run restarts a copy of the same disks, waits about 10 s, and
+freezes two nodes for 5 s. The four changes were measured only together.
+
+| build | whole again after | times a node was declared down | shards written off |
+|---|---|---|---|
+| ff59586 | not within 115, 120 and 120 s | 19, 9, 22 | 619, 690, 217 |
+| with the changes | 47, 36, 79, 40 s | 2, 2, 6, 2 | 0 |
+
+We meant to freeze both holders of some shards, and learnt afterwards that the two were not neighbours in the ring. So in those runs the old build lost every state
+through its own stalls. `go run ./bench/idle --monitors 6000000 --pause 5s` now asks who the holders are. That run, which also has a window on copies,
+was whole after 53 s, with two nodes declared down and nothing lost.
+
+With both holders killed for good, their 205 shards were written off after 30 s, and no other node was declared down. The 1.2 million marks took 74 s more, and
+the new home had 266 MiB. So on these cores the promised 15 s hold for about 200,000 lost monitors on one node.
+
+In the simulator, holders that answer after 8 s, and one that comes back and goes again, lost states before and lose none now (`internal/sim/donors_test.go`).
