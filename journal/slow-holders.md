@@ -34,10 +34,10 @@ freezes two nodes for 5 s. The four changes were measured only together.
 
 | build | whole again after | times a node was declared down | shards written off |
 |---|---|---|---|
-| ff59586 | not within 115, 120 and 120 s | 19, 9, 22 | 619, 690, 217 |
+| ff59586 | not when we stopped, after about two minutes | 19, 9, 22 | 619, 690, 217 |
 | with the changes | 47, 36, 79, 40 s | 2, 2, 6, 2 | 0 |
 
-We meant to freeze both holders of some shards, and learnt afterwards that the two were not neighbours in the ring. So in those runs the old build lost every state
+The old build's third run had stalled before the freeze, and its second may have. We meant to freeze both holders of some shards, and learnt afterwards that the two were not neighbours in the ring. So in those runs the old build lost states
 through its own stalls. `go run ./bench/idle --monitors 6000000 --pause 5s` now asks who the holders are. That run, which also has a window on copies,
 was whole after 53 s, with two nodes declared down and nothing lost.
 
