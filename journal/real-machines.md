@@ -59,7 +59,7 @@ limit of packets. Larger holders should do better, and we had none. Shards on ev
 We first measured 163,000 events/s on 5 machines, 398,000 on 25 and 405,000 on 60. We blamed packets, and proposed fixed partners for the backups.
 [The ring](placing-shards.md) already gave us those, so that proposal was a misreading of our own code. There were three causes.
 
-1. **The workload.** Its busiest machine took 13% of the events at 25 machines, and 11% at 60. That is 45,000 to 50,000 events/s, all that one node can do.
+1. **The workload.** Its busiest machine takes about a tenth of the events, at 25 machines and at 60. That was over 40,000 events/s, about all that one node can do.
    We saw it when 100 local nodes had most of their backlog at a few senders. `--skew 0` takes it away.
 2. **The load's connections.** Each part kept up to 64 streams to each machine, and a turn answers each in its own packet. `--calls 3` takes that away.
 3. **The pace.** A turn sends a packet to each peer, so the packets grew with the cluster while the longest pace stayed 2.5 ms. The model priced an event

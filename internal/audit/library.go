@@ -61,6 +61,7 @@ func (a *Audit) openLibrary() error {
 		for next := range min(3, machines) {
 			options.Nodes = append(options.Nodes, a.nodes.pick(i+next).url)
 		}
+		options.OnError = func(error) {} // faults are expected, and the record shows what they cost
 		options.OnAck = func(ack client.Ack) {
 			if !ack.Dropped {
 				l.mu.Lock()
