@@ -113,12 +113,68 @@ Five real nodes on two shared cores, in alternate runs of `onemachine overload`,
 and 45, 44, 35 and 25 after, with every verdict right. The last pair had 1,000 clients, and the others 200. In the run of 35 the load's own CPU
 for an event rose by a quarter too, so the machine was probably slower. A loss of a few percent can't be ruled out.
 
+Later we saw why healthy keys waited at all: the window filled in 80 ms, and nothing counted as overtaken before 100. Now ten times the overtaking
+commit's own time is enough, if that is less. With a fixed margin of 20 ms the three rows became 6, 6 and 5 ms, and the test now allows 30 ms in place of 300. Probing sooner as well added nothing.
+
+## Fair shares
+
+**Problem.** Long overloads caused `missing_event` with no machine lost. On 25 machines the sampled keys all ended on one healthy host.
+We logged each host's window and each machine's backlog once a second. The run was 25 local nodes on seven cores, at full speed over streams for 45 s,
+with 300,000 events waiting, a kill and a pause. It gave 50,951 inconclusive verdicts. Our first guess, a window at its floor, was wrong there: no window that we sampled was under 100. There were three causes.
+
+1. **Equal shares were the wrong aim.** Every host got about 3,000 events/s, but machines differ several times over in what they send. So the backlog left the quiet machines and gathered at the busiest:
+   89,000 events at one, which is half a minute. Spread evenly, the same backlog is 4 s.
+2. **The load's streams starved themselves.** They gave a batch of 512 KiB 5 s, however steadily answers came, and then sent all of it to the next node. With 64 streams sharing 3,000 events/s, no batch could finish.
+   They also never went back, so a restarted node sat idle while its neighbour carried two machines. That would explain a healthy host on the real machines, but we could not repeat that run.
+   The library does neither, and since `f07ebd9` nor does the load.
+3. **Small windows had nothing to even them out.** Below 400 the target was a flat 300 ms, so a host whose commits were a little slower shrank to the floor. Only the simulator showed this:
+   with 20 hosts on 5 holders, a holder got 298 events where the median host got about 2,100. The target now goes on growing, by the fourth root, and the figures are 1,010 and about 2,700.
+
+**How a node learns who is behind.** An event that makes waiting events ready shows how long they had waited, and that is the very time that `--pending-timeout` bounds.
+It needs no new message, and works for HTTP and old clients too. It sets a weight for the stream and for the host (`host/arrears.go`). Weighed on paper:
+
+| option | why not |
+|---|---|
+| senders state each event's age | It changes the stream's format, and HTTP senders would not do it. |
+| weigh by how long a sender has had a backlog | In a long overload all have one, and they would tie. |
+| hosts that are ahead hold back | One dead sender leaves gaps everywhere, and would slow a cluster that is not overloaded. |
+
+Single runs of that case, on a machine whose other cores were busy. Throughput varied with that, from 60,000 to 109,000 events/s, so it shows nothing.
+
+| nodes | the load's streams | inconclusive | p99 and longest wait for an acknowledgement, s |
+|---|---|---|---|
+| equal shares | old | 50,951 | 44, 48 |
+| weights, with a target of at most 300 ms, and smaller cuts for more weight | old | 10,228 | 41, 47 |
+| as landed | old | 445 | 22, 46 |
+| equal shares | new | 860 | 22, 46 |
+| weights, with a target of at most 300 ms | new | 0 | 19, 22 |
+| the target times the root of the weight, up to 750 ms | new | 0 | 10.5, 22 |
+| the same up to 1 s, and growing for small windows (chosen); 40 s | new | 0 | 10.6, 17 |
+| the target of the size divided by the weight; 40 s | new | 0 | 12.5, 21 |
+| the chosen one, with a weight that grows as the square; 40 s | new | 0 | 10.4, 16 |
+| as landed | new | 0 | 11.4, 21 |
+
+The first try was weak because a host that is behind is itself the slowest node. Its own commits are late first, so it must bear a longer delay than the others do before they yield.
+The price is that commits may take up to a second while some host is far behind. The simulated flood of 80 hosts on 5 holders also went from 95 to 100 µs an event, and that of 5 nodes from 546 to 510.
+
+A test for the weights found one more fault. A host kept a window of thousands while idle, and its next flood stopped a slow simulated cluster for at least 10 s. An idle host now forgets it.
+
+The audit's case of five nodes with 500,000 events waiting went from 1,318 inconclusive verdicts to none, and its longest wait from 38 to 14 s, with the new streams.
+Two pairs of runs offered 25 nodes more than they could take at a fixed rate, with no fault and with the new streams on both sides. At 130,000 events/s for 40 s, inconclusive verdicts went from 120,509 to none,
+and at 160,000 for 35 s from 39,987 to none. These, and the rows "as landed", overstate what the weights do: the later program had other gains too, and took 105,000 and 111,000 events/s where the earlier took 62,000 and 78,000.
+
+Below capacity the machine was too busy to show whether anything changed. In 13 alternate pairs, the median p99 at 33,000 events/s was 14.3 ms before and 12.5 after (8.0 to 75, and 7.7 to 416).
+In eight at 100,000 over HTTP it was 59 and 61. Three pairs at full speed gave 269, 249, 243 and 263, 237, 243 thousand events/s.
+
+Through the library, with an early form of the weights, five nodes with 200,000 events waiting had no inconclusive verdict before or after, and little changed: the longest waits were 17.2 and 16.7 s.
+In a simulated closed loop of very slow nodes, good for 400 events/s each, no variant clearly beat equal shares: a key's events were at most 15 to 30 s apart, against 17. Rounds there have too few commits to steer by.
+
 ## What is left
 
-- **Senders that fall more than `--pending-timeout` behind cause inconclusive verdicts**, as in the fourth row, where the backlog was 45 s.
-  Turns are equal, so a quiet sender's event arrives at once, while the busy sender's event that it follows is still waiting.
-  The contract fixes that timeout, and a node does not know the age of what waits at a sender.
-- Simulated nodes good for only 150 events/s each still collapse under their first window.
-- When more than nine keys in ten stall at once, the others wait about 200 ms, once. Without a window they did not wait.
+- **A sender can still fall `--pending-timeout` behind.** It may be stopped for that long, need more than its one node can take, or need more than a weight of 32 gives. The contract fixes the timeout.
+  Weights also act only once a sender is late, so the longest waits above are still five times an even spread.
+- A sender whose events nobody waits for has a weight of 1, so beside late ones it gets less than before. Bodies over HTTP have no weight of their own, only their host's.
+- Simulated nodes good for only 150 events/s each collapsed under their first window. We did not try them again.
+- A tenfold burst still more than doubles other keys' p99 on busy cores: 15.5 to 43 ms and 27.8 to 39 ms with weights, and 15 to 47 ms without. We tried nothing for it.
 
 To see it: `go run ./bench/onemachine overload http-overload`.

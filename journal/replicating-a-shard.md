@@ -40,6 +40,13 @@ copies everything, which will hurt with a day of retained monitors. Tombstones w
 Each stretch of a copy names the log index at which it was read, and is taken only at exactly that index. So it can neither undo a
 newer commit nor revive an expired monitor, and the member never has to compare versions.
 
+**Copies swamped their receivers.** We were looking for why healthy nodes were declared down after a restart. With 3 million monitors on five busy nodes,
+a kill took the cluster from 240,000 events/s to 2,000 or fewer for 3 s. Two homes dropped their connections to a peer that had 32 MiB unread, and in a later
+restart a healthy node was declared down. The budget bounded what a home sent, but not what was unanswered, and each stretch went again after 500 ms.
+Now a node has at most four stretches on their way to another (`7504f29`). In `TestCopiesDoNotSwampTheirReceivers` copying had not ended after a simulated minute, and now takes 2.9 s.
+In one more real run, which also had the budgets that shrink after a late tick, the worst second after a single kill had 22,000 events, and no healthy node was declared down.
+We had suspected the replay of the journal, and a long turn taken for a stalled disk. Replay took up to 2.2 s, and a watchdog never saw a stalled disk.
+
 ## What failed
 
 The home did not journal its commit index, since its tail is on disk anyway. That was wrong: a replay then applied those entries
