@@ -45,3 +45,6 @@ With both holders killed for good, their 205 shards were written off after 30 s,
 the new home had 266 MiB. So on these cores the promised 15 s hold for about 200,000 lost monitors on one node.
 
 In the simulator, holders that answer after 8 s, and one that comes back and goes again, lost states before and lose none now (`internal/sim/donors_test.go`).
+
+The first version counted a donor's silence afresh each time that it came back. A review found that a holder which crashes whenever it is asked, and is restarted within 2 s,
+was then awaited for ever: its shard neither served nor gave `state_lost`. The silence now adds up across restarts.

@@ -21,15 +21,26 @@ const (
 // fetchQueue gives the repairs that ask one node a turn each.
 type fetchQueue struct {
 	waiting, asking []*donor
-	// owedAt is when the node was first asked since its last answer, or 0.
-	owedAt time.Duration
+	// unanswered is how long the node has been asked since its last answer, most recently at askedAt.
+	unanswered, askedAt time.Duration
 	// awaitedUntil is a pending timeout after it last brought a state.
 	awaitedUntil time.Duration
 }
 
+func patience(env *machine.Env) time.Duration { return max(env.Pending, leastPatience) }
+
 // silent reports whether the node has answered nothing for the pending timeout, and so is as good as gone.
-func (q *fetchQueue) silent(env *machine.Env) bool {
-	return q.owedAt != 0 && env.Now-q.owedAt > max(env.Pending, leastPatience)
+func (q *fetchQueue) silent(env *machine.Env) bool { return q.unanswered > patience(env) }
+
+// noteQuestion counts the time since the last one. Little of a node's absence counts, but only a long
+// one starts the count again: a node that crashes whenever it is asked must not be awaited for ever.
+func (q *fetchQueue) noteQuestion(env *machine.Env) {
+	if gap := env.Now - q.askedAt; q.askedAt == 0 || gap > patience(env) {
+		q.unanswered = 0
+	} else {
+		q.unanswered += min(gap, fetchGrace)
+	}
+	q.askedAt = env.Now
 }
 
 func (s *Set) fetchQueue(node cluster.NodeID) *fetchQueue {

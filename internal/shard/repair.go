@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -75,8 +74,7 @@ func (p *repair) tick() {
 	env := p.set.env
 	for _, d := range p.donors {
 		if away := !env.View.Node(d.node).Working(); away != d.away {
-			// It may come back with another disk, and owes no answer to what was asked before.
-			d.away, d.fruitless, p.set.fetchQueue(d.node).owedAt = away, d.fruitless && away, 0
+			d.away, d.fruitless = away, d.fruitless && away // it may come back with another disk
 		}
 	}
 	if env.Now-p.heardAt > fetchGrace || slices.ContainsFunc(p.donors, (*donor).hopeful) {
@@ -128,8 +126,8 @@ func (p *repair) ask(d *donor) {
 		}
 		d.serial = env.NewVersion()
 	}
-	q := p.set.fetchQueue(d.node)
-	d.askAt, q.owedAt = env.Now+fetchResend, cmp.Or(q.owedAt, env.Now)
+	d.askAt = env.Now + fetchResend
+	p.set.fetchQueue(d.node).noteQuestion(env)
 	question := wire.States{Serial: d.serial, Items: d.asked}
 	env.Out.Send(d.node, question.Append(nil, p.seat.Route, wire.KindFetch))
 }
@@ -140,7 +138,7 @@ func (p *repair) heard(from cluster.NodeID, m *wire.States, message []byte) {
 		return
 	}
 	d, env, q := p.donors[i], p.set.env, p.set.fetchQueue(from)
-	p.heardAt, q.owedAt = env.Now, 0
+	p.heardAt, q.unanswered, q.askedAt = env.Now, 0, 0
 	if slices.ContainsFunc(m.Items, func(s wire.State) bool { return len(s.State) > 0 }) {
 		p.set.disk.Journal(message)
 		p.seat.replica.Fill(m.Items)

@@ -69,3 +69,22 @@ func TestHolderThatNeverAnswersCountsAsGone(t *testing.T) {
 	s.Run(10 * time.Second)
 	s.wantMonitor(s.witness, "k0-0", request.Inconclusive, 0)
 }
+
+// A holder with a damaged table stops each time that it is asked, and its supervisor starts it again.
+func TestHolderThatKeepsCrashingCountsAsGone(t *testing.T) {
+	for _, c := range []struct{ up, down time.Duration }{{2 * time.Second, 100 * ms}, {2 * time.Second, time.Second}, {5 * time.Second, 500 * ms}, {9 * time.Second, time.Second}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			s := loseHolders(t, 2, time.Hour)
+			var crash func()
+			crash = func() {
+				s.home.Start()
+				s.After(c.up, s.home.Kill)
+				s.After(c.up+c.down, crash)
+			}
+			crash()
+			s.Run(s.Pending + markWithin - 5*time.Second)
+			s.wantMonitor(s.witness, "k0-0", request.Inconclusive, 0)
+		})
+	}
+}
