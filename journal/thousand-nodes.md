@@ -87,5 +87,5 @@ With 48 processes on five cores and 10,000 verdicts a second, the subscriber's n
 and the p99 was 14 to 24 ms before and 14 to 20 after. Those cores were crowded, which batches by itself. At 7,000 a second on 40, the quietest runs had a p50 of 2.0 ms before and 3.8 after.
 
 **The price is about 2 ms, and one more machine in a verdict's way.** A lane leaves a relay that is silent for 80 ms, and in the simulator a paused one held no verdict back for 250 ms.
-A relay that only some homes can't reach is noticed and left at their next renewal, so their verdicts wait up to 3 s, or 6 if one page had got through. So small clusters and quiet feeds go direct. Five nodes were unchanged within the noise of a
+A relay that only some homes can't reach is noticed and left at their next renewal, or the one after. Renewals every 2 s let verdicts wait up to 3 s, so a relayed home is now renewed each second, and they wait 1.5 s at most. The figures above were taken before that. So small clusters and quiet feeds go direct. Five nodes were unchanged within the noise of a
 crowded machine: a p99 of 21, 15 and 11 ms before and 11, 10 and 34 after at 33,000 events/s, and 40, 30 and 68 against 44, 31 and 47 at 100,000.

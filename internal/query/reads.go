@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	// renewEvery is how often a follower confirms its place with each home.
+	// renewEvery is how often a follower confirms its place with each home. Through a relay it does so
+	// twice as often, since only a renewal shows that one home cannot reach the relay.
 	renewEvery = 2 * time.Second
 	// Every shard is asked for a small page at once, and its pages grow while it has more.
 	// So many shards that are a little behind catch up together.
@@ -90,8 +91,12 @@ func (f *Feed) answered(s *feedShard, p *wire.Page) {
 	if home, route := env.Route(p.Shard); f.follow && route.Epoch == s.read.epoch {
 		// A home's shards are renewed together, in one frame, and different homes at different times.
 		const scatter = 0x9e3779b97f4a7c15
-		earliest := env.Now + renewEvery/2
-		s.askAt = earliest + renewEvery - time.Duration((uint64(earliest)+(f.id+uint64(home))*scatter>>1)%uint64(renewEvery))
+		period := renewEvery
+		if s.read.via != 0 {
+			period /= 2
+		}
+		earliest := env.Now + period/2
+		s.askAt = earliest + period - time.Duration((uint64(earliest)+(f.id+uint64(home))*scatter>>1)%uint64(period))
 	}
 }
 

@@ -108,7 +108,10 @@ func TestFeedLeavesARelayThatOneHomeCannotReach(t *testing.T) {
 		}
 		return from == cutOff && to == relay && carries(frame, wire.KindRelay)
 	}
-	keys += f.load(6200 * ms) // the second renewal at the latest shows the loss
+	// The second renewal at the latest shows the loss.
+	if keys += f.load(3200 * ms); f.worst > 1600*ms {
+		t.Errorf("a verdict waited %v for a renewal", f.worst)
+	}
 	f.worst = 0
 	if f.awaitAll(keys + f.load(2*time.Second)); cutOff == nil || f.worst > 250*ms {
 		t.Errorf("a verdict came %v after its acknowledgement", f.worst)
