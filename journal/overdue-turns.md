@@ -82,6 +82,10 @@ Sixteen real processes on five cores, with 4,000 events a second on the key and 
   found the key crowded last time now sends its errand at once. That wait fell to 2.8 s, and at 140 ms writers get a quarter more done.
 - An errand with a conflict was to be left for its own host to find again. On such a key, the 256 events for which a conflict shows can pass in one turn.
   So a receipt has a bit for each event, and an errand has at most 64.
+- An errand at first held 16 KiB at most, so a larger event needed its own host's turn. With 50 writers of 17 KiB events at 140 ms, some got no acknowledgement
+  in 10 s. One event may now take 64 KiB, and a grant 1 MiB. Each writer gets 17 or 18, and waits 0.81 s at most; with 63 KiB, 0.95 s.
+- The limits of the overload test were once loosened, from 5 s and a fifth of the best writer's share, after it had failed. With the final code the first limits hold on
+  all 17 seeds tried (at worst 4.8 s and 0.35), so they are back.
 
 ## Older releases
 

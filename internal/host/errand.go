@@ -8,8 +8,12 @@ import (
 	"rove.example/rove/internal/wire"
 )
 
-// maxErrandBytes lets the errands of many hosts fit one turn. A larger event waits for its own host's turn.
-const maxErrandBytes = 16 << 10
+const (
+	// maxErrandBytes lets the errands of many hosts fit one turn.
+	maxErrandBytes = 16 << 10
+	// One event may pass that, up to maxLoneBytes. A larger one waits for its own host's turn.
+	maxLoneBytes = 64 << 10
+)
 
 // invited hears that other hosts are ahead in the queue for a monitor, and leaves the waiting events for them to fold.
 func (h *Host) invited(s *stay, m *wire.Moved) {
@@ -55,7 +59,7 @@ func (h *Host) packErrand(s *stay) *wire.Errand {
 		e, longer := *s.events[i].event(), errand
 		attrs = entity.Type(e.Type).Trim(attrs[:0], e.Attrs)
 		e.Attrs = attrs
-		if longer.Add(&e); len(longer.Events) > maxErrandBytes {
+		if longer.Add(&e); len(longer.Events) > maxLoneBytes || i > 0 && len(longer.Events) > maxErrandBytes {
 			break
 		}
 		errand = longer

@@ -15,7 +15,7 @@ const (
 	forgetAfter = 4 * time.Second
 	// A grant brings no further errand past these sizes.
 	grantEvents = 448
-	grantBytes  = 256 << 10
+	grantBytes  = 1 << 20
 )
 
 // tour is the queue of the hosts that want one monitor.

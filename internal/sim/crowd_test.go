@@ -41,9 +41,11 @@ func TestCrowdedKeyMovesWhenEveryTurnIsOverdue(t *testing.T) {
 const crowdRules = Rules + "  - {name: blob, never: \"e[attrs.blob == 'x']\"}\n"
 
 var (
-	smallAttrs = []byte(`{"blob":"y"}`)
-	bulkyAttrs = []byte(`{"blob":"` + strings.Repeat("y", 17<<10) + `"}`)
+	smallAttrs = blobAttrs(1)
+	bulkyAttrs = blobAttrs(65 << 10)
 )
+
+func blobAttrs(size int) []byte { return []byte(`{"blob":"` + strings.Repeat("y", size) + `"}`) }
 
 // writer sends one event after another to one key, always through the same node.
 type writer struct {
@@ -161,6 +163,25 @@ func TestNoWriterOfACrowdedKeyStarves(t *testing.T) {
 				c.wantAllCounted()
 			})
 		}
+	}
+}
+
+// A turn for each of these writers would outlast their senders' patience.
+func TestLargeEventsOfACrowdedKeyGoAsErrands(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{17 << 10, 63 << 10} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			t.Parallel()
+			c := newCrowd(t, 50, 1)
+			for _, w := range c.writers {
+				w.attrs = blobAttrs(size)
+			}
+			c.Net.Delay, c.Net.Jitter = 70*ms, 2*ms
+			c.begin()
+			c.Run(10 * time.Second)
+			c.wantServed(c.writers, 1500*ms, 0.75)
+			c.wantAllCounted()
+		})
 	}
 }
 
@@ -298,7 +319,7 @@ func TestCrowdedKeyMovesInAnOverloadedCluster(t *testing.T) {
 	}
 	c.begin()
 	c.await(time.Minute, "the flood is acknowledged", func() bool { return *acked == each*len(c.Nodes) })
-	c.wantServed(c.writers, c.longestWait(lone)*3/2, 0.1)
+	c.wantServed(c.writers, min(5*time.Second, c.longestWait(lone)*3/2), 0.2)
 	c.wantAllCounted()
 }
 
