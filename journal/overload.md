@@ -29,6 +29,9 @@ A one-event POST beside a body of 50,000 events then got 429, the burst scenario
    so none reconnects, and a waiting stream holds 16 KiB. That made dropping streams, and a larger ration for peers, unnecessary.
 4. **What is only slow is not repeated.** A host's timeouts grow by the time that commits lately take, except a slow fold's hold.
    A member that answers in other shards gets five times as long, as in the first try.
+   That went too far for an entry that was really lost, as can happen just after a restart: it was not sent again before its member was reported as stalled.
+   In rolling restarts of six processes under load, verdicts waited 3.7 s, in ff59586 too. A member that has answered a later entry of another shard is now sent the tail after the usual 0.2 s.
+   The longest waits of three such runs were then 214, 204 and 203 ms (`internal/sim/resend_test.go`).
 
 Weighed on paper:
 

@@ -53,9 +53,16 @@ type member struct {
 	acked      uint64
 	// Since owedAt it has owed an answer, and the tail was last sent at sentAt.
 	owedAt, sentAt time.Duration
-	heardAt        *time.Duration // when its node last made progress, in any of this node's homes
-	cursor         string
-	copyAt         time.Duration // when the next stretch may be sent
+	askedAt        time.Duration // when the entry that it owes first was sent, or 0 if that is not known
+	*contact
+	cursor string
+	copyAt time.Duration // when the next stretch may be sent
+}
+
+// contact is what all of this node's homes have seen of another node.
+type contact struct {
+	heardAt  time.Duration // when it last made progress
+	answered time.Duration // it has answered an entry that was sent this late
 }
 
 // needsWhole reports whether the member may lack the state that an entry builds on.
@@ -65,13 +72,20 @@ func (m *member) needsWhole() bool { return m.wants == cluster.States && m.has <
 // behind than cut off, and gets longer: to send it more, or to replace it, would feed an overload.
 func (m *member) overdue(now, since, limit time.Duration) bool {
 	const behindFactor = 5
-	return now-since >= limit && (now-*m.heardAt >= limit || now-since >= behindFactor*limit)
+	return now-since >= limit && (now-m.heardAt >= limit || now-since >= behindFactor*limit)
+}
+
+// resendDue reports whether the member should be sent the tail again. A node answers in
+// order, so one that has answered a later entry of another shard is not behind: something was lost.
+func (m *member) resendDue(now time.Duration) bool {
+	limit := max(resendAfter, min(time.Second, (now-m.owedAt)/2))
+	return m.overdue(now, m.sentAt, limit) || m.answered > m.sentAt && now-m.sentAt >= limit
 }
 
 func newHome(s *Set, st *seat, last *home) *home {
 	h := &home{seat: st, set: s, env: s.env, started: s.env.Now}
 	for _, m := range s.placement(st).Members {
-		h.members = append(h.members, member{node: m.Node, wants: m.Wants, owedAt: s.env.Now, heardAt: s.lastHeard(m.Node)})
+		h.members = append(h.members, member{node: m.Node, wants: m.Wants, owedAt: s.env.Now, contact: s.contactWith(m.Node)})
 		if m.Wants == cluster.States {
 			h.holders++
 		}
@@ -136,7 +150,7 @@ func (h *home) propose(e *replica.Entry) {
 	for i := range h.members[1:] {
 		m := &h.members[i+1]
 		if m.started && m.acked == a.Prev {
-			m.owedAt, m.sentAt = h.env.Now, h.env.Now
+			m.owedAt, m.sentAt, m.askedAt = h.env.Now, h.env.Now, h.env.Now
 		}
 		if e.Keep > 0 && m.needsWhole() {
 			whole := wire.Append{Prev: a.Prev, Commit: a.Commit, Entries: r.AppendWhole(nil, r.TailLen()-1)}
@@ -183,7 +197,8 @@ func (s *Set) CommitAgreed() {
 
 func (h *home) noteAck(m *member, kind wire.Kind, a *wire.Ack) {
 	if !m.started || a.Index > m.acked {
-		m.owedAt, m.sentAt, *m.heardAt = h.env.Now, h.env.Now, h.env.Now
+		m.owedAt, m.sentAt, m.heardAt = h.env.Now, h.env.Now, h.env.Now
+		m.answered, m.askedAt = max(m.answered, m.askedAt), 0
 	}
 	if !m.started || a.Has > m.has {
 		h.reportAt = 0
@@ -207,7 +222,7 @@ func (h *home) tick() {
 	now := h.env.Now
 	for i := range h.members[1:] {
 		m := &h.members[i+1]
-		if h.owes(m) && m.overdue(now, m.sentAt, max(resendAfter, min(time.Second, (now-m.owedAt)/2))) {
+		if h.owes(m) && m.resendDue(now) {
 			h.sendTail(m)
 		}
 		if m.started && m.has < m.wants && now >= m.copyAt {

@@ -9,7 +9,6 @@ package shard
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/codec"
@@ -39,7 +38,7 @@ type Set struct {
 	dropsID  uint64
 	fetches  map[cluster.NodeID]*fetchQueue
 	ticks    int
-	heardAt  map[cluster.NodeID]*time.Duration // each is shared by a node's members
+	contacts map[cluster.NodeID]*contact // each is shared by a node's members
 	copying  map[cluster.NodeID]copyPlaces
 
 	budgets
@@ -69,7 +68,7 @@ type parkedMessage struct {
 func NewSet(env *machine.Env, d disk.Disk, report func(cluster.Report)) (*Set, error) {
 	s := &Set{
 		env: env, disk: &replica.Disk{Disk: d}, report: report,
-		heardAt: map[cluster.NodeID]*time.Duration{}, copying: map[cluster.NodeID]copyPlaces{},
+		contacts: map[cluster.NodeID]*contact{}, copying: map[cluster.NodeID]copyPlaces{},
 	}
 	replicas, err := replica.Load(s.disk)
 	for shard, r := range replicas {
@@ -91,11 +90,11 @@ func (s *Set) seat(shard int) *seat {
 	return s.seats[shard]
 }
 
-func (s *Set) lastHeard(node cluster.NodeID) *time.Duration {
-	if s.heardAt[node] == nil {
-		s.heardAt[node] = new(time.Duration)
+func (s *Set) contactWith(node cluster.NodeID) *contact {
+	if s.contacts[node] == nil {
+		s.contacts[node] = &contact{}
 	}
-	return s.heardAt[node]
+	return s.contacts[node]
 }
 
 // Replay repeats one journal record.

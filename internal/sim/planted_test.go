@@ -57,11 +57,11 @@ var bugs = []bug{
 	},
 	{
 		name: "home-goes-on-alone", file: "shard/home.go", // the fence is there, and the home walks round it
-		old: "if h.owes(m) && m.overdue(now, m.sentAt,",
+		old: "if h.owes(m) && m.resendDue(now)",
 		with: `if PLANTED && h.owes(m) && now-m.owedAt >= stalledAfter {
 				h.acked(m.node, wire.KindAck, &wire.Ack{Index: h.replica.End()})
 			}
-			if h.owes(m) && m.overdue(now, m.sentAt,`,
+			if h.owes(m) && m.resendDue(now)`,
 		tests: []string{"TestRandomFaults", "TestDeposedHomeAnswersNothing"}, scenario: "cut",
 	},
 	{

@@ -1,0 +1,37 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/request"
+	"rove.example/rove/internal/wire"
+)
+
+// A restarted node drops what reaches it before its first view. It then answers in all shards but a few, which does not mean that it is behind.
+func TestLostEntryIsSentAgainThoughItsMemberIsBusy(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 32)
+	var longest time.Duration
+	sent, acked := 0, 0
+	load := func(span time.Duration) {
+		for end := s.Now + span; s.Now < end; s.Run(ms) {
+			began := s.Now
+			sent++
+			s.Send(s.witness, ev(fmt.Sprint("k", sent), "a", "s", 1), func(request.Result) { acked, longest = acked+1, max(longest, s.Now-began) })
+		}
+	}
+	load(time.Second)
+	lost := false
+	s.Net.Blocked = func(from, to *Node, frame []byte) bool {
+		lose := !lost && from != s.witness && to != s.witness && carries(frame, wire.KindAppend)
+		lost = lost || lose
+		return lose
+	}
+	load(4 * time.Second)
+	s.await(time.Minute, "every event is acknowledged", func() bool { return acked == sent })
+	if !lost || longest > 500*ms {
+		t.Errorf("an event waited %v", longest)
+	}
+}
