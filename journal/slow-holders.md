@@ -48,3 +48,12 @@ In the simulator, holders that answer after 8 s, and one that comes back and goe
 
 The first version counted a donor's silence afresh each time that it came back. A review found that a holder which crashes whenever it is asked, and is restarted within 2 s,
 was then awaited for ever: its shard neither served nor gave `state_lost`. The silence now adds up across restarts.
+
+It had two more faults, and each now has a test that failed first.
+
+- **A needless wait.** Letting the answer itself say what the donor lacked was wrong when the witness had an entry that it did not know to be committed. It asked for the version
+  before, which both holders had replaced, and so waited out the whole timeout. The audit found that on 34 machines, with both holders on one side of a partition: 35 shards stood still for 33 s.
+  No verdict was wrong. Only a key's latest version counts again.
+- **An old disk given up too soon.** One question without a result made a donor fruitless, though it had the states of later keys. Now only a whole pass does.
+
+One trade stays. A holder that comes back just in time and then answers nothing is awaited for another pending timeout, so its `state_lost` can be that much late. We chose the wait over a loss.

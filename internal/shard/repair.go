@@ -44,8 +44,9 @@ type donor struct {
 	cursor, next string
 	askAt        time.Duration
 	lacked       bool // it has lacked a state in this pass
+	brought      bool // it has brought one in this pass
 	waiting      bool // for its turn in the node's fetchQueue
-	fruitless    bool // when it was last asked for states, it had none
+	fruitless    bool // its last whole pass brought none, nor has it since
 	away         bool // its node is not working
 }
 
@@ -142,20 +143,33 @@ func (p *repair) heard(from cluster.NodeID, m *wire.States, message []byte) {
 	if slices.ContainsFunc(m.Items, func(s wire.State) bool { return len(s.State) > 0 }) {
 		p.set.disk.Journal(message)
 		p.seat.replica.Fill(m.Items)
-		p.giveUp, q.awaitedUntil, d.fruitless = max(p.giveUp, env.Now+fetchGrace), env.Now+env.Pending, false
-	} else if len(m.Items) < len(d.asked) {
-		d.fruitless = true
+		p.giveUp, q.awaitedUntil = max(p.giveUp, env.Now+fetchGrace), env.Now+env.Pending
+		d.brought, d.fruitless = true, false
 	}
-	d.lacked = d.lacked || len(m.Items) < len(d.asked) // it lists the states that it knows to be lost too
+	d.lacked = d.lacked || p.stillNeeds(d.asked, m.Items)
 	defer q.advance()
 	switch d.cursor, d.serial = d.next, 0; {
 	case d.next != "":
 		q.join(d)
 	case d.lacked:
-		d.lacked, d.askAt = false, env.Now+fetchResend
+		d.fruitless, d.askAt = !d.brought, env.Now+fetchResend
+		d.lacked, d.brought = false, false
 	default:
 		p.finish()
 	}
+}
+
+// stillNeeds reports whether an answer left out a state that matters. It lists, in the order of the question, the states that its
+// donor has or knows to be lost. A version that the tail replaces doesn't matter, and the holders may have dropped it.
+func (p *repair) stillNeeds(asked, answered []wire.State) bool {
+	for _, s := range asked {
+		if len(answered) > 0 && answered[0].Version == s.Version {
+			answered = answered[1:]
+		} else if rec := p.seat.replica.Latest(s.Key); rec.Version == s.Version && len(rec.State) == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // writeOff gives the missing states up.

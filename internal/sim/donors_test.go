@@ -12,12 +12,21 @@ import (
 )
 
 // loseHolders stores monitors that take many questions to fetch, and switches both their holders off.
-// From then on, the holders' answers with states take the given time.
 func loseHolders(t *testing.T, thousands int, answerTime time.Duration) *stage {
 	s := newStage(t, 5, 1)
+	s.ackThousands(thousands, 1)
+	s.switchHoldersOff(answerTime)
+	return s
+}
+
+func (s *stage) ackThousands(thousands int, seq uint64) {
 	for i := range thousands {
-		s.ackAll(fmt.Sprint("k", i, "-"), 1000, "a", 1)
+		s.ackAll(fmt.Sprint("k", i, "-"), 1000, "a", seq)
 	}
+}
+
+// switchHoldersOff also makes their answers with states take the given time from then on.
+func (s *stage) switchHoldersOff(answerTime time.Duration) {
 	s.home.PowerOff()
 	s.backup.PowerOff()
 	s.Net.Blocked = func(from, to *Node, frame []byte) bool {
@@ -29,7 +38,6 @@ func loseHolders(t *testing.T, thousands int, answerTime time.Duration) *stage {
 		return slow
 	}
 	s.Run(2 * time.Second)
-	return s
 }
 
 func (s *stage) wantNothingLost() {
@@ -87,4 +95,39 @@ func TestHolderThatKeepsCrashingCountsAsGone(t *testing.T) {
 			s.wantMonitor(s.witness, "k0-0", request.Inconclusive, 0)
 		})
 	}
+}
+
+// The witness has not heard that the last entry is committed, so it also asks for the version before, which no disk has.
+func TestHoldersCutOffTogetherEndTheWaitAtOnce(t *testing.T) {
+	s := newStage(t, 5, 1)
+	s.ack(s.home, ev("k", "a", "s", 1))
+	s.Run(time.Second)
+	holds := func(n *Node) bool { return n == s.home || n == s.backup }
+	stored := false
+	s.Net.Blocked = func(from, to *Node, frame []byte) bool {
+		cut := stored && holds(from) != holds(to)
+		stored = stored || from == s.witness && carries(frame, wire.KindAck)
+		return cut
+	}
+	s.ack(s.home, ev("k", "a", "s", 2))
+	s.submit(s.home, ev("other", "a", "s", 1)) // its entry tells the backup
+	s.Run(3 * time.Second)
+	s.Net.Blocked = nil
+	s.Run(2 * time.Second)
+	s.wantMonitor(s.witness, "k", request.Live, 2)
+}
+
+// The disk is too old for the first keys that it is asked about, and the timeout ends before it is asked about the last.
+func TestOldDiskIsAskedAboutEveryKey(t *testing.T) {
+	s := newStage(t, 5, 1)
+	s.ackThousands(4, 1)
+	old := s.home.Snapshot()
+	s.ackThousands(3, 2)
+	s.switchHoldersOff(time.Second)
+	s.Run(s.Pending - 4*time.Second)
+	s.home.Disk = old
+	s.home.Start()
+	s.Run(s.Pending + 20*time.Second)
+	s.wantMonitor(s.witness, "k3-999", request.Live, 1)
+	s.wantMonitor(s.witness, "k0-0", request.Inconclusive, 0)
 }
