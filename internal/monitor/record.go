@@ -97,10 +97,10 @@ func (m *Monitor) begin(tag byte) []byte {
 // withRoom doubles a large log that has no room for n more bytes. Names and values keep the
 // buffers that it has outgrown alive, and with append's smaller steps those add up to four times its size.
 func withRoom(log []byte, n int) []byte {
-	if len(log) < largeLog || cap(log)-len(log) >= n {
+	if len(log)+n < largeLog || cap(log)-len(log) >= n {
 		return log
 	}
-	return append(make([]byte, 0, 2*len(log)+n), log...)
+	return append(make([]byte, 0, 2*len(log)+n+n/8), log...)
 }
 
 // commit takes the log with the records that were appended to it.

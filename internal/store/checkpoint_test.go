@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"rove.example/rove/internal/disk"
 )
 
 func TestDiskUseLevelsOffWhenKeysAreDeleted(t *testing.T) {
@@ -71,5 +73,27 @@ func TestLargeValuesFillTheCacheOnlyPastTheirOwnRoom(t *testing.T) {
 	s.Delete(0, "a")
 	if s.Clear(0); s.cache.large != 0 {
 		t.Errorf("an empty cache has %d large bytes", s.cache.large)
+	}
+}
+
+// A block with the large value is too large for Pebble's cache, so each read of it is a miss.
+func TestALargeValueIsNotReadWithItsNeighbours(t *testing.T) {
+	const spaces = 100
+	s := must(reopen("data", Options{fs: vfs.NewMem(), segmentBytes: 256 << 10, CacheBytes: 1 << 10}))
+	defer s.Close()
+	for space := range disk.Space(spaces) {
+		s.Put(space, "small", []byte("a value of some bytes"))
+	}
+	s.Put(spaces, "large", make([]byte, 8<<20))
+	for s.Checkpoint(); s.busy; s.tidy() {
+		s.awaitCheckpoint()
+	}
+	before, found := s.cold.db.Metrics().BlockCache.Misses, 0
+	for space := range disk.Space(spaces) {
+		s.Scan(space, "", func(string, []byte) bool { found++; return true })
+	}
+	misses := s.cold.db.Metrics().BlockCache.Misses - before
+	if found != spaces || s.Stats().ColdReads < spaces/2 || misses > spaces/10 {
+		t.Errorf("%d scans of Pebble found %d entries and read %d blocks", s.Stats().ColdReads, found, misses)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,30 +71,31 @@ func (j *journal) append(record []byte) disk.Position {
 	case len(record) > MaxRecordBytes:
 		j.health.fail(fmt.Errorf("a journal record has %d bytes, and the limit is %d", len(record), MaxRecordBytes))
 	default:
-		j.staged = append(binary.LittleEndian.AppendUint32(j.staged, uint32(len(record))), record...)
-		if j.stagedRecords++; len(j.staged) >= stagedBytes {
-			j.handOver()
+		j.staged = binary.LittleEndian.AppendUint32(j.staged, uint32(len(record)))
+		if j.stagedRecords++; len(j.staged)+len(record) >= stagedBytes {
+			j.handOver(record)
+		} else {
+			j.staged = append(j.staged, record...)
 		}
 	}
 	return j.position
 }
 
-// handOver moves the staged records to where the syncer takes them.
-func (j *journal) handOver() {
-	j.unsynced.Add(int64(len(j.staged)))
+// handOver moves the staged records, and the rest of the last one, to where the syncer takes them.
+func (j *journal) handOver(rest []byte) {
+	size := len(j.staged) + len(rest)
+	j.unsynced.Add(int64(size))
 	j.mu.Lock()
-	j.pending.data = append(j.pending.data, j.staged...)
+	j.pending.data = append(append(slices.Grow(j.pending.data, size+size/8), j.staged...), rest...)
 	j.pending.records += j.stagedRecords
 	j.mu.Unlock()
-	if j.staged, j.stagedRecords = j.staged[:0], 0; cap(j.staged) > maxFrameBytes {
-		j.staged = nil
-	}
+	j.staged, j.stagedRecords = j.staged[:0], 0
 }
 
 func (j *journal) flush() {
 	if j.flushed != j.position && j.running {
 		j.flushed = j.position
-		j.handOver()
+		j.handOver(nil)
 		j.wake.Ring()
 	}
 }
@@ -101,7 +103,7 @@ func (j *journal) flush() {
 // mark delivers the point after the last record appended, once that record is synced.
 func (j *journal) mark() <-chan point {
 	mark := make(chan point, 1)
-	j.handOver()
+	j.handOver(nil)
 	j.mu.Lock()
 	j.pending.mark, j.pending.markAfter = mark, j.pending.records
 	j.mu.Unlock()
@@ -117,7 +119,7 @@ func (j *journal) close() {
 		return
 	}
 	j.running = false
-	j.handOver()
+	j.handOver(nil)
 	j.mu.Lock()
 	j.pending.final = true
 	j.mu.Unlock()

@@ -43,7 +43,8 @@ func pebbleOptions(dir directory, fresh bool, h *health, log *slog.Logger) *pebb
 	for level := range o.TargetFileSizes {
 		o.TargetFileSizes[level] = 2 << 20 // a lookup that misses the block cache reads a file's whole filter
 	}
-	o.Levels[0] = pebble.LevelOptions{BlockSize: 8 << 10, FilterPolicy: bloom.FilterPolicy(10)}
+	// A low threshold gives a large value a block of its own. Otherwise each read of a neighbour would read it too.
+	o.Levels[0] = pebble.LevelOptions{BlockSize: 8 << 10, BlockSizeThreshold: 1, FilterPolicy: bloom.FilterPolicy(10)}
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	o.EnsureDefaults()
 	return o
