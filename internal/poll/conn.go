@@ -38,6 +38,7 @@ type Conn struct {
 	// These belong to the poller's goroutine.
 	ration    int
 	unused    []byte
+	expected  int
 	encrypted []byte
 	watched   interest
 	paused    bool
@@ -72,6 +73,10 @@ func (c *Conn) Ration(bytes int) int {
 	c.ration = min(bytes, readBytes)
 	return c.ration
 }
+
+// Expect says how many unused bytes the handler needs before it can go on, so that
+// a long message is not copied again and again as it grows. Only Data calls it.
+func (c *Conn) Expect(bytes int) { c.expected = bytes }
 
 // Serve starts reading, after bytes that were read before the adoption. It must be called once.
 func (c *Conn) Serve(h Handler, alreadyRead []byte) {
@@ -155,10 +160,14 @@ func (c *Conn) take(fresh []byte) {
 		fresh, ended = c.decrypt(fresh)
 	}
 	if len(c.unused) > 0 {
+		if c.expected > cap(c.unused) {
+			c.unused = slices.Grow(c.unused, c.expected+2*readBytes-len(c.unused))
+		}
 		c.unused = append(c.unused, fresh...)
 		fresh = c.unused
 	}
 	if len(fresh) > 0 {
+		c.expected = 0
 		used, err := c.handler.Data(fresh)
 		ended = cmp.Or(err, ended)
 		if c.paused && len(c.unused) > 0 && used < len(fresh) { // it will soon take more, so a copy would be wasted

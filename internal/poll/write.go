@@ -70,6 +70,9 @@ func (c *Conn) stage(p []byte) {
 	case c.sentTo > len(*c.unsent)/2:
 		*c.unsent, c.sentTo = slices.Delete(*c.unsent, 0, c.sentTo), 0
 	}
+	if len(p) > maxPooledBytes { // with room for what follows, which would otherwise have it all copied again
+		*c.unsent = slices.Grow(*c.unsent, len(p)+len(p)/8)
+	}
 	*c.unsent = append(*c.unsent, p...)
 }
 
@@ -90,13 +93,14 @@ func (c *Conn) flush() {
 	}
 }
 
+const maxPooledBytes = 1 << 20
+
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // borrow returns an empty buffer. Connections hold none while they are idle.
 func borrow() *[]byte { return buffers.Get().(*[]byte) }
 
 func giveBack(buf *[]byte) {
-	const maxPooledBytes = 1 << 20
 	if cap(*buf) <= maxPooledBytes {
 		*buf = (*buf)[:0]
 		buffers.Put(buf)

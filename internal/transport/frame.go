@@ -16,10 +16,12 @@ func errTooLarge(frameBytes int) error {
 	return fmt.Errorf("a frame has %d bytes, and the limit is %d", frameBytes, MaxFrameBytes)
 }
 
+func readHeader(header []byte) int { return int(binary.LittleEndian.Uint32(header)) }
+
 // readFrames delivers the whole frames at the start of b, and returns how many bytes they took.
 func readFrames(b []byte, deliver func(frame []byte)) (used int, err error) {
 	for len(b)-used >= headerBytes {
-		size := int(binary.LittleEndian.Uint32(b[used:]))
+		size := readHeader(b[used:])
 		if size > MaxFrameBytes {
 			return used, errTooLarge(size)
 		}

@@ -13,14 +13,16 @@ var errQueueFull = errors.New("the peer is not reading, and too much waits for i
 
 // link is an established connection.
 type link struct {
-	t        *Transport
-	conn     *poll.Conn
-	remote   hello
-	outbound bool
-	since    time.Time
-	largest  int // of the frames that wait for the kernel
-	header   [headerBytes]byte
-	closed   func(cause error)
+	t          *Transport
+	conn       *poll.Conn
+	remote     hello
+	outbound   bool
+	since      time.Time
+	largest    int  // of the frames that wait for the kernel
+	bulk       bool // it has been given a bulk frame
+	behindBulk int  // bytes written since the last one
+	header     [headerBytes]byte
+	closed     func(cause error)
 }
 
 // send is called under the peer's lock.
@@ -34,9 +36,16 @@ func (l *link) send(frame []byte) {
 		l.abort(errQueueFull)
 		return
 	}
-	l.t.sentBytes.Add(uint64(l.conn.Write(appendHeader(l.header[:0], len(frame)), frame)))
+	written := l.conn.Write(appendHeader(l.header[:0], len(frame)), frame)
+	if l.behindBulk += written; len(frame) >= l.t.config.BulkBytes {
+		l.bulk, l.behindBulk = true, 0
+	}
+	l.t.sentBytes.Add(uint64(written))
 	l.t.sentFrames.Add(1)
 }
+
+// sendingBulk is called under the peer's lock.
+func (l *link) sendingBulk() bool { return l.bulk && l.conn.Unsent() > l.behindBulk }
 
 // abort closes the link, if there is one. cause may be nil.
 func (l *link) abort(cause error) {
@@ -57,7 +66,14 @@ func (l *link) serve(closed func(cause error)) {
 }
 
 // Data implements poll.Handler.
-func (l *link) Data(unused []byte) (int, error) { return readFrames(unused, l.t.config.Deliver) }
+func (l *link) Data(unused []byte) (int, error) {
+	const earnest = 1 << 20 // a header alone reserves no memory
+	used, err := readFrames(unused, l.t.config.Deliver)
+	if rest := unused[used:]; err == nil && len(rest) >= earnest {
+		l.conn.Expect(headerBytes + readHeader(rest))
+	}
+	return used, err
+}
 
 // Closed implements poll.Handler.
 func (l *link) Closed(cause error) {

@@ -21,12 +21,17 @@ const (
 	quickDial, patientDial = 400 * time.Millisecond, 3 * time.Second
 	// Connections made within crossing of each other are taken as dialled from both ends at once.
 	crossing = time.Second
+	// bulkLingers is how long a bulk frame that has reached the kernel may still be in the way.
+	bulkLingers = 2 * time.Second
+	// bypassSuffix makes a dial name the peer otherwise, so that the peer only reads that connection.
+	bypassSuffix = "/bypass"
 )
 
 // peer is the sending side for one address.
 type peer struct {
 	t    *Transport
 	addr string
+	name string // under which it is dialled
 
 	mu sync.Mutex
 	// link carries frames. If both ends dialled at once, both choose the same
@@ -37,9 +42,15 @@ type peer struct {
 	dialling    bool
 	attempts    int // dials since a link last proved stable
 	nextDial    time.Time
+
+	bulkAt time.Time // when a bulk frame was last known to wait
+	bypass *peer     // a second connection, for frames that must not wait behind one
 }
 
-func newPeer(t *Transport, addr string) *peer { return &peer{t: t, addr: strings.Clone(addr)} }
+func newPeer(t *Transport, addr string) *peer {
+	addr = strings.Clone(addr)
+	return &peer{t: t, addr: addr, name: addr}
+}
 
 // allowance bounds a queue, and yet lets a frame of any size through.
 type allowance struct{ bytes, largest int }
@@ -53,6 +64,9 @@ func (a *allowance) admit(frameBytes int) bool {
 func (p *peer) send(frame []byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if len(frame) >= p.t.config.BulkBytes {
+		p.bulkAt = time.Now()
+	}
 	if p.link != nil {
 		p.link.send(frame)
 		return
@@ -63,6 +77,31 @@ func (p *peer) send(frame []byte) {
 	}
 	p.queue = append(p.queue, bytes.Clone(frame))
 	p.startDial()
+}
+
+func (p *peer) sendingBulk() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.link != nil {
+		return p.link.sendingBulk()
+	}
+	return p.queued.largest >= p.t.config.BulkBytes
+}
+
+// wayRound returns the bypass while a bulk frame may be in the way, and otherwise nil.
+func (p *peer) wayRound() *peer {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.link != nil && p.link.sendingBulk() {
+		p.bulkAt = time.Now()
+	}
+	if p.link == nil || time.Since(p.bulkAt) > bulkLingers {
+		return nil
+	}
+	if p.bypass == nil {
+		p.bypass = &peer{t: p.t, addr: p.addr, name: p.addr + bypassSuffix}
+	}
+	return p.bypass
 }
 
 func (p *peer) dropQueue() {
@@ -142,7 +181,7 @@ func (p *peer) connect(timeout time.Duration) (*link, error) {
 	if err != nil {
 		return nil, err
 	}
-	return p.t.handshake(conn, p.addr)
+	return p.t.handshake(conn, p.name)
 }
 
 func (p *peer) report(err error) {

@@ -4,6 +4,7 @@
 // connection serves both directions. Frames arrive whole, at most once, and in
 // order within a connection; any may be lost when a connection breaks, and
 // frames of an old connection may arrive after those of a new one.
+// SendUrgent is the exception.
 package transport
 
 import (
@@ -45,6 +46,8 @@ type Config struct {
 	Advertise string
 	// Key, if set, makes peers prove that they have it too, and encrypts the traffic.
 	Key string
+	// BulkBytes is the size from which a frame is bulk: MaxFrameBytes unless set.
+	BulkBytes int
 	// Poller reads the connections.
 	Poller *poll.Poller
 	// Deliver is called for each frame, on the poller's goroutine. The frame is valid only during the call.
@@ -107,6 +110,7 @@ func Listen(c Config) (*Transport, error) {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
 	c.Advertise = cmp.Or(c.Advertise, t.listener.Addr().String())
+	c.BulkBytes = cmp.Or(c.BulkBytes, MaxFrameBytes)
 	t.config = c
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	go t.accept()
@@ -125,6 +129,18 @@ func (t *Transport) Send(addr string, frame []byte) {
 	}
 	t.peer(addr).send(frame)
 }
+
+// SendUrgent is Send. While a bulk frame is in the way, a copy goes over a second connection too,
+// so the frame may arrive twice, and out of order.
+func (t *Transport) SendUrgent(addr string, frame []byte) {
+	if bypass := t.peer(addr).wayRound(); bypass != nil && len(frame) < t.config.BulkBytes {
+		bypass.send(frame)
+	}
+	t.Send(addr, frame)
+}
+
+// SendingBulk reports whether a bulk frame for the peer at addr has yet to reach the kernel.
+func (t *Transport) SendingBulk(addr string) bool { return t.peer(addr).sendingBulk() }
 
 func (t *Transport) peer(addr string) *peer {
 	t.mu.RLock()
