@@ -39,8 +39,10 @@ type Config struct {
 	Replay func(apply func(record []byte) error) error
 	// Send copies a frame and sends it. Frames may be lost, repeated or reordered.
 	Send func(addr string, frame []byte)
-	Rand *rand.Rand
-	Log  *slog.Logger
+	// SendingBulk, if set, reports whether a frame of wire.BulkBytes or more still waits for the network.
+	SendingBulk func(addr string) bool
+	Rand        *rand.Rand
+	Log         *slog.Logger
 	// Compile is rules.Parse unless set.
 	Compile func(text []byte) (*rules.Set, error)
 }
@@ -67,6 +69,10 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 	c.env.Timeouts, c.env.Rand, c.env.Log, c.env.Compile = cfg.Timeouts, cfg.Rand, cfg.Log, cfg.Compile
 	if cfg.Compile == nil {
 		c.env.Compile = rules.Parse
+	}
+	c.env.SendingBulk = func(to cluster.NodeID) bool {
+		node := c.env.View.Node(to)
+		return node != nil && cfg.SendingBulk != nil && cfg.SendingBulk(node.Addr)
 	}
 	c.disk = &nodeDisk{Disk: cfg.Disk, now: &c.now}
 	c.saver, c.host, c.calls = &controlEnv{disk: c.disk, send: cfg.Send}, host.New(&c.env), query.New(&c.env)
@@ -102,6 +108,7 @@ func (c *Core) Tick() {
 	c.control.SetDiskStalled(c.disk.stalled())
 	c.control.Tick(c.now)
 	if c.noticeView(); c.env.View != nil {
+		c.env.WatchBulk()
 		c.shards.Tick()
 		c.host.Tick()
 		c.calls.Tick()

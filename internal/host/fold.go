@@ -2,6 +2,7 @@ package host
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"rove.example/rove/internal/cluster"
@@ -120,12 +121,12 @@ func (h *Host) load(s *stay) *monitor.Monitor {
 		h.giveUp(s)
 		return nil
 	}
-	m, state := &h.monitor, s.state()
+	m := &h.monitor
 	if s.large() {
-		m, state = &monitor.Monitor{}, slices.Clone(state)
+		m, key = &monitor.Monitor{}, strings.Clone(key)
 		s.loaded = m
 	}
-	if err := m.Load(entity, key, state); err != nil {
+	if err := m.Load(entity, key, s.state()); err != nil {
 		h.env.Log.Error("a monitor arrived unreadable", "entity", entity.Name, "key", key, "error", err)
 		h.giveUp(s)
 		return nil

@@ -1,9 +1,8 @@
 package host
 
 import (
-	"slices"
-
 	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/machine"
 	"rove.example/rove/internal/wire"
 )
 
@@ -47,7 +46,10 @@ func (h *Host) sendHome(s *stay) {
 	send := func(m wire.Summon) { out.Send(home, m.Append(out.Scratch(), route)) }
 	switch s.phase {
 	case committing:
-		out.Send(home, s.commit.Append(out.Scratch(), route))
+		c := &s.commit
+		if cargo := (machine.Cargo{Kind: wire.KindCommit, Route: route, ID: c.Version}); h.env.Admits(home, cargo, len(c.Data)) {
+			h.env.Ship(home, cargo, len(c.Data), func(b []byte) []byte { return c.Append(b, route) })
+		}
 	case queued, searching:
 		if s.phase == searching && s.slow.lasts(h.env.Now) {
 			send(h.summons(s))
@@ -65,13 +67,16 @@ func (h *Host) called(m *wire.Summon) {
 	out, s := &h.env.Out, h.stays.find(m.Key)
 	free := s != nil && s.version != 0 && !s.away &&
 		(s.visit == nil || s.phase == committing && s.folded == len(s.events))
-	if !free {
+	var g wire.Grant
+	if free {
+		g = wire.Grant{Key: s.key(), Version: s.version, Rules: s.rules, Direct: true}
+		g.SetState(s.state(), m.Have)
+	}
+	if !free || len(g.Data) >= wire.BulkBytes { // bulk would come after the caller has asked the home too
 		home, route := h.env.Route(h.env.View.ShardOf(m.Key))
 		out.Send(home, m.Append(out.Scratch(), route))
 		return
 	}
-	g := wire.Grant{Key: s.key(), Version: s.version, Rules: s.rules, Direct: true}
-	g.SetState(s.state(), m.Have)
 	out.Send(m.Host, g.Append(out.Scratch()))
 	h.letGo(s)
 }
@@ -112,7 +117,7 @@ func (h *Host) granted(g *wire.Grant) {
 		s.stopSearch()
 		s.cost = 0
 	}
-	if s.loaded != nil && (g.Keep.Length == 0 || g.Rules != s.rules || s.loaded.Extend(slices.Clone(g.Data)) != nil) {
+	if s.loaded != nil && (g.Keep.Length == 0 || g.Rules != s.rules || s.loaded.Extend(g.Data) != nil) {
 		s.loaded = nil
 	}
 	// Sending for a large state first costs less than having a fold refused.

@@ -17,11 +17,18 @@ const (
 	// One that is forgotten is fetched from its home.
 	residentBytes = 8 << 20
 	residentFor   = 10 * time.Minute
+	// States from hugeState on have room of their own, for a shorter time. Two of them would
+	// otherwise push each other out, and each be fetched whole for every commit.
+	hugeState = 512 << 10
+	hugeBytes = 256 << 20
+	hugeFor   = 30 * time.Second
 	// agedPerTick is how many stays a tick checks against residentFor.
 	agedPerTick = 16
 	// stayOverhead is a stay's memory besides its buffer, and loadedFactor how much larger a loaded monitor is than its state.
 	stayOverhead = 96
 	loadedFactor = 8
+	// Past denseState, a state is mostly values, which loading only copies into a buffer with room to grow.
+	denseState = 1 << 20
 	// spareBuffers is how many free stays keep their buffers.
 	spareBuffers = 2048
 	chunkStays   = 128
@@ -55,6 +62,7 @@ func (s *stay) key() string   { return codec.View(s.bytes[:s.keyLen]) }
 func (s *stay) state() []byte { return s.bytes[s.keyLen:] }
 func (s *stay) idle() bool    { return s.visit == nil && len(s.bytes) > 0 }
 func (s *stay) large() bool   { return len(s.state()) >= largeState }
+func (s *stay) huge() bool    { return len(s.state()) >= hugeState }
 
 // outdate notes that another host has had the monitor since this copy was made.
 func (s *stay) outdate() { s.away, s.shared = true, true }
@@ -68,10 +76,10 @@ func (s *stay) setState(keep int, rest []byte) {
 	s.bytes = append(s.bytes, rest...)
 }
 
-// weight is the memory that a stay takes. It does not change while the stay is idle.
+// weight is the memory that a stay takes. It does not change while the stay is idle, unless it is huge.
 func (s *stay) weight() int {
 	if s.loaded != nil {
-		return stayOverhead + cap(s.bytes) + loadedFactor*len(s.bytes)
+		return stayOverhead + cap(s.bytes) + max(loadedFactor*min(len(s.bytes), denseState), 2*len(s.bytes))
 	}
 	return stayOverhead + cap(s.bytes)
 }
@@ -89,8 +97,9 @@ type stays struct {
 	free   []stayID
 	busy   []busyStay
 
-	idle, idleBytes int
-	hand            stayID // goes round the places, and forgets idle stays
+	idle, idleBytes int     // the bytes are without the huge
+	huge            []*stay // those that are idle, oldest first
+	hand            stayID  // goes round the places, and forgets idle stays
 }
 
 // hashSeed differs for each process, so senders can't choose keys that collide.
@@ -141,8 +150,14 @@ func (t *stays) open(n name) *stay {
 }
 
 func (t *stays) countIdle(s *stay, n int) {
-	t.idle += n
-	t.idleBytes += n * s.weight()
+	switch t.idle += n; {
+	case !s.huge():
+		t.idleBytes += n * s.weight()
+	case n > 0:
+		t.huge = append(t.huge, s)
+	default:
+		t.huge = slices.DeleteFunc(t.huge, func(other *stay) bool { return other == s })
+	}
 }
 
 func (t *stays) makeBusy(s *stay, v *visit, now time.Duration) {
@@ -179,9 +194,12 @@ func (t *stays) advance() *stay {
 
 // makeRoom forgets stays with no recent visit until the rest fit. The newest stays whatever its size.
 func (t *stays) makeRoom(newest *stay) {
-	for t.idleBytes > residentBytes && t.idle > 1 {
+	if newest.huge() {
+		t.makeHugeRoom()
+	}
+	for t.idleBytes > residentBytes && t.idle-len(t.huge) > 1 {
 		switch s := t.advance(); {
-		case !s.idle() || s == newest:
+		case !s.idle() || s == newest || s.huge():
 		case s.recent:
 			s.recent = false
 		default:
@@ -190,8 +208,31 @@ func (t *stays) makeRoom(newest *stay) {
 	}
 }
 
+// makeHugeRoom first unloads the oldest, since loading a state costs far less than fetching it.
+func (t *stays) makeHugeRoom() {
+	const keptLoaded = 2
+	for _, s := range t.huge[:max(0, len(t.huge)-keptLoaded)] {
+		if weigh(t.huge) > hugeBytes {
+			s.loaded = nil
+		}
+	}
+	for len(t.huge) > 1 && weigh(t.huge) > hugeBytes {
+		t.forget(t.huge[0])
+	}
+}
+
+func weigh(stays []*stay) (bytes int) {
+	for _, s := range stays {
+		bytes += s.weight()
+	}
+	return bytes
+}
+
 // forgetAged looks at a few stays, and forgets those that have long been idle.
 func (t *stays) forgetAged(now time.Duration) {
+	for len(t.huge) > 0 && now-t.huge[0].idleSince >= hugeFor {
+		t.forget(t.huge[0])
+	}
 	for i := 0; i < agedPerTick && t.idle > 0; i++ {
 		if s := t.advance(); s.idle() && now-s.idleSince >= residentFor {
 			t.forget(s)

@@ -32,6 +32,10 @@ type Env struct {
 	Stats request.Stats
 	// Compile parses a rules file.
 	Compile func(text []byte) (*rules.Set, error)
+	// SendingBulk reports whether a frame of wire.BulkBytes or more still waits for the network to a node.
+	SendingBulk func(to cluster.NodeID) bool
+
+	shipments []shipment
 
 	studied *cluster.View // from which the next two come
 	leaders []Leader

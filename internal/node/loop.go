@@ -29,7 +29,11 @@ func (n *node) loop(ctx context.Context) error {
 // send is silent once the disk has failed. A block that could not be read looks like no
 // entry, and in the moment before the process ends a peer must not store what the core made of that.
 func (n *node) send(addr string, frame []byte) {
-	if !n.store.Failed() {
+	switch {
+	case n.store.Failed():
+	case frame[0] == wire.Control: // a heartbeat that waits behind a large state gets a node declared down
+		n.peers.SendUrgent(addr, frame)
+	default:
 		n.peers.Send(addr, frame)
 	}
 }

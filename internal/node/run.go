@@ -22,6 +22,7 @@ import (
 	"rove.example/rove/internal/store"
 	"rove.example/rove/internal/tracelog"
 	"rove.example/rove/internal/transport"
+	"rove.example/rove/internal/wire"
 )
 
 // node is the core with its sockets and disk. It implements api.Backend.
@@ -143,6 +144,7 @@ func (n *node) connect(listen string) (err error) {
 	cfg := &n.cfg
 	n.peers, err = transport.Listen(transport.Config{
 		Listen: listen, Advertise: cfg.Advertise, Key: cfg.ClusterKey, Log: cfg.Log, Poller: n.poller, Deliver: n.deliver,
+		BulkBytes:   wire.BulkBytes,
 		Unreachable: func(addr string) { n.poller.Post(func() { n.core.Enter().Control().Unreachable(addr) }) },
 	})
 	if err != nil {
@@ -151,7 +153,7 @@ func (n *node) connect(listen string) (err error) {
 	n.core, err = core.NewTimed(core.Config{
 		Name: cfg.Name, Addr: cfg.Advertise, Seeds: cfg.Seeds, Holds: !cfg.NoShards, Shards: cfg.Shards,
 		Timeouts: machine.Timeouts{Pending: cfg.PendingTimeout, Retain: cfg.Retain, RetainIdle: cfg.RetainIdle},
-		Disk:     n.store, Replay: n.store.Replay, Send: n.send, Log: cfg.Log,
+		Disk:     n.store, Replay: n.store.Replay, Send: n.send, SendingBulk: n.peers.SendingBulk, Log: cfg.Log,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, func() time.Duration { return time.Since(n.began) })
 	if err != nil {

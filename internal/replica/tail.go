@@ -121,6 +121,9 @@ func (r *Replica) InTail(key KeyHash) bool {
 	return false
 }
 
+// Encoded returns the tail's entry at a position as it was logged. It is valid until the replica changes.
+func (r *Replica) Encoded(position int) []byte { return r.tail[position].encoded }
+
 // AppendWhole encodes the tail's entry at a position with its whole state, for a member that may lack the old one.
 func (r *Replica) AppendWhole(b []byte, position int) []byte {
 	e := r.Entry(position)

@@ -3,6 +3,11 @@ package shard
 import (
 	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"rove.example/rove/internal/machine"
+	"rove.example/rove/internal/wire"
 )
 
 const (
@@ -31,12 +36,16 @@ func (p *copyPlaces) placeFor(m *member, now time.Duration) int {
 func (h *home) sendCopy(m *member) {
 	places := h.set.copying[m.node]
 	place := places.placeFor(m, h.env.Now)
-	if h.set.copyBudget <= 0 || place < 0 {
+	cargo := machine.Cargo{Kind: wire.KindCopy, Route: h.Route, ID: xxhash.Sum64String(m.cursor)}
+	if h.set.copyBudget <= 0 || place < 0 || !h.env.Admits(m.node, cargo, m.stretchBytes) {
 		return
 	}
 	stretch := h.replica.ReadCopy(m.cursor, m.has, m.wants, copyStretch)
-	h.env.Out.Send(m.node, stretch.Append(h.env.Out.Scratch(), h.Route))
 	h.set.copyBudget -= copyOverhead + len(stretch.Items)
+	if m.stretchBytes = len(stretch.Items); !h.env.Admits(m.node, cargo, m.stretchBytes) {
+		return
+	}
+	h.env.Ship(m.node, cargo, m.stretchBytes, func(b []byte) []byte { return stretch.Append(b, h.Route) })
 	m.copyAt = h.env.Now + copyResend
 	if len(stretch.Items) >= copyOverhead {
 		places[place] = m

@@ -15,6 +15,8 @@ const (
 	resendAfter = 200 * time.Millisecond
 	// stalledAfter is how long it may hold up commits before the control group is told.
 	stalledAfter = 600 * time.Millisecond
+	// ladenFor is added to that while bulk messages may be what holds it up. A new member would need them too.
+	ladenFor = 5 * time.Second
 	// reportEvery paces reports that the view does not show yet.
 	reportEvery = 150 * time.Millisecond
 
@@ -57,6 +59,11 @@ type member struct {
 	*contact
 	cursor string
 	copyAt time.Duration // when the next stretch may be sent
+
+	stretchBytes int  // of the stretch at cursor, when it was last read
+	withheld     bool // the tail is to be sent as soon as bulk is admitted
+	// wholeAt has the index at which each large state is sent whole, while the member lacks older states.
+	wholeAt map[string]uint64
 }
 
 // contact is what all of this node's homes have seen of another node.
@@ -64,9 +71,6 @@ type contact struct {
 	heardAt  time.Duration // when it last made progress
 	answered time.Duration // it has answered an entry that was sent this late
 }
-
-// needsWhole reports whether the member may lack the state that an entry builds on.
-func (m *member) needsWhole() bool { return m.wants == cluster.States && m.has < cluster.States }
 
 // overdue reports whether the member's time is up. One that answers in other shards is more likely
 // behind than cut off, and gets longer: to send it more, or to replace it, would feed an overload.
@@ -96,7 +100,8 @@ func newHome(s *Set, st *seat, last *home) *home {
 		h.timers = &timers{}
 		h.sweepSoon()
 	}
-	own := h.tailFor(&h.members[0])
+	own := h.owed(&h.members[0])
+	own.Entries = h.appendEntries(nil, &h.members[0], own.Prev)
 	start := own.Append(nil, h.Route)
 	if err := st.replica.Append(h.Epoch, &own); err != nil {
 		h.env.Log.Error("cannot start an epoch", "shard", h.Shard, "epoch", h.Epoch, "error", err)
@@ -105,7 +110,9 @@ func newHome(s *Set, st *seat, last *home) *home {
 	h.alarms.goOnFrom(st.replica.LastVerdict)
 	s.store(st, s.env.Self(), wire.KindAppend, start)
 	for i := range h.members[1:] {
-		h.sendTail(&h.members[i+1])
+		m := &h.members[i+1]
+		m.withheld = true // until it has gone
+		h.sendTail(m)
 	}
 	return h
 }
@@ -118,25 +125,6 @@ func (h *home) serving() bool {
 func (h *home) full() bool {
 	n, bytes := h.replica.TailLen(), h.replica.TailBytes()
 	return n >= maxTailEntries || n > 2 && bytes > maxTailBytes || bytes > maxShortTailBytes
-}
-
-// tailFor returns the entries that the member has not acknowledged: the start, if it owes that.
-func (h *home) tailFor(m *member) wire.Append {
-	r := &h.replica
-	a := wire.Append{Prev: max(r.Applied, m.acked), Commit: r.Applied}
-	if !m.started {
-		a.Wants, a.PrevEpoch = m.wants, r.AppliedEpoch
-	}
-	for i := int(a.Prev - r.Applied); i < r.TailLen(); i++ {
-		a.Entries = r.AppendWhole(a.Entries, i)
-	}
-	return a
-}
-
-func (h *home) sendTail(m *member) {
-	a := h.tailFor(m)
-	h.env.Out.Send(m.node, a.Append(h.env.Out.Scratch(), h.Route))
-	m.sentAt = h.env.Now
 }
 
 // propose adds an entry to the log, and sends it to the members while its own sync runs.
@@ -152,10 +140,11 @@ func (h *home) propose(e *replica.Entry) {
 		if m.started && m.acked == a.Prev {
 			m.owedAt, m.sentAt, m.askedAt = h.env.Now, h.env.Now, h.env.Now
 		}
-		if e.Keep > 0 && m.needsWhole() {
-			whole := wire.Append{Prev: a.Prev, Commit: a.Commit, Entries: r.AppendWhole(nil, r.TailLen()-1)}
-			out.Send(m.node, whole.Append(nil, h.Route))
-		} else {
+		switch {
+		case m.withheld: // it could not take this entry before the others
+		case m.needsWhole() || len(message) >= wire.BulkBytes:
+			m.withheld = !h.sendEntries(m, wire.Append{Prev: a.Prev, Commit: a.Commit})
+		default:
 			out.Send(m.node, message)
 		}
 	}
@@ -207,6 +196,12 @@ func (h *home) noteAck(m *member, kind wire.Kind, a *wire.Ack) {
 	if !m.started || kind == wire.KindCopied {
 		m.cursor, m.copyAt = string([]byte(a.Cursor)), 0
 	}
+	if advanced {
+		m.stretchBytes = 0
+	}
+	if a.Has == cluster.States {
+		m.wholeAt = nil
+	}
 	m.started, m.acked, m.has = true, max(m.acked, a.Index), max(m.has, a.Has)
 	if advanced && m.has < m.wants { // waiting for the tick would hold one shard to a stretch for each
 		h.sendCopy(m)
@@ -222,7 +217,7 @@ func (h *home) tick() {
 	now := h.env.Now
 	for i := range h.members[1:] {
 		m := &h.members[i+1]
-		if h.owes(m) && m.resendDue(now) {
+		if h.owes(m) && m.resendDue(now) || m.withheld {
 			h.sendTail(m)
 		}
 		if m.started && m.has < m.wants && now >= m.copyAt {
@@ -241,6 +236,12 @@ func (h *home) tick() {
 
 func (h *home) owes(m *member) bool { return !m.started || m.acked < h.replica.End() }
 
+// stalled reports whether a member that owes an answer should be replaced.
+func (h *home) stalled(m *member) bool {
+	now := h.env.Now
+	return m.overdue(now, m.owedAt, stalledAfter) && (now-m.owedAt >= stalledAfter+ladenFor || !h.env.Laden(m.node))
+}
+
 // reportMembers tells the control group what the view does not show yet.
 func (h *home) reportMembers() {
 	placement := h.set.placement(h.seat)
@@ -249,7 +250,7 @@ func (h *home) reportMembers() {
 		m, seat := &h.members[i], placement.Members[i]
 		report := cluster.Report{Shard: h.Shard, Epoch: h.Epoch, Node: m.node, Has: m.has}
 		switch {
-		case i > 0 && h.owes(m) && m.overdue(h.env.Now, m.owedAt, stalledAfter):
+		case i > 0 && h.owes(m) && h.stalled(m):
 			report.Kind = cluster.Stalled
 		case fresh && h.allStarted(), !fresh && m.started && (seat.Restarted || seat.Has != m.has):
 			report.Kind = cluster.Verified

@@ -7,6 +7,7 @@ import (
 	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/codec"
 	"rove.example/rove/internal/disk"
+	"rove.example/rove/internal/machine"
 	"rove.example/rove/internal/replica"
 	"rove.example/rove/internal/wire"
 )
@@ -38,9 +39,11 @@ func (s *Set) obey(st *seat, home cluster.NodeID, kind wire.Kind, r *codec.Reade
 		out.Send(home, position.Append(out.Scratch(), st.Route))
 	case wire.KindFetch:
 		var m wire.States
-		if m.Read(r); r.Err() == nil {
+		m.Read(r)
+		// An answer does not wait for other bulk, since states are given up if their donor stays silent.
+		if cargo := (machine.Cargo{Kind: wire.KindStates, ID: m.Serial}); r.Err() == nil && !s.env.OnItsWay(home, cargo) {
 			m.Items = st.replica.Find(m.Items, maxFetchBytes)
-			out.Send(home, m.Append(out.Scratch(), st.Route, wire.KindStates))
+			s.env.Ship(home, cargo, m.Bytes(), func(b []byte) []byte { return m.Append(b, st.Route, wire.KindStates) })
 		}
 	}
 }

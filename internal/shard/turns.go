@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/machine"
 	"rove.example/rove/internal/replica"
 	"rove.example/rove/internal/wire"
 )
@@ -171,5 +172,7 @@ func (h *home) grant(key string, rec *replica.Record, w wish, t *tour) {
 	} else if t != nil {
 		g.Errands = t.errands(rec.Rules)
 	}
-	h.env.Out.Send(w.host, g.Append(h.env.Out.Scratch()))
+	if cargo := (machine.Cargo{Kind: wire.KindGrant, ID: g.Version ^ g.Refused}); h.env.Admits(w.host, cargo, len(g.Data)) {
+		h.env.Ship(w.host, cargo, len(g.Data), g.Append)
+	}
 }

@@ -28,12 +28,13 @@ type Node struct {
 	Disk Image
 	Counts
 
-	world    *World
-	addr     string
-	holds    bool
-	disk     *memDisk
-	boot     time.Duration // world time at which its clock read zero
-	arrivals map[*Node]time.Duration
+	world     *World
+	addr      string
+	holds     bool
+	disk      *memDisk
+	boot      time.Duration // world time at which its clock read zero
+	arrivals  map[*Node]time.Duration
+	bulkUntil map[string]time.Duration // when its last bulk frame to an address is through
 
 	inputs    int  // since the last tick
 	busy      bool // its turns are paced
@@ -57,11 +58,12 @@ func (n *Node) Start() {
 	n.disk, n.boot = openDisk(n.Disk), w.Now-w.Between(0, 1000*time.Hour)
 	n.disk.cold = func() bool { return w.chance(w.ColdReads) }
 	n.paused, n.held, n.syncing, n.diskStuck, n.leaving = false, nil, false, false, false
-	n.gathering = false
+	n.gathering, n.bulkUntil = false, map[string]time.Duration{}
 	c, err := core.New(core.Config{
 		Name: n.Name, Addr: n.addr, Seeds: w.seeds, Holds: n.holds, Shards: w.Shards, Timeouts: w.Timeouts,
 		Disk: n.disk, Replay: n.disk.replay, Send: func(addr string, frame []byte) { w.send(n, addr, frame) },
-		Rand: rand.New(rand.NewPCG(w.Rand.Uint64(), 0)), Log: w.logger(n.Name), Compile: compileRules,
+		SendingBulk: func(addr string) bool { return w.Now < n.bulkUntil[addr] },
+		Rand:        rand.New(rand.NewPCG(w.Rand.Uint64(), 0)), Log: w.logger(n.Name), Compile: compileRules,
 	}, w.Now-n.boot)
 	if err != nil {
 		w.Failf("%s cannot start: %v", n.Name, err)

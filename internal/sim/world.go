@@ -194,6 +194,9 @@ func (w *World) send(from *Node, addr string, frame []byte) {
 	if w.ByteTime > 0 && frame[0] == wire.Data {
 		deliver = func() {
 			to.workEnd = max(to.workEnd, w.Now) + w.ByteTime*time.Duration(len(frame))
+			if len(frame) >= wire.BulkBytes {
+				from.bulkUntil[addr] = to.workEnd
+			}
 			w.After(to.workEnd-w.Now, receive)
 		}
 	}

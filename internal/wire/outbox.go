@@ -1,9 +1,14 @@
 package wire
 
 import (
+	"slices"
+
 	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/codec"
 )
+
+// BulkBytes is the size from which a message takes so long to send that it holds up others.
+const BulkBytes = 2 << 20
 
 const (
 	// frameTarget is the size past which a frame is closed and another begun.
@@ -41,12 +46,13 @@ type Outbox struct {
 }
 
 type frame struct {
-	to    cluster.NodeID
-	bytes []byte
+	to     cluster.NodeID
+	bytes  []byte
+	closed bool
 }
 
 func (f *frame) takes(to cluster.NodeID) bool {
-	return f.to == to && f.bytes != nil && len(f.bytes) < frameTarget
+	return f.to == to && f.bytes != nil && !f.closed && len(f.bytes) < frameTarget
 }
 
 // Scratch returns an empty buffer for building one message.
@@ -62,6 +68,23 @@ func (o *Outbox) Send(to cluster.NodeID, message []byte) {
 	f.bytes = codec.Bytes(f.bytes, message)
 }
 
+// Build sends the message that encode appends, which has about so many bytes. A bulk one is built in its own frame.
+func (o *Outbox) Build(to cluster.NodeID, bytes int, encode func([]byte) []byte) {
+	if bytes < BulkBytes {
+		o.Send(to, encode(o.Scratch()))
+		return
+	}
+	const headRoom = 64
+	b := encode(make([]byte, headRoom, headRoom+bytes+bytes/8))
+	head := codec.Uint(Header{o.Cluster, o.Self, to}.Append(o.Scratch(), Data), len(b)-headRoom)
+	b = b[headRoom-len(head):]
+	copy(b, head)
+	if i, ok := o.open[to]; ok {
+		o.frames[i].closed = true // later messages must not pass this one
+	}
+	o.begin(to, b)
+}
+
 func (o *Outbox) frameFor(to cluster.NodeID) int {
 	if i, ok := o.open[to]; ok && o.frames[i].takes(to) {
 		return i
@@ -70,12 +93,22 @@ func (o *Outbox) frameFor(to cluster.NodeID) int {
 	if n := len(o.spare); n > 0 {
 		buffer, o.spare = o.spare[n-1], o.spare[:n-1]
 	}
+	return o.begin(to, Header{o.Cluster, o.Self, to}.Append(buffer, Data))
+}
+
+// begin makes a frame the one that takes a node's next messages, and returns its index.
+func (o *Outbox) begin(to cluster.NodeID, bytes []byte) int {
 	if o.open == nil {
 		o.open = map[cluster.NodeID]int{}
 	}
 	o.open[to] = len(o.frames)
-	o.frames = append(o.frames, frame{to, Header{o.Cluster, o.Self, to}.Append(buffer, Data)})
+	o.frames = append(o.frames, frame{to: to, bytes: bytes})
 	return len(o.frames) - 1
+}
+
+// HoldsBulk reports whether a frame of BulkBytes or more waits here for a node.
+func (o *Outbox) HoldsBulk(to cluster.NodeID) bool {
+	return slices.ContainsFunc(o.frames, func(f frame) bool { return f.to == to && len(f.bytes) >= BulkBytes })
 }
 
 // TakeOwn passes the frames that the node addressed to itself to receive, which

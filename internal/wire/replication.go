@@ -110,6 +110,14 @@ type State struct {
 	State   []byte
 }
 
+// Bytes is the size of the states.
+func (m *States) Bytes() (n int) {
+	for _, s := range m.Items {
+		n += len(s.State)
+	}
+	return n
+}
+
 // Append encodes the message as KindFetch or KindStates.
 func (m *States) Append(b []byte, to Route, kind Kind) []byte {
 	b = codec.Uint(to.Append(b, kind), m.Serial)
