@@ -95,10 +95,11 @@ that shared three cores of a busy machine, and found three faults, none of them 
   to 890 MB a node. With room of their own for large values, it was 215 to 400.
 - A shard's tail could hold three whole states, which is more than a frame. Once a member had to be sent that tail,
   the shard never went on. A tail of over 28 MiB now counts as full.
-- Once a member falls behind, whole states are sent to it again and again, nodes are taken for down, and the key can
-  stall for over a minute, with 1 GB a node or more. **This is not fixed.** We tried giving a member 0.1 s more for
+- Once a member fell behind, whole states were sent to it again and again, nodes were taken for down, and the key could
+  stall for over a minute, with 1 GB a node or more. We first tried giving a member 0.1 s more for
   each megabyte sent. With nodes paused for 2 s in turn, a stall of 20 s came in one of three runs, against two of three
   without it, and on one core it came either way. That is no clear gain, so it was dropped. No run got all 10,000 events of both keys in.
+  [The cause and the cure](large-states.md) were elsewhere.
 
 One such key alone, on three nodes and four cores, took 7.9 s and at most 227 MB a node, and got as many of each verdict as in `rove check`.
 
