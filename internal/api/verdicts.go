@@ -16,20 +16,21 @@ import (
 const (
 	// cursorInterval, plus the half second that Next may take, stays under a second.
 	cursorInterval = 400 * time.Millisecond
-	// holdBytes is how much a listing gathers before it writes.
-	holdBytes = 256 << 10
+	// cursorBytes of verdicts bring a cursor sooner. Sockets swallow megabytes in one interval, which take a slow reader seconds.
+	cursorBytes = 256 << 10
 )
 
 // verdictWriter is one answer to GET /v1/verdicts.
 type verdictWriter struct {
-	w        http.ResponseWriter
-	control  *http.ResponseController
-	sub      Subscription
-	follow   bool
-	patience time.Duration
-	lines    []byte
-	cursorAt time.Time
-	started  bool // the status is sent
+	w           http.ResponseWriter
+	control     *http.ResponseController
+	sub         Subscription
+	follow      bool
+	patience    time.Duration
+	lines       []byte
+	cursorAt    time.Time
+	sinceCursor int  // bytes of verdicts
+	started     bool // the status is sent
 }
 
 func (s *Server) getVerdicts(w http.ResponseWriter, r *http.Request) {
@@ -92,7 +93,7 @@ func verdictQuery(r *http.Request) (after string, outcomes verdict.Outcomes, fol
 }
 
 // run copies verdicts until the end. A follower gets each batch at once. A
-// listing holds lines back a little, so that a failure can usually still be a status.
+// listing holds lines back until a cursor is due, so that a failure can usually still be a status.
 func (o *verdictWriter) run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		verdicts, err := o.sub.Next(ctx)
@@ -100,14 +101,16 @@ func (o *verdictWriter) run(ctx context.Context) error {
 		if err != nil && !complete {
 			return err
 		}
+		before := len(o.lines)
 		for i := range verdicts {
 			o.lines = append(verdict.AppendJSON(o.lines, &verdicts[i]), '\n')
 		}
-		cursorDue := complete || time.Since(o.cursorAt) >= cursorInterval
+		o.sinceCursor += len(o.lines) - before
+		cursorDue := complete || o.sinceCursor >= cursorBytes || time.Since(o.cursorAt) >= cursorInterval
 		if cursorDue {
 			o.appendCursor(complete)
 		}
-		if cursorDue || len(o.lines) >= holdBytes || (o.follow && len(o.lines) > 0) {
+		if cursorDue || (o.follow && len(o.lines) > 0) {
 			if err := o.send(); err != nil || complete {
 				return err
 			}
@@ -122,7 +125,7 @@ func (o *verdictWriter) appendCursor(complete bool) {
 		o.lines = append(o.lines, `,"complete":true`...)
 	}
 	o.lines = append(o.lines, "}\n"...)
-	o.cursorAt = time.Now()
+	o.cursorAt, o.sinceCursor = time.Now(), 0
 	o.extendDeadline()
 }
 
@@ -141,7 +144,7 @@ func (o *verdictWriter) send() error {
 	if _, err := o.w.Write(o.lines); err != nil {
 		return err
 	}
-	if o.lines = o.lines[:0]; cap(o.lines) > 4*holdBytes {
+	if o.lines = o.lines[:0]; cap(o.lines) > 4*cursorBytes {
 		o.lines = nil
 	}
 	return o.control.Flush()

@@ -35,6 +35,14 @@ func TestListingEndsWithACompleteLine(t *testing.T) {
 	}
 }
 
+func TestManyBytesBringACursorSooner(t *testing.T) {
+	h := start(t)
+	h.publish("A", verdict.Violated, strings.Repeat("x", cursorBytes))
+	if body := h.get("/v1/verdicts", 200); !strings.Contains(body, `{"cursor":"1"}`) {
+		t.Errorf("the only cursor is the last: %s", body[cursorBytes:])
+	}
+}
+
 func TestVerdictRefusals(t *testing.T) {
 	h := start(t)
 	h.refused(h.get("/v1/verdicts?outcome=pending", 400), schema.BadRequest, 0)
@@ -48,7 +56,7 @@ func TestVerdictRefusals(t *testing.T) {
 
 func TestStreamThatFailsLateIsNotComplete(t *testing.T) {
 	h := start(t)
-	h.publish("A", verdict.Violated, strings.Repeat("x", holdBytes))
+	h.publish("A", verdict.Violated, strings.Repeat("x", cursorBytes))
 	h.locked(func() { h.feedError = request.ErrGone })
 	if strings.Contains(h.get("/v1/verdicts", 200), "complete") {
 		t.Error("the listing claims to be complete")
