@@ -40,6 +40,10 @@ We had blamed the tails, but the grants came first.
 
 No message is new. Both releases only read a connection that was dialled under another name, so the second one works with them.
 
+One of these changes at first built a new holder's message in the buffer that still held the witness's. The witness dropped
+the garbled entry, so a commit to an existing monitor waited for the resend: 210 to 440 ms in the simulator, for as long as the copy lasted.
+No test had timed commits during a copy, and reading the code found it. The entry now has a buffer of its own.
+
 Weighed on paper and not built:
 
 | option | why not |

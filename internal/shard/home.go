@@ -133,7 +133,7 @@ func (h *home) propose(e *replica.Entry) {
 	a := wire.Append{Prev: r.End(), Commit: r.Applied}
 	e.Epoch = h.Epoch
 	a.Entries = r.Propose(e)
-	message := a.Append(out.Scratch(), h.Route)
+	message := a.Append(h.set.proposal[:0], h.Route)
 	h.set.store(h.seat, h.env.Self(), wire.KindAppend, message)
 	for i := range h.members[1:] {
 		m := &h.members[i+1]

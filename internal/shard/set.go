@@ -46,6 +46,9 @@ type Set struct {
 	warming []*seat
 
 	monitor monitor.Monitor // for the home's own look at a state
+
+	// proposal holds an entry's message while other messages are built in the outbox's scratch.
+	proposal [2048]byte
 }
 
 // seat is this node's place in one shard, for one epoch.

@@ -35,3 +35,19 @@ func TestLostEntryIsSentAgainThoughItsMemberIsBusy(t *testing.T) {
 		t.Errorf("an event waited %v", longest)
 	}
 }
+
+// The new holder is sent whole states, and the witness after it only what has changed.
+func TestNoEntryNeedsSendingAgainWhileANewHolderIsFilled(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 1)
+	s.ack(s.home, ev("k", "a", "s", 1))
+	s.Net.Blocked = func(_, _ *Node, frame []byte) bool { return carries(frame, wire.KindCopy) }
+	s.backup.Kill()
+	s.Run(3 * time.Second)
+	for seq := uint64(2); seq < 20; seq++ {
+		began := s.Now
+		if s.ack(s.home, ev("k", "a", "s", seq)); s.Now-began > 100*ms {
+			t.Errorf("event %d waited %v", seq, s.Now-began)
+		}
+	}
+}
