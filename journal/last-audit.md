@@ -1,9 +1,39 @@
 # The last audit
 
-The promises of the README, the docs and the contract were checked from outside at `e7f3ece`, with new seeds, and without
-having written any of the code. **No verdict was wrong, lost or doubled, and no node crashed. Under overload, one shared key
-stalled for 90 s, a backlog caused many inconclusive verdicts, and the audit's subscribers were late.** One change followed, aimed at the first, and
-[the audit was repeated on it](#repeated-at-9120927). The other two are not fixed.
+The promises of the README, the docs and the contract were listed afresh and checked from outside, with new seeds, and without having written any of the code.
+The check ran at `cae85d8`, and whole again after the last fix, at `3493c66`. **No verdict was wrong, lost or doubled. One promise of the contract is broken, and `Emit` misses its limit on busy machines.**
+
+| at `3493c66` | what |
+|---|---|
+| one busy machine | Every scenario, and 272 checks by script, of which 271 passed. 10.3 million events. |
+| the same machine, idle | The scenarios that have time limits, one at a time. All limits were met. |
+| 34 machines | Power cuts, pauses, partitions, old and empty disks, a slow disk, skewed clocks, full speed, and both holders lost. 1.2 million audited events, and 22.8 million more from `rove load`. |
+| conformance | Passed. |
+
+| promise | result |
+|---|---|
+| order; two machines; one verdict; every acknowledged event checked; drops counted and marked | held |
+| `state_lost` in time | held: 33 to 36 s after the loss, for exactly the expected probes. [Over a million marks take longer](slow-holders.md). |
+| streams, cursors and listings; hosts and hops; unread attributes stay home; upgrades from both releases | held |
+| no `limit` before 10,000 events | **broken**: `in` on lists of 60 kB gave `limit` for 26 of 75 triggers within 750 events. Keeping them whole would take [a state of 600 MB](monitor-state.md). |
+| `Emit` within 1 ms, at p99.99 | 0.2 to 0.8 ms when idle. **1.0 to 11 ms** in 42 of 46 reports at a load of 16 to 68 on 32 cores, and **1.4 and 3.0 ms** beside the 34 machines |
+
+Not checked: the Node.js, gRPC and OpenTelemetry packages, the page, `replay`, Alertmanager, and upgrades on real machines.
+
+The first pass, and reviews beside it, found these faults. Each was fixed before the second.
+
+| fault | then |
+|---|---|
+| One key of 18 MiB stalled without end, and a node went down and up every 1.2 s | [large-states.md](large-states.md) |
+| After an even partition of 8 s, 35 shards waited 33 s | 10.6 s; [slow-holders.md](slow-holders.md) |
+| A follower went 1.63 s without a cursor at full speed | 0.57 s. Our reading was that a burst had filled the sockets between two cursors, so one now follows every 256 KiB. |
+
+The load's stream sender became gentler on the way: it waits while answers flow, and goes back to its own node. So figures of overload before and after that are not alike.
+
+# At `e7f3ece`
+
+No verdict was wrong, lost or doubled then either. Under overload, one shared key stalled for 90 s, a backlog caused many inconclusive verdicts, and the audit's subscribers were late.
+[Errands](overdue-turns.md), [fairer shares](overload.md) and [a wider window for feeds](verdict-streams-and-forwarding.md) have followed, and none of the three has been seen since.
 
 | run | what |
 |---|---|

@@ -43,6 +43,15 @@ Two things stood in the way, and neither shows in a small fleet.
 
 The pace, our first suspect, made no difference that we could measure. A verdict crosses the network about eight times.
 
+### With four cores
+
+We expected four cores on every machine to bring the p99 under 25 ms. At `3493c66` it was 65, 51 and 46 ms, which is worse, with the same median. 38 to 47 machines lost over a fifth
+of a core to their hosts, and about ten over half. Those had syncs of 2 to 4 ms in place of 0.5. A commit waits for all three members, so ten slow machines of 400 touch
+one commit in thirteen, and own the p99. The load machine with the worst p99 had 135 ms. We did not separate this from the changes since `0da1a9b`, which cost nothing on one machine.
+
+Committing on two members of three would hide one slow machine. We left it, since fencing rests on every member taking every commit.
+A key with 50 writers, whose p99 had been 102 ms on 60 machines, had 34 ms on two cores and 19 on four with [errands](overdue-turns.md).
+
 ## A few holders
 
 | holders | p50, p99, ms | a holder's cores | another node's | all nodes' |
@@ -76,6 +85,8 @@ Two-core machines, one rule, once each. Repeats differ by about a tenth.
 | the same, up to 10 ms (chosen) | | 903,000 |
 | up to 20 ms | | 807,000 |
 | up to 7.5 ms at 25; up to 30 ms, and growing sooner, at 100 | 547,000 | 971,000 |
+
+Four cores gave 830,000 and 1,640,000, with the same number of packets.
 
 A machine's share still halves. The pace only grows to a sixth of a commit's time, and the window keeps that near 100 ms, so 100 peers never get batches as
 large as 25 do. Equal shares would need commits of a quarter of a second. We kept the shorter wait. Routing through a grid, with 18 links for
