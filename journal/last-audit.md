@@ -9,6 +9,7 @@ The check ran at `cae85d8`, and whole again after the last fix, at `3493c66`. **
 | the same machine, idle | The scenarios that have time limits, one at a time. All limits were met. |
 | 34 machines | Power cuts, pauses, partitions, old and empty disks, a slow disk, skewed clocks, full speed, and both holders lost. 1.2 million audited events, and 22.8 million more from `rove load`. |
 | conformance | Passed. |
+| the simulator, by the authors | 12,000 new seeds. **One fails:** [the control group needs an operator](restarted-voters.md#limit) after two disks are lost in quick succession. |
 
 | promise | result |
 |---|---|

@@ -51,3 +51,8 @@ power cut, since time went back by that much. The caller now passes in a floor f
 ## Limit
 
 Two empty disks among three voters need an operator, even if the survivor has everything: nothing can show that it has.
+
+**An open fault.** The cluster counts as whole as soon as a voter that came back empty is admitted, which is a moment before it has synced the log that it took over.
+One simulator seed of 12,000 (`-seed 9106623 -seeds 1`, at `3493c66`) cuts all power 2 ms into that moment, and empties a second voter's disk. Two of three voters are then empty, and the group
+waits for `rove recover`, though `under_replicated` had been 0 between the two losses. No verdict was wrong. That seed still fails. The cure that we see is to count a voter as under-replicated
+until it reports its log synced. Holding back its admission is not obviously safe, since it compares disks only after that.
