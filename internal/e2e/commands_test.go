@@ -111,14 +111,18 @@ func TestKillingTheForwarderLosesNothing(t *testing.T) {
 	u.cluster(local.Options{Nodes: 3})
 	var mu sync.Mutex
 	accepted, allowed, refused := map[string]bool{}, 0, 0
+	refusals, most := map[string]int{}, 0 // of one verdict
 	hook := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		mu.Lock()
 		defer mu.Unlock()
-		if id := r.Header.Get("Idempotency-Key"); accepted[id] || len(accepted) < allowed {
+		id := r.Header.Get("Idempotency-Key")
+		if accepted[id] || len(accepted) < allowed {
 			accepted[id] = true
 			return
 		}
 		refused++
+		refusals[id]++
+		most = max(most, refusals[id])
 		w.WriteHeader(http.StatusServiceUnavailable)
 	}))
 	defer hook.Close()
@@ -129,13 +133,15 @@ func TestKillingTheForwarderLosesNothing(t *testing.T) {
 	for round := 1; round <= rounds; round++ {
 		u.run(0, histories(fmt.Sprint(round, "-"), each), "emit")
 		mu.Lock()
-		allowed, refused = round*each-(rounds-round)*20, 0
+		allowed, refused, most = round*each-(rounds-round)*20, 0, 0
+		clear(refusals)
 		mu.Unlock()
 		forwarder, _ := u.background("forward", "--webhook", hook.URL, "--cursor", cursor)
 		u.eventually("the webhook has its fill", func() bool {
 			mu.Lock()
 			defer mu.Unlock()
-			return len(accepted) == allowed && (round == rounds || refused > 25)
+			// When few verdicts are held back, their growing pauses would put 25 refusals off for minutes.
+			return len(accepted) == allowed && (round == rounds || refused > 25 || most > 5)
 		})
 		u.must(forwarder.Process.Kill())
 		_, _ = forwarder.Process.Wait() // it frees the cursor file's lock

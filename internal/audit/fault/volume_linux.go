@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -74,7 +75,13 @@ func (v *Volume) detach() error {
 	}
 	v.root.Close()
 	v.root = nil
-	return run("umount", v.mount)
+	// A process that is being started holds copies of this one's descriptors for a moment.
+	for tries := 1; ; tries++ {
+		if err := run("umount", v.mount); err == nil || tries == 20 {
+			return err
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
 }
 
 // Freeze makes every write hang. A process that hangs so cannot be killed until Thaw.
