@@ -8,21 +8,26 @@ const (
 	FirstRelease  Release = iota
 	SecondRelease         // reads packed rules and abridged states
 	ThirdRelease          // reads condensed values, and relays verdicts
+	FourthRelease
 )
 
 // A process gives its release in the top bits of its incarnation, which every version of the program
-// passes on unread. Each release adds 16 bits to the tag before it, so an older program still finds its own.
+// passes on unread. Later tags begin with the second release's, so that it admits them. A program takes
+// such a tag that it does not know for the second release's.
 const (
 	secondTag = 0x7a31
 	thirdTag  = secondTag<<16 | 0xc5e3
+	fourthTag = secondTag<<16 | 0xc5e4
 )
 
 // NewIncarnation makes the name of this process from a random number.
-func NewIncarnation(random uint64) uint64 { return thirdTag<<32 | uint64(uint32(random^random>>32)) }
+func NewIncarnation(random uint64) uint64 { return fourthTag<<32 | uint64(uint32(random^random>>32)) }
 
 // Release is that of the node's latest process.
 func (n Node) Release() Release {
 	switch {
+	case n.Incarnation>>32 == fourthTag:
+		return FourthRelease
 	case n.Incarnation>>32 == thirdTag:
 		return ThirdRelease
 	case n.Incarnation>>48 == secondTag:
@@ -32,9 +37,9 @@ func (n Node) Release() Release {
 }
 
 // OldestRelease is the oldest that any listed node runs, up or down. Nothing newer may be sent or stored.
-// It goes back to SecondRelease if such a process joins.
+// It goes back if an older process joins.
 func (v *View) OldestRelease() Release {
-	oldest := ThirdRelease
+	oldest := FourthRelease
 	for i := range v.Nodes {
 		oldest = min(oldest, v.Nodes[i].Release())
 	}

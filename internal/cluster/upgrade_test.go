@@ -7,7 +7,7 @@ func TestOldestReleaseIsReadFromIncarnations(t *testing.T) {
 	for _, c := range []struct {
 		incarnation uint64
 		want        Release
-	}{{NewIncarnation(0x9e3779b97f4a7c15), ThirdRelease}, {0x7a3179b97f4a7c15, SecondRelease}, {0x9e3779b97f4a7c15, FirstRelease}} {
+	}{{NewIncarnation(0x9e3779b97f4a7c15), FourthRelease}, {0x7a31c5e37f4a7c15, ThirdRelease}, {0x7a3179b97f4a7c15, SecondRelease}, {0x9e3779b97f4a7c15, FirstRelease}} {
 		if v.Nodes = append(v.Nodes, Node{Incarnation: c.incarnation, State: Down}); v.OldestRelease() != c.want {
 			t.Errorf("with %x: got release %d, want %d", c.incarnation, v.OldestRelease(), c.want)
 		}

@@ -49,6 +49,7 @@ type folding struct {
 // encodings has the newest that each release reads.
 var encodings = [...]monitor.Encoding{
 	cluster.FirstRelease: monitor.WholeValues, cluster.SecondRelease: monitor.AbridgedValues, cluster.ThirdRelease: monitor.CondensedValues,
+	cluster.FourthRelease: monitor.CondensedValues,
 }
 
 func (h *Host) folding(s *stay, events []waiting) folding {
