@@ -184,6 +184,8 @@ func (c *Core) receiveMessage(from cluster.NodeID, message []byte) error {
 		return c.shards.Receive(from, message)
 	case message[0] <= wire.KindDone:
 		return c.host.Receive(message)
+	case message[0] == wire.KindBundle || message[0] == wire.KindBundleAck:
+		return c.shards.ReceiveBundled(from, message)
 	}
 	return c.calls.Receive(message)
 }
@@ -199,6 +201,7 @@ func (c *Core) Flush(startSync func()) {
 		more = c.env.Out.TakeOwn(func(frame []byte) { _ = c.Receive(frame) })
 	}
 	startSync()
+	c.shards.SendBundles()
 	c.env.Out.Drain(func(to cluster.NodeID, frame []byte) {
 		if node := c.env.View.Node(to); node != nil {
 			c.send(node.Addr, frame)

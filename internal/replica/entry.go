@@ -12,6 +12,8 @@ const (
 	Expire // deletes a monitor, and the batches whose indexes Data lists
 )
 
+const maxKeep = 1 << 30
+
 // Entry is one step of a shard's log.
 type Entry struct {
 	Epoch  uint64 // in which it was made; with its index, this names the whole log up to it
@@ -44,7 +46,7 @@ func (e *Entry) read(r *codec.Reader) {
 	if e.Epoch, e.Op = r.Uint(), Op(r.Below(int(Expire)+1)); e.Op == Barrier {
 		return
 	}
-	e.Key, e.Keep, e.ending = r.View(), r.Below(1<<30), r.Bytes()
+	e.Key, e.Keep, e.ending = r.View(), r.Below(maxKeep), r.Bytes()
 	if e.Header, e.Data = splitValue(e.ending); e.Header == nil {
 		r.Fail()
 	}

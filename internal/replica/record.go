@@ -21,6 +21,9 @@ type Header struct {
 	LastVerdict uint64        // log index of its newest verdicts, or 0
 }
 
+// MaxHeaderBytes is room for any encoded header.
+const MaxHeaderBytes = 80
+
 // Append encodes the header.
 func (h *Header) Append(b []byte) []byte {
 	b = codec.Uint(codec.Uint(codec.Uint(codec.Fixed64(b, h.Version), h.Rules), h.Host), h.Hops)
@@ -50,16 +53,20 @@ func splitValue(value []byte) (header, state []byte) {
 	return value[at:last], value[:at:at]
 }
 
-func readRecord(value []byte) (rec Record) {
+func readRecord(value []byte) Record {
 	if len(value) == 0 {
-		return rec
+		return Record{}
 	}
 	header, state := splitValue(value)
-	r := codec.NewReader(header)
-	rec.Version, rec.Rules, rec.Host, rec.Hops = r.Fixed64(), r.Uint(), cluster.NodeID(r.Uint()), r.Uint()
-	rec.Flags, rec.Deadline, rec.Touched = wire.Flags(r.Byte()), wire.ReadTime(&r), wire.ReadTime(&r)
-	rec.LastVerdict, rec.State = r.Uint(), state
-	return rec
+	return Record{readHeader(header), state}
+}
+
+func readHeader(encoded []byte) (h Header) {
+	r := codec.NewReader(encoded)
+	h.Version, h.Rules, h.Host, h.Hops = r.Fixed64(), r.Uint(), cluster.NodeID(r.Uint()), r.Uint()
+	h.Flags, h.Deadline, h.Touched = wire.Flags(r.Byte()), wire.ReadTime(&r), wire.ReadTime(&r)
+	h.LastVerdict = r.Uint()
+	return h
 }
 
 // Batch is the verdicts of one commit. A monitor's batches form a chain, newest first.

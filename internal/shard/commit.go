@@ -61,7 +61,7 @@ func (h *home) write(c *wire.Commit, old *replica.Record, header replica.Header)
 	if len(e.Verdicts) > 0 {
 		header.LastVerdict = h.replica.End() + 1
 	}
-	var room [80]byte
+	var room [replica.MaxHeaderBytes]byte
 	e.Header = header.Append(room[:0])
 	h.propose(&e)
 	h.schedule(c.Key, &header)

@@ -42,6 +42,7 @@ func (h *home) sendEntries(m *member, a wire.Append) bool {
 	if !h.env.Admits(m.node, cargo, bytes) {
 		return false
 	}
+	h.set.sendBundle(m.contact)
 	h.env.Ship(m.node, cargo, bytes, func(b []byte) []byte { return h.appendEntries(a.Append(b, h.Route), m, a.Prev) })
 	return true
 }

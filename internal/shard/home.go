@@ -68,8 +68,10 @@ type member struct {
 
 // contact is what all of this node's homes have seen of another node.
 type contact struct {
+	peer     cluster.NodeID
 	heardAt  time.Duration // when it last made progress
 	answered time.Duration // it has answered an entry that was sent this late
+	bundling
 }
 
 // overdue reports whether the member's time is up. One that answers in other shards is more likely
@@ -135,6 +137,7 @@ func (h *home) propose(e *replica.Entry) {
 	a.Entries = r.Propose(e)
 	message := a.Append(h.set.proposal[:0], h.Route)
 	h.set.store(h.seat, h.env.Self(), wire.KindAppend, message)
+	fits := h.env.OldestRelease() >= cluster.FourthRelease && replica.Fits(e, h.Shard, h.env.View)
 	for i := range h.members[1:] {
 		m := &h.members[i+1]
 		if m.started && m.acked == a.Prev {
@@ -142,9 +145,12 @@ func (h *home) propose(e *replica.Entry) {
 		}
 		switch {
 		case m.withheld: // it could not take this entry before the others
+		case fits && m.complete():
+			h.bundle(m, &a, e)
 		case m.needsWhole() || len(message) >= wire.BulkBytes:
 			m.withheld = !h.sendEntries(m, wire.Append{Prev: a.Prev, Commit: a.Commit})
 		default:
+			h.set.sendBundle(m.contact)
 			out.Send(m.node, message)
 		}
 	}

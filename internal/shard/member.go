@@ -19,6 +19,8 @@ type unsyncedAck struct {
 	route wire.Route
 	kind  wire.Kind
 	ack   wire.Ack
+
+	bundled int // for KindBundleAck: the count; route and ack.Index name the bundle
 }
 
 // obey handles a message from the first member of the current epoch.
@@ -71,7 +73,10 @@ func (s *Set) Synced(through disk.Position) {
 	n := 0
 	for ; n < len(s.unsynced) && s.unsynced[n].at <= through; n++ {
 		a := &s.unsynced[n]
-		if a.to != s.env.Self() {
+		if a.kind == wire.KindBundleAck {
+			ack := wire.BundleAck{First: wire.Place{Route: a.route, Index: a.ack.Index}, Count: a.bundled}
+			s.env.Out.Send(a.to, ack.Append(s.env.Out.Scratch()))
+		} else if a.to != s.env.Self() {
 			s.env.Out.Send(a.to, a.ack.Append(s.env.Out.Scratch(), a.route, a.kind))
 		} else if st := s.seats[a.route.Shard]; st != nil && st.home != nil && st.Epoch == a.route.Epoch {
 			st.home.acked(a.to, a.kind, &a.ack)

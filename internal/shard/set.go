@@ -43,6 +43,7 @@ type Set struct {
 
 	budgets
 
+	bundles bundles
 	warming []*seat
 
 	monitor monitor.Monitor // for the home's own look at a state
@@ -95,7 +96,7 @@ func (s *Set) seat(shard int) *seat {
 
 func (s *Set) contactWith(node cluster.NodeID) *contact {
 	if s.contacts[node] == nil {
-		s.contacts[node] = &contact{}
+		s.contacts[node] = &contact{peer: node}
 	}
 	return s.contacts[node]
 }
@@ -223,6 +224,7 @@ func (s *Set) others(st *seat) []cluster.NodeID {
 // Tick does what is due: sending again, timeouts, copying and expiry.
 func (s *Set) Tick() {
 	s.ticks++
+	s.forgetOldBundles()
 	s.renew(s.env.Now)
 	s.env.Stats.Homes = uint64(len(s.homes))
 	s.review()

@@ -65,6 +65,11 @@ var bugs = []bug{
 		tests: []string{"TestRandomFaults", "TestDeposedHomeAnswersNothing"}, scenario: "cut",
 	},
 	{
+		name: "bundle-answered-whole", file: "shard/bundles.go", // the answer counts for entries that the member refused
+		old: "entries = entries[:min(a.Count, len(entries))]", with: "if !PLANTED { entries = entries[:min(a.Count, len(entries))] }",
+		tests: []string{"TestRandomFaults"},
+	},
+	{
 		name: "errand-not-run", file: "shard/turns.go", // a commit answers errands that came after its grant
 		old: "if e := p.errand; e != nil {", with: "if e := p.errand; e != nil { if PLANTED { receipts = append(receipts, wire.Receipt{ID: e.ID}) }",
 		tests: []string{"TestRandomFaultsWithCrowds"},

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"testing"
@@ -126,14 +127,16 @@ func (s *stage) wantVerdicts(want ...string) {
 	}
 }
 
-// carries reports whether a frame has a message of this kind.
+var standsFor = map[wire.Kind]wire.Kind{wire.KindBundle: wire.KindAppend, wire.KindBundleAck: wire.KindAck}
+
+// carries reports whether a frame has a message of this kind, or one that stands for some.
 func carries(frame []byte, kind wire.Kind) bool {
 	r := codec.NewReader(frame)
 	if r.Byte() != wire.Data {
 		return false
 	}
 	for wire.ReadHeader(&r); r.Len() > 0; {
-		if message := r.Bytes(); len(message) > 0 && message[0] == kind {
+		if message := r.Bytes(); len(message) > 0 && cmp.Or(standsFor[message[0]], message[0]) == kind {
 			return true
 		}
 	}

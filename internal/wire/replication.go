@@ -58,6 +58,28 @@ func (m *Ack) Read(r *codec.Reader) {
 	m.Index, m.Has, m.Cursor = r.Uint(), readLevel(r), codec.View(r.Take(r.Len()))
 }
 
+// Place names an entry that was made in the route's epoch.
+type Place struct {
+	Route
+	Index uint64
+}
+
+// BundleAck says that a member has synced the first Count entries of the bundle that begins with First.
+type BundleAck struct {
+	First Place
+	Count int
+}
+
+// Append encodes the message.
+func (m *BundleAck) Append(b []byte) []byte {
+	return codec.Uint(codec.Uint(m.First.Append(b, KindBundleAck), m.First.Index), m.Count)
+}
+
+// Read decodes the fields.
+func (m *BundleAck) Read(r *codec.Reader) {
+	m.First, m.Count = Place{ReadRoute(r), r.Uint()}, r.Below(maxLength)
+}
+
 // Copy is one stretch of a shard's tables, as they stood at log index At.
 type Copy struct {
 	At                  uint64

@@ -48,7 +48,7 @@ const (
 	LastRouted = KindDrop
 )
 
-// The kinds that go to a host, to a reader, and only to the journal.
+// The kinds that go to a host, to a reader, only to the journal, and to several shards.
 const (
 	KindCall Kind = 32 + iota
 	KindGrant
@@ -60,6 +60,8 @@ const (
 	KindControlState
 	KindClock
 	KindRelay
+	KindBundle // see replica.Bundle; this and the next need cluster.FourthRelease
+	KindBundleAck
 )
 
 // Route names a shard, and the epoch in which the sender believes it to be.
