@@ -52,7 +52,20 @@ power cut, since time went back by that much. The caller now passes in a floor f
 
 Two empty disks among three voters need an operator, even if the survivor has everything: nothing can show that it has.
 
-**An open fault.** The cluster counts as whole as soon as a voter that came back empty is admitted, which is a moment before it has synced the log that it took over.
-One simulator seed of 12,000 (`-seed 9106623 -seeds 1`, at `3493c66`) cuts all power 2 ms into that moment, and empties a second voter's disk. Two of three voters are then empty, and the group
-waits for `rove recover`, though `under_replicated` had been 0 between the two losses. No verdict was wrong. That seed still fails. The cure that we see is to count a voter as under-replicated
-until it reports its log synced. Holding back its admission is not obviously safe, since it compares disks only after that.
+## When the group counts as whole
+
+One simulator seed of 12,000 (9106623, at `3493c66`) left the group without a leader, though `under_replicated` had been 0 between two lost disks. That number counted only shards.
+A voter came back empty and was admitted, and all power failed 2 ms after it had taken over the log, before its sync. A second voter's disk was emptied in the same cut. No verdict was wrong.
+
+We took it for a window of milliseconds. The script that we wrote for it (`internal/sim/voters_test.go`) found two wider ones, among four nodes with three voters.
+A dead voter keeps its vote for 3 s, and its shards can be copied sooner. And a voter whose disk hung kept its vote for good, since Raft answers heartbeats without a sync.
+
+| option, weighed on paper | finding |
+|---|---|
+| Admit a voter only after its sync | Its shards would wait for a comparison that can take 1.5 s or never end. It does nothing for a dead voter. |
+| The voter reports its sync | A new message and a new field in the stored state, which earlier releases can't read. |
+| The leader reads it from Raft | Chosen. A voter acknowledges entries only after a sync, and only the new process can have acknowledged the entry that admitted it. |
+
+The leader records the sync in a field that the state already had, so nothing new is sent or stored. A voter that is down for 3 s now loses its vote even if it answers.
+Counting newly appointed voters too made a planned restart show as under-replicated, so the leader now waits for a newcomer's sync before it changes the voters again.
+The price is that `under_replicated` stays above 0 for at least 3 s after a voter dies.

@@ -46,7 +46,7 @@ func (s *Server) getCluster(*http.Request) (any, error) {
 	state := describeCluster(standing)
 	state.Version, state.RetainMS = s.options.Version, s.options.Retain.Milliseconds()
 	if standing.Leader == 0 {
-		state.UnderReplicated = state.Shards
+		state.UnderReplicated = state.Shards + state.VotersBehind
 	}
 	return state, nil
 }
@@ -61,7 +61,8 @@ func describeCluster(standing *Standing) schema.Cluster {
 	state := schema.Cluster{
 		ID: fmt.Sprintf("%016x", view.Cluster), Self: nodeName(view, standing.Self), Ready: standing.Ready,
 		Leader: nodeName(view, standing.Leader), Voters: []string{}, Nodes: []schema.Node{},
-		Shards: len(view.Shards), UnderReplicated: view.UnderReplicated(), RulesVersion: uint64(len(view.Rules)),
+		Shards: len(view.Shards), UnderReplicated: view.UnderReplicated(), VotersBehind: view.VotersBehind,
+		RulesVersion: uint64(len(view.Rules)),
 	}
 	homes, seats := map[cluster.NodeID]int{}, map[cluster.NodeID]int{}
 	for i := range view.Shards {
@@ -117,6 +118,7 @@ func problem(standing *Standing, state *schema.Cluster) string {
 	add(state.Unavailable > state.Lost, "%d of %d shards are not serving, and their keys wait.", state.Unavailable-state.Lost, state.Shards)
 	add(!standing.Ready, "This node takes no events: %s.", standing.Why)
 	add(len(down) > 0, "Down: %s.", strings.Join(down, ", "))
-	add(state.UnderReplicated > 0, "%d of %d shards are not fully copied.", state.UnderReplicated, state.Shards)
+	add(state.ShardsBehind() > 0, "%d of %d shards are not fully copied.", state.ShardsBehind(), state.Shards)
+	add(state.VotersBehind > 0, "%d of %d voters are down or catching up.", state.VotersBehind, len(state.Voters))
 	return strings.Join(sentences, " ")
 }

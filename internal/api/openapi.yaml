@@ -453,7 +453,7 @@ components:
               inconclusive: {$ref: "#/components/schemas/Count"}
     Cluster:
       type: object
-      required: [id, self, version, ready, leader, voters, nodes, shards, under_replicated, shards_unavailable, shards_lost, epochs, rules_version]
+      required: [id, self, version, ready, leader, voters, nodes, shards, under_replicated, shards_unavailable, shards_lost, voters_behind, epochs, rules_version]
       properties:
         id: {type: string}
         self: {type: string, description: The node that answered.}
@@ -478,6 +478,7 @@ components:
         under_replicated: {$ref: "#/components/schemas/Count"}
         shards_unavailable: {$ref: "#/components/schemas/Count"}
         shards_lost: {$ref: "#/components/schemas/Count"}
+        voters_behind: {$ref: "#/components/schemas/Count"}
         epochs: {$ref: "#/components/schemas/Count"}
         rules_version: {$ref: "#/components/schemas/Count"}
         retain_ms: {type: integer, minimum: 1, description: "How long a repeated event is recognised. A sender must give up sooner."}

@@ -1,8 +1,8 @@
 package cluster
 
-// UnderReplicated counts the shards that are not fully copied.
+// UnderReplicated counts the shards that are not fully copied, and the missing copies of the control group's log.
 func (v *View) UnderReplicated() int {
-	n := 0
+	n := v.VotersBehind
 	for i := range v.Shards {
 		if !v.FullyCopied(&v.Shards[i]) {
 			n++

@@ -45,10 +45,3 @@ func (v *View) OldestRelease() Release {
 	}
 	return oldest
 }
-
-// Outdated reports whether the node's process can't read packed rules and abridged states.
-func (n Node) Outdated() bool { return n.Release() == FirstRelease }
-
-// Upgraded reports whether no node is outdated. Until then no rules are packed and
-// no state is abridged, and from then on no outdated process is admitted.
-func (v *View) Upgraded() bool { return v.OldestRelease() > FirstRelease }

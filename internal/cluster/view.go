@@ -150,6 +150,8 @@ type View struct {
 	Drops []Drops
 	// Seen is a sorted set of names, for the rules whose trigger has occurred.
 	Seen []string
+	// VotersBehind counts the voters that are not working, or are not known to have the group's log on their disks.
+	VotersBehind int
 }
 
 // Node returns the node with this id, or nil.

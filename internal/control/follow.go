@@ -231,6 +231,7 @@ func (c *Control) applyChange(change state.Change) error {
 // adopt makes a committed state this node's. change leads to it from the present one, or is nil.
 func (c *Control) adopt(next *state.State, change state.Change) {
 	old, f := c.state, &c.follower
+	next.CountVotersBehind()
 	c.state, f.fetchWait = next, 0
 	f.remember(change)
 	me := next.Named(c.cfg.Name)

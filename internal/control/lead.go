@@ -92,6 +92,10 @@ func (l *leader) tick() {
 		l.handOver()
 		l.changed = l.changed || l.now-l.planned >= time.Second
 	}
+	for _, v := range l.state.Voters {
+		_, news := l.newlySynced(v)
+		l.changed = l.changed || news
+	}
 	l.tickPeers()
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	minVoters = 3
+	minVoters = state.MinVoters
 	maxVoters = 5
 )
 
@@ -36,7 +36,7 @@ func admit(s *state.State, n cluster.Node) cluster.NodeID {
 // turnsAway reports whether a process is too old to join. It would take packed
 // rules for none, and refuse good events, and it would take an abridged state for a lost one.
 func (l *leader) turnsAway(n cluster.Node) bool {
-	if !n.Outdated() || !l.state.Upgraded() {
+	if n.Release() >= cluster.SecondRelease || l.state.OldestRelease() < cluster.SecondRelease {
 		return false
 	}
 	if l.turnedAway[n.Name] != n.Incarnation {
@@ -146,8 +146,33 @@ func (l *leader) candidate(s *state.State) (best *cluster.Node) {
 	return best
 }
 
+// newlySynced returns a voter's new record if its process has the log on its disk, and the state does not say so yet.
+// A restarted one must have the entry that admitted it, which no earlier process can have acknowledged.
+func (l *leader) newlySynced(v state.Voter) (state.Voter, bool) {
+	n, through := l.state.Node(v.Node), l.state.Mark.Index
+	if v.Newcomer(n) {
+		through = 1
+	}
+	return v.Synced(n), v != v.Synced(n) && l.group.HasSynced(v.ID, through)
+}
+
+// recordSyncs notes in a draft which voters have the log, and reports whether a newcomer is still to be waited for.
+func (l *leader) recordSyncs(next *state.State) (awaited bool) {
+	for i, v := range next.Voters {
+		if synced, news := l.newlySynced(v); news {
+			next.Voters[i] = synced
+		} else if n := next.Node(v.Node); v.Newcomer(n) && n.Working() && l.voterAnswers(v, voterGrace) {
+			awaited = true
+		}
+	}
+	return awaited
+}
+
 // updateVoters adds or removes at most one voter in a draft, and returns its Raft id.
 func (l *leader) updateVoters(next *state.State) (add, remove uint64) {
+	if l.recordSyncs(next) {
+		return 0, 0
+	}
 	up := 0
 	for _, n := range next.Nodes {
 		if n.State == cluster.Up {
@@ -187,8 +212,11 @@ func (l *leader) reviewVoters(s *state.State, candidate *cluster.Node) (unfit, s
 			continue
 		}
 		spare = v.ID
+		// A node whose disk hangs goes on answering heartbeats.
+		p := l.peer(l.state.Node(v.Node))
+		stuck := n.State == cluster.Down && p.state == cluster.Down && l.now-p.since >= voterGrace
 		switch silent := !l.voterAnswers(v, voterGrace); {
-		case silent, n.State == cluster.Left:
+		case silent, stuck, n.State == cluster.Left:
 			return v.ID, spare, false
 		case n.State == cluster.Leaving, !n.Holds && candidate != nil && candidate.Holds:
 			unfit = v.ID

@@ -180,7 +180,7 @@ func TestAnOutdatedProcessJoinsOnlyUntilTheLastIsUpgraded(t *testing.T) {
 	for _, m := range []*machine{first, last} {
 		m.start()
 		m.Outdate()
-		if w.run(5 * time.Second); m.Why() == "" || m.View() != nil || !w.newest.Upgraded() {
+		if w.run(5 * time.Second); m.Why() == "" || m.View() != nil || w.newest.OldestRelease() == cluster.FirstRelease {
 			t.Fatalf("%s was admitted", m.name)
 		}
 		m.start()

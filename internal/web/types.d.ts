@@ -21,6 +21,7 @@ interface Cluster {
   nodes: { id: string; state: string; homes: number }[];
   shards: number;
   under_replicated: number;
+  voters_behind: number;
   shards_unavailable: number;
   problem?: string;
 }

@@ -152,10 +152,12 @@ type Cluster struct {
 	Voters  []string `json:"voters"`
 	Nodes   []Node   `json:"nodes"`
 
-	Shards          int `json:"shards"`
+	Shards int `json:"shards"`
+	// UnderReplicated is the number of shards that are not fully copied, plus VotersBehind.
 	UnderReplicated int `json:"under_replicated"`
 	Unavailable     int `json:"shards_unavailable"`
 	Lost            int `json:"shards_lost"`
+	VotersBehind    int `json:"voters_behind"`
 	// Epochs is the sum of the shards' epochs. It grows with every failover or move.
 	Epochs uint64 `json:"epochs"`
 
@@ -165,6 +167,9 @@ type Cluster struct {
 	// Problem says in plain words what is wrong. It is empty if all is well.
 	Problem string `json:"problem,omitempty"`
 }
+
+// ShardsBehind is the number of shards that are not fully copied.
+func (c *Cluster) ShardsBehind() int { return c.UnderReplicated - c.VotersBehind }
 
 // Node is one member of the cluster.
 type Node struct {

@@ -13,6 +13,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"rove.example/rove/internal/codec"
@@ -255,6 +256,14 @@ func (g *Group) Read(round uint64) {
 
 // HasRead reports whether everything that was committed before that round began has been applied.
 func (g *Group) HasRead(round uint64) bool { return g.readRound >= round && g.applied >= g.readIndex }
+
+// HasSynced reports whether a voter has told this leader that its disk has the log through an index.
+func (g *Group) HasSynced(voter, index uint64) (has bool) {
+	g.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		has = has || id == voter && p.Match >= index
+	})
+	return has
+}
 
 // Log returns the voter's log from its last applied payload on.
 func (g *Group) Log() Log {

@@ -16,7 +16,15 @@ type Voter struct {
 	ID   uint64
 	Node cluster.NodeID
 	// Incarnation is the process that was appointed. Any other must compare disks before it votes.
+	// Once a process has the log on its disk, this is the complement of its incarnation. That is no
+	// process's own, so releases that don't know of it lose nothing.
 	Incarnation uint64
+}
+
+// Synced returns the voter as it is recorded once the node's process has the log on its disk.
+func (v Voter) Synced(n *cluster.Node) Voter {
+	v.Incarnation = ^n.Incarnation
+	return v
 }
 
 // Put remembers a request that stored rules, so that a late copy of it cannot undo a newer one.
@@ -76,6 +84,28 @@ func (s *State) VoterIDs() []uint64 {
 		ids[i] = v.ID
 	}
 	return ids
+}
+
+// Newcomer reports whether the voter was appointed in the node's present process, and has not synced the log yet.
+func (v Voter) Newcomer(n *cluster.Node) bool { return v.Incarnation == n.Incarnation }
+
+// MinVoters is the smallest group that outlives a voter.
+const MinVoters = 3
+
+// CountVotersBehind completes the view of a state that is not shared yet. One newcomer leaves a group that
+// was large enough no weaker. A leader of an earlier release records no syncs, so they count only once there can be none.
+func (s *State) CountVotersBehind() {
+	recorded, spare := s.OldestRelease() >= cluster.FourthRelease, len(s.Voters) > MinVoters
+	s.VotersBehind = 0
+	for _, v := range s.Voters {
+		switch n := s.Node(v.Node); {
+		case n.Working() && (!recorded || v == v.Synced(n)):
+		case n.Working() && v.Newcomer(n) && spare:
+			spare = false
+		default:
+			s.VotersBehind++
+		}
+	}
 }
 
 // SetVoters replaces a draft's voters.

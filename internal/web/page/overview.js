@@ -69,7 +69,7 @@ function showCluster(cluster, rates) {
     part("tiles"),
     share("Nodes up", members.filter((node) => node.state === "up").length, members.length),
     share("Shards serving", cluster.shards - cluster.shards_unavailable, cluster.shards),
-    share("Shards fully copied", cluster.shards - cluster.under_replicated, cluster.shards),
+    share("Shards fully copied", cluster.shards - cluster.under_replicated + cluster.voters_behind, cluster.shards),
     rate("Events a second", "events"),
     rate("Hops a second", "hops"),
     rate("Verdicts a second", "verdicts"),
