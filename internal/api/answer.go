@@ -139,9 +139,15 @@ func (s *Server) asJSON(answer func(*http.Request) (any, error)) http.HandlerFun
 		if value, err := answer(r); err != nil {
 			s.refuse(w, r, err)
 		} else {
+			s.awaitReader(w)
 			writeJSON(w, http.StatusOK, value)
 		}
 	}
+}
+
+// awaitReader starts the caller's time to read what is written next. Without it, an unread answer is held for good.
+func (s *Server) awaitReader(w http.ResponseWriter) {
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(s.readerTimeout)) // not every ResponseWriter has deadlines
 }
 
 // orEmpty makes a nil list show as [] and not as null.

@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -199,7 +200,7 @@ type fakeFeed struct {
 }
 
 func (f *fake) Subscribe(after string, outcomes verdict.Outcomes, follow bool) (Subscription, error) {
-	next, err := strconv.Atoi("0" + after)
+	next, err := strconv.Atoi("0" + strings.TrimPrefix(after, "now"))
 	if err != nil {
 		return nil, request.ErrBadCursor
 	}

@@ -68,6 +68,7 @@ func (s *Server) getRules(w http.ResponseWriter, r *http.Request) {
 		s.refuse(w, r, err)
 		return
 	}
+	s.awaitReader(w)
 	setType(w, "application/yaml")
 	w.Header().Set("Rove-Rules-Version", strconv.Itoa(len(standing.View.Rules)))
 	_, _ = w.Write(text) // the caller may have gone

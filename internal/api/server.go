@@ -46,8 +46,8 @@ type Server struct {
 	tokenHash [sha256.Size]byte
 	origins   http.CrossOriginProtection
 	mux       *http.ServeMux
-	// subscriberTimeout is how long a subscriber may leave its stream unread.
-	subscriberTimeout time.Duration
+	// readerTimeout is how long a caller may leave an answer or a stream of verdicts unread.
+	readerTimeout time.Duration
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
@@ -68,7 +68,7 @@ type Server struct {
 func New(b Backend, o Options) *Server {
 	s := &Server{
 		backend: b, options: o, log: o.Log, tokenHash: sha256.Sum256([]byte(o.Token)), mux: http.NewServeMux(),
-		budget: newBudget(), poller: o.Poller, seen: newSeenTypes(), subscriberTimeout: time.Minute,
+		budget: newBudget(), poller: o.Poller, seen: newSeenTypes(), readerTimeout: time.Minute,
 	}
 	if s.log == nil {
 		s.log = slog.New(slog.DiscardHandler)

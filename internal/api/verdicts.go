@@ -22,11 +22,10 @@ const (
 
 // verdictWriter is one answer to GET /v1/verdicts.
 type verdictWriter struct {
+	server      *Server
 	w           http.ResponseWriter
-	control     *http.ResponseController
 	sub         Subscription
 	follow      bool
-	patience    time.Duration
 	lines       []byte
 	cursorAt    time.Time
 	sinceCursor int  // bytes of verdicts
@@ -49,10 +48,9 @@ func (s *Server) getVerdicts(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
 
-	out := verdictWriter{
-		w: w, control: http.NewResponseController(w), sub: sub, follow: follow, patience: s.subscriberTimeout, cursorAt: time.Now(),
-	}
-	if follow && after == "" { // nothing can refuse this call any more
+	out := verdictWriter{server: s, w: w, sub: sub, follow: follow, cursorAt: time.Now()}
+	// Nothing can refuse such a call any more. And a reader that began at the present needs a cursor to resume from.
+	if follow && (after == "" || after == "now") {
 		out.appendCursor(false)
 		err = out.send()
 	}
@@ -126,17 +124,13 @@ func (o *verdictWriter) appendCursor(complete bool) {
 	}
 	o.lines = append(o.lines, "}\n"...)
 	o.cursorAt, o.sinceCursor = time.Now(), 0
-	o.extendDeadline()
-}
-
-func (o *verdictWriter) extendDeadline() {
-	_ = o.control.SetWriteDeadline(time.Now().Add(o.patience)) // not every ResponseWriter has deadlines
+	o.server.awaitReader(o.w)
 }
 
 func (o *verdictWriter) send() error {
 	if !o.started {
 		o.started = true
-		o.extendDeadline()
+		o.server.awaitReader(o.w)
 		setType(o.w, schema.VerdictsType)
 		o.w.Header().Set("Cache-Control", "no-store")
 		o.w.Header().Set("Trailer", schema.ErrorTrailer)
@@ -147,5 +141,5 @@ func (o *verdictWriter) send() error {
 	if o.lines = o.lines[:0]; cap(o.lines) > 4*cursorBytes {
 		o.lines = nil
 	}
-	return o.control.Flush()
+	return http.NewResponseController(o.w).Flush()
 }

@@ -97,7 +97,7 @@ func TestFollowerGetsVerdictsAndCursorsUntilClose(t *testing.T) {
 
 func TestSubscriberThatStopsReadingIsCutOff(t *testing.T) {
 	h := start(t)
-	h.server.subscriberTimeout = time.Second
+	h.server.readerTimeout = time.Second
 	for range 64 { // more than the sockets hold
 		h.publish("A", verdict.Violated, strings.Repeat("x", 1<<20))
 	}
@@ -108,4 +108,17 @@ func TestSubscriberThatStopsReadingIsCutOff(t *testing.T) {
 		h.locked(func() { closed = h.feedsClosed == 1 })
 		return closed
 	})
+}
+
+// A follower that broke off before its first cursor could only ask for "now" again, and would skip what came between.
+func TestFollowerFromNowGetsACursorBeforeAnyVerdict(t *testing.T) {
+	h := start(t)
+	h.publish("A", verdict.Violated, "") // the fake's present is its start
+	resp, err := h.http.Client().Do(h.request(http.MethodGet, "/v1/verdicts?follow=true&after=now", nil))
+	h.must(err)
+	defer resp.Body.Close()
+	first, err := bufio.NewReader(resp.Body).ReadString('\n')
+	if h.must(err); first != `{"cursor":"0"}`+"\n" {
+		t.Errorf("the first line is %s", first)
+	}
 }
