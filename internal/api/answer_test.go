@@ -1,6 +1,7 @@
 package api
 
 import (
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -16,9 +17,10 @@ func TestCallerThatReadsNoAnswerIsCutOff(t *testing.T) {
 		defer close(written)
 		h.server.asJSON(func(*http.Request) (any, error) { return large, nil })(w, r)
 	})
-	resp, err := h.http.Client().Do(h.request(http.MethodGet, "/large", nil))
+	conn, err := net.Dial("tcp", h.http.Listener.Addr().String())
 	h.must(err)
-	defer resp.Body.Close()
+	defer conn.Close()
+	h.must(h.request(http.MethodGet, "/large", nil).Write(conn))
 	select {
 	case <-written:
 	case <-time.After(20 * time.Second):

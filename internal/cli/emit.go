@@ -110,7 +110,7 @@ func readBatches(ctx context.Context, in io.Reader) *lineBatches {
 	scanner.Buffer(make([]byte, 64<<10), 2*event.MaxBytes)
 	scanner.Split(func(data []byte, atEOF bool) (int, []byte, error) {
 		end := bytes.LastIndexByte(data, '\n') + 1
-		if atEOF {
+		if atEOF && scanner.Err() == nil { // a line that an error cut is left out
 			end = len(data)
 		}
 		if end == 0 {

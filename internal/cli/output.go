@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -28,6 +29,7 @@ type Output struct {
 	// Terminal means that a person reads Stdout.
 	Terminal bool
 
+	running       context.Context // the command's, which a signal ends
 	showsProgress bool
 	mu            sync.Mutex
 	progressAt    time.Time // zero while no progress line is showing
@@ -36,7 +38,7 @@ type Output struct {
 // NewOutput finds out which of the streams are terminals.
 func NewOutput(stdin io.Reader, stdout, stderr io.Writer) *Output {
 	return &Output{
-		Stdin: stdin, Stdout: stdout, Stderr: stderr,
+		Stdin: stdin, Stdout: stdout, Stderr: stderr, running: context.Background(),
 		Terminal: isTerminal(stdout), showsProgress: isTerminal(stderr),
 	}
 }
@@ -48,10 +50,13 @@ func isTerminal(w io.Writer) bool {
 
 // Open opens a file, or standard input for "-".
 func (o *Output) Open(path string) (io.ReadCloser, error) {
-	if path == "-" {
-		return io.NopCloser(o.Stdin), nil
+	if path != "-" {
+		return os.Open(path)
 	}
-	return os.Open(path)
+	if file, ok := o.Stdin.(*os.File); ok {
+		return io.NopCloser(interruptible{o.running, file}), nil
+	}
+	return io.NopCloser(o.Stdin), nil
 }
 
 // JSON writes v as one line.

@@ -61,17 +61,14 @@ func (e ExitError) Unwrap() error { return e.Err }
 
 // Main runs the command that args name, and returns the exit code.
 func Main(ctx context.Context, args []string, out *Output) int {
+	out.running = ctx
 	err := run(ctx, args, out)
 	out.EndProgress()
 	if err == nil {
 		return 0
 	}
 	exit := ExitError{Code: ExitFailure, Err: err}
-	if pointer := (*ExitError)(nil); errors.As(err, &pointer) {
-		exit = *pointer
-	} else {
-		errors.As(err, &exit)
-	}
+	errors.As(err, &exit)
 	if exit.Err != nil {
 		out.Notef("rove: %v", exit.Err)
 	}
