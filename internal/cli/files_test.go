@@ -83,3 +83,15 @@ func TestRulesTestFindsTestsBesideRules(t *testing.T) {
 		t.Errorf("a failing test: exit %d: %s", code, results)
 	}
 }
+
+// A shell gives a pipeline the exit code of its last command.
+func TestFailedReplayFailsTheCommandThatItFeeds(t *testing.T) {
+	dir := t.TempDir()
+	rules := saveFile(t, dir, "fine.yaml", fineRules)
+	for _, log := range []string{filepath.Join(dir, "none.csv"), saveFile(t, dir, "bad.csv", "case,activity\nA,Send fine\nB\n")} {
+		_, events, _ := runOnFiles(t, "", "replay", "--entity", "fine", log)
+		if code, _, notes := runOnFiles(t, events, "check", "--rules", rules, "-"); code != ExitFailure || !strings.Contains(notes, "replay failed") {
+			t.Errorf("%s: exit %d: %s", log, code, notes)
+		}
+	}
+}

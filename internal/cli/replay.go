@@ -24,11 +24,12 @@ type ReplayCmd struct {
 	Encoding string `placeholder:"NAME" help:"The text encoding, such as windows-1252 (default: UTF-8, or what a byte-order mark says)."`
 	Send     bool   `help:"Send the events to a cluster, and print only a count."`
 
-	Case     string   `group:"CSV and XES" placeholder:"NAME" help:"The column or attribute that names the case, which becomes the key."`
-	Activity string   `group:"CSV and XES" placeholder:"NAME" help:"The column or attribute that names the activity, which becomes the type."`
-	Time     string   `group:"CSV and XES" placeholder:"NAME" help:"The column or attribute with the time, which is for display only."`
-	Text     []string `group:"CSV and XES" sep:"none" placeholder:"COLUMN" help:"Keep a CSV column as text even where it looks like a number. May be repeated."`
-	Decimal  string   `group:"CSV and XES" enum:",point,comma" default:"" placeholder:"MARK" help:"A CSV file's decimal mark, point or comma."`
+	Case      string   `group:"CSV and XES" placeholder:"NAME" help:"The column or attribute that names the case, which becomes the key."`
+	Activity  string   `group:"CSV and XES" placeholder:"NAME" help:"The column or attribute that names the activity, which becomes the type."`
+	Time      string   `group:"CSV and XES" placeholder:"NAME" help:"The column or attribute with the time, which is for display only."`
+	Text      []string `group:"CSV and XES" sep:"none" placeholder:"COLUMN" help:"Keep a CSV column as text even where it looks like a number. May be repeated."`
+	Decimal   string   `group:"CSV and XES" enum:",point,comma" default:"" placeholder:"MARK" help:"A CSV file's decimal mark, point or comma."`
+	FileOrder bool     `group:"CSV and XES" help:"Take a CSV file's rows from top to bottom even where a case's times go backwards."`
 
 	Pattern string   `group:"Vector-clock logs" placeholder:"REGEXP" help:"Matches one event, with the named groups host, clock and event."`
 	Key     string   `group:"Vector-clock logs" placeholder:"REGEXP" help:"Finds the key in an event's text (default: one key for the whole run)."`
@@ -38,8 +39,17 @@ type ReplayCmd struct {
 	Connection
 }
 
-// Run prints the events as JSON lines, or sends them.
+// Run prints the events as JSON lines, or sends them. A pipeline has the exit code of its last command,
+// so a failure leaves a line that is no event, and the reader does not take a part of the log for all of it.
 func (c *ReplayCmd) Run(ctx context.Context, out *Output) error {
+	err := c.replay(ctx, out)
+	if err != nil && !c.Send && !isTerminal(out.Stdout) {
+		fmt.Fprintln(out.Stdout, "replay failed")
+	}
+	return err
+}
+
+func (c *ReplayCmd) replay(ctx context.Context, out *Output) error {
 	format, err := c.format()
 	if err != nil {
 		return err
@@ -89,13 +99,13 @@ func (c *ReplayCmd) format() (replay.Format, error) {
 		name = map[string]string{".csv": "csv", ".tsv": "csv", ".xes": "xes", ".log": "shiviz"}[filepath.Ext(strings.TrimSuffix(strings.ToLower(c.Log), ".gz"))]
 	}
 	forClocks := c.Pattern+c.Key+c.Runs != "" || len(c.Type) > 0
-	forCSV := c.Decimal != "" || len(c.Text) > 0
+	forCSV := c.Decimal != "" || len(c.Text) > 0 || c.FileOrder
 	forCases := c.Case+c.Activity+c.Time != "" || forCSV
 	switch {
 	case name == "":
 		return nil, fmt.Errorf("say what kind of log %q is with --format csv, xes or shiviz", c.Log)
 	case name == "csv" && !forClocks:
-		return replay.CSV{Case: c.Case, Activity: c.Activity, Time: c.Time, Text: c.Text, Decimal: c.Decimal}, nil
+		return replay.CSV{Case: c.Case, Activity: c.Activity, Time: c.Time, Text: c.Text, Decimal: c.Decimal, FileOrder: c.FileOrder}, nil
 	case name == "xes" && !forClocks && !forCSV:
 		return replay.XES{Case: c.Case, Activity: c.Activity, Time: c.Time}, nil
 	case name == "shiviz" && !forCases:

@@ -1,8 +1,8 @@
 package replay
 
 import (
+	"fmt"
 	"strings"
-	"time"
 
 	"rove.example/rove/internal/event"
 )
@@ -15,13 +15,17 @@ type cases struct {
 	to     *Sink
 	byName map[string]*caseState
 	stamp  []byte
+	times  momentReader
+	// orderIsSure means that the order of the file stands, whatever its times say.
+	orderIsSure bool
 	// backwards counts events whose time is before that of the one above.
 	backwards, firstBackwards int
 }
 
 type caseState struct {
 	events uint64
-	latest time.Time
+	latest moment
+	line   int // of the event with that time
 }
 
 // step is one event of a process log.
@@ -31,7 +35,9 @@ type step struct {
 	attrs          attrs
 }
 
-func newCases(to *Sink) *cases { return &cases{to: to, byName: map[string]*caseState{}} }
+func newCases(to *Sink, orderIsSure bool) *cases {
+	return &cases{to: to, byName: map[string]*caseState{}, orderIsSure: orderIsSure}
+}
 
 func (c *cases) add(name string, s step) error {
 	state := c.byName[name]
@@ -45,13 +51,17 @@ func (c *cases) add(name string, s step) error {
 		c.stamp = event.AppendString(c.stamp[:0], s.time)
 		e.Time = c.stamp
 	}
-	if at, ok := isoTime(s.time); ok {
-		if at.Before(state.latest) {
+	if at := c.times.read(s.time); at.known() {
+		if at.before(state.latest) {
+			if !c.orderIsSure {
+				return fmt.Errorf("line %d has an earlier time than line %d, in the same case, and a case's order is that of its rows: "+
+					"sort the file with the oldest row first, or pass --file-order if the rows are right", s.line, state.line)
+			}
 			if c.backwards++; c.backwards == 1 {
 				c.firstBackwards = s.line
 			}
 		}
-		state.latest = at
+		state.latest, state.line = at, s.line
 	}
 	return c.to.emit(s.line, &e)
 }
@@ -62,17 +72,4 @@ func (c *cases) finish() {
 		c.to.Note("time goes backwards within a case at %d events, first on line %d; the order of the file was used",
 			c.backwards, c.firstBackwards)
 	}
-}
-
-func isoTime(text string) (time.Time, bool) {
-	if len(text) < len(time.DateOnly) || text[4] != '-' {
-		return time.Time{}, false
-	}
-	text = strings.Replace(text, " ", "T", 1)
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", time.DateOnly} {
-		if at, err := time.Parse(layout, text); err == nil {
-			return at, true
-		}
-	}
-	return time.Time{}, false
 }

@@ -57,6 +57,34 @@ func TestCSVReadsTheSameHoweverItWasSaved(t *testing.T) {
 	}
 }
 
+func TestCSVWhoseTimesContradictItsOrderIsRefused(t *testing.T) {
+	for _, c := range [][2]string{
+		{"2026-01-31", "2026-02-01"},
+		{"2026-01-31T10:00:00+02:00", "2026-01-31T09:00:00.5Z"},
+		{"2026-01-31 10:00:00+02", "2026-01-31 09:00:00 +0000"},
+		{"2026-01-31 09:59", "2026-01-31 10:00"},
+		{"2026/01/31 10:00:00.100", "2026/01/31 10:00:00.200"},
+		{"31.01.2026 9:00", "01.02.2026 8:00"},
+		{"1/31/2026 11:00:00 AM", "1/31/2026 1:00:00 PM"},
+		{"01/02/2026", "01/03/2026"},
+	} {
+		const rows = "case,activity,time\nA,a,%s\nB,a,1999-01-01\nA,b,%s\n"
+		if got, err := read(CSV{}, fmt.Sprintf(rows, c[0], c[1]), ""); err != nil || strings.Count(got, "\n") != 2 {
+			t.Errorf("%s, then %s: %v\n%s", c[0], c[1], err, got)
+		}
+		if _, err := read(CSV{}, fmt.Sprintf(rows, c[1], c[0]), ""); err == nil || !strings.Contains(err.Error(), "line 4 has an earlier time than line 2") {
+			t.Errorf("%s, then %s: %v", c[1], c[0], err)
+		}
+	}
+	for _, c := range [][2]string{{"01/02/2026", "02/01/2026"}, {"2026-01-31", "2026-01-31"}, {"noon", "dawn"}} { // either may be first
+		for _, log := range []string{"A,a," + c[0] + "\nA,b," + c[1], "A,a," + c[1] + "\nA,b," + c[0]} {
+			if _, err := read(CSV{}, "case,activity,time\n"+log, ""); err != nil {
+				t.Errorf("%q: %v", log, err)
+			}
+		}
+	}
+}
+
 const xesLog = `<?xml version="1.0" encoding="ISO-8859-1"?>
 <log><global scope="event"><string key="concept:name" value="?"/></global>
 <trace>
@@ -87,7 +115,9 @@ func TestTroubleIsNamed(t *testing.T) {
 		{CSV{}, header + "A;\xe9\n", "line 3 is not UTF-8"},
 		{CSV{}, header + "A;\"a\nB;b\n", "line 3"},
 		{CSV{}, header + "A;a;1\nA;b;n/a\n", `has numbers and also text, first "n/a" on line 4`},
-		{CSV{}, header + "A;a;;2026-02-01\nA;b;;2026-01-31 10:00:00\n", "time goes backwards within a case at 1 events, first on line 4"},
+		{CSV{FileOrder: true}, header + "A;a;;2026-02-01\nA;b;;2026-01-31 10:00:00\n", "time goes backwards within a case at 1 events, first on line 4"},
+		{CSV{}, header + "A;a;9400111899223197428490\nA;b;-9223372036854775808\nA;c;18446744073709551615\n",
+			`{"sum":"9400111899223197428490"}` + "\n" + `A b {log 2}[] {"sum":-9223372036854775808}` + "\n" + `A c {log 3}[] {"sum":18446744073709551615}`},
 		{CSV{}, header + "A;a;$35.0\n", `"$35.0" on line 3 has a unit`},
 		{CSV{}, "case,activity,a,a\n", `two columns are named "a"`},
 		{CSV{Text: []string{"zip"}}, header, `no column "zip"`},

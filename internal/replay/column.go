@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"regexp"
+	"strconv"
 	"strings"
 
 	"rove.example/rove/internal/codec"
@@ -45,7 +46,7 @@ func (c *column) add(a attrs, line int, cell string) (attrs, error) {
 		return a, fmt.Errorf("line %d: %q in column %q can be read in more than one way: "+
 			"pass --decimal comma, --decimal point, or --text with the column's name", line, cell, c.name)
 	}
-	if number != "" {
+	if number != "" && !isLongCode(number) {
 		c.hasNumbers = true
 		return a.raw(c.name, number), nil
 	}
@@ -93,6 +94,17 @@ func tidyNumber(text string) string {
 
 func isJSONNumber(text string) bool {
 	return text != "" && (text[0] == '-' || text[0]-'0' <= 9) && json.Valid(codec.Unview(text))
+}
+
+// isLongCode reports whether a number is an integer of over 64 bits, such as a tracking number.
+// Rules would round it, and take its neighbours for equal.
+func isLongCode(number string) bool {
+	if len(number) < len("-9223372036854775808") || strings.ContainsAny(number, ".eE") {
+		return false
+	}
+	_, notSigned := strconv.ParseInt(number, 10, 64)
+	_, notUnsigned := strconv.ParseUint(number, 10, 64)
+	return notSigned != nil && notUnsigned != nil
 }
 
 // finish warns about a column on which a numeric comparison would fail.

@@ -20,6 +20,8 @@ type CSV struct {
 	Text []string
 	// Decimal is the decimal mark, "point" or "comma". If empty, a number with a comma is an error.
 	Decimal string
+	// FileOrder takes a case's rows from top to bottom even if their times go backwards, which is otherwise an error.
+	FileOrder bool
 }
 
 // The usual column names, best first, as columnKey spells them.
@@ -58,7 +60,7 @@ func (c CSV) Read(in io.Reader, to *Sink) error {
 	_, _ = buffered.Discard(offset) // it was peeked
 	// Blank lines stand in for those above the header, so that line numbers are the file's.
 	rows := newRowReader(io.MultiReader(strings.NewReader(strings.Repeat("\n", h.line-1)), buffered), h.separator)
-	log := newCases(to)
+	log := newCases(to, c.FileOrder)
 	var buffer attrs
 	for {
 		row, err := rows.Read()

@@ -220,7 +220,7 @@ func (r *logReader) attrsOf(e *logged) []byte {
 	for i, name := range r.pattern.SubexpNames() {
 		switch value := e.groups[i]; {
 		case name == "" || name == "clock" || value == "":
-		case name != "host" && name != "event" && isJSONNumber(value):
+		case name != "host" && name != "event" && isJSONNumber(value) && !isLongCode(value):
 			a = a.raw(name, value)
 		default:
 			a = a.text(name, value)

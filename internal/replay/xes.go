@@ -28,7 +28,7 @@ type xesAttribute struct{ kind, key, value string }
 // Read implements Format.
 func (x XES) Read(in io.Reader, to *Sink) error {
 	x = XES{cmp.Or(x.Case, "concept:name"), cmp.Or(x.Activity, "concept:name"), cmp.Or(x.Time, "time:timestamp")}
-	tags, log := newTagReader(in), newCases(to)
+	tags, log := newTagReader(in), newCases(to, true) // the standard orders a trace's events
 	var trace xesTrace
 	for isLog := false; ; {
 		t, err := tags.next()
