@@ -3,10 +3,14 @@ package forward
 import (
 	"encoding/json"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -41,6 +45,51 @@ func startAlertmanager(t *testing.T) string {
 	return "http://" + string(match[1])
 }
 
+func activeAlerts(t *testing.T, url string) (alerts []alert) {
+	resp, err := http.Get(url + alertsPath + "?active=true")
+	must(t, err)
+	defer resp.Body.Close()
+	must(t, json.NewDecoder(resp.Body).Decode(&alerts))
+	return alerts
+}
+
+func TestRestartedAlertmanagerGetsTheFiringAlertsAgain(t *testing.T) {
+	first, second := startAlertmanager(t), startAlertmanager(t)
+	var restarted atomic.Bool
+	front := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.Out.URL.Scheme, r.Out.URL.Host = "http", strings.TrimPrefix(map[bool]string{false: first, true: second}[restarted.Load()], "http://")
+	}})
+	defer front.Close()
+	receiver, err := NewAlertmanager(front.URL, "", time.Hour)
+	must(t, err)
+	const count = 150
+	c := configFor(t, count, receiver)
+	c.remindEvery = 20 * time.Millisecond
+	runUntil(t, c, "the second process has every alert", func() bool {
+		restarted.Store(storedCursor(c) == count)
+		return len(activeAlerts(t, second)) == count
+	})
+	ends := map[string]time.Time{}
+	for _, a := range activeAlerts(t, first) {
+		ends[a.Labels["verdict_id"]] = a.EndsAt
+	}
+	for _, a := range activeAlerts(t, second) {
+		if want := ends[a.Labels["verdict_id"]]; !a.EndsAt.Equal(want) {
+			t.Fatalf("a reminder moved an alert's end from %v to %v", want, a.EndsAt)
+		}
+	}
+}
+
+func TestRemindersLeaveOutEndedAlertsAndAreBounded(t *testing.T) {
+	half, soon := make([]byte, maxFiringBytes/2), time.Now().Add(time.Hour)
+	for _, first := range []raised{{nil, time.Now().Add(-time.Second)}, {[]byte("1"), soon}} {
+		a := alertmanager{firing: []raised{first, {half, soon}, {half, soon}}, firingBytes: len(first.RawMessage) + maxFiringBytes}
+		if a.forgetOld(); len(a.firing) != 2 || a.firingBytes != maxFiringBytes {
+			t.Errorf("%d alerts are kept, in %d bytes", len(a.firing), a.firingBytes)
+		}
+	}
+}
+
 func TestAlertmanagerShowsEachVerdictOnce(t *testing.T) {
 	url := startAlertmanager(t)
 	receiver, err := NewAlertmanager(url, "", time.Hour)
@@ -51,11 +100,7 @@ func TestAlertmanagerShowsEachVerdictOnce(t *testing.T) {
 		runUntil(t, c, "all are delivered", func() bool { return storedCursor(c) == count })
 	}
 
-	resp, err := http.Get(url + alertsPath + "?active=true")
-	must(t, err)
-	defer resp.Body.Close()
-	var alerts []alert
-	must(t, json.NewDecoder(resp.Body).Decode(&alerts))
+	alerts := activeAlerts(t, url)
 	if len(alerts) != count {
 		t.Fatalf("%d alerts, want %d", len(alerts), count)
 	}

@@ -2,6 +2,7 @@
 package forward
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ const (
 	parallel   = 8
 	firstPause = 100 * time.Millisecond
 	maxPause   = 30 * time.Second
+	// remindInterval is what Prometheus itself uses for alerts.
+	remindInterval = time.Minute
 )
 
 // Receiver is where verdicts go.
@@ -33,6 +36,12 @@ type Receiver interface {
 	Deliver(ctx context.Context, verdicts []verdict.Verdict) error
 }
 
+// forgetful is a Receiver that loses what it has accepted when it restarts.
+type forgetful interface {
+	// Remind delivers again what the receiver should still hold. It runs beside Deliver.
+	Remind(ctx context.Context) error
+}
+
 // Config says what goes where.
 type Config struct {
 	Cluster  *apiclient.Client
@@ -41,6 +50,8 @@ type Config struct {
 	CursorFile string
 	Receiver   Receiver
 	Log        *slog.Logger
+
+	remindEvery time.Duration
 }
 
 // item is a cursor, or else a verdict.
@@ -61,15 +72,18 @@ func Run(ctx context.Context, c Config) error {
 
 	ctx, cancel := context.WithCancel(ctx)
 	items := make(chan item, roundSize)
-	var reader sync.WaitGroup
-	defer reader.Wait()
+	var background sync.WaitGroup
+	defer background.Wait()
 	defer cancel()
 	var readErr error
 	after := file.state.Cursor
-	reader.Go(func() {
+	background.Go(func() {
 		readErr = c.read(ctx, after, items)
 		close(items)
 	})
+	if receiver, ok := c.Receiver.(forgetful); ok {
+		background.Go(func() { c.remind(ctx, receiver) })
+	}
 
 	for first := range items {
 		verdicts, cursor := takeRound(first, items)
@@ -153,6 +167,20 @@ func (c *Config) deliver(ctx context.Context, verdicts []verdict.Verdict) error 
 	}
 	wg.Wait()
 	return ctx.Err()
+}
+
+// remind runs until ctx ends.
+func (c *Config) remind(ctx context.Context, receiver forgetful) {
+	for {
+		select {
+		case <-time.After(cmp.Or(c.remindEvery, remindInterval)):
+		case <-ctx.Done():
+			return
+		}
+		if err := receiver.Remind(ctx); err != nil && ctx.Err() == nil {
+			c.Log.Warn("reminder failed", "error", err)
+		}
+	}
 }
 
 // retry repeats try while its error is worth it, with pauses that double and vary.

@@ -3,14 +3,12 @@ package forward
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"strconv"
-	"strings"
 	"time"
 
 	"rove.example/rove/internal/verdict"
@@ -19,8 +17,6 @@ import (
 const (
 	requestTimeout = 15 * time.Second
 	maxRetryAfter  = 10 * time.Minute
-	alertsPath     = "/api/v2/alerts"
-	alertBatch     = 64
 )
 
 // endpoint takes JSON by POST.
@@ -101,60 +97,4 @@ func (webhook) BatchSize() int { return 1 }
 
 func (w webhook) Deliver(ctx context.Context, verdicts []verdict.Verdict) error {
 	return w.post(ctx, verdict.AppendJSON(nil, &verdicts[0]), verdicts[0].ID())
-}
-
-type alertmanager struct {
-	endpoint
-	alertFor time.Duration
-}
-
-// NewAlertmanager raises one alert for each verdict, firing for alertFor. Its
-// labels depend on the verdict alone, so Alertmanager merges a repeat with the first.
-func NewAlertmanager(address, authorization string, alertFor time.Duration) (Receiver, error) {
-	if alertFor <= 0 {
-		return nil, errors.New("an alert must fire for longer than 0s")
-	}
-	e, err := newEndpoint(strings.TrimSuffix(strings.TrimSuffix(address, "/"), alertsPath)+alertsPath, authorization)
-	return alertmanager{e, alertFor}, err
-}
-
-func (alertmanager) BatchSize() int { return alertBatch }
-
-type alert struct {
-	Labels      map[string]string `json:"labels"`
-	Annotations map[string]string `json:"annotations"`
-	// Given only an end, Alertmanager takes that as the start too.
-	StartsAt time.Time `json:"startsAt"`
-	EndsAt   time.Time `json:"endsAt"`
-}
-
-var alertKinds = [...]struct{ name, severity string }{
-	verdict.Satisfied:    {"RoveSatisfied", "info"},
-	verdict.Violated:     {"RoveViolated", "critical"},
-	verdict.Inconclusive: {"RoveInconclusive", "warning"},
-}
-
-func (a alertmanager) Deliver(ctx context.Context, verdicts []verdict.Verdict) error {
-	now := time.Now()
-	alerts := make([]alert, len(verdicts))
-	for i := range verdicts {
-		v := &verdicts[i]
-		kind := alertKinds[v.Outcome]
-		alerts[i] = alert{
-			Labels: map[string]string{
-				"alertname": kind.name, "severity": kind.severity, "verdict_id": v.ID(),
-				"entity": v.Entity, "key": v.Key, "rule": v.Rule, "reason": v.Reason.String(),
-			},
-			Annotations: map[string]string{
-				"summary":     fmt.Sprintf("%s %s: rule %s is %s", v.Entity, v.Key, v.Rule, v.Outcome),
-				"description": v.Message,
-			},
-			StartsAt: now, EndsAt: now.Add(a.alertFor),
-		}
-	}
-	body, err := json.Marshal(alerts)
-	if err != nil {
-		return err
-	}
-	return a.post(ctx, body, "")
 }
