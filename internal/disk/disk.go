@@ -31,6 +31,8 @@ type Disk interface {
 	Put(space Space, key string, value []byte)
 	// Splice keeps the first bytes of a value, which has that many, and copies rest behind them.
 	Splice(space Space, key string, keep int, rest []byte)
+	// Retire is Splice, and a hint that the key will probably not be used again.
+	Retire(space Space, key string, keep int, rest []byte)
 	Delete(space Space, key string)
 	// Fetch reports whether Get would answer without waiting for the disk. If not, the key is read
 	// in the background, and a later call will say so. It changes no table.

@@ -146,11 +146,16 @@ func (r *Replica) apply(e *Entry) {
 	switch d := r.disk; e.Op {
 	case Write:
 		keep, rest := r.changeToStore(e)
-		d.Splice(r.monitors, e.Key, keep, rest)
-		r.noteWrite(e)
+		h := readHeader(e.Header)
+		if h.Standing() == Finished {
+			d.Retire(r.monitors, e.Key, keep, rest)
+		} else {
+			d.Splice(r.monitors, e.Key, keep, rest)
+		}
+		r.noteWrite(e, &h)
 		if len(e.Verdicts) > 0 {
 			d.scratch = append(codec.Uint(codec.Bytes(d.scratch[:0], e.Key), e.Previous), e.Verdicts...)
-			d.Put(r.batches, batchKey(&d.batchKey, r.Applied), d.scratch)
+			d.Retire(r.batches, batchKey(&d.batchKey, r.Applied), 0, d.scratch)
 			r.LastVerdict = r.Applied
 		}
 	case Expire:

@@ -85,6 +85,10 @@ func (d *memDisk) Warm([]disk.Key) {}
 
 func (d *memDisk) Put(space disk.Space, key string, value []byte) { d.Splice(space, key, 0, value) }
 
+func (d *memDisk) Retire(space disk.Space, key string, keep int, rest []byte) {
+	d.Splice(space, key, keep, rest)
+}
+
 func (d *memDisk) Splice(space disk.Space, key string, keep int, rest []byte) {
 	if d.live[space] == nil {
 		d.live[space] = map[string][]byte{}

@@ -25,8 +25,9 @@ type table struct {
 
 // lateWrite is a value that was put while its entry was frozen.
 type lateWrite struct {
-	id   entryID
-	cell cell
+	id    entryID
+	cell  cell
+	usage usage
 }
 
 // cache holds every entry that Pebble lacks, and some that it has.
@@ -47,7 +48,7 @@ type cache struct {
 	frozenAt uint32 // the first time of the clock that the snapshot lacks
 	shared   bool   // another goroutine reads the snapshot
 	late     []lateWrite
-	retired  []entryID // removed while frozen
+	removed  []entryID // removed while frozen
 }
 
 // Large cells have room of their own beside the cache's size. Otherwise a value that fills the cache
@@ -123,6 +124,14 @@ func (c *cache) add(space disk.Space, key string, hash uint64, value []byte) *en
 	return e
 }
 
+// addCold caches what Pebble has of a key, or that it has nothing.
+func (c *cache) addCold(space disk.Space, key string, hash uint64, value []byte) {
+	e := c.add(space, key, hash, value)
+	if e.clean = true; value != nil {
+		e.usage = revived
+	}
+}
+
 func (c *cache) grow() {
 	first := entryID(len(c.chunks) * chunkEntries)
 	c.chunks = append(c.chunks, new([chunkEntries]entry))
@@ -133,17 +142,21 @@ func (c *cache) grow() {
 }
 
 // splice changes a cached entry's value, in place if its cell is about the right size.
-func (c *cache) splice(id entryID, keep int, rest []byte) {
+func (c *cache) splice(id entryID, keep int, rest []byte, hint usage) {
 	e, at := c.at(id), c.current(id)
 	old, kept := *at, int(e.keyLen)+keep
 	length, room := kept+len(rest), c.room(old)
 	shared := c.shared && e.late == 0 // a checkpoint reads the old cell
 	if shared {
-		c.late = append(c.late, lateWrite{id, old})
+		c.late = append(c.late, lateWrite{id, old, e.usage})
 		e.late = uint32(len(c.late))
 		at = c.current(id)
-	} else if e.late == 0 {
-		e.written, e.clean = c.clock(), false
+	}
+	if e.late == 0 {
+		e.written, e.clean, e.usage = c.clock(), false, e.usage.then(hint)
+	} else {
+		w := &c.late[e.late-1]
+		w.usage = w.usage.then(hint)
 	}
 	if shared || length > room || length < room/4 {
 		fresh := c.take(length + min(keep, length/8+16)) // what has grown will grow again
@@ -179,7 +192,7 @@ func (c *cache) clear(space disk.Space) {
 	for _, id := range t.ids {
 		c.unlink(id)
 		if c.frozen || c.at(id).late != 0 {
-			c.retired = append(c.retired, id)
+			c.removed = append(c.removed, id)
 		} else {
 			c.release(id)
 		}
@@ -237,12 +250,12 @@ func (c *cache) thaw(n int) bool {
 		w := &c.late[len(c.late)-1]
 		e := c.at(w.id)
 		c.free(e.cell)
-		e.cell, e.written, e.clean, e.late = w.cell, c.clock(), false, 0
+		e.cell, e.written, e.clean, e.late, e.usage = w.cell, c.clock(), false, 0, w.usage
 		c.late = c.late[:len(c.late)-1]
 	}
-	for ; n > 0 && len(c.retired) > 0; n-- {
-		c.release(c.retired[len(c.retired)-1])
-		c.retired = c.retired[:len(c.retired)-1]
+	for ; n > 0 && len(c.removed) > 0; n-- {
+		c.release(c.removed[len(c.removed)-1])
+		c.removed = c.removed[:len(c.removed)-1]
 	}
 	return n > 0
 }

@@ -76,6 +76,50 @@ func TestLargeValuesFillTheCacheOnlyPastTheirOwnRoom(t *testing.T) {
 	}
 }
 
+func TestRetiredEntriesLeaveACacheThatHasRoom(t *testing.T) {
+	s := must(reopen("data", Options{fs: vfs.NewMem(), segmentBytes: 256 << 10}))
+	defer s.Close()
+	value := []byte("a value")
+	checkpoint := func() {
+		for s.Checkpoint(); s.busy; s.tidy() {
+			s.awaitCheckpoint()
+		}
+	}
+	age := func() {
+		for range 2 * retiredFor * writesPerClock {
+			s.Put(0, "other", value)
+		}
+	}
+	want := func(key string, cached bool) {
+		t.Helper()
+		if got := s.cache.find(0, key, hashKey(0, key)) != 0; got != cached {
+			t.Errorf("is %q cached? %v", key, got)
+		}
+		if s.Get(0, key) == nil {
+			t.Errorf("%q is lost", key)
+		}
+	}
+	s.Put(0, "active", value)
+	s.Retire(0, "retired", 0, value)
+	s.Retire(0, "large", 0, make([]byte, 2*maxCell))
+	s.Retire(0, "again", 0, value)
+	s.Retire(0, "again", 1, value)
+	s.Put(0, "while frozen", value)
+	s.Checkpoint()
+	s.Retire(0, "while frozen", 1, value)
+	checkpoint()
+	age()
+	s.Retire(0, "just now", 0, value)
+	checkpoint()
+	for key, cached := range map[string]bool{"active": true, "retired": false, "large": true, "again": true, "while frozen": false, "just now": true} {
+		want(key, cached)
+	}
+	s.Retire(0, "retired", 1, value) // it has been read back
+	age()
+	checkpoint()
+	want("retired", true)
+}
+
 // A block with the large value is too large for Pebble's cache, so each read of it is a miss.
 func TestALargeValueIsNotReadWithItsNeighbours(t *testing.T) {
 	const spaces = 100

@@ -30,6 +30,24 @@ type entry struct {
 	written uint32 // the cache's clock at the last write
 	late    uint32 // if not 0, the current cell is cache.late[late-1]
 	clean   bool   // Pebble has this value
+	usage   usage
+}
+
+// usage is what an entry's writes have said of its future.
+type usage uint8
+
+const (
+	active  usage = iota
+	retired       // it will probably not be used again
+	revived       // it was used after it had retired or left the cache, so such hints no longer count
+)
+
+// then returns the usage after one more write.
+func (u usage) then(hint usage) usage {
+	if u == active {
+		return hint
+	}
+	return revived
 }
 
 func (c cell) deleted() bool { return c.length == c.keyLen }

@@ -100,7 +100,7 @@ func (s *Store) adoptFetched() {
 	for _, d := range done {
 		delete(f.begun, d.hash)
 		if c.table(d.Space).departures == d.departures && c.find(d.Space, d.Name, d.hash) == 0 {
-			c.add(d.Space, d.Name, d.hash, d.value).clean = true
+			c.addCold(d.Space, d.Name, d.hash, d.value)
 		}
 	}
 }

@@ -71,7 +71,11 @@ func (c change) applyTo(s *Store) {
 		for keep < min(len(old), len(c.value)-1) && old[keep] == c.value[keep] {
 			keep++
 		}
-		s.Splice(c.space, c.key, keep, c.value[keep:])
+		if c.serial%3 == 0 {
+			s.Retire(c.space, c.key, keep, c.value[keep:])
+		} else {
+			s.Splice(c.space, c.key, keep, c.value[keep:])
+		}
 	}
 	s.Put(serialSpace, "", codec.Uint(nil, c.serial))
 }

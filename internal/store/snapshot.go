@@ -60,12 +60,21 @@ func (s *snapshot) rank(e *entry) int {
 	return rank
 }
 
+// retiredFor is how long, by the clock, a retired entry keeps its rank. A last event often has stragglers.
+const retiredFor = 8192 / writesPerClock
+
+// unwanted reports whether an entry leaves the cache even if there is room. The more room
+// a checkpoint makes, the later the next one comes. A large value costs too much to read back.
+func (s *snapshot) unwanted(e *entry) bool {
+	return e.deleted() || e.usage == retired && s.clock-e.written > retiredFor && e.length <= maxCell
+}
+
 // split keeps the best-ranked entries, up to keepBytes, and spills the others
-// and all deletions. It returns the kept entries that Pebble lacks.
+// and the unwanted. It returns the kept entries that Pebble lacks.
 func (s *snapshot) split(keepBytes int) (hot []entryID, spills []spill) {
 	var bytesAt [ranks]int
 	for id := range s.inUse.all() {
-		if e := s.slab.at(id); !e.deleted() {
+		if e := s.slab.at(id); !s.unwanted(e) {
 			bytesAt[s.rank(e)] += s.slab.size(id)
 		}
 	}
@@ -79,7 +88,7 @@ func (s *snapshot) split(keepBytes int) (hot []entryID, spills []spill) {
 	for id := range s.inUse.all() {
 		e := s.slab.at(id)
 		rank := s.rank(e)
-		keep := !e.deleted() && (rank < edge || rank == edge && s.slab.size(id) <= keepBytes)
+		keep := !s.unwanted(e) && (rank < edge || rank == edge && s.slab.size(id) <= keepBytes)
 		if keep && rank == edge {
 			keepBytes -= s.slab.size(id)
 		}

@@ -20,7 +20,7 @@ func (s *Store) Get(space disk.Space, key string) []byte {
 	}
 	value := s.cold.get(space, key)
 	if value != nil && c.load() < s.opts.CacheBytes && s.scans == 0 {
-		c.add(space, key, hash, value).clean = true
+		c.addCold(space, key, hash, value)
 	}
 	return value
 }
@@ -35,16 +35,25 @@ func (s *Store) Put(space disk.Space, key string, value []byte) { s.Splice(space
 
 // Splice implements disk.Disk. It works in place where the value has room.
 func (s *Store) Splice(space disk.Space, key string, keep int, rest []byte) {
+	s.write(space, key, keep, rest, active)
+}
+
+// Retire implements disk.Disk. The entry soon leaves the cache, even if there is room for it.
+func (s *Store) Retire(space disk.Space, key string, keep int, rest []byte) {
+	s.write(space, key, keep, rest, retired)
+}
+
+func (s *Store) write(space disk.Space, key string, keep int, rest []byte, hint usage) {
 	c, hash := s.cache, hashKey(space, key)
 	switch id := c.find(space, key, hash); {
 	case id != 0:
-		c.splice(id, keep, rest)
+		c.splice(id, keep, rest, hint)
 	case keep > 0:
 		if old := s.cold.get(space, key); old != nil { // nil if the disk has failed
-			c.add(space, key, hash, append(old[:keep], rest...))
+			c.add(space, key, hash, append(old[:keep], rest...)).usage = revived
 		}
 	case len(rest) > 0 || key < c.table(space).limit:
-		c.add(space, key, hash, rest)
+		c.add(space, key, hash, rest).usage = hint
 	}
 	s.changed = true
 	if c.writes++; c.writes%writesPerTidy == 0 {
