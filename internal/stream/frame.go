@@ -63,7 +63,7 @@ func AppendFrame(b []byte, kind Kind, payload []byte) []byte {
 	return b
 }
 
-// AppendNumber appends a Drops frame.
+// AppendNumber appends a Drops or Patience frame.
 func AppendNumber(b []byte, kind Kind, n uint64) []byte {
 	start := len(b)
 	b = codec.Uint(Begin(b, kind), n)
@@ -71,7 +71,7 @@ func AppendNumber(b []byte, kind Kind, n uint64) []byte {
 	return b
 }
 
-// ReadNumber decodes the payload of a Drops frame.
+// ReadNumber decodes the payload of a Drops or Patience frame.
 func ReadNumber(payload []byte) (uint64, error) {
 	r := codec.NewReader(payload)
 	n := r.Uint()

@@ -55,6 +55,14 @@ type Conn struct {
 	Greeting
 }
 
+// Close never waits. It leaves out TLS's farewell, which waits 5 s for a frozen node, and which whole frames don't need.
+func (c *Conn) Close() error {
+	if secure, ok := c.Conn.(*tls.Conn); ok {
+		return secure.NetConn().Close()
+	}
+	return c.Conn.Close()
+}
+
 // ErrNotUpgrade means that a request does not ask for this version of the protocol.
 var ErrNotUpgrade = errors.New(`this call needs HTTP/1.1 with the header "Upgrade: ` + Protocol + `"`)
 
