@@ -1,6 +1,8 @@
 package client
 
 import (
+	"bytes"
+	"encoding/json"
 	"math"
 	"math/bits"
 	"strconv"
@@ -63,10 +65,13 @@ func Time(name string, value time.Time) Attr {
 
 // JSON returns an attribute whose value is already JSON. The node checks it, and refuses the event if it is not.
 func JSON(name string, value []byte) Attr {
+	if bytes.IndexByte(value, ',') >= 0 && !json.Valid(value) {
+		value = []byte("?") // the node might take what follows a comma for further attributes
+	}
 	return Attr{name: name, text: codec.View(value), kind: kindJSON}
 }
 
-// Object stands for all the members of a JSON object. The node checks it, and refuses the event if it is not one.
+// Object stands for all the members of a JSON object, and null for none. The node refuses the event if it is anything else.
 func Object(object []byte) Attr { return Attr{text: codec.View(object), kind: kindObject} }
 
 const jsonSpace = " \t\r\n"
@@ -84,18 +89,18 @@ func attrsSize(attrs []Attr) int {
 
 // appendAttrs appends a JSON object, or nothing if it would be empty.
 func appendAttrs(b []byte, attrs []Attr) []byte {
-	separator := byte('{')
+	start, separator := len(b), byte('{')
 	for i := range attrs {
 		switch a := &attrs[i]; a.kind {
 		case kindNone:
 			continue
 		case kindObject:
 			text := strings.Trim(a.text, jsonSpace)
-			if text == "" {
+			if text == "" || text == "null" {
 				continue
 			}
 			if text[0] != '{' || text[len(text)-1] != '}' {
-				return append(b, text...) // for the node to refuse, with its own words
+				return append(b[:start], text...) // for the node to refuse, with its own words
 			}
 			if text = strings.Trim(text[1:len(text)-1], jsonSpace); text == "" {
 				continue

@@ -19,7 +19,7 @@ func TestAttrsBecomeJSON(t *testing.T) {
 	node := streamtest.Start(t, 1)
 	c := start(t, client.Options{}, node)
 	raw := []byte(` {"o": [1]} `)
-	c.Emit(t.Context(), "parcel", "P1", "paid", client.Attr{}, client.String("s", "a\"\n\xffé"), client.Int("i", math.MinInt64),
+	c.Emit(t.Context(), "parcel", "P1", "paid", client.Attr{}, client.Object([]byte("null")), client.String("s", "a\"\n\xffé"), client.Int("i", math.MinInt64),
 		client.Uint("u", uint64(math.MaxUint64)), client.Float("f", 0.5), client.Float("nan", math.NaN()), client.Bool("b", true),
 		client.Time("t", time.Unix(0, 0)), client.JSON("j", []byte("[1]")), client.Object(raw), client.Object([]byte("{ }")))
 	clear(raw)
@@ -173,5 +173,17 @@ func TestLinksNoStoreRaftOrCEL(t *testing.T) {
 		if module != "rove.example/rove" && module != "github.com/cespare/xxhash/v2" {
 			t.Errorf("the client links %s", module)
 		}
+	}
+}
+
+func TestTextThatIsNotOneValueIsRefused(t *testing.T) {
+	node := streamtest.Start(t, 1)
+	c := start(t, client.Options{}, node)
+	c.Emit(t.Context(), "parcel", "P1", "paid", client.JSON("note", []byte(`1,"amount":999`)))
+	c.Emit(t.Context(), "parcel", "P2", "paid", client.Int("amount", 1), client.Object([]byte(`000}`)))
+	c.Emit(t.Context(), "parcel", "P3", "paid", client.JSON("list", []byte(`[1,{"a":",","b":2}]`)))
+	flush(c)
+	if stats := c.Stats(); stats.Refused != 2 || stats.Acked != 1 {
+		t.Fatalf("%+v", stats)
 	}
 }
