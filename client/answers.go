@@ -14,7 +14,7 @@ type answered struct {
 	cause  string
 }
 
-// settleAtOnce bounds how many items are finished under the client's lock, for which Emit may be waiting.
+// settleAtOnce is how many keys' states are fetched together, and their items then finished.
 const settleAtOnce = 32
 
 // readAnswers runs until the stream fails.
@@ -67,7 +67,7 @@ func (l *link) match(answers []stream.Answer, done []answered) ([]answered, erro
 			l.inFlight--
 			l.pace.answered(number, now)
 			if a.Result == stream.Retry || it.isReport() && a.Result != stream.Acked {
-				l.later.push(it)
+				l.later.push(l.sender.intake.arenaOf(it).moveOut(it))
 				l.retried++
 				continue
 			}
@@ -101,7 +101,7 @@ func (l *link) settled(done []answered) {
 		wake = wake || a.result == stream.Refused
 	}
 	if wake {
-		l.sender.wake.Reset(0)
+		l.sender.wake()
 	}
 }
 
@@ -124,16 +124,15 @@ func (c *Client) settle(done []answered) {
 		switch {
 		case a.item == nil:
 		case a.kind == itemCount:
-			c.drops.reported.dropped = a.order
+			c.reported.dropped = a.order
 		case a.kind == itemFilter:
-			c.drops.reported.filtered = a.order
+			c.reported.filtered = a.order
 		default:
 			if a.kind == itemEvent && a.result == stream.Acked {
 				c.stats.Acked++
 			} else if a.kind == itemEvent {
 				c.stats.Conflicts++
 			}
-			c.intake.unbuffer(a.item)
 			c.finish(a.item)
 			done[i].item = nil
 		}

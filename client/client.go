@@ -15,6 +15,7 @@ package client
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -57,24 +58,24 @@ type Stats struct {
 // Client is one process's writer of events. It is safe for concurrent use.
 // A nil *Client emits nothing and still passes context along.
 type Client struct {
-	options  Options
-	process  string
-	started  time.Time
-	node     atomic.Uint32 // the id of the node last connected to
-	joins    atomic.Uint64 // numbers the sources of join events
-	wake     *time.Timer   // fires when the sender has work
-	stop     context.CancelFunc
-	stopped  chan struct{} // closed once the sender is gone
-	keys     keyStripes
-	problems problemLog
+	options    Options
+	process    string
+	started    time.Time
+	node       atomic.Uint32 // the id of the node last connected to
+	timer      *time.Timer   // fires when the next batch is due
+	hurry      chan struct{} // wakes the sender at once
+	stop       context.CancelFunc
+	stopped    chan struct{} // closed once the sender is gone
+	keys       keyStripes
+	unreported unreportedKeys
+	unnamed    unnamedKeys
+	intake     intake
+	problems   problemLog
 
-	arena  arena
-	intake intake
-
-	mu       spinMutex // held only for short, bounded steps, since Emit may take it
-	stats    Stats     // but for what the intake and the keys count
-	finished uint64    // events for which the client has nothing left to send
-	drops    dropRecord
+	mu       sync.Mutex // Emit never takes it
+	stats    Stats      // but for what the intake and the keys count
+	finished uint64     // queued events for which the client has nothing left to send
+	reported dropCounts // what nodes have acknowledged
 	flushes  []*flush
 }
 
@@ -89,12 +90,13 @@ func New(options Options) (*Client, error) {
 		options: options,
 		process: processName(options.Name),
 		started: time.Now(),
-		wake:    time.NewTimer(0),
+		timer:   time.NewTimer(0),
+		hurry:   make(chan struct{}, 1),
 		stop:    stop,
 		stopped: make(chan struct{}),
 	}
 	c.keys = newKeyStripes(c.process, options.Keys)
-	c.arena.spare.Store(int64(options.BufferBytes / 8))
+	c.intake.events.limit, c.intake.notices.limit = int64(options.BufferBytes), int64(options.DropBytes)
 	go newSender(c, nodes).run(ctx)
 	return c, nil
 }
@@ -106,9 +108,9 @@ func (c *Client) Stats() Stats {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	stats := c.stats
-	stats.Dropped = c.intake.dropped.Load() // before Emitted, which it must not pass
-	stats.Emitted, stats.BufferedBytes, stats.Evicted = c.intake.emitted.Load(), uint64(c.intake.bytes.Load()), c.keys.evicted()
+	stats, in, drops := c.stats, &c.intake, c.dropCounts() // before Emitted, which they must not pass
+	stats.Dropped, stats.Filtered, stats.Joins, stats.Forgotten = drops.dropped, drops.filtered, in.joins.Load(), in.forgotten.Load()
+	stats.Emitted, stats.BufferedBytes, stats.Evicted = in.queued.Load()+in.unqueued.Load(), uint64(in.events.used.Load()), c.keys.evicted()
 	stats.Buffered = stats.Emitted - stats.Acked - stats.Conflicts - stats.Dropped
 	if c.intake.closed.Load() {
 		stats.Dropped, stats.Buffered, stats.BufferedBytes = stats.Dropped+stats.Buffered, 0, 0
@@ -136,6 +138,7 @@ func (c *Client) Close(ctx context.Context) error {
 func (c *Client) abandon() {
 	c.intake.closed.Store(true)
 	c.intake.take()
+	c.reportNoted()
 	close(c.stopped)
 }
 

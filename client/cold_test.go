@@ -13,7 +13,8 @@ import (
 func BenchmarkColdKeys(b *testing.B) {
 	clients := make([]*Client, 40)
 	for i := range clients {
-		clients[i] = &Client{options: Options{BufferBytes: 32 << 20}, wake: time.NewTimer(time.Hour)}
+		clients[i] = &Client{timer: time.NewTimer(time.Hour)}
+		clients[i].intake.events.limit = 32 << 20
 		clients[i].keys = newKeyStripes("p", 8000)
 	}
 	attrs, random := Object([]byte(`{"note":"`+strings.Repeat("x", 450)+`"}`)), rand.New(rand.NewPCG(1, 1))
@@ -22,9 +23,8 @@ func BenchmarkColdKeys(b *testing.B) {
 		clients[(key*7+random.IntN(4))%len(clients)].EmitAfter(Token{}, "parcel", strconv.Itoa(key), "scanned", attrs)
 		if n%200 == 0 {
 			c := clients[n/200%len(clients)]
-			items := c.intake.take()
+			items, _ := c.intake.take()
 			for it := items.pop(); it != nil; it = items.pop() {
-				c.intake.unbuffer(it)
 				c.finish(it)
 			}
 		}

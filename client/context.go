@@ -18,8 +18,8 @@ const maxFlowKeys = 10_000
 type flow struct {
 	context.Context
 	mu    sync.Mutex
-	token causal.Token
-	own   *causal.Clock // the clock of the last event, while nothing else shares it or token.Clocks; or nil
+	token Token
+	owned bool // nothing else shares token.many
 
 	imported bool // Import made it, from text
 	text     string
@@ -44,7 +44,7 @@ func flowOf(ctx context.Context) *flow {
 	return f
 }
 
-func newFlow(parent context.Context, token causal.Token) *flow {
+func newFlow(parent context.Context, token Token) *flow {
 	if parent == nil {
 		parent = context.Background()
 	}
@@ -55,23 +55,20 @@ func ensureFlow(ctx context.Context) (context.Context, *flow) {
 	if f := flowOf(ctx); f != nil {
 		return ctx, f
 	}
-	f := newFlow(ctx, causal.Token{})
+	f := newFlow(ctx, Token{})
 	return f, f
 }
 
 // advance records a key's latest event. It returns false if that made the flow lossy. The caller holds mu.
 func (f *flow) advance(entity, key string, latest ID, hint uint32) bool {
-	switch {
-	case f.own != nil && f.own.Key == key && f.own.Entity == entity:
-		f.own.Latest[0], f.own.Hint = latest, hint
-	case len(f.token.Clocks) >= maxFlowKeys && !f.token.Has(entity, key):
-		wasLossy := f.token.Lossy
-		f.token.Lossy = true
-		return wasLossy
-	case f.own != nil:
-		f.own = f.token.Set(causal.Clock{Entity: entity, Key: key, Latest: []ID{latest}, Hint: hint})
+	switch many := f.token.many; {
+	case many != nil && len(many.Clocks) >= maxFlowKeys && !many.Has(entity, key):
+		f.token.many = &causal.Token{Clocks: many.Clocks, Lossy: true}
+		return many.Lossy
+	case many != nil && f.owned:
+		many.Set(causal.Clock{Entity: entity, Key: key, Latest: []ID{latest}, Hint: hint})
 	default:
-		f.own = f.token.Detach(entity, key, latest, hint)
+		f.token, f.owned = f.token.with(entity, key, latest, hint), true
 	}
 	return true
 }
@@ -83,8 +80,8 @@ func (f *flow) update(change func(Token) Token) Token {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.token, f.own = change(Token{f.token}).token, nil
-	return Token{f.token}
+	f.token, f.owned = change(f.token), false
+	return f.token
 }
 
 func (f *flow) join(other Token) { f.update(func(t Token) Token { return t.Join(other) }) }
@@ -96,7 +93,7 @@ func TokenOf(ctx context.Context) Token {
 
 // WithToken returns a context with a new flow, which follows both ctx and the token.
 func WithToken(ctx context.Context, t Token) context.Context {
-	return newFlow(ctx, TokenOf(ctx).Join(t).token)
+	return newFlow(ctx, TokenOf(ctx).Join(t))
 }
 
 // Fork returns a context with a new flow, which starts from ctx's past and then
@@ -121,10 +118,10 @@ func (c *Client) Export(ctx context.Context) string { return flowOf(ctx).update(
 // the receiver's events are inconclusive for every key that is not listed.
 func (c *Client) Header(ctx context.Context) string {
 	if c == nil {
-		text, _ := TokenOf(ctx).token.Fit(defaultHeaderBytes)
+		text, _ := TokenOf(ctx).fit(defaultHeaderBytes)
 		return text
 	}
-	text, omitted := flowOf(ctx).update(c.Narrow).token.Fit(c.options.HeaderBytes)
+	text, omitted := flowOf(ctx).update(c.Narrow).fit(c.options.HeaderBytes)
 	if omitted > 0 {
 		c.forgot(fmt.Errorf("%d keys do not fit a header of %d bytes; raise HeaderBytes, or send the token in the body", omitted, c.options.HeaderBytes))
 	}
@@ -141,7 +138,7 @@ func (c *Client) Import(ctx context.Context, texts ...string) context.Context {
 	if f := flowOf(ctx); f != nil && f.imported && f.text == text {
 		return ctx
 	}
-	f := newFlow(ctx, TokenOf(ctx).Join(c.parse(text)).token)
+	f := newFlow(ctx, TokenOf(ctx).Join(c.parse(text)))
 	f.imported, f.text = true, text
 	return f
 }
@@ -151,7 +148,7 @@ var errNoFlow = errors.New("a token came back, but the context has no flow to ho
 // Absorb adds the tokens of a reply, or of a row that was read, to the flow in ctx, so that its next events follow them.
 func (c *Client) Absorb(ctx context.Context, texts ...string) {
 	t := c.parse(strings.Join(texts, ","))
-	if t.token.Empty() {
+	if t.empty() {
 		return
 	}
 	if f := flowOf(ctx); f != nil {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -17,19 +18,6 @@ const (
 	unnamedEntities = 8
 )
 
-// dropRecord is what the client knows of its drops, beside the queued notices.
-type dropRecord struct {
-	filter   dropfilter.Filter // keys that the sender has yet to report, or nil
-	reported dropCounts        // what nodes have acknowledged
-
-	// A monitor that was not told a dropped event's ID would let a later
-	// generation skip it. These filters hold the keys where that can happen, by
-	// entity, so that a flood of events for a misspelled entity harms no other.
-	unnamedKeys  map[string]dropfilter.Filter
-	unnamedUntil time.Duration
-	anyUnnamed   atomic.Bool // unnamedKeys is not nil; for reading without the lock
-}
-
 // dropCounts counts all drops, and those of them that went into filters.
 type dropCounts struct{ dropped, filtered uint64 }
 
@@ -38,88 +26,137 @@ func (a dropCounts) cover(b dropCounts) bool {
 }
 
 func (c *Client) dropCounts() dropCounts {
-	return dropCounts{c.intake.dropped.Load(), c.stats.Filtered}
+	filtered := c.intake.filtered.Load() // first, so that it does not pass the other
+	return dropCounts{c.intake.dropped.Load(), filtered}
 }
 
-// drop replaces the event e, held in it, with a notice, or failing that with an entry in the filter.
-func (c *Client) drop(it *item, e *event.Event) {
-	size := 12 + len(e.Entity) + len(e.Key) + len(e.Source)
-	named := size <= event.MaxBytes // else no monitor can have such a name
-	if named {
-		notice := newItem(size)
-		notice.kind, notice.key, notice.order = itemNotice, it.key, it.order
-		notice.data = stream.AppendEvent(notice.data, &event.Event{Entity: e.Entity, Key: e.Key, ID: e.ID, Dropped: true})
-		if c.intake.noticeBytes.reserve(notice, c.options.DropBytes) {
-			c.intake.dropped.Add(1)
-			c.intake.push(notice)
-			it.recycle()
-			return
-		}
-		notice.recycle()
+// noticeSize is room enough for the notice of e.
+func noticeSize(e *event.Event) int { return 24 + len(e.Entity) + len(e.Key) + len(e.Source) }
+
+// newNotice returns the notice that e was dropped, or nil if there is no room for one.
+func (c *Client) newNotice(e *event.Event, key keyHash) *item {
+	if noticeSize(e) > event.MaxBytes {
+		return nil
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	it := c.intake.notices.newItem(noticeSize(e))
+	if it != nil {
+		it.kind, it.key = itemNotice, key
+		it.data = stream.AppendEvent(it.data, &event.Event{Entity: e.Entity, Key: e.Key, ID: e.ID, Dropped: true})
+	}
+	return it
+}
+
+// dropUnnamed counts a drop that has no notice, and puts its key in the filters.
+func (c *Client) dropUnnamed(e *event.Event) {
 	c.intake.dropped.Add(1)
-	if named {
-		c.stats.Filtered++
-		if c.drops.filter == nil {
-			c.drops.filter = dropfilter.New()
-		}
-		c.drops.filter.Add(e.Entity, e.Key)
-		c.drops.addUnnamed(e.Entity, e.Key, c.now())
+	if len(e.Entity)+len(e.Key)+len(e.Source) > event.MaxBytes { // no monitor can have such a name
+		return
 	}
-	c.finish(it)
+	mark := dropfilter.MarkOf(e.Entity, e.Key)
+	c.unreported.add(mark)
+	c.unnamed.add(e.Entity, mark, c.now())
+	c.intake.filtered.Add(1)
 }
 
 // giveUp ends the sending of a queued event or notice that was refused, or is too old.
 func (c *Client) giveUp(it *item, refused bool) {
 	e, kind := it.event(), it.kind
-	if c.intake.unbuffer(it); kind == itemEvent {
-		c.drop(it, &e)
+	var notice *item
+	if kind == itemNotice { // there is no monitor to mark, until the entity gets rules
+		c.unnamed.add(e.Entity, dropfilter.MarkOf(e.Entity, e.Key), c.now())
+	} else if notice = c.newNotice(&e, it.key); notice == nil {
+		c.dropUnnamed(&e)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if kind == itemNotice { // there is no monitor to mark, until the entity gets rules
-		c.drops.addUnnamed(e.Entity, e.Key, c.now())
+	if notice == nil {
 		c.finish(it)
-	} else if refused {
+	} else {
+		notice.order = it.order
+		c.intake.events.free(it)
+		c.intake.dropped.Add(1)
+		c.intake.push(notice)
+	}
+	if kind == itemEvent && refused {
 		c.stats.Refused++
 	}
 	c.endFlushes()
 }
 
-func (d *dropRecord) addUnnamed(entity, key string, now time.Duration) {
-	if d.unnamedKeys == nil {
-		d.unnamedKeys = map[string]dropfilter.Filter{}
+// unreportedKeys holds the keys of drops without a notice, until the sender takes them.
+type unreportedKeys struct {
+	filter atomic.Pointer[dropfilter.Shared]
+}
+
+func (u *unreportedKeys) add(mark dropfilter.Mark) {
+	for {
+		filter := u.filter.Load()
+		if filter == nil {
+			u.filter.CompareAndSwap(nil, new(dropfilter.Shared))
+		} else if filter.Add(mark); u.filter.Load() == filter { // else the sender may have taken a part of the mark
+			return
+		}
 	}
-	owner := entity
-	if d.unnamedKeys[owner] == nil && len(d.unnamedKeys) >= unnamedEntities {
-		owner = ""
+}
+
+// take returns the keys of all calls of add that have ended since the last take.
+func (u *unreportedKeys) take() dropfilter.Filter {
+	if filter := u.filter.Swap(nil); filter != nil {
+		return filter.Copy()
 	}
-	if d.unnamedKeys[owner] == nil {
-		d.unnamedKeys[strings.Clone(owner)] = dropfilter.New()
+	return dropfilter.New() // the last one had them, before they were counted
+}
+
+// unnamedKeys holds the keys with a drop whose ID no monitor was told. A monitor would let a later generation skip such an event.
+// They are kept by entity, so that a flood of events for a misspelled entity harms no other.
+type unnamedKeys struct{ record atomic.Pointer[unnamedRecord] }
+
+// unnamedRecord is replaced when it changes, but for the filters' bits.
+type unnamedRecord struct {
+	entities []string
+	filters  []*dropfilter.Shared // one for each entity, and then one for all others
+	until    time.Duration
+}
+
+// filterOf returns nil if the entity has no unnamed drop.
+func (r *unnamedRecord) filterOf(entity string) *dropfilter.Shared {
+	i := slices.Index(r.entities, entity)
+	if i < 0 {
+		i = len(r.entities)
 	}
-	d.unnamedKeys[owner].Add(entity, key)
-	d.unnamedUntil = now + unnamedFor
-	d.anyUnnamed.Store(true)
+	if i == len(r.filters) {
+		return nil
+	}
+	return r.filters[i]
+}
+
+func (u *unnamedKeys) add(entity string, mark dropfilter.Mark, now time.Duration) {
+	for {
+		old, next := u.record.Load(), unnamedRecord{}
+		if old != nil {
+			next = *old
+		}
+		filter := next.filterOf(entity)
+		if filter != nil && next.until >= now+unnamedFor {
+			filter.Add(mark)
+			return
+		}
+		if next.until = now + unnamedFor + time.Minute; filter == nil {
+			next.filters = append(slices.Clip(next.filters), new(dropfilter.Shared))
+			if len(next.entities) < unnamedEntities {
+				next.entities = append(slices.Clip(next.entities), strings.Clone(entity))
+			}
+		}
+		u.record.CompareAndSwap(old, new(next))
+	}
 }
 
 // hasUnnamedDrop reports whether the key may have a drop that its monitor cannot name.
 func (c *Client) hasUnnamedDrop(entity, key string) bool {
-	d := &c.drops
-	if !d.anyUnnamed.Load() {
+	record := c.unnamed.record.Load()
+	if record == nil || c.now() > record.until && c.unnamed.record.CompareAndSwap(record, nil) {
 		return false
 	}
-	now := c.now()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if now > d.unnamedUntil {
-		d.unnamedKeys = nil
-		d.anyUnnamed.Store(false)
-	}
-	filter := d.unnamedKeys[entity]
-	if filter == nil {
-		filter = d.unnamedKeys[""]
-	}
-	return filter != nil && filter.Has(entity, key)
+	filter := record.filterOf(entity)
+	return filter != nil && filter.Has(dropfilter.MarkOf(entity, key))
 }

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strconv"
 
@@ -21,12 +20,6 @@ type Receipt struct {
 	Dropped bool
 }
 
-var (
-	errOverflow = fmt.Errorf("%w: the buffer is full", ErrDropped)
-	errTooLarge = fmt.Errorf("%w: an event passes the limit of %d bytes", ErrDropped, event.MaxBytes)
-	errTooWide  = fmt.Errorf("%w: one context holds %d keys; give each unit of work its own, with Fork", ErrForgotten, maxFlowKeys)
-)
-
 // Emit records an event that follows the key's events in ctx, and this client's
 // earlier ones. It copies the event into a buffer and returns: it never waits
 // for a socket or a disk.
@@ -40,12 +33,11 @@ func (c *Client) Emit(ctx context.Context, entity, key, eventType string, attrs 
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	receipt := c.emit(f.token.Clock(entity, key), eventType, attrs)
+	receipt := c.emit(&f.token, entity, key, eventType, attrs)
 	if !f.advance(entity, key, receipt.ID, c.node.Load()) {
-		c.mu.Lock()
-		c.stats.Forgotten++
-		c.mu.Unlock()
-		c.intake.problem.Store(&errTooWide)
+		c.intake.forgotten.Add(1)
+		c.intake.note(tooWide)
+		c.arm()
 	}
 	return ctx
 }
@@ -56,18 +48,19 @@ func (c *Client) EmitAfter(after Token, entity, key, eventType string, attrs ...
 	if c == nil {
 		return after, Receipt{}
 	}
-	receipt := c.emit(after.token.Clock(entity, key), eventType, attrs)
-	return Token{after.token.With(entity, key, receipt.ID, c.node.Load())}, receipt
+	receipt := c.emit(&after, entity, key, eventType, attrs)
+	return after.with(entity, key, receipt.ID, c.node.Load()), receipt
 }
 
-func (c *Client) emit(past causal.Clock, eventType string, attrs []Attr) Receipt {
-	e, key := event.Event{Entity: past.Entity, Key: past.Key, Type: eventType}, hashKey(past.Entity, past.Key)
+func (c *Client) emit(after *Token, entity, name, eventType string, attrs []Attr) Receipt {
+	e, key := event.Event{Entity: entity, Key: name, Type: eventType}, hashKey(entity, name)
 	c.keys.prefetch(key)
-	it := c.arena.itemWith(attrs, c.headSize(&e, past.Latest))
-	e.Attrs, it.key = it.data, key
-	var room [4]ID
-	e.After = c.stamp(&e, key, past, room[:0])
-	return c.submit(&e, it)
+	var room [5]ID
+	past := after.clock(entity, name, room[:0:1])
+	it, why := c.intake.events.itemWith(attrs, c.headSize(&e, past.Latest))
+	place := c.keys.next(key, past.Latest)
+	e.After = c.stamp(&e, place, past, room[1:1])
+	return Receipt{ID: place.ID, Dropped: c.submit(&e, key, it, why)}
 }
 
 // headSize is very likely room enough for e's head once it is stamped.
@@ -80,8 +73,7 @@ func (c *Client) headSize(e *event.Event, after []ID) int {
 }
 
 // stamp gives e its place in the key's order, and appends its After list to after.
-func (c *Client) stamp(e *event.Event, key keyHash, past causal.Clock, after []ID) []ID {
-	place := c.keys.next(key, past.Latest)
+func (c *Client) stamp(e *event.Event, place place, past causal.Clock, after []ID) []ID {
 	if e.ID, e.Resumes = place.ID, place.resumes; e.Resumes && c.hasUnnamedDrop(e.Entity, e.Key) {
 		past = past.Forget() // the monitor cannot know all of the earlier generations
 	}
@@ -96,31 +88,37 @@ func (c *Client) stamp(e *event.Event, key keyHash, past causal.Clock, after []I
 	return after
 }
 
-// submit queues or drops a stamped event. It takes the client's lock only if there is no room for a notice either.
-func (c *Client) submit(e *event.Event, it *item) Receipt {
-	it.data = stream.AppendHead(it.data, e)
-	it.order = c.intake.emitted.Add(1)
-	receipt := Receipt{ID: e.ID, Dropped: true}
-	switch {
-	case c.intake.closed.Load():
-		c.mu.Lock()
-		c.finish(it)
-		c.mu.Unlock()
-		return receipt
-	case len(it.data) > event.MaxBytes:
-		c.intake.problem.Store(&errTooLarge)
-		c.drop(it, e)
-	case !c.intake.bytes.reserve(it, c.options.BufferBytes):
-		c.intake.problem.Store(&errOverflow)
-		c.drop(it, e)
-	default:
-		c.intake.push(it)
-		receipt.Dropped = false
+// submit queues or drops a stamped event. The item holds its attributes, or is nil for the reason given.
+func (c *Client) submit(e *event.Event, key keyHash, it *item, why problem) (dropped bool) {
+	in := &c.intake
+	if it != nil {
+		e.Attrs, it.key = it.data, key
+		if it.data = stream.AppendHead(it.data, e); len(it.data) > event.MaxBytes || in.closed.Load() {
+			in.events.free(it)
+			it, why = nil, tooLarge
+		}
 	}
-	if !c.intake.armed.Load() && !c.intake.armed.Swap(true) {
-		c.wake.Reset(c.linger())
+	if dropped = it == nil; dropped && in.closed.Load() { // Stats counts it as dropped
+		in.unqueued.Add(1)
+		c.keys.release(key)
+		return true
 	}
-	return receipt
+	if dropped {
+		in.note(why)
+		it = c.newNotice(e, key)
+	}
+	if it == nil {
+		in.unqueued.Add(1)
+		c.dropUnnamed(e)
+		c.keys.release(key)
+	} else {
+		if it.order = in.queued.Add(1); dropped {
+			in.dropped.Add(1)
+		}
+		in.push(it)
+	}
+	c.arm()
+	return dropped
 }
 
 // finish ends the client's duty for an event or a notice. The caller holds mu.
@@ -132,33 +130,31 @@ func (c *Client) finish(it *item) {
 			f.open--
 		}
 	}
-	it.recycle()
+	c.intake.arenaOf(it).free(it)
 }
 
 // Narrow returns a token with the same past, in which no key takes more than
 // 128 bytes of text, given at most 40 for its entity and key. For each key that
 // has grown too wide through joins, it emits a silent event to stand for the rest.
 func (c *Client) Narrow(t Token) Token {
-	if c == nil || !slices.ContainsFunc(t.token.Clocks, causal.Clock.Wide) {
+	if c == nil || t.many == nil || !slices.ContainsFunc(t.many.Clocks, causal.Clock.Wide) {
 		return t
 	}
-	narrow := t.token.Clone()
+	narrow := t.many.Clone()
 	for i, clock := range narrow.Clocks {
 		if clock.Wide() {
 			narrow.Clocks[i] = c.emitJoin(clock)
 		}
 	}
-	return Token{narrow}
+	return tokenOf(narrow)
 }
 
 // emitJoin uses a source of its own, so that it adds no order to the client's other events.
 func (c *Client) emitJoin(clock causal.Clock) causal.Clock {
 	e := event.Event{Entity: clock.Entity, Key: clock.Key, Type: JoinType, After: clock.Latest, Hint: clock.Hint}
-	e.ID = ID{Source: c.process + "+" + strconv.FormatUint(c.joins.Add(1), 36), Seq: 1}
-	it := newItem(c.headSize(&e, e.After))
-	c.mu.Lock()
-	c.stats.Joins++
-	c.mu.Unlock()
-	clock.Latest, clock.Hint = []ID{c.submit(&e, it).ID}, c.node.Load()
+	e.ID = ID{Source: c.process + "+" + strconv.FormatUint(c.intake.joins.Add(1), 36), Seq: 1}
+	it, why := c.intake.events.itemWith(nil, c.headSize(&e, e.After))
+	c.submit(&e, 0, it, why)
+	clock.Latest, clock.Hint = []ID{e.ID}, c.node.Load()
 	return clock
 }

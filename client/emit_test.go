@@ -187,3 +187,37 @@ func TestTextThatIsNotOneValueIsRefused(t *testing.T) {
 		t.Fatalf("%+v", stats)
 	}
 }
+
+func TestOneProblemDoesNotHideAnother(t *testing.T) {
+	c := start(t, client.Options{Linger: time.Hour}, streamtest.Start(t, 1))
+	ctx := c.Emit(t.Context(), "parcel", "first", "loaded")
+	flush(c)
+	for i := range 10_000 {
+		c.Emit(ctx, "parcel", fmt.Sprintf("key%05d", i), "loaded")
+	}
+	c.Emit(t.Context(), "parcel", "P1", "paid", client.String("note", strings.Repeat("x", event.MaxBytes)))
+	flush(c)
+	if !c.heard(client.ErrForgotten) || !c.heard(client.ErrDropped) {
+		t.Fatalf("heard only of %v", c.errors)
+	}
+}
+
+func TestEmitAllocatesNothingForTheUsualToken(t *testing.T) {
+	node := streamtest.Start(t, 1)
+	node.SetPolicy(always(streamtest.Silence))
+	c, note := start(t, client.Options{Linger: time.Hour, BufferBytes: 2 << 20, DropBytes: 400 << 10}, node), strings.Repeat("x", 500)
+	eventually(t, "it is connected", func() bool { return c.Stats().Connects == 1 })
+	ctx, token := client.Fork(t.Context()), client.Token{}
+	for _, where := range []string{"buffer", "notices", "filter"} {
+		mean := testing.AllocsPerRun(1400, func() {
+			c.Emit(ctx, "parcel", "P1", "scanned", client.String("note", note))
+			token, _ = c.EmitAfter(token, "parcel", "P2", "scanned", client.String("note", note))
+		})
+		if mean > 0 {
+			t.Errorf("two events for the %s allocate %v times; %+v", where, mean, c.Stats())
+		}
+	}
+	if c.Stats().Filtered == 0 {
+		t.Errorf("%+v", c.Stats())
+	}
+}

@@ -24,8 +24,8 @@ func (c *Client) Flush(ctx context.Context) error {
 		c.mu.Unlock()
 		return ErrClosed
 	}
-	emitted := c.intake.emitted.Load()
-	f := &flush{upTo: emitted, open: int(emitted - c.finished), done: make(chan struct{})}
+	queued := c.intake.queued.Load()
+	f := &flush{upTo: queued, open: int(queued - c.finished), done: make(chan struct{})}
 	c.flushes = append(c.flushes, f)
 	c.endFlushes()
 	waiting := slices.Contains(c.flushes, f)
@@ -33,7 +33,7 @@ func (c *Client) Flush(ctx context.Context) error {
 	if !waiting {
 		return nil
 	}
-	c.wake.Reset(0)
+	c.wake()
 	select {
 	case <-f.done:
 		return nil
@@ -43,6 +43,7 @@ func (c *Client) Flush(ctx context.Context) error {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.flushes = slices.DeleteFunc(c.flushes, func(other *flush) bool { return other == f })
+		c.endFlushes()
 		return fmt.Errorf("%d events or drop notices are not acknowledged: %w", f.open, ctx.Err())
 	}
 }
@@ -56,10 +57,13 @@ func (c *Client) endFlushes() {
 		if f.drops == nil {
 			f.drops = new(c.dropCounts())
 		}
-		if !c.drops.reported.cover(*f.drops) {
+		if !c.reported.cover(*f.drops) {
 			return false
 		}
 		close(f.done)
 		return true
 	})
+	if flushing := len(c.flushes) > 0; c.intake.flushing.Load() != flushing {
+		c.intake.flushing.Store(flushing)
+	}
 }

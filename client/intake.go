@@ -2,44 +2,41 @@ package client
 
 import "sync/atomic"
 
+// cacheLine keeps what one processor writes apart from what another reads.
+type cacheLine [64]byte
+
 // intake is what all calls of Emit share. It has no lock: a goroutine that lost
 // its processor while it held one, as to the garbage collector, would stall all others.
 type intake struct {
-	newest    atomic.Pointer[item] // the items that the sender has not yet taken, linked backward
-	emitted   atomic.Uint64
-	bytes     budget       // of the events that are not finished
-	nextBatch atomic.Int64 // the earliest time for the sender to take the items again
-	armed     atomic.Bool  // the sender's timer is set
+	armed     atomic.Bool // the sender's timer is set
+	flushing  atomic.Bool // a Flush waits
 	closed    atomic.Bool
+	problems  atomic.Uint32 // for the sender to report, since Emit runs no hooks
+	nextBatch atomic.Int64  // the earliest time for the sender to take the items again
+	_         cacheLine
 
-	dropped     atomic.Uint64
-	noticeBytes budget
-	problem     atomic.Pointer[error] // for the sender to report, since Emit runs no hooks
+	newest    atomic.Pointer[item] // the items that the sender has not yet taken, linked backward
+	queued    atomic.Uint64        // events for which an item was pushed, or is about to be
+	unqueued  atomic.Uint64        // all other events
+	dropped   atomic.Uint64
+	filtered  atomic.Uint64 // of those, the ones whose keys went into a filter
+	joins     atomic.Uint64
+	forgotten atomic.Uint64
+	_         cacheLine
+
+	events arena
+	_      cacheLine
+
+	notices arena
+	_       cacheLine
 }
 
-// budget counts the bytes of items.
-type budget struct{ atomic.Int64 }
-
-// reserve counts an item, unless that would pass the limit.
-func (b *budget) reserve(it *item, limit int) bool {
-	for {
-		used := b.Load()
-		if int(used)+it.cost() > limit {
-			return false
-		}
-		if b.CompareAndSwap(used, used+int64(it.cost())) {
-			return true
-		}
-	}
-}
-
-// unbuffer gives back the room of an event or notice that was queued.
-func (in *intake) unbuffer(it *item) {
+// arenaOf returns the arena that an event or a notice is from.
+func (in *intake) arenaOf(it *item) *arena {
 	if it.kind == itemNotice {
-		in.noticeBytes.Add(-int64(it.cost()))
-	} else {
-		in.bytes.Add(-int64(it.cost()))
+		return &in.notices
 	}
+	return &in.events
 }
 
 func (in *intake) push(it *item) {
@@ -51,11 +48,11 @@ func (in *intake) push(it *item) {
 }
 
 // take removes all items, and returns them in the order that they came.
-func (in *intake) take() (q queue) {
+func (in *intake) take() (q queue, count int) {
 	q.tail = in.newest.Swap(nil)
-	for it := q.tail; it != nil; {
+	for it := q.tail; it != nil; count++ {
 		older := it.next
 		it.next, q.head, it = q.head, it, older
 	}
-	return q
+	return q, count
 }

@@ -16,10 +16,11 @@ type item struct {
 	slab   *slab         // where it lies, or nil if it is from the pools
 	data   []byte        // an event's attributes and then its head, or a notice, or a report's whole frame
 	key    keyHash       // held in the table until the item is finished; 0 for joins and reports
-	order  uint64        // the count of events emitted, up to this one
+	order  uint64        // the count of events queued, up to this one
 	expiry time.Duration // when an event is given up; 0 until the sender first looks at it
 	sentAt time.Duration // when it was first sent on the current link, or 0
 	head   uint32        // where the head starts in data
+	steps  uint16        // the room that it was made with, in sizeSteps
 	kind   itemKind
 }
 
@@ -40,9 +41,11 @@ const (
 // itemPools holds spare items by size, for all clients, so that an idle client keeps none.
 var itemPools [64]sync.Pool
 
-// newItem returns an item with room for size bytes.
-func newItem(size int) *item {
-	class := (size + sizeStep - 1) / sizeStep
+func stepsFor(size int) int { return (size + sizeStep - 1) / sizeStep }
+
+// pooledItem returns an item with room for size bytes.
+func pooledItem(size int) *item {
+	class := stepsFor(size)
 	if class < len(itemPools) {
 		if it, ok := itemPools[class].Get().(*item); ok {
 			return it
@@ -51,30 +54,37 @@ func newItem(size int) *item {
 	return &item{data: make([]byte, 0, class*sizeStep)}
 }
 
-// itemWith returns an item that holds the attributes, and has room for a head of the given size.
-func (a *arena) itemWith(attrs []Attr, head int) *item {
-	it := a.newItem(attrsSize(attrs) + head)
-	encoded := appendAttrs(it.data, attrs)
-	if len(encoded)+head > cap(it.data) { // escapes made it longer
-		small := it
-		it = a.newItem(len(encoded) + head)
-		encoded = append(it.data, encoded...)
-		small.recycle()
-	}
-	it.data, it.head = encoded, uint32(len(encoded))
-	return it
-}
-
+// recycle gives an item back to the pools.
 func (it *item) recycle() {
-	if it.slab != nil {
-		it.slab.release(1)
-	} else if class := cap(it.data) / sizeStep; class < len(itemPools) {
+	if class := cap(it.data) / sizeStep; class < len(itemPools) {
 		*it = item{data: it.data[:0]}
 		itemPools[class].Put(it)
 	}
 }
 
-func (it *item) cost() int { return itemOverhead + cap(it.data) }
+// itemWith returns an item that holds the attributes, and has room for a head of the given size, or else nil and the reason.
+func (a *arena) itemWith(attrs []Attr, head int) (*item, problem) {
+	size := attrsSize(attrs) + head
+	it := a.newItem(size)
+	if it != nil {
+		it.data = appendAttrs(it.data, attrs)
+		if size = len(it.data) + head; size > sizeStep*int(it.steps) { // escapes made it longer
+			small := it
+			if it = a.newItem(size); it != nil {
+				it.data = append(it.data, small.data...)
+			}
+			a.free(small)
+		}
+	}
+	switch {
+	case it != nil:
+		it.head = uint32(len(it.data))
+		return it, 0
+	case size > event.MaxBytes:
+		return nil, tooLarge
+	}
+	return nil, overflow
+}
 
 func (it *item) isReport() bool { return it.kind >= itemCount }
 

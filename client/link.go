@@ -77,10 +77,7 @@ func (l *link) run(ctx context.Context) (*stream.Conn, error) {
 			l.end(err)
 			break
 		}
-		select {
-		case <-s.wake.C:
-		case <-l.ctx.Done():
-		}
+		s.sleep(l.ctx)
 	}
 	l.mu.Lock() // a tick that is under way ends first, and later ones do nothing
 	if l.watch != nil {
@@ -105,7 +102,7 @@ func (l *link) requeue() {
 	s, again := l.sender, queue{}
 	for _, it := range l.sent {
 		if it != nil {
-			again.push(it)
+			again.push(s.intake.arenaOf(it).moveOut(it))
 		}
 	}
 	again.append(l.later)
@@ -244,7 +241,8 @@ func (l *link) check() {
 		l.head, l.stuck = l.base, 0
 	}
 	if l.watching = l.inFlight > 0 || l.waiting || !l.later.empty(); !l.watching {
-		s.arena.rest()
+		s.intake.events.rest()
+		s.intake.notices.rest()
 		return
 	}
 	if l.hopeless(now) {
@@ -252,7 +250,7 @@ func (l *link) check() {
 		return
 	}
 	if l.due = true; l.waiting || !l.later.empty() {
-		s.wake.Reset(0)
+		s.wake()
 	}
 	l.watch.Reset(tick)
 }

@@ -33,7 +33,7 @@ type Options struct {
 	// adapts: no wait after 3 ms with no events, else 300 µs, or up to 20 ms while the node is slow to answer.
 	Linger time.Duration
 	// BufferBytes bounds the memory of unanswered events. Past it, new events are dropped. The default is 32 MiB.
-	// Stalled events can keep up to an eighth more in use.
+	// The memory can pass this by an eighth, and for a few seconds double, if a part of a full buffer stalls.
 	BufferBytes int
 	// DropBytes bounds the memory of the notices that name dropped events.
 	// Past it, only their keys are remembered, in a filter. The default is 8 MiB.

@@ -1,6 +1,9 @@
 package client
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 const (
 	// Batches are between minGap and maxGap apart.
@@ -9,6 +12,8 @@ const (
 	lull = 3 * time.Millisecond
 	// gapsInAnswer is how many batches are sent in the time that a node takes to answer one.
 	gapsInAnswer = 8
+	// So many items pay for one look of the sender's that finds none.
+	itemsForALook = 2
 )
 
 // pace chooses the time between a link's batches. A write costs both ends more than the events in it,
@@ -39,9 +44,50 @@ func (p *pace) gap() time.Duration {
 	return min(max(min(p.took[0], p.took[1])/gapsInAnswer, minGap), maxGap)
 }
 
+// lookout says whether items come so often that the sender had better set its own timer. That spares Emit
+// the waking of a thread, for which a busy machine may take the caller's processor. It counts items in credit.
+type lookout int
+
+// again takes note of a look, and reports whether to look again after the gap.
+func (credit *lookout) again(found int, gap time.Duration) bool {
+	if found == 0 {
+		found = -itemsForALook
+	}
+	if *credit = min(*credit+lookout(found), itemsForALook*lookout(1+lull/gap)); *credit < itemsForALook {
+		*credit = 0
+	}
+	return *credit > 0
+}
+
+// arm sees to it that the sender looks at the intake. Setting its timer may have to wake a thread, which is a system call.
+func (c *Client) arm() {
+	if !c.intake.armed.Load() && !c.intake.armed.Swap(true) {
+		c.timer.Reset(c.linger())
+	}
+}
+
+// wake has the sender look now, whatever becomes of its timer.
+func (c *Client) wake() {
+	select {
+	case c.hurry <- struct{}{}:
+	default:
+	}
+}
+
+// sleep returns when the sender has something to look at, or ctx has ended.
+func (c *Client) sleep(ctx context.Context) {
+	select {
+	case <-c.timer.C:
+	case <-c.hurry:
+	case <-ctx.Done():
+	}
+}
+
 // linger returns how long the first event of a batch waits.
 func (c *Client) linger() time.Duration {
-	if c.options.Linger != 0 {
+	if c.options.Linger > minGap && c.intake.flushing.Load() {
+		return minGap
+	} else if c.options.Linger != 0 {
 		return c.options.Linger
 	}
 	wait := time.Duration(c.intake.nextBatch.Load()) - c.now()

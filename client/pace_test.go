@@ -42,3 +42,21 @@ func TestOnlyAnEventAfterALullGoesAtOnce(t *testing.T) {
 		t.Errorf("with a linger of a second it waits %v", c.linger())
 	}
 }
+
+func TestTheSenderLooksUnaskedOnlyWhileItemsPayForIt(t *testing.T) {
+	var credit lookout
+	for range 10 {
+		if credit.again(1, minGap) {
+			t.Fatal("it looks again after a lone item")
+		}
+	}
+	for found, want := range map[int]int{2: 1, 8: 4, 1000: 1 + int(lull/minGap)} {
+		looks := 0
+		for again := credit.again(found, minGap); again; again = credit.again(0, minGap) {
+			looks++
+		}
+		if looks != want {
+			t.Errorf("after %d items it looked %d times, want %d", found, looks, want)
+		}
+	}
+}

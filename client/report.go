@@ -7,7 +7,46 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"rove.example/rove/internal/event"
 )
+
+// problem is what went wrong where no hook may run.
+type problem uint8
+
+const (
+	overflow problem = iota
+	tooLarge
+	tooOld
+	tooWide
+)
+
+var problemErrors = [...]error{
+	overflow: fmt.Errorf("%w: the buffer is full", ErrDropped),
+	tooLarge: fmt.Errorf("%w: an event passes the limit of %d bytes", ErrDropped, event.MaxBytes),
+	tooOld:   fmt.Errorf("%w: no node acknowledged them in time", ErrDropped),
+	tooWide:  fmt.Errorf("%w: one context holds %d keys; give each unit of work its own, with Fork", ErrForgotten, maxFlowKeys),
+}
+
+// note leaves a problem for the sender to report.
+func (in *intake) note(p problem) {
+	if in.problems.Load()&(1<<p) == 0 {
+		in.problems.Or(1 << p)
+	}
+}
+
+// reportNoted reports each problem that was noted since the last call.
+func (c *Client) reportNoted() {
+	if c.intake.problems.Load() == 0 {
+		return
+	}
+	noted := c.intake.problems.Swap(0)
+	for p, err := range problemErrors {
+		if noted&(1<<p) != 0 {
+			c.report(err)
+		}
+	}
+}
 
 // logEvery is the least time between two log lines for one kind of problem.
 const logEvery = time.Minute
@@ -48,8 +87,6 @@ func (c *Client) forgot(cause error) {
 	if c == nil {
 		return
 	}
-	c.mu.Lock()
-	c.stats.Forgotten++
-	c.mu.Unlock()
+	c.intake.forgotten.Add(1)
 	c.report(fmt.Errorf("%w: %w", ErrForgotten, cause))
 }

@@ -15,7 +15,7 @@ func TestWithoutOnErrorEachKindOfProblemIsLoggedOnceAMinute(t *testing.T) {
 	slog.SetDefault(slog.New(slog.NewTextHandler(&log, nil)))
 	c := &Client{started: time.Now()}
 	for round := 1; round <= 2; round++ {
-		for _, err := range []error{errOverflow, errors.New("no connection"), errOverflow, ErrRefused, errors.New("no connection")} {
+		for _, err := range []error{problemErrors[overflow], errors.New("no connection"), problemErrors[overflow], ErrRefused, errors.New("no connection")} {
 			c.report(err)
 		}
 		for _, text := range []string{"the buffer is full", "no connection", "refused"} {

@@ -22,8 +22,6 @@ const (
 	minReturn, maxReturn = 2 * time.Second, time.Minute       // between attempts to go back to the first node
 )
 
-var errTooOld = fmt.Errorf("%w: no node acknowledged them in time", ErrDropped)
-
 // sender is the goroutine that chooses a node and keeps a link to it. It sleeps while there is nothing to send.
 type sender struct {
 	*Client
@@ -33,6 +31,7 @@ type sender struct {
 	// filtered is what reported.filtered becomes once the filter on its way is acknowledged.
 	filtered uint64
 	hurried  bool // a Flush waits, or the buffer is filling
+	lookout  lookout
 
 	patience    time.Duration
 	returnAfter time.Duration
@@ -102,13 +101,8 @@ func (s *sender) rest(ctx context.Context, rounds int) {
 
 // awaitWork returns once there is something to send, and reports whether it had to wait.
 func (s *sender) awaitWork(ctx context.Context) (waited bool) {
-	for !s.collect(minGap) && s.backlog.empty() {
-		select {
-		case <-s.wake.C:
-			waited = true
-		case <-ctx.Done():
-			return waited
-		}
+	for ; !s.collect(minGap) && s.backlog.empty() && ctx.Err() == nil; waited = true {
+		s.sleep(ctx)
 	}
 	return waited
 }
@@ -117,23 +111,26 @@ func (s *sender) awaitWork(ctx context.Context) (waited bool) {
 // The next batch is due after the gap.
 func (s *sender) collect(gap time.Duration) (unreported bool) {
 	in := &s.intake
-	in.armed.Store(false) // whatever this call misses sets the timer again
-	s.mu.Lock()
-	s.hurried = len(s.flushes) > 0 || int(in.bytes.Load()) > s.options.BufferBytes/8
-	s.arena.busy.Store(in.emitted.Load()-s.finished >= busyItems)
-	unreported = !s.drops.reported.cover(s.dropCounts())
-	s.mu.Unlock()
-	if s.hurried {
+	if s.hurried = in.flushing.Load() || in.events.used.Load() > in.events.limit/8; s.hurried {
 		gap = minGap
 	}
-	if items := in.take(); !items.empty() {
+	items, count := in.take()
+	if s.options.Linger == 0 && s.lookout.again(count, gap) {
+		in.armed.Store(true)
+		s.timer.Reset(gap)
+	} else {
+		in.armed.Store(false) // whatever this call misses sets the timer again
+		last, _ := in.take()
+		items.append(last)
+	}
+	if !items.empty() {
 		in.nextBatch.Store(int64(s.now() + gap))
 		s.backlog.append(items)
 	}
-	if problem := in.problem.Swap(nil); problem != nil {
-		s.report(*problem)
-	}
-	return unreported
+	s.reportNoted()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.reported.cover(s.dropCounts())
 }
 
 // expire drops the item if it is an event that is too old to send.
@@ -145,8 +142,8 @@ func (s *sender) expire(it *item, now time.Duration) bool {
 		return false
 	}
 	s.giveUp(it, false)
-	s.intake.problem.Store(&errTooOld)
-	s.wake.Reset(0)
+	s.intake.note(tooOld)
+	s.wake()
 	return true
 }
 
@@ -154,14 +151,14 @@ func (s *sender) expire(it *item, now time.Duration) bool {
 // The item's order is the number of drops that it accounts for.
 func (s *sender) takeFilter() *item {
 	s.mu.Lock()
-	filter := s.drops.filter
-	if filter == nil || s.filtered > s.drops.reported.filtered {
-		s.mu.Unlock()
+	reported := s.reported.filtered
+	s.mu.Unlock()
+	filtered := s.intake.filtered.Load() // before the filter is taken, which then has them all
+	if s.filtered > reported || filtered == reported {
 		return nil
 	}
-	s.drops.filter, s.filtered = nil, s.stats.Filtered
-	s.mu.Unlock()
-	return &item{kind: itemFilter, order: s.filtered, data: stream.AppendFrame(nil, stream.Filter, filter)}
+	s.filtered = filtered
+	return &item{kind: itemFilter, order: filtered, data: stream.AppendFrame(nil, stream.Filter, s.unreported.take())}
 }
 
 // takeCount returns an item for the drops that no node has counted, if there are any.
@@ -169,7 +166,7 @@ func (s *sender) takeCount() *item {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	dropped := s.intake.dropped.Load()
-	count := dropped - s.drops.reported.dropped
+	count := dropped - s.reported.dropped
 	if count == 0 {
 		return nil
 	}

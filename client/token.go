@@ -8,7 +8,62 @@ import (
 
 // Token is a causal past: for each of some keys, the events that the next one
 // follows. It is an immutable value. The zero Token follows nothing.
-type Token struct{ token causal.Token }
+type Token struct {
+	// The usual token names one event, and lies all in these fields, so that making it allocates nothing.
+	entity, key string
+	latest      ID // zero if the token is empty, or has many
+	hint        uint32
+
+	many *causal.Token // any other token
+}
+
+// tokenOf may share t's memory.
+func tokenOf(t causal.Token) Token {
+	switch {
+	case t.Empty():
+		return Token{}
+	case len(t.Clocks) == 1 && len(t.Clocks[0].Latest) == 1 && !t.Lossy:
+		c := &t.Clocks[0]
+		return Token{entity: c.Entity, key: c.Key, latest: c.Latest[0], hint: c.Hint}
+	}
+	return Token{many: new(t)}
+}
+
+// expand is the inverse of tokenOf.
+func (t *Token) expand() causal.Token {
+	switch {
+	case t.many != nil:
+		return *t.many
+	case t.empty():
+		return causal.Token{}
+	}
+	return causal.Token{}.With(t.entity, t.key, t.latest, t.hint)
+}
+
+func (t *Token) empty() bool { return t.many == nil && t.latest.Seq == 0 }
+
+// clock returns what the token knows of a key. It may append to room.
+func (t *Token) clock(entity, key string, room []ID) causal.Clock {
+	switch {
+	case t.many != nil:
+		return t.many.Clock(entity, key)
+	case t.empty() || t.key != key || t.entity != entity:
+		return causal.Clock{Entity: entity, Key: key}
+	}
+	return causal.Clock{Entity: entity, Key: key, Latest: append(room, t.latest), Hint: t.hint}
+}
+
+// with returns a token in which one event stands for a key's past. The caller owns its list of clocks.
+func (t *Token) with(entity, key string, latest ID, hint uint32) Token {
+	alone := t.empty() || t.key == key && t.entity == entity
+	if t.many != nil {
+		alone = !t.many.Lossy && len(t.many.Clocks) == 1 && t.many.Has(entity, key)
+	}
+	if alone {
+		return Token{entity: entity, key: key, latest: latest, hint: hint}
+	}
+	return Token{many: new(t.expand().With(entity, key, latest, hint))}
+}
 
 // ParseToken reads a token's text, or several with commas between, which it joins.
 //
@@ -16,12 +71,14 @@ type Token struct{ token causal.Token }
 // follows it inconclusive. Use that token: an empty one could cause a false violation.
 func ParseToken(text string) (Token, error) {
 	t, err := causal.Parse(text)
-	return Token{t}, err
+	return tokenOf(t), err
 }
 
 // String returns the token as text of letters, digits, '.', '_' and '-'. To
 // keep a joined token short, pass it through [Client.Narrow] first.
-func (t Token) String() string { return t.token.String() }
+func (t Token) String() string { return t.expand().String() }
+
+func (t Token) fit(budget int) (text string, omitted int) { return t.expand().Fit(budget) }
 
 // MarshalText implements [encoding.TextMarshaler].
 func (t Token) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
@@ -34,25 +91,29 @@ func (t *Token) UnmarshalText(text []byte) (err error) {
 
 // Join returns the token that follows t and all the others. Giving the most recent last makes for the best hint.
 func (t Token) Join(others ...Token) Token {
-	all := append(make([]causal.Token, 0, 4), t.token)
-	for _, other := range others {
-		all = append(all, other.token)
+	some := slices.DeleteFunc(append(append(make([]Token, 0, 4), t), others...), func(t Token) bool { return t.empty() })
+	if len(some) == 1 {
+		return some[0]
 	}
-	return Token{causal.Join(all...)}
+	all := make([]causal.Token, 0, 4)
+	for i := range some {
+		all = append(all, some[i].expand())
+	}
+	return tokenOf(causal.Join(all...))
 }
 
 // Only returns the token for a message that is about these keys alone.
 func (t Token) Only(entity string, keys ...string) Token {
 	var only causal.Token
 	for _, key := range slices.Sorted(slices.Values(keys)) {
-		if clock := t.token.Clock(entity, key); len(clock.Latest) > 0 {
+		if clock := t.clock(entity, key, nil); len(clock.Latest) > 0 {
 			only.Set(clock)
 		}
 	}
-	return Token{only}
+	return tokenOf(only)
 }
 
 // Latest lists the events of a key that the next one directly follows.
 func (t Token) Latest(entity, key string) []ID {
-	return slices.Clone(t.token.Clock(entity, key).Latest)
+	return slices.Clone(t.clock(entity, key, nil).Latest)
 }

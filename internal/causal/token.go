@@ -95,31 +95,24 @@ func (t Token) unlisted(c Clock) Clock {
 	return c
 }
 
-// Set replaces a key's clock in place, and returns that place. The caller must own t.Clocks.
-func (t *Token) Set(c Clock) *Clock {
-	i, ok := t.find(c.Entity, c.Key)
-	if ok {
+// Set replaces a key's clock in place. The caller must own t.Clocks.
+func (t *Token) Set(c Clock) {
+	if i, ok := t.find(c.Entity, c.Key); ok {
 		t.Clocks[i] = c
 	} else {
 		t.Clocks = slices.Insert(t.Clocks, i, c)
 	}
-	return &t.Clocks[i]
 }
 
 // With returns a copy, which the caller owns, in which one event stands for a key's past.
 func (t Token) With(entity, key string, latest event.ID, hint uint32) Token {
-	t.Detach(entity, key, latest, hint)
-	return t
-}
-
-// Detach replaces t by what With returns. The caller also owns the key's clock, which it gets, and that clock's Latest.
-func (t *Token) Detach(entity, key string, latest event.ID, hint uint32) *Clock {
 	one := &struct { // a single allocation for the usual token, of one key
 		clock  [1]Clock
 		latest [1]event.ID
 	}{latest: [1]event.ID{latest}}
 	t.Clocks = append(one.clock[:0], t.Clocks...)
-	return t.Set(Clock{entity, key, one.latest[:], hint})
+	t.Set(Clock{entity, key, one.latest[:], hint})
+	return t
 }
 
 // Clone returns a token that the caller owns.

@@ -15,14 +15,14 @@ func New() Filter { return make(Filter, Size) }
 
 // Add puts a key in the filter.
 func (f Filter) Add(entity, key string) {
-	for _, bit := range bits(entity, key) {
+	for _, bit := range MarkOf(entity, key) {
 		f[bit/8] |= 1 << (bit % 8)
 	}
 }
 
 // Has reports whether the key may have been added.
 func (f Filter) Has(entity, key string) bool {
-	for _, bit := range bits(entity, key) {
+	for _, bit := range MarkOf(entity, key) {
 		if f[bit/8]&(1<<(bit%8)) == 0 {
 			return false
 		}
@@ -37,8 +37,11 @@ func (f Filter) Merge(other Filter) {
 	}
 }
 
-// bits uses 32-bit FNV-1a and MurmurHash3's finaliser, which clients in any language can repeat.
-func bits(entity, key string) (out [probes]uint32) {
+// Mark is the bits that stand for a key.
+type Mark [probes]uint32
+
+// MarkOf uses 32-bit FNV-1a and MurmurHash3's finaliser, which clients in any language can repeat.
+func MarkOf(entity, key string) (out Mark) {
 	h := uint32(2166136261)
 	for _, part := range [...]string{entity, "\x00", key} {
 		for i := range len(part) {
