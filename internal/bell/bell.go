@@ -7,15 +7,11 @@ package bell
 import (
 	"errors"
 	"os"
-	"runtime"
 	"sync/atomic"
 	"syscall"
-	"time"
-)
 
-// yieldEvery keeps a blocking waiter under the 10 ms after which the runtime takes a goroutine's
-// processor by force. Each time that it does, its monitor thread wakes fifty times in a row.
-const yieldEvery = 6 * time.Millisecond
+	"rove.example/rove/internal/thread"
+)
 
 // The states of a bell.
 const (
@@ -31,7 +27,6 @@ type Bell struct {
 
 	// These belong to the waiter.
 	blocking bool
-	yielded  time.Time
 	heard    [1]byte
 }
 
@@ -63,9 +58,8 @@ func (b *Bell) Ring() {
 
 // Wait returns once Ring has been called since it last returned.
 func (b *Bell) Wait() (err error) {
-	if b.blocking && time.Since(b.yielded) >= yieldEvery {
-		runtime.Gosched()
-		b.yielded = time.Now()
+	if b.blocking {
+		thread.Yield()
 	}
 	if b.state.CompareAndSwap(quiet, awaited) {
 		_, err = b.out.Read(b.heard[:])

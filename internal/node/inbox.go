@@ -35,8 +35,11 @@ func (in *inbox) addBatch(b request.Batch) bool {
 	return open
 }
 
+// noteSynced is for a caller after whom a turn follows anyway.
+func (in *inbox) noteSynced(through disk.Position) { in.synced.Store(uint64(through)) }
+
 func (in *inbox) addSynced(through disk.Position) {
-	in.synced.Store(uint64(through))
+	in.noteSynced(through)
 	in.poller.Wake()
 }
 

@@ -20,6 +20,7 @@ func (n *node) loop(ctx context.Context) error {
 	defer n.inbox.close()
 	slow := &background{ctx: ctx, core: n.core, poller: n.poller, processor: make(chan struct{}, 1)}
 	n.core.Enter().UseBackground(slow)
+	n.sync = func() { n.store.Sync(n.inbox.noteSynced) }
 	begin := func() { slow.turnBegan = time.Now() }
 	// A core that kept the only processor would make each sync wait for the scheduler to take it away.
 	dedicated := runtime.GOMAXPROCS(0) > 2
@@ -61,7 +62,7 @@ func (n *node) endTurn(tick bool) error {
 	if tick {
 		n.core.Enter().Tick()
 	}
-	n.core.Enter().Flush(n.store.Flush)
+	n.core.Enter().Flush(n.startSync)
 	if n.store.WantsCheckpoint() {
 		n.core.Enter().PrepareCheckpoint()
 		n.store.Checkpoint()
@@ -71,4 +72,13 @@ func (n *node) endTurn(tick bool) error {
 		return n.core.Peek().Control().Fatal()
 	}
 	return nil
+}
+
+// startSync spares a quiet node two wake-ups: the goroutine that has the records syncs them, and then answers for them.
+func (n *node) startSync() {
+	if !n.poller.MayStepOut() {
+		n.store.Flush()
+	} else if n.store.Gather() {
+		n.poller.StepOut(n.sync)
+	}
 }

@@ -35,6 +35,7 @@ type node struct {
 	poller *poll.Poller
 	inbox  inbox
 	asks   asks
+	sync   func() // of the journal, as a chore for the poller
 
 	standing atomic.Pointer[api.Standing]
 	closing  atomic.Bool

@@ -39,14 +39,22 @@ func (l *lines) Closed(cause error) { l.closed <- cause }
 
 func serve(t *testing.T, alreadyRead string) (*Poller, *lines, net.Conn) {
 	t.Helper()
+	p, err := Start(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	l, client := serveOn(t, p, alreadyRead)
+	return p, l, client
+}
+
+func serveOn(t *testing.T, p *Poller, alreadyRead string) (*lines, net.Conn) {
+	t.Helper()
 	must := func(err error) {
 		t.Helper()
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
-	p, err := Start(t.Context())
-	must(err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(err)
 	defer listener.Close()
@@ -60,7 +68,7 @@ func serve(t *testing.T, alreadyRead string) (*Poller, *lines, net.Conn) {
 	l.conn, err = p.Adopt(accepted)
 	must(err)
 	l.conn.Serve(l, []byte(alreadyRead))
-	return p, l, client
+	return l, client
 }
 
 func exchange(t *testing.T, client net.Conn, send, want string) {

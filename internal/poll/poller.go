@@ -17,13 +17,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// readBytes is the most that one socket is read in a turn.
-	readBytes = 256 << 10
-	// A poller that had busyInputs or more in the last busyWindow is busy.
-	busyInputs = 60
-	busyWindow = 20 * time.Millisecond
-)
+// readBytes is the most that one socket is read in a turn.
+const readBytes = 256 << 10
 
 // Poller owns a set of connections. Run calls their handlers. Its other methods are for any goroutine.
 type Poller struct {
@@ -37,6 +32,9 @@ type Poller struct {
 	stopped bool
 
 	// These belong to Run.
+	schedule
+	pair       *pair // nil if one goroutine takes all turns
+	chore      func()
 	conns      map[int]*Conn
 	running    []func()
 	raw, plain []byte
@@ -93,67 +91,6 @@ func (p *Poller) Post(f func()) bool {
 	p.mu.Unlock()
 	p.Wake()
 	return open
-}
-
-// Turns is what Run does round the handlers.
-type Turns struct {
-	// Begin and End are optional. An error from End ends Run.
-	Begin func()
-	End   func(tick bool) error
-	// Tick is how often End is called with tick set.
-	Tick time.Duration
-	// Dedicated says that the program has a processor (in GOMAXPROCS) to spare
-	// for Run. It then keeps that while it waits, which saves the scheduler much work.
-	Dedicated bool
-	// Pace, if set, gives the least time from the start of a busy poller's turn to the next.
-	Pace func() time.Duration
-}
-
-// Run takes turns until ctx ends, and then closes all connections.
-func (p *Poller) Run(ctx context.Context, turns Turns) error {
-	defer p.stop()
-	defer context.AfterFunc(ctx, p.Wake)()
-	began := time.Now()
-	var tickAt, windowAt, turnAt time.Duration
-	inputs, busy := 0, false
-	for ctx.Err() == nil {
-		now := time.Since(began)
-		if busy && turns.Pace != nil {
-			if rest := turnAt + turns.Pace() - now; rest > 0 {
-				nap(rest, turns.Dedicated)
-				now += rest
-			}
-		}
-		ready := p.wait(tickAt-now, turns.Dedicated)
-		if turns.Begin != nil {
-			turns.Begin()
-		}
-		turnAt = time.Since(began)
-		p.dispatch(ready)
-
-		if inputs += len(ready); turnAt >= windowAt {
-			busy, inputs, windowAt = inputs >= busyInputs, 0, turnAt+busyWindow
-		}
-		tick := turnAt >= tickAt
-		if tick {
-			tickAt = turnAt + turns.Tick
-		}
-		if turns.End != nil {
-			if err := turns.End(tick); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func (p *Poller) wait(limit time.Duration, dedicated bool) []readiness {
-	if p.sleeping.Store(true); p.woken.Load() {
-		limit = 0
-	}
-	ready := p.watch.wait(int((max(limit, 0)+time.Millisecond-1)/time.Millisecond), dedicated)
-	p.sleeping.Store(false)
-	return ready
 }
 
 func (p *Poller) dispatch(ready []readiness) {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"rove.example/rove/internal/bell"
 	"rove.example/rove/internal/disk"
@@ -29,7 +28,7 @@ type batch struct {
 	final     bool
 }
 
-// journal appends records to segments. One goroutine, the syncer, writes them.
+// journal appends records to segments. Its syncer writes them, on its own goroutine or a borrowed one.
 type journal struct {
 	segments *segments
 	salt     uint32
@@ -41,6 +40,7 @@ type journal struct {
 	flushed  disk.Position
 	running  bool
 	wake     *bell.Bell
+	syncer   *syncer
 	workers  sync.WaitGroup
 
 	// Records gather here first, which needs no lock and stays in the processor's cache.
@@ -92,10 +92,18 @@ func (j *journal) handOver(rest []byte) {
 	j.staged, j.stagedRecords = j.staged[:0], 0
 }
 
+// gather reports whether there were new records to hand over.
+func (j *journal) gather() bool {
+	if j.flushed == j.position || !j.running {
+		return false
+	}
+	j.flushed = j.position
+	j.handOver(nil)
+	return true
+}
+
 func (j *journal) flush() {
-	if j.flushed != j.position && j.running {
-		j.flushed = j.position
-		j.handOver(nil)
+	if j.gather() {
 		j.wake.Ring()
 	}
 }
@@ -141,98 +149,10 @@ func (j *journal) run(head int64) (err error) {
 			j.health.fail(fmt.Errorf("prepare a journal segment: %w", err))
 		}
 	})
+	j.syncer = &syncer{journal: j, ready: ready, buf: make([]byte, maxFrameBytes)}
 	j.workers.Go(func() {
 		defer close(stop)
-		s := syncer{journal: j, ready: ready, buf: make([]byte, maxFrameBytes)}
-		if err := s.run(); err != nil {
-			j.health.fail(fmt.Errorf("write the journal: %w", err))
-		}
+		j.syncer.run()
 	})
 	return nil
-}
-
-// syncer is the state of the goroutine that writes the journal.
-type syncer struct {
-	*journal
-	ready <-chan *blockFile
-	files []*blockFile // the segment at head, and its successor
-	buf   []byte
-}
-
-func (s *syncer) run() error {
-	defer func() {
-		for _, f := range s.files {
-			_ = f.Close() // all that matters was synced
-		}
-	}()
-	var b batch
-	var durable disk.Position
-	for !b.final {
-		if err := s.wake.Wait(); err != nil {
-			return err
-		}
-		if cap(b.data) > max(2*maxFrameBytes, 4*min(len(b.data), 2*maxFrameBytes)) {
-			b.data = nil // it grew for a burst
-		}
-		s.mu.Lock()
-		b, s.pending = s.pending, batch{data: b.data[:0]}
-		s.mu.Unlock()
-
-		start := s.head.Load()
-		for rest := b.data; len(rest) > 0; {
-			n, err := s.write(frame{payload: rest, continues: len(rest) < len(b.data)})
-			if err != nil {
-				return err
-			}
-			rest = rest[n:]
-		}
-		if err := s.health.err(); err != nil {
-			return err
-		}
-		s.unsynced.Add(-int64(len(b.data)))
-		if b.records > 0 {
-			durable += disk.Position(b.records)
-			s.synced(durable)
-		}
-		if b.mark != nil {
-			b.mark <- point{start, b.markAfter}
-		}
-	}
-	// With an empty frame after it, damage to the last real one can't pass for a torn write.
-	_, err := s.write(frame{})
-	return err
-}
-
-// write writes and syncs as much of f's payload as one frame holds, and returns how much.
-func (s *syncer) write(f frame) (int, error) {
-	for len(s.files) < 2 {
-		select {
-		case file := <-s.ready:
-			s.files = append(s.files, file)
-		case <-s.health.failed:
-			return 0, s.health.cause
-		}
-	}
-	file, address := s.files[0], s.head.Load()
-	offset := address % s.segments.size
-	room := int(min(maxFrameBytes, s.segments.size-offset)) - frameHeaderBytes
-	f.payload = f.payload[:min(room, len(f.payload))]
-	blocks := f.encode(s.buf, address, s.salt)
-
-	began := time.Now()
-	if err := file.WriteBlocks(blocks, offset); err != nil {
-		return 0, err
-	}
-	if err := file.sync(); err != nil {
-		return 0, err
-	}
-	s.syncTime.Add(int64(time.Since(began)))
-	s.syncs.Add(1)
-	s.written.Add(uint64(len(blocks)))
-
-	if s.head.Add(int64(len(blocks)))%s.segments.size == 0 {
-		s.files = s.files[1:]
-		return len(f.payload), file.Close()
-	}
-	return len(f.payload), nil
 }

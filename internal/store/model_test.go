@@ -196,13 +196,22 @@ func (w *workload) write() {
 	w.history = append(w.history, c)
 	w.model.apply(c)
 	if w.rand.IntN(4) == 0 {
-		w.store.Flush()
+		w.flush()
 	}
 	if w.rand.IntN(8) == 0 && w.store.WantsCheckpoint() || w.rand.IntN(300) == 0 {
 		w.store.Checkpoint()
 	}
 	if w.rand.IntN(60) == 0 {
 		w.store.awaitCheckpoint()
+	}
+}
+
+// flush now and then syncs on a borrowed goroutine, which races with the journal's own, and with Close.
+func (w *workload) flush() {
+	if s := w.store; len(w.history)%3 != 0 {
+		s.Flush()
+	} else if s.Gather() {
+		go s.Sync(s.opts.Synced)
 	}
 }
 

@@ -169,6 +169,13 @@ func (s *Store) Journal(record []byte) disk.Position {
 // Flush starts syncing what was journaled. It never blocks.
 func (s *Store) Flush() { s.journal.flush() }
 
+// Gather is Flush for a caller that will call Sync itself, if there is anything new. It reports whether there is.
+func (s *Store) Gather() bool { return s.journal.gather() }
+
+// Sync waits for the disk to have what was gathered. It tells synced in place of Options.Synced, unless a
+// Flush has got there first. Any goroutine may call it, at any time after Replay.
+func (s *Store) Sync(synced func(disk.Position)) { s.journal.syncer.sync(synced) }
+
 // Backlog is the number of bytes held in memory that wait for the disk: records
 // not yet synced, and entries past the cache's size.
 func (s *Store) Backlog() int {
