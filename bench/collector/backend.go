@@ -35,6 +35,9 @@ func (b *backend) Submit(batch request.Batch) {
 	b.node.submit(batch)
 }
 
+// Hurry has nothing to do, since the collector keeps no commit back.
+func (*backend) Hurry() {}
+
 func (b *backend) Stats(context.Context) (request.Stats, error) {
 	disk := b.node.store.Stats()
 	return request.Stats{

@@ -49,6 +49,7 @@ func main() {
 	flag.DurationVar(&t.For, "for", 300*time.Millisecond, "how long to measure")
 	flag.DurationVar(&t.Pace.Every, "pace", 250*time.Microsecond, "the least time between a busy node's turns")
 	flag.Float64Var(&t.Pace.Above, "busy", 3000, "inputs a second from which a node is busy")
+	flag.Float64Var(&t.Patient, "patient", 1, "the share of events whose senders do not wait for the answer")
 	flag.BoolVar(&t.NoHints, "no-hints", false, "send every hop through the home")
 	flag.BoolVar(&t.Kill, "kill", false, "then cut the power of the control group's leader")
 	flag.DurationVar(&p.send, "send", 21*time.Microsecond, "CPU to send a frame")

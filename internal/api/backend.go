@@ -21,6 +21,8 @@ type Backend interface {
 
 	// Submit hands events to the core, and returns at once. The caller bounds how many are unanswered.
 	Submit(batch request.Batch)
+	// Hurry says that a sink has stopped being patient, with events unanswered: see host.Patient.
+	Hurry()
 	// AddDrops marks every monitor that the filter claims, and returns once that is durable.
 	AddDrops(ctx context.Context, filter dropfilter.Filter) error
 	// Monitor may return request.ErrNotFound.

@@ -104,6 +104,9 @@ func (f *fake) Submit(batch request.Batch) {
 	batch.Sink.Flush()
 }
 
+// Hurry answers the events that stall.
+func (f *fake) Hurry() { f.release() }
+
 // stall records the event only at release, which shows whether its buffer was left alone.
 func (f *fake) stall(batch request.Batch, i int) {
 	f.stalled = append(f.stalled, func() {

@@ -92,9 +92,12 @@ func (l *link) answer(f *frame, item uint64, result stream.Result, cause string)
 // setPatient says whether answers may gather. If not, those that have are written.
 func (l *link) setPatient(patient bool) {
 	l.mu.Lock()
+	hurry := l.patient && !patient && l.held > 0
 	l.patient, l.due = patient, l.due || !patient
 	l.mu.Unlock()
-	l.flush()
+	if l.flush(); hurry {
+		l.server.backend.Hurry()
+	}
 }
 
 // ackNext acknowledges the next item at once.

@@ -39,6 +39,13 @@ func (s frameSink) Started(allowance int) { s.link.server.budget.started(&s.fram
 // Behind implements host.Laggard.
 func (s frameSink) Behind(weight int) { s.link.grantFavour(weight - 1) }
 
+// Patient implements host.Patient.
+func (s frameSink) Patient() bool {
+	s.link.mu.Lock()
+	defer s.link.mu.Unlock()
+	return s.link.patient
+}
+
 // Flush has the answers written.
 func (s frameSink) Flush() { s.link.flush() }
 

@@ -250,3 +250,11 @@ func TestPatientStreamGetsEveryAnswer(t *testing.T) {
 	s.write(stream.AppendNumber(eventsFrame(parcel("paid")), stream.Patience, 0))
 	s.expect(3, stream.Acked) // the frames of patience took no number
 }
+
+func TestEndOfPatienceHurriesTheCore(t *testing.T) {
+	t.Parallel()
+	s := start(t).dial()
+	s.write(stream.AppendNumber(nil, stream.Patience, 1))
+	s.write(stream.AppendNumber(eventsFrame(parcel("stall")), stream.Patience, 0))
+	s.expect(0, stream.Acked)
+}

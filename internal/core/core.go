@@ -132,6 +132,9 @@ func (c *Core) UseBackground(b host.Background) { c.host.UseBackground(b) }
 // Submit takes events in.
 func (c *Core) Submit(b request.Batch) { c.host.Submit(b) }
 
+// Hurry is due when a sender that was patient has begun to wait: see host.Patient.
+func (c *Core) Hurry() { c.host.Hurry() }
+
 // Receive handles a frame from another node. The frame is not kept.
 func (c *Core) Receive(frame []byte) error {
 	r := codec.NewReader(frame)
@@ -186,12 +189,15 @@ func (c *Core) receiveMessage(from cluster.NodeID, message []byte) error {
 		return c.host.Receive(message)
 	case message[0] == wire.KindBundle || message[0] == wire.KindBundleAck:
 		return c.shards.ReceiveBundled(from, message)
+	case message[0] == wire.KindHurry:
+		c.shards.Hurry()
+		return nil
 	}
 	return c.calls.Receive(message)
 }
 
 // Flush ends a turn: it sends what the turn produced, and wakes those who were answered.
-// Before any of that it calls startSync, since the turn's journal is then complete.
+// Before any of that it calls startSync, since the turn's journal is then complete, unless all of that may wait.
 func (c *Core) Flush(startSync func()) {
 	c.noticeView()
 	c.shards.ResumeFetched()
@@ -200,8 +206,7 @@ func (c *Core) Flush(startSync func()) {
 		c.host.Start()
 		more = c.env.Out.TakeOwn(func(frame []byte) { _ = c.Receive(frame) })
 	}
-	startSync()
-	c.shards.SendBundles()
+	c.shards.EndTurn(c.disk.takeCount(), startSync)
 	c.env.Out.Drain(func(to cluster.NodeID, frame []byte) {
 		if node := c.env.View.Node(to); node != nil {
 			c.send(node.Addr, frame)

@@ -26,6 +26,7 @@ type nodeDisk struct {
 	now             *time.Duration
 	written, synced disk.Position
 	waitingSince    time.Duration
+	counted         disk.Position
 
 	clock   time.Duration // as last saved
 	clockAt disk.Position
@@ -38,6 +39,13 @@ func (d *nodeDisk) Journal(record []byte) disk.Position {
 	}
 	d.written = d.Disk.Journal(record)
 	return d.written
+}
+
+// takeCount returns how many records were journaled since it was last called.
+func (d *nodeDisk) takeCount() int {
+	count := d.written - d.counted
+	d.counted = d.written
+	return int(count)
 }
 
 func (d *nodeDisk) noteSynced(through disk.Position) { d.synced, d.waitingSince = through, *d.now }

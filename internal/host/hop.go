@@ -149,8 +149,10 @@ func (h *Host) done(d *wire.Done) {
 	case s.phase == committing && s.commit.Version == d.Version:
 		h.count(s, d.LastHost)
 		s.leaveWindow()
-		h.pace.answered(h.env.Now-s.committedAt, len(h.env.View.Nodes))
-		h.window.answered(s.committedAt, h.env.Now, h.line.waiting())
+		if !s.commit.Patient {
+			h.pace.answered(h.env.Now-s.committedAt, len(h.env.View.Nodes))
+			h.window.answered(s.committedAt, h.env.Now, h.line.waiting())
+		}
 		if d.Wanted {
 			s.outdate()
 		}

@@ -35,6 +35,7 @@ type Host struct {
 	silences  silences
 	mayUnpark bool
 	line      line
+	patientAt time.Duration // of the last patient commit
 
 	answered []*batch // have had Done since their last Flush
 	spare    []*visit
@@ -90,6 +91,7 @@ func (h *Host) Submit(r request.Batch) {
 			h.beginVisit(s)
 		}
 		s.events = append(s.events, w)
+		h.hurry(s)
 	}
 	h.line.add(place{end: b})
 }

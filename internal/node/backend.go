@@ -50,6 +50,9 @@ func (n *node) Confirm(ctx context.Context) error {
 	return n.command(ctx, func(done func(error)) { done(nil) })
 }
 
+// Hurry implements api.Backend.
+func (n *node) Hurry() { n.poller.Post(func() { n.core.Enter().Hurry() }) }
+
 // Submit implements api.Backend.
 func (n *node) Submit(b request.Batch) {
 	if !n.inbox.addBatch(b) {

@@ -75,8 +75,7 @@ func (s *Set) sendBundle(c *contact) {
 	c.sent, c.entries = append(c.sent, sentBundle{c.first, s.env.Now, c.entries}), nil
 }
 
-// SendBundles is due at the end of each turn.
-func (s *Set) SendBundles() {
+func (s *Set) sendBundles() {
 	for _, c := range s.bundles.filling {
 		s.sendBundle(c)
 	}

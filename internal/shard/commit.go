@@ -28,6 +28,7 @@ func (h *home) commit(host cluster.NodeID, c *wire.Commit) {
 		return
 	}
 
+	c.Patient = c.Patient && t == nil // other hosts wait for a turn
 	header := old.Header
 	header.Rules, header.Host, header.Touched = c.Rules, host, h.env.Now
 	if done.lastHost = old.Host; old.Host != 0 && old.Host != host {
@@ -63,7 +64,7 @@ func (h *home) write(c *wire.Commit, old *replica.Record, header replica.Header)
 	}
 	var room [replica.MaxHeaderBytes]byte
 	e.Header = header.Append(room[:0])
-	h.propose(&e)
+	h.proposeWith(&e, c.Patient)
 	h.schedule(c.Key, &header)
 }
 

@@ -130,7 +130,10 @@ func (h *home) full() bool {
 }
 
 // propose adds an entry to the log, and sends it to the members while its own sync runs.
-func (h *home) propose(e *replica.Entry) {
+func (h *home) propose(e *replica.Entry) { h.proposeWith(e, false) }
+
+// proposeWith is propose. A patient entry may wait for others first.
+func (h *home) proposeWith(e *replica.Entry, patient bool) {
 	r, out := &h.replica, &h.env.Out
 	a := wire.Append{Prev: r.End(), Commit: r.Applied}
 	e.Epoch = h.Epoch
@@ -143,6 +146,7 @@ func (h *home) propose(e *replica.Entry) {
 		if m.started && m.acked == a.Prev {
 			m.owedAt, m.sentAt, m.askedAt = h.env.Now, h.env.Now, h.env.Now
 		}
+		patient = patient && fits && m.complete()
 		switch {
 		case m.withheld: // it could not take this entry before the others
 		case fits && m.complete():
@@ -153,6 +157,11 @@ func (h *home) propose(e *replica.Entry) {
 			h.set.sendBundle(m.contact)
 			out.Send(m.node, message)
 		}
+	}
+	if patient {
+		h.set.gathering.add(h.env.Now)
+	} else {
+		h.set.Hurry()
 	}
 }
 

@@ -43,8 +43,9 @@ type Set struct {
 
 	budgets
 
-	bundles bundles
-	warming []*seat
+	bundles   bundles
+	gathering gathering
+	warming   []*seat
 
 	monitor monitor.Monitor // for the home's own look at a state
 

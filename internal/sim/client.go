@@ -45,6 +45,21 @@ type answerFunc func(request.Result)
 func (f answerFunc) Done(_ int, r request.Result) { f(r) }
 func (answerFunc) Flush()                         {}
 
+// patientSink is a sender that does not wait for its answer, until its node's next Hurry.
+type patientSink struct {
+	answerFunc
+	node    *Node
+	hurries int
+}
+
+func (s patientSink) Patient() bool { return s.hurries == s.node.hurries }
+
+// Hurry makes all senders wait for the answers that the node owes them.
+func (n *Node) Hurry() {
+	n.hurries++
+	n.Do((*core.Core).Hurry)
+}
+
 // Submit gives a node one event, once. The result is Retry if no other comes.
 func (n *Node) Submit(e event.Event, done func(request.Result)) {
 	w, answered := n.world, false
@@ -59,7 +74,11 @@ func (n *Node) Submit(e event.Event, done func(request.Result)) {
 	}
 	n.Events++
 	w.After(clientPatience, func() { answer(request.Retry) })
-	n.Do(func(c *core.Core) { c.Submit(request.Batch{Events: []event.Event{e}, Sink: answerFunc(answer)}) })
+	var sink request.Sink = answerFunc(answer)
+	if w.chance(w.Patient) {
+		sink = patientSink{answer, n, n.hurries}
+	}
+	n.Do(func(c *core.Core) { c.Submit(request.Batch{Events: []event.Event{e}, Sink: sink}) })
 }
 
 // Send submits an event at a node, and then at any node until it is acknowledged or refused.

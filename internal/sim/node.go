@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/core"
+	"rove.example/rove/internal/disk"
 	"rove.example/rove/internal/machine"
 )
 
@@ -45,10 +46,12 @@ type Node struct {
 	paused     bool
 	held       []func() // inputs that arrived during a pause
 	syncing    bool
+	syncDue    disk.Position
 	diskStuck  bool
 	mute, deaf bool
 	refuses    bool // its port answers with a reset
 	leaving    bool
+	hurries    int // how often its senders have lost patience
 }
 
 // Start runs a process on n.Disk.
@@ -58,7 +61,7 @@ func (n *Node) Start() {
 	n.disk, n.boot = openDisk(n.Disk), w.Now-w.Between(0, 1000*time.Hour)
 	n.disk.cold = func() bool { return w.chance(w.ColdReads) }
 	n.paused, n.held, n.syncing, n.diskStuck, n.leaving = false, nil, false, false, false
-	n.gathering, n.bulkUntil = false, map[string]time.Duration{}
+	n.gathering, n.syncDue, n.bulkUntil = false, 0, map[string]time.Duration{}
 	c, err := core.New(core.Config{
 		Name: n.Name, Addr: n.addr, Seeds: w.seeds, Holds: n.holds, Shards: w.Shards, Timeouts: w.Timeouts,
 		Disk: n.disk, Replay: n.disk.replay, Send: func(addr string, frame []byte) { w.send(n, addr, frame) },
@@ -121,7 +124,11 @@ func (n *Node) endTurn() {
 	w, d := n.world, n.disk
 	n.Turns++
 	n.gathering, n.turnEnd = false, w.Now+w.Pace.Every
-	n.Core.Flush(n.sync)
+	n.Core.Flush(func() {
+		n.syncDue = d.written
+		n.sync()
+	})
+	n.sync() // one that had to wait for the last
 	if !n.diskStuck && w.chance(checkpointChance*float64(d.written-d.flushed)) && len(w.Nodes) < 100 {
 		n.Core.PrepareCheckpoint()
 		d.takeCheckpoint()
@@ -134,12 +141,12 @@ func (n *Node) Do(call func(*core.Core)) { n.input(func() { call(n.Core) }) }
 
 func (n *Node) sync() {
 	d := n.disk
-	if n.syncing || n.diskStuck || d.written == d.synced {
+	if n.syncing || n.diskStuck || n.syncDue <= d.synced {
 		return
 	}
 	n.syncing = true
 	n.Syncs++
-	through := d.written
+	through := n.syncDue
 	n.world.After(time.Duration(n.world.Rand.ExpFloat64()*float64(n.world.SyncTime)), func() {
 		if n.disk != d || n.Core == nil {
 			return

@@ -43,6 +43,9 @@ func RunSeed(seed uint64, log io.Writer) error {
 	if seed%4 == 3 {
 		w.ColdReads = 0.4
 	}
+	if seed%3 == 2 {
+		w.Patient = 0.9
+	}
 	w.Pace.Every = pick(r, 0, 600*time.Microsecond, 5*time.Millisecond)
 	if err := w.Found(Rules); err != nil {
 		return err

@@ -20,8 +20,9 @@ type Trial struct {
 	Life           time.Duration // of a parcel
 	For            time.Duration // how long the steady load is measured
 	Pace           Pace
-	NoHints        bool // every hop goes through the home
-	Kill           bool // then cut the power of the control group's leader, under load
+	Patient        float64 // as in World
+	NoHints        bool    // every hop goes through the home
+	Kill           bool    // then cut the power of the control group's leader, under load
 }
 
 // Span is what each node did in a stretch of time.
@@ -75,7 +76,7 @@ func (c Trial) Run() (Figures, error) {
 		return Figures{}, err
 	}
 	w := New(Options{Seed: c.Seed, Nodes: c.Holders, Shards: c.Shards, Timeouts: Timeouts})
-	w.Pace = c.Pace
+	w.Pace, w.Patient = c.Pace, c.Patient
 	for len(w.Nodes) < c.Nodes {
 		w.AddNode(false)
 	}

@@ -59,9 +59,11 @@ type World struct {
 	LateTurns float64
 	// ColdReads is how often a disk says that a key has yet to be read, each time that it is asked.
 	ColdReads float64
-	Nodes     []*Node
-	Rand      *rand.Rand
-	Now       time.Duration
+	// Patient is the share of events whose senders are not waiting for the answer.
+	Patient float64
+	Nodes   []*Node
+	Rand    *rand.Rand
+	Now     time.Duration
 
 	queue   agenda
 	serial  uint64

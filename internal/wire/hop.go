@@ -136,8 +136,22 @@ type Commit struct {
 	Verdicts      []byte
 	Ticket        uint32 // comes back in Done, and tells the host which monitor is meant
 	Direct        bool   // the last host gave the monitor up, so it needs no Moved
+	Patient       bool   // nobody waits for it, so it may wait for company. Only from the fourth release on
 
 	Receipts []Receipt // optional
+}
+
+// The bits of one byte of a commit's message.
+const (
+	directBit byte = 1 << iota
+	patientBit
+)
+
+func bit(set bool, value byte) byte {
+	if set {
+		return value
+	}
+	return 0
 }
 
 // Append encodes the message.
@@ -145,7 +159,7 @@ func (m *Commit) Append(b []byte, to Route) []byte {
 	b = codec.Fixed64(codec.Fixed64(codec.Bytes(to.Append(b, KindCommit), m.Key), m.Base), m.Version)
 	b = AppendTime(append(codec.Uint(b, m.Rules), byte(m.Flags)), m.Deadline)
 	b = codec.Bytes(codec.Bytes(codec.Uint(b, m.Keep), m.Data), m.Verdicts)
-	b = codec.Bool(codec.Uint(b, m.Ticket), m.Direct)
+	b = append(codec.Uint(b, m.Ticket), bit(m.Direct, directBit)|bit(m.Patient, patientBit))
 	for _, receipt := range m.Receipts {
 		b = codec.Uint(codec.Fixed64(b, receipt.ID), receipt.Conflicts)
 	}
@@ -157,7 +171,9 @@ func (m *Commit) Read(r *codec.Reader) {
 	m.Key, m.Base, m.Version = r.View(), r.Fixed64(), r.Fixed64()
 	m.Rules, m.Flags, m.Deadline = r.Uint(), Flags(r.Byte()), ReadTime(r)
 	m.Keep, m.Data, m.Verdicts = r.Below(maxLength), r.Bytes(), r.Bytes()
-	m.Ticket, m.Direct = uint32(r.Below(maxLength)), r.Bool()
+	m.Ticket = uint32(r.Below(maxLength))
+	bits := r.Byte()
+	m.Direct, m.Patient = bits&directBit != 0, bits&patientBit != 0
 	for r.Len() > 0 && r.Err() == nil {
 		m.Receipts = append(m.Receipts, Receipt{r.Fixed64(), r.Uint()})
 	}

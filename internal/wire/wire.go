@@ -60,8 +60,9 @@ const (
 	KindControlState
 	KindClock
 	KindRelay
-	KindBundle // see replica.Bundle; this and the next need cluster.FourthRelease
+	KindBundle // see replica.Bundle; this and those below need cluster.FourthRelease
 	KindBundleAck
+	KindHurry // has no fields: a home's patient commits are awaited after all
 )
 
 // Route names a shard, and the epoch in which the sender believes it to be.
