@@ -137,7 +137,7 @@ func (f *folder) linger(s *slot) error {
 	if oldest == nil || oldest.revived && oldest.own != nil {
 		return nil
 	}
-	if oldest.queued = false; oldest.waits {
+	if oldest.queued = false; oldest.waits || oldest.own != nil && oldest.own.HasPieces() {
 		return nil
 	}
 	state := oldest.state()

@@ -16,6 +16,7 @@ import (
 	"rove.example/rove/internal/disk"
 	"rove.example/rove/internal/host"
 	"rove.example/rove/internal/machine"
+	"rove.example/rove/internal/monitor"
 	"rove.example/rove/internal/query"
 	"rove.example/rove/internal/request"
 	"rove.example/rove/internal/rules"
@@ -45,6 +46,8 @@ type Config struct {
 	Log         *slog.Logger
 	// Compile is rules.Parse unless set.
 	Compile func(text []byte) (*rules.Set, error)
+	// Encoding is that of machine.Env.
+	Encoding monitor.Encoding
 }
 
 // Core is one node. Its caller uses it from one goroutine, in turns: any number
@@ -67,7 +70,7 @@ type Core struct {
 func New(cfg Config, now time.Duration) (*Core, error) {
 	c := &Core{send: cfg.Send, now: now}
 	c.env.Timeouts, c.env.Rand, c.env.Log, c.env.Compile = cfg.Timeouts, cfg.Rand, cfg.Log, cfg.Compile
-	if cfg.Compile == nil {
+	if c.env.Encoding = cfg.Encoding; cfg.Compile == nil {
 		c.env.Compile = rules.Parse
 	}
 	c.env.SendingBulk = func(to cluster.NodeID) bool {
@@ -185,7 +188,7 @@ func (c *Core) receiveMessage(from cluster.NodeID, message []byte) error {
 	switch {
 	case message[0] <= wire.LastRouted:
 		return c.shards.Receive(from, message)
-	case message[0] <= wire.KindDone:
+	case message[0] <= wire.KindDone || message[0] == wire.KindPieces:
 		return c.host.Receive(message)
 	case message[0] == wire.KindBundle || message[0] == wire.KindBundleAck:
 		return c.shards.ReceiveBundled(from, message)

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -18,6 +19,7 @@ import (
 const (
 	maxFold         = 512
 	maxVerdictBytes = 1 << 20
+	maxFoldBytes    = 512 << 10
 )
 
 // fold runs the monitor over its waiting events, and commits the result.
@@ -26,13 +28,19 @@ func (h *Host) fold(s *stay) {
 	if m == nil {
 		return
 	}
-	m.Supervise(h.slow.inTime)
-	f := h.folding(s, s.events)
-	if f.verdicts = s.commit.Verdicts[:0]; !f.run(m, func() bool { return true }) {
-		h.putAside(s)
-		return
+	if m.Supervise(h.slow.inTime); m.HasPieces() {
+		m.Use(h.shelves.open(s.key(), h.env.Now).Shelf)
 	}
-	h.commit(s, m, &f)
+	f := h.folding(s, s.events)
+	f.verdicts = s.commit.Verdicts[:0]
+	switch {
+	case f.run(m, func() bool { return true }):
+		h.commit(s, m, &f)
+	case m.Lacks():
+		h.fetch(s, m)
+	default:
+		h.putAside(s)
+	}
 }
 
 // folding is one run of a monitor over events that wait for it.
@@ -46,26 +54,31 @@ type folding struct {
 	verdicts []byte
 }
 
-// encodings has the newest that each release reads.
-var encodings = [...]monitor.Encoding{
-	cluster.FirstRelease: monitor.WholeValues, cluster.SecondRelease: monitor.AbridgedValues, cluster.ThirdRelease: monitor.CondensedValues,
-	cluster.FourthRelease: monitor.CondensedValues,
+// encoding returns the newest that a stay's next commit may use.
+func (h *Host) encoding(s *stay) monitor.Encoding {
+	switch oldest := h.env.OldestRelease(); {
+	case oldest == cluster.FirstRelease:
+		return monitor.WholeValues
+	case oldest < cluster.FourthRelease || s.version == 0: // a birth that fails would leave pieces that never expire
+		return monitor.AbridgedValues
+	}
+	return cmp.Or(h.env.Encoding, monitor.Pieces)
 }
 
 func (h *Host) folding(s *stay, events []waiting) folding {
 	return folding{
 		events: events[:min(len(events), maxFold)], now: h.env.Now, pending: h.env.Pending, forgotten: h.mayHaveForgotten(s),
-		encoding: encodings[h.env.OldestRelease()],
+		encoding: h.encoding(s),
 	}
 }
 
-// run folds events while more allows. It reports false if the monitor's supervisor abandoned one.
+// run folds events while more allows. It reports false if the monitor abandoned one.
 func (f *folding) run(m *monitor.Monitor, more func() bool) bool {
 	m.WriteAtMost(f.encoding)
 	if f.forgotten {
 		m.Mark(verdict.StateLost, forgottenMessage)
 	}
-	for ; f.folded < len(f.events) && len(f.verdicts) < maxVerdictBytes && more(); f.folded++ {
+	for ; f.folded < len(f.events) && len(f.verdicts) < maxVerdictBytes && m.Unsaved() < maxFoldBytes && more(); f.folded++ {
 		w := &f.events[f.folded]
 		result := m.Fold(w.event(), f.now, f.pending)
 		if result == monitor.Abandoned {
@@ -101,7 +114,9 @@ func (h *Host) commit(s *stay, m *monitor.Monitor, f *folding) {
 		Base: s.version, Version: h.env.NewVersion(), Rules: s.rules, Verdicts: f.verdicts,
 		Ticket: uint32(s.id), Direct: s.direct, Receipts: receipts(s.events[:f.folded]),
 	}
-	machine.Describe(c, m)
+	if machine.Describe(c, m); m.HasPieces() {
+		h.shelves.open(s.key(), h.env.Now).Shelf = m.Shelf()
+	}
 	s.setState(c.Keep, c.Data)
 	c.Key, c.Data = s.key(), s.state()[c.Keep:]
 	s.version, s.phase, s.committedAt = c.Version, committing, h.env.Now

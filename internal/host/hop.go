@@ -47,9 +47,12 @@ func (h *Host) sendHome(s *stay) {
 	switch s.phase {
 	case committing:
 		c := &s.commit
-		if cargo := (machine.Cargo{Kind: wire.KindCommit, Route: route, ID: c.Version}); h.env.Admits(home, cargo, len(c.Data)) {
-			h.env.Ship(home, cargo, len(c.Data), func(b []byte) []byte { return c.Append(b, route) })
+		if cargo := (machine.Cargo{Kind: wire.KindCommit, Route: route, ID: c.Version}); h.env.Admits(home, cargo, c.Bytes()) {
+			h.env.Ship(home, cargo, c.Bytes(), func(b []byte) []byte { return c.Append(b, route) })
 		}
+	case fetching:
+		ask := s.askPieces()
+		out.Send(home, ask.Append(out.Scratch(), route))
 	case queued, searching:
 		if s.phase == searching && s.slow.lasts(h.env.Now) {
 			send(h.summons(s))

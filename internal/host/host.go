@@ -27,8 +27,9 @@ const (
 
 // Host is a node's visiting monitors. It is a state machine without I/O.
 type Host struct {
-	env   *machine.Env
-	stays stays
+	env     *machine.Env
+	stays   stays
+	shelves shelves
 
 	window    window
 	pace      pace
@@ -132,7 +133,7 @@ func (h *Host) answer(w *waiting, result request.Result) {
 	}
 }
 
-// Receive handles a call, a grant, a moved or a done.
+// Receive handles a call, a grant, a moved, a done or pieces.
 func (h *Host) Receive(message []byte) error {
 	r := codec.NewReader(message)
 	switch r.Byte() {
@@ -155,6 +156,11 @@ func (h *Host) Receive(message []byte) error {
 		var m wire.Done
 		if m.Read(&r); r.Err() == nil {
 			h.done(&m)
+		}
+	case wire.KindPieces:
+		var m wire.Pieces
+		if m.Read(&r); r.Err() == nil {
+			h.fetched(&m)
 		}
 	}
 	return r.Err()
@@ -186,6 +192,7 @@ func (h *Host) Tick() {
 	}
 	h.shareBackground()
 	h.stays.forgetAged(now)
+	h.shelves.forgetAged(now)
 }
 
 // patience is how long a visit waits before it sends to the home again. To repeat what is only slow would feed an overload.
@@ -193,7 +200,7 @@ func (h *Host) patience(p phase) time.Duration {
 	switch p {
 	case calling:
 		return callTimeout + 2*h.window.lag
-	case queued, searching: // each message keeps the fold's turn open
+	case fetching, queued, searching: // each message keeps the fold's turn open
 		return resendAfter
 	}
 	return resendAfter + 3*h.window.lag
@@ -221,6 +228,6 @@ func (h *Host) giveUp(s *stay) {
 		h.keepCopies(s)
 	} else {
 		// The next try must know a queued fold's cost, and need not fetch all of a large state again.
-		h.endVisit(s, s.phase == queued || s.phase == summoning && s.shared && s.large())
+		h.endVisit(s, s.phase == queued || s.phase == fetching || s.phase == summoning && s.shared && s.large())
 	}
 }

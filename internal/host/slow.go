@@ -51,7 +51,8 @@ type slowFold struct {
 	rules  *rules.Entity
 	key    string
 	state  []byte
-	copies []event.Event // of the stay's first events
+	shelf  *monitor.Shelf // nil if the key has none here
+	copies []event.Event  // of the stay's first events
 
 	monitor monitor.Monitor
 	failed  bool
@@ -65,6 +66,9 @@ func (f *slowFold) work(goOn func() bool) {
 	m := &f.monitor
 	if f.failed = m.Load(f.rules, f.key, f.state) != nil; f.failed {
 		return
+	}
+	if f.shelf != nil {
+		m.Use(f.shelf)
 	}
 	m.Supervise(func() bool { f.pauses.Add(1); return goOn() && !f.stopped.Load() })
 	f.failed = !f.run(m, func() bool { return f.pauses.Load() < slowPauses })
@@ -92,7 +96,7 @@ func (h *Host) startSlowFold(s *stay) {
 	for i := range s.events[:min(len(s.events), maxFold)] {
 		f.copies = append(f.copies, s.events[i].event().Clone())
 	}
-	s.phase, s.slow = searching, f
+	s.phase, s.slow, f.shelf = searching, f, h.shelves.lend(s.key())
 	f.folding = h.folding(s, h.waitingCopies(s))
 	h.slow.running = append(h.slow.running, f)
 	h.slow.background.Run(f.work, func() { h.endSlowFold(f) })
@@ -141,7 +145,11 @@ func (h *Host) endSlowFold(f *slowFold) {
 }
 
 func (h *Host) commitSlowFold(s *stay, f *slowFold) {
-	if s.phase, s.slow, s.cost = starting, nil, 0; f.failed {
+	if s.phase, s.slow, s.cost = starting, nil, 0; f.monitor.Lacks() {
+		h.fetch(s, &f.monitor)
+		return
+	}
+	if f.failed {
 		h.giveUp(s)
 		return
 	}

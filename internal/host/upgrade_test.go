@@ -10,13 +10,21 @@ import (
 	"rove.example/rove/internal/request"
 )
 
-func TestValuesStayWholeWhileAnOlderProgramMayLoadThem(t *testing.T) {
-	const values, valueBytes = 40, 50_000
-	for name, c := range map[string]struct {
-		incarnation uint64
-		whole       bool
-	}{"older": {0x9e3779b97f4a7c15, true}, "upgraded": {cluster.NewIncarnation(1), false}} {
-		h := hostOfOneShard("entity: f\nrules:\n- {name: r, when: t as t, require: x as x, where: t.text == x.text}\n")
+func TestStatesTakeNoFormThatAListedProgramLacks(t *testing.T) {
+	const values, valueBytes = 20, 20_000
+	const first, third = 0x9e3779b97f4a7c15, 0x7a31c5e37f4a7c15
+	for _, c := range []struct {
+		relation      string
+		incarnation   uint64
+		whole, pieces bool
+	}{
+		{"==", first, true, false},
+		{"==", third, false, false},
+		{"==", cluster.NewIncarnation(1), false, false},
+		{"<", third, true, false},
+		{"<", cluster.NewIncarnation(1), false, true},
+	} {
+		h := hostOfOneShard("entity: f\nrules:\n- {name: r, when: t as t, require: x as x, where: t.text " + c.relation + " x.text}\n")
 		view := *h.env.View
 		view.Nodes = []cluster.Node{{ID: 1, Holds: true, Incarnation: c.incarnation}}
 		h.env.View = &view
@@ -28,9 +36,11 @@ func TestValuesStayWholeWhileAnOlderProgramMayLoadThem(t *testing.T) {
 			})
 		}
 		h.Submit(request.Batch{Events: events, Sink: new(results)})
+		s := h.stays.busy[0].stay
+		s.version, s.rules = 1, 1 // a birth has no pieces
 		h.Start()
-		if s := h.stays.busy[0].stay; s.folded != values || (len(s.state()) > values*valueBytes) != c.whole {
-			t.Errorf("%s: %d events made a state of %d bytes", name, s.folded, len(s.state()))
+		if s.folded != values || (len(s.state()) > values*valueBytes) != c.whole || (len(s.commit.Pieces) > 0) != c.pieces {
+			t.Errorf("%+v: %d events made a state of %d bytes and %d pieces", c, s.folded, len(s.state()), len(s.commit.Pieces))
 		}
 	}
 }

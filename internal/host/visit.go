@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"rove.example/rove/internal/monitor"
 	"rove.example/rove/internal/wire"
 )
 
@@ -16,6 +17,7 @@ const (
 	calling                   // the last host was asked for the monitor
 	summoning                 // the home was asked
 	lackingRules              // the monitor's rules have not reached this node
+	fetching                  // the fold lacks pieces, and the home was asked for them
 	queued                    // the fold is slow, and waits for the background
 	searching                 // the fold runs in the background
 	committing
@@ -37,7 +39,8 @@ type visit struct {
 	countedIn              *int // the window's count that includes it, or nil
 	startedAt, committedAt time.Duration
 
-	slow *slowFold // while the phase is searching
+	slow   *slowFold         // while the phase is searching
+	wanted []monitor.PieceID // while it is fetching
 }
 
 func (h *Host) beginVisit(s *stay) {

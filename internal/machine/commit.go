@@ -31,4 +31,8 @@ func Describe(c *wire.Commit, m *monitor.Monitor) {
 	}
 	state, keep := m.State()
 	c.Keep, c.Data = keep, state[keep:]
+	first, made := m.NewPieces()
+	for i, piece := range made {
+		c.Pieces = append(c.Pieces, wire.Piece{Number: first + i, Bytes: piece})
+	}
 }

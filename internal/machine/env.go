@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/monitor"
 	"rove.example/rove/internal/request"
 	"rove.example/rove/internal/rules"
 	"rove.example/rove/internal/wire"
@@ -34,6 +35,9 @@ type Env struct {
 	Compile func(text []byte) (*rules.Set, error)
 	// SendingBulk reports whether a frame of wire.BulkBytes or more still waits for the network to a node.
 	SendingBulk func(to cluster.NodeID) bool
+
+	// Encoding, if a test sets it, is what hosts write in place of monitor.Pieces.
+	Encoding monitor.Encoding
 
 	shipments []shipment
 

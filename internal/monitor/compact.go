@@ -17,18 +17,19 @@ func (m *Monitor) tidy() {
 	}
 }
 
-// compact replaces the log with one that has no garbage. Sources, steps and facts keep their numbers.
+// compact replaces the log with one that has no garbage. Pieces, sources, steps and facts keep their numbers.
 func (m *Monitor) compact() {
 	old := m.log
 	m.log = make([]byte, 0, cap(old)/2+len(old)/2)
 	m.log = append(m.begin(tagFlags), byte(m.flags))
-	for _, s := range m.history.sources {
-		m.log = codec.Fixed32(codec.Bytes(m.begin(tagSource), s.name), s.first)
+	for _, p := range m.pieces.list {
+		m.log = m.appendPiece(p)
 	}
+	m.compactSources()
 	m.compactSteps(old)
 	for _, w := range m.waiting.waiters {
 		if !w.left {
-			m.log = append(m.beginWait(w.at, w.digest, w.deadline), old[w.body.start:w.body.end]...)
+			m.log = append(m.beginWait(old[w.start], w.at, w.digest, w.deadline), old[w.body.start:w.body.end]...)
 		}
 	}
 	for _, at := range m.waiting.drops {
@@ -48,6 +49,17 @@ func (m *Monitor) compact() {
 	compacted := m.log
 	m.reset()
 	m.commit(compacted)
+}
+
+func (m *Monitor) compactSources() {
+	apart := m.history.apartNames
+	for i, s := range m.history.sources {
+		if len(apart) > 0 && apart[0].source == i {
+			m.log, apart = m.appendNameApart(apart[0].piece, s.first), apart[1:]
+		} else {
+			m.log = m.appendSource(s.name, s.first)
+		}
+	}
 }
 
 func (m *Monitor) compactSteps(old []byte) {

@@ -62,6 +62,16 @@ func (m *Monitor) decodeSource(r *codec.Reader) int {
 	return len(h.sources) - 1
 }
 
+func (m *Monitor) decodeNameApart(r *codec.Reader) {
+	h, number := &m.history, index(r, len(m.pieces.list))
+	if number == none || len(h.sources) >= maxSources {
+		r.Fail()
+		return
+	}
+	h.apartNames = append(h.apartNames, apartName{len(h.sources), number})
+	h.sources = append(h.sources, source{first: r.Fixed32()})
+}
+
 func (m *Monitor) decodeReady(r *codec.Reader, tag byte) {
 	h := &m.history
 	switch tag & sourceBits {
@@ -187,8 +197,13 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 		if i := m.decodeSource(r); i != none {
 			h.sources[i].first = r.Fixed32()
 		}
-	case tagWait:
-		m.decodeWait(r)
+	case tagPiece:
+		p := piece{r.Below(maxLog), r.Fixed64()}
+		m.pieces.list, m.pieces.bytes = append(m.pieces.list, p), m.pieces.bytes+p.size
+	case tagNameApart:
+		m.decodeNameApart(r)
+	case tagWait, tagWaitApart:
+		m.decodeWait(r, tag)
 	case tagClose:
 		if i := index(r, len(m.waiting.waiters)); i != none {
 			m.waiting.close(&m.waiting.waiters[i])
@@ -240,7 +255,7 @@ func decodeDeadline(r *codec.Reader) time.Duration {
 	return time.Duration(d)
 }
 
-func (m *Monitor) decodeWait(r *codec.Reader) {
+func (m *Monitor) decodeWait(r *codec.Reader, tag byte) {
 	w := waiter{start: m.offset(r) - 1}
 	var ok bool
 	if w.at, ok = m.decodeAbsent(r); !ok {
@@ -261,13 +276,7 @@ func (m *Monitor) decodeWait(r *codec.Reader) {
 			r.Bytes()
 		}
 	}
-	w.edges.left = r.Count()
-	w.edges.offset = int(m.offset(r))
-	source := 0
-	for range w.edges.left {
-		source += r.Below(len(m.history.sources) - source)
-		r.Uint()
-	}
+	w.edges = m.decodeEdges(r, tag)
 	if w.body.end = m.offset(r); r.Err() != nil {
 		return
 	}
@@ -277,6 +286,20 @@ func (m *Monitor) decodeWait(r *codec.Reader) {
 	m.events++
 	m.waiting.enter(w)
 	m.remember(w.at, w.digest)
+}
+
+func (m *Monitor) decodeEdges(r *codec.Reader, tag byte) edgeReader {
+	if tag == tagWaitApart {
+		return edgeReader{left: r.Below(maxLog), piece: index(r, len(m.pieces.list))}
+	}
+	e := edgeReader{piece: none, left: r.Count()}
+	e.offset = int(m.offset(r))
+	source := 0
+	for range e.left {
+		source += r.Below(len(m.history.sources) - source)
+		r.Uint()
+	}
+	return e
 }
 
 func (m *Monitor) decodeOpen(r *codec.Reader) {

@@ -62,7 +62,7 @@ func (m *Monitor) spreadDrops() {
 	}
 	for ; d.waiters < len(w.waiters); d.waiters++ {
 		if x := w.waiters[d.waiters]; !x.left {
-			for need, ok := (place{x.at.source, x.at.seq - 1}), true; ok; need, ok = x.edges.next(m.log) {
+			for need, ok := (place{x.at.source, x.at.seq - 1}), true; ok; need, ok = x.edges.next(m) {
 				if !m.history.isReady(need) {
 					d.depend(d.waiters, need)
 				}

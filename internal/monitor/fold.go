@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"rove.example/rove/internal/codec"
 	"rove.example/rove/internal/event"
 	"rove.example/rove/internal/rules"
 	"rove.example/rove/internal/verdict"
@@ -27,7 +26,7 @@ type arrival struct {
 	typ    *rules.Type   // nil if no rule names it
 	guards []rules.Truth // for each of typ.Roles
 	raw    [][]byte      // for each of typ.Paths: its JSON, or nil if it is missing or not needed
-	given  [][]byte      // raw before any was shortened, unless the event waited
+	piece  int           // that has raw already, or none
 
 	// Once it is ready:
 	steps  []int32 // the steps that give its past, with its source's previous one
@@ -35,8 +34,9 @@ type arrival struct {
 	values []rules.Value
 	marks  []mark // for each kept role
 
-	past, needed set // scratch memory for dropImplied
-	read         set // and for findRead
+	past, needed set    // scratch memory for dropImplied
+	read         set    // for findRead
+	encoded      []byte // and for writeWait
 }
 
 // recordOverhead is at least the size of a record without its names, values and edges.
@@ -78,7 +78,7 @@ func (m *Monitor) take(e *event.Event, at place) {
 		if m.waiting.count > 0 {
 			m.release(h.previous)
 		}
-	case len(m.waiting.byPlace) >= maxWaiting || !m.makeRoom(newBytes+len(c.edges)*4):
+	case len(m.waiting.byPlace) >= maxWaiting || !m.fits(c.size()+newBytes+len(c.edges)*4):
 		m.forget()
 	default:
 		m.wait(e, stuck)
@@ -94,7 +94,7 @@ func (m *Monitor) forget() {
 // classify evaluates the event's guards and picks out the attributes that "where" may read.
 func (m *Monitor) classify(e *event.Event) {
 	c := &m.current
-	c.guards, c.raw, c.given = c.guards[:0], c.raw[:0], c.given[:0]
+	c.guards, c.raw, c.piece = c.guards[:0], c.raw[:0], none
 	if c.typ = m.rules.Type(e.Type); c.typ == nil {
 		return
 	}
@@ -107,7 +107,7 @@ func (m *Monitor) classify(e *event.Event) {
 		if c.read.has(slot) {
 			raw = path.Extract(e.Attrs)
 		}
-		c.given, c.raw = append(c.given, raw), append(c.raw, m.abridge(slot, raw))
+		c.raw = append(c.raw, m.abridge(slot, raw))
 	}
 }
 
@@ -168,7 +168,7 @@ func (m *Monitor) admit() {
 		isFact = m.worthKeeping(own)
 	}
 	if isFact || len(c.steps) > 0 {
-		blind = blind || h.full() || !m.makeRoom(c.linksSize())
+		blind = blind || h.full() || !m.fits(c.size()+c.linksSize())
 	}
 
 	switch {
@@ -267,7 +267,7 @@ func (m *Monitor) resembles(f int) bool {
 			return false
 		}
 	}
-	r := codec.NewReader(m.log[m.history.facts[f].values:])
+	r := m.readValues(m.history.facts[f].values, c.typ)
 	for _, raw := range c.raw {
 		if !bytes.Equal(raw, r.Bytes()) {
 			return false

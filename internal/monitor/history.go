@@ -3,7 +3,6 @@ package monitor
 import (
 	"slices"
 
-	"rove.example/rove/internal/codec"
 	"rove.example/rove/internal/event"
 )
 
@@ -41,6 +40,10 @@ type history struct {
 	area   int
 	filled int64
 
+	// apartNames lists the sources whose names are pieces. The first named of them have their names.
+	apartNames []apartName
+	named      int
+
 	// previous is the source of the last event record.
 	previous int
 	// byName indexes the first len(byName) sources, once many have been scanned many times.
@@ -52,7 +55,7 @@ type history struct {
 }
 
 type source struct {
-	name  string // aliases the log
+	name  string // aliases the log or a piece
 	ready uint64 // the events up to this seq are ready
 	top   uint64 // the highest seq that arrived or was dropped
 	first uint32 // the digest of seq 1
@@ -98,6 +101,7 @@ const (
 func (h *history) reset() {
 	h.sources, h.facts, h.words, h.recent = h.sources[:0], h.facts[:0], h.words[:0], h.recent[:0]
 	h.parents, h.strands, h.area = h.parents[:0], h.strands[:0], 0
+	h.apartNames, h.named = h.apartNames[:0], 0
 	h.reach.empty()
 	h.rows.reset()
 	h.steps = append(h.steps[:0], step{fact: none})
@@ -244,6 +248,11 @@ func (m *Monitor) intern(name string) int {
 	if i := m.history.find(name); i != none {
 		return i
 	}
-	m.commit(codec.Fixed32(codec.Bytes(m.begin(tagSource), name), 0))
+	if m.goesApart(len(name)) {
+		m.commit(m.appendNameApart(m.setApart([]byte(name)), 0))
+		m.findNames()
+	} else {
+		m.commit(m.appendSource(name, 0))
+	}
 	return len(m.history.sources) - 1
 }

@@ -14,12 +14,17 @@ const (
 	promisedEvents = 10_000
 	promisedBytes  = 29 << 20
 	maxBytes       = 7 << 20
+	// maxPieceBytes bounds the pieces after the first promisedEvents.
+	maxPieceBytes = 640 << 20
 
-	// Once a state has abridgeAfter bytes, it keeps of each new value only what the rules need.
-	abridgeAfter = 1 << 20
-	// Past condenseAfter, it keeps at most eventRoom bytes of an event's values, so that the promised events fit.
-	condenseAfter = 22 << 20
-	eventRoom     = 512
+	// Once a state has largeState bytes, it keeps of each new value only what the rules need,
+	// and a part of an event that has more than inlineBytes becomes a piece.
+	largeState  = 128 << 10
+	inlineBytes = 128
+	// leastWanted is how many bytes of pieces are fetched for a monitor that has none.
+	leastWanted = 256 << 10
+	// expandedBytes is how many bytes of a shelf's lists and objects stay converted for CEL, which takes several times as much.
+	expandedBytes = 32 << 20
 
 	// recentDigests is how many of the latest events are remembered well enough to see a conflict.
 	recentDigests = 256
@@ -37,5 +42,5 @@ const largeLog = 1 << 20
 // fits reports whether the state has room for n more bytes.
 func (m *Monitor) fits(n int) bool {
 	size := len(m.log) - m.garbage + n
-	return size <= maxBytes || m.events <= promisedEvents && size <= promisedBytes
+	return size <= maxBytes && m.pieces.bytes <= maxPieceBytes || m.events <= promisedEvents && size <= promisedBytes
 }

@@ -202,7 +202,7 @@ func (m *Monitor) describeGap(i int) string {
 		w := m.waiting.waiters[i]
 		blocker = place{w.at.source, w.at.seq - 1}
 		for ok := true; ok && h.isReady(blocker); {
-			blocker, ok = w.edges.next(m.log)
+			blocker, ok = w.edges.next(m)
 		}
 		if blocker == w.at {
 			return prefix + " may follow events that were lost or dropped"

@@ -26,7 +26,8 @@ const (
 	Taken    Result = iota // the event is new
 	Repeat                 // the event changed nothing
 	Conflict               // the event reuses an identity with other values, and was refused
-	// Abandoned says that the supervisor stopped the work. The monitor is useless until the next Load.
+	// Abandoned says that the supervisor stopped the work, or that the monitor Lacks a piece.
+	// It is useless until the next Load.
 	Abandoned
 )
 
@@ -49,10 +50,9 @@ type Summary struct {
 // Monitor is one key's checker. Load must come first, and can be called again to reuse
 // the monitor's memory for another key. A Monitor must not be copied after that.
 type Monitor struct {
-	rules         *rules.Entity
-	key           string
-	encoding      Encoding
-	condenseAfter int // the constant, except in tests
+	rules    *rules.Entity
+	key      string
+	encoding Encoding
 
 	log     []byte // the state
 	decoded int    // how much of log the fields below reflect
@@ -61,6 +61,7 @@ type Monitor struct {
 	flags   flags
 	events  uint64
 
+	pieces    pieces
 	history   history
 	waiting   waitingRoom
 	instances instances
@@ -78,7 +79,8 @@ func (m *Monitor) Load(r *rules.Entity, key string, state []byte) error {
 	if len(state) < smallState && (cap(m.log) > largeMemory || 8*m.history.area > largeMemory) {
 		*m = Monitor{}
 	}
-	m.rules, m.key, m.encoding, m.condenseAfter = r, key, CondensedValues, condenseAfter
+	m.rules, m.key, m.encoding = r, key, Pieces
+	m.pieces.shelf, m.pieces.lacked = nil, 0
 	m.reset()
 	return m.Extend(state)
 }
@@ -88,16 +90,19 @@ func (m *Monitor) Extend(suffix []byte) error {
 	m.out.discard()
 	m.log = append(withRoom(m.log, len(suffix)), suffix...)
 	m.kept, m.waiting.watching = len(m.log), false
-	if err := m.decode(); err != nil {
+	err := m.decode()
+	if err != nil {
 		m.reset()
-		return fmt.Errorf("monitor state of key %.80q: %w", m.key, err)
+		err = fmt.Errorf("monitor state of key %.80q: %w", m.key, err)
 	}
-	return nil
+	m.pieces.saved, m.pieces.unsavedBytes = len(m.pieces.list), 0
+	return err
 }
 
 // reset makes m newborn, but leaves its undrained verdicts.
 func (m *Monitor) reset() {
 	m.log, m.decoded, m.kept, m.garbage, m.flags, m.events = m.log[:0], 0, 0, 0, 0, 0
+	m.pieces.list, m.pieces.bytes = m.pieces.list[:0], 0
 	m.history.reset()
 	m.waiting.reset()
 	m.instances.reset()
@@ -108,7 +113,7 @@ func (m *Monitor) reset() {
 // Fold takes in one event, or a notice that one was dropped. If the event is not ready,
 // it has until now+pendingTimeout to become so. The monitor keeps nothing that aliases e.
 func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result {
-	if m.search.stopped() {
+	if m.search.stopped() || !m.findNames() {
 		return Abandoned
 	}
 	m.current.awaited = 0

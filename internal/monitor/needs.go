@@ -15,9 +15,9 @@ const (
 )
 
 // Needs lists the missing events that the monitor waits for, sorted. Of a gap of more than
-// 64 events it gives the start and the end. The result is the caller's to keep.
+// 64 events it gives the start and the end. The result is the caller's to keep, and means nothing if m then Lacks a piece.
 func (m *Monitor) Needs() []event.ID {
-	if m.waiting.count == 0 {
+	if m.waiting.count == 0 || !m.findNames() {
 		return nil
 	}
 	highest := make([]uint64, len(m.history.sources))
@@ -26,7 +26,7 @@ func (m *Monitor) Needs() []event.ID {
 			continue
 		}
 		highest[w.at.source] = max(highest[w.at.source], w.at.seq-1)
-		for edge, ok := w.edges.next(m.log); ok; edge, ok = w.edges.next(m.log) {
+		for edge, ok := w.edges.next(m); ok; edge, ok = w.edges.next(m) {
 			highest[edge.source] = max(highest[edge.source], edge.seq)
 		}
 	}

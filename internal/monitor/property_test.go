@@ -23,8 +23,8 @@ type generator struct {
 	values int // attributes lie below this
 	names  []string
 	big    bool // the rules read the attribute "big"
-	// condenses says that the rules read "long" in ways that need it whole, and that the state has no room for some.
-	condenses bool
+	// apart says that the rules read "long" in ways that need it whole, and that many folds set everything apart.
+	apart bool
 }
 
 func (g *generator) chance(percent int) bool { return g.IntN(100) < percent }
@@ -82,7 +82,7 @@ func (g *generator) rule(maxTerms int) string {
 		form := g.oneOf("X.n == Y.n", "X.n == Y.n", "X.n != Y.n", "X.n < Y.n", "X.n >= Y.n", "X.n + Y.n == Z.n", "(X.ok || Y.n >= 2)", "X.n != 1", "has(X.ok)",
 			"X.n + 1 == Y.n", "X.n - Y.n > Z.n", "X.n * 0.1 + Y.n * 0.1 == 0.3", "X.big == Y.big", "X.big != Y.big", "size(X.big) < Y.n + 100",
 			"(X.big == Y.big || string(Y.n) == string(Z.n + X.n))", "X.big.exists(i, i == 1) == Y.ok", "double(X.n) <= double(Y.n)", "[X.n] == [Y.n]")
-		if g.condenses && g.chance(70) {
+		if g.apart && g.chance(70) {
 			form = g.oneOf(longForms...)
 		}
 		conditions = append(conditions, strings.NewReplacer("X", g.oneOf(g.names...), "Y", g.oneOf(g.names...), "Z", g.oneOf(g.names...)).Replace(form))
@@ -103,7 +103,7 @@ func (g *generator) attrs(flaws int) string {
 	if g.big && !g.chance(flaws) {
 		fields = append(fields, `"big":`+g.bigValue())
 	}
-	if g.condenses && !g.chance(flaws) {
+	if g.apart && !g.chance(flaws) {
 		fields = append(fields, `"long":`+g.longValue())
 	}
 	return "{" + strings.Join(fields, ",") + "}"
@@ -162,12 +162,14 @@ func (g *generator) oneOfInts(options ...int) int { return options[g.IntN(len(op
 func (g *generator) tour(t *testing.T, r *rules.Entity, events []event.Event) []verdict.Verdict {
 	var verdicts []verdict.Verdict
 	var stored []byte
+	var pieces pieceStore
 	m, follower := load(t, r, nil), load(t, r, nil)
 	commit := func() {
 		for _, v := range m.Verdicts() {
 			v.Trigger.Source, v.Message = strings.Clone(v.Trigger.Source), strings.Clone(v.Message)
 			verdicts = append(verdicts, v)
 		}
+		pieces.save(m)
 		state, keep := m.State()
 		whole := keep < len(stored)
 		if stored = append(stored[:keep], state[keep:]...); !bytes.Equal(stored, state) {
@@ -179,18 +181,20 @@ func (g *generator) tour(t *testing.T, r *rules.Entity, events []event.Event) []
 		} else {
 			err = follower.Extend(state[keep:])
 		}
-		if err != nil || follower.Summary() != m.Summary() || !slices.Equal(follower.Needs(), m.Needs()) {
+		if pieces.serve(follower); err != nil || follower.Summary() != m.Summary() || !slices.Equal(follower.Needs(), m.Needs()) {
 			t.Fatalf("the copy differs: %v, %+v and %+v", err, follower.Summary(), m.Summary())
 		}
 	}
 	for i := range events {
 		if g.big && g.chance(20) {
 			m.raise(abridged)
+			commit()
 		}
-		if g.condenses && g.chance(50) {
-			m.condenseAfter = 0
+		if g.apart && g.chance(70) {
+			pieces.foldElsewhere(t, m, &events[i], g.chance(50))
+		} else {
+			m.Fold(&events[i], 0, timeout)
 		}
-		m.Fold(&events[i], 0, timeout)
 		if g.chance(10) {
 			m.compact()
 		}
@@ -206,7 +210,7 @@ func (g *generator) tour(t *testing.T, r *rules.Entity, events []event.Event) []
 	}
 	m.Expire(Forever)
 	commit()
-	if s := m.Summary(); s.Open || s.Deadline != 0 {
+	if s := m.Summary(); m.Lacks() || s.Open || s.Deadline != 0 {
 		t.Fatalf("after all deadlines: %+v", s)
 	}
 	return verdicts

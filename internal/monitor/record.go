@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -42,17 +43,20 @@ const (
 
 // The other tags, with what follows each.
 const (
-	tagFlags    = 0x80 + iota // the flags to add
-	tagSource                 // name, digest of seq 1
-	tagWait                   // source, seq, digest, deadline or 0, type+1 or 0, guards, values, edges
-	tagClose                  // waiter: its instances have their verdicts
-	tagDrop                   // source, seq
-	tagOpen                   // rule, fact+1 or 0, deadline
-	tagSettle                 // instance
-	tagViolated               // a never rule
-	tagRun                    // source, count: more ready events that are not steps
-	tagAgain                  // count: more facts just like the latest step
-	tagRecent                 // count, and for each digest: source+1 and seq, or 0 for the next seq; its value
+	tagFlags     = 0x80 + iota // the flags to add
+	tagSource                  // name, digest of seq 1
+	tagWait                    // source, seq, digest, deadline or 0, type+1 or 0, guards, values, count of edges, edges
+	tagClose                   // waiter: its instances have their verdicts
+	tagDrop                    // source, seq
+	tagOpen                    // rule, fact+1 or 0, deadline
+	tagSettle                  // instance
+	tagViolated                // a never rule
+	tagRun                     // source, count: more ready events that are not steps
+	tagAgain                   // count: more facts just like the latest step
+	tagRecent                  // count, and for each digest: source+1 and seq, or 0 for the next seq; its value
+	tagPiece                   // size, hash: the next piece
+	tagNameApart               // the piece that is a source's name, digest of seq 1
+	tagWaitApart               // as tagWait, with the number of a piece in place of the edges
 )
 
 type flags byte
@@ -131,6 +135,12 @@ func (m *Monitor) beginReady(tag byte, source, previous int, name string) []byte
 // writeReady records that the current event is ready. kind is 0 or one of the values of factBits.
 func (m *Monitor) writeReady(kind byte) {
 	c, h := &m.current, &m.history
+	if c.at.source == none && m.goesApart(len(c.id.Source)) {
+		c.at.source = m.intern(c.id.Source)
+	}
+	if kind == sureFact || kind == markedFact {
+		m.setValuesApart()
+	}
 	tag := kind
 	switch {
 	case kind == blindStep || len(c.steps) == 0:
@@ -178,15 +188,28 @@ func appendValues(b []byte, raw [][]byte) []byte {
 	return b
 }
 
+func (m *Monitor) appendSource(name string, first uint32) []byte {
+	return codec.Fixed32(codec.Bytes(m.begin(tagSource), name), first)
+}
+
+func (m *Monitor) appendNameApart(piece int, first uint32) []byte {
+	return codec.Fixed32(codec.Uint(m.begin(tagNameApart), piece), first)
+}
+
 // beginWait starts the record of an unready event, up to its deadline.
-func (m *Monitor) beginWait(at place, digest uint32, deadline time.Duration) []byte {
-	return codec.Uint(codec.Fixed32(appendPlace(m.begin(tagWait), at), digest), deadline)
+func (m *Monitor) beginWait(tag byte, at place, digest uint32, deadline time.Duration) []byte {
+	return codec.Uint(codec.Fixed32(appendPlace(m.begin(tag), at), digest), deadline)
 }
 
 // writeWait records that the current event is not ready.
 func (m *Monitor) writeWait(deadline time.Duration) {
-	c := &m.current
-	b := m.beginWait(c.at, c.digest, deadline)
+	c, tag := &m.current, byte(tagWait)
+	m.setValuesApart()
+	if c.encoded = appendEdges(c.encoded[:0], c.edges); m.goesApart(len(c.encoded)) {
+		number := m.setApart(bytes.Clone(c.encoded))
+		tag, c.encoded = tagWaitApart, codec.Uint(c.encoded[:0], number)
+	}
+	b := m.beginWait(tag, c.at, c.digest, deadline)
 	if c.typ == nil {
 		b = append(b, 0)
 	} else {
@@ -196,14 +219,17 @@ func (m *Monitor) writeWait(deadline time.Duration) {
 		}
 		b = appendValues(b, c.raw)
 	}
-	// Each edge gives its source as the distance from the one before, so most take two bytes.
-	slices.SortFunc(c.edges, func(a, b place) int { return cmp.Compare(a.source, b.source) })
-	b = codec.Uint(b, len(c.edges))
+	m.commit(append(codec.Uint(b, len(c.edges)), c.encoded...))
+}
+
+// appendEdges sorts edges. Each gives its source as the distance from the one before, so most take two bytes.
+func appendEdges(b []byte, edges []place) []byte {
+	slices.SortFunc(edges, func(a, b place) int { return cmp.Compare(a.source, b.source) })
 	previous := 0
-	for _, edge := range c.edges {
+	for _, edge := range edges {
 		b, previous = appendPlace(b, place{edge.source - previous, edge.seq}), edge.source
 	}
-	m.commit(b)
+	return b
 }
 
 func appendPlace(b []byte, at place) []byte { return codec.Uint(codec.Uint(b, at.source), at.seq) }
@@ -214,17 +240,25 @@ func (m *Monitor) appendOpen(in instance) []byte {
 
 // edgeReader reads the edges of a wait record that has been decoded before.
 type edgeReader struct {
+	piece                int // that has them, or none for the log
 	offset, left, source int
 }
 
-// next returns the next edge, if there is one.
-func (e *edgeReader) next(log []byte) (place, bool) {
+// next returns the next edge, if there is one. A piece that is lacking has none.
+func (e *edgeReader) next(m *Monitor) (place, bool) {
 	if e.left == 0 {
 		return place{}, false
 	}
-	r := codec.NewReader(log[e.offset:])
-	e.source += int(r.Uint())
+	text := m.log
+	if e.piece != none {
+		text = m.pieceBytes(e.piece)
+	}
+	if e.offset >= len(text) {
+		return place{}, false
+	}
+	r := codec.NewReader(text[e.offset:])
+	e.source += r.Below(len(m.history.sources) - e.source)
 	at := place{e.source, r.Uint()}
-	e.offset, e.left = len(log)-r.Len(), e.left-1
+	e.offset, e.left = len(text)-r.Len(), e.left-1
 	return at, true
 }

@@ -129,20 +129,22 @@ func TestFarPastTheSizes(t *testing.T) {
 		event      func(i int) event.Event
 		maxSize    int
 		// each says that every event is remembered, and so gets a verdict.
-		each bool
+		each     bool
+		encoding Encoding
 	}{
-		{"facts", "when: a; require: a -> not b", 40_000, func(i int) event.Event { return newEvent("s", i, "a", "") }, 8 << 20, true},
-		{"sources", "when: t; require: a", 70_000, func(i int) event.Event { return newEvent(fmt.Sprint("s", i), 1, "x", "") }, 8 << 20, false},
-		{"unready", "when: t; require: a", 70_000, func(i int) event.Event { return newEvent("s", i+1, "x", "") }, 8 << 20, false},
-		{"names", "when: t; require: a", 700, func(i int) event.Event { return newEvent(fmt.Sprint(big, i), 1, "a", "") }, 31 << 20, false},
+		{"facts", "when: a; require: a -> not b", 40_000, func(i int) event.Event { return newEvent("s", i, "a", "") }, 8 << 20, true, Pieces},
+		{"sources", "when: t; require: a", 70_000, func(i int) event.Event { return newEvent(fmt.Sprint("s", i), 1, "x", "") }, 8 << 20, false, Pieces},
+		{"unready", "when: t; require: a", 70_000, func(i int) event.Event { return newEvent("s", i+1, "x", "") }, 8 << 20, false, Pieces},
+		{"names", "when: t; require: a", 700, func(i int) event.Event { return newEvent(fmt.Sprint(big, i), 1, "a", "") }, 31 << 20, false, AbridgedValues},
 		{"attributes", "when: a as t; require: a as x; where: x.v < t.v", 12_000, func(i int) event.Event {
 			return newEvent("s", i, "a", fmt.Sprintf(`{"v":"%d%s"}`, i, noise(4000)))
-		}, 31 << 20, true},
+		}, 31 << 20, true, AbridgedValues},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			r := compile(t, c.rule)
 			m := load(t, r, nil)
+			m.WriteAtMost(c.encoding)
 			for i := range c.events {
 				e := c.event(i + 1)
 				m.Fold(&e, 0, timeout)

@@ -85,6 +85,9 @@ func (m *Monitor) matching(term *rules.Term, l layer, sure bool) *selection {
 func (m *Monitor) valuesOf(i int) []rules.Value {
 	s, f := &m.search, &m.history.facts[i]
 	if f.parsed == 0 {
+		if number := m.pieceAt(f.values, m.typeOf(i)); number != none {
+			return m.valuesIn(number, m.typeOf(i))
+		}
 		f.parsed = int32(len(s.values)) + 1
 		r := codec.NewReader(m.log[f.values:])
 		for range m.typeOf(i).Paths {

@@ -172,7 +172,7 @@ func (m *Monitor) parkNext(source int) {
 // park makes a waiter watch the first of edges that is not ready. With none, it can leave.
 func (m *Monitor) park(waiter int, edges edgeReader) {
 	w := &m.waiting
-	for edge, ok := edges.next(m.log); ok; edge, ok = edges.next(m.log) {
+	for edge, ok := edges.next(m); ok; edge, ok = edges.next(m) {
 		if !m.history.isReady(edge) {
 			w.watchers = withList(w.watchers, edge.source)
 			w.watchers[edge.source].push(watcher{waiter, edge.seq, edges})
@@ -187,7 +187,7 @@ func (m *Monitor) release(source int) {
 	w := &m.waiting
 	m.wake(source)
 	for len(w.ready) > 0 && !m.search.stopped() {
-		m.recall(w.ready[len(w.ready)-1])
+		m.recallWhole(w.ready[len(w.ready)-1])
 		w.ready = w.ready[:len(w.ready)-1]
 		m.admit()
 		m.wake(m.current.at.source)
@@ -209,24 +209,34 @@ func (m *Monitor) wake(source int) {
 	}
 }
 
-// recall makes a waiter the current event.
-func (m *Monitor) recall(i int) {
+// recall makes a waiter the current event, as far as its guards. It returns the offset of its values.
+func (m *Monitor) recall(i int) uint32 {
 	c, w := &m.current, &m.waiting.waiters[i]
 	c.id, c.at, c.waited, c.closed = m.history.id(w.at), w.at, true, w.deadline == 0
 	c.awaited = max(c.awaited, c.timeout-max(w.deadline-c.now, 0))
-	c.typ, c.guards, c.raw, c.edges = nil, c.guards[:0], c.raw[:0], c.edges[:0]
+	c.typ, c.guards = nil, c.guards[:0]
 	r := codec.NewReader(m.log[w.body.start:])
 	if typ := r.Uint(); typ > 0 {
 		c.typ = m.rules.Types[typ-1]
 		for range c.typ.Roles {
 			c.guards = append(c.guards, rules.Truth(r.Byte()))
 		}
+	}
+	return m.offset(&r)
+}
+
+// recallWhole is recall with the waiter's values and edges, which may be in pieces.
+func (m *Monitor) recallWhole(i int) {
+	c, values := &m.current, m.recall(i)
+	if c.raw, c.piece, c.edges = c.raw[:0], none, c.edges[:0]; c.typ != nil {
+		c.piece = m.pieceAt(values, c.typ)
+		r := m.readValues(values, c.typ)
 		for range c.typ.Paths {
 			c.raw = append(c.raw, r.Bytes())
 		}
 	}
-	edges := w.edges
-	for edge, ok := edges.next(m.log); ok; edge, ok = edges.next(m.log) {
+	edges := m.waiting.waiters[i].edges
+	for edge, ok := edges.next(m); ok; edge, ok = edges.next(m) {
 		c.edges = append(c.edges, edge)
 	}
 }

@@ -55,6 +55,9 @@ func (s *search) effort() int64 {
 
 func (s *search) stopped() bool { return s.effort() > s.askAt && s.ask() }
 
+// abandon ends the work in hand, as a supervisor would.
+func (s *search) abandon() { s.abandoned, s.askAt = true, -1 }
+
 func (s *search) ask() (stop bool) {
 	if s.abandoned = s.abandoned || s.goOn != nil && !s.goOn(); !s.abandoned {
 		s.askAt = s.effort() + supervisedWork

@@ -16,6 +16,7 @@ const (
 // ReadCopy returns about limit bytes of the tables, for a member that has come to cursor.
 func (r *Replica) ReadCopy(cursor string, has, wants cluster.Level, limit int) wire.Copy {
 	m := wire.Copy{At: r.Applied, From: cursor, LastVerdict: r.LastVerdict, Purged: r.Purged}
+	skipped := 0 // the bytes that were read and are not sent
 	scan := func(letter string, space disk.Space) {
 		if m.Next != "" || cursor != "" && cursor[:1] > letter {
 			return
@@ -25,13 +26,13 @@ func (r *Replica) ReadCopy(cursor string, has, wants cluster.Level, limit int) w
 			from = cursor[1:]
 		}
 		r.disk.Scan(space, from, func(key string, value []byte) bool {
-			if len(m.Items) >= limit {
+			if len(m.Items) >= limit || skipped >= maxScanBytes {
 				m.Next = letter + key
 				return false
 			}
 			if space == r.monitors && wants < cluster.States {
 				_, state := splitValue(value)
-				value = value[len(state):]
+				value, skipped = value[len(state):], skipped+len(state)
 			}
 			m.Items = append(append(codec.Uint(m.Items, 1+len(key)), letter...), key...)
 			m.Items = codec.Bytes(m.Items, value)

@@ -9,7 +9,7 @@ type Op uint8
 const (
 	Barrier Op = iota // nothing: committing it proves that the home is still the home
 	Write
-	Expire // deletes a monitor, and the batches whose indexes Data lists
+	Expire // deletes a monitor, its first Keep pieces, and the batches whose indexes Data lists
 )
 
 const maxKeep = 1 << 30

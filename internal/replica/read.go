@@ -20,6 +20,13 @@ func (r *Replica) Fetch(key string) bool { return r.disk.Fetch(r.monitors, key) 
 // only in the loop's body, which must not change the replica.
 func (r *Replica) Monitors(from string) iter.Seq2[string, Record] {
 	return func(yield func(string, Record) bool) {
+		r.disk.Scan(r.monitors, from, func(key string, value []byte) bool { return key < firstPiece && yield(key, readRecord(value)) })
+	}
+}
+
+// Records is Monitors, and goes on through the pieces.
+func (r *Replica) Records(from string) iter.Seq2[string, Record] {
+	return func(yield func(string, Record) bool) {
 		r.disk.Scan(r.monitors, from, func(key string, value []byte) bool { return yield(key, readRecord(value)) })
 	}
 }

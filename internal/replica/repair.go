@@ -8,14 +8,15 @@ import (
 	"rove.example/rove/internal/wire"
 )
 
-// Missing lists up to limit committed versions that have no state, from a key
+// Missing lists up to limit committed versions that have no state, pieces included, from a key
 // on, and the key to go on from, or "" at the end.
 func (r *Replica) Missing(from string, limit int) (wanted []wire.State, next string) {
-	for key, rec := range r.Monitors(from) {
-		if limit--; limit < 0 {
+	skipped := 0
+	for key, rec := range r.Records(from) {
+		if limit--; limit < 0 || skipped >= maxScanBytes {
 			return wanted, own(key)
 		}
-		if len(rec.State) == 0 {
+		if skipped += len(rec.State); len(rec.State) == 0 {
 			wanted = append(wanted, wire.State{Key: own(key), Version: rec.Version})
 		}
 	}

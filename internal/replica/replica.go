@@ -160,6 +160,7 @@ func (r *Replica) apply(e *Entry) {
 		}
 	case Expire:
 		d.Delete(r.monitors, e.Key)
+		r.deletePieces(e.Key, e.Keep)
 		r.note(note{key: e.Key, standing: Finished})
 		for in := codec.NewReader(e.Data); in.Len() > 0; {
 			index := in.Uint()

@@ -9,13 +9,10 @@ import (
 	"rove.example/rove/internal/event"
 )
 
-// A state may have no room for a value that "where" needs whole. It is then condensed: abridged, but
-// with condensedTag, with only the views whose results are short, and with remains before those.
-// A condition that these cannot decide is unknown, and sets Evaluator.Undecided.
-const (
-	condensedTag = 1 // no JSON starts with it
-	shortView    = 32
-)
+// The third release condensed a value that "where" needs whole if its state had no room for it. Such a value is
+// abridged, but with condensedTag, with only the views whose results are short, and with remains before those.
+// A condition that these cannot decide is unknown, and sets Evaluator.Undecided. Stored states may still hold some.
+const condensedTag = 1 // no JSON starts with it
 
 // remains is what a condensed value has of its text.
 type remains struct {
@@ -31,33 +28,6 @@ const (
 	compressed  // all of the JSON, as an S2 block
 	stringHead  // the first bytes of a longer string
 )
-
-// Condense returns a text to store in place of raw, the JSON of one of the type's paths.
-// It has at most room bytes of the value itself.
-func (ev *Evaluator) Condense(t *Type, slot int, raw []byte, room int) []byte {
-	v := ParseValue(raw)
-	if v.isNumber() {
-		if short, ok := v.asJSON(); ok {
-			return short
-		}
-		return raw
-	}
-	left := remains{form: compressed, data: s2.EncodeBetter(nil, raw)}
-	switch {
-	case len(left.data) <= room:
-	case v.kind == kindString:
-		left = remains{form: stringHead, data: codec.Unview(v.text[:min(room, len(v.text)-1)])}
-	default:
-		left = remains{form: nothingLeft}
-	}
-	b := codec.Bytes(append(v.appendIdentity([]byte{condensedTag}), left.form), left.data)
-	for _, view := range t.usage[slot].views {
-		if text, ok := ev.Through(view, &v, new(Value)).asJSON(); ok && len(text) <= shortView {
-			b = codec.Bytes(codec.Uint(b, view.id), text)
-		}
-	}
-	return b
-}
 
 // maxRestored is how many compressed values an evaluator holds expanded.
 const maxRestored = 16

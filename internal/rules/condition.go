@@ -140,6 +140,11 @@ func (ev *Evaluator) test(c *Condition, args []*Value) Truth {
 func (ev *Evaluator) run(c *Condition, a *activation) (result ref.Val, work int64) {
 	a.evaluator = ev
 	result, details, err := c.program.Eval(a)
+	for _, arg := range a.args {
+		if arg != nil {
+			arg.unbox()
+		}
+	}
 	if work = programWork; c.loops {
 		cost := uint64(costLimit)
 		if details != nil && details.ActualCost() != nil {

@@ -23,6 +23,7 @@ func (v *Value) fingerprint() fingerprint {
 	more := v.extras()
 	if more.fingerprint == nil {
 		more.fingerprint = new(fingerprintOf(v.boxed()))
+		v.unbox()
 	}
 	return *more.fingerprint
 }

@@ -42,6 +42,8 @@ type extras struct {
 	fingerprint *fingerprint
 	views       []viewed
 	remains     *remains // of a condensed value
+	// fleeting says that boxed is too large to outlast its use.
+	fleeting bool
 }
 
 func (v *Value) extras() *extras {
@@ -75,6 +77,19 @@ func ParseValue(raw []byte) Value {
 		return Value{}
 	}
 	return Value{number: number{kind: kindString}, text: unescaped}
+}
+
+// ParseValues reads n values, each behind its length. Unless expanded, their lists and objects are
+// converted for CEL anew for each test, which takes time in place of memory.
+func (ev *Evaluator) ParseValues(b []byte, n int, expanded bool) []Value {
+	values, r := make([]Value, n), codec.NewReader(b)
+	for i := range values {
+		if values[i] = ParseValue(r.Bytes()); values[i].kind == kindJSON && !expanded {
+			values[i].extras().fleeting = true
+		}
+	}
+	ev.Read += int64(len(b) / bytesPerWork)
+	return values
 }
 
 func boolValue(b bool) Value {
@@ -159,6 +174,13 @@ func (v *Value) boxed() ref.Val {
 		more.boxed = v.box()
 	}
 	return more.boxed
+}
+
+// unbox is due once CEL is done with v.
+func (v *Value) unbox() {
+	if v.more != nil && v.more.fleeting {
+		v.more.boxed = nil
+	}
 }
 
 func (v *Value) box() ref.Val {

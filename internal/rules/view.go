@@ -52,7 +52,10 @@ func (ev *Evaluator) Through(view *View, v, scratch *Value) *Value {
 	}
 	// Whether the result was remembered must not change Work.
 	result, work := ev.run(c, inner)
-	ev.Read += work
+	if ev.Read += work; ev.Stopped != nil && ev.Stopped() {
+		*scratch = Value{} // the result means nothing, and v may outlive this search
+		return scratch
+	}
 	more := v.extras()
 	more.views = append(more.views, viewed{view.id, valueOf(result)})
 	return &more.views[len(more.views)-1].value

@@ -42,6 +42,7 @@ func (h *home) commit(host cluster.NodeID, c *wire.Commit) {
 			h.env.Out.Send(old.Host, moved.Append(h.env.Out.Scratch()))
 		}
 	}
+	h.writePieces(c)
 	h.write(c, &old, header)
 	h.env.Stats.Commits++
 	if t != nil {

@@ -19,7 +19,7 @@ func (h *home) describe(key string) (found wire.Found, ok bool) {
 	summary := h.set.monitor.Summary()
 	found = wire.Found{Host: rec.Host, Hops: rec.Hops, Rules: rec.Rules, Events: summary.Events, WaitingFor: h.set.monitor.Needs()}
 	switch {
-	case len(rec.State) == 0 || h.forgetful(&rec) || rec.Flags&wire.Marked != 0:
+	case len(rec.State) == 0 || h.set.monitor.Lacks() || h.forgetful(&rec) || rec.Flags&wire.Marked != 0:
 		found.Status = request.Inconclusive
 	case summary.Waiting:
 		found.Status = request.Pending

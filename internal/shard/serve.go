@@ -26,6 +26,11 @@ func (h *home) serve(from cluster.NodeID, kind wire.Kind, r *codec.Reader) {
 		if m.Read(r); r.Err() == nil {
 			h.commit(from, &m)
 		}
+	case wire.KindAskPieces:
+		var m wire.AskPieces
+		if m.Read(r); r.Err() == nil {
+			h.sendPieces(from, &m)
+		}
 	case wire.KindLookup:
 		var m wire.Lookup
 		if m.Read(r); r.Err() == nil {

@@ -262,7 +262,7 @@ func (s *Set) Receive(from cluster.NodeID, message []byte) error {
 	}
 	leader := s.env.Leaders()[route.Shard]
 	switch kind {
-	case wire.KindSummon, wire.KindCommit, wire.KindLookup, wire.KindFence, wire.KindRead:
+	case wire.KindSummon, wire.KindCommit, wire.KindLookup, wire.KindFence, wire.KindRead, wire.KindAskPieces:
 		if leader.Home == s.env.Self() {
 			if h := s.seats[route.Shard].home; h != nil && h.serving() && !s.awaitsDisk(h, from, message, r) {
 				h.serve(from, kind, &r)

@@ -63,6 +63,9 @@ func (h *home) load(name string, rec *replica.Record) bool {
 		rec.State = nil
 		return h.set.monitor.Load(rules, key, nil) == nil
 	}
+	if h.set.monitor.HasPieces() {
+		h.set.monitor.Use(h.shelf(name))
+	}
 	return true
 }
 
@@ -86,7 +89,9 @@ func (h *home) settle(key string, rec *replica.Record, deadlines time.Duration) 
 		h.schedule(key, &rec.Header)
 		return true
 	}
-	m.Expire(deadlines)
+	if m.Expire(deadlines); m.Lacks() {
+		return h.giveUpState(key, rec)
+	}
 	if c.Verdicts = machine.AppendVerdicts(nil, m); len(c.Verdicts) > 0 {
 		rec.Touched = h.env.Now // or a verdict that comes long after the last event would expire at once
 	}

@@ -92,7 +92,7 @@ func (h *home) expired(rec *replica.Record) bool {
 }
 
 func (h *home) expire(key string, rec *replica.Record) {
-	e := replica.Entry{Op: replica.Expire, Key: key}
+	e := replica.Entry{Op: replica.Expire, Key: key, Keep: h.replica.CountPieces(key)}
 	for b := range h.replica.Chain(rec.LastVerdict) {
 		e.Data = codec.Uint(e.Data, b.Index)
 	}

@@ -23,6 +23,7 @@ func (w *World) CheckCopies() {
 	w.checkIndexes()
 	for shard, placement := range w.View().Shards {
 		home := w.Node(placement.Home())
+		home.checkPieces(shard)
 		for _, m := range placement.Members[1:] {
 			if n := w.Node(m.Node); m.Trusted() && !slices.Equal(home.contents(shard, m.Has), n.contents(shard, m.Has)) {
 				w.Failf("%s and %s have different copies of shard %d", home.Name, n.Name, shard)
@@ -31,10 +32,24 @@ func (w *World) CheckCopies() {
 	}
 }
 
+// checkPieces requires that every piece has a monitor to expire with.
+func (n *Node) checkPieces(shard int) {
+	r, orphans := n.tables(shard), 0
+	for range r.Records("") {
+		orphans++
+	}
+	for name := range r.Monitors("") {
+		orphans -= 1 + r.CountPieces(name)
+	}
+	if orphans != 0 {
+		n.world.Failf("%s has %d pieces of no monitor in shard %d", n.Name, orphans, shard)
+	}
+}
+
 // contents lists what the node's tables hold of a shard, up to a level.
 func (n *Node) contents(shard int, level cluster.Level) (list []string) {
 	r := n.tables(shard)
-	for name, rec := range r.Monitors("") {
+	for name, rec := range r.Records("") {
 		if level < cluster.States {
 			rec.State = nil
 		}

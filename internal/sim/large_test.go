@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/monitor"
 	"rove.example/rove/internal/request"
 )
 
@@ -22,10 +23,21 @@ type largeKeys struct {
 	seq  uint64
 }
 
-func newLargeKeys(t *testing.T, keys ...string) *largeKeys {
-	l := &largeKeys{stage: newStage(t, 5, 1), keys: keys}
+func newLargeKeys(t *testing.T, encoding monitor.Encoding, keys ...string) *largeKeys {
+	l := &largeKeys{stage: stageOn(t, New(Options{Seed: 1, Nodes: 5, Shards: 1, Timeouts: Timeouts, Encoding: encoding})), keys: keys}
 	l.rounds(l.others[0], largeEvents)
 	return l
+}
+
+// withLargeKeys runs a test on two keys with pieces, and on two whose states are whole, as during an upgrade.
+func withLargeKeys(t *testing.T, test func(l *largeKeys)) {
+	t.Parallel()
+	for name, encoding := range map[string]monitor.Encoding{"whole": monitor.AbridgedValues, "pieces": monitor.Pieces} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(newLargeKeys(t, encoding, "k1", "k2"))
+		})
+	}
 }
 
 // rounds has a node acknowledge n more events of each key, a key at a time.
@@ -67,28 +79,28 @@ func (l *largeKeys) wantMoved(most float64, do func()) {
 }
 
 func TestLargeKeysStayAtTheirHost(t *testing.T) {
-	t.Parallel()
-	l := newLargeKeys(t, "k1", "k2")
-	l.wantMoved(0.9, func() { l.rounds(l.others[0], 10) })
+	withLargeKeys(t, func(l *largeKeys) {
+		l.wantMoved(0.9, func() { l.rounds(l.others[0], 10) })
+	})
 }
 
 // A state takes 1.8 s to arrive, which is several times any sender's patience.
 const slowByte = 300 * time.Nanosecond
 
 func TestALargeStateHopsOnceOverASlowLink(t *testing.T) {
-	t.Parallel()
-	l := newLargeKeys(t, "k1", "k2")
-	l.ByteTime = slowByte
-	l.wantMoved(2.9, func() { l.rounds(l.others[1], 5) })
+	withLargeKeys(t, func(l *largeKeys) {
+		l.ByteTime = slowByte
+		l.wantMoved(2.9, func() { l.rounds(l.others[1], 5) })
+	})
 }
 
 func TestALargeStateIsNotResentToASlowMember(t *testing.T) {
-	t.Parallel()
-	l := newLargeKeys(t, "k1", "k2")
-	l.ByteTime = slowByte
-	// Each key goes to the new holder with a commit and with the copy, and one also with the epoch's start.
-	l.wantMoved(8, func() {
-		l.backup.Kill()
-		l.rounds(l.others[0], 10)
+	withLargeKeys(t, func(l *largeKeys) {
+		l.ByteTime = slowByte
+		// Each key goes to the new holder with a commit and with the copy, and one also with the epoch's start.
+		l.wantMoved(8, func() {
+			l.backup.Kill()
+			l.rounds(l.others[0], 10)
+		})
 	})
 }

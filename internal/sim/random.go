@@ -10,6 +10,7 @@ import (
 	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/core"
 	"rove.example/rove/internal/machine"
+	"rove.example/rove/internal/monitor"
 	"rove.example/rove/internal/request"
 	"rove.example/rove/internal/verdict"
 )
@@ -36,6 +37,9 @@ func RunSeed(seed uint64, log io.Writer) error {
 		o.Shards, mix.Keys, mix.MaxEvents, mix.Hot = 1, 900, 2, 0
 	case 1, 2, 3: // a copy does
 		o.Shards, mix.Padding = pick(r, 1, 2), 4000
+	}
+	if seed%5 == 2 {
+		o.Encoding = monitor.EverythingApart
 	}
 	w := New(o)
 	w.SyncTime = pick(r, 200*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond)

@@ -14,6 +14,7 @@ import (
 
 	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/machine"
+	"rove.example/rove/internal/monitor"
 	"rove.example/rove/internal/wire"
 )
 
@@ -25,6 +26,8 @@ type Options struct {
 	Nodes  int
 	Shards int
 	machine.Timeouts
+	// Encoding, if set, gives small monitors pieces, or denies them to large ones.
+	Encoding monitor.Encoding
 	// Log receives the nodes' logs and the faults, if it is set.
 	Log io.Writer
 }

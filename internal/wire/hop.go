@@ -138,13 +138,18 @@ type Commit struct {
 	Direct        bool   // the last host gave the monitor up, so it needs no Moved
 	Patient       bool   // nobody waits for it, so it may wait for company. Only from the fourth release on
 
+	Pieces   []Piece   // new ones that the state names. Only from the fourth release on
 	Receipts []Receipt // optional
 }
+
+// Bytes is about the size of the message.
+func (m *Commit) Bytes() int { return len(m.Data) + piecesBytes(m.Pieces) }
 
 // The bits of one byte of a commit's message.
 const (
 	directBit byte = 1 << iota
 	patientBit
+	piecesBit
 )
 
 func bit(set bool, value byte) byte {
@@ -159,7 +164,10 @@ func (m *Commit) Append(b []byte, to Route) []byte {
 	b = codec.Fixed64(codec.Fixed64(codec.Bytes(to.Append(b, KindCommit), m.Key), m.Base), m.Version)
 	b = AppendTime(append(codec.Uint(b, m.Rules), byte(m.Flags)), m.Deadline)
 	b = codec.Bytes(codec.Bytes(codec.Uint(b, m.Keep), m.Data), m.Verdicts)
-	b = append(codec.Uint(b, m.Ticket), bit(m.Direct, directBit)|bit(m.Patient, patientBit))
+	b = append(codec.Uint(b, m.Ticket), bit(m.Direct, directBit)|bit(m.Patient, patientBit)|bit(len(m.Pieces) > 0, piecesBit))
+	if len(m.Pieces) > 0 {
+		b = appendPieces(b, m.Pieces)
+	}
 	for _, receipt := range m.Receipts {
 		b = codec.Uint(codec.Fixed64(b, receipt.ID), receipt.Conflicts)
 	}
@@ -174,6 +182,9 @@ func (m *Commit) Read(r *codec.Reader) {
 	m.Ticket = uint32(r.Below(maxLength))
 	bits := r.Byte()
 	m.Direct, m.Patient = bits&directBit != 0, bits&patientBit != 0
+	if bits&piecesBit != 0 {
+		m.Pieces = readPieces(r)
+	}
 	for r.Len() > 0 && r.Err() == nil {
 		m.Receipts = append(m.Receipts, Receipt{r.Fixed64(), r.Uint()})
 	}

@@ -44,8 +44,9 @@ const (
 	KindRead
 	KindAssume // journal only
 	KindDrop   // journal only
+	KindAskPieces
 
-	LastRouted = KindDrop
+	LastRouted = KindAskPieces
 )
 
 // The kinds that go to a host, to a reader, only to the journal, and to several shards.
@@ -63,6 +64,7 @@ const (
 	KindBundle // see replica.Bundle; this and those below need cluster.FourthRelease
 	KindBundleAck
 	KindHurry // has no fields: a home's patient commits are awaited after all
+	KindPieces
 )
 
 // Route names a shard, and the epoch in which the sender believes it to be.
