@@ -182,10 +182,16 @@ func (m *Monitor) decodeFact(r *codec.Reader, s *step) {
 		r.Take(typ.Kept)
 	}
 	f.values = m.offset(r)
-	for range typ.Paths {
-		r.Bytes()
-	}
+	skipValues(r, typ)
 	h.addFact(s, f)
+}
+
+func skipValues(r *codec.Reader, typ *rules.Type) {
+	for range typ.Paths {
+		if value := r.Bytes(); len(value) > 0 && value[0] == apartTag {
+			return
+		}
+	}
 }
 
 func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
@@ -272,9 +278,7 @@ func (m *Monitor) decodeWait(r *codec.Reader, tag byte) {
 			}
 			w.trigger = w.trigger || guard != rules.False && role.Use == rules.AsTrigger
 		}
-		for range typ.Paths {
-			r.Bytes()
-		}
+		skipValues(r, typ)
 	}
 	w.edges = m.decodeEdges(r, tag)
 	if w.body.end = m.offset(r); r.Err() != nil {

@@ -135,24 +135,23 @@ func (m *Monitor) appendPiece(p piece) []byte {
 	return codec.Fixed64(codec.Uint(m.begin(tagPiece), p.size), p.hash)
 }
 
-// apartTag and a piece's number stand in place of an event's first value, and the others are then empty.
+// apartTag and a piece's number stand as one value in place of all of an event's.
 const apartTag = 2 // no JSON starts with it, nor any shortened value
 
 // setValuesApart is due before the current event's values are written.
 func (m *Monitor) setValuesApart() {
 	c := &m.current
 	if c.piece == none {
-		size := 0
+		size := len(c.raw)
 		for _, raw := range c.raw {
 			size += len(raw)
 		}
 		if !m.goesApart(size) {
 			return
 		}
-		c.piece = m.setApart(appendValues(make([]byte, 0, size+3*len(c.raw)), c.raw))
+		c.piece = m.setApart(appendValues(make([]byte, 0, size+2*len(c.raw)), c.raw))
 	}
-	clear(c.raw)
-	c.raw[0] = codec.Uint([]byte{apartTag}, c.piece)
+	c.raw = append(c.raw[:0], codec.Uint([]byte{apartTag}, c.piece))
 }
 
 // pieceAt returns the piece that has the values for which an offset in the log stands, or none.

@@ -49,7 +49,7 @@ func (s *pieceStore) foldElsewhere(t *testing.T, m *Monitor, e *event.Event, eve
 // wantSmallState requires that the bulk of what m has taken in is in pieces.
 func wantSmallState(t *testing.T, m *Monitor) {
 	t.Helper()
-	if size := len(stateOf(m)); size > 1<<20 || m.pieces.bytes < promisedBytes {
+	if size := len(stateOf(m)); size > 4*largeState || m.pieces.bytes < promisedBytes {
 		t.Errorf("the state has %d bytes, and its pieces %d", size, m.pieces.bytes)
 	}
 }
@@ -165,14 +165,14 @@ func TestAnotherPieceOfTheSameNumberIsNotUsed(t *testing.T) {
 // longForms are conditions on the attribute "long".
 var longForms = []string{
 	"X.long < Y.long", "X.long >= Y.long", "X.long.startsWith(Y.long)", "!X.long.startsWith(Y.long)", "X.long.endsWith(Y.long)",
-	"X.long == Y.long", "X.long != Y.long", "X.n in Y.long", "[X.long] == [Y.long]", "(X.long > Y.long || Z.ok)", "size(X.long) > size(Y.long)",
+	"X.long == Y.long", "X.long != Y.long", "!(X.n + 1 in Y.long)", "X.long in Y.long", "X.n in Y.long", "[X.long] == [Y.long]", "(X.long > Y.long || Z.ok)", "size(X.long) > size(Y.long)",
 	"X.long + X.long == Y.long", "X.long + X.long < Y.long", "X.long == Y.n + Z.n", "(X.ok ? X.long :Y.long) == Z.long",
 }
 
 // longValue makes a text or a list, short or long.
 func (g *generator) longValue() string {
 	pad := g.oneOf("", noise(inlineBytes/2), noise(1000), noise(1000))
-	return fmt.Sprintf(g.oneOf(`"%[1]d%[2]s"`, `"%[2]s%[1]d"`, `"%[2]s\u003%[1]d"`, `"%[2]s%[1]d%[2]s%[1]d"`, `[%d,"%s"]`), g.IntN(g.values), pad)
+	return fmt.Sprintf(g.oneOf(`"%[1]d%[2]s"`, `"%[2]s%[1]d"`, `"%[2]s\u003%[1]d"`, `"%[2]s%[1]d%[2]s%[1]d"`, `[%d,"%s"]`, `[[0], "%[2]s1", %[1]d.0]`), g.IntN(g.values), pad)
 }
 
 func TestPiecesNeverChangeAVerdict(t *testing.T) {

@@ -35,7 +35,7 @@ func TestLargeValuesAreAbridged(t *testing.T) {
 		e := newEvent("s", seq, "a", attrs(seq))
 		m.Fold(&e, 0, timeout)
 	}
-	if m = load(t, r, stateOf(m)); len(stateOf(m)) > 2*largeState {
+	if m = load(t, r, stateOf(m)); len(stateOf(m)) > 4*largeState || m.HasPieces() {
 		t.Errorf("the state has %d bytes", len(stateOf(m)))
 	}
 	for i, value := range []int{9, 998, 999, 1009} {

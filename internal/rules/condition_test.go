@@ -75,6 +75,25 @@ func TestShortcutsAgreeWithCEL(t *testing.T) {
 	}
 }
 
+func TestALongListLacksOnlyWhatCELDoesNotFind(t *testing.T) {
+	values := append(slices.Clone(samples[1:]), "9007199254740992", "9007199254740992.0", "1.8446744073709552e19", "-9223372036854775809", `"\u0061"`, `"a,]"`, `["a"]`)
+	padding, quick, slow := strings.Repeat("x", indexedList), compileGuard(t, "attrs.a in attrs.b"), compileGuard(t, "attrs.a in attrs.b")
+	slow.conditions[0].shortcut = nil
+	for _, a := range values {
+		for _, b := range values {
+			list := fmt.Sprintf(`[ "%s", %s ,7]`, padding, b)
+			attrs := fmt.Appendf(nil, `{"a":%s,"b":%s}`, a, list)
+			var ev Evaluator
+			if got, want := ev.Guard(quick, attrs), ev.Guard(slow, attrs); got != want {
+				t.Errorf("%s in [%s]: got %d, CEL gives %d", a, b, got, want)
+			}
+			if v := ParseValue([]byte(list)); !v.surelyLacks(new(ParseValue([]byte(`"absent"`)))) {
+				t.Errorf("a list with %s has no table", b)
+			}
+		}
+	}
+}
+
 func TestIndexesExcludeOnlyWhatIsFalse(t *testing.T) {
 	values := append(slices.Clone(samples), "0.1", "0.2", "0.3", "1e-30", "[1.0]", "9007199254740992")
 	for _, form := range []string{"A OP B", "B OP A", "A + B OP 0.3", "B - A OP 1", "2.5 OP A - B + 1", "A OP B * 2"} {

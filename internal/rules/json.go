@@ -59,7 +59,12 @@ func boxItems(text string, closing byte) (items []ref.Val, rest string) {
 	}
 }
 
-func skipPunctuation(text string) string { return strings.TrimLeft(text, " \t\r\n,:") }
+func skipPunctuation(text string) string {
+	for text != "" && (text[0] <= ' ' || text[0] == ',' || text[0] == ':') {
+		text = text[1:]
+	}
+	return text
+}
 
 // scalarEnd returns the length of the string, number or word that text starts with.
 func scalarEnd(text string) int {

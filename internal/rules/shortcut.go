@@ -31,6 +31,7 @@ const (
 	arithmeticForm
 	comparisonForm
 	textForm
+	memberForm
 	notForm
 	andForm
 	orForm
@@ -88,6 +89,8 @@ func asShortcut(e ast.Expr) *shortcut {
 		s.form = comparisonForm
 	case textTests[function] != nil && e.AsCall().IsMemberFunction() && len(args) == 1:
 		s.form, s.textTest, args = textForm, textTests[function], []ast.Expr{e.AsCall().Target(), args[0]}
+	case function == operators.In:
+		s.form = memberForm
 	case s.form == inputForm:
 		return nil
 	}
@@ -138,6 +141,9 @@ func (s *shortcut) test(args []*Value) (truth Truth, ok bool) {
 		}
 		holds, ok := s.textTest(a, b)
 		return truthOf(holds), ok
+	case memberForm:
+		item, list := s.a.value(args, &left), s.b.leaf(args)
+		return False, item != nil && list != nil && list.surelyLacks(item)
 	case notForm:
 		a, ok := s.a.test(args)
 		return True - a, ok

@@ -41,6 +41,7 @@ type extras struct {
 	boxed       ref.Val
 	fingerprint *fingerprint
 	views       []viewed
+	members     members  // of a long list
 	remains     *remains // of a condensed value
 	// fleeting says that boxed is too large to outlast its use.
 	fleeting bool

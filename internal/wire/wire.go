@@ -42,9 +42,9 @@ const (
 	KindLookup
 	KindFence
 	KindRead
-	KindAssume // journal only
-	KindDrop   // journal only
-	KindAskPieces
+	KindAssume    // journal only
+	KindDrop      // journal only
+	KindAskPieces // needs cluster.FourthRelease
 
 	LastRouted = KindAskPieces
 )
