@@ -17,6 +17,7 @@ func TestUsageMistakesExitWith2AndNameTheCause(t *testing.T) {
 		node + "--trace-size lots":            "512MiB",
 		node + "--retain 0s":                  "above zero",
 		"up --nodes 2 --port 0":               "at least 3",
+		"up --port 0 -- --tls-cert c":         "before the --",
 		"status parcel --url ftp://x":         "entity and a key",
 		"status --url ftp://x":                "not an http or https URL",
 		"verdicts --outcome ok --url ftp://x": "violated",

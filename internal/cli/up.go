@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"rove.example/rove/internal/local"
@@ -18,6 +20,8 @@ type UpCmd struct {
 	Rules    string   `placeholder:"FILE" help:"Rules to put once the cluster is ready."`
 	Data     string   `type:"path" placeholder:"DIR" help:"Keep data and logs here, and go on from what is there. Without it they are removed at the end."`
 	Port     int      `default:"7701" help:"The first node's HTTP port. The others count up from it, and peer ports are 1000 higher. 0 picks free ports."`
+	TLSCert  string   `name:"tls-cert" and:"tls" type:"path" placeholder:"FILE" help:"A PEM certificate for 127.0.0.1, which turns on HTTPS."`
+	TLSKey   string   `name:"tls-key" and:"tls" type:"path" placeholder:"FILE" help:"Its PEM private key."`
 	NodeArgs []string `arg:"" optional:"" help:"Flags for every node, after --."`
 }
 
@@ -37,6 +41,10 @@ type upNode struct {
 func (c *UpCmd) Run(ctx context.Context, out *Output) (err error) {
 	options := local.Options{
 		Dir: c.Data, Nodes: c.Nodes, Args: c.NodeArgs, Token: os.Getenv("ROVE_TOKEN"), ClusterKey: os.Getenv("ROVE_CLUSTER_KEY"),
+		TLSCert: c.TLSCert, TLSKey: c.TLSKey,
+	}
+	if slices.ContainsFunc(c.NodeArgs, func(arg string) bool { return strings.HasPrefix(arg, "--tls-") }) {
+		return errors.New("put --tls-cert and --tls-key before the --, since this command calls the nodes too")
 	}
 	if c.Port != 0 {
 		options.HTTPPort, options.PeerPort = c.Port, c.Port+peerPortOffset

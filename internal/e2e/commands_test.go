@@ -177,3 +177,15 @@ func TestUpLeavesNoNodeBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestUpServesHTTPS(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.env = append(u.env, "TMPDIR="+t.TempDir())
+	cert, key := u.certificate()
+	_, output := u.background("up", "--nodes", "3", "--port", "0", "--tls-cert", cert, "--tls-key", key, "--", "--shards", "16")
+	var report struct{ Nodes []struct{ URL string } }
+	u.eventually("the cluster is up", func() bool { return json.Unmarshal([]byte(output()), &report) == nil })
+	u.contains(report.Nodes[0].URL, "https://")
+	u.contains(u.run(0, "", "status", "--url", report.Nodes[0].URL, "--ca-file", cert), `"shards":16`)
+}
