@@ -153,3 +153,40 @@ These are medians in ms, of 30 calls, 10 commands and 3 explanations. Starting t
 A small store was timed only while other work filled the same cores, and was no faster. The worst gap is a key with many verdicts. The command searched its 2 MB of
 output with a regular expression; without that it took 202, 163 and 215 ms, against 272, 290 and 198. The home still reads such a key's verdicts in one turn, with a lookup for
 each commit. The first call on a cold one took 199 ms, and the next two 98 and 67.
+
+## Fourth review: the commands, the clients and the forwarder
+
+These were used as the docs describe, on five local nodes, and then read. Each fault below has a test.
+
+| read against | fault | now |
+|---|---|---|
+| Alertmanager's manual: clients re-send active alerts | Each alert was sent once, so a restart before the notification lost it. The first review had left this as a warning. | Firing alerts go again every minute. With Alertmanager killed inside its `group_wait`, all 605 verdicts were paged. |
+| "`follow` misses nothing" | A stream from `now` had no cursor for 0.4 s. If its node failed then, the reader could only ask for `now` again. | It starts with a cursor. |
+| A shell's pipeline | `rove replay bad.csv \| rove check` exited with 0, having checked nothing. | A failed replay writes a line that is no event. |
+| A CSV file sorted newest first | False violations, with a note for ISO 8601 times and none for others. | Refused, with both lines. |
+| "Other numbers are doubles" | Tracking numbers of 22 digits in a CSV file became numbers, which rules round. | They stay text. |
+| `net/http` has no write timeout | An unread trace or explanation was held for good. | A minute. |
+| Signals | A command that waited for standard input ignored the first one. | It ends. |
+| "Flags after `--` go to every node" | With TLS there, `rove up` waited for nodes that it could not call. | It has the two flags itself. |
+
+**Times that go backwards.** Sorting by time was weighed on paper. It needs the whole log in memory, lets a clock set the order, and turns
+ties the wrong way round in a file that is newest first. `01/02/2026` is read both ways, and a row is refused only if every reading agrees. None of
+the three public process logs that we have goes backwards.
+
+**Reminders that outlast the forwarder** would need the stored cursor to lag by `--alert-for`. That was weighed on paper: each restart would page the last hour again.
+
+**A wrong guess.** Pebble does not sync the manifest that it recovers from, so a kill inside a checkpoint, a restart and a power cut looked as if they could
+leave an old checkpoint without its files. The test that was to show it passed: the newer checkpoint is on the disk within the first few writes of the restart. It stays as a guard.
+
+### What held
+
+- **The Node.js client.** Three services, 14,000 parcels, every verdict compared: with a node killed, and with a node frozen while the buffers overflowed. No verdict was wrong.
+  With room for about ten notices, 54 of 325 keys with a drop had no verdict at the end. That is the drop filter's stated limit for keys with no monitor.
+- **gRPC and OpenTelemetry,** alone and nested either way with the real instrumentation. A stream's later replies carry no order, which only the package's comment had said.
+- **Files** saved in 214 ways: CSV, events, rules, rule tests and clocks. None was misread in silence. A rule's name in another Unicode form is another name.
+- **The page** over HTTPS with a token, and the store's and the trace log's handling of failed writes, syncs and reads.
+
+### Left as it is
+
+- Two nested loops over lists of 700 numbers pass CEL's cost limit, and give `rule_error`. Lists of 500 do not, nor does `in` within one loop over 5,000.
+- With four nodes up there are three voters. Killing two of them gave no `state_lost` in 24 s, at a timeout of 5 s.
