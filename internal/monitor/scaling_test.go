@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"rove.example/rove/internal/event"
 	"rove.example/rove/internal/rules"
 )
@@ -65,7 +67,7 @@ func newTrial(b *testing.B, w workload, rule string, s shape) *trial {
 }
 
 func (t *trial) run(b *testing.B) {
-	start := time.Now()
+	start := cpuTime(b)
 	if err := t.monitor.Load(t.rules, "k", nil); err != nil {
 		b.Fatal(err)
 	}
@@ -73,5 +75,14 @@ func (t *trial) run(b *testing.B) {
 		t.monitor.Fold(&t.events[i], 0, timeout)
 		t.monitor.Verdicts()
 	}
-	t.best = min(t.best, time.Since(start))
+	t.best = min(t.best, cpuTime(b)-start)
+}
+
+// cpuTime leaves out the time that other processes take, which the longer workload would get more of.
+func cpuTime(b *testing.B) time.Duration {
+	var now unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &now); err != nil {
+		b.Fatal(err)
+	}
+	return time.Duration(now.Nano())
 }
