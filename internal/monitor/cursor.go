@@ -22,6 +22,8 @@ type cursor struct {
 	// ordered has the facts of band that meet the conditions on order. bands counts those entered.
 	ordered     row
 	band, bands int
+	// walks is how many more facts may be found by walking.
+	walks int
 }
 
 // open starts c on the members of among below limit that happened before anchor, which may be none,
@@ -29,9 +31,12 @@ type cursor struct {
 func (m *Monitor) open(c *cursor, among *selection, limit, anchor int, not *selection) {
 	c.among, c.anchor, c.not, c.apart, c.skip, c.joins = among, anchor, not, none, nil, c.joins[:0]
 	c.word, c.floor, c.limit, c.sure = 0, 0, min(limit, int(among.newest)+1), none
-	c.band, c.bands, c.gap.above = none, 0, 0
+	c.band, c.bands, c.gap.above, c.walks = none, 0, 0, 0
 	m.search.evaluator.Work += int64(len(among.facts)) // the most that its scan can take
-	if anchor == none || !m.history.large() || c.limit == 0 {
+	if !m.history.large() {
+		return
+	}
+	if c.walks = maxWalks; anchor == none || c.limit == 0 {
 		return
 	}
 	h, l := &m.history, m.linksTo(anchor)
@@ -84,6 +89,15 @@ func (m *Monitor) next(c *cursor) int {
 		}
 		if word == 0 {
 			continue
+		}
+		if c.walks > 0 && c.gap.above == 0 {
+			before := m.history.walk.visited
+			f, ok := m.walkNext(c, newestIn(c.block, word))
+			if m.search.visits += int64(m.history.walk.visited - before); ok && f != none {
+				return f
+			} else if ok {
+				continue
+			}
 		}
 		band := c.block / bandBlocks
 		if band != c.band {

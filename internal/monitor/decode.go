@@ -103,7 +103,7 @@ func (m *Monitor) advance(source int) place {
 	s.top = max(s.top, s.ready)
 	at := place{source, s.ready}
 	m.events++
-	if len(m.waiting.byPlace) > 0 {
+	if m.waiting.size() > 0 {
 		if w := m.waiting.leave(at); w != nil {
 			m.events--
 			m.garbage += int(w.body.end - w.start)
@@ -331,7 +331,7 @@ func (m *Monitor) decodeOpen(r *codec.Reader) {
 // decodeRun and decodeAgain read records that compaction writes, before any event waits.
 func (m *Monitor) decodeRun(r *codec.Reader) {
 	i, n := index(r, len(m.history.sources)), r.Uint()
-	if i == none || len(m.waiting.byPlace) > 0 {
+	if i == none || m.waiting.size() > 0 {
 		r.Fail()
 		return
 	}

@@ -37,7 +37,7 @@ type doomedWaiter struct {
 // drop folds a notice about an event that has not arrived.
 func (m *Monitor) drop(id event.ID) {
 	m.mark(verdict.Dropped, "event "+name(id)+" was dropped by its sender")
-	if len(m.waiting.byPlace) >= maxWaiting || len(m.history.sources) >= maxSources || !m.fits(len(id.Source)+recordOverhead) {
+	if m.waiting.size() >= maxWaiting || len(m.history.sources) >= maxSources || !m.fits(len(id.Source)+recordOverhead) {
 		m.forget()
 		return
 	}
@@ -49,7 +49,7 @@ func (m *Monitor) drop(id event.ID) {
 // spreadDrops closes the waiters that need a dropped event.
 func (m *Monitor) spreadDrops() {
 	w, d := &m.waiting, &m.waiting.doom
-	if w.dropped == 0 || w.count == 0 {
+	if len(w.missing) == 0 || w.count == 0 {
 		return
 	}
 	if !d.valid {

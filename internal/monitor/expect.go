@@ -20,18 +20,18 @@ func (x *triggerIndex) reset() {
 	x.instances, x.hopeless, x.answered = x.instances[:0], x.hopeless[:0], x.answered[:0]
 }
 
-// triggersOf returns the triggers of an expect rule, whose index is up to date.
-func (m *Monitor) triggersOf(rule *rules.Rule) *selection {
+// triggersOf returns the index of an expect rule, up to date.
+func (m *Monitor) triggersOf(rule *rules.Rule) *triggerIndex {
 	for s := &m.search; s.indexed < len(m.instances.list); s.indexed++ {
 		if in := m.instances.list[s.indexed]; in.fact != none {
-			x := &m.selection(m.rules.Rules[in.rule].When, guardLayer, true).triggers
+			x := &s.notesOn(m.rules.Rules[in.rule].When, guardLayer, true).triggers
 			for len(x.instances) <= in.fact {
 				x.instances = append(x.instances, none)
 			}
 			x.instances[in.fact] = int32(s.indexed)
 		}
 	}
-	return m.matching(rule.When, guardLayer, true)
+	return &m.search.notesOn(rule.When, guardLayer, true).triggers
 }
 
 // open returns the open instance of fact f, which may be none, or else none.
@@ -54,7 +54,7 @@ func (m *Monitor) judgeAwaited(role *rules.Role) {
 	triggers := m.triggersOf(rule)
 	oldest, complete := max(m.instances.list[m.instances.first].fact, 0), true
 	if rule.Where == nil && len(m.history.words) == 0 && m.current.links.spelled == nil {
-		m.answerAll(&triggers.triggers, oldest)
+		m.answerAll(triggers, oldest)
 	} else {
 		complete = m.answerPassing(triggers, rule, oldest)
 	}
@@ -93,10 +93,10 @@ func (m *Monitor) answerAll(x *triggerIndex, oldest int) {
 }
 
 // answerPassing lists those that also pass the rule's checks. It returns false if it ran out of work.
-func (m *Monitor) answerPassing(triggers *selection, rule *rules.Rule, oldest int) bool {
-	s, x, current := &m.search, &triggers.triggers, len(m.history.facts)
+func (m *Monitor) answerPassing(x *triggerIndex, rule *rules.Rule, oldest int) bool {
+	s, current := &m.search, len(m.history.facts)
 	c := &s.spare
-	m.open(c, triggers, current, current, nil)
+	m.open(c, m.matching(rule.When, guardLayer, true), current, current, nil)
 	c.floor, c.skip = max(c.floor, oldest), x.hopeless
 	if m.instances.count > joinAfter || m.history.large() {
 		m.join(c, s.plan.Levels[0].Checks, rule.When, rules.Trigger, 1)

@@ -78,7 +78,7 @@ func (m *Monitor) take(e *event.Event, at place) {
 		if m.waiting.count > 0 {
 			m.release(h.previous)
 		}
-	case len(m.waiting.byPlace) >= maxWaiting || !m.fits(c.size()+newBytes+len(c.edges)*4):
+	case m.waiting.size() >= maxWaiting || !m.fits(c.size()+newBytes+len(c.edges)*4):
 		m.forget()
 	default:
 		m.wait(e, stuck)

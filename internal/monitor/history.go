@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"slices"
+	"sort"
 
 	"rove.example/rove/internal/event"
 )
@@ -32,6 +33,11 @@ type history struct {
 	words   []uint64      // those of steps whose past is spelled out
 	recent  []digest      // in order of arrival
 	strands []strandPlace // for each step, as far as they have been asked for
+	blind   bool          // some step is
+
+	// stepsOf has each source's steps, of those before listed.
+	stepsOf [][]int32
+	listed  int
 
 	// reach holds the steps' sets, as far as they have been asked for. All of them would take
 	// area words. filled counts the rows of all tables that have been worked out lately.
@@ -39,6 +45,7 @@ type history struct {
 	rows   rowPool
 	area   int
 	filled int64
+	walk   walk
 
 	// apartNames lists the sources whose names are pieces. The first named of them have their names.
 	apartNames []apartName
@@ -64,17 +71,16 @@ type source struct {
 
 type step struct {
 	seq uint64
-	// word has the facts of the first block that lie at or before the step. Most keys have no others.
+	// word has the facts that lie at or before the step, unless the history is large.
 	word   uint64
 	source int32
 	fact   int32
 	facts  int32 // how many there are up to this step
-	// previous is the source's step before this one. jump is an earlier one, chosen from depth so
-	// that a search backward takes logarithmic time (a skew-binary list).
-	previous, jump, depth int32
-	links                 span // in history.parents or history.words
-	tag                   byte
-	body                  span // the record's edges and fact
+	// previous is the source's step before this one.
+	previous int32
+	links    span // in history.parents or history.words
+	tag      byte
+	body     span // the record's edges and fact
 }
 
 type fact struct {
@@ -102,8 +108,10 @@ func (h *history) reset() {
 	h.sources, h.facts, h.words, h.recent = h.sources[:0], h.facts[:0], h.words[:0], h.recent[:0]
 	h.parents, h.strands, h.area = h.parents[:0], h.strands[:0], 0
 	h.apartNames, h.named = h.apartNames[:0], 0
+	h.stepsOf, h.listed, h.blind = h.stepsOf[:0], 1, false
 	h.reach.empty()
 	h.rows.reset()
+	h.walk.reset()
 	h.steps = append(h.steps[:0], step{fact: none})
 	h.previous, h.byName, h.scans, h.byProcess, h.grouped = none, nil, 0, nil, 0
 }
@@ -150,13 +158,32 @@ func (h *history) stepAt(at place) int32 {
 	if at.source == none {
 		return 0
 	}
-	i := h.sources[at.source].last
-	for s := &h.steps[i]; s.seq > at.seq; s = &h.steps[i] {
-		if i = s.previous; h.steps[s.jump].seq > at.seq {
-			i = s.jump
-		}
+	from := &h.sources[at.source]
+	i := from.last
+	if at.seq < from.ready && h.large() {
+		return h.searchSteps(at)
+	}
+	for at.seq < from.ready && h.steps[i].seq > at.seq {
+		i = h.steps[i].previous
 	}
 	return i
+}
+
+// searchSteps is stepAt for a source that may have many steps.
+func (h *history) searchSteps(at place) int32 {
+	for h.stepsOf = withList(h.stepsOf, len(h.sources)-1); h.listed < len(h.steps); h.listed++ {
+		list := &h.stepsOf[h.steps[h.listed].source]
+		*list = append(*list, int32(h.listed))
+	}
+	// An event is at most one step. So if all are steps, nothing is left to search.
+	list := h.stepsOf[at.source]
+	low := len(list) - int(min(h.sources[at.source].ready-at.seq, uint64(len(list))))
+	high := max(low, int(min(at.seq, uint64(len(list)))))
+	n := low + sort.Search(high-low, func(i int) bool { return h.steps[list[low+i]].seq > at.seq })
+	if n == 0 {
+		return 0
+	}
+	return list[n-1]
 }
 
 // large reports whether the facts take more than one block, which makes indexes worth their cost.
@@ -175,17 +202,12 @@ func (h *history) factID(f int) event.ID {
 // so far only the source's step before it, and addParent adds more.
 func (h *history) addStep(source int, tag byte) *step {
 	from := &h.sources[source]
-	previous := &h.steps[from.last]
-	jump, depth := from.last, previous.depth+1
-	if j := &h.steps[previous.jump]; previous.depth-j.depth == j.depth-h.steps[j.jump].depth {
-		jump = j.jump
-	}
 	h.steps = append(h.steps, step{})
 	s := &h.steps[len(h.steps)-1]
 	s.seq, s.source, s.fact, s.facts, s.tag = from.ready, int32(source), none, int32(len(h.facts)), tag
-	s.previous, s.jump, s.depth = from.last, jump, depth
-	from.last = int32(len(h.steps) - 1)
+	s.previous, from.last = from.last, int32(len(h.steps)-1)
 	if tag == blindStep {
+		h.blind = true
 		return s
 	}
 	h.area += blocksFor(len(h.facts) + 1)
@@ -205,9 +227,12 @@ func (h *history) addFact(s *step, f fact) {
 
 // addParent makes s, the latest step, follow another.
 func (h *history) addParent(s *step, parent int) {
-	if parent != 0 {
-		h.parents = append(h.parents, int32(parent))
-		s.links.end, s.word = s.links.end+1, s.word|h.steps[parent].word
+	if parent == 0 {
+		return
+	}
+	h.parents = append(h.parents, int32(parent))
+	if s.links.end++; !h.large() {
+		s.word |= h.steps[parent].word
 	}
 }
 

@@ -1,7 +1,5 @@
 package monitor
 
-import "rove.example/rove/internal/rules"
-
 // A pick that fails by its attributes alone speaks for every fact with the same attributes.
 
 // hopelessValues remembers the first few picks of a level that failed by their attributes alone.
@@ -54,7 +52,7 @@ func (m *Monitor) allHopeless(i int, hopeless *hopelessValues, why *blame) bool 
 		return false
 	}
 	hopeless.surveyed = hopeless.n
-	kinds, all := m.kindsOf(s.levels[i].among, s.plan.Levels[i].Term), *why
+	kinds, all := m.kindsAt(i), *why
 	for _, s.picks[i] = range kinds {
 		if _, seen := hopeless.find(&s.picks[i]); !seen {
 			check := m.failedCheck(i)
@@ -78,9 +76,9 @@ type kinds struct {
 // maxKinds is how many combinations of attributes count as few.
 const maxKinds = 8
 
-// kindsOf returns a member of s for each combination of the term's attributes, or nil if they are many.
-func (m *Monitor) kindsOf(s *selection, term *rules.Term) []pick {
-	k := &s.kinds
+// kindsAt returns a candidate of level i for each combination of its term's attributes, or nil if they are many.
+func (m *Monitor) kindsAt(i int) []pick {
+	s, term, k := m.search.levels[i].among, m.search.plan.Levels[i].Term, &m.search.notesAt(i).kinds
 	for ; k.seen < s.seen && !k.many; k.seen++ {
 		if !s.facts.has(k.seen) {
 			continue

@@ -8,9 +8,10 @@ import (
 
 // valueIndex finds the members of a selection by the value of one attribute.
 type valueIndex struct {
-	operand rules.Operand
-	hashed  rules.Hashing
-	seen    int
+	path   rules.Path
+	view   *rules.View
+	hashed rules.Hashing
+	seen   int
 	// unplaced has the facts whose value is missing, or has no hash.
 	unplaced set
 	odd      bool // some of those are not missing
@@ -31,10 +32,11 @@ type group struct {
 
 // valueIndexOf returns nil if the supervisor stops the work.
 func (m *Monitor) valueIndexOf(s *selection, term *rules.Term, operand rules.Operand, hashed rules.Hashing) *valueIndex {
-	i := slices.IndexFunc(s.byValue, func(v *valueIndex) bool { return v.operand == operand && v.hashed == hashed })
+	path := term.Paths[operand.Path]
+	i := slices.IndexFunc(s.byValue, func(v *valueIndex) bool { return v.view == operand.View && v.hashed == hashed && v.path.Equal(path) })
 	if i < 0 {
 		i, s.byValue = len(s.byValue), append(s.byValue, &valueIndex{
-			operand: operand, hashed: hashed, byHash: map[uint64]int32{}, groups: []group{{block: none}},
+			path: path, view: operand.View, hashed: hashed, byHash: map[uint64]int32{}, groups: []group{{block: none}},
 		})
 	}
 	v := s.byValue[i]

@@ -114,7 +114,7 @@ func (m *Monitor) gatherPast(own int32) bool {
 	c.steps, c.links.steps, c.links.spelled = c.steps[:0], c.links.steps[:0], nil
 	for _, edge := range c.edges {
 		i := h.stepAt(edge)
-		if known = known && h.steps[i].tag != blindStep; i != 0 && i != own {
+		if known = known && (!h.blind || h.steps[i].tag != blindStep); i != 0 && i != own {
 			c.steps = append(c.steps, i)
 		}
 	}

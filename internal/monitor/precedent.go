@@ -18,7 +18,7 @@ type precedent struct {
 	unsure bool // see search.unsure
 }
 
-// precedents belongs to the selection of a plan's level 0.
+// precedents belongs to the term of a plan's level 0.
 type precedents struct {
 	list []precedent
 	// latest has for each step the place in list, counting from 1, of the last that lies at or before it, or 0.
@@ -45,7 +45,7 @@ type ruling struct {
 }
 
 // precedentAfter is how many of level 0's candidates fail before a search looks for a precedent, and sets one.
-const precedentAfter = 2
+const precedentAfter = 4
 
 // followsPrecedents reports whether the present search may use and set precedents. One with a limit
 // may not, since its result would depend on whether the state had just been loaded.
@@ -58,7 +58,7 @@ func (m *Monitor) followsPrecedents() bool {
 func (m *Monitor) ruledOut() (below, above int) {
 	const maxTried = 4
 	h, s := &m.history, &m.search
-	p := &s.levels[0].among.precedents
+	p := &s.notesAt(0).precedents
 	p.cover(h)
 	// The source's own step tends to come last.
 	steps, tried := h.someSteps(m.current.links), make([]int32, 1, 1+maxTried)
@@ -101,7 +101,7 @@ func (m *Monitor) noteRuling(matched bool) {
 	if s.levels[0].tried < precedentAfter || !m.followsPrecedents() {
 		return
 	}
-	r := ruling{&s.levels[0].among.precedents, precedent{found: none, unsure: s.unsure}}
+	r := ruling{&s.notesAt(0).precedents, precedent{found: none, unsure: s.unsure}}
 	if matched {
 		r.found = int32(s.picks[0].fact)
 	}

@@ -35,11 +35,13 @@ type search struct {
 	askAt     int64
 	abandoned bool
 	edges     int64 // of the events that have become ready
+	visits    int64 // of walks
 
 	// What was derived from the facts since the state was loaded:
 	epoch      uint64
-	selections []*selection
-	indexed    int // how many instances the selections' trigger indexes cover
+	selections byTerm[selection]
+	notes      byTerm[notes]
+	indexed    int // how many instances the trigger indexes cover
 	values     []rules.Value
 }
 
@@ -141,6 +143,18 @@ func (m *Monitor) matchEndingHere(plan *rules.Plan, role *rules.Role, bound rule
 	return rules.False
 }
 
+// layerOf returns the layer of marks that a level's candidates must have.
+func layerOf(level int) layer {
+	if level == 0 {
+		return wholeLayer
+	}
+	return prefixLayer
+}
+
+func (s *search) notesAt(level int) *notes {
+	return s.notesOn(s.plan.Levels[level].Term, layerOf(level), s.sure)
+}
+
 // prepare sets the levels up for a match that is at least as true as wanted.
 // It returns false if a domain is too small.
 func (m *Monitor) prepare(plan *rules.Plan, wanted rules.Truth) bool {
@@ -148,11 +162,7 @@ func (m *Monitor) prepare(plan *rules.Plan, wanted rules.Truth) bool {
 	s.start(plan, wanted == rules.True)
 	for i := int(s.fixed); i < len(plan.Levels); i++ {
 		step, l := &plan.Levels[i], &s.levels[i]
-		layer := prefixLayer
-		if i == 0 {
-			layer = wholeLayer
-		}
-		if l.among = m.matching(step.Term, layer, s.sure); l.among.newest == none {
+		if l.among = m.matching(step.Term, layerOf(i), s.sure); l.among.newest == none {
 			return false
 		}
 		if l.not, l.dropped, l.joined = nil, l.dropped[:0], false; step.Not != nil {

@@ -5,9 +5,9 @@ import (
 	"rove.example/rove/internal/rules"
 )
 
-// selection is the facts that surely match a term in one layer, or those that possibly do.
-// It and all that hangs on it is brought up to date when a search asks for it, so loading a state
-// costs nothing for rules that the next event does not touch.
+// selection is the facts that surely match a term in one layer, or those that possibly do. Terms and
+// layers that must have the same facts share one, so what hangs on it is worked out once for all their rules.
+// That is done when a search asks for it, so loading a state costs nothing for rules that the next event does not touch.
 type selection struct {
 	epoch  uint64
 	seen   int // how many facts it covers
@@ -17,53 +17,82 @@ type selection struct {
 	below  []int32
 	newest int32
 
-	shadows    table // its columns as a "not" term
-	trails     []*trail
-	byValue    []*valueIndex
+	shadows table // its columns as a "not" term
+	trails  []*trail
+	byValue []*valueIndex
+}
+
+func (s *selection) renew(epoch uint64) {
+	if s.epoch == epoch {
+		return
+	}
+	s.epoch, s.seen, s.unsure, s.newest = epoch, 0, false, none
+	s.facts, s.below, s.byValue = s.facts[:0], s.below[:0], nil
+	s.shadows.empty()
+	for _, t := range s.trails {
+		t.reset()
+	}
+}
+
+// notes is what searches have learned about one term's selection that does not hold for others which share it.
+type notes struct {
+	epoch      uint64
 	kinds      kinds
 	precedents precedents
 	// triggers is for the trigger of an expect rule.
 	triggers triggerIndex
 }
 
-func (s *selection) reset(epoch uint64) {
-	s.epoch, s.seen, s.unsure, s.newest = epoch, 0, false, none
-	s.facts, s.below = s.facts[:0], s.below[:0]
-	s.shadows.empty()
-	s.byValue, s.kinds = nil, kinds{}
-	s.triggers.reset()
-	s.precedents.reset()
-	for _, t := range s.trails {
-		t.reset()
-	}
-}
+// byTerm holds a value for each term and layer, for sure matches and for possible ones.
+type byTerm[T any] []*T
 
-// selection is matching, but may lack the latest facts.
-func (m *Monitor) selection(term *rules.Term, l layer, sure bool) *selection {
-	i := (term.Index*int(layers) + int(l)) * 2
+func (all *byTerm[T]) at(term int, l layer, sure bool) *T {
+	i := (term*int(layers) + int(l)) * 2
 	if sure {
 		i++
 	}
-	all := &m.search.selections
 	for len(*all) <= i {
 		*all = append(*all, nil)
 	}
 	if (*all)[i] == nil {
-		(*all)[i] = new(selection)
+		(*all)[i] = new(T)
 	}
-	s := (*all)[i]
-	if s.epoch != m.search.epoch {
-		s.reset(m.search.epoch)
+	return (*all)[i]
+}
+
+func (s *search) notesOn(term *rules.Term, l layer, sure bool) *notes {
+	n := s.notes.at(term.Index, l, sure)
+	if n.epoch != s.epoch {
+		n.epoch, n.kinds = s.epoch, kinds{}
+		n.triggers.reset()
+		n.precedents.reset()
 	}
-	return s
+	return n
 }
 
 // matching returns the facts that surely match a term, or that possibly do.
 func (m *Monitor) matching(term *rules.Term, l layer, sure bool) *selection {
-	s, least := m.selection(term, l, sure), rules.Unknown
-	if sure {
-		least = rules.True
+	// A layer with no plan has the marks of the one before.
+	owner := term.Index
+	if l == wholeLayer && term.Whole == nil {
+		l = prefixLayer
 	}
+	if l == guardLayer || l == prefixLayer && term.Prefix == nil {
+		l, owner = guardLayer, term.Alike
+	}
+	s := m.search.selections.at(owner, l, true)
+	if m.update(s, term, l, rules.True); s.unsure {
+		if m.search.unsure = true; !sure {
+			s = m.search.selections.at(owner, l, false)
+			m.update(s, term, l, rules.Unknown)
+		}
+	}
+	return s
+}
+
+// update gives s the new facts whose mark for a term is at least so true.
+func (m *Monitor) update(s *selection, term *rules.Term, l layer, least rules.Truth) {
+	s.renew(m.search.epoch)
 	for ; s.seen < len(m.history.facts); s.seen++ {
 		f := s.seen
 		if f%blockSize == 0 {
@@ -77,8 +106,6 @@ func (m *Monitor) matching(term *rules.Term, l layer, sure bool) *selection {
 			}
 		}
 	}
-	m.search.unsure = m.search.unsure || s.unsure
-	return s
 }
 
 // valuesOf returns the attributes that a fact kept, for each of its type's paths.

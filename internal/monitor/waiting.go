@@ -35,11 +35,11 @@ func (w watcher) Before(other watcher) bool { return w.needs < other.needs }
 type waitingRoom struct {
 	waiters []waiter
 	drops   []place
-	// byPlace gives a waiter's index, or dropped.
-	byPlace map[place]int
-	// count counts the waiters that have not left, triggers those with open instances,
-	// and dropped the dropped events that have not arrived after all.
-	count, triggers, dropped int
+	byPlace placeIndex
+	// missing has the dropped events that have not arrived after all.
+	missing map[place]bool
+	// count counts the waiters that have not left, and triggers those with open instances.
+	count, triggers int
 
 	// watchers has a heap for each source. It is built when first needed, which watching records.
 	watchers []heap[watcher]
@@ -48,64 +48,57 @@ type waitingRoom struct {
 	doom     doom
 }
 
-const dropped = -2
-
 func (w *waitingRoom) reset() {
-	// Clearing a map takes as long as its greatest size.
-	if used := len(w.waiters) + len(w.drops); used > 64 {
-		w.byPlace = nil
-	} else if used > 0 {
-		clear(w.byPlace)
-	}
-	w.waiters, w.drops = w.waiters[:0], w.drops[:0]
-	w.count, w.triggers, w.dropped = 0, 0, 0
+	w.waiters, w.drops, w.byPlace, w.missing = w.waiters[:0], w.drops[:0], w.byPlace[:0], nil
+	w.count, w.triggers = 0, 0
 	w.watching, w.doom.valid = false, false
 }
+
+// size counts the unready events and the dropped ones.
+func (w *waitingRoom) size() int { return w.count + len(w.missing) }
 
 // find returns the index of the waiter at a place, or none.
 func (w *waitingRoom) find(at place) int {
 	if w.count > 0 {
-		if i, ok := w.byPlace[at]; ok && i != dropped {
+		if i := int(*w.byPlace.slot(w.waiters, at)) - 1; i != none && !w.waiters[i].left {
 			return i
 		}
 	}
 	return none
 }
 
-func (w *waitingRoom) isDropped(at place) bool { return w.dropped > 0 && w.byPlace[at] == dropped }
+func (w *waitingRoom) isDropped(at place) bool { return len(w.missing) > 0 && w.missing[at] }
 
-func (w *waitingRoom) put(at place, value int) {
-	if w.byPlace == nil {
-		w.byPlace = map[place]int{}
-	}
-	w.leave(at)
-	w.byPlace[at] = value
-}
-
+// enter adds a waiter at a place that has none.
 func (w *waitingRoom) enter(x waiter) {
-	w.put(x.at, len(w.waiters))
+	w.undrop(x.at)
 	w.waiters = append(w.waiters, x)
+	w.byPlace.addLast(w.waiters)
 	if w.count++; x.trigger && x.deadline != 0 {
 		w.triggers++
 	}
 }
 
 func (w *waitingRoom) addDrop(at place) {
-	w.put(at, dropped)
-	w.drops = append(w.drops, at)
-	w.dropped++
+	if w.missing == nil {
+		w.missing = map[place]bool{}
+	}
+	w.missing[at], w.drops = true, append(w.drops, at)
+}
+
+// undrop forgets a notice, if there is one, about an event that has arrived.
+func (w *waitingRoom) undrop(at place) {
+	if w.isDropped(at) {
+		delete(w.missing, at)
+		w.doom.valid = false
+	}
 }
 
 // leave removes whatever is at a place, and returns it if it is a waiter.
 func (w *waitingRoom) leave(at place) *waiter {
-	i, ok := w.byPlace[at]
-	if !ok {
-		return nil
-	}
-	delete(w.byPlace, at)
-	if i == dropped {
-		w.dropped--
-		w.doom.valid = false
+	w.undrop(at)
+	i := w.find(at)
+	if i == none {
 		return nil
 	}
 	x := &w.waiters[i]

@@ -50,7 +50,7 @@ func (m *Monitor) Supervise(goOn func() bool) {
 // effort follows time more closely than work does. It includes what no limit applies to.
 func (s *search) effort() int64 {
 	const edgeWork = 16
-	return s.evaluator.Work + s.evaluator.Read + edgeWork*s.edges
+	return s.evaluator.Work + s.evaluator.Read + edgeWork*s.edges + s.visits
 }
 
 func (s *search) stopped() bool { return s.effort() > s.askAt && s.ask() }

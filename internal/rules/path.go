@@ -39,11 +39,12 @@ func (p Path) Extract(attrs []byte) []byte {
 	return attrs
 }
 
-func (p Path) equal(q Path) bool { return p.Presence == q.Presence && slices.Equal(p.Keys, q.Keys) }
+// Equal reports whether two paths name the same thing.
+func (p Path) Equal(q Path) bool { return p.Presence == q.Presence && slices.Equal(p.Keys, q.Keys) }
 
 // addPath returns the place of path in paths, where it adds it if need be.
 func addPath(paths *[]Path, path Path) int {
-	if i := slices.IndexFunc(*paths, path.equal); i >= 0 {
+	if i := slices.IndexFunc(*paths, path.Equal); i >= 0 {
 		return i
 	}
 	*paths = append(*paths, path)

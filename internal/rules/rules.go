@@ -44,7 +44,8 @@ type Entity struct {
 	// Terms is the number of terms in all rules.
 	Terms int
 
-	typeByName map[string]*Type
+	typeByName  map[string]*Type
+	termByLabel map[string]int
 }
 
 // Type returns what the rules do with events of the named type, or nil if they never name it.
@@ -133,6 +134,8 @@ type Term struct {
 
 	// Index numbers the terms of an entity.
 	Index int
+	// Alike is the Index of the entity's first term with the same Label, which matches the same events.
+	Alike int
 	// Label is the term without its name, for messages.
 	Label string
 	// Paths lists the attributes of the term's event that "where" reads.

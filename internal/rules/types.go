@@ -57,7 +57,7 @@ func (r *Role) kept() bool {
 
 // link derives the plans and the tables by event type from the parsed rules.
 func (e *Entity) link() {
-	e.typeByName = map[string]*Type{}
+	e.typeByName, e.termByLabel = map[string]*Type{}, map[string]int{}
 	views := 0
 	for i, rule := range e.Rules {
 		rule.Index, views = i, rule.numberViews(views)
@@ -92,7 +92,7 @@ func (t *Type) noteUsage() {
 		t.ReadsAttrs = t.ReadsAttrs || len(t.Paths) > 0 || role.Term.Guard != nil
 		for _, c := range role.Rule.conditions() {
 			for _, in := range c.inputs {
-				slot := slices.IndexFunc(t.Paths, in.path.equal)
+				slot := slices.IndexFunc(t.Paths, in.path.Equal)
 				switch {
 				case in.name != role.Term.Name || slot < 0:
 				case in.view != nil:
@@ -131,6 +131,10 @@ func (e *Entity) addTerm(role Role) {
 	term := role.Term
 	term.Index = e.Terms
 	e.Terms++
+	if _, ok := e.termByLabel[term.Label]; !ok {
+		e.termByLabel[term.Label] = term.Index
+	}
+	term.Alike = e.termByLabel[term.Label]
 	for _, name := range term.Types {
 		r := role
 		r.Type = e.addType(name)

@@ -79,7 +79,7 @@ func valueOf(result ref.Val) Value {
 func (c *celCompiler) asView(e ast.Expr, locals []string) bool {
 	var inputs []input
 	if !c.views || !c.collectInputs(e, locals, nil, &inputs) || len(inputs) == 0 ||
-		slices.ContainsFunc(inputs, func(in input) bool { return in.name != inputs[0].name || !in.path.equal(inputs[0].path) }) {
+		slices.ContainsFunc(inputs, func(in input) bool { return in.name != inputs[0].name || !in.path.Equal(inputs[0].path) }) {
 		return false
 	}
 	outer, in := c.current, inputs[0]
