@@ -22,9 +22,11 @@ var buffers = make([]sync.Pool, bits.Len(event.MaxBodyBytes)+1)
 // capacityFor is the capacity of the buffer that newBuffer(size) returns.
 func capacityFor(size int) int { return 1 << bits.Len(uint(max(size, smallestBuffer)-1)) }
 
+func classOf(capacity int) int { return bits.Len(uint(capacity)) }
+
 func newBuffer(size int) *buffer {
 	capacity := capacityFor(size)
-	b, _ := buffers[bits.Len(uint(capacity))].Get().(*buffer)
+	b, _ := buffers[classOf(capacity)].Get().(*buffer)
 	if b == nil {
 		b = &buffer{make([]byte, capacity)}
 	}
@@ -32,4 +34,4 @@ func newBuffer(size int) *buffer {
 	return b
 }
 
-func (b *buffer) free() { buffers[bits.Len(uint(cap(b.bytes)))].Put(b) }
+func (b *buffer) free() { buffers[classOf(cap(b.bytes))].Put(b) }

@@ -45,7 +45,7 @@ func (l *link) Data(unused []byte) (used int, _ error) {
 		}
 		p := l.next
 		l.next, used = piece{}, used+p.header+p.size
-		err = l.server.takeFrame(l, p.kind, l.newFrame(unused[used-p.size:used]))
+		err = l.server.takeFrame(l, p.kind, l.newFrame(unused[used-p.size:used], p.events))
 	}
 	if err != nil {
 		l.end(err)

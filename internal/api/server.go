@@ -55,7 +55,6 @@ type Server struct {
 	running sync.WaitGroup
 
 	budget               *budget
-	frames               sync.Pool // of *frame
 	poller               *poll.Poller
 	stragglers, patients stragglers
 	seen                 *seenTypes
@@ -75,7 +74,6 @@ func New(b Backend, o Options) *Server {
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.stragglers.wait, s.patients.wait = stragglerTime, patientTime
-	s.frames.New = func() any { return new(frame) }
 	s.metrics = newMetrics(s)
 	s.addRoutes()
 	b.Handle(statsTopic, s.answerStats)

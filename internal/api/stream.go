@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 
 	"rove.example/rove/internal/api/schema"
+	"rove.example/rove/internal/event"
 	"rove.example/rove/internal/request"
 	"rove.example/rove/internal/stream"
 )
@@ -15,7 +17,7 @@ var errStopping = errors.New("the node is stopping")
 
 // frame is one piece from a client, held until all its items are answered.
 type frame struct {
-	payload    *buffer
+	payload    []byte
 	share      share
 	batch      stream.Batch
 	items      []uint64 // the item number of each submitted event
@@ -49,21 +51,29 @@ func (s frameSink) Patient() bool {
 // Flush has the answers written.
 func (s frameSink) Flush() { s.link.flush() }
 
-// newFrame copies a payload into the room that admit found.
-func (l *link) newFrame(payload []byte) *frame {
-	f := l.server.frames.Get().(*frame)
-	f.payload, f.share, l.room = newBuffer(len(payload)), l.room, share{}
-	copy(f.payload.bytes, payload)
+// frames has a pool for each capacity of payload, so that a frame's lists are about as long as it needs.
+var frames = make([]sync.Pool, len(buffers))
+
+// newFrame copies the payload of so many events into the room that admit found.
+func (l *link) newFrame(payload []byte, events int) *frame {
+	capacity := capacityFor(len(payload))
+	f, _ := frames[classOf(capacity)].Get().(*frame)
+	if f == nil {
+		f = &frame{payload: make([]byte, 0, capacity)}
+	}
+	f.payload, f.share, l.room = append(f.payload[:0], payload...), l.room, share{}
+	if cap(f.items) < events {
+		room := events + events/2
+		f.batch.Events, f.items = make([]event.Event, 0, room), make([]uint64, 0, room)
+	}
 	return f
 }
 
 func (s *Server) recycleFrame(f *frame) {
-	f.payload.free()
 	s.budget.release(&f.share)
-	if cap(f.batch.Events) <= pooledEvents {
-		clear(f.batch.Events)
-		f.payload, f.batch.Events, f.items = nil, f.batch.Events[:0], f.items[:0]
-		s.frames.Put(f)
+	if len(f.batch.Events) <= pooledEvents {
+		f.batch.Events, f.items = f.batch.Events[:0], f.items[:0] // they point only into the frame itself
+		frames[classOf(cap(f.payload))].Put(f)
 	}
 }
 
@@ -113,12 +123,12 @@ func (s *Server) takeFrame(l *link, kind stream.Kind, f *frame) error {
 		return nil
 	case stream.Patience:
 		defer s.recycleFrame(f)
-		patient, err := stream.ReadNumber(f.payload.bytes)
+		patient, err := stream.ReadNumber(f.payload)
 		l.setPatient(patient != 0)
 		return err
 	case stream.Drops:
 		defer s.recycleFrame(f)
-		count, err := stream.ReadNumber(f.payload.bytes)
+		count, err := stream.ReadNumber(f.payload)
 		if err != nil {
 			return fmt.Errorf("reading a count of drops: %w", err)
 		}
@@ -126,7 +136,7 @@ func (s *Server) takeFrame(l *link, kind stream.Kind, f *frame) error {
 		l.ackNext()
 		return nil
 	}
-	if err := f.batch.Decode(f.payload.bytes); err != nil || len(f.batch.Events) == 0 {
+	if err := f.batch.Decode(f.payload); err != nil || len(f.batch.Events) == 0 {
 		s.recycleFrame(f)
 		return err
 	}
@@ -139,7 +149,7 @@ func (s *Server) takeFrame(l *link, kind stream.Kind, f *frame) error {
 
 func (s *Server) takeFilter(l *link, f *frame, item uint64) {
 	result := stream.Acked
-	if err := s.backend.AddDrops(s.ctx, bytes.Clone(f.payload.bytes)); err != nil {
+	if err := s.backend.AddDrops(s.ctx, bytes.Clone(f.payload)); err != nil {
 		result = stream.Retry
 	}
 	l.answer(f, item, result, "")
