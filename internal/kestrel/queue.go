@@ -30,6 +30,18 @@ func (q *queue) pop() {
 	}
 }
 
+// second returns the entry that follows the first, or the only one.
+func (q *queue) second() entry {
+	h := *q
+	least := h[min(1, len(h)-1)]
+	for _, e := range h[1:min(1+fanOut, len(h))] {
+		if e.at < least.at {
+			least = e
+		}
+	}
+	return least
+}
+
 func (q *queue) replaceFirst(e entry) {
 	h, i := *q, 0
 	for child := 1; child < len(h); child = fanOut*i + 1 {

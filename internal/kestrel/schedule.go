@@ -7,7 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"rove.example/rove/internal/codec"
 	"rove.example/rove/internal/event"
+	"rove.example/rove/internal/prefetch"
 )
 
 // Forever is a time after every event.
@@ -66,7 +68,8 @@ type Item struct {
 type Schedule struct {
 	plan    Plan
 	builder *Builder
-	slots   []*slot
+	slots   Slots[slot]
+	made    int // slots
 	free    []int32
 	queue   queue
 }
@@ -102,14 +105,13 @@ func (s *Schedule) expect(n int64) {
 		return
 	}
 	if len(s.free) == 0 {
-		s.free = append(s.free, int32(len(s.slots)))
-		p := new(slot)
+		p := s.slots.At(s.made)
 		p.Steps, p.order = p.fewSteps[:0], p.fewOrder[:0]
-		s.slots = append(s.slots, p)
+		s.free, s.made = append(s.free, int32(s.made)), s.made+1
 	}
 	i := s.free[len(s.free)-1]
 	s.free = s.free[:len(s.free)-1]
-	s.slots[i].Number = n
+	s.slots.At(int(i)).Number = n
 	s.queue.push(entry{at: at, slot: i, unborn: true})
 }
 
@@ -126,7 +128,7 @@ func (s *Schedule) Peek() time.Duration {
 		if !s.queue[0].unborn {
 			return s.queue[0].at
 		}
-		p := s.slots[s.queue[0].slot]
+		p := s.slots.At(int(s.queue[0].slot))
 		n := p.Number
 		s.builder.Build(n, &p.Parcel)
 		p.order, p.next = p.order[:0], 0
@@ -149,11 +151,23 @@ func (s *Schedule) Peek() time.Duration {
 // Next returns the next step. Peek must just have returned a time other than Forever.
 func (s *Schedule) Next() Item {
 	first := s.queue[0]
-	p := s.slots[first.slot]
+	p := s.slots.At(int(first.slot))
 	item := Item{At: first.at, Parcel: &p.Parcel, Step: int(p.order[p.next]), Slot: int(first.slot)}
 	p.next++
 	s.advance(p)
+	s.fetchAhead()
 	return item
+}
+
+// fetchAhead has the processor fetch the next step's key and the parcel of the one after.
+func (s *Schedule) fetchAhead() {
+	if len(s.queue) == 0 {
+		return
+	}
+	second := s.slots.At(int(s.queue.second().slot))
+	prefetch.Value(second)
+	prefetch.Slice(second.fewSteps[UsualSteps/2:])
+	prefetch.Slice(codec.Unview(s.slots.At(int(s.queue[0].slot)).Key))
 }
 
 // advance requeues the parcel at the head of the queue for its next step, or frees its slot.

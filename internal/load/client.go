@@ -187,8 +187,8 @@ func (d *clientDriver) close() {
 // clientEmitter keeps, for each of a lane's live parcels, the tokens that later steps will follow.
 type clientEmitter struct {
 	*clientDriver
-	tokens []*[kestrel.UsualSteps]client.Token // by slot, then by step
-	more   map[int][]client.Token              // in their place, for longer parcels
+	tokens kestrel.Slots[[kestrel.UsualSteps]client.Token] // by step
+	more   map[int][]client.Token                          // in their place, for longer parcels
 	attrs  []byte
 }
 
@@ -200,10 +200,7 @@ func (e *clientEmitter) tokensOf(item kestrel.Item) []client.Token {
 		}
 		return e.more[item.Slot]
 	}
-	for len(e.tokens) <= item.Slot {
-		e.tokens = append(e.tokens, new([kestrel.UsualSteps]client.Token))
-	}
-	return e.tokens[item.Slot][:]
+	return e.tokens.At(item.Slot)[:]
 }
 
 func (d *clientDriver) newEmitter() emitter {
@@ -214,9 +211,6 @@ func (e *clientEmitter) emit(item kestrel.Item, due time.Duration) {
 	parcel := item.Parcel
 	step := &parcel.Steps[item.Step]
 	tokens := e.tokensOf(item)
-	if item.Step == 0 {
-		clear(tokens)
-	}
 	var after client.Token
 	if earlier, later := min(step.After[0], step.After[1]), max(step.After[0], step.After[1]); earlier != kestrel.NoStep {
 		after = tokens[earlier].Join(tokens[later])
