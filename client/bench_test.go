@@ -29,3 +29,19 @@ func BenchmarkEmit(b *testing.B) {
 		c.Emit(b.Context(), "parcel", keys[i%len(keys)], "scanned", client.Int("weight", i), client.String("note", note))
 	}
 }
+
+// BenchmarkMessage times what a service does for a message about one parcel: it imports a token, emits, and exports.
+func BenchmarkMessage(b *testing.B) {
+	node := streamtest.Start(b, 1)
+	node.SetDown(true)
+	c, err := client.New(client.Options{Name: "depot", Nodes: []string{node.URL}, OnError: func(error) {}})
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.Cleanup(func() { _ = c.Close(b.Context()) })
+	text := c.Export(c.Emit(b.Context(), "parcel", "P1234567", "loaded"))
+	b.ReportAllocs()
+	for b.Loop() {
+		text = c.Export(c.Emit(c.Import(b.Context(), text), "parcel", "P1234567", "scanned"))
+	}
+}

@@ -60,7 +60,9 @@ func (t Token) Fit(budget int) (text string, omitted int) {
 	if t.Lossy || omitted > 0 {
 		body[0] = flagLossy
 	}
-	return prefix + encoding.EncodeToString(codec.Fixed32(body, crc32.ChecksumIEEE(body))), omitted
+	body = codec.Fixed32(body, crc32.ChecksumIEEE(body))
+	encoded := append(make([]byte, 0, len(prefix)+encoding.EncodedLen(len(body))), prefix...)
+	return codec.View(encoding.AppendEncode(encoded, body)), omitted
 }
 
 // names numbers the entities and sources that a token has spelled out, so that each is spelled once.
@@ -81,7 +83,7 @@ func Parse(text string) (Token, error) {
 	if len(text) > MaxText {
 		return Token{Lossy: true}, fmt.Errorf("%w: %d bytes, past the limit of %d", ErrDamaged, len(text), MaxText)
 	}
-	var tokens []Token
+	tokens := make([]Token, 0, 2)
 	for part := range strings.SplitSeq(text, ",") {
 		if part = strings.Trim(part, " \t\r\n"); part == "" {
 			continue
@@ -105,8 +107,16 @@ func parseOne(text string) (Token, error) {
 	if err != nil || end < 1 || crc32.ChecksumIEEE(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
 		return Token{}, errors.New("it was cut short or changed on the way")
 	}
-	r := reader{Reader: codec.NewReader(data[:end])}
+	usual := new(struct { // a single allocation for the usual token
+		clock [1]Clock
+		ids   [1]event.ID
+		names [2]string
+	})
+	r := reader{Reader: codec.NewReader(data[:end]), names: usual.names[:0], ids: usual.ids[:0]}
 	t := Token{Lossy: r.Below(flagLossy+1) == flagLossy}
+	if r.Len() > 0 {
+		t.Clocks = usual.clock[:0]
+	}
 	for r.Len() > 0 {
 		c := r.clock()
 		if n := len(t.Clocks); n > 0 && t.Clocks[n-1].compare(c.Entity, c.Key) >= 0 {
@@ -120,10 +130,12 @@ func parseOne(text string) (Token, error) {
 type reader struct {
 	codec.Reader
 	names []string
+	ids   []event.ID // room for the next clock's
 }
 
 func (r *reader) clock() Clock {
-	c := Clock{Entity: r.name(), Key: r.View()}
+	c := Clock{Entity: r.name(), Key: r.View(), Latest: r.ids}
+	r.ids = nil
 	hint, count := r.Uint(), r.Count()
 	if c.Hint = uint32(hint); hint > math.MaxUint32 || count == 0 {
 		r.Fail()
