@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -37,6 +38,7 @@ type Conn struct {
 
 	// These belong to the poller's goroutine.
 	ration    int
+	readAt    time.Duration // 0 unless it is among acks.heard
 	unused    []byte
 	expected  int
 	encrypted []byte
@@ -149,6 +151,7 @@ func (c *Conn) ready(now interest) {
 	case err != nil || n == 0:
 		c.end(cmp.Or(err, io.EOF))
 	default:
+		c.poller.acks.noteRead(c, c.poller.turnAt)
 		c.take(c.poller.raw[:n])
 	}
 }

@@ -33,6 +33,7 @@ type Poller struct {
 
 	// These belong to Run.
 	schedule
+	acks       acks
 	pair       *pair // nil if one goroutine takes all turns
 	chore      func()
 	conns      map[int]*Conn
