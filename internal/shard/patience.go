@@ -10,7 +10,8 @@ import (
 // stays in the open bundles, and leaves with the next that is in a hurry. See journal/patient-commits.md.
 const (
 	// gatherFor is how long the first such entry waits. The next turn sends it, which a tick brings at the latest.
-	gatherFor = 20 * time.Millisecond
+	// After 40 ms, TCP would acknowledge the commit in a packet of its own.
+	gatherFor = 30 * time.Millisecond
 	// maxGathered keeps the bundles from filling.
 	maxGathered = replica.MaxBundled / 2
 )

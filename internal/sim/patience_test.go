@@ -36,7 +36,7 @@ func TestPatientCommitsShareTheirSyncs(t *testing.T) {
 		answers = append(answers, s.submit(s.others[i%2], ev(fmt.Sprint(i), "a", "p", 1)))
 		s.wantAnswered(3*ms, false, answers...)
 	}
-	s.wantAnswered(machine.TickEvery+5*ms, true, answers...)
+	s.wantAnswered(2*machine.TickEvery, true, answers...)
 	if got := syncs() - before; got > 6 { // each member may also save the time
 		t.Errorf("six commits took %d syncs", got)
 	}
