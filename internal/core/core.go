@@ -16,7 +16,6 @@ import (
 	"rove.example/rove/internal/disk"
 	"rove.example/rove/internal/host"
 	"rove.example/rove/internal/machine"
-	"rove.example/rove/internal/monitor"
 	"rove.example/rove/internal/query"
 	"rove.example/rove/internal/request"
 	"rove.example/rove/internal/rules"
@@ -46,8 +45,7 @@ type Config struct {
 	Log         *slog.Logger
 	// Compile is rules.Parse unless set.
 	Compile func(text []byte) (*rules.Set, error)
-	// Encoding is that of machine.Env.
-	Encoding monitor.Encoding
+	machine.Sizes
 }
 
 // Core is one node. Its caller uses it from one goroutine, in turns: any number
@@ -70,7 +68,7 @@ type Core struct {
 func New(cfg Config, now time.Duration) (*Core, error) {
 	c := &Core{send: cfg.Send, now: now}
 	c.env.Timeouts, c.env.Rand, c.env.Log, c.env.Compile = cfg.Timeouts, cfg.Rand, cfg.Log, cfg.Compile
-	if c.env.Encoding = cfg.Encoding; cfg.Compile == nil {
+	if c.env.Sizes = cfg.Sizes; cfg.Compile == nil {
 		c.env.Compile = rules.Parse
 	}
 	c.env.SendingBulk = func(to cluster.NodeID) bool {

@@ -17,9 +17,8 @@ import (
 
 // A commit takes no more events past these sizes, so that one key cannot hold up the node.
 const (
-	maxFold         = 512
-	maxVerdictBytes = 1 << 20
-	maxFoldBytes    = 512 << 10
+	maxFold      = 512
+	maxFoldBytes = 512 << 10
 )
 
 // fold runs the monitor over its waiting events, and commits the result.
@@ -49,6 +48,7 @@ type folding struct {
 	now, pending time.Duration
 	forgotten    bool
 	encoding     monitor.Encoding
+	portion      int
 
 	folded   int
 	verdicts []byte
@@ -66,25 +66,33 @@ func (h *Host) encoding(s *stay) monitor.Encoding {
 }
 
 func (h *Host) folding(s *stay, events []waiting) folding {
-	return folding{
+	f := folding{
 		events: events[:min(len(events), maxFold)], now: h.env.Now, pending: h.env.Pending, forgotten: h.mayHaveForgotten(s),
 		encoding: h.encoding(s),
 	}
+	if h.env.OldestRelease() >= cluster.FourthRelease {
+		f.portion = cmp.Or(h.env.Portion, machine.PortionBytes)
+	}
+	return f
 }
 
 // run folds events while more allows. It reports false if the monitor abandoned one.
 func (f *folding) run(m *monitor.Monitor, more func() bool) bool {
 	m.WriteAtMost(f.encoding)
+	m.Portion(f.portion)
 	if f.forgotten {
 		m.Mark(verdict.StateLost, forgottenMessage)
 	}
-	for ; f.folded < len(f.events) && len(f.verdicts) < maxVerdictBytes && m.Unsaved() < maxFoldBytes && more(); f.folded++ {
+	for ; f.folded < len(f.events) && len(f.verdicts) < machine.PortionBytes && m.Unsaved() < maxFoldBytes && more(); f.folded++ {
 		w := &f.events[f.folded]
 		result := m.Fold(w.event(), f.now, f.pending)
 		if result == monitor.Abandoned {
 			return false
 		}
 		w.result, w.awaited, f.verdicts = resultOf(result), m.Awaited(), machine.AppendVerdicts(f.verdicts, m)
+		if result == monitor.Unfinished {
+			break // the next commit folds it again
+		}
 	}
 	return true
 }

@@ -6,6 +6,9 @@ import (
 	"rove.example/rove/internal/wire"
 )
 
+// PortionBytes is about the most verdicts that go in one commit, so that one key cannot hold up a node or overflow a frame.
+const PortionBytes = 1 << 20
+
 // AppendVerdicts drains the monitor's new verdicts onto b.
 func AppendVerdicts(b []byte, m *monitor.Monitor) []byte {
 	verdicts := m.Verdicts()

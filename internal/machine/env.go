@@ -22,6 +22,12 @@ type Timeouts struct {
 	Pending, Retain, RetainIdle time.Duration
 }
 
+// Sizes lets a test take small keys where only large ones go. Zero values stand for the usual ones.
+type Sizes struct {
+	Encoding monitor.Encoding // what hosts write in place of monitor.Pieces
+	Portion  int              // and take in place of PortionBytes
+}
+
 // Env is the world as the state machines see it.
 type Env struct {
 	Timeouts
@@ -36,8 +42,7 @@ type Env struct {
 	// SendingBulk reports whether a frame of wire.BulkBytes or more still waits for the network to a node.
 	SendingBulk func(to cluster.NodeID) bool
 
-	// Encoding, if a test sets it, is what hosts write in place of monitor.Pieces.
-	Encoding monitor.Encoding
+	Sizes
 
 	shipments []shipment
 

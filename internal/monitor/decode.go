@@ -68,7 +68,9 @@ func (m *Monitor) decodeNameApart(r *codec.Reader) {
 		r.Fail()
 		return
 	}
-	h.apartNames = append(h.apartNames, apartName{len(h.sources), number})
+	if h.apartNames = append(h.apartNames, apartName{len(h.sources), number}); len(h.apartNames) == 1 {
+		h.findName = m.findName
+	}
 	h.sources = append(h.sources, source{first: r.Fixed32()})
 }
 
@@ -219,12 +221,12 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 		if at, ok := m.decodeAbsent(r); ok {
 			m.waiting.addDrop(at)
 		}
-	case tagOpen:
-		m.decodeOpen(r)
+	case tagOpen, tagAnswered:
+		m.decodeOpen(r, tag)
 	case tagSettle:
 		if i := index(r, len(m.instances.list)); i != none {
 			m.instances.settle(i)
-			m.garbage += 6
+			m.garbage += 6 + len(m.instances.list[i].answer)
 		}
 	case tagViolated:
 		if i := index(r, len(m.rules.Rules)); i != none {
@@ -306,8 +308,11 @@ func (m *Monitor) decodeEdges(r *codec.Reader, tag byte) edgeReader {
 	return e
 }
 
-func (m *Monitor) decodeOpen(r *codec.Reader) {
-	in := instance{index(r, len(m.rules.Rules)), r.Below(len(m.history.facts)+1) - 1, decodeDeadline(r)}
+func (m *Monitor) decodeOpen(r *codec.Reader, tag byte) {
+	in := instance{rule: index(r, len(m.rules.Rules)), fact: r.Below(len(m.history.facts)+1) - 1, deadline: decodeDeadline(r)}
+	if tag == tagAnswered {
+		in.answer = r.View()
+	}
 	if r.Err() != nil {
 		return
 	}

@@ -69,7 +69,7 @@ func (m *Monitor) spreadDrops() {
 			}
 		}
 	}
-	for len(d.todo) > 0 {
+	for len(d.todo) > 0 && !m.putsOff() {
 		t := d.todo[len(d.todo)-1]
 		d.todo = d.todo[:len(d.todo)-1]
 		x := &w.waiters[t.waiter]

@@ -23,7 +23,7 @@ func (x *triggerIndex) reset() {
 // triggersOf returns the index of an expect rule, up to date.
 func (m *Monitor) triggersOf(rule *rules.Rule) *triggerIndex {
 	for s := &m.search; s.indexed < len(m.instances.list); s.indexed++ {
-		if in := m.instances.list[s.indexed]; in.fact != none {
+		if in := m.instances.list[s.indexed]; in.fact != none && in.answer == "" {
 			x := &s.notesOn(m.rules.Rules[in.rule].When, guardLayer, true).triggers
 			for len(x.instances) <= in.fact {
 				x.instances = append(x.instances, none)
@@ -61,7 +61,11 @@ func (m *Monitor) judgeAwaited(role *rules.Role) {
 	slices.Sort(s.answers)
 	for _, i := range s.answers {
 		m.sayMatch(rule, s.plan)
-		m.give(rule.Name, m.history.factID(m.instances.list[i].fact), verdict.Satisfied, verdict.Match)
+		if f := m.instances.list[i].fact; m.putsOff() {
+			m.commit(m.appendOpen(instance{rule.Index, f, atOnce, m.out.take()}))
+		} else {
+			m.give(rule.Name, m.history.factID(f), verdict.Satisfied, verdict.Match)
+		}
 		m.settle(i)
 	}
 	if !complete {
@@ -128,7 +132,7 @@ func (m *Monitor) openExpectations() {
 	c := &m.current
 	for i, role := range c.typ.Roles[:c.typ.Kept] {
 		if c.triggers(role) && c.guards[i] == rules.True {
-			m.commit(m.appendOpen(instance{role.Rule.Index, len(m.history.facts) - 1, later(c.now, role.Rule.Within)}))
+			m.commit(m.appendOpen(instance{rule: role.Rule.Index, fact: len(m.history.facts) - 1, deadline: later(c.now, role.Rule.Within)}))
 		}
 	}
 }

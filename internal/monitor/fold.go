@@ -14,6 +14,7 @@ import (
 type arrival struct {
 	now, timeout time.Duration
 	awaited      time.Duration // see Awaited
+	putOff       bool          // some work is left for resume
 
 	id     event.ID
 	at     place // the source is none if it is new

@@ -50,6 +50,7 @@ type history struct {
 	// apartNames lists the sources whose names are pieces. The first named of them have their names.
 	apartNames []apartName
 	named      int
+	findName   func(source int) string
 
 	// previous is the source of the last event record.
 	previous int
@@ -190,7 +191,11 @@ func (h *history) searchSteps(at place) int32 {
 func (h *history) large() bool { return len(h.facts) > blockSize }
 
 func (h *history) id(at place) event.ID {
-	return event.ID{Source: h.sources[at.source].name, Seq: at.seq}
+	name := h.sources[at.source].name
+	if name == "" {
+		name = h.findName(at.source)
+	}
+	return event.ID{Source: name, Seq: at.seq}
 }
 
 func (h *history) factID(f int) event.ID {

@@ -18,6 +18,8 @@ const doubtGrace = 2 * time.Second
 type instance struct {
 	rule, fact int
 	deadline   time.Duration // 0 once it is settled
+	// answer, if set, says that the instance is satisfied. It is the message of a verdict that was put off.
+	answer string
 }
 
 type instances struct {
@@ -171,15 +173,19 @@ func (m *Monitor) judgeNever(role *rules.Role, bound rules.Truth) {
 	case found == rules.Unknown && m.search.evaluator.Undecided:
 		m.undecided(rule)
 	case found == rules.Unknown && m.flags&marked == 0 && m.instances.doubt(rule) == none:
-		m.commit(m.appendOpen(instance{rule.Index, none, later(c.now, min(c.timeout, doubtGrace))}))
+		m.commit(m.appendOpen(instance{rule: rule.Index, fact: none, deadline: later(c.now, min(c.timeout, doubtGrace))}))
 	}
 }
 
 func (m *Monitor) expireInstance(i int) {
 	in := m.instances.list[i]
-	if rule := m.rules.Rules[in.rule]; in.fact == none {
+	switch rule := m.rules.Rules[in.rule]; {
+	case in.fact == none:
 		m.mark(verdict.RuleError, "rule "+clip(rule.Name)+" may have a match: a guard or where"+unknownCause)
-	} else {
+	case in.answer != "":
+		m.out.say(in.answer)
+		m.give(rule.Name, m.history.factID(in.fact), verdict.Satisfied, verdict.Match)
+	default:
 		m.sayOverdue(rule)
 		m.give(rule.Name, m.history.factID(in.fact), verdict.Inconclusive, verdict.Overdue)
 	}

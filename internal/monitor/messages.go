@@ -204,6 +204,9 @@ func (m *Monitor) describeGap(i int) string {
 		for ok := true; ok && h.isReady(blocker); {
 			blocker, ok = w.edges.next(m)
 		}
+		if blocker == (place{}) {
+			return prefix + " was not checked in time: the event that completed its past was never acknowledged"
+		}
 		if blocker == w.at {
 			return prefix + " may follow events that were lost or dropped"
 		}

@@ -29,6 +29,9 @@ const (
 	// Abandoned says that the supervisor stopped the work, or that the monitor Lacks a piece.
 	// It is useless until the next Load.
 	Abandoned
+	// Unfinished says that the event is taken in, and that more verdicts than one Portion may follow from it.
+	// It must be folded again before it is acknowledged.
+	Unfinished
 )
 
 // Summary is what a monitor's holders need to know about it.
@@ -53,6 +56,7 @@ type Monitor struct {
 	rules    *rules.Entity
 	key      string
 	encoding Encoding
+	portion  int // 0 for no bound
 
 	log     []byte // the state
 	decoded int    // how much of log the fields below reflect
@@ -79,8 +83,8 @@ func (m *Monitor) Load(r *rules.Entity, key string, state []byte) error {
 	if len(state) < smallState && (cap(m.log) > largeMemory || 8*m.history.area > largeMemory) {
 		*m = Monitor{}
 	}
-	m.rules, m.key, m.encoding = r, key, Pieces
-	m.pieces.shelf, m.pieces.lacked = nil, 0
+	m.rules, m.key, m.encoding, m.portion = r, key, Pieces, 0
+	m.pieces.shelf, m.pieces.lacked, m.pieces.readBytes = nil, 0, 0
 	m.reset()
 	return m.Extend(state)
 }
@@ -116,29 +120,36 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 	if m.search.stopped() || !m.findNames() {
 		return Abandoned
 	}
-	m.current.awaited = 0
-	at := place{m.history.find(e.Source), e.Seq}
-	if m.arrived(at) {
-		if digest, known := m.digest(at); e.Dropped || !known || digest == e.Digest {
-			return Repeat
+	c := &m.current
+	c.now, c.timeout, c.awaited, c.putOff = now, pendingTimeout, 0, false
+	at, result := place{m.history.find(e.Source), e.Seq}, Taken
+	switch {
+	case m.arrived(at):
+		if digest, known := m.digest(at); !e.Dropped && known && digest != e.Digest {
+			m.mark(verdict.Conflict, "event "+name(e.ID)+" arrived again with another type, after or attrs; the first one stands")
+			return Conflict
 		}
-		m.mark(verdict.Conflict, "event "+name(e.ID)+" arrived again with another type, after or attrs; the first one stands")
-		return Conflict
-	}
-	if e.Dropped && m.waiting.isDropped(at) {
-		return Repeat
-	}
-	m.current.now, m.current.timeout = now, pendingTimeout
-	if e.Dropped {
+		result = Repeat
+	case e.Dropped && m.waiting.isDropped(at):
+		result = Repeat
+	case e.Dropped:
 		m.drop(e.ID)
-	} else {
+	default:
 		m.take(e, at)
 	}
-	if m.search.abandoned {
-		return Abandoned
+	if result == Repeat && m.flags&portioned != 0 {
+		m.resume()
 	}
-	m.tidy()
-	return Taken
+	switch {
+	case m.search.abandoned || m.Lacks():
+		return Abandoned
+	case c.putOff:
+		m.raise(portioned)
+		return Unfinished
+	case result == Taken:
+		m.tidy()
+	}
+	return result
 }
 
 // Mark gives the monitor its one "*" verdict, unless it has it. StateLost and Dropped say that the

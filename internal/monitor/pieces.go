@@ -1,6 +1,8 @@
 package monitor
 
 import (
+	"slices"
+
 	"rove.example/rove/internal/codec"
 	"rove.example/rove/internal/rules"
 )
@@ -18,6 +20,7 @@ type pieces struct {
 	saved, unsavedBytes int
 	shelf               *Shelf // nil until it is needed
 	lacked              int    // the first that was not to be had, counting from 1
+	readBytes           int    // what the shelf's reads have cost
 }
 
 type piece struct {
@@ -95,6 +98,7 @@ func (m *Monitor) piece(number int) *shelved {
 		hash := m.pieces.list[number].hash
 		if !shelf.has(number, hash) && shelf.Read != nil && !m.Lacks() {
 			shelf.Put(number, shelf.Read(number))
+			m.pieces.readBytes += readOverhead + m.pieces.list[number].size
 		}
 		if shelf.has(number, hash) {
 			return &shelf.pieces[number]
@@ -190,14 +194,20 @@ func (m *Monitor) valuesIn(number int, typ *rules.Type) []rules.Value {
 // apartName is a source whose name is a piece.
 type apartName struct{ source, piece int }
 
-// findNames gives their names to the sources that have a piece for one, and reports whether it could.
+// findName returns the name of a source that has a piece for one.
+func (m *Monitor) findName(source int) string {
+	names := m.history.apartNames
+	i, _ := slices.BinarySearchFunc(names, source, func(n apartName, source int) int { return n.source - source })
+	return codec.View(m.pieceBytes(names[i].piece))
+}
+
+// findNames gives all such sources their names, and reports whether it could.
 func (m *Monitor) findNames() bool {
 	for h := &m.history; h.named < len(h.apartNames); h.named++ {
-		name := m.pieceBytes(h.apartNames[h.named].piece)
-		if len(name) == 0 {
+		source := h.apartNames[h.named].source
+		if h.sources[source].name = m.findName(source); h.sources[source].name == "" {
 			return false
 		}
-		h.sources[h.apartNames[h.named].source].name = codec.View(name)
 	}
 	return true
 }

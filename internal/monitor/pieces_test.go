@@ -23,6 +23,14 @@ func (s *pieceStore) serve(m *Monitor) {
 	m.Use(&Shelf{Read: func(number int) []byte { return (*s)[number] }})
 }
 
+// fill gives m every piece, so that no reads count against its portion.
+func (s *pieceStore) fill(m *Monitor) {
+	for number, piece := range *s {
+		m.Shelf().Put(number, piece)
+	}
+	m.pieces.readBytes = 0
+}
+
 // foldElsewhere folds an event as a new host would, which fetches pieces only when it lacks one. It returns how often that was.
 func (s *pieceStore) foldElsewhere(t *testing.T, m *Monitor, e *event.Event, everythingApart bool) (fetches int) {
 	t.Helper()
@@ -175,8 +183,9 @@ func (g *generator) longValue() string {
 	return fmt.Sprintf(g.oneOf(`"%[1]d%[2]s"`, `"%[2]s%[1]d"`, `"%[2]s\u003%[1]d"`, `"%[2]s%[1]d%[2]s%[1]d"`, `[%d,"%s"]`, `[[0], "%[2]s1", %[1]d.0]`), g.IntN(g.values), pad)
 }
 
-func TestPiecesNeverChangeAVerdict(t *testing.T) {
+func TestPiecesAndPortionsNeverChangeAVerdict(t *testing.T) {
 	t.Parallel()
+	unfinished := 0
 	for seed := range *seeds {
 		g := &generator{Rand: rand.New(rand.NewPCG(uint64(seed), 2)), values: 3, apart: true}
 		events, maxTerms := 1+g.IntN(16), 3
@@ -195,5 +204,9 @@ func TestPiecesNeverChangeAVerdict(t *testing.T) {
 		if got := g.tour(t, compile(t, specs...), history); !slices.Equal(outcomes(got), outcomes(truth)) {
 			t.Fatalf("seed %d: %s\ngot  %q\nwant %q", seed, specs, outcomes(got), outcomes(truth))
 		}
+		unfinished += g.unfinished
+	}
+	if unfinished == 0 {
+		t.Error("no fold was unfinished")
 	}
 }

@@ -24,7 +24,8 @@ type generator struct {
 	names  []string
 	big    bool // the rules read the attribute "big"
 	// apart says that the rules read "long" in ways that need it whole, and that many folds set everything apart.
-	apart bool
+	apart      bool
+	unfinished int // folds
 }
 
 func (g *generator) chance(percent int) bool { return g.IntN(100) < percent }
@@ -190,9 +191,22 @@ func (g *generator) tour(t *testing.T, r *rules.Entity, events []event.Event) []
 			m.raise(abridged)
 			commit()
 		}
-		if g.apart && g.chance(70) {
+		switch {
+		case g.apart && g.chance(60):
 			pieces.foldElsewhere(t, m, &events[i], g.chance(50))
-		} else {
+		case g.apart:
+			for m.Portion(1); m.Fold(&events[i], 0, timeout) == Unfinished; m.Portion(1) {
+				if g.unfinished++; g.chance(20) {
+					m.compact()
+				}
+				m.Portion(0)
+				if commit(); g.chance(50) {
+					m, follower = follower, m
+				}
+				pieces.fill(m)
+			}
+			m.Portion(0)
+		default:
 			m.Fold(&events[i], 0, timeout)
 		}
 		if g.chance(10) {

@@ -57,6 +57,7 @@ const (
 	tagPiece                   // size, hash: the next piece
 	tagNameApart               // the piece that is a source's name, digest of seq 1
 	tagWaitApart               // as tagWait, with the number of a piece in place of the edges
+	tagAnswered                // as tagOpen, and the message of its verdict
 )
 
 type flags byte
@@ -68,7 +69,8 @@ const (
 	overrun           // a search for a verdict has been given up
 	costlyHints       // a search for a mark has been given up
 	abridged          // some values are abridged. Versions that cannot read those refuse this flag
-	allFlags    = abridged<<1 - 1
+	portioned         // a Fold has been Unfinished
+	allFlags    = portioned<<1 - 1
 )
 
 // mark holds a fact's truth values for one role, two bits for each layer. The layers after the
@@ -235,7 +237,13 @@ func appendEdges(b []byte, edges []place) []byte {
 func appendPlace(b []byte, at place) []byte { return codec.Uint(codec.Uint(b, at.source), at.seq) }
 
 func (m *Monitor) appendOpen(in instance) []byte {
-	return codec.Uint(codec.Uint(codec.Uint(m.begin(tagOpen), in.rule), in.fact+1), in.deadline)
+	fields := func(tag byte) []byte {
+		return codec.Uint(codec.Uint(codec.Uint(m.begin(tag), in.rule), in.fact+1), in.deadline)
+	}
+	if in.answer != "" {
+		return codec.Bytes(fields(tagAnswered), in.answer)
+	}
+	return fields(tagOpen)
 }
 
 // edgeReader reads the edges of a wait record that has been decoded before.

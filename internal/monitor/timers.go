@@ -46,9 +46,9 @@ func (m *Monitor) nextTimer() timer {
 	return timer{}
 }
 
-// Expire fires the deadlines up to and including now. Its verdicts mean nothing if m then Lacks a piece.
+// Expire fires the deadlines up to and including now, or a Portion of them. Its verdicts mean nothing if m then Lacks a piece.
 func (m *Monitor) Expire(now time.Duration) {
-	for t := m.nextTimer(); t.at != 0 && t.at <= now && m.findNames(); t = m.nextTimer() {
+	for t := m.nextTimer(); t.at != 0 && t.at <= now && !m.putsOff(); t = m.nextTimer() {
 		if t.kind == instanceTimer {
 			m.expireInstance(t.index)
 			continue

@@ -177,9 +177,13 @@ func (m *Monitor) park(waiter int, edges edgeReader) {
 
 // release admits every waiter that becomes ready now that source has advanced.
 func (m *Monitor) release(source int) {
-	w := &m.waiting
 	m.wake(source)
-	for len(w.ready) > 0 && !m.search.stopped() {
+	m.releaseReady()
+}
+
+func (m *Monitor) releaseReady() {
+	w := &m.waiting
+	for w.count > 0 && len(w.ready) > 0 && !m.search.stopped() && !m.putsOff() {
 		m.recallWhole(w.ready[len(w.ready)-1])
 		w.ready = w.ready[:len(w.ready)-1]
 		m.admit()

@@ -63,7 +63,7 @@ func (h *home) load(name string, rec *replica.Record) bool {
 		rec.State = nil
 		return h.set.monitor.Load(rules, key, nil) == nil
 	}
-	if h.set.monitor.HasPieces() {
+	if h.set.monitor.Portion(machine.PortionBytes); h.set.monitor.HasPieces() {
 		h.set.monitor.Use(h.shelf(name))
 	}
 	return true

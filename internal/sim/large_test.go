@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/machine"
 	"rove.example/rove/internal/monitor"
 	"rove.example/rove/internal/request"
 )
@@ -24,7 +25,7 @@ type largeKeys struct {
 }
 
 func newLargeKeys(t *testing.T, encoding monitor.Encoding, keys ...string) *largeKeys {
-	l := &largeKeys{stage: stageOn(t, New(Options{Seed: 1, Nodes: 5, Shards: 1, Timeouts: Timeouts, Encoding: encoding})), keys: keys}
+	l := &largeKeys{stage: stageOn(t, New(Options{Seed: 1, Nodes: 5, Shards: 1, Timeouts: Timeouts, Sizes: machine.Sizes{Encoding: encoding}})), keys: keys}
 	l.rounds(l.others[0], largeEvents)
 	return l
 }

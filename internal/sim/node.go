@@ -66,7 +66,7 @@ func (n *Node) Start() {
 		Name: n.Name, Addr: n.addr, Seeds: w.seeds, Holds: n.holds, Shards: w.Shards, Timeouts: w.Timeouts,
 		Disk: n.disk, Replay: n.disk.replay, Send: func(addr string, frame []byte) { w.send(n, addr, frame) },
 		SendingBulk: func(addr string) bool { return w.Now < n.bulkUntil[addr] },
-		Rand:        rand.New(rand.NewPCG(w.Rand.Uint64(), 0)), Log: w.logger(n.Name), Compile: compileRules, Encoding: w.Encoding,
+		Rand:        rand.New(rand.NewPCG(w.Rand.Uint64(), 0)), Log: w.logger(n.Name), Compile: compileRules, Sizes: w.Sizes,
 	}, w.Now-n.boot)
 	if err != nil {
 		w.Failf("%s cannot start: %v", n.Name, err)

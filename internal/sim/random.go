@@ -39,7 +39,7 @@ func RunSeed(seed uint64, log io.Writer) error {
 		o.Shards, mix.Padding = pick(r, 1, 2), 4000
 	}
 	if seed%5 == 2 {
-		o.Encoding = monitor.EverythingApart
+		o.Sizes = machine.Sizes{Encoding: monitor.EverythingApart, Portion: int(seed % 2)}
 	}
 	w := New(o)
 	w.SyncTime = pick(r, 200*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond)

@@ -14,7 +14,6 @@ import (
 
 	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/machine"
-	"rove.example/rove/internal/monitor"
 	"rove.example/rove/internal/wire"
 )
 
@@ -26,8 +25,7 @@ type Options struct {
 	Nodes  int
 	Shards int
 	machine.Timeouts
-	// Encoding, if set, gives small monitors pieces, or denies them to large ones.
-	Encoding monitor.Encoding
+	machine.Sizes
 	// Log receives the nodes' logs and the faults, if it is set.
 	Log io.Writer
 }
