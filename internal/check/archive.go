@@ -7,15 +7,13 @@ import (
 	"math"
 	"os"
 
-	"github.com/cespare/xxhash/v2"
-
 	"rove.example/rove/internal/codec"
 )
 
 const (
-	archiveBuffer = 256 << 10 // bytes held before they go to the file
-	recordUnit    = 16        // records are aligned, so that 32 bits address 64 GiB
-	recordHeader  = 8         // the body's length, and the address of the previous record with the same hash
+	archiveBuffer = 64 << 10 // bytes held before they go to the file
+	recordUnit    = 16       // records are aligned, so that 32 bits address 64 GiB
+	recordHeader  = 8        // the body's length, and the address of the previous record with the same hash
 )
 
 // archive keeps the states of ended keys in a temporary file, because a later
@@ -28,17 +26,14 @@ type archive struct {
 	tail    []byte // records that follow the file's
 }
 
-// archiveHash is the low half of a name's hash.
-func archiveHash(key string) uint32 { return uint32(xxhash.Sum64String(key)) }
-
-func (a *archive) put(entity, key string, state []byte) error {
+func (a *archive) put(n name, state []byte) error {
 	start := len(a.tail)
 	address := (a.written+int64(start))/recordUnit + 1
 	if address > math.MaxUint32 {
 		return errors.New("the states of ended keys take more than 64 GiB for each core: split the input by key")
 	}
-	a.tail = codec.Fixed32(codec.Fixed32(a.tail, 0), a.index.swap(archiveHash(key), uint32(address)))
-	a.tail = append(codec.Bytes(codec.Bytes(a.tail, entity), key), state...)
+	a.tail = codec.Fixed32(codec.Fixed32(a.tail, 0), a.index.swap(uint32(n.hash), uint32(address)))
+	a.tail = append(codec.Bytes(codec.Uint(a.tail, n.rules.Index), n.key), state...)
 	binary.LittleEndian.PutUint32(a.tail[start:], uint32(len(a.tail)-start-recordHeader))
 	a.tail = append(a.tail, make([]byte, -len(a.tail)&(recordUnit-1))...)
 	if len(a.tail) < archiveBuffer {
@@ -67,8 +62,8 @@ func (a *archive) flush() (err error) {
 }
 
 // get returns a copy of the state that was put last for a key, or nil.
-func (a *archive) get(entity, key string) ([]byte, error) {
-	for address := a.index.get(archiveHash(key)); address != 0; {
+func (a *archive) get(n name) ([]byte, error) {
+	for address := a.index.get(uint32(n.hash)); address != 0; {
 		offset := int64(address-1) * recordUnit
 		header, err := a.read(offset, recordHeader)
 		if err != nil {
@@ -79,7 +74,7 @@ func (a *archive) get(entity, key string) ([]byte, error) {
 			return nil, err
 		}
 		r := codec.NewReader(body)
-		if itsEntity, itsKey := r.View(), r.View(); itsEntity == entity && itsKey == key {
+		if entity, key := r.Uint(), r.View(); entity == uint64(n.rules.Index) && key == n.key {
 			return r.Rest(), nil
 		}
 		address = binary.LittleEndian.Uint32(header[4:])

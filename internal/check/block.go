@@ -2,21 +2,25 @@ package check
 
 import (
 	"bytes"
+	"errors"
 	"sync/atomic"
 
 	"rove.example/rove/internal/codec"
 	"rove.example/rove/internal/event"
+	"rove.example/rove/internal/prefetch"
 	"rove.example/rove/internal/rules"
 	"rove.example/rove/internal/verdict"
 )
 
 // block is a run of whole lines on its way through the pipeline.
 type block struct {
-	// A stream's block comes with its text. A file's has the offset at which its lines start.
-	text   []byte
-	offset int64
-	last   bool  // the input ends here
-	err    error // the input can't be used past the events; a LineError counts from this block's start
+	// A stream's block comes with its text, and the error that ended it, if any.
+	// A file's has the offsets between which its lines start.
+	text     []byte
+	readErr  error
+	from, to int64
+	last     bool  // the input ends here
+	err      error // the input can't be used past the events; a LineError counts from this block's start
 
 	lines   int
 	folders []uint16 // for each event
@@ -43,12 +47,17 @@ func (b *block) reset(folders int) {
 	b.folding.Store(int32(folders))
 }
 
-// parse reads events up to the first bad line, and deals them to the folders by key.
-func (b *block) parse(text []byte, set *rules.Set, parser *event.Parser) {
-	b.folders = b.folders[:0]
+// empty makes the block ready for parse.
+func (b *block) empty() {
+	b.folders, b.lines = b.folders[:0], 0
 	for i := range b.shares {
 		b.shares[i].events = b.shares[i].events[:0]
 	}
+}
+
+// parse adds the events of text up to the first bad line, and deals them to the folders by key.
+// readErr, if set, is why no more text follows.
+func (b *block) parse(text []byte, readErr error, set *rules.Set, parser *event.Parser) {
 	var e event.Event
 	var entity *rules.Entity
 	for n, line := range event.Lines(text) {
@@ -60,7 +69,7 @@ func (b *block) parse(text []byte, set *rules.Set, parser *event.Parser) {
 			}
 		}
 		if err != nil {
-			b.err = &LineError{n, err}
+			b.err = &LineError{b.lines + n, err}
 			return
 		}
 		key := newName(entity, e.Key)
@@ -68,7 +77,10 @@ func (b *block) parse(text []byte, set *rules.Set, parser *event.Parser) {
 		b.shares[folder].events = appendEvent(b.shares[folder].events, key, &e)
 		b.folders = append(b.folders, uint16(folder))
 	}
-	b.lines = bytes.Count(text, []byte{'\n'})
+	b.lines += bytes.Count(text, []byte{'\n'})
+	if b.err = readErr; errors.Is(readErr, errTooLong) {
+		b.err = &LineError{b.lines + 1, readErr}
+	}
 }
 
 // appendEvent packs what a monitor needs of an event.
@@ -120,6 +132,7 @@ func (s *share) fold(f *folder, set *rules.Set, batch *batch) error {
 	out, place := s.verdicts[:0], 0
 	for r := codec.NewReader(s.events); r.Len() > 0; {
 		names := batch.unpack(&r, set)
+		prefetch.Slice(r.Rest())
 		f.warm(names)
 		for i, key := range names {
 			verdicts, err := f.fold(key, &batch.events[i])

@@ -129,13 +129,13 @@ func TestAnyNumberOfCoresGivesTheOraclesVerdictsInOneOrder(t *testing.T) {
 	}
 }
 
-func TestEachLineOfAFileIsInOnePart(t *testing.T) {
-	buffer := make([]byte, 2*(blockBytes+filePage))
-	for _, first := range []int{0, blockBytes - 3, blockBytes - 2, blockBytes - 1} {
+func TestEachLineOfAFileIsInOnePiece(t *testing.T) {
+	buffer := make([]byte, pieceRoom)
+	for _, first := range []int{0, pieceBytes - 3, pieceBytes - 2, pieceBytes - 1, pieceBytes, pieceBytes + filePage - 1, pieceBytes + filePage, 2*pieceBytes - 2, 2*pieceBytes - 1, blockBytes - 1} {
 		for _, rest := range []string{"", "b", "b\n", "\n\nb\nc", strings.Repeat("b", blockBytes-1) + "\nc"} {
 			text, got := strings.Repeat("a", first)+"\n"+rest, ""
-			for offset := 0; offset < len(text); offset += blockBytes {
-				part, err := readPart(asFile(text), int64(offset), buffer)
+			for offset := 0; offset < len(text); offset += pieceBytes {
+				part, err := readPiece(asFile(text), int64(offset), buffer)
 				if got += string(part); err != nil || got != text && !strings.HasSuffix(got, "\n") {
 					t.Fatalf("lines of %d and %d bytes: a part ends after %d (%v)", first, len(rest), len(got), err)
 				}
@@ -168,14 +168,15 @@ func TestEndedKeysLeaveMemoryAndKeepTheirPast(t *testing.T) {
 func TestArchiveTellsKeysWithOneHashApart(t *testing.T) {
 	var a archive
 	defer a.close()
-	for _, r := range [][2]string{{"order", "old"}, {"parcel", "other"}, {"order", "new"}} {
-		if err := a.put(r[0], "k", []byte(r[1])); err != nil {
+	nameIn := func(entity int) name { return newName(&rules.Entity{Index: entity}, "k") }
+	for i, state := range []string{"old", "other", "new"} {
+		if err := a.put(nameIn(i%2), []byte(state)); err != nil {
 			t.Fatal(err)
 		}
 	}
-	for entity, want := range map[string]string{"order": "new", "parcel": "other", "loan": ""} {
-		if got, err := a.get(entity, "k"); err != nil || string(got) != want {
-			t.Errorf("%s: got %q, %v", entity, got, err)
+	for entity, want := range []string{"new", "other", ""} {
+		if got, err := a.get(nameIn(entity)); err != nil || string(got) != want {
+			t.Errorf("entity %d: got %q, %v", entity, got, err)
 		}
 	}
 }

@@ -54,14 +54,27 @@ func (f *folder) warm(names []name) {
 	for _, n := range names {
 		if s := *f.keys.bucket(n.hash); s != nil {
 			prefetch.Value(s)
-		} else if x := &f.archive.index; x.count > 0 {
-			prefetch.Value(&x.entries[x.home(uint32(n.hash))])
+		} else {
+			f.archive.index.warm(uint32(n.hash))
 		}
 	}
 	for _, n := range names {
-		if s := *f.keys.bucket(n.hash); s != nil {
+		if s := *f.keys.bucket(n.hash); s != nil && s.hash == n.hash {
 			prefetch.Slice(s.data)
+		} else if s != nil {
+			prefetch.Value(s.next)
+			f.archive.index.warm(uint32(n.hash))
 		}
+	}
+}
+
+// warmEnded does the same for the next ended keys to leave.
+func (f *folder) warmEnded() {
+	if s := f.ended[f.next]; s != nil {
+		prefetch.Slice(s.data)
+		prefetch.Value(f.keys.bucket(s.hash))
+		f.archive.index.warm(uint32(s.hash))
+		prefetch.Value(f.ended[(f.next+1)%lingering])
 	}
 }
 
@@ -91,7 +104,7 @@ func (f *folder) find(n name) (*slot, error) {
 	if s := f.keys.get(n); s != nil {
 		return s, nil
 	}
-	state, err := f.archive.get(n.rules.Name, n.key)
+	state, err := f.archive.get(n)
 	if err != nil {
 		return nil, err
 	}
@@ -133,6 +146,7 @@ func (f *folder) save(s *slot) {
 func (f *folder) linger(s *slot) error {
 	oldest := f.ended[f.next]
 	s.queued, f.ended[f.next], f.next = true, s, (f.next+1)%lingering
+	f.warmEnded()
 	// A big key that has come back once stays for good: it is live in all but name.
 	if oldest == nil || oldest.revived && oldest.own != nil {
 		return nil
@@ -147,7 +161,7 @@ func (f *folder) linger(s *slot) error {
 	if f.keys.remove(oldest); oldest.own == nil && cap(oldest.data) <= spareRoom && len(f.spare) < lingering {
 		f.spare = append(f.spare, oldest)
 	}
-	return f.archive.put(oldest.rules.Name, oldest.key(), state)
+	return f.archive.put(name{oldest.rules, oldest.key(), oldest.hash}, state)
 }
 
 // expire lets every timeout run out.

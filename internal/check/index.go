@@ -1,5 +1,7 @@
 package check
 
+import "rove.example/rove/internal/prefetch"
+
 // index maps the hash of a key to the address of an archive's newest record with that hash.
 // It is an open hash table, which unlike a map can be read ahead. The zero value is ready to use.
 type index struct {
@@ -12,6 +14,13 @@ type indexEntry struct{ hash, address uint32 }
 
 // home returns the first entry that a search for hash looks at. There must be entries.
 func (x *index) home(hash uint32) int { return int(uint64(hash) * uint64(len(x.entries)) >> 32) }
+
+// warm fetches what a search for hash will read.
+func (x *index) warm(hash uint32) {
+	if x.count > 0 {
+		prefetch.Value(&x.entries[x.home(hash)])
+	}
+}
 
 // find returns the entry for hash, or the free one that it would take. There must be entries.
 func (x *index) find(hash uint32) *indexEntry {

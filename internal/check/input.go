@@ -14,9 +14,7 @@ import (
 // blockBytes has room for the longest event after any unfinished one.
 const blockBytes = 2*event.MaxBytes + 1024
 
-func tooLong(line int) error {
-	return &LineError{line, fmt.Errorf("it is over the limit of %d bytes for an event", event.MaxBytes)}
-}
+var errTooLong = fmt.Errorf("it is over the limit of %d bytes for an event", event.MaxBytes)
 
 // readStream hands on whole lines as soon as it has some, so that a slow pipe gets prompt verdicts.
 func (p *pipeline) readStream(ctx context.Context, in io.Reader) {
@@ -33,7 +31,7 @@ func (p *pipeline) readStream(ctx context.Context, in io.Reader) {
 		b.last = errors.Is(err, io.EOF)
 		end := len(text)
 		if !b.last {
-			end, b.err = bytes.LastIndexByte(text, '\n')+1, err
+			end, b.readErr = bytes.LastIndexByte(text, '\n')+1, err
 		}
 		b.text, unfinished = text[:end], append(unfinished[:0], text[end:]...)
 		last = err != nil
@@ -50,50 +48,59 @@ func readLines(in io.Reader, text []byte) ([]byte, error) {
 			return text, err
 		}
 	}
-	return text, tooLong(1)
+	return text, errTooLong
 }
 
+// pieceBytes is how much of a file a worker reads at a time. More would push its keys out of the processor's cache.
+const pieceBytes = 64 << 10
+
 // divideFile makes a block for each part of a file. The workers read them, so no one core copies it all.
+// A part has a piece for each folder, so that handing a share over costs the same on any number of cores.
 func (p *pipeline) divideFile(ctx context.Context) {
-	for offset, last := int64(0), false; !last; offset += blockBytes {
+	size := int64(max(len(p.folders), 4)) * pieceBytes
+	for offset, last := int64(0), false; !last; offset += size {
 		b, ok := receive(ctx, p.free)
 		if !ok {
 			return
 		}
-		last = offset+blockBytes >= p.file.Size()
-		b.offset, b.last = offset, last
+		last = offset+size >= p.file.Size()
+		b.from, b.to, b.last = offset, min(offset+size, p.file.Size()), last
 		p.start(b)
 	}
 }
 
-// filePage is how much more is read at a time, to find the end of a block's last line.
-const filePage = 4 << 10
+// filePage is how much more is read at a time, to find the end of a piece's last line.
+const filePage = 2 << 10
 
-// readPart returns the whole lines of a file that start in the blockBytes from offset. buffer must have room for
-// twice that and two pages. After an error, the lines are those before it.
-func readPart(file *io.SectionReader, offset int64, buffer []byte) (lines []byte, err error) {
+// pieceRoom is the size of readPiece's buffer.
+const pieceRoom = pieceBytes + blockBytes + 2*filePage
+
+// readPiece returns the whole lines of a file that start in the pieceBytes from offset.
+// After an error, the lines are those before it.
+func readPiece(file *io.SectionReader, offset int64, buffer []byte) (lines []byte, err error) {
 	from := max(offset-1, 0)
-	end, err := file.ReadAt(buffer[:offset+blockBytes-from], from)
+	size := int(offset + pieceBytes - from) // a line break in its last byte starts a line of the next piece
+	end, err := file.ReadAt(buffer[:size+filePage], from)
 	start := 0
 	if offset > 0 {
-		if start = bytes.IndexByte(buffer[:end], '\n') + 1; start == 0 {
+		if start = bytes.IndexByte(buffer[:min(size-1, end)], '\n') + 1; start == 0 {
 			start = end // all of it belongs to an earlier line
 		}
 	}
-	whole := start + bytes.LastIndexByte(buffer[start:end], '\n') + 1
-	for err == nil && whole < end {
-		if end-whole >= blockBytes {
-			return buffer[start:whole], tooLong(bytes.Count(buffer[start:whole], []byte{'\n'}) + 1)
+	for searched := size - 1; start < end && searched < end; {
+		if i := bytes.IndexByte(buffer[searched:end], '\n'); i >= 0 {
+			return buffer[start : searched+i+1], nil
 		}
-		var n int
-		n, err = file.ReadAt(buffer[end:end+filePage], from+int64(end))
-		if i := bytes.IndexByte(buffer[end:end+n], '\n'); i >= 0 {
-			return buffer[start : end+i+1], nil
+		if searched = end; err == nil && end-size >= blockBytes {
+			err = errTooLong
+		} else if err == nil {
+			var n int
+			n, err = file.ReadAt(buffer[end:end+filePage], from+int64(end))
+			end += n
 		}
-		end += n
 	}
 	if err == nil || errors.Is(err, io.EOF) {
 		return buffer[start:end], nil
 	}
-	return buffer[start:whole], err
+	return buffer[start : start+bytes.LastIndexByte(buffer[start:end], '\n')+1], err
 }

@@ -65,7 +65,7 @@ type worker struct {
 	*pipeline
 	index  int
 	parser event.Parser
-	buffer []byte // for a part of the file
+	buffer []byte // for a piece of the file
 	batch  batch
 }
 
@@ -100,17 +100,18 @@ func (w *worker) parseUntil(ctx context.Context, parsed <-chan struct{}) bool {
 
 func (w *worker) parse(b *block) {
 	defer close(b.parsed)
-	if w.file == nil {
-		b.parse(b.text, w.set, &w.parser)
+	if b.empty(); w.file == nil {
+		b.parse(b.text, b.readErr, w.set, &w.parser)
 		w.texts <- b.text
 		return
 	}
 	if w.buffer == nil {
-		w.buffer = make([]byte, 2*(blockBytes+filePage))
+		w.buffer = make([]byte, pieceRoom)
 	}
-	var text []byte
-	text, b.err = readPart(w.file, b.offset, w.buffer)
-	b.parse(text, w.set, &w.parser)
+	for offset := b.from; offset < b.to && b.err == nil; offset += pieceBytes {
+		text, err := readPiece(w.file, offset, w.buffer)
+		b.parse(text, err, w.set, &w.parser)
+	}
 }
 
 func (w *worker) fold(b *block) {

@@ -28,7 +28,7 @@ func Scan(in io.Reader, visit func(line int, e *event.Event) error) error {
 		}
 	}
 	if errors.Is(lines.Err(), bufio.ErrTooLong) {
-		return tooLong(n)
+		return &LineError{n, errTooLong}
 	}
 	return lines.Err()
 }

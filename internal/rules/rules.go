@@ -49,7 +49,18 @@ type Entity struct {
 }
 
 // Type returns what the rules do with events of the named type, or nil if they never name it.
-func (e *Entity) Type(name string) *Type { return e.typeByName[name] }
+func (e *Entity) Type(name string) *Type {
+	const few = 12 // are quicker to compare than to hash
+	if len(e.Types) > few {
+		return e.typeByName[name]
+	}
+	for _, t := range e.Types {
+		if len(t.Name) == len(name) && (name == "" || t.Name[0] == name[0]) && t.Name == name {
+			return t
+		}
+	}
+	return nil
+}
 
 // Kind says what a rule asks of its pattern.
 type Kind uint8
