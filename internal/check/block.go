@@ -3,6 +3,7 @@ package check
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"sync/atomic"
 
 	"rove.example/rove/internal/codec"
@@ -74,7 +75,9 @@ func (b *block) parse(text []byte, readErr error, set *rules.Set, parser *event.
 		}
 		key := newName(entity, e.Key)
 		folder := key.hash >> 32 * uint64(len(b.shares)) >> 32
-		b.shares[folder].events = appendEvent(b.shares[folder].events, key, &e)
+		events := appendEvent(b.shares[folder].events, key, &e)
+		prefetch.Slice(events[len(events):min(len(events)+nextEventBytes, cap(events))])
+		b.shares[folder].events = events
 		b.folders = append(b.folders, uint16(folder))
 	}
 	b.lines += bytes.Count(text, []byte{'\n'})
@@ -82,6 +85,9 @@ func (b *block) parse(text []byte, readErr error, set *rules.Set, parser *event.
 		b.err = &LineError{b.lines + 1, readErr}
 	}
 }
+
+// nextEventBytes is how far ahead a share is fetched for writing.
+const nextEventBytes = 128
 
 // appendEvent packs what a monitor needs of an event.
 func appendEvent(b []byte, key name, e *event.Event) []byte {
@@ -130,9 +136,11 @@ func (b *batch) unpack(r *codec.Reader, set *rules.Set) []name {
 
 func (s *share) fold(f *folder, set *rules.Set, batch *batch) error {
 	out, place := s.verdicts[:0], 0
+	for part := range slices.Chunk(s.events[:min(len(s.events), 8<<10)], 256) {
+		prefetch.Slice(part)
+	}
 	for r := codec.NewReader(s.events); r.Len() > 0; {
 		names := batch.unpack(&r, set)
-		prefetch.Slice(r.Rest())
 		f.warm(names)
 		for i, key := range names {
 			verdicts, err := f.fold(key, &batch.events[i])

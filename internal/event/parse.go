@@ -21,9 +21,19 @@ const byteOrderMark = "\xef\xbb\xbf"
 func Lines(body []byte) iter.Seq2[int, []byte] {
 	return func(yield func(int, []byte) bool) {
 		for n, rest := 1, body; len(rest) > 0; n++ {
-			var line []byte
-			line, rest, _ = bytes.Cut(rest, []byte{'\n'})
-			line = bytes.TrimSuffix(bytes.TrimPrefix(line, []byte(byteOrderMark)), []byte{'\r'})
+			line := rest
+			if i := bytes.IndexByte(rest, '\n'); i >= 0 {
+				line, rest = rest[:i], rest[i+1:]
+			} else {
+				rest = nil
+			}
+			if at(line, 0) == byteOrderMark[0] {
+				line = bytes.TrimPrefix(line, []byte(byteOrderMark))
+			}
+			// bytes.TrimSuffix would wait for all of the caller's writes to reach the cache.
+			if at(line, len(line)-1) == '\r' {
+				line = line[:len(line)-1]
+			}
 			if skipSpace(line, 0) < len(line) && !yield(n, line) {
 				return
 			}
