@@ -189,6 +189,7 @@ func TestHotPathsDoNotAllocate(t *testing.T) {
 // shapes holds events of one size with many values and with few.
 var shapes = map[string][]byte{
 	"many":   typical,
+	"greek":  []byte(head + `,"after":{"payments-17":1},"attrs":{"amount":12,"pad":"` + times("λ", 235) + `"}}`),
 	"padded": []byte(head + `,"after":{"payments-17":1},"attrs":{"amount":12,"pad":"` + times("x", 470) + `"}}`),
 }
 

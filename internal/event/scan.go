@@ -3,7 +3,6 @@ package event
 import (
 	"encoding/binary"
 	"math/bits"
-	"unicode/utf8"
 	"unsafe"
 )
 
@@ -29,9 +28,13 @@ const (
 	hashNull   uint64 = 0x4d5a2da51de1aa47
 )
 
+const mixer = 0x9e3779b97f4a7c15
+
 // mix folds v into the running hash h.
-func mix(h, v uint64) uint64 {
-	hi, lo := bits.Mul64(h^v, 0x9e3779b97f4a7c15)
+func mix(h, v uint64) uint64 { return mixBy(h^v, mixer) }
+
+func mixBy(v, factor uint64) uint64 {
+	hi, lo := bits.Mul64(v, factor)
 	return hi ^ lo
 }
 
@@ -82,36 +85,44 @@ func skipSpace(b []byte, i int) int {
 	return i
 }
 
-// scanString reads the string whose opening quote is b[i], eight bytes at a time.
-func scanString(b []byte, i int) (h uint64, next int, escaped bool) {
-	i++
-	start := i
-	h = seedString
-	var w, seen, stop uint64
-	for ; ; i += 8 {
+// patterns has the constants of plainString. From memory, each takes one instruction less for every word.
+var patterns = struct{ flip, belowQuote, backslash, one, high, odd uint64 }{
+	0x02 * eachByte, 0x21 * eachByte, '\\' * eachByte, eachByte, highBits, mixer,
+}
+
+// plainString reads the string whose opening quote is b[i], eight bytes at a time, if it is ASCII and has
+// no escapes. Otherwise next is 0. It calls nothing, which spares it a frame: most of an event goes through it.
+func plainString(b []byte, i int) (h uint64, next int) {
+	h, p := seedString, &patterns
+	for i++; ; i += 8 {
+		var w uint64
 		if uint(i)+8 <= uint(len(b)) {
 			// The compiler cannot see that the line above is the bounds check, and its own costs a tenth of the scan.
 			w = binary.LittleEndian.Uint64((*[8]byte)(unsafe.Add(unsafe.Pointer(unsafe.SliceData(b)), i))[:])
+		} else if len(b) >= 8 {
+			w = binary.LittleEndian.Uint64((*[8]byte)(unsafe.Add(unsafe.Pointer(unsafe.SliceData(b)), len(b)-8))[:]) >> (8 * uint(i+8-len(b)))
 		} else {
-			w = lastWord(b, i)
+			return 0, 0
 		}
-		if stop = stops(w); stop != 0 {
-			break
+		stop := ((w ^ p.flip - p.belowQuote) | (w ^ p.backslash - p.one) | w) & p.high
+		if stop == 0 {
+			h = mixBy(h^w, p.odd)
+			continue
 		}
-		h = mix(h, w)
-		seen |= w
+		n := uint(bits.TrailingZeros64(stop)) & 56
+		if byte(w>>n) != '"' {
+			return 0, 0
+		}
+		return mixBy(h^(w&(1<<n-1)|uint64(n)<<53), p.odd), i + int(n>>3) + 1
 	}
-	n := uint(bits.TrailingZeros64(stop)) >> 3 & 7
-	i += int(n)
-	if byte(w>>(8*n)) != '"' {
-		h, next = scanEscaped(b, start, i)
-		return h, next, true
+}
+
+// scanString reads the string whose opening quote is b[i].
+func scanString(b []byte, i int) (h uint64, next int, escaped bool) {
+	if h, next = plainString(b, i); next == 0 {
+		return otherString(b, i)
 	}
-	w &= 1<<(8*n) - 1
-	if (seen|w)&highBits != 0 && !utf8.Valid(b[start:i]) {
-		return 0, ^firstInvalid(b, start), false
-	}
-	return mix(h, w|uint64(n)<<56), i + 1, false
+	return h, next, false
 }
 
 // scanValue reads any value. depth counts the arrays and objects around it.
@@ -157,23 +168,32 @@ func scanObject(b []byte, i, depth int) (h uint64, next int) {
 		if at(b, i) != '"' {
 			return 0, ^i
 		}
-		var name, value uint64
-		if name, i, _ = scanString(b, i); i < 0 {
-			return 0, i
+		name, next := plainString(b, i)
+		if next == 0 {
+			if name, next, _ = otherString(b, i); next < 0 {
+				return 0, next
+			}
 		}
-		if i = skipSpace(b, i); at(b, i) != ':' {
-			return 0, ^i
+		// Most JSON has no spaces.
+		if i = next; at(b, i) != ':' {
+			if i = skipSpace(b, i); at(b, i) != ':' {
+				return 0, ^i
+			}
 		}
-		if i = skipSpace(b, i+1); at(b, i) == '"' {
-			value, i, _ = scanString(b, i)
-		} else {
-			value, i = scanValue(b, i, depth+1)
+		value, next := uint64(0), 0
+		if at(b, i+1) == '"' {
+			value, next = plainString(b, i+1)
 		}
-		if i < 0 {
-			return 0, i
+		if next == 0 {
+			if value, next = scanValue(b, skipSpace(b, i+1), depth+1); next < 0 {
+				return 0, next
+			}
 		}
-		h += mix(name*3, value)
-		switch i = skipSpace(b, i); at(b, i) {
+		if h += mix(name*3, value); at(b, next) == ',' && at(b, next+1) == '"' {
+			i = next + 1
+			continue
+		}
+		switch i = skipSpace(b, next); at(b, i) {
 		case ',':
 			i = skipSpace(b, i+1)
 		case '}':

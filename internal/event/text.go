@@ -11,28 +11,30 @@ import (
 	"rove.example/rove/internal/codec"
 )
 
-// scanEscaped finishes the string whose text starts at b[start] and is plain up to b[i].
-func scanEscaped(b []byte, start, i int) (h uint64, next int) {
-	for at(b, i) != '"' {
-		switch c := at(b, i); {
-		case c < ' ':
-			return 0, ^i
-		case c != '\\':
-			i++
+// otherString is scanString for any string.
+func otherString(b []byte, i int) (h uint64, next int, escaped bool) {
+	start := i + 1
+	for i = start + textPrefix(b[start:]); at(b, i) != '"'; i += textPrefix(b[i:]) {
+		switch escaped = true; {
+		case at(b, i) != '\\':
+			return 0, ^i, true
 		case unescaped[at(b, i+1)] != 0:
 			i += 2
 		case unicodeEscape(b[i:]) >= 0:
 			i += len(`\u0000`)
 		default:
-			return 0, ^i
+			return 0, ^i, true
 		}
 	}
-	if !utf8.Valid(b[start:i]) {
-		return 0, ^firstInvalid(b, start)
+	text := b[start:i]
+	if !utf8.Valid(text) {
+		return 0, ^firstInvalid(b, start), escaped
 	}
-	var room [512]byte
-	text, _ := unescape(room[:0], b[start:i])
-	return hashText(text), i + 1
+	if escaped {
+		var room [512]byte
+		text, _ = unescape(room[:0], text)
+	}
+	return hashText(text), i + 1, escaped
 }
 
 // unescaped maps the letter of a two-byte escape to the byte that it stands for.
@@ -123,7 +125,13 @@ func plainBlocks(s []byte) (n int) {
 }
 
 // plainPrefix counts the leading bytes of s that are ASCII and need no escape.
-func plainPrefix(s []byte) int {
+func plainPrefix(s []byte) int { return prefix(s, highBits) }
+
+// textPrefix counts the leading bytes of s that need no escape.
+func textPrefix(s []byte) int { return prefix(s, 0) }
+
+// prefix counts the leading bytes of s that need no escape and have no bit of unwanted.
+func prefix(s []byte, unwanted uint64) int {
 	for i := 0; ; i += 8 {
 		var w uint64
 		if i+8 <= len(s) {
@@ -131,7 +139,7 @@ func plainPrefix(s []byte) int {
 		} else {
 			w = lastWord(s, i)
 		}
-		if m := stops(w) | w&highBits; m != 0 {
+		if m := stops(w) | w&unwanted; m != 0 {
 			return i + bits.TrailingZeros64(m)>>3
 		}
 	}
