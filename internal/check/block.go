@@ -40,12 +40,9 @@ type share struct {
 	err      error
 }
 
-func (b *block) reset(folders int) {
-	if b.shares == nil {
-		b.shares = make([]share, folders)
-	}
+func (b *block) reset() {
 	b.parsed, b.folded = make(chan struct{}), make(chan struct{})
-	b.folding.Store(int32(folders))
+	b.folding.Store(int32(len(b.shares)))
 }
 
 // empty makes the block ready for parse.

@@ -48,12 +48,13 @@ func (e *LineError) Unwrap() error { return e.Err }
 // cores read it, from its start.
 func Run(ctx context.Context, set *rules.Set, in io.Reader, o Options) (events int, err error) {
 	ctx, cancel := context.WithCancel(ctx)
-	p := newPipeline(set, cmp.Or(o.Workers, runtime.GOMAXPROCS(0)))
+	file, _ := in.(*io.SectionReader)
+	p := newPipeline(set, file, cmp.Or(o.Workers, runtime.GOMAXPROCS(0)))
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer cancel()
 
-	if p.file, _ = in.(*io.SectionReader); p.file != nil {
+	if file != nil {
 		workers.Go(func() { p.divideFile(ctx) })
 	} else {
 		go p.readStream(ctx, in) // not waited for: nothing can interrupt a read from a pipe

@@ -54,10 +54,18 @@ func readLines(in io.Reader, text []byte) ([]byte, error) {
 // pieceBytes is how much of a file a worker reads at a time. More would push its keys out of the processor's cache.
 const pieceBytes = 64 << 10
 
+// partBytes is about the most text in a block. In a file it grows with the folders, whose shares would otherwise
+// become too small to be worth handing over.
+func (p *pipeline) partBytes() int {
+	if p.file == nil {
+		return blockBytes
+	}
+	return min(max(len(p.folders)/2, 8), 32) * pieceBytes
+}
+
 // divideFile makes a block for each part of a file. The workers read them, so no one core copies it all.
-// A part has a piece for each folder, so that handing a share over costs the same on any number of cores.
 func (p *pipeline) divideFile(ctx context.Context) {
-	size := int64(max(len(p.folders), 4)) * pieceBytes
+	size := int64(p.partBytes())
 	for offset, last := int64(0), false; !last; offset += size {
 		b, ok := receive(ctx, p.free)
 		if !ok {

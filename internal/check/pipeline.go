@@ -21,17 +21,24 @@ type pipeline struct {
 	toReport chan *block
 }
 
-func newPipeline(set *rules.Set, workers int) *pipeline {
+func newPipeline(set *rules.Set, file *io.SectionReader, workers int) *pipeline {
 	// With blocks to spare, the others need not wait for a worker that is held up for a moment.
-	blocks, texts := 4*workers, min(2*workers, workers/2+4)
+	blocks, texts := 3*workers+1, min(2*workers, workers/2+4)
 	queue := func() chan *block { return make(chan *block, blocks) }
-	p := &pipeline{set: set, free: queue(), texts: make(chan []byte, texts), toParse: queue(), toReport: queue()}
+	p := &pipeline{set: set, file: file, free: queue(), texts: make(chan []byte, texts), toParse: queue(), toReport: queue()}
 	for range workers {
 		p.folders = append(p.folders, newFolder())
 		p.toFold = append(p.toFold, queue())
 	}
+	// Most events pack into an eighth of their text. Growing every share to that would set off several collections.
+	room := p.partBytes() / 8 / workers &^ 63
+	memory := make([]byte, blocks*workers*room)
 	for range blocks {
-		p.free <- new(block)
+		b := &block{shares: make([]share, workers)}
+		for i := range b.shares {
+			b.shares[i].events, memory = memory[:0:room], memory[room:]
+		}
+		p.free <- b
 	}
 	for range texts {
 		p.texts <- nil
@@ -51,7 +58,7 @@ func receive[T any](ctx context.Context, c <-chan T) (v T, ok bool) {
 
 // start sends a block on its way.
 func (p *pipeline) start(b *block) {
-	b.reset(len(p.folders))
+	b.reset()
 	p.toParse <- b
 	for _, queue := range p.toFold {
 		queue <- b
