@@ -12,6 +12,8 @@ type Space uint16
 type Key struct {
 	Space Space
 	Name  string
+	// FetchOnly tells Warm that the value is not needed yet.
+	FetchOnly bool
 }
 
 // Disk is a journal and a set of tables, used from one goroutine.

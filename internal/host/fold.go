@@ -102,8 +102,7 @@ const forgottenMessage = "an operator gave up data in this monitor's shard, whic
 // mayHaveForgotten reports whether a waiting event follows earlier ones without
 // naming them, in a shard where those may be gone without trace.
 func (h *Host) mayHaveForgotten(s *stay) bool {
-	shard := &h.env.View.Shards[s.shard]
-	return shard.Resets > 0 && h.env.Now < shard.ResetAt+h.env.Retain &&
+	return h.env.Leaders()[s.shard].WasReset && h.env.Now < h.env.View.Shards[s.shard].ResetAt+h.env.Retain &&
 		slices.ContainsFunc(s.events, func(w waiting) bool { return w.event().Resumes })
 }
 

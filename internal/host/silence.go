@@ -64,7 +64,7 @@ func (h *Host) heard(shard int) {
 	s.owes, s.parked = false, false
 }
 
-func (h *Host) serving(shard int) bool { return h.env.View.Shards[shard].Mode == cluster.Normal }
+func (h *Host) serving(shard int) bool { return h.env.Leaders()[shard].Normal }
 
 // unpark puts the parked visits of working shards back in line.
 func (h *Host) unpark() {

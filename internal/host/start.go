@@ -37,7 +37,11 @@ func (h *Host) Start() {
 		h.unpark()
 	}
 	defer h.line.compact()
-	for ; h.line.waiting() > 0; h.line.next++ {
+	for warmed := h.line.next; h.line.waiting() > 0; h.line.next++ {
+		if h.line.next == warmed && h.window.hasRoom() {
+			warmed = min(warmed+warmEvents, len(h.line.places))
+			h.warmLine(h.line.places[h.line.next:warmed])
+		}
 		switch p := h.line.places[h.line.next]; {
 		case p.end != nil:
 			h.started(p.end)

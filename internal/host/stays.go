@@ -52,6 +52,7 @@ type stay struct {
 	crowded bool  // other hosts were waiting for it too at its last visit
 	recent  bool  // it has had a visit since the hand last passed
 	cost    uint8 // a slow fold that was stopped is taken to need 1<<cost pauses
+	place   int32 // among the busy stays
 
 	rules     uint64
 	loaded    *monitor.Monitor // the state, loaded, if it is large
@@ -162,7 +163,7 @@ func (t *stays) countIdle(s *stay, n int) {
 
 func (t *stays) makeBusy(s *stay, v *visit, now time.Duration) {
 	t.countIdle(s, -1)
-	s.visit, v.place = v, len(t.busy)
+	s.visit, s.place = v, int32(len(t.busy))
 	t.busy = append(t.busy, busyStay{s, now})
 }
 

@@ -26,7 +26,6 @@ const (
 // visit is the work on one monitor that has events waiting here.
 type visit struct {
 	phase  phase
-	place  int // among the busy stays
 	shard  int
 	epoch  uint64 // in which the last message was sent
 	sentAt time.Duration

@@ -15,6 +15,7 @@ const warmEvents = 32
 type warming struct {
 	hashes []uint32
 	ids    []stayID
+	stays  []*stay
 	names  []name
 	keys   []byte // what names alias
 }
@@ -52,25 +53,44 @@ func (h *Host) warmFor(events []event.Event) []name {
 	return w.names
 }
 
+// warmLine warms the visits that are about to start.
+func (h *Host) warmLine(places []place) {
+	w := &h.warming
+	for _, p := range places {
+		if p.stay != nil {
+			w.stays = append(w.stays, p.stay)
+		}
+	}
+	h.warm()
+}
+
 // warm goes from the index to stays to their contents, one step for all at a time.
 func (h *Host) warm() {
 	w := &h.warming
 	w.ids = h.stays.index.Guess(w.ids, w.hashes)
 	for _, id := range w.ids {
-		prefetch.Value(h.stays.at(id))
+		w.stays = append(w.stays, h.stays.at(id))
 	}
-	for _, id := range w.ids {
-		s := h.stays.at(id)
-		prefetch.Slice(s.bytes)
-		if s.visit != nil {
+	for _, s := range w.stays {
+		prefetch.Value(s)
+	}
+	visited := w.stays[:0]
+	for _, s := range w.stays {
+		if prefetch.Slice(s.bytes); s.visit != nil {
 			prefetch.Value(s.visit)
 			prefetch.Value(&h.stays.busy[s.place])
+			visited = append(visited, s)
 		}
 	}
-	for _, id := range w.ids {
-		if s := h.stays.at(id); s.visit != nil {
-			prefetch.Slice(s.events)
+	for _, s := range visited {
+		prefetch.Slice(s.events)
+		prefetch.Value(&h.silences[s.shard])
+		prefetch.Value(&h.env.Leaders()[s.shard])
+	}
+	for _, s := range visited {
+		if len(s.events) > 0 && s.phase != committing {
+			prefetch.Value(s.events[0].event())
 		}
 	}
-	w.hashes, w.ids = w.hashes[:0], w.ids[:0]
+	w.hashes, w.ids, w.stays = w.hashes[:0], w.ids[:0], w.stays[:0]
 }

@@ -172,11 +172,16 @@ func TestFullWindowOfStalledKeysIsProbed(t *testing.T) {
 
 func TestKeysOfAShardThatIsNotServingNeedNoPlace(t *testing.T) {
 	h := newPacedHost()
-	h.env.View.Shards[0].Mode = cluster.Compare
+	setMode := func(mode cluster.Mode) { // a view never changes, so this makes another
+		view := *h.env.View
+		view.Shards = slices.Clone(view.Shards)
+		view.Shards[0].Mode, h.env.View = mode, &view
+	}
+	setMode(cluster.Compare)
 	if sink := h.submit(10 * firstWindow); sink.startedAfter == nil || h.window.used > 0 {
 		t.Errorf("they hold %d places, or their sender's turn", h.window.used)
 	}
-	h.env.View.Shards[0].Mode = cluster.Normal
+	setMode(cluster.Normal)
 	h.ViewChanged()
 	if h.Start(); len(h.inFlight()) != firstWindow {
 		t.Errorf("%d commits are in flight once it serves", len(h.inFlight()))

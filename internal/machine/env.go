@@ -57,10 +57,12 @@ type Env struct {
 // Self is this node.
 func (e *Env) Self() cluster.NodeID { return e.Out.Self }
 
-// Leader is a shard's first member in an epoch.
+// Leader is a shard's first member in an epoch, with what else of the view every commit needs.
 type Leader struct {
-	Epoch uint64
-	Home  cluster.NodeID
+	Epoch    uint64
+	Home     cluster.NodeID
+	Normal   bool // the shard's mode
+	WasReset bool
 }
 
 // Leaders has them by shard. Every message needs one, and here they lie close together.
@@ -82,7 +84,8 @@ func (e *Env) OldestRelease() cluster.Release {
 func (e *Env) study() {
 	e.studied, e.leaders, e.oldest = e.View, e.leaders[:0], e.View.OldestRelease()
 	for i := range e.View.Shards {
-		e.leaders = append(e.leaders, Leader{e.View.Shards[i].Epoch, e.View.Shards[i].Home()})
+		s := &e.View.Shards[i]
+		e.leaders = append(e.leaders, Leader{s.Epoch, s.Home(), s.Mode == cluster.Normal, s.Resets > 0})
 	}
 }
 

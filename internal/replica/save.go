@@ -24,6 +24,9 @@ const (
 
 func monitorsOf(shard int) disk.Space { return firstShardSpace + 2*disk.Space(shard) }
 
+// maxScratch is the largest buffer that Save keeps.
+const maxScratch = 64 << 10
+
 // Save writes the replica's fields and tail to its table, ahead of a checkpoint.
 func (r *Replica) Save() {
 	if !r.unsaved {
@@ -40,7 +43,9 @@ func (r *Replica) Save() {
 	for i := range r.tail {
 		b = append(b, r.tail[i].encoded...)
 	}
-	r.disk.Put(savedSpace, strconv.Itoa(r.shard), b)
+	if r.disk.Put(savedSpace, strconv.Itoa(r.shard), b); cap(b) <= maxScratch {
+		r.disk.scratch = b
+	}
 }
 
 func (r *Replica) appendPosition(b []byte) []byte {

@@ -12,7 +12,7 @@ import (
 // Spare buffers are at least minBuffer and at most maxBuffer large.
 const (
 	minBuffer, maxBuffer = 128, 1 << 10
-	maxSpare             = 2048
+	maxSpare             = 8192
 )
 
 // Disk is a disk with the memory that its replicas share.

@@ -35,6 +35,11 @@ func (d *Disk) ExpectRead(shard int, key string) {
 	d.keys = append(d.keys, disk.Key{Space: monitorsOf(shard), Name: key})
 }
 
+// ExpectEntries notes, for Disk.WarmExpected, that encoded entries are about to join a tail.
+func (d *Disk) ExpectEntries(shard int, entries []byte) {
+	d.keys = append(d.keys, disk.Key{Space: monitorsOf(shard), Name: keyOf(entries), FetchOnly: true})
+}
+
 // ExpectCommit notes, for Disk.WarmExpected, that the tail is about to be applied through an index.
 func (d *Disk) ExpectCommit(r *Replica, through uint64) {
 	d.commits = append(d.commits, expectedCommit{r, through})

@@ -6,6 +6,7 @@ import (
 
 	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/machine"
+	"rove.example/rove/internal/prefetch"
 	"rove.example/rove/internal/replica"
 	"rove.example/rove/internal/wire"
 )
@@ -121,7 +122,7 @@ func newHome(s *Set, st *seat, last *home) *home {
 
 // serving reports whether commits could now reach two holders.
 func (h *home) serving() bool {
-	return h.holders >= 2 && h.set.placement(h.seat).Mode == cluster.Normal
+	return h.holders >= 2 && h.env.Leaders()[h.Shard].Normal
 }
 
 func (h *home) full() bool {
@@ -188,6 +189,7 @@ func (s *Set) CommitAgreed() {
 	const together = 32
 	for homes := range slices.Chunk(s.agreed, together) {
 		for _, h := range homes {
+			prefetch.Slice(h.waiters)
 			s.disk.ExpectCommit(&h.replica, h.agreed)
 		}
 		s.disk.WarmExpected()

@@ -72,6 +72,9 @@ func (s *Set) store(st *seat, home cluster.NodeID, kind wire.Kind, message []byt
 func (s *Set) Synced(through disk.Position) {
 	n := 0
 	for ; n < len(s.unsynced) && s.unsynced[n].at <= through; n++ {
+		if n%warmAnswers == 0 {
+			s.warmAnswers(s.unsynced[n:min(n+warmAnswers, len(s.unsynced))], through)
+		}
 		a := &s.unsynced[n]
 		if a.kind == wire.KindBundleAck {
 			ack := wire.BundleAck{First: wire.Place{Route: a.route, Index: a.ack.Index}, Count: a.bundled}

@@ -45,7 +45,7 @@ type Set struct {
 
 	bundles   bundles
 	gathering gathering
-	warming   []*seat
+	warming   warming
 
 	monitor monitor.Monitor // for the home's own look at a state
 

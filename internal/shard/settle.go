@@ -22,7 +22,7 @@ func (h *home) dropped(name string) bool {
 
 // forgetful reports whether the record may be older than a commit that an operator gave up.
 func (h *home) forgetful(rec *replica.Record) bool {
-	return rec.Touched <= h.set.placement(h.seat).ResetAt && rec.Flags&wire.Reborn == 0
+	return h.env.Leaders()[h.Shard].WasReset && rec.Touched <= h.set.placement(h.seat).ResetAt && rec.Flags&wire.Reborn == 0
 }
 
 // lost reports whether the record lacks the state of its latest commit, or may.

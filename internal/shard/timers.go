@@ -56,7 +56,9 @@ func (h *home) schedule(key string, header *replica.Header) {
 func (h *home) scheduleAt(key string, at time.Duration) {
 	t := h.timers
 	if at == 0 || at > h.env.Now+2*h.sweepPeriod() {
-		delete(t.due, key)
+		if delete(t.due, key); len(t.due) == 0 {
+			t.due = nil // every commit comes here, and an empty map would cost it a read of memory
+		}
 		return
 	}
 	if len(t.due) == 0 {

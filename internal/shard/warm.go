@@ -2,9 +2,22 @@ package shard
 
 import (
 	"rove.example/rove/internal/codec"
+	"rove.example/rove/internal/disk"
 	"rove.example/rove/internal/prefetch"
 	"rove.example/rove/internal/wire"
 )
+
+// warming is the memory of the warm passes.
+type warming struct {
+	shards []warmShard
+	homes  []*home
+}
+
+// warmShard is a shard that is about to be used, and to commit through an index.
+type warmShard struct {
+	shard  int
+	commit uint64
+}
 
 // Warm brings what some messages will need into the processor's cache. It changes nothing.
 func (s *Set) Warm(messages [][]byte) {
@@ -15,35 +28,65 @@ func (s *Set) Warm(messages [][]byte) {
 		}
 		r := codec.NewReader(message[1:])
 		shard := wire.ReadRoute(&r).Shard
-		if shard >= len(s.seats) || s.seats[shard] == nil {
-			continue
-		}
-		st := s.seats[shard]
-		prefetch.Value(st)
-		switch s.warming = append(s.warming, st); kind {
+		var m wire.Append
+		switch kind {
 		case wire.KindAppend:
-			var m wire.Append
 			m.Read(&r)
-			s.disk.ExpectCommit(&st.replica, m.Commit)
+			s.disk.ExpectEntries(shard, m.Entries)
 		case wire.KindCommit, wire.KindSummon:
 			s.disk.ExpectRead(shard, r.View())
 		}
+		s.expect(shard, m.Commit)
 	}
-	for _, st := range s.warming {
-		if st.home != nil {
+	s.warm()
+}
+
+// warmAnswers is how many answers of a sync are warmed together.
+const warmAnswers = 64
+
+// warmAnswers warms the homes that are about to hear of their own sync.
+func (s *Set) warmAnswers(answers []unsyncedAck, through disk.Position) {
+	for i := range answers {
+		if a := &answers[i]; a.at <= through && a.to == s.env.Self() {
+			s.expect(a.route.Shard, 0)
+		}
+	}
+	s.warm()
+}
+
+func (s *Set) expect(shard int, commit uint64) {
+	if leaders := s.env.Leaders(); shard < len(s.seats) && shard < len(leaders) {
+		prefetch.Value(&s.seats[shard])
+		prefetch.Value(&leaders[shard])
+		s.warming.shards = append(s.warming.shards, warmShard{shard, commit})
+	}
+}
+
+// warm goes from the expected shards to their seats, homes and entries, one step for all at a time.
+func (s *Set) warm() {
+	w := &s.warming
+	for _, e := range w.shards {
+		if st := s.seats[e.shard]; st != nil {
+			prefetch.Value(st)
+			if e.commit > 0 {
+				s.disk.ExpectCommit(&st.replica, e.commit)
+			}
+		}
+	}
+	for _, e := range w.shards {
+		if st := s.seats[e.shard]; st != nil && st.home != nil {
 			prefetch.Value(st.home)
-			prefetch.Value(s.placement(st))
 			st.replica.PrefetchTail()
+			w.homes = append(w.homes, st.home)
 		}
 	}
-	for _, st := range s.warming {
-		if h := st.home; h != nil {
-			prefetch.Value(h.timers)
-			prefetch.Slice(h.members)
-			prefetch.Slice(h.waiters)
-			prefetch.Next(h.waiters)
-		}
+	for _, h := range w.homes {
+		prefetch.Value(h.timers)
+		prefetch.Slice(h.members)
+		prefetch.Next(h.waiters)
+		prefetch.Slice(h.tours)
 	}
-	s.warming = s.warming[:0]
+	clear(w.homes)
+	w.shards, w.homes = w.shards[:0], w.homes[:0]
 	s.disk.WarmExpected()
 }

@@ -12,6 +12,8 @@ const (
 	// Cells come in multiples of cellStep, in four sizes for each doubling. One past maxCell gets a page of its own.
 	cellStep = 16
 	maxCell  = 4 << 10
+	// sparePages is about what a checkpoint empties, and the time until the next one fills again.
+	sparePages = 128
 )
 
 // cell is where a key and its value lie, one after the other. It holds no
@@ -32,10 +34,11 @@ type page struct {
 	taken bitset[int]
 }
 
-// cells hands out cells. A page that empties goes back to the garbage collector, so memory follows the sizes in use.
+// cells hands out cells. A page that empties may be cut anew, so memory follows the sizes in use.
 type cells struct {
 	slab
 	unused  []uint32
+	spare   [][]byte                       // of pages that have emptied
 	hasRoom [maxCell/cellStep + 1][]uint32 // by size
 }
 
@@ -52,7 +55,7 @@ func (a *cells) take(room int) cell {
 	}
 	open := &a.hasRoom[size/cellStep]
 	if len(*open) == 0 {
-		*open = append(*open, a.addPage(page{bytes: make([]byte, pageBytes), size: size, taken: make(bitset[int], pageBytes/size/64+1)}))
+		*open = append(*open, a.addPage(page{bytes: a.emptyPage(), size: size, taken: make(bitset[int], pageBytes/size/64+1)}))
 	}
 	id := (*open)[len(*open)-1]
 	p := &a.pages[id]
@@ -62,6 +65,15 @@ func (a *cells) take(room int) cell {
 		*open = (*open)[:len(*open)-1]
 	}
 	return cell{page: id, offset: uint16(place * size)}
+}
+
+func (a *cells) emptyPage() (bytes []byte) {
+	last := len(a.spare) - 1
+	if last < 0 {
+		return make([]byte, pageBytes)
+	}
+	bytes, a.spare[last], a.spare = a.spare[last], nil, a.spare[:last]
+	return bytes
 }
 
 func (p *page) full() bool { return (p.used+1)*p.size > pageBytes }
@@ -86,6 +98,9 @@ func (a *cells) free(c cell) {
 			return
 		}
 		*open = slices.DeleteFunc(*open, func(id uint32) bool { return id == c.page })
+		if len(a.spare) < sparePages {
+			a.spare = append(a.spare, p.bytes)
+		}
 	}
 	a.pages[c.page], a.unused = page{}, append(a.unused, c.page)
 }

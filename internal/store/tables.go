@@ -72,7 +72,12 @@ func (s *Store) Warm(keys []disk.Key) {
 	c, w := s.cache, &s.warming
 	w.hashes = w.hashes[:0]
 	for _, key := range keys {
-		w.hashes = append(w.hashes, uint32(hashKey(key.Space, key.Name)))
+		hash := uint32(hashKey(key.Space, key.Name))
+		if key.FetchOnly {
+			c.index.Prefetch(hash)
+			continue
+		}
+		w.hashes = append(w.hashes, hash)
 		prefetch.Value(c.table(key.Space))
 	}
 	w.ids = c.index.Guess(w.ids[:0], w.hashes)
