@@ -32,7 +32,7 @@ func (s *stragglers) add(l *link) {
 	}
 }
 
-// flush writes for the links that are due. It runs at most once in recheckEvery.
+// flush writes for the links that are due. It runs at most four times in a wait, since each run wakes several threads.
 func (s *stragglers) flush() {
 	now := time.Now()
 	s.mu.Lock()
@@ -42,7 +42,7 @@ func (s *stragglers) flush() {
 	}
 	due := s.links[:n]
 	if s.links = s.links[n:]; len(s.links) > 0 {
-		time.AfterFunc(max(recheckEvery, s.links[0].due.Sub(now)), s.flush)
+		time.AfterFunc(max(s.wait/4, s.links[0].due.Sub(now)), s.flush)
 	}
 	s.mu.Unlock()
 	for _, entry := range due {
