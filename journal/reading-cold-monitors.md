@@ -20,7 +20,7 @@ We did not find out why. Both came soon after the filling, on a machine that had
 
 **Chosen.** `Disk.Fetch` says whether a key is in memory, and if not has one of up to eight goroutines read it into the cache.
 
-- A home puts a summons or a commit aside until then. The protocol already allows any message to be late, so it needed no change.
+- A home puts a summons or a commit aside until `Disk.Fetched` reports that read. The protocol already allows any message to be late, so it needed no change.
   In a quarter of the simulator's seeds, `Fetch` says "not yet" at random.
 - A backup can't put an entry aside, since its shard's log is in order. But it needs the old state only at the commit, a round trip later, so it starts the read on arrival.
 - A key that turns out to be absent is cached as deleted. That covers births that pass the Bloom filter.

@@ -5,6 +5,9 @@ package disk
 // Position counts journal records since the disk was opened. The first is 1.
 type Position uint64
 
+// Read names a read in the background.
+type Read uint64
+
 // Space is one ordered table of keys.
 type Space uint16
 
@@ -36,9 +39,11 @@ type Disk interface {
 	// Retire is Splice, and a hint that the key will probably not be used again.
 	Retire(space Space, key string, keep int, rest []byte)
 	Delete(space Space, key string)
-	// Fetch reports whether Get would answer without waiting for the disk. If not, the key is read
-	// in the background, and a later call will say so. It changes no table.
-	Fetch(space Space, key string) (ready bool)
+	// Fetch returns 0 if Get would answer without waiting for the disk. If not, it names
+	// the read of the key, which goes on in the background. It changes no table.
+	Fetch(space Space, key string) Read
+	// Fetched returns the reads that have ended since its last call. A change may have overtaken one, so Fetch has the last word.
+	Fetched() []Read
 	// Warm is a hint that these keys are about to be used. Memory is slow, and many reads of it at once take as long as one.
 	Warm(keys []Key)
 	// Clear deletes a whole table, in a time that does not depend on its size.

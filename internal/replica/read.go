@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"rove.example/rove/internal/codec"
+	"rove.example/rove/internal/disk"
 )
 
 // Committed returns a monitor as the tables hold it.
@@ -13,8 +14,8 @@ func (r *Replica) Committed(key string) Record { return readRecord(r.disk.Get(r.
 // Latest returns a monitor as of the log's end. Its State is valid until any replica changes.
 func (r *Replica) Latest(key string) Record { return readRecord(r.valueBefore(key, len(r.tail))) }
 
-// Fetch reports whether a monitor can be read without waiting for the disk. If not, it is read in the background.
-func (r *Replica) Fetch(key string) bool { return r.disk.Fetch(r.monitors, key) }
+// Fetch is disk.Disk's, for a monitor.
+func (r *Replica) Fetch(key string) disk.Read { return r.disk.Fetch(r.monitors, key) }
 
 // Monitors yields the committed monitors from a key on. Key and record are valid
 // only in the loop's body, which must not change the replica.

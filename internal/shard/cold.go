@@ -5,13 +5,14 @@ import (
 
 	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/codec"
+	"rove.example/rove/internal/disk"
 	"rove.example/rove/internal/wire"
 )
 
 // coldMessages are summonses and commits that wait while their monitors are read from the
 // disk, so that other keys need not. To the protocol, they are only slow in the network.
 type coldMessages struct {
-	waiting []parkedMessage
+	waiting map[disk.Read][]parkedMessage
 	bytes   int
 }
 
@@ -20,25 +21,26 @@ func (s *Set) awaitsDisk(h *home, from cluster.NodeID, message []byte, rest code
 	if kind := message[0]; kind != wire.KindSummon && kind != wire.KindCommit {
 		return false
 	}
-	if h.replica.Fetch(rest.View()) || s.cold.bytes+len(message) > maxParked {
+	read := h.replica.Fetch(rest.View())
+	if read == 0 || s.cold.bytes+len(message) > maxParked {
 		return false
 	}
-	s.cold.waiting = append(s.cold.waiting, parkedMessage{from, bytes.Clone(message)})
+	if s.cold.waiting == nil {
+		s.cold.waiting = map[disk.Read][]parkedMessage{}
+	}
+	s.cold.waiting[read] = append(s.cold.waiting[read], parkedMessage{from, bytes.Clone(message)})
 	s.cold.bytes += len(message)
 	return true
 }
 
 // ResumeFetched handles the messages whose monitors have been read. It is due in each turn.
 func (s *Set) ResumeFetched() {
-	waiting := s.cold.waiting
-	s.cold.waiting = nil
-	for _, p := range waiting {
-		r := codec.NewReader(p.message[1:])
-		if shard := wire.ReadRoute(&r).Shard; s.seats[shard] != nil && !s.seats[shard].replica.Fetch(r.View()) {
-			s.cold.waiting = append(s.cold.waiting, p)
-			continue
+	for _, read := range s.disk.Fetched() {
+		waiting := s.cold.waiting[read]
+		delete(s.cold.waiting, read)
+		for _, p := range waiting {
+			s.cold.bytes -= len(p.message)
+			_ = s.Receive(p.from, p.message) // a malformed one changes nothing
 		}
-		s.cold.bytes -= len(p.message)
-		_ = s.Receive(p.from, p.message) // a malformed one changes nothing
 	}
 }

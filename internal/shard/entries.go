@@ -33,8 +33,10 @@ func (h *home) sendTail(m *member) {
 func (h *home) sendEntries(m *member, a wire.Append) bool {
 	r := &h.replica
 	cargo, bytes, largest := machine.Cargo{Kind: wire.KindAppend, Route: h.Route}, 0, 0
-	for i := int(a.Prev - r.Applied); i < r.TailLen(); i++ {
-		size := len(r.Encoded(i)) + h.lacks(m, i)
+	first := int(a.Prev - r.Applied)
+	older := h.allotOlder(m, first)
+	for i := first; i < r.TailLen(); i++ {
+		size := len(r.Encoded(i)) + older[i]
 		if bytes += size; size > largest {
 			largest, cargo.ID = size, r.Applied+uint64(i)
 		}
@@ -43,15 +45,15 @@ func (h *home) sendEntries(m *member, a wire.Append) bool {
 		return false
 	}
 	h.set.sendBundle(m.contact)
-	h.env.Ship(m.node, cargo, bytes, func(b []byte) []byte { return h.appendEntries(a.Append(b, h.Route), m, a.Prev) })
+	h.env.Ship(m.node, cargo, bytes, func(b []byte) []byte { return h.appendEntries(a.Append(b, h.Route), first, older) })
 	return true
 }
 
-// appendEntries encodes the tail after an index, for a member.
-func (h *home) appendEntries(b []byte, m *member, prev uint64) []byte {
+// appendEntries encodes the tail from a position on, with whole states where older has bytes.
+func (h *home) appendEntries(b []byte, first int, older map[int]int) []byte {
 	r := &h.replica
-	for i := int(prev - r.Applied); i < r.TailLen(); i++ {
-		if h.lacks(m, i) > 0 {
+	for i := first; i < r.TailLen(); i++ {
+		if older[i] > 0 {
 			b = r.AppendWhole(b, i)
 		} else {
 			b = append(b, r.Encoded(i)...)
@@ -60,22 +62,27 @@ func (h *home) appendEntries(b []byte, m *member, prev uint64) []byte {
 	return b
 }
 
-// lacks returns how many bytes of older state must go to a member with the tail's entry at a position.
+// allotOlder decides how many bytes of older state go to a member with the tail's entries, by position
+// and from first on. It records in the member which entry carries each large state.
 // A member takes entries only in order, so those that follow a whole state can build on it. That does not
 // hold for an entry of an earlier epoch, which the member skips if it has committed it as a witness.
-func (h *home) lacks(m *member, position int) int {
-	if !m.needsWhole() || m.node == h.env.Self() {
-		return 0
+func (h *home) allotOlder(m *member, first int) map[int]int {
+	if !m.needsWhole() {
+		return nil
 	}
-	e, index := h.replica.Entry(position), h.replica.Applied+uint64(position)+1
-	switch at, sent := m.wholeAt[e.Key]; {
-	case sent && at < index:
-		return 0
-	case !sent && e.Epoch == h.Epoch && e.Keep+len(e.Data) >= wholeOnceFrom:
-		if m.wholeAt == nil {
-			m.wholeAt = map[string]uint64{}
+	older := map[int]int{}
+	for i := first; i < h.replica.TailLen(); i++ {
+		e, index := h.replica.Entry(i), h.replica.Applied+uint64(i)+1
+		at, sent := m.wholeAt[e.Key]
+		if !sent && e.Epoch == h.Epoch && e.Keep+len(e.Data) >= wholeOnceFrom {
+			if m.wholeAt == nil {
+				m.wholeAt = map[string]uint64{}
+			}
+			m.wholeAt[own(e.Key)] = index
 		}
-		m.wholeAt[own(e.Key)] = index
+		if e.Keep > 0 && (!sent || at >= index) {
+			older[i] = e.Keep
+		}
 	}
-	return e.Keep
+	return older
 }

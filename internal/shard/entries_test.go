@@ -35,8 +35,9 @@ func TestAMemberIsSentOlderStateOnlyWhereItMayLackIt(t *testing.T) {
 	} {
 		for range 2 { // a tail that is sent again is the same
 			var got []int
+			older := h.allotOlder(&c.member, 0)
 			for i := range h.replica.TailLen() {
-				got = append(got, h.lacks(&c.member, i))
+				got = append(got, older[i])
 			}
 			if !slices.Equal(got, c.want) {
 				t.Errorf("%s is sent %v bytes, not %v", name, got, c.want)

@@ -104,7 +104,7 @@ func newHome(s *Set, st *seat, last *home) *home {
 		h.sweepSoon()
 	}
 	own := h.owed(&h.members[0])
-	own.Entries = h.appendEntries(nil, &h.members[0], own.Prev)
+	own.Entries = h.appendEntries(nil, 0, nil)
 	start := own.Append(nil, h.Route)
 	if err := st.replica.Append(h.Epoch, &own); err != nil {
 		h.env.Log.Error("cannot start an epoch", "shard", h.Shard, "epoch", h.Epoch, "error", err)

@@ -32,7 +32,9 @@ type memDisk struct {
 	written, synced disk.Position
 	flushed         disk.Position // written as of the last turn
 	cold            func() bool   // says that a key is still being read
-	lent            [][]byte      // what Get has returned since the last change
+	reading         []disk.Read
+	lastRead        disk.Read
+	lent            [][]byte // what Get has returned since the last change
 }
 
 func openDisk(image Image) *memDisk {
@@ -79,7 +81,25 @@ func (d *memDisk) spoilLent() {
 	d.lent = d.lent[:0]
 }
 
-func (d *memDisk) Fetch(disk.Space, string) bool { return d.cold == nil || !d.cold() }
+func (d *memDisk) Fetch(disk.Space, string) disk.Read {
+	if d.cold == nil || !d.cold() {
+		return 0
+	}
+	d.lastRead++
+	d.reading = append(d.reading, d.lastRead)
+	return d.lastRead
+}
+
+func (d *memDisk) Fetched() (ended []disk.Read) {
+	d.reading = slices.DeleteFunc(d.reading, func(read disk.Read) bool {
+		if d.cold() {
+			return false
+		}
+		ended = append(ended, read)
+		return true
+	})
+	return ended
+}
 
 func (d *memDisk) Warm([]disk.Key) {}
 

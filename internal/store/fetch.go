@@ -27,6 +27,7 @@ type fetch struct {
 // fetches is the part of a Store that brings cold entries into the cache while its caller goes on.
 type fetches struct {
 	begun    map[uint64]struct{} // the hashes of those that are not adopted yet
+	ended    []disk.Read         // adopted, and not reported yet
 	fetchers sync.WaitGroup
 	anyDone  atomic.Bool
 
@@ -35,18 +36,18 @@ type fetches struct {
 	running       int
 }
 
-// Fetch implements disk.Disk. It goes by the key's hash, so a collision costs Get a wait.
-func (s *Store) Fetch(space disk.Space, key string) (ready bool) {
+// Fetch implements disk.Disk. It goes by the key's hash, which also names the read, so a collision costs Get a wait.
+func (s *Store) Fetch(space disk.Space, key string) disk.Read {
 	s.adoptFetched()
 	f, hash := &s.fetches, hashKey(space, key)
 	for range s.cache.index.Matches(uint32(hash)) {
-		return true
+		return 0
 	}
 	if _, begun := f.begun[hash]; begun {
-		return false
+		return disk.Read(hash)
 	}
 	if !s.mayBeCold(space, key, hash) || len(f.begun) >= maxFetches {
-		return true
+		return 0
 	}
 	f.begun[hash] = struct{}{}
 	f.mu.Lock()
@@ -56,7 +57,14 @@ func (s *Store) Fetch(space disk.Space, key string) (ready bool) {
 		f.running++
 		f.fetchers.Go(s.fetchAll)
 	}
-	return false
+	return disk.Read(hash)
+}
+
+// Fetched implements disk.Disk.
+func (s *Store) Fetched() (ended []disk.Read) {
+	s.adoptFetched()
+	ended, s.fetches.ended = s.fetches.ended, nil
+	return ended
 }
 
 // fetchAll reads until nothing waits.
@@ -99,6 +107,7 @@ func (s *Store) adoptFetched() {
 	f.mu.Unlock()
 	for _, d := range done {
 		delete(f.begun, d.hash)
+		f.ended = append(f.ended, disk.Read(d.hash))
 		if c.table(d.Space).departures == d.departures && c.find(d.Space, d.Name, d.hash) == 0 {
 			c.addCold(d.Space, d.Name, d.hash, d.value)
 		}

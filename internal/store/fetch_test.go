@@ -1,9 +1,12 @@
 package store
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"rove.example/rove/internal/disk"
 )
 
 // coldStore returns a store in which only Pebble has the key "b", and a channel that hears of fetches.
@@ -33,10 +36,15 @@ func TestFetchSparesGetTheDisk(t *testing.T) {
 	s.cold.builder.Wait()
 	s.cold.current.Store(nil) // without the filter, an absent key takes a read too
 	for key, want := range map[string]string{"a": "", "b": "old"} {
-		if s.Fetch(1, key) {
+		read := s.Fetch(1, key)
+		if read == 0 {
 			t.Fatalf("%q is ready before it was read", key)
 		}
-		if <-fetched; !s.Fetch(1, key) {
+		<-fetched
+		if ended := s.Fetched(); !slices.Equal(ended, []disk.Read{read}) {
+			t.Fatalf("the reads %v have ended, not %v", ended, read)
+		}
+		if s.Fetch(1, key) != 0 {
 			t.Fatalf("%q is not ready after it was read", key)
 		}
 		reads := s.Stats().ColdReads

@@ -36,7 +36,7 @@ type Options struct {
 	// Failed is called once, on a goroutine of its own, when the disk has failed.
 	// No later record is reported as synced, and the tables can't be trusted.
 	Failed func(error)
-	// Fetched is called, from other goroutines, when Fetch may give a new answer.
+	// Fetched is called, from other goroutines, when Store.Fetched has something to report.
 	Fetched func()
 	Log     *slog.Logger
 	// CacheBytes is the memory for table entries: 15 MiB unless set. About 75%
