@@ -1,7 +1,8 @@
 // Command idle fills a cluster of real nodes with monitors that get one event each,
 // and shows how memory and the time to acknowledge follow their number. With
 // --failover the monitors end at once, and it shows how they delay deadlines after a kill.
-// With --pause it shows how long they take to be whole again after both holders were away.
+// With --pause it shows how long they take to be whole again after both holders were away,
+// and with --lose how long their marks take when both are gone for good.
 //
 //	go run ./bench/idle --monitors 10000000
 package main
@@ -42,6 +43,7 @@ type flags struct {
 
 	Pause    time.Duration `xor:"fault" help:"Freeze two nodes for this long at the end, and time the repair."`
 	Failover bool          `xor:"fault" help:"End each monitor with its event, and then time the deadlines after a kill."`
+	Lose     bool          `xor:"fault" help:"Kill two nodes for good at the end, and time the marks of the lost monitors."`
 	Rest     time.Duration `help:"Time to leave the cluster alone before the pause or the kill."`
 	Dir      string        `type:"existingdir" help:"Keep the nodes' data there, for later runs with --monitors=0."`
 }
@@ -74,14 +76,23 @@ func (f *flags) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err = f.fill(ctx, cluster); err == nil && f.Failover {
+	if err = f.fill(ctx, cluster); err == nil {
 		time.Sleep(f.Rest)
-		err = failOver(ctx, cluster)
-	} else if err == nil && f.Pause > 0 {
-		time.Sleep(f.Rest)
-		err = pauseHolders(ctx, cluster, f.Pause)
+		err = f.fault(ctx, cluster)
 	}
 	return errors.Join(err, cluster.Close())
+}
+
+func (f *flags) fault(ctx context.Context, cluster *local.Cluster) error {
+	switch {
+	case f.Failover:
+		return failOver(ctx, cluster)
+	case f.Pause > 0:
+		return pauseHolders(ctx, cluster, f.Pause)
+	case f.Lose:
+		return loseHolders(ctx, cluster)
+	}
+	return nil
 }
 
 func (f *flags) fill(ctx context.Context, cluster *local.Cluster) error {

@@ -14,14 +14,22 @@ import (
 	"rove.example/rove/internal/verdict"
 )
 
+// holders returns the two nodes that hold the first monitor.
+func holders(ctx context.Context, cluster *local.Cluster) ([]*local.Node, error) {
+	first, err := cluster.Nodes[0].Client().Monitor(ctx, "parcel", keyOf(0))
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(cluster.All(), func(n *local.Node) bool { return !slices.Contains(first.Holders[:2], n.Name) }), nil
+}
+
 // pauseHolders freezes both holders of some shards for a while, and prints how long the cluster
 // then takes to be whole. It fails if any monitor has become inconclusive.
 func pauseHolders(ctx context.Context, cluster *local.Cluster, length time.Duration) error {
-	first, err := cluster.Nodes[0].Client().Monitor(ctx, "parcel", keyOf(0))
+	pair, err := holders(ctx, cluster)
 	if err != nil {
 		return err
 	}
-	pair := slices.DeleteFunc(cluster.All(), func(n *local.Node) bool { return !slices.Contains(first.Holders[:2], n.Name) })
 	signal := func(s os.Signal) error { return errors.Join(pair[0].Signal(s), pair[1].Signal(s)) }
 	if err := signal(syscall.SIGSTOP); err != nil {
 		return err
