@@ -32,6 +32,46 @@ func (r *Replica) Records(from string) iter.Seq2[string, Record] {
 	}
 }
 
+// LookupCost is what reading one monitor by its key costs, in steps of a scan.
+const LookupCost = 40
+
+// Selected yields the committed monitors with these keys, under the terms of Monitors.
+// One that is not there has no Version. The steps that it takes come off the budget as it goes.
+func (r *Replica) Selected(keys []string, budget *int) iter.Seq2[string, Record] {
+	return func(yield func(string, Record) bool) {
+		r.readMany(len(keys), func(i int) string { return keys[i] }, budget, func(i int, value []byte) bool {
+			return yield(keys[i], readRecord(value))
+		})
+	}
+}
+
+// readMany visits the values of n keys. While those are in order and close together,
+// it reads them in one scan, which is far cheaper than a lookup for each.
+func (r *Replica) readMany(n int, keyAt func(int) string, budget *int, visit func(i int, value []byte) bool) {
+	const mostSkipped, earnedByEach = 1024, LookupCost / 4
+	next, skipped, more := 0, 0, true
+	if n > 0 {
+		r.disk.Scan(r.monitors, keyAt(0), func(key string, value []byte) bool {
+			for *budget--; more && next < n && keyAt(next) <= key; next++ {
+				switch {
+				case next > 0 && keyAt(next) <= keyAt(next-1):
+					return false
+				case keyAt(next) == key:
+					more, skipped = visit(next, value), max(0, skipped-earnedByEach)
+				default:
+					more = visit(next, nil)
+				}
+			}
+			skipped++
+			return more && next < n && skipped < mostSkipped
+		})
+	}
+	for ; more && next < n; next++ {
+		*budget -= LookupCost
+		more = visit(next, r.disk.Get(r.monitors, keyAt(next)))
+	}
+}
+
 // Batches yields the committed verdicts after an index, under the terms of Monitors.
 func (r *Replica) Batches(after uint64) iter.Seq[Batch] {
 	return func(yield func(Batch) bool) {

@@ -34,30 +34,11 @@ func (r *Replica) MissingInTail() (wanted []wire.State) {
 }
 
 // valuesOf yields each state with its monitor's committed value, or nil, under the terms of Monitors.
-// The keys come from Missing, so most are neighbours in order, and one scan is far cheaper than a read for each.
 func (r *Replica) valuesOf(states []wire.State) iter.Seq2[wire.State, []byte] {
 	return func(yield func(wire.State, []byte) bool) {
-		const mostSkipped = 1024
-		next, skipped, more := 0, 0, true
-		if len(states) > 0 {
-			r.disk.Scan(r.monitors, states[0].Key, func(key string, value []byte) bool {
-				for ; more && next < len(states) && states[next].Key <= key; next++ {
-					switch s := states[next]; {
-					case next > 0 && s.Key <= states[next-1].Key:
-						return false
-					case s.Key == key:
-						more, skipped = yield(s, value), skipped-1
-					default:
-						more = yield(s, nil)
-					}
-				}
-				skipped++
-				return more && next < len(states) && skipped < mostSkipped
-			})
-		}
-		for ; more && next < len(states); next++ {
-			more = yield(states[next], r.disk.Get(r.monitors, states[next].Key))
-		}
+		r.readMany(len(states), func(i int) string { return states[i].Key }, new(int), func(i int, value []byte) bool {
+			return yield(states[i], value)
+		})
 	}
 }
 
@@ -65,6 +46,9 @@ func (r *Replica) valuesOf(states []wire.State) iter.Seq2[wire.State, []byte] {
 // old it is: a version names one commit. An empty state says that this holder
 // already knew the version to be lost. It stops after about limit bytes.
 func (r *Replica) Find(wanted []wire.State, limit int) (found []wire.State) {
+	if r.End() == 0 {
+		return wire.BlankDisk()
+	}
 	for w, value := range r.valuesOf(wanted) {
 		rec := readRecord(value)
 		for i := range r.tail {

@@ -58,7 +58,7 @@ func (h *home) write(c *wire.Commit, old *replica.Record, header replica.Header)
 	header.Flags = c.Flags | old.Flags&^wire.Open
 	e := replica.Entry{Op: replica.Write, Key: c.Key, Keep: c.Keep, Data: c.Data, Verdicts: c.Verdicts, Previous: old.LastVerdict}
 	if header.Flags&wire.Reborn != 0 && len(c.Verdicts) > 0 {
-		e.Verdicts = h.withoutRepeats(c.Key, c.Verdicts, old.LastVerdict)
+		e.Verdicts = h.withoutRepeats(c.Key, c.Verdicts, old)
 	}
 	if len(e.Verdicts) > 0 {
 		header.LastVerdict = h.replica.End() + 1
@@ -71,9 +71,16 @@ func (h *home) write(c *wire.Commit, old *replica.Record, header replica.Header)
 
 // withoutRepeats drops the verdicts of instances that already have one, which a
 // monitor that lost its state cannot know.
-func (h *home) withoutRepeats(key string, verdicts []byte, lastBatch uint64) (kept []byte) {
+func (h *home) withoutRepeats(key string, verdicts []byte, old *replica.Record) (kept []byte) {
+	firstMark := old.Flags&wire.Marked == 0
+	for v := range wire.Verdicts(key, verdicts) {
+		firstMark = firstMark && v.Rule == verdict.Monitor
+	}
+	if firstMark { // the header shows that it is no repeat, which spares the disk
+		return verdicts
+	}
 	given := map[verdict.Instance]bool{}
-	for b := range h.replica.Chain(lastBatch) {
+	for b := range h.replica.Chain(old.LastVerdict) {
 		for v := range wire.Verdicts(key, b.Verdicts) {
 			given[v.Instance] = true
 		}

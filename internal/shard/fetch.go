@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"rove.example/rove/internal/cluster"
-	"rove.example/rove/internal/machine"
 )
 
 const (
@@ -14,33 +13,25 @@ const (
 	maxAsked = 4 * fetchKeys
 	// askOverhead is what a question costs, in the same unit.
 	askOverhead = 16
-	// leastPatience stands in for a shorter pending timeout, which a busy node could miss.
-	leastPatience = 10 * time.Second
 )
 
-// fetchQueue gives the repairs that ask one node a turn each.
+// fetchQueue gives the repairs that ask one node a turn each, and has what they know of that node.
 type fetchQueue struct {
 	waiting, asking []*donor
-	// unanswered is how long the node has been asked since its last answer, most recently at askedAt.
-	unanswered, askedAt time.Duration
+
+	// The node last answered a question and a probe, in any shard, at these times.
+	answeredAt, probedAt time.Duration
+	// The view first and last showed this process of it working at these times.
+	incarnation          uint64
+	startedAt, workingAt time.Duration
 	// awaitedUntil is a pending timeout after it last brought a state.
 	awaitedUntil time.Duration
 }
 
-func patience(env *machine.Env) time.Duration { return max(env.Pending, leastPatience) }
-
-// silent reports whether the node has answered nothing for the pending timeout, and so is as good as gone.
-func (q *fetchQueue) silent(env *machine.Env) bool { return q.unanswered > patience(env) }
-
-// noteQuestion counts the time since the last one. Little of a node's absence counts, but only a long
-// one starts the count again: a node that crashes whenever it is asked must not be awaited for ever.
-func (q *fetchQueue) noteQuestion(env *machine.Env) {
-	if gap := env.Now - q.askedAt; q.askedAt == 0 || gap > patience(env) {
-		q.unanswered = 0
-	} else {
-		q.unanswered += min(gap, fetchGrace)
+func (q *fetchQueue) noteWorking(incarnation uint64, now time.Duration) {
+	if q.workingAt = now; q.incarnation != incarnation {
+		q.incarnation, q.startedAt = incarnation, now
 	}
-	q.askedAt = env.Now
 }
 
 func (s *Set) fetchQueue(node cluster.NodeID) *fetchQueue {

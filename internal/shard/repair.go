@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/codec"
 	"rove.example/rove/internal/replica"
 	"rove.example/rove/internal/wire"
 )
@@ -15,6 +16,9 @@ const (
 	fetchResend   = 500 * time.Millisecond
 	// fetchGrace puts off giving up while states are still arriving.
 	fetchGrace = 2 * time.Second
+	// answerPatience is how long a working donor may be silent once the pending timeout has
+	// passed. It leaves time for the marks, which are promised within 15 s.
+	answerPatience = 10 * time.Second
 )
 
 // repair is a witness that has become the home because both holders are gone. It
@@ -26,44 +30,53 @@ type repair struct {
 	seat   *seat
 	giveUp time.Duration
 	donors []*donor
-	// heardAt is when a donor last answered.
-	heardAt time.Duration
+	survey survey
+}
 
-	// The wait is used to find the monitors that may be owed a verdict.
-	owed         []string
-	surveyCursor string
-	surveyed     bool
+// survey uses the wait to list the monitors that would be owed a verdict.
+type survey struct {
+	owed     replica.Headers
+	cursor   string
+	done     bool
+	startsAt time.Duration
 }
 
 // donor is one pass through the missing states, with one node that may have them.
 type donor struct {
 	repair       *repair
 	node         cluster.NodeID
+	incarnation  uint64
 	serial       uint64
 	asked        []wire.State
 	cursor, next string
 	askAt        time.Duration
 	lacked       bool // it has lacked a state in this pass
-	brought      bool // it has brought one in this pass
+	again        bool // another pass may bring more: states came during this one, or it began with another process
 	waiting      bool // for its turn in the node's fetchQueue
-	fruitless    bool // its last whole pass brought none, nor has it since
+	fruitless    bool // its process has been through a whole pass that brought none
+	idle         bool // the question is empty, and only shows whether this node is heard
 	away         bool // its node is not working
 }
 
-// hopeful reports whether the donor may yet bring states, however slow it is. One that
-// has come back with states and gone again gets a whole pending timeout anew.
+// hopeful reports whether the donor may yet bring states.
 func (d *donor) hopeful() bool {
-	env, q := d.repair.set.env, d.repair.set.fetchQueue(d.node)
-	if d.away {
-		return !d.fruitless && env.Now < q.awaitedUntil
+	now, q := d.repair.set.env.Now, d.repair.set.fetchQueue(d.node)
+	within := func(at, length time.Duration) bool { return at != 0 && now < at+length }
+	switch {
+	case d.fruitless:
+		return false
+	case within(q.answeredAt, answerPatience), now < q.awaitedUntil:
+		return true
+	case within(q.probedAt, answerPatience) && !within(q.startedAt, answerPatience):
+		return true // it is in reach and only slow, unlike one that crashes whenever it is asked
 	}
-	return !d.fruitless && !q.silent(env)
+	return within(q.workingAt, fetchGrace) && now < d.repair.giveUp+answerPatience
 }
 
 func newRepair(s *Set, st *seat, last *repair) *repair {
 	p := &repair{set: s, seat: st, giveUp: s.env.Now + s.env.Pending}
 	if last != nil {
-		p.giveUp = last.giveUp
+		p.giveUp, p.survey = last.giveUp, last.survey
 	}
 	for _, node := range s.others(st) {
 		p.donors = append(p.donors, &donor{repair: p, node: node})
@@ -72,21 +85,27 @@ func newRepair(s *Set, st *seat, last *repair) *repair {
 }
 
 func (p *repair) tick() {
-	env := p.set.env
+	env, heardAt := p.set.env, time.Duration(0)
 	for _, d := range p.donors {
-		if away := !env.View.Node(d.node).Working(); away != d.away {
-			d.away, d.fruitless = away, d.fruitless && away // it may come back with another disk
+		n := env.View.Node(d.node)
+		if d.away = !n.Working(); !d.away && n.Incarnation != d.incarnation { // it may have another disk
+			midway := d.cursor != "" || d.serial != 0 && !d.idle
+			d.incarnation, d.fruitless, d.again = n.Incarnation, false, d.again || midway && env.Now < p.giveUp
+		}
+		q := p.set.fetchQueue(d.node)
+		if heardAt = max(heardAt, q.answeredAt); !d.away {
+			q.noteWorking(n.Incarnation, env.Now)
 		}
 	}
-	if env.Now-p.heardAt > fetchGrace || slices.ContainsFunc(p.donors, (*donor).hopeful) {
+	if env.Now-heardAt > fetchGrace {
 		// A node that hears nobody could publish nothing, and whoever it hears next may have the states.
 		p.giveUp = max(p.giveUp, env.Now+fetchGrace)
 	}
-	if env.Now >= p.giveUp {
+	if env.Now >= p.giveUp && !slices.ContainsFunc(p.donors, (*donor).hopeful) {
 		p.writeOff()
 		return
 	}
-	p.survey()
+	p.surveyFurther()
 	for _, d := range p.donors {
 		if env.Now >= d.askAt && !d.away {
 			q := p.set.fetchQueue(d.node)
@@ -99,22 +118,18 @@ func (p *repair) tick() {
 // over reports whether the repair has ended, or a new epoch has replaced it.
 func (p *repair) over() bool { return p.seat.repair != p }
 
-// survey looks a little further for monitors that are unfinished.
-func (p *repair) survey() {
-	r, budget := &p.seat.replica, &p.set.indexBudget
-	if p.surveyed || *budget <= 0 {
+func (p *repair) surveyFurther() {
+	r, v := &p.seat.replica, &p.survey
+	if v.done || p.set.indexBudget <= 0 || p.set.env.Now < v.startsAt {
 		return
 	}
-	for key, standing := range r.Standings(p.surveyCursor) {
-		if *budget--; *budget < overdraft {
-			p.surveyCursor = own(key)
-			return
+	wanted := func(s replica.Standing) bool { return s != replica.Finished }
+	v.cursor = p.set.walkIndex(r, v.cursor, wanted, func(key string, rec *replica.Record) {
+		if isOwed(rec) && !r.InTail(replica.HashKey(key)) {
+			v.owed.Push(key, &rec.Header)
 		}
-		if standing != replica.Finished && !r.InTail(replica.HashKey(key)) {
-			p.owed = append(p.owed, own(key))
-		}
-	}
-	p.surveyed, *budget = true, *budget-indexOverhead
+	})
+	v.done = v.cursor == ""
 }
 
 // ask sends the next stretch of the pass. The last one includes the tail.
@@ -122,38 +137,70 @@ func (p *repair) survey() {
 func (p *repair) ask(d *donor) {
 	env, r := p.set.env, &p.seat.replica
 	if d.serial == 0 {
-		if d.asked, d.next = r.Missing(d.cursor, fetchKeys); d.next == "" {
+		if d.idle = d.fruitless; d.idle {
+			d.asked, d.next = nil, ""
+		} else if d.asked, d.next = r.Missing(d.cursor, fetchKeys); d.next == "" {
 			d.asked = append(d.asked, r.MissingInTail()...)
 		}
 		d.serial = env.NewVersion()
 	}
 	d.askAt = env.Now + fetchResend
-	p.set.fetchQueue(d.node).noteQuestion(env)
+	env.Out.Send(d.node, p.seat.Append(env.Out.Scratch(), wire.KindProbe)) // its answer is small, and comes first
 	question := wire.States{Serial: d.serial, Items: d.asked}
 	env.Out.Send(d.node, question.Append(nil, p.seat.Route, wire.KindFetch))
 }
 
+// hear handles a donor's answer. It may be from an earlier epoch: where nodes stall, epochs can end sooner than answers come.
+func (p *repair) hear(from cluster.NodeID, kind wire.Kind, r *codec.Reader, message []byte) {
+	if kind == wire.KindPosition {
+		p.set.fetchQueue(from).probedAt = p.set.env.Now
+		return
+	}
+	var m wire.States
+	if m.Read(r); r.Err() == nil {
+		p.heard(from, &m, message)
+	}
+}
+
+// take stores the states of an answer. A version names one commit, so it does not matter which question it answers.
+func (p *repair) take(from cluster.NodeID, m *wire.States, message []byte) {
+	if !slices.ContainsFunc(m.Items, func(s wire.State) bool { return len(s.State) > 0 }) {
+		return
+	}
+	env := p.set.env
+	p.set.disk.Journal(message)
+	p.seat.replica.Fill(m.Items)
+	p.giveUp, p.set.fetchQueue(from).awaitedUntil = max(p.giveUp, env.Now+fetchGrace), env.Now+env.Pending
+	p.survey = survey{startsAt: env.Now + fetchGrace}
+	for _, d := range p.donors { // any of them may be the one to find that nothing is missing
+		d.again, d.fruitless = true, false
+	}
+}
+
 func (p *repair) heard(from cluster.NodeID, m *wire.States, message []byte) {
+	env, q := p.set.env, p.set.fetchQueue(from)
+	q.answeredAt = env.Now
+	p.take(from, m, message)
 	i := slices.IndexFunc(p.donors, func(d *donor) bool { return d.node == from && d.serial == m.Serial })
 	if i < 0 {
 		return
 	}
-	d, env, q := p.donors[i], p.set.env, p.set.fetchQueue(from)
-	p.heardAt, q.unanswered, q.askedAt = env.Now, 0, 0
-	if slices.ContainsFunc(m.Items, func(s wire.State) bool { return len(s.State) > 0 }) {
-		p.set.disk.Journal(message)
-		p.seat.replica.Fill(m.Items)
-		p.giveUp, q.awaitedUntil = max(p.giveUp, env.Now+fetchGrace), env.Now+env.Pending
-		d.brought, d.fruitless = true, false
+	d := p.donors[i]
+	defer q.advance()
+	if d.idle {
+		d.serial = 0
+		return
+	}
+	if m.Blank() && p.stillNeeds(d.asked, nil) {
+		d.next = "" // the rest of the pass would bring nothing either
 	}
 	d.lacked = d.lacked || p.stillNeeds(d.asked, m.Items)
-	defer q.advance()
 	switch d.cursor, d.serial = d.next, 0; {
 	case d.next != "":
 		q.join(d)
 	case d.lacked:
-		d.fruitless, d.askAt = !d.brought, env.Now+fetchResend
-		d.lacked, d.brought = false, false
+		d.fruitless, d.askAt = !d.again, env.Now+fetchResend
+		d.lacked, d.again = false, false
 	default:
 		p.finish()
 	}
@@ -177,8 +224,8 @@ func (p *repair) writeOff() {
 	env, r := p.set.env, &p.seat.replica
 	env.Log.Error("both holders of a shard are gone: its monitors without a state become inconclusive", "shard", p.seat.Shard)
 	for _, s := range r.MissingInTail() {
-		if rec := r.Latest(s.Key); rec.Standing() != replica.Finished {
-			p.owed = append(p.owed, own(s.Key))
+		if rec := r.Latest(s.Key); rec.Version == s.Version && isOwed(&rec) {
+			p.survey.owed.Push(s.Key, &rec.Header)
 		}
 	}
 	if p.finish(); p.seat.home == nil {
@@ -186,9 +233,7 @@ func (p *repair) writeOff() {
 	}
 	// A holder that returns lacks this entry, so it is copied anew, and keeps no state that its peer has not.
 	p.seat.home.propose(&replica.Entry{Op: replica.Barrier})
-	for _, key := range p.owed {
-		p.seat.home.scheduleAt(key, env.Now)
-	}
+	p.seat.home.timers.losses.owed = p.survey.owed
 }
 
 func (p *repair) finish() {

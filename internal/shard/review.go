@@ -2,8 +2,12 @@ package shard
 
 import "rove.example/rove/internal/replica"
 
-// indexOverhead is what opening an index costs, in the unit of sweepPerTick. It includes sifting the notes.
-const indexOverhead = 1000
+const (
+	// indexOverhead is what opening an index costs, in the unit of sweepPerTick. It includes sifting the notes.
+	indexOverhead = 1000
+	// indexStretch is how many monitors are taken from an index at a time.
+	indexStretch = 1024
+)
 
 // review lets new homes walk their indexes of unfinished monitors a little further.
 // Those with a deadline go first, in all shards, and the sweeps wait for that. The
@@ -23,26 +27,16 @@ func (s *Set) reviewAll(standing replica.Standing) {
 }
 
 func (h *home) review() {
-	t, r, budget := h.timers, &h.replica, &h.set.indexBudget
-	if !r.Indexed() || r.Applied < t.sweepAfter || !h.serving() || !h.allStarted() || h.full() {
+	t, r := h.timers, &h.replica
+	if !r.Indexed() || r.Applied < t.sweepAfter || !h.serving() || !h.allStarted() || h.full() || h.marking() {
 		return
 	}
-	var keys []string
-	next := ""
-	for key, standing := range r.Standings(t.reviewCursor) {
-		if *budget--; *budget < overdraft {
-			next = own(key)
-			break
-		}
-		if standing == t.reviewing {
-			*budget -= actionCost
-			keys = append(keys, own(key))
-		}
-	}
-	*budget -= indexOverhead
-	for _, key := range keys {
-		h.attend(key)
-	}
+	var expired []string
+	wanted := func(s replica.Standing) bool { return s == t.reviewing }
+	next := h.set.walkIndex(r, t.reviewCursor, wanted, func(key string, rec *replica.Record) {
+		expired = h.attend(key, rec, &h.set.indexBudget, expired)
+	})
+	h.expireAll(expired)
 	switch t.reviewCursor = next; {
 	case next != "":
 	case t.reviewing == replica.Timed:
@@ -51,6 +45,32 @@ func (h *home) review() {
 		// Only a drop filter can owe a finished monitor a verdict.
 		t.reviewing, t.urgent = replica.Finished, t.urgent && len(h.env.View.Drops) > 0
 	}
+}
+
+// walkIndex visits a stretch of the monitors whose standing in the index is wanted, as far as the
+// budget goes. It returns the key to go on from, or "" at the end. visit must not change the replica.
+func (s *Set) walkIndex(r *replica.Replica, from string, wanted func(replica.Standing) bool, visit func(string, *replica.Record)) (next string) {
+	var keys []string
+	for key, standing := range r.Standings(from) {
+		if s.indexBudget--; s.indexBudget < overdraft || len(keys) == indexStretch {
+			next = own(key)
+			break
+		}
+		if wanted(standing) {
+			keys = append(keys, own(key))
+			s.indexBudget-- // so that some is left for reading it
+		}
+	}
+	s.indexBudget += len(keys)
+	for key, rec := range r.Selected(keys, &s.indexBudget) {
+		if s.indexBudget < overdraft && key != keys[0] {
+			next = key
+			break
+		}
+		visit(key, &rec)
+	}
+	s.indexBudget -= indexOverhead
+	return next
 }
 
 // buildIndex goes on indexing a replica from a disk that had no index, at the pace of a routine sweep.

@@ -228,6 +228,9 @@ func (s *Set) Tick() {
 	s.forgetOldBundles()
 	s.renew(s.env.Now)
 	s.env.Stats.Homes = uint64(len(s.homes))
+	if s.markLosses() {
+		s.copyBudget, s.indexBudget = 0, 0
+	}
 	s.review()
 	for i := range s.homes { // from a moving start, so that all get a share of the budgets
 		s.homes[(i+s.ticks*31)%len(s.homes)].tick()
@@ -269,20 +272,24 @@ func (s *Set) Receive(from cluster.NodeID, message []byte) error {
 			}
 		}
 	default:
+		if (kind == wire.KindStates || kind == wire.KindPosition) && leader.Home == s.env.Self() && s.seats[route.Shard].repair != nil {
+			s.seats[route.Shard].repair.hear(from, kind, &r, message)
+			break
+		}
 		if route.Epoch != leader.Epoch {
 			return nil // the fence
 		}
 		if from == leader.Home {
 			s.obey(s.seat(route.Shard), from, kind, &r, message)
 		} else if leader.Home == s.env.Self() {
-			s.hear(s.seats[route.Shard], from, kind, &r, message)
+			s.hear(s.seats[route.Shard], from, kind, &r)
 		}
 	}
 	return r.Err()
 }
 
 // hear handles an answer to the shard's first member.
-func (s *Set) hear(st *seat, from cluster.NodeID, kind wire.Kind, r *codec.Reader, message []byte) {
+func (s *Set) hear(st *seat, from cluster.NodeID, kind wire.Kind, r *codec.Reader) {
 	switch {
 	case (kind == wire.KindAck || kind == wire.KindCopied) && st.home != nil:
 		var m wire.Ack
@@ -293,11 +300,6 @@ func (s *Set) hear(st *seat, from cluster.NodeID, kind wire.Kind, r *codec.Reade
 		var m wire.Position
 		if m.Read(r); r.Err() == nil {
 			st.compare.heard(from, m)
-		}
-	case kind == wire.KindStates && st.repair != nil:
-		var m wire.States
-		if m.Read(r); r.Err() == nil {
-			st.repair.heard(from, &m, message)
 		}
 	}
 }

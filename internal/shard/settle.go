@@ -72,6 +72,15 @@ func (h *home) load(name string, rec *replica.Record) bool {
 // settle runs a monitor at its home: it marks what the monitor may have missed,
 // and fires the deadlines up to a time.
 func (h *home) settle(key string, rec *replica.Record, deadlines time.Duration) bool {
+	ok := h.run(key, rec, deadlines)
+	if ok {
+		h.timers.losses.noteSettled(key)
+	}
+	return ok
+}
+
+// run is settle for a monitor that is not among the losses any more.
+func (h *home) run(key string, rec *replica.Record, deadlines time.Duration) bool {
 	if !h.load(key, rec) {
 		return false
 	}
@@ -80,7 +89,7 @@ func (h *home) settle(key string, rec *replica.Record, deadlines time.Duration) 
 	case len(rec.State) == 0 && rec.Version != 0:
 		m.Mark(verdict.StateLost, "both machines that held this monitor's state are gone")
 		c.Flags = wire.Reborn
-	case h.forgetful(rec):
+	case rec.Version != 0 && h.forgetful(rec):
 		m.Mark(verdict.StateLost, "an operator restarted this monitor's shard from a disk that may be out of date")
 		c.Flags = wire.Reborn
 	case rec.Flags&wire.Marked == 0 && h.dropped(key):

@@ -11,10 +11,11 @@ import (
 const (
 	// sweepPerTick is how many monitors a node's urgent sweeps look at in one tick: 500,000 a second.
 	sweepPerTick = 10_000
-	// A look in a routine sweep, opening a table, and acting on one monitor count as this many.
+	// A look in a routine sweep, opening a table, setting a timer and expiring a monitor count as this many.
 	routineLook   = 10
 	sweepOverhead = 200
-	actionCost    = 40
+	timerCost     = 10
+	expiryCost    = replica.LookupCost
 	// overdraft is how far a walk may take its budget below zero, so that it gets somewhere for having opened a table.
 	overdraft = -2 * sweepOverhead
 )
@@ -28,7 +29,7 @@ func (h *home) sweepPeriod() time.Duration {
 // had, lost states, keys in a drop filter, and monitors past their retention.
 func (h *home) sweep() {
 	t, budget := h.timers, &h.set.sweepBudget
-	if !t.sweeping && h.env.Now < t.sweepAt || *budget <= 0 || !h.allStarted() || h.full() {
+	if !t.sweeping && h.env.Now < t.sweepAt || *budget <= 0 || !h.allStarted() || h.full() || h.marking() {
 		return
 	}
 	if !t.sweeping {
@@ -37,7 +38,7 @@ func (h *home) sweep() {
 		}
 		t.sweeping, t.sweepCursor = true, ""
 	}
-	var keys []string
+	var expired []string
 	next, look := "", routineLook
 	if t.urgent {
 		look = 1
@@ -48,30 +49,42 @@ func (h *home) sweep() {
 			next = own(key)
 			break
 		}
-		if rec.Deadline != 0 || h.expired(&rec) || h.inDoubt(key, &rec) {
-			*budget -= actionCost
-			keys = append(keys, own(key))
-		}
+		expired = h.attend(key, &rec, budget, expired)
 	}
-	for _, key := range keys {
-		h.attend(key)
-	}
+	h.expireAll(expired)
 	if t.sweepCursor = next; next == "" {
 		t.sweeping, t.urgent, t.sweepAt = false, false, h.env.Now+h.sweepPeriod()
 		t.reviewing = replica.Finished
 	}
 }
 
-// attend sets a monitor's timer, or expires it.
-func (h *home) attend(key string) {
-	switch rec := h.replica.Latest(key); {
-	case rec.Version == 0:
-	case h.inDoubt(key, &rec):
+// attend is what a walk does with a committed monitor: it sets its timer, lists it as lost, or adds it to
+// the expired. One in the tail needs nothing, since this home has put it there. The replica does not change.
+func (h *home) attend(key string, rec *replica.Record, budget *int, expired []string) []string {
+	if rec.Version == 0 {
+		return expired
+	}
+	switch doubt, old := h.inDoubt(key, rec), h.expired(rec); {
+	case !doubt && !old && rec.Deadline == 0, h.replica.InTail(replica.HashKey(key)):
+	case isOwed(rec):
+		h.timers.losses.owed.Push(key, &rec.Header)
+	case doubt:
+		*budget -= timerCost
 		h.scheduleAt(key, h.env.Now)
-	case h.expired(&rec):
-		h.expire(key, &rec)
+	case old:
+		*budget -= expiryCost
+		return append(expired, own(key))
 	default:
+		*budget -= timerCost
 		h.schedule(key, &rec.Header)
+	}
+	return expired
+}
+
+func (h *home) expireAll(keys []string) {
+	for _, key := range keys {
+		rec := h.replica.Committed(key)
+		h.expire(key, &rec)
 	}
 }
 

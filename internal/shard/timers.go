@@ -35,6 +35,8 @@ type timers struct {
 	// reviewing is the standing that the review looks for now, or Finished once it has ended.
 	reviewing    replica.Standing
 	reviewCursor string
+
+	losses losses
 }
 
 // sweepSoon starts the sweep again, for every monitor that the log has now.

@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/codec"
 	"rove.example/rove/internal/core"
 	"rove.example/rove/internal/request"
+	"rove.example/rove/internal/verdict"
 	"rove.example/rove/internal/wire"
 )
 
@@ -15,6 +17,7 @@ import (
 func loseHolders(t *testing.T, thousands int, answerTime time.Duration) *stage {
 	s := newStage(t, 5, 1)
 	s.ackThousands(thousands, 1)
+	s.wantMonitor(s.home, "k0-0", request.Live, 1) // its entry commits the witness's tail, which has states
 	s.switchHoldersOff(answerTime)
 	return s
 }
@@ -25,19 +28,32 @@ func (s *stage) ackThousands(thousands int, seq uint64) {
 	}
 }
 
-// switchHoldersOff also makes their answers with states take the given time from then on.
+// switchHoldersOff also makes their answers with states take the given time from then on. A small answer overtakes them.
 func (s *stage) switchHoldersOff(answerTime time.Duration) {
 	s.home.PowerOff()
 	s.backup.PowerOff()
 	s.Net.Blocked = func(from, to *Node, frame []byte) bool {
 		slow := (from == s.home || from == s.backup) && carries(frame, wire.KindStates)
 		if slow {
-			frame = bytes.Clone(frame)
+			probed, frame := only(frame, wire.KindPosition), bytes.Clone(frame)
+			s.After(0, func() { to.Do(func(c *core.Core) { _ = c.Receive(probed) }) })
 			s.After(answerTime, func() { to.Do(func(c *core.Core) { _ = c.Receive(frame) }) })
 		}
 		return slow
 	}
 	s.Run(2 * time.Second)
+}
+
+// only returns a data frame without its messages of other kinds.
+func only(frame []byte, kind wire.Kind) []byte {
+	r := codec.NewReader(frame[1:])
+	kept := wire.ReadHeader(&r).Append(nil, wire.Data)
+	for r.Len() > 0 {
+		if message := r.Bytes(); message[0] == kind {
+			kept = codec.Bytes(kept, message)
+		}
+	}
+	return kept
 }
 
 func (s *stage) wantNothingLost() {
@@ -70,12 +86,78 @@ func TestHolderThatGoesAgainGetsAnotherTimeout(t *testing.T) {
 
 func TestHolderThatNeverAnswersCountsAsGone(t *testing.T) {
 	s := loseHolders(t, 2, time.Hour)
+	s.hold(func(from, _ *Node, frame []byte) bool { return from == s.home && frame[0] == wire.Data })
+	due := s.Now + s.Pending - 2*time.Second
 	s.Run(s.Pending - 3*time.Second)
 	s.home.Start()
-	s.Run(s.Pending - 5*time.Second)
+	s.Run(5 * time.Second)
 	s.wantUnavailable(s.witness, "k0-0")
-	s.Run(10 * time.Second)
-	s.wantMonitor(s.witness, "k0-0", request.Inconclusive, 0)
+	s.wantMarksBy(due+markWithin, 2000)
+}
+
+// wantMarksBy checks that so many monitors have been given state_lost by a time, with nothing to prompt it.
+func (s *stage) wantMarksBy(at time.Duration, want int) {
+	s.t.Helper()
+	s.Run(at - s.Now)
+	all, err := s.ReadAll()
+	keys := map[string]bool{}
+	for _, v := range all {
+		if v.Reason == verdict.StateLost {
+			keys[v.Key] = true
+		}
+	}
+	if err != nil || len(all) != want || len(keys) != want {
+		s.t.Fatalf("at %v: %d verdicts mark %d monitors (%v), not %d", s.Now, len(all), len(keys), err, want)
+	}
+}
+
+func TestSlowHolderThatIsBackAtTheLastMomentLosesNoState(t *testing.T) {
+	s := loseHolders(t, 2, 8*time.Second)
+	s.Run(s.Pending - 3*time.Second)
+	s.home.Start()
+	s.wantNothingLost()
+}
+
+// Its states are so large, or its disk so slow, that the first of them come long after the timeout.
+func TestHolderInReachIsAwaitedHoweverSlow(t *testing.T) {
+	s := loseHolders(t, 1, 2*Timeouts.Pending)
+	s.home.Start()
+	s.Run(3 * s.Pending)
+	s.wantNothingLost()
+}
+
+// A member is declared down again and again, so each answer belongs to an epoch that has ended.
+func TestHolderThatAnswersOnlyInPastEpochsLosesNoState(t *testing.T) {
+	s := loseHolders(t, 2, 3*time.Second)
+	s.home.Start()
+	for range (s.Pending + markWithin) / (2 * time.Second) {
+		s.Run(time.Second)
+		member := s.Node(s.View().Shards[0].Members[1].Node)
+		member.Pause(true)
+		s.Run(time.Second)
+		member.Pause(false)
+	}
+	s.wantNothingLost()
+}
+
+// The round trips are so long that asking the empty disk about every monitor would take over half a minute.
+func TestEmptyDisksDoNotDelayTheMarks(t *testing.T) {
+	s := loseHolders(t, 6, 3*time.Second)
+	due := s.Now + s.Pending - 2*time.Second
+	s.Run(s.Pending - 3*time.Second)
+	s.home.Disk = Image{}
+	s.home.Start()
+	s.wantMarksBy(due+markWithin, 6000)
+}
+
+// The marks are prepared during the wait, so an event that overtakes one makes it out of date.
+func TestEventAheadOfItsMarkIsKept(t *testing.T) {
+	s := loseHolders(t, 5, 0)
+	s.Run(s.Pending - 3*time.Second)
+	last := s.submit(s.witness, ev("k4-999", "a", "t", 1))
+	s.expect(last, request.Acked)
+	s.wantMarksBy(s.Now+5*time.Second, 5000)
+	s.wantMonitor(s.witness, "k4-999", request.Inconclusive, 1)
 }
 
 // A holder with a damaged table stops each time that it is asked, and its supervisor starts it again.

@@ -105,6 +105,7 @@ func TestLateHolderKeepsNoStateThatWasWrittenOff(t *testing.T) {
 		s.ack(s.home, ev(fmt.Sprint("k", i), "a", "s", 1), ev(fmt.Sprint("k", i), "end", "s", 2))
 	}
 	s.wantVerdicts()
+	before := s.View()
 	s.home.PowerOff()
 	s.backup.PowerOff()
 	s.Run(s.Pending + 5*time.Second)
@@ -112,6 +113,12 @@ func TestLateHolderKeepsNoStateThatWasWrittenOff(t *testing.T) {
 	s.backup.Start()
 	s.Run(10 * time.Second)
 	s.CheckCopies()
+	for i := range 50 { // two such holders would agree with each other
+		key := fmt.Sprint("k", i)
+		if m, _ := s.lookup(s.witness, key); m.Status == request.Ended && before.Shards[s.ShardOf(key)].Home() == before.Shards[0].Home() {
+			t.Fatalf("%s has its state again", key)
+		}
+	}
 }
 
 // The monitor's last event is already older than its retention when its deadline fires.

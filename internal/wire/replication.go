@@ -132,6 +132,12 @@ type State struct {
 	State   []byte
 }
 
+// BlankDisk is the answer of a disk that has nothing of the shard. No commit has its version, so an earlier release passes it over.
+func BlankDisk() []State { return []State{{}} }
+
+// Blank reports whether the answer is BlankDisk.
+func (m *States) Blank() bool { return len(m.Items) == 1 && m.Items[0].Version == 0 }
+
 // Bytes is the size of the states.
 func (m *States) Bytes() (n int) {
 	for _, s := range m.Items {
