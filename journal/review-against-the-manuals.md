@@ -41,8 +41,8 @@ simulated runs in which turns are late at random.
 
 Work alone was a poor measure of time. A key with 10,000 shuffled events, each with a full clock of 1,000 entries, got a
 node marked down in one run of three while doing almost no matching. Edges, and bytes that CEL reads, now count towards
-the supervisor's question but not towards the limit. No node went down in two further runs. One evaluation of an expression
-still can't be interrupted: the worst one tried, two nested loops up to CEL's cost limit, took about 0.1 s.
+the supervisor's question but not towards the limit. No node went down in two further runs. A loop within an expression
+[can be stopped too](matching.md#loops-in-cel).
 
 ## Other faults
 
@@ -68,7 +68,7 @@ still can't be interrupted: the worst one tried, two nested loops up to CEL's co
   stream and got it with the next write. A stream ends with a goodbye frame but no `close_notify`, which OpenSSL reports.
 - **The race detector** found nothing in the tests of `poll`, `transport`, `api` and `e2e`, nor in three nodes with TLS,
   a token and a cluster key, under both kinds of load, a SIGTERM and a slow fold.
-- **CEL.** Loops have a cost limit, and visit a map's keys in order. **Alertmanager** gets both times, and a redirect is a failure.
+- **CEL.** Loops visit a map's keys in order. **Alertmanager** gets both times, and a redirect is a failure.
 - **The interface.** Status codes, counts, sizes, cursors, retention of 3 s, SIGTERM, one of three nodes down and exit codes
   were as documented. Ids and outcomes equalled those of `rove check` on a key with over 5,000 verdicts.
 
@@ -188,5 +188,4 @@ leave an old checkpoint without its files. The test that was to show it passed: 
 
 ### Left as it is
 
-- Two nested loops over lists of 700 numbers pass CEL's cost limit, and give `rule_error`. Lists of 500 do not, nor does `in` within one loop over 5,000.
 - With four nodes up there are three voters. Killing two of them gave no `state_lost` in 24 s, at a timeout of 5 s.

@@ -49,7 +49,7 @@ func (e *LineError) Unwrap() error { return e.Err }
 func Run(ctx context.Context, set *rules.Set, in io.Reader, o Options) (events int, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	file, _ := in.(*io.SectionReader)
-	p := newPipeline(set, file, cmp.Or(o.Workers, runtime.GOMAXPROCS(0)))
+	p := newPipeline(ctx, set, file, cmp.Or(o.Workers, runtime.GOMAXPROCS(0)))
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer cancel()
@@ -112,7 +112,7 @@ func reportTimeouts(folders []*folder, report func(*verdict.Verdict) error) erro
 
 // Events checks sealed events that are already in memory, in the order given.
 func Events(set *rules.Set, events []event.Event) ([]verdict.Verdict, error) {
-	f := newFolder()
+	f := newFolder(context.Background())
 	defer f.close()
 	var all []verdict.Verdict
 	for i := range events {

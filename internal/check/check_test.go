@@ -150,7 +150,7 @@ func TestEachLineOfAFileIsInOnePiece(t *testing.T) {
 func TestEndedKeysLeaveMemoryAndKeepTheirPast(t *testing.T) {
 	const keys = 20_000
 	entity := orderSet(t).Entity("order")
-	f := newFolder()
+	f := newFolder(t.Context())
 	defer f.close()
 	for seq := range uint64(2) {
 		for k := range keys {
@@ -219,6 +219,19 @@ func TestAnOpenPipeGetsVerdictsAndCanBeCancelled(t *testing.T) {
 	}})
 	if !errors.Is(err, context.Canceled) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAnEndlessFoldCanBeCancelled(t *testing.T) {
+	set, err := rules.Parse([]byte(`{entity: e, rules: [{name: r, never: "t[attrs.l.all(x, attrs.l.all(y, attrs.l.all(z, x == z)))]"}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	line := `{"entity":"e","key":"k","type":"t","source":"s","seq":1,"attrs":{"l":[` + strings.Repeat("1,", 10_000) + "1]}}"
+	if got, err := collect(ctx, set, asFile(line), 2); len(got) > 0 || !errors.Is(err, ctx.Err()) || err == nil {
+		t.Errorf("got %v, %v", got, err)
 	}
 }
 

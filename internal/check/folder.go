@@ -1,6 +1,9 @@
 package check
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -36,9 +39,14 @@ type folder struct {
 	spare   []*slot // of archived keys, for new ones
 	// timeouts holds the verdicts that expire gave.
 	timeouts []verdict.Verdict
+	// A long fold asks goOn, which says no once cancelled gives an error.
+	goOn      func() bool
+	cancelled func() error
 }
 
-func newFolder() *folder { return &folder{keys: newTable(), scratch: new(monitor.Monitor)} }
+func newFolder(ctx context.Context) *folder {
+	return &folder{keys: newTable(), scratch: new(monitor.Monitor), goOn: func() bool { return ctx.Err() == nil }, cancelled: ctx.Err}
+}
 
 func (f *folder) close() { f.archive.close() }
 
@@ -88,7 +96,9 @@ func (f *folder) fold(n name, e *event.Event) ([]verdict.Verdict, error) {
 	if err != nil {
 		return nil, err
 	}
-	m.Fold(e, now, pendingTimeout)
+	if m.Supervise(f.goOn); m.Fold(e, now, pendingTimeout) == monitor.Abandoned {
+		return nil, cmp.Or(f.cancelled(), errors.New("a monitor lacks a part of its state"))
+	}
 	summary := m.Summary()
 	s.waits = summary.Deadline != 0
 	if s.own == nil {

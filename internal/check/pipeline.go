@@ -21,13 +21,13 @@ type pipeline struct {
 	toReport chan *block
 }
 
-func newPipeline(set *rules.Set, file *io.SectionReader, workers int) *pipeline {
+func newPipeline(ctx context.Context, set *rules.Set, file *io.SectionReader, workers int) *pipeline {
 	// With blocks to spare, the others need not wait for a worker that is held up for a moment.
 	blocks, texts := 3*workers+1, min(2*workers, workers/2+4)
 	queue := func() chan *block { return make(chan *block, blocks) }
 	p := &pipeline{set: set, file: file, free: queue(), texts: make(chan []byte, texts), toParse: queue(), toReport: queue()}
 	for range workers {
-		p.folders = append(p.folders, newFolder())
+		p.folders = append(p.folders, newFolder(ctx))
 		p.toFold = append(p.toFold, queue())
 	}
 	// Most events pack into an eighth of their text. Growing every share to that would set off several collections.

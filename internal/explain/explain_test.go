@@ -195,3 +195,18 @@ func TestTenThousandEventsFromAThousandSources(t *testing.T) {
 		}
 	}
 }
+
+func TestEndlessLoopsEndWithTheBudget(t *testing.T) {
+	t.Parallel()
+	list := `{"l":[` + strings.Repeat("1,", 5000) + `1]}`
+	for _, c := range [][2]string{
+		{"when: t; require: b", "when: t; require: a[attrs.l.all(i, attrs.l.all(j, attrs.l.all(k, i == k)))]"},
+		{"when: t; expect: b; within: 1s", "when: t; expect: a as x; within: 1s; where: x.l.all(i, x.l.all(j, x.l.all(k, i == k)))"},
+	} {
+		in := input(t, c[0], "a s:1 "+list+"; t s:2; a s:3 "+list)
+		in.Rules = input(t, c[1], "b s:1").Rules
+		if got := summary(Explain(in)); !strings.HasSuffix(got, "[undetermined] Looking into this finding as well would take too long. trigger=s:2") || strings.Count(got, "[") > 1 {
+			t.Errorf("%s: got %s", c[1], got)
+		}
+	}
+}

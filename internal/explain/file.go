@@ -36,8 +36,11 @@ func FromFile(ctx context.Context, entity *rules.Entity, key string, lines io.Re
 	if err := m.Load(entity, key, nil); err != nil {
 		return nil, err
 	}
+	m.Supervise(func() bool { return ctx.Err() == nil })
 	for i := range arrivals {
-		m.Fold(&arrivals[i].Event, time.Second, time.Second)
+		if m.Fold(&arrivals[i].Event, time.Second, time.Second) == monitor.Abandoned {
+			return nil, ctx.Err()
+		}
 	}
 	m.Expire(monitor.Forever)
 	summary, status := m.Summary(), request.Live

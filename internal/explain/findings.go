@@ -23,6 +23,7 @@ type inquiry struct {
 	// whole means that the graph has every event of the key.
 	whole     bool
 	evaluator rules.Evaluator
+	cut       bool // the budget ran out within an evaluation, whose result means nothing
 	terms     map[*rules.Term]*termEvents
 	prefixes  map[*rules.Term]*big.Int
 	messages  map[*rules.Rule]*regexp.Regexp
@@ -41,10 +42,12 @@ type pick struct {
 }
 
 func newInquiry(g *graph, whole bool) *inquiry {
-	return &inquiry{
+	q := &inquiry{
 		graph: g, whole: whole,
 		terms: map[*rules.Term]*termEvents{}, prefixes: map[*rules.Term]*big.Int{}, messages: map[*rules.Rule]*regexp.Regexp{},
 	}
+	q.evaluator.Stopped = func() bool { q.cut = q.spent(); return q.cut }
+	return q
 }
 
 func (q *inquiry) findings(in *Input) []schema.Finding {
@@ -68,9 +71,11 @@ func (q *inquiry) findings(in *Input) []schema.Finding {
 	slices.SortStableFunc(list, byUrgency)
 	for i := range list {
 		f := &list[i]
-		f.Definition, f.Causes, f.Marks = definitions[f.Rule], []schema.Cause{}, []schema.Mark{}
-		q.finding, q.rule, q.trigger, q.picks = f, byName[f.Rule], q.byID[f.Trigger], q.picks[:0]
-		q.investigate()
+		f.Definition = definitions[f.Rule]
+		q.finding, q.rule, q.trigger = f, byName[f.Rule], q.byID[f.Trigger]
+		if q.investigate(); q.cut {
+			q.investigate() // which now finds the budget spent
+		}
 	}
 	return list
 }
@@ -87,6 +92,7 @@ func (q *inquiry) open(rule *rules.Rule, decided map[verdict.Instance]bool) []*v
 
 func (q *inquiry) investigate() {
 	f := q.finding
+	f.Causes, f.Marks, q.picks, q.cut = []schema.Cause{}, []schema.Mark{}, q.picks[:0], false
 	if q.trigger != nil {
 		q.mark(q.trigger, schema.AsTrigger)
 	}
@@ -97,7 +103,7 @@ func (q *inquiry) investigate() {
 		q.showMatch()
 	case q.trigger == nil || f.Outcome == verdict.Satisfied.String():
 	case q.spent():
-		q.blame(schema.Undetermined, "This key has too many findings to look into each.")
+		q.blame(schema.Undetermined, "Looking into this finding as well would take too long.")
 	case is(verdict.MissingEvent) || is(verdict.Dropped) || f.Outcome == schema.Pending && q.trigger.stuck:
 		q.showWait()
 	case is(verdict.Limit) || is(verdict.StateLost) || is(verdict.Conflict):
@@ -114,7 +120,7 @@ func (q *inquiry) investigate() {
 	}
 }
 
-func (q *inquiry) spent() bool { return q.evaluator.Work > maxWork }
+func (q *inquiry) spent() bool { return q.evaluator.Work+q.evaluator.Read > maxWork }
 
 func (q *inquiry) blame(kind schema.CauseKind, format string, args ...any) *schema.Cause {
 	q.finding.Causes = append(q.finding.Causes, schema.Cause{Kind: kind, Text: fmt.Sprintf(format, args...)})

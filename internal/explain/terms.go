@@ -25,7 +25,11 @@ func (q *inquiry) eventsOf(term *rules.Term) *termEvents {
 		if v.event == nil || !slices.Contains(term.Types, v.Type) {
 			continue
 		}
-		switch q.evaluator.Guard(term.Guard, v.event.Attrs) {
+		truth := q.evaluator.Guard(term.Guard, v.event.Attrs)
+		if q.cut && term.Guard != nil {
+			break
+		}
+		switch truth {
 		case rules.True:
 			t.sure, t.possible = append(t.sure, v), append(t.possible, v)
 		case rules.Unknown:

@@ -59,7 +59,7 @@ func (g *generator) expression(form string, depth int, names ...string) string {
 
 func TestRandomExpressionsEqualBruteForce(t *testing.T) {
 	t.Parallel()
-	for seed := range *seeds / 2 {
+	for seed := range *seeds {
 		g := &generator{Rand: rand.New(rand.NewPCG(uint64(seed), 5)), values: 1}
 		where := "; where: '" + g.expression(g.oneOf("T", "T", "T && T"), 3, "x", "y") + "'"
 		spec := g.oneOf(

@@ -13,7 +13,7 @@ import (
 
 // Messages name types, sources and parts of rules, and never an attribute's value.
 
-const unknownCause = " could not be evaluated (a missing attribute, or a result that is not a boolean)"
+const unknownCause = " could not be evaluated (for example, an attribute is missing, or the result is not a boolean)"
 
 // maxQuoted is how many bytes of a name or of a rule's text a message repeats.
 const maxQuoted = 120

@@ -264,6 +264,27 @@ func TestSupervisorStopsALongGuard(t *testing.T) {
 	}
 }
 
+// No turn of these loops reads an attribute.
+func TestSupervisorStopsAnEndlessGuard(t *testing.T) {
+	m := load(t, compile(t, "when: t[[attrs.a].all(l, l.all(x, l.all(y, l.all(z, x == z))))]; require: a"), nil)
+	e := newEvent("s", 1, "t", `{"a":[`+strings.Repeat("1,", 30_000)+`1]}`)
+	asked := 0
+	m.Supervise(func() bool { asked++; return asked < 10 })
+	if result := m.Fold(&e, 0, timeout); result != Abandoned {
+		t.Errorf("got result %d after %d questions", result, asked)
+	}
+}
+
+func TestNestedLoopsGetTheirAnswer(t *testing.T) {
+	t.Parallel()
+	m := load(t, compile(t,
+		"when: t as t; require: a as x; where: x.v.all(i, t.v.exists(j, i == j))", "when: t[attrs.v.all(i, attrs.v.all(j, i + j > 0))]; require: a",
+	), nil)
+	ones := strings.Repeat("1,", 700)
+	foldAll(m, []event.Event{newEvent("s", 1, "a", `{"v":[`+strings.Repeat("2,", 700)+`2]}`), newEvent("s", 2, "t", `{"v":[`+ones+`2]}`)})
+	wantVerdicts(t, m, "r0 s:2 satisfied", "r1 s:2 satisfied")
+}
+
 func TestAllPairsOfTextsWithinPromisedSizes(t *testing.T) {
 	t.Parallel()
 	m := load(t, compile(t, "when: t; require: a as x, b as y; where: x.path.startsWith(y.path)"), nil)

@@ -59,8 +59,8 @@ func (s *search) stopped() bool { return s.effort() > s.askAt && s.ask() }
 func (s *search) abandon() { s.abandoned, s.askAt = true, -1 }
 
 func (s *search) ask() (stop bool) {
-	if s.abandoned = s.abandoned || s.goOn != nil && !s.goOn(); !s.abandoned {
-		s.askAt = s.effort() + supervisedWork
+	if s.askAt = s.effort() + supervisedWork; s.abandoned || s.goOn != nil && !s.goOn() {
+		s.abandon()
 	}
 	return s.abandoned
 }

@@ -18,9 +18,6 @@ import (
 	"cel.dev/cel-go/interpreter"
 )
 
-// costLimit stops one evaluation of an expression with loops. The result is then unknown.
-const costLimit = 1_000_000
-
 // inputPrefix starts the variables that stand for attributes. No user can write it.
 const inputPrefix = "@in"
 
@@ -111,11 +108,8 @@ func (c *celCompiler) compile(e ast.Expr) *Condition {
 	if c.rewrite(e, nil); len(c.mistakes) > before {
 		return nil
 	}
-	options := []cel.ProgramOption{cel.OptimizeRegex(interpreter.MatchesRegexOptimization)}
-	if condition.loops {
-		options = append(options, cel.CostLimit(costLimit))
-	}
-	program, err := c.env.PlanProgram(ast.NewAST(e, c.info), options...)
+	superviseLoops(e, false)
+	program, err := c.env.PlanProgram(ast.NewAST(e, c.info), cel.OptimizeRegex(interpreter.MatchesRegexOptimization))
 	if err != nil {
 		c.report(e, "bad CEL: "+err.Error(), "matches takes an RE2 expression, and only lists and maps can be constructed")
 		return nil
@@ -159,13 +153,11 @@ func (c *celCompiler) rewrite(e ast.Expr, locals []string) {
 		if f, ok := e.AsLiteral().(types.Double); ok {
 			e.SetKindCase(ast.NewExprFactory().NewLiteral(e.ID(), floatNumber(float64(f)).box()))
 		}
-	case ast.SelectKind, ast.ListKind, ast.MapKind:
+	case ast.SelectKind, ast.ListKind, ast.MapKind, ast.ComprehensionKind:
 	case ast.CallKind:
 		if name := e.AsCall().FunctionName(); !c.env.HasFunction(name) {
 			c.report(e, fmt.Sprintf("unknown function %q", name), "CEL's standard functions are available, such as size, has, contains, startsWith and matches")
 		}
-	case ast.ComprehensionKind:
-		c.current.loops = true
 	default:
 		c.report(e, "bad CEL: messages cannot be constructed", `write a map as {"a": 1}`)
 	}
@@ -175,7 +167,7 @@ func (c *celCompiler) rewrite(e ast.Expr, locals []string) {
 	if e.Kind() == ast.MapKind {
 		factory := ast.NewExprFactory()
 		e.SetKindCase(factory.NewCall(e.ID(), byValue+sortKeys, factory.NewMap(e.ID(), e.AsMap().Entries())))
-	} else if call := e.AsCall(); e.Kind() == ast.CallKind && !call.IsMemberFunction() && (isArithmetic(call.FunctionName()) || c.equates(call)) {
+	} else if call := e.AsCall(); e.Kind() == ast.CallKind && !call.IsMemberFunction() && (isArithmetic(call.FunctionName()) && !accumulates(call) || c.equates(call)) {
 		e.SetKindCase(ast.NewExprFactory().NewCall(e.ID(), byValue+call.FunctionName(), call.Args()...))
 	}
 }

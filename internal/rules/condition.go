@@ -22,10 +22,10 @@ type input struct {
 
 // Condition is a compiled CEL expression. Its arguments are the attributes that it reads.
 type Condition struct {
-	inputs          []input
-	program         cel.Program
-	loops, hasViews bool
-	work            int64 // of its shortcut and those of its views
+	inputs   []input
+	program  cel.Program
+	hasViews bool
+	work     int64 // of its shortcut and those of its views
 	// shortcut, if set, gives the program's result for plain values without running it.
 	shortcut *shortcut
 }
@@ -43,7 +43,7 @@ func inputIndex(variable string) (int, bool) {
 const (
 	operatorWork = 4
 	programWork  = 150
-	celCostWork  = 20
+	turnWork     = 100 // of a loop
 	// bytesPerWork is how much text a shortcut compares in one unit.
 	bytesPerWork = 32
 )
@@ -138,20 +138,15 @@ func (ev *Evaluator) test(c *Condition, args []*Value) Truth {
 
 // run gives c to CEL's interpreter. The result is nil after an error.
 func (ev *Evaluator) run(c *Condition, a *activation) (result ref.Val, work int64) {
-	a.evaluator = ev
-	result, details, err := c.program.Eval(a)
+	a.evaluator, a.turns, a.items = ev, 0, 0
+	result, _, err := c.program.Eval(a)
 	for _, arg := range a.args {
 		if arg != nil {
 			arg.unbox()
 		}
 	}
-	if work = programWork; c.loops {
-		cost := uint64(costLimit)
-		if details != nil && details.ActualCost() != nil {
-			cost = min(cost, *details.ActualCost())
-		}
-		work += celCostWork * int64(cost)
-	}
+	// The turns were in Read only to bring the next question to Stopped nearer.
+	work, ev.Read = programWork+turnWork*a.turns, ev.Read-turnWork*a.turns
 	if err != nil {
 		return nil, work
 	}
@@ -160,21 +155,29 @@ func (ev *Evaluator) run(c *Condition, a *activation) (result ref.Val, work int6
 
 // activation shows arguments to CEL.
 type activation struct {
-	evaluator *Evaluator
-	args      []*Value
+	evaluator    *Evaluator
+	args         []*Value
+	turns, items int64 // of this evaluation's loops
 }
 
 func (a *activation) Parent() interpreter.Activation { return nil }
 
-// ResolveName is called at each use of an argument, so also at each turn of a loop. CEL's own
-// count of cost cannot stand in for this: without the type checker it ignores the sizes of operands.
+func (ev *Evaluator) stopped() bool { return ev.Stopped != nil && ev.Stopped() }
+
+// ResolveName is called at each use of an argument, whose size stands for the work that CEL does on it.
 func (a *activation) ResolveName(name string) (any, bool) {
+	switch name {
+	case turnVariable:
+		return a.turn(), true
+	case itemVariable:
+		return a.item(), true
+	}
 	i, ok := inputIndex(name)
 	if !ok {
 		return nil, false
 	}
 	ev, arg := a.evaluator, a.args[i]
-	if ev.Read += int64(len(arg.text)); ev.Stopped != nil && ev.Stopped() {
+	if ev.Read += int64(len(arg.text)); ev.stopped() {
 		return types.NewErrFromString("stopped"), true
 	}
 	return arg.boxed(), true

@@ -30,12 +30,14 @@ func TestGuards(t *testing.T) {
 			`attrs.o.map(k, k) == ["j", "k"]`, "attrs.l.all(attrs, attrs == 1)", "size(attrs.l.filter(x, x + 1 == 2)) == 1000", `attrs.o == {"k": 1, "j": [1, 2]}`,
 			`{"c": 1, "b": 1, "e": 1, "a": 1, "d": 1}.map(k, k) == ["a", "b", "c", "d", "e"]`, `{"a": 1, 10: 1, true: 1, 9: 1}.map(k, k) == [9, 10, true, "a"]`,
 			`{"a": {"b": attrs.n}}.a.b == 12`, `"a" in {"a": 1}`, `has({"a": 1}.a)`, `{12: "x"}[attrs.n] == "x"`, `timestamp(attrs.at).getHours("Asia/Tokyo") == 9`,
+			"attrs.l.all(a, attrs.l.exists_one(b, a + b == 3) == false)", "attrs.l.map(a, attrs.l.filter(b, a == b))[999][999] == 1",
+			"size((attrs.l + attrs.l + attrs.l + attrs.l + attrs.l).filter(a, size(attrs.l.map(b, b)) > 0)) == 5000",
 			`timestamp(attrs.at) + duration("1h") - timestamp(attrs.at) == -duration("-60m")`, "type(attrs.s) == string", "(attrs.ok ? 1 : 0.5) == 1",
 		},
 		False: {"attrs.gone > 1 && !attrs.ok", "attrs.n && false", "attrs.n == attrs.s", "has(attrs.n.k)", "attrs.big == 9007199254740992"},
 		Unknown: {
 			"attrs.gone", "attrs.gone == attrs.gone", "!attrs.gone", "attrs.n", "attrs.s && true", "attrs.s < 1", "attrs.n / 0 > 1", "attrs.n % 0 > 1", "attrs.s * 2 == 1",
-			"attrs.n.k == 1", "has(attrs.gone.k)", "attrs.o.j.k == 1", "attrs.l.all(a, attrs.l.all(b, attrs.l.all(c, true)))",
+			"attrs.n.k == 1", "has(attrs.gone.k)", "attrs.o.j.k == 1", "size((attrs.l + attrs.l + attrs.l + attrs.l + attrs.l).map(a, attrs.l.map(b, b))) > 0",
 			"size([attrs.s]" + strings.Repeat(".map(x, x + x + x + x)", 20) + "[0]) > 0",
 		},
 	} {
