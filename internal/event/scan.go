@@ -96,12 +96,13 @@ func plainString(b []byte, i int) (h uint64, next int) {
 	h, p := seedString, &patterns
 	for i++; ; i += 8 {
 		var w uint64
-		if uint(i)+8 <= uint(len(b)) {
+		switch {
+		case uint(i)+8 <= uint(len(b)):
 			// The compiler cannot see that the line above is the bounds check, and its own costs a tenth of the scan.
 			w = binary.LittleEndian.Uint64((*[8]byte)(unsafe.Add(unsafe.Pointer(unsafe.SliceData(b)), i))[:])
-		} else if len(b) >= 8 {
+		case len(b) >= 8:
 			w = binary.LittleEndian.Uint64((*[8]byte)(unsafe.Add(unsafe.Pointer(unsafe.SliceData(b)), len(b)-8))[:]) >> (8 * uint(i+8-len(b)))
-		} else {
+		default:
 			return 0, 0
 		}
 		stop := ((w ^ p.flip - p.belowQuote) | (w ^ p.backslash - p.one) | w) & p.high
