@@ -46,8 +46,8 @@ func (b *backend) Stats(context.Context) (request.Stats, error) {
 	}, nil
 }
 
-func (b *backend) Subscribe(_ string, _ verdict.Outcomes, follow bool) (api.Subscription, error) {
-	return &subscription{from: b.verdicts, follow: follow, quiet: time.NewTicker(400 * time.Millisecond)}, nil
+func (b *backend) Subscribe(_ string, wanted request.Selection) (api.Subscription, error) {
+	return &subscription{from: b.verdicts, follow: wanted.Follow, quiet: time.NewTicker(400 * time.Millisecond)}, nil
 }
 
 func (*backend) Confirm(context.Context) error                                { return nil }

@@ -28,7 +28,7 @@ type Backend interface {
 	// Monitor may return request.ErrNotFound.
 	Monitor(ctx context.Context, entity, key string) (request.Monitor, error)
 	// Subscribe reads verdicts after a cursor ("" for the start, "now" for the end so far). It may return request.ErrBadCursor.
-	Subscribe(after string, outcomes verdict.Outcomes, follow bool) (Subscription, error)
+	Subscribe(after string, wanted request.Selection) (Subscription, error)
 
 	// PutRules stores a file that parses, and returns once new monitors everywhere get it.
 	PutRules(ctx context.Context, text string) (version uint64, err error)

@@ -202,12 +202,12 @@ type fakeFeed struct {
 	follow   bool
 }
 
-func (f *fake) Subscribe(after string, outcomes verdict.Outcomes, follow bool) (Subscription, error) {
+func (f *fake) Subscribe(after string, wanted request.Selection) (Subscription, error) {
 	next, err := strconv.Atoi("0" + strings.TrimPrefix(after, "now"))
 	if err != nil {
 		return nil, request.ErrBadCursor
 	}
-	return &fakeFeed{f, next, outcomes, follow}, nil
+	return &fakeFeed{f, next, wanted.Outcomes, wanted.Follow}, nil
 }
 
 func (s *fakeFeed) Next(context.Context) (verdicts []verdict.Verdict, err error) {

@@ -73,7 +73,8 @@ paths:
           in: query
           explode: false
           schema: {type: array, items: {$ref: "#/components/schemas/Outcome"}}
-        - {name: after, in: query, description: "A cursor from any node, for the same outcomes, or `now` to skip all verdicts so far.", schema: {type: string}}
+        - {name: part, in: query, description: "`I/N`: only the keys in the I-th of N shares, counting from 1.", schema: {type: string, pattern: "^[0-9]+/[0-9]+$"}}
+        - {name: after, in: query, description: "A cursor from any node, for the same outcomes and part, or `now` to skip all verdicts so far.", schema: {type: string}}
       responses:
         "200":
           description: JSON lines.

@@ -1,15 +1,18 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"net/http"
+	"net/url"
 	"strconv"
 	"time"
 
 	"rove.example/rove/internal/api/schema"
 	"rove.example/rove/internal/event"
+	"rove.example/rove/internal/request"
 	"rove.example/rove/internal/verdict"
 )
 
@@ -33,12 +36,13 @@ type verdictWriter struct {
 }
 
 func (s *Server) getVerdicts(w http.ResponseWriter, r *http.Request) {
-	after, outcomes, follow, err := verdictQuery(r)
+	after := r.URL.Query().Get("after")
+	wanted, err := selection(r.URL.Query())
 	if err != nil {
 		s.refuse(w, r, err)
 		return
 	}
-	sub, err := s.backend.Subscribe(after, outcomes, follow)
+	sub, err := s.backend.Subscribe(after, wanted)
 	if err != nil {
 		s.refuse(w, r, err)
 		return
@@ -48,9 +52,9 @@ func (s *Server) getVerdicts(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
 
-	out := verdictWriter{server: s, w: w, sub: sub, follow: follow, cursorAt: time.Now()}
+	out := verdictWriter{server: s, w: w, sub: sub, follow: wanted.Follow, cursorAt: time.Now()}
 	// Nothing can refuse such a call any more. And a reader that began at the present needs a cursor to resume from.
-	if follow && (after == "" || after == "now") {
+	if wanted.Follow && (after == "" || after == "now") {
 		out.appendCursor(false)
 		err = out.send()
 	}
@@ -67,27 +71,29 @@ func (s *Server) getVerdicts(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func verdictQuery(r *http.Request) (after string, outcomes verdict.Outcomes, follow bool, err error) {
-	query := r.URL.Query()
+func selection(query url.Values) (wanted request.Selection, err error) {
 	for _, list := range query["outcome"] {
 		if list == "" {
 			continue
 		}
 		more, err := verdict.ParseOutcomes(list)
 		if err != nil {
-			return "", 0, false, refusal(schema.BadRequest, "outcome: %v", err)
+			return wanted, refusal(schema.BadRequest, "outcome: %v", err)
 		}
-		outcomes |= more
+		wanted.Outcomes |= more
 	}
-	if outcomes == 0 {
-		outcomes = verdict.AllOutcomes
+	wanted.Outcomes = cmp.Or(wanted.Outcomes, verdict.AllOutcomes)
+	if text := query.Get("part"); text != "" {
+		if err := wanted.Part.UnmarshalText([]byte(text)); err != nil {
+			return wanted, refusal(schema.BadRequest, "part %v", err)
+		}
 	}
 	if text := query.Get("follow"); text != "" {
-		if follow, err = strconv.ParseBool(text); err != nil {
-			return "", 0, false, refusal(schema.BadRequest, "follow must be true or false, not %.40q", text)
+		if wanted.Follow, err = strconv.ParseBool(text); err != nil {
+			return wanted, refusal(schema.BadRequest, "follow must be true or false, not %.40q", text)
 		}
 	}
-	return query.Get("after"), outcomes, follow, nil
+	return wanted, nil
 }
 
 // run copies verdicts until the end. A follower gets each batch at once. A

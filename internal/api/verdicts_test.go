@@ -47,6 +47,9 @@ func TestVerdictRefusals(t *testing.T) {
 	h := start(t)
 	h.refused(h.get("/v1/verdicts?outcome=pending", 400), schema.BadRequest, 0)
 	h.refused(h.get("/v1/verdicts?follow=maybe", 400), schema.BadRequest, 0)
+	for _, part := range []string{"0/4", "5/4", "1", "1/0", "a/b"} {
+		h.refused(h.get("/v1/verdicts?part="+part, 400), schema.BadRequest, 0)
+	}
 	h.refused(h.get("/v1/verdicts?after=junk", 400), schema.BadCursor, 0)
 	h.locked(func() { h.feedError = request.ErrGone })
 	h.refused(h.get("/v1/verdicts?after=0&follow=true", 410), schema.CursorGone, 0)

@@ -14,6 +14,7 @@ import (
 	json "github.com/goccy/go-json"
 
 	"rove.example/rove/internal/api/schema"
+	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/event"
 	"rove.example/rove/internal/request"
 	"rove.example/rove/internal/verdict"
@@ -31,6 +32,7 @@ const (
 type Query struct {
 	After    string           // a cursor; empty means from the start
 	Outcomes verdict.Outcomes // zero means all
+	Part     cluster.Part
 	Follow   bool
 	// OnCursor is called from Next with each cursor, once all verdicts before it were returned.
 	OnCursor func(cursor string)
@@ -130,6 +132,9 @@ func (s *Verdicts) connect() error {
 	}
 	if s.query.Outcomes != 0 {
 		query.Set("outcome", s.query.Outcomes.String())
+	}
+	if s.query.Part.Count() > 1 {
+		query.Set("part", s.query.Part.String())
 	}
 	if s.query.Follow {
 		query.Set("follow", "true")

@@ -8,11 +8,10 @@ import (
 	"io"
 	"os"
 	"runtime/debug"
-	"strconv"
-	"strings"
 	"time"
 
 	"rove.example/rove/internal/apiclient"
+	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/kestrel"
 	"rove.example/rove/internal/load"
 )
@@ -35,10 +34,11 @@ type LoadCmd struct {
 	OneRule      bool          `help:"Check release-order alone."`
 	ReplaceRules bool          `help:"Replace the cluster's rules even if they are not the workload's."`
 
-	Part        string    `default:"1/1" group:"Several load machines" placeholder:"I/N" help:"Send and check only part I of N of the parcels."`
-	StartAt     time.Time `group:"Several load machines" placeholder:"TIME" help:"Populate, then begin the warm-up at this RFC 3339 time."`
-	SubscribeAt string    `group:"Several load machines" placeholder:"URL" help:"Read verdicts from this node, which need not be one that gets events."`
-	Merge       []string  `xor:"mode" group:"Several load machines" placeholder:"FILE" help:"Print the sum of the parts' JSON reports, and send nothing."`
+	Part        cluster.Part `default:"1/1" group:"Several load machines" placeholder:"I/N" help:"Send and check only part I of N of the parcels."`
+	StartAt     time.Time    `group:"Several load machines" placeholder:"TIME" help:"Populate, then begin the warm-up at this RFC 3339 time."`
+	SubscribeAt string       `group:"Several load machines" placeholder:"URL" help:"Read verdicts from this node, which need not be one that gets events."`
+	WholeStream bool         `group:"Several load machines" help:"Read the verdicts of all parts, and not only of this one."`
+	Merge       []string     `xor:"mode" group:"Several load machines" placeholder:"FILE" help:"Print the sum of the parts' JSON reports, and send nothing."`
 
 	Out        string `xor:"mode" group:"Without a cluster" placeholder:"FILE" help:"Write events to a file (- for standard output)."`
 	Parcels    int    `default:"100000" group:"Without a cluster" help:"How many parcels --out writes."`
@@ -116,12 +116,6 @@ func (c *LoadCmd) Run(ctx context.Context, out *Output) error {
 }
 
 func (c *LoadCmd) drive(ctx context.Context, out *Output, rules string) (*load.Report, error) {
-	index, of, _ := strings.Cut(c.Part, "/")
-	i, indexErr := strconv.Atoi(index)
-	n, ofErr := strconv.Atoi(of)
-	if indexErr != nil || ofErr != nil || i < 1 || i > n {
-		return nil, fmt.Errorf("--part must be I/N with I from 1 to N, not %q", c.Part)
-	}
 	if os.Getenv("GOGC") == "" {
 		defer debug.SetGCPercent(debug.SetGCPercent(load.GCPercent))
 	}
@@ -130,7 +124,7 @@ func (c *LoadCmd) drive(ctx context.Context, out *Output, rules string) (*load.R
 		Cluster: apiclient.Config{URLs: c.URL, Token: c.Token, CAFile: c.CAFile}, Via: c.Via,
 		Warmup: c.Warmup, Duration: c.Duration, Settle: c.Settle,
 		FullSpeed: c.FullSpeed, Window: c.Window, Tick: c.Tick, Linger: c.Linger, Lanes: c.Lanes, Calls: c.Calls,
-		Part: kestrel.Slice{Index: i - 1, Of: n}, StartAt: c.StartAt, SubscribeAt: c.SubscribeAt,
+		Part: c.Part, StartAt: c.StartAt, SubscribeAt: c.SubscribeAt, WholeStream: c.WholeStream,
 		OnSecond: func(p load.Progress) {
 			out.Progress("%s: %d events sent, %d acknowledged, %d verdicts", p.Phase, p.Emitted, p.Acked, p.Verdicts)
 		},

@@ -7,16 +7,18 @@ import (
 	"io"
 
 	"rove.example/rove/internal/apiclient"
+	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/event"
 	"rove.example/rove/internal/verdict"
 )
 
 // VerdictsCmd is `rove verdicts`.
 type VerdictsCmd struct {
-	Follow  bool   `short:"f" help:"Go on with new verdicts, also when a node fails."`
-	Outcome string `default:"satisfied,violated,inconclusive" help:"The outcomes to show."`
-	After   string `placeholder:"CURSOR" help:"Start after this cursor, or with now, after all verdicts so far."`
-	Cursors bool   `help:"Print cursor lines too, for --after."`
+	Follow  bool         `short:"f" help:"Go on with new verdicts, also when a node fails."`
+	Outcome string       `default:"satisfied,violated,inconclusive" help:"The outcomes to show."`
+	Part    cluster.Part `default:"1/1" placeholder:"I/N" help:"Show only the keys in part I of N, so that N readers can share the work."`
+	After   string       `placeholder:"CURSOR" help:"Start after this cursor, or with now, after all verdicts so far."`
+	Cursors bool         `help:"Print cursor lines too, for --after."`
 	Connection
 }
 
@@ -31,7 +33,7 @@ func (c *VerdictsCmd) Run(ctx context.Context, out *Output) error {
 		return err
 	}
 	buffered := bufio.NewWriterSize(out.Stdout, 64<<10)
-	query := apiclient.Query{After: c.After, Outcomes: outcomes, Follow: c.Follow}
+	query := apiclient.Query{After: c.After, Outcomes: outcomes, Part: c.Part, Follow: c.Follow}
 	query.OnWait = func() { _ = buffered.Flush() } // the next write returns any error
 	broken := false
 	query.OnBreak = func(cause error) {

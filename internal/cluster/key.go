@@ -19,4 +19,7 @@ func SplitKey(name string) (entity, key string) {
 }
 
 // ShardOf returns the shard that stores the monitor with this name.
-func (v *View) ShardOf(name string) int { return int(xxhash.Sum64String(name) % uint64(len(v.Shards))) }
+func (v *View) ShardOf(name string) int { return ShardOf(name, len(v.Shards)) }
+
+// ShardOf is View.ShardOf, in a cluster with so many shards.
+func ShardOf(name string, shards int) int { return int(xxhash.Sum64String(name) % uint64(shards)) }

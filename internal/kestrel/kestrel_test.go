@@ -152,7 +152,7 @@ func TestSlicesMakeUpTheWhole(t *testing.T) {
 		for _, part := range parts {
 			for s := w.NewSchedule(Plan{Slice: part, LastBirth: Forever, End: time.Second}); s.Peek() != Forever; {
 				item := s.Next()
-				if n, ok := w.Number(item.Parcel.Key); !ok || n != item.Parcel.Number || !part.Has(n) {
+				if n, ok := w.Number(item.Parcel.Key); !ok || n != item.Parcel.Number || !w.Has(part, n) {
 					t.Fatalf("key %s does not belong to %v", item.Parcel.Key, part)
 				}
 				w.Event(item.Parcel, item.Step, &e)

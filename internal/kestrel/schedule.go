@@ -16,16 +16,30 @@ import (
 const Forever = time.Duration(math.MaxInt64)
 
 // Slice picks the parcels whose number, or for a shared key its magnitude, is Index modulo Of.
-type Slice struct{ Index, Of int }
+type Slice struct {
+	Index, Of int
+	// Keep, if set, picks among those by key. It must keep some.
+	Keep func(key string) bool
+}
 
 // Whole is the slice with every parcel.
-var Whole = Slice{0, 1}
+var Whole = Slice{Of: 1}
 
 // Split returns the i-th of n equal parts of s.
-func (s Slice) Split(i, n int) Slice { return Slice{s.Index + i*s.Of, s.Of * n} }
+func (s Slice) Split(i, n int) Slice { return Slice{s.Index + i*s.Of, s.Of * n, s.Keep} }
 
-// Has reports whether parcel n is in the slice.
-func (s Slice) Has(n int64) bool { return int(max(n, -n)%int64(s.Of)) == s.Index }
+// Has reports whether parcel n is in a slice.
+func (w *Workload) Has(s Slice, n int64) bool {
+	return int(max(n, -n)%int64(s.Of)) == s.Index && (s.Keep == nil || s.Keep(w.Key(n)))
+}
+
+// next returns the number after n, in its direction, that is Index modulo Of.
+func (s Slice) next(n int64) int64 {
+	if n < 0 {
+		return n - int64(s.Of)
+	}
+	return n + int64(s.Of)
+}
 
 // first returns the slice's first parcel and first shared key.
 func (s Slice) first() (parcel, shared int64) { return int64(s.Index), -int64(cmp.Or(s.Index, s.Of)) }
@@ -34,13 +48,12 @@ func (s Slice) first() (parcel, shared int64) { return int64(s.Index), -int64(cm
 func (w *Workload) Numbers(s Slice, end time.Duration) iter.Seq[int64] {
 	return func(yield func(int64) bool) {
 		parcel, shared := s.first()
-		for ; w.Born(parcel) < end; parcel += int64(s.Of) {
-			if !yield(parcel) {
-				return
+		for _, n := range []int64{parcel, shared} {
+			for ; (n >= 0 || w.Shared.Writers > 0) && w.Born(n) < end; n = s.next(n) {
+				if w.Has(s, n) && !yield(n) {
+					return
+				}
 			}
-		}
-		for w.Shared.Writers > 0 && w.Born(shared) < end && yield(shared) {
-			shared -= int64(s.Of)
 		}
 	}
 }
@@ -98,8 +111,11 @@ func (w *Workload) NewSchedule(plan Plan) *Schedule {
 	return s
 }
 
-// expect queues a parcel's birth. It is built when that time comes.
+// expect queues the birth of the slice's first parcel from n on. It is built when that time comes.
 func (s *Schedule) expect(n int64) {
+	for !s.builder.w.Has(s.plan.Slice, n) {
+		n = s.plan.Slice.next(n)
+	}
 	at := s.builder.w.Born(n)
 	if at >= min(s.plan.LastBirth, s.plan.End) {
 		return
@@ -139,11 +155,7 @@ func (s *Schedule) Peek() time.Duration {
 		}
 		slices.SortStableFunc(p.order, func(a, b int16) int { return cmp.Compare(s.time(&p.Steps[a]), s.time(&p.Steps[b])) })
 		s.advance(p)
-		if n < 0 {
-			s.expect(n - int64(s.plan.Slice.Of))
-		} else {
-			s.expect(n + int64(s.plan.Slice.Of))
-		}
+		s.expect(s.plan.Slice.next(n))
 	}
 	return Forever
 }

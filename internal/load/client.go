@@ -63,7 +63,7 @@ func newClientDriver(ctx context.Context, r *run) (driver, error) {
 			return nil, err
 		}
 		// A thousand key tables share one heap here, so each is only as big as its share of the live parcels.
-		keys := max(256, int(member.Share*float64(r.w.Live/r.Part.Of)))
+		keys := max(256, int(member.Share*float64(r.w.Live/r.Part.Count())))
 		p := &d.processes[i]
 		p.options = client.Options{Token: way.token, TLS: way.tls, Keys: keys, Linger: r.Linger, OnError: d.hear}
 		for _, u := range way.urls {

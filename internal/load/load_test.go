@@ -66,7 +66,7 @@ func TestOnCluster(t *testing.T) {
 		whole, o := mustBeClean(t, small(urls, Stream)), small(urls, Stream)
 		var sum Report
 		for i := range 2 {
-			o.Part = kestrel.Whole.Split(i, 2)
+			o.Part.Index, o.Part.Of, o.WholeStream = i, 2, i == 0
 			text, _ := json.Marshal(mustBeClean(t, o))
 			var part Report
 			if err := errors.Join(json.Unmarshal(text, &part), sum.Merge(&part)); err != nil {

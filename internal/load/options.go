@@ -10,12 +10,12 @@ import (
 	"cmp"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"runtime"
 	"strings"
 	"time"
 
 	"rove.example/rove/internal/apiclient"
+	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/kestrel"
 )
 
@@ -53,10 +53,12 @@ type Options struct {
 	Lanes     int           // generating goroutines; by default as many as the rate needs
 	Calls     int           // batches under way for each machine, beyond which they merge; default 64
 
-	Part    kestrel.Slice // the parcels that this run sends and checks; default all
-	StartAt time.Time     // when the warm-up begins, if not as soon as it can
+	Part    cluster.Part // the parcels that this run sends and checks; default all
+	StartAt time.Time    // when the warm-up begins, if not as soon as it can
 	// SubscribeAt is the URL of the node that gives the verdicts. By default each part uses another of Cluster.URLs.
 	SubscribeAt string
+	// WholeStream reads every verdict, where a part would read only its own.
+	WholeStream bool
 
 	// OnSecond is called about once a second. OnWindow is called as the measured
 	// window opens and closes. Both are optional, and should return quickly.
@@ -75,14 +77,12 @@ const eventsPerLane = 50000
 
 func (o *Options) complete() error {
 	o.Rules, o.Via = cmp.Or(o.Rules, kestrel.Rules), cmp.Or(o.Via, Client)
-	o.Settle, o.Window, o.Part = cmp.Or(o.Settle, 15*time.Second), cmp.Or(o.Window, 1<<15), cmp.Or(o.Part, kestrel.Whole)
+	o.Settle, o.Window = cmp.Or(o.Settle, 15*time.Second), cmp.Or(o.Window, 1<<15)
 	if o.Via == HTTP {
 		o.Tick = cmp.Or(o.Tick, time.Millisecond)
 	}
 	o.Tick, o.Calls = cmp.Or(o.Tick, 250*time.Microsecond), cmp.Or(o.Calls, 64)
 	switch {
-	case o.Part.Index < 0 || o.Part.Index >= o.Part.Of:
-		return fmt.Errorf("there is no part %d of %d", o.Part.Index+1, o.Part.Of)
 	case o.Duration <= 0 || o.Warmup < 0:
 		return errors.New("the duration must be above zero, and the warm-up not below it")
 	case o.Settle < 0 || o.Window < 0 || o.Tick < 0 || o.Calls < 0 || o.Lanes < 0 || o.Lanes > 1024:
@@ -93,7 +93,7 @@ func (o *Options) complete() error {
 	if o.FullSpeed {
 		o.Lanes = cmp.Or(o.Lanes, min(4, runtime.GOMAXPROCS(0)))
 	}
-	o.Lanes = cmp.Or(o.Lanes, min(1+int(max(0, o.Workload.Rate))/o.Part.Of/eventsPerLane, runtime.GOMAXPROCS(0)))
+	o.Lanes = cmp.Or(o.Lanes, min(1+int(max(0, o.Workload.Rate))/o.Part.Count()/eventsPerLane, runtime.GOMAXPROCS(0)))
 	o.Workload.Burst.At += o.Warmup
 	return nil
 }

@@ -120,7 +120,7 @@ func (r *run) samplesFrom(at time.Duration) []sample {
 func (r *run) burstDrained() time.Duration {
 	end := r.zero + r.w.Burst.At + r.w.Burst.For
 	for _, s := range r.samplesFrom(end) {
-		if float64(s.emitted-s.acked) < r.w.Rate/float64(r.Part.Of)/10 {
+		if float64(s.emitted-s.acked) < r.w.Rate/float64(r.Part.Count())/10 {
 			return s.at - end
 		}
 	}

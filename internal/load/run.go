@@ -36,12 +36,13 @@ const untimed = -1
 // run is the state that a run's goroutines share. Its clock starts with it; the workload's time 0 is at zero.
 type run struct {
 	Options
-	w      *kestrel.Workload
-	rules  *oracle.Rules
-	driver driver
-	lanes  []*lane
-	heard  *subscriber
-	fail   context.CancelCauseFunc
+	w       *kestrel.Workload
+	parcels kestrel.Slice // those of Part
+	rules   *oracle.Rules
+	driver  driver
+	lanes   []*lane
+	heard   *subscriber
+	fail    context.CancelCauseFunc
 
 	began   time.Time
 	zero    time.Duration
@@ -71,8 +72,11 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	if r.rules, err = oracle.Compile([]byte(o.Rules)); err != nil {
 		return nil, err
 	}
+	if r.parcels, err = o.parcels(ctx); err != nil {
+		return nil, err
+	}
 	for i := range r.Lanes {
-		r.lanes = append(r.lanes, newLane(r, r.Part.Split(i, r.Lanes)))
+		r.lanes = append(r.lanes, newLane(r, r.parcels.Split(i, r.Lanes)))
 	}
 	if err := r.connect(ctx); err != nil {
 		return nil, err

@@ -41,7 +41,11 @@ const blockSize = 1 << 14
 
 // start reads past the verdicts that the cluster has already, and follows from there until ctx ends.
 func (s *subscriber) start(ctx context.Context, r *run, cluster *apiclient.Client) error {
-	old, err := cluster.Verdicts(ctx, apiclient.Query{})
+	var query apiclient.Query
+	if !r.WholeStream {
+		query.Part = r.Part
+	}
+	old, err := cluster.Verdicts(ctx, query)
 	if err != nil {
 		return err
 	}
@@ -57,7 +61,8 @@ func (s *subscriber) start(ctx context.Context, r *run, cluster *apiclient.Clien
 			return fmt.Errorf("the cluster has key %q from an earlier run: choose another prefix", v.Key)
 		}
 	}
-	verdicts, err := cluster.Verdicts(ctx, apiclient.Query{After: old.Cursor(), Follow: true, OnBreak: func(error) { s.breaks.Add(1) }})
+	query.After, query.Follow, query.OnBreak = old.Cursor(), true, func(error) { s.breaks.Add(1) }
+	verdicts, err := cluster.Verdicts(ctx, query)
 	if err != nil {
 		return err
 	}
@@ -81,7 +86,7 @@ func (s *subscriber) start(ctx context.Context, r *run, cluster *apiclient.Clien
 // owns returns the parcel that a verdict is about, if it is one of this run's.
 func (r *run) owns(v *verdict.Verdict) (int64, bool) {
 	n, ok := r.w.Number(v.Key)
-	return n, ok && v.Entity == kestrel.Entity && r.Part.Has(n)
+	return n, ok && v.Entity == kestrel.Entity && r.w.Has(r.parcels, n)
 }
 
 func (s *subscriber) note(parcel int64, at time.Duration, v *verdict.Verdict) {

@@ -70,7 +70,7 @@ func (o *offers) emptied() offers {
 }
 
 // Subscribe implements api.Backend.
-func (n *node) Subscribe(after string, outcomes verdict.Outcomes, follow bool) (api.Subscription, error) {
+func (n *node) Subscribe(after string, wanted request.Selection) (api.Subscription, error) {
 	if n.Standing().View == nil {
 		return nil, request.ErrUnavailable
 	}
@@ -78,13 +78,13 @@ func (n *node) Subscribe(after string, outcomes verdict.Outcomes, follow bool) (
 	if err != nil {
 		return nil, err
 	}
-	s := &subscription{node: n, outcomes: outcomes, wake: wake, quiet: time.AfterFunc(maxQuiet, wake.Ring)}
+	s := &subscription{node: n, outcomes: wanted.Outcomes, wake: wake, quiet: time.AfterFunc(maxQuiet, wake.Ring)}
 	err = n.command(context.Background(), func(done func(error)) {
 		calls := n.core.Enter().Calls()
 		calls.Resolve(after, func(cursor query.Cursor, err error) {
 			if err == nil && !s.closed {
 				s.cursor = cursor
-				s.feed = calls.Subscribe(cursor, outcomes, follow, s)
+				s.feed = calls.Subscribe(cursor, wanted, s)
 			}
 			done(err)
 		})

@@ -34,11 +34,10 @@ type Reader interface {
 
 // Feed merges every shard's verdicts for one reader.
 type Feed struct {
-	calls    *Calls
-	id       uint64
-	reader   Reader
-	outcomes verdict.Outcomes
-	follow   bool
+	request.Selection
+	calls  *Calls
+	id     uint64
+	reader Reader
 	// From oldAt on, verdicts may have expired since the reading began.
 	oldAt time.Duration
 
@@ -77,10 +76,10 @@ const (
 	asked                // for the home's answer
 )
 
-// Subscribe feeds a reader the verdicts after a cursor: all that are final now, or with follow also all to come.
-func (c *Calls) Subscribe(from Cursor, outcomes verdict.Outcomes, follow bool, reader Reader) *Feed {
+// Subscribe feeds a reader the verdicts after a cursor: all that are final now, or with Follow also all to come.
+func (c *Calls) Subscribe(from Cursor, wanted request.Selection, reader Reader) *Feed {
 	f := &Feed{
-		calls: c, id: c.env.NewVersion(), reader: reader, outcomes: outcomes, follow: follow,
+		Selection: wanted, calls: c, id: c.env.NewVersion(), reader: reader,
 		oldAt: from.Since + min(c.env.Retain, c.env.RetainIdle), shards: make([]feedShard, len(from.After)),
 	}
 	f.turn = int(f.id % uint64(len(f.shards))) // so that short visits don't all favour the same shards
@@ -89,7 +88,7 @@ func (c *Calls) Subscribe(from Cursor, outcomes verdict.Outcomes, follow bool, r
 	}
 	c.feeds = append(c.feeds, f)
 	switch {
-	case !follow:
+	case !f.Follow:
 		c.fence(0, giveUpAfter, f.begin)
 	case c.env.Now > f.oldAt:
 		c.fence(0, horizonCheck, f.begin)
@@ -124,10 +123,13 @@ func (f *Feed) missed(s *feedShard, purged uint64) bool {
 }
 
 // wants reports whether the feed has more to read from a shard.
-func (f *Feed) wants(s *feedShard) bool { return f.follow || s.after < s.target }
+func (f *Feed) wants(s *feedShard) bool { return f.Follow || s.after < s.target }
 
 func (f *Feed) begin(fences []wire.Fenced, complete bool) {
 	for i, fence := range fences {
+		if !f.Part.Has(i) {
+			continue
+		}
 		s := &f.shards[i]
 		if f.missed(s, fence.Purged) {
 			f.end(request.ErrGone)
@@ -137,7 +139,7 @@ func (f *Feed) begin(fences []wire.Fenced, complete bool) {
 		}
 	}
 	switch {
-	case f.follow:
+	case f.Follow:
 	case !complete:
 		f.end(request.ErrUnavailable)
 	case f.unread == 0:
@@ -151,7 +153,7 @@ func (f *Feed) tick() {
 	if f.closed || !f.begun || f.paused {
 		return
 	}
-	if !f.follow && f.calls.env.Now >= f.giveUp {
+	if !f.Follow && f.calls.env.Now >= f.giveUp {
 		f.end(request.ErrUnavailable)
 		return
 	}
@@ -188,7 +190,7 @@ func (f *Feed) page(p *wire.Page) {
 		s.stage = behind
 		f.behind++
 	}
-	if !f.follow && f.unread == 0 {
+	if !f.Follow && f.unread == 0 {
 		f.end(io.EOF)
 	}
 }

@@ -32,7 +32,7 @@ type read struct {
 // askWhatIsDue begins and renews the following of shards, and repeats the reads that have no answer.
 func (f *Feed) askWhatIsDue() {
 	now := f.calls.env.Now
-	for i := range f.shards {
+	for i := f.Part.Index; i < len(f.shards); i += min(f.Part.Count(), len(f.shards)) {
 		s := &f.shards[i]
 		if due := now >= s.askAt || s.read.via != f.via(i); !due || s.stage == behind {
 			continue
@@ -72,7 +72,7 @@ func (f *Feed) ask(shard, limit int) {
 func (f *Feed) send(shard, limit int) {
 	env, s := f.calls.env, &f.shards[shard]
 	home, route := env.Route(shard)
-	m := wire.Read{ID: f.id, After: s.after, Limit: limit, Outcomes: f.outcomes, Follow: f.follow, Via: f.via(shard)}
+	m := wire.Read{ID: f.id, After: s.after, Limit: limit, Outcomes: f.Outcomes, Follow: f.Follow, Via: f.via(shard)}
 	env.Out.Send(home, m.Append(env.Out.Scratch(), route))
 	s.read.after, s.read.epoch, s.read.via, s.known = s.after, route.Epoch, m.Via, 0
 	s.askAt = env.Now + min(max(resendAfter, env.Now-s.read.began), longestResend)
@@ -88,7 +88,7 @@ func (f *Feed) answered(s *feedShard, p *wire.Page) {
 	} else if p.Through == p.After { // the home says that it is far behind
 		s.read.limit = largePage
 	}
-	if home, route := env.Route(p.Shard); f.follow && route.Epoch == s.read.epoch {
+	if home, route := env.Route(p.Shard); f.Follow && route.Epoch == s.read.epoch {
 		// A home's shards are renewed together, in one frame, and different homes at different times.
 		const scatter = 0x9e3779b97f4a7c15
 		period := renewEvery

@@ -94,3 +94,10 @@ type RuleOutcome struct {
 	Entity, Rule string
 	Outcome      verdict.Outcome
 }
+
+// Selection says which verdicts a subscriber wants.
+type Selection struct {
+	Outcomes verdict.Outcomes
+	Part     cluster.Part
+	Follow   bool // those to come, too
+}

@@ -74,7 +74,7 @@ func (l *Workload) checkFollower(r *Reader) {
 	lacking := func() (n int) {
 		got := l.index(r.Verdicts, "a follower")
 		for id, v := range l.final {
-			if _, ok := got[id]; !ok && r.outcomes.Has(v.Outcome) {
+			if _, ok := got[id]; !ok && r.wanted.Outcomes.Has(v.Outcome) {
 				n++
 			}
 		}

@@ -8,6 +8,7 @@ import (
 
 	"rove.example/rove/internal/core"
 	"rove.example/rove/internal/query"
+	"rove.example/rove/internal/request"
 	"rove.example/rove/internal/verdict"
 )
 
@@ -21,11 +22,10 @@ type Reader struct {
 	// Refusing is the share of offers that the reader is too busy for.
 	Refusing float64
 
-	world    *World
-	outcomes verdict.Outcomes
-	follow   bool
-	cursor   string
-	current  *connection
+	world   *World
+	wanted  request.Selection
+	cursor  string
+	current *connection
 }
 
 // connection is one read, on one node.
@@ -39,7 +39,7 @@ type connection struct {
 
 // NewReader returns a subscriber at the start of the verdicts, not yet connected.
 func (w *World) NewReader(outcomes verdict.Outcomes, follow bool) *Reader {
-	return &Reader{world: w, outcomes: outcomes, follow: follow}
+	return &Reader{world: w, wanted: request.Selection{Outcomes: outcomes, Follow: follow}}
 }
 
 // Connect goes on reading at a node that is Ready.
@@ -49,7 +49,7 @@ func (r *Reader) Connect(n *Node) {
 	n.Do(func(node *core.Core) {
 		if c.cursor, r.Ended = query.ParseCursor(r.cursor, node.View(), node.Now()); r.Ended == nil {
 			r.current = c
-			c.feed = node.Calls().Subscribe(c.cursor, r.outcomes, r.follow, c)
+			c.feed = node.Calls().Subscribe(c.cursor, r.wanted, c)
 		}
 	})
 }
@@ -73,7 +73,7 @@ func (c *connection) Offer(shard int, through uint64, items []byte) bool {
 		return false
 	}
 	c.cursor.After[shard] = through
-	for _, v := range query.ReadItems(nil, bytes.Clone(items), c.outcomes) {
+	for _, v := range query.ReadItems(nil, bytes.Clone(items), c.wanted.Outcomes) {
 		c.node.Verdicts++
 		if c.Verdicts = append(c.Verdicts, v); c.OnVerdict != nil {
 			c.OnVerdict(v)

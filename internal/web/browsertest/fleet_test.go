@@ -107,12 +107,12 @@ func (f *fleet) Monitor(context.Context, string, string) (request.Monitor, error
 	}}}, nil
 }
 
-func (f *fleet) Subscribe(after string, outcomes verdict.Outcomes, _ bool) (api.Subscription, error) {
+func (f *fleet) Subscribe(after string, wanted request.Selection) (api.Subscription, error) {
 	next, err := strconv.ParseUint("0"+after, 10, 64)
 	if err != nil {
 		return nil, request.ErrBadCursor
 	}
-	return &flood{f, next, outcomes}, nil
+	return &flood{f, next, wanted.Outcomes}, nil
 }
 
 // flood numbers its verdicts in their keys.
