@@ -68,3 +68,27 @@ func TestAPortionOfNeedsReadsFewPieces(t *testing.T) {
 		t.Errorf("%d reads gave %v", reads, needs)
 	}
 }
+
+// Going on with a cascade leaves enough garbage for a compaction, which must not hide that the work was stopped.
+func TestAStoppedSearchGivesNoVerdictAfterAPortion(t *testing.T) {
+	const triggers = 300
+	m := load(t, compile(t, "when: t as t; require: t as x; where: string(t.v + x.v) == x.v"), nil)
+	for seq := 2; seq <= triggers; seq++ {
+		m.Fold(new(newEvent("s", seq, "t", fmt.Sprintf(`{"v":"%d"}`, seq))), 0, timeout)
+	}
+	first := newEvent("s", 1, "t", `{"v":"1"}`)
+	if m.Portion(1); m.Fold(&first, 0, timeout) != Unfinished {
+		t.Fatal("the first fold did everything")
+	}
+	state, questions := stateOf(m), 0
+	m = load(t, m.rules, state)
+	m.Supervise(func() bool { questions++; return true })
+	m.Fold(&first, 0, timeout)
+
+	m = load(t, m.rules, state)
+	m.Supervise(func() bool { questions--; return questions > 0 })
+	if result := m.Fold(&first, 0, timeout); result != Abandoned {
+		got := outcomes(m.Verdicts())
+		t.Errorf("result %d, with %d verdicts that end in %q", result, len(got), got[len(got)-1])
+	}
+}

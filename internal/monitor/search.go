@@ -83,7 +83,6 @@ const candidateWork = 4
 
 func (s *search) reset() {
 	s.epoch++
-	s.goOn, s.abandoned = nil, false
 	s.values, s.rulings, s.indexed = s.values[:0], s.rulings[:0], 0
 }
 
