@@ -122,7 +122,7 @@ func (h *Host) commit(s *stay, m *monitor.Monitor, f *folding) {
 		Ticket: uint32(s.id), Direct: s.direct, Receipts: receipts(s.events[:f.folded]),
 	}
 	if machine.Describe(c, m); m.HasPieces() {
-		h.shelves.open(s.key(), h.env.Now).Shelf = m.Shelf()
+		h.shelves.keep(s.key(), m, h.env.Now)
 	}
 	s.setState(c.Keep, c.Data)
 	c.Key, c.Data = s.key(), s.state()[c.Keep:]

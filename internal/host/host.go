@@ -192,7 +192,7 @@ func (h *Host) Tick() {
 	}
 	h.shareBackground()
 	h.stays.forgetAged(now)
-	h.shelves.forgetAged(now)
+	h.tidyShelves()
 }
 
 // patience is how long a visit waits before it sends to the home again. To repeat what is only slow would feed an overload.

@@ -2,9 +2,7 @@ package host
 
 import (
 	"bytes"
-	"maps"
 	"strings"
-	"time"
 
 	"rove.example/rove/internal/monitor"
 	"rove.example/rove/internal/wire"
@@ -16,43 +14,9 @@ const (
 	askPieces = 256
 )
 
-// shelves holds the pieces of the monitors that were folded here lately, by key. They outlast
-// the stays, so that a fetch goes on where it was when its senders were told to try again.
-type shelves map[string]*shelf
-
-type shelf struct {
-	*monitor.Shelf
-	usedAt time.Duration
-}
-
-// open returns the key's shelf, which it makes if there is none.
-func (t *shelves) open(key string, now time.Duration) *shelf {
-	s := (*t)[key]
-	if s == nil {
-		if s = (&shelf{Shelf: new(monitor.Shelf)}); *t == nil {
-			*t = shelves{}
-		}
-		(*t)[strings.Clone(key)] = s
-	}
-	s.usedAt = now
-	return s
-}
-
-// lend gives the key's shelf, if any, to a slow fold. A copy stays, in case that fold is stopped.
-func (t shelves) lend(key string) (lent *monitor.Shelf) {
-	if s := t[key]; s != nil {
-		lent, s.Shelf = s.Shelf, s.Copy()
-	}
-	return lent
-}
-
-func (t shelves) forgetAged(now time.Duration) {
-	maps.DeleteFunc(t, func(_ string, s *shelf) bool { return now-s.usedAt >= hugeFor })
-}
-
 // fetch asks the home for the pieces that a fold lacked, and then has it done again.
 func (h *Host) fetch(s *stay, m *monitor.Monitor) {
-	h.shelves.open(s.key(), h.env.Now).Shelf = m.Shelf()
+	h.shelves.keep(s.key(), m, h.env.Now)
 	if s.wanted = m.Wanted(); len(s.wanted) == 0 {
 		h.env.Log.Error("a monitor's state is at odds with its pieces", "key", s.key())
 		h.giveUp(s)
@@ -76,8 +40,8 @@ func (s *stay) askPieces() wire.AskPieces {
 
 // fetched takes in the pieces that are wanted next. An answer that comes twice has none, and so prompts no second question.
 func (h *Host) fetched(m *wire.Pieces) {
-	s := h.stays.find(m.Key)
-	if s == nil || s.visit == nil || s.phase != fetching {
+	s := h.fetchingStay(m.Key)
+	if s == nil {
 		return
 	}
 	shelf, before := h.shelves.open(m.Key, h.env.Now), len(s.wanted)
@@ -92,6 +56,28 @@ func (h *Host) fetched(m *wire.Pieces) {
 	case 0:
 		h.fold(s)
 	default:
-		h.sendHome(s)
+		h.askOn(s)
 	}
+}
+
+// askOn asks for the next pieces. A home on this node answers within the turn, so a long fetch goes on in a later one.
+func (h *Host) askOn(s *stay) {
+	if home, _ := h.env.Route(s.shard); home != h.env.Self() || h.slow.background == nil || h.slow.inTime() {
+		h.sendHome(s)
+		return
+	}
+	key := strings.Clone(s.key())
+	h.slow.background.Run(func(func() bool) {}, func() {
+		if s := h.fetchingStay(key); s != nil {
+			h.sendHome(s)
+		}
+	})
+}
+
+// fetchingStay returns the key's stay if it waits for pieces, or else nil.
+func (h *Host) fetchingStay(key string) *stay {
+	if s := h.stays.find(key); s != nil && s.visit != nil && s.phase == fetching {
+		return s
+	}
+	return nil
 }

@@ -10,7 +10,7 @@ import (
 // A large state stops growing by an event's bulky parts: its values, the edges that it waits for, and a
 // long name. Each becomes a piece, which never changes, and the state keeps its size and hash.
 // The caller stores the pieces, and brings them back when the monitor lacks one.
-// See journal/pieces.md.
+// See journal/large-states.md.
 
 // pieces is a monitor's knowledge of its pieces, which are numbered from 0.
 type pieces struct {

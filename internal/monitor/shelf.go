@@ -18,6 +18,7 @@ type Shelf struct {
 	Read func(number int) []byte
 
 	pieces []shelved
+	bytes  int
 	// The values that were parsed hold results that depend on the rules.
 	rules       *rules.Entity
 	parsedBytes int
@@ -32,8 +33,12 @@ type shelved struct {
 // Put keeps a piece, which must not change afterwards.
 func (s *Shelf) Put(number int, piece []byte) {
 	s.pieces = append(s.pieces, make([]shelved, max(0, number+1-len(s.pieces)))...)
+	s.bytes += len(piece) - len(s.pieces[number].bytes)
 	s.pieces[number] = shelved{hash: PieceHash(piece), bytes: piece}
 }
+
+// Bytes is the size of the pieces.
+func (s *Shelf) Bytes() int { return s.bytes }
 
 func (s *Shelf) has(number int, hash uint64) bool {
 	return number < len(s.pieces) && s.pieces[number].hash == hash
@@ -41,7 +46,7 @@ func (s *Shelf) has(number int, hash uint64) bool {
 
 // Copy returns a shelf with the same pieces, which another goroutine may use.
 func (s *Shelf) Copy() *Shelf {
-	c := &Shelf{pieces: slices.Clone(s.pieces)}
+	c := &Shelf{pieces: slices.Clone(s.pieces), bytes: s.bytes}
 	c.forgetValues()
 	return c
 }
