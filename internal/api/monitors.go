@@ -42,6 +42,6 @@ func (s *Server) monitor(ctx context.Context, entity, key string) (schema.Monito
 		Entity: entity, Key: key, Status: m.Status,
 		Host: nodeName(view, m.Host), Holders: nodeNames(view, m.Holders), Witnesses: nodeNames(view, m.Witnesses),
 		Hops: m.Hops, Events: m.Events, RulesVersion: m.RulesVersion,
-		WaitingFor: orEmpty(m.WaitingFor), Verdicts: orEmpty(m.Verdicts),
+		WaitingFor: orEmpty(m.WaitingFor), Verdicts: orEmpty(m.Verdicts), VerdictsTruncated: m.VerdictsTruncated,
 	}, nil
 }

@@ -335,6 +335,7 @@ components:
         rules_version: {$ref: "#/components/schemas/Count"}
         waiting_for: {type: array, items: {$ref: "#/components/schemas/EventID"}}
         verdicts: {type: array, items: {$ref: "#/components/schemas/Verdict"}}
+        verdicts_truncated: {type: boolean, description: "Only the newest 64 MiB of verdicts are listed."}
     Explanation:
       type: object
       required: [entity, key, status, hops, events_taken, route, gaps, events, awaited, findings]

@@ -88,6 +88,9 @@ func (c *StatusCmd) showMonitor(ctx context.Context, out *Output, client *apicli
 	} else if err != nil {
 		return err
 	}
+	if m.VerdictsTruncated {
+		defer out.Notef("Only the newest verdicts are shown. rove verdicts lists all.")
+	}
 	if !out.Terminal {
 		return out.JSON(m)
 	}

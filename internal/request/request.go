@@ -62,6 +62,8 @@ type Monitor struct {
 	RulesVersion uint64
 	WaitingFor   []event.ID
 	Verdicts     []verdict.Verdict
+	// VerdictsTruncated says that the oldest were left out, for their size.
+	VerdictsTruncated bool
 }
 
 // Stats counts what one node has done since it started.

@@ -3,12 +3,18 @@ package shard
 import (
 	"slices"
 
+	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/machine"
 	"rove.example/rove/internal/request"
 	"rove.example/rove/internal/wire"
 )
 
 // describe says what is committed about a monitor. It fails while the rules are still on their way.
-func (h *home) describe(key string) (found wire.Found, ok bool) {
+func (h *home) describe(key string, from uint64) (found wire.Found, ok bool) {
+	if from != 0 {
+		found.Verdicts, found.Earlier = h.verdictsOf(key, from)
+		return found, true
+	}
 	rec := h.replica.Committed(key)
 	if rec.Version == 0 {
 		return found, true
@@ -28,8 +34,24 @@ func (h *home) describe(key string) (found wire.Found, ok bool) {
 	default:
 		found.Status = request.Live
 	}
-	for _, b := range slices.Backward(slices.Collect(h.replica.Chain(rec.LastVerdict))) {
-		found.Verdicts = append(found.Verdicts, b.Verdicts...)
-	}
+	found.Verdicts, found.Earlier = h.verdictsOf(key, rec.LastVerdict)
 	return found, true
+}
+
+// verdictsOf returns a portion of a monitor's verdicts that ends with those at a log index, and the index of those before it.
+func (h *home) verdictsOf(key string, last uint64) (verdicts []byte, earlier uint64) {
+	var batches [][]byte
+	bytes := 0
+	for b := range h.replica.Chain(last) {
+		if b.Key != key { // the monitor has expired since the last portion
+			break
+		}
+		batches, bytes = append(batches, b.Verdicts), bytes+len(b.Verdicts)
+		if bytes >= machine.PortionBytes && h.env.OldestRelease() >= cluster.FourthRelease {
+			earlier = b.Previous
+			break
+		}
+	}
+	slices.Reverse(batches)
+	return slices.Concat(batches...), earlier
 }

@@ -210,7 +210,7 @@ func (p *repair) heard(from cluster.NodeID, m *wire.States, message []byte) {
 // donor has or knows to be lost. A version that the tail replaces doesn't matter, and the holders may have dropped it.
 func (p *repair) stillNeeds(asked, answered []wire.State) bool {
 	for _, s := range asked {
-		if len(answered) > 0 && answered[0].Version == s.Version {
+		if len(answered) > 0 && answered[0].Version == s.Version && answered[0].Key == s.Key { // equal pieces share a version
 			answered = answered[1:]
 		} else if rec := p.seat.replica.Latest(s.Key); rec.Version == s.Version && len(rec.State) == 0 {
 			return true

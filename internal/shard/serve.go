@@ -35,7 +35,7 @@ func (h *home) serve(from cluster.NodeID, kind wire.Kind, r *codec.Reader) {
 		var m wire.Lookup
 		if m.Read(r); r.Err() == nil {
 			h.resolveDoubt(m.Key)
-			h.afterBarrier(waiter{kind: kind, node: from, id: m.ID, key: own(m.Key)})
+			h.afterBarrier(waiter{kind: kind, node: from, id: m.ID, key: own(m.Key), from: m.From})
 		}
 	case wire.KindFence:
 		var m wire.Fence

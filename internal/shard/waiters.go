@@ -14,7 +14,10 @@ type waiter struct {
 	kind  wire.Kind // of the question
 	node  cluster.NodeID
 	id    uint64 // the commit's version, or the call's id
-	key   string // of a lookup
+
+	// Of a lookup:
+	key  string
+	from uint64
 
 	// Of a commit or an errand:
 	hash      replica.KeyHash
@@ -43,7 +46,7 @@ func (h *home) answerWaiters() {
 			done := wire.Done{Ticket: w.ticket, Version: w.id, LastHost: w.lastHost, Wanted: h.wanted(w.hash), Conflicts: w.conflicts}
 			out.Send(w.node, done.Append(out.Scratch()))
 		case wire.KindLookup:
-			if found, ok := h.describe(w.key); ok {
+			if found, ok := h.describe(w.key, w.from); ok {
 				found.ID = w.id
 				out.Send(w.node, found.Append(out.Scratch()))
 			}

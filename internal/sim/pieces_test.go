@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/event"
 	"rove.example/rove/internal/monitor"
 	"rove.example/rove/internal/replica"
@@ -51,6 +53,51 @@ func TestAWitnessGetsPiecesFromAHolderThatReturns(t *testing.T) {
 	l.backup.Start()
 	l.searchAll(l.others[1])
 	l.wantVerdicts("k enough violated", "k in-order violated")
+}
+
+// The two keys have equal pieces, and so equal versions. Those of one must not pass for those of the other.
+func TestARepairWaitsForAPieceThatEqualsAnother(t *testing.T) {
+	t.Parallel()
+	l := &largeKeys{stage: newStage(t, 5, 1), keys: []string{"k", "k2"}}
+	l.rounds(l.others[0], 10)                    // so that one answer holds all
+	l.ack(l.others[0], ev("other", "a", "s", 1)) // and the witness has none in its tail
+	keys := replica.PiecesOf(string(cluster.AppendKey(nil, Entity, "k")))
+	l.home.Kill()
+	l.backup.Kill()
+	l.Run(3 * time.Second)
+	l.backup.Start()
+	for number := range 10 {
+		for _, table := range l.backup.disk.live {
+			delete(table, keys.Key(number))
+		}
+	}
+	l.Run(3 * time.Second)
+	l.home.Start()
+	l.searchAll(l.others[1])
+	l.wantVerdicts("k enough violated", "k in-order violated")
+}
+
+func TestALookupGathersVerdictsInPortions(t *testing.T) {
+	t.Parallel()
+	s, source, seq := newStage(t, 5, 1), strings.Repeat("s", 60_000), uint64(0)
+	for _, c := range []struct {
+		triggers  uint64
+		truncated bool
+	}{{50, false}, {600, true}} {
+		for seq < c.triggers {
+			seq++
+			s.ack(s.others[0], ev("k", "c", source, seq))
+		}
+		m, err := s.lookup(s.others[1], "k")
+		if err != nil || m.Events != seq || m.VerdictsTruncated != c.truncated || !c.truncated && len(m.Verdicts) != 2*int(seq) {
+			t.Fatalf("%+v: %d events, %d verdicts, truncated %t (%v)", c, m.Events, len(m.Verdicts), m.VerdictsTruncated, err)
+		}
+		for i, v := range m.Verdicts {
+			if want := seq - uint64(len(m.Verdicts)-1-i)/2; v.Trigger.Seq != want {
+				t.Fatalf("%+v: verdict %d is for event %d, not %d", c, i, v.Trigger.Seq, want)
+			}
+		}
+	}
 }
 
 func TestAMissingPieceIsALostState(t *testing.T) {

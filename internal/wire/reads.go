@@ -12,15 +12,32 @@ import (
 type Lookup struct {
 	ID  uint64
 	Key string
+	// From, if set, is the Earlier of the last answer, and asks only for verdicts.
+	From uint64
 }
 
 // Append encodes the message.
 func (m *Lookup) Append(b []byte, to Route) []byte {
-	return codec.Bytes(codec.Uint(to.Append(b, KindLookup), m.ID), m.Key)
+	return appendIfSet(codec.Bytes(codec.Uint(to.Append(b, KindLookup), m.ID), m.Key), m.From)
 }
 
 // Read decodes the fields.
-func (m *Lookup) Read(r *codec.Reader) { m.ID, m.Key = r.Uint(), r.View() }
+func (m *Lookup) Read(r *codec.Reader) { m.ID, m.Key, m.From = r.Uint(), r.View(), readIfSet(r) }
+
+// appendIfSet and readIfSet are for a last field that earlier releases lack.
+func appendIfSet(b []byte, n uint64) []byte {
+	if n == 0 {
+		return b
+	}
+	return codec.Uint(b, n)
+}
+
+func readIfSet(r *codec.Reader) uint64 {
+	if r.Len() == 0 {
+		return 0
+	}
+	return r.Uint()
+}
 
 // Found answers a Lookup. An empty Status means that there is no such monitor.
 type Found struct {
@@ -30,6 +47,8 @@ type Found struct {
 	Hops, Events, Rules uint64
 	WaitingFor          []event.ID
 	Verdicts            []byte
+	// Earlier, if set, is the log index of the newest verdicts that were left out. Only from the fourth release on.
+	Earlier uint64
 }
 
 // Append encodes the message.
@@ -39,7 +58,7 @@ func (m *Found) Append(b []byte) []byte {
 	for _, id := range m.WaitingFor {
 		b = codec.Uint(codec.Bytes(b, id.Source), id.Seq)
 	}
-	return codec.Bytes(b, m.Verdicts)
+	return appendIfSet(codec.Bytes(b, m.Verdicts), m.Earlier)
 }
 
 // Read decodes the fields.
@@ -49,7 +68,7 @@ func (m *Found) Read(r *codec.Reader) {
 	for range r.Count() {
 		m.WaitingFor = append(m.WaitingFor, event.ID{Source: r.Text(), Seq: r.Uint()})
 	}
-	m.Verdicts = r.Bytes()
+	m.Verdicts, m.Earlier = r.Bytes(), readIfSet(r)
 }
 
 // Fence asks a home to prove that it still is the home, and that it knows version Rules.

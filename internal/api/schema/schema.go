@@ -83,6 +83,8 @@ type Monitor struct {
 	RulesVersion uint64            `json:"rules_version"`
 	WaitingFor   []event.ID        `json:"waiting_for"`
 	Verdicts     []verdict.Verdict `json:"verdicts"`
+	// VerdictsTruncated says that the oldest were left out, for their size.
+	VerdictsTruncated bool `json:"verdicts_truncated,omitempty"`
 }
 
 // Trace answers GET /v1/monitors/{entity}/{key}/events.
