@@ -147,6 +147,25 @@ func TestEachLineOfAFileIsInOnePiece(t *testing.T) {
 	}
 }
 
+// FuzzFile lays any text across the end of a piece or a block, and holds the reader of files to that of streams.
+func FuzzFile(f *testing.F) {
+	set := orderSet(f)
+	_, lines := randomEvents(f, 3)
+	f.Add(lines[:bytes.LastIndexByte(lines[:600], '\n')], uint16(100), uint8(0))
+	f.Add([]byte("\xef\xbb\xbf"+`{"entity":"order","key":"k","type":"shipped","source":"s","seq":1}`+"\r\n\r\n{"), uint16(1), uint8(7))
+	f.Fuzz(func(t *testing.T, text []byte, before uint16, pieces uint8) {
+		if len(text) > event.MaxBytes {
+			t.Skip() // they word this error differently
+		}
+		blank := strings.Repeat(strings.Repeat(" ", 1023)+"\n", (1+int(pieces%8))*pieceBytes/1024)
+		input := blank[before%1024:] + string(text)
+		want, wantErr := collect(t.Context(), set, strings.NewReader(input), 1)
+		if got, err := collect(t.Context(), set, asFile(input), 2); !slices.Equal(got, want) || fmt.Sprint(err) != fmt.Sprint(wantErr) {
+			t.Errorf("got %v, %v\nwant %v, %v", got, err, want, wantErr)
+		}
+	})
+}
+
 func TestEndedKeysLeaveMemoryAndKeepTheirPast(t *testing.T) {
 	const keys = 20_000
 	entity := orderSet(t).Entity("order")
