@@ -14,13 +14,17 @@ import (
 	"rove.example/rove/internal/verdict"
 )
 
-// holders returns the two nodes that hold the first monitor.
+// holders returns the two nodes that hold the first monitor. While its shard moves there are more, and it waits.
 func holders(ctx context.Context, cluster *local.Cluster) ([]*local.Node, error) {
-	first, err := cluster.Nodes[0].Client().Monitor(ctx, "parcel", keyOf(0))
-	if err != nil {
-		return nil, err
+	for ; ; time.Sleep(time.Second) {
+		first, err := cluster.Nodes[0].Client().Monitor(ctx, "parcel", keyOf(0))
+		if err != nil {
+			return nil, err
+		}
+		if len(first.Holders) == 2 {
+			return slices.DeleteFunc(cluster.All(), func(n *local.Node) bool { return !slices.Contains(first.Holders, n.Name) }), nil
+		}
 	}
-	return slices.DeleteFunc(cluster.All(), func(n *local.Node) bool { return !slices.Contains(first.Holders[:2], n.Name) }), nil
 }
 
 // pauseHolders freezes both holders of some shards for a while, and prints how long the cluster
