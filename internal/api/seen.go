@@ -23,12 +23,7 @@ func seenName(entity, eventType string) string { return strconv.Quote(entity) + 
 
 // unseen returns those of the types that are not in the view's Seen set.
 func unseen(view *cluster.View, entity string, types []string) []string {
-	return slices.DeleteFunc(slices.Clone(types), func(eventType string) bool { return hasSeen(view, seenName(entity, eventType)) })
-}
-
-func hasSeen(view *cluster.View, name string) bool {
-	_, seen := slices.BinarySearch(view.Seen, name)
-	return seen
+	return slices.DeleteFunc(slices.Clone(types), func(eventType string) bool { return view.HasSeen(seenName(entity, eventType)) })
 }
 
 // typesOf returns the types that trigger a rule, and all the types that it names. Any term triggers a never rule.
@@ -128,7 +123,7 @@ func (s *seenTypes) publish(ctx context.Context, backend Backend, log *slog.Logg
 		s.unposted = nil
 		s.mu.Unlock()
 		slices.Sort(names)
-		names = slices.DeleteFunc(slices.Compact(names), func(name string) bool { return hasSeen(backend.Standing().View, name) })
+		names = slices.DeleteFunc(slices.Compact(names), func(name string) bool { return backend.Standing().View.HasSeen(name) })
 		if len(names) == 0 {
 			continue
 		}

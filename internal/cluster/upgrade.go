@@ -1,5 +1,7 @@
 package cluster
 
+import "slices"
+
 // Release says which messages and stored forms a process understands.
 type Release uint8
 
@@ -44,4 +46,22 @@ func (v *View) OldestRelease() Release {
 		oldest = min(oldest, v.Nodes[i].Release())
 	}
 	return oldest
+}
+
+// FourthForms is in a view's Seen once a state has been written that needs the fourth release. No event type is spelt like it.
+const FourthForms = "release 4"
+
+// HasSeen reports whether a name is in Seen.
+func (v *View) HasSeen(name string) bool {
+	_, seen := slices.BinarySearch(v.Seen, name)
+	return seen
+}
+
+// OldestAdmitted is the oldest release that can read all that the cluster may have stored.
+// An older one would take a state for a lost one, and the first would also take packed rules for none.
+func (v *View) OldestAdmitted() Release {
+	if v.HasSeen(FourthForms) {
+		return FourthRelease
+	}
+	return min(v.OldestRelease(), SecondRelease)
 }

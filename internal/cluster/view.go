@@ -148,7 +148,7 @@ type View struct {
 	// Rules holds every rules file so far. Version n is Rules[n-1], which only RulesText can read.
 	Rules []string
 	Drops []Drops
-	// Seen is a sorted set of names, for the rules whose trigger has occurred.
+	// Seen is a sorted set of names: of the event types that have occurred, and FourthForms.
 	Seen []string
 	// VotersBehind counts the voters that are not working, or are not known to have the group's log on their disks.
 	VotersBehind int

@@ -33,10 +33,9 @@ func admit(s *state.State, n cluster.Node) cluster.NodeID {
 	return n.ID
 }
 
-// turnsAway reports whether a process is too old to join. It would take packed
-// rules for none, and refuse good events, and it would take an abridged state for a lost one.
+// turnsAway reports whether a process is too old to join.
 func (l *leader) turnsAway(n cluster.Node) bool {
-	if n.Release() >= cluster.SecondRelease || l.state.OldestRelease() < cluster.SecondRelease {
+	if n.Release() >= l.state.OldestAdmitted() {
 		return false
 	}
 	if l.turnedAway[n.Name] != n.Incarnation {

@@ -188,6 +188,28 @@ func TestAnOutdatedProcessJoinsOnlyUntilTheLastIsUpgraded(t *testing.T) {
 	}
 }
 
+func TestTheThirdReleaseJoinsOnlyUntilAStateNeedsTheFourth(t *testing.T) {
+	w := running(t, 12, 5, 16)
+	m := w.nodes[3]
+	m.start()
+	m.PassForThirdRelease()
+	if w.settle(); w.newest.OldestRelease() != cluster.ThirdRelease {
+		t.Fatalf("the oldest release is %d", w.newest.OldestRelease())
+	}
+	m.start()
+	w.settle()
+	w.nodes[0].AddSeen([]string{cluster.FourthForms}, func(error) {})
+	w.run(time.Second)
+
+	m.start()
+	m.PassForThirdRelease()
+	if w.run(5 * time.Second); m.Why() == "" || m.View() != nil || w.newest.OldestRelease() != cluster.FourthRelease {
+		t.Fatal("it was admitted")
+	}
+	m.start()
+	w.settle()
+}
+
 func TestAllNodesMoveToNewAddresses(t *testing.T) {
 	w := running(t, 10, 5, 16)
 	kill(w.nodes...)

@@ -50,8 +50,9 @@ type folding struct {
 	encoding     monitor.Encoding
 	portion      int
 
-	folded   int
-	verdicts []byte
+	folded     int
+	unfinished bool
+	verdicts   []byte
 }
 
 // encoding returns the newest that a stay's next commit may use.
@@ -90,7 +91,7 @@ func (f *folding) run(m *monitor.Monitor, more func() bool) bool {
 			return false
 		}
 		w.result, w.awaited, f.verdicts = resultOf(result), m.Awaited(), machine.AppendVerdicts(f.verdicts, m)
-		if result == monitor.Unfinished {
+		if f.unfinished = result == monitor.Unfinished; f.unfinished {
 			break // the next commit folds it again
 		}
 	}
@@ -121,6 +122,7 @@ func (h *Host) commit(s *stay, m *monitor.Monitor, f *folding) {
 		Base: s.version, Version: h.env.NewVersion(), Rules: s.rules, Verdicts: f.verdicts,
 		Ticket: uint32(s.id), Direct: s.direct, Receipts: receipts(s.events[:f.folded]),
 	}
+	h.env.FourthForms = h.env.FourthForms || m.HasPieces() || f.unfinished
 	if machine.Describe(c, m); m.HasPieces() {
 		h.shelves.keep(s.key(), m, h.env.Now)
 	}

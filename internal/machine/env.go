@@ -41,6 +41,8 @@ type Env struct {
 	Compile func(text []byte) (*rules.Set, error)
 	// SendingBulk reports whether a frame of wire.BulkBytes or more still waits for the network to a node.
 	SendingBulk func(to cluster.NodeID) bool
+	// FourthForms says that this process has committed a state that earlier releases can't read.
+	FourthForms bool
 
 	Sizes
 

@@ -137,7 +137,7 @@ func (s *State) AddSeen(names []string) {
 // Unseen returns those of the names that are not in Seen.
 func (s *State) Unseen(names []string) (unseen []string) {
 	for _, name := range names {
-		if _, found := slices.BinarySearch(s.Seen, name); !found {
+		if !s.HasSeen(name) {
 			unseen = append(unseen, name)
 		}
 	}
