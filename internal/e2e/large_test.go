@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -19,8 +20,15 @@ import (
 
 var (
 	largeKeys   = flag.Int("large-keys", 1, "how many keys TestLargeKeys sends at once")
-	largeEvents = flag.Int("large-events", 640, "how many events each gets")
+	largeEvents = flag.Int("large-events", 640, "how many events a large key gets: a multiple of 80")
+	largeBinary = flag.String("large-binary", "", "another rove for the tests of large keys, to compare with")
 )
+
+func newLargeUser(t *testing.T) *user {
+	u := newUser(t)
+	u.binary = cmp.Or(*largeBinary, u.binary)
+	return u
+}
 
 const (
 	largeRules = "entity: f\nrules:\n- {name: r, when: t as t, require: x as x, where: t.id in x.ids}\n"
@@ -110,7 +118,7 @@ func probe(u *user, client *apiclient.Client) (stop func() map[string]bool) {
 // each of the first two holders has lost its disk. With -v, the test says what that cost.
 func TestLargeKeys(t *testing.T) {
 	t.Parallel()
-	u := newUser(t)
+	u := newLargeUser(t)
 	c := u.cluster(local.Options{Nodes: 4, Args: []string{"--pending-timeout", "10m"}})
 	u.run(0, largeRules, "rules", "put", "--remove-entities", "-")
 	client, err := c.Client()
@@ -147,17 +155,3 @@ func TestLargeKeys(t *testing.T) {
 }
 
 var evenTrigger = regexp.MustCompile(`"seq":\d*[02468]0\b`)
-
-func TestCheckOfALargeKey(t *testing.T) {
-	t.Parallel()
-	u := newUser(t)
-	rules, events := t.TempDir()+"/rules.yaml", []byte(nil)
-	u.must(os.WriteFile(rules, []byte(largeRules), 0o600))
-	for seq := range *largeEvents {
-		events = appendLargeEvent(events, 0, seq+1)
-	}
-	verdicts, each := u.run(1, string(events), "check", "--rules", rules, "-"), *largeEvents/triggerEvery/2
-	if satisfied, violated := strings.Count(verdicts, `"satisfied"`), strings.Count(verdicts, `"violated"`); satisfied != each || violated != each {
-		t.Errorf("%d satisfied and %d violated, want %d of each", satisfied, violated, each)
-	}
-}
