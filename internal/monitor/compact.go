@@ -37,6 +37,7 @@ func (m *Monitor) compact() {
 			m.log = appendPlace(m.begin(tagDrop), at)
 		}
 	}
+	m.instances.lastAnswer = ""
 	for _, in := range m.instances.list {
 		if in.deadline != 0 {
 			m.log = m.appendOpen(in)

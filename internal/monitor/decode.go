@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"time"
@@ -226,7 +227,7 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 	case tagSettle:
 		if i := index(r, len(m.instances.list)); i != none {
 			m.instances.settle(i)
-			m.garbage += 6 + len(m.instances.list[i].answer)
+			m.garbage += 6
 		}
 	case tagViolated:
 		if i := index(r, len(m.rules.Rules)); i != none {
@@ -311,7 +312,8 @@ func (m *Monitor) decodeEdges(r *codec.Reader, tag byte) edgeReader {
 func (m *Monitor) decodeOpen(r *codec.Reader, tag byte) {
 	in := instance{rule: index(r, len(m.rules.Rules)), fact: r.Below(len(m.history.facts)+1) - 1, deadline: decodeDeadline(r)}
 	if tag == tagAnswered {
-		in.answer = r.View()
+		in.answer = cmp.Or(r.View(), m.instances.lastAnswer)
+		m.instances.lastAnswer = in.answer
 	}
 	if r.Err() != nil {
 		return

@@ -28,9 +28,12 @@ type instances struct {
 	count, first int
 	violated     set   // of never rules, by index
 	doubts       []int // the instances of never rules
+	// lastAnswer is the latest in the log. One event may answer thousands of instances with the same words.
+	lastAnswer string
 }
 
 func (s *instances) reset() {
+	s.lastAnswer = ""
 	s.list, s.violated, s.doubts, s.count, s.first = s.list[:0], s.violated[:0], s.doubts[:0], 0, 0
 }
 

@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"rove.example/rove/internal/event"
@@ -90,5 +91,30 @@ func TestAStoppedSearchGivesNoVerdictAfterAPortion(t *testing.T) {
 	if result := m.Fold(&first, 0, timeout); result != Abandoned {
 		got := outcomes(m.Verdicts())
 		t.Errorf("result %d, with %d verdicts that end in %q", result, len(got), got[len(got)-1])
+	}
+}
+
+func TestAnswersThatWaitShareTheirMessage(t *testing.T) {
+	const rules, triggers = 20, 2000
+	m := load(t, compile(t, slices.Repeat([]string{"when: t; expect: a; within: 1h"}, rules)...), nil)
+	for seq := 1; seq <= triggers; seq++ {
+		m.Fold(new(newEvent("s", seq, "t", "")), 0, timeout)
+	}
+	answer, given := newEvent(noise(maxQuoted), 1, "a", "", event.ID{Source: "s", Seq: triggers}), 0
+	for result := Unfinished; result == Unfinished; {
+		m = load(t, m.rules, stateOf(m))
+		m.Portion(500_000)
+		result = m.Fold(&answer, 0, timeout)
+		for _, v := range m.Verdicts() {
+			if given++; v.Message != "matched a ("+name(answer.ID)+")" {
+				t.Fatalf("verdict %d says %q", given, v.Message)
+			}
+		}
+		if size := len(stateOf(m)); size > 30*rules*triggers {
+			t.Fatalf("the state has %d bytes", size)
+		}
+	}
+	if given != rules*triggers {
+		t.Errorf("%d verdicts", given)
 	}
 }

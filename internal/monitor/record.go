@@ -57,7 +57,7 @@ const (
 	tagPiece                   // size, hash: the next piece
 	tagNameApart               // the piece that is a source's name, digest of seq 1
 	tagWaitApart               // as tagWait, with the number of a piece in place of the edges
-	tagAnswered                // as tagOpen, and the message of its verdict
+	tagAnswered                // as tagOpen, and the message of its verdict, or none to repeat the last such
 )
 
 type flags byte
@@ -240,10 +240,14 @@ func (m *Monitor) appendOpen(in instance) []byte {
 	fields := func(tag byte) []byte {
 		return codec.Uint(codec.Uint(codec.Uint(m.begin(tag), in.rule), in.fact+1), in.deadline)
 	}
-	if in.answer != "" {
-		return codec.Bytes(fields(tagAnswered), in.answer)
+	switch in.answer {
+	case "":
+		return fields(tagOpen)
+	case m.instances.lastAnswer:
+		return codec.Bytes(fields(tagAnswered), "")
 	}
-	return fields(tagOpen)
+	m.instances.lastAnswer = in.answer
+	return codec.Bytes(fields(tagAnswered), in.answer)
 }
 
 // edgeReader reads the edges of a wait record that has been decoded before.
