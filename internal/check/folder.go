@@ -126,10 +126,10 @@ func (f *folder) find(n name) (*slot, error) {
 	}
 	*s = slot{
 		hash: n.hash, rules: n.rules, revived: state != nil,
-		data: append(append(s.data[:0], n.key...), state...), keySize: int32(len(n.key)),
+		data: append(s.data[:0], n.key...), keySize: int32(len(n.key)),
 	}
 	f.keys.add(s)
-	return s, nil
+	return s, s.unpack(state)
 }
 
 func (f *folder) monitorOf(s *slot) (*monitor.Monitor, error) {
@@ -161,12 +161,12 @@ func (f *folder) linger(s *slot) error {
 	if oldest == nil || oldest.revived && oldest.own != nil {
 		return nil
 	}
-	if oldest.queued = false; oldest.waits || oldest.own != nil && oldest.own.HasPieces() {
+	if oldest.queued = false; oldest.waits {
 		return nil
 	}
 	state := oldest.state()
 	if oldest.own != nil {
-		state, _ = oldest.own.State()
+		state = pack(oldest.own)
 	}
 	if f.keys.remove(oldest); oldest.own == nil && cap(oldest.data) <= spareRoom && len(f.spare) < lingering {
 		f.spare = append(f.spare, oldest)
