@@ -73,13 +73,23 @@ With six keys, hosts first unload monitors and keep their bytes. That took the g
 
 A node of the second release stopped for seconds after a failover. Its profile showed each shard's copy reading one block
 of Pebble, which held a large state behind other shards' small entries. A block now ends before an entry that would
-overflow it. In a test, 96 scans had read 98 blocks, and now read at most 10. That is not the whole cure, as six keys show below.
+overflow it. In a test, 96 scans had read 98 blocks, and now read at most 10. That is not the whole cure, as a later fault showed.
+
+Directories of the third release with states of 11 to 25 MB were opened, and one listing of the verdicts stopped the cluster for over two minutes.
+A goroutine dump showed the loop decompressing a block for a seek. Each checkpoint's file has only some shards, and a seek for any other reads the next block.
+
+| option | finding |
+|---|---|
+| A block cache that holds such blocks | Weighed on paper. It would fill with small blocks on every node, and a few more large states would pass it again. |
+| Large values in a key range of their own | Weighed on paper. Earlier releases could not read the store. |
+| Label each block with its lowest and highest table | Tried. A block of under 82 bytes does not end before a large value, so its range covered all tables between: 100 scans still read 300 blocks. |
+| Label each block with a list of its tables, and rewrite old files with large blocks at the start | Chosen (`store/blocks.go`). The same scans read at most 25 blocks. |
 
 ## Still a miss
 
 - Other keys share the connection, so they wait while a state crosses it: up to 1.7 s at 100 Mbit/s.
 - Six such keys on four nodes and two cores pass the store's 96 MiB for large values. After a kill, 420 more events
   of each took 14 to 35 s in five runs, and in a sixth the senders gave up after 15 s, twice. A node peaked at 1.4 GB, and turns took over a second.
-  The profile shows copies scanning Pebble. We think that each seek reads the next large value in a file that holds little else, and did not cure that.
+  The profile shows copies scanning Pebble. That was before blocks had labels, and we have not measured it again.
 - With half the nodes on either earlier release, two keys of 28 MiB made no progress for 30 s after a kill.
   With the second release and without these changes, they stalled too.

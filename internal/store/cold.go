@@ -52,8 +52,13 @@ func openColdTables(dir directory, fresh bool, h *health, log *slog.Logger) (*co
 	o := pebbleOptions(dir, fresh, h, log)
 	c := &coldTables{dir: dir, opts: o, health: h}
 	err := h.guard(func() (err error) {
-		c.db, err = pebble.Open(dir.file(tablesName), o)
-		return err
+		if c.db, err = pebble.Open(dir.file(tablesName), o); err != nil {
+			return err
+		}
+		if err := c.labelOldFiles(log); err != nil {
+			return errors.Join(err, c.db.Close())
+		}
+		return nil
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", dir.file(tablesName), err)
@@ -120,9 +125,11 @@ func (c *coldTables) scan(space disk.Space, from string, visit func(key string, 
 		return
 	}
 	c.reads.Add(1)
+	first := appendColdKey(nil, int(space), from)
 	it, err := c.db.NewIter(&pebble.IterOptions{
-		LowerBound: appendColdKey(nil, int(space), from),
-		UpperBound: appendColdKey(nil, int(space)+1, ""),
+		LowerBound:      first,
+		UpperBound:      appendColdKey(nil, int(space)+1, ""),
+		PointKeyFilters: []pebble.BlockPropertyFilter{blocksWith(first[:prefixBytes]), nil}[:1], // Pebble wants room for one more
 	})
 	if err != nil {
 		c.check(err)

@@ -20,7 +20,7 @@ func pebbleOptions(dir directory, fresh bool, h *health, log *slog.Logger) *pebb
 		ErrorIfNotExists:   !fresh,
 		FormatMajorVersion: pebble.FormatFlushableIngestExcises, // the last with row blocks, which are cheaper to write
 		DisableWAL:         true,
-		MemTableSize:       256 << 10, // never written
+		MemTableSize:       256 << 10, // only labelOldFiles writes it
 		CacheSize:          4 << 20,
 		BytesPerSync:       blockio.TrickleBytes,
 		// Every checkpoint's file spans all keys, so each merge rewrites the level below: merge seldom.
@@ -44,7 +44,8 @@ func pebbleOptions(dir directory, fresh bool, h *health, log *slog.Logger) *pebb
 		o.TargetFileSizes[level] = 2 << 20 // a lookup that misses the block cache reads a file's whole filter
 	}
 	// A low threshold gives a large value a block of its own. Otherwise each read of a neighbour would read it too.
-	o.Levels[0] = pebble.LevelOptions{BlockSize: 8 << 10, BlockSizeThreshold: 1, FilterPolicy: bloom.FilterPolicy(10)}
+	o.Levels[0] = pebble.LevelOptions{BlockSize: blockBytes, BlockSizeThreshold: 1, FilterPolicy: bloom.FilterPolicy(10)}
+	o.BlockPropertyCollectors = append(o.BlockPropertyCollectors, labelBlocks)
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	o.EnsureDefaults()
 	return o
