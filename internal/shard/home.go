@@ -247,6 +247,7 @@ func (h *home) tick() {
 	if h.serving() {
 		h.tickTours()
 		h.sweep()
+		h.goOnExpiring()
 		h.fireTimers()
 	}
 }

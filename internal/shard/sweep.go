@@ -3,7 +3,6 @@ package shard
 import (
 	"time"
 
-	"rove.example/rove/internal/codec"
 	"rove.example/rove/internal/replica"
 	"rove.example/rove/internal/wire"
 )
@@ -81,13 +80,6 @@ func (h *home) attend(key string, rec *replica.Record, budget *int, expired []st
 	return expired
 }
 
-func (h *home) expireAll(keys []string) {
-	for _, key := range keys {
-		rec := h.replica.Committed(key)
-		h.expire(key, &rec)
-	}
-}
-
 // inDoubt reports whether a monitor is owed its "*" verdict now.
 func (h *home) inDoubt(key string, rec *replica.Record) bool {
 	if h.lost(rec) {
@@ -102,12 +94,4 @@ func (h *home) expired(rec *replica.Record) bool {
 		keep = h.env.Retain
 	}
 	return rec.Deadline == 0 && h.env.Now-rec.Touched > keep
-}
-
-func (h *home) expire(key string, rec *replica.Record) {
-	e := replica.Entry{Op: replica.Expire, Key: key, Keep: h.replica.CountPieces(key)}
-	for b := range h.replica.Chain(rec.LastVerdict) {
-		e.Data = codec.Uint(e.Data, b.Index)
-	}
-	h.propose(&e)
 }

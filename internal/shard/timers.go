@@ -37,6 +37,8 @@ type timers struct {
 	reviewCursor string
 
 	losses losses
+	// expiring has the expiries that are not done yet.
+	expiring []expiry
 }
 
 // sweepSoon starts the sweep again, for every monitor that the log has now.

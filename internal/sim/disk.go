@@ -35,6 +35,7 @@ type memDisk struct {
 	reading         []disk.Read
 	lastRead        disk.Read
 	lent            [][]byte // what Get has returned since the last change
+	readBytes       int      // and the size of all that it has
 }
 
 func openDisk(image Image) *memDisk {
@@ -67,7 +68,7 @@ func (d *memDisk) Journal(record []byte) disk.Position {
 
 func (d *memDisk) Get(space disk.Space, key string) []byte {
 	value := bytes.Clone(d.live[space][key])
-	d.lent = append(d.lent, value)
+	d.lent, d.readBytes = append(d.lent, value), d.readBytes+len(value)
 	return value
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/event"
+	"rove.example/rove/internal/machine"
 	"rove.example/rove/internal/monitor"
 	"rove.example/rove/internal/replica"
 	"rove.example/rove/internal/request"
@@ -97,6 +98,26 @@ func TestALookupGathersVerdictsInPortions(t *testing.T) {
 				t.Fatalf("%+v: verdict %d is for event %d, not %d", c, i, v.Trigger.Seq, want)
 			}
 		}
+	}
+}
+
+func TestAFloodOfVerdictsExpiresInPortions(t *testing.T) {
+	t.Parallel()
+	const triggers = 100
+	s, source := newStage(t, 5, 1), strings.Repeat("s", 60_000)
+	for seq := range uint64(triggers) {
+		s.ack(s.others[0], ev("k", "c", source, seq+1))
+	}
+	s.home.JumpClock(s.RetainIdle + time.Minute)
+	for until := s.Now + 5*time.Second; s.Now < until; {
+		before := s.home.disk.readBytes
+		if s.Run(machine.TickEvery); s.home.disk.readBytes-before > 3*machine.PortionBytes {
+			t.Fatalf("one tick read %d bytes", s.home.disk.readBytes-before)
+		}
+	}
+	s.CheckCopies()
+	for b := range s.home.tables(0).Batches(0) {
+		t.Fatalf("the verdicts at %d have outlived their retention", b.Index)
 	}
 }
 
