@@ -85,6 +85,8 @@ A goroutine dump showed the loop decompressing a block for a seek. Each checkpoi
 | Label each block with its lowest and highest table | Tried. A block of under 82 bytes does not end before a large value, so its range covered all tables between: 100 scans still read 300 blocks. |
 | Label each block with a list of its tables, and rewrite old files with large blocks at the start | Chosen (`store/blocks.go`). The same scans read at most 25 blocks. |
 
+In one run each on a busy machine, the slowest listing after such an upgrade fell from 68.9 s to 0.1 s, and a node's peak memory from 708 to 485 MB.
+
 ## Still a miss
 
 - Other keys share the connection, so they wait while a state crosses it: up to 1.7 s at 100 Mbit/s.

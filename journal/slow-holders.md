@@ -56,4 +56,45 @@ It had two more faults, and each now has a test that failed first.
   No verdict was wrong. Only a key's latest version counts again.
 - **An old disk given up too soon.** One question without a result made a donor fruitless, though it had the states of later keys. Now only a whole pass does.
 
-One trade stays. A holder that comes back just in time and then answers nothing is awaited for another pending timeout, so its `state_lost` can be that much late. We chose the wait over a loss.
+## Silent, slow or gone
+
+That left two faults. A holder that came back just in time and answered nothing was awaited for another pending timeout, where `state_lost` is promised within 15 s.
+And an outside check lost three shards with eight keys of 24 to 36 MB, though no machine had failed yet. Its logs show a holder being declared down every 2 s, and its connection to the
+asker being dropped. We infer that each question stalled it, so that every answer came in a later epoch and was thrown away. A script with such epochs loses the states in the same way.
+
+Silence in answer to a large question says little, so each question now comes with a probe, whose answer is a few bytes. After the timeout, a shard waits for a donor that:
+
+| sign | for how long |
+|---|---|
+| has brought states | a pending timeout after the last |
+| answers questions, in any epoch | 10 s after the last, until a whole pass brings nothing |
+| answers probes, and has run for 10 s | 10 s after the last. One that crashes whenever it is asked does not run that long. |
+| is working, and no more is known | until 10 s after the timeout |
+
+So slowness alone never loses a state. The price is that a holder in reach that never sends them stops its shards until it is stopped itself.
+
+States count whichever question they answer. A disk with nothing of the shard says so in its first answer: asking two new members about 1.2 million monitors had put off the write-off by 6 s.
+A process that had nothing is not asked about the keys again.
+
+## The cost of a mark
+
+A mark cost up to three lookups in Pebble, one more for each earlier verdict, a message to each member, and a new entry in each member's index. Each shard sorted all its timers for every 256 marks.
+
+Now the wait is used to collect the lost monitors' headers, in one scan where they are close together. A mark reads nothing, since the header says whether the monitor has its `*` verdict, and
+512 go in one message. The node's copies, reviews and sweeps wait meanwhile. They had written the same monitors twice.
+
+`go run ./bench/idle --monitors 6000000 --lose` kills both holders of 1.2 million monitors. The builds took turns, with `--rest 10s`.
+Five nodes shared 12 cores with other work, on a machine with a load average of 30 to 90 on 32.
+
+| build | last mark, after the timeout | other events meanwhile, median | slowest | largest node |
+|---|---|---|---|---|
+| the third release | 32.0, 41.3, 28.8 s | 88, 117, 60 ms | 223, 242, 163 ms | 239, 236, 203 MiB |
+| with the changes | 9.3, 15.2, 10.5 s | 52, 82, 65 ms | 198, 345, 444 ms | 128, 140, 131 MiB |
+
+Every run gave all 1,201,407 marks. The run that missed 15 s ended at the highest load, and the slowest other event now waits longer.
+
+**Three cores still miss 15 s.** They gave about 30,000 marks a second in earlier runs, whose profile had merges in Pebble at about 45%, and making the marks at 5%.
+Every mark rewrites a monitor and stores a verdict on three nodes.
+
+Two ideas were only weighed. One entry could mark a whole range of keys, and leave their records alone. But lookups, feeds, expiry and copies would all have to derive those verdicts, and an
+earlier release would give them a second time. And a checkpoint could write a file for each busy table, so that merges stay local, but other traffic would soon spread them again.
