@@ -169,7 +169,7 @@ func (h *Host) Receive(message []byte) error {
 // Tick repeats what went unanswered, and gives up on events that have waited too long.
 func (h *Host) Tick() {
 	now := h.env.Now
-	h.window.tick(now, h.line.waiting())
+	h.window.tick(now, h.line.waiting(), h.pace.delay())
 	for _, b := range slices.Backward(h.stays.busy) {
 		if now-b.since < callTimeout {
 			continue

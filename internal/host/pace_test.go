@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -17,7 +18,7 @@ func TestPaceFollowsTheUsualCommit(t *testing.T) {
 		{"quick commits", 5, []time.Duration{ms, 4 * ms}, minPace, minPace},
 		{"a slow network", 5, []time.Duration{8 * ms, 12 * ms, 16 * ms}, 1300 * time.Microsecond, 1500 * time.Microsecond},
 		{"a very slow one", 5, []time.Duration{time.Second}, fewNodesPace, fewNodesPace},
-		{"a full cluster of 100", 100, []time.Duration{100 * ms}, 10 * ms, 10 * ms},
+		{"a full cluster of 25", 25, []time.Duration{100 * ms}, 10 * ms, 10 * ms},
 		{"one of 1,000", 1000, []time.Duration{time.Second}, anyNodesPace, anyNodesPace},
 		{"which has room again", 1000, []time.Duration{4 * ms}, minPace, minPace},
 		{"one key in three stalls", 5, []time.Duration{time.Second, ms, ms}, minPace, minPace},
@@ -30,5 +31,21 @@ func TestPaceFollowsTheUsualCommit(t *testing.T) {
 		if got := p.get(); got < c.from || got > c.to {
 			t.Errorf("%s: the pace is %v, want %v to %v", c.name, got, c.from, c.to)
 		}
+	}
+}
+
+// Among many nodes, commits are slow because each rests between its turns, however few are in flight.
+func TestLongRestsDoNotShrinkTheWindow(t *testing.T) {
+	windowAmong := func(nodes int) int {
+		h := newPacedHost()
+		h.env.View.Nodes = slices.Repeat(h.env.View.Nodes, nodes)
+		for range 40 {
+			h.submit(max(0, 2*h.window.size-len(h.stays.busy)))
+			h.answerAfter(240*time.Millisecond, h.inFlight())
+		}
+		return h.window.size
+	}
+	if few, many := windowAmong(5), windowAmong(100); many < 2*few {
+		t.Errorf("the window is %d among 5 nodes, and %d among 100", few, many)
 	}
 }

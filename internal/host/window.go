@@ -146,8 +146,8 @@ func (w *window) answered(sentAt, now time.Duration, waiting int) {
 	}
 }
 
-// tick probes, and takes stock when a round is over.
-func (w *window) tick(now time.Duration, waiting int) {
+// tick probes, and takes stock when a round is over. A commit may be later by what resting adds.
+func (w *window) tick(now time.Duration, waiting int, resting time.Duration) {
 	r := &w.round
 	if waiting > 0 && w.used >= w.size && now-w.heardAt >= overtakenAfter && !w.crowded(now) {
 		w.size += max(1, probes*w.idle/firstWindow)
@@ -174,7 +174,7 @@ func (w *window) tick(now time.Duration, waiting int) {
 			w.size += max(1, w.size/8)
 		}
 	}
-	w.target = targetFor(w.size, w.arrears.endRound())
+	w.target = min(targetFor(w.size, w.arrears.endRound())+resting, maxTarget)
 	*r = round{ends: now + w.target}
 }
 
@@ -183,5 +183,5 @@ func (w *window) tick(now time.Duration, waiting int) {
 func targetFor(size int, weight float64) time.Duration {
 	target := max(float64(targetScale)/math.Sqrt(float64(size)), float64(minTarget))
 	target = min(target, math.Sqrt(target*float64(longTarget)))
-	return min(time.Duration(target*math.Sqrt(weight)), maxTarget)
+	return time.Duration(target * math.Sqrt(weight))
 }
