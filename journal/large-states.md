@@ -1,13 +1,97 @@
-# Moving large states
+# Large keys
 
-**Problem.** A commit carries only new bytes, yet two keys with states of 22 MiB could stall for minutes, at 1 to 2 GB a
+**Problem.** The contract promises no `limit` for 10,000 events of 64 KiB from 1,000 sources. That is 640 MiB, and a state must fit a frame.
+The third release [condensed values](monitor-state.md#values-that-must-be-seen-whole) past 22 MiB, and so broke the promise for `in` on long lists,
+for texts with a long common start, and for long names. With eight such keys, a failover also stalled small keys for half a minute.
+
+## Options
+
+| option | finding |
+|---|---|
+| Condense, and move states with more care | Built in the third release, and described [below](#moving-whole-states). It is the first column of the figures. |
+| Send a larger state in several frames | On paper: every hop, and every commit to a new holder, would move up to 640 MiB. |
+| Leave values at the node where they arrived | On paper: one machine's failure would lose acknowledged events. |
+| Send the search to the values | On paper: monitors would run at their homes, whose loops serve other keys. |
+| **Immutable pieces, stored as entries of the monitor's shard** | Chosen. |
+
+Values apart from the state had been turned down as a second kind of replicated data. They are not one if a piece is an entry in the table of monitors,
+with its hash for a version. The log, the copy and the repair then carry it as they are. Pieces go into the log before the state that names them.
+A number can be used again after a refused commit or a lost state, so a monitor takes a piece only if the hash is the one in its state.
+
+A fold has no I/O. One that lacks a piece is abandoned, and begun again after a fetch. Each fetch doubles what the host has, so a test holds a search of
+10,000 values to at most ten fetches. Lists of 256 bytes or more get a table of their members' hashes, since CEL would convert each list whole.
+
+Pieces let one event decide more verdicts than a frame holds, so those go in portions. What is left undone follows from the state, so
+any node that folds the event again goes on with it.
+
+## Figures
+
+Real processes on 22 shared cores of an AMD EPYC virtual machine with a load average of 30 to 60, so the times are rough. A probe posts a new small key
+every 20 ms. `-large-binary` gives the third release's columns.
+
+```sh
+go test ./internal/e2e -run AgreesWithCheckOnLargeKeys -v -large-events 10000
+go test ./internal/e2e -run TestLargeKeys -v -large-keys 8
+```
+
+The first sends one key 10,000 events of about 60 kB, on five nodes, and changes its host halfway. Of the 1,000 triggers, half should be satisfied and half violated.
+In the unready cases the first event comes last. Each case ran once.
+
+| case | third: triggers decided | time | largest node | pieces: decided | time | largest node | probe's p99 |
+|---|---|---|---|---|---|---|---|
+| `in` on lists | 101 | 170 s | 299 MiB | 1,000 | 25 s | 974 MiB | 20 ms |
+| the same, unready | 78 | 27 s | 520 MiB | 1,000 | 22 s | 874 MiB | 25 ms |
+| `>` with a common start | 64 | 44 s | 274 MiB | 1,000 | 19 s | 765 MiB | 31 ms |
+| the same, unready | 19 | 13 s | 540 MiB | 1,000 | 22 s | 816 MiB | 33 ms |
+| 1,000 names of 31 kB | 98 | 11 s | 257 MiB | 1,000 | 9 s | 116 MiB | 36 ms |
+| the same, unready | 0 | 9 s | 227 MiB | 1,000 | 9 s | 144 MiB | 40 ms |
+
+With pieces, every verdict's id, outcome and reason equalled that of `rove check`, which took 0.8 to 4.1 s.
+
+The second grows eight keys to 34 MB each on four nodes. At 26 and at 30 MB it kills a holder of the first key, and starts it again with an empty disk.
+
+| | third release, one run | pieces, three runs |
+|---|---|---|
+| 80 more events of each key, after each kill | 9.2 and 30 s | 1.4 to 2.1 s |
+| until all was copied again | 9.6 and 88 s | 3.0 to 5.5 s |
+| the probe's p99 | 1,644 ms | 59 to 119 ms |
+| its slowest | 31.6 s | 185 to 209 ms |
+| nodes seen down | all four | the two that were killed |
+| largest node | 1,400 MiB | 544 to 554 MiB |
+| `limit` | yes | none |
+
+In one-off runs, a key of 540 MB came whole through the kill of both holders and the loss of one's disk. One event decided 10,000 triggers whose source had a name of 31 kB,
+in 7.3 s. A rolling upgrade from the third release, with a condensed state of over 22 MiB, gave no inconclusive verdict.
+
+## What failed on the way
+
+The first of these was seen in a run. The others were found by reading the code, and each now has a test.
+
+| fault | cure |
+|---|---|
+| A host that was also the home fetched hundreds of megabytes in one turn, and was declared down. | A late turn ends, and the fetch goes on in the next. |
+| A compaction after a portion forgot that the search had been stopped, and its verdicts were committed. | Only loading a state clears that. |
+| Equal pieces share a version. A repair took one for the other, ended early, and lost the state. | It compares keys too. |
+| A host's pieces had no bound, and a resident monitor kept them for ten minutes. | 512 MiB, besides the two largest keys. A flat bound would have two such keys push each other out for every commit. |
+| A lookup or an expiry read all of a key's verdicts at once, and the lookup's answer could pass a frame. | Both go in portions. A lookup lists at most 64 MiB. |
+| `rove check` kept every ended key with pieces in memory. | They go to its temporary file. |
+
+## What it costs
+
+- A node that searches a whole key holds it in memory. Keys beyond a host's room are fetched again for each such search.
+- A new holder has a key's state before it has the older pieces. If the other holder's disk goes then, the monitor is marked only when it needs one that is missing.
+- A monitor that has lost its state reads all its earlier verdicts for each commit that has new ones. That is not done in portions.
+
+## Moving whole states
+
+This came before pieces, and still serves dense clocks and the states of earlier releases. A commit carries only new bytes, yet two keys with states of 22 MiB could stall for minutes, at 1 to 2 GB a
 node, while nodes were declared down. One such key alone was fine. Giving members more time for each megabyte had
 [not helped](monitor-state.md#what-a-cluster-does-with-such-a-state).
 
 All runs are of four nodes on three shared cores of a busy AMD EPYC virtual machine, unless they say otherwise. Each key
 gets events of 64 KB under `x.v > t.v`, and a probe posts a new small key every 20 ms.
 
-## Why whole states moved
+### Why whole states moved
 
 We logged every message over 2 MiB with its sender. In 45 s with no fault, and both keys sent to one node:
 
@@ -27,7 +111,7 @@ We had blamed the tails, but the grants came first.
 3. Three copies overflowed the peer's queue, which closed the connection. **Heartbeats waited behind the rest**, and a node was declared down.
 4. That began an epoch, whose start was whole for all three members. A new holder then got the whole state with **every commit**, and step 2 came round again.
 
-## What was built
+### What was built
 
 | change | what it ends |
 |---|---|
@@ -52,7 +136,7 @@ Weighed on paper and not built:
 | bulk on the second connection, and all else on the first | a shard's messages must stay in order: small commits would overtake a copy, which is then refused for ever |
 | a start without whole states for a backup that probably has them | if it has not, a commit is acknowledged with one copy |
 
-## Figures
+### Figures
 
 | case | before | after |
 |---|---|---|
@@ -69,7 +153,7 @@ in four of six steps, and nodes changed state 55 times. With them every step end
 
 With six keys, hosts first unload monitors and keep their bytes. That took the grants from 57 to 118 a run down to 18 to 20. It did not clearly shorten the runs.
 
-## A neighbour in Pebble
+### A neighbour in Pebble
 
 A node of the second release stopped for seconds after a failover. Its profile showed each shard's copy reading one block
 of Pebble, which held a large state behind other shards' small entries. A block now ends before an entry that would
@@ -87,7 +171,9 @@ A goroutine dump showed the loop decompressing a block for a seek. Each checkpoi
 
 In one run each on a busy machine, the slowest listing after such an upgrade fell from 68.9 s to 0.1 s, and a node's peak memory from 708 to 485 MB.
 
-## Still a miss
+### Still a miss
+
+These need states that the third release wrote, or an upgrade that is not finished.
 
 - Other keys share the connection, so they wait while a state crosses it: up to 1.7 s at 100 Mbit/s.
 - Six such keys on four nodes and two cores pass the store's 96 MiB for large values. After a kill, 420 more events

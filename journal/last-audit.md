@@ -25,7 +25,7 @@ The first pass, and reviews beside it, found these faults. Each was fixed before
 
 | fault | then |
 |---|---|
-| One key of 18 MiB stalled without end, and a node went down and up every 1.2 s | [large-states.md](large-states.md) |
+| One key of 18 MiB stalled without end, and a node went down and up every 1.2 s | [large-states.md](large-states.md#moving-whole-states) |
 | After an even partition of 8 s, 35 shards waited 33 s | 10.6 s; [slow-holders.md](slow-holders.md) |
 | A follower went 1.63 s without a cursor at full speed | 0.57 s. Our reading was that a burst had filled the sockets between two cursors, so one now follows every 256 KiB. |
 

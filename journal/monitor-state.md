@@ -48,15 +48,17 @@ frame of 64 MiB. States stopped at 22 MiB, so 10,000 events with a compared text
 | option | why not |
 |---|---|
 | a higher ceiling | on paper: under three times as much, where thirty is needed |
-| values stored apart from the state, and fetched | on paper: they too need two copies, so a second kind of replicated data |
+| values stored apart from the state, and fetched | on paper: they too need two copies, so a second kind of replicated data. [Built later](large-states.md), for what this leaves |
 | **keep only what the rules can tell apart** | chosen |
 
 If `where` only tests a value for equality, or looks at it through [views](matching.md#bounding-work), the state keeps
 a SHA-256 of its canonical form, its hash for the index, and each view's result. That file now gets its 5,000 verdicts
-from `rove check` in 1.4 s and 74 MB. Abridging starts when a state reaches 1 MiB, so ordinary states keep their bytes.
+from `rove check` in 1.4 s and 74 MB. Abridging starts when a state reaches 128 KiB (1 MiB until the third release), so ordinary states keep their bytes.
 It raises a flag that earlier versions refuse to load, because they would take an abridged value for a missing one.
 
 ### Values that must be seen whole
+
+This was the third release's answer. [Pieces](large-states.md) have replaced it, and condensed values are now only read.
 
 `x.text < y.text` and `y.id in x.ids` were left. Past 22 MiB of those, the monitor went blind, and every later trigger of
 every rule got `limit`. No encoding can close this: a later event may ask about any of 640 MiB of random ids.
@@ -69,12 +71,12 @@ every rule got `limit`. No encoding can close this: a later event may ask about 
 
 A *condensed* value is an abridged one with its text compressed, if that fits, or else a string's start. Three-valued
 logic already lets a sure match decide beside unknowns, so only the reason changes, from `rule_error` to `limit`.
-Nothing is condensed below 22 MiB, so no key that had its verdicts loses one. A test runs random rules with half the
-values condensed, and holds every verdict that is not `limit` or `overdue` to the brute force.
+Nothing is condensed below 22 MiB, so no key that had its verdicts loses one. A test ran random rules with half the
+values condensed, and held every verdict that is not `limit` or `overdue` to the brute force.
 
 `rove check` on 10,000 events of 64 KB with `x.v > t.v`, and 5,000 triggers. One run each, with 900 bytes an event, as first built:
 
-| values | `limit` before | now |
+| values | `limit` before | condensed |
 |---|---|---|
 | random text | 4,641 | none |
 | one letter repeated, then a number | 4,641 | none |
@@ -84,11 +86,11 @@ Parsed values alias the log, and so keep every buffer that it has outgrown. Grow
 first case from 384 to 218 MB. The ceiling is 29 MiB, after 32 at first: with garbage, two states must fit a peer's
 queue. That also holds 10,000 unready events with clocks of 1,000 sources, which 22 MiB did not.
 
-**Still a miss**, in the two cases that [the manual](../docs/rules.md#when-limit-comes-before-10000-events) lists.
+It still missed the promise where a result hung on the lost part of a value, or where names and edges filled the state.
 
 ### What a cluster does with such a state
 
-Until now, such states had been tried in `rove check` only. We sent two of these keys at once to three or four nodes
+Until then, such states had been tried in `rove check` only. We sent two of these keys at once to three or four nodes
 that shared three cores of a busy machine, and found three faults, none of them in the monitor:
 
 - A state larger than the store's cache went to Pebble and came back for each commit. The second release peaked at 690
@@ -99,7 +101,7 @@ that shared three cores of a busy machine, and found three faults, none of them 
   stall for over a minute, with 1 GB a node or more. We first tried giving a member 0.1 s more for
   each megabyte sent. With nodes paused for 2 s in turn, a stall of 20 s came in one of three runs, against two of three
   without it, and on one core it came either way. That is no clear gain, so it was dropped. No run got all 10,000 events of both keys in.
-  [The cause and the cure](large-states.md) were elsewhere.
+  [The cause and the cure](large-states.md#moving-whole-states) were elsewhere.
 
 One such key alone, on three nodes and four cores, took 7.9 s and at most 227 MB a node, and got as many of each verdict as in `rove check`.
 

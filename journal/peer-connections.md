@@ -9,7 +9,7 @@ These choices were weighed on paper; only the result was measured.
   tried a non-blocking write at once, under TLS too, and left only the overflow to a goroutine.
 - **One connection for both directions.** If both ends dial at once, both send on the one that the lower address dialled, and
   keep reading the other. Refusing the second in the handshake would stall whenever one end holds a connection that the other has lost.
-  A second one takes heartbeats [round large states](large-states.md).
+  A second one takes heartbeats [round large states](large-states.md#moving-whole-states).
 - **A reset is checked by dialling again.** A live peer also resets connections, when a queue overflows or data
   goes unacknowledged. Only a refused or reset dial reports a peer as unreachable, at the cost of one round trip.
 - **Give up on unacknowledged data after 2 s.** TCP retransmits after 0.2, 0.6 and 1.4 s, and then not until 3 s.
