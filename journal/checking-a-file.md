@@ -67,7 +67,7 @@ another core had parsed, several cache misses an event. So:
 | 2 | 3.9, 3.7, 3.9 | 4.0, 4.3, 4.2 | 7.7, 7.3, 7.6 | 7.7, 8.6, 8.3 |
 | 32 | 1.41, 1.27, 1.21 | 0.86, 0.82, 0.80 | 20.4, 20.2, 18.9 | 15.9, 14.9, 13.5 |
 
-On 32 cores that is 390,000 to 450,000 events a CPU-second, up from 300,000 to 320,000, and **still a miss**. Two cores
+On 32 cores that is 390,000 to 450,000 events a CPU-second, up from 300,000 to 320,000, and still a miss. Two cores
 lost in these runs, and won in eight more on a third of the file (2.4 to 3.1 CPU-seconds against 3.1 to 3.6). The profile is now flat, with parsing at 28%.
 
 We guessed that the 32 are 16 cores with two threads each, and could not confirm it. The virtual machine reports one
@@ -85,5 +85,25 @@ interrupts every core. Clearing a new table first halved the system time. Five a
 | tables cleared | 0.9 to 1.3 | 464, 483, 487, 500, 500 |
 | also prefetches in place of reads | 0.9 to 1.4 | 477, 478, 493, 499, 540 |
 
-Six later runs of the last gave 427 to 472, so it is **still a miss**. Prefetching a folder's share of a block, and the
+Six later runs of the last gave 427 to 472, so it was still a miss. Prefetching a folder's share of a block, and the
 ended keys that are next to leave, changed nothing in those runs, and was dropped.
+
+**Smaller reads, larger shares.** A worker read a whole block at once, which pushed its keys out of its cache. And a block of a fixed size, dealt
+to 32 folders, left each a share too small to be worth its handing over. Now:
+
+- A worker reads 64 KiB at a time, and a block is 8 to 32 such pieces, more with more cores.
+- The shares get their memory at once, since growing them set off collections at the start.
+- The parser fetches the end of a share ahead of its next write. A folder fetches its share, and the next ended key to leave.
+- [The scanner](parsing-events.md#plain-strings) is faster on short strings.
+
+These were measured only together. The file is `rove load --out FILE --parcels 490000`, 5,995,675 events, with the rule from `--print-rules --one-rule`.
+Three alternating runs under `taskset`, at a load average of about 20 from other work. The output is the same bytes.
+
+| cores | thousand events a CPU-second, third release | now | peak MiB, third release | now |
+|---|---|---|---|---|
+| 1 | 559, 632, 723 | 568, 587, 756 | 100 | 101 |
+| 16 | 666, 615, 639 | 726, 698, 716 | 135 | 121 |
+| 32 | 566, 532, 559 | 669, 650, 699 | 183 | 154 |
+
+On 32 cores that is a fifth more, and two other series, at higher loads, agreed. One core gained nothing that we could tell from noise: over the three series it ranged from
+293 to 921 before, and from 329 to 1,061 now. The third release also meets the target in this table, which it missed above, so the machine decides as much as the change does.

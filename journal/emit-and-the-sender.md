@@ -140,8 +140,38 @@ of six cases. So notices are queued without it too. The client now does use pref
 | frozen | 1.92, 1.34, 1.78 | 1.74, 1.58, 1.22 | 1.52, 0.75, 1.61 | 0.22, 0.70, 0.21 |
 | dead | 1.33, 1.26, 1.64 | 1.37, 0.98, 0.98 | 0.69, 0.82, 0.59 | 0.14, 0.06, 0.23 |
 
-Of 900,000 calls, those over 1 ms fell from 55 to 7, and the control had 3 and 2. One goroutine's median is 0.70 to 1.00 µs. **With 64 the median still misses.**
-`Emit` still allocates for a new flow, and for an item past the slabs, so it can be made to assist the collector. At full speed the sender costs no less than before, and perhaps 3% more.
+Of 900,000 calls, those over 1 ms fell from 55 to 7, and the control had 3 and 2. One goroutine's median is 0.70 to 1.00 µs. With 64 the median still missed.
+At full speed the sender costs no less than before, and perhaps 3% more.
+
+## No allocation
+
+**Problem.** The misses that remained were with the node frozen or dead. `Emit` then allocated two objects for each event, since slabs served only an eighth
+of the buffer, and so could be made to assist the collector. It encoded events that it then dropped, and took the client's lock for the drop filters.
+
+| change | price |
+|---|---|
+| Slabs of three shapes serve the whole buffer, and the notices. Only their *unused* part is held to an eighth. An event that must be sent again moves out of its slab. | If a part of a full buffer stalls, memory can double until it has moved. |
+| Room is reserved before the attributes are encoded. | An event whose escapes pass the guess is copied again. |
+| The filters are set with atomic operations. | |
+| A token that names one event lies in its value. | A `Token` is larger to copy. |
+| While events come often, the sender sets its own timer, so `Emit` need not wake a thread. | A look that finds nothing, for at most every two events. |
+
+They were measured only together. `GOMAXPROCS=2 bench/emit -for 1500ms`, three runs each, in turn, on six cores shared with the nodes, at a load average of about 20 on 32:
+
+| node | goroutines | p50 in the third release, µs | now | p99.99 in the third release, ms | now | the control's, now |
+|---|---|---|---|---|---|---|
+| up | 1 | 0.66, 0.58, 0.63 | 0.52, 0.56, 0.62 | 0.20, 0.64, 0.67 | 0.70, 0.52, 0.50 | 0.52, 0.46, 0.38 |
+| frozen | 1 | 0.74, 0.71, 0.74 | 0.50, 0.43, 0.53 | 0.11, 0.27, 0.27 | 0.31, 0.18, 0.20 | 0.22, 0.08, 0.11 |
+| dead | 1 | 0.65, 0.69, 0.84 | 0.36, 0.44, 0.53 | 0.06, 0.23, 0.26 | 0.19, 0.16, 0.27 | 0.15, 0.14, 0.23 |
+| up | 64 | 1.15, 0.64, 0.80 | 0.58, 0.83, 0.86 | 0.25, 1.82, 0.97 | 0.91, **1.12**, 0.60 | 0.87, 0.63, 0.49 |
+| frozen | 64 | 0.81, 0.86, 1.17 | 0.69, 0.82, 0.87 | 0.12, 0.87, 1.55 | 0.54, 0.32, 0.45 | 0.29, 0.09, 0.14 |
+| dead | 64 | 0.86, 0.80, 1.05 | 0.72, 0.67, 0.55 | 0.29, 0.32, 0.25 | 0.45, 0.28, 0.45 | 0.12, 0.12, 0.15 |
+
+With a second series, at a load average of 60 to 85, every median of 36 is now under 1 µs, against 33 before. The tail passed 1 ms in one run, against nine.
+That percentile is only seven calls here. Importing a token, emitting and exporting (`BenchmarkMessage`) allocates 6 times in place of 13. `Emit` still allocates for a new flow.
+
+When the sender sets its own timer, it looks again after a whole gap between batches, even if it has just found nothing. We tried looking every 300 µs instead, against a stand-in
+that answers after 8 ms. Events reached it after 1.26 ms in place of 1.29 at 1,500 a second, and no sooner at 400 or 6,000. It was dropped.
 
 ## Where the sending process's time goes
 

@@ -126,10 +126,37 @@ alternately three times, on one core of a machine with a load average of 35. Eac
 
 Ten times the keys take 9.6 to 11.0 times as long in `rove check`, from 1,000 keys and from 10,000.
 
-**The worst cases still miss**, and they are `not` and `||` on random graphs, at up to 5 µs an event. On paper, no
+**The worst cases still missed**, and they were `not` and `||` on random graphs, at up to 5 µs an event. On paper, no
 method can be linear there: "is there an a with no x between it and the trigger", asked for each trigger, is the search
 for two disjoint sets among many, for which nothing much better than all pairs is known. Late arrival's profile has no pass
 that grows. Its time goes to the first touch of names, map entries and records, so we take its ratio for the cache's.
+
+## Walking from both ends
+
+**Problem.** One question about an old fact filled a row for every step since. That was the quadratic term of `not` and `||`.
+
+The walk that failed [above](#ten-times-the-events) went only backward, so it had to pass every step in between. This one goes forward from
+the old step and backward from the new ones by turns, until the fronts meet or pass each other, and it leaves nothing behind. Each step also has a
+word that says which of the latest 64 *landmarks* precede it, for dense graphs in which the fronts are slow to meet. The bound on paper still holds, so the
+tables stay: a cursor takes at most four walks, and once a history's walks have cost as much as tables would have, it goes back to those.
+
+The same change shrank what left the cache. Terms with the same text share one selection and its indexes, an edge finds its step in a
+list for its source, and unready events are found through a table of 32-bit indexes in place of a map. The parts were not measured apart.
+
+`-bench Scaling -benchtime 5x` by the process's CPU time, 171 cases for each row, old and new alternately three times, at a load average of 40 to 80 on 32 cores.
+A case's figure is the median of its three, and each cell gives the median case and the worst.
+
+| ten times the | third release | now | the worst case now |
+|---|---|---|---|
+| events | 10.3, 24.8 | 10.0, 15.2 | `a \|\| b`, edges that reach back 8 events |
+| events and sources | 10.2, 22.1 | 10.0, 14.8 | `a \|\| b`, a line |
+| sources | 1.0, 2.0 | 1.0, 1.3 | |
+| rules | 8.5, 14.5 | 7.3, 10.7 | |
+| keys (two cases, by the clock, `3x`) | 10.6, 11.0 | 10.4, 10.8 | |
+
+The worst case of before, `not` between terms with edges to anywhere, went from 24.8 times and 2.2 µs an event to 13.6 and 1.0.
+**The worst cases still miss 10.** In profiles of four of them no function has over 14%, and filling tables is about a sixth of the two with `||`.
+A plain `expect` on unlinked sources also reaches 13.5, so we stopped there.
 
 ## Bounding work
 
@@ -161,8 +188,38 @@ Three faults, each of which follows from something that the library leaves to it
 - A loop over a map literal followed Go's map order: one guard was true in 69 of 100 evaluations. Literals are now sorted like attributes.
 - Named time zones came from each machine's files. The binary now carries a copy, for machines that have none.
 - Without the type checker, CEL's cost ignores the sizes of operands. `attrs.a.all(x, !(x in attrs.b))` on a 60 KB event
-  ran for 1.1 s within the cost limit, and could not be moved off the node's thread. Counting sizes would turn today's
+  ran for 1.1 s within CEL's cost limit, and could not be moved off the node's thread. Counting sizes would have turned
   results into unknown, so the supervisor is instead asked each time that CEL reads an attribute.
+
+## Loops in CEL
+
+**Problem.** That cost limit, a million units, made `rule_error` of a right rule on a small event: two nested loops over 500 to 700 numbers passed it.
+The contract allows no such verdict. The limit was there because an evaluation could not be stopped.
+
+- *A higher limit.* Weighed on paper: an event of 64 KiB has 32,000 items, so no limit both serves two nested loops and protects the node's thread.
+- *CEL's own interruption*, through a context. Weighed on paper: it needs a clock or another goroutine to cancel it, and a monitor has neither.
+- **Chosen: each turn of a loop reads a hidden variable.** The compiler adds it to the loop's condition. Reading it counts the turn as work and asks the
+  supervisor, so a long loop moves to the background like a long search.
+
+| `attrs.l.all(x, attrs.l.all(y, x + y > 0))` in `rove check`, one run each | 500 items | 3,000 | 10,000 |
+|---|---|---|---|
+| third release | `rule_error` | `rule_error` | `rule_error` |
+| now, with the right verdict | 0.1 s | 2.0 s | 20 s |
+
+On three nodes of a busy machine, an event with 7,000 items was acknowledged after 12 s and three answers of 503. Other keys' events at the same node took
+2.4 ms at the median meanwhile, 14 ms at the 99th percentile and 282 ms at worst.
+
+A stopped loop ends with a result that looks good: `all` is true. So whoever stops one must throw away all that followed from it.
+
+| who evaluates | what stops it | what is thrown away |
+|---|---|---|
+| a host | a late turn; in the background, a shutdown or a cheaper fold | the monitor. A view's result can outlive it in a piece, and is not kept |
+| `rove check`, and `rove explain` on a file | a signal | the monitor |
+| an explanation | its budget | the finding's causes, which become `undetermined` |
+
+The intake and the home evaluate nothing. Memory needs a limit of its own, since two nested `map`s could build a billion items: those that
+go into another list's items are counted, up to 4,194,304. A turn counts the same whatever it does, so `x in row`, where `row` is a loop's variable and
+no attribute, is asked about only every 500 turns.
 
 ## Two readings of the specification
 
@@ -178,3 +235,7 @@ evaluator: `go test ./internal/monitor -run BruteForce -seeds 8000` passes for t
 slow for thousands of events with several terms, so 700 random cases of up to 3,500 events were also run once on the
 search before it. The outcomes were equal in all that both finished within 0.4 s, which was nearly all. Some messages
 name another event of a run of equal ones; with implied edges dropped as before, the messages were equal too.
+
+For the walks, `-seeds 60000` passed, with 6,000 histories on which walks and tables must agree. `rove check` was also run against the third release on 2,581
+random histories of up to 9,000 events, with four rules each, and all 8.8 million outcomes were equal. One case of the 60,000 random expressions differs from the brute force,
+which is the less exact there: it rounds `9223372036854775807 - 0.5` to a double, and then finds that equal to the integer.

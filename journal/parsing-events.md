@@ -39,10 +39,27 @@ We expected the slice form to equal the unchecked load. It was slower than doing
 A later try read short names inside `attrs` without a call. It was no faster (468 ns against 443, minimums of 30), and
 was dropped.
 
-**Depth.** The scanner recurses, and first refused more than 1,000 levels. An event of 64 KiB can have 32,700, so the
+## Plain strings
+
+Most of an event is short ASCII strings with no escapes. The function that read them could also call out, for escapes and UTF-8, and so
+paid for a stack frame each time. They now have one that calls nothing, and gives up at the first other byte. The general one then starts again.
+Minimums of 20 alternating runs on a busy machine, in ns:
+
+| event | `Parse`, third release | now | `Seal`, third release | now |
+|---|---|---|---|---|
+| many values | 356 | 326 | 284 | 263 |
+| one long string | 202 | 202 | 140 | 142 |
+| one long string in Greek | 529 | 608 | 468 | 546 |
+
+The price is in the last row: text that is not ASCII is now hashed in a pass of its own. Digests are stored, so the new scanner was fuzzed against
+the third release's. In 1.9 million runs the events, digests and error messages were all equal.
+
+## Depth, and the price
+
+The scanner recurses, and first refused more than 1,000 levels. An event of 64 KiB can have 32,700, so the
 limit is now 32,768. `encoding/json` stops at 10,000, so rules got a small reader of their own for lists and objects,
 and a key's trace leaves out attributes that deep.
 
-**The price** is a JSON reader of our own. Three fuzz targets hold it to `encoding/json` and `math/big`; their first
+The price of it all is a JSON reader of our own. Three fuzz targets hold it to `encoding/json` and `math/big`; their first
 1.6 million runs found nothing. It is stricter than the standard library where that would lose information: bytes
 that are not UTF-8, and half a surrogate pair in a name, are refused, since U+FFFD could merge two keys into one.
