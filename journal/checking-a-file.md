@@ -105,5 +105,5 @@ Three alternating runs under `taskset`, at a load average of about 20 from other
 | 16 | 666, 615, 639 | 726, 698, 716 | 135 | 121 |
 | 32 | 566, 532, 559 | 669, 650, 699 | 183 | 154 |
 
-On 32 cores that is a fifth more, and two other series, at higher loads, agreed. One core gained nothing that we could tell from noise: over the three series it ranged from
+On 32 cores that is a fifth more, and three other series, at higher loads, gave 12 to 20%. One core gained nothing that we could tell from noise: over the four series it ranged from
 293 to 921 before, and from 329 to 1,061 now. The third release also meets the target in this table, which it missed above, so the machine decides as much as the change does.

@@ -167,8 +167,9 @@ They were measured only together. `GOMAXPROCS=2 bench/emit -for 1500ms`, three r
 | frozen | 64 | 0.81, 0.86, 1.17 | 0.69, 0.82, 0.87 | 0.12, 0.87, 1.55 | 0.54, 0.32, 0.45 | 0.29, 0.09, 0.14 |
 | dead | 64 | 0.86, 0.80, 1.05 | 0.72, 0.67, 0.55 | 0.29, 0.32, 0.25 | 0.45, 0.28, 0.45 | 0.12, 0.12, 0.15 |
 
-With a second series, at a load average of 60 to 85, every median of 36 is now under 1 µs, against 33 before. The tail passed 1 ms in one run, against nine.
-That percentile is only seven calls here. Importing a token, emitting and exporting (`BenchmarkMessage`) allocates 6 times in place of 13. `Emit` still allocates for a new flow.
+Two more series ran at load averages of 30 to 85. Of all 54 runs, the median reached 1 µs in three, against nine before, and the tail passed 1 ms in three, against nine.
+**So 64 goroutines still miss at times**, with at worst 1.05 µs and 1.8 ms. In those three runs the control's tail was about 0.6 ms, and that percentile is only six or seven calls.
+Importing a token, emitting and exporting (`BenchmarkMessage`) allocates 6 times in place of 13. `Emit` still allocates for a new flow.
 
 When the sender sets its own timer, it looks again after a whole gap between batches, even if it has just found nothing. We tried looking every 300 µs instead, against a stand-in
 that answers after 8 ms. Events reached it after 1.26 ms in place of 1.29 at 1,500 a second, and no sooner at 400 or 6,000. It was dropped.
