@@ -12,27 +12,27 @@ const (
 	lanes = 8
 	// In a smaller cluster, pages ride in frames that are sent anyway.
 	fewestNodesToRelay = 32
-	// A lane gets a relay if it brought busyFrames in countFor, and keeps it down to half of that.
+	// A lane gets a relay once it has brought busyFrames within countFor, and keeps it down to half of that.
 	busyFrames = 150
 	countFor   = 300 * time.Millisecond
-	// A relay that brings nothing for silentFor may have failed, and its lane goes without one for shunFor.
+	// A relay that brings nothing for silentFor may have failed.
 	silentFor = 80 * time.Millisecond
-	shunFor   = 3 * time.Second
 )
 
 // lane is a group of homes, as one feed hears them. In a large cluster each has too few verdicts
 // to batch them, and together they would swamp the reader's node with frames. So a busy lane's
 // homes send through one of their number.
 type lane struct {
-	via      cluster.NodeID // the relay, or 0
-	lastHome cluster.NodeID
-	frames   int // that the pushed pages would take without a relay, roughly
-	heardAt  time.Duration
-	judgeAt  time.Duration
-	shunning bool // until judgeAt
+	via     cluster.NodeID // the relay, or 0
+	spare   cluster.NodeID // the last other home to be heard from since it was chosen, or 0
+	frames  int            // that the pushed pages would take without a relay, roughly
+	heardAt time.Duration  // 0 until a home has answered for this relay
+	judgeAt time.Duration
 }
 
-func (l *lane) shun(now time.Duration) { *l = lane{judgeAt: now + shunFor, shunning: true} }
+// changeRelay does not go direct while there is a spare. The relay may only seem to fail
+// because this node is short of time, and direct pages would keep it so.
+func (l *lane) changeRelay() { l.via, l.spare, l.heardAt = l.spare, 0, 0 }
 
 func (f *Feed) laneOf(home cluster.NodeID) *lane { return &f.lanes[home%lanes] }
 
@@ -50,9 +50,12 @@ func (f *Feed) notePush(shard int) {
 	env := f.calls.env
 	home, _ := env.Route(shard)
 	f.shards[shard].unproven = 0
-	if l := f.laneOf(home); home != env.Self() {
-		if l.heardAt = env.Now; home != l.lastHome {
-			l.lastHome = home
+	if l := f.laneOf(home); home != env.Self() && home != l.via {
+		if l.heardAt != 0 {
+			l.heardAt = env.Now
+		}
+		if home != l.spare {
+			l.spare = home
 			l.frames++
 		}
 	}
@@ -62,8 +65,12 @@ func (f *Feed) notePush(shard int) {
 func (f *Feed) noteAnswer(s *feedShard, p *wire.Page) {
 	env := f.calls.env
 	home, _ := env.Route(p.Shard)
-	if l := f.laneOf(home); l.via != 0 && s.unproven == l.via && (p.More || len(p.Items) > 0) {
-		l.shun(env.Now)
+	switch l := f.laneOf(home); {
+	case l.via == 0 || home == env.Self():
+	case s.unproven == l.via && (p.More || len(p.Items) > 0):
+		l.changeRelay()
+	case s.read.via == l.via && l.heardAt == 0:
+		l.heardAt = env.Now
 	}
 	if s.unproven = s.read.via; p.More {
 		s.unproven = 0
@@ -76,18 +83,15 @@ func (f *Feed) steerLanes() {
 	allowed := len(env.View.Nodes) >= fewestNodesToRelay && env.OldestRelease() >= cluster.ThirdRelease
 	for i := range f.lanes {
 		l := &f.lanes[i]
-		if l.via != 0 && env.Now-l.heardAt >= silentFor {
-			l.shun(env.Now)
-		}
-		if env.Now < l.judgeAt {
-			continue
-		}
 		switch {
-		case !allowed || l.shunning || l.frames < busyFrames/2:
-			l.via = 0
-		case l.via == 0 && l.frames >= busyFrames:
-			l.via = l.lastHome // it has just been heard from
+		case l.via == 0 && allowed && l.frames >= busyFrames, l.heardAt != 0 && env.Now-l.heardAt >= silentFor:
+			l.changeRelay()
+			l.frames, l.judgeAt = 0, env.Now+countFor
+		case env.Now >= l.judgeAt:
+			if !allowed || l.frames < busyFrames/2 && l.heardAt != 0 {
+				l.via, l.heardAt = 0, 0
+			}
+			l.frames, l.judgeAt = 0, env.Now+countFor
 		}
-		l.frames, l.shunning, l.judgeAt = 0, false, env.Now+countFor
 	}
 }

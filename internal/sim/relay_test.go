@@ -83,6 +83,24 @@ func TestBusyFeedComesThroughRelays(t *testing.T) {
 	}
 }
 
+// Its node would otherwise be swamped just when it is short of time.
+func TestFeedKeepsToRelaysWhenItsOwnNodeIsLate(t *testing.T) {
+	t.Parallel()
+	f := newBusyFeed(t, 1)
+	keys := f.load(time.Second)
+	count := f.Net.Blocked
+	f.Net.Blocked = func(_, to *Node, frame []byte) bool { return to == f.home && carries(frame, wire.KindPage) }
+	keys += f.load(150 * ms)
+	f.Net.Blocked = count
+	keys += f.load(500 * ms)
+	f.pages = 0
+	more := f.load(time.Second)
+	if f.pages > more*2/3 {
+		t.Errorf("%d commits took %d frames", more, f.pages)
+	}
+	f.awaitAll(keys + more)
+}
+
 func TestFeedLeavesASilentRelay(t *testing.T) {
 	t.Parallel()
 	f := newBusyFeed(t, 1)
