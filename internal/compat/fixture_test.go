@@ -45,6 +45,8 @@ type contents struct {
 	Tokens map[string]string `json:"tokens"`
 	// Abridged is a key whose state has abridged labels, and whose rules are packed. The first release has none.
 	Abridged string `json:"abridged,omitempty"`
+	// Pieced is a key whose waiting events keep their long source names in pieces. Releases before the fourth have none.
+	Pieced string `json:"pieced,omitempty"`
 }
 
 // monitor is the part of a monitor that a restart must not change.
@@ -94,6 +96,11 @@ const labels = 24
 func label(n int) string {
 	return fmt.Sprintf(`"form":{"n":%d,"copies":[1,2.5,null],"by":"%s"},"text":"%s%[1]d"`, n, strings.Repeat("y", 99), strings.Repeat("x", 50_000))
 }
+
+// longBanks is how many long names make a state so large that the last ones become pieces.
+const longBanks = 12
+
+func longBank(n int) string { return fmt.Sprint(strings.Repeat("b", 30_000), n) }
 
 func (f fleet) send(node int, lines ...string) schema.Acked {
 	f.Helper()

@@ -31,6 +31,9 @@ func TestEveryFixtureOpens(t *testing.T) {
 			if c.Abridged != "" {
 				f.checkLabels(c.Abridged)
 			}
+			if c.Pieced != "" {
+				f.checkLongNames(c.Pieced)
+			}
 		})
 	}
 }
@@ -133,6 +136,24 @@ func (f fleet) checkGoesOn(c contents, prefix string, added outcomes) {
 	}
 	want("ended", outcomes{"duty-covered": verdict.Satisfied})
 	want("underpaid", outcomes{"duty-covered": verdict.Violated, "*": verdict.Inconclusive})
+}
+
+// checkLongNames readies the payments, of which only the last covers the duty.
+func (f fleet) checkLongNames(key string) {
+	f.send(0, line(key, "cleared", "customs", 1, ``, fmt.Sprintf(`"duty":%d`, longBanks)))
+	want := map[string]verdict.Outcome{longBank(longBanks - 1): verdict.Violated, longBank(longBanks): verdict.Satisfied}
+	for bank := range want {
+		f.send(1, line(key, "released", bank, 2, ``, ``))
+	}
+	got := map[string]verdict.Outcome{}
+	for _, v := range f.monitor(key).Verdicts {
+		if v.Rule != "inspected" {
+			got[v.Trigger.Source] = v.Outcome
+		}
+	}
+	if !maps.Equal(got, want) {
+		f.Errorf("%s has the outcomes %v", key, slices.Collect(maps.Values(got)))
+	}
 }
 
 // checkLabels compares new events with whole and with abridged values.

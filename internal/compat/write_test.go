@@ -76,7 +76,7 @@ func TestWriteFixture(t *testing.T) {
 
 	// All that follows is only in the journals. Some of it builds on states in the checkpoints.
 	keys = append(keys, f.sendParcels("new-", secondRules, &c)...)
-	keys = append(keys, f.sendLabels(&c))
+	keys = append(keys, f.sendLongNames(&c), f.sendLabels(&c))
 	f.send(2, line("old-large", "scanned", "gate", 1, ``, ``), line("old-ended", "scanned", "gate", 1, ``, ``))
 	c.AfterCursor, _ = f.verdictsAfter(c.Cursor)
 	for _, key := range keys {
@@ -120,6 +120,15 @@ func (f fleet) sendParcels(prefix, rules string, c *contents) (keys []string) {
 		c.Tokens[key] = service.Export(service.Emit(ctx, "parcel", key, "paid", client.Int("amount", 10)))
 	})
 	return keys
+}
+
+// sendLongNames makes a monitor with pieces, whose payments wait for their clearance, and returns its key.
+func (f fleet) sendLongNames(c *contents) string {
+	c.Pieced = "long-names"
+	for n := 1; n <= longBanks; n++ {
+		f.send(n%3, line(c.Pieced, "paid", longBank(n), 1, `"customs":1`, fmt.Sprintf(`"amount":%d`, n)))
+	}
+	return c.Pieced
 }
 
 // sendLabels stores so many rules that the last are packed, makes an abridged monitor under those, and returns its key.
