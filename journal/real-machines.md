@@ -18,7 +18,7 @@ That limit is behind most of what follows.
 
 Neither figure grew with the fleet, since nothing batches even at 9 machines, so we expected the same at 400. That was right for CPU and wrong for latency.
 
-**A tenth of a core is out of reach with shards on every node.** An event costs 7 frames and 2.6 syncs, and the profile is flat: see [the slowest verdicts](the-slowest-verdicts.md).
+An event cost 7 frames and 2.6 syncs, and [the profile was flat](the-slowest-verdicts.md). We concluded that a tenth of a core was out of reach with shards on every node, which [was wrong](patient-commits.md).
 The tunnel and the kernel's threads took another 0.5 core on each machine.
 
 ## 400 machines of two cores
@@ -51,6 +51,24 @@ one commit in thirteen, and own the p99. The load machine with the worst p99 had
 
 Committing on two members of three would hide one slow machine. We left it, since fencing rests on every member taking every commit.
 A key with 50 writers, whose p99 had been 102 ms on 60 machines, had 34 ms on two cores and 19 on four with [errands](overdue-turns.md).
+
+## 400 machines again
+
+At `d934b14`, the p99 was 17.2, 17.0 and 18.3 ms, and a median node took 0.08 core. Three things had changed, and we could afford one cluster, so we did not separate them.
+
+- [Patient commits](patient-commits.md) halved the frames.
+- **The load's subscribers share the stream.** Each of 14 had read every verdict, so a verdict was pushed 14 times, where a fleet would push it once or twice. Readers that split the work had no other way, so
+  `GET /v1/verdicts` got `part`. A part is a share of the shards, which needs no new message: the feed just doesn't ask the other homes. A filter by key prefix would have had every home serve every reader.
+  Each of 16 parts is also too quiet for relays. With one of them reading everything, that one had a p99 of 26 ms and all together 21.
+- **Smaller machines.** 370 had one core. Their hosts withheld at most a quarter of a core from any, against over half a core from ten of the four-core ones.
+
+**The audited run was far slower: a p99 of 400 ms, from before the power cut to its end.** The audit's own readers take the whole stream, at random nodes. Each one-core machine that got one
+ran out of packets, and held up the shards that it was a member of. So that run shows that no promise broke, and says nothing of the wait after the cut, which was at most 3.3 s.
+
+Such a machine had 52,000 more TCP segments a second, the tunnel's included, where relays had cost a four-core one 25,000. We read that as a circle: a late node takes its relays for silent, goes direct, and stays late.
+The simulator showed it, with 5,711 frames for 6,001 commits after one stall of 150 ms. [A lane now takes another relay](thousand-nodes.md#relays).
+**One pair of runs on 100 machines showed no gain from that:** a p99 of 154 ms before and 206 after, at 60,000 events/s under the audit. Those machines lost up to a quarter of their core to their hosts, and several were full
+before any subscriber came. The subscribers' machines had about a tenth fewer segments. A reader of everything belongs on a node with `--no-shards`, or should be split into parts.
 
 ## A few holders
 
@@ -88,8 +106,26 @@ Two-core machines, one rule, once each. Repeats differ by about a tenth.
 
 Four cores gave 830,000 and 1,640,000, with the same number of packets.
 
-A machine's share still halves. The pace only grows to a sixth of a commit's time, and the window keeps that near 100 ms, so 100 peers never get batches as
-large as 25 do. Equal shares would need commits of a quarter of a second. We kept the shorter wait. Routing through a grid, with 18 links for
+### Longer rests
+
+We had kept commits near 100 ms at full speed, thinking of the wait. But at full speed events wait at their senders anyway, so only throughput shortens that. And the window shrank because commits were late,
+when much of that time was the rests between turns, which no window shortens. So the longest pace is now 0.4 ms for each node, and a commit may be later by ten times what the pace has beyond 2.5 ms. Five nodes are unchanged.
+
+A scratch build switched its settings every 8 s within one run. One-core machines, twelve load machines, thousand events/s in the last 5 s of each stretch:
+
+| pace for each node; allowance; the pace's share of a commit | 100 machines, first cluster | 25 | 100, second cluster | 25 |
+|---|---|---|---|---|
+| 0.1 ms; none; a sixth (before) | 470, 430 | 295 | 317, 294, 337 | 192, 214, 185 |
+| 0.1 ms; ten rests; a sixth | 620 | 320 | | |
+| **0.4 ms, up to 20; ten rests; a sixth** | 580, at 22 ms | | 457, 531, 454 | 247, 281, 199 |
+| the same; a quarter | 670, at 22 ms | 490 | 428, 403 | 246, 214 |
+| 0.4 ms, up to 45; ten rests; a quarter | 750, 850 | | | |
+| the same with twenty rests | stalls | 450 | | |
+
+The first cluster's figures are means of the load machines' own. With twenty rests and a million events waiting, most load machines got almost nothing through for one stretch, and two for longer. No verdict was wrong.
+We had not kept those nodes' logs. Commits then come close to the 0.6 s after which a member counts as stalled, so we stayed at 20 ms, though 45 was quicker while it ran.
+
+**A machine's share still halves from 25 to 100.** The machines were full, and the node was only about a fifth of that: the tunnel took most, and the host a fifth. Equal shares would need four times the pace on four times the machines. Routing through a grid, with 18 links for
 each of 100 nodes, was weighed on paper: it adds a hop and nearly doubles the bytes between hosts and homes.
 
 ## Earlier

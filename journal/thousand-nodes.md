@@ -65,6 +65,9 @@ every 600 µs. The simulator now paces turns the same way.
 | connections | Every host talks to every home: 999 connections, or 21 MiB with TLS. |
 | every version of the rules is kept | Independent of size. They are now [stored as differences](versions-of-the-rules.md). |
 
+With [patient commits](patient-commits.md), and the same prices, the median is 0.23 core, the subscriber's node 0.62 and the busiest depot 1.1. The model had not been fitted to 400 machines, and gave
+0.073 at the median and 0.35 at most for them, where they took 0.080 and 0.30 to 0.34.
+
 ## Relays
 
 Two cures for the subscriber's node were weighed on paper. Rendering was already off the core's thread, and is only 0.25 of the 1.6 cores: the cost is frames.
@@ -89,3 +92,7 @@ and the p99 was 14 to 24 ms before and 14 to 20 after. Those cores were crowded,
 **The price is about 2 ms, and one more machine in a verdict's way.** A lane leaves a relay that is silent for 80 ms, and in the simulator a paused one held no verdict back for 250 ms.
 A relay that only some homes can't reach is noticed and left at their next renewal, or the one after. Renewals every 2 s let verdicts wait up to 3 s, so a relayed home is now renewed each second, and they wait 1.5 s at most. The figures above were taken before that. So small clusters and quiet feeds go direct. Five nodes were unchanged within the noise of a
 crowded machine: a p99 of 21, 15 and 11 ms before and 11, 10 and 34 after at 33,000 events/s, and 40, 30 and 68 against 44, 31 and 47 at 100,000.
+
+At first a lane that left its relay went direct for 3 s. [On real machines](real-machines.md#400-machines-again) that seemed to keep a late node late, so it now takes the last other home that it heard from,
+and goes direct only if there is none. A lane also gets its first relay as soon as it has brought 150 frames. That change chose other relays in the tests, and one then failed: a verdict of the paused relay's own shard
+waited 0.46 s for a new home. The old code did the same with three seeds of eight. A relay no longer holds its own pages, and all eight wait under 0.1 s.
