@@ -3,6 +3,9 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"maps"
+	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -24,15 +27,10 @@ func TestAScanDoesNotReadALargeValueOfAnotherSpace(t *testing.T) {
 			if !c.labelled {
 				s.cold.opts.BlockPropertyCollectors = nil
 			}
-			checkpoint := func() {
-				for s.Checkpoint(); s.busy; s.tidy() {
-					s.awaitCheckpoint()
-				}
-			}
 			for i := range 3 {
 				s.Put(0, "first", []byte{byte(i)})
 				s.Put(spaces+1, fmt.Sprint(i), large)
-				checkpoint()
+				checkpointNow(s)
 			}
 			if c.merged {
 				mergeWithoutLabels(t, s)
@@ -40,7 +38,7 @@ func TestAScanDoesNotReadALargeValueOfAnotherSpace(t *testing.T) {
 			for space := range disk.Space(spaces) {
 				s.Put(space+1, "small", []byte("a value"))
 			}
-			checkpoint()
+			checkpointNow(s)
 			if err := s.Close(); err != nil {
 				t.Fatal(err)
 			}
@@ -64,6 +62,55 @@ func TestAScanDoesNotReadALargeValueOfAnotherSpace(t *testing.T) {
 				t.Errorf("the first key has %v, and %d files would be rewritten again", first, len(left))
 			}
 		})
+	}
+}
+
+func checkpointNow(s *Store) {
+	for s.Checkpoint(); s.busy; s.tidy() {
+		s.awaitCheckpoint()
+	}
+}
+
+// A block that a scan passes over might hide a key, or the deletion of one. Every third file is as an earlier release writes it.
+func TestLabelsChangeNoScan(t *testing.T) {
+	const spaces = 40 // more than a label can list
+	s := must(reopen("data", Options{fs: vfs.NewMem(), segmentBytes: 256 << 10, CacheBytes: 1}))
+	defer s.Close()
+	random, want := rand.New(rand.NewPCG(1, 1)), make([]map[string]string, spaces)
+	for space := range want {
+		want[space] = map[string]string{}
+	}
+	for round := range 30 {
+		for range 200 {
+			space, key := disk.Space(random.IntN(spaces)), fmt.Sprint(random.IntN(8))
+			switch n := random.IntN(50); {
+			case n == 0:
+				s.Clear(space)
+				clear(want[space])
+			case n < 20:
+				s.Delete(space, key)
+				delete(want[space], key)
+			default:
+				want[space][key] = fmt.Sprintf("%*d", 1+random.IntN(2*blockBytes)*(round%2), round)
+				s.Put(space, key, []byte(want[space][key]))
+			}
+		}
+		checkpointNow(s)
+		for space := range disk.Space(spaces) {
+			got := map[string]string{}
+			s.Scan(space, "", func(key string, value []byte) bool { got[strings.Clone(key)] = string(value); return true })
+			if !maps.Equal(got, want[space]) {
+				t.Fatalf("round %d: the scan of space %d is wrong, with %d entries for %d", round, space, len(got), len(want[space]))
+			}
+		}
+		if s.cold.opts.BlockPropertyCollectors = nil; round%3 != 0 {
+			s.cold.opts.BlockPropertyCollectors = append(s.cold.opts.BlockPropertyCollectors, labelBlocks)
+		}
+		if round%10 == 5 {
+			if err := s.cold.db.Compact(t.Context(), []byte{0}, markerKey, false); err != nil {
+				t.Fatal(err)
+			}
+		}
 	}
 }
 

@@ -80,11 +80,6 @@ func TestRetiredEntriesLeaveACacheThatHasRoom(t *testing.T) {
 	s := must(reopen("data", Options{fs: vfs.NewMem(), segmentBytes: 256 << 10}))
 	defer s.Close()
 	value := []byte("a value")
-	checkpoint := func() {
-		for s.Checkpoint(); s.busy; s.tidy() {
-			s.awaitCheckpoint()
-		}
-	}
 	age := func() {
 		for range 2 * retiredFor * writesPerClock {
 			s.Put(0, "other", value)
@@ -107,16 +102,16 @@ func TestRetiredEntriesLeaveACacheThatHasRoom(t *testing.T) {
 	s.Put(0, "while frozen", value)
 	s.Checkpoint()
 	s.Retire(0, "while frozen", 1, value)
-	checkpoint()
+	checkpointNow(s)
 	age()
 	s.Retire(0, "just now", 0, value)
-	checkpoint()
+	checkpointNow(s)
 	for key, cached := range map[string]bool{"active": true, "retired": false, "large": true, "again": true, "while frozen": false, "just now": true} {
 		want(key, cached)
 	}
 	s.Retire(0, "retired", 1, value) // it has been read back
 	age()
-	checkpoint()
+	checkpointNow(s)
 	want("retired", true)
 }
 
@@ -129,9 +124,7 @@ func TestALargeValueIsNotReadWithItsNeighbours(t *testing.T) {
 		s.Put(space, "small", []byte("a value of some bytes"))
 	}
 	s.Put(spaces, "large", make([]byte, 8<<20))
-	for s.Checkpoint(); s.busy; s.tidy() {
-		s.awaitCheckpoint()
-	}
+	checkpointNow(s)
 	before, found := s.cold.db.Metrics().BlockCache.Misses, 0
 	for space := range disk.Space(spaces) {
 		s.Scan(space, "", func(string, []byte) bool { found++; return true })
