@@ -52,7 +52,7 @@ func (ev *Evaluator) Through(view *View, v, scratch *Value) *Value {
 	}
 	// Whether the result was remembered must not change Work.
 	result, work := ev.run(c, inner)
-	if ev.Read += work; ev.Stopped != nil && ev.Stopped() {
+	if ev.Read += work; ev.stopped() {
 		*scratch = Value{} // the result means nothing, and v may outlive this search
 		return scratch
 	}
