@@ -155,3 +155,17 @@ func TestLargeKeys(t *testing.T) {
 }
 
 var evenTrigger = regexp.MustCompile(`"seq":\d*[02468]0\b`)
+
+func TestCheckOfALargeKeyFromAPipe(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	rules, events := t.TempDir()+"/rules.yaml", []byte(nil)
+	u.must(os.WriteFile(rules, []byte(largeRules), 0o600))
+	for seq := range *largeEvents {
+		events = appendLargeEvent(events, 0, seq+1)
+	}
+	verdicts, each := u.run(1, string(events), "check", "--rules", rules, "-"), *largeEvents/triggerEvery/2
+	if satisfied, violated := strings.Count(verdicts, `"satisfied"`), strings.Count(verdicts, `"violated"`); satisfied != each || violated != each {
+		t.Errorf("%d satisfied and %d violated, want %d of each", satisfied, violated, each)
+	}
+}

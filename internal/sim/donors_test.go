@@ -35,7 +35,7 @@ func (s *stage) switchHoldersOff(answerTime time.Duration) {
 	s.Net.Blocked = func(from, to *Node, frame []byte) bool {
 		slow := (from == s.home || from == s.backup) && carries(frame, wire.KindStates)
 		if slow {
-			probed, frame := only(frame, wire.KindPosition), bytes.Clone(frame)
+			probed, frame := filtered(frame, func(kind wire.Kind) bool { return kind == wire.KindPosition }), bytes.Clone(frame)
 			s.After(0, func() { to.Do(func(c *core.Core) { _ = c.Receive(probed) }) })
 			s.After(answerTime, func() { to.Do(func(c *core.Core) { _ = c.Receive(frame) }) })
 		}
@@ -44,12 +44,12 @@ func (s *stage) switchHoldersOff(answerTime time.Duration) {
 	s.Run(2 * time.Second)
 }
 
-// only returns a data frame without its messages of other kinds.
-func only(frame []byte, kind wire.Kind) []byte {
+// filtered returns a data frame with only the messages of the wanted kinds.
+func filtered(frame []byte, wanted func(wire.Kind) bool) []byte {
 	r := codec.NewReader(frame[1:])
 	kept := wire.ReadHeader(&r).Append(nil, wire.Data)
 	for r.Len() > 0 {
-		if message := r.Bytes(); message[0] == kind {
+		if message := r.Bytes(); wanted(message[0]) {
 			kept = codec.Bytes(kept, message)
 		}
 	}

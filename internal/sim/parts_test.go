@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/request"
 	"rove.example/rove/internal/verdict"
 )
 
@@ -54,6 +55,41 @@ func TestPartsShareOutTheVerdictsByKey(t *testing.T) {
 					t.Errorf("the %s of %v has %d verdicts, not %d, and the end %v", kind, r.wanted.Part, len(r.Verdicts), len(want), r.Ended)
 				}
 			}
+		}
+	}
+}
+
+func TestACursorIsGoneOnlyIfItsOwnPartHasExpired(t *testing.T) {
+	t.Parallel()
+	timeouts := Timeouts
+	timeouts.Retain, timeouts.RetainIdle = 20*time.Second, 20*time.Second
+	s := stageOn(t, New(Options{Seed: 1, Nodes: 5, Shards: 4, Timeouts: timeouts}))
+	s.ackAll("read-", 40, "c", 1)
+	var readers []*Reader
+	for _, follow := range []bool{true, false} {
+		for _, part := range []cluster.Part{{}, {Index: 0, Of: 2}, {Index: 1, Of: 2}} {
+			r := s.NewReader(verdict.AllOutcomes, follow)
+			r.wanted.Part = part
+			r.Connect(s.others[0])
+			s.Run(time.Second)
+			r.Disconnect()
+			readers = append(readers, r)
+		}
+	}
+	s.ack(s.home, ev("missed", "c", "s", 1))
+	s.Run(3 * s.Retain)
+
+	for _, r := range readers {
+		r.Connect(s.others[1])
+		s.Run(time.Second)
+		var want error
+		if r.wanted.Part.Has(s.ShardOf("missed")) {
+			want = request.ErrGone
+		} else if !r.wanted.Follow {
+			want = io.EOF
+		}
+		if !errors.Is(r.Ended, want) {
+			t.Errorf("%+v ended with %v, not %v", r.wanted, r.Ended, want)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/core"
 	"rove.example/rove/internal/request"
 	"rove.example/rove/internal/verdict"
 	"rove.example/rove/internal/wire"
@@ -146,4 +147,22 @@ func TestRelayedFeedIsWholeOnABadNetwork(t *testing.T) {
 	keys += f.load(500 * ms)
 	f.Net.Loss = 0
 	f.awaitAll(keys)
+}
+
+// Each relay that a lane tries is as bad as the last.
+func TestFeedGoesOnWhenNoRelayWorks(t *testing.T) {
+	t.Parallel()
+	f := newBusyFeed(t, *firstSeed)
+	keys := f.load(time.Second)
+	f.Net.Blocked = func(_, to *Node, frame []byte) bool {
+		if !carries(frame, wire.KindRelay) {
+			return false
+		}
+		rest := filtered(frame, func(kind wire.Kind) bool { return kind != wire.KindRelay })
+		f.After(0, func() { to.Do(func(c *core.Core) { _ = c.Receive(rest) }) })
+		return true
+	}
+	if f.awaitAll(keys + f.load(2*time.Second)); f.worst > 250*ms {
+		t.Errorf("a verdict came %v after its acknowledgement", f.worst)
+	}
 }
