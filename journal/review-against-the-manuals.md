@@ -189,3 +189,24 @@ leave an old checkpoint without its files. The test that was to show it passed: 
 ### Left as it is
 
 - With four nodes up there are three voters. Killing two of them gave no `state_lost` in 24 s, at a timeout of 5 s.
+
+## Fifth review: parts, relays, block labels and loops
+
+This one read the last changes of the fourth release. It found no wrong verdict, loss or stall. It did find claims that no test held, and each now has one.
+
+| read against | question | answer |
+|---|---|---|
+| Pebble's notes on block properties | Can a filtered scan miss a key, or bring back a deleted one? | No. Pebble warns of that for a filter that looks at more than the key, and a label lists deletions too. Range deletions and unlabelled files are never filtered. `TestLabelsChangeNoScan` fails if deletions get no label, or if an empty label excludes. |
+| cel-go's folds and conditionals | Do the two inserted variables change a loop's result? | No: 1,350 nested loops gave what plain CEL gives, errors included. |
+| "A cursor behind the horizon gets 410" | Does a part get it for another part's verdicts? | No, and it does for its own. Until now only a fake backend had given a 410 in a test. |
+| A relay that fails | Can a lane stay on it, or go from one bad relay to the next? | It leaves. With every relayed page lost, the worst verdict came 101 ms late in three simulated runs. |
+
+The rule for repairs, the lists of lost monitors and the longer rests were only read.
+
+### Left as it is
+
+- A listing of one part still asks every shard for its end, so any shard that is down makes it 503.
+- A lane no longer rests after a relay has failed. While none works, it tries one whenever it is busy again, and each try asks its shards anew.
+- A holder that answers probes but never sends its states is awaited for good. Its shards answer 503 meanwhile, past the 15 s in which marks are otherwise due.
+- Deadlines run during a long search or fetch. So a trigger can get `missing_event` while the event that it lacks is at a node, not yet acknowledged.
+- The limit on nested lists counts items, not bytes. A `map` that makes a long string for each item can still take much memory.
