@@ -151,6 +151,7 @@ func (c *Conn) ready(now interest) {
 	case err != nil || n == 0:
 		c.end(cmp.Or(err, io.EOF))
 	default:
+		c.poller.bytesRead += n
 		c.poller.acks.noteRead(c, c.poller.turnAt)
 		c.take(c.poller.raw[:n])
 	}

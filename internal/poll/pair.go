@@ -21,8 +21,8 @@ type pair struct {
 	present           int // the last to leave closes the door
 }
 
-// MayStepOut reports whether this turn may call StepOut. A busy poller stays on its thread, whose cache it needs.
-func (p *Poller) MayStepOut() bool { return p.pair != nil && !p.busy }
+// MayStepOut reports whether this turn may call StepOut. A laden poller stays on its thread, whose cache it needs.
+func (p *Poller) MayStepOut() bool { return p.pair != nil && !p.laden }
 
 // StepOut has the goroutine of this turn do a chore afterwards, so that no thread is woken for it, or by it.
 // The chore may block for good, since a second goroutine takes the turns meanwhile. A turn follows it.
@@ -62,7 +62,7 @@ func (p *Poller) afterTurn() (chore func(), inCharge bool) {
 	switch {
 	case !pair.out && p.chore != nil:
 		chore, p.chore, pair.out = p.chore, nil, true
-	case !pair.out || p.busy:
+	case !pair.out || p.laden:
 		return nil, true
 	}
 	pair.vacant = true

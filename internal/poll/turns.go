@@ -7,9 +7,11 @@ import (
 	"rove.example/rove/internal/thread"
 )
 
-// A poller that had busyInputs or more in the last busyWindow is busy.
+// A poller that had busyInputs or more in the last busyWindow is busy. One that is busy, or read ladenBytes then, is laden.
+// Inputs alone would miss a poller at its limit, whose turns are few and long.
 const (
 	busyInputs = 60
+	ladenBytes = 64 << 10
 	busyWindow = 20 * time.Millisecond
 )
 
@@ -32,8 +34,8 @@ type schedule struct {
 	Turns
 	began                    time.Time
 	tickAt, windowAt, turnAt time.Duration
-	inputs                   int
-	busy                     bool
+	inputs, bytesRead        int
+	busy, laden              bool
 }
 
 // Run takes turns until ctx ends, and then closes all connections.
@@ -74,7 +76,9 @@ func (p *Poller) turn() error {
 	p.dispatch(ready)
 
 	if p.inputs += len(ready); p.turnAt >= p.windowAt {
-		p.busy, p.inputs, p.windowAt = p.inputs >= busyInputs, 0, p.turnAt+busyWindow
+		p.busy = p.inputs >= busyInputs
+		p.laden = p.busy || p.bytesRead >= ladenBytes
+		p.inputs, p.bytesRead, p.windowAt = 0, 0, p.turnAt+busyWindow
 	}
 	tick := p.turnAt >= p.tickAt
 	if tick {
