@@ -88,6 +88,64 @@ The warm passes had made real reads, and kept a sum of them. Prefetching also al
 With the new library's runs, 30,600, 39,400 and 37,000 events a CPU-second stand against 37,400, 37,100 and 35,600. **That is no clear gain, and the target is far off.**
 It allows 12 µs for everything. The nodes' profile is flat, so it would take fewer messages or fewer copies for an event.
 
+## A third round: fewer messages, and less garbage
+
+These gains are as their commit messages record them.
+
+| commit | change | gain |
+|---|---|---|
+| `91fe4d7` | A turn's entries for one node go as a bundle, with one answer. | Peer bytes fell from 290 to 245 an event. |
+| `e4ece20` | A commit reads the view's record of its shard less often, more small tables are warmed, and pages and buffers are used again. | About 6% of the nodes' CPU at full speed. |
+| `133eb67` | Ended monitors leave the cache at the next checkpoint. They had pushed live ones into Pebble. | About 12%. |
+| `08ff895` | A stream's frames are pooled by size. | It removed what was a third of the garbage of taking events in. |
+
+Together, in two alternate pairs on ten busy cores, they took the nodes from 13.0 and 13.5 µs an event to 10.4 and 9.9 through the library.
+
+## A fourth round: one gain of 5%
+
+**Problem.** At full speed the targets are 76,000 events a CPU-second through HTTP and 152,000 through the library. At 33,000 events/s it is 7,200.
+
+**Method.** The same command, with `--duration 6s --warmup 2s`, on ten cores of a shared virtual machine. Ideas were first tried side by side with the
+old build, on two sets of ten cores that were swapped each round. One build's runs varied by 10% or more, so a gain of 3% could not be seen.
+
+**A node at its limit looked quiet.** A poller was busy at 60 inputs in 20 ms. Through HTTP at full speed it has only four peers and a pipe to read, in few long turns, so it often fell short.
+It then synced on its own thread and left the turns to its partner, whose cache was cold. In a profile, 6,278 of 21,288 samples of turns were on another thread than the one before.
+Now a poller that read 64 KiB in those 20 ms also keeps its thread, and that count is 587 of 20,685.
+
+| through HTTP, five rounds in turn | events a CPU-second, thousands | mean | events a second, mean |
+|---|---|---|---|
+| before | 60.9, 63.3, 60.8, 61.4, 68.3 | 62.9 | 411,000 |
+| **many bytes keep the thread** | 72.0, 66.2, 66.9, 62.5, 64.2 | 66.4 | 428,000 |
+| many bytes also make it rest | 63.5, 65.7, 63.5, 64.5, 65.7 | 64.6 | 393,000 |
+
+Resting would also slow the reading of one large state. Six earlier pairs, most with far more work than cores, showed no gain.
+Nor was one shown through the library. At 33,000 and 100,000 events/s a node was busy already, and p99 moved either way within the noise.
+
+A wrong reading: the new build seemed to take 3 MiB more at 33,000 events/s, in eleven pairs. But the program's resident file differs from one file to the next: 34 to 36 MiB
+as the linker wrote it, and 30 for a copy. With fresh copies of both, in six pairs side by side, the largest node had 100 to 106 MiB before and 101 to 104 after.
+
+These were tried side by side, and dropped:
+
+| idea | without | with |
+|---|---|---|
+| A pace of up to 5 ms that grows twice as fast; library, events a CPU-second | 55,600, 57,300 | 53,800, 55,300, and 28% fewer events a second |
+| Batches a third of the answer's time apart, not an eighth; library | 61,000, 52,400, 46,500 | 55,200, 50,400, 46,900 |
+| No compression of Pebble's youngest tables; HTTP | 66,400, 63,900, 60,500, 63,500 | 65,900, 64,700, 60,500, 61,900 |
+| Six processors; HTTP | 72,200, 65,800 | 69,100, 72,200 |
+| No prefetching of the library's key states | 56,200, 59,400 | 56,000, 56,300 |
+| Waking the library's sender by a channel after a lull, not its timer; 33,000/s | 8,420, 7,880 | 7,710, 7,900 |
+| Binding the core's thread to its CPU while it rests and waits; library, 33,000/s | 7,840, 6,940, 7,480, 8,460 | 8,400, 9,330, 8,210, 7,960 |
+| The same for rests only, and not after a late wake | 8,350, 8,990, 8,420, 8,380 | 8,550, 8,020, 9,960, 8,330 |
+
+A longer pace can't help a sender with a fixed window much: the rate falls, so each turn has not many more events.
+Binding was tried since at 33,000 events/s the core's thread changed CPU between four samples in five. It may be worth 5 to 10%, but p99 was worse in six of those eight pairs, by up to 1 ms.
+
+**Why the library sends more peer bytes.** Mostly its sources' random part, which makes them unique. Without those eight characters an event took 214 bytes in place of 242, against 203 through HTTP.
+No change in CPU could be seen.
+
+**What is left.** At full speed through the library, 78% of the nodes' time is outside the kernel, and only `memmove` and the prefetches pass 2% of it. **The library's target is still about twice what we have.**
+At 33,000 events/s half is in the kernel: about 16% of the whole for the journal's writes and syncs, 11% for sends to peers, and 5 to 6% for the rests. All three follow the pace, which is [set by the time to a verdict](the-slowest-verdicts.md).
+
 ## Stalls
 
 A build that logged each step over 1 ms ran for 30 s at 33,000 events a second. Beginning a checkpoint took 0.09 ms at the
