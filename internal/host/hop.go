@@ -51,8 +51,7 @@ func (h *Host) sendHome(s *stay) {
 			h.env.Ship(home, cargo, c.Bytes(), func(b []byte) []byte { return c.Append(b, route) })
 		}
 	case fetching:
-		ask := s.askPieces()
-		out.Send(home, ask.Append(out.Scratch(), route))
+		h.askAfresh(s)
 	case queued, searching:
 		if s.phase == searching && s.slow.lasts(h.env.Now) {
 			send(h.summons(s))
@@ -111,6 +110,8 @@ func (h *Host) granted(g *wire.Grant) {
 		return
 	case s.phase == searching && (g.Direct || g.Version == s.version):
 		return // the search is still of use
+	case s.phase == fetching && g.Version == s.version && len(g.Errands) == 0:
+		return // and so is the fetch
 	case s.phase == committing && g.Refused != s.commit.Version:
 		return // it answers an earlier question
 	case g.Keep.Length > 0 && g.Keep != wire.PrefixOf(s.state()):

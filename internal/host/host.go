@@ -30,6 +30,7 @@ type Host struct {
 	env     *machine.Env
 	stays   stays
 	shelves shelves
+	ahead   *stay // the last whose fetch could have several questions in flight
 
 	window    window
 	pace      pace
@@ -109,7 +110,7 @@ func (h *Host) Flush() {
 }
 
 func (h *Host) answer(w *waiting, result request.Result) {
-	if w.batch.Sink == nil { // a slow fold's copy, or part of an errand
+	if w.batch.Sink == nil { // a copy, or part of an errand
 		return
 	}
 	stats := &h.env.Stats
@@ -179,6 +180,8 @@ func (h *Host) Tick() {
 			s.leaveWindow()
 		}
 		switch {
+		case now-s.events[0].since >= giveUpAfter && h.mayLast(s):
+			h.outlast(s)
 		case now-s.events[0].since >= giveUpAfter:
 			if s.countedIn == &h.window.used {
 				h.window.lose()
@@ -221,13 +224,16 @@ func (h *Host) ViewChanged() {
 
 // giveUp tells the senders to try again. A commit in flight may still count, which makes their events repeats.
 func (h *Host) giveUp(s *stay) {
-	for i := range s.events {
-		h.answer(&s.events[i], request.Retry)
-	}
-	if s.phase == searching {
+	if h.turnAway(s); s.phase == searching {
 		h.keepCopies(s)
 	} else {
 		// The next try must know a queued fold's cost, and need not fetch all of a large state again.
 		h.endVisit(s, s.phase == queued || s.phase == fetching || s.phase == summoning && s.shared && s.large())
+	}
+}
+
+func (h *Host) turnAway(s *stay) {
+	for i := range s.events {
+		h.answer(&s.events[i], request.Retry)
 	}
 }

@@ -92,14 +92,19 @@ func (h *Host) putAside(s *stay) {
 
 func (h *Host) startSlowFold(s *stay) {
 	entity, key := h.rulesOf(s)
-	f := &slowFold{stay: s, rules: entity, key: strings.Clone(key), state: slices.Clone(s.state())}
-	for i := range s.events[:min(len(s.events), maxFold)] {
-		f.copies = append(f.copies, s.events[i].event().Clone())
-	}
+	f := &slowFold{stay: s, rules: entity, key: strings.Clone(key), state: slices.Clone(s.state()), copies: s.copyEvents()}
 	s.phase, s.slow, f.shelf = searching, f, h.shelves.lend(s.key())
 	f.folding = h.folding(s, h.waitingCopies(s))
 	h.slow.running = append(h.slow.running, f)
 	h.slow.background.Run(f.work, func() { h.endSlowFold(f) })
+}
+
+// copyEvents returns copies of as many of the first events as one fold takes.
+func (v *visit) copyEvents() (copies []event.Event) {
+	for i := range v.events[:min(len(v.events), maxFold)] {
+		copies = append(copies, v.events[i].event().Clone())
+	}
+	return copies
 }
 
 // cheapestQueued returns the queued fold that is taken to need least, and of those the oldest. It may be nil.

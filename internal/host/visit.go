@@ -38,8 +38,12 @@ type visit struct {
 	countedIn              *int // the window's count that includes it, or nil
 	startedAt, committedAt time.Duration
 
-	slow   *slowFold         // while the phase is searching
-	wanted []monitor.PieceID // while it is fetching
+	slow *slowFold // while the phase is searching
+	// While it is fetching:
+	wanted    []monitor.PieceID
+	questions []question
+	fetchedAt time.Duration // when the fetch began, or last got pieces
+	lasting   bool          // a fetch has outlasted its senders, and no commit is done since
 }
 
 func (h *Host) beginVisit(s *stay) {
@@ -77,7 +81,7 @@ func (h *Host) acknowledge(s *stay) {
 	for i := range s.events[:s.folded] {
 		h.answer(&s.events[i], s.events[i].result)
 	}
-	s.events, s.folded = slices.Delete(s.events, 0, s.folded), 0
+	s.events, s.folded, s.lasting = slices.Delete(s.events, 0, s.folded), 0, false
 	if s.dropErrands(); len(s.events) > 0 {
 		s.phase = starting
 		h.line.add(place{stay: s})

@@ -17,6 +17,9 @@ import (
 // TickEvery is how often the state machines are ticked.
 const TickEvery = 20 * time.Millisecond
 
+// QuickAnswer is the round trip under which a long transfer may put more in flight. Other keys and heartbeats wait behind it.
+const QuickAnswer = 100 * time.Millisecond
+
 // Timeouts are the operator's settings that the state machines use.
 type Timeouts struct {
 	Pending, Retain, RetainIdle time.Duration

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -11,13 +12,20 @@ import (
 	"rove.example/rove/internal/monitor"
 	"rove.example/rove/internal/replica"
 	"rove.example/rove/internal/request"
+	"rove.example/rove/internal/wire"
 )
 
-// searchAll sends a trigger for which the rule "enough" must see every value of the key k, and finds none that passes.
+// trigger is an event for which the rule "enough" must see every value of the key k, and finds none that passes.
+func (l *largeKeys) trigger() event.Event {
+	e := ev("k", "c", "t", 1, event.ID{Source: "s", Seq: l.seq})
+	e.Attrs = []byte(`{"n":"z"}`)
+	return e
+}
+
+// searchAll sends the trigger until it is acknowledged.
 func (l *largeKeys) searchAll(host *Node) {
 	l.t.Helper()
-	e, acked := ev("k", "c", "t", 1, event.ID{Source: "s", Seq: l.seq}), false
-	e.Attrs = []byte(`{"n":"z"}`)
+	e, acked := l.trigger(), false
 	l.Send(host, e, func(r request.Result) { acked = r == request.Acked })
 	l.await(2*time.Minute, "the trigger is acknowledged", func() bool { return acked })
 }
@@ -147,5 +155,74 @@ func TestPiecesExpireWithTheirMonitor(t *testing.T) {
 	l.CheckCopies()
 	for name := range l.home.tables(0).Records("") {
 		t.Fatalf("%q has outlived its retention", name)
+	}
+}
+
+// farKey is a key of 24 MB on nodes that are a round trip apart. Only others[0] has its pieces.
+func farKey(t *testing.T, roundTrip time.Duration) *largeKeys {
+	l := &largeKeys{stage: newStage(t, 9, 1), keys: []string{"k"}}
+	l.rounds(l.others[0], 4*largeEvents)
+	l.Net.Delay = roundTrip / 2
+	return l
+}
+
+func TestASearchEndsThoughEachTryGoesToAnotherNode(t *testing.T) {
+	t.Parallel()
+	l := farKey(t, 120*ms)
+	for _, n := range l.others[1:] {
+		before, e := n.BytesIn, l.trigger()
+		a := l.submit(n, e)
+		l.await(4*time.Second, "the trigger is answered", func() bool { return a.given })
+		if clear(e.Attrs); a.result != request.Acked { // the sender uses its buffer again
+			continue
+		}
+		if got := n.BytesIn - before; n == l.others[1] || got > 1<<20 {
+			t.Errorf("%s took in %d bytes, so the trigger was no cheap repeat", n.Name, got)
+		}
+		l.wantVerdicts("k enough violated", "k in-order violated")
+		l.Run(5 * time.Second)
+		if got := l.others[2].BytesIn; got > 4*largeState {
+			t.Errorf("the second node went on to fetch %d bytes, though the first had finished", got)
+		}
+		return
+	}
+	t.Error("every node said to try again")
+}
+
+func TestAFetchHasSeveralQuestionsInFlight(t *testing.T) {
+	t.Parallel()
+	l := farKey(t, 80*ms)
+	if l.ack(l.others[1], l.trigger()); l.others[1].BytesIn > 4.5*largeState {
+		t.Errorf("the host took in %d bytes", l.others[1].BytesIn)
+	}
+}
+
+func TestAFetchOverASlowLinkLetsSmallKeysPass(t *testing.T) {
+	t.Parallel()
+	l := farKey(t, ms)
+	l.ByteTime = slowByte
+	l.submit(l.others[1], l.trigger())
+	for i, until := 0, l.Now+6*time.Second; l.Now < until; i++ {
+		began := l.Now
+		if l.ack(l.others[1], ev(fmt.Sprint(i), "scanned", "s", 1)); l.Now-began > 250*ms {
+			t.Fatalf("a small key waited %v", l.Now-began)
+		}
+	}
+}
+
+func TestAFetchThatGetsNothingEnds(t *testing.T) {
+	t.Parallel()
+	l := farKey(t, 120*ms)
+	a := l.submit(l.others[1], l.trigger())
+	l.expect(a, request.Retry)
+	asked := l.Now
+	l.Net.Blocked = func(_, _ *Node, frame []byte) bool {
+		if carries(frame, wire.KindAskPieces) {
+			asked = l.Now
+		}
+		return carries(frame, wire.KindPieces)
+	}
+	if l.Run(15 * time.Second); l.Now-asked < 7*time.Second {
+		t.Errorf("the host still asked %v ago", l.Now-asked)
 	}
 }
