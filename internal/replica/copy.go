@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"strings"
+
 	"rove.example/rove/internal/cluster"
 	"rove.example/rove/internal/codec"
 	"rove.example/rove/internal/disk"
@@ -12,6 +14,9 @@ const (
 	monitorsLetter = "m"
 	batchesLetter  = "v"
 )
+
+// AmongPieces reports whether a copy that has come to cursor goes on with a piece.
+func AmongPieces(cursor string) bool { return strings.HasPrefix(cursor, monitorsLetter+firstPiece) }
 
 // ReadCopy returns about limit bytes of the tables, for a member that has come to cursor.
 func (r *Replica) ReadCopy(cursor string, has, wants cluster.Level, limit int) wire.Copy {

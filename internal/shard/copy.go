@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"rove.example/rove/internal/machine"
+	"rove.example/rove/internal/replica"
 	"rove.example/rove/internal/wire"
 )
 
@@ -14,6 +15,8 @@ const (
 	// copyBytesPerTick keeps copying, over all of a node's shards, near 25 MB/s.
 	copyBytesPerTick = 512 << 10
 	copyStretch      = 64 << 10
+	// Among pieces a stretch may double this often, since one key can make a shard a thousand times the others.
+	maxDoublings = 3
 	// copyOverhead is what opening the tables costs, in the same unit.
 	copyOverhead = 4 << 10
 	copyResend   = 500 * time.Millisecond
@@ -31,6 +34,18 @@ func (p *copyPlaces) placeFor(m *member, now time.Duration) int {
 	return slices.IndexFunc(p[:], func(other *member) bool { return other == nil || now >= other.copyAt })
 }
 
+// fitStretch follows the answer that brings a copy to cursor. A quick one doubles the next stretch, and a slow one halves it.
+func (m *member) fitStretch(cursor string, now time.Duration) {
+	switch sentAt := m.copyAt - copyResend; {
+	case !replica.AmongPieces(cursor):
+		m.doublings = 0
+	case now-sentAt < machine.QuickAnswer:
+		m.doublings = min(m.doublings+1, maxDoublings)
+	default:
+		m.doublings = max(m.doublings-1, 0)
+	}
+}
+
 // sendCopy sends the next stretch of older data to a member that lacks it. New
 // commits reach that member all the while.
 func (h *home) sendCopy(m *member) {
@@ -40,7 +55,10 @@ func (h *home) sendCopy(m *member) {
 	if h.set.copyBudget <= 0 || place < 0 || !h.env.Admits(m.node, cargo, m.stretchBytes) {
 		return
 	}
-	stretch := h.replica.ReadCopy(m.cursor, m.has, m.wants, copyStretch)
+	if m.copyAt != 0 { // the last one got no answer
+		m.doublings = 0
+	}
+	stretch := h.replica.ReadCopy(m.cursor, m.has, m.wants, max(copyStretch, min(copyStretch<<m.doublings, h.set.copyBudget)))
 	h.set.copyBudget -= copyOverhead + len(stretch.Items)
 	if m.stretchBytes = len(stretch.Items); !h.env.Admits(m.node, cargo, m.stretchBytes) {
 		return

@@ -62,6 +62,7 @@ type member struct {
 	copyAt time.Duration // when the next stretch may be sent
 
 	stretchBytes int  // of the stretch at cursor, when it was last read
+	doublings    int  // of the next stretch's size
 	withheld     bool // the tail is to be sent as soon as bulk is admitted
 	// wholeAt has the index at which each large state is sent whole, while the member lacks older states.
 	wholeAt map[string]uint64
@@ -210,11 +211,12 @@ func (h *home) noteAck(m *member, kind wire.Kind, a *wire.Ack) {
 		h.reportAt = 0
 	}
 	advanced := kind == wire.KindCopied && a.Cursor > m.cursor
-	if !m.started || kind == wire.KindCopied {
-		m.cursor, m.copyAt = string([]byte(a.Cursor)), 0
-	}
 	if advanced {
 		m.stretchBytes = 0
+		m.fitStretch(a.Cursor, h.env.Now)
+	}
+	if !m.started || kind == wire.KindCopied {
+		m.cursor, m.copyAt = string([]byte(a.Cursor)), 0
 	}
 	if a.Has == cluster.States {
 		m.wholeAt = nil

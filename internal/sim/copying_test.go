@@ -33,3 +33,26 @@ func TestCopiesDoNotSwampTheirReceivers(t *testing.T) {
 		t.Error("the copies held events up")
 	}
 }
+
+func TestALargeKeyIsCopiedInFewRoundTrips(t *testing.T) {
+	t.Parallel()
+	l := farKey(t, 50*ms)
+	l.backup.Kill()
+	l.Run(time.Second)
+	l.await(5*time.Second, "all is copied", l.Healthy)
+	l.CheckCopies()
+}
+
+func TestALargeKeysCopyToASlowNodeLetsSmallKeysPass(t *testing.T) {
+	t.Parallel()
+	l := farKey(t, ms)
+	l.ByteTime = 2 * slowByte
+	l.backup.Kill()
+	l.Run(3 * time.Second)
+	for i := 0; !l.Healthy(); i++ {
+		began := l.Now
+		if l.ack(l.others[0], ev(fmt.Sprint(i), "scanned", "s", 1)); l.Now-began > 250*ms || l.Now > time.Minute {
+			t.Fatalf("at %v: a small key waited %v", l.Now, l.Now-began)
+		}
+	}
+}
