@@ -76,6 +76,33 @@ The first of these was seen in a run. The others were found by reading the code,
 | A lookup or an expiry read all of a key's verdicts at once, and the lookup's answer could pass a frame. | Both go in portions. A lookup lists at most 64 MiB. |
 | `rove check` kept every ended key with pieces in memory. | They go to its temporary file. |
 
+## Long round trips
+
+On 20 real machines, a post to a key of 43 MB got 503 for 43.9 s, and one shard of 1,024 was not fully copied 27 s after a partition.
+Both came back on one machine, with no fault but a round trip of 50 ms.
+
+- A host fetched 512 KiB a round trip, and stopped when it told the sender to try again. A sender that chose another node each time never got through.
+- A copy moved 64 KiB for each round trip and sync, and one key can make a shard a thousand times the others.
+
+| option | finding |
+|---|---|
+| Tell senders to stay on one node | It works, but the contract lets them go anywhere. |
+| Only fetch faster | On paper: a larger key or a longer round trip brings the fault back. |
+| **Go on with copies of the events**, as slow folds do | Chosen. A repeat needs the state and any long names, but no values. Two fetches at a host may do so, as two shelves may pass its bound. One ends if nothing has come for 3.5 s, or if another host has committed its events. |
+| Always have four questions in flight | On paper: small keys would wait four times as long on a slow link, and 16 fetches would fill a peer's queue. |
+| **Up to four, for one fetch at a host, while answers take under 100 ms** | Chosen. |
+| Overlap a copy's stretches | On paper: a member takes one only at its cursor and at the log index where it was read, so the home would need a second cursor and a way back. |
+| **Double a stretch of pieces up to 512 KiB, while answers take under 100 ms** | Chosen. The budget is the same, and so are all other stretches. |
+
+Twelve real processes had a proxy that delayed their peers' traffic. Each retry went to a new node, and then a holder was killed. Each case ran once, on a busy machine.
+
+| round trip | the post, before | after | the copy, before | after |
+|---|---|---|---|---|
+| 50 ms | 503 at all eight nodes, in 31.7 s | 200 at the third, in 8.5 s | 22.5 s | 7.0 s |
+| 150 ms | not run | 200 at the fifth, in 16.8 s | not run | 58.1 s |
+
+The limit of 100 ms does not tell a long link from a full one. So at 150 ms the post is sure to end, but neither transfer is faster.
+
 ## What it costs
 
 - A node that searches a whole key holds it in memory. Keys beyond a host's room are fetched again for each such search.
