@@ -1,7 +1,43 @@
 # The last audit
 
-The promises of the README, the docs and the contract were listed afresh and checked from outside, with new seeds, and without having written any of the code.
-The check ran at `cae85d8`, and whole again after the last fix, at `3493c66`. **No verdict was wrong, lost or doubled. One promise of the contract is broken, and `Emit` misses its limit on busy machines.**
+The promises of the README, the docs and the contract were listed afresh, 36 in all, and checked from outside, with new seeds, and without having written any of the code.
+The check ran several times, and whole again after the last fix, at `b7d7b44`. **No verdict was wrong, lost or doubled, and no acknowledged event was lost. `Emit` misses its limit on busy machines, and once did on an idle one.**
+
+| at `b7d7b44` | what |
+|---|---|
+| one busy machine | All 35 scenarios and 38 checks by script: 9.2 million events and 1.5 million verdicts. None broke. 26 missed a time limit: `Emit`'s, and once the burst's. |
+| the same machine, idle | Nine checks with time limits, one at a time. Only `Emit` in `cut` missed, with a p99.99 of 1.28 ms. We don't know why. |
+| 20 one-core machines | A rolling upgrade from the third release; power cuts on one, two and all; pauses; partitions, also one-way; a slow, an old and an empty disk; a replaced machine; both holders lost. 3.0 million events and 400,000 verdicts. |
+| the simulator, by the authors | 49,000 new seeds on earlier commits of this release, and 3,000 on the last fix. None failed, and the one that had failed before passes. |
+
+| promise | result |
+|---|---|
+| order; two machines; one verdict; every acknowledged event checked; drops counted and marked | held |
+| `state_lost` in time | held: after 30.2 to 31 s, for exactly the expected probes. [Over a million marks can take too long](slow-holders.md). |
+| streams, parts, cursors and listings; hosts and hops; unread attributes stay home; retention; the token and the key; data of all three releases | held |
+| no `limit` before 10,000 events | held at the contract's sizes of events and names. [Hundreds of `expect` rules with 10,000 open triggers each](../docs/rules.md#limits) still give it. |
+| a post is answered within 5 s | held on one machine. One took 5.3 s on the 20, where nodes were paused for 5 s; the record does not name its node. |
+| `Emit` within 1 ms, at p99.99 | idle, 0.16 to 0.72 ms in six checks and **1.28** in one; **up to 13 ms** at a load of 75 on 32 cores; **0.9 to 3.8 ms** beside the 20 machines |
+
+The power cuts keep direct writes, so they would not notice a missing sync of the journal. A check that delays one node's syncs does: it failed all 439 cases on a build without that sync.
+
+Not checked: the page, `replay`, `rules test`, the gRPC, OpenTelemetry and HTTP adapters, a real Alertmanager, skewed clocks, and the edges of the window for conflicts.
+
+The earlier passes found these faults. Each was fixed before the last.
+
+| fault | then |
+|---|---|
+| Eight keys of 24 to 36 MB and one kill gave `state_lost`, in the third release | [slow-holders.md](slow-holders.md), [large-states.md](large-states.md) |
+| After an upgrade, one listing beside old large states got nodes declared down for minutes | 0.1 s |
+| A node that was taken back to the third release lost the events of large keys | It is refused. |
+| A post to a large key got 503 for 44 s, since each retry began a fetch at another node | 16 s at most, through the same faults |
+| That key's shard was still not copied after 27 s | Every fault had healed within about 17 s. |
+
+On the 20 machines, which were 90 to 97% busy, well nodes were marked down five times, for under 0.7 s each. That cost only time.
+
+# At `3493c66`
+
+The check ran at `cae85d8`, and whole again after the last fix. No verdict was wrong, lost or doubled. One promise of the contract was broken, and `Emit` missed its limit on busy machines.
 
 | at `3493c66` | what |
 |---|---|

@@ -4,8 +4,28 @@
 Migration is only worth its protocol if it wins something that can be measured. The aim was half the collector's
 peer bytes on the Kestrel workload.
 
-**Result.** Migration sends far fewer bytes once events are larger than about 330 B, and its bytes don't depend on
-event size. It loses on bytes for small events. The best collector takes less CPU at every size that was tried, and is mostly a little quicker.
+**Result.** On the Kestrel workload migration sends 49% of the best collector's bytes, and its bytes don't depend on event size. It loses on bytes below about 260 B.
+The collector is about 2 ms quicker to a verdict, and takes less CPU at full speed.
+
+## With bundles
+
+The figures further down had rove at 57%, and showed that a third of an `Append` was what its neighbours share. We had thought that shrinking it meant changing the journal's records.
+It did not: a turn's entries for one node now travel as a bundle, with one answer, and the member turns them back into the plain messages that it journals.
+
+At `b7d7b44`, on 16 cores of a nearly idle machine, 33,000 events/s for 5 s each. Each cell is rove, copy-events and copy-states.
+
+| event | run | peer bytes an event | p50, ms | p99, ms | nodes' µs an event |
+|---|---|---|---|---|---|
+| 200 B | 3 | 254, 321, **203** | 3.2, 1.3, 1.4 | 5.6, 3.3, 3.3 | 114, 121, 124 |
+| 600 B | 3 | 255, 1,043, 525 | 3.0, 1.3, 1.2 | 5.6, 4.2, 2.9 | 113, 120, 119 |
+| 2 KB | 3 | 256, 3,565, 1,646 | 3.2, 1.8, 2.0 | 5.7, 5.2, 4.1 | 111, 133, 142 |
+| 600 B | 1 | 298, 1,066, 547 | 3.8, 1.9, 1.7 | 7.4, 4.3, 4.6 | 137, 144, 136 |
+| 600 B | 10 | 201, 1,012, 495 | 3.8, 1.9, 1.7 | 7.0, 4.2, 4.7 | 127, 133, 126 |
+| 600 B | 50 | 167, 993, 478 | 3.4, 1.7, 1.6 | 8.2, 4.4, 4.7 | 112, 127, 121 |
+| 600 B, full speed, twice | 3 | 221, 1,025, 508 | | | 15.9, 13.8, 10.4 and 11.7, 14.0, 10.0 |
+
+An earlier run on a busy machine had the same bytes within 4%. One of rove's rows had a p99 of 932 ms there, and two of the collector's 46. We did not find out why.
+With runs of 1, or small events, the aim of half is still missed. The rest of this page is from before bundles.
 
 ## The baseline
 
