@@ -36,8 +36,9 @@ type verdictWriter struct {
 }
 
 func (s *Server) getVerdicts(w http.ResponseWriter, r *http.Request) {
-	after := r.URL.Query().Get("after")
-	wanted, err := selection(r.URL.Query())
+	query := r.URL.Query()
+	after := query.Get("after")
+	wanted, err := selection(query)
 	if err != nil {
 		s.refuse(w, r, err)
 		return

@@ -40,10 +40,8 @@ func (h *Host) summons(s *stay) wire.Summon {
 // sendHome sends the commit in flight, word that one is on its way, or else a summons.
 // A long search also asks for a turn, whose grant shows whether its state is still the latest.
 func (h *Host) sendHome(s *stay) {
-	out := &h.env.Out
 	home, route := h.env.Route(s.shard)
 	s.sentAt, s.epoch = h.env.Now, route.Epoch
-	send := func(m wire.Summon) { out.Send(home, m.Append(out.Scratch(), route)) }
 	switch s.phase {
 	case committing:
 		c := &s.commit
@@ -54,13 +52,18 @@ func (h *Host) sendHome(s *stay) {
 		h.askAfresh(s)
 	case queued, searching:
 		if s.phase == searching && s.slow.lasts(h.env.Now) {
-			send(h.summons(s))
+			h.summonHome(s, h.summons(s))
 		}
-		send(wire.Summon{Key: s.key(), Host: h.env.Self(), Hold: true})
+		h.summonHome(s, wire.Summon{Key: s.key(), Host: h.env.Self(), Hold: true})
 	default:
 		s.phase = summoning
-		send(h.summons(s))
+		h.summonHome(s, h.summons(s))
 	}
+}
+
+func (h *Host) summonHome(s *stay, m wire.Summon) {
+	home, route := h.env.Route(s.shard)
+	h.env.Out.Send(home, m.Append(h.env.Out.Scratch(), route))
 }
 
 // called hands a monitor to the next host, even while its last commit is in

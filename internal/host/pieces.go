@@ -8,7 +8,6 @@ import (
 
 	"rove.example/rove/internal/machine"
 	"rove.example/rove/internal/monitor"
-	"rove.example/rove/internal/request"
 	"rove.example/rove/internal/wire"
 )
 
@@ -116,7 +115,7 @@ func (h *Host) askOn(s *stay) {
 
 // mayAskAhead picks one fetch at a time, so that many cannot fill a home's queue to this node.
 func (h *Host) mayAskAhead(s *stay) bool {
-	if a := h.ahead; a == nil || a.visit == nil || a.phase != fetching {
+	if !h.ahead.awaitsPieces() {
 		h.ahead = s
 	}
 	return h.ahead == s
@@ -136,9 +135,12 @@ func (h *Host) askSelf(s *stay) {
 	})
 }
 
+// awaitsPieces may be asked of nil.
+func (s *stay) awaitsPieces() bool { return s != nil && s.visit != nil && s.phase == fetching }
+
 // fetchingStay returns the key's stay if it waits for pieces, or else nil.
 func (h *Host) fetchingStay(key string) *stay {
-	if s := h.stays.find(key); s != nil && s.visit != nil && s.phase == fetching {
+	if s := h.stays.find(key); s.awaitsPieces() {
 		return s
 	}
 	return nil
@@ -164,9 +166,7 @@ func (h *Host) outlast(s *stay) {
 	s.dropErrands()
 	copies := s.copyEvents() // first, since a sender that has its answer uses its buffers again
 	h.turnAway(s)
-	s.events, s.lasting = h.appendUnawaited(nil, &batch{Batch: request.Batch{Events: copies}}), true
+	s.events, s.lasting = h.waitingCopies(copies), true
 	// If another host has committed them meanwhile, its state ends this fetch.
-	home, route := h.env.Route(s.shard)
-	summon := h.summons(s)
-	h.env.Out.Send(home, summon.Append(h.env.Out.Scratch(), route))
+	h.summonHome(s, h.summons(s))
 }

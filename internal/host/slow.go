@@ -94,7 +94,7 @@ func (h *Host) startSlowFold(s *stay) {
 	entity, key := h.rulesOf(s)
 	f := &slowFold{stay: s, rules: entity, key: strings.Clone(key), state: slices.Clone(s.state()), copies: s.copyEvents()}
 	s.phase, s.slow, f.shelf = searching, f, h.shelves.lend(s.key())
-	f.folding = h.folding(s, h.waitingCopies(s))
+	f.folding = h.folding(s, h.waitingCopies(f.copies))
 	h.slow.running = append(h.slow.running, f)
 	h.slow.background.Run(f.work, func() { h.endSlowFold(f) })
 }
@@ -174,11 +174,11 @@ func (h *Host) commitSlowFold(s *stay, f *slowFold) {
 // keepCopies goes on with a slow fold whose senders have been told to try again.
 // Its commit will make their events repeats. To drop it would be to start afresh
 // with each try, and never finish.
-func (h *Host) keepCopies(s *stay) { s.events = h.waitingCopies(s) }
+func (h *Host) keepCopies(s *stay) { s.events = h.waitingCopies(s.slow.copies) }
 
-// waitingCopies returns the visit's copies in place of its events.
-func (h *Host) waitingCopies(s *stay) []waiting {
-	return h.appendUnawaited(nil, &batch{Batch: request.Batch{Events: s.slow.copies}})
+// waitingCopies returns copies of a visit's events, to take their place.
+func (h *Host) waitingCopies(copies []event.Event) []waiting {
+	return h.appendUnawaited(nil, &batch{Batch: request.Batch{Events: copies}})
 }
 
 // appendUnawaited appends the events of a batch that has no sender here.

@@ -32,7 +32,10 @@ type read struct {
 // askWhatIsDue begins and renews the following of shards, and repeats the reads that have no answer.
 func (f *Feed) askWhatIsDue() {
 	now := f.calls.env.Now
-	for i := f.Part.Index; i < len(f.shards); i += min(f.Part.Count(), len(f.shards)) {
+	for i := range f.shards {
+		if !f.Part.Has(i) {
+			continue
+		}
 		s := &f.shards[i]
 		if due := now >= s.askAt || s.read.via != f.via(i); !due || s.stage == behind {
 			continue
