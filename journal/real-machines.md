@@ -62,8 +62,8 @@ At `d934b14`, the p99 was 17.2, 17.0 and 18.3 ms, and a median node took 0.08 co
   Each of 16 parts is also too quiet for relays. With one of them reading everything, that one had a p99 of 26 ms and all together 21.
 - **Smaller machines.** 370 had one core. Their hosts withheld at most a quarter of a core from any, against over half a core from ten of the four-core ones.
 
-**The audited run was far slower: a p99 of 400 ms, from before the power cut to its end.** The audit's own readers take the whole stream, at random nodes. Each one-core machine that got one
-ran out of packets, and held up the shards that it was a member of. So that run shows that no promise broke, and says nothing of the wait after the cut, which was at most 3.3 s.
+**The audited run was far slower: a p99 of 400 ms, from before the power cut to its end.** The audit's own readers take the whole stream, at random nodes. One one-core machine was out of packets throughout,
+and two others at a time for a few seconds each, which is how those readers move. We did not record their nodes. Such a machine holds up the shards that it is a member of. So that run shows that no promise broke, and says nothing of the wait after the cut, which was at most 3.3 s.
 
 Such a machine had 52,000 more TCP segments a second, the tunnel's included, where relays had cost a four-core one 25,000. We read that as a circle: a late node takes its relays for silent, goes direct, and stays late.
 The simulator showed it, with 5,711 frames for 6,001 commits after one stall of 150 ms. [A lane now takes another relay](thousand-nodes.md#relays).
