@@ -6,6 +6,7 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - errorlint
     - gocritic
     - intrange
@@ -15,6 +16,107 @@ linters:
     - unconvert
     - usestdlibvars
   settings:
+    depguard: # the direction of imports; docs/internals/architecture.md has the table
+      rules:
+        base:
+          list-mode: lax
+          files: ["**/internal/base/**", "!$test"]
+          allow:
+            - rove.example/rove/internal/base/
+          deny:
+            - {pkg: rove.example/rove/internal/, desc: it is in a group that this one may not import}
+        sys:
+          list-mode: lax
+          files: ["**/internal/sys/**", "!$test"]
+          allow:
+            - rove.example/rove/internal/sys/
+          deny:
+            - {pkg: rove.example/rove/internal/, desc: it is in a group that this one may not import}
+        model:
+          list-mode: lax
+          files: ["**/internal/model/**", "!$test"]
+          allow:
+            - rove.example/rove/internal/base/
+            - rove.example/rove/internal/model/
+          deny:
+            - {pkg: rove.example/rove/internal/, desc: it is in a group that this one may not import}
+        engine:
+          list-mode: lax
+          files: ["**/internal/engine/**", "!$test"]
+          allow:
+            - rove.example/rove/internal/base/
+            - rove.example/rove/internal/model/
+            - rove.example/rove/internal/engine/
+          deny:
+            - {pkg: rove.example/rove/internal/, desc: it is in a group that this one may not import}
+        protocol:
+          list-mode: lax
+          files: ["**/internal/protocol/**", "!$test"]
+          allow:
+            - rove.example/rove/internal/base/
+            - rove.example/rove/internal/model/
+            - rove.example/rove/internal/engine/
+            - rove.example/rove/internal/protocol/
+          deny:
+            - {pkg: rove.example/rove/internal/, desc: it is in a group that this one may not import}
+            - {pkg: net, desc: the protocol does no I/O}
+            - {pkg: os, desc: the protocol does no I/O}
+        storage:
+          list-mode: lax
+          files: ["**/internal/storage/**", "!$test"]
+          allow:
+            - rove.example/rove/internal/base/
+            - rove.example/rove/internal/sys/
+            - rove.example/rove/internal/model/
+            - rove.example/rove/internal/storage/
+          deny:
+            - {pkg: rove.example/rove/internal/, desc: it is in a group that this one may not import}
+        server:
+          list-mode: lax
+          files: ["**/internal/server/**", "!$test"]
+          allow:
+            - rove.example/rove/internal/base/
+            - rove.example/rove/internal/sys/
+            - rove.example/rove/internal/model/
+            - rove.example/rove/internal/engine/
+            - rove.example/rove/internal/protocol/
+            - rove.example/rove/internal/storage/
+            - rove.example/rove/internal/server/
+          deny:
+            - {pkg: rove.example/rove/internal/, desc: it is in a group that this one may not import}
+        tools:
+          list-mode: lax
+          files: ["**/internal/tools/**", "!$test"]
+          allow:
+            - rove.example/rove/internal/base/
+            - rove.example/rove/internal/model/
+            - rove.example/rove/internal/engine/
+            - rove.example/rove/internal/tools/
+          deny:
+            - {pkg: rove.example/rove/internal/, desc: it is in a group that this one may not import}
+        verify:
+          list-mode: lax
+          files: ["**/internal/verify/**", "!$test"]
+          allow:
+            - rove.example/rove/internal/base/
+            - rove.example/rove/internal/sys/
+            - rove.example/rove/internal/model/
+            - rove.example/rove/internal/engine/
+            - rove.example/rove/internal/protocol/
+            - rove.example/rove/internal/storage/
+            - rove.example/rove/internal/server/
+            - rove.example/rove/internal/tools/
+            - rove.example/rove/internal/verify/
+          deny:
+            - {pkg: rove.example/rove/internal/, desc: it is in a group that this one may not import}
+        client:
+          list-mode: lax
+          files: ["**/client/**", "!$test"]
+          allow:
+            - rove.example/rove/internal/base/
+            - rove.example/rove/internal/model/
+          deny:
+            - {pkg: rove.example/rove/internal/, desc: it is in a group that this one may not import}
     misspell:
       ignore-rules: [cancelled, cancelling, labelled]
   exclusions:

@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"slices"
 
-	"rove.example/rove/internal/stream"
+	"rove.example/rove/internal/model/clientproto"
 )
 
 // answered is an item that has left the window.
 type answered struct {
 	*item
-	result stream.Result
+	result clientproto.Result
 	cause  string
 }
 
@@ -21,20 +21,20 @@ const settleAtOnce = 32
 func (l *link) readAnswers() error {
 	var (
 		payload []byte
-		answers []stream.Answer
+		answers []clientproto.Answer
 		done    []answered
 	)
 	for {
-		kind, frame, err := stream.ReadFrame(l.conn.Reader, payload)
+		kind, frame, err := clientproto.ReadFrame(l.conn.Reader, payload)
 		if err != nil {
 			return fmt.Errorf("read answers: %w", err)
 		}
-		if payload = frame; kind == stream.Goodbye {
+		if payload = frame; kind == clientproto.Goodbye {
 			return fmt.Errorf("it ended the stream: %q", payload)
-		} else if kind != stream.Answers {
+		} else if kind != clientproto.Answers {
 			return fmt.Errorf("it sent a frame of kind %d", kind)
 		}
-		if answers, err = stream.ReadAnswers(answers[:0], payload); err != nil {
+		if answers, err = clientproto.ReadAnswers(answers[:0], payload); err != nil {
 			return fmt.Errorf("read answers: %w", err)
 		}
 		done, err = l.match(answers, done[:0])
@@ -52,7 +52,7 @@ func (l *link) readAnswers() error {
 }
 
 // match takes the answered items out of the window, and appends to done those that need no resending.
-func (l *link) match(answers []stream.Answer, done []answered) ([]answered, error) {
+func (l *link) match(answers []clientproto.Answer, done []answered) ([]answered, error) {
 	now := l.sender.now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -66,7 +66,7 @@ func (l *link) match(answers []stream.Answer, done []answered) ([]answered, erro
 			l.sent[i] = nil
 			l.inFlight--
 			l.pace.answered(number, now)
-			if a.Result == stream.Retry || it.isReport() && a.Result != stream.Acked {
+			if a.Result == clientproto.Retry || it.isReport() && a.Result != clientproto.Acked {
 				l.later.push(l.sender.intake.arenaOf(it).moveOut(it))
 				l.retried++
 				continue
@@ -98,7 +98,7 @@ func (l *link) settled(done []answered) {
 		if a.item != nil && a.kind == itemCount {
 			l.counting = false
 		}
-		wake = wake || a.result == stream.Refused
+		wake = wake || a.result == clientproto.Refused
 	}
 	if wake {
 		l.sender.wake()
@@ -113,7 +113,7 @@ func (c *Client) settle(done []answered) {
 		}
 		c.keys.prefetch(a.key)
 		c.announce(a)
-		if a.result == stream.Refused {
+		if a.result == clientproto.Refused {
 			c.giveUp(a.item, true)
 			done[i].item = nil
 		}
@@ -128,7 +128,7 @@ func (c *Client) settle(done []answered) {
 		case a.kind == itemFilter:
 			c.reported.filtered = a.order
 		default:
-			if a.kind == itemEvent && a.result == stream.Acked {
+			if a.kind == itemEvent && a.result == clientproto.Acked {
 				c.stats.Acked++
 			} else if a.kind == itemEvent {
 				c.stats.Conflicts++
@@ -143,11 +143,11 @@ func (c *Client) settle(done []answered) {
 // announce tells the hooks how an event or a notice ended.
 func (c *Client) announce(a answered) {
 	switch {
-	case a.result == stream.Acked && c.options.OnAck != nil:
+	case a.result == clientproto.Acked && c.options.OnAck != nil:
 		e := a.event()
 		c.options.OnAck(Ack{Entity: e.Entity, Key: e.Key, Type: e.Type, ID: e.ID, After: e.After, Resumes: e.Resumes, Dropped: e.Dropped})
-	case a.result != stream.Acked && a.kind == itemEvent:
-		if a.result == stream.Conflict {
+	case a.result != clientproto.Acked && a.kind == itemEvent:
+		if a.result == clientproto.Conflict {
 			a.cause = "its identity was used with other content"
 		}
 		e := a.event()

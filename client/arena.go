@@ -4,8 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"rove.example/rove/internal/event"
-	"rove.example/rove/internal/prefetch"
+	"rove.example/rove/internal/base/prefetch"
+	"rove.example/rove/internal/model/event"
 )
 
 const (

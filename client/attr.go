@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"rove.example/rove/internal/codec"
-	"rove.example/rove/internal/event"
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/event"
 )
 
 // Attr is one attribute of an event. The zero Attr is left out.

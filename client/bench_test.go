@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/stream/streamtest"
+	"rove.example/rove/internal/verify/streamtest"
 )
 
 // BenchmarkEmit times an event of about 600 bytes for a new key, while the

@@ -19,8 +19,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"rove.example/rove/internal/causal"
-	"rove.example/rove/internal/event"
+	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/model/event"
 )
 
 // ID names an event within its key: Source is its writer, and Seq counts that writer's events for the key from 1.

@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/local"
-	"rove.example/rove/internal/local/localtest"
-	"rove.example/rove/internal/verdict"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/tools/local"
+	"rove.example/rove/internal/verify/localtest"
 )
 
 const rules = `entity: parcel

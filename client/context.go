@@ -7,7 +7,7 @@ import (
 	"strings"
 	"sync"
 
-	"rove.example/rove/internal/causal"
+	"rove.example/rove/internal/model/causal"
 )
 
 // maxFlowKeys bounds the keys that Emit adds to one flow.

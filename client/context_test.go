@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/stream/streamtest"
+	"rove.example/rove/internal/verify/streamtest"
 )
 
 func get(ctx context.Context, t *testing.T, c *tested, url string) {

@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"rove.example/rove/internal/dropfilter"
-	"rove.example/rove/internal/event"
-	"rove.example/rove/internal/stream"
+	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/dropfilter"
+	"rove.example/rove/internal/model/event"
 )
 
 const (
@@ -41,7 +41,7 @@ func (c *Client) newNotice(e *event.Event, key keyHash) *item {
 	it := c.intake.notices.newItem(noticeSize(e))
 	if it != nil {
 		it.kind, it.key = itemNotice, key
-		it.data = stream.AppendEvent(it.data, &event.Event{Entity: e.Entity, Key: e.Key, ID: e.ID, Dropped: true})
+		it.data = clientproto.AppendEvent(it.data, &event.Event{Entity: e.Entity, Key: e.Key, ID: e.ID, Dropped: true})
 	}
 	return it
 }

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"strconv"
 
-	"rove.example/rove/internal/causal"
-	"rove.example/rove/internal/event"
-	"rove.example/rove/internal/stream"
+	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/event"
 )
 
 // JoinType is the type of the silent events that stand for a wide clock.
@@ -93,7 +93,7 @@ func (c *Client) submit(e *event.Event, key keyHash, it *item, why problem) (dro
 	in := &c.intake
 	if it != nil {
 		e.Attrs, it.key = it.data, key
-		if it.data = stream.AppendHead(it.data, e); len(it.data) > event.MaxBytes || in.closed.Load() {
+		if it.data = clientproto.AppendHead(it.data, e); len(it.data) > event.MaxBytes || in.closed.Load() {
 			in.events.free(it)
 			it, why = nil, tooLarge
 		}

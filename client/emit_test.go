@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/event"
-	"rove.example/rove/internal/stream/streamtest"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/verify/streamtest"
 )
 
 func TestAttrsBecomeJSON(t *testing.T) {

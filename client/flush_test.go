@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"rove.example/rove/internal/event"
-	"rove.example/rove/internal/stream"
-	"rove.example/rove/internal/stream/streamtest"
+	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/verify/streamtest"
 )
 
 // The test plays a call of Emit that loses its processor once its event is counted.
@@ -19,7 +19,7 @@ func TestFlushDoesNotWaitOutTheLingerOfAnEmitThatItOvertook(t *testing.T) {
 	t.Cleanup(func() { _ = c.Close(t.Context()) })
 	e := event.Event{Entity: "parcel", Key: "P1", Type: "paid", ID: ID{Source: "pay", Seq: 1}}
 	it := c.intake.events.newItem(64)
-	it.data, it.order = stream.AppendHead(it.data, &e), c.intake.queued.Add(1)
+	it.data, it.order = clientproto.AppendHead(it.data, &e), c.intake.queued.Add(1)
 	time.AfterFunc(100*time.Millisecond, func() {
 		c.intake.push(it)
 		c.arm()

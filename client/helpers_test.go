@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/stream/streamtest"
+	"rove.example/rove/internal/verify/streamtest"
 )
 
 const patience = 30 * time.Second

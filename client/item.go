@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"rove.example/rove/internal/codec"
-	"rove.example/rove/internal/event"
-	"rove.example/rove/internal/stream"
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/event"
 )
 
 // item is one thing to send until it is answered.
@@ -96,6 +96,6 @@ func (it *item) appendTo(b []byte) []byte {
 // event decodes an event or notice, but for its attributes. The result does not alias the item.
 func (it *item) event() (e event.Event) {
 	r := codec.NewReader(slices.Clone(it.data[it.head:]))
-	stream.ReadHead(&r, &e, nil)
+	clientproto.ReadHead(&r, &e, nil)
 	return e
 }

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"rove.example/rove/internal/stream"
+	"rove.example/rove/internal/model/clientproto"
 )
 
 const (
@@ -27,7 +27,7 @@ var (
 // answers, and while anything is unanswered a timer watches for a stall.
 type link struct {
 	sender *sender
-	conn   *stream.Conn
+	conn   *clientproto.Conn
 	index  int // of the node
 	ctx    context.Context
 	end    context.CancelCauseFunc
@@ -54,16 +54,16 @@ type link struct {
 	head       uint64        // base at the last tick
 	stuck      time.Duration // how long that item has been the oldest unanswered one
 	returnAt   time.Duration
-	first      *stream.Conn // a stream to the first node, once that is back
+	first      *clientproto.Conn // a stream to the first node, once that is back
 }
 
-func newLink(s *sender, conn *stream.Conn, index int) *link {
+func newLink(s *sender, conn *clientproto.Conn, index int) *link {
 	return &link{sender: s, conn: conn, index: index, due: true, returnAt: s.now() + s.returnAfter}
 }
 
 // run sends until the link ends, and leaves what is unanswered in the backlog.
 // It returns a stream to the first node if that is why it ended.
-func (l *link) run(ctx context.Context) (*stream.Conn, error) {
+func (l *link) run(ctx context.Context) (*clientproto.Conn, error) {
 	s, opened := l.sender, l.sender.now()
 	s.node.Store(l.conn.Node)
 	s.mu.Lock()
@@ -151,10 +151,10 @@ func (l *link) batch(b []byte, unreported bool) []byte {
 			b, frame = append(b, it.data...), -1
 		} else {
 			if frame < 0 {
-				frame, b = len(b), stream.Begin(b, stream.Events)
+				frame, b = len(b), clientproto.Begin(b, clientproto.Events)
 			}
 			b = it.appendTo(b)
-			stream.End(b[frame:])
+			clientproto.End(b[frame:])
 		}
 		if it.sentAt == 0 {
 			it.sentAt = now
@@ -190,9 +190,9 @@ func (l *link) appendPatience(b []byte) []byte {
 		return b
 	}
 	if l.patient = patient; patient {
-		return stream.AppendNumber(b, stream.Patience, 1)
+		return clientproto.AppendNumber(b, clientproto.Patience, 1)
 	}
-	return stream.AppendNumber(b, stream.Patience, 0)
+	return clientproto.AppendNumber(b, clientproto.Patience, 0)
 }
 
 // addExtras puts reports and retries at the front of the backlog. The caller holds mu.

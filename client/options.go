@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"rove.example/rove/internal/causal"
+	"rove.example/rove/internal/model/causal"
 )
 
 // Options configures a client. Zero values mean the defaults.

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"rove.example/rove/internal/event"
+	"rove.example/rove/internal/model/event"
 )
 
 // problem is what went wrong where no hook may run.

@@ -8,7 +8,7 @@ import (
 	"net/url"
 	"time"
 
-	"rove.example/rove/internal/stream"
+	"rove.example/rove/internal/model/clientproto"
 )
 
 const (
@@ -43,7 +43,7 @@ func newSender(c *Client, nodes []*url.URL) *sender {
 
 func (s *sender) run(ctx context.Context) {
 	defer s.abandon()
-	var conn *stream.Conn
+	var conn *clientproto.Conn
 	for index, failures := 0, 0; ctx.Err() == nil; {
 		var err error
 		if conn == nil {
@@ -76,10 +76,10 @@ func (s *sender) run(ctx context.Context) {
 	}
 }
 
-func (s *sender) dial(ctx context.Context, index int, patience time.Duration) (*stream.Conn, error) {
+func (s *sender) dial(ctx context.Context, index int, patience time.Duration) (*clientproto.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	return stream.Dial(ctx, s.nodes[index], s.options.Token, s.options.TLS)
+	return clientproto.Dial(ctx, s.nodes[index], s.options.Token, s.options.TLS)
 }
 
 // rest follows the given number of fruitless rounds of all the nodes.
@@ -158,7 +158,7 @@ func (s *sender) takeFilter() *item {
 		return nil
 	}
 	s.filtered = filtered
-	return &item{kind: itemFilter, order: filtered, data: stream.AppendFrame(nil, stream.Filter, s.unreported.take())}
+	return &item{kind: itemFilter, order: filtered, data: clientproto.AppendFrame(nil, clientproto.Filter, s.unreported.take())}
 }
 
 // takeCount returns an item for the drops that no node has counted, if there are any.
@@ -170,5 +170,5 @@ func (s *sender) takeCount() *item {
 	if count == 0 {
 		return nil
 	}
-	return &item{kind: itemCount, order: dropped, data: stream.AppendNumber(nil, stream.Drops, count)}
+	return &item{kind: itemCount, order: dropped, data: clientproto.AppendNumber(nil, clientproto.Drops, count)}
 }

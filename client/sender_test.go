@@ -17,21 +17,21 @@ import (
 	"time"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/causal"
-	"rove.example/rove/internal/event"
-	"rove.example/rove/internal/stream"
-	"rove.example/rove/internal/stream/streamtest"
+	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/verify/streamtest"
 )
 
-func always(result stream.Result) streamtest.Policy {
-	return func(*event.Event) stream.Result { return result }
+func always(result clientproto.Result) streamtest.Policy {
+	return func(*event.Event) clientproto.Result { return result }
 }
 
 func TestFailsOverAndComesBack(t *testing.T) {
 	for name, fail := range map[string]func(*streamtest.Node){
 		"down":     func(n *streamtest.Node) { n.SetDown(true) },
 		"silent":   func(n *streamtest.Node) { n.SetPolicy(always(streamtest.Silence)) },
-		"refusing": func(n *streamtest.Node) { n.SetPolicy(always(stream.Retry)) },
+		"refusing": func(n *streamtest.Node) { n.SetPolicy(always(clientproto.Retry)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -58,11 +58,11 @@ func TestFailsOverAndComesBack(t *testing.T) {
 func TestOnlyNodeIsRedialledWhenSilent(t *testing.T) {
 	t.Parallel()
 	node, seen := streamtest.Start(t, 1), 0
-	node.SetPolicy(func(*event.Event) stream.Result {
+	node.SetPolicy(func(*event.Event) clientproto.Result {
 		if seen++; seen == 1 {
 			return streamtest.Silence
 		}
-		return stream.Acked
+		return clientproto.Acked
 	})
 	c := start(t, client.Options{}, node)
 	c.Emit(t.Context(), "parcel", "P1", "stalled")
@@ -75,7 +75,7 @@ func TestOnlyNodeIsRedialledWhenSilent(t *testing.T) {
 
 func TestWindowBoundsUnansweredEvents(t *testing.T) {
 	node, seen := streamtest.Start(t, 1), make(chan struct{}, 100)
-	node.SetPolicy(func(*event.Event) stream.Result {
+	node.SetPolicy(func(*event.Event) clientproto.Result {
 		seen <- struct{}{}
 		return streamtest.Silence
 	})
@@ -125,11 +125,11 @@ func TestOverflowMarksEveryKey(t *testing.T) {
 
 func TestRefusalIsADrop(t *testing.T) {
 	node := streamtest.Start(t, 1)
-	node.SetPolicy(func(e *event.Event) stream.Result {
+	node.SetPolicy(func(e *event.Event) clientproto.Result {
 		if e.Entity == "crate" {
-			return stream.Refused
+			return clientproto.Refused
 		}
-		return stream.Acked
+		return clientproto.Acked
 	})
 	c := start(t, client.Options{Keys: 1}, node)
 	c.Emit(t.Context(), "crate", "C1", "paid")
@@ -164,11 +164,11 @@ func TestGivesUpOnOldEvents(t *testing.T) {
 func TestRepeatsEndWithinTheNodesRetention(t *testing.T) {
 	node := streamtest.Start(t, 1)
 	node.SetRetain(2 * time.Millisecond)
-	node.SetPolicy(func(e *event.Event) stream.Result {
+	node.SetPolicy(func(e *event.Event) clientproto.Result {
 		if e.Type == "paid" {
-			return stream.Retry
+			return clientproto.Retry
 		}
-		return stream.Acked
+		return clientproto.Acked
 	})
 	node.SetDown(true)
 	c := start(t, client.Options{GiveUp: math.MaxInt64}, node)
@@ -209,11 +209,11 @@ func TestNothingIsLostThroughBreaksAndRetries(t *testing.T) {
 	t.Parallel()
 	nodes := []*streamtest.Node{streamtest.Start(t, 1), streamtest.Start(t, 2)}
 	for _, node := range nodes {
-		node.SetPolicy(func(*event.Event) stream.Result {
+		node.SetPolicy(func(*event.Event) clientproto.Result {
 			if rand.N(20) == 0 {
-				return stream.Retry
+				return clientproto.Retry
 			}
-			return stream.Acked
+			return clientproto.Acked
 		})
 	}
 	c := start(t, client.Options{Keys: 8, Window: 500, BufferBytes: 1 << 20}, nodes...)

@@ -3,7 +3,7 @@ package client
 import (
 	"math/bits"
 
-	"rove.example/rove/internal/prefetch"
+	"rove.example/rove/internal/base/prefetch"
 )
 
 // stateMap is a hash table of key states. A key's state is usually cold, and

@@ -9,22 +9,22 @@ import (
 	"time"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/event"
-	"rove.example/rove/internal/stream"
-	"rove.example/rove/internal/stream/streamtest"
+	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/verify/streamtest"
 )
 
 // The buffers are small, so that events of all sizes go through slabs, pools, notices and the filter while streams break.
 func TestEveryEventArrivesWholeOrIsReportedAsDropped(t *testing.T) {
 	t.Parallel()
 	node := streamtest.Start(t, 1)
-	node.SetPolicy(func(e *event.Event) stream.Result {
+	node.SetPolicy(func(e *event.Event) clientproto.Result {
 		if e.Type == "refused" {
-			return stream.Refused
+			return clientproto.Refused
 		} else if rand.N(50) == 0 {
-			return stream.Retry
+			return clientproto.Retry
 		}
-		return stream.Acked
+		return clientproto.Acked
 	})
 	c := start(t, client.Options{Keys: 64, Window: 300, BufferBytes: 1 << 20, DropBytes: 64 << 10}, node)
 	type identity struct {

@@ -3,7 +3,7 @@ package client
 import (
 	"slices"
 
-	"rove.example/rove/internal/causal"
+	"rove.example/rove/internal/model/causal"
 )
 
 // Token is a causal past: for each of some keys, the events that the next one

@@ -12,11 +12,11 @@ import (
 	"testing"
 	"time"
 
-	"rove.example/rove/internal/causal"
-	"rove.example/rove/internal/codec"
-	"rove.example/rove/internal/dropfilter"
-	"rove.example/rove/internal/event"
-	"rove.example/rove/internal/stream"
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/dropfilter"
+	"rove.example/rove/internal/model/event"
 )
 
 var update = flag.Bool("update", false, "rewrite testdata/vectors.json")
@@ -92,16 +92,16 @@ func eventVectors() (vectors []object) {
 	} {
 		vectors = append(vectors, object{
 			"entity": e.Entity, "key": e.Key, "type": e.Type, "source": e.Source, "seq": e.Seq, "after": e.After, "hint": e.Hint,
-			"resumes": e.Resumes, "dropped": e.Dropped, "attrs": string(e.Attrs), "hex": hex.EncodeToString(stream.AppendEvent(nil, &e)),
+			"resumes": e.Resumes, "dropped": e.Dropped, "attrs": string(e.Attrs), "hex": hex.EncodeToString(clientproto.AppendEvent(nil, &e)),
 		})
 	}
 	return vectors
 }
 
 func answerVector() object {
-	var w stream.AnswerWriter
+	var w clientproto.AnswerWriter
 	var list []object
-	for _, a := range []stream.Answer{{First: 200, Count: 130}, {Count: 2, Result: stream.Retry}, {First: 9, Count: 1, Result: stream.Refused, Cause: "no rules"}} {
+	for _, a := range []clientproto.Answer{{First: 200, Count: 130}, {Count: 2, Result: clientproto.Retry}, {First: 9, Count: 1, Result: clientproto.Refused, Cause: "no rules"}} {
 		for i := range a.Count {
 			w.Add(a.First+i, a.Result, a.Cause)
 		}
@@ -111,8 +111,8 @@ func answerVector() object {
 }
 
 func helloVector() object {
-	g := stream.Greeting{Node: 300, Retain: 2000 * time.Hour}
-	return object{"hex": hex.EncodeToString(stream.AppendHello(nil, g)), "node": g.Node, "retainMs": g.Retain.Milliseconds()}
+	g := clientproto.Greeting{Node: 300, Retain: 2000 * time.Hour}
+	return object{"hex": hex.EncodeToString(clientproto.AppendHello(nil, g)), "node": g.Node, "retainMs": g.Retain.Milliseconds()}
 }
 
 func filterVectors() (vectors []object) {

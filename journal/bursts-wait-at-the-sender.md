@@ -11,4 +11,4 @@ the sender's buffer. The trace log is written for `rove explain` alone.
 
 This holds only while a node can take the burst's rate, or the sender's buffer can hold the excess. A burst beyond both ends in
 counted drops, where a log on disk would have ended the same way, since the sender's buffer is the limit in both. The measured burst is in
-`docs/performance.md`.
+`docs/operating/performance.md`.

@@ -15,7 +15,7 @@ The check ran several times, and whole again after the last fix, at `b7d7b44`. *
 | order; two machines; one verdict; every acknowledged event checked; drops counted and marked | held |
 | `state_lost` in time | held: after 30.2 to 31 s, for exactly the expected probes. [Over a million marks can take too long](slow-holders.md). |
 | streams, parts, cursors and listings; hosts and hops; unread attributes stay home; retention; the token and the key; data of all three releases | held |
-| no `limit` before 10,000 events | held at the contract's sizes of events and names. [Hundreds of `expect` rules with 10,000 open triggers each](../docs/rules.md#limits) still give it. |
+| no `limit` before 10,000 events | held at the contract's sizes of events and names. [Hundreds of `expect` rules with 10,000 open triggers each](../docs/reference/rules.md#limits) still give it. |
 | a post is answered within 5 s | held on one machine. One took 5.3 s on the 20, where nodes were paused for 5 s; the record does not name its node. |
 | `Emit` within 1 ms, at p99.99 | idle, 0.16 to 0.72 ms in six checks and **1.28** in one; **up to 13 ms** at a load of 75 on 32 cores; **0.9 to 3.8 ms** beside the 20 machines |
 

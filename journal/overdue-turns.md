@@ -52,7 +52,7 @@ most acknowledgements of a writer, and the longest wait. Turns alone were measur
 | 140 ms | 50 | 1-6, 54 s | 2-5, 36 s | 106-109, 0.82 s |
 | 500 ms | 50 | 0-7, 60 s | 0-4, 60 s | 29-31, 3.0 s |
 
-Strict turns alone still fail once a round outlasts the senders' patience. `docs/promises.md` says so for large events.
+Strict turns alone still fail once a round outlasts the senders' patience. `docs/concepts/promises.md` says so for large events.
 
 With 500 events a second at random writers, and a node's turns 1 ms apart (p50 / p99 to the acknowledgement):
 

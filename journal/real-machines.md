@@ -1,7 +1,7 @@
 # On real machines
 
 **Problem.** The target is 400 machines. For a long time we could have at most 60, so we kept the target's rate for each machine, 250 events/s,
-and shrank the fleet. Later we had 400. The current figures are in `docs/performance.md`, and the faults in [last-audit.md](last-audit.md).
+and shrank the fleet. Later we had 400. The current figures are in `docs/operating/performance.md`, and the faults in [last-audit.md](last-audit.md).
 
 Every machine was virtual, and its network was a tunnel that ran on its own cores. Two cores carried about 11,000 packets a second, and eight about 40,000.
 That limit is behind most of what follows.

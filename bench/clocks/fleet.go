@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"rove.example/rove/internal/codec"
+	"rove.example/rove/internal/base/codec"
 )
 
 // vector is a fleet-wide vector clock, with a count for every process that has ever run. It is never changed.

@@ -12,9 +12,9 @@ import (
 	"slices"
 	"time"
 
-	"rove.example/rove/internal/causal"
-	"rove.example/rove/internal/event"
-	"rove.example/rove/internal/kestrel"
+	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/verify/kestrel"
 )
 
 func main() {

@@ -7,25 +7,25 @@ import (
 	"io"
 	"time"
 
-	"rove.example/rove/internal/api"
-	"rove.example/rove/internal/cluster"
-	"rove.example/rove/internal/codec"
-	"rove.example/rove/internal/dropfilter"
-	"rove.example/rove/internal/host"
-	"rove.example/rove/internal/request"
-	"rove.example/rove/internal/verdict"
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/dropfilter"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/host"
+	"rove.example/rove/internal/server/httpapi"
 )
 
-// backend is as much of api.Backend as a load needs.
+// backend is as much of httpapi.Backend as a load needs.
 type backend struct {
 	node     *node
-	standing api.Standing
+	standing httpapi.Standing
 	verdicts chan []byte // for the one subscriber
 }
 
 func (b *backend) publish(verdicts []byte) { b.verdicts <- bytes.Clone(verdicts) }
 
-func (b *backend) Standing() *api.Standing { return &b.standing }
+func (b *backend) Standing() *httpapi.Standing { return &b.standing }
 
 // Submit starts every event at once. The collector has no window, so only the HTTP interface's memory bounds it.
 func (b *backend) Submit(batch request.Batch) {
@@ -46,7 +46,7 @@ func (b *backend) Stats(context.Context) (request.Stats, error) {
 	}, nil
 }
 
-func (b *backend) Subscribe(_ string, wanted request.Selection) (api.Subscription, error) {
+func (b *backend) Subscribe(_ string, wanted request.Selection) (httpapi.Subscription, error) {
 	return &subscription{from: b.verdicts, follow: wanted.Follow, quiet: time.NewTicker(400 * time.Millisecond)}, nil
 }
 

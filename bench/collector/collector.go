@@ -6,12 +6,12 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"rove.example/rove/internal/codec"
-	"rove.example/rove/internal/disk"
-	"rove.example/rove/internal/event"
-	"rove.example/rove/internal/request"
-	"rove.example/rove/internal/rules"
-	"rove.example/rove/internal/stream"
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
 )
 
 // A frame is the sender's index, then messages, each behind one of these.
@@ -104,7 +104,7 @@ func (c *collector) submit(b request.Batch) {
 }
 
 func appendEvent(b []byte, e *event.Event) []byte {
-	return stream.AppendEvent(codec.Fixed32(b, e.Digest), e)
+	return clientproto.AppendEvent(codec.Fixed32(b, e.Digest), e)
 }
 
 func (c *collector) receive(frame []byte) (err error) {

@@ -3,12 +3,12 @@ package main
 import (
 	"testing"
 
-	"rove.example/rove/internal/codec"
-	"rove.example/rove/internal/disk"
-	"rove.example/rove/internal/event"
-	"rove.example/rove/internal/kestrel"
-	"rove.example/rove/internal/request"
-	"rove.example/rove/internal/rules"
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/verify/kestrel"
 )
 
 // slowDisk syncs only while it is allowed to.

@@ -7,14 +7,14 @@ import (
 	"slices"
 	"time"
 
-	"rove.example/rove/internal/cluster"
-	"rove.example/rove/internal/codec"
-	"rove.example/rove/internal/disk"
-	"rove.example/rove/internal/event"
-	"rove.example/rove/internal/monitor"
-	"rove.example/rove/internal/rules"
-	"rove.example/rove/internal/stream"
-	"rove.example/rove/internal/verdict"
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/verdict"
 )
 
 // The tables.
@@ -45,7 +45,7 @@ type keeper struct {
 // fold reads an event, and stores its monitor's next state. The first keep bytes have not changed.
 func (k *keeper) fold(r *codec.Reader) (state []byte, keep int, verdicts []verdict.Verdict, err error) {
 	e, digest := &k.event, r.Fixed32()
-	if k.after = stream.ReadEvent(r, e, k.after[:0]); r.Err() != nil {
+	if k.after = clientproto.ReadEvent(r, e, k.after[:0]); r.Err() != nil {
 		return nil, 0, nil, r.Err()
 	}
 	e.Digest, k.name = digest, cluster.AppendKey(k.name[:0], e.Entity, e.Key)

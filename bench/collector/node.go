@@ -13,18 +13,18 @@ import (
 	"sync/atomic"
 	"time"
 
-	"rove.example/rove/internal/api"
-	"rove.example/rove/internal/cluster"
-	"rove.example/rove/internal/disk"
-	"rove.example/rove/internal/kestrel"
-	"rove.example/rove/internal/machine"
-	rovenode "rove.example/rove/internal/node"
-	"rove.example/rove/internal/poll"
-	"rove.example/rove/internal/request"
-	"rove.example/rove/internal/rules"
-	"rove.example/rove/internal/store"
-	"rove.example/rove/internal/tracelog"
-	"rove.example/rove/internal/transport"
+	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/server/httpapi"
+	rovenode "rove.example/rove/internal/server/node"
+	"rove.example/rove/internal/server/transport"
+	"rove.example/rove/internal/storage/store"
+	"rove.example/rove/internal/storage/tracelog"
+	"rove.example/rove/internal/sys/poll"
+	"rove.example/rove/internal/verify/kestrel"
 )
 
 // nodeCmd takes the flags that the local package gives a node. The seeds are the whole cluster.
@@ -65,7 +65,7 @@ func (c *nodeCmd) Run(ctx context.Context) error {
 	if n.poller, err = poll.New(); err != nil {
 		return err
 	}
-	n.backend = backend{node: n, verdicts: make(chan []byte, 1<<16), standing: api.Standing{
+	n.backend = backend{node: n, verdicts: make(chan []byte, 1<<16), standing: httpapi.Standing{
 		Self: cluster.NodeID(self + 1), View: &cluster.View{Rules: []string{kestrel.Rules}}, Rules: set, Ready: true, Leader: 1,
 	}}
 	ctx, fail := context.WithCancelCause(ctx)
@@ -102,7 +102,7 @@ func (c *nodeCmd) Run(ctx context.Context) error {
 	}()
 	n.connect(ctx, self, c.Seeds)
 
-	server := &http.Server{Addr: c.HTTP, Handler: api.New(&n.backend, api.Options{Poller: n.poller, Trace: trace, Log: log}), ReadHeaderTimeout: time.Minute}
+	server := &http.Server{Addr: c.HTTP, Handler: httpapi.New(&n.backend, httpapi.Options{Poller: n.poller, Trace: trace, Log: log}), ReadHeaderTimeout: time.Minute}
 	go func() { fail(server.ListenAndServe()) }()
 	<-ctx.Done()
 	return context.Cause(ctx)
@@ -123,7 +123,7 @@ func (n *node) submit(b request.Batch) { n.poller.Post(func() { n.collector.subm
 // loop gives the collector a turn whenever something has arrived.
 func (n *node) loop(ctx context.Context, addrs []string) error {
 	send := func(to int, frame []byte) { n.peers.Send(addrs[to], frame) }
-	return n.poller.Run(ctx, poll.Turns{Tick: machine.TickEvery, Dedicated: true, End: func(bool) error {
+	return n.poller.Run(ctx, poll.Turns{Tick: env.TickEvery, Dedicated: true, End: func(bool) error {
 		n.store.Flush()
 		err := n.collector.endTurn(disk.Position(n.synced.Load()), send)
 		if n.store.Flush(); n.store.WantsCheckpoint() {

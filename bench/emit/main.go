@@ -19,7 +19,7 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/local"
+	"rove.example/rove/internal/tools/local"
 )
 
 const rules = `entity: parcel

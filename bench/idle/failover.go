@@ -7,9 +7,9 @@ import (
 	"io"
 	"time"
 
-	"rove.example/rove/internal/apiclient"
-	"rove.example/rove/internal/local"
-	"rove.example/rove/internal/verdict"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/tools/apiclient"
+	"rove.example/rove/internal/tools/local"
 )
 
 const (

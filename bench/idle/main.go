@@ -23,8 +23,8 @@ import (
 	"github.com/prometheus/procfs"
 
 	"rove.example/rove/bench/internal/measure"
-	"rove.example/rove/internal/kestrel"
-	"rove.example/rove/internal/local"
+	"rove.example/rove/internal/tools/local"
+	"rove.example/rove/internal/verify/kestrel"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"time"
 
-	"rove.example/rove/internal/apiclient"
-	"rove.example/rove/internal/local"
-	"rove.example/rove/internal/verdict"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/tools/apiclient"
+	"rove.example/rove/internal/tools/local"
 )
 
 // holders returns the two nodes that hold the first monitor. While its shard moves there are more, and it waits.

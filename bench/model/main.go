@@ -11,8 +11,8 @@ import (
 	"slices"
 	"time"
 
-	"rove.example/rove/internal/cluster"
-	"rove.example/rove/internal/sim"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/verify/sim"
 )
 
 // prices is the CPU time of each thing that the simulator counts.

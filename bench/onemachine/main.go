@@ -20,9 +20,9 @@ import (
 	"github.com/alecthomas/kong"
 
 	"rove.example/rove/bench/internal/measure"
-	"rove.example/rove/internal/kestrel"
-	"rove.example/rove/internal/load"
-	"rove.example/rove/internal/local"
+	"rove.example/rove/internal/tools/local"
+	"rove.example/rove/internal/verify/kestrel"
+	"rove.example/rove/internal/verify/load"
 )
 
 type flags struct {

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"rove.example/rove/bench/internal/measure"
-	"rove.example/rove/internal/kestrel"
-	"rove.example/rove/internal/load"
+	"rove.example/rove/internal/verify/kestrel"
+	"rove.example/rove/internal/verify/load"
 )
 
 type scenario struct {

@@ -15,8 +15,8 @@ import (
 
 	"rove.example/rove/client"
 	"rove.example/rove/contrib/rovegrpc"
-	"rove.example/rove/internal/local/localtest"
-	"rove.example/rove/internal/verdict"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/verify/localtest"
 )
 
 const rules = `

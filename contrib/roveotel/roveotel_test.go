@@ -8,8 +8,8 @@ import (
 	"go.opentelemetry.io/otel/propagation"
 
 	"rove.example/rove/contrib/roveotel"
-	"rove.example/rove/internal/local/localtest"
-	"rove.example/rove/internal/verdict"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/verify/localtest"
 )
 
 const rules = `

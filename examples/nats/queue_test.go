@@ -12,8 +12,8 @@ import (
 	"github.com/nats-io/nats.go/jetstream"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/local/localtest"
-	"rove.example/rove/internal/verdict"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/verify/localtest"
 )
 
 const rules = `

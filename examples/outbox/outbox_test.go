@@ -10,8 +10,8 @@ import (
 	_ "modernc.org/sqlite"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/local/localtest"
-	"rove.example/rove/internal/verdict"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/verify/localtest"
 )
 
 const rules = `

@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"rove.example/rove/internal/local/localtest"
-	"rove.example/rove/internal/verdict"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/verify/localtest"
 )
 
 //go:embed rules.yaml

@@ -11,10 +11,10 @@ import (
 	"strings"
 	"time"
 
-	"rove.example/rove/internal/apiclient"
-	"rove.example/rove/internal/audit"
-	"rove.example/rove/internal/audit/fault"
-	"rove.example/rove/internal/audit/scenario"
+	"rove.example/rove/internal/tools/apiclient"
+	"rove.example/rove/internal/verify/audit"
+	"rove.example/rove/internal/verify/audit/fault"
+	"rove.example/rove/internal/verify/audit/scenario"
 )
 
 // AuditCmd is `rove audit`.

@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"strings"
 
-	"rove.example/rove/internal/check"
-	"rove.example/rove/internal/rules"
-	"rove.example/rove/internal/verdict"
+	"rove.example/rove/internal/engine/check"
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/verdict"
 )
 
 // CheckCmd checks a file of events with no cluster.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"rove.example/rove/internal/apiclient"
+	"rove.example/rove/internal/tools/apiclient"
 )
 
 // DefaultURL is the first node of `rove up`.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"rove.example/rove/internal/audit"
-	"rove.example/rove/internal/audit/scenario"
+	"rove.example/rove/internal/verify/audit"
+	"rove.example/rove/internal/verify/audit/scenario"
 )
 
 // DemoCmd is `rove demo`.

@@ -11,9 +11,9 @@ import (
 	"strings"
 	"time"
 
-	"rove.example/rove/internal/api/schema"
-	"rove.example/rove/internal/apiclient"
-	"rove.example/rove/internal/event"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/tools/apiclient"
 )
 
 // emitBatchBytes is the size at which a body takes no more input.

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"net/http"
 
-	"rove.example/rove/internal/api/schema"
-	"rove.example/rove/internal/apiclient"
-	"rove.example/rove/internal/explain"
+	"rove.example/rove/internal/engine/explain"
+	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/tools/apiclient"
 )
 
 // ExplainCmd is `rove explain`.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"rove.example/rove/internal/api/schema"
-	"rove.example/rove/internal/verdict"
+	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/model/verdict"
 )
 
 // Without --all, an explanation shows this much.

@@ -6,8 +6,8 @@ import (
 	"os"
 	"time"
 
-	"rove.example/rove/internal/forward"
-	"rove.example/rove/internal/verdict"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/tools/forward"
 )
 
 // ForwardCmd is `rove forward`.

@@ -10,10 +10,10 @@ import (
 	"runtime/debug"
 	"time"
 
-	"rove.example/rove/internal/apiclient"
-	"rove.example/rove/internal/cluster"
-	"rove.example/rove/internal/kestrel"
-	"rove.example/rove/internal/load"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/tools/apiclient"
+	"rove.example/rove/internal/verify/kestrel"
+	"rove.example/rove/internal/verify/load"
 )
 
 // LoadCmd is `rove load`.

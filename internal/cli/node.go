@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"rove.example/rove/internal/node"
+	"rove.example/rove/internal/server/node"
 )
 
 // NodeCmd is `rove node`.

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"rove.example/rove/internal/api/schema"
-	"rove.example/rove/internal/apiclient"
+	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/tools/apiclient"
 )
 
 // recoveryTimeout is how long the command watches a recovery, which goes on without it.

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"rove.example/rove/internal/event"
-	"rove.example/rove/internal/replay"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/tools/replay"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"rove.example/rove/internal/cluster"
+	"rove.example/rove/internal/model/cluster"
 )
 
 // root lists the commands.

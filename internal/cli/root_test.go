@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"rove.example/rove/internal/verdict"
+	"rove.example/rove/internal/model/verdict"
 )
 
 func TestUsageMistakesExitWith2AndNameTheCause(t *testing.T) {

@@ -11,10 +11,10 @@ import (
 	"strings"
 	"time"
 
-	"rove.example/rove/internal/api/schema"
-	"rove.example/rove/internal/apiclient"
-	"rove.example/rove/internal/rules"
-	"rove.example/rove/internal/ruletest"
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/tools/apiclient"
+	"rove.example/rove/internal/tools/ruletest"
 )
 
 // putRulesTimeout is how long a cluster that can't store rules just now is asked again.

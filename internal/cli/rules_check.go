@@ -3,7 +3,7 @@ package cli
 import (
 	"context"
 
-	"rove.example/rove/internal/ruletest"
+	"rove.example/rove/internal/tools/ruletest"
 )
 
 // RulesCheckCmd looks for mistakes in a rules file, with no cluster.

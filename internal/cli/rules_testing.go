@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"rove.example/rove/internal/ruletest"
+	"rove.example/rove/internal/tools/ruletest"
 )
 
 // testMark stands before the extension of a file of tests: parcel.test.yaml tests parcel.yaml.

@@ -8,8 +8,8 @@ import (
 	"net/http"
 	"strings"
 
-	"rove.example/rove/internal/api/schema"
-	"rove.example/rove/internal/apiclient"
+	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/tools/apiclient"
 )
 
 // StatusCmd is `rove status`.

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"rove.example/rove/internal/local"
+	"rove.example/rove/internal/tools/local"
 )
 
 // peerPortOffset is how far above its HTTP port a node of `rove up` listens for peers.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"io"
 
-	"rove.example/rove/internal/verdict"
+	"rove.example/rove/internal/model/verdict"
 )
 
 // verdictColumns has fixed widths, so that rows can be printed as they come.

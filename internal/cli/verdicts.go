@@ -6,10 +6,10 @@ import (
 	"errors"
 	"io"
 
-	"rove.example/rove/internal/apiclient"
-	"rove.example/rove/internal/cluster"
-	"rove.example/rove/internal/event"
-	"rove.example/rove/internal/verdict"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/tools/apiclient"
 )
 
 // VerdictsCmd is `rove verdicts`.

@@ -13,8 +13,8 @@ import (
 	"sync"
 	"time"
 
-	"rove.example/rove/internal/load"
-	"rove.example/rove/internal/local"
+	"rove.example/rove/internal/tools/local"
+	"rove.example/rove/internal/verify/load"
 )
 
 // Scenario is one run.

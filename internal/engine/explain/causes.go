@@ -1,0 +1,199 @@
+package explain
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// seekMatch builds the nearest thing to a match in the trigger's past, and blames each step that fails.
+// If none does, only "where" can have stood in the way.
+func (q *inquiry) seekMatch() {
+	for _, chain := range q.rule.Pattern.Chains {
+		q.walkBack(chain)
+	}
+	if len(q.finding.Causes) == 0 && q.rule.Pattern.Concurrent {
+		q.seekRace()
+	}
+	switch {
+	case q.spent():
+		q.finding.Causes = q.finding.Causes[:0]
+		q.blame(schema.Undetermined, "This key has too many combinations of events to look into.")
+	case len(q.finding.Causes) > 0:
+	case q.rule.Where != nil:
+		q.blameWhere()
+	default:
+		q.blame(schema.Undetermined, "The events shown have a match, so they are not those that the monitor checked.")
+	}
+}
+
+// walkBack gives each step of a chain an event, from the last step to the first.
+func (q *inquiry) walkBack(chain rules.Chain) {
+	target := q.trigger
+	for k, step := range slices.Backward(chain) {
+		candidates, reaches := q.eventsOf(step.Term).possible, in(q.clearBefore(target, step.Not))
+		v := cmp.Or(q.latest(candidates, reaches, in(q.prefix(chain[:k+1]))), q.latest(candidates, reaches))
+		if v != nil {
+			q.mark(v, schema.AsStep)
+		} else {
+			v = q.blameStep(step, target)
+		}
+		if v != nil {
+			q.picks, target = append(q.picks, pick{step.Term, v}), v
+		}
+	}
+}
+
+// blameStep says why no event of a step leads to target, and returns the one that comes nearest, if any.
+func (q *inquiry) blameStep(step rules.Step, target *vertex) *vertex {
+	candidates := q.eventsOf(step.Term).possible
+	if v := q.latest(candidates, in(target.past)); v != nil {
+		x := q.eventsOf(step.Not).sure
+		between := x[slices.IndexFunc(x, func(x *vertex) bool { return v.before(x) && x.before(target) })]
+		q.mark(v, schema.AsStep)
+		q.mark(between, schema.AsOffender)
+		q.blame(schema.Intervened, "%v came between %v and %v.", between, v, target)
+		return v
+	}
+	unlinked := func(v *vertex) bool { return v != q.trigger && !v.hazy && !target.hazy && !target.before(v) }
+	v := cmp.Or(
+		q.latest(candidates, q.inTriggersPast, unlinked), q.earliest(candidates, q.inTriggersPast),
+		q.latest(candidates, unlinked), q.earliest(candidates, target.before), q.latest(candidates, q.notTrigger))
+	switch {
+	case v == nil:
+		q.blameAbsence(step.Term, q.inTriggersPast)
+		return nil
+	case q.trigger.before(v):
+		q.blame(schema.Afterwards, "%v happened afterwards: it follows %v.", v, q.trigger)
+	case target.before(v):
+		q.blame(schema.WrongOrder, "%v happened after %v, and the rule wants it before.", v, target)
+	default:
+		q.blameLink(v, target)
+	}
+	q.mark(v, schema.AsOffender)
+	return v
+}
+
+// blameLink is for two events that the graph does not order, where from should precede to.
+func (q *inquiry) blameLink(from, to *vertex) {
+	if from.hazy || to.hazy {
+		q.blame(schema.Undetermined, "%v and %v both happened, but their order is not known: part of their past is absent.", from, to)
+		return
+	}
+	q.blame(schema.Unlinked, "%v and %v both happened, but no context links them. The link is missing from %s to %s.",
+		from, to, from.source(), to.source()).Link = &schema.Link{From: from.index, To: to.index}
+}
+
+// blameAbsence is for a term with no event to spare. Of those that fail its guard, it prefers one that is well placed.
+func (q *inquiry) blameAbsence(term *rules.Term, wellPlaced func(*vertex) bool) {
+	events := q.eventsOf(term)
+	name := term.Label
+	if len(events.possible) > 0 {
+		name = "another " + name
+	}
+	switch v := cmp.Or(q.latest(events.refused, wellPlaced), q.latest(events.refused, q.notTrigger)); {
+	case v != nil:
+		q.mark(v, schema.AsOffender)
+		q.blame(schema.GuardFailed, "%v happened, but it is not %s: %s.", v, term.Label, guardValues(term, v))
+	case q.finding.Outcome == schema.Pending:
+	case q.whole:
+		q.blame(schema.NeverHappened, "%s never happened: the key has no such event so far.", name)
+	default:
+		q.blame(schema.Undetermined, "%s is not among the events shown. It may be one of those that are absent.", name)
+	}
+}
+
+// seekRace looks for two concurrent events for "a || b", given a pick for each.
+func (q *inquiry) seekRace() {
+	a, b := q.picks[0], q.picks[1]
+	q.picks = q.picks[:0]
+	for _, first := range slices.Backward(q.eventsOf(a.term).possible) {
+		if !q.inTriggersPast(first) || q.spent() {
+			continue
+		}
+		races := func(v *vertex) bool { return v != first && !v.before(first) && !first.before(v) }
+		if second := q.latest(q.eventsOf(b.term).possible, q.inTriggersPast, races); second != nil {
+			q.picks, q.finding.Marks = append(q.picks, pick{a.term, first}, pick{b.term, second}), q.finding.Marks[:1]
+			return
+		}
+	}
+	if b.before(a.vertex) {
+		a, b = b, a
+	}
+	q.mark(a.vertex, schema.AsOffender)
+	q.mark(b.vertex, schema.AsOffender)
+	q.blame(schema.WrongOrder, "%v happened before %v, and the rule wants them concurrent.", a.vertex, b.vertex)
+}
+
+// blameWhere shows what "where" read of the picks.
+func (q *inquiry) blameWhere() {
+	var read []string
+	picks := append(slices.Clone(q.picks), pick{q.rule.When, q.trigger})
+	slices.SortFunc(picks, func(a, b pick) int { return a.index - b.index })
+	for _, p := range picks {
+		if len(p.term.Paths) > 0 {
+			read = append(read, strings.Join(values(p.term.Name, p.term.Paths, p.vertex), " and ")+" in "+p.String())
+			if p.vertex != q.trigger {
+				q.mark(p.vertex, schema.AsOffender)
+			}
+		}
+	}
+	result := "does not hold"
+	if q.finding.Reason == verdict.RuleError.String() {
+		result = "is false or can't be evaluated"
+	}
+	q.blame(schema.WhereFailed, "The order is right, but %s %s: %s.",
+		clip(q.rule.Where.Source, maxQuoted), result, cmp.Or(strings.Join(read, "; "), "it reads no attribute"))
+}
+
+// seekAnswer says why nothing has answered the trigger of an expect rule.
+func (q *inquiry) seekAnswer() {
+	term := q.rule.Pattern.Chains[0][0].Term
+	candidates := q.eventsOf(term).sure
+	if q.finding.Outcome == schema.Pending {
+		q.blame(schema.Awaiting, "%v waits for %s to follow it within %v.", q.trigger, term.Label, q.rule.Within)
+	}
+	unlinked := func(v *vertex) bool { return !v.before(q.trigger) }
+	v := cmp.Or(q.earliest(candidates, q.trigger.before), q.latest(candidates, q.notTrigger, unlinked), q.latest(candidates, q.notTrigger))
+	if v == nil {
+		q.blameAbsence(term, q.trigger.before)
+		return
+	}
+	q.mark(v, schema.AsOffender)
+	switch {
+	case v.before(q.trigger):
+		q.blame(schema.WrongOrder, "%v happened before %v, and the rule wants it after.", v, q.trigger)
+	case !q.trigger.before(v):
+		q.blameLink(q.trigger, v)
+	case v.stuck:
+		q.blame(schema.Awaiting, "%v follows it, but does not count until its own past has arrived.", v)
+	case !q.answers(v):
+		q.picks = append(q.picks, pick{term, v})
+		q.blameWhere()
+	case q.finding.Outcome != schema.Pending:
+		q.blame(schema.Late, "%v follows it, but was not ready within %v.", v, q.rule.Within)
+	}
+}
+
+// answers reports whether an expect rule's "where" holds for its trigger and v.
+func (q *inquiry) answers(v *vertex) bool {
+	level := q.rule.Plans[0].Levels[0]
+	for _, check := range level.Checks {
+		q.evaluator.Args = nil
+		for _, arg := range check.Args {
+			p := pick{level.Term, v}
+			if arg.Level == rules.Trigger {
+				p = pick{q.rule.When, q.trigger}
+			}
+			q.evaluator.Args = append(q.evaluator.Args, new(rules.ParseValue(p.term.Paths[arg.Path].Extract(p.event.Attrs))))
+		}
+		if q.evaluator.Test(check.Condition) != rules.True {
+			return false
+		}
+	}
+	return true
+}

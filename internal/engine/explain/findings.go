@@ -1,0 +1,223 @@
+package explain
+
+import (
+	"fmt"
+	"math/big"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// maxWork bounds one explanation, in units of a few nanoseconds. Findings past it keep their verdict's message.
+const maxWork = 500_000_000
+
+// inquiry finds the causes of one key's findings.
+type inquiry struct {
+	*graph
+	// whole means that the graph has every event of the key.
+	whole     bool
+	evaluator rules.Evaluator
+	cut       bool // the budget ran out within an evaluation, whose result means nothing
+	terms     map[*rules.Term]*termEvents
+	prefixes  map[*rules.Term]*big.Int
+	messages  map[*rules.Rule]*regexp.Regexp
+
+	// The finding in hand.
+	finding *schema.Finding
+	rule    *rules.Rule
+	trigger *vertex
+	picks   []pick
+}
+
+// pick is the event that comes nearest to matching a term.
+type pick struct {
+	term *rules.Term
+	*vertex
+}
+
+func newInquiry(g *graph, whole bool) *inquiry {
+	q := &inquiry{
+		graph: g, whole: whole,
+		terms: map[*rules.Term]*termEvents{}, prefixes: map[*rules.Term]*big.Int{}, messages: map[*rules.Rule]*regexp.Regexp{},
+	}
+	q.evaluator.Stopped = func() bool { q.cut = q.spent(); return q.cut }
+	return q
+}
+
+func (q *inquiry) findings(in *Input) []schema.Finding {
+	list := []schema.Finding{}
+	decided := map[verdict.Instance]bool{}
+	for _, v := range in.Monitor.Verdicts {
+		decided[v.Instance] = true
+		list = append(list, schema.Finding{
+			Rule: v.Rule, Trigger: v.Trigger, Outcome: v.Outcome.String(), VerdictID: v.ID(), Reason: v.Reason.String(), Message: v.Message,
+		})
+	}
+	byName, definitions := map[string]*rules.Rule{}, map[string]string{}
+	if in.Rules != nil {
+		for _, rule := range in.Rules.Rules {
+			byName[rule.Name], definitions[rule.Name] = rule, definition(rule)
+			for _, v := range q.open(rule, decided) {
+				list = append(list, schema.Finding{Rule: rule.Name, Trigger: v.ID, Outcome: schema.Pending})
+			}
+		}
+	}
+	slices.SortStableFunc(list, byUrgency)
+	for i := range list {
+		f := &list[i]
+		f.Definition = definitions[f.Rule]
+		q.finding, q.rule, q.trigger = f, byName[f.Rule], q.byID[f.Trigger]
+		if q.investigate(); q.cut {
+			q.investigate() // which now finds the budget spent
+		}
+	}
+	return list
+}
+
+// open lists the triggers of a rule that have no verdict.
+func (q *inquiry) open(rule *rules.Rule, decided map[verdict.Instance]bool) []*vertex {
+	if rule.When == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(q.eventsOf(rule.When).possible), func(v *vertex) bool {
+		return decided[verdict.Instance{Rule: rule.Name, Trigger: v.ID}]
+	})
+}
+
+func (q *inquiry) investigate() {
+	f := q.finding
+	f.Causes, f.Marks, q.picks, q.cut = []schema.Cause{}, []schema.Mark{}, q.picks[:0], false
+	if q.trigger != nil {
+		q.mark(q.trigger, schema.AsTrigger)
+	}
+	is := func(r verdict.Reason) bool { return f.Reason == r.String() }
+	switch {
+	case q.rule == nil:
+	case is(verdict.Match):
+		q.showMatch()
+	case q.trigger == nil || f.Outcome == verdict.Satisfied.String():
+	case q.spent():
+		q.blame(schema.Undetermined, "Looking into this finding as well would take too long.")
+	case is(verdict.MissingEvent) || is(verdict.Dropped) || f.Outcome == schema.Pending && q.trigger.stuck:
+		q.showWait()
+	case is(verdict.Limit) || is(verdict.StateLost) || is(verdict.Conflict):
+	case f.Outcome == schema.Pending && q.rule.Kind != rules.Expect:
+		q.blame(schema.Awaiting, "%v has reached a node, but the monitor has not decided it yet.", q.trigger)
+	case q.trigger.hazy:
+		q.blame(schema.Undetermined, "%v or part of its past has expired or is unreachable, so only the monitor's message is known.", q.trigger)
+	case is(verdict.RuleError):
+		q.showUnknown()
+	case q.rule.Kind == rules.Expect:
+		q.seekAnswer()
+	default:
+		q.seekMatch()
+	}
+}
+
+func (q *inquiry) spent() bool { return q.evaluator.Work+q.evaluator.Read > maxWork }
+
+func (q *inquiry) blame(kind schema.CauseKind, format string, args ...any) *schema.Cause {
+	q.finding.Causes = append(q.finding.Causes, schema.Cause{Kind: kind, Text: fmt.Sprintf(format, args...)})
+	return &q.finding.Causes[len(q.finding.Causes)-1]
+}
+
+// mark gives an event a role, in place of any that it has.
+func (q *inquiry) mark(v *vertex, role schema.Role) {
+	marks := slices.DeleteFunc(q.finding.Marks, func(m schema.Mark) bool { return m.Event == v.index })
+	marks = append(marks, schema.Mark{Event: v.index, Role: role})
+	q.finding.Marks = marks
+}
+
+// showMatch marks the events that the verdict's message names. Searching again might find
+// another match than the one that was published.
+func (q *inquiry) showMatch() {
+	role := schema.AsStep
+	if q.finding.Outcome == verdict.Violated.String() {
+		role = schema.AsOffender
+	}
+	var names []string
+	var matched []*vertex
+	found := q.matchMessage().FindStringSubmatch(q.finding.Message)
+	for i := 1; i < len(found); i += 3 {
+		names = append(names, fmt.Sprintf("%s (%s:%s)", found[i], found[i+1], found[i+2]))
+		seq, _ := strconv.ParseUint(found[i+2], 10, 64) // the pattern allows only digits
+		if v := q.byID[event.ID{Source: found[i+1], Seq: seq}]; v != nil {
+			q.mark(v, role)
+			matched = append(matched, v)
+		}
+	}
+	switch {
+	case role != schema.AsOffender || found == nil:
+	case q.rule.Pattern.Concurrent && len(matched) == 2:
+		q.blame(schema.Matched, "%v and %v raced: no context passed either way between %s and %s.",
+			matched[0], matched[1], matched[0].source(), matched[1].source())
+	case q.trigger != nil:
+		q.blame(schema.Matched, "The past of %v has what the rule forbids: %s.", q.trigger, strings.Join(names, ", "))
+	default:
+		q.blame(schema.Matched, "The key has what the rule forbids: %s.", strings.Join(names, ", "))
+	}
+}
+
+// matchMessage reads the monitor's message for a match: a type, a source and a seq for each step.
+func (q *inquiry) matchMessage() *regexp.Regexp {
+	if q.messages[q.rule] == nil {
+		var steps []string
+		for _, step := range slices.Concat(q.rule.Pattern.Chains...) {
+			text := `(.+?) \((.+?):(\d+)\)`
+			if step.Not != nil {
+				text += ` -> not .+?`
+			}
+			steps = append(steps, text)
+		}
+		q.messages[q.rule] = regexp.MustCompile(`(?s)^matched ` + strings.Join(steps, `(?: -> |, | \|\| )`) + `$`)
+	}
+	return q.messages[q.rule]
+}
+
+// showWait names what keeps, or kept, the trigger from being ready.
+func (q *inquiry) showWait() {
+	const most = 10
+	var names []string
+	q.evaluator.Work += int64(q.trigger.index)
+	for _, v := range q.order[:q.trigger.index] {
+		if v.stuck && v.event == nil && len(names) < most && v.before(q.trigger) {
+			q.mark(v, schema.AsAwaited)
+			names = append(names, fmt.Sprintf("%v (%s)", v, v.State))
+		}
+	}
+	switch {
+	case len(names) > 0:
+		q.blame(schema.Awaiting, "%v can't be checked without %s.", q.trigger, strings.Join(names, ", "))
+	case q.trigger.stuck:
+		q.blame(schema.Awaiting, "%v can never be checked: the after entries in its past form a cycle.", q.trigger)
+	case !q.trigger.hazy:
+		q.blame(schema.Late, "The past of %v has all arrived by now, but the verdict was given before that, and stands.", q.trigger)
+	}
+}
+
+// showUnknown points at a guard or a where that could not be evaluated.
+func (q *inquiry) showUnknown() {
+	unknown := func(term *rules.Term, counts func(*vertex) bool) bool {
+		v := q.latest(q.eventsOf(term).unknown, counts)
+		if v != nil {
+			q.mark(v, schema.AsOffender)
+			q.blame(schema.GuardFailed, "%s can't be evaluated for %v: %s.", term.Label, v, guardValues(term, v))
+		}
+		return v != nil
+	}
+	if unknown(q.rule.When, func(v *vertex) bool { return v == q.trigger }) {
+		return
+	}
+	for _, step := range slices.Concat(q.rule.Pattern.Chains...) {
+		if unknown(step.Term, q.inTriggersPast) || step.Not != nil && unknown(step.Not, q.inTriggersPast) {
+			return
+		}
+	}
+	q.seekMatch()
+}

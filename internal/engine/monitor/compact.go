@@ -1,0 +1,109 @@
+package monitor
+
+import (
+	"bytes"
+
+	"rove.example/rove/internal/base/codec"
+)
+
+// minGarbage keeps small states append-only.
+const minGarbage = 256
+
+// tidy compacts the log once enough of it is garbage. The cost is linear in what was
+// appended since the last time.
+func (m *Monitor) tidy() {
+	if m.garbage > minGarbage && (m.garbage > len(m.log)/2 || len(m.log) > maxBytes && m.garbage > len(m.log)/16) {
+		m.compact()
+	}
+}
+
+// compact replaces the log with one that has no garbage. Pieces, sources, steps and facts keep their numbers.
+func (m *Monitor) compact() {
+	old := m.log
+	m.log = make([]byte, 0, cap(old)/2+len(old)/2)
+	m.log = append(m.begin(tagFlags), byte(m.flags))
+	for _, p := range m.pieces.list {
+		m.log = m.appendPiece(p)
+	}
+	m.compactSources()
+	m.compactSteps(old)
+	for _, w := range m.waiting.waiters {
+		if !w.left {
+			m.log = append(m.beginWait(old[w.start], w.at, w.digest, w.deadline), old[w.body.start:w.body.end]...)
+		}
+	}
+	for _, at := range m.waiting.drops {
+		if m.waiting.isDropped(at) {
+			m.log = appendPlace(m.begin(tagDrop), at)
+		}
+	}
+	m.instances.lastAnswer = ""
+	for _, in := range m.instances.list {
+		if in.deadline != 0 {
+			m.log = m.appendOpen(in)
+		}
+	}
+	for rule := range m.instances.violated.members() {
+		m.log = codec.Uint(m.begin(tagViolated), rule)
+	}
+	m.compactDigests()
+	compacted := m.log
+	m.reset()
+	m.commit(compacted)
+}
+
+func (m *Monitor) compactSources() {
+	apart := m.history.apartNames
+	for i, s := range m.history.sources {
+		if len(apart) > 0 && apart[0].source == i {
+			m.log, apart = m.appendNameApart(apart[0].piece, s.first), apart[1:]
+		} else {
+			m.log = m.appendSource(s.name, s.first)
+		}
+	}
+}
+
+func (m *Monitor) compactSteps(old []byte) {
+	h := &m.history
+	run := func(source int, n uint64) {
+		if n > 0 {
+			m.log = codec.Uint(codec.Uint(m.begin(tagRun), source), n)
+		}
+	}
+	body := func(s *step) []byte { return old[s.body.start:s.body.end] }
+	previous := none
+	for i := 1; i < len(h.steps); i++ {
+		s := &h.steps[i]
+		run(int(s.source), s.seq-h.steps[s.previous].seq-1)
+		m.log = append(m.beginReady(s.tag|noDigest, int(s.source), previous, ""), body(s)...)
+		previous = int(s.source)
+		again := 0
+		for _, t := range h.steps[i+1:] {
+			if s.fact == none || s.tag&edgeBits != 0 || t.tag != s.tag || t.source != s.source ||
+				t.seq != s.seq+uint64(again)+1 || !bytes.Equal(body(&t), body(s)) {
+				break
+			}
+			again++
+		}
+		if i += again; again > 0 {
+			m.log = codec.Uint(m.begin(tagAgain), again)
+		}
+	}
+	for i, s := range h.sources {
+		run(i, s.ready-h.steps[s.last].seq)
+	}
+}
+
+func (m *Monitor) compactDigests() {
+	digests := m.history.latestDigests()
+	b := codec.Uint(m.begin(tagRecent), len(digests))
+	for i, d := range digests {
+		if i > 0 && digests[i-1].source == d.source && digests[i-1].seq+1 == d.seq {
+			b = append(b, 0)
+		} else {
+			b = appendPlace(b, place{int(d.source) + 1, d.seq})
+		}
+		b = codec.Fixed32(b, d.value)
+	}
+	m.log = b
+}

@@ -1,0 +1,379 @@
+package monitor
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/rules"
+)
+
+const (
+	// maxLog is far above any state that a monitor writes, and keeps offsets within 32 bits.
+	maxLog = 1 << 30
+	// digestGarbage is about what a compaction saves for a digest that is no longer needed.
+	digestGarbage = 5
+)
+
+// decode applies the records of the log that have not been applied yet.
+// It checks every index, so that nothing later can go out of range.
+func (m *Monitor) decode() error {
+	if len(m.log) > maxLog {
+		return codec.ErrMalformed
+	}
+	r := codec.NewReader(m.log[m.decoded:])
+	if m.decoded == 0 && r.Len() > 0 {
+		if v := r.Byte(); v != version {
+			return fmt.Errorf("format version %d is not supported", v)
+		}
+	}
+	for r.Len() > 0 {
+		if tag := r.Byte(); tag < tagFlags {
+			m.decodeReady(&r, tag)
+		} else {
+			m.decodeOther(&r, tag)
+		}
+	}
+	m.decoded = len(m.log)
+	return r.Err()
+}
+
+func (m *Monitor) offset(r *codec.Reader) uint32 { return uint32(len(m.log) - r.Len()) }
+
+// index reads a number below limit. It fails, or has failed before, if it returns none.
+func index(r *codec.Reader, limit int) int {
+	if i := r.Below(limit); r.Err() == nil {
+		return i
+	}
+	return none
+}
+
+func (m *Monitor) decodeSource(r *codec.Reader) int {
+	h := &m.history
+	name := r.View()
+	if name == "" || len(h.sources) >= maxSources {
+		r.Fail()
+		return none
+	}
+	// Filling it in place is faster than copying a literal.
+	h.sources = append(h.sources, source{})
+	h.sources[len(h.sources)-1].name = name
+	return len(h.sources) - 1
+}
+
+func (m *Monitor) decodeNameApart(r *codec.Reader) {
+	h, number := &m.history, index(r, len(m.pieces.list))
+	if number == none || len(h.sources) >= maxSources {
+		r.Fail()
+		return
+	}
+	if h.apartNames = append(h.apartNames, apartName{len(h.sources), number}); len(h.apartNames) == 1 {
+		h.findName = m.findName
+	}
+	h.sources = append(h.sources, source{first: r.Fixed32()})
+}
+
+func (m *Monitor) decodeReady(r *codec.Reader, tag byte) {
+	h := &m.history
+	switch tag & sourceBits {
+	case sameSource:
+	case newSource:
+		h.previous = m.decodeSource(r)
+	case knownSource:
+		h.previous = index(r, len(h.sources))
+	default:
+		h.previous = none
+	}
+	if h.previous == none {
+		r.Fail()
+		return
+	}
+	at := m.advance(h.previous)
+	if tag&noDigest == 0 {
+		m.remember(at, r.Fixed32())
+	}
+	if tag&stepBits != 0 {
+		m.decodeStep(r, at.source, tag&stepBits)
+	}
+}
+
+// advance makes the next event of a source ready.
+func (m *Monitor) advance(source int) place {
+	s := &m.history.sources[source]
+	s.ready++
+	s.top = max(s.top, s.ready)
+	at := place{source, s.ready}
+	m.events++
+	if m.waiting.size() > 0 {
+		if w := m.waiting.leave(at); w != nil {
+			m.events--
+			m.garbage += int(w.body.end - w.start)
+		}
+	}
+	return at
+}
+
+func (m *Monitor) remember(at place, digest uint32) {
+	if len(m.history.recent) >= recentDigests {
+		m.garbage += digestGarbage
+	}
+	m.history.remember(at, digest)
+}
+
+func (m *Monitor) decodeStep(r *codec.Reader, source int, tag byte) {
+	h := &m.history
+	if tag&factBits == blindStep {
+		h.addBlindStep(r, source)
+		return
+	}
+	if h.full() {
+		r.Fail()
+		return
+	}
+	latest := len(h.steps) - 1
+	s := h.addStep(source, tag)
+	s.body.start = m.offset(r)
+	switch tag & edgeBits {
+	case latestEdge:
+		h.addParent(s, latest)
+	case listedEdge:
+		for range r.Count() {
+			h.addParent(s, latest-r.Below(latest))
+		}
+	case spelledSet:
+		h.decodeSet(r, s)
+	}
+	if tag&factBits != 0 {
+		m.decodeFact(r, s)
+	}
+	s.body.end = m.offset(r)
+}
+
+func (h *history) decodeSet(r *codec.Reader, s *step) {
+	s.links.start = uint32(len(h.words))
+	for block := range blocksFor(len(h.facts)) {
+		word := r.Fixed64()
+		if word != 0 && newestIn(block, word) >= len(h.facts) {
+			r.Fail()
+		}
+		h.words = append(h.words, word)
+	}
+	s.links.end, s.word = uint32(len(h.words)), set(h.words[s.links.start:]).word(0)
+}
+
+// addBlindStep adds a step with no set. A source has at most one, so no limit applies.
+func (h *history) addBlindStep(r *codec.Reader, source int) {
+	if h.steps[h.sources[source].last].tag == blindStep {
+		r.Fail()
+		return
+	}
+	h.addStep(source, blindStep)
+}
+
+func (m *Monitor) decodeFact(r *codec.Reader, s *step) {
+	h := &m.history
+	i := index(r, len(m.rules.Types))
+	if i == none {
+		return
+	}
+	typ := m.rules.Types[i]
+	f := fact{typ: int32(i)}
+	if s.tag&factBits == markedFact {
+		f.marks = m.offset(r)
+		r.Take(typ.Kept)
+	}
+	f.values = m.offset(r)
+	skipValues(r, typ)
+	h.addFact(s, f)
+}
+
+func skipValues(r *codec.Reader, typ *rules.Type) {
+	for range typ.Paths {
+		if value := r.Bytes(); len(value) > 0 && value[0] == apartTag {
+			return
+		}
+	}
+}
+
+func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
+	h := &m.history
+	switch tag {
+	case tagFlags:
+		m.flags |= flags(r.Below(int(allFlags) + 1))
+	case tagSource:
+		if i := m.decodeSource(r); i != none {
+			h.sources[i].first = r.Fixed32()
+		}
+	case tagPiece:
+		p := piece{r.Below(maxLog), r.Fixed64()}
+		m.pieces.list, m.pieces.bytes = append(m.pieces.list, p), m.pieces.bytes+p.size
+	case tagNameApart:
+		m.decodeNameApart(r)
+	case tagWait, tagWaitApart:
+		m.decodeWait(r, tag)
+	case tagClose:
+		if i := index(r, len(m.waiting.waiters)); i != none {
+			m.waiting.close(&m.waiting.waiters[i])
+			m.garbage += 2
+		}
+	case tagDrop:
+		if at, ok := m.decodeAbsent(r); ok {
+			m.waiting.addDrop(at)
+		}
+	case tagOpen, tagAnswered:
+		m.decodeOpen(r, tag)
+	case tagSettle:
+		if i := index(r, len(m.instances.list)); i != none {
+			m.instances.settle(i)
+			m.garbage += 6
+		}
+	case tagViolated:
+		if i := index(r, len(m.rules.Rules)); i != none {
+			m.instances.violated.add(i)
+		}
+	case tagRun:
+		m.decodeRun(r)
+	case tagAgain:
+		m.decodeAgain(r)
+	case tagRecent:
+		m.decodeRecent(r)
+	default:
+		r.Fail()
+	}
+}
+
+// decodeAbsent reads the place of an event that has not arrived.
+func (m *Monitor) decodeAbsent(r *codec.Reader) (place, bool) {
+	at := place{index(r, len(m.history.sources)), r.Uint()}
+	if r.Err() != nil || m.arrived(at) {
+		r.Fail()
+		return at, false
+	}
+	s := &m.history.sources[at.source]
+	s.top = max(s.top, at.seq)
+	return at, true
+}
+
+func decodeDeadline(r *codec.Reader) time.Duration {
+	d := r.Uint()
+	if d > math.MaxInt64 {
+		r.Fail()
+	}
+	return time.Duration(d)
+}
+
+func (m *Monitor) decodeWait(r *codec.Reader, tag byte) {
+	w := waiter{start: m.offset(r) - 1}
+	var ok bool
+	if w.at, ok = m.decodeAbsent(r); !ok {
+		return
+	}
+	w.digest, w.deadline = r.Fixed32(), decodeDeadline(r)
+	w.body.start = m.offset(r)
+	if i := r.Below(len(m.rules.Types) + 1); i > 0 {
+		typ := m.rules.Types[i-1]
+		for _, role := range typ.Roles {
+			guard := rules.Truth(r.Byte())
+			if guard > rules.True {
+				r.Fail()
+			}
+			w.trigger = w.trigger || guard != rules.False && role.Use == rules.AsTrigger
+		}
+		skipValues(r, typ)
+	}
+	w.edges = m.decodeEdges(r, tag)
+	if w.body.end = m.offset(r); r.Err() != nil {
+		return
+	}
+	if w.deadline != 0 {
+		m.timers.push(timer{w.deadline, waiterTimer, len(m.waiting.waiters)})
+	}
+	m.events++
+	m.waiting.enter(w)
+	m.remember(w.at, w.digest)
+}
+
+func (m *Monitor) decodeEdges(r *codec.Reader, tag byte) edgeReader {
+	if tag == tagWaitApart {
+		return edgeReader{left: r.Below(maxLog), piece: index(r, len(m.pieces.list))}
+	}
+	e := edgeReader{piece: none, left: r.Count()}
+	e.offset = int(m.offset(r))
+	source := 0
+	for range e.left {
+		source += r.Below(len(m.history.sources) - source)
+		r.Uint()
+	}
+	return e
+}
+
+func (m *Monitor) decodeOpen(r *codec.Reader, tag byte) {
+	in := instance{rule: index(r, len(m.rules.Rules)), fact: r.Below(len(m.history.facts)+1) - 1, deadline: decodeDeadline(r)}
+	if tag == tagAnswered {
+		in.answer = cmp.Or(r.View(), m.instances.lastAnswer)
+		m.instances.lastAnswer = in.answer
+	}
+	if r.Err() != nil {
+		return
+	}
+	rule := m.rules.Rules[in.rule]
+	valid := rule.Kind == rules.Never
+	if in.fact != none {
+		valid = rule.Kind == rules.Expect && rule.When.Role(m.typeOf(in.fact)) != nil
+	}
+	if !valid || in.deadline == 0 {
+		r.Fail()
+		return
+	}
+	m.timers.push(timer{in.deadline, instanceTimer, len(m.instances.list)})
+	if in.fact == none {
+		m.instances.doubts = append(m.instances.doubts, len(m.instances.list))
+	}
+	m.instances.list = append(m.instances.list, in)
+	m.instances.count++
+}
+
+// decodeRun and decodeAgain read records that compaction writes, before any event waits.
+func (m *Monitor) decodeRun(r *codec.Reader) {
+	i, n := index(r, len(m.history.sources)), r.Uint()
+	if i == none || m.waiting.size() > 0 {
+		r.Fail()
+		return
+	}
+	s := &m.history.sources[i]
+	s.ready += n
+	s.top = max(s.top, s.ready)
+	m.events += n
+}
+
+func (m *Monitor) decodeAgain(r *codec.Reader) {
+	h := &m.history
+	for n := r.Uint(); n > 0; n-- {
+		model := h.steps[len(h.steps)-1]
+		if model.fact == none || model.tag&edgeBits != 0 || h.full() {
+			r.Fail()
+			return
+		}
+		m.advance(int(model.source))
+		s := h.addStep(int(model.source), model.tag)
+		s.body = model.body
+		h.addFact(s, h.facts[model.fact])
+	}
+}
+
+func (m *Monitor) decodeRecent(r *codec.Reader) {
+	h := &m.history
+	h.recent = h.recent[:0]
+	var d digest
+	for range r.Count() {
+		if source := r.Below(len(h.sources) + 1); source > 0 {
+			d.source, d.seq = int32(source-1), r.Uint()
+		} else if d.seq++; len(h.recent) == 0 {
+			r.Fail()
+		}
+		d.value = r.Fixed32()
+		h.recent = append(h.recent, d)
+	}
+}

@@ -1,0 +1,117 @@
+package monitor
+
+import (
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// doom works out which waiters have a dropped event in their past. It is built only while
+// a dropped event is missing, and afresh if one arrives after all.
+type doom struct {
+	valid bool
+	// drops and waiters say how many of each it has seen.
+	drops, waiters int
+	// from gives, for a source, its first event that is dropped or needs a dropped one.
+	from map[int]doomed
+	// dependents lists for each source the waiters that need one of its events before that.
+	dependents [][]dependent
+	todo       []doomedWaiter
+}
+
+type doomed struct {
+	seq   uint64
+	cause place
+}
+
+type dependent struct {
+	waiter int
+	needs  uint64
+}
+
+type doomedWaiter struct {
+	waiter int
+	cause  place
+}
+
+// drop folds a notice about an event that has not arrived.
+func (m *Monitor) drop(id event.ID) {
+	m.mark(verdict.Dropped, "event "+name(id)+" was dropped by its sender")
+	if m.waiting.size() >= maxWaiting || len(m.history.sources) >= maxSources || !m.fits(len(id.Source)+recordOverhead) {
+		m.forget()
+		return
+	}
+	at := place{m.intern(id.Source), id.Seq}
+	m.commit(appendPlace(m.begin(tagDrop), at))
+	m.spreadDrops()
+}
+
+// spreadDrops closes the waiters that need a dropped event.
+func (m *Monitor) spreadDrops() {
+	w, d := &m.waiting, &m.waiting.doom
+	if len(w.missing) == 0 || w.count == 0 {
+		return
+	}
+	if !d.valid {
+		*d = doom{valid: true, from: map[int]doomed{}, dependents: d.dependents[:0]}
+	}
+	for ; d.drops < len(w.drops); d.drops++ {
+		if at := w.drops[d.drops]; w.isDropped(at) {
+			d.condemn(at, at)
+		}
+	}
+	for ; d.waiters < len(w.waiters); d.waiters++ {
+		if x := w.waiters[d.waiters]; !x.left {
+			for need, ok := (place{x.at.source, x.at.seq - 1}), true; ok; need, ok = x.edges.next(m) {
+				if !m.history.isReady(need) {
+					d.depend(d.waiters, need)
+				}
+			}
+		}
+	}
+	for len(d.todo) > 0 && !m.putsOff() {
+		t := d.todo[len(d.todo)-1]
+		d.todo = d.todo[:len(d.todo)-1]
+		x := &w.waiters[t.waiter]
+		if x.deadline != 0 {
+			m.closeWaiter(t.waiter, verdict.Dropped, "its past has event "+name(m.history.id(t.cause))+", which was dropped")
+		}
+		d.condemn(x.at, t.cause)
+	}
+}
+
+func (d *doom) depend(waiter int, need place) {
+	if first, ok := d.from[need.source]; ok && first.seq <= need.seq {
+		d.todo = append(d.todo, doomedWaiter{waiter, first.cause})
+		return
+	}
+	d.dependents = withList(d.dependents, need.source)
+	d.dependents[need.source] = append(d.dependents[need.source], dependent{waiter, need.seq})
+}
+
+// condemn notes that the event at a place, and so every later one of its source, needs cause.
+func (d *doom) condemn(at, cause place) {
+	if first, ok := d.from[at.source]; ok && first.seq <= at.seq {
+		return
+	}
+	d.from[at.source] = doomed{at.seq, cause}
+	d.dependents = withList(d.dependents, at.source)
+	spared := d.dependents[at.source][:0]
+	for _, x := range d.dependents[at.source] {
+		if x.needs >= at.seq {
+			d.todo = append(d.todo, doomedWaiter{x.waiter, cause})
+		} else {
+			spared = append(spared, x)
+		}
+	}
+	d.dependents[at.source] = spared
+}
+
+// closeWaiter makes a waiter's instances inconclusive. It goes on waiting, for the sake of later events.
+func (m *Monitor) closeWaiter(i int, reason verdict.Reason, message string) {
+	if m.waiting.waiters[i].trigger {
+		m.recall(i)
+		m.endInstances(reason, message)
+	}
+	m.commit(codec.Uint(m.begin(tagClose), i))
+}

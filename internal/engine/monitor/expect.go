@@ -1,0 +1,138 @@
+package monitor
+
+import (
+	"slices"
+
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// triggerIndex finds the open instances of one expect rule.
+type triggerIndex struct {
+	// instances has for each fact its instance, or none.
+	instances []int32
+	// hopeless has facts that are known to have no instance that an event could still answer,
+	// and answered steps with no open instance at or before them.
+	hopeless, answered set
+}
+
+func (x *triggerIndex) reset() {
+	x.instances, x.hopeless, x.answered = x.instances[:0], x.hopeless[:0], x.answered[:0]
+}
+
+// triggersOf returns the index of an expect rule, up to date.
+func (m *Monitor) triggersOf(rule *rules.Rule) *triggerIndex {
+	for s := &m.search; s.indexed < len(m.instances.list); s.indexed++ {
+		if in := m.instances.list[s.indexed]; in.fact != none && in.answer == "" {
+			x := &s.notesOn(m.rules.Rules[in.rule].When, guardLayer, true).triggers
+			for len(x.instances) <= in.fact {
+				x.instances = append(x.instances, none)
+			}
+			x.instances[in.fact] = int32(s.indexed)
+		}
+	}
+	return &m.search.notesOn(rule.When, guardLayer, true).triggers
+}
+
+// open returns the open instance of fact f, which may be none, or else none.
+func (x *triggerIndex) open(all []instance, f int) int {
+	if uint(f) < uint(len(x.instances)) && x.instances[f] != none && all[x.instances[f]].deadline != 0 {
+		return int(x.instances[f])
+	}
+	return none
+}
+
+// judgeAwaited satisfies the open instances of an expect rule that the current event answers.
+func (m *Monitor) judgeAwaited(role *rules.Role) {
+	rule, s := role.Rule, &m.search
+	if m.instances.count == 0 {
+		return
+	}
+	m.allowSearch()
+	s.start(rule.Plans[0], true)
+	s.picks[0], s.answers = m.pickCurrent(role), s.answers[:0]
+	triggers := m.triggersOf(rule)
+	oldest, complete := max(m.instances.list[m.instances.first].fact, 0), true
+	if rule.Where == nil && len(m.history.words) == 0 && m.current.links.spelled == nil {
+		m.answerAll(triggers, oldest)
+	} else {
+		complete = m.answerPassing(triggers, rule, oldest)
+	}
+	slices.Sort(s.answers)
+	for _, i := range s.answers {
+		m.sayMatch(rule, s.plan)
+		if f := m.instances.list[i].fact; m.putsOff() {
+			m.commit(m.appendOpen(instance{rule.Index, f, atOnce, m.out.take()}))
+		} else {
+			m.give(rule.Name, m.history.factID(f), verdict.Satisfied, verdict.Match)
+		}
+		m.settle(i)
+	}
+	if !complete {
+		m.overran(rule)
+	} else if s.evaluator.Undecided {
+		m.undecided(rule)
+	}
+}
+
+// answerAll lists the open instances in the current event's past, from fact oldest on. They will
+// all be settled, so no step needs a second visit. The past must have no spelled set.
+func (m *Monitor) answerAll(x *triggerIndex, oldest int) {
+	h, s := &m.history, &m.search
+	if oldest >= len(h.facts) {
+		return
+	}
+	s.todo = append(s.todo[:0], m.current.links.steps...)
+	for len(s.todo) > 0 {
+		step := s.todo[len(s.todo)-1]
+		if s.todo = s.todo[:len(s.todo)-1]; step < h.facts[oldest].step || x.answered.has(int(step)) {
+			continue
+		}
+		x.answered.add(int(step))
+		if i := x.open(m.instances.list, int(h.steps[step].fact)); i != none {
+			s.answers = append(s.answers, i)
+		}
+		s.todo = append(s.todo, h.linksOf(step).steps...)
+	}
+}
+
+// answerPassing lists those that also pass the rule's checks. It returns false if it ran out of work.
+func (m *Monitor) answerPassing(x *triggerIndex, rule *rules.Rule, oldest int) bool {
+	s, current := &m.search, len(m.history.facts)
+	c := &s.spare
+	m.open(c, m.matching(rule.When, guardLayer, true), current, current, nil)
+	c.floor, c.skip = max(c.floor, oldest), x.hopeless
+	if m.instances.count > joinAfter || m.history.large() {
+		m.join(c, s.plan.Levels[0].Checks, rule.When, rules.Trigger, 1)
+	}
+	for f := m.next(c); f != none; f = m.next(c) {
+		i := x.open(m.instances.list, f)
+		if i == none {
+			x.hopeless.add(f)
+			continue
+		}
+		if s.exhausted() {
+			return false
+		}
+		m.pickFact(&s.trigger, rule.When, f)
+		switch check := m.failedCheck(0); {
+		case check == nil:
+			s.answers = append(s.answers, i)
+		case check.Levels == 0: // it fails whatever the answer
+			x.hopeless.add(f)
+		case !slices.ContainsFunc(check.Args, func(a rules.Arg) bool { return a.Level == rules.Trigger }):
+			return true
+		}
+	}
+	return true
+}
+
+// openExpectations opens the expect instances of the current event, which is the latest fact if it has any.
+func (m *Monitor) openExpectations() {
+	c := &m.current
+	for i, role := range c.typ.Roles[:c.typ.Kept] {
+		if c.triggers(role) && c.guards[i] == rules.True {
+			m.commit(m.appendOpen(instance{rule: role.Rule.Index, fact: len(m.history.facts) - 1, deadline: later(c.now, role.Rule.Within)}))
+		}
+	}
+}

@@ -1,0 +1,288 @@
+package monitor
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// arrival is the event being folded, reduced to its place in the order and what rules can see of it.
+type arrival struct {
+	now, timeout time.Duration
+	awaited      time.Duration // see Awaited
+	putOff       bool          // some work is left for resume
+
+	id     event.ID
+	at     place // the source is none if it is new
+	digest uint32
+	edges  []place
+	// waited says that the event was not ready when it arrived, and closed that its instances
+	// got their verdicts while it waited.
+	waited, closed bool
+
+	typ    *rules.Type   // nil if no rule names it
+	guards []rules.Truth // for each of typ.Roles
+	raw    [][]byte      // for each of typ.Paths: its JSON, or nil if it is missing or not needed
+	piece  int           // that has raw already, or none
+
+	// Once it is ready:
+	steps  []int32 // the steps that give its past, with its source's previous one
+	links  links
+	values []rules.Value
+	marks  []mark // for each kept role
+
+	past, needed set    // scratch memory for dropImplied
+	read         set    // for findRead
+	encoded      []byte // and for writeWait
+}
+
+// recordOverhead is at least the size of a record without its names, values and edges.
+const recordOverhead = 48
+
+// take folds an event that has not arrived before.
+func (m *Monitor) take(e *event.Event, at place) {
+	c, h := &m.current, &m.history
+	c.id, c.at, c.digest, c.waited, c.closed = e.ID, at, e.Digest, false, false
+	m.classify(e)
+
+	ready := e.Seq == h.readyCount(at.source)+1
+	newSources, newBytes := 0, 0
+	if at.source == none {
+		newSources, newBytes = 1, len(e.Source)+recordOverhead
+	}
+	c.edges = c.edges[:0]
+	for _, id := range e.After {
+		edge := place{h.find(id.Source), id.Seq}
+		if edge.source == none {
+			newSources, newBytes = newSources+1, newBytes+len(id.Source)+recordOverhead
+		}
+		c.edges = append(c.edges, edge)
+	}
+	if e.Resumes {
+		c.edges = h.earlierGenerations(c.edges, e.Source)
+	}
+	for _, edge := range c.edges {
+		ready = ready && h.isReady(edge)
+	}
+	stuck := e.Resumes && m.flags&forgetful != 0
+
+	switch {
+	case newSources > 0 && (len(h.sources)+newSources > maxSources || !m.fits(newBytes)):
+		m.forget()
+	case ready && !stuck:
+		m.watch()
+		m.admit()
+		if m.waiting.count > 0 {
+			m.release(h.previous)
+		}
+	case m.waiting.size() >= maxWaiting || !m.fits(c.size()+newBytes+len(c.edges)*4):
+		m.forget()
+	default:
+		m.wait(e, stuck)
+	}
+}
+
+// forget is what becomes of an event that there is no room to remember at all.
+func (m *Monitor) forget() {
+	m.mark(verdict.Limit, "the key has too many sources or unready events; further ones are not checked")
+	m.raise(forgetful)
+}
+
+// classify evaluates the event's guards and picks out the attributes that "where" may read.
+func (m *Monitor) classify(e *event.Event) {
+	c := &m.current
+	c.guards, c.raw, c.piece = c.guards[:0], c.raw[:0], none
+	if c.typ = m.rules.Type(e.Type); c.typ == nil {
+		return
+	}
+	for _, role := range c.typ.Roles {
+		c.guards = append(c.guards, m.search.evaluator.Guard(role.Term.Guard, e.Attrs))
+	}
+	c.findRead(c.typ.Roles)
+	for slot, path := range c.typ.Paths {
+		var raw []byte
+		if c.read.has(slot) {
+			raw = path.Extract(e.Attrs)
+		}
+		c.raw = append(c.raw, m.abridge(slot, raw))
+	}
+}
+
+// findRead sets c.read to the slots of those of roles that the event may match.
+func (c *arrival) findRead(roles []*rules.Role) {
+	c.read = c.read[:0]
+	for _, role := range roles {
+		for _, slot := range role.Slots {
+			if c.guards[role.Index] != rules.False {
+				c.read.add(slot)
+			}
+		}
+	}
+}
+
+// size is at least the size of the event's record without its source and edges.
+func (c *arrival) size() int {
+	n := recordOverhead + len(c.guards)
+	for _, raw := range c.raw {
+		n += len(raw) + 3
+	}
+	return n
+}
+
+// linksSize is at least the size of the event's links in its record, once it is ready.
+func (c *arrival) linksSize() int {
+	if c.links.spelled != nil {
+		return 8 * len(c.links.spelled)
+	}
+	return 3 * len(c.steps)
+}
+
+// triggers reports whether the event has an instance in the rule of role.
+func (c *arrival) triggers(role *rules.Role) bool {
+	return role.Use == rules.AsTrigger && c.guards[role.Index] != rules.False && !c.closed
+}
+
+func (c *arrival) roles() []*rules.Role {
+	if c.typ == nil {
+		return nil
+	}
+	return c.typ.Roles
+}
+
+// admit checks and records the current event, which is ready.
+func (m *Monitor) admit() {
+	c, h := &m.current, &m.history
+	own := h.stepAt(place{c.at.source, c.at.seq - 1})
+	blind := !m.gatherPast(own)
+	m.search.edges += int64(len(c.edges)) + h.filled/fillsPerEdge
+	h.filled %= fillsPerEdge
+	isFact := false
+	if c.typ != nil && !blind {
+		c.values = c.values[:0]
+		for _, raw := range c.raw {
+			c.values = append(c.values, rules.ParseValue(raw))
+		}
+		isFact = m.worthKeeping(own)
+	}
+	if isFact || len(c.steps) > 0 {
+		blind = blind || h.full() || !m.fits(c.size()+c.linksSize())
+	}
+
+	switch {
+	case blind:
+		m.admitBlind(own)
+	case c.typ == nil:
+		m.writeReady(0)
+	default:
+		m.judge()
+		m.writeReady(c.kind(isFact))
+		m.setPrecedents()
+		m.openExpectations()
+	}
+	if c.typ != nil && c.typ.Ends {
+		m.raise(ended)
+	}
+}
+
+// kind returns the factBits for the event's record.
+func (c *arrival) kind(isFact bool) byte {
+	if !isFact {
+		return 0
+	}
+	for _, k := range c.marks {
+		if k != sureMark {
+			return markedFact
+		}
+	}
+	return sureFact
+}
+
+// admitBlind counts an event whose past the monitor has no room for. So that no forgotten edge
+// becomes a verdict, every event that follows it is blind too.
+func (m *Monitor) admitBlind(own int32) {
+	const message = "the key has more history than a monitor can hold"
+	m.mark(verdict.Limit, message)
+	m.endInstances(verdict.Limit, message)
+	m.current.steps = m.current.steps[:0]
+	if m.history.steps[own].tag == blindStep {
+		m.writeReady(0)
+	} else {
+		m.writeReady(blindStep)
+	}
+}
+
+// endInstances makes every instance of the current event inconclusive.
+func (m *Monitor) endInstances(reason verdict.Reason, message string) {
+	for _, role := range m.current.roles() {
+		if m.current.triggers(role) {
+			m.out.say(message)
+			m.give(role.Rule.Name, m.current.id, verdict.Inconclusive, reason)
+		}
+	}
+}
+
+// worthKeeping reports whether a rule can still use the current event. It drops from c.raw the
+// attributes that only the event's own instances read.
+func (m *Monitor) worthKeeping(own int32) bool {
+	c := &m.current
+	kept := c.typ.Roles[:c.typ.Kept]
+	if !slices.ContainsFunc(c.guards[:len(kept)], func(g rules.Truth) bool { return g != rules.False }) {
+		return false
+	}
+	c.findRead(kept)
+	for slot := range c.raw {
+		if !c.read.has(slot) {
+			c.raw[slot] = nil
+		}
+	}
+	if c.typ.Copies == 0 || len(c.steps) > 0 {
+		return true
+	}
+	// It adds nothing to a run that already has enough facts just like it.
+	for copies := 1; ; copies++ {
+		s := &m.history.steps[own]
+		switch {
+		case s.fact == none || !m.resembles(int(s.fact)):
+			return true
+		case copies == c.typ.Copies:
+			return false
+		case s.tag&edgeBits != 0:
+			return true
+		}
+		own = s.previous
+	}
+}
+
+// resembles reports whether fact f has the current event's type, guards and values.
+func (m *Monitor) resembles(f int) bool {
+	c := &m.current
+	if m.typeOf(f) != c.typ {
+		return false
+	}
+	for i := range c.typ.Kept {
+		if m.markOf(f, i).truth(guardLayer) != c.guards[i] {
+			return false
+		}
+	}
+	r := m.readValues(m.history.facts[f].values, c.typ)
+	for _, raw := range c.raw {
+		if !bytes.Equal(raw, r.Bytes()) {
+			return false
+		}
+	}
+	return true
+}
+
+func (m *Monitor) typeOf(f int) *rules.Type { return m.rules.Types[m.history.facts[f].typ] }
+
+// markOf returns the mark of fact f for a kept role of its type.
+func (m *Monitor) markOf(f, role int) mark {
+	if offset := m.history.facts[f].marks; offset != 0 {
+		return mark(m.log[int(offset)+role])
+	}
+	return sureMark
+}

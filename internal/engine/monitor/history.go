@@ -1,0 +1,288 @@
+package monitor
+
+import (
+	"slices"
+	"sort"
+
+	"rove.example/rove/internal/model/event"
+)
+
+// none stands for no source, fact or waiter.
+const none = -1
+
+// place is an event's identity, with the source as an index.
+type place struct {
+	source int
+	seq    uint64
+}
+
+// span is a range of the log.
+type span struct{ start, end uint32 }
+
+// history is what a monitor knows about its ready events.
+//
+// A fact is a ready event that a rule can still use. All that matters about any ready event is
+// the set of facts at or before it, and a step is an event where that set differs from the one
+// of its source's previous event, or may do so. Events between steps cost nothing. Steps and facts are numbered
+// as they became ready, so everything in an event's past has a lower number.
+type history struct {
+	sources []source
+	steps   []step // step 0 has the empty set and comes before every source
+	facts   []fact
+	parents []int32       // the links of most steps
+	words   []uint64      // those of steps whose past is spelled out
+	recent  []digest      // in order of arrival
+	strands []strandPlace // for each step, as far as they have been asked for
+	blind   bool          // some step is
+
+	// stepsOf has each source's steps, of those before listed.
+	stepsOf [][]int32
+	listed  int
+
+	// reach holds the steps' sets, as far as they have been asked for. All of them would take
+	// area words. filled counts the rows of all tables that have been worked out lately.
+	reach  table
+	rows   rowPool
+	area   int
+	filled int64
+	walk   walk
+
+	// apartNames lists the sources whose names are pieces. The first named of them have their names.
+	apartNames []apartName
+	named      int
+	findName   func(source int) string
+
+	// previous is the source of the last event record.
+	previous int
+	// byName indexes the first len(byName) sources, once many have been scanned many times.
+	byName map[string]int
+	scans  int
+	// byProcess indexes the first grouped sources, once byName is in use.
+	byProcess map[string][]int
+	grouped   int
+}
+
+type source struct {
+	name  string // aliases the log or a piece
+	ready uint64 // the events up to this seq are ready
+	top   uint64 // the highest seq that arrived or was dropped
+	first uint32 // the digest of seq 1
+	last  int32  // the latest step
+}
+
+type step struct {
+	seq uint64
+	// word has the facts that lie at or before the step, unless the history is large.
+	word   uint64
+	source int32
+	fact   int32
+	facts  int32 // how many there are up to this step
+	// previous is the source's step before this one.
+	previous int32
+	links    span // in history.parents or history.words
+	tag      byte
+	body     span // the record's edges and fact
+}
+
+type fact struct {
+	step int32
+	typ  int32
+	// marks and values are offsets in the log. marks is 0 if all are sure.
+	marks, values uint32
+	// parsed is the place of the values in search.values, counting from 1, or 0.
+	parsed int32
+}
+
+type digest struct {
+	seq    uint64
+	source int32
+	value  uint32
+}
+
+// A map finds a name faster than a scan of manySources, and costs about manyScans to build.
+const (
+	manySources = 32
+	manyScans   = 16
+)
+
+func (h *history) reset() {
+	h.sources, h.facts, h.words, h.recent = h.sources[:0], h.facts[:0], h.words[:0], h.recent[:0]
+	h.parents, h.strands, h.area = h.parents[:0], h.strands[:0], 0
+	h.apartNames, h.named = h.apartNames[:0], 0
+	h.stepsOf, h.listed, h.blind = h.stepsOf[:0], 1, false
+	h.reach.empty()
+	h.rows.reset()
+	h.walk.reset()
+	h.steps = append(h.steps[:0], step{fact: none})
+	h.previous, h.byName, h.scans, h.byProcess, h.grouped = none, nil, 0, nil, 0
+}
+
+// find returns the index of the named source, or none.
+func (h *history) find(name string) int {
+	if h.scans++; len(h.sources) > manySources && h.scans > manyScans {
+		return h.lookUp(name)
+	}
+	for i := len(h.sources) - 1; i >= 0; i-- {
+		// Names tend to differ at the end.
+		if s := h.sources[i].name; len(s) == len(name) && s[len(s)-1] == name[len(s)-1] && s == name {
+			return i
+		}
+	}
+	return none
+}
+
+func (h *history) lookUp(name string) int {
+	if h.byName == nil {
+		h.byName = make(map[string]int, len(h.sources))
+	}
+	for i := len(h.byName); i < len(h.sources); i++ {
+		h.byName[h.sources[i].name] = i
+	}
+	if i, ok := h.byName[name]; ok {
+		return i
+	}
+	return none
+}
+
+// readyCount is how many events of a source are ready. The source may be none.
+func (h *history) readyCount(source int) uint64 {
+	if source == none {
+		return 0
+	}
+	return h.sources[source].ready
+}
+
+func (h *history) isReady(at place) bool { return at.seq <= h.readyCount(at.source) }
+
+// stepAt returns the step that holds for a ready event, or for seq 0.
+func (h *history) stepAt(at place) int32 {
+	if at.source == none {
+		return 0
+	}
+	from := &h.sources[at.source]
+	i := from.last
+	if at.seq < from.ready && h.large() {
+		return h.searchSteps(at)
+	}
+	for at.seq < from.ready && h.steps[i].seq > at.seq {
+		i = h.steps[i].previous
+	}
+	return i
+}
+
+// searchSteps is stepAt for a source that may have many steps.
+func (h *history) searchSteps(at place) int32 {
+	for h.stepsOf = withList(h.stepsOf, len(h.sources)-1); h.listed < len(h.steps); h.listed++ {
+		list := &h.stepsOf[h.steps[h.listed].source]
+		*list = append(*list, int32(h.listed))
+	}
+	// An event is at most one step. So if all are steps, nothing is left to search.
+	list := h.stepsOf[at.source]
+	low := len(list) - int(min(h.sources[at.source].ready-at.seq, uint64(len(list))))
+	high := max(low, int(min(at.seq, uint64(len(list)))))
+	n := low + sort.Search(high-low, func(i int) bool { return h.steps[list[low+i]].seq > at.seq })
+	if n == 0 {
+		return 0
+	}
+	return list[n-1]
+}
+
+// large reports whether the facts take more than one block, which makes indexes worth their cost.
+func (h *history) large() bool { return len(h.facts) > blockSize }
+
+func (h *history) id(at place) event.ID {
+	name := h.sources[at.source].name
+	if name == "" {
+		name = h.findName(at.source)
+	}
+	return event.ID{Source: name, Seq: at.seq}
+}
+
+func (h *history) factID(f int) event.ID {
+	s := &h.steps[h.facts[f].step]
+	return h.id(place{int(s.source), s.seq})
+}
+
+// addStep makes the latest ready event of source a step. If its links are steps, they are
+// so far only the source's step before it, and addParent adds more.
+func (h *history) addStep(source int, tag byte) *step {
+	from := &h.sources[source]
+	h.steps = append(h.steps, step{})
+	s := &h.steps[len(h.steps)-1]
+	s.seq, s.source, s.fact, s.facts, s.tag = from.ready, int32(source), none, int32(len(h.facts)), tag
+	s.previous, from.last = from.last, int32(len(h.steps)-1)
+	if tag == blindStep {
+		h.blind = true
+		return s
+	}
+	h.area += blocksFor(len(h.facts) + 1)
+	if tag&edgeBits != spelledSet {
+		s.links = span{uint32(len(h.parents)), uint32(len(h.parents))}
+		h.addParent(s, int(s.previous))
+	}
+	return s
+}
+
+// addFact makes s, the latest step, a fact.
+func (h *history) addFact(s *step, f fact) {
+	f.step, s.fact = int32(len(h.steps)-1), s.facts
+	s.facts, s.word = s.facts+1, s.word|bitIn(0, int(s.fact))
+	h.facts = append(h.facts, f)
+}
+
+// addParent makes s, the latest step, follow another.
+func (h *history) addParent(s *step, parent int) {
+	if parent == 0 {
+		return
+	}
+	h.parents = append(h.parents, int32(parent))
+	if s.links.end++; !h.large() {
+		s.word |= h.steps[parent].word
+	}
+}
+
+// full reports whether another step would pass a limit.
+func (h *history) full() bool { return len(h.steps) >= maxSteps || h.area >= maxWords }
+
+// remember notes the digest of an event that has just arrived.
+func (h *history) remember(at place, value uint32) {
+	if at.seq == 1 {
+		h.sources[at.source].first = value
+	}
+	h.recent = append(h.recent, digest{at.seq, int32(at.source), value})
+}
+
+func (h *history) latestDigests() []digest { return h.recent[max(0, len(h.recent)-recentDigests):] }
+
+// arrived reports whether the monitor has taken in the event, ready or not.
+func (m *Monitor) arrived(at place) bool { return m.history.isReady(at) || m.waiting.find(at) != none }
+
+// digest returns the digest of an event that has arrived, if it is still known.
+func (m *Monitor) digest(at place) (value uint32, known bool) {
+	if w := m.waiting.find(at); w != none {
+		return m.waiting.waiters[w].digest, true
+	}
+	if at.seq == 1 {
+		return m.history.sources[at.source].first, true
+	}
+	for _, d := range slices.Backward(m.history.latestDigests()) {
+		if d.seq == at.seq && int(d.source) == at.source {
+			return d.value, true
+		}
+	}
+	return 0, false
+}
+
+// intern returns the index of the named source, which it adds if need be.
+func (m *Monitor) intern(name string) int {
+	if i := m.history.find(name); i != none {
+		return i
+	}
+	if m.goesApart(len(name)) {
+		m.commit(m.appendNameApart(m.setApart([]byte(name)), 0))
+		m.findNames()
+	} else {
+		m.commit(m.appendSource(name, 0))
+	}
+	return len(m.history.sources) - 1
+}

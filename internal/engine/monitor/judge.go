@@ -1,0 +1,196 @@
+package monitor
+
+import (
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// doubtGrace is how long a never rule with an unknown match waits for a sure one before it marks
+// the monitor. Without it, events that arrive together would give results that depend on their order.
+const doubtGrace = 2 * time.Second
+
+// instance is an instance that stays open after its events are ready: an expect rule with its
+// trigger's fact, or a never rule that hangs on an unknown, with no fact.
+type instance struct {
+	rule, fact int
+	deadline   time.Duration // 0 once it is settled
+	// answer, if set, says that the instance is satisfied. It is the message of a verdict that was put off.
+	answer string
+}
+
+type instances struct {
+	list []instance
+	// count counts those that are open. None lies before first.
+	count, first int
+	violated     set   // of never rules, by index
+	doubts       []int // the instances of never rules
+	// lastAnswer is the latest in the log. One event may answer thousands of instances with the same words.
+	lastAnswer string
+}
+
+func (s *instances) reset() {
+	s.lastAnswer = ""
+	s.list, s.violated, s.doubts, s.count, s.first = s.list[:0], s.violated[:0], s.doubts[:0], 0, 0
+}
+
+func (s *instances) settle(i int) {
+	if s.list[i].deadline != 0 {
+		s.list[i].deadline = 0
+		s.count--
+	}
+	for s.first < len(s.list) && s.list[s.first].deadline == 0 {
+		s.first++
+	}
+}
+
+// doubt returns the open instance of a never rule, or none.
+func (s *instances) doubt(rule *rules.Rule) int {
+	for _, i := range s.doubts {
+		if s.list[i].rule == rule.Index && s.list[i].deadline != 0 {
+			return i
+		}
+	}
+	return none
+}
+
+func (m *Monitor) settle(i int) { m.commit(codec.Uint(m.begin(tagSettle), i)) }
+
+// judge gives the verdicts that the current event decides, and works out its marks.
+func (m *Monitor) judge() {
+	c := &m.current
+	c.marks = c.marks[:0]
+	for i, role := range c.typ.Roles {
+		guard := c.guards[i]
+		k := newMark(guard, guard, guard)
+		switch {
+		case guard == rules.False:
+		case c.triggers(role):
+			m.judgeTrigger(role, guard)
+		case role.Use == rules.AsStep:
+			k = m.judgeStep(role, guard)
+		case role.Use == rules.AsAwaited && guard == rules.True:
+			m.judgeAwaited(role)
+		}
+		if i < c.typ.Kept {
+			c.marks = append(c.marks, k)
+		}
+	}
+}
+
+func (m *Monitor) judgeTrigger(role *rules.Role, guard rules.Truth) {
+	rule, id := role.Rule, m.current.id
+	if guard == rules.Unknown {
+		m.out.say("the guard of ", rule.When.Label, unknownCause)
+		m.give(rule.Name, id, verdict.Inconclusive, verdict.RuleError)
+		return
+	}
+	if rule.Kind == rules.Expect {
+		return
+	}
+	found, plan := m.matchBefore(role)
+	onMatch, onNoMatch := verdict.Satisfied, verdict.Violated
+	if rule.Kind == rules.Forbid {
+		onMatch, onNoMatch = onNoMatch, onMatch
+	}
+	switch {
+	case m.search.exhausted():
+		m.out.say(m.overran(rule))
+		m.give(rule.Name, id, verdict.Inconclusive, verdict.Limit)
+	case found == rules.True:
+		m.sayMatch(rule, plan)
+		m.give(rule.Name, id, onMatch, verdict.Match)
+	case found == rules.Unknown && m.search.evaluator.Undecided:
+		m.out.say(m.undecided(rule))
+		m.give(rule.Name, id, verdict.Inconclusive, verdict.Limit)
+	case found == rules.Unknown:
+		m.out.say("no match is sure: a guard or where", unknownCause)
+		m.give(rule.Name, id, verdict.Inconclusive, verdict.RuleError)
+	default:
+		m.sayNoMatch(rule)
+		m.give(rule.Name, id, onNoMatch, verdict.NoMatch)
+	}
+}
+
+// overran marks the monitor because a search ran out of work, and returns the message.
+func (m *Monitor) overran(rule *rules.Rule) string {
+	message := "rule " + clip(rule.Name) + " has too many combinations of events to try"
+	m.mark(verdict.Limit, message)
+	m.raise(overrun)
+	return message
+}
+
+// undecided marks the monitor because a match hangs on a condensed value, and returns the message.
+func (m *Monitor) undecided(rule *rules.Rule) string {
+	message := "rule " + clip(rule.Name) + " compares more of the key's attributes than a monitor can hold"
+	m.mark(verdict.Limit, message)
+	return message
+}
+
+// judgeStep returns the current event's mark for a term of a pattern, and checks a never rule.
+func (m *Monitor) judgeStep(role *rules.Role, guard rules.Truth) mark {
+	rule, term := role.Rule, role.Term
+	if rule.Kind == rules.Never && m.instances.violated.has(rule.Index) {
+		return newMark(guard, guard, guard)
+	}
+	prefix := m.narrow(term.Prefix, role, guard)
+	if rule.Kind != rules.Never {
+		return newMark(guard, prefix, m.narrow(term.Whole, role, prefix))
+	}
+	if term.Whole != nil && prefix != rules.False {
+		m.judgeNever(role, prefix)
+	}
+	return newMark(guard, prefix, prefix)
+}
+
+// narrow lowers bound to the truth of a match of plan that ends with the current event. The result
+// only prunes later searches, so it is safe to leave it as it is when the search takes too long.
+func (m *Monitor) narrow(plan *rules.Plan, role *rules.Role, bound rules.Truth) rules.Truth {
+	if plan == nil || bound == rules.False {
+		return bound
+	}
+	m.allowHint()
+	if found := m.matchEndingHere(plan, role, bound); !m.search.exhausted() {
+		return found
+	}
+	m.raise(costlyHints)
+	return bound
+}
+
+func (m *Monitor) judgeNever(role *rules.Role, bound rules.Truth) {
+	rule, c := role.Rule, &m.current
+	m.allowSearch()
+	switch found := m.matchEndingHere(role.Term.Whole, role, bound); {
+	case m.search.exhausted():
+		m.overran(rule)
+	case found == rules.True:
+		m.sayMatch(rule, role.Term.Whole)
+		m.give(rule.Name, event.ID{}, verdict.Violated, verdict.Match)
+		m.commit(codec.Uint(m.begin(tagViolated), rule.Index))
+		if i := m.instances.doubt(rule); i != none {
+			m.settle(i)
+		}
+	case found == rules.Unknown && m.search.evaluator.Undecided:
+		m.undecided(rule)
+	case found == rules.Unknown && m.flags&marked == 0 && m.instances.doubt(rule) == none:
+		m.commit(m.appendOpen(instance{rule: rule.Index, fact: none, deadline: later(c.now, min(c.timeout, doubtGrace))}))
+	}
+}
+
+func (m *Monitor) expireInstance(i int) {
+	in := m.instances.list[i]
+	switch rule := m.rules.Rules[in.rule]; {
+	case in.fact == none:
+		m.mark(verdict.RuleError, "rule "+clip(rule.Name)+" may have a match: a guard or where"+unknownCause)
+	case in.answer != "":
+		m.out.say(in.answer)
+		m.give(rule.Name, m.history.factID(in.fact), verdict.Satisfied, verdict.Match)
+	default:
+		m.sayOverdue(rule)
+		m.give(rule.Name, m.history.factID(in.fact), verdict.Inconclusive, verdict.Overdue)
+	}
+	m.settle(i)
+}

@@ -1,0 +1,222 @@
+package monitor
+
+import (
+	"slices"
+	"strconv"
+	"unicode/utf8"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// Messages name types, sources and parts of rules, and never an attribute's value.
+
+const unknownCause = " could not be evaluated (for example, an attribute is missing, or the result is not a boolean)"
+
+// maxQuoted is how many bytes of a name or of a rule's text a message repeats.
+const maxQuoted = 120
+
+// outbox holds the verdicts that have not been drained, and their text.
+type outbox struct {
+	verdicts []verdict.Verdict
+	text     []byte
+	// start is where the message being written starts in text.
+	start int
+}
+
+func (o *outbox) discard() { o.verdicts, o.text, o.start = o.verdicts[:0], o.text[:0], 0 }
+
+// say adds to the message being written.
+func (o *outbox) say(parts ...string) {
+	for _, s := range parts {
+		o.text = append(o.text, s...)
+	}
+}
+
+// take ends the message being written, and returns it.
+func (o *outbox) take() string {
+	s := codec.View(o.text[o.start:])
+	o.start = len(o.text)
+	return s
+}
+
+// give makes a verdict with the message being written.
+func (m *Monitor) give(rule string, trigger event.ID, outcome verdict.Outcome, reason verdict.Reason) {
+	o := &m.out
+	message := o.take()
+	o.say(trigger.Source)
+	trigger.Source = o.take()
+	o.verdicts = append(o.verdicts, verdict.Verdict{
+		Entity: m.rules.Name, Key: m.key, Instance: verdict.Instance{Rule: rule, Trigger: trigger},
+		Outcome: outcome, Reason: reason, Message: message,
+	})
+}
+
+func clip(s string) string {
+	if len(s) <= maxQuoted {
+		return s
+	}
+	end := maxQuoted
+	for end > 0 && !utf8.RuneStart(s[end]) {
+		end--
+	}
+	return s[:end] + "..."
+}
+
+func appendName(b []byte, id event.ID) []byte {
+	return strconv.AppendUint(append(append(b, clip(id.Source)...), ':'), id.Seq, 10)
+}
+
+func name(id event.ID) string { return string(appendName(nil, id)) }
+
+// sayMatch names the events of the match that the search has just found with plan.
+func (m *Monitor) sayMatch(rule *rules.Rule, plan *rules.Plan) {
+	o := &m.out
+	separator := "matched "
+	for _, chain := range rule.Pattern.Chains {
+		for _, step := range chain {
+			level := 0
+			for plan.Levels[level].Term != step.Term {
+				level++
+			}
+			typ, id := m.current.typ, m.current.id
+			if f := m.search.picks[level].fact; f < len(m.history.facts) {
+				typ, id = m.typeOf(f), m.history.factID(f)
+			}
+			o.say(separator, clip(typ.Label), " (")
+			o.text = append(appendName(o.text, id), ')')
+			if separator = " -> "; step.Not != nil {
+				o.say(" -> not ", clip(step.Not.Label))
+			}
+		}
+		if separator = ", "; rule.Pattern.Concurrent {
+			separator = " || "
+		}
+	}
+}
+
+// sayNoMatch says which step of a rule has no match in the past of the current event.
+// It looks at nothing else, so the words do not depend on the order of arrival.
+func (m *Monitor) sayNoMatch(rule *rules.Rule) {
+	o, chains := &m.out, rule.Pattern.Chains
+	for _, chain := range chains {
+		for _, step := range chain {
+			if !m.hasEvent(step.Term, guardLayer) {
+				o.say("no ", clip(step.Term.Label), " in its past")
+				return
+			}
+		}
+	}
+	for _, chain := range chains {
+		if m.sayBrokenChain(rule, chain) {
+			return
+		}
+	}
+	switch {
+	case rule.Pattern.Concurrent:
+		o.say("its past has no concurrent ", clip(chains[0][0].Term.Label), " and ", clip(chains[1][0].Term.Label))
+	case len(chains) > 1:
+		o.say("its past has no separate event for every term")
+	default:
+		o.say("its past has ", clip(chains[0].String()), ", but none")
+	}
+	m.sayWhere(rule)
+}
+
+func (m *Monitor) sayWhere(rule *rules.Rule) {
+	if rule.Where != nil {
+		m.out.say(" where ", clip(rule.Where.Source))
+	}
+}
+
+// hasEvent reports whether the current event's past may have an event of term.
+func (m *Monitor) hasEvent(term *rules.Term, l layer) bool {
+	return m.inPast(m.matching(term, l, false), nil)
+}
+
+// hasPair reports whether it may have an event of first before one of second.
+func (m *Monitor) hasPair(first *rules.Term, l layer, second *rules.Term) bool {
+	return m.history.precedes(m.current.links, m.matching(first, l, false), m.matching(second, guardLayer, false))
+}
+
+// sayBrokenChain says where a chain breaks whose terms all have events, or returns false if it does not.
+func (m *Monitor) sayBrokenChain(rule *rules.Rule, chain rules.Chain) bool {
+	o := &m.out
+	k := slices.IndexFunc(chain, func(s rules.Step) bool { return !m.hasEvent(s.Term, prefixLayer) })
+	switch {
+	case k == 0:
+		o.say("its past has ", clip(chain[0].Term.Label), ", but none")
+		m.sayWhere(rule)
+		return true
+	case k > 0:
+		m.sayBrokenLink(rule, chain, k)
+		return true
+	}
+	last := chain[len(chain)-1]
+	if last.Not == nil || m.inPast(m.matching(last.Term, prefixLayer, false), m.matching(last.Not, guardLayer, true)) {
+		return false
+	}
+	o.say(clip(last.Term.Label), " was followed by ", clip(last.Not.Label), " in its past")
+	return true
+}
+
+// sayBrokenLink says why no event of step k follows a match of the steps before it.
+func (m *Monitor) sayBrokenLink(rule *rules.Rule, chain rules.Chain, k int) {
+	o, first, second := &m.out, chain[k-1].Term, chain[k].Term
+	a, b := clip(first.Label), clip(second.Label)
+	switch not := chain[k-1].Not; {
+	case m.hasPair(first, prefixLayer, second):
+		o.say(a, " happened before ", b, ", but never")
+		if not != nil {
+			o.say(" without ", clip(not.Label), " between them")
+		}
+		m.sayWhere(rule)
+	case m.hasPair(first, guardLayer, second):
+		o.say("no ", b, " in its past follows a match of ", clip(chain[:k].String()))
+	case first.Label == second.Label:
+		o.say("no ", b, " in its past follows another")
+	case m.hasPair(second, guardLayer, first):
+		o.say(b, " happened before ", a, ", not after it")
+	default:
+		o.say(a, " and ", b, " both happened, but no context links them")
+	}
+}
+
+func (m *Monitor) sayOverdue(rule *rules.Rule) {
+	m.out.say("no ", clip(rule.Pattern.Chains[0][0].Term.Label))
+	m.sayWhere(rule)
+	m.out.say(" followed it within ", rule.Within.String())
+}
+
+// maxGapHops bounds how far describeGap follows waiters that wait for other waiters.
+const maxGapHops = 16
+
+// describeGap names an event that keeps a waiter from being ready.
+func (m *Monitor) describeGap(i int) string {
+	h, start := &m.history, m.waiting.waiters[i].at
+	prefix := "event " + name(h.id(start))
+	var blocker place
+	for range maxGapHops {
+		w := m.waiting.waiters[i]
+		blocker = place{w.at.source, w.at.seq - 1}
+		for ok := true; ok && h.isReady(blocker); {
+			blocker, ok = w.edges.next(m)
+		}
+		if blocker == (place{}) {
+			return prefix + " was not checked in time: the event that completed its past was never acknowledged"
+		}
+		if blocker == w.at {
+			return prefix + " may follow events that were lost or dropped"
+		}
+		blocker.seq = h.readyCount(blocker.source) + 1
+		if blocker == start {
+			return prefix + " is in its own past: its after entries form a cycle"
+		}
+		if i = m.waiting.find(blocker); i == none {
+			return prefix + " follows " + name(h.id(blocker)) + ", which did not arrive in time"
+		}
+	}
+	return prefix + " follows " + name(h.id(blocker)) + ", whose own past is incomplete"
+}

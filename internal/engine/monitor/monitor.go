@@ -1,0 +1,199 @@
+// Package monitor checks one key's events against its entity's rules.
+//
+// A monitor is a pure value: it has no clock, and the same calls give the same results.
+// Its state is a log of records (see record.go). Every change appends a record and then
+// decodes it, so a monitor that was loaded is the same as the one that wrote the log.
+package monitor
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// Forever is the time at which every deadline has passed.
+const Forever time.Duration = math.MaxInt64
+
+// Result says what Fold made of an event.
+type Result uint8
+
+// The results of Fold.
+const (
+	Taken    Result = iota // the event is new
+	Repeat                 // the event changed nothing
+	Conflict               // the event reuses an identity with other values, and was refused
+	// Abandoned says that the supervisor stopped the work, or that the monitor Lacks a piece.
+	// It is useless until the next Load.
+	Abandoned
+	// Unfinished says that the event is taken in, and that more verdicts than one Portion may follow from it.
+	// It must be folded again before it is acknowledged.
+	Unfinished
+)
+
+// Summary is what a monitor's holders need to know about it.
+type Summary struct {
+	// Events counts the distinct events taken in, ready or not.
+	Events uint64
+	// Ended says that an event of one of the entity's "ends" types is ready.
+	Ended bool
+	// Waiting says that some events are not ready.
+	Waiting bool
+	// Open says that some instance has a trigger and no verdict yet.
+	Open bool
+	// Marked says that the monitor has its "*" verdict.
+	Marked bool
+	// Deadline is the earliest time at which Expire has work, or 0.
+	Deadline time.Duration
+}
+
+// Monitor is one key's checker. Load must come first, and can be called again to reuse
+// the monitor's memory for another key. A Monitor must not be copied after that.
+type Monitor struct {
+	rules    *rules.Entity
+	key      string
+	encoding Encoding
+	portion  int // 0 for no bound
+
+	log     []byte // the state
+	decoded int    // how much of log the fields below reflect
+	kept    int    // how much of log the caller already has
+	garbage int    // about how much of log a compaction would save
+	flags   flags
+	events  uint64
+
+	pieces    pieces
+	history   history
+	waiting   waitingRoom
+	instances instances
+	timers    heap[timer] // a timer stays after its owner is done, until it comes to the top
+
+	// The rest is scratch memory.
+	current arrival
+	search  search
+	out     outbox
+}
+
+// Load makes m the monitor for key with the given state. An empty state is a newborn monitor.
+// The state must come from a monitor with the same rules. After an error, m is newborn.
+func (m *Monitor) Load(r *rules.Entity, key string, state []byte) error {
+	if len(state) < smallState && (cap(m.log) > largeMemory || 8*m.history.area > largeMemory) {
+		*m = Monitor{}
+	}
+	m.rules, m.key, m.encoding, m.portion = r, key, Pieces, 0
+	m.pieces.shelf, m.pieces.lacked, m.pieces.readBytes = nil, 0, 0
+	m.search.goOn, m.search.abandoned = nil, false // not in reset, which a compaction also calls
+	m.reset()
+	return m.Extend(state)
+}
+
+// Extend is Load of the present state followed by suffix, without decoding the present state again.
+func (m *Monitor) Extend(suffix []byte) error {
+	m.out.discard()
+	m.log = append(withRoom(m.log, len(suffix)), suffix...)
+	m.kept, m.waiting.watching = len(m.log), false
+	err := m.decode()
+	if err != nil {
+		m.reset()
+		err = fmt.Errorf("monitor state of key %.80q: %w", m.key, err)
+	}
+	m.pieces.saved, m.pieces.unsavedBytes = len(m.pieces.list), 0
+	return err
+}
+
+// reset makes m newborn, but leaves its undrained verdicts.
+func (m *Monitor) reset() {
+	m.log, m.decoded, m.kept, m.garbage, m.flags, m.events = m.log[:0], 0, 0, 0, 0, 0
+	m.pieces.list, m.pieces.bytes = m.pieces.list[:0], 0
+	m.history.reset()
+	m.waiting.reset()
+	m.instances.reset()
+	m.search.reset()
+	m.timers = m.timers[:0]
+}
+
+// Fold takes in one event, or a notice that one was dropped. If the event is not ready,
+// it has until now+pendingTimeout to become so. The monitor keeps nothing that aliases e.
+func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result {
+	if m.search.stopped() || !m.findNames() {
+		return Abandoned
+	}
+	c := &m.current
+	c.now, c.timeout, c.awaited, c.putOff = now, pendingTimeout, 0, false
+	at, result := place{m.history.find(e.Source), e.Seq}, Taken
+	switch {
+	case m.arrived(at):
+		if digest, known := m.digest(at); !e.Dropped && known && digest != e.Digest {
+			m.mark(verdict.Conflict, "event "+name(e.ID)+" arrived again with another type, after or attrs; the first one stands")
+			return Conflict
+		}
+		result = Repeat
+	case e.Dropped && m.waiting.isDropped(at):
+		result = Repeat
+	case e.Dropped:
+		m.drop(e.ID)
+	default:
+		m.take(e, at)
+	}
+	if result == Repeat && m.flags&portioned != 0 {
+		m.resume()
+	}
+	switch {
+	case m.search.abandoned || m.Lacks():
+		return Abandoned
+	case c.putOff:
+		m.raise(portioned)
+		return Unfinished
+	case result == Taken:
+		m.tidy()
+	}
+	return result
+}
+
+// Mark gives the monitor its one "*" verdict, unless it has it. StateLost and Dropped say that the
+// monitor lacks events that it cannot name. From then on, an event that resumes an earlier
+// generation never becomes ready, because its past is not known.
+func (m *Monitor) Mark(reason verdict.Reason, message string) {
+	m.mark(reason, message)
+	if reason == verdict.StateLost || reason == verdict.Dropped {
+		m.raise(forgetful)
+	}
+}
+
+func (m *Monitor) mark(reason verdict.Reason, message string) {
+	if m.flags&marked == 0 {
+		m.out.say(message)
+		m.give(verdict.Monitor, event.ID{}, verdict.Inconclusive, reason)
+		m.raise(marked)
+	}
+}
+
+// Verdicts returns the verdicts made since it was last called, or since Load or Extend.
+// They are valid until the next call on m that can make a verdict.
+func (m *Monitor) Verdicts() []verdict.Verdict {
+	verdicts := m.out.verdicts
+	m.out.discard()
+	return verdicts
+}
+
+// State returns the monitor's encoding, which is valid until the next call that changes m.
+// Its first keep bytes equal the state that was last loaded, extended or returned.
+func (m *Monitor) State() (state []byte, keep int) {
+	keep, m.kept = m.kept, len(m.log)
+	return m.log[:len(m.log):len(m.log)], keep
+}
+
+// Summary describes the monitor as it is now.
+func (m *Monitor) Summary() Summary {
+	return Summary{
+		Events:   m.events,
+		Ended:    m.flags&ended != 0,
+		Waiting:  m.waiting.count > 0,
+		Open:     m.waiting.triggers > 0 || m.instances.count > 0,
+		Marked:   m.flags&marked != 0,
+		Deadline: m.nextTimer().at,
+	}
+}

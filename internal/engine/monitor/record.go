@@ -1,0 +1,276 @@
+package monitor
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/event"
+)
+
+// version is the first byte of every state that is not empty. Records follow, each with a tag.
+// Numbers are varints, and digests and the words of sets have a fixed width.
+const version = 1
+
+// A tag below 0x80 says that a source's next event is ready. Its bits say what follows, in this order.
+const (
+	// The source:
+	sourceBits  = 3
+	sameSource  = 0 // that of the previous such record
+	newSource   = 1 // a name
+	knownSource = 2 // an index
+
+	// The digest, unless this bit is set:
+	noDigest = 1 << 6
+
+	// What its past has beyond that of the source's previous event. Anything makes it a step.
+	edgeBits   = 3 << 2
+	latestEdge = 1 << 2 // the latest step
+	listedEdge = 2 << 2 // a count, and for each edge how many steps back it goes
+	spelledSet = 3 << 2 // the words of the whole set
+
+	// What it is for the rules. Anything makes it a step.
+	factBits   = 3 << 4
+	sureFact   = 1 << 4 // a type, and its values
+	markedFact = 2 << 4 // a type, a mark for each kept role, and its values
+	blindStep  = 3 << 4 // nothing: a limit was passed, and the event's past is not known
+
+	stepBits = edgeBits | factBits
+)
+
+// The other tags, with what follows each.
+const (
+	tagFlags     = 0x80 + iota // the flags to add
+	tagSource                  // name, digest of seq 1
+	tagWait                    // source, seq, digest, deadline or 0, type+1 or 0, guards, values, count of edges, edges
+	tagClose                   // waiter: its instances have their verdicts
+	tagDrop                    // source, seq
+	tagOpen                    // rule, fact+1 or 0, deadline
+	tagSettle                  // instance
+	tagViolated                // a never rule
+	tagRun                     // source, count: more ready events that are not steps
+	tagAgain                   // count: more facts just like the latest step
+	tagRecent                  // count, and for each digest: source+1 and seq, or 0 for the next seq; its value
+	tagPiece                   // size, hash: the next piece
+	tagNameApart               // the piece that is a source's name, digest of seq 1
+	tagWaitApart               // as tagWait, with the number of a piece in place of the edges
+	tagAnswered                // as tagOpen, and the message of its verdict, or none to repeat the last such
+)
+
+type flags byte
+
+const (
+	ended       flags = 1 << iota
+	marked            // has its "*" verdict
+	forgetful         // may have lost events that were acknowledged
+	overrun           // a search for a verdict has been given up
+	costlyHints       // a search for a mark has been given up
+	abridged          // some values are abridged. Versions that cannot read those refuse this flag
+	portioned         // a Fold has been Unfinished
+	allFlags    = portioned<<1 - 1
+)
+
+// mark holds a fact's truth values for one role, two bits for each layer. The layers after the
+// first only prune searches: they depend on the fact's past alone, so they are worked out once.
+type mark byte
+
+type layer int
+
+const (
+	guardLayer  layer = iota // the term's guard
+	prefixLayer              // and a match of the term's Prefix plan ends here
+	wholeLayer               // and a match of its Whole plan ends here
+	layers
+
+	sureMark = mark(rules.True | rules.True<<2 | rules.True<<4)
+)
+
+func newMark(guard, prefix, whole rules.Truth) mark { return mark(guard | prefix<<2 | whole<<4) }
+
+func (k mark) truth(l layer) rules.Truth { return rules.Truth(k>>(2*l)) & 3 }
+
+// begin returns the log with a new record's tag.
+func (m *Monitor) begin(tag byte) []byte {
+	if len(m.log) == 0 {
+		return append(m.log, version, tag)
+	}
+	return append(withRoom(m.log, event.MaxBytes), tag)
+}
+
+// withRoom doubles a large log that has no room for n more bytes. Names and values keep the
+// buffers that it has outgrown alive, and with append's smaller steps those add up to four times its size.
+func withRoom(log []byte, n int) []byte {
+	if len(log)+n < largeLog || cap(log)-len(log) >= n {
+		return log
+	}
+	return append(make([]byte, 0, 2*len(log)+n+n/8), log...)
+}
+
+// commit takes the log with the records that were appended to it.
+func (m *Monitor) commit(log []byte) {
+	m.log = log
+	if err := m.decode(); err != nil {
+		panic("monitor: cannot decode its own record: " + err.Error())
+	}
+}
+
+func (m *Monitor) raise(f flags) {
+	if m.flags&f != f {
+		m.commit(append(m.begin(tagFlags), byte(f)))
+	}
+}
+
+// beginReady starts the record of a ready event, up to its source, which may be none.
+func (m *Monitor) beginReady(tag byte, source, previous int, name string) []byte {
+	switch source {
+	case none:
+		return codec.Bytes(m.begin(tag|newSource), name)
+	case previous:
+		return m.begin(tag | sameSource)
+	}
+	return codec.Uint(m.begin(tag|knownSource), source)
+}
+
+// writeReady records that the current event is ready. kind is 0 or one of the values of factBits.
+func (m *Monitor) writeReady(kind byte) {
+	c, h := &m.current, &m.history
+	if c.at.source == none && m.goesApart(len(c.id.Source)) {
+		c.at.source = m.intern(c.id.Source)
+	}
+	if kind == sureFact || kind == markedFact {
+		m.setValuesApart()
+	}
+	tag := kind
+	switch {
+	case kind == blindStep || len(c.steps) == 0:
+	case len(c.steps) == 1 && int(c.steps[0]) == len(h.steps)-1:
+		tag |= latestEdge
+	case c.links.spelled != nil:
+		tag |= spelledSet
+	default:
+		tag |= listedEdge
+	}
+	if c.waited {
+		tag |= noDigest
+	}
+	b := m.beginReady(tag, c.at.source, h.previous, c.id.Source)
+	if !c.waited {
+		b = codec.Fixed32(b, c.digest)
+	}
+	switch tag & edgeBits {
+	case listedEdge:
+		b = codec.Uint(b, len(c.steps))
+		for _, s := range c.steps {
+			b = codec.Uint(b, len(h.steps)-1-int(s))
+		}
+	case spelledSet:
+		for _, word := range c.links.spelled {
+			b = codec.Fixed64(b, word)
+		}
+	}
+	if kind == sureFact || kind == markedFact {
+		b = codec.Uint(b, c.typ.Index)
+		if kind == markedFact {
+			for _, k := range c.marks {
+				b = append(b, byte(k))
+			}
+		}
+		b = appendValues(b, c.raw)
+	}
+	m.commit(b)
+}
+
+func appendValues(b []byte, raw [][]byte) []byte {
+	for _, value := range raw {
+		b = codec.Bytes(b, value)
+	}
+	return b
+}
+
+func (m *Monitor) appendSource(name string, first uint32) []byte {
+	return codec.Fixed32(codec.Bytes(m.begin(tagSource), name), first)
+}
+
+func (m *Monitor) appendNameApart(piece int, first uint32) []byte {
+	return codec.Fixed32(codec.Uint(m.begin(tagNameApart), piece), first)
+}
+
+// beginWait starts the record of an unready event, up to its deadline.
+func (m *Monitor) beginWait(tag byte, at place, digest uint32, deadline time.Duration) []byte {
+	return codec.Uint(codec.Fixed32(appendPlace(m.begin(tag), at), digest), deadline)
+}
+
+// writeWait records that the current event is not ready.
+func (m *Monitor) writeWait(deadline time.Duration) {
+	c, tag := &m.current, byte(tagWait)
+	m.setValuesApart()
+	if c.encoded = appendEdges(c.encoded[:0], c.edges); m.goesApart(len(c.encoded)) {
+		number := m.setApart(bytes.Clone(c.encoded))
+		tag, c.encoded = tagWaitApart, codec.Uint(c.encoded[:0], number)
+	}
+	b := m.beginWait(tag, c.at, c.digest, deadline)
+	if c.typ == nil {
+		b = append(b, 0)
+	} else {
+		b = codec.Uint(b, c.typ.Index+1)
+		for _, g := range c.guards {
+			b = append(b, byte(g))
+		}
+		b = appendValues(b, c.raw)
+	}
+	m.commit(append(codec.Uint(b, len(c.edges)), c.encoded...))
+}
+
+// appendEdges sorts edges. Each gives its source as the distance from the one before, so most take two bytes.
+func appendEdges(b []byte, edges []place) []byte {
+	slices.SortFunc(edges, func(a, b place) int { return cmp.Compare(a.source, b.source) })
+	previous := 0
+	for _, edge := range edges {
+		b, previous = appendPlace(b, place{edge.source - previous, edge.seq}), edge.source
+	}
+	return b
+}
+
+func appendPlace(b []byte, at place) []byte { return codec.Uint(codec.Uint(b, at.source), at.seq) }
+
+func (m *Monitor) appendOpen(in instance) []byte {
+	fields := func(tag byte) []byte {
+		return codec.Uint(codec.Uint(codec.Uint(m.begin(tag), in.rule), in.fact+1), in.deadline)
+	}
+	switch in.answer {
+	case "":
+		return fields(tagOpen)
+	case m.instances.lastAnswer:
+		return codec.Bytes(fields(tagAnswered), "")
+	}
+	m.instances.lastAnswer = in.answer
+	return codec.Bytes(fields(tagAnswered), in.answer)
+}
+
+// edgeReader reads the edges of a wait record that has been decoded before.
+type edgeReader struct {
+	piece                int // that has them, or none for the log
+	offset, left, source int
+}
+
+// next returns the next edge, if there is one. A piece that is lacking has none.
+func (e *edgeReader) next(m *Monitor) (place, bool) {
+	if e.left == 0 {
+		return place{}, false
+	}
+	text := m.log
+	if e.piece != none {
+		text = m.pieceBytes(e.piece)
+	}
+	if e.offset >= len(text) {
+		return place{}, false
+	}
+	r := codec.NewReader(text[e.offset:])
+	e.source += r.Below(len(m.history.sources) - e.source)
+	at := place{e.source, r.Uint()}
+	e.offset, e.left = len(text)-r.Len(), e.left-1
+	return at, true
+}

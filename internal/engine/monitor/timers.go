@@ -1,0 +1,61 @@
+package monitor
+
+import (
+	"cmp"
+	"time"
+
+	"rove.example/rove/internal/model/verdict"
+)
+
+type timerKind uint8
+
+const (
+	instanceTimer timerKind = iota
+	waiterTimer
+)
+
+// timer is the deadline of an open instance or of a waiter.
+type timer struct {
+	at    time.Duration
+	kind  timerKind
+	index int
+}
+
+func (t timer) Before(u timer) bool {
+	return cmp.Or(cmp.Compare(t.at, u.at), cmp.Compare(t.kind, u.kind), cmp.Compare(t.index, u.index)) < 0
+}
+
+// later returns the deadline that lies d after now. It is never 0, which means none.
+func later(now, d time.Duration) time.Duration {
+	if d > 0 && now > Forever-d {
+		return Forever
+	}
+	return max(now+d, 1)
+}
+
+// nextTimer returns the earliest timer that still counts, or the zero timer.
+func (m *Monitor) nextTimer() timer {
+	for len(m.timers) > 0 {
+		t := m.timers[0]
+		if t.kind == waiterTimer && m.waiting.waiters[t.index].deadline != 0 ||
+			t.kind == instanceTimer && m.instances.list[t.index].deadline != 0 {
+			return t
+		}
+		m.timers.pop()
+	}
+	return timer{}
+}
+
+// Expire fires the deadlines up to and including now, or a Portion of them. Its verdicts mean nothing if m then Lacks a piece.
+func (m *Monitor) Expire(now time.Duration) {
+	for t := m.nextTimer(); t.at != 0 && t.at <= now && !m.putsOff(); t = m.nextTimer() {
+		if t.kind == instanceTimer {
+			m.expireInstance(t.index)
+			continue
+		}
+		message := m.describeGap(t.index)
+		m.mark(verdict.MissingEvent, message)
+		m.closeWaiter(t.index, verdict.MissingEvent, message)
+	}
+	m.tidy()
+}

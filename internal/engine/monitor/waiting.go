@@ -1,0 +1,242 @@
+package monitor
+
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/event"
+)
+
+// waiter is an event that was not ready when it arrived. Most of it stays in its record.
+type waiter struct {
+	at     place
+	digest uint32
+	// deadline is 0 once the waiter is closed: it has timed out, or needs a dropped event.
+	deadline time.Duration
+	trigger  bool // it has instances
+	left     bool // it has become ready
+	start    uint32
+	body     span // its record from the type on
+	edges    edgeReader
+}
+
+// watcher is a source's next event, parked on the first of its edges that is not ready.
+type watcher struct {
+	waiter int
+	needs  uint64
+	rest   edgeReader
+}
+
+func (w watcher) Before(other watcher) bool { return w.needs < other.needs }
+
+// waitingRoom holds unready events and notices of drops.
+type waitingRoom struct {
+	waiters []waiter
+	drops   []place
+	byPlace placeIndex
+	// missing has the dropped events that have not arrived after all.
+	missing map[place]bool
+	// count counts the waiters that have not left, and triggers those with open instances.
+	count, triggers int
+
+	// watchers has a heap for each source. It is built when first needed, which watching records.
+	watchers []heap[watcher]
+	watching bool
+	ready    []int // waiters that can leave
+	doom     doom
+}
+
+func (w *waitingRoom) reset() {
+	w.waiters, w.drops, w.byPlace, w.missing = w.waiters[:0], w.drops[:0], w.byPlace[:0], nil
+	w.count, w.triggers = 0, 0
+	w.watching, w.doom.valid = false, false
+}
+
+// size counts the unready events and the dropped ones.
+func (w *waitingRoom) size() int { return w.count + len(w.missing) }
+
+// find returns the index of the waiter at a place, or none.
+func (w *waitingRoom) find(at place) int {
+	if w.count > 0 {
+		if i := int(*w.byPlace.slot(w.waiters, at)) - 1; i != none && !w.waiters[i].left {
+			return i
+		}
+	}
+	return none
+}
+
+func (w *waitingRoom) isDropped(at place) bool { return len(w.missing) > 0 && w.missing[at] }
+
+// enter adds a waiter at a place that has none.
+func (w *waitingRoom) enter(x waiter) {
+	w.undrop(x.at)
+	w.waiters = append(w.waiters, x)
+	w.byPlace.addLast(w.waiters)
+	if w.count++; x.trigger && x.deadline != 0 {
+		w.triggers++
+	}
+}
+
+func (w *waitingRoom) addDrop(at place) {
+	if w.missing == nil {
+		w.missing = map[place]bool{}
+	}
+	w.missing[at], w.drops = true, append(w.drops, at)
+}
+
+// undrop forgets a notice, if there is one, about an event that has arrived.
+func (w *waitingRoom) undrop(at place) {
+	if w.isDropped(at) {
+		delete(w.missing, at)
+		w.doom.valid = false
+	}
+}
+
+// leave removes whatever is at a place, and returns it if it is a waiter.
+func (w *waitingRoom) leave(at place) *waiter {
+	w.undrop(at)
+	i := w.find(at)
+	if i == none {
+		return nil
+	}
+	x := &w.waiters[i]
+	w.close(x)
+	x.left = true
+	w.count--
+	return x
+}
+
+func (w *waitingRoom) close(x *waiter) {
+	if x.trigger && x.deadline != 0 {
+		w.triggers--
+	}
+	x.deadline = 0
+}
+
+// wait stores the current event, which is e. A stuck event gets an edge to itself.
+func (m *Monitor) wait(e *event.Event, stuck bool) {
+	c := &m.current
+	c.at.source = m.intern(e.Source)
+	for i, id := range e.After {
+		if c.edges[i].source == none {
+			c.edges[i].source = m.intern(id.Source)
+		}
+	}
+	if stuck {
+		c.edges = append(c.edges, c.at)
+	}
+	// A timeout could tell nothing new if the monitor is marked and the event is no trigger.
+	var deadline time.Duration
+	if m.flags&marked == 0 || slices.ContainsFunc(c.roles(), c.triggers) {
+		deadline = later(c.now, c.timeout)
+	}
+	m.writeWait(deadline)
+	if m.waiting.watching && c.at.seq == m.history.readyCount(c.at.source)+1 {
+		m.parkNext(c.at.source)
+	}
+	m.spreadDrops()
+}
+
+// watch builds the heaps of watchers, unless they are up to date or nothing waits.
+func (m *Monitor) watch() {
+	w := &m.waiting
+	if w.watching || w.count == 0 {
+		return
+	}
+	w.watching, w.watchers, w.ready = true, w.watchers[:0], w.ready[:0]
+	for source := range m.history.sources {
+		m.parkNext(source)
+	}
+}
+
+// parkNext parks a source's next event, if it has arrived.
+func (m *Monitor) parkNext(source int) {
+	s := &m.history.sources[source]
+	if s.top == s.ready {
+		return
+	}
+	if i := m.waiting.find(place{source, s.ready + 1}); i != none {
+		m.park(i, m.waiting.waiters[i].edges)
+	}
+}
+
+// park makes a waiter watch the first of edges that is not ready. With none, it can leave.
+func (m *Monitor) park(waiter int, edges edgeReader) {
+	w := &m.waiting
+	for edge, ok := edges.next(m); ok; edge, ok = edges.next(m) {
+		if !m.history.isReady(edge) {
+			w.watchers = withList(w.watchers, edge.source)
+			w.watchers[edge.source].push(watcher{waiter, edge.seq, edges})
+			return
+		}
+	}
+	w.ready = append(w.ready, waiter)
+}
+
+// release admits every waiter that becomes ready now that source has advanced.
+func (m *Monitor) release(source int) {
+	m.wake(source)
+	m.releaseReady()
+}
+
+func (m *Monitor) releaseReady() {
+	w := &m.waiting
+	for w.count > 0 && len(w.ready) > 0 && !m.search.stopped() && !m.putsOff() {
+		m.recallWhole(w.ready[len(w.ready)-1])
+		w.ready = w.ready[:len(w.ready)-1]
+		m.admit()
+		m.wake(m.current.at.source)
+	}
+}
+
+// wake moves on the waiters that needed the latest ready event of source.
+func (m *Monitor) wake(source int) {
+	w := &m.waiting
+	m.parkNext(source)
+	if source >= len(w.watchers) {
+		return
+	}
+	ready := m.history.sources[source].ready
+	for len(w.watchers[source]) > 0 && w.watchers[source][0].needs <= ready {
+		x := w.watchers[source][0]
+		w.watchers[source].pop()
+		m.park(x.waiter, x.rest)
+	}
+}
+
+// recall makes a waiter the current event, as far as its guards. It returns the offset of its values.
+func (m *Monitor) recall(i int) uint32 {
+	c, w := &m.current, &m.waiting.waiters[i]
+	c.id, c.at, c.waited, c.closed = m.history.id(w.at), w.at, true, w.deadline == 0
+	c.awaited = max(c.awaited, c.timeout-max(w.deadline-c.now, 0))
+	c.typ, c.guards = nil, c.guards[:0]
+	r := codec.NewReader(m.log[w.body.start:])
+	if typ := r.Uint(); typ > 0 {
+		c.typ = m.rules.Types[typ-1]
+		for range c.typ.Roles {
+			c.guards = append(c.guards, rules.Truth(r.Byte()))
+		}
+	}
+	return m.offset(&r)
+}
+
+// recallWhole is recall with the waiter's values and edges, which may be in pieces.
+func (m *Monitor) recallWhole(i int) {
+	c, values := &m.current, m.recall(i)
+	if c.raw, c.piece, c.edges = c.raw[:0], none, c.edges[:0]; c.typ != nil {
+		c.piece = m.pieceAt(values, c.typ)
+		r := m.readValues(values, c.typ)
+		for range c.typ.Paths {
+			c.raw = append(c.raw, r.Bytes())
+		}
+	}
+	edges := m.waiting.waiters[i].edges
+	for edge, ok := edges.next(m); ok; edge, ok = edges.next(m) {
+		c.edges = append(c.edges, edge)
+	}
+}
+
+// Awaited is the longest wait, up to the pending timeout, of the events that the last Fold made ready.
+func (m *Monitor) Awaited() time.Duration { return m.current.awaited }

@@ -1,0 +1,95 @@
+package rules
+
+import (
+	"crypto/sha256"
+	"strconv"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/event"
+)
+
+// A large attribute need not be kept if "where" only looks at it through views, or asks whether it
+// equals another. It is then abridged to abridgedTag, its Hash, its fingerprint, and for each view
+// the id and the result as JSON. Monitor states hold these.
+const (
+	abridgedTag  = 0 // no JSON starts with it
+	abridgedSize = 1 + 8 + sha256.Size
+)
+
+// usage says what conditions need of one of a type's paths.
+type usage struct {
+	views []*View
+	whole bool
+}
+
+// Abridge returns a shorter text that serves every rule in place of raw, the JSON of one of the
+// type's paths. It returns nil if there is none.
+func (ev *Evaluator) Abridge(t *Type, slot int, raw []byte) []byte {
+	use := t.usage[slot]
+	if use.whole || len(raw) <= abridgedSize {
+		return nil
+	}
+	v := ParseValue(raw)
+	if v.kind != kindString && v.kind != kindJSON {
+		return nil
+	}
+	b := v.appendIdentity([]byte{abridgedTag})
+	for _, view := range use.views {
+		text, ok := ev.Through(view, &v, new(Value)).asJSON()
+		if !ok {
+			return nil
+		}
+		b = codec.Bytes(codec.Uint(b, view.id), text)
+	}
+	if len(b) >= len(raw) {
+		return nil
+	}
+	return b
+}
+
+// appendIdentity appends what tests of equality need.
+func (v *Value) appendIdentity(b []byte) []byte {
+	sum := v.fingerprint()
+	return append(codec.Fixed64(b, v.Hash()), sum[:]...)
+}
+
+// asJSON returns a text from which ParseValue makes the same value, if there is one.
+func (v *Value) asJSON() (text []byte, ok bool) {
+	switch v.kind {
+	case kindMissing:
+		return nil, true
+	case kindInt:
+		text = strconv.AppendInt(nil, int64(v.bits), 10)
+	case kindUint:
+		text = strconv.AppendUint(nil, v.bits, 10)
+	case kindFloat:
+		text = strconv.AppendFloat(nil, v.float(), 'g', -1, 64)
+	case kindBool:
+		text = strconv.AppendBool(nil, v.bits != 0)
+	case kindString:
+		text = event.AppendString(nil, v.text)
+	default:
+		return nil, false
+	}
+	again := ParseValue(text)
+	return text, again.Same(v) && again.boxed().Type() == v.boxed().Type()
+}
+
+// parseAbridged reads an abridged value or a condensed one.
+func parseAbridged(raw []byte) Value {
+	r := codec.NewReader(raw[1:])
+	v := Value{number: number{kindAbridged, r.Fixed64()}, text: codec.View(raw)}
+	sum := new(fingerprint)
+	copy(sum[:], r.Take(len(sum)))
+	v.more = &extras{fingerprint: sum, boxed: sum}
+	if raw[0] == condensedTag {
+		v.more.remains = &remains{form: r.Byte(), data: r.Bytes()}
+	}
+	for r.Len() > 0 {
+		v.more.views = append(v.more.views, viewed{int(r.Uint()), ParseValue(r.Bytes())})
+	}
+	if r.Err() != nil {
+		return Value{}
+	}
+	return v
+}

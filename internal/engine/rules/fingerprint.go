@@ -1,0 +1,87 @@
+package rules
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"reflect"
+	"slices"
+
+	"cel.dev/cel-go/cel"
+	"cel.dev/cel-go/common/operators"
+	"cel.dev/cel-go/common/types"
+	"cel.dev/cel-go/common/types/ref"
+	"cel.dev/cel-go/common/types/traits"
+
+	"rove.example/rove/internal/base/codec"
+)
+
+// fingerprint is the SHA-256 of a value, however it is spelled. It stands for an abridged value in CEL.
+type fingerprint [sha256.Size]byte
+
+func (v *Value) fingerprint() fingerprint {
+	more := v.extras()
+	if more.fingerprint == nil {
+		more.fingerprint = new(fingerprintOf(v.boxed()))
+		v.unbox()
+	}
+	return *more.fingerprint
+}
+
+func fingerprintOf(v ref.Val) fingerprint {
+	if sum, ok := v.(*fingerprint); ok {
+		return *sum
+	}
+	return sha256.Sum256(appendCanonical(nil, v))
+}
+
+// appendCanonical appends the same bytes for equal JSON values, and no prefix of them for any other value.
+func appendCanonical(b []byte, v ref.Val) []byte {
+	if plain, ok := plainValue(v); ok {
+		return codec.Bytes(codec.Fixed64(append(b, byte(plain.kind)), plain.bits), plain.text)
+	}
+	switch v := v.(type) {
+	case types.Null:
+		return append(b, 'n')
+	case traits.Lister:
+		b = append(b, '[')
+		for items := v.Iterator(); items.HasNext() == types.True; {
+			b = appendCanonical(b, items.Next())
+		}
+		return append(b, ']')
+	case traits.Mapper:
+		var members [][]byte
+		for keys := v.Iterator(); keys.HasNext() == types.True; {
+			key := keys.Next()
+			sum := sha256.Sum256(appendCanonical(appendCanonical(nil, key), v.Get(key)))
+			members = append(members, sum[:])
+		}
+		slices.SortFunc(members, bytes.Compare)
+		return codec.Bytes(append(b, '{'), bytes.Join(members, nil))
+	}
+	return append(b, '?')
+}
+
+var fingerprintType = types.NewOpaqueType("abridged")
+
+func (f *fingerprint) Type() ref.Type                 { return fingerprintType }
+func (f *fingerprint) Value() any                     { return f }
+func (f *fingerprint) Equal(v ref.Val) ref.Val        { return types.Bool(*f == fingerprintOf(v)) }
+func (f *fingerprint) ConvertToType(ref.Type) ref.Val { return types.NoSuchOverloadErr() }
+func (f *fingerprint) ConvertToNative(reflect.Type) (any, error) {
+	return nil, errors.ErrUnsupported
+}
+
+// equalityFunctions declares "==" and "!=" for two attributes, either of which may be abridged.
+func equalityFunctions() (options []cel.EnvOption) {
+	for _, op := range []string{operators.Equals, operators.NotEquals} {
+		binding := cel.BinaryBinding(func(a, b ref.Val) ref.Val {
+			if _, ok := b.(*fingerprint); ok {
+				a, b = b, a
+			}
+			return types.Bool((types.Equal(a, b) == types.True) == (op == operators.Equals))
+		})
+		options = append(options, declare(op, binding, cel.DynType, cel.DynType))
+	}
+	return options
+}

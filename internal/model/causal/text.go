@@ -1,0 +1,164 @@
+package causal
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math"
+	"strings"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/event"
+)
+
+const (
+	// KeyBudget is the length that one key's token should not pass.
+	KeyBudget = 128
+	// MaxText is the length of the longest text that Parse reads.
+	MaxText = 4 << 20
+
+	prefix    = "r1."
+	flagLossy = 1
+)
+
+var encoding = base64.RawURLEncoding.Strict()
+
+// ErrDamaged reports text that is not a token of this version.
+var ErrDamaged = errors.New("damaged token")
+
+// Wide reports whether the clock passes KeyBudget and could be made shorter by a join event.
+func (c Clock) Wide() bool {
+	return len(c.Latest) > 1 && len(Token{Clocks: []Clock{c}}.String()) > KeyBudget
+}
+
+// String returns the token as text, which is empty for an empty token.
+func (t Token) String() string {
+	text, _ := t.Fit(math.MaxInt)
+	return text
+}
+
+// Fit returns the token as text of at most budget bytes, which must be 10 or more.
+// If it has to leave keys out, it says how many, and the text is of a lossy token.
+func (t Token) Fit(budget int) (text string, omitted int) {
+	if t.Empty() {
+		return "", 0
+	}
+	body, seen := make([]byte, 1, KeyBudget), names{}
+	for i, c := range t.Clocks {
+		longer := codec.Uint(codec.Uint(codec.Bytes(seen.append(body, c.Entity), c.Key), c.Hint), len(c.Latest))
+		for _, id := range c.Latest {
+			longer = codec.Uint(seen.append(longer, id.Source), id.Seq)
+		}
+		if len(prefix)+encoding.EncodedLen(len(longer)+crc32.Size) > budget {
+			omitted = len(t.Clocks) - i
+			break
+		}
+		body = longer
+	}
+	if t.Lossy || omitted > 0 {
+		body[0] = flagLossy
+	}
+	body = codec.Fixed32(body, crc32.ChecksumIEEE(body))
+	encoded := append(make([]byte, 0, len(prefix)+encoding.EncodedLen(len(body))), prefix...)
+	return codec.View(encoding.AppendEncode(encoded, body)), omitted
+}
+
+// names numbers the entities and sources that a token has spelled out, so that each is spelled once.
+type names map[string]int
+
+// append writes 2n+1 for the nth name again, or twice a new name's length and then the name.
+func (seen names) append(b []byte, name string) []byte {
+	if n, ok := seen[name]; ok {
+		return codec.Uint(b, 2*n+1)
+	}
+	seen[name] = len(seen)
+	return append(codec.Uint(b, 2*len(name)), name...)
+}
+
+// Parse reads a token, or several with commas between, which it joins. With an
+// error it returns a lossy token, so that ignoring the error causes no wrong verdict.
+func Parse(text string) (Token, error) {
+	if len(text) > MaxText {
+		return Token{Lossy: true}, fmt.Errorf("%w: %d bytes, past the limit of %d", ErrDamaged, len(text), MaxText)
+	}
+	tokens := make([]Token, 0, 2)
+	for part := range strings.SplitSeq(text, ",") {
+		if part = strings.Trim(part, " \t\r\n"); part == "" {
+			continue
+		}
+		t, err := parseOne(part)
+		if err != nil {
+			return Token{Lossy: true}, fmt.Errorf("%w: %w", ErrDamaged, err)
+		}
+		tokens = append(tokens, t)
+	}
+	return Join(tokens...), nil
+}
+
+func parseOne(text string) (Token, error) {
+	text, ok := strings.CutPrefix(text, prefix)
+	if !ok {
+		return Token{}, errors.New(`it does not start with "` + prefix + `"`)
+	}
+	data, err := encoding.DecodeString(text)
+	end := len(data) - crc32.Size
+	if err != nil || end < 1 || crc32.ChecksumIEEE(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
+		return Token{}, errors.New("it was cut short or changed on the way")
+	}
+	usual := new(struct { // a single allocation for the usual token
+		clock [1]Clock
+		ids   [1]event.ID
+		names [2]string
+	})
+	r := reader{Reader: codec.NewReader(data[:end]), names: usual.names[:0], ids: usual.ids[:0]}
+	t := Token{Lossy: r.Below(flagLossy+1) == flagLossy}
+	if r.Len() > 0 {
+		t.Clocks = usual.clock[:0]
+	}
+	for r.Len() > 0 {
+		c := r.clock()
+		if n := len(t.Clocks); n > 0 && t.Clocks[n-1].compare(c.Entity, c.Key) >= 0 {
+			r.Fail()
+		}
+		t.Clocks = append(t.Clocks, c)
+	}
+	return t, r.Err()
+}
+
+type reader struct {
+	codec.Reader
+	names []string
+	ids   []event.ID // room for the next clock's
+}
+
+func (r *reader) clock() Clock {
+	c := Clock{Entity: r.name(), Key: r.View(), Latest: r.ids}
+	r.ids = nil
+	hint, count := r.Uint(), r.Count()
+	if c.Hint = uint32(hint); hint > math.MaxUint32 || count == 0 {
+		r.Fail()
+	}
+	for previous := ""; count > 0 && r.Err() == nil; count-- {
+		id := event.ID{Source: r.name(), Seq: r.Uint()}
+		if id.Source <= previous || id.Seq == 0 {
+			r.Fail()
+		}
+		c.Latest, previous = append(c.Latest, id), id.Source
+	}
+	return c
+}
+
+func (r *reader) name() string {
+	n := r.Below(MaxText)
+	if n%2 == 0 {
+		r.names = append(r.names, codec.View(r.Take(n/2)))
+		return r.names[len(r.names)-1]
+	}
+	if n/2 >= len(r.names) {
+		r.Fail()
+		return ""
+	}
+	return r.names[n/2]
+}

@@ -1,0 +1,121 @@
+// Package clientproto is the binary protocol between a client library and a node.
+//
+// A client asks for GET /v1/stream with "Upgrade: rove-stream/1". The node
+// answers 101 and sends a Hello. From then on the client sends items: each
+// event of an Events frame, each Filter frame and each Drops frame is one.
+// Both ends number a connection's items 0, 1, 2 and so on, in the order sent.
+// The node answers each item once, in any order, within 4 s.
+package clientproto
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/event"
+)
+
+// Kind says what a frame holds.
+type Kind byte
+
+// The kinds of frame.
+const (
+	// Hello is the node's first frame, and holds a Greeting.
+	Hello Kind = iota + 1
+	// Events holds events back to back: see AppendEvent.
+	Events
+	// Filter holds a dropfilter.Filter, and is acknowledged once that is durable.
+	Filter
+	// Drops holds the number of events dropped since the client's last such
+	// frame. It is a stream's only source for the drop metric: notices with
+	// Dropped set are not counted again. The node acknowledges it at once.
+	Drops
+	// Answers holds answers back to back: see AnswerWriter.
+	Answers
+	// Goodbye holds the text of the cause for which the node ends the stream.
+	Goodbye
+	// Patience holds 1 if the node may from now on gather answers for about
+	// 100 ms, or 0 if it may not, as at the start. It is not an item.
+	Patience
+)
+
+const (
+	// HeaderBytes is the size of a frame's header: the payload's length in four bytes, then the kind.
+	HeaderBytes = 5
+	// MaxPayload is the size of the largest payload.
+	MaxPayload = event.MaxBodyBytes
+)
+
+// Begin appends the header of a frame whose payload the caller appends next.
+func Begin(b []byte, kind Kind) []byte { return append(b, 0, 0, 0, 0, byte(kind)) }
+
+// End completes a frame: the bytes from its Begin to the end of its payload.
+func End(frame []byte) { binary.LittleEndian.PutUint32(frame, uint32(len(frame)-HeaderBytes)) }
+
+// AppendFrame appends a whole frame.
+func AppendFrame(b []byte, kind Kind, payload []byte) []byte {
+	start := len(b)
+	b = append(Begin(b, kind), payload...)
+	End(b[start:])
+	return b
+}
+
+// AppendNumber appends a Drops or Patience frame.
+func AppendNumber(b []byte, kind Kind, n uint64) []byte {
+	start := len(b)
+	b = codec.Uint(Begin(b, kind), n)
+	End(b[start:])
+	return b
+}
+
+// ReadNumber decodes the payload of a Drops or Patience frame.
+func ReadNumber(payload []byte) (uint64, error) {
+	r := codec.NewReader(payload)
+	n := r.Uint()
+	return n, r.Err()
+}
+
+// ParseHeader returns the kind and the payload's size of the frame that starts with these HeaderBytes.
+func ParseHeader(header []byte) (Kind, int, error) {
+	size, kind := binary.LittleEndian.Uint32(header), Kind(header[4])
+	if kind < Hello || kind > Patience {
+		return 0, 0, fmt.Errorf("frame of unknown kind %d: %w", kind, codec.ErrMalformed)
+	}
+	if size > MaxPayload {
+		return 0, 0, fmt.Errorf("frame of %d bytes, past the limit of %d: %w", size, MaxPayload, codec.ErrMalformed)
+	}
+	return kind, int(size), nil
+}
+
+// ReadFrame reads the next frame. Its payload uses buf if it fits there.
+// It returns io.EOF if the stream ends between frames.
+func ReadFrame(r io.Reader, buf []byte) (Kind, []byte, error) {
+	buf = append(buf[:0], make([]byte, HeaderBytes)...)
+	if _, err := io.ReadFull(r, buf); err != nil {
+		return 0, nil, err
+	}
+	kind, size, err := ParseHeader(buf)
+	if err != nil {
+		return 0, nil, err
+	}
+	if size > cap(buf) {
+		buf = make([]byte, size)
+	}
+	if _, err := io.ReadFull(r, buf[:size]); errors.Is(err, io.EOF) {
+		return 0, nil, io.ErrUnexpectedEOF
+	} else if err != nil {
+		return 0, nil, err
+	}
+	return kind, buf[:size], nil
+}
+
+func readUint32(r *codec.Reader) uint32 {
+	n := r.Uint()
+	if n > math.MaxUint32 {
+		r.Fail()
+	}
+	return uint32(n)
+}

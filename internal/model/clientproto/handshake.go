@@ -1,0 +1,141 @@
+package clientproto
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+)
+
+// Where and how a stream is asked for.
+const (
+	Path     = "/v1/stream"
+	Protocol = "rove-stream/1"
+)
+
+// Greeting is what a node says in its Hello.
+type Greeting struct {
+	Node uint32
+	// Retain is how long the node recognises a repeated event, in whole milliseconds. 0 means for ever.
+	Retain time.Duration
+}
+
+// AppendHello appends a Hello frame.
+func AppendHello(b []byte, g Greeting) []byte {
+	return AppendFrame(b, Hello, codec.Uint(codec.Uint(nil, g.Node), uint64(g.Retain.Milliseconds())))
+}
+
+func readHello(from io.Reader) (Greeting, error) {
+	kind, payload, err := ReadFrame(from, nil)
+	if err != nil {
+		return Greeting{}, err
+	}
+	r := codec.NewReader(payload)
+	node, retain := readUint32(&r), r.Uint()
+	if kind != Hello || retain > math.MaxInt64/uint64(time.Millisecond) {
+		r.Fail()
+	}
+	return Greeting{node, time.Duration(retain) * time.Millisecond}, r.Err()
+}
+
+// Conn is an open stream. Frames are read from Reader, and written to the connection itself.
+type Conn struct {
+	net.Conn
+	Reader *bufio.Reader
+	Greeting
+}
+
+// Close never waits. It leaves out TLS's farewell, which waits 5 s for a frozen node, and which whole frames don't need.
+func (c *Conn) Close() error {
+	if secure, ok := c.Conn.(*tls.Conn); ok {
+		return secure.NetConn().Close()
+	}
+	return c.Conn.Close()
+}
+
+// ErrNotUpgrade means that a request does not ask for this version of the protocol.
+var ErrNotUpgrade = errors.New(`this call needs HTTP/1.1 with the header "Upgrade: ` + Protocol + `"`)
+
+// Accept takes over a request's connection, answers 101 and says hello. The
+// connection has no deadlines. After ErrNotUpgrade the caller still has to answer.
+func Accept(w http.ResponseWriter, r *http.Request, g Greeting) (*Conn, error) {
+	if r.ProtoMajor != 1 || !strings.EqualFold(r.Header.Get("Upgrade"), Protocol) {
+		return nil, ErrNotUpgrade
+	}
+	conn, buffered, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return nil, fmt.Errorf("take over the connection: %w", err)
+	}
+	const head = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + Protocol + "\r\n\r\n"
+	if _, err := conn.Write(AppendHello([]byte(head), g)); err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("say hello: %w", err)
+	}
+	return &Conn{Conn: conn, Reader: buffered.Reader, Greeting: g}, nil
+}
+
+// Dial opens a stream to the node at an http or https URL. The token and config are optional.
+func Dial(ctx context.Context, node *url.URL, token string, config *tls.Config) (*Conn, error) {
+	conn, err := connect(ctx, node, config)
+	if err != nil {
+		return nil, err
+	}
+	stop := context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Unix(1, 0)) })
+	c := &Conn{Conn: conn, Reader: bufio.NewReaderSize(conn, 1024)}
+	err = c.upgrade(node, token)
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("open a stream to %s: %w", node.Host, err)
+	}
+	return c, nil
+}
+
+func connect(ctx context.Context, node *url.URL, config *tls.Config) (net.Conn, error) {
+	port := node.Port()
+	if port == "" {
+		port = node.Scheme
+	}
+	address := net.JoinHostPort(node.Hostname(), port)
+	if node.Scheme != "https" {
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}
+	if config = config.Clone(); config != nil {
+		config.NextProtos = nil // HTTP/2 has no Upgrade
+	}
+	return (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address)
+}
+
+func (c *Conn) upgrade(node *url.URL, token string) error {
+	target := *node
+	target.Path = strings.TrimSuffix(node.Path, "/") + Path
+	request := &http.Request{Method: http.MethodGet, URL: &target, Header: http.Header{"Connection": {"Upgrade"}, "Upgrade": {Protocol}}}
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	if err := request.Write(c.Conn); err != nil {
+		return err
+	}
+	response, err := http.ReadResponse(c.Reader, request) //nolint:bodyclose // closing the connection ends it, without reading it all
+	if err != nil {
+		return err
+	}
+	if response.StatusCode != http.StatusSwitchingProtocols {
+		cause, _ := io.ReadAll(io.LimitReader(response.Body, maxCause))
+		return fmt.Errorf("the node answered %d: %q", response.StatusCode, strings.TrimSpace(string(cause)))
+	}
+	c.Greeting, err = readHello(c.Reader)
+	return err
+}

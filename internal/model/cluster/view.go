@@ -1,0 +1,174 @@
+// Package cluster describes what the control group agrees on: the nodes, the
+// shard map and the rules.
+package cluster
+
+import (
+	"time"
+
+	"rove.example/rove/internal/model/dropfilter"
+)
+
+// DefaultShards is the number of shards that a new cluster gets.
+const DefaultShards = 1024
+
+// MaxShards is the most shards that a cluster can have. The layout of the disk depends on it.
+const MaxShards = 4096
+
+// NodeID is the number that the control group gives a node's name. Numbers
+// start at 1 and are never given to another name.
+type NodeID uint32
+
+// NodeState says whether a node may be given work.
+type NodeState uint8
+
+// The states of a node.
+const (
+	Up      NodeState = iota
+	Leaving           // still working, and handing its shards over
+	Down
+	Left // stopped after handing over
+)
+
+// Node is one member of the cluster.
+type Node struct {
+	ID   NodeID
+	Name string
+	Addr string // peer address
+	// Incarnation names the process. Every start draws a new one.
+	Incarnation uint64
+	State       NodeState
+	Holds       bool // may be a member of shards
+	Voter       bool
+}
+
+// Working reports whether the node is believed to answer.
+func (n *Node) Working() bool { return n != nil && n.State <= Leaving }
+
+// Level is how much of a shard a member stores.
+type Level uint8
+
+// The levels, each including the one before.
+const (
+	Nothing Level = iota
+	Keys          // every monitor's key and version, and the verdicts: a witness
+	States        // the monitors' states too: a holder
+)
+
+// Member is one node's seat in a shard. Every member stores every commit of an
+// epoch before that commit counts, also while older data is still being copied to it.
+type Member struct {
+	Node  NodeID
+	Wants Level // its role: Keys or States
+	Has   Level // what it is known to have of everything ever committed
+	// Restarted means that the process changed since Has was established, so
+	// the disk may be old or empty.
+	Restarted bool
+}
+
+// Trusted reports whether the member certainly knows every committed version.
+func (m Member) Trusted() bool { return m.Has >= Keys && !m.Restarted }
+
+// Mode says what a shard's first member has to do.
+type Mode uint8
+
+// The modes of a shard.
+const (
+	// Normal: the first member is trusted, and is the home.
+	Normal Mode = iota
+	// Fresh: nothing was ever committed, so any node may be the home. The
+	// first Verified report turns the shard Normal, and only then it serves.
+	Fresh
+	// Compare: no trusted member is working. The first member compares the
+	// members' disks, and reports Newest or Lost.
+	Compare
+	// Force is Compare after an operator accepted a loss: the best disk at hand wins, even an empty one.
+	Force
+)
+
+// Shard is the placement of one shard.
+type Shard struct {
+	// Epoch grows whenever Members' nodes, order or Wants change, a member
+	// restarts, or Compare or Force begins or ends.
+	Epoch   uint64
+	Mode    Mode
+	Members []Member
+	// Former lists nodes that were removed since the shard was last fully
+	// copied. They keep their data, since it may hold the only copy of a state.
+	Former []NodeID
+	// Lost means that comparing found no disk that can be shown to be complete.
+	Lost bool
+	// Resets counts the Force rounds that ended, and ResetAt is the cluster time of the last.
+	Resets  uint64
+	ResetAt time.Duration
+}
+
+// Home is the shard's first member, or 0.
+func (s *Shard) Home() NodeID {
+	if len(s.Members) == 0 {
+		return 0
+	}
+	return s.Members[0].Node
+}
+
+// Member returns the node's seat, or nil.
+func (s *Shard) Member(id NodeID) *Member {
+	for i := range s.Members {
+		if s.Members[i].Node == id {
+			return &s.Members[i]
+		}
+	}
+	return nil
+}
+
+// Holders lists the members that store states.
+func (s *Shard) Holders() []NodeID {
+	var ids []NodeID
+	for _, m := range s.Members {
+		if m.Wants == States {
+			ids = append(ids, m.Node)
+		}
+	}
+	return ids
+}
+
+// Drops is a filter of keys whose events a client dropped and could not list.
+type Drops struct {
+	ID     uint64 // grows whenever a filter is added or changed
+	Filter dropfilter.Filter
+	Until  time.Duration // cluster time
+}
+
+// View is one version of the control group's state. It is never changed once
+// published, and later views share its unchanged parts.
+type View struct {
+	Cluster uint64 // drawn at founding
+	Index   uint64 // grows with every change
+	Nodes   []Node // sorted by ID
+	Shards  []Shard
+	// Rules holds every rules file so far. Version n is Rules[n-1], which only RulesText can read.
+	Rules []string
+	Drops []Drops
+	// Seen is a sorted set of names: of the event types that have occurred, and FourthForms.
+	Seen []string
+	// VotersBehind counts the voters that are not working, or are not known to have the group's log on their disks.
+	VotersBehind int
+}
+
+// Node returns the node with this id, or nil.
+func (v *View) Node(id NodeID) *Node {
+	if i := int(id) - 1; i >= 0 && i < len(v.Nodes) && v.Nodes[i].ID == id {
+		return &v.Nodes[i]
+	}
+	lo, hi := 0, len(v.Nodes)
+	for lo < hi {
+		if mid := (lo + hi) / 2; v.Nodes[mid].ID < id {
+			lo = mid + 1
+		} else {
+			hi = mid
+		}
+	}
+	if lo < len(v.Nodes) && v.Nodes[lo].ID == id {
+		return &v.Nodes[lo]
+	}
+	return nil
+}

@@ -1,0 +1,39 @@
+package event
+
+import (
+	"bytes"
+
+	"rove.example/rove/internal/base/codec"
+)
+
+// Attr returns the raw JSON value of a top-level attribute, or nil. Of two
+// with the same name the last counts, as in most JSON libraries.
+func Attr(attrs []byte, name string) (value []byte) {
+	// Each round starts at the opening brace or at a comma.
+	for i := skipSpace(attrs, 0); i < len(attrs); i = skipSpace(attrs, i) {
+		if i = skipSpace(attrs, i+1); at(attrs, i) != '"' {
+			break
+		}
+		_, end, escaped := scanString(attrs, i)
+		if end < 0 {
+			break
+		}
+		found := attrs[i+1 : end-1]
+		if escaped {
+			var room [128]byte
+			found, _ = unescape(room[:0], found)
+		}
+		start := skipSpace(attrs, skipSpace(attrs, end)+1)
+		if _, i = scanValue(attrs, start, 0); i < 0 {
+			break
+		}
+		if string(found) != name {
+			continue
+		}
+		value = attrs[start:i:i]
+		if rest := attrs[i:]; bytes.IndexByte(rest, '\\') < 0 && !bytes.Contains(rest, codec.Unview(name)) {
+			break // the name cannot come again
+		}
+	}
+	return value
+}

@@ -1,0 +1,112 @@
+package event
+
+import (
+	"math"
+	"math/bits"
+	"strconv"
+
+	"rove.example/rove/internal/base/codec"
+)
+
+// number is a JSON number in a form that does not depend on its spelling.
+// Whole numbers of up to 64 bits are exact, and the rest are float64s.
+type number struct {
+	kind uint64 // seedNumber or seedMinus for whole numbers, else seedFloat
+	bits uint64 // the magnitude, or the float's bits
+}
+
+func wholeNumber(minus bool, magnitude uint64) number {
+	if minus && magnitude != 0 {
+		return number{seedMinus, magnitude}
+	}
+	return number{seedNumber, magnitude}
+}
+
+func floatNumber(minus bool, magnitude float64) number {
+	if magnitude < 1<<64 && magnitude == math.Trunc(magnitude) {
+		return wholeNumber(minus, uint64(magnitude))
+	}
+	if minus {
+		magnitude = -magnitude
+	}
+	return number{seedFloat, math.Float64bits(magnitude)}
+}
+
+// scanDigits appends the digits from b[i] on to v, which may overflow.
+func scanDigits(b []byte, i int, v uint64) (value uint64, next int) {
+	for ; uint(i) < uint(len(b)) && b[i]-'0' <= 9; i++ {
+		v = v*10 + uint64(b[i]-'0')
+	}
+	return v, i
+}
+
+func scanNumber(b []byte, i int) (n number, next int) {
+	minus := at(b, i) == '-'
+	if minus {
+		i++
+	}
+	start := i
+	v, i := scanDigits(b, i, 0)
+	if i == start || b[start] == '0' && i > start+1 {
+		return n, ^start
+	}
+	point := i
+	if at(b, i) == '.' {
+		if v, i = scanDigits(b, i+1, v); i == point+1 {
+			return n, ^i
+		}
+	}
+	end := i
+	switch {
+	case at(b, i)|0x20 == 'e':
+		if i++; at(b, i) == '+' || at(b, i) == '-' {
+			i++
+		}
+		first := i
+		if _, i = scanDigits(b, i, 0); i == first {
+			return n, ^i
+		}
+	case end == point && end-start <= 19:
+		return wholeNumber(minus, v), i
+	case end-start <= 16:
+		// Both sides are exact as floats, so the quotient is correctly rounded.
+		return floatNumber(minus, float64(v)/math.Pow10(end-point-1)), i
+	}
+	if v, ok := exactWhole(b[start:end], point-start, b[end:i]); ok {
+		return wholeNumber(minus, v), i
+	}
+	f, _ := strconv.ParseFloat(codec.View(b[start:i]), 64) // out of range gives infinity, which will do
+	return floatNumber(minus, f), i
+}
+
+// exactWhole returns a decimal's value if that is a whole number of 64 bits.
+// whole counts the digits before the point, and exponent is "" or like "e-3".
+func exactWhole(digits []byte, whole int, exponent []byte) (v uint64, ok bool) {
+	if len(exponent) > 0 {
+		shift, err := strconv.ParseInt(codec.View(exponent[1:]), 10, 24)
+		if err != nil {
+			return 0, false
+		}
+		whole += int(shift)
+	}
+	for i := 0; i < len(digits) || whole > 0 && v != 0; i++ {
+		digit := uint64(0)
+		if i < len(digits) {
+			if digits[i] == '.' {
+				continue
+			}
+			digit = uint64(digits[i] - '0')
+		}
+		if whole--; whole < 0 {
+			if digit != 0 {
+				return 0, false
+			}
+			continue
+		}
+		hi, lo := bits.Mul64(v, 10)
+		if v = lo + digit; hi != 0 || v < lo {
+			return 0, false
+		}
+	}
+	return v, true
+}

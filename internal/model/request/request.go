@@ -1,0 +1,105 @@
+// Package request holds what passes between a node's interfaces and its core.
+package request
+
+import (
+	"errors"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// Errors that a call can end with.
+var (
+	ErrUnavailable = errors.New("part of the cluster is not answering")
+	ErrNotFound    = errors.New("no such monitor")
+	ErrGone        = errors.New("the cursor is older than the verdicts that are kept")
+	ErrBadCursor   = errors.New("the cursor is not from this cluster")
+)
+
+// Result is how one submitted event ended.
+type Result uint8
+
+// The results.
+const (
+	Acked    Result = iota // its effect is on the disks of two machines
+	Conflict               // refused for good: its identity was used with other content
+	Retry                  // not known to be stored: send it again, to any node
+)
+
+// Sink hears what became of a batch. The core calls it, so it must not block.
+type Sink interface {
+	// Done is called exactly once for each event, within 4 s. The core does not touch that event again.
+	Done(index int, result Result)
+	// Flush follows a run of Done calls, and is the moment to wake a writer.
+	Flush()
+}
+
+// Batch is valid events, with their digests, for entities that have rules.
+type Batch struct {
+	Events []event.Event
+	Sink   Sink
+}
+
+// Status is the summary of a monitor.
+type Status string
+
+// The statuses.
+const (
+	Live         Status = "live"
+	Pending      Status = "pending"
+	Inconclusive Status = "inconclusive"
+	Ended        Status = "ended"
+)
+
+// Monitor is what its home knows of one monitor.
+type Monitor struct {
+	Status       Status
+	Host         cluster.NodeID
+	Holders      []cluster.NodeID
+	Witnesses    []cluster.NodeID
+	Hops, Events uint64
+	RulesVersion uint64
+	WaitingFor   []event.ID
+	Verdicts     []verdict.Verdict
+	// VerdictsTruncated says that the oldest were left out, for their size.
+	VerdictsTruncated bool
+}
+
+// Stats counts what one node has done since it started.
+type Stats struct {
+	EventsAcked   uint64
+	EventsRetried uint64
+	Conflicts     uint64
+	EventsWaiting uint64 // taken in and not yet answered
+	KeysInFlight  uint64 // monitors being summoned or committed
+	Resident      uint64 // monitors staying at this node
+	Births        uint64
+	Hops          uint64 // arrivals at this node that changed a monitor's host
+	DirectHops    uint64 // those that came straight from the last host
+	HopsFrom      map[cluster.NodeID]uint64
+	Refolds       uint64 // commits that lost the version check
+	Commits       uint64 // as a home
+	Homes         uint64 // shards of which this node is the home
+	Seats         uint64 // shards of which it is a member
+	Subscribers   uint64
+	Verdicts      map[RuleOutcome]uint64 // published as a home
+	BadMessages   uint64
+	PeerSentBytes uint64
+	Peers         uint64 // open peer connections
+	Syncs         uint64
+	SyncSeconds   float64
+}
+
+// RuleOutcome is the key of a count of verdicts.
+type RuleOutcome struct {
+	Entity, Rule string
+	Outcome      verdict.Outcome
+}
+
+// Selection says which verdicts a subscriber wants.
+type Selection struct {
+	Outcomes verdict.Outcomes
+	Part     cluster.Part
+	Follow   bool // those to come, too
+}

@@ -1,0 +1,76 @@
+package verdict
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"strconv"
+
+	"github.com/cespare/xxhash/v2"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/event"
+)
+
+// ID is 32 hex digits that depend only on the rule, entity, key and trigger.
+func (v *Verdict) ID() string {
+	var room [32]byte
+	return string(v.appendID(room[:0]))
+}
+
+// appendID hashes the instance twice, behind two different first bytes. Users
+// store ids as idempotency keys, so the function must never change.
+func (v *Verdict) appendID(b []byte) []byte {
+	var room [256]byte
+	name := room[:1]
+	for _, part := range [...]string{v.Rule, v.Entity, v.Key, v.Trigger.Source} {
+		name = codec.Bytes(name, part)
+	}
+	name = codec.Uint(name, v.Trigger.Seq)
+	var id [16]byte
+	binary.BigEndian.PutUint64(id[:8], xxhash.Sum64(name))
+	name[0] = 1
+	binary.BigEndian.PutUint64(id[8:], xxhash.Sum64(name))
+	return hex.AppendEncode(b, id[:])
+}
+
+// AppendJSON appends v as one JSON object, with no line break after it.
+func AppendJSON(b []byte, v *Verdict) []byte {
+	b = v.appendID(append(b, `{"id":"`...))
+	b = event.AppendString(append(b, `","rule":`...), v.Rule)
+	b = event.AppendString(append(b, `,"entity":`...), v.Entity)
+	b = event.AppendString(append(b, `,"key":`...), v.Key)
+	if v.Trigger.Seq != 0 {
+		b = event.AppendString(append(b, `,"trigger":{"source":`...), v.Trigger.Source)
+		b = append(strconv.AppendUint(append(b, `,"seq":`...), v.Trigger.Seq, 10), '}')
+	}
+	b = append(append(b, `,"outcome":"`...), v.Outcome.String()...)
+	b = append(append(b, `","reason":"`...), v.Reason.String()...)
+	b = event.AppendString(append(b, `","message":`...), v.Message)
+	return append(b, '}')
+}
+
+// MarshalJSON gives what AppendJSON does.
+func (v Verdict) MarshalJSON() ([]byte, error) { return AppendJSON(nil, &v), nil }
+
+// UnmarshalJSON reads what AppendJSON wrote. Only the outcome must be there.
+func (v *Verdict) UnmarshalJSON(data []byte) error {
+	var in struct {
+		Rule, Entity, Key, Message string
+		Trigger                    event.ID
+		Outcome                    *Outcome
+		Reason                     Reason
+	}
+	if err := json.Unmarshal(data, &in); err != nil {
+		return err
+	}
+	if in.Outcome == nil {
+		return errors.New(`a verdict needs an "outcome"`)
+	}
+	*v = Verdict{
+		Entity: in.Entity, Key: in.Key, Instance: Instance{Rule: in.Rule, Trigger: in.Trigger},
+		Outcome: *in.Outcome, Reason: in.Reason, Message: in.Message,
+	}
+	return nil
+}

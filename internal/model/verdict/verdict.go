@@ -1,0 +1,57 @@
+// Package verdict defines a verdict, its identity and its encodings.
+package verdict
+
+import "rove.example/rove/internal/model/event"
+
+// Outcome is what a verdict says.
+type Outcome uint8
+
+// The outcomes. Their numbers are stored.
+const (
+	Satisfied Outcome = iota
+	Violated
+	Inconclusive
+)
+
+// Outcomes is a set of outcomes.
+type Outcomes uint8
+
+// AllOutcomes holds every outcome.
+const AllOutcomes Outcomes = 1<<Satisfied | 1<<Violated | 1<<Inconclusive
+
+// Has reports whether o is in the set.
+func (s Outcomes) Has(o Outcome) bool { return s&(1<<o) != 0 }
+
+// Reason is the stable code for why a verdict has its outcome.
+type Reason uint8
+
+// The reasons. Their numbers are stored.
+const (
+	Match Reason = iota
+	NoMatch
+	MissingEvent
+	Dropped
+	Conflict
+	StateLost
+	Overdue
+	RuleError
+	Limit
+)
+
+// Monitor is the rule name of the verdict that says a monitor may have missed something.
+const Monitor = "*"
+
+// Instance names one rule instance within a key. Trigger is zero for never rules and for Monitor.
+type Instance struct {
+	Rule    string
+	Trigger event.ID
+}
+
+// Verdict is the one final answer for a rule instance.
+type Verdict struct {
+	Entity, Key string
+	Instance
+	Outcome Outcome
+	Reason  Reason
+	Message string
+}

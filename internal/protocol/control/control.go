@@ -1,0 +1,251 @@
+// Package control gives every node the cluster.View that a small Raft group
+// agrees on. It is a state machine: one goroutine calls it, with the process's
+// monotonic time, and all that it does goes through Env.
+//
+// Every node follows (follow.go) and can make requests (request.go). Up to five
+// also vote (vote.go, rejoin.go), and one of those leads (lead.go, detect.go).
+package control
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/control/state"
+)
+
+// Config describes one node.
+type Config struct {
+	Name, Addr string
+	Seeds      []string // the founders' addresses
+	Holds      bool     // may be a member of shards
+	Shards     int      // counts only at founding; 0 means cluster.DefaultShards
+	// NotBefore is the last cluster time that this node wrote down elsewhere. After a
+	// power cut, time goes on from there, and not from the last change of the view.
+	NotBefore time.Duration
+	Rand      *rand.Rand
+	Log       *slog.Logger
+}
+
+// Env is the network and the disk. Its methods must not call the Control.
+type Env interface {
+	// Send copies msg. It may lose, reorder or duplicate messages. addr is never the node's own.
+	Send(addr string, msg []byte)
+	// Save replaces the node's one blob, and may keep state. Each Save is answered by a call of Saved.
+	Save(state []byte)
+}
+
+// Control is one process's part in the control group.
+type Control struct {
+	cfg         Config
+	env         Env
+	log         *slog.Logger
+	incarnation uint64
+	fatal       error
+	out         []byte // reused for outgoing messages
+
+	started, now, ticked time.Duration // process time
+	offset               time.Duration // cluster time minus process time
+
+	cluster uint64       // 0 until known
+	state   *state.State // the newest committed state known; Index is 0 if there is none
+	view    *cluster.View
+	self    cluster.NodeID
+	// admitted means that the state names this very process.
+	admitted             bool
+	leaving, diskStalled bool
+
+	disk     disk
+	founding founding
+	follower follower
+	ring     ring
+	caller   caller
+	voter    voter
+	leader   *leader   // nil unless this node leads
+	recovery *recovery // nil unless Recover is under way
+}
+
+// New starts a process from the blob that was last saved, or from none.
+func New(cfg Config, env Env, saved []byte, now time.Duration) (*Control, error) {
+	cfg.Shards = cmp.Or(cfg.Shards, cluster.DefaultShards)
+	cfg.Seeds = slices.Compact(slices.Sorted(slices.Values(cfg.Seeds)))
+	switch {
+	case cfg.Name == "" || cfg.Addr == "" || cfg.Rand == nil:
+		return nil, errors.New("a node needs a name, an address and a source of randomness")
+	case len(cfg.Seeds) == 0:
+		return nil, errors.New("a node needs the addresses of the seeds")
+	case cfg.Shards < 1 || cfg.Shards > cluster.MaxShards:
+		return nil, fmt.Errorf("the number of shards must be from 1 to %d, not %d", cluster.MaxShards, cfg.Shards)
+	}
+	c := &Control{
+		cfg: cfg, env: env, log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
+		incarnation: cluster.NewIncarnation(cfg.Rand.Uint64() ^ xxhash.Sum64(saved) ^ uint64(now)<<1),
+		started:     now, now: now, ticked: now, state: &state.State{},
+	}
+	c.follower.heard = now
+	if len(saved) > 0 {
+		if err := c.load(saved); err != nil {
+			return nil, fmt.Errorf("read the saved control state: %w", err)
+		}
+	}
+	return c, nil
+}
+
+// Tick runs the timers. Call it every 20 ms.
+func (c *Control) Tick(now time.Duration) {
+	if c.advance(now); c.fatal == nil {
+		c.tickFounding()
+		c.tickFollower()
+		c.tickRing()
+		c.tickVoter()
+		c.tickRecovery()
+	}
+	c.tickCaller()
+	if c.leader != nil {
+		c.leader.tick()
+	}
+	c.settle()
+	c.ticked = now
+}
+
+// advance sets the time. Silence during a stall of this process says nothing about others, so it does not count.
+func (c *Control) advance(now time.Duration) {
+	c.now = now
+	if gap := now - c.ticked; gap > ownStall {
+		c.ticked = now
+		c.follower.heard = min(now, c.follower.heard+gap)
+		c.ring.heard = min(now, c.ring.heard+gap)
+		c.follower.doubted = 0
+		if c.leader != nil {
+			c.leader.excuse(gap)
+		}
+	}
+}
+
+// settle does what follows from the last input.
+func (c *Control) settle() {
+	if c.fatal == nil {
+		c.settleVoter()
+		c.flushDisk()
+	}
+	c.finishCalls()
+}
+
+// Receive takes a peer's message, and keeps nothing that aliases it.
+func (c *Control) Receive(now time.Duration, msg []byte) error {
+	m, err := openMessage(msg)
+	if err != nil || c.fatal != nil {
+		return err
+	}
+	c.advance(now)
+	if ours, err := c.checkCluster(&m); !ours {
+		return err
+	}
+	if m.cluster != 0 && c.cluster != 0 {
+		c.offset = max(c.offset, m.time-now)
+		c.noteIndex(m.from, m.index)
+	}
+	if err := handlers[m.kind](c, &m); err != nil {
+		return fmt.Errorf("control message of kind %d from %q: %w", m.kind, m.from, err)
+	}
+	c.settle()
+	return nil
+}
+
+// Unreachable hints that a connection to addr was refused or reset.
+func (c *Control) Unreachable(addr string) {
+	for i := range c.state.Nodes {
+		if n := &c.state.Nodes[i]; n.Addr == addr && n.Working() {
+			c.suspect(n.ID, true)
+		}
+	}
+}
+
+// SetDiskStalled says whether this node's syncs hang. While they do, it gives up its seats and its leadership.
+func (c *Control) SetDiskStalled(stalled bool) {
+	if c.diskStalled != stalled {
+		c.diskStalled, c.follower.news = stalled, true
+	}
+}
+
+// Leave begins to hand this node's seats and vote to others.
+func (c *Control) Leave() {
+	if !c.leaving {
+		c.leaving, c.follower.news, c.follower.leaveAt = true, true, c.now
+	}
+}
+
+// Left reports whether the process may stop after Leave: it has handed over all that can be.
+func (c *Control) Left() bool {
+	switch {
+	case !c.leaving:
+		return false
+	case !c.admitted || c.fatal != nil || c.diskStalled:
+		return true
+	}
+	if n := c.state.Node(c.self); !n.Working() {
+		return c.disk.syncedIndex >= c.follower.stoppedAt
+	}
+	return c.leader == nil && c.now-max(c.follower.heard, c.follower.leaveAt) > c.leaderTimeout()+leaveAlone
+}
+
+// View returns the newest view, or nil until this process is admitted. From
+// then on, each of its seats is in an epoch that began after its start was known.
+// The pointer changes exactly when the view does.
+func (c *Control) View() *cluster.View { return c.view }
+
+// Self is this node's id, or 0 until it is admitted.
+func (c *Control) Self() cluster.NodeID { return c.self }
+
+// Leader is the control group's leader, or 0 if none is heard.
+func (c *Control) Leader() cluster.NodeID {
+	if !c.led() {
+		return 0
+	}
+	return c.follower.leader
+}
+
+// Fatal returns why this process must stop, or nil.
+func (c *Control) Fatal() error { return c.fatal }
+
+func (c *Control) fail(err error) {
+	c.log.Error("this process cannot be part of the cluster", "cause", err)
+	c.fatal, c.leader, c.voter.group = err, nil, nil
+}
+
+// Now returns cluster time. Every message carries its sender's, and a node
+// that is behind moves forward, so the cluster runs by its fastest monotonic clock.
+func (c *Control) Now(now time.Duration) time.Duration {
+	if c.cluster == 0 {
+		return 1
+	}
+	return max(1, now+c.offset)
+}
+
+// Why says in plain words what this node waits for, or "" if all is well.
+func (c *Control) Why() string {
+	switch {
+	case c.fatal != nil:
+		return c.fatal.Error()
+	case c.state.Index == 0:
+		return c.whyNoCluster()
+	case c.diskStalled:
+		return "this node's disk is not finishing its writes"
+	case !c.led():
+		return c.whyNoLeader()
+	case !c.admitted:
+		return "waiting to be admitted to the cluster"
+	case c.view == nil:
+		return "waiting for two nodes that may hold shards"
+	case c.state.Node(c.self).State == cluster.Down:
+		return "the cluster took this node for dead, and has not yet taken it back"
+	}
+	return ""
+}

@@ -1,0 +1,253 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/control/placement"
+)
+
+// peer is what the leader knows of one process's health. Only an answer to a
+// ping counts, since it proves that messages pass in both directions.
+type peer struct {
+	incarnation uint64
+	state       cluster.NodeState // in the committed state
+	since       time.Duration     // when this leader first saw that state
+
+	pingAt        time.Duration // of the next ping
+	deadline      time.Duration // for an answer; 0 if none is owed
+	answered      time.Duration // when the last answered ping was sent
+	wellFrom      time.Duration // start of the present run of good answers, or 0
+	stuckAt       time.Duration // when it began to say that its disk hangs, or 0
+	silent, stuck bool          // the leader has given up on it, for either cause
+
+	leaving    bool
+	accusedAt  time.Duration // when it last had another node replaced
+	seats      int           // while it is leaving: how many it had at progressAt
+	progressAt time.Duration
+}
+
+// joiner is a process that answered a ping and is not yet in the state.
+type joiner struct {
+	node    cluster.Node
+	at      time.Duration
+	drafted bool
+}
+
+// stall is one node's complaint about another.
+type stall struct{ first, last time.Duration }
+
+// wants is the state that the node should be in.
+func (p *peer) wants(now time.Duration) cluster.NodeState {
+	back := p.wellFrom != 0 && now-p.wellFrom >= steady && p.deadline == 0
+	switch {
+	case p.state == cluster.Left:
+		return cluster.Left
+	case p.silent, p.stuck, p.state == cluster.Down && !back:
+		return cluster.Down
+	case p.leaving || p.state == cluster.Leaving:
+		return cluster.Leaving
+	}
+	return cluster.Up
+}
+
+func (l *leader) peer(n *cluster.Node) *peer {
+	p := l.peers[n.ID]
+	if p == nil || p.incarnation != n.Incarnation {
+		p = &peer{incarnation: n.Incarnation, state: n.State, since: l.now, pingAt: l.now}
+		l.peers[n.ID] = p
+	}
+	if p.state != n.State {
+		p.state, p.since = n.State, l.now
+	}
+	return p
+}
+
+func (l *leader) ping(addr string) {
+	l.send(codec.Uint(codec.Uint(codec.Uint(l.begin(kindPing), l.appointment().Node), l.term), l.stamp()), addr)
+}
+
+// stamp is the time that a ping carries, and is never 0.
+func (l *leader) stamp() time.Duration { return l.now - l.elected + 1 }
+
+func (l *leader) tickPeers() {
+	l.onStatus(l.status(l.term, l.stamp()))
+	late, working := 0, 0
+	for i := range l.state.Nodes {
+		n := &l.state.Nodes[i]
+		p := l.peer(n)
+		if l.now >= p.pingAt && n.State != cluster.Left && n.Incarnation != l.incarnation {
+			l.pingPeer(n, p)
+		}
+		if n.Working() {
+			working++
+			if p.deadline != 0 && l.now >= p.deadline-beat || p.stuckAt != 0 {
+				late++
+			}
+		}
+	}
+	// When many nodes are late at once, the fault is more likely here or in the network.
+	var patience time.Duration
+	if late > max(2, working/8) {
+		patience = wariness
+	}
+	// A leader that has gone deaf can still propose, and its successor would commit that.
+	hears := l.hasMajority(l.state.Voters, 2*beat)
+	for i := range l.state.Nodes {
+		p := l.peers[l.state.Nodes[i].ID]
+		if hears && p.deadline != 0 && l.now >= p.deadline+patience {
+			p.silent, p.wellFrom = true, 0
+		}
+		p.stuck = p.stuckAt != 0 && l.now >= p.stuckAt+stalledWait+patience
+		l.urgent = l.urgent || p.wants(l.now) != p.state
+	}
+	l.joiners = slices.DeleteFunc(l.joiners, func(j joiner) bool { return j.drafted && l.now-j.at > restartGrace })
+	if l.seedTimer.due(l.now, listenFirst/4) {
+		l.remindSeeds()
+	}
+}
+
+func (l *leader) pingPeer(n *cluster.Node, p *peer) {
+	l.ping(n.Addr)
+	if p.deadline == 0 {
+		p.deadline = l.now + silence
+	}
+	if p.pingAt = l.now + retry; p.silent {
+		p.pingAt = l.now + max(time.Second, beatFor(len(l.state.Nodes)))
+	}
+}
+
+// remindSeeds keeps founders that came back empty from founding a second cluster.
+func (l *leader) remindSeeds() {
+	l.refer(slices.DeleteFunc(slices.Clone(l.cfg.Seeds), func(addr string) bool {
+		return slices.ContainsFunc(l.state.Nodes, func(n cluster.Node) bool { return n.Addr == addr && n.Working() })
+	})...)
+}
+
+// probe pings a node now, and gives up on it unless it answers within the timeout.
+func (l *leader) probe(id cluster.NodeID, timeout time.Duration) {
+	n := l.state.Node(id)
+	if !n.Working() || n.Incarnation == l.incarnation {
+		return
+	}
+	p := l.peer(n)
+	if p.wellFrom == 0 && l.now < l.graceUntil {
+		return
+	}
+	if p.deadline == 0 {
+		l.pingPeer(n, p)
+	}
+	p.deadline = min(p.deadline, l.now+timeout)
+}
+
+// excuse extends every deadline by a time in which this process did not run.
+func (l *leader) excuse(gap time.Duration) {
+	for _, p := range l.peers {
+		if p.deadline != 0 {
+			p.deadline = max(p.deadline+gap, l.now+probeTimeout)
+		}
+	}
+	for id, heard := range l.voterHeard {
+		l.voterHeard[id] = min(l.now, heard+gap)
+	}
+	clear(l.stalls)
+}
+
+func (l *leader) onStatus(s status) {
+	if s.term == 0 {
+		l.ping(s.node.Addr)
+		return
+	}
+	sent := l.elected + s.stamp - 1
+	if s.term != l.term || l.now-sent > restartGrace {
+		return
+	}
+	n := l.state.Node(s.node.ID)
+	if n == nil || n.Name != s.node.Name {
+		n = l.state.Named(s.node.Name)
+	}
+	if n == nil || n.Incarnation != s.node.Incarnation {
+		if !s.admitted && !s.leaving && !s.stalled && !l.turnsAway(s.node) {
+			l.noteJoiner(s.node, sent)
+		}
+		return
+	}
+	p := l.peer(n)
+	if sent < p.answered {
+		return
+	}
+	p.answered, p.deadline, p.silent, p.leaving = sent, 0, false, s.leaving
+	if p.pingAt = sent + beat; !n.Voter && n.Working() && len(l.state.Nodes) > smallCluster {
+		every := beatFor(len(l.state.Nodes))
+		p.pingAt = sent + every - (sent+time.Duration(n.ID)*beatPerNode)%every // spread over the period
+	}
+	if s.stalled {
+		p.wellFrom, p.stuckAt = 0, cmp.Or(p.stuckAt, l.now)
+	} else {
+		p.wellFrom, p.stuckAt, p.stuck = cmp.Or(p.wellFrom, l.now), 0, false
+	}
+	l.urgent = l.urgent || p.wants(l.now) != p.state
+}
+
+// noteJoiner queues a new process. To replace another of the same name, it must
+// answer a ping that was sent after that one was taken in, which a dead process cannot.
+func (l *leader) noteJoiner(n cluster.Node, pinged time.Duration) {
+	j := joiner{node: n, at: l.now}
+	switch i := slices.IndexFunc(l.joiners, func(j joiner) bool { return j.node.Name == n.Name }); {
+	case i < 0:
+		l.joiners = append(l.joiners, j)
+	case l.joiners[i].node.Incarnation != n.Incarnation && pinged > l.joiners[i].at:
+		l.joiners[i] = j
+	default:
+		return
+	}
+	l.changed = true
+	l.urgent = l.urgent || l.state.Named(n.Name).Working()
+}
+
+func (l *leader) onReports(reports []cluster.Report) {
+	for _, r := range reports {
+		if !placement.Current(&l.state.View, r) || len(l.reports) >= 16*len(l.state.Shards) {
+			continue
+		}
+		if r.Kind != cluster.Stalled || l.upholds(l.state.Shards[r.Shard].Home(), r.Node) {
+			l.reports, l.changed = append(l.reports, r), true
+		}
+	}
+}
+
+// upholds decides on a Stalled report. Mostly one of the two nodes has failed,
+// and probing finds that. If both keep answering, it is the path between them.
+func (l *leader) upholds(reporter, accused cluster.NodeID) bool {
+	a, b := l.state.Node(reporter), l.state.Node(accused)
+	if !a.Working() || !b.Working() {
+		return false
+	}
+	if l.planner.Avoids(reporter, accused) {
+		return true
+	}
+	key := [2]cluster.NodeID{reporter, accused}
+	s := l.stalls[key]
+	if s == nil || l.now-s.last > stallInterval/2 {
+		s = &stall{first: l.now, last: l.now - retry}
+		l.stalls[key] = s
+	}
+	if l.now-s.last >= retry {
+		s.last = l.now
+		l.probe(reporter, probeTimeout)
+		l.probe(accused, probeTimeout)
+	}
+	p, q := l.peer(a), l.peer(b)
+	bothAnswer := min(p.answered, q.answered) >= s.first
+	if l.now-s.first < stallPersists || !bothAnswer || p.accusedAt != 0 && l.now-p.accusedAt < stallInterval {
+		return false
+	}
+	l.log.Warn("two nodes cannot work together, and are kept apart", "home", a.Name, "member", b.Name)
+	p.accusedAt, l.lastDeath, l.urgent = l.now, l.now, true
+	l.planner.Avoid(reporter, accused, l.Now(l.now))
+	delete(l.stalls, key)
+	return true
+}

@@ -1,0 +1,269 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/control/state"
+)
+
+// A node keeps this much of the latest changes, for nodes that missed some.
+const (
+	historyChanges = 64
+	historyBytes   = 128 << 10
+)
+
+// follower is a node's contact with the leader, and its way to newer states.
+type follower struct {
+	leader     cluster.NodeID
+	leaderAddr string
+	term       uint64
+	heard      time.Duration // from the leader; or when the wait for one began
+	doubted    time.Duration // when the leader's connection broke, or 0
+	lost       bool          // the leader is known to be gone
+	news       bool          // the leader should hear this node's status now
+	leaveAt    time.Duration
+	stoppedAt  uint64 // the index at which this node stopped counting as working
+	seekTimer  timer
+	seekRound  int
+
+	history    []state.Change
+	aheadAddr  string // a node that has a newer state
+	aheadIndex uint64
+	fetchTimer timer
+	fetchWait  time.Duration
+}
+
+// status is what a process says of itself.
+type status struct {
+	node                       cluster.Node // ID is 0 until it was first admitted
+	admitted, leaving, stalled bool
+	// term and stamp repeat the ping that this answers, and are 0 if there was none.
+	term  uint64
+	stamp time.Duration
+}
+
+func (c *Control) status(term uint64, stamp time.Duration) status {
+	n := cluster.Node{ID: c.self, Name: c.cfg.Name, Addr: c.cfg.Addr, Incarnation: c.incarnation, Holds: c.cfg.Holds}
+	return status{n, c.admitted, c.leaving, c.diskStalled, term, stamp}
+}
+
+func (c *Control) sendStatus(term uint64, stamp time.Duration, addrs ...string) {
+	s := c.status(term, stamp)
+	b := codec.Fixed64(codec.Bytes(codec.Uint(c.begin(kindStatus), s.node.ID), s.node.Name), s.node.Incarnation)
+	for _, flag := range [...]bool{s.node.Holds, s.admitted, s.leaving, s.stalled} {
+		b = codec.Bool(b, flag)
+	}
+	c.send(codec.Uint(codec.Uint(b, term), stamp), addrs...)
+}
+
+func (c *Control) onStatus(m *message) error {
+	r := &m.body
+	s := status{
+		node:     cluster.Node{ID: state.ReadNodeID(r), Name: r.Text(), Addr: m.from, Incarnation: r.Fixed64(), Holds: r.Bool()},
+		admitted: r.Bool(), leaving: r.Bool(), stalled: r.Bool(), term: r.Uint(), stamp: time.Duration(r.Uint()),
+	}
+	switch {
+	case r.Err() != nil:
+	case c.leader != nil:
+		c.leader.onStatus(s)
+	case c.cluster != 0 && s.term == 0:
+		c.refer(m.from)
+	}
+	return r.Err()
+}
+
+func (c *Control) refer(addrs ...string) {
+	leader := ""
+	if c.led() {
+		leader = c.follower.leaderAddr
+	}
+	c.send(codec.Bytes(c.begin(kindRefer), leader), addrs...)
+}
+
+func (c *Control) onRefer(m *message) error {
+	if leader := m.body.Text(); !c.led() {
+		c.sendStatus(0, 0, leader)
+	}
+	return m.body.Err()
+}
+
+func (c *Control) onPing(m *message) error {
+	leader, term, stamp := state.ReadNodeID(&m.body), m.body.Uint(), time.Duration(m.body.Uint())
+	if m.body.Err() != nil {
+		return m.body.Err()
+	}
+	if term >= c.state.Mark.Term && (term >= c.follower.term || !c.led()) {
+		c.hearLeader(leader, m.from, term)
+	}
+	c.sendStatus(term, stamp, m.from)
+	return nil
+}
+
+func (c *Control) hearLeader(id cluster.NodeID, addr string, term uint64) {
+	f := &c.follower
+	changed := f.term != term
+	if changed && c.leader != nil && c.leader.term < term {
+		c.stepDown("another node leads")
+	}
+	if !changed && f.lost && c.voter.abdicated == term {
+		return
+	}
+	f.leader, f.leaderAddr, f.term, f.heard, f.doubted, f.lost = id, addr, term, c.now, 0, false
+	if changed {
+		c.log.Info("the control group has a new leader", "leader", addr, "term", term)
+		c.caller.hurry()
+	}
+}
+
+func (c *Control) leaderTimeout() time.Duration {
+	if c.voter.group != nil || !c.admitted {
+		return electionTimeout
+	}
+	return electionTimeout + 2*(beatFor(len(c.state.Nodes))-beat)
+}
+
+// led reports whether this node hears a leader.
+func (c *Control) led() bool {
+	f := &c.follower
+	return c.leader != nil || f.leader != 0 && !f.lost && c.now-f.heard < c.leaderTimeout()
+}
+
+// loseLeader notes that the leader is gone, without waiting for the timeout.
+func (c *Control) loseLeader() {
+	c.follower.lost, c.follower.doubted = true, 0
+}
+
+func (c *Control) tickFollower() {
+	f := &c.follower
+	if f.doubted != 0 && c.leader == nil {
+		if c.sendStatus(0, 0, f.leaderAddr); c.now-f.doubted >= refusedTimeout {
+			c.loseLeader()
+		}
+	}
+	switch {
+	case !c.led():
+		c.seek()
+	case f.news, !c.admitted && f.seekTimer.due(c.now, beat):
+		c.sendStatus(0, 0, f.leaderAddr)
+	}
+	f.news = false
+	if f.aheadIndex > c.state.Index && f.fetchTimer.due(c.now, f.fetchWait) {
+		c.send(c.begin(kindFetch), f.aheadAddr)
+		f.fetchWait, f.aheadIndex = min(2*f.fetchWait, time.Second), 0
+	}
+}
+
+// seek looks for the leader. It also tells founders that came back empty that their cluster lives.
+func (c *Control) seek() {
+	f := &c.follower
+	if !f.seekTimer.due(c.now, min(beatFor(len(c.state.Nodes)), 4*beat)) {
+		return
+	}
+	f.seekRound++
+	addrs := slices.Clone(c.cfg.Seeds)
+	if s := c.state; s.Index > 0 {
+		addrs = append(addrs, s.Node(s.Voters[f.seekRound%len(s.Voters)].Node).Addr, s.Nodes[c.cfg.Rand.IntN(len(s.Nodes))].Addr)
+		slices.Sort(addrs)
+	}
+	c.sendStatus(0, 0, slices.Compact(addrs)...)
+}
+
+// noteIndex remembers where a newer state can be had. The fetch waits a moment, as the change is usually on its way.
+func (c *Control) noteIndex(addr string, index uint64) {
+	if f := &c.follower; index > c.state.Index {
+		if f.fetchWait == 0 {
+			f.fetchWait, f.fetchTimer = retry, timer{c.now + retry/5, true}
+		}
+		f.aheadAddr, f.aheadIndex = addr, index
+	}
+}
+
+func (c *Control) onFetch(m *message) error {
+	if m.index >= c.state.Index {
+		return nil
+	}
+	for i, change := range c.follower.history {
+		if from, _ := change.Span(); from == m.index {
+			c.sendChanges(c.follower.history[i:], m.from)
+			return nil
+		}
+	}
+	c.sendChanges([]state.Change{c.state.Whole()}, m.from)
+	return nil
+}
+
+func (c *Control) sendChanges(changes []state.Change, addrs ...string) {
+	c.send(codec.AppendList(c.begin(kindChanges), changes, codec.Bytes), addrs...)
+}
+
+func (c *Control) onChanges(m *message) error {
+	for _, change := range codec.ReadList(&m.body, (*codec.Reader).Bytes) {
+		if err := c.applyChange(change); err != nil && !errors.Is(err, state.ErrOtherBase) {
+			return err
+		}
+	}
+	return m.body.Err()
+}
+
+// applyChange takes a committed change, unless the state already includes it.
+func (c *Control) applyChange(change state.Change) error {
+	from, to := change.Span()
+	if to <= c.state.Index || c.fatal != nil {
+		return nil
+	}
+	next, err := c.state.Apply(change)
+	if err != nil {
+		return err
+	}
+	if from == 0 {
+		change = nil
+	}
+	c.adopt(next, slices.Clone(change))
+	return nil
+}
+
+// adopt makes a committed state this node's. change leads to it from the present one, or is nil.
+func (c *Control) adopt(next *state.State, change state.Change) {
+	old, f := c.state, &c.follower
+	next.CountVotersBehind()
+	c.state, f.fetchWait = next, 0
+	f.remember(change)
+	me := next.Named(c.cfg.Name)
+	admitted := me != nil && me.Incarnation == c.incarnation
+	switch {
+	case admitted && c.self != 0 && me.ID != c.self:
+		c.fail(errors.New("the cluster gave this node a new id after it lost track of it: start it again"))
+	case admitted:
+		if !c.admitted || old.Node(me.ID).Working() != me.Working() {
+			f.stoppedAt = next.Index
+			c.persist(true)
+		}
+		if c.self = me.ID; len(next.Shards[0].Members) > 0 {
+			c.view = &next.View
+		}
+	case c.admitted && me != nil && !broken(old.Mark.Term, next.Mark.Term):
+		c.fail(fmt.Errorf("a newer process named %q has joined the cluster, at %s", me.Name, me.Addr))
+	}
+	c.admitted = admitted
+}
+
+func (f *follower) remember(change state.Change) {
+	if change == nil {
+		f.history = nil
+		return
+	}
+	f.history = append(f.history, change)
+	size := 0
+	for _, kept := range f.history {
+		size += len(kept)
+	}
+	for len(f.history) > historyChanges || len(f.history) > 1 && size > historyBytes {
+		size -= len(f.history[0])
+		f.history = slices.Delete(f.history, 0, 1)
+	}
+}

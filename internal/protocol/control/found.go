@@ -1,0 +1,168 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/control/consensus"
+	"rove.example/rove/internal/protocol/control/state"
+)
+
+// foundingIndex is the index of a cluster's first state. The founders' Raft ids lie below it.
+const foundingIndex = maxVoters + 1
+
+// founding is a node's search for its cluster. The seed with the lowest address
+// founds one, once every seed has listened for a while and heard of none.
+type founding struct {
+	blanks  map[string]blank // by address
+	foreign []string         // seeds that belong to another cluster
+	timer   timer
+	// living means that the cluster that this node heard of, at heard, has committed something.
+	living bool
+	heard  time.Duration
+}
+
+type blank struct {
+	node  cluster.Node
+	seeds string
+	heard time.Duration
+}
+
+func (c *Control) seedList() string { return strings.Join(c.cfg.Seeds, ",") }
+
+func (c *Control) founder() bool { return slices.Contains(c.cfg.Seeds, c.cfg.Addr) }
+
+func (c *Control) tickFounding() {
+	if f := &c.founding; c.cluster != 0 && c.state.Index == 0 && !f.living && c.now-f.heard > listenFirst {
+		c.join(0, 0) // its founder crashed before anyone had its state
+	}
+	if c.cluster != 0 || !c.founder() || c.now-c.started < listenFirst || !c.founding.timer.due(c.now, retry) {
+		return
+	}
+	b := codec.Bool(codec.Fixed64(codec.Bytes(c.begin(kindBlank), c.cfg.Name), c.incarnation), c.cfg.Holds)
+	c.send(codec.Bytes(b, c.seedList()), c.cfg.Seeds...)
+	if c.cfg.Seeds[0] == c.cfg.Addr && c.whyNotFound() == "" {
+		c.found()
+	}
+}
+
+func (c *Control) onBlank(m *message) error {
+	n := cluster.Node{Addr: m.from, Name: m.body.Text(), Incarnation: m.body.Fixed64(), Holds: m.body.Bool()}
+	seeds := m.body.Text()
+	if m.body.Err() == nil && c.cluster == 0 && slices.Contains(c.cfg.Seeds, m.from) {
+		if c.founding.blanks == nil {
+			c.founding.blanks = map[string]blank{}
+		}
+		c.founding.blanks[m.from] = blank{n, seeds, c.now}
+	}
+	return m.body.Err()
+}
+
+// whyNotFound returns what keeps the seeds from founding a cluster, or "".
+func (c *Control) whyNotFound() string {
+	var silent []string
+	names := []string{c.cfg.Name}
+	for _, addr := range c.cfg.Seeds {
+		switch b, heard := c.founding.blanks[addr]; {
+		case addr == c.cfg.Addr:
+		case !heard || c.now-b.heard > silence:
+			silent = append(silent, addr)
+		case b.seeds != c.seedList():
+			return fmt.Sprintf("cannot found a cluster: %s was given the seeds %s, and this node %s", addr, b.seeds, c.seedList())
+		case slices.Contains(names, b.node.Name):
+			return fmt.Sprintf("cannot found a cluster: two seeds are named %q", b.node.Name)
+		default:
+			names = append(names, b.node.Name)
+		}
+	}
+	if len(silent) > 0 {
+		return "founding a cluster needs every seed: waiting for " + strings.Join(silent, ", ")
+	}
+	return ""
+}
+
+func (c *Control) whyNoCluster() string {
+	switch {
+	case c.cluster != 0:
+		return "fetching the cluster's state"
+	case !c.founder():
+		return fmt.Sprintf("waiting for a cluster at the seeds %s (this node's address, %s, is not one of them)", c.seedList(), c.cfg.Addr)
+	case c.now-c.started < listenFirst:
+		return "listening for a living cluster before founding one"
+	}
+	if why := c.whyNotFound(); why != "" {
+		return why
+	}
+	return "founding a cluster"
+}
+
+func (c *Control) found() {
+	s := &state.State{Mark: consensus.Mark{Term: 1, Index: 1}}
+	s.Cluster, s.Index, s.Shards = c.cfg.Rand.Uint64()|1, foundingIndex, make([]cluster.Shard, c.cfg.Shards)
+	s.Nodes = []cluster.Node{{Name: c.cfg.Name, Addr: c.cfg.Addr, Incarnation: c.incarnation, Holds: c.cfg.Holds}}
+	for _, addr := range c.cfg.Seeds[1:] {
+		s.Nodes = append(s.Nodes, c.founding.blanks[addr].node)
+	}
+	slices.SortFunc(s.Nodes, func(a, b cluster.Node) int { return strings.Compare(a.Name, b.Name) })
+	var voters []state.Voter
+	for i := range s.Nodes {
+		s.LastNode++
+		s.Nodes[i].ID = s.LastNode
+		if i < votersFor(len(s.Nodes)) {
+			voters = append(voters, state.Voter{ID: uint64(s.LastNode), Node: s.LastNode, Incarnation: s.Nodes[i].Incarnation})
+		}
+	}
+	for i := range s.Shards {
+		s.Shards[i].Mode = cluster.Fresh
+	}
+	s.SetVoters(voters)
+	c.log.Info("founding a cluster", "cluster", fmt.Sprintf("%016x", s.Cluster), "shards", len(s.Shards))
+	c.join(s.Cluster, 1)
+	c.adopt(s, nil)
+	c.sendChanges([]state.Change{s.Whole()}, c.cfg.Seeds...)
+}
+
+// join starts afresh in a cluster, at its time.
+func (c *Control) join(id uint64, clock time.Duration) {
+	c.cluster, c.offset, c.state, c.admitted, c.self = id, clock-c.now, &state.State{}, false, 0
+	c.founding, c.voter, c.leader = founding{}, voter{}, nil
+	c.follower = follower{heard: c.now}
+}
+
+// checkCluster reports whether a message is for this node's cluster. A node
+// joins the first cluster that it hears of. It leaves one only if that never
+// committed anything, as when a founder crashed half-way and founded again.
+func (c *Control) checkCluster(m *message) (ours bool, err error) {
+	if m.cluster != c.cluster && (c.cluster == 0 && m.index > 0 || c.state.Index <= foundingIndex && m.index > foundingIndex) {
+		c.join(m.cluster, m.time)
+	}
+	switch {
+	case m.cluster == c.cluster:
+		if m.index > 0 {
+			c.founding.heard, c.founding.living = c.now, c.founding.living || m.index > foundingIndex
+		}
+		return true, nil
+	case m.cluster == 0 || c.cluster == 0:
+		return m.kind == kindStatus, nil
+	case m.kind == kindStatus:
+		c.send(c.begin(kindForeign), m.from)
+	case m.kind == kindForeign && m.index > foundingIndex:
+		c.noteForeign(m.from)
+	}
+	return false, fmt.Errorf("%q belongs to cluster %016x, and this node to %016x", m.from, m.cluster, c.cluster)
+}
+
+func (c *Control) noteForeign(addr string) {
+	f := &c.founding
+	if c.self != 0 || !slices.Contains(c.cfg.Seeds, addr) || slices.Contains(f.foreign, addr) {
+		return
+	}
+	if f.foreign = append(f.foreign, addr); len(f.foreign) > len(c.cfg.Seeds)/2 {
+		c.fail(fmt.Errorf("this node's data belongs to cluster %016x, but the seeds %s belong to another: correct the seeds, or use an empty data directory",
+			c.cluster, strings.Join(f.foreign, ", ")))
+	}
+}

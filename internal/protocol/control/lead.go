@@ -1,0 +1,235 @@
+package control
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/control/consensus"
+	"rove.example/rove/internal/protocol/control/placement"
+	"rove.example/rove/internal/protocol/control/state"
+)
+
+const (
+	maxDrops    = 4
+	maxPuts     = 32
+	maxRequests = 4096
+	// eraIndexes is how far the index jumps when a committed entry may have been lost.
+	eraIndexes = 1 << 16
+)
+
+// leader is the one node that changes the state. It gathers what it hears,
+// works out the next state, and proposes the difference, one at a time.
+type leader struct {
+	*Control
+	term       uint64
+	group      *consensus.Group
+	elected    time.Duration
+	graceUntil time.Duration // nodes that have not answered yet may still be starting
+	planner    placement.Planner
+	beatTimer  timer
+	seedTimer  timer
+
+	voterHeard map[uint64]time.Duration // by Raft id
+	peers      map[cluster.NodeID]*peer
+	joiners    []joiner
+	turnedAway map[string]uint64 // by name, the last incarnation that was logged as too old
+	stalls     map[[2]cluster.NodeID]*stall
+	lastDeath  time.Duration
+
+	reports  []cluster.Report
+	requests []request // not yet in a proposal
+	proposed []request // in the proposal under way
+	reads    []read
+	round    uint64
+
+	urgent, changed bool // the next state should be worked out now, or soon
+	planned         time.Duration
+}
+
+// read is a Confirm that waits for a round of heartbeats.
+type read struct {
+	request
+	round uint64
+}
+
+func (c *Control) becomeLeader() {
+	g, f := c.voter.group, &c.follower
+	l := &leader{
+		Control: c, term: g.Term(), group: g, elected: c.now, urgent: true, lastDeath: c.now - rebalanceHold,
+		voterHeard: map[uint64]time.Duration{}, peers: map[cluster.NodeID]*peer{}, stalls: map[[2]cluster.NodeID]*stall{},
+		turnedAway: map[string]uint64{},
+	}
+	c.leader = l
+	l.tickPeers()
+	switch {
+	case !c.admitted || f.leader == 0:
+		l.graceUntil = c.now + restartGrace
+		for _, p := range l.peers {
+			p.deadline = l.graceUntil
+		}
+	case c.voter.refused == f.term && f.lost:
+		l.probe(f.leader, refusedTimeout)
+	default:
+		l.probe(f.leader, probeTimeout)
+	}
+	c.hearLeader(c.appointment().Node, c.cfg.Addr, l.term)
+}
+
+func (l *leader) tick() {
+	l.follower.heard = l.now
+	switch {
+	case l.diskStalled:
+		l.stepDown("its disk has stalled")
+		return
+	case !l.hasMajority(l.state.Voters, electionTimeout):
+		l.stepDown("it does not hear a majority of the voters")
+		return
+	}
+	if l.beatTimer.due(l.now, beat) {
+		l.group.Heartbeat()
+		l.handOver()
+		l.changed = l.changed || l.now-l.planned >= time.Second
+	}
+	for _, v := range l.state.Voters {
+		_, news := l.newlySynced(v)
+		l.changed = l.changed || news
+	}
+	l.tickPeers()
+}
+
+// hasMajority reports whether most of these voters have answered Raft lately.
+func (l *leader) hasMajority(voters []state.Voter, within time.Duration) bool {
+	n := 0
+	for _, v := range voters {
+		if l.voterAnswers(v, within) {
+			n++
+		}
+	}
+	return n > len(voters)/2
+}
+
+// voterAnswers gives a voter that is new to this leader the benefit of the doubt, once.
+func (l *leader) voterAnswers(v state.Voter, within time.Duration) bool {
+	heard, known := l.voterHeard[v.ID]
+	if !known {
+		heard, l.voterHeard[v.ID] = l.now, l.now
+	}
+	return v.ID == l.group.ID() || l.now-heard < within
+}
+
+func (l *leader) onRequest(r request) {
+	same := func(o request) bool { return o.id == r.id }
+	switch {
+	case len(l.requests)+len(l.reads) >= maxRequests, r.expires < l.Now(l.now):
+	case r.op == opConfirm:
+		l.round++
+		l.reads = append(l.reads, read{r, l.round})
+		l.group.Read(l.round)
+	case !slices.ContainsFunc(l.requests, same) && !slices.ContainsFunc(l.proposed, same):
+		l.requests, l.urgent = append(l.requests, r), true
+	}
+}
+
+// settle answers what has been committed, and proposes the next change.
+func (l *leader) settle() {
+	for len(l.reads) > 0 && l.group.HasRead(l.reads[0].round) {
+		l.answer(l.reads[0].request)
+		l.reads = l.reads[1:]
+	}
+	mark, idle := l.group.Next()
+	if !idle || l.state.Mark != l.group.Base() {
+		return
+	}
+	for _, r := range l.proposed {
+		l.answer(r)
+	}
+	l.proposed = nil
+	if l.urgent || l.changed && l.now-l.planned >= time.Duration(len(l.state.Nodes))*changePerNode {
+		l.urgent, l.changed, l.planned = false, false, l.now
+		l.propose(mark)
+	}
+}
+
+func (l *leader) propose(mark consensus.Mark) {
+	old, now := l.state, l.Now(l.now)
+	next := old.Draft()
+	next.Mark = mark
+	if broken(old.Mark.Term, mark.Term) {
+		// Some node may have seen changes that this group has lost. None of their numbers may come again.
+		next.Index += (mark.Term/consensus.Era - old.Mark.Term/consensus.Era) * eraIndexes
+		for i := range next.Shards {
+			next.Shards[i].Epoch = next.Index
+		}
+	}
+	for _, r := range l.reports {
+		l.planner.Apply(&next.View, r, now)
+	}
+	l.updateNodes(next)
+	next.Drops = slices.DeleteFunc(next.Drops, func(d cluster.Drops) bool { return d.Until <= now })
+	for _, r := range l.requests {
+		serve(next, r, now)
+	}
+	l.planner.Plan(&next.View, now, l.now-l.lastDeath >= rebalanceHold)
+	add, remove := l.updateVoters(next)
+	l.retireNodes(next)
+	l.reports, l.proposed, l.requests = l.reports[:0], l.requests, nil
+	// A request is answered only after a commit, which proves that this node still leads.
+	if len(l.proposed) > 0 || old.Mark.Term != mark.Term || !old.Same(next) {
+		l.group.Propose(state.Diff(old, next), add, remove)
+	}
+}
+
+// publish sends a committed change to every node that worked before it or does now.
+func (l *leader) publish(old *state.State, change state.Change) {
+	var addrs []string
+	for i := range l.state.Nodes {
+		n := &l.state.Nodes[i]
+		if was := old.Node(n.ID); was != nil && was.Incarnation != n.Incarnation && was.Addr != n.Addr {
+			addrs = append(addrs, was.Addr)
+		}
+		if n.Working() || old.Node(n.ID).Working() {
+			addrs = append(addrs, n.Addr)
+		}
+	}
+	l.sendChanges([]state.Change{change}, addrs...)
+	l.changed = true
+}
+
+func serve(s *state.State, r request, now time.Duration) {
+	switch r.op {
+	case opRules:
+		if slices.ContainsFunc(s.Puts, func(p state.Put) bool { return p.Request == r.id }) {
+			return
+		}
+		s.AddRules(r.data)
+		s.Puts = append(s.Puts[max(0, len(s.Puts)+1-maxPuts):], state.Put{Request: r.id, Version: uint64(len(s.Rules))})
+	case opDrops:
+		addDrops(s, cluster.Drops{Filter: r.data, Until: now + r.keep})
+	case opSeen:
+		s.AddSeen(s.Unseen(r.names))
+	case opForce:
+		placement.Force(&s.View)
+	case opConfirm, opRefounded, ops:
+	}
+}
+
+// addDrops merges into the newest filter when there are too many, so that the older ones still expire.
+func addDrops(s *state.State, d cluster.Drops) {
+	for i, old := range s.Drops {
+		if bytes.Equal(old.Filter, d.Filter) {
+			s.Drops[i].Until = max(old.Until, d.Until)
+			return
+		}
+	}
+	d.ID = s.Index * maxRequests
+	if last := len(s.Drops) - 1; last >= 0 {
+		d.ID = max(d.ID, s.Drops[last].ID+1)
+		if len(s.Drops) >= maxDrops {
+			d.Filter.Merge(s.Drops[last].Filter)
+			d.Until, s.Drops = max(d.Until, s.Drops[last].Until), s.Drops[:last]
+		}
+	}
+	s.Drops = append(s.Drops, d)
+}

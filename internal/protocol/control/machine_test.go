@@ -1,0 +1,174 @@
+package control_test
+
+import (
+	"bytes"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/control"
+)
+
+// machine is an address and a disk, with the process that runs there, if any.
+type machine struct {
+	w          *world
+	name, addr string
+	holds      bool
+	disk       []byte
+
+	*control.Control
+	started       time.Duration
+	paused, stuck bool
+	leaving       bool
+	backlog       []func() // what arrived during a pause
+	unsynced      []func()
+	seen          *cluster.View
+	clock         time.Duration
+	homes         []int
+}
+
+func (m *machine) time() time.Duration { return m.w.now - m.started }
+
+func start(machines ...*machine) {
+	for _, m := range machines {
+		m.start()
+	}
+}
+
+func kill(machines ...*machine) {
+	for _, m := range machines {
+		m.Control, m.backlog, m.unsynced, m.paused, m.stuck = nil, nil, nil, false, false
+	}
+}
+
+func (m *machine) start() {
+	w := m.w
+	kill(m)
+	cfg := control.Config{Name: m.name, Addr: m.addr, Seeds: w.seeds, Holds: m.holds, Shards: w.shards, NotBefore: m.clock, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 2))}
+	if *trace {
+		cfg.Log = slog.New(slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+			if a.Key == slog.TimeKey {
+				return slog.String(m.name, w.now.String())
+			}
+			return a
+		}}))
+	}
+	c, err := control.New(cfg, m, m.disk, 0)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	m.Control, m.started, m.seen, m.homes, m.clock, m.leaving = c, w.now, nil, nil, 0, false
+	var beat func()
+	beat = func() {
+		if m.Control != c {
+			return
+		}
+		if !m.paused {
+			m.serveShards()
+			m.do(c, func() { c.Tick(m.time()) })
+		}
+		w.after(tick, beat)
+	}
+	w.after(w.upTo(tick), beat)
+}
+
+// do gives an input to process c, if it still runs, and checks the outcome.
+func (m *machine) do(c *control.Control, input func()) {
+	switch {
+	case m.Control != c || c == nil:
+	case m.paused:
+		m.backlog = append(m.backlog, func() { m.do(c, input) })
+	default:
+		input()
+		m.w.observe(m)
+	}
+}
+
+func (m *machine) resume() {
+	waiting := slices.Concat(m.backlog, m.unsynced)
+	m.paused, m.stuck, m.backlog, m.unsynced = false, false, nil, nil
+	m.SetDiskStalled(false)
+	for _, run := range waiting {
+		m.w.after(0, run)
+	}
+}
+
+func (m *machine) stickDisk() {
+	c := m.Control
+	m.stuck = true
+	m.w.after(500*ms, func() { m.do(c, func() { c.SetDiskStalled(m.stuck) }) })
+}
+
+func (m *machine) Save(state []byte) {
+	c := m.Control
+	var sync func()
+	sync = func() {
+		switch {
+		case m.Control != c:
+		case m.stuck:
+			m.unsynced = append(m.unsynced, sync)
+		default:
+			m.disk = state
+			m.do(c, func() { c.Saved(m.time()) })
+		}
+	}
+	m.w.after(m.w.upTo(m.w.syncTime), sync)
+}
+
+func (m *machine) Send(addr string, msg []byte) {
+	w, to, sender := m.w, m.w.byAddr[addr], m.Control
+	if to == m {
+		w.t.Fatalf("%s sends to itself", m.name)
+	}
+	w.messages, w.bytes = w.messages+1, w.bytes+len(msg)
+	if to == nil || w.cut[[2]*machine{m, to}] || w.rand.Float64() < w.loss {
+		return
+	}
+	if msg = bytes.Clone(msg); w.tap != nil {
+		w.tap(msg)
+	}
+	deliver := func() {
+		if c := to.Control; c != nil {
+			to.do(c, func() {
+				lent := bytes.Clone(msg)
+				if err := c.Receive(to.time(), lent); err != nil && !w.lenient {
+					w.t.Fatalf("%s: %v", to.name, err)
+				}
+				clear(lent)
+			})
+		} else if !w.noHints {
+			m.do(sender, func() { sender.Unreachable(addr) })
+		}
+	}
+	if w.after(w.upTo(w.delay), deliver); w.rand.Float64() < w.duplicate {
+		w.after(w.upTo(50*w.delay), deliver)
+	}
+}
+
+// serveShards stands in for a home. It verifies the members that it can reach, and ends comparisons.
+func (m *machine) serveShards() {
+	w, v := m.w, m.seen
+	for _, i := range m.homes {
+		s := &v.Shards[i]
+		report := func(kind cluster.ReportKind, id cluster.NodeID, has cluster.Level) {
+			m.Report(cluster.Report{Kind: kind, Shard: i, Epoch: s.Epoch, Node: id, Has: has})
+		}
+		switch {
+		case s.Mode == cluster.Compare && w.noWinner:
+			report(cluster.Lost, 0, 0)
+		case s.Mode == cluster.Compare, s.Mode == cluster.Force:
+			report(cluster.Newest, m.Self(), cluster.States)
+		default:
+			for _, seat := range s.Members {
+				peer := w.process(v, seat.Node)
+				inReach := peer != nil && !peer.paused && !w.cut[[2]*machine{m, peer}] && peer.seen.Shards[i].Epoch == s.Epoch
+				if inReach && (seat.Has != seat.Wants || seat.Restarted) {
+					report(cluster.Verified, seat.Node, seat.Wants)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,225 @@
+package control
+
+import (
+	"slices"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/control/placement"
+	"rove.example/rove/internal/protocol/control/state"
+)
+
+const (
+	minVoters = state.MinVoters
+	maxVoters = 5
+)
+
+func votersFor(nodes int) int {
+	if nodes >= maxVoters {
+		return maxVoters
+	}
+	return minVoters
+}
+
+var stateNames = [...]string{cluster.Up: "up", cluster.Leaving: "leaving", cluster.Down: "down", cluster.Left: "left"}
+
+// admit puts a process in a draft, under its name's id. A process that the cluster forgot keeps the id that it had.
+func admit(s *state.State, n cluster.Node) cluster.NodeID {
+	if known := s.Named(n.Name); known != nil {
+		n.ID, n.Voter = known.ID, known.Voter
+	} else if n.ID == 0 || s.Node(n.ID) != nil {
+		n.ID = s.LastNode + 1
+	}
+	s.PutNode(n)
+	return n.ID
+}
+
+// turnsAway reports whether a process is too old to join.
+func (l *leader) turnsAway(n cluster.Node) bool {
+	if n.Release() >= l.state.OldestAdmitted() {
+		return false
+	}
+	if l.turnedAway[n.Name] != n.Incarnation {
+		l.turnedAway[n.Name] = n.Incarnation
+		l.log.Error("refused a node whose program is too old for this cluster's data: upgrade it", "member", n.Name, "addr", n.Addr)
+	}
+	return true
+}
+
+// updateNodes puts what the leader has found out about nodes in a draft.
+func (l *leader) updateNodes(next *state.State) {
+	for i := range next.Nodes {
+		n := &next.Nodes[i]
+		if want := l.peer(n).wants(l.now); want != n.State {
+			l.setState(n, want)
+		}
+	}
+	admitted := map[cluster.NodeID]bool{}
+	for i, j := range l.joiners {
+		if !j.drafted {
+			l.log.Info("admitting a node", "member", j.node.Name, "addr", j.node.Addr)
+			admitted[admit(next, j.node)], l.joiners[i].drafted = true, true
+		}
+	}
+	if len(admitted) > 0 {
+		placement.Restarted(&next.View, func(id cluster.NodeID) bool { return admitted[id] })
+	}
+}
+
+func (l *leader) setState(n *cluster.Node, s cluster.NodeState) {
+	l.log.Info("a node changes state", "member", n.Name, "state", stateNames[s])
+	if s == cluster.Down || n.State == cluster.Down { // a process that comes round may well stall again
+		l.lastDeath = l.now
+	}
+	n.State = s
+}
+
+// retireNodes lets leaving nodes go, and forgets nodes that have long been gone.
+func (l *leader) retireNodes(next *state.State) {
+	if !slices.ContainsFunc(next.Nodes, func(n cluster.Node) bool { return n.State != cluster.Up }) {
+		return
+	}
+	seats, former := map[cluster.NodeID]int{}, map[cluster.NodeID]bool{}
+	for _, s := range next.Shards {
+		for _, m := range s.Members {
+			seats[m.Node]++
+		}
+		for _, id := range s.Former {
+			former[id] = true
+		}
+	}
+	for i := range next.Nodes {
+		if n := &next.Nodes[i]; n.State == cluster.Leaving && l.handedOver(next, n, seats[n.ID]) {
+			l.setState(n, cluster.Left)
+		}
+	}
+	next.Nodes = slices.DeleteFunc(next.Nodes, func(n cluster.Node) bool {
+		if n.Working() || n.Voter || seats[n.ID] > 0 || former[n.ID] || l.now-l.peer(&n).since < forgetAfter {
+			return false
+		}
+		delete(l.peers, n.ID)
+		return true
+	})
+}
+
+// handedOver reports whether a leaving node has given away all that can be.
+func (l *leader) handedOver(next *state.State, n *cluster.Node, seats int) bool {
+	p := l.peer(n)
+	if p.progressAt == 0 || seats < p.seats {
+		p.seats, p.progressAt = seats, l.now
+	}
+	_, canPassOn := l.heir()
+	voteCanMove := n.Voter && (len(next.Voters) > minVoters || l.candidate(next) != nil) && l.planner.CanDrain()
+	keeps := seats > 0 && l.planner.CanDrain() || voteCanMove || n.Incarnation == l.incarnation && canPassOn
+	return !keeps || l.now-p.progressAt >= leavePatience
+}
+
+// heir returns a voter that could lead in this node's place.
+func (l *leader) heir() (id uint64, ok bool) {
+	for _, v := range l.state.Voters {
+		if n := l.state.Node(v.Node); v.ID != l.group.ID() && l.peer(n).wants(l.now) == cluster.Up && l.voterAnswers(v, 2*beat) {
+			return v.ID, true
+		}
+	}
+	return 0, false
+}
+
+// handOver passes leadership on when this node is leaving.
+func (l *leader) handOver() {
+	if heir, ok := l.heir(); ok && l.leaving {
+		l.group.Transfer(heir)
+	}
+}
+
+// candidate returns the best node to give a vote to, or nil. Holders come first, since they
+// are meant to stay, and then the nodes that have been in the cluster longest.
+func (l *leader) candidate(s *state.State) (best *cluster.Node) {
+	for i := range s.Nodes {
+		n := &s.Nodes[i]
+		if n.Voter || n.State != cluster.Up || best != nil && (best.Holds || !n.Holds) {
+			continue
+		}
+		if p := l.peers[n.ID]; p != nil && p.incarnation == n.Incarnation && p.wellFrom != 0 && (p.deadline == 0 || p.deadline-l.now > silence-beat) {
+			best = n
+		}
+	}
+	return best
+}
+
+// newlySynced returns a voter's new record if its process has the log on its disk, and the state does not say so yet.
+// A restarted one must have the entry that admitted it, which no earlier process can have acknowledged.
+func (l *leader) newlySynced(v state.Voter) (state.Voter, bool) {
+	n, through := l.state.Node(v.Node), l.state.Mark.Index
+	if v.Newcomer(n) {
+		through = 1
+	}
+	return v.Synced(n), v != v.Synced(n) && l.group.HasSynced(v.ID, through)
+}
+
+// recordSyncs notes in a draft which voters have the log, and reports whether a newcomer is still to be waited for.
+func (l *leader) recordSyncs(next *state.State) (awaited bool) {
+	for i, v := range next.Voters {
+		if synced, news := l.newlySynced(v); news {
+			next.Voters[i] = synced
+		} else if n := next.Node(v.Node); v.Newcomer(n) && n.Working() && l.voterAnswers(v, voterGrace) {
+			awaited = true
+		}
+	}
+	return awaited
+}
+
+// updateVoters adds or removes at most one voter in a draft, and returns its Raft id.
+func (l *leader) updateVoters(next *state.State) (add, remove uint64) {
+	if l.recordSyncs(next) {
+		return 0, 0
+	}
+	up := 0
+	for _, n := range next.Nodes {
+		if n.State == cluster.Up {
+			up++
+		}
+	}
+	candidate := l.candidate(next)
+	unfit, spare, allWell := l.reviewVoters(next, candidate)
+	voters := slices.Clone(next.Voters)
+	switch {
+	case unfit != 0 && len(voters) > minVoters:
+		remove = unfit
+	case candidate != nil && (unfit != 0 || len(voters) < votersFor(up)):
+		add = next.Index
+		voters = append(voters, state.Voter{ID: add, Node: candidate.ID, Incarnation: candidate.Incarnation})
+	case allWell && len(voters) > votersFor(up):
+		remove = spare
+	default:
+		return 0, 0
+	}
+	voters = slices.DeleteFunc(voters, func(v state.Voter) bool { return v.ID == remove })
+	if !l.hasMajority(voters, 2*beat) {
+		delete(l.voterHeard, add)
+		return 0, 0
+	}
+	next.SetVoters(voters)
+	return add, remove
+}
+
+// reviewVoters finds a voter that should lose its vote, and the one that is easiest to spare. Neither is the leader.
+func (l *leader) reviewVoters(s *state.State, candidate *cluster.Node) (unfit, spare uint64, allWell bool) {
+	allWell = true
+	for _, v := range s.Voters {
+		n := s.Node(v.Node)
+		allWell = allWell && n.State == cluster.Up && l.voterAnswers(v, 2*beat)
+		if v.ID == l.group.ID() {
+			continue
+		}
+		spare = v.ID
+		// A node whose disk hangs goes on answering heartbeats.
+		p := l.peer(l.state.Node(v.Node))
+		stuck := n.State == cluster.Down && p.state == cluster.Down && l.now-p.since >= voterGrace
+		switch silent := !l.voterAnswers(v, voterGrace); {
+		case silent, stuck, n.State == cluster.Left:
+			return v.ID, spare, false
+		case n.State == cluster.Leaving, !n.Holds && candidate != nil && candidate.Holds:
+			unfit = v.ID
+		}
+	}
+	return unfit, spare, allWell
+}

@@ -1,0 +1,99 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/control/consensus"
+	"rove.example/rove/internal/protocol/control/placement"
+	"rove.example/rove/internal/protocol/control/state"
+)
+
+// A recovery moves the index, the term and the node ids past any that the lost group can have used.
+const (
+	recoveryIndexes = 1 << 32
+	recoveryTerms   = consensus.Era << 10
+	recoveryNodes   = 1 << 12
+)
+
+// recovery gathers what the nodes in reach know, before this one founds the group anew.
+type recovery struct {
+	until    time.Duration
+	askTimer timer
+	disks    map[string]answeredDisk // by address
+}
+
+func noLeaderAdvice(voters []string) string {
+	return fmt.Sprintf("the control group has no leader: it needs %d of its voters (%s) in reach and with their data. "+
+		"If they are lost for good, run `rove recover` against one surviving node", len(voters)/2+1, strings.Join(voters, ", "))
+}
+
+// Recover is an operator's word that missing machines will not return. A working
+// group makes every shard that cannot end its comparison accept a loss. If no
+// node in reach hears a leader, this node founds the group anew from the newest
+// view, and every shard compares its disks.
+func (c *Control) Recover(done func(error)) {
+	c.call(request{op: opForce}, func(_ uint64, err error) { done(err) })
+	if !c.led() && c.recovery == nil && c.state.Index > 0 {
+		c.recovery = &recovery{until: c.now + recoverListen, disks: map[string]answeredDisk{}}
+	}
+}
+
+func (c *Control) tickRecovery() {
+	r := c.recovery
+	switch {
+	case r == nil:
+	case c.led():
+		c.recovery = nil
+	case c.now >= r.until:
+		c.recovery = nil
+		c.refound(r)
+	case r.askTimer.due(c.now, 2*beat):
+		addrs := slices.Clone(c.cfg.Seeds)
+		for _, n := range c.state.Nodes {
+			addrs = append(addrs, n.Addr)
+		}
+		c.askDisks(addrs...)
+	}
+}
+
+func (c *Control) refound(r *recovery) {
+	disks := []consensus.Disk{c.ownDisk()}
+	for _, n := range c.state.Nodes {
+		d, answered := r.disks[n.Addr]
+		if d.Leads || d.Led || d.index > c.state.Index {
+			return
+		}
+		if answered {
+			disks = append(disks, d.Disk)
+		}
+	}
+	log, _ := consensus.Compare(0, len(disks), c.state.Mark, disks)
+	s := c.state
+	for _, change := range log.Payloads() {
+		if next, err := s.Apply(change); err == nil {
+			s = next
+		}
+	}
+	s = s.Draft()
+	s.LastNode += recoveryNodes
+	for i, n := range s.Nodes {
+		if _, answered := r.disks[n.Addr]; !answered && n.Working() {
+			s.Nodes[i].State = cluster.Down
+		}
+	}
+	me := admit(s, c.status(0, 0).node)
+	// Should two nodes recover at once, the higher index wins.
+	rank := uint64(me) % consensus.Era
+	s.Index = (s.Index/recoveryIndexes+1)*recoveryIndexes + rank*recoveryIndexes/consensus.Era
+	s.Mark = consensus.Mark{Term: (log.Term/recoveryTerms+1)*recoveryTerms + rank*consensus.Era, Index: log.Last().Index + 1}
+	s.SetVoters([]state.Voter{{ID: s.Index, Node: me, Incarnation: c.incarnation}})
+	placement.Distrust(&s.View)
+	c.log.Warn("founding the control group anew, on an operator's word", "answered", len(disks), "nodes", len(s.Nodes))
+	c.adopt(s, nil)
+	c.voter.campaignAt = c.now
+	c.caller.replace(opForce, opRefounded)
+}

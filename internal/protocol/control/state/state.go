@@ -1,0 +1,159 @@
+// Package state holds what the control group replicates, and its one encoding:
+// the change from an earlier state, or from nothing.
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/control/consensus"
+)
+
+// Voter is a node's place in the Raft group.
+type Voter struct {
+	// ID is the Raft id. No two appointments share one.
+	ID   uint64
+	Node cluster.NodeID
+	// Incarnation is the process that was appointed. Any other must compare disks before it votes.
+	// Once a process has the log on its disk, this is the complement of its incarnation. That is no
+	// process's own, so releases that don't know of it lose nothing.
+	Incarnation uint64
+}
+
+// Synced returns the voter as it is recorded once the node's process has the log on its disk.
+func (v Voter) Synced(n *cluster.Node) Voter {
+	v.Incarnation = ^n.Incarnation
+	return v
+}
+
+// Put remembers a request that stored rules, so that a late copy of it cannot undo a newer one.
+type Put struct{ Request, Version uint64 }
+
+// State is a view, with what only the control group needs. It is never changed once it is shared.
+type State struct {
+	cluster.View
+	Mark     consensus.Mark // the log entry that made it
+	Voters   []Voter
+	Puts     []Put
+	LastNode cluster.NodeID // the highest id ever given
+}
+
+// Draft returns a copy with the next index. Its lists may be edited, except for
+// Rules, Seen and what shards and drops point to, which must be replaced.
+func (s *State) Draft() *State {
+	d := *s
+	d.Index++
+	d.Nodes, d.Shards, d.Drops = slices.Clone(s.Nodes), slices.Clone(s.Shards), slices.Clone(s.Drops)
+	d.Voters, d.Puts, d.Rules = slices.Clone(s.Voters), slices.Clone(s.Puts), slices.Clip(s.Rules)
+	return &d
+}
+
+// Same reports whether the two states differ in nothing but their position.
+func (s *State) Same(o *State) bool {
+	return slices.Equal(s.Nodes, o.Nodes) && slices.Equal(s.Voters, o.Voters) && slices.Equal(s.Puts, o.Puts) &&
+		len(s.Rules) == len(o.Rules) && len(s.Seen) == len(o.Seen) &&
+		slices.EqualFunc(s.Drops, o.Drops, func(a, b cluster.Drops) bool { return a.ID == b.ID && a.Until == b.Until }) &&
+		len(changedShards(s, o)) == 0
+}
+
+// Named returns the node with this name, or nil.
+func (s *State) Named(name string) *cluster.Node {
+	for i := range s.Nodes {
+		if s.Nodes[i].Name == name {
+			return &s.Nodes[i]
+		}
+	}
+	return nil
+}
+
+// VoterOf returns the node's place in the group. Its ID is 0 if it has none.
+func (s *State) VoterOf(node cluster.NodeID) Voter {
+	for _, v := range s.Voters {
+		if v.Node == node {
+			return v
+		}
+	}
+	return Voter{}
+}
+
+// VoterIDs lists the group's Raft ids.
+func (s *State) VoterIDs() []uint64 {
+	ids := make([]uint64, len(s.Voters))
+	for i, v := range s.Voters {
+		ids[i] = v.ID
+	}
+	return ids
+}
+
+// Newcomer reports whether the voter was appointed in the node's present process, and has not synced the log yet.
+func (v Voter) Newcomer(n *cluster.Node) bool { return v.Incarnation == n.Incarnation }
+
+// MinVoters is the smallest group that outlives a voter.
+const MinVoters = 3
+
+// CountVotersBehind completes the view of a state that is not shared yet. One newcomer leaves a group that
+// was large enough no weaker. A leader of an earlier release records no syncs, so they count only once there can be none.
+func (s *State) CountVotersBehind() {
+	recorded, spare := s.OldestRelease() >= cluster.FourthRelease, len(s.Voters) > MinVoters
+	s.VotersBehind = 0
+	for _, v := range s.Voters {
+		switch n := s.Node(v.Node); {
+		case n.Working() && (!recorded || v == v.Synced(n)):
+		case n.Working() && v.Newcomer(n) && spare:
+			spare = false
+		default:
+			s.VotersBehind++
+		}
+	}
+}
+
+// SetVoters replaces a draft's voters.
+func (s *State) SetVoters(voters []Voter) {
+	s.Voters = voters
+	for i := range s.Nodes {
+		s.Nodes[i].Voter = s.VoterOf(s.Nodes[i].ID).ID != 0
+	}
+}
+
+// PutNode adds a node to a draft, or replaces the one with its id.
+func (s *State) PutNode(n cluster.Node) {
+	i, found := slices.BinarySearchFunc(s.Nodes, n.ID, func(m cluster.Node, id cluster.NodeID) int { return cmp.Compare(m.ID, id) })
+	if found {
+		s.Nodes[i] = n
+	} else {
+		s.Nodes = slices.Insert(s.Nodes, i, n)
+	}
+	s.LastNode = max(s.LastNode, n.ID)
+}
+
+// AddSeen adds names to a draft's Seen.
+func (s *State) AddSeen(names []string) {
+	if len(names) > 0 {
+		s.Seen = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Seen, names))))
+	}
+}
+
+// Unseen returns those of the names that are not in Seen.
+func (s *State) Unseen(names []string) (unseen []string) {
+	for _, name := range names {
+		if !s.HasSeen(name) {
+			unseen = append(unseen, name)
+		}
+	}
+	return unseen
+}
+
+func changedShards(old, next *State) (changed []int) {
+	for i := range next.Shards {
+		a, b := &cluster.Shard{}, &next.Shards[i]
+		if i < len(old.Shards) {
+			a = &old.Shards[i]
+		}
+		if a.Epoch != b.Epoch || a.Mode != b.Mode || a.Lost != b.Lost || a.Resets != b.Resets ||
+			!slices.Equal(a.Members, b.Members) || !slices.Equal(a.Former, b.Former) {
+			changed = append(changed, i)
+		}
+	}
+	return changed
+}

@@ -1,0 +1,34 @@
+package core
+
+import (
+	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+// controlEnv gives the control group its share of the network and the disk.
+type controlEnv struct {
+	disk     *nodeDisk
+	send     func(addr string, frame []byte)
+	frame    []byte
+	unsynced []disk.Position
+}
+
+// Send implements control.Env.
+func (e *controlEnv) Send(addr string, message []byte) {
+	e.frame = append(append(e.frame[:0], peerproto.Control), message...)
+	e.send(addr, e.frame)
+}
+
+// Save implements control.Env.
+func (e *controlEnv) Save(state []byte) {
+	e.unsynced = append(e.unsynced, e.disk.save(peerproto.KindControlState, state))
+}
+
+// synced returns how many saves have now become durable.
+func (e *controlEnv) synced(through disk.Position) (n int) {
+	for n < len(e.unsynced) && e.unsynced[n] <= through {
+		n++
+	}
+	e.unsynced = e.unsynced[n:]
+	return n
+}

@@ -1,0 +1,279 @@
+// Package core is a whole node as one state machine: frames, events, syncs and
+// ticks go in, and frames and journal records come out. It has no goroutine,
+// socket or clock, so a real node and the simulator run the same code.
+package core
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/control"
+	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/protocol/host"
+	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/query"
+	"rove.example/rove/internal/protocol/shard"
+)
+
+// ErrStranger reports a frame that was meant for another cluster or another node.
+var ErrStranger = errors.New("the sender belongs to another cluster, or takes this address for another node")
+
+// Config describes one node.
+type Config struct {
+	Name, Addr string
+	Seeds      []string
+	Holds      bool
+	Shards     int
+	env.Timeouts
+
+	Disk disk.Disk
+	// Replay passes the disk's journal to apply.
+	Replay func(apply func(record []byte) error) error
+	// Send copies a frame and sends it. Frames may be lost, repeated or reordered.
+	Send func(addr string, frame []byte)
+	// SendingBulk, if set, reports whether a frame of peerproto.BulkBytes or more still waits for the network.
+	SendingBulk func(addr string) bool
+	Rand        *rand.Rand
+	Log         *slog.Logger
+	// Compile is rules.Parse unless set.
+	Compile func(text []byte) (*rules.Set, error)
+	env.Sizes
+}
+
+// Core is one node. Its caller uses it from one goroutine, in turns: any number
+// of inputs, and Flush. On a real clock it goes through Timed.
+type Core struct {
+	env     env.Env
+	send    func(addr string, frame []byte)
+	now     time.Duration // the process's own clock
+	control *control.Control
+	saver   *controlEnv
+	disk    *nodeDisk
+	host    *host.Host
+	shards  *shard.Set
+	calls   *query.Calls
+
+	recording bool // a call of recordForms is under way
+
+	messages [64][]byte // those of a frame whose memory is warmed together
+}
+
+// New recovers a node from its disk. now is the process's monotonic time.
+func New(cfg Config, now time.Duration) (*Core, error) {
+	c := &Core{send: cfg.Send, now: now}
+	c.env.Timeouts, c.env.Rand, c.env.Log, c.env.Compile = cfg.Timeouts, cfg.Rand, cfg.Log, cfg.Compile
+	if c.env.Sizes = cfg.Sizes; cfg.Compile == nil {
+		c.env.Compile = rules.Parse
+	}
+	c.env.SendingBulk = func(to cluster.NodeID) bool {
+		node := c.env.View.Node(to)
+		return node != nil && cfg.SendingBulk != nil && cfg.SendingBulk(node.Addr)
+	}
+	c.disk = &nodeDisk{Disk: cfg.Disk, now: &c.now}
+	c.saver, c.host, c.calls = &controlEnv{disk: c.disk, send: cfg.Send}, host.New(&c.env), query.New(&c.env)
+	var err error
+	if c.shards, err = shard.NewSet(&c.env, c.disk, func(r cluster.Report) { c.control.Report(r) }); err != nil {
+		return nil, err
+	}
+	err = cfg.Replay(func(record []byte) error {
+		if len(record) > 1 && record[0] > peerproto.LastRouted {
+			c.disk.keep(record)
+			return nil
+		}
+		return c.shards.Replay(record)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("replaying the journal: %w", err)
+	}
+	c.control, err = control.New(control.Config{
+		Name: cfg.Name, Addr: cfg.Addr, Seeds: cfg.Seeds, Holds: cfg.Holds, Shards: cfg.Shards, Rand: cfg.Rand, Log: cfg.Log,
+		NotBefore: c.disk.savedClock(),
+	}, c.saver, c.disk.saved(peerproto.KindControlState), now)
+	return c, err
+}
+
+// Advance sets the process's monotonic clock for the inputs that follow.
+func (c *Core) Advance(now time.Duration) {
+	c.now = now
+	c.env.Now = max(c.env.Now, c.control.Now(now))
+}
+
+// Tick is due every env.TickEvery.
+func (c *Core) Tick() {
+	c.control.SetDiskStalled(c.disk.stalled())
+	c.control.Tick(c.now)
+	if c.noticeView(); c.env.View != nil {
+		c.env.WatchBulk()
+		c.shards.Tick()
+		c.host.Tick()
+		c.calls.Tick()
+		c.disk.saveClock(c.env.Now, c.shards.AwaitsSeats())
+		c.recordForms()
+	}
+}
+
+// recordForms has the control group refuse the releases that can't read what this node has written.
+func (c *Core) recordForms() {
+	if c.env.FourthForms && !c.recording && !c.env.View.HasSeen(cluster.FourthForms) {
+		c.recording = true
+		c.control.AddSeen([]string{cluster.FourthForms}, func(error) { c.recording = false }) // the next tick tries again
+	}
+}
+
+// Synced says that the journal is durable through a position.
+func (c *Core) Synced(through disk.Position) {
+	c.disk.noteSynced(through)
+	for range c.saver.synced(through) {
+		c.control.Saved(c.now)
+	}
+	c.noticeView()
+	c.shards.Synced(through)
+}
+
+// UseBackground gives the core a place for slow folds.
+func (c *Core) UseBackground(b host.Background) { c.host.UseBackground(b) }
+
+// Submit takes events in.
+func (c *Core) Submit(b request.Batch) { c.host.Submit(b) }
+
+// Hurry is due when a sender that was patient has begun to wait: see host.Patient.
+func (c *Core) Hurry() { c.host.Hurry() }
+
+// Receive handles a frame from another node. The frame is not kept.
+func (c *Core) Receive(frame []byte) error {
+	r := codec.NewReader(frame)
+	var err error
+	switch r.Byte() {
+	case peerproto.Control:
+		err = c.control.Receive(c.now, r.Rest())
+		c.noticeView()
+	case peerproto.Data:
+		err = c.receiveData(&r)
+	default:
+		err = codec.ErrMalformed
+	}
+	if err != nil {
+		c.env.Stats.BadMessages++
+	}
+	return err
+}
+
+func (c *Core) receiveData(r *codec.Reader) error {
+	header := peerproto.ReadHeader(r)
+	switch {
+	case r.Err() != nil || c.env.View == nil:
+		return r.Err()
+	case header.Cluster != c.env.View.Cluster || header.To != c.env.Self():
+		return ErrStranger
+	}
+	defer c.shards.CommitAgreed()
+	for r.Len() > 0 {
+		messages := c.messages[:0]
+		for r.Len() > 0 && len(messages) < cap(messages) {
+			if messages = append(messages, r.Bytes()); len(messages[len(messages)-1]) == 0 {
+				return codec.ErrMalformed
+			}
+		}
+		c.shards.Warm(messages)
+		c.host.Warm(messages)
+		for _, message := range messages {
+			if err := c.receiveMessage(header.From, message); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Core) receiveMessage(from cluster.NodeID, message []byte) error {
+	switch {
+	case message[0] <= peerproto.LastRouted:
+		return c.shards.Receive(from, message)
+	case message[0] <= peerproto.KindDone || message[0] == peerproto.KindPieces:
+		return c.host.Receive(message)
+	case message[0] == peerproto.KindBundle || message[0] == peerproto.KindBundleAck:
+		return c.shards.ReceiveBundled(from, message)
+	case message[0] == peerproto.KindHurry:
+		c.shards.Hurry()
+		return nil
+	}
+	return c.calls.Receive(message)
+}
+
+// Flush ends a turn: it sends what the turn produced, and wakes those who were answered.
+// Before any of that it calls startSync, since the turn's journal is then complete, unless all of that may wait.
+func (c *Core) Flush(startSync func()) {
+	c.noticeView()
+	c.shards.ResumeFetched()
+	c.calls.Start()
+	for more := true; more; {
+		c.host.Start()
+		more = c.env.Out.TakeOwn(func(frame []byte) { _ = c.Receive(frame) })
+	}
+	c.shards.EndTurn(c.disk.takeCount(), startSync)
+	c.env.Out.Drain(func(to cluster.NodeID, frame []byte) {
+		if node := c.env.View.Node(to); node != nil {
+			c.send(node.Addr, frame)
+		}
+	})
+	c.host.Flush()
+	c.calls.Flush()
+}
+
+func (c *Core) noticeView() {
+	view := c.control.View()
+	if view == nil || view == c.env.View {
+		return
+	}
+	c.env.View, c.env.Out.Cluster, c.env.Out.Self = view, view.Cluster, c.control.Self()
+	c.Advance(c.now)
+	c.shards.ViewChanged()
+	c.host.ViewChanged()
+	c.calls.ViewChanged()
+}
+
+// Pace is the least time that should pass between the turns of a busy node.
+func (c *Core) Pace() time.Duration { return c.host.Pace() }
+
+// PrepareCheckpoint makes the disk's tables reflect the whole journal.
+func (c *Core) PrepareCheckpoint() { c.shards.Save() }
+
+// Control is the node's part in the control group.
+func (c *Core) Control() *control.Control { return c.control }
+
+// Calls asks the shards' homes. It needs a View.
+func (c *Core) Calls() *query.Calls { return c.calls }
+
+// View is the view that the node works under, or nil until it is admitted.
+func (c *Core) View() *cluster.View { return c.env.View }
+
+// Now is the cluster's time.
+func (c *Core) Now() time.Duration { return c.env.Now }
+
+// Rules returns the newest rules, or nil. It needs a View.
+func (c *Core) Rules() *rules.Set { return c.env.Rules(c.env.NewestRules()) }
+
+// Stats returns a copy of the node's counts.
+func (c *Core) Stats() request.Stats { return c.env.Snapshot() }
+
+// Busy reports whether any event is still unanswered.
+func (c *Core) Busy() bool { return c.env.Stats.EventsWaiting > 0 }
+
+// PutRules stores a rules file, and is done once no monitor can be born under an older one.
+func (c *Core) PutRules(text string, done func(version uint64, err error)) {
+	c.control.PutRules(text, func(version uint64, err error) {
+		if err != nil || c.env.View == nil {
+			done(0, request.ErrUnavailable)
+			return
+		}
+		c.calls.Fence(version, func(err error) { done(version, err) })
+	})
+}

@@ -1,0 +1,80 @@
+package core
+
+import (
+	"bytes"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+const (
+	// ownSpace holds the node's own values, each under the kind of its journal record.
+	ownSpace disk.Space = 0
+	// stalledAfter is how long a sync may take before the node asks to be evicted.
+	stalledAfter = 500 * time.Millisecond
+	// Cluster time is saved this often while there are other writes, and while there are none.
+	busyClock, idleClock = 500 * time.Millisecond, 10 * time.Second
+	// probeClock applies to a node that waits for seats. It writes nothing else, and must not get them with a disk that hangs.
+	probeClock = 100 * time.Millisecond
+)
+
+// nodeDisk keeps the node's own values, and notices when the journal stops making progress.
+type nodeDisk struct {
+	disk.Disk
+	now             *time.Duration
+	written, synced disk.Position
+	waitingSince    time.Duration
+	counted         disk.Position
+
+	clock   time.Duration // as last saved
+	clockAt disk.Position
+}
+
+// Journal implements disk.Disk.
+func (d *nodeDisk) Journal(record []byte) disk.Position {
+	if d.written == d.synced {
+		d.waitingSince = *d.now
+	}
+	d.written = d.Disk.Journal(record)
+	return d.written
+}
+
+// takeCount returns how many records were journaled since it was last called.
+func (d *nodeDisk) takeCount() int {
+	count := d.written - d.counted
+	d.counted = d.written
+	return int(count)
+}
+
+func (d *nodeDisk) noteSynced(through disk.Position) { d.synced, d.waitingSince = through, *d.now }
+
+func (d *nodeDisk) stalled() bool {
+	return d.written > d.synced && *d.now-d.waitingSince >= stalledAfter
+}
+
+func (d *nodeDisk) save(kind peerproto.Kind, value []byte) disk.Position {
+	record := append([]byte{kind}, value...)
+	d.keep(record)
+	return d.Journal(record)
+}
+
+// keep puts a record that save made in the tables.
+func (d *nodeDisk) keep(record []byte) { d.Put(ownSpace, string(record[:1]), record[1:]) }
+
+func (d *nodeDisk) saved(kind peerproto.Kind) []byte {
+	return bytes.Clone(d.Get(ownSpace, string([]byte{kind})))
+}
+
+// saveClock keeps a power cut from turning cluster time back, which would put off every deadline.
+func (d *nodeDisk) saveClock(now time.Duration, probe bool) {
+	if age := now - d.clock; age >= idleClock || age >= busyClock && d.written > d.clockAt || probe && age >= probeClock && d.written == d.synced {
+		d.clock, d.clockAt = now, d.save(peerproto.KindClock, peerproto.AppendTime(nil, now))
+	}
+}
+
+func (d *nodeDisk) savedClock() time.Duration {
+	r := codec.NewReader(d.saved(peerproto.KindClock))
+	return peerproto.ReadTime(&r)
+}

@@ -1,0 +1,41 @@
+package env
+
+import (
+	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+// PortionBytes is about the most verdicts that go in one commit, so that one key cannot hold up a node or overflow a frame.
+const PortionBytes = 1 << 20
+
+// AppendVerdicts drains the monitor's new verdicts onto b.
+func AppendVerdicts(b []byte, m *monitor.Monitor) []byte {
+	verdicts := m.Verdicts()
+	for i := range verdicts {
+		b = verdict.AppendBinary(b, &verdicts[i])
+	}
+	return b
+}
+
+// Describe fills in what a commit says of the monitor's state. c.Data is valid
+// until the next call on m.
+func Describe(c *peerproto.Commit, m *monitor.Monitor) {
+	s := m.Summary()
+	c.Deadline = s.Deadline
+	if s.Ended {
+		c.Flags |= peerproto.Ended
+	}
+	if s.Open || s.Waiting {
+		c.Flags |= peerproto.Open
+	}
+	if s.Marked {
+		c.Flags |= peerproto.Marked
+	}
+	state, keep := m.State()
+	c.Keep, c.Data = keep, state[keep:]
+	first, made := m.NewPieces()
+	for i, piece := range made {
+		c.Pieces = append(c.Pieces, peerproto.Piece{Number: first + i, Bytes: piece})
+	}
+}

@@ -1,0 +1,104 @@
+// Package env holds what a node's state machines share: the time, the view
+// and the outbox. The core sets them before each step.
+package env
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+// TickEvery is how often the state machines are ticked.
+const TickEvery = 20 * time.Millisecond
+
+// QuickAnswer is the round trip under which a long transfer may put more in flight. Other keys and heartbeats wait behind it.
+const QuickAnswer = 100 * time.Millisecond
+
+// Timeouts are the operator's settings that the state machines use.
+type Timeouts struct {
+	Pending, Retain, RetainIdle time.Duration
+}
+
+// Sizes lets a test take small keys where only large ones go. Zero values stand for the usual ones.
+type Sizes struct {
+	Encoding monitor.Encoding // what hosts write in place of monitor.Pieces
+	Portion  int              // and take in place of PortionBytes
+}
+
+// Env is the world as the state machines see it.
+type Env struct {
+	Timeouts
+	Now   time.Duration // cluster time
+	View  *cluster.View // nil until this process is admitted
+	Out   peerproto.Outbox
+	Rand  *rand.Rand
+	Log   *slog.Logger
+	Stats request.Stats
+	// Compile parses a rules file.
+	Compile func(text []byte) (*rules.Set, error)
+	// SendingBulk reports whether a frame of peerproto.BulkBytes or more still waits for the network to a node.
+	SendingBulk func(to cluster.NodeID) bool
+	// FourthForms says that this process has committed a state that earlier releases can't read.
+	FourthForms bool
+
+	Sizes
+
+	shipments []shipment
+
+	studied *cluster.View // from which the next two come
+	leaders []Leader
+	oldest  cluster.Release
+
+	compiled map[uint64]*compiledRules
+	verdicts map[request.RuleOutcome]*uint64
+}
+
+// Self is this node.
+func (e *Env) Self() cluster.NodeID { return e.Out.Self }
+
+// Leader is a shard's first member in an epoch, with what else of the view every commit needs.
+type Leader struct {
+	Epoch    uint64
+	Home     cluster.NodeID
+	Normal   bool // the shard's mode
+	WasReset bool
+}
+
+// Leaders has them by shard. Every message needs one, and here they lie close together.
+func (e *Env) Leaders() []Leader {
+	if e.studied != e.View {
+		e.study()
+	}
+	return e.leaders
+}
+
+// OldestRelease is View.OldestRelease, and cheap enough for every fold.
+func (e *Env) OldestRelease() cluster.Release {
+	if e.studied != e.View {
+		e.study()
+	}
+	return e.oldest
+}
+
+func (e *Env) study() {
+	e.studied, e.leaders, e.oldest = e.View, e.leaders[:0], e.View.OldestRelease()
+	for i := range e.View.Shards {
+		s := &e.View.Shards[i]
+		e.leaders = append(e.leaders, Leader{s.Epoch, s.Home(), s.Mode == cluster.Normal, s.Resets > 0})
+	}
+}
+
+// Route returns a shard's home, and the route for a message to it.
+func (e *Env) Route(shard int) (cluster.NodeID, peerproto.Route) {
+	l := e.Leaders()[shard]
+	return l.Home, peerproto.Route{Shard: shard, Epoch: l.Epoch}
+}
+
+// NewVersion draws the name of a commit, or of a call. It is never 0.
+func (e *Env) NewVersion() uint64 { return e.Rand.Uint64() | 1 }

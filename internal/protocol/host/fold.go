@@ -1,0 +1,167 @@
+package host
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+// A commit takes no more events past these sizes, so that one key cannot hold up the node.
+const (
+	maxFold      = 512
+	maxFoldBytes = 512 << 10
+)
+
+// fold runs the monitor over its waiting events, and commits the result.
+func (h *Host) fold(s *stay) {
+	m := h.load(s)
+	if m == nil {
+		return
+	}
+	if m.Supervise(h.slow.inTime); m.HasPieces() {
+		m.Use(h.shelves.open(s.key(), h.env.Now).Shelf)
+	}
+	f := h.folding(s, s.events)
+	f.verdicts = s.commit.Verdicts[:0]
+	switch {
+	case f.run(m, func() bool { return true }):
+		h.commit(s, m, &f)
+	case m.Lacks():
+		h.fetch(s, m)
+	default:
+		h.putAside(s)
+	}
+}
+
+// folding is one run of a monitor over events that wait for it.
+type folding struct {
+	events       []waiting // each that is folded gets its result
+	now, pending time.Duration
+	forgotten    bool
+	encoding     monitor.Encoding
+	portion      int
+
+	folded     int
+	unfinished bool
+	verdicts   []byte
+}
+
+// encoding returns the newest that a stay's next commit may use.
+func (h *Host) encoding(s *stay) monitor.Encoding {
+	switch oldest := h.env.OldestRelease(); {
+	case oldest == cluster.FirstRelease:
+		return monitor.WholeValues
+	case oldest < cluster.FourthRelease || s.version == 0: // a birth that fails would leave pieces that never expire
+		return monitor.AbridgedValues
+	}
+	return cmp.Or(h.env.Encoding, monitor.Pieces)
+}
+
+func (h *Host) folding(s *stay, events []waiting) folding {
+	f := folding{
+		events: events[:min(len(events), maxFold)], now: h.env.Now, pending: h.env.Pending, forgotten: h.mayHaveForgotten(s),
+		encoding: h.encoding(s),
+	}
+	if h.env.OldestRelease() >= cluster.FourthRelease {
+		f.portion = cmp.Or(h.env.Portion, env.PortionBytes)
+	}
+	return f
+}
+
+// run folds events while more allows. It reports false if the monitor abandoned one.
+func (f *folding) run(m *monitor.Monitor, more func() bool) bool {
+	m.WriteAtMost(f.encoding)
+	m.Portion(f.portion)
+	if f.forgotten {
+		m.Mark(verdict.StateLost, forgottenMessage)
+	}
+	for ; f.folded < len(f.events) && len(f.verdicts) < env.PortionBytes && m.Unsaved() < maxFoldBytes && more(); f.folded++ {
+		w := &f.events[f.folded]
+		result := m.Fold(w.event(), f.now, f.pending)
+		if result == monitor.Abandoned {
+			return false
+		}
+		w.result, w.awaited, f.verdicts = resultOf(result), m.Awaited(), env.AppendVerdicts(f.verdicts, m)
+		if f.unfinished = result == monitor.Unfinished; f.unfinished {
+			break // the next commit folds it again
+		}
+	}
+	return true
+}
+
+const forgottenMessage = "an operator gave up data in this monitor's shard, which may have held its earlier events"
+
+// mayHaveForgotten reports whether a waiting event follows earlier ones without
+// naming them, in a shard where those may be gone without trace.
+func (h *Host) mayHaveForgotten(s *stay) bool {
+	return h.env.Leaders()[s.shard].WasReset && h.env.Now < h.env.View.Shards[s.shard].ResetAt+h.env.Retain &&
+		slices.ContainsFunc(s.events, func(w waiting) bool { return w.event().Resumes })
+}
+
+func resultOf(r monitor.Result) request.Result {
+	if r == monitor.Conflict {
+		return request.Conflict
+	}
+	return request.Acked
+}
+
+// commit sends a folded monitor home.
+func (h *Host) commit(s *stay, m *monitor.Monitor, f *folding) {
+	c := &s.commit
+	s.folded = f.folded
+	*c = peerproto.Commit{
+		Base: s.version, Version: h.env.NewVersion(), Rules: s.rules, Verdicts: f.verdicts,
+		Ticket: uint32(s.id), Direct: s.direct, Receipts: receipts(s.events[:f.folded]),
+	}
+	h.env.FourthForms = h.env.FourthForms || m.HasPieces() || f.unfinished
+	if env.Describe(c, m); m.HasPieces() {
+		h.shelves.keep(s.key(), m, h.env.Now)
+	}
+	s.setState(c.Keep, c.Data)
+	c.Key, c.Data = s.key(), s.state()[c.Keep:]
+	s.version, s.phase, s.committedAt = c.Version, committing, h.env.Now
+	h.offerPatience(s)
+	h.sendHome(s)
+}
+
+// load returns the stay's monitor, or nil if it has put the visit off or ended it.
+func (h *Host) load(s *stay) *monitor.Monitor {
+	if s.loaded != nil {
+		return s.loaded
+	}
+	if s.rules > h.env.NewestRules() {
+		s.phase, s.sentAt = lackingRules, h.env.Now
+		return nil
+	}
+	entity, key := h.rulesOf(s)
+	if entity == nil { // the entity has just lost its rules
+		h.giveUp(s)
+		return nil
+	}
+	m := &h.monitor
+	if s.large() {
+		m, key = &monitor.Monitor{}, strings.Clone(key)
+		s.loaded = m
+	}
+	if err := m.Load(entity, key, s.state()); err != nil {
+		h.env.Log.Error("a monitor arrived unreadable", "entity", entity.Name, "key", key, "error", err)
+		h.giveUp(s)
+		return nil
+	}
+	return m
+}
+
+// rulesOf returns the rules that a stay's monitor runs under, or nil if this node lacks them.
+func (h *Host) rulesOf(s *stay) (_ *rules.Entity, key string) {
+	entity, key := cluster.SplitKey(s.key())
+	return h.env.Rules(s.rules).Entity(entity), key
+}

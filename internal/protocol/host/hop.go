@@ -1,0 +1,182 @@
+package host
+
+import (
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+// start folds at once where the monitor is here or is new, and otherwise sends for it.
+// Both guesses may be wrong: the home then refuses the commit and sends the real state.
+func (h *Host) start(s *stay) {
+	newest := s.events[len(s.events)-1].event()
+	lastHost := cluster.NodeID(newest.Hint)
+	switch first := s.events[0].event(); {
+	case s.crowded: // it would be invited anyway
+		s.errand = h.packErrand(s)
+		h.sendHome(s)
+	case s.version != 0 && !s.shared:
+		h.fold(s)
+	case s.version == 0 && lastHost == 0 && first.Seq == 1 && len(first.After) == 0:
+		s.rules = h.env.NewestRules()
+		h.fold(s)
+	case lastHost != h.env.Self() && h.env.View.Node(lastHost).Working():
+		s.phase, s.sentAt = calling, h.env.Now
+		summon := h.summons(s)
+		h.env.Out.Send(lastHost, summon.AppendCall(h.env.Out.Scratch()))
+	default:
+		h.sendHome(s)
+	}
+}
+
+func (h *Host) summons(s *stay) peerproto.Summon {
+	m := peerproto.Summon{Key: s.key(), Host: h.env.Self(), Turn: s.phase == searching, Errand: s.errand}
+	if s.large() {
+		m.Have = peerproto.PrefixOf(s.state())
+	}
+	return m
+}
+
+// sendHome sends the commit in flight, word that one is on its way, or else a summons.
+// A long search also asks for a turn, whose grant shows whether its state is still the latest.
+func (h *Host) sendHome(s *stay) {
+	home, route := h.env.Route(s.shard)
+	s.sentAt, s.epoch = h.env.Now, route.Epoch
+	switch s.phase {
+	case committing:
+		c := &s.commit
+		if cargo := (env.Cargo{Kind: peerproto.KindCommit, Route: route, ID: c.Version}); h.env.Admits(home, cargo, c.Bytes()) {
+			h.env.Ship(home, cargo, c.Bytes(), func(b []byte) []byte { return c.Append(b, route) })
+		}
+	case fetching:
+		h.askAfresh(s)
+	case queued, searching:
+		if s.phase == searching && s.slow.lasts(h.env.Now) {
+			h.summonHome(s, h.summons(s))
+		}
+		h.summonHome(s, peerproto.Summon{Key: s.key(), Host: h.env.Self(), Hold: true})
+	default:
+		s.phase = summoning
+		h.summonHome(s, h.summons(s))
+	}
+}
+
+func (h *Host) summonHome(s *stay, m peerproto.Summon) {
+	home, route := h.env.Route(s.shard)
+	h.env.Out.Send(home, m.Append(h.env.Out.Scratch(), route))
+}
+
+// called hands a monitor to the next host, even while its last commit is in
+// flight. If the monitor is not here, or is still needed, the home is asked.
+func (h *Host) called(m *peerproto.Summon) {
+	out, s := &h.env.Out, h.stays.find(m.Key)
+	free := s != nil && s.version != 0 && !s.away &&
+		(s.visit == nil || s.phase == committing && s.folded == len(s.events))
+	var g peerproto.Grant
+	if free {
+		g = peerproto.Grant{Key: s.key(), Version: s.version, Rules: s.rules, Direct: true}
+		g.SetState(s.state(), m.Have)
+	}
+	if !free || len(g.Data) >= peerproto.BulkBytes { // bulk would come after the caller has asked the home too
+		home, route := h.env.Route(h.env.View.ShardOf(m.Key))
+		out.Send(home, m.Append(out.Scratch(), route))
+		return
+	}
+	out.Send(m.Host, g.Append(out.Scratch()))
+	h.letGo(s)
+}
+
+// moved hears from the home that another node has committed to a monitor.
+func (h *Host) moved(m *peerproto.Moved) {
+	switch s := h.stays.find(m.Key); {
+	case s == nil:
+	case m.Invites != 0:
+		h.invited(s, m)
+	case s.version == m.Version:
+		h.letGo(s)
+	}
+}
+
+// letGo forgets a copy that is out of date. A large one stays, so that only the rest need travel.
+func (h *Host) letGo(s *stay) {
+	s.outdate()
+	if s.visit == nil && !s.large() {
+		h.stays.forget(s)
+	}
+}
+
+// granted takes in a monitor that has arrived, and folds what waits for it.
+func (h *Host) granted(g *peerproto.Grant) {
+	s := h.stays.find(g.Key)
+	switch {
+	case s == nil || s.visit == nil || s.phase <= parked || s.phase == queued:
+		return
+	case s.phase == searching && (g.Direct || g.Version == s.version):
+		return // the search is still of use
+	case s.phase == fetching && g.Version == s.version && len(g.Errands) == 0:
+		return // and so is the fetch
+	case s.phase == committing && g.Refused != s.commit.Version:
+		return // it answers an earlier question
+	case g.Keep.Length > 0 && g.Keep != peerproto.PrefixOf(s.state()):
+		return // it builds on a state that is no longer here
+	}
+	if s.phase == searching {
+		s.stopSearch()
+		s.cost = 0
+	}
+	if s.loaded != nil && (g.Keep.Length == 0 || g.Rules != s.rules || s.loaded.Extend(g.Data) != nil) {
+		s.loaded = nil
+	}
+	// Sending for a large state first costs less than having a fold refused.
+	s.shared = g.Version != s.version && g.Keep.Length+len(g.Data) >= largeState
+	s.version, s.rules, s.direct, s.away = g.Version, g.Rules, g.Direct, false
+	if s.phase == committing {
+		h.env.Stats.Refolds++
+	}
+	s.setState(g.Keep.Length, g.Data)
+	if g.Version == 0 {
+		s.rules = max(g.Rules, h.env.NewestRules())
+	}
+	s.errand, s.crowded = nil, len(g.Errands) > 0
+	s.dropErrands()
+	h.takeErrands(s, g.Errands)
+	h.fold(s)
+}
+
+// done ends a hop: the commit is on every member's disk, so its events are acknowledged.
+func (h *Host) done(d *peerproto.Done) {
+	if stayID(d.Ticket) >= h.stays.places() {
+		return
+	}
+	s := h.stays.at(stayID(d.Ticket))
+	switch {
+	case s.visit == nil:
+	case s.errand != nil && s.errand.ID == d.Version:
+		h.errandDone(s, d.Conflicts)
+	case s.phase == committing && s.commit.Version == d.Version:
+		h.count(s, d.LastHost)
+		s.leaveWindow()
+		if !s.commit.Patient {
+			h.pace.answered(h.env.Now-s.committedAt, len(h.env.View.Nodes))
+			h.window.answered(s.committedAt, h.env.Now, h.line.waiting())
+		}
+		if d.Wanted {
+			s.outdate()
+		}
+		h.acknowledge(s)
+	}
+}
+
+func (h *Host) count(s *stay, lastHost cluster.NodeID) {
+	stats := &h.env.Stats
+	if s.commit.Base == 0 {
+		stats.Births++
+	} else if lastHost != 0 && lastHost != h.env.Self() {
+		stats.Hops++
+		stats.HopsFrom[lastHost]++
+		if s.direct {
+			stats.DirectHops++
+		}
+	}
+	s.direct = false
+}

@@ -1,0 +1,239 @@
+// Package host runs monitors at the node where their events arrive. It summons
+// a monitor, folds the waiting events, commits the result to the monitor's home,
+// and keeps the monitor until another node calls for it.
+package host
+
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+const (
+	// giveUpAfter is how long an event may wait before its sender is told to try again.
+	giveUpAfter = 3500 * time.Millisecond
+	// resendAfter is how long a home may take to answer, while commits are quick.
+	resendAfter = 400 * time.Millisecond
+	// callTimeout is the same for a last host, after which the home is asked instead.
+	callTimeout = 40 * time.Millisecond
+)
+
+// Host is a node's visiting monitors. It is a state machine without I/O.
+type Host struct {
+	env     *env.Env
+	stays   stays
+	shelves shelves
+	ahead   *stay // the last whose fetch could have several questions in flight
+
+	window    window
+	pace      pace
+	silences  silences
+	mayUnpark bool
+	line      line
+	patientAt time.Duration // of the last patient commit
+
+	answered []*batch // have had Done since their last Flush
+	spare    []*visit
+	monitor  monitor.Monitor // for small states, which are loaded for each fold
+	slow     slowFolds
+	warming  warming
+}
+
+// New returns a host with no monitors.
+func New(env *env.Env) *Host {
+	env.Stats.HopsFrom = map[cluster.NodeID]uint64{}
+	return &Host{env: env, window: newWindow()}
+}
+
+type batch struct {
+	request.Batch
+	pacer      Pacer // until it is told
+	unanswered int
+	answered   bool
+	errand     uint64 // its id, if the events are another host's
+}
+
+// waiting is an event that has no result yet.
+type waiting struct {
+	batch *batch
+	index int
+	since time.Duration
+	// Once folded: what it gets when the commit is done, and how long other events had waited for it.
+	result  request.Result
+	awaited time.Duration
+}
+
+func (w *waiting) event() *event.Event { return &w.batch.Events[w.index] }
+
+// Submit queues events at their monitors. Work on them begins in Start, so that
+// all that arrive together share a commit.
+func (h *Host) Submit(r request.Batch) {
+	b := &batch{Batch: r, unanswered: len(r.Events)}
+	b.pacer, _ = r.Sink.(Pacer)
+	h.env.Stats.EventsWaiting += uint64(len(r.Events))
+	var names []name
+	for i := range r.Events {
+		if i%warmEvents == 0 {
+			names = h.warmFor(r.Events[i:min(i+warmEvents, len(r.Events))])
+		}
+		w := waiting{batch: b, index: i, since: h.env.Now}
+		if h.env.View == nil {
+			h.answer(&w, request.Retry)
+			continue
+		}
+		s := h.stays.open(names[i%warmEvents])
+		if s.visit == nil {
+			h.beginVisit(s)
+		}
+		s.events = append(s.events, w)
+		h.hurry(s)
+	}
+	h.line.add(place{end: b})
+}
+
+// Flush wakes the senders of the events that were answered.
+func (h *Host) Flush() {
+	for _, b := range h.answered {
+		b.answered = false
+		b.Sink.Flush()
+	}
+	clear(h.answered)
+	h.answered = h.answered[:0]
+	h.env.Stats.KeysInFlight, h.env.Stats.Resident = uint64(len(h.stays.busy)), uint64(h.stays.idle)
+}
+
+func (h *Host) answer(w *waiting, result request.Result) {
+	if w.batch.Sink == nil { // a copy, or part of an errand
+		return
+	}
+	stats := &h.env.Stats
+	stats.EventsWaiting--
+	switch result {
+	case request.Acked:
+		stats.EventsAcked++
+		h.noteArrears(w)
+	case request.Conflict:
+		stats.Conflicts++
+	case request.Retry:
+		stats.EventsRetried++
+	}
+	if w.batch.unanswered--; w.batch.unanswered == 0 {
+		h.started(w.batch)
+	}
+	w.batch.Sink.Done(w.index, result)
+	if !w.batch.answered {
+		w.batch.answered = true
+		h.answered = append(h.answered, w.batch)
+	}
+}
+
+// Receive handles a call, a grant, a moved, a done or pieces.
+func (h *Host) Receive(message []byte) error {
+	r := codec.NewReader(message)
+	switch r.Byte() {
+	case peerproto.KindCall:
+		var m peerproto.Summon
+		if m.Read(&r); r.Err() == nil {
+			h.called(&m)
+		}
+	case peerproto.KindGrant:
+		var m peerproto.Grant
+		if m.Read(&r); r.Err() == nil {
+			h.granted(&m)
+		}
+	case peerproto.KindMoved:
+		var m peerproto.Moved
+		if m.Read(&r); r.Err() == nil {
+			h.moved(&m)
+		}
+	case peerproto.KindDone:
+		var m peerproto.Done
+		if m.Read(&r); r.Err() == nil {
+			h.done(&m)
+		}
+	case peerproto.KindPieces:
+		var m peerproto.Pieces
+		if m.Read(&r); r.Err() == nil {
+			h.fetched(&m)
+		}
+	}
+	return r.Err()
+}
+
+// Tick repeats what went unanswered, and gives up on events that have waited too long.
+func (h *Host) Tick() {
+	now := h.env.Now
+	h.window.tick(now, h.line.waiting(), h.pace.delay())
+	for _, b := range slices.Backward(h.stays.busy) {
+		if now-b.since < callTimeout {
+			continue
+		}
+		s := b.stay
+		if s.startedAt < h.window.overtakenUntil {
+			s.leaveWindow()
+		}
+		switch {
+		case now-s.events[0].since >= giveUpAfter && h.mayLast(s):
+			h.outlast(s)
+		case now-s.events[0].since >= giveUpAfter:
+			if s.countedIn == &h.window.used {
+				h.window.lose()
+			}
+			h.giveUp(s)
+		case s.phase == parked && h.serving(s.shard) && !h.tooLate(s):
+			h.trySilent(s)
+		case s.phase > parked && now-s.sentAt >= h.patience(s.phase):
+			h.sendHome(s)
+		}
+	}
+	h.shareBackground()
+	h.stays.forgetAged(now)
+	h.tidyShelves()
+}
+
+// patience is how long a visit waits before it sends to the home again. To repeat what is only slow would feed an overload.
+func (h *Host) patience(p phase) time.Duration {
+	switch p {
+	case calling:
+		return callTimeout + 2*h.window.lag
+	case fetching, queued, searching: // each message keeps the fold's turn open
+		return resendAfter
+	}
+	return resendAfter + 3*h.window.lag
+}
+
+// ViewChanged repeats at once what was sent to a shard that has since changed.
+func (h *Host) ViewChanged() {
+	h.window.fit(h.env.View, h.env.Now)
+	h.silences.fit(h.env.View)
+	h.mayUnpark = true
+	for _, b := range h.stays.busy {
+		if s := b.stay; s.phase > calling && (s.phase == lackingRules || s.epoch != h.env.View.Shards[s.shard].Epoch) {
+			s.committedAt = h.env.Now // its wait so far says nothing of the load
+			h.sendHome(s)
+		}
+	}
+}
+
+// giveUp tells the senders to try again. A commit in flight may still count, which makes their events repeats.
+func (h *Host) giveUp(s *stay) {
+	if h.turnAway(s); s.phase == searching {
+		h.keepCopies(s)
+	} else {
+		// The next try must know a queued fold's cost, and need not fetch all of a large state again.
+		h.endVisit(s, s.phase == queued || s.phase == fetching || s.phase == summoning && s.shared && s.large())
+	}
+}
+
+func (h *Host) turnAway(s *stay) {
+	for i := range s.events {
+		h.answer(&s.events[i], request.Retry)
+	}
+}

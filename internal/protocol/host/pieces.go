@@ -1,0 +1,172 @@
+package host
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"time"
+
+	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+const (
+	// One question asks for no further piece past these sizes. Other keys wait behind its answer.
+	askBytes  = 512 << 10
+	askPieces = 256
+	// One fetch at a host may have this many questions in flight, while their answers are quick.
+	maxQuestions = 4
+	// maxLasting is how many fetches may outlast their senders. Their shelves can pass shelfBytes.
+	maxLasting = freeShelves
+)
+
+// question is one that is in flight. rest is how many wanted pieces come after its own.
+type question struct {
+	rest   int
+	sentAt time.Duration
+}
+
+// fetch asks the home for the pieces that a fold lacked, and then has it done again.
+func (h *Host) fetch(s *stay, m *monitor.Monitor) {
+	h.shelves.keep(s.key(), m, h.env.Now)
+	if s.wanted = m.Wanted(); len(s.wanted) == 0 {
+		h.env.Log.Error("a monitor's state is at odds with its pieces", "key", s.key())
+		h.giveUp(s)
+		return
+	}
+	s.leaveWindow()
+	s.loaded, s.folded, s.phase = nil, 0, fetching
+	s.questions, s.fetchedAt = nil, h.env.Now
+	h.sendHome(s)
+}
+
+// askAfresh asks for the first wanted pieces, and takes the questions in flight to be lost.
+func (h *Host) askAfresh(s *stay) {
+	since := h.env.Now
+	if len(s.questions) > 0 {
+		since = s.questions[0].sentAt // a late answer must not pass for a quick one
+	}
+	s.questions = s.questions[:0]
+	h.ask(s, since)
+}
+
+// ask asks for the next pieces that no question in flight names, if there are any.
+func (h *Host) ask(s *stay, since time.Duration) {
+	unasked := s.wanted
+	if n := len(s.questions); n > 0 {
+		unasked = unasked[len(unasked)-s.questions[n-1].rest:]
+	}
+	if len(unasked) == 0 {
+		return
+	}
+	ask, size := peerproto.AskPieces{Key: s.key(), Version: s.version}, 0
+	for _, id := range unasked[:min(len(unasked), askPieces)] {
+		if size += id.Size; size > askBytes && len(ask.Wanted) > 0 {
+			break
+		}
+		ask.Wanted = append(ask.Wanted, peerproto.WantedPiece{Number: id.Number, Hash: id.Hash})
+	}
+	s.questions = append(s.questions, question{rest: len(unasked) - len(ask.Wanted), sentAt: since})
+	home, route := h.env.Route(s.shard)
+	h.env.Out.Send(home, ask.Append(h.env.Out.Scratch(), route))
+}
+
+// fetched takes in the pieces that are wanted next. An answer that comes twice has none, and so prompts no second question.
+func (h *Host) fetched(m *peerproto.Pieces) {
+	s := h.fetchingStay(m.Key)
+	if s == nil {
+		return
+	}
+	shelf, before := h.shelves.open(m.Key, h.env.Now), len(s.wanted)
+	for _, p := range m.Pieces {
+		if len(s.wanted) > 0 && s.wanted[0].Number == p.Number && s.wanted[0].Hash == monitor.PieceHash(p.Bytes) {
+			shelf.Put(p.Number, bytes.Clone(p.Bytes))
+			s.wanted = s.wanted[1:]
+		}
+	}
+	switch h.heard(s.shard); len(s.wanted) {
+	case before:
+	case 0:
+		h.fold(s)
+	default:
+		h.askOn(s)
+	}
+}
+
+// askOn follows an answer. A quick one earns a further question in flight, and a slow one loses one.
+func (h *Host) askOn(s *stay) {
+	now := h.env.Now
+	quick := len(s.questions) > 0 && now-s.questions[0].sentAt < env.QuickAnswer
+	s.questions = slices.DeleteFunc(s.questions, func(q question) bool { return q.rest >= len(s.wanted) })
+	s.sentAt, s.fetchedAt = now, now
+	home, _ := h.env.Route(s.shard)
+	switch {
+	case home == h.env.Self():
+		h.askSelf(s)
+	case quick && h.mayAskAhead(s):
+		for range min(2, maxQuestions-len(s.questions)) {
+			h.ask(s, now)
+		}
+	case len(s.questions) == 0:
+		h.ask(s, now)
+	}
+}
+
+// mayAskAhead picks one fetch at a time, so that many cannot fill a home's queue to this node.
+func (h *Host) mayAskAhead(s *stay) bool {
+	if !h.ahead.awaitsPieces() {
+		h.ahead = s
+	}
+	return h.ahead == s
+}
+
+// askSelf asks a home on this node. That answers within the turn, so a long fetch goes on in a later one.
+func (h *Host) askSelf(s *stay) {
+	if h.slow.background == nil || h.slow.inTime() {
+		h.sendHome(s)
+		return
+	}
+	key := strings.Clone(s.key())
+	h.slow.background.Run(func(func() bool) {}, func() {
+		if s := h.fetchingStay(key); s != nil {
+			h.sendHome(s)
+		}
+	})
+}
+
+// awaitsPieces may be asked of nil.
+func (s *stay) awaitsPieces() bool { return s != nil && s.visit != nil && s.phase == fetching }
+
+// fetchingStay returns the key's stay if it waits for pieces, or else nil.
+func (h *Host) fetchingStay(key string) *stay {
+	if s := h.stays.find(key); s.awaitsPieces() {
+		return s
+	}
+	return nil
+}
+
+// mayLast reports whether a visit is a fetch that gets on, and has room to go on without its senders.
+func (h *Host) mayLast(s *stay) bool {
+	if s.phase != fetching || h.env.Now-s.fetchedAt >= giveUpAfter {
+		return false
+	}
+	others := 0
+	for _, b := range h.stays.busy {
+		if b.lasting && b.stay != s {
+			others++
+		}
+	}
+	return others < maxLasting
+}
+
+// outlast tells the senders to try again, and goes on with copies of their events. They may try
+// at another node each time, and none would finish. The commit will make their events repeats.
+func (h *Host) outlast(s *stay) {
+	s.dropErrands()
+	copies := s.copyEvents() // first, since a sender that has its answer uses its buffers again
+	h.turnAway(s)
+	s.events, s.lasting = h.waitingCopies(copies), true
+	// If another host has committed them meanwhile, its state ends this fetch.
+	h.summonHome(s, h.summons(s))
+}

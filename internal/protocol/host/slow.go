@@ -1,0 +1,190 @@
+package host
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
+)
+
+const (
+	// maxSlowFolds bounds the memory of the folds in the background.
+	maxSlowFolds = 8
+	// A slow fold takes no further event after this many pauses, about a second's
+	// work, so that what it has done is committed and other hosts get their turn.
+	slowPauses = 4096
+	// No fold is stopped for another before it has had this many.
+	trialPauses = 512
+)
+
+// Background runs the folds that would hold the node up. Without one, every fold runs in place.
+type Background interface {
+	// Late reports whether the present turn has gone on for too long.
+	Late() bool
+	// Run calls work on another goroutine, and then done in a later turn.
+	// work calls goOn often, and gives up if that returns false.
+	Run(work func(goOn func() bool), done func())
+}
+
+// slowFolds is the host's use of its Background.
+type slowFolds struct {
+	background Background
+	inTime     func() bool
+	running    []*slowFold
+}
+
+// UseBackground makes the host move folds to b once they make a turn late.
+func (h *Host) UseBackground(b Background) {
+	h.slow = slowFolds{background: b, inTime: func() bool { return !b.Late() }}
+}
+
+// slowFold is a fold in the background. Its work shares only pauses and stopped with the host.
+type slowFold struct {
+	folding
+	rules  *rules.Entity
+	key    string
+	state  []byte
+	shelf  *monitor.Shelf // nil if the key has none here
+	copies []event.Event  // of the stay's first events
+
+	monitor monitor.Monitor
+	failed  bool
+
+	stay    *stay
+	pauses  atomic.Int64
+	stopped atomic.Bool // the stay no longer waits for it
+}
+
+func (f *slowFold) work(goOn func() bool) {
+	m := &f.monitor
+	if f.failed = m.Load(f.rules, f.key, f.state) != nil; f.failed {
+		return
+	}
+	if f.shelf != nil {
+		m.Use(f.shelf)
+	}
+	m.Supervise(func() bool { f.pauses.Add(1); return goOn() && !f.stopped.Load() })
+	f.failed = !f.run(m, func() bool { return f.pauses.Load() < slowPauses })
+}
+
+// lasts reports whether the fold has run for long enough to ask if it is still of use.
+func (f *slowFold) lasts(now time.Duration) bool { return now-f.now >= resendAfter }
+
+// need is how many pauses the fold is taken to need.
+func (f *slowFold) need() int64 { return max(f.pauses.Load(), 1<<f.stay.cost) }
+
+// putAside has a fold that was abandoned done again in the background.
+func (h *Host) putAside(s *stay) {
+	s.leaveWindow()
+	s.loaded, s.folded, s.phase = nil, 0, queued
+	h.sendHome(s)
+	if len(h.slow.running) < maxSlowFolds {
+		h.startSlowFold(s)
+	}
+}
+
+func (h *Host) startSlowFold(s *stay) {
+	entity, key := h.rulesOf(s)
+	f := &slowFold{stay: s, rules: entity, key: strings.Clone(key), state: slices.Clone(s.state()), copies: s.copyEvents()}
+	s.phase, s.slow, f.shelf = searching, f, h.shelves.lend(s.key())
+	f.folding = h.folding(s, h.waitingCopies(f.copies))
+	h.slow.running = append(h.slow.running, f)
+	h.slow.background.Run(f.work, func() { h.endSlowFold(f) })
+}
+
+// copyEvents returns copies of as many of the first events as one fold takes.
+func (v *visit) copyEvents() (copies []event.Event) {
+	for i := range v.events[:min(len(v.events), maxFold)] {
+		copies = append(copies, v.events[i].event().Clone())
+	}
+	return copies
+}
+
+// cheapestQueued returns the queued fold that is taken to need least, and of those the oldest. It may be nil.
+func (h *Host) cheapestQueued() (best *stay) {
+	for _, s := range h.stays.busy {
+		if s.phase == queued && (best == nil || cmp.Or(cmp.Compare(s.cost, best.cost), cmp.Compare(s.startedAt, best.startedAt)) < 0) {
+			best = s.stay
+		}
+	}
+	return best
+}
+
+// shareBackground stops the dearest fold if a much cheaper one is queued. The stopped fold starts afresh
+// later, and is then taken to need several times what it has had. So long folds lose a bounded share of their work.
+func (h *Host) shareBackground() {
+	running := h.slow.running
+	if len(running) < maxSlowFolds || slices.ContainsFunc(running, func(f *slowFold) bool { return f.stopped.Load() }) {
+		return
+	}
+	dearest := slices.MaxFunc(running, func(a, b *slowFold) int { return cmp.Compare(a.need(), b.need()) })
+	if next := h.cheapestQueued(); next != nil && dearest.need() >= trialPauses+2<<next.cost {
+		s := dearest.stay
+		s.cost = max(s.cost, uint8(bits.Len64(uint64(2*dearest.pauses.Load()))))
+		s.stopSearch()
+	}
+}
+
+// stopSearch leaves the visit's slow fold to end unheard.
+func (v *visit) stopSearch() {
+	v.slow.stopped.Store(true)
+	v.phase, v.slow = queued, nil
+}
+
+// endSlowFold commits the fold, and starts one that is queued.
+func (h *Host) endSlowFold(f *slowFold) {
+	h.slow.running = slices.DeleteFunc(h.slow.running, func(other *slowFold) bool { return other == f })
+	if !f.stopped.Load() {
+		h.commitSlowFold(f.stay, f)
+	}
+	if next := h.cheapestQueued(); next != nil {
+		h.startSlowFold(next)
+	}
+}
+
+func (h *Host) commitSlowFold(s *stay, f *slowFold) {
+	if s.phase, s.slow, s.cost = starting, nil, 0; f.monitor.Lacks() {
+		h.fetch(s, &f.monitor)
+		return
+	}
+	if f.failed {
+		h.giveUp(s)
+		return
+	}
+	for i, w := range f.events[:f.folded] {
+		s.events[i].result = w.result
+	}
+	for i := range s.events {
+		if w := &s.events[i]; i < f.folded || w.batch.Sink == nil {
+			w.since = h.env.Now // a refusal of the commit must not end the visit
+		}
+	}
+	if h.commit(s, &f.monitor, &f.folding); s.large() {
+		s.loaded = &f.monitor
+	}
+}
+
+// keepCopies goes on with a slow fold whose senders have been told to try again.
+// Its commit will make their events repeats. To drop it would be to start afresh
+// with each try, and never finish.
+func (h *Host) keepCopies(s *stay) { s.events = h.waitingCopies(s.slow.copies) }
+
+// waitingCopies returns copies of a visit's events, to take their place.
+func (h *Host) waitingCopies(copies []event.Event) []waiting {
+	return h.appendUnawaited(nil, &batch{Batch: request.Batch{Events: copies}})
+}
+
+// appendUnawaited appends the events of a batch that has no sender here.
+func (h *Host) appendUnawaited(events []waiting, b *batch) []waiting {
+	for i := range b.Events {
+		events = append(events, waiting{batch: b, index: i, since: h.env.Now})
+	}
+	return events
+}

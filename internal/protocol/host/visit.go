@@ -1,0 +1,91 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+// phase is where a visit stands.
+type phase uint8
+
+const (
+	starting     phase = iota // nothing is in flight
+	parked                    // nor will be, while its shard is silent or not serving
+	calling                   // the last host was asked for the monitor
+	summoning                 // the home was asked
+	lackingRules              // the monitor's rules have not reached this node
+	fetching                  // the fold lacks pieces, and the home was asked for them
+	queued                    // the fold is slow, and waits for the background
+	searching                 // the fold runs in the background
+	committing
+)
+
+// visit is the work on one monitor that has events waiting here.
+type visit struct {
+	phase  phase
+	shard  int
+	epoch  uint64 // in which the last message was sent
+	sentAt time.Duration
+	events []waiting
+	folded int               // this many of them are in the commit
+	commit peerproto.Commit  // its Data is part of the stay's state
+	direct bool              // the monitor came straight from its last host
+	errand *peerproto.Errand // the first events, while they are left at the home
+
+	countedIn              *int // the window's count that includes it, or nil
+	startedAt, committedAt time.Duration
+
+	slow *slowFold // while the phase is searching
+	// While it is fetching:
+	wanted    []monitor.PieceID
+	questions []question
+	fetchedAt time.Duration // when the fetch began, or last got pieces
+	lasting   bool          // a fetch has outlasted its senders, and no commit is done since
+}
+
+func (h *Host) beginVisit(s *stay) {
+	var v *visit
+	if n := len(h.spare); n > 0 {
+		v, h.spare = h.spare[n-1], h.spare[:n-1]
+	} else {
+		v = &visit{}
+	}
+	v.shard = h.env.View.ShardOf(s.key())
+	h.stays.makeBusy(s, v, h.env.Now)
+	h.line.add(place{stay: s})
+}
+
+// endVisit lets the monitor stay, or forgets it.
+func (h *Host) endVisit(s *stay, keep bool) {
+	const maxSpare = 2048
+	v := s.visit
+	v.leaveWindow()
+	if h.stays.makeIdle(s, h.env.Now); keep {
+		h.stays.makeRoom(s)
+	} else {
+		h.stays.forget(s)
+	}
+	if len(h.spare) < maxSpare && cap(v.events) <= 16 && cap(v.commit.Verdicts) <= largeState {
+		clear(v.events)
+		*v = visit{events: v.events[:0], commit: peerproto.Commit{Verdicts: v.commit.Verdicts[:0]}}
+		h.spare = append(h.spare, v)
+	}
+}
+
+// acknowledge answers the events that were folded, and then ends the visit or starts it again for the rest.
+func (h *Host) acknowledge(s *stay) {
+	h.heard(s.shard)
+	for i := range s.events[:s.folded] {
+		h.answer(&s.events[i], s.events[i].result)
+	}
+	s.events, s.folded, s.lasting = slices.Delete(s.events, 0, s.folded), 0, false
+	if s.dropErrands(); len(s.events) > 0 {
+		s.phase = starting
+		h.line.add(place{stay: s})
+		return
+	}
+	h.endVisit(s, s.commit.Flags&peerproto.Ended == 0 && (!s.away || s.crowded || s.large()))
+}

@@ -1,0 +1,257 @@
+package peerproto
+
+import (
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/cluster"
+)
+
+// Prefix describes an older state that a summoner still has, so that only the rest need travel.
+type Prefix struct {
+	Length int
+	Hash   uint64
+}
+
+// PrefixOf describes state.
+func PrefixOf(state []byte) Prefix { return Prefix{len(state), xxhash.Sum64(state)} }
+
+func (p Prefix) append(b []byte) []byte {
+	if b = codec.Uint(b, p.Length); p.Length > 0 {
+		b = codec.Fixed64(b, p.Hash)
+	}
+	return b
+}
+
+func readPrefix(r *codec.Reader) (p Prefix) {
+	if p.Length = r.Below(maxLength); p.Length > 0 {
+		p.Hash = r.Fixed64()
+	}
+	return p
+}
+
+// Summon asks for a monitor on behalf of Host. As KindCall it goes to the
+// monitor's last host, which passes it on to the home if the monitor has left.
+type Summon struct {
+	Key  string
+	Host cluster.NodeID
+	Have Prefix
+	Hold bool // the host has the monitor, and only asks that its turn last until it commits
+
+	// Optional:
+	Turn   bool // the host wants a turn, even if no other host is waiting
+	Errand *Errand
+}
+
+// Append encodes the message for the home.
+func (m *Summon) Append(b []byte, to Route) []byte { return m.fields(to.Append(b, KindSummon)) }
+
+// AppendCall encodes the message for the last host.
+func (m *Summon) AppendCall(b []byte) []byte { return m.fields(append(b, KindCall)) }
+
+func (m *Summon) fields(b []byte) []byte {
+	b = codec.Bool(m.Have.append(codec.Uint(codec.Bytes(b, m.Key), m.Host)), m.Hold)
+	if m.Turn || m.Errand != nil {
+		b = codec.Bool(b, m.Turn)
+	}
+	if m.Errand != nil {
+		b = m.Errand.append(b)
+	}
+	return b
+}
+
+// Read decodes the fields.
+func (m *Summon) Read(r *codec.Reader) {
+	m.Key, m.Host, m.Have, m.Hold = r.View(), readNode(r), readPrefix(r), r.Bool()
+	if m.Turn = r.Len() > 0 && r.Bool(); r.Len() > 0 {
+		m.Errand = readErrand(r)
+	}
+}
+
+// Grant carries a monitor to its next host. Version 0 means that there is none
+// yet, and that it is to be born under Rules or newer ones.
+type Grant struct {
+	Key     string
+	Version uint64
+	Rules   uint64
+	Keep    Prefix // the state is this, which the summoner has, then Data
+	Data    []byte
+	Direct  bool   // sent by the last host
+	Refused uint64 // the commit that this answers, or 0 for a summons
+
+	Errands []*Errand // optional: other hosts' events, to be folded too
+}
+
+// SetState puts in the state, less what the summoner has of it.
+func (m *Grant) SetState(state []byte, have Prefix) {
+	if m.Data = state; have.Length > 0 && have.Length <= len(state) && PrefixOf(state[:have.Length]) == have {
+		m.Keep, m.Data = have, state[have.Length:]
+	}
+}
+
+// Append encodes the message.
+func (m *Grant) Append(b []byte) []byte {
+	b = codec.Fixed64(codec.Bytes(append(b, KindGrant), m.Key), m.Version)
+	b = codec.Bytes(m.Keep.append(codec.Uint(b, m.Rules)), m.Data)
+	b = codec.Uint(codec.Bool(b, m.Direct), m.Refused)
+	for _, e := range m.Errands {
+		b = e.append(b)
+	}
+	return b
+}
+
+// Read decodes the fields.
+func (m *Grant) Read(r *codec.Reader) {
+	m.Key, m.Version = r.View(), r.Fixed64()
+	m.Rules, m.Keep, m.Data = r.Uint(), readPrefix(r), r.Bytes()
+	m.Direct, m.Refused = r.Bool(), r.Uint()
+	for r.Len() > 0 && r.Err() == nil {
+		m.Errands = append(m.Errands, readErrand(r))
+	}
+}
+
+// Flags is what a shard's members know of a monitor without its state.
+type Flags uint8
+
+// The flags. Their values are stored.
+const (
+	Ended  Flags = 1 << iota
+	Open         // an instance has no verdict yet, or an event is not ready
+	Marked       // it has its "*" verdict
+	Reborn       // it lost a state, so it may not know all of its own verdicts
+)
+
+// Commit asks the home to replace version Base of a monitor with Version. A
+// version is a random number, so that it names one commit in any history.
+type Commit struct {
+	Key           string
+	Base, Version uint64
+	Rules         uint64
+	Flags         Flags
+	Deadline      time.Duration
+	Keep          int // the new state is this much of the old one, then Data
+	Data          []byte
+	Verdicts      []byte
+	Ticket        uint32 // comes back in Done, and tells the host which monitor is meant
+	Direct        bool   // the last host gave the monitor up, so it needs no Moved
+	Patient       bool   // nobody waits for it, so it may wait for company. Only from the fourth release on
+
+	Pieces   []Piece   // new ones that the state names. Only from the fourth release on
+	Receipts []Receipt // optional
+}
+
+// Bytes is about the size of the message.
+func (m *Commit) Bytes() int { return len(m.Data) + piecesBytes(m.Pieces) }
+
+// The bits of one byte of a commit's message.
+const (
+	directBit byte = 1 << iota
+	patientBit
+	piecesBit
+)
+
+func bit(set bool, value byte) byte {
+	if set {
+		return value
+	}
+	return 0
+}
+
+// Append encodes the message.
+func (m *Commit) Append(b []byte, to Route) []byte {
+	b = codec.Fixed64(codec.Fixed64(codec.Bytes(to.Append(b, KindCommit), m.Key), m.Base), m.Version)
+	b = AppendTime(append(codec.Uint(b, m.Rules), byte(m.Flags)), m.Deadline)
+	b = codec.Bytes(codec.Bytes(codec.Uint(b, m.Keep), m.Data), m.Verdicts)
+	b = append(codec.Uint(b, m.Ticket), bit(m.Direct, directBit)|bit(m.Patient, patientBit)|bit(len(m.Pieces) > 0, piecesBit))
+	if len(m.Pieces) > 0 {
+		b = appendPieces(b, m.Pieces)
+	}
+	for _, receipt := range m.Receipts {
+		b = codec.Uint(codec.Fixed64(b, receipt.ID), receipt.Conflicts)
+	}
+	return b
+}
+
+// Read decodes the fields.
+func (m *Commit) Read(r *codec.Reader) {
+	m.Key, m.Base, m.Version = r.View(), r.Fixed64(), r.Fixed64()
+	m.Rules, m.Flags, m.Deadline = r.Uint(), Flags(r.Byte()), ReadTime(r)
+	m.Keep, m.Data, m.Verdicts = r.Below(maxLength), r.Bytes(), r.Bytes()
+	m.Ticket = uint32(r.Below(maxLength))
+	bits := r.Byte()
+	m.Direct, m.Patient = bits&directBit != 0, bits&patientBit != 0
+	if bits&piecesBit != 0 {
+		m.Pieces = readPieces(r)
+	}
+	for r.Len() > 0 && r.Err() == nil {
+		m.Receipts = append(m.Receipts, Receipt{r.Fixed64(), r.Uint()})
+	}
+}
+
+// Done says that a commit, or an errand, is on the disks of all the shard's members.
+type Done struct {
+	Ticket   uint32
+	Version  uint64
+	LastHost cluster.NodeID // where the monitor ran before, or 0
+	Wanted   bool           // another node has had the monitor since
+
+	Conflicts uint64 // optional: from an errand's Receipt
+}
+
+// Append encodes the message.
+func (m *Done) Append(b []byte) []byte {
+	b = codec.Fixed64(codec.Uint(append(b, KindDone), m.Ticket), m.Version)
+	if b = codec.Bool(codec.Uint(b, m.LastHost), m.Wanted); m.Conflicts != 0 {
+		b = codec.Uint(b, m.Conflicts)
+	}
+	return b
+}
+
+// Read decodes the fields.
+func (m *Done) Read(r *codec.Reader) {
+	m.Ticket, m.Version, m.LastHost, m.Wanted = uint32(r.Below(maxLength)), r.Fixed64(), readNode(r), r.Bool()
+	if r.Len() > 0 {
+		m.Conflicts = r.Uint()
+	}
+}
+
+// Moved tells a monitor's last host that its copy, of this version, is no longer the latest.
+type Moved struct {
+	Key     string
+	Version uint64
+	// Invites is optional. It tells a host that must wait for its turn to send an Errand, for this
+	// version of the rules. Version is then that of its refused commit, or 0 for a summons.
+	Invites uint64
+}
+
+// Append encodes the message.
+func (m *Moved) Append(b []byte) []byte {
+	if b = codec.Fixed64(codec.Bytes(append(b, KindMoved), m.Key), m.Version); m.Invites != 0 {
+		b = codec.Uint(b, m.Invites)
+	}
+	return b
+}
+
+// Read decodes the fields.
+func (m *Moved) Read(r *codec.Reader) {
+	if m.Key, m.Version = r.View(), r.Fixed64(); r.Len() > 0 {
+		m.Invites = r.Uint()
+	}
+}
+
+// AppendTime appends a cluster time, rounded up to a millisecond.
+func AppendTime(b []byte, t time.Duration) []byte {
+	ms := t / time.Millisecond
+	if t%time.Millisecond != 0 {
+		ms++
+	}
+	return codec.Uint(b, ms)
+}
+
+// ReadTime reads what AppendTime wrote.
+func ReadTime(r *codec.Reader) time.Duration {
+	const most = uint64(1<<63-1) / uint64(time.Millisecond)
+	return time.Duration(min(r.Uint(), most)) * time.Millisecond
+}

@@ -1,0 +1,148 @@
+package peerproto
+
+import (
+	"slices"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/cluster"
+)
+
+// BulkBytes is the size from which a message takes so long to send that it holds up others.
+const BulkBytes = 2 << 20
+
+const (
+	// frameTarget is the size past which a frame is closed and another begun.
+	frameTarget = 1 << 20
+	// keptBuffer is the largest buffer that is used again.
+	keptBuffer = 256 << 10
+	// spareBuffers bounds the idle buffers, which all peers share.
+	spareBuffers = 32
+)
+
+// Header opens a Data frame.
+type Header struct {
+	Cluster  uint64
+	From, To cluster.NodeID
+}
+
+// Append encodes the header behind its channel.
+func (h Header) Append(b []byte, channel Channel) []byte {
+	return codec.Uint(codec.Uint(codec.Fixed64(append(b, channel), h.Cluster), h.From), h.To)
+}
+
+// ReadHeader reads what follows the channel.
+func ReadHeader(r *codec.Reader) Header { return Header{r.Fixed64(), readNode(r), readNode(r)} }
+
+// Outbox gathers messages into one frame for each node.
+type Outbox struct {
+	Cluster uint64
+	Self    cluster.NodeID
+
+	frames  []frame
+	open    map[cluster.NodeID]int // index into frames
+	recent  [64]int                // a guess at open, by the low bits of a node's id
+	spare   [][]byte
+	scratch [2048]byte
+}
+
+type frame struct {
+	to     cluster.NodeID
+	bytes  []byte
+	closed bool
+}
+
+func (f *frame) takes(to cluster.NodeID) bool {
+	return f.to == to && f.bytes != nil && !f.closed && len(f.bytes) < frameTarget
+}
+
+// Scratch returns an empty buffer for building one message.
+func (o *Outbox) Scratch() []byte { return o.scratch[:0] }
+
+// Send copies a message into the frame for a node.
+func (o *Outbox) Send(to cluster.NodeID, message []byte) {
+	guess := &o.recent[int(to)%len(o.recent)]
+	if *guess >= len(o.frames) || !o.frames[*guess].takes(to) {
+		*guess = o.frameFor(to)
+	}
+	f := &o.frames[*guess]
+	f.bytes = codec.Bytes(f.bytes, message)
+}
+
+// Build sends the message that encode appends, which has about so many bytes. A bulk one is built in its own frame.
+func (o *Outbox) Build(to cluster.NodeID, bytes int, encode func([]byte) []byte) {
+	if bytes < BulkBytes {
+		o.Send(to, encode(o.Scratch()))
+		return
+	}
+	const headRoom = 64
+	b := encode(make([]byte, headRoom, headRoom+bytes+bytes/8))
+	head := codec.Uint(Header{o.Cluster, o.Self, to}.Append(o.Scratch(), Data), len(b)-headRoom)
+	b = b[headRoom-len(head):]
+	copy(b, head)
+	if i, ok := o.open[to]; ok {
+		o.frames[i].closed = true // later messages must not pass this one
+	}
+	o.begin(to, b)
+}
+
+func (o *Outbox) frameFor(to cluster.NodeID) int {
+	if i, ok := o.open[to]; ok && o.frames[i].takes(to) {
+		return i
+	}
+	var buffer []byte
+	if n := len(o.spare); n > 0 {
+		buffer, o.spare = o.spare[n-1], o.spare[:n-1]
+	}
+	return o.begin(to, Header{o.Cluster, o.Self, to}.Append(buffer, Data))
+}
+
+// begin makes a frame the one that takes a node's next messages, and returns its index.
+func (o *Outbox) begin(to cluster.NodeID, bytes []byte) int {
+	if o.open == nil {
+		o.open = map[cluster.NodeID]int{}
+	}
+	o.open[to] = len(o.frames)
+	o.frames = append(o.frames, frame{to: to, bytes: bytes})
+	return len(o.frames) - 1
+}
+
+// HoldsBulk reports whether a frame of BulkBytes or more waits here for a node.
+func (o *Outbox) HoldsBulk(to cluster.NodeID) bool {
+	return slices.ContainsFunc(o.frames, func(f frame) bool { return f.to == to && len(f.bytes) >= BulkBytes })
+}
+
+// TakeOwn passes the frames that the node addressed to itself to receive, which
+// may send more. It reports whether there were any.
+func (o *Outbox) TakeOwn(receive func(frame []byte)) bool {
+	if _, ok := o.open[o.Self]; !ok {
+		return false
+	}
+	delete(o.open, o.Self)
+	for i := range len(o.frames) {
+		if f := o.frames[i]; f.to == o.Self && f.bytes != nil {
+			o.frames[i].bytes = nil
+			receive(f.bytes)
+			o.recycle(f.bytes)
+		}
+	}
+	return true
+}
+
+// Drain passes every other frame to send, which must copy it.
+func (o *Outbox) Drain(send func(to cluster.NodeID, frame []byte)) {
+	for _, f := range o.frames {
+		if f.bytes != nil {
+			send(f.to, f.bytes)
+			o.recycle(f.bytes)
+			delete(o.open, f.to)
+		}
+	}
+	clear(o.frames)
+	o.frames = o.frames[:0]
+}
+
+func (o *Outbox) recycle(b []byte) {
+	if cap(b) <= keptBuffer && len(o.spare) < spareBuffers {
+		o.spare = append(o.spare, b[:0])
+	}
+}

@@ -1,0 +1,134 @@
+// Package query asks the shards' homes on behalf of readers: about one monitor,
+// for proof that they are current, and for the stream of verdicts.
+package query
+
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+const (
+	resendAfter = 300 * time.Millisecond
+	giveUpAfter = 3 * time.Second
+)
+
+// Calls is the questions that a node has open. It is a state machine without I/O.
+type Calls struct {
+	env     *env.Env
+	lookups []*lookup
+	fences  []*fence
+	feeds   []*Feed
+	relay   relay
+	traffic uint64 // the node's count of events and commits, at the last tick
+}
+
+// New returns a node's calls. No call may begin before the node has a view.
+func New(env *env.Env) *Calls { return &Calls{env: env} }
+
+// call is what every open question has.
+type call struct {
+	id             uint64
+	sendAt, giveUp time.Duration
+}
+
+func (c *Calls) newCall(patience time.Duration) call {
+	return call{id: c.env.NewVersion(), giveUp: c.env.Now + patience}
+}
+
+// Receive handles a home's answer.
+func (c *Calls) Receive(message []byte) error {
+	r := codec.NewReader(message)
+	switch r.Byte() {
+	case peerproto.KindFound:
+		var m peerproto.Found
+		if m.Read(&r); r.Err() == nil {
+			c.found(&m)
+		}
+	case peerproto.KindFenced:
+		var m peerproto.Fenced
+		if m.Read(&r); r.Err() == nil {
+			c.fenced(&m)
+		}
+	case peerproto.KindPage:
+		var m peerproto.Page
+		m.Read(&r)
+		for _, f := range c.feeds {
+			if f.id == m.ID && r.Err() == nil && m.Shard < len(f.shards) {
+				f.page(&m)
+			}
+		}
+	case peerproto.KindRelay:
+		var m peerproto.Relay
+		if m.Read(&r); r.Err() == nil {
+			c.relay.hold(m)
+		}
+	}
+	return r.Err()
+}
+
+// ViewChanged makes the next tick repeat the questions whose home may have changed.
+func (c *Calls) ViewChanged() {
+	for _, f := range c.fences {
+		f.sendAt = min(f.sendAt, c.env.Now+resendAfter/8)
+	}
+	for _, l := range c.lookups {
+		l.sendAt = 0
+	}
+	for _, f := range c.feeds {
+		f.viewChanged()
+	}
+}
+
+// Tick repeats questions, and gives up on old ones.
+func (c *Calls) Tick() {
+	now := c.env.Now
+	c.lookups = slices.DeleteFunc(c.lookups, func(l *lookup) bool {
+		if now >= l.giveUp {
+			l.done(request.Monitor{}, request.ErrUnavailable)
+		} else if now >= l.sendAt {
+			c.sendLookup(l)
+		}
+		return now >= l.giveUp
+	})
+	c.fences = slices.DeleteFunc(c.fences, func(f *fence) bool {
+		if now >= f.giveUp {
+			f.done(f.answers, false)
+		} else if now >= f.sendAt {
+			c.sendFence(f)
+		}
+		return now >= f.giveUp
+	})
+	c.feeds = slices.DeleteFunc(c.feeds, func(f *Feed) bool { return f.closed })
+	traffic := c.env.Stats.EventsAcked + c.env.Stats.Commits
+	busy := traffic != c.traffic
+	c.traffic = traffic
+	for _, f := range c.feeds {
+		f.window.yield(busy, len(c.env.View.Nodes))
+		f.tick()
+	}
+	c.env.Stats.Subscribers = uint64(len(c.feeds))
+}
+
+// Start passes on relayed pages and asks for more history. It is due once in each turn,
+// which bounds how long reading this node's own shards can hold it up.
+func (c *Calls) Start() {
+	c.relay.pass(&c.env.Out, c.env.Now)
+	for _, f := range c.feeds {
+		f.askForMore()
+	}
+}
+
+// Flush wakes the readers that have been given something.
+func (c *Calls) Flush() {
+	for _, f := range c.feeds {
+		if f.offered {
+			f.offered = false
+			f.reader.Flush()
+		}
+	}
+}

@@ -1,0 +1,227 @@
+package query
+
+import (
+	"io"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+const (
+	// horizonCheck is how long a follower's first verdicts wait for the news that its cursor has expired.
+	horizonCheck = 300 * time.Millisecond
+	// refusalPause is how long a page that the reader refused waits to be read again.
+	refusalPause = 100 * time.Millisecond
+	// maxOverrun is how many bytes of new verdicts a paused reader is still given.
+	maxOverrun = 1 << 20
+)
+
+// Reader takes a feed's verdicts. The core calls it, so it must not block.
+type Reader interface {
+	// Offer gives all of a shard's wanted verdicts up to a log index, as the items
+	// of a peerproto.Page, which the reader must copy. A reader that returns false is
+	// offered them again later. One that is merely slow should Pause the feed.
+	Offer(shard int, through uint64, items []byte) bool
+	// Flush follows a run of offers, and End.
+	Flush()
+	// End is the last offer: io.EOF after a complete read, or why there is none.
+	End(err error)
+}
+
+// Feed merges every shard's verdicts for one reader.
+type Feed struct {
+	request.Selection
+	calls  *Calls
+	id     uint64
+	reader Reader
+	// From oldAt on, verdicts may have expired since the reading began.
+	oldAt time.Duration
+
+	shards  []feedShard
+	behind  int // shards that wait for a turn
+	turn    int // the shard whose turn came last
+	lanes   [lanes]lane
+	window  window
+	unread  int // without follow: shards that have not reached their target
+	giveUp  time.Duration
+	overrun int // bytes pushed since the pause began
+	begun   bool
+	paused  bool
+	offered bool
+	closed  bool
+}
+
+// feedShard is a feed's place in one shard.
+type feedShard struct {
+	after  uint64 // the reader has all through this index
+	known  uint64 // the home has sent all through this one, since the last read
+	target uint64 // without follow: where to stop
+	stage  stage
+	askAt  time.Duration // when it is asked next, unless it is behind
+	// unproven is the relay that the home has agreed to push through, until a page has come that way.
+	unproven cluster.NodeID
+	read     read // the latest
+}
+
+// stage is what a feed waits for in one shard.
+type stage uint8
+
+const (
+	resting stage = iota // for new verdicts, or for askAt
+	behind               // for its turn to be asked
+	asked                // for the home's answer
+)
+
+// Subscribe feeds a reader the verdicts after a cursor: all that are final now, or with Follow also all to come.
+func (c *Calls) Subscribe(from Cursor, wanted request.Selection, reader Reader) *Feed {
+	f := &Feed{
+		Selection: wanted, calls: c, id: c.env.NewVersion(), reader: reader,
+		oldAt: from.Since + min(c.env.Retain, c.env.RetainIdle), shards: make([]feedShard, len(from.After)),
+	}
+	f.turn = int(f.id % uint64(len(f.shards))) // so that short visits don't all favour the same shards
+	for i, after := range from.After {
+		f.shards[i].after = after
+	}
+	c.feeds = append(c.feeds, f)
+	switch {
+	case !f.Follow:
+		c.fence(0, giveUpAfter, f.begin)
+	case c.env.Now > f.oldAt:
+		c.fence(0, horizonCheck, f.begin)
+	default:
+		f.begin(nil, false)
+	}
+	return f
+}
+
+// Pause leaves verdicts on their homes' disks until Resume. The pages that are on their way are still offered.
+func (f *Feed) Pause() { f.paused = true }
+
+// Resume ends a pause.
+func (f *Feed) Resume() {
+	f.paused, f.overrun, f.giveUp = false, 0, f.calls.env.Now+giveUpAfter
+}
+
+// Close ends the feed without a word to its reader.
+func (f *Feed) Close() { f.closed = true }
+
+func (f *Feed) end(err error) {
+	if !f.closed {
+		f.closed = true
+		f.reader.End(err)
+		f.reader.Flush()
+	}
+}
+
+// missed reports whether verdicts that the reader is owed have expired.
+func (f *Feed) missed(s *feedShard, purged uint64) bool {
+	return purged > s.after && f.calls.env.Now > f.oldAt
+}
+
+// wants reports whether the feed has more to read from a shard.
+func (f *Feed) wants(s *feedShard) bool { return f.Follow || s.after < s.target }
+
+func (f *Feed) begin(fences []peerproto.Fenced, complete bool) {
+	for i, fence := range fences {
+		if !f.Part.Has(i) {
+			continue
+		}
+		s := &f.shards[i]
+		if f.missed(s, fence.Purged) {
+			f.end(request.ErrGone)
+		}
+		if s.target = fence.LastVerdict; s.after < s.target {
+			f.unread++
+		}
+	}
+	switch {
+	case f.Follow:
+	case !complete:
+		f.end(request.ErrUnavailable)
+	case f.unread == 0:
+		f.end(io.EOF)
+	}
+	f.begun, f.giveUp = true, f.calls.env.Now+giveUpAfter
+	f.tick()
+}
+
+func (f *Feed) tick() {
+	if f.closed || !f.begun || f.paused {
+		return
+	}
+	if !f.Follow && f.calls.env.Now >= f.giveUp {
+		f.end(request.ErrUnavailable)
+		return
+	}
+	f.steerLanes()
+	f.askWhatIsDue()
+}
+
+// page takes a home's answer to a read, or new verdicts that it pushes. Pages may be lost, repeated or late.
+func (f *Feed) page(p *peerproto.Page) {
+	if f.closed {
+		return
+	}
+	s, now := &f.shards[p.Shard], f.calls.env.Now
+	if f.missed(s, p.Purged) && p.After == s.after {
+		f.end(request.ErrGone)
+		return
+	}
+	// Only one answer may lead to the next read, or each repeated read would be repeated for good.
+	if p.Answer && s.stage == asked && p.After == s.read.after {
+		f.noteAnswer(s, p)
+		f.answered(s, p)
+	}
+	if !p.Answer {
+		if f.notePush(p.Shard); f.paused {
+			f.overrun += len(p.Items)
+		}
+	}
+	s.known = max(s.known, p.Through)
+	fits := p.After <= s.after && p.Through > s.after && (p.Answer || f.overrun <= maxOverrun)
+	switch {
+	case fits && !f.offer(p):
+		s.askAt = min(s.askAt, now+refusalPause)
+	case s.stage == resting && (p.More || s.after < s.known) && f.wants(s):
+		s.stage = behind
+		f.behind++
+	}
+	if !f.Follow && f.unread == 0 {
+		f.end(io.EOF)
+	}
+}
+
+// offer passes on the part of a page that the reader does not have.
+func (f *Feed) offer(p *peerproto.Page) bool {
+	s, items := &f.shards[p.Shard], p.Items
+	for r := codec.NewReader(items); r.Len() > 0; items = r.Rest() {
+		if index, _, _ := peerproto.ReadItem(&r); index > s.after {
+			break
+		}
+	}
+	if !f.reader.Offer(p.Shard, p.Through, items) {
+		return false
+	}
+	if s.after < s.target && p.Through >= s.target {
+		f.unread--
+	}
+	s.after, f.offered = p.Through, f.offered || len(items) > 0
+	return true
+}
+
+// ReadItems appends the wanted verdicts of an offer to list. They alias items.
+func ReadItems(list []verdict.Verdict, items []byte, wanted verdict.Outcomes) []verdict.Verdict {
+	for r := codec.NewReader(items); r.Len() > 0; {
+		_, key, verdicts := peerproto.ReadItem(&r)
+		for v := range peerproto.Verdicts(key, verdicts) {
+			if wanted.Has(v.Outcome) {
+				list = append(list, v)
+			}
+		}
+	}
+	return list
+}

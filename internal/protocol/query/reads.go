@@ -1,0 +1,113 @@
+package query
+
+import (
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+const (
+	// renewEvery is how often a follower confirms its place with each home. Through a relay it does so
+	// twice as often, since only a renewal shows that one home cannot reach the relay.
+	renewEvery = 2 * time.Second
+	// Every shard is asked for a small page at once, and its pages grow while it has more.
+	// So many shards that are a little behind catch up together.
+	smallPage, largePage = peerproto.SmallPage, 64 << 10
+	pageGrowth           = 4
+	// longestResend is the longest wait before a read is repeated.
+	longestResend = time.Second
+)
+
+// read is a question for a page, with its repeats.
+type read struct {
+	after uint64
+	limit int
+	epoch uint64
+	via   cluster.NodeID
+	began time.Duration
+	claim claim
+}
+
+// askWhatIsDue begins and renews the following of shards, and repeats the reads that have no answer.
+func (f *Feed) askWhatIsDue() {
+	now := f.calls.env.Now
+	for i := range f.shards {
+		if !f.Part.Has(i) {
+			continue
+		}
+		s := &f.shards[i]
+		if due := now >= s.askAt || s.read.via != f.via(i); !due || s.stage == behind {
+			continue
+		}
+		if _, route := f.calls.env.Route(i); route.Epoch != s.read.epoch || now-s.read.began >= giveUpAfter {
+			f.window.release(&s.read.claim) // its page is not likely to come
+		}
+		switch {
+		case !f.wants(s):
+		case s.stage == resting:
+			f.ask(i, smallPage)
+		default:
+			f.send(i, smallPage) // a page that is only slow should not come twice
+		}
+	}
+}
+
+// askForMore gives the shards that are behind their turns, as far as the window allows.
+// Going round the shards in order spreads the reads over the homes.
+func (f *Feed) askForMore() {
+	for f.behind > 0 && !f.paused && !f.closed && f.window.open(f.calls.env.Now) {
+		f.turn = (f.turn + 1) % len(f.shards)
+		if s := &f.shards[f.turn]; s.stage == behind {
+			f.behind--
+			f.ask(f.turn, min(pageGrowth*s.read.limit, largePage))
+			s.read.claim = f.window.claim(s.read.limit)
+		}
+	}
+}
+
+func (f *Feed) ask(shard, limit int) {
+	s := &f.shards[shard]
+	s.stage, s.read = asked, read{limit: limit, began: f.calls.env.Now}
+	f.send(shard, limit)
+}
+
+func (f *Feed) send(shard, limit int) {
+	env, s := f.calls.env, &f.shards[shard]
+	home, route := env.Route(shard)
+	m := peerproto.Read{ID: f.id, After: s.after, Limit: limit, Outcomes: f.Outcomes, Follow: f.Follow, Via: f.via(shard)}
+	env.Out.Send(home, m.Append(env.Out.Scratch(), route))
+	s.read.after, s.read.epoch, s.read.via, s.known = s.after, route.Epoch, m.Via, 0
+	s.askAt = env.Now + min(max(resendAfter, env.Now-s.read.began), longestResend)
+}
+
+// answered ends a shard's read.
+func (f *Feed) answered(s *feedShard, p *peerproto.Page) {
+	env := f.calls.env
+	f.window.release(&s.read.claim)
+	s.stage, f.giveUp = resting, env.Now+giveUpAfter
+	if !p.More {
+		s.read.limit = smallPage
+	} else if p.Through == p.After { // the home says that it is far behind
+		s.read.limit = largePage
+	}
+	if home, route := env.Route(p.Shard); f.Follow && route.Epoch == s.read.epoch {
+		// A home's shards are renewed together, in one frame, and different homes at different times.
+		const scatter = 0x9e3779b97f4a7c15
+		period := renewEvery
+		if s.read.via != 0 {
+			period /= 2
+		}
+		earliest := env.Now + period/2
+		s.askAt = earliest + period - time.Duration((uint64(earliest)+(f.id+uint64(home))*scatter>>1)%uint64(period))
+	}
+}
+
+// viewChanged makes the next tick ask the shards whose home may have changed.
+func (f *Feed) viewChanged() {
+	for i := range f.shards {
+		if s := &f.shards[i]; s.read.epoch != f.calls.env.View.Shards[i].Epoch {
+			s.askAt = 0
+		}
+	}
+}

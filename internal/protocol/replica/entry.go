@@ -1,0 +1,83 @@
+package replica
+
+import "rove.example/rove/internal/base/codec"
+
+// Op is what a log entry does.
+type Op uint8
+
+// The operations. Their numbers are stored.
+const (
+	Barrier Op = iota // nothing: committing it proves that the home is still the home
+	Write
+	Expire // deletes a monitor, its first Keep pieces, and the batches whose indexes Data lists
+)
+
+const maxKeep = 1 << 30
+
+// Entry is one step of a shard's log.
+type Entry struct {
+	Epoch  uint64 // in which it was made; with its index, this names the whole log up to it
+	Op     Op
+	Key    string
+	Header []byte
+	Keep   int // the new state is this much of the old one, then Data
+	Data   []byte
+	// Verdicts are new with this entry, and Previous is the index of the monitor's batch before.
+	Verdicts []byte
+	Previous uint64
+
+	ending []byte // once decoded: Data and Header as they end a stored value
+}
+
+// Append encodes the entry.
+func (e *Entry) Append(b []byte) []byte {
+	b = append(codec.Uint(b, e.Epoch), byte(e.Op))
+	if e.Op == Barrier {
+		return b
+	}
+	b = codec.Uint(codec.Uint(codec.Bytes(b, e.Key), e.Keep), len(e.Data)+len(e.Header)+1)
+	if b = codec.Bytes(appendValue(b, e.Data, e.Header), e.Verdicts); len(e.Verdicts) > 0 {
+		b = codec.Uint(b, e.Previous)
+	}
+	return b
+}
+
+func (e *Entry) read(r *codec.Reader) {
+	if e.Epoch, e.Op = r.Uint(), Op(r.Below(int(Expire)+1)); e.Op == Barrier {
+		return
+	}
+	e.Key, e.Keep, e.ending = r.View(), r.Below(maxKeep), r.Bytes()
+	if e.Header, e.Data = splitValue(e.ending); e.Header == nil {
+		r.Fail()
+	}
+	if e.Verdicts = r.Bytes(); len(e.Verdicts) > 0 {
+		e.Previous = r.Uint()
+	}
+}
+
+// keyOf reads only the key of an encoded entry.
+func keyOf(encoded []byte) string {
+	r := codec.NewReader(encoded)
+	r.Uint()
+	r.Byte()
+	return r.View()
+}
+
+// change says how the entry turns the monitor's old value into the new one: so many
+// bytes stay, and rest follows. Without the state that it builds on, the result has no state.
+func (e *Entry) change(old []byte) (keep int, rest []byte) {
+	if _, state := splitValue(old); e.Keep > len(state) {
+		return 0, e.withoutState()
+	}
+	return e.Keep, e.ending
+}
+
+func (e *Entry) withoutState() []byte { return e.ending[len(e.Data):] }
+
+func (e *Entry) version() uint64 {
+	r := codec.NewReader(e.Header)
+	return r.Fixed64()
+}
+
+// Batch returns the entry's verdicts, given its index.
+func (e *Entry) Batch(index uint64) Batch { return Batch{index, e.Key, e.Previous, e.Verdicts} }

@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"encoding/binary"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+// Header is what every member, the witness too, stores about a monitor.
+type Header struct {
+	Version     uint64 // 0 if there is no such monitor
+	Rules       uint64
+	Host        cluster.NodeID
+	Hops        uint64
+	Flags       peerproto.Flags
+	Deadline    time.Duration
+	Touched     time.Duration // when its last event or verdict was committed
+	LastVerdict uint64        // log index of its newest verdicts, or 0
+}
+
+// MaxHeaderBytes is room for any encoded header.
+const MaxHeaderBytes = 80
+
+// Append encodes the header.
+func (h *Header) Append(b []byte) []byte {
+	b = codec.Uint(codec.Uint(codec.Uint(codec.Fixed64(b, h.Version), h.Rules), h.Host), h.Hops)
+	b = peerproto.AppendTime(peerproto.AppendTime(append(b, byte(h.Flags)), h.Deadline), h.Touched)
+	return codec.Uint(b, h.LastVerdict)
+}
+
+// Record is a stored monitor. On a witness it has no State. On a holder that has
+// everything, a missing State is a lost one.
+type Record struct {
+	Header
+	State []byte
+}
+
+// A stored value is the state, then the encoded header and its length in one
+// byte. So a commit changes only the end of a value.
+func appendValue(b, state, header []byte) []byte {
+	return append(append(append(b, state...), header...), byte(len(header)))
+}
+
+func splitValue(value []byte) (header, state []byte) {
+	last := len(value) - 1
+	if last < 0 || int(value[last]) > last {
+		return nil, nil
+	}
+	at := last - int(value[last])
+	return value[at:last], value[:at:at]
+}
+
+func readRecord(value []byte) Record {
+	if len(value) == 0 {
+		return Record{}
+	}
+	header, state := splitValue(value)
+	return Record{readHeader(header), state}
+}
+
+func readHeader(encoded []byte) (h Header) {
+	r := codec.NewReader(encoded)
+	h.Version, h.Rules, h.Host, h.Hops = r.Fixed64(), r.Uint(), cluster.NodeID(r.Uint()), r.Uint()
+	h.Flags, h.Deadline, h.Touched = peerproto.Flags(r.Byte()), peerproto.ReadTime(&r), peerproto.ReadTime(&r)
+	h.LastVerdict = r.Uint()
+	return h
+}
+
+// Batch is the verdicts of one commit. A monitor's batches form a chain, newest first.
+type Batch struct {
+	Index    uint64
+	Key      string
+	Previous uint64
+	Verdicts []byte
+}
+
+func readBatch(index uint64, value []byte) Batch {
+	r := codec.NewReader(value)
+	return Batch{Index: index, Key: r.View(), Previous: r.Uint(), Verdicts: r.Rest()}
+}
+
+func batchKey(buffer *[8]byte, index uint64) string {
+	binary.BigEndian.PutUint64(buffer[:], index)
+	return codec.View(buffer[:])
+}

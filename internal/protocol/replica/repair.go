@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"bytes"
+	"iter"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+// Missing lists up to limit committed versions that have no state, pieces included, from a key
+// on, and the key to go on from, or "" at the end.
+func (r *Replica) Missing(from string, limit int) (wanted []peerproto.State, next string) {
+	skipped := 0
+	for key, rec := range r.Records(from) {
+		if limit--; limit < 0 || skipped >= maxScanBytes {
+			return wanted, own(key)
+		}
+		if skipped += len(rec.State); len(rec.State) == 0 {
+			wanted = append(wanted, peerproto.State{Key: own(key), Version: rec.Version})
+		}
+	}
+	return wanted, ""
+}
+
+// MissingInTail lists the tail's versions that have no state.
+func (r *Replica) MissingInTail() (wanted []peerproto.State) {
+	for i := range r.tail {
+		if e := r.Entry(i); e.Op == Write && len(readRecord(r.valueAfter(i)).State) == 0 {
+			wanted = append(wanted, peerproto.State{Key: e.Key, Version: e.version()})
+		}
+	}
+	return wanted
+}
+
+// valuesOf yields each state with its monitor's committed value, or nil, under the terms of Monitors.
+func (r *Replica) valuesOf(states []peerproto.State) iter.Seq2[peerproto.State, []byte] {
+	return func(yield func(peerproto.State, []byte) bool) {
+		r.readMany(len(states), func(i int) string { return states[i].Key }, new(int), func(i int, value []byte) bool {
+			return yield(states[i], value)
+		})
+	}
+}
+
+// Find returns the states of the wanted versions that this disk has, however
+// old it is: a version names one commit. An empty state says that this holder
+// already knew the version to be lost. It stops after about limit bytes.
+func (r *Replica) Find(wanted []peerproto.State, limit int) (found []peerproto.State) {
+	if r.End() == 0 {
+		return peerproto.BlankDisk()
+	}
+	for w, value := range r.valuesOf(wanted) {
+		rec := readRecord(value)
+		for i := range r.tail {
+			if e := r.Entry(i); e.Key == w.Key && e.version() == w.Version {
+				rec = readRecord(r.valueAfter(i))
+			}
+		}
+		if rec.Version == w.Version && (len(rec.State) > 0 || r.Has == cluster.States) {
+			w.State = bytes.Clone(rec.State)
+			found = append(found, w)
+			if limit -= len(rec.State); limit < 0 {
+				break
+			}
+		}
+	}
+	return found
+}
+
+// Fill puts states that Find returned on another disk in their places.
+func (r *Replica) Fill(states []peerproto.State) {
+	var keys []string
+	var values [][]byte
+	for s, value := range r.valuesOf(states) {
+		if len(s.State) == 0 {
+			continue
+		}
+		if value != nil && readRecord(value).Version == s.Version {
+			header, _ := splitValue(value)
+			keys, values = append(keys, s.Key), append(values, appendValue(nil, s.State, header))
+		}
+		for i := range r.tail {
+			if e := r.Entry(i); e.Key == s.Key && e.version() == s.Version {
+				e.Keep, e.Data = 0, s.State
+				r.tail[i].encoded = e.Append(nil)
+			}
+		}
+	}
+	for i, key := range keys {
+		r.disk.Put(r.monitors, key, values[i])
+	}
+	r.unsaved = true
+	r.forgetValues()
+}

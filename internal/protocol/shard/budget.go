@@ -1,0 +1,34 @@
+package shard
+
+import (
+	"time"
+
+	"rove.example/rove/internal/protocol/env"
+)
+
+const (
+	// lateTick is the time between two ticks that shows a node to be behind. Far more gets it declared down.
+	lateTick = 3 * env.TickEvery
+	// fullShare is the number of steps between no background work and all that is allowed.
+	fullShare = 16
+)
+
+// budgets is the background work that a tick may still spend, shared by all homes. What that work costs
+// depends on the disk and on the machine's load, so a late tick halves it, and each punctual one adds a step.
+type budgets struct {
+	copyBudget, sweepBudget, indexBudget, settleBudget, markBudget int
+
+	withheld  int // steps of the full share
+	renewedAt time.Duration
+}
+
+func (b *budgets) renew(now time.Duration) {
+	share := min(fullShare, fullShare-b.withheld+1)
+	if b.renewedAt != 0 && now-b.renewedAt > lateTick {
+		share = max(1, (fullShare-b.withheld)/2)
+	}
+	b.withheld, b.renewedAt = fullShare-share, now
+	b.copyBudget, b.settleBudget = copyBytesPerTick*share/fullShare, settlesPerTick*share/fullShare
+	b.markBudget = marksPerTick * share / fullShare
+	b.sweepBudget, b.indexBudget = sweepPerTick*share/fullShare, sweepPerTick*share/fullShare
+}

@@ -1,0 +1,94 @@
+package shard
+
+import (
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replica"
+)
+
+// commit is the one point of agreement: it accepts a host's new state only on top of the latest version.
+func (h *home) commit(host cluster.NodeID, c *peerproto.Commit) {
+	old, ok := h.current(c.Key)
+	if !ok {
+		return
+	}
+	done := waiter{kind: peerproto.KindCommit, node: host, id: c.Version, ticket: c.Ticket, hash: replica.HashKey(c.Key)}
+	t := h.tour(c.Key)
+	if old.Version == c.Version || t.hasServed(host, c.Version) { // sent again
+		h.wait(done)
+		return
+	}
+	if p := t.find(host); p != nil && p.refused != c.Version {
+		h.answered(p)
+	}
+	stale := old.Version != c.Base
+	if stale || !t.admits(host) || c.Base == 0 && c.Rules < h.env.NewestRules() || c.Keep > len(old.State) {
+		h.enqueue(c.Key, &old, wish{host: host, refused: c.Version})
+		return
+	}
+
+	c.Patient = c.Patient && t == nil // other hosts wait for a turn
+	header := old.Header
+	header.Rules, header.Host, header.Touched = c.Rules, host, h.env.Now
+	if done.lastHost = old.Host; old.Host != 0 && old.Host != host {
+		if c.Keep == len(old.State) && len(c.Data) == 0 { // only repeats, which change nothing
+			header.Host, done.lastHost = old.Host, host
+		} else {
+			header.Hops++
+		}
+		if !c.Direct {
+			moved := peerproto.Moved{Key: c.Key, Version: old.Version}
+			h.env.Out.Send(old.Host, moved.Append(h.env.Out.Scratch()))
+		}
+	}
+	h.writePieces(c)
+	h.write(c, &old, header)
+	h.env.Stats.Commits++
+	if t != nil {
+		h.answerErrands(t, c.Receipts) // first, so that the monitor's host is the last to acknowledge
+		h.endTurn(t, host, c.Version)
+	}
+	h.wait(done)
+}
+
+// write proposes a monitor's next version.
+func (h *home) write(c *peerproto.Commit, old *replica.Record, header replica.Header) {
+	header.Version, header.Deadline = c.Version, c.Deadline
+	header.Flags = c.Flags | old.Flags&^peerproto.Open
+	e := replica.Entry{Op: replica.Write, Key: c.Key, Keep: c.Keep, Data: c.Data, Verdicts: c.Verdicts, Previous: old.LastVerdict}
+	if header.Flags&peerproto.Reborn != 0 && len(c.Verdicts) > 0 {
+		e.Verdicts = h.withoutRepeats(c.Key, c.Verdicts, old)
+	}
+	if len(e.Verdicts) > 0 {
+		header.LastVerdict = h.replica.End() + 1
+	}
+	var room [replica.MaxHeaderBytes]byte
+	e.Header = header.Append(room[:0])
+	h.proposeWith(&e, c.Patient)
+	h.schedule(c.Key, &header)
+}
+
+// withoutRepeats drops the verdicts of instances that already have one, which a
+// monitor that lost its state cannot know.
+func (h *home) withoutRepeats(key string, verdicts []byte, old *replica.Record) (kept []byte) {
+	firstMark := old.Flags&peerproto.Marked == 0
+	for v := range peerproto.Verdicts(key, verdicts) {
+		firstMark = firstMark && v.Rule == verdict.Monitor
+	}
+	if firstMark { // the header shows that it is no repeat, which spares the disk
+		return verdicts
+	}
+	given := map[verdict.Instance]bool{}
+	for b := range h.replica.Chain(old.LastVerdict) {
+		for v := range peerproto.Verdicts(key, b.Verdicts) {
+			given[v.Instance] = true
+		}
+	}
+	for v := range peerproto.Verdicts(key, verdicts) {
+		if !given[v.Instance] {
+			kept = verdict.AppendBinary(kept, &v)
+		}
+	}
+	return kept
+}

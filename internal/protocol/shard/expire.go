@@ -1,0 +1,56 @@
+package shard
+
+import (
+	"slices"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/protocol/replica"
+)
+
+// expiry lists a monitor's batches of verdicts for its Expire entry. That takes reading
+// them all, so one with more than a portion of them goes on in later ticks.
+type expiry struct {
+	key     string
+	version uint64
+	next    uint64 // the newest batch that is not listed yet
+	listed  []byte
+}
+
+// expireAll is for monitors that are not in the tail.
+func (h *home) expireAll(keys []string) {
+	t := h.timers
+	for _, key := range keys {
+		if slices.ContainsFunc(t.expiring, func(x expiry) bool { return x.key == key }) {
+			continue
+		}
+		rec := h.replica.Committed(key)
+		if x := (expiry{key: key, version: rec.Version, next: rec.LastVerdict}); !h.expire(&x) {
+			t.expiring = append(t.expiring, x)
+		}
+	}
+}
+
+// goOnExpiring takes the oldest expiry a portion further, or drops it if its monitor has changed.
+func (h *home) goOnExpiring() {
+	t := h.timers
+	if len(t.expiring) == 0 || !h.allStarted() || h.full() {
+		return
+	}
+	if x := &t.expiring[0]; h.replica.Latest(x.key).Version != x.version || h.expire(x) {
+		t.expiring = slices.Delete(t.expiring, 0, 1)
+	}
+}
+
+// expire lists a portion of the batches. If those are the last, it proposes the entry and reports true.
+func (h *home) expire(x *expiry) bool {
+	bytes := 0
+	for b := range h.replica.Chain(x.next) {
+		x.listed, x.next = codec.Uint(x.listed, b.Index), b.Previous
+		if bytes += len(b.Verdicts); bytes >= env.PortionBytes && x.next != 0 {
+			return false
+		}
+	}
+	h.propose(&replica.Entry{Op: replica.Expire, Key: x.key, Keep: h.replica.CountPieces(x.key), Data: x.listed})
+	return true
+}

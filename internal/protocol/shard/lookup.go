@@ -1,0 +1,57 @@
+package shard
+
+import (
+	"slices"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+// describe says what is committed about a monitor. It fails while the rules are still on their way.
+func (h *home) describe(key string, from uint64) (found peerproto.Found, ok bool) {
+	if from != 0 {
+		found.Verdicts, found.Earlier = h.verdictsOf(key, from)
+		return found, true
+	}
+	rec := h.replica.Committed(key)
+	if rec.Version == 0 {
+		return found, true
+	}
+	if !h.load(key, &rec) {
+		return found, false
+	}
+	summary := h.set.monitor.Summary()
+	found = peerproto.Found{Host: rec.Host, Hops: rec.Hops, Rules: rec.Rules, Events: summary.Events, WaitingFor: h.set.monitor.Needs()}
+	switch {
+	case len(rec.State) == 0 || h.set.monitor.Lacks() || h.forgetful(&rec) || rec.Flags&peerproto.Marked != 0:
+		found.Status = request.Inconclusive
+	case summary.Waiting:
+		found.Status = request.Pending
+	case rec.Flags&peerproto.Ended != 0:
+		found.Status = request.Ended
+	default:
+		found.Status = request.Live
+	}
+	found.Verdicts, found.Earlier = h.verdictsOf(key, rec.LastVerdict)
+	return found, true
+}
+
+// verdictsOf returns a portion of a monitor's verdicts that ends with those at a log index, and the index of those before it.
+func (h *home) verdictsOf(key string, last uint64) (verdicts []byte, earlier uint64) {
+	var batches [][]byte
+	bytes := 0
+	for b := range h.replica.Chain(last) {
+		if b.Key != key { // the monitor has expired since the last portion
+			break
+		}
+		batches, bytes = append(batches, b.Verdicts), bytes+len(b.Verdicts)
+		if bytes >= env.PortionBytes && h.env.OldestRelease() >= cluster.FourthRelease {
+			earlier = b.Previous
+			break
+		}
+	}
+	slices.Reverse(batches)
+	return slices.Concat(batches...), earlier
+}

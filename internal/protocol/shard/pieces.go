@@ -1,0 +1,51 @@
+package shard
+
+import (
+	"bytes"
+
+	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replica"
+)
+
+// writePieces proposes a commit's pieces. They go before its state, so no log has a state without them.
+func (h *home) writePieces(c *peerproto.Commit) {
+	if len(c.Pieces) == 0 {
+		return
+	}
+	keys := replica.PiecesOf(c.Key)
+	for _, p := range c.Pieces {
+		e := keys.Entry(p, monitor.PieceHash(p.Bytes))
+		h.propose(&e)
+	}
+}
+
+// sendPieces answers a host. If a piece is not here, the host's state is not the latest, or else that state is lost.
+func (h *home) sendPieces(host cluster.NodeID, ask *peerproto.AskPieces) {
+	answer, keys := peerproto.Pieces{Key: ask.Key}, replica.PiecesOf(ask.Key)
+	for _, w := range ask.Wanted {
+		piece := h.replica.Latest(keys.Key(w.Number))
+		if piece.Version != w.Hash || len(piece.State) == 0 {
+			if rec := h.replica.Latest(ask.Key); rec.Version != ask.Version || h.giveUpState(ask.Key, &rec) {
+				h.summon(&peerproto.Summon{Key: ask.Key, Host: host})
+			}
+			return
+		}
+		answer.Pieces = append(answer.Pieces, peerproto.Piece{Number: w.Number, Bytes: piece.State})
+	}
+	h.holdTurn(ask.Key, host)
+	h.env.Out.Build(host, answer.Bytes(), answer.Append)
+}
+
+// giveUpState starts a monitor afresh, since a piece that its latest state needs is lost.
+func (h *home) giveUpState(key string, rec *replica.Record) bool {
+	rec.State = nil
+	return h.settle(key, rec, 0)
+}
+
+// shelf gives a monitor that runs at its home the pieces on this disk. Deadlines and lookups need no values.
+func (h *home) shelf(key string) *monitor.Shelf {
+	keys := replica.PiecesOf(key)
+	return &monitor.Shelf{Read: func(number int) []byte { return bytes.Clone(h.replica.Latest(keys.Key(number)).State) }}
+}

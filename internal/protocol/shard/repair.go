@@ -1,0 +1,243 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replica"
+)
+
+const (
+	fetchKeys     = 512
+	maxFetchBytes = 4 << 20
+	fetchResend   = 500 * time.Millisecond
+	// fetchGrace puts off giving up while states are still arriving.
+	fetchGrace = 2 * time.Second
+	// answerPatience is how long a working donor may be silent once the pending timeout has
+	// passed. It leaves time for the marks, which are promised within 15 s.
+	answerPatience = 10 * time.Second
+)
+
+// repair is a witness that has become the home because both holders are gone. It
+// knows every monitor's version, and asks all who ever held the shard for those
+// states. The shard waits until none is missing, or until the pending timeout has
+// passed and no donor is hopeful; the states that are missing then are lost.
+type repair struct {
+	set    *Set
+	seat   *seat
+	giveUp time.Duration
+	donors []*donor
+	survey survey
+}
+
+// survey uses the wait to list the monitors that would be owed a verdict.
+type survey struct {
+	owed     replica.Headers
+	cursor   string
+	done     bool
+	startsAt time.Duration
+}
+
+// donor is one pass through the missing states, with one node that may have them.
+type donor struct {
+	repair       *repair
+	node         cluster.NodeID
+	incarnation  uint64
+	serial       uint64
+	asked        []peerproto.State
+	cursor, next string
+	askAt        time.Duration
+	lacked       bool // it has lacked a state in this pass
+	again        bool // another pass may bring more: states came during this one, or it began with another process
+	waiting      bool // for its turn in the node's fetchQueue
+	fruitless    bool // its process has been through a whole pass that brought none
+	idle         bool // the question is empty, and only shows whether this node is heard
+	away         bool // its node is not working
+}
+
+// hopeful reports whether the donor may yet bring states.
+func (d *donor) hopeful() bool {
+	now, q := d.repair.set.env.Now, d.repair.set.fetchQueue(d.node)
+	within := func(at, length time.Duration) bool { return at != 0 && now < at+length }
+	switch {
+	case d.fruitless:
+		return false
+	case within(q.answeredAt, answerPatience), now < q.awaitedUntil:
+		return true
+	case within(q.probedAt, answerPatience) && !within(q.startedAt, answerPatience):
+		return true // it is in reach and only slow, unlike one that crashes whenever it is asked
+	}
+	return within(q.workingAt, fetchGrace) && now < d.repair.giveUp+answerPatience
+}
+
+func newRepair(s *Set, st *seat, last *repair) *repair {
+	p := &repair{set: s, seat: st, giveUp: s.env.Now + s.env.Pending}
+	if last != nil {
+		p.giveUp, p.survey = last.giveUp, last.survey
+	}
+	for _, node := range s.others(st) {
+		p.donors = append(p.donors, &donor{repair: p, node: node})
+	}
+	return p
+}
+
+func (p *repair) tick() {
+	env, heardAt := p.set.env, time.Duration(0)
+	for _, d := range p.donors {
+		n := env.View.Node(d.node)
+		if d.away = !n.Working(); !d.away && n.Incarnation != d.incarnation { // it may have another disk
+			midway := d.cursor != "" || d.serial != 0 && !d.idle
+			d.incarnation, d.fruitless, d.again = n.Incarnation, false, d.again || midway && env.Now < p.giveUp
+		}
+		q := p.set.fetchQueue(d.node)
+		if heardAt = max(heardAt, q.answeredAt); !d.away {
+			q.noteWorking(n.Incarnation, env.Now)
+		}
+	}
+	if env.Now-heardAt > fetchGrace {
+		// A node that hears nobody could publish nothing, and whoever it hears next may have the states.
+		p.giveUp = max(p.giveUp, env.Now+fetchGrace)
+	}
+	if env.Now >= p.giveUp && !slices.ContainsFunc(p.donors, (*donor).hopeful) {
+		p.writeOff()
+		return
+	}
+	p.surveyFurther()
+	for _, d := range p.donors {
+		if env.Now >= d.askAt && !d.away {
+			q := p.set.fetchQueue(d.node)
+			q.join(d)
+			q.advance()
+		}
+	}
+}
+
+// over reports whether the repair has ended, or a new epoch has replaced it.
+func (p *repair) over() bool { return p.seat.repair != p }
+
+func (p *repair) surveyFurther() {
+	r, v := &p.seat.replica, &p.survey
+	if v.done || p.set.indexBudget <= 0 || p.set.env.Now < v.startsAt {
+		return
+	}
+	wanted := func(s replica.Standing) bool { return s != replica.Finished }
+	v.cursor = p.set.walkIndex(r, v.cursor, wanted, func(key string, rec *replica.Record) {
+		if isOwed(rec) && !r.InTail(replica.HashKey(key)) {
+			v.owed.Push(key, &rec.Header)
+		}
+	})
+	v.done = v.cursor == ""
+}
+
+// ask sends the next stretch of the pass. The last one includes the tail.
+// An unanswered question is repeated as it was, so that a late answer counts.
+func (p *repair) ask(d *donor) {
+	env, r := p.set.env, &p.seat.replica
+	if d.serial == 0 {
+		if d.idle = d.fruitless; d.idle {
+			d.asked, d.next = nil, ""
+		} else if d.asked, d.next = r.Missing(d.cursor, fetchKeys); d.next == "" {
+			d.asked = append(d.asked, r.MissingInTail()...)
+		}
+		d.serial = env.NewVersion()
+	}
+	d.askAt = env.Now + fetchResend
+	env.Out.Send(d.node, p.seat.Append(env.Out.Scratch(), peerproto.KindProbe)) // its answer is small, and comes first
+	question := peerproto.States{Serial: d.serial, Items: d.asked}
+	env.Out.Send(d.node, question.Append(nil, p.seat.Route, peerproto.KindFetch))
+}
+
+// hear handles a donor's answer. It may be from an earlier epoch: where nodes stall, epochs can end sooner than answers come.
+func (p *repair) hear(from cluster.NodeID, kind peerproto.Kind, r *codec.Reader, message []byte) {
+	if kind == peerproto.KindPosition {
+		p.set.fetchQueue(from).probedAt = p.set.env.Now
+		return
+	}
+	var m peerproto.States
+	if m.Read(r); r.Err() == nil {
+		p.heard(from, &m, message)
+	}
+}
+
+// take stores the states of an answer. A version names one commit, so it does not matter which question it answers.
+func (p *repair) take(from cluster.NodeID, m *peerproto.States, message []byte) {
+	if !slices.ContainsFunc(m.Items, func(s peerproto.State) bool { return len(s.State) > 0 }) {
+		return
+	}
+	env := p.set.env
+	p.set.disk.Journal(message)
+	p.seat.replica.Fill(m.Items)
+	p.giveUp, p.set.fetchQueue(from).awaitedUntil = max(p.giveUp, env.Now+fetchGrace), env.Now+env.Pending
+	p.survey = survey{startsAt: env.Now + fetchGrace}
+	for _, d := range p.donors { // any of them may be the one to find that nothing is missing
+		d.again, d.fruitless = true, false
+	}
+}
+
+func (p *repair) heard(from cluster.NodeID, m *peerproto.States, message []byte) {
+	env, q := p.set.env, p.set.fetchQueue(from)
+	q.answeredAt = env.Now
+	p.take(from, m, message)
+	i := slices.IndexFunc(p.donors, func(d *donor) bool { return d.node == from && d.serial == m.Serial })
+	if i < 0 {
+		return
+	}
+	d := p.donors[i]
+	defer q.advance()
+	if d.idle {
+		d.serial = 0
+		return
+	}
+	if m.Blank() && p.stillNeeds(d.asked, nil) {
+		d.next = "" // the rest of the pass would bring nothing either
+	}
+	d.lacked = d.lacked || p.stillNeeds(d.asked, m.Items)
+	switch d.cursor, d.serial = d.next, 0; {
+	case d.next != "":
+		q.join(d)
+	case d.lacked:
+		d.fruitless, d.askAt = !d.again, env.Now+fetchResend
+		d.lacked, d.again = false, false
+	default:
+		p.finish()
+	}
+}
+
+// stillNeeds reports whether an answer left out a state that matters. It lists, in the order of the question, the states that its
+// donor has or knows to be lost. A version that the tail replaces doesn't matter, and the holders may have dropped it.
+func (p *repair) stillNeeds(asked, answered []peerproto.State) bool {
+	for _, s := range asked {
+		if len(answered) > 0 && answered[0].Version == s.Version && answered[0].Key == s.Key { // equal pieces share a version
+			answered = answered[1:]
+		} else if rec := p.seat.replica.Latest(s.Key); rec.Version == s.Version && len(rec.State) == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// writeOff gives the missing states up.
+func (p *repair) writeOff() {
+	env, r := p.set.env, &p.seat.replica
+	env.Log.Error("both holders of a shard are gone: its monitors without a state become inconclusive", "shard", p.seat.Shard)
+	for _, s := range r.MissingInTail() {
+		if rec := r.Latest(s.Key); rec.Version == s.Version && isOwed(&rec) {
+			p.survey.owed.Push(s.Key, &rec.Header)
+		}
+	}
+	if p.finish(); p.seat.home == nil {
+		return
+	}
+	// A holder that returns lacks this entry, so it is copied anew, and keeps no state that its peer has not.
+	p.seat.home.propose(&replica.Entry{Op: replica.Barrier})
+	p.seat.home.timers.losses.owed = p.survey.owed
+}
+
+func (p *repair) finish() {
+	p.seat.repair = nil
+	p.set.assume(p.seat, 0)
+	p.set.becomeHome(p.seat, nil)
+}

@@ -1,0 +1,54 @@
+package shard
+
+import (
+	"strings"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+// serve handles a message from a host or a reader. What it cannot take now, the sender repeats.
+func (h *home) serve(from cluster.NodeID, kind peerproto.Kind, r *codec.Reader) {
+	if h.full() {
+		return
+	}
+	switch kind {
+	case peerproto.KindSummon:
+		var m peerproto.Summon
+		if m.Read(r); r.Err() == nil && m.Hold {
+			h.holdTurn(m.Key, m.Host)
+		} else if r.Err() == nil {
+			h.summon(&m)
+		}
+	case peerproto.KindCommit:
+		var m peerproto.Commit
+		if m.Read(r); r.Err() == nil {
+			h.commit(from, &m)
+		}
+	case peerproto.KindAskPieces:
+		var m peerproto.AskPieces
+		if m.Read(r); r.Err() == nil {
+			h.sendPieces(from, &m)
+		}
+	case peerproto.KindLookup:
+		var m peerproto.Lookup
+		if m.Read(r); r.Err() == nil {
+			h.resolveDoubt(m.Key)
+			h.afterBarrier(waiter{kind: kind, node: from, id: m.ID, key: own(m.Key), from: m.From})
+		}
+	case peerproto.KindFence:
+		var m peerproto.Fence
+		if m.Read(r); r.Err() == nil && m.Rules <= h.env.NewestRules() {
+			h.afterBarrier(waiter{kind: kind, node: from, id: m.ID})
+		}
+	case peerproto.KindRead:
+		var m peerproto.Read
+		if m.Read(r); r.Err() == nil {
+			h.read(from, &m)
+		}
+	}
+}
+
+// own copies a string that aliases a message or a table.
+func own(s string) string { return strings.Clone(s) }

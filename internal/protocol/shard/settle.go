@@ -1,0 +1,122 @@
+package shard
+
+import (
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replica"
+)
+
+// dropped reports whether a client may have dropped an event of this monitor without saying which.
+func (h *home) dropped(name string) bool {
+	for _, d := range h.env.View.Drops {
+		if d.Filter.Has(cluster.SplitKey(name)) {
+			return true
+		}
+	}
+	return false
+}
+
+// forgetful reports whether the record may be older than a commit that an operator gave up.
+func (h *home) forgetful(rec *replica.Record) bool {
+	return h.env.Leaders()[h.Shard].WasReset && rec.Touched <= h.set.placement(h.seat).ResetAt && rec.Flags&peerproto.Reborn == 0
+}
+
+// lost reports whether the record lacks the state of its latest commit, or may.
+func (h *home) lost(rec *replica.Record) bool { return len(rec.State) == 0 || h.forgetful(rec) }
+
+// current returns a monitor's latest version. If that is not fit for a host to
+// build on, it first makes one that is. It fails while the rules are still on their way.
+func (h *home) current(key string) (rec replica.Record, ok bool) {
+	rec = h.replica.Latest(key)
+	if rec.Version == 0 || !h.lost(&rec) {
+		return rec, true
+	}
+	ok = h.settle(key, &rec, 0)
+	return h.replica.Latest(key), ok
+}
+
+// resolveDoubt gives a monitor the "*" verdict that it is owed, ahead of the sweep.
+// A key that only a drop filter knows gets its monitor this way.
+func (h *home) resolveDoubt(key string) {
+	rec := h.replica.Latest(key)
+	if rec.Version == 0 && h.dropped(key) {
+		rec.Rules, rec.Touched = h.env.NewestRules(), h.env.Now
+		h.settle(key, &rec, 0)
+	} else if rec.Version != 0 && h.inDoubt(key, &rec) {
+		h.settle(key, &rec, 0)
+	}
+}
+
+// load puts a record's state in the set's monitor. A lost state loads as a new monitor.
+func (h *home) load(name string, rec *replica.Record) bool {
+	entity, key := cluster.SplitKey(name)
+	rules := h.env.Rules(rec.Rules).Entity(entity)
+	if rules == nil {
+		return false
+	}
+	if err := h.set.monitor.Load(rules, key, rec.State); err != nil {
+		h.env.Log.Error("a monitor's state is unreadable", "entity", entity, "key", key, "error", err)
+		rec.State = nil
+		return h.set.monitor.Load(rules, key, nil) == nil
+	}
+	if h.set.monitor.Portion(env.PortionBytes); h.set.monitor.HasPieces() {
+		h.set.monitor.Use(h.shelf(name))
+	}
+	return true
+}
+
+// settle runs a monitor at its home: it marks what the monitor may have missed,
+// and fires the deadlines up to a time.
+func (h *home) settle(key string, rec *replica.Record, deadlines time.Duration) bool {
+	ok := h.run(key, rec, deadlines)
+	if ok {
+		h.timers.losses.noteSettled(key)
+	}
+	return ok
+}
+
+// run is settle for a monitor that is not among the losses any more.
+func (h *home) run(key string, rec *replica.Record, deadlines time.Duration) bool {
+	if !h.load(key, rec) {
+		return false
+	}
+	m, c := &h.set.monitor, peerproto.Commit{Key: key, Version: h.env.NewVersion()}
+	switch {
+	case len(rec.State) == 0 && rec.Version != 0:
+		m.Mark(verdict.StateLost, "both machines that held this monitor's state are gone")
+		c.Flags = peerproto.Reborn
+	case rec.Version != 0 && h.forgetful(rec):
+		m.Mark(verdict.StateLost, "an operator restarted this monitor's shard from a disk that may be out of date")
+		c.Flags = peerproto.Reborn
+	case rec.Flags&peerproto.Marked == 0 && h.dropped(key):
+		m.Mark(verdict.Dropped, "a client's buffer overflowed, and may have dropped an event of this key")
+	case rec.Deadline == 0 || rec.Deadline > deadlines:
+		h.schedule(key, &rec.Header)
+		return true
+	}
+	if m.Expire(deadlines); m.Lacks() {
+		return h.giveUpState(key, rec)
+	}
+	if c.Verdicts = env.AppendVerdicts(nil, m); len(c.Verdicts) > 0 {
+		rec.Touched = h.env.Now // or a verdict that comes long after the last event would expire at once
+	}
+	env.Describe(&c, m)
+	h.write(&c, rec, rec.Header)
+	return true
+}
+
+// noticeDrops starts a sweep of every shard when a client has reported a new drop filter.
+func (s *Set) noticeDrops() {
+	for _, d := range s.env.View.Drops {
+		if d.ID > s.dropsID {
+			s.dropsID = d.ID
+			for _, h := range s.homes {
+				h.sweepSoon()
+			}
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replica"
+)
+
+const (
+	// graceAfterStart lets events that waited out a failover arrive before any deadline fires.
+	graceAfterStart = 2 * time.Second
+	// timerSpacing is the least time between two looks through a shard's timers.
+	timerSpacing = 100 * time.Millisecond
+	// settlesPerLook bounds the work of one look, and settlesPerTick that of all a node's looks.
+	settlesPerLook, settlesPerTick = 256, 1024
+)
+
+// timers is what a home must do to monitors with no event or query to prompt it.
+// It lasts while the node stays the home, and a sweep rebuilds it.
+type timers struct {
+	due  map[string]time.Duration
+	next time.Duration // nothing is due before this
+
+	sweepAt     time.Duration // when the next sweep begins
+	sweepCursor string
+	sweeping    bool
+	// A sweep sees only the tables, so it waits until they hold the log through this index.
+	sweepAfter uint64
+	// urgent says that verdicts may be waiting for this sweep.
+	urgent bool
+
+	// reviewing is the standing that the review looks for now, or Finished once it has ended.
+	reviewing    replica.Standing
+	reviewCursor string
+
+	losses losses
+	// expiring has the expiries that are not done yet.
+	expiring []expiry
+}
+
+// sweepSoon starts the sweep again, for every monitor that the log has now.
+func (h *home) sweepSoon() {
+	t := h.timers
+	t.sweepAt, t.sweeping, t.sweepAfter, t.urgent = 0, false, h.replica.End(), true
+	t.reviewing, t.reviewCursor = replica.Timed, ""
+}
+
+// schedule sets or clears a monitor's timer. Distant ones are left to a later sweep.
+func (h *home) schedule(key string, header *replica.Header) {
+	at := header.Deadline
+	if header.Flags&peerproto.Marked == 0 && h.dropped(key) {
+		at = h.env.Now
+	}
+	h.scheduleAt(key, at)
+}
+
+func (h *home) scheduleAt(key string, at time.Duration) {
+	t := h.timers
+	if at == 0 || at > h.env.Now+2*h.sweepPeriod() {
+		if delete(t.due, key); len(t.due) == 0 {
+			t.due = nil // every commit comes here, and an empty map would cost it a read of memory
+		}
+		return
+	}
+	if len(t.due) == 0 {
+		t.next = at
+	}
+	if t.due == nil {
+		t.due = map[string]time.Duration{}
+	}
+	if t.due[key] != at {
+		t.due[own(key)], t.next = at, min(t.next, at)
+	}
+}
+
+func (h *home) fireTimers() {
+	t, now := h.timers, h.env.Now
+	if len(t.due) == 0 || now < t.next || h.set.settleBudget <= 0 || now < h.started+graceAfterStart || !h.keepingUp() {
+		return
+	}
+	var keys []string
+	t.next = now + time.Hour
+	for key, at := range maps.All(t.due) {
+		if at <= now {
+			keys = append(keys, key)
+		}
+		t.next = min(t.next, at)
+	}
+	t.next = max(t.next, now+timerSpacing)
+	slices.Sort(keys)
+	keys = keys[:min(len(keys), settlesPerLook)]
+	h.set.settleBudget -= len(keys)
+	for _, key := range keys {
+		rec := h.replica.Latest(key)
+		switch {
+		case rec.Version == 0, h.lost(&rec) && rec.Standing() == replica.Finished: // the index may overstate
+			delete(t.due, key)
+		case h.full():
+		case !h.tour(key).active() || now > t.due[key]+graceAfterStart: // hosts in the queue go first
+			h.settle(key, &rec, now)
+		}
+	}
+}
+
+// keepingUp reports whether all members answer, so that hosts can commit.
+func (h *home) keepingUp() bool {
+	for i := range h.members[1:] {
+		if m := &h.members[i+1]; !m.started || h.owes(m) && h.env.Now-m.owedAt > resendAfter {
+			return false
+		}
+	}
+	return true
+}

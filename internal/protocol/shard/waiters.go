@@ -1,0 +1,61 @@
+package shard
+
+import (
+	"slices"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replica"
+)
+
+// waiter is an answer that may be given once the log is committed through index.
+type waiter struct {
+	index uint64
+	kind  peerproto.Kind // of the question
+	node  cluster.NodeID
+	id    uint64 // the commit's version, or the call's id
+
+	// Of a lookup:
+	key  string
+	from uint64
+
+	// Of a commit or an errand:
+	hash      replica.KeyHash
+	ticket    uint32
+	lastHost  cluster.NodeID
+	conflicts uint64
+}
+
+// afterBarrier answers only once all members have taken a new entry, which a deposed home cannot bring about.
+func (h *home) afterBarrier(w waiter) {
+	h.propose(&replica.Entry{Op: replica.Barrier})
+	h.wait(w)
+}
+
+func (h *home) wait(w waiter) {
+	w.index = h.replica.End()
+	h.waiters = append(h.waiters, w)
+	h.answerWaiters()
+}
+
+func (h *home) answerWaiters() {
+	out, n := &h.env.Out, 0
+	for ; n < len(h.waiters) && h.waiters[n].index <= h.replica.Applied; n++ {
+		switch w := &h.waiters[n]; w.kind {
+		case peerproto.KindCommit:
+			done := peerproto.Done{Ticket: w.ticket, Version: w.id, LastHost: w.lastHost, Wanted: h.wanted(w.hash), Conflicts: w.conflicts}
+			out.Send(w.node, done.Append(out.Scratch()))
+		case peerproto.KindLookup:
+			if found, ok := h.describe(w.key, w.from); ok {
+				found.ID = w.id
+				out.Send(w.node, found.Append(out.Scratch()))
+			}
+		case peerproto.KindFence:
+			fenced := peerproto.Fenced{ID: w.id, Shard: h.Shard, LastVerdict: h.replica.LastVerdict, Purged: h.replica.Purged}
+			out.Send(w.node, fenced.Append(out.Scratch()))
+		}
+	}
+	if n > 0 {
+		h.waiters = slices.Delete(h.waiters, 0, n)
+	}
+}

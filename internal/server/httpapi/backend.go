@@ -1,0 +1,68 @@
+package httpapi
+
+import (
+	"context"
+
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/dropfilter"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// Backend is the node behind the HTTP interface. All methods are safe for
+// concurrent use. Those that wait on other nodes give up within 4 s, with
+// request.ErrUnavailable.
+type Backend interface {
+	// Standing returns at once with what this node believes now.
+	Standing() *Standing
+	// Confirm returns once Standing reflects every change made before the call.
+	Confirm(ctx context.Context) error
+
+	// Submit hands events to the core, and returns at once. The caller bounds how many are unanswered.
+	Submit(batch request.Batch)
+	// Hurry says that a sink has stopped being patient, with events unanswered: see host.Patient.
+	Hurry()
+	// AddDrops marks every monitor that the filter claims, and returns once that is durable.
+	AddDrops(ctx context.Context, filter dropfilter.Filter) error
+	// Monitor may return request.ErrNotFound.
+	Monitor(ctx context.Context, entity, key string) (request.Monitor, error)
+	// Subscribe reads verdicts after a cursor ("" for the start, "now" for the end so far). It may return request.ErrBadCursor.
+	Subscribe(after string, wanted request.Selection) (Subscription, error)
+
+	// PutRules stores a file that parses, and returns once new monitors everywhere get it.
+	PutRules(ctx context.Context, text string) (version uint64, err error)
+	// AddSeen adds names to the view's Seen set.
+	AddSeen(ctx context.Context, names []string) error
+	// Recover is the operator's word to go on without data that is gone for good.
+	Recover(ctx context.Context) error
+
+	Stats(ctx context.Context) (request.Stats, error)
+	// Ask runs, on a node (this one too), the handler that Handle gave for the topic.
+	Ask(ctx context.Context, node cluster.NodeID, topic string, question []byte) ([]byte, error)
+	// Handle registers a topic's handler. Each call of it has its own goroutine.
+	Handle(topic string, handler func(ctx context.Context, question []byte) ([]byte, error))
+}
+
+// Standing is a node's picture of the cluster. It is never changed once returned.
+type Standing struct {
+	Self  cluster.NodeID
+	View  *cluster.View // nil until the node is admitted
+	Rules *rules.Set    // the newest version, or nil
+	// Ready means that the node takes events. If it does not, Why says so in plain words.
+	Ready bool
+	Why   string
+	// Leader is the control group's leader, or 0 while this node hears from none.
+	Leader cluster.NodeID
+}
+
+// Subscription is one reader's place in the cluster's verdicts, for one goroutine.
+type Subscription interface {
+	// Next waits for verdicts, but at most half a second, so it may return none.
+	// They are valid until the next call. Without follow, it returns io.EOF after the last one.
+	// It may return request.ErrGone, and without follow request.ErrUnavailable.
+	Next(ctx context.Context) ([]verdict.Verdict, error)
+	// Cursor resumes right after all that Next has returned.
+	Cursor() string
+	Close()
+}

@@ -1,0 +1,124 @@
+package httpapi
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/schema"
+)
+
+var stateNames = [...]string{cluster.Up: "up", cluster.Leaving: "leaving", cluster.Down: "down", cluster.Left: "left"}
+
+// nodeName falls back on the number, for a node that this one has not heard of yet.
+func nodeName(view *cluster.View, id cluster.NodeID) string {
+	if id == 0 {
+		return ""
+	}
+	if view != nil && view.Node(id) != nil {
+		return view.Node(id).Name
+	}
+	return fmt.Sprintf("#%d", id)
+}
+
+func nodeNames(view *cluster.View, ids []cluster.NodeID) []string {
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		names[i] = nodeName(view, id)
+	}
+	return names
+}
+
+func (s *Server) getReady(*http.Request) (any, error) {
+	if standing := s.backend.Standing(); !standing.Ready {
+		return nil, notReady(standing)
+	}
+	return map[string]bool{"ready": true}, nil
+}
+
+// getCluster says that no shard is under-replicated only if it can know: with a view, and a leader to keep that fresh.
+func (s *Server) getCluster(*http.Request) (any, error) {
+	standing := s.backend.Standing()
+	if standing.View == nil {
+		return nil, notReady(standing)
+	}
+	state := describeCluster(standing)
+	state.Version, state.RetainMS = s.options.Version, s.options.Retain.Milliseconds()
+	if standing.Leader == 0 {
+		state.UnderReplicated = state.Shards + state.VotersBehind
+	}
+	return state, nil
+}
+
+func (s *Server) postRecover(r *http.Request) (any, error) {
+	s.log.Warn("an operator asked to go on without lost data", "from", r.RemoteAddr)
+	return map[string]bool{"accepted": true}, s.backend.Recover(r.Context())
+}
+
+func describeCluster(standing *Standing) schema.Cluster {
+	view := standing.View
+	state := schema.Cluster{
+		ID: fmt.Sprintf("%016x", view.Cluster), Self: nodeName(view, standing.Self), Ready: standing.Ready,
+		Leader: nodeName(view, standing.Leader), Voters: []string{}, Nodes: []schema.Node{},
+		Shards: len(view.Shards), UnderReplicated: view.UnderReplicated(), VotersBehind: view.VotersBehind,
+		RulesVersion: uint64(len(view.Rules)),
+	}
+	homes, seats := map[cluster.NodeID]int{}, map[cluster.NodeID]int{}
+	for i := range view.Shards {
+		shard := &view.Shards[i]
+		state.Epochs += shard.Epoch
+		homes[shard.Home()]++
+		working := 0
+		for _, m := range shard.Members {
+			if seats[m.Node]++; view.Node(m.Node).Working() {
+				working++
+			}
+		}
+		if shard.Lost {
+			state.Lost++
+		}
+		if shard.Lost || shard.Mode != cluster.Normal || working < 2 || !view.Node(shard.Home()).Working() {
+			state.Unavailable++
+		}
+	}
+	for _, n := range view.Nodes {
+		state.Nodes = append(state.Nodes, schema.Node{
+			ID: n.Name, State: stateNames[n.State], Addr: n.Addr, Voter: n.Voter, HoldsShards: n.Holds, Homes: homes[n.ID], Seats: seats[n.ID],
+		})
+		if n.Voter {
+			state.Voters = append(state.Voters, n.Name)
+		}
+	}
+	state.Problem = problem(standing, &state)
+	return state
+}
+
+// problem says what is wrong, the worst first.
+func problem(standing *Standing, state *schema.Cluster) string {
+	var sentences []string
+	add := func(wrong bool, format string, args ...any) {
+		if wrong {
+			sentences = append(sentences, fmt.Sprintf(format, args...))
+		}
+	}
+	var down []string
+	for _, n := range state.Nodes {
+		if n.State == stateNames[cluster.Down] {
+			down = append(down, n.ID)
+		}
+	}
+	if len(down) > 10 {
+		down = append(down[:10], fmt.Sprintf("and %d more", len(down)-10))
+	}
+	add(state.Lost > 0, "%d of %d shards have no complete copy on any running node. "+
+		"Bring the missing machines back, or run `rove recover` to go on without their data.", state.Lost, state.Shards)
+	add(state.Leader == "", "This node hears from no leader, so its picture may be old, and nodes, shards and rules can't change. "+
+		"If most of the voters (%s) are gone for good, run `rove recover`.", strings.Join(state.Voters, ", "))
+	add(state.Unavailable > state.Lost, "%d of %d shards are not serving, and their keys wait.", state.Unavailable-state.Lost, state.Shards)
+	add(!standing.Ready, "This node takes no events: %s.", standing.Why)
+	add(len(down) > 0, "Down: %s.", strings.Join(down, ", "))
+	add(state.ShardsBehind() > 0, "%d of %d shards are not fully copied.", state.ShardsBehind(), state.Shards)
+	add(state.VotersBehind > 0, "%d of %d voters are down or catching up.", state.VotersBehind, len(state.Voters))
+	return strings.Join(sentences, " ")
+}

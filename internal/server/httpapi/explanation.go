@@ -1,0 +1,71 @@
+package httpapi
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"rove.example/rove/internal/engine/explain"
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
+)
+
+// explaining bounds the memory that explanations take from the process, and from checking.
+var explaining = make(chan struct{}, 2)
+
+// explanation reads the monitor before the trace logs, so that they have whatever it has taken in.
+func (s *Server) explanation(ctx context.Context, entity, key string) (any, error) {
+	select {
+	case explaining <- struct{}{}:
+		defer func() { <-explaining }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	m, err := s.monitor(ctx, entity, key)
+	if err != nil {
+		return nil, err
+	}
+	trace, err := s.trace(ctx, entity, key)
+	if err != nil {
+		return nil, err
+	}
+	in := explain.Input{Monitor: m, Arrivals: make([]explain.Arrival, len(trace.Events))}
+	if in.Rules, err = s.rulesOfVersion(ctx, entity, m.RulesVersion); err != nil {
+		return nil, err
+	}
+	// A node that has left is not coming back. If it took events along, the monitor's count shows it.
+	for _, node := range s.backend.Standing().View.Nodes {
+		if node.State != cluster.Left && (slices.Contains(trace.Unreachable, node.Name) || slices.Contains(trace.Truncated, node.Name)) {
+			in.Unread = append(in.Unread, node.Name)
+		}
+	}
+	var parser event.Parser
+	for i, arrival := range trace.Events {
+		a := &in.Arrivals[i]
+		a.Node, a.At = arrival.Node, arrival.At
+		if err := parser.Parse(arrival.Event, &a.Event); err != nil {
+			return nil, fmt.Errorf("the trace log of %s has a bad event: %w", arrival.Node, err)
+		}
+	}
+	return explain.Explain(&in), nil
+}
+
+// rulesOfVersion returns nil for version 0, which a monitor shows while its state is out of reach.
+func (s *Server) rulesOfVersion(ctx context.Context, entity string, version uint64) (*rules.Entity, error) {
+	if version > uint64(len(s.backend.Standing().View.Rules)) {
+		if err := s.backend.Confirm(ctx); err != nil {
+			return nil, err
+		}
+	}
+	view := s.backend.Standing().View
+	if version == 0 || version > uint64(len(view.Rules)) {
+		return nil, nil
+	}
+	text, err := view.RulesText(version)
+	if err != nil {
+		return nil, err
+	}
+	set, err := rules.Parse(text)
+	return set.Entity(entity), err
+}

@@ -1,0 +1,266 @@
+package httpapi
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/sys/poll"
+)
+
+var errEarly = errors.New("a request came before the last one was answered")
+
+// expressStage is how far a connection's request has come.
+type expressStage uint8
+
+const (
+	idle      expressStage = iota
+	receiving              // its body is on the way
+	checking               // the core has its events
+	detoured               // postEvents has it
+	over                   // the connection is closed or released
+)
+
+// expressConn is one connection in the lane. It has one request at a time.
+type expressConn struct {
+	lane *expressLane
+	conn *poll.Conn
+	from string
+
+	mu       sync.Mutex
+	stage    expressStage
+	deadline time.Time // of the stage
+	timer    *time.Timer
+	request  *http.Request
+	body     *buffer // while it is being received
+	filled   int
+	paused   bool // until the answer is sent
+	last     bool // the server is closing, so this request is the last
+	answer   recordedAnswer
+}
+
+func (c *expressConn) enter(stage expressStage, limit time.Duration) {
+	if c.last {
+		limit = min(limit, time.Until(c.deadline))
+	}
+	c.stage, c.deadline = stage, time.Now().Add(limit)
+	c.timer.Reset(limit)
+}
+
+// begin takes up a request whose body comes next.
+func (c *expressConn) begin(r *http.Request) {
+	r.Body = http.NoBody
+	c.request, c.body, c.filled = r, newBuffer(int(r.ContentLength)), 0
+	c.enter(receiving, bodyTimeout)
+}
+
+// Data implements poll.Handler.
+func (c *expressConn) Data(unused []byte) (used int, err error) {
+	c.conn.Ration(expressHeadBytes + expressBodyBytes)
+	for more := true; more && used < len(unused); {
+		var n int
+		var body *buffer
+		n, body, err = c.read(unused[used:])
+		if used, more = used+n, body != nil; more {
+			c.post(body.bytes)
+			body.free()
+		}
+	}
+	if errors.Is(err, errEarly) {
+		c.conn.Pause()
+		return used, nil
+	}
+	return used, err
+}
+
+// read takes what it can of the next request, and returns its body once that is whole.
+func (c *expressConn) read(data []byte) (used int, body *buffer, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch c.stage {
+	case idle:
+		// Some clients end a body with a line break that they did not count.
+		if used = len(data) - len(bytes.TrimLeft(data, "\r\n")); used == len(data) {
+			return used, nil, nil
+		}
+		r, headBytes := c.lane.readHead(data[used:])
+		if r == nil || c.conn.Unsent() >= unsentLimit {
+			return len(data), nil, c.release(data[used:])
+		}
+		used, r.RemoteAddr = used+headBytes, c.from
+		c.begin(r)
+	case receiving:
+	default:
+		c.paused = true
+		return 0, nil, errEarly
+	}
+	n := copy(c.body.bytes[c.filled:], data[used:])
+	if c.filled += n; c.filled == len(c.body.bytes) {
+		body, c.body = c.body, nil
+		c.enter(checking, answerTimeout)
+	}
+	return used + n, body, nil
+}
+
+// release hands the connection back to net/http. It fails for a sender that leaves its answers unread.
+func (c *expressConn) release(unused []byte) error {
+	released, err := c.conn.Release(unused)
+	if err == nil {
+		c.leave()
+		go c.lane.returns.give(released)
+	}
+	return err
+}
+
+// post submits a body. One that is bad, or has to wait for anything, makes a detour through postEvents.
+func (c *expressConn) post(body []byte) {
+	s := c.lane.server
+	p := s.newPost()
+	if standing := s.backend.Standing(); standing.Ready && s.prepareAtOnce(standing, p, body) {
+		s.submit(standing, p.events, expressSink{p, c})
+		return
+	}
+	s.recycle(p)
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.stage != checking {
+		return
+	}
+	r := c.request.WithContext(s.ctx)
+	r.Body = io.NopCloser(bytes.NewReader(bytes.Clone(body)))
+	c.enter(detoured, bodyTimeout) // postEvents keeps to shorter deadlines itself
+	go func() {
+		var answer recordedAnswer
+		s.ServeHTTP(&answer, r)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.send(&answer)
+	}()
+}
+
+// prepareAtOnce is prepare for a body that is all here. It reports whether the events may be submitted.
+func (s *Server) prepareAtOnce(standing *Standing, p *post, body []byte) bool {
+	if !s.grow(s.ctx, p, len(body), 0) {
+		return false
+	}
+	copy(p.body.bytes, body)
+	return p.takeIn(s.ctx, 0) == nil && len(p.events) > 0 && firstUnknown(standing, p.events) < 0
+}
+
+// expressSink is a post that nobody waits for.
+type expressSink struct {
+	*post
+	to *expressConn
+}
+
+// Done answers the request after the last event.
+func (e expressSink) Done(index int, result request.Result) {
+	e.post.Done(index, result)
+	select {
+	case <-e.answered:
+		e.to.acknowledge(e.post)
+	default:
+	}
+}
+
+func (c *expressConn) acknowledge(p *post) {
+	s := c.lane.server
+	defer s.recycle(p)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.stage != checking {
+		return
+	}
+	if err := s.acknowledge(&c.answer, p); err != nil {
+		s.refuse(&c.answer, c.request, err)
+	}
+	c.send(&c.answer)
+}
+
+// send writes the request's answer, and then closes the connection or makes ready for the next.
+func (c *expressConn) send(answer *recordedAnswer) {
+	if c.stage == over {
+		return
+	}
+	if c.last {
+		answer.Header().Set("Connection", "close")
+	}
+	c.conn.Write(answer.take())
+	c.request = nil
+	if c.last {
+		c.close()
+	} else if c.enter(idle, c.lane.idleTime); c.paused {
+		c.paused = false
+		c.lane.poller.Post(c.conn.Resume)
+	}
+}
+
+// refuseLast answers with an error, and closes the connection.
+func (c *expressConn) refuseLast(err error) {
+	c.last = true
+	c.lane.server.refuse(&c.answer, c.request, err)
+	c.send(&c.answer)
+}
+
+func (c *expressConn) close() {
+	c.stage = over
+	c.conn.Close(nil)
+}
+
+// finishUp closes an idle connection, and gives any other lingerTime for its answer.
+func (c *expressConn) finishUp() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.last = true; c.stage == idle {
+		c.close()
+	} else if c.stage != over {
+		c.enter(c.stage, lingerTime)
+	}
+}
+
+// expire closes a connection whose stage has lasted too long, after a refusal if one is owed.
+func (c *expressConn) expire() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.stage == over || time.Now().Before(c.deadline):
+	case c.stage == idle:
+		c.close()
+	case c.stage == receiving && !c.last:
+		c.refuseLast(unreadable(os.ErrDeadlineExceeded))
+	default:
+		c.refuseLast(errNotStored)
+	}
+}
+
+// Owes implements poll.Answerer.
+func (c *expressConn) Owes() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.stage == receiving {
+		c.refuseLast(unreadable(io.ErrUnexpectedEOF))
+	}
+	c.paused = c.stage == checking || c.stage == detoured
+	return c.paused
+}
+
+// Closed implements poll.Handler.
+func (c *expressConn) Closed(error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.leave()
+}
+
+// leave takes the connection out of the lane.
+func (c *expressConn) leave() {
+	c.stage = over
+	c.timer.Stop()
+	c.lane.conns.Delete(c)
+	c.lane.open.Done()
+}

@@ -1,0 +1,228 @@
+package httpapi
+
+import (
+	"context"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/dropfilter"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/host"
+)
+
+// fake is a Backend that answers an event by its type: "conflict", "retry",
+// "stall" (not before release), and otherwise with an acknowledgement.
+// Of its three nodes, n2 answers as n1 does, and n3 never answers.
+type fake struct {
+	standing atomic.Pointer[Standing]
+
+	mu          sync.Mutex
+	quiet       bool // keep no record of events
+	behind      bool // start no batch
+	submitted   []string
+	stalled     []func()
+	filters     []dropfilter.Filter
+	handlers    map[string]func(context.Context, []byte) ([]byte, error)
+	confirm     func() error
+	verdicts    []verdict.Verdict
+	feedError   error // what a subscription ends with
+	feedsClosed int
+	asked       int
+	recovered   bool
+}
+
+func newFake() *fake {
+	f := &fake{handlers: map[string]func(context.Context, []byte) ([]byte, error){}, confirm: func() error { return nil }}
+	view := &cluster.View{Cluster: 7, Shards: make([]cluster.Shard, 1)}
+	for id := cluster.NodeID(1); id <= 3; id++ {
+		view.Nodes = append(view.Nodes, cluster.Node{ID: id, Name: "n" + strconv.Itoa(int(id)), Holds: true, Voter: true})
+		view.Shards[0].Members = append(view.Shards[0].Members, cluster.Member{Node: id, Wants: cluster.States, Has: cluster.States})
+	}
+	f.standing.Store(&Standing{Self: 1, View: view, Ready: true, Leader: 2})
+	return f
+}
+
+func (f *fake) locked(do func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	do()
+}
+
+// change publishes an edited copy of the standing.
+func (f *fake) change(edit func(*Standing)) {
+	f.locked(func() {
+		standing, view := *f.Standing(), *f.Standing().View
+		view.Nodes, view.Shards, view.Seen = slices.Clone(view.Nodes), slices.Clone(view.Shards), slices.Clone(view.Seen)
+		standing.View = &view
+		edit(&standing)
+		f.standing.Store(&standing)
+	})
+}
+
+func (f *fake) Standing() *Standing { return f.standing.Load() }
+
+func (f *fake) Confirm(context.Context) error {
+	var confirm func() error
+	f.locked(func() { confirm = f.confirm })
+	return confirm()
+}
+
+func (f *fake) Submit(batch request.Batch) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.behind {
+		batch.Sink.(host.Pacer).Started(firstAllowance)
+	}
+	for i := range batch.Events {
+		e := &batch.Events[i]
+		done := func(result request.Result) {
+			if !f.quiet {
+				f.submitted = append(f.submitted, string(event.AppendJSON(nil, e)))
+			}
+			batch.Sink.Done(i, result)
+		}
+		switch e.Type {
+		case "stall":
+			f.stall(batch, i)
+		case "conflict":
+			done(request.Conflict)
+		case "retry":
+			done(request.Retry)
+		default:
+			done(request.Acked)
+		}
+	}
+	batch.Sink.Flush()
+}
+
+// Hurry answers the events that stall.
+func (f *fake) Hurry() { f.release() }
+
+// stall records the event only at release, which shows whether its buffer was left alone.
+func (f *fake) stall(batch request.Batch, i int) {
+	f.stalled = append(f.stalled, func() {
+		if !f.quiet {
+			f.submitted = append(f.submitted, string(event.AppendJSON(nil, &batch.Events[i])))
+		}
+		batch.Sink.Done(i, request.Acked)
+		batch.Sink.Flush()
+	})
+}
+
+// release answers the stalled events, and returns their number.
+func (f *fake) release() (n int) {
+	f.locked(func() {
+		for _, answer := range f.stalled {
+			answer()
+		}
+		n, f.stalled = len(f.stalled), nil
+	})
+	return n
+}
+
+func (f *fake) taken() (events []string) {
+	f.locked(func() { events = slices.Clone(f.submitted) })
+	return events
+}
+
+func (f *fake) waiting() (n int) {
+	f.locked(func() { n = len(f.stalled) })
+	return n
+}
+
+func (f *fake) AddDrops(_ context.Context, filter dropfilter.Filter) error {
+	f.locked(func() { f.filters = append(f.filters, filter) })
+	return nil
+}
+
+func (f *fake) Monitor(_ context.Context, entity, key string) (request.Monitor, error) {
+	switch key {
+	case "unknown":
+		return request.Monitor{}, request.ErrNotFound
+	case "unreachable":
+		return request.Monitor{}, request.ErrUnavailable
+	}
+	return request.Monitor{
+		Status: request.Pending, Host: 3, Holders: []cluster.NodeID{1, 2}, Hops: 4, Events: 7,
+		WaitingFor: []event.ID{{Source: "pay", Seq: 1}}, Verdicts: []verdict.Verdict{{Entity: entity, Key: key}},
+	}, nil
+}
+
+func (f *fake) PutRules(_ context.Context, text string) (uint64, error) {
+	set, err := rules.Parse([]byte(text))
+	f.change(func(s *Standing) { s.Rules, s.View.Rules = set, append(slices.Clone(s.View.Rules), text) })
+	return uint64(len(f.Standing().View.Rules)), err
+}
+
+func (f *fake) AddSeen(_ context.Context, names []string) error {
+	f.change(func(s *Standing) {
+		s.View.Seen = slices.Compact(slices.Sorted(slices.Values(append(s.View.Seen, names...))))
+	})
+	return nil
+}
+
+func (f *fake) Recover(context.Context) error {
+	f.locked(func() { f.recovered = true })
+	return nil
+}
+
+func (f *fake) Stats(context.Context) (request.Stats, error) {
+	return request.Stats{
+		EventsAcked: uint64(len(f.taken())), Hops: 5, HopsFrom: map[cluster.NodeID]uint64{2: 5}, PeerSentBytes: 99,
+		Verdicts: map[request.RuleOutcome]uint64{{Entity: "parcel", Rule: "order", Outcome: verdict.Violated}: 3},
+	}, nil
+}
+
+func (f *fake) Ask(ctx context.Context, node cluster.NodeID, topic string, question []byte) ([]byte, error) {
+	f.locked(func() { f.asked++ })
+	if node == 3 {
+		return nil, request.ErrUnavailable
+	}
+	return f.handlers[topic](ctx, question)
+}
+
+func (f *fake) Handle(topic string, handler func(context.Context, []byte) ([]byte, error)) {
+	f.handlers[topic] = handler
+}
+
+// fakeFeed's cursor is an index in the fake's verdicts.
+type fakeFeed struct {
+	fake     *fake
+	next     int
+	outcomes verdict.Outcomes
+	follow   bool
+}
+
+func (f *fake) Subscribe(after string, wanted request.Selection) (Subscription, error) {
+	next, err := strconv.Atoi("0" + strings.TrimPrefix(after, "now"))
+	if err != nil {
+		return nil, request.ErrBadCursor
+	}
+	return &fakeFeed{f, next, wanted.Outcomes, wanted.Follow}, nil
+}
+
+func (s *fakeFeed) Next(context.Context) (verdicts []verdict.Verdict, err error) {
+	s.fake.locked(func() {
+		verdicts, err = slices.Clone(s.fake.verdicts[s.next:]), s.fake.feedError
+	})
+	switch s.next += len(verdicts); {
+	case len(verdicts) > 0:
+		return slices.DeleteFunc(verdicts, func(v verdict.Verdict) bool { return !s.outcomes.Has(v.Outcome) }), nil
+	case err == nil && !s.follow:
+		return nil, io.EOF
+	}
+	time.Sleep(5 * time.Millisecond)
+	return nil, err
+}
+
+func (s *fakeFeed) Cursor() string { return strconv.Itoa(s.next) }
+func (s *fakeFeed) Close()         { s.fake.locked(func() { s.fake.feedsClosed++ }) }

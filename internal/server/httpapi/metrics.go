@@ -1,0 +1,159 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// metrics holds the few counters that the interface keeps itself. The rest is read at each scrape.
+type metrics struct {
+	handler  http.Handler
+	refusals *prometheus.CounterVec
+	streams  prometheus.Gauge
+}
+
+func newMetrics(s *Server) *metrics {
+	m := &metrics{
+		refusals: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "rove_http_refusals_total", Help: "Calls answered with an error."}, []string{"code"}),
+		streams:  prometheus.NewGauge(prometheus.GaugeOpts{Name: "rove_client_streams", Help: "Open streams from client libraries."}),
+	}
+	for code := range statusOf {
+		m.refusals.WithLabelValues(string(code))
+	}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(m.refusals, m.streams, scraper{s},
+		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.handler = promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError, DisableCompression: true})
+	return m
+}
+
+// scraper is an unchecked collector, since its series follow the rules.
+type scraper struct{ server *Server }
+
+func (scraper) Describe(chan<- *prometheus.Desc) {}
+
+func (c scraper) Collect(out chan<- prometheus.Metric) {
+	s, page := c.server, page(out)
+	standing := s.backend.Standing()
+	page.gauge("rove_build_info", "The node's version.", 1, "version", s.options.Version)
+	page.gauge("rove_ready", "1 if this node takes events.", oneIf(standing.Ready))
+	page.gauge("rove_has_leader", "1 if this node hears from the control group's leader.", oneIf(standing.Leader != 0))
+	page.gauge("rove_ingest_bytes", "Memory held by events that are not yet answered.", float64(s.budget.inUse()))
+	page.counter("rove_events_dropped_total", "Events that this node's senders say they dropped.", s.drops.total.Load())
+	if s.options.Trace != nil {
+		trace := s.options.Trace.Stats()
+		page.gauge("rove_trace_bytes", "Size of the trace log.", float64(trace.Bytes))
+		page.counter("rove_trace_skipped_total", "Events that were checked, but left out of the trace log.", trace.Dropped)
+	}
+	if standing.View != nil {
+		page.cluster(standing)
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, statsTimeout)
+	defer cancel()
+	stats, err := s.ownStats(ctx)
+	page.gauge("rove_core_responding", "1 if the node's core gave its counters for this scrape.", oneIf(err == nil))
+	if err == nil {
+		page.stats(stats)
+		page.verdicts(standing, stats.Verdicts)
+	}
+}
+
+func oneIf(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// page takes the samples of one scrape. Labels come as name, value, name, value.
+type page chan<- prometheus.Metric
+
+func (p page) gauge(name, help string, value float64, labels ...string) {
+	p.sample(prometheus.GaugeValue, name, help, value, labels)
+}
+
+func (p page) counter(name, help string, value uint64, labels ...string) {
+	p.sample(prometheus.CounterValue, name, help, float64(value), labels)
+}
+
+func (p page) sample(kind prometheus.ValueType, name, help string, value float64, labels []string) {
+	constant := prometheus.Labels{}
+	for i := 0; i < len(labels); i += 2 {
+		constant[labels[i]] = labels[i+1]
+	}
+	desc := prometheus.NewDesc(name, help, nil, constant)
+	metric, err := prometheus.NewConstMetric(desc, kind, value)
+	if err != nil {
+		metric = prometheus.NewInvalidMetric(desc, err)
+	}
+	p <- metric
+}
+
+func (p page) cluster(standing *Standing) {
+	state := describeCluster(standing)
+	nodes := map[string]float64{}
+	for _, n := range state.Nodes {
+		nodes[n.State]++
+	}
+	for _, name := range stateNames {
+		p.gauge("rove_cluster_nodes", "The cluster's nodes.", nodes[name], "state", name)
+	}
+	p.gauge("rove_shards_under_replicated", "The cluster's shards that are not fully copied.", float64(state.ShardsBehind()))
+	p.gauge("rove_voters_behind", "The control group's voters that are down or catching up.", float64(state.VotersBehind))
+	p.gauge("rove_shards_unavailable", "The cluster's shards that are not serving.", float64(state.Unavailable))
+	p.gauge("rove_shards_lost", "The cluster's shards that wait for a missing machine or for rove recover.", float64(state.Lost))
+	p.gauge("rove_rules_version", "The newest version of the rules that this node has.", float64(state.RulesVersion))
+	for _, rule := range describeRules(standing) {
+		p.gauge("rove_rule_trigger_seen", "1 if any node has had an event of a type that triggers the rule.",
+			oneIf(rule.Seen), "entity", rule.Entity, "rule", rule.Rule)
+	}
+}
+
+func (p page) stats(s *schema.Stats) {
+	p.counter("rove_events_acked_total", "Events acknowledged by this node.", s.EventsAcked)
+	p.counter("rove_events_retried_total", "Events that their senders were told to send again.", s.EventsRetried)
+	p.counter("rove_conflicts_total", "Events refused for reusing an identity.", s.Conflicts)
+	p.counter("rove_births_total", "Monitors that began at this node.", s.Births)
+	p.counter("rove_hops_total", "Monitors that moved to this node.", s.Hops)
+	p.counter("rove_direct_hops_total", "Hops that came straight from the last host.", s.DirectHops)
+	p.counter("rove_refolds_total", "Commits that lost the version check, and were folded again.", s.Refolds)
+	p.counter("rove_commits_total", "Commits accepted as a home.", s.Commits)
+	p.counter("rove_bad_messages_total", "Peer messages refused as malformed or foreign.", s.BadMessages)
+	p.counter("rove_peer_sent_bytes_total", "Bytes sent to other nodes.", s.PeerSentBytes)
+	p.counter("rove_syncs_total", "Syncs of the journal.", s.Syncs)
+	p.sample(prometheus.CounterValue, "rove_sync_seconds_total", "Time spent in those syncs.", s.SyncSeconds, nil)
+	p.gauge("rove_events_waiting", "Events taken in and not yet answered.", float64(s.EventsWaiting))
+	p.gauge("rove_monitors_in_flight", "Monitors being summoned or committed.", float64(s.KeysInFlight))
+	p.gauge("rove_monitors_resident", "Monitors staying at this node.", float64(s.Resident))
+	p.gauge("rove_shard_homes", "Shards of which this node is the home.", float64(s.Homes))
+	p.gauge("rove_shard_seats", "Shards of which this node is a member.", float64(s.Seats))
+	p.gauge("rove_subscribers", "Verdict streams that this node feeds.", float64(s.Subscribers))
+	p.gauge("rove_peers", "Open connections to other nodes.", float64(s.Peers))
+}
+
+// verdicts gives every rule its zeros, or Prometheus would miss the increase to its first violation.
+func (p page) verdicts(standing *Standing, published []schema.RuleCounts) {
+	counts := map[ruleName]schema.Counts{}
+	for _, entity := range standing.Rules.Entities() {
+		counts[ruleName{entity.Name, verdict.Monitor}] = schema.Counts{}
+		for _, rule := range entity.Rules {
+			counts[ruleName{entity.Name, rule.Name}] = schema.Counts{}
+		}
+	}
+	for _, c := range published {
+		counts[ruleName{c.Entity, c.Rule}] = c.Counts
+	}
+	for name, c := range counts {
+		for outcome, n := range [...]uint64{verdict.Satisfied: c.Satisfied, verdict.Violated: c.Violated, verdict.Inconclusive: c.Inconclusive} {
+			p.counter("rove_verdicts_total", "Verdicts that this node published as a home.", n,
+				"entity", name.entity, "rule", name.rule, "outcome", verdict.Outcome(outcome).String())
+		}
+	}
+}

@@ -1,0 +1,47 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"rove.example/rove/internal/model/schema"
+)
+
+const monitorsPath = "/v1/monitors/"
+
+// getMonitor splits the path itself, because ServeMux's wildcards can't match the name "/".
+func (s *Server) getMonitor(r *http.Request) (any, error) {
+	parts := strings.Split(cmp.Or(r.URL.RawPath, r.URL.EscapedPath()), "/")[3:]
+	if len(parts) >= 2 {
+		entity, entityErr := url.PathUnescape(parts[0])
+		key, keyErr := url.PathUnescape(parts[1])
+		if entityErr == nil && keyErr == nil && entity != "" && key != "" {
+			switch strings.Join(parts[2:], "/") {
+			case "":
+				return s.monitor(r.Context(), entity, key)
+			case "events":
+				return s.trace(r.Context(), entity, key)
+			case "explanation":
+				return s.explanation(r.Context(), entity, key)
+			}
+		}
+	}
+	return nil, refusal(schema.BadRequest, "the path must be %sENTITY/KEY, with any slash in a name written as %%2F", monitorsPath)
+}
+
+func (s *Server) monitor(ctx context.Context, entity, key string) (schema.Monitor, error) {
+	m, err := s.backend.Monitor(ctx, entity, key)
+	if err != nil {
+		return schema.Monitor{}, err
+	}
+	view := s.backend.Standing().View
+	return schema.Monitor{
+		Entity: entity, Key: key, Status: m.Status,
+		Host: nodeName(view, m.Host), Holders: nodeNames(view, m.Holders), Witnesses: nodeNames(view, m.Witnesses),
+		Hops: m.Hops, Events: m.Events, RulesVersion: m.RulesVersion,
+		WaitingFor: orEmpty(m.WaitingFor), Verdicts: orEmpty(m.Verdicts), VerdictsTruncated: m.VerdictsTruncated,
+	}, nil
+}

@@ -1,0 +1,139 @@
+package httpapi
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
+)
+
+// seenInterval is the least time between two of a node's reports.
+const seenInterval = 250 * time.Millisecond
+
+// seenName is how the view's Seen set spells an event type. It names the type
+// and not the rule, so a rule that is edited into a typing error shows as unseen again.
+func seenName(entity, eventType string) string { return strconv.Quote(entity) + eventType }
+
+// unseen returns those of the types that are not in the view's Seen set.
+func unseen(view *cluster.View, entity string, types []string) []string {
+	return slices.DeleteFunc(slices.Clone(types), func(eventType string) bool { return view.HasSeen(seenName(entity, eventType)) })
+}
+
+// typesOf returns the types that trigger a rule, and all the types that it names. Any term triggers a never rule.
+func typesOf(rule *rules.Rule) (triggers, all []string) {
+	add := func(term *rules.Term) {
+		if term != nil {
+			all = append(all, term.Types...)
+		}
+	}
+	add(rule.When)
+	for _, chain := range rule.Pattern.Chains {
+		for _, step := range chain {
+			add(step.Term)
+			add(step.Not)
+		}
+	}
+	slices.Sort(all)
+	if all = slices.Compact(all); rule.When == nil {
+		return all, all
+	}
+	return rule.When.Types, all
+}
+
+// seenTypes notices the first event of each type that the rules name, and tells the cluster.
+type seenTypes struct {
+	watch atomic.Pointer[watchList]
+	wake  chan struct{}
+
+	mu       sync.Mutex
+	unposted []string
+}
+
+// watchList holds the types that one standing had not seen: by entity, by type, whether one has come since.
+type watchList struct {
+	rules *rules.Set
+	seen  int
+	types map[string]map[string]*atomic.Bool
+}
+
+func newSeenTypes() *seenTypes { return &seenTypes{wake: make(chan struct{}, 1)} }
+
+func newWatchList(standing *Standing) *watchList {
+	list := &watchList{rules: standing.Rules, seen: len(standing.View.Seen), types: map[string]map[string]*atomic.Bool{}}
+	for _, rule := range describeRules(standing) {
+		for _, eventType := range rule.UnseenTypes {
+			if list.types[rule.Entity] == nil {
+				list.types[rule.Entity] = map[string]*atomic.Bool{}
+			}
+			list.types[rule.Entity][eventType] = new(atomic.Bool)
+		}
+	}
+	return list
+}
+
+// notice costs one map lookup an event while some type is unseen, and nothing after that.
+func (s *seenTypes) notice(standing *Standing, events []event.Event) {
+	list := s.watch.Load()
+	if list == nil || list.rules != standing.Rules || list.seen != len(standing.View.Seen) {
+		list = newWatchList(standing)
+		s.watch.Store(list)
+	}
+	if len(list.types) == 0 {
+		return
+	}
+	var types map[string]*atomic.Bool
+	for i := range events {
+		e := &events[i]
+		if i == 0 || e.Entity != events[i-1].Entity {
+			types = list.types[e.Entity]
+		}
+		if came := types[e.Type]; came != nil && !e.Dropped && !came.Load() && !came.Swap(true) {
+			s.add(seenName(e.Entity, e.Type))
+		}
+	}
+}
+
+func (s *seenTypes) add(names ...string) {
+	s.mu.Lock()
+	s.unposted = append(s.unposted, names...)
+	s.mu.Unlock()
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// publish reports what was noticed, until it succeeds or another node has reported the same.
+func (s *seenTypes) publish(ctx context.Context, backend Backend, log *slog.Logger) {
+	for {
+		select {
+		case <-s.wake:
+		case <-ctx.Done():
+			return
+		}
+		s.mu.Lock()
+		names := s.unposted
+		s.unposted = nil
+		s.mu.Unlock()
+		slices.Sort(names)
+		names = slices.DeleteFunc(slices.Compact(names), func(name string) bool { return backend.Standing().View.HasSeen(name) })
+		if len(names) == 0 {
+			continue
+		}
+		if err := backend.AddSeen(ctx, names); err != nil {
+			log.Debug("new event types not reported yet", "error", err)
+			s.add(names...)
+		}
+		select {
+		case <-time.After(seenInterval):
+		case <-ctx.Done():
+		}
+	}
+}

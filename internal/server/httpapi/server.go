@@ -1,0 +1,180 @@
+// Package httpapi serves a node's HTTP interface over a Backend.
+package httpapi
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"log/slog"
+	"maps"
+	"net/http"
+	"net/http/pprof"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/storage/tracelog"
+	"rove.example/rove/internal/sys/poll"
+)
+
+const readyPath = "/readyz"
+
+// Options configure a Server. All but Poller are optional.
+type Options struct {
+	// Poller reads the client libraries' streams. With TLS, the listener under it must be a poll.Listener.
+	Poller *poll.Poller
+	// Token is the bearer token that every call but /readyz needs.
+	Token   string
+	Trace   *tracelog.Log
+	Log     *slog.Logger
+	Version string
+	// Retain is how long repeats are recognised. Senders are told, so that they give up sooner.
+	Retain time.Duration
+}
+
+// Server is the HTTP interface. It sets its own deadlines on bodies and
+// streams, so the http.Server around it must have no read or write timeout.
+type Server struct {
+	backend   Backend
+	options   Options
+	log       *slog.Logger
+	tokenHash [sha256.Size]byte
+	origins   http.CrossOriginProtection
+	mux       *http.ServeMux
+	// readerTimeout is how long a caller may leave an answer or a stream of verdicts unread.
+	readerTimeout time.Duration
+
+	ctx     context.Context // ends at Close
+	cancel  context.CancelFunc
+	closing sync.Mutex // orders spawn and Close
+	running sync.WaitGroup
+
+	budget               *budget
+	poller               *poll.Poller
+	stragglers, patients stragglers
+	seen                 *seenTypes
+	drops                dropCounter
+	stats                statsCache
+	metrics              *metrics
+}
+
+// New returns a server, and registers its topics with the backend.
+func New(b Backend, o Options) *Server {
+	s := &Server{
+		backend: b, options: o, log: o.Log, tokenHash: sha256.Sum256([]byte(o.Token)), mux: http.NewServeMux(),
+		budget: newBudget(), poller: o.Poller, seen: newSeenTypes(), readerTimeout: time.Minute,
+	}
+	if s.log == nil {
+		s.log = slog.New(slog.DiscardHandler)
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.stragglers.wait, s.patients.wait = stragglerTime, patientTime
+	s.metrics = newMetrics(s)
+	s.addRoutes()
+	b.Handle(statsTopic, s.answerStats)
+	b.Handle(traceTopic, s.answerTrace)
+	s.spawn(func() { s.seen.publish(s.ctx, b, s.log) })
+	return s
+}
+
+// methods gives a path's handler for each HTTP method.
+type methods map[string]http.HandlerFunc
+
+func (s *Server) addRoutes() {
+	for path, handlers := range s.routes() {
+		for method, handler := range handlers {
+			s.mux.Handle(method+" "+path, handler)
+		}
+		allowed := strings.Join(slices.Sorted(maps.Keys(handlers)), ", ")
+		s.mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Allow", allowed)
+			s.refuse(w, r, refusal(schema.MethodNotAllowed, "this path takes only %s", allowed))
+		})
+	}
+	s.mux.HandleFunc("/debug/pprof/", pprof.Index)
+	s.mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	s.mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	s.mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	s.mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		s.refuse(w, r, refusal(schema.NotFound, "no such path: GET /v1/openapi.yaml lists the calls"))
+	})
+}
+
+// routes lists the calls. openapi.yaml describes each of them.
+func (s *Server) routes() map[string]methods {
+	const get, post, put = http.MethodGet, http.MethodPost, http.MethodPut
+	return map[string]methods{
+		"/v1/events":          {post: s.postEvents},
+		clientproto.Path:      {get: s.getStream},
+		"/v1/verdicts":        {get: s.getVerdicts},
+		monitorsPath:          {get: s.asJSON(s.getMonitor)},
+		"/v1/rules":           {get: s.getRules, put: s.putRules},
+		"/v1/rules/status":    {get: s.asJSON(s.getRulesStatus)},
+		"/v1/cluster":         {get: s.asJSON(s.getCluster)},
+		"/v1/cluster/stats":   {get: s.asJSON(s.getClusterStats)},
+		"/v1/cluster/recover": {post: s.asJSON(s.postRecover)},
+		"/v1/openapi.yaml":    {get: getOpenAPI},
+		"/metrics":            {get: s.metrics.handler.ServeHTTP},
+		readyPath:             {get: s.asJSON(s.getReady)},
+	}
+}
+
+// ServeHTTP checks who is calling, and routes the call.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	switch {
+	case isPage(r):
+		s.getPage(w, r)
+	case r.URL.Path != readyPath && !s.authorized(r):
+		w.Header().Set("WWW-Authenticate", `Bearer realm="rove"`)
+		s.refuse(w, r, refusal(schema.Unauthorized, "this call needs the cluster's token (ROVE_TOKEN), as Authorization: Bearer TOKEN"))
+	case s.origins.Check(r) != nil:
+		// With no token, any page in the user's browser could otherwise post to a node on loopback.
+		s.refuse(w, r, refusal(schema.Forbidden, "a page from another origin may not change anything"))
+	default:
+		s.mux.ServeHTTP(w, r)
+	}
+}
+
+// authorized compares hashes, so that its time tells nothing of the token, not even its length.
+func (s *Server) authorized(r *http.Request) bool {
+	if s.options.Token == "" {
+		return true
+	}
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	hash := sha256.Sum256([]byte(strings.TrimSpace(token)))
+	return subtle.ConstantTimeCompare(hash[:], s.tokenHash[:]) == 1 && strings.EqualFold(scheme, "Bearer")
+}
+
+// submit is the one way in for valid events.
+func (s *Server) submit(standing *Standing, events []event.Event, sink request.Sink) {
+	s.seen.notice(standing, events)
+	if s.options.Trace != nil {
+		s.options.Trace.Append(events)
+	}
+	s.backend.Submit(request.Batch{Events: events, Sink: sink})
+}
+
+// spawn runs f in a goroutine that Close waits for. After Close it only returns false.
+func (s *Server) spawn(f func()) bool {
+	s.closing.Lock()
+	defer s.closing.Unlock()
+	if s.ctx.Err() != nil {
+		return false
+	}
+	s.running.Go(f)
+	return true
+}
+
+// Close ends verdict streams. Event streams and the express lane get a second at most for their last answers.
+// Call it before http.Server.Shutdown, which would wait for the verdict streams.
+func (s *Server) Close() {
+	s.closing.Lock()
+	s.cancel()
+	s.closing.Unlock()
+	s.running.Wait()
+}

@@ -1,0 +1,130 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/model/verdict"
+)
+
+const (
+	statsTopic   = "stats/1"
+	statsMaxAge  = time.Second
+	statsTimeout = 2 * time.Second
+)
+
+// reply is one node's answer, which is nil if it gave none.
+type reply[T any] struct {
+	node   *cluster.Node
+	answer *T
+}
+
+// askAll puts a question to every working node at once, and lists the other nodes as silent.
+func askAll[T any](ctx context.Context, s *Server, topic string, question []byte) ([]reply[T], error) {
+	standing := s.backend.Standing()
+	if standing.View == nil {
+		return nil, notReady(standing)
+	}
+	replies := make([]reply[T], len(standing.View.Nodes))
+	var wg sync.WaitGroup
+	for i := range replies {
+		node := &standing.View.Nodes[i]
+		if replies[i].node = node; !node.Working() && node.ID != standing.Self {
+			continue
+		}
+		wg.Go(func() {
+			raw, err := s.backend.Ask(ctx, node.ID, topic, question)
+			if answer := new(T); err == nil && json.Unmarshal(raw, answer) == nil {
+				replies[i].answer = answer
+			}
+		})
+	}
+	wg.Wait()
+	return replies, nil
+}
+
+// statsCache lets any number of pages and commands cost the cluster one round of questions a second.
+type statsCache struct {
+	mu    sync.Mutex
+	at    time.Time
+	stats schema.ClusterStats
+}
+
+func (s *Server) getClusterStats(*http.Request) (any, error) { return s.clusterStats() }
+
+func (s *Server) clusterStats() (schema.ClusterStats, error) {
+	s.stats.mu.Lock()
+	defer s.stats.mu.Unlock()
+	if time.Since(s.stats.at) < statsMaxAge {
+		return s.stats.stats, nil
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, statsTimeout)
+	defer cancel()
+	replies, err := askAll[schema.Stats](ctx, s, statsTopic, nil)
+	if err != nil {
+		return schema.ClusterStats{}, err
+	}
+	nodes := make([]schema.NodeStats, len(replies))
+	for i, r := range replies {
+		nodes[i] = schema.NodeStats{ID: r.node.Name, State: stateNames[r.node.State], Reachable: r.answer != nil, Stats: r.answer}
+	}
+	s.stats.stats, s.stats.at = schema.ClusterStats{Nodes: nodes}, time.Now()
+	return s.stats.stats, nil
+}
+
+func (s *Server) answerStats(ctx context.Context, _ []byte) ([]byte, error) {
+	stats, err := s.ownStats(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return marshal(stats)
+}
+
+func (s *Server) ownStats(ctx context.Context) (*schema.Stats, error) {
+	in, err := s.backend.Stats(ctx)
+	if err != nil {
+		return nil, err
+	}
+	view := s.backend.Standing().View
+	hopsFrom := make(map[string]uint64, len(in.HopsFrom))
+	for id, hops := range in.HopsFrom {
+		hopsFrom[nodeName(view, id)] += hops
+	}
+	return &schema.Stats{
+		EventsAcked: in.EventsAcked, EventsRetried: in.EventsRetried, EventsDropped: s.drops.total.Load(),
+		Conflicts: in.Conflicts, EventsWaiting: in.EventsWaiting, KeysInFlight: in.KeysInFlight, Resident: in.Resident,
+		Births: in.Births, Hops: in.Hops, DirectHops: in.DirectHops, HopsFrom: hopsFrom, Refolds: in.Refolds,
+		Commits: in.Commits, Homes: in.Homes, Seats: in.Seats, Subscribers: in.Subscribers, Verdicts: countsByRule(in.Verdicts),
+		BadMessages: in.BadMessages, PeerSentBytes: in.PeerSentBytes, Peers: in.Peers, Syncs: in.Syncs, SyncSeconds: in.SyncSeconds,
+	}, nil
+}
+
+type ruleName struct{ entity, rule string }
+
+func countsByRule(verdicts map[request.RuleOutcome]uint64) []schema.RuleCounts {
+	list := []schema.RuleCounts{}
+	listed := map[ruleName]bool{}
+	for key := range verdicts {
+		if name := (ruleName{key.Entity, key.Rule}); !listed[name] {
+			listed[name] = true
+			count := func(o verdict.Outcome) uint64 {
+				return verdicts[request.RuleOutcome{Entity: key.Entity, Rule: key.Rule, Outcome: o}]
+			}
+			list = append(list, schema.RuleCounts{Entity: key.Entity, Rule: key.Rule, Counts: schema.Counts{
+				Satisfied: count(verdict.Satisfied), Violated: count(verdict.Violated), Inconclusive: count(verdict.Inconclusive),
+			}})
+		}
+	}
+	slices.SortFunc(list, func(a, b schema.RuleCounts) int {
+		return cmp.Or(cmp.Compare(a.Entity, b.Entity), cmp.Compare(a.Rule, b.Rule))
+	})
+	return list
+}

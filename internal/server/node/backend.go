@@ -1,0 +1,101 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"rove.example/rove/internal/model/dropfilter"
+	"rove.example/rove/internal/model/request"
+)
+
+// callTimeout bounds a call into the core, also if the core itself is stuck.
+const callTimeout = 4 * time.Second
+
+// call runs start on the core's goroutine, and waits until it has called done.
+func call[T any](ctx context.Context, n *node, start func(done func(T, error))) (T, error) {
+	type result struct {
+		value T
+		err   error
+	}
+	results := make(chan result, 1)
+	n.poller.Post(func() {
+		start(func(value T, err error) {
+			n.publishStanding()
+			results <- result{value, err}
+		})
+	})
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	select {
+	case r := <-results:
+		return r.value, r.err
+	case <-ctx.Done():
+		var zero T
+		return zero, request.ErrUnavailable
+	}
+}
+
+// command is call for work that has no result.
+func (n *node) command(ctx context.Context, start func(done func(error))) error {
+	_, err := call(ctx, n, func(done func(struct{}, error)) { start(func(err error) { done(struct{}{}, err) }) })
+	return err
+}
+
+// Confirm implements api.Backend.
+func (n *node) Confirm(ctx context.Context) error {
+	if err := n.command(ctx, func(done func(error)) { n.core.Enter().Control().Confirm(done) }); err != nil {
+		return err
+	}
+	// The core takes up the confirmed view by the end of that turn.
+	return n.command(ctx, func(done func(error)) { done(nil) })
+}
+
+// Hurry implements api.Backend.
+func (n *node) Hurry() { n.poller.Post(func() { n.core.Enter().Hurry() }) }
+
+// Submit implements api.Backend.
+func (n *node) Submit(b request.Batch) {
+	if !n.inbox.addBatch(b) {
+		for i := range b.Events {
+			b.Sink.Done(i, request.Retry)
+		}
+		b.Sink.Flush()
+	}
+}
+
+// AddDrops implements api.Backend.
+func (n *node) AddDrops(ctx context.Context, f dropfilter.Filter) error {
+	return n.command(ctx, func(done func(error)) { n.core.Enter().Control().AddDrops(f, n.cfg.Retain, done) })
+}
+
+// Monitor implements api.Backend.
+func (n *node) Monitor(ctx context.Context, entity, key string) (request.Monitor, error) {
+	if n.Standing().View == nil {
+		return request.Monitor{}, request.ErrUnavailable
+	}
+	return call(ctx, n, func(done func(request.Monitor, error)) { n.core.Enter().Calls().Lookup(entity, key, done) })
+}
+
+// PutRules implements api.Backend.
+func (n *node) PutRules(ctx context.Context, text string) (uint64, error) {
+	return call(ctx, n, func(done func(uint64, error)) { n.core.Enter().PutRules(text, done) })
+}
+
+// AddSeen implements api.Backend.
+func (n *node) AddSeen(ctx context.Context, names []string) error {
+	return n.command(ctx, func(done func(error)) { n.core.Enter().Control().AddSeen(names, done) })
+}
+
+// Recover implements api.Backend.
+func (n *node) Recover(ctx context.Context) error {
+	return n.command(ctx, func(done func(error)) { n.core.Enter().Control().Recover(done) })
+}
+
+// Stats implements api.Backend.
+func (n *node) Stats(ctx context.Context) (request.Stats, error) {
+	stats, err := call(ctx, n, func(done func(request.Stats, error)) { done(n.core.Peek().Stats(), nil) })
+	peers, disk := n.peers.Stats(), n.store.Stats()
+	stats.PeerSentBytes, stats.Peers = peers.SentBytes, uint64(peers.Connections)
+	stats.Syncs, stats.SyncSeconds = disk.Syncs, disk.SyncTime.Seconds()
+	return stats, err
+}

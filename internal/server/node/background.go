@@ -1,0 +1,45 @@
+package node
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"rove.example/rove/internal/protocol/core"
+	"rove.example/rove/internal/sys/poll"
+)
+
+// lateAfter is how long a turn may last before its long folds move to the background.
+const lateAfter = 5 * time.Millisecond
+
+// background is a host.Background. Its jobs take turns on one processor.
+type background struct {
+	ctx       context.Context
+	core      core.Timed
+	poller    *poll.Poller
+	processor chan struct{}
+	turnBegan time.Time
+}
+
+// Late implements host.Background.
+func (b *background) Late() bool { return time.Since(b.turnBegan) > lateAfter }
+
+// Run implements host.Background.
+func (b *background) Run(work func(goOn func() bool), done func()) {
+	go func() {
+		b.processor <- struct{}{}
+		work(b.yield)
+		<-b.processor
+		b.poller.Post(func() {
+			b.core.Enter()
+			done()
+		})
+	}()
+}
+
+func (b *background) yield() bool {
+	<-b.processor
+	runtime.Gosched()
+	b.processor <- struct{}{}
+	return b.ctx.Err() == nil
+}

@@ -1,0 +1,124 @@
+// Package node runs one node: it gives the core sockets, a disk and a clock,
+// and serves the HTTP interface.
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+)
+
+const (
+	minClusterKey = 16
+	minSeeds      = 3
+)
+
+// Config is everything that a node is started with. Zero values take the defaults.
+type Config struct {
+	Name      string
+	Dir       string
+	Listen    string // peer address
+	Advertise string // peer address as others dial it, if that is not Listen
+	HTTP      string
+	Seeds     []string
+
+	Token, ClusterKey string
+	TLSCert, TLSKey   string
+
+	NoShards bool // hold no shards
+	Shards   int  // counts only when a cluster is founded
+
+	PendingTimeout, Retain, RetainIdle time.Duration
+	TraceBytes                         int64
+
+	Version string
+	Log     *slog.Logger
+}
+
+func (c *Config) fillDefaults() {
+	if c.Advertise == "" {
+		c.Advertise = nameAmong(c.Seeds, c.Listen)
+	}
+	orDefault(&c.Shards, cluster.DefaultShards)
+	orDefault(&c.PendingTimeout, 30*time.Second)
+	orDefault(&c.Retain, 24*time.Hour)
+	orDefault(&c.RetainIdle, 720*time.Hour)
+	orDefault(&c.Log, slog.Default())
+}
+
+// nameAmong returns the seed that is another name for addr, as localhost is for 127.0.0.1, or else addr.
+func nameAmong(seeds []string, addr string) string {
+	own, err := net.ResolveTCPAddr("tcp", addr)
+	if err != nil || slices.Contains(seeds, addr) {
+		return addr
+	}
+	for _, seed := range seeds {
+		if !strings.HasSuffix(seed, ":"+strconv.Itoa(own.Port)) {
+			continue
+		}
+		if resolved, err := net.ResolveTCPAddr("tcp", seed); err == nil && resolved.IP.Equal(own.IP) {
+			return seed
+		}
+	}
+	return addr
+}
+
+func orDefault[T comparable](field *T, value T) {
+	var zero T
+	if *field == zero {
+		*field = value
+	}
+}
+
+func (c *Config) validate() error {
+	switch {
+	case c.Name == "":
+		return errors.New("--id is empty")
+	case c.Dir == "":
+		return errors.New("--data is empty")
+	case len(slices.Compact(slices.Sorted(slices.Values(c.Seeds)))) < minSeeds:
+		return fmt.Errorf("--seeds needs the peer addresses of %d or more different founding nodes", minSeeds)
+	case c.ClusterKey != "" && len(c.ClusterKey) < minClusterKey:
+		return fmt.Errorf("ROVE_CLUSTER_KEY needs %d or more characters", minClusterKey)
+	case (c.TLSCert == "") != (c.TLSKey == ""):
+		return errors.New("--tls-cert and --tls-key go together")
+	case c.Shards < 1 || c.Shards > cluster.MaxShards:
+		return fmt.Errorf("--shards must be from 1 to %d", cluster.MaxShards)
+	case c.PendingTimeout < 0 || c.Retain < 0 || c.RetainIdle < 0:
+		return errors.New("--pending-timeout, --retain and --retain-idle must be positive")
+	case c.NoShards && slices.Contains(c.Seeds, c.Advertise):
+		return errors.New("a founding node must hold shards: drop --no-shards, or take it out of --seeds")
+	}
+	for _, seed := range c.Seeds {
+		if _, _, err := net.SplitHostPort(seed); err != nil {
+			return fmt.Errorf("--seeds: %w", err)
+		}
+	}
+	host, _, err := net.SplitHostPort(c.Advertise)
+	if err != nil {
+		return fmt.Errorf("peer address: %w", err)
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("other nodes cannot dial %s: give --advertise HOST:PORT", c.Advertise)
+	}
+	return nil
+}
+
+// listenAddress resolves addr, and refuses to go beyond loopback without both secrets.
+func (c *Config) listenAddress(flag, addr string) (*net.TCPAddr, error) {
+	resolved, err := net.ResolveTCPAddr("tcp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", flag, err)
+	}
+	if !resolved.IP.IsLoopback() && (c.Token == "" || c.ClusterKey == "") {
+		return nil, fmt.Errorf("%s %s is beyond loopback: set both ROVE_TOKEN and ROVE_CLUSTER_KEY", flag, addr)
+	}
+	return resolved, nil
+}

@@ -1,0 +1,84 @@
+package node
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/sys/poll"
+)
+
+// maxBacklog is how many bytes may wait for the disk before the node stops storing for others.
+const maxBacklog = 128 << 20
+
+// loop runs the core on the poller's goroutine, until ctx ends or the node can't go on.
+// In each turn the poller gives it frames from peers, events from streams, and posted calls.
+func (n *node) loop(ctx context.Context) error {
+	defer n.inbox.close()
+	slow := &background{ctx: ctx, core: n.core, poller: n.poller, processor: make(chan struct{}, 1)}
+	n.core.Enter().UseBackground(slow)
+	n.sync = func() { n.store.Sync(n.inbox.noteSynced) }
+	begin := func() { slow.turnBegan = time.Now() }
+	// A core that kept the only processor would make each sync wait for the scheduler to take it away.
+	dedicated := runtime.GOMAXPROCS(0) > 2
+	return n.poller.Run(ctx, poll.Turns{Begin: begin, End: n.endTurn, Tick: env.TickEvery, Dedicated: dedicated, Pace: n.core.Peek().Pace})
+}
+
+// send is silent once the disk has failed. A block that could not be read looks like no
+// entry, and in the moment before the process ends a peer must not store what the core made of that.
+func (n *node) send(addr string, frame []byte) {
+	switch {
+	case n.store.Failed():
+	case frame[0] == peerproto.Control: // a heartbeat that waits behind a large state gets a node declared down
+		n.peers.SendUrgent(addr, frame)
+	default:
+		n.peers.Send(addr, frame)
+	}
+}
+
+func (n *node) deliver(frame []byte) {
+	switch {
+	case len(frame) > 0 && frame[0] == peerproto.Ask:
+		n.receiveAsk(frame[1:])
+	case len(frame) > 0 && frame[0] == peerproto.Data && n.store.Backlog() > maxBacklog:
+	default:
+		if err := n.core.Enter().Receive(frame); err != nil {
+			n.complain.Do(func() { n.cfg.Log.Warn("refused a peer's message", "error", err) })
+		}
+	}
+}
+
+func (n *node) endTurn(tick bool) error {
+	for _, b := range n.inbox.takeBatches() {
+		n.core.Enter().Submit(b)
+	}
+	if through := disk.Position(n.inbox.synced.Load()); through > n.inbox.reported {
+		n.inbox.reported = through
+		n.core.Enter().Synced(through)
+	}
+	if tick {
+		n.core.Enter().Tick()
+	}
+	n.core.Enter().Flush(n.startSync)
+	if n.store.WantsCheckpoint() {
+		n.core.Enter().PrepareCheckpoint()
+		n.store.Checkpoint()
+	}
+	if tick || n.core.Peek().View() != n.Standing().View {
+		n.publishStanding()
+		return n.core.Peek().Control().Fatal()
+	}
+	return nil
+}
+
+// startSync spares a quiet node two wake-ups: the goroutine that has the records syncs them, and then answers for them.
+func (n *node) startSync() {
+	if !n.poller.MayStepOut() {
+		n.store.Flush()
+	} else if n.store.Gather() {
+		n.poller.StepOut(n.sync)
+	}
+}

@@ -1,0 +1,164 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"rove.example/rove/internal/protocol/core"
+	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/server/httpapi"
+	"rove.example/rove/internal/server/transport"
+	"rove.example/rove/internal/storage/store"
+	"rove.example/rove/internal/storage/tracelog"
+	"rove.example/rove/internal/sys/poll"
+)
+
+// node is the core with its sockets and disk. It implements httpapi.Backend.
+type node struct {
+	cfg    Config
+	began  time.Time
+	core   core.Timed // used on the loop's goroutine only
+	store  *store.Store
+	peers  *transport.Transport
+	poller *poll.Poller
+	inbox  inbox
+	asks   asks
+	sync   func() // of the journal, as a chore for the poller
+
+	standing atomic.Pointer[httpapi.Standing]
+	closing  atomic.Bool
+	admitted time.Time
+	complain rate.Sometimes
+}
+
+// Run runs a node until ctx ends, then hands its work over and stops.
+func Run(ctx context.Context, cfg Config) error {
+	cfg.fillDefaults()
+	if err := cfg.validate(); err != nil {
+		return err
+	}
+	peerAddr, err := cfg.listenAddress("--listen", cfg.Listen)
+	if err != nil {
+		return err
+	}
+	listener, err := listenHTTP(&cfg)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+
+	n := &node{cfg: cfg, began: time.Now(), complain: rate.Sometimes{Interval: 5 * time.Second}}
+	if n.poller, err = poll.New(); err != nil {
+		return err
+	}
+	n.inbox.poller = n.poller
+	n.asks.answering = make(chan struct{}, maxAnswering)
+	n.standing.Store(&httpapi.Standing{Why: "this node is starting"})
+	failed := make(chan error, 3)
+	n.store, err = store.Open(filepath.Join(cfg.Dir, "store"), store.Options{
+		Synced: n.inbox.addSynced, Fetched: n.poller.Wake, Log: cfg.Log,
+		Failed: func(err error) { failed <- fmt.Errorf("the disk has failed: %w", err) },
+	})
+	if err != nil {
+		return err
+	}
+	trace, err := tracelog.Open(filepath.Join(cfg.Dir, "trace"), tracelog.Options{MaxBytes: cfg.TraceBytes, Retain: cfg.Retain, Log: cfg.Log})
+	if err != nil {
+		return errors.Join(err, n.store.Close())
+	}
+	defer trace.Close()
+	if err := n.connect(peerAddr.String()); err != nil {
+		return errors.Join(err, n.store.Close())
+	}
+	defer n.peers.Close()
+
+	loopCtx, stopLoop := context.WithCancel(context.Background())
+	defer stopLoop()
+	go func() { failed <- n.loop(loopCtx) }()
+	handler := httpapi.New(n, httpapi.Options{
+		Token: cfg.Token, Poller: n.poller, Trace: trace, Log: cfg.Log, Version: cfg.Version, Retain: min(cfg.Retain, cfg.RetainIdle),
+	})
+	server := &http.Server{
+		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 256 << 10,
+		ErrorLog: slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
+	}
+	defer server.Close()
+	if err := handler.Attach(server); err != nil {
+		stopLoop()
+		return errors.Join(err, <-failed, n.store.Close())
+	}
+	go func() {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			failed <- err
+		}
+	}()
+	cfg.Log.Info("node started", "id", cfg.Name, "peer", cfg.Advertise, "http", listener.Addr().String())
+
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+	}
+	n.handOver(server, handler)
+	stopLoop()
+	return errors.Join(<-failed, n.store.Close())
+}
+
+func listenHTTP(cfg *Config) (net.Listener, error) {
+	addr, err := cfg.listenAddress("--http", cfg.HTTP)
+	if err != nil {
+		return nil, err
+	}
+	var secure *tls.Config
+	if cfg.TLSCert != "" {
+		cert, err := tls.LoadX509KeyPair(cfg.TLSCert, cfg.TLSKey)
+		if err != nil {
+			return nil, fmt.Errorf("--tls-cert and --tls-key: %w", err)
+		}
+		// HTTP/1.1 only: the client library's stream is a protocol upgrade.
+		secure = &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}}
+	}
+	listener, err := net.ListenTCP("tcp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("--http: %w", err)
+	}
+	if secure != nil {
+		return tls.NewListener(poll.Listener{TCPListener: listener}, secure), nil
+	}
+	return listener, nil
+}
+
+// connect opens the peer port and recovers the core from the disk.
+func (n *node) connect(listen string) (err error) {
+	cfg := &n.cfg
+	n.peers, err = transport.Listen(transport.Config{
+		Listen: listen, Advertise: cfg.Advertise, Key: cfg.ClusterKey, Log: cfg.Log, Poller: n.poller, Deliver: n.deliver,
+		BulkBytes:   peerproto.BulkBytes,
+		Unreachable: func(addr string) { n.poller.Post(func() { n.core.Enter().Control().Unreachable(addr) }) },
+	})
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	n.core, err = core.NewTimed(core.Config{
+		Name: cfg.Name, Addr: cfg.Advertise, Seeds: cfg.Seeds, Holds: !cfg.NoShards, Shards: cfg.Shards,
+		Timeouts: env.Timeouts{Pending: cfg.PendingTimeout, Retain: cfg.Retain, RetainIdle: cfg.RetainIdle},
+		Disk:     n.store, Replay: n.store.Replay, Send: n.send, SendingBulk: n.peers.SendingBulk, Log: cfg.Log,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	}, func() time.Duration { return time.Since(n.began) })
+	if err != nil {
+		return errors.Join(fmt.Errorf("%s: %w", cfg.Dir, err), n.peers.Close())
+	}
+	return nil
+}

@@ -1,0 +1,183 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/query"
+	"rove.example/rove/internal/server/httpapi"
+	"rove.example/rove/internal/sys/bell"
+)
+
+const (
+	// maxUnread is how many bytes may wait for a subscriber before its feed is paused.
+	maxUnread = 1 << 20
+	// batchBytes is how much Next decodes at a time, so that a slow subscriber still gets its cursors.
+	batchBytes = 32 << 10
+	// maxQuiet is the longest that Next waits.
+	maxQuiet = 450 * time.Millisecond
+)
+
+// subscription carries a feed's verdicts from the core's goroutine to a subscriber's.
+type subscription struct {
+	node     *node
+	outcomes verdict.Outcomes
+	wake     *bell.Bell
+
+	// These belong to the core's goroutine.
+	feed   *query.Feed
+	closed bool
+
+	mu     sync.Mutex
+	unread offers
+	end    error
+
+	// These belong to the subscriber's goroutine.
+	cursor   query.Cursor
+	taken    offers
+	returned int // how many of taken's pages Next has returned
+	verdicts []verdict.Verdict
+	quiet    *time.Timer
+}
+
+// offers is a run of pages, with their items in one buffer.
+type offers struct {
+	items []byte
+	pages []page
+}
+
+type page struct {
+	shard      int
+	through    uint64
+	start, end int // in items
+}
+
+func (o *offers) full() bool {
+	const pageBytes = 32
+	return len(o.items)+pageBytes*len(o.pages) > maxUnread
+}
+
+// emptied keeps the buffers, unless they are left over from catching up.
+func (o *offers) emptied() offers {
+	if cap(o.items) > maxUnread && len(o.items) < batchBytes {
+		return offers{}
+	}
+	return offers{o.items[:0], o.pages[:0]}
+}
+
+// Subscribe implements httpapi.Backend.
+func (n *node) Subscribe(after string, wanted request.Selection) (httpapi.Subscription, error) {
+	if n.Standing().View == nil {
+		return nil, request.ErrUnavailable
+	}
+	wake, err := bell.New()
+	if err != nil {
+		return nil, err
+	}
+	s := &subscription{node: n, outcomes: wanted.Outcomes, wake: wake, quiet: time.AfterFunc(maxQuiet, wake.Ring)}
+	err = n.command(context.Background(), func(done func(error)) {
+		calls := n.core.Enter().Calls()
+		calls.Resolve(after, func(cursor query.Cursor, err error) {
+			if err == nil && !s.closed {
+				s.cursor = cursor
+				s.feed = calls.Subscribe(cursor, wanted, s)
+			}
+			done(err)
+		})
+	})
+	if err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// Offer implements query.Reader.
+func (s *subscription) Offer(shard int, through uint64, items []byte) bool {
+	if s.node.store.Failed() {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	o := &s.unread
+	o.pages = append(o.pages, page{shard, through, len(o.items), len(o.items) + len(items)})
+	if o.items = append(o.items, items...); o.full() {
+		s.feed.Pause()
+		s.Flush()
+	}
+	return true
+}
+
+// End implements query.Reader.
+func (s *subscription) End(err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.end = err
+}
+
+// Flush implements query.Reader.
+func (s *subscription) Flush() { s.wake.Ring() }
+
+// Next implements httpapi.Subscription.
+func (s *subscription) Next(ctx context.Context) ([]verdict.Verdict, error) {
+	if s.returned == len(s.taken.pages) {
+		if err := s.take(ctx); err != nil {
+			return nil, err
+		}
+	}
+	s.verdicts = s.verdicts[:0]
+	for bytes := 0; bytes < batchBytes && s.returned < len(s.taken.pages); s.returned++ {
+		p := s.taken.pages[s.returned]
+		s.verdicts = query.ReadItems(s.verdicts, s.taken.items[p.start:p.end], s.outcomes)
+		s.cursor.After[p.shard], bytes = p.through, bytes+p.end-p.start
+	}
+	return s.verdicts, nil
+}
+
+// take waits for offers, and takes all that there are. It returns the feed's end once none are left.
+func (s *subscription) take(ctx context.Context) error {
+	s.quiet.Reset(maxQuiet)
+	stop := context.AfterFunc(ctx, s.Flush)
+	err := cmp.Or(s.wake.Wait(), ctx.Err())
+	if stop(); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	s.taken, s.unread, s.returned = s.unread, s.taken.emptied(), 0
+	end := s.end
+	s.mu.Unlock()
+
+	if s.taken.full() {
+		s.node.poller.Post(func() {
+			s.node.core.Enter()
+			s.feed.Resume()
+		})
+	} else if len(s.taken.items) >= batchBytes {
+		s.node.poller.Wake() // a feed reads this node's own shards a page to a turn
+	}
+	if end != nil {
+		s.Flush() // the next call must not wait
+	}
+	if len(s.taken.pages) > 0 {
+		return nil
+	}
+	return end
+}
+
+// Cursor implements httpapi.Subscription.
+func (s *subscription) Cursor() string { return s.cursor.String() }
+
+// Close implements httpapi.Subscription.
+func (s *subscription) Close() {
+	s.quiet.Stop()
+	_ = s.wake.Close() // it holds no data
+	s.node.poller.Post(func() {
+		if s.closed = true; s.feed != nil {
+			s.feed.Close()
+		}
+	})
+}

@@ -1,0 +1,143 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/sys/poll"
+)
+
+// Both ends begin with a preamble in the clear: the magic, the version, and
+// whether they have a key. TLS follows if they do. Then each sends a hello.
+const (
+	magic            = "rove-peer"
+	version          = 1
+	maxHelloBytes    = 1024
+	handshakeTimeout = 3 * time.Second
+)
+
+// mismatchError says that the other end is there, but is not a peer that we can talk to.
+type mismatchError string
+
+func (e mismatchError) Error() string { return string(e) }
+
+const errWrongKey = mismatchError("its cluster key differs from this node's (ROVE_CLUSTER_KEY)")
+
+// hello introduces one end of a connection.
+type hello struct {
+	incarnation uint64
+	addr        string // its advertised address
+	dialled     string // the address that it dialled, or "" if it accepted
+}
+
+// handshake makes a link of conn, or closes it. dialled is "" for a connection that was accepted.
+func (t *Transport) handshake(conn net.Conn, dialled string) (l *link, err error) {
+	defer context.AfterFunc(t.ctx, func() { _ = conn.Close() })()
+	defer func() {
+		if err != nil {
+			_ = conn.Close()
+		}
+	}()
+	if err := conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return nil, err
+	}
+	s := &poll.Socket{TCPConn: conn.(*net.TCPConn)}
+	raw, err := s.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	if err := raw.Control(setAckTimeout); err != nil {
+		return nil, err
+	}
+	if err := exchangePreambles(s, t.tls != nil); err != nil {
+		return nil, err
+	}
+	var stream net.Conn = s
+	l = &link{t: t, outbound: dialled != ""}
+	if t.tls != nil && l.outbound {
+		stream = tls.Client(s, t.tls)
+	} else if t.tls != nil {
+		stream = tls.Server(s, t.tls)
+	}
+	if err := writeHello(stream, hello{t.incarnation, t.Addr(), dialled}); err != nil {
+		return nil, explainTLS(err)
+	}
+	if l.remote, err = readHello(stream); err != nil {
+		return nil, explainTLS(err)
+	}
+	if l.outbound && l.remote.dialled != "" {
+		// A dial to a free port of this machine can be given that very port as its own.
+		return nil, errors.New("the connection met itself")
+	}
+	l.since = time.Now()
+	l.conn, err = t.config.Poller.Adopt(stream)
+	return l, err
+}
+
+func exchangePreambles(conn io.ReadWriter, keyed bool) error {
+	ours := codec.Bool(append([]byte(magic), version), keyed)
+	if _, err := conn.Write(ours); err != nil {
+		return err
+	}
+	theirs := make([]byte, len(ours))
+	if _, err := io.ReadFull(conn, theirs); err != nil {
+		return err
+	}
+	r := codec.NewReader(theirs)
+	if string(r.Take(len(magic))) != magic {
+		return mismatchError(fmt.Sprintf("it does not speak rove's peer protocol: it began with %q", theirs))
+	}
+	if v := r.Byte(); v != version {
+		return mismatchError(fmt.Sprintf("it speaks version %d of the peer protocol, and this node version %d", v, version))
+	}
+	switch theyAreKeyed := r.Bool(); {
+	case keyed && !theyAreKeyed:
+		return mismatchError("it has no cluster key, and this node has one (ROVE_CLUSTER_KEY)")
+	case !keyed && theyAreKeyed:
+		return mismatchError("it has a cluster key, and this node has none (ROVE_CLUSTER_KEY)")
+	}
+	return nil
+}
+
+// explainTLS names the cause when the other end rejected our certificate.
+func explainTLS(err error) error {
+	if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "remote error" {
+		return fmt.Errorf("%w: %w", errWrongKey, err)
+	}
+	return err
+}
+
+func writeHello(w io.Writer, h hello) error {
+	body := codec.Bytes(codec.Bytes(codec.Fixed64(nil, h.incarnation), h.addr), h.dialled)
+	_, err := w.Write(append(appendHeader(nil, len(body)), body...))
+	return err
+}
+
+func readHello(stream io.Reader) (hello, error) {
+	const errMalformed = mismatchError("its hello is malformed")
+	var header [headerBytes]byte
+	if _, err := io.ReadFull(stream, header[:]); err != nil {
+		return hello{}, err
+	}
+	size := binary.LittleEndian.Uint32(header[:])
+	if size > maxHelloBytes {
+		return hello{}, errMalformed
+	}
+	body := make([]byte, size)
+	if _, err := io.ReadFull(stream, body); err != nil {
+		return hello{}, err
+	}
+	r := codec.NewReader(body)
+	h := hello{incarnation: r.Fixed64(), addr: r.Text(), dialled: r.Text()}
+	if r.Err() != nil || h.addr == "" {
+		return hello{}, errMalformed
+	}
+	return h, nil
+}

@@ -1,0 +1,131 @@
+// The parts of the HTTP interface's answers that the page reads. internal/server/httpapi/openapi.yaml describes them.
+
+interface EventID {
+  source: string;
+  seq: number;
+}
+
+interface Verdict {
+  rule: string;
+  entity: string;
+  key: string;
+  trigger?: EventID;
+  outcome: string;
+  message: string;
+}
+
+interface Cluster {
+  self: string;
+  version: string;
+  leader: string;
+  nodes: { id: string; state: string; homes: number }[];
+  shards: number;
+  under_replicated: number;
+  voters_behind: number;
+  shards_unavailable: number;
+  problem?: string;
+}
+
+interface Counts {
+  satisfied: number;
+  violated: number;
+  inconclusive: number;
+}
+
+interface Stats {
+  events_acked: number;
+  resident: number;
+  hops: number;
+  hops_from: Record<string, number>;
+  verdicts: Counts[];
+}
+
+interface ClusterStats {
+  nodes: { id: string; stats?: Stats }[];
+}
+
+interface RuleStatus extends Counts {
+  entity: string;
+  rule: string;
+  kind: string;
+  seen: boolean;
+  unseen_types: string[];
+}
+
+interface RulesStatus {
+  version: number;
+  rules: RuleStatus[];
+  unreachable: string[];
+}
+
+interface GraphEvent extends EventID {
+  run?: number;
+  state: string;
+  type?: string;
+  follows: number[];
+  attrs?: string;
+  nodes?: string[];
+  at?: string;
+  conflict?: boolean;
+}
+
+interface Cause {
+  kind: string;
+  text: string;
+  link?: { from: number; to: number };
+}
+
+interface Finding {
+  rule: string;
+  definition?: string;
+  trigger?: EventID;
+  outcome: string;
+  message?: string;
+  causes: Cause[];
+  marks: { event: number; role: string }[];
+}
+
+interface Explanation {
+  entity: string;
+  key: string;
+  status: string;
+  rules_version?: number;
+  host?: string;
+  holders?: string[];
+  hops: number;
+  events_taken: number;
+  route: { node: string }[];
+  gaps: string[];
+  hints?: string[];
+  events: GraphEvent[];
+  awaited: { text: string }[];
+  findings: Finding[];
+}
+
+// The page's own types.
+
+/** What one node did in a second, between two readings of its counters. */
+interface Rates {
+  events: number;
+  hops: number;
+  verdicts: number;
+  hopsFrom: [string, number][];
+}
+
+interface Point {
+  x: number;
+  y: number;
+}
+
+interface MapNode extends Point {
+  id: string;
+  state: string;
+  events: number;
+  about: string;
+}
+
+interface MapLink {
+  from: MapNode;
+  to: MapNode;
+  rate: number;
+}

@@ -1,0 +1,282 @@
+package store
+
+import (
+	"slices"
+	"strings"
+
+	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/base/hashindex"
+	"rove.example/rove/internal/base/prefetch"
+)
+
+// table is what memory holds about one space.
+type table struct {
+	ids    []entryID // its cached entries; the first sorted are in key order
+	sorted int
+	// limit is above all its keys that only Pebble has. "" says that there are none.
+	limit string
+	// cleared says that the next checkpoint must delete what Pebble has of it.
+	cleared bool
+	// read says that Get is used on it, so its entries are worth keeping.
+	read bool
+	// departures counts the times that entries have left the cache.
+	departures uint32
+}
+
+// lateWrite is a value that was put while its entry was frozen.
+type lateWrite struct {
+	id    entryID
+	cell  cell
+	usage usage
+}
+
+// cache holds every entry that Pebble lacks, and some that it has.
+//
+// A checkpoint freezes it. Writes to existing entries go to late while the checkpoint
+// reads them, and entries are not reused until it has ended and thaw has caught up.
+type cache struct {
+	cells
+	index   hashindex.Index[entryID]
+	tables  []table
+	inUse   bitset[entryID] // a bit for each entry in the index
+	freeIDs []entryID
+	bytes   int
+	large   int // the part of bytes that is in large cells
+	writes  uint64
+
+	frozen   bool
+	frozenAt uint32 // the first time of the clock that the snapshot lacks
+	shared   bool   // another goroutine reads the snapshot
+	late     []lateWrite
+	removed  []entryID // removed while frozen
+}
+
+// Large cells have room of their own beside the cache's size. Otherwise a value that fills the cache
+// by itself would be written to Pebble, and read back, for each small change to it.
+const (
+	largeCell = 2 << 20
+	largeRoom = 96 << 20
+)
+
+func largePart(room int) int {
+	if room < largeCell {
+		return 0
+	}
+	return room
+}
+
+// load is how many bytes count against the cache's size.
+func (c *cache) load() int { return c.bytes - min(c.large, largeRoom) }
+
+// writesPerClock is how many writes share a time of the clock.
+const writesPerClock = 16
+
+// clock orders entries by their last write. It may wrap.
+func (c *cache) clock() uint32 { return uint32(c.writes / writesPerClock) }
+
+func (c *cache) table(space disk.Space) *table {
+	if missing := int(space) + 1 - len(c.tables); missing > 0 {
+		c.tables = append(c.tables, make([]table, missing)...)
+	}
+	return &c.tables[space]
+}
+
+func (c *cache) find(space disk.Space, key string, hash uint64) entryID {
+	for id := range c.index.Matches(uint32(hash)) {
+		if c.at(id).space == space && c.key(id) == key {
+			return id
+		}
+	}
+	return 0
+}
+
+// current is the cell that has an entry's newest value.
+func (c *cache) current(id entryID) *cell {
+	e := c.at(id)
+	if e.late != 0 {
+		return &c.late[e.late-1].cell
+	}
+	return &e.cell
+}
+
+func (c *cache) get(id entryID) []byte { return c.value(*c.current(id)) }
+
+// add caches a key that is not cached yet.
+func (c *cache) add(space disk.Space, key string, hash uint64, value []byte) *entry {
+	if len(c.freeIDs) == 0 {
+		c.grow()
+	}
+	id := c.freeIDs[len(c.freeIDs)-1]
+	c.freeIDs = c.freeIDs[:len(c.freeIDs)-1]
+	if len(c.freeIDs) > 0 {
+		prefetch.Value(c.at(c.freeIDs[len(c.freeIDs)-1]))
+	}
+	e := c.at(id)
+	*e = entry{cell: c.take(len(key) + len(value)), hash: uint32(hash), written: c.clock()}
+	e.space, e.keyLen, e.length = space, uint32(len(key)), uint32(len(key)+len(value))
+	bytes := c.contents(e.cell)
+	copy(bytes[copy(bytes, key):], value)
+	c.index.Add(e.hash, id)
+	c.inUse.add(id)
+	c.bytes, c.large = c.bytes+c.size(id), c.large+largePart(c.room(e.cell))
+	t := c.table(space)
+	t.ids = append(t.ids, id)
+	return e
+}
+
+// addCold caches what Pebble has of a key, or that it has nothing.
+func (c *cache) addCold(space disk.Space, key string, hash uint64, value []byte) {
+	e := c.add(space, key, hash, value)
+	if e.clean = true; value != nil {
+		e.usage = revived
+	}
+}
+
+func (c *cache) grow() {
+	first := entryID(len(c.chunks) * chunkEntries)
+	c.chunks = append(c.chunks, new([chunkEntries]entry))
+	c.inUse = append(c.inUse, make([]uint64, chunkEntries/64)...)
+	for id := first + chunkEntries - 1; id >= max(first, 1); id-- {
+		c.freeIDs = append(c.freeIDs, id)
+	}
+}
+
+// splice changes a cached entry's value, in place if its cell is about the right size.
+func (c *cache) splice(id entryID, keep int, rest []byte, hint usage) {
+	e, at := c.at(id), c.current(id)
+	old, kept := *at, int(e.keyLen)+keep
+	length, room := kept+len(rest), c.room(old)
+	shared := c.shared && e.late == 0 // a checkpoint reads the old cell
+	if shared {
+		c.late = append(c.late, lateWrite{id, old, e.usage})
+		e.late = uint32(len(c.late))
+		at = c.current(id)
+	}
+	if e.late == 0 {
+		e.written, e.clean, e.usage = c.clock(), false, e.usage.then(hint)
+	} else {
+		w := &c.late[e.late-1]
+		w.usage = w.usage.then(hint)
+	}
+	if shared || length > room || length < room/4 {
+		fresh := c.take(length + min(keep, length/8+16)) // what has grown will grow again
+		at.page, at.offset = fresh.page, fresh.offset
+		c.bytes += c.room(fresh) - room
+		c.large += largePart(c.room(fresh)) - largePart(room)
+	}
+	at.length = uint32(length)
+	bytes, moved := c.contents(*at), at.page != old.page || at.offset != old.offset
+	if copy(bytes[kept:], rest); moved {
+		copy(bytes, c.contents(old)[:kept])
+	}
+	if moved && !shared {
+		c.free(old)
+	}
+}
+
+// unlink takes an entry out of the index. The caller takes it off its table's list.
+func (c *cache) unlink(id entryID) {
+	room := c.room(*c.current(id))
+	c.bytes, c.large = c.bytes-entryBytes-room, c.large-largePart(room)
+	c.index.Remove(c.at(id).hash, id)
+	c.inUse.remove(id)
+}
+
+func (c *cache) release(id entryID) {
+	c.free(c.at(id).cell)
+	c.freeIDs = append(c.freeIDs, id)
+}
+
+func (c *cache) clear(space disk.Space) {
+	t := c.table(space)
+	for _, id := range t.ids {
+		c.unlink(id)
+		if c.frozen || c.at(id).late != 0 {
+			c.removed = append(c.removed, id)
+		} else {
+			c.release(id)
+		}
+	}
+	// A running checkpoint may be moving some of these entries into Pebble.
+	t.cleared = t.cleared || t.limit != "" || c.frozen && len(t.ids) > 0
+	t.ids, t.sorted, t.limit = nil, 0, ""
+	t.departures++
+}
+
+// changedSinceFreeze may say so wrongly once the clock has wrapped, which only keeps an entry cached.
+func (c *cache) changedSinceFreeze(e *entry) bool {
+	return e.late != 0 || e.written-c.frozenAt <= c.clock()-c.frozenAt
+}
+
+// evict drops entries that a finished checkpoint has moved into Pebble, unless they changed since.
+func (c *cache) evict(s spill) {
+	t := c.table(s.space)
+	if t.cleared {
+		return
+	}
+	t.limit = max(t.limit, s.limit)
+	t.departures++
+	for _, id := range s.ids {
+		prefetch.Value(c.at(id))
+	}
+	for _, id := range s.ids {
+		c.index.Prefetch(c.at(id).hash)
+	}
+	for _, id := range s.ids {
+		if !c.changedSinceFreeze(c.at(id)) {
+			c.unlink(id)
+			c.release(id)
+		}
+	}
+	kept, sorted := t.ids[:0], 0
+	for i, id := range t.ids {
+		if c.inUse.has(id) {
+			kept = append(kept, id)
+			if i < t.sorted {
+				sorted++
+			}
+		}
+	}
+	if cap(kept) > 64+4*len(kept) {
+		kept = slices.Clone(kept)
+	}
+	t.ids, t.sorted = kept, sorted
+}
+
+// thaw applies up to n of the changes that waited for a checkpoint, and reports whether none is left.
+func (c *cache) thaw(n int) bool {
+	c.frozen = false
+	for ; n > 0 && len(c.late) > 0; n-- {
+		w := &c.late[len(c.late)-1]
+		e := c.at(w.id)
+		c.free(e.cell)
+		e.cell, e.written, e.clean, e.late, e.usage = w.cell, c.clock(), false, 0, w.usage
+		c.late = c.late[:len(c.late)-1]
+	}
+	for ; n > 0 && len(c.removed) > 0; n-- {
+		c.release(c.removed[len(c.removed)-1])
+		c.removed = c.removed[:len(c.removed)-1]
+	}
+	return n > 0
+}
+
+// ordered returns a table's cached entries from a key on, in order. It sorts only
+// those added since the last call, and merges them in from the back.
+func (c *cache) ordered(t *table, from string) []entryID {
+	search := func(ids []entryID, key string) int {
+		i, _ := slices.BinarySearchFunc(ids, key, func(id entryID, key string) int { return strings.Compare(c.key(id), key) })
+		return i
+	}
+	if t.sorted < len(t.ids) {
+		added := append(make([]entryID, 0, 32), t.ids[t.sorted:]...)
+		slices.SortFunc(added, func(a, b entryID) int { return strings.Compare(c.key(a), c.key(b)) })
+		end := t.sorted
+		for i, id := range slices.Backward(added) {
+			at := search(t.ids[:end], c.key(id))
+			copy(t.ids[at+i+1:], t.ids[at:end])
+			t.ids[at+i], end = id, at
+		}
+		t.sorted = len(t.ids)
+	}
+	return t.ids[search(t.ids, from):]
+}

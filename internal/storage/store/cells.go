@@ -1,0 +1,106 @@
+package store
+
+import (
+	"math/bits"
+	"slices"
+
+	"rove.example/rove/internal/base/disk"
+)
+
+const (
+	pageBytes = 32 << 10
+	// Cells come in multiples of cellStep, in four sizes for each doubling. One past maxCell gets a page of its own.
+	cellStep = 16
+	maxCell  = 4 << 10
+	// sparePages is about what a checkpoint empties, and the time until the next one fills again.
+	sparePages = 128
+)
+
+// cell is where a key and its value lie, one after the other. It holds no
+// pointer, so the garbage collector has nothing to do for the cache's entries.
+type cell struct {
+	page   uint32
+	keyLen uint32
+	length uint32 // with the key
+	offset uint16
+	space  disk.Space
+}
+
+// page is cut into cells of one size.
+type page struct {
+	bytes []byte
+	size  int
+	used  int
+	taken bitset[int]
+}
+
+// cells hands out cells. A page that empties may be cut anew, so memory follows the sizes in use.
+type cells struct {
+	slab
+	unused  []uint32
+	spare   [][]byte                       // of pages that have emptied
+	hasRoom [maxCell/cellStep + 1][]uint32 // by size
+}
+
+func cellSize(length int) int {
+	step := max(cellStep, 1<<bits.Len(uint(length))>>3)
+	return max(cellStep, (length+step-1)&^(step-1))
+}
+
+// take returns a cell with room for at least so many bytes.
+func (a *cells) take(room int) cell {
+	size := cellSize(room)
+	if size > maxCell {
+		return cell{page: a.addPage(page{bytes: make([]byte, size), size: size})}
+	}
+	open := &a.hasRoom[size/cellStep]
+	if len(*open) == 0 {
+		*open = append(*open, a.addPage(page{bytes: a.emptyPage(), size: size, taken: make(bitset[int], pageBytes/size/64+1)}))
+	}
+	id := (*open)[len(*open)-1]
+	p := &a.pages[id]
+	place := p.taken.firstAbsent()
+	p.taken.add(place)
+	if p.used++; p.full() {
+		*open = (*open)[:len(*open)-1]
+	}
+	return cell{page: id, offset: uint16(place * size)}
+}
+
+func (a *cells) emptyPage() (bytes []byte) {
+	last := len(a.spare) - 1
+	if last < 0 {
+		return make([]byte, pageBytes)
+	}
+	bytes, a.spare[last], a.spare = a.spare[last], nil, a.spare[:last]
+	return bytes
+}
+
+func (p *page) full() bool { return (p.used+1)*p.size > pageBytes }
+
+func (a *cells) addPage(p page) uint32 {
+	if len(a.unused) == 0 {
+		a.unused, a.pages = append(a.unused, uint32(len(a.pages))), append(a.pages, page{})
+	}
+	id := a.unused[len(a.unused)-1]
+	a.unused, a.pages[id] = a.unused[:len(a.unused)-1], p
+	return id
+}
+
+func (a *cells) free(c cell) {
+	if p := &a.pages[c.page]; p.size <= maxCell {
+		open := &a.hasRoom[p.size/cellStep]
+		if p.full() {
+			*open = append(*open, c.page)
+		}
+		p.taken.remove(int(c.offset) / p.size)
+		if p.used--; p.used > 0 || len(*open) == 1 {
+			return
+		}
+		*open = slices.DeleteFunc(*open, func(id uint32) bool { return id == c.page })
+		if len(a.spare) < sparePages {
+			a.spare = append(a.spare, p.bytes)
+		}
+	}
+	a.pages[c.page], a.unused = page{}, append(a.unused, c.page)
+}

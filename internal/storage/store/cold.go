@@ -1,0 +1,203 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/sys/blockio"
+)
+
+const (
+	ingestName = "checkpoint.sst"
+	// prefixBytes of a key in Pebble are its space, big-endian. The marker follows all spaces.
+	prefixBytes = 3
+	markerSpace = 1 << 16
+)
+
+var markerKey = appendColdKey(nil, markerSpace, "")
+
+func appendColdKey(b []byte, space int, key string) []byte {
+	return append(append(b, byte(space>>16), byte(space>>8), byte(space)), key...)
+}
+
+func splitColdKey(b []byte) (disk.Space, string) {
+	return disk.Space(binary.BigEndian.Uint16(b[1:])), codec.View(b[prefixBytes:])
+}
+
+// coldTables is the entries that have left the cache. Pebble holds them, and is
+// written only by ingesting one sorted file for each checkpoint.
+type coldTables struct {
+	dir    directory
+	db     *pebble.DB
+	opts   *pebble.Options
+	health *health
+	filters
+
+	reads, writes atomic.Uint64
+}
+
+func openColdTables(dir directory, fresh bool, h *health, log *slog.Logger) (*coldTables, error) {
+	o := pebbleOptions(dir, fresh, h, log)
+	c := &coldTables{dir: dir, opts: o, health: h}
+	err := h.guard(func() (err error) {
+		if c.db, err = pebble.Open(dir.file(tablesName), o); err != nil {
+			return err
+		}
+		if err := c.labelOldFiles(log); err != nil {
+			return errors.Join(err, c.db.Close())
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", dir.file(tablesName), err)
+	}
+	return c, nil
+}
+
+func (c *coldTables) close() error {
+	if c.closing.Swap(true) {
+		return nil
+	}
+	c.builder.Wait()
+	return c.db.Close()
+}
+
+func (c *coldTables) marker() (marker, error) {
+	value, closer, err := c.db.Get(markerKey)
+	if err != nil {
+		return marker{}, fmt.Errorf("%s is damaged: can't read the last checkpoint: %w", c.dir.file(tablesName), err)
+	}
+	defer closer.Close()
+	return decodeMarker(value)
+}
+
+// limits reports a key above all others for each space that has any.
+func (c *coldTables) limits(report func(space disk.Space, limit string)) error {
+	it, err := c.db.NewIter(&pebble.IterOptions{UpperBound: markerKey})
+	if err != nil {
+		return err
+	}
+	for ok := it.Last(); ok; {
+		space, key := splitColdKey(it.Key())
+		report(space, key+"\x00")
+		ok = it.SeekLT(appendColdKey(nil, int(space), ""))
+	}
+	return it.Close()
+}
+
+func (c *coldTables) check(err error) {
+	if err != nil {
+		c.health.fail(fmt.Errorf("read %s: %w", c.dir.file(tablesName), err))
+	}
+}
+
+func (c *coldTables) get(space disk.Space, key string) []byte {
+	if c.health.err() != nil {
+		return nil
+	}
+	c.reads.Add(1)
+	value, closer, err := c.db.Get(appendColdKey(make([]byte, 0, prefixBytes+len(key)), int(space), key))
+	if err != nil {
+		if !errors.Is(err, pebble.ErrNotFound) {
+			c.check(err)
+		}
+		return nil
+	}
+	value = bytes.Clone(value)
+	c.check(closer.Close())
+	return value
+}
+
+func (c *coldTables) scan(space disk.Space, from string, visit func(key string, value []byte) bool) {
+	if c.health.err() != nil {
+		return
+	}
+	c.reads.Add(1)
+	first := appendColdKey(nil, int(space), from)
+	it, err := c.db.NewIter(&pebble.IterOptions{
+		LowerBound:      first,
+		UpperBound:      appendColdKey(nil, int(space)+1, ""),
+		PointKeyFilters: []pebble.BlockPropertyFilter{blocksWith(first[:prefixBytes]), nil}[:1], // Pebble wants room for one more
+	})
+	if err != nil {
+		c.check(err)
+		return
+	}
+	for ok := it.First(); ok; ok = it.Next() {
+		value, err := it.ValueAndErr()
+		if err != nil || !visit(codec.View(it.Key()[prefixBytes:]), value) {
+			break
+		}
+	}
+	c.check(it.Close())
+}
+
+// ingest applies a snapshot's clears and spills, and the marker, all at once.
+func (c *coldTables) ingest(snap *snapshot, spills []spill, m marker) error {
+	path := c.dir.file(ingestName)
+	f, err := c.dir.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: blockio.TrickleBytes})
+	w := sstable.NewWriter(objstorageprovider.NewFileWritable(f), c.opts.MakeWriterOptions(0, c.db.TableFormat()))
+	var change keyChange
+	if snap != nil {
+		change, err = c.writeChanges(w, snap, spills)
+	}
+	if err := errors.Join(err, w.Set(markerKey, m.encode()), w.Close()); err != nil {
+		return err
+	}
+	if err := c.db.Ingest(context.Background(), []string{path}); err != nil {
+		return err
+	}
+	c.writes.Add(uint64(len(change.added) + change.deleted))
+	c.updateFilter(change)
+	return nil
+}
+
+func (c *coldTables) writeChanges(w *sstable.Writer, snap *snapshot, spills []spill) (change keyChange, err error) {
+	// A file's range deletions spare its own keys.
+	for _, space := range snap.cleared {
+		if err := w.DeleteRange(appendColdKey(nil, int(space), ""), appendColdKey(nil, int(space)+1, "")); err != nil {
+			return change, err
+		}
+	}
+	entries := 0
+	for _, s := range spills {
+		entries += len(s.ids)
+	}
+	change.added = make([]uint64, 0, entries)
+	var buf []byte
+	for _, s := range spills {
+		for id := range snap.slab.prefetched(s.ids) {
+			e, key := snap.slab.at(id), snap.slab.key(id)
+			buf = appendColdKey(buf[:0], int(s.space), key)
+			switch hash := hashKey(s.space, key); {
+			case e.clean:
+			case !e.deleted():
+				change.added = append(change.added, hash)
+				err = w.Set(buf, snap.slab.value(e.cell))
+			case c.mayHave(hash):
+				change.deleted++
+				err = w.Delete(buf)
+			}
+			if err != nil {
+				return change, err
+			}
+		}
+	}
+	return change, nil
+}

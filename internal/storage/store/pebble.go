@@ -1,0 +1,86 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"rove.example/rove/internal/sys/blockio"
+)
+
+// pebbleOptions sets Pebble up for little memory, for writes only by ingesting, and to tell h of its failures.
+func pebbleOptions(dir directory, fresh bool, h *health, log *slog.Logger) *pebble.Options {
+	o := &pebble.Options{
+		FS:                 manifestFirst{dir.fs},
+		ErrorIfNotExists:   !fresh,
+		FormatMajorVersion: pebble.FormatFlushableIngestExcises, // the last with row blocks, which are cheaper to write
+		DisableWAL:         true,
+		MemTableSize:       256 << 10, // only labelOldFiles writes it
+		CacheSize:          4 << 20,
+		BytesPerSync:       blockio.TrickleBytes,
+		// Every checkpoint's file spans all keys, so each merge rewrites the level below: merge seldom.
+		L0CompactionThreshold: 32,
+		L0StopWritesThreshold: 1000,
+		Logger:                pebbleLogger{log, h},
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) {
+					h.fail(fmt.Errorf("%s: %w", dir.file(tablesName), err))
+				}
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				h.fail(fmt.Errorf("%s is corrupt: %w", info.Path, info.Details))
+			},
+		},
+	}
+	o.Experimental.FileCacheShards = 1
+	o.Experimental.ReadSamplingMultiplier = -1 // reads cause no merges
+	for level := range o.TargetFileSizes {
+		o.TargetFileSizes[level] = 2 << 20 // a lookup that misses the block cache reads a file's whole filter
+	}
+	// A low threshold gives a large value a block of its own. Otherwise each read of a neighbour would read it too.
+	o.Levels[0] = pebble.LevelOptions{BlockSize: blockBytes, BlockSizeThreshold: 1, FilterPolicy: bloom.FilterPolicy(10)}
+	o.BlockPropertyCollectors = append(o.BlockPropertyCollectors, labelBlocks)
+	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	o.EnsureDefaults()
+	return o
+}
+
+// manifestFirst syncs the directory once Pebble has created a manifest. Pebble
+// next creates a file that points to it, which a power cut must not leave alone.
+type manifestFirst struct{ vfs.FS }
+
+func (fs manifestFirst) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := fs.FS.Create(name, category)
+	if err == nil && strings.HasPrefix(fs.PathBase(name), "MANIFEST") {
+		if err := (directory{fs.FS, fs.PathDir(name)}).sync(); err != nil {
+			return nil, errors.Join(err, f.Close())
+		}
+	}
+	return f, err
+}
+
+// pebbleLogger passes Pebble's messages on, and turns its fatal errors into a failed disk.
+type pebbleLogger struct {
+	log    *slog.Logger
+	health *health
+}
+
+func (l pebbleLogger) Infof(format string, args ...any) {
+	l.log.Debug("pebble: " + fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.log.Warn("pebble: " + fmt.Sprintf(format, args...))
+}
+
+// Fatalf must not return, so it parks Pebble's goroutine for good.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	l.health.wedge(errors.New("pebble: " + fmt.Sprintf(format, args...)))
+	select {}
+}

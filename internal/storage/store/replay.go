@@ -1,0 +1,95 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"rove.example/rove/internal/sys/blockio"
+)
+
+// replay applies the records from j.start on, then starts writing after them.
+func (j *journal) replay(apply func(record []byte) error) error {
+	if j.running {
+		return errors.New("it was replayed already")
+	}
+	segs := j.segments
+	records := recordJoiner{skip: j.start.skip, apply: apply}
+	head := j.start.address
+	data := make([]byte, segs.size)
+	for number := head / segs.size; number <= segs.last; number++ {
+		if err := segs.read(number, data); err != nil {
+			return err
+		}
+		base := number * segs.size
+		// Look at every block, also past the end: a good frame there shows that the end is damage.
+		for address := max(base, head); address < base+segs.size; {
+			f, ok := decodeFrame(data[address-base:], address, j.salt)
+			switch {
+			case !ok:
+				address += blockio.BlockBytes
+				continue
+			case address != head:
+				return j.corruptAt(head)
+			case number == segs.last:
+				return fmt.Errorf("%s is missing", segs.path(number+1))
+			}
+			if err := records.add(f); err != nil {
+				return fmt.Errorf("%s at byte %d: %w", segs.path(number), address-base, err)
+			}
+			address += int64(f.size())
+			head = address
+		}
+	}
+	if records.skip > 0 {
+		return j.corruptAt(head)
+	}
+	return j.run(head)
+}
+
+func (j *journal) corruptAt(address int64) error {
+	size := j.segments.size
+	return fmt.Errorf("%s is corrupt at byte %d: records that were synced can't be read", j.segments.path(address/size), address%size)
+}
+
+// read reads a whole segment. It syncs it too, since a killed process may have
+// left its last frame in a cache.
+func (s *segments) read(number int64, data []byte) error {
+	f, err := s.dir.fs.OpenReadWrite(s.path(number), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = io.ReadFull(f, data)
+	return errors.Join(err, f.SyncData(), f.Close())
+}
+
+// recordJoiner cuts frames' payloads into records.
+type recordJoiner struct {
+	skip    int64
+	apply   func(record []byte) error
+	partial []byte
+}
+
+func (r *recordJoiner) add(f frame) error {
+	if !f.continues {
+		r.partial = r.partial[:0] // anything here is a record that a crash cut short
+	}
+	r.partial = append(r.partial, f.payload...)
+	for len(r.partial) >= recordHeaderBytes {
+		end := recordHeaderBytes + int(binary.LittleEndian.Uint32(r.partial))
+		if end > len(r.partial) {
+			break
+		}
+		if r.skip > 0 {
+			r.skip--
+		} else if err := r.apply(bytes.Clone(r.partial[recordHeaderBytes:end])); err != nil {
+			return err
+		}
+		r.partial = r.partial[end:]
+	}
+	return nil
+}

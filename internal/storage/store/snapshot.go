@@ -1,0 +1,119 @@
+package store
+
+import (
+	"math/bits"
+	"slices"
+	"strings"
+
+	"rove.example/rove/internal/base/disk"
+)
+
+// snapshot is a frozen cache, as another goroutine may read it.
+type snapshot struct {
+	slab    slab
+	inUse   bitset[entryID]
+	clock   uint32
+	read    []bool // for each space: is Get used on it?
+	cleared []disk.Space
+}
+
+// spill is the entries of one space that leave the cache, in key order.
+type spill struct {
+	space disk.Space
+	ids   []entryID
+	limit string // above all their keys
+}
+
+// freeze takes a snapshot, in a time that follows the number of spaces.
+func (c *cache) freeze() *snapshot {
+	c.writes += writesPerClock
+	c.frozen, c.shared, c.frozenAt = true, true, c.clock()
+	s := &snapshot{
+		slab: slab{slices.Clone(c.chunks), slices.Clone(c.pages)}, inUse: slices.Clone(c.inUse),
+		clock: c.clock(), read: make([]bool, len(c.tables)),
+	}
+	for i := range c.tables {
+		t := &c.tables[i]
+		s.read[i] = t.read
+		if t.cleared {
+			s.cleared, t.cleared = append(s.cleared, disk.Space(i)), false
+		}
+	}
+	return s
+}
+
+// Entries are ranked by the time since their last write, in 32 steps for each
+// doubling. Tables that are only written and scanned rank after all others.
+const (
+	agesPerDoubling = 32
+	ages            = 32 * agesPerDoubling
+	ranks           = 2 * ages
+)
+
+func (s *snapshot) rank(e *entry) int {
+	age := s.clock - e.written
+	shift := bits.Len32(age / (2 * agesPerDoubling))
+	rank := shift*agesPerDoubling + int(age>>shift)
+	if !s.read[e.space] {
+		rank += ages
+	}
+	return rank
+}
+
+// retiredFor is how long, by the clock, a retired entry keeps its rank. A last event often has stragglers.
+const retiredFor = 8192 / writesPerClock
+
+// unwanted reports whether an entry leaves the cache even if there is room. The more room
+// a checkpoint makes, the later the next one comes. A large value costs too much to read back.
+func (s *snapshot) unwanted(e *entry) bool {
+	return e.deleted() || e.usage == retired && s.clock-e.written > retiredFor && e.length <= maxCell
+}
+
+// split keeps the best-ranked entries, up to keepBytes, and spills the others
+// and the unwanted. It returns the kept entries that Pebble lacks.
+func (s *snapshot) split(keepBytes int) (hot []entryID, spills []spill) {
+	var bytesAt [ranks]int
+	for id := range s.inUse.all() {
+		if e := s.slab.at(id); !s.unwanted(e) {
+			bytesAt[s.rank(e)] += s.slab.size(id)
+		}
+	}
+	edge := 0 // the rank that fits only in part
+	for ; edge < ranks && bytesAt[edge] <= keepBytes; edge++ {
+		keepBytes -= bytesAt[edge]
+	}
+
+	hot = make([]entryID, 0, 64*len(s.inUse))
+	bySpace := make([][]entryID, len(s.read))
+	for id := range s.inUse.all() {
+		e := s.slab.at(id)
+		rank := s.rank(e)
+		keep := !s.unwanted(e) && (rank < edge || rank == edge && s.slab.size(id) <= keepBytes)
+		if keep && rank == edge {
+			keepBytes -= s.slab.size(id)
+		}
+		if !keep {
+			bySpace[e.space] = append(bySpace[e.space], id)
+		} else if !e.clean {
+			hot = append(hot, id)
+		}
+	}
+	for space, ids := range bySpace {
+		if len(ids) > 0 {
+			s.slab.prefetch(ids)
+			slices.SortFunc(ids, func(a, b entryID) int { return strings.Compare(s.slab.key(a), s.slab.key(b)) })
+			spills = append(spills, spill{disk.Space(space), ids, s.limit(ids)})
+		}
+	}
+	return hot, spills
+}
+
+// limit returns a key just above the last of these that is not deleted, or "".
+func (s *snapshot) limit(ids []entryID) string {
+	for _, id := range slices.Backward(ids) {
+		if !s.slab.at(id).deleted() {
+			return s.slab.key(id) + "\x00"
+		}
+	}
+	return ""
+}

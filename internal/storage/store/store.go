@@ -1,0 +1,223 @@
+// Package store keeps a node's journal and tables in a directory. It implements disk.Disk.
+//
+// Records go to a journal of recycled, prewritten segments. Table entries live
+// in a cache while they are being rewritten. A checkpoint dumps those hot
+// entries to a flat file and moves only the cold ones into Pebble, so a key
+// that is written a dozen times in a row reaches Pebble about once.
+//
+//	FORMAT        the format's version
+//	LOCK          held while the store is open
+//	journal/      segments, named by number
+//	hot.0, hot.1  the hot entries at the last two checkpoints
+//	tables/       Pebble: the cold entries, and the marker of the last checkpoint
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"rove.example/rove/internal/base/disk"
+)
+
+// MaxRecordBytes is the size of the largest journal record. A larger one fails the store.
+const MaxRecordBytes = 128 << 20
+
+// Options configures a Store. Every field is optional.
+type Options struct {
+	// Synced reports that all records up to a position are durable. It is called
+	// from another goroutine, and the next sync waits until it returns.
+	Synced func(disk.Position)
+	// Failed is called once, on a goroutine of its own, when the disk has failed.
+	// No later record is reported as synced, and the tables can't be trusted.
+	Failed func(error)
+	// Fetched is called, from other goroutines, when Store.Fetched has something to report.
+	Fetched func()
+	Log     *slog.Logger
+	// CacheBytes is the memory for table entries: 15 MiB unless set. About 75%
+	// of it stays filled after a checkpoint. An entry costs about 60 bytes, its key and its value.
+	CacheBytes int
+	// JournalBytes of journal make a checkpoint due: 128 MiB unless set.
+	JournalBytes int64
+	// CheckpointAge makes a checkpoint due if anything has changed: a minute unless set.
+	CheckpointAge time.Duration
+
+	fs           vfs.FS
+	segmentBytes int64
+}
+
+func (o Options) withDefaults() Options {
+	if o.Synced == nil {
+		o.Synced = func(disk.Position) {}
+	}
+	if o.Failed == nil {
+		o.Failed = func(error) {}
+	}
+	if o.Fetched == nil {
+		o.Fetched = func() {}
+	}
+	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
+	o.CacheBytes = cmp.Or(o.CacheBytes, 15<<20)
+	o.JournalBytes = cmp.Or(o.JournalBytes, 128<<20)
+	o.CheckpointAge = cmp.Or(o.CheckpointAge, time.Minute)
+	o.fs = cmp.Or(o.fs, vfs.Default)
+	o.segmentBytes = cmp.Or(o.segmentBytes, 4<<20)
+	return o
+}
+
+// Stats counts a Store's work since it was opened.
+type Stats struct {
+	Syncs        uint64
+	SyncTime     time.Duration
+	JournalBytes uint64 // with padding
+	Checkpoints  uint64
+	ColdReads    uint64 // calls of Get, Fetch and Scan that reached Pebble
+	ColdWrites   uint64 // entries moved into Pebble
+}
+
+// Store is a disk.Disk. Stats may be called from any goroutine, and the other
+// methods from one at a time.
+type Store struct {
+	opts    Options
+	dir     directory
+	lock    io.Closer
+	health  *health
+	journal *journal
+	cache   *cache
+	cold    *coldTables
+	warming warming
+	fetches fetches
+	checkpoints
+}
+
+var _ disk.Disk = (*Store)(nil)
+
+// Open opens the store in dir, or makes one there. Call Replay next.
+func Open(dir string, o Options) (*Store, error) {
+	o = o.withDefaults()
+	s := &Store{opts: o, dir: directory{o.fs, dir}, health: newHealth(o.Failed), cache: &cache{}}
+	s.fetches.begun = map[uint64]struct{}{}
+	if err := s.open(); err != nil {
+		return nil, fmt.Errorf("open the store in %s: %w", dir, errors.Join(err, s.Close()))
+	}
+	return s, nil
+}
+
+func (s *Store) open() (err error) {
+	if s.lock, err = s.dir.lock(); err != nil {
+		return err
+	}
+	fresh, err := s.dir.checkFormat()
+	if err != nil {
+		return err
+	}
+	if s.cold, err = openColdTables(s.dir, fresh, s.health, s.opts.Log); err != nil {
+		return err
+	}
+	if fresh {
+		if err := s.create(); err != nil {
+			return err
+		}
+	}
+	if s.last, err = s.cold.marker(); err != nil {
+		return err
+	}
+	if err := s.cold.limits(func(space disk.Space, limit string) { s.cache.table(space).limit = limit }); err != nil {
+		return err
+	}
+	if err := readHot(s.dir, s.last, s.restore); err != nil {
+		return err
+	}
+	s.journal, err = openJournal(s.dir.sub(journalName), s.last, s.opts, s.health)
+	s.cold.rebuildFilter()
+	s.resetAge()
+	return err
+}
+
+// create fills a new directory with an empty journal and a first checkpoint.
+func (s *Store) create() error {
+	if err := createSegments(s.dir.sub(journalName), s.opts.segmentBytes); err != nil {
+		return err
+	}
+	if err := s.health.guard(func() error { return s.cold.ingest(nil, nil, firstMarker()) }); err != nil {
+		return err
+	}
+	return s.dir.commitFormat()
+}
+
+// Replay passes apply each record that was journaled since the last finished
+// checkpoint began. It is called once, before Journal. apply may use the tables
+// and keep the record.
+func (s *Store) Replay(apply func(record []byte) error) error {
+	if err := s.journal.replay(apply); err != nil {
+		return fmt.Errorf("replay the journal: %w", err)
+	}
+	return s.health.err()
+}
+
+// Journal implements disk.Disk.
+func (s *Store) Journal(record []byte) disk.Position {
+	s.changed = true
+	return s.journal.append(record)
+}
+
+// Flush starts syncing what was journaled. It never blocks.
+func (s *Store) Flush() { s.journal.flush() }
+
+// Gather is Flush for a caller that will call Sync itself, if there is anything new. It reports whether there is.
+func (s *Store) Gather() bool { return s.journal.gather() }
+
+// Sync waits for the disk to have what was gathered. It tells synced in place of Options.Synced, unless a
+// Flush has got there first. Any goroutine may call it, at any time after Replay.
+func (s *Store) Sync(synced func(disk.Position)) { s.journal.syncer.sync(synced) }
+
+// Backlog is the number of bytes held in memory that wait for the disk: records
+// not yet synced, and entries past the cache's size.
+func (s *Store) Backlog() int {
+	return len(s.journal.staged) + int(s.journal.unsynced.Load()) + max(0, s.cache.load()-s.opts.CacheBytes)
+}
+
+// Failed reports whether the disk has failed. From then on, Get and Scan may miss entries.
+// Any goroutine may call it.
+func (s *Store) Failed() bool { return s.health.err() != nil }
+
+// Stats returns the counters.
+func (s *Store) Stats() Stats {
+	return Stats{
+		Syncs:        s.journal.syncs.Load(),
+		SyncTime:     time.Duration(s.journal.syncTime.Load()),
+		JournalBytes: s.journal.written.Load(),
+		Checkpoints:  s.finished.Load(),
+		ColdReads:    s.cold.reads.Load(),
+		ColdWrites:   s.cold.writes.Load(),
+	}
+}
+
+// Close waits for a running checkpoint, syncs the journal and releases the
+// directory. Synced may be called until it returns.
+func (s *Store) Close() error {
+	if s.age != nil {
+		s.age.Stop()
+	}
+	s.awaitCheckpoint()
+	if s.journal != nil {
+		s.journal.close()
+	}
+	var err error
+	if s.cold != nil {
+		err = s.health.guard(func() error {
+			s.fetches.stop()
+			return s.cold.close()
+		})
+	}
+	if s.lock != nil {
+		err = errors.Join(err, s.lock.Close())
+		s.lock = nil
+	}
+	return cmp.Or(s.health.err(), err)
+}

@@ -1,0 +1,124 @@
+package store
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"rove.example/rove/internal/base/disk"
+)
+
+// syncer writes the journal, for one goroutine at a time.
+type syncer struct {
+	*journal
+	ready <-chan *blockFile
+
+	writing sync.Mutex
+	files   []*blockFile // the segment at head, and its successor
+	buf     []byte
+	last    batch
+	durable disk.Position
+	ended   bool // by the final batch, or a failure
+}
+
+// run syncs whenever the journal's bell rings.
+func (s *syncer) run() {
+	for goOn := true; goOn; {
+		if err := s.wake.Wait(); err != nil {
+			s.health.fail(fmt.Errorf("wait for records: %w", err))
+		}
+		goOn = s.sync(s.synced)
+	}
+}
+
+// sync makes all that was handed over durable, and tells synced. It reports whether more may follow.
+func (s *syncer) sync(synced func(disk.Position)) bool {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if s.ended {
+		return false
+	}
+	err := s.writeBatch(s.take(), synced)
+	if err != nil {
+		s.health.fail(fmt.Errorf("write the journal: %w", err))
+	}
+	if s.ended = err != nil || s.last.final; s.ended {
+		for _, f := range s.files {
+			_ = f.Close() // all that matters was synced
+		}
+	}
+	return !s.ended
+}
+
+func (s *syncer) take() *batch {
+	spare := s.last.data
+	if cap(spare) > max(2*maxFrameBytes, 4*min(len(spare), 2*maxFrameBytes)) {
+		spare = nil // it grew for a burst
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.last, s.pending = s.pending, batch{data: spare[:0]}
+	return &s.last
+}
+
+func (s *syncer) writeBatch(b *batch, synced func(disk.Position)) error {
+	start := s.head.Load()
+	for rest := b.data; len(rest) > 0; {
+		n, err := s.write(frame{payload: rest, continues: len(rest) < len(b.data)})
+		if err != nil {
+			return err
+		}
+		rest = rest[n:]
+	}
+	if err := s.health.err(); err != nil {
+		return err
+	}
+	s.unsynced.Add(-int64(len(b.data)))
+	if b.records > 0 {
+		s.durable += disk.Position(b.records)
+		synced(s.durable)
+	}
+	if b.mark != nil {
+		b.mark <- point{start, b.markAfter}
+	}
+	if !b.final {
+		return nil
+	}
+	// With an empty frame after it, damage to the last real one can't pass for a torn write.
+	_, err := s.write(frame{})
+	return err
+}
+
+// write writes and syncs as much of f's payload as one frame holds, and returns how much.
+func (s *syncer) write(f frame) (int, error) {
+	for len(s.files) < 2 {
+		select {
+		case file := <-s.ready:
+			s.files = append(s.files, file)
+		case <-s.health.failed:
+			return 0, s.health.cause
+		}
+	}
+	file, address := s.files[0], s.head.Load()
+	offset := address % s.segments.size
+	room := int(min(maxFrameBytes, s.segments.size-offset)) - frameHeaderBytes
+	f.payload = f.payload[:min(room, len(f.payload))]
+	blocks := f.encode(s.buf, address, s.salt)
+
+	began := time.Now()
+	if err := file.WriteBlocks(blocks, offset); err != nil {
+		return 0, err
+	}
+	if err := file.sync(); err != nil {
+		return 0, err
+	}
+	s.syncTime.Add(int64(time.Since(began)))
+	s.syncs.Add(1)
+	s.written.Add(uint64(len(blocks)))
+
+	if s.head.Add(int64(len(blocks)))%s.segments.size == 0 {
+		s.files = s.files[1:]
+		return len(f.payload), file.Close()
+	}
+	return len(f.payload), nil
+}

@@ -1,0 +1,138 @@
+package store
+
+import (
+	"strings"
+
+	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/base/prefetch"
+)
+
+// Get implements disk.Disk.
+func (s *Store) Get(space disk.Space, key string) []byte {
+	c, hash := s.cache, hashKey(space, key)
+	c.table(space).read = true
+	s.adoptFetched()
+	if id := c.find(space, key, hash); id != 0 {
+		return c.get(id)
+	}
+	if !s.mayBeCold(space, key, hash) {
+		return nil
+	}
+	value := s.cold.get(space, key)
+	if value != nil && c.load() < s.opts.CacheBytes && s.scans == 0 {
+		c.addCold(space, key, hash, value)
+	}
+	return value
+}
+
+// mayBeCold reports whether Pebble has to be asked for a key that is not cached.
+func (s *Store) mayBeCold(space disk.Space, key string, hash uint64) bool {
+	return s.cold.mayHave(hash) && key < s.cache.table(space).limit
+}
+
+// Put implements disk.Disk.
+func (s *Store) Put(space disk.Space, key string, value []byte) { s.Splice(space, key, 0, value) }
+
+// Splice implements disk.Disk. It works in place where the value has room.
+func (s *Store) Splice(space disk.Space, key string, keep int, rest []byte) {
+	s.write(space, key, keep, rest, active)
+}
+
+// Retire implements disk.Disk. The entry soon leaves the cache, even if there is room for it.
+func (s *Store) Retire(space disk.Space, key string, keep int, rest []byte) {
+	s.write(space, key, keep, rest, retired)
+}
+
+func (s *Store) write(space disk.Space, key string, keep int, rest []byte, hint usage) {
+	c, hash := s.cache, hashKey(space, key)
+	switch id := c.find(space, key, hash); {
+	case id != 0:
+		c.splice(id, keep, rest, hint)
+	case keep > 0:
+		if old := s.cold.get(space, key); old != nil { // nil if the disk has failed
+			c.add(space, key, hash, append(old[:keep], rest...)).usage = revived
+		}
+	case len(rest) > 0 || key < c.table(space).limit:
+		c.add(space, key, hash, rest).usage = hint
+	}
+	s.changed = true
+	if c.writes++; c.writes%writesPerTidy == 0 {
+		s.tidy()
+	}
+}
+
+// warming is Warm's memory.
+type warming struct {
+	hashes []uint32
+	ids    []entryID
+}
+
+// Warm implements disk.Disk. It goes from index to entries to values, one step for all keys at a time.
+func (s *Store) Warm(keys []disk.Key) {
+	c, w := s.cache, &s.warming
+	w.hashes = w.hashes[:0]
+	for _, key := range keys {
+		hash := uint32(hashKey(key.Space, key.Name))
+		if key.FetchOnly {
+			c.index.Prefetch(hash)
+			continue
+		}
+		w.hashes = append(w.hashes, hash)
+		prefetch.Value(c.table(key.Space))
+	}
+	w.ids = c.index.Guess(w.ids[:0], w.hashes)
+	c.prefetch(w.ids)
+}
+
+// restore puts back an entry that was hot at the last checkpoint.
+func (s *Store) restore(space disk.Space, key string, value []byte) {
+	s.cache.add(space, key, hashKey(space, key), value)
+}
+
+// Delete implements disk.Disk.
+func (s *Store) Delete(space disk.Space, key string) { s.Put(space, key, nil) }
+
+// Clear implements disk.Disk. Its time follows the table's cached entries only.
+func (s *Store) Clear(space disk.Space) {
+	s.changed = true
+	s.cache.clear(space)
+}
+
+// Scan implements disk.Disk. It does not reach Pebble
+// when the table has no cold keys from `from` on.
+func (s *Store) Scan(space disk.Space, from string, visit func(key string, value []byte) bool) {
+	s.scans++
+	defer func() { s.scans-- }()
+	c := s.cache
+	t := c.table(space)
+	cached := c.ordered(t, from)
+	visitCached := func() bool {
+		id := cached[0]
+		cached = cached[1:]
+		value := c.get(id)
+		return value == nil || visit(c.key(id), value)
+	}
+
+	more := true
+	if from < t.limit {
+		empty := true
+		s.cold.scan(space, from, func(key string, value []byte) bool {
+			empty = false
+			for more && len(cached) > 0 && c.key(cached[0]) < key {
+				more = visitCached()
+			}
+			if more && len(cached) > 0 && c.key(cached[0]) == key {
+				more = visitCached()
+			} else if more {
+				more = visit(key, value)
+			}
+			return more
+		})
+		if empty {
+			t.limit = strings.Clone(from)
+		}
+	}
+	for more && len(cached) > 0 {
+		more = visitCached()
+	}
+}

@@ -1,0 +1,170 @@
+package tracelog
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/sys/blockio"
+)
+
+// A segment is a file of records and, once sealed, a file with its index and the
+// index's checksum. Their names hold the format's version.
+const (
+	eventsPattern = "%012d.v1.events"
+	indexPattern  = "%012d.v1.index"
+
+	maxSegmentBytes = 8 << 20
+	// The log is cut into at least this many segments, by size and by age.
+	minSegments = 16
+	warnEvery   = time.Minute
+)
+
+type segment struct {
+	number  int
+	bytes   int64
+	written time.Time
+}
+
+// files is the log on disk. One goroutine writes it, and any may search it.
+type files struct {
+	dir  string
+	opts Options
+
+	// The writer holds mu only to change these, never while it waits for the disk.
+	mu     sync.Mutex
+	sealed []segment // oldest first
+	active segment
+	index  index // of the active segment
+
+	file     *os.File // nil until the active segment has a record
+	blocks   *blockio.Writer
+	opened   time.Time
+	lastWarn time.Time
+	bytes    atomic.Int64
+}
+
+func (f *files) path(pattern string, number int) string {
+	return filepath.Join(f.dir, fmt.Sprintf(pattern, number))
+}
+
+func openFiles(dir string, o Options) (*files, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	listing, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	f := &files{dir: dir, opts: o}
+	for _, file := range listing {
+		var s segment
+		if _, err := fmt.Sscanf(file.Name(), eventsPattern, &s.number); err != nil {
+			continue
+		}
+		info, err := file.Info()
+		if err != nil {
+			return nil, err
+		}
+		s.bytes, s.written = info.Size(), info.ModTime()
+		if info, err := os.Stat(f.path(indexPattern, s.number)); err == nil {
+			s.bytes += info.Size()
+		}
+		f.sealed, f.active.number = append(f.sealed, s), s.number+1
+		f.bytes.Add(s.bytes)
+	}
+	f.expire()
+	return f, nil
+}
+
+// write writes a buffer of records, and returns how many it lost.
+func (f *files) write(buf []byte) (lost int) {
+	x := f.index
+	for at, r := range records(buf) {
+		r.seal()
+		x = x.add(r, int(f.active.bytes)+at)
+	}
+	buf = pad(buf)
+	if err := f.writeBlocks(buf); err != nil {
+		f.warn(err)
+		lost = (len(x) - len(f.index)) / indexEntryBytes
+		// On a full disk, the journal needs the room more, and new events more than old.
+		f.seal()
+		f.removeOldest()
+		return lost
+	}
+	f.mu.Lock()
+	f.index, f.active.written = x, time.Now()
+	f.active.bytes += int64(len(buf))
+	f.mu.Unlock()
+	f.bytes.Add(int64(len(buf)))
+	f.expire()
+	return 0
+}
+
+func (f *files) writeBlocks(blocks []byte) error {
+	if f.file == nil {
+		file, err := os.OpenFile(f.path(eventsPattern, f.active.number), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+		if err != nil {
+			return err
+		}
+		f.file, f.blocks, f.opened = file, blockio.NewWriter(file), time.Now()
+	}
+	return f.blocks.WriteBlocks(blocks, f.active.bytes)
+}
+
+// seal ends the active segment. If its index can't be written, a search makes it again.
+func (f *files) seal() {
+	if f.file == nil {
+		return
+	}
+	sealed := codec.Fixed32(f.index, crc32.Checksum(f.index, castagnoli))
+	f.warn(errors.Join(f.file.Close(), os.WriteFile(f.path(indexPattern, f.active.number), sealed, 0o600)))
+	f.file = nil
+	f.bytes.Add(int64(len(sealed)))
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.active.bytes += int64(len(sealed))
+	f.sealed = append(f.sealed, f.active)
+	f.active, f.index = segment{number: f.active.number + 1}, f.index[:0]
+}
+
+// expire seals and removes segments, as the bounds on size and age demand.
+func (f *files) expire() {
+	if f.active.bytes >= min(maxSegmentBytes, f.opts.MaxBytes/minSegments) || time.Since(f.opened) > f.opts.Retain/minSegments {
+		f.seal()
+	}
+	for len(f.sealed) > 0 && (f.bytes.Load() > f.opts.MaxBytes || time.Since(f.sealed[0].written) > f.opts.Retain) {
+		f.removeOldest()
+	}
+}
+
+func (f *files) removeOldest() {
+	if len(f.sealed) == 0 {
+		return
+	}
+	f.mu.Lock()
+	oldest := f.sealed[0]
+	f.sealed = f.sealed[1:]
+	f.mu.Unlock()
+	for _, pattern := range []string{indexPattern, eventsPattern} {
+		if err := os.Remove(f.path(pattern, oldest.number)); !errors.Is(err, fs.ErrNotExist) {
+			f.warn(err)
+		}
+	}
+	f.bytes.Add(-oldest.bytes)
+}
+
+func (f *files) warn(err error) {
+	if err != nil && time.Since(f.lastWarn) > warnEvery {
+		f.lastWarn = time.Now()
+		f.opts.Log.Warn("can't write the trace log; checking goes on, but explanations may lack events", "cause", err.Error())
+	}
+}

@@ -1,0 +1,215 @@
+// Package tracelog keeps the raw events that a node took in, so that a user can
+// see one key's events later.
+//
+// The log is an aid, not a promise: it is never synced, it drops events rather
+// than wait for the disk, and its oldest files go when it is too big or too old.
+package tracelog
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/sys/blockio"
+)
+
+const (
+	// A buffer is written once it holds fullBytes, which leaves room for one more ordinary event.
+	bufferBytes = blockio.TrickleBytes
+	fullBytes   = bufferBytes - 8<<10
+	// maxWaitingBytes may wait for the disk. Past that, events are dropped.
+	maxWaitingBytes = 8 << 20
+	spareBuffers    = 4
+	// flushEvery bounds what a killed process loses.
+	flushEvery = 500 * time.Millisecond
+	// diskPatience is how long Find and Close wait for a slow disk.
+	diskPatience = 2 * time.Second
+)
+
+// Options configures a Log.
+type Options struct {
+	// MaxBytes bounds the files: 512 MiB unless set, and at least 1 MiB.
+	MaxBytes int64
+	// Retain is how long events are kept: 24 hours unless set.
+	Retain time.Duration
+	Log    *slog.Logger
+}
+
+// Entry is one event, and when this node took it in.
+type Entry struct {
+	Event event.Event
+	At    time.Time
+}
+
+// Stats counts a Log's work since it was opened.
+type Stats struct {
+	Appended uint64 // events given to Append
+	Dropped  uint64 // those among them that a slow or failing disk lost
+	Bytes    int64  // now on disk
+}
+
+// Log is a node's trace log. It is safe for concurrent use.
+type Log struct {
+	files *files
+
+	mu           sync.Mutex
+	filling      []byte
+	full, spare  [][]byte
+	waitingBytes int
+	closed       bool
+
+	wake    chan struct{}
+	flushes chan chan struct{} // each is closed once all earlier events are written
+	stop    chan struct{}
+	stopped chan struct{}
+
+	appended, dropped atomic.Uint64
+}
+
+// Open opens the log in dir, or makes one there.
+func Open(dir string, o Options) (*Log, error) {
+	o.MaxBytes = max(1<<20, cmp.Or(o.MaxBytes, 512<<20))
+	o.Retain = cmp.Or(o.Retain, 24*time.Hour)
+	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
+	f, err := openFiles(dir, o)
+	if err != nil {
+		return nil, fmt.Errorf("open the trace log in %s: %w", dir, err)
+	}
+	l := &Log{
+		files: f, wake: make(chan struct{}, 1), flushes: make(chan chan struct{}),
+		stop: make(chan struct{}), stopped: make(chan struct{}),
+	}
+	go l.run()
+	return l, nil
+}
+
+// Append copies events into the log. It never waits for the disk.
+func (l *Log) Append(events []event.Event) {
+	l.appended.Add(uint64(len(events)))
+	now := time.Now().UnixNano()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i := range events {
+		if l.waitingBytes >= maxWaitingBytes || l.closed {
+			l.dropped.Add(uint64(len(events) - i))
+			return
+		}
+		if l.filling == nil {
+			l.filling = l.emptyBuffer()
+		}
+		if l.filling = appendRecord(l.filling, &events[i], now); len(l.filling) >= fullBytes {
+			l.handOver()
+			select {
+			case l.wake <- struct{}{}:
+			default:
+			}
+		}
+	}
+}
+
+func (l *Log) emptyBuffer() []byte {
+	last := len(l.spare) - 1
+	if last < 0 {
+		return make([]byte, 0, bufferBytes)
+	}
+	buf := l.spare[last]
+	l.spare = l.spare[:last]
+	return buf
+}
+
+func (l *Log) handOver() {
+	if l.filling != nil {
+		l.waitingBytes += cap(l.filling)
+		l.full, l.filling = append(l.full, l.filling), nil
+	}
+}
+
+// run is the one goroutine that writes.
+func (l *Log) run() {
+	defer close(l.stopped)
+	tick := time.NewTicker(flushEvery)
+	defer tick.Stop()
+	for {
+		select {
+		case <-l.wake:
+			l.write(false)
+		case <-tick.C:
+			l.write(true)
+			l.files.expire()
+		case done := <-l.flushes:
+			l.write(true)
+			close(done)
+		case <-l.stop:
+			l.write(true)
+			l.files.seal()
+			return
+		}
+	}
+}
+
+// write writes the full buffers, and the one being filled if all is set.
+func (l *Log) write(all bool) {
+	l.mu.Lock()
+	if all {
+		l.handOver()
+	}
+	full := l.full
+	l.full = nil
+	l.mu.Unlock()
+	for _, buf := range full {
+		l.dropped.Add(uint64(l.files.write(buf)))
+		l.mu.Lock()
+		l.waitingBytes -= cap(buf)
+		if cap(buf) == bufferBytes && len(l.spare) < spareBuffers {
+			l.spare = append(l.spare, buf[:0])
+		}
+		l.mu.Unlock()
+	}
+}
+
+// Find returns the events of one key that the log still has, oldest first, with
+// any repeats. Their digests are not set. If they take over 64 MiB, it returns the newest.
+func (l *Log) Find(entity, key string) ([]Entry, error) {
+	done, timeout := make(chan struct{}), time.After(diskPatience)
+	select {
+	case l.flushes <- done:
+		select {
+		case <-done:
+		case <-timeout:
+		}
+	case <-l.stopped:
+	case <-timeout:
+	}
+	entries, err := l.files.find(entity, key)
+	if err != nil {
+		return nil, fmt.Errorf("search the trace log: %w", err)
+	}
+	slices.Reverse(entries)
+	return entries, nil
+}
+
+// Stats returns the counters.
+func (l *Log) Stats() Stats {
+	return Stats{l.appended.Load(), l.dropped.Load(), l.files.bytes.Load()}
+}
+
+// Close writes what is waiting, unless the disk is stuck. Later events are dropped.
+func (l *Log) Close() error {
+	l.mu.Lock()
+	if !l.closed {
+		l.closed = true
+		close(l.stop)
+	}
+	l.mu.Unlock()
+	select {
+	case <-l.stopped:
+		return nil
+	case <-time.After(diskPatience):
+		return fmt.Errorf("close the trace log: the disk did not answer in %v", diskPatience)
+	}
+}

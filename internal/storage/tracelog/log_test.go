@@ -1,0 +1,224 @@
+package tracelog
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"rove.example/rove/internal/model/event"
+)
+
+func open(t testing.TB, dir string, o Options) *Log {
+	t.Helper()
+	l, err := Open(dir, o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = l.Close() })
+	return l
+}
+
+func scan(key string, seq, attrBytes int) event.Event {
+	return event.Event{
+		Entity: "parcel", Key: key, Type: "scanned", ID: event.ID{Source: "depot", Seq: uint64(seq)},
+		After: []event.ID{{Source: "pay", Seq: 1}}, Attrs: fmt.Appendf(nil, `{"note":%q}`, strings.Repeat("x", attrBytes)),
+	}
+}
+
+func find(t testing.TB, l *Log, key string) []event.Event {
+	t.Helper()
+	entries, err := l.Find("parcel", key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var events []event.Event
+	for _, e := range entries {
+		events = append(events, e.Event)
+	}
+	return events
+}
+
+func glob(t *testing.T, dir, pattern string) []string {
+	t.Helper()
+	paths, err := filepath.Glob(filepath.Join(dir, pattern))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return paths
+}
+
+func TestFindReturnsOneKeysEventsAlsoAfterACrash(t *testing.T) {
+	dir, o := t.TempDir(), Options{MaxBytes: 16 << 20}
+	l := open(t, dir, o)
+	want := make([][]event.Event, 4)
+	var writers sync.WaitGroup
+	for w := range want {
+		writers.Go(func() {
+			for seq := range 1000 {
+				e := scan(fmt.Sprint("P", w), seq, seq)
+				if seq == 500 {
+					e = scan(e.Key, seq, event.MaxBytes)
+				}
+				other := e
+				other.Entity = "truck"
+				l.Append([]event.Event{e, other})
+				want[w] = append(want[w], e)
+				if seq%200 == 0 {
+					_, _ = l.Find("parcel", e.Key)
+				}
+			}
+		})
+	}
+	writers.Wait()
+	check := func(when string) {
+		for w := range want {
+			if got := find(t, l, fmt.Sprint("P", w)); !reflect.DeepEqual(got, want[w]) {
+				t.Fatalf("%s: found %d events of %d, or other ones", when, len(got), len(want[w]))
+			}
+		}
+	}
+	check("while open")
+	_ = l.Close()
+	l = open(t, dir, o)
+	check("after a restart")
+	indexes := glob(t, dir, "*.index")
+	if os.Remove(indexes[0]) != nil || os.Truncate(indexes[1], 12) != nil {
+		t.Fatal("can't damage the indexes")
+	}
+	check("without indexes")
+}
+
+func TestDamagedRecordsArePassedOver(t *testing.T) {
+	dir := t.TempDir()
+	l := open(t, dir, Options{})
+	events := []event.Event{scan("P", 1, 100), scan("P", 2, 100), scan("P", 3, 100)}
+	l.Append(events)
+	_ = l.Close()
+	path := glob(t, dir, "*.events")[0]
+	data, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	data[100]++
+	if err := os.WriteFile(path, data[:400], 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if got := find(t, open(t, dir, Options{}), "P"); !reflect.DeepEqual(got, events[1:2]) {
+		t.Fatalf("found %v", got)
+	}
+}
+
+func TestOldestEventsGoWhenItIsFull(t *testing.T) {
+	dir := t.TempDir()
+	l := open(t, dir, Options{MaxBytes: 2 << 20})
+	for seq := range 6000 {
+		l.Append([]event.Event{scan("P", seq, 1000)})
+	}
+	got := find(t, l, "P")
+	if len(got) < 1000 || got[len(got)-1].Seq != 5999 || got[0].Seq != uint64(6000-len(got)) {
+		t.Fatalf("found %d events", len(got))
+	}
+	var size int64
+	for _, path := range glob(t, dir, "*") {
+		if info, err := os.Stat(path); err == nil {
+			size += info.Size()
+		}
+	}
+	if size > 2<<20 || size != l.Stats().Bytes {
+		t.Fatalf("%d bytes on disk; stats: %+v", size, l.Stats())
+	}
+}
+
+func TestOldEventsGo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		l := open(t, dir, Options{Retain: time.Minute})
+		for seq := range 2 {
+			l.Append([]event.Event{scan("P", seq, 10)})
+			time.Sleep(40 * time.Second)
+		}
+		if got := find(t, l, "P"); len(got) != 1 || got[0].Seq != 1 {
+			t.Fatalf("found %v", got)
+		}
+		time.Sleep(time.Minute)
+		if left := glob(t, dir, "*"); len(left) > 0 {
+			t.Fatalf("left: %v", left)
+		}
+	})
+}
+
+func TestStuckOrFailingDiskDropsAndCounts(t *testing.T) {
+	dir := t.TempDir()
+	l := open(t, dir, Options{})
+	// Opening a pipe blocks until it has a reader, and writing at an offset then fails.
+	pipe := l.files.path(eventsPattern, 0)
+	if err := syscall.Mkfifo(pipe, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	const total = 20_000
+	for seq := range total {
+		l.Append([]event.Event{scan("P", seq, 1000)})
+	}
+	if dropped := l.Stats().Dropped; dropped < total-maxWaitingBytes/1000 {
+		t.Fatalf("only %d were dropped", dropped)
+	}
+	reader, err := os.Open(pipe)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reader.Close()
+	_ = l.Close()
+	<-l.stopped
+	if kept, s := len(find(t, l, "P")), l.Stats(); kept == 0 || s.Appended != total || uint64(kept)+s.Dropped != total {
+		t.Fatalf("kept %d; stats: %+v", kept, s)
+	}
+}
+
+func fill(l *Log, batches int, each func([]event.Event)) {
+	batch := make([]event.Event, 50)
+	for i := range batch {
+		batch[i] = scan(fmt.Sprint("P", i), i, 500)
+	}
+	for i := range batches {
+		batch[0].Key = fmt.Sprint("Q", i%(batches/12+1))
+		each(batch)
+		if i%20 == 0 { // keep to the disk's pace
+			done := make(chan struct{})
+			l.flushes <- done
+			<-done
+		}
+	}
+}
+
+func BenchmarkAppend(b *testing.B) {
+	l := open(b, b.TempDir(), Options{})
+	var spent time.Duration
+	var before, after syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &before)
+	fill(l, b.N, func(batch []event.Event) {
+		began := time.Now()
+		l.Append(batch)
+		spent += time.Since(began)
+	})
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &after)
+	events := float64(l.Stats().Appended)
+	b.ReportMetric(float64(spent)/events, "append-ns/event")
+	b.ReportMetric(float64(after.Utime.Nano()+after.Stime.Nano()-before.Utime.Nano()-before.Stime.Nano())/events, "cpu-ns/event")
+}
+
+func BenchmarkFindInAFullLog(b *testing.B) {
+	l := open(b, b.TempDir(), Options{})
+	fill(l, 20_000, l.Append)
+	for b.Loop() {
+		if len(find(b, l, "Q7")) == 0 {
+			b.Fatal("found nothing")
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package tracelog
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"iter"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/sys/blockio"
+)
+
+// record is one event as a segment holds it:
+//
+//	length    4 bytes  of the whole record
+//	checksum  4 bytes  CRC-32C of what follows
+//	hash      4 bytes  of the key
+//	time      8 bytes  Unix nanoseconds
+//	event              as the stream package encodes it
+//
+// Each write starts on a block and is padded with at least four zeros.
+type record []byte
+
+const (
+	lengthBytes = 4
+	headerBytes = 20
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func hashKey(key string) uint32 { return uint32(xxhash.Sum64String(key)) }
+
+// appendRecord leaves the checksum to seal, which runs off the path of requests.
+func appendRecord(b []byte, e *event.Event, unixNano int64) []byte {
+	start := len(b)
+	b = codec.Fixed64(codec.Fixed32(codec.Fixed64(b, 0), hashKey(e.Key)), uint64(unixNano))
+	b = clientproto.AppendEvent(b, e)
+	binary.LittleEndian.PutUint32(b[start:], uint32(len(b)-start))
+	return b
+}
+
+func (r record) checksum() uint32 { return crc32.Checksum(r[8:], castagnoli) }
+func (r record) seal()            { binary.LittleEndian.PutUint32(r[4:], r.checksum()) }
+func (r record) hash() uint32     { return binary.LittleEndian.Uint32(r[8:]) }
+
+func (r record) intact() bool {
+	return len(r) >= headerBytes && binary.LittleEndian.Uint32(r[4:]) == r.checksum()
+}
+
+// entry decodes the record, which the entry then aliases.
+func (r record) entry() (e Entry, ok bool) {
+	if !r.intact() {
+		return e, false
+	}
+	reader := codec.NewReader(r[12:])
+	e.At = time.Unix(0, int64(reader.Fixed64()))
+	clientproto.ReadEvent(&reader, &e.Event, nil)
+	return e, reader.Err() == nil
+}
+
+// pad ends a run of records.
+func pad(b []byte) []byte {
+	return append(b, make([]byte, blockio.RoundUp(len(b)+lengthBytes)-len(b))...)
+}
+
+// records yields what looks like records, with their offsets. It stops at an impossible length.
+func records(data []byte) iter.Seq2[int, record] {
+	return func(yield func(int, record) bool) {
+		for at := 0; at+lengthBytes <= len(data); {
+			size := int(binary.LittleEndian.Uint32(data[at:]))
+			if size == 0 {
+				at = blockio.RoundUp(at + lengthBytes)
+				continue
+			}
+			if size < headerBytes || size > len(data)-at || !yield(at, data[at:at+size]) {
+				return
+			}
+			at += size
+		}
+	}
+}
+
+// index lists a segment's records in order, each as its key's hash and its offset, in 4 bytes each.
+type index []byte
+
+const indexEntryBytes = 8
+
+func (x index) add(r record, offset int) index {
+	return codec.Fixed32(codec.Fixed32(x, r.hash()), uint32(offset))
+}
+
+// offsets returns the places of the records with this hash, newest first.
+func (x index) offsets(hash uint32) []int64 {
+	var found []int64
+	for at := len(x) - indexEntryBytes; at >= 0; at -= indexEntryBytes {
+		if entry := binary.LittleEndian.Uint64(x[at:]); uint32(entry) == hash {
+			found = append(found, int64(entry>>32))
+		}
+	}
+	return found
+}

@@ -1,0 +1,72 @@
+// Package bell wakes a goroutine through a pipe, so that the kernel wakes just one thread.
+//
+// A channel costs three sleeps when its sender goes on running, as a node's loop does: the scheduler
+// wakes a thread, which naps before it may take the goroutine, and then wakes another to look for more.
+package bell
+
+import (
+	"errors"
+	"os"
+	"sync/atomic"
+	"syscall"
+
+	"rove.example/rove/internal/sys/thread"
+)
+
+// The states of a bell.
+const (
+	quiet int32 = iota
+	rung
+	awaited
+)
+
+// Bell has one waiter. Any goroutine may ring it.
+type Bell struct {
+	in, out *os.File
+	state   atomic.Int32
+
+	// These belong to the waiter.
+	blocking bool
+	heard    [1]byte
+}
+
+// New returns a bell whose waiter holds no thread.
+func New() (*Bell, error) {
+	out, in, err := os.Pipe()
+	return &Bell{in: in, out: out}, err
+}
+
+// NewBlocking returns a bell whose waiter keeps its thread, and so needs nothing of the scheduler to go on.
+func NewBlocking() (*Bell, error) {
+	var pipe [2]int
+	if err := syscall.Pipe(pipe[:]); err != nil {
+		return nil, err
+	}
+	syscall.CloseOnExec(pipe[0])
+	syscall.CloseOnExec(pipe[1])
+	return &Bell{out: os.NewFile(uintptr(pipe[0]), "bell"), in: os.NewFile(uintptr(pipe[1]), "bell"), blocking: true}, nil
+}
+
+var oneByte = []byte{0}
+
+// Ring never blocks, since it writes once at most for each Wait.
+func (b *Bell) Ring() {
+	if b.state.Swap(rung) == awaited {
+		_, _ = b.in.Write(oneByte) // it fails only after Close
+	}
+}
+
+// Wait returns once Ring has been called since it last returned.
+func (b *Bell) Wait() (err error) {
+	if b.blocking {
+		thread.Yield()
+	}
+	if b.state.CompareAndSwap(quiet, awaited) {
+		_, err = b.out.Read(b.heard[:])
+	}
+	b.state.Store(quiet)
+	return err
+}
+
+// Close frees the pipe.
+func (b *Bell) Close() error { return errors.Join(b.in.Close(), b.out.Close()) }

@@ -1,0 +1,129 @@
+package apiclient
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"rove.example/rove/internal/model/schema"
+)
+
+// Post sends JSON lines, trying each node at most once. Conflicts are in the answer, not an error.
+func (c *Client) Post(ctx context.Context, lines []byte) (schema.Acked, error) {
+	return call[schema.Acked](ctx, c, http.MethodPost, "/v1/events", lines)
+}
+
+// Send is Post, repeated until the events are acknowledged or refused for good, or ctx ends.
+func (c *Client) Send(ctx context.Context, lines []byte) (schema.Acked, error) {
+	return Retry(ctx, func() (schema.Acked, error) { return c.Post(ctx, lines) })
+}
+
+// Patience returns how long Send may go on: most, or half the cluster's retention
+// if that is less, since a later repeat might get a second verdict. It asks for as long as most.
+func (c *Client) Patience(ctx context.Context, most time.Duration) (time.Duration, error) {
+	ctx, cancel := context.WithTimeout(ctx, most)
+	defer cancel()
+	cluster, err := Retry(ctx, func() (schema.Cluster, error) { return c.Cluster(ctx) })
+	if cluster.RetainMS > 0 {
+		most = min(most, time.Duration(cluster.RetainMS)*time.Millisecond/2)
+	}
+	return most, err
+}
+
+// PutRules replaces the rules and returns their version. It tries until it succeeds, is refused, or ctx ends.
+func (c *Client) PutRules(ctx context.Context, yaml []byte) (uint64, error) {
+	answer, err := Retry(ctx, func() (schema.RulesVersion, error) {
+		return call[schema.RulesVersion](ctx, c, http.MethodPut, "/v1/rules", yaml)
+	})
+	return answer.Version, err
+}
+
+// Retry returns the first result that is not a temporary failure. If ctx ends first, the error names the last failure.
+func Retry[T any](ctx context.Context, try func() (T, error)) (T, error) {
+	var last error
+	for attempt := 0; ; attempt++ {
+		value, err := try()
+		if !Temporary(err) {
+			return value, err
+		}
+		if last == nil || ctx.Err() == nil {
+			last = err
+		}
+		if err := pause(ctx, attempt); err != nil {
+			return value, fmt.Errorf("gave up (%w): %w", err, last)
+		}
+	}
+}
+
+// Rules returns the newest rules file.
+func (c *Client) Rules(ctx context.Context) ([]byte, error) {
+	return c.Do(ctx, http.MethodGet, "/v1/rules", nil)
+}
+
+// RulesStatus lists the rules, with their verdict counts.
+func (c *Client) RulesStatus(ctx context.Context) (schema.RulesStatus, error) {
+	return call[schema.RulesStatus](ctx, c, http.MethodGet, "/v1/rules/status", nil)
+}
+
+// Monitor looks up one monitor. An unknown one gives an *Error with status 404.
+func (c *Client) Monitor(ctx context.Context, entity, key string) (schema.Monitor, error) {
+	return call[schema.Monitor](ctx, c, http.MethodGet, monitorPath(entity, key), nil)
+}
+
+// Trace collects one key's raw events from every node's trace log.
+func (c *Client) Trace(ctx context.Context, entity, key string) (schema.Trace, error) {
+	return call[schema.Trace](ctx, c, http.MethodGet, monitorPath(entity, key)+"/events", nil)
+}
+
+// Explain says why one key's verdicts are what they are. An unknown key gives an *Error with status 404.
+func (c *Client) Explain(ctx context.Context, entity, key string) (schema.Explanation, error) {
+	return call[schema.Explanation](ctx, c, http.MethodGet, monitorPath(entity, key)+"/explanation", nil)
+}
+
+// monitorPath escapes dots too, so that "." and ".." stay names.
+func monitorPath(entity, key string) string {
+	return "/v1/monitors/" + strings.ReplaceAll(url.PathEscape(entity)+"/"+url.PathEscape(key), ".", "%2E")
+}
+
+// Cluster returns one node's picture of the cluster.
+func (c *Client) Cluster(ctx context.Context) (schema.Cluster, error) {
+	return call[schema.Cluster](ctx, c, http.MethodGet, "/v1/cluster", nil)
+}
+
+// Stats returns every node's counters, at most a second old.
+func (c *Client) Stats(ctx context.Context) (schema.ClusterStats, error) {
+	return call[schema.ClusterStats](ctx, c, http.MethodGet, "/v1/cluster/stats", nil)
+}
+
+// Recover tells the cluster, through the current node only, to go on without data that is gone for good.
+func (c *Client) Recover(ctx context.Context) error {
+	_, err := c.doAt(ctx, int(c.current.Load()), http.MethodPost, "/v1/cluster/recover", nil)
+	return err
+}
+
+// Ready returns nil if a node takes events.
+func (c *Client) Ready(ctx context.Context) error {
+	_, err := c.Do(ctx, http.MethodGet, "/readyz", nil)
+	return err
+}
+
+// Metrics returns one node's metrics by name, with any labels as the node spells them.
+func (c *Client) Metrics(ctx context.Context) (map[string]float64, error) {
+	text, err := c.Do(ctx, http.MethodGet, "/metrics", nil)
+	if err != nil {
+		return nil, err
+	}
+	metrics := map[string]float64{}
+	for line := range strings.Lines(string(text)) {
+		if space := strings.LastIndexByte(line, ' '); space > 0 && line[0] != '#' {
+			if metrics[line[:space]], err = strconv.ParseFloat(strings.TrimSpace(line[space:]), 64); err != nil {
+				return nil, fmt.Errorf("reading metrics: %w", err)
+			}
+		}
+	}
+	return metrics, nil
+}

@@ -1,0 +1,207 @@
+// Package apiclient is a typed client for a node's HTTP interface.
+package apiclient
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"rove.example/rove/internal/model/schema"
+)
+
+// callTimeout bounds one call to one node, which answers within 5 s if it is alive.
+const callTimeout = 7 * time.Second
+
+// Config says how to reach a cluster.
+type Config struct {
+	// URLs are nodes of one cluster. A bare HOST:PORT means http://HOST:PORT.
+	URLs  []string
+	Token string
+	// CAFile holds PEM certificates to trust in place of the system's.
+	CAFile string
+}
+
+// ParseURLs checks the nodes' URLs, and returns them with a scheme and without a final slash.
+func (c Config) ParseURLs() (urls []*url.URL, err error) {
+	if len(c.URLs) == 0 {
+		return nil, errors.New("no node's URL was given")
+	}
+	for _, raw := range c.URLs {
+		if raw = strings.TrimSpace(raw); !strings.Contains(raw, "://") {
+			raw = "http://" + raw
+		}
+		u, err := url.Parse(strings.TrimRight(raw, "/"))
+		if err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
+			return nil, fmt.Errorf("%q is not an http or https URL", raw)
+		}
+		urls = append(urls, u)
+	}
+	return urls, nil
+}
+
+// TLS returns the settings that trust CAFile, or nil without one.
+func (c Config) TLS() (*tls.Config, error) {
+	if c.CAFile == "" {
+		return nil, nil
+	}
+	pem, err := os.ReadFile(c.CAFile)
+	if err != nil {
+		return nil, fmt.Errorf("reading the CA file: %w", err)
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(pem) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", c.CAFile)
+	}
+	return &tls.Config{RootCAs: roots}, nil
+}
+
+// Client calls one node, and moves to the next when that one can't answer.
+// It is safe for concurrent use.
+type Client struct {
+	urls    []string
+	token   string
+	http    *http.Client
+	current atomic.Int32 // index in urls
+}
+
+// New checks the configuration. It does not connect.
+func New(c Config) (*Client, error) {
+	urls, err := c.ParseURLs()
+	if err != nil {
+		return nil, err
+	}
+	secure, err := c.TLS()
+	if err != nil {
+		return nil, err
+	}
+	transport := &http.Transport{
+		TLSClientConfig:     secure,
+		DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+		MaxIdleConnsPerHost: 256,
+		IdleConnTimeout:     30 * time.Second,
+		DisableCompression:  true,
+	}
+	client := &Client{token: c.Token, http: &http.Client{Transport: transport}}
+	for _, u := range urls {
+		client.urls = append(client.urls, u.String())
+	}
+	return client, nil
+}
+
+// URL is the node that the next call goes to.
+func (c *Client) URL() string { return c.urls[c.current.Load()] }
+
+// Close drops idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// Error is a node's refusal.
+type Error struct {
+	Status int
+	Body   schema.Error
+}
+
+func (e *Error) Error() string { return e.Body.Message }
+
+// StatusOf returns the HTTP status behind an error, or 0 if no node answered.
+func StatusOf(err error) int {
+	if refusal, ok := errors.AsType[*Error](err); ok {
+		return refusal.Status
+	}
+	return 0
+}
+
+// Temporary reports whether the same call may succeed later or on another node.
+func Temporary(err error) bool {
+	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted || errors.Is(err, http.ErrSchemeMismatch) {
+		return false
+	}
+	status := StatusOf(err)
+	return err != nil && (status == 0 || status == http.StatusTooManyRequests || status >= http.StatusInternalServerError)
+}
+
+// Do makes a call and returns the answer's body. It tries each node at most once.
+// A 409 counts as an answer; other refusals are an *Error.
+func (c *Client) Do(ctx context.Context, method, path string, body []byte) (answer []byte, err error) {
+	first := int(c.current.Load())
+	for i := range c.urls {
+		node := (first + i) % len(c.urls)
+		if answer, err = c.doAt(ctx, node, method, path, body); !Temporary(err) || ctx.Err() != nil {
+			break
+		}
+		c.leave(node)
+	}
+	return answer, err
+}
+
+// leave moves on from a node that failed, unless another call already has.
+func (c *Client) leave(node int) { c.current.CompareAndSwap(int32(node), int32((node+1)%len(c.urls))) }
+
+func (c *Client) doAt(ctx context.Context, node int, method, path string, body []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	resp, err := c.open(ctx, node, method, path, body)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	return io.ReadAll(resp.Body)
+}
+
+// open sends a request to one node. The caller closes the answer's body.
+func (c *Client) open(ctx context.Context, node int, method, path string, body []byte) (*http.Response, error) {
+	req, err := http.NewRequestWithContext(ctx, method, c.urls[node]+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	if c.token != "" {
+		req.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	resp, err := c.http.Do(req)
+	if err != nil {
+		return nil, fmt.Errorf("no answer from %s: %w", c.urls[node], errors.Unwrap(err))
+	}
+	if resp.StatusCode < http.StatusMultipleChoices || resp.StatusCode == http.StatusConflict {
+		return resp, nil
+	}
+	defer resp.Body.Close()
+	refusal := &Error{Status: resp.StatusCode}
+	text, _ := io.ReadAll(io.LimitReader(resp.Body, 1<<20))
+	if json.Unmarshal(text, &refusal.Body) != nil || refusal.Body.Message == "" {
+		refusal.Body.Message = fmt.Sprintf("%s answered %s: %.200s", c.urls[node], resp.Status, bytes.TrimSpace(text))
+	}
+	return nil, refusal
+}
+
+// call is Do with a JSON answer.
+func call[T any](ctx context.Context, c *Client, method, path string, body []byte) (value T, err error) {
+	answer, err := c.Do(ctx, method, path, body)
+	if err != nil {
+		return value, err
+	}
+	if err := json.Unmarshal(answer, &value); err != nil {
+		return value, fmt.Errorf("reading the answer to %s %s: %w", method, path, err)
+	}
+	return value, nil
+}
+
+// pause waits before the next of several attempts: 50 ms at first, doubling up to a second.
+func pause(ctx context.Context, attempt int) error {
+	select {
+	case <-time.After(min(50*time.Millisecond<<min(attempt, 5), time.Second)):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,266 @@
+package apiclient
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	json "github.com/goccy/go-json"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/model/verdict"
+)
+
+const (
+	// silenceLimit is how long a node may send nothing. It owes a cursor every second.
+	silenceLimit = 2500 * time.Millisecond
+	// resumeLimit is how long a stream that does not follow goes on trying without progress.
+	resumeLimit  = 10 * time.Second
+	maxLineBytes = 16 << 20
+)
+
+// Query selects verdicts.
+type Query struct {
+	After    string           // a cursor; empty means from the start
+	Outcomes verdict.Outcomes // zero means all
+	Part     cluster.Part
+	Follow   bool
+	// OnCursor is called from Next with each cursor, once all verdicts before it were returned.
+	OnCursor func(cursor string)
+	// OnBreak is called from Next each time that the stream has to be resumed.
+	OnBreak func(cause error)
+	// OnWait is called from Next before it reads from the network, the moment to flush buffered output.
+	OnWait func()
+}
+
+// Verdicts reads the cluster's verdicts, for one goroutine. When a node fails it
+// resumes on the next, and hides only the verdicts that the resumption repeats.
+type Verdicts struct {
+	ctx    context.Context
+	client *Client
+	query  Query // After is the latest cursor
+
+	node     int
+	response *http.Response // nil while not connected
+	lines    *bufio.Scanner
+	watchdog *time.Timer
+	hangUp   context.CancelCauseFunc
+
+	sinceCursor []string            // ids of the verdicts read since the cursor
+	repeats     map[string]struct{} // ids returned before a break, and due again
+	failures    int
+	failedAt    time.Time
+	complete    bool
+	line        verdictLine
+	verdict     verdict.Verdict
+}
+
+// verdictLine is any line of the stream, with no type that would slow decoding.
+type verdictLine struct {
+	ID       string   `json:"id"`
+	Rule     string   `json:"rule"`
+	Entity   string   `json:"entity"`
+	Key      string   `json:"key"`
+	Trigger  event.ID `json:"trigger"`
+	Outcome  string   `json:"outcome"`
+	Reason   string   `json:"reason"`
+	Message  string   `json:"message"`
+	Cursor   string   `json:"cursor"`
+	Complete bool     `json:"complete"`
+}
+
+// Verdicts opens a stream on the first node that answers. Ending ctx ends a waiting Next.
+func (c *Client) Verdicts(ctx context.Context, q Query) (*Verdicts, error) {
+	s := &Verdicts{ctx: ctx, client: c, query: q, node: int(c.current.Load()), repeats: map[string]struct{}{}}
+	var err error
+	for range c.urls {
+		if err = s.connect(); err == nil {
+			return s, nil
+		} else if !Temporary(err) {
+			break
+		}
+		s.node = (s.node + 1) % len(c.urls)
+	}
+	return nil, err
+}
+
+// Next waits for a verdict. The struct is reused by the next call, but its strings may be kept.
+// Without Follow it returns io.EOF after the last one.
+func (s *Verdicts) Next() (*verdict.Verdict, error) {
+	for !s.complete {
+		found, err := s.readLine()
+		if found {
+			return &s.verdict, nil
+		}
+		if err != nil {
+			if err := s.prepareResume(err); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return nil, io.EOF
+}
+
+// Line is the JSON of the verdict that Next returned last, valid until the next call.
+func (s *Verdicts) Line() []byte { return s.lines.Bytes() }
+
+// Cursor is the latest cursor. Resuming from it misses nothing, and repeats what came after it.
+func (s *Verdicts) Cursor() string { return s.query.After }
+
+// Close ends the stream. It must not run beside Next.
+func (s *Verdicts) Close() {
+	if s.response != nil {
+		s.hangUp(nil)
+		s.response.Body.Close()
+		s.response = nil
+	}
+}
+
+func (s *Verdicts) connect() error {
+	query := url.Values{}
+	if s.query.After != "" {
+		query.Set("after", s.query.After)
+	}
+	if s.query.Outcomes != 0 {
+		query.Set("outcome", s.query.Outcomes.String())
+	}
+	if s.query.Part.Count() > 1 {
+		query.Set("part", s.query.Part.String())
+	}
+	if s.query.Follow {
+		query.Set("follow", "true")
+	}
+	ctx, hangUp := context.WithCancelCause(s.ctx)
+	silent := fmt.Errorf("%s has gone silent", s.client.urls[s.node])
+	s.hangUp, s.watchdog = hangUp, time.AfterFunc(silenceLimit, func() { hangUp(silent) })
+	defer s.watchdog.Stop()
+	response, err := s.client.open(ctx, s.node, http.MethodGet, "/v1/verdicts?"+query.Encode(), nil)
+	if err != nil {
+		hangUp(nil)
+		return err
+	}
+	if kind := response.Header.Get("Content-Type"); !strings.HasPrefix(kind, schema.VerdictsType) {
+		hangUp(nil)
+		response.Body.Close()
+		return fmt.Errorf("%s is not a rove node: its /v1/verdicts has the content type %q, not %s", s.client.urls[s.node], kind, schema.VerdictsType)
+	}
+	s.response, s.lines = response, bufio.NewScanner(watchedReader{response.Body, s.watchdog, s.query.OnWait})
+	s.lines.Buffer(make([]byte, 64<<10), maxLineBytes)
+	return nil
+}
+
+// watchedReader runs the watchdog only while it waits, so a slow caller does not look like a silent node.
+type watchedReader struct {
+	body     io.Reader
+	watchdog *time.Timer
+	onWait   func()
+}
+
+func (r watchedReader) Read(p []byte) (int, error) {
+	if r.onWait != nil {
+		r.onWait()
+	}
+	r.watchdog.Reset(silenceLimit)
+	defer r.watchdog.Stop()
+	return r.body.Read(p)
+}
+
+// readLine reads one line, and reports whether it was a new verdict.
+func (s *Verdicts) readLine() (found bool, err error) {
+	if s.response == nil {
+		if err := s.connect(); err != nil {
+			return false, err
+		}
+	}
+	if !s.lines.Scan() {
+		return false, s.whyEnded()
+	}
+	line := &s.line
+	*line = verdictLine{}
+	if err := json.Unmarshal(s.lines.Bytes(), line); err != nil {
+		return false, errors.Join(s.lines.Err(), fmt.Errorf("a broken line in the verdict stream: %w", err))
+	}
+	if line.ID == "" {
+		s.takeCursor()
+		return false, nil
+	}
+	v := &s.verdict
+	v.Entity, v.Key, v.Rule, v.Trigger, v.Message = line.Entity, line.Key, line.Rule, line.Trigger, line.Message
+	if v.Outcome, err = verdict.ParseOutcome(line.Outcome); err != nil {
+		return false, err
+	}
+	if v.Reason, err = verdict.ParseReason(line.Reason); err != nil {
+		return false, err
+	}
+	s.sinceCursor = append(s.sinceCursor, line.ID)
+	if _, repeat := s.repeats[line.ID]; repeat {
+		delete(s.repeats, line.ID)
+		return false, nil
+	}
+	s.failures = 0
+	return true, nil
+}
+
+func (s *Verdicts) takeCursor() {
+	s.complete = s.line.Complete
+	if s.line.Cursor == "" {
+		return
+	}
+	if s.query.Follow {
+		s.failures = 0
+	}
+	clear(s.sinceCursor)
+	s.query.After, s.sinceCursor = s.line.Cursor, s.sinceCursor[:0]
+	if s.query.OnCursor != nil {
+		s.query.OnCursor(s.query.After)
+	}
+}
+
+func (s *Verdicts) whyEnded() error {
+	if err := s.lines.Err(); err != nil {
+		return fmt.Errorf("the verdict stream broke: %w", err)
+	}
+	switch code := schema.Code(s.response.Trailer.Get(schema.ErrorTrailer)); code {
+	case schema.CursorGone:
+		return &Error{http.StatusGone, schema.Error{Code: code, Message: request.ErrGone.Error()}}
+	case schema.Unavailable:
+		return &Error{http.StatusServiceUnavailable, schema.Error{Code: code, Message: request.ErrUnavailable.Error()}}
+	}
+	return errors.New("the verdict stream ended early")
+}
+
+// prepareResume returns nil if the stream should go on at the next node.
+func (s *Verdicts) prepareResume(cause error) error {
+	s.Close()
+	if s.failures == 0 {
+		s.failedAt = time.Now()
+	}
+	if err := s.ctx.Err(); err != nil {
+		return err
+	}
+	if !Temporary(cause) || (!s.query.Follow && time.Since(s.failedAt) > resumeLimit) {
+		return cause
+	}
+	if s.query.OnBreak != nil {
+		s.query.OnBreak(cause)
+	}
+	for _, id := range s.sinceCursor {
+		s.repeats[id] = struct{}{}
+	}
+	s.sinceCursor = nil
+	nodes := len(s.client.urls)
+	s.node = (s.node + 1) % nodes
+	if s.failures++; s.failures%nodes == 0 {
+		return pause(s.ctx, s.failures/nodes-1)
+	}
+	return nil
+}

@@ -1,0 +1,82 @@
+package forward
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"syscall"
+
+	"rove.example/rove/internal/model/verdict"
+)
+
+const cursorFormat = 1
+
+// cursorFile is the forwarder's memory, locked against a second forwarder.
+type cursorFile struct {
+	path  string
+	lock  *os.File
+	state cursorState
+}
+
+type cursorState struct {
+	Format   int    `json:"format"`
+	Outcomes string `json:"outcomes"`
+	Cursor   string `json:"cursor"`
+}
+
+func openCursorFile(path string, outcomes verdict.Outcomes) (*cursorFile, error) {
+	lock, err := os.OpenFile(path+".lock", os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	f := &cursorFile{path: path, lock: lock}
+	if err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
+		err = errors.New("another forwarder is using it")
+	} else if err == nil {
+		err = f.load(outcomes.String())
+	}
+	if err != nil {
+		f.close()
+		return nil, fmt.Errorf("cursor file %s: %w", path, err)
+	}
+	return f, nil
+}
+
+func (f *cursorFile) load(outcomes string) error {
+	text, err := os.ReadFile(f.path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		f.state = cursorState{Format: cursorFormat, Outcomes: outcomes}
+	case err != nil:
+		return err
+	case json.Unmarshal(text, &f.state) != nil || f.state.Format != cursorFormat:
+		return fmt.Errorf("it is damaged, or not a cursor file of format %d", cursorFormat)
+	case f.state.Outcomes != outcomes:
+		return fmt.Errorf("it was made for --outcome %s: use another file for %s", f.state.Outcomes, outcomes)
+	}
+	return nil
+}
+
+// advance stores a cursor, unless it is empty or old news. A crash leaves the
+// old file or the new one. The directory is not synced: the old cursor only repeats verdicts.
+func (f *cursorFile) advance(cursor string) error {
+	if cursor == "" || cursor == f.state.Cursor {
+		return nil
+	}
+	f.state.Cursor = cursor
+	next, err := os.OpenFile(f.path+".next", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err == nil {
+		err = errors.Join(json.NewEncoder(next).Encode(f.state), next.Sync(), next.Close())
+	}
+	if err == nil {
+		err = os.Rename(next.Name(), f.path)
+	}
+	if err != nil {
+		return fmt.Errorf("storing the cursor: %w", err)
+	}
+	return nil
+}
+
+func (f *cursorFile) close() { f.lock.Close() }

@@ -1,0 +1,207 @@
+// Package forward delivers a cluster's verdicts to a webhook or to Alertmanager, each at least once.
+package forward
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/tools/apiclient"
+)
+
+const (
+	// roundSize is the most verdicts that are being delivered at one time.
+	roundSize = 256
+	// parallel is the most requests that a receiver gets at one time.
+	parallel   = 8
+	firstPause = 100 * time.Millisecond
+	maxPause   = 30 * time.Second
+	// remindInterval is what Prometheus itself uses for alerts.
+	remindInterval = time.Minute
+)
+
+// Receiver is where verdicts go.
+type Receiver interface {
+	// BatchSize is the most verdicts that one Deliver takes.
+	BatchSize() int
+	// Deliver returns nil only once the receiver has accepted all the verdicts. It is called concurrently.
+	Deliver(ctx context.Context, verdicts []verdict.Verdict) error
+}
+
+// forgetful is a Receiver that loses what it has accepted when it restarts.
+type forgetful interface {
+	// Remind delivers again what the receiver should still hold. It runs beside Deliver.
+	Remind(ctx context.Context) error
+}
+
+// Config says what goes where.
+type Config struct {
+	Cluster  *apiclient.Client
+	Outcomes verdict.Outcomes
+	// CursorFile remembers how far delivery has come. Without one, it starts at the oldest verdict kept.
+	CursorFile string
+	Receiver   Receiver
+	Log        *slog.Logger
+
+	remindEvery time.Duration
+}
+
+// item is a cursor, or else a verdict.
+type item struct {
+	cursor  string
+	verdict verdict.Verdict
+}
+
+// Run forwards until ctx ends or the cluster refuses for good. It stores a
+// cursor only after everything before it was accepted, so it may be killed at any time.
+func Run(ctx context.Context, c Config) error {
+	file, err := openCursorFile(c.CursorFile, c.Outcomes)
+	if err != nil {
+		return err
+	}
+	defer file.close()
+	c.Log.Info("forwarding", "outcomes", c.Outcomes.String(), "resuming", file.state.Cursor != "")
+
+	ctx, cancel := context.WithCancel(ctx)
+	items := make(chan item, roundSize)
+	var background sync.WaitGroup
+	defer background.Wait()
+	defer cancel()
+	var readErr error
+	after := file.state.Cursor
+	background.Go(func() {
+		readErr = c.read(ctx, after, items)
+		close(items)
+	})
+	if receiver, ok := c.Receiver.(forgetful); ok {
+		background.Go(func() { c.remind(ctx, receiver) })
+	}
+
+	for first := range items {
+		verdicts, cursor := takeRound(first, items)
+		if err := c.deliver(ctx, verdicts); err != nil {
+			return err
+		}
+		if err := file.advance(cursor); err != nil {
+			return err
+		}
+	}
+	if status := apiclient.StatusOf(readErr); status == http.StatusGone || status == http.StatusBadRequest {
+		return fmt.Errorf("%w: remove %s to start again from the oldest verdict that is kept", readErr, c.CursorFile)
+	}
+	return readErr
+}
+
+// takeRound returns the verdicts that are at hand, and the last cursor among them.
+func takeRound(next item, items <-chan item) (verdicts []verdict.Verdict, cursor string) {
+	for ; ; next = <-items {
+		if next.cursor != "" {
+			cursor = next.cursor
+		} else {
+			verdicts = append(verdicts, next.verdict)
+		}
+		if len(items) == 0 || len(verdicts) == roundSize {
+			return verdicts, cursor
+		}
+	}
+}
+
+// read follows the cluster's verdicts until it fails for good.
+func (c *Config) read(ctx context.Context, after string, items chan<- item) error {
+	put := func(i item) {
+		select {
+		case items <- i:
+		case <-ctx.Done():
+		}
+	}
+	broken := false
+	query := apiclient.Query{After: after, Outcomes: c.Outcomes, Follow: true}
+	query.OnCursor = func(cursor string) {
+		if broken = false; ctx.Err() == nil { // once ctx has ended, put may have skipped a verdict
+			put(item{cursor: cursor})
+		}
+	}
+	query.OnBreak = func(cause error) {
+		if !broken {
+			c.Log.Warn("verdict stream broken, resuming", "error", cause)
+		}
+		broken = true
+	}
+	var stream *apiclient.Verdicts
+	err := c.retry(ctx, "cluster not reached", apiclient.Temporary, func() (err error) {
+		stream, err = c.Cluster.Verdicts(ctx, query)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for {
+		v, err := stream.Next()
+		if err != nil {
+			return err
+		}
+		put(item{verdict: *v})
+	}
+}
+
+// deliver returns nil once all the verdicts are accepted. It gives up only when ctx ends.
+func (c *Config) deliver(ctx context.Context, verdicts []verdict.Verdict) error {
+	var wg sync.WaitGroup
+	slots := make(chan struct{}, parallel)
+	always := func(error) bool { return true }
+	for batch := range slices.Chunk(verdicts, c.Receiver.BatchSize()) {
+		slots <- struct{}{}
+		wg.Go(func() {
+			_ = c.retry(ctx, "delivery failed", always, func() error { return c.Receiver.Deliver(ctx, batch) }) // fails only with ctx
+			<-slots
+		})
+	}
+	wg.Wait()
+	return ctx.Err()
+}
+
+// remind runs until ctx ends.
+func (c *Config) remind(ctx context.Context, receiver forgetful) {
+	for {
+		select {
+		case <-time.After(cmp.Or(c.remindEvery, remindInterval)):
+		case <-ctx.Done():
+			return
+		}
+		if err := receiver.Remind(ctx); err != nil && ctx.Err() == nil {
+			c.Log.Warn("reminder failed", "error", err)
+		}
+	}
+}
+
+// retry repeats try while its error is worth it, with pauses that double and vary.
+func (c *Config) retry(ctx context.Context, what string, worthIt func(error) bool, try func() error) error {
+	for limit := firstPause; ctx.Err() == nil; limit = min(2*limit, maxPause) {
+		err := try()
+		if err == nil || !worthIt(err) {
+			return err
+		}
+		if ctx.Err() != nil {
+			break
+		}
+		pause := limit/2 + rand.N(limit/2)
+		if refusal, ok := errors.AsType[*refusedError](err); ok {
+			pause = max(pause, refusal.retryAfter)
+		}
+		c.Log.Warn(what, "error", err, "retry_in", pause.Round(time.Millisecond).String())
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,197 @@
+package forward
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/tools/apiclient"
+)
+
+func violation(i int) *verdict.Verdict {
+	return &verdict.Verdict{
+		Entity: "parcel", Key: "P" + strconv.Itoa(i), Instance: verdict.Instance{Rule: "order"},
+		Outcome: verdict.Violated, Reason: verdict.NoMatch, Message: "no <paid> event",
+	}
+}
+
+// configFor serves count verdicts, with a cursor after each ten. The cursor "old" gets 410.
+func configFor(t *testing.T, count int, receiver Receiver) Config {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		first, err := strconv.Atoi("0" + r.URL.Query().Get("after"))
+		if err != nil {
+			w.WriteHeader(http.StatusGone)
+			return
+		}
+		w.Header().Set("Content-Type", "application/x-ndjson")
+		for i := first; i < count; i++ {
+			if fmt.Fprintf(w, "%s\n", verdict.AppendJSON(nil, violation(i))); i%10 == 9 {
+				fmt.Fprintf(w, "{\"cursor\":\"%d\"}\n", i+1)
+			}
+		}
+		w.(http.Flusher).Flush()
+		<-r.Context().Done()
+	}))
+	t.Cleanup(node.Close)
+	client, err := apiclient.New(apiclient.Config{URLs: []string{node.URL}, Token: "the cluster's secret"})
+	must(t, err)
+	return Config{
+		Cluster: client, Outcomes: verdict.AllOutcomes, CursorFile: filepath.Join(t.TempDir(), "cursor"),
+		Receiver: receiver, Log: slog.New(slog.DiscardHandler),
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !holds(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out waiting until %s", what)
+		}
+	}
+}
+
+// runUntil runs a forwarder until a condition holds.
+func runUntil(t *testing.T, c Config, what string, holds func() bool) {
+	t.Helper()
+	ctx, cancel := context.WithCancel(t.Context())
+	ended := make(chan error, 1)
+	go func() { ended <- Run(ctx, c) }()
+	eventually(t, what, holds)
+	cancel()
+	if err := <-ended; !errors.Is(err, context.Canceled) {
+		t.Fatalf("the forwarder ended with %v", err)
+	}
+}
+
+func storedCursor(c Config) int {
+	var state cursorState
+	text, _ := os.ReadFile(c.CursorFile)
+	_ = json.Unmarshal(text, &state)
+	n, _ := strconv.Atoi(state.Cursor)
+	return n
+}
+
+// hook is a webhook that answers as told, and counts by key.
+type hook struct {
+	mu              sync.Mutex
+	status          func(key string, try int) int
+	tries, accepted map[string]int
+}
+
+func newHook(t *testing.T, status func(key string, try int) int) (*hook, Receiver) {
+	h := &hook{status: status, tries: map[string]int{}, accepted: map[string]int{}}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var v verdict.Verdict
+		if err := json.NewDecoder(r.Body).Decode(&v); err != nil {
+			return // the forwarder was stopped mid-request, or followed a redirect and takes this 200 for a delivery
+		}
+		if r.Header.Get("Idempotency-Key") != v.ID() || r.Header.Get("Authorization") != "Bearer hook" {
+			t.Errorf("headers: %v", r.Header)
+		}
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.tries[v.Key]++
+		code := h.status(v.Key, h.tries[v.Key])
+		if code == http.StatusNoContent {
+			h.accepted[v.Key]++
+		}
+		w.Header().Set("Location", "/elsewhere")
+		w.WriteHeader(code)
+	}))
+	t.Cleanup(server.Close)
+	receiver, err := NewWebhook(server.URL, "Bearer hook")
+	must(t, err)
+	return h, receiver
+}
+
+func (h *hook) count(counts map[string]int, key string) int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return counts[key]
+}
+
+func TestEveryRefusalIsTriedAgain(t *testing.T) {
+	h, receiver := newHook(t, func(_ string, try int) int { return []int{500, 302, 400, 204}[try-1] })
+	c := configFor(t, 10, receiver)
+	runUntil(t, c, "all are delivered", func() bool { return storedCursor(c) == 10 })
+	for i := range 10 {
+		if n := h.count(h.accepted, violation(i).Key); n != 1 {
+			t.Errorf("verdict %d was accepted %d times", i, n)
+		}
+	}
+}
+
+func TestCursorNeverPassesAnUndeliveredVerdict(t *testing.T) {
+	const count, stuck = 1000, 705
+	failing := true
+	h, receiver := newHook(t, func(key string, _ int) int {
+		if failing && key == violation(stuck).Key {
+			return http.StatusServiceUnavailable
+		}
+		return http.StatusNoContent
+	})
+	c := configFor(t, count, receiver)
+	runUntil(t, c, "one verdict is stuck", func() bool { return h.count(h.tries, violation(stuck).Key) >= 3 })
+	if cursor := storedCursor(c); cursor == 0 || cursor > stuck {
+		t.Fatalf("the stored cursor is %d", cursor)
+	}
+	h.mu.Lock()
+	failing = false
+	h.mu.Unlock()
+	runUntil(t, c, "all are delivered", func() bool { return storedCursor(c) == count })
+	for i := range count {
+		if n := h.count(h.accepted, violation(i).Key); n == 0 || (i == 0 && n > 1) {
+			t.Errorf("verdict %d was accepted %d times", i, n)
+		}
+	}
+}
+
+func TestUnusableCursorFileIsLeftAlone(t *testing.T) {
+	c := configFor(t, 0, webhook{})
+	for cause, text := range map[string]string{
+		"damaged":   `{"form`,
+		"format 1":  `{"format":2}`,
+		"--outcome": `{"format":1,"outcomes":"violated","cursor":"10"}`,
+		"remove":    `{"format":1,"outcomes":"satisfied,violated,inconclusive","cursor":"old"}`,
+	} {
+		must(t, os.WriteFile(c.CursorFile, []byte(text), 0o600))
+		err := Run(t.Context(), c)
+		if after, _ := os.ReadFile(c.CursorFile); !strings.Contains(err.Error(), cause) || string(after) != text {
+			t.Errorf("want %q: got %v, and the file is %s", cause, err, after)
+		}
+	}
+	must(t, os.Remove(c.CursorFile))
+	first, err := openCursorFile(c.CursorFile, c.Outcomes)
+	must(t, err)
+	defer first.close()
+	if err := Run(t.Context(), c); !strings.Contains(err.Error(), "another forwarder") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestRetryAfter(t *testing.T) {
+	for header, want := range map[string]time.Duration{"": 0, "soon": 0, "-1": 0, "3": 3 * time.Second, "999999": maxRetryAfter, "Fri, 01 Jan 2100 00:00:00 GMT": maxRetryAfter} {
+		if got := retryAfter(header); got != want {
+			t.Errorf("%q: got %v, want %v", header, got, want)
+		}
+	}
+}

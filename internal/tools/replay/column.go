@@ -1,0 +1,119 @@
+package replay
+
+import (
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"rove.example/rove/internal/base/codec"
+)
+
+// column turns the cells of one CSV column into attributes.
+type column struct {
+	index   int
+	name    string
+	decimal string
+	isText  bool
+
+	hasNumbers bool
+	firstText  string // the first value that is not a number
+	textLine   int
+}
+
+// Numbers as spreadsheets write them, perhaps in groups of three digits.
+var (
+	pointNumber = regexp.MustCompile(`^[-+]?(\d*|\d{1,3}([,' \x{a0}\x{202f}]\d{3})+)(\.\d+)?([eE][-+]?\d+)?$`)
+	commaNumber = regexp.MustCompile(`^[-+]?(\d*|\d{1,3}([.' \x{a0}\x{202f}]\d{3})+)(,\d+)?([eE][-+]?\d+)?$`)
+	withUnit    = regexp.MustCompile(`^-?\p{Sc} ?-?[\d.,]+$|^-?[\d.,]+(\pZ?[%\p{Sc}]|\pZ\pL{1,3})$`)
+	fromPoint   = strings.NewReplacer(",", "", "'", "", " ", "", "\u00a0", "", "\u202f", "")
+	fromComma   = strings.NewReplacer(",", ".", ".", "", "'", "", " ", "", "\u00a0", "", "\u202f", "")
+)
+
+// add appends a cell, unless it is empty, as a number, a boolean or text.
+func (c *column) add(a attrs, line int, cell string) (attrs, error) {
+	switch {
+	case cell == "":
+		return a, nil
+	case c.isText:
+		return a.text(c.name, cell), nil
+	case strings.EqualFold(cell, "true"), strings.EqualFold(cell, "false"):
+		return a.raw(c.name, strings.ToLower(cell)), nil
+	}
+	number, sure := c.number(cell)
+	if !sure {
+		return a, fmt.Errorf("line %d: %q in column %q can be read in more than one way: "+
+			"pass --decimal comma, --decimal point, or --text with the column's name", line, cell, c.name)
+	}
+	if number != "" && !isLongCode(number) {
+		c.hasNumbers = true
+		return a.raw(c.name, number), nil
+	}
+	if c.textLine == 0 {
+		c.firstText, c.textLine = cell, line
+	}
+	return a.text(c.name, cell), nil
+}
+
+// number spells a cell as a JSON number, or returns "" if it is text.
+func (c *column) number(cell string) (number string, sure bool) {
+	if !strings.ContainsAny(cell[:1], "+-.,0123456789") {
+		return "", true
+	}
+	if isJSONNumber(cell) && (c.decimal != "comma" || !strings.Contains(cell, ".")) {
+		return cell, true
+	}
+	var asPoint, asComma string
+	if pointNumber.MatchString(cell) {
+		asPoint = tidyNumber(fromPoint.Replace(cell))
+	}
+	if commaNumber.MatchString(cell) {
+		asComma = tidyNumber(fromComma.Replace(cell))
+	}
+	switch c.decimal {
+	case "comma":
+		return asComma, true
+	case "point":
+		return asPoint, true
+	}
+	return asPoint, asPoint+asComma == "" || !strings.Contains(cell, ",")
+}
+
+// tidyNumber spells "+1" and ".5" as JSON does. It returns "" for a code such as "007".
+func tidyNumber(text string) string {
+	text = strings.TrimPrefix(text, "+")
+	if digits := strings.TrimPrefix(text, "-"); strings.HasPrefix(digits, ".") {
+		text = text[:len(text)-len(digits)] + "0" + digits
+	}
+	if !isJSONNumber(text) {
+		return ""
+	}
+	return text
+}
+
+func isJSONNumber(text string) bool {
+	return text != "" && (text[0] == '-' || text[0]-'0' <= 9) && json.Valid(codec.Unview(text))
+}
+
+// isLongCode reports whether a number is an integer of over 64 bits, such as a tracking number.
+// Rules would round it, and take its neighbours for equal.
+func isLongCode(number string) bool {
+	if len(number) < len("-9223372036854775808") || strings.ContainsAny(number, ".eE") {
+		return false
+	}
+	_, notSigned := strconv.ParseInt(number, 10, 64)
+	_, notUnsigned := strconv.ParseUint(number, 10, 64)
+	return notSigned != nil && notUnsigned != nil
+}
+
+// finish warns about a column on which a numeric comparison would fail.
+func (c *column) finish(to *Sink) {
+	if c.hasNumbers && c.textLine > 0 {
+		to.Note("column %q has numbers and also text, first %.40q on line %d; --text makes all of it text",
+			c.name, c.firstText, c.textLine)
+	} else if withUnit.MatchString(c.firstText) {
+		to.Note("column %q is text, because %.40q on line %d has a unit; remove the units to compare it as a number",
+			c.name, c.firstText, c.textLine)
+	}
+}

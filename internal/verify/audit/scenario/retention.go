@@ -1,0 +1,100 @@
+package scenario
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/tools/apiclient"
+	"rove.example/rove/internal/verify/audit"
+)
+
+const (
+	expires audit.Promise = "What is past --retain goes, and a cursor behind it gets 410"
+	// growthLimit is how much more the last quarter of a run may use than the second.
+	growthLimit = 1.25
+)
+
+func prepareRetention(s *stage) {
+	s.config.Retain = pick(s, 5*time.Second, 15*time.Second)
+	s.config.PendingTimeout = s.config.Retain / 2
+	s.cluster.Args = []string{"--retain", s.config.Retain.String(), "--retain-idle", (2 * s.config.Retain).String()}
+}
+
+func retention(s *stage) {
+	first, key := s.anyNode().Client(), s.newKeys(1)[0]
+	cursor := s.cursorNow(first)
+	s.send(first, step(key, "released", 1), step(key, "delivered", 1, "released"))
+	m, err := s.Look(s.ctx, first, s.History(key))
+	s.Assert(audit.Answers, err != nil || m.Status == request.Ended, "%s has been delivered, and is %s", key, m.Status)
+
+	const samples = 40
+	var memory, disk []float64
+	for range samples {
+		s.sleep(cmp.Or(s.Duration, pick(s, 6*time.Second, 3*time.Minute)) / samples)
+		var resident, stored float64
+		for _, n := range s.nodes() {
+			resident, stored = max(resident, s.metric(n, residentBytes)), max(stored, sizeOf(n.Dir))
+		}
+		memory, disk = append(memory, resident), append(disk, stored)
+	}
+	for _, series := range []struct {
+		name   string
+		values []float64
+	}{{"memory", memory}, {"disk", disk}} {
+		early, late := slices.Max(series.values[samples/4:samples/2]), slices.Max(series.values[samples*3/4:])
+		name := fmt.Sprintf("growth of a node's peak %s, second to last quarter (%.0f to %.0f MiB)", series.name, early/mebibyte, late/mebibyte)
+		s.measure(atMost(name, late/early, growthLimit))
+	}
+
+	gone := func(status int, call func() error) {
+		var err error
+		ok := s.await(patience, func() bool { err = call(); return apiclient.StatusOf(err) == status })
+		s.Assert(expires, ok, "wanted status %d, and got the error %v", status, err)
+	}
+	gone(http.StatusNotFound, func() error { _, err := s.Look(s.ctx, first, s.History(key)); return err })
+	gone(http.StatusGone, func() error {
+		_, err := first.Do(s.ctx, http.MethodGet, "/v1/verdicts?after="+cursor, nil)
+		return err
+	})
+}
+
+// cursorNow returns the cursor after all present verdicts.
+func (s *stage) cursorNow(node *apiclient.Client) (cursor string) {
+	s.patiently("reading verdicts", func(ctx context.Context) (err error) {
+		cursor, err = readAll(ctx, node, apiclient.Query{})
+		return err
+	})
+	return cursor
+}
+
+func sizeOf(dir string) (bytes float64) {
+	for _, file := range filesIn(dir) {
+		bytes += float64(file.size)
+	}
+	return bytes
+}
+
+type file struct {
+	path string
+	size int64
+}
+
+// filesIn skips files that vanish while it looks.
+func filesIn(dir string) (files []file) {
+	_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			if info, err := entry.Info(); err == nil {
+				files = append(files, file{path, info.Size()})
+			}
+		}
+		return nil
+	})
+	return files
+}

@@ -1,0 +1,137 @@
+package browsertest
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http/httptest"
+	"strconv"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/server/httpapi"
+	"rove.example/rove/internal/verify/kestrel"
+)
+
+const (
+	token           = "sésame, ouvre-toi"
+	fleetNodes      = 400
+	verdictsASecond = 5000
+	longHistory     = 10_000
+)
+
+// fleet is a Backend that acts as a large, busy cluster with one node down.
+type fleet struct {
+	httpapi.Backend // the page makes no other calls
+	standing        httpapi.Standing
+	start           time.Time
+}
+
+func serveFleet(t *testing.T) *httptest.Server {
+	text := kestrel.Rules + "  - {name: mistyped, when: relaesed, require: paid}\n"
+	set, err := rules.Parse([]byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	view := &cluster.View{Rules: []string{text}}
+	for id := cluster.NodeID(1); id <= fleetNodes; id++ {
+		view.Nodes = append(view.Nodes, cluster.Node{ID: id, Name: fmt.Sprint("n", id)})
+		view.Shards = append(view.Shards, cluster.Shard{})
+		for seat := range cluster.NodeID(3) {
+			shard := &view.Shards[id-1]
+			shard.Members = append(shard.Members, cluster.Member{Node: (id+seat)%fleetNodes + 1, Wants: cluster.States, Has: cluster.States})
+		}
+	}
+	view.Nodes[76].State = cluster.Down
+	handler := httpapi.New(&fleet{standing: httpapi.Standing{Self: 1, Leader: 2, Ready: true, View: view, Rules: set}, start: time.Now()}, httpapi.Options{Token: token})
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	t.Cleanup(handler.Close)
+	return server
+}
+
+func (f *fleet) Standing() *httpapi.Standing { return &f.standing }
+
+func (f *fleet) Handle(string, func(context.Context, []byte) ([]byte, error)) {}
+
+// counted is a counter that has grown at a rate since the start.
+func (f *fleet) counted(rate int) uint64 {
+	return uint64(time.Since(f.start).Seconds() * float64(rate))
+}
+
+// Ask answers with a node's counters, or for a key with the part of a long history that the node has.
+func (f *fleet) Ask(_ context.Context, node cluster.NodeID, _ string, key []byte) ([]byte, error) {
+	if key != nil {
+		var trace schema.Trace
+		for i := int(node) - 1; node <= 4 && i < longHistory; i += 4 {
+			e := historyEvent(i)
+			trace.Events = append(trace.Events, schema.Arrival{At: f.start.Add(time.Duration(i)), Event: event.AppendJSON(nil, &e)})
+		}
+		return json.Marshal(trace)
+	}
+	stats := schema.Stats{
+		EventsAcked: f.counted(20 + int(node)*37%130), Hops: f.counted(fleetNodes), HopsFrom: map[string]uint64{},
+		Verdicts: []schema.RuleCounts{{Entity: "parcel", Rule: kestrel.ReleaseOrder, Counts: schema.Counts{Satisfied: 1000, Violated: f.counted(12)}}},
+	}
+	for i, peer := range f.standing.View.Nodes {
+		if stats.HopsFrom[peer.Name] = 1; peer.Working() {
+			stats.HopsFrom[peer.Name] += f.counted((i*31+int(node)*i*i)%997) / 500
+		}
+	}
+	return json.Marshal(stats)
+}
+
+// historyEvent is a chain over 1,000 sources, with a release in the middle that is paid for at the end.
+func historyEvent(i int) event.Event {
+	id := func(i int) event.ID { return event.ID{Source: fmt.Sprint("depot-", i/10), Seq: uint64(i%10 + 1)} }
+	e := event.Event{Entity: "parcel", Key: "long", Type: "scanned", ID: id(i)}
+	if name, ok := map[int]string{0: "cleared", longHistory / 2: "released", longHistory - 1: "paid"}[i]; ok {
+		e.Type, e.Attrs = name, []byte(`{"route":"home"}`)
+	}
+	if i > 0 && e.Seq == 1 {
+		e.After = []event.ID{id(i - 1)}
+	}
+	return e
+}
+
+func (f *fleet) Monitor(context.Context, string, string) (request.Monitor, error) {
+	return request.Monitor{Status: request.Live, Host: 4, Events: longHistory, RulesVersion: 1, Verdicts: []verdict.Verdict{{
+		Instance: verdict.Instance{Rule: kestrel.ReleaseOrder, Trigger: historyEvent(longHistory / 2).ID},
+		Outcome:  verdict.Violated, Reason: verdict.NoMatch, Message: "no paid in its past",
+	}}}, nil
+}
+
+func (f *fleet) Subscribe(after string, wanted request.Selection) (httpapi.Subscription, error) {
+	next, err := strconv.ParseUint("0"+after, 10, 64)
+	if err != nil {
+		return nil, request.ErrBadCursor
+	}
+	return &flood{f, next, wanted.Outcomes}, nil
+}
+
+// flood numbers its verdicts in their keys.
+type flood struct {
+	fleet    *fleet
+	next     uint64
+	outcomes verdict.Outcomes
+}
+
+func (s *flood) Next(context.Context) (list []verdict.Verdict, _ error) {
+	time.Sleep(20 * time.Millisecond)
+	for end := s.fleet.counted(verdictsASecond); s.next < end; s.next++ {
+		v := verdict.Verdict{Entity: "parcel", Key: fmt.Sprint("P", s.next), Outcome: verdict.Outcome(s.next % 3), Message: "no paid in its past"}
+		if v.Rule = kestrel.RuleNames[s.next%4]; s.outcomes.Has(v.Outcome) {
+			list = append(list, v)
+		}
+	}
+	return list, nil
+}
+
+func (s *flood) Cursor() string { return strconv.FormatUint(s.next, 10) }
+func (s *flood) Close()         {}

@@ -1,0 +1,173 @@
+package compat
+
+import (
+	"archive/zip"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"maps"
+	"net"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strconv"
+	"testing"
+
+	"rove.example/rove/client"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/tools/local"
+)
+
+func TestEveryFixtureOpens(t *testing.T) {
+	fixtures, err := os.ReadDir("testdata")
+	must(t, err)
+	for _, fixture := range fixtures {
+		t.Run(fixture.Name(), func(t *testing.T) {
+			f, c := open(t, filepath.Join("testdata", fixture.Name()))
+			f.checkContents(c)
+			f.checkGoesOn(c, "old-", nil)
+			f.checkGoesOn(c, "new-", outcomes{"inspected": verdict.Violated})
+			if c.Abridged != "" {
+				f.checkLabels(c.Abridged)
+			}
+			if c.Pieced != "" {
+				f.checkLongNames(c.Pieced)
+			}
+		})
+	}
+}
+
+// open starts nodes on a copy of a fixture. They get free ports, so all of them have moved.
+func open(t *testing.T, dir string) (fleet, contents) {
+	var c contents
+	text, err := os.ReadFile(filepath.Join(dir, contentsName))
+	must(t, err)
+	must(t, json.Unmarshal(text, &c))
+	archive, err := zip.OpenReader(filepath.Join(dir, dataName))
+	must(t, err)
+	defer archive.Close()
+	for _, addr := range c.Peers {
+		hangUpAt(t, addr)
+	}
+	options := clusterOptions()
+	options.Prepare = func(n *local.Node) error {
+		data, err := fs.Sub(archive, n.Name)
+		if err != nil {
+			return err
+		}
+		return os.CopyFS(n.Dir, data)
+	}
+	return fleet{t, local.StartTest(t, options)}, c
+}
+
+// hangUpAt takes the calls that nodes make to a peer's former address, where this machine lets it.
+func hangUpAt(t *testing.T, addr string) {
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		t.Logf("not listening at a former address: %v", err)
+		return
+	}
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			conn.Close()
+		}
+	}()
+}
+
+func (f fleet) checkContents(c contents) {
+	rules, err := f.api().Rules(f.Context())
+	if must(f.T, err); string(rules) != c.Rules {
+		f.Errorf("the rules are:\n%s\nwant:\n%s", rules, c.Rules)
+	}
+	var all []string
+	for key, want := range c.Monitors {
+		if got := f.monitor(key); !reflect.DeepEqual(got, want) {
+			f.Errorf("%s is\n%+v, want\n%+v", key, got, want)
+		}
+		for _, v := range want.Verdicts {
+			all = append(all, v.ID())
+		}
+	}
+	slices.Sort(all)
+	for cursor, want := range map[string][]string{"": all, c.Cursor: c.AfterCursor} {
+		if got, _ := f.verdictsAfter(cursor); len(got) == 0 || !slices.Equal(got, want) {
+			f.Errorf("the verdicts after %q are %v, want %v", cursor, got, want)
+		}
+	}
+}
+
+// outcomes are one parcel's verdicts, by rule.
+type outcomes map[string]verdict.Outcome
+
+// checkGoesOn finishes the open monitors that were born under one version of the rules.
+// added has the verdicts that a release gets from that version alone.
+func (f fleet) checkGoesOn(c contents, prefix string, added outcomes) {
+	want := func(kind string, want outcomes) {
+		f.Helper()
+		maps.Copy(want, added)
+		got, verdicts := outcomes{}, f.monitor(prefix+kind).Verdicts
+		for _, v := range verdicts {
+			got[v.Rule] = v.Outcome
+		}
+		if !maps.Equal(got, want) || len(verdicts) != len(want) {
+			f.Errorf("%s%s has the verdicts %+v, want %v", prefix, kind, verdicts, want)
+		}
+	}
+
+	f.send(1, released(prefix+"live"))
+	want("live", outcomes{"duty-covered": verdict.Satisfied})
+	f.send(2, paid(prefix+"pending", 9))
+	want("pending", outcomes{"duty-covered": verdict.Violated})
+	f.send(0, line(prefix+"held", "released", "depot", 1, `"customs":1`, ``))
+	want("held", outcomes{"hold-resolved": verdict.Satisfied, "duty-covered": verdict.Violated})
+	// Only the last payment covers the duty.
+	f.send(0, line(prefix+"large", "released", "depot", 1, fmt.Sprintf(`"bank":%d`, largePayments), ``))
+	want("large", outcomes{"duty-covered": verdict.Satisfied})
+	f.emit(1, func(service *client.Client) {
+		service.Emit(service.Import(f.Context(), c.Tokens[prefix+"token"]), "parcel", prefix+"token", "released")
+	})
+	want("token", outcomes{"duty-covered": verdict.Satisfied})
+
+	// A stored digest still tells a repeat from other content.
+	if acked := f.send(2, paid(prefix+"ended", 10), paid(prefix+"underpaid", 10)); acked.Acked != 1 || len(acked.Conflicts) != 1 {
+		f.Errorf("a repeat and a changed event got %+v", acked)
+	}
+	want("ended", outcomes{"duty-covered": verdict.Satisfied})
+	want("underpaid", outcomes{"duty-covered": verdict.Violated, "*": verdict.Inconclusive})
+}
+
+// checkLongNames readies the payments, of which only the last covers the duty.
+func (f fleet) checkLongNames(key string) {
+	f.send(0, line(key, "cleared", "customs", 1, ``, fmt.Sprintf(`"duty":%d`, longBanks)))
+	want := map[string]verdict.Outcome{longBank(longBanks - 1): verdict.Violated, longBank(longBanks): verdict.Satisfied}
+	for bank := range want {
+		f.send(1, line(key, "released", bank, 2, ``, ``))
+	}
+	got := map[string]verdict.Outcome{}
+	for _, v := range f.monitor(key).Verdicts {
+		if v.Rule != "inspected" {
+			got[v.Trigger.Source] = v.Outcome
+		}
+	}
+	if !maps.Equal(got, want) {
+		f.Errorf("%s has the outcomes %v", key, slices.Collect(maps.Values(got)))
+	}
+}
+
+// checkLabels compares new events with whole and with abridged values.
+func (f fleet) checkLabels(key string) {
+	want := map[int]verdict.Outcome{1: verdict.Satisfied, labels - 1: verdict.Violated, labels: verdict.Satisfied, labels + 1: verdict.Violated}
+	for n := range want {
+		f.send(1, line(key, "read", fmt.Sprint(n), 1, fmt.Sprintf(`"printer":%d`, labels), label(n)+`,"least":50000`))
+	}
+	got := map[int]verdict.Outcome{}
+	for _, v := range f.monitor(key).Verdicts {
+		n, _ := strconv.Atoi(v.Trigger.Source) // a stray verdict shows as 0
+		got[n] = v.Outcome
+	}
+	if !maps.Equal(got, want) {
+		f.Errorf("the labels got %v, want %v", got, want)
+	}
+}

@@ -1,0 +1,64 @@
+// Package localtest helps tests of senders to get verdicts from a real local cluster.
+package localtest
+
+import (
+	"bufio"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/tools/local"
+)
+
+// Start starts three nodes, with the given rules and extra arguments, until the test ends.
+func Start(t *testing.T, rules string, args ...string) *local.Cluster {
+	t.Helper()
+	cluster := local.StartTest(t, local.Options{Nodes: 3, Args: args})
+	if _, err := cluster.Nodes[0].Client().PutRules(t.Context(), []byte(rules)); err != nil {
+		t.Fatal(err)
+	}
+	return cluster
+}
+
+// StartService runs a process that sends to a node until the test ends, and returns the URL that it prints.
+func StartService(t *testing.T, node *local.Node, binary string, args ...string) string {
+	t.Helper()
+	cmd := exec.CommandContext(t.Context(), binary, args...)
+	cmd.Env, cmd.Stderr = []string{"ROVE_URL=" + node.URL}, os.Stderr
+	out, err := cmd.StdoutPipe()
+	if err == nil {
+		err = cmd.Start()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = cmd.Wait() })
+	url, err := bufio.NewReader(out).ReadString('\n')
+	if err != nil {
+		t.Fatal(err)
+	}
+	return strings.TrimSpace(url)
+}
+
+// Want waits until a node shows a verdict of the rule for the parcel, and checks its outcome.
+func Want(t *testing.T, node *local.Node, parcel, rule string, want verdict.Outcome) {
+	t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(20 * time.Millisecond) {
+		monitor, err := node.Client().Monitor(t.Context(), "parcel", parcel)
+		for _, v := range monitor.Verdicts {
+			if v.Rule != rule {
+				continue
+			}
+			if v.Outcome != want {
+				t.Errorf("%s for %s is %v, want %v: %s", rule, parcel, v.Outcome, want, v.Message)
+			}
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("%s has no verdict of %s: %+v, %v", parcel, rule, monitor, err)
+		}
+	}
+}

@@ -1,0 +1,114 @@
+// Package oracle evaluates rules by brute force, to test the monitor against.
+//
+// It holds a key's whole history, works out every event's past, and tries every
+// way to give events to terms. It shares no evaluation code with the rules and
+// monitor packages, and is written to be plainly right, not fast.
+package oracle
+
+import (
+	"fmt"
+
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// Evaluate compiles a rules file and evaluates it on events.
+func Evaluate(rulesYAML []byte, events []event.Event) ([]verdict.Verdict, error) {
+	rules, err := Compile(rulesYAML)
+	if err != nil {
+		return nil, err
+	}
+	return rules.Evaluate(events)
+}
+
+// Evaluate returns the verdicts for events that arrive in the given order, as if
+// all timeouts ran out after the last one. Verdicts have no message. Keys come
+// in the order of their first events. The events need not be sealed.
+func (r *Rules) Evaluate(events []event.Event) ([]verdict.Verdict, error) {
+	type name struct{ entity, key string }
+	var names []name
+	byName := map[name][]*event.Event{}
+	for i := range events {
+		e := &events[i]
+		if _, ok := r.entities[e.Entity]; !ok {
+			return nil, fmt.Errorf("event %d: entity %q has no rules", i+1, e.Entity)
+		}
+		n := name{e.Entity, e.Key}
+		if byName[n] == nil {
+			names = append(names, n)
+		}
+		byName[n] = append(byName[n], e)
+	}
+	var all []verdict.Verdict
+	for _, n := range names {
+		for _, v := range judge(r.entities[n.entity], record(byName[n])) {
+			v.Entity, v.Key = n.entity, n.key
+			all = append(all, v)
+		}
+	}
+	return all, nil
+}
+
+// judge gives one key's verdicts. Of several causes for the "*" verdict, a drop
+// or a conflict goes first, then an unknown in a never rule, then a gap.
+func judge(rules []*rule, h *history) []verdict.Verdict {
+	var out []verdict.Verdict
+	give := func(rule string, trigger event.ID, o verdict.Outcome, why verdict.Reason) {
+		out = append(out, verdict.Verdict{Instance: verdict.Instance{Rule: rule, Trigger: trigger}, Outcome: o, Reason: why})
+	}
+	causes := h.causes
+	for _, r := range rules {
+		if r.kind != never {
+			for _, n := range h.nodes {
+				if guard := r.when.matches(n); guard != no {
+					outcome, why := r.decide(h, n, guard)
+					give(r.name, n.ID, outcome, why)
+				}
+			}
+			continue
+		}
+		switch r.search(h, nil) {
+		case yes:
+			give(r.name, event.ID{}, verdict.Violated, verdict.Match)
+		case unknown:
+			causes = append(causes, verdict.RuleError)
+		}
+	}
+	for _, n := range h.nodes {
+		if !n.ready {
+			causes = append(causes, verdict.MissingEvent)
+			break
+		}
+	}
+	if len(causes) > 0 {
+		give(verdict.Monitor, event.ID{}, verdict.Inconclusive, causes[0])
+	}
+	return out
+}
+
+// decide gives the verdict for one trigger, whose guard is yes or unknown.
+func (r *rule) decide(h *history, trigger *node, guard truth) (verdict.Outcome, verdict.Reason) {
+	switch {
+	case trigger.neededDrop:
+		return verdict.Inconclusive, verdict.Dropped
+	case !trigger.ready:
+		return verdict.Inconclusive, verdict.MissingEvent
+	case guard == unknown:
+		return verdict.Inconclusive, verdict.RuleError
+	}
+	found := r.search(h, trigger)
+	switch {
+	case found == yes && r.kind == forbid:
+		return verdict.Violated, verdict.Match
+	case found == yes:
+		return verdict.Satisfied, verdict.Match
+	case r.kind == expect:
+		return verdict.Inconclusive, verdict.Overdue
+	case found == unknown:
+		return verdict.Inconclusive, verdict.RuleError
+	case r.kind == forbid:
+		return verdict.Satisfied, verdict.NoMatch
+	default:
+		return verdict.Violated, verdict.NoMatch
+	}
+}

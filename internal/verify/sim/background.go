@@ -1,0 +1,32 @@
+package sim
+
+import (
+	"time"
+
+	"rove.example/rove/internal/protocol/core"
+)
+
+// background is a host.Background for one process. Its turns are late at random.
+type background struct {
+	node *Node
+	core *core.Core
+}
+
+// Late implements host.Background.
+func (b background) Late() bool { return b.node.world.chance(b.node.world.LateTurns) }
+
+// Run implements host.Background. A few jobs outlast their senders' patience.
+func (b background) Run(work func(goOn func() bool), done func()) {
+	n, w := b.node, b.node.world
+	longest := pick(w.Rand, time.Millisecond, 20*time.Millisecond, 300*time.Millisecond)
+	if w.chance(0.01) {
+		longest = clientPatience
+	}
+	w.Notef("%s folds in the background", n.Name)
+	w.After(w.Between(0, longest), func() {
+		if n.Core == b.core {
+			work(func() bool { return true })
+			n.input(done)
+		}
+	})
+}

@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"errors"
+	"time"
+
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/core"
+)
+
+// clientPatience is how long a client waits for a node that may be frozen.
+const clientPatience = 5 * time.Second
+
+// AnyReady returns a random node that would take a call, or nil.
+func (w *World) AnyReady() *Node {
+	first := w.Rand.IntN(len(w.Nodes))
+	for i := range w.Nodes {
+		if n := w.Nodes[(first+i)%len(w.Nodes)]; n.Ready() {
+			return n
+		}
+	}
+	return nil
+}
+
+// PutRules stores a rules file, through any node and as often as it takes.
+func (w *World) PutRules(text string) error {
+	stored, asking := false, false
+	w.RunUntil(time.Minute, func() bool {
+		if n := w.AnyReady(); n != nil && !stored && !asking {
+			asking = true
+			n.Do(func(c *core.Core) { c.PutRules(text, func(_ uint64, err error) { stored, asking = err == nil, false }) })
+		}
+		return stored
+	})
+	if !stored {
+		return errors.Join(w.Err(), errors.New("the rules could not be stored"))
+	}
+	return nil
+}
+
+// answerFunc is a request.Sink for one event.
+type answerFunc func(request.Result)
+
+func (f answerFunc) Done(_ int, r request.Result) { f(r) }
+func (answerFunc) Flush()                         {}
+
+// patientSink is a sender that does not wait for its answer, until its node's next Hurry.
+type patientSink struct {
+	answerFunc
+	node    *Node
+	hurries int
+}
+
+func (s patientSink) Patient() bool { return s.hurries == s.node.hurries }
+
+// Hurry makes all senders wait for the answers that the node owes them.
+func (n *Node) Hurry() {
+	n.hurries++
+	n.Do((*core.Core).Hurry)
+}
+
+// Submit gives a node one event, once. The result is Retry if no other comes.
+func (n *Node) Submit(e event.Event, done func(request.Result)) {
+	w, answered := n.world, false
+	answer := func(r request.Result) {
+		if !answered {
+			answered = true
+			w.After(0, func() { done(r) })
+		}
+	}
+	if err := e.Seal(); err != nil {
+		w.Failf("bad event: %v", err)
+	}
+	n.Events++
+	w.After(clientPatience, func() { answer(request.Retry) })
+	var sink request.Sink = answerFunc(answer)
+	if w.chance(w.Patient) {
+		sink = patientSink{answer, n, n.hurries}
+	}
+	n.Do(func(c *core.Core) { c.Submit(request.Batch{Events: []event.Event{e}, Sink: sink}) })
+}
+
+// Send submits an event at a node, and then at any node until it is acknowledged or refused.
+func (w *World) Send(at *Node, e event.Event, done func(request.Result)) {
+	again := func() { w.After(w.Between(0, 200*time.Millisecond), func() { w.Send(w.AnyReady(), e, done) }) }
+	if at == nil || !at.Ready() {
+		again()
+		return
+	}
+	at.Submit(e, func(r request.Result) {
+		if r == request.Retry {
+			again()
+		} else {
+			done(r)
+		}
+	})
+}
+
+// Lookup asks the node about a monitor. done is not called if the node stops first.
+func (n *Node) Lookup(entity, key string, done func(request.Monitor, error)) {
+	n.Do(func(c *core.Core) { c.Calls().Lookup(entity, key, done) })
+}

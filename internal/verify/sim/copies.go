@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/replica"
+)
+
+// CheckCopies requires that the members of an idle shard have the same monitors
+// and verdicts on their disks, and that its holders have the same states.
+func (w *World) CheckCopies() {
+	if !w.RunUntil(time.Minute, w.Healthy) {
+		w.Failf("the cluster is not whole: %s", w.describe())
+		return
+	}
+	if _, err := w.ReadAll(); err != nil { // its barrier tells every member how far the log is committed
+		return
+	}
+	w.checkIndexes()
+	for shard, placement := range w.View().Shards {
+		home := w.Node(placement.Home())
+		home.checkPieces(shard)
+		for _, m := range placement.Members[1:] {
+			if n := w.Node(m.Node); m.Trusted() && !slices.Equal(home.contents(shard, m.Has), n.contents(shard, m.Has)) {
+				w.Failf("%s and %s have different copies of shard %d", home.Name, n.Name, shard)
+			}
+		}
+	}
+}
+
+// checkPieces requires that every piece has a monitor to expire with.
+func (n *Node) checkPieces(shard int) {
+	r, orphans := n.tables(shard), 0
+	for range r.Records("") {
+		orphans++
+	}
+	for name := range r.Monitors("") {
+		orphans -= 1 + r.CountPieces(name)
+	}
+	if orphans != 0 {
+		n.world.Failf("%s has %d pieces of no monitor in shard %d", n.Name, orphans, shard)
+	}
+}
+
+// contents lists what the node's tables hold of a shard, up to a level.
+func (n *Node) contents(shard int, level cluster.Level) (list []string) {
+	r := n.tables(shard)
+	for name, rec := range r.Records("") {
+		if level < cluster.States {
+			rec.State = nil
+		}
+		list = append(list, name+string(rec.Append(nil))+string(rec.State))
+	}
+	for b := range r.Batches(0) {
+		list = append(list, fmt.Sprint(b.Index, b.Previous)+b.Key+string(b.Verdicts))
+	}
+	return list
+}
+
+// tables reads the node's disk behind its process's back.
+func (n *Node) tables(shard int) *replica.Replica {
+	r := replica.New(&replica.Disk{Disk: n.disk}, shard)
+	r.LastVerdict = math.MaxUint64
+	return r
+}
+
+func (n *Node) bytesPerMonitor(shard int) float64 {
+	monitors, size := 0, 0
+	for range n.tables(shard).Monitors("") {
+		monitors++
+	}
+	for _, item := range n.contents(shard, cluster.States) {
+		size += len(item)
+	}
+	return float64(size) / float64(max(1, monitors))
+}

@@ -1,0 +1,137 @@
+package sim
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"strings"
+
+	"rove.example/rove/internal/base/disk"
+)
+
+type tables map[disk.Space]map[string][]byte
+
+func (t tables) clone() tables {
+	c := make(tables, len(t))
+	for space, table := range t {
+		c[space] = maps.Clone(table)
+	}
+	return c
+}
+
+// Image is what a disk holds while its machine is off.
+type Image struct {
+	checkpoint tables
+	journal    [][]byte
+}
+
+// memDisk is a disk.Disk that forgets what was not synced.
+type memDisk struct {
+	Image
+	live            tables
+	written, synced disk.Position
+	flushed         disk.Position // written as of the last turn
+	cold            func() bool   // says that a key is still being read
+	reading         []disk.Read
+	lastRead        disk.Read
+	lent            [][]byte // what Get has returned since the last change
+	readBytes       int      // and the size of all that it has
+}
+
+func openDisk(image Image) *memDisk {
+	image.journal = slices.Clone(image.journal)
+	return &memDisk{Image: image, live: image.checkpoint.clone()}
+}
+
+// image returns the disk as a power cut leaves it, with some of the unsynced records.
+func (d *memDisk) image(unsyncedKept int) Image {
+	lost := max(0, int(d.written-d.synced)-unsyncedKept)
+	return Image{d.checkpoint, slices.Clone(d.journal[:max(0, len(d.journal)-lost)])}
+}
+
+func (d *memDisk) takeCheckpoint() { d.Image = Image{checkpoint: d.live.clone()} }
+
+func (d *memDisk) replay(apply func([]byte) error) error {
+	for _, record := range d.journal {
+		if err := apply(record); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *memDisk) Journal(record []byte) disk.Position {
+	d.journal = append(d.journal, bytes.Clone(record))
+	d.written++
+	return d.written
+}
+
+func (d *memDisk) Get(space disk.Space, key string) []byte {
+	value := bytes.Clone(d.live[space][key])
+	d.lent, d.readBytes = append(d.lent, value), d.readBytes+len(value)
+	return value
+}
+
+// spoilLent ruins the values that a change makes invalid, so that any later use shows.
+func (d *memDisk) spoilLent() {
+	for _, value := range d.lent {
+		for i := range value {
+			value[i] = 0xa5
+		}
+	}
+	d.lent = d.lent[:0]
+}
+
+func (d *memDisk) Fetch(disk.Space, string) disk.Read {
+	if d.cold == nil || !d.cold() {
+		return 0
+	}
+	d.lastRead++
+	d.reading = append(d.reading, d.lastRead)
+	return d.lastRead
+}
+
+func (d *memDisk) Fetched() (ended []disk.Read) {
+	d.reading = slices.DeleteFunc(d.reading, func(read disk.Read) bool {
+		if d.cold() {
+			return false
+		}
+		ended = append(ended, read)
+		return true
+	})
+	return ended
+}
+
+func (d *memDisk) Warm([]disk.Key) {}
+
+func (d *memDisk) Put(space disk.Space, key string, value []byte) { d.Splice(space, key, 0, value) }
+
+func (d *memDisk) Retire(space disk.Space, key string, keep int, rest []byte) {
+	d.Splice(space, key, keep, rest)
+}
+
+func (d *memDisk) Splice(space disk.Space, key string, keep int, rest []byte) {
+	if d.live[space] == nil {
+		d.live[space] = map[string][]byte{}
+	}
+	d.live[space][strings.Clone(key)] = slices.Concat(slices.Clip(d.live[space][key])[:keep], rest)
+	d.spoilLent()
+}
+
+func (d *memDisk) Delete(space disk.Space, key string) {
+	delete(d.live[space], key)
+	d.spoilLent()
+}
+
+func (d *memDisk) Clear(space disk.Space) {
+	delete(d.live, space)
+	d.spoilLent()
+}
+
+func (d *memDisk) Scan(space disk.Space, from string, visit func(string, []byte) bool) {
+	for _, key := range slices.Sorted(maps.Keys(d.live[space])) {
+		if key >= from && !visit(key, d.live[space][key]) {
+			return
+		}
+	}
+}

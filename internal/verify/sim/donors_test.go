@@ -1,0 +1,215 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/core"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+// loseHolders stores monitors that take many questions to fetch, and switches both their holders off.
+func loseHolders(t *testing.T, thousands int, answerTime time.Duration) *stage {
+	s := newStage(t, 5, 1)
+	s.ackThousands(thousands, 1)
+	s.wantMonitor(s.home, "k0-0", request.Live, 1) // its entry commits the witness's tail, which has states
+	s.switchHoldersOff(answerTime)
+	return s
+}
+
+func (s *stage) ackThousands(thousands int, seq uint64) {
+	for i := range thousands {
+		s.ackAll(fmt.Sprint("k", i, "-"), 1000, "a", seq)
+	}
+}
+
+// switchHoldersOff also makes their answers with states take the given time from then on. A small answer overtakes them.
+func (s *stage) switchHoldersOff(answerTime time.Duration) {
+	s.home.PowerOff()
+	s.backup.PowerOff()
+	s.Net.Blocked = func(from, to *Node, frame []byte) bool {
+		slow := (from == s.home || from == s.backup) && carries(frame, peerproto.KindStates)
+		if slow {
+			probed, frame := filtered(frame, func(kind peerproto.Kind) bool { return kind == peerproto.KindPosition }), bytes.Clone(frame)
+			s.After(0, func() { to.Do(func(c *core.Core) { _ = c.Receive(probed) }) })
+			s.After(answerTime, func() { to.Do(func(c *core.Core) { _ = c.Receive(frame) }) })
+		}
+		return slow
+	}
+	s.Run(2 * time.Second)
+}
+
+// filtered returns a data frame with only the messages of the wanted kinds.
+func filtered(frame []byte, wanted func(peerproto.Kind) bool) []byte {
+	r := codec.NewReader(frame[1:])
+	kept := peerproto.ReadHeader(&r).Append(nil, peerproto.Data)
+	for r.Len() > 0 {
+		if message := r.Bytes(); wanted(message[0]) {
+			kept = codec.Bytes(kept, message)
+		}
+	}
+	return kept
+}
+
+func (s *stage) wantNothingLost() {
+	s.t.Helper()
+	s.await(2*time.Minute, "the cluster is whole", s.Healthy)
+	s.Run(5 * time.Second)
+	s.wantMonitor(s.witness, "k0-0", request.Live, 1)
+	s.wantVerdicts()
+}
+
+func TestSlowHoldersLoseNoState(t *testing.T) {
+	s := loseHolders(t, 2, 8*time.Second)
+	s.Run(s.Pending / 2)
+	s.home.Start()
+	s.backup.Start()
+	s.wantNothingLost()
+}
+
+// It is back in time, and is then away for less than the timeout, though across the first one's end.
+func TestHolderThatGoesAgainGetsAnotherTimeout(t *testing.T) {
+	s := loseHolders(t, 6, 400*ms)
+	s.Run(s.Pending / 2)
+	s.home.Start()
+	s.Run(3 * time.Second)
+	s.home.PowerOff()
+	s.Run(s.Pending * 3 / 4)
+	s.home.Start()
+	s.wantNothingLost()
+}
+
+func TestHolderThatNeverAnswersCountsAsGone(t *testing.T) {
+	s := loseHolders(t, 2, time.Hour)
+	s.hold(func(from, _ *Node, frame []byte) bool { return from == s.home && frame[0] == peerproto.Data })
+	due := s.Now + s.Pending - 2*time.Second
+	s.Run(s.Pending - 3*time.Second)
+	s.home.Start()
+	s.Run(5 * time.Second)
+	s.wantUnavailable(s.witness, "k0-0")
+	s.wantMarksBy(due+markWithin, 2000)
+}
+
+// wantMarksBy checks that so many monitors have been given state_lost by a time, with nothing to prompt it.
+func (s *stage) wantMarksBy(at time.Duration, want int) {
+	s.t.Helper()
+	s.Run(at - s.Now)
+	all, err := s.ReadAll()
+	keys := map[string]bool{}
+	for _, v := range all {
+		if v.Reason == verdict.StateLost {
+			keys[v.Key] = true
+		}
+	}
+	if err != nil || len(all) != want || len(keys) != want {
+		s.t.Fatalf("at %v: %d verdicts mark %d monitors (%v), not %d", s.Now, len(all), len(keys), err, want)
+	}
+}
+
+func TestSlowHolderThatIsBackAtTheLastMomentLosesNoState(t *testing.T) {
+	s := loseHolders(t, 2, 8*time.Second)
+	s.Run(s.Pending - 3*time.Second)
+	s.home.Start()
+	s.wantNothingLost()
+}
+
+// Its states are so large, or its disk so slow, that the first of them come long after the timeout.
+func TestHolderInReachIsAwaitedHoweverSlow(t *testing.T) {
+	s := loseHolders(t, 1, 2*Timeouts.Pending)
+	s.home.Start()
+	s.Run(3 * s.Pending)
+	s.wantNothingLost()
+}
+
+// A member is declared down again and again, so each answer belongs to an epoch that has ended.
+func TestHolderThatAnswersOnlyInPastEpochsLosesNoState(t *testing.T) {
+	s := loseHolders(t, 2, 3*time.Second)
+	s.home.Start()
+	for range (s.Pending + markWithin) / (2 * time.Second) {
+		s.Run(time.Second)
+		member := s.Node(s.View().Shards[0].Members[1].Node)
+		member.Pause(true)
+		s.Run(time.Second)
+		member.Pause(false)
+	}
+	s.wantNothingLost()
+}
+
+// The round trips are so long that asking the empty disk about every monitor would take over half a minute.
+func TestEmptyDisksDoNotDelayTheMarks(t *testing.T) {
+	s := loseHolders(t, 6, 3*time.Second)
+	due := s.Now + s.Pending - 2*time.Second
+	s.Run(s.Pending - 3*time.Second)
+	s.home.Disk = Image{}
+	s.home.Start()
+	s.wantMarksBy(due+markWithin, 6000)
+}
+
+// The marks are prepared during the wait, so an event that overtakes one makes it out of date.
+func TestEventAheadOfItsMarkIsKept(t *testing.T) {
+	s := loseHolders(t, 5, 0)
+	s.Run(s.Pending - 3*time.Second)
+	last := s.submit(s.witness, ev("k4-999", "a", "t", 1))
+	s.expect(last, request.Acked)
+	s.wantMarksBy(s.Now+5*time.Second, 5000)
+	s.wantMonitor(s.witness, "k4-999", request.Inconclusive, 1)
+}
+
+// A holder with a damaged table stops each time that it is asked, and its supervisor starts it again.
+func TestHolderThatKeepsCrashingCountsAsGone(t *testing.T) {
+	for _, c := range []struct{ up, down time.Duration }{{2 * time.Second, 100 * ms}, {2 * time.Second, time.Second}, {5 * time.Second, 500 * ms}, {9 * time.Second, time.Second}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			s := loseHolders(t, 2, time.Hour)
+			var crash func()
+			crash = func() {
+				s.home.Start()
+				s.After(c.up, s.home.Kill)
+				s.After(c.up+c.down, crash)
+			}
+			crash()
+			s.Run(s.Pending + markWithin - 5*time.Second)
+			s.wantMonitor(s.witness, "k0-0", request.Inconclusive, 0)
+		})
+	}
+}
+
+// The witness has not heard that the last entry is committed, so it also asks for the version before, which no disk has.
+func TestHoldersCutOffTogetherEndTheWaitAtOnce(t *testing.T) {
+	s := newStage(t, 5, 1)
+	s.ack(s.home, ev("k", "a", "s", 1))
+	s.Run(time.Second)
+	holds := func(n *Node) bool { return n == s.home || n == s.backup }
+	stored := false
+	s.Net.Blocked = func(from, to *Node, frame []byte) bool {
+		cut := stored && holds(from) != holds(to)
+		stored = stored || from == s.witness && carries(frame, peerproto.KindAck)
+		return cut
+	}
+	s.ack(s.home, ev("k", "a", "s", 2))
+	s.submit(s.home, ev("other", "a", "s", 1)) // its entry tells the backup
+	s.Run(3 * time.Second)
+	s.Net.Blocked = nil
+	s.Run(2 * time.Second)
+	s.wantMonitor(s.witness, "k", request.Live, 2)
+}
+
+// The disk is too old for the first keys that it is asked about, and the timeout ends before it is asked about the last.
+func TestOldDiskIsAskedAboutEveryKey(t *testing.T) {
+	s := newStage(t, 5, 1)
+	s.ackThousands(4, 1)
+	old := s.home.Snapshot()
+	s.ackThousands(3, 2)
+	s.switchHoldersOff(time.Second)
+	s.Run(s.Pending - 4*time.Second)
+	s.home.Disk = old
+	s.home.Start()
+	s.Run(s.Pending + 20*time.Second)
+	s.wantMonitor(s.witness, "k3-999", request.Live, 1)
+	s.wantMonitor(s.witness, "k0-0", request.Inconclusive, 0)
+}

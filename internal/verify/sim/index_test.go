@@ -1,0 +1,178 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+// maxNotePages is how many entries hold the notes of an index, at most.
+const maxNotePages = 32
+
+// ackAll has one event of each of many keys acknowledged, all at once.
+func (s *stage) ackAll(prefix string, keys int, typ string, seq uint64) {
+	s.t.Helper()
+	var answers []*answer
+	for i := range keys {
+		answers = append(answers, s.submit(s.homeNow(), ev(fmt.Sprint(prefix, i), typ, "s", seq)))
+	}
+	for _, a := range answers {
+		s.expect(a, request.Acked)
+	}
+}
+
+// retain ends monitors that were live for long enough to be in the index's table, and others that were not.
+func (s *stage) retain(thousands int) {
+	s.t.Helper()
+	for i := range thousands {
+		s.ackAll(fmt.Sprint("old", i/2, "-", i%2, "-"), 1000, "a", 1)
+		if i%2 == 1 {
+			s.ackAll(fmt.Sprint("old", i/2, "-0-"), 1000, "end", 2)
+			s.ackAll(fmt.Sprint("old", i/2, "-1-"), 1000, "end", 2)
+		}
+	}
+}
+
+// openGaps gives a deadline to a new monitor, a live one and one that has ended. It returns the verdicts that they are owed.
+func (s *stage) openGaps(prefix string) (owed []string) {
+	s.t.Helper()
+	s.ack(s.homeNow(), ev(prefix+"live", "a", "s", 1), ev(prefix+"ended", "end", "s", 1))
+	for _, key := range []string{prefix + "new", prefix + "live", prefix + "ended"} {
+		s.ack(s.homeNow(), ev(key, "x", "t", 1, event.ID{Source: "unsent", Seq: 1}))
+		owed = append(owed, key+" * inconclusive missing_event")
+	}
+	return owed
+}
+
+// failOver destroys the home, and waits until its shard is fully copied again.
+func (s *stage) failOver() {
+	s.t.Helper()
+	old := s.homeNow()
+	destroy(old)
+	s.await(10*time.Second, "the shard has a new home and three copies", func() bool {
+		return s.homeNow() != old && s.View().UnderReplicated() == 0
+	})
+}
+
+// readsToList counts the entries that the home reads to list its unfinished monitors.
+func (s *stage) readsToList() int {
+	replicas, d := s.homeNow().replicas()
+	d.reads = 0
+	for range replicas[0].Standings("") {
+	}
+	return d.reads
+}
+
+// The third new home has none of the monitors' commits, but only a copy.
+func TestNewHomeReadsOnlyUnfinishedMonitors(t *testing.T) {
+	for _, thousands := range []int{2, 8} {
+		s := newStage(t, 8, 1)
+		s.retain(thousands)
+		owed := s.openGaps("")
+		for range 3 {
+			s.failOver()
+			if reads := s.readsToList(); reads > len(owed)+maxNotePages {
+				t.Errorf("with %d,000 retained monitors, listing %d unfinished ones takes %d reads", thousands, len(owed), reads)
+			}
+		}
+		s.Run(s.Pending)
+		s.wantVerdicts(owed...)
+	}
+}
+
+func TestDeadlinesNeedNoSweep(t *testing.T) {
+	binary := buildMutant(t, ".", "test", "-c", "-vet=off")
+	if out, code := runMutant(t, binary, "endless-sweep", "-test.run=^TestNewHomeReadsOnlyUnfinishedMonitors$"); code != 0 {
+		t.Fatal(out)
+	}
+}
+
+// isIndex reports whether a table is one that versions without the index never touch.
+func isIndex(space disk.Space) bool { return space >= 2+2*cluster.MaxShards }
+
+// stopAll stops every node just after a checkpoint, and returns the tables.
+func (s *stage) stopAll() (all []tables) {
+	for _, n := range s.Nodes {
+		n.Core.PrepareCheckpoint()
+		n.disk.takeCheckpoint()
+		all = append(all, n.disk.live.clone())
+		n.Kill()
+	}
+	return all
+}
+
+// startWithIndexes starts every node on its own tables, but with the indexes that are among others.
+func (s *stage) startWithIndexes(all, others []tables) {
+	s.t.Helper()
+	for i, n := range s.Nodes {
+		mixed := all[i].clone()
+		maps.DeleteFunc(mixed, func(space disk.Space, _ map[string][]byte) bool { return isIndex(space) })
+		for space, table := range others[i] {
+			if isIndex(space) {
+				mixed[space] = table
+			}
+		}
+		n.Disk = Image{checkpoint: mixed}
+		n.Start()
+	}
+	s.Run(time.Second)
+	s.await(10*time.Second, "the cluster is whole", s.Healthy)
+}
+
+func TestDisksOfAVersionWithoutTheIndexKeepTheirDeadlines(t *testing.T) {
+	for name, outdated := range map[string]bool{"no index": false, "an index from before a downgrade": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t, 5, 1)
+			s.retain(4)
+			owed := s.openGaps("first-")
+			earlier := s.stopAll()
+			s.startWithIndexes(earlier, earlier)
+			owed = append(owed, s.openGaps("second-")...)
+			if !outdated {
+				earlier = make([]tables, len(s.Nodes))
+			}
+			s.startWithIndexes(s.stopAll(), earlier)
+			s.Run(time.Second)
+			s.checkIndexes()
+			s.failOver()
+			if reads := s.readsToList(); reads > len(owed)+maxNotePages {
+				t.Errorf("once the index is built, listing %d unfinished monitors takes %d reads", len(owed), reads)
+			}
+			s.Run(s.Pending)
+			s.wantVerdicts(owed...)
+		})
+	}
+}
+
+// Holders that return are asked for the states of many shards, and get only a few stretches at a time.
+func TestReturningHoldersAreNotFloodedWithQuestions(t *testing.T) {
+	const shards, mostInOneTurn = 100, 64 << 10
+	s := newStage(t, 5, shards)
+	for i := range 60 {
+		s.ackAll(fmt.Sprint("k", i, "-"), 1000, "a", 1)
+	}
+	s.home.PowerOff()
+	s.backup.PowerOff()
+	s.Run(5 * time.Second)
+	most := 0
+	s.Net.Blocked = func(_, _ *Node, frame []byte) bool {
+		if carries(frame, peerproto.KindFetch) {
+			most = max(most, len(frame))
+		}
+		return false
+	}
+	s.home.Start()
+	s.backup.Start()
+	s.Run(s.Pending + 5*time.Second)
+	if most == 0 || most > mostInOneTurn {
+		t.Errorf("a node was sent %d bytes of questions at once", most)
+	}
+	s.wantVerdicts()
+}

@@ -1,0 +1,222 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/protocol/core"
+	"rove.example/rove/internal/protocol/env"
+)
+
+// checkpointChance is how often a turn ends in a checkpoint, for each record journaled.
+const checkpointChance = 0.01
+
+// Counts is what a machine has done so far.
+type Counts struct {
+	Events, Verdicts            uint64 // submitted here, and given to readers here
+	Turns, Syncs                uint64
+	Frames, Bytes               uint64 // sent, the control group's included
+	ControlFrames, ControlBytes uint64
+	FramesIn, BytesIn           uint64
+}
+
+// Node is one simulated machine.
+type Node struct {
+	Name string
+	Core *core.Core // nil while no process runs
+	// Disk is what the next process starts from. Crash sets it, and a test may replace it.
+	Disk Image
+	Counts
+
+	world     *World
+	addr      string
+	holds     bool
+	disk      *memDisk
+	boot      time.Duration // world time at which its clock read zero
+	arrivals  map[*Node]time.Duration
+	bulkUntil map[string]time.Duration // when its last bulk frame to an address is through
+
+	inputs    int  // since the last tick
+	busy      bool // its turns are paced
+	gathering bool // a turn is open
+	turnEnd   time.Duration
+	workEnd   time.Duration // when it will be through with the frames that have arrived
+
+	paused     bool
+	held       []func() // inputs that arrived during a pause
+	syncing    bool
+	syncDue    disk.Position
+	diskStuck  bool
+	mute, deaf bool
+	refuses    bool // its port answers with a reset
+	leaving    bool
+	hurries    int // how often its senders have lost patience
+}
+
+// Start runs a process on n.Disk.
+func (n *Node) Start() {
+	w := n.world
+	w.Notef("%s starts", n.Name)
+	n.disk, n.boot = openDisk(n.Disk), w.Now-w.Between(0, 1000*time.Hour)
+	n.disk.cold = func() bool { return w.chance(w.ColdReads) }
+	n.paused, n.held, n.syncing, n.diskStuck, n.leaving = false, nil, false, false, false
+	n.gathering, n.syncDue, n.bulkUntil = false, 0, map[string]time.Duration{}
+	c, err := core.New(core.Config{
+		Name: n.Name, Addr: n.addr, Seeds: w.seeds, Holds: n.holds, Shards: w.Shards, Timeouts: w.Timeouts,
+		Disk: n.disk, Replay: n.disk.replay, Send: func(addr string, frame []byte) { w.send(n, addr, frame) },
+		SendingBulk: func(addr string) bool { return w.Now < n.bulkUntil[addr] },
+		Rand:        rand.New(rand.NewPCG(w.Rand.Uint64(), 0)), Log: w.logger(n.Name), Compile: compileRules, Sizes: w.Sizes,
+	}, w.Now-n.boot)
+	if err != nil {
+		w.Failf("%s cannot start: %v", n.Name, err)
+		return
+	}
+	n.Core = c
+	c.UseBackground(background{n, c})
+	var tick func()
+	tick = func() {
+		if n.Core != c {
+			return
+		}
+		w.After(env.TickEvery, tick)
+		if n.paused {
+			return
+		}
+		n.busy, n.inputs = float64(n.inputs) >= w.Pace.Above*env.TickEvery.Seconds(), 0
+		n.input(c.Tick)
+		if err := c.Control().Fatal(); err != nil {
+			w.Failf("%s stopped: %v", n.Name, err)
+		} else if n.leaving && c.Control().Left() {
+			n.Kill()
+		}
+	}
+	w.After(w.Between(0, env.TickEvery), tick)
+}
+
+// input gives the core one input, now or after the pause. The turn ends at once, unless turns are paced.
+func (n *Node) input(do func()) {
+	w, c := n.world, n.Core
+	switch {
+	case c == nil:
+		return
+	case n.paused:
+		n.held = append(n.held, do)
+		return
+	}
+	n.inputs++
+	c.Advance(w.Now - n.boot)
+	do()
+	switch {
+	case !n.busy || w.Now >= n.turnEnd:
+		n.endTurn()
+	case !n.gathering:
+		n.gathering = true
+		w.After(n.turnEnd-w.Now, func() {
+			if n.Core == c && n.gathering {
+				n.input(func() {})
+			}
+		})
+	}
+}
+
+func (n *Node) endTurn() {
+	w, d := n.world, n.disk
+	n.Turns++
+	n.gathering, n.turnEnd = false, w.Now+w.Pace.Every
+	n.Core.Flush(func() {
+		n.syncDue = d.written
+		n.sync()
+	})
+	n.sync() // one that had to wait for the last
+	if !n.diskStuck && w.chance(checkpointChance*float64(d.written-d.flushed)) && len(w.Nodes) < 100 {
+		n.Core.PrepareCheckpoint()
+		d.takeCheckpoint()
+	}
+	d.flushed = d.written
+}
+
+// Do runs a call into the core as one turn. It does nothing if no process runs.
+func (n *Node) Do(call func(*core.Core)) { n.input(func() { call(n.Core) }) }
+
+func (n *Node) sync() {
+	d := n.disk
+	if n.syncing || n.diskStuck || n.syncDue <= d.synced {
+		return
+	}
+	n.syncing = true
+	n.Syncs++
+	through := n.syncDue
+	n.world.After(time.Duration(n.world.Rand.ExpFloat64()*float64(n.world.SyncTime)), func() {
+		if n.disk != d || n.Core == nil {
+			return
+		}
+		if n.syncing = false; !n.diskStuck {
+			d.synced = through
+			n.input(func() { n.Core.Synced(through) })
+		}
+	})
+}
+
+// Snapshot returns the disk as a backup taken now would have it.
+func (n *Node) Snapshot() Image {
+	if n.Core == nil {
+		return n.Disk
+	}
+	return n.disk.image(0)
+}
+
+// Kill ends the process. Its peers see their connections reset.
+func (n *Node) Kill() { n.stop("is killed", true) }
+
+// PowerOff ends the process without a word, and loses some unsynced writes.
+func (n *Node) PowerOff() { n.stop("loses power", false) }
+
+func (n *Node) stop(how string, refuses bool) {
+	if n.Core == nil {
+		return
+	}
+	n.world.Notef("%s %s", n.Name, how)
+	n.Disk = n.disk.image(n.world.Rand.IntN(2) * n.world.Rand.IntN(int(n.disk.written-n.disk.synced)+1))
+	n.Core, n.refuses = nil, refuses
+}
+
+// Leave hands the node's work over, and then ends its process.
+func (n *Node) Leave() {
+	n.world.Notef("%s leaves", n.Name)
+	n.leaving = true
+	n.Do(func(c *core.Core) { c.Control().Leave() })
+}
+
+// Pause freezes or wakes the process.
+func (n *Node) Pause(paused bool) {
+	n.world.Notef("%s paused=%v", n.Name, paused)
+	held := n.held
+	n.paused, n.held = paused, nil
+	for _, do := range held {
+		n.input(do)
+	}
+}
+
+// Cut drops the frames that the node sends, those sent to it, both or neither.
+func (n *Node) Cut(out, in bool) {
+	n.world.Notef("%s cut out=%v in=%v", n.Name, out, in)
+	n.mute, n.deaf = out, in
+}
+
+// StickDisk makes syncs hang, or lets them go on.
+func (n *Node) StickDisk(stuck bool) {
+	n.world.Notef("%s disk stuck=%v", n.Name, stuck)
+	if n.diskStuck = stuck; n.Core != nil {
+		n.sync()
+	}
+}
+
+// JumpClock moves the process's clock forward.
+func (n *Node) JumpClock(by time.Duration) {
+	n.world.Notef("%s clock jumps %v", n.Name, by)
+	n.boot -= by
+}
+
+// Ready reports whether the node would take a call.
+func (n *Node) Ready() bool { return n.Core != nil && n.Core.View() != nil && !n.paused }

@@ -1,0 +1,117 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/request"
+)
+
+// slowStage is a cluster whose first nodes hold the shards.
+func slowStage(t *testing.T, nodes, holders int) *stage {
+	t.Helper()
+	w := New(Options{Seed: *firstSeed, Nodes: holders, Shards: 256, Timeouts: Timeouts})
+	for len(w.Nodes) < nodes {
+		w.AddNode(false)
+	}
+	s := stageOn(t, w)
+	for index := uint64(0); index != w.View().Index; { // until the shards have spread
+		index = w.View().Index
+		w.Run(3 * time.Second)
+	}
+	return s
+}
+
+// flood has each node's senders keep so many new keys unanswered, until they have sent their number.
+func (s *stage) flood(name string, nodes []*Node, unanswered, each int) (acked *int) {
+	acked = new(int)
+	for _, n := range nodes {
+		sent := 0
+		var next func()
+		next = func() {
+			if sent++; sent <= each {
+				s.Send(n, ev(fmt.Sprint(name, n.Name, "-", sent), "scanned", "s", 1), func(request.Result) { *acked++; next() })
+			}
+		}
+		for range unanswered {
+			next()
+		}
+	}
+	return acked
+}
+
+// drain floods the cluster, and returns the time and the peers' bytes that an event took.
+func (s *stage) drain(name string, unanswered, each int) (took time.Duration, bytes float64) {
+	s.t.Helper()
+	events := each * len(s.Nodes)
+	span := s.measure(func() {
+		acked := s.flood(name, s.Nodes, unanswered, each)
+		s.await(time.Minute, "the flood is acknowledged", func() bool { return *acked == events })
+	})
+	return span.Length / time.Duration(events), span.Sum(func(c Counts) uint64 { return c.Bytes - c.ControlBytes }) / float64(events)
+}
+
+// The times here are simulated.
+func TestOverloadedClusterRunsAtItsCapacity(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		nodes, holders, each int
+		byteTime             time.Duration
+	}{{5, 5, 3000, 10 * time.Microsecond}, {80, 5, 500, 2 * time.Microsecond}} {
+		t.Run(fmt.Sprintf("%d hosts on %d holders", c.nodes, c.holders), func(t *testing.T) {
+			t.Parallel()
+			s := slowStage(t, c.nodes, c.holders)
+			s.ByteTime = c.byteTime
+			view := s.View().Index
+			capacity, needed := s.drain("calm", max(2, 40/c.nodes), c.each/5)
+			took, bytes := s.drain("flood", c.each, c.each)
+			t.Logf("an event takes %v and %.0f bytes; in the flood, %v and %.0f", capacity, needed, took, bytes)
+			if took > capacity*5/4 || bytes > needed*5/4 {
+				t.Error("the flood made the cluster slower, or made it repeat work")
+			}
+			if s.View().Index != view {
+				t.Errorf("a healthy member was replaced%s", s.describe())
+			}
+			began := s.Now
+			if s.ack(s.Nodes[0], ev("after", "scanned", "s", 1)); s.Now-began > 20*ms {
+				t.Errorf("after the flood, an event waits %v", s.Now-began)
+			}
+		})
+	}
+}
+
+// No window can shorten the wait for a distant peer, so shrinking must stop while the host still has a useful one.
+func TestSlowNetworkLeavesAUsefulWindow(t *testing.T) {
+	t.Parallel()
+	s := slowStage(t, 5, 5)
+	s.Net.Delay = 40 * ms
+	acked := s.flood("far", s.Nodes[:1], 3000, 40_000)
+	s.await(8*time.Second, "5,000 events a second are acknowledged", func() bool { return *acked == 40_000 })
+}
+
+func TestKeysOfAPausedNodeFillNoWindow(t *testing.T) {
+	t.Parallel()
+	s := slowStage(t, 5, 5)
+	s.SyncTime, s.Net.Delay = ms, 15*ms // commits are in time, and yet too slow to make a window grow fast
+	victim, view := s.witness.Core.Control().Self(), s.View()
+	var longest time.Duration
+	for i := range 60_000 {
+		if i == 40_000 {
+			s.witness.Pause(true)
+		}
+		key, sent := fmt.Sprint(i), s.Now
+		spared := view.Shards[s.ShardOf(key)].Member(victim) == nil
+		s.Send(s.home, ev(key, "scanned", "s", 1), func(request.Result) {
+			if spared && i > 40_000 {
+				longest = max(longest, s.Now-sent)
+			}
+		})
+		if i%100 == 99 { // 20,000 events a second, in clumps
+			s.Run(5 * ms)
+		}
+	}
+	if s.Run(time.Second); longest == 0 || longest > 100*ms {
+		t.Errorf("a key without a member on the paused node waited %v", longest)
+	}
+}

@@ -1,0 +1,237 @@
+package sim
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+var withAudit = flag.Bool("audit", false, "also show the planted bugs to the outside audit, on real processes")
+
+// bug is a fault to plant in internal/, as an exact replacement in one file.
+// In with, PLANTED is true only in the runs that are meant to have this bug.
+type bug struct {
+	name, file, old, with string
+	tests                 []string // each must fail
+	scenario              string   // of the audit, which must fail too
+	given                 string   // another patch, which the audit runs with and without the bug
+}
+
+var bugs = []bug{
+	{
+		name: "no-version-check", file: "protocol/shard/commit.go",
+		old: "stale := old.Version != c.Base", with: "stale := old.Version != c.Base && !PLANTED",
+		tests: []string{"TestRandomFaults", "TestVersionNamesOneCommit"}, scenario: "healthy",
+	},
+	{
+		name: "one-copy", file: "protocol/shard/home.go", // the home acknowledges after its own sync
+		old: "commit = min(commit, m.acked)", with: "if i == 0 || !PLANTED { commit = min(commit, m.acked) }",
+		tests: []string{"TestRandomFaults", "TestRepeatAndConflictWaitForEveryMember"}, scenario: "cut",
+	},
+	{
+		name: "no-fencing", file: "protocol/shard/set.go", // members acknowledge the entries of a deposed home
+		old: "return nil // the fence",
+		with: `var m peerproto.Append
+			if m.Read(&r); PLANTED && kind == peerproto.KindAppend {
+				ack := peerproto.Ack{Index: m.Prev + 1}
+				s.env.Out.Send(from, ack.Append(nil, route, peerproto.KindAck))
+			}
+			return nil`,
+		tests: []string{"TestRandomFaults", "TestDeposedHomeAnswersNothing"}, scenario: "pause", given: "late-news",
+	},
+	{
+		// Not a bug, since views may be late. The audit's faults can't delay them alone, so a home would hear that it is deposed before it met the fence.
+		name: "late-news", file: "protocol/core/core.go",
+		old: "c.env.View, c.env.Out.Cluster, c.env.Out.Self =",
+		with: `if self := c.control.Self(); PLANTED && c.env.View != nil && plantedUntil == 0 && !view.Node(self).Working() {
+				plantedUntil = c.now + 2*time.Second
+			}
+			if plantedUntil != 0 && c.now < plantedUntil { return }
+			c.env.View, c.env.Out.Cluster, c.env.Out.Self =`,
+	},
+	{
+		name: "home-goes-on-alone", file: "protocol/shard/home.go", // the fence is there, and the home walks round it
+		old: "if h.owes(m) && m.resendDue(now)",
+		with: `if PLANTED && h.owes(m) && now-m.owedAt >= stalledAfter {
+				h.acked(m.node, peerproto.KindAck, &peerproto.Ack{Index: h.replica.End()})
+			}
+			if h.owes(m) && m.resendDue(now)`,
+		tests: []string{"TestRandomFaults", "TestDeposedHomeAnswersNothing"}, scenario: "cut",
+	},
+	{
+		name: "bundle-answered-whole", file: "protocol/shard/bundles.go", // the answer counts for entries that the member refused
+		old: "entries = entries[:min(a.Count, len(entries))]", with: "if !PLANTED { entries = entries[:min(a.Count, len(entries))] }",
+		tests: []string{"TestRandomFaults"},
+	},
+	{
+		name: "errand-not-run", file: "protocol/shard/turns.go", // a commit answers errands that came after its grant
+		old: "if e := p.errand; e != nil {", with: "if e := p.errand; e != nil { if PLANTED { receipts = append(receipts, peerproto.Receipt{ID: e.ID}) }",
+		tests: []string{"TestRandomFaultsWithCrowds"},
+	},
+	{
+		// Not a bug either: the simulated histories are too short for a fold ever to ask whether it is late.
+		name: "long-folds", file: "engine/monitor/work.go",
+		old:  "s.goOn, s.askAt = goOn, s.effort()+supervisedWork",
+		with: "s.goOn, s.askAt = goOn, s.effort()+supervisedWork; if PLANTED { s.askAt = s.effort() }",
+	},
+	{
+		// This stands for a shard too large to sweep in time.
+		name: "endless-sweep", file: "protocol/shard/sweep.go",
+		old: "if h.replica.Applied < t.sweepAfter {", with: "if h.replica.Applied < t.sweepAfter || PLANTED {",
+	},
+	// These undo the fixes of real bugs, to show that their scripts reach them.
+	{
+		name: "clock-not-saved", file: "protocol/core/core.go",
+		old: "c.disk.saveClock(c.env.Now, c.shards.AwaitsSeats())", with: "if !PLANTED { c.disk.saveClock(c.env.Now, c.shards.AwaitsSeats()) }",
+		tests: []string{"TestPowerCutKeepsClusterTime"},
+	},
+	{
+		name: "commit-index-not-journaled", file: "protocol/shard/set.go",
+		old: "s.disk.Journal(s.commitRecord(st))", with: "if !PLANTED { s.disk.Journal(s.commitRecord(st)) }",
+		tests: []string{"TestReplayKeepsAFormerHomesLastState"},
+	},
+	{
+		name: "former-members-ignored", file: "protocol/shard/compare.go",
+		old: "return empty == 1 &&", with: "return !PLANTED && empty == 1 &&",
+		tests: []string{"TestFormerMemberStandsInForAnEmptyDisk"},
+	},
+	{
+		name: "late-holder-matches", file: "protocol/shard/repair.go",
+		old: "p.seat.home.propose(&replica.Entry{Op: replica.Barrier})", with: "if !PLANTED { p.seat.home.propose(&replica.Entry{Op: replica.Barrier}) }",
+		tests: []string{"TestLateHolderKeepsNoStateThatWasWrittenOff"},
+	},
+}
+
+// plantedSource is added to each patched package.
+const plantedSource = `
+import ("os"; "strings"; "time")
+var plantedNames = os.Getenv("ROVE_PLANTED")
+var plantedUntil time.Duration
+func planted(name string) bool { return strings.Contains(plantedNames, name) }
+`
+
+// overlay writes a build overlay that has every bug, each switched on by the environment.
+func overlay(t *testing.T) string {
+	dir, sources := t.TempDir(), map[string]string{}
+	for _, b := range bugs {
+		path, err := filepath.Abs(filepath.Join("../..", b.file))
+		if _, read := sources[path]; !read && err == nil {
+			var text []byte
+			text, err = os.ReadFile(path)
+			sources[path] = string(text)
+		}
+		if n := strings.Count(sources[path], b.old); n != 1 || err != nil {
+			t.Fatalf("%s: %s has %q %d times, so the patch must be updated (%v)", b.name, b.file, b.old, n, err)
+		}
+		sources[path] = strings.Replace(sources[path], b.old, strings.ReplaceAll(b.with, "PLANTED", `planted("`+b.name+`")`), 1)
+		sources[filepath.Join(filepath.Dir(path), "planted.go")] =
+			"package " + filepath.Base(filepath.Dir(b.file)) + plantedSource
+	}
+	write := func(name string, text []byte) string {
+		path := filepath.Join(dir, name)
+		if err := os.WriteFile(path, text, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return path
+	}
+	for path, text := range sources {
+		sources[path] = write(filepath.Base(filepath.Dir(path))+"-"+filepath.Base(path), []byte(text))
+	}
+	text, err := json.Marshal(map[string]any{"Replace": sources})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return write("overlay.json", text)
+}
+
+func buildMutant(t *testing.T, pkg string, command ...string) string {
+	binary := filepath.Join(t.TempDir(), "mutant")
+	args := append(command, "-overlay", overlay(t), "-o", binary, pkg) //nolint:gocritic // command is not used again
+	if out, err := exec.CommandContext(t.Context(), "go", args...).CombinedOutput(); err != nil {
+		t.Fatalf("building the mutant: %v\n%s", err, out)
+	}
+	return binary
+}
+
+// runMutant returns the output and the exit code.
+func runMutant(t *testing.T, binary, planted string, args ...string) (string, int) {
+	cmd := exec.CommandContext(t.Context(), binary, args...)
+	cmd.Env = append(os.Environ(), "ROVE_PLANTED="+planted, "TMPDIR="+t.TempDir())
+	out, err := cmd.CombinedOutput()
+	if exit := new(exec.ExitError); err != nil && !errors.As(err, &exit) {
+		t.Fatal(err)
+	}
+	return string(out), cmd.ProcessState.ExitCode()
+}
+
+func TestSimulatorFindsPlantedBugs(t *testing.T) {
+	binary := buildMutant(t, ".", "test", "-c", "-vet=off")
+	for _, b := range bugs {
+		for _, test := range b.tests {
+			t.Run(b.name+"/"+test, func(t *testing.T) {
+				only := "-test.run=^" + test + "$"
+				if out, code := runMutant(t, binary, "", only, "-seeds=2"); code != 0 {
+					t.Fatalf("it fails without the bug:\n%s", out)
+				}
+				out, code := runMutant(t, binary, b.name, only, "-seeds=3000", "-failures=1")
+				if code != 1 || !strings.Contains(out, "--- FAIL: "+test) {
+					t.Fatalf("no check failed, and the exit code is %d:\n%s", code, out)
+				}
+				t.Logf("%.300s", out)
+			})
+		}
+	}
+}
+
+func TestRandomFaultsWithLongFolds(t *testing.T) {
+	binary := buildMutant(t, ".", "test", "-c", "-vet=off")
+	run := func(seed, seeds uint64) string {
+		out, code := runMutant(t, binary, "long-folds", "-test.run=^TestRandomFaults$", fmt.Sprint("-seed=", seed), fmt.Sprint("-seeds=", seeds))
+		if code != 0 {
+			t.Fatal(out)
+		}
+		return out
+	}
+	run(*firstSeed, max(1, *seeds/3))
+	for seed := range uint64(10) {
+		if strings.Contains(run(seed, 1), "in the background") {
+			return
+		}
+	}
+	t.Error("no fold ran in the background")
+}
+
+func TestLostStatesAreFoundWithoutASweep(t *testing.T) {
+	binary := buildMutant(t, ".", "test", "-c", "-vet=off")
+	if out, code := runMutant(t, binary, "endless-sweep", "-test.run=^TestLostStateRepeatsNoVerdict$"); code != 0 {
+		t.Fatal(out)
+	}
+}
+
+func TestAuditFindsPlantedBugs(t *testing.T) {
+	if !*withAudit {
+		t.Skip("give -audit to run this")
+	}
+	binary := buildMutant(t, "../../../cmd/rove", "build")
+	for _, b := range bugs {
+		if b.scenario == "" {
+			continue
+		}
+		t.Run(b.name, func(t *testing.T) {
+			args := []string{"audit", "--short", "--scenario", b.scenario}
+			if out, code := runMutant(t, binary, b.given, args...); code != 0 {
+				t.Fatalf("it fails without the bug:\n%s", out)
+			}
+			out, code := runMutant(t, binary, b.given+" "+b.name, args...)
+			if t.Log(out); code != 1 {
+				t.Errorf("the audit's exit code is %d", code)
+			}
+		})
+	}
+}

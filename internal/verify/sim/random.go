@@ -1,0 +1,229 @@
+package sim
+
+import (
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/core"
+	"rove.example/rove/internal/protocol/env"
+)
+
+const (
+	// faultSpan is how long the load and the faults of a random run last.
+	faultSpan = 10 * time.Second
+	// markWithin is how long after the pending timeout a lost monitor must have its verdict.
+	markWithin = 15 * time.Second
+)
+
+// Timeouts are long enough that no storm should make a verdict inconclusive.
+var Timeouts = env.Timeouts{Pending: 40 * time.Second, Retain: 10 * time.Minute, RetainIdle: 20 * time.Minute}
+
+func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
+
+// RunSeed runs one random cluster under load and faults, heals it, and checks every promise.
+func RunSeed(seed uint64, log io.Writer) error {
+	r := rand.New(rand.NewPCG(seed, 1))
+	o := Options{Seed: seed, Nodes: pick(r, 3, 3, 4, 5, 5, 5, 6, 8), Shards: pick(r, 1, 2, 4, 12), Log: log, Timeouts: Timeouts}
+	mix := Mix{Keys: 40, MaxEvents: 11, Hot: 0.05, Gaps: 0.15}
+	switch r.IntN(24) {
+	case 0: // a repair takes several stretches
+		o.Shards, mix.Keys, mix.MaxEvents, mix.Hot = 1, 900, 2, 0
+	case 1, 2, 3: // a copy does
+		o.Shards, mix.Padding = pick(r, 1, 2), 4000
+	}
+	if seed%5 == 2 {
+		o.Sizes = env.Sizes{Encoding: monitor.EverythingApart, Portion: int(seed % 2)}
+	}
+	w := New(o)
+	w.SyncTime = pick(r, 200*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond)
+	w.LateTurns = pick(r, 0, 0.05, 0.5)
+	if seed%4 == 3 {
+		w.ColdReads = 0.4
+	}
+	if seed%3 == 2 {
+		w.Patient = 0.9
+	}
+	w.Pace.Every = pick(r, 0, 600*time.Microsecond, 5*time.Millisecond)
+	if err := w.Found(Rules); err != nil {
+		return err
+	}
+	l := NewWorkload(w)
+	switch plot := r.IntN(12); {
+	case plot < 4 && o.Nodes >= 5:
+		l.Add(mix, faultSpan)
+		l.loseHolders()
+	case plot == 4 && o.Nodes >= 5:
+		l.Add(mix, faultSpan)
+		l.loseShard()
+		l.Add(mix, time.Second)
+	case plot == 5:
+		l.weather(mix)
+		return l.outliveRetention(mix)
+	default:
+		l.weather(mix)
+	}
+	return l.Check()
+}
+
+// Found runs until the cluster is whole and has the rules.
+func (w *World) Found(rules string) error {
+	if !w.RunUntil(2*time.Minute, w.Healthy) {
+		w.Failf("the cluster was not founded: %s", w.describe())
+		return w.Err()
+	}
+	return w.PutRules(rules)
+}
+
+// weather sends load, conflicts, new rules and drop filters through a storm.
+func (l *Workload) weather(mix Mix) {
+	w := l.world
+	mix.Conflicts = 0.1
+	l.Add(mix, faultSpan)
+	for n := range pick(w.Rand, 0, 0, 1, 4) {
+		w.After(w.Between(0, faultSpan), func() { l.ChangeRules(n) })
+	}
+	for range pick(w.Rand, 0, 0, 0, 0, 0, 0, 1, 2) {
+		w.After(w.Between(0, faultSpan), func() { l.ReportDrops(0.3) })
+	}
+	(&storm{world: w}).blow()
+}
+
+// victims waits for a random moment at which the cluster is whole, and returns the members of one shard.
+func (w *World) victims() (nodes []*Node) {
+	w.Run(w.Between(time.Second, faultSpan))
+	w.RunUntil(time.Minute, func() bool { return w.Healthy() && w.votersAtLeast(5) })
+	members := slices.Clone(pick(w.Rand, w.View().Shards...).Members)
+	slices.SortStableFunc(members, func(a, b cluster.Member) int { return int(b.Wants) - int(a.Wants) })
+	for _, m := range members {
+		nodes = append(nodes, w.Node(m.Node))
+	}
+	return nodes
+}
+
+func (w *World) votersAtLeast(want int) bool {
+	for _, node := range w.View().Nodes {
+		if node.Voter && node.Working() {
+			want--
+		}
+	}
+	return want <= 0
+}
+
+// loseHolders takes two machines away at about the same time. Each comes back
+// with a whole, old or empty disk, before or after the pending timeout, or never.
+func (l *Workload) loseHolders() {
+	w := l.world
+	w.Run(w.Between(0, time.Second))
+	old := map[*Node]Image{}
+	for _, n := range w.Nodes {
+		old[n] = n.Snapshot()
+	}
+	victims, gap := w.victims()[:2], pick(w.Rand, 0, w.Between(0, time.Second))
+	exposed, wholeInTime := make([]bool, w.Shards), 0
+	for i, n := range victims {
+		w.Run(gap * time.Duration(i))
+		// A shard is exposed if, when either machine goes, it has no other complete holder.
+		for shard, s := range w.View().Shards {
+			exposed[shard] = exposed[shard] || !slices.ContainsFunc(s.Members, func(m cluster.Member) bool {
+				return m.Has == cluster.States && !slices.Contains(victims, w.Node(m.Node))
+			})
+		}
+		n.PowerOff()
+		whole := w.chance(0.4)
+		if !whole {
+			n.Disk = pick(w.Rand, Image{}, old[n])
+		}
+		away := pick(w.Rand, w.Between(0, 5*time.Second), w.Between(0, w.Pending-5*time.Second), w.Pending+w.Between(-time.Second, 10*time.Second), time.Hour)
+		if w.After(away, n.Start); whole && away < w.Pending-5*time.Second {
+			wholeInTime++
+		}
+		w.Notef("%s will be back in %v, with a whole disk: %v", n.Name, away, whole)
+	}
+	if wholeInTime == 2 {
+		return
+	}
+	for _, k := range l.keys {
+		if exposed[w.ShardOf(k.name)] && k.first <= w.Now {
+			k.fate = mayLose
+		}
+	}
+	w.Run(w.Pending + markWithin)
+	l.followers[0].OnVerdict = func(v verdict.Verdict) {
+		if v.Reason == verdict.StateLost {
+			w.Failf("a lost state was reported late: %+v", v)
+		}
+	}
+}
+
+// loseShard destroys all three members of a shard, and has an operator recover the cluster.
+func (l *Workload) loseShard() {
+	w := l.world
+	for _, n := range w.victims()[:3] {
+		n.PowerOff()
+		if n.Disk = (Image{}); w.chance(0.5) {
+			w.After(w.Between(0, 5*time.Second), n.Start)
+		} else {
+			w.After(w.Between(0, 5*time.Second), func() { w.AddNode(true) })
+		}
+	}
+	for _, k := range l.keys {
+		k.fate = forsaken
+	}
+	w.Run(w.Between(5*time.Second, 15*time.Second))
+	for range 3 {
+		w.AnyReady().Do(func(c *core.Core) { c.Control().Recover(func(error) {}) })
+		if w.RunUntil(w.Pending+markWithin, w.Healthy) {
+			w.Run(time.Second)
+			return
+		}
+	}
+	w.Failf("the cluster does not recover: %s", w.describe())
+}
+
+// outliveRetention lets the monitors so far expire in a second storm, and checks what remains.
+func (l *Workload) outliveRetention(mix Mix) error {
+	w := l.world
+	if err := l.Check(); err != nil {
+		return err
+	}
+	behind := w.NewReader(verdict.AllOutcomes, w.chance(0.5))
+	behind.Connect(w.AnyReady())
+	behind.Disconnect()
+	// Only a monitor that has ended may expire before RetainIdle, and the status "inconclusive" hides whether it has.
+	age := pick(w.Rand, w.Retain, w.RetainIdle)
+	var due []*key
+	for _, k := range l.keys {
+		if age == w.RetainIdle || k.status != request.Live {
+			k.fate = mayExpire
+		}
+		if age == w.RetainIdle || k.status == request.Ended {
+			due = append(due, k)
+		}
+	}
+	w.Run(5 * time.Second)
+	w.AnyReady().JumpClock(age)
+	w.Run(time.Second)
+	l.Add(mix, faultSpan)
+	(&storm{world: w}).blow()
+	if err := l.Check(); err != nil {
+		return err
+	}
+	for _, k := range due {
+		if k.status != "" {
+			w.Failf("%s has outlived its retention", k.name)
+		}
+	}
+	behind.Connect(w.AnyReady())
+	w.RunUntil(10*time.Second, func() bool { return behind.Ended != nil })
+	if len(behind.Verdicts) < len(l.final) && !errors.Is(behind.Ended, request.ErrGone) {
+		w.Failf("a cursor behind the horizon gave %d of %d verdicts, and ended with: %v", len(behind.Verdicts), len(l.final), behind.Ended)
+	}
+	return w.Err()
+}

@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"time"
+
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/core"
+	"rove.example/rove/internal/protocol/query"
+)
+
+// Reader is a subscriber. It resumes from its cursor whenever it is moved to another node.
+type Reader struct {
+	Verdicts []verdict.Verdict
+	// OnVerdict, if set, sees each verdict as it arrives.
+	OnVerdict func(verdict.Verdict)
+	// Ended is why the last read ended: io.EOF after a complete one.
+	Ended error
+	// Refusing is the share of offers that the reader is too busy for.
+	Refusing float64
+
+	world   *World
+	wanted  request.Selection
+	cursor  string
+	current *connection
+}
+
+// connection is one read, on one node.
+type connection struct {
+	*Reader
+	node   *Node
+	core   *core.Core
+	feed   *query.Feed
+	cursor query.Cursor
+}
+
+// NewReader returns a subscriber at the start of the verdicts, not yet connected.
+func (w *World) NewReader(outcomes verdict.Outcomes, follow bool) *Reader {
+	return &Reader{world: w, wanted: request.Selection{Outcomes: outcomes, Follow: follow}}
+}
+
+// Connect goes on reading at a node that is Ready.
+func (r *Reader) Connect(n *Node) {
+	r.Disconnect()
+	c := &connection{Reader: r, node: n, core: n.Core}
+	n.Do(func(node *core.Core) {
+		if c.cursor, r.Ended = query.ParseCursor(r.cursor, node.View(), node.Now()); r.Ended == nil {
+			r.current = c
+			c.feed = node.Calls().Subscribe(c.cursor, r.wanted, c)
+		}
+	})
+}
+
+// Disconnect keeps only the cursor.
+func (r *Reader) Disconnect() {
+	if c := r.current; c != nil {
+		r.cursor, r.current = c.cursor.String(), nil
+		c.feed.Close()
+	}
+}
+
+// Connected reports whether the reader's node still runs, and its read has not ended.
+func (r *Reader) Connected() bool {
+	return r.current != nil && r.current.node.Core == r.current.core && r.Ended == nil
+}
+
+// Offer implements query.Reader.
+func (c *connection) Offer(shard int, through uint64, items []byte) bool {
+	if c.world.chance(c.Refusing) {
+		return false
+	}
+	c.cursor.After[shard] = through
+	for _, v := range query.ReadItems(nil, bytes.Clone(items), c.wanted.Outcomes) {
+		c.node.Verdicts++
+		if c.Verdicts = append(c.Verdicts, v); c.OnVerdict != nil {
+			c.OnVerdict(v)
+		}
+	}
+	return true
+}
+
+// End implements query.Reader.
+func (c *connection) End(err error) { c.Ended = err }
+
+// Flush implements query.Reader.
+func (*connection) Flush() {}
+
+// ReadAll returns all verdicts that are final now.
+func (w *World) ReadAll() ([]verdict.Verdict, error) {
+	r := w.NewReader(verdict.AllOutcomes, false)
+	complete := w.RunUntil(time.Minute, func() bool {
+		if n := w.AnyReady(); n != nil && !r.Connected() && !errors.Is(r.Ended, io.EOF) {
+			r.Connect(n)
+		}
+		return errors.Is(r.Ended, io.EOF)
+	})
+	if !complete {
+		w.Failf("the verdicts could not be read: %v", r.Ended)
+	}
+	return r.Verdicts, w.Err()
+}

@@ -1,0 +1,234 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/verify/kestrel"
+)
+
+// Trial is a run of the Kestrel workload on a large cluster.
+type Trial struct {
+	Seed           uint64
+	Nodes, Holders int // the first Holders nodes hold shards
+	Shards         int
+	Rate           float64       // events a second
+	Life           time.Duration // of a parcel
+	For            time.Duration // how long the steady load is measured
+	Pace           Pace
+	Patient        float64 // as in World
+	NoHints        bool    // every hop goes through the home
+	Kill           bool    // then cut the power of the control group's leader, under load
+}
+
+// Span is what each node did in a stretch of time.
+type Span struct {
+	Length time.Duration
+	Nodes  []Counts
+}
+
+// Figures is what a trial counted. Times are simulated, and no computation takes any.
+type Figures struct {
+	Idle, Loaded, Failover Span
+	Subscriber             int // the index of the node that follows all verdicts
+	Hops, DirectHops       uint64
+	AllEvents              uint64          // with those before and after Loaded
+	Peers                  int             // the most that any node sent to
+	StoredBytes            float64         // on a holder, for each monitor with its verdicts
+	Latencies              []time.Duration // to each verdict in Loaded, sorted
+	LongestWait            time.Duration   // for an acknowledgement at a surviving node, after the kill
+	WholeAfter             time.Duration   // from the kill until everything is fully copied
+}
+
+// failoverSpan is how long the load goes on after the kill.
+const failoverSpan = 1200 * time.Millisecond
+
+type trial struct {
+	Trial
+	Figures
+	world    *World
+	workload *kestrel.Workload
+	zero     time.Duration // the world's time at the workload's time 0
+	end      time.Duration // of the load, in the workload's time
+	open     int
+	victim   *Node
+	arrived  map[instance]arrival
+}
+
+type arrival struct {
+	outcome verdict.Outcome
+	at      time.Duration
+}
+
+// Run founds the cluster, measures it idle and under load, and checks every verdict against the oracle.
+func (c Trial) Run() (Figures, error) {
+	config := kestrel.Default()
+	config.Seed, config.Rate, config.Machines, config.BusyKeys = c.Seed, c.Rate, c.Nodes, 0
+	config.Processes, config.EventBytes = max(config.Processes, c.Nodes*5/2), 0
+	const eventsPerParcel = 12
+	config.Live = int(c.Rate * c.Life.Seconds() / eventsPerParcel)
+	workload, err := kestrel.New(config)
+	if err != nil {
+		return Figures{}, err
+	}
+	w := New(Options{Seed: c.Seed, Nodes: c.Holders, Shards: c.Shards, Timeouts: Timeouts})
+	w.Pace, w.Patient = c.Pace, c.Patient
+	for len(w.Nodes) < c.Nodes {
+		w.AddNode(false)
+	}
+	if err := w.Found(kestrel.Rules); err != nil {
+		return Figures{}, err
+	}
+	t := &trial{Trial: c, world: w, workload: workload, end: c.For, arrived: map[instance]arrival{}}
+	t.play()
+	if w.Err() == nil {
+		t.judge()
+	}
+	return t.Figures, w.Err()
+}
+
+func (t *trial) play() {
+	w := t.world
+	for index := uint64(0); index != w.View().Index && w.Err() == nil; { // until the shards have spread
+		index = w.View().Index
+		w.Run(3 * time.Second)
+	}
+	t.Idle = w.measure(func() { w.Run(5 * time.Second) })
+	t.follow()
+	if t.zero = w.Now - t.workload.Start(); t.Kill {
+		t.end += failoverSpan
+	}
+	t.emit(t.workload.NewSchedule(kestrel.Plan{Slice: kestrel.Whole, LastBirth: t.end, End: t.end}), map[int]uint32{})
+	w.Run(t.zero - w.Now)
+	t.Loaded = w.measure(func() { w.Run(t.For) })
+	for _, n := range w.Nodes {
+		stats := n.Core.Stats()
+		t.Hops, t.DirectHops, t.AllEvents = t.Hops+stats.Hops, t.DirectHops+stats.DirectHops, t.AllEvents+stats.EventsAcked
+		t.Peers = max(t.Peers, len(n.arrivals))
+	}
+	if t.Kill {
+		t.Failover = w.measure(t.kill)
+	}
+	if !w.RunUntil(time.Minute, func() bool { return t.open == 0 }) {
+		w.Failf("%d events stay unacknowledged", t.open)
+	}
+	w.Run(3 * time.Second) // a follower notices a lost page when it renews its place
+}
+
+func (t *trial) follow() {
+	w := t.world
+	t.Subscriber = slices.IndexFunc(w.Nodes, func(n *Node) bool { return n.Core.Control().Self() != n.Core.Control().Leader() })
+	r := w.NewReader(verdict.AllOutcomes, true)
+	r.OnVerdict = func(v verdict.Verdict) {
+		if _, twice := t.arrived[instanceOf(v)]; twice {
+			w.Failf("given twice: %+v", v)
+		}
+		t.arrived[instanceOf(v)], r.Verdicts = arrival{v.Outcome, w.Now}, r.Verdicts[:0]
+	}
+	r.Connect(w.Nodes[t.Subscriber])
+}
+
+func (t *trial) kill() {
+	w, began := t.world, t.world.Now
+	t.victim = w.Node(w.Nodes[0].Core.Control().Leader())
+	if t.victim.PowerOff(); !w.RunUntil(time.Minute, w.Healthy) {
+		w.Failf("the cluster stays under-replicated")
+	}
+	t.WholeAfter = w.Now - began
+	w.Run(max(0, failoverSpan-t.WholeAfter))
+}
+
+// emit sends the next event when it is due, with the hint that a client's token would carry.
+func (t *trial) emit(schedule *kestrel.Schedule, lastHost map[int]uint32) {
+	w, due := t.world, schedule.Peek()
+	if due == kestrel.Forever {
+		return
+	}
+	t.open++
+	w.After(t.zero+due-w.Now, func() {
+		item, sent := schedule.Next(), w.Now
+		var e event.Event
+		t.workload.Event(item.Parcel, item.Step, &e)
+		n := w.Nodes[t.workload.Fleet[item.Parcel.Steps[item.Step].Process].Machine]
+		if !t.NoHints && item.Step > 0 {
+			e.Hint = lastHost[item.Slot]
+		}
+		if n.Core != nil {
+			lastHost[item.Slot] = uint32(n.Core.Control().Self())
+		}
+		w.Send(n, e, func(request.Result) {
+			if t.open--; t.victim != nil && n != t.victim {
+				t.LongestWait = max(t.LongestWait, w.Now-sent)
+			}
+		})
+		t.emit(schedule, lastHost)
+	})
+}
+
+func (t *trial) judge() {
+	w := t.world
+	rules, err := compileOracle([]byte(kestrel.Rules))
+	if err != nil {
+		w.Failf("%v", err)
+		return
+	}
+	builder, judge, owed := t.workload.NewBuilder(), t.workload.NewJudge(rules), 0
+	var parcel kestrel.Parcel
+	for number := range t.workload.Numbers(kestrel.Whole, t.end) {
+		builder.Build(number, &parcel)
+		truths, err := judge.Verdicts(&parcel, t.end)
+		if err != nil {
+			w.Failf("%v", err)
+		}
+		for _, truth := range truths {
+			got, ok := t.arrived[instanceOf(truth.Verdict)]
+			if owed++; !ok || got.outcome != truth.Outcome {
+				w.Failf("the subscriber got %v (given: %v) in place of %+v", got.outcome, ok, truth.Verdict)
+			} else if truth.Decidable >= 0 && got.at < t.zero+t.For {
+				t.Latencies = append(t.Latencies, got.at-t.zero-truth.Decidable)
+			}
+		}
+	}
+	if owed != len(t.arrived) {
+		w.Failf("the subscriber got %d verdicts, not %d", len(t.arrived), owed)
+	}
+	slices.Sort(t.Latencies)
+	t.StoredBytes = w.Node(w.View().Shards[0].Home()).bytesPerMonitor(0)
+}
+
+func (w *World) measure(run func()) Span {
+	began := w.Now
+	for _, n := range w.Nodes {
+		n.Counts = Counts{}
+	}
+	run()
+	span := Span{Length: w.Now - began}
+	for _, n := range w.Nodes {
+		span.Nodes = append(span.Nodes, n.Counts)
+	}
+	return span
+}
+
+// Sum adds a count up over all nodes.
+func (s Span) Sum(count func(Counts) uint64) (sum float64) {
+	for _, c := range s.Nodes {
+		sum += float64(count(c))
+	}
+	return sum
+}
+
+// Latency returns a quantile of the time to a verdict.
+func (f *Figures) Latency(q float64) time.Duration {
+	if len(f.Latencies) == 0 {
+		return 0
+	}
+	return f.Latencies[int(q*float64(len(f.Latencies)-1))].Round(10 * time.Microsecond)
+}
+
+func (c Trial) String() string {
+	return fmt.Sprintf("%d nodes, %d of them holding %d shards, %.0f events/s", c.Nodes, c.Holders, c.Shards, c.Rate)
+}

@@ -1,0 +1,31 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+)
+
+var perNode = flag.Float64("rate", 10, "events a second for each node, in TestLargeClusters")
+
+// Run checks every verdict. The waits here are simulated time.
+func TestLargeClusters(t *testing.T) {
+	for _, nodes := range []int{100, 400, 1000} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			f, err := Trial{
+				Seed: *firstSeed, Nodes: nodes, Holders: nodes, Shards: cluster.DefaultShards,
+				Rate: *perNode * float64(nodes), Life: 500 * ms, For: time.Second, Kill: true,
+			}.Run()
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Logf("%d verdicts, p99 %v; after the kill: longest wait %v, whole in %v", len(f.Latencies), f.Latency(0.99), f.LongestWait, f.WholeAfter)
+			if len(f.Latencies) == 0 || f.Latency(0.99) > 25*ms || f.LongestWait > 2*time.Second || f.DirectHops < f.Hops*8/10 {
+				t.Errorf("a limit is missed; %d of %d hops were direct", f.DirectHops, f.Hops)
+			}
+		})
+	}
+}

@@ -1,0 +1,187 @@
+package sim
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/core"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+const ms = time.Millisecond
+
+// stage is a founded cluster for a script, with the first roles in shard 0.
+type stage struct {
+	*World
+	t                     *testing.T
+	home, backup, witness *Node
+	others                []*Node
+}
+
+func newStage(t *testing.T, nodes, shards int) *stage {
+	t.Helper()
+	return stageOn(t, New(Options{Seed: 1, Nodes: nodes, Shards: shards, Timeouts: Timeouts}))
+}
+
+func stageOn(t *testing.T, w *World) *stage {
+	t.Helper()
+	s := &stage{World: w, t: t}
+	t.Cleanup(func() {
+		if err := w.Err(); err != nil {
+			t.Error(err)
+		}
+	})
+	if err := w.Found(Rules); err != nil {
+		t.Fatal(err)
+	}
+	w.Run(3 * time.Second) // the voters are appointed and the shards spread
+	members := w.View().Shards[0].Members
+	s.home, s.backup, s.witness = w.Node(members[0].Node), w.Node(members[1].Node), w.Node(members[2].Node)
+	s.others = slices.DeleteFunc(slices.Clone(w.Nodes), func(n *Node) bool { return n == s.home || n == s.backup || n == s.witness })
+	return s
+}
+
+func ev(key, typ, source string, seq uint64, after ...event.ID) event.Event {
+	return event.Event{Entity: Entity, Key: key, Type: typ, ID: event.ID{Source: source, Seq: seq}, After: after, Attrs: []byte(`{"n":1}`)}
+}
+
+// answer is what became of a submitted event.
+type answer struct {
+	given  bool
+	result request.Result
+}
+
+func (s *stage) submit(n *Node, e event.Event) *answer {
+	a := &answer{}
+	n.Submit(e, func(r request.Result) { a.given, a.result = true, r })
+	return a
+}
+
+func (s *stage) await(limit time.Duration, what string, done func() bool) {
+	s.t.Helper()
+	if !s.RunUntil(limit, done) {
+		s.t.Fatalf("at %v: waited %v in vain until %s%s", s.Now, limit, what, s.describe())
+	}
+}
+
+func (s *stage) expect(a *answer, want request.Result) {
+	s.t.Helper()
+	if s.await(2*clientPatience, "an event is answered", func() bool { return a.given }); a.result != want {
+		s.t.Fatalf("at %v: an event got result %d, not %d", s.Now, a.result, want)
+	}
+}
+
+// ack has the events acknowledged one after the other, at the first try.
+func (s *stage) ack(n *Node, events ...event.Event) {
+	s.t.Helper()
+	for _, e := range events {
+		s.expect(s.submit(n, e), request.Acked)
+	}
+}
+
+func (s *stage) lookup(n *Node, key string) (m request.Monitor, err error) {
+	s.t.Helper()
+	answered := false
+	n.Lookup(Entity, key, func(got request.Monitor, e error) { m, err, answered = got, e, true })
+	s.await(clientPatience, "a lookup is answered", func() bool { return answered })
+	return m, err
+}
+
+func (s *stage) wantMonitor(n *Node, key string, status request.Status, events uint64) {
+	s.t.Helper()
+	if m, err := s.lookup(n, key); err != nil || m.Status != status || m.Events != events {
+		s.t.Fatalf("at %v: %s is %+v (%v), not %s with %d events", s.Now, key, m, err, status, events)
+	}
+}
+
+func (s *stage) wantUnavailable(n *Node, key string) {
+	s.t.Helper()
+	if m, err := s.lookup(n, key); !errors.Is(err, request.ErrUnavailable) {
+		s.t.Fatalf("at %v: %s answers for %s with %+v (%v)", s.Now, n.Name, key, m, err)
+	}
+}
+
+// wantVerdicts compares all verdicts, each as "key rule outcome" with the reason if it is inconclusive.
+func (s *stage) wantVerdicts(want ...string) {
+	s.t.Helper()
+	all, err := s.ReadAll()
+	var got []string
+	for _, v := range all {
+		text := v.Key + " " + v.Rule + " " + v.Outcome.String()
+		if v.Outcome == verdict.Inconclusive {
+			text += " " + v.Reason.String()
+		}
+		got = append(got, text)
+	}
+	slices.Sort(got)
+	if slices.Sort(want); err != nil || !slices.Equal(got, want) {
+		s.t.Fatalf("at %v: the verdicts are %q (%v), not %q", s.Now, got, err, want)
+	}
+}
+
+var standsFor = map[peerproto.Kind]peerproto.Kind{peerproto.KindBundle: peerproto.KindAppend, peerproto.KindBundleAck: peerproto.KindAck}
+
+// carries reports whether a frame has a message of this kind, or one that stands for some.
+func carries(frame []byte, kind peerproto.Kind) bool {
+	r := codec.NewReader(frame)
+	if r.Byte() != peerproto.Data {
+		return false
+	}
+	for peerproto.ReadHeader(&r); r.Len() > 0; {
+		if message := r.Bytes(); len(message) > 0 && cmp.Or(standsFor[message[0]], message[0]) == kind {
+			return true
+		}
+	}
+	return false
+}
+
+// hold keeps back the frames that match. release ends that, and delivers them.
+func (s *stage) hold(match func(from, to *Node, frame []byte) bool) (release func()) {
+	var held []func()
+	before, holding := s.Net.Blocked, true
+	s.Net.Blocked = func(from, to *Node, frame []byte) bool {
+		if !holding || !match(from, to, frame) {
+			return before != nil && before(from, to, frame)
+		}
+		frame = bytes.Clone(frame)
+		held = append(held, func() { to.Do(func(c *core.Core) { _ = c.Receive(frame) }) })
+		return true
+	}
+	return func() {
+		s.t.Helper()
+		if holding = false; len(held) == 0 {
+			s.t.Fatal("the script expected to hold back a frame")
+		}
+		for _, deliver := range held {
+			deliver()
+		}
+	}
+}
+
+func (s *stage) holdKind(kind peerproto.Kind) (release func()) {
+	return s.hold(func(_, _ *Node, frame []byte) bool { return carries(frame, kind) })
+}
+
+// holdViews keeps a node from the control group, while its other frames pass.
+func (s *stage) holdViews(n *Node) (release func()) {
+	return s.hold(func(from, to *Node, frame []byte) bool {
+		return (from == n || to == n) && frame[0] == peerproto.Control
+	})
+}
+
+func (s *stage) homeNow() *Node { return s.Node(s.View().Shards[0].Home()) }
+
+func destroy(nodes ...*Node) {
+	for _, n := range nodes {
+		n.PowerOff()
+		n.Disk = Image{}
+	}
+}

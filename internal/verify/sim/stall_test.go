@@ -1,0 +1,58 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+// With no control group there is no failover, so the shards of a dead node stall for good.
+func TestLastingStallDelaysNoHealthyKey(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		nodes, dead int
+		// The healthy shards get one key in so many of their share.
+		thinned int
+	}{{5, 1, 1}, {5, 1, 23}, {12, 5, 1}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			t.Parallel()
+			s := stageOn(t, New(Options{Seed: 1, Nodes: c.nodes, Shards: 1024, Timeouts: Timeouts}))
+			for index := uint64(0); index != s.View().Index; s.Run(3 * time.Second) {
+				index = s.View().Index
+			}
+			view, dead := s.View(), s.Nodes[c.nodes-c.dead:]
+			s.Net.Blocked = func(_, _ *Node, frame []byte) bool { return frame[0] == peerproto.Control }
+			for _, n := range dead {
+				n.PowerOff()
+			}
+			var waits []time.Duration
+			healthy, began := 0, s.Now
+			for i := 0; s.Now-began < 5*time.Second; i++ {
+				key, sent := fmt.Sprint(i), s.Now
+				e := ev(key, "scanned", "s", 1)
+				if slices.ContainsFunc(view.Shards[view.ShardOf(string(cluster.AppendKey(nil, Entity, key)))].Members,
+					func(m cluster.Member) bool { return slices.Contains(dead, s.byAddr[view.Node(m.Node).Addr]) }) {
+					s.Send(s.Nodes[0], e, func(request.Result) { t.Errorf("key %s has not stalled", key) })
+				} else if i%c.thinned == 0 {
+					healthy++
+					s.Send(s.Nodes[0], e, func(request.Result) { waits = append(waits, s.Now-sent) })
+				}
+				if i%100 == 99 { // 5,000 new keys a second, in clumps
+					s.Run(20 * ms)
+				}
+			}
+			s.await(time.Minute, "the healthy keys are acknowledged", func() bool { return len(waits) == healthy })
+			slices.Sort(waits)
+			median, longest := waits[healthy/2], waits[healthy-1]
+			t.Logf("%d healthy keys waited: median %v, p99 %v, longest %v", healthy, median, waits[healthy*99/100], longest)
+			if median > 10*ms || longest > 30*ms {
+				t.Error("stalled keys delayed them")
+			}
+		})
+	}
+}

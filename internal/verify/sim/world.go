@@ -1,0 +1,291 @@
+// Package sim runs whole clusters of the production core on a simulated
+// network, disk and clock. Everything follows from one seed.
+package sim
+
+import (
+	"bytes"
+	"container/heap"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+const founders = 3
+
+// Options describes a simulated cluster.
+type Options struct {
+	Seed   uint64
+	Nodes  int
+	Shards int
+	env.Timeouts
+	env.Sizes
+	// Log receives the nodes' logs and the faults, if it is set.
+	Log io.Writer
+}
+
+// Network is how frames travel. It may be changed at any time.
+type Network struct {
+	Delay, Jitter time.Duration
+	// Shares of frames that are lost, sent twice, and held back for up to LateBy.
+	Loss, Repeat, Late float64
+	// Damage is the share of frames that are followed by a truncated copy, or by garbage.
+	Damage float64
+	LateBy time.Duration
+	// Blocked, if set, drops the frames for which it returns true.
+	Blocked func(from, to *Node, frame []byte) bool
+}
+
+// Pace makes a busy node gather its inputs into fewer turns, as a real one does.
+type Pace struct {
+	Every time.Duration // the least time between two turns
+	Above float64       // inputs a second from which that applies
+}
+
+// World is one simulated cluster.
+type World struct {
+	Options
+	Net      Network
+	Pace     Pace
+	SyncTime time.Duration // the mean
+	// ByteTime is how long a node works on each byte of the data frames that it gets. Later ones wait for that.
+	ByteTime time.Duration
+	// LateTurns is how often a long fold is told to move to the background.
+	LateTurns float64
+	// ColdReads is how often a disk says that a key has yet to be read, each time that it is asked.
+	ColdReads float64
+	// Patient is the share of events whose senders are not waiting for the answer.
+	Patient float64
+	Nodes   []*Node
+	Rand    *rand.Rand
+	Now     time.Duration
+
+	queue   agenda
+	serial  uint64
+	byAddr  map[string]*Node
+	seeds   []string
+	failure error
+	digest  uint32 // of every frame so far, if there is a log
+}
+
+// New starts a cluster's nodes. They found it once the world runs.
+func New(o Options) *World {
+	w := &World{
+		Options: o, Rand: rand.New(rand.NewPCG(o.Seed, 0)), SyncTime: 500 * time.Microsecond,
+		Net:    Network{Delay: 100 * time.Microsecond, Jitter: 200 * time.Microsecond},
+		byAddr: map[string]*Node{},
+	}
+	for i := range founders {
+		w.seeds = append(w.seeds, address(i))
+	}
+	for range o.Nodes {
+		w.AddNode(true)
+	}
+	return w
+}
+
+func address(i int) string { return fmt.Sprintf("n%d:7000", i+1) }
+
+// AddNode starts a new machine with an empty disk.
+func (w *World) AddNode(holds bool) *Node {
+	i := len(w.Nodes)
+	n := &Node{world: w, Name: fmt.Sprintf("n%d", i+1), addr: address(i), holds: holds, arrivals: map[*Node]time.Duration{}}
+	w.Nodes, w.byAddr[n.addr] = append(w.Nodes, n), n
+	n.Start()
+	return n
+}
+
+// After runs do once d has passed.
+func (w *World) After(d time.Duration, do func()) {
+	w.serial++
+	heap.Push(&w.queue, appointment{w.Now + d, w.serial, do})
+}
+
+// RunUntil runs until done, which it asks every 10 ms, or for at most limit. It reports whether done came true.
+func (w *World) RunUntil(limit time.Duration, done func() bool) bool {
+	for end := w.Now + limit; w.failure == nil; {
+		if done() {
+			return true
+		}
+		if w.Now >= end {
+			break
+		}
+		w.Run(min(10*time.Millisecond, end-w.Now))
+	}
+	return false
+}
+
+// Run lets time pass.
+func (w *World) Run(d time.Duration) {
+	end := w.Now + d
+	for len(w.queue) > 0 && w.queue[0].at <= end && w.failure == nil {
+		next := heap.Pop(&w.queue).(appointment)
+		w.Now = next.at
+		next.do()
+	}
+	w.Now = end
+}
+
+// Failf records a broken promise, and stops the world.
+func (w *World) Failf(format string, args ...any) {
+	if w.failure == nil {
+		w.failure = fmt.Errorf("seed %d at %v: %s", w.Seed, w.Now, fmt.Sprintf(format, args...))
+	}
+}
+
+// Err is the first broken promise.
+func (w *World) Err() error { return w.failure }
+
+// Notef adds a line to the log.
+func (w *World) Notef(format string, args ...any) {
+	if w.Log != nil {
+		fmt.Fprintf(w.Log, "%v SIM %s\n", w.Now, fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *World) logger(name string) *slog.Logger {
+	if w.Log == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	simulatedTime := func(_ []string, a slog.Attr) slog.Attr {
+		if a.Key == slog.TimeKey {
+			a.Value = slog.DurationValue(w.Now)
+		}
+		return a
+	}
+	options := &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: simulatedTime}
+	return slog.New(slog.NewTextHandler(w.Log, options)).With("at", name)
+}
+
+// Between returns a random time in [lo, hi).
+func (w *World) Between(lo, hi time.Duration) time.Duration {
+	return lo + time.Duration(w.Rand.Int64N(int64(max(1, hi-lo))))
+}
+
+func (w *World) chance(p float64) bool { return p > 0 && w.Rand.Float64() < p }
+
+func (w *World) send(from *Node, addr string, frame []byte) {
+	to := w.byAddr[addr]
+	if w.Log != nil {
+		w.digest = crc32.Update(w.digest^uint32(w.Now), crc32.IEEETable, frame)
+	}
+	from.Frames++
+	from.Bytes += uint64(len(frame))
+	if frame[0] == peerproto.Control {
+		from.ControlFrames++
+		from.ControlBytes += uint64(len(frame))
+	}
+	if to == nil || w.Net.Blocked != nil && w.Net.Blocked(from, to, frame) || from.mute || to.deaf || w.chance(w.Net.Loss) {
+		return
+	}
+	frame = bytes.Clone(frame)
+	receive := func() {
+		to.FramesIn++
+		to.BytesIn += uint64(len(frame))
+		if to.Core == nil && to.refuses {
+			from.input(func() { from.Core.Control().Unreachable(addr) })
+		}
+		to.input(func() { _ = to.Core.Receive(frame) })
+	}
+	deliver := receive
+	if w.ByteTime > 0 && frame[0] == peerproto.Data {
+		deliver = func() {
+			to.workEnd = max(to.workEnd, w.Now) + w.ByteTime*time.Duration(len(frame))
+			if len(frame) >= peerproto.BulkBytes {
+				from.bulkUntil[addr] = to.workEnd
+			}
+			w.After(to.workEnd-w.Now, receive)
+		}
+	}
+	// A connection keeps frames in order, unless one is late.
+	arrives := max(from.arrivals[to], w.Now+w.Net.Delay+w.Between(0, w.Net.Jitter))
+	from.arrivals[to] = arrives
+	if w.chance(w.Net.Late) {
+		arrives += w.Between(0, w.Net.LateBy)
+	}
+	w.After(arrives-w.Now, deliver)
+	if w.chance(w.Net.Damage) {
+		damaged := w.damage(frame)
+		w.After(arrives-w.Now, func() { to.input(func() { _ = to.Core.Receive(damaged) }) })
+	}
+	if w.chance(w.Net.Repeat) {
+		w.After(arrives-w.Now+w.Between(0, w.Net.LateBy), deliver)
+	}
+}
+
+func (w *World) damage(frame []byte) []byte {
+	damaged := bytes.Clone(frame[:w.Rand.IntN(len(frame))])
+	if w.chance(0.5) {
+		for i := 1; i < len(damaged); i++ {
+			damaged[i] = byte(w.Rand.Uint32())
+		}
+	}
+	return damaged
+}
+
+// ShardOf returns the shard of one of Entity's keys.
+func (w *World) ShardOf(key string) int {
+	return w.View().ShardOf(string(cluster.AppendKey(nil, Entity, key)))
+}
+
+// View returns the newest view that any running node has, or nil.
+func (w *World) View() (newest *cluster.View) {
+	for _, n := range w.Nodes {
+		if n.Core != nil {
+			if v := n.Core.View(); v != nil && (newest == nil || v.Index > newest.Index) {
+				newest = v
+			}
+		}
+	}
+	return newest
+}
+
+// Node returns the machine that has an id in the newest view.
+func (w *World) Node(id cluster.NodeID) *Node { return w.byAddr[w.View().Node(id).Addr] }
+
+// Healthy reports whether every running node works under the newest view, and that view shows everything fully copied on them.
+func (w *World) Healthy() bool {
+	view := w.View()
+	if view == nil || view.UnderReplicated() > 0 {
+		return false
+	}
+	for _, n := range w.Nodes {
+		if n.Core != nil && (n.Core.View() == nil || n.Core.View().Index != view.Index || n.Core.Control().Leader() == 0 ||
+			!view.Node(n.Core.Control().Self()).Working()) {
+			return false
+		}
+	}
+	for i := range view.Nodes {
+		if node := &view.Nodes[i]; node.Working() && w.byAddr[node.Addr].Core == nil {
+			return false
+		}
+	}
+	return true
+}
+
+type appointment struct {
+	at     time.Duration
+	serial uint64
+	do     func()
+}
+
+type agenda []appointment
+
+func (a agenda) Len() int { return len(a) }
+func (a agenda) Less(i, j int) bool {
+	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].serial < a[j].serial
+}
+func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
+func (a *agenda) Push(x any)   { *a = append(*a, x.(appointment)) }
+func (a *agenda) Pop() any {
+	last := (*a)[len(*a)-1]
+	(*a)[len(*a)-1] = appointment{}
+	*a = (*a)[:len(*a)-1]
+	return last
+}

@@ -1,0 +1,207 @@
+// Package streamtest has a stand-in for a node's stream endpoint, for testing senders.
+package streamtest
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/dropfilter"
+	"rove.example/rove/internal/model/event"
+)
+
+// Silence is a policy's result for an event that is never answered.
+const Silence clientproto.Result = 255
+
+// Policy chooses the result of a valid event.
+type Policy func(e *event.Event) clientproto.Result
+
+// Node validates and records what it is sent.
+type Node struct {
+	URL string
+	id  uint32
+
+	mu      sync.Mutex
+	retain  time.Duration
+	policy  Policy
+	down    bool
+	conns   []*clientproto.Conn
+	events  []event.Event
+	filter  dropfilter.Filter
+	dropped uint64
+	frames  int
+}
+
+// New returns a node that acknowledges every valid event, for the caller to serve.
+func New(id uint32) *Node { return &Node{id: id, filter: dropfilter.New()} }
+
+// Start serves a new node on loopback until the test ends.
+func Start(tb testing.TB, id uint32) *Node {
+	n := New(id)
+	server := httptest.NewServer(n)
+	tb.Cleanup(func() {
+		n.SetDown(true)
+		server.Close()
+	})
+	n.URL = server.URL
+	return n
+}
+
+// SetPolicy sets how events are answered. Nil acknowledges them.
+func (n *Node) SetPolicy(policy Policy) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.policy = policy
+}
+
+// SetRetain sets the retention that new streams are told of.
+func (n *Node) SetRetain(retain time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.retain = retain
+}
+
+// SetDown breaks the open streams, and says whether to refuse new ones.
+func (n *Node) SetDown(down bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, conn := range n.conns {
+		conn.Close()
+	}
+	n.down, n.conns = down, nil
+}
+
+// ServeHTTP serves one stream.
+func (n *Node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	conn, err := n.accept(w, r)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	defer conn.Close()
+	var answers clientproto.AnswerWriter
+	for number := uint64(0); err == nil; {
+		var kind clientproto.Kind
+		var payload []byte
+		if kind, payload, err = clientproto.ReadFrame(conn.Reader, nil); err != nil {
+			return
+		}
+		err = n.take(kind, payload, func(result clientproto.Result, cause string) {
+			if result != Silence {
+				answers.Add(number, result, cause)
+			}
+			number++
+		})
+		if err == nil && !answers.Empty() {
+			_, err = conn.Write(answers.Take(nil))
+		}
+	}
+}
+
+func (n *Node) accept(w http.ResponseWriter, r *http.Request) (*clientproto.Conn, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.down {
+		return nil, errors.New("the node is down")
+	}
+	conn, err := clientproto.Accept(w, r, clientproto.Greeting{Node: n.id, Retain: n.retain})
+	if err == nil {
+		n.conns = append(n.conns, conn)
+	}
+	return conn, err
+}
+
+func (n *Node) take(kind clientproto.Kind, payload []byte, answer func(clientproto.Result, string)) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	switch kind {
+	case clientproto.Patience: // answering at once is always allowed
+		return nil
+	case clientproto.Filter:
+		n.filter.Merge(payload)
+		answer(clientproto.Acked, "")
+		return nil
+	case clientproto.Drops:
+		count, err := clientproto.ReadNumber(payload)
+		n.dropped += count
+		answer(clientproto.Acked, "")
+		return err
+	}
+	var batch clientproto.Batch
+	if err := batch.Decode(payload); err != nil {
+		return err
+	}
+	n.frames++
+	for _, e := range batch.Events {
+		result, cause := clientproto.Acked, "the policy says so"
+		if err := e.Seal(); err != nil {
+			result, cause = clientproto.Refused, err.Error()
+		} else if n.policy != nil {
+			result = n.policy(&e)
+		}
+		if result == clientproto.Acked {
+			n.events = append(n.events, e)
+		}
+		answer(result, cause)
+	}
+	return nil
+}
+
+// Events lists the acknowledged events and notices in the order of arrival, with any repeats.
+func (n *Node) Events() []event.Event {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.Clone(n.events)
+}
+
+// Frames counts the batches of events.
+func (n *Node) Frames() int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.frames
+}
+
+// Drops returns the sum of the counts of drops, and the union of the filters.
+func (n *Node) Drops() (uint64, dropfilter.Filter) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.dropped, slices.Clone(n.filter)
+}
+
+// Past lists, sorted, the types of the events that happened before the key's
+// first event of a type. An event that has not arrived shows as "missing".
+// It does not join generations.
+func (n *Node) Past(key, eventType string) []string {
+	byID, start := map[event.ID]event.Event{}, event.ID{}
+	for _, e := range slices.Backward(n.Events()) {
+		if e.Key == key && !e.Dropped {
+			if byID[e.ID] = e; e.Type == eventType {
+				start = e.ID
+			}
+		}
+	}
+	var past []string
+	seen := map[event.ID]bool{start: true}
+	for todo := []event.ID{start}; len(todo) > 0; todo = todo[1:] {
+		e, arrived := byID[todo[0]]
+		if !arrived {
+			past = append(past, "missing")
+			continue
+		}
+		if e.ID != start {
+			past = append(past, e.Type)
+		}
+		for _, id := range append(slices.Clone(e.After), event.ID{Source: e.Source, Seq: e.Seq - 1}) {
+			if id.Seq > 0 && !seen[id] {
+				seen[id], todo = true, append(todo, id)
+			}
+		}
+	}
+	slices.Sort(past)
+	return past
+}
