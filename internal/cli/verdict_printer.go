@@ -44,7 +44,7 @@ func (p *VerdictPrinter) appendRow(v *verdict.Verdict) {
 		trigger = fmt.Sprintf("%s:%d", v.Trigger.Source, v.Trigger.Seq)
 	}
 	if v.Outcome == verdict.Inconclusive {
-		why = v.Reason.String() + ": " + why
+		why = v.ReasonCode() + ": " + why
 	}
 	p.line = fmt.Appendf(p.line, verdictColumns, v.Outcome, Text(v.Rule), Text(v.Entity+"/"+v.Key), Text(trigger), Text(why))
 }

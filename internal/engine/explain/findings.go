@@ -56,7 +56,7 @@ func (q *inquiry) findings(in *Input) []schema.Finding {
 	for _, v := range in.Monitor.Verdicts {
 		decided[v.Instance] = true
 		list = append(list, schema.Finding{
-			Rule: v.Rule, Trigger: v.Trigger, Outcome: v.Outcome.String(), VerdictID: v.ID(), Reason: v.Reason.String(), Message: v.Message,
+			Rule: v.Rule, Trigger: v.Trigger, Outcome: v.Outcome.String(), VerdictID: v.ID(), Reason: v.ReasonCode(), Message: v.Message,
 		})
 	}
 	byName, definitions := map[string]*rules.Rule{}, map[string]string{}

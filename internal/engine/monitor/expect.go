@@ -70,8 +70,6 @@ func (m *Monitor) judgeAwaited(role *rules.Role) {
 	}
 	if !complete {
 		m.overran(rule)
-	} else if s.evaluator.Undecided {
-		m.undecided(rule)
 	}
 }
 

@@ -53,9 +53,6 @@ func (m *Monitor) valueIndexOf(s *selection, term *rules.Term, operand rules.Ope
 			var p pick
 			m.pickFact(&p, term, f)
 			value := m.search.evaluator.Through(operand.View, p.value(operand.Path), &v.scratch)
-			if hashed == rules.Unhashed {
-				value = m.search.evaluator.Restore(value)
-			}
 			v.add(f, value)
 		}
 	}

@@ -103,9 +103,6 @@ func (m *Monitor) judgeTrigger(role *rules.Role, guard rules.Truth) {
 	case found == rules.True:
 		m.sayMatch(rule, plan)
 		m.give(rule.Name, id, onMatch, verdict.Match)
-	case found == rules.Unknown && m.search.evaluator.Undecided:
-		m.out.say(m.undecided(rule))
-		m.give(rule.Name, id, verdict.Inconclusive, verdict.Limit)
 	case found == rules.Unknown:
 		m.out.say("no match is sure: a guard or where", unknownCause)
 		m.give(rule.Name, id, verdict.Inconclusive, verdict.RuleError)
@@ -120,13 +117,6 @@ func (m *Monitor) overran(rule *rules.Rule) string {
 	message := "rule " + clip(rule.Name) + " has too many combinations of events to try"
 	m.mark(verdict.Limit, message)
 	m.raise(overrun)
-	return message
-}
-
-// undecided marks the monitor because a match hangs on a condensed value, and returns the message.
-func (m *Monitor) undecided(rule *rules.Rule) string {
-	message := "rule " + clip(rule.Name) + " compares more of the key's attributes than a monitor can hold"
-	m.mark(verdict.Limit, message)
 	return message
 }
 
@@ -173,8 +163,6 @@ func (m *Monitor) judgeNever(role *rules.Role, bound rules.Truth) {
 		if i := m.instances.doubt(rule); i != none {
 			m.settle(i)
 		}
-	case found == rules.Unknown && m.search.evaluator.Undecided:
-		m.undecided(rule)
 	case found == rules.Unknown && m.flags&marked == 0 && m.instances.doubt(rule) == none:
 		m.commit(m.appendOpen(instance{rule: rule.Index, fact: none, deadline: later(c.now, min(c.timeout, doubtGrace))}))
 	}

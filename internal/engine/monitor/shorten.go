@@ -1,25 +1,22 @@
 package monitor
 
-// Encoding is the newest form that a state may take.
-// Each came with a release, and earlier releases do not understand it.
+// Encoding says how far a large state may be shortened.
 type Encoding uint8
 
-// The encodings, oldest first.
+// The encodings, each including the one before.
 const (
-	WholeValues Encoding = iota
-	AbridgedValues
+	AbridgedValues Encoding = 1 + iota
 	Pieces
 	// EverythingApart is Pieces with no thresholds, so that small tests go where only large keys would.
 	EverythingApart
 )
 
-// WriteAtMost says what every program that may have to load the state understands.
-// It holds until the next Load, which allows Pieces.
+// WriteAtMost limits the encoding. That holds until the next Load, which allows Pieces.
 func (m *Monitor) WriteAtMost(e Encoding) { m.encoding = e }
 
 // abridge returns what to keep of one of the current event's attributes, so that no rule can tell the difference.
 func (m *Monitor) abridge(slot int, raw []byte) []byte {
-	if m.flags&abridged == 0 && (len(m.log) < largeState || m.encoding < AbridgedValues) {
+	if m.flags&abridged == 0 && len(m.log) < largeState {
 		return raw
 	}
 	short := m.search.evaluator.Abridge(m.current.typ, slot, raw)

@@ -3,7 +3,6 @@ package monitor
 import (
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"strings"
 	"testing"
 
@@ -44,18 +43,4 @@ func TestLargeValuesAreAbridged(t *testing.T) {
 	}
 	wantVerdicts(t, m, "r0 x:1 satisfied", "r0 x:2 satisfied", "r0 x:3 satisfied", "r0 x:4 violated",
 		"r1 x:1 satisfied", "r1 x:2 violated", "r1 x:3 satisfied", "r1 x:4 violated")
-}
-
-// The third release wrote this state. It has one value that is compressed, and one of which only the start is left.
-func TestCondensedValuesStillOpen(t *testing.T) {
-	state, err := os.ReadFile("testdata/condensed.state")
-	if err != nil {
-		t.Fatal(err)
-	}
-	m := load(t, compile(t,
-		"when: t as t; require: a as x; where: x.v.endsWith(t.v)", "when: u as t; require: a as x; where: x.v > t.v", "when: t; require: a -> a"), state)
-	foldAll(m, script(`x:1 t s:2 {"v":"-1"}; x:2 u {"v":"L"}; x:3 u {"v":"N"}`))
-	wantVerdicts(t, m, "r0 x:1 satisfied", "r1 x:2 satisfied", "r1 x:3 violated", "r2 x:1 satisfied")
-	foldAll(m, script(`x:4 t {"v":"-2"}`))
-	wantVerdicts(t, m, "* limit", "r0 x:4 limit", "r2 x:4 satisfied")
 }

@@ -18,7 +18,6 @@ const (
 // allowSearch starts the account of a search that a verdict depends on.
 // Within the promised sizes it may take as long as it needs.
 func (m *Monitor) allowSearch() {
-	m.search.evaluator.Undecided = false
 	if m.events <= promisedEvents {
 		m.search.limit = math.MaxInt64
 	} else {

@@ -75,16 +75,13 @@ func (v *Value) asJSON() (text []byte, ok bool) {
 	return text, again.Same(v) && again.boxed().Type() == v.boxed().Type()
 }
 
-// parseAbridged reads an abridged value or a condensed one.
+// parseAbridged reads an abridged value.
 func parseAbridged(raw []byte) Value {
 	r := codec.NewReader(raw[1:])
 	v := Value{number: number{kindAbridged, r.Fixed64()}, text: codec.View(raw)}
 	sum := new(fingerprint)
 	copy(sum[:], r.Take(len(sum)))
 	v.more = &extras{fingerprint: sum, boxed: sum}
-	if raw[0] == condensedTag {
-		v.more.remains = &remains{form: r.Byte(), data: r.Bytes()}
-	}
 	for r.Len() > 0 {
 		v.more.views = append(v.more.views, viewed{int(r.Uint()), ParseValue(r.Bytes())})
 	}

@@ -60,15 +60,10 @@ type Evaluator struct {
 	Read int64
 	// Stopped, if set, is asked while CEL runs. Once it says yes, results mean nothing.
 	Stopped func() bool
-	// Undecided is set when a test is unknown and has an argument of which some is lost. The caller clears it.
-	Undecided bool
 
 	values, viewed []Value
 	seen           []*Value
 	outer, inner   activation // for a condition, and for a view
-	// expanded is a ring of the latest compressed values that were restored.
-	expanded   [maxRestored]*remains
-	expansions int
 }
 
 // Guard evaluates g on an event's attributes. A nil guard is true.
@@ -93,17 +88,13 @@ func (ev *Evaluator) Guard(g *Guard, attrs []byte) Truth {
 
 // operands returns ev.Args as c sees them, through its views. A nil argument stays nil.
 func (ev *Evaluator) operands(c *Condition) []*Value {
-	if !c.hasViews && !slices.ContainsFunc(ev.Args, func(v *Value) bool { return v != nil && v.kind == kindAbridged }) {
+	if !c.hasViews {
 		return ev.Args
 	}
 	ev.viewed, ev.seen = slices.Grow(ev.viewed[:0], len(c.inputs))[:len(c.inputs)], append(ev.seen[:0], ev.Args...)
 	for i, arg := range ev.Args {
-		switch in := &c.inputs[i]; {
-		case arg == nil:
-		case in.view != nil:
-			ev.seen[i] = ev.Through(in.view, arg, &ev.viewed[i])
-		case !in.equated:
-			ev.seen[i] = ev.Restore(arg)
+		if view := c.inputs[i].view; arg != nil && view != nil {
+			ev.seen[i] = ev.Through(view, arg, &ev.viewed[i])
 		}
 	}
 	return ev.seen
@@ -111,14 +102,7 @@ func (ev *Evaluator) operands(c *Condition) []*Value {
 
 // Test evaluates c on ev.Args.
 func (ev *Evaluator) Test(c *Condition) Truth {
-	truth := ev.test(c, ev.operands(c))
-	if truth == Unknown && slices.ContainsFunc(ev.Args, (*Value).partial) {
-		ev.Undecided = true
-	}
-	return truth
-}
-
-func (ev *Evaluator) test(c *Condition, args []*Value) Truth {
+	args := ev.operands(c)
 	if ev.Work += c.work; c.shortcut != nil {
 		for _, arg := range args {
 			ev.Read += int64(len(arg.text) / bytesPerWork)

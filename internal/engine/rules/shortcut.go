@@ -62,7 +62,8 @@ var logicForms = map[string]form{operators.LogicalNot: notForm, operators.Logica
 type textTest func(text, part *Value) (holds, ok bool)
 
 var textTests = map[string]textTest{
-	overloads.StartsWith: startsWith, overloads.EndsWith: onStrings(strings.HasSuffix), overloads.Contains: onStrings(strings.Contains),
+	overloads.StartsWith: onStrings(strings.HasPrefix), overloads.EndsWith: onStrings(strings.HasSuffix),
+	overloads.Contains: onStrings(strings.Contains),
 }
 
 func onStrings(test func(text, part string) bool) textTest {

@@ -25,8 +25,7 @@ const (
 	kindString
 	kindJSON     // null, a list or an object, still as text
 	kindAbridged // a string or the above, of which only the extras are left. Its bits are its hash
-	kindOther    // a view's result that only CEL can handle, or a value that is lost, which is an error there
-	kindHead     // the start of a longer string. Its bits are the whole string's hash
+	kindOther    // a view's result that only CEL can handle
 )
 
 // Value is an attribute's value. The zero Value is a missing attribute.
@@ -41,8 +40,7 @@ type extras struct {
 	boxed       ref.Val
 	fingerprint *fingerprint
 	views       []viewed
-	members     members  // of a long list
-	remains     *remains // of a condensed value
+	members     members // of a long list
 	// fleeting says that boxed is too large to outlast its use.
 	fleeting bool
 }
@@ -54,13 +52,13 @@ func (v *Value) extras() *extras {
 	return v.more
 }
 
-// ParseValue reads one JSON value or an abridged or condensed one, which it may alias. Empty or damaged text gives a missing value.
+// ParseValue reads one JSON value or an abridged one, which it may alias. Empty or damaged text gives a missing value.
 func ParseValue(raw []byte) Value {
 	text := codec.View(raw)
 	switch {
 	case text == "":
 		return Value{}
-	case text[0] == abridgedTag || text[0] == condensedTag:
+	case text[0] == abridgedTag:
 		return parseAbridged(raw)
 	case text == "true":
 		return boolValue(true)
@@ -148,8 +146,6 @@ func compare(a, b *Value) (order int, ok bool) {
 		return strings.Compare(a.text, b.text), true
 	case a.kind == kindBool && b.kind == kindBool:
 		return cmp.Compare(a.bits, b.bits), true
-	case a.kind == kindHead || b.kind == kindHead:
-		return compareHeads(a, b)
 	}
 	return a.compare(b.number)
 }

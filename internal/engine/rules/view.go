@@ -35,13 +35,6 @@ func (ev *Evaluator) Through(view *View, v, scratch *Value) *Value {
 			}
 		}
 	}
-	if v.partial() {
-		*scratch = Value{number: number{kind: kindOther}}
-		return scratch
-	}
-	if whole := ev.Restore(v); whole != v {
-		return ev.Through(view, whole, scratch)
-	}
 	c, inner := view.condition, &ev.inner
 	inner.args = inner.args[:0]
 	for range c.inputs {

@@ -55,7 +55,7 @@ func (v *View) AddRules(text []byte) {
 		return
 	}
 	stored := string(text)
-	if all, _ := v.rulesBytes(); all > packAbove && v.OldestRelease() >= SecondRelease {
+	if all, _ := v.rulesBytes(); all > packAbove {
 		if packed, err := v.pack(text); err == nil { // otherwise it only takes more room
 			stored = packedMark + string(packed)
 		}

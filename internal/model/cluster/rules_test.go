@@ -27,7 +27,7 @@ func deploys(rules int) func() []byte {
 
 func TestManyVersionsOfTheRulesTakeLittleRoom(t *testing.T) {
 	const versions = 1000
-	v, next := &View{Nodes: []Node{{Incarnation: NewIncarnation(1)}}}, deploys(200)
+	v, next := &View{}, deploys(200)
 	for range versions {
 		text := next()
 		v.AddRules(text)
@@ -42,20 +42,6 @@ func TestManyVersionsOfTheRulesTakeLittleRoom(t *testing.T) {
 		if text, err := v.RulesText(version + 1); err != nil || string(text) != string(next()) {
 			t.Fatalf("version %d reads as other text (%v)", version+1, err)
 		}
-	}
-}
-
-func TestRulesAreNotPackedWhileAnOlderProgramMayReadThem(t *testing.T) {
-	v, next := &View{Nodes: []Node{{Incarnation: NewIncarnation(1)}, {Incarnation: 0x9e3779b97f4a7c15, State: Down}}}, deploys(2000)
-	for range 5 {
-		text := next()
-		if v.AddRules(text); v.Rules[len(v.Rules)-1] != string(text) {
-			t.Fatalf("version %d is not stored as it was given", len(v.Rules))
-		}
-	}
-	v.Nodes[1].Incarnation = NewIncarnation(2)
-	if v.AddRules(next()); !strings.HasPrefix(v.Rules[5], packedMark) {
-		t.Error("after the upgrade, a new version is not packed")
 	}
 }
 

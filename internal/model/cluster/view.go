@@ -3,6 +3,7 @@
 package cluster
 
 import (
+	"slices"
 	"time"
 
 	"rove.example/rove/internal/model/dropfilter"
@@ -148,7 +149,7 @@ type View struct {
 	// Rules holds every rules file so far. Version n is Rules[n-1], which only RulesText can read.
 	Rules []string
 	Drops []Drops
-	// Seen is a sorted set of names: of the event types that have occurred, and FourthForms.
+	// Seen is the sorted names of the event types that have occurred.
 	Seen []string
 	// VotersBehind counts the voters that are not working, or are not known to have the group's log on their disks.
 	VotersBehind int
@@ -171,4 +172,10 @@ func (v *View) Node(id NodeID) *Node {
 		return &v.Nodes[lo]
 	}
 	return nil
+}
+
+// HasSeen reports whether a name is in Seen.
+func (v *View) HasSeen(name string) bool {
+	_, seen := slices.BinarySearch(v.Seen, name)
+	return seen
 }

@@ -15,7 +15,7 @@ func AppendBinary(b []byte, v *Verdict) []byte {
 func ReadBinary(r *codec.Reader, entity, key string) Verdict {
 	v := Verdict{Entity: entity, Key: key}
 	v.Outcome = Outcome(r.Below(int(Inconclusive) + 1))
-	v.Reason = Reason(r.Below(int(Limit) + 1))
+	v.Reason = Reason(r.Below(len(reasonNames)))
 	v.Rule = r.View()
 	v.Trigger.Source = r.View()
 	v.Trigger.Seq = r.Uint()

@@ -46,8 +46,8 @@ func AppendJSON(b []byte, v *Verdict) []byte {
 		b = append(strconv.AppendUint(append(b, `,"seq":`...), v.Trigger.Seq, 10), '}')
 	}
 	b = append(append(b, `,"outcome":"`...), v.Outcome.String()...)
-	b = append(append(b, `","reason":"`...), v.Reason.String()...)
-	b = event.AppendString(append(b, `","message":`...), v.Message)
+	b = event.AppendString(append(b, `","reason":`...), v.ReasonCode())
+	b = event.AppendString(append(b, `,"message":`...), v.Message)
 	return append(b, '}')
 }
 
@@ -60,7 +60,7 @@ func (v *Verdict) UnmarshalJSON(data []byte) error {
 		Rule, Entity, Key, Message string
 		Trigger                    event.ID
 		Outcome                    *Outcome
-		Reason                     Reason
+		Reason                     *string
 	}
 	if err := json.Unmarshal(data, &in); err != nil {
 		return err
@@ -70,7 +70,10 @@ func (v *Verdict) UnmarshalJSON(data []byte) error {
 	}
 	*v = Verdict{
 		Entity: in.Entity, Key: in.Key, Instance: Instance{Rule: in.Rule, Trigger: in.Trigger},
-		Outcome: *in.Outcome, Reason: in.Reason, Message: in.Message,
+		Outcome: *in.Outcome, Message: in.Message,
+	}
+	if in.Reason != nil {
+		v.SetReasonCode(*in.Reason)
 	}
 	return nil
 }

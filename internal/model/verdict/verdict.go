@@ -1,7 +1,11 @@
 // Package verdict defines a verdict, its identity and its encodings.
 package verdict
 
-import "rove.example/rove/internal/model/event"
+import (
+	"slices"
+
+	"rove.example/rove/internal/model/event"
+)
 
 // Outcome is what a verdict says.
 type Outcome uint8
@@ -36,6 +40,11 @@ const (
 	Overdue
 	RuleError
 	Limit
+	Unordered
+	Expired
+
+	// Unknown stands for a reason that a newer program gave. It is never stored.
+	Unknown Reason = 255
 )
 
 // Monitor is the rule name of the verdict that says a monitor may have missed something.
@@ -54,4 +63,22 @@ type Verdict struct {
 	Outcome Outcome
 	Reason  Reason
 	Message string
+
+	unknownReason string // the code, if Reason is Unknown
+}
+
+// ReasonCode is the reason as users see it, even if this program doesn't know it.
+func (v *Verdict) ReasonCode() string {
+	if v.Reason == Unknown {
+		return v.unknownReason
+	}
+	return v.Reason.String()
+}
+
+// SetReasonCode sets the reason from its code. A code that this program doesn't know is kept, to be passed on.
+func (v *Verdict) SetReasonCode(code string) {
+	v.Reason, v.unknownReason = Unknown, code
+	if i := slices.Index(reasonNames, code); i >= 0 {
+		v.Reason, v.unknownReason = Reason(i), ""
+	}
 }

@@ -64,3 +64,14 @@ func TestParseOutcomes(t *testing.T) {
 		t.Error("pending is no outcome")
 	}
 }
+
+func TestAnUnknownReasonIsPassedOn(t *testing.T) {
+	var v Verdict
+	if err := v.UnmarshalJSON([]byte(`{"outcome":"inconclusive","reason":"new \"one\""}`)); err != nil {
+		t.Fatal(err)
+	}
+	var again Verdict
+	if err := again.UnmarshalJSON(AppendJSON(nil, &v)); err != nil || again.Reason != Unknown || again.ReasonCode() != `new "one"` {
+		t.Errorf("got reason %d, %q (%v)", again.Reason, again.ReasonCode(), err)
+	}
+}

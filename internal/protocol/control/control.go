@@ -86,7 +86,7 @@ func New(cfg Config, env Env, saved []byte, now time.Duration) (*Control, error)
 	}
 	c := &Control{
 		cfg: cfg, env: env, log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
-		incarnation: cluster.NewIncarnation(cfg.Rand.Uint64() ^ xxhash.Sum64(saved) ^ uint64(now)<<1),
+		incarnation: (cfg.Rand.Uint64() ^ xxhash.Sum64(saved) ^ uint64(now)<<1) | 1,
 		started:     now, now: now, ticked: now, state: &state.State{},
 	}
 	c.follower.heard = now

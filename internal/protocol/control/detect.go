@@ -170,7 +170,7 @@ func (l *leader) onStatus(s status) {
 		n = l.state.Named(s.node.Name)
 	}
 	if n == nil || n.Incarnation != s.node.Incarnation {
-		if !s.admitted && !s.leaving && !s.stalled && !l.turnsAway(s.node) {
+		if !s.admitted && !s.leaving && !s.stalled {
 			l.noteJoiner(s.node, sent)
 		}
 		return

@@ -34,9 +34,9 @@ type leader struct {
 	voterHeard map[uint64]time.Duration // by Raft id
 	peers      map[cluster.NodeID]*peer
 	joiners    []joiner
-	turnedAway map[string]uint64 // by name, the last incarnation that was logged as too old
-	stalls     map[[2]cluster.NodeID]*stall
-	lastDeath  time.Duration
+
+	stalls    map[[2]cluster.NodeID]*stall
+	lastDeath time.Duration
 
 	reports  []cluster.Report
 	requests []request // not yet in a proposal
@@ -59,7 +59,6 @@ func (c *Control) becomeLeader() {
 	l := &leader{
 		Control: c, term: g.Term(), group: g, elected: c.now, urgent: true, lastDeath: c.now - rebalanceHold,
 		voterHeard: map[uint64]time.Duration{}, peers: map[cluster.NodeID]*peer{}, stalls: map[[2]cluster.NodeID]*stall{},
-		turnedAway: map[string]uint64{},
 	}
 	c.leader = l
 	l.tickPeers()

@@ -33,18 +33,6 @@ func admit(s *state.State, n cluster.Node) cluster.NodeID {
 	return n.ID
 }
 
-// turnsAway reports whether a process is too old to join.
-func (l *leader) turnsAway(n cluster.Node) bool {
-	if n.Release() >= l.state.OldestAdmitted() {
-		return false
-	}
-	if l.turnedAway[n.Name] != n.Incarnation {
-		l.turnedAway[n.Name] = n.Incarnation
-		l.log.Error("refused a node whose program is too old for this cluster's data: upgrade it", "member", n.Name, "addr", n.Addr)
-	}
-	return true
-}
-
 // updateNodes puts what the leader has found out about nodes in a draft.
 func (l *leader) updateNodes(next *state.State) {
 	for i := range next.Nodes {

@@ -163,53 +163,6 @@ func TestADiskFromAnotherClusterIsRefused(t *testing.T) {
 	}
 }
 
-func TestAnOutdatedProcessJoinsOnlyUntilTheLastIsUpgraded(t *testing.T) {
-	w := newWorld(t, 12, 5, 16)
-	start(w.nodes...)
-	first, last := w.nodes[3], w.nodes[0]
-	last.Outdate()
-	w.settle()
-	first.start()
-	first.Outdate()
-	w.settle()
-
-	for _, m := range []*machine{first, last} {
-		m.start()
-		w.settle()
-	}
-	for _, m := range []*machine{first, last} {
-		m.start()
-		m.Outdate()
-		if w.run(5 * time.Second); m.Why() == "" || m.View() != nil || w.newest.OldestRelease() == cluster.FirstRelease {
-			t.Fatalf("%s was admitted", m.name)
-		}
-		m.start()
-		w.settle()
-	}
-}
-
-func TestTheThirdReleaseJoinsOnlyUntilAStateNeedsTheFourth(t *testing.T) {
-	w := running(t, 12, 5, 16)
-	m := w.nodes[3]
-	m.start()
-	m.PassForThirdRelease()
-	if w.settle(); w.newest.OldestRelease() != cluster.ThirdRelease {
-		t.Fatalf("the oldest release is %d", w.newest.OldestRelease())
-	}
-	m.start()
-	w.settle()
-	w.nodes[0].AddSeen([]string{cluster.FourthForms}, func(error) {})
-	w.run(time.Second)
-
-	m.start()
-	m.PassForThirdRelease()
-	if w.run(5 * time.Second); m.Why() == "" || m.View() != nil || w.newest.OldestRelease() != cluster.FourthRelease {
-		t.Fatal("it was admitted")
-	}
-	m.start()
-	w.settle()
-}
-
 func TestAllNodesMoveToNewAddresses(t *testing.T) {
 	w := running(t, 10, 5, 16)
 	kill(w.nodes...)

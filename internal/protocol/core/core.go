@@ -61,8 +61,6 @@ type Core struct {
 	shards  *shard.Set
 	calls   *query.Calls
 
-	recording bool // a call of recordForms is under way
-
 	messages [64][]byte // those of a frame whose memory is warmed together
 }
 
@@ -116,15 +114,6 @@ func (c *Core) Tick() {
 		c.host.Tick()
 		c.calls.Tick()
 		c.disk.saveClock(c.env.Now, c.shards.AwaitsSeats())
-		c.recordForms()
-	}
-}
-
-// recordForms has the control group refuse the releases that can't read what this node has written.
-func (c *Core) recordForms() {
-	if c.env.FourthForms && !c.recording && !c.env.View.HasSeen(cluster.FourthForms) {
-		c.recording = true
-		c.control.AddSeen([]string{cluster.FourthForms}, func(error) { c.recording = false }) // the next tick tries again
 	}
 }
 

@@ -44,16 +44,13 @@ type Env struct {
 	Compile func(text []byte) (*rules.Set, error)
 	// SendingBulk reports whether a frame of peerproto.BulkBytes or more still waits for the network to a node.
 	SendingBulk func(to cluster.NodeID) bool
-	// FourthForms says that this process has committed a state that earlier releases can't read.
-	FourthForms bool
 
 	Sizes
 
 	shipments []shipment
 
-	studied *cluster.View // from which the next two come
+	studied *cluster.View // from which leaders comes
 	leaders []Leader
-	oldest  cluster.Release
 
 	compiled map[uint64]*compiledRules
 	verdicts map[request.RuleOutcome]*uint64
@@ -78,16 +75,8 @@ func (e *Env) Leaders() []Leader {
 	return e.leaders
 }
 
-// OldestRelease is View.OldestRelease, and cheap enough for every fold.
-func (e *Env) OldestRelease() cluster.Release {
-	if e.studied != e.View {
-		e.study()
-	}
-	return e.oldest
-}
-
 func (e *Env) study() {
-	e.studied, e.leaders, e.oldest = e.View, e.leaders[:0], e.View.OldestRelease()
+	e.studied, e.leaders = e.View, e.leaders[:0]
 	for i := range e.View.Shards {
 		s := &e.View.Shards[i]
 		e.leaders = append(e.leaders, Leader{s.Epoch, s.Home(), s.Mode == cluster.Normal, s.Resets > 0})

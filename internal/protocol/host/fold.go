@@ -55,26 +55,19 @@ type folding struct {
 	verdicts   []byte
 }
 
-// encoding returns the newest that a stay's next commit may use.
+// encoding returns the one that a stay's next commit may use.
 func (h *Host) encoding(s *stay) monitor.Encoding {
-	switch oldest := h.env.OldestRelease(); {
-	case oldest == cluster.FirstRelease:
-		return monitor.WholeValues
-	case oldest < cluster.FourthRelease || s.version == 0: // a birth that fails would leave pieces that never expire
+	if s.version == 0 { // a birth that fails would leave pieces that never expire
 		return monitor.AbridgedValues
 	}
 	return cmp.Or(h.env.Encoding, monitor.Pieces)
 }
 
 func (h *Host) folding(s *stay, events []waiting) folding {
-	f := folding{
+	return folding{
 		events: events[:min(len(events), maxFold)], now: h.env.Now, pending: h.env.Pending, forgotten: h.mayHaveForgotten(s),
-		encoding: h.encoding(s),
+		encoding: h.encoding(s), portion: cmp.Or(h.env.Portion, env.PortionBytes),
 	}
-	if h.env.OldestRelease() >= cluster.FourthRelease {
-		f.portion = cmp.Or(h.env.Portion, env.PortionBytes)
-	}
-	return f
 }
 
 // run folds events while more allows. It reports false if the monitor abandoned one.
@@ -122,7 +115,6 @@ func (h *Host) commit(s *stay, m *monitor.Monitor, f *folding) {
 		Base: s.version, Version: h.env.NewVersion(), Rules: s.rules, Verdicts: f.verdicts,
 		Ticket: uint32(s.id), Direct: s.direct, Receipts: receipts(s.events[:f.folded]),
 	}
-	h.env.FourthForms = h.env.FourthForms || m.HasPieces() || f.unfinished
 	if env.Describe(c, m); m.HasPieces() {
 		h.shelves.keep(s.key(), m, h.env.Now)
 	}

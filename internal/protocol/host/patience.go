@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
@@ -32,8 +31,7 @@ func (v *visit) awaited() bool {
 // offerPatience marks a new commit if nobody waits for it, and its place in the window will not be missed.
 // Its home may then keep it back, until others can share its frames and syncs.
 func (h *Host) offerPatience(s *stay) {
-	if len(s.commit.Verdicts) == 0 && h.window.used < min(maxPatient, h.window.size/2) &&
-		h.env.OldestRelease() >= cluster.FourthRelease && !s.awaited() {
+	if len(s.commit.Verdicts) == 0 && h.window.used < min(maxPatient, h.window.size/2) && !s.awaited() {
 		s.commit.Patient, h.patientAt = true, h.env.Now
 	}
 }

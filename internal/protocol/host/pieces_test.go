@@ -17,7 +17,7 @@ import (
 func hostWithPieces() (*Host, *stay, []peerproto.Piece) {
 	h := hostOfOneShard("entity: f\nrules:\n- {name: r, when: t as t, require: x as x, where: t.text < x.text}\n")
 	view := *h.env.View
-	view.Nodes = []cluster.Node{{ID: 1, Holds: true, Incarnation: cluster.NewIncarnation(1)}}
+	view.Nodes = []cluster.Node{{ID: 1, Holds: true, Incarnation: 1}}
 	h.env.View = &view
 	var events []event.Event
 	for i := range uint64(20) {

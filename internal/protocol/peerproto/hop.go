@@ -136,9 +136,9 @@ type Commit struct {
 	Verdicts      []byte
 	Ticket        uint32 // comes back in Done, and tells the host which monitor is meant
 	Direct        bool   // the last host gave the monitor up, so it needs no Moved
-	Patient       bool   // nobody waits for it, so it may wait for company. Only from the fourth release on
+	Patient       bool   // nobody waits for it, so it may wait for company
 
-	Pieces   []Piece   // new ones that the state names. Only from the fourth release on
+	Pieces   []Piece   // new ones that the state names
 	Receipts []Receipt // optional
 }
 

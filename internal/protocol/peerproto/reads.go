@@ -24,7 +24,7 @@ func (m *Lookup) Append(b []byte, to Route) []byte {
 // Read decodes the fields.
 func (m *Lookup) Read(r *codec.Reader) { m.ID, m.Key, m.From = r.Uint(), r.View(), readIfSet(r) }
 
-// appendIfSet and readIfSet are for a last field that earlier releases lack.
+// appendIfSet and readIfSet are for a last field that is left out when it is 0.
 func appendIfSet(b []byte, n uint64) []byte {
 	if n == 0 {
 		return b
@@ -47,7 +47,7 @@ type Found struct {
 	Hops, Events, Rules uint64
 	WaitingFor          []event.ID
 	Verdicts            []byte
-	// Earlier, if set, is the log index of the newest verdicts that were left out. Only from the fourth release on.
+	// Earlier, if set, is the log index of the newest verdicts that were left out.
 	Earlier uint64
 }
 
@@ -111,7 +111,7 @@ type Read struct {
 	Limit    int // bytes to scan
 	Outcomes verdict.Outcomes
 	Follow   bool
-	// Via is the node through which new verdicts should go, or 0. It needs cluster.ThirdRelease.
+	// Via is the node through which new verdicts should go, or 0.
 	Via cluster.NodeID
 }
 
@@ -157,7 +157,7 @@ func (m *Page) Read(r *codec.Reader) {
 	m.Answer, m.More, m.Items = r.Bool(), r.Bool(), r.Take(r.Len())
 }
 
-// Relay asks a node to pass a Page on, with others for the same reader. It needs cluster.ThirdRelease.
+// Relay asks a node to pass a Page on, with others for the same reader.
 type Relay struct {
 	To   cluster.NodeID
 	Page Page

@@ -132,7 +132,7 @@ type State struct {
 	State   []byte
 }
 
-// BlankDisk is the answer of a disk that has nothing of the shard. No commit has its version, so an earlier release passes it over.
+// BlankDisk is the answer of a disk that has nothing of the shard. No commit has its version.
 func BlankDisk() []State { return []State{{}} }
 
 // Blank reports whether the answer is BlankDisk.

@@ -6,7 +6,7 @@
 // changes the disk format.
 //
 // A node refuses an unknown kind, but ignores what follows the fields that it knows. So the fields
-// that are called optional come last, are left out when empty, and may be sent to any release.
+// that are called optional come last, and are left out when empty.
 package peerproto
 
 import (
@@ -42,9 +42,9 @@ const (
 	KindLookup
 	KindFence
 	KindRead
-	KindAssume    // journal only
-	KindDrop      // journal only
-	KindAskPieces // needs cluster.FourthRelease
+	KindAssume // journal only
+	KindDrop   // journal only
+	KindAskPieces
 
 	LastRouted = KindAskPieces
 )
@@ -61,7 +61,7 @@ const (
 	KindControlState
 	KindClock
 	KindRelay
-	KindBundle // see replica.Bundle; this and those below need cluster.FourthRelease
+	KindBundle // see replica.Bundle
 	KindBundleAck
 	KindHurry // has no fields: a home's patient commits are awaited after all
 	KindPieces

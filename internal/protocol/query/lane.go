@@ -80,7 +80,7 @@ func (f *Feed) noteAnswer(s *feedShard, p *peerproto.Page) {
 // steerLanes gives busy lanes a relay, and takes it from those that have gone quiet.
 func (f *Feed) steerLanes() {
 	env := f.calls.env
-	allowed := len(env.View.Nodes) >= fewestNodesToRelay && env.OldestRelease() >= cluster.ThirdRelease
+	allowed := len(env.View.Nodes) >= fewestNodesToRelay
 	for i := range f.lanes {
 		l := &f.lanes[i]
 		switch {

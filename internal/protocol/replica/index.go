@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"fmt"
 	"iter"
 	"strconv"
 
@@ -40,53 +41,18 @@ func (h *Header) Standing() Standing {
 type index struct {
 	notes
 	table disk.Space // the pages of notes, and then an entry for each monitor
-	// building is set while the monitors from buildFrom on may be missing.
-	building  bool
-	buildFrom string
 }
-
-// Indexed reports whether the index is complete.
-func (r *Replica) Indexed() bool { return !r.index.building }
 
 // Standings yields, from a key on and in order, at least every committed monitor
-// that is not Finished, with at least its standing. Until the replica is Indexed,
-// that takes all monitors. The terms of Monitors apply.
+// that is not Finished, with at least its standing.
+// The terms of Monitors apply.
 func (r *Replica) Standings(from string) iter.Seq2[string, Standing] {
 	return func(yield func(string, Standing) bool) {
-		if r.Indexed() {
-			r.sift(0)
-			r.disk.Scan(r.index.table, max(from, firstMonitor), func(key string, value []byte) bool {
-				return yield(key, Standing(value[0]))
-			})
-			return
-		}
-		for key, rec := range r.Monitors(from) {
-			if !yield(key, rec.Standing()) {
-				return
-			}
-		}
+		r.sift(0)
+		r.disk.Scan(r.index.table, max(from, firstMonitor), func(key string, value []byte) bool {
+			return yield(key, Standing(value[0]))
+		})
 	}
-}
-
-// BuildIndex looks at up to limit more monitors of a replica that is not Indexed, and returns how many.
-func (r *Replica) BuildIndex(limit int) (looked int) {
-	var keys []string
-	var standings []Standing
-	next := ""
-	for key, standing := range r.Standings(r.index.buildFrom) {
-		if looked == limit {
-			next = own(key)
-			break
-		}
-		if looked++; standing != Finished {
-			keys, standings = append(keys, own(key)), append(standings, standing)
-		}
-	}
-	for i, key := range keys {
-		r.enter(key, standings[i])
-	}
-	r.index.building, r.index.buildFrom, r.unsaved = next != "", next, true
-	return looked
 }
 
 // enter sets a monitor's entry.
@@ -108,19 +74,18 @@ func (r *Replica) dropIndex() {
 // saveIndex writes the index's fields, with the position of the replica for which they hold.
 func (r *Replica) saveIndex(position []byte) {
 	d, x := r.disk, &r.index
-	d.text = codec.Bytes(codec.Bool(codec.Bytes(d.text[:0], position), x.building), x.buildFrom)
+	d.text = codec.Bytes(codec.Bool(codec.Bytes(d.text[:0], position), false), "") // two fields are unused
 	d.text = codec.Bytes(codec.Uint(d.text, x.pages), x.open)
 	d.Put(indexedSpace, strconv.Itoa(r.shard), d.text)
 }
 
-// loadIndex starts the index again unless it was saved at the replica's position.
-// Otherwise the last program to write the replica was one that keeps no index.
-func (r *Replica) loadIndex() {
+// loadIndex reads what saveIndex wrote.
+func (r *Replica) loadIndex() error {
 	in, x := codec.NewReader(r.disk.Get(indexedSpace, strconv.Itoa(r.shard))), &r.index
-	savedAt := in.View()
-	x.building, x.buildFrom, x.pages, x.open = in.Bool(), in.Text(), in.Below(maxPages+1), bytes.Clone(in.Bytes())
+	savedAt, _, _ := in.View(), in.Bool(), in.View()
+	x.pages, x.open = in.Below(maxPages+1), bytes.Clone(in.Bytes())
 	if in.Err() != nil || savedAt != string(r.appendPosition(nil)) {
-		r.dropIndex()
-		x.building = true
+		return fmt.Errorf("the index of shard %d is damaged", r.shard)
 	}
+	return nil
 }

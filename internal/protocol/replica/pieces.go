@@ -18,7 +18,7 @@ const (
 	firstPiece = "\xff\xff\xff\xff"
 	// maxScanBytes bounds the states that one step of a copy or a repair reads without sending them.
 	maxScanBytes = 1 << 20
-	// pieceTouched and pieceFlags make a release that takes a piece for a monitor leave it alone.
+	// pieceTouched and pieceFlags make a sweep of the monitors leave a piece alone.
 	pieceTouched = 200 * 365 * 24 * time.Hour
 	pieceFlags   = peerproto.Ended | peerproto.Marked
 )

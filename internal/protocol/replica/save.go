@@ -74,7 +74,9 @@ func Load(d *Disk) (map[int]*Replica, error) {
 		return nil, fmt.Errorf("reading a shard's position: %w", err)
 	}
 	for _, shard := range slices.Sorted(maps.Keys(replicas)) {
-		replicas[shard].loadIndex()
+		if err := replicas[shard].loadIndex(); err != nil {
+			return nil, err
+		}
 	}
 	return replicas, nil
 }

@@ -142,7 +142,7 @@ func (h *home) proposeWith(e *replica.Entry, patient bool) {
 	a.Entries = r.Propose(e)
 	message := a.Append(h.set.proposal[:0], h.Route)
 	h.set.store(h.seat, h.env.Self(), peerproto.KindAppend, message)
-	fits := h.env.OldestRelease() >= cluster.FourthRelease && replica.Fits(e, h.Shard, h.env.View)
+	fits := replica.Fits(e, h.Shard, h.env.View)
 	for i := range h.members[1:] {
 		m := &h.members[i+1]
 		if m.started && m.acked == a.Prev {

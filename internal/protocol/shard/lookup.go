@@ -3,7 +3,6 @@ package shard
 import (
 	"slices"
 
-	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
@@ -47,7 +46,7 @@ func (h *home) verdictsOf(key string, last uint64) (verdicts []byte, earlier uin
 			break
 		}
 		batches, bytes = append(batches, b.Verdicts), bytes+len(b.Verdicts)
-		if bytes >= env.PortionBytes && h.env.OldestRelease() >= cluster.FourthRelease {
+		if bytes >= env.PortionBytes {
 			earlier = b.Previous
 			break
 		}

@@ -54,7 +54,7 @@ func (h *home) push(w *watcher, index uint64, items []byte) {
 	out := &h.env.Out
 	m := peerproto.Relay{To: w.node, Page: peerproto.Page{ID: w.id, Shard: h.Shard, After: w.sent, Through: index, Items: items}}
 	// A relay does not hold its own pages: if it failed with one, that would have to wait for a new home.
-	if w.sent = index; w.via != 0 && w.via != h.env.Self() && h.env.OldestRelease() >= cluster.ThirdRelease {
+	if w.sent = index; w.via != 0 && w.via != h.env.Self() {
 		out.Send(w.via, m.Append(out.Scratch()))
 	} else {
 		out.Send(w.node, m.Page.Append(out.Scratch()))

@@ -28,7 +28,7 @@ func (s *Set) reviewAll(standing replica.Standing) {
 
 func (h *home) review() {
 	t, r := h.timers, &h.replica
-	if !r.Indexed() || r.Applied < t.sweepAfter || !h.serving() || !h.allStarted() || h.full() || h.marking() {
+	if r.Applied < t.sweepAfter || !h.serving() || !h.allStarted() || h.full() || h.marking() {
 		return
 	}
 	var expired []string
@@ -71,11 +71,4 @@ func (s *Set) walkIndex(r *replica.Replica, from string, wanted func(replica.Sta
 	}
 	s.indexBudget -= indexOverhead
 	return next
-}
-
-// buildIndex goes on indexing a replica from a disk that had no index, at the pace of a routine sweep.
-func (s *Set) buildIndex(r *replica.Replica) {
-	if s.sweepBudget > sweepOverhead {
-		s.sweepBudget -= sweepOverhead + routineLook*r.BuildIndex(s.sweepBudget/routineLook)
-	}
 }

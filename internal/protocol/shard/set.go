@@ -242,8 +242,6 @@ func (s *Set) Tick() {
 			st.compare.tick()
 		case st.repair != nil:
 			st.repair.tick()
-		case !st.replica.Indexed():
-			s.buildIndex(&st.replica)
 		}
 	}
 }

@@ -312,7 +312,10 @@ components:
         key: {type: string}
         trigger: {$ref: "#/components/schemas/EventID"}
         outcome: {$ref: "#/components/schemas/Outcome"}
-        reason: {type: string, enum: [match, no_match, missing_event, dropped, conflict, state_lost, overdue, rule_error, limit]}
+        reason:
+          type: string
+          description: A later release may add reasons, so pass on any that you don't know.
+          enum: [match, no_match, missing_event, dropped, conflict, state_lost, overdue, rule_error, limit, unordered, expired]
         message: {type: string}
     CursorLine:
       type: object

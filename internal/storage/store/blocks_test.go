@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"rove.example/rove/internal/base/disk"
@@ -18,50 +17,35 @@ import (
 func TestAScanDoesNotReadALargeValueOfAnotherSpace(t *testing.T) {
 	const spaces = 100
 	large := bytes.Repeat([]byte("large"), 1<<20)
-	for name, c := range map[string]struct{ labelled, merged bool }{
-		"new files": {labelled: true}, "an earlier release's files": {}, "those, with one in the last level": {merged: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			o := Options{fs: vfs.NewMem(), segmentBytes: 256 << 10, CacheBytes: 1}
-			s := must(reopen("data", o))
-			if !c.labelled {
-				s.cold.opts.BlockPropertyCollectors = nil
-			}
-			for i := range 3 {
-				s.Put(0, "first", []byte{byte(i)})
-				s.Put(spaces+1, fmt.Sprint(i), large)
-				checkpointNow(s)
-			}
-			if c.merged {
-				mergeWithoutLabels(t, s)
-			}
-			for space := range disk.Space(spaces) {
-				s.Put(space+1, "small", []byte("a value"))
-			}
-			checkpointNow(s)
-			if err := s.Close(); err != nil {
-				t.Fatal(err)
-			}
+	o := Options{fs: vfs.NewMem(), segmentBytes: 256 << 10, CacheBytes: 1}
+	s := must(reopen("data", o))
+	for i := range 3 {
+		s.Put(0, "first", []byte{byte(i)})
+		s.Put(spaces+1, fmt.Sprint(i), large)
+		checkpointNow(s)
+	}
+	for space := range disk.Space(spaces) {
+		s.Put(space+1, "small", []byte("a value"))
+	}
+	checkpointNow(s)
+	if err := s.Close(); err != nil {
+		t.Fatal(err)
+	}
 
-			s = must(reopen("data", o))
-			defer s.Close()
-			s.cold.builder.Wait()
-			before, found := s.cold.db.Metrics().BlockCache.Misses, 0
-			for space := range disk.Space(spaces) {
-				s.Scan(space+1, "", func(string, []byte) bool { found++; return true })
-			}
-			if misses := s.cold.db.Metrics().BlockCache.Misses - before; found != spaces || s.Stats().ColdReads < spaces || misses > spaces/4 {
-				t.Errorf("%d scans of Pebble found %d entries and read %d blocks", s.Stats().ColdReads, found, misses)
-			}
-			for i := range 3 {
-				if !bytes.Equal(s.Get(spaces+1, fmt.Sprint(i)), large) {
-					t.Errorf("large value %d has changed", i)
-				}
-			}
-			if first, left := s.Get(0, "first"), must(s.cold.unlabelledFiles()); !bytes.Equal(first, []byte{2}) || len(left) > 0 {
-				t.Errorf("the first key has %v, and %d files would be rewritten again", first, len(left))
-			}
-		})
+	s = must(reopen("data", o))
+	defer s.Close()
+	s.cold.builder.Wait()
+	before, found := s.cold.db.Metrics().BlockCache.Misses, 0
+	for space := range disk.Space(spaces) {
+		s.Scan(space+1, "", func(string, []byte) bool { found++; return true })
+	}
+	if misses := s.cold.db.Metrics().BlockCache.Misses - before; found != spaces || s.Stats().ColdReads < spaces || misses > spaces/4 {
+		t.Errorf("%d scans of Pebble found %d entries and read %d blocks", s.Stats().ColdReads, found, misses)
+	}
+	for i := range 3 {
+		if !bytes.Equal(s.Get(spaces+1, fmt.Sprint(i)), large) {
+			t.Errorf("large value %d has changed", i)
+		}
 	}
 }
 
@@ -71,7 +55,7 @@ func checkpointNow(s *Store) {
 	}
 }
 
-// A block that a scan passes over might hide a key, or the deletion of one. Every third file is as an earlier release writes it.
+// A block that a scan passes over might hide a key, or the deletion of one.
 func TestLabelsChangeNoScan(t *testing.T) {
 	const spaces = 40 // more than a label can list
 	s := must(reopen("data", Options{fs: vfs.NewMem(), segmentBytes: 256 << 10, CacheBytes: 1}))
@@ -103,29 +87,10 @@ func TestLabelsChangeNoScan(t *testing.T) {
 				t.Fatalf("round %d: the scan of space %d is wrong, with %d entries for %d", round, space, len(got), len(want[space]))
 			}
 		}
-		if s.cold.opts.BlockPropertyCollectors = nil; round%3 != 0 {
-			s.cold.opts.BlockPropertyCollectors = append(s.cold.opts.BlockPropertyCollectors, labelBlocks)
-		}
 		if round%10 == 5 {
 			if err := s.cold.db.Compact(t.Context(), []byte{0}, markerKey, false); err != nil {
 				t.Fatal(err)
 			}
 		}
-	}
-}
-
-// mergeWithoutLabels has Pebble merge all files as an earlier release would.
-func mergeWithoutLabels(t *testing.T, s *Store) {
-	t.Helper()
-	s.cold.builder.Wait()
-	err := s.cold.db.Close()
-	if err == nil {
-		s.cold.db, err = pebble.Open(s.dir.file(tablesName), s.cold.opts)
-	}
-	if err == nil {
-		err = s.cold.db.Compact(t.Context(), []byte{0}, markerKey, false)
-	}
-	if err != nil {
-		t.Fatal(err)
 	}
 }

@@ -52,13 +52,8 @@ func openColdTables(dir directory, fresh bool, h *health, log *slog.Logger) (*co
 	o := pebbleOptions(dir, fresh, h, log)
 	c := &coldTables{dir: dir, opts: o, health: h}
 	err := h.guard(func() (err error) {
-		if c.db, err = pebble.Open(dir.file(tablesName), o); err != nil {
-			return err
-		}
-		if err := c.labelOldFiles(log); err != nil {
-			return errors.Join(err, c.db.Close())
-		}
-		return nil
+		c.db, err = pebble.Open(dir.file(tablesName), o)
+		return err
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", dir.file(tablesName), err)

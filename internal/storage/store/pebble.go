@@ -20,7 +20,7 @@ func pebbleOptions(dir directory, fresh bool, h *health, log *slog.Logger) *pebb
 		ErrorIfNotExists:   !fresh,
 		FormatMajorVersion: pebble.FormatFlushableIngestExcises, // the last with row blocks, which are cheaper to write
 		DisableWAL:         true,
-		MemTableSize:       256 << 10, // only labelOldFiles writes it
+		MemTableSize:       256 << 10, // nothing writes it: tables are ingested
 		CacheSize:          4 << 20,
 		BytesPerSync:       blockio.TrickleBytes,
 		// Every checkpoint's file spans all keys, so each merge rewrites the level below: merge seldom.

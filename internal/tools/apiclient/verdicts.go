@@ -198,9 +198,7 @@ func (s *Verdicts) readLine() (found bool, err error) {
 	if v.Outcome, err = verdict.ParseOutcome(line.Outcome); err != nil {
 		return false, err
 	}
-	if v.Reason, err = verdict.ParseReason(line.Reason); err != nil {
-		return false, err
-	}
+	v.SetReasonCode(line.Reason)
 	s.sinceCursor = append(s.sinceCursor, line.ID)
 	if _, repeat := s.repeats[line.ID]; repeat {
 		delete(s.repeats, line.ID)

@@ -66,7 +66,7 @@ func alertOf(v *verdict.Verdict, start, end time.Time) alert {
 	return alert{
 		Labels: map[string]string{
 			"alertname": kind.name, "severity": kind.severity, "verdict_id": v.ID(),
-			"entity": v.Entity, "key": v.Key, "rule": v.Rule, "reason": v.Reason.String(),
+			"entity": v.Entity, "key": v.Key, "rule": v.Rule, "reason": v.ReasonCode(),
 		},
 		Annotations: map[string]string{
 			"summary":     fmt.Sprintf("%s %s: rule %s is %s", v.Entity, v.Key, v.Rule, v.Outcome),

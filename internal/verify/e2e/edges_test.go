@@ -57,8 +57,8 @@ func edges(events int) []edge {
 func TestAClusterAgreesWithCheckOnLargeKeys(t *testing.T) {
 	t.Parallel()
 	for _, e := range edges(*largeEvents) {
-		t.Run(e.name+"/ready", func(t *testing.T) { e.test(newLargeUser(t), 0) })
-		t.Run(e.name+"/unready", func(t *testing.T) { e.test(newLargeUser(t), 1) })
+		t.Run(e.name+"/ready", func(t *testing.T) { e.test(newUser(t), 0) })
+		t.Run(e.name+"/unready", func(t *testing.T) { e.test(newUser(t), 1) })
 	}
 }
 

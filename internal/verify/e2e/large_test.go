@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -21,14 +20,7 @@ import (
 var (
 	largeKeys   = flag.Int("large-keys", 1, "how many keys TestLargeKeys sends at once")
 	largeEvents = flag.Int("large-events", 640, "how many events a large key gets: a multiple of 80")
-	largeBinary = flag.String("large-binary", "", "another rove for the tests of large keys, to compare with")
 )
-
-func newLargeUser(t *testing.T) *user {
-	u := newUser(t)
-	u.binary = cmp.Or(*largeBinary, u.binary)
-	return u
-}
 
 const (
 	largeRules = "entity: f\nrules:\n- {name: r, when: t as t, require: x as x, where: t.id in x.ids}\n"
@@ -118,7 +110,7 @@ func probe(u *user, client *apiclient.Client) (stop func() map[string]bool) {
 // each of the first two holders has lost its disk. With -v, the test says what that cost.
 func TestLargeKeys(t *testing.T) {
 	t.Parallel()
-	u := newLargeUser(t)
+	u := newUser(t)
 	c := u.cluster(local.Options{Nodes: 4, Args: []string{"--pending-timeout", "10m"}})
 	u.run(0, largeRules, "rules", "put", "--remove-entities", "-")
 	client, err := c.Client()

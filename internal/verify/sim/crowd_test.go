@@ -185,7 +185,7 @@ func TestLargeEventsOfACrowdedKeyGoAsErrands(t *testing.T) {
 	}
 }
 
-// A host that can leave no errand, like one of an older release, waits for one turn of each other host.
+// A host that can leave no errand waits for one turn of each other host.
 func TestHostsWithoutErrandsGetEqualTurns(t *testing.T) {
 	t.Parallel()
 	for _, writers := range []int{2, 3, 5, 8} {

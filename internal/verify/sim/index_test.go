@@ -2,12 +2,9 @@ package sim
 
 import (
 	"fmt"
-	"maps"
 	"testing"
 	"time"
 
-	"rove.example/rove/internal/base/disk"
-	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
@@ -91,63 +88,6 @@ func TestDeadlinesNeedNoSweep(t *testing.T) {
 	binary := buildMutant(t, ".", "test", "-c", "-vet=off")
 	if out, code := runMutant(t, binary, "endless-sweep", "-test.run=^TestNewHomeReadsOnlyUnfinishedMonitors$"); code != 0 {
 		t.Fatal(out)
-	}
-}
-
-// isIndex reports whether a table is one that versions without the index never touch.
-func isIndex(space disk.Space) bool { return space >= 2+2*cluster.MaxShards }
-
-// stopAll stops every node just after a checkpoint, and returns the tables.
-func (s *stage) stopAll() (all []tables) {
-	for _, n := range s.Nodes {
-		n.Core.PrepareCheckpoint()
-		n.disk.takeCheckpoint()
-		all = append(all, n.disk.live.clone())
-		n.Kill()
-	}
-	return all
-}
-
-// startWithIndexes starts every node on its own tables, but with the indexes that are among others.
-func (s *stage) startWithIndexes(all, others []tables) {
-	s.t.Helper()
-	for i, n := range s.Nodes {
-		mixed := all[i].clone()
-		maps.DeleteFunc(mixed, func(space disk.Space, _ map[string][]byte) bool { return isIndex(space) })
-		for space, table := range others[i] {
-			if isIndex(space) {
-				mixed[space] = table
-			}
-		}
-		n.Disk = Image{checkpoint: mixed}
-		n.Start()
-	}
-	s.Run(time.Second)
-	s.await(10*time.Second, "the cluster is whole", s.Healthy)
-}
-
-func TestDisksOfAVersionWithoutTheIndexKeepTheirDeadlines(t *testing.T) {
-	for name, outdated := range map[string]bool{"no index": false, "an index from before a downgrade": true} {
-		t.Run(name, func(t *testing.T) {
-			s := newStage(t, 5, 1)
-			s.retain(4)
-			owed := s.openGaps("first-")
-			earlier := s.stopAll()
-			s.startWithIndexes(earlier, earlier)
-			owed = append(owed, s.openGaps("second-")...)
-			if !outdated {
-				earlier = make([]tables, len(s.Nodes))
-			}
-			s.startWithIndexes(s.stopAll(), earlier)
-			s.Run(time.Second)
-			s.checkIndexes()
-			s.failOver()
-			if reads := s.readsToList(); reads > len(owed)+maxNotePages {
-				t.Errorf("once the index is built, listing %d unfinished monitors takes %d reads", len(owed), reads)
-			}
-			s.Run(s.Pending)
-			s.wantVerdicts(owed...)
-		})
 	}
 }
 

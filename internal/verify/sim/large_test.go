@@ -30,7 +30,7 @@ func newLargeKeys(t *testing.T, encoding monitor.Encoding, keys ...string) *larg
 	return l
 }
 
-// withLargeKeys runs a test on two keys with pieces, and on two whose states are whole, as during an upgrade.
+// withLargeKeys runs a test on two keys with pieces, and on two whose states are whole.
 func withLargeKeys(t *testing.T, test func(l *largeKeys)) {
 	t.Parallel()
 	for name, encoding := range map[string]monitor.Encoding{"whole": monitor.AbridgedValues, "pieces": monitor.Pieces} {

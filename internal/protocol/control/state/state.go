@@ -93,13 +93,13 @@ func (v Voter) Newcomer(n *cluster.Node) bool { return v.Incarnation == n.Incarn
 const MinVoters = 3
 
 // CountVotersBehind completes the view of a state that is not shared yet. One newcomer leaves a group that
-// was large enough no weaker. A leader of an earlier release records no syncs, so they count only once there can be none.
+// was large enough no weaker.
 func (s *State) CountVotersBehind() {
-	recorded, spare := s.OldestRelease() >= cluster.FourthRelease, len(s.Voters) > MinVoters
+	spare := len(s.Voters) > MinVoters
 	s.VotersBehind = 0
 	for _, v := range s.Voters {
 		switch n := s.Node(v.Node); {
-		case n.Working() && (!recorded || v == v.Synced(n)):
+		case n.Working() && v == v.Synced(n):
 		case n.Working() && v.Newcomer(n) && spare:
 			spare = false
 		default:
