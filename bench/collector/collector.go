@@ -104,7 +104,7 @@ func (c *collector) submit(b request.Batch) {
 }
 
 func appendEvent(b []byte, e *event.Event) []byte {
-	return clientproto.AppendEvent(codec.Fixed32(b, e.Digest), e)
+	return clientproto.AppendEvent(codec.Fixed64(b, e.Digest), e)
 }
 
 func (c *collector) receive(frame []byte) (err error) {

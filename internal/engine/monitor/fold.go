@@ -46,7 +46,7 @@ const recordOverhead = 48
 // take folds an event that has not arrived before.
 func (m *Monitor) take(e *event.Event, at place) {
 	c, h := &m.current, &m.history
-	c.id, c.at, c.digest, c.waited, c.closed = e.ID, at, e.Digest, false, false
+	c.id, c.at, c.digest, c.waited, c.closed = e.ID, at, uint32(e.Digest), false, false
 	m.classify(e)
 
 	ready := e.Seq == h.readyCount(at.source)+1

@@ -126,7 +126,7 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 	at, result := place{m.history.find(e.Source), e.Seq}, Taken
 	switch {
 	case m.arrived(at):
-		if digest, known := m.digest(at); !e.Dropped && known && digest != e.Digest {
+		if digest, known := m.digest(at); !e.Dropped && known && digest != uint32(e.Digest) && digest != uint32(e.RoundedDigest()) {
 			m.mark(verdict.Conflict, "event "+name(e.ID)+" arrived again with another type, after or attrs; the first one stands")
 			return Conflict
 		}

@@ -9,6 +9,7 @@ const (
 	flagDropped = 1 << iota
 	flagResumes
 	flagTime
+	flagReplayed
 	flagsKnown = 1<<iota - 1
 )
 
@@ -26,6 +27,9 @@ func AppendHead(b []byte, e *event.Event) []byte {
 	}
 	if len(e.Time) > 0 {
 		flags |= flagTime
+	}
+	if e.Replayed {
+		flags |= flagReplayed
 	}
 	b = append(b, flags)
 	b = codec.Bytes(b, e.Entity)
@@ -61,7 +65,7 @@ func ReadHead(r *codec.Reader, e *event.Event, arena []event.ID) []event.ID {
 	if flags&^flagsKnown != 0 {
 		r.Fail()
 	}
-	*e = event.Event{Dropped: flags&flagDropped != 0, Resumes: flags&flagResumes != 0}
+	*e = event.Event{Dropped: flags&flagDropped != 0, Resumes: flags&flagResumes != 0, Replayed: flags&flagReplayed != 0}
 	e.Entity = r.View()
 	e.Key = r.View()
 	e.Source = r.View()

@@ -7,6 +7,9 @@ const (
 	MaxBodyBytes = 4 << 20   // one HTTP body or stream frame
 )
 
+// JoinType is the type of the silent events with which client libraries stand for a wide clock.
+const JoinType = "rove.join"
+
 // ID names an event within one key.
 type ID struct {
 	Source string `json:"source"`
@@ -24,8 +27,10 @@ type Event struct {
 	After []ID
 	// Attrs is a valid JSON object, or empty.
 	Attrs []byte
-	// Time is the sender's JSON value for "time", or empty. It is for display only.
+	// Time is the sender's JSON value for "time", or empty. It is for display only, unless the event is Replayed.
 	Time []byte
+	// Replayed says that the event comes from a log, so "within" is measured by its Time.
+	Replayed bool
 	// Dropped makes this a notice that the event with this ID was dropped.
 	Dropped bool
 	// Resumes says that Source has the form PROCESS#GENERATION, and that this
@@ -35,5 +40,5 @@ type Event struct {
 	// Hint is the node where the sender believes that the monitor last ran, or 0.
 	Hint uint32
 	// Digest hashes the values of Type, After and Attrs, whatever their spelling.
-	Digest uint32
+	Digest uint64
 }

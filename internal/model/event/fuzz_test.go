@@ -80,6 +80,9 @@ func FuzzAttrs(f *testing.F) {
 			return // a name came twice
 		}
 		digest := e.Digest
+		if bytes.ContainsRune(respelled, utf8.RuneError) {
+			return // encoding/json may have merged halves of surrogate pairs
+		}
 		if e.Attrs = respelled; e.Seal() != nil || e.Digest != digest {
 			t.Fatalf("%s has another digest", respelled)
 		}

@@ -1,18 +1,21 @@
 package event
 
 import (
+	"bytes"
+	"cmp"
 	"math"
 	"math/bits"
 	"strconv"
+	"strings"
 
 	"rove.example/rove/internal/base/codec"
 )
 
 // number is a JSON number in a form that does not depend on its spelling.
-// Whole numbers of up to 64 bits are exact, and the rest are float64s.
+// It is a whole number of up to 64 bits, or else a float64 that spells it exactly, or else a hash of its digits.
 type number struct {
-	kind uint64 // seedNumber or seedMinus for whole numbers, else seedFloat
-	bits uint64 // the magnitude, or the float's bits
+	kind uint64 // seedNumber or seedMinus for whole numbers, else seedFloat or seedDigits
+	bits uint64 // the magnitude, the float's bits, or the hash
 }
 
 func wholeNumber(minus bool, magnitude uint64) number {
@@ -75,8 +78,44 @@ func scanNumber(b []byte, i int) (n number, next int) {
 	if v, ok := exactWhole(b[start:end], point-start, b[end:i]); ok {
 		return wholeNumber(minus, v), i
 	}
-	f, _ := strconv.ParseFloat(codec.View(b[start:i]), 64) // out of range gives infinity, which will do
-	return floatNumber(minus, f), i
+	text := codec.View(b[start:i])
+	if f, exact := Double(text); exact {
+		return floatNumber(minus, f), i
+	}
+	digits := appendNormal(nil, text)
+	if minus {
+		digits = append(digits, '-')
+	}
+	return number{seedDigits, hashText(digits)}, i
+}
+
+// Double returns the float64 that is nearest to a JSON number, and reports whether that float's shortest
+// spelling has the same value. So 0.1 is exact, and 0.10000000000000001 is not.
+func Double(text string) (f float64, exact bool) {
+	const alwaysExact = 15 // digits
+	f, err := strconv.ParseFloat(text, 64)
+	if err != nil || len(text) <= alwaysExact && !strings.ContainsAny(text, "eE") {
+		return f, err == nil
+	}
+	var room [3][40]byte
+	shortest := strconv.AppendFloat(room[0][:0], f, 'e', -1, 64)
+	return f, bytes.Equal(appendNormal(room[1][:0], text), appendNormal(room[2][:0], codec.View(shortest)))
+}
+
+// appendNormal appends a number's significant digits and its exponent, without its sign. Zero has none.
+func appendNormal(b []byte, text string) []byte {
+	mantissa, power, _ := strings.Cut(strings.ToLower(strings.TrimPrefix(text, "-")), "e")
+	whole, fraction, _ := strings.Cut(mantissa, ".")
+	digits := bytes.TrimLeft(append(append(b, whole...), fraction...), "0")
+	shift := int64(len(digits) - len(fraction))
+	if digits = bytes.TrimRight(digits, "0"); len(digits) == 0 {
+		return nil
+	}
+	exponent, err := strconv.ParseInt(cmp.Or(power, "0"), 10, 62)
+	if err != nil {
+		digits = append(append(digits, 'e'), power...)
+	}
+	return strconv.AppendInt(append(digits, 'e'), exponent+shift, 10)
 }
 
 // exactWhole returns a decimal's value if that is a whole number of 64 bits.

@@ -152,7 +152,7 @@ func (p *Parser) name(b []byte, i int, field string) (s string, next int, err er
 	}
 	start, exact := len(p.text), false
 	if p.text, exact = unescape(p.text, b[i+1:next-1]); !exact {
-		// Replacing it with U+FFFD could make two keys into one.
+		// UTF-8 has no spelling for it.
 		return "", 0, fmt.Errorf("%s holds half of a UTF-16 surrogate pair", field)
 	}
 	return codec.View(p.text[start:]), next, nil
@@ -206,7 +206,7 @@ func parseAttrs(b []byte, i int) (attrs []byte, hash uint64, next int, err error
 }
 
 // setOptional takes a field that most events lack, and ignores unknown ones.
-// Senders may have their own "resumes" and "hint", so other values are ignored too.
+// Senders may have their own "resumes", "replayed" and "hint", so other values are ignored too.
 func (e *Event) setOptional(field string, value []byte) error {
 	switch field {
 	case "time":
@@ -219,6 +219,8 @@ func (e *Event) setOptional(field string, value []byte) error {
 		}
 	case "resumes":
 		e.Resumes = value[0] == 't'
+	case "replayed":
+		e.Replayed = value[0] == 't'
 	case "hint":
 		if n, _ := scanNumber(value, 0); n.kind == seedNumber && n.bits <= math.MaxUint32 {
 			e.Hint = uint32(n.bits)

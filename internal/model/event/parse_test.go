@@ -56,14 +56,14 @@ func TestDigestIsByValue(t *testing.T) {
 		{`,"attrs":{"a":"b"}`}, {`,"attrs":{"b":"a"}`}, {`,"attrs":{"a":"a"}`}, {`,"attrs":{"b":"b"}`},
 		n("12", "12.0", "1.2e1", "1200E-2", "12.000000000000000000000"),
 		n("-12", "-1.2e+1"), n(`"12"`), n("0", "-0", "0.0", "0e99", "-0.0e-5"),
-		n("0.1", "1e-1", "0.10000000000000001"),
+		n("0.1", "1e-1"), n("0.10000000000000001"),
 		n("9007199254740993", "9007199254740993.0", "9.007199254740993e15"), n("9007199254740992"),
 		n("18446744073709551615", "1.8446744073709551615e19"), n("18446744073709551614"),
 		n("-9223372036854775808"), n("-9223372036854775807"), n("1e30", "1000000000000000000000000000000"),
 		n(`"a long text/é📦"`, `"a long text\/\u00e9\ud83d\udce6"`), n(`"a"`), n(`"a\u0000"`), n(`""`),
 		n("[1,2]", "[ 1, 2.0 ]"), n("[2,1]"), n("[[1],2]"), n("[]"), n("{}"), n("null"), n("false"), n("true"),
 	}
-	seen := map[uint32]string{}
+	seen := map[uint64]string{}
 	for _, group := range groups {
 		digest := parse(t, head+group[0]+"}").Digest
 		if other, ok := seen[digest]; ok {
@@ -80,7 +80,7 @@ func TestDigestIsByValue(t *testing.T) {
 
 // Digests are stored, so a change to the hash would turn repeats into conflicts after an upgrade.
 func TestDigestIsStable(t *testing.T) {
-	if got := parse(t, head+`,"after":{"a":1},"attrs":{"n":-1.5,"list":[true,null,"a long text",7]}}`).Digest; got != 0xc78c6f01 {
+	if got := parse(t, head+`,"after":{"a":1},"attrs":{"n":-1.5,"list":[true,null,"a long text",7]}}`).Digest; uint32(got) != 0xc78c6f01 {
 		t.Errorf("digest is %#x", got)
 	}
 }
@@ -219,5 +219,20 @@ func BenchmarkSeal(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func TestDigestMergesNoValues(t *testing.T) {
+	for _, pair := range [][2]string{
+		{"0.10000000000000001", "0.1"}, {"18446744073709552001", "18446744073709552000"}, {"1.00000000000000000001", "1"},
+		{"-9007199254740992.5", "-9007199254740992"}, {"1e-999", "0"}, {`["\udce9\udce9"]`, `["\ufffd\ufffd"]`},
+	} {
+		fine, coarse := parse(t, head+`,"attrs":{"v":`+pair[0]+"}}"), parse(t, head+`,"attrs":{"v":`+pair[1]+"}}")
+		if fine.Digest == coarse.Digest || fine.RoundedDigest() != coarse.Digest {
+			t.Errorf("%s and %s: digests %x and %x, rounded %x", pair[0], pair[1], fine.Digest, coarse.Digest, fine.RoundedDigest())
+		}
+	}
+	if parse(t, head+`,"attrs":{"v":0.10000000000000001}}`).Digest != parse(t, head+`,"attrs":{"v":100000000000000010E-18}}`).Digest {
+		t.Error("two spellings of one long number differ")
 	}
 }

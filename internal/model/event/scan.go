@@ -21,6 +21,7 @@ const (
 	seedNumber uint64 = 0xe7037ed1a0b428db
 	seedFloat  uint64 = 0x8ebc6af09c88c6e3
 	seedMinus  uint64 = 0x589965cc75374cc3
+	seedDigits uint64 = 0x6c62272e07bb0142
 	seedArray  uint64 = 0x1d8e4e27c47d124f
 	seedObject uint64 = 0x2d358dccaa6c78a5
 	hashTrue   uint64 = 0x8bb84b93962eacc9

@@ -98,7 +98,7 @@ func (e *Event) finish(attrs uint64) error {
 	for _, id := range e.After {
 		h = mix(mix(h*3, hashText(codec.Unview(id.Source))), id.Seq)
 	}
-	e.Digest = uint32(h ^ h>>32)
+	e.Digest = h ^ h>>32 // a monitor state keeps only the low bytes
 	return nil
 }
 

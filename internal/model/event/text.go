@@ -53,7 +53,7 @@ func unicodeEscape(b []byte) rune {
 }
 
 // unescape appends the text of a checked string, given without its quotes.
-// Half a surrogate pair becomes U+FFFD, and makes exact false.
+// Half a surrogate pair becomes the three bytes of its own number, which are not UTF-8, and makes exact false.
 func unescape(dst, s []byte) (text []byte, exact bool) {
 	exact = true
 	for {
@@ -67,15 +67,28 @@ func unescape(dst, s []byte) (text []byte, exact bool) {
 			continue
 		}
 		r := unicodeEscape(s)
-		if s = s[6:]; utf16.IsSurrogate(r) {
-			if r = utf16.DecodeRune(r, unicodeEscape(s)); r == utf8.RuneError {
-				exact = false
-			} else {
-				s = s[6:]
-			}
+		s = s[6:]
+		switch pair := utf16.DecodeRune(r, unicodeEscape(s)); {
+		case !utf16.IsSurrogate(r):
+			dst = utf8.AppendRune(dst, r)
+		case pair != utf8.RuneError:
+			dst, s = utf8.AppendRune(dst, pair), s[6:]
+		default:
+			dst, exact = append(dst, 0xed, 0x80|byte(r>>6)&0x3f, 0x80|byte(r)&0x3f), false
 		}
-		dst = utf8.AppendRune(dst, r)
 	}
+}
+
+// Unquote reads a JSON string. It reports false if the string is damaged, or holds half a surrogate pair.
+func Unquote(quoted []byte) (text string, ok bool) {
+	if at(quoted, 0) != '"' {
+		return "", false
+	}
+	if _, next, _ := scanString(quoted, 0); next != len(quoted) {
+		return "", false
+	}
+	b, exact := unescape(nil, quoted[1:len(quoted)-1])
+	return codec.View(b), exact
 }
 
 // firstInvalid finds the first byte from b[i] on that is not UTF-8.

@@ -28,6 +28,9 @@ func AppendJSON(b []byte, e *Event) []byte {
 	if e.Resumes {
 		b = append(b, `,"resumes":true`...)
 	}
+	if e.Replayed {
+		b = append(b, `,"replayed":true`...)
+	}
 	if e.Hint != 0 {
 		b = strconv.AppendUint(append(b, `,"hint":`...), uint64(e.Hint), 10)
 	}

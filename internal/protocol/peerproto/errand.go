@@ -24,14 +24,18 @@ type Receipt struct {
 	Conflicts uint64 // has bit i set if event i was refused
 }
 
-// Add appends an event, without its entity, key, time and hint.
+// Add appends an event, without its entity, key and hint. Only a replayed event takes its time along.
 func (m *Errand) Add(e *event.Event) {
 	b := codec.Uint(appendID(codec.Bytes(m.Events, e.Type), e.ID), len(e.After))
 	for _, id := range e.After {
 		b = appendID(b, id)
 	}
 	b = codec.Bool(codec.Bool(codec.Bytes(b, e.Attrs), e.Dropped), e.Resumes)
-	m.Events, m.Count = codec.Fixed32(b, e.Digest), m.Count+1
+	b = codec.Bool(b, e.Replayed)
+	if e.Replayed {
+		b = codec.Bytes(b, e.Time)
+	}
+	m.Events, m.Count = codec.Fixed64(b, e.Digest), m.Count+1
 }
 
 // Unpack returns the events of a key's errand. They alias its memory.
@@ -42,7 +46,11 @@ func (m *Errand) Unpack(entity, key string) (events []event.Event, err error) {
 			e.After = append(e.After, readID(&r))
 		}
 		e.Attrs, e.Dropped, e.Resumes = r.Bytes(), r.Bool(), r.Bool()
-		digest := r.Fixed32()
+		e.Replayed = r.Bool()
+		if e.Replayed {
+			e.Time = r.Bytes()
+		}
+		digest := r.Fixed64()
 		if r.Err() != nil || e.Seal() != nil {
 			return nil, codec.ErrMalformed
 		}

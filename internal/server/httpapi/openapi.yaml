@@ -282,7 +282,8 @@ components:
           description: The seq of each other source's event that this one directly follows.
           additionalProperties: {$ref: "#/components/schemas/Seq"}
         attrs: {type: object, additionalProperties: true}
-        time: {description: For display only.}
+        time: {description: "For display only, unless the event is replayed."}
+        replayed: {type: boolean, description: "Set by rove replay. Between two such events, `within` is also measured by `time`."}
         dropped: {type: boolean, description: Says that the event with this source and seq was dropped.}
         resumes: {type: boolean, description: Set by client libraries. The event follows all those of its process's earlier generations.}
         hint: {type: integer, description: Set by client libraries. The node where the monitor last ran.}
