@@ -11,8 +11,9 @@ import (
 
 // A cursor is a table's letter and a key in it. The empty cursor is the beginning.
 const (
-	monitorsLetter = "m"
-	batchesLetter  = "v"
+	monitorsLetter   = "m"
+	batchesLetter    = "v"
+	tombstonesLetter = "x"
 )
 
 // AmongPieces reports whether a copy that has come to cursor goes on with a piece.
@@ -47,6 +48,7 @@ func (r *Replica) ReadCopy(cursor string, has, wants cluster.Level, limit int) p
 	scan(monitorsLetter, r.monitors)
 	if has < cluster.Keys {
 		scan(batchesLetter, r.batches)
+		scan(tombstonesLetter, r.tombstones())
 	}
 	return m
 }
@@ -67,6 +69,10 @@ func (r *Replica) TakeCopy(epoch uint64, m *peerproto.Copy) error {
 		cursor, value := in.View(), in.Bytes()
 		if cursor[:1] == batchesLetter {
 			r.disk.Put(r.batches, cursor[1:], value)
+			continue
+		}
+		if cursor[:1] == tombstonesLetter {
+			r.disk.Retire(r.tombstones(), cursor[1:], 0, value)
 			continue
 		}
 		r.disk.Put(r.monitors, cursor[1:], value)

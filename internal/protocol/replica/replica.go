@@ -160,6 +160,7 @@ func (r *Replica) apply(e *Entry) {
 		}
 	case Expire:
 		d.Delete(r.monitors, e.Key)
+		r.bury(e)
 		r.deletePieces(e.Key, e.Keep)
 		r.note(note{key: e.Key, standing: Finished})
 		for in := codec.NewReader(e.Data); in.Len() > 0; {
@@ -167,6 +168,8 @@ func (r *Replica) apply(e *Entry) {
 			d.Delete(r.batches, batchKey(&d.batchKey, index))
 			r.Purged = max(r.Purged, index)
 		}
+	case Prune:
+		r.prune(e)
 	case Barrier:
 	}
 }
@@ -195,6 +198,7 @@ func (r *Replica) Assume(jumpTo uint64) {
 func (r *Replica) Drop() {
 	r.disk.Clear(r.monitors)
 	r.disk.Clear(r.batches)
+	r.disk.Clear(r.tombstones())
 	r.dropIndex()
 	*r = *New(r.disk, r.shard)
 	r.unsaved = true

@@ -20,6 +20,8 @@ const (
 	// The indexes of unfinished monitors.
 	indexedSpace    = firstShardSpace + 2*cluster.MaxShards // each one's fields, by shard
 	firstIndexSpace = indexedSpace + 1                      // then a table for each shard
+
+	firstTombstoneSpace = firstIndexSpace + cluster.MaxShards // a table for each shard
 )
 
 func monitorsOf(shard int) disk.Space { return firstShardSpace + 2*disk.Space(shard) }

@@ -18,9 +18,10 @@ const (
 // Disk is a disk with the memory that its replicas share.
 type Disk struct {
 	disk.Disk
-	spare    [][]byte // the last one freed is the first used, since the processor still has it
-	scratch  []byte
-	batchKey [8]byte
+	spare       [][]byte // the last one freed is the first used, since the processor still has it
+	scratch     []byte
+	batchKey    [8]byte
+	fingerprint Fingerprint
 	expected
 	sifting
 }

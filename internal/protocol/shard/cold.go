@@ -21,7 +21,7 @@ func (s *Set) awaitsDisk(h *home, from cluster.NodeID, message []byte, rest code
 	if kind := message[0]; kind != peerproto.KindSummon && kind != peerproto.KindCommit {
 		return false
 	}
-	read := h.replica.Fetch(rest.View())
+	read := h.replica.FetchOrTombstone(rest.View())
 	if read == 0 || s.cold.bytes+len(message) > maxParked {
 		return false
 	}

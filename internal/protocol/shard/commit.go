@@ -57,7 +57,9 @@ func (h *home) write(c *peerproto.Commit, old *replica.Record, header replica.He
 	header.Version, header.Deadline = c.Version, c.Deadline
 	header.Flags = c.Flags | old.Flags&^peerproto.Open
 	e := replica.Entry{Op: replica.Write, Key: c.Key, Keep: c.Keep, Data: c.Data, Verdicts: c.Verdicts, Previous: old.LastVerdict}
-	if header.Flags&peerproto.Reborn != 0 && len(c.Verdicts) > 0 {
+	if old.Flags&peerproto.Expired != 0 {
+		e.Verdicts = nil
+	} else if header.Flags&peerproto.Reborn != 0 && len(c.Verdicts) > 0 {
 		e.Verdicts = h.withoutRepeats(c.Key, c.Verdicts, old)
 	}
 	if len(e.Verdicts) > 0 {

@@ -51,6 +51,8 @@ func (h *home) expire(x *expiry) bool {
 			return false
 		}
 	}
-	h.propose(&replica.Entry{Op: replica.Expire, Key: x.key, Keep: h.replica.CountPieces(x.key), Data: x.listed})
+	rec := h.replica.Committed(x.key)
+	tombstone := h.tombstoneFor(&rec).Append(nil)
+	h.propose(&replica.Entry{Op: replica.Expire, Key: x.key, Header: tombstone, Keep: h.replica.CountPieces(x.key), Data: x.listed})
 	return true
 }

@@ -16,6 +16,7 @@ func (s *Set) review() {
 	s.reviewAll(replica.Timed)
 	s.sweepBudget = s.indexBudget
 	s.reviewAll(replica.Unfinished)
+	s.prune()
 }
 
 func (s *Set) reviewAll(standing replica.Standing) {

@@ -32,18 +32,26 @@ func (h *home) lost(rec *replica.Record) bool { return len(rec.State) == 0 || h.
 // build on, it first makes one that is. It fails while the rules are still on their way.
 func (h *home) current(key string) (rec replica.Record, ok bool) {
 	rec = h.replica.Latest(key)
-	if rec.Version == 0 || !h.lost(&rec) {
+	end := h.replica.End()
+	switch {
+	case rec.Version == 0:
+		ok = h.revive(key)
+	case h.lost(&rec):
+		ok = h.settle(key, &rec, 0)
+	default:
 		return rec, true
 	}
-	ok = h.settle(key, &rec, 0)
-	return h.replica.Latest(key), ok
+	if h.replica.End() != end {
+		rec = h.replica.Latest(key)
+	}
+	return rec, ok
 }
 
 // resolveDoubt gives a monitor the "*" verdict that it is owed, ahead of the sweep.
 // A key that only a drop filter knows gets its monitor this way.
 func (h *home) resolveDoubt(key string) {
 	rec := h.replica.Latest(key)
-	if rec.Version == 0 && h.dropped(key) {
+	if rec.Version == 0 && h.dropped(key) && h.replica.Tombstone(key).Until <= h.env.Now {
 		rec.Rules, rec.Touched = h.env.NewestRules(), h.env.Now
 		h.settle(key, &rec, 0)
 	} else if rec.Version != 0 && h.inDoubt(key, &rec) {

@@ -36,7 +36,8 @@ type timers struct {
 	reviewing    replica.Standing
 	reviewCursor string
 
-	losses losses
+	losses  losses
+	pruning pruning
 	// expiring has the expiries that are not done yet.
 	expiring []expiry
 }

@@ -26,11 +26,7 @@ func isMark(v verdict.Verdict) bool { return v.Rule == verdict.Monitor }
 // Check lets a healed cluster settle, and holds the record against the promises.
 func (l *Workload) Check() error {
 	w := l.world
-	if !w.RunUntil(2*time.Minute, func() bool { return l.Done() && w.Healthy() }) {
-		w.Failf("the healed cluster is stuck: %d events or requests unanswered; %s", l.open, w.describe())
-	}
-	w.Run(max(w.Pending, within) + 5*time.Second)
-	all, err := w.ReadAll()
+	all, err := l.settle()
 	if err != nil {
 		return err
 	}

@@ -225,5 +225,6 @@ func (l *Workload) outliveRetention(mix Mix) error {
 	if len(behind.Verdicts) < len(l.final) && !errors.Is(behind.Ended, request.ErrGone) {
 		w.Failf("a cursor behind the horizon gave %d of %d verdicts, and ended with: %v", len(behind.Verdicts), len(l.final), behind.Ended)
 	}
+	l.sendLate(due)
 	return w.Err()
 }

@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"iter"
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/disk"
+)
+
+// Fingerprint stands for a monitor's name in the table of tombstones. A new key matches one of n
+// tombstones with a chance of n in 2^64, which is under one in a billion for up to 18 billion in a shard.
+type Fingerprint [8]byte
+
+// FingerprintOf is independent of the hash that picks the shard.
+func FingerprintOf(name string) Fingerprint {
+	sum := sha256.Sum256(codec.Unview(name))
+	return Fingerprint(sum[:len(Fingerprint{})])
+}
+
+// Tombstone is what remains of an expired monitor, so that its key is not taken for a new one.
+// The zero value says that there is none.
+type Tombstone struct {
+	Until  time.Duration // in whole seconds of cluster time
+	Marked bool          // the monitor had its "*" verdict
+}
+
+// Append encodes the tombstone, as its table and the Header of an Expire entry hold it.
+func (t Tombstone) Append(b []byte) []byte {
+	return codec.Bool(codec.Uint(b, uint64(t.Until/time.Second)), t.Marked)
+}
+
+func readTombstone(value []byte) Tombstone {
+	in := codec.NewReader(value)
+	return Tombstone{time.Duration(in.Uint()) * time.Second, in.Bool()}
+}
+
+func (r *Replica) tombstones() disk.Space { return firstTombstoneSpace + disk.Space(r.shard) }
+
+// Tombstone returns a key's tombstone as of the log's end. It may be past its time.
+func (r *Replica) Tombstone(name string) Tombstone {
+	if r.InTail(HashKey(name)) {
+		for i := r.TailLen() - 1; i >= 0; i-- {
+			if e := r.Entry(i); e.Op == Expire && e.Key == name {
+				return readTombstone(e.Header)
+			}
+		}
+	}
+	r.disk.fingerprint = FingerprintOf(name)
+	return readTombstone(r.disk.Get(r.tombstones(), codec.View(r.disk.fingerprint[:])))
+}
+
+// FetchOrTombstone is Fetch. For a key that has no monitor, it goes on to fetch the tombstone.
+func (r *Replica) FetchOrTombstone(name string) disk.Read {
+	read := r.Fetch(name)
+	if read != 0 || r.disk.Get(r.monitors, name) != nil {
+		return read
+	}
+	r.disk.fingerprint = FingerprintOf(name)
+	return r.disk.Fetch(r.tombstones(), codec.View(r.disk.fingerprint[:]))
+}
+
+// Tombstones yields the committed tombstones from a fingerprint on, but for those that the tail is about to replace.
+// The loop's body must not change the replica.
+func (r *Replica) Tombstones(from Fingerprint) iter.Seq2[Fingerprint, Tombstone] {
+	return func(yield func(Fingerprint, Tombstone) bool) {
+		replaced := map[Fingerprint]bool{}
+		for i := range r.TailLen() {
+			if e := r.Entry(i); e.Op == Expire {
+				replaced[FingerprintOf(e.Key)] = true
+			}
+		}
+		r.disk.Scan(r.tombstones(), string(from[:]), func(key string, value []byte) bool {
+			f := Fingerprint(codec.Unview(key))
+			return replaced[f] || yield(f, readTombstone(value))
+		})
+	}
+}
+
+// bury applies an Expire entry's tombstone. It reads nothing, so no member waits for its disk.
+func (r *Replica) bury(e *Entry) {
+	if len(e.Header) > 0 { // the first release's entries have none
+		r.disk.fingerprint = FingerprintOf(e.Key)
+		r.disk.Retire(r.tombstones(), codec.View(r.disk.fingerprint[:]), 0, e.Header)
+	}
+}
+
+// prune applies a Prune entry.
+func (r *Replica) prune(e *Entry) {
+	for f := range slices.Chunk(e.Data, len(Fingerprint{})) {
+		r.disk.Delete(r.tombstones(), codec.View(f))
+	}
+}

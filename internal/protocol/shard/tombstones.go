@@ -1,0 +1,86 @@
+package shard
+
+import (
+	"time"
+
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replica"
+)
+
+const (
+	// tombstoneSteps is how many different end times the tombstones of one retention have. Few values compress well.
+	tombstoneSteps = 16
+	// prunesPerRetention is how often in that time a shard's tombstones are looked through.
+	prunesPerRetention = 8
+	// prunePerTick is how many a node looks at in one tick: 50,000 a second.
+	prunePerTick = 1024
+)
+
+// pruning is a home's walk over its tombstones, which deletes those past their time.
+type pruning struct {
+	at   time.Duration // when the next walk begins
+	from replica.Fingerprint
+}
+
+// tombstoneFor returns the tombstone of a monitor that expires now. It lasts at least RetainIdle from its commit.
+func (h *home) tombstoneFor(rec *replica.Record) replica.Tombstone {
+	step := max(time.Second, (h.env.RetainIdle / tombstoneSteps).Truncate(time.Second))
+	until := (h.env.Now + h.env.RetainIdle + time.Second).Truncate(step) + step
+	return replica.Tombstone{Until: until, Marked: rec.Flags&peerproto.Marked != 0}
+}
+
+// revive gives a key with no monitor an Expired one, if a tombstone shows that it has had events before.
+// It fails while the rules are still on their way.
+func (h *home) revive(key string) (ok bool) {
+	tombstone := h.replica.Tombstone(key)
+	if tombstone.Until <= h.env.Now {
+		return true
+	}
+	rec := replica.Record{Header: replica.Header{Rules: h.env.NewestRules(), Touched: h.env.Now}}
+	if !h.load(key, &rec) {
+		return false
+	}
+	m, c := &h.set.monitor, peerproto.Commit{Key: key, Version: h.env.NewVersion(), Flags: peerproto.Expired}
+	m.Mark(verdict.Expired, "an event came after this key's monitor had expired, so the key's events are no longer judged")
+	if !tombstone.Marked {
+		c.Verdicts = env.AppendVerdicts(nil, m)
+	}
+	env.Describe(&c, m)
+	h.write(&c, &rec, rec.Header)
+	return true
+}
+
+// prune takes one shard's walk a little further.
+func (s *Set) prune() {
+	if len(s.homes) > 0 {
+		s.homes[s.ticks%len(s.homes)].prune()
+	}
+}
+
+func (h *home) prune() {
+	p := &h.timers.pruning
+	if h.env.Now < p.at || !h.serving() || !h.allStarted() || h.full() {
+		return
+	}
+	var lapsed []byte
+	looked, next := 0, replica.Fingerprint{}
+	for fingerprint, tombstone := range h.replica.Tombstones(p.from) {
+		if looked == prunePerTick {
+			next = fingerprint
+			break
+		}
+		looked++
+		if tombstone.Until <= h.env.Now {
+			lapsed = append(lapsed, fingerprint[:]...)
+		}
+	}
+	if len(lapsed) > 0 {
+		h.propose(&replica.Entry{Op: replica.Prune, Data: lapsed})
+	}
+	p.from = next
+	if next == (replica.Fingerprint{}) {
+		p.at = h.env.Now + max(time.Second, h.env.RetainIdle/prunesPerRetention)
+	}
+}

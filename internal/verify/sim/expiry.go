@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// sendLate sends each expired key one of its events again and a new trigger, through a storm. Each
+// key must get "*" expired and nothing else, or nothing at all if it had a "*" before.
+func (l *Workload) sendLate(expired []*key) {
+	w := l.world
+	for _, k := range expired {
+		trigger := event.Event{Entity: Entity, Key: k.name, Type: "c", ID: event.ID{Source: "late", Seq: 1}, Attrs: []byte(`{"n":1}`)}
+		for _, e := range []event.Event{pick(w.Rand, k.events...), trigger} {
+			l.open++
+			w.After(w.Between(0, faultSpan), func() { w.Send(w.AnyReady(), e, func(request.Result) { l.open-- }) })
+		}
+	}
+	(&storm{world: w}).blow()
+	all, err := l.settle()
+	if err != nil {
+		return
+	}
+	for _, k := range expired {
+		got := slices.DeleteFunc(slices.Clone(all), func(v verdict.Verdict) bool { return v.Key != k.name })
+		_, wasMarked := l.final[instance{k.name, verdict.Instance{Rule: verdict.Monitor}}]
+		switch {
+		case wasMarked && len(got) == 0:
+		case !wasMarked && len(got) == 1 && isMark(got[0]) && got[0].Reason == verdict.Expired:
+		default:
+			w.Failf("%s had expired (with a mark: %v), and its late events gave %+v", k.name, wasMarked, got)
+		}
+	}
+	w.CheckCopies()
+}
+
+// settle lets a healed cluster answer everything and fire its deadlines, and returns all verdicts.
+func (l *Workload) settle() ([]verdict.Verdict, error) {
+	w := l.world
+	if !w.RunUntil(2*time.Minute, func() bool { return l.Done() && w.Healthy() }) {
+		w.Failf("the healed cluster is stuck: %d events or requests unanswered; %s", l.open, w.describe())
+	}
+	w.Run(max(w.Pending, within) + 5*time.Second)
+	return w.ReadAll()
+}
