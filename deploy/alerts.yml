@@ -43,13 +43,21 @@ groups:
           summary: "{{ $labels.instance }} can't be scraped"
           description: Services that send only to this node fill their buffers, and then drop events.
 
-      - alert: RoveNodeNotReady
-        expr: rove_ready == 0 or rove_core_responding == 0
+      - alert: RoveNodeExcluded
+        expr: max by (job) (rove_cluster_nodes{state="down"}) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} takes no events"
-          description: Its /readyz and its log say why.
+          summary: "The cluster takes {{ $value }} nodes for dead"
+          description: They have crashed, are cut off, or have a disk that hangs. `rove status` names them.
+
+      - alert: RoveNodeNotReady
+        expr: rove_ready == 0 or rove_core_responding == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} can't get events acknowledged"
+          description: It may be cut off, or its disk may hang. Its /readyz and its log say why.
 
       - alert: RoveEventsDropped
         expr: sum by (job) (increase(rove_events_dropped_total[10m])) > 0
@@ -67,6 +75,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps telling senders to try again"
           description: It is overloaded, or can't reach some shards.
+
+      - alert: RoveTooManyConnections
+        expr: rate(rove_http_crowded_total[5m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses new streams"
+          description: Half of its file descriptors are in use. Raise its limit on open files, or spread the senders.
 
       - alert: RoveConflicts
         expr: sum by (job) (increase(rove_conflicts_total[10m])) > 0

@@ -20,10 +20,12 @@ tests:
       - {series: 'up{job="rove",instance="b"}', values: 0x1500}
       - {series: 'rove_ready{job="rove",instance="a"}', values: 0x1500}
       - {series: 'rove_has_leader{job="rove",instance="a"}', values: 0x1500}
+      - {series: 'rove_cluster_nodes{job="rove",instance="a",state="down"}', values: 1x1500}
       - {series: 'rove_shards_lost{job="rove",instance="a"}', values: 3x1500}
       - {series: 'rove_shards_unavailable{job="rove",instance="a"}', values: 3x1500}
       - {series: 'rove_shards_under_replicated{job="rove",instance="a"}', values: 3x1500}
       - {series: 'rove_events_dropped_total{job="rove",instance="a"}', values: 0+1x1500}
+      - {series: 'rove_http_crowded_total{job="rove",instance="a"}', values: 0+1x1500}
       - {series: 'rove_conflicts_total{job="rove",instance="a"}', values: 0+1x1500}
       - {series: 'rove_http_refusals_total{job="rove",instance="a",code="busy"}', values: 0+1x1500}
       - {series: 'rove_syncs_total{job="rove",instance="a"}', values: 0+600x1500}
@@ -32,4 +34,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 25h
-        exp_samples: [{labels: "{}", value: 11}]
+        exp_samples: [{labels: "{}", value: 13}]

@@ -15,20 +15,21 @@ type Code string
 
 // The error codes.
 const (
-	BadRequest       Code = "bad_request"
-	BadEvent         Code = "bad_event"
-	UnknownEntity    Code = "unknown_entity"
-	BadRules         Code = "bad_rules"
-	BadCursor        Code = "bad_cursor"
-	Unauthorized     Code = "unauthorized"
-	Forbidden        Code = "forbidden"
-	NotFound         Code = "not_found"
-	MethodNotAllowed Code = "method_not_allowed"
-	CursorGone       Code = "cursor_gone"
-	TooLarge         Code = "too_large"
-	Busy             Code = "busy"
-	NotReady         Code = "not_ready"
-	Unavailable      Code = "unavailable"
+	BadRequest          Code = "bad_request"
+	BadEvent            Code = "bad_event"
+	UnknownEntity       Code = "unknown_entity"
+	BadRules            Code = "bad_rules"
+	BadCursor           Code = "bad_cursor"
+	Unauthorized        Code = "unauthorized"
+	Forbidden           Code = "forbidden"
+	NotFound            Code = "not_found"
+	MethodNotAllowed    Code = "method_not_allowed"
+	CursorGone          Code = "cursor_gone"
+	TooLarge            Code = "too_large"
+	UnsupportedEncoding Code = "unsupported_encoding"
+	Busy                Code = "busy"
+	NotReady            Code = "not_ready"
+	Unavailable         Code = "unavailable"
 )
 
 // Error is the body of every answer with a status of 400 or more, except 409.

@@ -15,7 +15,8 @@ const (
 	// stalledAfter is how long a sync may take before the node asks to be evicted.
 	stalledAfter = 500 * time.Millisecond
 	// Cluster time is saved this often while there are other writes, and while there are none.
-	busyClock, idleClock = 500 * time.Millisecond, 10 * time.Second
+	// The idle writes also show within seconds that a disk hangs.
+	busyClock, idleClock = 500 * time.Millisecond, 2 * time.Second
 	// probeClock applies to a node that waits for seats. It writes nothing else, and must not get them with a disk that hangs.
 	probeClock = 100 * time.Millisecond
 )

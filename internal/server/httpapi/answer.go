@@ -22,20 +22,21 @@ const (
 )
 
 var statusOf = map[schema.Code]int{
-	schema.BadRequest:       http.StatusBadRequest,
-	schema.BadEvent:         http.StatusBadRequest,
-	schema.UnknownEntity:    http.StatusBadRequest,
-	schema.BadRules:         http.StatusBadRequest,
-	schema.BadCursor:        http.StatusBadRequest,
-	schema.Unauthorized:     http.StatusUnauthorized,
-	schema.Forbidden:        http.StatusForbidden,
-	schema.NotFound:         http.StatusNotFound,
-	schema.MethodNotAllowed: http.StatusMethodNotAllowed,
-	schema.CursorGone:       http.StatusGone,
-	schema.TooLarge:         http.StatusRequestEntityTooLarge,
-	schema.Busy:             http.StatusTooManyRequests,
-	schema.NotReady:         http.StatusServiceUnavailable,
-	schema.Unavailable:      http.StatusServiceUnavailable,
+	schema.BadRequest:          http.StatusBadRequest,
+	schema.BadEvent:            http.StatusBadRequest,
+	schema.UnknownEntity:       http.StatusBadRequest,
+	schema.BadRules:            http.StatusBadRequest,
+	schema.BadCursor:           http.StatusBadRequest,
+	schema.Unauthorized:        http.StatusUnauthorized,
+	schema.Forbidden:           http.StatusForbidden,
+	schema.NotFound:            http.StatusNotFound,
+	schema.MethodNotAllowed:    http.StatusMethodNotAllowed,
+	schema.CursorGone:          http.StatusGone,
+	schema.TooLarge:            http.StatusRequestEntityTooLarge,
+	schema.UnsupportedEncoding: http.StatusUnsupportedMediaType,
+	schema.Busy:                http.StatusTooManyRequests,
+	schema.NotReady:            http.StatusServiceUnavailable,
+	schema.Unavailable:         http.StatusServiceUnavailable,
 }
 
 // answerError is an error that already has its answer.
@@ -52,7 +53,7 @@ func lineRefusal(code schema.Code, line int, cause error) error {
 }
 
 func notReady(standing *Standing) error {
-	return refusal(schema.NotReady, "this node is not ready: %s", standing.Why)
+	return refusal(schema.NotReady, "this node is not ready: %s", standing.unfit())
 }
 
 // describe gives the answer for an error. Whatever is not the caller's fault is worth another try.
@@ -93,7 +94,7 @@ func (s *Server) refuse(w http.ResponseWriter, r *http.Request, err error) {
 		_ = control.Flush()
 		drain(w, r)
 		return
-	case r.ContentLength != 0 && r.Header.Get("Expect") == "" && !drain(w, r):
+	case errors.Is(err, errStalled), r.ContentLength != 0 && r.Header.Get("Expect") == "" && !drain(w, r):
 		w.Header().Set("Connection", "close")
 	}
 	writeJSON(w, status, body)

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 
 	"rove.example/rove/internal/engine/rules"
@@ -52,8 +53,18 @@ type Standing struct {
 	// Ready means that the node takes events. If it does not, Why says so in plain words.
 	Ready bool
 	Why   string
+	// Trouble says why senders had better use another node, though this one may still try their events. It is "" if all is well.
+	Trouble string
 	// Leader is the control group's leader, or 0 while this node hears from none.
 	Leader cluster.NodeID
+}
+
+// unfit says why the node should get no events, or is "" if it should.
+func (s *Standing) unfit() string {
+	if !s.Ready {
+		return cmp.Or(s.Why, "it takes no events")
+	}
+	return s.Trouble
 }
 
 // Subscription is one reader's place in the cluster's verdicts, for one goroutine.

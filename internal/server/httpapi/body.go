@@ -1,11 +1,14 @@
 package httpapi
 
 import (
+	"compress/gzip"
 	"context"
 	"errors"
 	"io"
 	"net/http"
 	"os"
+	"strings"
+	"sync"
 	"time"
 
 	"rove.example/rove/internal/model/event"
@@ -15,18 +18,27 @@ import (
 const (
 	// postPatience is how long a body waits for room, in all, before it gets 429.
 	postPatience = 400 * time.Millisecond
-	// firstChunk is the first guess at the size of a body that states none.
+	// stalledAfter is how long a body may make no progress while others wait for its room.
+	stalledAfter = postPatience / 2
+	// firstChunk is the most room that a body gets before any of it has arrived.
 	firstChunk = 16 << 10
 )
 
+var errStalled = refusal(schema.Busy, "the body stopped arriving while others waited for its room: send it again, to any node")
+
 // readBody fills p.body, taking its room from the budget first.
 func (s *Server) readBody(w http.ResponseWriter, r *http.Request, p *post) error {
-	size := int(r.ContentLength)
-	if size < 0 {
-		size = firstChunk
+	body := s.watchUpload(w, r.Body)
+	defer body.end()
+	stated, limit := r.ContentLength >= 0, event.MaxBodyBytes
+	if stated {
+		limit = int(r.ContentLength)
 	}
-	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout)) // not every ResponseWriter has deadlines
-	for filled, patience := 0, postPatience; ; size = min(size*4, event.MaxBodyBytes) {
+	filled, patience := 0, postPatience
+	for size := min(firstChunk, limit); ; size = min(size*4, limit) {
+		if stated && filled > 0 {
+			size = limit
+		}
 		asked := time.Now()
 		if !s.grow(r.Context(), p, size, patience) {
 			return errBusy
@@ -34,13 +46,13 @@ func (s *Server) readBody(w http.ResponseWriter, r *http.Request, p *post) error
 		patience -= time.Since(asked)
 		var err error
 		for n := 0; filled < size && err == nil; filled += n {
-			n, err = r.Body.Read(p.body.bytes[filled:])
+			n, err = body.Read(p.body.bytes[filled:])
 		}
-		if err == nil && r.ContentLength < 0 {
-			if size < event.MaxBodyBytes {
-				continue
-			}
-			if _, err = io.CopyN(io.Discard, r.Body, 1); err == nil {
+		if err == nil && size < limit {
+			continue
+		}
+		if err == nil && !stated {
+			if _, err = io.CopyN(io.Discard, body, 1); err == nil {
 				return errBodyTooLarge
 			}
 		}
@@ -52,9 +64,73 @@ func (s *Server) readBody(w http.ResponseWriter, r *http.Request, p *post) error
 	}
 }
 
+// upload is a body that holds room while it arrives. It is cut off if it stalls while others wait for room.
+type upload struct {
+	body    io.Reader
+	control *http.ResponseController
+	budget  *budget
+
+	mu      sync.Mutex
+	timer   *time.Timer
+	arrived int  // bytes since the last check
+	reading bool // it waits for its sender, and not for room
+	cut     bool
+	over    bool
+}
+
+func (s *Server) watchUpload(w http.ResponseWriter, body io.Reader) *upload {
+	u := &upload{body: body, control: http.NewResponseController(w), budget: s.budget}
+	_ = u.control.SetReadDeadline(time.Now().Add(bodyTimeout)) // not every ResponseWriter has deadlines
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.timer = time.AfterFunc(stalledAfter, u.check)
+	return u
+}
+
+// Read implements io.Reader.
+func (u *upload) Read(p []byte) (int, error) {
+	u.mu.Lock()
+	u.reading = true
+	u.mu.Unlock()
+	n, err := u.body.Read(p)
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.reading, u.arrived = false, u.arrived+n
+	if u.cut {
+		return n, errStalled
+	}
+	return n, err
+}
+
+func (u *upload) check() {
+	// Less than a packet in stalledAfter is no progress.
+	const progressBytes = 1 << 10
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	switch {
+	case u.over:
+	case u.reading && u.arrived < progressBytes && u.budget.crowded():
+		u.cut = true
+		_ = u.control.SetReadDeadline(time.Now())
+	default:
+		u.arrived = 0
+		u.timer.Reset(stalledAfter)
+	}
+}
+
+func (u *upload) end() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.over = true
+	u.timer.Stop()
+}
+
 // unreadable is the refusal of a body that did not arrive whole.
 func unreadable(err error) error {
-	if errors.Is(err, os.ErrDeadlineExceeded) {
+	switch {
+	case errors.Is(err, errStalled):
+		return err
+	case errors.Is(err, os.ErrDeadlineExceeded):
 		return refusal(schema.Unavailable, "the body did not arrive within %v: send it again, or in smaller parts", bodyTimeout)
 	}
 	return refusal(schema.BadRequest, "the body can't be read: %v", err)
@@ -73,4 +149,34 @@ func (s *Server) grow(ctx context.Context, p *post, size int, patience time.Dura
 		old.free()
 	}
 	return true
+}
+
+// decoded returns the request with its Content-Encoding undone. The limits on a body count what comes out.
+func decoded(r *http.Request) (*http.Request, error) {
+	switch encoding := strings.Join(r.Header["Content-Encoding"], ","); strings.ToLower(encoding) {
+	case "", "identity":
+		return r, nil
+	case "gzip", "x-gzip":
+		plain := *r
+		plain.Body, plain.ContentLength = &gzipBody{ReadCloser: r.Body}, -1
+		return &plain, nil
+	default:
+		return r, refusal(schema.UnsupportedEncoding, "the Content-Encoding %.100q is not supported: send gzip, or a plain body", encoding)
+	}
+}
+
+// gzipBody reads nothing until it is read itself, when the handler has set its deadline.
+type gzipBody struct {
+	io.ReadCloser
+	plain *gzip.Reader
+}
+
+// Read implements io.Reader.
+func (b *gzipBody) Read(p []byte) (n int, err error) {
+	if b.plain == nil {
+		if b.plain, err = gzip.NewReader(b.ReadCloser); err != nil {
+			return 0, err
+		}
+	}
+	return b.plain.Read(p)
 }

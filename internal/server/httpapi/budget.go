@@ -199,3 +199,10 @@ func (b *budget) inUse() int {
 	defer b.mu.Unlock()
 	return b.used
 }
+
+// crowded reports whether any sender waits for room.
+func (b *budget) crowded() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(b.light.forRoom)+len(b.heavy.forRoom) > 0
+}

@@ -31,7 +31,7 @@ func nodeNames(view *cluster.View, ids []cluster.NodeID) []string {
 }
 
 func (s *Server) getReady(*http.Request) (any, error) {
-	if standing := s.backend.Standing(); !standing.Ready {
+	if standing := s.backend.Standing(); standing.unfit() != "" {
 		return nil, notReady(standing)
 	}
 	return map[string]bool{"ready": true}, nil
@@ -59,7 +59,7 @@ func (s *Server) postRecover(r *http.Request) (any, error) {
 func describeCluster(standing *Standing) schema.Cluster {
 	view := standing.View
 	state := schema.Cluster{
-		ID: fmt.Sprintf("%016x", view.Cluster), Self: nodeName(view, standing.Self), Ready: standing.Ready,
+		ID: fmt.Sprintf("%016x", view.Cluster), Self: nodeName(view, standing.Self), Ready: standing.unfit() == "",
 		Leader: nodeName(view, standing.Leader), Voters: []string{}, Nodes: []schema.Node{},
 		Shards: len(view.Shards), UnderReplicated: view.UnderReplicated(), VotersBehind: view.VotersBehind,
 		RulesVersion: uint64(len(view.Rules)),
@@ -69,16 +69,13 @@ func describeCluster(standing *Standing) schema.Cluster {
 		shard := &view.Shards[i]
 		state.Epochs += shard.Epoch
 		homes[shard.Home()]++
-		working := 0
 		for _, m := range shard.Members {
-			if seats[m.Node]++; view.Node(m.Node).Working() {
-				working++
-			}
+			seats[m.Node]++
 		}
 		if shard.Lost {
 			state.Lost++
 		}
-		if shard.Lost || shard.Mode != cluster.Normal || working < 2 || !view.Node(shard.Home()).Working() {
+		if !view.Serves(shard) {
 			state.Unavailable++
 		}
 	}
@@ -116,7 +113,7 @@ func problem(standing *Standing, state *schema.Cluster) string {
 	add(state.Leader == "", "This node hears from no leader, so its picture may be old, and nodes, shards and rules can't change. "+
 		"If most of the voters (%s) are gone for good, run `rove recover`.", strings.Join(state.Voters, ", "))
 	add(state.Unavailable > state.Lost, "%d of %d shards are not serving, and their keys wait.", state.Unavailable-state.Lost, state.Shards)
-	add(!standing.Ready, "This node takes no events: %s.", standing.Why)
+	add(!state.Ready, "This node is not ready: %s.", standing.unfit())
 	add(len(down) > 0, "Down: %s.", strings.Join(down, ", "))
 	add(state.ShardsBehind() > 0, "%d of %d shards are not fully copied.", state.ShardsBehind(), state.Shards)
 	add(state.VotersBehind > 0, "%d of %d voters are down or catching up.", state.VotersBehind, len(state.Voters))

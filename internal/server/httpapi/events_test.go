@@ -175,3 +175,12 @@ func BenchmarkPost100Events(b *testing.B) {
 		post()
 	}
 }
+
+func TestNodeInTroubleIsNotReadyAndStillTries(t *testing.T) {
+	h := start(t)
+	h.change(func(s *Standing) { s.Trouble = "its disk hangs" })
+	h.contains(h.get("/readyz", 503), "its disk hangs")
+	h.contains(h.get("/metrics", 200), "rove_ready 0")
+	h.contains(h.get("/v1/cluster", 200), `"ready":false`, "its disk hangs")
+	h.post(line("A", "paid"), 200)
+}

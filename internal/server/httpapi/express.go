@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"net"
 	"net/http"
 	"sync"
 	"time"
@@ -42,9 +41,6 @@ type expressLane struct {
 	reader *bufio.Reader
 }
 
-// streakKey finds a connection's count of small posts in a row.
-type streakKey struct{}
-
 // Attach makes s the handler of a server that has an IdleTimeout, and does not serve yet.
 // With TLS, the listener under that server must be a poll.Listener.
 func (s *Server) Attach(server *http.Server) error {
@@ -59,9 +55,7 @@ func (s *Server) Attach(server *http.Server) error {
 		reader: bufio.NewReaderSize(nil, expressHeadBytes),
 	}
 	server.Handler = lane
-	server.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
-		return context.WithValue(ctx, streakKey{}, new(int))
-	}
+	server.ConnContext = s.withConnection
 	go func() { _ = server.Serve(lane.returns) }() // it ends when the server does
 	s.spawn(func() {
 		<-s.ctx.Done()
@@ -83,10 +77,16 @@ func (x *expressLane) drain() {
 
 // ServeHTTP takes the connection over once it has earned that.
 func (x *expressLane) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	streak := r.Context().Value(streakKey{}).(*int)
+	conn := connectionOf(r)
+	if conn.brief {
+		x.server.serveOnce(w, r)
+		return
+	}
+	conn.smallPosts++
 	if !x.suits(r) {
-		*streak = 0
-	} else if *streak++; *streak >= expressAfter && x.adopt(w, r) {
+		conn.smallPosts = 0
+	}
+	if conn.smallPosts >= expressAfter && x.adopt(w, r) {
 		return
 	}
 	x.server.ServeHTTP(w, r)
@@ -95,7 +95,7 @@ func (x *expressLane) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // suits reports whether a request is a small post that Server.ServeHTTP would pass to postEvents.
 func (x *expressLane) suits(r *http.Request) bool {
 	return r.Method == http.MethodPost && r.RequestURI == "/v1/events" && r.Proto == "HTTP/1.1" && r.Host != "" && !r.Close &&
-		r.ContentLength > 0 && r.ContentLength <= expressBodyBytes && r.Header["Expect"] == nil &&
+		r.ContentLength > 0 && r.ContentLength <= expressBodyBytes && r.Header["Expect"] == nil && r.Header["Content-Encoding"] == nil &&
 		x.server.authorized(r) && x.server.origins.Check(r) == nil
 }
 

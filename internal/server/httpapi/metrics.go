@@ -17,18 +17,20 @@ type metrics struct {
 	handler  http.Handler
 	refusals *prometheus.CounterVec
 	streams  prometheus.Gauge
+	brief    prometheus.Counter
 }
 
 func newMetrics(s *Server) *metrics {
 	m := &metrics{
 		refusals: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "rove_http_refusals_total", Help: "Calls answered with an error."}, []string{"code"}),
 		streams:  prometheus.NewGauge(prometheus.GaugeOpts{Name: "rove_client_streams", Help: "Open streams from client libraries."}),
+		brief:    prometheus.NewCounter(prometheus.CounterOpts{Name: "rove_http_crowded_total", Help: "Connections that could not stay open, for want of descriptors."}),
 	}
 	for code := range statusOf {
 		m.refusals.WithLabelValues(string(code))
 	}
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(m.refusals, m.streams, scraper{s},
+	registry.MustRegister(m.refusals, m.streams, m.brief, scraper{s},
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	m.handler = promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError, DisableCompression: true})
 	return m
@@ -43,7 +45,7 @@ func (c scraper) Collect(out chan<- prometheus.Metric) {
 	s, page := c.server, page(out)
 	standing := s.backend.Standing()
 	page.gauge("rove_build_info", "The node's version.", 1, "version", s.options.Version)
-	page.gauge("rove_ready", "1 if this node takes events.", oneIf(standing.Ready))
+	page.gauge("rove_ready", "1 if this node can get events acknowledged, as in /readyz.", oneIf(standing.unfit() == ""))
 	page.gauge("rove_has_leader", "1 if this node hears from the control group's leader.", oneIf(standing.Leader != 0))
 	page.gauge("rove_ingest_bytes", "Memory held by events that are not yet answered.", float64(s.budget.inUse()))
 	page.counter("rove_events_dropped_total", "Events that this node's senders say they dropped.", s.drops.total.Load())

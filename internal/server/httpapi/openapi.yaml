@@ -46,6 +46,7 @@ paths:
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "413": {$ref: "#/components/responses/TooLarge"}
+        "415": {$ref: "#/components/responses/Bad"}
         "429": {$ref: "#/components/responses/TryAgain"}
         "503": {$ref: "#/components/responses/TryAgain"}
   /v1/stream:
@@ -58,6 +59,7 @@ paths:
         "101": {description: Binary frames follow.}
         "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/TryAgain"}
   /v1/verdicts:
     get:
@@ -81,6 +83,7 @@ paths:
           content: {application/x-ndjson: {schema: {type: string}}}
         "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "410":
           description: The cursor is older than the verdicts that are kept.
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
@@ -98,6 +101,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Monitor"}}}
         "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/TryAgain"}
   /v1/monitors/{entity}/{key}/events:
@@ -113,6 +117,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Trace"}}}
         "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/TryAgain"}
   /v1/monitors/{entity}/{key}/explanation:
     parameters:
@@ -127,6 +132,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}
         "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/TryAgain"}
   /v1/rules:
@@ -140,6 +146,7 @@ paths:
             Rove-Rules-Version: {required: true, schema: {type: integer}}
           content: {application/yaml: {}}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/TryAgain"}
     put:
@@ -159,6 +166,7 @@ paths:
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "413": {$ref: "#/components/responses/TooLarge"}
+        "415": {$ref: "#/components/responses/Bad"}
         "503": {$ref: "#/components/responses/TryAgain"}
   /v1/rules/status:
     get:
@@ -169,6 +177,7 @@ paths:
           description: The rules.
           content: {application/json: {schema: {$ref: "#/components/schemas/RulesStatus"}}}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/TryAgain"}
   /v1/cluster:
     get:
@@ -179,6 +188,7 @@ paths:
           description: The cluster.
           content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/TryAgain"}
   /v1/cluster/stats:
     get:
@@ -189,6 +199,7 @@ paths:
           description: The counters.
           content: {application/json: {schema: {$ref: "#/components/schemas/ClusterStats"}}}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/TryAgain"}
   /v1/cluster/recover:
     post:
@@ -210,6 +221,7 @@ paths:
       responses:
         "200": {description: The description., content: {application/yaml: {}}}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
   /metrics:
     get:
       operationId: getMetrics
@@ -217,6 +229,7 @@ paths:
       responses:
         "200": {description: Prometheus text., content: {text/plain: {schema: {type: string}}}}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
   /readyz:
     get:
       operationId: getReady
@@ -243,7 +256,7 @@ components:
       description: The token is missing or wrong.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     Forbidden:
-      description: A browser sent this for a page from another origin.
+      description: The token does not allow this call, or a browser sent it for a page from another origin.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     NotFound:
       description: There is no such thing.
@@ -546,7 +559,7 @@ components:
         code:
           type: string
           enum: [bad_request, bad_event, unknown_entity, bad_rules, bad_cursor, unauthorized, forbidden, not_found,
-            method_not_allowed, cursor_gone, too_large, busy, not_ready, unavailable]
+            method_not_allowed, cursor_gone, too_large, unsupported_encoding, busy, not_ready, unavailable]
         error: {type: string, description: The cause in plain words.}
         line: {type: integer, description: "The first bad line of the body, from 1."}
         mistakes:

@@ -19,6 +19,7 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/storage/tracelog"
+	"rove.example/rove/internal/sys/fdlimit"
 	"rove.example/rove/internal/sys/poll"
 )
 
@@ -33,6 +34,8 @@ type Options struct {
 	Trace   *tracelog.Log
 	Log     *slog.Logger
 	Version string
+	// Lasting bounds the connections that may stay open. Any other gets one call that is no stream.
+	Lasting fdlimit.Ceiling
 	// Retain is how long repeats are recognised. Senders are told, so that they give up sooner.
 	Retain time.Duration
 }
@@ -136,9 +139,39 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		// With no token, any page in the user's browser could otherwise post to a node on loopback.
 		s.refuse(w, r, refusal(schema.Forbidden, "a page from another origin may not change anything"))
 	default:
-		s.mux.ServeHTTP(w, r)
+		s.route(w, r)
 	}
 }
+
+func (s *Server) route(w http.ResponseWriter, r *http.Request) {
+	r, err := decoded(r)
+	if err != nil {
+		w.Header().Set("Accept-Encoding", "gzip")
+		s.refuse(w, r, err)
+		return
+	}
+	if r.Method == http.MethodHead {
+		ctx, cancel := context.WithCancel(r.Context())
+		defer cancel()
+		w, r = headWriter{w, cancel}, r.WithContext(ctx)
+	}
+	s.mux.ServeHTTP(w, r)
+}
+
+// headWriter ends a HEAD call when its answer's body begins, since a stream would never end by itself.
+type headWriter struct {
+	http.ResponseWriter
+	end context.CancelFunc
+}
+
+// Write implements http.ResponseWriter.
+func (w headWriter) Write(p []byte) (int, error) {
+	defer w.end()
+	return w.ResponseWriter.Write(p)
+}
+
+// Unwrap serves http.ResponseController.
+func (w headWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 // authorized compares hashes, so that its time tells nothing of the token, not even its length.
 func (s *Server) authorized(r *http.Request) bool {

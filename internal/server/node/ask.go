@@ -22,6 +22,8 @@ const (
 	question byte = iota
 	answer
 	failure
+	ping // answered on the core's goroutine: see health
+	pong
 )
 
 type handler = func(ctx context.Context, question []byte) ([]byte, error)
@@ -38,10 +40,10 @@ type reply struct {
 	err  error
 }
 
-// Handle implements api.Backend.
+// Handle implements httpapi.Backend.
 func (n *node) Handle(topic string, h handler) { n.asks.handlers.Store(topic, h) }
 
-// Ask implements api.Backend.
+// Ask implements httpapi.Backend.
 func (n *node) Ask(ctx context.Context, to cluster.NodeID, topic string, body []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -75,7 +77,11 @@ func (n *node) sendAsk(to cluster.NodeID, kind byte, id uint64, topic string, bo
 	}
 	frame := peerproto.Header{Cluster: s.View.Cluster, From: s.Self, To: to}.Append(nil, peerproto.Ask)
 	frame = codec.Bytes(codec.Fixed64(append(frame, kind), id), topic)
-	n.peers.Send(s.View.Node(to).Addr, append(frame, body...))
+	send := n.peers.Send
+	if kind == ping || kind == pong {
+		send = n.peers.SendUrgent
+	}
+	send(s.View.Node(to).Addr, append(frame, body...))
 }
 
 func (n *node) receiveAsk(frame []byte) {
@@ -84,28 +90,42 @@ func (n *node) receiveAsk(frame []byte) {
 	if s := n.Standing(); r.Err() != nil || s.View == nil || header.Cluster != s.View.Cluster || header.To != s.Self {
 		return
 	}
-	if kind != question {
-		if replies, ok := n.asks.open.LoadAndDelete(id); ok && kind == answer {
-			replies.(chan reply) <- reply{body: r.Rest()}
-		} else if ok {
-			replies.(chan reply) <- reply{err: errors.New(string(r.Rest()))}
-		}
-		return
+	switch kind {
+	case ping:
+		n.sendAsk(header.From, pong, id, "", nil)
+	case pong:
+		n.health.answered(header.From)
+	case answer:
+		n.asks.settle(id, reply{body: r.Rest()})
+	case failure:
+		n.asks.settle(id, reply{err: errors.New(string(r.Rest()))})
+	case question:
+		n.startAnswer(header.From, id, topic, r.Rest())
 	}
+}
+
+// settle passes a reply to its caller, if that still waits.
+func (a *asks) settle(id uint64, r reply) {
+	if replies, ok := a.open.LoadAndDelete(id); ok {
+		replies.(chan reply) <- r
+	}
+}
+
+func (n *node) startAnswer(from cluster.NodeID, id uint64, topic string, question []byte) {
 	select {
 	case n.asks.answering <- struct{}{}:
 	default:
-		n.sendAsk(header.From, failure, id, topic, []byte("too many questions at once"))
+		n.sendAsk(from, failure, id, topic, []byte("too many questions at once"))
 		return
 	}
 	go func() {
 		defer func() { <-n.asks.answering }()
 		ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 		defer cancel()
-		if body, err := n.answer(ctx, topic, r.Rest()); err != nil {
-			n.sendAsk(header.From, failure, id, topic, []byte(err.Error()))
+		if body, err := n.answer(ctx, topic, question); err != nil {
+			n.sendAsk(from, failure, id, topic, []byte(err.Error()))
 		} else {
-			n.sendAsk(header.From, answer, id, topic, body)
+			n.sendAsk(from, answer, id, topic, body)
 		}
 	}()
 }

@@ -22,6 +22,7 @@ import (
 	"rove.example/rove/internal/server/transport"
 	"rove.example/rove/internal/storage/store"
 	"rove.example/rove/internal/storage/tracelog"
+	"rove.example/rove/internal/sys/fdlimit"
 	"rove.example/rove/internal/sys/poll"
 )
 
@@ -39,7 +40,10 @@ type node struct {
 
 	standing atomic.Pointer[httpapi.Standing]
 	closing  atomic.Bool
+	stuck    atomic.Bool // the loop takes no turns
 	admitted time.Time
+	settled  bool // the shards were in order once, or settleTime has passed
+	health   health
 	complain rate.Sometimes
 }
 
@@ -53,7 +57,11 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	listener, err := listenHTTP(&cfg)
+	descriptors := fdlimit.OfProcess()
+	if descriptors.Limit < fdlimit.Least {
+		return fmt.Errorf("the limit on open files (ulimit -n) is %d, and a node needs %d or more", descriptors.Limit, fdlimit.Least)
+	}
+	listener, err := listenHTTP(&cfg, descriptors.Callers)
 	if err != nil {
 		return err
 	}
@@ -79,7 +87,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return errors.Join(err, n.store.Close())
 	}
 	defer trace.Close()
-	if err := n.connect(peerAddr.String()); err != nil {
+	if err := n.connect(peerAddr.String(), descriptors.Peers); err != nil {
 		return errors.Join(err, n.store.Close())
 	}
 	defer n.peers.Close()
@@ -87,8 +95,10 @@ func Run(ctx context.Context, cfg Config) error {
 	loopCtx, stopLoop := context.WithCancel(context.Background())
 	defer stopLoop()
 	go func() { failed <- n.loop(loopCtx) }()
+	go n.watchHealth(loopCtx)
 	handler := httpapi.New(n, httpapi.Options{
 		Token: cfg.Token, Poller: n.poller, Trace: trace, Log: cfg.Log, Version: cfg.Version, Retain: min(cfg.Retain, cfg.RetainIdle),
+		Lasting: descriptors.Lasting,
 	})
 	server := &http.Server{
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 256 << 10,
@@ -116,7 +126,7 @@ func Run(ctx context.Context, cfg Config) error {
 	return errors.Join(<-failed, n.store.Close())
 }
 
-func listenHTTP(cfg *Config) (net.Listener, error) {
+func listenHTTP(cfg *Config, ceiling fdlimit.Ceiling) (net.Listener, error) {
 	addr, err := cfg.listenAddress("--http", cfg.HTTP)
 	if err != nil {
 		return nil, err
@@ -130,22 +140,26 @@ func listenHTTP(cfg *Config) (net.Listener, error) {
 		// HTTP/1.1 only: the client library's stream is a protocol upgrade.
 		secure = &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}}
 	}
-	listener, err := net.ListenTCP("tcp", addr)
+	tcp, err := net.ListenTCP("tcp", addr)
 	if err != nil {
 		return nil, fmt.Errorf("--http: %w", err)
 	}
+	complain := rate.Sometimes{Interval: time.Minute}
+	listener := poll.Listener{TCPListener: tcp, Ceiling: ceiling, Refused: func() {
+		complain.Do(func() { cfg.Log.Warn("refused a caller", "error", fdlimit.ErrFull) })
+	}}
 	if secure != nil {
-		return tls.NewListener(poll.Listener{TCPListener: listener}, secure), nil
+		return tls.NewListener(listener, secure), nil
 	}
 	return listener, nil
 }
 
 // connect opens the peer port and recovers the core from the disk.
-func (n *node) connect(listen string) (err error) {
+func (n *node) connect(listen string, ceiling fdlimit.Ceiling) (err error) {
 	cfg := &n.cfg
 	n.peers, err = transport.Listen(transport.Config{
 		Listen: listen, Advertise: cfg.Advertise, Key: cfg.ClusterKey, Log: cfg.Log, Poller: n.poller, Deliver: n.deliver,
-		BulkBytes:   peerproto.BulkBytes,
+		BulkBytes: peerproto.BulkBytes, Ceiling: ceiling,
 		Unreachable: func(addr string) { n.poller.Post(func() { n.core.Enter().Control().Unreachable(addr) }) },
 	})
 	if err != nil {

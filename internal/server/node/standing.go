@@ -1,7 +1,9 @@
 package node
 
 import (
+	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
@@ -12,19 +14,70 @@ import (
 const settleTime = 3 * time.Second
 
 // Standing implements httpapi.Backend.
-func (n *node) Standing() *httpapi.Standing { return n.standing.Load() }
+func (n *node) Standing() *httpapi.Standing {
+	standing := n.standing.Load()
+	if !n.stuck.Load() {
+		return standing
+	}
+	stuck := *standing
+	stuck.Ready, stuck.Why = false, "its main loop is stuck"
+	return &stuck
+}
+
+// watchHealth has the loop do a round of its health check at a steady pace, and notices when the loop does not get to it.
+func (n *node) watchHealth(ctx context.Context) {
+	ticker := time.NewTicker(roundEvery)
+	defer ticker.Stop()
+	var waited atomic.Int32 // rounds since one was posted, while that has not run
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		rounds := waited.Add(1)
+		n.stuck.Store(rounds > silentRounds)
+		if rounds == 1 {
+			n.poller.Post(func() {
+				waited.Store(0)
+				n.stuck.Store(false)
+				n.checkHealth()
+			})
+		}
+	}
+}
+
+// checkHealth runs on the core's goroutine.
+func (n *node) checkHealth() {
+	core, before := n.core.Enter(), n.health.trouble
+	if core.View() == nil {
+		return
+	}
+	s := symptoms{view: core.View(), self: core.Control().Self(), syncWait: core.SyncWait(), acked: core.Stats().EventsAcked}
+	for _, peer := range n.health.round(s) {
+		n.sendAsk(peer, ping, 0, "", nil)
+	}
+	switch trouble := n.health.trouble; {
+	case trouble == before:
+	case trouble == "":
+		n.cfg.Log.Info("this node is ready again")
+	default:
+		n.cfg.Log.Warn("this node is not ready", "cause", trouble)
+	}
+}
 
 // publishStanding runs on the core's goroutine.
 func (n *node) publishStanding() {
-	control, last := n.core.Peek().Control(), n.Standing()
+	control, last := n.core.Peek().Control(), n.standing.Load()
 	s := httpapi.Standing{Self: control.Self(), View: n.core.Peek().View(), Leader: control.Leader(), Why: control.Why()}
 	if s.View != nil {
 		if n.admitted.IsZero() {
 			n.admitted = time.Now()
 		}
 		s.Rules = n.core.Peek().Rules()
-		s.Ready = last.Ready || time.Since(n.admitted) > settleTime ||
+		n.settled = n.settled || time.Since(n.admitted) > settleTime ||
 			!slices.ContainsFunc(s.View.Shards, func(s cluster.Shard) bool { return s.Mode != cluster.Normal })
+		s.Ready, s.Trouble = n.settled, n.health.trouble
 		if s.View != last.View {
 			n.warm(s.View, last.View)
 		}
@@ -32,6 +85,8 @@ func (n *node) publishStanding() {
 	switch {
 	case n.closing.Load():
 		s.Ready, s.Why = false, "this node is shutting down"
+	case n.health.alone:
+		s.Ready, s.Why = false, s.Trouble
 	case !s.Ready && s.Why == "":
 		s.Why = "this node is catching up"
 	}

@@ -48,7 +48,7 @@ func (t *Transport) handshake(conn net.Conn, dialled string) (l *link, err error
 	if err := conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return nil, err
 	}
-	s := &poll.Socket{TCPConn: conn.(*net.TCPConn)}
+	s := &poll.Socket{TCPConn: conn.(*net.TCPConn), Ceiling: t.config.Ceiling}
 	raw, err := s.SyscallConn()
 	if err != nil {
 		return nil, err

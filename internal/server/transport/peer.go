@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"net"
 	"strings"
 	"sync"
 	"syscall"
@@ -17,7 +16,7 @@ const (
 	// mismatchBackoff follows a failed handshake, which costs more and seldom mends by itself.
 	mismatchBackoff = time.Second
 	// Most dials give up quickly, so that a healed network is noticed soon. Every
-	// fourth is patient enough for a distant peer or a slow name lookup.
+	// fourth is patient enough for a distant peer.
 	quickDial, patientDial = 400 * time.Millisecond, 3 * time.Second
 	// Connections made within crossing of each other are taken as dialled from both ends at once.
 	crossing = time.Second
@@ -32,6 +31,7 @@ type peer struct {
 	t    *Transport
 	addr string
 	name string // under which it is dialled
+	ips  *addresses
 
 	mu sync.Mutex
 	// link carries frames. If both ends dialled at once, both choose the same
@@ -49,7 +49,7 @@ type peer struct {
 
 func newPeer(t *Transport, addr string) *peer {
 	addr = strings.Clone(addr)
-	return &peer{t: t, addr: addr, name: addr}
+	return &peer{t: t, addr: addr, name: addr, ips: &addresses{}}
 }
 
 // allowance bounds a queue, and yet lets a frame of any size through.
@@ -99,7 +99,7 @@ func (p *peer) wayRound() *peer {
 		return nil
 	}
 	if p.bypass == nil {
-		p.bypass = &peer{t: p.t, addr: p.addr, name: p.addr + bypassSuffix}
+		p.bypass = &peer{t: p.t, addr: p.addr, name: p.addr + bypassSuffix, ips: p.ips}
 	}
 	return p.bypass
 }
@@ -176,8 +176,7 @@ func (p *peer) dial(wait, timeout time.Duration) {
 }
 
 func (p *peer) connect(timeout time.Duration) (*link, error) {
-	dialer := net.Dialer{Timeout: timeout, KeepAlive: keepAlive}
-	conn, err := dialer.DialContext(p.t.ctx, "tcp", p.addr)
+	conn, err := p.dialTCP(timeout)
 	if err != nil {
 		return nil, err
 	}

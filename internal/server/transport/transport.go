@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rove.example/rove/internal/sys/fdlimit"
 	"rove.example/rove/internal/sys/poll"
 )
 
@@ -48,6 +49,8 @@ type Config struct {
 	Key string
 	// BulkBytes is the size from which a frame is bulk: MaxFrameBytes unless set.
 	BulkBytes int
+	// Ceiling bounds the connections' descriptors.
+	Ceiling fdlimit.Ceiling
 	// Poller reads the connections.
 	Poller *poll.Poller
 	// Deliver is called for each frame, on the poller's goroutine. The frame is valid only during the call.
@@ -58,6 +61,8 @@ type Config struct {
 	// live one that only dropped a connection is not.
 	Unreachable func(addr string)
 	Log         *slog.Logger
+
+	lookup lookupFunc // the system's resolver, but for tests
 }
 
 // Stats counts a Transport's work since it began.
@@ -111,6 +116,9 @@ func Listen(c Config) (*Transport, error) {
 	}
 	c.Advertise = cmp.Or(c.Advertise, t.listener.Addr().String())
 	c.BulkBytes = cmp.Or(c.BulkBytes, MaxFrameBytes)
+	if c.lookup == nil {
+		c.lookup = net.DefaultResolver.LookupHost
+	}
 	t.config = c
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	go t.accept()
@@ -213,6 +221,9 @@ func (t *Transport) accept() {
 		conn, err := t.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
+		}
+		if err == nil && !t.config.Ceiling.Admits(conn.(*net.TCPConn)) {
+			err = errors.Join(fdlimit.ErrFull, conn.Close())
 		}
 		if err != nil {
 			t.log.warn("can't accept a peer", t.config.Listen, err)

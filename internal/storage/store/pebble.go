@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"rove.example/rove/internal/sys/blockio"
+	"rove.example/rove/internal/sys/fdlimit"
 )
 
 // pebbleOptions sets Pebble up for little memory, for writes only by ingesting, and to tell h of its failures.
@@ -21,6 +22,7 @@ func pebbleOptions(dir directory, fresh bool, h *health, log *slog.Logger) *pebb
 		FormatMajorVersion: pebble.FormatFlushableIngestExcises, // the last with row blocks, which are cheaper to write
 		DisableWAL:         true,
 		MemTableSize:       256 << 10, // nothing writes it: tables are ingested
+		MaxOpenFiles:       fdlimit.OfProcess().Tables,
 		CacheSize:          4 << 20,
 		BytesPerSync:       blockio.TrickleBytes,
 		// Every checkpoint's file spans all keys, so each merge rewrites the level below: merge seldom.

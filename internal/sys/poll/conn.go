@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"rove.example/rove/internal/sys/fdlimit"
 )
 
 // Handler is one connection's reader. The poller's goroutine calls it, so it must not block.
@@ -34,6 +36,7 @@ type Conn struct {
 	poller  *Poller
 	handler Handler
 	fd      int
+	ceiling fdlimit.Ceiling
 	secure  *tls.Conn
 
 	// These belong to the poller's goroutine.
@@ -61,7 +64,7 @@ func (p *Poller) Adopt(stream net.Conn) (*Conn, error) {
 	if err != nil {
 		return nil, errors.Join(err, stream.Close())
 	}
-	c := &Conn{poller: p, secure: secure, ration: readBytes}
+	c := &Conn{poller: p, secure: secure, ceiling: socket.Ceiling, ration: readBytes}
 	if c.fd, err = socket.detach(); err != nil {
 		return nil, err
 	}

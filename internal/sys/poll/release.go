@@ -5,6 +5,8 @@ import (
 	"net"
 	"os"
 	"slices"
+
+	"rove.example/rove/internal/sys/fdlimit"
 )
 
 var errBusyConn = errors.New("the connection is closed, or has bytes left to send")
@@ -48,12 +50,16 @@ func (c *Conn) Release(unused []byte) (*Released, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !c.ceiling.Admits(tcp) {
+		return nil, errors.Join(fdlimit.ErrFull, tcp.Close())
+	}
 	c.cause, c.handler = net.ErrClosed, deaf{}
 	c.finish()
 
-	released := &Released{Conn: tcp, Unread: slices.Clone(unused)}
+	socket := Socket{TCPConn: tcp, Ceiling: c.ceiling}
+	released := &Released{Conn: &socket, Unread: slices.Clone(unused)}
 	if c.secure != nil {
-		*c.secure.NetConn().(*Socket), released.Conn = Socket{TCPConn: tcp}, c.secure
+		*c.secure.NetConn().(*Socket), released.Conn = socket, c.secure
 	}
 	return released, nil
 }

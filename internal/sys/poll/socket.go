@@ -6,13 +6,17 @@ import (
 	"net"
 
 	"golang.org/x/sys/unix"
+
+	"rove.example/rove/internal/sys/fdlimit"
 )
 
 // Socket is a TCP connection that a poller can take over from under TLS. Until
 // then it is an ordinary connection, fit for handshakes.
 type Socket struct {
 	*net.TCPConn
-	conn *Conn // once adopted
+	// Ceiling bounds the descriptors that the connection may move to.
+	Ceiling fdlimit.Ceiling
+	conn    *Conn // once adopted
 }
 
 // errDry ends a TLS read for now. TLS takes a temporary error as harmless.
@@ -41,16 +45,38 @@ func (s *Socket) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// Listener accepts Sockets.
-type Listener struct{ *net.TCPListener }
+// Listener accepts Sockets. It closes those past the Ceiling at once, so that their callers can try elsewhere.
+type Listener struct {
+	*net.TCPListener
+	Ceiling fdlimit.Ceiling
+	// Refused, if set, hears of each of those.
+	Refused func()
+}
 
 // Accept implements net.Listener.
 func (l Listener) Accept() (net.Conn, error) {
-	conn, err := l.AcceptTCP()
-	if err != nil {
-		return nil, err
+	for {
+		conn, err := l.AcceptTCP()
+		if err != nil {
+			return nil, err
+		}
+		if l.Ceiling.Admits(conn) {
+			return &Socket{TCPConn: conn, Ceiling: l.Ceiling}, nil
+		}
+		_ = conn.Close()
+		if l.Refused != nil {
+			l.Refused()
+		}
 	}
-	return &Socket{TCPConn: conn}, nil
+}
+
+// Below reports whether a connection that a poller could adopt has its descriptor below a ceiling.
+func Below(ceiling fdlimit.Ceiling, stream net.Conn) bool {
+	if released, ok := stream.(*Released); ok {
+		stream = released.Conn
+	}
+	socket, _, err := socketUnder(stream)
+	return err == nil && ceiling.Admits(socket)
 }
 
 // socketUnder returns the socket that a stream is, or runs on.
@@ -79,6 +105,9 @@ func (s *Socket) detach() (fd int, err error) {
 		return 0, err
 	}
 	controlErr := raw.Control(func(old uintptr) { fd, err = duplicate(old) })
+	if controlErr == nil && err == nil && !s.Ceiling.Allows(fd) {
+		return 0, errors.Join(fdlimit.ErrFull, unix.Close(fd))
+	}
 	return fd, errors.Join(controlErr, err)
 }
 

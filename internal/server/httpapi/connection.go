@@ -1,0 +1,45 @@
+package httpapi
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"strconv"
+
+	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/sys/poll"
+)
+
+var errCrowded = refusal(schema.Busy, "this node has too many connections for another stream: use another node, or raise its limit on open files")
+
+// connection is what the server keeps about one connection between its requests.
+type connection struct {
+	// brief means that it came when no more could stay open.
+	brief bool
+	// smallPosts counts those in a row, which earn it the express lane.
+	smallPosts int
+}
+
+type connectionKey struct{}
+
+// withConnection is an http.Server's ConnContext.
+func (s *Server) withConnection(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, &connection{brief: !poll.Below(s.options.Lasting, conn)})
+}
+
+func connectionOf(r *http.Request) *connection {
+	return r.Context().Value(connectionKey{}).(*connection)
+}
+
+// serveOnce answers a call on a connection that may not stay open. So probes, operators and posts get through a crowd.
+func (s *Server) serveOnce(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Connection", "close")
+	s.metrics.brief.Inc()
+	follow, _ := strconv.ParseBool(r.URL.Query().Get("follow")) // the handler refuses any other value
+	if follow || r.URL.Path == clientproto.Path {
+		s.refuse(w, r, errCrowded)
+		return
+	}
+	s.ServeHTTP(w, r)
+}

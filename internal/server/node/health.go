@@ -1,0 +1,112 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+)
+
+// A node finds out within 5 s that it can't get events acknowledged. It counts rounds and not
+// time, so that a pause of its own process is not held against its peers. Failovers take less than a round or two.
+const (
+	roundEvery = 750 * time.Millisecond
+	// silentRounds is how many pings in a row a peer must miss to count as out of reach.
+	silentRounds = 4
+	// pingedPeers bounds a round's pings. In a larger cluster they are a sample.
+	pingedPeers = 8
+	// hungAfter is how long a sync may take before the node reports its disk.
+	hungAfter = 2 * time.Second
+)
+
+// health decides whether this node can get events acknowledged. It does no I/O.
+// A fault that all nodes see alike, such as a lost shard or a missing leader, counts only if no shard is left.
+type health struct {
+	unanswered map[cluster.NodeID]int // pings since the last answer, for each peer that is pinged
+	acked      uint64
+	barren     int // rounds in a row with no shard in reach and no event acknowledged
+
+	// trouble says in plain words what is wrong, or is "".
+	trouble string
+	// alone means that no peer answers, so that senders need not wait for a refusal.
+	alone bool
+}
+
+// symptoms is what a node knows of itself at the start of a round.
+type symptoms struct {
+	view     *cluster.View
+	self     cluster.NodeID
+	syncWait time.Duration // since the journal last made progress, while records wait for it
+	acked    uint64        // events so far
+}
+
+// answered notes a peer's answer to a ping.
+func (h *health) answered(peer cluster.NodeID) {
+	if _, pinged := h.unanswered[peer]; pinged {
+		h.unanswered[peer] = 0
+	}
+}
+
+// round judges the node by the earlier rounds' answers, and returns the peers to ping now.
+func (h *health) round(s symptoms) []cluster.NodeID {
+	peers, selfHolds := samplePeers(s.view, s.self)
+	silent := 0
+	for _, peer := range peers {
+		if h.silent(peer) {
+			silent++
+		}
+	}
+	holders := len(peers)
+	if selfHolds {
+		holders++
+	}
+	h.barren++
+	if s.acked > h.acked || slices.ContainsFunc(s.view.Shards, func(shard cluster.Shard) bool { return h.reaches(s.view, &shard) }) {
+		h.barren = 0
+	}
+	h.acked, h.alone = s.acked, silent > 0 && silent == len(peers)
+
+	switch {
+	case silent > 0 && 2*silent >= holders:
+		h.trouble = fmt.Sprintf("it gets no answer from %d of the %d nodes that it asks", silent, len(peers))
+	case s.syncWait >= hungAfter:
+		h.trouble = "its disk is not finishing its writes"
+	case h.barren > silentRounds || h.barren > 0 && silent > 0:
+		h.trouble = "no shard that it can reach is serving"
+	default:
+		h.trouble = ""
+	}
+
+	unanswered := make(map[cluster.NodeID]int, len(peers))
+	for _, peer := range peers {
+		unanswered[peer] = h.unanswered[peer] + 1
+	}
+	h.unanswered = unanswered
+	return peers
+}
+
+func (h *health) silent(peer cluster.NodeID) bool { return h.unanswered[peer] >= silentRounds }
+
+// reaches reports whether a shard serves, with no member that is known to be out of reach.
+func (h *health) reaches(view *cluster.View, shard *cluster.Shard) bool {
+	return view.Serves(shard) && !slices.ContainsFunc(shard.Members, func(m cluster.Member) bool { return h.silent(m.Node) })
+}
+
+// samplePeers picks among the working nodes that hold shards. Its picks are spread evenly, since neighbours may share a rack.
+func samplePeers(view *cluster.View, self cluster.NodeID) (peers []cluster.NodeID, selfHolds bool) {
+	var all []cluster.NodeID
+	for i := range view.Nodes {
+		switch n := &view.Nodes[i]; {
+		case n.ID == self:
+			selfHolds = n.Holds
+		case n.Holds && n.Working():
+			all = append(all, n.ID)
+		}
+	}
+	count := min(len(all), pingedPeers)
+	for i := range count {
+		peers = append(peers, all[(int(self)+i*len(all)/count)%len(all)])
+	}
+	return peers, selfHolds
+}

@@ -1,0 +1,42 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"net"
+	"testing"
+	"time"
+)
+
+func TestPeerIsReachedThroughASlowLookup(t *testing.T) {
+	a := start(t, Config{lookup: func(ctx context.Context, _ string) ([]string, error) {
+		sleep(ctx, patientDial+quickDial)
+		return []string{"127.0.0.1"}, ctx.Err()
+	}})
+	b := start(t, Config{})
+	_, port, _ := net.SplitHostPort(b.Addr())
+	a.Send(net.JoinHostPort("rove-2.example", port), []byte("late"))
+	if got := receive(t, b.frames); string(got) != "late" {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestLastAnswerServesWhileLookupsFailOrHang(t *testing.T) {
+	var a addresses
+	want := func(ip string, patience time.Duration, lookup lookupFunc) {
+		t.Helper()
+		if got, err := a.resolve(t.Context(), lookup, "peer", patience); err != nil || got[0] != ip {
+			t.Errorf("got %v, %v, want %s", got, err, ip)
+		}
+	}
+	gives := func(ip string) lookupFunc {
+		return func(context.Context, string) ([]string, error) { return []string{ip}, nil }
+	}
+	want("old", patience, gives("old"))
+	want("old", patience, func(context.Context, string) ([]string, error) { return nil, errors.New("no name server") })
+	want("new", patience, gives("new"))
+	want("new", time.Millisecond, func(ctx context.Context, _ string) ([]string, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	})
+}
