@@ -19,9 +19,9 @@ const (
 
 // Report is repeated until the view shows its effect. It counts only in the epoch that it names.
 type Report struct {
-	Kind  ReportKind
-	Shard int
-	Epoch uint64
-	Node  NodeID
-	Has   Level
+	Kind  ReportKind `proto:"1"`
+	Shard int        `proto:"2"`
+	Epoch uint64     `proto:"3"`
+	Node  NodeID     `proto:"4"`
+	Has   Level      `proto:"5"`
 }

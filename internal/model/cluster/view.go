@@ -32,14 +32,16 @@ const (
 
 // Node is one member of the cluster.
 type Node struct {
-	ID   NodeID
-	Name string
-	Addr string // peer address
+	ID   NodeID `proto:"1"`
+	Name string `proto:"2"`
+	Addr string `proto:"3"` // peer address
 	// Incarnation names the process. Every start draws a new one.
-	Incarnation uint64
-	State       NodeState
-	Holds       bool // may be a member of shards
-	Voter       bool
+	Incarnation uint64    `proto:"4"`
+	State       NodeState `proto:"5"`
+	Holds       bool      `proto:"6"` // may be a member of shards
+	Voter       bool      `proto:"7"`
+	// Timeouts are the process's flags. Only those of the view are in force.
+	Timeouts Timeouts `proto:"8"`
 }
 
 // Working reports whether the node is believed to answer.
@@ -58,12 +60,12 @@ const (
 // Member is one node's seat in a shard. Every member stores every commit of an
 // epoch before that commit counts, also while older data is still being copied to it.
 type Member struct {
-	Node  NodeID
-	Wants Level // its role: Keys or States
-	Has   Level // what it is known to have of everything ever committed
+	Node  NodeID `proto:"1"`
+	Wants Level  `proto:"2"` // its role: Keys or States
+	Has   Level  `proto:"3"` // what it is known to have of everything ever committed
 	// Restarted means that the process changed since Has was established, so
 	// the disk may be old or empty.
-	Restarted bool
+	Restarted bool `proto:"4"`
 }
 
 // Trusted reports whether the member certainly knows every committed version.
@@ -90,17 +92,17 @@ const (
 type Shard struct {
 	// Epoch grows whenever Members' nodes, order or Wants change, a member
 	// restarts, or Compare or Force begins or ends.
-	Epoch   uint64
-	Mode    Mode
-	Members []Member
+	Epoch   uint64   `proto:"1"`
+	Mode    Mode     `proto:"2"`
+	Members []Member `proto:"3"`
 	// Former lists nodes that were removed since the shard was last fully
 	// copied. They keep their data, since it may hold the only copy of a state.
-	Former []NodeID
+	Former []NodeID `proto:"4"`
 	// Lost means that comparing found no disk that can be shown to be complete.
-	Lost bool
+	Lost bool `proto:"5"`
 	// Resets counts the Force rounds that ended, and ResetAt is the cluster time of the last.
-	Resets  uint64
-	ResetAt time.Duration
+	Resets  uint64        `proto:"6"`
+	ResetAt time.Duration `proto:"7"`
 }
 
 // Home is the shard's first member, or 0.
@@ -134,9 +136,9 @@ func (s *Shard) Holders() []NodeID {
 
 // Drops is a filter of keys whose events a client dropped and could not list.
 type Drops struct {
-	ID     uint64 // grows whenever a filter is added or changed
-	Filter dropfilter.Filter
-	Until  time.Duration // cluster time
+	ID     uint64            `proto:"1"` // grows whenever a filter is added or changed
+	Filter dropfilter.Filter `proto:"2"`
+	Until  time.Duration     `proto:"3"` // cluster time
 }
 
 // View is one version of the control group's state. It is never changed once
@@ -144,8 +146,9 @@ type Drops struct {
 type View struct {
 	Cluster uint64 // drawn at founding
 	Index   uint64 // grows with every change
-	Nodes   []Node // sorted by ID
-	Shards  []Shard
+	Settings
+	Nodes  []Node // sorted by ID
+	Shards []Shard
 	// Rules holds every rules file so far. Version n is Rules[n-1], which only RulesText can read.
 	Rules []string
 	Drops []Drops

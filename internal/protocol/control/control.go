@@ -27,6 +27,8 @@ type Config struct {
 	Seeds      []string // the founders' addresses
 	Holds      bool     // may be a member of shards
 	Shards     int      // counts only at founding; 0 means cluster.DefaultShards
+	// Timeouts are what this node asks for: see updateSettings.
+	Timeouts cluster.Timeouts
 	// NotBefore is the last cluster time that this node wrote down elsewhere. After a
 	// power cut, time goes on from there, and not from the last change of the view.
 	NotBefore time.Duration
@@ -49,7 +51,6 @@ type Control struct {
 	log         *slog.Logger
 	incarnation uint64
 	fatal       error
-	out         []byte // reused for outgoing messages
 
 	started, now, ticked time.Duration // process time
 	offset               time.Duration // cluster time minus process time
@@ -100,7 +101,8 @@ func New(cfg Config, env Env, saved []byte, now time.Duration) (*Control, error)
 
 // Tick runs the timers. Call it every 20 ms.
 func (c *Control) Tick(now time.Duration) {
-	if c.advance(now); c.fatal == nil {
+	c.advance(now)
+	if c.fatal == nil {
 		c.tickFounding()
 		c.tickFollower()
 		c.tickRing()
@@ -148,12 +150,12 @@ func (c *Control) Receive(now time.Duration, msg []byte) error {
 	if ours, err := c.checkCluster(&m); !ours {
 		return err
 	}
-	if m.cluster != 0 && c.cluster != 0 {
-		c.offset = max(c.offset, m.time-now)
-		c.noteIndex(m.from, m.index)
+	if m.Cluster != 0 && c.cluster != 0 {
+		c.offset = max(c.offset, m.Time-now)
+		c.noteIndex(m.From, m.Index)
 	}
-	if err := handlers[m.kind](c, &m); err != nil {
-		return fmt.Errorf("control message of kind %d from %q: %w", m.kind, m.from, err)
+	if err := handlers[m.Kind](c, &m); err != nil {
+		return fmt.Errorf("control message of kind %d from %q: %w", m.Kind, m.From, err)
 	}
 	c.settle()
 	return nil

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/control/placement"
 )
@@ -67,7 +66,7 @@ func (l *leader) peer(n *cluster.Node) *peer {
 }
 
 func (l *leader) ping(addr string) {
-	l.send(codec.Uint(codec.Uint(codec.Uint(l.begin(kindPing), l.appointment().Node), l.term), l.stamp()), addr)
+	l.send(kindPing, ping{l.appointment().Node, l.term, l.stamp()}, addr)
 }
 
 // stamp is the time that a ping carries, and is never 0.
@@ -115,7 +114,8 @@ func (l *leader) pingPeer(n *cluster.Node, p *peer) {
 	if p.deadline == 0 {
 		p.deadline = l.now + silence
 	}
-	if p.pingAt = l.now + retry; p.silent {
+	p.pingAt = l.now + retry
+	if p.silent {
 		p.pingAt = l.now + max(time.Second, beatFor(len(l.state.Nodes)))
 	}
 }
@@ -157,21 +157,21 @@ func (l *leader) excuse(gap time.Duration) {
 }
 
 func (l *leader) onStatus(s status) {
-	if s.term == 0 {
-		l.ping(s.node.Addr)
+	if s.Term == 0 {
+		l.ping(s.Node.Addr)
 		return
 	}
-	sent := l.elected + s.stamp - 1
-	if s.term != l.term || l.now-sent > restartGrace {
+	sent := l.elected + s.Stamp - 1
+	if s.Term != l.term || l.now-sent > restartGrace {
 		return
 	}
-	n := l.state.Node(s.node.ID)
-	if n == nil || n.Name != s.node.Name {
-		n = l.state.Named(s.node.Name)
+	n := l.state.Node(s.Node.ID)
+	if n == nil || n.Name != s.Node.Name {
+		n = l.state.Named(s.Node.Name)
 	}
-	if n == nil || n.Incarnation != s.node.Incarnation {
-		if !s.admitted && !s.leaving && !s.stalled {
-			l.noteJoiner(s.node, sent)
+	if n == nil || n.Incarnation != s.Node.Incarnation {
+		if !s.Admitted && !s.Leaving && !s.Stalled {
+			l.noteJoiner(s.Node, sent)
 		}
 		return
 	}
@@ -179,12 +179,13 @@ func (l *leader) onStatus(s status) {
 	if sent < p.answered {
 		return
 	}
-	p.answered, p.deadline, p.silent, p.leaving = sent, 0, false, s.leaving
-	if p.pingAt = sent + beat; !n.Voter && n.Working() && len(l.state.Nodes) > smallCluster {
+	p.answered, p.deadline, p.silent, p.leaving = sent, 0, false, s.Leaving
+	p.pingAt = sent + beat
+	if !n.Voter && n.Working() && len(l.state.Nodes) > smallCluster {
 		every := beatFor(len(l.state.Nodes))
 		p.pingAt = sent + every - (sent+time.Duration(n.ID)*beatPerNode)%every // spread over the period
 	}
-	if s.stalled {
+	if s.Stalled {
 		p.wellFrom, p.stuckAt = 0, cmp.Or(p.stuckAt, l.now)
 	} else {
 		p.wellFrom, p.stuckAt, p.stuck = cmp.Or(p.wellFrom, l.now), 0, false

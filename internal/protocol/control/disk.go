@@ -4,7 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/protostruct"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/control/consensus"
 	"rove.example/rove/internal/protocol/control/state"
 )
@@ -29,7 +30,8 @@ func (c *Control) Saved(now time.Duration) {
 
 // persist returns the number of a save that covers what is in memory.
 func (c *Control) persist(changed bool) uint64 {
-	if c.disk.wanted = c.disk.wanted || changed; c.disk.wanted {
+	c.disk.wanted = c.disk.wanted || changed
+	if c.disk.wanted {
 		return c.disk.begun + 1
 	}
 	return c.disk.begun
@@ -43,24 +45,45 @@ func (c *Control) flushDisk() {
 		return
 	}
 	d.begun, d.begunIndex, d.begunAt, d.wanted = d.begun+1, c.state.Index, c.now, false
-	b := codec.Uint(codec.Bytes([]byte{formatVersion}, c.cfg.Name), c.Now(c.now))
-	b = c.ownLog().Append(codec.Uint(b, c.voter.logID))
-	c.env.Save(seal(codec.Bytes(b, c.state.Whole())))
+	c.env.Save(seal(savedState{c.cfg.Name, c.Now(c.now), c.voter.logID, c.ownLog().Stored(), c.state.Whole()}))
 }
 
-func (c *Control) load(saved []byte) error {
-	r, err := unseal(saved)
+// savedState is all that a node keeps of the control group.
+type savedState struct {
+	Name  string              `proto:"1"`
+	Clock time.Duration       `proto:"2"`
+	LogID uint64              `proto:"3"`
+	Log   consensus.StoredLog `proto:"4"`
+	State state.Change        `proto:"5"`
+}
+
+func readSaved(blob []byte) (savedState, error) {
+	switch format, content, err := unseal(blob); {
+	case err != nil:
+		return savedState{}, err
+	case format == 1:
+		return readFormat1(content)
+	case format != cluster.Format:
+		return savedState{}, fmt.Errorf("it has format %d, but this version of rove reads formats up to %d", format, cluster.Format)
+	default:
+		return protostruct.Read[savedState](content)
+	}
+}
+
+func (c *Control) load(blob []byte) error {
+	saved, err := readSaved(blob)
 	if err != nil {
 		return err
 	}
-	name, clock := r.Text(), time.Duration(r.Uint())
-	c.voter.logID, c.voter.log = r.Uint(), consensus.ReadLog(&r)
-	if c.state, err = c.state.Apply(state.Change(r.Bytes())); err != nil {
+	if saved.Name != c.cfg.Name {
+		return fmt.Errorf("this data directory belongs to node %q, not %q", saved.Name, c.cfg.Name)
+	}
+	if c.voter.log, err = saved.Log.Log(); err != nil {
 		return err
 	}
-	if name != c.cfg.Name {
-		return fmt.Errorf("this data directory belongs to node %q, not %q", name, c.cfg.Name)
+	if c.state, err = c.state.Apply(saved.State); err != nil {
+		return err
 	}
-	c.cluster, c.offset = c.state.Cluster, max(clock, c.cfg.NotBefore)-c.now
+	c.voter.logID, c.cluster, c.offset = saved.LogID, c.state.Cluster, max(saved.Clock, c.cfg.NotBefore)-c.now
 	return nil
 }

@@ -38,43 +38,29 @@ type follower struct {
 	fetchWait  time.Duration
 }
 
-// status is what a process says of itself.
-type status struct {
-	node                       cluster.Node // ID is 0 until it was first admitted
-	admitted, leaving, stalled bool
-	// term and stamp repeat the ping that this answers, and are 0 if there was none.
-	term  uint64
-	stamp time.Duration
+// node describes this process.
+func (c *Control) node() cluster.Node {
+	return cluster.Node{ID: c.self, Name: c.cfg.Name, Addr: c.cfg.Addr, Incarnation: c.incarnation, Holds: c.cfg.Holds, Timeouts: c.cfg.Timeouts}
 }
 
 func (c *Control) status(term uint64, stamp time.Duration) status {
-	n := cluster.Node{ID: c.self, Name: c.cfg.Name, Addr: c.cfg.Addr, Incarnation: c.incarnation, Holds: c.cfg.Holds}
-	return status{n, c.admitted, c.leaving, c.diskStalled, term, stamp}
+	return status{c.node(), c.admitted, c.leaving, c.diskStalled, term, stamp}
 }
 
 func (c *Control) sendStatus(term uint64, stamp time.Duration, addrs ...string) {
-	s := c.status(term, stamp)
-	b := codec.Fixed64(codec.Bytes(codec.Uint(c.begin(kindStatus), s.node.ID), s.node.Name), s.node.Incarnation)
-	for _, flag := range [...]bool{s.node.Holds, s.admitted, s.leaving, s.stalled} {
-		b = codec.Bool(b, flag)
-	}
-	c.send(codec.Uint(codec.Uint(b, term), stamp), addrs...)
+	c.send(kindStatus, c.status(term, stamp), addrs...)
 }
 
-func (c *Control) onStatus(m *message) error {
-	r := &m.body
-	s := status{
-		node:     cluster.Node{ID: state.ReadNodeID(r), Name: r.Text(), Addr: m.from, Incarnation: r.Fixed64(), Holds: r.Bool()},
-		admitted: r.Bool(), leaving: r.Bool(), stalled: r.Bool(), term: r.Uint(), stamp: time.Duration(r.Uint()),
-	}
+func (c *Control) onStatus(m *message, s status) error {
 	switch {
-	case r.Err() != nil:
+	case s.Node.State != cluster.Up:
+		return codec.ErrMalformed
 	case c.leader != nil:
 		c.leader.onStatus(s)
-	case c.cluster != 0 && s.term == 0:
-		c.refer(m.from)
+	case c.cluster != 0 && s.Term == 0:
+		c.refer(m.From)
 	}
-	return r.Err()
+	return nil
 }
 
 func (c *Control) refer(addrs ...string) {
@@ -82,25 +68,21 @@ func (c *Control) refer(addrs ...string) {
 	if c.led() {
 		leader = c.follower.leaderAddr
 	}
-	c.send(codec.Bytes(c.begin(kindRefer), leader), addrs...)
+	c.send(kindRefer, referral{leader}, addrs...)
 }
 
-func (c *Control) onRefer(m *message) error {
-	if leader := m.body.Text(); !c.led() {
-		c.sendStatus(0, 0, leader)
+func (c *Control) onRefer(_ *message, r referral) error {
+	if !c.led() {
+		c.sendStatus(0, 0, r.Leader)
 	}
-	return m.body.Err()
+	return nil
 }
 
-func (c *Control) onPing(m *message) error {
-	leader, term, stamp := state.ReadNodeID(&m.body), m.body.Uint(), time.Duration(m.body.Uint())
-	if m.body.Err() != nil {
-		return m.body.Err()
+func (c *Control) onPing(m *message, p ping) error {
+	if p.Term >= c.state.Mark.Term && (p.Term >= c.follower.term || !c.led()) {
+		c.hearLeader(p.Leader, m.From, p.Term)
 	}
-	if term >= c.state.Mark.Term && (term >= c.follower.term || !c.led()) {
-		c.hearLeader(leader, m.from, term)
-	}
-	c.sendStatus(term, stamp, m.from)
+	c.sendStatus(p.Term, p.Stamp, m.From)
 	return nil
 }
 
@@ -141,7 +123,8 @@ func (c *Control) loseLeader() {
 func (c *Control) tickFollower() {
 	f := &c.follower
 	if f.doubted != 0 && c.leader == nil {
-		if c.sendStatus(0, 0, f.leaderAddr); c.now-f.doubted >= refusedTimeout {
+		c.sendStatus(0, 0, f.leaderAddr)
+		if c.now-f.doubted >= refusedTimeout {
 			c.loseLeader()
 		}
 	}
@@ -153,7 +136,7 @@ func (c *Control) tickFollower() {
 	}
 	f.news = false
 	if f.aheadIndex > c.state.Index && f.fetchTimer.due(c.now, f.fetchWait) {
-		c.send(c.begin(kindFetch), f.aheadAddr)
+		c.send(kindFetch, nil, f.aheadAddr)
 		f.fetchWait, f.aheadIndex = min(2*f.fetchWait, time.Second), 0
 	}
 }
@@ -184,30 +167,30 @@ func (c *Control) noteIndex(addr string, index uint64) {
 }
 
 func (c *Control) onFetch(m *message) error {
-	if m.index >= c.state.Index {
+	if m.Index >= c.state.Index {
 		return nil
 	}
 	for i, change := range c.follower.history {
-		if from, _ := change.Span(); from == m.index {
-			c.sendChanges(c.follower.history[i:], m.from)
+		if from, _ := change.Span(); from == m.Index {
+			c.sendChanges(c.follower.history[i:], m.From)
 			return nil
 		}
 	}
-	c.sendChanges([]state.Change{c.state.Whole()}, m.from)
+	c.sendChanges([]state.Change{c.state.Whole()}, m.From)
 	return nil
 }
 
 func (c *Control) sendChanges(changes []state.Change, addrs ...string) {
-	c.send(codec.AppendList(c.begin(kindChanges), changes, codec.Bytes), addrs...)
+	c.send(kindChanges, changeList{changes}, addrs...)
 }
 
-func (c *Control) onChanges(m *message) error {
-	for _, change := range codec.ReadList(&m.body, (*codec.Reader).Bytes) {
+func (c *Control) onChanges(_ *message, list changeList) error {
+	for _, change := range list.Changes {
 		if err := c.applyChange(change); err != nil && !errors.Is(err, state.ErrOtherBase) {
 			return err
 		}
 	}
-	return m.body.Err()
+	return nil
 }
 
 // applyChange takes a committed change, unless the state already includes it.
@@ -218,6 +201,10 @@ func (c *Control) applyChange(change state.Change) error {
 	}
 	next, err := c.state.Apply(change)
 	if err != nil {
+		return err
+	}
+	if err := checkFormat(&next.View); err != nil {
+		c.fail(err)
 		return err
 	}
 	if from == 0 {
@@ -243,7 +230,11 @@ func (c *Control) adopt(next *state.State, change state.Change) {
 			f.stoppedAt = next.Index
 			c.persist(true)
 		}
-		if c.self = me.ID; len(next.Shards[0].Members) > 0 {
+		if !c.admitted || old.Timeouts != next.Timeouts {
+			c.noteTimeouts(next.Timeouts)
+		}
+		c.self = me.ID
+		if len(next.Shards[0].Members) > 0 {
 			c.view = &next.View
 		}
 	case c.admitted && me != nil && !broken(old.Mark.Term, next.Mark.Term):

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/control/consensus"
 	"rove.example/rove/internal/protocol/control/state"
@@ -43,23 +42,20 @@ func (c *Control) tickFounding() {
 	if c.cluster != 0 || !c.founder() || c.now-c.started < listenFirst || !c.founding.timer.due(c.now, retry) {
 		return
 	}
-	b := codec.Bool(codec.Fixed64(codec.Bytes(c.begin(kindBlank), c.cfg.Name), c.incarnation), c.cfg.Holds)
-	c.send(codec.Bytes(b, c.seedList()), c.cfg.Seeds...)
+	c.send(kindBlank, blankFounder{c.node(), c.seedList()}, c.cfg.Seeds...)
 	if c.cfg.Seeds[0] == c.cfg.Addr && c.whyNotFound() == "" {
 		c.found()
 	}
 }
 
-func (c *Control) onBlank(m *message) error {
-	n := cluster.Node{Addr: m.from, Name: m.body.Text(), Incarnation: m.body.Fixed64(), Holds: m.body.Bool()}
-	seeds := m.body.Text()
-	if m.body.Err() == nil && c.cluster == 0 && slices.Contains(c.cfg.Seeds, m.from) {
+func (c *Control) onBlank(m *message, b blankFounder) error {
+	if c.cluster == 0 && slices.Contains(c.cfg.Seeds, m.From) {
 		if c.founding.blanks == nil {
 			c.founding.blanks = map[string]blank{}
 		}
-		c.founding.blanks[m.from] = blank{n, seeds, c.now}
+		c.founding.blanks[m.From] = blank{b.Node, b.Seeds, c.now}
 	}
-	return m.body.Err()
+	return nil
 }
 
 // whyNotFound returns what keeps the seeds from founding a cluster, or "".
@@ -103,7 +99,7 @@ func (c *Control) whyNoCluster() string {
 func (c *Control) found() {
 	s := &state.State{Mark: consensus.Mark{Term: 1, Index: 1}}
 	s.Cluster, s.Index, s.Shards = c.cfg.Rand.Uint64()|1, foundingIndex, make([]cluster.Shard, c.cfg.Shards)
-	s.Nodes = []cluster.Node{{Name: c.cfg.Name, Addr: c.cfg.Addr, Incarnation: c.incarnation, Holds: c.cfg.Holds}}
+	s.Nodes = []cluster.Node{c.node()}
 	for _, addr := range c.cfg.Seeds[1:] {
 		s.Nodes = append(s.Nodes, c.founding.blanks[addr].node)
 	}
@@ -120,6 +116,7 @@ func (c *Control) found() {
 		s.Shards[i].Mode = cluster.Fresh
 	}
 	s.SetVoters(voters)
+	updateSettings(&cluster.View{}, &s.View)
 	c.log.Info("founding a cluster", "cluster", fmt.Sprintf("%016x", s.Cluster), "shards", len(s.Shards))
 	c.join(s.Cluster, 1)
 	c.adopt(s, nil)
@@ -137,23 +134,23 @@ func (c *Control) join(id uint64, clock time.Duration) {
 // joins the first cluster that it hears of. It leaves one only if that never
 // committed anything, as when a founder crashed half-way and founded again.
 func (c *Control) checkCluster(m *message) (ours bool, err error) {
-	if m.cluster != c.cluster && (c.cluster == 0 && m.index > 0 || c.state.Index <= foundingIndex && m.index > foundingIndex) {
-		c.join(m.cluster, m.time)
+	if m.Cluster != c.cluster && (c.cluster == 0 && m.Index > 0 || c.state.Index <= foundingIndex && m.Index > foundingIndex) {
+		c.join(m.Cluster, m.Time)
 	}
 	switch {
-	case m.cluster == c.cluster:
-		if m.index > 0 {
-			c.founding.heard, c.founding.living = c.now, c.founding.living || m.index > foundingIndex
+	case m.Cluster == c.cluster:
+		if m.Index > 0 {
+			c.founding.heard, c.founding.living = c.now, c.founding.living || m.Index > foundingIndex
 		}
 		return true, nil
-	case m.cluster == 0 || c.cluster == 0:
-		return m.kind == kindStatus, nil
-	case m.kind == kindStatus:
-		c.send(c.begin(kindForeign), m.from)
-	case m.kind == kindForeign && m.index > foundingIndex:
-		c.noteForeign(m.from)
+	case m.Cluster == 0 || c.cluster == 0:
+		return m.Kind == kindStatus, nil
+	case m.Kind == kindStatus:
+		c.send(kindForeign, nil, m.From)
+	case m.Kind == kindForeign && m.Index > foundingIndex:
+		c.noteForeign(m.From)
 	}
-	return false, fmt.Errorf("%q belongs to cluster %016x, and this node to %016x", m.from, m.cluster, c.cluster)
+	return false, fmt.Errorf("%q belongs to cluster %016x, and this node to %016x", m.From, m.Cluster, c.cluster)
 }
 
 func (c *Control) noteForeign(addr string) {
@@ -161,7 +158,8 @@ func (c *Control) noteForeign(addr string) {
 	if c.self != 0 || !slices.Contains(c.cfg.Seeds, addr) || slices.Contains(f.foreign, addr) {
 		return
 	}
-	if f.foreign = append(f.foreign, addr); len(f.foreign) > len(c.cfg.Seeds)/2 {
+	f.foreign = append(f.foreign, addr)
+	if len(f.foreign) > len(c.cfg.Seeds)/2 {
 		c.fail(fmt.Errorf("this node's data belongs to cluster %016x, but the seeds %s belong to another: correct the seeds, or use an empty data directory",
 			c.cluster, strings.Join(f.foreign, ", ")))
 	}

@@ -119,10 +119,10 @@ func (l *leader) voterAnswers(v state.Voter, within time.Duration) bool {
 }
 
 func (l *leader) onRequest(r request) {
-	same := func(o request) bool { return o.id == r.id }
+	same := func(o request) bool { return o.ID == r.ID }
 	switch {
-	case len(l.requests)+len(l.reads) >= maxRequests, r.expires < l.Now(l.now):
-	case r.op == opConfirm:
+	case len(l.requests)+len(l.reads) >= maxRequests, r.Expires < l.Now(l.now):
+	case r.Op == opConfirm:
 		l.round++
 		l.reads = append(l.reads, read{r, l.round})
 		l.group.Read(l.round)
@@ -166,6 +166,7 @@ func (l *leader) propose(mark consensus.Mark) {
 		l.planner.Apply(&next.View, r, now)
 	}
 	l.updateNodes(next)
+	updateSettings(&old.View, &next.View)
 	next.Drops = slices.DeleteFunc(next.Drops, func(d cluster.Drops) bool { return d.Until <= now })
 	for _, r := range l.requests {
 		serve(next, r, now)
@@ -197,17 +198,17 @@ func (l *leader) publish(old *state.State, change state.Change) {
 }
 
 func serve(s *state.State, r request, now time.Duration) {
-	switch r.op {
+	switch r.Op {
 	case opRules:
-		if slices.ContainsFunc(s.Puts, func(p state.Put) bool { return p.Request == r.id }) {
+		if slices.ContainsFunc(s.Puts, func(p state.Put) bool { return p.Request == r.ID }) {
 			return
 		}
-		s.AddRules(r.data)
-		s.Puts = append(s.Puts[max(0, len(s.Puts)+1-maxPuts):], state.Put{Request: r.id, Version: uint64(len(s.Rules))})
+		s.AddRules(r.Data)
+		s.Puts = append(s.Puts[max(0, len(s.Puts)+1-maxPuts):], state.Put{Request: r.ID, Version: uint64(len(s.Rules))})
 	case opDrops:
-		addDrops(s, cluster.Drops{Filter: r.data, Until: now + r.keep})
+		addDrops(s, cluster.Drops{Filter: r.Data, Until: now + r.Keep})
 	case opSeen:
-		s.AddSeen(s.Unseen(r.names))
+		s.AddSeen(s.Unseen(r.Names))
 	case opForce:
 		placement.Force(&s.View)
 	case opConfirm, opRefounded, ops:

@@ -36,7 +36,7 @@ func noLeaderAdvice(voters []string) string {
 // node in reach hears a leader, this node founds the group anew from the newest
 // view, and every shard compares its disks.
 func (c *Control) Recover(done func(error)) {
-	c.call(request{op: opForce}, func(_ uint64, err error) { done(err) })
+	c.call(request{Op: opForce}, func(_ uint64, err error) { done(err) })
 	if !c.led() && c.recovery == nil && c.state.Index > 0 {
 		c.recovery = &recovery{until: c.now + recoverListen, disks: map[string]answeredDisk{}}
 	}
@@ -85,7 +85,8 @@ func (c *Control) refound(r *recovery) {
 			s.Nodes[i].State = cluster.Down
 		}
 	}
-	me := admit(s, c.status(0, 0).node)
+	me := admit(s, c.node())
+	updateSettings(&c.state.View, &s.View)
 	// Should two nodes recover at once, the higher index wins.
 	rank := uint64(me) % consensus.Era
 	s.Index = (s.Index/recoveryIndexes+1)*recoveryIndexes + rank*recoveryIndexes/consensus.Era

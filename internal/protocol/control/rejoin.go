@@ -3,7 +3,6 @@ package control
 import (
 	"time"
 
-	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/protocol/control/consensus"
 )
 
@@ -27,35 +26,29 @@ func (c *Control) ownDisk() consensus.Disk {
 }
 
 func (c *Control) askDisks(addrs ...string) {
-	c.send(codec.Fixed64(c.begin(kindCompare), c.incarnation), addrs...)
+	c.send(kindCompare, diskQuestion{c.incarnation}, addrs...)
 }
 
-func (c *Control) onCompare(m *message) error {
-	asker, d := m.body.Fixed64(), c.ownDisk()
-	if m.body.Err() != nil || c.state.Index == 0 {
-		return m.body.Err()
+func (c *Control) onCompare(m *message, q diskQuestion) error {
+	if c.state.Index > 0 {
+		d := c.ownDisk()
+		c.send(kindDisk, diskAnswer{q.Asker, c.appointment().ID, d.Kept, d.Live, d.Led, d.Leads, d.Log.Stored()}, m.From)
 	}
-	b := codec.Uint(codec.Fixed64(c.begin(kindDisk), asker), c.appointment().ID)
-	for _, flag := range [...]bool{d.Kept, d.Live, d.Led, d.Leads} {
-		b = codec.Bool(b, flag)
-	}
-	c.send(d.Log.Append(b), m.from)
 	return nil
 }
 
-func (c *Control) onDisk(m *message) error {
-	r := &m.body
-	asker, id := r.Fixed64(), r.Uint()
-	d := answeredDisk{consensus.Disk{Kept: r.Bool(), Live: r.Bool(), Led: r.Bool(), Leads: r.Bool(), Log: consensus.ReadLog(r)}, m.index}
-	if r.Err() != nil || asker != c.incarnation {
-		return r.Err()
+func (c *Control) onDisk(m *message, a diskAnswer) error {
+	log, err := a.Log.Log()
+	if err != nil || a.Asker != c.incarnation {
+		return err
 	}
+	d := answeredDisk{consensus.Disk{Kept: a.Kept, Live: a.Live, Led: a.Led, Leads: a.Leads, Log: log}, m.Index}
 	if c.recovery != nil {
-		c.recovery.disks[m.from] = d
+		c.recovery.disks[m.From] = d
 	}
-	if j := c.voter.rejoin; j != nil && id != 0 {
-		j.disks[id] = d
-		c.noteVoterAddr(id, m.from)
+	if j := c.voter.rejoin; j != nil && a.Voter != 0 {
+		j.disks[a.Voter] = d
+		c.noteVoterAddr(a.Voter, m.From)
 	}
 	return nil
 }

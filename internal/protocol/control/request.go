@@ -11,7 +11,6 @@ import (
 	"rove.example/rove/internal/model/dropfilter"
 	outside "rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/control/placement"
-	"rove.example/rove/internal/protocol/control/state"
 )
 
 type op uint8
@@ -25,17 +24,6 @@ const (
 	opRefounded // changes nothing: it only waits for the new group's first commit
 	ops
 )
-
-// request is something that a node wants of the leader. It is sent until it is answered.
-type request struct {
-	id      uint64
-	op      op
-	expires time.Duration // cluster time
-	data    []byte        // the rules, or the filter
-	names   []string
-	keep    time.Duration
-	from    string
-}
 
 // call is a request at the node that made it.
 type call struct {
@@ -62,15 +50,15 @@ func (k *caller) hurry() {
 
 func (k *caller) replace(from, to op) {
 	for _, call := range k.calls {
-		if call.op == from {
-			call.op = to
+		if call.Op == from {
+			call.Op = to
 		}
 	}
 }
 
 // PutRules makes text the newest version of the rules, unless it is already. When done is called, View has it.
 func (c *Control) PutRules(text string, done func(version uint64, err error)) {
-	c.call(request{op: opRules, data: []byte(text)}, done)
+	c.call(request{Op: opRules, Data: []byte(text)}, done)
 }
 
 // AddDrops puts a filter in the view for at least keep.
@@ -79,22 +67,22 @@ func (c *Control) AddDrops(f dropfilter.Filter, keep time.Duration, done func(er
 		done(fmt.Errorf("a drop filter has %d bytes, not %d", dropfilter.Size, len(f)))
 		return
 	}
-	c.call(request{op: opDrops, data: bytes.Clone(f), keep: keep}, func(_ uint64, err error) { done(err) })
+	c.call(request{Op: opDrops, Data: bytes.Clone(f), Keep: keep}, func(_ uint64, err error) { done(err) })
 }
 
 // AddSeen adds names to the view's Seen.
 func (c *Control) AddSeen(names []string, done func(error)) {
-	c.call(request{op: opSeen, names: slices.Clone(names)}, func(_ uint64, err error) { done(err) })
+	c.call(request{Op: opSeen, Names: slices.Clone(names)}, func(_ uint64, err error) { done(err) })
 }
 
 // Confirm calls done once View is at least as new as everything that was committed before this call.
 func (c *Control) Confirm(done func(error)) {
-	c.call(request{op: opConfirm}, func(_ uint64, err error) { done(err) })
+	c.call(request{Op: opConfirm}, func(_ uint64, err error) { done(err) })
 }
 
 // call starts a request. done is called by a later Tick, Receive or Saved.
 func (c *Control) call(r request, done func(uint64, error)) {
-	r.id, r.from = c.cfg.Rand.Uint64(), c.cfg.Addr
+	r.ID, r.From = c.cfg.Rand.Uint64(), c.cfg.Addr
 	call := &call{request: r, done: done, deadline: c.now + callTimeout}
 	c.caller.calls = append(c.caller.calls, call)
 	c.sendCall(call)
@@ -104,55 +92,47 @@ func (c *Control) sendCall(k *call) {
 	if k.index != 0 || !c.led() || c.fatal != nil || !k.timer.due(c.now, callRetry) {
 		return
 	}
-	k.expires = c.Now(k.deadline)
+	k.Expires = c.Now(k.deadline)
 	if c.leader != nil {
 		c.leader.onRequest(k.request)
 		return
 	}
-	b := codec.Uint(codec.Uint(codec.Uint(codec.Fixed64(c.begin(kindRequest), k.id), k.op), k.expires), k.keep)
-	c.send(codec.AppendList(codec.Bytes(b, k.data), k.names, codec.Bytes), c.follower.leaderAddr)
+	c.send(kindRequest, k.request, c.follower.leaderAddr)
 }
 
-func (c *Control) onRequest(m *message) error {
-	r := &m.body
-	q := request{
-		id: r.Fixed64(), op: op(r.Below(int(ops))), expires: time.Duration(r.Uint()), keep: time.Duration(r.Uint()),
-		data: bytes.Clone(r.Bytes()), names: codec.ReadList(r, (*codec.Reader).Text), from: m.from,
+func (c *Control) onRequest(_ *message, r request) error {
+	if r.Op >= ops || r.Op == opDrops && len(r.Data) != dropfilter.Size {
+		return codec.ErrMalformed
 	}
-	if q.op == opDrops && len(q.data) != dropfilter.Size {
-		r.Fail()
+	if c.leader != nil {
+		c.leader.onRequest(r)
 	}
-	if r.Err() == nil && c.leader != nil {
-		c.leader.onRequest(q)
-	}
-	return r.Err()
+	return nil
 }
 
 // answer tells a request's node that this node's state includes its effect.
 func (c *Control) answer(r request) {
 	var version uint64
 	for _, p := range c.state.Puts {
-		if p.Request == r.id {
+		if p.Request == r.ID {
 			version = p.Version
 		}
 	}
-	if r.from == c.cfg.Addr {
-		c.caller.answered(r.id, c.state.Index, version)
+	if r.From == c.cfg.Addr {
+		c.caller.answered(r.ID, c.state.Index, version)
 	} else {
-		c.send(codec.Uint(codec.Fixed64(c.begin(kindAnswer), r.id), version), r.from)
+		c.send(kindAnswer, answer{r.ID, version}, r.From)
 	}
 }
 
-func (c *Control) onAnswer(m *message) error {
-	if id, version := m.body.Fixed64(), m.body.Uint(); m.body.Err() == nil {
-		c.caller.answered(id, m.index, version)
-	}
-	return m.body.Err()
+func (c *Control) onAnswer(m *message, a answer) error {
+	c.caller.answered(a.Request, m.Index, a.Version)
+	return nil
 }
 
 func (k *caller) answered(id, index, version uint64) {
 	for _, call := range k.calls {
-		if call.id == id && call.index == 0 {
+		if call.ID == id && call.index == 0 {
 			call.index, call.version = index, version
 		}
 	}
@@ -194,24 +174,20 @@ func (c *Control) tickCaller() {
 	case c.leader != nil:
 		c.leader.onReports(k.reports)
 	case c.led():
-		c.send(codec.AppendList(c.begin(kindReports), k.reports, func(b []byte, r cluster.Report) []byte {
-			return codec.Uint(codec.Uint(codec.Uint(codec.Uint(codec.Uint(b, r.Kind), r.Shard), r.Epoch), r.Node), r.Has)
-		}), c.follower.leaderAddr)
+		c.send(kindReports, reportList{k.reports}, c.follower.leaderAddr)
 	case len(k.reports) < 4*len(c.state.Shards):
 		return // a leader may be elected in a moment
 	}
 	k.reports = k.reports[:0]
 }
 
-func (c *Control) onReports(m *message) error {
-	reports := codec.ReadList(&m.body, func(r *codec.Reader) cluster.Report {
-		return cluster.Report{
-			Kind: cluster.ReportKind(r.Below(int(cluster.Lost) + 1)), Shard: r.Below(cluster.MaxShards), Epoch: r.Uint(),
-			Node: state.ReadNodeID(r), Has: cluster.Level(r.Below(int(cluster.States) + 1)),
-		}
-	})
-	if c.leader != nil {
-		c.leader.onReports(reports)
+func (c *Control) onReports(_ *message, list reportList) error {
+	invalid := func(r cluster.Report) bool { return r.Kind > cluster.Lost || r.Shard < 0 || r.Has > cluster.States }
+	if slices.ContainsFunc(list.Reports, invalid) {
+		return codec.ErrMalformed
 	}
-	return m.body.Err()
+	if c.leader != nil {
+		c.leader.onReports(list.Reports)
+	}
+	return nil
 }

@@ -3,9 +3,7 @@ package control
 import (
 	"time"
 
-	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
-	"rove.example/rove/internal/protocol/control/state"
 )
 
 // ring is how a large cluster notices a failure without loading its leader:
@@ -36,7 +34,7 @@ func (c *Control) tickRing() {
 		return
 	}
 	if r.beatTimer.due(c.now, ringBeat) {
-		c.send(c.begin(kindBeat), r.next.Addr)
+		c.send(kindBeat, nil, r.next.Addr)
 	}
 	if c.now-r.heard > ringSilence {
 		c.suspect(r.prev.ID, false)
@@ -66,7 +64,7 @@ func (c *Control) findNeighbours() {
 }
 
 func (c *Control) onBeat(m *message) error {
-	if c.ring.prev != nil && c.ring.prev.Addr == m.from {
+	if c.ring.prev != nil && c.ring.prev.Addr == m.From {
 		c.ring.heard = c.now
 	}
 	return nil
@@ -92,18 +90,17 @@ func (c *Control) suspect(id cluster.NodeID, refused bool) {
 			f.doubted, c.voter.refused = c.now, f.term
 		}
 	case c.led():
-		c.send(codec.Bool(codec.Uint(codec.Uint(c.begin(kindSuspect), c.self), id), refused), f.leaderAddr)
+		c.send(kindSuspect, suspicion{c.self, id, refused}, f.leaderAddr)
 	}
 }
 
 // onSuspect probes both nodes, since a node that hears nothing suspects the innocent.
-func (c *Control) onSuspect(m *message) error {
-	reporter, accused, refused := state.ReadNodeID(&m.body), state.ReadNodeID(&m.body), m.body.Bool()
-	if c.leader != nil && m.body.Err() == nil {
-		c.leader.probe(accused, probeTimeout)
-		if !refused {
-			c.leader.probe(reporter, probeTimeout)
+func (c *Control) onSuspect(_ *message, s suspicion) error {
+	if c.leader != nil {
+		c.leader.probe(s.Accused, probeTimeout)
+		if !s.Refused {
+			c.leader.probe(s.Reporter, probeTimeout)
 		}
 	}
-	return m.body.Err()
+	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/control/consensus"
 	"rove.example/rove/internal/protocol/control/state"
@@ -33,7 +32,7 @@ type raftHost struct{ *Control }
 func (h raftHost) Persist(changed bool) uint64 { return h.persist(changed) }
 
 func (h raftHost) SendRaft(to uint64, msg []byte) {
-	h.send(append(h.begin(kindRaft), msg...), h.voterAddr(to))
+	h.send(kindRaft, raftMessage{msg}, h.voterAddr(to))
 }
 
 func (h raftHost) Commit(payload []byte) error {
@@ -189,14 +188,14 @@ func (c *Control) campaignRank() int {
 	return 2 * maxVoters
 }
 
-func (c *Control) onRaft(m *message) error {
+func (c *Control) onRaft(m *message, r raftMessage) error {
 	g, f := c.voter.group, &c.follower
 	if g == nil {
 		return nil
 	}
 	loyal := c.leader != nil || c.led() && f.doubted == 0 && c.now-f.heard < electionTimeout-2*beat
 	term := g.Term()
-	heard, err := g.Step(m.body.Rest(), loyal)
+	heard, err := g.Step(r.Data, loyal)
 	if g.Term() > term && c.voter.campaignAt != 0 {
 		c.voter.campaignAt = max(c.voter.campaignAt, c.now+2*beat) // let the election that has begun end
 	}
@@ -204,9 +203,9 @@ func (c *Control) onRaft(m *message) error {
 	if n == nil {
 		return err
 	}
-	c.noteVoterAddr(heard.From, m.from)
+	c.noteVoterAddr(heard.From, m.From)
 	if heard.FromLeader {
-		c.hearLeader(n.ID, m.from, g.Term())
+		c.hearLeader(n.ID, m.From, g.Term())
 	} else if c.leader != nil {
 		c.leader.voterHeard[heard.From] = c.now
 	}
@@ -221,17 +220,17 @@ func (c *Control) stepDown(cause string) {
 
 // abdicate ends this node's leadership, and tells the voters not to wait for the timeout.
 func (c *Control) abdicate() {
-	c.send(codec.Uint(c.begin(kindAbdicate), c.leader.term), c.voterAddrs()...)
+	c.send(kindAbdicate, abdication{c.leader.term}, c.voterAddrs()...)
 	c.leader = nil
 	c.loseLeader()
 }
 
-func (c *Control) onAbdicate(m *message) error {
-	if term := m.body.Uint(); term == c.follower.term && c.leader == nil {
-		c.voter.abdicated = term
+func (c *Control) onAbdicate(_ *message, a abdication) error {
+	if a.Term == c.follower.term && c.leader == nil {
+		c.voter.abdicated = a.Term
 		c.loseLeader()
 	}
-	return m.body.Err()
+	return nil
 }
 
 // broken reports whether committed entries may have been lost between two terms.

@@ -9,10 +9,9 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/protostruct"
+	"rove.example/rove/internal/model/cluster"
 )
-
-// formatVersion is the first byte of every message and of the saved blob.
-const formatVersion = 1
 
 type kind uint8
 
@@ -36,50 +35,60 @@ const (
 	kinds
 )
 
-var handlers = [kinds]func(*Control, *message) error{
-	kindPing: (*Control).onPing, kindStatus: (*Control).onStatus, kindRefer: (*Control).onRefer,
-	kindBlank: (*Control).onBlank, kindForeign: headerOnly,
-	kindFetch: (*Control).onFetch, kindChanges: (*Control).onChanges,
-	kindRaft: (*Control).onRaft, kindAbdicate: (*Control).onAbdicate,
-	kindCompare: (*Control).onCompare, kindDisk: (*Control).onDisk,
-	kindBeat: (*Control).onBeat, kindSuspect: (*Control).onSuspect, kindReports: (*Control).onReports,
-	kindRequest: (*Control).onRequest, kindAnswer: (*Control).onAnswer,
+var handlers = [kinds]handler{
+	kindPing: withBody((*Control).onPing), kindStatus: withBody((*Control).onStatus), kindRefer: withBody((*Control).onRefer),
+	kindBlank: withBody((*Control).onBlank), kindForeign: func(*Control, *message) error { return nil },
+	kindFetch: (*Control).onFetch, kindChanges: withBody((*Control).onChanges),
+	kindRaft: withBody((*Control).onRaft), kindAbdicate: withBody((*Control).onAbdicate),
+	kindCompare: withBody((*Control).onCompare), kindDisk: withBody((*Control).onDisk),
+	kindBeat: (*Control).onBeat, kindSuspect: withBody((*Control).onSuspect), kindReports: withBody((*Control).onReports),
+	kindRequest: withBody((*Control).onRequest), kindAnswer: withBody((*Control).onAnswer),
 }
 
-func headerOnly(*Control, *message) error { return nil }
+type handler func(*Control, *message) error
 
-// message is a received header, and a reader of the body. Since every header
-// has the sender's index and time, any message can show a node that it is behind.
+func withBody[Body any](handle func(*Control, *message, Body) error) handler {
+	return func(c *Control, m *message) error {
+		body, err := protostruct.Read[Body](m.Body)
+		if err != nil {
+			return err
+		}
+		return handle(c, m, body)
+	}
+}
+
+// message has the sender's index and time, so any message can show a node that it is behind.
 type message struct {
-	kind    kind
-	cluster uint64
-	index   uint64
-	time    time.Duration
-	from    string
-	body    codec.Reader
+	Kind    kind          `proto:"1"`
+	Cluster uint64        `proto:"2"`
+	Index   uint64        `proto:"3"`
+	Time    time.Duration `proto:"4"`
+	From    string        `proto:"5"`
+	Body    []byte        `proto:"6"`
 }
 
 func openMessage(msg []byte) (message, error) {
-	r, err := unseal(msg)
+	format, content, err := unseal(msg)
 	if err != nil {
 		return message{}, fmt.Errorf("control message: %w", err)
 	}
-	m := message{kind: kind(r.Below(int(kinds))), cluster: r.Fixed64(), index: r.Uint(), time: time.Duration(r.Uint()), from: r.Text()}
-	m.body = r
-	return m, r.Err()
-}
-
-// begin starts a message in the shared buffer. Append the body, then send it.
-func (c *Control) begin(k kind) []byte {
-	b := codec.Fixed64(append(c.out[:0], formatVersion, byte(k)), c.cluster)
-	return codec.Bytes(codec.Uint(codec.Uint(b, c.state.Index), c.Now(c.now)), c.cfg.Addr)
-}
-
-func (c *Control) send(msg []byte, addrs ...string) {
-	const keptBuffer = 16 << 10
-	if msg = seal(msg); cap(msg) <= keptBuffer {
-		c.out = msg
+	if format != cluster.Format {
+		return message{}, fmt.Errorf("a control message has format %d, and this node format %d", format, cluster.Format)
 	}
+	m, err := protostruct.Read[message](content)
+	if err == nil && m.Kind >= kinds {
+		err = fmt.Errorf("control message of unknown kind %d", m.Kind)
+	}
+	return m, err
+}
+
+// send takes the body that the kind's handler does, or nil.
+func (c *Control) send(k kind, body any, addrs ...string) {
+	m := message{Kind: k, Cluster: c.cluster, Index: c.state.Index, Time: c.Now(c.now), From: c.cfg.Addr}
+	if body != nil {
+		m.Body = protostruct.Append(nil, body)
+	}
+	msg := seal(&m)
 	for _, addr := range addrs {
 		if addr != c.cfg.Addr && addr != "" {
 			c.env.Send(addr, msg)
@@ -89,18 +98,19 @@ func (c *Control) send(msg []byte, addrs ...string) {
 
 const checksumSize = 4
 
-func seal(b []byte) []byte { return codec.Fixed32(b, uint32(xxhash.Sum64(b))) }
+// seal encodes a message or the saved state, between the format's number and a checksum.
+func seal(content any) []byte {
+	b := protostruct.Append(append(make([]byte, 0, 128), cluster.Format), content)
+	return codec.Fixed32(b, uint32(xxhash.Sum64(b)))
+}
 
-// unseal checks the version and the checksum, and returns a reader of what lies between.
-func unseal(b []byte) (codec.Reader, error) {
+func unseal(b []byte) (format byte, content []byte, err error) {
 	end := len(b) - checksumSize
 	switch {
 	case end < 1:
-		return codec.Reader{}, codec.ErrMalformed
-	case b[0] != formatVersion:
-		return codec.Reader{}, fmt.Errorf("format version %d, but this program reads version %d", b[0], formatVersion)
+		return 0, nil, codec.ErrMalformed
 	case binary.LittleEndian.Uint32(b[end:]) != uint32(xxhash.Sum64(b[:end])):
-		return codec.Reader{}, errors.New("damaged: the checksum does not match")
+		return 0, nil, errors.New("damaged: the checksum does not match")
 	}
-	return codec.NewReader(b[1:end]), nil
+	return b[0], b[1:end], nil
 }

@@ -28,11 +28,11 @@ var ErrStranger = errors.New("the sender belongs to another cluster, or takes th
 
 // Config describes one node.
 type Config struct {
-	Name, Addr string
-	Seeds      []string
-	Holds      bool
-	Shards     int
-	env.Timeouts
+	Name, Addr       string
+	Seeds            []string
+	Holds            bool
+	Shards           int
+	cluster.Timeouts // what this node asks for. Those of the view are in force
 
 	Disk disk.Disk
 	// Replay passes the disk's journal to apply.
@@ -67,7 +67,7 @@ type Core struct {
 // New recovers a node from its disk. now is the process's monotonic time.
 func New(cfg Config, now time.Duration) (*Core, error) {
 	c := &Core{send: cfg.Send, now: now}
-	c.env.Timeouts, c.env.Rand, c.env.Log, c.env.Compile = cfg.Timeouts, cfg.Rand, cfg.Log, cfg.Compile
+	c.env.Rand, c.env.Log, c.env.Compile = cfg.Rand, cfg.Log, cfg.Compile
 	if c.env.Sizes = cfg.Sizes; cfg.Compile == nil {
 		c.env.Compile = rules.Parse
 	}
@@ -93,7 +93,7 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 	}
 	c.control, err = control.New(control.Config{
 		Name: cfg.Name, Addr: cfg.Addr, Seeds: cfg.Seeds, Holds: cfg.Holds, Shards: cfg.Shards, Rand: cfg.Rand, Log: cfg.Log,
-		NotBefore: c.disk.savedClock(),
+		Timeouts: cfg.Timeouts, NotBefore: c.disk.savedClock(),
 	}, c.saver, c.disk.saved(peerproto.KindControlState), now)
 	return c, err
 }
@@ -223,6 +223,7 @@ func (c *Core) noticeView() {
 		return
 	}
 	c.env.View, c.env.Out.Cluster, c.env.Out.Self = view, view.Cluster, c.control.Self()
+	c.env.Timeouts = view.Timeouts
 	c.Advance(c.now)
 	c.shards.ViewChanged()
 	c.host.ViewChanged()

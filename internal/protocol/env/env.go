@@ -20,11 +20,6 @@ const TickEvery = 20 * time.Millisecond
 // QuickAnswer is the round trip under which a long transfer may put more in flight. Other keys and heartbeats wait behind it.
 const QuickAnswer = 100 * time.Millisecond
 
-// Timeouts are the operator's settings that the state machines use.
-type Timeouts struct {
-	Pending, Retain, RetainIdle time.Duration
-}
-
 // Sizes lets a test take small keys where only large ones go. Zero values stand for the usual ones.
 type Sizes struct {
 	Encoding monitor.Encoding // what hosts write in place of monitor.Pieces
@@ -33,13 +28,13 @@ type Sizes struct {
 
 // Env is the world as the state machines see it.
 type Env struct {
-	Timeouts
-	Now   time.Duration // cluster time
-	View  *cluster.View // nil until this process is admitted
-	Out   peerproto.Outbox
-	Rand  *rand.Rand
-	Log   *slog.Logger
-	Stats request.Stats
+	cluster.Timeouts               // those of the view
+	Now              time.Duration // cluster time
+	View             *cluster.View // nil until this process is admitted
+	Out              peerproto.Outbox
+	Rand             *rand.Rand
+	Log              *slog.Logger
+	Stats            request.Stats
 	// Compile parses a rules file.
 	Compile func(text []byte) (*rules.Set, error)
 	// SendingBulk reports whether a frame of peerproto.BulkBytes or more still waits for the network to a node.

@@ -1,8 +1,6 @@
 package consensus
 
 import (
-	"bytes"
-
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -10,7 +8,10 @@ import (
 )
 
 // Mark names a log entry.
-type Mark struct{ Term, Index uint64 }
+type Mark struct {
+	Term  uint64 `proto:"1"`
+	Index uint64 `proto:"2"`
+}
 
 // After reports whether a log that ends at m is more up to date than one that ends at o.
 func (m Mark) After(o Mark) bool { return m.Term > o.Term || m.Term == o.Term && m.Index > o.Index }
@@ -72,29 +73,43 @@ func open(e *pb.Entry) ([]byte, *pb.ConfChange) {
 	return change.GetContext(), change
 }
 
-// Append encodes the log.
-func (l Log) Append(b []byte) []byte {
-	for _, v := range [...]uint64{l.Term, l.Vote, l.Commit, l.Base.Term, l.Base.Index} {
-		b = codec.Uint(b, v)
-	}
-	return codec.AppendList(b, l.Entries, func(b []byte, e *pb.Entry) []byte {
-		return codec.Bytes(codec.Uint(codec.Uint(b, e.GetTerm()), uint8(e.GetType())), e.GetData())
-	})
+// StoredLog is a Log as it is saved and sent.
+type StoredLog struct {
+	Term    uint64        `proto:"1"`
+	Vote    uint64        `proto:"2"`
+	Commit  uint64        `proto:"3"`
+	Base    Mark          `proto:"4"`
+	Entries []StoredEntry `proto:"5"`
 }
 
-// ReadLog undoes Append. The result does not alias the input.
-func ReadLog(r *codec.Reader) Log {
-	l := Log{Term: r.Uint(), Vote: r.Uint(), Commit: r.Uint(), Base: Mark{Term: r.Uint(), Index: r.Uint()}}
-	index := l.Base.Index
-	l.Entries = codec.ReadList(r, func(r *codec.Reader) *pb.Entry {
-		index++
-		return &pb.Entry{
-			Index: new(index), Term: new(r.Uint()),
-			Type: pb.EntryType(r.Below(int(pb.EntryConfChange) + 1)).Enum(), Data: bytes.Clone(r.Bytes()),
-		}
-	})
-	if l.Commit > index {
-		r.Fail()
+// StoredEntry is an entry whose index follows from its place.
+type StoredEntry struct {
+	Term          uint64 `proto:"1"`
+	ChangesVoters bool   `proto:"2"` // Data is Raft's ConfChange, which holds the payload
+	Data          []byte `proto:"3"`
+}
+
+// Stored returns the log's other form.
+func (l Log) Stored() StoredLog {
+	s := StoredLog{Term: l.Term, Vote: l.Vote, Commit: l.Commit, Base: l.Base}
+	for _, e := range l.Entries {
+		s.Entries = append(s.Entries, StoredEntry{e.GetTerm(), e.GetType() == pb.EntryConfChange, e.GetData()})
 	}
-	return l
+	return s
+}
+
+// Log undoes Stored.
+func (s StoredLog) Log() (Log, error) {
+	l := Log{Term: s.Term, Vote: s.Vote, Commit: s.Commit, Base: s.Base}
+	for _, e := range s.Entries {
+		kind := pb.EntryNormal
+		if e.ChangesVoters {
+			kind = pb.EntryConfChange
+		}
+		l.Entries = append(l.Entries, &pb.Entry{Index: new(l.Last().Index + 1), Term: &e.Term, Type: &kind, Data: e.Data})
+	}
+	if l.Commit > l.Last().Index {
+		return Log{}, codec.ErrMalformed
+	}
+	return l, nil
 }

@@ -1,27 +1,59 @@
 package state
 
 import (
-	"bytes"
 	"errors"
-	"math"
+	"reflect"
 	"slices"
-	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/protostruct"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/dropfilter"
+	"rove.example/rove/internal/protocol/control/consensus"
 )
 
 // ErrOtherBase reports a change that was made from another state than the one at hand.
 var ErrOtherBase = errors.New("the change does not follow this state")
 
-// Change is the encoded difference between two states.
+// Delta is the difference between two states.
+type Delta struct {
+	From       uint64           `proto:"1"` // the index of the state before, or 0 for a whole state
+	To         uint64           `proto:"2"`
+	Cluster    uint64           `proto:"3"`
+	Mark       consensus.Mark   `proto:"4"`
+	LastNode   cluster.NodeID   `proto:"5"`
+	Gone       []cluster.NodeID `proto:"6"`
+	Nodes      []cluster.Node   `proto:"7"` // those that are new or changed
+	ShardCount uint16           `proto:"8"`
+	Shards     []ChangedShard   `proto:"9"`
+	NewRules   []string         `proto:"10"`
+	NewSeen    []string         `proto:"11"`
+	Drops      []cluster.Drops  `proto:"12"` // all, but without the filters that the state before has
+	// The rest are whole if they have changed, and otherwise empty.
+	Voters   []Voter           `proto:"13"`
+	Puts     []Put             `proto:"14"`
+	Settings *cluster.Settings `proto:"15"`
+}
+
+// ChangedShard is a shard's new placement.
+type ChangedShard struct {
+	Number uint16        `proto:"1"`
+	Shard  cluster.Shard `proto:"2"`
+}
+
+// Change is an encoded Delta.
 type Change []byte
 
-// Span returns the indexes of the states before and after. A whole state starts from 0.
+// Encode returns the delta as it is stored and sent.
+func (d *Delta) Encode() Change { return protostruct.Append(nil, d) }
+
+// Span returns the delta's From and To, or zeros if it is malformed.
 func (c Change) Span() (from, to uint64) {
-	r := codec.NewReader(c)
-	return r.Uint(), r.Uint()
+	span, _ := protostruct.Read[struct {
+		From uint64 `proto:"1"`
+		To   uint64 `proto:"2"`
+	}](c)
+	return span.From, span.To
 }
 
 // Whole encodes the state as a change from nothing.
@@ -29,157 +61,122 @@ func (s *State) Whole() Change { return Diff(&State{}, s) }
 
 // Diff encodes what turns old into next.
 func Diff(old, next *State) Change {
-	b := codec.Uint(codec.Uint(nil, old.Index), next.Index)
-	b = codec.Uint(codec.Uint(codec.Fixed64(b, next.Cluster), next.Mark.Term), next.Mark.Index)
-	b = appendNodes(b, old, next)
-	b = codec.Uint(b, len(next.Shards))
-	b = codec.AppendList(b, changedShards(old, next), func(b []byte, i int) []byte {
-		return appendShard(codec.Uint(b, i), &next.Shards[i], next.Index)
-	})
-	b = codec.AppendList(b, next.Rules[len(old.Rules):], codec.Bytes)
-	b = codec.AppendList(b, old.Unseen(next.Seen), codec.Bytes)
-	b = codec.AppendList(b, next.Drops, func(b []byte, d cluster.Drops) []byte {
-		if old.filter(d.ID) != nil {
-			d.Filter = nil
+	d := Delta{
+		From: old.Index, To: next.Index, Cluster: next.Cluster, Mark: next.Mark, LastNode: next.LastNode,
+		ShardCount: uint16(len(next.Shards)), NewRules: next.Rules[len(old.Rules):], NewSeen: old.Unseen(next.Seen),
+	}
+	for _, n := range old.Nodes {
+		if next.Node(n.ID) == nil {
+			d.Gone = append(d.Gone, n.ID)
 		}
-		return codec.Bytes(codec.Uint(codec.Uint(b, d.ID), d.Until), d.Filter)
-	})
-	if b = codec.Bool(b, !slices.Equal(old.Voters, next.Voters)); b[len(b)-1] != 0 {
-		b = codec.AppendList(b, next.Voters, func(b []byte, v Voter) []byte {
-			return codec.Fixed64(codec.Uint(codec.Uint(b, v.ID), v.Node), v.Incarnation)
-		})
 	}
-	if b = codec.Bool(b, !slices.Equal(old.Puts, next.Puts)); b[len(b)-1] != 0 {
-		b = codec.AppendList(b, next.Puts, func(b []byte, p Put) []byte { return codec.Uint(codec.Fixed64(b, p.Request), p.Version) })
+	for _, n := range next.Nodes {
+		if was := old.Node(n.ID); was == nil || *was != n {
+			d.Nodes = append(d.Nodes, n)
+		}
 	}
-	return b
+	changed := changedShards(old, next)
+	d.Shards = make([]ChangedShard, len(changed))
+	for i, number := range changed {
+		d.Shards[i] = ChangedShard{uint16(number), next.Shards[number]}
+	}
+	for _, drops := range next.Drops {
+		if old.filter(drops.ID) != nil {
+			drops.Filter = nil
+		}
+		d.Drops = append(d.Drops, drops)
+	}
+	if !slices.Equal(old.Voters, next.Voters) {
+		d.Voters = next.Voters
+	}
+	if !slices.Equal(old.Puts, next.Puts) {
+		d.Puts = next.Puts
+	}
+	if !reflect.DeepEqual(old.Settings, next.Settings) {
+		d.Settings = &next.Settings
+	}
+	return d.Encode()
 }
 
 // Apply returns the state after the change. It keeps nothing that aliases c.
 func (s *State) Apply(c Change) (*State, error) {
-	r := codec.NewReader(c)
-	switch r.Uint() {
-	case 0:
+	d, err := protostruct.Read[Delta](c)
+	switch {
+	case err != nil:
+		return nil, err
+	case d.From == 0:
 		s = &State{}
-	case s.Index:
-	default:
+	case d.From != s.Index:
 		return nil, ErrOtherBase
 	}
 	next := *s
-	next.Index, next.Cluster = r.Uint(), r.Fixed64()
-	next.Mark.Term, next.Mark.Index = r.Uint(), r.Uint()
-	next.readNodes(&r)
-	next.readShards(&r)
-	next.Rules = append(slices.Clip(s.Rules), codec.ReadList(&r, (*codec.Reader).Text)...)
-	next.AddSeen(codec.ReadList(&r, (*codec.Reader).Text))
-	next.Drops = codec.ReadList(&r, s.readDrops)
-	if r.Bool() {
-		next.Voters = codec.ReadList(&r, func(r *codec.Reader) Voter {
-			return Voter{ID: r.Uint(), Node: ReadNodeID(r), Incarnation: r.Fixed64()}
-		})
+	next.Index, next.Cluster, next.Mark, next.LastNode = d.To, d.Cluster, d.Mark, d.LastNode
+	next.Rules = append(slices.Clip(s.Rules), d.NewRules...)
+	next.AddSeen(d.NewSeen)
+	if d.Voters != nil {
+		next.Voters = d.Voters
 	}
-	if r.Bool() {
-		next.Puts = codec.ReadList(&r, func(r *codec.Reader) Put { return Put{Request: r.Fixed64(), Version: r.Uint()} })
+	if d.Puts != nil {
+		next.Puts = d.Puts
 	}
-	strayVoter := slices.ContainsFunc(next.Voters, func(v Voter) bool { return v.ID == 0 || next.Node(v.Node) == nil })
-	if r.Err() != nil || r.Len() > 0 || next.Index <= s.Index || len(next.Voters) == 0 || len(next.Shards) == 0 || strayVoter {
+	if d.Settings != nil {
+		next.Settings = *d.Settings
+	}
+	valid := d.To > s.Index && next.applyNodes(&d) && next.applyShards(&d) && next.applyDrops(&d) && next.votersAreValid()
+	if !valid {
 		return nil, codec.ErrMalformed
 	}
 	return &next, nil
 }
 
-// ReadNodeID reads an id that codec.Uint wrote.
-func ReadNodeID(r *codec.Reader) cluster.NodeID { return cluster.NodeID(r.Below(math.MaxInt32)) }
-
-func appendNodes(b []byte, old, next *State) []byte {
-	var gone []cluster.NodeID
-	for _, n := range old.Nodes {
-		if next.Node(n.ID) == nil {
-			gone = append(gone, n.ID)
-		}
+func (s *State) applyNodes(d *Delta) (valid bool) {
+	if len(d.Gone)+len(d.Nodes) > 0 {
+		s.Nodes = slices.DeleteFunc(slices.Clone(s.Nodes), func(n cluster.Node) bool { return slices.Contains(d.Gone, n.ID) })
 	}
-	var changed []cluster.Node
-	for _, n := range next.Nodes {
-		if was := old.Node(n.ID); was == nil || *was != n {
-			changed = append(changed, n)
+	for _, n := range d.Nodes {
+		if n.State > cluster.Left {
+			return false
 		}
-	}
-	b = codec.AppendList(codec.Uint(b, next.LastNode), gone, codec.Uint)
-	return codec.AppendList(b, changed, func(b []byte, n cluster.Node) []byte {
-		b = codec.Fixed64(codec.Bytes(codec.Bytes(codec.Uint(b, n.ID), n.Name), n.Addr), n.Incarnation)
-		return codec.Bool(codec.Bool(codec.Uint(b, n.State), n.Holds), n.Voter)
-	})
-}
-
-func (s *State) readNodes(r *codec.Reader) {
-	s.LastNode = ReadNodeID(r)
-	gone := codec.ReadList(r, ReadNodeID)
-	changed := codec.ReadList(r, func(r *codec.Reader) cluster.Node {
-		return cluster.Node{
-			ID: ReadNodeID(r), Name: r.Text(), Addr: r.Text(), Incarnation: r.Fixed64(),
-			State: cluster.NodeState(r.Below(int(cluster.Left) + 1)), Holds: r.Bool(), Voter: r.Bool(),
-		}
-	})
-	if len(gone)+len(changed) == 0 {
-		return
-	}
-	s.Nodes = slices.DeleteFunc(slices.Clone(s.Nodes), func(n cluster.Node) bool { return slices.Contains(gone, n.ID) })
-	for _, n := range changed {
 		s.PutNode(n)
 	}
+	return true
 }
 
-// appendShard writes the epoch as its distance from the state's index, which is mostly 0.
-func appendShard(b []byte, s *cluster.Shard, index uint64) []byte {
-	b = codec.Bool(codec.Uint(codec.Uint(b, index-s.Epoch), s.Mode), s.Lost)
-	b = codec.AppendList(b, s.Members, func(b []byte, m cluster.Member) []byte {
-		flags := byte(m.Wants) | byte(m.Has)<<2
-		if m.Restarted {
-			flags |= 1 << 4
-		}
-		return append(codec.Uint(b, m.Node), flags)
-	})
-	return codec.Uint(codec.Uint(codec.AppendList(b, s.Former, codec.Uint), s.Resets), s.ResetAt)
-}
-
-func (s *State) readShards(r *codec.Reader) {
-	total, changed := r.Below(cluster.MaxShards+1), r.Count()
-	if changed > 0 || total != len(s.Shards) {
+func (s *State) applyShards(d *Delta) (valid bool) {
+	if d.ShardCount == 0 || d.ShardCount > cluster.MaxShards {
+		return false
+	}
+	if len(d.Shards) > 0 || int(d.ShardCount) != len(s.Shards) {
 		old := s.Shards
-		s.Shards = make([]cluster.Shard, total)
+		s.Shards = make([]cluster.Shard, d.ShardCount)
 		copy(s.Shards, old)
 	}
-	for range changed {
-		i := r.Below(total)
-		if r.Err() != nil {
-			return
+	invalid := func(m cluster.Member) bool { return m.Wants > cluster.States || m.Has > m.Wants }
+	for _, c := range d.Shards {
+		if c.Number >= d.ShardCount || c.Shard.Mode > cluster.Force || slices.ContainsFunc(c.Shard.Members, invalid) {
+			return false
 		}
-		s.Shards[i] = cluster.Shard{
-			Epoch: s.Index - r.Uint(), Mode: cluster.Mode(r.Below(int(cluster.Force) + 1)), Lost: r.Bool(),
-			Members: codec.ReadList(r, readMember), Former: codec.ReadList(r, ReadNodeID),
-			Resets: r.Uint(), ResetAt: time.Duration(r.Uint()),
-		}
+		s.Shards[c.Number] = c.Shard
 	}
+	return true
 }
 
-func readMember(r *codec.Reader) cluster.Member {
-	node, flags := ReadNodeID(r), r.Byte()
-	m := cluster.Member{Node: node, Wants: cluster.Level(flags & 3), Has: cluster.Level(flags >> 2 & 3), Restarted: flags>>4 != 0}
-	if m.Wants > cluster.States || m.Has > m.Wants {
-		r.Fail()
+func (s *State) applyDrops(d *Delta) (valid bool) {
+	for i := range d.Drops {
+		drops := &d.Drops[i]
+		if len(drops.Filter) == 0 {
+			drops.Filter = s.filter(drops.ID)
+		}
+		if len(drops.Filter) != dropfilter.Size {
+			return false
+		}
 	}
-	return m
+	s.Drops = d.Drops
+	return true
 }
 
-func (s *State) readDrops(r *codec.Reader) cluster.Drops {
-	d := cluster.Drops{ID: r.Uint(), Until: time.Duration(r.Uint()), Filter: bytes.Clone(r.Bytes())}
-	if len(d.Filter) == 0 {
-		d.Filter = s.filter(d.ID)
-	}
-	if len(d.Filter) != dropfilter.Size {
-		r.Fail()
-	}
-	return d
+func (s *State) votersAreValid() bool {
+	return len(s.Voters) > 0 && !slices.ContainsFunc(s.Voters, func(v Voter) bool { return v.ID == 0 || s.Node(v.Node) == nil })
 }
 
 func (s *State) filter(id uint64) dropfilter.Filter {

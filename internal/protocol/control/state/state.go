@@ -4,6 +4,7 @@ package state
 
 import (
 	"cmp"
+	"reflect"
 	"slices"
 
 	"rove.example/rove/internal/model/cluster"
@@ -13,12 +14,11 @@ import (
 // Voter is a node's place in the Raft group.
 type Voter struct {
 	// ID is the Raft id. No two appointments share one.
-	ID   uint64
-	Node cluster.NodeID
+	ID   uint64         `proto:"1"`
+	Node cluster.NodeID `proto:"2"`
 	// Incarnation is the process that was appointed. Any other must compare disks before it votes.
-	// Once a process has the log on its disk, this is the complement of its incarnation. That is no
-	// process's own, so releases that don't know of it lose nothing.
-	Incarnation uint64
+	// Once a process has the log on its disk, this is the complement of its incarnation.
+	Incarnation uint64 `proto:"3"`
 }
 
 // Synced returns the voter as it is recorded once the node's process has the log on its disk.
@@ -28,7 +28,10 @@ func (v Voter) Synced(n *cluster.Node) Voter {
 }
 
 // Put remembers a request that stored rules, so that a late copy of it cannot undo a newer one.
-type Put struct{ Request, Version uint64 }
+type Put struct {
+	Request uint64 `proto:"1"`
+	Version uint64 `proto:"2"`
+}
 
 // State is a view, with what only the control group needs. It is never changed once it is shared.
 type State struct {
@@ -40,7 +43,7 @@ type State struct {
 }
 
 // Draft returns a copy with the next index. Its lists may be edited, except for
-// Rules, Seen and what shards and drops point to, which must be replaced.
+// Rules, Seen and what shards, drops and settings point to, which must be replaced.
 func (s *State) Draft() *State {
 	d := *s
 	d.Index++
@@ -54,7 +57,7 @@ func (s *State) Same(o *State) bool {
 	return slices.Equal(s.Nodes, o.Nodes) && slices.Equal(s.Voters, o.Voters) && slices.Equal(s.Puts, o.Puts) &&
 		len(s.Rules) == len(o.Rules) && len(s.Seen) == len(o.Seen) &&
 		slices.EqualFunc(s.Drops, o.Drops, func(a, b cluster.Drops) bool { return a.ID == b.ID && a.Until == b.Until }) &&
-		len(changedShards(s, o)) == 0
+		reflect.DeepEqual(s.Settings, o.Settings) && len(changedShards(s, o)) == 0
 }
 
 // Named returns the node with this name, or nil.
@@ -150,7 +153,7 @@ func changedShards(old, next *State) (changed []int) {
 		if i < len(old.Shards) {
 			a = &old.Shards[i]
 		}
-		if a.Epoch != b.Epoch || a.Mode != b.Mode || a.Lost != b.Lost || a.Resets != b.Resets ||
+		if a.Epoch != b.Epoch || a.Mode != b.Mode || a.Lost != b.Lost || a.Resets != b.Resets || a.ResetAt != b.ResetAt ||
 			!slices.Equal(a.Members, b.Members) || !slices.Equal(a.Former, b.Former) {
 			changed = append(changed, i)
 		}

@@ -1,0 +1,21 @@
+package cluster
+
+import "time"
+
+// Format numbers all that nodes store and send to each other. It is in the view, in each
+// store's FORMAT file and in the peers' handshake. It only rises, and at most once in a release.
+const Format = 2
+
+// Settings is the part of a view that is small and seldom changes. A change carries it whole.
+type Settings struct {
+	// Format is that of the newest program that has led the cluster.
+	Format   uint64   `proto:"1"`
+	Timeouts Timeouts `proto:"2"`
+}
+
+// Timeouts are the values of --pending-timeout, --retain and --retain-idle.
+type Timeouts struct {
+	Pending    time.Duration `proto:"1"`
+	Retain     time.Duration `proto:"2"`
+	RetainIdle time.Duration `proto:"3"`
+}

@@ -1,0 +1,90 @@
+package control
+
+import (
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/control/consensus"
+	"rove.example/rove/internal/protocol/control/state"
+)
+
+// The bodies of the messages, in the order of their kinds.
+
+type ping struct {
+	Leader cluster.NodeID `proto:"1"`
+	Term   uint64         `proto:"2"`
+	Stamp  time.Duration  `proto:"3"`
+}
+
+// status is what a process says of itself.
+type status struct {
+	Node     cluster.Node `proto:"1"` // ID is 0 until it was first admitted
+	Admitted bool         `proto:"2"`
+	Leaving  bool         `proto:"3"`
+	Stalled  bool         `proto:"4"`
+	// Term and Stamp repeat the ping that this answers, and are 0 if there was none.
+	Term  uint64        `proto:"5"`
+	Stamp time.Duration `proto:"6"`
+}
+
+type referral struct {
+	Leader string `proto:"1"` // its address, or "" if none is heard
+}
+
+type blankFounder struct {
+	Node  cluster.Node `proto:"1"`
+	Seeds string       `proto:"2"`
+}
+
+type changeList struct {
+	Changes []state.Change `proto:"1"`
+}
+
+type raftMessage struct {
+	Data []byte `proto:"1"`
+}
+
+type abdication struct {
+	Term uint64 `proto:"1"`
+}
+
+type diskQuestion struct {
+	Asker uint64 `proto:"1"` // its incarnation
+}
+
+// diskAnswer carries a consensus.Disk.
+type diskAnswer struct {
+	Asker uint64              `proto:"1"`
+	Voter uint64              `proto:"2"` // the sender's Raft id, or 0
+	Kept  bool                `proto:"3"`
+	Live  bool                `proto:"4"`
+	Led   bool                `proto:"5"`
+	Leads bool                `proto:"6"`
+	Log   consensus.StoredLog `proto:"7"`
+}
+
+type suspicion struct {
+	Reporter cluster.NodeID `proto:"1"`
+	Accused  cluster.NodeID `proto:"2"`
+	Refused  bool           `proto:"3"`
+}
+
+type reportList struct {
+	Reports []cluster.Report `proto:"1"`
+}
+
+// request is something that a node wants of the leader. It is sent until it is answered.
+type request struct {
+	ID      uint64        `proto:"1"`
+	Op      op            `proto:"2"`
+	Expires time.Duration `proto:"3"` // cluster time
+	Data    []byte        `proto:"4"` // the rules, or the filter
+	Names   []string      `proto:"5"`
+	Keep    time.Duration `proto:"6"`
+	From    string        `proto:"7"`
+}
+
+type answer struct {
+	Request uint64 `proto:"1"`
+	Version uint64 `proto:"2"` // of the rules, if it stored some
+}

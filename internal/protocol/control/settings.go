@@ -1,0 +1,55 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+)
+
+// updateSettings sets a draft's format and timeouts. A timeout changes once every working node was started
+// with the same new value, so one node's flags never change it. While a working node's flags are unknown,
+// as at founding and after an upgrade, the longest value holds, since that forgets nothing.
+func updateSettings(old, next *cluster.View) {
+	next.Format = cluster.Format
+	unsettled := len(old.Nodes) == 0 || slices.ContainsFunc(old.Nodes, func(n cluster.Node) bool {
+		return n.Working() && n.Timeouts == cluster.Timeouts{}
+	})
+	for i, inForce := range timeoutsOf(&next.Timeouts) {
+		var asked []time.Duration
+		for _, n := range next.Nodes {
+			if n.Working() {
+				asked = append(asked, *timeoutsOf(&n.Timeouts)[i])
+			}
+		}
+		switch {
+		case unsettled || *inForce == 0:
+			*inForce = slices.Max(append(asked, *inForce))
+		case len(slices.Compact(asked)) == 1:
+			*inForce = asked[0]
+		}
+	}
+}
+
+func timeoutsOf(t *cluster.Timeouts) [3]*time.Duration {
+	return [...]*time.Duration{&t.Pending, &t.Retain, &t.RetainIdle}
+}
+
+// noteTimeouts logs the timeouts that have come into force for this process.
+func (c *Control) noteTimeouts(t cluster.Timeouts) {
+	values := []any{"pending-timeout", t.Pending, "retain", t.Retain, "retain-idle", t.RetainIdle}
+	if t == c.cfg.Timeouts {
+		c.log.Info("the cluster's timeouts are this node's", values...)
+	} else {
+		c.log.Warn("this node's flags differ from the cluster's timeouts, which hold until every node has the same flags", values...)
+	}
+}
+
+// checkFormat refuses the state of a cluster that a newer program has led.
+func checkFormat(v *cluster.View) error {
+	if v.Format > cluster.Format {
+		return fmt.Errorf("the cluster has format %d, but this version of rove reads formats up to %d: upgrade it", v.Format, cluster.Format)
+	}
+	return nil
+}
