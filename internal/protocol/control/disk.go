@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/protostruct"
-	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/control/consensus"
 	"rove.example/rove/internal/protocol/control/state"
 )
@@ -63,8 +62,6 @@ func readSaved(blob []byte) (savedState, error) {
 		return savedState{}, err
 	case format == 1:
 		return readFormat1(content)
-	case format != cluster.Format:
-		return savedState{}, fmt.Errorf("it has format %d, but this version of rove reads formats up to %d", format, cluster.Format)
 	default:
 		return protostruct.Read[savedState](content)
 	}

@@ -98,7 +98,7 @@ func TestADamagedOrMisplacedDiskIsRefused(t *testing.T) {
 	}{
 		{"n1", flipped, "damaged"},
 		{"n1", m.disk[:len(m.disk)-9], "damaged"},
-		{"n1", append([]byte{2}, m.disk[1:]...), "format version 2"},
+		{"n1", append([]byte{3}, m.disk[1:]...), "format 3"},
 		{"n2", m.disk, `belongs to node "n1"`},
 	} {
 		cfg := control.Config{Name: test.name, Addr: m.addr, Seeds: m.w.seeds, Rand: rand.New(rand.NewPCG(1, 1))}

@@ -109,6 +109,8 @@ func unseal(b []byte) (format byte, content []byte, err error) {
 	switch {
 	case end < 1:
 		return 0, nil, codec.ErrMalformed
+	case b[0] > cluster.Format:
+		return 0, nil, fmt.Errorf("it has format %d, but this version of rove reads formats up to %d", b[0], cluster.Format)
 	case binary.LittleEndian.Uint32(b[end:]) != uint32(xxhash.Sum64(b[:end])):
 		return 0, nil, errors.New("damaged: the checksum does not match")
 	}

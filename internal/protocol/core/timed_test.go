@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/env"
@@ -55,7 +56,7 @@ func newTrio(t *testing.T) *trio {
 		m.Disk = tables
 		m.Timed, err = NewTimed(Config{
 			Name: addrs[i][:1], Addr: addrs[i], Seeds: addrs, Holds: true, Shards: 4, Disk: m, Replay: tables.Replay, Send: send,
-			Timeouts: env.Timeouts{Pending: pendingTimeout, Retain: time.Hour, RetainIdle: time.Hour},
+			Timeouts: cluster.Timeouts{Pending: pendingTimeout, Retain: time.Hour, RetainIdle: time.Hour},
 			Rand:     rand.New(rand.NewPCG(1, uint64(i))), Log: slog.New(slog.DiscardHandler),
 		}, func() time.Duration { return c.now })
 		c.must(err)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/schema"
@@ -44,7 +45,7 @@ func (s *Server) getCluster(*http.Request) (any, error) {
 		return nil, notReady(standing)
 	}
 	state := describeCluster(standing)
-	state.Version, state.RetainMS = s.options.Version, s.options.Retain.Milliseconds()
+	state.Version, state.RetainMS = s.options.Version, s.retention(standing.View).Milliseconds()
 	if standing.Leader == 0 {
 		state.UnderReplicated = state.Shards + state.VotersBehind
 	}
@@ -118,4 +119,13 @@ func problem(standing *Standing, state *schema.Cluster) string {
 	add(state.ShardsBehind() > 0, "%d of %d shards are not fully copied.", state.ShardsBehind(), state.Shards)
 	add(state.VotersBehind > 0, "%d of %d voters are down or catching up.", state.VotersBehind, len(state.Voters))
 	return strings.Join(sentences, " ")
+}
+
+// retention is how long a sender can count on a monitor being kept. The node's own flags
+// count too, since they may come into force while the sender stays connected.
+func (s *Server) retention(view *cluster.View) time.Duration {
+	if view == nil {
+		return s.options.Retain
+	}
+	return min(s.options.Retain, view.Timeouts.Retain, view.Timeouts.RetainIdle)
 }

@@ -43,6 +43,7 @@ type fake struct {
 func newFake() *fake {
 	f := &fake{handlers: map[string]func(context.Context, []byte) ([]byte, error){}, confirm: func() error { return nil }}
 	view := &cluster.View{Cluster: 7, Shards: make([]cluster.Shard, 1)}
+	view.Timeouts = cluster.Timeouts{Retain: 24 * time.Hour, RetainIdle: 720 * time.Hour}
 	for id := cluster.NodeID(1); id <= 3; id++ {
 		view.Nodes = append(view.Nodes, cluster.Node{ID: id, Name: "n" + strconv.Itoa(int(id)), Holds: true, Voter: true})
 		view.Shards[0].Members = append(view.Shards[0].Members, cluster.Member{Node: id, Wants: cluster.States, Has: cluster.States})

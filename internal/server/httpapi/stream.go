@@ -83,7 +83,7 @@ func (s *Server) getStream(w http.ResponseWriter, r *http.Request) {
 		s.refuse(w, r, notReady(standing))
 		return
 	}
-	conn, err := clientproto.Accept(w, r, clientproto.Greeting{Node: uint32(standing.Self), Retain: s.options.Retain})
+	conn, err := clientproto.Accept(w, r, clientproto.Greeting{Node: uint32(standing.Self), Retain: s.retention(standing.View)})
 	if errors.Is(err, clientproto.ErrNotUpgrade) {
 		s.refuse(w, r, refusal(schema.BadRequest, "%v", err))
 		return

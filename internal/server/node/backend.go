@@ -65,7 +65,14 @@ func (n *node) Submit(b request.Batch) {
 
 // AddDrops implements api.Backend.
 func (n *node) AddDrops(ctx context.Context, f dropfilter.Filter) error {
-	return n.command(ctx, func(done func(error)) { n.core.Enter().Control().AddDrops(f, n.cfg.Retain, done) })
+	return n.command(ctx, func(done func(error)) {
+		c := n.core.Enter()
+		if c.View() == nil {
+			done(request.ErrUnavailable)
+			return
+		}
+		c.Control().AddDrops(f, c.View().Timeouts.Retain, done)
+	})
 }
 
 // Monitor implements api.Backend.

@@ -15,8 +15,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/core"
-	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/server/httpapi"
 	"rove.example/rove/internal/server/transport"
@@ -167,7 +167,7 @@ func (n *node) connect(listen string, ceiling fdlimit.Ceiling) (err error) {
 	}
 	n.core, err = core.NewTimed(core.Config{
 		Name: cfg.Name, Addr: cfg.Advertise, Seeds: cfg.Seeds, Holds: !cfg.NoShards, Shards: cfg.Shards,
-		Timeouts: env.Timeouts{Pending: cfg.PendingTimeout, Retain: cfg.Retain, RetainIdle: cfg.RetainIdle},
+		Timeouts: cluster.Timeouts{Pending: cfg.PendingTimeout, Retain: cfg.Retain, RetainIdle: cfg.RetainIdle},
 		Disk:     n.store, Replay: n.store.Replay, Send: n.send, SendingBulk: n.peers.SendingBulk, Log: cfg.Log,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, func() time.Duration { return time.Since(n.began) })

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/sys/poll"
 )
 
@@ -18,7 +19,7 @@ import (
 // whether they have a key. TLS follows if they do. Then each sends a hello.
 const (
 	magic            = "rove-peer"
-	version          = 1
+	version          = cluster.Format
 	maxHelloBytes    = 1024
 	handshakeTimeout = 3 * time.Second
 )
@@ -95,7 +96,7 @@ func exchangePreambles(conn io.ReadWriter, keyed bool) error {
 		return mismatchError(fmt.Sprintf("it does not speak rove's peer protocol: it began with %q", theirs))
 	}
 	if v := r.Byte(); v != version {
-		return mismatchError(fmt.Sprintf("it speaks version %d of the peer protocol, and this node version %d", v, version))
+		return mismatchError(fmt.Sprintf("it speaks version %d of the peer protocol, and this node version %d: stop every node, and start them all with one release", v, version))
 	}
 	switch theyAreKeyed := r.Bool(); {
 	case keyed && !theyAreKeyed:

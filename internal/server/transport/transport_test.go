@@ -269,7 +269,7 @@ func TestBadInputIsRefused(t *testing.T) {
 	_ = writeHello(&greeting, hello{1, "stranger", "alias"})
 	for input, says := range map[string]string{
 		"GET / HTTP/1.1\r\n\r\n":         "does not speak rove's peer protocol",
-		magic + "\x02\x00":               "speaks version 2",
+		magic + "\x01\x00":               "speaks version 1",
 		preamble + "\xff\xff\xff\xff":    "hello is malformed",
 		preamble + "\x01\x00\x00\x00abc": "hello is malformed",
 		preamble + greeting.String() + string(appendHeader(nil, MaxFrameBytes+1)): "the limit is 67108864",

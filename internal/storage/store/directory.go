@@ -7,15 +7,17 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"rove.example/rove/internal/model/cluster"
 )
 
 const (
-	formatName    = "FORMAT"
-	newFormatName = "FORMAT.new" // exists while the store is being made
-	formatText    = "rove store 1\n"
-	lockName      = "LOCK"
-	journalName   = "journal"
-	tablesName    = "tables"
+	formatName     = "FORMAT"
+	newFormatName  = "FORMAT.new"  // exists while the store is being made
+	nextFormatName = "FORMAT.next" // exists while an older store is being marked
+	lockName       = "LOCK"
+	journalName    = "journal"
+	tablesName     = "tables"
 )
 
 // directory is a path on a file system.
@@ -70,46 +72,65 @@ func (d directory) lock() (io.Closer, error) {
 	return lock, nil
 }
 
-// checkFormat refuses a store of another version. If there is no store, or only
-// a half-made one, it begins a fresh one, which commitFormat completes.
-func (d directory) checkFormat() (fresh bool, err error) {
+// oldestFormat is the oldest that this program opens.
+const oldestFormat = 1
+
+func formatText(format int) string { return fmt.Sprintf("rove store %d\n", format) }
+
+// checkFormat returns the store's format, and refuses one that this program can't read. If there is no store,
+// or only a half-made one, it begins a fresh one, which commitFormat completes, and returns 0.
+func (d directory) checkFormat() (format int, err error) {
 	names, err := d.fs.List(d.path)
 	if err != nil {
-		return false, err
+		return 0, err
 	}
 	if slices.Contains(names, formatName) {
-		return false, d.readFormat()
+		return d.readFormat()
 	}
 	for _, name := range []string{journalName, tablesName} {
 		if slices.Contains(names, name) && !slices.Contains(names, newFormatName) {
-			return false, fmt.Errorf("%s is missing, but %s exists", d.file(formatName), d.file(name))
+			return 0, fmt.Errorf("%s is missing, but %s exists", d.file(formatName), d.file(name))
 		}
 		if err := d.fs.RemoveAll(d.file(name)); err != nil {
-			return false, err
+			return 0, err
 		}
 	}
-	f, err := d.fs.OpenReadWrite(d.file(newFormatName), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return false, err
-	}
-	_, err = f.WriteAt([]byte(formatText), 0)
-	return true, errors.Join(err, f.Sync(), f.Close(), d.sync())
+	return 0, d.writeFormat(newFormatName)
 }
 
-func (d directory) readFormat() error {
-	f, err := d.fs.Open(d.file(formatName))
+func (d directory) writeFormat(name string) error {
+	f, err := d.fs.OpenReadWrite(d.file(name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
+	}
+	_, err = f.WriteAt([]byte(formatText(cluster.Format)), 0)
+	return errors.Join(err, f.Sync(), f.Close(), d.sync())
+}
+
+func (d directory) readFormat() (format int, err error) {
+	f, err := d.fs.Open(d.file(formatName))
+	if err != nil {
+		return 0, err
 	}
 	defer f.Close()
 	text, err := io.ReadAll(io.LimitReader(f, 64))
 	if err != nil {
+		return 0, err
+	}
+	for format := oldestFormat; format <= cluster.Format; format++ {
+		if string(text) == formatText(format) {
+			return format, nil
+		}
+	}
+	return 0, fmt.Errorf("%s says %q, but this version of rove reads only formats %d to %d", d.file(formatName), text, oldestFormat, cluster.Format)
+}
+
+// raiseFormat marks an older store as this program's, so that the older program refuses it.
+func (d directory) raiseFormat() error {
+	if err := d.writeFormat(nextFormatName); err != nil {
 		return err
 	}
-	if string(text) != formatText {
-		return fmt.Errorf("%s says %q, but this version of rove reads only %q", d.file(formatName), text, formatText)
-	}
-	return nil
+	return d.rename(nextFormatName, formatName)
 }
 
 func (d directory) commitFormat() error {

@@ -23,6 +23,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/model/cluster"
 )
 
 // MaxRecordBytes is the size of the largest journal record. A larger one fails the store.
@@ -112,10 +113,11 @@ func (s *Store) open() (err error) {
 	if s.lock, err = s.dir.lock(); err != nil {
 		return err
 	}
-	fresh, err := s.dir.checkFormat()
+	format, err := s.dir.checkFormat()
 	if err != nil {
 		return err
 	}
+	fresh := format == 0
 	if s.cold, err = openColdTables(s.dir, fresh, s.health, s.opts.Log); err != nil {
 		return err
 	}
@@ -132,6 +134,11 @@ func (s *Store) open() (err error) {
 	}
 	if err := readHot(s.dir, s.last, s.restore); err != nil {
 		return err
+	}
+	if !fresh && format < cluster.Format {
+		if err := s.dir.raiseFormat(); err != nil {
+			return err
+		}
 	}
 	s.journal, err = openJournal(s.dir.sub(journalName), s.last, s.opts, s.health)
 	s.cold.rebuildFilter()

@@ -23,7 +23,7 @@ const (
 )
 
 // Timeouts are long enough that no storm should make a verdict inconclusive.
-var Timeouts = env.Timeouts{Pending: 40 * time.Second, Retain: 10 * time.Minute, RetainIdle: 20 * time.Minute}
+var Timeouts = cluster.Timeouts{Pending: 40 * time.Second, Retain: 10 * time.Minute, RetainIdle: 20 * time.Minute}
 
 func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
 

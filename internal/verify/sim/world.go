@@ -24,7 +24,7 @@ type Options struct {
 	Seed   uint64
 	Nodes  int
 	Shards int
-	env.Timeouts
+	cluster.Timeouts
 	env.Sizes
 	// Log receives the nodes' logs and the faults, if it is set.
 	Log io.Writer
