@@ -99,6 +99,22 @@ groups:
           summary: "A sync on {{ $labels.instance }} takes {{ $value | humanizeDuration }}"
           description: Every verdict of this node's shards waits for its disk.
 
+      - alert: RoveSecretRefused
+        expr: rove_secrets_refused > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} can't use a changed token, key or certificate"
+          description: It keeps the last good one, and would not start again. Its log names the file.
+
+      - alert: RoveCertificateExpires
+        expr: (rove_certificate_end_timestamp_seconds > 0) - time() < 7 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within a week"
+          description: Replace its files. The node takes them up without a restart.
+
       - alert: RoveTriggerNeverSeen
         expr: max by (job, entity, rule) (rove_rule_trigger_seen) == 0
         for: 24h

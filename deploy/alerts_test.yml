@@ -26,6 +26,8 @@ tests:
       - {series: 'rove_shards_under_replicated{job="rove",instance="a"}', values: 3x1500}
       - {series: 'rove_events_dropped_total{job="rove",instance="a"}', values: 0+1x1500}
       - {series: 'rove_http_crowded_total{job="rove",instance="a"}', values: 0+1x1500}
+      - {series: 'rove_secrets_refused{job="rove",instance="a"}', values: 1x1500}
+      - {series: 'rove_certificate_end_timestamp_seconds{job="rove",instance="a"}', values: 200000x1500}
       - {series: 'rove_conflicts_total{job="rove",instance="a"}', values: 0+1x1500}
       - {series: 'rove_http_refusals_total{job="rove",instance="a",code="busy"}', values: 0+1x1500}
       - {series: 'rove_syncs_total{job="rove",instance="a"}', values: 0+600x1500}
@@ -34,4 +36,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 25h
-        exp_samples: [{labels: "{}", value: 13}]
+        exp_samples: [{labels: "{}", value: 15}]

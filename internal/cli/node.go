@@ -8,10 +8,13 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"os/signal"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
+	"rove.example/rove/internal/server/access"
 	"rove.example/rove/internal/server/node"
 )
 
@@ -31,6 +34,11 @@ type NodeCmd struct {
 	RetainIdle     time.Duration `default:"720h" help:"How long any other monitor is kept after its last event."`
 	TraceSize      byteSize      `default:"1GiB" help:"The most disk that raw events may take."`
 
+	TokenFile      string `env:"ROVE_TOKEN_FILE" placeholder:"FILE" help:"Tokens that allow everything, one to a line, beside ROVE_TOKEN."`
+	EmitTokenFile  string `env:"ROVE_EMIT_TOKEN_FILE" placeholder:"FILE" help:"Tokens that only send events, beside ROVE_EMIT_TOKEN."`
+	ReadTokenFile  string `env:"ROVE_READ_TOKEN_FILE" placeholder:"FILE" help:"Tokens that only read, beside ROVE_READ_TOKEN."`
+	ClusterKeyFile string `env:"ROVE_CLUSTER_KEY_FILE" placeholder:"FILE" help:"Keys for the traffic between nodes, beside ROVE_CLUSTER_KEY."`
+
 	TLSCert string `name:"tls-cert" type:"path" placeholder:"FILE" help:"A PEM certificate chain, which turns on HTTPS."`
 	TLSKey  string `name:"tls-key" type:"path" placeholder:"FILE" help:"Its PEM private key."`
 	Logging
@@ -43,7 +51,7 @@ func (*NodeCmd) Help() string {
 	return "The same line founds a cluster, joins it, or comes back with a whole, old or empty disk. " +
 		"SIGTERM hands the node's work over first.\n\n" +
 		"ROVE_TOKEN guards the HTTP interface, and ROVE_CLUSTER_KEY (16 or more characters) the traffic between nodes. " +
-		"A node listens beyond loopback only with both."
+		"A node listens beyond loopback only with both. The files of tokens, keys and certificates are read again when they change, and at SIGHUP."
 }
 
 // Run runs the node until ctx ends.
@@ -51,6 +59,9 @@ func (c *NodeCmd) Run(ctx context.Context, out *Output) error {
 	if min(c.PendingTimeout, c.Retain, c.RetainIdle) <= 0 || c.Shards <= 0 {
 		return errors.New("--pending-timeout, --retain, --retain-idle and --shards must be above zero")
 	}
+	reload := make(chan os.Signal, 1)
+	signal.Notify(reload, syscall.SIGHUP)
+	defer signal.Stop(reload)
 	node.TuneRuntime()
 	if c.Tethered {
 		go func() {
@@ -60,10 +71,20 @@ func (c *NodeCmd) Run(ctx context.Context, out *Output) error {
 	}
 	return node.Run(ctx, node.Config{
 		Name: c.ID, Dir: c.Data, Listen: c.Listen, Advertise: c.Advertise, HTTP: c.HTTP, Seeds: c.Seeds,
-		Token: os.Getenv("ROVE_TOKEN"), ClusterKey: os.Getenv("ROVE_CLUSTER_KEY"), TLSCert: c.TLSCert, TLSKey: c.TLSKey,
+		Access: c.access(), Reload: reload,
 		NoShards: c.NoShards, Shards: c.Shards, PendingTimeout: c.PendingTimeout, Retain: c.Retain, RetainIdle: c.RetainIdle,
 		TraceBytes: int64(c.TraceSize), Version: Version(), Log: c.Logger(out).With("node", c.ID),
 	})
+}
+
+func (c *NodeCmd) access() access.Config {
+	return access.Config{
+		Token:      access.Source{Value: os.Getenv("ROVE_TOKEN"), File: c.TokenFile},
+		EmitToken:  access.Source{Value: os.Getenv("ROVE_EMIT_TOKEN"), File: c.EmitTokenFile},
+		ReadToken:  access.Source{Value: os.Getenv("ROVE_READ_TOKEN"), File: c.ReadTokenFile},
+		ClusterKey: access.Source{Value: os.Getenv("ROVE_CLUSTER_KEY"), File: c.ClusterKeyFile},
+		TLSCert:    c.TLSCert, TLSKey: c.TLSKey,
+	}
 }
 
 // Logging holds the log flags of the commands that run as services.

@@ -81,6 +81,9 @@ func (s *Server) refuse(w http.ResponseWriter, r *http.Request, err error) {
 	s.metrics.refusals.WithLabelValues(string(body.Code)).Inc()
 	s.log.LogAttrs(r.Context(), slog.LevelDebug, "call refused", slog.String("call", r.Pattern),
 		slog.String("from", r.RemoteAddr), slog.String("code", string(body.Code)), slog.String("cause", body.Message))
+	if status == http.StatusUnauthorized {
+		w.Header().Set("WWW-Authenticate", `Bearer realm="rove"`)
+	}
 	if status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
 		w.Header().Set("Retry-After", "1")
 	}

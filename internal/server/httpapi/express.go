@@ -94,9 +94,9 @@ func (x *expressLane) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // suits reports whether a request is a small post that Server.ServeHTTP would pass to postEvents.
 func (x *expressLane) suits(r *http.Request) bool {
-	return r.Method == http.MethodPost && r.RequestURI == "/v1/events" && r.Proto == "HTTP/1.1" && r.Host != "" && !r.Close &&
+	return r.Method == http.MethodPost && r.RequestURI == eventsPath && r.Proto == "HTTP/1.1" && r.Host != "" && !r.Close &&
 		r.ContentLength > 0 && r.ContentLength <= expressBodyBytes && r.Header["Expect"] == nil && r.Header["Content-Encoding"] == nil &&
-		x.server.authorized(r) && x.server.origins.Check(r) == nil
+		x.server.authorize(r) == nil && x.server.origins.Check(r) == nil
 }
 
 // adopt moves a connection to the lane, with a request whose body is unread. It reports whether w is used up.

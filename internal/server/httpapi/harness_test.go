@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/server/access"
 	"rove.example/rove/internal/sys/poll"
 	"rove.example/rove/internal/tools/apiclient"
 )
@@ -44,7 +45,9 @@ func startWith(tb testing.TB, o Options, listen func(*httptest.Server)) *harness
 	h := &harness{TB: tb, fake: newFake()}
 	_, err := h.PutRules(tb.Context(), testRules)
 	h.must(err)
-	o.Token = testToken
+	o.Secrets, err = access.Load(access.Config{Token: access.Source{Value: testToken}})
+	h.must(err)
+	o.Tokens = o.Secrets.Tokens
 	polling, stopPolling := context.WithCancel(context.Background())
 	tb.Cleanup(stopPolling)
 	o.Poller, err = poll.Start(polling)

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"errors"
 	"io"
 	"sync"
@@ -22,7 +23,8 @@ const (
 type link struct {
 	server *Server
 	conn   *poll.Conn
-	ended  chan struct{}
+	open   context.Context // ends when the stream is closed
+	closed context.CancelFunc
 
 	// These belong to the poller's goroutine.
 	nextItem uint64
@@ -46,7 +48,8 @@ type link struct {
 }
 
 func newLink(s *Server, conn *poll.Conn) *link {
-	l := &link{server: s, conn: conn, ended: make(chan struct{})}
+	l := &link{server: s, conn: conn}
+	l.open, l.closed = context.WithCancel(context.Background())
 	l.setRation(minRation)
 	resume := func() {
 		l.claim = nil
@@ -152,5 +155,5 @@ func (l *link) Closed(cause error) {
 		l.server.log.Debug("stream ended", "error", cause)
 	}
 	l.stopWaiting()
-	close(l.ended)
+	l.closed()
 }

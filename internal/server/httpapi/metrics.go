@@ -54,6 +54,10 @@ func (c scraper) Collect(out chan<- prometheus.Metric) {
 		page.gauge("rove_trace_bytes", "Size of the trace log.", float64(trace.Bytes))
 		page.counter("rove_trace_skipped_total", "Events that were checked, but left out of the trace log.", trace.Dropped)
 	}
+	if secrets := s.options.Secrets; secrets != nil {
+		page.gauge("rove_secrets_refused", "Secrets whose files are no good, so that older values are still in use.", float64(secrets.Refused()))
+		page.gauge("rove_certificate_end_timestamp_seconds", "When the HTTPS certificate expires, or 0 without one.", float64(max(secrets.CertificateEnd().Unix(), 0)))
+	}
 	if standing.View != nil {
 		page.cluster(standing)
 	}

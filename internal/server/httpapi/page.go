@@ -13,7 +13,7 @@ func isPage(r *http.Request) bool {
 // getPage refuses a call without the token like any other, but with the page as the body, which asks for it.
 func (s *Server) getPage(w http.ResponseWriter, r *http.Request) {
 	status := http.StatusOK
-	if !s.authorized(r) {
+	if s.authorize(r) != nil {
 		w.Header().Set("WWW-Authenticate", `Bearer realm="rove"`)
 		status = http.StatusUnauthorized
 	}

@@ -3,8 +3,6 @@ package httpapi
 
 import (
 	"context"
-	"crypto/sha256"
-	"crypto/subtle"
 	"log/slog"
 	"maps"
 	"net/http"
@@ -18,19 +16,26 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/server/access"
 	"rove.example/rove/internal/storage/tracelog"
 	"rove.example/rove/internal/sys/fdlimit"
 	"rove.example/rove/internal/sys/poll"
 )
 
-const readyPath = "/readyz"
+const (
+	readyPath   = "/readyz"
+	eventsPath  = "/v1/events"
+	clusterPath = "/v1/cluster"
+)
 
 // Options configure a Server. All but Poller are optional.
 type Options struct {
 	// Poller reads the client libraries' streams. With TLS, the listener under it must be a poll.Listener.
 	Poller *poll.Poller
-	// Token is the bearer token that every call but /readyz needs.
-	Token   string
+	// Tokens guard every call but /readyz.
+	Tokens *access.Tokens
+	// Secrets is shown in the metrics.
+	Secrets *access.Secrets
 	Trace   *tracelog.Log
 	Log     *slog.Logger
 	Version string
@@ -43,12 +48,11 @@ type Options struct {
 // Server is the HTTP interface. It sets its own deadlines on bodies and
 // streams, so the http.Server around it must have no read or write timeout.
 type Server struct {
-	backend   Backend
-	options   Options
-	log       *slog.Logger
-	tokenHash [sha256.Size]byte
-	origins   http.CrossOriginProtection
-	mux       *http.ServeMux
+	backend Backend
+	options Options
+	log     *slog.Logger
+	origins http.CrossOriginProtection
+	mux     *http.ServeMux
 	// readerTimeout is how long a caller may leave an answer or a stream of verdicts unread.
 	readerTimeout time.Duration
 
@@ -69,7 +73,7 @@ type Server struct {
 // New returns a server, and registers its topics with the backend.
 func New(b Backend, o Options) *Server {
 	s := &Server{
-		backend: b, options: o, log: o.Log, tokenHash: sha256.Sum256([]byte(o.Token)), mux: http.NewServeMux(),
+		backend: b, options: o, log: o.Log, mux: http.NewServeMux(),
 		budget: newBudget(), poller: o.Poller, seen: newSeenTypes(), readerTimeout: time.Minute,
 	}
 	if s.log == nil {
@@ -112,13 +116,13 @@ func (s *Server) addRoutes() {
 func (s *Server) routes() map[string]methods {
 	const get, post, put = http.MethodGet, http.MethodPost, http.MethodPut
 	return map[string]methods{
-		"/v1/events":          {post: s.postEvents},
+		eventsPath:            {post: s.postEvents},
 		clientproto.Path:      {get: s.getStream},
-		"/v1/verdicts":        {get: s.getVerdicts},
+		"/v1/verdicts":        {get: s.whileAuthorized(s.getVerdicts)},
 		monitorsPath:          {get: s.asJSON(s.getMonitor)},
 		"/v1/rules":           {get: s.getRules, put: s.putRules},
 		"/v1/rules/status":    {get: s.asJSON(s.getRulesStatus)},
-		"/v1/cluster":         {get: s.asJSON(s.getCluster)},
+		clusterPath:           {get: s.asJSON(s.getCluster)},
 		"/v1/cluster/stats":   {get: s.asJSON(s.getClusterStats)},
 		"/v1/cluster/recover": {post: s.asJSON(s.postRecover)},
 		"/v1/openapi.yaml":    {get: getOpenAPI},
@@ -129,12 +133,11 @@ func (s *Server) routes() map[string]methods {
 
 // ServeHTTP checks who is calling, and routes the call.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	switch {
+	switch err := s.authorize(r); {
 	case isPage(r):
 		s.getPage(w, r)
-	case r.URL.Path != readyPath && !s.authorized(r):
-		w.Header().Set("WWW-Authenticate", `Bearer realm="rove"`)
-		s.refuse(w, r, refusal(schema.Unauthorized, "this call needs the cluster's token (ROVE_TOKEN), as Authorization: Bearer TOKEN"))
+	case err != nil:
+		s.refuse(w, r, err)
 	case s.origins.Check(r) != nil:
 		// With no token, any page in the user's browser could otherwise post to a node on loopback.
 		s.refuse(w, r, refusal(schema.Forbidden, "a page from another origin may not change anything"))
@@ -172,16 +175,6 @@ func (w headWriter) Write(p []byte) (int, error) {
 
 // Unwrap serves http.ResponseController.
 func (w headWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
-
-// authorized compares hashes, so that its time tells nothing of the token, not even its length.
-func (s *Server) authorized(r *http.Request) bool {
-	if s.options.Token == "" {
-		return true
-	}
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	hash := sha256.Sum256([]byte(strings.TrimSpace(token)))
-	return subtle.ConstantTimeCompare(hash[:], s.tokenHash[:]) == 1 && strings.EqualFold(scheme, "Bearer")
-}
 
 // submit is the one way in for valid events.
 func (s *Server) submit(standing *Standing, events []event.Event, sink request.Sink) {

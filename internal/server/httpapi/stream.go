@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/server/access"
 )
 
 var errStopping = errors.New("the node is stopping")
@@ -99,21 +101,28 @@ func (s *Server) getStream(w http.ResponseWriter, r *http.Request) {
 	}
 	l := newLink(s, adopted)
 	l.conn.Serve(l, early)
-	if !s.spawn(l.attend) {
+	token := bearer(r)
+	if !s.spawn(func() { l.attend(token) }) {
 		l.conn.Close(errStopping)
 	}
 }
 
-// attend counts the stream while it lasts, and ends it when the server closes.
-func (l *link) attend() {
-	l.server.metrics.streams.Inc()
-	defer l.server.metrics.streams.Dec()
-	select {
-	case <-l.ended:
-	case <-l.server.ctx.Done():
-		l.server.poller.Post(func() { l.end(errStopping) })
-		<-l.ended
+// attend counts the stream while it lasts, and ends it when the server closes or its token is withdrawn.
+func (l *link) attend(token string) {
+	s := l.server
+	s.metrics.streams.Inc()
+	defer s.metrics.streams.Dec()
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	defer context.AfterFunc(l.open, cancel)()
+	cause := errStopping
+	if s.options.Tokens.AwaitLoss(ctx, token, access.Emit) {
+		cause = errWithdrawn
 	}
+	if l.open.Err() == nil {
+		s.poller.Post(func() { l.end(cause) })
+	}
+	<-l.open.Done()
 }
 
 func (s *Server) takeFrame(l *link, kind clientproto.Kind, f *frame) error {

@@ -7,18 +7,17 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/server/access"
 )
 
-const (
-	minClusterKey = 16
-	minSeeds      = 3
-)
+const minSeeds = 3
 
 // Config is everything that a node is started with. Zero values take the defaults.
 type Config struct {
@@ -29,8 +28,9 @@ type Config struct {
 	HTTP      string
 	Seeds     []string
 
-	Token, ClusterKey string
-	TLSCert, TLSKey   string
+	Access access.Config
+	// Reload, if set, has the secrets' files read at once.
+	Reload <-chan os.Signal
 
 	NoShards bool // hold no shards
 	Shards   int  // counts only when a cluster is founded
@@ -85,10 +85,6 @@ func (c *Config) validate() error {
 		return errors.New("--data is empty")
 	case len(slices.Compact(slices.Sorted(slices.Values(c.Seeds)))) < minSeeds:
 		return fmt.Errorf("--seeds needs the peer addresses of %d or more different founding nodes", minSeeds)
-	case c.ClusterKey != "" && len(c.ClusterKey) < minClusterKey:
-		return fmt.Errorf("ROVE_CLUSTER_KEY needs %d or more characters", minClusterKey)
-	case (c.TLSCert == "") != (c.TLSKey == ""):
-		return errors.New("--tls-cert and --tls-key go together")
 	case c.Shards < 1 || c.Shards > cluster.MaxShards:
 		return fmt.Errorf("--shards must be from 1 to %d", cluster.MaxShards)
 	case c.PendingTimeout < 0 || c.Retain < 0 || c.RetainIdle < 0:
@@ -117,8 +113,8 @@ func (c *Config) listenAddress(flag, addr string) (*net.TCPAddr, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", flag, err)
 	}
-	if !resolved.IP.IsLoopback() && (c.Token == "" || c.ClusterKey == "") {
-		return nil, fmt.Errorf("%s %s is beyond loopback: set both ROVE_TOKEN and ROVE_CLUSTER_KEY", flag, addr)
+	if !resolved.IP.IsLoopback() && !c.Access.Guarded() {
+		return nil, fmt.Errorf("%s %s is beyond loopback: set both ROVE_TOKEN and ROVE_CLUSTER_KEY, or their files", flag, addr)
 	}
 	return resolved, nil
 }

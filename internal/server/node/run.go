@@ -18,6 +18,7 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/server/access"
 	"rove.example/rove/internal/server/httpapi"
 	"rove.example/rove/internal/server/transport"
 	"rove.example/rove/internal/storage/store"
@@ -28,15 +29,16 @@ import (
 
 // node is the core with its sockets and disk. It implements httpapi.Backend.
 type node struct {
-	cfg    Config
-	began  time.Time
-	core   core.Timed // used on the loop's goroutine only
-	store  *store.Store
-	peers  *transport.Transport
-	poller *poll.Poller
-	inbox  inbox
-	asks   asks
-	sync   func() // of the journal, as a chore for the poller
+	cfg     Config
+	secrets *access.Secrets
+	began   time.Time
+	core    core.Timed // used on the loop's goroutine only
+	store   *store.Store
+	peers   *transport.Transport
+	poller  *poll.Poller
+	inbox   inbox
+	asks    asks
+	sync    func() // of the journal, as a chore for the poller
 
 	standing atomic.Pointer[httpapi.Standing]
 	closing  atomic.Bool
@@ -57,17 +59,21 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	secrets, err := access.Load(cfg.Access)
+	if err != nil {
+		return err
+	}
 	descriptors := fdlimit.OfProcess()
 	if descriptors.Limit < fdlimit.Least {
 		return fmt.Errorf("the limit on open files (ulimit -n) is %d, and a node needs %d or more", descriptors.Limit, fdlimit.Least)
 	}
-	listener, err := listenHTTP(&cfg, descriptors.Callers)
+	listener, err := listenHTTP(&cfg, secrets, descriptors.Callers)
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
 
-	n := &node{cfg: cfg, began: time.Now(), complain: rate.Sometimes{Interval: 5 * time.Second}}
+	n := &node{cfg: cfg, secrets: secrets, began: time.Now(), complain: rate.Sometimes{Interval: 5 * time.Second}}
 	if n.poller, err = poll.New(); err != nil {
 		return err
 	}
@@ -96,8 +102,13 @@ func Run(ctx context.Context, cfg Config) error {
 	defer stopLoop()
 	go func() { failed <- n.loop(loopCtx) }()
 	go n.watchHealth(loopCtx)
+	go secrets.Watch(loopCtx, cfg.Reload, cfg.Log, func() {
+		if err := n.peers.SetKeys(secrets.ClusterKeys()); err != nil {
+			cfg.Log.Error("kept the last cluster keys", "error", err)
+		}
+	})
 	handler := httpapi.New(n, httpapi.Options{
-		Token: cfg.Token, Poller: n.poller, Trace: trace, Log: cfg.Log, Version: cfg.Version, Retain: min(cfg.Retain, cfg.RetainIdle),
+		Tokens: secrets.Tokens, Secrets: secrets, Poller: n.poller, Trace: trace, Log: cfg.Log, Version: cfg.Version, Retain: min(cfg.Retain, cfg.RetainIdle),
 		Lasting: descriptors.Lasting,
 	})
 	server := &http.Server{
@@ -126,19 +137,18 @@ func Run(ctx context.Context, cfg Config) error {
 	return errors.Join(<-failed, n.store.Close())
 }
 
-func listenHTTP(cfg *Config, ceiling fdlimit.Ceiling) (net.Listener, error) {
+func listenHTTP(cfg *Config, secrets *access.Secrets, ceiling fdlimit.Ceiling) (net.Listener, error) {
 	addr, err := cfg.listenAddress("--http", cfg.HTTP)
 	if err != nil {
 		return nil, err
 	}
 	var secure *tls.Config
-	if cfg.TLSCert != "" {
-		cert, err := tls.LoadX509KeyPair(cfg.TLSCert, cfg.TLSKey)
-		if err != nil {
-			return nil, fmt.Errorf("--tls-cert and --tls-key: %w", err)
-		}
+	if secrets.Certificate() != nil {
 		// HTTP/1.1 only: the client library's stream is a protocol upgrade.
-		secure = &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}}
+		secure = &tls.Config{
+			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return secrets.Certificate(), nil },
+			MinVersion:     tls.VersionTLS12, NextProtos: []string{"http/1.1"},
+		}
 	}
 	tcp, err := net.ListenTCP("tcp", addr)
 	if err != nil {
@@ -158,7 +168,7 @@ func listenHTTP(cfg *Config, ceiling fdlimit.Ceiling) (net.Listener, error) {
 func (n *node) connect(listen string, ceiling fdlimit.Ceiling) (err error) {
 	cfg := &n.cfg
 	n.peers, err = transport.Listen(transport.Config{
-		Listen: listen, Advertise: cfg.Advertise, Key: cfg.ClusterKey, Log: cfg.Log, Poller: n.poller, Deliver: n.deliver,
+		Listen: listen, Advertise: cfg.Advertise, Keys: n.secrets.ClusterKeys(), Log: cfg.Log, Poller: n.poller, Deliver: n.deliver,
 		BulkBytes: peerproto.BulkBytes, Ceiling: ceiling,
 		Unreachable: func(addr string) { n.poller.Post(func() { n.core.Enter().Control().Unreachable(addr) }) },
 	})

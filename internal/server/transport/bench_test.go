@@ -19,9 +19,9 @@ func BenchmarkRoundTrip(b *testing.B) {
 	for name, key := range modes {
 		b.Run(name, func(b *testing.B) {
 			back := make(chan struct{}, 1)
-			near := start(b, Config{Key: key, Deliver: func([]byte) { back <- struct{}{} }})
+			near := start(b, Config{Keys: keys(key), Deliver: func([]byte) { back <- struct{}{} }})
 			var far *node
-			far = start(b, Config{Key: key, Deliver: func(frame []byte) { far.Send(near.Addr(), frame) }})
+			far = start(b, Config{Keys: keys(key), Deliver: func(frame []byte) { far.Send(near.Addr(), frame) }})
 			frame, before := make([]byte, 200), cpuTime()
 			b.ReportAllocs()
 			for b.Loop() {
@@ -48,7 +48,7 @@ func BenchmarkIdleConnection(b *testing.B) {
 			for b.Loop() {
 				var all []*node
 				for range nodes {
-					all = append(all, start(b, Config{Key: key}))
+					all = append(all, start(b, Config{Keys: keys(key)}))
 				}
 				before := held()
 				for i, from := range all {

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -57,15 +56,14 @@ func (t *Transport) handshake(conn net.Conn, dialled string) (l *link, err error
 	if err := raw.Control(setAckTimeout); err != nil {
 		return nil, err
 	}
-	if err := exchangePreambles(s, t.tls != nil); err != nil {
+	keys := t.keys.Load()
+	if err := exchangePreambles(s, keys != nil); err != nil {
 		return nil, err
 	}
 	var stream net.Conn = s
 	l = &link{t: t, outbound: dialled != ""}
-	if t.tls != nil && l.outbound {
-		stream = tls.Client(s, t.tls)
-	} else if t.tls != nil {
-		stream = tls.Server(s, t.tls)
+	if keys != nil {
+		stream = keys.secure(s, l.outbound, &l.key)
 	}
 	if err := writeHello(stream, hello{t.incarnation, t.Addr(), dialled}); err != nil {
 		return nil, explainTLS(err)

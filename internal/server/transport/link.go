@@ -16,6 +16,7 @@ type link struct {
 	t          *Transport
 	conn       *poll.Conn
 	remote     hello
+	key        string // the name of the cluster key that it was made with
 	outbound   bool
 	since      time.Time
 	largest    int  // of the frames that wait for the kernel
@@ -62,7 +63,9 @@ func (l *link) serve(closed func(cause error)) {
 		stop()
 		closed(cause)
 	}
+	l.t.links.Store(l, nil)
 	l.conn.Serve(l, nil)
+	l.checkKey() // the keys may have changed during the handshake
 }
 
 // Data implements poll.Handler.
@@ -78,7 +81,8 @@ func (l *link) Data(unused []byte) (int, error) {
 // Closed implements poll.Handler.
 func (l *link) Closed(cause error) {
 	l.t.connections.Add(-1)
-	if !hungUp(cause) && !errors.Is(cause, net.ErrClosed) {
+	l.t.links.Delete(l)
+	if !hungUp(cause) && !errors.Is(cause, net.ErrClosed) && !errors.Is(cause, errKeyWithdrawn) {
 		l.t.log.warn("dropped the connection to a peer", l.remote.addr, cause)
 	}
 	l.closed(cause)

@@ -10,7 +10,6 @@ package transport
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -45,8 +44,8 @@ type Config struct {
 	Listen string
 	// Advertise is the address that peers send to. By default it is the one listened on.
 	Advertise string
-	// Key, if set, makes peers prove that they have it too, and encrypts the traffic.
-	Key string
+	// Keys, if there are any, make peers prove that they have one of them too, and encrypt the traffic.
+	Keys []string
 	// BulkBytes is the size from which a frame is bulk: MaxFrameBytes unless set.
 	BulkBytes int
 	// Ceiling bounds the connections' descriptors.
@@ -77,8 +76,8 @@ type Stats struct {
 // Transport is one node's end of all its peer connections. It is safe for concurrent use.
 type Transport struct {
 	config      Config
-	tls         *tls.Config // nil without a key
-	incarnation uint64      // tells this process from others that had its address
+	keys        atomic.Pointer[keyring] // nil without a key
+	incarnation uint64                  // tells this process from others that had its address
 	listener    net.Listener
 	log         *quietLog
 	ctx         context.Context
@@ -87,6 +86,8 @@ type Transport struct {
 	mu       sync.RWMutex
 	peers    map[string]*peer
 	stopWarm context.CancelFunc
+
+	links sync.Map // has each open *link as a key
 
 	sentBytes, sentFrames, dropped atomic.Uint64
 	connections                    atomic.Int64
@@ -103,12 +104,12 @@ func Listen(c Config) (*Transport, error) {
 		peers:       map[string]*peer{},
 		stopWarm:    func() {},
 	}
-	var err error
-	if c.Key != "" {
-		if t.tls, err = tlsConfig(c.Key); err != nil {
-			return nil, fmt.Errorf("derive a certificate from the cluster key: %w", err)
+	if len(c.Keys) > 0 {
+		if err := t.useKeys(c.Keys); err != nil {
+			return nil, err
 		}
 	}
+	var err error
 	listen := net.ListenConfig{KeepAlive: keepAlive}
 	listen.SetMultipathTCP(false) // it lacks the option that ackTimeout needs
 	if t.listener, err = listen.Listen(context.Background(), "tcp", c.Listen); err != nil {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -95,7 +96,7 @@ func pass(t testing.TB, from, to *node, frame string) {
 
 func plainAndKeyed(t *testing.T, test func(t *testing.T, c Config)) {
 	t.Run("plain", func(t *testing.T) { test(t, Config{}) })
-	t.Run("keyed", func(t *testing.T) { test(t, Config{Key: testKey}) })
+	t.Run("keyed", func(t *testing.T) { test(t, Config{Keys: keys(testKey)}) })
 }
 
 func TestFramesArriveInOrderOverOneConnection(t *testing.T) {
@@ -220,7 +221,7 @@ func TestMismatchedKeysAreRefusedWithOneLogLine(t *testing.T) {
 		{testKey, testKey + "!", "cluster key differs", "cluster key differs"},
 		{"", testKey, "this node has none", "it has no cluster key"},
 	} {
-		a, b := start(t, Config{Key: c.dialler}), start(t, Config{Key: c.acceptor})
+		a, b := start(t, Config{Keys: keys(c.dialler)}), start(t, Config{Keys: keys(c.acceptor)})
 		for dropped := range uint64(2) {
 			a.Send(b.Addr(), []byte("secret"))
 			eventually(t, "the frame is dropped", func() bool { return a.Stats().DroppedFrames > dropped })
@@ -233,7 +234,7 @@ func TestMismatchedKeysAreRefusedWithOneLogLine(t *testing.T) {
 }
 
 func TestKeyedTrafficIsEncrypted(t *testing.T) {
-	a, b := start(t, Config{Key: testKey}), start(t, Config{Key: testKey})
+	a, b := start(t, Config{Keys: keys(testKey)}), start(t, Config{Keys: keys(testKey)})
 	relay, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -308,4 +309,38 @@ func FuzzReadFrames(f *testing.F) {
 			t.Fatalf("delivered %q of %q", again, input)
 		}
 	})
+}
+
+// keys lists the keys that are not "".
+func keys(all ...string) []string {
+	return slices.DeleteFunc(all, func(key string) bool { return key == "" })
+}
+
+func TestAnySharedKeyServesUntilItIsWithdrawn(t *testing.T) {
+	const old, next, other = testKey, "the next cluster key", "a key that is not shared"
+	a, b := start(t, Config{Keys: keys(other, old)}), start(t, Config{Keys: keys(next, old)})
+	set := func(n *node, keys ...string) {
+		if err := n.SetKeys(keys); err != nil {
+			t.Fatal(err)
+		}
+	}
+	pass(t, a, b, "under the old key")
+	set(a, old, next)
+	pass(t, b, a, "on the same connection")
+	set(b, next)
+	eventually(t, "a dials again", func() bool {
+		for l := range a.links.Range {
+			return l.(*link).key == b.keys.Load().names[0]
+		}
+		return false
+	})
+	pass(t, a, b, "under the next key")
+	set(b, "a key that a lacks")
+	eventually(t, "a is shut out", func() bool { return a.logLines("cluster key differs") > 0 && b.Stats().Connections == 0 })
+	if len(a.unreachable) > 0 {
+		t.Error("a change of keys was taken for a dead peer")
+	}
+	if b.SetKeys(nil) == nil {
+		t.Error("the last key was taken away")
+	}
 }

@@ -93,7 +93,7 @@ func New(c Config) (*Client, error) {
 		IdleConnTimeout:     30 * time.Second,
 		DisableCompression:  true,
 	}
-	client := &Client{token: c.Token, http: &http.Client{Transport: transport}}
+	client := &Client{token: strings.TrimSpace(c.Token), http: &http.Client{Transport: transport}}
 	for _, u := range urls {
 		client.urls = append(client.urls, u.String())
 	}
@@ -124,6 +124,9 @@ func StatusOf(err error) int {
 
 // Temporary reports whether the same call may succeed later or on another node.
 func Temporary(err error) bool {
+	if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired {
+		return true // other nodes have their own certificates, and this one may be renewed
+	}
 	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted || errors.Is(err, http.ErrSchemeMismatch) {
 		return false
 	}

@@ -15,6 +15,7 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/server/access"
 	"rove.example/rove/internal/server/httpapi"
 	"rove.example/rove/internal/verify/kestrel"
 )
@@ -49,7 +50,11 @@ func serveFleet(t *testing.T) *httptest.Server {
 		}
 	}
 	view.Nodes[76].State = cluster.Down
-	handler := httpapi.New(&fleet{standing: httpapi.Standing{Self: 1, Leader: 2, Ready: true, View: view, Rules: set}, start: time.Now()}, httpapi.Options{Token: token})
+	var options httpapi.Options
+	if token != "" {
+		options.Tokens = access.NewTokens(token)
+	}
+	handler := httpapi.New(&fleet{standing: httpapi.Standing{Self: 1, Leader: 2, Ready: true, View: view, Rules: set}, start: time.Now()}, options)
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	t.Cleanup(handler.Close)

@@ -1,0 +1,83 @@
+// Package access holds a node's secrets, and takes up new ones from their files while it runs.
+package access
+
+import (
+	"context"
+	"crypto/sha256"
+	"sync"
+	"sync/atomic"
+)
+
+// Rights is a set of things that a caller may do.
+type Rights uint8
+
+// The rights. Each token to emit has Emit, each to read has Read, and each to administer has All.
+const (
+	Emit Rights = 1 << iota
+	Read
+	Administer
+	All = Emit | Read | Administer
+)
+
+// Tokens is the bearer tokens that are valid now. It is safe for concurrent use. A nil *Tokens allows everything to everyone.
+type Tokens struct {
+	current atomic.Pointer[tokenSet]
+
+	mu    sync.Mutex
+	lists map[Rights][]string
+}
+
+// tokenSet is keyed by hashes, so that the time of a lookup tells nothing of a token.
+type tokenSet struct {
+	rights   map[[sha256.Size]byte]Rights
+	replaced chan struct{}
+}
+
+// NewTokens returns a set in which these tokens allow everything.
+func NewTokens(admin ...string) *Tokens {
+	t := &Tokens{lists: map[Rights][]string{}}
+	t.Set(All, admin)
+	return t
+}
+
+// Set replaces the tokens that give these rights.
+func (t *Tokens) Set(rights Rights, tokens []string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.lists[rights] = tokens
+	next := &tokenSet{rights: map[[sha256.Size]byte]Rights{}, replaced: make(chan struct{})}
+	for given, list := range t.lists {
+		for _, token := range list {
+			next.rights[sha256.Sum256([]byte(token))] |= given
+		}
+	}
+	if last := t.current.Swap(next); last != nil {
+		close(last.replaced)
+	}
+}
+
+// RightsOf returns what a token allows, which is nothing for an unknown one.
+func (t *Tokens) RightsOf(token string) Rights {
+	if t == nil {
+		return All
+	}
+	return t.current.Load().rights[sha256.Sum256([]byte(token))]
+}
+
+// AwaitLoss returns true once the token has none of the rights any more, or false if ctx ends first.
+func (t *Tokens) AwaitLoss(ctx context.Context, token string, rights Rights) bool {
+	for {
+		var replaced chan struct{}
+		if t != nil {
+			replaced = t.current.Load().replaced
+		}
+		if t.RightsOf(token)&rights == 0 {
+			return true
+		}
+		select {
+		case <-replaced:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}

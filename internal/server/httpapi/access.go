@@ -1,0 +1,66 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"strings"
+
+	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/server/access"
+)
+
+var (
+	errNoToken   = refusal(schema.Unauthorized, "this call needs the cluster's token (ROVE_TOKEN), as Authorization: Bearer TOKEN")
+	errWithdrawn = refusal(schema.Unauthorized, "the token was withdrawn")
+)
+
+// rightsFor returns the rights of which a call needs one, and whom those belong to. Whatever it does not know is for administrators.
+func rightsFor(r *http.Request) (access.Rights, string) {
+	reads := r.Method == http.MethodGet || r.Method == http.MethodHead
+	switch path := r.URL.Path; {
+	case path == eventsPath, path == clientproto.Path:
+		return access.Emit, "emit"
+	case reads && path == clusterPath: // senders learn there for how long they may repeat an event
+		return access.Emit | access.Read, "emit or to read"
+	case reads && (path == "/" || path == "/metrics" || strings.HasPrefix(path, "/v1/")):
+		return access.Read, "read"
+	}
+	return access.Administer, "administer"
+}
+
+// bearer returns the call's token, or "".
+func bearer(r *http.Request) string {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return strings.TrimSpace(token)
+}
+
+// authorize returns the refusal of a call that its token does not allow.
+func (s *Server) authorize(r *http.Request) error {
+	needed, purpose := rightsFor(r)
+	switch rights := s.options.Tokens.RightsOf(bearer(r)); {
+	case rights&needed != 0, r.URL.Path == readyPath:
+		return nil
+	case rights == 0:
+		return errNoToken
+	}
+	return refusal(schema.Forbidden, "this call needs a token to %s, and this token is not one", purpose)
+}
+
+// whileAuthorized ends a lasting call when its token is withdrawn.
+func (s *Server) whileAuthorized(handler http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		ctx, cancel := context.WithCancel(r.Context())
+		defer cancel()
+		token := bearer(r)
+		needed, _ := rightsFor(r)
+		go func() {
+			s.options.Tokens.AwaitLoss(ctx, token, needed)
+			cancel()
+		}()
+		handler(w, r.WithContext(ctx))
+	}
+}
