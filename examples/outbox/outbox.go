@@ -1,5 +1,5 @@
-// Package outbox shows how causal order crosses a database: a row keeps the
-// token of whoever wrote it, and a reader imports that token.
+// Package outbox shows events that are written inside PostgreSQL transactions,
+// and so exist exactly if those commit. `rove outbox relay` takes them to the cluster.
 package outbox
 
 import (
@@ -10,65 +10,69 @@ import (
 	"rove.example/rove/client"
 )
 
-// Schema has a column for the token in the business table and in the outbox.
-const Schema = `
-CREATE TABLE parcels (id TEXT PRIMARY KEY, duty INTEGER NOT NULL, rove TEXT NOT NULL);
-CREATE TABLE outbox (id INTEGER PRIMARY KEY, parcel TEXT NOT NULL, rove TEXT NOT NULL);`
+// Schema is the shop's own. `rove outbox schema` prints the rest.
+const Schema = `CREATE TABLE orders (id text PRIMARY KEY, cents bigint NOT NULL, paid boolean NOT NULL DEFAULT false)`
 
-// Clear records that customs has cleared a parcel, and queues a bill in the same transaction.
-//
-// The event comes before the commit, since the rows must hold it. So it states
-// the decision to clear, which stands in the record even if the commit fails.
-func Clear(ctx context.Context, rove *client.Client, db *sql.DB, parcel string, duty int) error {
-	tx, err := db.BeginTx(ctx, nil)
+// ErrUnpaid is why Ship refuses an order.
+var ErrUnpaid = errors.New("the order is not paid")
+
+// Shop is one process of the service.
+type Shop struct {
+	Rove *client.Client
+	DB   *sql.DB
+}
+
+// Place stores a new order.
+func (s Shop) Place(ctx context.Context, order string, cents int64) error {
+	ctx, tx, err := s.Rove.Begin(ctx, s.DB, nil)
 	if err != nil {
 		return err
 	}
 	defer tx.Rollback() //nolint:errcheck // does nothing after Commit
-	token := rove.Export(rove.Emit(ctx, "parcel", parcel, "cleared", client.Int("duty", duty)))
-	if _, err := tx.ExecContext(ctx, `INSERT INTO parcels VALUES (?, ?, ?)`, parcel, duty, token); err != nil {
+	if _, err := tx.ExecContext(ctx, `INSERT INTO orders VALUES ($1, $2)`, order, cents); err != nil {
 		return err
 	}
-	if _, err := tx.ExecContext(ctx, `INSERT INTO outbox (parcel, rove) VALUES (?, ?)`, parcel, token); err != nil {
+	if err := tx.Emit(ctx, "order", order, "placed", client.Int("cents", cents)); err != nil {
 		return err
 	}
 	return tx.Commit()
 }
 
-// Relay hands each waiting message to deliver, in a flow that follows its
-// writer, and then deletes it. A token may be read any number of times.
-func Relay(ctx context.Context, rove *client.Client, db *sql.DB, deliver func(ctx context.Context, parcel string) error) error {
-	for {
-		var id int64
-		var parcel, token string
-		err := db.QueryRowContext(ctx, `SELECT id, parcel, rove FROM outbox ORDER BY id LIMIT 1`).Scan(&id, &parcel, &token)
-		if errors.Is(err, sql.ErrNoRows) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		if err := deliver(rove.Import(ctx, token), parcel); err != nil {
-			return err
-		}
-		if _, err := db.ExecContext(ctx, `DELETE FROM outbox WHERE id = ?`, id); err != nil {
-			return err
-		}
+// Pay charges for an order. If the charge fails, the event is rolled back with the row.
+// The database puts the event after the order's earlier ones, so ctx need not know them.
+func (s Shop) Pay(ctx context.Context, order string, charge func(cents int64) error) error {
+	ctx, tx, err := s.Rove.Begin(ctx, s.DB, nil)
+	if err != nil {
+		return err
 	}
+	defer tx.Rollback() //nolint:errcheck // does nothing after Commit
+	var cents int64
+	err = tx.QueryRowContext(ctx, `UPDATE orders SET paid = true WHERE id = $1 AND NOT paid RETURNING cents`, order).Scan(&cents)
+	if err != nil {
+		return err
+	}
+	if err := tx.Emit(ctx, "order", order, "paid", client.Int("cents", cents)); err != nil {
+		return err
+	}
+	if err := charge(cents); err != nil {
+		return err
+	}
+	return tx.Commit()
 }
 
-// Note adds ctx's past to a parcel's row. A comma joins tokens, so writers that
-// race lose nothing of each other's. A row with many writes should instead be
-// read, imported and exported again in one transaction, which keeps it short.
-func Note(ctx context.Context, rove *client.Client, db *sql.DB, parcel string) error {
-	_, err := db.ExecContext(ctx, `UPDATE parcels SET rove = rove || ',' || ? WHERE id = ?`, rove.Export(ctx), parcel)
-	return err
-}
-
-// Load returns a parcel's duty, and makes ctx's flow follow the row's writers.
-func Load(ctx context.Context, rove *client.Client, db *sql.DB, parcel string) (int, error) {
-	var duty int
-	var token string
-	err := db.QueryRowContext(ctx, `SELECT duty, rove FROM parcels WHERE id = ?`, parcel).Scan(&duty, &token)
-	rove.Absorb(ctx, token)
-	return duty, err
+// Ship only reads the database. Follow puts its event after those of the row that it read.
+func (s Shop) Ship(ctx context.Context, order string) error {
+	var paid bool
+	if err := s.DB.QueryRowContext(ctx, `SELECT paid FROM orders WHERE id = $1`, order).Scan(&paid); err != nil {
+		return err
+	}
+	ctx, err := s.Rove.Follow(ctx, client.SQL(s.DB), client.Key{Entity: "order", Key: order})
+	if err != nil {
+		return err
+	}
+	if !paid {
+		return ErrUnpaid
+	}
+	s.Rove.Emit(ctx, "order", order, "shipped")
+	return nil
 }

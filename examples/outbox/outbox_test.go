@@ -2,64 +2,66 @@ package outbox
 
 import (
 	"context"
-	"database/sql"
+	_ "embed"
 	"errors"
-	"path/filepath"
 	"testing"
 
-	_ "modernc.org/sqlite"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"rove.example/rove/client"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/verify/localtest"
+	"rove.example/rove/internal/verify/pgtest"
 )
 
-const rules = `
-entity: parcel
-rules:
-  - {name: there, when: paid, require: cleared}
-  - {name: back, when: released, require: cleared -> paid}
-  - {name: joined, when: released, require: weighed}
-  - {name: last, when: delivered, require: paid}
-`
+//go:embed rules.yaml
+var rules string
 
-func check(t *testing.T, err error) {
+func want(t *testing.T, got, want error) {
 	t.Helper()
-	if err != nil {
-		t.Fatal(err)
+	if !errors.Is(got, want) {
+		t.Fatalf("got %v, want %v", got, want)
 	}
 }
 
-func TestOrderCrossesTheDatabase(t *testing.T) {
-	db, err := sql.Open("sqlite", filepath.Join(t.TempDir(), "parcels.db"))
-	check(t, err)
-	defer db.Close()
-	_, err = db.Exec(Schema)
-	check(t, err)
-	fleet := localtest.NewFleet(t, rules, "--pending-timeout", "5s")
-	customs, payments, scanner, depot := fleet.Client(), fleet.Client(), fleet.Client(), fleet.Client()
-
-	check(t, Clear(t.Context(), customs, db, "P1", 12))
-	check(t, Note(scanner.Emit(t.Context(), "parcel", "P1", "weighed"), scanner, db, "P1"))
-	outage := errors.New("payments is down")
-	if err := Relay(t.Context(), payments, db, func(context.Context, string) error { return outage }); !errors.Is(err, outage) {
-		t.Fatal(err)
+func TestOnlyCommittedEventsCount(t *testing.T) {
+	db, fleet, ctx := pgtest.Start(t, Schema), localtest.NewFleet(t, rules), t.Context()
+	db.Relay(fleet.Node().URL)
+	front, payments, depot := Shop{fleet.Client(), db.DB}, Shop{fleet.Client(), db.DB}, Shop{fleet.Client(), db.DB}
+	declined := errors.New("the card was declined")
+	for _, order := range []string{"retried", "unpaid", "pgx"} {
+		want(t, front.Place(ctx, order, 1200), nil)
+		want(t, payments.Pay(ctx, order, func(int64) error { return declined }), declined)
+		want(t, depot.Ship(ctx, order), ErrUnpaid)
 	}
-	check(t, Relay(t.Context(), payments, db, func(ctx context.Context, parcel string) error {
-		return Note(payments.Emit(ctx, "parcel", parcel, "paid"), payments, db, parcel)
-	}))
-	ctx := client.Fork(t.Context())
-	_, err = Load(ctx, depot, db, "P1")
-	check(t, err)
-	depot.Emit(ctx, "parcel", "P1", "released")
-	fleet.Want("P1", verdict.Satisfied, "there", "back", "joined")
 
-	// A column that is too short cuts the token, which must not look like an empty past.
-	_, err = db.Exec(`UPDATE parcels SET rove = substr(rove, 1, 20)`)
-	check(t, err)
-	ctx = client.Fork(t.Context())
-	_, err = Load(ctx, depot, db, "P1")
-	check(t, err)
-	fleet.Client().Emit(ctx, "parcel", "P1", "delivered")
-	fleet.Want("P1", verdict.Inconclusive, "last")
+	want(t, payments.Pay(ctx, "retried", func(int64) error { return nil }), nil)
+	want(t, depot.Ship(ctx, "retried"), nil)
+	localtest.WantAll(t, fleet.Node(), "order", "retried", "paid-first", verdict.Satisfied)
+
+	db.Exec(`UPDATE orders SET paid = true WHERE id = 'unpaid'`) // the bug that the rule is there to catch
+	want(t, depot.Ship(ctx, "unpaid"), nil)
+	localtest.WantAll(t, fleet.Node(), "order", "unpaid", "paid-first", verdict.Violated)
+
+	pool, err := pgxpool.New(ctx, db.URL)
+	want(t, err, nil)
+	defer pool.Close()
+	paid := client.Fork(ctx)
+	want(t, payWithPgx(paid, payments.Rove, pool, "pgx"), nil)
+	depot.Rove.Emit(paid, "order", "pgx", "shipped")
+	localtest.WantAll(t, fleet.Node(), "order", "pgx", "paid-first", verdict.Satisfied)
+}
+
+// payWithPgx shows a driver that is not used through package database/sql.
+func payWithPgx(ctx context.Context, rove *client.Client, pool *pgxpool.Pool, order string) error {
+	tx, err := pool.Begin(ctx)
+	if err != nil {
+		return err
+	}
+	defer tx.Rollback(ctx) //nolint:errcheck // does nothing after Commit
+	ctx, events := rove.Attach(ctx, client.QueryOf(tx.QueryRow), client.QueryOf(pool.QueryRow))
+	if err := events.Emit(ctx, "order", order, "paid"); err != nil {
+		return err
+	}
+	return events.Commit(func() error { return tx.Commit(ctx) })
 }

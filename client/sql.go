@@ -1,0 +1,40 @@
+package client
+
+import (
+	"context"
+	"database/sql"
+)
+
+// Querier is a [sql.DB], a [sql.Conn] or a [sql.Tx].
+type Querier interface {
+	QueryRowContext(ctx context.Context, query string, args ...any) *sql.Row
+}
+
+// SQL returns the Query that runs on db.
+func SQL(db Querier) Query { return QueryOf(db.QueryRowContext) }
+
+// Tx is a PostgreSQL transaction that can also hold events. Commit it with its own Commit, not the inner one's.
+type Tx struct {
+	*sql.Tx
+	*TxEvents
+}
+
+// Begin is [sql.DB.BeginTx] for a transaction that writes events. Like Emit, it
+// returns ctx itself if ctx has a flow. That flow follows the events once they are committed.
+func (c *Client) Begin(ctx context.Context, db *sql.DB, options *sql.TxOptions) (context.Context, *Tx, error) {
+	tx, err := db.BeginTx(ctx, options)
+	if err != nil {
+		return ctx, nil, err
+	}
+	ctx, events := c.Attach(ctx, SQL(tx), SQL(db))
+	return ctx, &Tx{tx, events}, nil
+}
+
+// Commit ends the transaction, as [TxEvents.Commit] describes.
+func (tx *Tx) Commit() error {
+	err := tx.TxEvents.Commit(tx.Tx.Commit)
+	if err != nil {
+		_ = tx.Rollback() // does nothing if the commit was tried
+	}
+	return err
+}

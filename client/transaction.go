@@ -1,0 +1,161 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"rove.example/rove/internal/model/causal"
+)
+
+const (
+	// outcomePatience is how long a failed commit asks the database whether it took effect.
+	outcomePatience = 5 * time.Second
+	outcomeInterval = 50 * time.Millisecond
+)
+
+var errTransactionEnded = errors.New("the transaction has ended")
+
+// TxEvents writes events inside one PostgreSQL transaction, so that they exist exactly if it commits.
+// `rove outbox relay` takes them to the cluster. With package database/sql, use [Client.Begin].
+//
+// No flow hears of an event before its commit, so nothing ever waits for one that was rolled back.
+type TxEvents struct {
+	client          *Client
+	inside, outside Query
+	ctx             context.Context
+
+	mu          sync.Mutex
+	flows       []*flow // that of ctx, and any other that emitted
+	transaction string  // its id, once an event is written
+	ended       bool
+}
+
+// Attach begins the events of an open transaction, for any driver. inside runs in that
+// transaction, and outside on the pool that it came from. Commit with [TxEvents.Commit].
+// A rollback, whole or to a savepoint, needs no call. Like Emit, it returns ctx itself if ctx has a flow.
+func (c *Client) Attach(ctx context.Context, inside, outside Query) (context.Context, *TxEvents) {
+	ctx, f := ensureFlow(ctx)
+	return ctx, &TxEvents{client: c, inside: inside, outside: outside, ctx: ctx, flows: []*flow{f}}
+}
+
+// Emit writes an event that follows the key's events in ctx, and all that this database has for the key.
+// It locks the key until the transaction ends. So like an UPDATE it may wait, or fail with a deadlock
+// or a serialization failure.
+func (t *TxEvents) Emit(ctx context.Context, entity, key, eventType string, attrs ...Attr) error {
+	return t.write(ctx, []Key{{entity, key}}, eventType, attrs)
+}
+
+// EmitAll is Emit for several keys, whose events name each other as in [Client.EmitAll].
+func (t *TxEvents) EmitAll(ctx context.Context, keys []Key, eventType string, attrs ...Attr) error {
+	keys, attrs = nameEachOther(keys, attrs)
+	return t.write(ctx, keys, eventType, attrs)
+}
+
+// unnumberedEvent is an event to which the database has yet to give its ID.
+type unnumberedEvent struct {
+	Key
+	Type  string            `json:"type"`
+	Attrs string            `json:"attrs"`
+	After map[string]uint64 `json:"after"`
+}
+
+func (t *TxEvents) write(ctx context.Context, keys []Key, eventType string, attrs []Attr) error {
+	if t.client == nil {
+		return nil
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.ended {
+		return errTransactionEnded
+	}
+	if f := flowOf(ctx); f != nil && !slices.Contains(t.flows, f) {
+		t.flows = append(t.flows, f)
+	}
+	pasts, object := []Token{TokenOf(t.ctx), TokenOf(ctx)}, string(appendAttrs(nil, attrs))
+	events := make([]unnumberedEvent, len(keys))
+	for i, k := range keys {
+		after := map[string]uint64{}
+		for _, past := range pasts {
+			for _, id := range past.Latest(k.Entity, k.Key) {
+				after[id.Source] = max(after[id.Source], id.Seq)
+			}
+		}
+		events[i] = unnumberedEvent{Key: k, Type: eventType, Attrs: object, After: after}
+	}
+	transaction, err := call[string](ctx, t.inside, "emit_all", events)
+	if t.transaction == "" {
+		t.transaction = transaction
+	}
+	return err
+}
+
+// pending asks which events stand, since only the database knows of savepoints. The caller holds mu.
+func (t *TxEvents) pending(ctx context.Context) ([]storedEvent, error) {
+	if t.ended {
+		return nil, errTransactionEnded
+	}
+	if t.transaction == "" {
+		return nil, nil
+	}
+	return call[[]storedEvent](ctx, t.inside, "pending", t.transaction)
+}
+
+// Export is [Client.Export] with this transaction's events so far. Store the text
+// only in the same transaction, such as with a message in an outbox of your own.
+func (t *TxEvents) Export(ctx context.Context) (string, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	events, err := t.pending(ctx)
+	if err != nil {
+		return "", err
+	}
+	// It is not narrowed: a join event would follow events that may yet be rolled back.
+	return TokenOf(t.ctx).Join(TokenOf(ctx), tokenAfter(events)).String(), nil
+}
+
+// Commit calls commit, which must commit the transaction and give its connection back, and then adds
+// the events to the flow. If it fails before that call, the transaction is left for the caller to roll back.
+//
+// A commit that fails may still have taken effect, so Commit then asks the database. If it gets no
+// answer in 5 s, the flow's later events for these keys are inconclusive. It returns commit's error either way.
+func (t *TxEvents) Commit(commit func() error) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	events, err := t.pending(t.ctx)
+	if err != nil {
+		return err
+	}
+	t.ended = true
+	err = commit()
+	if err != nil && len(events) > 0 {
+		events = t.outcome(events)
+	}
+	committed := tokenAfter(events)
+	for _, f := range t.flows {
+		f.join(committed)
+	}
+	return err
+}
+
+// outcome returns what a flow must follow after a failed commit.
+func (t *TxEvents) outcome(events []storedEvent) []storedEvent {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(t.ctx), outcomePatience)
+	defer cancel()
+	doubt := map[string]any{"transaction": t.transaction, "events": events}
+	for ctx.Err() == nil {
+		committed, err := call[[]storedEvent](ctx, t.outside, "outcome", doubt)
+		if err == nil && committed != nil {
+			return committed
+		}
+		time.Sleep(outcomeInterval)
+	}
+	t.client.forgot(fmt.Errorf("the database has not said in %v whether transaction %s committed", outcomePatience, t.transaction))
+	for i := range events {
+		events[i].ID = causal.Lost
+	}
+	return events
+}

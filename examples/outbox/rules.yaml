@@ -1,0 +1,7 @@
+entity: order
+rules:
+  - name: paid-first
+    when: shipped
+    require: placed -> paid
+  - name: paid-once
+    never: paid, paid

@@ -1,0 +1,107 @@
+package outbox_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/tools/apiclient"
+	"rove.example/rove/internal/tools/outbox"
+	"rove.example/rove/internal/verify/localtest"
+	"rove.example/rove/internal/verify/pgtest"
+)
+
+const rules = `entity: parcel
+rules: [{name: paid-first, when: released, require: paid}]
+`
+
+func relay(ctx context.Context, t *testing.T, database string, nodes ...string) error {
+	cluster, err := apiclient.New(apiclient.Config{URLs: nodes})
+	if err != nil {
+		return err
+	}
+	return outbox.Relay(ctx, outbox.Config{Database: database, Cluster: cluster, Log: slog.New(slog.NewTextHandler(t.Output(), nil))})
+}
+
+func startRelay(t *testing.T, database string, nodes ...string) {
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		if err := relay(t.Context(), t, database, nodes...); !errors.Is(err, context.Canceled) {
+			t.Error(err)
+		}
+	})
+	t.Cleanup(wg.Wait)
+}
+
+func TestOddEventsHoldUpNoOthers(t *testing.T) {
+	t.Parallel()
+	db, cluster := pgtest.Start(t, outbox.Schema), localtest.Start(t, rules)
+	node := cluster.Nodes[0]
+	db.Exec(`SELECT rove.emit('crate', 'C' || n, 'packed') FROM generate_series(1, 2500) n`)
+	db.Exec(`SELECT rove.emit('parcel', 'bad', 'paid', after => '{"depot": 0}'), rove.emit('crate', 'bad', 'paid', after => '[]')`)
+	db.Exec(`SELECT rove.emit('parcel', 'large ' || n, 'paid', json_build_object('note', repeat('x', 250000))) FROM generate_series(1, 20) n`)
+	db.Exec(`SELECT rove.emit('parcel', key, 'released') FROM unnest('{bad, large 20, restored}'::text[]) key`)
+	startRelay(t, db.URL, cluster.URLs()...)
+	localtest.Want(t, node, "large 20", "paid-first", verdict.Satisfied)
+	localtest.Want(t, node, "bad", "*", verdict.Inconclusive)
+	localtest.Want(t, node, "restored", "paid-first", verdict.Violated)
+
+	// A restore of the database gives a number out again.
+	db.Exec(`UPDATE rove.keys SET seq = 0 WHERE key = 'restored'; SELECT rove.emit('parcel', 'restored', 'paid')`)
+	localtest.Want(t, node, "restored", "*", verdict.Inconclusive)
+	db.Await("rove.outbox WHERE refused IS NOT NULL AND entity = 'parcel'", 2)
+
+	// Events wait for their entity's rules.
+	db.Await("rove.outbox WHERE refused IS NULL", 2501)
+	if _, err := node.Client().PutRules(t.Context(), []byte(rules+"---\n"+strings.Replace(rules, "parcel", "crate", 1))); err != nil {
+		t.Fatal(err)
+	}
+	db.Await("rove.outbox", 3)
+	if monitor, err := node.Client().Monitor(t.Context(), "crate", "C1"); err != nil || monitor.Events != 1 {
+		t.Errorf("got %+v, %v", monitor, err)
+	}
+}
+
+func TestOnlyAcknowledgedEventsAreDeleted(t *testing.T) {
+	t.Parallel()
+	db := pgtest.Start(t, "SELECT rove.emit('parcel', 'P1', 'paid')")
+	statuses := make(chan int)
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(<-statuses)
+		_, _ = w.Write([]byte("{}"))
+	}))
+	defer node.Close()
+	startRelay(t, db.URL, node.URL)
+	for _, status := range []int{http.StatusServiceUnavailable, http.StatusTooManyRequests, http.StatusOK} {
+		db.Await("rove.outbox", 1)
+		statuses <- status
+	}
+	db.Await("rove.outbox", 0)
+}
+
+func TestMistakesEndTheRelayWithTheirCause(t *testing.T) {
+	t.Parallel()
+	db := pgtest.Start(t, "SELECT rove.emit('parcel', 'P1', 'paid'); CREATE ROLE stranger LOGIN")
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "wrong token", http.StatusUnauthorized)
+	}))
+	defer node.Close()
+	for database, cause := range map[string]string{
+		db.URL:                           "wrong token",
+		db.URL + "&dbname=template1":     "rove outbox schema",
+		db.URL + "&dbname=shop":          `"shop" does not exist`,
+		db.URL + "&user=stranger":        "permission denied",
+		db.URL + "&connect_timeout=soon": "connect_timeout",
+	} {
+		if err := relay(t.Context(), t, database, node.URL); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("got %v, want %q", err, cause)
+		}
+	}
+	db.Await("rove.outbox", 1)
+}
