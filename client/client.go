@@ -71,6 +71,8 @@ type Client struct {
 	unnamed    unnamedKeys
 	intake     intake
 	problems   problemLog
+	strays     strays
+	seals      *causal.Sealer
 
 	mu       sync.Mutex // Emit never takes it
 	stats    Stats      // but for what the intake and the keys count
@@ -85,9 +87,14 @@ func New(options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	seals, err := causal.NewSealer(options.Secret)
+	if err != nil {
+		return nil, err
+	}
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{
 		options: options,
+		seals:   seals,
 		process: processName(options.Name),
 		started: time.Now(),
 		timer:   time.NewTimer(0),

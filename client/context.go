@@ -3,92 +3,13 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"strings"
-	"sync"
-
-	"rove.example/rove/internal/model/causal"
 )
-
-// maxFlowKeys bounds the keys that Emit adds to one flow.
-const maxFlowKeys = 10_000
-
-// flow is a context that carries the causal past of one unit of work. It grows
-// in place, which is how a response's past gets back to the caller.
-type flow struct {
-	context.Context
-	mu    sync.Mutex
-	token Token
-	owned bool // nothing else shares token.many
-
-	imported bool // Import made it, from text
-	text     string
-}
-
-type flowKey struct{}
-
-// Value implements [context.Context].
-func (f *flow) Value(key any) any {
-	if key == (flowKey{}) {
-		return f
-	}
-	return f.Context.Value(key)
-}
-
-// flowOf returns nil if ctx has no flow.
-func flowOf(ctx context.Context) *flow {
-	if ctx == nil {
-		return nil
-	}
-	f, _ := ctx.Value(flowKey{}).(*flow)
-	return f
-}
-
-func newFlow(parent context.Context, token Token) *flow {
-	if parent == nil {
-		parent = context.Background()
-	}
-	return &flow{Context: parent, token: token}
-}
-
-func ensureFlow(ctx context.Context) (context.Context, *flow) {
-	if f := flowOf(ctx); f != nil {
-		return ctx, f
-	}
-	f := newFlow(ctx, Token{})
-	return f, f
-}
-
-// advance records a key's latest event. It returns false if that made the flow lossy. The caller holds mu.
-func (f *flow) advance(entity, key string, latest ID, hint uint32) bool {
-	switch many := f.token.many; {
-	case many != nil && len(many.Clocks) >= maxFlowKeys && !many.Has(entity, key):
-		f.token.many = &causal.Token{Clocks: many.Clocks, Lossy: true}
-		return many.Lossy
-	case many != nil && f.owned:
-		many.Set(causal.Clock{Entity: entity, Key: key, Latest: []ID{latest}, Hint: hint})
-	default:
-		f.token, f.owned = f.token.with(entity, key, latest, hint), true
-	}
-	return true
-}
-
-// update replaces the flow's token with a function of it, and returns the result.
-func (f *flow) update(change func(Token) Token) Token {
-	if f == nil {
-		return Token{}
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.token, f.owned = change(f.token), false
-	return f.token
-}
-
-func (f *flow) join(other Token) { f.update(func(t Token) Token { return t.Join(other) }) }
 
 // TokenOf returns the causal past that ctx holds now.
 func TokenOf(ctx context.Context) Token {
-	return flowOf(ctx).update(func(t Token) Token { return t })
+	f := flowOf(ctx)
+	return f.doubt(f.update(func(t Token) Token { return t }))
 }
 
 // WithToken returns a context with a new flow, which follows both ctx and the token.
@@ -111,31 +32,37 @@ func Join(ctx context.Context, branches ...context.Context) context.Context {
 	return ctx
 }
 
-// Export returns ctx's past as text, for a message's body or a database row. It leaves nothing out.
-func (c *Client) Export(ctx context.Context) string { return flowOf(ctx).update(c.Narrow).String() }
-
-// Header is Export within [Options.HeaderBytes]. If keys have to be left out,
-// the receiver's events are inconclusive for every key that is not listed.
-func (c *Client) Header(ctx context.Context) string {
-	if c == nil {
-		text, _ := TokenOf(ctx).fit(defaultHeaderBytes)
-		return text
-	}
-	text, omitted := flowOf(ctx).update(c.Narrow).fit(c.options.HeaderBytes)
-	if omitted > 0 {
-		c.forgot(fmt.Errorf("%d keys do not fit a header of %d bytes; raise HeaderBytes, or send the token in the body", omitted, c.options.HeaderBytes))
-	}
-	return text
+// Past is the token that Export writes: TokenOf, narrowed, and with any replies that came back to no flow.
+func (c *Client) Past(ctx context.Context) Token {
+	f := flowOf(ctx)
+	return f.doubt(c.knownPast(f))
 }
+
+// knownPast leaves out the doubt about streams that are still being read.
+func (c *Client) knownPast(f *flow) Token {
+	return f.update(func(t Token) Token {
+		if c == nil {
+			return t
+		}
+		var since uint64
+		if f != nil {
+			since = f.since
+		}
+		return c.Narrow(c.strays.addToToken(t, since))
+	})
+}
+
+// Export returns ctx's past as text, for a message's body or a database row. It leaves nothing out.
+func (c *Client) Export(ctx context.Context) string { return c.Past(ctx).String() }
 
 // Import returns a context for handling a message: a new flow, which follows ctx
 // and the tokens' texts. Damaged text is reported, and makes what follows inconclusive.
 //
-// Importing the same texts again keeps the flow, so that a second layer of
-// middleware does not hide a handler's events from the first layer's response.
+// Importing the same texts again, or some of them, keeps the flow, so that a second
+// layer of middleware does not hide a handler's events from the first layer's response.
 func (c *Client) Import(ctx context.Context, texts ...string) context.Context {
 	text := strings.Join(texts, ",")
-	if f := flowOf(ctx); f != nil && f.imported && f.text == text {
+	if f := flowOf(ctx); f != nil && f.importedFrom(text) {
 		return ctx
 	}
 	f := newFlow(ctx, TokenOf(ctx).Join(c.parse(text)))
@@ -143,25 +70,41 @@ func (c *Client) Import(ctx context.Context, texts ...string) context.Context {
 	return f
 }
 
-var errNoFlow = errors.New("a token came back, but the context has no flow to hold it; start one with Fork")
+func (f *flow) importedFrom(text string) bool {
+	return f.imported && (f.text == text || text != "" && strings.Contains(","+f.text+",", ","+text+","))
+}
+
+var errNoFlow = errors.New("a token came back to a context with no flow, so all work that is under way now follows it; " +
+	"pass the work's context to the call, or start one with Fork")
 
 // Absorb adds the tokens of a reply, or of a row that was read, to the flow in ctx, so that its next events follow them.
+// If ctx has no flow, that is reported, and they are followed by all work that is under way or has no flow.
 func (c *Client) Absorb(ctx context.Context, texts ...string) {
-	t := c.parse(strings.Join(texts, ","))
-	if t.empty() {
-		return
-	}
-	if f := flowOf(ctx); f != nil {
+	c.absorb(ctx, c.parse(strings.Join(texts, ",")))
+}
+
+// Lose records that ctx's work has heard from another process, but did not get its token.
+// The flow's later events are inconclusive. It is for adapters to other transports.
+func (c *Client) Lose(ctx context.Context, cause error) {
+	c.forgot(cause)
+	c.absorb(ctx, lostToken)
+}
+
+func (c *Client) absorb(ctx context.Context, t Token) {
+	switch f := flowOf(ctx); {
+	case t.empty():
+	case f != nil:
 		f.join(t)
-	} else {
+	case c != nil:
+		c.strays.add(t)
 		c.forgot(errNoFlow)
 	}
 }
 
 func (c *Client) parse(text string) Token {
-	t, err := ParseToken(text)
+	t, err := c.sealer().Parse(text)
 	if err != nil {
 		c.forgot(err)
 	}
-	return t
+	return tokenOf(t)
 }

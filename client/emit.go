@@ -33,7 +33,9 @@ func (c *Client) Emit(ctx context.Context, entity, key, eventType string, attrs 
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	receipt := c.emit(&f.token, entity, key, eventType, attrs)
+	var room [1]ID
+	past := c.strays.addToClock(f.clock(entity, key, room[:0]), entity, key, f.since)
+	receipt := c.emit(past, entity, key, eventType, attrs)
 	if !f.advance(entity, key, receipt.ID, c.node.Load()) {
 		c.intake.forgotten.Add(1)
 		c.intake.note(tooWide)
@@ -48,18 +50,18 @@ func (c *Client) EmitAfter(after Token, entity, key, eventType string, attrs ...
 	if c == nil {
 		return after, Receipt{}
 	}
-	receipt := c.emit(&after, entity, key, eventType, attrs)
+	var room [1]ID
+	receipt := c.emit(after.clock(entity, key, room[:0]), entity, key, eventType, attrs)
 	return after.with(entity, key, receipt.ID, c.node.Load()), receipt
 }
 
-func (c *Client) emit(after *Token, entity, name, eventType string, attrs []Attr) Receipt {
+func (c *Client) emit(past causal.Clock, entity, name, eventType string, attrs []Attr) Receipt {
 	e, key := event.Event{Entity: entity, Key: name, Type: eventType}, hashKey(entity, name)
 	c.keys.prefetch(key)
-	var room [5]ID
-	past := after.clock(entity, name, room[:0:1])
+	var room [4]ID
 	it, why := c.intake.events.itemWith(attrs, c.headSize(&e, past.Latest))
 	place := c.keys.next(key, past.Latest)
-	e.After = c.stamp(&e, place, past, room[1:1])
+	e.After = c.stamp(&e, place, past, room[:0])
 	return Receipt{ID: place.ID, Dropped: c.submit(&e, key, it, why)}
 }
 

@@ -257,15 +257,18 @@ func (l *link) check() {
 
 // hopeless reports whether a new stream would do better. The caller holds mu.
 func (l *link) hopeless(now time.Duration) bool {
-	if len(l.sender.nodes) == 1 || l.stuck >= answerLimit {
-		return l.stuck >= answerLimit
-	}
 	patience := l.sender.patience
 	if l.fruitful {
 		patience = minPatience
 	}
-	refusing := !l.later.empty() && (l.stalled > 0 || now-l.later.head.sentAt > answerLimit)
-	return l.stalled >= patience || refusing
+	retrying := !l.later.empty()
+	switch {
+	case l.stuck >= answerLimit || retrying && now-l.later.head.sentAt > answerLimit:
+		return true
+	case len(l.sender.nodes) == 1:
+		return l.stalled >= max(patience, loneTimeout)
+	}
+	return l.stalled >= patience || retrying && l.stalled > 0
 }
 
 // tryFirst ends the link if the first node takes streams again.

@@ -46,8 +46,15 @@ type Options struct {
 	// GiveUp is the age at which an unacknowledged event is dropped. The default is an hour.
 	// Whatever it says, an event is resent for at most half the cluster's --retain.
 	GiveUp time.Duration
-	// HeaderBytes bounds a token in a header. The default, 7,000, suits common proxies and about 300 keys.
+	// HeaderBytes bounds a token in a header. The defaults suit common proxies:
+	// 7,000 in a request, and in a reply 3,500 less the reply's other headers.
 	HeaderBytes int
+
+	// Secret seals the tokens that may reach outsiders. Services that call each other need the same one.
+	// The default is Token, and without that a secret of this machine.
+	Secret string
+	// AlwaysSeal also seals the headers that go to private hosts, for a network where those may be outsiders.
+	AlwaysSeal bool
 
 	// OnError hears of drops, refusals, lost context and failed connections. It is
 	// never called from Emit. Hooks may be called concurrently, must return
@@ -69,24 +76,24 @@ type Ack struct {
 	Dropped bool
 }
 
-const (
-	maxName            = 20
-	defaultHeaderBytes = 7000
-)
+const maxName = 20
 
 // complete fills in defaults, checks the options and parses the URLs.
 func (o *Options) complete() ([]*url.URL, error) {
-	o.Token = cmp.Or(o.Token, os.Getenv("ROVE_TOKEN"))
+	o.Token = strings.TrimSpace(cmp.Or(o.Token, os.Getenv("ROVE_TOKEN")))
 	o.BufferBytes = cmp.Or(o.BufferBytes, 32<<20)
 	o.DropBytes = cmp.Or(o.DropBytes, 8<<20)
 	o.Window = cmp.Or(o.Window, 16<<10)
 	o.Keys = cmp.Or(o.Keys, 32<<10)
 	o.GiveUp = cmp.Or(o.GiveUp, time.Hour)
-	o.HeaderBytes = cmp.Or(o.HeaderBytes, defaultHeaderBytes)
+	o.Secret = cmp.Or(o.Secret, o.Token)
+	if o.Secret == "" {
+		o.Secret = machineSecret()
+	}
 	switch {
 	case min(o.BufferBytes, o.DropBytes, o.Window, o.Keys) < 0 || o.GiveUp < 0:
 		return nil, errors.New("rove: BufferBytes, DropBytes, Window, Keys and GiveUp must not be negative")
-	case o.HeaderBytes < causal.KeyBudget:
+	case o.HeaderBytes != 0 && o.HeaderBytes < causal.KeyBudget:
 		return nil, fmt.Errorf("rove: HeaderBytes is %d, and must be at least %d", o.HeaderBytes, causal.KeyBudget)
 	case strings.ContainsFunc(o.Name, unfitForName):
 		return nil, fmt.Errorf("rove: the name %q may hold only letters, digits, '.', '_' and '-'", o.Name)

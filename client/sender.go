@@ -15,6 +15,9 @@ const (
 	// A node gets minPatience to connect or to acknowledge something. Each
 	// fruitless round of the nodes doubles that, so a slow cluster is still used.
 	minPatience = time.Second
+	// loneTimeout is the least that a client's only URL gets. A new stream may reach
+	// another node behind a load balancer, but may also reach the same busy one.
+	loneTimeout = 2 * time.Second
 	// answerLimit is the longest that a link waits for its oldest item. Nodes answer within 4 s of reading one.
 	answerLimit = 5 * time.Second
 

@@ -17,6 +17,9 @@ type Token struct {
 	many *causal.Token // any other token
 }
 
+// lostToken makes whatever follows it inconclusive.
+var lostToken = tokenOf(causal.Token{Lossy: true})
+
 // tokenOf may share t's memory.
 func tokenOf(t causal.Token) Token {
 	switch {
@@ -42,6 +45,26 @@ func (t *Token) expand() causal.Token {
 
 func (t *Token) empty() bool { return t.many == nil && t.latest.Seq == 0 }
 
+func (t *Token) lossy() bool { return t.many != nil && t.many.Lossy }
+
+// keys counts the keys that the token lists.
+func (t *Token) keys() int {
+	switch {
+	case t.many != nil:
+		return len(t.many.Clocks)
+	case t.empty():
+		return 0
+	}
+	return 1
+}
+
+func (t *Token) has(entity, key string) bool {
+	if t.many != nil {
+		return t.many.Has(entity, key)
+	}
+	return !t.empty() && t.key == key && t.entity == entity
+}
+
 // clock returns what the token knows of a key. It may append to room.
 func (t *Token) clock(entity, key string, room []ID) causal.Clock {
 	switch {
@@ -53,7 +76,7 @@ func (t *Token) clock(entity, key string, room []ID) causal.Clock {
 	return causal.Clock{Entity: entity, Key: key, Latest: append(room, t.latest), Hint: t.hint}
 }
 
-// with returns a token in which one event stands for a key's past. The caller owns its list of clocks.
+// with returns a token in which one event stands for a key's past.
 func (t *Token) with(entity, key string, latest ID, hint uint32) Token {
 	alone := t.empty() || t.key == key && t.entity == entity
 	if t.many != nil {
@@ -77,8 +100,6 @@ func ParseToken(text string) (Token, error) {
 // String returns the token as text of letters, digits, '.', '_' and '-'. To
 // keep a joined token short, pass it through [Client.Narrow] first.
 func (t Token) String() string { return t.expand().String() }
-
-func (t Token) fit(budget int) (text string, omitted int) { return t.expand().Fit(budget) }
 
 // MarshalText implements [encoding.TextMarshaler].
 func (t Token) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
@@ -112,6 +133,10 @@ func (t Token) Only(entity string, keys ...string) Token {
 	}
 	return tokenOf(only)
 }
+
+// Since returns what a receiver of an earlier token of the same flow still needs, in order to follow t.
+// It keeps the tokens of a long stream of messages short.
+func (t Token) Since(earlier Token) Token { return tokenOf(t.expand().Since(earlier.expand())) }
 
 // Latest lists the events of a key that the next one directly follows.
 func (t Token) Latest(entity, key string) []ID {

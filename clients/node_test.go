@@ -2,6 +2,7 @@ package clients_test
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -55,7 +56,10 @@ func TestGoToNodeToGo(t *testing.T) {
 	script := buildNodeService(t)
 	nodes := localtest.Start(t, rules).Nodes
 	customs, depot := connect(t, nodes[0]), connect(t, nodes[2])
-	last := httptest.NewServer(depot.Middleware(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	last := httptest.NewServer(depot.Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/streamed" {
+			w.(http.Flusher).Flush()
+		}
 		depot.Emit(r.Context(), "parcel", r.URL.Path[1:], "released")
 	})))
 	defer last.Close()
@@ -66,21 +70,28 @@ func TestGoToNodeToGo(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		if parcel == "sealed" { // both ways
+			request.Host = "payments.example.com"
+			request.Header.Set("X-Forwarded-For", "192.0.2.1")
+		}
 		response, err := customs.Transport(nil).RoundTrip(request)
 		if err != nil || response.StatusCode != http.StatusOK {
 			t.Fatalf("%v, %v", response, err)
 		}
+		_, _ = io.Copy(io.Discard, response.Body)
 		response.Body.Close()
 	}
-	good := customs.Emit(t.Context(), "parcel", "good", "cleared", client.Int("duty", 12))
-	pay(good, "good")
-	customs.Emit(good, "parcel", "good", "delivered")
+	for _, parcel := range []string{"good", "sealed", "streamed"} {
+		ctx := customs.Emit(t.Context(), "parcel", parcel, "cleared", client.Int("duty", 12))
+		pay(ctx, parcel)
+		customs.Emit(ctx, "parcel", parcel, "delivered")
+		localtest.Want(t, nodes[0], parcel, "whole-chain", verdict.Satisfied)
+	}
 
 	racing := client.Fork(t.Context())
 	customs.Emit(client.Fork(racing), "parcel", "racing", "cleared", client.Int("duty", 12))
 	pay(racing, "racing")
 	customs.Emit(racing, "parcel", "racing", "delivered")
 
-	localtest.Want(t, nodes[0], "good", "whole-chain", verdict.Satisfied)
 	localtest.Want(t, nodes[0], "racing", "whole-chain", verdict.Violated)
 }

@@ -10,6 +10,7 @@ package roveotel
 
 import (
 	"context"
+	"strings"
 
 	"go.opentelemetry.io/otel/propagation"
 
@@ -18,22 +19,38 @@ import (
 
 const field = "rove-context"
 
-// Propagator returns a propagator that uses the same header as rove's own middleware.
-func Propagator(rove *client.Client) propagation.TextMapPropagator { return propagator{rove} }
+// Propagator returns a propagator that uses the same header as rove's own middleware. A propagator is not
+// told where a carrier goes, so it seals every token: only clients with the same secret can read it.
+func Propagator(rove *client.Client) propagation.TextMapPropagator {
+	return propagator{rove, client.Anyone}
+}
 
-type propagator struct{ rove *client.Client }
+// PlainPropagator writes tokens that anyone can read, and so can clients that know no sealed tokens.
+// Give it only to instrumentation whose carriers stay among your own services.
+func PlainPropagator(rove *client.Client) propagation.TextMapPropagator {
+	return propagator{rove, client.Insiders}
+}
+
+type propagator struct {
+	rove *client.Client
+	to   client.Audience
+}
 
 func (p propagator) Inject(ctx context.Context, carrier propagation.TextMapCarrier) {
-	if text := p.rove.Header(ctx); text != "" {
+	if text := p.rove.RequestHeader(p.rove.Past(ctx), p.to); text != "" {
 		carrier.Set(field, text)
 	}
 }
 
 func (p propagator) Extract(ctx context.Context, carrier propagation.TextMapCarrier) context.Context {
+	text := carrier.Get(field)
 	if many, ok := carrier.(propagation.ValuesGetter); ok {
-		return p.rove.Import(ctx, many.Values(field)...)
+		text = strings.Join(many.Values(field), ",")
 	}
-	return p.rove.Import(ctx, carrier.Get(field))
+	if text == "" {
+		return ctx
+	}
+	return p.rove.Import(ctx, text)
 }
 
 func (propagator) Fields() []string { return []string{field} }

@@ -1,15 +1,19 @@
 package roveotel_test
 
 import (
+	"encoding/base64"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"go.opentelemetry.io/otel/propagation"
 
+	"rove.example/rove/client"
 	"rove.example/rove/contrib/roveotel"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/verify/localtest"
+	"rove.example/rove/internal/verify/streamtest"
 )
 
 const rules = `
@@ -52,4 +56,33 @@ func TestInsideTheMiddleware(t *testing.T) {
 	response.Body.Close()
 	caller.Emit(ctx, "parcel", "P1", "released")
 	fleet.Want("P1", verdict.Satisfied, "there", "back")
+}
+
+func TestCarriersShowNoNames(t *testing.T) {
+	rove, err := client.New(client.Options{Name: "depot", Nodes: []string{streamtest.Start(t, 1).URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer rove.Close(t.Context())
+	ctx := rove.Emit(t.Context(), "parcel", "KP1000", "cleared")
+	shown := func(p propagation.TextMapPropagator) string {
+		carrier := propagation.MapCarrier{}
+		p.Inject(ctx, carrier)
+		data, _ := base64.RawURLEncoding.DecodeString(carrier["rove-context"][3:])
+		return string(data)
+	}
+	for _, name := range []string{"parcel", "KP1000", "depot"} {
+		if strings.Contains(shown(roveotel.Propagator(rove)), name) || !strings.Contains(shown(roveotel.PlainPropagator(rove)), name) {
+			t.Errorf("only the plain propagator should show %q", name)
+		}
+	}
+}
+
+func TestAnEmptyCarrierChangesNothing(t *testing.T) {
+	ctx := client.Fork(t.Context())
+	for _, carrier := range []propagation.TextMapCarrier{propagation.MapCarrier{}, propagation.HeaderCarrier{}} {
+		if roveotel.Propagator(nil).Extract(ctx, carrier) != ctx {
+			t.Errorf("an empty %T gave a new context", carrier)
+		}
+	}
 }

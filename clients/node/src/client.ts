@@ -1,8 +1,10 @@
+import type { Audience } from "./audience.js";
 import type { Clock } from "./clock.js";
 import { currentToken, Flow, flows, MAX_FLOW_KEYS } from "./flow.js";
 import { CLOSED, Ledger, type Receipt, type Stats } from "./ledger.js";
 import { complete, type Options, RoveError, type Settings } from "./options.js";
 import { Sender } from "./sender.js";
+import { Strays } from "./strays.js";
 import { encode, KEY_BUDGET } from "./text.js";
 import { Token } from "./token.js";
 
@@ -13,6 +15,13 @@ export type Attrs = Readonly<Record<string, unknown>> | string;
 export type TokenText = string | readonly string[] | null | undefined;
 
 const NO_FLOW = "there is no flow to hold it; run the work inside fork(), import() or handler()";
+
+/** Fits the 8 KiB that common proxies allow a line of a request. */
+const REQUEST_HEADER_BYTES = 7000;
+/** For all of a reply's headers. With its defaults nginx reads them into 4 KiB, or answers 502. */
+const REPLY_HEADER_BYTES = 3500;
+/** Holds one key's sealed token, however long the other headers are. */
+const MIN_REPLY_TOKEN_BYTES = 192;
 
 /** How long a process that has nothing else to do waits for its last events. */
 const EXIT_PATIENCE_MS = 10_000;
@@ -32,6 +41,7 @@ export class Client {
   readonly #settings: Settings;
   readonly #ledger: Ledger;
   readonly #sender: Sender;
+  readonly #strays = new Strays();
   #emittedOutsideFlow = false;
   /** A flush at exit has failed, so another would only hold the process again. */
   #stranded = false;
@@ -50,18 +60,20 @@ export class Client {
   emit(entity: string, key: string, type: string, attrs?: Attrs): Receipt {
     const flow = flows.getStore();
     this.#emittedOutsideFlow ||= !flow;
-    return this.#emit(flow ?? new Flow(Token.empty), entity, key, type, attrs);
+    return this.#emit(flow ?? new Flow(Token.empty, 0), entity, key, type, attrs);
   }
 
   /** `emit` for code that keeps tokens itself. It ignores the current flow. */
   emitAfter(after: Token, entity: string, key: string, type: string, attrs?: Attrs): Receipt & { token: Token } {
-    const flow = new Flow(after);
+    const flow = new Flow(after, Strays.count);
     return { ...this.#emit(flow, entity, key, type, attrs), token: flow.token };
   }
 
   #emit(flow: Flow, entity: string, key: string, type: string, attrs?: Attrs): Receipt {
     const json = toJSON(attrs); // first, since a toJSON method may itself emit
-    const past = flow.clock(asName(entity), asName(key));
+    const past = this.#strays.addToClock(flow.clock(asName(entity), asName(key)), flow.since);
+    flow.client = this;
+    if (flow.inDoubt) this.#forgot("an event follows a part of a streamed response, whose trailer has not come");
     const receipt = this.#ledger.emit(past, asName(type), json);
     if (!flow.advance(this.#after(past, receipt))) {
       this.#forgot(`one flow holds ${MAX_FLOW_KEYS} keys; give each unit of work its own, with fork()`);
@@ -85,23 +97,41 @@ export class Client {
     return Token.of(clocks, token.lossy);
   }
 
-  #narrowFlow(): Token {
+  /** The token that `export` writes: the current one, narrowed, and with any replies that came back outside a flow. */
+  past(): Token {
     const flow = flows.getStore();
-    if (flow) return (flow.token = this.narrow(flow.token));
-    if (this.#emittedOutsideFlow) this.#forgot(`an event was emitted, but ${NO_FLOW}`);
-    this.#emittedOutsideFlow = false;
-    return Token.empty;
+    if (flow) {
+      flow.token = this.narrow(flow.token.join(...this.#strays.after(flow.since)));
+      return flow.past;
+    }
+    if (!this.#emittedOutsideFlow) return this.narrow(Token.empty.join(...this.#strays.after(0)));
+    this.#forgot(`an event was emitted, but ${NO_FLOW}`);
+    return Token.lost;
   }
 
   /** The current flow's past as text, for a message's body or a database row. It leaves nothing out. */
   export(): string {
-    return this.#narrowFlow().toString();
+    return this.past().toString();
   }
 
   /** `export` within `headerBytes`. If keys are left out, the receiver's events on unlisted keys are inconclusive. */
   header(): string {
-    const { headerBytes } = this.#settings;
-    const { text, omitted } = this.#narrowFlow().fit(headerBytes);
+    return this.requestHeader(this.past(), "insiders");
+  }
+
+  /** A token as text for a request's header. It is for adapters to other transports. */
+  requestHeader(token: Token, to: Audience): string {
+    return this.#text(token, to, REQUEST_HEADER_BYTES);
+  }
+
+  /** `requestHeader` for a reply, whose other headers take so many bytes. Proxies give replies less room. */
+  replyHeader(token: Token, to: Audience, otherBytes: number): string {
+    return this.#text(token, to, Math.max(REPLY_HEADER_BYTES - otherBytes, MIN_REPLY_TOKEN_BYTES));
+  }
+
+  #text(token: Token, to: Audience, usualBytes: number): string {
+    const { headerBytes = usualBytes, alwaysSeal, sealer } = this.#settings;
+    const { text, omitted } = token.fit(headerBytes, alwaysSeal || to === "anyone" ? sealer : undefined);
     if (omitted > 0)
       this.#forgot(`${omitted} keys do not fit a header of ${headerBytes} bytes; send the token in the body`);
     return text;
@@ -111,18 +141,34 @@ export class Client {
   import<T>(text: TokenText, work: () => T): T {
     const joined = joinText(text);
     if (flows.getStore()?.imported === joined) return work();
-    return flows.run(new Flow(currentToken().join(this.#parse(joined)), joined), work);
+    return flows.run(new Flow(currentToken().join(this.parse(joined)), undefined, joined), work);
   }
 
-  /** Adds the token of a reply, or of a row that was read, to the current flow. */
+  /**
+   * Adds the token of a reply, or of a row that was read, to the current flow. If there is none, that is reported,
+   * and the token is followed by all work that is under way or has no flow.
+   */
   absorb(text: TokenText): void {
-    const [token, flow] = [this.#parse(joinText(text)), flows.getStore()];
-    if (flow) flow.token = flow.token.join(token);
-    else if (!token.isEmpty) this.#forgot(`a token came back, but ${NO_FLOW}`);
+    const [token, flow] = [this.parse(text), flows.getStore()];
+    if (token.isEmpty) return;
+    if (flow) {
+      flow.token = flow.token.join(token);
+      flow.client = this;
+    } else {
+      this.#strays.add(token);
+      this.#forgot(`a token came back, but ${NO_FLOW}`);
+    }
   }
 
-  #parse(text: string): Token {
-    return Token.parse(text, (cause) => this.#forgot(cause));
+  /** Records that the current work has heard from another process, but did not get its token. */
+  lose(cause: string): void {
+    this.#forgot(cause);
+    this.absorb(Token.lost.toString());
+  }
+
+  /** `Token.parse`, which also reads sealed tokens and reports damage. */
+  parse(text: TokenText): Token {
+    return Token.parse(joinText(text), (cause) => this.#forgot(cause), this.#settings.sealer);
   }
 
   #forgot(cause: string): void {

@@ -7,6 +7,8 @@ import type { Settings } from "./options.js";
 const TICK_MS = 250;
 /** What a node gets at first to connect or to acknowledge something. */
 export const MIN_PATIENCE_MS = 1000;
+/** The least that a client's only URL gets. A new stream may reach another node behind it, or the same busy one. */
+const LONE_TIMEOUT_MS = 2000;
 /** The longest that a link waits for its oldest item. Nodes answer within 4 s of reading one. */
 export const ANSWER_LIMIT_MS = 5000;
 const BATCH_BYTES = 128 << 10;
@@ -145,10 +147,10 @@ export class Link {
 
   /** Whether a new stream would do better. */
   #hopeless(): boolean {
-    if (this.#stuckMs >= ANSWER_LIMIT_MS) return true;
     const limit = performance.now() - ANSWER_LIMIT_MS;
-    const refusing = this.#later.some((item) => this.#stalledMs > 0 || item.sentAt! < limit);
-    const silent = this.#stalledMs >= (this.fruitful ? MIN_PATIENCE_MS : this.patienceMs);
-    return this.settings.nodes.length > 1 && (refusing || silent);
+    if (this.#stuckMs >= ANSWER_LIMIT_MS || this.#later.some((item) => item.sentAt! < limit)) return true;
+    const patienceMs = this.fruitful ? MIN_PATIENCE_MS : this.patienceMs;
+    if (this.settings.nodes.length === 1) return this.#stalledMs >= Math.max(patienceMs, LONE_TIMEOUT_MS);
+    return this.#stalledMs >= patienceMs || (this.#later.length > 0 && this.#stalledMs > 0);
   }
 }

@@ -1,6 +1,7 @@
 import { randomBytes } from "node:crypto";
 import type { SecureContextOptions } from "node:tls";
 import type { StampedEvent } from "./frames.js";
+import { machineSecret, Sealer } from "./seal.js";
 import { KEY_BUDGET } from "./text.js";
 
 /** What `onError` hears of. */
@@ -34,15 +35,21 @@ export interface Options {
   keys?: number;
   /** The age at which an unacknowledged event is dropped. Default: an hour. Repeats end by half of `--retain` anyway. */
   giveUpMs?: number;
-  /** Bounds a token in a header. Default: 7,000, about 300 keys. */
+  /** Bounds a token in a header. Default: 7,000 in a request, and in a reply 3,500 less its other headers. */
   headerBytes?: number;
+  /** Seals the tokens that may reach outsiders. Default: `token`, and without that a secret of this machine. */
+  secret?: string;
+  /** Also seals the headers that go to private hosts, for a network where those may be outsiders. */
+  alwaysSeal?: boolean;
   /** Hears of drops, refusals, lost context and failed connections. Default: a process warning. */
   onError?: (error: RoveError) => void;
   /** Hears of each event and each drop notice that the cluster has acknowledged. */
   onAck?: (event: StampedEvent) => void;
 }
 
-export interface Settings extends Required<Omit<Options, "nodes" | "name">> {
+export interface Settings extends Required<Omit<Options, "nodes" | "name" | "secret" | "headerBytes">> {
+  headerBytes: number | undefined;
+  sealer: Sealer;
   nodes: URL[];
   /** The name, and 48 random bits. */
   process: string;
@@ -60,10 +67,13 @@ export function complete(options: Options): Settings {
     if (typeof value === "number" && value >= least) return value;
     throw new RangeError(`rove: ${option} must be a number, at least ${least}`);
   };
+  const token = (options.token ?? process.env["ROVE_TOKEN"] ?? "").trim();
   return {
     nodes: nodes.map(parseNode),
     process: (name && `${name.slice(0, 20)}.`) + randomBytes(6).toString("base64url"),
-    token: options.token ?? process.env["ROVE_TOKEN"] ?? "",
+    token,
+    sealer: new Sealer(options.secret || token || machineSecret()),
+    alwaysSeal: options.alwaysSeal ?? false,
     tls: options.tls ?? {},
     lingerMs: number("lingerMs", 1, 0),
     bufferBytes: number("bufferBytes", 32 << 20),
@@ -71,7 +81,7 @@ export function complete(options: Options): Settings {
     window: number("window", 16 << 10),
     keys: number("keys", 32 << 10),
     giveUpMs: number("giveUpMs", 3_600_000),
-    headerBytes: number("headerBytes", 7000, KEY_BUDGET),
+    headerBytes: options.headerBytes === undefined ? undefined : number("headerBytes", 0, KEY_BUDGET),
     onError: deferred(options.onError ?? warner()),
     onAck: deferred(options.onAck),
   };

@@ -1,11 +1,13 @@
 import { crc32 } from "node:zlib";
 import { compareText, malformed, Reader, Writer } from "./bytes.js";
 import { type Clock, compareClocks, type EventID } from "./clock.js";
+import { SEAL_BYTES, type Sealer } from "./seal.js";
 
 /** The length that one key's token should not pass. */
 export const KEY_BUDGET = 128;
-const PREFIX = "r1.";
+const [PREFIX, SEALED_PREFIX] = ["r1.", "s1."];
 const CHECKSUM_BYTES = 4;
+const CHANGED = "it was cut short or changed on the way";
 
 /** A token's text, and how many keys had to be left out of it. */
 export interface Fitted {
@@ -13,8 +15,8 @@ export interface Fitted {
   omitted: number;
 }
 
-/** Writes clocks as text of at most `budget` bytes. */
-export function encode(clocks: Iterable<Clock>, lossy: boolean, budget = Infinity): Fitted {
+/** Writes clocks as text of at most `budget` bytes, which is sealed if a sealer is given. */
+export function encode(clocks: Iterable<Clock>, lossy: boolean, budget = Infinity, sealer?: Sealer): Fitted {
   const sorted = Array.from(clocks).toSorted(compareClocks);
   if (sorted.length === 0 && !lossy) return { text: "", omitted: 0 };
   const body = new Writer().uint(0);
@@ -30,7 +32,7 @@ export function encode(clocks: Iterable<Clock>, lossy: boolean, budget = Infinit
     const before = body.length;
     name(clock.entity).text(clock.key).uint(clock.hint).uint(clock.latest.length);
     for (const id of clock.latest) name(id.source).uint(id.seq);
-    if (PREFIX.length + Math.ceil(((body.length + CHECKSUM_BYTES) * 4) / 3) > budget) {
+    if (PREFIX.length + Math.ceil(((body.length + CHECKSUM_BYTES + (sealer ? SEAL_BYTES : 0)) * 4) / 3) > budget) {
       body.length = before;
       break;
     }
@@ -39,21 +41,22 @@ export function encode(clocks: Iterable<Clock>, lossy: boolean, budget = Infinit
   const data = Buffer.concat([body.bytes()], body.length + CHECKSUM_BYTES);
   data[0] = lossy || omitted > 0 ? 1 : 0;
   data.writeUInt32LE(crc32(data.subarray(0, body.length)), body.length);
-  return { text: PREFIX + data.toString("base64url"), omitted };
+  const text = sealer ? SEALED_PREFIX + sealer.seal(data).toString("base64url") : PREFIX + data.toString("base64url");
+  return { text, omitted };
 }
 
 /** Reads one token's text, and throws if it is damaged. */
-export function decode(text: string): { clocks: Clock[]; lossy: boolean } {
-  if (!text.startsWith(PREFIX)) throw new Error(`it does not start with "${PREFIX}"`);
-  const data = Buffer.from(text.slice(PREFIX.length), "base64url");
-  const end = data.length - CHECKSUM_BYTES;
-  if (
-    end < 1 ||
-    PREFIX + data.toString("base64url") !== text ||
-    crc32(data.subarray(0, end)) !== data.readUInt32LE(end)
-  ) {
-    throw new Error("it was cut short or changed on the way");
+export function decode(text: string, sealer?: Sealer): { clocks: Clock[]; lossy: boolean } {
+  const [prefix, encoded] = [text.slice(0, PREFIX.length), text.slice(PREFIX.length)];
+  if (prefix !== PREFIX && prefix !== SEALED_PREFIX) throw new Error(`it does not start with "${PREFIX}"`);
+  let data: Buffer = Buffer.from(encoded, "base64url");
+  if (data.toString("base64url") !== encoded) throw new Error(CHANGED);
+  if (prefix === SEALED_PREFIX) {
+    if (!sealer) throw new Error("it is sealed, and only a client's import() or absorb() can read it");
+    data = sealer.open(data);
   }
+  const end = data.length - CHECKSUM_BYTES;
+  if (end < 1 || crc32(data.subarray(0, end)) !== data.readUInt32LE(end)) throw new Error(CHANGED);
   const reader = new Reader(data.subarray(0, end));
   const flags = reader.uint();
   if (flags > 1) throw malformed();

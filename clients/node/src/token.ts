@@ -1,4 +1,5 @@
 import { type Clock, forget, joinClocks, nameOf } from "./clock.js";
+import type { Sealer } from "./seal.js";
 import { decode, encode, type Fitted } from "./text.js";
 
 const MAX_TEXT = 4 << 20;
@@ -6,6 +7,8 @@ const MAX_TEXT = 4 << 20;
 /** A causal past: for each of some keys, the events that the next one follows. It is immutable. */
 export class Token {
   static readonly empty = Token.of([]);
+  /** Makes whatever follows it inconclusive. */
+  static readonly lost = Token.of([], true);
 
   constructor(
     readonly clocks: ReadonlyMap<string, Clock>,
@@ -21,19 +24,19 @@ export class Token {
    * Reads a token, or several with commas between, which it joins. It does not throw: damaged text gives a
    * token that makes whatever follows it inconclusive, where an empty one could cause a false violation.
    */
-  static parse(text: string, onDamage?: (cause: string) => void): Token {
+  static parse(text: string, onDamage?: (cause: string) => void, sealer?: Sealer): Token {
     try {
       if (text.length > MAX_TEXT) throw new Error(`${text.length} bytes, past the limit of ${MAX_TEXT}`);
       const parts = text.split(",").map((part) => part.trim());
       return joinAll(
         parts
           .filter(Boolean)
-          .map(decode)
+          .map((part) => decode(part, sealer))
           .map(({ clocks, lossy }) => Token.of(clocks, lossy)),
       );
     } catch (error) {
       onDamage?.(`damaged token: ${(error as Error).message}`);
-      return Token.of([], true);
+      return Token.lost;
     }
   }
 
@@ -58,9 +61,19 @@ export class Token {
     return Token.of(clocks.filter((clock) => clock.latest.length > 0));
   }
 
+  /** What a receiver of an earlier token of the same flow still needs, in order to follow this one. */
+  since(earlier: Token): Token {
+    if (this.lossy && !earlier.lossy) return this;
+    const news = Array.from(this.clocks.values()).filter((clock) => {
+      const known = earlier.clock(clock.entity, clock.key);
+      return joinClocks(known, clock) !== known;
+    });
+    return Token.of(news);
+  }
+
   /** The token as text of at most `budget` bytes. If keys are left out, the text is of a lossy token. */
-  fit(budget: number): Fitted {
-    return encode(this.clocks.values(), this.lossy, budget);
+  fit(budget: number, sealer?: Sealer): Fitted {
+    return encode(this.clocks.values(), this.lossy, budget, sealer);
   }
 
   toString(): string {

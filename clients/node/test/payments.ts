@@ -10,9 +10,12 @@ const next = process.argv[2]!;
 const server = createServer(
   handler(rove, async (request, response) => {
     const parcel = request.url!.slice(1);
+    if (parcel === "streamed") response.flushHeaders();
     rove.emit("parcel", parcel, "paid", { amount: 12 });
-    response.statusCode = (await fetch(`${next}/${parcel}`)).status;
-    response.end();
+    const released = await fetch(`${next}/${parcel}`);
+    await released.text();
+    response.statusCode = released.status;
+    response.end("done");
   }),
 );
 server.listen(0, "127.0.0.1", () => console.log(`http://127.0.0.1:${(server.address() as AddressInfo).port}`));

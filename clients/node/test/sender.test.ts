@@ -28,6 +28,15 @@ for (const [name, fail] of Object.entries(failures)) {
   });
 }
 
+test("a client with one URL leaves a node that acknowledges nothing", async (t) => {
+  const node = await FakeNode.start(t);
+  const rove = connect(t, [node]);
+  node.policy = () => (rove.stats().connects > 1 ? Result.acked : Result.retry);
+  rove.emit("parcel", "P1", "paid");
+  await rove.flush();
+  assert.equal(node.events.length, 1);
+});
+
 test("loses nothing through breaks and retries", async (t) => {
   const node = await FakeNode.start(t);
   let seen = 0;

@@ -45,13 +45,19 @@ func (t Token) Fit(budget int) (text string, omitted int) {
 	if t.Empty() {
 		return "", 0
 	}
+	data, omitted := t.encode(budget, 0)
+	return toText(prefix, data), omitted
+}
+
+// encode returns the token's bytes, such that with so many more their text fits the budget.
+func (t Token) encode(budget, more int) (data []byte, omitted int) {
 	body, seen := make([]byte, 1, KeyBudget), names{}
 	for i, c := range t.Clocks {
 		longer := codec.Uint(codec.Uint(codec.Bytes(seen.append(body, c.Entity), c.Key), c.Hint), len(c.Latest))
 		for _, id := range c.Latest {
 			longer = codec.Uint(seen.append(longer, id.Source), id.Seq)
 		}
-		if len(prefix)+encoding.EncodedLen(len(longer)+crc32.Size) > budget {
+		if len(prefix)+encoding.EncodedLen(len(longer)+crc32.Size+more) > budget {
 			omitted = len(t.Clocks) - i
 			break
 		}
@@ -60,9 +66,12 @@ func (t Token) Fit(budget int) (text string, omitted int) {
 	if t.Lossy || omitted > 0 {
 		body[0] = flagLossy
 	}
-	body = codec.Fixed32(body, crc32.ChecksumIEEE(body))
-	encoded := append(make([]byte, 0, len(prefix)+encoding.EncodedLen(len(body))), prefix...)
-	return codec.View(encoding.AppendEncode(encoded, body)), omitted
+	return codec.Fixed32(body, crc32.ChecksumIEEE(body)), omitted
+}
+
+func toText(prefix string, data []byte) string {
+	text := append(make([]byte, 0, len(prefix)+encoding.EncodedLen(len(data))), prefix...)
+	return codec.View(encoding.AppendEncode(text, data))
 }
 
 // names numbers the entities and sources that a token has spelled out, so that each is spelled once.
@@ -79,7 +88,10 @@ func (seen names) append(b []byte, name string) []byte {
 
 // Parse reads a token, or several with commas between, which it joins. With an
 // error it returns a lossy token, so that ignoring the error causes no wrong verdict.
-func Parse(text string) (Token, error) {
+func Parse(text string) (Token, error) { return (*Sealer)(nil).Parse(text) }
+
+// Parse is the function [Parse], and also reads sealed tokens.
+func (s *Sealer) Parse(text string) (Token, error) {
 	if len(text) > MaxText {
 		return Token{Lossy: true}, fmt.Errorf("%w: %d bytes, past the limit of %d", ErrDamaged, len(text), MaxText)
 	}
@@ -88,7 +100,7 @@ func Parse(text string) (Token, error) {
 		if part = strings.Trim(part, " \t\r\n"); part == "" {
 			continue
 		}
-		t, err := parseOne(part)
+		t, err := s.parseOne(part)
 		if err != nil {
 			return Token{Lossy: true}, fmt.Errorf("%w: %w", ErrDamaged, err)
 		}
@@ -97,15 +109,29 @@ func Parse(text string) (Token, error) {
 	return Join(tokens...), nil
 }
 
-func parseOne(text string) (Token, error) {
-	text, ok := strings.CutPrefix(text, prefix)
-	if !ok {
+var errChanged = errors.New("it was cut short or changed on the way")
+
+func (s *Sealer) parseOne(text string) (Token, error) {
+	sealed := strings.HasPrefix(text, sealedPrefix)
+	if !sealed && !strings.HasPrefix(text, prefix) {
 		return Token{}, errors.New(`it does not start with "` + prefix + `"`)
 	}
-	data, err := encoding.DecodeString(text)
+	data, err := encoding.DecodeString(text[len(prefix):])
+	if err != nil {
+		return Token{}, errChanged
+	}
+	if sealed {
+		if data, err = s.open(data); err != nil {
+			return Token{}, err
+		}
+	}
+	return decode(data)
+}
+
+func decode(data []byte) (Token, error) {
 	end := len(data) - crc32.Size
-	if err != nil || end < 1 || crc32.ChecksumIEEE(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
-		return Token{}, errors.New("it was cut short or changed on the way")
+	if end < 1 || crc32.ChecksumIEEE(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
+		return Token{}, errChanged
 	}
 	usual := new(struct { // a single allocation for the usual token
 		clock [1]Clock

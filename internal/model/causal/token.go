@@ -115,6 +115,39 @@ func (t Token) With(entity, key string, latest event.ID, hint uint32) Token {
 	return t
 }
 
+// WithAll returns a copy in which the given clocks, of different keys, replace the token's own. It sorts them.
+func (t Token) WithAll(clocks []Clock) Token {
+	slices.SortFunc(clocks, func(a, b Clock) int { return a.compare(b.Entity, b.Key) })
+	all := make([]Clock, 0, len(t.Clocks)+len(clocks))
+	for _, c := range clocks {
+		i, listed := t.find(c.Entity, c.Key)
+		all = append(append(all, t.Clocks[:i]...), c)
+		if listed {
+			i++
+		}
+		t.Clocks = t.Clocks[i:]
+	}
+	return Token{append(all, t.Clocks...), t.Lossy}
+}
+
+// Since returns what a reader of an earlier token of the same flow still needs, in order to follow t.
+func (t Token) Since(earlier Token) Token {
+	if t.Lossy && !earlier.Lossy {
+		return t
+	}
+	var news Token
+	for _, c := range t.Clocks {
+		for len(earlier.Clocks) > 0 && earlier.Clocks[0].compare(c.Entity, c.Key) < 0 {
+			earlier.Clocks = earlier.Clocks[1:]
+		}
+		known := len(earlier.Clocks) > 0 && earlier.Clocks[0].compare(c.Entity, c.Key) == 0
+		if !known || !slices.Equal(earlier.Clocks[0].Latest, c.Latest) {
+			news.Clocks = append(news.Clocks, c)
+		}
+	}
+	return news
+}
+
 // Clone returns a token that the caller owns.
 func (t Token) Clone() Token { return Token{slices.Clone(t.Clocks), t.Lossy} }
 

@@ -1,0 +1,36 @@
+import type { IncomingMessage } from "node:http";
+import { BlockList, isIP } from "node:net";
+
+/** Who may read a token's text: insiders get it plain, and anyone else sealed. */
+export type Audience = "insiders" | "anyone";
+
+/** These end names that the public DNS never resolves. */
+const PRIVATE_SUFFIXES = [".localhost", ".local", ".localdomain", ".internal", ".svc", ".home.arpa"];
+
+const privateAddresses = new BlockList();
+privateAddresses.addSubnet("127.0.0.0", 8);
+privateAddresses.addSubnet("10.0.0.0", 8);
+privateAddresses.addSubnet("172.16.0.0", 12);
+privateAddresses.addSubnet("192.168.0.0", 16);
+privateAddresses.addSubnet("fc00::", 7, "ipv6");
+privateAddresses.addAddress("::1", "ipv6");
+
+function isPrivate(hostAndPort: string): boolean {
+  const host = isIP(hostAndPort) ? hostAndPort : hostAndPort.replace(/:\d+$/, "").replace(/^\[|\]$/g, "");
+  const family = isIP(host);
+  if (family) return privateAddresses.check(host, family === 6 ? "ipv6" : "ipv4");
+  const name = host.toLowerCase().replace(/\.$/, "");
+  return !name.includes(".") || PRIVATE_SUFFIXES.some((suffix) => name.endsWith(suffix));
+}
+
+/** Gives "insiders" if every host, with or without a port, is on this machine or a private network. */
+export function audienceAt(...hosts: string[]): Audience {
+  return hosts.every(isPrivate) ? "insiders" : "anyone";
+}
+
+/** `audienceAt` for a caller: its address, and those that proxies have put in its headers. */
+export function audienceBehind({ socket, headers }: IncomingMessage): Audience {
+  const forwarded = [headers["x-forwarded-for"], headers["x-real-ip"], headers.forwarded].join().toLowerCase();
+  const hosts = forwarded.split(/[,; ]+/).map((field) => field.replace(/^for=/, "").replaceAll('"', ""));
+  return audienceAt(socket.remoteAddress ?? "", ...hosts.filter((host) => !host.includes("=")));
+}
