@@ -45,6 +45,8 @@ type Config struct {
 	Log         *slog.Logger
 	// Compile is rules.Parse unless set.
 	Compile func(text []byte) (*rules.Set, error)
+	// Aside calls work on another goroutine, and then done in a later turn. Unless it is set, rules compile in place.
+	Aside func(work, done func())
 	env.Sizes
 }
 
@@ -61,15 +63,27 @@ type Core struct {
 	shards  *shard.Set
 	calls   *query.Calls
 
+	rules        *rules.Set // the newest that are compiled
+	rulesVersion uint64
+	afterRules   []func() // calls that end once those are the view's newest
+
 	messages [64][]byte // those of a frame whose memory is warmed together
 }
 
 // New recovers a node from its disk. now is the process's monotonic time.
 func New(cfg Config, now time.Duration) (*Core, error) {
 	c := &Core{send: cfg.Send, now: now}
-	c.env.Rand, c.env.Log, c.env.Compile = cfg.Rand, cfg.Log, cfg.Compile
-	if c.env.Sizes = cfg.Sizes; cfg.Compile == nil {
+	c.env.Rand, c.env.Log, c.env.Compile, c.env.Sizes = cfg.Rand, cfg.Log, cfg.Compile, cfg.Sizes
+	if cfg.Compile == nil {
 		c.env.Compile = rules.Parse
+	}
+	if cfg.Aside != nil {
+		c.env.Aside = func(work, done func()) {
+			cfg.Aside(work, func() {
+				done()
+				c.host.RulesCompiled()
+			})
+		}
 	}
 	c.env.SendingBulk = func(to cluster.NodeID) bool {
 		node := c.env.View.Node(to)
@@ -81,14 +95,7 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 	if c.shards, err = shard.NewSet(&c.env, c.disk, func(r cluster.Report) { c.control.Report(r) }); err != nil {
 		return nil, err
 	}
-	err = cfg.Replay(func(record []byte) error {
-		if len(record) > 1 && record[0] > peerproto.LastRouted {
-			c.disk.keep(record)
-			return nil
-		}
-		return c.shards.Replay(record)
-	})
-	if err != nil {
+	if err := cfg.Replay(c.replay); err != nil {
 		return nil, fmt.Errorf("replaying the journal: %w", err)
 	}
 	c.control, err = control.New(control.Config{
@@ -108,7 +115,8 @@ func (c *Core) Advance(now time.Duration) {
 func (c *Core) Tick() {
 	c.control.SetDiskStalled(c.disk.stalled())
 	c.control.Tick(c.now)
-	if c.noticeView(); c.env.View != nil {
+	c.noticeView()
+	if c.env.View != nil {
 		c.env.WatchBulk()
 		c.shards.Tick()
 		c.host.Tick()
@@ -167,7 +175,8 @@ func (c *Core) receiveData(r *codec.Reader) error {
 	for r.Len() > 0 {
 		messages := c.messages[:0]
 		for r.Len() > 0 && len(messages) < cap(messages) {
-			if messages = append(messages, r.Bytes()); len(messages[len(messages)-1]) == 0 {
+			messages = append(messages, r.Bytes())
+			if len(messages[len(messages)-1]) == 0 {
 				return codec.ErrMalformed
 			}
 		}
@@ -180,21 +189,6 @@ func (c *Core) receiveData(r *codec.Reader) error {
 		}
 	}
 	return nil
-}
-
-func (c *Core) receiveMessage(from cluster.NodeID, message []byte) error {
-	switch {
-	case message[0] <= peerproto.LastRouted:
-		return c.shards.Receive(from, message)
-	case message[0] <= peerproto.KindDone || message[0] == peerproto.KindPieces:
-		return c.host.Receive(message)
-	case message[0] == peerproto.KindBundle || message[0] == peerproto.KindBundleAck:
-		return c.shards.ReceiveBundled(from, message)
-	case message[0] == peerproto.KindHurry:
-		c.shards.Hurry()
-		return nil
-	}
-	return c.calls.Receive(message)
 }
 
 // Flush ends a turn: it sends what the turn produced, and wakes those who were answered.
@@ -215,6 +209,7 @@ func (c *Core) Flush(startSync func()) {
 	})
 	c.host.Flush()
 	c.calls.Flush()
+	c.noticeRules()
 }
 
 func (c *Core) noticeView() {
@@ -248,22 +243,8 @@ func (c *Core) View() *cluster.View { return c.env.View }
 // Now is the cluster's time.
 func (c *Core) Now() time.Duration { return c.env.Now }
 
-// Rules returns the newest rules, or nil. It needs a View.
-func (c *Core) Rules() *rules.Set { return c.env.Rules(c.env.NewestRules()) }
-
 // Stats returns a copy of the node's counts.
 func (c *Core) Stats() request.Stats { return c.env.Snapshot() }
 
 // Busy reports whether any event is still unanswered.
 func (c *Core) Busy() bool { return c.env.Stats.EventsWaiting > 0 }
-
-// PutRules stores a rules file, and is done once no monitor can be born under an older one.
-func (c *Core) PutRules(text string, done func(version uint64, err error)) {
-	c.control.PutRules(text, func(version uint64, err error) {
-		if err != nil || c.env.View == nil {
-			done(0, request.ErrUnavailable)
-			return
-		}
-		c.calls.Fence(version, func(err error) { done(version, err) })
-	})
-}

@@ -37,6 +37,8 @@ type Env struct {
 	Stats            request.Stats
 	// Compile parses a rules file.
 	Compile func(text []byte) (*rules.Set, error)
+	// Aside, if set, calls work on another goroutine, and then done in a later turn.
+	Aside func(work, done func())
 	// SendingBulk reports whether a frame of peerproto.BulkBytes or more still waits for the network to a node.
 	SendingBulk func(to cluster.NodeID) bool
 

@@ -10,16 +10,18 @@ import (
 // keepCompiled is how long an old version of the rules stays compiled, at least, after its last use.
 const keepCompiled = 10 * time.Minute
 
-// compiledRules is one version of the rules. set is nil if it does not compile.
+// compiledRules is one version of the rules. set is nil until it is compiled, and if it does not compile.
 type compiledRules struct {
-	set    *rules.Set
-	usedAt time.Duration
+	set       *rules.Set
+	usedAt    time.Duration
+	compiling bool
 }
 
 // NewestRules is the version of the rules under which monitors are born.
 func (e *Env) NewestRules() uint64 { return uint64(len(e.View.Rules)) }
 
 // Rules returns one version of the rules, or nil if this node does not have it yet.
+// A large file compiles for longer than a node may be silent, so that goes on aside, and the caller must ask again.
 func (e *Env) Rules(version uint64) *rules.Set {
 	c := e.compiled[version]
 	if c == nil {
@@ -32,22 +34,43 @@ func (e *Env) Rules(version uint64) *rules.Set {
 	return c.set
 }
 
+// Compiling reports whether Rules has been asked for a version, and will soon have it.
+func (e *Env) Compiling(version uint64) bool {
+	c := e.compiled[version]
+	return c != nil && c.compiling
+}
+
 // compile adds a version to the compiled ones, and forgets those that have fallen out of use.
 func (e *Env) compile(version uint64) *compiledRules {
-	c := &compiledRules{}
-	text, err := e.View.RulesText(version)
-	if err == nil {
-		c.set, err = e.Compile(text)
-	}
-	if err != nil {
-		e.Log.Error("stored rules do not compile", "version", version, "error", err)
-	}
 	if e.compiled == nil {
 		e.compiled = map[uint64]*compiledRules{}
 	}
 	maps.DeleteFunc(e.compiled, func(v uint64, old *compiledRules) bool {
 		return v != e.NewestRules() && e.Now-old.usedAt > keepCompiled
 	})
+	c := &compiledRules{compiling: true}
 	e.compiled[version] = c
+
+	view, parse := e.View, e.Compile
+	var set *rules.Set
+	var err error
+	work := func() {
+		var text []byte
+		if text, err = view.RulesText(version); err == nil {
+			set, err = parse(text)
+		}
+	}
+	done := func() {
+		c.set, c.compiling = set, false
+		if err != nil {
+			e.Log.Error("stored rules do not compile", "version", version, "error", err)
+		}
+	}
+	if e.Aside != nil {
+		e.Aside(work, done)
+	} else {
+		work()
+		done()
+	}
 	return c
 }

@@ -130,11 +130,11 @@ func (h *Host) load(s *stay) *monitor.Monitor {
 	if s.loaded != nil {
 		return s.loaded
 	}
-	if s.rules > h.env.NewestRules() {
+	entity, key := h.rulesOf(s)
+	if entity == nil && (s.rules > h.env.NewestRules() || h.env.Compiling(s.rules)) {
 		s.phase, s.sentAt = lackingRules, h.env.Now
 		return nil
 	}
-	entity, key := h.rulesOf(s)
 	if entity == nil { // the entity has just lost its rules
 		h.giveUp(s)
 		return nil

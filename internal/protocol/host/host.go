@@ -4,6 +4,7 @@
 package host
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -213,9 +214,20 @@ func (h *Host) patience(p phase) time.Duration {
 func (h *Host) ViewChanged() {
 	h.window.fit(h.env.View, h.env.Now)
 	h.silences.fit(h.env.View)
+	maps.DeleteFunc(h.env.Stats.HopsFrom, func(id cluster.NodeID, _ uint64) bool { return h.env.View.Node(id) == nil })
 	h.mayUnpark = true
 	for _, b := range h.stays.busy {
 		if s := b.stay; s.phase > calling && (s.phase == lackingRules || s.epoch != h.env.View.Shards[s.shard].Epoch) {
+			s.committedAt = h.env.Now // its wait so far says nothing of the load
+			h.sendHome(s)
+		}
+	}
+}
+
+// RulesCompiled takes up the visits that waited for a version of the rules.
+func (h *Host) RulesCompiled() {
+	for _, b := range h.stays.busy {
+		if s := b.stay; s.phase == lackingRules && !h.env.Compiling(s.rules) {
 			s.committedAt = h.env.Now // its wait so far says nothing of the load
 			h.sendHome(s)
 		}

@@ -16,7 +16,7 @@ const (
 	parked                    // nor will be, while its shard is silent or not serving
 	calling                   // the last host was asked for the monitor
 	summoning                 // the home was asked
-	lackingRules              // the monitor's rules have not reached this node
+	lackingRules              // the monitor's rules have not reached this node, or are being compiled
 	fetching                  // the fold lacks pieces, and the home was asked for them
 	queued                    // the fold is slow, and waits for the background
 	searching                 // the fold runs in the background

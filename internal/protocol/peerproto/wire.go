@@ -5,7 +5,7 @@
 // States, Assume and Drop are also the journal's records, so a change to them
 // changes the disk format.
 //
-// A node refuses an unknown kind, but ignores what follows the fields that it knows. So the fields
+// A node refuses and counts an unknown kind, but ignores what follows the fields that it knows. So the fields
 // that are called optional come last, and are left out when empty.
 package peerproto
 
@@ -27,7 +27,7 @@ const (
 // Kind is the first byte of a message.
 type Kind = byte
 
-// The kinds up to LastRouted go to a shard, and begin with a Route.
+// The kinds that go to a shard, and begin with a Route.
 const (
 	KindSummon Kind = 1 + iota
 	KindCommit
@@ -45,8 +45,6 @@ const (
 	KindAssume // journal only
 	KindDrop   // journal only
 	KindAskPieces
-
-	LastRouted = KindAskPieces
 )
 
 // The kinds that go to a host, to a reader, only to the journal, and to several shards.

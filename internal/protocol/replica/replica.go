@@ -8,6 +8,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 
 	"rove.example/rove/internal/base/codec"
@@ -226,7 +227,7 @@ func (r *Replica) Redo(kind peerproto.Kind, epoch uint64, in *codec.Reader) erro
 	case peerproto.KindDrop:
 		r.Drop()
 	default:
-		in.Fail()
+		return fmt.Errorf("a record has the unknown kind %d: a newer version of rove may have written it", kind)
 	}
 	return in.Err()
 }

@@ -34,7 +34,9 @@ func (h *home) serve(from cluster.NodeID, kind peerproto.Kind, r *codec.Reader) 
 	case peerproto.KindLookup:
 		var m peerproto.Lookup
 		if m.Read(r); r.Err() == nil {
-			h.resolveDoubt(m.Key)
+			if ok := h.resolveDoubt(m.Key); !ok {
+				return
+			}
 			h.afterBarrier(waiter{kind: kind, node: from, id: m.ID, key: own(m.Key), from: m.From})
 		}
 	case peerproto.KindFence:

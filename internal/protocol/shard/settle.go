@@ -48,8 +48,8 @@ func (h *home) current(key string) (rec replica.Record, ok bool) {
 }
 
 // resolveDoubt gives a monitor the "*" verdict that it is owed, ahead of the sweep.
-// A key that only a drop filter knows gets its monitor this way.
-func (h *home) resolveDoubt(key string) {
+// A key that only a drop filter knows gets its monitor this way. It fails while the rules are still on their way.
+func (h *home) resolveDoubt(key string) (ok bool) {
 	rec := h.replica.Latest(key)
 	if rec.Version == 0 && h.dropped(key) && h.replica.Tombstone(key).Until <= h.env.Now {
 		rec.Rules, rec.Touched = h.env.NewestRules(), h.env.Now
@@ -57,6 +57,7 @@ func (h *home) resolveDoubt(key string) {
 	} else if rec.Version != 0 && h.inDoubt(key, &rec) {
 		h.settle(key, &rec, 0)
 	}
+	return !h.env.Compiling(rec.Rules)
 }
 
 // load puts a record's state in the set's monitor. A lost state loads as a new monitor.

@@ -43,11 +43,7 @@ func (n *node) command(ctx context.Context, start func(done func(error))) error 
 
 // Confirm implements api.Backend.
 func (n *node) Confirm(ctx context.Context) error {
-	if err := n.command(ctx, func(done func(error)) { n.core.Enter().Control().Confirm(done) }); err != nil {
-		return err
-	}
-	// The core takes up the confirmed view by the end of that turn.
-	return n.command(ctx, func(done func(error)) { done(nil) })
+	return n.command(ctx, func(done func(error)) { n.core.Enter().Confirm(done) })
 }
 
 // Hurry implements api.Backend.

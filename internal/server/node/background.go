@@ -43,3 +43,14 @@ func (b *background) yield() bool {
 	b.processor <- struct{}{}
 	return b.ctx.Err() == nil
 }
+
+// aside runs work that can't pause, and so takes no turns with the slow folds.
+func (n *node) aside(work, done func()) {
+	go func() {
+		work()
+		n.poller.Post(func() {
+			n.core.Enter()
+			done()
+		})
+	}()
+}

@@ -76,7 +76,7 @@ func (n *node) publishStanding() {
 		}
 		s.Rules = n.core.Peek().Rules()
 		n.settled = n.settled || time.Since(n.admitted) > settleTime ||
-			!slices.ContainsFunc(s.View.Shards, func(s cluster.Shard) bool { return s.Mode != cluster.Normal })
+			!n.core.Peek().AwaitsRules() && !slices.ContainsFunc(s.View.Shards, func(s cluster.Shard) bool { return s.Mode != cluster.Normal })
 		s.Ready, s.Trouble = n.settled, n.health.trouble
 		if s.View != last.View {
 			n.warm(s.View, last.View)

@@ -30,3 +30,18 @@ func (b background) Run(work func(goOn func() bool), done func()) {
 		}
 	})
 }
+
+// aside compiles rules. That is slow in a world with late turns.
+func (n *Node) aside(work, done func()) {
+	w, process := n.world, n.Core
+	var takes time.Duration
+	if w.LateTurns > 0 {
+		takes = w.Between(0, 500*time.Millisecond)
+	}
+	w.After(takes, func() {
+		if n.Core == process {
+			work()
+			n.input(done)
+		}
+	})
+}

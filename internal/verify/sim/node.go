@@ -67,6 +67,7 @@ func (n *Node) Start() {
 		Disk: n.disk, Replay: n.disk.replay, Send: func(addr string, frame []byte) { w.send(n, addr, frame) },
 		SendingBulk: func(addr string) bool { return w.Now < n.bulkUntil[addr] },
 		Rand:        rand.New(rand.NewPCG(w.Rand.Uint64(), 0)), Log: w.logger(n.Name), Compile: compileRules, Sizes: w.Sizes,
+		Aside: n.aside,
 	}, w.Now-n.boot)
 	if err != nil {
 		w.Failf("%s cannot start: %v", n.Name, err)

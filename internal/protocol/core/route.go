@@ -1,0 +1,38 @@
+package core
+
+import (
+	"fmt"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+// receiveMessage hands a message to the part of the node that reads its kind.
+func (c *Core) receiveMessage(from cluster.NodeID, message []byte) error {
+	switch message[0] {
+	case peerproto.KindSummon, peerproto.KindCommit, peerproto.KindAskPieces,
+		peerproto.KindLookup, peerproto.KindFence, peerproto.KindRead,
+		peerproto.KindAppend, peerproto.KindAck, peerproto.KindCopy, peerproto.KindCopied,
+		peerproto.KindProbe, peerproto.KindPosition, peerproto.KindFetch, peerproto.KindStates:
+		return c.shards.Receive(from, message)
+	case peerproto.KindBundle, peerproto.KindBundleAck:
+		return c.shards.ReceiveBundled(from, message)
+	case peerproto.KindHurry:
+		c.shards.Hurry()
+		return nil
+	case peerproto.KindCall, peerproto.KindGrant, peerproto.KindMoved, peerproto.KindDone, peerproto.KindPieces:
+		return c.host.Receive(message)
+	case peerproto.KindFound, peerproto.KindFenced, peerproto.KindPage, peerproto.KindRelay:
+		return c.calls.Receive(message)
+	}
+	return fmt.Errorf("node %d sent a message of unknown kind %d", from, message[0])
+}
+
+// replay hands a journal record to the part of the node that wrote it. The shards refuse any kind that is not theirs.
+func (c *Core) replay(record []byte) error {
+	if len(record) > 0 && (record[0] == peerproto.KindControlState || record[0] == peerproto.KindClock) {
+		c.disk.keep(record)
+		return nil
+	}
+	return c.shards.Replay(record)
+}

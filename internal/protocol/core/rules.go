@@ -1,0 +1,49 @@
+package core
+
+import (
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/request"
+)
+
+// Rules returns the newest rules that this node has compiled, or nil.
+func (c *Core) Rules() *rules.Set { return c.rules }
+
+// AwaitsRules reports whether the view has rules, and this process has yet to compile any.
+func (c *Core) AwaitsRules() bool { return c.rules == nil && c.env.Compiling(c.env.NewestRules()) }
+
+// PutRules stores a rules file, and is done once no monitor can be born under an older one.
+func (c *Core) PutRules(text string, done func(version uint64, err error)) {
+	c.control.PutRules(text, func(version uint64, err error) {
+		if err != nil || c.env.View == nil {
+			done(0, request.ErrUnavailable)
+			return
+		}
+		c.calls.Fence(version, func(err error) {
+			c.afterRules = append(c.afterRules, func() { done(version, err) })
+		})
+	})
+}
+
+// Confirm calls done once View and Rules are at least as new as all that was committed before this call.
+func (c *Core) Confirm(done func(error)) {
+	c.control.Confirm(func(err error) {
+		c.afterRules = append(c.afterRules, func() { done(err) })
+	})
+}
+
+// noticeRules takes up the view's newest rules if they are compiled, and otherwise has that done.
+func (c *Core) noticeRules() {
+	if c.env.View != nil && c.rulesVersion != c.env.NewestRules() {
+		newest := c.env.NewestRules()
+		set := c.env.Rules(newest)
+		if c.env.Compiling(newest) {
+			return
+		}
+		c.rules, c.rulesVersion = set, newest
+	}
+	waiting := c.afterRules
+	c.afterRules = nil
+	for _, done := range waiting {
+		done()
+	}
+}

@@ -1,0 +1,47 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
+)
+
+// outcome is the Sink of one event.
+type outcome struct{ acked bool }
+
+func (o *outcome) Done(_ int, r request.Result) { o.acked = r == request.Acked }
+
+func (*outcome) Flush() {}
+
+func TestANodeWorksOnWhileRulesCompile(t *testing.T) {
+	c := newTrio(t)
+	node := c.nodes[0]
+	submit := func(key string, seq uint64) *outcome {
+		o := &outcome{}
+		node.Enter().Submit(request.Batch{Sink: o, Events: []event.Event{{Entity: "parcel", Key: key, Type: "paid", ID: event.ID{Source: "s", Seq: seq}}}})
+		c.run(100*time.Millisecond, c.nodes)
+		return o
+	}
+	submit("old", 1)
+
+	var compilations []func()
+	node.Peek().env.Aside = func(work, done func()) { compilations = append(compilations, work, done) }
+	var stored, confirmed bool
+	node.Enter().PutRules("entity: parcel\nrules: [{name: r, never: lost}]\n", func(_ uint64, err error) { stored = err == nil })
+	c.run(time.Second, c.nodes)
+	node.Enter().Confirm(func(err error) { confirmed = err == nil })
+	old, birth := submit("old", 2), submit("new", 1)
+	if !old.acked || birth.acked || stored || confirmed || len(compilations) != 2 {
+		t.Fatalf("while compiling: old key %v, new key %v, stored %v, confirmed %v", old.acked, birth.acked, stored, confirmed)
+	}
+
+	for _, step := range compilations {
+		step()
+	}
+	c.run(time.Second, c.nodes)
+	if !birth.acked || !stored || !confirmed || node.Peek().Rules().Entity("parcel").Rules[0].Name != "r" {
+		t.Errorf("afterwards: new key %v, stored %v, confirmed %v", birth.acked, stored, confirmed)
+	}
+}
