@@ -38,7 +38,7 @@ func timeoutsOf(t *cluster.Timeouts) [3]*time.Duration {
 
 // noteTimeouts logs the timeouts that have come into force for this process.
 func (c *Control) noteTimeouts(t cluster.Timeouts) {
-	values := []any{"pending-timeout", t.Pending, "retain", t.Retain, "retain-idle", t.RetainIdle}
+	values := []any{"pending-timeout", t.Pending.String(), "retain", t.Retain.String(), "retain-idle", t.RetainIdle.String()}
 	if t == c.cfg.Timeouts {
 		c.log.Info("the cluster's timeouts are this node's", values...)
 	} else {

@@ -41,12 +41,14 @@ type contents struct {
 	// Cursor was taken before the verdicts of AfterCursor, and after all others.
 	Cursor      string   `json:"cursor"`
 	AfterCursor []string `json:"after_cursor"`
+	// LastCursor was taken after all verdicts of Monitors.
+	LastCursor string `json:"last_cursor"`
 	// Tokens follow a clearance and a payment of the parcel that names them.
 	Tokens map[string]string `json:"tokens"`
-	// Abridged is a key whose state has abridged labels, and whose rules are packed. The first release has none.
-	Abridged string `json:"abridged,omitempty"`
-	// Pieced is a key whose waiting events keep their long source names in pieces. Releases before the fourth have none.
-	Pieced string `json:"pieced,omitempty"`
+	// Abridged is a key whose state has abridged labels, and whose rules are packed.
+	Abridged string `json:"abridged"`
+	// Pieced is a key whose waiting events keep their long source names in pieces.
+	Pieced string `json:"pieced"`
 }
 
 // monitor is the part of a monitor that a restart must not change.
@@ -58,6 +60,17 @@ type monitor struct {
 	WaitingFor   []event.ID        `json:"waiting_for"`
 	Verdicts     []verdict.Verdict `json:"verdicts"`
 	Traced       int               `json:"traced"` // arrivals in the trace logs
+}
+
+// The keys in the fixture's drop filter. One had a monitor then, and nothing has asked for the other.
+const filteredLive, filteredUnborn = "filtered-live", "filtered-unborn"
+
+// inFlight is the keys that were cleared and paid, and whose release was sent but not acknowledged.
+func inFlight() (keys []string) {
+	for i := range 24 {
+		keys = append(keys, fmt.Sprint("in-flight-", i))
+	}
+	return keys
 }
 
 // fleet is a running cluster.

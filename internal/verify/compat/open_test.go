@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"rove.example/rove/client"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/local"
 )
@@ -26,14 +27,14 @@ func TestEveryFixtureOpens(t *testing.T) {
 		t.Run(fixture.Name(), func(t *testing.T) {
 			f, c := open(t, filepath.Join("testdata", fixture.Name()))
 			f.checkContents(c)
+			f.checkInFlight()
 			f.checkGoesOn(c, "old-", nil)
 			f.checkGoesOn(c, "new-", outcomes{"inspected": verdict.Violated})
-			if c.Abridged != "" {
-				f.checkLabels(c.Abridged)
-			}
-			if c.Pieced != "" {
-				f.checkLongNames(c.Pieced)
-			}
+			f.checkLabels(c.Abridged)
+			f.checkLongNames(c.Pieced)
+			f.checkFilter()
+			f.checkCursors(c)
+			f.checkRestart(c)
 		})
 	}
 }
@@ -81,20 +82,91 @@ func (f fleet) checkContents(c contents) {
 	if must(f.T, err); string(rules) != c.Rules {
 		f.Errorf("the rules are:\n%s\nwant:\n%s", rules, c.Rules)
 	}
-	var all []string
 	for key, want := range c.Monitors {
 		if got := f.monitor(key); !reflect.DeepEqual(got, want) {
 			f.Errorf("%s is\n%+v, want\n%+v", key, got, want)
 		}
-		for _, v := range want.Verdicts {
-			all = append(all, v.ID())
+	}
+}
+
+// checkCursors wants from each of the fixture's cursors every later verdict, once.
+func (f fleet) checkCursors(c contents) {
+	var before, since []string
+	for _, m := range c.Monitors {
+		for _, v := range m.Verdicts {
+			before = append(before, v.ID())
 		}
 	}
-	slices.Sort(all)
-	for cursor, want := range map[string][]string{"": all, c.Cursor: c.AfterCursor} {
-		if got, _ := f.verdictsAfter(cursor); len(got) == 0 || !slices.Equal(got, want) {
+	for _, key := range allKeys(c) {
+		for _, v := range f.monitor(key).Verdicts {
+			if !slices.Contains(before, v.ID()) {
+				since = append(since, v.ID())
+			}
+		}
+	}
+	for cursor, stored := range map[string][]string{"": before, c.Cursor: c.AfterCursor, c.LastCursor: nil} {
+		want := slices.Sorted(slices.Values(slices.Concat(stored, since)))
+		if got, _ := f.verdictsAfter(cursor); !slices.Equal(got, want) {
 			f.Errorf("the verdicts after %q are %v, want %v", cursor, got, want)
 		}
+	}
+}
+
+func allKeys(c contents) []string {
+	return slices.Concat(slices.Collect(maps.Keys(c.Monitors)), inFlight(), []string{filteredUnborn})
+}
+
+// checkRestart reads back what this version has written on top of the fixture.
+func (f fleet) checkRestart(c contents) {
+	verdicts := map[string][]verdict.Verdict{}
+	for _, key := range allKeys(c) {
+		verdicts[key] = f.monitor(key).Verdicts
+	}
+	f.killAll()
+	for _, n := range f.Nodes {
+		format, err := os.ReadFile(filepath.Join(n.Dir, "store", "FORMAT"))
+		if want := fmt.Sprintf("rove store %d\n", cluster.Format); string(format) != want {
+			f.Errorf("%s is marked %q, want %q (%v)", n.Name, format, want, err)
+		}
+		must(f.T, n.Start())
+	}
+	must(f.T, f.WaitHealthy(f.Context()))
+	for key, want := range verdicts {
+		if got := f.monitor(key).Verdicts; !reflect.DeepEqual(got, want) {
+			f.Errorf("after a restart, %s has the verdicts %+v, want %+v", key, got, want)
+		}
+	}
+	f.checkCursors(c)
+}
+
+// checkInFlight repeats the events that got no answer, as their sender would.
+func (f fleet) checkInFlight() {
+	for i, key := range inFlight() {
+		if acked := f.send(i%3, released(key)); acked.Acked != 1 {
+			f.Errorf("the release of %s got %+v", key, acked)
+		}
+		f.wantOutcomes(key, outcomes{"duty-covered": verdict.Satisfied, "inspected": verdict.Violated})
+	}
+}
+
+// checkFilter wants the stored filter to mark a key that it names. The other checks show that it marks no others.
+func (f fleet) checkFilter() {
+	f.send(0, cleared(filteredUnborn))
+	for _, key := range []string{filteredLive, filteredUnborn} {
+		if got := f.monitor(key).Verdicts; len(got) != 1 || got[0].Rule != verdict.Monitor || got[0].Reason != verdict.Dropped {
+			f.Errorf("%s has the verdicts %+v", key, got)
+		}
+	}
+}
+
+func (f fleet) wantOutcomes(key string, want outcomes) {
+	f.Helper()
+	got, verdicts := outcomes{}, f.monitor(key).Verdicts
+	for _, v := range verdicts {
+		got[v.Rule] = v.Outcome
+	}
+	if !maps.Equal(got, want) || len(verdicts) != len(want) {
+		f.Errorf("%s has the verdicts %+v, want %v", key, verdicts, want)
 	}
 }
 
@@ -107,17 +179,13 @@ func (f fleet) checkGoesOn(c contents, prefix string, added outcomes) {
 	want := func(kind string, want outcomes) {
 		f.Helper()
 		maps.Copy(want, added)
-		got, verdicts := outcomes{}, f.monitor(prefix+kind).Verdicts
-		for _, v := range verdicts {
-			got[v.Rule] = v.Outcome
-		}
-		if !maps.Equal(got, want) || len(verdicts) != len(want) {
-			f.Errorf("%s%s has the verdicts %+v, want %v", prefix, kind, verdicts, want)
-		}
+		f.wantOutcomes(prefix+kind, want)
 	}
 
 	f.send(1, released(prefix+"live"))
 	want("live", outcomes{"duty-covered": verdict.Satisfied})
+	f.send(2, released(prefix+"marked"))
+	want("marked", outcomes{"duty-covered": verdict.Satisfied, "*": verdict.Inconclusive})
 	f.send(2, paid(prefix+"pending", 9))
 	want("pending", outcomes{"duty-covered": verdict.Violated})
 	f.send(0, line(prefix+"held", "released", "depot", 1, `"customs":1`, ``))

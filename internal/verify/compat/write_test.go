@@ -2,17 +2,24 @@ package compat
 
 import (
 	"archive/zip"
+	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"rove.example/rove/client"
+	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/storage/store"
 	"rove.example/rove/internal/tools/local"
@@ -76,13 +83,18 @@ func TestWriteFixture(t *testing.T) {
 
 	// All that follows is only in the journals. Some of it builds on states in the checkpoints.
 	keys = append(keys, f.sendParcels("new-", secondRules, &c)...)
-	keys = append(keys, f.sendLongNames(&c), f.sendLabels(&c))
+	for _, key := range inFlight() {
+		f.send(0, cleared(key), paid(key, 10))
+	}
+	keys = append(keys, f.sendLongNames(&c), f.sendLabels(&c), f.sendFilter())
+	f.replaceStore(f.Nodes[2])
 	f.send(2, line("old-large", "scanned", "gate", 1, ``, ``), line("old-ended", "scanned", "gate", 1, ``, ``))
-	c.AfterCursor, _ = f.verdictsAfter(c.Cursor)
 	for _, key := range keys {
 		c.Monitors[key] = f.monitor(key)
 	}
-	f.killAll()
+	c.AfterCursor, c.LastCursor = f.verdictsAfter(c.Cursor)
+	time.Sleep(time.Second) // for the trace logs to be written
+	f.killWithWorkInFlight()
 	save(t, filepath.Join("testdata", *fixtureName), options.Dir, c)
 }
 
@@ -107,6 +119,10 @@ func (f fleet) sendParcels(prefix, rules string, c *contents) (keys []string) {
 	f.send(1, cleared(key), released(key))
 	key = parcel("held")
 	f.send(2, line(key, "held", "customs", 1, ``, ``))
+
+	key = parcel("marked")
+	f.send(0, cleared(key), paid(key, 10))
+	f.send(1, paid(key, 11))
 
 	key = parcel("large")
 	f.send(0, line(key, "cleared", "customs", 1, ``, fmt.Sprintf(`"duty":%d`, largePayments)))
@@ -142,6 +158,53 @@ func (f fleet) sendLabels(c *contents) string {
 		f.send(0, line(c.Abridged, "labelled", "printer", n, ``, label(n)))
 	}
 	return c.Abridged
+}
+
+// sendFilter stores a drop filter as a client library does, and returns the key that it marks at once.
+func (f fleet) sendFilter() string {
+	f.send(0, cleared(filteredLive))
+	filter := dropfilter.New()
+	filter.Add("parcel", filteredLive)
+	filter.Add("parcel", filteredUnborn)
+	node, err := url.Parse(f.Nodes[0].URL)
+	must(f.T, err)
+	conn, err := clientproto.Dial(f.Context(), node, "", nil)
+	must(f.T, err)
+	defer conn.Close()
+	_, err = conn.Write(clientproto.AppendFrame(nil, clientproto.Filter, filter))
+	must(f.T, err)
+	_, err = conn.Reader.ReadByte() // of the answer
+	must(f.T, err)
+	return filteredLive
+}
+
+// replaceStore leaves a node with copies of every shard in its journal.
+func (f fleet) replaceStore(n *local.Node) {
+	n.Kill()
+	must(f.T, os.RemoveAll(filepath.Join(n.Dir, "store")))
+	must(f.T, n.Restart(f.Context()))
+	must(f.T, f.WaitHealthy(f.Context()))
+}
+
+// killWithWorkInFlight freezes the control group's followers in turn, and kills all nodes before that is noticed.
+// Some journals are left with entries that were never committed, of shards and of the control group.
+func (f fleet) killWithWorkInFlight() {
+	state, err := f.api().Cluster(f.Context())
+	must(f.T, err)
+	at := slices.IndexFunc(f.Nodes, func(n *local.Node) bool { return n.Name == state.Leader })
+	leader, keys := f.Nodes[at].Client(), inFlight()
+	ctx, cancel := context.WithCancel(f.Context())
+	defer cancel()
+	for i, half := range [][]string{keys[:len(keys)/2], keys[len(keys)/2:]} {
+		must(f.T, f.Nodes[(at+1+i)%3].Signal(syscall.SIGSTOP))
+		for _, key := range half {
+			go func() { _, _ = leader.Send(ctx, []byte(released(key))) }()
+		}
+		time.Sleep(40 * time.Millisecond)
+	}
+	go func() { _, _ = leader.PutRules(ctx, []byte(thirdRules)) }()
+	time.Sleep(60 * time.Millisecond)
+	f.killAll()
 }
 
 func (f fleet) killAll() {

@@ -1,0 +1,134 @@
+package e2e
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/tools/apiclient"
+	"rove.example/rove/internal/tools/local"
+	"rove.example/rove/internal/verify/load"
+)
+
+var releasedBinary = flag.String("released-binary", "", "the rove of the last release, for the tests of upgrading")
+
+// upgrade is a cluster of the released binary, whose user runs that binary too.
+type upgrade struct {
+	*user
+	*local.Cluster
+	link, next string // the path that the nodes run, and the binary under test
+}
+
+func newUpgrade(t *testing.T) *upgrade {
+	if *releasedBinary == "" {
+		t.Skip("only with -released-binary")
+	}
+	u := &upgrade{user: newUser(t), link: filepath.Join(t.TempDir(), "rove")}
+	u.next, u.binary = u.binary, *releasedBinary
+	u.install(u.binary)
+	u.Cluster = local.StartTest(t, local.Options{Binary: u.link})
+	u.env = append(u.env, "ROVE_URL="+strings.Join(u.URLs(), ","))
+	return u
+}
+
+func (u *upgrade) install(binary string) {
+	u.must(os.RemoveAll(u.link))
+	u.must(os.Symlink(binary, u.link))
+}
+
+// verdictsAfter counts how often each verdict comes after a cursor, and returns the cursor after them.
+func (u *upgrade) verdictsAfter(cursor string) (times map[string]int, next string) {
+	stream, err := u.Nodes[0].Client().Verdicts(u.Context(), apiclient.Query{After: cursor})
+	u.must(err)
+	defer stream.Close()
+	times = map[string]int{}
+	for {
+		v, err := stream.Next()
+		if errors.Is(err, io.EOF) {
+			return times, stream.Cursor()
+		}
+		u.must(err)
+		times[v.ID()]++
+	}
+}
+
+// The load has the released client library and reader, and checks every verdict against the oracle.
+func TestUpgradeUnderLoad(t *testing.T) {
+	for name, stop := range map[string]func(*upgrade, *local.Node){
+		"SIGKILL": func(_ *upgrade, n *local.Node) { n.Kill() },
+		"SIGTERM": func(u *upgrade, n *local.Node) {
+			if err := n.Stop(u.Context()); err != nil {
+				u.Error(err)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			u := newUpgrade(t)
+			loader, output := u.background("load", "--rate=2000", "--live=2000", "--processes=20", "--warmup=0s", "--duration=12s", "--settle=40s", "--one-rule")
+			var before map[string]int
+			var cursor string
+			u.eventually("the load has verdicts", func() bool {
+				before, cursor = u.verdictsAfter("")
+				return len(before) > 1800 // of about 3,200
+			})
+
+			began := time.Now()
+			var stopping sync.WaitGroup
+			for _, n := range u.Nodes {
+				stopping.Go(func() { stop(u, n) })
+			}
+			stopping.Wait()
+			stopped := time.Since(began)
+			u.install(u.next)
+			for _, n := range u.Nodes {
+				u.must(n.Start())
+			}
+			u.must(u.WaitHealthy(u.Context()))
+			t.Logf("the nodes had stopped after %v, and the cluster was whole after %v", stopped, time.Since(began))
+
+			err := loader.Wait()
+			var report load.Report
+			if json.Unmarshal([]byte(output()), &report) != nil || err != nil || report.Faults() > 0 || report.Unacknowledged > 0 || report.Verdicts.Inconclusive > 0 {
+				t.Fatalf("the load ended with %v:\n%.2000s", err, output())
+			}
+			t.Logf("verdicts: %+v; the longest stall was %.0f ms", report.Verdicts, report.LongestStall)
+			resumed, _ := u.verdictsAfter(cursor)
+			for id, times := range before {
+				resumed[id] += times
+			}
+			all, _ := u.verdictsAfter("")
+			if !maps.Equal(resumed, all) || int64(len(all)) != report.Verdicts.Expected {
+				t.Errorf("the old cursor leads to %d verdicts, or to some twice. The cluster has %d, of %d", len(resumed), len(all), report.Verdicts.Expected)
+			}
+		})
+	}
+}
+
+func TestReleasesDoNotMix(t *testing.T) {
+	u := newUpgrade(t)
+	old, upgraded := u.Nodes[0], u.Nodes[4]
+	logs := func(n *local.Node, text string) func() bool {
+		return func() bool {
+			log, _ := os.ReadFile(n.LogFile)
+			return strings.Contains(string(log), text)
+		}
+	}
+	upgraded.Kill()
+	u.install(u.next)
+	u.must(upgraded.Start())
+	u.eventually("the new node names the cause", logs(upgraded, "stop every node, and start them all with one release"))
+	u.eventually("an old node names the cause", logs(old, "it speaks version 2 of the peer protocol"))
+	upgraded.Kill()
+
+	seeds := strings.Join([]string{old.PeerAddr, u.Nodes[1].PeerAddr, upgraded.PeerAddr}, ",")
+	u.contains(u.run(2, "", "node", "--id", upgraded.Name, "--data", upgraded.Dir, "--listen", upgraded.PeerAddr, "--http", upgraded.HTTPAddr, "--seeds", seeds),
+		`says "rove store 2\n", but this version of rove reads only`)
+}
