@@ -97,6 +97,12 @@ var crossings = []crossing{
 		_, _ = body.Read(make([]byte, 1))
 		body.Close()
 	}},
+	{name: "in a stream of a stated length, over HTTP/1.1", want: verdict.Inconclusive, answer: func(w http.ResponseWriter, _ *http.Request, pay func()) {
+		w.Header().Set("Content-Length", "1")
+		w.(http.Flusher).Flush()
+		pay()
+		write(w, 1)
+	}},
 	{name: "in a stream that breaks", want: verdict.Inconclusive, answer: func(w http.ResponseWriter, _ *http.Request, pay func()) {
 		w.(http.Flusher).Flush()
 		pay()
@@ -104,7 +110,7 @@ var crossings = []crossing{
 		w.(http.Flusher).Flush()
 		panic(http.ErrAbortHandler)
 	}},
-	{name: "in an answer that cannot be read", want: verdict.Inconclusive, answer: func(w http.ResponseWriter, _ *http.Request, pay func()) {
+	{name: "in an answer that cannot be read, over HTTP/1.1", want: verdict.Inconclusive, answer: func(w http.ResponseWriter, _ *http.Request, pay func()) {
 		pay()
 		conn, _, _ := http.NewResponseController(w).Hijack()
 		_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nRove-Cont")
@@ -136,7 +142,7 @@ func TestHTTPCrossings(t *testing.T) {
 	wants := map[string]verdict.Outcome{}
 	for _, way := range []string{"HTTP/1.1", "HTTP/2", "gateway"} {
 		for _, c := range crossings {
-			if way != "HTTP/1.1" && strings.Contains(c.name, "cannot be read") {
+			if way != "HTTP/1.1" && strings.HasSuffix(c.name, "over HTTP/1.1") {
 				continue
 			}
 			caller, callee, key := fleet.Client(), fleet.Client(), strings.ReplaceAll(way+" "+c.name, "/", " ")
@@ -213,7 +219,9 @@ func TestHeldResponsesReadTheSame(t *testing.T) {
 func TestRepliesWithNoFlow(t *testing.T) {
 	node := streamtest.Start(t, 1)
 	depot, bank, hub := start(t, client.Options{}, node), start(t, client.Options{}, node), start(t, client.Options{}, node)
-	reply := func(key string) { depot.Absorb(t.Context(), bank.Export(bank.Emit(t.Context(), "parcel", key, "paid"))) }
+	reply := func(key string) {
+		depot.Absorb(t.Context(), bank.Export(bank.Emit(t.Context(), "parcel", key, "paid")))
+	}
 	underWay := client.Fork(t.Context())
 	reply("first")
 	hub.Emit(hub.Import(t.Context(), depot.Export(underWay)), "parcel", "first", "loaded")

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
 )
 
@@ -73,7 +74,9 @@ func (w *responseWriter) Write(b []byte) (int, error) {
 			w.body = append(w.body, b...)
 			return len(b), nil
 		}
-		if err := w.release(len(w.body) > 0); err != nil { // one large write is a document, and many are a stream
+		// A document comes in one large write or has a stated length. Anything else this long is a stream.
+		streaming := len(w.body) > 0 && w.header.Get("Content-Length") == ""
+		if err := w.release(streaming); err != nil {
 			return 0, err
 		}
 	} else {
@@ -110,7 +113,7 @@ func (w *responseWriter) release(streaming bool) error {
 
 func (w *responseWriter) stamp(header http.Header, streaming bool) {
 	relayed := len(header.Values(HeaderName)) > 0 // a proxy flushes whatever it copies, and the origin has said whether that is a stream
-	if streaming && !relayed && header.Get("Content-Length") == "" {
+	if streaming && !relayed {
 		header.Set(streamHeader, "open")
 	}
 	w.open = header.Get(streamHeader) == "open"
@@ -159,7 +162,8 @@ func (w *responseWriter) finish() {
 func (w *responseWriter) Flush() { _ = w.FlushError() }
 
 func (w *responseWriter) FlushError() error {
-	if err := w.release(true); err != nil {
+	whole := w.Header().Get("Content-Length") == strconv.Itoa(len(w.body))
+	if err := w.release(!whole); err != nil {
 		return err
 	}
 	return http.NewResponseController(w.ResponseWriter).Flush()

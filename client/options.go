@@ -51,7 +51,7 @@ type Options struct {
 	HeaderBytes int
 
 	// Secret seals the tokens that may reach outsiders. Services that call each other need the same one.
-	// The default is Token, and without that a secret of this machine.
+	// The default is ROVE_CONTEXT_SECRET, or else Token, or else a secret of this machine.
 	Secret string
 	// AlwaysSeal also seals the headers that go to private hosts, for a network where those may be outsiders.
 	AlwaysSeal bool
@@ -86,7 +86,7 @@ func (o *Options) complete() ([]*url.URL, error) {
 	o.Window = cmp.Or(o.Window, 16<<10)
 	o.Keys = cmp.Or(o.Keys, 32<<10)
 	o.GiveUp = cmp.Or(o.GiveUp, time.Hour)
-	o.Secret = cmp.Or(o.Secret, o.Token)
+	o.Secret = cmp.Or(o.Secret, strings.TrimSpace(os.Getenv("ROVE_CONTEXT_SECRET")), o.Token)
 	if o.Secret == "" {
 		o.Secret = machineSecret()
 	}

@@ -56,7 +56,7 @@ func run(ctx context.Context) error {
 	if _, err := node.Client().PutRules(ctx, []byte(rules)); err != nil {
 		return err
 	}
-	fmt.Println("| node | goroutines | p50 | p99 | p99.99 | max | over 1 ms | control p99.99 | control over 1 ms | emitted | dropped | evicted |\n|---|---|---|---|---|---|---|---|---|---|---|---|")
+	fmt.Println("| node | goroutines | p50 | p99 | p99.99 | max | over 1 ms | control p99.99 | control over 1 ms | emitted | dropped | evicted | CPU an event |\n|---|---|---|---|---|---|---|---|---|---|---|---|---|")
 	for _, state := range []struct {
 		name  string
 		enter func() error
@@ -83,6 +83,7 @@ func measure(ctx context.Context, url, state string, goroutines int) error {
 	if err != nil {
 		return err
 	}
+	before := cpuTime()
 	parts := make([]times, goroutines)
 	var wg sync.WaitGroup
 	for g := range parts {
@@ -95,13 +96,21 @@ func measure(ctx context.Context, url, state string, goroutines int) error {
 		all.emit.Merge(part.emit.Histogram)
 		all.control.Merge(part.control.Histogram)
 	}
-	fmt.Printf("| %s | %d | %v | %v | %v | %v | %d | %v | %d | %d | %d | %d |\n", state, goroutines,
+	fmt.Printf("| %s | %d | %v | %v | %v | %v | %d | %v | %d | %d | %d | %d | %v |\n", state, goroutines,
 		all.emit.at(50), all.emit.at(99), all.emit.at(99.99), all.emit.at(100), all.emit.slow(),
-		all.control.at(99.99), all.control.slow(), stats.Emitted, stats.Dropped, stats.Evicted)
+		all.control.at(99.99), all.control.slow(), stats.Emitted, stats.Dropped, stats.Evicted,
+		(cpuTime()-before)/time.Duration(stats.Emitted))
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	_ = c.Close(ctx) // it cannot flush to a node that is not up
 	return nil
+}
+
+// cpuTime is that of the whole process: the client, and also the control and the pacing.
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for bad arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // emit sends events of about 600 bytes at a steady rate. Each time includes one reading of the clock.

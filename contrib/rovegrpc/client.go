@@ -75,7 +75,7 @@ func (attempts) HandleRPC(ctx context.Context, event stats.RPCStats) {
 	end, ended := event.(*stats.End)
 	call, ours := ctx.Value(repliesKey{}).(*replies)
 	if ended && ours {
-		call.absorb(end.Trailer) //nolint:staticcheck // InTrailer comes too early
+		call.absorb(end.Trailer)
 	}
 }
 

@@ -56,6 +56,8 @@ class Reply {
 
   install(): void {
     const { response } = this;
+    // Writes of a stated length are a document, such as a file.
+    const unsized = (): boolean => !response.hasHeader("content-length");
     this.#wrap("writeHead", (writeHead, [status, ...rest]) => {
       if (this.#sent) return writeHead(status, ...rest); // throws
       this.#takeHead(status as number, rest as (string | GivenHeaders | undefined)[]);
@@ -68,11 +70,11 @@ class Reply {
       const small =
         (typeof chunk === "string" || chunk instanceof Uint8Array) && chunk.length < response.writableHighWaterMark;
       if (this.#streaming !== undefined || this.#held || !small) {
-        this.#release(true);
+        this.#release(unsized());
         return write(...args);
       }
       this.#held = () => write(...args);
-      process.nextTick(() => this.#release(true));
+      process.nextTick(() => this.#release(unsized()));
       return true;
     });
     this.#wrap("flushHeaders", (flushHeaders) => {
@@ -127,8 +129,7 @@ class Reply {
     const { rove, response } = this;
     // A proxy streams whatever it copies. The origin has said whether that is a stream, and only it can end one.
     const relayed = response.getHeader(HEADER) as string | string[] | undefined;
-    this.#open =
-      !!this.#streaming && ![HEADER, STREAM_HEADER, "content-length"].some((name) => response.hasHeader(name));
+    this.#open = !!this.#streaming && ![HEADER, STREAM_HEADER].some((name) => response.hasHeader(name));
     if (this.#open) response.setHeader(STREAM_HEADER, "open");
     this.#sent = flows.run(this.flow, () => rove.past());
     response.removeHeader(HEADER);

@@ -37,7 +37,7 @@ export interface Options {
   giveUpMs?: number;
   /** Bounds a token in a header. Default: 7,000 in a request, and in a reply 3,500 less its other headers. */
   headerBytes?: number;
-  /** Seals the tokens that may reach outsiders. Default: `token`, and without that a secret of this machine. */
+  /** Seals the tokens that may reach outsiders. Default: `ROVE_CONTEXT_SECRET`, `token`, or this machine's. */
   secret?: string;
   /** Also seals the headers that go to private hosts, for a network where those may be outsiders. */
   alwaysSeal?: boolean;
@@ -72,7 +72,7 @@ export function complete(options: Options): Settings {
     nodes: nodes.map(parseNode),
     process: (name && `${name.slice(0, 20)}.`) + randomBytes(6).toString("base64url"),
     token,
-    sealer: new Sealer(options.secret || token || machineSecret()),
+    sealer: new Sealer(options.secret || process.env["ROVE_CONTEXT_SECRET"]?.trim() || token || machineSecret()),
     alwaysSeal: options.alwaysSeal ?? false,
     tls: options.tls ?? {},
     lingerMs: number("lingerMs", 1, 0),

@@ -27,7 +27,7 @@ export class Sealer {
       return Buffer.concat([cipher.update(sealed.subarray(NONCE_BYTES, -TAG_BYTES)), cipher.final()]);
     } catch {
       throw new Error(
-        "it is sealed, and was changed on the way or made with another secret; give all services the same ROVE_TOKEN or secret",
+        "it is sealed, and was changed on the way or made with another secret; give all services the same ROVE_CONTEXT_SECRET",
       );
     }
   }

@@ -82,6 +82,19 @@ test("what follows a part of a stream is never judged", async (t) => {
   assert.equal(await pastOf("released"), "missing");
 });
 
+test("what follows a stream that can have no trailer is never judged", async (t) => {
+  const { caller, url, call, pastOf } = await pair(t, (response, pay) => [
+    response.writeHead(200, { "content-length": 1 }).flushHeaders(),
+    pay(),
+    response.end("x"),
+  ]);
+  await fork(async () => {
+    await (await call(url)).text();
+    release(caller);
+  });
+  assert.equal(await pastOf("released"), "missing");
+});
+
 test("what follows an unreadable answer is never judged", async (t) => {
   const { caller, url, call, pastOf } = await pair(t, (response, pay) => [
     pay(),

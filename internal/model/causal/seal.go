@@ -45,7 +45,7 @@ func (s *Sealer) Fit(t Token, budget int) (text string, omitted int) {
 	return toText(sealedPrefix, s.aead.Seal(nil, nil, data, nil)), omitted
 }
 
-var errOtherSecret = errors.New("it is sealed, and was changed on the way or made with another secret; give all services the same ROVE_TOKEN or Secret")
+var errOtherSecret = errors.New("it is sealed, and was changed on the way or made with another secret; give all services the same ROVE_CONTEXT_SECRET")
 
 func (s *Sealer) open(sealed []byte) ([]byte, error) {
 	if s == nil {
