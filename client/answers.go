@@ -126,7 +126,10 @@ func (c *Client) settle(done []answered) {
 		case a.kind == itemCount:
 			c.reported.dropped = a.order
 		case a.kind == itemFilter:
-			c.reported.filtered = a.order
+			c.filters--
+			if c.filters == 0 {
+				c.reported.filtered = a.order
+			}
 		default:
 			if a.kind == itemEvent && a.result == clientproto.Acked {
 				c.stats.Acked++

@@ -15,6 +15,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,26 +59,26 @@ type Stats struct {
 // Client is one process's writer of events. It is safe for concurrent use.
 // A nil *Client emits nothing and still passes context along.
 type Client struct {
-	options    Options
-	process    string
-	started    time.Time
-	node       atomic.Uint32 // the id of the node last connected to
-	timer      *time.Timer   // fires when the next batch is due
-	hurry      chan struct{} // wakes the sender at once
-	stop       context.CancelFunc
-	stopped    chan struct{} // closed once the sender is gone
-	keys       keyStripes
-	unreported unreportedKeys
-	unnamed    unnamedKeys
-	intake     intake
-	problems   problemLog
-	strays     strays
-	seals      *causal.Sealer
+	options  Options
+	process  string
+	started  time.Time
+	node     atomic.Uint32 // the id of the node last connected to
+	timer    *time.Timer   // fires when the next batch is due
+	hurry    chan struct{} // wakes the sender at once
+	stop     context.CancelFunc
+	stopped  chan struct{} // closed once the sender is gone
+	keys     keyStripes
+	unnamed  unnamedKeys
+	intake   intake
+	problems problemLog
+	strays   strays
+	seals    *causal.Sealer
 
 	mu       sync.Mutex // Emit never takes it
 	stats    Stats      // but for what the intake and the keys count
 	finished uint64     // queued events for which the client has nothing left to send
 	reported dropCounts // what nodes have acknowledged
+	filters  int        // frames of the report on its way that are not acknowledged
 	flushes  []*flush
 }
 
@@ -128,6 +129,7 @@ func (c *Client) Stats() Stats {
 // Close flushes until ctx ends, and then stops the client. Events that are
 // still unanswered, or are emitted later, count as dropped, but the cluster
 // cannot be told: it sees only the gaps that other events reveal.
+// Close returns nil only if no event was ever dropped. After a drop the error is an [ErrDropped], and after a refusal also an [ErrRefused].
 func (c *Client) Close(ctx context.Context) error {
 	if c == nil {
 		return nil
@@ -137,6 +139,12 @@ func (c *Client) Close(ctx context.Context) error {
 	<-c.stopped
 	if errors.Is(err, ErrClosed) {
 		return nil
+	}
+	switch stats := c.Stats(); {
+	case stats.Refused > 0:
+		return errors.Join(err, fmt.Errorf("%w: %d in all; %w %d times", ErrDropped, stats.Dropped, ErrRefused, stats.Refused))
+	case stats.Dropped > 0:
+		return errors.Join(err, fmt.Errorf("%w: %d in all", ErrDropped, stats.Dropped))
 	}
 	return err
 }

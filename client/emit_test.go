@@ -140,7 +140,7 @@ func TestEmitNeverPanics(t *testing.T) {
 	if count, _ := node.Drops(); count != 5 || c.Stats().Refused != 3 || len(node.Events()) != 3 {
 		t.Fatalf("the node counted %d drops and has %d notices; %+v", count, len(node.Events()), c.Stats())
 	}
-	if err := c.Close(t.Context()); err != nil {
+	if err := c.Close(t.Context()); !errors.Is(err, client.ErrRefused) {
 		t.Fatal(err)
 	}
 	if _, receipt := c.EmitAfter(client.Token{}, "parcel", "P4", "paid"); !receipt.Dropped || !errors.Is(c.Flush(t.Context()), client.ErrClosed) {

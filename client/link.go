@@ -208,9 +208,7 @@ func (l *link) addExtras(unreported bool) {
 		}
 	}
 	if l.due {
-		if it := s.takeFilter(); it != nil {
-			extras.push(it)
-		}
+		extras.append(s.takeFilters())
 		extras.append(l.later.take())
 		s.mu.Lock()
 		s.stats.Resent += l.retried

@@ -31,10 +31,8 @@ type sender struct {
 	nodes   []*url.URL
 	backlog queue // taken from the client, and not on a link
 
-	// filtered is what reported.filtered becomes once the filter on its way is acknowledged.
-	filtered uint64
-	hurried  bool // a Flush waits, or the buffer is filling
-	lookout  lookout
+	hurried bool // a Flush waits, or the buffer is filling
+	lookout lookout
 
 	patience    time.Duration
 	returnAfter time.Duration
@@ -150,18 +148,28 @@ func (s *sender) expire(it *item, now time.Duration) bool {
 	return true
 }
 
-// takeFilter returns an item for the drop filter, unless that is empty or an earlier one is on its way.
-// The item's order is the number of drops that it accounts for.
-func (s *sender) takeFilter() *item {
+// takeFilters returns items for the drop filters, unless those are empty or earlier ones are on their way.
+// The items' order is the number of drops that they account for together.
+func (s *sender) takeFilters() (items queue) {
+	filtered := s.intake.filtered.Load() // before the filters are taken, which then have them all
 	s.mu.Lock()
-	reported := s.reported.filtered
+	due := s.filters == 0 && filtered > s.reported.filtered
 	s.mu.Unlock()
-	filtered := s.intake.filtered.Load() // before the filter is taken, which then has them all
-	if s.filtered > reported || filtered == reported {
-		return nil
+	if !due {
+		return items
 	}
-	s.filtered = filtered
-	return &item{kind: itemFilter, order: filtered, data: clientproto.AppendFrame(nil, clientproto.Filter, s.unreported.take())}
+	frames := s.unnamed.takeFrames()
+	for _, frame := range frames {
+		items.push(&item{kind: itemFilter, order: filtered, data: frame})
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.filters = len(frames)
+	if s.filters == 0 { // the last report had them, before they were counted
+		s.reported.filtered = filtered
+		s.endFlushes()
+	}
+	return items
 }
 
 // takeCount returns an item for the drops that no node has counted, if there are any.

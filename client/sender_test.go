@@ -104,13 +104,13 @@ func TestOverflowMarksEveryKey(t *testing.T) {
 	}
 	node.SetDown(false)
 	flush(c)
-	count, filter := node.Drops()
+	count, suspects := node.Drops()
 	stats, events := c.Stats(), node.Events()
 	if count != uint64(len(dropped)) || stats.Dropped != count || stats.Acked+count != 1000 || stats.Filtered == 0 || stats.Filtered == count || !c.heard(client.ErrDropped) {
 		t.Fatalf("%d were dropped, and the node counted %d; %+v", len(dropped), count, stats)
 	}
 	for _, key := range dropped {
-		if !filter.Has("parcel", key) && !slices.ContainsFunc(events, func(e event.Event) bool { return e.Dropped && e.Key == key }) {
+		if !suspects("parcel", key) && !slices.ContainsFunc(events, func(e event.Event) bool { return e.Dropped && e.Key == key }) {
 			t.Errorf("%s is not marked", key)
 		}
 	}

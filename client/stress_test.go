@@ -63,12 +63,12 @@ func TestEveryEventArrivesWholeOrIsReportedAsDropped(t *testing.T) {
 	for _, e := range node.Events() {
 		arrived[identity{e.Key, e.ID}] = e
 	}
-	counted, filter := node.Drops()
+	counted, suspects := node.Drops()
 	dropped := uint64(0)
 	for k, v := range all.Range {
 		id, want := k.(identity), v.(emitted)
 		if got := arrived[id]; want.dropped {
-			if dropped++; !got.Dropped && !filter.Has("parcel", id.key) {
+			if dropped++; !got.Dropped && !suspects("parcel", id.key) {
 				t.Fatalf("the node was not told that %v was dropped", id)
 			}
 		} else if string(got.Attrs) != want.attrs {

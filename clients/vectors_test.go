@@ -9,6 +9,8 @@ import (
 	"flag"
 	"hash/crc32"
 	"os"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -116,16 +118,9 @@ func helloVector() object {
 }
 
 func filterVectors() (vectors []object) {
-	for _, key := range []string{"P1", "📦"} {
-		filter := dropfilter.New()
-		filter.Add("parcel", key)
-		var bits []int
-		for bit := range dropfilter.Size * 8 {
-			if filter[bit/8]&(1<<(bit%8)) != 0 {
-				bits = append(bits, bit)
-			}
-		}
-		vectors = append(vectors, object{"entity": "parcel", "key": key, "bits": bits})
+	for _, key := range []string{"P1", "📦", strings.Repeat("long", 10)} {
+		mark := dropfilter.MarkOf("parcel", key)
+		vectors = append(vectors, object{"entity": "parcel", "key": key, "bits": slices.Sorted(slices.Values(mark.Bits()))})
 	}
 	return vectors
 }
@@ -136,7 +131,7 @@ func TestVectors(t *testing.T) {
 	plain, joins := tokenVectors(t)
 	got, err := json.MarshalIndent(object{
 		"tokens": plain, "joins": joins, "damaged": damagedVectors(t),
-		"hello": helloVector(), "events": eventVectors(), "answers": answerVector(), "filters": filterVectors(),
+		"hello": helloVector(), "events": eventVectors(), "answers": answerVector(), "entityFilters": filterVectors(),
 	}, "", " ")
 	if got = append(got, '\n'); err == nil && *update {
 		err = os.WriteFile(path, got, 0o644)

@@ -54,9 +54,11 @@ func (*backend) Confirm(context.Context) error                                { 
 func (*backend) AddSeen(context.Context, []string) error                      { return nil }
 func (*backend) Handle(string, func(context.Context, []byte) ([]byte, error)) {}
 
-func (*backend) AddDrops(context.Context, dropfilter.Filter) error { return errors.ErrUnsupported }
-func (*backend) PutRules(context.Context, string) (uint64, error)  { return 0, errors.ErrUnsupported }
-func (*backend) Recover(context.Context) error                     { return errors.ErrUnsupported }
+func (*backend) AddDropFilter(context.Context, string, dropfilter.Filter) error {
+	return errors.ErrUnsupported
+}
+func (*backend) PutRules(context.Context, string) (uint64, error) { return 0, errors.ErrUnsupported }
+func (*backend) Recover(context.Context) error                    { return errors.ErrUnsupported }
 
 func (*backend) Monitor(context.Context, string, string) (request.Monitor, error) {
 	return request.Monitor{}, errors.ErrUnsupported

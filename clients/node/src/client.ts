@@ -205,7 +205,10 @@ export class Client {
     });
   }
 
-  /** Flushes, then stops. What is unanswered then, or is emitted later, counts as dropped, but the cluster is not told. */
+  /**
+   * Flushes, then stops. What is unanswered then, or is emitted later, counts as dropped, but the cluster is not told.
+   * It resolves only if no event was ever dropped.
+   */
   async close(timeoutMs?: number): Promise<void> {
     if (this.#ledger.closed) return;
     try {
@@ -215,6 +218,9 @@ export class Client {
       this.#ledger.close();
       Client.#unflushed.delete(this);
     }
+    const { dropped, refused } = this.#ledger.counts;
+    if (dropped > 0)
+      throw new RoveError("dropped", `${dropped} events were dropped, of which nodes refused ${refused}`);
   }
 }
 

@@ -1,7 +1,7 @@
 import { malformed, Reader, Writer } from "./bytes.js";
 import type { EventID } from "./clock.js";
 
-export const Kind = { hello: 1, events: 2, filter: 3, drops: 4, answers: 5, goodbye: 6 } as const;
+export const Kind = { hello: 1, events: 2, drops: 4, answers: 5, goodbye: 6, filter: 8 } as const;
 export const Result = { acked: 0, conflict: 1, retry: 2, refused: 3 } as const;
 export const MAX_EVENT_BYTES = 256 << 10;
 const MAX_PAYLOAD = 4 << 20;

@@ -1,6 +1,6 @@
 import { Writer } from "./bytes.js";
 import { type Clock, type EventID, forget, nameOf } from "./clock.js";
-import { DropFilter, UnnamedDrops } from "./filter.js";
+import { UnnamedDrops } from "./filter.js";
 import { encodeEvent, Kind, MAX_EVENT_BYTES, Result, type StampedEvent } from "./frames.js";
 import { type KeyState, KeyTable } from "./keys.js";
 import { RoveError, type Settings } from "./options.js";
@@ -79,8 +79,8 @@ export class Ledger {
   readonly #keys: KeyTable;
   readonly #unnamed = new UnnamedDrops();
   readonly #reported = { dropped: 0, filtered: 0 };
-  #filter: DropFilter | undefined;
-  #filterSent = 0;
+  /** The frames of the report on its way that are not acknowledged. */
+  #filtersOpen = 0;
   #noticeBytes = 0;
   #open = 0;
   #complainedAt = -Infinity;
@@ -159,14 +159,19 @@ export class Ledger {
     if (notice.data.length > MAX_EVENT_BYTES) {
       this.#finish(item); // no monitor can have such a name
     } else if (this.#noticeBytes + cost(notice) > this.settings.dropBytes) {
-      this.counts.filtered++;
-      (this.#filter ??= new DropFilter()).add(event.entity, event.key);
-      this.#unnamed.add(event.entity, event.key);
+      this.#filter(event);
       this.#finish(item);
     } else {
       this.#noticeBytes += cost(notice);
       this.queue.push(notice);
     }
+  }
+
+  /** Puts the key of a dropped event in the filters, unless no monitor can have such a name. */
+  #filter({ entity, key }: StampedEvent): void {
+    if (!entity || !key) return;
+    this.counts.filtered++;
+    this.#unnamed.add(entity, key);
   }
 
   #unbuffer(item: EventItem): void {
@@ -191,7 +196,9 @@ export class Ledger {
   /** Takes an answer other than "retry". */
   settle(item: Item, result: number, cause: string): void {
     if (item.kind !== Kind.events) {
-      this.#reported[item.kind === Kind.drops ? "dropped" : "filtered"] = item.upTo;
+      if (item.kind === Kind.filter) this.#filtersOpen--;
+      if (item.kind === Kind.drops) this.#reported.dropped = item.upTo;
+      else if (this.#filtersOpen === 0) this.#reported.filtered = item.upTo;
       return;
     }
     const { event } = item;
@@ -200,7 +207,7 @@ export class Ledger {
       if (!event.dropped) this.counts.acked++;
       this.settings.onAck(event);
     } else if (event.dropped) {
-      this.#unnamed.add(event.entity, event.key); // there is no monitor to mark, until the entity gets rules
+      this.#filter(event); // its entity has no rules now, but the key may have a monitor or get one
     } else {
       const [type, entity, key] = [event.type, event.entity, event.key].map((text) =>
         JSON.stringify(text.slice(0, 100)),
@@ -232,12 +239,12 @@ export class Ledger {
       : undefined;
   }
 
-  /** An item for the drop filter, unless that is empty or an earlier one is on its way. */
-  takeFilter(): Item | undefined {
-    const filter = this.#filter;
-    if (!filter || this.#filterSent > this.#reported.filtered) return undefined;
-    [this.#filter, this.#filterSent] = [undefined, this.counts.filtered];
-    return { kind: Kind.filter, data: filter.bytes, upTo: this.#filterSent };
+  /** Items for the drop filters, unless those are empty or earlier ones are on their way. */
+  takeFilters(): Item[] {
+    if (this.#filtersOpen > 0) return [];
+    const reports = this.#unnamed.takeReports();
+    this.#filtersOpen = reports.length;
+    return reports.map((data) => ({ kind: Kind.filter, data, upTo: this.counts.filtered }));
   }
 
   /** Calls `done` once all that was emitted so far is accounted for. It must take the flush out of `flushes`. */

@@ -100,9 +100,8 @@ export class Link {
   }
 
   #sendDue(): void {
-    const filter = this.ledger.takeFilter();
     this.ledger.counts.resent += this.#later.length;
-    this.ledger.queue.prepend(filter ? [filter, ...this.#later] : this.#later);
+    this.ledger.queue.prepend([...this.ledger.takeFilters(), ...this.#later]);
     this.#later = [];
     this.send();
   }

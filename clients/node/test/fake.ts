@@ -5,7 +5,7 @@ import type { Duplex } from "node:stream";
 import type { TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Reader, Writer } from "../src/bytes.js";
-import { DropFilter } from "../src/filter.js";
+import { filterBits } from "../src/filter.js";
 import { encodeFrame, type Frame, FrameReader, Kind, Result, type StampedEvent } from "../src/frames.js";
 import { Client, type Options, type RoveError } from "../src/index.js";
 
@@ -23,7 +23,8 @@ export class FakeNode {
   /** Chooses each event's result; undefined is silence. */
   policy: (event: StampedEvent) => number | undefined = () => Result.acked;
   readonly events: (StampedEvent & { attrs: string })[] = [];
-  readonly filter = new DropFilter();
+  /** The bits of the sparse filters that have come, by entity. */
+  readonly filters = new Map<string, Set<number>>();
   dropped = 0;
   retainMs = 0;
   #down = false;
@@ -64,10 +65,20 @@ export class FakeNode {
     });
   }
 
+  #takeFilter(entity: string, payload: Buffer): void {
+    const bits = this.filters.get(entity) ?? new Set();
+    for (let at = 1 + Buffer.byteLength(entity); at < payload.length; at += 3) bits.add(payload.readUIntBE(at, 3));
+    this.filters.set(entity, bits);
+  }
+
+  suspects(entity: string, key: string): boolean {
+    return filterBits(entity, key).every((bit) => this.filters.get(entity)?.has(bit));
+  }
+
   #take({ kind, payload }: Frame): (number | undefined)[] {
     const reader = new Reader(payload);
     if (kind === Kind.drops) this.dropped += reader.uint();
-    if (kind === Kind.filter) payload.forEach((byte, i) => (this.filter.bytes[i]! |= byte));
+    if (kind === Kind.filter) this.#takeFilter(reader.text(), payload);
     if (kind !== Kind.events) return [Result.acked];
     const results = [];
     while (!reader.done) {

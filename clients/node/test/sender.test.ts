@@ -81,11 +81,24 @@ test("overflow is counted exactly and marks every key", async (t) => {
   const named = node.events.filter((e) => e.dropped).map((e) => e.key);
   assert.ok(named.length > 0 && rove.stats().filtered > 0);
   assert.deepEqual([node.dropped, rove.stats().dropped], [dropped.length, dropped.length]);
-  assert.ok(dropped.every((key) => named.includes(key) || node.filter.has("parcel", key)));
+  assert.ok(dropped.every((key) => named.includes(key) || node.suspects("parcel", key)));
 
   for (const key of ["P400", "new"]) rove.emit("parcel", key, "released");
   await rove.flush();
   assert.deepEqual([node.past("P400", "released"), node.past("new", "released")], [["missing"], []]);
+});
+
+test("a refused notice goes into its entity's filter, and close tells of the loss", async (t) => {
+  const node = await FakeNode.start(t);
+  node.policy = () => Result.refused;
+  const rove = connect(t, [node]);
+  const entities = Array.from({ length: 12 }, (_, i) => `entity${i}`);
+  for (const entity of entities) rove.emit(entity, `key of ${entity}`, "paid");
+  await assert.rejects(rove.close(), /refused 12$/);
+  assert.deepEqual([...node.filters.keys()], entities);
+  for (const entity of entities) {
+    assert.ok(node.suspects(entity, `key of ${entity}`) && !node.suspects(entity, "key of entity"));
+  }
 });
 
 test("bad events become drops, and emit never throws", async (t) => {
@@ -98,7 +111,7 @@ test("bad events become drops, and emit never throws", async (t) => {
   rove.emit("parcel", "huge", "paid", { note: "x".repeat(5 << 20) });
   rove.emit("parcel", "refused", "bad");
   rove.emit("parcel", undefined as never, "paid");
-  await rove.close();
+  await assert.rejects(rove.close(), /4 events were dropped/);
   assert.deepEqual(
     node.events.map((e) => [e.key, e.dropped]),
     [

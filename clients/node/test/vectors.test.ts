@@ -12,7 +12,7 @@ interface Vectors {
   events: (StampedEvent & { attrs: string; hex: string })[];
   hello: { hex: string; node: number; retainMs: number };
   answers: { hex: string; list: Answer[] };
-  filters: { entity: string; key: string; bits: number[] }[];
+  entityFilters: { entity: string; key: string; bits: number[] }[];
 }
 
 const vectors = JSON.parse(readFileSync(new URL("../../../testdata/vectors.json", import.meta.url), "utf8")) as Vectors;
@@ -46,7 +46,7 @@ test("events, answers and filters are as in Go", () => {
     frames.flatMap((frame) => decodeAnswers(frame.payload)),
     vectors.answers.list,
   );
-  for (const { entity, key, bits } of vectors.filters)
+  for (const { entity, key, bits } of vectors.entityFilters)
     assert.deepEqual(
       filterBits(entity, key).toSorted((a, b) => a - b),
       bits,

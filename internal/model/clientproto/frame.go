@@ -27,8 +27,8 @@ const (
 	Hello Kind = iota + 1
 	// Events holds events back to back: see AppendEvent.
 	Events
-	// Filter holds a dropfilter.Filter, and is acknowledged once that is durable.
-	Filter
+	// FirstFilter is Filter as the first release's clients send it: one bitmap for all entities.
+	FirstFilter
 	// Drops holds the number of events dropped since the client's last such
 	// frame. It is a stream's only source for the drop metric: notices with
 	// Dropped set are not counted again. The node acknowledges it at once.
@@ -40,6 +40,8 @@ const (
 	// Patience holds 1 if the node may from now on gather answers for about
 	// 100 ms, or 0 if it may not, as at the start. It is not an item.
 	Patience
+	// Filter holds an entity and a dropfilter.Filter of its keys, and is acknowledged once that is durable.
+	Filter
 )
 
 const (
@@ -81,7 +83,7 @@ func ReadNumber(payload []byte) (uint64, error) {
 // ParseHeader returns the kind and the payload's size of the frame that starts with these HeaderBytes.
 func ParseHeader(header []byte) (Kind, int, error) {
 	size, kind := binary.LittleEndian.Uint32(header), Kind(header[4])
-	if kind < Hello || kind > Patience {
+	if kind < Hello || kind > Filter {
 		return 0, 0, fmt.Errorf("frame of unknown kind %d: %w", kind, codec.ErrMalformed)
 	}
 	if size > MaxPayload {

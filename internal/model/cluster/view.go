@@ -139,6 +139,7 @@ type Drops struct {
 	ID     uint64            `proto:"1"` // grows whenever a filter is added or changed
 	Filter dropfilter.Filter `proto:"2"`
 	Until  time.Duration     `proto:"3"` // cluster time
+	Entity string            `proto:"4"` // whose keys it has; "" for any, as in the first release
 }
 
 // View is one version of the control group's state. It is never changed once

@@ -82,6 +82,7 @@ type request struct {
 	Names   []string      `proto:"5"`
 	Keep    time.Duration `proto:"6"`
 	From    string        `proto:"7"`
+	Entity  string        `proto:"8"` // of the filter
 }
 
 type answer struct {

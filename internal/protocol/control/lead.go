@@ -1,7 +1,6 @@
 package control
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 )
 
 const (
-	maxDrops    = 4
 	maxPuts     = 32
 	maxRequests = 4096
 	// eraIndexes is how far the index jumps when a committed entry may have been lost.
@@ -206,30 +204,11 @@ func serve(s *state.State, r request, now time.Duration) {
 		s.AddRules(r.Data)
 		s.Puts = append(s.Puts[max(0, len(s.Puts)+1-maxPuts):], state.Put{Request: r.ID, Version: uint64(len(s.Rules))})
 	case opDrops:
-		addDrops(s, cluster.Drops{Filter: r.Data, Until: now + r.Keep})
+		s.AddDrops(cluster.Drops{ID: s.Index * maxRequests, Entity: r.Entity, Filter: r.Data}, now, r.Keep)
 	case opSeen:
 		s.AddSeen(s.Unseen(r.Names))
 	case opForce:
 		placement.Force(&s.View)
 	case opConfirm, opRefounded, ops:
 	}
-}
-
-// addDrops merges into the newest filter when there are too many, so that the older ones still expire.
-func addDrops(s *state.State, d cluster.Drops) {
-	for i, old := range s.Drops {
-		if bytes.Equal(old.Filter, d.Filter) {
-			s.Drops[i].Until = max(old.Until, d.Until)
-			return
-		}
-	}
-	d.ID = s.Index * maxRequests
-	if last := len(s.Drops) - 1; last >= 0 {
-		d.ID = max(d.ID, s.Drops[last].ID+1)
-		if len(s.Drops) >= maxDrops {
-			d.Filter.Merge(s.Drops[last].Filter)
-			d.Until, s.Drops = max(d.Until, s.Drops[last].Until), s.Drops[:last]
-		}
-	}
-	s.Drops = append(s.Drops, d)
 }

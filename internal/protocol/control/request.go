@@ -1,7 +1,6 @@
 package control
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -61,13 +60,13 @@ func (c *Control) PutRules(text string, done func(version uint64, err error)) {
 	c.call(request{Op: opRules, Data: []byte(text)}, done)
 }
 
-// AddDrops puts a filter in the view for at least keep.
-func (c *Control) AddDrops(f dropfilter.Filter, keep time.Duration, done func(error)) {
-	if len(f) != dropfilter.Size {
-		done(fmt.Errorf("a drop filter has %d bytes, not %d", dropfilter.Size, len(f)))
+// AddDropFilter puts a filter of an entity's keys in the view for at least keep.
+func (c *Control) AddDropFilter(entity string, f dropfilter.Filter, keep time.Duration, done func(error)) {
+	if !f.Valid() {
+		done(fmt.Errorf("a drop filter of %d bytes: %w", len(f), codec.ErrMalformed))
 		return
 	}
-	c.call(request{Op: opDrops, Data: bytes.Clone(f), Keep: keep}, func(_ uint64, err error) { done(err) })
+	c.call(request{Op: opDrops, Entity: entity, Data: f, Keep: keep}, func(_ uint64, err error) { done(err) })
 }
 
 // AddSeen adds names to the view's Seen.
@@ -101,7 +100,7 @@ func (c *Control) sendCall(k *call) {
 }
 
 func (c *Control) onRequest(_ *message, r request) error {
-	if r.Op >= ops || r.Op == opDrops && len(r.Data) != dropfilter.Size {
+	if r.Op >= ops || r.Op == opDrops && !dropfilter.Filter(r.Data).Valid() {
 		return codec.ErrMalformed
 	}
 	if c.leader != nil {
@@ -190,4 +189,9 @@ func (c *Control) onReports(_ *message, list reportList) error {
 		c.leader.onReports(list.Reports)
 	}
 	return nil
+}
+
+// AddDrops is AddDropFilter for any entity.
+func (c *Control) AddDrops(f dropfilter.Filter, keep time.Duration, done func(error)) {
+	c.AddDropFilter("", f, keep, done)
 }

@@ -49,10 +49,9 @@ func TestDropsMergeAndExpireAndSeenIsASet(t *testing.T) {
 	w := running(t, 3, 4, 16)
 	m := w.nodes[3]
 	for i := range 7 {
-		f := dropfilter.New()
-		f.Add("parcel", fmt.Sprint(i))
+		f := dropfilter.Of("parcel", fmt.Sprint(i))
 		if err := errors.Join(
-			w.await(func(done func(error)) { m.AddDrops(f, time.Duration(i+1)*10*time.Second, done) }),
+			w.await(func(done func(error)) { m.AddDropFilter("parcel", f, time.Duration(1+i/4)*40*time.Second, done) }),
 			w.await(func(done func(error)) { m.AddSeen([]string{"z", fmt.Sprint(i % 2)}, done) }),
 		); err != nil {
 			t.Fatal(err)
@@ -62,14 +61,14 @@ func TestDropsMergeAndExpireAndSeenIsASet(t *testing.T) {
 	w.settle()
 	v := m.View()
 	for i := range 7 {
-		if len(v.Drops) != 4 || !v.Drops[min(i, 3)].Filter.Has("parcel", fmt.Sprint(i)) {
+		if len(v.Drops) != 2 || v.Drops[i/4].Entity != "parcel" || !v.Drops[i/4].Filter.Has("parcel", fmt.Sprint(i)) {
 			t.Fatalf("key %d is not in the %d filters", i, len(v.Drops))
 		}
 	}
 	if w.run(60 * time.Second); len(m.View().Drops) != 1 || !slices.Equal(v.Seen, []string{"0", "1", "z"}) {
 		t.Fatalf("%d filters after a minute; seen %q", len(m.View().Drops), v.Seen)
 	}
-	if w.run(15 * time.Second); len(m.View().Drops) != 0 {
+	if w.run(45 * time.Second); len(m.View().Drops) != 0 {
 		t.Fatal("the merged filter did not expire")
 	}
 }

@@ -10,16 +10,6 @@ import (
 	"rove.example/rove/internal/protocol/replica"
 )
 
-// dropped reports whether a client may have dropped an event of this monitor without saying which.
-func (h *home) dropped(name string) bool {
-	for _, d := range h.env.View.Drops {
-		if d.Filter.Has(cluster.SplitKey(name)) {
-			return true
-		}
-	}
-	return false
-}
-
 // forgetful reports whether the record may be older than a commit that an operator gave up.
 func (h *home) forgetful(rec *replica.Record) bool {
 	return h.env.Leaders()[h.Shard].WasReset && rec.Touched <= h.set.placement(h.seat).ResetAt && rec.Flags&peerproto.Reborn == 0
@@ -51,7 +41,7 @@ func (h *home) current(key string) (rec replica.Record, ok bool) {
 // A key that only a drop filter knows gets its monitor this way. It fails while the rules are still on their way.
 func (h *home) resolveDoubt(key string) (ok bool) {
 	rec := h.replica.Latest(key)
-	if rec.Version == 0 && h.dropped(key) && h.replica.Tombstone(key).Until <= h.env.Now {
+	if rec.Version == 0 && h.env.View.Suspects(key) && h.replica.Tombstone(key).Until <= h.env.Now {
 		rec.Rules, rec.Touched = h.env.NewestRules(), h.env.Now
 		h.settle(key, &rec, 0)
 	} else if rec.Version != 0 && h.inDoubt(key, &rec) {
@@ -101,7 +91,7 @@ func (h *home) run(key string, rec *replica.Record, deadlines time.Duration) boo
 	case rec.Version != 0 && h.forgetful(rec):
 		m.Mark(verdict.StateLost, "an operator restarted this monitor's shard from a disk that may be out of date")
 		c.Flags = peerproto.Reborn
-	case rec.Flags&peerproto.Marked == 0 && h.dropped(key):
+	case rec.Flags&peerproto.Marked == 0 && h.env.View.Suspects(key):
 		m.Mark(verdict.Dropped, "a client's buffer overflowed, and may have dropped an event of this key")
 	case rec.Deadline == 0 || rec.Deadline > deadlines:
 		h.schedule(key, &rec.Header)
@@ -116,16 +106,4 @@ func (h *home) run(key string, rec *replica.Record, deadlines time.Duration) boo
 	env.Describe(&c, m)
 	h.write(&c, rec, rec.Header)
 	return true
-}
-
-// noticeDrops starts a sweep of every shard when a client has reported a new drop filter.
-func (s *Set) noticeDrops() {
-	for _, d := range s.env.View.Drops {
-		if d.ID > s.dropsID {
-			s.dropsID = d.ID
-			for _, h := range s.homes {
-				h.sweepSoon()
-			}
-		}
-	}
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"strings"
 	"time"
 
 	"rove.example/rove/internal/protocol/peerproto"
@@ -27,34 +28,50 @@ func (h *home) sweepPeriod() time.Duration {
 // sweep walks the shard a little further. It finds timers that an earlier home
 // had, lost states, keys in a drop filter, and monitors past their retention.
 func (h *home) sweep() {
-	t, budget := h.timers, &h.set.sweepBudget
-	if !t.sweeping && h.env.Now < t.sweepAt || *budget <= 0 || !h.allStarted() || h.full() || h.marking() {
+	t := h.timers
+	suspecting := len(t.suspects.entities) > 0
+	if !suspecting && !t.sweeping && h.env.Now < t.sweepAt || h.set.sweepBudget <= 0 || !h.allStarted() || h.full() || h.marking() {
 		return
 	}
-	if !t.sweeping {
-		if h.replica.Applied < t.sweepAfter {
-			return
-		}
+	if suspecting {
+		h.walkSuspects()
+	}
+	if !t.sweeping && h.env.Now >= t.sweepAt && h.replica.Applied >= t.sweepAfter {
 		t.sweeping, t.sweepCursor = true, ""
 	}
-	var expired []string
-	next, look := "", routineLook
+	if !t.sweeping || h.full() {
+		return
+	}
+	look := routineLook
 	if t.urgent {
 		look = 1
 	}
+	t.sweepCursor = h.walk(t.sweepCursor, "", look)
+	if t.sweepCursor == "" {
+		t.sweeping, t.urgent, t.sweepAt = false, false, h.env.Now+h.sweepPeriod()
+		t.reviewing = replica.Finished
+	}
+}
+
+// walk attends to the monitors with a prefix from a key on, as far as the budget goes at this cost
+// for a look. It returns the key to go on from, or "" at the end.
+func (h *home) walk(from, prefix string, look int) (next string) {
+	var expired []string
+	budget := &h.set.sweepBudget
 	*budget -= sweepOverhead
-	for key, rec := range h.replica.Monitors(t.sweepCursor) {
-		if *budget -= look; *budget < overdraft {
+	for key, rec := range h.replica.Monitors(from) {
+		if !strings.HasPrefix(key, prefix) {
+			break
+		}
+		*budget -= look
+		if *budget < overdraft {
 			next = own(key)
 			break
 		}
 		expired = h.attend(key, &rec, budget, expired)
 	}
 	h.expireAll(expired)
-	if t.sweepCursor = next; next == "" {
-		t.sweeping, t.urgent, t.sweepAt = false, false, h.env.Now+h.sweepPeriod()
-		t.reviewing = replica.Finished
-	}
+	return next
 }
 
 // attend is what a walk does with a committed monitor: it sets its timer, lists it as lost, or adds it to
@@ -85,7 +102,7 @@ func (h *home) inDoubt(key string, rec *replica.Record) bool {
 	if h.lost(rec) {
 		return rec.Standing() != replica.Finished
 	}
-	return rec.Flags&peerproto.Marked == 0 && h.dropped(key)
+	return rec.Flags&peerproto.Marked == 0 && h.env.View.Suspects(key)
 }
 
 func (h *home) expired(rec *replica.Record) bool {

@@ -36,8 +36,9 @@ type timers struct {
 	reviewing    replica.Standing
 	reviewCursor string
 
-	losses  losses
-	pruning pruning
+	losses   losses
+	suspects suspects
+	pruning  pruning
 	// expiring has the expiries that are not done yet.
 	expiring []expiry
 }
@@ -52,7 +53,7 @@ func (h *home) sweepSoon() {
 // schedule sets or clears a monitor's timer. Distant ones are left to a later sweep.
 func (h *home) schedule(key string, header *replica.Header) {
 	at := header.Deadline
-	if header.Flags&peerproto.Marked == 0 && h.dropped(key) {
+	if header.Flags&peerproto.Marked == 0 && h.env.View.Suspects(key) {
 		at = h.env.Now
 	}
 	h.scheduleAt(key, at)

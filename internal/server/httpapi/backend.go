@@ -24,8 +24,8 @@ type Backend interface {
 	Submit(batch request.Batch)
 	// Hurry says that a sink has stopped being patient, with events unanswered: see host.Patient.
 	Hurry()
-	// AddDrops marks every monitor that the filter claims, and returns once that is durable.
-	AddDrops(ctx context.Context, filter dropfilter.Filter) error
+	// AddDropFilter marks every monitor of an entity (of any, for "") that the filter claims, and returns once that is durable.
+	AddDropFilter(ctx context.Context, entity string, filter dropfilter.Filter) error
 	// Monitor may return request.ErrNotFound.
 	Monitor(ctx context.Context, entity, key string) (request.Monitor, error)
 	// Subscribe reads verdicts after a cursor ("" for the start, "now" for the end so far). It may return request.ErrBadCursor.

@@ -30,7 +30,7 @@ type fake struct {
 	behind      bool // start no batch
 	submitted   []string
 	stalled     []func()
-	filters     []dropfilter.Filter
+	filters     map[string]dropfilter.Filter
 	handlers    map[string]func(context.Context, []byte) ([]byte, error)
 	confirm     func() error
 	verdicts    []verdict.Verdict
@@ -140,8 +140,13 @@ func (f *fake) waiting() (n int) {
 	return n
 }
 
-func (f *fake) AddDrops(_ context.Context, filter dropfilter.Filter) error {
-	f.locked(func() { f.filters = append(f.filters, filter) })
+func (f *fake) AddDropFilter(_ context.Context, entity string, filter dropfilter.Filter) error {
+	f.locked(func() {
+		if f.filters == nil {
+			f.filters = map[string]dropfilter.Filter{}
+		}
+		f.filters[entity] = filter
+	})
 	return nil
 }
 

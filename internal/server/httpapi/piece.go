@@ -6,7 +6,6 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/clientproto"
-	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/event"
 )
 
@@ -97,7 +96,7 @@ func (l *link) wholeEvents(data []byte, limit int) (size, events int) {
 
 func parseClientHeader(header []byte) (clientproto.Kind, int, error) {
 	kind, size, err := clientproto.ParseHeader(header)
-	if err == nil && kind != clientproto.Events && kind != clientproto.Drops && kind != clientproto.Patience && (kind != clientproto.Filter || size != dropfilter.Size) {
+	if err == nil && (kind == clientproto.Hello || kind == clientproto.Answers || kind == clientproto.Goodbye) {
 		err = fmt.Errorf("a client may not send a frame of kind %d with %d bytes", kind, size)
 	}
 	return kind, size, err

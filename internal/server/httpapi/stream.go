@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +8,7 @@ import (
 	"sync"
 
 	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
@@ -127,8 +127,13 @@ func (l *link) attend(token string) {
 
 func (s *Server) takeFrame(l *link, kind clientproto.Kind, f *frame) error {
 	switch kind {
-	case clientproto.Filter:
-		go s.takeFilter(l, f, l.hold(f, 1))
+	case clientproto.Filter, clientproto.FirstFilter:
+		entity, filter, err := clientproto.ReadFilter(kind, f.payload)
+		if err != nil {
+			s.recycleFrame(f)
+			return err
+		}
+		go s.takeFilter(l, f, l.hold(f, 1), entity, filter)
 		return nil
 	case clientproto.Patience:
 		defer s.recycleFrame(f)
@@ -156,9 +161,9 @@ func (s *Server) takeFrame(l *link, kind clientproto.Kind, f *frame) error {
 	return nil
 }
 
-func (s *Server) takeFilter(l *link, f *frame, item uint64) {
+func (s *Server) takeFilter(l *link, f *frame, item uint64, entity string, filter dropfilter.Filter) {
 	result := clientproto.Acked
-	if err := s.backend.AddDrops(s.ctx, bytes.Clone(f.payload)); err != nil {
+	if err := s.backend.AddDropFilter(s.ctx, entity, filter); err != nil {
 		result = clientproto.Retry
 	}
 	l.answer(f, item, result, "")

@@ -126,18 +126,18 @@ func TestStreamRefusesNothingThatMayBeGood(t *testing.T) {
 
 func TestStreamTakesDrops(t *testing.T) {
 	s := start(t).dial()
-	filter, notice := dropfilter.New(), parcel("")
-	filter.Add("parcel", "P")
+	notice := parcel("")
 	notice.Dropped = true
 	s.write(clientproto.AppendNumber(nil, clientproto.Drops, 7))
 	s.write(eventsFrame(notice))
-	s.write(clientproto.AppendFrame(nil, clientproto.Filter, filter))
-	for item := range uint64(3) {
+	s.write(clientproto.AppendFilter(nil, "parcel", dropfilter.Of("parcel", "P")))
+	s.write(clientproto.AppendFrame(nil, clientproto.FirstFilter, make([]byte, dropfilter.FirstSize)))
+	for item := range uint64(4) {
 		s.expect(item, clientproto.Acked)
 	}
 	s.contains(s.get("/metrics", 200), "\nrove_events_dropped_total 7\n", "\nrove_client_streams 1\n")
 	s.locked(func() {
-		if len(s.filters) != 1 || !s.filters[0].Has("parcel", "P") {
+		if len(s.filters[""]) != dropfilter.FirstSize || !s.filters["parcel"].Has("parcel", "P") {
 			t.Error("the filter did not reach the backend")
 		}
 	})
@@ -146,11 +146,13 @@ func TestStreamTakesDrops(t *testing.T) {
 func TestStreamEndsAtABadFrame(t *testing.T) {
 	h := start(t)
 	for cause, frame := range map[string][]byte{
-		"unknown kind":   {0, 0, 0, 0, 99},
-		"past the limit": {255, 255, 255, 255, byte(clientproto.Events)},
-		"may not send":   clientproto.AppendFrame(nil, clientproto.Filter, []byte("short")),
-		"malformed":      clientproto.AppendFrame(nil, clientproto.Events, []byte{0, 200}),
-		"count of drops": clientproto.AppendFrame(nil, clientproto.Drops, nil),
+		"unknown kind":      {0, 0, 0, 0, 99},
+		"past the limit":    {255, 255, 255, 255, byte(clientproto.Events)},
+		"may not send":      clientproto.AppendFrame(nil, clientproto.Goodbye, nil),
+		"filter of 5 bytes": clientproto.AppendFrame(nil, clientproto.FirstFilter, []byte("short")),
+		"filter of 6 bytes": clientproto.AppendFilter(nil, "parcel", []byte("zzzaaa")),
+		"malformed":         clientproto.AppendFrame(nil, clientproto.Events, []byte{0, 200}),
+		"count of drops":    clientproto.AppendFrame(nil, clientproto.Drops, nil),
 	} {
 		s := h.dial()
 		s.write(frame)

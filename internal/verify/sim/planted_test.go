@@ -83,7 +83,7 @@ var bugs = []bug{
 	{
 		// This stands for a shard too large to sweep in time.
 		name: "endless-sweep", file: "protocol/shard/sweep.go",
-		old: "if h.replica.Applied < t.sweepAfter {", with: "if h.replica.Applied < t.sweepAfter || PLANTED {",
+		old: "h.replica.Applied >= t.sweepAfter {", with: "h.replica.Applied >= t.sweepAfter && !(PLANTED) {",
 	},
 	// These undo the fixes of real bugs, to show that their scripts reach them.
 	{

@@ -170,11 +170,10 @@ func TestDropUsesUpItsSeq(t *testing.T) {
 
 func (s *stage) addDrops(keys ...string) {
 	s.t.Helper()
-	filter, stored := dropfilter.New(), false
-	for _, key := range keys {
-		filter.Add(Entity, key)
-	}
-	s.AnyReady().Do(func(c *core.Core) { c.Control().AddDrops(filter, time.Hour, func(err error) { stored = err == nil }) })
+	filter, stored := dropfilter.Of(Entity, keys...), false
+	s.AnyReady().Do(func(c *core.Core) {
+		c.Control().AddDropFilter(Entity, filter, time.Hour, func(err error) { stored = err == nil })
+	})
 	s.await(time.Second, "the filter is stored", func() bool { return stored })
 }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
@@ -192,15 +193,18 @@ func (l *Workload) ChangeRules(n int) {
 }
 
 // ReportDrops sends a drop filter with a share of the keys, born or not. Each must end up marked.
+// Another client reports every key of another entity, which must mark none.
 func (l *Workload) ReportDrops(share float64) {
-	filter := dropfilter.New()
+	dropped := []string{"a key that nobody uses"}
 	for _, k := range l.keys {
 		if l.world.chance(share) {
-			filter.Add(Entity, k.name)
+			dropped = append(dropped, k.name)
 			k.causes[verdict.Dropped] = struct{}{}
 		}
 	}
-	l.insist(func(c *core.Core, done func(error)) { c.Control().AddDrops(filter, l.world.Retain, done) })
+	for _, d := range []cluster.Drops{{Entity: Entity, Filter: dropfilter.Of(Entity, dropped...)}, {Entity: "flooded", Filter: dropfilter.Everything}} {
+		l.insist(func(c *core.Core, done func(error)) { c.Control().AddDropFilter(d.Entity, d.Filter, l.world.Retain, done) })
+	}
 }
 
 // Done reports whether every event and request has been answered.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/clientproto"
-	"rove.example/rove/internal/model/dropfilter"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 )
 
@@ -32,13 +32,13 @@ type Node struct {
 	down    bool
 	conns   []*clientproto.Conn
 	events  []event.Event
-	filter  dropfilter.Filter
+	drops   cluster.View
 	dropped uint64
 	frames  int
 }
 
 // New returns a node that acknowledges every valid event, for the caller to serve.
-func New(id uint32) *Node { return &Node{id: id, filter: dropfilter.New()} }
+func New(id uint32) *Node { return &Node{id: id} }
 
 // Start serves a new node on loopback until the test ends.
 func Start(tb testing.TB, id uint32) *Node {
@@ -123,9 +123,10 @@ func (n *Node) take(kind clientproto.Kind, payload []byte, answer func(clientpro
 	case clientproto.Patience: // answering at once is always allowed
 		return nil
 	case clientproto.Filter:
-		n.filter.Merge(payload)
+		entity, filter, err := clientproto.ReadFilter(kind, payload)
+		n.drops.AddDrops(cluster.Drops{Entity: entity, Filter: filter}, 0, time.Hour)
 		answer(clientproto.Acked, "")
-		return nil
+		return err
 	case clientproto.Drops:
 		count, err := clientproto.ReadNumber(payload)
 		n.dropped += count
@@ -166,11 +167,12 @@ func (n *Node) Frames() int {
 	return n.frames
 }
 
-// Drops returns the sum of the counts of drops, and the union of the filters.
-func (n *Node) Drops() (uint64, dropfilter.Filter) {
+// Drops returns the sum of the counts of drops, and whether the filters so far claim a key.
+func (n *Node) Drops() (count uint64, suspects func(entity, key string) bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.dropped, slices.Clone(n.filter)
+	view := cluster.View{Drops: slices.Clone(n.drops.Drops)}
+	return n.dropped, func(entity, key string) bool { return view.Suspects(string(cluster.AppendKey(nil, entity, key))) }
 }
 
 // Past lists, sorted, the types of the events that happened before the key's

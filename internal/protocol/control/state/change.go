@@ -166,8 +166,10 @@ func (s *State) applyDrops(d *Delta) (valid bool) {
 		drops := &d.Drops[i]
 		if len(drops.Filter) == 0 {
 			drops.Filter = s.filter(drops.ID)
+		} else if !drops.Filter.Valid() {
+			return false
 		}
-		if len(drops.Filter) != dropfilter.Size {
+		if drops.Filter == nil {
 			return false
 		}
 	}

@@ -1,0 +1,51 @@
+package shard
+
+import (
+	"slices"
+
+	"rove.example/rove/internal/model/cluster"
+)
+
+// suspects is a home's walks over the entities that have a new drop filter, to mark the monitors in it.
+type suspects struct {
+	entities []string // the first is being walked; "" stands for all
+	cursor   string
+	after    uint64 // a walk sees only the tables, so it waits until they hold the log through this index
+}
+
+// noticeDrops starts those walks in every shard. A walk under way is finished first, or a steady overflow would starve its end.
+func (s *Set) noticeDrops() {
+	for _, d := range s.env.View.Drops {
+		if d.ID <= s.dropsID {
+			continue
+		}
+		s.dropsID = d.ID
+		for _, h := range s.homes {
+			w := &h.timers.suspects
+			waiting := w.entities
+			if w.cursor != "" {
+				waiting = waiting[1:]
+			}
+			if !slices.Contains(waiting, d.Entity) {
+				w.entities = append(w.entities, d.Entity)
+			}
+			w.after = h.replica.End()
+		}
+	}
+}
+
+// walkSuspects takes the first walk a little further.
+func (h *home) walkSuspects() {
+	w := &h.timers.suspects
+	if w.cursor == "" && h.replica.Applied < w.after {
+		return
+	}
+	prefix := ""
+	if w.entities[0] != "" {
+		prefix = string(cluster.AppendKey(nil, w.entities[0], ""))
+	}
+	w.cursor = h.walk(max(prefix, w.cursor), prefix, 1)
+	if w.cursor == "" {
+		w.entities = slices.Delete(w.entities, 0, 1)
+	}
+}
