@@ -125,7 +125,7 @@ func BenchmarkSyncLatency(b *testing.B) {
 	for b.Loop() {
 		pauses = append(pauses, p.turn(20))
 		began := time.Now()
-		for synced.Load() < uint64(p.store.journal.position) {
+		for synced.Load() < uint64(p.store.wal.position) {
 			<-progress
 		}
 		waits = append(waits, time.Since(began))

@@ -50,7 +50,7 @@ func (s *Store) resetAge() {
 }
 
 // WantsCheckpoint reports whether a checkpoint is due: the cache is full, the
-// journal is long, or changes are old. It is cheap, and should be called often,
+// WAL is long, or changes are old. It is cheap, and should be called often,
 // since it also does a small step of tidying up after the last one.
 func (s *Store) WantsCheckpoint() bool {
 	s.tidy()
@@ -59,22 +59,22 @@ func (s *Store) WantsCheckpoint() bool {
 		return false
 	}
 	return s.cache.load() >= s.opts.CacheBytes ||
-		s.changed && (s.aged.Load() || s.journal.head.Load()-s.last.replayFrom.address >= s.opts.JournalBytes)
+		s.changed && (s.aged.Load() || s.wal.head.Load()-s.last.replayFrom.address >= s.opts.WALBytes)
 }
 
 // Checkpoint begins saving the tables as they are now, in the background. They
-// must reflect every record journaled so far. It does nothing while an earlier
+// must reflect every record in the WAL so far. It does nothing while an earlier
 // checkpoint is being saved.
 func (s *Store) Checkpoint() {
 	for s.tidy(); s.busy && s.saving == nil; {
 		s.tidy()
 	}
-	if s.busy || !s.journal.running || s.health.err() != nil {
+	if s.busy || !s.wal.running || s.health.err() != nil {
 		return
 	}
 	s.busy, s.changed = true, false
 	s.resetAge()
-	snap, mark, previous := s.cache.freeze(), s.journal.mark(), s.last
+	snap, mark, previous := s.cache.freeze(), s.wal.mark(), s.last
 	done := make(chan saved, 1)
 	s.saving = done
 	go func() {
@@ -102,7 +102,7 @@ func (s *Store) save(snap *snapshot, mark <-chan point, m marker) (saved, error)
 	if err := s.health.guard(func() error { return s.cold.ingest(snap, spills, m) }); err != nil {
 		return saved{}, err
 	}
-	s.journal.release(m.replayFrom)
+	s.wal.release(m.replayFrom)
 	s.finished.Add(1)
 	return saved{m, spills}, nil
 }

@@ -14,7 +14,7 @@ import (
 func TestDiskUseLevelsOffWhenKeysAreDeleted(t *testing.T) {
 	const rounds, perRound, valueBytes = 200, 200, 1000
 	fs, noise := vfs.NewMem(), rand.NewChaCha8([32]byte{})
-	s := must(reopen("data", Options{fs: fs, segmentBytes: 256 << 10, CacheBytes: 100 << 10, JournalBytes: 1 << 20}))
+	s := must(reopen("data", Options{fs: fs, segmentBytes: 256 << 10, CacheBytes: 100 << 10, WALBytes: 1 << 20}))
 	defer s.Close()
 	key := func(n int) string { return strconv.Itoa(n * 7919 % 1_000_003) }
 	for n := range rounds * perRound {
@@ -29,7 +29,7 @@ func TestDiskUseLevelsOffWhenKeysAreDeleted(t *testing.T) {
 		}
 	}
 	used := func() (bytes int64) {
-		for _, dir := range []directory{s.dir.sub(journalName), s.dir.sub(tablesName)} {
+		for _, dir := range []directory{s.dir.sub(walName), s.dir.sub(tablesName)} {
 			for _, name := range must(fs.List(dir.path)) {
 				if info, err := fs.Stat(dir.file(name)); err == nil {
 					bytes += info.Size()

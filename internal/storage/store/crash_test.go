@@ -146,8 +146,8 @@ func TestRecordCutShortByACrashIsDroppedForGood(t *testing.T) {
 	w.store.Journal(change{serial: 1, value: make([]byte, 100_000)}.encode())
 	w.history = make([]change, 1)
 	w.close()
-	for number := int64(1); number <= w.store.journal.segments.last; number++ { // as if only its first frame had landed
-		f := must(openBlockFile(w.store.dir.sub(journalName), segmentName(number)))
+	for number := int64(1); number <= w.store.wal.segments.last; number++ { // as if only its first frame had landed
+		f := must(openBlockFile(w.store.dir.sub(walName), segmentName(number)))
 		if err := errors.Join(f.WriteBlocks(make([]byte, w.store.opts.segmentBytes), 0), f.Close()); err != nil {
 			t.Fatal(err)
 		}

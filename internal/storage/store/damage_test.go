@@ -38,13 +38,13 @@ func TestDamageIsRefusedByName(t *testing.T) {
 	w.store.awaitCheckpoint()
 	w.store.Checkpoint()
 	w.store.awaitCheckpoint()
-	last, start := w.store.last, w.store.journal.head.Load()
+	last, start := w.store.last, w.store.wal.head.Load()
 	w.store.Journal(change{serial: len(w.history) + 1, value: make([]byte, 100_000)}.encode())
 	if err := w.store.Close(); err != nil {
 		t.Fatal(err)
 	}
-	segment := func(address int64) string { return filepath.Join(journalName, segmentName(address/o.segmentBytes)) }
-	lastBlock := w.store.journal.head.Load() - 2*blockio.BlockBytes
+	segment := func(address int64) string { return filepath.Join(walName, segmentName(address/o.segmentBytes)) }
+	lastBlock := w.store.wal.head.Load() - 2*blockio.BlockBytes
 	inTables := func(pattern string) string {
 		paths := must(filepath.Glob(filepath.Join(original, tablesName, pattern)))
 		return must(filepath.Rel(original, paths[len(paths)-1]))
@@ -71,7 +71,7 @@ func TestDamageIsRefusedByName(t *testing.T) {
 		{segment(start), halve, "truncated"},
 		{segment(start), flip(start%o.segmentBytes + 20), "corrupt"},
 		{segment(lastBlock), flip(lastBlock%o.segmentBytes + 1), "corrupt"},
-		{journalName, os.RemoveAll, "no such file"},
+		{walName, os.RemoveAll, "no such file"},
 		{hotName(last), os.Remove, "is missing"},
 		{hotName(last), func(path string) error { return os.Truncate(path, 10) }, "truncated"},
 		{hotName(last), flip(5), "corrupt"},

@@ -16,7 +16,7 @@ const (
 	newFormatName  = "FORMAT.new"  // exists while the store is being made
 	nextFormatName = "FORMAT.next" // exists while an older store is being marked
 	lockName       = "LOCK"
-	journalName    = "journal"
+	walName        = "journal" // as the first release named it
 	tablesName     = "tables"
 )
 
@@ -87,7 +87,7 @@ func (d directory) checkFormat() (format int, err error) {
 	if slices.Contains(names, formatName) {
 		return d.readFormat()
 	}
-	for _, name := range []string{journalName, tablesName} {
+	for _, name := range []string{walName, tablesName} {
 		if slices.Contains(names, name) && !slices.Contains(names, newFormatName) {
 			return 0, fmt.Errorf("%s is missing, but %s exists", d.file(formatName), d.file(name))
 		}

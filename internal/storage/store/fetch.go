@@ -77,7 +77,7 @@ func (s *Store) fetchAll() {
 		f.anyDone.Store(true)
 		f.mu.Unlock()
 		s.opts.Fetched()
-		runtime.Gosched() // the journal may be waiting for a processor
+		runtime.Gosched() // the WAL may be waiting for a processor
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 	"rove.example/rove/internal/sys/blockio"
 )
 
-// The journal is a row of frames. Each starts on a block, lies within one
+// The WAL is a row of frames. Each starts on a block, lies within one
 // segment, and is synced before the next is written. Its header is:
 //
 //	checksum  4 bytes  CRC-32C of the rest, seeded with the store's salt

@@ -9,7 +9,7 @@ import (
 // marker describes a checkpoint. Pebble holds the latest.
 type marker struct {
 	number     uint64
-	salt       uint32 // seeds the journal's checksums, so that no record can pose as a frame
+	salt       uint32 // seeds the WAL's checksums, so that no record can pose as a frame
 	replayFrom point
 	hotBytes   int64
 	hotSum     uint32

@@ -18,7 +18,7 @@ import (
 
 var testSpaces = []disk.Space{0, 1, 7, 3100, 65535}
 
-// change is one write to the tables, and the journal record that stands for it.
+// change is one write to the tables, and the WAL record that stands for it.
 type change struct {
 	serial int
 	clear  bool
@@ -131,7 +131,7 @@ func (m model) check(t *testing.T, s *Store) {
 
 // tiny makes a store spill, checkpoint and reuse segments all the time.
 func tiny(fs vfs.FS) Options {
-	return Options{fs: fs, segmentBytes: 32 << 10, CacheBytes: 16 << 10, JournalBytes: 64 << 10}
+	return Options{fs: fs, segmentBytes: 32 << 10, CacheBytes: 16 << 10, WALBytes: 64 << 10}
 }
 
 // reopen opens a store and replays its changes, which must follow on from its checkpoint.
@@ -206,7 +206,7 @@ func (w *workload) write() {
 	}
 }
 
-// flush now and then syncs on a borrowed goroutine, which races with the journal's own, and with Close.
+// flush now and then syncs on a borrowed goroutine, which races with the WAL's own, and with Close.
 func (w *workload) flush() {
 	if s := w.store; len(w.history)%3 != 0 {
 		s.Flush()

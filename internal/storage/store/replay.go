@@ -12,14 +12,14 @@ import (
 	"rove.example/rove/internal/sys/blockio"
 )
 
-// replay applies the records from j.start on, then starts writing after them.
-func (j *journal) replay(apply func(record []byte) error) error {
-	if j.running {
+// replay applies the records from w.start on, then starts writing after them.
+func (w *wal) replay(apply func(record []byte) error) error {
+	if w.running {
 		return errors.New("it was replayed already")
 	}
-	segs := j.segments
-	records := recordJoiner{skip: j.start.skip, apply: apply}
-	head := j.start.address
+	segs := w.segments
+	records := recordJoiner{skip: w.start.skip, apply: apply}
+	head := w.start.address
 	data := make([]byte, segs.size)
 	for number := head / segs.size; number <= segs.last; number++ {
 		if err := segs.read(number, data); err != nil {
@@ -28,13 +28,13 @@ func (j *journal) replay(apply func(record []byte) error) error {
 		base := number * segs.size
 		// Look at every block, also past the end: a good frame there shows that the end is damage.
 		for address := max(base, head); address < base+segs.size; {
-			f, ok := decodeFrame(data[address-base:], address, j.salt)
+			f, ok := decodeFrame(data[address-base:], address, w.salt)
 			switch {
 			case !ok:
 				address += blockio.BlockBytes
 				continue
 			case address != head:
-				return j.corruptAt(head)
+				return w.corruptAt(head)
 			case number == segs.last:
 				return fmt.Errorf("%s is missing", segs.path(number+1))
 			}
@@ -46,14 +46,14 @@ func (j *journal) replay(apply func(record []byte) error) error {
 		}
 	}
 	if records.skip > 0 {
-		return j.corruptAt(head)
+		return w.corruptAt(head)
 	}
-	return j.run(head)
+	return w.run(head)
 }
 
-func (j *journal) corruptAt(address int64) error {
-	size := j.segments.size
-	return fmt.Errorf("%s is corrupt at byte %d: records that were synced can't be read", j.segments.path(address/size), address%size)
+func (w *wal) corruptAt(address int64) error {
+	size := w.segments.size
+	return fmt.Errorf("%s is corrupt at byte %d: records that were synced can't be read", w.segments.path(address/size), address%size)
 }
 
 // read reads a whole segment. It syncs it too, since a killed process may have

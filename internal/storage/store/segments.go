@@ -18,7 +18,7 @@ const (
 
 func segmentName(number int64) string { return fmt.Sprintf("%012d%s", number, segmentSuffix) }
 
-// segments is the journal's set of files. They have one size and are written in
+// segments is the WAL's set of files. They have one size and are written in
 // full before use, so that a sync has no metadata to save. A segment is used only
 // once its successor exists: the last is always empty, unless a file was lost.
 type segments struct {

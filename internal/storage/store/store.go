@@ -1,6 +1,6 @@
-// Package store keeps a node's journal and tables in a directory. It implements disk.Disk.
+// Package store keeps a node's write-ahead log (WAL) and tables in a directory. It implements disk.Disk.
 //
-// Records go to a journal of recycled, prewritten segments. Table entries live
+// Records go to a WAL of recycled, prewritten segments. Table entries live
 // in a cache while they are being rewritten. A checkpoint dumps those hot
 // entries to a flat file and moves only the cold ones into Pebble, so a key
 // that is written a dozen times in a row reaches Pebble about once.
@@ -26,7 +26,7 @@ import (
 	"rove.example/rove/internal/model/cluster"
 )
 
-// MaxRecordBytes is the size of the largest journal record. A larger one fails the store.
+// MaxRecordBytes is the size of the largest WAL record. A larger one fails the store.
 const MaxRecordBytes = 128 << 20
 
 // Options configures a Store. Every field is optional.
@@ -43,8 +43,8 @@ type Options struct {
 	// CacheBytes is the memory for table entries: 15 MiB unless set. About 75%
 	// of it stays filled after a checkpoint. An entry costs about 60 bytes, its key and its value.
 	CacheBytes int
-	// JournalBytes of journal make a checkpoint due: 128 MiB unless set.
-	JournalBytes int64
+	// WALBytes of WAL make a checkpoint due: 128 MiB unless set.
+	WALBytes int64
 	// CheckpointAge makes a checkpoint due if anything has changed: a minute unless set.
 	CheckpointAge time.Duration
 
@@ -64,7 +64,7 @@ func (o Options) withDefaults() Options {
 	}
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	o.CacheBytes = cmp.Or(o.CacheBytes, 15<<20)
-	o.JournalBytes = cmp.Or(o.JournalBytes, 128<<20)
+	o.WALBytes = cmp.Or(o.WALBytes, 128<<20)
 	o.CheckpointAge = cmp.Or(o.CheckpointAge, time.Minute)
 	o.fs = cmp.Or(o.fs, vfs.Default)
 	o.segmentBytes = cmp.Or(o.segmentBytes, 4<<20)
@@ -73,12 +73,12 @@ func (o Options) withDefaults() Options {
 
 // Stats counts a Store's work since it was opened.
 type Stats struct {
-	Syncs        uint64
-	SyncTime     time.Duration
-	JournalBytes uint64 // with padding
-	Checkpoints  uint64
-	ColdReads    uint64 // calls of Get, Fetch and Scan that reached Pebble
-	ColdWrites   uint64 // entries moved into Pebble
+	Syncs       uint64
+	SyncTime    time.Duration
+	WALBytes    uint64 // with padding
+	Checkpoints uint64
+	ColdReads   uint64 // calls of Get, Fetch and Scan that reached Pebble
+	ColdWrites  uint64 // entries moved into Pebble
 }
 
 // Store is a disk.Disk. Stats may be called from any goroutine, and the other
@@ -88,7 +88,7 @@ type Store struct {
 	dir     directory
 	lock    io.Closer
 	health  *health
-	journal *journal
+	wal     *wal
 	cache   *cache
 	cold    *coldTables
 	warming warming
@@ -140,15 +140,15 @@ func (s *Store) open() (err error) {
 			return err
 		}
 	}
-	s.journal, err = openJournal(s.dir.sub(journalName), s.last, s.opts, s.health)
+	s.wal, err = openWAL(s.dir.sub(walName), s.last, s.opts, s.health)
 	s.cold.rebuildFilter()
 	s.resetAge()
 	return err
 }
 
-// create fills a new directory with an empty journal and a first checkpoint.
+// create fills a new directory with an empty WAL and a first checkpoint.
 func (s *Store) create() error {
-	if err := createSegments(s.dir.sub(journalName), s.opts.segmentBytes); err != nil {
+	if err := createSegments(s.dir.sub(walName), s.opts.segmentBytes); err != nil {
 		return err
 	}
 	if err := s.health.guard(func() error { return s.cold.ingest(nil, nil, firstMarker()) }); err != nil {
@@ -157,12 +157,12 @@ func (s *Store) create() error {
 	return s.dir.commitFormat()
 }
 
-// Replay passes apply each record that was journaled since the last finished
+// Replay passes apply each record that was appended to the WAL since the last finished
 // checkpoint began. It is called once, before Journal. apply may use the tables
 // and keep the record.
 func (s *Store) Replay(apply func(record []byte) error) error {
-	if err := s.journal.replay(apply); err != nil {
-		return fmt.Errorf("replay the journal: %w", err)
+	if err := s.wal.replay(apply); err != nil {
+		return fmt.Errorf("replay the WAL: %w", err)
 	}
 	return s.health.err()
 }
@@ -170,23 +170,23 @@ func (s *Store) Replay(apply func(record []byte) error) error {
 // Journal implements disk.Disk.
 func (s *Store) Journal(record []byte) disk.Position {
 	s.changed = true
-	return s.journal.append(record)
+	return s.wal.append(record)
 }
 
-// Flush starts syncing what was journaled. It never blocks.
-func (s *Store) Flush() { s.journal.flush() }
+// Flush starts syncing what was appended to the WAL. It never blocks.
+func (s *Store) Flush() { s.wal.flush() }
 
 // Gather is Flush for a caller that will call Sync itself, if there is anything new. It reports whether there is.
-func (s *Store) Gather() bool { return s.journal.gather() }
+func (s *Store) Gather() bool { return s.wal.gather() }
 
 // Sync waits for the disk to have what was gathered. It tells synced in place of Options.Synced, unless a
 // Flush has got there first. Any goroutine may call it, at any time after Replay.
-func (s *Store) Sync(synced func(disk.Position)) { s.journal.syncer.sync(synced) }
+func (s *Store) Sync(synced func(disk.Position)) { s.wal.syncer.sync(synced) }
 
 // Backlog is the number of bytes held in memory that wait for the disk: records
 // not yet synced, and entries past the cache's size.
 func (s *Store) Backlog() int {
-	return len(s.journal.staged) + int(s.journal.unsynced.Load()) + max(0, s.cache.load()-s.opts.CacheBytes)
+	return len(s.wal.staged) + int(s.wal.unsynced.Load()) + max(0, s.cache.load()-s.opts.CacheBytes)
 }
 
 // Failed reports whether the disk has failed. From then on, Get and Scan may miss entries.
@@ -196,24 +196,24 @@ func (s *Store) Failed() bool { return s.health.err() != nil }
 // Stats returns the counters.
 func (s *Store) Stats() Stats {
 	return Stats{
-		Syncs:        s.journal.syncs.Load(),
-		SyncTime:     time.Duration(s.journal.syncTime.Load()),
-		JournalBytes: s.journal.written.Load(),
-		Checkpoints:  s.finished.Load(),
-		ColdReads:    s.cold.reads.Load(),
-		ColdWrites:   s.cold.writes.Load(),
+		Syncs:       s.wal.syncs.Load(),
+		SyncTime:    time.Duration(s.wal.syncTime.Load()),
+		WALBytes:    s.wal.written.Load(),
+		Checkpoints: s.finished.Load(),
+		ColdReads:   s.cold.reads.Load(),
+		ColdWrites:  s.cold.writes.Load(),
 	}
 }
 
-// Close waits for a running checkpoint, syncs the journal and releases the
+// Close waits for a running checkpoint, syncs the WAL and releases the
 // directory. Synced may be called until it returns.
 func (s *Store) Close() error {
 	if s.age != nil {
 		s.age.Stop()
 	}
 	s.awaitCheckpoint()
-	if s.journal != nil {
-		s.journal.close()
+	if s.wal != nil {
+		s.wal.close()
 	}
 	var err error
 	if s.cold != nil {

@@ -8,9 +8,9 @@ import (
 	"rove.example/rove/internal/base/disk"
 )
 
-// syncer writes the journal, for one goroutine at a time.
+// syncer writes the WAL, for one goroutine at a time.
 type syncer struct {
-	*journal
+	*wal
 	ready <-chan *blockFile
 
 	writing sync.Mutex
@@ -21,7 +21,7 @@ type syncer struct {
 	ended   bool // by the final batch, or a failure
 }
 
-// run syncs whenever the journal's bell rings.
+// run syncs whenever the WAL's bell rings.
 func (s *syncer) run() {
 	for goOn := true; goOn; {
 		if err := s.wake.Wait(); err != nil {
@@ -40,7 +40,7 @@ func (s *syncer) sync(synced func(disk.Position)) bool {
 	}
 	err := s.writeBatch(s.take(), synced)
 	if err != nil {
-		s.health.fail(fmt.Errorf("write the journal: %w", err))
+		s.health.fail(fmt.Errorf("write the WAL: %w", err))
 	}
 	if s.ended = err != nil || s.last.final; s.ended {
 		for _, f := range s.files {

@@ -95,7 +95,7 @@ func (f *files) write(buf []byte) (lost int) {
 	if err := f.writeBlocks(buf); err != nil {
 		f.warn(err)
 		lost = (len(x) - len(f.index)) / indexEntryBytes
-		// On a full disk, the journal needs the room more, and new events more than old.
+		// On a full disk, the WAL needs the room more, and new events more than old.
 		f.seal()
 		f.removeOldest()
 		return lost
