@@ -163,15 +163,13 @@ func (f fleet) sendLabels(c *contents) string {
 // sendFilter stores a drop filter as a client library does, and returns the key that it marks at once.
 func (f fleet) sendFilter() string {
 	f.send(0, cleared(filteredLive))
-	filter := dropfilter.New()
-	filter.Add("parcel", filteredLive)
-	filter.Add("parcel", filteredUnborn)
+	filter := dropfilter.Of("parcel", filteredLive, filteredUnborn)
 	node, err := url.Parse(f.Nodes[0].URL)
 	must(f.T, err)
 	conn, err := clientproto.Dial(f.Context(), node, "", nil)
 	must(f.T, err)
 	defer conn.Close()
-	_, err = conn.Write(clientproto.AppendFrame(nil, clientproto.Filter, filter))
+	_, err = conn.Write(clientproto.AppendFilter(nil, "parcel", filter))
 	must(f.T, err)
 	_, err = conn.Reader.ReadByte() // of the answer
 	must(f.T, err)
