@@ -94,14 +94,18 @@ func appendEvent(b []byte, key name, e *event.Event) []byte {
 	for _, id := range e.After {
 		b = codec.Uint(codec.Bytes(b, id.Source), id.Seq)
 	}
-	switch typ := key.rules.Type(e.Type); {
-	case typ == nil:
+	typ := key.rules.Type(e.Type)
+	if typ == nil {
 		return append(b, 0)
-	case typ.ReadsAttrs:
-		return codec.Bytes(codec.Uint(b, typ.Index+1), e.Attrs)
-	default:
-		return append(codec.Uint(b, typ.Index+1), 0)
 	}
+	b = codec.Uint(b, typ.Index+1)
+	if typ.ReadsAttrs {
+		b = codec.Bytes(b, e.Attrs)
+	}
+	if typ.Timed {
+		b = codec.Bytes(b, e.Time)
+	}
+	return b
 }
 
 // batch is the events whose keys a folder fetches from memory at once.
@@ -123,12 +127,22 @@ func (b *batch) unpack(r *codec.Reader, set *rules.Set) []name {
 		for range r.Uint() {
 			b.after = append(b.after, event.ID{Source: r.View(), Seq: r.Uint()})
 		}
-		e.After, e.Type, e.Attrs = b.after[first:], "", nil
+		e.After, e.Type, e.Attrs, e.Time = b.after[first:], "", nil, nil
 		if typ := r.Uint(); typ > 0 {
-			e.Type, e.Attrs = key.rules.Types[typ-1].Name, r.Bytes()
+			unpackTyped(r, key.rules.Types[typ-1], e)
 		}
 	}
 	return b.names[:n]
+}
+
+func unpackTyped(r *codec.Reader, typ *rules.Type, e *event.Event) {
+	e.Type = typ.Name
+	if typ.ReadsAttrs {
+		e.Attrs = r.Bytes()
+	}
+	if typ.Timed {
+		e.Time = r.Bytes()
+	}
 }
 
 func (s *share) fold(f *folder, set *rules.Set, batch *batch) error {

@@ -116,7 +116,7 @@ func Events(set *rules.Set, events []event.Event) ([]verdict.Verdict, error) {
 	defer f.close()
 	var all []verdict.Verdict
 	for i := range events {
-		e := &events[i]
+		e := new(events[i])
 		entity := set.Entity(e.Entity)
 		if entity == nil {
 			return nil, noRules(set, e.Entity)

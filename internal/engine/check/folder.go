@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A file has no clock: every event arrives at one instant, and no timeout runs out before the end.
+	// A file has no clock but its own: every event arrives at one instant and counts as replayed, and no timeout runs out before the end.
 	now            = time.Second
 	pendingTimeout = time.Second
 
@@ -96,7 +96,9 @@ func (f *folder) fold(n name, e *event.Event) ([]verdict.Verdict, error) {
 	if err != nil {
 		return nil, err
 	}
-	if m.Supervise(f.goOn); m.Fold(e, now, pendingTimeout) == monitor.Abandoned {
+	e.Replayed = true
+	m.Supervise(f.goOn)
+	if m.Fold(e, now, pendingTimeout) == monitor.Abandoned {
 		return nil, cmp.Or(f.cancelled(), errors.New("a monitor lacks a part of its state"))
 	}
 	summary := m.Summary()

@@ -19,6 +19,9 @@ func (q *inquiry) seekMatch() {
 	if len(q.finding.Causes) == 0 && q.rule.Pattern.Concurrent {
 		q.seekRace()
 	}
+	if len(q.finding.Causes) == 0 {
+		q.seekBarrier()
+	}
 	switch {
 	case q.spent():
 		q.finding.Causes = q.finding.Causes[:0]
@@ -45,6 +48,43 @@ func (q *inquiry) walkBack(chain rules.Chain) {
 		if v != nil {
 			q.picks, target = append(q.picks, pick{step.Term, v}), v
 		}
+	}
+}
+
+// seekBarrier looks between the picks, of which each step has one, for an event of a "not" term that reads them.
+func (q *inquiry) seekBarrier() {
+	bound, picked := map[string][]byte{q.rule.When.Name: q.trigger.event.Attrs}, map[*rules.Term]*vertex{}
+	for _, p := range q.picks {
+		bound[p.term.Name], picked[p.term] = p.event.Attrs, p.vertex
+	}
+	for _, chain := range q.rule.Pattern.Chains {
+		to := q.trigger
+		for _, step := range slices.Backward(chain) {
+			from := picked[step.Term]
+			if step.Not.Tied() && from != nil {
+				q.blameBarrier(step.Not, from, to, bound)
+			}
+			to = cmp.Or(from, to)
+		}
+	}
+}
+
+func (q *inquiry) blameBarrier(not *rules.Term, from, to *vertex, bound map[string][]byte) {
+	for _, x := range q.eventsOf(not).possible {
+		q.evaluator.Work++
+		if !from.before(x) || !x.before(to) {
+			continue
+		}
+		switch truth := q.guardWithTies(not, x, bound); {
+		case truth == rules.True:
+			q.blame(schema.Intervened, "%v came between %v and %v.", x, from, to)
+		case truth == rules.Unknown && q.finding.Reason == verdict.RuleError.String():
+			q.blame(schema.GuardFailed, "%s can't be evaluated for %v, which came between %v and %v.", not.Label, x, from, to)
+		default:
+			continue
+		}
+		q.mark(x, schema.AsOffender)
+		return
 	}
 }
 
@@ -174,6 +214,8 @@ func (q *inquiry) seekAnswer() {
 	case !q.answers(v):
 		q.picks = append(q.picks, pick{term, v})
 		q.blameWhere()
+	case q.trigger.event.Replayed && v.event.Replayed && q.rule.TooLate(q.trigger.event.Instant(), v.event.Instant()):
+		q.blame(schema.Late, "%v follows it, but its time is %v later, which is not within %v.", v, v.event.Instant().Sub(q.trigger.event.Instant()), q.rule.Within)
 	case q.finding.Outcome != schema.Pending:
 		q.blame(schema.Late, "%v follows it, but was not ready within %v.", v, q.rule.Within)
 	}
@@ -183,14 +225,7 @@ func (q *inquiry) seekAnswer() {
 func (q *inquiry) answers(v *vertex) bool {
 	level := q.rule.Plans[0].Levels[0]
 	for _, check := range level.Checks {
-		q.evaluator.Args = nil
-		for _, arg := range check.Args {
-			p := pick{level.Term, v}
-			if arg.Level == rules.Trigger {
-				p = pick{q.rule.When, q.trigger}
-			}
-			q.evaluator.Args = append(q.evaluator.Args, new(rules.ParseValue(p.term.Paths[arg.Path].Extract(p.event.Attrs))))
-		}
+		q.loadArgs(&check, pick{level.Term, v})
 		if q.evaluator.Test(check.Condition) != rules.True {
 			return false
 		}

@@ -109,7 +109,7 @@ func misspellings(entity *rules.Entity, g *graph) (hints []string) {
 		present[v.Type] = true
 	}
 	var lacking []string
-	for _, t := range entity.Types {
+	for _, t := range entity.NamedTypes() {
 		if named[t.Name] = true; !present[t.Name] {
 			lacking = append(lacking, t.Name)
 		}
@@ -176,7 +176,7 @@ func clip(text string, limit int) string {
 
 // definition writes a rule on one line.
 func definition(r *rules.Rule) string {
-	text := fmt.Sprintf("%v %v", r.Kind, r.Pattern)
+	text := fmt.Sprintf("%v %v", r.Kind, r.Demand())
 	if r.When != nil {
 		text = fmt.Sprintf("when %v, %s", r.When, text)
 	}

@@ -73,7 +73,8 @@ func (q *inquiry) findings(in *Input) []schema.Finding {
 		f := &list[i]
 		f.Definition = definitions[f.Rule]
 		q.finding, q.rule, q.trigger = f, byName[f.Rule], q.byID[f.Trigger]
-		if q.investigate(); q.cut {
+		q.investigate()
+		if q.cut {
 			q.investigate() // which now finds the budget spent
 		}
 	}
@@ -99,7 +100,9 @@ func (q *inquiry) investigate() {
 	is := func(r verdict.Reason) bool { return f.Reason == r.String() }
 	switch {
 	case q.rule == nil:
-	case is(verdict.Match):
+	case is(verdict.Unordered):
+		q.showUnordered()
+	case is(verdict.Match) && q.rule.Kind != rules.Assert:
 		q.showMatch()
 	case q.trigger == nil || f.Outcome == verdict.Satisfied.String():
 	case q.spent():
@@ -115,6 +118,8 @@ func (q *inquiry) investigate() {
 		q.showUnknown()
 	case q.rule.Kind == rules.Expect:
 		q.seekAnswer()
+	case q.rule.Kind == rules.Assert:
+		q.showTotals()
 	default:
 		q.seekMatch()
 	}
@@ -141,19 +146,12 @@ func (q *inquiry) showMatch() {
 	if q.finding.Outcome == verdict.Violated.String() {
 		role = schema.AsOffender
 	}
-	var names []string
-	var matched []*vertex
-	found := q.matchMessage().FindStringSubmatch(q.finding.Message)
-	for i := 1; i < len(found); i += 3 {
-		names = append(names, fmt.Sprintf("%s (%s:%s)", found[i], found[i+1], found[i+2]))
-		seq, _ := strconv.ParseUint(found[i+2], 10, 64) // the pattern allows only digits
-		if v := q.byID[event.ID{Source: found[i+1], Seq: seq}]; v != nil {
-			q.mark(v, role)
-			matched = append(matched, v)
-		}
+	names, matched := q.readEvents(q.matchMessage(), q.finding.Message)
+	for _, v := range matched {
+		q.mark(v, role)
 	}
 	switch {
-	case role != schema.AsOffender || found == nil:
+	case role != schema.AsOffender || names == nil:
 	case q.rule.Pattern.Concurrent && len(matched) == 2:
 		q.blame(schema.Matched, "%v and %v raced: no context passed either way between %s and %s.",
 			matched[0], matched[1], matched[0].source(), matched[1].source())
@@ -164,12 +162,28 @@ func (q *inquiry) showMatch() {
 	}
 }
 
+// eventInMessage is how a monitor's message names an event: by its type, source and seq.
+const eventInMessage = `(.+?) \((.+?):(\d+)\)`
+
+// readEvents returns the names of the events in a message of some form, and those of them that the graph has.
+func (q *inquiry) readEvents(form *regexp.Regexp, message string) (names []string, known []*vertex) {
+	found := form.FindStringSubmatch(message)
+	for i := 1; i < len(found); i += 3 {
+		names = append(names, fmt.Sprintf("%s (%s:%s)", found[i], found[i+1], found[i+2]))
+		seq, _ := strconv.ParseUint(found[i+2], 10, 64) // the form allows only digits
+		if v := q.byID[event.ID{Source: found[i+1], Seq: seq}]; v != nil {
+			known = append(known, v)
+		}
+	}
+	return names, known
+}
+
 // matchMessage reads the monitor's message for a match: a type, a source and a seq for each step.
 func (q *inquiry) matchMessage() *regexp.Regexp {
 	if q.messages[q.rule] == nil {
 		var steps []string
 		for _, step := range slices.Concat(q.rule.Pattern.Chains...) {
-			text := `(.+?) \((.+?):(\d+)\)`
+			text := eventInMessage
 			if step.Not != nil {
 				text += ` -> not .+?`
 			}
@@ -212,6 +226,10 @@ func (q *inquiry) showUnknown() {
 		return v != nil
 	}
 	if unknown(q.rule.When, func(v *vertex) bool { return v == q.trigger }) {
+		return
+	}
+	if q.rule.Kind == rules.Assert {
+		q.showTotals()
 		return
 	}
 	for _, step := range slices.Concat(q.rule.Pattern.Chains...) {

@@ -22,7 +22,7 @@ func (q *inquiry) eventsOf(term *rules.Term) *termEvents {
 	}
 	t := &termEvents{}
 	for _, v := range q.order {
-		if v.event == nil || !slices.Contains(term.Types, v.Type) {
+		if v.event == nil || !term.HasType(v.Type) {
 			continue
 		}
 		truth := q.evaluator.Guard(term.Guard, v.event.Attrs)
@@ -77,8 +77,9 @@ func in(set *big.Int) func(*vertex) bool {
 }
 
 // clearBefore returns the events in the past of target that no event of a "not" term separates from it.
+// A term that reads other events is left to seekBarrier.
 func (q *inquiry) clearBefore(target *vertex, not *rules.Term) *big.Int {
-	if not == nil {
+	if not == nil || not.Tied() {
 		return target.past
 	}
 	shadow := new(big.Int)
@@ -105,6 +106,23 @@ func (q *inquiry) prefix(chain rules.Chain) *big.Int {
 		q.prefixes[term] = ends
 	}
 	return q.prefixes[term]
+}
+
+// guardWithTies evaluates all of a term's guard for an event, given the attributes of the bound names.
+func (q *inquiry) guardWithTies(term *rules.Term, v *vertex, bound map[string][]byte) rules.Truth {
+	return min(q.evaluator.Guard(term.Guard, v.event.Attrs), q.evaluator.Ties(term.Guard, v.event.Attrs, bound))
+}
+
+// loadArgs gives the evaluator the arguments of a check that reads only the trigger and one other event.
+func (q *inquiry) loadArgs(check *rules.Check, other pick) {
+	q.evaluator.Args = nil
+	for _, arg := range check.Args {
+		p := other
+		if arg.Level == rules.Trigger {
+			p = pick{q.rule.When, q.trigger}
+		}
+		q.evaluator.Args = append(q.evaluator.Args, new(rules.ParseValue(p.term.Paths[arg.Path].Extract(p.event.Attrs))))
+	}
 }
 
 func guardValues(term *rules.Term, v *vertex) string {

@@ -21,7 +21,7 @@ func (m *Monitor) tidy() {
 func (m *Monitor) compact() {
 	old := m.log
 	m.log = make([]byte, 0, cap(old)/2+len(old)/2)
-	m.log = append(m.begin(tagFlags), byte(m.flags))
+	m.log = codec.Uint(m.begin(tagFlags), m.flags)
 	for _, p := range m.pieces.list {
 		m.log = m.appendPiece(p)
 	}
@@ -29,7 +29,7 @@ func (m *Monitor) compact() {
 	m.compactSteps(old)
 	for _, w := range m.waiting.waiters {
 		if !w.left {
-			m.log = append(m.beginWait(old[w.start], w.at, w.digest, w.deadline), old[w.body.start:w.body.end]...)
+			m.log = append(m.beginWait(old[w.start], w.at, w.digest, w.deadline, w.time), old[w.body.start:w.body.end]...)
 		}
 	}
 	for _, at := range m.waiting.drops {
@@ -43,8 +43,8 @@ func (m *Monitor) compact() {
 			m.log = m.appendOpen(in)
 		}
 	}
-	for rule := range m.instances.violated.members() {
-		m.log = codec.Uint(m.begin(tagViolated), rule)
+	for rule := range m.instances.decided.members() {
+		m.log = codec.Uint(m.begin(tagDecided), rule)
 	}
 	m.compactDigests()
 	compacted := m.log
@@ -103,7 +103,7 @@ func (m *Monitor) compactDigests() {
 		} else {
 			b = appendPlace(b, place{int(d.source) + 1, d.seq})
 		}
-		b = codec.Fixed32(b, d.value)
+		b = m.format.appendDigest(b, d.value)
 	}
 	m.log = b
 }

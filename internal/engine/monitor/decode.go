@@ -14,7 +14,7 @@ const (
 	// maxLog is far above any state that a monitor writes, and keeps offsets within 32 bits.
 	maxLog = 1 << 30
 	// digestGarbage is about what a compaction saves for a digest that is no longer needed.
-	digestGarbage = 5
+	digestGarbage = 7
 )
 
 // decode applies the records of the log that have not been applied yet.
@@ -25,8 +25,9 @@ func (m *Monitor) decode() error {
 	}
 	r := codec.NewReader(m.log[m.decoded:])
 	if m.decoded == 0 && r.Len() > 0 {
-		if v := r.Byte(); v != version {
-			return fmt.Errorf("format version %d is not supported", v)
+		m.format = format(r.Byte())
+		if m.format != newestFormat && m.format != untrackedFormat {
+			return fmt.Errorf("format version %d is not supported", m.format)
 		}
 	}
 	for r.Len() > 0 {
@@ -72,7 +73,7 @@ func (m *Monitor) decodeNameApart(r *codec.Reader) {
 	if h.apartNames = append(h.apartNames, apartName{len(h.sources), number}); len(h.apartNames) == 1 {
 		h.findName = m.findName
 	}
-	h.sources = append(h.sources, source{first: r.Fixed32()})
+	h.sources = append(h.sources, source{first: m.format.readDigest(r)})
 }
 
 func (m *Monitor) decodeReady(r *codec.Reader, tag byte) {
@@ -92,7 +93,7 @@ func (m *Monitor) decodeReady(r *codec.Reader, tag byte) {
 	}
 	at := m.advance(h.previous)
 	if tag&noDigest == 0 {
-		m.remember(at, r.Fixed32())
+		m.remember(at, m.format.readDigest(r))
 	}
 	if tag&stepBits != 0 {
 		m.decodeStep(r, at.source, tag&stepBits)
@@ -115,7 +116,7 @@ func (m *Monitor) advance(source int) place {
 	return at
 }
 
-func (m *Monitor) remember(at place, digest uint32) {
+func (m *Monitor) remember(at place, digest uint64) {
 	if len(m.history.recent) >= recentDigests {
 		m.garbage += digestGarbage
 	}
@@ -182,7 +183,7 @@ func (m *Monitor) decodeFact(r *codec.Reader, s *step) {
 	f := fact{typ: int32(i)}
 	if s.tag&factBits == markedFact {
 		f.marks = m.offset(r)
-		r.Take(typ.Kept)
+		r.Take(m.format.keptOf(typ).Span)
 	}
 	f.values = m.offset(r)
 	skipValues(r, typ)
@@ -204,7 +205,7 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 		m.flags |= flags(r.Below(int(allFlags) + 1))
 	case tagSource:
 		if i := m.decodeSource(r); i != none {
-			h.sources[i].first = r.Fixed32()
+			h.sources[i].first = m.format.readDigest(r)
 		}
 	case tagPiece:
 		p := piece{r.Below(maxLog), r.Fixed64()}
@@ -229,10 +230,12 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 			m.instances.settle(i)
 			m.garbage += 6
 		}
-	case tagViolated:
+	case tagDecided:
 		if i := index(r, len(m.rules.Rules)); i != none {
-			m.instances.violated.add(i)
+			m.instances.decided.add(i)
 		}
+	case tagTime:
+		m.nextTime = time.Unix(int64(r.Uint()), int64(r.Below(int(time.Second))))
 	case tagRun:
 		m.decodeRun(r)
 	case tagAgain:
@@ -264,13 +267,19 @@ func decodeDeadline(r *codec.Reader) time.Duration {
 	return time.Duration(d)
 }
 
+func (m *Monitor) takeTime() time.Time {
+	t := m.nextTime
+	m.nextTime = time.Time{}
+	return t
+}
+
 func (m *Monitor) decodeWait(r *codec.Reader, tag byte) {
-	w := waiter{start: m.offset(r) - 1}
+	w := waiter{start: m.offset(r) - 1, time: m.takeTime()}
 	var ok bool
 	if w.at, ok = m.decodeAbsent(r); !ok {
 		return
 	}
-	w.digest, w.deadline = r.Fixed32(), decodeDeadline(r)
+	w.digest, w.deadline = m.format.readDigest(r), decodeDeadline(r)
 	w.body.start = m.offset(r)
 	if i := r.Below(len(m.rules.Types) + 1); i > 0 {
 		typ := m.rules.Types[i-1]
@@ -310,7 +319,7 @@ func (m *Monitor) decodeEdges(r *codec.Reader, tag byte) edgeReader {
 }
 
 func (m *Monitor) decodeOpen(r *codec.Reader, tag byte) {
-	in := instance{rule: index(r, len(m.rules.Rules)), fact: r.Below(len(m.history.facts)+1) - 1, deadline: decodeDeadline(r)}
+	in := instance{rule: index(r, len(m.rules.Rules)), fact: r.Below(len(m.history.facts)+1) - 1, deadline: decodeDeadline(r), triggered: m.takeTime()}
 	if tag == tagAnswered {
 		in.answer = cmp.Or(r.View(), m.instances.lastAnswer)
 		m.instances.lastAnswer = in.answer
@@ -373,7 +382,7 @@ func (m *Monitor) decodeRecent(r *codec.Reader) {
 		} else if d.seq++; len(h.recent) == 0 {
 			r.Fail()
 		}
-		d.value = r.Fixed32()
+		d.value = m.format.readDigest(r)
 		h.recent = append(h.recent, d)
 	}
 }

@@ -53,7 +53,7 @@ func (m *Monitor) judgeAwaited(role *rules.Role) {
 	s.picks[0], s.answers = m.pickCurrent(role), s.answers[:0]
 	triggers := m.triggersOf(rule)
 	oldest, complete := max(m.instances.list[m.instances.first].fact, 0), true
-	if rule.Where == nil && len(m.history.words) == 0 && m.current.links.spelled == nil {
+	if rule.Where == nil && m.current.time.IsZero() && len(m.history.words) == 0 && m.current.links.spelled == nil {
 		m.answerAll(triggers, oldest)
 	} else {
 		complete = m.answerPassing(triggers, rule, oldest)
@@ -62,7 +62,7 @@ func (m *Monitor) judgeAwaited(role *rules.Role) {
 	for _, i := range s.answers {
 		m.sayMatch(rule, s.plan)
 		if f := m.instances.list[i].fact; m.putsOff() {
-			m.commit(m.appendOpen(instance{rule.Index, f, atOnce, m.out.take()}))
+			m.commit(m.appendOpen(instance{rule: rule.Index, fact: f, deadline: atOnce, answer: m.out.take()}))
 		} else {
 			m.give(rule.Name, m.history.factID(f), verdict.Satisfied, verdict.Match)
 		}
@@ -94,7 +94,7 @@ func (m *Monitor) answerAll(x *triggerIndex, oldest int) {
 	}
 }
 
-// answerPassing lists those that also pass the rule's checks. It returns false if it ran out of work.
+// answerPassing lists those that also pass the rule's checks, and whose time has not run out. It returns false if it ran out of work.
 func (m *Monitor) answerPassing(x *triggerIndex, rule *rules.Rule, oldest int) bool {
 	s, current := &m.search, len(m.history.facts)
 	c := &s.spare
@@ -112,6 +112,10 @@ func (m *Monitor) answerPassing(x *triggerIndex, rule *rules.Rule, oldest int) b
 		if s.exhausted() {
 			return false
 		}
+		s.evaluator.Work += candidateWork
+		if rule.TooLate(m.instances.list[i].triggered, m.current.time) {
+			continue
+		}
 		m.pickFact(&s.trigger, rule.When, f)
 		switch check := m.failedCheck(0); {
 		case check == nil:
@@ -128,9 +132,9 @@ func (m *Monitor) answerPassing(x *triggerIndex, rule *rules.Rule, oldest int) b
 // openExpectations opens the expect instances of the current event, which is the latest fact if it has any.
 func (m *Monitor) openExpectations() {
 	c := &m.current
-	for i, role := range c.typ.Roles[:c.typ.Kept] {
-		if c.triggers(role) && c.guards[i] == rules.True {
-			m.commit(m.appendOpen(instance{rule: role.Rule.Index, fact: len(m.history.facts) - 1, deadline: later(c.now, role.Rule.Within)}))
+	for _, role := range c.typ.KeptUntracked.Roles {
+		if c.triggers(role) && c.guards[role.Index] == rules.True {
+			m.commit(m.appendOpen(instance{rule: role.Rule.Index, fact: len(m.history.facts) - 1, deadline: later(c.now, role.Rule.Within), triggered: c.time}))
 		}
 	}
 }

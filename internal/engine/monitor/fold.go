@@ -2,7 +2,6 @@ package monitor
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
 	"rove.example/rove/internal/engine/rules"
@@ -18,8 +17,10 @@ type arrival struct {
 
 	id     event.ID
 	at     place // the source is none if it is new
-	digest uint32
-	edges  []place
+	digest uint64
+	// time is zero unless the event is replayed, and "within" may be measured by it.
+	time  time.Time
+	edges []place
 	// waited says that the event was not ready when it arrived, and closed that its instances
 	// got their verdicts while it waited.
 	waited, closed bool
@@ -33,7 +34,7 @@ type arrival struct {
 	steps  []int32 // the steps that give its past, with its source's previous one
 	links  links
 	values []rules.Value
-	marks  []mark // for each kept role
+	marks  []mark // for each role up to the last kept one
 
 	past, needed set    // scratch memory for dropImplied
 	read         set    // for findRead
@@ -41,12 +42,12 @@ type arrival struct {
 }
 
 // recordOverhead is at least the size of a record without its names, values and edges.
-const recordOverhead = 48
+const recordOverhead = 64
 
 // take folds an event that has not arrived before.
 func (m *Monitor) take(e *event.Event, at place) {
 	c, h := &m.current, &m.history
-	c.id, c.at, c.digest, c.waited, c.closed = e.ID, at, uint32(e.Digest), false, false
+	c.id, c.at, c.digest, c.waited, c.closed = e.ID, at, m.format.digestOf(e.Digest), false, false
 	m.classify(e)
 
 	ready := e.Seq == h.readyCount(at.source)+1
@@ -95,9 +96,13 @@ func (m *Monitor) forget() {
 // classify evaluates the event's guards and picks out the attributes that "where" may read.
 func (m *Monitor) classify(e *event.Event) {
 	c := &m.current
-	c.guards, c.raw, c.piece = c.guards[:0], c.raw[:0], none
-	if c.typ = m.rules.Type(e.Type); c.typ == nil {
+	c.guards, c.raw, c.piece, c.time = c.guards[:0], c.raw[:0], none, time.Time{}
+	c.typ = m.rules.Type(e.Type)
+	if c.typ == nil {
 		return
+	}
+	if e.Replayed && c.typ.Timed && len(e.Time) > 0 {
+		c.time = e.Instant()
 	}
 	for _, role := range c.typ.Roles {
 		c.guards = append(c.guards, m.search.evaluator.Guard(role.Term.Guard, e.Attrs))
@@ -229,8 +234,8 @@ func (m *Monitor) endInstances(reason verdict.Reason, message string) {
 // attributes that only the event's own instances read.
 func (m *Monitor) worthKeeping(own int32) bool {
 	c := &m.current
-	kept := c.typ.Roles[:c.typ.Kept]
-	if !slices.ContainsFunc(c.guards[:len(kept)], func(g rules.Truth) bool { return g != rules.False }) {
+	kept := m.format.keptOf(c.typ).Roles
+	if !m.isWanted(kept) {
 		return false
 	}
 	c.findRead(kept)
@@ -257,14 +262,33 @@ func (m *Monitor) worthKeeping(own int32) bool {
 	}
 }
 
+// isWanted reports whether the current event may match one of the roles. Once the history is half full, it keeps no
+// trigger just for the sake of forbidden events that may come unlinked. So a long-lived key meets no limit until one comes.
+func (m *Monitor) isWanted(roles []*rules.Role) bool {
+	tracked := false
+	for _, role := range roles {
+		switch guard := m.current.guards[role.Index]; {
+		case role.Tracked && role.Rule.Kind == rules.Forbid:
+			tracked = tracked || guard == rules.True && m.tracks(role.Rule)
+		case guard != rules.False:
+			return true
+		}
+	}
+	if tracked && m.history.halfFull() {
+		m.raise(forgotTriggers)
+		return false
+	}
+	return tracked
+}
+
 // resembles reports whether fact f has the current event's type, guards and values.
 func (m *Monitor) resembles(f int) bool {
 	c := &m.current
 	if m.typeOf(f) != c.typ {
 		return false
 	}
-	for i := range c.typ.Kept {
-		if m.markOf(f, i).truth(guardLayer) != c.guards[i] {
+	for _, role := range m.format.keptOf(c.typ).Roles {
+		if m.markOf(f, role.Index).truth(guardLayer) != c.guards[role.Index] {
 			return false
 		}
 	}

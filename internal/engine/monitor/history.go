@@ -66,7 +66,7 @@ type source struct {
 	name  string // aliases the log or a piece
 	ready uint64 // the events up to this seq are ready
 	top   uint64 // the highest seq that arrived or was dropped
-	first uint32 // the digest of seq 1
+	first uint64 // the digest of seq 1
 	last  int32  // the latest step
 }
 
@@ -96,7 +96,7 @@ type fact struct {
 type digest struct {
 	seq    uint64
 	source int32
-	value  uint32
+	value  uint64
 }
 
 // A map finds a name faster than a scan of manySources, and costs about manyScans to build.
@@ -244,8 +244,10 @@ func (h *history) addParent(s *step, parent int) {
 // full reports whether another step would pass a limit.
 func (h *history) full() bool { return len(h.steps) >= maxSteps || h.area >= maxWords }
 
+func (h *history) halfFull() bool { return len(h.steps) >= maxSteps/2 || h.area >= maxWords/2 }
+
 // remember notes the digest of an event that has just arrived.
-func (h *history) remember(at place, value uint32) {
+func (h *history) remember(at place, value uint64) {
 	if at.seq == 1 {
 		h.sources[at.source].first = value
 	}
@@ -258,7 +260,7 @@ func (h *history) latestDigests() []digest { return h.recent[max(0, len(h.recent
 func (m *Monitor) arrived(at place) bool { return m.history.isReady(at) || m.waiting.find(at) != none }
 
 // digest returns the digest of an event that has arrived, if it is still known.
-func (m *Monitor) digest(at place) (value uint32, known bool) {
+func (m *Monitor) digest(at place) (value uint64, known bool) {
 	if w := m.waiting.find(at); w != none {
 		return m.waiting.waiters[w].digest, true
 	}
@@ -271,6 +273,15 @@ func (m *Monitor) digest(at place) (value uint32, known bool) {
 		}
 	}
 	return 0, false
+}
+
+// conflicts reports whether e differs from the event that has arrived at its place, as far as that is known.
+func (m *Monitor) conflicts(e *event.Event, at place) bool {
+	first, known := m.digest(at)
+	if !known || e.Dropped || first == m.format.digestOf(e.Digest) {
+		return false
+	}
+	return m.format != untrackedFormat || first != m.format.digestOf(e.RoundedDigest())
 }
 
 // intern returns the index of the named source, which it adds if need be.

@@ -20,13 +20,15 @@ type instance struct {
 	deadline   time.Duration // 0 once it is settled
 	// answer, if set, says that the instance is satisfied. It is the message of a verdict that was put off.
 	answer string
+	// triggered is the trigger's own time, if it has one that counts.
+	triggered time.Time
 }
 
 type instances struct {
 	list []instance
 	// count counts those that are open. None lies before first.
 	count, first int
-	violated     set   // of never rules, by index
+	decided      set   // the rules whose instance with no trigger has its verdict
 	doubts       []int // the instances of never rules
 	// lastAnswer is the latest in the log. One event may answer thousands of instances with the same words.
 	lastAnswer string
@@ -34,7 +36,7 @@ type instances struct {
 
 func (s *instances) reset() {
 	s.lastAnswer = ""
-	s.list, s.violated, s.doubts, s.count, s.first = s.list[:0], s.violated[:0], s.doubts[:0], 0, 0
+	s.list, s.decided, s.doubts, s.count, s.first = s.list[:0], s.decided[:0], s.doubts[:0], 0, 0
 }
 
 func (s *instances) settle(i int) {
@@ -59,10 +61,13 @@ func (s *instances) doubt(rule *rules.Rule) int {
 
 func (m *Monitor) settle(i int) { m.commit(codec.Uint(m.begin(tagSettle), i)) }
 
+func (m *Monitor) decide(rule *rules.Rule) { m.commit(codec.Uint(m.begin(tagDecided), rule.Index)) }
+
 // judge gives the verdicts that the current event decides, and works out its marks.
 func (m *Monitor) judge() {
 	c := &m.current
 	c.marks = c.marks[:0]
+	span := m.format.keptOf(c.typ).Span
 	for i, role := range c.typ.Roles {
 		guard := c.guards[i]
 		k := newMark(guard, guard, guard)
@@ -75,8 +80,15 @@ func (m *Monitor) judge() {
 		case role.Use == rules.AsAwaited && guard == rules.True:
 			m.judgeAwaited(role)
 		}
-		if i < c.typ.Kept {
+		if k == sureMark && m.tracks(role.Rule) {
+			m.track(role)
+		}
+		switch {
+		case i >= span:
+		case role.Kept():
 			c.marks = append(c.marks, k)
+		default:
+			c.marks = append(c.marks, sureMark) // nothing reads it, and it may spare the record its marks
 		}
 	}
 }
@@ -88,9 +100,18 @@ func (m *Monitor) judgeTrigger(role *rules.Role, guard rules.Truth) {
 		m.give(rule.Name, id, verdict.Inconclusive, verdict.RuleError)
 		return
 	}
-	if rule.Kind == rules.Expect {
-		return
+	switch rule.Kind {
+	case rules.Expect: // its instance opens once the trigger is recorded
+	case rules.Assert:
+		m.judgeAssertion(role)
+	default:
+		m.judgePattern(role)
 	}
+}
+
+// judgePattern gives the verdict of a require or forbid rule on the current event, a sure trigger.
+func (m *Monitor) judgePattern(role *rules.Role) {
+	rule, id := role.Rule, m.current.id
 	found, plan := m.matchBefore(role)
 	onMatch, onNoMatch := verdict.Satisfied, verdict.Violated
 	if rule.Kind == rules.Forbid {
@@ -123,7 +144,7 @@ func (m *Monitor) overran(rule *rules.Rule) string {
 // judgeStep returns the current event's mark for a term of a pattern, and checks a never rule.
 func (m *Monitor) judgeStep(role *rules.Role, guard rules.Truth) mark {
 	rule, term := role.Rule, role.Term
-	if rule.Kind == rules.Never && m.instances.violated.has(rule.Index) {
+	if rule.Kind == rules.Never && m.instances.decided.has(rule.Index) {
 		return newMark(guard, guard, guard)
 	}
 	prefix := m.narrow(term.Prefix, role, guard)
@@ -159,7 +180,7 @@ func (m *Monitor) judgeNever(role *rules.Role, bound rules.Truth) {
 	case found == rules.True:
 		m.sayMatch(rule, role.Term.Whole)
 		m.give(rule.Name, event.ID{}, verdict.Violated, verdict.Match)
-		m.commit(codec.Uint(m.begin(tagViolated), rule.Index))
+		m.decide(rule)
 		if i := m.instances.doubt(rule); i != none {
 			m.settle(i)
 		}

@@ -71,6 +71,16 @@ func appendName(b []byte, id event.ID) []byte {
 
 func name(id event.ID) string { return string(appendName(nil, id)) }
 
+// sayEvent names a fact, or the current event.
+func (m *Monitor) sayEvent(f int) {
+	typ, id := m.current.typ, m.current.id
+	if f < len(m.history.facts) {
+		typ, id = m.typeOf(f), m.history.factID(f)
+	}
+	m.out.say(clip(typ.Label), " (")
+	m.out.text = append(appendName(m.out.text, id), ')')
+}
+
 // sayMatch names the events of the match that the search has just found with plan.
 func (m *Monitor) sayMatch(rule *rules.Rule, plan *rules.Plan) {
 	o := &m.out
@@ -81,17 +91,15 @@ func (m *Monitor) sayMatch(rule *rules.Rule, plan *rules.Plan) {
 			for plan.Levels[level].Term != step.Term {
 				level++
 			}
-			typ, id := m.current.typ, m.current.id
-			if f := m.search.picks[level].fact; f < len(m.history.facts) {
-				typ, id = m.typeOf(f), m.history.factID(f)
-			}
-			o.say(separator, clip(typ.Label), " (")
-			o.text = append(appendName(o.text, id), ')')
-			if separator = " -> "; step.Not != nil {
+			o.say(separator)
+			m.sayEvent(m.search.picks[level].fact)
+			separator = " -> "
+			if step.Not != nil {
 				o.say(" -> not ", clip(step.Not.Label))
 			}
 		}
-		if separator = ", "; rule.Pattern.Concurrent {
+		separator = ", "
+		if rule.Pattern.Concurrent {
 			separator = " || "
 		}
 	}
@@ -117,6 +125,8 @@ func (m *Monitor) sayNoMatch(rule *rules.Rule) {
 	switch {
 	case rule.Pattern.Concurrent:
 		o.say("its past has no concurrent ", clip(chains[0][0].Term.Label), " and ", clip(chains[1][0].Term.Label))
+	case slices.ContainsFunc(rule.Terms(), (*rules.Term).Tied):
+		o.say("its past has no match of ", clip(rule.Pattern.String()))
 	case len(chains) > 1:
 		o.say("its past has no separate event for every term")
 	default:
@@ -155,7 +165,7 @@ func (m *Monitor) sayBrokenChain(rule *rules.Rule, chain rules.Chain) bool {
 		return true
 	}
 	last := chain[len(chain)-1]
-	if last.Not == nil || m.inPast(m.matching(last.Term, prefixLayer, false), m.matching(last.Not, guardLayer, true)) {
+	if last.Not == nil || last.Not.Tied() || m.inPast(m.matching(last.Term, prefixLayer, false), m.matching(last.Not, guardLayer, true)) {
 		return false
 	}
 	o.say(clip(last.Term.Label), " was followed by ", clip(last.Not.Label), " in its past")

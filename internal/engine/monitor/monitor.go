@@ -62,8 +62,11 @@ type Monitor struct {
 	decoded int    // how much of log the fields below reflect
 	kept    int    // how much of log the caller already has
 	garbage int    // about how much of log a compaction would save
+	format  format
 	flags   flags
 	events  uint64
+	// nextTime is for the next record.
+	nextTime time.Time
 
 	pieces    pieces
 	history   history
@@ -107,6 +110,7 @@ func (m *Monitor) Extend(suffix []byte) error {
 // reset makes m newborn, but leaves its undrained verdicts.
 func (m *Monitor) reset() {
 	m.log, m.decoded, m.kept, m.garbage, m.flags, m.events = m.log[:0], 0, 0, 0, 0, 0
+	m.format, m.nextTime = newestFormat, time.Time{}
 	m.pieces.list, m.pieces.bytes = m.pieces.list[:0], 0
 	m.history.reset()
 	m.waiting.reset()
@@ -126,7 +130,7 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 	at, result := place{m.history.find(e.Source), e.Seq}, Taken
 	switch {
 	case m.arrived(at):
-		if digest, known := m.digest(at); !e.Dropped && known && digest != uint32(e.Digest) && digest != uint32(e.RoundedDigest()) {
+		if m.conflicts(e, at) {
 			m.mark(verdict.Conflict, "event "+name(e.ID)+" arrived again with another type, after or attrs; the first one stands")
 			return Conflict
 		}

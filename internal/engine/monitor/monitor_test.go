@@ -38,7 +38,7 @@ func TestParcel(t *testing.T) {
 		"r3 satisfied: no seized in its past",
 		"r3 satisfied: no seized in its past",
 	}
-	if !slices.Equal(got, want) || m.Summary() != (Summary{Events: 12, Ended: true}) || len(state) > 160 {
+	if !slices.Equal(got, want) || m.Summary() != (Summary{Events: 12, Ended: true}) || len(state) > 185 {
 		t.Errorf("%q, %+v, %d bytes", got, m.Summary(), len(state))
 	}
 }
@@ -75,7 +75,7 @@ func TestReadsFirstFormat(t *testing.T) {
 
 func TestDamagedState(t *testing.T) {
 	var m Monitor
-	for state, want := range map[string]string{"\x02": "version 2", firstFormat[:5]: "malformed", "\x01\xff": "malformed", "\x01\x00": "malformed"} {
+	for state, want := range map[string]string{"\x03": "version 3", firstFormat[:5]: "malformed", "\x01\xff": "malformed", "\x01\x00": "malformed"} {
 		if err := m.Load(compile(t, parcelRules...), "k", []byte(state)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: %v", state, err)
 		}

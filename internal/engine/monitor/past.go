@@ -90,6 +90,19 @@ func (m *Monitor) pastOf(r *row, anchor, band int) {
 	r.flip(band, anchor)
 }
 
+// happenedBefore reports whether one fact is in the past of another.
+func (m *Monitor) happenedBefore(f, later int) bool {
+	switch {
+	case f >= later:
+		return false
+	case !m.history.large():
+		return m.smallPastOf(later)>>f&1 != 0
+	}
+	var past row
+	m.pastOf(&past, later, f/bandSize)
+	return set(past[:]).has(f % bandSize)
+}
+
 // smallPastOf returns the facts of the first block that happened before an anchor.
 func (m *Monitor) smallPastOf(anchor int) uint64 {
 	h := &m.history

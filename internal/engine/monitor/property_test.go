@@ -34,6 +34,9 @@ func (g *generator) oneOf(options ...string) string { return options[g.IntN(len(
 
 func (g *generator) term(mayBind bool) string {
 	term := g.oneOf("a", "a", "b", "b", "c", "(a | b)", "(b | c)")
+	if g.chance(5) {
+		term = "(*)"
+	}
 	if g.chance(20) {
 		term += g.oneOf("[attrs.n > 0]", "[attrs.ok]", "[has(attrs.ok) && attrs.n != 1]", "[attrs.n / 2 < 1 || attrs.ok]")
 	}
@@ -42,6 +45,31 @@ func (g *generator) term(mayBind bool) string {
 		term += " as " + g.names[len(g.names)-1]
 	}
 	return term
+}
+
+// notTerm may read names, for each of which it writes a "?".
+func (g *generator) notTerm() string {
+	if g.chance(60) {
+		return g.term(false)
+	}
+	return g.oneOf("a", "b", "(b | c)", "*") + g.oneOf(
+		"[attrs.n == ?.n]", "[attrs.n == ?.n]", "[attrs.ok && attrs.n > ?.n]", "[?.ok || attrs.n + ?.n == 2]", "[?.n > 0]", "[attrs.n != ?.n && attrs.n <= ?.n]")
+}
+
+func (g *generator) total() string {
+	typ := `"` + g.oneOf("a", "a", "b", "c", "*") + `"`
+	if g.chance(40) {
+		return "count(" + typ + g.oneOf("", "", ", attrs.ok", ", attrs.n == ?.n", ", attrs.ok && attrs.n < ?.n", ", attrs.n * 0.1 + 0.2 == 0.3") + ")"
+	}
+	return g.oneOf("sum", "sum", "min", "max") + "(" + typ + ", " + g.oneOf("attrs.n", "attrs.n", "attrs.n * 0.1", "attrs.n / 3", "attrs.n - ?.n", "has(attrs.n) ? attrs.n : 0") + ")"
+}
+
+func (g *generator) assertion() string {
+	form := g.oneOf("T <= T", "T == T", "T % 2 == 0", "T * 10 % 3 < 1", "T + T > ?.n * 2", "T < 3 || ?.ok", "T > 1 && T != 2")
+	for strings.Contains(form, "T") {
+		form = strings.Replace(form, "T", g.total(), 1)
+	}
+	return "'" + form + "'"
 }
 
 func (g *generator) pattern(maxTerms int, lastNot bool) string {
@@ -53,7 +81,7 @@ func (g *generator) pattern(maxTerms int, lastNot bool) string {
 		text += g.term(true)
 		chainEnds := left == 0 || g.chance(40)
 		if g.chance(30) && (lastNot || !chainEnds) {
-			text += " -> not " + g.term(false)
+			text += " -> not " + g.notTerm()
 		}
 		if left > 0 && chainEnds {
 			text += ", "
@@ -67,13 +95,18 @@ func (g *generator) pattern(maxTerms int, lastNot bool) string {
 func (g *generator) rule(maxTerms int) string {
 	g.names = nil
 	var spec string
-	switch kind := g.oneOf("require", "require", "forbid", "never", "expect"); kind {
+	switch kind := g.oneOf("require", "require", "forbid", "forbid", "never", "expect", "assert"); kind {
+	case "assert":
+		return "when: " + g.term(false) + " as t; assert: " + strings.ReplaceAll(g.assertion(), "?.", "t.") + g.oneOf("", "", "; unordered: ignore")
 	case "never":
 		spec = "never: " + g.pattern(maxTerms, false)
 	case "expect":
 		spec = "when: " + g.term(true) + "; expect: " + g.term(true) + "; within: 1h"
 	default:
 		spec = "when: " + g.term(true) + "; " + kind + ": " + g.pattern(maxTerms, true)
+	}
+	for strings.Contains(spec, "?.") {
+		spec = strings.Replace(spec, "?", g.oneOf(append(slices.Clone(g.names), "attrs")[:max(len(g.names), 1)]...), 1)
 	}
 	if len(g.names) == 0 || g.chance(20) {
 		return spec
@@ -123,10 +156,10 @@ func (g *generator) history(n int, faulty bool) (events []event.Event) {
 	if n > 100 && g.chance(70) {
 		links = 1 + g.IntN(20)
 	}
-	source, typ, attrs := 0, "a", "{}"
+	source, typ, attrs, timed := 0, "a", "{}", g.chance(50)
 	for range n {
 		if !g.chance(runs) {
-			source, typ, attrs = g.IntN(len(counts)), g.oneOf("a", "a", "b", "b", "c", "other"), g.attrs(flaws)
+			source, typ, attrs = g.IntN(len(counts)), g.oneOf("a", "a", "b", "b", "c", g.oneOf("other", event.JoinType)), g.attrs(flaws)
 		}
 		var after []event.ID
 		for other, count := range counts {
@@ -140,6 +173,9 @@ func (g *generator) history(n int, faulty bool) (events []event.Event) {
 		}
 		counts[source]++
 		e := newEvent(fmt.Sprint("s", source), counts[source], typ, attrs, after...)
+		if timed && g.chance(90) {
+			e.Replayed, e.Time = g.chance(90), fmt.Append(nil, 1800*g.IntN(6))
+		}
 		if faulty && g.IntN(2*n) == 0 {
 			events = append(events, sealed(event.Event{ID: e.ID, Dropped: true}))
 			if g.chance(50) {

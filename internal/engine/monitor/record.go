@@ -11,9 +11,47 @@ import (
 	"rove.example/rove/internal/model/event"
 )
 
-// version is the first byte of every state that is not empty. Records follow, each with a tag.
-// Numbers are varints, and digests and the words of sets have a fixed width.
-const version = 1
+// format is the first byte of every state that is not empty. Records follow, each with a tag.
+// Numbers are varints, and digests and the words of sets have a fixed width. A state keeps the format that it was born with.
+type format byte
+
+const (
+	// untrackedFormat has digests of 32 bits, and keeps no triggers of forbid rules.
+	untrackedFormat format = 1
+	// newestFormat has digests of 48 bits: about one conflict in 3 × 10^14 passes for a repeat.
+	newestFormat format = 2
+)
+
+func (f format) digestBytes() int {
+	if f == untrackedFormat {
+		return 4
+	}
+	return 6
+}
+
+// digestOf returns as much of an event's digest as the format holds.
+func (f format) digestOf(whole uint64) uint64 { return whole & (1<<(8*f.digestBytes()) - 1) }
+
+func (f format) appendDigest(b []byte, digest uint64) []byte {
+	return codec.Fixed64(b, digest)[:len(b)+f.digestBytes()]
+}
+
+func (f format) readDigest(r *codec.Reader) uint64 {
+	digest := uint64(r.Fixed32())
+	if f != untrackedFormat {
+		digest |= uint64(r.Byte()) << 32
+		digest |= uint64(r.Byte()) << 40
+	}
+	return digest
+}
+
+// keptOf returns the roles in which the state keeps events of a type.
+func (f format) keptOf(typ *rules.Type) *rules.Kept {
+	if f == untrackedFormat {
+		return &typ.KeptUntracked
+	}
+	return &typ.Kept
+}
 
 // A tag below 0x80 says that a source's next event is ready. Its bits say what follows, in this order.
 const (
@@ -35,7 +73,7 @@ const (
 	// What it is for the rules. Anything makes it a step.
 	factBits   = 3 << 4
 	sureFact   = 1 << 4 // a type, and its values
-	markedFact = 2 << 4 // a type, a mark for each kept role, and its values
+	markedFact = 2 << 4 // a type, a mark for each role up to the last kept one, and its values
 	blindStep  = 3 << 4 // nothing: a limit was passed, and the event's past is not known
 
 	stepBits = edgeBits | factBits
@@ -50,7 +88,7 @@ const (
 	tagDrop                    // source, seq
 	tagOpen                    // rule, fact+1 or 0, deadline
 	tagSettle                  // instance
-	tagViolated                // a never rule
+	tagDecided                 // a rule whose instance with no trigger has its verdict
 	tagRun                     // source, count: more ready events that are not steps
 	tagAgain                   // count: more facts just like the latest step
 	tagRecent                  // count, and for each digest: source+1 and seq, or 0 for the next seq; its value
@@ -58,19 +96,21 @@ const (
 	tagNameApart               // the piece that is a source's name, digest of seq 1
 	tagWaitApart               // as tagWait, with the number of a piece in place of the edges
 	tagAnswered                // as tagOpen, and the message of its verdict, or none to repeat the last such
+	tagTime                    // seconds since 1970, nanoseconds: the time of the waiter or instance that comes next
 )
 
-type flags byte
+type flags uint16
 
 const (
-	ended       flags = 1 << iota
-	marked            // has its "*" verdict
-	forgetful         // may have lost events that were acknowledged
-	overrun           // a search for a verdict has been given up
-	costlyHints       // a search for a mark has been given up
-	abridged          // some values are abridged. Versions that cannot read those refuse this flag
-	portioned         // a Fold has been Unfinished
-	allFlags    = portioned<<1 - 1
+	ended          flags = 1 << iota
+	marked               // has its "*" verdict
+	forgetful            // may have lost events that were acknowledged
+	overrun              // a search for a verdict has been given up
+	costlyHints          // a search for a mark has been given up
+	abridged             // some values are abridged. Versions that cannot read those refuse this flag
+	portioned            // a Fold has been Unfinished
+	forgotTriggers       // a trigger of a forbid rule has not been kept
+	allFlags       = 1<<iota - 1
 )
 
 // mark holds a fact's truth values for one role, two bits for each layer. The layers after the
@@ -95,7 +135,7 @@ func (k mark) truth(l layer) rules.Truth { return rules.Truth(k>>(2*l)) & 3 }
 // begin returns the log with a new record's tag.
 func (m *Monitor) begin(tag byte) []byte {
 	if len(m.log) == 0 {
-		return append(m.log, version, tag)
+		return append(m.log, byte(m.format), tag)
 	}
 	return append(withRoom(m.log, event.MaxBytes), tag)
 }
@@ -119,7 +159,7 @@ func (m *Monitor) commit(log []byte) {
 
 func (m *Monitor) raise(f flags) {
 	if m.flags&f != f {
-		m.commit(append(m.begin(tagFlags), byte(f)))
+		m.commit(codec.Uint(m.begin(tagFlags), f))
 	}
 }
 
@@ -158,7 +198,7 @@ func (m *Monitor) writeReady(kind byte) {
 	}
 	b := m.beginReady(tag, c.at.source, h.previous, c.id.Source)
 	if !c.waited {
-		b = codec.Fixed32(b, c.digest)
+		b = m.format.appendDigest(b, c.digest)
 	}
 	switch tag & edgeBits {
 	case listedEdge:
@@ -190,17 +230,25 @@ func appendValues(b []byte, raw [][]byte) []byte {
 	return b
 }
 
-func (m *Monitor) appendSource(name string, first uint32) []byte {
-	return codec.Fixed32(codec.Bytes(m.begin(tagSource), name), first)
+func (m *Monitor) appendSource(name string, first uint64) []byte {
+	return m.format.appendDigest(codec.Bytes(m.begin(tagSource), name), first)
 }
 
-func (m *Monitor) appendNameApart(piece int, first uint32) []byte {
-	return codec.Fixed32(codec.Uint(m.begin(tagNameApart), piece), first)
+func (m *Monitor) appendNameApart(piece int, first uint64) []byte {
+	return m.format.appendDigest(codec.Uint(m.begin(tagNameApart), piece), first)
+}
+
+// noteTime appends a time, unless it is zero, for the record that follows.
+func (m *Monitor) noteTime(t time.Time) {
+	if !t.IsZero() {
+		m.log = codec.Uint(codec.Uint(m.begin(tagTime), uint64(t.Unix())), t.Nanosecond())
+	}
 }
 
 // beginWait starts the record of an unready event, up to its deadline.
-func (m *Monitor) beginWait(tag byte, at place, digest uint32, deadline time.Duration) []byte {
-	return codec.Uint(codec.Fixed32(appendPlace(m.begin(tag), at), digest), deadline)
+func (m *Monitor) beginWait(tag byte, at place, digest uint64, deadline time.Duration, happened time.Time) []byte {
+	m.noteTime(happened)
+	return codec.Uint(m.format.appendDigest(appendPlace(m.begin(tag), at), digest), deadline)
 }
 
 // writeWait records that the current event is not ready.
@@ -211,7 +259,7 @@ func (m *Monitor) writeWait(deadline time.Duration) {
 		number := m.setApart(bytes.Clone(c.encoded))
 		tag, c.encoded = tagWaitApart, codec.Uint(c.encoded[:0], number)
 	}
-	b := m.beginWait(tag, c.at, c.digest, deadline)
+	b := m.beginWait(tag, c.at, c.digest, deadline, c.time)
 	if c.typ == nil {
 		b = append(b, 0)
 	} else {
@@ -237,6 +285,7 @@ func appendEdges(b []byte, edges []place) []byte {
 func appendPlace(b []byte, at place) []byte { return codec.Uint(codec.Uint(b, at.source), at.seq) }
 
 func (m *Monitor) appendOpen(in instance) []byte {
+	m.noteTime(in.triggered)
 	fields := func(tag byte) []byte {
 		return codec.Uint(codec.Uint(codec.Uint(m.begin(tag), in.rule), in.fact+1), in.deadline)
 	}

@@ -306,7 +306,7 @@ func TestForgottenEdgeGivesNoVerdict(t *testing.T) {
 		m.Fold(&e, 0, timeout)
 	}
 	foldAll(m, script(fmt.Sprintf("s:%d b; x:1 other s:%d; y:1 t x:1; y:1 t x:1; z:1 t", seq+1, seq+1)))
-	wantVerdicts(t, m, "* limit", "r0 y:1 limit", "r0 z:1 violated", "r1 y:1 limit", "r1 z:1 satisfied")
+	wantVerdicts(t, m, "* limit", "r0 y:1 limit", "r0 z:1 violated", "r1 unordered", "r1 y:1 limit", "r1 z:1 satisfied")
 }
 
 // BenchmarkHop is the work for one event in a cluster: load the state, fold, and take the results.

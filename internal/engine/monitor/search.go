@@ -21,11 +21,18 @@ type search struct {
 	picks   []pick
 	trigger pick
 	levels  []level
+	// beside says that the match must lie beside the trigger, not in its past. See matchBeside.
+	beside   bool
+	unlinked int
+	// own is the event that a barrier or a total is looking at, and others gives those.
+	own    pick
+	others cursor
+	totals []rules.Value
 
-	spare   cursor
-	answers []int // instances
-	todo    []int32
-	rulings []ruling
+	spare, triggers cursor
+	answers         []int // instances
+	todo            []int32
+	rulings         []ruling
 
 	evaluator rules.Evaluator
 	// The search gives up when evaluator.Work passes limit.
@@ -77,6 +84,8 @@ func (b blame) levels() uint64 { return b.identity | b.attributes }
 func (b *blame) add(other blame, except uint64) {
 	b.identity, b.attributes = b.identity|other.identity&^except, b.attributes|other.attributes&^except
 }
+
+const everyLevel = ^uint64(0)
 
 // The work of trying a candidate, apart from its checks.
 const candidateWork = 4
@@ -161,12 +170,17 @@ func (m *Monitor) prepare(plan *rules.Plan, wanted rules.Truth) bool {
 	s.start(plan, wanted == rules.True)
 	for i := int(s.fixed); i < len(plan.Levels); i++ {
 		step, l := &plan.Levels[i], &s.levels[i]
-		if l.among = m.matching(step.Term, layerOf(i), s.sure); l.among.newest == none {
+		l.among = m.matching(step.Term, layerOf(i), s.sure)
+		if l.among.newest == none {
 			return false
 		}
-		if l.not, l.dropped, l.joined = nil, l.dropped[:0], false; step.Not != nil {
+		l.not, l.dropped, l.joined = nil, l.dropped[:0], false
+		if step.Not != nil {
 			// An unknown x counts against a sure match, and only a sure x counts against any.
 			l.not = m.matching(step.Not, guardLayer, !s.sure)
+		}
+		if s.beside && step.Next == rules.None {
+			m.dropForTrigger(i)
 		}
 		if i == 0 {
 			continue
@@ -176,7 +190,7 @@ func (m *Monitor) prepare(plan *rules.Plan, wanted rules.Truth) bool {
 			return false
 		}
 		for range step.Twins {
-			if m.next(&s.spare) == none {
+			if !s.beside && m.next(&s.spare) == none {
 				return false
 			}
 		}
@@ -188,7 +202,7 @@ func (m *Monitor) prepare(plan *rules.Plan, wanted rules.Truth) bool {
 func (m *Monitor) openDomain(c *cursor, i, limit int) {
 	s := &m.search
 	switch l, trigger := &s.levels[i], len(m.history.facts); {
-	case s.fixed != 0:
+	case s.fixed != 0 || s.beside:
 		m.open(c, l.among, limit, none, nil)
 	case s.plan.Levels[i].Next == rules.None:
 		m.open(c, l.among, limit, trigger, l.not)
@@ -279,7 +293,7 @@ func (m *Monitor) fill(i int) (why blame, ok bool) {
 		}
 		why.add(b, me)
 		if l.tried++; !joined && (l.tried == joinAfter || m.history.large()) {
-			why.attributes |= m.join(&l.candidates, step.Checks, step.Term, i, ^uint64(0)) &^ me
+			why.attributes |= m.join(&l.candidates, step.Checks, step.Term, i, everyLevel) &^ me
 			joined = true
 		}
 		if i == 0 && l.tried == precedentAfter && m.followsPrecedents() {
@@ -300,10 +314,20 @@ func (m *Monitor) try(i int) (why blame, ok bool) {
 	if check := m.failedCheck(i); check != nil {
 		return blame{attributes: check.Levels}, false
 	}
-	picks := m.search.picks
+	s := &m.search
+	picks, level := s.picks, &s.plan.Levels[i]
 	for j := range i {
 		if picks[j].fact == picks[i].fact {
 			return blame{identity: 1<<i | 1<<j}, false
+		}
+	}
+	// The rest of a chain lies before its last event. No fact follows the current event, nor does that follow an unlinked one.
+	if f, t := picks[i].fact, s.trigger.fact; s.beside && level.Next == rules.None && f < len(m.history.facts) && (f == t || m.happenedBefore(t, f)) {
+		return blame{identity: 1 << i}, false
+	}
+	for k := range level.Barriers {
+		if b := &level.Barriers[k]; m.barred(b) {
+			return blame{identity: b.Levels}, false
 		}
 	}
 	return m.fill(i + 1)
@@ -311,8 +335,11 @@ func (m *Monitor) try(i int) (why blame, ok bool) {
 
 // failedCheck returns the first of a level's checks that the picks do not pass, or nil.
 func (m *Monitor) failedCheck(level int) *rules.Check {
+	return m.failedOf(m.search.plan.Levels[level].Checks)
+}
+
+func (m *Monitor) failedOf(checks []rules.Check) *rules.Check {
 	s := &m.search
-	checks := s.plan.Levels[level].Checks
 	for i := range checks {
 		s.loadArgs(&checks[i], none)
 		truth := s.evaluator.Test(checks[i].Condition)
@@ -333,6 +360,10 @@ func (s *search) loadArgs(check *rules.Check, leftOut int) {
 			args = append(args, nil)
 		case arg.Level == rules.Trigger:
 			args = append(args, s.trigger.value(arg.Path))
+		case arg.Level == rules.Own:
+			args = append(args, s.own.value(arg.Path))
+		case arg.Level == rules.Totalled:
+			args = append(args, &s.totals[arg.Path])
 		default:
 			args = append(args, s.picks[arg.Level].value(arg.Path))
 		}

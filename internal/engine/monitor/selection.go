@@ -41,6 +41,7 @@ type notes struct {
 	precedents precedents
 	// triggers is for the trigger of an expect rule.
 	triggers triggerIndex
+	total    runningTotal
 }
 
 // byTerm holds a value for each term and layer, for sure matches and for possible ones.
@@ -66,6 +67,7 @@ func (s *search) notesOn(term *rules.Term, l layer, sure bool) *notes {
 		n.epoch, n.kinds = s.epoch, kinds{}
 		n.triggers.reset()
 		n.precedents.reset()
+		n.total.reset()
 	}
 	return n
 }

@@ -12,7 +12,8 @@ import (
 // waiter is an event that was not ready when it arrived. Most of it stays in its record.
 type waiter struct {
 	at     place
-	digest uint32
+	digest uint64
+	time   time.Time // see arrival
 	// deadline is 0 once the waiter is closed: it has timed out, or needs a dropped event.
 	deadline time.Duration
 	trigger  bool // it has instances
@@ -210,6 +211,7 @@ func (m *Monitor) wake(source int) {
 func (m *Monitor) recall(i int) uint32 {
 	c, w := &m.current, &m.waiting.waiters[i]
 	c.id, c.at, c.waited, c.closed = m.history.id(w.at), w.at, true, w.deadline == 0
+	c.time = w.time
 	c.awaited = max(c.awaited, c.timeout-max(w.deadline-c.now, 0))
 	c.typ, c.guards = nil, c.guards[:0]
 	r := codec.NewReader(m.log[w.body.start:])

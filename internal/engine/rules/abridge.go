@@ -72,7 +72,7 @@ func (v *Value) asJSON() (text []byte, ok bool) {
 		return nil, false
 	}
 	again := ParseValue(text)
-	return text, again.Same(v) && again.boxed().Type() == v.boxed().Type()
+	return text, again.Same(v)
 }
 
 // parseAbridged reads an abridged value.

@@ -8,13 +8,14 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	_ "time/tzdata" // so that getHours("Asia/Tokyo") does not depend on what a node has installed
 
 	"cel.dev/cel-go/cel"
 	"cel.dev/cel-go/common"
 	"cel.dev/cel-go/common/ast"
 	"cel.dev/cel-go/common/operators"
+	"cel.dev/cel-go/common/overloads"
 	"cel.dev/cel-go/common/types"
+	"cel.dev/cel-go/common/types/ref"
 	"cel.dev/cel-go/interpreter"
 )
 
@@ -23,13 +24,14 @@ const inputPrefix = "@in"
 
 // environment is CEL's standard library with arithmetic by value. It never changes once built.
 var environment = sync.OnceValues(func() (*cel.Env, error) {
-	return cel.NewEnv(slices.Concat(arithmeticFunctions(), equalityFunctions(), []cel.EnvOption{sortFunction()})...)
+	return cel.NewEnv(slices.Concat(valueFunctions(), equalityFunctions(), []cel.EnvOption{sortFunction(), cel.EnableMacroCallTracking()})...)
 })
 
 var (
 	identifier = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_]*$`)
+	decimal    = regexp.MustCompile(`^(-?)\s*([0-9]*\.?[0-9]+(?:[eE][-+]?[0-9]+)?)`)
 	reserved   = strings.Fields("as break const continue else false for function if import in let loop namespace null package return true var void while")
-	typeNames  = strings.Fields("bool bytes double int list map null_type string type uint")
+	typeNames  = strings.Fields("bool bytes list map null_type string type")
 )
 
 func isIdentifier(s string) bool { return identifier.MatchString(s) && !slices.Contains(reserved, s) }
@@ -38,12 +40,25 @@ const unknownName = "unknown name "
 
 func isUnknownName(m mistake) bool { return strings.HasPrefix(m.message, unknownName) }
 
-// compileCEL compiles an expression over the given names into one condition for each operand
+// ownName stands for the attributes of the event that a guard or a total is looking at.
+const ownName = "attrs"
+
+// scope says what an expression may read, and how it is compiled.
+type scope struct {
+	names []string
+	views bool // parts that read one attribute become views
+	// bounded limits the results of arithmetic to maxAssertDigits.
+	bounded bool
+	// assertion, if set, allows totals, and gets them.
+	assertion *Assertion
+}
+
+// compileCEL compiles an expression into one condition for each operand
 // of its outermost "&&", so that a search can test each as soon as its events are chosen.
 //
 // CEL's type checker is not used: it would refuse sums of integers and doubles, and
 // attributes have no declared types for it to check.
-func compileCEL(text string, names []string, views bool) ([]*Condition, []mistake) {
+func compileCEL(text string, s scope) ([]*Condition, []mistake) {
 	env, err := environment()
 	if err != nil {
 		return nil, []mistake{{message: "CEL is not available: " + err.Error()}}
@@ -53,7 +68,7 @@ func compileCEL(text string, names []string, views bool) ([]*Condition, []mistak
 		first := issues.Errors()[0]
 		return nil, []mistake{{byteOffset(text, first.Location), "bad CEL: " + first.Message, `write a condition such as attrs.route == "import" or p.amount >= c.duty`}}
 	}
-	c := &celCompiler{env: env, text: text, info: parsed.NativeRep().SourceInfo(), names: names, views: views}
+	c := &celCompiler{env: env, text: text, info: parsed.NativeRep().SourceInfo(), scope: s}
 	c.split(parsed.NativeRep().Expr())
 	return c.conditions, c.mistakes
 }
@@ -74,11 +89,10 @@ func byteOffset(text string, at common.Location) int {
 // celCompiler rewrites a parsed expression in place: each attribute becomes a variable of its
 // own, and each arithmetic operator a function that computes by value.
 type celCompiler struct {
-	env   *cel.Env
-	text  string
-	info  *ast.SourceInfo
-	names []string
-	views bool // parts that read one attribute become views
+	scope
+	env  *cel.Env
+	text string
+	info *ast.SourceInfo
 
 	current    *Condition
 	conditions []*Condition
@@ -86,7 +100,11 @@ type celCompiler struct {
 }
 
 func (c *celCompiler) report(e ast.Expr, message, hint string) {
-	c.mistakes = append(c.mistakes, mistake{byteOffset(c.text, c.info.GetStartLocation(e.ID())), message, hint})
+	c.mistakes = append(c.mistakes, mistake{c.offsetOf(e), message, hint})
+}
+
+func (c *celCompiler) offsetOf(e ast.Expr) int {
+	return byteOffset(c.text, c.info.GetStartLocation(e.ID()))
 }
 
 func (c *celCompiler) split(e ast.Expr) {
@@ -137,12 +155,16 @@ func (c *celCompiler) rewrite(e ast.Expr, locals []string) {
 		c.replace(e, in)
 		return
 	}
-	if c.asView(e, locals) {
+	if c.asView(e, locals) || c.asTotal(e) || asLiteralType(e) {
 		return
 	}
 	switch e.Kind() {
 	case ast.IdentKind:
-		if name := e.AsIdent(); !slices.Contains(locals, name) && !slices.Contains(typeNames, name) {
+		switch name := e.AsIdent(); {
+		case slices.Contains(locals, name) || slices.Contains(typeNames, name):
+		case numberTypeNames[name] != 0:
+			setLiteral(e, numberTypeNames[name])
+		default:
 			hint := `bind a name with "as", as in paid as p`
 			if len(c.names) > 0 {
 				hint = suggest(name, "names", c.names)
@@ -150,8 +172,8 @@ func (c *celCompiler) rewrite(e ast.Expr, locals []string) {
 			c.report(e, unknownName+strconv.Quote(name), hint)
 		}
 	case ast.LiteralKind:
-		if f, ok := e.AsLiteral().(types.Double); ok {
-			e.SetKindCase(ast.NewExprFactory().NewLiteral(e.ID(), floatNumber(float64(f)).box()))
+		if _, ok := e.AsLiteral().(types.Double); ok {
+			c.readAsWritten(e)
 		}
 	case ast.SelectKind, ast.ListKind, ast.MapKind, ast.ComprehensionKind:
 	case ast.CallKind:
@@ -164,11 +186,55 @@ func (c *celCompiler) rewrite(e ast.Expr, locals []string) {
 	for child, bound := range children(e) {
 		c.rewrite(child, slices.Concat(locals, bound))
 	}
-	if e.Kind() == ast.MapKind {
-		factory := ast.NewExprFactory()
-		e.SetKindCase(factory.NewCall(e.ID(), byValue+sortKeys, factory.NewMap(e.ID(), e.AsMap().Entries())))
-	} else if call := e.AsCall(); e.Kind() == ast.CallKind && !call.IsMemberFunction() && (isArithmetic(call.FunctionName()) && !accumulates(call) || c.equates(call)) {
-		e.SetKindCase(ast.NewExprFactory().NewCall(e.ID(), byValue+call.FunctionName(), call.Args()...))
+	c.replaceFunction(e)
+}
+
+func setLiteral(e ast.Expr, v ref.Val) { e.SetKindCase(ast.NewExprFactory().NewLiteral(e.ID(), v)) }
+
+// readAsWritten gives a literal that the parser has rounded to a double its exact value.
+func (c *celCompiler) readAsWritten(e ast.Expr) {
+	var v Value
+	if parts := decimal.FindStringSubmatch(c.text[c.offsetOf(e):]); parts != nil {
+		v = ratValue(parseRat(parts[1] + parts[2]))
+	}
+	if v.Missing() {
+		c.report(e, fmt.Sprintf("bad CEL: a number can have at most %d digits", maxDigits), "")
+		return
+	}
+	setLiteral(e, v.box())
+}
+
+// asLiteralType replaces type(1) or type(1.0) with its result, which goes by the spelling, and reports whether it did.
+func asLiteralType(e ast.Expr) bool {
+	call := e.AsCall()
+	if call.FunctionName() != overloads.TypeConvertType || len(call.Args()) != 1 || call.Args()[0].Kind() != ast.LiteralKind {
+		return false
+	}
+	typ := numberTypeNames[call.Args()[0].AsLiteral().Type().TypeName()]
+	if typ != 0 {
+		setLiteral(e, typ)
+	}
+	return typ != 0
+}
+
+// replaceFunction makes e, whose parts are rewritten, use the function that goes by value, if it needs one.
+func (c *celCompiler) replaceFunction(e ast.Expr) {
+	factory, id, call := ast.NewExprFactory(), e.ID(), e.AsCall()
+	ours := func(name string, args ...ast.Expr) ast.Expr { return factory.NewCall(id, byValue+name, args...) }
+	switch name, args := call.FunctionName(), call.Args(); {
+	case e.Kind() == ast.MapKind:
+		e.SetKindCase(ours(sortKeys, factory.NewMap(id, e.AsMap().Entries())))
+	case call.IsMemberFunction():
+		if len(args) == 1 && slices.Contains(zonedFunctions, name) {
+			e.SetKindCase(factory.NewMemberCall(id, name, ours(inZone, call.Target(), args[0])))
+		}
+	case len(args) == 2 && slices.Contains(zonedFunctions, name):
+		e.SetKindCase(factory.NewMemberCall(id, name, ours(inZone, args...)))
+	case accumulates(call):
+	case isArithmetic(name) && c.bounded:
+		e.SetKindCase(ours(withinLimit, ours(name, args...)))
+	case isArithmetic(name) || slices.Contains(orderings, name) || conversions[name] != nil && len(args) == 1 || c.equates(call):
+		e.SetKindCase(ours(name, args...))
 	}
 }
 

@@ -16,6 +16,8 @@ type input struct {
 	name string // "attrs", or a name bound with "as"
 	path Path
 	view *View // if set, the condition sees only its result
+	// total, if set, stands in place of all the above.
+	total *Total
 	// equated says that the condition only asks whether it equals another input.
 	equated bool
 }
@@ -66,24 +68,53 @@ type Evaluator struct {
 	outer, inner   activation // for a condition, and for a view
 }
 
-// Guard evaluates g on an event's attributes. A nil guard is true.
+// Guard evaluates g on an event's attributes, leaving out the parts that read other events. A nil guard is true.
 func (ev *Evaluator) Guard(g *Guard, attrs []byte) Truth {
-	result := True
 	if g == nil {
-		return result
+		return True
 	}
-	for _, c := range g.conditions {
+	return ev.testOn(g.conditions, func(string) []byte { return attrs })
+}
+
+// Ties evaluates those other parts, given the attributes of the event and of each bound name.
+func (ev *Evaluator) Ties(g *Guard, attrs []byte, bound map[string][]byte) Truth {
+	return ev.testOn(g.tied(), func(name string) []byte {
+		if name == ownName {
+			return attrs
+		}
+		return bound[name]
+	})
+}
+
+func (ev *Evaluator) testOn(conditions []*Condition, attrsOf func(name string) []byte) Truth {
+	result := True
+	for _, c := range conditions {
 		ev.values, ev.Args = slices.Grow(ev.values[:0], len(c.inputs))[:len(c.inputs)], ev.Args[:0]
 		for i, in := range c.inputs {
-			ev.values[i] = ParseValue(in.path.Extract(attrs))
+			ev.values[i] = ParseValue(in.path.Extract(attrsOf(in.name)))
 			ev.Args = append(ev.Args, &ev.values[i])
 		}
-		if result = min(result, ev.Test(c)); result == False {
+		result = min(result, ev.Test(c))
+		if result == False {
 			break
 		}
 	}
 	clear(ev.values)
 	return result
+}
+
+// evaluate returns the value of c, which has no views, on ev.Args.
+func (ev *Evaluator) evaluate(c *Condition) Value {
+	if c.shortcut != nil {
+		if v := c.shortcut.leaf(ev.Args); v != nil {
+			ev.Work += operatorWork
+			return *v
+		}
+	}
+	ev.outer.args = ev.Args
+	result, work := ev.run(c, &ev.outer)
+	ev.Work += work
+	return valueOf(result)
 }
 
 // operands returns ev.Args as c sees them, through its views. A nil argument stays nil.

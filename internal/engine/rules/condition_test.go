@@ -9,7 +9,7 @@ import (
 
 func compileGuard(t *testing.T, text string) *Guard {
 	t.Helper()
-	conditions, mistakes := compileCEL(text, []string{"attrs"}, false)
+	conditions, mistakes := compileCEL(text, scope{names: []string{ownName}})
 	if len(mistakes) > 0 {
 		t.Fatalf("%s: %v", text, mistakes)
 	}

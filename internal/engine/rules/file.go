@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/goccy/go-yaml/ast"
@@ -45,7 +46,7 @@ func (r *reader) entity(document ast.Node, set *Set) {
 		r.report(startOf(document), "a document must be a mapping", `start with "entity: NAME" and a list of rules`)
 		return
 	}
-	fields := r.known(entries, "entity", "ends", "rules")
+	fields := r.known(entries, "entity", "ends", "rules", "retain", "retain-idle")
 	e := &Entity{}
 	if f, ok := fields["entity"]; !ok {
 		r.report(startOf(document), `missing field "entity"`, `add "entity: NAME", as in the events`)
@@ -59,6 +60,15 @@ func (r *reader) entity(document ast.Node, set *Set) {
 		for _, item := range r.list(f, "write ends: [delivered, returned]") {
 			typ, _ := r.text(field{"an item of ends", startOf(item), r.resolve(item)})
 			e.Ends = append(e.Ends, typ)
+		}
+	}
+	if f, ok := fields["retain"]; ok {
+		e.Retain = r.duration(f)
+	}
+	if f, ok := fields["retain-idle"]; ok {
+		e.RetainIdle = r.duration(f)
+		if e.RetainIdle > 0 && e.RetainIdle < e.Retain {
+			r.report(f.at, "retain-idle is shorter than retain", "a key that has not ended must be kept at least as long as one that has")
 		}
 	}
 	f, ok := fields["rules"]
@@ -89,26 +99,32 @@ func (r *reader) readRule(n ast.Node, lines map[string]int) *Rule {
 		rule.Name = r.ruleName(entries[i], lines)
 	}
 	defer func() { r.rule = "" }()
-	fields := r.known(entries, "name", "when", "require", "forbid", "expect", "never", "where", "within")
+	fields := r.known(entries, "name", "when", "require", "forbid", "expect", "never", "assert", "where", "within", "unordered", "labels")
 
 	names := bindings{complete: true}
 	if f, ok := fields["when"]; ok {
 		rule.When = r.trigger(f, &names)
 	}
 	kinds := 0
-	for kind := Require; kind <= Never; kind++ {
+	for kind := Require; kind <= Assert; kind++ {
 		f, ok := fields[kind.String()]
 		if !ok {
 			continue
 		}
-		if kinds++; kinds > 1 {
+		kinds++
+		if kinds > 1 {
 			r.report(f.at, fmt.Sprintf("the rule has both %s and %s", rule.Kind, kind), "make it two rules")
 		}
-		rule.Kind, rule.Pattern = kind, r.pattern(f, kind, &names)
+		rule.Kind = kind
+		if kind == Assert {
+			rule.Assertion = r.assertion(f, names)
+		} else {
+			rule.Pattern = r.pattern(f, kind, &names)
+		}
 	}
 	switch kinds {
 	case 0:
-		r.report(at, "the rule has nothing to check", "add one of require, forbid, expect and never")
+		r.report(at, "the rule has nothing to check", "add one of require, forbid, expect, never and assert")
 		names.complete = false
 	case 1:
 		r.checkCompanions(rule.Kind, fields, at)
@@ -118,6 +134,13 @@ func (r *reader) readRule(n ast.Node, lines map[string]int) *Rule {
 	}
 	if f, ok := fields["where"]; ok {
 		rule.Where = r.where(f, names)
+	}
+	rule.Unordered = rule.Kind == Forbid || rule.Assertion != nil && len(rule.Assertion.Totals) > 0
+	if f, ok := fields["unordered"]; ok {
+		rule.Unordered = r.reportsUnordered(f) && rule.Unordered
+	}
+	if f, ok := fields["labels"]; ok {
+		rule.Labels = r.labels(f)
 	}
 	return rule
 }
@@ -134,7 +157,7 @@ func (r *reader) ruleName(f field, lines map[string]int) string {
 	return r.rule
 }
 
-// checkCompanions checks that "when" and "within" appear just where the kind needs them.
+// checkCompanions checks that the other fields appear just where the kind needs or allows them.
 func (r *reader) checkCompanions(kind Kind, fields map[string]field, at place) {
 	switch f, ok := fields["when"]; {
 	case ok && kind == Never:
@@ -147,6 +170,12 @@ func (r *reader) checkCompanions(kind Kind, fields map[string]field, at place) {
 		r.report(f.at, "within goes only with expect", "other rules look at the recorded order, not at time")
 	case !ok && kind == Expect:
 		r.report(at, `expect needs a "within"`, "add, for example, within: 10m")
+	}
+	if f, ok := fields["unordered"]; ok && kind != Forbid && kind != Assert {
+		r.report(f.at, "unordered goes only with forbid and assert", "other rules cannot pass because a link is missing")
+	}
+	if f, ok := fields["where"]; ok && kind == Assert {
+		r.report(f.at, "assert takes no where", `add the condition with "&&", or choose triggers with a guard on when`)
 	}
 }
 
@@ -166,6 +195,19 @@ func (b *bindings) add(p *patternParser, t *Term) {
 	b.complete = b.complete && !p.stopped
 }
 
+// noNames is for a guard that reads only its own event.
+var noNames = bindings{complete: true}
+
+// compile compiles an expression that may read the names, besides those of s.
+func (b *bindings) compile(text string, s scope) ([]*Condition, []mistake) {
+	s.names = slices.Concat(s.names, b.names)
+	conditions, mistakes := compileCEL(text, s)
+	if !b.complete {
+		mistakes = slices.DeleteFunc(mistakes, isUnknownName)
+	}
+	return conditions, mistakes
+}
+
 func (r *reader) trigger(f field, names *bindings) *Term {
 	text, ok := r.text(f)
 	if !ok {
@@ -178,6 +220,7 @@ func (r *reader) trigger(f field, names *bindings) *Term {
 		p.stop("the end of the term", "when takes one term; for several types, write (a | b); "+quoteHint)
 	}
 	names.add(p, t)
+	p.compileGuard(t, noNames)
 	r.reportInside(f, p.mistakes)
 	return t
 }
@@ -193,6 +236,10 @@ func (r *reader) pattern(f field, kind Kind, names *bindings) Pattern {
 	steps := slices.Concat(pattern.Chains...)
 	for _, s := range steps {
 		names.add(p, s.Term)
+	}
+	for _, s := range steps {
+		p.compileGuard(s.Term, noNames)
+		p.compileGuard(s.Not, *names)
 	}
 	if kind == Expect && (len(steps) > 1 || steps[0].Not != nil) {
 		p.report(0, "expect takes one term", "for several types, write (a | b); for several steps, write several rules")
@@ -211,19 +258,39 @@ func (r *reader) where(f field, names bindings) *Where {
 	if !ok {
 		return nil
 	}
-	conditions, mistakes := compileCEL(text, names.names, true)
-	if !names.complete {
-		mistakes = slices.DeleteFunc(mistakes, isUnknownName)
-	}
+	conditions, mistakes := names.compile(text, scope{views: true})
 	r.reportInside(f, mistakes)
 	return &Where{Source: text, conditions: conditions}
+}
+
+func (r *reader) assertion(f field, names bindings) *Assertion {
+	text, ok := r.text(f)
+	if !ok {
+		return nil
+	}
+	if slices.Contains(names.names, ownName) {
+		r.report(f.at, `the trigger of assert cannot be named "attrs"`, "in a total, that name is each event's own")
+	}
+	a := &Assertion{Source: strings.TrimSpace(text)}
+	var mistakes []mistake
+	a.conditions, mistakes = names.compile(text, scope{bounded: true, assertion: a})
+	r.reportInside(f, mistakes)
+	return a
+}
+
+func (r *reader) reportsUnordered(f field) bool {
+	text, ok := r.text(f)
+	if ok && text != "ignore" && text != "report" {
+		r.report(startOf(f.value), fmt.Sprintf("unordered must be ignore or report, not %.40q", text), "report is the default")
+	}
+	return text != "ignore"
 }
 
 func (r *reader) duration(f field) time.Duration {
 	text, ok := r.text(f)
 	d, err := time.ParseDuration(text)
 	if ok && (err != nil || d <= 0) {
-		r.report(startOf(f.value), fmt.Sprintf("within must be a positive duration, not %.40q", text), "write, for example, 500ms, 30s, 10m or 72h")
+		r.report(startOf(f.value), fmt.Sprintf("%s must be a positive duration, not %.40q", f.name, text), "write, for example, 500ms, 30s, 10m or 72h")
 	}
 	return d
 }

@@ -41,6 +41,8 @@ func appendCanonical(b []byte, v ref.Val) []byte {
 		return codec.Bytes(codec.Fixed64(append(b, byte(plain.kind)), plain.bits), plain.text)
 	}
 	switch v := v.(type) {
+	case rational:
+		return codec.Bytes(append(b, '/'), v.RatString())
 	case types.Null:
 		return append(b, 'n')
 	case traits.Lister:

@@ -1,89 +1,87 @@
 package rules
 
 import (
-	"encoding/json"
 	"slices"
-	"strings"
 
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
 
-	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/event"
 )
 
-// boxJSON converts the value that text starts with for CEL, and returns the text after it.
-// The value is nil if the text is damaged. encoding/json would refuse values as deep as an event may hold.
-func boxJSON(text string) (v ref.Val, rest string) {
-	adapter := types.DefaultTypeAdapter
-	switch text = skipPunctuation(text); {
-	case text == "":
-		return nil, ""
-	case text[0] == '[':
-		items, rest := boxItems(text[1:], ']')
-		if items == nil {
-			return nil, ""
-		}
-		return types.NewRefValList(adapter, items), rest
-	case text[0] == '{':
-		items, rest := boxItems(text[1:], '}')
-		if items == nil || len(items)%2 != 0 {
-			return nil, ""
-		}
-		members := make(map[string]any, len(items)/2)
-		for member := range slices.Chunk(items, 2) {
-			key, _ := member[0].(types.String)
-			members[string(key)] = member[1]
-		}
-		return newSortedMap(types.NewStringInterfaceMap(adapter, members)), rest
-	case strings.HasPrefix(text, "null"):
-		return types.NullValue, text[len("null"):]
+// boxJSON converts for CEL the value that starts with token, and returns the text after it.
+// The value is nil if the text is damaged, or holds a number or a string that has no exact value.
+func boxJSON(token, rest []byte) (v ref.Val, after []byte) {
+	if len(token) == 0 {
+		return nil, nil
 	}
-	end := scalarEnd(text)
-	if scalar := ParseValue(codec.Unview(text[:end])); !scalar.Missing() && scalar.kind != kindJSON {
-		return scalar.box(), text[end:]
+	switch token[0] {
+	case '[':
+		if items, after := boxItems(rest); items != nil {
+			return types.NewRefValList(types.DefaultTypeAdapter, items), after
+		}
+	case '{':
+		if items, after := boxItems(rest); items != nil && len(items)%2 == 0 {
+			return boxMembers(items), after
+		}
+	case 'n':
+		return types.NullValue, rest
+	default:
+		if scalar := ParseValue(token); !scalar.Missing() {
+			return scalar.box(), rest
+		}
 	}
-	return nil, ""
+	return nil, nil
 }
 
-// boxItems converts the values up to a closing bracket. The result is nil if the text is damaged.
-func boxItems(text string, closing byte) (items []ref.Val, rest string) {
+// boxItems converts the values up to a closing bracket. The result is nil if one of them is.
+func boxItems(text []byte) (items []ref.Val, after []byte) {
 	for items = []ref.Val{}; ; {
-		if text = skipPunctuation(text); text != "" && text[0] == closing {
-			return items, text[1:]
+		token, rest := event.Token(text)
+		if string(token) == "]" || string(token) == "}" {
+			return items, rest
 		}
-		var item ref.Val
-		if item, text = boxJSON(text); item == nil {
-			return nil, ""
+		item, rest := boxJSON(token, rest)
+		if item == nil {
+			return nil, nil
 		}
-		items = append(items, item)
+		items, text = append(items, item), rest
 	}
 }
 
-func skipPunctuation(text string) string {
-	for text != "" && (text[0] <= ' ' || text[0] == ',' || text[0] == ':') {
-		text = text[1:]
+// boxMembers makes a map of names and values that alternate.
+func boxMembers(items []ref.Val) ref.Val {
+	members := make(map[string]any, len(items)/2)
+	for member := range slices.Chunk(items, 2) {
+		key, _ := member[0].(types.String)
+		members[string(key)] = member[1]
 	}
-	return text
+	return newSortedMap(types.NewStringInterfaceMap(types.DefaultTypeAdapter, members))
 }
 
-// scalarEnd returns the length of the string, number or word that text starts with.
-func scalarEnd(text string) int {
-	if text[0] != '"' {
-		return max(strings.IndexAny(text, " \t\r\n,]}"), 0)
-	}
-	for i := 1; i < len(text); i++ {
-		switch text[i] {
-		case '\\':
-			i++
-		case '"':
-			return i + 1
+// mayBeInexact is a quick test for text that isExact could refuse: an escape, an exponent of three digits, or a long number.
+func mayBeInexact(text string) bool {
+	const shortNumber = maxDigits / 4
+	digits, exponent := 0, false
+	for i := range len(text) {
+		switch c := text[i]; {
+		case c-'0' <= 9:
+			digits++
+		case c == '\\' || exponent && digits >= 3 || digits > shortNumber:
+			return true
+		case c != '-' && c != '+':
+			digits, exponent = 0, c|0x20 == 'e' && digits > 0
 		}
 	}
-	return 0
+	return false
 }
 
-// unquote reads a JSON string that has escapes.
-func unquote(raw []byte) (text string, ok bool) {
-	err := json.Unmarshal(raw, &text)
-	return text, err == nil
+// isExact reports whether every string and number in a list or an object has a value.
+func isExact(text []byte) bool {
+	for token, rest := event.Token(text); len(token) > 0; token, rest = event.Token(rest) {
+		if len(token) > 1 && new(ParseValue(token)).Missing() {
+			return false
+		}
+	}
+	return true
 }

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/event"
 )
 
 // indexedList is the length of text from which a list gets a table of its members.
@@ -28,21 +29,22 @@ func (v *Value) surelyLacks(item *Value) bool {
 // membersOf returns an empty table if the list is damaged.
 func membersOf(list string) members {
 	table := make(members, (strings.Count(list, ",")+1)*3/2+1)
-	for text, n := skipPunctuation(list[1:]), 1; text != "" && n <= len(table); text, n = skipPunctuation(text), n+1 {
-		switch text[0] {
+	token, rest := event.Token(codec.Unview(list[1:]))
+	for n := 1; len(token) > 0 && n <= len(table); n++ {
+		switch token[0] {
 		case ']':
 			return table
 		case '[', '{', 'n': // no scalar equals it
-			_, text = boxJSON(text)
+			_, rest = boxJSON(token, rest)
 		default:
-			end := scalarEnd(text)
-			item := ParseValue(codec.Unview(text[:end]))
+			item := ParseValue(token)
 			if item.Missing() {
 				return members{}
 			}
 			hash := memberHash(&item)
-			*table.place(hash), text = hash, text[end:]
+			*table.place(hash) = hash
 		}
+		token, rest = event.Token(rest)
 	}
 	return members{}
 }

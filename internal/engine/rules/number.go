@@ -3,35 +3,32 @@ package rules
 import (
 	"cmp"
 	"math"
-	"math/big"
 	"strconv"
 
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
+
+	"rove.example/rove/internal/model/event"
 )
 
-// number is the part of a Value that holds a number. A number has the first of kindInt, kindUint
-// and kindFloat that holds it exactly, so equal numbers have equal kinds and bits.
+// number is the part of a Value that holds a number. No number is ever rounded, and each has one form.
+// That is the first of kindInt, kindUint and kindFloat that holds it, and otherwise a rational.
+// A kindFloat stands for its shortest decimal spelling: 0.1 is one tenth.
 type number struct {
 	kind valueKind
 	bits uint64
 }
 
-func parseNumber(text string) number {
-	f, err := strconv.ParseFloat(text, 64)
-	if err != nil && !math.IsInf(f, 0) {
-		return number{}
+// parseNumber reads a JSON number. One that is damaged or too long is missing.
+func parseNumber(text string) Value {
+	f, exact := event.Double(text)
+	if exact && (math.Abs(f) < 1<<53 || math.Abs(f) > 1<<64) {
+		return Value{number: floatNumber(f)}
 	}
-	// In this range a double may have rounded a 64-bit integer.
-	if size := math.Abs(f); size >= 1<<53 && size <= 1<<64 {
-		if i, err := strconv.ParseInt(text, 10, 64); err == nil {
-			return intNumber(i)
-		}
-		if exact, ok := new(big.Rat).SetString(text); ok {
-			return ratNumber(exact)
-		}
+	if i, err := strconv.ParseInt(text, 10, 64); err == nil {
+		return Value{number: intNumber(i)}
 	}
-	return floatNumber(f)
+	return ratValue(parseRat(text))
 }
 
 func intNumber(i int64) number { return number{kind: kindInt, bits: uint64(i)} }
@@ -53,19 +50,10 @@ func floatNumber(f float64) number {
 	return uintNumber(uint64(f))
 }
 
-func ratNumber(r *big.Rat) number {
-	switch {
-	case r.IsInt() && r.Num().IsInt64():
-		return intNumber(r.Num().Int64())
-	case r.IsInt() && r.Num().IsUint64():
-		return uintNumber(r.Num().Uint64())
-	}
-	f, _ := r.Float64()
-	return floatNumber(f)
-}
-
+// isNumber is false for a rational.
 func (v number) isNumber() bool { return v.kind >= kindInt && v.kind <= kindFloat }
 
+// float returns the nearest double.
 func (v number) float() float64 {
 	switch v.kind {
 	case kindInt:
@@ -77,7 +65,7 @@ func (v number) float() float64 {
 	}
 }
 
-// compare orders two numbers as CEL does. It returns false for anything else.
+// compare orders two numbers. It returns false for anything else.
 func (v number) compare(w number) (order int, ok bool) {
 	switch {
 	case v.kind == kindInt && w.kind == kindInt:
@@ -85,6 +73,7 @@ func (v number) compare(w number) (order int, ok bool) {
 	case !v.isNumber() || !w.isNumber():
 		return 0, false
 	case v.kind == kindFloat || w.kind == kindFloat:
+		// No integer rounds to a kindFloat, which is a fraction or lies beyond them all.
 		x, y := v.float(), w.float()
 		return cmp.Compare(x, y), !math.IsNaN(x) && !math.IsNaN(y)
 	}

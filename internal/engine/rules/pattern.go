@@ -23,10 +23,15 @@ type patternParser struct {
 	mistakes []mistake
 	// offsets says where each term starts.
 	offsets map[*Term]int
+	// guards says where each guard's text starts.
+	guards map[*Guard]int
 }
 
+// anyType is how a term names every type.
+const anyType = "*"
+
 func newPatternParser(text string) *patternParser {
-	return &patternParser{text: text, offsets: map[*Term]int{}}
+	return &patternParser{text: text, offsets: map[*Term]int{}, guards: map[*Guard]int{}}
 }
 
 func (p *patternParser) report(offset int, message, hint string) {
@@ -127,8 +132,10 @@ func (p *patternParser) term() *Term {
 	p.offsets[t] = len(p.text) - len(p.rest())
 	grouped := p.accept("(")
 	for more := true; more; more = grouped && p.accept("|") {
-		if typ := p.eventType(); !slices.Contains(t.Types, typ) {
-			t.Types = append(t.Types, typ)
+		if p.accept(anyType) {
+			t.addType(anyType, true)
+		} else {
+			t.addType(p.eventType(), false)
 		}
 	}
 	if grouped && !p.accept(")") {
@@ -146,6 +153,14 @@ func (p *patternParser) term() *Term {
 	}
 	t.Label = label(t)
 	return t
+}
+
+func (t *Term) addType(name string, isAny bool) {
+	if isAny {
+		t.Any = true
+	} else if !slices.Contains(t.Types, name) {
+		t.Types = append(t.Types, name)
+	}
 }
 
 func (p *patternParser) eventType() string {
@@ -196,12 +211,26 @@ func (p *patternParser) guard() *Guard {
 	}
 	p.pos = start + length + 1
 	g := &Guard{Source: strings.TrimSpace(p.text[start : start+length])}
-	var mistakes []mistake
-	g.conditions, mistakes = compileCEL(g.Source, []string{"attrs"}, false)
-	for _, m := range mistakes {
-		p.report(start+m.offset, m.message, m.hint)
+	if !p.stopped {
+		p.guards[g] = start
 	}
 	return g
+}
+
+// compileGuard compiles the guard of a term, which may be nil or have none. It may also read the bound names.
+func (p *patternParser) compileGuard(t *Term, bound bindings) {
+	if t == nil {
+		return
+	}
+	start, ok := p.guards[t.Guard]
+	if !ok {
+		return
+	}
+	conditions, mistakes := bound.compile(t.Guard.Source, scope{names: []string{ownName}})
+	t.Guard.setConditions(conditions)
+	for _, m := range mistakes {
+		p.mistakes = append(p.mistakes, mistake{start + m.offset, m.message, m.hint})
+	}
 }
 
 // closingBracket finds the first "]" in CEL text that closes nothing and is outside strings, or returns -1.
@@ -238,6 +267,9 @@ func label(t *Term) string {
 		if !isBare(typ) {
 			types[i] = strconv.Quote(typ)
 		}
+	}
+	if t.Any {
+		types = append(types, anyType)
 	}
 	s := strings.Join(types, " | ")
 	if len(types) > 1 {

@@ -2,10 +2,14 @@ package rules
 
 import "slices"
 
-// None and Trigger stand where a Plan otherwise names one of its levels.
+// These stand where a Plan otherwise names one of its levels.
 const (
 	None    = -1
 	Trigger = -1
+	// Own is the event that a Barrier or a Total is looking at.
+	Own = -2
+	// Totalled makes an Arg the result of a Total. Its Path is a place in Assertion.Totals.
+	Totalled = -3
 )
 
 // Plan is an order in which a search gives events to terms. Each chain goes from its last term
@@ -28,6 +32,17 @@ type Level struct {
 	// Twins take their events in descending order. Twins counts the later ones.
 	Twin, Twins int
 	Checks      []Check
+	Barriers    []Barrier
+}
+
+// Barrier is a "not" term whose guard reads other events, none of which has a later level. The Step of a Level
+// has no such term. No event between those of From and To may match it and pass the checks.
+type Barrier struct {
+	Term     *Term
+	From, To int // To may be Trigger
+	Checks   []Check
+	// Levels has a bit for From, To, and each level that the checks read.
+	Levels uint64
 }
 
 // Check is a part of "where" that reads no event of a later level.
@@ -54,6 +69,9 @@ type Operand struct {
 
 // plan fills in the plans of the rule and its terms, and the terms' paths.
 func (r *Rule) plan() {
+	if r.Assertion != nil {
+		r.Assertion.plan(r)
+	}
 	chains := r.Pattern.Chains
 	for i, chain := range chains {
 		order := slices.Concat(chains[i:i+1], chains[:i], chains[i+1:])
@@ -76,7 +94,7 @@ func (r *Rule) plan() {
 	}
 }
 
-// interchangeable reports whether two chains are the same single term, which "where" does not read.
+// interchangeable reports whether two chains are the same single term, which no condition reads.
 func (r *Rule) interchangeable(a, b Chain) bool {
 	plain := func(c Chain) bool { return len(c) == 1 && c[0].Not == nil && !r.reads(c[0].Term) }
 	return plain(a) && plain(b) && a[0].Term.Label == b[0].Term.Label
@@ -90,10 +108,37 @@ func (r *Rule) conditions() []*Condition {
 }
 
 func (r *Rule) reads(t *Term) bool {
-	return slices.ContainsFunc(r.conditions(), func(c *Condition) bool {
-		return slices.ContainsFunc(c.inputs, func(in input) bool { return in.name == t.Name })
-	})
+	return len(r.inputsFrom(t)) > 0
 }
+
+// inputsFrom lists what the rule reads of a term's event after that has arrived.
+func (r *Rule) inputsFrom(t *Term) (inputs []input) {
+	collect := func(conditions []*Condition, own *Term) {
+		for _, c := range conditions {
+			for _, in := range c.inputs {
+				if in.isOwn(own) && t == own || !in.isOwn(own) && in.total == nil && in.name == t.Name {
+					inputs = append(inputs, in)
+				}
+			}
+		}
+	}
+	collect(r.conditions(), nil)
+	for _, term := range r.Terms() {
+		collect(term.Guard.tied(), term)
+	}
+	if a := r.Assertion; a != nil {
+		collect(a.conditions, nil)
+		for _, total := range a.Totals {
+			if total.element != nil {
+				collect([]*Condition{total.element}, total.Term)
+			}
+		}
+	}
+	return inputs
+}
+
+// isOwn reports whether the input is an attribute of own's event. own is nil for "where", which has no such event.
+func (in *input) isOwn(own *Term) bool { return own != nil && in.name == ownName }
 
 // newPlan plans a search for chains. With no trigger it leaves out all that depends on one.
 func (r *Rule) newPlan(chains []Chain, trigger *Term) *Plan {
@@ -119,26 +164,67 @@ func (r *Rule) newPlan(chains []Chain, trigger *Term) *Plan {
 		}
 	}
 	for _, c := range r.conditions() {
-		p.addCheck(c, trigger)
+		if check, last, ok := p.check(c, trigger, nil); ok {
+			p.Levels[last].Checks = append(p.Levels[last].Checks, check)
+		}
+	}
+	for i := range p.Levels {
+		if p.Levels[i].Not.Tied() {
+			p.addBarrier(i, trigger)
+		}
 	}
 	return p
 }
 
-// addCheck puts c at the first level where all its events are known, if the plan has them all.
-func (p *Plan) addCheck(c *Condition, trigger *Term) {
-	check, last := Check{Condition: c}, 0
+// addBarrier moves a level's "not" term to the first level where all that it reads is known, if the plan has one.
+func (p *Plan) addBarrier(from int, trigger *Term) {
+	level := &p.Levels[from]
+	b := Barrier{Term: level.Not, From: from, To: level.Next, Levels: 1 << from}
+	level.Not = nil
+	checks, last, ok := p.checks(b.Term.Guard.ties, trigger, b.Term)
+	if !ok {
+		return
+	}
+	b.Checks = checks
+	for _, check := range checks {
+		b.Levels |= check.Levels
+	}
+	if b.To != Trigger {
+		b.Levels |= 1 << b.To
+	}
+	level = &p.Levels[max(last, from)]
+	level.Barriers = append(level.Barriers, b)
+}
+
+// checks is check for several conditions.
+func (p *Plan) checks(conditions []*Condition, trigger, own *Term) (checks []Check, last int, ok bool) {
+	for _, c := range conditions {
+		check, level, ok := p.check(c, trigger, own)
+		if !ok {
+			return nil, 0, false
+		}
+		checks, last = append(checks, check), max(last, level)
+	}
+	return checks, last, true
+}
+
+// check finds the arguments of c, and the first level where all are known. It reports false if the plan lacks one.
+func (p *Plan) check(c *Condition, trigger, own *Term) (check Check, last int, ok bool) {
+	check.Condition = c
 	for _, in := range c.inputs {
 		level, term := slices.IndexFunc(p.Levels, func(l Level) bool { return l.Term.Name == in.name }), trigger
 		switch {
+		case in.isOwn(own):
+			level, term = Own, own
 		case level >= 0:
 			term, last = p.Levels[level].Term, max(last, level)
 			check.Levels |= 1 << level
 		case trigger != nil && trigger.Name == in.name:
 			level, p.ReadsTrigger = Trigger, true
 		default:
-			return
+			return Check{}, 0, false
 		}
 		check.Args = append(check.Args, Arg{level, Operand{addPath(&term.Paths, in.path), in.view}})
 	}
-	p.Levels[last].Checks = append(p.Levels[last].Checks, check)
+	return check, last, true
 }

@@ -82,7 +82,7 @@ func (ev *Evaluator) Solve(c *Condition, unknown int) (p Probe, ok bool) {
 	return p, true
 }
 
-// solveSum moves the known terms of sum over to target. Doubles round, so the result is an interval.
+// solveSum moves the known terms of sum over to target. It does that in doubles, so the result is an interval.
 func (p *Probe) solveSum(sum *shortcut, unknown int, target float64, args []*Value) bool {
 	const roundoff = 0x1p-50 // with room to spare, for each operation
 	scale, operations := math.Abs(target), 1.0
@@ -94,9 +94,9 @@ func (p *Probe) solveSum(sum *shortcut, unknown int, target float64, args []*Val
 		if !onLeft {
 			mine, other = other, mine
 		}
-		n, _ := other.number(args)
+		n, ok := other.number(args)
 		switch {
-		case !n.isNumber():
+		case !ok || !n.isNumber():
 			return false
 		case sum.operator == add:
 			target -= n.float()

@@ -4,8 +4,11 @@
 package rules
 
 import (
+	"slices"
 	"strings"
 	"time"
+
+	"rove.example/rove/internal/model/event"
 )
 
 // Set holds the rules of every entity in one file.
@@ -38,21 +41,29 @@ type Entity struct {
 	// Ends lists the event types after which a monitor no longer counts as live.
 	Ends  []string
 	Rules []*Rule
+	// Retain and RetainIdle replace the cluster's times for this entity's monitors, unless they are 0.
+	Retain, RetainIdle time.Duration
 
 	// Types lists every event type that the document names. Stored monitor states refer to its indexes.
 	Types []*Type
 	// Terms is the number of terms in all rules.
 	Terms int
 
+	// unnamed is the last of Types if some term is "*". It stands for all types that the document does not name.
+	unnamed     *Type
 	typeByName  map[string]*Type
 	termByLabel map[string]int
 }
 
-// Type returns what the rules do with events of the named type, or nil if they never name it.
+// Type returns what the rules do with events of the named type, or nil if no term can match them.
 func (e *Entity) Type(name string) *Type {
 	const few = 12 // are quicker to compare than to hash
-	if len(e.Types) > few {
-		return e.typeByName[name]
+	if len(e.Types) > few || e.unnamed != nil {
+		t := e.typeByName[name]
+		if t == nil && name != "" && name != event.JoinType {
+			return e.unnamed
+		}
+		return t
 	}
 	for _, t := range e.Types {
 		if len(t.Name) == len(name) && (name == "" || t.Name[0] == name[0]) && t.Name == name {
@@ -60,6 +71,14 @@ func (e *Entity) Type(name string) *Type {
 		}
 	}
 	return nil
+}
+
+// NamedTypes is Types without the one that stands for all others.
+func (e *Entity) NamedTypes() []*Type {
+	if e.unnamed != nil {
+		return e.Types[:len(e.Types)-1]
+	}
+	return e.Types
 }
 
 // Kind says what a rule asks of its pattern.
@@ -71,10 +90,13 @@ const (
 	Forbid
 	Expect
 	Never
+	Assert
 )
 
 // String returns the YAML field that introduces the kind.
-func (k Kind) String() string { return [...]string{"require", "forbid", "expect", "never"}[k] }
+func (k Kind) String() string {
+	return [...]string{"require", "forbid", "expect", "never", "assert"}[k]
+}
 
 // Rule is one compiled rule.
 type Rule struct {
@@ -89,9 +111,42 @@ type Rule struct {
 	Where *Where
 	// Within is the time that an Expect rule allows.
 	Within time.Duration
+	// Assertion is what an Assert rule has in place of a pattern.
+	Assertion *Assertion
+	// Unordered says that a Forbid or Assert rule reports events that nothing links to a trigger.
+	Unordered bool
+	// Labels go with the rule's verdicts to those who route them.
+	Labels map[string]string
 
 	// Plans find a match for a trigger, one for each chain that may hold the match's newest event.
 	Plans []*Plan
+}
+
+// TooLate reports whether an answer's own time is more than Within after its trigger's. A zero time is not known.
+func (r *Rule) TooLate(triggered, answered time.Time) bool {
+	return !triggered.IsZero() && !answered.IsZero() && answered.After(triggered.Add(r.Within))
+}
+
+// Terms lists all of the rule's terms, with the trigger first.
+func (r *Rule) Terms() (terms []*Term) {
+	terms = append(terms, r.When)
+	for _, step := range slices.Concat(r.Pattern.Chains...) {
+		terms = append(terms, step.Term, step.Not)
+	}
+	if r.Assertion != nil {
+		for _, total := range r.Assertion.Totals {
+			terms = append(terms, total.Term)
+		}
+	}
+	return slices.DeleteFunc(terms, func(t *Term) bool { return t == nil })
+}
+
+// Demand writes what the rule's kind introduces: its pattern or its assertion.
+func (r *Rule) Demand() string {
+	if r.Assertion != nil {
+		return r.Assertion.Source
+	}
+	return r.Pattern.String()
 }
 
 // Pattern is a list of chains in no order.
@@ -138,6 +193,8 @@ func (c Chain) String() string {
 // Term matches single events.
 type Term struct {
 	Types []string
+	// Any says that the term is "*", which matches every type but that of silent joins.
+	Any bool
 	// Guard is the condition in brackets, or nil.
 	Guard *Guard
 	// Name is what "as" binds, or empty.
@@ -149,7 +206,7 @@ type Term struct {
 	Alike int
 	// Label is the term without its name, for messages.
 	Label string
-	// Paths lists the attributes of the term's event that "where" reads.
+	// Paths lists the attributes of the term's event that are read after it has arrived: by "where", a tie or an assertion.
 	Paths []Path
 	// Prefix, if set, finds a match of the term's chain that ends with this term.
 	Prefix *Plan
@@ -168,6 +225,14 @@ func (t *Term) String() string {
 	return t.Label + " as " + t.Name
 }
 
+// HasType reports whether the term matches a type, whatever its guard says.
+func (t *Term) HasType(name string) bool {
+	return t.Any && name != event.JoinType || slices.Contains(t.Types, name)
+}
+
+// Tied reports whether the term's guard reads other events. t may be nil.
+func (t *Term) Tied() bool { return t != nil && len(t.Guard.tied()) > 0 }
+
 // Role returns the role that events of type typ have in the term, or nil.
 func (t *Term) Role(typ *Type) *Role {
 	for _, r := range t.roles {
@@ -182,10 +247,28 @@ func (t *Term) Role(typ *Type) *Role {
 type Guard struct {
 	Source string
 
-	conditions []*Condition
+	// ties are the conditions that also read a bound name. Only "not" terms and counts have any.
+	conditions, ties []*Condition
 }
 
-// Paths lists the attributes that the guard reads. g may be nil.
+func (g *Guard) setConditions(all []*Condition) {
+	for _, c := range all {
+		if slices.ContainsFunc(c.inputs, func(in input) bool { return in.name != ownName }) {
+			g.ties = append(g.ties, c)
+		} else {
+			g.conditions = append(g.conditions, c)
+		}
+	}
+}
+
+func (g *Guard) tied() []*Condition {
+	if g == nil {
+		return nil
+	}
+	return g.ties
+}
+
+// Paths lists the attributes that the guard reads as an event arrives. g may be nil.
 func (g *Guard) Paths() (paths []Path) {
 	if g == nil {
 		return nil

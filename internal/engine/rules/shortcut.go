@@ -47,6 +47,8 @@ const (
 	Greater
 )
 
+func (r Relation) holdsFor(order int) bool { return r&(Less<<(order+1)) != 0 }
+
 // flipped returns the relation with its operands exchanged.
 func (r Relation) flipped() Relation { return r&Equal | r&Less<<2 | r&Greater>>2 }
 
@@ -134,7 +136,7 @@ func (s *shortcut) test(args []*Value) (truth Truth, ok bool) {
 			same, ok := equal(a, b)
 			return truthOf(same == (s.relation == Equal)), ok
 		}
-		return truthOf(s.relation&(Less<<(order+1)) != 0), ok
+		return truthOf(s.relation.holdsFor(order)), ok
 	case textForm:
 		a, b := s.a.leaf(args), s.b.leaf(args)
 		if a == nil || b == nil {
@@ -198,10 +200,10 @@ func (s *shortcut) number(args []*Value) (n number, ok bool) {
 	case arithmeticForm:
 		a, okA := s.a.number(args)
 		b, okB := s.b.number(args)
-		if !a.isNumber() || !b.isNumber() {
+		if !okA || !okB || !a.isNumber() || !b.isNumber() {
 			return number{}, okA && okB
 		}
-		n = calculateNumbers(s.operator, a, b)
+		return calculateShort(s.operator, a, b)
 	default:
 		return n, false
 	}

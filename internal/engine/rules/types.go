@@ -1,6 +1,9 @@
 package rules
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // Type is what an entity's rules do with events of one type.
 type Type struct {
@@ -10,13 +13,16 @@ type Type struct {
 	// Index is the type's place in Entity.Types.
 	Index int
 	Ends  bool
-	// Roles lists the terms that name the type. The first Kept are those in which an event
-	// can still matter after it became ready.
+	// Roles lists the terms that match the type, in an order that stored monitor states refer to.
 	Roles []*Role
-	Kept  int
-	// Paths lists the attributes that any "where" reads from events of this type.
+	// Kept has those in which an event can still matter after it became ready.
+	// KeptUntracked leaves out the Tracked ones.
+	Kept, KeptUntracked Kept
+	// Timed says that an expect rule measures "within" from or to such events.
+	Timed bool
+	// Paths lists the Paths of all those terms.
 	Paths []Path
-	// ReadsAttrs says that some guard or "where" reads an attribute of such events.
+	// ReadsAttrs says that some rule reads an attribute of such events.
 	ReadsAttrs bool
 	// Copies, unless it is 0, says how many events of a run of equal ones can matter:
 	// any match that uses a later one is also a match with the first Copies alone.
@@ -25,15 +31,36 @@ type Type struct {
 	usage []usage // for each of Paths
 }
 
+// Kept is some of a type's roles.
+type Kept struct {
+	Roles []*Role
+	// Span is how many of Type.Roles it takes to cover them.
+	Span int
+}
+
+func newKept(all []*Role, keep func(*Role) bool) (k Kept) {
+	for _, r := range all {
+		if keep(r) {
+			k.Roles, k.Span = append(k.Roles, r), r.Index+1
+		}
+	}
+	return k
+}
+
+// unnamedType is the Name of the type that stands for all others. It is not UTF-8, so no event has it.
+const unnamedType = "\xff"
+
 // Use says where in a rule a term stands.
 type Use uint8
 
 // The uses of a term.
 const (
-	AsTrigger Use = iota // when
-	AsStep               // a term of require, forbid or never
-	AsNot                // a "not" term
-	AsAwaited            // the term of expect
+	AsTrigger  Use = iota // when
+	AsStep                // a term of require, forbid or never
+	AsNot                 // a "not" term
+	AsAwaited             // the term of expect
+	AsTotal               // the term of a total
+	AsTotalled            // Assertion.Totalled
 )
 
 // Role is one type's part in one term.
@@ -46,42 +73,83 @@ type Role struct {
 	Index int
 	// Slots gives the place in Type.Paths of each of Term.Paths.
 	Slots []int
+	// Tracked says that this is the trigger of an Unordered rule, which is kept only to notice unlinked events.
+	Tracked bool
 
 	// latest says that a later event may match where an earlier, equal one does not.
 	latest bool
 }
 
-func (r *Role) kept() bool {
-	return r.Use == AsStep || r.Use == AsNot || r.Use == AsTrigger && r.Rule.Kind == Expect
+// Kept reports whether an event can still matter in this role after it became ready.
+func (r *Role) Kept() bool { return r.Tracked || r.keptUntracked() }
+
+func (r *Role) keptUntracked() bool {
+	return r.Use != AsAwaited && (r.Use != AsTrigger || r.Rule.Kind == Expect)
 }
 
 // link derives the plans and the tables by event type from the parsed rules.
 func (e *Entity) link() {
 	e.typeByName, e.termByLabel = map[string]*Type{}, map[string]int{}
 	views := 0
+	var roles []Role
 	for i, rule := range e.Rules {
 		rule.Index, views = i, rule.numberViews(views)
 		rule.plan()
-		if rule.When != nil {
-			e.addTerm(Role{Rule: rule, Term: rule.When, Use: AsTrigger, latest: true})
-		}
-		use := AsStep
-		if rule.Kind == Expect {
-			use = AsAwaited
-		}
-		for _, s := range slices.Concat(rule.Pattern.Chains...) {
-			e.addTerm(Role{Rule: rule, Term: s.Term, Use: use, latest: s.Not != nil || rule.Pattern.Concurrent})
+		roles = append(roles, rule.roles()...)
+	}
+	e.addTypes(roles)
+	for _, role := range roles {
+		e.addTerm(role)
+	}
+	for _, t := range e.Types {
+		t.arrangeRoles()
+		t.noteUsage()
+	}
+}
+
+// roles lists a role with no type for each of the rule's terms.
+func (r *Rule) roles() (roles []Role) {
+	if r.When != nil {
+		roles = append(roles, Role{Rule: r, Term: r.When, Use: AsTrigger, Tracked: r.Unordered, latest: true})
+	}
+	use := AsStep
+	if r.Kind == Expect {
+		use = AsAwaited
+	}
+	for _, chain := range r.Pattern.Chains {
+		for k, s := range chain {
+			// A trigger may follow the start of a run, and be concurrent with the rest.
+			latest := s.Not != nil || r.Pattern.Concurrent || r.Unordered && k == len(chain)-1
+			roles = append(roles, Role{Rule: r, Term: s.Term, Use: use, latest: latest})
 			if s.Not != nil {
-				e.addTerm(Role{Rule: rule, Term: s.Not, Use: AsNot})
+				roles = append(roles, Role{Rule: r, Term: s.Not, Use: AsNot})
 			}
+		}
+	}
+	if a := r.Assertion; a != nil {
+		for _, total := range a.Totals {
+			roles = append(roles, Role{Rule: r, Term: total.Term, Use: AsTotal, latest: true})
+		}
+		if a.Totalled != nil {
+			roles = append(roles, Role{Rule: r, Term: a.Totalled, Use: AsTotalled, latest: true})
+		}
+	}
+	return roles
+}
+
+// addTypes numbers the types in the order of the file.
+func (e *Entity) addTypes(roles []Role) {
+	for _, role := range roles {
+		for _, name := range role.Term.Types {
+			e.addType(name)
 		}
 	}
 	for _, name := range e.Ends {
 		e.addType(name).Ends = true
 	}
-	for _, t := range e.Types {
-		t.arrangeRoles()
-		t.noteUsage()
+	if slices.ContainsFunc(roles, func(r Role) bool { return r.Term.Any }) {
+		e.unnamed = e.addType(unnamedType)
+		e.unnamed.Label = anyType
 	}
 }
 
@@ -90,16 +158,14 @@ func (t *Type) noteUsage() {
 	t.usage = make([]usage, len(t.Paths))
 	for _, role := range t.Roles {
 		t.ReadsAttrs = t.ReadsAttrs || len(t.Paths) > 0 || role.Term.Guard != nil
-		for _, c := range role.Rule.conditions() {
-			for _, in := range c.inputs {
-				slot := slices.IndexFunc(t.Paths, in.path.Equal)
-				switch {
-				case in.name != role.Term.Name || slot < 0:
-				case in.view != nil:
-					t.usage[slot].views = append(t.usage[slot].views, in.view)
-				case !in.equated:
-					t.usage[slot].whole = true
-				}
+		t.Timed = t.Timed || role.Rule.Kind == Expect
+		for _, in := range role.Rule.inputsFrom(role.Term) {
+			switch slot := slices.IndexFunc(t.Paths, in.path.Equal); {
+			case slot < 0:
+			case in.view != nil:
+				t.usage[slot].views = append(t.usage[slot].views, in.view)
+			case !in.equated:
+				t.usage[slot].whole = true
 			}
 		}
 	}
@@ -135,9 +201,13 @@ func (e *Entity) addTerm(role Role) {
 		e.termByLabel[term.Label] = term.Index
 	}
 	term.Alike = e.termByLabel[term.Label]
-	for _, name := range term.Types {
+	names := term.Types
+	if term.Any {
+		names = slices.DeleteFunc(slices.Sorted(maps.Keys(e.typeByName)), func(name string) bool { return !term.HasType(name) })
+	}
+	for _, name := range names {
 		r := role
-		r.Type = e.addType(name)
+		r.Type = e.typeByName[name]
 		for _, path := range term.Paths {
 			r.Slots = append(r.Slots, addPath(&r.Type.Paths, path))
 		}
@@ -145,15 +215,16 @@ func (e *Entity) addTerm(role Role) {
 	}
 }
 
-// arrangeRoles moves the kept roles to the front, and works out Copies.
+// arrangeRoles moves the roles of KeptUntracked to the front, and works out Kept and Copies.
 func (t *Type) arrangeRoles() {
-	kept := slices.DeleteFunc(slices.Clone(t.Roles), func(r *Role) bool { return !r.kept() })
-	t.Kept, t.Roles = len(kept), slices.Concat(kept, slices.DeleteFunc(t.Roles, (*Role).kept))
+	kept := slices.DeleteFunc(slices.Clone(t.Roles), func(r *Role) bool { return !r.keptUntracked() })
+	t.Roles = slices.Concat(kept, slices.DeleteFunc(t.Roles, (*Role).keptUntracked))
 	for i, r := range t.Roles {
 		r.Index = i
 	}
+	t.Kept, t.KeptUntracked = newKept(t.Roles, (*Role).Kept), newKept(t.Roles, (*Role).keptUntracked)
 	steps := map[*Rule]int{}
-	for _, r := range kept {
+	for _, r := range t.Kept.Roles {
 		if r.latest {
 			t.Copies = 0
 			return

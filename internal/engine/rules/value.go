@@ -3,7 +3,6 @@ package rules
 import (
 	"cmp"
 	"encoding/binary"
-	"math"
 	"strings"
 
 	"cel.dev/cel-go/common/types"
@@ -11,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/event"
 )
 
 // valueKind is part of what fingerprints hash, so its numbers are stored.
@@ -25,7 +25,7 @@ const (
 	kindString
 	kindJSON     // null, a list or an object, still as text
 	kindAbridged // a string or the above, of which only the extras are left. Its bits are its hash
-	kindOther    // a view's result that only CEL can handle
+	kindOther    // a rational, or a result that only CEL can handle
 )
 
 // Value is an attribute's value. The zero Value is a missing attribute.
@@ -52,7 +52,8 @@ func (v *Value) extras() *extras {
 	return v.more
 }
 
-// ParseValue reads one JSON value or an abridged one, which it may alias. Empty or damaged text gives a missing value.
+// ParseValue reads one JSON value or an abridged one, which it may alias. Empty or damaged text gives a missing value,
+// and so does any that holds a number past maxDigits, or a string with half a surrogate pair.
 func ParseValue(raw []byte) Value {
 	text := codec.View(raw)
 	switch {
@@ -65,13 +66,16 @@ func ParseValue(raw []byte) Value {
 	case text == "false":
 		return boolValue(false)
 	case text[0] == '{' || text[0] == '[' || text[0] == 'n':
+		if mayBeInexact(text) && !isExact(raw) {
+			return Value{}
+		}
 		return Value{number: number{kind: kindJSON}, text: text}
 	case text[0] != '"':
-		return Value{number: parseNumber(text)}
+		return parseNumber(text)
 	case len(text) > 1 && strings.IndexByte(text, '\\') < 0:
 		return Value{number: number{kind: kindString}, text: text[1 : len(text)-1]}
 	}
-	unescaped, ok := unquote(raw)
+	unescaped, ok := event.Unquote(raw)
 	if !ok {
 		return Value{}
 	}
@@ -115,6 +119,28 @@ func plainValue(v ref.Val) (Value, bool) {
 	return Value{}, false
 }
 
+// valueOf converts a result of CEL, which is nil after an error.
+func valueOf(result ref.Val) Value {
+	if v, plain := plainValue(result); plain || result == nil {
+		return v
+	}
+	return Value{number: number{kind: kindOther}, more: &extras{boxed: result}}
+}
+
+// String spells a number, a string or a time for people.
+func (v *Value) String() string {
+	if r := v.rat(); r != nil {
+		if scale, finite := r.FloatPrec(); finite {
+			return r.FloatString(scale)
+		}
+		return r.RatString()
+	}
+	if text, ok := v.box().ConvertToType(types.StringType).(types.String); ok {
+		return string(text)
+	}
+	return "unknown"
+}
+
 // Missing reports whether the attribute does not exist.
 func (v *Value) Missing() bool { return v.kind == kindMissing }
 
@@ -129,14 +155,9 @@ func (v *Value) Hash() uint64 {
 	case kindJSON:
 		sum := v.fingerprint()
 		return binary.LittleEndian.Uint64(sum[:])
-	case kindInt, kindUint, kindFloat:
-		// CEL compares an integer with a double as two doubles.
-		if f := v.float(); f <= -(1<<63) || f >= 1<<64 {
-			return math.Float64bits(f)
-		}
 	default:
+		return v.bits
 	}
-	return v.bits
 }
 
 // compare orders two numbers, two strings or two booleans.
@@ -187,9 +208,11 @@ func (v *Value) box() ref.Val {
 	case kindString:
 		return types.String(v.text)
 	case kindJSON:
-		if boxed, _ := boxJSON(v.text); boxed != nil {
+		if boxed, _ := boxJSON(event.Token(codec.Unview(v.text))); boxed != nil {
 			return boxed
 		}
+	case kindOther:
+		return v.more.boxed
 	default:
 	}
 	return v.number.box()

@@ -1,12 +1,9 @@
 package rules
 
 import (
-	"math"
 	"slices"
 
 	"cel.dev/cel-go/common/ast"
-	"cel.dev/cel-go/common/types"
-	"cel.dev/cel-go/common/types/ref"
 )
 
 // View is a part of "where" that reads one attribute and nothing else, such as size(x.items).
@@ -52,20 +49,6 @@ func (ev *Evaluator) Through(view *View, v, scratch *Value) *Value {
 	more := v.extras()
 	more.views = append(more.views, viewed{view.id, valueOf(result)})
 	return &more.views[len(more.views)-1].value
-}
-
-// valueOf converts a result of CEL, which is nil after an error.
-func valueOf(result ref.Val) Value {
-	if result == nil {
-		return Value{}
-	}
-	v, plain := plainValue(result)
-	// CEL compares a double with an integer as two doubles, which rounds large integers.
-	if d, ok := result.(types.Double); !plain || ok && !(math.Abs(float64(d)) < 1<<53) {
-		v = Value{number: number{kind: kindOther}}
-	}
-	v.extras().boxed = result
-	return v
 }
 
 // asView replaces e with a view, and reports whether it could.

@@ -105,6 +105,7 @@ const (
 	WrongOrder    CauseKind = "wrong_order"
 	GuardFailed   CauseKind = "guard"
 	WhereFailed   CauseKind = "where"
+	AssertFailed  CauseKind = "assert"
 	Intervened    CauseKind = "intervened"
 	Matched       CauseKind = "matched"
 	Late          CauseKind = "late"

@@ -419,7 +419,7 @@ components:
             properties:
               kind:
                 type: string
-                enum: [never_happened, afterwards, unlinked, wrong_order, guard, where, intervened, matched, late, awaiting, undetermined]
+                enum: [never_happened, afterwards, unlinked, wrong_order, guard, where, assert, intervened, matched, late, awaiting, undetermined]
               text: {type: string}
               link:
                 type: object
@@ -463,7 +463,7 @@ components:
             properties:
               entity: {type: string}
               rule: {type: string}
-              kind: {type: string, enum: [require, forbid, expect, never]}
+              kind: {type: string, enum: [require, forbid, expect, never, assert]}
               triggers: {$ref: "#/components/schemas/Names"}
               seen: {type: boolean, description: An event with one of the trigger's types has arrived.}
               unseen_types: {$ref: "#/components/schemas/Names"}

@@ -28,20 +28,11 @@ func unseen(view *cluster.View, entity string, types []string) []string {
 
 // typesOf returns the types that trigger a rule, and all the types that it names. Any term triggers a never rule.
 func typesOf(rule *rules.Rule) (triggers, all []string) {
-	add := func(term *rules.Term) {
-		if term != nil {
-			all = append(all, term.Types...)
-		}
-	}
-	add(rule.When)
-	for _, chain := range rule.Pattern.Chains {
-		for _, step := range chain {
-			add(step.Term)
-			add(step.Not)
-		}
+	for _, term := range rule.Terms() {
+		all = append(all, term.Types...)
 	}
 	slices.Sort(all)
-	if all = slices.Compact(all); rule.When == nil {
+	if all = slices.Compact(all); rule.When == nil || rule.When.Any {
 		return all, all
 	}
 	return rule.When.Types, all

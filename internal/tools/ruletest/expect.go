@@ -16,6 +16,8 @@ import (
 // none is the expectation that there is no verdict.
 const none = "none"
 
+var unordered = verdict.Unordered.String()
+
 // expectation is what one instance, or all of a rule's, should get.
 type expectation struct {
 	verdict.Instance        // a zero Trigger covers every instance of the rule
@@ -23,6 +25,10 @@ type expectation struct {
 }
 
 func (x expectation) covers(v verdict.Verdict) bool {
+	// The instance that says "unordered" is one of its own, beside those of the triggers.
+	if (x.want == unordered) != (v.Reason == verdict.Unordered) {
+		return false
+	}
 	return v.Rule == x.Rule && (x.Trigger == event.ID{} || x.Trigger == v.Trigger)
 }
 
@@ -59,6 +65,12 @@ func parseExpectation(h *history, rule string, value any) (all []expectation, er
 		return []expectation{{verdict.Instance{Rule: rule}, want}}, err
 	}
 	for _, name := range slices.Sorted(maps.Keys(byTrigger)) {
+		if wanted, ok := byTrigger[name].(bool); ok && name == unordered {
+			if wanted {
+				all = append(all, expectation{verdict.Instance{Rule: rule}, unordered})
+			}
+			continue
+		}
 		i, err := h.find(name)
 		if err != nil {
 			return nil, fmt.Errorf("a trigger must be one of the events: %w", err)
@@ -105,7 +117,7 @@ func compare(entity *rules.Entity, h *history, expectations []expectation, verdi
 	}
 	for _, x := range expectations {
 		if x.want != none && !slices.ContainsFunc(verdicts, x.covers) {
-			fail(x.Instance, x.want, "no verdict", whyNoVerdict(entity, x.Rule))
+			fail(x.Instance, x.want, "no verdict", whyNoVerdict(entity, x))
 		}
 	}
 	return failures
@@ -120,7 +132,7 @@ func whyVerdict(entity *rules.Entity, h *history, v verdict.Verdict) []string {
 	lines := []string{v.Message}
 	for _, finding := range explain.Explain(&in).Findings {
 		for _, cause := range finding.Causes {
-			if finding.VerdictID == v.ID() && (cause.Kind == schema.GuardFailed || cause.Kind == schema.WhereFailed) {
+			if finding.VerdictID == v.ID() && slices.Contains([]schema.CauseKind{schema.GuardFailed, schema.WhereFailed, schema.AssertFailed}, cause.Kind) {
 				lines = append(lines, cause.Text)
 			}
 		}
@@ -129,11 +141,15 @@ func whyVerdict(entity *rules.Entity, h *history, v verdict.Verdict) []string {
 }
 
 // whyNoVerdict explains the silence of a rule.
-func whyNoVerdict(entity *rules.Entity, name string) string {
-	i := slices.IndexFunc(entity.Rules, func(r *rules.Rule) bool { return r.Name == name })
+func whyNoVerdict(entity *rules.Entity, x expectation) string {
+	i := slices.IndexFunc(entity.Rules, func(r *rules.Rule) bool { return r.Name == x.Rule })
 	switch {
 	case i < 0:
 		return "the monitor missed nothing"
+	case x.want == unordered && !entity.Rules[i].Unordered:
+		return "the rule does not report unlinked events"
+	case x.want == unordered:
+		return "nothing that the rule forbids or totals is concurrent with a trigger"
 	case entity.Rules[i].When == nil:
 		return fmt.Sprintf("nothing matches %s; a never rule that holds gives no verdict, so expect %s", entity.Rules[i].Pattern, none)
 	}

@@ -37,6 +37,8 @@ type Step struct {
 	As    string         `yaml:"as"`
 	After names          `yaml:"after"`
 	Attrs map[string]any `yaml:"attrs"`
+	// Time counts for "within", as in a file of events.
+	Time string `yaml:"time"`
 	// Lost means that the event never arrives, and Dropped that a notice comes in its place.
 	Lost    bool `yaml:"lost"`
 	Dropped bool `yaml:"dropped"`

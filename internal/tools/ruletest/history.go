@@ -60,6 +60,12 @@ func (h *history) add(entity string, s Step, latest map[string]int) (err error) 
 	if e.Attrs, err = json.Marshal(s.Attrs); err != nil {
 		return fmt.Errorf("attrs: %w", err)
 	}
+	if s.Time != "" {
+		e.Time = event.AppendString(nil, s.Time)
+		if e.Instant().IsZero() {
+			return fmt.Errorf(`"time" must be like 2026-02-02T09:00:00Z, not %.40q`, s.Time)
+		}
+	}
 	if s.Lost && s.Dropped {
 		return errors.New(`it can be "lost" or "dropped", not both`)
 	}

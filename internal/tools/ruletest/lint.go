@@ -58,7 +58,7 @@ func Lint(set *rules.Set) []Warning {
 
 // nearTypes warns where the less used of two almost equal types is named.
 func (ws *warnings) nearTypes(entity *rules.Entity) {
-	for i, a := range entity.Types {
+	for i, a := range entity.NamedTypes() {
 		for _, b := range entity.Types[:i] {
 			if !rules.OneSlipApart(a.Name, b.Name) {
 				continue
@@ -82,7 +82,7 @@ func (ws *warnings) selfRequirement(entity *rules.Entity, rule *rules.Rule) {
 		return
 	}
 	for _, step := range slices.Concat(rule.Pattern.Chains...) {
-		if !slices.ContainsFunc(step.Term.Types, func(t string) bool { return !slices.Contains(rule.When.Types, t) }) {
+		if (rule.When.Any || !step.Term.Any) && !slices.ContainsFunc(step.Term.Types, func(t string) bool { return !rule.When.HasType(t) }) {
 			ws.add(entity, rule, "a key's first %s can never satisfy it: the pattern needs an earlier %s, and the trigger is not in its own past",
 				rule.When, step.Term)
 		}
@@ -103,7 +103,7 @@ func (ws *warnings) overlap(entity *rules.Entity, rule, earlier *rules.Rule) {
 
 // body is all of a rule but its name and kind.
 func body(rule *rules.Rule) string {
-	text := fmt.Sprint(rule.Pattern, rule.Within)
+	text := fmt.Sprint(rule.Demand(), rule.Within)
 	if rule.When != nil {
 		text += " when " + rule.When.String()
 	}

@@ -77,7 +77,7 @@ func (s survey) warnings(set *rules.Set) warnings {
 			ws.add(entity, nil, "no event is for it%s", didYouMean(entity.Name, s))
 			continue
 		}
-		for _, t := range entity.Types {
+		for _, t := range entity.NamedTypes() {
 			if seen := types[t.Name]; seen != nil {
 				for _, u := range seen.absent {
 					ws.add(entity, u.rule, "no %s event has the attribute %q", t.Label, strings.Join(u.path.Keys, "."))
@@ -102,7 +102,10 @@ func (ws *warnings) unseen(entity *rules.Entity, t *rules.Type, hint string) {
 		ws.add(entity, nil, `no event has the type %s of "ends"%s`, t.Label, hint)
 	}
 	for _, role := range t.Roles {
-		wanted := role.Use == rules.AsAwaited || role.Use == rules.AsStep && role.Rule.Kind == rules.Require
+		if role.Term.Any {
+			continue
+		}
+		wanted := role.Use == rules.AsAwaited || role.Use == rules.AsTotal || role.Use == rules.AsStep && role.Rule.Kind == rules.Require
 		if role.Use == rules.AsTrigger {
 			ws.add(entity, role.Rule, "its trigger %s is never seen%s", t.Label, hint)
 		} else if wanted || hint != "" {

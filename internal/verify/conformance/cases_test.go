@@ -17,6 +17,8 @@ type testCase struct {
 	name, dir     string
 	rules, events []byte
 	want          []verdict.Verdict
+	// listsUnordered is false for cases from outside, which leave those verdicts out.
+	listsUnordered bool
 }
 
 func loadCases(t *testing.T) (cases []testCase) {
@@ -40,7 +42,8 @@ func loadCases(t *testing.T) (cases []testCase) {
 			}
 			cases = append(cases, testCase{
 				name: filepath.Base(dir), dir: dir,
-				rules: read("rules.yaml"), events: read("events.jsonl"), want: readVerdicts(t, read("expected.jsonl")),
+				listsUnordered: root == "testdata",
+				rules:          read("rules.yaml"), events: read("events.jsonl"), want: readVerdicts(t, read("expected.jsonl")),
 			})
 		}
 	}
@@ -88,6 +91,9 @@ func describe(verdicts []verdict.Verdict) string {
 
 func (c testCase) compare(t *testing.T, got []verdict.Verdict) {
 	t.Helper()
+	if !c.listsUnordered {
+		got = slices.DeleteFunc(slices.Clone(got), func(v verdict.Verdict) bool { return v.Reason == verdict.Unordered })
+	}
 	if got, want := describe(got), describe(c.want); got != want {
 		t.Fatalf("got:\n%s\nwant:\n%s", got, want)
 	}

@@ -28,6 +28,8 @@ type node struct {
 // before reports whether a happened before b, which must be ready.
 func before(a, b *node) bool { return b.past.Bit(a.index) == 1 }
 
+func concurrent(a, b *node) bool { return a != b && !before(a, b) && !before(b, a) }
+
 // attrs returns the event's attributes, with numbers in their one spelling.
 func (n *node) attrs() map[string]any {
 	if n.decoded == nil {

@@ -1,6 +1,12 @@
 package oracle
 
-import "slices"
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"rove.example/rove/internal/model/event"
+)
 
 // truth is a value of three-valued logic. "And" is min, "or" is max.
 type truth int
@@ -20,37 +26,79 @@ func sure(b bool) truth {
 	return no
 }
 
-// matches says whether an event has one of the term's types and passes its guard.
-func (t *term) matches(n *node) truth {
-	if !slices.Contains(t.types, n.Type) {
+func (t *term) hasType(n *node) bool {
+	return slices.Contains(t.types, n.Type) || t.any && n.Type != event.JoinType
+}
+
+// matches says whether an event has one of the term's types and passes its guard, which may read the bound names.
+func (t *term) matches(n *node, bound map[string]any) truth {
+	if !t.hasType(n) {
 		return no
 	}
 	if t.guard == nil {
 		return yes
 	}
-	return t.guard.eval(map[string]any{"attrs": n.attrs()})
+	names := map[string]any{}
+	maps.Copy(names, bound)
+	names["attrs"] = n.attrs()
+	return t.guard.eval(names)
 }
 
-// search says whether the rule's pattern has a match, by trying every way to
-// give its terms different events. A never rule has no trigger.
+// search says whether the rule's pattern has a match for a trigger. A never rule has none.
 func (r *rule) search(h *history, trigger *node) truth {
-	var inScope []*node
+	inScope := h.readyWhere(func(n *node) bool {
+		switch r.kind {
+		case never:
+			return true
+		case expect:
+			return before(trigger, n) && !r.late(trigger, n)
+		default:
+			return before(n, trigger)
+		}
+	})
+	return r.tryAll(inScope, func(given []*node) truth { return r.holds(inScope, given, trigger) })
+}
+
+// late reports whether two replayed events both have a time, and those are more than "within" apart.
+func (r *rule) late(trigger, answer *node) bool {
+	from, to := trigger.Instant(), answer.Instant()
+	return trigger.Replayed && answer.Replayed && !from.IsZero() && !to.IsZero() && to.Sub(from) > r.within
+}
+
+// racesWithMatch reports whether a ready trigger has a sure match in which no event follows it, and some is concurrent with it.
+func (r *rule) racesWithMatch(h *history, trigger *node) bool {
+	inScope := h.readyWhere(func(n *node) bool { return n != trigger && !before(trigger, n) })
+	return yes == r.tryAll(inScope, func(given []*node) truth {
+		if !slices.ContainsFunc(given, func(n *node) bool { return concurrent(n, trigger) }) {
+			return no
+		}
+		return r.holds(inScope, given, trigger)
+	})
+}
+
+func (h *history) readyWhere(wanted func(*node) bool) (nodes []*node) {
 	for _, n := range h.nodes {
-		if n.ready && (r.kind == never || r.kind == expect && before(trigger, n) || r.kind != expect && before(n, trigger)) {
-			inScope = append(inScope, n)
+		if n.ready && wanted(n) {
+			nodes = append(nodes, n)
 		}
 	}
+	return nodes
+}
+
+// tryAll tries every way to give the pattern's terms different events.
+func (r *rule) tryAll(inScope []*node, holds func(given []*node) truth) truth {
 	var try func(given []*node) truth
 	try = func(given []*node) truth {
 		if len(given) == len(r.pattern.terms) {
-			return r.holds(inScope, given, trigger)
+			return holds(given)
 		}
 		best := no
 		for _, n := range inScope {
-			if fits := r.pattern.terms[len(given)].matches(n); fits != no && !slices.Contains(given, n) {
-				if best = max(best, min(fits, try(append(given, n)))); best == yes {
-					break
-				}
+			if fits := r.pattern.terms[len(given)].matches(n, nil); fits != no && !slices.Contains(given, n) {
+				best = max(best, min(fits, try(append(given, n))))
+			}
+			if best == yes {
+				break
 			}
 		}
 		return best
@@ -63,13 +111,13 @@ func (r *rule) holds(inScope, given []*node, trigger *node) truth {
 	if r.pattern.concurrent && (before(given[0], given[1]) || before(given[1], given[0])) {
 		return no
 	}
-	result := yes
+	result, names := yes, sync.OnceValue(func() map[string]any { return r.bind(given, trigger) })
 	for _, a := range r.pattern.arrows {
 		from, to := given[a.from], trigger
 		if a.to != toTrigger {
 			to = given[a.to]
 		}
-		if !before(from, to) {
+		if a.to != toTrigger && !before(from, to) {
 			return no
 		}
 		if a.not == nil {
@@ -77,13 +125,18 @@ func (r *rule) holds(inScope, given []*node, trigger *node) truth {
 		}
 		for _, x := range inScope {
 			if before(from, x) && before(x, to) {
-				result = min(result, a.not.matches(x).not())
+				result = min(result, a.not.matches(x, names()).not())
 			}
 		}
 	}
 	if r.where == nil {
 		return result
 	}
+	return min(result, r.where.eval(names()))
+}
+
+// bind gives each name the attributes of its event.
+func (r *rule) bind(given []*node, trigger *node) map[string]any {
 	names := map[string]any{}
 	if trigger != nil && r.when.name != "" {
 		names[r.when.name] = trigger.attrs()
@@ -93,5 +146,5 @@ func (r *rule) holds(inScope, given []*node, trigger *node) truth {
 			names[t.name] = given[i].attrs()
 		}
 	}
-	return min(result, r.where.eval(names))
+	return names
 }

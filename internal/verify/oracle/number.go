@@ -3,25 +3,109 @@ package oracle
 import (
 	"bytes"
 	"encoding/json"
-	"math"
 	"math/big"
+	"slices"
+	"strconv"
+	"strings"
 
 	"cel.dev/cel-go/common/operators"
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
 )
 
-// spell gives a number its one CEL value: an int or a uint where one holds it
-// exactly, and otherwise the nearest double.
+// spell gives a number its one CEL value: an int or a uint where one holds it, or else
+// a double whose shortest decimal spelling it is, or else a fraction.
 func spell(r *big.Rat) ref.Val {
 	if v := whole(r); v != nil {
 		return v
 	}
+	if len(r.Num().Text(10)) > 1000 || len(r.Denom().Text(10)) > 1000 {
+		return noValue
+	}
 	f, _ := r.Float64()
-	if v := whole(new(big.Rat).SetFloat64(f)); v != nil && math.Abs(f) <= 1<<53 {
+	// CEL would take a double at the edge of the integers for one of them.
+	if d := exact(types.Double(f)); d != nil && d.Cmp(r) == 0 && f != 1<<64 && f != -(1<<63) {
+		return types.Double(f)
+	}
+	return fraction{r: r}
+}
+
+// fraction is any other number. The embedded value only lends it the methods that nothing calls.
+type fraction struct {
+	types.Null
+	r *big.Rat
+}
+
+func (f fraction) Type() ref.Type { return types.NewOpaqueType("fraction") }
+func (f fraction) Value() any     { return f }
+
+func (f fraction) Equal(v ref.Val) ref.Val {
+	return types.Bool(exact(v) != nil && exact(v).Cmp(f.r) == 0)
+}
+
+func (f fraction) ConvertToType(t ref.Type) ref.Val {
+	truncated := whole(new(big.Rat).SetInt(new(big.Int).Quo(f.r.Num(), f.r.Denom())))
+	if decimals, finite := f.r.FloatPrec(); finite && t == types.StringType {
+		return types.String(f.r.FloatString(decimals))
+	}
+	if truncated != nil && (t == types.IntType || t == types.UintType && f.r.Sign() > 0) {
+		return truncated.ConvertToType(t)
+	}
+	return noValue
+}
+
+// limited refuses a number that has more than 38 digits.
+func limited(v ref.Val) ref.Val {
+	r := exact(v)
+	if r == nil {
 		return v
 	}
-	return types.Double(f)
+	parts := []string{r.Num().String(), r.Denom().String()}
+	if decimals, finite := r.FloatPrec(); finite {
+		parts = []string{strings.Replace(strings.TrimLeft(r.FloatString(decimals), "-0"), ".", "", 1)}
+	}
+	if slices.ContainsFunc(parts, func(digits string) bool { return len(strings.TrimPrefix(digits, "-")) > 38 }) {
+		return noValue
+	}
+	return v
+}
+
+func toDouble(v ref.Val) ref.Val {
+	r := exact(v)
+	if text, ok := v.(types.String); ok && strings.Trim(string(text), "+-.0123456789eE") == "" {
+		r, _ = new(big.Rat).SetString(string(text))
+	}
+	if r == nil {
+		return noValue
+	}
+	return spell(r)
+}
+
+// numberType lists CEL's types that a number has.
+type numberType struct {
+	types.Null
+	names []string
+}
+
+func typeOf(v ref.Val) ref.Val {
+	switch r := exact(v); {
+	case r == nil:
+		return v.ConvertToType(types.TypeType)
+	case whole(r) != nil:
+		return numberType{names: []string{v.Type().TypeName(), "double"}}
+	}
+	return numberType{names: []string{"double"}}
+}
+
+func (n numberType) Type() ref.Type { return types.TypeType }
+
+func (n numberType) Equal(v ref.Val) ref.Val {
+	other, _ := v.(numberType)
+	return types.Bool(slices.ContainsFunc(n.names, func(name string) bool { return slices.Contains(other.names, name) }))
+}
+
+func (n numberType) ConvertToType(t ref.Type) ref.Val {
+	return types.NewOpaqueType(n.names[0]).ConvertToType(t)
 }
 
 func whole(r *big.Rat) ref.Val {
@@ -44,12 +128,15 @@ func exact(v ref.Val) *big.Rat {
 	case types.Uint:
 		return new(big.Rat).SetUint64(uint64(v))
 	case types.Double:
-		return new(big.Rat).SetFloat64(float64(v))
+		r, _ := new(big.Rat).SetString(strconv.FormatFloat(float64(v), 'g', -1, 64))
+		return r
+	case fraction:
+		return v.r
 	}
 	return nil
 }
 
-// compute works out the exact result and rounds it once.
+// compute works out the exact result.
 func compute(op string, x, y *big.Rat) ref.Val {
 	r := new(big.Rat)
 	switch {
@@ -88,8 +175,7 @@ func respell(v any) any {
 		if r, ok := new(big.Rat).SetString(v.String()); ok {
 			return spell(r).Value()
 		}
-		f, _ := v.Float64() // an exponent too large for a Rat gives zero or an infinity
-		return f
+		return noValue
 	case []any:
 		for i := range v {
 			v[i] = respell(v[i])

@@ -7,6 +7,7 @@ package oracle
 
 import (
 	"fmt"
+	"slices"
 
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
@@ -60,10 +61,13 @@ func judge(rules []*rule, h *history) []verdict.Verdict {
 	for _, r := range rules {
 		if r.kind != never {
 			for _, n := range h.nodes {
-				if guard := r.when.matches(n); guard != no {
+				if guard := r.when.matches(n, nil); guard != no {
 					outcome, why := r.decide(h, n, guard)
 					give(r.name, n.ID, outcome, why)
 				}
+			}
+			if r.unordered && slices.ContainsFunc(h.nodes, func(n *node) bool { return r.races(h, n) }) {
+				give(r.name, event.ID{}, verdict.Inconclusive, verdict.Unordered)
 			}
 			continue
 		}
@@ -86,6 +90,17 @@ func judge(rules []*rule, h *history) []verdict.Verdict {
 	return out
 }
 
+// races reports whether n is a ready, sure trigger for which the rule is unordered.
+func (r *rule) races(h *history, n *node) bool {
+	switch {
+	case !n.ready || r.when.matches(n, nil) != yes:
+		return false
+	case r.kind == assert:
+		return r.racesWithTotalled(h, n)
+	}
+	return r.racesWithMatch(h, n)
+}
+
 // decide gives the verdict for one trigger, whose guard is yes or unknown.
 func (r *rule) decide(h *history, trigger *node, guard truth) (verdict.Outcome, verdict.Reason) {
 	switch {
@@ -96,7 +111,11 @@ func (r *rule) decide(h *history, trigger *node, guard truth) (verdict.Outcome, 
 	case guard == unknown:
 		return verdict.Inconclusive, verdict.RuleError
 	}
-	found := r.search(h, trigger)
+	search := r.search
+	if r.kind == assert {
+		search = r.assert
+	}
+	found := search(h, trigger)
 	switch {
 	case found == yes && r.kind == forbid:
 		return verdict.Violated, verdict.Match

@@ -16,6 +16,7 @@ type pattern struct {
 
 type term struct {
 	types []string
+	any   bool        // it is "*"
 	guard *expression // or nil
 	name  string      // or ""
 }
@@ -78,8 +79,12 @@ func (p *parser) chain(out *pattern, lastNot bool) {
 func (p *parser) term() *term {
 	t := &term{}
 	group := p.symbol("(")
-	for t.types = append(t.types, p.name()); group && p.symbol("|"); {
-		t.types = append(t.types, p.name())
+	for more := true; more; more = group && p.symbol("|") {
+		if p.symbol("*") {
+			t.any = true
+		} else {
+			t.types = append(t.types, p.name())
+		}
 	}
 	if group && !p.symbol(")") {
 		p.fail(")")
@@ -99,7 +104,7 @@ func (p *parser) guard() *expression {
 		if c != ']' {
 			continue
 		}
-		if e, err := compileExpression(p.rest[:i]); err == nil {
+		if e, err := compileExpression(p.rest[:i], false); err == nil {
 			p.rest = p.rest[i+1:]
 			return e
 		}

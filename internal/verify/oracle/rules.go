@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/goccy/go-yaml"
 )
@@ -21,6 +22,7 @@ const (
 	forbid
 	expect
 	never
+	assert
 )
 
 type rule struct {
@@ -29,10 +31,15 @@ type rule struct {
 	when    *term // nil for never
 	pattern *pattern
 	where   *expression // or nil
+
+	assertion *expression
+	within    time.Duration
+	// unordered says that the rule reports events that are concurrent with a trigger.
+	unordered bool
 }
 
 type ruleText struct {
-	Name, When, Require, Forbid, Expect, Never, Where string
+	Name, When, Require, Forbid, Expect, Never, Assert, Where, Within, Unordered string
 }
 
 // Compile reads a rules file. It refuses what it cannot give a meaning to, but
@@ -77,9 +84,21 @@ func (t ruleText) compile() (*rule, error) {
 			return nil, err
 		}
 	}
-	if r.pattern == nil {
-		return nil, errors.New("none of require, forbid, expect and never")
+	if (r.pattern == nil) == (t.Assert == "") {
+		return nil, errors.New("it needs either a pattern or an assertion")
 	}
+	if t.Assert != "" {
+		r.kind = assert
+		if r.assertion, err = compileExpression(t.Assert, true); err != nil {
+			return nil, fmt.Errorf("assert: %w", err)
+		}
+	}
+	if r.kind == expect {
+		if r.within, err = time.ParseDuration(t.Within); err != nil {
+			return nil, fmt.Errorf("within: %w", err)
+		}
+	}
+	r.unordered = (r.kind == forbid || r.kind == assert) && t.Unordered != "ignore"
 	if r.kind != never {
 		when, err := parsePattern(t.When, false)
 		if err != nil {
@@ -91,7 +110,7 @@ func (t ruleText) compile() (*rule, error) {
 		r.when = when.terms[0]
 	}
 	if t.Where != "" {
-		if r.where, err = compileExpression(t.Where); err != nil {
+		if r.where, err = compileExpression(t.Where, false); err != nil {
 			return nil, fmt.Errorf("where: %w", err)
 		}
 	}

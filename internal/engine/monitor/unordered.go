@@ -1,0 +1,174 @@
+package monitor
+
+import (
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// A forbid or assert rule judges a trigger's past, so it would pass whatever nothing links to the trigger.
+// Such a rule has one more instance, which gets "unordered" once a trigger and such events are all ready.
+// One of them becomes ready last, and no fact follows that one. So it is enough to look when a trigger comes,
+// and when an event comes that can be the newest of a match. See journal/unordered.md.
+
+// tracks reports whether the monitor still looks for a rule's unlinked events.
+func (m *Monitor) tracks(rule *rules.Rule) bool {
+	return rule.Unordered && m.format != untrackedFormat && !m.instances.decided.has(rule.Index)
+}
+
+// track looks for unlinked events once the current event surely matches a role.
+func (m *Monitor) track(role *rules.Role) {
+	switch role.Use {
+	case rules.AsTrigger:
+		m.trackTrigger(role)
+	case rules.AsStep:
+		m.trackStep(role)
+	case rules.AsTotalled:
+		m.trackTotalled(role.Rule)
+	default:
+	}
+}
+
+// openUnlinked starts c on the members of a selection that are concurrent with the current event.
+func (m *Monitor) openUnlinked(c *cursor, among *selection) {
+	m.open(c, among, len(m.history.facts), none, nil)
+	c.apart = len(m.history.facts)
+}
+
+// newestUnlinked returns the newest of those, or none.
+func (m *Monitor) newestUnlinked(among *selection) int {
+	if among.newest == none {
+		return none
+	}
+	m.openUnlinked(&m.search.spare, among)
+	return m.next(&m.search.spare)
+}
+
+// trackTrigger looks for facts that make a rule unordered with the current event, a sure trigger.
+func (m *Monitor) trackTrigger(role *rules.Role) {
+	rule, s, current := role.Rule, &m.search, len(m.history.facts)
+	if rule.Kind == rules.Assert {
+		if f := m.newestUnlinked(m.matching(rule.Assertion.Totalled, guardLayer, true)); f != none {
+			m.sayEvent(f)
+			m.giveUnordered(rule, current)
+		}
+		return
+	}
+	m.allowSearch()
+	// If some event of a match is concurrent with the trigger, so is the last of its chain.
+	for _, plan := range rule.Plans {
+		for i := range plan.Levels {
+			level := &plan.Levels[i]
+			if level.Next != rules.None || m.newestUnlinked(m.matching(level.Term, layerOf(i), true)) == none {
+				continue
+			}
+			s.trigger, s.fixed = m.pickCurrent(role), 0
+			if m.matchBeside(plan, i, nil) {
+				m.sayMatch(rule, plan)
+				m.giveUnordered(rule, current)
+				return
+			}
+			if s.exhausted() {
+				m.overran(rule)
+				return
+			}
+		}
+	}
+}
+
+// trackStep looks for a trigger that is concurrent with a match whose newest event is the current one.
+func (m *Monitor) trackStep(role *rules.Role) {
+	rule, s := role.Rule, &m.search
+	var plan *rules.Plan
+	for _, p := range rule.Plans {
+		if p.Levels[0].Term == role.Term {
+			plan = p
+		}
+	}
+	if plan == nil {
+		return
+	}
+	m.allowSearch()
+	m.openUnlinked(&s.triggers, m.matching(rule.When, guardLayer, true))
+	for t, tried := m.next(&s.triggers), 0; t != none; t, tried = m.next(&s.triggers), tried+1 {
+		m.pickFact(&s.trigger, rule.When, t)
+		s.fixed = 1
+		if m.matchBeside(plan, 0, role) {
+			m.sayMatch(rule, plan)
+			m.giveUnordered(rule, t)
+			return
+		}
+		if s.exhausted() {
+			m.overran(rule)
+			return
+		}
+		if tried == 0 {
+			s.picks[0] = m.pickCurrent(role)
+			m.join(&s.triggers, plan.Levels[0].Checks, rule.When, rules.Trigger, 1)
+		}
+	}
+	if m.flags&forgotTriggers != 0 {
+		m.mark(verdict.Limit, "the key has too many triggers of rule "+clip(rule.Name)+" to tell whether all are linked to event "+name(m.current.id))
+	}
+}
+
+// trackTotalled looks for a trigger that is concurrent with the current event, whose type the rule totals.
+func (m *Monitor) trackTotalled(rule *rules.Rule) {
+	if t := m.newestUnlinked(m.matching(rule.When, guardLayer, true)); t != none {
+		m.sayEvent(len(m.history.facts))
+		m.giveUnordered(rule, t)
+	}
+}
+
+// giveUnordered ends the message that names the unlinked events. The trigger is a fact or the current event.
+func (m *Monitor) giveUnordered(rule *rules.Rule, trigger int) {
+	m.out.say(", which no context links to ")
+	m.sayEvent(trigger)
+	m.give(rule.Name, event.ID{}, verdict.Inconclusive, verdict.Unordered)
+	m.decide(rule)
+}
+
+// matchBeside looks for a sure match in which no event is or follows the search's trigger, and that of
+// level unlinked is concurrent with it. If newest is set, level 0 takes the current event in that role.
+func (m *Monitor) matchBeside(plan *rules.Plan, unlinked int, newest *rules.Role) (found bool) {
+	s := &m.search
+	s.beside, s.unlinked = true, unlinked
+	s.evaluator.Work += candidateWork
+	switch {
+	case !m.prepare(plan, rules.True):
+	case newest == nil:
+		_, found = m.fill(0)
+	default:
+		s.picks[0] = m.pickCurrent(newest)
+		_, found = m.try(0)
+	}
+	s.beside = false
+	return found
+}
+
+// dropForTrigger drops from a level at the end of a chain the facts that the trigger's past rules out.
+func (m *Monitor) dropForTrigger(i int) {
+	h, s := &m.history, &m.search
+	l, trigger := &s.levels[i], s.trigger.fact
+	if i != s.unlinked && l.not == nil {
+		return
+	}
+	if !h.large() {
+		past := m.smallPastOf(trigger)
+		if i != s.unlinked {
+			past &^= m.orderedInSmall(&cursor{anchor: trigger, not: l.not, apart: none})
+		}
+		l.dropped = append(l.dropped, past)
+		return
+	}
+	for band := 0; band*bandSize < len(h.facts); band++ {
+		var out row
+		if i == s.unlinked {
+			m.pastOf(&out, trigger, band)
+		} else {
+			h.gather(&out, h.column(band, l.not), m.linksTo(trigger))
+		}
+		l.dropped = append(l.dropped, out[:]...)
+		s.evaluator.Work += bandBlocks
+	}
+}
