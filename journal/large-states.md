@@ -27,7 +27,7 @@ any node that folds the event again goes on with it.
 ## Figures
 
 Real processes on 22 shared cores of an AMD EPYC virtual machine with a load average of 30 to 60, so the times are rough. A probe posts a new small key
-every 20 ms. `-large-binary` gives the third release's columns.
+every 20 ms.
 
 ```sh
 go test ./internal/e2e -run AgreesWithCheckOnLargeKeys -v -large-events 10000

@@ -65,7 +65,7 @@ type Core struct {
 
 	rules        *rules.Set // the newest that are compiled
 	rulesVersion uint64
-	afterRules   []func() // calls that end once those are the view's newest
+	afterRules   []rulesWaiter
 
 	messages [64][]byte // those of a frame whose memory is warmed together
 }

@@ -1,9 +1,21 @@
 package core
 
 import (
+	"math"
+	"time"
+
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/request"
 )
+
+// putWaitsFor is how long the answer to stored rules waits for this node to compile them. They are in force either way.
+const putWaitsFor = time.Second
+
+// rulesWaiter is a call that ends once the view's newest rules are compiled, or at a time of the process.
+type rulesWaiter struct {
+	until time.Duration
+	done  func()
+}
 
 // Rules returns the newest rules that this node has compiled, or nil.
 func (c *Core) Rules() *rules.Set { return c.rules }
@@ -19,7 +31,7 @@ func (c *Core) PutRules(text string, done func(version uint64, err error)) {
 			return
 		}
 		c.calls.Fence(version, func(err error) {
-			c.afterRules = append(c.afterRules, func() { done(version, err) })
+			c.afterRules = append(c.afterRules, rulesWaiter{c.now + putWaitsFor, func() { done(version, err) }})
 		})
 	})
 }
@@ -27,23 +39,28 @@ func (c *Core) PutRules(text string, done func(version uint64, err error)) {
 // Confirm calls done once View and Rules are at least as new as all that was committed before this call.
 func (c *Core) Confirm(done func(error)) {
 	c.control.Confirm(func(err error) {
-		c.afterRules = append(c.afterRules, func() { done(err) })
+		c.afterRules = append(c.afterRules, rulesWaiter{math.MaxInt64, func() { done(err) }})
 	})
 }
 
 // noticeRules takes up the view's newest rules if they are compiled, and otherwise has that done.
 func (c *Core) noticeRules() {
+	compiling := false
 	if c.env.View != nil && c.rulesVersion != c.env.NewestRules() {
 		newest := c.env.NewestRules()
 		set := c.env.Rules(newest)
-		if c.env.Compiling(newest) {
-			return
+		compiling = c.env.Compiling(newest)
+		if !compiling {
+			c.rules, c.rulesVersion = set, newest
 		}
-		c.rules, c.rulesVersion = set, newest
 	}
-	waiting := c.afterRules
+	waiters := c.afterRules
 	c.afterRules = nil
-	for _, done := range waiting {
-		done()
+	for _, w := range waiters {
+		if compiling && c.now < w.until {
+			c.afterRules = append(c.afterRules, w)
+		} else {
+			w.done()
+		}
 	}
 }

@@ -30,10 +30,10 @@ func TestANodeWorksOnWhileRulesCompile(t *testing.T) {
 	node.Peek().env.Aside = func(work, done func()) { compilations = append(compilations, work, done) }
 	var stored, confirmed bool
 	node.Enter().PutRules("entity: parcel\nrules: [{name: r, never: lost}]\n", func(_ uint64, err error) { stored = err == nil })
-	c.run(time.Second, c.nodes)
+	c.run(2*putWaitsFor, c.nodes)
 	node.Enter().Confirm(func(err error) { confirmed = err == nil })
 	old, birth := submit("old", 2), submit("new", 1)
-	if !old.acked || birth.acked || stored || confirmed || len(compilations) != 2 {
+	if !old.acked || birth.acked || !stored || confirmed || len(compilations) != 2 {
 		t.Fatalf("while compiling: old key %v, new key %v, stored %v, confirmed %v", old.acked, birth.acked, stored, confirmed)
 	}
 

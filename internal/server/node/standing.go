@@ -85,6 +85,8 @@ func (n *node) publishStanding() {
 	switch {
 	case n.closing.Load():
 		s.Ready, s.Why = false, "this node is shutting down"
+	case s.View == nil && n.peers.Mismatch() != "": // the control group would take that for lost machines
+		s.Why = n.peers.Mismatch()
 	case n.health.alone:
 		s.Ready, s.Why = false, s.Trouble
 	case !s.Ready && s.Why == "":

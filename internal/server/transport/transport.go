@@ -87,6 +87,8 @@ type Transport struct {
 	peers    map[string]*peer
 	stopWarm context.CancelFunc
 
+	mismatch atomic.Pointer[mismatch] // the latest
+
 	links sync.Map // has each open *link as a key
 
 	sentBytes, sentFrames, dropped atomic.Uint64

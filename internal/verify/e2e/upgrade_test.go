@@ -126,6 +126,10 @@ func TestReleasesDoNotMix(t *testing.T) {
 	u.must(upgraded.Start())
 	u.eventually("the new node names the cause", logs(upgraded, "stop every node, and start them all with one release"))
 	u.eventually("an old node names the cause", logs(old, "it speaks version 2 of the peer protocol"))
+	u.eventually("the new node tells its callers", func() bool {
+		_, err := upgraded.Client().Cluster(u.Context())
+		return err != nil && strings.Contains(err.Error(), "it speaks version 1")
+	})
 	upgraded.Kill()
 
 	seeds := strings.Join([]string{old.PeerAddr, u.Nodes[1].PeerAddr, upgraded.PeerAddr}, ",")
