@@ -53,7 +53,8 @@ func (c *CheckCmd) Run(ctx context.Context, out *Output) error {
 			if !decided[ruleName{v.Entity, v.Rule}] {
 				decided[ruleName{v.Entity, strings.Clone(v.Rule)}] = true
 			}
-			if counts[v.Outcome]++; !shown.Has(v.Outcome) {
+			counts[v.Outcome]++
+			if !shown.Has(v.Outcome) {
 				return nil
 			}
 			return printer.Print(v)

@@ -95,3 +95,25 @@ func TestFailedReplayFailsTheCommandThatItFeeds(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusedLogGivesNoEventsAtAll(t *testing.T) {
+	log := "case,activity,time\n" + strings.Repeat("A,paid,2026-02-02\n", 10_000)
+	args := []string{"replay", "--entity", "fine", "--format", "csv", "-"}
+	if code, events, _ := runOnFiles(t, log, args...); code != 0 || strings.Count(events, "}\n") != 10_000 {
+		t.Errorf("exit %d, %d bytes", code, len(events))
+	}
+	if code, events, _ := runOnFiles(t, log+"A,Send fine,2026-02-01\n", args...); code != ExitFailure || events != "replay failed\n" {
+		t.Errorf("exit %d, %d bytes", code, len(events))
+	}
+}
+
+func TestRulesTestIgnoresTheSpellingOfExtensions(t *testing.T) {
+	dir := t.TempDir()
+	rules := saveFile(t, dir, "fine.yml", fineRules)
+	tests := saveFile(t, dir, "fine.test.YAML", "tests: [{name: unsent, events: [{source: a, type: paid}], expect: {sent-first: violated}}]")
+	for _, path := range []string{rules, tests, dir} {
+		if code, _, notes := runOnFiles(t, "", "rules", "test", path); code != 0 {
+			t.Errorf("%s: exit %d: %s", path, code, notes)
+		}
+	}
+}

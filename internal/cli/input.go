@@ -58,7 +58,8 @@ func (o *Output) OpenInput(path string) (*Input, error) {
 	if path == "-" {
 		in.Name = "standard input"
 	} else if info, err := os.Stat(path); err == nil {
-		if in.size = info.Size(); info.Mode().IsRegular() && in.size > 0 {
+		in.size = info.Size()
+		if info.Mode().IsRegular() && in.size > 0 {
 			in.file, _ = file.(*os.File)
 		}
 	}
@@ -66,7 +67,8 @@ func (o *Output) OpenInput(path string) (*Input, error) {
 	in.Reader = buffered
 	if start, _ := buffered.Peek(len(gzipMagic)); string(start) == gzipMagic {
 		in.file = nil
-		if in.Reader, err = gzip.NewReader(buffered); err != nil {
+		in.Reader, err = gzip.NewReader(buffered)
+		if err != nil {
 			file.Close()
 			return nil, in.Wrap(err)
 		}

@@ -1,8 +1,13 @@
 package cli
 
 import (
+	"bufio"
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"io"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -13,6 +18,7 @@ import (
 
 const (
 	replayBatch    = 256 << 10   // bytes of events that are written or sent at once
+	replayProgress = 4096        // events between reports of progress
 	replayPatience = time.Minute // how long a batch that is not acknowledged is sent again
 )
 
@@ -20,21 +26,29 @@ const (
 type ReplayCmd struct {
 	Log      string `arg:"" help:"The log, which may be gzipped, or - for standard input."`
 	Entity   string `required:"" placeholder:"NAME" help:"The entity that the rules are written for."`
-	Format   string `enum:",csv,xes,shiviz" default:"" placeholder:"NAME" help:"csv, xes or shiviz (default: by the file's extension)."`
-	Encoding string `placeholder:"NAME" help:"The text encoding, such as windows-1252 (default: UTF-8, or what a byte-order mark says)."`
+	Format   string `enum:",csv,xes,shiviz,otlp,jaeger,zipkin" default:"" placeholder:"NAME" help:"csv, xes, shiviz, otlp, jaeger or zipkin (default: by the file's extension)."`
+	Encoding string `placeholder:"NAME" help:"The text encoding, such as windows-1252 (default: UTF-8, or what the file declares)."`
 	Send     bool   `help:"Send the events to a cluster, and print only a count."`
 
-	Case      string   `group:"CSV and XES" placeholder:"NAME" help:"The column or attribute that names the case, which becomes the key."`
+	Case      string   `group:"CSV and XES" placeholder:"NAME" help:"The column or attribute that names the case, which becomes the key. Also for traces."`
 	Activity  string   `group:"CSV and XES" placeholder:"NAME" help:"The column or attribute that names the activity, which becomes the type."`
-	Time      string   `group:"CSV and XES" placeholder:"NAME" help:"The column or attribute with the time, which is for display only."`
 	Text      []string `group:"CSV and XES" sep:"none" placeholder:"COLUMN" help:"Keep a CSV column as text even where it looks like a number. May be repeated."`
 	Decimal   string   `group:"CSV and XES" enum:",point,comma" default:"" placeholder:"MARK" help:"A CSV file's decimal mark, point or comma."`
-	FileOrder bool     `group:"CSV and XES" help:"Take a CSV file's rows from top to bottom even where a case's times go backwards."`
+	Sort      bool     `group:"CSV and XES" help:"Order each case's events by their times."`
+	FileOrder bool     `group:"CSV and XES" help:"Take a case's events from top to bottom even where its times go backwards. With --sort, only where they are equal."`
+
+	Time       []string `group:"Times" sep:"none" xor:"time" placeholder:"NAME" help:"The column, attribute or group of --pattern with the time. Repeat it to join CSV columns."`
+	TimeFormat string   `group:"Times" placeholder:"NAME" help:"dmy, mdy, ymd, unix, unix-ms, unix-us, unix-ns or excel (default: the only one that fits the log)."`
+	TimeZone   string   `group:"Times" placeholder:"NAME" help:"The zone of times that name none, such as Europe/Amsterdam (default: UTC)."`
+	NoTime     bool     `group:"Times" xor:"time" help:"Give the events no times, so that the log's order is not checked and no deadline is measured."`
 
 	Pattern string   `group:"Vector-clock logs" placeholder:"REGEXP" help:"Matches one event, with the named groups host, clock and event."`
 	Key     string   `group:"Vector-clock logs" placeholder:"REGEXP" help:"Finds the key in an event's text (default: one key for the whole run)."`
 	Type    []string `group:"Vector-clock logs" sep:"none" placeholder:"NAME=REGEXP" help:"Gives the type NAME to events whose text matches. May be repeated; the first match counts (default: the text is the type)."`
 	Runs    string   `group:"Vector-clock logs" placeholder:"REGEXP" help:"Matches the line between two runs."`
+	Partial bool     `group:"Vector-clock logs" help:"Judge a log that lacks some events as if no rule could match them. Also for traces that lack spans."`
+
+	Calls string `group:"Traces" enum:",sync,async" default:"" placeholder:"HOW" help:"Whether spans wait for their children in other processes, sync or async, where they record no kind."`
 
 	Connection
 }
@@ -49,17 +63,10 @@ func (c *ReplayCmd) Run(ctx context.Context, out *Output) error {
 	return err
 }
 
+// replay reads the whole log before it delivers any of it. The last line may be a reason to refuse the log,
+// and a cluster can't take back the verdicts on a part.
 func (c *ReplayCmd) replay(ctx context.Context, out *Output) error {
 	format, err := c.format()
-	if err != nil {
-		return err
-	}
-	in, err := out.OpenInput(c.Log)
-	if err != nil {
-		return err
-	}
-	defer in.Close()
-	text, err := replay.Decode(in, c.Encoding)
 	if err != nil {
 		return err
 	}
@@ -67,51 +74,132 @@ func (c *ReplayCmd) replay(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-
-	var batch []byte
-	var events int
-	var undelivered error
-	err = format.Read(text, &replay.Sink{Entity: c.Entity, Note: out.Notef, Event: func(e *event.Event) error {
-		events++
-		if batch = append(event.AppendJSON(batch, e), '\n'); len(batch) >= replayBatch {
-			undelivered, batch = deliver(batch), batch[:0]
-			out.Progress("replayed %d events (%s)", events, in.Done())
-		}
-		return undelivered
-	}})
-	switch {
-	case undelivered != nil:
-		return undelivered
-	case err != nil:
-		return in.Wrap(err)
-	case len(batch) > 0:
-		if err := deliver(batch); err != nil {
+	spool, err := os.CreateTemp("", "rove-replay-")
+	if err != nil {
+		return err
+	}
+	defer spool.Close()
+	if err := os.Remove(spool.Name()); err != nil {
+		return err
+	}
+	events, err := c.convert(ctx, out, format, spool)
+	if err != nil {
+		return err
+	}
+	if _, err := spool.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	lines := bufio.NewScanner(spool)
+	lines.Buffer(make([]byte, replayBatch), event.MaxBodyBytes)
+	lines.Split(wholeLines)
+	for done := 0; lines.Scan(); {
+		if err := deliver(lines.Bytes()); err != nil {
 			return err
 		}
+		done += bytes.Count(lines.Bytes(), []byte("\n"))
+		out.Progress("replayed %d of %d events", done, events)
+	}
+	if err := lines.Err(); err != nil {
+		return err
 	}
 	out.Notef("replayed %s", plural(events, "event"))
 	return nil
 }
 
-func (c *ReplayCmd) format() (replay.Format, error) {
-	name := c.Format
-	if name == "" {
-		name = map[string]string{".csv": "csv", ".tsv": "csv", ".xes": "xes", ".log": "shiviz"}[filepath.Ext(strings.TrimSuffix(strings.ToLower(c.Log), ".gz"))]
+// wholeLines is a bufio.SplitFunc that takes all the whole lines at hand.
+func wholeLines(data []byte, _ bool) (advance int, lines []byte, err error) {
+	if end := bytes.LastIndexByte(data, '\n') + 1; end > 0 {
+		return end, data[:end], nil
 	}
-	forClocks := c.Pattern+c.Key+c.Runs != "" || len(c.Type) > 0
-	forCSV := c.Decimal != "" || len(c.Text) > 0 || c.FileOrder
-	forCases := c.Case+c.Activity+c.Time != "" || forCSV
+	return 0, nil, nil
+}
+
+// convert writes the log's events as JSON lines, and counts them.
+func (c *ReplayCmd) convert(ctx context.Context, out *Output, format replay.Format, to io.Writer) (events int, err error) {
+	in, err := out.OpenInput(c.Log)
+	if err != nil {
+		return 0, err
+	}
+	defer in.Close()
+	text, err := replay.Decode(in, c.Encoding)
+	if err != nil {
+		return 0, in.Wrap(err)
+	}
+	buffer := bufio.NewWriterSize(to, replayBatch)
+	var unwritten error
+	err = format.Read(text, &replay.Sink{Entity: c.Entity, Note: out.Notef, Event: func(e *event.Event) error {
+		events++
+		if events%replayProgress == 0 {
+			out.Progress("read %d events (%s)", events, in.Done())
+		}
+		_, unwritten = buffer.Write(append(event.AppendJSON(buffer.AvailableBuffer(), e), '\n'))
+		unwritten = cmp.Or(unwritten, ctx.Err())
+		return unwritten
+	}})
 	switch {
-	case name == "":
-		return nil, fmt.Errorf("say what kind of log %q is with --format csv, xes or shiviz", c.Log)
-	case name == "csv" && !forClocks:
-		return replay.CSV{Case: c.Case, Activity: c.Activity, Time: c.Time, Text: c.Text, Decimal: c.Decimal, FileOrder: c.FileOrder}, nil
-	case name == "xes" && !forClocks && !forCSV:
-		return replay.XES{Case: c.Case, Activity: c.Activity, Time: c.Time}, nil
-	case name == "shiviz" && !forCases:
-		return replay.ShiViz{Pattern: c.Pattern, Key: c.Key, Types: c.Type, Runs: c.Runs}, nil
+	case unwritten != nil:
+		return 0, unwritten
+	case err != nil:
+		return 0, in.Wrap(err)
 	}
-	return nil, fmt.Errorf("the format is %s, but some of the flags are for another one (see --help)", name)
+	return events, buffer.Flush()
+}
+
+var formatOfExtension = map[string]string{
+	".csv": "csv", ".tsv": "csv", ".xes": "xes", ".log": "shiviz", ".json": "otlp", ".jsonl": "otlp", ".ndjson": "otlp",
+}
+
+func (c *ReplayCmd) format() (replay.Format, error) {
+	name := cmp.Or(c.Format, formatOfExtension[filepath.Ext(strings.TrimSuffix(strings.ToLower(c.Log), ".gz"))])
+	times := replay.Times{Format: c.TimeFormat, Zone: c.TimeZone, None: c.NoTime}
+	order := replay.Order{File: c.FileOrder, Sort: c.Sort}
+	spans := replay.Spans{Partial: c.Partial, Calls: c.Calls}
+	timeName := strings.Join(c.Time, "")
+	switch name {
+	case "":
+		return nil, fmt.Errorf("say what kind of log %q is with --format csv, xes, shiviz, otlp, jaeger or zipkin", c.Log)
+	case "csv":
+		format := replay.CSV{Case: c.Case, Activity: c.Activity, Time: c.Time, Text: c.Text, Decimal: c.Decimal, Order: order, Times: times, Spans: spans}
+		return format, c.checkFlags("csv")
+	case "xes":
+		return replay.XES{Case: c.Case, Activity: c.Activity, Time: timeName, Order: order, Times: times}, c.checkFlags("xes")
+	case "shiviz":
+		format := replay.ShiViz{Pattern: c.Pattern, Key: c.Key, Types: c.Type, Runs: c.Runs, Time: timeName, Times: times, Partial: c.Partial}
+		return format, c.checkFlags("shiviz")
+	}
+	return replay.Traces{Case: c.Case, Spans: spans}, c.checkFlags("traces") // the JSON itself says whose it is
+}
+
+// checkFlags refuses a flag that the format would ignore.
+func (c *ReplayCmd) checkFlags(format string) error {
+	for _, flag := range []struct {
+		name    string
+		given   bool
+		formats string
+	}{
+		{"--case", c.Case != "", "csv xes traces"},
+		{"--activity", c.Activity != "", "csv xes"},
+		{"--text", len(c.Text) > 0, "csv"},
+		{"--decimal", c.Decimal != "", "csv"},
+		{"--sort", c.Sort, "csv xes"},
+		{"--file-order", c.FileOrder, "csv xes"},
+		{"--time", len(c.Time) > 0, "csv xes shiviz"},
+		{"a second --time", len(c.Time) > 1, "csv"},
+		{"--time-format", c.TimeFormat != "", "csv xes shiviz"},
+		{"--time-zone", c.TimeZone != "", "csv xes shiviz"},
+		{"--no-time", c.NoTime, "csv xes shiviz"},
+		{"--pattern", c.Pattern != "", "shiviz"},
+		{"--key", c.Key != "", "shiviz"},
+		{"--type", len(c.Type) > 0, "shiviz"},
+		{"--runs", c.Runs != "", "shiviz"},
+		{"--partial", c.Partial, "csv shiviz traces"},
+		{"--calls", c.Calls != "", "csv traces"},
+	} {
+		if flag.given && !strings.Contains(flag.formats, format) {
+			return fmt.Errorf("the format is %s, but %s is for another one (see --help)", format, flag.name)
+		}
+	}
+	return nil
 }
 
 // destination returns the function that takes each batch of lines.

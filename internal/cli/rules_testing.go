@@ -52,11 +52,25 @@ func (c *RulesTestCmd) Run(ctx context.Context, out *Output) error {
 	return nil
 }
 
-// splitTestPath returns the path of the rules that a file of tests stands beside.
-func splitTestPath(path string) (rulesPath string, isTest bool) {
+// splitTestPath returns a path without its extension and the mark of a file of tests.
+func splitTestPath(path string) (stem string, isTest bool) {
 	ext := filepath.Ext(path)
-	stem, marked := strings.CutSuffix(strings.TrimSuffix(path, ext), testMark)
-	return stem + ext, marked && (ext == ".yaml" || ext == ".yml")
+	stem = strings.TrimSuffix(path, ext)
+	mark := filepath.Ext(stem)
+	if !strings.EqualFold(mark, testMark) {
+		return stem, false
+	}
+	return strings.TrimSuffix(stem, mark), strings.EqualFold(ext, ".yaml") || strings.EqualFold(ext, ".yml")
+}
+
+// findBeside returns the YAML file with the given stem. It prefers the extension of its partner, which it also names if there is none.
+func findBeside(stem, partner string) string {
+	for _, ext := range []string{filepath.Ext(partner), ".yaml", ".yml", ".YAML", ".YML"} {
+		if _, err := os.Stat(stem + ext); err == nil {
+			return stem + ext
+		}
+	}
+	return stem + filepath.Ext(partner)
 }
 
 func findTestFiles(root string) (files []string, err error) {
@@ -65,11 +79,15 @@ func findTestFiles(root string) (files []string, err error) {
 		return nil, err
 	}
 	if !info.IsDir() {
-		ext := filepath.Ext(root)
-		if _, isTest := splitTestPath(root); !isTest {
-			root = strings.TrimSuffix(root, ext) + testMark + ext
+		stem, isTest := splitTestPath(root)
+		if isTest {
+			return []string{root}, nil
 		}
-		return []string{root}, nil
+		tests := findBeside(stem+testMark, root)
+		if _, err := os.Stat(tests); err != nil {
+			return nil, fmt.Errorf("%s is not named *%s.yaml, so it was taken for rules, and no tests stand beside it: %w", root, testMark, err)
+		}
+		return []string{tests}, nil
 	}
 	err = fs.WalkDir(os.DirFS(root), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.IsDir() && path != "." && strings.HasPrefix(entry.Name(), ".") {
@@ -95,7 +113,8 @@ func (c *RulesTestCmd) runFile(ctx context.Context, out *Output, path string) (r
 	if err != nil {
 		return nil, err
 	}
-	rulesPath, _ := splitTestPath(path)
+	stem, _ := splitTestPath(path)
+	rulesPath := findBeside(stem, path)
 	if filepath.IsAbs(file.Rules) {
 		rulesPath = file.Rules
 	} else if file.Rules != "" {
@@ -116,7 +135,8 @@ func (c *RulesTestCmd) runFile(ctx context.Context, out *Output, path string) (r
 		if err := printTestResult(out, path, result); err != nil {
 			return nil, err
 		}
-		if results = append(results, result); ctx.Err() != nil {
+		results = append(results, result)
+		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
 	}

@@ -2,7 +2,9 @@ package replay
 
 import (
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 
 	"rove.example/rove/internal/model/event"
 )
@@ -10,66 +12,162 @@ import (
 // caseSource writes every event of a process log, so each case is totally ordered.
 const caseSource = "log"
 
-// cases numbers the events of each case in the order of the file.
+// Order says what orders a case's events. With neither field, the file's order does, and the times must agree with it.
+type Order struct {
+	// File takes the file's order wherever Sort does not decide, whatever the times say.
+	File bool
+	// Sort orders the events by time. Equal times are an error in a file that needs it, unless File is set too.
+	Sort bool
+}
+
+// cases numbers the events of each case.
 type cases struct {
-	to     *Sink
-	byName map[string]*caseState
-	stamp  []byte
-	times  momentReader
-	// orderIsSure means that the order of the file stands, whatever its times say.
-	orderIsSure bool
-	// backwards counts events whose time is before that of the one above.
-	backwards, firstBackwards int
+	to       *Sink
+	order    Order
+	times    *timeReader
+	timeName string // the attribute that gets the time
+	byName   map[string]*caseState
+	// held has the steps that wait for the times' format to be settled, or to be sorted.
+	held []step
+	// shuffled says that sorting moved an event within its case, so the file's order means nothing.
+	shuffled        bool
+	backwards, ties tally
+}
+
+// tally counts the events of some kind, and keeps the line of the first.
+type tally struct{ count, line int }
+
+func (t *tally) add(line int) {
+	if t.count == 0 {
+		t.line = line
+	}
+	t.count++
 }
 
 type caseState struct {
 	events uint64
-	latest moment
+	latest time.Time
 	line   int // of the event with that time
 }
 
 // step is one event of a process log.
 type step struct {
-	line           int
-	activity, time string
-	attrs          attrs
+	line                int
+	key, activity, time string
+	attrs               attrs
+	at                  time.Time // set once the time is read
 }
 
-func newCases(to *Sink, orderIsSure bool) *cases {
-	return &cases{to: to, byName: map[string]*caseState{}, orderIsSure: orderIsSure}
+func newCases(to *Sink, order Order, times Times, timeName string) (*cases, error) {
+	reader, err := times.reader()
+	return &cases{to: to, order: order, times: reader, timeName: timeName, byName: map[string]*caseState{}}, err
 }
 
-func (c *cases) add(name string, s step) error {
-	state := c.byName[name]
+// add takes the file's next step. Its attributes may be overwritten after the call.
+func (c *cases) add(s step) (err error) {
+	// A no-break space looks like the space in a rule, but would never match it.
+	s.activity = strings.ReplaceAll(s.activity, "\u00a0", " ")
+	s.at, err = c.times.read(s.line, s.time)
+	if err != nil {
+		return err
+	}
+	if c.times.doubt != nil || c.order.Sort {
+		s.attrs = slices.Clone(s.attrs)
+		c.held = append(c.held, s)
+		return nil
+	}
+	if err := c.release(); err != nil {
+		return err
+	}
+	return c.emit(s)
+}
+
+// release hands on the held steps, now that the format of their times is known.
+func (c *cases) release() (err error) {
+	for i := range c.held {
+		s := &c.held[i]
+		s.at, err = c.times.read(s.line, s.time)
+		if err != nil {
+			return err
+		}
+	}
+	if c.order.Sort {
+		if err := c.sort(); err != nil {
+			return err
+		}
+	}
+	for _, s := range c.held {
+		if err := c.emit(s); err != nil {
+			return err
+		}
+	}
+	c.held = nil
+	return nil
+}
+
+func (c *cases) sort() error {
+	latest := map[string]time.Time{}
+	for _, s := range c.held {
+		if s.at.IsZero() {
+			return fmt.Errorf("line %d has no time, so --sort can't place it", s.line)
+		}
+		c.shuffled = c.shuffled || s.at.Before(latest[s.key])
+		latest[s.key] = s.at
+	}
+	slices.SortStableFunc(c.held, func(a, b step) int { return a.at.Compare(b.at) })
+	return nil
+}
+
+func (c *cases) emit(s step) error {
+	state := c.byName[s.key]
 	if state == nil {
 		state = new(caseState)
-		c.byName[strings.Clone(name)] = state
+		c.byName[strings.Clone(s.key)] = state
 	}
 	state.events++
-	e := event.Event{Key: name, Type: s.activity, ID: event.ID{Source: caseSource, Seq: state.events}, Attrs: s.attrs.close()}
-	if s.time != "" {
-		c.stamp = event.AppendString(c.stamp[:0], s.time)
-		e.Time = c.stamp
-	}
-	if at := c.times.read(s.time); at.known() {
-		if at.before(state.latest) {
-			if !c.orderIsSure {
-				return fmt.Errorf("line %d has an earlier time than line %d, in the same case, and a case's order is that of its rows: "+
-					"sort the file with the oldest row first, or pass --file-order if the rows are right", s.line, state.line)
-			}
-			if c.backwards++; c.backwards == 1 {
-				c.firstBackwards = s.line
-			}
+	c.times.count(s.line, s.at)
+	if !s.at.IsZero() {
+		if err := c.checkOrder(state, s); err != nil {
+			return err
 		}
-		state.latest, state.line = at, s.line
+		state.latest, state.line = s.at, s.line
+		s.attrs = s.attrs.text(c.timeName, timeText(s.at))
 	}
-	return c.to.emit(s.line, &e)
+	e := event.Event{Key: s.key, Type: s.activity, ID: event.ID{Source: caseSource, Seq: state.events}, Attrs: s.attrs.close()}
+	return c.to.emit(s.line, &e, s.at)
 }
 
-// finish warns about a log that is not sorted by time, since only the file's order counts.
-func (c *cases) finish() {
-	if c.backwards > 0 {
-		c.to.Note("time goes backwards within a case at %d events, first on line %d; the order of the file was used",
-			c.backwards, c.firstBackwards)
+// checkOrder compares a step's time with the one before it in its case.
+func (c *cases) checkOrder(state *caseState, s step) error {
+	switch {
+	case s.at.Before(state.latest) && !c.order.File:
+		return fmt.Errorf("line %d has an earlier time than line %d, in the same case: "+
+			"pass --sort if the times are right, or --file-order if the order of the file is", s.line, state.line)
+	case s.at.Before(state.latest):
+		c.backwards.add(s.line)
+	case s.at.Equal(state.latest) && c.shuffled && !c.order.File:
+		return fmt.Errorf("lines %d and %d have the same case and time, and the file is not in order, so nothing says which came first: "+
+			"add --file-order if the upper one did", state.line, s.line)
+	case s.at.Equal(state.latest):
+		c.ties.add(s.line)
 	}
+	return nil
+}
+
+// finish ends the log, and says where the file's order was used with no support from the times.
+func (c *cases) finish() error {
+	if c.times.doubt != nil {
+		return c.times.doubt
+	}
+	if err := c.release(); err != nil {
+		return err
+	}
+	c.times.finish(c.to)
+	if c.backwards.count > 0 {
+		c.to.Note("time goes backwards within a case at %d events, first on line %d; the order of the file was used", c.backwards.count, c.backwards.line)
+	}
+	if c.ties.count > 0 {
+		c.to.Note("%d events have the same time as the one before in their case, first on line %d; the order of the file was used", c.ties.count, c.ties.line)
+	}
+	return nil
 }

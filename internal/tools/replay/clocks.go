@@ -32,6 +32,22 @@ func (t timelines) sort() {
 	}
 }
 
+// keyTimelines holds the events of each key.
+type keyTimelines map[string]timelines
+
+func (k keyTimelines) add(key string, s *stamped) {
+	if k[key] == nil {
+		k[key] = timelines{}
+	}
+	k[key].add(s)
+}
+
+func (k keyTimelines) sort() {
+	for _, t := range k {
+		t.sort()
+	}
+}
+
 // upTo is how many of a host's events have a count of at most the given one.
 func (t timelines) upTo(host string, count uint64) int {
 	events := t[host]
@@ -74,12 +90,36 @@ func (t timelines) place(s *stamped) (id event.ID, after []event.ID) {
 	return idOf(s), after
 }
 
-// verify checks that the clocks around s describe a partial order, which place relies on.
-func (t timelines) verify(s *stamped) error {
+// verifyUnique checks that no other event has the host and count of s.
+func (t timelines) verifyUnique(s *stamped) error {
 	if first := t[s.host][t.upTo(s.host, s.count-1)]; first != s {
 		return fmt.Errorf("lines %d and %d are both event %d of host %q: if the file holds several runs, split them with --runs",
 			first.line, s.line, s.count, s.host)
 	}
+	return nil
+}
+
+// orPartial ends a refusal of a log that lacks events.
+const orPartial = "or pass --partial to judge the rest as if no rule could match what is missing"
+
+// verifyPast checks that the log has every event that s follows. A rule might match one that is missing.
+func (t timelines) verifyPast(s *stamped) error {
+	var lacking []string
+	for host, count := range s.clock {
+		if events := t[host]; count > uint64(len(events)) || count > 0 && events[count-1].count != count {
+			lacking = append(lacking, host)
+		}
+	}
+	if len(lacking) == 0 {
+		return nil
+	}
+	host := slices.Min(lacking)
+	return fmt.Errorf("line %d comes after %d events of host %q, and the log has only %d of them: add the rest of that host's log, %s",
+		s.line, s.clock[host], host, t.upTo(host, s.clock[host]), orPartial)
+}
+
+// verifyOrder checks that the clocks around s describe a partial order, which place relies on.
+func (t timelines) verifyOrder(s *stamped) error {
 	previous, before := t.news(s)
 	if previous != nil {
 		before = append(before, previous)

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -16,16 +17,47 @@ type column struct {
 	name    string
 	decimal string
 	isText  bool
+	// mayGroupWithPoints says that the separator leaves the comma free to be the decimal mark.
+	mayGroupWithPoints bool
+
+	// doubt is about a number such as 1.234. It stands unless some number of the file shows that points are decimal.
+	doubt        error
+	showsDecimal bool
 
 	hasNumbers bool
 	firstText  string // the first value that is not a number
 	textLine   int
 }
 
+// columns are those of a table that become attributes.
+type columns []*column
+
+func (all columns) add(a attrs, r row) (_ attrs, err error) {
+	for _, c := range all {
+		a, err = c.add(a, r.line, r.cell(c.index))
+		if err != nil {
+			break
+		}
+	}
+	return a, err
+}
+
+func (all columns) finish(to *Sink) error {
+	pointIsDecimal := slices.ContainsFunc(all, func(c *column) bool { return c.showsDecimal })
+	for _, c := range all {
+		if c.doubt != nil && !pointIsDecimal {
+			return c.doubt
+		}
+		c.finish(to)
+	}
+	return nil
+}
+
 // Numbers as spreadsheets write them, perhaps in groups of three digits.
 var (
 	pointNumber = regexp.MustCompile(`^[-+]?(\d*|\d{1,3}([,' \x{a0}\x{202f}]\d{3})+)(\.\d+)?([eE][-+]?\d+)?$`)
 	commaNumber = regexp.MustCompile(`^[-+]?(\d*|\d{1,3}([.' \x{a0}\x{202f}]\d{3})+)(,\d+)?([eE][-+]?\d+)?$`)
+	thousands   = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}\.\d{3}$`)
 	withUnit    = regexp.MustCompile(`^-?\p{Sc} ?-?[\d.,]+$|^-?[\d.,]+(\pZ?[%\p{Sc}]|\pZ\pL{1,3})$`)
 	fromPoint   = strings.NewReplacer(",", "", "'", "", " ", "", "\u00a0", "", "\u202f", "")
 	fromComma   = strings.NewReplacer(",", ".", ".", "", "'", "", " ", "", "\u00a0", "", "\u202f", "")
@@ -43,17 +75,33 @@ func (c *column) add(a attrs, line int, cell string) (attrs, error) {
 	}
 	number, sure := c.number(cell)
 	if !sure {
-		return a, fmt.Errorf("line %d: %q in column %q can be read in more than one way: "+
-			"pass --decimal comma, --decimal point, or --text with the column's name", line, cell, c.name)
+		return a, c.ambiguous(line, cell)
 	}
 	if number != "" && !isLongCode(number) {
 		c.hasNumbers = true
+		c.weighPoint(line, cell)
 		return a.raw(c.name, number), nil
 	}
 	if c.textLine == 0 {
 		c.firstText, c.textLine = cell, line
 	}
 	return a.text(c.name, cell), nil
+}
+
+func (c *column) ambiguous(line int, cell string) error {
+	return fmt.Errorf("line %d: %q in column %q can be read in more than one way: "+
+		"pass --decimal comma, --decimal point, or --text with the column's name", line, cell, c.name)
+}
+
+// weighPoint notes what a number says about the meaning of points.
+func (c *column) weighPoint(line int, cell string) {
+	switch {
+	case !c.mayGroupWithPoints || c.decimal != "" || c.showsDecimal || !strings.Contains(cell, "."):
+	case !thousands.MatchString(cell):
+		c.showsDecimal = true
+	case c.doubt == nil:
+		c.doubt = c.ambiguous(line, cell)
+	}
 }
 
 // number spells a cell as a JSON number, or returns "" if it is text.

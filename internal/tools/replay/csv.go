@@ -1,177 +1,182 @@
 package replay
 
 import (
-	"bufio"
-	"encoding/csv"
-	"errors"
+	"cmp"
 	"fmt"
-	"io"
+	"regexp"
 	"slices"
 	"strings"
-	"unicode"
-	"unicode/utf8"
 )
 
-// CSV reads a process log that has a header and one row for each event.
+// CSV reads a table that has a header and one row for each event, or for each span.
 type CSV struct {
-	// Case, Activity and Time name columns. If empty, the usual names are looked for.
-	Case, Activity, Time string
+	// Case and Activity name columns. If empty, the usual names are looked for.
+	Case, Activity string
+	// Time likewise names the time's column, or several whose cells are joined with spaces.
+	Time []string
 	// Text lists columns whose values are never numbers or booleans.
 	Text []string
-	// Decimal is the decimal mark, "point" or "comma". If empty, a number with a comma is an error.
+	// Decimal is the decimal mark, "point" or "comma". If empty, a number that could have either is an error.
 	Decimal string
-	// FileOrder takes a case's rows from top to bottom even if their times go backwards, which is otherwise an error.
-	FileOrder bool
+	Order   Order
+	Times   Times
+	// Spans applies to a table of spans.
+	Spans Spans
 }
 
-// The usual column names, best first, as columnKey spells them.
 var (
-	caseColumns     = []string{"caseconceptname", "caseid", "case", "traceid"}
-	activityColumns = []string{"conceptname", "activity", "activityname", "event"}
-	timeColumns     = []string{"timetimestamp", "timestamp", "completetimestamp", "time", "date"}
+	caseRole     = role{"--case", [][]string{{"caseconceptname"}, {"caseid", "case"}, {"traceid"}}}
+	activityRole = role{"--activity", [][]string{{"conceptname"}, {"activity", "activityname"}, {"event"}}}
+	timeRole     = role{"--time", [][]string{
+		{"timetimestamp"}, {"timestamp", "eventtimestamp", "eventtime", "datetime"}, {"completetimestamp"}, {"time"}, {"date"},
+	}}
+	dateRole = role{"--time", [][]string{{"date"}}}
+
+	// timeName matches names such as start_time, createdAt and ts, and dateShape most dates that can't be read.
+	timeName  = regexp.MustCompile(`(?i:time|(^|[^a-z])(date|ts|at|when|start|end|epoch)$)|[a-z]At$`)
+	dateShape = regexp.MustCompile(`\d:\d\d(:\d\d|$| )|\d{4}\D{1,2}\d\d?\D{1,2}\d\d?(\D|$).*\d:\d\d|^\d\d?\.? \pL+\.? \d{4}$|^\d{4}年`)
+	// roundedID is what a spreadsheet makes of a long number.
+	roundedID = regexp.MustCompile(`^\d[.,]\d+E\+\d\d$`)
 )
 
-// headerWindow is how far into the file the header may be.
-const headerWindow = 256 << 10
-
-// header is the row that names the columns.
-type header struct {
-	line                 int
-	separator            rune
-	names                []string
-	key, activity, stamp int // columns; stamp is -1 if there is none
+// mayBeTime reports whether a named value could be an event's time. A number could only if its name says so, or it is a recent Unix time.
+func mayBeTime(name, value string) bool {
+	if !strings.ContainsAny(value, "0123456789") {
+		return false
+	}
+	return timeName.MatchString(name) || !strings.HasSuffix(columnKey(name), "id") && (isTime(value) || dateShape.MatchString(value))
 }
 
 // Read implements Format.
-func (c CSV) Read(in io.Reader, to *Sink) error {
-	buffered := bufio.NewReaderSize(in, headerWindow)
-	start, err := buffered.Peek(headerWindow)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return err
-	}
-	h, offset, err := c.findHeader(string(start))
+func (c CSV) Read(in Text, to *Sink) error {
+	t, err := openTable(in, func(h header) bool {
+		return c.isSpanTable(h) || h.has(caseRole, c.Case) && h.has(activityRole, c.Activity)
+	})
 	if err != nil {
 		return err
 	}
-	columns, err := c.columns(h)
+	if c.isSpanTable(t.header) {
+		return c.readSpans(t, to)
+	}
+	if c.Spans != (Spans{}) {
+		return fmt.Errorf("--partial and --calls are for spans, but there are no columns for a span's id and parent in %q", t.names)
+	}
+	return c.readCases(t, to)
+}
+
+func (c CSV) readCases(t *table, to *Sink) error {
+	key, keyErr := t.find(caseRole, c.Case)
+	activity, activityErr := t.find(activityRole, c.Activity)
+	clock, timeErr := c.timeColumns(t.header)
+	if err := cmp.Or(keyErr, activityErr, timeErr); err != nil {
+		return err
+	}
+	columns, err := c.columns(t.header, key, activity, clock.column)
 	if err != nil {
 		return err
 	}
-	_, _ = buffered.Discard(offset) // it was peeked
-	// Blank lines stand in for those above the header, so that line numbers are the file's.
-	rows := newRowReader(io.MultiReader(strings.NewReader(strings.Repeat("\n", h.line-1)), buffered), h.separator)
-	log := newCases(to, c.FileOrder)
+	log, err := newCases(to, c.Order, c.Times, clock.name)
+	if err != nil {
+		return err
+	}
 	var buffer attrs
-	for {
-		row, err := rows.Read()
-		if errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return err
+	err = t.each([]int{key, activity}, func(r row) (err error) {
+		s := step{line: r.line, key: r.cell(key), activity: r.cell(activity)}
+		if strings.Contains(s.key, "E+") && roundedID.MatchString(s.key) {
+			return fmt.Errorf("line %d: a spreadsheet has rounded the case %q, which merges cases: export the column as text", r.line, s.key)
 		}
-		line, _ := rows.FieldPos(0)
-		if row = trimRow(row); len(row) == 0 || slices.Equal(row, h.names) {
-			continue
-		}
-		s, err := h.step(line, row, columns, buffer[:0])
+		s.time, err = clock.read(r, columns)
 		if err != nil {
 			return err
 		}
-		if err := log.add(row[h.key], s); err != nil {
+		buffer, err = columns.add(buffer[:0], r)
+		if err != nil {
 			return err
 		}
-		buffer = s.attrs
+		s.attrs = buffer
+		return log.add(s)
+	})
+	if err != nil {
+		return err
 	}
-	log.finish()
-	for _, column := range columns {
-		column.finish(to)
-	}
-	return nil
+	return cmp.Or(log.finish(), columns.finish(to))
 }
 
-func newRowReader(in io.Reader, separator rune) *csv.Reader {
-	rows := csv.NewReader(in)
-	rows.Comma, rows.FieldsPerRecord, rows.ReuseRecord = separator, -1, true
-	rows.TrimLeadingSpace = separator != '\t'
-	return rows
+// timeColumns finds the time in a row.
+type timeColumns struct {
+	// column is the time's own, or -1, and name is its name. The columns in front are joined to it.
+	column int
+	name   string
+	front  []int
+	// date is joined to a time of day that has no date, unless it is -1.
+	date int
+	// unsure counts down the rows in which to look for a time that has no usual name.
+	unsure int
 }
 
-// trimRow removes space around each cell, and empty cells from the end.
-func trimRow(row []string) []string {
-	for i := range row {
-		row[i] = strings.TrimSpace(row[i])
+// timeSample is how many rows are searched for such a time.
+const timeSample = 1000
+
+func (c CSV) timeColumns(h header) (t *timeColumns, err error) {
+	t = &timeColumns{column: -1, date: -1}
+	if c.Times.None {
+		return t, nil
 	}
-	for len(row) > 0 && row[len(row)-1] == "" {
-		row = row[:len(row)-1]
+	for _, name := range c.Time {
+		if t.column >= 0 {
+			t.front = append(t.front, t.column)
+		}
+		t.column, err = h.find(timeRole, name)
+		if err != nil {
+			return nil, err
+		}
 	}
-	return row
+	if len(c.Time) == 0 {
+		t.column, err = h.find(timeRole, "")
+		t.date, _ = h.find(dateRole, "") // with two, a time of day is refused
+	}
+	if t.column < 0 {
+		t.unsure = timeSample
+		return t, err
+	}
+	t.name = h.names[t.column]
+	return t, nil
 }
 
-// findHeader looks for the first line that, with some separator, names the case
-// and activity columns. Lines above it, such as a title, are no part of the table.
-func (c CSV) findHeader(text string) (h header, offset int, err error) {
-	for line := range strings.Lines(text) {
-		h.line++
-		for _, h.separator = range ",;\t|" {
-			row, _ := newRowReader(strings.NewReader(line), h.separator).Read()
-			h.names = trimRow(row)
-			h.key, h.activity = findColumn(h.names, c.Case, caseColumns), findColumn(h.names, c.Activity, activityColumns)
-			if h.key < 0 || h.activity < 0 {
-				continue
+func (t *timeColumns) read(r row, others columns) (string, error) {
+	if t.unsure > 0 {
+		t.unsure--
+		var names []string
+		for _, other := range others {
+			if mayBeTime(other.name, r.cell(other.index)) {
+				names = append(names, other.name)
 			}
-			if h.stamp = findColumn(h.names, c.Time, timeColumns); h.stamp < 0 && c.Time != "" {
-				return h, 0, fmt.Errorf("--time: there is no column %q in %q", c.Time, h.names)
-			}
-			if strings.Contains(strings.TrimSpace(line), "\r") {
-				return h, 0, errors.New("lines end in a carriage return alone: save the file with LF or CRLF line ends")
-			}
-			return h, offset, nil
 		}
-		offset += len(line)
-	}
-	first, _, _ := strings.Cut(strings.TrimSpace(text), "\n")
-	return h, 0, fmt.Errorf("found no header with a case column and an activity column: "+
-		"name them with --case and --activity (the file starts with %.200q)", first)
-}
-
-// findColumn returns the index of the wanted column, or of the best of the usual ones, or -1.
-func findColumn(names []string, wanted string, usual []string) int {
-	if wanted != "" {
-		if i := slices.Index(names, wanted); i >= 0 {
-			return i
-		}
-		usual = []string{columnKey(wanted)}
-	}
-	for _, key := range usual {
-		if i := slices.IndexFunc(names, func(name string) bool { return key != "" && columnKey(name) == key }); i >= 0 {
-			return i
+		if len(names) > 0 {
+			return "", fmt.Errorf("line %d may have its time in %q, and the order of the rows and every deadline hang on it: "+
+				"name the events' time with --time, or pass --no-time if they have none", r.line, names)
 		}
 	}
-	return -1
+	if t.column >= r.width {
+		return "", fmt.Errorf("line %d ends before the column %q: it has lost a value, or was cut short", r.line, t.name)
+	}
+	text := r.cell(t.column)
+	if len(t.front) == 0 && t.date >= 0 && timeOfDay.MatchString(text) {
+		return r.cell(t.date) + " " + text, nil
+	}
+	for _, i := range slices.Backward(t.front) {
+		text = strings.TrimSpace(r.cell(i) + " " + text)
+	}
+	return text, nil
 }
 
-// columnKey makes "Case ID", "case_id" and "CaseID" the same.
-func columnKey(name string) string {
-	return strings.Map(func(r rune) rune {
-		if unicode.IsLetter(r) || unicode.IsDigit(r) {
-			return unicode.ToLower(r)
-		}
-		return -1
-	}, name)
-}
-
-// columns lists the columns that become attributes.
-func (c CSV) columns(h header) ([]*column, error) {
-	var columns []*column
+// columns lists the columns that become attributes, which are all but the taken ones.
+func (c CSV) columns(h header, taken ...int) (all columns, err error) {
 	for i, name := range h.names {
-		if !utf8.ValidString(name) {
-			return nil, notUTF8(h.line)
-		}
-		if name != "" && slices.Index(h.names, name) < i {
-			return nil, fmt.Errorf("line %d: two columns are named %q", h.line, name)
-		}
-		if name != "" && i != h.key && i != h.activity && i != h.stamp {
-			columns = append(columns, &column{index: i, name: name, decimal: c.Decimal, isText: slices.Contains(c.Text, name)})
+		if name != "" && !slices.Contains(taken, i) {
+			all = append(all, &column{
+				index: i, name: name, decimal: c.Decimal, isText: slices.Contains(c.Text, name), mayGroupWithPoints: h.separator != ',',
+			})
 		}
 	}
 	for _, name := range c.Text {
@@ -179,34 +184,5 @@ func (c CSV) columns(h header) ([]*column, error) {
 			return nil, fmt.Errorf("--text: there is no column %q in %q", name, h.names)
 		}
 	}
-	return columns, nil
-}
-
-func (h header) step(line int, row []string, columns []*column, buffer attrs) (s step, err error) {
-	if len(row) > len(h.names) {
-		return s, fmt.Errorf("line %d has %d values, but the header has %d: put quotes around a value that holds %q",
-			line, len(row), len(h.names), h.separator)
-	}
-	if slices.ContainsFunc(row, func(cell string) bool { return !utf8.ValidString(cell) }) {
-		return s, notUTF8(line)
-	}
-	cell := func(i int) string {
-		if i < 0 || i >= len(row) {
-			return ""
-		}
-		return row[i]
-	}
-	for _, i := range [...]int{h.key, h.activity} {
-		if cell(i) == "" {
-			return s, fmt.Errorf("line %d has no value for %q", line, h.names[i])
-		}
-	}
-	// A no-break space looks like the space in a rule, but would never match it.
-	s = step{line: line, activity: strings.ReplaceAll(cell(h.activity), "\u00a0", " "), time: cell(h.stamp), attrs: buffer}
-	for _, column := range columns {
-		if s.attrs, err = column.add(s.attrs, line, cell(column.index)); err != nil {
-			return s, err
-		}
-	}
-	return s, nil
+	return all, nil
 }

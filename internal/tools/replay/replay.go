@@ -1,22 +1,17 @@
-// Package replay turns logs that people already have into events: logs with
-// vector clocks in ShiViz's convention, and CSV and XES process logs.
+// Package replay turns logs that people already have into events: CSV and XES process logs,
+// logs with vector clocks in ShiViz's convention, and traces.
 package replay
 
 import (
 	"fmt"
-	"io"
-
-	"golang.org/x/text/encoding"
-	"golang.org/x/text/encoding/htmlindex"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"time"
 
 	"rove.example/rove/internal/model/event"
 )
 
-// Format reads one kind of log from UTF-8 text.
+// Format reads one kind of log. Any line may be a reason to refuse the log, so the events count only once Read returns nil.
 type Format interface {
-	Read(in io.Reader, to *Sink) error
+	Read(in Text, to *Sink) error
 }
 
 // Sink is where a log's events go.
@@ -28,30 +23,16 @@ type Sink struct {
 	Note func(format string, args ...any)
 }
 
-// emit completes an event that was read from the given line, and hands it on.
-func (s *Sink) emit(line int, e *event.Event) error {
-	e.Entity = s.Entity
+// emit completes an event that was read from the given line, and hands it on. Its time is zero if it has none.
+func (s *Sink) emit(line int, e *event.Event, at time.Time) error {
+	e.Entity, e.Replayed = s.Entity, !e.Dropped
+	if !at.IsZero() {
+		e.Time = event.AppendString(nil, timeText(at))
+	}
 	if err := e.Seal(); err != nil {
 		return fmt.Errorf("line %d: %w", line, err)
 	}
 	return s.Event(e)
-}
-
-// Decode returns in as UTF-8. A byte-order mark decides the encoding, or else
-// the name does. With neither, the bytes are left for the formats to check.
-func Decode(in io.Reader, name string) (io.Reader, error) {
-	from := encoding.Nop
-	if name != "" {
-		var err error
-		if from, err = htmlindex.Get(name); err != nil {
-			return nil, fmt.Errorf("unknown encoding %q: try a name such as windows-1252 or shift_jis", name)
-		}
-	}
-	return transform.NewReader(in, unicode.BOMOverride(from.NewDecoder())), nil
-}
-
-func notUTF8(line int) error {
-	return fmt.Errorf("line %d is not UTF-8: name the file's encoding, as in --encoding windows-1252", line)
 }
 
 // attrs builds a JSON object.

@@ -2,15 +2,13 @@ package replay
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
-	"unicode/utf8"
+	"time"
 
 	"rove.example/rove/internal/model/event"
 )
@@ -18,7 +16,7 @@ import (
 // ShiViz reads a log in which every event has a host, a vector clock and a text.
 type ShiViz struct {
 	// Pattern matches one event, with the named groups host, clock and event.
-	// Other named groups become attributes. If empty, the two-line layouts are tried.
+	// Other named groups become attributes. If empty, the log's first line may give it, or else the log is in pairs of lines.
 	Pattern string
 	// Key finds an event's keys in its text: the first group, or else the whole,
 	// of each match. If empty, the whole run is one key.
@@ -28,6 +26,11 @@ type ShiViz struct {
 	Types []string
 	// Runs matches the lines between runs, whose clocks start afresh.
 	Runs string
+	// Time names the pattern's group that has the time. If empty, the usual names are looked for.
+	Time  string
+	Times Times
+	// Partial accepts a log that lacks events which its clocks count.
+	Partial bool
 }
 
 // otherType is for events that no type's pattern matches.
@@ -37,6 +40,9 @@ const otherType = "other"
 type logReader struct {
 	pattern, key, runs *regexp.Regexp
 	types              []typeRule
+	timeGroup          string
+	times              *timeReader
+	partial            bool
 	to                 *Sink
 	found, keyless     int
 }
@@ -47,63 +53,63 @@ type typeRule struct {
 	used    bool
 }
 
-// logged is one match of the pattern.
+// logged is one event of the log.
 type logged struct {
 	stamped
-	groups []string
+	text   string
+	groups []group // the pattern's other ones
 	keys   []string
+	at     time.Time
 }
 
 // Read implements Format. It holds the whole log in memory, because an event may stand before its causes.
-func (s ShiViz) Read(in io.Reader, to *Sink) error {
-	data, err := io.ReadAll(in)
+func (s ShiViz) Read(in Text, to *Sink) error {
+	data, err := in.all()
 	if err != nil {
 		return err
 	}
-	text := strings.ReplaceAll(string(data), "\r\n", "\n")
-	if !utf8.ValidString(text) {
-		return notUTF8(1 + slices.IndexFunc(strings.Split(text, "\n"), func(line string) bool { return !utf8.ValidString(line) }))
-	}
-	r, err := s.compile(text, to)
+	pattern, between, body := cutPreamble(string(data))
+	s.Pattern, s.Runs = cmp.Or(s.Pattern, pattern), cmp.Or(s.Runs, between)
+	r, err := s.compile(to)
 	if err != nil {
 		return err
 	}
-	var between [][]int
-	if r.runs != nil {
-		between = r.runs.FindAllStringIndex(text, -1)
+	runs, err := r.match(body.split(r.runs))
+	if err != nil {
+		return err
 	}
-	start, line, run := 0, 1, 1
-	for _, next := range append(between, []int{len(text), len(text)}) {
-		events, err := r.match(text[start:next[0]], line)
-		if err == nil && len(events) > 0 {
-			err = r.emit(events, "run-"+strconv.Itoa(run))
-			run++
-		}
-		if err != nil {
+	if err := r.readTimes(slices.Concat(runs...)); err != nil {
+		return err
+	}
+	for i, events := range slices.DeleteFunc(runs, func(events []*logged) bool { return len(events) == 0 }) {
+		if err := r.emit(events, "run-"+strconv.Itoa(i+1)); err != nil {
 			return err
 		}
-		start, line = next[1], line+strings.Count(text[start:next[1]], "\n")
 	}
 	return r.finish()
 }
 
-func (s ShiViz) compile(text string, to *Sink) (r *logReader, err error) {
-	compile := func(flag, source string) (re *regexp.Regexp) {
-		if source != "" && err == nil {
-			if re, err = regexp.Compile(multiLine + source); err != nil {
-				err = fmt.Errorf("%s: %w", flag, err)
-			}
+func (s ShiViz) compile(to *Sink) (r *logReader, err error) {
+	r = &logReader{to: to, partial: s.Partial}
+	r.times, err = s.Times.reader()
+	compile := func(flag, source string) *regexp.Regexp {
+		if source == "" {
+			return nil
+		}
+		re, bad := regexp.Compile(multiLine + source)
+		if bad != nil && err == nil {
+			err = fmt.Errorf("%s: %w", flag, bad)
 		}
 		return re
 	}
-	r = &logReader{to: to, key: compile("--key", s.Key), runs: compile("--runs", s.Runs)}
-	if r.pattern = compile("--pattern", cmp.Or(s.Pattern, layoutOf(text))); r.pattern == nil {
-		return nil, cmp.Or(err, errors.New("the log is not in pairs of lines with `HOST {CLOCK}` as one of them: "+
-			"describe an event with --pattern, or name another --format"))
-	}
-	for _, group := range []string{"host", "clock", "event"} {
-		if r.pattern.SubexpIndex(group) < 0 {
-			return nil, fmt.Errorf("--pattern has no group (?<%s>...)", group)
+	r.pattern, r.key, r.runs = compile("--pattern", s.Pattern), compile("--key", s.Key), compile("--runs", s.Runs)
+	var groups []string
+	if r.pattern != nil {
+		groups = r.pattern.SubexpNames()
+		for _, group := range []string{"host", "clock", "event"} {
+			if !slices.Contains(groups, group) {
+				return nil, fmt.Errorf("--pattern has no group (?<%s>...)", group)
+			}
 		}
 	}
 	for _, rule := range s.Types {
@@ -113,71 +119,105 @@ func (s ShiViz) compile(text string, to *Sink) (r *logReader, err error) {
 		}
 		r.types = append(r.types, typeRule{name: name, pattern: compile("--type "+name, source)})
 	}
+	if err == nil && !s.Times.None {
+		var i int
+		i, err = header{names: groups}.find(timeRole, s.Time)
+		if i >= 0 {
+			r.timeGroup = groups[i]
+		} else if s.Time != "" {
+			err = fmt.Errorf("--time: --pattern has no group (?<%s>...)", s.Time)
+		}
+	}
 	return r, err
 }
 
-// match finds the events of one run, whose text starts on the given line.
-func (r *logReader) match(text string, line int) ([]*logged, error) {
-	var events []*logged
-	counted := 0
-	for _, at := range findEvents(r.pattern, text) {
-		line, counted = line+strings.Count(text[counted:at[0]], "\n"), at[0]
-		e := &logged{stamped: stamped{line: line}, groups: make([]string, len(at)/2)}
-		for i := range e.groups {
-			if at[2*i] >= 0 {
-				e.groups[i] = strings.TrimSpace(text[at[2*i]:at[2*i+1]])
-			}
-		}
-		e.host = r.group(e, "host")
-		clock := r.group(e, "clock")
-		if strings.HasPrefix(clock, `{\"`) { // the clock was printed inside a string
-			clock = strings.ReplaceAll(clock, `\"`, `"`)
-		}
-		if json.Unmarshal([]byte(clock), &e.clock) != nil {
-			return nil, fmt.Errorf("line %d: the clock %.100q is not a JSON object from hosts to counts", line, clock)
-		}
-		if e.count = e.clock[e.host]; e.count == 0 {
-			return nil, fmt.Errorf("line %d: the clock has no count for its own host %.100q", line, e.host)
-		}
-		events = append(events, e)
+// match finds the events of each run.
+func (r *logReader) match(runs []run) (events [][]*logged, err error) {
+	if r.pattern == nil {
+		return matchPairs(runs)
 	}
-	r.found += len(events)
+	var skipped tally
+	for _, one := range runs {
+		m, err := one.match(r.pattern)
+		if err != nil {
+			return nil, err
+		}
+		if err := m.checkStrays(); err != nil && !r.partial {
+			return nil, err
+		}
+		events = append(events, m.events)
+		skipped = tally{skipped.count + m.skipped.count, cmp.Or(skipped.line, m.skipped.line)}
+	}
+	if skipped.count > 0 {
+		r.to.Note("the pattern skipped %d lines, first line %d", skipped.count, skipped.line)
+	}
 	return events, nil
 }
 
-func (r *logReader) group(e *logged, name string) string {
-	return e.groups[r.pattern.SubexpIndex(name)]
+// checkStrays finds the skipped events that no gap in the clocks would show: those that come last on their hosts.
+func (m matched) checkStrays() error {
+	last := map[string]uint64{}
+	for _, e := range m.events {
+		last[e.host] = max(last[e.host], e.count)
+	}
+	for _, s := range m.strays {
+		var known, newer bool
+		for host, count := range s.clock {
+			known, newer = known || last[host] > 0, newer || count > last[host]
+		}
+		if known && newer {
+			return fmt.Errorf("line %d has the clock of an event that the pattern skips: widen --pattern, %s", s.line, orPartial)
+		}
+	}
+	return nil
+}
+
+func (r *logReader) readTimes(events []*logged) error {
+	var stamps []writtenStamp
+	for _, e := range events {
+		text := e.group(r.timeGroup)
+		if isTicks := !r.times.named && plainNumber.MatchString(text) && !isTime(text); !isTicks {
+			stamps = append(stamps, writtenStamp{e.line, text, &e.at})
+		}
+	}
+	return r.times.readAll(stamps)
 }
 
 // emit gives each key of one run exactly the order that the clocks give its events.
 func (r *logReader) emit(events []*logged, run string) error {
-	all, byKey := timelines{}, map[string]timelines{}
-	for _, e := range events {
+	all, byKey := timelines{}, keyTimelines{}
+	stamps := make([]*stamped, len(events))
+	for i, e := range events {
+		stamps[i] = &e.stamped
 		all.add(&e.stamped)
-		if e.keys = r.keysOf(r.group(e, "event"), run); len(e.keys) == 0 {
+		e.keys = r.keysOf(e.text, run)
+		if len(e.keys) == 0 {
 			r.keyless++
 		}
 		for _, key := range e.keys {
-			if byKey[key] == nil {
-				byKey[key] = timelines{}
-			}
-			byKey[key].add(&e.stamped)
+			byKey.add(key, &e.stamped)
 		}
 	}
+	r.found += len(events)
 	all.sort()
-	for _, e := range events {
-		if err := all.verify(&e.stamped); err != nil {
-			return err
+	checks := []func(*stamped) error{all.verifyUnique, all.verifyOrder}
+	if !r.partial {
+		checks = append(checks, all.verifyPast)
+	}
+	for _, check := range checks {
+		for _, s := range stamps {
+			if err := check(s); err != nil {
+				return err
+			}
 		}
 	}
-	for _, t := range byKey {
-		t.sort()
-	}
+	byKey.sort()
 	for _, e := range events {
+		r.times.count(e.line, e.at)
 		for _, key := range e.keys {
-			out := event.Event{Key: key, Type: r.typeOf(r.group(e, "event")), Attrs: r.attrsOf(e)}
+			out := event.Event{Key: key, Type: r.typeOf(e.text), Attrs: r.attrsOf(e)}
 			out.ID, out.After = byKey[key].place(&e.stamped)
-			if err := r.to.emit(e.line, &out); err != nil {
+			if err := r.to.emit(e.line, &out, e.at); err != nil {
 				return err
 			}
 		}
@@ -217,13 +257,19 @@ func (r *logReader) typeOf(text string) string {
 
 func (r *logReader) attrsOf(e *logged) []byte {
 	var a attrs
-	for i, name := range r.pattern.SubexpNames() {
-		switch value := e.groups[i]; {
-		case name == "" || name == "clock" || value == "":
-		case name != "host" && name != "event" && isJSONNumber(value) && !isLongCode(value):
-			a = a.raw(name, value)
+	if e.text != "" {
+		a = a.text("event", e.text)
+	}
+	a = a.text("host", e.host)
+	for _, g := range e.groups {
+		switch {
+		case g.value == "":
+		case isJSONNumber(g.value) && !isLongCode(g.value):
+			a = a.raw(g.name, g.value)
+		case g.name == r.timeGroup && !e.at.IsZero():
+			a = a.text(g.name, timeText(e.at))
 		default:
-			a = a.text(name, value)
+			a = a.text(g.name, g.value)
 		}
 	}
 	return a.close()
@@ -243,5 +289,6 @@ func (r *logReader) finish() error {
 			r.to.Note("--type %s was given to no event", rule.name)
 		}
 	}
+	r.times.finish(r.to)
 	return nil
 }

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -52,14 +50,14 @@ func TestEachKeyGetsExactlyTheOrderOfTheClocks(t *testing.T) {
 	for seed := range uint64(50) {
 		run, log := randomRun(rand.New(rand.NewPCG(seed, 0)))
 		keys := map[string]map[event.ID]event.Event{}
-		sink := &Sink{Entity: "e", Note: t.Errorf, Event: func(e *event.Event) error {
+		sink := &Sink{Entity: "e", Note: t.Logf, Event: func(e *event.Event) error {
 			if keys[e.Key] == nil {
 				keys[e.Key] = map[event.ID]event.Event{}
 			}
 			keys[e.Key][e.ID] = *e
 			return nil
 		}}
-		if err := (ShiViz{Key: `key\d`, Types: []string{`$1=^(\d+)`}}).Read(strings.NewReader(log), sink); err != nil || len(keys) != 4 {
+		if err := (ShiViz{Key: `key\d`, Types: []string{`$1=^(\d+)`}, Partial: true}).Read(Text{Reader: strings.NewReader(log)}, sink); err != nil || len(keys) != 4 {
 			t.Fatalf("seed %d: %d keys, %v", seed, len(keys), err)
 		}
 		original := func(e event.Event) *stamped {
@@ -96,20 +94,55 @@ func addPast(events map[event.ID]event.Event, id event.ID, past map[event.ID]boo
 	}
 }
 
-func TestUsualLayoutsAreCutAsTheirPatternsWould(t *testing.T) {
-	lines := []string{`a {"a":1}`, `a {"a":1}`, "text", "text", "", `a {}`, `a {"a":1} `, `x a {}`, ` a {}`, `a {`, `a {} b`, "a\t{}", "é {é}"}
-	random := rand.New(rand.NewPCG(1, 1))
-	for _, layout := range []string{clockFirst, textFirst} {
-		pattern := regexp.MustCompile(multiLine + layout)
-		for range 30_000 {
-			log := make([]string, random.IntN(8))
-			for i := range log {
-				log[i] = lines[random.IntN(1+random.IntN(len(lines)))]
-			}
-			text := strings.Join(log, "\n")
-			if got, want := findEvents(pattern, text), pattern.FindAllStringSubmatchIndex(text, -1); !slices.EqualFunc(got, want, slices.Equal) {
-				t.Fatalf("%s on %q: got %v, want %v", layout, text, got, want)
-			}
+func TestEveryTextStaysWithItsClock(t *testing.T) {
+	const a1, a2, b1 = `a {"a":1}` + "\n", `a {"a":2}` + "\n", `b {"a":2,"b":1}` + "\n"
+	for name, c := range map[string]struct {
+		format    ShiViz
+		log, want string
+	}{
+		"clocks above":       {log: a1 + "x\n" + a2 + "y\n", want: "x@a y@a"},
+		"clocks below":       {log: "x\n" + a1 + "\n\ny\n" + a2, want: "x@a y@a"},
+		"an empty text":      {log: a1 + "\n" + a2 + "y\n" + b1 + "z\n", want: "other@a y@a z@b"},
+		"JSON in a text":     {log: "x\n" + a1 + "paid {\"n\":5}\n" + a2, want: `x@a paid {"n":5}@a`},
+		"a space in a host":  {log: "x\nbank 1 {\"bank 1\":1}\n", want: "x@bank 1"},
+		"merged by GoVector": {log: `(?<host>\S*) (?<clock>{.*})\n(?<event>.*)` + "\n\n" + a1 + "x\n" + a2 + "\n", want: "x@a other@a"},
+		"runs in the header": {log: `(?<host>\S*) (?<clock>{.*})\n(?<event>.*)` + "\n^=== (?<trace>.*) ===$\n=== 1 ===\n" + a1 + "x\n=== 2 ===\n" + a1 + "y\n", want: "x@a y@a"},
+		"told above":         {ShiViz{Pattern: clockFirst}, a1 + "y\n" + a2 + "\n", "y@a other@a"},
+		"told below":         {ShiViz{Pattern: textFirst}, "\n" + a1 + "y\n" + a2, "other@a y@a"},
+		"partial":            {ShiViz{Partial: true}, b1 + "z\n", "z@b"},
+	} {
+		events, _, err := readEvents(c.format, c.log, "")
+		var got []string
+		for _, e := range events {
+			got = append(got, e.Type+"@"+e.Source)
 		}
+		if err != nil || strings.Join(got, " ") != c.want {
+			t.Errorf("%s: got %q, %v", name, got, err)
+		}
+	}
+	for _, c := range []struct {
+		format    ShiViz
+		log, want string
+	}{
+		{ShiViz{}, "\n" + a1 + "y\n" + a2, "nothing shows whether a clock belongs"},
+		{ShiViz{}, a1 + "x\nmore\n" + a2 + "y\n", "line 3 is not one of a pair"},
+		{ShiViz{}, "=== 1 ===\n" + a1 + "x\n=== 2 ===\n" + a1 + "y\n", "--runs"},
+		{ShiViz{}, b1 + "z\n", `after 2 events of host "a", and the log has only 0`},
+		{ShiViz{}, a1 + "x\n" + b1 + "z\n", `after 2 events of host "a", and the log has only 1`},
+		{ShiViz{}, "x\n" + a1 + "y" + a2 + "z\n" + b1, "line 3 is not one of a pair"},
+		{ShiViz{}, a2 + "y\n", "--partial"},
+		{ShiViz{Pattern: clockFirst}, a1 + "x\nWARN " + a2 + "y\n", "line 3 has the clock of an event that the pattern skips"},
+	} {
+		if _, err := read(c.format, c.log, ""); err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%q: got %v, want %q", c.log, err, c.want)
+		}
+	}
+}
+
+func TestPatternGivesTheTime(t *testing.T) {
+	format := ShiViz{Pattern: `^(?<date>.*) (?<host>\w+) (?<clock>\{.*\}) (?<event>.*)`}
+	events, _, err := readEvents(format, "02/01/2026 10:00 a {\"a\":1} x\n13/01/2026 10:00 a {\"a\":2} y\n", "")
+	if err != nil || string(events[0].Time) != `"2026-01-02T10:00:00Z"` {
+		t.Errorf("got %v, %v", events, err)
 	}
 }

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"cmp"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,26 @@ import (
 type XES struct {
 	// Case, Activity and Time are attribute keys. If empty, the standard ones are used.
 	Case, Activity, Time string
+	Order                Order
+	Times                Times
+}
+
+const (
+	xesName = "concept:name"
+	xesTime = "time:timestamp"
+)
+
+// xesReader is the state of one XES file.
+type xesReader struct {
+	XES
+	log   *cases
+	trace xesTrace
+	// traces counts those so far, and names has the line of each that has events.
+	traces          int
+	names           map[string]int
+	nameless, empty tally
+	hasTimes        bool
+	otherDate       string // the key of some event's date that is not its time
 }
 
 // xesTrace is the trace being read. Its own attributes may come after its events.
@@ -26,37 +47,75 @@ type xesTrace struct {
 type xesAttribute struct{ kind, key, value string }
 
 // Read implements Format.
-func (x XES) Read(in io.Reader, to *Sink) error {
-	x = XES{cmp.Or(x.Case, "concept:name"), cmp.Or(x.Activity, "concept:name"), cmp.Or(x.Time, "time:timestamp")}
-	tags, log := newTagReader(in), newCases(to, true) // the standard orders a trace's events
-	var trace xesTrace
+func (x XES) Read(in Text, to *Sink) error {
+	log, err := newCases(to, x.Order, x.Times, cmp.Or(x.Time, xesTime))
+	if err != nil {
+		return err
+	}
+	r := &xesReader{XES: x, log: log, names: map[string]int{}}
+	decoder := newXMLDecoder(in)
+	var path []string
 	for isLog := false; ; {
-		t, err := tags.next()
-		switch {
+		token, err := decoder.Token()
+		line, _ := decoder.InputPos()
+		switch element := token.(type) {
+		case xml.StartElement:
+			path = append(path, element.Name.Local)
+			isLog = isLog || path[0] == "log"
+			if path[0] == "log" && len(path) > 1 {
+				err = r.open(path[1:], line, attributeOf(element))
+			}
+		case xml.EndElement:
+			if path[0] == "log" && len(path) == 2 && path[1] == "trace" {
+				err = r.closeTrace()
+			}
+			path = path[:len(path)-1]
+		}
+		switch syntax, _ := errors.AsType[*xml.SyntaxError](err); {
 		case errors.Is(err, io.EOF) && isLog:
-			log.finish()
-			return nil
+			return r.finish(to)
 		case errors.Is(err, io.EOF):
 			return errors.New("this is not an XES file: it has no <log> element")
+		case syntax != nil && strings.HasSuffix(syntax.Msg, "invalid UTF-8"):
+			return notUTF8(syntax.Line)
 		case err != nil:
-			return err
-		}
-		path := tags.open
-		if isLog = isLog || path[0] == "log"; isLog && t.opens && len(path) > 1 {
-			err = x.open(&trace, path[1:], tags.line, xesAttribute{t.name, t.key, t.value})
-		}
-		if err == nil && isLog && t.closes && len(path) == 2 && t.name == "trace" {
-			err = x.emit(&trace, log)
-		}
-		if err != nil {
 			return err
 		}
 	}
 }
 
+func newXMLDecoder(in Text) *xml.Decoder {
+	decoder := xml.NewDecoder(in)
+	decoder.CharsetReader = func(name string, rest io.Reader) (io.Reader, error) {
+		// A declaration of UTF-16 that could be read without decoding is untrue.
+		if in.decoded || strings.EqualFold(name, "utf-16") {
+			return rest, nil
+		}
+		declared, err := findEncoding(name)
+		if err != nil {
+			return nil, err
+		}
+		return declared.NewDecoder().Reader(rest), nil
+	}
+	return decoder
+}
+
+func attributeOf(element xml.StartElement) xesAttribute {
+	a := xesAttribute{kind: element.Name.Local}
+	for _, attr := range element.Attr {
+		switch attr.Name.Local {
+		case "key":
+			a.key = attr.Value
+		case "value":
+			a.value = attr.Value
+		}
+	}
+	return a
+}
+
 // open takes in an element, given its path below the log. Nested attributes are left out.
-func (x XES) open(trace *xesTrace, path []string, line int, a xesAttribute) error {
-	switch {
+func (r *xesReader) open(path []string, line int, a xesAttribute) error {
+	switch trace := &r.trace; {
 	case path[0] == "event":
 		return fmt.Errorf("line %d: an event outside a trace has no case", line)
 	case path[0] != "trace" || a.kind == "list" || a.kind == "container":
@@ -64,50 +123,88 @@ func (x XES) open(trace *xesTrace, path []string, line int, a xesAttribute) erro
 		*trace = xesTrace{line: line, attrs: trace.attrs[:0], steps: trace.steps[:0]}
 	case len(path) == 2 && a.kind == "event":
 		trace.steps = append(trace.steps, step{line: line})
-	case len(path) == 2 && a.key == x.Case:
-		trace.name = a.value
+	case a.kind == "event" || a.kind == "trace":
+		return fmt.Errorf("line %d: <%s> can't stand inside <%s>", line, a.kind, path[len(path)-2])
+	case len(path) == 2 && a.key == cmp.Or(r.Case, xesName):
+		trace.name = strings.TrimSpace(a.value)
 	case len(path) == 2:
 		a.key = "case:" + a.key
 		trace.attrs = append(trace.attrs, a)
 	case len(path) == 3 && path[1] == "event":
-		switch s := &trace.steps[len(trace.steps)-1]; a.key {
-		case x.Activity:
-			s.activity = a.value
-		case x.Time:
-			s.time = a.value
-		default:
-			s.attrs = a.appendTo(s.attrs)
-		}
+		r.describe(&trace.steps[len(trace.steps)-1], a)
 	}
 	return nil
 }
 
-func (x XES) emit(trace *xesTrace, log *cases) error {
-	if trace.name == "" {
-		return fmt.Errorf("line %d: the trace has no %q: name its case attribute with --case", trace.line, x.Case)
+// describe gives an event one of its attributes.
+func (r *xesReader) describe(s *step, a xesAttribute) {
+	switch {
+	case a.key == cmp.Or(r.Activity, xesName):
+		s.activity = strings.TrimSpace(a.value)
+	case a.key == r.log.timeName && !r.Times.None:
+		s.time, r.hasTimes = strings.TrimSpace(a.value), true
+	default:
+		s.attrs = a.appendTo(s.attrs)
+		if r.otherDate == "" && !r.hasTimes && (a.kind == "date" || a.kind == "string" && mayBeTime(a.key, a.value)) {
+			r.otherDate = a.key
+		}
 	}
-	if log.byName[trace.name] != nil {
-		return fmt.Errorf("line %d: a second trace is named %.80q", trace.line, trace.name)
+}
+
+func (r *xesReader) closeTrace() error {
+	trace := &r.trace
+	r.traces++
+	switch {
+	case len(trace.steps) == 0:
+		r.empty.add(trace.line)
+		return nil
+	case trace.name == "" && r.Case != "":
+		return fmt.Errorf("line %d: the trace has no %q: name its case attribute with --case", trace.line, r.Case)
+	case trace.name == "":
+		trace.name = "trace-" + strconv.Itoa(r.traces)
+		r.nameless.add(trace.line)
 	}
+	if first, ok := r.names[trace.name]; ok {
+		return fmt.Errorf("the traces on lines %d and %d are both named %.80q: name an attribute that tells them apart with --case", first, trace.line, trace.name)
+	}
+	r.names[trace.name] = trace.line
 	for _, s := range trace.steps {
 		if s.activity == "" {
-			return fmt.Errorf("line %d: the event has no %q: name its activity attribute with --activity", s.line, x.Activity)
+			return fmt.Errorf("line %d: the event has no %q: name its activity attribute with --activity", s.line, cmp.Or(r.Activity, xesName))
 		}
+		s.key = trace.name
 		for _, a := range trace.attrs {
 			s.attrs = a.appendTo(s.attrs)
 		}
-		if err := log.add(trace.name, s); err != nil {
+		if err := r.log.add(s); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+func (r *xesReader) finish(to *Sink) error {
+	switch {
+	case r.hasTimes || r.Times.None:
+	case r.Time != "":
+		return fmt.Errorf("--time: no event has %q", r.Time)
+	case r.otherDate != "":
+		return fmt.Errorf("no event has %q, but %q may be the time: name the time with --time, or pass --no-time", xesTime, r.otherDate)
+	}
+	if r.nameless.count > 0 {
+		to.Note("%d traces have no name, first on line %d; the Nth trace of the file has the key trace-N", r.nameless.count, r.nameless.line)
+	}
+	if r.empty.count > 0 {
+		to.Note("%d traces have no events, first on line %d; they were left out", r.empty.count, r.empty.line)
+	}
+	return r.log.finish()
+}
+
 // appendTo keeps the attribute's declared type. A value that JSON has no such form for, like NaN, stays text.
 func (a xesAttribute) appendTo(to attrs) attrs {
 	switch a.kind {
 	case "int", "float":
-		if number := tidyNumber(strings.TrimSpace(a.value)); number != "" {
+		if number := tidyNumber(strings.TrimSpace(a.value)); number != "" && !isLongCode(number) {
 			return to.raw(a.key, number)
 		}
 	case "boolean":

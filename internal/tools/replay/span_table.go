@@ -1,0 +1,148 @@
+package replay
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// The columns of a table of spans.
+var (
+	traceRole  = role{"", [][]string{{"traceid"}, {"trace"}}}
+	spanRole   = role{"", [][]string{{"spanid"}, {"id", "span"}}}
+	parentRole = role{"", [][]string{{"parentspanid", "parentid"}, {"parent", "parentspan"}}}
+	nameRole   = role{"--activity", slices.Concat([][]string{{"operationname", "spanname"}, {"name", "operation"}}, activityRole.usual)}
+	startRole  = role{"--time", slices.Concat([][]string{{"starttimeunixnano", "starttime", "starttimestamp", "start"}}, timeRole.usual)}
+	endRole    = role{"", [][]string{{"endtimeunixnano", "endtime", "endtimestamp", "end"}}}
+	kindRole   = role{"", [][]string{{"spankind"}, {"kind"}}}
+	statusRole = role{"", [][]string{{"statuscode"}, {"status"}, {"error"}}}
+	// A process is named by its service and by its instance.
+	serviceRole  = role{"", [][]string{{"servicename"}, {"service"}}}
+	instanceRole = role{"", [][]string{{"serviceinstanceid"}, {"podname", "pod"}, {"hostname", "host"}}}
+)
+
+// isSpanTable reports whether the rows are spans, whose order is that of their parents and not of the file.
+func (c CSV) isSpanTable(h header) bool {
+	return h.has(spanRole, "") && h.has(parentRole, "") && h.has(traceRole, "") && c.Order == Order{}
+}
+
+// spanColumns are indexes, or -1.
+type spanColumns struct{ trace, id, parent, name, start, end, kind, status, service, instance int }
+
+func (c CSV) spanColumns(h header) (at spanColumns, err error) {
+	if len(c.Time) > 1 {
+		return at, errors.New("--time names the one column with the spans' starts")
+	}
+	find := func(r role, wanted string) int {
+		i, bad := h.find(r, wanted)
+		err = cmp.Or(err, bad)
+		return i
+	}
+	at = spanColumns{
+		find(traceRole, ""), find(spanRole, ""), find(parentRole, ""), find(nameRole, c.Activity),
+		find(startRole, strings.Join(c.Time, "")), find(endRole, ""), find(kindRole, ""), find(statusRole, ""),
+		find(serviceRole, ""), find(instanceRole, ""),
+	}
+	switch {
+	case err != nil:
+	case at.name < 0:
+		err = fmt.Errorf("this is a table of spans: pass --activity with the column that names them, of %q", h.names)
+	case c.Times.None:
+		at.start, at.end = -1, -1
+	case at.start < 0 || at.end < 0:
+		err = errors.New("this is a table of spans, whose siblings are ordered by their starts and ends: " +
+			"give it the columns start_time and end_time, or pass --no-time to take order from parents alone")
+	}
+	return at, err
+}
+
+func (c CSV) readSpans(t *table, to *Sink) error {
+	at, err := c.spanColumns(t.header)
+	if err != nil {
+		return err
+	}
+	keyAttr, keyColumn := "", -1
+	if c.Case != "" || t.has(role{usual: caseRole.usual[:2]}, "") {
+		keyColumn, err = t.find(caseRole, c.Case)
+		if err != nil {
+			return err
+		}
+		keyAttr = t.names[keyColumn]
+		c.Text = append(slices.Clip(c.Text), keyAttr)
+	}
+	if keyColumn == at.trace {
+		keyAttr = ""
+	}
+	columns, err := c.columns(t.header, at.trace, at.id, at.parent, at.name, at.start, at.end)
+	if err != nil {
+		return err
+	}
+	times, err := c.Times.reader()
+	if err != nil {
+		return err
+	}
+	var spans []*span
+	var stamps []writtenStamp
+	err = t.each([]int{at.trace, at.id, at.name}, func(r row) error {
+		s := at.span(r)
+		spans = append(spans, s)
+		stamps = append(stamps, writtenStamp{r.line, r.cell(at.start), &s.start}, writtenStamp{r.line, r.cell(at.end), &s.end})
+		cells, err := columns.add(nil, r)
+		if err != nil || len(cells) == 0 {
+			return err
+		}
+		return json.Unmarshal(cells.close(), &s.attrs)
+	})
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(times.readAll(stamps), columns.finish(to)); err != nil {
+		return err
+	}
+	clearRootMarks(spans)
+	g, err := newSpanGraph(spans, c.Spans)
+	switch {
+	case err != nil:
+		return err
+	case g.unknownCalls > 0 && at.kind < 0 && c.Spans.Calls == "":
+		return fmt.Errorf("this table of spans has no column of kinds, so nothing shows whether the parents of %d spans in other processes waited for them: "+
+			"pass --calls sync if they did, as with RPCs, or else --calls async", g.unknownCalls)
+	case g.hasUnplacedSiblings() && at.service < 0 && at.instance < 0 && !c.Times.None:
+		return errors.New("this table of spans has no column for the service or host, so nothing shows which times come from one clock: " +
+			"add the column service_name, or pass --no-time to take order from parents alone")
+	}
+	return c.Spans.emit(g, keyAttr, to)
+}
+
+// clearRootMarks removes the words that tables write for no parent, unless a span has one as its id.
+func clearRootMarks(spans []*span) {
+	isMark := func(id spanID) bool { return strings.EqualFold(id.span, "root") || id.span == "-1" }
+	used := map[spanID]bool{}
+	for _, s := range spans {
+		if isMark(s.id) {
+			used[s.id] = true
+		}
+	}
+	for _, s := range spans {
+		if isMark(s.parent) && !used[s.parent] {
+			s.parent.span = ""
+		}
+	}
+}
+
+func (at spanColumns) span(r row) *span {
+	trace, parent := r.cell(at.trace), r.cell(at.parent)
+	if noValue.MatchString(parent) {
+		parent = ""
+	}
+	status := columnKey(r.cell(at.status))
+	return &span{
+		line: r.line, id: newSpanID(trace, r.cell(at.id)), parent: newSpanID(trace, parent),
+		name: r.cell(at.name), kind: parseKind(r.cell(at.kind)),
+		failed:  strings.HasSuffix(status, "error") || status == "2" || status == "true",
+		service: cmp.Or(r.cell(at.service), r.cell(at.instance)), process: strings.TrimSpace(r.cell(at.service) + " " + r.cell(at.instance)),
+	}
+}

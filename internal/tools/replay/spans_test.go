@@ -1,0 +1,215 @@
+package replay
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"rove.example/rove/internal/model/event"
+)
+
+// testSpan is named by its id. Its times are in microseconds on its service's clock.
+type testSpan struct {
+	id, parent, service, kind string
+	start, end                int
+	failed                    bool
+}
+
+// writers spell one span in each format.
+var writers = map[string]func(testSpan) string{
+	"otlp": func(s testSpan) string {
+		return fmt.Sprintf(`{"resourceSpans":[{"resource":{"attributes":[{"key":"service.name","value":{"stringValue":%q}}]},"scopeSpans":[{"spans":[`+
+			`{"traceId":"T","spanId":%q,"name":%[2]q,"parentSpanId":%q,"kind":"SPAN_KIND_%s","startTimeUnixNano":"%d000","endTimeUnixNano":%d000,"status":{"code":%d}}]}]}]}`,
+			s.service, s.id, s.parent, s.kind, s.start, s.end, map[bool]int{true: 2}[s.failed])
+	},
+	"jaeger": func(s testSpan) string {
+		return fmt.Sprintf(`{"data":[{"processes":{"p":{"serviceName":%q}},"spans":[{"traceID":"T","spanID":%q,"operationName":%[2]q,"processID":"p",`+
+			`"references":[{"refType":"CHILD_OF","traceID":"T","spanID":%q}],"startTime":%[5]d,"duration":%d,`+
+			`"tags":[{"key":"span.kind","value":%[4]q},{"key":"error","type":"bool","value":%[7]t}]}]}],"errors":null}`,
+			s.service, s.id, s.parent, strings.ToLower(s.kind), s.start, s.end-s.start, s.failed)
+	},
+	"zipkin": func(s testSpan) string {
+		return fmt.Sprintf(`[[{"localEndpoint":{"serviceName":%q},"traceId":"T","id":%q,"name":%[2]q,"parentId":%q,"kind":%q,"timestamp":%d,"duration":%d,"tags":{%s}}]]`,
+			s.service, s.id, s.parent, s.kind, s.start, s.end-s.start, map[bool]string{true: `"error":""`}[s.failed])
+	},
+	"table": func(s testSpan) string {
+		return fmt.Sprintf("TraceID,Service,SpanID,Name,ParentID,Kind,StartTime,EndTime,Error\nT,%s,%s,%[2]s,%s,%s,%d,%d,%t",
+			s.service, s.id, s.parent, s.kind, s.start, s.end, s.failed)
+	},
+}
+
+// checkOrder takes claims such as "a < b" and "a || b" about the types of one key's events.
+func checkOrder(t *testing.T, events []event.Event, claims ...string) {
+	t.Helper()
+	byID, byType := map[event.ID]event.Event{}, map[string]event.ID{}
+	for _, e := range events {
+		byID[e.ID], byType[e.Type] = e, e.ID
+	}
+	precedes := func(a, b string) bool {
+		past := map[event.ID]bool{}
+		addPast(byID, byType[b], past)
+		return past[byType[a]]
+	}
+	for _, claim := range claims {
+		w := strings.Fields(claim)
+		if byType[w[0]].Seq == 0 || byType[w[2]].Seq == 0 || precedes(w[0], w[2]) != (w[1] == "<") || precedes(w[2], w[0]) {
+			t.Errorf("not so: %s", claim)
+		}
+	}
+}
+
+func TestSpansGiveOnlyTheOrderThatTheyRecord(t *testing.T) {
+	spans := []testSpan{
+		{"root", "", "shop", "SERVER", 1000, 2000, false},
+		{"callPay", "root", "shop", "CLIENT", 1100, 1200, false},
+		{"pay", "callPay", "bank", "SERVER", 9000, 9050, false}, // the bank's clock is ahead
+		{"callShip", "root", "shop", "CLIENT", 1200, 1400, false},
+		{"ship", "callShip", "depot", "SERVER", 10, 500, false}, // the depot's is behind, and it goes on after its answer
+		{"beside", "root", "shop", "INTERNAL", 1300, 1350, false},
+		{"callLost", "root", "shop", "CLIENT", 1500, 1600, true},
+		{"lost", "callLost", "bank", "SERVER", 9500, 9510, false},
+		{"send", "root", "shop", "PRODUCER", 1700, 2100, false},
+		{"first", "send", "mail", "CONSUMER", 100, 110, false},
+		{"second", "send", "mail", "CONSUMER", 200, 210, false},
+	}
+	for name, write := range writers {
+		t.Run(name, func(t *testing.T) {
+			var format Format = Traces{}
+			if name == "table" {
+				format = CSV{Times: Times{Format: "unix-us"}}
+			}
+			var lines []string
+			for _, s := range append(spans, spans[2]) { // exporters send some spans twice
+				lines = append(lines, write(s))
+			}
+			events, notes, err := readEvents(format, strings.Join(lines, "\n"), "")
+			if err != nil || len(events) != 2*len(spans) || len(notes) > 0 {
+				t.Fatalf("%d events, %q, %v", len(events), notes, err)
+			}
+			checkOrder(t, events, "root < pay", "pay.end < callShip", "pay.end < ship", "ship < root.end", "ship.end || root.end",
+				"callPay.end < beside", "beside || callShip.end", "beside.end < lost", "lost || callLost.end", "lost || send",
+				"send.end || root.end", "send < first", "first || send.end", "first.end || second")
+
+			want, _ := read(format, strings.Join(lines, "\n"), "")
+			slices.Reverse(lines)
+			if got, _ := read(format, strings.Join(lines, "\n"), ""); got != want {
+				t.Errorf("the order of the file changed the events:\n%s\n%s", got, want)
+			}
+		})
+	}
+}
+
+func TestSiblingsAreOrderedExactlyWhereOneEndedBeforeTheOtherBegan(t *testing.T) {
+	for seed := range uint64(30) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var spans []testSpan
+		log := writers["otlp"](testSpan{id: "root", start: 1, end: 99})
+		for i := range 20 {
+			start := 1 + random.IntN(30)
+			spans = append(spans, testSpan{id: fmt.Sprint("s", i), parent: "root", start: start, end: start + random.IntN(6)})
+			log += writers["otlp"](spans[i])
+		}
+		var claims []string
+		for _, a := range spans {
+			for _, b := range spans {
+				if a.end <= b.start && a.start < b.start {
+					claims = append(claims, a.id+".end < "+b.id)
+				} else if a.id != b.id && a.start <= b.start {
+					claims = append(claims, a.id+" || "+b.id)
+				}
+			}
+		}
+		events, _, err := readEvents(Traces{}, log, "")
+		if err != nil {
+			t.Fatal(err)
+		}
+		checkOrder(t, events, claims...)
+	}
+}
+
+func TestZipkinCallAndAnswerMayShareAnID(t *testing.T) {
+	const log = `[{"traceId":"1","id":"c","parentId":"b","name":"query","timestamp":12,"localEndpoint":{"serviceName":"y"}},
+{"traceId":"1","id":"b","name":"answer","kind":"SERVER","shared":true,"timestamp":10,"duration":9,"localEndpoint":{"serviceName":"y"},
+ "annotations":[{"timestamp":15,"value":"paid"},{"timestamp":15,"value":"told"}]},
+{"traceId":"1","id":"b","name":"call","kind":"CLIENT","timestamp":50,"duration":20,"localEndpoint":{"serviceName":"x"}},
+{"traceId":"1","id":"c","timestamp":12,"duration":2,"localEndpoint":{"serviceName":"y"}}]`
+	events, _, err := readEvents(Traces{}, log, "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkOrder(t, events, "call < answer", "answer < query", "query.end < paid", "paid < told", "told < call.end")
+}
+
+func TestLinksOrderAKeyAcrossTraces(t *testing.T) {
+	const order = `"attributes":[{"key":"order","value":{"intValue":"7"}}]`
+	const log = `{"resourceSpans":[{"scopeSpans":[{"spans":[
+{"traceId":"2","spanId":"C","parentSpanId":"b","name":"shipped",` + order + `},
+{"traceId":"2","spanId":"b","name":"poll","links":[{"traceId":"1","spanId":"A"},{"traceId":"2","spanId":"c"}]},
+{"traceId":"3","spanId":"d","name":"apart",` + order + `},
+{"traceId":"1","spanId":"a","name":"paid",` + order + `}]}]}]}`
+	events, _, err := readEvents(Traces{Case: "order"}, log, "")
+	if err != nil || len(events) != 3 || events[0].Key != "7" || !strings.Contains(string(events[0].Attrs), `"order":7,`) {
+		t.Fatalf("got %+v, %v", events, err)
+	}
+	checkOrder(t, events, "paid < shipped", "apart || shipped")
+}
+
+func TestTraceThatLacksASpanWaitsForIt(t *testing.T) {
+	log := writers["otlp"](testSpan{id: "a", start: 1, end: 2}) + writers["otlp"](testSpan{id: "c", parent: "b", start: 1, end: 2})
+	events, _, err := readEvents(Traces{}, log, "")
+	if err != nil || !events[0].Dropped || !slices.Contains(events[1].After, events[0].ID) || !slices.Contains(events[3].After, events[0].ID) {
+		t.Errorf("got %+v, %v", events, err)
+	}
+	if got, err := read(Traces{Spans: Spans{Partial: true}}, log, ""); err != nil || strings.Contains(got, "missing") {
+		t.Errorf("partial: got %s, %v", got, err)
+	}
+}
+
+func TestTableOfSpansWithNoKindsNeedsToBeTold(t *testing.T) {
+	const log = "trace_id,span_id,parent_id,pod,name,start,end\nT,b,a,y,answer,1770000000,1770000001\nT,a,root,x,call,1770000005,1770000009\n"
+	if _, err := read(CSV{}, log, ""); err == nil || !strings.Contains(err.Error(), "--calls sync") {
+		t.Errorf("got %v", err)
+	}
+	for calls, claim := range map[string]string{"sync": "answer.end < call.end", "async": "answer.end || call.end"} {
+		events, _, _ := readEvents(CSV{Spans: Spans{Calls: calls}}, log, "")
+		checkOrder(t, events, "call < answer", claim)
+	}
+}
+
+func TestTroubleInTracesIsNamed(t *testing.T) {
+	for log, want := range map[string]string{
+		"[]":                                  "no spans",
+		`[{"traceId":"1","id":"a"}`:           "cut short",
+		"[\n{\"traceId\":\"1\",\n\"id\":a}]":  "line 3: invalid character",
+		"\n" + `{"entity":"e","key":"k"}`:     "line 2: this object is not from OTLP",
+		`{"traceId":1}`:                       "can't be a JSON number",
+		`{"data":null,"errors":[{"code":4}]}`: "holds an error",
+		`{"binaryAnnotations":[]}`:            "first format",
+		`{"traceId":"1","id":"a","parentId":"b"}{"traceId":"1","id":"b","parentId":"a"}`: "lead back to it",
+		`{"traceId":"1","id":"a","name":"x"}{"traceId":"1","id":"a","name":"y"}`:         "two different spans",
+	} {
+		if _, err := read(Traces{}, log, ""); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v, want %q", log, err, want)
+		}
+	}
+}
+
+func FuzzAnyLogIsReadOrRefused(f *testing.F) {
+	for _, write := range writers {
+		f.Add(write(testSpan{"a", "b", "shop", "CLIENT", 1770000000, 1770000001, false}))
+	}
+	f.Add(xesLog)
+	f.Add("case;activity;time;n\nA;a;1 Feb 26 1:05 pm +01;1.234\n")
+	f.Add("(?<host>\\S*) (?<clock>{.*})\\n(?<event>.*)\n^=\na {\"a\":1}\nx\n=\n")
+	f.Add("x\na {\"a\":1}\nya {\"a\":2}\nz\nb {\"b\":1}\n")
+	f.Fuzz(func(t *testing.T, log string) {
+		for _, format := range []Format{CSV{}, XES{}, ShiViz{}, Traces{}} {
+			first, err := read(format, log, "")
+			if again, _ := read(format, log, ""); err == nil && again != first {
+				t.Errorf("%T read it in two ways:\n%s\n%s", format, first, again)
+			}
+		}
+	})
+}

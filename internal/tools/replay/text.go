@@ -1,0 +1,93 @@
+package replay
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"io"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// Text is a log whose lines end in LF. Unless it is decoded, its bytes are left for the formats to check.
+type Text struct {
+	io.Reader
+	// decoded says that the encoding was known, which overrules what the log declares.
+	decoded bool
+}
+
+// Decode returns in as UTF-8. A byte-order mark decides the encoding, or else the name does.
+func Decode(in io.Reader, name string) (Text, error) {
+	from := encoding.Nop
+	if name != "" {
+		var err error
+		from, err = findEncoding(name)
+		if err != nil {
+			return Text{}, err
+		}
+	}
+	buffered := bufio.NewReader(in)
+	start, err := buffered.Peek(2)
+	if err != nil && err != io.EOF {
+		return Text{}, err
+	}
+	marked := string(start) == "\xef\xbb" || string(start) == "\xff\xfe" || string(start) == "\xfe\xff"
+	text := transform.NewReader(buffered, unicode.BOMOverride(from.NewDecoder()))
+	return Text{Reader: &lineEnds{from: text}, decoded: marked || name != ""}, nil
+}
+
+func findEncoding(name string) (encoding.Encoding, error) {
+	found, err := htmlindex.Get(name)
+	if err != nil {
+		return nil, fmt.Errorf("unknown encoding %q: pass --encoding with a name such as windows-1252 or shift_jis", name)
+	}
+	return found, nil
+}
+
+// lineEnds turns CRLF, and CR alone, into LF.
+type lineEnds struct {
+	from    io.Reader
+	afterCR bool
+}
+
+func (l *lineEnds) Read(b []byte) (int, error) {
+	n, err := l.from.Read(b)
+	if !l.afterCR && bytes.IndexByte(b[:n], '\r') < 0 {
+		return n, err
+	}
+	kept := b[:0]
+	for _, c := range b[:n] {
+		switch {
+		case c == '\r':
+			kept = append(kept, '\n')
+		case c != '\n' || !l.afterCR:
+			kept = append(kept, c)
+		}
+		l.afterCR = c == '\r'
+	}
+	return len(kept), err
+}
+
+// all reads the whole text, and checks that it is UTF-8.
+func (t Text) all() ([]byte, error) {
+	data, err := io.ReadAll(t)
+	if err != nil {
+		return nil, err
+	}
+	number := 0
+	for line := range bytes.Lines(data) {
+		number++
+		if !utf8.Valid(line) {
+			return nil, notUTF8(number)
+		}
+	}
+	return data, nil
+}
+
+func notUTF8(line int) error {
+	return fmt.Errorf("line %d is not UTF-8: name the file's encoding, as in --encoding windows-1252", line)
+}

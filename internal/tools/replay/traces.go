@@ -1,0 +1,160 @@
+package replay
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Traces reads spans in the JSON of OTLP, Jaeger or Zipkin 2: one document, or many one after another.
+type Traces struct {
+	// Case names the attribute that has the key. If empty, the key is the trace's id.
+	Case  string
+	Spans Spans
+}
+
+// document is a JSON object of any of the formats. Their fields tell them apart.
+type document struct {
+	otlpExport
+	// Result wraps an export in Jaeger's third API.
+	Result *otlpExport `json:"result"`
+
+	jaegerTrace
+	Data   []jaegerTrace     `json:"data"`
+	Errors []json.RawMessage `json:"errors"`
+
+	zipkinSpan
+}
+
+// Read implements Format. It holds all spans in memory, because a trace's may be anywhere in the file.
+func (t Traces) Read(in Text, to *Sink) error {
+	data, err := in.all()
+	if err != nil {
+		return err
+	}
+	r := &traceReader{data: data, decoder: json.NewDecoder(bytes.NewReader(data)), line: 1}
+	for err == nil {
+		err = r.next()
+	}
+	if !errors.Is(err, io.EOF) {
+		return err
+	}
+	g, err := newSpanGraph(r.spans, t.Spans)
+	if err != nil {
+		return err
+	}
+	return t.Spans.emit(g, t.Case, to)
+}
+
+type traceReader struct {
+	data    []byte
+	decoder *json.Decoder
+	// line is the line of the byte at counted.
+	line, counted int
+	depth         int // of arrays
+	spans         []*span
+}
+
+// next reads an object, or a bracket of the arrays around the objects.
+func (r *traceReader) next() error {
+	rest := bytes.TrimLeft(r.data[r.decoder.InputOffset():], " \t\n,")
+	start := len(r.data) - len(rest)
+	r.line, r.counted = r.line+bytes.Count(r.data[r.counted:start], []byte("\n")), start
+	var err error
+	switch {
+	case len(rest) == 0 && r.depth == 0:
+		return io.EOF
+	case len(rest) == 0:
+		err = io.ErrUnexpectedEOF
+	case rest[0] == '[':
+		_, err = r.decoder.Token()
+		r.depth++
+	case rest[0] == ']':
+		_, err = r.decoder.Token()
+		r.depth--
+	case rest[0] == '{':
+		err = r.readObject(rest)
+	default:
+		err = fmt.Errorf("%.20q does not start a JSON object or array; OTLP's binary form is not read", rest)
+	}
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		return errors.New("the file ends in the middle of its JSON: it was cut short")
+	} else if err != nil {
+		return fmt.Errorf("line %d: %w", r.line, err)
+	}
+	return nil
+}
+
+func (r *traceReader) readObject(text []byte) error {
+	var d document
+	if err := r.decoder.Decode(&d); err != nil {
+		// The decoder's offsets leave out what it read as tokens, so the object is read again to place the mistake.
+		again := json.NewDecoder(bytes.NewReader(text)).Decode(new(json.RawMessage))
+		if syntax, ok := errors.AsType[*json.SyntaxError](again); ok {
+			r.line += bytes.Count(text[:syntax.Offset-1], []byte("\n"))
+		}
+		if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+			return fmt.Errorf("%q can't be a JSON %s in a trace", wrong.Field[strings.LastIndexByte(wrong.Field, '.')+1:], wrong.Value)
+		}
+		return err
+	}
+	spans, err := d.spans()
+	for _, s := range spans {
+		s.line = r.line
+	}
+	r.spans = append(r.spans, spans...)
+	return err
+}
+
+func (d *document) spans() (spans []*span, err error) {
+	switch {
+	case len(d.Errors) > 0:
+		return nil, fmt.Errorf("the answer from Jaeger holds an error: %.200s", d.Errors[0])
+	case d.ResourceSpans != nil || d.Batches != nil:
+		return d.otlpExport.spans(), nil
+	case d.Result != nil:
+		return d.Result.spans(), nil
+	case d.Spans != nil:
+		return d.jaegerTrace.spans(), nil
+	case d.Data != nil:
+		for _, trace := range d.Data {
+			spans = append(spans, trace.spans()...)
+		}
+		return spans, nil
+	case d.BinaryAnnotations != nil:
+		return nil, errors.New("this span is in Zipkin's first format: export it from /api/v2")
+	case d.TraceID != "" && d.ID != "":
+		return []*span{d.span()}, nil
+	}
+	return nil, errors.New(`this object is not from OTLP ("resourceSpans"), Jaeger ("data" or "spans") or Zipkin ("traceId" and "id"); ` +
+		"rove's own events go straight to rove check or rove emit")
+}
+
+// count is a whole number, which may be written as a string.
+type count int64
+
+func (c *count) UnmarshalJSON(text []byte) error {
+	if string(text) == "null" {
+		return nil
+	}
+	n, err := strconv.ParseInt(strings.Trim(string(text), `"`), 10, 64)
+	if err != nil {
+		return fmt.Errorf("the time or duration %.40s is not a whole number", text)
+	}
+	*c = count(n)
+	return nil
+}
+
+// time is the Unix time in the given unit. All formats write 0 for none.
+func (c count) time(unit time.Duration) time.Time {
+	if c == 0 {
+		return time.Time{}
+	}
+	perSecond := int64(time.Second / unit)
+	return time.Unix(int64(c)/perSecond, int64(c)%perSecond*int64(unit))
+}
