@@ -1,9 +1,11 @@
 # Five rove nodes. UNTESTED: this manifest has never been applied to a Kubernetes cluster.
 #
 # No image is published. Put the static rove binary at /rove in one, and name it below. Then:
-#   kubectl create secret generic rove --from-literal=ROVE_TOKEN=$(openssl rand -hex 24) \
-#     --from-literal=ROVE_CLUSTER_KEY=$(openssl rand -hex 24)
+#   kubectl create secret generic rove \
+#     --from-literal=admin-tokens=$(openssl rand -hex 24) --from-literal=emit-tokens=$(openssl rand -hex 24) \
+#     --from-literal=read-tokens=$(openssl rand -hex 24) --from-literal=cluster-keys=$(openssl rand -hex 24)
 #   kubectl apply -f kubernetes.yml
+# The nodes take up a changed secret by themselves: see docs/operating/access.md.
 apiVersion: v1
 kind: Service
 metadata: {name: rove-peers}
@@ -39,7 +41,8 @@ spec:
   template:
     metadata: {labels: {app: rove}}
     spec:
-      terminationGracePeriodSeconds: 120 # SIGTERM makes a node hand its shards over
+      # A stopping node stays until others have verified copies of all its shards, so a rollout keeps three copies throughout.
+      terminationGracePeriodSeconds: 7200
       automountServiceAccountToken: false
       securityContext: {runAsNonRoot: true, runAsUser: 65532, fsGroup: 65532}
       affinity:
@@ -58,16 +61,20 @@ spec:
             - --advertise=$(POD).rove-peers:7700
             - --http=0.0.0.0:7701
             - --seeds=rove-0.rove-peers:7700,rove-1.rove-peers:7700,rove-2.rove-peers:7700
+            - --token-file=/secrets/admin-tokens
+            - --emit-token-file=/secrets/emit-tokens
+            - --read-token-file=/secrets/read-tokens
+            - --cluster-key-file=/secrets/cluster-keys
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
-          envFrom: [{secretRef: {name: rove}}]
           ports:
             - {name: peer, containerPort: 7700}
             - {name: http, containerPort: 7701}
           readinessProbe: {httpGet: {path: /readyz, port: http}, periodSeconds: 2}
           resources: {requests: {cpu: 250m, memory: 256Mi}}
           securityContext: {readOnlyRootFilesystem: true, allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
-          volumeMounts: [{name: data, mountPath: /data}]
+          volumeMounts: [{name: data, mountPath: /data}, {name: secrets, mountPath: /secrets, readOnly: true}]
+      volumes: [{name: secrets, secret: {secretName: rove, defaultMode: 0440}}]
   volumeClaimTemplates:
     - metadata: {name: data}
       spec:

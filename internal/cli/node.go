@@ -49,7 +49,7 @@ type NodeCmd struct {
 // Help is the long part of the command's help.
 func (*NodeCmd) Help() string {
 	return "The same line founds a cluster, joins it, or comes back with a whole, old or empty disk. " +
-		"SIGTERM hands the node's work over first.\n\n" +
+		"SIGTERM hands the node's work over first, and the exit code is 1 if that could not be finished.\n\n" +
 		"ROVE_TOKEN guards the HTTP interface, and ROVE_CLUSTER_KEY (16 or more characters) the traffic between nodes. " +
 		"A node listens beyond loopback only with both. The files of tokens, keys and certificates are read again when they change, and at SIGHUP."
 }
@@ -69,12 +69,16 @@ func (c *NodeCmd) Run(ctx context.Context, out *Output) error {
 			os.Exit(ExitFailure)
 		}()
 	}
-	return node.Run(ctx, node.Config{
+	err := node.Run(ctx, node.Config{
 		Name: c.ID, Dir: c.Data, Listen: c.Listen, Advertise: c.Advertise, HTTP: c.HTTP, Seeds: c.Seeds,
 		Access: c.access(), Reload: reload,
 		NoShards: c.NoShards, Shards: c.Shards, PendingTimeout: c.PendingTimeout, Retain: c.Retain, RetainIdle: c.RetainIdle,
 		TraceBytes: int64(c.TraceSize), Version: Version(), Log: c.Logger(out).With("node", c.ID),
 	})
+	if errors.Is(err, node.ErrNotHandedOver) {
+		return ExitError{Code: ExitFound, Err: err}
+	}
+	return err
 }
 
 func (c *NodeCmd) access() access.Config {

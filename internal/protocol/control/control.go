@@ -63,14 +63,15 @@ type Control struct {
 	admitted             bool
 	leaving, diskStalled bool
 
-	disk     disk
-	founding founding
-	follower follower
-	ring     ring
-	caller   caller
-	voter    voter
-	leader   *leader   // nil unless this node leads
-	recovery *recovery // nil unless Recover is under way
+	disk      disk
+	founding  founding
+	follower  follower
+	departure departure
+	ring      ring
+	caller    caller
+	voter     voter
+	leader    *leader   // nil unless this node leads
+	recovery  *recovery // nil unless Recover is under way
 }
 
 // New starts a process from the blob that was last saved, or from none.
@@ -175,27 +176,6 @@ func (c *Control) SetDiskStalled(stalled bool) {
 	if c.diskStalled != stalled {
 		c.diskStalled, c.follower.news = stalled, true
 	}
-}
-
-// Leave begins to hand this node's seats and vote to others.
-func (c *Control) Leave() {
-	if !c.leaving {
-		c.leaving, c.follower.news, c.follower.leaveAt = true, true, c.now
-	}
-}
-
-// Left reports whether the process may stop after Leave: it has handed over all that can be.
-func (c *Control) Left() bool {
-	switch {
-	case !c.leaving:
-		return false
-	case !c.admitted || c.fatal != nil || c.diskStalled:
-		return true
-	}
-	if n := c.state.Node(c.self); !n.Working() {
-		return c.disk.syncedIndex >= c.follower.stoppedAt
-	}
-	return c.leader == nil && c.now-max(c.follower.heard, c.follower.leaveAt) > c.leaderTimeout()+leaveAlone
 }
 
 // View returns the newest view, or nil until this process is admitted. From

@@ -23,10 +23,9 @@ type peer struct {
 	stuckAt       time.Duration // when it began to say that its disk hangs, or 0
 	silent, stuck bool          // the leader has given up on it, for either cause
 
-	leaving    bool
-	accusedAt  time.Duration // when it last had another node replaced
-	seats      int           // while it is leaving: how many it had at progressAt
-	progressAt time.Duration
+	leaving   bool
+	accusedAt time.Duration // when it last had another node replaced
+	drainedAt time.Duration // while it is leaving: since when it has had no seat that can move, or 0
 }
 
 // joiner is a process that answered a ping and is not yet in the state.

@@ -167,7 +167,8 @@ func (m *machine) serveShards() {
 			for _, seat := range s.Members {
 				peer := w.process(v, seat.Node)
 				inReach := peer != nil && !peer.paused && !w.cut[[2]*machine{m, peer}] && peer.seen.Shards[i].Epoch == s.Epoch
-				if inReach && (seat.Has != seat.Wants || seat.Restarted) {
+				copied := w.now >= time.Duration(i+1)*w.copyEvery
+				if inReach && copied && (seat.Has != seat.Wants || seat.Restarted) {
 					report(cluster.Verified, seat.Node, seat.Wants)
 				}
 			}

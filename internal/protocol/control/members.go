@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 
 	"rove.example/rove/internal/model/cluster"
@@ -11,6 +12,8 @@ import (
 const (
 	minVoters = state.MinVoters
 	maxVoters = 5
+	// minHolders is how many nodes it takes to go on with a shard.
+	minHolders = 2
 )
 
 func votersFor(nodes int) int {
@@ -73,6 +76,9 @@ func (l *leader) retireNodes(next *state.State) {
 		}
 		for _, id := range s.Former {
 			former[id] = true
+			if countsOn(&next.View, &s, id) {
+				seats[id]++
+			}
 		}
 	}
 	for i := range next.Nodes {
@@ -92,13 +98,15 @@ func (l *leader) retireNodes(next *state.State) {
 // handedOver reports whether a leaving node has given away all that can be.
 func (l *leader) handedOver(next *state.State, n *cluster.Node, seats int) bool {
 	p := l.peer(n)
-	if p.progressAt == 0 || seats < p.seats {
-		p.seats, p.progressAt = seats, l.now
+	if seats > 0 && l.planner.CanDrain() {
+		p.drainedAt = 0
+		return false
 	}
+	p.drainedAt = cmp.Or(p.drainedAt, l.now)
 	_, canPassOn := l.heir()
 	voteCanMove := n.Voter && (len(next.Voters) > minVoters || l.candidate(next) != nil) && l.planner.CanDrain()
-	keeps := seats > 0 && l.planner.CanDrain() || voteCanMove || n.Incarnation == l.incarnation && canPassOn
-	return !keeps || l.now-p.progressAt >= leavePatience
+	keeps := voteCanMove || n.Incarnation == l.incarnation && canPassOn
+	return !keeps || l.now-p.drainedAt >= leavePatience
 }
 
 // heir returns a voter that could lead in this node's place.

@@ -62,6 +62,9 @@ func (w *world) leave(machines ...*machine) time.Duration {
 	return w.until("leaving", 3*time.Second, func() bool {
 		for _, m := range machines {
 			if m.Control != nil && m.Left() {
+				if err := m.Handover().Err; err != nil {
+					w.t.Fatalf("%s: %v", m.name, err)
+				}
 				kill(m)
 			}
 		}

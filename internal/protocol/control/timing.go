@@ -33,15 +33,17 @@ const (
 
 // Membership.
 const (
-	listenFirst   = 1000 * ms // founders listen for a living cluster
-	compareGrace  = 1500 * ms // a restarted voter waits for the other voters' disks
-	voterGrace    = 3000 * ms // a dead voter keeps its vote
-	rebalanceHold = 10 * time.Second
-	leaveAlone    = 1000 * ms        // a leaving node waits for a leader
-	leavePatience = 20 * time.Second // a leaving node's seats may stand still
-	forgetAfter   = time.Hour
-	groupLost     = 5 * time.Second // without a leader, before Why mentions recovery
-	recoverListen = 1500 * ms
+	listenFirst     = 1000 * ms // founders listen for a living cluster
+	compareGrace    = 1500 * ms // a restarted voter waits for the other voters' disks
+	voterGrace      = 3000 * ms // a dead voter keeps its vote
+	rebalanceHold   = 10 * time.Second
+	leaveAlone      = 1000 * ms        // a leaving node that has nothing to hand over, or nobody to hand it to, waits for a leader
+	leaveLeaderless = 30 * time.Second // any other does
+	leaveStandstill = 5 * time.Minute  // a leaving node's seats may stand still, as while large shards are copied
+	leavePatience   = 20 * time.Second // a leaving node's vote may stay with it after its last seat
+	forgetAfter     = time.Hour
+	groupLost       = 5 * time.Second // without a leader, before Why mentions recovery
+	recoverListen   = 1500 * ms
 )
 
 // Requests and saving.

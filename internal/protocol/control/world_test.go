@@ -21,6 +21,8 @@ var trace = flag.Bool("trace", false, "print every node's log")
 
 // world is a seeded network, disks and clock, with a stand-in for the shards' own protocol.
 type world struct {
+	copyEvery time.Duration // one more shard can finish its copies after each such period
+
 	t      *testing.T
 	rand   *rand.Rand
 	now    time.Duration

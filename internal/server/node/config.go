@@ -118,3 +118,20 @@ func (c *Config) listenAddress(flag, addr string) (*net.TCPAddr, error) {
 	}
 	return resolved, nil
 }
+
+// checkReachable refuses a host name in --listen that means loopback here while seeds are on other machines.
+// Debian maps a machine's own name to 127.0.1.1.
+func (c *Config) checkReachable(listen *net.TCPAddr, lookup func(host string) ([]net.IP, error)) error {
+	host, _, _ := net.SplitHostPort(c.Listen)
+	if !listen.IP.IsLoopback() || net.ParseIP(host) != nil || c.Advertise != c.Listen {
+		return nil
+	}
+	for _, seed := range c.Seeds {
+		seedHost, _, _ := net.SplitHostPort(seed)
+		if ips, err := lookup(seedHost); err == nil && !slices.ContainsFunc(ips, net.IP.IsLoopback) {
+			return fmt.Errorf("--listen %s means %s on this machine, which the seed %s can't reach: give --listen 0.0.0.0:%d --advertise %s",
+				c.Listen, listen.IP, seed, listen.Port, c.Listen)
+		}
+	}
+	return nil
+}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"net"
 	"testing"
 
 	"rove.example/rove/internal/storage/store"
@@ -36,5 +37,16 @@ func TestNothingLeavesOnceTheDiskHasFailed(t *testing.T) {
 	n.send("127.0.0.1:1", []byte("frame"))
 	if s.Offer(0, 2, nil) || len(s.unread.pages) != 1 {
 		t.Error("the cursor moved past verdicts that may have been unreadable")
+	}
+}
+
+func TestOwnNameThatMeansLoopbackIsRefusedAmongRemoteSeeds(t *testing.T) {
+	hosts := map[string]net.IP{"here": net.IPv4(127, 0, 1, 1), "there": net.IPv4(192, 0, 2, 1)}
+	lookup := func(host string) ([]net.IP, error) { return []net.IP{hosts[host]}, nil }
+	for seed, refused := range map[string]bool{"here:7002": false, "there:7001": true} {
+		cfg := Config{Listen: "here:7001", Advertise: "here:7001", Seeds: []string{"here:7001", seed}}
+		if err := cfg.checkReachable(&net.TCPAddr{IP: hosts["here"], Port: 7001}, lookup); (err != nil) != refused {
+			t.Errorf("with the seed %s: %v", seed, err)
+		}
 	}
 }

@@ -59,6 +59,9 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	if err := cfg.checkReachable(peerAddr, net.LookupIP); err != nil {
+		return err
+	}
 	secrets, err := access.Load(cfg.Access)
 	if err != nil {
 		return err
@@ -132,9 +135,19 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	case <-ctx.Done():
 	}
-	n.handOver(server, handler)
+	handedOver := make(chan error, 1)
+	go func() { handedOver <- n.handOver(loopCtx) }()
+	select {
+	case err := <-failed:
+		return errors.Join(err, ErrNotHandedOver)
+	case err = <-handedOver:
+	}
+	if n.stuck.Load() { // it would never close its streams, or leave the store
+		return err
+	}
+	n.stopServing(server, handler)
 	stopLoop()
-	return errors.Join(<-failed, n.store.Close())
+	return errors.Join(err, <-failed, n.store.Close())
 }
 
 func listenHTTP(cfg *Config, secrets *access.Secrets, ceiling fdlimit.Ceiling) (net.Listener, error) {

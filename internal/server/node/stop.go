@@ -2,44 +2,75 @@ package node
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"rove.example/rove/internal/protocol/control"
 	"rove.example/rove/internal/server/httpapi"
 )
 
 const (
-	// handOverLimit is how long a stopping node waits for others to take its shards.
-	// Whatever it still holds then fails over, as after a crash.
-	handOverLimit = 25 * time.Second
-	drainLimit    = 4 * time.Second
-	pollEvery     = 20 * time.Millisecond
+	drainLimit  = 4 * time.Second
+	pollEvery   = 20 * time.Millisecond
+	reportEvery = 5 * time.Second
+	// stuckCalls is how many calls in a row the core may leave unanswered before a handover is given up.
+	stuckCalls = 8
 )
 
-// handOver gives the node's shards and its vote to others, then answers the events that it has taken.
-func (n *node) handOver(server *http.Server, handler *httpapi.Server) {
-	n.cfg.Log.Info("handing over")
+// ErrNotHandedOver is in the error of a node that stopped while shards still counted on its disk.
+var ErrNotHandedOver = errors.New("the handover is unfinished, so keep this node's disk, and start it again or wait until `rove status` shows full copies")
+
+// handOver gives the node's shards and its vote to others. It takes as long as shards keep moving.
+func (n *node) handOver(ctx context.Context) error {
+	log := n.cfg.Log
+	log.Info("handing over")
 	n.poller.Post(func() { n.core.Enter().Control().Leave() })
-	if !n.await(handOverLimit, func() bool { return n.core.Peek().View() == nil || n.core.Peek().Control().Left() }) {
-		n.cfg.Log.Warn("stopping before all shards were handed over; the others will copy them again")
+	report := rate.Sometimes{Interval: reportEvery}
+	for unanswered := 0; unanswered < stuckCalls && ctx.Err() == nil; time.Sleep(pollEvery) {
+		h, err := call(ctx, n, func(done func(control.Handover, error)) { done(n.core.Enter().Control().Handover(), nil) })
+		switch {
+		case err != nil:
+			unanswered++
+		case !h.Over:
+			unanswered = 0
+			report.Do(func() {
+				log.Info("the handover is under way: keep this node's disk until it ends", "shards_left", h.Shards)
+			})
+		case h.Err != nil:
+			log.Error("stopping before all shards were handed over", "shards_left", h.Shards, "cause", h.Err)
+			return fmt.Errorf("%w: %w", h.Err, ErrNotHandedOver)
+		case h.LastNodes:
+			log.Warn("no nodes are left to take this one's shards: the cluster needs its disk to start again")
+			return nil
+		default:
+			log.Info("handed everything over")
+			return nil
+		}
 	}
+	log.Error("stopping before all shards were handed over", "cause", "the main loop does not answer")
+	return ErrNotHandedOver
+}
+
+// stopServing answers the events that the node has taken, and takes no more.
+func (n *node) stopServing(server *http.Server, handler *httpapi.Server) {
 	n.closing.Store(true)
-	n.await(drainLimit, func() bool { return !n.core.Peek().Busy() })
+	n.awaitIdle()
 	handler.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
 	_ = server.Shutdown(ctx) // what is left is cut off by Close
 }
 
-// await polls a condition on the core's goroutine, and reports whether it came true in time.
-func (n *node) await(limit time.Duration, condition func() bool) bool {
-	ctx, cancel := context.WithTimeout(context.Background(), limit)
+func (n *node) awaitIdle() {
+	ctx, cancel := context.WithTimeout(context.Background(), drainLimit)
 	defer cancel()
-	for ctx.Err() == nil {
-		if met, _ := call(ctx, n, func(done func(bool, error)) { done(condition(), nil) }); met {
-			return true
+	for ; ctx.Err() == nil; time.Sleep(pollEvery) {
+		if idle, _ := call(ctx, n, func(done func(bool, error)) { done(!n.core.Peek().Busy(), nil) }); idle {
+			return
 		}
-		time.Sleep(pollEvery)
 	}
-	return false
 }

@@ -1,0 +1,127 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+)
+
+// Handover is how far a leaving node has come.
+type Handover struct {
+	// Shards counts those that still count on this node's disk.
+	Shards int
+	// Over means that the process may stop. Its disk may then be thrown away, unless Err or LastNodes is set.
+	Over bool
+	// LastNodes means that the whole cluster is stopping, so that no node is left to take anything over.
+	LastNodes bool
+	// Err says why the handover can't be finished.
+	Err error
+}
+
+// departure is a leaving node's memory of its progress.
+type departure struct {
+	index      uint64 // of the state that was counted
+	shards     int
+	staying    int // other nodes that could take shards
+	down       int // those that could, if they came back
+	progressAt time.Duration
+}
+
+// Leave begins to hand this node's seats and vote to others.
+func (c *Control) Leave() {
+	if !c.leaving {
+		c.leaving, c.follower.news, c.follower.leaveAt = true, true, c.now
+		c.departure.progressAt = c.now
+	}
+}
+
+// Left reports whether the process may stop after Leave.
+func (c *Control) Left() bool { return c.Handover().Over }
+
+// Handover says how Leave is going. It has no time limit as long as shards keep moving.
+func (c *Control) Handover() Handover {
+	if !c.leaving {
+		return Handover{}
+	}
+	me, d := c.state.Named(c.cfg.Name), &c.departure
+	if me == nil {
+		return Handover{Over: true}
+	}
+	d.count(c, me.ID)
+	h := Handover{Shards: d.shards}
+	var leaderless time.Duration
+	if c.leader == nil {
+		leaderless = c.now - max(c.follower.heard, c.follower.leaveAt) - c.leaderTimeout()
+	}
+	noTakers := d.staying < minHolders
+	switch {
+	case !c.admitted || c.fatal != nil:
+		h.Over, h.Err = true, errors.New("the cluster has not admitted this process")
+	case me.State == cluster.Left, me.State == cluster.Down && (d.shards == 0 || noTakers):
+		h.Over = c.diskStalled || c.disk.syncedIndex >= c.follower.stoppedAt
+	case leaderless > leaveAlone && (noTakers || d.shards == 0 && !me.Voter):
+		h.Over = true
+	case leaderless > leaveLeaderless:
+		h.Over, h.Err = true, fmt.Errorf("it has heard from no leader for %v", leaveLeaderless)
+	case c.now-d.progressAt > leaveStandstill:
+		h.Over, h.Err = true, fmt.Errorf("no shard has moved for %v", leaveStandstill)
+	}
+	switch {
+	case !h.Over:
+	case me.Holds && d.staying+d.down < minHolders:
+		h.LastNodes, h.Err = true, nil
+	case me.Holds && noTakers:
+		h.Err = errors.New("the nodes that could take its shards are down")
+	case d.shards == 0:
+		h.Err = nil
+	case h.Err == nil:
+		h.Err = errors.New("the cluster went on without it")
+	}
+	return h
+}
+
+// count looks at each state once.
+func (d *departure) count(c *Control, self cluster.NodeID) {
+	if d.index == c.state.Index {
+		return
+	}
+	before := d.shards
+	*d = departure{index: c.state.Index, progressAt: d.progressAt}
+	for i := range c.state.Shards {
+		if countsOn(&c.state.View, &c.state.Shards[i], self) {
+			d.shards++
+		}
+	}
+	if d.shards < before {
+		d.progressAt = c.now
+	}
+	for _, n := range c.state.Nodes {
+		switch {
+		case n.ID == self || !n.Holds:
+		case n.State == cluster.Up:
+			d.staying++
+		case n.State == cluster.Down:
+			d.down++
+		}
+	}
+}
+
+// countsOn reports whether a shard needs a node's disk: the node has a seat, or lost one before two others had the states.
+func countsOn(view *cluster.View, s *cluster.Shard, id cluster.NodeID) bool {
+	if s.Member(id) != nil {
+		return true
+	}
+	if !slices.Contains(s.Former, id) {
+		return false
+	}
+	holders := 0
+	for _, m := range s.Members {
+		if m.Has == cluster.States && view.Node(m.Node).Working() {
+			holders++
+		}
+	}
+	return holders < minHolders
+}

@@ -1,0 +1,94 @@
+package control_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+)
+
+// cutAll stops or restores all traffic to and from the machines.
+func (w *world) cutAll(cut bool, machines ...*machine) {
+	for _, m := range machines {
+		for _, other := range w.nodes {
+			w.cut[[2]*machine{m, other}], w.cut[[2]*machine{other, m}] = cut, cut
+		}
+	}
+}
+
+func (w *world) bystander() *machine {
+	return w.nodes[slices.IndexFunc(w.nodes, func(m *machine) bool { return !slices.Contains(w.voters(), m) })]
+}
+
+func TestHandoverWaitsForALeader(t *testing.T) {
+	w := running(t, 1, 7, 64)
+	m, away := w.bystander(), w.voters()[:3]
+	w.cutAll(true, away...)
+	w.run(time.Second)
+	m.Leave()
+	w.run(20 * time.Second)
+	if h := m.Handover(); h.Over || h.Shards == 0 {
+		t.Fatalf("with no leader: %+v", h)
+	}
+	w.cutAll(false, away...)
+	w.until("the handover", 20*time.Second, m.Left)
+	if h := m.Handover(); h.Err != nil || h.Shards > 0 || h.LastNodes {
+		t.Fatalf("%+v", h)
+	}
+}
+
+func TestHandoverSaysWhenNoLeaderComes(t *testing.T) {
+	w := running(t, 1, 7, 64)
+	m := w.bystander()
+	kill(w.voters()[:3]...)
+	m.Leave()
+	w.until("giving up", time.Minute, m.Left)
+	if h := m.Handover(); h.Err == nil || !strings.Contains(h.Err.Error(), "no leader") || h.Shards == 0 {
+		t.Fatalf("%+v", h)
+	}
+}
+
+func TestHandoverLastsAsLongAsShardsMove(t *testing.T) {
+	w := running(t, 2, 5, 16)
+	w.copyEvery = time.Minute
+	m := w.nodes[4]
+	m.Leave()
+	took := w.until("the handover", time.Hour, m.Left)
+	if h := m.Handover(); h.Err != nil || h.Shards > 0 || took < 10*time.Minute || w.newest.Node(m.Self()).State != cluster.Left {
+		t.Fatalf("after %v: %+v", took, h)
+	}
+}
+
+func TestHandoverSaysWhenShardsStandStill(t *testing.T) {
+	w := running(t, 2, 5, 16)
+	w.copyEvery = 24 * time.Hour
+	m := w.nodes[4]
+	m.Leave()
+	w.until("giving up", 10*time.Minute, m.Left)
+	if h := m.Handover(); h.Err == nil || !strings.Contains(h.Err.Error(), "no shard has moved") {
+		t.Fatalf("%+v", h)
+	}
+}
+
+func TestHandoverTellsAStoppingClusterFromDeadTakers(t *testing.T) {
+	w := running(t, 3, 3, 16)
+	kill(w.nodes[0])
+	w.run(5 * time.Second)
+	m := w.nodes[1]
+	m.Leave()
+	w.until("leaving", 5*time.Second, m.Left)
+	if h := m.Handover(); h.Err == nil || !strings.Contains(h.Err.Error(), "down") {
+		t.Fatalf("with a taker dead: %+v", h)
+	}
+
+	for seed := range uint64(20) {
+		w = running(t, seed, 3+int(seed%5), 16)
+		for _, m := range w.nodes {
+			m.Leave()
+			w.run(w.upTo(20 * ms))
+		}
+		w.leave(w.nodes...)
+	}
+}
