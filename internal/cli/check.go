@@ -59,6 +59,9 @@ func (c *CheckCmd) Run(ctx context.Context, out *Output) error {
 			}
 			return printer.Print(v)
 		},
+		BadTime: func(line int) {
+			out.Notef(`line %d: "time" is not like 2026-02-02T09:00:00Z or a count since 1970, so "within" is not measured for such events`, line)
+		},
 		Progress: func(events int) error {
 			defer out.Progress("checked %d events (%s)", events, in.Done())
 			return buffer.Flush()

@@ -23,7 +23,9 @@ type block struct {
 	last     bool  // the input ends here
 	err      error // the input can't be used past the events; a LineError counts from this block's start
 
-	lines   int
+	lines int
+	// badTime is the first line whose time could count for "within" and cannot be read, or 0.
+	badTime int
 	folders []uint16 // for each event
 	shares  []share  // by folder
 	parsed  chan struct{}
@@ -47,7 +49,7 @@ func (b *block) reset() {
 
 // empty makes the block ready for parse.
 func (b *block) empty() {
-	b.folders, b.lines = b.folders[:0], 0
+	b.folders, b.lines, b.badTime = b.folders[:0], 0, 0
 	for i := range b.shares {
 		b.shares[i].events = b.shares[i].events[:0]
 	}
@@ -70,6 +72,9 @@ func (b *block) parse(text []byte, readErr error, set *rules.Set, parser *event.
 			b.err = &LineError{b.lines + n, err}
 			return
 		}
+		if b.badTime == 0 && hasBadTime(entity, &e) {
+			b.badTime = b.lines + n
+		}
 		key := newName(entity, e.Key)
 		folder := key.hash >> 32 * uint64(len(b.shares)) >> 32
 		events := appendEvent(b.shares[folder].events, key, &e)
@@ -81,6 +86,14 @@ func (b *block) parse(text []byte, readErr error, set *rules.Set, parser *event.
 	if b.err = readErr; errors.Is(readErr, errTooLong) {
 		b.err = &LineError{b.lines + 1, readErr}
 	}
+}
+
+func hasBadTime(entity *rules.Entity, e *event.Event) bool {
+	if len(e.Time) == 0 {
+		return false
+	}
+	typ := entity.Type(e.Type)
+	return typ != nil && typ.Timed && e.Instant().IsZero()
 }
 
 // nextEventBytes is how far ahead a share is fetched for writing.

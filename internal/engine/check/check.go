@@ -29,6 +29,8 @@ type Options struct {
 	Verdict func(*verdict.Verdict) error
 	// Progress, if set, is called after each block of input.
 	Progress func(events int) error
+	// BadTime, if set, gets the first line whose time could count for "within" and cannot be read.
+	BadTime func(line int)
 	// Workers is the number of cores to use. The default is all.
 	Workers int
 }
@@ -75,6 +77,10 @@ func Run(ctx context.Context, set *rules.Set, in io.Reader, o Options) (events i
 			return events, err
 		}
 		events += len(b.folders)
+		if b.badTime != 0 && o.BadTime != nil {
+			o.BadTime(lines + b.badTime)
+			o.BadTime = nil
+		}
 		if b.err != nil {
 			if bad := (*LineError)(nil); errors.As(b.err, &bad) {
 				bad.Line += lines

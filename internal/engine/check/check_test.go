@@ -288,3 +288,19 @@ func BenchmarkRun(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.N*len(events))/b.Elapsed().Seconds(), "events/s")
 }
+
+func TestAnUnreadableTimeIsPointedOut(t *testing.T) {
+	set, err := rules.Parse([]byte("entity: e\nrules: [{name: r, when: a, expect: b, within: 1s}]"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	const line = `{"entity":"e","key":"k","type":"%s","source":"s","seq":%d,"time":"noon"}` + "\n"
+	var lines []int
+	_, err = Run(t.Context(), set, strings.NewReader(fmt.Sprintf(line+line+line, "other", 1, "a", 2, "b", 3)), Options{
+		Verdict: func(*verdict.Verdict) error { return nil },
+		BadTime: func(line int) { lines = append(lines, line) },
+	})
+	if err != nil || !slices.Equal(lines, []int{2}) {
+		t.Errorf("lines %d, %v", lines, err)
+	}
+}

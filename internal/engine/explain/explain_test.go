@@ -210,3 +210,20 @@ func TestEndlessLoopsEndWithTheBudget(t *testing.T) {
 		}
 	}
 }
+
+func TestTotalsTiesAndUnlinkedEvents(t *testing.T) {
+	const refundCap = `when: refund; assert: sum("refund", attrs.n) <= sum("paid", attrs.n)`
+	for _, c := range [][3]string{
+		{refundCap, `paid a:1 {"n":0.1}; paid a:2 {"n":0.2}; refund a:3 {"n":0.31}`,
+			`sum("refund", attrs.n) is 0.31, over 1 event; sum("paid", attrs.n) is 0.3, over 2 events. trigger=a:3 step=a:1 step=a:2`},
+		{refundCap, `paid a:1; refund a:2 {"n":1}`, `sum("paid", attrs.n) is unknown because of paid (a:1), in which attrs.n is missing`},
+		{`when: try as t; assert: count("try", attrs.card == t.card) == 1 && t.card != 2`, `try a:1 {"card":1}; try a:2 {"card":2}`, "is 1, over 1 event; t.card is 2."},
+		{refundCap, `paid a:1 {"n":1}; refund b:1 {"n":0}`, "inconclusive [unlinked] paid (a:1) and refund (b:1) both happened, but no context links them."},
+		{"when: t; forbid: a -> b", "a a:1; b a:2; t b:1 <a:1", "The link is missing from a to b. trigger=b:1 step=a:1 offender=a:2"},
+		{"when: t; require: hold as h -> not free[attrs.id == h.id]", `hold a:1 {"id":1}; free a:2 {"id":2}; free a:3 {"id":1}; t a:4`,
+			"[intervened] free (a:3) came between hold (a:1) and t (a:4)."},
+		{"when: t; require: packed -> not *", "packed a:1; rove.join a:2; weighed a:3; t a:4", "[intervened] weighed (a:3) came between"},
+	} {
+		wantParts(t, summary(Explain(input(t, c[0], c[1]))), c[2])
+	}
+}

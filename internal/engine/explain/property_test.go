@@ -21,6 +21,8 @@ var randomRules = []string{
 	"when: t as t; require: a as p -> b as q; where: p.n + t.n < q.n",
 	"when: t; forbid: a -> not x -> b",
 	"when: t as t; expect: a as p; within: 1s; where: p.n == t.n",
+	"when: t; require: a as p -> not x[attrs.n == p.n] -> b -> not *",
+	`when: t as t; assert: count("a", attrs.n == t.n) < sum("b", attrs.n)`,
 	"never: a || b",
 	"never: a -> not x -> b, t",
 }
@@ -55,7 +57,7 @@ func TestEveryViolationOfAWholeHistoryGetsATrueCause(t *testing.T) {
 			}
 		}
 	}
-	if len(seen) != 8 {
+	if len(seen) != 9 {
 		t.Errorf("the histories did not show every kind of cause: %v", seen)
 	}
 }

@@ -36,6 +36,12 @@ var largeCases = []struct {
 	{"last-not", "when: t; require: a -> not b", web},
 	{"never-concurrent", "never: a as x || b as y; where: x.site != y.site", web},
 	{"join-old", "when: t as t; require: a as x; where: x.id * 2 == t.id", line},
+	{"tied-not", "when: t; require: z, a as x -> not b[attrs.id == x.id]", web},
+	{"tied-not-blocks-all", "when: t; forbid: a as x -> not *[attrs.id == x.id + 1] -> t -> not *", line},
+	{"any", "when: t; require: z -> not *", web},
+	{"unlinked-where", "when: t as t; forbid: a as x; where: x.id == t.id", apart},
+	{"total", `when: t; assert: sum("t", attrs.id) <= sum("a", attrs.id)`, line},
+	{"total-trigger", `when: t as t; assert: count("t", attrs.id == t.id) == 1`, line},
 	{"expect", "when: t; expect: a; within: 1h", web},
 	{"expect-unanswered", "when: t as t; expect: a as x; within: 1h; where: x.id == t.id", line},
 }

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -32,11 +33,18 @@ func TestGuards(t *testing.T) {
 			`{"a": {"b": attrs.n}}.a.b == 12`, `"a" in {"a": 1}`, `has({"a": 1}.a)`, `{12: "x"}[attrs.n] == "x"`, `timestamp(attrs.at).getHours("Asia/Tokyo") == 9`,
 			"attrs.l.all(a, attrs.l.exists_one(b, a + b == 3) == false)", "attrs.l.map(a, attrs.l.filter(b, a == b))[999][999] == 1",
 			"size((attrs.l + attrs.l + attrs.l + attrs.l + attrs.l).filter(a, size(attrs.l.map(b, b)) > 0)) == 5000",
+			"0.1 + 0.2 == 0.3", "0.1 != 0.10000000000000001", "1 / 3 * 3 == 1", "1 / 3 > 0.3333333333333333", "-0.30000000000000000001 < -0.3", "[1 / 3] == [2 / 6]",
+			"attrs.max + 1 != attrs.max + 2", "attrs.max * 31 % 97 == 17", "double(attrs.big) == attrs.big", `double("0.1") * 3 == 0.3`, "int(-10 / 3) == -3",
+			"attrs.max < 18446744073709552000.0", `string(attrs.max + 1) == "18446744073709551616"`, `"é" != "e" && .5 + 1e-1 == 6E-1 && - 0.5 == 0 - attrs.half`,
+			"type(1.0) == double && type(1.0) != int && type(1) == int", "type(attrs.n) == double && type(attrs.f) == int && int != type(attrs.half)",
+			`timestamp(attrs.at).getMinutes("-02:30") == 30 && timestamp(attrs.at).getDate("America/Lima") == 31`,
+			`string(timestamp("2020-01-01T01:00:00+01:00")) == attrs.at`,
 			`timestamp(attrs.at) + duration("1h") - timestamp(attrs.at) == -duration("-60m")`, "type(attrs.s) == string", "(attrs.ok ? 1 : 0.5) == 1",
 		},
 		False: {"attrs.gone > 1 && !attrs.ok", "attrs.n && false", "attrs.n == attrs.s", "has(attrs.n.k)", "attrs.big == 9007199254740992"},
 		Unknown: {
 			"attrs.gone", "attrs.gone == attrs.gone", "!attrs.gone", "attrs.n", "attrs.s && true", "attrs.s < 1", "attrs.n / 0 > 1", "attrs.n % 0 > 1", "attrs.s * 2 == 1",
+			`timestamp(attrs.at).getHours("Local") >= 0`, `timestamp(attrs.at).getHours("../UTC") >= 0`, "1e300 * 1e300 * 1e300 * 1e300 > 0", `double("NaN") != 1`,
 			"attrs.n.k == 1", "has(attrs.gone.k)", "attrs.o.j.k == 1", "size((attrs.l + attrs.l + attrs.l + attrs.l + attrs.l).map(a, attrs.l.map(b, b))) > 0",
 			"size([attrs.s]" + strings.Repeat(".map(x, x + x + x + x)", 20) + "[0]) > 0",
 		},
@@ -46,6 +54,50 @@ func TestGuards(t *testing.T) {
 				t.Errorf("%s: got %d, want %d", text, got, want)
 			}
 		}
+	}
+}
+
+func TestValuesThatCannotBeHeldAreUnknown(t *testing.T) {
+	for _, value := range []string{`"\udce9"`, `["a", {"k": "\udce9"}]`, `{"\udce9": 1}`, "1e9999", "[1e-9999]", "[" + strings.Repeat("7", 1001) + "]"} {
+		for _, text := range []string{"attrs.a == attrs.b", "attrs.a != 1", "[attrs.a] == [attrs.b]"} {
+			if got := new(Evaluator).Guard(compileGuard(t, text), fmt.Appendf(nil, `{"a":%s,"b":%[1]s}`, value)); got != Unknown {
+				t.Errorf("%s on %.20s: got %d", text, value, got)
+			}
+		}
+	}
+}
+
+func TestShortArithmeticIsExact(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	pick := func() Value {
+		return parseNumber(fmt.Sprintf("%de-%d", int64(random.Uint64())>>random.IntN(64), random.IntN(2)*random.IntN(12)))
+	}
+	for range 20_000 {
+		a, b, op := pick(), pick(), operator(random.IntN(len(binaryOperators)))
+		short, ok := calculateShort(op, a.number, b.number)
+		long := Value{number{kind: kindOther}, "", &extras{boxed: rational{a.rat()}}}
+		if want := calculateExactly(op, &long, &b); ok && short != want.number {
+			t.Fatalf("%v %s %v: got %v, want %v", &a, binaryOperators[op], &b, &Value{number: short}, &want)
+		}
+	}
+}
+
+// BenchmarkShortcut compares a condition's shortcut with CEL's interpreter.
+func BenchmarkShortcut(b *testing.B) {
+	for _, way := range []string{"shortcut", "interpreter"} {
+		b.Run(way, func(b *testing.B) {
+			conditions, _ := compileCEL("p.amount >= c.duty", scope{names: []string{"p", "c"}})
+			if way == "interpreter" {
+				conditions[0].shortcut = nil
+			}
+			var ev Evaluator
+			b.ReportAllocs()
+			for values := make([]Value, 2); b.Loop(); {
+				values[0], values[1] = parseNumber("12.5"), parseNumber("12")
+				ev.Args = append(ev.Args[:0], &values[0], &values[1])
+				ev.Test(conditions[0])
+			}
+		})
 	}
 }
 

@@ -71,6 +71,16 @@ empty []
 	}
 }
 
+func TestLabelsAndRetention(t *testing.T) {
+	set, err := Parse([]byte("entity: e\nretain: 1h\nretain-idle: 48h\nrules: [{name: r, never: a, labels: {severity: page, tier: 1}}]"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if e := set.Entity("e"); fmt.Sprint(e.Retain, e.RetainIdle, e.Rules[0].Labels) != "1h0m0s 48h0m0s map[severity:page tier:1]" {
+		t.Errorf("%+v, %v", e, e.Rules[0].Labels)
+	}
+}
+
 func errorsOf(t *testing.T, text string) Errors {
 	t.Helper()
 	var found Errors
@@ -84,7 +94,22 @@ func errorsOf(t *testing.T, text string) Errors {
 func TestOneError(t *testing.T) {
 	const head = "entity: e\nrules:\n  - "
 	for text, want := range map[string]string{
-		"^":                                   "no entity",
+		"^": "no entity",
+		head + "{name: r, when: t, assert: '1 < sum^(1, attrs.n)'}":       "an event type in quotes",
+		head + `{name: r, when: t, assert: 'sum^("a") > 1'}`:              "an event type and an expression",
+		head + `{name: r, when: t, assert: 'sum("a", count^("b")) > 1'}`:  "not inside another total",
+		head + `{name: r, when: t, assert: '^attrs.n > 1'}`:               `unknown name "attrs"`,
+		head + `{name: r, when: t, assert: 'true', ^where: 'true'}`:       "takes no where",
+		head + `{name: r, when: t, require: a, where: 'count^("a") > 1'}`: "only in assert",
+		head + `{name: r, when: t as t, require: "a[^t.n > 1]"}`:          `unknown name "t"`,
+		head + `{name: r, when: t, require: "a as x -> not b[^y.n > 1]"}`: `unknown name "y"`,
+		head + `{name: r, when: t, require: a, ^unordered: ignore}`:       "only with forbid and assert",
+		head + `{name: r, when: t, forbid: a, unordered: ^off}`:           "ignore or report",
+		head + `{name: r, never: a, labels: {^on-call: us}}`:              "cannot name a label",
+		head + `{name: r, never: a, labels: {^key: k}}`:                   "taken from the verdict",
+		head + `{name: r, never: a, ^labels: [page]}`:                     "must be a mapping",
+		"{entity: e, rules: [], retain: ^30d}":                            "retain must be a positive duration",
+		"{entity: e, rules: [], retain: 2h, ^retain-idle: 1h}":            "shorter than retain",
 		"^- a":                                "must be a mapping",
 		"^rules: []":                          `missing field "entity"`,
 		"^entity: e":                          `missing field "rules"`,

@@ -140,3 +140,31 @@ rules:
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestUnorderedTotalsAndTimes(t *testing.T) {
+	set := parseRules(t, `entity: order
+rules:
+  - {name: open, when: shipped, forbid: cancelled}
+  - {name: cap, when: refunded, assert: 'sum("refunded", attrs.n) <= sum("paid", attrs.n)'}
+  - {name: soon, when: placed, expect: paid, within: 1h}`)
+	const race = "events: [{source: a, type: cancelled}, {source: b, type: shipped}], "
+	const refund = "events: [{source: a, type: paid, attrs: {n: 0.1}}, {source: a, type: paid, attrs: {n: 0.2}}, {source: a, type: refunded, attrs: {n: 0.3}}], "
+	for test, failure := range map[string]string{
+		race + "expect: {open: unordered}":                                    "",
+		race + "expect: {open: {shipped: satisfied, unordered: true}}":        "",
+		race + "expect: {open: satisfied}":                                    "matched cancelled (a:1), which no context links to shipped (b:1)",
+		refund + "expect: {cap: satisfied}":                                   "",
+		refund + "expect: {cap: unordered}":                                   "is concurrent with a trigger",
+		strings.Replace(refund, "0.3", "0.4", 1) + "expect: {cap: satisfied}": `sum("paid", attrs.n) is 0.3, over 2 events`,
+		"events: [{source: a, type: placed, time: 2026-02-02T09:00:00Z}, {source: a, type: paid, time: 2026-02-02T10:00:01Z}], expect: {soon: overdue}": "",
+	} {
+		file, err := Parse([]byte("tests: [{name: t, " + test + "}]"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		result, err := file.Tests[0].Run(set)
+		if got := fmt.Sprintf("%+v", result); err != nil || result.Passed != (failure == "") || !strings.Contains(got, failure) {
+			t.Errorf("%s:\ngot %s, %v\nwant %s", test, got, err, failure)
+		}
+	}
+}
