@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -72,17 +73,16 @@ func (t *TxEvents) write(ctx context.Context, keys []Key, eventType string, attr
 	if t.ended {
 		return errTransactionEnded
 	}
-	if f := flowOf(ctx); f != nil && !slices.Contains(t.flows, f) {
-		t.flows = append(t.flows, f)
+	own := cmp.Or(flowOf(ctx), t.flows[0])
+	if !slices.Contains(t.flows, own) {
+		t.flows = append(t.flows, own)
 	}
-	pasts, object := []Token{TokenOf(t.ctx), TokenOf(ctx)}, string(appendAttrs(nil, attrs))
+	object := string(appendAttrs(nil, attrs))
 	events := make([]unnumberedEvent, len(keys))
 	for i, k := range keys {
 		after := map[string]uint64{}
-		for _, past := range pasts {
-			for _, id := range past.Latest(k.Entity, k.Key) {
-				after[id.Source] = max(after[id.Source], id.Seq)
-			}
+		for _, id := range t.client.clockIn(t.flows[0], k).Join(t.client.clockIn(own, k)).Latest {
+			after[id.Source] = id.Seq
 		}
 		events[i] = unnumberedEvent{Key: k, Type: eventType, Attrs: object, After: after}
 	}
@@ -91,6 +91,13 @@ func (t *TxEvents) write(ctx context.Context, keys []Key, eventType string, attr
 		t.transaction = transaction
 	}
 	return err
+}
+
+// clockIn returns what an event for the key would follow, if Emit made it in the flow.
+func (c *Client) clockIn(f *flow, k Key) causal.Clock {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return c.strays.addToClock(f.clock(k.Entity, k.Key, nil), k.Entity, k.Key, f.since)
 }
 
 // pending asks which events stand, since only the database knows of savepoints. The caller holds mu.
@@ -113,8 +120,8 @@ func (t *TxEvents) Export(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	// It is not narrowed: a join event would follow events that may yet be rolled back.
-	return TokenOf(t.ctx).Join(TokenOf(ctx), tokenAfter(events)).String(), nil
+	// The events are added after narrowing, since a join event must not follow what may yet be rolled back.
+	return t.client.Past(t.ctx).Join(t.client.Past(ctx), tokenAfter(events)).String(), nil
 }
 
 // Commit calls commit, which must commit the transaction and give its connection back, and then adds

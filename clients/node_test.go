@@ -24,23 +24,30 @@ rules:
     where: p.amount >= c.duty
 `
 
-// buildNodeService compiles the Node.js client, and returns the path of its test service.
-func buildNodeService(t *testing.T) string {
+// buildNodeService compiles the Node.js client, and returns the path of one of its test services.
+func buildNodeService(t *testing.T, name string) string {
 	const compiler = "node/node_modules/.bin/tsc"
 	if _, err := exec.LookPath("node"); err != nil {
 		t.Skip("Node.js is not installed")
 	}
-	if _, err := os.Stat(compiler); err != nil {
-		t.Skip("the TypeScript compiler is missing: run `npm ci` in clients/node")
+	modules, err := filepath.Abs("node/node_modules")
+	if err == nil {
+		_, err = os.Stat(filepath.Join(modules, "pg"))
+	}
+	if err != nil {
+		t.Skip("the Node.js packages are missing: run `npm ci` in clients/node")
 	}
 	dir := t.TempDir()
+	if err := os.Symlink(modules, filepath.Join(dir, "node_modules")); err != nil {
+		t.Fatal(err)
+	}
 	if out, err := exec.Command(compiler, "--project", "node", "--outDir", dir).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
 	if err := os.WriteFile(filepath.Join(dir, "package.json"), []byte(`{"type":"module"}`), 0o644); err != nil {
 		t.Fatal(err)
 	}
-	return filepath.Join(dir, "test", "payments.js")
+	return filepath.Join(dir, "test", name+".js")
 }
 
 func connect(t *testing.T, node *local.Node) *client.Client {
@@ -53,7 +60,7 @@ func connect(t *testing.T, node *local.Node) *client.Client {
 }
 
 func TestGoToNodeToGo(t *testing.T) {
-	script := buildNodeService(t)
+	script := buildNodeService(t, "payments")
 	nodes := localtest.Start(t, rules).Nodes
 	customs, depot := connect(t, nodes[0]), connect(t, nodes[2])
 	last := httptest.NewServer(depot.Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -1,15 +1,14 @@
+import { asName, type Attrs, toJSON } from "./attrs.js";
 import type { Audience } from "./audience.js";
 import type { Clock } from "./clock.js";
 import { currentToken, Flow, flows, MAX_FLOW_KEYS } from "./flow.js";
 import { CLOSED, Ledger, type Receipt, type Stats } from "./ledger.js";
 import { complete, type Options, RoveError, type Settings } from "./options.js";
 import { Sender } from "./sender.js";
+import { distinct, type Key, nameEachOther } from "./several.js";
 import { Strays } from "./strays.js";
 import { encode, KEY_BUDGET } from "./text.js";
 import { Token } from "./token.js";
-
-/** An object for `JSON.stringify`, or the text of a JSON object, which can hold any 64-bit integer. */
-export type Attrs = Readonly<Record<string, unknown>> | string;
 
 /** A token's text as it comes from a header, a message or a row. */
 export type TokenText = string | readonly string[] | null | undefined;
@@ -61,6 +60,17 @@ export class Client {
     const flow = flows.getStore();
     this.#emittedOutsideFlow ||= !flow;
     return this.#emit(flow ?? new Flow(Token.empty, 0), entity, key, type, attrs);
+  }
+
+  /**
+   * `emit` for something that happened to several keys at once. Each key gets an event in its own order, with
+   * attributes that name them all: `{"order": "O1", "keys": {"order": ["O1"], "parcel": ["P1", "P2"]}}`. An entity
+   * has an attribute of its own only if it has just one of the keys. Those in `attrs` win over these.
+   */
+  emitAll(keys: readonly Key[], type: string, attrs?: Attrs): Receipt[] {
+    const [all, json] = [distinct(keys), toJSON(attrs)];
+    const named = json instanceof Error ? attrs : nameEachOther(all, json);
+    return all.map(([entity, key]) => this.emit(entity, key, type, named));
   }
 
   /** `emit` for code that keeps tokens itself. It ignores the current flow. */
@@ -160,10 +170,10 @@ export class Client {
     }
   }
 
-  /** Records that the current work has heard from another process, but did not get its token. */
-  lose(cause: string): void {
+  /** Records that the current work has heard from another process, but did not get its token. `standIn` takes its place. */
+  lose(cause: string, standIn = Token.lost): void {
     this.#forgot(cause);
-    this.absorb(Token.lost.toString());
+    this.absorb(standIn.toString());
   }
 
   /** `Token.parse`, which also reads sealed tokens and reports damage. */
@@ -221,20 +231,6 @@ export class Client {
     const { dropped, refused } = this.#ledger.counts;
     if (dropped > 0)
       throw new RoveError("dropped", `${dropped} events were dropped, of which nodes refused ${refused}`);
-  }
-}
-
-/** Untyped callers may pass anything. What cannot be a name becomes empty, for the node to refuse. */
-function asName(value: unknown): string {
-  if (typeof value === "string") return value.toWellFormed();
-  return typeof value === "number" || typeof value === "bigint" ? String(value) : "";
-}
-
-function toJSON(attrs: Attrs | undefined): string | Error {
-  try {
-    return typeof attrs === "string" ? attrs : (JSON.stringify(attrs ?? undefined) ?? "");
-  } catch (error) {
-    return error instanceof Error ? error : new Error("a toJSON method threw");
   }
 }
 

@@ -1,5 +1,6 @@
+export type { Attrs } from "./attrs.js";
 export { type Audience, audienceAt } from "./audience.js";
-export { type Attrs, Client, type TokenText } from "./client.js";
+export { Client, type TokenText } from "./client.js";
 export type { Clock, EventID } from "./clock.js";
 export { fetcher } from "./fetch.js";
 export { all, currentToken, fork } from "./flow.js";
@@ -7,4 +8,7 @@ export type { StampedEvent } from "./frames.js";
 export { handler, HEADER } from "./http.js";
 export { JOIN_TYPE, type Receipt, type Stats } from "./ledger.js";
 export { type Options, RoveError } from "./options.js";
+export { type Connection, type Pool, transaction } from "./pg.js";
+export type { Key } from "./several.js";
 export { Token } from "./token.js";
+export { follow, type Queryable, TxEvents } from "./transaction.js";

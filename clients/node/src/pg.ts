@@ -1,0 +1,55 @@
+import type { Client } from "./client.js";
+import { type Queryable, TxEvents } from "./transaction.js";
+
+/** What `transaction` needs of a connection from a `pg.Pool`. */
+export interface Connection extends Queryable {
+  release(destroy?: boolean): void;
+  on(event: "error", listener: () => void): unknown;
+  off(event: "error", listener: () => void): unknown;
+}
+
+/** What `transaction` needs of a `pg.Pool`. */
+export interface Pool<C extends Connection> extends Queryable {
+  connect(): Promise<C>;
+  /** Never called. TypeScript infers `C` from the package's overloads only if this has as many. */
+  connect(callback: never): void;
+}
+
+/**
+ * Runs `work` in a transaction that can also hold events. It commits when `work` returns, and rolls back if it throws.
+ * The current flow follows the events once they are committed.
+ */
+export async function transaction<C extends Connection, T>(
+  rove: Client,
+  pool: Pool<C>,
+  work: (db: C, events: TxEvents) => Promise<T>,
+): Promise<T> {
+  const db = await pool.connect();
+  db.on("error", ignore); // the next query fails too, and with no listener the process would end
+  const events = new TxEvents(rove, db, pool);
+  let open = true;
+  const finish = async (statement: string): Promise<void> => {
+    let broken = true;
+    open = false;
+    try {
+      const result = await db.query(statement);
+      broken = false;
+      // PostgreSQL answers so, and with no error, if a statement has failed.
+      if ("command" in result && result.command !== statement) throw new Error("rove: the transaction was rolled back");
+    } finally {
+      db.release(broken);
+      if (!broken) db.off("error", ignore);
+    }
+  };
+  try {
+    await db.query("BEGIN");
+    const result = await work(db, events);
+    await events.commit(() => finish("COMMIT"));
+    return result;
+  } finally {
+    events.end();
+    if (open) await finish("ROLLBACK").catch(ignore);
+  }
+}
+
+function ignore(): void {}

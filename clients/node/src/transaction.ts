@@ -1,0 +1,168 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { asName, type Attrs, toJSON } from "./attrs.js";
+import type { Client } from "./client.js";
+import { type EventID, LOST } from "./clock.js";
+import { type Flow, flows, inFlow } from "./flow.js";
+import { distinct, type Key, nameEachOther } from "./several.js";
+import { Token } from "./token.js";
+
+/** How long a failed commit asks the database whether it took effect. */
+const OUTCOME_PATIENCE_MS = 5000;
+const OUTCOME_INTERVAL_MS = 50;
+
+/** All that the client needs of a PostgreSQL driver. The pools and clients of the package `pg` are such. */
+export interface Queryable {
+  query(sql: string, parameters?: string[]): PromiseLike<{ rows: Record<string, unknown>[] }>;
+}
+
+/** Names an event that was written in a transaction. */
+interface StoredEvent extends EventID {
+  readonly entity: string;
+  readonly key: string;
+}
+
+/** Runs one of the outbox's functions, which take and return JSON. */
+async function call<T>(db: Queryable, name: string, argument: unknown): Promise<T> {
+  const { rows } = await db.query(`SELECT rove.${name}($1) AS result`, [JSON.stringify(argument)]);
+  return JSON.parse(String(rows[0]?.result)) as T;
+}
+
+function tokenAfter(events: readonly StoredEvent[]): Token {
+  // A key's events come in order, and the last stands for the others.
+  return Token.of(events.map(({ entity, key, source, seq }) => ({ entity, key, latest: [{ source, seq }], hint: 0 })));
+}
+
+/**
+ * Makes the current flow follow the events that transactions have committed for the keys. Call it after reading their
+ * rows, if what was read leads to an event outside a transaction, or to an answer.
+ */
+export async function follow(rove: Client, db: Queryable, ...keys: Key[]): Promise<void> {
+  const wanted = distinct(keys).map(([entity, key]) => ({ entity, key }));
+  rove.absorb(tokenAfter(await call(db, "latest", wanted)).toString());
+}
+
+/**
+ * Writes events inside one PostgreSQL transaction, so that they exist exactly if it commits. `rove outbox relay` takes
+ * them to the cluster. With the package `pg`, use `transaction`.
+ *
+ * No flow hears of an event before its commit, so nothing ever waits for one that was rolled back.
+ */
+export class TxEvents {
+  /** The flow that began the transaction, and any other that emitted. */
+  readonly #flows = new Set<Flow | undefined>([flows.getStore()]);
+  /** The transaction's id, once the writes so far have ended. */
+  #transaction: Promise<string | undefined> = Promise.resolve(undefined);
+  #ended = false;
+
+  /** `inside` runs in the open transaction, and `outside` on the pool that it came from. */
+  constructor(
+    private readonly rove: Client,
+    private readonly inside: Queryable,
+    private readonly outside: Queryable,
+  ) {}
+
+  /**
+   * Writes an event that follows the key's events in the current flow, and all that this database has for the key. It
+   * locks the key until the transaction ends. So like an UPDATE it may wait, or fail with a deadlock or a
+   * serialization failure.
+   */
+  async emit(entity: string, key: string, type: string, attrs?: Attrs): Promise<void> {
+    await this.#write(distinct([[entity, key]]), type, jsonOf(attrs));
+  }
+
+  /** `emit` for several keys, whose events name each other as in `Client.emitAll`. */
+  async emitAll(keys: readonly Key[], type: string, attrs?: Attrs): Promise<void> {
+    const all = distinct(keys);
+    await this.#write(all, type, nameEachOther(all, jsonOf(attrs)));
+  }
+
+  #write(keys: readonly Key[], type: string, attrs: string): Promise<string> {
+    this.#mustBeOpen();
+    this.#flows.add(flows.getStore());
+    const past = this.rove.past();
+    const events = keys.map(([entity, key]) => {
+      const after = Object.fromEntries(past.clock(entity, key).latest.map((id) => [id.source, id.seq]));
+      return { entity, key, type: asName(type), attrs: attrs.trim().toWellFormed(), after };
+    });
+    const written = call<string>(this.inside, "emit_all", events);
+    this.#transaction = Promise.all([this.#transaction, written.catch(() => undefined)]).then(([a, b]) => a ?? b);
+    return written;
+  }
+
+  /** Asks which events stand, since only the database knows of savepoints. */
+  async #pending(): Promise<StoredEvent[]> {
+    const transaction = await this.#transaction;
+    return transaction ? call(this.inside, "pending", transaction) : [];
+  }
+
+  /**
+   * `Client.export` with this transaction's events so far. Store the text only in the same transaction, such as with
+   * a message in an outbox of your own.
+   */
+  async export(): Promise<string> {
+    this.#mustBeOpen();
+    const own = tokenAfter(await this.#pending());
+    // The events are added after narrowing, since a join event must not follow what may yet be rolled back.
+    return this.rove.past().join(own).toString();
+  }
+
+  /**
+   * Calls `commit`, which must commit the transaction and give its connection back, and then adds the events to the
+   * flow. If it fails before that call, the transaction is left for the caller to roll back.
+   *
+   * A commit that fails may still have taken effect, so this then asks the database. If it gets no answer in 5 s, the
+   * flow's later events for these keys are inconclusive. It throws the commit's error either way.
+   */
+  async commit(commit: () => PromiseLike<unknown>): Promise<void> {
+    this.#mustBeOpen();
+    this.end();
+    const events = await this.#pending();
+    try {
+      await commit();
+    } catch (error) {
+      if (events.length > 0) this.#absorb(await this.#outcome(events));
+      throw error;
+    }
+    this.#absorb(events);
+  }
+
+  /** Refuses further events. Call it at a rollback, if the connection then goes back to a pool. */
+  end(): void {
+    this.#ended = true;
+  }
+
+  #mustBeOpen(): void {
+    if (this.#ended) throw new Error("rove: the transaction has ended");
+  }
+
+  #absorb(events: readonly StoredEvent[]): void {
+    const text = tokenAfter(events).toString();
+    for (const flow of this.#flows) inFlow(flow, () => this.rove.absorb(text));
+  }
+
+  /** What a flow must follow after a failed commit. */
+  async #outcome(events: StoredEvent[]): Promise<StoredEvent[]> {
+    const doubt = { transaction: await this.#transaction, events };
+    const deadline = performance.now() + OUTCOME_PATIENCE_MS;
+    const asking = new AbortController();
+    const late = sleep(OUTCOME_PATIENCE_MS, null, { signal: asking.signal }).catch(() => null);
+    while (performance.now() < deadline) {
+      const answer = call<StoredEvent[] | null>(this.outside, "outcome", doubt).catch(() => null);
+      const committed = await Promise.race([answer, late]);
+      if (committed) {
+        asking.abort();
+        return committed;
+      }
+      await sleep(OUTCOME_INTERVAL_MS);
+    }
+    const lost = events.map((event) => ({ ...event, ...LOST }));
+    this.rove.lose(`the database has not said whether transaction ${doubt.transaction} committed`, tokenAfter(lost));
+    return lost;
+  }
+}
+
+function jsonOf(attrs: Attrs | undefined): string {
+  const json = toJSON(attrs);
+  if (json instanceof Error) throw json;
+  return json;
+}

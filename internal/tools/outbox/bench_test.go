@@ -1,0 +1,134 @@
+package outbox_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"rove.example/rove/client"
+	"rove.example/rove/internal/tools/apiclient"
+	"rove.example/rove/internal/tools/local"
+	"rove.example/rove/internal/verify/pgtest"
+)
+
+const benchSchema = `CREATE TABLE scans (id bigint PRIMARY KEY)`
+
+func must(b *testing.B, err error) {
+	if err != nil {
+		b.Error(err)
+	}
+}
+
+func startCluster(b *testing.B) *local.Cluster {
+	cluster := local.StartTest(b, local.Options{Nodes: 3})
+	_, err := cluster.Nodes[0].Client().PutRules(b.Context(), []byte(rules))
+	must(b, err)
+	return cluster
+}
+
+// writer commits transactions that insert one row, and write an event for each of some parcels.
+type writer struct {
+	*testing.B
+	db   *pgtest.Server
+	rove *client.Client
+	rows *atomic.Int64
+}
+
+func newWriter(b *testing.B, cluster *local.Cluster) writer {
+	rove, err := client.New(client.Options{Nodes: cluster.URLs()})
+	must(b, err)
+	b.Cleanup(func() { _ = rove.Close(context.Background()) })
+	return writer{b, pgtest.Start(b, benchSchema), rove, new(atomic.Int64)}
+}
+
+func (w writer) commit(parcels func(row int64) []string) {
+	row := w.rows.Add(1)
+	ctx, tx, err := w.rove.Begin(w.Context(), w.db.DB, nil)
+	if err != nil {
+		w.Error(err)
+		return
+	}
+	_, err = tx.ExecContext(ctx, `INSERT INTO scans VALUES ($1)`, row)
+	must(w.B, err)
+	var keys []client.Key
+	for _, parcel := range parcels(row) {
+		keys = append(keys, client.Key{Entity: "parcel", Key: parcel})
+	}
+	if len(keys) > 0 {
+		must(w.B, tx.EmitAll(ctx, keys, "released", client.Int("grams", 1200)))
+	}
+	must(w.B, tx.Commit())
+}
+
+func oneNewKey(row int64) []string { return []string{fmt.Sprint(row)} }
+
+func BenchmarkTransaction(b *testing.B) {
+	w := newWriter(b, startCluster(b))
+	for _, writers := range []int{1, 8} {
+		for _, c := range []struct {
+			name    string
+			parcels func(row int64) []string
+		}{
+			{"no event", func(int64) []string { return nil }},
+			{"one key", oneNewKey},
+			{"three keys", func(row int64) []string { return []string{fmt.Sprint(row), fmt.Sprint("a", row), fmt.Sprint("b", row)} }},
+			{"the same key", func(int64) []string { return []string{"hot"} }},
+		} {
+			b.Run(fmt.Sprint(writers, " writers/", c.name), func(b *testing.B) {
+				var wg sync.WaitGroup
+				for range writers {
+					wg.Go(func() {
+						for range b.N / writers {
+							w.commit(c.parcels)
+						}
+					})
+				}
+				wg.Wait()
+			})
+		}
+	}
+}
+
+// BenchmarkBacklog times the relays on an outbox of b.N events, four for each key.
+func BenchmarkBacklog(b *testing.B) {
+	for _, relays := range []int{1, 2} {
+		b.Run(fmt.Sprint(relays, " relays"), func(b *testing.B) {
+			db, cluster := pgtest.Start(b, ""), startCluster(b)
+			db.Exec(`SELECT count(rove.emit('parcel', (n / 4)::text, 'paid', '{"cents": 1200}')) FROM generate_series(1, $1::int) n`, b.N)
+			b.ResetTimer()
+			for i := range relays {
+				db.Relay(cluster.Nodes[i].URL)
+			}
+			db.Await("(SELECT FROM rove.outbox ORDER BY id DESC LIMIT 1) newest", 0)
+			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "events/s")
+		})
+	}
+}
+
+// BenchmarkCommitToVerdict times single events through an idle relay.
+func BenchmarkCommitToVerdict(b *testing.B) {
+	cluster := startCluster(b)
+	w := newWriter(b, cluster)
+	w.db.Relay(cluster.URLs()...)
+	verdicts, err := cluster.Nodes[0].Client().Verdicts(b.Context(), apiclient.Query{Follow: true})
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer verdicts.Close()
+	var times []time.Duration
+	for b.Loop() {
+		time.Sleep(time.Duration(len(times)%29) * time.Millisecond) // to fall anywhere between two polls
+		w.commit(oneNewKey)
+		committed := time.Now()
+		_, err := verdicts.Next()
+		must(b, err)
+		times = append(times, time.Since(committed))
+	}
+	slices.Sort(times)
+	b.ReportMetric(times[len(times)/2].Seconds()*1000, "p50-ms")
+	b.ReportMetric(times[len(times)*99/100].Seconds()*1000, "p99-ms")
+}
