@@ -117,3 +117,29 @@ func TestRulesTestIgnoresTheSpellingOfExtensions(t *testing.T) {
 		}
 	}
 }
+
+func TestNoBreakSpaceInYAMLIsNamed(t *testing.T) {
+	dir := t.TempDir()
+	for _, args := range [][]string{
+		{"rules", "check", saveFile(t, dir, "a.yaml", strings.Replace(fineRules, ": ", ":\u00a0", 1))},
+		{"rules", "test", saveFile(t, dir, "c.test.yaml", "tests:\n  - name:\u00a0t\n    events: []\n")},
+	} {
+		if code, _, notes := runOnFiles(t, "", args...); code != ExitFailure || !strings.Contains(notes, "no-break space") {
+			t.Errorf("%v: exit %d: %s", args, code, notes)
+		}
+	}
+}
+
+func TestDeadlineIsMeasuredByTheLogsTimes(t *testing.T) {
+	rules := saveFile(t, t.TempDir(), "fine.yaml", `entity: fine
+rules:
+  - {name: paid-soon, when: sent, expect: paid, within: 48h}
+  - {name: read, when: paid as p, require: sent as s, where: 'timestamp(p.time) - timestamp(s.time) <= duration("48h")'}
+`)
+	const log = "case,activity,date\nsoon,sent,01/02/2026\nsoon,paid,02/02/2026\nlate,sent,01/02/2026\nlate,paid,13/02/2026\n"
+	_, events, _ := runOnFiles(t, log, "replay", "--entity", "fine", "--format", "csv", "-")
+	_, verdicts, notes := runOnFiles(t, events, "check", "--rules", rules, "--outcome", "violated,inconclusive", "-")
+	if strings.Count(verdicts, `"key":"late"`) != 2 || !strings.Contains(notes, "2 satisfied, 1 violated, 1 inconclusive") {
+		t.Errorf("%s%s", verdicts, notes)
+	}
+}

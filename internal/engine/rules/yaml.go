@@ -55,6 +55,9 @@ func startOf(n ast.Node) place {
 }
 
 func (r *reader) report(at place, message, hint string) {
+	if at.line <= len(r.lines) && strings.Contains(r.lines[max(at.line, 1)-1], "\u00a0") {
+		hint = "the line has a no-break space (U+00A0), which YAML does not take for a space: type a plain one"
+	}
 	r.errors = append(r.errors, Error{Line: at.line, Column: at.column, Rule: r.rule, Message: message, Hint: hint})
 }
 

@@ -65,8 +65,6 @@ func newCases(to *Sink, order Order, times Times, timeName string) (*cases, erro
 
 // add takes the file's next step. Its attributes may be overwritten after the call.
 func (c *cases) add(s step) (err error) {
-	// A no-break space looks like the space in a rule, but would never match it.
-	s.activity = strings.ReplaceAll(s.activity, "\u00a0", " ")
 	s.at, err = c.times.read(s.line, s.time)
 	if err != nil {
 		return err
@@ -131,7 +129,9 @@ func (c *cases) emit(s step) error {
 			return err
 		}
 		state.latest, state.line = s.at, s.line
-		s.attrs = s.attrs.text(c.timeName, timeText(s.at))
+		if c.timeName != "time" { // which every event gets
+			s.attrs = s.attrs.text(c.timeName, timeText(s.at))
+		}
 	}
 	e := event.Event{Key: s.key, Type: s.activity, ID: event.ID{Source: caseSource, Seq: state.events}, Attrs: s.attrs.close()}
 	return c.to.emit(s.line, &e, s.at)

@@ -62,6 +62,8 @@ func TestCSVReadsTheSameHoweverItWasSaved(t *testing.T) {
 		"spreadsheet":    {log: strings.NewReplacer("case_id", `"Case ID"`, "true", "TRUE").Replace(clean)},
 		"named columns":  {format: CSV{Case: "nr", Activity: "what"}, log: strings.Replace(clean, "case_id,activity", "Nr,what", 1)},
 		"decimal comma":  {format: CSV{Decimal: "comma"}, log: strings.Replace(semicolons, "1234.5", "1.234,5", 1)},
+		"evident comma":  {log: strings.Replace(semicolons, "1234.5", "1234,5", 1)},
+		"evident point":  {log: strings.Replace(clean, "1234.5", `"1,234.5"`, 1)},
 		"thousands":      {format: CSV{Decimal: "point"}, log: strings.Replace(clean, "1234.5", `"1,234.5"`, 1)},
 	} {
 		if got, err := read(c.format, c.log, c.encoding); err != nil || got != want {
@@ -122,7 +124,7 @@ func TestTimesReachDeadlinesAndRules(t *testing.T) {
 		{Times{Zone: "Europe/Amsterdam"}, "2026-02-01 14:05\nB;b;2026-02-01T00:00:00Z"},
 	} {
 		events, _, err := readEvents(CSV{Times: c.times}, "case;activity;Time\nA;a;"+c.cells, "")
-		if err != nil || !events[0].Replayed || timeText(events[0].Instant()) != want || string(events[0].Attrs) != `{"Time":"`+want+`"}` {
+		if err != nil || !events[0].Replayed || timeText(events[0].Instant()) != want || string(events[0].Attrs) != `{"Time":"`+want+`","time":"`+want+`"}` {
 			t.Errorf("%q: got %+v, %v", c.cells, events, err)
 		}
 	}
@@ -223,6 +225,8 @@ func TestTroubleIsNamed(t *testing.T) {
 		{CSV{}, timed + "A;a;1;2026-02-01\nA;b;2026-02-02\n", `line 4 ends before the column "time"`},
 		{CSV{}, header + "A;a;1\nactivity;case;sum\n", "line 4 is a header with other columns"},
 		{CSV{}, header + "1.23457E+15;a\n", "a spreadsheet has rounded the case"},
+		{CSV{}, header + "A;a;1.234\nA;b;0.5\nA;b;0,5", `line 3: "1.234" in column "sum" can be read in more than one way`},
+		{CSV{}, "case,activity,timestamp,time\nA,a,2026-02-01,long", `{"time":"long","timestamp":"2026-02-01T00:00:00Z"}`},
 		{CSV{}, header + "A;a;1.234\nA;b;0.5\n", `{"sum":1.234}`},
 		{CSV{}, timed + "A;a;;2026-02-01\nA;b;;\n", "1 events have no time, first on line 4"},
 		{CSV{Order: Order{Sort: true}}, timed + "A;a;;2026-02-02\nA;b;;2026-02-01\nA;c;;2026-02-01\n", "lines 4 and 5 have the same case and time"},

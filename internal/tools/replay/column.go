@@ -20,9 +20,9 @@ type column struct {
 	// mayGroupWithPoints says that the separator leaves the comma free to be the decimal mark.
 	mayGroupWithPoints bool
 
-	// doubt is about a number such as 1.234. It stands unless some number of the file shows that points are decimal.
-	doubt        error
-	showsDecimal bool
+	// doubt is about a number such as 1.234. It stands unless the file's other numbers show that points alone are decimal.
+	doubt                  error
+	showsPoint, showsComma bool
 
 	hasNumbers bool
 	firstText  string // the first value that is not a number
@@ -43,7 +43,8 @@ func (all columns) add(a attrs, r row) (_ attrs, err error) {
 }
 
 func (all columns) finish(to *Sink) error {
-	pointIsDecimal := slices.ContainsFunc(all, func(c *column) bool { return c.showsDecimal })
+	pointIsDecimal := slices.ContainsFunc(all, func(c *column) bool { return c.showsPoint }) &&
+		!slices.ContainsFunc(all, func(c *column) bool { return c.showsComma })
 	for _, c := range all {
 		if c.doubt != nil && !pointIsDecimal {
 			return c.doubt
@@ -79,7 +80,7 @@ func (c *column) add(a attrs, line int, cell string) (attrs, error) {
 	}
 	if number != "" && !isLongCode(number) {
 		c.hasNumbers = true
-		c.weighPoint(line, cell)
+		c.weighMarks(line, cell, number)
 		return a.raw(c.name, number), nil
 	}
 	if c.textLine == 0 {
@@ -93,12 +94,15 @@ func (c *column) ambiguous(line int, cell string) error {
 		"pass --decimal comma, --decimal point, or --text with the column's name", line, cell, c.name)
 }
 
-// weighPoint notes what a number says about the meaning of points.
-func (c *column) weighPoint(line int, cell string) {
+// weighMarks notes what a number says about the decimal mark.
+func (c *column) weighMarks(line int, cell, number string) {
 	switch {
-	case !c.mayGroupWithPoints || c.decimal != "" || c.showsDecimal || !strings.Contains(cell, "."):
-	case !thousands.MatchString(cell):
-		c.showsDecimal = true
+	case c.decimal != "":
+	case strings.LastIndexByte(cell, ',') > strings.LastIndexByte(cell, '.'):
+		c.showsComma = c.showsComma || strings.Contains(number, ".")
+	case !strings.Contains(cell, "."):
+	case !c.mayGroupWithPoints || !thousands.MatchString(cell):
+		c.showsPoint = true
 	case c.doubt == nil:
 		c.doubt = c.ambiguous(line, cell)
 	}
@@ -125,7 +129,13 @@ func (c *column) number(cell string) (number string, sure bool) {
 	case "point":
 		return asPoint, true
 	}
-	return asPoint, asPoint+asComma == "" || !strings.Contains(cell, ",")
+	switch {
+	case !strings.Contains(cell, ","):
+		return asPoint, true
+	case asComma == "": // as in 1,234.5
+		return asPoint, true
+	}
+	return asComma, asPoint == "" && c.mayGroupWithPoints
 }
 
 // tidyNumber spells "+1" and ".5" as JSON does. It returns "" for a code such as "007".

@@ -65,7 +65,7 @@ func (j jaegerSpan) span(process jaegerProcess) *span {
 	s := &span{
 		id: newSpanID(j.TraceID, j.SpanID), parent: newSpanID(j.TraceID, j.ParentSpanID),
 		name: j.OperationName, kind: parseKind(tags.text("span.kind")),
-		failed:  string(tags["error"]) == "true" || tags.text("error") == "true" || tags.text("otel.status_code") == "ERROR",
+		failed:  isFailure(string(tags["error"])) || isFailure(string(tags["otel.status_code"])),
 		service: process.ServiceName, process: process.ServiceName + string(resource.json()),
 		start: j.StartTime.time(time.Microsecond), attrs: joinValues(resource, tags),
 	}

@@ -62,10 +62,9 @@ func (e *otlpExport) spans() (spans []*span) {
 }
 
 func (o otlpSpan) span() *span {
-	status := string(o.Status.Code)
 	s := &span{
 		id: newSpanID(o.TraceID, o.SpanID), parent: newSpanID(o.TraceID, o.ParentSpanID),
-		name: o.Name, kind: parseKind(string(o.Kind)), failed: status == "2" || strings.Contains(status, "ERROR"),
+		name: o.Name, kind: parseKind(string(o.Kind)), failed: isFailure(string(o.Status.Code)),
 		start: o.StartTimeUnixNano.time(time.Nanosecond), end: o.EndTimeUnixNano.time(time.Nanosecond), attrs: o.Attributes.values(),
 	}
 	for _, link := range o.Links {

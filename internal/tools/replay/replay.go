@@ -3,7 +3,10 @@
 package replay
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
+	"strings"
 	"time"
 
 	"rove.example/rove/internal/model/event"
@@ -24,15 +27,29 @@ type Sink struct {
 }
 
 // emit completes an event that was read from the given line, and hands it on. Its time is zero if it has none.
+// Rules read the time as the attribute "time", unless the log has one of that name.
 func (s *Sink) emit(line int, e *event.Event, at time.Time) error {
 	e.Entity, e.Replayed = s.Entity, !e.Dropped
+	// A no-break space looks like the space in a rule, but would never match it.
+	e.Type = strings.ReplaceAll(e.Type, "\u00a0", " ")
 	if !at.IsZero() {
 		e.Time = event.AppendString(nil, timeText(at))
+		if !hasAttr(e.Attrs, "time") {
+			e.Attrs = attrs(bytes.TrimSuffix(e.Attrs, []byte("}"))).raw("time", string(e.Time)).close()
+		}
 	}
 	if err := e.Seal(); err != nil {
 		return fmt.Errorf("line %d: %w", line, err)
 	}
 	return s.Event(e)
+}
+
+func hasAttr(object []byte, name string) bool {
+	if !bytes.Contains(object, []byte(`"`+name+`":`)) {
+		return false
+	}
+	var all values // the name may be that of a nested member
+	return json.Unmarshal(object, &all) == nil && all[name] != nil
 }
 
 // attrs builds a JSON object.

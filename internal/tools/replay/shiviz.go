@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -67,6 +68,9 @@ func (s ShiViz) Read(in Text, to *Sink) error {
 	data, err := in.all()
 	if err != nil {
 		return err
+	}
+	if len(bytes.TrimSpace(data)) == 0 {
+		return errors.New("the log is empty")
 	}
 	pattern, between, body := cutPreamble(string(data))
 	s.Pattern, s.Runs = cmp.Or(s.Pattern, pattern), cmp.Or(s.Runs, between)

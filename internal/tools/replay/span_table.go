@@ -138,11 +138,10 @@ func (at spanColumns) span(r row) *span {
 	if noValue.MatchString(parent) {
 		parent = ""
 	}
-	status := columnKey(r.cell(at.status))
 	return &span{
 		line: r.line, id: newSpanID(trace, r.cell(at.id)), parent: newSpanID(trace, parent),
 		name: r.cell(at.name), kind: parseKind(r.cell(at.kind)),
-		failed:  strings.HasSuffix(status, "error") || status == "2" || status == "true",
+		failed:  isFailure(r.cell(at.status)),
 		service: cmp.Or(r.cell(at.service), r.cell(at.instance)), process: strings.TrimSpace(r.cell(at.service) + " " + r.cell(at.instance)),
 	}
 }

@@ -41,13 +41,19 @@ const (
 
 // parseKind reads a name such as CLIENT or SPAN_KIND_CLIENT, or OTLP's number.
 func parseKind(text string) spanKind {
-	name := strings.TrimLeft(strings.TrimPrefix(columnKey(text), "spankind"), "0")
+	name := strings.TrimPrefix(columnKey(strings.TrimSuffix(text, ".0")), "spankind")
 	for i, kind := range []spanKind{kindInternal, kindServer, kindClient, kindProducer, kindConsumer} {
 		if name == string(kind) || name == strconv.Itoa(i+1) {
 			return kind
 		}
 	}
 	return ""
+}
+
+// isFailure reads a status such as ERROR or STATUS_CODE_ERROR, OTLP's number for it, or a flag.
+func isFailure(status string) bool {
+	status = columnKey(strings.TrimSuffix(status, ".0"))
+	return strings.HasSuffix(status, "error") || status == "2" || status == "true"
 }
 
 // spanID names a span. In Zipkin a client's span and its server's may have the same one.
@@ -230,9 +236,6 @@ func (p *point) attrsJSON() []byte {
 	all["span.error"] = strconv.AppendBool(nil, s.failed)
 	if s.service != "" {
 		all["service.name"] = textValue(s.service)
-	}
-	if !p.at.IsZero() {
-		all["span.time"] = textValue(timeText(p.at))
 	}
 	return all.json()
 }

@@ -99,8 +99,8 @@ func newRowReader(in io.Reader, separator rune) *csv.Reader {
 // trimRow removes space around each cell, and empty cells from the end.
 func trimRow(cells []string) []string {
 	for i := range cells {
-		// Files that were joined keep their byte-order marks, and pasted text may hold spaces of no width.
-		cells[i] = strings.TrimFunc(cells[i], func(r rune) bool { return unicode.IsSpace(r) || r == '\ufeff' || r == '\u200b' })
+		// Files that were joined keep their byte-order marks, pasted text may hold spaces of no width, and some exports pad with NULs.
+		cells[i] = strings.TrimFunc(cells[i], func(r rune) bool { return unicode.IsSpace(r) || r == '\ufeff' || r == '\u200b' || r == 0 })
 	}
 	for len(cells) > 0 && cells[len(cells)-1] == "" {
 		cells = cells[:len(cells)-1]

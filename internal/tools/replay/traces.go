@@ -80,7 +80,7 @@ func (r *traceReader) next() error {
 	case rest[0] == '{':
 		err = r.readObject(rest)
 	default:
-		err = fmt.Errorf("%.20q does not start a JSON object or array; OTLP's binary form is not read", rest)
+		err = fmt.Errorf("%.20q does not start a JSON object or array", rest)
 	}
 	if errors.Is(err, io.ErrUnexpectedEOF) {
 		return errors.New("the file ends in the middle of its JSON: it was cut short")
@@ -142,7 +142,7 @@ func (c *count) UnmarshalJSON(text []byte) error {
 	if string(text) == "null" {
 		return nil
 	}
-	n, err := strconv.ParseInt(strings.Trim(string(text), `"`), 10, 64)
+	n, err := strconv.ParseInt(strings.TrimSuffix(strings.Trim(string(text), `"`), ".0"), 10, 64)
 	if err != nil {
 		return fmt.Errorf("the time or duration %.40s is not a whole number", text)
 	}

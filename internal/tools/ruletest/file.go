@@ -65,6 +65,9 @@ func Parse(text []byte) (*File, error) {
 	decoder := yaml.NewDecoder(bytes.NewReader(text), yaml.Strict())
 	var f File
 	if err := decoder.Decode(&f); err != nil && !errors.Is(err, io.EOF) {
+		if before, _, found := bytes.Cut(text, []byte("\u00a0")); found {
+			return nil, fmt.Errorf("line %d has a no-break space (U+00A0), which YAML does not take for a space: %w", 1+bytes.Count(before, []byte("\n")), err)
+		}
 		return nil, err
 	}
 	if err := decoder.Decode(new(File)); !errors.Is(err, io.EOF) {
