@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"compress/gzip"
-	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -13,9 +12,12 @@ import (
 
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/server/ingest"
 )
 
 const (
+	// bodyTimeout bounds how long a slow sender can hold a share of the budget.
+	bodyTimeout = 10 * time.Second
 	// postPatience is how long a body waits for room, in all, before it gets 429.
 	postPatience = 400 * time.Millisecond
 	// stalledAfter is how long a body may make no progress while others wait for its room.
@@ -26,8 +28,8 @@ const (
 
 var errStalled = refusal(schema.Busy, "the body stopped arriving while others waited for its room: send it again, to any node")
 
-// readBody fills p.body, taking its room from the budget first.
-func (s *Server) readBody(w http.ResponseWriter, r *http.Request, p *post) error {
+// readBody fills p, taking its room from the budget first.
+func (s *Server) readBody(w http.ResponseWriter, r *http.Request, p *ingest.Body) error {
 	body := s.watchUpload(w, r.Body)
 	defer body.end()
 	stated, limit := r.ContentLength >= 0, event.MaxBodyBytes
@@ -40,13 +42,14 @@ func (s *Server) readBody(w http.ResponseWriter, r *http.Request, p *post) error
 			size = limit
 		}
 		asked := time.Now()
-		if !s.grow(r.Context(), p, size, patience) {
+		text, ok := p.Grow(r.Context(), size, patience)
+		if !ok {
 			return errBusy
 		}
 		patience -= time.Since(asked)
 		var err error
 		for n := 0; filled < size && err == nil; filled += n {
-			n, err = body.Read(p.body.bytes[filled:])
+			n, err = body.Read(text[filled:])
 		}
 		if err == nil && size < limit {
 			continue
@@ -59,7 +62,7 @@ func (s *Server) readBody(w http.ResponseWriter, r *http.Request, p *post) error
 		if err != nil && !errors.Is(err, io.EOF) {
 			return unreadable(err)
 		}
-		p.body.bytes = p.body.bytes[:filled]
+		p.Truncate(filled)
 		return nil
 	}
 }
@@ -68,7 +71,7 @@ func (s *Server) readBody(w http.ResponseWriter, r *http.Request, p *post) error
 type upload struct {
 	body    io.Reader
 	control *http.ResponseController
-	budget  *budget
+	ingest  *ingest.Server
 
 	mu      sync.Mutex
 	timer   *time.Timer
@@ -79,7 +82,7 @@ type upload struct {
 }
 
 func (s *Server) watchUpload(w http.ResponseWriter, body io.Reader) *upload {
-	u := &upload{body: body, control: http.NewResponseController(w), budget: s.budget}
+	u := &upload{body: body, control: http.NewResponseController(w), ingest: s.ingest}
 	_ = u.control.SetReadDeadline(time.Now().Add(bodyTimeout)) // not every ResponseWriter has deadlines
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -109,7 +112,7 @@ func (u *upload) check() {
 	defer u.mu.Unlock()
 	switch {
 	case u.over:
-	case u.reading && u.arrived < progressBytes && u.budget.crowded():
+	case u.reading && u.arrived < progressBytes && u.ingest.Load().ForRoom > 0:
 		u.cut = true
 		_ = u.control.SetReadDeadline(time.Now())
 	default:
@@ -134,21 +137,6 @@ func unreadable(err error) error {
 		return refusal(schema.Unavailable, "the body did not arrive within %v: send it again, or in smaller parts", bodyTimeout)
 	}
 	return refusal(schema.BadRequest, "the body can't be read: %v", err)
-}
-
-// grow gives p a body of the size, which starts with what it had.
-func (s *Server) grow(ctx context.Context, p *post, size int, patience time.Duration) bool {
-	capacity := capacityFor(size)
-	if !s.budget.acquire(ctx, claim{share: &p.share, lane: s.budget.laneFor(capacity), bytes: capacity - p.share.bytes}, patience) {
-		return false
-	}
-	old := p.body
-	p.body = newBuffer(size)
-	if old != nil {
-		copy(p.body.bytes, old.bytes)
-		old.free()
-	}
-	return true
 }
 
 // decoded returns the request with its Content-Encoding undone. The limits on a body count what comes out.

@@ -12,6 +12,7 @@ import (
 
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/server/ingest"
 )
 
 // beginUpload sends the head of a post and the start of its body.
@@ -33,7 +34,7 @@ func TestUploadsThatBarelyBeganHoldLittleRoomAndMayFinish(t *testing.T) {
 	for range uploads {
 		last = h.beginUpload(len(body), body[:100])
 	}
-	h.eventually("all hold their first room", func() bool { return h.server.budget.inUse() == uploads*firstChunk })
+	h.eventually("all hold their first room", func() bool { return h.server.ingest.Load().Bytes == uploads*firstChunk })
 	h.post(line("A", "paid"), 200)
 	_, err := last.Write([]byte(body[100:]))
 	h.must(err)
@@ -48,9 +49,9 @@ func TestUploadsThatBarelyBeganHoldLittleRoomAndMayFinish(t *testing.T) {
 func TestStalledUploadsGiveWayToOthers(t *testing.T) {
 	h := start(t)
 	h.quiet = true
-	for held := lightBytes; held <= budgetBytes; held += lightBytes {
-		h.beginUpload(lightBytes, strings.Repeat(" ", 2*firstChunk))
-		h.eventually("the upload holds its room", func() bool { return h.server.budget.inUse() == held })
+	for held := ingest.LightBytes; held <= ingest.BudgetBytes; held += ingest.LightBytes {
+		h.beginUpload(ingest.LightBytes, strings.Repeat(" ", 2*firstChunk))
+		h.eventually("the upload holds its room", func() bool { return h.server.ingest.Load().Bytes == held })
 	}
 	h.post(line("A", "paid"), 200)
 }

@@ -1,19 +1,18 @@
 package httpapi
 
 import (
-	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/server/ingest"
 )
 
 const (
@@ -31,68 +30,13 @@ var (
 	jsonType = []string{"application/json"}
 )
 
-// post is one body of events on its way through the core. It is the batch's Sink.
-type post struct {
-	budget  *budget
-	body    *buffer
-	share   share
-	parser  event.Parser
-	events  []event.Event
-	lines   []int
-	results []request.Result
-
-	unanswered atomic.Int32
-	answered   chan struct{}
-	timeout    *time.Timer
-	reply      []byte
-}
-
-var posts = sync.Pool{New: func() any {
-	p := &post{answered: make(chan struct{}, 1), timeout: time.NewTimer(time.Hour)}
-	p.timeout.Stop()
-	return p
-}}
-
-func (s *Server) newPost() *post {
-	p := posts.Get().(*post)
-	p.budget = s.budget
-	return p
-}
-
-// takeIn waits for the turn of a body that is all here, parses it, and makes ready for a Done for each event.
-func (p *post) takeIn(ctx context.Context, patience time.Duration) error {
-	lines := bytes.Count(p.body.bytes, []byte{'\n'}) + 1
-	if !p.budget.acquire(ctx, claim{share: &p.share, lane: p.budget.laneFor(p.share.bytes), events: lines}, patience) {
-		return errBusy
-	}
-	err := p.parse()
-	p.budget.charge(&p.share, len(p.events)*eventOverhead)
-	p.results = slices.Grow(p.results, len(p.events))[:len(p.events)]
-	p.unanswered.Store(int32(len(p.events)))
-	return err
-}
-
-// Done wakes the request's goroutine after the last event.
-func (p *post) Done(index int, result request.Result) {
-	p.results[index] = result
-	if p.unanswered.Add(-1) == 0 {
-		p.answered <- struct{}{}
-	}
-}
-
-// Started implements host.Pacer.
-func (p *post) Started(allowance int) { p.budget.started(&p.share, allowance) }
-
-// Flush does nothing, since the post may be in use again by now.
-func (*post) Flush() {}
-
 func (s *Server) postEvents(w http.ResponseWriter, r *http.Request) {
-	p := s.newPost()
+	p := s.ingest.NewBody()
 	standing, deadline, err := s.prepare(w, r, p)
-	if err == nil && len(p.events) > 0 && !s.submitAndWait(standing, p, deadline) {
+	if err == nil && len(p.Events) > 0 && !s.submitAndWait(standing, p, deadline) {
 		go func() { // the core still has the buffers
-			<-p.answered
-			s.recycle(p)
+			<-p.Answered()
+			p.Recycle()
 		}()
 		s.refuse(w, r, errNotStored)
 		return
@@ -100,14 +44,14 @@ func (s *Server) postEvents(w http.ResponseWriter, r *http.Request) {
 	if err == nil {
 		err = s.acknowledge(w, p)
 	}
-	s.recycle(p)
+	p.Recycle()
 	if err != nil {
 		s.refuse(w, r, err)
 	}
 }
 
 // prepare reads and checks the whole body, and says by when it must be answered.
-func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *post) (standing *Standing, deadline time.Time, err error) {
+func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *ingest.Body) (standing *Standing, deadline time.Time, err error) {
 	if r.ContentLength > event.MaxBodyBytes {
 		return nil, deadline, errBodyTooLarge
 	}
@@ -118,17 +62,31 @@ func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *post) (stand
 		return nil, deadline, err
 	}
 	deadline = time.Now().Add(answerTimeout)
-	if err = p.takeIn(r.Context(), turnPatience); err == nil && firstUnknown(standing, p.events) >= 0 {
-		s.budget.pass(&p.share)
+	if err = takeIn(r.Context(), p); err == nil && firstUnknown(standing, p.Events) >= 0 {
+		p.Pass()
 		ctx, cancel := context.WithDeadline(r.Context(), deadline)
 		defer cancel()
 		if standing, err = s.confirmed(ctx); err == nil {
-			if i := firstUnknown(standing, p.events); i >= 0 {
-				err = lineRefusal(schema.UnknownEntity, p.lines[i], noRules(p.events[i].Entity))
+			if i := firstUnknown(standing, p.Events); i >= 0 {
+				err = lineRefusal(schema.UnknownEntity, p.Lines[i], ingest.NoRules(p.Events[i].Entity))
 			}
 		}
 	}
 	return standing, deadline, err
+}
+
+// takeIn waits for a body's turn, and parses it.
+func takeIn(ctx context.Context, p *ingest.Body) error {
+	err := p.TakeIn(ctx, turnPatience)
+	switch bad, isBad := errors.AsType[*ingest.LineError](err); {
+	case isBad && bad.TooLarge:
+		return lineRefusal(schema.TooLarge, bad.Number, bad.Cause)
+	case isBad:
+		return lineRefusal(schema.BadEvent, bad.Number, bad.Cause)
+	case errors.Is(err, ingest.ErrBusy):
+		return errBusy
+	}
+	return err
 }
 
 // confirmed returns a standing that is fit to say that an entity has no rules.
@@ -143,10 +101,6 @@ func (s *Server) confirmed(ctx context.Context) (*Standing, error) {
 	return standing, nil
 }
 
-func noRules(entity string) error {
-	return fmt.Errorf("there are no rules for the entity %.100q", entity)
-}
-
 // firstUnknown returns the index of the first event whose entity has no rules, or -1.
 func firstUnknown(standing *Standing, events []event.Event) int {
 	for i := range events {
@@ -157,41 +111,28 @@ func firstUnknown(standing *Standing, events []event.Event) int {
 	return -1
 }
 
-func (p *post) parse() error {
-	for number, line := range event.Lines(p.body.bytes) {
-		p.events, p.lines = append(p.events, event.Event{}), append(p.lines, number)
-		if err := p.parser.Parse(line, &p.events[len(p.events)-1]); err != nil {
-			if len(line) > event.MaxBytes {
-				return lineRefusal(schema.TooLarge, number, err)
-			}
-			return lineRefusal(schema.BadEvent, number, err)
-		}
-	}
-	return nil
-}
-
 // submitAndWait reports whether every event was answered before the deadline.
-func (s *Server) submitAndWait(standing *Standing, p *post, deadline time.Time) bool {
-	s.submit(standing, p.events, p)
-	p.timeout.Reset(time.Until(deadline))
+func (s *Server) submitAndWait(standing *Standing, p *ingest.Body, deadline time.Time) bool {
+	s.submit(standing, p.Events, p)
+	timeout := time.NewTimer(time.Until(deadline))
+	defer timeout.Stop()
 	select {
-	case <-p.answered:
-		p.timeout.Stop()
+	case <-p.Answered():
 		return true
-	case <-p.timeout.C:
+	case <-timeout.C:
 		return false
 	}
 }
 
 // acknowledge answers 200 or 409, unless an event has to be sent again.
-func (s *Server) acknowledge(w http.ResponseWriter, p *post) error {
-	if slices.Contains(p.results, request.Retry) {
+func (s *Server) acknowledge(w http.ResponseWriter, p *ingest.Body) error {
+	if slices.Contains(p.Results, request.Retry) {
 		return errNotStored
 	}
 	var conflicts []schema.Conflict
-	for i, result := range p.results {
-		if e := &p.events[i]; result == request.Conflict {
-			conflicts = append(conflicts, schema.Conflict{Line: p.lines[i], Entity: e.Entity, Key: e.Key, ID: e.ID})
+	for i, result := range p.Results {
+		if e := &p.Events[i]; result == request.Conflict {
+			conflicts = append(conflicts, schema.Conflict{Line: p.Lines[i], Entity: e.Entity, Key: e.Key, ID: e.ID})
 		} else if e.Dropped {
 			s.drops.countNotice(e)
 		}
@@ -199,25 +140,11 @@ func (s *Server) acknowledge(w http.ResponseWriter, p *post) error {
 	if conflicts != nil {
 		// The list may be too long for the socket, and the body holds its room until it is written.
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(bodyTimeout)) // not every ResponseWriter has deadlines
-		writeJSON(w, http.StatusConflict, schema.Acked{Acked: len(p.events) - len(conflicts), Conflicts: conflicts})
+		writeJSON(w, http.StatusConflict, schema.Acked{Acked: len(p.Events) - len(conflicts), Conflicts: conflicts})
 		return nil
 	}
-	p.reply = append(strconv.AppendInt(append(p.reply[:0], `{"acked":`...), int64(len(p.events)), 10), "}\n"...)
+	reply := append(strconv.AppendInt(append(make([]byte, 0, 24), `{"acked":`...), int64(len(p.Events)), 10), "}\n"...)
 	w.Header()["Content-Type"] = jsonType
-	_, _ = w.Write(p.reply) // the sender may have gone
+	_, _ = w.Write(reply) // the sender may have gone
 	return nil
-}
-
-func (s *Server) recycle(p *post) {
-	if p.body != nil {
-		p.body.free()
-	}
-	s.budget.release(&p.share)
-	if cap(p.events) > pooledEvents {
-		return
-	}
-	clear(p.events)
-	p.parser.Reset()
-	p.body, p.events, p.lines, p.results = nil, p.events[:0], p.lines[:0], p.results[:0]
-	posts.Put(p)
 }

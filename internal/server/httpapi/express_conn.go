@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/server/ingest"
 	"rove.example/rove/internal/sys/poll"
 )
 
@@ -37,7 +38,7 @@ type expressConn struct {
 	deadline time.Time // of the stage
 	timer    *time.Timer
 	request  *http.Request
-	body     *buffer // while it is being received
+	body     *ingest.Buffer // while it is being received
 	filled   int
 	paused   bool // until the answer is sent
 	last     bool // the server is closing, so this request is the last
@@ -55,7 +56,7 @@ func (c *expressConn) enter(stage expressStage, limit time.Duration) {
 // begin takes up a request whose body comes next.
 func (c *expressConn) begin(r *http.Request) {
 	r.Body = http.NoBody
-	c.request, c.body, c.filled = r, newBuffer(int(r.ContentLength)), 0
+	c.request, c.body, c.filled = r, ingest.NewBuffer(int(r.ContentLength)), 0
 	c.enter(receiving, bodyTimeout)
 }
 
@@ -64,11 +65,11 @@ func (c *expressConn) Data(unused []byte) (used int, err error) {
 	c.conn.Ration(expressHeadBytes + expressBodyBytes)
 	for more := true; more && used < len(unused); {
 		var n int
-		var body *buffer
+		var body *ingest.Buffer
 		n, body, err = c.read(unused[used:])
 		if used, more = used+n, body != nil; more {
-			c.post(body.bytes)
-			body.free()
+			c.post(body.Bytes)
+			body.Free()
 		}
 	}
 	if errors.Is(err, errEarly) {
@@ -79,7 +80,7 @@ func (c *expressConn) Data(unused []byte) (used int, err error) {
 }
 
 // read takes what it can of the next request, and returns its body once that is whole.
-func (c *expressConn) read(data []byte) (used int, body *buffer, err error) {
+func (c *expressConn) read(data []byte) (used int, body *ingest.Buffer, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch c.stage {
@@ -89,7 +90,7 @@ func (c *expressConn) read(data []byte) (used int, body *buffer, err error) {
 			return used, nil, nil
 		}
 		r, headBytes := c.lane.readHead(data[used:])
-		if r == nil || c.conn.Unsent() >= unsentLimit {
+		if r == nil || c.conn.Unsent() >= ingest.UnsentLimit {
 			return len(data), nil, c.release(data[used:])
 		}
 		used, r.RemoteAddr = used+headBytes, c.from
@@ -99,8 +100,8 @@ func (c *expressConn) read(data []byte) (used int, body *buffer, err error) {
 		c.paused = true
 		return 0, nil, errEarly
 	}
-	n := copy(c.body.bytes[c.filled:], data[used:])
-	if c.filled += n; c.filled == len(c.body.bytes) {
+	n := copy(c.body.Bytes[c.filled:], data[used:])
+	if c.filled += n; c.filled == len(c.body.Bytes) {
 		body, c.body = c.body, nil
 		c.enter(checking, answerTimeout)
 	}
@@ -120,12 +121,12 @@ func (c *expressConn) release(unused []byte) error {
 // post submits a body. One that is bad, or has to wait for anything, makes a detour through postEvents.
 func (c *expressConn) post(body []byte) {
 	s := c.lane.server
-	p := s.newPost()
+	p := s.ingest.NewBody()
 	if standing := s.backend.Standing(); standing.Ready && s.prepareAtOnce(standing, p, body) {
-		s.submit(standing, p.events, expressSink{p, c})
+		s.submit(standing, p.Events, expressSink{p, c})
 		return
 	}
-	s.recycle(p)
+	p.Recycle()
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -145,33 +146,34 @@ func (c *expressConn) post(body []byte) {
 }
 
 // prepareAtOnce is prepare for a body that is all here. It reports whether the events may be submitted.
-func (s *Server) prepareAtOnce(standing *Standing, p *post, body []byte) bool {
-	if !s.grow(s.ctx, p, len(body), 0) {
+func (s *Server) prepareAtOnce(standing *Standing, p *ingest.Body, body []byte) bool {
+	text, ok := p.Grow(s.ctx, len(body), 0)
+	if !ok {
 		return false
 	}
-	copy(p.body.bytes, body)
-	return p.takeIn(s.ctx, 0) == nil && len(p.events) > 0 && firstUnknown(standing, p.events) < 0
+	copy(text, body)
+	return p.TakeIn(s.ctx, 0) == nil && len(p.Events) > 0 && firstUnknown(standing, p.Events) < 0
 }
 
 // expressSink is a post that nobody waits for.
 type expressSink struct {
-	*post
+	*ingest.Body
 	to *expressConn
 }
 
 // Done answers the request after the last event.
 func (e expressSink) Done(index int, result request.Result) {
-	e.post.Done(index, result)
+	e.Body.Done(index, result)
 	select {
-	case <-e.answered:
-		e.to.acknowledge(e.post)
+	case <-e.Answered():
+		e.to.acknowledge(e.Body)
 	default:
 	}
 }
 
-func (c *expressConn) acknowledge(p *post) {
+func (c *expressConn) acknowledge(p *ingest.Body) {
 	s := c.lane.server
-	defer s.recycle(p)
+	defer p.Recycle()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.stage != checking {
@@ -213,14 +215,14 @@ func (c *expressConn) close() {
 	c.conn.Close(nil)
 }
 
-// finishUp closes an idle connection, and gives any other lingerTime for its answer.
+// finishUp closes an idle connection, and gives any other ingest.LingerTime for its answer.
 func (c *expressConn) finishUp() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.last = true; c.stage == idle {
 		c.close()
 	} else if c.stage != over {
-		c.enter(c.stage, lingerTime)
+		c.enter(c.stage, ingest.LingerTime)
 	}
 }
 

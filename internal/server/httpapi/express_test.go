@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"rove.example/rove/internal/server/ingest"
 )
 
 var listens = map[string]func(*httptest.Server){"plain": (*httptest.Server).Start, "TLS": (*httptest.Server).StartTLS}
@@ -303,11 +305,13 @@ func (c *caller) laneIsBusy() (busy bool) {
 func TestExpressLaneRefusesWhileTheCoreIsBehind(t *testing.T) {
 	c := startExpress(t, listens["plain"], time.Minute)
 	c.join()
-	var queued share
-	c.server.budget.ask(claim{share: &queued, lane: c.server.budget.laneFor(1), events: firstAllowance})
+	queued := c.server.ingest.NewBody()
+	text, _ := queued.Grow(t.Context(), ingest.FirstAllowance, 0)
+	copy(text, strings.Repeat("\n", len(text)))
+	c.must(queued.TakeIn(t.Context(), 0))
 	c.write(rawPost(line("P", "paid")))
 	c.contains(c.answer(), "429", "Retry-After")
-	c.server.budget.release(&queued)
+	queued.Recycle()
 	c.join()
 }
 
@@ -318,5 +322,5 @@ func TestExpressLaneReturnsTheRoomOfASenderThatLeaves(t *testing.T) {
 	c.eventually("the body is in", func() bool { return c.waiting() == 1 })
 	c.must(c.conn.Close())
 	c.release()
-	c.eventually("the room is returned", func() bool { return c.server.budget.inUse() == 0 })
+	c.eventually("the room is returned", func() bool { return c.server.ingest.Load().Bytes == 0 })
 }

@@ -17,6 +17,7 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/host"
+	"rove.example/rove/internal/server/ingest"
 )
 
 // fake is a Backend that answers an event by its type: "conflict", "retry",
@@ -81,7 +82,7 @@ func (f *fake) Submit(batch request.Batch) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if !f.behind {
-		batch.Sink.(host.Pacer).Started(firstAllowance)
+		batch.Sink.(host.Pacer).Started(ingest.FirstAllowance)
 	}
 	for i := range batch.Events {
 		e := &batch.Events[i]

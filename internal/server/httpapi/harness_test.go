@@ -62,7 +62,7 @@ func startWith(tb testing.TB, o Options, listen func(*httptest.Server)) *harness
 		h.release()
 		h.server.Close()
 		h.http.Close()
-		h.eventually("the whole budget is returned", func() bool { return h.server.budget.inUse() == 0 })
+		h.eventually("the whole budget is returned", func() bool { return h.server.ingest.Load().Bytes == 0 })
 	})
 	return h
 }

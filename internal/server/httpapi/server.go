@@ -17,6 +17,7 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/server/access"
+	"rove.example/rove/internal/server/ingest"
 	"rove.example/rove/internal/storage/tracelog"
 	"rove.example/rove/internal/sys/fdlimit"
 	"rove.example/rove/internal/sys/poll"
@@ -61,26 +62,24 @@ type Server struct {
 	closing sync.Mutex // orders spawn and Close
 	running sync.WaitGroup
 
-	budget               *budget
-	poller               *poll.Poller
-	stragglers, patients stragglers
-	seen                 *seenTypes
-	drops                dropCounter
-	stats                statsCache
-	metrics              *metrics
+	ingest  *ingest.Server
+	seen    *seenTypes
+	drops   dropCounter
+	stats   statsCache
+	metrics *metrics
 }
 
 // New returns a server, and registers its topics with the backend.
 func New(b Backend, o Options) *Server {
 	s := &Server{
 		backend: b, options: o, log: o.Log, mux: http.NewServeMux(),
-		budget: newBudget(), poller: o.Poller, seen: newSeenTypes(), readerTimeout: time.Minute,
+		seen: newSeenTypes(), readerTimeout: time.Minute,
 	}
 	if s.log == nil {
 		s.log = slog.New(slog.DiscardHandler)
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.stragglers.wait, s.patients.wait = stragglerTime, patientTime
+	s.ingest = ingest.New(s.ctx, streamNode{b, s}, o.Poller, s.log)
 	s.metrics = newMetrics(s)
 	s.addRoutes()
 	b.Handle(statsTopic, s.answerStats)

@@ -15,6 +15,7 @@ import (
 	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/server/ingest"
 )
 
 // sender is the client's end of a stream.
@@ -168,17 +169,17 @@ func TestBurstingStreamIsHeldBackAndOthersAreNot(t *testing.T) {
 	burst, other := h.dial(), h.dial()
 	big := parcel("stall")
 	big.Attrs = []byte(`{"a":"` + strings.Repeat("x", 250<<10) + `"}`)
-	const frames = 2 * budgetBytes / (256 << 10)
+	const frames = 2 * ingest.BudgetBytes / (256 << 10)
 	go func() {
 		for range frames {
 			_, _ = burst.conn.Write(eventsFrame(big)) // expect notices a failure
 		}
 	}()
 	h.eventually("the burst waits for room", func() bool {
-		return h.server.budget.inUse()+(256<<10) > heavyBytes
+		return h.server.ingest.Load().Bytes+(256<<10) > ingest.HeavyBytes
 	})
-	time.Sleep(5 * sliceTime) // without a cap, the window would let more in by now
-	if used := h.server.budget.inUse(); used > budgetBytes {
+	time.Sleep(5 * ingest.SliceTime) // without a cap, the window would let more in by now
+	if used := h.server.ingest.Load().Bytes; used > ingest.BudgetBytes {
 		t.Errorf("%d bytes are held", used)
 	}
 	other.write(eventsFrame(parcel("paid")))

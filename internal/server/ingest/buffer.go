@@ -1,4 +1,4 @@
-package httpapi
+package ingest
 
 import (
 	"math/bits"
@@ -7,8 +7,8 @@ import (
 	"rove.example/rove/internal/model/event"
 )
 
-// buffer is pooled memory whose capacity is a power of two.
-type buffer struct{ bytes []byte }
+// Buffer is pooled memory whose capacity is a power of two.
+type Buffer struct{ Bytes []byte }
 
 const (
 	smallestBuffer = 1 << 10
@@ -19,19 +19,21 @@ const (
 // buffers has a pool for each capacity, by the number of bits in it.
 var buffers = make([]sync.Pool, bits.Len(event.MaxBodyBytes)+1)
 
-// capacityFor is the capacity of the buffer that newBuffer(size) returns.
+// capacityFor is the capacity of the buffer that NewBuffer(size) returns.
 func capacityFor(size int) int { return 1 << bits.Len(uint(max(size, smallestBuffer)-1)) }
 
 func classOf(capacity int) int { return bits.Len(uint(capacity)) }
 
-func newBuffer(size int) *buffer {
+// NewBuffer returns one of the size, with any contents.
+func NewBuffer(size int) *Buffer {
 	capacity := capacityFor(size)
-	b, _ := buffers[classOf(capacity)].Get().(*buffer)
+	b, _ := buffers[classOf(capacity)].Get().(*Buffer)
 	if b == nil {
-		b = &buffer{make([]byte, capacity)}
+		b = &Buffer{make([]byte, capacity)}
 	}
-	b.bytes = b.bytes[:size]
+	b.Bytes = b.Bytes[:size]
 	return b
 }
 
-func (b *buffer) free() { buffers[classOf(cap(b.bytes))].Put(b) }
+// Free gives it back.
+func (b *Buffer) Free() { buffers[classOf(cap(b.Bytes))].Put(b) }

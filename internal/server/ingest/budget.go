@@ -1,4 +1,4 @@
-package httpapi
+package ingest
 
 import (
 	"context"
@@ -8,21 +8,19 @@ import (
 )
 
 const (
-	// budgetBytes bounds the memory of events that were read and not yet answered.
-	budgetBytes = 24 << 20
-	// lightBytes is the most that a sender may hold and still count as light.
-	// Light senders queue apart, and the budget past heavyBytes is kept for them.
-	lightBytes = 128 << 10
-	heavyBytes = budgetBytes / 4 * 3
-	// Heavy senders together may have windowBytes unanswered from each sliceTime, which
+	// BudgetBytes bounds the memory of events that were read and not yet answered.
+	BudgetBytes = 24 << 20
+	// LightBytes is the most that a sender may hold and still count as light.
+	// Light senders queue apart, and the budget past HeavyBytes is kept for them.
+	LightBytes = 128 << 10
+	HeavyBytes = BudgetBytes / 4 * 3
+	// Heavy senders together may have windowBytes unanswered from each SliceTime, which
 	// keeps the core's queue short for everyone. Older bytes don't count: they
 	// wait for a stalled shard, and must not hold up other keys.
 	windowBytes = 4 << 20
-	sliceTime   = 100 * time.Millisecond
+	SliceTime   = 100 * time.Millisecond
 	// eventOverhead is about what an unanswered event takes beside its bytes.
 	eventOverhead = 192
-	// bodyTimeout bounds how long a slow sender can hold a share of the budget.
-	bodyTimeout = 10 * time.Second
 )
 
 // budget decides when a body or a frame may be taken in. It needs room in memory, and a turn at the core,
@@ -73,14 +71,14 @@ func (c *claim) queue() *[]*claim {
 }
 
 func newBudget() *budget {
-	b := &budget{allowance: firstAllowance}
+	b := &budget{allowance: FirstAllowance}
 	b.nextSlice = time.AfterFunc(time.Hour, func() { b.release(&share{}) })
 	return b
 }
 
 // laneFor returns the lane of a sender that would hold so many bytes.
 func (b *budget) laneFor(bytes int) *lane {
-	if bytes > lightBytes {
+	if bytes > LightBytes {
 		return &b.heavy
 	}
 	return &b.light
@@ -145,14 +143,14 @@ func (b *budget) take(c *claim) bool {
 
 func (b *budget) takeRoom(c *claim) bool {
 	heavy := c.lane == &b.heavy
-	if b.used+c.bytes > budgetBytes || heavy && b.used+c.bytes > heavyBytes {
+	if b.used+c.bytes > BudgetBytes || heavy && b.used+c.bytes > HeavyBytes {
 		return false
 	}
 	if s := c.share; heavy {
-		if age := time.Since(b.sliceStart); age >= sliceTime {
+		if age := time.Since(b.sliceStart); age >= SliceTime {
 			b.sliceStart, b.inWindow = time.Now(), 0
 		} else if b.inWindow >= windowBytes {
-			b.nextSlice.Reset(sliceTime - age)
+			b.nextSlice.Reset(SliceTime - age)
 			return false
 		}
 		if !s.sliceStart.Equal(b.sliceStart) {
@@ -192,17 +190,4 @@ func (b *budget) grant(queue []*claim) []*claim {
 		queue[0].granted()
 	}
 	return queue
-}
-
-func (b *budget) inUse() int {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.used
-}
-
-// crowded reports whether any sender waits for room.
-func (b *budget) crowded() bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return len(b.light.forRoom)+len(b.heavy.forRoom) > 0
 }

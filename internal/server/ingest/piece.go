@@ -1,4 +1,4 @@
-package httpapi
+package ingest
 
 import (
 	"fmt"
@@ -12,8 +12,8 @@ import (
 const (
 	// minRation is how much is read at a time of a stream that has had to wait. The rest stays with its client.
 	minRation = 16 << 10
-	// unsentLimit is how many bytes of answers may wait for a client that does not read, before its frames wait too.
-	unsentLimit = 64 << 10
+	// UnsentLimit is how many bytes of answers may wait for a client that does not read, before its frames wait too.
+	UnsentLimit = 64 << 10
 )
 
 // piece is what a stream takes in at once: some events of an Events frame, or a whole frame of another kind.
@@ -31,32 +31,32 @@ func (p *piece) ration() int {
 }
 
 // Data takes in pieces while they are admitted. It implements poll.Handler.
-func (l *link) Data(unused []byte) (used int, _ error) {
+func (st *Stream) Data(unused []byte) (used int, _ error) {
 	var err error
-	for err == nil && !l.ending {
-		if l.next.kind == 0 {
-			if l.next, err = l.nextPiece(unused[used:]); l.next.kind == 0 {
+	for err == nil && !st.ending {
+		if st.next.kind == 0 {
+			if st.next, err = st.nextPiece(unused[used:]); st.next.kind == 0 {
 				break
 			}
 		}
-		if !l.admit() {
+		if !st.admit() {
 			break
 		}
-		p := l.next
-		l.next, used = piece{}, used+p.header+p.size
-		err = l.server.takeFrame(l, p.kind, l.newFrame(unused[used-p.size:used], p.events))
+		p := st.next
+		st.next, used = piece{}, used+p.header+p.size
+		err = st.server.takeFrame(st, p.kind, st.newFrame(unused[used-p.size:used], p.events))
 	}
 	if err != nil {
-		l.end(err)
-	} else if l.ending {
-		l.conn.Pause()
+		st.end(err)
+	} else if st.ending {
+		st.conn.Pause()
 	}
 	return used, nil
 }
 
 // nextPiece returns the piece that data starts with, or none if too little has arrived.
-func (l *link) nextPiece(data []byte) (piece, error) {
-	p, left := piece{kind: clientproto.Events}, l.left
+func (st *Stream) nextPiece(data []byte) (piece, error) {
+	p, left := piece{kind: clientproto.Events}, st.left
 	if left == 0 {
 		if len(data) < clientproto.HeaderBytes {
 			return piece{}, nil
@@ -68,9 +68,9 @@ func (l *link) nextPiece(data []byte) (piece, error) {
 		p.header, data = clientproto.HeaderBytes, data[clientproto.HeaderBytes:]
 	}
 	if p.kind == clientproto.Events {
-		p.favour = l.takeFavour()
-		p.portion = l.server.budget.portion(p.favour)
-		p.size, p.events = l.wholeEvents(data[:min(left, len(data))], p.portion)
+		p.favour = st.takeFavour()
+		p.portion = st.server.budget.portion(p.favour)
+		p.size, p.events = st.wholeEvents(data[:min(left, len(data))], p.portion)
 	}
 	if p.events == 0 {
 		if len(data) < left {
@@ -78,16 +78,16 @@ func (l *link) nextPiece(data []byte) (piece, error) {
 		}
 		p.size = left // if these are events, they are malformed, and decoding says so
 	}
-	l.left = left - p.size
+	st.left = left - p.size
 	return p, nil
 }
 
 // wholeEvents measures the events that data starts with, up to a limit.
-func (l *link) wholeEvents(data []byte, limit int) (size, events int) {
+func (st *Stream) wholeEvents(data []byte, limit int) (size, events int) {
 	var e event.Event
-	defer clear(l.arena[:]) // it points into data
+	defer clear(st.arena[:]) // it points into data
 	for r := codec.NewReader(data); events < limit && r.Len() > 0; size, events = len(data)-r.Len(), events+1 {
-		if clientproto.ReadEvent(&r, &e, l.arena[:0]); r.Err() != nil {
+		if clientproto.ReadEvent(&r, &e, st.arena[:0]); r.Err() != nil {
 			break
 		}
 	}
@@ -103,59 +103,59 @@ func parseClientHeader(header []byte) (clientproto.Kind, int, error) {
 }
 
 // admit reports whether the next piece has its turn and its room. If not, reading stops until it may have.
-func (l *link) admit() bool {
-	if l.claim != nil { // the budget may be filling l.room
-		l.conn.Pause()
+func (st *Stream) admit() bool {
+	if st.claim != nil { // the budget may be filling st.room
+		st.conn.Pause()
 		return false
 	}
-	switch hasTurn := l.room.unstarted > 0; {
-	case l.room.bytes > 0:
+	switch hasTurn := st.room.unstarted > 0; {
+	case st.room.bytes > 0:
 		return true
-	case !hasTurn && l.conn.Unsent() >= unsentLimit: // with a turn, it would hold up others
-		time.AfterFunc(recheckEvery, l.granted)
-	case l.next.events > 0 && !hasTurn && !l.ask(claim{events: l.next.events, favour: l.next.favour}):
-	case l.ask(claim{bytes: capacityFor(l.next.size)}):
+	case !hasTurn && st.conn.Unsent() >= UnsentLimit: // with a turn, it would hold up others
+		time.AfterFunc(recheckEvery, st.granted)
+	case st.next.events > 0 && !hasTurn && !st.ask(claim{events: st.next.events, favour: st.next.favour}):
+	case st.ask(claim{bytes: capacityFor(st.next.size)}):
 		return true
 	}
-	l.conn.Pause()
+	st.conn.Pause()
 	return false
 }
 
 // ask makes a claim for the next piece, and reports whether it was granted at once.
-func (l *link) ask(c claim) bool {
-	l.mu.Lock()
-	held := l.held
-	l.mu.Unlock()
-	c.share, c.lane, c.granted = &l.room, l.server.budget.laneFor(held+capacityFor(l.next.size)), l.granted
-	if l.claim = l.server.budget.ask(c); l.claim != nil {
-		l.setRation(l.next.ration())
+func (st *Stream) ask(c claim) bool {
+	st.mu.Lock()
+	held := st.held
+	st.mu.Unlock()
+	c.share, c.lane, c.granted = &st.room, st.server.budget.laneFor(held+capacityFor(st.next.size)), st.granted
+	if st.claim = st.server.budget.ask(c); st.claim != nil {
+		st.setRation(st.next.ration())
 	} else if c.events > 0 {
-		l.setRation(2 * l.ration)
+		st.setRation(2 * st.ration)
 	}
-	return l.claim == nil
+	return st.claim == nil
 }
 
-func (l *link) setRation(bytes int) { l.ration = l.conn.Ration(bytes) }
+func (st *Stream) setRation(bytes int) { st.ration = st.conn.Ration(bytes) }
 
 // stopWaiting gives back what was claimed for the next piece.
-func (l *link) stopWaiting() {
-	if l.claim != nil {
-		l.server.budget.withdraw(l.claim)
+func (st *Stream) stopWaiting() {
+	if st.claim != nil {
+		st.server.budget.withdraw(st.claim)
 	}
-	l.server.budget.release(&l.room)
+	st.server.budget.release(&st.room)
 }
 
-func (l *link) grantFavour(favour int) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.favour = max(l.favour, favour)
+func (st *Stream) grantFavour(favour int) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	st.favour = max(st.favour, favour)
 }
 
 // takeFavour returns the favour for one piece. It fades, unless more events turn out to be late.
-func (l *link) takeFavour() int {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	favour := l.favour
-	l.favour = favour * 15 / 16
+func (st *Stream) takeFavour() int {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	favour := st.favour
+	st.favour = favour * 15 / 16
 	return favour
 }

@@ -1,7 +1,7 @@
-package httpapi
+package ingest
 
-// firstAllowance holds until the core has said how many events may wait for it.
-const firstAllowance = 1024
+// FirstAllowance holds until the core has said how many events may wait for it.
+const FirstAllowance = 1024
 
 // portion is the most events that a stream may bring in one turn. The more senders wait, the fewer
 // it is, so that every client hears from the node often, and none gives up and sends it all again.

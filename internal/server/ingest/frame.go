@@ -1,0 +1,177 @@
+package ingest
+
+import (
+	"fmt"
+	"sync"
+
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/dropfilter"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
+)
+
+// frame is one piece from a client, held until all its items are answered.
+type frame struct {
+	payload    []byte
+	share      share
+	batch      clientproto.Batch
+	items      []uint64 // the item number of each submitted event
+	unanswered int      // guarded by Stream.mu
+}
+
+// frameSink is a frame's request.Sink. It names the stream itself, since the frame may be in use again by the time of Flush.
+type frameSink struct {
+	stream *Stream
+	frame  *frame
+}
+
+// Done passes an event's result to the stream.
+func (s frameSink) Done(index int, result request.Result) {
+	s.stream.answer(s.frame, s.frame.items[index], clientproto.Result(result), "")
+}
+
+// Started implements host.Pacer.
+func (s frameSink) Started(allowance int) { s.stream.server.budget.started(&s.frame.share, allowance) }
+
+// Behind implements host.Laggard.
+func (s frameSink) Behind(weight int) { s.stream.grantFavour(weight - 1) }
+
+// Patient implements host.Patient.
+func (s frameSink) Patient() bool {
+	s.stream.mu.Lock()
+	defer s.stream.mu.Unlock()
+	return s.stream.patient
+}
+
+// Flush has the answers written.
+func (s frameSink) Flush() { s.stream.flush() }
+
+// frames has a pool for each capacity of payload, so that a frame's lists are about as long as it needs.
+var frames = make([]sync.Pool, len(buffers))
+
+// newFrame copies the payload of so many events into the room that admit found.
+func (st *Stream) newFrame(payload []byte, events int) *frame {
+	capacity := capacityFor(len(payload))
+	f, _ := frames[classOf(capacity)].Get().(*frame)
+	if f == nil {
+		f = &frame{payload: make([]byte, 0, capacity)}
+	}
+	f.payload, f.share, st.room = append(f.payload[:0], payload...), st.room, share{}
+	if cap(f.items) < events {
+		room := events + events/2
+		f.batch.Events, f.items = make([]event.Event, 0, room), make([]uint64, 0, room)
+	}
+	return f
+}
+
+func (s *Server) recycleFrame(f *frame) {
+	s.budget.release(&f.share)
+	if len(f.batch.Events) <= pooledEvents {
+		f.batch.Events, f.items = f.batch.Events[:0], f.items[:0] // they point only into the frame itself
+		frames[classOf(cap(f.payload))].Put(f)
+	}
+}
+
+func (s *Server) takeFrame(st *Stream, kind clientproto.Kind, f *frame) error {
+	switch kind {
+	case clientproto.Filter, clientproto.FirstFilter:
+		entity, filter, err := clientproto.ReadFilter(kind, f.payload)
+		if err != nil {
+			s.recycleFrame(f)
+			return err
+		}
+		go s.takeFilter(st, f, st.hold(f, 1), entity, filter)
+		return nil
+	case clientproto.Patience:
+		defer s.recycleFrame(f)
+		patient, err := clientproto.ReadNumber(f.payload)
+		st.setPatient(patient != 0)
+		return err
+	case clientproto.Drops:
+		defer s.recycleFrame(f)
+		count, err := clientproto.ReadNumber(f.payload)
+		if err != nil {
+			return fmt.Errorf("reading a count of drops: %w", err)
+		}
+		s.node.CountDrops(count)
+		st.ackNext()
+		return nil
+	}
+	if err := f.batch.Decode(f.payload); err != nil || len(f.batch.Events) == 0 {
+		s.recycleFrame(f)
+		return err
+	}
+	set, err := s.node.Rules()
+	s.takeEvents(set, err == nil, st, f)
+	return err // the client moves to another node at once
+}
+
+func (s *Server) takeFilter(st *Stream, f *frame, item uint64, entity string, filter dropfilter.Filter) {
+	result := clientproto.Acked
+	if err := s.node.AddDropFilter(s.ctx, entity, filter); err != nil {
+		result = clientproto.Retry
+	}
+	st.answer(f, item, result, "")
+	st.flush()
+}
+
+// doubt is an event whose entity has no rules, as far as this node knows.
+type doubt struct {
+	item   uint64
+	entity string
+}
+
+// takeEvents submits a frame's good events and answers the others, so that none waits for another.
+// Once the last of them is answered, the frame is gone.
+func (s *Server) takeEvents(set *rules.Set, ready bool, st *Stream, f *frame) {
+	events := f.batch.Events
+	s.budget.charge(&f.share, len(events)*eventOverhead)
+	first := st.hold(f, len(events))
+
+	var doubts []doubt
+	var known string // an entity that has rules
+	good := 0
+	for i := range events {
+		e, item := &events[i], first+uint64(i)
+		switch err := e.Seal(); {
+		case err != nil:
+			st.answer(f, item, clientproto.Refused, err.Error())
+		case !ready:
+			st.answer(f, item, clientproto.Retry, "")
+		case e.Entity != known && set.Entity(e.Entity) == nil:
+			doubts = append(doubts, doubt{item, e.Entity})
+		default:
+			known, f.items = e.Entity, append(f.items, item)
+			if good != i {
+				events[good] = *e
+			}
+			good++
+		}
+	}
+	if good > 0 {
+		s.node.Submit(request.Batch{Events: events[:good], Sink: frameSink{st, f}})
+	}
+	if len(doubts) > 0 {
+		if good == 0 {
+			s.budget.pass(&f.share)
+		}
+		go s.settle(st, f, doubts)
+	}
+	if good < len(events) {
+		st.flush()
+	}
+}
+
+// settle refuses the events whose entity surely has no rules. The client sends the others again.
+func (s *Server) settle(st *Stream, f *frame, doubts []doubt) {
+	set, err := s.node.ConfirmedRules(s.ctx)
+	for _, d := range doubts {
+		if err == nil && set.Entity(d.entity) == nil {
+			st.answer(f, d.item, clientproto.Refused, NoRules(d.entity).Error())
+		} else {
+			st.answer(f, d.item, clientproto.Retry, "")
+		}
+	}
+	st.flush()
+}

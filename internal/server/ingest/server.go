@@ -1,0 +1,84 @@
+// Package ingest takes events in: it serves the client libraries' binary streams, parses
+// posted bodies, and decides when each sender has room and a turn. It knows nothing of HTTP.
+package ingest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/dropfilter"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/sys/poll"
+)
+
+// ErrStopping ends the streams of a node that is stopping.
+var ErrStopping = errors.New("the node is stopping")
+
+// NoRules is the cause with which an event of an unknown entity is refused.
+func NoRules(entity string) error {
+	return fmt.Errorf("there are no rules for the entity %.100q", entity)
+}
+
+// Node is where streams' events go. All methods are safe for concurrent use.
+type Node interface {
+	// Rules returns at once with the newest rules that the node has, or with why it takes no events.
+	Rules() (*rules.Set, error)
+	// ConfirmedRules is Rules once it reflects every change made before the call.
+	ConfirmedRules(ctx context.Context) (*rules.Set, error)
+	// Submit takes valid events, and returns at once.
+	Submit(batch request.Batch)
+	// Hurry says that a sink has stopped being patient, with events unanswered.
+	Hurry()
+	// AddDropFilter marks every monitor of an entity that the filter claims, and returns once that is durable.
+	AddDropFilter(ctx context.Context, entity string, filter dropfilter.Filter) error
+	// CountDrops adds to the events that senders say they dropped.
+	CountDrops(count uint64)
+}
+
+// Server has one budget for all of a node's streams and bodies.
+type Server struct {
+	ctx    context.Context // bounds the calls to the node
+	node   Node
+	poller *poll.Poller
+	log    *slog.Logger
+
+	budget               *budget
+	stragglers, patients stragglers
+}
+
+// New returns a server whose streams the poller reads.
+func New(ctx context.Context, node Node, poller *poll.Poller, log *slog.Logger) *Server {
+	return &Server{
+		ctx: ctx, node: node, poller: poller, log: log, budget: newBudget(),
+		stragglers: stragglers{wait: stragglerTime}, patients: stragglers{wait: patientTime},
+	}
+}
+
+// Serve takes over a connection whose greeting is done, and of which some bytes may have been read already.
+func (s *Server) Serve(conn net.Conn, alreadyRead []byte) (*Stream, error) {
+	adopted, err := s.poller.Adopt(conn)
+	if err != nil {
+		return nil, err
+	}
+	stream := newStream(s, adopted)
+	adopted.Serve(stream, alreadyRead)
+	return stream, nil
+}
+
+// Load is how full a Server is.
+type Load struct {
+	Bytes            int // of events that are not yet answered
+	ForRoom, ForTurn int // senders that wait
+}
+
+// Load returns the present load.
+func (s *Server) Load() Load {
+	b := s.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return Load{Bytes: b.used, ForRoom: len(b.light.forRoom) + len(b.heavy.forRoom), ForTurn: len(b.light.forTurn) + len(b.heavy.forTurn)}
+}

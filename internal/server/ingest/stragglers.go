@@ -1,0 +1,58 @@
+package ingest
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// stragglerTime bounds how long an answer waits for the rest of its frame.
+	stragglerTime = 20 * time.Millisecond
+	// patientTime is how long answers gather for a client that is not waiting for them.
+	patientTime = 100 * time.Millisecond
+)
+
+// stragglers is streams whose answers are written after a fixed wait, in the order that they came.
+type stragglers struct {
+	wait    time.Duration
+	mu      sync.Mutex
+	streams []straggler
+}
+
+type straggler struct {
+	stream *Stream
+	due    time.Time
+}
+
+func (s *stragglers) add(st *Stream) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.streams = append(s.streams, straggler{st, time.Now().Add(s.wait)})
+	if len(s.streams) == 1 {
+		time.AfterFunc(s.wait, s.flush)
+	}
+}
+
+// flush writes for the streams that are due. It runs at most four times in a wait, since each run wakes several threads.
+func (s *stragglers) flush() {
+	now := time.Now()
+	s.mu.Lock()
+	n := 0
+	for n < len(s.streams) && !s.streams[n].due.After(now) {
+		n++
+	}
+	due := s.streams[:n]
+	s.streams = s.streams[n:]
+	if len(s.streams) > 0 {
+		time.AfterFunc(max(s.wait/4, s.streams[0].due.Sub(now)), s.flush)
+	}
+	s.mu.Unlock()
+	for _, entry := range due {
+		st := entry.stream
+		st.mu.Lock()
+		st.due, st.waitingIn = true, nil
+		st.mu.Unlock()
+		st.flush()
+	}
+	clear(due)
+}

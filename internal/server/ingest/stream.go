@@ -1,0 +1,174 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/sys/poll"
+)
+
+const (
+	// recheckEvery is how often a stream that waits for its client, or for its last answers, looks again.
+	recheckEvery = 5 * time.Millisecond
+	// LingerTime is how long a stream that is ending waits for its last answers.
+	LingerTime = time.Second
+)
+
+// Stream is the node's end of one client's stream. The poller reads it, and answers come from any goroutine.
+type Stream struct {
+	server *Server
+	conn   *poll.Conn
+	open   context.Context // ends when the stream is closed
+	closed context.CancelFunc
+
+	// These belong to the poller's goroutine.
+	nextItem uint64
+	left     int    // the bytes of an Events frame that have not been taken yet
+	next     piece  // what is being admitted
+	room     share  // for that
+	claim    *claim // waits for its turn, or its room
+	ration   int
+	arena    [4]event.ID // for measuring events
+	granted  func()
+	ending   bool
+
+	mu        sync.Mutex
+	held      int // the cost of its unanswered frames
+	favour    int // how many portions it gets beyond one, since its client is behind others
+	answers   clientproto.AnswerWriter
+	out       []byte
+	due       bool        // a frame is fully answered
+	patient   bool        // answers are never due before their time
+	waitingIn *stragglers // the queue that will have its answers written, or nil
+}
+
+func newStream(s *Server, conn *poll.Conn) *Stream {
+	st := &Stream{server: s, conn: conn}
+	st.open, st.closed = context.WithCancel(context.Background())
+	st.setRation(minRation)
+	resume := func() {
+		st.claim = nil
+		st.conn.Resume()
+	}
+	st.granted = func() { s.poller.Post(resume) }
+	return st
+}
+
+// hold counts a frame as held until its items are answered, and returns the first one's number.
+func (st *Stream) hold(f *frame, items int) uint64 {
+	st.mu.Lock()
+	f.unanswered = items
+	st.held += f.share.bytes
+	st.mu.Unlock()
+	st.nextItem += uint64(items)
+	return st.nextItem - uint64(items)
+}
+
+// answer records one item's result, and recycles its frame after the last. It never blocks.
+func (st *Stream) answer(f *frame, item uint64, result clientproto.Result, cause string) {
+	st.mu.Lock()
+	st.answers.Add(item, result, cause)
+	f.unanswered--
+	finished := f.unanswered == 0
+	if finished {
+		st.held, st.due = st.held-f.share.bytes, !st.patient
+	}
+	queue := &st.server.stragglers
+	if st.patient {
+		queue = &st.server.patients
+	}
+	if !st.due && st.waitingIn != queue {
+		st.waitingIn = queue
+		queue.add(st)
+	}
+	st.mu.Unlock()
+	if finished {
+		st.server.recycleFrame(f)
+	}
+}
+
+// setPatient says whether answers may gather. If not, those that have are written.
+func (st *Stream) setPatient(patient bool) {
+	st.mu.Lock()
+	hurry := st.patient && !patient && st.held > 0
+	st.patient, st.due = patient, st.due || !patient
+	st.mu.Unlock()
+	st.flush()
+	if hurry {
+		st.server.node.Hurry()
+	}
+}
+
+// ackNext acknowledges the next item at once.
+func (st *Stream) ackNext() {
+	st.mu.Lock()
+	st.answers.Add(st.nextItem, clientproto.Acked, "")
+	st.due = true
+	st.mu.Unlock()
+	st.nextItem++
+	st.flush()
+}
+
+// flush writes the answers so far if a frame is finished, so that most frames cost one write.
+func (st *Stream) flush() {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.due && !st.answers.Empty() {
+		st.out = st.answers.Take(st.out)
+		st.conn.Write(nil, st.out)
+	}
+	st.due = false
+}
+
+// Open ends when the stream is closed.
+func (st *Stream) Open() context.Context { return st.open }
+
+// End closes the stream after its last answers and the cause, and returns when that is done.
+func (st *Stream) End(cause error) {
+	if st.open.Err() == nil {
+		st.server.poller.Post(func() { st.end(cause) })
+	}
+	<-st.open.Done()
+}
+
+// Abort closes the stream at once.
+func (st *Stream) Abort(cause error) { st.conn.Close(cause) }
+
+// end stops reading, and closes the stream after its last answers and the cause. It runs on the poller's goroutine.
+func (st *Stream) end(cause error) {
+	if st.ending {
+		return
+	}
+	st.ending = true
+	st.conn.Pause()
+	st.stopWaiting()
+	go func() {
+		for limit := time.Now().Add(LingerTime); st.holding() && time.Now().Before(limit); {
+			time.Sleep(recheckEvery)
+		}
+		st.mu.Lock()
+		defer st.mu.Unlock()
+		st.conn.Write(st.answers.Take(nil), clientproto.AppendFrame(nil, clientproto.Goodbye, []byte(cause.Error())))
+		st.conn.Close(cause)
+	}()
+}
+
+func (st *Stream) holding() bool {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	return st.held > 0 || st.conn.Unsent() > 0
+}
+
+// Closed implements poll.Handler.
+func (st *Stream) Closed(cause error) {
+	if !errors.Is(cause, io.EOF) && !errors.Is(cause, ErrStopping) {
+		st.server.log.Debug("stream ended", "error", cause)
+	}
+	st.stopWaiting()
+	st.closed()
+}
