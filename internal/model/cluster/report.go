@@ -24,4 +24,5 @@ type Report struct {
 	Epoch uint64     `proto:"3"`
 	Node  NodeID     `proto:"4"`
 	Has   Level      `proto:"5"`
+	End   uint64     `proto:"9"` // for Newest: the last index of Node's log
 }

@@ -9,8 +9,9 @@ const Format = 2
 // Settings is the part of a view that is small and seldom changes. A change carries it whole.
 type Settings struct {
 	// Format is that of the newest program that has led the cluster.
-	Format   uint64   `proto:"1"`
-	Timeouts Timeouts `proto:"2"`
+	Format    uint64    `proto:"1"`
+	Timeouts  Timeouts  `proto:"2"`
+	Histories []History `proto:"8"`
 }
 
 // Timeouts are the values of --pending-timeout, --retain and --retain-idle.

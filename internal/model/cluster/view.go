@@ -103,6 +103,8 @@ type Shard struct {
 	// Resets counts the Force rounds that ended, and ResetAt is the cluster time of the last.
 	Resets  uint64        `proto:"6"`
 	ResetAt time.Duration `proto:"7"`
+	// History is the number of the history that the log is in.
+	History uint64 `proto:"12"`
 }
 
 // Home is the shard's first member, or 0.

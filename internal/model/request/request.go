@@ -13,7 +13,7 @@ import (
 var (
 	ErrUnavailable = errors.New("part of the cluster is not answering")
 	ErrNotFound    = errors.New("no such monitor")
-	ErrGone        = errors.New("the cursor is older than the verdicts that are kept")
+	ErrGone        = errors.New("the cursor would skip verdicts")
 	ErrBadCursor   = errors.New("the cursor is not from this cluster")
 )
 

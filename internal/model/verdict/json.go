@@ -6,12 +6,15 @@ import (
 	"encoding/json"
 	"errors"
 	"strconv"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/event"
 )
+
+const timeLayout = "2006-01-02T15:04:05.000Z"
 
 // ID is 32 hex digits that depend only on the rule, entity, key and trigger.
 func (v *Verdict) ID() string {
@@ -48,6 +51,12 @@ func AppendJSON(b []byte, v *Verdict) []byte {
 	b = append(append(b, `,"outcome":"`...), v.Outcome.String()...)
 	b = event.AppendString(append(b, `","reason":`...), v.ReasonCode())
 	b = event.AppendString(append(b, `,"message":`...), v.Message)
+	if v.RulesVersion != 0 {
+		b = strconv.AppendUint(append(b, `,"rules_version":`...), v.RulesVersion, 10)
+	}
+	if v.UnixMilli != 0 {
+		b = append(time.UnixMilli(v.UnixMilli).UTC().AppendFormat(append(b, `,"time":"`...), timeLayout), '"')
+	}
 	return append(b, '}')
 }
 
@@ -61,6 +70,8 @@ func (v *Verdict) UnmarshalJSON(data []byte) error {
 		Trigger                    event.ID
 		Outcome                    *Outcome
 		Reason                     *string
+		RulesVersion               uint64 `json:"rules_version"`
+		Time                       time.Time
 	}
 	if err := json.Unmarshal(data, &in); err != nil {
 		return err
@@ -70,7 +81,10 @@ func (v *Verdict) UnmarshalJSON(data []byte) error {
 	}
 	*v = Verdict{
 		Entity: in.Entity, Key: in.Key, Instance: Instance{Rule: in.Rule, Trigger: in.Trigger},
-		Outcome: *in.Outcome, Message: in.Message,
+		Outcome: *in.Outcome, Message: in.Message, RulesVersion: in.RulesVersion,
+	}
+	if !in.Time.IsZero() {
+		v.UnixMilli = in.Time.UnixMilli()
 	}
 	if in.Reason != nil {
 		v.SetReasonCode(*in.Reason)

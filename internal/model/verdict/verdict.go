@@ -17,6 +17,9 @@ const (
 	Inconclusive
 )
 
+// NumOutcomes is how many outcomes there are.
+const NumOutcomes = int(Inconclusive) + 1
+
 // Outcomes is a set of outcomes.
 type Outcomes uint8
 
@@ -63,6 +66,10 @@ type Verdict struct {
 	Outcome Outcome
 	Reason  Reason
 	Message string
+	// RulesVersion is the version that the monitor was born under, and UnixMilli the time on its home's clock when
+	// the verdict was committed. Only a cluster sets them, and it did not in format 1.
+	RulesVersion uint64
+	UnixMilli    int64
 
 	unknownReason string // the code, if Reason is Unknown
 }

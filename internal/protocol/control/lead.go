@@ -41,6 +41,7 @@ type leader struct {
 	proposed []request // in the proposal under way
 	reads    []read
 	round    uint64
+	history  uint64 // the ID of the last one that this leader began
 
 	urgent, changed bool // the next state should be worked out now, or soon
 	planned         time.Duration
@@ -169,6 +170,7 @@ func (l *leader) propose(mark consensus.Mark) {
 	for _, r := range l.requests {
 		serve(next, r, now)
 	}
+	l.updateHistories(&old.View, &next.View, now)
 	l.planner.Plan(&next.View, now, l.now-l.lastDeath >= rebalanceHold)
 	add, remove := l.updateVoters(next)
 	l.retireNodes(next)
@@ -209,6 +211,6 @@ func serve(s *state.State, r request, now time.Duration) {
 		s.AddSeen(s.Unseen(r.Names))
 	case opForce:
 		placement.Force(&s.View)
-	case opConfirm, opRefounded, ops:
+	case opConfirm, opRefounded, opRestored, ops:
 	}
 }

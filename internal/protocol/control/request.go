@@ -21,6 +21,7 @@ const (
 	opSeen
 	opForce
 	opRefounded // changes nothing: it only waits for the new group's first commit
+	opRestored
 	ops
 )
 

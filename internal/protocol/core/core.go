@@ -47,6 +47,10 @@ type Config struct {
 	Compile func(text []byte) (*rules.Set, error)
 	// Aside calls work on another goroutine, and then done in a later turn. Unless it is set, rules compile in place.
 	Aside func(work, done func())
+	// Wall is the clock by which verdicts are dated for display. Unless it is set, they get cluster time.
+	Wall func() time.Time
+	// Restored is set if an operator has declared that this disk comes from a backup. It is called once the cluster knows.
+	Restored func()
 	env.Sizes
 }
 
@@ -62,6 +66,7 @@ type Core struct {
 	host    *host.Host
 	shards  *shard.Set
 	calls   *query.Calls
+	restore *restore // nil unless one is still to be declared
 
 	rules        *rules.Set // the newest that are compiled
 	rulesVersion uint64
@@ -85,6 +90,10 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 			})
 		}
 	}
+	c.env.Wall = cfg.Wall
+	if cfg.Wall == nil {
+		c.env.Wall = func() time.Time { return time.Unix(0, 0).Add(c.env.Now) }
+	}
 	c.env.SendingBulk = func(to cluster.NodeID) bool {
 		node := c.env.View.Node(to)
 		return node != nil && cfg.SendingBulk != nil && cfg.SendingBulk(node.Addr)
@@ -102,6 +111,9 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 		Name: cfg.Name, Addr: cfg.Addr, Seeds: cfg.Seeds, Holds: cfg.Holds, Shards: cfg.Shards, Rand: cfg.Rand, Log: cfg.Log,
 		Timeouts: cfg.Timeouts, NotBefore: c.disk.savedClock(),
 	}, c.saver, c.disk.saved(peerproto.KindControlState), now)
+	if err == nil && cfg.Restored != nil {
+		c.restore = &restore{history: c.control.History(), declared: cfg.Restored}
+	}
 	return c, err
 }
 
@@ -115,6 +127,7 @@ func (c *Core) Advance(now time.Duration) {
 func (c *Core) Tick() {
 	c.control.SetDiskStalled(c.disk.stalled())
 	c.control.Tick(c.now)
+	c.declareRestore()
 	c.noticeView()
 	if c.env.View != nil {
 		c.env.WatchBulk()
@@ -214,7 +227,7 @@ func (c *Core) Flush(startSync func()) {
 
 func (c *Core) noticeView() {
 	view := c.control.View()
-	if view == nil || view == c.env.View {
+	if view == nil || view == c.env.View || c.restore != nil {
 		return
 	}
 	c.env.View, c.env.Out.Cluster, c.env.Out.Self = view, view.Cluster, c.control.Self()

@@ -11,7 +11,7 @@ import (
 func (c *Core) receiveMessage(from cluster.NodeID, message []byte) error {
 	switch message[0] {
 	case peerproto.KindSummon, peerproto.KindCommit, peerproto.KindAskPieces,
-		peerproto.KindLookup, peerproto.KindFence, peerproto.KindRead,
+		peerproto.KindLookup, peerproto.KindFence, peerproto.KindRead, peerproto.KindSurvey,
 		peerproto.KindAppend, peerproto.KindAck, peerproto.KindCopy, peerproto.KindCopied,
 		peerproto.KindProbe, peerproto.KindPosition, peerproto.KindFetch, peerproto.KindStates:
 		return c.shards.Receive(from, message)
@@ -22,7 +22,7 @@ func (c *Core) receiveMessage(from cluster.NodeID, message []byte) error {
 		return nil
 	case peerproto.KindCall, peerproto.KindGrant, peerproto.KindMoved, peerproto.KindDone, peerproto.KindPieces:
 		return c.host.Receive(message)
-	case peerproto.KindFound, peerproto.KindFenced, peerproto.KindPage, peerproto.KindRelay:
+	case peerproto.KindFound, peerproto.KindFenced, peerproto.KindPage, peerproto.KindRelay, peerproto.KindSurveyed:
 		return c.calls.Receive(message)
 	}
 	return fmt.Errorf("node %d sent a message of unknown kind %d", from, message[0])

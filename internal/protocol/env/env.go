@@ -28,9 +28,10 @@ type Sizes struct {
 
 // Env is the world as the state machines see it.
 type Env struct {
-	cluster.Timeouts               // those of the view
-	Now              time.Duration // cluster time
-	View             *cluster.View // nil until this process is admitted
+	cluster.Timeouts                  // those of the view
+	Now              time.Duration    // cluster time
+	View             *cluster.View    // nil until this process is admitted
+	Wall             func() time.Time // for display only
 	Out              peerproto.Outbox
 	Rand             *rand.Rand
 	Log              *slog.Logger

@@ -1,6 +1,8 @@
 package peerproto
 
 import (
+	"time"
+
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
@@ -71,66 +73,86 @@ func (m *Found) Read(r *codec.Reader) {
 	m.Verdicts, m.Earlier = r.Bytes(), readIfSet(r)
 }
 
+// Bookmark is a reader's place in one shard, with what decides whether it has missed verdicts.
+type Bookmark struct {
+	History, After uint64 // it has read the log of this history through this index
+	Outcomes       verdict.Outcomes
+	Since          time.Duration // verdicts that had expired by then are not owed to it
+}
+
+func (m *Bookmark) append(b []byte) []byte {
+	return AppendTime(append(codec.Uint(codec.Uint(b, m.History), m.After), byte(m.Outcomes)), m.Since)
+}
+
+func (m *Bookmark) read(r *codec.Reader) {
+	m.History, m.After, m.Outcomes, m.Since = r.Uint(), r.Uint(), verdict.Outcomes(r.Byte()), ReadTime(r)
+}
+
 // Fence asks a home to prove that it still is the home, and that it knows version Rules.
-type Fence struct{ ID, Rules uint64 }
+type Fence struct {
+	ID, Rules uint64
+	Bookmark  // to be checked, if it has Outcomes
+}
 
 // Append encodes the message.
 func (m *Fence) Append(b []byte, to Route) []byte {
-	return codec.Uint(codec.Uint(to.Append(b, KindFence), m.ID), m.Rules)
+	return m.append(codec.Uint(codec.Uint(to.Append(b, KindFence), m.ID), m.Rules))
 }
 
 // Read decodes the fields.
-func (m *Fence) Read(r *codec.Reader) { m.ID, m.Rules = r.Uint(), r.Uint() }
+func (m *Fence) Read(r *codec.Reader) {
+	m.ID, m.Rules = r.Uint(), r.Uint()
+	m.read(r)
+}
 
-// Fenced answers a Fence, with the log indexes of the newest verdict and of the newest expired one.
+// Fenced answers a Fence.
 type Fenced struct {
-	ID                  uint64
-	Shard               int
-	LastVerdict, Purged uint64
+	ID                   uint64
+	Shard                int
+	History, LastVerdict uint64
+	// Shared is the bookmark's After, or less if the log that it has read was lost from there on.
+	Shared uint64
+	// ExpiredAt is when a verdict that the bookmark is owed last expired, or 0.
+	ExpiredAt time.Duration
 }
 
 // Append encodes the message.
 func (m *Fenced) Append(b []byte) []byte {
 	b = codec.Uint(codec.Uint(append(b, KindFenced), m.ID), m.Shard)
-	return codec.Uint(codec.Uint(b, m.LastVerdict), m.Purged)
+	return AppendTime(codec.Uint(codec.Uint(codec.Uint(b, m.History), m.LastVerdict), m.Shared), m.ExpiredAt)
 }
 
 // Read decodes the fields.
 func (m *Fenced) Read(r *codec.Reader) {
-	m.ID, m.Shard, m.LastVerdict, m.Purged = r.Uint(), r.Below(cluster.MaxShards), r.Uint(), r.Uint()
+	m.ID, m.Shard, m.History, m.LastVerdict = r.Uint(), r.Below(cluster.MaxShards), r.Uint(), r.Uint()
+	m.Shared, m.ExpiredAt = r.Uint(), ReadTime(r)
 }
 
 // SmallPage is the Limit of a first Read. Only with a larger one must the home's Page make progress.
 const SmallPage = 1 << 10
 
-// Read asks a home for the verdicts after a log index. With Follow, a reader
+// Read asks a home for the verdicts after a bookmark. With Follow, a reader
 // that has reached the end is sent new ones too, for a while.
 type Read struct {
-	ID       uint64
-	After    uint64
-	Limit    int // bytes to scan
-	Outcomes verdict.Outcomes
-	Follow   bool
+	ID uint64
+	Bookmark
+	Limit  int // bytes to scan
+	Follow bool
 	// Via is the node through which new verdicts should go, or 0.
 	Via cluster.NodeID
 }
 
 // Append encodes the message.
 func (m *Read) Append(b []byte, to Route) []byte {
-	b = codec.Uint(codec.Uint(codec.Uint(to.Append(b, KindRead), m.ID), m.After), m.Limit)
-	if b = codec.Bool(append(b, byte(m.Outcomes)), m.Follow); m.Via != 0 {
-		b = codec.Uint(b, m.Via)
-	}
-	return b
+	b = codec.Uint(m.append(codec.Uint(to.Append(b, KindRead), m.ID)), m.Limit)
+	return codec.Uint(codec.Bool(b, m.Follow), m.Via)
 }
 
 // Read decodes the fields.
 func (m *Read) Read(r *codec.Reader) {
-	m.ID, m.After, m.Limit = r.Uint(), r.Uint(), r.Below(maxLength)
-	m.Outcomes, m.Follow = verdict.Outcomes(r.Byte()), r.Bool()
-	if r.Len() > 0 {
-		m.Via = readNode(r)
-	}
+	m.ID = r.Uint()
+	m.read(r)
+	m.Limit, m.Follow, m.Via = r.Below(maxLength), r.Bool(), readNode(r)
 }
 
 // Page holds a shard's wanted verdicts with a log index in (After, Through].
@@ -138,23 +160,24 @@ type Page struct {
 	ID             uint64
 	Shard          int
 	After, Through uint64
-	Purged         uint64 // the newest index whose verdicts have expired, if that matters
+	History        uint64 // that the log is in
 	Answer         bool   // it answers a Read
 	More           bool
+	Gone           bool   // the bookmark would skip verdicts, and the page is empty
 	Items          []byte // see AppendItem
 }
 
 // Append encodes the message.
 func (m *Page) Append(b []byte) []byte {
 	b = codec.Uint(codec.Uint(append(b, KindPage), m.ID), m.Shard)
-	b = codec.Uint(codec.Uint(codec.Uint(b, m.After), m.Through), m.Purged)
-	return append(codec.Bool(codec.Bool(b, m.Answer), m.More), m.Items...)
+	b = codec.Uint(codec.Uint(codec.Uint(b, m.After), m.Through), m.History)
+	return append(codec.Bool(codec.Bool(codec.Bool(b, m.Answer), m.More), m.Gone), m.Items...)
 }
 
 // Read decodes the fields.
 func (m *Page) Read(r *codec.Reader) {
-	m.ID, m.Shard, m.After, m.Through, m.Purged = r.Uint(), r.Below(cluster.MaxShards), r.Uint(), r.Uint(), r.Uint()
-	m.Answer, m.More, m.Items = r.Bool(), r.Bool(), r.Take(r.Len())
+	m.ID, m.Shard, m.After, m.Through, m.History = r.Uint(), r.Below(cluster.MaxShards), r.Uint(), r.Uint(), r.Uint()
+	m.Answer, m.More, m.Gone, m.Items = r.Bool(), r.Bool(), r.Bool(), r.Take(r.Len())
 }
 
 // Relay asks a node to pass a Page on, with others for the same reader.
@@ -184,16 +207,4 @@ func AppendItem(b []byte, index uint64, key string, verdicts []byte) []byte {
 // ReadItem reads what AppendItem wrote.
 func ReadItem(r *codec.Reader) (index uint64, key string, verdicts []byte) {
 	return r.Uint(), r.View(), r.Bytes()
-}
-
-// Verdicts yields the encoded verdicts of the monitor with this name. They alias both arguments.
-func Verdicts(name string, encoded []byte) func(yield func(verdict.Verdict) bool) {
-	return func(yield func(verdict.Verdict) bool) {
-		entity, key := cluster.SplitKey(name)
-		for r := codec.NewReader(encoded); r.Len() > 0; {
-			if v := verdict.ReadBinary(&r, entity, key); r.Err() != nil || !yield(v) {
-				return
-			}
-		}
-	}
 }

@@ -45,6 +45,7 @@ const (
 	KindAssume // journal only
 	KindDrop   // journal only
 	KindAskPieces
+	KindSurvey
 )
 
 // The kinds that go to a host, to a reader, only to the journal, and to several shards.
@@ -63,6 +64,7 @@ const (
 	KindBundleAck
 	KindHurry // has no fields: a home's patient commits are awaited after all
 	KindPieces
+	KindSurveyed
 )
 
 // Route names a shard, and the epoch in which the sender believes it to be.

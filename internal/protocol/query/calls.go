@@ -22,6 +22,7 @@ type Calls struct {
 	env     *env.Env
 	lookups []*lookup
 	fences  []*fence
+	surveys []*survey
 	feeds   []*Feed
 	relay   relay
 	traffic uint64 // the node's count of events and commits, at the last tick
@@ -40,6 +41,9 @@ func (c *Calls) newCall(patience time.Duration) call {
 	return call{id: c.env.NewVersion(), giveUp: c.env.Now + patience}
 }
 
+// knows reports whether this node's view has a history. If not, an answer from it waits to be asked for again.
+func (c *Calls) knows(history uint64) bool { return history <= uint64(len(c.env.View.Histories)) }
+
 // Receive handles a home's answer.
 func (c *Calls) Receive(message []byte) error {
 	r := codec.NewReader(message)
@@ -54,11 +58,16 @@ func (c *Calls) Receive(message []byte) error {
 		if m.Read(&r); r.Err() == nil {
 			c.fenced(&m)
 		}
+	case peerproto.KindSurveyed:
+		var m peerproto.Surveyed
+		if m.Read(&r); r.Err() == nil {
+			c.surveyed(&m)
+		}
 	case peerproto.KindPage:
 		var m peerproto.Page
 		m.Read(&r)
 		for _, f := range c.feeds {
-			if f.id == m.ID && r.Err() == nil && m.Shard < len(f.shards) {
+			if f.id == m.ID && r.Err() == nil && m.Shard < len(f.shards) && c.knows(m.History) {
 				f.page(&m)
 			}
 		}
@@ -95,14 +104,14 @@ func (c *Calls) Tick() {
 		}
 		return now >= l.giveUp
 	})
-	c.fences = slices.DeleteFunc(c.fences, func(f *fence) bool {
+	for _, f := range slices.Clone(c.fences) { // one that ends may begin another
 		if now >= f.giveUp {
-			f.done(f.answers, false)
+			c.endFence(f)
 		} else if now >= f.sendAt {
 			c.sendFence(f)
 		}
-		return now >= f.giveUp
-	})
+	}
+	c.surveys = slices.DeleteFunc(c.surveys, c.tickSurvey)
 	c.feeds = slices.DeleteFunc(c.feeds, func(f *Feed) bool { return f.closed })
 	traffic := c.env.Stats.EventsAcked + c.env.Stats.Commits
 	busy := traffic != c.traffic

@@ -2,7 +2,9 @@ package query
 
 import (
 	"encoding/base64"
+	"encoding/binary"
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"rove.example/rove/internal/base/codec"
@@ -11,66 +13,165 @@ import (
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
-const cursorVersion = 1
+const (
+	// A cursor of format 1 names no history. It was given in history 0, since the upgrade restarts every node.
+	cursorFormat1, cursorFormat2 = 1, 2
+	// ancestors is how many of the newest histories a cursor names, so that a restored cluster finds one that it shares.
+	ancestors = 8
+)
 
-// Cursor is a place in the verdicts: one log index for each shard.
+// Cursor is a place in the verdicts.
 type Cursor struct {
 	Cluster uint64
-	// Since is when the reading began from the start. Verdicts that had expired
-	// by then are not owed to the reader.
+	// Since is when the reading began, or last went past a loss. Verdicts that had expired by then are not owed to the reader.
 	Since time.Duration
-	After []uint64
+	// Histories are the view's, through the newest that a place is in.
+	Histories []cluster.History
+	Places    []Place // by shard
 }
 
-// present is the cursor text that stands for the end of the verdicts so far.
-const present = "now"
+// Place is how far a reader has come in one shard: through a log index, in a history.
+type Place struct{ History, After uint64 }
 
-// Resolve turns what a reader gave for "after" into a cursor.
-func (c *Calls) Resolve(after string, done func(Cursor, error)) {
-	if after != present {
-		done(ParseCursor(after, c.env.View, c.env.Now))
-		return
+// startCursor is before all verdicts that are kept now.
+func startCursor(view *cluster.View, now time.Duration) Cursor {
+	c := Cursor{Cluster: view.Cluster, Since: now, Histories: view.Histories, Places: make([]Place, len(view.Shards))}
+	for i := range c.Places {
+		c.Places[i].History = view.Shards[i].History
 	}
-	c.fence(0, giveUpAfter, func(fences []peerproto.Fenced, complete bool) {
-		if !complete {
-			done(Cursor{}, request.ErrUnavailable)
-			return
-		}
-		cursor := Cursor{Cluster: c.env.View.Cluster, Since: c.env.Now}
-		for _, f := range fences {
-			cursor.After = append(cursor.After, f.LastVerdict)
-		}
-		done(cursor, nil)
-	})
+	return c
 }
 
-// ParseCursor reads a cursor of this cluster. The empty text is the start.
-func ParseCursor(text string, view *cluster.View, now time.Duration) (Cursor, error) {
-	c := Cursor{Cluster: view.Cluster, Since: now, After: make([]uint64, len(view.Shards))}
-	if text == "" {
-		return c, nil
+// String is the cursor as readers see it. Shards are much alike, so each place is written as its difference from the median.
+func (c *Cursor) String() string {
+	body := codec.Uint(peerproto.AppendTime(codec.Fixed64(nil, c.Cluster), c.Since), len(c.Histories))
+	for _, h := range c.Histories[max(0, len(c.Histories)-ancestors):] {
+		body = codec.Uint(codec.Fixed64(body, h.ID), h.Extent)
 	}
+	usual := Place{c.median(func(p Place) uint64 { return p.History }), c.median(func(p Place) uint64 { return p.After })}
+	body = codec.Uint(codec.Uint(body, usual.History), usual.After)
+	for _, p := range c.Places {
+		body = binary.AppendVarint(body, int64(p.After-usual.After))
+	}
+	last := 0
+	for shard, p := range c.Places {
+		if p.History != usual.History {
+			body, last = codec.Uint(codec.Uint(body, shard-last), p.History), shard
+		}
+	}
+	head := codec.Fixed32([]byte{cursorFormat2}, crc32.ChecksumIEEE(body))
+	return base64.RawURLEncoding.EncodeToString(append(head, body...))
+}
+
+func (c *Cursor) median(of func(Place) uint64) uint64 {
+	values := make([]uint64, len(c.Places))
+	for i, p := range c.Places {
+		values[i] = of(p)
+	}
+	slices.Sort(values)
+	return values[len(values)/2]
+}
+
+// lineage is what a cursor's text says of the histories that led to it.
+type lineage struct {
+	newest uint64            // the number of the last
+	named  []cluster.History // the last few, with only ID and Extent
+}
+
+// history returns the one with this number, or nil if the cursor doesn't name it.
+func (l lineage) history(number uint64) *cluster.History {
+	if number > l.newest || l.newest-number >= uint64(len(l.named)) {
+		return nil
+	}
+	return &l.named[uint64(len(l.named))-1-(l.newest-number)]
+}
+
+// decodeCursor leaves the cursor's Histories empty.
+func decodeCursor(text string, view *cluster.View) (Cursor, lineage, error) {
+	c, l := Cursor{Cluster: view.Cluster, Places: make([]Place, len(view.Shards))}, lineage{}
 	b, err := base64.RawURLEncoding.DecodeString(text)
 	r := codec.NewReader(b)
-	if err != nil || r.Byte() != cursorVersion || r.Fixed32() != crc32.ChecksumIEEE(r.Rest()) || r.Fixed64() != view.Cluster {
-		return Cursor{}, request.ErrBadCursor
+	format, sum := r.Byte(), r.Fixed32()
+	if err != nil || sum != crc32.ChecksumIEEE(r.Rest()) || r.Fixed64() != view.Cluster {
+		return c, l, request.ErrBadCursor
 	}
 	c.Since = peerproto.ReadTime(&r)
-	for i := range c.After {
-		c.After[i] = r.Uint()
+	switch format {
+	case cursorFormat1:
+		for i := range c.Places {
+			c.Places[i].After = r.Uint()
+		}
+	case cursorFormat2:
+		l.newest = r.Uint()
+		for range min(l.newest, ancestors) {
+			l.named = append(l.named, cluster.History{ID: r.Fixed64(), Extent: r.Uint()})
+		}
+		readPlaces(&r, c.Places)
+	default:
+		r.Fail()
 	}
-	if r.Err() != nil || r.Len() > 0 {
-		return Cursor{}, request.ErrBadCursor
+	if r.Err() != nil || r.Len() > 0 || slices.ContainsFunc(c.Places, func(p Place) bool { return p.History > l.newest }) {
+		return c, l, request.ErrBadCursor
 	}
-	return c, nil
+	return c, l, nil
 }
 
-// String is the cursor as readers see it.
-func (c *Cursor) String() string {
-	body := peerproto.AppendTime(codec.Fixed64(nil, c.Cluster), c.Since)
-	for _, index := range c.After {
-		body = codec.Uint(body, index)
+func readPlaces(r *codec.Reader, places []Place) {
+	usual := Place{r.Uint(), r.Uint()}
+	for i := range places {
+		difference, n := binary.Varint(r.Rest())
+		if n <= 0 {
+			r.Fail()
+			return
+		}
+		r.Take(n)
+		places[i] = Place{usual.History, usual.After + uint64(difference)}
 	}
-	head := codec.Fixed32([]byte{cursorVersion}, crc32.ChecksumIEEE(body))
-	return base64.RawURLEncoding.EncodeToString(append(head, body...))
+	for shard := 0; r.Len() > 0; {
+		shard += r.Below(len(places) - shard)
+		places[shard].History = r.Uint()
+	}
+}
+
+// parseCursor reads a cursor into the view's histories. A place in a history that was lost in a restore moves to the
+// newest one that the view shares, and the shard's home then finds where the logs part. Where that would not be safe,
+// the place goes back to the start, and rewound is set.
+func parseCursor(text string, view *cluster.View) (c Cursor, rewound bool, err error) {
+	c, theirs, err := decodeCursor(text, view)
+	if err != nil {
+		return c, false, err
+	}
+	c.Histories = view.Histories
+	ours := uint64(len(view.Histories))
+	shared := min(ours, theirs.newest)
+	for theirs.history(shared) != nil && theirs.history(shared).ID != view.Histories[shared-1].ID {
+		shared--
+	}
+	// found is false if the histories parted before the oldest that the cursor names.
+	found := theirs.history(shared) != nil || shared == 0 && theirs.newest <= ancestors
+	if !found {
+		shared = 0
+	}
+	if shared < ours { // cluster time may have gone back there
+		c.Since = min(c.Since, max(0, view.Histories[shared].At-time.Millisecond))
+	}
+	if shared == theirs.newest {
+		return c, false, nil
+	}
+	if shared == ours || slices.ContainsFunc(view.Shards, func(s cluster.Shard) bool { return s.Comparing() }) {
+		return c, false, request.ErrUnavailable // this node is behind, or the shards have yet to say where they go on from
+	}
+	// If this cluster stayed longer in the shared history than the reader's did, it has verdicts there that the reader never saw.
+	safe := found && view.Histories[shared].Extent <= theirs.history(shared+1).Extent
+	for i := range c.Places {
+		switch p := &c.Places[i]; {
+		case p.History <= shared:
+		case safe:
+			p.History = shared
+		default:
+			rewound = rewound || p.After > 0
+			*p = Place{}
+		}
+	}
+	return c, rewound, nil
 }

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// horizonCheck is how long a follower's first verdicts wait for the news that its cursor has expired.
-	horizonCheck = 300 * time.Millisecond
 	// refusalPause is how long a page that the reader refused waits to be read again.
 	refusalPause = 100 * time.Millisecond
 	// maxOverrun is how many bytes of new verdicts a paused reader is still given.
@@ -22,10 +20,10 @@ const (
 
 // Reader takes a feed's verdicts. The core calls it, so it must not block.
 type Reader interface {
-	// Offer gives all of a shard's wanted verdicts up to a log index, as the items
+	// Offer gives all of a shard's wanted verdicts up to a place, as the items
 	// of a peerproto.Page, which the reader must copy. A reader that returns false is
 	// offered them again later. One that is merely slow should Pause the feed.
-	Offer(shard int, through uint64, items []byte) bool
+	Offer(shard int, through Place, items []byte) bool
 	// Flush follows a run of offers, and End.
 	Flush()
 	// End is the last offer: io.EOF after a complete read, or why there is none.
@@ -38,8 +36,9 @@ type Feed struct {
 	calls  *Calls
 	id     uint64
 	reader Reader
-	// From oldAt on, verdicts may have expired since the reading began.
-	oldAt time.Duration
+	// As in Cursor:
+	since     time.Duration
+	histories []cluster.History
 
 	shards  []feedShard
 	behind  int // shards that wait for a turn
@@ -49,7 +48,6 @@ type Feed struct {
 	unread  int // without follow: shards that have not reached their target
 	giveUp  time.Duration
 	overrun int // bytes pushed since the pause began
-	begun   bool
 	paused  bool
 	offered bool
 	closed  bool
@@ -57,11 +55,12 @@ type Feed struct {
 
 // feedShard is a feed's place in one shard.
 type feedShard struct {
-	after  uint64 // the reader has all through this index
-	known  uint64 // the home has sent all through this one, since the last read
-	target uint64 // without follow: where to stop
-	stage  stage
-	askAt  time.Duration // when it is asked next, unless it is behind
+	history uint64 // that after is in
+	after   uint64 // the reader has all through this index
+	known   uint64 // the home has sent all through this one, since the last read
+	target  uint64 // without follow: where to stop
+	stage   stage
+	askAt   time.Duration // when it is asked next, unless it is behind
 	// unproven is the relay that the home has agreed to push through, until a page has come that way.
 	unproven cluster.NodeID
 	read     read // the latest
@@ -76,27 +75,31 @@ const (
 	asked                // for the home's answer
 )
 
-// Subscribe feeds a reader the verdicts after a cursor: all that are final now, or with Follow also all to come.
-func (c *Calls) Subscribe(from Cursor, wanted request.Selection, reader Reader) *Feed {
+// Subscribe feeds a reader the verdicts after an opening: all that were final then, or with Follow also all to come.
+func (c *Calls) Subscribe(from *Opening, reader Reader) *Feed {
 	f := &Feed{
-		Selection: wanted, calls: c, id: c.env.NewVersion(), reader: reader,
-		oldAt: from.Since + min(c.env.Retain, c.env.RetainIdle), shards: make([]feedShard, len(from.After)),
+		Selection: from.wanted, calls: c, id: c.env.NewVersion(), reader: reader, since: from.Since, histories: from.Histories,
+		shards: make([]feedShard, len(from.Places)), giveUp: c.env.Now + giveUpAfter,
 	}
 	f.turn = int(f.id % uint64(len(f.shards))) // so that short visits don't all favour the same shards
-	for i, after := range from.After {
-		f.shards[i].after = after
+	for i, p := range from.Places {
+		s := &f.shards[i]
+		s.history, s.after = p.History, p.After
+		if !f.Follow && s.after < from.targets[i] {
+			s.target = from.targets[i]
+			f.unread++
+		}
 	}
 	c.feeds = append(c.feeds, f)
-	switch {
-	case !f.Follow:
-		c.fence(0, giveUpAfter, f.begin)
-	case c.env.Now > f.oldAt:
-		c.fence(0, horizonCheck, f.begin)
-	default:
-		f.begin(nil, false)
+	if !f.Follow && f.unread == 0 {
+		f.end(io.EOF)
 	}
+	f.tick()
 	return f
 }
+
+// Histories are those that the places offered so far are in. See Cursor.
+func (f *Feed) Histories() []cluster.History { return f.histories }
 
 // Pause leaves verdicts on their homes' disks until Resume. The pages that are on their way are still offered.
 func (f *Feed) Pause() { f.paused = true }
@@ -117,40 +120,11 @@ func (f *Feed) end(err error) {
 	}
 }
 
-// missed reports whether verdicts that the reader is owed have expired.
-func (f *Feed) missed(s *feedShard, purged uint64) bool {
-	return purged > s.after && f.calls.env.Now > f.oldAt
-}
-
 // wants reports whether the feed has more to read from a shard.
 func (f *Feed) wants(s *feedShard) bool { return f.Follow || s.after < s.target }
 
-func (f *Feed) begin(fences []peerproto.Fenced, complete bool) {
-	for i, fence := range fences {
-		if !f.Part.Has(i) {
-			continue
-		}
-		s := &f.shards[i]
-		if f.missed(s, fence.Purged) {
-			f.end(request.ErrGone)
-		}
-		if s.target = fence.LastVerdict; s.after < s.target {
-			f.unread++
-		}
-	}
-	switch {
-	case f.Follow:
-	case !complete:
-		f.end(request.ErrUnavailable)
-	case f.unread == 0:
-		f.end(io.EOF)
-	}
-	f.begun, f.giveUp = true, f.calls.env.Now+giveUpAfter
-	f.tick()
-}
-
 func (f *Feed) tick() {
-	if f.closed || !f.begun || f.paused {
+	if f.closed || f.paused {
 		return
 	}
 	if !f.Follow && f.calls.env.Now >= f.giveUp {
@@ -167,8 +141,14 @@ func (f *Feed) page(p *peerproto.Page) {
 		return
 	}
 	s, now := &f.shards[p.Shard], f.calls.env.Now
-	if f.missed(s, p.Purged) && p.After == s.after {
+	switch checked := p.Answer && p.After == s.after; {
+	case p.History < s.history:
+		return
+	case checked && p.Gone:
 		f.end(request.ErrGone)
+		return
+	case p.History > s.history && !checked: // the home has yet to say that the reader's place is in its log
+		s.askAt = min(s.askAt, now+refusalPause)
 		return
 	}
 	// Only one answer may lead to the next read, or each repeated read would be repeated for good.
@@ -177,12 +157,13 @@ func (f *Feed) page(p *peerproto.Page) {
 		f.answered(s, p)
 	}
 	if !p.Answer {
-		if f.notePush(p.Shard); f.paused {
+		f.notePush(p.Shard)
+		if f.paused {
 			f.overrun += len(p.Items)
 		}
 	}
 	s.known = max(s.known, p.Through)
-	fits := p.After <= s.after && p.Through > s.after && (p.Answer || f.overrun <= maxOverrun)
+	fits := p.After <= s.after && (p.Through > s.after || p.History > s.history) && (p.Answer || f.overrun <= maxOverrun)
 	switch {
 	case fits && !f.offer(p):
 		s.askAt = min(s.askAt, now+refusalPause)
@@ -203,13 +184,13 @@ func (f *Feed) offer(p *peerproto.Page) bool {
 			break
 		}
 	}
-	if !f.reader.Offer(p.Shard, p.Through, items) {
+	if !f.reader.Offer(p.Shard, Place{p.History, p.Through}, items) {
 		return false
 	}
 	if s.after < s.target && p.Through >= s.target {
 		f.unread--
 	}
-	s.after, f.offered = p.Through, f.offered || len(items) > 0
+	s.history, s.after, f.offered = p.History, p.Through, f.offered || len(items) > 0
 	return true
 }
 

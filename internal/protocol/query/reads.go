@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
@@ -75,7 +76,8 @@ func (f *Feed) ask(shard, limit int) {
 func (f *Feed) send(shard, limit int) {
 	env, s := f.calls.env, &f.shards[shard]
 	home, route := env.Route(shard)
-	m := peerproto.Read{ID: f.id, After: s.after, Limit: limit, Outcomes: f.Outcomes, Follow: f.Follow, Via: f.via(shard)}
+	m := peerproto.Read{ID: f.id, Limit: limit, Follow: f.Follow, Via: f.via(shard)}
+	m.Bookmark = peerproto.Bookmark{History: s.history, After: s.after, Outcomes: f.Outcomes, Since: f.since}
 	env.Out.Send(home, m.Append(env.Out.Scratch(), route))
 	s.read.after, s.read.epoch, s.read.via, s.known = s.after, route.Epoch, m.Via, 0
 	s.askAt = env.Now + min(max(resendAfter, env.Now-s.read.began), longestResend)
@@ -105,6 +107,12 @@ func (f *Feed) answered(s *feedShard, p *peerproto.Page) {
 
 // viewChanged makes the next tick ask the shards whose home may have changed.
 func (f *Feed) viewChanged() {
+	histories := f.calls.env.View.Histories
+	if n := len(f.histories); n > len(histories) || n > 0 && f.histories[n-1].ID != histories[n-1].ID {
+		f.end(request.ErrUnavailable) // the control group has lost changes, so the cursor must be opened afresh
+		return
+	}
+	f.histories = histories
 	for i := range f.shards {
 		if s := &f.shards[i]; s.read.epoch != f.calls.env.View.Shards[i].Epoch {
 			s.askAt = 0

@@ -9,8 +9,9 @@ type Op uint8
 const (
 	Barrier Op = iota // nothing: committing it proves that the home is still the home
 	Write
-	Expire // deletes a monitor, its first Keep pieces, and the batches whose indexes Data lists; Header is its Tombstone
-	Prune  // deletes the tombstones whose fingerprints Data lists
+	Expire  // deletes a monitor, its first Keep pieces, and the batches whose indexes Data lists; Header is its Tombstone
+	Prune   // deletes the tombstones whose fingerprints Data lists
+	Catalog // makes the Edits in Data
 )
 
 const maxKeep = 1 << 30
@@ -44,7 +45,7 @@ func (e *Entry) Append(b []byte) []byte {
 }
 
 func (e *Entry) read(r *codec.Reader) {
-	if e.Epoch, e.Op = r.Uint(), Op(r.Below(int(Prune)+1)); e.Op == Barrier {
+	if e.Epoch, e.Op = r.Uint(), Op(r.Below(int(Catalog)+1)); e.Op == Barrier {
 		return
 	}
 	e.Key, e.Keep, e.ending = r.View(), r.Below(maxKeep), r.Bytes()

@@ -171,6 +171,8 @@ func (r *Replica) apply(e *Entry) {
 		}
 	case Prune:
 		r.prune(e)
+	case Catalog:
+		r.editCatalog(e.Data)
 	case Barrier:
 	}
 }

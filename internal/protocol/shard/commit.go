@@ -64,6 +64,8 @@ func (h *home) write(c *peerproto.Commit, old *replica.Record, header replica.He
 	}
 	if len(e.Verdicts) > 0 {
 		header.LastVerdict = h.replica.End() + 1
+		stamp := peerproto.Stamp{Rules: header.Rules, At: h.env.Now, Wall: h.env.Wall().UnixMilli()}
+		e.Verdicts = append(stamp.Append(h.set.stamped[:0]), e.Verdicts...)
 	}
 	var room [replica.MaxHeaderBytes]byte
 	e.Header = header.Append(room[:0])

@@ -68,6 +68,7 @@ func (c *comparison) tick() {
 	default:
 		report.Kind = cluster.Lost
 	}
+	report.End = c.positions[best].End
 	c.set.report(report)
 }
 

@@ -15,10 +15,14 @@ type expiry struct {
 	version uint64
 	next    uint64 // the newest batch that is not listed yet
 	listed  []byte
+	newest  newestByOutcome
 }
 
 // expireAll is for monitors that are not in the tail.
 func (h *home) expireAll(keys []string) {
+	if len(keys) == 0 || !h.mayExpire() {
+		return
+	}
 	t := h.timers
 	for _, key := range keys {
 		if slices.ContainsFunc(t.expiring, func(x expiry) bool { return x.key == key }) {
@@ -34,7 +38,7 @@ func (h *home) expireAll(keys []string) {
 // goOnExpiring takes the oldest expiry a portion further, or drops it if its monitor has changed.
 func (h *home) goOnExpiring() {
 	t := h.timers
-	if len(t.expiring) == 0 || !h.allStarted() || h.full() {
+	if len(t.expiring) == 0 || !h.allStarted() || h.full() || !h.mayExpire() {
 		return
 	}
 	if x := &t.expiring[0]; h.replica.Latest(x.key).Version != x.version || h.expire(x) {
@@ -47,10 +51,12 @@ func (h *home) expire(x *expiry) bool {
 	bytes := 0
 	for b := range h.replica.Chain(x.next) {
 		x.listed, x.next = codec.Uint(x.listed, b.Index), b.Previous
+		x.newest.add(b)
 		if bytes += len(b.Verdicts); bytes >= env.PortionBytes && x.next != 0 {
 			return false
 		}
 	}
+	h.recordExpiry(x.newest)
 	rec := h.replica.Committed(x.key)
 	tombstone := h.tombstoneFor(&rec).Append(nil)
 	h.propose(&replica.Entry{Op: replica.Expire, Key: x.key, Header: tombstone, Keep: h.replica.CountPieces(x.key), Data: x.listed})

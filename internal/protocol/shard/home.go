@@ -44,7 +44,7 @@ type home struct {
 	tours     []*tour
 	usualTook time.Duration // how long the last host took to answer the grant of a turn
 	watchers  []watcher
-	alarms    alarms
+	catalog   catalog
 	timers    *timers
 }
 
@@ -99,7 +99,7 @@ func newHome(s *Set, st *seat, last *home) *home {
 		}
 	}
 	if last != nil {
-		h.timers, h.watchers, h.alarms = last.timers, last.watchers, last.alarms
+		h.timers, h.watchers = last.timers, last.watchers
 	} else {
 		h.timers = &timers{}
 		h.sweepSoon()
@@ -111,13 +111,13 @@ func newHome(s *Set, st *seat, last *home) *home {
 		h.env.Log.Error("cannot start an epoch", "shard", h.Shard, "epoch", h.Epoch, "error", err)
 		return nil
 	}
-	h.alarms.goOnFrom(st.replica.LastVerdict)
 	s.store(st, s.env.Self(), peerproto.KindAppend, start)
 	for i := range h.members[1:] {
 		m := &h.members[i+1]
 		m.withheld = true // until it has gone
 		h.sendTail(m)
 	}
+	h.openCatalog()
 	return h
 }
 
@@ -248,6 +248,7 @@ func (h *home) tick() {
 	}
 	if h.serving() {
 		h.tickTours()
+		h.tendCatalog()
 		h.sweep()
 		h.goOnExpiring()
 		h.fireTimers()

@@ -16,9 +16,8 @@ const (
 	// A reader that is farBehind log entries is told to ask for a larger page. Its verdicts may have left the
 	// cache, where finding the place costs more than a large page, and it asks all shards for a small one at once.
 	farBehind = 500
-	// Fetching one batch is as much work as scanning the log entries since the last,
-	// at workPerEntry bytes each, until they are so far apart that it takes a block of its own.
-	workPerEntry, farApart = 16, 256
+	// seekWork is what finding a span costs, in bytes of a scan.
+	seekWork = 4 << 10
 )
 
 // watcher is a follower that has been sent every wanted verdict through `sent`, and none lies beyond.
@@ -33,11 +32,19 @@ type watcher struct {
 // publish counts a commit's verdicts and sends them to the followers.
 func (h *home) publish(b replica.Batch) {
 	var outcomes verdict.Outcomes
+	c := &h.catalog
+	stamp, _ := peerproto.StampOf(b.Verdicts)
 	for v := range peerproto.Verdicts(b.Key, b.Verdicts) {
 		outcomes |= 1 << v.Outcome
 		h.env.CountVerdict(&v)
+		if c.current {
+			c.open.add(b.Index, stamp.At, &v)
+		}
 	}
-	if h.alarms.note(b.Index, outcomes); len(h.watchers) == 0 {
+	if c.current {
+		c.open.batches, c.open.through = c.open.batches+1, b.Index
+	}
+	if len(h.watchers) == 0 {
 		return
 	}
 	var room [512]byte
@@ -52,30 +59,64 @@ func (h *home) publish(b replica.Batch) {
 
 func (h *home) push(w *watcher, index uint64, items []byte) {
 	out := &h.env.Out
-	m := peerproto.Relay{To: w.node, Page: peerproto.Page{ID: w.id, Shard: h.Shard, After: w.sent, Through: index, Items: items}}
+	m := peerproto.Relay{To: w.node, Page: peerproto.Page{ID: w.id, Shard: h.Shard, After: w.sent, Through: index, History: h.history(), Items: items}}
 	// A relay does not hold its own pages: if it failed with one, that would have to wait for a new home.
-	if w.sent = index; w.via != 0 && w.via != h.env.Self() {
+	w.sent = index
+	if w.via != 0 && w.via != h.env.Self() {
 		out.Send(w.via, m.Append(out.Scratch()))
 	} else {
 		out.Send(w.node, m.Page.Append(out.Scratch()))
 	}
 }
 
+// fenced answers a Fence whose barrier is committed.
+func (h *home) fenced(id uint64, mark *peerproto.Bookmark) peerproto.Fenced {
+	answer := peerproto.Fenced{ID: id, Shard: h.Shard, History: h.history(), LastVerdict: h.replica.LastVerdict}
+	answer.Shared, answer.ExpiredAt = h.check(mark)
+	if mark.Outcomes != 0 && h.isFarBehind(answer.Shared) {
+		h.catalog.hold.renew(h.env.Now)
+	}
+	return answer
+}
+
+// check returns how much of what a reader has read is in this log, and when a verdict that it is owed last expired, or 0.
+func (h *home) check(mark *peerproto.Bookmark) (shared uint64, expiredAt time.Duration) {
+	shared = h.shared(mark.History, mark.After)
+	if shared >= h.replica.Purged {
+		return shared, 0
+	}
+	if at := h.loadCatalog().expiries.latest(shared, mark.Outcomes); at > mark.Since {
+		return shared, at
+	}
+	return shared, 0
+}
+
+func (h *home) isFarBehind(after uint64) bool { return h.replica.LastVerdict > after+farBehind }
+
 // read answers with committed verdicts. Those are right even from a deposed home, only perhaps not all.
 func (h *home) read(from cluster.NodeID, m *peerproto.Read) {
-	r := &h.replica
-	page := peerproto.Page{ID: m.ID, Shard: h.Shard, After: m.After, Through: max(m.After, r.Applied), Answer: true}
+	if m.History > h.history() {
+		return
+	}
+	page := peerproto.Page{ID: m.ID, Shard: h.Shard, After: m.After, Through: m.After, History: h.history(), Answer: true}
 	upToDate := false
 	h.watchers = slices.DeleteFunc(h.watchers, func(w watcher) bool {
 		same := w.node == from && w.id == m.ID
 		upToDate = upToDate || same && w.sent <= m.After
 		return same || w.until < h.env.Now
 	})
-	if !upToDate {
-		page.Purged = r.Purged
+	shared, expiredAt := h.check(&m.Bookmark)
+	page.Gone = shared < m.After || expiredAt != 0
+	if !page.Gone {
+		page.Through = max(m.After, h.replica.LastVerdict)
+	}
+	if !page.Gone && !upToDate {
 		h.fill(&page, m)
 	}
-	if m.Follow && !page.More {
+	switch {
+	case page.More && h.isFarBehind(m.After):
+		h.catalog.hold.renew(h.env.Now)
+	case m.Follow && !page.More && !page.Gone:
 		h.watchers = append(h.watchers, watcher{from, m.Via, m.ID, m.Outcomes, page.Through, h.env.Now + watchLease})
 	}
 	h.env.Out.Send(from, page.Append(h.env.Out.Scratch()))
@@ -83,43 +124,28 @@ func (h *home) read(from cluster.NodeID, m *peerproto.Read) {
 
 // fill adds the wanted batches to a page, until it has done the work of scanning m.Limit bytes.
 func (h *home) fill(page *peerproto.Page, m *peerproto.Read) {
+	if m.Limit <= peerproto.SmallPage && h.isFarBehind(m.After) {
+		page.Through, page.More = m.After, true
+		return
+	}
 	work := 0
-	take := func(b replica.Batch) {
-		if work += len(b.Key) + len(b.Verdicts); outcomesOf(b)&m.Outcomes != 0 {
-			page.Items = peerproto.AppendItem(page.Items, b.Index, b.Key, b.Verdicts)
-		}
-	}
-	endsBefore := func(index uint64) bool {
+	for done := m.After; done < h.replica.LastVerdict; work += seekWork {
 		if work >= m.Limit {
-			page.Through, page.More = index-1, true
-		}
-		return page.More
-	}
-
-	alarms, listed := h.alarms.after(m.After, m.Outcomes)
-	if !listed {
-		if m.Limit <= peerproto.SmallPage && h.replica.LastVerdict-min(m.After, h.replica.LastVerdict) > farBehind {
-			page.Through, page.More = m.After, true
+			page.Through, page.More = done, true
 			return
 		}
-		for b := range h.replica.Batches(m.After) {
-			if endsBefore(b.Index) {
+		s := h.spanAfter(done, m.Outcomes)
+		for b := range h.batchesIn(s) {
+			if work >= m.Limit {
+				page.Through, page.More = b.Index-1, true
 				return
 			}
-			take(b)
+			work += len(b.Key) + len(b.Verdicts)
+			if outcomesOf(b)&m.Outcomes != 0 {
+				page.Items = peerproto.AppendItem(page.Items, b.Index, b.Key, b.Verdicts)
+			}
 		}
-	}
-	last := m.After
-	for _, a := range alarms {
-		if a.outcomes()&m.Outcomes == 0 {
-			continue
-		}
-		if endsBefore(a.index()) {
-			return
-		}
-		work += int(min(a.index()-last, farApart)) * workPerEntry
-		last = a.index()
-		take(h.replica.Batch(last))
+		done = s.last
 	}
 }
 

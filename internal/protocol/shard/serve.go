@@ -42,7 +42,12 @@ func (h *home) serve(from cluster.NodeID, kind peerproto.Kind, r *codec.Reader) 
 	case peerproto.KindFence:
 		var m peerproto.Fence
 		if m.Read(r); r.Err() == nil && m.Rules <= h.env.NewestRules() {
-			h.afterBarrier(waiter{kind: kind, node: from, id: m.ID})
+			h.afterBarrier(waiter{kind: kind, node: from, id: m.ID, bookmark: &m.Bookmark})
+		}
+	case peerproto.KindSurvey:
+		var m peerproto.Survey
+		if m.Read(r); r.Err() == nil {
+			h.survey(from, &m)
 		}
 	case peerproto.KindRead:
 		var m peerproto.Read

@@ -51,6 +51,7 @@ type Set struct {
 
 	// proposal holds an entry's message while other messages are built in the outbox's scratch.
 	proposal [2048]byte
+	stamped  [512]byte // holds its verdicts
 }
 
 // seat is this node's place in one shard, for one epoch.
@@ -263,7 +264,8 @@ func (s *Set) Receive(from cluster.NodeID, message []byte) error {
 	}
 	leader := s.env.Leaders()[route.Shard]
 	switch kind {
-	case peerproto.KindSummon, peerproto.KindCommit, peerproto.KindLookup, peerproto.KindFence, peerproto.KindRead, peerproto.KindAskPieces:
+	case peerproto.KindSummon, peerproto.KindCommit, peerproto.KindLookup, peerproto.KindFence, peerproto.KindRead, peerproto.KindSurvey,
+		peerproto.KindAskPieces:
 		if leader.Home == s.env.Self() {
 			if h := s.seats[route.Shard].home; h != nil && h.serving() && !s.awaitsDisk(h, from, message, r) {
 				h.serve(from, kind, &r)

@@ -19,6 +19,8 @@ type waiter struct {
 	key  string
 	from uint64
 
+	bookmark *peerproto.Bookmark // of a fence
+
 	// Of a commit or an errand:
 	hash      replica.KeyHash
 	ticket    uint32
@@ -51,7 +53,7 @@ func (h *home) answerWaiters() {
 				out.Send(w.node, found.Append(out.Scratch()))
 			}
 		case peerproto.KindFence:
-			fenced := peerproto.Fenced{ID: w.id, Shard: h.Shard, LastVerdict: h.replica.LastVerdict, Purged: h.replica.Purged}
+			fenced := h.fenced(w.id, w.bookmark)
 			out.Send(w.node, fenced.Append(out.Scratch()))
 		}
 	}

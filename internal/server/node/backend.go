@@ -21,6 +21,10 @@ func call[T any](ctx context.Context, n *node, start func(done func(T, error))) 
 	n.poller.Post(func() {
 		start(func(value T, err error) {
 			n.publishStanding()
+			if n.store.Failed() { // a block that could not be read looks like no entry
+				var zero T
+				value, err = zero, request.ErrUnavailable
+			}
 			results <- result{value, err}
 		})
 	})

@@ -4,6 +4,7 @@ import (
 	"net"
 	"testing"
 
+	"rove.example/rove/internal/protocol/query"
 	"rove.example/rove/internal/storage/store"
 )
 
@@ -30,12 +31,12 @@ func TestNothingLeavesOnceTheDiskHasFailed(t *testing.T) {
 	defer disk.Close()
 	n := &node{store: disk} // with no transport, a frame that is sent panics
 	s := &subscription{node: n}
-	if !s.Offer(0, 1, nil) {
+	if !s.Offer(0, query.Place{After: 1}, nil) {
 		t.Fatal("a sound node offers nothing")
 	}
 	disk.Journal([]byte("before Replay, this fails the store"))
 	n.send("127.0.0.1:1", []byte("frame"))
-	if s.Offer(0, 2, nil) || len(s.unread.pages) != 1 {
+	if s.Offer(0, query.Place{After: 2}, nil) || len(s.unread.pages) != 1 {
 		t.Error("the cursor moved past verdicts that may have been unreadable")
 	}
 }

@@ -192,7 +192,7 @@ func (n *node) connect(listen string, ceiling fdlimit.Ceiling) (err error) {
 		Name: cfg.Name, Addr: cfg.Advertise, Seeds: cfg.Seeds, Holds: !cfg.NoShards, Shards: cfg.Shards,
 		Timeouts: cluster.Timeouts{Pending: cfg.PendingTimeout, Retain: cfg.Retain, RetainIdle: cfg.RetainIdle},
 		Disk:     n.store, Replay: n.store.Replay, Send: n.send, SendingBulk: n.peers.SendingBulk, Log: cfg.Log,
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Aside: n.aside,
+		Wall: time.Now, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Aside: n.aside,
 	}, func() time.Duration { return time.Since(n.began) })
 	if err != nil {
 		return errors.Join(fmt.Errorf("%s: %w", cfg.Dir, err), n.peers.Close())

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/query"
@@ -46,18 +47,19 @@ type subscription struct {
 
 // offers is a run of pages, with their items in one buffer.
 type offers struct {
-	items []byte
-	pages []page
+	items     []byte
+	pages     []page
+	histories []cluster.History // that the pages are in
 }
 
 type page struct {
 	shard      int
-	through    uint64
+	through    query.Place
 	start, end int // in items
 }
 
 func (o *offers) full() bool {
-	const pageBytes = 32
+	const pageBytes = 40
 	return len(o.items)+pageBytes*len(o.pages) > maxUnread
 }
 
@@ -66,7 +68,7 @@ func (o *offers) emptied() offers {
 	if cap(o.items) > maxUnread && len(o.items) < batchBytes {
 		return offers{}
 	}
-	return offers{o.items[:0], o.pages[:0]}
+	return offers{items: o.items[:0], pages: o.pages[:0]}
 }
 
 // Subscribe implements httpapi.Backend.
@@ -81,10 +83,10 @@ func (n *node) Subscribe(after string, wanted request.Selection) (httpapi.Subscr
 	s := &subscription{node: n, outcomes: wanted.Outcomes, wake: wake, quiet: time.AfterFunc(maxQuiet, wake.Ring)}
 	err = n.command(context.Background(), func(done func(error)) {
 		calls := n.core.Enter().Calls()
-		calls.Resolve(after, func(cursor query.Cursor, err error) {
+		calls.Open(after, wanted, func(from *query.Opening, err error) {
 			if err == nil && !s.closed {
-				s.cursor = cursor
-				s.feed = calls.Subscribe(cursor, wanted, s)
+				s.cursor = from.Cursor
+				s.feed = calls.Subscribe(from, s)
 			}
 			done(err)
 		})
@@ -97,7 +99,7 @@ func (n *node) Subscribe(after string, wanted request.Selection) (httpapi.Subscr
 }
 
 // Offer implements query.Reader.
-func (s *subscription) Offer(shard int, through uint64, items []byte) bool {
+func (s *subscription) Offer(shard int, through query.Place, items []byte) bool {
 	if s.node.store.Failed() {
 		return false
 	}
@@ -105,7 +107,8 @@ func (s *subscription) Offer(shard int, through uint64, items []byte) bool {
 	defer s.mu.Unlock()
 	o := &s.unread
 	o.pages = append(o.pages, page{shard, through, len(o.items), len(o.items) + len(items)})
-	if o.items = append(o.items, items...); o.full() {
+	o.items, o.histories = append(o.items, items...), s.feed.Histories()
+	if o.full() {
 		s.feed.Pause()
 		s.Flush()
 	}
@@ -117,6 +120,9 @@ func (s *subscription) End(err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.end = err
+	if s.node.store.Failed() { // what it could not read looks like the end
+		s.end = request.ErrUnavailable
+	}
 }
 
 // Flush implements query.Reader.
@@ -133,7 +139,7 @@ func (s *subscription) Next(ctx context.Context) ([]verdict.Verdict, error) {
 	for bytes := 0; bytes < batchBytes && s.returned < len(s.taken.pages); s.returned++ {
 		p := s.taken.pages[s.returned]
 		s.verdicts = query.ReadItems(s.verdicts, s.taken.items[p.start:p.end], s.outcomes)
-		s.cursor.After[p.shard], bytes = p.through, bytes+p.end-p.start
+		s.cursor.Places[p.shard], s.cursor.Histories, bytes = p.through, s.taken.histories, bytes+p.end-p.start
 	}
 	return s.verdicts, nil
 }
@@ -143,7 +149,8 @@ func (s *subscription) take(ctx context.Context) error {
 	s.quiet.Reset(maxQuiet)
 	stop := context.AfterFunc(ctx, s.Flush)
 	err := cmp.Or(s.wake.Wait(), ctx.Err())
-	if stop(); err != nil {
+	stop()
+	if err != nil {
 		return err
 	}
 	s.mu.Lock()

@@ -58,6 +58,9 @@ func (n *Node) contents(shard int, level cluster.Level) (list []string) {
 	for b := range r.Batches(0) {
 		list = append(list, fmt.Sprint(b.Index, b.Previous)+b.Key+string(b.Verdicts))
 	}
+	for key, value := range r.CatalogRecords("", "") {
+		list = append(list, key+string(value))
+	}
 	for fingerprint, tombstone := range r.Tombstones(replica.Fingerprint{}) {
 		list = append(list, fmt.Sprint(fingerprint, tombstone))
 	}

@@ -176,6 +176,7 @@ func (l *Workload) loseShard() {
 	for _, k := range l.keys {
 		k.fate = forsaken
 	}
+	l.lostLogs = true
 	w.Run(w.Between(5*time.Second, 15*time.Second))
 	for range 3 {
 		w.AnyReady().Do(func(c *core.Core) { c.Control().Recover(func(error) {}) })
@@ -194,8 +195,7 @@ func (l *Workload) outliveRetention(mix Mix) error {
 		return err
 	}
 	behind := w.NewReader(verdict.AllOutcomes, w.chance(0.5))
-	behind.Connect(w.AnyReady())
-	behind.Disconnect()
+	behind.Begin(w.AnyReady())
 	// Only a monitor that has ended may expire before RetainIdle, and the status "inconclusive" hides whether it has.
 	age := pick(w.Rand, w.Retain, w.RetainIdle)
 	var due []*key

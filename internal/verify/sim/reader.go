@@ -42,24 +42,49 @@ func (w *World) NewReader(outcomes verdict.Outcomes, follow bool) *Reader {
 	return &Reader{world: w, wanted: request.Selection{Outcomes: outcomes, Follow: follow}}
 }
 
+// Begin takes the cursor that a follower from the start is given first, and reads nothing.
+func (r *Reader) Begin(n *Node) {
+	n.Do(func(node *core.Core) {
+		node.Calls().Open("", request.Selection{Follow: true}, func(from *query.Opening, _ error) { r.cursor = from.String() })
+	})
+}
+
 // Connect goes on reading at a node that is Ready.
 func (r *Reader) Connect(n *Node) {
 	r.Disconnect()
 	c := &connection{Reader: r, node: n, core: n.Core}
 	n.Do(func(node *core.Core) {
-		if c.cursor, r.Ended = query.ParseCursor(r.cursor, node.View(), node.Now()); r.Ended == nil {
-			r.current = c
-			c.feed = node.Calls().Subscribe(c.cursor, r.wanted, c)
-		}
+		r.current, r.Ended = c, nil
+		node.Calls().Open(r.cursor, r.wanted, func(from *query.Opening, err error) {
+			switch {
+			case r.current != c:
+			case err != nil:
+				r.Ended = err
+			default:
+				c.cursor = from.Cursor
+				c.feed = node.Calls().Subscribe(from, c)
+			}
+		})
 	})
 }
 
 // Disconnect keeps only the cursor.
 func (r *Reader) Disconnect() {
-	if c := r.current; c != nil {
-		r.cursor, r.current = c.cursor.String(), nil
+	if c := r.current; c != nil && c.feed != nil {
+		r.cursor = c.cursor.String()
 		c.feed.Close()
 	}
+	r.current = nil
+}
+
+// AcceptLoss takes the cursor that the last read was refused with, if it was, and returns why.
+func (r *Reader) AcceptLoss() *request.Loss {
+	var loss *request.Loss
+	if errors.As(r.Ended, &loss) {
+		r.Disconnect()
+		r.cursor, r.Ended = loss.Cursor, nil
+	}
+	return loss
 }
 
 // Connected reports whether the reader's node still runs, and its read has not ended.
@@ -68,11 +93,11 @@ func (r *Reader) Connected() bool {
 }
 
 // Offer implements query.Reader.
-func (c *connection) Offer(shard int, through uint64, items []byte) bool {
+func (c *connection) Offer(shard int, through query.Place, items []byte) bool {
 	if c.world.chance(c.Refusing) {
 		return false
 	}
-	c.cursor.After[shard] = through
+	c.cursor.Places[shard], c.cursor.Histories = through, c.feed.Histories()
 	for _, v := range query.ReadItems(nil, bytes.Clone(items), c.wanted.Outcomes) {
 		c.node.Verdicts++
 		if c.Verdicts = append(c.Verdicts, v); c.OnVerdict != nil {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -29,7 +30,8 @@ type Workload struct {
 	world     *World
 	keys      []*key
 	byName    map[string]*key
-	open      int // events and requests that have no answer yet
+	open      int  // events and requests that have no answer yet
+	lostLogs  bool // committed entries were lost, so cursors may be refused
 	followers []*Reader
 	rules     uint64                       // the newest version whose PUT has returned
 	final     map[instance]verdict.Verdict // every verdict that a check has read
@@ -69,7 +71,11 @@ func NewWorkload(w *World) *Workload {
 		l.followers = append(l.followers, r)
 		var move func()
 		move = func() {
-			if r.Ended != nil {
+			switch {
+			case r.Ended == nil, errors.Is(r.Ended, request.ErrUnavailable):
+			case errors.Is(r.Ended, request.ErrGone) && l.lostLogs:
+				r.AcceptLoss()
+			default:
 				w.Failf("a follower's read ended: %v", r.Ended)
 			}
 			if n := w.AnyReady(); n != nil && (!r.Connected() || w.chance(0.1)) {

@@ -145,12 +145,17 @@ func (s shard) crown(id cluster.NodeID, has cluster.Level, now time.Duration) {
 	if i < 0 {
 		return
 	}
-	if forced {
-		s.Resets, s.ResetAt = s.Resets+1, now
-		for j := range s.Members {
-			s.Members[j].Has = cluster.Nothing
-		}
-	}
 	s.lead(i)
 	s.Mode, s.Members[0].Has, s.Members[0].Restarted = cluster.Normal, has, false
+	if forced {
+		Reset(s.Shard, now)
+	}
+}
+
+// Reset makes a shard that has just been given its home go on as if commits may have been lost. The other members are copied afresh.
+func Reset(s *cluster.Shard, now time.Duration) {
+	s.Resets, s.ResetAt = s.Resets+1, now
+	for i := range s.Members[1:] {
+		s.Members[i+1].Has = cluster.Nothing
+	}
 }

@@ -153,7 +153,8 @@ func changedShards(old, next *State) (changed []int) {
 		if i < len(old.Shards) {
 			a = &old.Shards[i]
 		}
-		if a.Epoch != b.Epoch || a.Mode != b.Mode || a.Lost != b.Lost || a.Resets != b.Resets || a.ResetAt != b.ResetAt ||
+		if a.Epoch != b.Epoch || a.History != b.History ||
+			a.Mode != b.Mode || a.Lost != b.Lost || a.Resets != b.Resets || a.ResetAt != b.ResetAt ||
 			!slices.Equal(a.Members, b.Members) || !slices.Equal(a.Former, b.Former) {
 			changed = append(changed, i)
 		}

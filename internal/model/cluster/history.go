@@ -1,0 +1,28 @@
+package cluster
+
+import "time"
+
+// History begins whenever shards go on from disks that may be old: after a power cut or a restore, which look
+// alike. Histories are numbered from 1, in the order of View.Histories, and a cluster is founded in history 0.
+// A restore takes the view back too, so a number can come again, but then with another ID.
+type History struct {
+	ID uint64        `proto:"1"` // drawn at random
+	At time.Duration `proto:"2"` // cluster time
+	// Extent is the sum of the log indexes at which shards entered it. Of two histories with one parent, it tells which left later.
+	Extent uint64 `proto:"3"`
+	// Restored means that an operator declared a restore. A shard that was in an earlier history is reset when it leaves that.
+	Restored bool `proto:"4"`
+}
+
+// RestoredSince reports whether a restore was declared after the history with this number began.
+func (v *View) RestoredSince(number uint64) bool {
+	for _, h := range v.Histories[min(number, uint64(len(v.Histories))):] {
+		if h.Restored {
+			return true
+		}
+	}
+	return false
+}
+
+// Comparing reports whether the shard's members are comparing their disks.
+func (s *Shard) Comparing() bool { return s.Mode == Compare || s.Mode == Force }

@@ -1,0 +1,52 @@
+package request
+
+import "rove.example/rove/internal/model/verdict"
+
+// Filter picks verdicts by entity, rule and outcome. An empty name stands for any.
+type Filter struct {
+	Entity, Rule string
+	Outcomes     verdict.Outcomes
+}
+
+// Has reports whether the filter picks the verdicts of a count.
+func (f Filter) Has(k RuleOutcome) bool {
+	return f.Outcomes.Has(k.Outcome) && (f.Entity == "" || f.Entity == k.Entity) && (f.Rule == "" || f.Rule == k.Rule)
+}
+
+// Matches reports whether the filter picks a verdict.
+func (f Filter) Matches(v *verdict.Verdict) bool {
+	return f.Has(RuleOutcome{v.Entity, v.Rule, v.Outcome})
+}
+
+// Filter returns the filter that picks the verdicts of this count.
+func (k RuleOutcome) Filter() Filter { return Filter{k.Entity, k.Rule, 1 << k.Outcome} }
+
+// Survey is what the cluster has of the verdicts that match a filter.
+type Survey struct {
+	// Counts has all that were ever published, the expired ones too.
+	Counts map[RuleOutcome]uint64
+	Newest []verdict.Verdict // newest first
+	// Missing is how many shards did not answer, and are left out.
+	Missing int
+}
+
+// Loss is the ErrGone of a cursor that would skip verdicts.
+type Loss struct {
+	Expired  bool // unread verdicts have expired
+	Restored bool // the cluster has gone back to older disks
+	// Cursor resumes with every unread verdict that the cluster still has.
+	Cursor string
+}
+
+func (l *Loss) Error() string {
+	switch {
+	case l.Restored && l.Expired:
+		return "the cluster has gone back to older disks since this cursor was given, and unread verdicts have expired"
+	case l.Restored:
+		return "the cluster has gone back to older disks since this cursor was given"
+	}
+	return "verdicts that this cursor has not read have expired"
+}
+
+// Unwrap returns ErrGone.
+func (*Loss) Unwrap() error { return ErrGone }

@@ -1,0 +1,69 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/control/placement"
+)
+
+// DeclareRestore is an operator's word that several disks were put back from a backup. Every shard compares
+// its disks and is reset. That is left out if a restore has been declared since the history with this number began.
+func (c *Control) DeclareRestore(history uint64, done func(error)) {
+	c.call(request{Op: opRestored, Data: codec.Uint(nil, history)}, func(_ uint64, err error) { done(err) })
+}
+
+// History is the number of the newest history that this node knows of, even before it is admitted.
+func (c *Control) History() uint64 { return uint64(len(c.state.Histories)) }
+
+// updateHistories takes the declared restores into a draft, and moves the shards that have ended a comparison to a new history.
+func (l *leader) updateHistories(old, next *cluster.View, now time.Duration) {
+	ends := map[int]uint64{}
+	for _, r := range l.reports {
+		if r.Kind == cluster.Newest && placement.Current(old, r) {
+			ends[r.Shard] = r.End
+		}
+	}
+	next.Histories = slices.Clone(next.Histories)
+	for i := range old.Shards {
+		if was, s := &old.Shards[i], &next.Shards[i]; goesOnFromDisk(was, s) {
+			if s.Resets == was.Resets && next.RestoredSince(s.History) {
+				placement.Reset(s, now)
+			}
+			l.enterHistory(next, s, ends[i], now)
+		}
+	}
+	for _, r := range l.requests {
+		if in := codec.NewReader(r.Data); r.Op == opRestored && !next.RestoredSince(in.Uint()) {
+			l.log.Warn("an operator has declared a restore: every shard marks the monitors that may have lost events")
+			l.beginHistory(next, cluster.History{At: now, Restored: true})
+			placement.Distrust(next)
+		}
+	}
+}
+
+// goesOnFromDisk reports whether a change has given a shard a home that only a comparison vouches for.
+func goesOnFromDisk(was, s *cluster.Shard) bool {
+	if !was.Comparing() || s.Mode != cluster.Normal {
+		return false
+	}
+	home := was.Member(s.Home())
+	return home == nil || !home.Trusted() || s.Resets != was.Resets
+}
+
+// enterHistory lets the shards that restart together share one history, which keeps cursors short.
+// It never reuses one that another leader began, since the view may have been restored since.
+func (l *leader) enterHistory(v *cluster.View, s *cluster.Shard, end uint64, now time.Duration) {
+	if n := len(v.Histories); n == 0 || v.Histories[n-1].ID != l.history || s.History == uint64(n) {
+		l.beginHistory(v, cluster.History{At: now})
+	}
+	s.History = uint64(len(v.Histories))
+	v.Histories[s.History-1].Extent += end
+}
+
+func (l *leader) beginHistory(v *cluster.View, h cluster.History) {
+	h.ID = l.cfg.Rand.Uint64() ^ l.incarnation
+	v.Histories, l.history = append(v.Histories, h), h.ID
+}

@@ -1,0 +1,88 @@
+package peerproto
+
+import (
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// Survey asks a home for its counts of the verdicts that match a filter or, with a Limit, for the newest of them.
+type Survey struct {
+	ID     uint64
+	Filter request.Filter
+	Limit  int
+	Before uint64        // a log index
+	Since  time.Duration // older verdicts are of no use
+}
+
+// Append encodes the message.
+func (m *Survey) Append(b []byte, to Route) []byte {
+	b = codec.Bytes(codec.Bytes(codec.Uint(to.Append(b, KindSurvey), m.ID), m.Filter.Entity), m.Filter.Rule)
+	return AppendTime(codec.Uint(codec.Uint(append(b, byte(m.Filter.Outcomes)), m.Limit), m.Before), m.Since)
+}
+
+// Read decodes the fields.
+func (m *Survey) Read(r *codec.Reader) {
+	m.ID, m.Filter = r.Uint(), request.Filter{Entity: r.View(), Rule: r.View(), Outcomes: verdict.Outcomes(r.Byte())}
+	m.Limit, m.Before, m.Since = r.Below(maxLength), r.Uint(), ReadTime(r)
+}
+
+// Surveyed answers a Survey.
+type Surveyed struct {
+	ID      uint64
+	Shard   int
+	Counts  []Count
+	Batches []Listed // newest first
+	// The matching verdicts that remain lie below the log index Before, and are no newer than Newest. If Before is 0, none remain.
+	Before uint64
+	Newest time.Duration
+}
+
+// Count is how many verdicts a rule has given with one outcome.
+type Count struct {
+	request.RuleOutcome
+	N uint64
+}
+
+// Listed is the matching verdicts of one commit.
+type Listed struct {
+	At       time.Duration
+	Key      string
+	Verdicts []byte
+}
+
+// Append encodes the count.
+func (c Count) Append(b []byte) []byte { return codec.Uint(AppendRuleOutcome(b, c.RuleOutcome), c.N) }
+
+// ReadCount reads what Count.Append wrote. It does not alias the input.
+func ReadCount(r *codec.Reader) Count { return Count{ReadRuleOutcome(r), r.Uint()} }
+
+// AppendRuleOutcome encodes the key of a count.
+func AppendRuleOutcome(b []byte, k request.RuleOutcome) []byte {
+	return append(codec.Bytes(codec.Bytes(b, k.Entity), k.Rule), byte(k.Outcome))
+}
+
+// ReadRuleOutcome reads what AppendRuleOutcome wrote. It does not alias the input.
+func ReadRuleOutcome(r *codec.Reader) request.RuleOutcome {
+	return request.RuleOutcome{Entity: r.Text(), Rule: r.Text(), Outcome: verdict.Outcome(r.Below(verdict.NumOutcomes))}
+}
+
+// Append encodes the message.
+func (m *Surveyed) Append(b []byte) []byte {
+	b = codec.Uint(codec.Uint(append(b, KindSurveyed), m.ID), m.Shard)
+	b = codec.AppendList(b, m.Counts, func(b []byte, c Count) []byte { return c.Append(b) })
+	b = codec.AppendList(b, m.Batches, func(b []byte, l Listed) []byte {
+		return codec.Bytes(codec.Bytes(AppendTime(b, l.At), l.Key), l.Verdicts)
+	})
+	return AppendTime(codec.Uint(b, m.Before), m.Newest)
+}
+
+// Read decodes the fields.
+func (m *Surveyed) Read(r *codec.Reader) {
+	m.ID, m.Shard, m.Counts = r.Uint(), r.Below(cluster.MaxShards), codec.ReadList(r, ReadCount)
+	m.Batches = codec.ReadList(r, func(r *codec.Reader) Listed { return Listed{ReadTime(r), r.View(), r.Bytes()} })
+	m.Before, m.Newest = r.Uint(), ReadTime(r)
+}

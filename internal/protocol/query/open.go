@@ -1,0 +1,91 @@
+package query
+
+import (
+	"time"
+
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+const (
+	// present is the cursor text that stands for the end of the verdicts so far.
+	present = "now"
+	// followCheck is how long a follower waits for the news that its cursor would skip verdicts. A shard that answers later ends the feed.
+	followCheck = 400 * time.Millisecond
+)
+
+// Opening is a checked cursor, from which a feed can begin.
+type Opening struct {
+	Cursor
+	wanted  request.Selection
+	targets []uint64 // without Follow: each shard's newest verdicts
+}
+
+// Open checks what a reader gave for "after": a cursor, "" for the start, or "now".
+// If the cursor would skip verdicts, the error is a *request.Loss.
+func (c *Calls) Open(after string, wanted request.Selection, done func(*Opening, error)) {
+	o := &Opening{Cursor: startCursor(c.env.View, c.env.Now), wanted: wanted}
+	var loss request.Loss
+	var err error
+	switch {
+	case after == present:
+		c.fence(0, nil, giveUpAfter, func(fences []peerproto.Fenced, complete bool) {
+			if !complete {
+				done(nil, request.ErrUnavailable)
+				return
+			}
+			for i, f := range fences {
+				o.Places[i] = Place{f.History, f.LastVerdict}
+			}
+			o.Histories, o.targets = c.env.View.Histories, make([]uint64, len(fences))
+			done(o, nil)
+		})
+		return
+	case after == "" && wanted.Follow:
+		done(o, nil)
+		return
+	case after != "":
+		o.Cursor, loss.Restored, err = parseCursor(after, c.env.View)
+	}
+	switch {
+	case err != nil:
+		done(nil, err)
+	case wanted.Follow:
+		c.check(o, loss, followCheck, done)
+	default:
+		c.check(o, loss, giveUpAfter, done)
+	}
+}
+
+// check asks every shard whether the reader would miss verdicts, and moves its places past any loss.
+func (c *Calls) check(o *Opening, loss request.Loss, patience time.Duration, done func(*Opening, error)) {
+	c.fence(0, o, patience, func(fences []peerproto.Fenced, complete bool) {
+		o.Histories, o.targets = c.env.View.Histories, make([]uint64, len(fences))
+		since := c.env.Now
+		for i, f := range fences {
+			if f.ID == 0 {
+				continue
+			}
+			loss.Restored = loss.Restored || f.Shared < o.Places[i].After
+			loss.Expired, since = loss.Expired || f.ExpiredAt != 0, max(since, f.ExpiredAt)
+			o.Places[i], o.targets[i] = Place{f.History, f.Shared}, f.LastVerdict
+		}
+		switch lost := loss.Restored || loss.Expired; {
+		case lost && !complete && patience < giveUpAfter: // so that one new cursor does for all shards
+			c.check(o, loss, giveUpAfter, done)
+		case lost:
+			o.Since = since
+			loss.Cursor = o.String()
+			done(nil, &loss)
+		case !complete && !o.wanted.Follow:
+			done(nil, request.ErrUnavailable)
+		default:
+			done(o, nil)
+		}
+	})
+}
+
+func (o *Opening) bookmark(shard int) peerproto.Bookmark {
+	p := o.Places[shard]
+	return peerproto.Bookmark{History: p.History, After: p.After, Outcomes: o.wanted.Outcomes, Since: o.Since}
+}

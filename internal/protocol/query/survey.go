@@ -1,0 +1,156 @@
+package query
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+// surveyPatience is how long a survey waits for a shard, before it goes on without it.
+const surveyPatience = time.Second
+
+// survey merges the shards' newest verdicts. It first asks every shard for its counts, which come with the
+// time of its newest match. Then it asks for verdicts, in rounds, only where the list could still gain some.
+type survey struct {
+	call
+	filter request.Filter
+	limit  int
+	done   func(request.Survey)
+
+	endAt  time.Duration
+	shards []surveyShard
+	open   int // questions of this round
+	found  []dated
+	result request.Survey
+}
+
+type surveyShard struct {
+	question *peerproto.Survey // nil unless it is open
+	// What remains, as in peerproto.Surveyed.
+	before uint64
+	newest time.Duration
+}
+
+// dated is a verdict with its place in the list.
+type dated struct {
+	verdict.Verdict
+	at    time.Duration
+	shard int
+}
+
+// Survey counts the verdicts that match a filter, and lists up to limit of the newest.
+func (c *Calls) Survey(filter request.Filter, limit int, done func(request.Survey)) {
+	s := &survey{
+		call: c.newCall(surveyPatience), filter: filter, limit: limit, done: done, endAt: c.env.Now + giveUpAfter,
+		shards: make([]surveyShard, len(c.env.View.Shards)), result: request.Survey{Counts: map[request.RuleOutcome]uint64{}},
+	}
+	question := &peerproto.Survey{ID: s.id, Filter: filter}
+	for i := range s.shards {
+		s.shards[i].question = question
+	}
+	s.open = len(s.shards)
+	c.surveys = append(c.surveys, s)
+	c.sendSurvey(s)
+}
+
+func (c *Calls) sendSurvey(s *survey) {
+	for i := range s.shards {
+		if question := s.shards[i].question; question != nil {
+			home, route := c.env.Route(i)
+			c.env.Out.Send(home, question.Append(c.env.Out.Scratch(), route))
+		}
+	}
+	s.sendAt = c.env.Now + resendAfter
+}
+
+func (c *Calls) surveyed(m *peerproto.Surveyed) {
+	i := slices.IndexFunc(c.surveys, func(s *survey) bool { return s.id == m.ID })
+	if i < 0 || m.Shard >= len(c.surveys[i].shards) || c.surveys[i].shards[m.Shard].question == nil {
+		return
+	}
+	s := c.surveys[i]
+	for _, count := range m.Counts {
+		s.result.Counts[count.RuleOutcome] += count.N
+	}
+	for _, b := range m.Batches {
+		for v := range peerproto.Verdicts(strings.Clone(b.Key), bytes.Clone(b.Verdicts)) {
+			s.found = append(s.found, dated{v, b.At, m.Shard})
+		}
+	}
+	s.shards[m.Shard] = surveyShard{before: m.Before, newest: m.Newest}
+	s.open--
+	if s.open == 0 && !c.nextRound(s) {
+		c.surveys = slices.Delete(c.surveys, i, i+1)
+	}
+}
+
+// tickSurvey reports whether the survey has ended.
+func (c *Calls) tickSurvey(s *survey) bool {
+	if c.env.Now < s.giveUp {
+		if c.env.Now >= s.sendAt {
+			c.sendSurvey(s)
+		}
+		return false
+	}
+	for i := range s.shards {
+		if s.shards[i].question != nil {
+			s.shards[i] = surveyShard{}
+			s.result.Missing++
+		}
+	}
+	return !c.nextRound(s)
+}
+
+// nextRound asks the shards that may have verdicts for the list, or else ends the survey and returns false.
+func (c *Calls) nextRound(s *survey) bool {
+	slices.SortStableFunc(s.found, func(a, b dated) int { return cmp.Or(cmp.Compare(b.at, a.at), cmp.Compare(a.shard, b.shard)) })
+	s.found = s.found[:min(len(s.found), s.limit)]
+	wanted := s.candidates()
+	if len(wanted) == 0 || c.env.Now >= s.endAt {
+		s.result.Missing += len(wanted)
+		for i := range s.found {
+			s.result.Newest = append(s.result.Newest, s.found[i].Verdict)
+		}
+		s.done(s.result)
+		return false
+	}
+	var since time.Duration
+	if len(s.found) == s.limit {
+		since = s.found[s.limit-1].at
+	}
+	s.call = c.newCall(min(surveyPatience, s.endAt-c.env.Now))
+	wanted = wanted[:min(len(wanted), s.limit)]
+	for _, i := range wanted {
+		s.shards[i].question = &peerproto.Survey{ID: s.id, Filter: s.filter, Limit: s.limit / len(wanted), Before: s.shards[i].before, Since: since}
+	}
+	s.open = len(wanted)
+	c.sendSurvey(s)
+	return true
+}
+
+// candidates returns the shards whose next verdict could be on the list, the likeliest first.
+func (s *survey) candidates() (shards []int) {
+	if s.limit == 0 {
+		return nil
+	}
+	for i, shard := range s.shards {
+		if shard.before == 0 {
+			continue
+		}
+		if len(s.found) == s.limit {
+			last := &s.found[s.limit-1]
+			if shard.newest < last.at || shard.newest == last.at && i >= last.shard {
+				continue
+			}
+		}
+		shards = append(shards, i)
+	}
+	slices.SortStableFunc(shards, func(a, b int) int { return cmp.Compare(s.shards[b].newest, s.shards[a].newest) })
+	return shards
+}

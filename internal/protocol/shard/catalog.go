@@ -1,0 +1,222 @@
+package shard
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replica"
+)
+
+// The catalog's records, besides its spans.
+const (
+	totalsKey   = "T"
+	branchesKey = "B"
+	expiriesKey = "E"
+)
+
+const (
+	// blockBatches is how many batches of verdicts one Catalog entry describes.
+	blockBatches = 128
+	// promptCatchUp is how many batches a home reads on the spot, for a question that needs its catalog.
+	promptCatchUp = 4 * blockBatches
+)
+
+// catalog is what a home knows about its shard's verdicts. All of it is in the replica, or follows from
+// the few batches after the last block, so any member can take over.
+type catalog struct {
+	// inherited is the log's end when this home began. Verdicts up to there may be published already.
+	inherited uint64
+	branches  []branch
+
+	loaded   bool // the fields below are read from the replica
+	expiries expiries
+	totals   []tally // of the blocks in the log
+	closed   uint64  // those blocks reach this index
+	spanned  uint64  // and those that are committed, this one
+	closedAt uint64  // the index of the last block's entry
+
+	open    block // the batches after closed
+	current bool  // open reaches the newest batch, and publish keeps it so
+
+	hold expiryHold
+	walk spanWalk
+}
+
+// tally sums up one rule's verdicts of one outcome.
+type tally struct {
+	peerproto.Count
+	span
+	newest time.Duration
+}
+
+// block is a run of batches.
+type block struct {
+	tallies []tally
+	batches int
+	through uint64
+	next    int // the tally after the last one used: a monitor gives its verdicts in the order of its rules
+}
+
+func (b *block) add(index uint64, at time.Duration, v *verdict.Verdict) {
+	key := request.RuleOutcome{Entity: v.Entity, Rule: v.Rule, Outcome: v.Outcome}
+	i := b.next
+	if i >= len(b.tallies) || b.tallies[i].RuleOutcome != key {
+		i = indexOfTally(b.tallies, key)
+	}
+	if i < 0 {
+		i, key.Entity, key.Rule = len(b.tallies), own(key.Entity), own(key.Rule)
+		b.tallies = append(b.tallies, tally{Count: peerproto.Count{RuleOutcome: key}, span: span{first: index}})
+	}
+	t := &b.tallies[i]
+	t.N, t.last, t.newest, b.next = t.N+1, index, max(t.newest, at), i+1
+}
+
+func indexOfTally(tallies []tally, key request.RuleOutcome) int {
+	for i := range tallies {
+		if tallies[i].RuleOutcome == key {
+			return i
+		}
+	}
+	return -1
+}
+
+// openCatalog is due before a new home proposes anything else.
+func (h *home) openCatalog() {
+	h.enterHistory()
+	h.catalog.inherited = h.replica.End()
+}
+
+// loadCatalog is put off until it is needed, since a failover makes many homes at once.
+func (h *home) loadCatalog() *catalog {
+	c := &h.catalog
+	if c.loaded {
+		return c
+	}
+	if in := codec.NewReader(h.replica.CatalogRecord(totalsKey)); in.Len() > 0 {
+		c.closed = in.Uint()
+		c.totals = codec.ReadList(&in, func(in *codec.Reader) tally {
+			return tally{Count: peerproto.ReadCount(in), newest: peerproto.ReadTime(in)}
+		})
+	}
+	c.loaded, c.closedAt, c.open.through, c.expiries = true, c.inherited, c.closed, h.readExpiries()
+	return c
+}
+
+// tendCatalog is the catalog's work in the background.
+func (h *home) tendCatalog() {
+	c, budget := &h.catalog, &h.set.sweepBudget
+	switch {
+	case c.current && c.open.batches >= blockBatches && !h.full():
+		h.closeBlock()
+	case *budget <= 0:
+	case !c.current:
+		*budget -= sweepOverhead
+		h.catchUp(budget)
+	default:
+		h.pruneSpans(budget)
+	}
+}
+
+// catalogIsCurrent brings the catalog up to date, unless that takes long, as it does once after an upgrade from format 1.
+func (h *home) catalogIsCurrent() bool {
+	if !h.catalog.current {
+		budget := promptCatchUp
+		h.catchUp(&budget)
+	}
+	return h.catalog.current
+}
+
+// catchUp reads the batches that no block describes.
+func (h *home) catchUp(budget *int) {
+	c := h.loadCatalog()
+	for h.replica.Applied >= c.inherited && !h.full() {
+		c.current = true
+		for b := range h.replica.Batches(c.open.through) {
+			if c.open.batches >= blockBatches {
+				c.current = false
+				break
+			}
+			stamp, _ := peerproto.StampOf(b.Verdicts)
+			for v := range peerproto.Verdicts(b.Key, b.Verdicts) {
+				c.open.add(b.Index, stamp.At, &v)
+			}
+			c.open.batches, c.open.through = c.open.batches+1, b.Index
+			*budget--
+		}
+		h.dateUnstamped(budget)
+		if c.current || *budget <= 0 {
+			return
+		}
+		h.closeBlock()
+	}
+}
+
+// dateUnstamped gives a time to the open block's tallies that have only verdicts of format 1.
+func (h *home) dateUnstamped(budget *int) {
+	for i := range h.catalog.open.tallies {
+		if t := &h.catalog.open.tallies[i]; t.newest == 0 {
+			*budget -= replica.LookupCost
+			b := h.replica.Batch(t.last)
+			t.newest = h.timeOf(b.Key, b.Verdicts)
+		}
+	}
+}
+
+// timeOf returns the cluster time of a batch. For one without a stamp, that of its monitor's last event has to do.
+func (h *home) timeOf(key string, verdicts []byte) time.Duration {
+	if stamp, ok := peerproto.StampOf(verdicts); ok {
+		return stamp.At
+	}
+	return h.replica.Committed(own(key)).Touched
+}
+
+// closeBlock logs the open block.
+func (h *home) closeBlock() {
+	c := &h.catalog
+	c.totals = addTallies(c.totals, c.open.tallies)
+	totals := codec.AppendList(codec.Uint(nil, c.open.through), c.totals, func(b []byte, t tally) []byte {
+		return peerproto.AppendTime(t.Append(b), t.newest)
+	})
+	h.spanned()
+	h.editCatalog(spanEdits(c.open.tallies).Set(totalsKey, totals))
+	c.closed, c.closedAt = c.open.through, h.replica.End()
+	c.open = block{tallies: c.open.tallies[:0], through: c.closed}
+}
+
+func addTallies(totals, more []tally) []tally {
+	for _, t := range more {
+		if i := indexOfTally(totals, t.RuleOutcome); i < 0 {
+			totals = append(totals, t)
+		} else {
+			totals[i].N, totals[i].newest = totals[i].N+t.N, max(totals[i].newest, t.newest)
+		}
+	}
+	return totals
+}
+
+// tallies returns the sums of all committed verdicts that match a filter. The catalog must be current.
+func (h *home) tallies(f request.Filter) []tally {
+	all := addTallies(slices.Clone(h.catalog.totals), h.catalog.open.tallies)
+	return slices.DeleteFunc(all, func(t tally) bool { return !f.Has(t.RuleOutcome) })
+}
+
+// spanned returns the index through which the stored spans cover the batches.
+func (h *home) spanned() uint64 {
+	c := h.loadCatalog()
+	if h.replica.Applied >= c.closedAt {
+		c.spanned = c.closed
+	}
+	return c.spanned
+}
+
+// unspanned is where batches may lie that no stored span covers.
+func (h *home) unspanned() span { return span{h.spanned() + 1, math.MaxUint64} }
+
+func (h *home) editCatalog(edits replica.Edits) {
+	h.propose(&replica.Entry{Op: replica.Catalog, Data: edits})
+}

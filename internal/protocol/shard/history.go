@@ -1,0 +1,56 @@
+package shard
+
+import (
+	"slices"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/protocol/replica"
+)
+
+// branch says that the shard's log entered one of the view's histories after an index. A reader
+// that came further in an earlier history has read a log that was lost.
+type branch struct{ history, after uint64 }
+
+// enterHistory logs the shard's present history, unless an earlier home has.
+func (h *home) enterHistory() {
+	c, placement := &h.catalog, h.set.placement(h.seat)
+	if placement.History == 0 {
+		return
+	}
+	if in := codec.NewReader(h.replica.CatalogRecord(branchesKey)); in.Len() > 0 {
+		c.branches = codec.ReadList(&in, func(in *codec.Reader) branch { return branch{in.Uint(), in.Uint()} })
+	}
+	if h.history() == placement.History {
+		return
+	}
+	next := branch{placement.History, h.replica.End()}
+	if next.after == placement.Resets<<resetShift { // the log has just jumped
+		next.after = h.replica.LastVerdict
+	}
+	// A control group that has lost changes gives a number again.
+	if i := slices.IndexFunc(c.branches, func(b branch) bool { return b.history >= next.history }); i >= 0 {
+		c.branches, next.after = c.branches[:i], min(next.after, c.branches[i].after)
+	}
+	c.branches = append(c.branches, next)
+	h.editCatalog(replica.Edits{}.Set(branchesKey, codec.AppendList(nil, c.branches, func(b []byte, br branch) []byte {
+		return codec.Uint(codec.Uint(b, br.history), br.after)
+	})))
+}
+
+// history returns the number of the history that the log is in.
+func (h *home) history() uint64 {
+	if n := len(h.catalog.branches); n > 0 {
+		return h.catalog.branches[n-1].history
+	}
+	return 0
+}
+
+// shared returns how far this log agrees with the one that a reader has read through an index, in some history.
+func (h *home) shared(history, index uint64) uint64 {
+	for _, b := range h.catalog.branches {
+		if b.history > history {
+			index = min(index, b.after)
+		}
+	}
+	return index
+}

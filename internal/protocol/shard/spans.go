@@ -1,0 +1,164 @@
+package shard
+
+import (
+	"cmp"
+	"encoding/binary"
+	"iter"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replica"
+)
+
+// span is the log indexes of the first and last batch in a block that have some kind of verdict.
+// The catalog lists spans, so that a reader who wants a rare kind need not scan the rest.
+type span struct{ first, last uint64 }
+
+// A span's key is spansPrefix, a direction, the kind of verdict, and an index that sorts it in that direction.
+// The kind is a rule and an outcome, or only an outcome.
+const (
+	spansPrefix = "s"
+	backward    = 'b' // for listing the newest
+	forward     = 'f' // for feeds, and only of outcomes besides satisfied
+)
+
+func listOf(direction byte, kind request.RuleOutcome) string {
+	return string(peerproto.AppendRuleOutcome(append([]byte(spansPrefix), direction), kind))
+}
+
+func sortable(n uint64) string { return string(binary.BigEndian.AppendUint64(nil, n)) }
+
+func (s span) encode() []byte { return codec.Uint(codec.Uint(nil, s.first), s.last-s.first) }
+
+func readSpan(value []byte) span {
+	in := codec.NewReader(value)
+	first := in.Uint()
+	return span{first, first + in.Uint()}
+}
+
+// spanEdits stores the spans of a block.
+func spanEdits(tallies []tally) (edits replica.Edits) {
+	var byOutcome [verdict.NumOutcomes]span
+	for _, t := range tallies {
+		edits = edits.Set(listOf(backward, t.RuleOutcome)+sortable(^t.first), t.encode())
+		s := &byOutcome[t.Outcome]
+		s.first, s.last = min(cmp.Or(s.first, t.first), t.first), max(s.last, t.last)
+	}
+	for outcome, s := range byOutcome {
+		kind := request.RuleOutcome{Outcome: verdict.Outcome(outcome)}
+		if s.first == 0 {
+			continue
+		}
+		edits = edits.Set(listOf(backward, kind)+sortable(^s.first), s.encode())
+		if kind.Outcome != verdict.Satisfied {
+			edits = edits.Set(listOf(forward, kind)+sortable(s.last), s.encode())
+		}
+	}
+	return edits
+}
+
+// spanAfter returns a span that begins no later than the first batch after an index with one of these outcomes.
+func (h *home) spanAfter(index uint64, outcomes verdict.Outcomes) span {
+	next := h.unspanned()
+	if outcomes.Has(verdict.Satisfied) || index+1 >= next.first {
+		return span{index + 1, next.last}
+	}
+	for _, outcome := range [...]verdict.Outcome{verdict.Violated, verdict.Inconclusive} {
+		if !outcomes.Has(outcome) {
+			continue
+		}
+		for _, value := range h.replica.CatalogRecords(listOf(forward, request.RuleOutcome{Outcome: outcome}), sortable(index+1)) {
+			if s := readSpan(value); s.first < next.first {
+				next = s
+			}
+			break
+		}
+	}
+	return span{max(next.first, index+1), next.last}
+}
+
+// spanBefore returns a span that ends no earlier than the last batch before an index with one of these kinds of verdict.
+// If there is no such batch, it may be empty.
+func (h *home) spanBefore(index uint64, kinds []request.RuleOutcome) (previous span) {
+	if s := h.unspanned(); s.first < index {
+		return span{s.first, index - 1}
+	}
+	for _, kind := range kinds {
+		for _, value := range h.replica.CatalogRecords(listOf(backward, kind), sortable(^(index - 1))) {
+			if s := readSpan(value); s.last > previous.last {
+				previous = s
+			}
+			break
+		}
+	}
+	return span{previous.first, min(previous.last, index-1)}
+}
+
+// batchesIn yields the batches of a span, under the terms of replica.Monitors.
+func (h *home) batchesIn(s span) iter.Seq[replica.Batch] {
+	return func(yield func(replica.Batch) bool) {
+		for b := range h.replica.Batches(s.first - 1) {
+			if b.Index > s.last || !yield(b) || b.Index == s.last {
+				return
+			}
+		}
+	}
+}
+
+// spanWalk is a home's walk over the spans, which deletes those whose verdicts have all expired.
+type spanWalk struct {
+	from   string // where the walk under way goes on
+	at     time.Duration
+	purged uint64 // the replica's Purged when the last walk began
+}
+
+// pruneSpans takes the walk a little further, if one is due.
+func (h *home) pruneSpans(budget *int) {
+	const spansAtOnce = 16
+	p := &h.catalog.walk
+	if p.from == "" && (h.env.Now < p.at || p.purged == h.replica.Purged) || h.full() {
+		return
+	}
+	if p.from == "" {
+		p.at, p.purged = h.env.Now+h.sweepPeriod(), h.replica.Purged
+	}
+	var keys []string
+	var spans []span
+	from := p.from
+	p.from = ""
+	*budget -= sweepOverhead
+	for key, value := range h.replica.CatalogRecords(spansPrefix, from) {
+		if *budget--; *budget < overdraft || len(keys) == spansAtOnce {
+			p.from = own(key)
+			break
+		}
+		if s := readSpan(value); s.last <= p.purged {
+			keys, spans = append(keys, own(key)), append(spans, s)
+		}
+	}
+	var edits replica.Edits
+	for i, key := range keys {
+		*budget -= routineLook * replica.LookupCost
+		in := codec.NewReader([]byte(key[1:]))
+		if !h.spanHas(spans[i], peerproto.ReadRuleOutcome(&in).Filter()) {
+			edits = edits.Set(spansPrefix+key, nil)
+		}
+	}
+	if len(edits) > 0 {
+		h.editCatalog(edits)
+	}
+}
+
+func (h *home) spanHas(s span, f request.Filter) bool {
+	for b := range h.batchesIn(s) {
+		for v := range peerproto.Verdicts(b.Key, b.Verdicts) {
+			if f.Matches(&v) {
+				return true
+			}
+		}
+	}
+	return false
+}
