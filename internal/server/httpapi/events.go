@@ -55,14 +55,16 @@ func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *ingest.Body)
 	if r.ContentLength > event.MaxBodyBytes {
 		return nil, deadline, errBodyTooLarge
 	}
-	if standing = s.backend.Standing(); !standing.Ready {
+	standing = s.backend.Standing()
+	if !standing.Ready {
 		return nil, deadline, notReady(standing)
 	}
 	if err := s.readBody(w, r, p); err != nil {
 		return nil, deadline, err
 	}
 	deadline = time.Now().Add(answerTimeout)
-	if err = takeIn(r.Context(), p); err == nil && firstUnknown(standing, p.Events) >= 0 {
+	err = takeIn(r.Context(), p)
+	if err == nil && firstUnknown(standing, p.Events) >= 0 {
 		p.Pass()
 		ctx, cancel := context.WithDeadline(r.Context(), deadline)
 		defer cancel()

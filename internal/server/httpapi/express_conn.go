@@ -67,7 +67,8 @@ func (c *expressConn) Data(unused []byte) (used int, err error) {
 		var n int
 		var body *ingest.Buffer
 		n, body, err = c.read(unused[used:])
-		if used, more = used+n, body != nil; more {
+		used, more = used+n, body != nil
+		if more {
 			c.post(body.Bytes)
 			body.Free()
 		}
@@ -86,7 +87,8 @@ func (c *expressConn) read(data []byte) (used int, body *ingest.Buffer, err erro
 	switch c.stage {
 	case idle:
 		// Some clients end a body with a line break that they did not count.
-		if used = len(data) - len(bytes.TrimLeft(data, "\r\n")); used == len(data) {
+		used = len(data) - len(bytes.TrimLeft(data, "\r\n"))
+		if used == len(data) {
 			return used, nil, nil
 		}
 		r, headBytes := c.lane.readHead(data[used:])
@@ -101,7 +103,8 @@ func (c *expressConn) read(data []byte) (used int, body *ingest.Buffer, err erro
 		return 0, nil, errEarly
 	}
 	n := copy(c.body.Bytes[c.filled:], data[used:])
-	if c.filled += n; c.filled == len(c.body.Bytes) {
+	c.filled += n
+	if c.filled == len(c.body.Bytes) {
 		body, c.body = c.body, nil
 		c.enter(checking, answerTimeout)
 	}
@@ -197,7 +200,10 @@ func (c *expressConn) send(answer *recordedAnswer) {
 	c.request = nil
 	if c.last {
 		c.close()
-	} else if c.enter(idle, c.lane.idleTime); c.paused {
+		return
+	}
+	c.enter(idle, c.lane.idleTime)
+	if c.paused {
 		c.paused = false
 		c.lane.poller.Post(c.conn.Resume)
 	}
@@ -219,7 +225,8 @@ func (c *expressConn) close() {
 func (c *expressConn) finishUp() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.last = true; c.stage == idle {
+	c.last = true
+	if c.stage == idle {
 		c.close()
 	} else if c.stage != over {
 		c.enter(c.stage, ingest.LingerTime)

@@ -37,7 +37,8 @@ func askAll[T any](ctx context.Context, s *Server, topic string, question []byte
 	var wg sync.WaitGroup
 	for i := range replies {
 		node := &standing.View.Nodes[i]
-		if replies[i].node = node; !node.Working() && node.ID != standing.Self {
+		replies[i].node = node
+		if !node.Working() && node.ID != standing.Self {
 			continue
 		}
 		wg.Go(func() {

@@ -61,7 +61,8 @@ func (s *Server) answerTrace(_ context.Context, question []byte) ([]byte, error)
 	size := 0
 	for i := range entries {
 		line := traceLine(entries[i].Event)
-		if size += len(line); size > traceBytes {
+		size += len(line)
+		if size > traceBytes {
 			answer.Truncated = true
 			break
 		}

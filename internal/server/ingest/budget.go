@@ -13,6 +13,7 @@ const (
 	// LightBytes is the most that a sender may hold and still count as light.
 	// Light senders queue apart, and the budget past HeavyBytes is kept for them.
 	LightBytes = 128 << 10
+	// HeavyBytes is the most that heavy senders may fill.
 	HeavyBytes = BudgetBytes / 4 * 3
 	// Heavy senders together may have windowBytes unanswered from each SliceTime, which
 	// keeps the core's queue short for everyone. Older bytes don't count: they
@@ -176,7 +177,8 @@ func (b *budget) charge(s *share, bytes int) {
 func (b *budget) release(s *share) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.used -= s.bytes; s.sliceStart.Equal(b.sliceStart) {
+	b.used -= s.bytes
+	if s.sliceStart.Equal(b.sliceStart) {
 		b.inWindow -= s.inWindow
 	}
 	b.endTurn(s)

@@ -35,7 +35,8 @@ func (st *Stream) Data(unused []byte) (used int, _ error) {
 	var err error
 	for err == nil && !st.ending {
 		if st.next.kind == 0 {
-			if st.next, err = st.nextPiece(unused[used:]); st.next.kind == 0 {
+			st.next, err = st.nextPiece(unused[used:])
+			if st.next.kind == 0 {
 				break
 			}
 		}
@@ -87,7 +88,8 @@ func (st *Stream) wholeEvents(data []byte, limit int) (size, events int) {
 	var e event.Event
 	defer clear(st.arena[:]) // it points into data
 	for r := codec.NewReader(data); events < limit && r.Len() > 0; size, events = len(data)-r.Len(), events+1 {
-		if clientproto.ReadEvent(&r, &e, st.arena[:0]); r.Err() != nil {
+		clientproto.ReadEvent(&r, &e, st.arena[:0])
+		if r.Err() != nil {
 			break
 		}
 	}
@@ -127,7 +129,8 @@ func (st *Stream) ask(c claim) bool {
 	held := st.held
 	st.mu.Unlock()
 	c.share, c.lane, c.granted = &st.room, st.server.budget.laneFor(held+capacityFor(st.next.size)), st.granted
-	if st.claim = st.server.budget.ask(c); st.claim != nil {
+	st.claim = st.server.budget.ask(c)
+	if st.claim != nil {
 		st.setRation(st.next.ration())
 	} else if c.events > 0 {
 		st.setRation(2 * st.ration)

@@ -57,9 +57,9 @@ func (n *node) checkHealth() {
 	for _, peer := range n.health.round(s) {
 		n.sendAsk(peer, ping, 0, "", nil)
 	}
-	switch trouble := n.health.trouble; {
-	case trouble == before:
-	case trouble == "":
+	switch trouble := n.health.trouble; trouble {
+	case before:
+	case "":
 		n.cfg.Log.Info("this node is ready again")
 	default:
 		n.cfg.Log.Warn("this node is not ready", "cause", trouble)

@@ -32,13 +32,15 @@ func (l *link) send(frame []byte) {
 	if unsent == 0 {
 		l.largest = 0
 	}
-	if l.largest = max(l.largest, len(frame)); unsent+len(frame)-l.largest > maxQueueBytes {
+	l.largest = max(l.largest, len(frame))
+	if unsent+len(frame)-l.largest > maxQueueBytes {
 		l.t.dropped.Add(1)
 		l.abort(errQueueFull)
 		return
 	}
 	written := l.conn.Write(appendHeader(l.header[:0], len(frame)), frame)
-	if l.behindBulk += written; len(frame) >= l.t.config.BulkBytes {
+	l.behindBulk += written
+	if len(frame) >= l.t.config.BulkBytes {
 		l.bulk, l.behindBulk = true, 0
 	}
 	l.t.sentBytes.Add(uint64(written))

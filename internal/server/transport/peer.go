@@ -128,7 +128,8 @@ func (p *peer) startDial() bool {
 		return false
 	}
 	timeout := quickDial
-	if p.attempts++; p.attempts%4 == 0 {
+	p.attempts++
+	if p.attempts%4 == 0 {
 		timeout = patientDial
 	}
 	p.dialling = true
@@ -228,7 +229,8 @@ func (p *peer) attach(l *link) {
 	p.spare.abort(nil)
 	p.link, p.spare = l, nil
 	if old != nil && old.outbound != l.outbound && old.remote.incarnation == l.remote.incarnation && time.Since(old.since) < crossing {
-		if p.spare = old; old.outbound == (p.t.Addr() < p.addr) {
+		p.spare = old
+		if old.outbound == (p.t.Addr() < p.addr) {
 			p.link, p.spare = old, l
 		}
 	} else {

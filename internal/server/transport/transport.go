@@ -162,7 +162,8 @@ func (t *Transport) peer(addr string) *peer {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if p = t.peers[addr]; p == nil {
+	p = t.peers[addr]
+	if p == nil {
 		p = newPeer(t, addr)
 		t.peers[p.addr] = p
 	}

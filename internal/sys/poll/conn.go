@@ -108,7 +108,8 @@ func (c *Conn) Resume() {
 	c.mu.Lock()
 	open := c.cause == nil
 	c.mu.Unlock()
-	if c.paused = false; open {
+	c.paused = false
+	if open {
 		c.take(nil) // first, since the handler may pause again
 	}
 	c.update()
@@ -203,8 +204,10 @@ func (c *Conn) decrypt(encrypted []byte) ([]byte, error) {
 	for c.encrypted = encrypted; ; {
 		plain = slices.Grow(plain, maxRecord)
 		n, err := c.secure.Read(plain[len(plain):cap(plain)])
-		if plain = plain[:len(plain)+n]; err != nil {
-			if c.poller.plain, c.encrypted = plain, nil; errors.Is(err, errDry) {
+		plain = plain[:len(plain)+n]
+		if err != nil {
+			c.poller.plain, c.encrypted = plain, nil
+			if errors.Is(err, errDry) {
 				err = nil
 			}
 			return plain, err

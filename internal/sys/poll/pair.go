@@ -47,7 +47,8 @@ func (p *Poller) partner(ctx context.Context, inCharge bool, idle time.Duration)
 		}
 		patience = p.untilTick()
 		var chore func()
-		if chore, inCharge = p.afterTurn(); chore != nil {
+		chore, inCharge = p.afterTurn()
+		if chore != nil {
 			chore()
 			inCharge, patience = p.comeBack(), idle
 		}
@@ -67,7 +68,8 @@ func (p *Poller) afterTurn() (chore func(), inCharge bool) {
 	}
 	pair.vacant = true
 	pair.door.set(true)
-	if p.sleeping.Store(true); p.woken.Load() {
+	p.sleeping.Store(true)
+	if p.woken.Load() {
 		p.Wake()
 	}
 	return chore, false
@@ -117,7 +119,8 @@ func (p *pair) end(err error) {
 func (p *pair) leave() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.present--; p.present == 0 {
+	p.present--
+	if p.present == 0 {
 		p.door.close()
 	}
 }

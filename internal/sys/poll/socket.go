@@ -28,7 +28,8 @@ func (s *Socket) Read(p []byte) (int, error) {
 		return s.TCPConn.Read(p)
 	}
 	n := copy(p, s.conn.encrypted)
-	if s.conn.encrypted = s.conn.encrypted[n:]; n == 0 {
+	s.conn.encrypted = s.conn.encrypted[n:]
+	if n == 0 {
 		return 0, errDry
 	}
 	return n, nil

@@ -75,7 +75,8 @@ func (p *Poller) turn() error {
 	p.turnAt = time.Since(p.began)
 	p.dispatch(ready)
 
-	if p.inputs += len(ready); p.turnAt >= p.windowAt {
+	p.inputs += len(ready)
+	if p.turnAt >= p.windowAt {
 		p.busy = p.inputs >= busyInputs
 		p.laden = p.busy || p.bytesRead >= ladenBytes
 		p.inputs, p.bytesRead, p.windowAt = 0, 0, p.turnAt+busyWindow
@@ -92,7 +93,8 @@ func (p *Poller) turn() error {
 }
 
 func (p *Poller) wait(limit time.Duration) []readiness {
-	if p.sleeping.Store(true); p.woken.Load() {
+	p.sleeping.Store(true)
+	if p.woken.Load() {
 		limit = 0
 	}
 	ready := p.watch.wait(milliseconds(limit), p.Dedicated)

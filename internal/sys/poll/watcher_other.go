@@ -22,7 +22,8 @@ func (*watcher) close() {}
 func (*watcher) share() error { return nil }
 
 func (w *watcher) set(fd int, _, want interest) error {
-	if w.wanted[fd] = want; want == 0 {
+	w.wanted[fd] = want
+	if want == 0 {
 		delete(w.wanted, fd)
 	}
 	return nil

@@ -81,7 +81,8 @@ func (c *Conn) flush() {
 		return
 	}
 	n, err := writeSocket(c.fd, (*c.unsent)[c.sentTo:])
-	switch c.sentTo += max(n, 0); {
+	c.sentTo += max(n, 0)
+	switch {
 	case err != nil && !errors.Is(err, unix.EAGAIN) && !errors.Is(err, unix.EINTR):
 		c.close(err)
 	case c.sentTo < len(*c.unsent):
