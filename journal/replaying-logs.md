@@ -1,5 +1,7 @@
 # Turning existing logs into events
 
+The guesses and the XML reader described here have since been replaced: see [guessing-in-logs.md](guessing-in-logs.md).
+
 **Problem.** A vector-clock log orders all of a run's events, but our order is scoped to one key. Two events of a key
 are often linked only through an event of another key, or of none. Losing such a link makes a false violation, and
 adding one hides a race.

@@ -152,6 +152,7 @@ func TestGuessThatCouldChangeAVerdictIsRefusedWithItsFlag(t *testing.T) {
 		{"case,activity,start_time,end_time\nA,a,2026-01-31,2026-02-01", `"end_time"]`, CSV{Time: []string{"end_time"}}},
 		{"case,activity,Zeitpunkt\nA,a,31.01.2026", "--time", CSV{Time: []string{"zeitpunkt"}}},
 		{"case,activity,timestamp,event_time\nA,a,2026-01-31,2026-01-30", "--time", CSV{Time: []string{"event_time"}}},
+		{"case,activity,date,hour\nA,a,2026-01-31,10:00", `["hour"]`, CSV{Time: []string{"date", "hour"}}},
 		{"case,case_id,activity\nx,1,a", "--case", CSV{Case: "case_id"}},
 		{"case,activity,activity_name\nA,7,a", "--activity", CSV{Activity: "activity_name"}},
 		{"case;activity;sum\nA;a;1.234", "--decimal", CSV{Decimal: "comma"}},

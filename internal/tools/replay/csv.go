@@ -140,6 +140,9 @@ func (c CSV) timeColumns(h header) (t *timeColumns, err error) {
 		return t, err
 	}
 	t.name = h.names[t.column]
+	if t.column == t.date {
+		t.unsure = timeSample
+	}
 	return t, nil
 }
 
@@ -148,13 +151,15 @@ func (t *timeColumns) read(r row, others columns) (string, error) {
 		t.unsure--
 		var names []string
 		for _, other := range others {
-			if mayBeTime(other.name, r.cell(other.index)) {
+			// Beside a column that is just called date, other dates are common, but a finer time is a rival.
+			cell := r.cell(other.index)
+			if mayBeTime(other.name, cell) && (t.column < 0 || strings.Contains(cell, ":") || plainNumber.MatchString(cell) && isTime(cell)) {
 				names = append(names, other.name)
 			}
 		}
 		if len(names) > 0 {
 			return "", fmt.Errorf("line %d may have its time in %q, and the order of the rows and every deadline hang on it: "+
-				"name the events' time with --time, or pass --no-time if they have none", r.line, names)
+				"name the events' time with --time, once for each column that it takes, or pass --no-time if they have none", r.line, names)
 		}
 	}
 	if t.column >= r.width {
