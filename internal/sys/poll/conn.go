@@ -8,7 +8,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -41,7 +40,6 @@ type Conn struct {
 
 	// These belong to the poller's goroutine.
 	ration    int
-	readAt    time.Duration // 0 unless it is among acks.heard
 	unused    []byte
 	expected  int
 	encrypted []byte
@@ -156,7 +154,6 @@ func (c *Conn) ready(now interest) {
 		c.end(cmp.Or(err, io.EOF))
 	default:
 		c.poller.bytesRead += n
-		c.poller.acks.noteRead(c, c.poller.turnAt)
 		c.take(c.poller.raw[:n])
 	}
 }

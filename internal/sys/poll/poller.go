@@ -33,7 +33,6 @@ type Poller struct {
 
 	// These belong to Run.
 	schedule
-	acks       acks
 	pair       *pair // nil if one goroutine takes all turns
 	chore      func()
 	conns      map[int]*Conn

@@ -84,7 +84,6 @@ func (p *Poller) turn() error {
 	tick := p.turnAt >= p.tickAt
 	if tick {
 		p.tickAt = p.turnAt + p.Tick
-		p.acks.delayAgain(p.turnAt)
 	}
 	if p.End == nil {
 		return nil

@@ -118,8 +118,6 @@ func nap(d time.Duration, dedicated bool) {
 	}
 }
 
-func delayAcks(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) } // it only saves packets
-
 func readSocket(fd int, p []byte) (int, error) { return transfer(unix.SYS_RECVFROM, fd, p, 0) }
 
 func writeSocket(fd int, p []byte) (int, error) {

@@ -52,8 +52,6 @@ func (w *watcher) wait(milliseconds int, _ bool) []readiness {
 
 func nap(d time.Duration, _ bool) { time.Sleep(d) }
 
-func delayAcks(int) {}
-
 func readSocket(fd int, p []byte) (int, error) { return unix.Read(fd, p) }
 
 func writeSocket(fd int, p []byte) (int, error) { return unix.Write(fd, p) }
