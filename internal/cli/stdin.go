@@ -19,8 +19,16 @@ type interruptible struct {
 }
 
 func (in interruptible) Read(b []byte) (int, error) {
-	for fds := []unix.PollFd{{Fd: int32(in.file.Fd()), Events: unix.POLLIN}}; in.ctx.Err() == nil; {
-		if ready, err := unix.Poll(fds, signalCheckMS); ready != 0 && !errors.Is(err, unix.EINTR) {
+	raw, err := in.file.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	for readable := false; in.ctx.Err() == nil; {
+		err := raw.Control(func(fd uintptr) {
+			ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, signalCheckMS)
+			readable = ready != 0 && !errors.Is(err, unix.EINTR)
+		})
+		if err != nil || readable {
 			return in.file.Read(b)
 		}
 	}
