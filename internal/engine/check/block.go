@@ -64,7 +64,8 @@ func (b *block) parse(text []byte, readErr error, set *rules.Set, parser *event.
 		parser.Reset()
 		err := parser.Parse(line, &e)
 		if err == nil && (entity == nil || entity.Name != e.Entity) {
-			if entity = set.Entity(e.Entity); entity == nil {
+			entity = set.Entity(e.Entity)
+			if entity == nil {
 				err = noRules(set, e.Entity)
 			}
 		}
@@ -83,7 +84,8 @@ func (b *block) parse(text []byte, readErr error, set *rules.Set, parser *event.
 		b.folders = append(b.folders, uint16(folder))
 	}
 	b.lines += bytes.Count(text, []byte{'\n'})
-	if b.err = readErr; errors.Is(readErr, errTooLong) {
+	b.err = readErr
+	if errors.Is(readErr, errTooLong) {
 		b.err = &LineError{b.lines + 1, readErr}
 	}
 }
@@ -123,8 +125,8 @@ func appendEvent(b []byte, key name, e *event.Event) []byte {
 
 // batch is the events whose keys a folder fetches from memory at once.
 type batch struct {
-	names  [warmBatch]name
-	events [warmBatch]event.Event
+	names  [prefetchBatch]name
+	events [prefetchBatch]event.Event
 	after  []event.ID
 }
 
@@ -132,7 +134,7 @@ type batch struct {
 func (b *batch) unpack(r *codec.Reader, set *rules.Set) []name {
 	b.after = b.after[:0]
 	n := 0
-	for ; n < warmBatch && r.Len() > 0; n++ {
+	for ; n < prefetchBatch && r.Len() > 0; n++ {
 		key, e := &b.names[n], &b.events[n]
 		key.hash, key.rules, key.key = r.Fixed64(), set.Entities()[r.Uint()], r.View()
 		e.Source, e.Seq, e.Digest, e.Dropped, e.Resumes = r.View(), r.Uint(), r.Fixed64(), r.Bool(), r.Bool()
@@ -165,7 +167,7 @@ func (s *share) fold(f *folder, set *rules.Set, batch *batch) error {
 	}
 	for r := codec.NewReader(s.events); r.Len() > 0; {
 		names := batch.unpack(&r, set)
-		f.warm(names)
+		f.prefetch(names)
 		for i, key := range names {
 			verdicts, err := f.fold(key, &batch.events[i])
 			if err != nil {

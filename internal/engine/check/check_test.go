@@ -60,7 +60,8 @@ func randomEvents(t testing.TB, keys int) (events []event.Event, lines []byte) {
 			if last.Seq > 0 && random.IntN(4) > 0 {
 				e.After = []event.ID{last}
 			}
-			if last = e.ID; e.Seal() != nil {
+			last = e.ID
+			if e.Seal() != nil {
 				t.Fatalf("bad event %+v", e)
 			}
 			for range []int{0, 2, 1}[min(random.IntN(200), 2)] {
@@ -129,14 +130,15 @@ func TestAnyNumberOfCoresGivesTheOraclesVerdictsInOneOrder(t *testing.T) {
 	}
 }
 
-func TestEachLineOfAFileIsInOnePiece(t *testing.T) {
-	buffer := make([]byte, pieceRoom)
-	for _, first := range []int{0, pieceBytes - 3, pieceBytes - 2, pieceBytes - 1, pieceBytes, pieceBytes + filePage - 1, pieceBytes + filePage, 2*pieceBytes - 2, 2*pieceBytes - 1, blockBytes - 1} {
+func TestEachLineOfAFileIsInOneChunk(t *testing.T) {
+	buffer := make([]byte, chunkRoom)
+	for _, first := range []int{0, chunkBytes - 3, chunkBytes - 2, chunkBytes - 1, chunkBytes, chunkBytes + filePage - 1, chunkBytes + filePage, 2*chunkBytes - 2, 2*chunkBytes - 1, blockBytes - 1} {
 		for _, rest := range []string{"", "b", "b\n", "\n\nb\nc", strings.Repeat("b", blockBytes-1) + "\nc"} {
 			text, got := strings.Repeat("a", first)+"\n"+rest, ""
-			for offset := 0; offset < len(text); offset += pieceBytes {
-				part, err := readPiece(asFile(text), int64(offset), buffer)
-				if got += string(part); err != nil || got != text && !strings.HasSuffix(got, "\n") {
+			for offset := 0; offset < len(text); offset += chunkBytes {
+				part, err := readChunk(asFile(text), int64(offset), buffer)
+				got += string(part)
+				if err != nil || got != text && !strings.HasSuffix(got, "\n") {
 					t.Fatalf("lines of %d and %d bytes: a part ends after %d (%v)", first, len(rest), len(got), err)
 				}
 			}
@@ -147,17 +149,17 @@ func TestEachLineOfAFileIsInOnePiece(t *testing.T) {
 	}
 }
 
-// FuzzFile lays any text across the end of a piece or a block, and holds the reader of files to that of streams.
+// FuzzFile lays any text across the end of a chunk or a block, and holds the reader of files to that of streams.
 func FuzzFile(f *testing.F) {
 	set := orderSet(f)
 	_, lines := randomEvents(f, 3)
 	f.Add(lines[:bytes.LastIndexByte(lines[:600], '\n')], uint16(100), uint8(0))
 	f.Add([]byte("\xef\xbb\xbf"+`{"entity":"order","key":"k","type":"shipped","source":"s","seq":1}`+"\r\n\r\n{"), uint16(1), uint8(7))
-	f.Fuzz(func(t *testing.T, text []byte, before uint16, pieces uint8) {
+	f.Fuzz(func(t *testing.T, text []byte, before uint16, chunks uint8) {
 		if len(text) > event.MaxBytes {
 			t.Skip() // they word this error differently
 		}
-		blank := strings.Repeat(strings.Repeat(" ", 1023)+"\n", (1+int(pieces%8))*pieceBytes/1024)
+		blank := strings.Repeat(strings.Repeat(" ", 1023)+"\n", (1+int(chunks%8))*chunkBytes/1024)
 		input := blank[before%1024:] + string(text)
 		want, wantErr := collect(t.Context(), set, strings.NewReader(input), 1)
 		if got, err := collect(t.Context(), set, asFile(input), 2); !slices.Equal(got, want) || fmt.Sprint(err) != fmt.Sprint(wantErr) {

@@ -50,12 +50,12 @@ func newFolder(ctx context.Context) *folder {
 
 func (f *folder) close() { f.archive.close() }
 
-// warmBatch is how many keys' memory is fetched at once.
-const warmBatch = 32
+// prefetchBatch is how many keys' memory is fetched at once.
+const prefetchBatch = 32
 
-// warm brings what finding up to warmBatch keys will read into the processor's cache.
+// prefetch brings what finding up to prefetchBatch keys will read into the processor's cache.
 // Each loop asks for what the next one reads, so the waits overlap.
-func (f *folder) warm(names []name) {
+func (f *folder) prefetch(names []name) {
 	for _, n := range names {
 		prefetch.Value(f.keys.bucket(n.hash))
 	}
@@ -63,7 +63,7 @@ func (f *folder) warm(names []name) {
 		if s := *f.keys.bucket(n.hash); s != nil {
 			prefetch.Value(s)
 		} else {
-			f.archive.index.warm(uint32(n.hash))
+			f.archive.index.prefetch(uint32(n.hash))
 		}
 	}
 	for _, n := range names {
@@ -71,17 +71,17 @@ func (f *folder) warm(names []name) {
 			prefetch.Slice(s.data)
 		} else if s != nil {
 			prefetch.Value(s.next)
-			f.archive.index.warm(uint32(n.hash))
+			f.archive.index.prefetch(uint32(n.hash))
 		}
 	}
 }
 
-// warmEnded does the same for the next ended keys to leave.
-func (f *folder) warmEnded() {
+// prefetchEnded does the same for the next ended keys to leave.
+func (f *folder) prefetchEnded() {
 	if s := f.ended[f.next]; s != nil {
 		prefetch.Slice(s.data)
 		prefetch.Value(f.keys.bucket(s.hash))
-		f.archive.index.warm(uint32(s.hash))
+		f.archive.index.prefetch(uint32(s.hash))
 		prefetch.Value(f.ended[(f.next+1)%lingering])
 	}
 }
@@ -158,19 +158,21 @@ func (f *folder) save(s *slot) {
 func (f *folder) linger(s *slot) error {
 	oldest := f.ended[f.next]
 	s.queued, f.ended[f.next], f.next = true, s, (f.next+1)%lingering
-	f.warmEnded()
+	f.prefetchEnded()
 	// A big key that has come back once stays for good: it is live in all but name.
 	if oldest == nil || oldest.revived && oldest.own != nil {
 		return nil
 	}
-	if oldest.queued = false; oldest.waits {
+	oldest.queued = false
+	if oldest.waits {
 		return nil
 	}
 	state := oldest.state()
 	if oldest.own != nil {
 		state = pack(oldest.own)
 	}
-	if f.keys.remove(oldest); oldest.own == nil && cap(oldest.data) <= spareRoom && len(f.spare) < lingering {
+	f.keys.remove(oldest)
+	if oldest.own == nil && cap(oldest.data) <= spareRoom && len(f.spare) < lingering {
 		f.spare = append(f.spare, oldest)
 	}
 	return f.archive.put(name{oldest.rules, oldest.key(), oldest.hash}, state)

@@ -15,8 +15,8 @@ type indexEntry struct{ hash, address uint32 }
 // home returns the first entry that a search for hash looks at. There must be entries.
 func (x *index) home(hash uint32) int { return int(uint64(hash) * uint64(len(x.entries)) >> 32) }
 
-// warm fetches what a search for hash will read.
-func (x *index) warm(hash uint32) {
+// prefetch fetches what a search for hash will read.
+func (x *index) prefetch(hash uint32) {
 	if x.count > 0 {
 		prefetch.Value(&x.entries[x.home(hash)])
 	}

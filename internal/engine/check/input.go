@@ -44,15 +44,16 @@ func readLines(in io.Reader, text []byte) ([]byte, error) {
 	for len(text) < blockBytes {
 		n, err := in.Read(text[len(text):blockBytes])
 		fresh := text[len(text) : len(text)+n]
-		if text = text[:len(text)+n]; err != nil || bytes.IndexByte(fresh, '\n') >= 0 {
+		text = text[:len(text)+n]
+		if err != nil || bytes.IndexByte(fresh, '\n') >= 0 {
 			return text, err
 		}
 	}
 	return text, errTooLong
 }
 
-// pieceBytes is how much of a file a worker reads at a time. More would push its keys out of the processor's cache.
-const pieceBytes = 64 << 10
+// chunkBytes is how much of a file a worker reads at a time. More would push its keys out of the processor's cache.
+const chunkBytes = 64 << 10
 
 // partBytes is about the most text in a block. In a file it grows with the folders, whose shares would otherwise
 // become too small to be worth handing over.
@@ -60,7 +61,7 @@ func (p *pipeline) partBytes() int {
 	if p.file == nil {
 		return blockBytes
 	}
-	return min(max(len(p.folders)/2, 8), 32) * pieceBytes
+	return min(max(len(p.folders)/2, 8), 32) * chunkBytes
 }
 
 // divideFile makes a block for each part of a file. The workers read them, so no one core copies it all.
@@ -77,21 +78,22 @@ func (p *pipeline) divideFile(ctx context.Context) {
 	}
 }
 
-// filePage is how much more is read at a time, to find the end of a piece's last line.
+// filePage is how much more is read at a time, to find the end of a chunk's last line.
 const filePage = 2 << 10
 
-// pieceRoom is the size of readPiece's buffer.
-const pieceRoom = pieceBytes + blockBytes + 2*filePage
+// chunkRoom is the size of readChunk's buffer.
+const chunkRoom = chunkBytes + blockBytes + 2*filePage
 
-// readPiece returns the whole lines of a file that start in the pieceBytes from offset.
+// readChunk returns the whole lines of a file that start in the chunkBytes from offset.
 // After an error, the lines are those before it.
-func readPiece(file *io.SectionReader, offset int64, buffer []byte) (lines []byte, err error) {
+func readChunk(file *io.SectionReader, offset int64, buffer []byte) (lines []byte, err error) {
 	from := max(offset-1, 0)
-	size := int(offset + pieceBytes - from) // a line break in its last byte starts a line of the next piece
+	size := int(offset + chunkBytes - from) // a line break in its last byte starts a line of the next chunk
 	end, err := file.ReadAt(buffer[:size+filePage], from)
 	start := 0
 	if offset > 0 {
-		if start = bytes.IndexByte(buffer[:min(size-1, end)], '\n') + 1; start == 0 {
+		start = bytes.IndexByte(buffer[:min(size-1, end)], '\n') + 1
+		if start == 0 {
 			start = end // all of it belongs to an earlier line
 		}
 	}
@@ -99,7 +101,8 @@ func readPiece(file *io.SectionReader, offset int64, buffer []byte) (lines []byt
 		if i := bytes.IndexByte(buffer[searched:end], '\n'); i >= 0 {
 			return buffer[start : searched+i+1], nil
 		}
-		if searched = end; err == nil && end-size >= blockBytes {
+		searched = end
+		if err == nil && end-size >= blockBytes {
 			err = errTooLong
 		} else if err == nil {
 			var n int

@@ -72,7 +72,7 @@ type worker struct {
 	*pipeline
 	index  int
 	parser event.Parser
-	buffer []byte // for a piece of the file
+	buffer []byte // for a chunk of the file
 	batch  batch
 }
 
@@ -107,23 +107,25 @@ func (w *worker) parseUntil(ctx context.Context, parsed <-chan struct{}) bool {
 
 func (w *worker) parse(b *block) {
 	defer close(b.parsed)
-	if b.empty(); w.file == nil {
+	b.empty()
+	if w.file == nil {
 		b.parse(b.text, b.readErr, w.set, &w.parser)
 		w.texts <- b.text
 		return
 	}
 	if w.buffer == nil {
-		w.buffer = make([]byte, pieceRoom)
+		w.buffer = make([]byte, chunkRoom)
 	}
-	for offset := b.from; offset < b.to && b.err == nil; offset += pieceBytes {
-		text, err := readPiece(w.file, offset, w.buffer)
+	for offset := b.from; offset < b.to && b.err == nil; offset += chunkBytes {
+		text, err := readChunk(w.file, offset, w.buffer)
 		b.parse(text, err, w.set, &w.parser)
 	}
 }
 
 func (w *worker) fold(b *block) {
 	f, s := w.folders[w.index], &b.shares[w.index]
-	if s.err = s.fold(f, w.set, &w.batch); s.err == nil && b.last && b.err == nil {
+	s.err = s.fold(f, w.set, &w.batch)
+	if s.err == nil && b.last && b.err == nil {
 		s.err = f.expire()
 	}
 	if b.folding.Add(-1) == 0 {

@@ -38,7 +38,7 @@ func (s *slot) key() string   { return codec.View(s.data[:s.keySize]) }
 func (s *slot) state() []byte { return s.data[s.keySize:] }
 
 // table is a chained hash table of slots. It stands in for a map because of
-// folder.warm: with many live keys, waiting for memory is most of a lookup's cost.
+// folder.prefetch: with many live keys, waiting for memory is most of a lookup's cost.
 type table struct {
 	buckets []*slot
 	count   int
@@ -57,7 +57,8 @@ func (t *table) get(n name) *slot {
 }
 
 func (t *table) add(s *slot) {
-	if t.count++; t.count > len(t.buckets)/4 {
+	t.count++
+	if t.count > len(t.buckets)/4 {
 		old := *t
 		t.buckets = makeWritten[*slot](2 * len(t.buckets))
 		for moved := range old.all() {

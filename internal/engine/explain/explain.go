@@ -110,7 +110,8 @@ func misspellings(entity *rules.Entity, g *graph) (hints []string) {
 	}
 	var lacking []string
 	for _, t := range entity.NamedTypes() {
-		if named[t.Name] = true; !present[t.Name] {
+		named[t.Name] = true
+		if !present[t.Name] {
 			lacking = append(lacking, t.Name)
 		}
 	}

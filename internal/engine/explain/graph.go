@@ -65,8 +65,8 @@ func newGraph(in *Input) *graph {
 	for _, v := range all {
 		bySource[v.Source] = append(bySource[v.Source], v)
 	}
-	for _, lane := range bySource {
-		linkLane(lane)
+	for _, ofSource := range bySource {
+		linkSource(ofSource)
 	}
 	g.classify(all, in)
 	g.linkSources(all, bySource)
@@ -116,7 +116,8 @@ func (g *graph) addStandIns(known []*vertex, m *schema.Monitor) (added []*vertex
 		if id.Seq == 0 || g.byID[id] != nil {
 			return
 		}
-		if g.cut = g.cut || len(g.byID) >= maxVertices; len(g.byID) < maxVertices {
+		g.cut = g.cut || len(g.byID) >= maxVertices
+		if len(g.byID) < maxVertices {
 			added = append(added, g.add(id))
 		}
 	}
@@ -143,13 +144,13 @@ func (g *graph) addStandIns(known []*vertex, m *schema.Monitor) (added []*vertex
 	return added
 }
 
-// linkLane chains the vertices of one source.
-func linkLane(lane []*vertex) {
-	slices.SortFunc(lane, func(a, b *vertex) int { return cmp.Compare(a.Seq, b.Seq) })
+// linkSource chains the vertices of one source.
+func linkSource(ofSource []*vertex) {
+	slices.SortFunc(ofSource, func(a, b *vertex) int { return cmp.Compare(a.Seq, b.Seq) })
 	var last uint64
-	for i, v := range lane {
+	for i, v := range ofSource {
 		if i > 0 {
-			v.direct = append(v.direct, lane[i-1])
+			v.direct = append(v.direct, ofSource[i-1])
 		}
 		if v.State == "" && v.Seq-last > 1 {
 			v.Run = v.Seq - last
@@ -185,7 +186,7 @@ func (g *graph) classify(all []*vertex, in *Input) {
 func (g *graph) linkSources(all []*vertex, bySource map[string][]*vertex) {
 	lastOfGenerations := map[string][]*vertex{}
 	for _, v := range all {
-		if lane := bySource[v.Source]; v == lane[len(lane)-1] && process(v.Source) != v.Source {
+		if ofSource := bySource[v.Source]; v == ofSource[len(ofSource)-1] && process(v.Source) != v.Source {
 			lastOfGenerations[process(v.Source)] = append(lastOfGenerations[process(v.Source)], v)
 		}
 	}
@@ -198,7 +199,8 @@ func (g *graph) linkSources(all []*vertex, bySource map[string][]*vertex) {
 				v.direct = append(v.direct, before)
 			}
 		}
-		if v.hazy = len(g.byID) >= maxVertices; !v.event.Resumes {
+		v.hazy = len(g.byID) >= maxVertices
+		if !v.event.Resumes {
 			continue
 		}
 		// Nothing names an earlier generation's events, so absent ones leave no stand-in.

@@ -84,7 +84,8 @@ func (q *inquiry) clearBefore(target *vertex, not *rules.Term) *big.Int {
 	}
 	shadow := new(big.Int)
 	for _, x := range slices.Backward(q.eventsOf(not).sure) {
-		if q.evaluator.Work++; x.before(target) && shadow.Bit(x.index) == 0 {
+		q.evaluator.Work++
+		if x.before(target) && shadow.Bit(x.index) == 0 {
 			shadow.Or(shadow, x.past)
 			q.evaluator.Work += int64(x.index / 64)
 		}

@@ -85,7 +85,8 @@ func (m *Monitor) compactSteps(old []byte) {
 			}
 			again++
 		}
-		if i += again; again > 0 {
+		i += again
+		if again > 0 {
 			m.log = codec.Uint(m.begin(tagAgain), again)
 		}
 	}

@@ -36,7 +36,8 @@ func (m *Monitor) open(c *cursor, among *selection, limit, anchor int, not *sele
 	if !m.history.large() {
 		return
 	}
-	if c.walks = maxWalks; anchor == none || c.limit == 0 {
+	c.walks = maxWalks
+	if anchor == none || c.limit == 0 {
 		return
 	}
 	h, l := &m.history, m.linksTo(anchor)
@@ -93,7 +94,8 @@ func (m *Monitor) next(c *cursor) int {
 		if c.walks > 0 && c.gap.above == 0 {
 			before := m.history.walk.visited
 			f, ok := m.walkNext(c, newestIn(c.block, word))
-			if m.search.visits += int64(m.history.walk.visited - before); ok && f != none {
+			m.search.visits += int64(m.history.walk.visited - before)
+			if ok && f != none {
 				return f
 			} else if ok {
 				continue
@@ -120,7 +122,8 @@ func (m *Monitor) enter(c *cursor, band int) {
 		c.band, c.ordered[0] = 0, m.orderedInSmall(c)
 		return
 	}
-	if c.bands++; c.bands == longScan {
+	c.bands++
+	if c.bands == longScan {
 		// Old facts tend to be ruled out all together.
 		if c.not != nil {
 			c.floor = max(c.floor, h.coveredBands(m.linksTo(c.anchor), c.among, c.not)*bandSize)
@@ -129,7 +132,8 @@ func (m *Monitor) enter(c *cursor, band int) {
 			c.floor = max(c.floor, h.coveredBands(m.linksTo(c.apart), c.among, nil)*bandSize)
 		}
 	}
-	if c.band = band; c.floor >= (band+1)*bandSize {
+	c.band = band
+	if c.floor >= (band+1)*bandSize {
 		c.ordered = row{}
 		return
 	}
@@ -169,7 +173,8 @@ func (m *Monitor) orderedInSmall(c *cursor) uint64 {
 
 // learn lets later cursors stop sooner than c, which has come to its end.
 func (m *Monitor) learn(c *cursor) {
-	if c.bands = 0; c.not != nil {
+	c.bands = 0
+	if c.not != nil {
 		m.history.noteCovered(m.linksTo(c.anchor), c.among, c.not)
 	}
 	if c.apart != none {

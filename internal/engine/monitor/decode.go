@@ -293,7 +293,8 @@ func (m *Monitor) decodeWait(r *codec.Reader, tag byte) {
 		skipValues(r, typ)
 	}
 	w.edges = m.decodeEdges(r, tag)
-	if w.body.end = m.offset(r); r.Err() != nil {
+	w.body.end = m.offset(r)
+	if r.Err() != nil {
 		return
 	}
 	if w.deadline != 0 {
@@ -379,8 +380,10 @@ func (m *Monitor) decodeRecent(r *codec.Reader) {
 	for range r.Count() {
 		if source := r.Below(len(h.sources) + 1); source > 0 {
 			d.source, d.seq = int32(source-1), r.Uint()
-		} else if d.seq++; len(h.recent) == 0 {
+		} else if len(h.recent) == 0 {
 			r.Fail()
+		} else {
+			d.seq++
 		}
 		d.value = m.format.readDigest(r)
 		h.recent = append(h.recent, d)

@@ -83,7 +83,8 @@ func (m *Monitor) answerAll(x *triggerIndex, oldest int) {
 	s.todo = append(s.todo[:0], m.current.links.steps...)
 	for len(s.todo) > 0 {
 		step := s.todo[len(s.todo)-1]
-		if s.todo = s.todo[:len(s.todo)-1]; step < h.facts[oldest].step || x.answered.has(int(step)) {
+		s.todo = s.todo[:len(s.todo)-1]
+		if step < h.facts[oldest].step || x.answered.has(int(step)) {
 			continue
 		}
 		x.answered.add(int(step))

@@ -119,7 +119,8 @@ func (h *history) reset() {
 
 // find returns the index of the named source, or none.
 func (h *history) find(name string) int {
-	if h.scans++; len(h.sources) > manySources && h.scans > manyScans {
+	h.scans++
+	if len(h.sources) > manySources && h.scans > manyScans {
 		return h.lookUp(name)
 	}
 	for i := len(h.sources) - 1; i >= 0; i-- {
@@ -236,7 +237,8 @@ func (h *history) addParent(s *step, parent int) {
 		return
 	}
 	h.parents = append(h.parents, int32(parent))
-	if s.links.end++; !h.large() {
+	s.links.end++
+	if !h.large() {
 		s.word |= h.steps[parent].word
 	}
 }

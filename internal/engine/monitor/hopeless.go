@@ -20,7 +20,8 @@ func (h *hopelessValues) add(p pick, why blame) {
 
 // find stops looking once it has missed so often in a row that values seem not to repeat.
 func (h *hopelessValues) find(p *pick) (blame, bool) {
-	if h.misses++; h.misses > 4*maxKinds {
+	h.misses++
+	if h.misses > 4*maxKinds {
 		return blame{}, false
 	}
 	if i := p.among(h.picks[:h.n]); i != none {
@@ -84,10 +85,12 @@ func (m *Monitor) kindsAt(i int) []pick {
 			continue
 		}
 		var p pick
-		if m.pickFact(&p, term, k.seen); p.among(k.picks) != none {
+		m.pickFact(&p, term, k.seen)
+		if p.among(k.picks) != none {
 			continue
 		}
-		if k.picks = append(k.picks, p); len(k.picks) > maxKinds {
+		k.picks = append(k.picks, p)
+		if len(k.picks) > maxKinds {
 			k.picks, k.many = nil, true
 		}
 	}

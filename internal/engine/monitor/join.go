@@ -8,10 +8,10 @@ import (
 
 // valueIndex finds the members of a selection by the value of one attribute.
 type valueIndex struct {
-	path   rules.Path
-	view   *rules.View
-	hashed rules.Hashing
-	seen   int
+	path       rules.Path
+	projection *rules.Projection
+	hashed     rules.Hashing
+	seen       int
 	// unplaced has the facts whose value is missing, or has no hash.
 	unplaced set
 	odd      bool // some of those are not missing
@@ -33,10 +33,12 @@ type group struct {
 // valueIndexOf returns nil if the supervisor stops the work.
 func (m *Monitor) valueIndexOf(s *selection, term *rules.Term, operand rules.Operand, hashed rules.Hashing) *valueIndex {
 	path := term.Paths[operand.Path]
-	i := slices.IndexFunc(s.byValue, func(v *valueIndex) bool { return v.view == operand.View && v.hashed == hashed && v.path.Equal(path) })
+	i := slices.IndexFunc(s.byValue, func(v *valueIndex) bool {
+		return v.projection == operand.Projection && v.hashed == hashed && v.path.Equal(path)
+	})
 	if i < 0 {
 		i, s.byValue = len(s.byValue), append(s.byValue, &valueIndex{
-			path: path, view: operand.View, hashed: hashed, byHash: map[uint64]int32{}, groups: []group{{block: none}},
+			path: path, projection: operand.Projection, hashed: hashed, byHash: map[uint64]int32{}, groups: []group{{block: none}},
 		})
 	}
 	v := s.byValue[i]
@@ -52,7 +54,7 @@ func (m *Monitor) valueIndexOf(s *selection, term *rules.Term, operand rules.Ope
 		if s.facts.has(f) {
 			var p pick
 			m.pickFact(&p, term, f)
-			value := m.search.evaluator.Through(operand.View, p.value(operand.Path), &v.scratch)
+			value := m.search.evaluator.Through(operand.Projection, p.value(operand.Path), &v.scratch)
 			v.add(f, value)
 		}
 	}
@@ -130,7 +132,8 @@ func (m *Monitor) join(c *cursor, checks []rules.Check, term *rules.Term, level 
 		}
 		s.loadArgs(check, mine)
 		probe, ok := s.evaluator.Solve(check.Condition, mine)
-		if s.unsure = s.unsure || probe.Missing; !ok || probe.Missing && !s.sure {
+		s.unsure = s.unsure || probe.Missing
+		if !ok || probe.Missing && !s.sure {
 			continue
 		}
 		v := m.valueIndexOf(c.among, term, check.Args[mine].Operand, probe.Hashing)
@@ -139,7 +142,8 @@ func (m *Monitor) join(c *cursor, checks []rules.Check, term *rules.Term, level 
 		}
 		j := join{index: v, probe: probe, group: v.byHash[probe.Hash]}
 		// A missing value makes the check unknown.
-		if s.unsure = s.unsure || len(v.unplaced) > 0; !s.sure || v.odd {
+		s.unsure = s.unsure || len(v.unplaced) > 0
+		if !s.sure || v.odd {
 			j.unplaced = v.unplaced
 		}
 		c.joins, levels = append(c.joins, j), levels|check.Levels

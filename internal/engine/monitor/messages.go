@@ -224,7 +224,8 @@ func (m *Monitor) describeGap(i int) string {
 		if blocker == start {
 			return prefix + " is in its own past: its after entries form a cycle"
 		}
-		if i = m.waiting.find(blocker); i == none {
+		i = m.waiting.find(blocker)
+		if i == none {
 			return prefix + " follows " + name(h.id(blocker)) + ", which did not arrive in time"
 		}
 	}

@@ -90,7 +90,8 @@ func TestOnlyComparedAttributesEnterTheState(t *testing.T) {
 	for range 2 {
 		m := load(t, r, nil)
 		for i := range events {
-			if m.Fold(&events[i], 0, timeout); bytes.Contains(stateOf(m), []byte("s3cret")) {
+			m.Fold(&events[i], 0, timeout)
+			if bytes.Contains(stateOf(m), []byte("s3cret")) {
 				t.Fatalf("the state is %q", stateOf(m))
 			}
 		}
@@ -215,7 +216,8 @@ func TestGenerations(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			m := load(t, r, nil)
-			if foldAll(m, script(c.before)); c.mark != 0 {
+			foldAll(m, script(c.before))
+			if c.mark != 0 {
 				m.Mark(c.mark, "marked")
 				m.Mark(verdict.Limit, "marked again")
 			}
@@ -258,7 +260,8 @@ func TestAwaitedIsTheLongestWaitThatAFoldEnded(t *testing.T) {
 	m := load(t, compile(t, "when: t; require: a"), nil)
 	want := []time.Duration{0, 0, 2 * time.Second, 0}
 	for i, e := range script("s:3 t; s:2 a; s:1 a; s:4 t") {
-		if m.Fold(&e, time.Duration(i)*time.Second, timeout); m.Awaited() != want[i] {
+		m.Fold(&e, time.Duration(i)*time.Second, timeout)
+		if m.Awaited() != want[i] {
 			t.Errorf("event %d: got %v, want %v", i, m.Awaited(), want[i])
 		}
 	}

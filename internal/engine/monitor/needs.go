@@ -26,7 +26,8 @@ func (m *Monitor) Needs() []event.ID {
 	for i, s := range m.history.sources {
 		listed := 0
 		for seq := s.ready; seq < highest[i] && len(needs) < maxNeeds && room > 0; {
-			if seq++; listed == maxNeedsOfSource-1 {
+			seq++
+			if listed == maxNeedsOfSource-1 {
 				seq = highest[i]
 			}
 			if !m.arrived(place{i, seq}) {
@@ -47,7 +48,8 @@ func (m *Monitor) highestNeeded() []uint64 {
 			if w.left || next != (w.at.seq == m.history.readyCount(w.at.source)+1) {
 				continue
 			}
-			if highest[w.at.source] = max(highest[w.at.source], w.at.seq-1); w.edges.piece != none && m.portionFull() {
+			highest[w.at.source] = max(highest[w.at.source], w.at.seq-1)
+			if w.edges.piece != none && m.portionFull() {
 				continue
 			}
 			for edge, ok := w.edges.next(m); ok; edge, ok = w.edges.next(m) {

@@ -39,7 +39,8 @@ func (h *history) fill(c *column, step int32) rowID {
 		id = h.rows.add(r)
 	default:
 		for _, p := range l.steps {
-			if id = h.rows.union(id, h.rowAt(c, p)); id == fullRow {
+			id = h.rows.union(id, h.rowAt(c, p))
+			if id == fullRow {
 				break
 			}
 		}
@@ -54,12 +55,14 @@ func (h *history) fill(c *column, step int32) rowID {
 
 // gather sets r to what a column holds for the past that l gives.
 func (h *history) gather(r *row, c *column, l links) {
-	if *r = l.spelled.row(c.band); c.by != nil && l.spelled != nil {
+	*r = l.spelled.row(c.band)
+	if c.by != nil && l.spelled != nil {
 		all := *r
 		*r = row{}
 		for x := range l.spelled.common(c.by.facts, c.band*bandBlocks) {
 			id := h.rowAt(c, h.facts[x].step)
-			if r.include(&h.rows[id]); *r == all {
+			r.include(&h.rows[id])
+			if *r == all {
 				break
 			}
 		}
@@ -127,7 +130,8 @@ func (m *Monitor) gatherPast(own int32) bool {
 	c.steps, c.links.steps, c.links.spelled = c.steps[:0], c.links.steps[:0], nil
 	for _, edge := range c.edges {
 		i := h.stepAt(edge)
-		if known = known && (!h.blind || h.steps[i].tag != blindStep); i != 0 && i != own {
+		known = known && (!h.blind || h.steps[i].tag != blindStep)
+		if i != 0 && i != own {
 			c.steps = append(c.steps, i)
 		}
 	}
@@ -137,12 +141,14 @@ func (m *Monitor) gatherPast(own int32) bool {
 		slices.Reverse(c.steps)
 	}
 	if known && len(c.steps) > 0 && !h.affords(len(c.steps)) {
-		if m.dropImplied(own); len(c.steps) > len(c.past)+spellAfter {
+		m.dropImplied(own)
+		if len(c.steps) > len(c.past)+spellAfter {
 			c.links.spelled = c.past
 			return true
 		}
 	}
-	if c.links.steps = append(append(c.links.steps, c.steps...), own); h.large() {
+	c.links.steps = append(append(c.links.steps, c.steps...), own)
+	if h.large() {
 		c.links.steps = h.latestOfStrands(c.links.steps)
 	}
 	return known
@@ -182,7 +188,8 @@ func (m *Monitor) dropImplied(own int32) {
 			if step < pasts.first || past.full() {
 				break
 			}
-			if id = h.rowAt(pasts, step); !past.covers(&h.rows[id]) {
+			id = h.rowAt(pasts, step)
+			if !past.covers(&h.rows[id]) {
 				past.include(&h.rows[id])
 				c.needed.add(i)
 			}

@@ -39,7 +39,8 @@ func (m *Monitor) HasPieces() bool { return len(m.pieces.list) > 0 }
 
 // Use makes m look for its pieces on a shelf, and put new ones there. It holds until the next Load.
 func (m *Monitor) Use(s *Shelf) {
-	if m.pieces.shelf = s; s.rules != m.rules {
+	m.pieces.shelf = s
+	if s.rules != m.rules {
 		s.rules = m.rules
 		s.forgetValues()
 	}
@@ -164,7 +165,8 @@ func (m *Monitor) pieceAt(offset uint32, typ *rules.Type) int {
 		return none
 	}
 	r := codec.NewReader(m.log[offset:])
-	if r = codec.NewReader(r.Bytes()); r.Byte() != apartTag {
+	r = codec.NewReader(r.Bytes())
+	if r.Byte() != apartTag {
 		return none
 	}
 	return r.Below(maxLog)
@@ -205,7 +207,8 @@ func (m *Monitor) findName(source int) string {
 func (m *Monitor) findNames() bool {
 	for h := &m.history; h.named < len(h.apartNames); h.named++ {
 		source := h.apartNames[h.named].source
-		if h.sources[source].name = m.findName(source); h.sources[source].name == "" {
+		h.sources[source].name = m.findName(source)
+		if h.sources[source].name == "" {
 			return false
 		}
 	}

@@ -39,7 +39,8 @@ func (s *pieceStore) foldElsewhere(t *testing.T, m *Monitor, e *event.Event, eve
 		if err := m.Load(m.rules, "k", state); err != nil {
 			t.Fatal(err)
 		}
-		if m.Use(shelf); everythingApart {
+		m.Use(shelf)
+		if everythingApart {
 			m.WriteAtMost(EverythingApart)
 		}
 		if result := m.Fold(e, 0, timeout); (result == Abandoned) != m.Lacks() {

@@ -32,7 +32,8 @@ func TestVerdictsComeInPortions(t *testing.T) {
 		given := map[string]int{}
 		for more := true; more; {
 			m = load(t, m.rules, stateOf(m))
-			if m.Portion(portion); c.last != nil {
+			m.Portion(portion)
+			if c.last != nil {
 				more = m.Fold(c.last, 0, timeout) == Unfinished
 			} else {
 				m.Expire(Forever)
@@ -78,7 +79,8 @@ func TestAStoppedSearchGivesNoVerdictAfterAPortion(t *testing.T) {
 		m.Fold(new(newEvent("s", seq, "t", fmt.Sprintf(`{"v":"%d"}`, seq))), 0, timeout)
 	}
 	first := newEvent("s", 1, "t", `{"v":"1"}`)
-	if m.Portion(1); m.Fold(&first, 0, timeout) != Unfinished {
+	m.Portion(1)
+	if m.Fold(&first, 0, timeout) != Unfinished {
 		t.Fatal("the first fold did everything")
 	}
 	state, questions := stateOf(m), 0
@@ -106,7 +108,8 @@ func TestAnswersThatWaitShareTheirMessage(t *testing.T) {
 		m.Portion(500_000)
 		result = m.Fold(&answer, 0, timeout)
 		for _, v := range m.Verdicts() {
-			if given++; v.Message != "matched a ("+name(answer.ID)+")" {
+			given++
+			if v.Message != "matched a ("+name(answer.ID)+")" {
 				t.Fatalf("verdict %d says %q", given, v.Message)
 			}
 		}

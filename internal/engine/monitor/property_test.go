@@ -209,7 +209,8 @@ func (g *generator) tour(t *testing.T, r *rules.Entity, events []event.Event) []
 		pieces.save(m)
 		state, keep := m.State()
 		whole := keep < len(stored)
-		if stored = append(stored[:keep], state[keep:]...); !bytes.Equal(stored, state) {
+		stored = append(stored[:keep], state[keep:]...)
+		if !bytes.Equal(stored, state) {
 			t.Fatalf("the first %d bytes changed", keep)
 		}
 		var err error
@@ -218,7 +219,8 @@ func (g *generator) tour(t *testing.T, r *rules.Entity, events []event.Event) []
 		} else {
 			err = follower.Extend(state[keep:])
 		}
-		if pieces.serve(follower); err != nil || follower.Summary() != m.Summary() || !slices.Equal(follower.Needs(), m.Needs()) {
+		pieces.serve(follower)
+		if err != nil || follower.Summary() != m.Summary() || !slices.Equal(follower.Needs(), m.Needs()) {
 			t.Fatalf("the copy differs: %v, %+v and %+v", err, follower.Summary(), m.Summary())
 		}
 	}
@@ -232,11 +234,13 @@ func (g *generator) tour(t *testing.T, r *rules.Entity, events []event.Event) []
 			pieces.foldElsewhere(t, m, &events[i], g.chance(50))
 		case g.apart:
 			for m.Portion(1); m.Fold(&events[i], 0, timeout) == Unfinished; m.Portion(1) {
-				if g.unfinished++; g.chance(20) {
+				g.unfinished++
+				if g.chance(20) {
 					m.compact()
 				}
 				m.Portion(0)
-				if commit(); g.chance(50) {
+				commit()
+				if g.chance(50) {
 					m, follower = follower, m
 				}
 				pieces.fill(m)

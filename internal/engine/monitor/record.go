@@ -255,7 +255,8 @@ func (m *Monitor) beginWait(tag byte, at place, digest uint64, deadline time.Dur
 func (m *Monitor) writeWait(deadline time.Duration) {
 	c, tag := &m.current, byte(tagWait)
 	m.setValuesApart()
-	if c.encoded = appendEdges(c.encoded[:0], c.edges); m.goesApart(len(c.encoded)) {
+	c.encoded = appendEdges(c.encoded[:0], c.edges)
+	if m.goesApart(len(c.encoded)) {
 		number := m.setApart(bytes.Clone(c.encoded))
 		tag, c.encoded = tagWaitApart, codec.Uint(c.encoded[:0], number)
 	}

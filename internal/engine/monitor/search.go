@@ -106,7 +106,8 @@ func (m *Monitor) pickCurrent(role *rules.Role) pick {
 }
 
 func (m *Monitor) pickFact(p *pick, term *rules.Term, f int) {
-	if p.fact, p.slots = f, nil; len(term.Paths) > 0 {
+	p.fact, p.slots = f, nil
+	if len(term.Paths) > 0 {
 		p.slots, p.values = term.Role(m.typeOf(f)).Slots, m.valuesOf(f)
 	}
 }
@@ -126,7 +127,8 @@ func (m *Monitor) matchBefore(trigger *rules.Role) (rules.Truth, *rules.Plan) {
 				continue
 			}
 			_, ok := m.fill(0)
-			if m.noteRuling(ok); ok {
+			m.noteRuling(ok)
+			if ok {
 				return found, plan
 			}
 		}
@@ -186,7 +188,8 @@ func (m *Monitor) prepare(plan *rules.Plan, wanted rules.Truth) bool {
 			continue
 		}
 		m.openDomain(&s.spare, i, len(m.history.facts))
-		if l.witness = m.next(&s.spare); l.witness == none {
+		l.witness = m.next(&s.spare)
+		if l.witness == none {
 			return false
 		}
 		for range step.Twins {
@@ -248,7 +251,8 @@ func (m *Monitor) barren(i int, joined bool) bool {
 		return l.witness == none
 	}
 	m.openDomain(&s.spare, i, min(l.witness+1, s.picks[0].fact))
-	if l.joined = l.joined || joined; l.joined {
+	l.joined = l.joined || joined
+	if l.joined {
 		m.join(&s.spare, step.Checks, step.Term, i, s.fixed|1<<i)
 	}
 	l.witness = m.next(&s.spare)
@@ -272,7 +276,8 @@ func (m *Monitor) fill(i int) (why blame, ok bool) {
 	joined := false
 	l.tried = 0
 	for f := m.next(&l.candidates); f != none; f = m.next(&l.candidates) {
-		if s.evaluator.Work += candidateWork; s.exhausted() {
+		s.evaluator.Work += candidateWork
+		if s.exhausted() {
 			return blame{}, false
 		}
 		m.pickFact(&s.picks[i], step.Term, f)
@@ -292,7 +297,8 @@ func (m *Monitor) fill(i int) (why blame, ok bool) {
 			hopeless.add(s.picks[i], b)
 		}
 		why.add(b, me)
-		if l.tried++; !joined && (l.tried == joinAfter || m.history.large()) {
+		l.tried++
+		if !joined && (l.tried == joinAfter || m.history.large()) {
 			why.attributes |= m.join(&l.candidates, step.Checks, step.Term, i, everyLevel) &^ me
 			joined = true
 		}

@@ -83,8 +83,10 @@ func (m *Monitor) matching(term *rules.Term, l layer, sure bool) *selection {
 		l, owner = guardLayer, term.Alike
 	}
 	s := m.search.selections.at(owner, l, true)
-	if m.update(s, term, l, rules.True); s.unsure {
-		if m.search.unsure = true; !sure {
+	m.update(s, term, l, rules.True)
+	if s.unsure {
+		m.search.unsure = true
+		if !sure {
 			s = m.search.selections.at(owner, l, false)
 			m.update(s, term, l, rules.Unknown)
 		}
@@ -102,7 +104,8 @@ func (m *Monitor) update(s *selection, term *rules.Term, l layer, least rules.Tr
 		}
 		if role := term.Role(m.typeOf(f)); role != nil {
 			truth := m.markOf(f, role.Index).truth(l)
-			if s.unsure = s.unsure || truth == rules.Unknown; truth >= least {
+			s.unsure = s.unsure || truth == rules.Unknown
+			if truth >= least {
 				s.facts.add(f)
 				s.newest = int32(f)
 			}

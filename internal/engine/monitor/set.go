@@ -61,7 +61,8 @@ func (s set) common(t set, lowest int) iter.Seq[int] {
 		for block := min(len(s), len(t)) - 1; block >= lowest; block-- {
 			for w := s[block] & t[block]; w != 0; {
 				f := newestIn(block, w)
-				if w &^= 1 << (f & 63); !yield(f) {
+				w &^= 1 << (f & 63)
+				if !yield(f) {
 					return
 				}
 			}

@@ -34,7 +34,8 @@ func TestLargeValuesAreAbridged(t *testing.T) {
 		e := newEvent("s", seq, "a", attrs(seq))
 		m.Fold(&e, 0, timeout)
 	}
-	if m = load(t, r, stateOf(m)); len(stateOf(m)) > 4*largeState || m.HasPieces() {
+	m = load(t, r, stateOf(m))
+	if len(stateOf(m)) > 4*largeState || m.HasPieces() {
 		t.Errorf("the state has %d bytes", len(stateOf(m)))
 	}
 	for i, value := range []int{9, 998, 999, 1009} {

@@ -63,13 +63,8 @@ func (m *Monitor) trackTrigger(role *rules.Role) {
 				continue
 			}
 			s.trigger, s.fixed = m.pickCurrent(role), 0
-			if m.matchBeside(plan, i, nil) {
-				m.sayMatch(rule, plan)
-				m.giveUnordered(rule, current)
-				return
-			}
-			if s.exhausted() {
-				m.overran(rule)
+			found := m.matchBeside(plan, i, nil)
+			if m.endsTracking(rule, found) {
 				return
 			}
 		}
@@ -93,13 +88,8 @@ func (m *Monitor) trackStep(role *rules.Role) {
 	for t, tried := m.next(&s.triggers), 0; t != none; t, tried = m.next(&s.triggers), tried+1 {
 		m.pickFact(&s.trigger, rule.When, t)
 		s.fixed = 1
-		if m.matchBeside(plan, 0, role) {
-			m.sayMatch(rule, plan)
-			m.giveUnordered(rule, t)
-			return
-		}
-		if s.exhausted() {
-			m.overran(rule)
+		found := m.matchBeside(plan, 0, role)
+		if m.endsTracking(rule, found) {
 			return
 		}
 		if tried == 0 {
@@ -110,6 +100,20 @@ func (m *Monitor) trackStep(role *rules.Role) {
 	if m.flags&forgotTriggers != 0 {
 		m.mark(verdict.Limit, "the key has too many triggers of rule "+clip(rule.Name)+" to tell whether all are linked to event "+name(m.current.id))
 	}
+}
+
+// endsTracking gives the verdict that the result of matchBeside calls for, and reports whether there was one.
+func (m *Monitor) endsTracking(rule *rules.Rule, found bool) bool {
+	switch s := &m.search; {
+	case found:
+		m.sayMatch(rule, s.plan)
+		m.giveUnordered(rule, s.trigger.fact)
+	case s.exhausted():
+		m.overran(rule)
+	default:
+		return false
+	}
+	return true
 }
 
 // trackTotalled looks for a trigger that is concurrent with the current event, whose type the rule totals.

@@ -75,7 +75,8 @@ func (w *waitingRoom) enter(x waiter) {
 	w.undrop(x.at)
 	w.waiters = append(w.waiters, x)
 	w.byPlace.addLast(w.waiters)
-	if w.count++; x.trigger && x.deadline != 0 {
+	w.count++
+	if x.trigger && x.deadline != 0 {
 		w.triggers++
 	}
 }
@@ -227,7 +228,8 @@ func (m *Monitor) recall(i int) uint32 {
 // recallWhole is recall with the waiter's values and edges, which may be in pieces.
 func (m *Monitor) recallWhole(i int) {
 	c, values := &m.current, m.recall(i)
-	if c.raw, c.piece, c.edges = c.raw[:0], none, c.edges[:0]; c.typ != nil {
+	c.raw, c.piece, c.edges = c.raw[:0], none, c.edges[:0]
+	if c.typ != nil {
 		c.piece = m.pieceAt(values, c.typ)
 		r := m.readValues(values, c.typ)
 		for range c.typ.Paths {

@@ -155,7 +155,8 @@ func (m *Monitor) walkNext(c *cursor, candidate int) (f int, ok bool) {
 			f = none
 		}
 	}
-	if c.limit = candidate; f == none && len(c.joins) == 0 {
+	c.limit = candidate
+	if f == none && len(c.joins) == 0 {
 		c.walks = 0 // its neighbours are likely to fail too
 	}
 	return f, true
@@ -183,7 +184,8 @@ func (m *Monitor) walkTo(c *cursor, limit int) (f int, ok bool) {
 		for w.open[block] != 0 {
 			step := newestIn(block, w.open[block])
 			w.open[block] &^= 1 << (step & 63)
-			if w.visited++; int(extents[step].oldest) >= limit || h.isShut(step) {
+			w.visited++
+			if int(extents[step].oldest) >= limit || h.isShut(step) {
 				w.shut(step)
 				continue
 			}

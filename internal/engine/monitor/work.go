@@ -29,7 +29,8 @@ func (m *Monitor) allowSearch() {
 func (m *Monitor) allowHint() { m.search.allow(m.flags&(overrun|costlyHints) != 0) }
 
 func (s *search) allow(reduced bool) {
-	if s.limit = s.evaluator.Work + searchWork; reduced {
+	s.limit = s.evaluator.Work + searchWork
+	if reduced {
 		s.limit = s.evaluator.Work + reducedWork
 	}
 }
@@ -58,7 +59,8 @@ func (s *search) stopped() bool { return s.effort() > s.askAt && s.ask() }
 func (s *search) abandon() { s.abandoned, s.askAt = true, -1 }
 
 func (s *search) ask() (stop bool) {
-	if s.askAt = s.effort() + supervisedWork; s.abandoned || s.goOn != nil && !s.goOn() {
+	s.askAt = s.effort() + supervisedWork
+	if s.abandoned || s.goOn != nil && !s.goOn() {
 		s.abandon()
 	}
 	return s.abandoned

@@ -8,8 +8,8 @@ import (
 	"rove.example/rove/internal/model/event"
 )
 
-// A large attribute need not be kept if "where" only looks at it through views, or asks whether it
-// equals another. It is then abridged to abridgedTag, its Hash, its fingerprint, and for each view
+// A large attribute need not be kept if "where" only looks at it through projections, or asks whether it
+// equals another. It is then abridged to abridgedTag, its Hash, its fingerprint, and for each projection
 // the id and the result as JSON. Monitor states hold these.
 const (
 	abridgedTag  = 0 // no JSON starts with it
@@ -18,8 +18,8 @@ const (
 
 // usage says what conditions need of one of a type's paths.
 type usage struct {
-	views []*View
-	whole bool
+	projections []*Projection
+	whole       bool
 }
 
 // Abridge returns a shorter text that serves every rule in place of raw, the JSON of one of the
@@ -34,12 +34,12 @@ func (ev *Evaluator) Abridge(t *Type, slot int, raw []byte) []byte {
 		return nil
 	}
 	b := v.appendIdentity([]byte{abridgedTag})
-	for _, view := range use.views {
-		text, ok := ev.Through(view, &v, new(Value)).asJSON()
+	for _, projection := range use.projections {
+		text, ok := ev.Through(projection, &v, new(Value)).asJSON()
 		if !ok {
 			return nil
 		}
-		b = codec.Bytes(codec.Uint(b, view.id), text)
+		b = codec.Bytes(codec.Uint(b, projection.id), text)
 	}
 	if len(b) >= len(raw) {
 		return nil
@@ -83,7 +83,7 @@ func parseAbridged(raw []byte) Value {
 	copy(sum[:], r.Take(len(sum)))
 	v.more = &extras{fingerprint: sum, boxed: sum}
 	for r.Len() > 0 {
-		v.more.views = append(v.more.views, viewed{int(r.Uint()), ParseValue(r.Bytes())})
+		v.more.projections = append(v.more.projections, projected{int(r.Uint()), ParseValue(r.Bytes())})
 	}
 	if r.Err() != nil {
 		return Value{}

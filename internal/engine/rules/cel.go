@@ -45,8 +45,8 @@ const ownName = "attrs"
 
 // scope says what an expression may read, and how it is compiled.
 type scope struct {
-	names []string
-	views bool // parts that read one attribute become views
+	names       []string
+	projections bool // parts that read one attribute become projections
 	// bounded limits the results of arithmetic to maxAssertDigits.
 	bounded bool
 	// assertion, if set, allows totals, and gets them.
@@ -79,7 +79,8 @@ func byteOffset(text string, at common.Location) int {
 		if line > at.Line() || line == at.Line() && column >= at.Column() {
 			return offset
 		}
-		if column++; r == '\n' {
+		column++
+		if r == '\n' {
 			line, column = line+1, 0
 		}
 	}
@@ -123,7 +124,8 @@ func (c *celCompiler) split(e ast.Expr) {
 func (c *celCompiler) compile(e ast.Expr) *Condition {
 	condition, before := &Condition{}, len(c.mistakes)
 	c.current = condition
-	if c.rewrite(e, nil); len(c.mistakes) > before {
+	c.rewrite(e, nil)
+	if len(c.mistakes) > before {
 		return nil
 	}
 	superviseLoops(e, false)
@@ -132,12 +134,13 @@ func (c *celCompiler) compile(e ast.Expr) *Condition {
 		c.report(e, "bad CEL: "+err.Error(), "matches takes an RE2 expression, and only lists and maps can be constructed")
 		return nil
 	}
-	if condition.program, condition.shortcut = program, asShortcut(e); condition.shortcut != nil {
+	condition.program, condition.shortcut = program, asShortcut(e)
+	if condition.shortcut != nil {
 		condition.work = condition.shortcut.work
 	}
 	for _, in := range condition.inputs {
-		if in.view != nil {
-			condition.hasViews, condition.work = true, condition.work+max(in.view.condition.work, operatorWork)
+		if in.projection != nil {
+			condition.hasProjections, condition.work = true, condition.work+max(in.projection.condition.work, operatorWork)
 		}
 	}
 	return condition
@@ -155,7 +158,7 @@ func (c *celCompiler) rewrite(e ast.Expr, locals []string) {
 		c.replace(e, in)
 		return
 	}
-	if c.asView(e, locals) || c.asTotal(e) || asLiteralType(e) {
+	if c.asProjection(e, locals) || c.asTotal(e) || asLiteralType(e) {
 		return
 	}
 	switch e.Kind() {

@@ -13,9 +13,9 @@ import (
 
 // input is an attribute that a condition reads.
 type input struct {
-	name string // "attrs", or a name bound with "as"
-	path Path
-	view *View // if set, the condition sees only its result
+	name       string // "attrs", or a name bound with "as"
+	path       Path
+	projection *Projection // if set, the condition sees only its result
 	// total, if set, stands in place of all the above.
 	total *Total
 	// equated says that the condition only asks whether it equals another input.
@@ -24,10 +24,10 @@ type input struct {
 
 // Condition is a compiled CEL expression. Its arguments are the attributes that it reads.
 type Condition struct {
-	inputs   []input
-	program  cel.Program
-	hasViews bool
-	work     int64 // of its shortcut and those of its views
+	inputs         []input
+	program        cel.Program
+	hasProjections bool
+	work           int64 // of its shortcut and those of its projections
 	// shortcut, if set, gives the program's result for plain values without running it.
 	shortcut *shortcut
 }
@@ -43,9 +43,9 @@ func inputIndex(variable string) (int, bool) {
 
 // The work of one evaluation, in units of a few nanoseconds.
 const (
-	operatorWork = 4
-	programWork  = 150
-	turnWork     = 100 // of a loop
+	operatorWork  = 4
+	programWork   = 150
+	iterationWork = 100 // of a loop
 	// bytesPerWork is how much text a shortcut compares in one unit.
 	bytesPerWork = 32
 )
@@ -57,15 +57,15 @@ type Evaluator struct {
 	Args []*Value
 	// Work grows with every evaluation by a deterministic estimate of its cost.
 	Work int64
-	// Read grows with the text that evaluations go through, and by the work of views that need CEL.
+	// Read grows with the text that evaluations go through, and by the work of projections that need CEL.
 	// Neither cost is in Work.
 	Read int64
 	// Stopped, if set, is asked while CEL runs. Once it says yes, results mean nothing.
 	Stopped func() bool
 
-	values, viewed []Value
-	seen           []*Value
-	outer, inner   activation // for a condition, and for a view
+	values, projected []Value
+	seen              []*Value
+	outer, inner      activation // for a condition, and for a projection
 }
 
 // Guard evaluates g on an event's attributes, leaving out the parts that read other events. A nil guard is true.
@@ -103,7 +103,7 @@ func (ev *Evaluator) testOn(conditions []*Condition, attrsOf func(name string) [
 	return result
 }
 
-// evaluate returns the value of c, which has no views, on ev.Args.
+// evaluate returns the value of c, which has no projections, on ev.Args.
 func (ev *Evaluator) evaluate(c *Condition) Value {
 	if c.shortcut != nil {
 		if v := c.shortcut.leaf(ev.Args); v != nil {
@@ -117,15 +117,15 @@ func (ev *Evaluator) evaluate(c *Condition) Value {
 	return valueOf(result)
 }
 
-// operands returns ev.Args as c sees them, through its views. A nil argument stays nil.
+// operands returns ev.Args as c sees them, through its projections. A nil argument stays nil.
 func (ev *Evaluator) operands(c *Condition) []*Value {
-	if !c.hasViews {
+	if !c.hasProjections {
 		return ev.Args
 	}
-	ev.viewed, ev.seen = slices.Grow(ev.viewed[:0], len(c.inputs))[:len(c.inputs)], append(ev.seen[:0], ev.Args...)
+	ev.projected, ev.seen = slices.Grow(ev.projected[:0], len(c.inputs))[:len(c.inputs)], append(ev.seen[:0], ev.Args...)
 	for i, arg := range ev.Args {
-		if view := c.inputs[i].view; arg != nil && view != nil {
-			ev.seen[i] = ev.Through(view, arg, &ev.viewed[i])
+		if projection := c.inputs[i].projection; arg != nil && projection != nil {
+			ev.seen[i] = ev.Through(projection, arg, &ev.projected[i])
 		}
 	}
 	return ev.seen
@@ -134,7 +134,8 @@ func (ev *Evaluator) operands(c *Condition) []*Value {
 // Test evaluates c on ev.Args.
 func (ev *Evaluator) Test(c *Condition) Truth {
 	args := ev.operands(c)
-	if ev.Work += c.work; c.shortcut != nil {
+	ev.Work += c.work
+	if c.shortcut != nil {
 		for _, arg := range args {
 			ev.Read += int64(len(arg.text) / bytesPerWork)
 		}
@@ -153,15 +154,15 @@ func (ev *Evaluator) Test(c *Condition) Truth {
 
 // run gives c to CEL's interpreter. The result is nil after an error.
 func (ev *Evaluator) run(c *Condition, a *activation) (result ref.Val, work int64) {
-	a.evaluator, a.turns, a.items = ev, 0, 0
+	a.evaluator, a.iterations, a.items = ev, 0, 0
 	result, _, err := c.program.Eval(a)
 	for _, arg := range a.args {
 		if arg != nil {
 			arg.unbox()
 		}
 	}
-	// The turns were in Read only to bring the next question to Stopped nearer.
-	work, ev.Read = programWork+turnWork*a.turns, ev.Read-turnWork*a.turns
+	// The iterations were in Read only to bring the next question to Stopped nearer.
+	work, ev.Read = programWork+iterationWork*a.iterations, ev.Read-iterationWork*a.iterations
 	if err != nil {
 		return nil, work
 	}
@@ -170,9 +171,9 @@ func (ev *Evaluator) run(c *Condition, a *activation) (result ref.Val, work int6
 
 // activation shows arguments to CEL.
 type activation struct {
-	evaluator    *Evaluator
-	args         []*Value
-	turns, items int64 // of this evaluation's loops
+	evaluator         *Evaluator
+	args              []*Value
+	iterations, items int64 // of this evaluation's loops
 }
 
 func (a *activation) Parent() interpreter.Activation { return nil }
@@ -182,8 +183,8 @@ func (ev *Evaluator) stopped() bool { return ev.Stopped != nil && ev.Stopped() }
 // ResolveName is called at each use of an argument, whose size stands for the work that CEL does on it.
 func (a *activation) ResolveName(name string) (any, bool) {
 	switch name {
-	case turnVariable:
-		return a.turn(), true
+	case iterationVariable:
+		return a.iteration(), true
 	case itemVariable:
 		return a.item(), true
 	}
@@ -192,7 +193,8 @@ func (a *activation) ResolveName(name string) (any, bool) {
 		return nil, false
 	}
 	ev, arg := a.evaluator, a.args[i]
-	if ev.Read += int64(len(arg.text)); ev.stopped() {
+	ev.Read += int64(len(arg.text))
+	if ev.stopped() {
 		return types.NewErrFromString("stopped"), true
 	}
 	return arg.boxed(), true

@@ -114,7 +114,8 @@ func TestShortcutsAgreeWithCEL(t *testing.T) {
 	} {
 		text = strings.NewReplacer("A", "attrs.a", "B", "attrs.b").Replace(text)
 		quick, slow := compileGuard(t, text), compileGuard(t, text)
-		if slow.conditions[0].shortcut = nil; quick.conditions[0].shortcut == nil {
+		slow.conditions[0].shortcut = nil
+		if quick.conditions[0].shortcut == nil {
 			t.Errorf("%s has no shortcut", text)
 		}
 		for _, a := range samples {

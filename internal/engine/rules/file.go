@@ -258,7 +258,7 @@ func (r *reader) where(f field, names bindings) *Where {
 	if !ok {
 		return nil
 	}
-	conditions, mistakes := names.compile(text, scope{views: true})
+	conditions, mistakes := names.compile(text, scope{projections: true})
 	r.reportInside(f, mistakes)
 	return &Where{Source: text, conditions: conditions}
 }

@@ -10,8 +10,8 @@ import (
 // A loop may take as long as it needs, like a search, so it must be possible to stop it. The compiler
 // makes loops read two variables, and their values come from the evaluator's account of the work.
 const (
-	// turnVariable is read before each turn, and is false once the evaluation is stopped.
-	turnVariable = "@turn"
+	// iterationVariable is read before each iteration, and is false once the evaluation is stopped.
+	iterationVariable = "@iteration"
 	// itemVariable is read for each item that a loop adds to a list, if that list is part of another loop's item.
 	// It is an error past maxNestedItems, since such lists could take more memory than a node has.
 	itemVariable   = "@item"
@@ -44,7 +44,7 @@ func superviseLoops(e ast.Expr, nested bool) {
 	if item != nil && nested {
 		onlyIf(itemVariable, item)
 	} else if e.Kind() == ast.ComprehensionKind {
-		onlyIf(turnVariable, e.AsComprehension().LoopCondition())
+		onlyIf(iterationVariable, e.AsComprehension().LoopCondition())
 	}
 }
 
@@ -54,14 +54,15 @@ func onlyIf(variable string, e ast.Expr) {
 	e.SetKindCase(factory.NewCall(id, operators.Conditional, factory.NewIdent(id, variable), factory.CopyExpr(e), factory.NewLiteral(id, types.False)))
 }
 
-func (a *activation) turn() ref.Val {
-	a.turns++
-	a.evaluator.Read += turnWork
+func (a *activation) iteration() ref.Val {
+	a.iterations++
+	a.evaluator.Read += iterationWork
 	return types.Bool(!a.evaluator.stopped())
 }
 
 func (a *activation) item() ref.Val {
-	if a.items++; a.items > maxNestedItems {
+	a.items++
+	if a.items > maxNestedItems {
 		return types.NewErrFromString("the lists are too long")
 	}
 	return types.True

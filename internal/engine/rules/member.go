@@ -55,7 +55,8 @@ func memberHash(v *Value) uint32 { return uint32(v.Hash()*0x9e3779b97f4a7c15>>32
 func (t members) place(hash uint32) *uint32 {
 	i := int(uint64(hash) * uint64(len(t)) >> 32)
 	for t[i] != 0 && t[i] != hash {
-		if i++; i == len(t) {
+		i++
+		if i == len(t) {
 			i = 0
 		}
 	}

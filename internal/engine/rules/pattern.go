@@ -241,7 +241,8 @@ func closingBracket(s string) int {
 		case '[':
 			depth++
 		case ']':
-			if depth--; depth < 0 {
+			depth--
+			if depth < 0 {
 				return i
 			}
 		case '"', '\'':

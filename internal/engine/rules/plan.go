@@ -63,8 +63,8 @@ type Arg struct {
 type Operand struct {
 	// Path is a place in the term's Paths.
 	Path int
-	// View, if set, is applied to that attribute. Evaluator.Test does so itself.
-	View *View
+	// Projection, if set, is applied to that attribute. Evaluator.Test does so itself.
+	Projection *Projection
 }
 
 // plan fills in the plans of the rule and its terms, and the terms' paths.
@@ -224,7 +224,7 @@ func (p *Plan) check(c *Condition, trigger, own *Term) (check Check, last int, o
 		default:
 			return Check{}, 0, false
 		}
-		check.Args = append(check.Args, Arg{level, Operand{addPath(&term.Paths, in.path), in.view}})
+		check.Args = append(check.Args, Arg{level, Operand{addPath(&term.Paths, in.path), in.projection}})
 	}
 	return check, last, true
 }

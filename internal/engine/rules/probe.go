@@ -61,7 +61,8 @@ func (c *Check) Unknown(level int) int {
 func (ev *Evaluator) Solve(c *Condition, unknown int) (p Probe, ok bool) {
 	args := ev.operands(c)
 	mine, other := c.shortcut.a, c.shortcut.b
-	if p.relation = c.shortcut.relation; !mine.reads(unknown) {
+	p.relation = c.shortcut.relation
+	if !mine.reads(unknown) {
 		mine, other, p.relation = other, mine, p.relation.flipped()
 	}
 	var scratch Value
@@ -69,14 +70,16 @@ func (ev *Evaluator) Solve(c *Condition, unknown int) (p Probe, ok bool) {
 	if wanted == nil || wanted.kind == kindOther {
 		return p, false
 	}
-	if p.Missing = wanted.Missing(); p.Missing {
+	p.Missing = wanted.Missing()
+	if p.Missing {
 		return p, true
 	}
 	if mine.form != inputForm {
 		ok = wanted.isNumber() && p.solveSum(mine, unknown, wanted.float(), args)
 		return p, ok
 	}
-	if p.low, p.high = *wanted, *wanted; p.relation == Equal {
+	p.low, p.high = *wanted, *wanted
+	if p.relation == Equal {
 		p.Hashing, p.Hash = ByValue, wanted.Hash()
 	}
 	return p, true

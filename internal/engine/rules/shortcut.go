@@ -98,7 +98,8 @@ func asShortcut(e ast.Expr) *shortcut {
 		return nil
 	}
 	for i, operand := range []**shortcut{&s.a, &s.b}[:len(args)] {
-		if *operand = asShortcut(args[i]); *operand == nil {
+		*operand = asShortcut(args[i])
+		if *operand == nil {
 			return nil
 		}
 		s.work += (*operand).work

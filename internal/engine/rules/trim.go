@@ -37,7 +37,8 @@ func trim(b, value []byte, paths []Path) []byte {
 		}
 		key := p.Keys[0]
 		if member := event.Attr(value, key); member != nil {
-			if seen = append(seen, key); len(seen) > 1 {
+			seen = append(seen, key)
+			if len(seen) > 1 {
 				b = append(b, ',')
 			}
 			b = trim(append(event.AppendString(b, key), ':'), member, below(paths, key))

@@ -90,10 +90,10 @@ func (r *Role) keptUntracked() bool {
 // link derives the plans and the tables by event type from the parsed rules.
 func (e *Entity) link() {
 	e.typeByName, e.termByLabel = map[string]*Type{}, map[string]int{}
-	views := 0
+	projections := 0
 	var roles []Role
 	for i, rule := range e.Rules {
-		rule.Index, views = i, rule.numberViews(views)
+		rule.Index, projections = i, rule.numberProjections(projections)
 		rule.plan()
 		roles = append(roles, rule.roles()...)
 	}
@@ -162,8 +162,8 @@ func (t *Type) noteUsage() {
 		for _, in := range role.Rule.inputsFrom(role.Term) {
 			switch slot := slices.IndexFunc(t.Paths, in.path.Equal); {
 			case slot < 0:
-			case in.view != nil:
-				t.usage[slot].views = append(t.usage[slot].views, in.view)
+			case in.projection != nil:
+				t.usage[slot].projections = append(t.usage[slot].projections, in.projection)
 			case !in.equated:
 				t.usage[slot].whole = true
 			}
@@ -171,12 +171,12 @@ func (t *Type) noteUsage() {
 	}
 }
 
-// numberViews gives the rule's views the ids from first on, and returns the next.
-func (r *Rule) numberViews(first int) int {
+// numberProjections gives the rule's projections the ids from first on, and returns the next.
+func (r *Rule) numberProjections(first int) int {
 	for _, c := range r.conditions() {
 		for _, in := range c.inputs {
-			if in.view != nil {
-				in.view.id, first = first, first+1
+			if in.projection != nil {
+				in.projection.id, first = first, first+1
 			}
 		}
 	}

@@ -39,7 +39,7 @@ type Value struct {
 type extras struct {
 	boxed       ref.Val
 	fingerprint *fingerprint
-	views       []viewed
+	projections []projected
 	members     members // of a long list
 	// fleeting says that boxed is too large to outlast its use.
 	fleeting bool
@@ -87,7 +87,8 @@ func ParseValue(raw []byte) Value {
 func (ev *Evaluator) ParseValues(b []byte, n int, expanded bool) []Value {
 	values, r := make([]Value, n), codec.NewReader(b)
 	for i := range values {
-		if values[i] = ParseValue(r.Bytes()); values[i].kind == kindJSON && !expanded {
+		values[i] = ParseValue(r.Bytes())
+		if values[i].kind == kindJSON && !expanded {
 			values[i].extras().fleeting = true
 		}
 	}

@@ -84,7 +84,8 @@ func (r *reader) documents(text []byte) (bodies []ast.Node) {
 func (r *reader) document(start, end int) (bodies []ast.Node) {
 	var tokens token.Tokens
 	for _, t := range lexer.Tokenize(strings.Join(r.lines[start:end], "\n") + "\n") {
-		if t.Position.Line += start; t.Type != token.CommentType {
+		t.Position.Line += start
+		if t.Type != token.CommentType {
 			tokens = append(tokens, t)
 		}
 	}
@@ -239,7 +240,8 @@ func (r *reader) locate(n ast.Node, offset int) place {
 			if i+1 < from || c != wanted[0] {
 				continue
 			}
-			if wanted = wanted[1:]; len(wanted) == 0 {
+			wanted = wanted[1:]
+			if len(wanted) == 0 {
 				if size == 0 {
 					i++ // the mistake is at the end of the text
 				}

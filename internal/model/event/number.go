@@ -94,7 +94,7 @@ func scanNumber(b []byte, i int) (n number, next int) {
 func Double(text string) (f float64, exact bool) {
 	const alwaysExact = 15 // digits
 	f, err := strconv.ParseFloat(text, 64)
-	if err != nil || len(text) <= alwaysExact && !strings.ContainsAny(text, "eE") {
+	if err != nil || len(text) <= alwaysExact && strings.IndexByte(text, 'e') < 0 && strings.IndexByte(text, 'E') < 0 {
 		return f, err == nil
 	}
 	var room [3][40]byte

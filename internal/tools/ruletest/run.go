@@ -61,7 +61,8 @@ func (t *Test) Run(set *rules.Set) (Result, error) {
 			return result, err
 		}
 		result.Orders++
-		if result.Failures = compare(entity, h, expectations, verdicts); len(result.Failures) == 0 {
+		result.Failures = compare(entity, h, expectations, verdicts)
+		if len(result.Failures) == 0 {
 			continue
 		}
 		if result.Orders > 1 {
@@ -105,7 +106,8 @@ func orders(n int) iter.Seq[[]int] {
 			if !yield(order) {
 				return
 			}
-			if slices.Reverse(order); !yield(order) {
+			slices.Reverse(order)
+			if !yield(order) {
 				return
 			}
 		}

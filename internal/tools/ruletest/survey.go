@@ -28,7 +28,8 @@ type use struct {
 func Survey(set *rules.Set, in io.Reader, progress func(lines int) error) ([]Warning, error) {
 	seen := survey{}
 	err := check.Scan(in, func(line int, e *event.Event) error {
-		if seen.add(set, e); line%4096 == 0 {
+		seen.add(set, e)
+		if line%4096 == 0 {
 			return progress(line)
 		}
 		return nil

@@ -139,7 +139,8 @@ func (h *history) order(n *node) {
 		if p == nil {
 			return
 		}
-		if h.order(p); !p.ready {
+		h.order(p)
+		if !p.ready {
 			return
 		}
 		n.past.Or(&n.past, &p.past)

@@ -6,33 +6,33 @@ import (
 	"cel.dev/cel-go/common/ast"
 )
 
-// View is a part of "where" that reads one attribute and nothing else, such as size(x.items).
+// Projection is a part of "where" that reads one attribute and nothing else, such as size(x.items).
 // It is worked out once for an event, not once for each combination of events, and it can be indexed.
-type View struct {
-	// id numbers the views of an entity in the order of their text. Abridged values refer to it.
+type Projection struct {
+	// id numbers the projections of an entity in the order of their text. Abridged values refer to it.
 	id        int
 	condition *Condition
 }
 
-// viewed is the result of a view.
-type viewed struct {
+// projected is the result of a projection.
+type projected struct {
 	id    int
 	value Value
 }
 
-// Through returns what view makes of v, or v itself if view is nil. The result may be in scratch.
-func (ev *Evaluator) Through(view *View, v, scratch *Value) *Value {
-	if view == nil {
+// Through returns what projection makes of v, or v itself if projection is nil. The result may be in scratch.
+func (ev *Evaluator) Through(projection *Projection, v, scratch *Value) *Value {
+	if projection == nil {
 		return v
 	}
 	if v.more != nil {
-		for i := range v.more.views {
-			if v.more.views[i].id == view.id {
-				return &v.more.views[i].value
+		for i := range v.more.projections {
+			if v.more.projections[i].id == projection.id {
+				return &v.more.projections[i].value
 			}
 		}
 	}
-	c, inner := view.condition, &ev.inner
+	c, inner := projection.condition, &ev.inner
 	inner.args = inner.args[:0]
 	for range c.inputs {
 		inner.args = append(inner.args, v)
@@ -42,26 +42,27 @@ func (ev *Evaluator) Through(view *View, v, scratch *Value) *Value {
 	}
 	// Whether the result was remembered must not change Work.
 	result, work := ev.run(c, inner)
-	if ev.Read += work; ev.stopped() {
+	ev.Read += work
+	if ev.stopped() {
 		*scratch = Value{} // the result means nothing, and v may outlive this search
 		return scratch
 	}
 	more := v.extras()
-	more.views = append(more.views, viewed{view.id, valueOf(result)})
-	return &more.views[len(more.views)-1].value
+	more.projections = append(more.projections, projected{projection.id, valueOf(result)})
+	return &more.projections[len(more.projections)-1].value
 }
 
-// asView replaces e with a view, and reports whether it could.
-func (c *celCompiler) asView(e ast.Expr, locals []string) bool {
+// asProjection replaces e with a projection, and reports whether it could.
+func (c *celCompiler) asProjection(e ast.Expr, locals []string) bool {
 	var inputs []input
-	if !c.views || !c.collectInputs(e, locals, nil, &inputs) || len(inputs) == 0 ||
+	if !c.projections || !c.collectInputs(e, locals, nil, &inputs) || len(inputs) == 0 ||
 		slices.ContainsFunc(inputs, func(in input) bool { return in.name != inputs[0].name || !in.path.Equal(inputs[0].path) }) {
 		return false
 	}
 	outer, in := c.current, inputs[0]
-	c.views = false
-	in.view = &View{condition: c.compile(ast.NewExprFactory().CopyExpr(e))}
-	c.views, c.current = true, outer
+	c.projections = false
+	in.projection = &Projection{condition: c.compile(ast.NewExprFactory().CopyExpr(e))}
+	c.projections, c.current = true, outer
 	c.replace(e, in)
 	return true
 }
