@@ -25,9 +25,14 @@ rules:
   - {name: answered, when: "d[attrs.n > 2]", expect: end, within: 40s}
 `
 
-// edition is Rules with one more rule, which tells it from every other edition.
+// laterRules have totals, a "not" term that reads the match, and "*".
+const laterRules = `  - {name: capped, when: c as t, assert: 'sum("a", attrs.n * 0.1) <= count("b", attrs.n <= t.n)'}
+  - {name: matched, when: d, require: 'a as x -> not *[attrs.n == x.n]'}
+`
+
+// edition is Rules with laterRules, and one more rule that tells it from every other edition.
 func edition(n int) string {
-	return Rules + fmt.Sprintf("  - {name: edition-%d, when: \"a[attrs.n >= %d]\", require: b}\n", n, n%3)
+	return Rules + laterRules + fmt.Sprintf("  - {name: edition-%d, when: \"a[attrs.n >= %d]\", require: b}\n", n, n%3)
 }
 
 // Compiled rules never change, so all worlds share them.
