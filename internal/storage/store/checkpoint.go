@@ -50,7 +50,7 @@ func (s *Store) resetAge() {
 }
 
 // WantsCheckpoint reports whether a checkpoint is due: the cache is full, the
-// WAL is long, or changes are old. It is cheap, and should be called often,
+// WAL is long, changes are old, or deleted entries are. It is cheap, and should be called often,
 // since it also does a small step of tidying up after the last one.
 func (s *Store) WantsCheckpoint() bool {
 	s.tidy()
@@ -58,7 +58,7 @@ func (s *Store) WantsCheckpoint() bool {
 	if s.busy || s.health.err() != nil {
 		return false
 	}
-	return s.cache.load() >= s.opts.CacheBytes ||
+	return s.cache.load() >= s.opts.CacheBytes || s.eraseDue() ||
 		s.changed && (s.aged.Load() || s.wal.head.Load()-s.last.replayFrom.address >= s.opts.WALBytes)
 }
 
@@ -74,11 +74,16 @@ func (s *Store) Checkpoint() {
 	}
 	s.busy, s.changed = true, false
 	s.resetAge()
+	erase := s.eraseDue()
+	if erase {
+		s.deleted = false
+		s.erasing.Store(true)
+	}
 	snap, mark, previous := s.cache.freeze(), s.wal.mark(), s.last
 	done := make(chan saved, 1)
 	s.saving = done
 	go func() {
-		result, err := s.save(snap, mark, previous)
+		result, err := s.save(snap, mark, previous, erase)
 		if err != nil {
 			s.health.fail(fmt.Errorf("write a checkpoint: %w", err))
 		}
@@ -88,8 +93,13 @@ func (s *Store) Checkpoint() {
 
 // save writes a snapshot. It takes effect all at once, when Pebble ingests the
 // file that holds both the cold entries and the new marker.
-func (s *Store) save(snap *snapshot, mark <-chan point, m marker) (saved, error) {
+func (s *Store) save(snap *snapshot, mark <-chan point, m marker, erase bool) (saved, error) {
 	m.number++
+	if erase { // overwriting would leave the end of a longer file
+		if err := s.dir.fs.RemoveAll(s.dir.file(hotName(m.number))); err != nil {
+			return saved{}, err
+		}
+	}
 	hot, spills := snap.split(s.opts.CacheBytes / 100 * keepPercent)
 	if err := writeHot(s.dir, &m, &snap.slab, hot); err != nil {
 		return saved{}, err
@@ -103,8 +113,14 @@ func (s *Store) save(snap *snapshot, mark <-chan point, m marker) (saved, error)
 		return saved{}, err
 	}
 	s.wal.release(m.replayFrom)
+	if erase {
+		if err := s.dir.fs.RemoveAll(s.dir.file(hotName(m.number - 1))); err != nil {
+			return saved{}, err
+		}
+		s.eraser.Go(func() { s.erase(m.replayFrom) })
+	}
 	s.finished.Add(1)
-	return saved{m, spills}, nil
+	return saved{m, spills}, s.measure()
 }
 
 func (s *Store) awaitCheckpoint() {

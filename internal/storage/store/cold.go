@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"log/slog"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -48,9 +47,10 @@ type coldTables struct {
 	reads, writes atomic.Uint64
 }
 
-func openColdTables(dir directory, fresh bool, h *health, log *slog.Logger) (*coldTables, error) {
-	o := pebbleOptions(dir, fresh, h, log)
+func openColdTables(dir directory, fresh bool, h *health, options Options) (*coldTables, error) {
+	o := pebbleOptions(dir, fresh, h, options.Log)
 	c := &coldTables{dir: dir, opts: o, health: h}
+	c.filtering = options.Filtering
 	err := h.guard(func() (err error) {
 		c.db, err = pebble.Open(dir.file(tablesName), o)
 		return err
@@ -148,9 +148,9 @@ func (c *coldTables) ingest(snap *snapshot, spills []spill, m marker) error {
 	}
 	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: blockio.TrickleBytes})
 	w := sstable.NewWriter(objstorageprovider.NewFileWritable(f), c.opts.MakeWriterOptions(0, c.db.TableFormat()))
-	var change keyChange
+	var changes keyChanges
 	if snap != nil {
-		change, err = c.writeChanges(w, snap, spills)
+		err = c.writeChanges(w, snap, spills, &changes)
 	}
 	if err := errors.Join(err, w.Set(markerKey, m.encode()), w.Close()); err != nil {
 		return err
@@ -158,25 +158,23 @@ func (c *coldTables) ingest(snap *snapshot, spills []spill, m marker) error {
 	if err := c.db.Ingest(context.Background(), []string{path}); err != nil {
 		return err
 	}
-	c.writes.Add(uint64(len(change.added) + change.deleted))
-	c.updateFilter(change)
+	for _, change := range changes {
+		c.writes.Add(uint64(len(change.added) + change.deleted))
+	}
+	c.updateFilters(&changes)
 	return nil
 }
 
-func (c *coldTables) writeChanges(w *sstable.Writer, snap *snapshot, spills []spill) (change keyChange, err error) {
+func (c *coldTables) writeChanges(w *sstable.Writer, snap *snapshot, spills []spill, changes *keyChanges) (err error) {
 	// A file's range deletions spare its own keys.
 	for _, space := range snap.cleared {
 		if err := w.DeleteRange(appendColdKey(nil, int(space), ""), appendColdKey(nil, int(space)+1, "")); err != nil {
-			return change, err
+			return err
 		}
 	}
-	entries := 0
-	for _, s := range spills {
-		entries += len(s.ids)
-	}
-	change.added = make([]uint64, 0, entries)
 	var buf []byte
 	for _, s := range spills {
+		change := &changes[c.filtering(s.space)]
 		for id := range snap.slab.prefetched(s.ids) {
 			e, key := snap.slab.at(id), snap.slab.key(id)
 			buf = appendColdKey(buf[:0], int(s.space), key)
@@ -185,14 +183,14 @@ func (c *coldTables) writeChanges(w *sstable.Writer, snap *snapshot, spills []sp
 			case !e.deleted():
 				change.added = append(change.added, hash)
 				err = w.Set(buf, snap.slab.value(e.cell))
-			case c.mayHave(hash):
+			case c.mayHave(s.space, hash):
 				change.deleted++
 				err = w.Delete(buf)
 			}
 			if err != nil {
-				return change, err
+				return err
 			}
 		}
 	}
-	return change, nil
+	return nil
 }

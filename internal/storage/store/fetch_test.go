@@ -14,6 +14,7 @@ func coldStore(t *testing.T) (*Store, <-chan struct{}) {
 	t.Helper()
 	o, fetched := tiny(vfs.NewMem()), make(chan struct{}, 1)
 	o.CacheBytes, o.Fetched = 1, func() { fetched <- struct{}{} }
+	o.Filtering = func(disk.Space) disk.Filtering { return disk.NoFilter } // so an absent key takes a read too
 	s, err := reopen("data", o)
 	if err != nil {
 		t.Fatal(err)
@@ -33,8 +34,6 @@ func spillAll(s *Store) {
 
 func TestFetchSparesGetTheDisk(t *testing.T) {
 	s, fetched := coldStore(t)
-	s.cold.builder.Wait()
-	s.cold.current.Store(nil) // without the filter, an absent key takes a read too
 	for key, want := range map[string]string{"a": "", "b": "old"} {
 		read := s.Fetch(1, key)
 		if read == 0 {

@@ -1,106 +1,147 @@
 package store
 
 import (
+	"math"
+	"math/bits"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"rove.example/rove/internal/base/disk"
 )
 
 const (
-	filterWords = 1 << 19 // 4 MiB
-	// staleKeys is how many deleted keys may stay in the filter before it is worth rebuilding.
+	// A filter is built with two bytes for a key, and again once it has under a byte for a key. It then passes 4% of absent keys.
+	builtKeysPerWord, mostKeysPerWord = 4, 8
+	leastFilterWords                  = 1 << 17 // 1 MiB
+	// boundedFilterWords is the most that the tables with a disk.BoundedFilter get: 16 MiB.
+	boundedFilterWords = 1 << 21
+	// staleKeys is how many deleted keys may stay in a filter before it is worth rebuilding.
 	staleKeys = 1 << 20
 )
 
-// filter is a Bloom filter over all keys in Pebble, which spares most new keys a
-// look there. Its size is fixed: past some ten million keys it fades, and leaves
-// the work to Pebble's own filters. A key sets three bits in one word.
-type filter [filterWords]atomic.Uint64
+// bitmap is a Bloom filter in which a key sets three bits of one word.
+type bitmap []atomic.Uint64
 
-func (f *filter) locate(hash uint64) (*atomic.Uint64, uint64) {
-	return &f[hash%filterWords], 1<<(hash>>58) | 1<<(hash>>52&63) | 1<<(hash>>46&63)
+func (f bitmap) locate(hash uint64) (*atomic.Uint64, uint64) {
+	word, _ := bits.Mul64(bits.RotateLeft64(hash, 32), uint64(len(f)))
+	return &f[word], 1<<(hash>>58) | 1<<(hash>>52&63) | 1<<(hash>>46&63)
 }
 
-func (f *filter) add(hash uint64) {
-	word, bits := f.locate(hash)
-	word.Or(bits)
+func (f bitmap) add(hash uint64) {
+	word, mask := f.locate(hash)
+	word.Or(mask)
 }
 
-// filters keeps the filter up to date. It is not stored: a scan in the background
-// builds it at the start, and again when many of its keys have been deleted.
-type filters struct {
-	current atomic.Pointer[filter] // nil until the first is built
-	closing atomic.Bool
-	builder sync.WaitGroup
+// filter covers the keys that Pebble has in the tables of one disk.Filtering, and spares most absent keys a look there.
+// It is not stored: a scan in the background builds it at the start, and again when it is full or many of its keys are deleted.
+type filter struct {
+	current atomic.Pointer[bitmap] // nil until the first is built, and while there are too many keys
 
 	mu          sync.Mutex
-	next        *filter // being built
+	next        bitmap // being built
 	keys, stale int
+	outgrown    bool
 }
 
-// keyChange is what one checkpoint did to the set of keys in Pebble.
+// filters has a filter for each kind of table.
+type filters struct {
+	filtering func(disk.Space) disk.Filtering
+	byKind    [disk.NoFilter]filter
+	closing   atomic.Bool
+	builder   sync.WaitGroup
+}
+
+// keyChange is what one checkpoint did to the set of keys in some tables.
 type keyChange struct {
 	added   []uint64 // hashes
 	deleted int
 }
 
-func (f *filters) mayHave(hash uint64) bool {
-	current := f.current.Load()
+// keyChanges has one for each disk.Filtering.
+type keyChanges [disk.NoFilter + 1]keyChange
+
+func (f *filters) mayHave(space disk.Space, hash uint64) bool {
+	kind := f.filtering(space)
+	if kind == disk.NoFilter {
+		return true
+	}
+	current := f.byKind[kind].current.Load()
 	if current == nil {
 		return true
 	}
-	word, bits := current.locate(hash)
-	return word.Load()&bits == bits
+	word, mask := current.locate(hash)
+	return word.Load()&mask == mask
 }
 
-// updateFilter is called after an ingest, and before the added keys leave the cache.
-func (c *coldTables) updateFilter(change keyChange) {
-	c.mu.Lock()
-	for _, f := range []*filter{c.current.Load(), c.next} {
-		if f != nil {
-			for _, hash := range change.added {
-				f.add(hash)
+// updateFilters is called after an ingest, and before the added keys leave the cache. It also begins the first builds.
+func (c *coldTables) updateFilters(changes *keyChanges) {
+	for kind := range disk.NoFilter {
+		f := &c.byKind[kind]
+		f.mu.Lock()
+		current := f.current.Load()
+		for _, hash := range changes[kind].added {
+			if current != nil {
+				current.add(hash)
+			}
+			if f.next != nil {
+				f.next.add(hash)
 			}
 		}
-	}
-	c.keys += len(change.added)
-	c.stale += change.deleted
-	due := c.stale > max(staleKeys, c.keys/2)
-	c.mu.Unlock()
-	if due {
-		c.rebuildFilter()
+		f.keys += len(changes[kind].added)
+		f.stale += changes[kind].deleted
+		c.rebuildIfDue(kind)
+		f.mu.Unlock()
 	}
 }
 
-func (c *coldTables) rebuildFilter() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.next != nil {
+// rebuildIfDue needs the filter's lock.
+func (c *coldTables) rebuildIfDue(kind disk.Filtering) {
+	f := &c.byKind[kind]
+	current := f.current.Load()
+	full := !f.outgrown && (current == nil || f.keys > len(*current)*mostKeysPerWord)
+	if f.next != nil || c.closing.Load() || !full && f.stale <= max(staleKeys, f.keys/2) {
 		return
 	}
-	f := new(filter)
-	c.next, c.keys, c.stale = f, 0, 0
+	words, mostKeys := max(leastFilterWords, (f.keys-f.stale)/builtKeysPerWord), math.MaxInt
+	if kind == disk.BoundedFilter {
+		words, mostKeys = min(words, boundedFilterWords), boundedFilterWords*mostKeysPerWord
+	}
+	next := make(bitmap, words)
+	f.next, f.keys, f.stale = next, 0, 0
 	c.builder.Go(func() {
-		keys, err := c.fill(f)
+		keys, err := c.fill(next, kind, mostKeys)
 		c.check(err)
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if err == nil && !c.closing.Load() {
-			c.current.Store(f)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.next, f.keys, f.outgrown = nil, f.keys+keys, keys > mostKeys
+		switch {
+		case err != nil || c.closing.Load():
+		case f.outgrown:
+			f.current.Store(nil)
+		default:
+			f.current.Store(&next)
+			c.rebuildIfDue(kind)
 		}
-		c.next, c.keys = nil, c.keys+keys
 	})
 }
 
-func (c *coldTables) fill(f *filter) (keys int, err error) {
+// fill adds the keys of one kind of table, and stops once it has passed mostKeys.
+func (c *coldTables) fill(f bitmap, kind disk.Filtering, mostKeys int) (keys int, err error) {
 	it, err := c.db.NewIter(&pebble.IterOptions{UpperBound: markerKey})
 	if err != nil {
 		return 0, err
 	}
-	for ok := it.First(); ok && !c.closing.Load(); ok = it.Next() {
-		f.add(hashKey(splitColdKey(it.Key())))
+	for ok := it.First(); ok && keys <= mostKeys && !c.closing.Load(); {
+		space, key := splitColdKey(it.Key())
+		if c.filtering(space) != kind {
+			ok = it.SeekGE(appendColdKey(nil, int(space)+1, ""))
+			continue
+		}
+		f.add(hashKey(space, key))
 		keys++
+		ok = it.Next()
 	}
 	return keys, it.Close()
 }

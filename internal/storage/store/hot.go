@@ -13,11 +13,11 @@ import (
 
 // A hot file is a row of entries, each a space, a key and a value. Its length and
 // checksum are in the marker. Checkpoints overwrite two such files in turn.
-func hotName(m marker) string { return fmt.Sprintf("hot.%d", m.number%2) }
+func hotName(checkpoint uint64) string { return fmt.Sprintf("hot.%d", checkpoint%2) }
 
 // writeHot writes the hot file of checkpoint m, and describes it in m.
 func writeHot(dir directory, m *marker, entries *slab, ids []entryID) error {
-	f, err := openBlockFile(dir, hotName(*m))
+	f, err := openBlockFile(dir, hotName(m.number))
 	if err != nil {
 		return err
 	}
@@ -67,7 +67,7 @@ func readHot(dir directory, m marker, restore func(space disk.Space, key string,
 	if m.hotBytes == 0 {
 		return nil
 	}
-	path := dir.file(hotName(m))
+	path := dir.file(hotName(m.number))
 	f, err := dir.fs.Open(path)
 	if err != nil {
 		return fmt.Errorf("%s is missing: %w", path, err)

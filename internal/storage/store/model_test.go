@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -131,7 +132,7 @@ func (m model) check(t *testing.T, s *Store) {
 
 // tiny makes a store spill, checkpoint and reuse segments all the time.
 func tiny(fs vfs.FS) Options {
-	return Options{fs: fs, segmentBytes: 32 << 10, CacheBytes: 16 << 10, WALBytes: 64 << 10}
+	return Options{fs: fs, segmentBytes: 32 << 10, CacheBytes: 16 << 10, WALBytes: 64 << 10, EraseBelow: 8, Filtering: anyFiltering}
 }
 
 // reopen opens a store and replays its changes, which must follow on from its checkpoint.
@@ -183,6 +184,7 @@ func (w *workload) open(dir string, o Options) {
 		w.Fatalf("%d changes were synced, but only %d survived", w.synced.Load(), base)
 	}
 	w.synced.Store(base)
+	s.EraseEvery(time.Duration(w.rand.IntN(2))) // never, or as often as it can
 	w.store, w.history = s, w.history[:base]
 	w.model = modelOf(w.history)
 	w.model.check(w.T, s)
@@ -269,3 +271,5 @@ func TestTablesMatchAModel(t *testing.T) {
 		}
 	}
 }
+
+func anyFiltering(space disk.Space) disk.Filtering { return disk.Filtering(space % 3) }

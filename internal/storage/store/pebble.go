@@ -17,14 +17,15 @@ import (
 // pebbleOptions sets Pebble up for little memory, for writes only by ingesting, and to tell h of its failures.
 func pebbleOptions(dir directory, fresh bool, h *health, log *slog.Logger) *pebble.Options {
 	o := &pebble.Options{
-		FS:                 manifestFirst{dir.fs},
-		ErrorIfNotExists:   !fresh,
-		FormatMajorVersion: pebble.FormatFlushableIngestExcises, // the last with row blocks, which are cheaper to write
-		DisableWAL:         true,
-		MemTableSize:       256 << 10, // nothing writes it: tables are ingested
-		MaxOpenFiles:       fdlimit.OfProcess().Tables,
-		CacheSize:          4 << 20,
-		BytesPerSync:       blockio.TrickleBytes,
+		FS:                  manifestFirst{dir.fs, h},
+		ErrorIfNotExists:    !fresh,
+		FormatMajorVersion:  pebble.FormatFlushableIngestExcises, // the last with row blocks, which are cheaper to write
+		MaxManifestFileSize: 1,                                   // so it is rewritten once it is mostly history, which has deleted keys
+		DisableWAL:          true,
+		MemTableSize:        256 << 10, // nothing writes it: tables are ingested
+		MaxOpenFiles:        fdlimit.OfProcess().Tables,
+		CacheSize:           4 << 20,
+		BytesPerSync:        blockio.TrickleBytes,
 		// Every checkpoint's file spans all keys, so each merge rewrites the level below: merge seldom.
 		L0CompactionThreshold: 32,
 		L0StopWritesThreshold: 1000,
@@ -55,7 +56,32 @@ func pebbleOptions(dir directory, fresh bool, h *health, log *slog.Logger) *pebb
 
 // manifestFirst syncs the directory once Pebble has created a manifest. Pebble
 // next creates a file that points to it, which a power cut must not leave alone.
-type manifestFirst struct{ vfs.FS }
+type manifestFirst struct {
+	vfs.FS
+	health *health
+}
+
+func (fs manifestFirst) OpenDir(name string) (vfs.File, error) {
+	dir, err := fs.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return fatalSyncs{dir, fs.health}, nil
+}
+
+// fatalSyncs is a directory whose failed sync fails the disk. Pebble would panic at some of those.
+type fatalSyncs struct {
+	vfs.File
+	health *health
+}
+
+func (d fatalSyncs) Sync() error {
+	if err := d.File.Sync(); err != nil {
+		d.health.wedge(fmt.Errorf("sync the directory of the tables: %w", err))
+		select {}
+	}
+	return nil
+}
 
 func (fs manifestFirst) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, err := fs.FS.Create(name, category)

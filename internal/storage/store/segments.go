@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"rove.example/rove/internal/sys/blockio"
@@ -27,8 +28,10 @@ type segments struct {
 	spare int // how many unneeded files to keep for reuse
 
 	needed atomic.Int64 // the segment where replay would start
-	old    []int64      // numbers of files before the next one to hand out, ascending
-	last   int64        // the highest number that has a file
+
+	mu   sync.Mutex // an erasure also changes the files
+	old  []int64    // numbers of files before the next one to hand out, ascending
+	last int64      // the highest number that has a file
 }
 
 func createSegments(dir directory, size int64) error {
@@ -72,27 +75,41 @@ func (s *segments) check(first int64) error {
 	return s.dir.sync()
 }
 
+// handOutFrom lists the segments that were replayed, so that they are reused or removed in their turn.
+func (s *segments) handOutFrom(first int64) {
+	for number := s.needed.Load(); number < first; number++ {
+		s.old = append(s.old, number)
+	}
+}
+
 func (s *segments) path(number int64) string { return s.dir.file(segmentName(number)) }
 
 // supply opens the segments from first on, one ahead of their use, until stop is closed.
 func (s *segments) supply(first int64, ready chan<- *blockFile, stop <-chan struct{}) error {
 	for number := first; ; number++ {
-		if number > s.last {
-			if err := s.extend(); err != nil {
-				return err
-			}
-		}
-		f, err := openBlockFile(s.dir, segmentName(number))
+		f, err := s.open(number)
 		if err != nil {
 			return err
 		}
 		select {
 		case ready <- f:
-			s.old = append(s.old, number)
 		case <-stop:
 			return f.Close()
 		}
 	}
+}
+
+// open opens the next segment to hand out, and makes it if need be.
+func (s *segments) open(number int64) (*blockFile, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if number > s.last {
+		if err := s.extend(); err != nil {
+			return nil, err
+		}
+	}
+	s.old = append(s.old, number)
+	return openBlockFile(s.dir, segmentName(number))
 }
 
 // extend adds a segment after the last, from an unneeded one if there is any.

@@ -6,6 +6,7 @@
 // that is written a dozen times in a row reaches Pebble about once.
 //
 //	FORMAT        the format's version
+//	ERASED        empty; its time is that of the last erasure
 //	LOCK          held while the store is open
 //	journal/      segments, named by number
 //	hot.0, hot.1  the hot entries at the last two checkpoints
@@ -14,10 +15,13 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -40,6 +44,10 @@ type Options struct {
 	// Fetched is called, from other goroutines, when Store.Fetched has something to report.
 	Fetched func()
 	Log     *slog.Logger
+	// Filtering gives each table its kind of filter: disk.GrowingFilter unless set.
+	Filtering func(disk.Space) disk.Filtering
+	// EraseBelow is the first of the tables that hold nothing worth erasing. Unless it is set, all do.
+	EraseBelow disk.Space
 	// CacheBytes is the memory for table entries: 15 MiB unless set. About 75%
 	// of it stays filled after a checkpoint. An entry costs about 60 bytes, its key and its value.
 	CacheBytes int
@@ -62,7 +70,11 @@ func (o Options) withDefaults() Options {
 	if o.Fetched == nil {
 		o.Fetched = func() {}
 	}
+	if o.Filtering == nil {
+		o.Filtering = func(disk.Space) disk.Filtering { return disk.GrowingFilter }
+	}
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
+	o.EraseBelow = cmp.Or(o.EraseBelow, math.MaxUint16)
 	o.CacheBytes = cmp.Or(o.CacheBytes, 15<<20)
 	o.WALBytes = cmp.Or(o.WALBytes, 128<<20)
 	o.CheckpointAge = cmp.Or(o.CheckpointAge, time.Minute)
@@ -79,6 +91,7 @@ type Stats struct {
 	Checkpoints uint64
 	ColdReads   uint64 // calls of Get, Fetch and Scan that reached Pebble
 	ColdWrites  uint64 // entries moved into Pebble
+	DiskBytes   uint64 // in its files, as of the last checkpoint
 }
 
 // Store is a disk.Disk. Stats may be called from any goroutine, and the other
@@ -94,6 +107,8 @@ type Store struct {
 	warming warming
 	fetches fetches
 	checkpoints
+	erasures
+	diskBytes atomic.Uint64
 }
 
 var _ disk.Disk = (*Store)(nil)
@@ -102,6 +117,7 @@ var _ disk.Disk = (*Store)(nil)
 func Open(dir string, o Options) (*Store, error) {
 	o = o.withDefaults()
 	s := &Store{opts: o, dir: directory{o.fs, dir}, health: newHealth(o.Failed), cache: &cache{}}
+	s.closed, s.stopErase = context.WithCancel(context.Background())
 	s.fetches.begun = map[uint64]struct{}{}
 	if err := s.open(); err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", dir, errors.Join(err, s.Close()))
@@ -118,7 +134,7 @@ func (s *Store) open() (err error) {
 		return err
 	}
 	fresh := format == 0
-	if s.cold, err = openColdTables(s.dir, fresh, s.health, s.opts.Log); err != nil {
+	if s.cold, err = openColdTables(s.dir, fresh, s.health, s.opts); err != nil {
 		return err
 	}
 	if fresh {
@@ -141,9 +157,9 @@ func (s *Store) open() (err error) {
 		}
 	}
 	s.wal, err = openWAL(s.dir.sub(walName), s.last, s.opts, s.health)
-	s.cold.rebuildFilter()
+	s.cold.updateFilters(&keyChanges{})
 	s.resetAge()
-	return err
+	return errors.Join(err, s.openErasures(fresh), s.measure())
 }
 
 // create fills a new directory with an empty WAL and a first checkpoint.
@@ -202,7 +218,26 @@ func (s *Store) Stats() Stats {
 		Checkpoints: s.finished.Load(),
 		ColdReads:   s.cold.reads.Load(),
 		ColdWrites:  s.cold.writes.Load(),
+		DiskBytes:   s.diskBytes.Load(),
 	}
+}
+
+// measure brings Stats.DiskBytes up to date.
+func (s *Store) measure() error {
+	segments, err := s.dir.fs.List(s.dir.file(walName))
+	if err != nil {
+		return err
+	}
+	size := int64(len(segments)) * s.opts.segmentBytes
+	for number := range uint64(2) {
+		if info, err := s.dir.fs.Stat(s.dir.file(hotName(number))); err == nil {
+			size += info.Size()
+		}
+	}
+	return s.health.guard(func() error {
+		s.diskBytes.Store(uint64(size) + s.cold.db.Metrics().DiskSpaceUsage())
+		return nil
+	})
 }
 
 // Close waits for a running checkpoint, syncs the WAL and releases the
@@ -211,7 +246,9 @@ func (s *Store) Close() error {
 	if s.age != nil {
 		s.age.Stop()
 	}
+	s.stopErase()
 	s.awaitCheckpoint()
+	s.eraser.Wait()
 	if s.wal != nil {
 		s.wal.close()
 	}

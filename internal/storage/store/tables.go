@@ -27,7 +27,7 @@ func (s *Store) Get(space disk.Space, key string) []byte {
 
 // mayBeCold reports whether Pebble has to be asked for a key that is not cached.
 func (s *Store) mayBeCold(space disk.Space, key string, hash uint64) bool {
-	return s.cold.mayHave(hash) && key < s.cache.table(space).limit
+	return s.cold.mayHave(space, hash) && key < s.cache.table(space).limit
 }
 
 // Put implements disk.Disk.
@@ -56,6 +56,9 @@ func (s *Store) write(space disk.Space, key string, keep int, rest []byte, hint 
 		c.add(space, key, hash, rest).usage = hint
 	}
 	s.changed = true
+	if keep+len(rest) == 0 {
+		s.deleted = true
+	}
 	if c.writes++; c.writes%writesPerTidy == 0 {
 		s.tidy()
 	}
@@ -94,7 +97,7 @@ func (s *Store) Delete(space disk.Space, key string) { s.Put(space, key, nil) }
 
 // Clear implements disk.Disk. Its time follows the table's cached entries only.
 func (s *Store) Clear(space disk.Space) {
-	s.changed = true
+	s.changed, s.deleted = true, true
 	s.cache.clear(space)
 }
 

@@ -143,6 +143,7 @@ func (w *wal) run(head int64) (err error) {
 	}
 	w.running = true
 	w.head.Store(head)
+	w.segments.handOutFrom(head / w.segments.size)
 	ready, stop := make(chan *blockFile), make(chan struct{})
 	w.workers.Go(func() {
 		if err := w.segments.supply(head/w.segments.size, ready, stop); err != nil {

@@ -49,7 +49,10 @@ type files struct {
 	opened   time.Time
 	lastWarn time.Time
 	bytes    atomic.Int64
+	retain   atomic.Int64
 }
+
+func (f *files) retention() time.Duration { return time.Duration(f.retain.Load()) }
 
 func (f *files) path(pattern string, number int) string {
 	return filepath.Join(f.dir, fmt.Sprintf(pattern, number))
@@ -64,6 +67,7 @@ func openFiles(dir string, o Options) (*files, error) {
 		return nil, err
 	}
 	f := &files{dir: dir, opts: o}
+	f.retain.Store(int64(o.Retain))
 	for _, file := range listing {
 		var s segment
 		if _, err := fmt.Sscanf(file.Name(), eventsPattern, &s.number); err != nil {
@@ -138,10 +142,10 @@ func (f *files) seal() {
 
 // expire seals and removes segments, as the bounds on size and age demand.
 func (f *files) expire() {
-	if f.active.bytes >= min(maxSegmentBytes, f.opts.MaxBytes/minSegments) || time.Since(f.opened) > f.opts.Retain/minSegments {
+	if f.active.bytes >= min(maxSegmentBytes, f.opts.MaxBytes/minSegments) || time.Since(f.opened) > f.retention()/minSegments {
 		f.seal()
 	}
-	for len(f.sealed) > 0 && (f.bytes.Load() > f.opts.MaxBytes || time.Since(f.sealed[0].written) > f.opts.Retain) {
+	for len(f.sealed) > 0 && (f.bytes.Load() > f.opts.MaxBytes || time.Since(f.sealed[0].written) > f.retention()) {
 		f.removeOldest()
 	}
 }

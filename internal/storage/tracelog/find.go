@@ -37,7 +37,7 @@ func (f *files) find(entity, key string) ([]Entry, error) {
 	sealed, active, offsets := slices.Clone(f.sealed), f.active.number, f.index.offsets(hash)
 	f.mu.Unlock()
 
-	s := search{files: f, entity: entity, key: key, since: time.Now().Add(-f.opts.Retain)}
+	s := search{files: f, entity: entity, key: key, since: time.Now().Add(-f.retention())}
 	if err := s.collect(active, offsets); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}

@@ -88,6 +88,9 @@ func Open(dir string, o Options) (*Log, error) {
 	return l, nil
 }
 
+// SetRetain replaces Options.Retain.
+func (l *Log) SetRetain(retain time.Duration) { l.files.retain.Store(int64(retain)) }
+
 // Append copies events into the log. It never waits for the disk.
 func (l *Log) Append(events []event.Event) {
 	l.appended.Add(uint64(len(events)))
