@@ -107,7 +107,7 @@ func (h *History) owes(e *expectation, now time.Duration) bool {
 // owesMark reports whether the monitor certainly missed something.
 func (h *History) owesMark() bool {
 	// A filter of drops can't name a key, so it marks a monitor only once that is born.
-	unborn := h.acked == 0 && h.record.tolerance.OverMarking
+	unborn := h.acked == 0 && (h.record.tolerance.Unlisted || h.record.tolerance.OverMarking)
 	return !h.mayLoseData() && !unborn && (h.dropped > 0 || h.conflicted ||
 		slices.ContainsFunc(h.truth.instances, func(e expectation) bool { return e.Rule == verdict.Monitor && e.owed }) ||
 		slices.ContainsFunc(h.readings, func(r *reading) bool { return r.reason == verdict.MissingEvent || r.reason == verdict.StateLost }))

@@ -21,7 +21,9 @@ type Tolerance struct {
 	StateLost bool
 	// DataLost means that all of a shard's machines may be gone for good, verdicts included.
 	DataLost bool
-	// OverMarking means that a client may have dropped more keys than it can list.
+	// Unlisted means that a client may have dropped more keys than it can list. No other key may be marked for that.
+	Unlisted bool
+	// OverMarking means that it may have dropped so many that its filter claims other keys too.
 	OverMarking bool
 	// Unacknowledged means that some events may never get through.
 	Unacknowledged bool

@@ -90,7 +90,7 @@ func prepareOverflow(s *stage) {
 	s.config.Tune = func(machine int, o *client.Options) {
 		if machine == 0 {
 			o.Nodes, o.BufferBytes = o.Nodes[:1], 256<<10
-			if s.config.Tolerance.OverMarking {
+			if s.config.Tolerance.Unlisted {
 				o.DropBytes = 4 << 10
 			}
 		}
@@ -99,7 +99,7 @@ func prepareOverflow(s *stage) {
 
 func prepareFilter(s *stage) {
 	prepareOverflow(s)
-	s.config.Tolerance.OverMarking = true
+	s.config.Tolerance.Unlisted = true
 }
 
 func overflowUnder(b breakage) func(*stage) {
@@ -121,7 +121,7 @@ func overflowUnder(b breakage) func(*stage) {
 
 		dropped := slices.DeleteFunc(keys, func(key string) bool { return s.History(key).Dropped() == 0 })
 		s.Assert(overflowed, len(dropped) > 0, "none of 1,000 events was dropped")
-		if s.config.Tolerance.OverMarking {
+		if s.config.Tolerance.Unlisted {
 			s.send(s.anyNode().Client(), steps(dropped, "pinged")...) // a filter marks a monitor at its birth
 		}
 		s.awaitMarks(dropped, verdict.Dropped, patience)

@@ -8,15 +8,20 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/apiclient"
 	"rove.example/rove/internal/verify/audit"
 )
 
 const (
-	expires audit.Promise = "What is past --retain goes, and a cursor behind it gets 410"
+	expires    audit.Promise = "What is past --retain goes, and a cursor behind it gets 410"
+	remembered audit.Promise = "An expired key is marked at its next event, and not judged again"
 	// growthLimit is how much more the last quarter of a run may use than the second.
 	growthLimit = 1.25
 )
@@ -33,6 +38,10 @@ func retention(s *stage) {
 	s.send(first, step(key, "released", 1), step(key, "delivered", 1, "released"))
 	m, err := s.Look(s.ctx, first, s.History(key))
 	s.Assert(audit.Answers, err != nil || m.Status == request.Ended, "%s has been delivered, and is %s", key, m.Status)
+
+	var late sync.WaitGroup
+	defer late.Wait()
+	late.Go(func() { s.sendLate(first) })
 
 	const samples = 40
 	var memory, disk []float64
@@ -63,6 +72,30 @@ func retention(s *stage) {
 		_, err := first.Do(s.ctx, http.MethodGet, "/v1/verdicts?after="+cursor, nil)
 		return err
 	})
+}
+
+// sendLate lets a parcel expire, and then repeats its first event. The record knows of no expiry, so the key is not one of its own.
+func (s *stage) sendLate(node *apiclient.Client) {
+	key := "late-" + s.Key("K")
+	post := func(e event.Event) {
+		e.Entity = audit.DefaultEntity
+		s.patiently("sending an event", func(ctx context.Context) error { _, err := node.Post(ctx, event.AppendJSON(nil, &e)); return err })
+	}
+	post(step(key, "released", 1))
+	post(step(key, "delivered", 1, "released"))
+	s.await(s.config.Retain+patience, func() bool {
+		_, err := node.Monitor(s.ctx, audit.DefaultEntity, key)
+		return apiclient.StatusOf(err) == http.StatusNotFound
+	})
+	post(step(key, "released", 1))
+	var m schema.Monitor
+	s.patiently("looking up "+key, func(ctx context.Context) (err error) {
+		m, err = node.Monitor(ctx, audit.DefaultEntity, key)
+		return err
+	})
+	if s.ctx.Err() == nil {
+		s.Assert(remembered, len(m.Verdicts) == 1 && m.Verdicts[0].Reason == verdict.Expired, "%s has the verdicts %+v", key, m.Verdicts)
+	}
 }
 
 // cursorNow returns the cursor after all present verdicts.
