@@ -46,3 +46,13 @@ The longest pause in 19 checkpoints was 0.55 ms. Syncs meanwhile took 130 µs at
 | `Scan` of ten keys that reaches Pebble | 12 µs |
 
 With 10 million keys the live heap was 29 MiB, and the process peaked at 73 MB resident with `GOGC=50`. It reopened in 0.3 s.
+
+**The hot file, measured again by itself.** `BenchmarkParcels` with 5 million events, three pairs of runs side by side on a busy machine. The variant puts every changed entry into Pebble at
+each checkpoint and leaves it in the cache. Like the hot file, it writes an entry again that has not changed since, which a full design would avoid.
+
+| variant | CPU for a write, µs | entries into Pebble | bytes written to disk, GB |
+|---|---|---|---|
+| with the hot file | 4.69, 4.53, 4.54 | 0.40 | 2.1 |
+| without | 6.17, 5.77, 5.53 | 1.19 to 1.28 | 1.8 |
+
+The hot file stays. It saves a fifth of the store's CPU, or about 1.2 µs on each of an event's two holders, where a whole event takes about 16 µs at full speed.
