@@ -60,7 +60,8 @@ func (q *inquiry) findings(in *Input) []schema.Finding {
 		})
 	}
 	byName, definitions := map[string]*rules.Rule{}, map[string]string{}
-	if in.Rules != nil {
+	judged := !slices.ContainsFunc(in.Monitor.Verdicts, func(v verdict.Verdict) bool { return v.Reason == verdict.Expired })
+	if in.Rules != nil && judged {
 		for _, rule := range in.Rules.Rules {
 			byName[rule.Name], definitions[rule.Name] = rule, definition(rule)
 			for _, v := range q.open(rule, decided) {

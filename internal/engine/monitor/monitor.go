@@ -157,12 +157,13 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 	return result
 }
 
-// Mark gives the monitor its one "*" verdict, unless it has it. StateLost and Dropped say that the
+// Mark gives the monitor its one "*" verdict, unless it has it. StateLost says that the
 // monitor lacks events that it cannot name. From then on, an event that resumes an earlier
-// generation never becomes ready, because its past is not known.
+// generation never becomes ready, because its past is not known. Dropped is only a suspicion,
+// and blocks nothing: the client that dropped an event holds back its own later ones.
 func (m *Monitor) Mark(reason verdict.Reason, message string) {
 	m.mark(reason, message)
-	if reason == verdict.StateLost || reason == verdict.Dropped {
+	if reason == verdict.StateLost {
 		m.raise(forgetful)
 	}
 }

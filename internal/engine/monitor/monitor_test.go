@@ -212,7 +212,7 @@ func TestGenerations(t *testing.T) {
 		{"edges are fixed at the first fold", "p#2:1 t q:1 resumes", 0, "p#1:1 a; q:1 other", []string{"r0 p#2:1 violated"}},
 		{"needs dropped ones", "p#1:1 dropped", 0, "p#2:1 t resumes; q#2:1 t resumes", []string{"* dropped", "r0 p#2:1 dropped", "r0 q#2:1 violated"}},
 		{"after lost state", "q:1 other", verdict.StateLost, "p#2:1 t resumes; q:2 t", []string{"* state_lost", "r0 p#2:1 missing_event", "r0 q:2 violated"}},
-		{"after an unnamed drop", "q:1 other", verdict.Dropped, "p#2:1 t resumes", []string{"* dropped", "r0 p#2:1 missing_event"}},
+		{"after a suspected drop", "q:1 other", verdict.Dropped, "p#2:1 t resumes", []string{"* dropped", "r0 p#2:1 violated"}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			m := load(t, r, nil)
