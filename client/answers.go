@@ -14,7 +14,7 @@ type answered struct {
 	cause  string
 }
 
-// settleAtOnce is how many keys' states are fetched together, and their items then finished.
+// settleAtOnce is how many items are finished under one holding of the client's lock.
 const settleAtOnce = 32
 
 // readAnswers runs until the stream fails.
@@ -29,7 +29,8 @@ func (l *link) readAnswers() error {
 		if err != nil {
 			return fmt.Errorf("read answers: %w", err)
 		}
-		if payload = frame; kind == clientproto.Goodbye {
+		payload = frame
+		if kind == clientproto.Goodbye {
 			return fmt.Errorf("it ended the stream: %q", payload)
 		} else if kind != clientproto.Answers {
 			return fmt.Errorf("it sent a frame of kind %d", kind)
@@ -45,7 +46,8 @@ func (l *link) readAnswers() error {
 			return err
 		}
 		l.settled(done)
-		if clear(done); cap(done) > 1024 {
+		clear(done)
+		if cap(done) > 1024 {
 			done = nil
 		}
 	}
@@ -65,7 +67,7 @@ func (l *link) match(answers []clientproto.Answer, done []answered) ([]answered,
 			it := l.sent[i]
 			l.sent[i] = nil
 			l.inFlight--
-			l.pace.answered(number, now)
+			l.batchInterval.answered(number, now)
 			if a.Result == clientproto.Retry || it.isReport() && a.Result != clientproto.Acked {
 				l.later.push(l.sender.intake.arenaOf(it).moveOut(it))
 				l.retried++
@@ -73,7 +75,7 @@ func (l *link) match(answers []clientproto.Answer, done []answered) ([]answered,
 			}
 			done = append(done, answered{it, a.Result, a.Cause})
 			if it.kind != itemCount { // even a node that is cut off takes a count
-				l.heard, l.progressed, l.fruitful = true, true, true
+				l.heard, l.progressed, l.acknowledged = true, true, true
 			}
 		}
 	}
@@ -81,7 +83,8 @@ func (l *link) match(answers []clientproto.Answer, done []answered) ([]answered,
 	for gone < len(l.sent) && l.sent[gone] == nil {
 		gone++
 	}
-	if l.base += uint64(gone); gone == len(l.sent) && cap(l.sent) <= 1024 {
+	l.base += uint64(gone)
+	if gone == len(l.sent) && cap(l.sent) <= 1024 {
 		l.sent = l.sent[:0]
 	} else {
 		l.sent = l.sent[gone:]
@@ -111,7 +114,6 @@ func (c *Client) settle(done []answered) {
 		if a.isReport() {
 			continue
 		}
-		c.keys.prefetch(a.key)
 		c.announce(a)
 		if a.result == clientproto.Refused {
 			c.giveUp(a.item, true)

@@ -4,7 +4,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"rove.example/rove/internal/base/prefetch"
 	"rove.example/rove/internal/model/event"
 )
 
@@ -36,7 +35,7 @@ type slab struct {
 }
 
 // arena gives out items up to a limit in bytes. While many are in use it cuts them from slabs, one after another:
-// the processor fetches such memory ahead, whereas Emit has to wait for an item from the pools, or allocate it.
+// a backlog then costs Emit few allocations, each of which could make it assist the garbage collector.
 //
 // One stalled item keeps its whole slab. So the pools serve while the slabs have more than an eighth of the limit unused.
 type arena struct {
@@ -90,8 +89,6 @@ func (a *arena) cut(size int) *item {
 	it := &s.items[a.items]
 	*it = item{slab: s, data: s.bytes[a.bytes : a.bytes : a.bytes+size]}
 	a.items, a.bytes = a.items+1, a.bytes+size
-	prefetch.Next(s.items[:a.items])
-	prefetch.Slice(s.bytes[a.bytes:min(a.bytes+size, len(s.bytes))])
 	return it
 }
 

@@ -102,7 +102,8 @@ func appendAttrs(b []byte, attrs []Attr) []byte {
 			if text[0] != '{' || text[len(text)-1] != '}' {
 				return append(b[:start], text...) // for the node to refuse, with its own words
 			}
-			if text = strings.Trim(text[1:len(text)-1], jsonSpace); text == "" {
+			text = strings.Trim(text[1:len(text)-1], jsonSpace)
+			if text == "" {
 				continue
 			}
 			b = append(append(b, separator), text...)

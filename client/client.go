@@ -64,7 +64,7 @@ type Client struct {
 	started  time.Time
 	node     atomic.Uint32 // the id of the node last connected to
 	timer    *time.Timer   // fires when the next batch is due
-	hurry    chan struct{} // wakes the sender at once
+	wakeup   chan struct{} // wakes the sender at once
 	stop     context.CancelFunc
 	stopped  chan struct{} // closed once the sender is gone
 	keys     keyStripes
@@ -99,7 +99,7 @@ func New(options Options) (*Client, error) {
 		process: processName(options.Name),
 		started: time.Now(),
 		timer:   time.NewTimer(0),
-		hurry:   make(chan struct{}, 1),
+		wakeup:  make(chan struct{}, 1),
 		stop:    stop,
 		stopped: make(chan struct{}),
 	}

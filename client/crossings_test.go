@@ -219,7 +219,9 @@ func TestHeldResponsesReadTheSame(t *testing.T) {
 func TestRepliesWithNoFlow(t *testing.T) {
 	node := streamtest.Start(t, 1)
 	depot, bank, hub := start(t, client.Options{}, node), start(t, client.Options{}, node), start(t, client.Options{}, node)
-	reply := func(key string) { depot.Absorb(t.Context(), bank.Export(bank.Emit(t.Context(), "parcel", key, "paid"))) }
+	reply := func(key string) {
+		depot.Absorb(t.Context(), bank.Export(bank.Emit(t.Context(), "parcel", key, "paid")))
+	}
 	underWay := client.Fork(t.Context())
 	reply("first")
 	hub.Emit(hub.Import(t.Context(), depot.Export(underWay)), "parcel", "first", "loaded")

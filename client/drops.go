@@ -53,8 +53,11 @@ func (c *Client) giveUp(it *item, refused bool) {
 	var notice *item
 	if kind == itemNotice { // its entity has no rules now, but the key may have a monitor or get one
 		c.filter(&e)
-	} else if notice = c.newNotice(&e, it.key); notice == nil {
-		c.dropUnnamed(&e)
+	} else {
+		notice = c.newNotice(&e, it.key)
+		if notice == nil {
+			c.dropUnnamed(&e)
+		}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -57,7 +57,6 @@ func (c *Client) EmitAfter(after Token, entity, key, eventType string, attrs ...
 
 func (c *Client) emit(past causal.Clock, entity, name, eventType string, attrs []Attr) Receipt {
 	e, key := event.Event{Entity: entity, Key: name, Type: eventType}, hashKey(entity, name)
-	c.keys.prefetch(key)
 	var room [4]ID
 	it, why := c.intake.events.itemWith(attrs, c.headSize(&e, past.Latest))
 	place := c.keys.next(key, past.Latest)
@@ -76,7 +75,8 @@ func (c *Client) headSize(e *event.Event, after []ID) int {
 
 // stamp gives e its place in the key's order, and appends its After list to after.
 func (c *Client) stamp(e *event.Event, place place, past causal.Clock, after []ID) []ID {
-	if e.ID, e.Resumes = place.ID, place.resumes; e.Resumes && c.hasUnnamedDrop(e.Entity, e.Key) {
+	e.ID, e.Resumes = place.ID, place.resumes
+	if e.Resumes && c.hasUnnamedDrop(e.Entity, e.Key) {
 		past = past.Forget() // the monitor cannot know all of the earlier generations
 	}
 	for _, id := range past.Latest {
@@ -84,7 +84,8 @@ func (c *Client) stamp(e *event.Event, place place, past causal.Clock, after []I
 			after = append(after, id)
 		}
 	}
-	if e.Hint = past.Hint; place.stale {
+	e.Hint = past.Hint
+	if place.stale {
 		e.Hint = c.node.Load() // this client's own event is the latest
 	}
 	return after
@@ -95,12 +96,14 @@ func (c *Client) submit(e *event.Event, key keyHash, it *item, why problem) (dro
 	in := &c.intake
 	if it != nil {
 		e.Attrs, it.key = it.data, key
-		if it.data = clientproto.AppendHead(it.data, e); len(it.data) > event.MaxBytes || in.closed.Load() {
+		it.data = clientproto.AppendHead(it.data, e)
+		if len(it.data) > event.MaxBytes || in.closed.Load() {
 			in.events.free(it)
 			it, why = nil, tooLarge
 		}
 	}
-	if dropped = it == nil; dropped && in.closed.Load() { // Stats counts it as dropped
+	dropped = it == nil
+	if dropped && in.closed.Load() { // Stats counts it as dropped
 		in.unqueued.Add(1)
 		c.keys.release(key)
 		return true
@@ -114,7 +117,8 @@ func (c *Client) submit(e *event.Event, key keyHash, it *item, why problem) (dro
 		c.dropUnnamed(e)
 		c.keys.release(key)
 	} else {
-		if it.order = in.queued.Add(1); dropped {
+		it.order = in.queued.Add(1)
+		if dropped {
 			in.dropped.Add(1)
 		}
 		in.push(it)

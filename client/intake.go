@@ -41,7 +41,8 @@ func (in *intake) arenaOf(it *item) *arena {
 
 func (in *intake) push(it *item) {
 	for {
-		if it.next = in.newest.Load(); in.newest.CompareAndSwap(it.next, it) {
+		it.next = in.newest.Load()
+		if in.newest.CompareAndSwap(it.next, it) {
 			return
 		}
 	}

@@ -68,9 +68,11 @@ func (a *arena) itemWith(attrs []Attr, head int) (*item, problem) {
 	it := a.newItem(size)
 	if it != nil {
 		it.data = appendAttrs(it.data, attrs)
-		if size = len(it.data) + head; size > sizeStep*int(it.steps) { // escapes made it longer
+		size = len(it.data) + head
+		if size > sizeStep*int(it.steps) { // escapes made it longer
 			small := it
-			if it = a.newItem(size); it != nil {
+			it = a.newItem(size)
+			if it != nil {
 				it.data = append(it.data, small.data...)
 			}
 			a.free(small)

@@ -18,7 +18,6 @@ func hashKey(entity, key string) keyHash {
 
 // keyState is this process's place in one key's order.
 type keyState struct {
-	key      keyHash
 	source   string
 	seq      uint64
 	followed uint32 // a hash of the other sources' events that the latest event followed
@@ -38,7 +37,7 @@ const maxSpared = 16
 // A key that returns after its eviction gets a source of a later generation, whose
 // first event asks the monitor to put it after the earlier generations.
 type keyTable struct {
-	states     stateMap
+	states     map[keyHash]*keyState
 	ring       []keyHash
 	hand       int // the oldest place in a full ring
 	limit      int
@@ -50,7 +49,7 @@ type keyTable struct {
 }
 
 func (t *keyTable) init(process string, limit int) {
-	*t = keyTable{states: newStateMap(limit), limit: limit, process: process, source: process + "#0"}
+	*t = keyTable{states: map[keyHash]*keyState{}, limit: limit, process: process, source: process + "#0"}
 }
 
 // place is where an event stands in its key's order.
@@ -62,9 +61,10 @@ type place struct {
 
 // next numbers a key's next event, and holds the key in the table until release.
 func (t *keyTable) next(key keyHash, past []ID) place {
-	k := t.states.add(key)
-	if k.seq == 0 {
-		k.source = t.source
+	k := t.states[key]
+	if k == nil {
+		k = &keyState{source: t.source}
+		t.states[key] = k
 	}
 	k.seq++
 	k.holds++
@@ -83,9 +83,10 @@ func (t *keyTable) next(key keyHash, past []ID) place {
 
 // release ends one hold.
 func (t *keyTable) release(key keyHash) {
-	k := t.states.find(key)
+	k := t.states[key]
 	k.usedAt = t.listings
-	if k.holds--; k.holds == 0 && !k.listed {
+	k.holds--
+	if k.holds == 0 && !k.listed {
 		k.listed = true
 		t.list(key)
 	}
@@ -99,10 +100,9 @@ func (t *keyTable) list(key keyHash) {
 		return
 	}
 	for spared := 0; ; spared++ {
-		t.states.prefetch(t.ring[(t.hand+4)%len(t.ring)])
 		oldest := &t.ring[t.hand]
 		t.hand = (t.hand + 1) % len(t.ring)
-		switch old := t.states.find(*oldest); {
+		switch old := t.states[*oldest]; {
 		case old.holds > 0: // its release lists it again
 			old.listed = false
 		case int(t.listings-old.usedAt) <= t.limit/2 && spared < maxSpared:
@@ -116,7 +116,7 @@ func (t *keyTable) list(key keyHash) {
 }
 
 func (t *keyTable) evict(key keyHash, source string) {
-	t.states.remove(key)
+	delete(t.states, key)
 	t.evicted++
 	if source == t.source {
 		t.generation++

@@ -14,8 +14,8 @@ const (
 	tick = 250 * time.Millisecond
 	// batchBytes is the size at which a batch is written without waiting for the rest.
 	batchBytes = 128 << 10
-	// patientItems is how many items may be unanswered while the node gathers answers.
-	patientItems = 32
+	// deferrableItems is how many items may be unanswered while the node gathers answers.
+	deferrableItems = 32
 )
 
 var (
@@ -33,26 +33,26 @@ type link struct {
 	end    context.CancelCauseFunc
 	tasks  sync.WaitGroup
 
-	mu       sync.Mutex
-	sent     []*item // by number, from base; nil once answered
-	base     uint64
-	inFlight int
-	later    queue  // answered with Retry
-	retried  uint64 // how many those were, since the last tick's resending
-	due      bool   // a tick has passed: time to send later, and the drop filter
-	waiting  bool   // the writer has more to send, and wants to hear of answers
-	patient  bool   // what the node was last told
-	counting bool   // a count of drops is in flight
-	heard    bool   // something was acknowledged since the last batch
-	fruitful bool   // or at any time
-	pace     pace
+	mu            sync.Mutex
+	sent          []*item // by number, from base; nil once answered
+	base          uint64
+	inFlight      int
+	later         queue  // answered with Retry
+	retried       uint64 // how many those were, since the last tick's resending
+	due           bool   // a tick has passed: time to send later, and the drop filter
+	waiting       bool   // the writer has more to send, and wants to hear of answers
+	deferrable    bool   // what the node was last told
+	counting      bool   // a count of drops is in flight
+	heard         bool   // something was acknowledged since the last batch
+	acknowledged  bool   // or at any time
+	batchInterval batchInterval
 
 	watch      *time.Timer
 	watching   bool
 	progressed bool          // since the last tick
 	stalled    time.Duration // counted in ticks, so that a pause of this process blames no node
 	head       uint64        // base at the last tick
-	stuck      time.Duration // how long that item has been the oldest unanswered one
+	headAge    time.Duration // how long that item has been the oldest unanswered one
 	returnAt   time.Duration
 	first      *clientproto.Conn // a stream to the first node, once that is back
 }
@@ -87,8 +87,8 @@ func (l *link) run(ctx context.Context) (*clientproto.Conn, error) {
 	l.tasks.Wait()
 	l.conn.Close()
 	l.requeue()
-	if l.fruitful {
-		s.patience = minPatience
+	if l.acknowledged {
+		s.timeout = minTimeout
 	}
 	if l.index == 0 && s.now()-opened > maxReturn {
 		s.returnAfter = minReturn
@@ -108,7 +108,8 @@ func (l *link) requeue() {
 	again.append(l.later)
 	again.append(s.backlog.take())
 	for it := again.pop(); it != nil; it = again.pop() {
-		if it.sentAt = 0; it.kind != itemCount { // a count is made afresh
+		it.sentAt = 0
+		if it.kind != itemCount { // a count is made afresh
 			s.backlog.push(it)
 		}
 	}
@@ -120,16 +121,18 @@ func (l *link) requeue() {
 // write sends all that the window has room for.
 func (l *link) write() error {
 	l.mu.Lock()
-	gap := l.pace.gap()
+	gap := l.batchInterval.gap()
 	l.mu.Unlock()
 	unreported := l.sender.collect(gap)
 	buffer := buffers.Get().(*[]byte)
 	defer recycleBuffer(buffer)
 	for {
-		if *buffer = l.batch((*buffer)[:0], unreported); len(*buffer) == 0 {
+		*buffer = l.batch((*buffer)[:0], unreported)
+		if len(*buffer) == 0 {
 			return nil
 		}
-		if _, err := l.conn.Write(*buffer); err != nil || len(*buffer) < batchBytes {
+		_, err := l.conn.Write(*buffer)
+		if err != nil || len(*buffer) < batchBytes {
 			return err
 		}
 	}
@@ -140,7 +143,7 @@ func (l *link) batch(b []byte, unreported bool) []byte {
 	s, now := l.sender, l.sender.now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.addExtras(unreported)
+	l.queueReportsAndRetries(unreported)
 	frame := -1 // where the open Events frame starts
 	for len(b) < batchBytes && l.inFlight < s.options.Window && !s.backlog.empty() {
 		it := s.backlog.pop()
@@ -162,16 +165,17 @@ func (l *link) batch(b []byte, unreported bool) []byte {
 		if l.conn.Retain > 0 { // a later repeat might start a new monitor, and get a second verdict
 			it.expiry = min(it.expiry, now+l.conn.Retain/2)
 		}
-		l.pace.sent(l.base+uint64(len(l.sent)), now)
+		l.batchInterval.sent(l.base+uint64(len(l.sent)), now)
 		l.sent = append(l.sent, it)
 		l.inFlight++
 	}
 	l.waiting = unreported || !s.backlog.empty()
-	if b = l.appendPatience(b); l.patient {
-		l.pace = pace{} // gathered answers say nothing of the node's speed
+	b = l.appendDeferrable(b)
+	if l.deferrable {
+		l.batchInterval = batchInterval{} // gathered answers say nothing of the node's speed
 	}
 	if !l.watching && (l.inFlight > 0 || l.waiting) {
-		l.watching, l.progressed, l.stalled, l.stuck = true, false, 0, 0
+		l.watching, l.progressed, l.stalled, l.headAge = true, false, 0, 0
 		if l.watch == nil {
 			l.watch = time.AfterFunc(tick, l.check)
 		} else {
@@ -181,43 +185,44 @@ func (l *link) batch(b []byte, unreported bool) []byte {
 	return b
 }
 
-// appendPatience lets the node gather answers while nothing waits for them. A process with
+// appendDeferrable lets the node gather answers while nothing waits for them. A process with
 // few events is otherwise woken once for each. The caller holds mu.
-func (l *link) appendPatience(b []byte) []byte {
+func (l *link) appendDeferrable(b []byte) []byte {
 	o := &l.sender.options
-	patient := !l.sender.hurried && !l.waiting && o.OnAck == nil && l.inFlight < min(patientItems, o.Window/4)
-	if patient == l.patient || patient && len(b) == 0 {
+	deferrable := !l.sender.urgent && !l.waiting && o.OnAck == nil && l.inFlight < min(deferrableItems, o.Window/4)
+	if deferrable == l.deferrable || deferrable && len(b) == 0 {
 		return b
 	}
-	if l.patient = patient; patient {
+	l.deferrable = deferrable
+	if deferrable {
 		return clientproto.AppendNumber(b, clientproto.Patience, 1)
 	}
 	return clientproto.AppendNumber(b, clientproto.Patience, 0)
 }
 
-// addExtras puts reports and retries at the front of the backlog. The caller holds mu.
-func (l *link) addExtras(unreported bool) {
-	s, extras := l.sender, queue{}
+// queueReportsAndRetries puts reports and retries at the front of the backlog. The caller holds mu.
+func (l *link) queueReportsAndRetries(unreported bool) {
+	s, front := l.sender, queue{}
 	// A count that waits in a frozen node's socket would be counted twice once
 	// it is resent, so it goes only to a node that has just shown life.
 	alive := l.heard || l.inFlight == 0 && s.backlog.empty() && l.later.empty()
 	if unreported && alive && !l.counting && l.inFlight < s.options.Window {
 		if it := s.takeCount(); it != nil {
-			extras.push(it)
+			front.push(it)
 			l.counting = true
 		}
 	}
 	if l.due {
-		extras.append(s.takeFilters())
-		extras.append(l.later.take())
+		front.append(s.takeFilters())
+		front.append(l.later.take())
 		s.mu.Lock()
 		s.stats.Resent += l.retried
 		s.mu.Unlock()
 		l.retried = 0
 	}
 	l.heard, l.due = false, false
-	extras.append(s.backlog)
-	s.backlog = extras
+	front.append(s.backlog)
+	s.backlog = front
 }
 
 // check runs on each tick.
@@ -232,46 +237,50 @@ func (l *link) check() {
 		l.returnAt = now + s.returnAfter
 		l.tasks.Go(l.tryFirst)
 	}
-	if l.stalled += tick; l.progressed {
+	l.stalled += tick
+	if l.progressed {
 		l.stalled, l.progressed = 0, false
 	}
-	if l.stuck += tick; l.head != l.base || l.inFlight == 0 {
-		l.head, l.stuck = l.base, 0
+	l.headAge += tick
+	if l.head != l.base || l.inFlight == 0 {
+		l.head, l.headAge = l.base, 0
 	}
-	if l.watching = l.inFlight > 0 || l.waiting || !l.later.empty(); !l.watching {
+	l.watching = l.inFlight > 0 || l.waiting || !l.later.empty()
+	if !l.watching {
 		s.intake.events.rest()
 		s.intake.notices.rest()
 		return
 	}
-	if l.hopeless(now) {
+	if l.shouldLeave(now) {
 		l.end(errSilent)
 		return
 	}
-	if l.due = true; l.waiting || !l.later.empty() {
+	l.due = true
+	if l.waiting || !l.later.empty() {
 		s.wake()
 	}
 	l.watch.Reset(tick)
 }
 
-// hopeless reports whether a new stream would do better. The caller holds mu.
-func (l *link) hopeless(now time.Duration) bool {
-	patience := l.sender.patience
-	if l.fruitful {
-		patience = minPatience
+// shouldLeave reports whether a new stream would do better. The caller holds mu.
+func (l *link) shouldLeave(now time.Duration) bool {
+	timeout := l.sender.timeout
+	if l.acknowledged {
+		timeout = minTimeout
 	}
 	retrying := !l.later.empty()
 	switch {
-	case l.stuck >= answerLimit || retrying && now-l.later.head.sentAt > answerLimit:
+	case l.headAge >= answerLimit || retrying && now-l.later.head.sentAt > answerLimit:
 		return true
 	case len(l.sender.nodes) == 1:
-		return l.stalled >= max(patience, loneTimeout)
+		return l.stalled >= max(timeout, loneTimeout)
 	}
-	return l.stalled >= patience || retrying && l.stalled > 0
+	return l.stalled >= timeout || retrying && l.stalled > 0
 }
 
 // tryFirst ends the link if the first node takes streams again.
 func (l *link) tryFirst() {
-	conn, err := l.sender.dial(l.ctx, 0, minPatience)
+	conn, err := l.sender.dial(l.ctx, 0, minTimeout)
 	if err != nil {
 		return
 	}

@@ -23,7 +23,8 @@ func (q *queue) pop() *item {
 	if it == nil {
 		return nil
 	}
-	if q.head, it.next = it.next, nil; q.head == nil {
+	q.head, it.next = it.next, nil
+	if q.head == nil {
 		q.tail = nil
 	}
 	return it

@@ -12,16 +12,16 @@ import (
 )
 
 const (
-	// A node gets minPatience to connect or to acknowledge something. Each
-	// fruitless round of the nodes doubles that, so a slow cluster is still used.
-	minPatience = time.Second
+	// A node gets minTimeout to connect or to acknowledge something. Each
+	// failed round of the nodes doubles that, so a slow cluster is still used.
+	minTimeout = time.Second
 	// loneTimeout is the least that a client's only URL gets. A new stream may reach
 	// another node behind a load balancer, but may also reach the same busy one.
 	loneTimeout = 2 * time.Second
 	// answerLimit is the longest that a link waits for its oldest item. Nodes answer within 4 s of reading one.
 	answerLimit = 5 * time.Second
 
-	minPause, maxPause   = 20 * time.Millisecond, time.Second // between fruitless rounds
+	minPause, maxPause   = 20 * time.Millisecond, time.Second // between failed rounds
 	minReturn, maxReturn = 2 * time.Second, time.Minute       // between attempts to go back to the first node
 )
 
@@ -31,15 +31,15 @@ type sender struct {
 	nodes   []*url.URL
 	backlog queue // taken from the client, and not on a link
 
-	hurried bool // a Flush waits, or the buffer is filling
-	lookout lookout
+	urgent     bool // a Flush waits, or the buffer is filling
+	pollCredit pollCredit
 
-	patience    time.Duration
+	timeout     time.Duration
 	returnAfter time.Duration
 }
 
 func newSender(c *Client, nodes []*url.URL) *sender {
-	return &sender{Client: c, nodes: nodes, patience: minPatience, returnAfter: minReturn}
+	return &sender{Client: c, nodes: nodes, timeout: minTimeout, returnAfter: minReturn}
 }
 
 func (s *sender) run(ctx context.Context) {
@@ -48,11 +48,12 @@ func (s *sender) run(ctx context.Context) {
 	for index, failures := 0, 0; ctx.Err() == nil; {
 		var err error
 		if conn == nil {
-			conn, err = s.dial(ctx, index, s.patience)
+			conn, err = s.dial(ctx, index, s.timeout)
 		}
 		if err == nil {
 			l := newLink(s, conn, index)
-			if conn, err = l.run(ctx); l.fruitful {
+			conn, err = l.run(ctx)
+			if l.acknowledged {
 				failures = 0
 			}
 		}
@@ -77,15 +78,15 @@ func (s *sender) run(ctx context.Context) {
 	}
 }
 
-func (s *sender) dial(ctx context.Context, index int, patience time.Duration) (*clientproto.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+func (s *sender) dial(ctx context.Context, index int, timeout time.Duration) (*clientproto.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return clientproto.Dial(ctx, s.nodes[index], s.options.Token, s.options.TLS)
 }
 
-// rest follows the given number of fruitless rounds of all the nodes.
+// rest follows the given number of failed rounds of all the nodes.
 func (s *sender) rest(ctx context.Context, rounds int) {
-	s.patience = min(2*s.patience, answerLimit)
+	s.timeout = min(2*s.timeout, answerLimit)
 	pause := min(minPause<<min(rounds-1, 10), maxPause)
 	select {
 	case <-time.After(pause/2 + rand.N(pause/2)):
@@ -112,11 +113,12 @@ func (s *sender) awaitWork(ctx context.Context) (waited bool) {
 // The next batch is due after the gap.
 func (s *sender) collect(gap time.Duration) (unreported bool) {
 	in := &s.intake
-	if s.hurried = in.flushing.Load() || in.events.used.Load() > in.events.limit/8; s.hurried {
+	s.urgent = in.flushing.Load() || in.events.used.Load() > in.events.limit/8
+	if s.urgent {
 		gap = minGap
 	}
 	items, count := in.take()
-	if s.options.Linger == 0 && s.lookout.again(count, gap) {
+	if s.options.Linger == 0 && s.pollCredit.again(count, gap) {
 		in.armed.Store(true)
 		s.timer.Reset(gap)
 	} else {

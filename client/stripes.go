@@ -21,16 +21,7 @@ func newKeyStripes(process string, keys int) keyStripes {
 	return stripes
 }
 
-// of goes by the hash's middle bits, since a table uses both ends.
 func (s keyStripes) of(key keyHash) *stripe { return &s[int(uint16(key>>32))*len(s)>>16] }
-
-// prefetch fetches a key's state, which is usually cold. It never waits.
-func (s keyStripes) prefetch(key keyHash) {
-	if t := s.of(key); t.mu.TryLock() {
-		t.states.prefetch(key)
-		t.mu.Unlock()
-	}
-}
 
 func (s keyStripes) next(key keyHash, past []ID) place {
 	t := s.of(key)

@@ -237,3 +237,48 @@ gathers answers for 100 ms.
 
 We expected the nodes to gain as much, since those writes were 13% of their profile. They gained nothing that we could measure.
 Turning the sender's linger off, in the same setting, changed neither the median time to a verdict nor the CPU.
+
+## Each special mechanism alone
+
+**Problem.** The hash table, the prefetch instructions, the slabs and the spinning lock had been measured only as they were added, mostly together, and
+mostly by `Emit`'s median. Users notice calls over 1 ms and the CPU of their service. The prefetch also put assembly into every program that links the client.
+
+Each was taken out by itself. `GOMAXPROCS=2 bench/emit -for 2s`, four times each in turn, which is 2.4 million calls over the six cases. The machine was shared, at
+a load average of 28 to 56 on 32 cores. CPU is the whole process's with the node up and 64 goroutines, so it includes the control and the pacing.
+
+| build | median p50, µs | calls over 1 ms | the control's | CPU an event, µs | `BenchmarkColdKeys`, µs |
+|---|---|---|---|---|---|
+| with all four | 0.86 | 73 | 24 | 7.8 | 0.92-1.14 |
+| no prefetch | 0.93 | 70 | 14 | 8.1 | 0.74-1.31 |
+| Go's map for the table | 0.93 | 57 | 25 | 8.2 | 1.64-1.91 |
+| a plain mutex | 0.93 | 118 | 25 | 7.7 | 0.89-1.50 |
+| no slabs | 1.14 | 93 | 38 | 9.2 | 1.27-1.34 |
+| none of the four | 1.11 | 124 | 35 | 8.7 | 1.64-2.05 |
+
+Runs in turn met different loads, so five builds then ran at the same moment, ten times, for 6 million calls each. The load average was 32 to 87.
+
+| build | median p50, µs | calls over 1 ms | the control's | CPU an event, µs |
+|---|---|---|---|---|
+| with all four | 0.74 | 917 | 541 | 5.3 |
+| **no prefetch, and Go's map (chosen)** | 0.73 | 939 | 524 | 5.5 |
+| that, with a plain mutex | 0.75 | 1,207 | 632 | 5.5 |
+| that, with no slabs instead | 0.89 | 1,743 | 588 | 6.2 |
+| none of the four | 0.90 | 1,646 | 596 | 5.9 |
+
+The table and the prefetch were deleted; `fd5eef8` has them, in `client/states.go`. The price is about 0.7 µs an event when the keys' states are cold, and about 0.2 µs otherwise.
+We expected the slabs to go too, as serving only the median. But without them calls over 1 ms nearly doubled in the second series, probably because a backlog then allocates for each event. They stay.
+So does the spinning lock, on weaker evidence: it had fewer slow calls in both series, but made no difference without the slabs.
+No run was on a quiet machine, and in the second series even the control's p99.99 passed 1 ms in 18 runs of 60, so these figures rank the builds and do not show the target met.
+
+## A large shared flow
+
+**Problem.** `Absorb` and `Export` worked on the whole token under the flow's lock. With 9,000 keys, 4 to 6% of another goroutine's calls of `Emit` waited over 1 ms.
+
+Joining outside the lock and trying again after a conflict was weighed on paper: a busy emitter would starve the join, and `Emit` would still copy the token after each
+snapshot. Chosen: the token is immutable, and beside one of more than eight keys `Emit` writes to a small map, which the next update merges outside the lock. An entry written during
+an update is joined with the new token when it is read, so no edge is lost. In 5,000 calls beside a goroutine that absorbed 9,000 keys every 10 ms, 8 took over 1 ms, and 5 did with separate flows.
+
+## One URL
+
+A client with one URL never left a node that answered "retry", since it had nowhere else to go. Behind a load balancer it has. It now dials again after 2 s with no acknowledgement.
+That is twice what one of several nodes gets, because a new stream may reach the same overloaded node and sends the window again. The figure was not tuned.

@@ -23,7 +23,7 @@ const REPLY_HEADER_BYTES = 3500;
 const MIN_REPLY_TOKEN_BYTES = 192;
 
 /** How long a process that has nothing else to do waits for its last events. */
-const EXIT_PATIENCE_MS = 10_000;
+const EXIT_TIMEOUT_MS = 10_000;
 
 /** One process's writer of events. It keeps the process alive only to flush, which it does by itself at the end. */
 export class Client {
@@ -209,7 +209,7 @@ export class Client {
   }
 
   #flushAtExit(): void {
-    this.flush(EXIT_PATIENCE_MS).catch((error: Error) => {
+    this.flush(EXIT_TIMEOUT_MS).catch((error: Error) => {
       this.#stranded = true;
       this.#settings.onError(new RoveError("dropped", `the process ends with events unsent (${error.message})`));
     });

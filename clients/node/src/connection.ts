@@ -27,8 +27,8 @@ export class Connection {
     }
   }
 
-  /** Opens a stream and waits for the node's hello, for at most `patienceMs`. */
-  static open(node: URL, settings: Settings, patienceMs: number): Promise<Connection> {
+  /** Opens a stream and waits for the node's hello, for at most `timeoutMs`. */
+  static open(node: URL, settings: Settings, timeoutMs: number): Promise<Connection> {
     const url = new URL(`${node.pathname.replace(/\/$/, "")}/v1/stream`, node);
     const headers = {
       connection: "Upgrade",
@@ -37,7 +37,7 @@ export class Connection {
     };
     return new Promise((resolve, reject) => {
       const request = (url.protocol === "https:" ? https : http).get(url, { ...settings.tls, headers, agent: false });
-      const timer = setTimeout(() => fail(new Error("it did not answer in time")), patienceMs).unref();
+      const timer = setTimeout(() => fail(new Error("it did not answer in time")), timeoutMs).unref();
       const fail = (error: Error): void => {
         clearTimeout(timer);
         reject(error);

@@ -6,7 +6,7 @@ import type { Settings } from "./options.js";
 /** How often a link that has work checks on its node, and resends what the node asked for again. */
 const TICK_MS = 250;
 /** What a node gets at first to connect or to acknowledge something. */
-export const MIN_PATIENCE_MS = 1000;
+export const MIN_TIMEOUT_MS = 1000;
 /** The least that a client's only URL gets. A new stream may reach another node behind it, or the same busy one. */
 const LONE_TIMEOUT_MS = 2000;
 /** The longest that a link waits for its oldest item. Nodes answer within 4 s of reading one. */
@@ -16,7 +16,7 @@ const BATCH_BYTES = 128 << 10;
 /** Sends the ledger's items over one stream, and watches for a stall while any is unanswered. */
 export class Link {
   /** Whether the node has acknowledged anything. */
-  fruitful = false;
+  acknowledged = false;
   readonly #sent = new Map<number, Item>();
   #next = 0;
   /** Answered with "retry". */
@@ -28,13 +28,13 @@ export class Link {
   #stalledMs = 0;
   /** The number of the oldest unanswered item at the last tick, and how long it has been that. */
   #head: number | undefined;
-  #stuckMs = 0;
+  #headAgeMs = 0;
 
   constructor(
     private readonly connection: Connection,
     private readonly ledger: Ledger,
     private readonly settings: Settings,
-    private readonly patienceMs: number,
+    private readonly timeoutMs: number,
     private readonly onTick: () => void,
   ) {
     connection.onFrame = (frame) => this.#receive(frame);
@@ -122,7 +122,7 @@ export class Link {
         this.ledger.settle(item, result, cause);
         if (item.kind === Kind.drops)
           this.#counting = false; // no sign of health: even a node that is cut off takes it
-        else heard = this.#progressed = this.fruitful = true;
+        else heard = this.#progressed = this.acknowledged = true;
       }
     }
     this.send(heard);
@@ -137,19 +137,19 @@ export class Link {
     this.#stalledMs = this.#progressed || !this.#busy ? 0 : this.#stalledMs + TICK_MS;
     this.#progressed = false;
     const [head] = this.#sent.keys();
-    this.#stuckMs = head !== undefined && head === this.#head ? this.#stuckMs + TICK_MS : 0;
+    this.#headAgeMs = head !== undefined && head === this.#head ? this.#headAgeMs + TICK_MS : 0;
     this.#head = head;
     this.onTick();
-    if (this.#hopeless()) this.end("it has stopped acknowledging events");
+    if (this.#shouldLeave()) this.end("it has stopped acknowledging events");
     else this.#sendDue();
   }
 
   /** Whether a new stream would do better. */
-  #hopeless(): boolean {
+  #shouldLeave(): boolean {
     const limit = performance.now() - ANSWER_LIMIT_MS;
-    if (this.#stuckMs >= ANSWER_LIMIT_MS || this.#later.some((item) => item.sentAt! < limit)) return true;
-    const patienceMs = this.fruitful ? MIN_PATIENCE_MS : this.patienceMs;
-    if (this.settings.nodes.length === 1) return this.#stalledMs >= Math.max(patienceMs, LONE_TIMEOUT_MS);
-    return this.#stalledMs >= patienceMs || (this.#later.length > 0 && this.#stalledMs > 0);
+    if (this.#headAgeMs >= ANSWER_LIMIT_MS || this.#later.some((item) => item.sentAt! < limit)) return true;
+    const timeoutMs = this.acknowledged ? MIN_TIMEOUT_MS : this.timeoutMs;
+    if (this.settings.nodes.length === 1) return this.#stalledMs >= Math.max(timeoutMs, LONE_TIMEOUT_MS);
+    return this.#stalledMs >= timeoutMs || (this.#later.length > 0 && this.#stalledMs > 0);
   }
 }

@@ -1,10 +1,10 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { Connection } from "./connection.js";
 import type { Ledger } from "./ledger.js";
-import { ANSWER_LIMIT_MS, Link, MIN_PATIENCE_MS } from "./link.js";
+import { ANSWER_LIMIT_MS, Link, MIN_TIMEOUT_MS } from "./link.js";
 import { RoveError, type Settings } from "./options.js";
 
-const [MIN_PAUSE_MS, MAX_PAUSE_MS] = [20, 1000]; // between fruitless rounds of the nodes
+const [MIN_PAUSE_MS, MAX_PAUSE_MS] = [20, 1000]; // between failed rounds of the nodes
 const [MIN_RETURN_MS, MAX_RETURN_MS] = [2000, 60_000]; // between attempts to go back to the first node
 
 /** Chooses a node and keeps a link to it. With nothing to send it sets no timers. */
@@ -13,7 +13,7 @@ export class Sender {
   #linger: NodeJS.Timeout | undefined;
   #running = false;
   #stopped = false;
-  #patienceMs = MIN_PATIENCE_MS;
+  #timeoutMs = MIN_TIMEOUT_MS;
   #returnMs = MIN_RETURN_MS;
   /** A stream to the first node, once that is back. */
   #first: Connection | undefined;
@@ -48,9 +48,9 @@ export class Sender {
     let [index, failures] = [0, 0];
     this.#running = true;
     do {
-      const { cause, fruitful } = await this.#visit(index);
+      const { cause, acknowledged } = await this.#visit(index);
       if (this.#stopped) break;
-      if (fruitful) [failures, this.#patienceMs] = [0, MIN_PATIENCE_MS];
+      if (acknowledged) [failures, this.#timeoutMs] = [0, MIN_TIMEOUT_MS];
       if (this.#first) {
         index = 0;
         continue;
@@ -62,16 +62,16 @@ export class Sender {
     this.#running = false;
   }
 
-  async #visit(index: number): Promise<{ cause: Error; fruitful: boolean }> {
-    const connection = this.#first ?? (await this.#dial(index, this.#patienceMs));
+  async #visit(index: number): Promise<{ cause: Error; acknowledged: boolean }> {
+    const connection = this.#first ?? (await this.#dial(index, this.#timeoutMs));
     this.#first = undefined;
-    if (connection instanceof Error) return { cause: connection, fruitful: false };
+    if (connection instanceof Error) return { cause: connection, acknowledged: false };
     if (this.#stopped) connection.socket.destroy();
     this.ledger.node = connection.hello.node;
     this.ledger.counts.connects++;
     const opened = performance.now();
     let triedAt = opened;
-    const link = new Link(connection, this.ledger, this.settings, this.#patienceMs, () => {
+    const link = new Link(connection, this.ledger, this.settings, this.#timeoutMs, () => {
       if (index === 0 || performance.now() - triedAt < this.#returnMs) return;
       triedAt = performance.now();
       void this.#tryFirst(link);
@@ -80,16 +80,16 @@ export class Sender {
     const cause = await link.run();
     this.#link = undefined;
     if (index === 0 && performance.now() - opened > MAX_RETURN_MS) this.#returnMs = MIN_RETURN_MS;
-    return { cause, fruitful: link.fruitful };
+    return { cause, acknowledged: link.acknowledged };
   }
 
-  #dial(index: number, patienceMs: number): Promise<Connection | Error> {
-    return Connection.open(this.settings.nodes[index]!, this.settings, patienceMs).catch((error: Error) => error);
+  #dial(index: number, timeoutMs: number): Promise<Connection | Error> {
+    return Connection.open(this.settings.nodes[index]!, this.settings, timeoutMs).catch((error: Error) => error);
   }
 
   /** Ends the link if the first node takes streams again. */
   async #tryFirst(link: Link): Promise<void> {
-    const connection = await this.#dial(0, MIN_PATIENCE_MS);
+    const connection = await this.#dial(0, MIN_TIMEOUT_MS);
     if (connection instanceof Error) return;
     if (this.#link !== link || this.#stopped) {
       connection.socket.destroy();
@@ -101,7 +101,7 @@ export class Sender {
   }
 
   async #rest(rounds: number): Promise<void> {
-    this.#patienceMs = Math.min(2 * this.#patienceMs, ANSWER_LIMIT_MS);
+    this.#timeoutMs = Math.min(2 * this.#timeoutMs, ANSWER_LIMIT_MS);
     const pause = Math.min(MIN_PAUSE_MS * 2 ** (rounds - 1), MAX_PAUSE_MS);
     await sleep((pause * (1 + Math.random())) / 2, undefined, { ref: false });
     if (this.#stopped) return;

@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-func TestPaceFollowsTheTimeToAnAnswer(t *testing.T) {
+func TestBatchIntervalFollowsTheTimeToAnAnswer(t *testing.T) {
 	const ms = time.Millisecond
-	var p pace
+	var p batchInterval
 	var now time.Duration
 	for i, step := range []struct{ took, gap time.Duration }{
 		{ms, minGap},
@@ -33,24 +33,25 @@ func TestPaceFollowsTheTimeToAnAnswer(t *testing.T) {
 func TestOnlyAnEventAfterALullGoesAtOnce(t *testing.T) {
 	c := &Client{started: time.Now()}
 	if c.intake.nextBatch.Store(int64(-time.Hour)); c.linger() != 0 {
-		t.Errorf("after a lull it waits %v", c.linger())
+		t.Errorf("after a idleAfter it waits %v", c.linger())
 	}
 	if c.intake.nextBatch.Store(int64(time.Hour)); c.linger() < time.Hour/2 {
 		t.Errorf("long before the next batch is due it waits %v", c.linger())
 	}
-	if c.options.Linger = time.Second; c.linger() != time.Second {
+	c.options.Linger = time.Second
+	if c.linger() != time.Second {
 		t.Errorf("with a linger of a second it waits %v", c.linger())
 	}
 }
 
 func TestTheSenderLooksUnaskedOnlyWhileItemsPayForIt(t *testing.T) {
-	var credit lookout
+	var credit pollCredit
 	for range 10 {
 		if credit.again(1, minGap) {
 			t.Fatal("it looks again after a lone item")
 		}
 	}
-	for found, want := range map[int]int{2: 1, 8: 4, 1000: 1 + int(lull/minGap)} {
+	for found, want := range map[int]int{2: 1, 8: 4, 1000: 1 + int(idleAfter/minGap)} {
 		looks := 0
 		for again := credit.again(found, minGap); again; again = credit.again(0, minGap) {
 			looks++

@@ -8,17 +8,17 @@ import (
 const (
 	// Batches are between minGap and maxGap apart.
 	minGap, maxGap = 300 * time.Microsecond, 20 * time.Millisecond
-	// After a lull, an event is not likely to get company, and goes at once.
-	lull = 3 * time.Millisecond
+	// After so long with none, an event is not likely to get company, and goes at once.
+	idleAfter = 3 * time.Millisecond
 	// gapsInAnswer is how many batches are sent in the time that a node takes to answer one.
 	gapsInAnswer = 8
 	// So many items pay for one look of the sender's that finds none.
-	itemsForALook = 2
+	itemsForAPoll = 2
 )
 
-// pace chooses the time between a link's batches. A write costs both ends more than the events in it,
+// batchInterval chooses the time between a link's batches. A write costs both ends more than the events in it,
 // so the slower the node answers, the fuller the batches get. It times one item at once, as TCP does.
-type pace struct {
+type batchInterval struct {
 	timing bool
 	number uint64 // of the timed item
 	sentAt time.Duration
@@ -26,34 +26,35 @@ type pace struct {
 }
 
 // sent starts to time an item, unless one is being timed.
-func (p *pace) sent(number uint64, now time.Duration) {
+func (p *batchInterval) sent(number uint64, now time.Duration) {
 	if !p.timing {
 		p.timing, p.number, p.sentAt = true, number, now
 	}
 }
 
 // answered takes note of an item's answer.
-func (p *pace) answered(number uint64, now time.Duration) {
+func (p *batchInterval) answered(number uint64, now time.Duration) {
 	if p.timing && number == p.number {
 		p.timing, p.took = false, [2]time.Duration{p.took[1], now - p.sentAt}
 	}
 }
 
 // gap goes by the quicker of the last two answers, so that one stalled key does not slow the others.
-func (p *pace) gap() time.Duration {
+func (p *batchInterval) gap() time.Duration {
 	return min(max(min(p.took[0], p.took[1])/gapsInAnswer, minGap), maxGap)
 }
 
-// lookout says whether items come so often that the sender had better set its own timer. That spares Emit
+// pollCredit says whether items come so often that the sender had better set its own timer. That spares Emit
 // the waking of a thread, for which a busy machine may take the caller's processor. It counts items in credit.
-type lookout int
+type pollCredit int
 
 // again takes note of a look, and reports whether to look again after the gap.
-func (credit *lookout) again(found int, gap time.Duration) bool {
+func (credit *pollCredit) again(found int, gap time.Duration) bool {
 	if found == 0 {
-		found = -itemsForALook
+		found = -itemsForAPoll
 	}
-	if *credit = min(*credit+lookout(found), itemsForALook*lookout(1+lull/gap)); *credit < itemsForALook {
+	*credit = min(*credit+pollCredit(found), itemsForAPoll*pollCredit(1+idleAfter/gap))
+	if *credit < itemsForAPoll {
 		*credit = 0
 	}
 	return *credit > 0
@@ -69,7 +70,7 @@ func (c *Client) arm() {
 // wake has the sender look now, whatever becomes of its timer.
 func (c *Client) wake() {
 	select {
-	case c.hurry <- struct{}{}:
+	case c.wakeup <- struct{}{}:
 	default:
 	}
 }
@@ -78,7 +79,7 @@ func (c *Client) wake() {
 func (c *Client) sleep(ctx context.Context) {
 	select {
 	case <-c.timer.C:
-	case <-c.hurry:
+	case <-c.wakeup:
 	case <-ctx.Done():
 	}
 }
@@ -91,7 +92,7 @@ func (c *Client) linger() time.Duration {
 		return c.options.Linger
 	}
 	wait := time.Duration(c.intake.nextBatch.Load()) - c.now()
-	if wait < -lull {
+	if wait < -idleAfter {
 		return 0
 	}
 	return max(wait, minGap)

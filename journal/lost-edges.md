@@ -1,0 +1,41 @@
+# Edges that were lost with no mark
+
+**Problem.** Outside checks got false violations from a 303 answer in Node.js, from gRPC's `SendHeader`, and from calls with no flow, where the client had even counted the loss.
+Going through every crossing found more: an emit after `WriteHeader`, every HTTP stream, each gRPC message but the first reply, gRPC's own retries, and a panic that an outer layer answers.
+[Crossings](../docs/reference/crossings.md) has the outcome of each. Options were weighed on paper, and the chosen ones tested.
+
+The rule is to carry an edge where that is possible, and to mark otherwise. A mark is costly: the key's later events from that client are never judged.
+
+## A reply with no flow
+
+| option | verdict |
+|---|---|
+| Make the whole client lossy | One careless call would end all judging in the process. |
+| Remember the keys, and mark the client's next event on each | It misses the order that passes on to a third service, and gives `inconclusive` where the true edge is at hand. |
+| **Keep the tokens, and give them to all work that was under way or has no flow** | Chosen. The process did hear of them, so the edges are true. As in a shared flow, they can hide a race on lucky runs, so the call is still reported. |
+
+The client keeps 128, since `Emit` looks through them. Work that began later is untouched. All 100 false violations of the outside check became `satisfied`.
+
+## HTTP headers that leave early
+
+Holding a short response until the handler ends settles the usual cases for every caller, old ones too. For a stream the header says `open`, the trailer brings the
+rest, and the caller's flow is in doubt from its first read until then.
+
+- Naming the handler's future events in the header would order the caller after things that it never heard of, and so pass real races.
+- Calling every long response a stream would mark callers that decode a large JSON document and never read its end, and every download, since a `Content-Length` leaves no room for a trailer.
+  So a document is not a stream. An emit in the middle of one is the hole that remains.
+- Go's reverse proxy flushes whatever it copies, so a response that already has a token keeps its origin's word.
+
+`fetch` shows neither redirects nor trailers. The wrapper follows redirects itself, and a test compares it with `fetch` for seven kinds of call. That test caught our first version following
+a 301 after a streamed body, which `fetch` refuses. Trailers come from Node's diagnostics channel; if that ever stops, streams are marked and not misjudged.
+
+## gRPC streams
+
+gRPC has no metadata for a single message. Marking each message after the first would have made all streaming services inconclusive. So a message carries what is new in
+an unknown protobuf field, on a shallow copy, and only when the flow has grown. Sending the whole token would have been quadratic for a stream of many parcels.
+Interceptors don't see the attempts that gRPC retries, but a stats handler does.
+
+## A call with no answer
+
+A timeout could be marked too, since the callee may have acted. We chose not to. No message came back, so there is no edge to lose, and releasing a parcel after a payment timed out
+is just the bug that a rule should find. Worse, the retry would follow `lost-context`, and a double payment would never be judged.
