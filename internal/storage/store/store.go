@@ -78,7 +78,7 @@ func (o Options) withDefaults() Options {
 	o.CacheBytes = cmp.Or(o.CacheBytes, 15<<20)
 	o.WALBytes = cmp.Or(o.WALBytes, 128<<20)
 	o.CheckpointAge = cmp.Or(o.CheckpointAge, time.Minute)
-	o.fs = cmp.Or(o.fs, vfs.Default)
+	o.fs = patientFS{cmp.Or(o.fs, vfs.Default), o.Log}
 	o.segmentBytes = cmp.Or(o.segmentBytes, 4<<20)
 	return o
 }
