@@ -100,15 +100,21 @@ func (c *Client) clockIn(f *flow, k Key) causal.Clock {
 	return c.strays.addToClock(f.clock(k.Entity, k.Key, nil), k.Entity, k.Key, f.since)
 }
 
-// pending asks which events stand, since only the database knows of savepoints. The caller holds mu.
-func (t *TxEvents) pending(ctx context.Context) ([]storedEvent, error) {
-	if t.ended {
-		return nil, errTransactionEnded
+// pendingEvents are those that a transaction would commit.
+type pendingEvents struct {
+	Transaction string        `json:"transaction"`
+	Events      []storedEvent `json:"events"`
+}
+
+// pending asks which events stand, since only the database knows of savepoints and triggers. The caller holds mu.
+func (t *TxEvents) pending(ctx context.Context) (pendingEvents, error) {
+	switch {
+	case t.ended:
+		return pendingEvents{}, errTransactionEnded
+	case t.client == nil:
+		return pendingEvents{}, nil
 	}
-	if t.transaction == "" {
-		return nil, nil
-	}
-	return call[[]storedEvent](ctx, t.inside, "pending", t.transaction)
+	return call[pendingEvents](ctx, t.inside, "pending", t.transaction)
 }
 
 // Export is [Client.Export] with this transaction's events so far. Store the text
@@ -116,12 +122,12 @@ func (t *TxEvents) pending(ctx context.Context) ([]storedEvent, error) {
 func (t *TxEvents) Export(ctx context.Context) (string, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	events, err := t.pending(ctx)
+	pending, err := t.pending(ctx)
 	if err != nil {
 		return "", err
 	}
 	// The events are added after narrowing, since a join event must not follow what may yet be rolled back.
-	return t.client.Past(t.ctx).Join(t.client.Past(ctx), tokenAfter(events)).String(), nil
+	return t.client.Past(t.ctx).Join(t.client.Past(ctx), tokenAfter(pending.Events)).String(), nil
 }
 
 // Commit calls commit, which must commit the transaction and give its connection back, and then adds
@@ -132,14 +138,15 @@ func (t *TxEvents) Export(ctx context.Context) (string, error) {
 func (t *TxEvents) Commit(commit func() error) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	events, err := t.pending(t.ctx)
+	pending, err := t.pending(t.ctx)
 	if err != nil {
 		return err
 	}
 	t.ended = true
+	events := pending.Events
 	err = commit()
 	if err != nil && len(events) > 0 {
-		events = t.outcome(events)
+		events = t.outcome(pending)
 	}
 	committed := tokenAfter(events)
 	for _, f := range t.flows {
@@ -149,20 +156,19 @@ func (t *TxEvents) Commit(commit func() error) error {
 }
 
 // outcome returns what a flow must follow after a failed commit.
-func (t *TxEvents) outcome(events []storedEvent) []storedEvent {
+func (t *TxEvents) outcome(pending pendingEvents) []storedEvent {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(t.ctx), outcomePatience)
 	defer cancel()
-	doubt := map[string]any{"transaction": t.transaction, "events": events}
 	for ctx.Err() == nil {
-		committed, err := call[[]storedEvent](ctx, t.outside, "outcome", doubt)
+		committed, err := call[[]storedEvent](ctx, t.outside, "outcome", pending)
 		if err == nil && committed != nil {
 			return committed
 		}
 		time.Sleep(outcomeInterval)
 	}
-	t.client.forgot(fmt.Errorf("the database has not said in %v whether transaction %s committed", outcomePatience, t.transaction))
-	for i := range events {
-		events[i].ID = causal.Lost
+	t.client.forgot(fmt.Errorf("the database has not said in %v whether transaction %s committed", outcomePatience, pending.Transaction))
+	for i := range pending.Events {
+		pending.Events[i].ID = causal.Lost
 	}
-	return events
+	return pending.Events
 }

@@ -189,6 +189,10 @@ func TestEventsExistExactlyIfTheyCommit(t *testing.T) {
 		}
 		want = append(want, "died before paid-first violated")
 
+		// The flow also follows events that SQL writes, as a trigger would.
+		s.do(till, transaction(query("SELECT rove.emit('order', 'trigger', 'placed'), rove.emit('order', 'trigger', 'paid')")),
+			emit("shipped", order("trigger")))
+
 		// A message that is stored in the transaction carries its events.
 		o := order("message")
 		s.do(till, transaction(write("placed", o), write("paid", o), export("INSERT INTO messages VALUES ($1)")))
@@ -199,7 +203,7 @@ func TestEventsExistExactlyIfTheyCommit(t *testing.T) {
 		s.caller.Emit(s.caller.Import(s.Context(), token), o.Entity, o.Key, "shipped")
 
 		s.Relay(s.cluster.URLs()...) // only now, so every event outside a transaction arrived first
-		s.want(append(want, paidAndShipped("rows", "died after", "message")...)...)
+		s.want(append(want, paidAndShipped("rows", "died after", "trigger", "message")...)...)
 	})
 }
 

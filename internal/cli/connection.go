@@ -17,10 +17,12 @@ type Connection struct {
 	CAFile string   `name:"ca-file" env:"ROVE_CA_FILE" group:"Connection" placeholder:"FILE" help:"PEM certificates to trust for HTTPS, in place of the system's."`
 }
 
-// Client returns a client for the cluster.
-func (c *Connection) Client() (*apiclient.Client, error) {
-	return apiclient.New(apiclient.Config{URLs: c.URL, Token: c.Token, CAFile: c.CAFile})
+func (c *Connection) apiConfig() apiclient.Config {
+	return apiclient.Config{URLs: c.URL, Token: c.Token, CAFile: c.CAFile}
 }
+
+// Client returns a client for the cluster.
+func (c *Connection) Client() (*apiclient.Client, error) { return apiclient.New(c.apiConfig()) }
 
 // Reach is Client, but fails at once if no node answers at all, ready or not.
 func (c *Connection) Reach(ctx context.Context) (*apiclient.Client, error) {

@@ -37,11 +37,7 @@ func (*OutboxRelayCmd) Help() string {
 
 // Run relays until ctx ends.
 func (c *OutboxRelayCmd) Run(ctx context.Context, out *Output) error {
-	client, err := c.Client()
-	if err != nil {
-		return err
-	}
-	err = outbox.Relay(ctx, outbox.Config{Database: c.Database, Cluster: client, Log: c.Logger(out)})
+	err := outbox.Relay(ctx, outbox.Config{Database: c.Database, Cluster: c.apiConfig(), Log: c.Logger(out)})
 	if errors.Is(err, context.Canceled) {
 		return nil
 	}

@@ -21,6 +21,12 @@ interface StoredEvent extends EventID {
   readonly key: string;
 }
 
+/** The events that a transaction would commit. */
+interface Pending {
+  readonly transaction: string;
+  readonly events: StoredEvent[];
+}
+
 /** Runs one of the outbox's functions, which take and return JSON. */
 async function call<T>(db: Queryable, name: string, argument: unknown): Promise<T> {
   const { rows } = await db.query(`SELECT rove.${name}($1) AS result`, [JSON.stringify(argument)]);
@@ -89,10 +95,9 @@ export class TxEvents {
     return written;
   }
 
-  /** Asks which events stand, since only the database knows of savepoints. */
-  async #pending(): Promise<StoredEvent[]> {
-    const transaction = await this.#transaction;
-    return transaction ? call(this.inside, "pending", transaction) : [];
+  /** Asks which events stand, since only the database knows of savepoints and triggers. */
+  async #pending(): Promise<Pending> {
+    return call(this.inside, "pending", (await this.#transaction) ?? "");
   }
 
   /**
@@ -101,7 +106,7 @@ export class TxEvents {
    */
   async export(): Promise<string> {
     this.#mustBeOpen();
-    const own = tokenAfter(await this.#pending());
+    const own = tokenAfter((await this.#pending()).events);
     // The events are added after narrowing, since a join event must not follow what may yet be rolled back.
     return this.rove.past().join(own).toString();
   }
@@ -116,14 +121,14 @@ export class TxEvents {
   async commit(commit: () => PromiseLike<unknown>): Promise<void> {
     this.#mustBeOpen();
     this.end();
-    const events = await this.#pending();
+    const pending = await this.#pending();
     try {
       await commit();
     } catch (error) {
-      if (events.length > 0) this.#absorb(await this.#outcome(events));
+      if (pending.events.length > 0) this.#absorb(await this.#outcome(pending));
       throw error;
     }
-    this.#absorb(events);
+    this.#absorb(pending.events);
   }
 
   /** Refuses further events. Call it at a rollback, if the connection then goes back to a pool. */
@@ -141,13 +146,12 @@ export class TxEvents {
   }
 
   /** What a flow must follow after a failed commit. */
-  async #outcome(events: StoredEvent[]): Promise<StoredEvent[]> {
-    const doubt = { transaction: await this.#transaction, events };
+  async #outcome(pending: Pending): Promise<StoredEvent[]> {
     const deadline = performance.now() + OUTCOME_PATIENCE_MS;
     const asking = new AbortController();
     const late = sleep(OUTCOME_PATIENCE_MS, null, { signal: asking.signal }).catch(() => null);
     while (performance.now() < deadline) {
-      const answer = call<StoredEvent[] | null>(this.outside, "outcome", doubt).catch(() => null);
+      const answer = call<StoredEvent[] | null>(this.outside, "outcome", pending).catch(() => null);
       const committed = await Promise.race([answer, late]);
       if (committed) {
         asking.abort();
@@ -155,8 +159,8 @@ export class TxEvents {
       }
       await sleep(OUTCOME_INTERVAL_MS);
     }
-    const lost = events.map((event) => ({ ...event, ...LOST }));
-    this.rove.lose(`the database has not said whether transaction ${doubt.transaction} committed`, tokenAfter(lost));
+    const lost = pending.events.map((event) => ({ ...event, ...LOST }));
+    this.rove.lose(`the database has not said whether transaction ${pending.transaction} committed`, tokenAfter(lost));
     return lost;
   }
 }

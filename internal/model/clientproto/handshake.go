@@ -84,6 +84,16 @@ func Accept(w http.ResponseWriter, r *http.Request, g Greeting) (*Conn, error) {
 	return &Conn{Conn: conn, Reader: buffered.Reader, Greeting: g}, nil
 }
 
+// StatusError is the HTTP answer of a node that did not open a stream.
+type StatusError struct {
+	Status int
+	Body   string
+}
+
+func (e *StatusError) Error() string {
+	return fmt.Sprintf("the node answered %d: %q", e.Status, e.Body)
+}
+
 // Dial opens a stream to the node at an http or https URL. The token and config are optional.
 func Dial(ctx context.Context, node *url.URL, token string, config *tls.Config) (*Conn, error) {
 	conn, err := connect(ctx, node, config)
@@ -134,7 +144,7 @@ func (c *Conn) upgrade(node *url.URL, token string) error {
 	}
 	if response.StatusCode != http.StatusSwitchingProtocols {
 		cause, _ := io.ReadAll(io.LimitReader(response.Body, maxCause))
-		return fmt.Errorf("the node answered %d: %q", response.StatusCode, strings.TrimSpace(string(cause)))
+		return &StatusError{Status: response.StatusCode, Body: strings.TrimSpace(string(cause))}
 	}
 	c.Greeting, err = readHello(c.Reader)
 	return err

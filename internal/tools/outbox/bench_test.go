@@ -58,9 +58,11 @@ func (w writer) commit(parcels func(row int64) []string) {
 	for _, parcel := range parcels(row) {
 		keys = append(keys, client.Key{Entity: "parcel", Key: parcel})
 	}
-	if len(keys) > 0 {
-		must(w.B, tx.EmitAll(ctx, keys, "released", client.Int("grams", 1200)))
+	if len(keys) == 0 {
+		must(w.B, tx.Tx.Commit()) // as without rove
+		return
 	}
+	must(w.B, tx.EmitAll(ctx, keys, "released", client.Int("grams", 1200)))
 	must(w.B, tx.Commit())
 }
 

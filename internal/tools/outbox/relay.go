@@ -2,21 +2,22 @@ package outbox
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"maps"
+	"net/url"
 	"slices"
 	"time"
 
-	"rove.example/rove/internal/model/event"
-	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/tools/apiclient"
 )
 
 const (
-	// pollInterval is the rest after finding the outbox empty.
+	// pollInterval is how often an outbox with no backlog is read.
 	pollInterval = 20 * time.Millisecond
-	// retryInterval is the rest after a failure, and how long an entity with no rules is passed over.
+	// retryInterval is the rest after a failure, and how long a row or an entity that a node did not take is passed over.
 	retryInterval = 500 * time.Millisecond
 	// warnInterval is how often one kind of trouble is logged.
 	warnInterval = time.Minute
@@ -26,16 +27,22 @@ const (
 type Config struct {
 	// Database is a PostgreSQL URL, or keywords and values. The PG variables fill in what it leaves out.
 	Database string
-	Cluster  *apiclient.Client
+	Cluster  apiclient.Config
 	Log      *slog.Logger
 }
 
 type relay struct {
 	Config
-	table *table
-	// unknown holds the entities that had no rules, and when.
-	unknown map[string]time.Time
-	warned  map[string]time.Time
+	table  *table
+	nodes  []*url.URL
+	secure *tls.Config
+	dials  int
+	link   *link // nil between two nodes
+
+	// These hold what a node did not take, and when.
+	restingRows     map[int64]time.Time
+	restingEntities map[string]time.Time
+	warned          map[string]time.Time
 }
 
 // Relay sends the outbox's events to the cluster, oldest first, and deletes each once it is acknowledged.
@@ -44,101 +51,126 @@ type relay struct {
 // Relays share nothing and claim no rows. A repeated event changes nothing, so any number may
 // run, and one that dies or freezes holds back no event that later ones would wait for.
 func Relay(ctx context.Context, config Config) error {
-	table, err := openTable(config.Database)
+	r, err := newRelay(config)
 	if err != nil {
 		return err
 	}
-	defer table.close(ctx)
-	r := &relay{Config: config, table: table, unknown: map[string]time.Time{}, warned: map[string]time.Time{}}
-	r.Log.Info("relaying the outbox", "host", table.config.Host, "database", table.config.Database)
+	defer r.table.close(ctx)
+	defer r.leaveNode()
+	r.Log.Info("relaying the outbox", "host", r.table.config.Host, "database", r.table.config.Database)
 	for ctx.Err() == nil {
-		found, err := r.step(ctx)
-		switch {
-		case ctx.Err() != nil:
-		case err != nil && !temporary(err):
+		err := r.step(ctx)
+		if err == nil || ctx.Err() != nil {
+			continue
+		}
+		if !temporary(err) {
 			return err
-		case err != nil:
-			r.warn("events wait in the outbox", "cause", err)
-			rest(ctx, retryInterval)
-		case !found:
-			rest(ctx, pollInterval)
+		}
+		r.warn("events wait in the outbox", "cause", err)
+		select {
+		case <-time.After(retryInterval):
+		case <-ctx.Done():
 		}
 	}
 	return ctx.Err()
 }
 
-// step handles one batch, and reports whether there was one.
-func (r *relay) step(ctx context.Context) (found bool, err error) {
-	maps.DeleteFunc(r.unknown, func(_ string, at time.Time) bool { return time.Since(at) > retryInterval })
-	rows, err := r.table.oldest(ctx, slices.Collect(maps.Keys(r.unknown)))
-	if err != nil || len(rows) == 0 {
-		return false, err
-	}
-	return true, r.send(ctx, rows)
+func newRelay(config Config) (*relay, error) {
+	r := &relay{Config: config, restingRows: map[int64]time.Time{}, restingEntities: map[string]time.Time{}, warned: map[string]time.Time{}}
+	var errs [3]error
+	r.table, errs[0] = openTable(config.Database)
+	r.nodes, errs[1] = config.Cluster.ParseURLs()
+	r.secure, errs[2] = config.Cluster.TLS()
+	return r, errors.Join(errs[:]...)
 }
 
-// send posts a batch. A refusal names one line and takes nothing, so the rest is posted again.
-func (r *relay) send(ctx context.Context, rows []row) error {
-	for len(rows) > 0 {
-		var body []byte
-		for i := range rows {
-			body = append(append(body, rows[i].Line...), '\n')
-		}
-		answer, err := r.Cluster.Post(ctx, body)
-		if err == nil {
-			return r.finish(ctx, rows, answer.Conflicts)
-		}
-		refusal, ok := errors.AsType[*apiclient.Error](err)
-		if !ok || refusal.Body.Line < 1 || refusal.Body.Line > len(rows) {
-			return err
-		}
-		bad := rows[refusal.Body.Line-1]
-		if refusal.Body.Code == schema.UnknownEntity {
-			r.passOver(bad.Entity)
-			rows = slices.DeleteFunc(rows, func(other row) bool { return other.Entity == bad.Entity })
-			continue
-		}
-		rows = slices.Delete(rows, refusal.Body.Line-1, refusal.Body.Line)
-		if err := r.drop(ctx, bad, refusal.Body.Message); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// finish takes the rows that the cluster has answered out of the queue.
-func (r *relay) finish(ctx context.Context, rows []row, conflicts []schema.Conflict) error {
-	for _, conflict := range conflicts {
-		const cause = "its identity was used with other content, as after a restore of the database"
-		if err := r.setAside(ctx, rows[conflict.Line-1], cause); err != nil {
-			return err
-		}
-	}
-	return r.table.remove(ctx, rows)
-}
-
-// passOver leaves an entity's events in the outbox until it has rules.
-func (r *relay) passOver(entity string) {
-	r.unknown[entity] = time.Now()
-	r.warn("events wait in the outbox for their entity's rules", "entity", entity)
-}
-
-// drop marks the monitor of an event that the cluster will never take.
-func (r *relay) drop(ctx context.Context, bad row, cause string) error {
-	notice := event.Event{Entity: bad.Entity, Key: bad.Key, ID: event.ID{Source: bad.Source, Seq: bad.Seq}, Dropped: true}
-	_, err := r.Cluster.Post(ctx, event.AppendJSON(nil, &notice))
-	if refusal, ok := errors.AsType[*apiclient.Error](err); ok && refusal.Body.Code == schema.UnknownEntity {
-		r.passOver(bad.Entity)
-		return nil
-	}
+// step sends a batch, and acts on the answers that have come.
+func (r *relay) step(ctx context.Context) error {
+	rows, err := r.nextBatch(ctx)
 	if err != nil {
 		return err
 	}
-	return r.setAside(ctx, bad, cause)
+	answers, err := r.exchange(ctx, rows)
+	if err != nil {
+		r.leaveNode() // its unanswered rows go to the next
+	}
+	return errors.Join(r.settle(ctx, answers), err)
+}
+
+// nextBatch returns the oldest rows that are neither under way nor resting.
+func (r *relay) nextBatch(ctx context.Context) ([]row, error) {
+	if r.link != nil && !r.link.hasRoom() {
+		return nil, nil
+	}
+	ids := stillResting(r.restingRows)
+	if r.link != nil {
+		for _, open := range r.link.open {
+			ids = append(ids, open.ID)
+		}
+	}
+	return r.table.oldest(ctx, ids, stillResting(r.restingEntities))
+}
+
+func stillResting[K comparable](since map[K]time.Time) []K {
+	maps.DeleteFunc(since, func(_ K, at time.Time) bool { return time.Since(at) > retryInterval })
+	return slices.Collect(maps.Keys(since))
+}
+
+func (r *relay) exchange(ctx context.Context, rows []row) (answers []answer, err error) {
+	if r.link == nil {
+		node := r.nodes[r.dials%len(r.nodes)]
+		r.dials++
+		r.link, err = dial(ctx, node, r.Cluster.Token, r.secure)
+	}
+	if err == nil && len(rows) > 0 {
+		err = r.link.send(rows)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if len(rows) == batchRows {
+		return r.link.receive(0)
+	}
+	return r.link.receive(pollInterval)
+}
+
+func (r *relay) leaveNode() {
+	if r.link != nil {
+		r.link.close()
+		r.link = nil
+	}
+}
+
+// settle deletes the acknowledged rows. If it fails, they are sent again.
+func (r *relay) settle(ctx context.Context, answers []answer) error {
+	var acknowledged []int64
+	for _, a := range answers {
+		var err error
+		switch {
+		case a.result == clientproto.Retry:
+			r.restingRows[a.ID] = time.Now()
+		case a.result == clientproto.Refused: // the event itself is valid, so its entity has no rules yet
+			r.restingEntities[a.Entity] = time.Now()
+			r.warn("an entity's events wait in the outbox", "entity", a.Entity, "cause", a.cause)
+		case a.result == clientproto.Conflict:
+			err = r.setAside(ctx, a.row, "its identity was used with other content, as after a restore of the database")
+		case a.Flaw != "":
+			err = r.setAside(ctx, a.row, a.Flaw)
+		case a.result == clientproto.Acked:
+			acknowledged = append(acknowledged, a.ID)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if len(acknowledged) == 0 {
+		return nil
+	}
+	return r.table.remove(ctx, acknowledged)
 }
 
 func (r *relay) setAside(ctx context.Context, bad row, cause string) error {
-	r.Log.Error("the cluster refused an event, and its monitor is inconclusive", "row", bad.ID, "entity", bad.Entity, "key", bad.Key, "cause", cause)
+	r.Log.Error("an event can't be checked, and its monitor is inconclusive", "row", bad.ID, "entity", bad.Entity, "key", bad.Key, "cause", cause)
 	return r.table.setAside(ctx, bad, cause)
 }
 
@@ -153,12 +185,8 @@ func temporary(err error) bool {
 	if failure, ok := errors.AsType[databaseError](err); ok {
 		return failure.temporary()
 	}
-	return apiclient.Temporary(err)
-}
-
-func rest(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
+	if refusal, ok := errors.AsType[*clientproto.StatusError](err); ok {
+		err = &apiclient.Error{Status: refusal.Status}
 	}
+	return apiclient.Temporary(err)
 }

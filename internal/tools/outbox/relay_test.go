@@ -10,11 +10,14 @@ import (
 	"sync"
 	"testing"
 
+	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/apiclient"
 	"rove.example/rove/internal/tools/outbox"
 	"rove.example/rove/internal/verify/localtest"
 	"rove.example/rove/internal/verify/pgtest"
+	"rove.example/rove/internal/verify/streamtest"
 )
 
 const rules = `entity: parcel
@@ -22,10 +25,7 @@ rules: [{name: paid-first, when: released, require: paid}]
 `
 
 func relay(ctx context.Context, t *testing.T, database string, nodes ...string) error {
-	cluster, err := apiclient.New(apiclient.Config{URLs: nodes})
-	if err != nil {
-		return err
-	}
+	cluster := apiclient.Config{URLs: nodes}
 	return outbox.Relay(ctx, outbox.Config{Database: database, Cluster: cluster, Log: slog.New(slog.NewTextHandler(t.Output(), nil))})
 }
 
@@ -68,21 +68,35 @@ func TestOddEventsHoldUpNoOthers(t *testing.T) {
 	}
 }
 
-func TestOnlyAcknowledgedEventsAreDeleted(t *testing.T) {
+func TestAStalledKeyHoldsUpNoOthers(t *testing.T) {
+	t.Parallel()
+	db, node := pgtest.Start(t, ""), streamtest.Start(t, 1)
+	node.SetPolicy(func(e *event.Event) clientproto.Result {
+		return map[string]clientproto.Result{"0": streamtest.Silence, "1": clientproto.Retry}[e.Key]
+	})
+	db.Exec(`SELECT rove.emit('parcel', (n % 4)::text, 'paid') FROM generate_series(1, 6000) n`)
+	startRelay(t, db.URL, node.URL)
+	db.Await("rove.outbox", 3000)
+	db.Exec(`SELECT rove.emit('parcel', 'later', 'paid')`)
+	db.Await("rove.outbox WHERE key = 'later'", 0)
+	if count := db.Count("rove.outbox WHERE key IN ('0', '1')"); count != 3000 {
+		t.Errorf("%d of 3000 unacknowledged events are left", count)
+	}
+	node.SetPolicy(nil)
+	db.Await("rove.outbox", 0)
+}
+
+func TestTheRelayLeavesNodesThatTakeNothing(t *testing.T) {
 	t.Parallel()
 	db := pgtest.Start(t, "SELECT rove.emit('parcel', 'P1', 'paid')")
-	statuses := make(chan int)
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		w.WriteHeader(<-statuses)
-		_, _ = w.Write([]byte("{}"))
-	}))
-	defer node.Close()
-	startRelay(t, db.URL, node.URL)
-	for _, status := range []int{http.StatusServiceUnavailable, http.StatusTooManyRequests, http.StatusOK} {
-		db.Await("rove.outbox", 1)
-		statuses <- status
-	}
+	down, cutOff, well := streamtest.Start(t, 1), streamtest.Start(t, 2), streamtest.Start(t, 3)
+	down.SetDown(true)
+	cutOff.SetPolicy(func(*event.Event) clientproto.Result { return clientproto.Retry })
+	startRelay(t, db.URL, down.URL, cutOff.URL, well.URL)
 	db.Await("rove.outbox", 0)
+	if events := well.Events(); len(events) != 1 || events[0].Type != "paid" {
+		t.Errorf("got %+v", events)
+	}
 }
 
 func TestMistakesEndTheRelayWithTheirCause(t *testing.T) {

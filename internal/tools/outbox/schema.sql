@@ -92,13 +92,15 @@ BEGIN
     RETURN to_json(pg_current_xact_id()::text);
 END $$;
 
--- The events that a commit would publish. It fails in any transaction but the one named.
+-- The transaction's id, and the events that a commit would publish. Given an id, it fails in any other transaction.
 CREATE OR REPLACE FUNCTION rove.pending(transaction_id text) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+    id text := pg_current_xact_id_if_assigned();
 BEGIN
-    IF transaction_id::json #>> '{}' IS DISTINCT FROM pg_current_xact_id_if_assigned()::text THEN
+    IF transaction_id::json #>> '{}' NOT IN ('', coalesce(id, '')) THEN
         RAISE invalid_transaction_state USING MESSAGE = 'rove: the events were written in another transaction, or in none';
     END IF;
-    RETURN rove.uncommitted();
+    RETURN json_build_object('transaction', id, 'events', rove.uncommitted());
 END $$;
 
 -- The latest committed event of each of some keys.
@@ -115,10 +117,10 @@ BEGIN
         ) committed WHERE seq > 0);
 END $$;
 
--- Which of a transaction's events exist, after a commit that got no answer. It is null while the transaction is open.
-CREATE OR REPLACE FUNCTION rove.outcome(doubt text) RETURNS text LANGUAGE plpgsql AS $$
+-- Which of the events that rove.pending gave exist, after a commit that got no answer. It is null while the transaction is open.
+CREATE OR REPLACE FUNCTION rove.outcome(pending text) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
-    id xid8 := doubt::json ->> 'transaction';
+    id xid8 := pending::json ->> 'transaction';
 BEGIN
     -- A crash can lose an id, and give it out again. So the id alone proves nothing.
     IF id >= pg_current_xact_id() THEN
@@ -129,6 +131,6 @@ BEGIN
         RETURN '[]';
     END IF;
     RETURN (
-        SELECT coalesce(json_agg(e), '[]') FROM json_populate_recordset(NULL::rove.keys, doubt::json -> 'events') e
+        SELECT coalesce(json_agg(e), '[]') FROM json_populate_recordset(NULL::rove.keys, pending::json -> 'events') e
         WHERE e.seq <= (SELECT k.seq FROM rove.keys k WHERE (k.entity, k.key, k.source) = (e.entity, e.key, e.source)));
 END $$;

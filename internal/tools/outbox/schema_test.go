@@ -1,14 +1,13 @@
 package outbox_test
 
 import (
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"regexp"
 	"strings"
 	"testing"
 
 	"rove.example/rove/internal/verify/pgtest"
+	"rove.example/rove/internal/verify/streamtest"
 )
 
 func TestTheDocumentedPrivilegesSuffice(t *testing.T) {
@@ -23,9 +22,7 @@ func TestTheDocumentedPrivilegesSuffice(t *testing.T) {
 		SELECT rove.pending(rove.emit_all('[{"entity": "parcel", "key": "P1", "type": "paid"}]'));
 		SELECT rove.emit('parcel', 'P1', 'released'), rove.latest('[{"entity": "parcel", "key": "P1"}]')`)
 	db.Await("rove.outbox", 2)
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("{}")) }))
-	defer node.Close()
-	startRelay(t, db.URL+"&user=relay", node.URL)
+	startRelay(t, db.URL+"&user=relay", streamtest.Start(t, 1).URL)
 	db.Await("rove.outbox", 0)
 }
 

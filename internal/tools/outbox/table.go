@@ -32,6 +32,7 @@ type row struct {
 	Entity, Key, Source string
 	Seq                 uint64
 	Line                []byte
+	Flaw                string `db:"-"` // why Line is no event; a drop notice is sent in its place
 }
 
 // table is the outbox of one database. Each call is a single statement, so that a relay
@@ -51,25 +52,23 @@ func openTable(url string) (*table, error) {
 	return &table{config: config}, nil
 }
 
-// oldest returns the next batch, without the given entities. A key's rows come in
+// oldest returns the next batch, without the given rows and entities. A key's rows come in
 // the order of their numbers, since each got its id under the key's lock.
-func (t *table) oldest(ctx context.Context, without []string) ([]row, error) {
+func (t *table) oldest(ctx context.Context, ids []int64, entities []string) ([]row, error) {
 	return t.query(ctx, `
 		SELECT id, entity, key, source, seq, event FROM (
 			SELECT *, sum(octet_length(event)) OVER (ORDER BY id) - octet_length(event) AS before
-			FROM rove.outbox WHERE refused IS NULL AND (entity = ANY($1::text[])) IS NOT TRUE ORDER BY id LIMIT $2
-		) batch WHERE before < $3 ORDER BY id`, without, batchRows, batchBytes)
+			FROM rove.outbox
+			WHERE refused IS NULL AND id NOT IN (SELECT unnest($1::bigint[])) AND entity NOT IN (SELECT unnest($2::text[]))
+			ORDER BY id LIMIT $3
+		) batch WHERE before < $4 ORDER BY id`, ids, entities, batchRows, batchBytes)
 }
 
 // remove deletes rows, but for those that another relay is deleting.
-func (t *table) remove(ctx context.Context, rows []row) error {
-	ids := make([]int64, len(rows))
-	for i := range rows {
-		ids[i] = rows[i].ID
-	}
+func (t *table) remove(ctx context.Context, ids []int64) error {
 	_, err := t.query(ctx, `
 		DELETE FROM rove.outbox WHERE id = ANY(ARRAY(
-			SELECT id FROM rove.outbox WHERE id = ANY($1::bigint[]) AND refused IS NULL FOR UPDATE SKIP LOCKED))`, ids)
+			SELECT id FROM rove.outbox WHERE id = ANY($1::bigint[]) FOR UPDATE SKIP LOCKED))`, ids)
 	return err
 }
 
