@@ -1,19 +1,18 @@
 // Command onemachine measures a cluster of real nodes on this machine, with every verdict checked.
 //
-//	go run ./bench/onemachine [scenario ...]
+//	go run ./bench/onemachine [--short] [--binary OLD --binary NEW] [scenario or group ...]
 //
-// Its last line starts with RESULT, and holds each figure as name=value.
+// It prints a line for each run. Then, for each binary, a line that starts with RESULT holds each figure's median.
 package main
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"os/signal"
-	"slices"
-	"strings"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -21,26 +20,30 @@ import (
 
 	"rove.example/rove/bench/internal/measure"
 	"rove.example/rove/internal/tools/local"
+	"rove.example/rove/internal/verify/aged"
 	"rove.example/rove/internal/verify/kestrel"
 	"rove.example/rove/internal/verify/load"
 )
 
 type flags struct {
-	Scenarios []string `arg:"" optional:"" help:"Any of ${scenarios}. The default is all of the first eight."`
+	Scenarios []string `arg:"" default:"calm" help:"Scenarios, or groups of them."`
 
-	Nodes    int           `default:"5" help:"Node processes."`
-	Duration time.Duration `default:"15s" help:"Each scenario's measured window. A burst takes 22 s."`
-	Warmup   time.Duration `default:"3s" help:"Time under load before it."`
-	Binary   string        `type:"existingfile" help:"The rove binary to measure, in place of a fresh build."`
+	Binary   []string      `type:"existingfile" help:"A rove binary to measure, in place of a fresh build. Several take turns."`
+	Runs     int           `default:"1" help:"How often each binary runs each scenario."`
+	Short    bool          `help:"Measure for a few seconds, with fewer live parcels and a smaller aged cluster."`
+	Duration time.Duration `help:"The measured window, or its part after a fault's start, in place of each scenario's."`
+	Warmup   time.Duration `help:"Time under load before it (default 3s, or 1s if short)."`
+	Nodes    int           `help:"Node processes (default 5, or 9 in zones). An aged cluster always has 5."`
 	NodeArg  []string      `sep:"none" help:"An argument for every node, as in --node-arg=--shards=256."`
 	NodeEnv  []string      `sep:"none" help:"NAME=VALUE for every node."`
 	Holders  int           `help:"Let only this many nodes hold shards: five or more, since the founders must."`
+	Aged     int64         `placeholder:"PARCELS" help:"The aged cluster's size (default 5000000, or 200000 if short). The first binary makes it, once, in $TMPDIR/rove-aged."`
 	Profiles string        `type:"path" placeholder:"DIR" help:"Save the binary there, with pprof profiles of one node and of the load."`
-	JSON     string        `type:"path" placeholder:"FILE" help:"Append each scenario's whole result to a file."`
+	JSON     string        `type:"path" placeholder:"FILE" help:"Append each run's whole result to a file, as a line."`
 
 	Rate       float64       `help:"Events a second, in place of each scenario's."`
 	Via        load.Via      `enum:",client,http,stream" default:"" help:"The way to send, in place of each scenario's."`
-	Live       int           `default:"80000" help:"Live parcels."`
+	Live       int           `help:"Live parcels (default 80000, or 20000 if short or aged)."`
 	Processes  int           `default:"1000" help:"Emitting processes."`
 	Skew       float64       `default:"0.8" help:"How unevenly depots are busy; 0 for evenly."`
 	EventBytes int           `default:"600" help:"Mean size of an event."`
@@ -54,19 +57,7 @@ type flags struct {
 
 func main() {
 	var f flags
-	var names []string
-	for _, s := range scenarios {
-		names = append(names, s.name)
-	}
-	command := kong.Parse(&f, kong.Vars{"scenarios": strings.Join(names, ", ")})
-	if len(f.Scenarios) == 0 {
-		f.Scenarios = names[:defaultScenarios]
-	}
-	for _, name := range f.Scenarios {
-		if !slices.Contains(names, name) {
-			command.Fatalf("there is no scenario %q: choose from %s", name, strings.Join(names, ", "))
-		}
-	}
+	command := kong.Parse(&f, kong.Description("Measure a local cluster. The groups and their scenarios are:\n"+catalog()))
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := f.run(ctx)
 	stop()
@@ -74,97 +65,119 @@ func main() {
 }
 
 func (f *flags) run(ctx context.Context) error {
-	dir, err := os.MkdirTemp("", "onemachine")
+	var chosen []scenario
+	for _, name := range f.Scenarios {
+		if find(name) == nil {
+			return fmt.Errorf("there is no scenario %q: choose from%s", name, catalog())
+		}
+		chosen = append(chosen, find(name)...)
+	}
+	scratch, err := os.MkdirTemp("", "onemachine")
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(dir)
-	if f.Profiles != "" {
-		if dir = f.Profiles; os.MkdirAll(dir, 0o755) != nil {
-			return fmt.Errorf("can't make the folder %s", dir)
+	defer os.RemoveAll(scratch)
+	dir := cmp.Or(f.Profiles, scratch)
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	if len(f.Binary) == 0 {
+		binary, err := measure.Build(ctx, dir)
+		if err != nil {
+			return err
+		}
+		f.Binary = []string{binary}
+	}
+
+	out := newSummary(f.Binary, f.JSON)
+	for _, s := range chosen {
+		for turn := range f.Runs * len(f.Binary) {
+			binary := f.Binary[turn%len(f.Binary)]
+			err := f.measure(ctx, s, binary, out)
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			if err != nil {
+				out.fail(s, binary, err)
+			}
 		}
 	}
-	if f.Binary == "" {
-		if f.Binary, err = measure.Build(ctx, dir); err != nil {
+	return out.finish()
+}
+
+func (f *flags) measure(ctx context.Context, s scenario, binary string, out *summary) (err error) {
+	setup := f.setUp(s, binary)
+	if s.aged {
+		parcels := cmp.Or(f.Aged, pick[int64](f.Short, 200_000, 5_000_000))
+		setup.Aged, err = aged.Open(ctx, filepath.Join(os.TempDir(), "rove-aged"), f.Binary[0], parcels)
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, setup.Aged.Close()) }()
+	}
+	if s.flooded {
+		if err := addFlood(ctx, &setup); err != nil {
 			return err
 		}
 	}
-
-	var out summary
-	var failures error
-	for _, name := range f.Scenarios {
-		s := scenarios[slices.IndexFunc(scenarios, func(s scenario) bool { return s.name == name })]
-		if failures = errors.Join(failures, f.measure(ctx, s, &out)); ctx.Err() != nil {
-			return ctx.Err()
-		}
-	}
-	if failures != nil {
-		fmt.Println(failures)
-		return errors.New("not every scenario ran")
-	}
-	fmt.Printf("RESULT %s faults=%d\n", strings.Join(out.figures, " "), out.faults)
-	if out.faults > 0 {
-		return errors.New("some verdicts were bad, or some events were lost")
-	}
-	return nil
-}
-
-func (f *flags) measure(ctx context.Context, s scenario, out *summary) error {
-	setup := f.setUp(s)
 	result, err := measure.Run(ctx, setup)
 	if err != nil {
 		return err
 	}
 	// The same load with nothing sent shows the generator's share of this process's CPU.
-	var generator float64
 	if s.costed {
-		setup.Load.Via, setup.Load.Warmup, setup.Load.Duration, setup.Profiles = load.Dry, time.Second/2, 2*time.Second, ""
+		setup.Load.Via, setup.Load.Warmup, setup.Load.Duration, setup.Profiles = load.Dry, time.Second/2, pick(f.Short, time.Second, 2*time.Second), ""
 		dry, err := measure.Run(ctx, setup)
 		if err != nil {
 			return err
 		}
-		generator = dry.LoadCPU
+		result.Notes["events_per_cpu_s"] = float64(int(1e6 / (result.NodesCPU + result.LoadCPU - dry.LoadCPU)))
 	}
-	out.add(s, result, generator)
-	if f.JSON == "" {
-		return nil
-	}
-	file, err := os.OpenFile(f.JSON, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
-	if err != nil {
-		return err
-	}
-	return errors.Join(json.NewEncoder(file).Encode(result), file.Close())
+	return out.add(result)
 }
 
-func (f *flags) setUp(s scenario) measure.Scenario {
+// pick returns the first value if the condition holds, and else the second.
+func pick[T any](condition bool, yes, no T) T {
+	if condition {
+		return yes
+	}
+	return no
+}
+
+func (f *flags) setUp(s scenario, binary string) measure.Scenario {
 	w := kestrel.Default()
-	w.Seed, w.Live, w.Processes, w.EventBytes, w.Rate = f.Seed, f.Live, f.Processes, f.EventBytes, s.rate
-	w.Skew = f.Skew
-	started := 0
+	w.Seed, w.Processes, w.EventBytes, w.Skew = f.Seed, f.Processes, f.EventBytes, f.Skew
+	w.Rate, w.Live = cmp.Or(f.Rate, s.rate), cmp.Or(f.Live, pick(f.Short || s.aged, 20_000, 80_000))
+	length := cmp.Or(s.length, 15*time.Second)
+	length = cmp.Or(f.Duration, pick(f.Short, min(max(length/8, 3*time.Second), 9*time.Second), length))
+	calm := pick(s.fault != nil || s.flooded, pick(f.Short, 2*time.Second, 5*time.Second), 0)
 	setup := measure.Scenario{
-		Name: s.name, Profiles: f.Profiles,
-		Cluster: local.Options{Binary: f.Binary, Nodes: f.Nodes, Args: f.NodeArg, Env: f.NodeEnv, Prepare: func(n *local.Node) error {
-			if started++; f.Holders > 0 && started > f.Holders {
-				n.Args = append(n.Args, "--no-shards")
-			}
-			return nil
-		}},
+		Name: s.name, Profiles: f.Profiles, Fault: s.fault, Repair: pick(f.Short, 5*time.Second, 2*time.Minute),
+		Cluster: local.Options{
+			Binary: binary, Nodes: cmp.Or(f.Nodes, pick(s.zoned, 9, 5)), Zones: pick(s.zoned, 3, 0),
+			Args: f.NodeArg, Env: f.NodeEnv, Prepare: limitHolders(f.Holders),
+		},
 		Load: load.Options{
-			Workload: w, Via: s.via, FullSpeed: s.fullSpeed, Warmup: f.Warmup, Duration: f.Duration,
+			Workload: w, Via: cmp.Or(f.Via, s.via, load.Client), FullSpeed: s.fullSpeed,
+			Warmup: cmp.Or(f.Warmup, pick(f.Short, time.Second, 3*time.Second)), Split: calm, Duration: calm + length,
+			Settle: pick(calm > 0 && !f.Short, time.Minute, 0), Rules: pick(f.OneRule, kestrel.ReleaseOrderRules, ""),
 			Window: f.Window, Lanes: f.Lanes, Tick: f.Tick, Linger: f.Linger,
 		},
-	}
-	if f.Rate > 0 {
-		setup.Load.Workload.Rate = f.Rate
-	}
-	if f.Via != "" {
-		setup.Load.Via = f.Via
-	}
-	if f.OneRule {
-		setup.Load.Rules = kestrel.ReleaseOrderRules
 	}
 	if s.adjust != nil {
 		s.adjust(&setup)
 	}
 	return setup
+}
+
+// limitHolders lets only the first so many nodes hold shards, or all of them for 0.
+func limitHolders(holders int) func(*local.Node) error {
+	started := 0
+	return func(n *local.Node) error {
+		started++
+		if holders > 0 && started > holders {
+			n.Args = append(n.Args, "--no-shards")
+		}
+		return nil
+	}
 }

@@ -1,4 +1,4 @@
-// Package measure runs one load on a fresh local cluster, and notes what it cost. It needs Linux's /proc.
+// Package measure runs one load on a local cluster, perhaps with a fault, and notes what it cost. It needs Linux's /proc.
 package measure
 
 import (
@@ -10,10 +10,10 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime/debug"
-	"sync"
 	"time"
 
 	"rove.example/rove/internal/tools/local"
+	"rove.example/rove/internal/verify/aged"
 	"rove.example/rove/internal/verify/load"
 )
 
@@ -22,8 +22,12 @@ type Scenario struct {
 	Name    string
 	Cluster local.Options
 	Load    load.Options // without Cluster and Workload.Machines
-	// KillAfter, if set, is when the last node is killed, within the measured window.
-	KillAfter time.Duration
+	// Fault, if set, strikes at Load.Split.
+	Fault *Fault
+	// Repair is how long after the window the cluster may take to be fully copied again, before the run stops counting.
+	Repair time.Duration
+	// Aged, if set, is what the nodes' disks hold at the start.
+	Aged *aged.Image
 	// Profiles, if set, is a folder for pprof profiles of the first node and of this process.
 	Profiles string
 }
@@ -31,7 +35,17 @@ type Scenario struct {
 // Result is a load's report, and the cost of its measured window.
 type Result struct {
 	Scenario string       `json:"scenario"`
+	Binary   string       `json:"binary"`
 	Report   *load.Report `json:"report"`
+	// Busy is how many of the cores that this process may use were kept busy by others, on average.
+	Busy float64 `json:"cores_busy_with_others"`
+	// UnderReplicated is how long some shard lacked a copy. Unrepaired says that one still did at the end.
+	UnderReplicated float64 `json:"under_replicated_s"`
+	Unrepaired      bool    `json:"unrepaired,omitempty"`
+	// Copied is what the nodes sent each other from the fault on, beyond their rate before it.
+	Copied float64 `json:"copied_mb"`
+	// Notes are figures that only this scenario has.
+	Notes map[string]float64 `json:"notes,omitempty"`
 
 	// NodesCPU and LoadCPU are microseconds an event. LoadCPU is all of this
 	// process: generator, client libraries or HTTP senders, and subscriber.
@@ -64,67 +78,57 @@ func Run(ctx context.Context, s Scenario) (*Result, error) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(load.GCPercent)
 	}
-	w := &window{Scenario: s}
+	stage := &Stage{}
+	defer stage.close()
 	if s.Load.Via != load.Dry {
-		cluster, err := local.Start(ctx, s.Cluster)
-		if err != nil {
-			return nil, err
+		if err := stage.open(ctx, s); err != nil {
+			return nil, fmt.Errorf("%s: %w", s.Name, err)
 		}
-		defer cluster.Close()
-		w.nodes, s.Load.Cluster.URLs, s.Load.Workload.Machines = cluster.Nodes, cluster.URLs(), len(cluster.Nodes)
+		s.Load.Cluster.URLs, s.Load.Workload.Machines = stage.WellURLs(), len(stage.Well)
 	}
-	watching, stopWatching := context.WithCancel(ctx)
-	defer stopWatching()
-	s.Load.OnWindow = func(open bool) {
-		if open {
-			w.open(ctx, watching)
-		} else {
-			w.close(ctx)
-			stopWatching()
-		}
-	}
+	w := newWindow(ctx, s, stage)
+	s.Load.OnWindow, s.Load.SkipHistory = w.edge, true
 	report, err := load.Run(ctx, s.Load)
-	w.tasks.Wait()
-	for _, n := range w.nodes {
+	err = errors.Join(err, w.finish(err == nil))
+	for _, n := range stage.nodes() {
 		err = errors.Join(err, n.Crashed())
 	}
-	if err = errors.Join(err, w.err); err != nil {
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", s.Name, err)
 	}
 	return w.result(report), nil
 }
 
-// window gathers the readings taken round the measured window.
-type window struct {
-	Scenario
-	nodes []*local.Node
-	tasks sync.WaitGroup
-
-	mu            sync.Mutex
-	err           error
-	before, after reading
-	rss, peakRSS  float64
-}
-
 func (w *window) result(report *load.Report) *Result {
-	grew := func(metric string) float64 { return w.after.metrics[metric] - w.before.metrics[metric] }
+	grew := func(metric string) float64 { return w.closed.metrics[metric] - w.opened.metrics[metric] }
 	events, acked := float64(report.Events), grew("rove_events_acked_total")
+	if w.Fault != nil && w.Fault.SendsEvents {
+		events = acked
+	}
+	ownCPU, nodesCPU := w.closed.ownCPU-w.opened.ownCPU, w.closed.nodesCPU-w.opened.nodesCPU
 	result := &Result{
-		Scenario: w.Name, Report: report, RSS: math.Round(w.rss), PeakRSS: math.Round(w.peakRSS),
-		LoadCPU: ratio(1e6*(w.after.ownCPU-w.before.ownCPU), events),
+		Scenario: w.Name, Binary: w.Cluster.Binary, Report: report, Notes: w.stage.notes,
+		RSS: math.Round(w.meter.rss), PeakRSS: math.Round(w.meter.peakRSS),
+		LoadCPU: ratio(1e6*ownCPU, events), NodesCPU: ratio(1e6*nodesCPU, events),
+		Busy:            ratio(max(0, w.closed.coresCPU-w.opened.coresCPU-ownCPU-nodesCPU), report.Seconds),
+		UnderReplicated: ratio(w.underReplicated.Seconds(), 1), Unrepaired: w.unrepaired,
+
+		PeerBytes:  ratio(grew(peerBytes), acked),
+		Hops:       ratio(grew("rove_hops_total"), acked),
+		DirectHops: ratio(grew("rove_direct_hops_total"), grew("rove_hops_total")),
+		Refolds:    ratio(grew("rove_refolds_total"), acked),
+		Syncs:      ratio(grew("rove_syncs_total"), report.Seconds*float64(len(w.stage.nodes()))),
+		SyncMS:     ratio(1000*grew("rove_sync_seconds_total"), grew("rove_syncs_total")),
 	}
-	if w.KillAfter > 0 { // the dead node's counters died with it
-		return result
+	if w.Fault != nil && !w.Fault.SendsEvents {
+		calmRate := (w.struck.metrics[peerBytes] - w.opened.metrics[peerBytes]) / w.struck.at.Sub(w.opened.at).Seconds()
+		sent := w.repaired.metrics[peerBytes] - w.struck.metrics[peerBytes]
+		result.Copied = ratio(max(0, sent-calmRate*w.closed.at.Sub(w.struck.at).Seconds()), 1e6)
 	}
-	result.NodesCPU = ratio(1e6*(w.after.nodesCPU-w.before.nodesCPU), events)
-	result.PeerBytes = ratio(grew("rove_peer_sent_bytes_total"), acked)
-	result.Hops = ratio(grew("rove_hops_total"), acked)
-	result.DirectHops = ratio(grew("rove_direct_hops_total"), grew("rove_hops_total"))
-	result.Refolds = ratio(grew("rove_refolds_total"), acked)
-	result.Syncs = ratio(grew("rove_syncs_total"), report.Seconds*float64(len(w.nodes)))
-	result.SyncMS = ratio(1000*grew("rove_sync_seconds_total"), grew("rove_syncs_total"))
 	return result
 }
+
+const peerBytes = "rove_peer_sent_bytes_total"
 
 // ratio returns a/b to three decimals, or 0 if b is.
 func ratio(a, b float64) float64 {

@@ -3,53 +3,120 @@ package measure
 import (
 	"context"
 	"errors"
-	"fmt"
-	"net/http"
-	"os"
-	"path/filepath"
-	"runtime/pprof"
+	"sync"
 	"time"
 
-	"github.com/prometheus/procfs"
+	"rove.example/rove/internal/verify/audit/fault"
 )
 
-// reading is the counters at one end of the window.
-type reading struct {
-	ownCPU, nodesCPU float64            // seconds
-	metrics          map[string]float64 // summed over nodes
+const (
+	// strikeMargin keeps the verdicts that are under way at the strike out of the calm figures.
+	strikeMargin = 200 * time.Millisecond
+	watchEvery   = 100 * time.Millisecond
+)
+
+// window takes the readings round the measured window, and strikes the fault in it.
+type window struct {
+	Scenario
+	stage *Stage
+	meter *meter
+
+	// Each context ends before the one that it follows here: the run, the watching, and the window.
+	ctx, watching, open context.Context
+	stopWatching, close context.CancelFunc
+	striking, tasks     sync.WaitGroup
+
+	opened, struck, closed, repaired reading
+	underReplicated                  time.Duration
+	unrepaired                       bool
+
+	mu  sync.Mutex
+	err error
 }
 
-// open takes the first reading, and starts what goes on until watching ends.
-func (w *window) open(ctx, watching context.Context) {
-	w.read(ctx, &w.before)
-	w.background(func() error {
-		for ticks := time.Tick(250 * time.Millisecond); watching.Err() == nil; <-ticks {
-			w.readMemory()
+func newWindow(ctx context.Context, s Scenario, stage *Stage) *window {
+	w := &window{Scenario: s, stage: stage, meter: newMeter(stage), ctx: ctx}
+	stage.Length, stage.Metrics = s.Load.Duration-s.Load.Split, w.meter.readMetrics
+	w.watching, w.stopWatching = context.WithCancel(ctx)
+	w.open, w.close = context.WithCancel(w.watching)
+	return w
+}
+
+// edge is called as the window opens, and as it closes.
+func (w *window) edge(opens bool) {
+	if !opens {
+		w.read(&w.closed)
+		w.close()
+		return
+	}
+	w.read(&w.opened)
+	w.tasks.Go(func() {
+		for fault.Wait(w.open, 250*time.Millisecond) {
+			w.meter.readProcesses()
 		}
-		return nil
 	})
-	if w.KillAfter > 0 {
-		w.background(func() error {
-			select {
-			case <-time.After(w.KillAfter):
-				w.nodes[len(w.nodes)-1].Kill()
-			case <-watching.Done():
-			}
-			return nil
-		})
+	if w.Fault != nil {
+		w.striking.Go(w.strike)
+	}
+	if w.Fault != nil || w.Aged != nil {
+		w.tasks.Go(w.watchCopies)
 	}
 	if w.Profiles != "" {
-		w.background(func() error { return w.profileSelf(watching) })
-	}
-	if w.Profiles != "" && len(w.nodes) > 0 {
-		w.background(func() error {
-			cpu := fmt.Sprintf("profile?seconds=%.0f", max(1, w.Load.Duration.Seconds()-1))
-			return errors.Join(w.profileNode(ctx, "cpu", cpu), w.profileNode(ctx, "heap", "heap"))
-		})
+		w.profile()
 	}
 }
 
-func (w *window) close(ctx context.Context) { w.read(ctx, &w.after) }
+func (w *window) strike() {
+	if !fault.Wait(w.open, w.Load.Split) {
+		return
+	}
+	w.struck = w.meter.readCPU()
+	w.struck.metrics = w.meter.readMetrics(w.ctx)
+	// A node that ends takes its counters with it, so they are read as it goes.
+	w.tasks.Go(func() {
+		for fault.Wait(w.open, time.Second) {
+			w.meter.readMetrics(w.open)
+		}
+	})
+	if fault.Wait(w.open, time.Until(w.struck.at.Add(strikeMargin))) {
+		w.note(w.Fault.Strike(w.open, w.stage))
+	}
+}
+
+// watchCopies adds up the time in which a well node sees a shard short of copies.
+func (w *window) watchCopies() {
+	for last := time.Now(); fault.Wait(w.watching, watchEvery); last = time.Now() {
+		state, err := w.stage.Well[0].Client().Cluster(w.watching)
+		if err == nil {
+			w.unrepaired = state.UnderReplicated+state.Unavailable > 0
+		}
+		if w.unrepaired {
+			w.underReplicated += time.Since(last)
+		}
+	}
+}
+
+// finish ends all that the window began. If the load ran to its end, it first gives the cluster time to repair itself.
+func (w *window) finish(ran bool) error {
+	w.close()
+	w.striking.Wait()
+	if ran && w.Fault != nil {
+		ctx, cancel := context.WithTimeout(w.ctx, w.Repair)
+		_ = w.stage.Cluster.WaitHealthy(ctx) // watchCopies sees how this ends
+		cancel()
+		fault.Wait(w.ctx, 2*watchEvery)
+		w.repaired.metrics = w.meter.readMetrics(w.ctx)
+	}
+	w.stopWatching()
+	w.tasks.Wait()
+	return w.err
+}
+
+// read takes CPU times at once, and the nodes' metrics as soon as they answer.
+func (w *window) read(r *reading) {
+	*r = w.meter.readCPU()
+	w.tasks.Go(func() { r.metrics = w.meter.readMetrics(w.ctx) })
+}
 
 func (w *window) background(task func() error) { w.tasks.Go(func() { w.note(task()) }) }
 
@@ -57,86 +124,4 @@ func (w *window) note(err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.err = errors.Join(w.err, err)
-}
-
-// read takes CPU times at once, and the nodes' metrics as soon as they answer.
-func (w *window) read(ctx context.Context, r *reading) {
-	r.ownCPU, r.metrics = w.cpuSeconds(os.Getpid()), map[string]float64{}
-	for _, n := range w.nodes {
-		if !n.Running() {
-			continue
-		}
-		r.nodesCPU += w.cpuSeconds(n.PID())
-		w.background(func() error {
-			metrics, err := n.Client().Metrics(ctx)
-			w.mu.Lock()
-			defer w.mu.Unlock()
-			for name, value := range metrics {
-				r.metrics[name] += value
-			}
-			return err
-		})
-	}
-}
-
-// cpuSeconds returns a process's user and system time.
-func (w *window) cpuSeconds(pid int) float64 {
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		w.note(err)
-		return 0
-	}
-	stat, err := process.Stat()
-	w.note(err)
-	return stat.CPUTime()
-}
-
-// readMemory passes over a node that has just been killed.
-func (w *window) readMemory() {
-	for _, n := range w.nodes {
-		process, err := procfs.NewProc(n.PID())
-		if err != nil {
-			continue
-		}
-		if status, err := process.NewStatus(); err == nil {
-			w.rss, w.peakRSS = max(w.rss, float64(status.VmRSS)/(1<<20)), max(w.peakRSS, float64(status.VmHWM)/(1<<20))
-		}
-	}
-}
-
-func (w *window) profilePath(what string) string {
-	return filepath.Join(w.Profiles, w.Name+"."+what+".pprof")
-}
-
-func (w *window) profileSelf(watching context.Context) error {
-	file, err := os.Create(w.profilePath("load.cpu"))
-	if err != nil {
-		return err
-	}
-	if err = pprof.StartCPUProfile(file); err == nil {
-		<-watching.Done()
-		pprof.StopCPUProfile()
-	}
-	return errors.Join(err, file.Close())
-}
-
-func (w *window) profileNode(ctx context.Context, kind, query string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, w.nodes[0].URL+"/debug/pprof/"+query, nil)
-	if err != nil {
-		return err
-	}
-	response, err := http.DefaultClient.Do(request) // apiclient would give up before a long profile ends
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("a node's %s profile: %s", kind, response.Status)
-	}
-	file, err := os.Create(w.profilePath("node." + kind))
-	if err != nil {
-		return err
-	}
-	_, err = file.ReadFrom(response.Body)
-	return errors.Join(err, file.Close())
 }

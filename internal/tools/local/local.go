@@ -35,6 +35,8 @@ type Options struct {
 	Token, ClusterKey string
 	// TLSCert and TLSKey turn on HTTPS. The certificate must be valid for 127.0.0.1, and is its own CA.
 	TLSCert, TLSKey string
+	// Zones, if set, is how many zones the nodes are dealt out to. A binary with no --zone is not told.
+	Zones int
 	// HTTPPort and PeerPort, if set, are the first node's ports, and later nodes count up from them.
 	HTTPPort, PeerPort int
 	// Prepare is called once for each node, after its ports are chosen and before it starts.
@@ -50,6 +52,7 @@ type Cluster struct {
 	options   Options
 	temporary bool
 	seeds     string
+	tellZones bool
 	mu        sync.Mutex // guards Nodes and ports
 	ports     []port
 }
@@ -58,7 +61,7 @@ type Cluster struct {
 // The nodes outlive ctx, but not Close or this process.
 func Start(ctx context.Context, o Options) (*Cluster, error) {
 	c := &Cluster{options: o}
-	err := c.launch()
+	err := c.launch(ctx)
 	if err == nil {
 		err = c.WaitHealthy(ctx)
 	}
@@ -68,7 +71,7 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 	return c, nil
 }
 
-func (c *Cluster) launch() (err error) {
+func (c *Cluster) launch(ctx context.Context) (err error) {
 	o := &c.options
 	if o.Nodes == 0 {
 		o.Nodes = defaultNodes
@@ -81,7 +84,14 @@ func (c *Cluster) launch() (err error) {
 			return err
 		}
 	}
-	if c.temporary = o.Dir == ""; c.temporary {
+	if o.Zones > 0 {
+		c.tellZones, err = knowsZones(ctx, o.Binary)
+		if err != nil {
+			return err
+		}
+	}
+	c.temporary = o.Dir == ""
+	if c.temporary {
 		o.Dir, err = os.MkdirTemp("", "rove-")
 	} else {
 		err = os.MkdirAll(o.Dir, 0o700)
@@ -122,6 +132,9 @@ func (c *Cluster) newNode(args []string) (*Node, error) {
 		return nil, err
 	}
 	n.Advertise, n.URL = n.PeerAddr, "http://"+n.HTTPAddr
+	if o.Zones > 0 {
+		n.Zone = fmt.Sprintf("z%d", index%o.Zones+1)
+	}
 	if o.TLSCert != "" {
 		n.URL = "https://" + n.HTTPAddr
 	}

@@ -21,6 +21,7 @@ type Node struct {
 	URL                string
 	HTTPAddr, PeerAddr string // where it listens
 	Dir, LogFile       string
+	Zone               string // empty without Options.Zones
 
 	// The rest may be changed before any start.
 
@@ -134,6 +135,9 @@ func (n *Node) command() *exec.Cmd {
 	}
 	if o.TLSCert != "" {
 		args = append(args, "--tls-cert", o.TLSCert, "--tls-key", o.TLSKey)
+	}
+	if n.cluster.tellZones {
+		args = append(args, "--zone", n.Zone)
 	}
 	args = slices.Concat(n.Wrap, args, o.Args, n.Args)
 	cmd := exec.Command(args[0], args[1:]...)

@@ -162,6 +162,11 @@ func (c *comparer) comparable(p *kestrel.Parcel, i verdict.Instance) verdict.Ins
 func (c *comparer) time(p *kestrel.Parcel, decidable, took time.Duration) {
 	t, burst := c.tally, c.w.Burst
 	t.all.add(took)
+	if decidable < c.Warmup+c.Split {
+		t.beforeSplit.add(took)
+	} else {
+		t.afterSplit.add(took)
+	}
 	second := &t.seconds[(decidable-c.Warmup)/time.Second]
 	*second = append(*second, took)
 	switch {
@@ -181,6 +186,7 @@ type tally struct {
 	Verdicts
 	ArrivalOrder
 	all, hot, others, beforeBurst latency
+	beforeSplit, afterSplit       latency
 	seconds                       [][]time.Duration
 }
 
@@ -217,6 +223,8 @@ func (t *tally) add(o *tally) {
 	t.hot.merge(o.hot)
 	t.others.merge(o.others)
 	t.beforeBurst.merge(o.beforeBurst)
+	t.beforeSplit.merge(o.beforeSplit)
+	t.afterSplit.merge(o.afterSplit)
 	for i := range t.seconds {
 		t.seconds[i] = append(t.seconds[i], o.seconds[i]...)
 	}

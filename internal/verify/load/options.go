@@ -57,6 +57,10 @@ type Options struct {
 	StartAt time.Time    // when the warm-up begins, if not as soon as it can
 	// SubscribeAt is the URL of the node that gives the verdicts. By default each part uses another of Cluster.URLs.
 	SubscribeAt string
+	// SkipHistory trusts that the key prefix is new, and doesn't read through the cluster's earlier verdicts to be sure.
+	SkipHistory bool
+	// Split, if set, is a time in the measured window. The verdicts due before and after it are also timed apart.
+	Split time.Duration
 	// WholeStream reads every verdict, where a part would read only its own.
 	WholeStream bool
 

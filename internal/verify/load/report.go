@@ -35,6 +35,9 @@ type Report struct {
 	Hot         *Latency `json:"hot_keys,omitempty"`
 	Others      *Latency `json:"other_keys,omitempty"`
 	BeforeBurst *Latency `json:"before_burst,omitempty"`
+	// With Options.Split, ToVerdict is also given for each side of it.
+	BeforeSplit *Latency `json:"before_split,omitempty"`
+	AfterSplit  *Latency `json:"after_split,omitempty"`
 	// BurstDrained is how long after the burst the backlog was back under a tenth
 	// of a second's events, or the rest of the window if it never was.
 	BurstDrained *float64 `json:"burst_drained_ms,omitempty"`
@@ -104,6 +107,9 @@ func (r *run) report(t *tally, stall time.Duration) *Report {
 	}
 	if r.w.Burst.For > 0 || r.w.Shared.Writers > 0 {
 		report.Hot, report.Others, report.BeforeBurst = t.hot.summary(), t.others.summary(), t.beforeBurst.summary()
+	}
+	if r.Split > 0 {
+		report.BeforeSplit, report.AfterSplit = t.beforeSplit.summary(), t.afterSplit.summary()
 	}
 	if r.w.Burst.For > 0 {
 		report.BurstDrained = new(milliseconds(r.burstDrained()))
@@ -191,5 +197,6 @@ func (r *Report) Merge(o *Report) error {
 	}
 	return errors.Join(
 		mergeLatency(&r.ToVerdict, o.ToVerdict), mergeLatency(&r.ToAck, o.ToAck), mergeLatency(&r.Pacing, o.Pacing),
-		mergeLatency(&r.Hot, o.Hot), mergeLatency(&r.Others, o.Others), mergeLatency(&r.BeforeBurst, o.BeforeBurst))
+		mergeLatency(&r.Hot, o.Hot), mergeLatency(&r.Others, o.Others), mergeLatency(&r.BeforeBurst, o.BeforeBurst),
+		mergeLatency(&r.BeforeSplit, o.BeforeSplit), mergeLatency(&r.AfterSplit, o.AfterSplit))
 }

@@ -45,6 +45,9 @@ func (s *subscriber) start(ctx context.Context, r *run, cluster *apiclient.Clien
 	if !r.WholeStream {
 		query.Part = r.Part
 	}
+	if r.SkipHistory {
+		query.After = "now"
+	}
 	old, err := cluster.Verdicts(ctx, query)
 	if err != nil {
 		return err

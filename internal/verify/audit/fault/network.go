@@ -22,6 +22,8 @@ type Network struct {
 	changed *sync.Cond
 	mute    map[string]bool // nodes that nobody hears
 	deaf    map[string]bool // nodes that hear nobody
+	apart   map[string]bool // nodes that reach only each other
+	links   map[string]Link // what happens to the bytes that a node sends
 	sockets map[io.Closer]struct{}
 	closed  bool
 	workers sync.WaitGroup
@@ -37,6 +39,7 @@ func NewNetwork(processes func() map[string]int) (*Network, error) {
 		processes: processes,
 		mute:      map[string]bool{},
 		deaf:      map[string]bool{},
+		links:     map[string]Link{},
 		sockets:   map[io.Closer]struct{}{},
 	}
 	n.changed = sync.NewCond(&n.mu)
@@ -70,6 +73,17 @@ func (n *Network) Cut(node string, sending, receiving bool) {
 	n.changed.Broadcast()
 }
 
+// Isolate cuts the nodes off from all others, but not from each other. It replaces the last call, so naming none ends it.
+func (n *Network) Isolate(nodes ...string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.apart = map[string]bool{}
+	for _, node := range nodes {
+		n.apart[node] = true
+	}
+	n.changed.Broadcast()
+}
+
 // Heal ends the node's cut.
 func (n *Network) Heal(node string) { n.Cut(node, false, false) }
 
@@ -100,24 +114,11 @@ func (n *Network) relay(caller net.Conn, to, addr string) {
 	n.pump(callee, caller, from, to)
 }
 
-// pump copies one direction. The end of the stream is held back like any byte.
-func (n *Network) pump(dst, src net.Conn, from, to string) {
-	defer dst.Close()
-	buf := make([]byte, 64<<10)
-	for {
-		size, readErr := src.Read(buf)
-		n.await(from, to)
-		if _, err := dst.Write(buf[:size]); err != nil || readErr != nil {
-			return
-		}
-	}
-}
-
 // await returns once traffic may pass from one node to the other.
 func (n *Network) await(from, to string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for (n.mute[from] || n.deaf[to]) && !n.closed {
+	for (n.mute[from] || n.deaf[to] || n.apart[from] != n.apart[to]) && !n.closed {
 		n.changed.Wait()
 	}
 }

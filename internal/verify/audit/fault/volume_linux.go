@@ -22,11 +22,12 @@ const (
 	smallestFillStep = 1 << 10
 )
 
-// Volume is an ext4 file system of its own in an image file, which can hang,
-// fill up and lose power. Mounting it needs root.
+// Volume is an ext4 file system of its own in an image file, which can be slow,
+// hang, fill up and lose power. Mounting it needs root.
 type Volume struct {
 	image, mount string
 	root         *os.File // open while mounted, and known to be on the image
+	group        string   // the control group that Throttle made, if any
 }
 
 // NewVolume makes the image dir+".img" and mounts it on dir.
@@ -136,7 +137,7 @@ func (v *Volume) PowerOn() error {
 
 // Close unmounts the volume and deletes its image.
 func (v *Volume) Close() error {
-	return errors.Join(v.detach(), os.Remove(v.image))
+	return errors.Join(v.removeGroup(), v.detach(), os.Remove(v.image))
 }
 
 func (v *Volume) ioctl(request uint, value int) error {

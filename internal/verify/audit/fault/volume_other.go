@@ -18,6 +18,9 @@ func (*Volume) Freeze() error { return ErrUnsupported }
 // Thaw returns ErrUnsupported.
 func (*Volume) Thaw() error { return ErrUnsupported }
 
+// Throttle returns ErrUnsupported.
+func (*Volume) Throttle(int, int) error { return ErrUnsupported }
+
 // Fill returns ErrUnsupported.
 func (*Volume) Fill() error { return ErrUnsupported }
 
