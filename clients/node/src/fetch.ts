@@ -40,6 +40,7 @@ export function fetcher(rove: Client, base: typeof fetch = fetch): typeof fetch 
     let audience = audienceAt(url.host);
     let response = await send(rove, base, input, { ...init, headers, redirect: "manual" }, audience);
     for (let redirects = 1; REDIRECTS.includes(response.status) && response.headers.has("location"); redirects++) {
+      flows.getStore()?.streams.delete(response); // its body is never read
       void response.body?.cancel().catch(() => {});
       const next = locationOf(response, url, redirects);
       if (next.host !== url.host) audience = "anyone";

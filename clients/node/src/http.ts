@@ -45,7 +45,7 @@ class Reply {
   #open = false;
   /** The first write, until the end of its turn of the event loop. Node would not send it sooner. */
   #held: (() => unknown) | undefined;
-  #trailers: [string, string][] = [];
+  #trailers: OutgoingHttpHeaders | [string, string][] = {};
 
   constructor(
     private readonly rove: Client,
@@ -74,7 +74,13 @@ class Reply {
         return write(...args);
       }
       this.#held = () => write(...args);
-      process.nextTick(() => this.#release(unsized()));
+      process.nextTick(() => {
+        try {
+          this.#release(unsized());
+        } catch (error) {
+          response.destroy(error as Error); // such as a bad status; thrown from here, it would end the process
+        }
+      });
       return true;
     });
     this.#wrap("flushHeaders", (flushHeaders) => {
@@ -82,7 +88,7 @@ class Reply {
       return flushHeaders();
     });
     this.#wrap("addTrailers", (addTrailers, [given]) => {
-      this.#trailers = Array.isArray(given) ? given : Object.entries(given as object);
+      this.#trailers = given as OutgoingHttpHeaders | [string, string][];
       return addTrailers(given);
     });
     this.#wrap("end", (end, args) => {
@@ -144,9 +150,9 @@ class Reply {
     const { rove } = this;
     const late = flows.run(this.flow, () => rove.past()).since(sent);
     const text = rove.replyHeader(late, this.caller, 0);
-    const trailers = [...this.#trailers];
-    if (text) trailers.push([HEADER, text]);
-    if (this.#open) trailers.push([STREAM_HEADER, "end"]);
-    if (trailers.length > this.#trailers.length) this.response.addTrailers(trailers);
+    const ours = { ...(text && { [HEADER]: text }), ...(this.#open && { [STREAM_HEADER]: "end" }) };
+    if (!text && !this.#open) return;
+    const theirs = this.#trailers;
+    this.response.addTrailers(Array.isArray(theirs) ? [...theirs, ...Object.entries(ours)] : { ...theirs, ...ours });
   }
 }

@@ -37,6 +37,8 @@ const answers: Record<string, Handle> = {
     response.addTrailers({ sum: "1" });
     response.end("b");
   },
+  "a redirect with an unfinished body": (response, pay, { url }) =>
+    url === "/" ? [pay(), response.writeHead(303, { location: "/receipt" }).write("moved")] : response.end(),
   ...Object.fromEntries(
     [301, 302, 303, 307, 308].map((status): [string, Handle] => [
       `a ${status} redirect`,
@@ -105,6 +107,11 @@ test("what follows an unreadable answer is never judged", async (t) => {
     release(caller);
   });
   assert.equal(await pastOf("released"), "missing");
+});
+
+test("a bad status fails its response, and not the process", async (t) => {
+  const { url, call } = await pair(t, (response) => response.writeHead(1).write("a"));
+  await assert.rejects(fork(() => call(url)));
 });
 
 test("a call that gets no answer adds no order", async (t) => {
