@@ -28,6 +28,9 @@ All but the last were weighed on paper only.
 | fans that join | 3.6 | 4.1 |
 | links to any two earlier events | 4.3 | 6.4 |
 
+On three local nodes, one key took 10,000 events, each at the next node, under a rule with two sums. The median time to
+acknowledge was 1.42 ms for the first 500 and 1.45 ms for the last 500, in one run.
+
 A total that reads its trigger is worked out again each time. On 10,000 events, `count("t", attrs.u == t.u)` with two
 values of `u` took 0.2 s in all, and a sum with `?:` over the trigger took 2.2 s.
 

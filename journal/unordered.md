@@ -45,5 +45,6 @@ busy machine, and include the [longer digests and exact numbers](exact-values.md
 Single runs of 10,000 events on one key took 14 to 153 ms for three rules and four shapes of history, and 10 to 57 ms
 with `unordered: ignore`.
 
-One case is slow by reading, and was not run: a pattern of several chains, where thousands of triggers race with one
-chain and all events of another follow them. Each pair of a trigger and a racing event then tries those events again.
+A pattern of several chains could take n³: thousands of triggers race with one chain, and all events of another follow
+them. So a trigger that fails now speaks for those in its past. That doesn't hold if the rule reads the trigger or has a
+last `not`, and such a rule can still be that slow on such a history.

@@ -30,6 +30,7 @@ type search struct {
 	totals []rules.Value
 
 	spare, triggers cursor
+	skipped         set   // by triggers
 	answers         []int // instances
 	todo            []int32
 	rulings         []ruling

@@ -1,6 +1,8 @@
 package monitor
 
 import (
+	"slices"
+
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
@@ -92,6 +94,10 @@ func (m *Monitor) trackStep(role *rules.Role) {
 		if m.endsTracking(rule, found) {
 			return
 		}
+		if !plan.ReadsTrigger && !slices.ContainsFunc(rule.Pattern.Chains, endsWithNot) {
+			// Whatever follows this trigger also follows those in its past, so they fail too.
+			m.skipPastOf(&s.triggers, t)
+		}
 		if tried == 0 {
 			s.picks[0] = m.pickCurrent(role)
 			m.join(&s.triggers, plan.Levels[0].Checks, rule.When, rules.Trigger, 1)
@@ -100,6 +106,28 @@ func (m *Monitor) trackStep(role *rules.Role) {
 	if m.flags&forgotTriggers != 0 {
 		m.mark(verdict.Limit, "the key has too many triggers of rule "+clip(rule.Name)+" to tell whether all are linked to event "+name(m.current.id))
 	}
+}
+
+func endsWithNot(c rules.Chain) bool { return c[len(c)-1].Not != nil }
+
+// skipPastOf makes the cursor of triggers leave out the facts that happened before one.
+func (m *Monitor) skipPastOf(c *cursor, f int) {
+	s := &m.search
+	if !m.history.large() {
+		return
+	}
+	if c.skip == nil {
+		s.skipped = s.skipped.emptied(blocksFor(len(m.history.facts)))
+		c.skip = s.skipped
+	}
+	for band := 0; band*bandSize < f; band++ {
+		var past row
+		m.pastOf(&past, f, band)
+		skipped := c.skip.row(band)
+		past.include(&skipped)
+		copy(c.skip[band*bandBlocks:], past[:])
+	}
+	c.reconsider()
 }
 
 // endsTracking gives the verdict that the result of matchBeside calls for, and reports whether there was one.

@@ -86,3 +86,21 @@ func TestDigestsThatCollideIn32Bits(t *testing.T) {
 		t.Errorf("%s and %s are not told apart", first.Attrs, second.Attrs)
 	}
 }
+
+// Every a races with every trigger, and every b follows them all.
+func TestManyTriggersThatFailAlike(t *testing.T) {
+	const n = 600
+	m := load(t, compile(t, "when: t; forbid: a, b"), nil)
+	for i := range 3 * n {
+		e := newEvent("s", i+1, []string{"t", "b", "a"}[i/n], "")
+		if e.Type == "a" {
+			e = newEvent("x", i-2*n+1, "a", "")
+		}
+		m.Fold(&e, 0, timeout)
+	}
+	if got, work := len(m.Verdicts()), m.search.evaluator.Work; got != n || work > 20*n*n {
+		t.Errorf("%d verdicts, for %d units of work", got, work)
+	}
+	foldAll(m, script(fmt.Sprintf("y:1 b s:%d", n-1)))
+	wantVerdicts(t, m, "r0 unordered")
+}
