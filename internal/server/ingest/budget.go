@@ -19,7 +19,8 @@ const (
 	// keeps the core's queue short for everyone. Older bytes don't count: they
 	// wait for a stalled shard, and must not hold up other keys.
 	windowBytes = 4 << 20
-	SliceTime   = 100 * time.Millisecond
+	// SliceTime is how long bytes count against that window.
+	SliceTime = 100 * time.Millisecond
 	// eventOverhead is about what an unanswered event takes beside its bytes.
 	eventOverhead = 192
 )

@@ -30,7 +30,7 @@ func TestNothingLeavesOnceTheDiskHasFailed(t *testing.T) {
 	}
 	defer disk.Close()
 	n := &node{store: disk} // with no transport, a frame that is sent panics
-	s := &subscription{node: n}
+	s := &subscription{node: n, feed: &query.Feed{}}
 	if !s.Offer(0, query.Place{After: 1}, nil) {
 		t.Fatal("a sound node offers nothing")
 	}
