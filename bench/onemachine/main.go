@@ -43,6 +43,7 @@ type flags struct {
 
 	Rate       float64       `help:"Events a second, in place of each scenario's."`
 	Via        load.Via      `enum:",client,http,stream" default:"" help:"The way to send, in place of each scenario's."`
+	Shape      kestrel.Shape `enum:"returning,onward,deciding" default:"returning" help:"How parcels travel: returning, onward or deciding."`
 	Live       int           `help:"Live parcels (default 80000, or 20000 if short or aged)."`
 	Processes  int           `default:"1000" help:"Emitting processes."`
 	Skew       float64       `default:"0.8" help:"How unevenly depots are busy; 0 for evenly."`
@@ -146,7 +147,7 @@ func pick[T any](condition bool, yes, no T) T {
 
 func (f *flags) setUp(s scenario, binary string) measure.Scenario {
 	w := kestrel.Default()
-	w.Seed, w.Processes, w.EventBytes, w.Skew = f.Seed, f.Processes, f.EventBytes, f.Skew
+	w.Seed, w.Processes, w.EventBytes, w.Skew, w.Shape = f.Seed, f.Processes, f.EventBytes, f.Skew, f.Shape
 	w.Rate, w.Live = cmp.Or(f.Rate, s.rate), cmp.Or(f.Live, pick(f.Short || s.aged, 20_000, 80_000))
 	length := cmp.Or(s.length, 15*time.Second)
 	length = cmp.Or(f.Duration, pick(f.Short, min(max(length/8, 3*time.Second), 9*time.Second), length))

@@ -36,6 +36,9 @@ func figuresOf(m *measure.Result) map[string]float64 {
 		"others_cores": m.Busy, "faults": float64(r.Faults()),
 	}
 	maps.Copy(figures, m.Notes)
+	if _, costed := m.Notes["events_per_cpu_s"]; costed {
+		figures["load_us"], figures["syncs_per_node_s"], figures["sync_ms"], figures["direct_hops"] = m.LoadCPU, math.Round(m.Syncs), m.SyncMS, m.DirectHops
+	}
 	times := func(l *load.Latency, p50, p99, slowest string) {
 		if l != nil {
 			figures[p50], figures[p99], figures[slowest] = l.P50, l.P99, l.Max

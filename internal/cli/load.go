@@ -47,6 +47,7 @@ type LoadCmd struct {
 
 // LoadWorkload holds the flags that shape the Kestrel workload.
 type LoadWorkload struct {
+	Shape      kestrel.Shape `enum:"returning,onward,deciding" default:"returning" help:"How parcels travel: returning to their hub, onward to new machines, or deciding something at most events."`
 	Rate       float64       `default:"33000" help:"Events a second, over all parts."`
 	Live       int           `default:"80000" help:"Live parcels, over all parts."`
 	EventBytes int           `default:"600" help:"Mean size of an event as JSON."`
@@ -74,10 +75,11 @@ func (f *LoadWorkload) config(machines int, prefix string) kestrel.Config {
 	c.BusyKeys, c.Processes, c.Lifetime, c.Skew, c.Seed = f.BusyKeys, f.Processes, f.Lifetime, f.Skew, f.Seed
 	c.Burst = kestrel.Burst{At: f.BurstAt, For: f.BurstFor, Factor: f.BurstFactor, Parcels: f.BurstParcels}
 	c.Shared = kestrel.Shared{Writers: f.SharedWriters, Rate: f.SharedRate}
-	if c.Machines = machines; f.Machines != 0 {
+	c.Shape, c.Machines, c.Prefix = f.Shape, machines, prefix
+	if f.Machines != 0 {
 		c.Machines = f.Machines
 	}
-	if c.Prefix = prefix; f.Prefix != nil {
+	if f.Prefix != nil {
 		c.Prefix = *f.Prefix
 	}
 	return c
@@ -124,7 +126,7 @@ func (c *LoadCmd) drive(ctx context.Context, out *Output, rules string) (*load.R
 		Cluster: apiclient.Config{URLs: c.URL, Token: c.Token, CAFile: c.CAFile}, Via: c.Via,
 		Warmup: c.Warmup, Duration: c.Duration, Settle: c.Settle,
 		FullSpeed: c.FullSpeed, Window: c.Window, Tick: c.Tick, Linger: c.Linger, Lanes: c.Lanes, Calls: c.Calls,
-		Part: c.Part, StartAt: c.StartAt, SubscribeAt: c.SubscribeAt, WholeStream: c.WholeStream,
+		Part: c.Part, StartAt: c.StartAt, SubscribeAt: c.SubscribeAt, WholeStream: c.WholeStream, SkipHistory: c.Prefix == nil,
 		OnSecond: func(p load.Progress) {
 			out.Progress("%s: %d events sent, %d acknowledged, %d verdicts", p.Phase, p.Emitted, p.Acked, p.Verdicts)
 		},

@@ -85,7 +85,7 @@ func (c *Cluster) launch(ctx context.Context) (err error) {
 		}
 	}
 	if o.Zones > 0 {
-		c.tellZones, err = knowsZones(ctx, o.Binary)
+		c.tellZones, err = takesZone(ctx, o.Binary)
 		if err != nil {
 			return err
 		}

@@ -16,10 +16,7 @@ import (
 	"syscall"
 	"time"
 
-	"rove.example/rove/internal/tools/apiclient"
 	"rove.example/rove/internal/tools/local"
-	"rove.example/rove/internal/verify/kestrel"
-	"rove.example/rove/internal/verify/load"
 )
 
 // Nodes is the size of an aged cluster.
@@ -82,25 +79,20 @@ func (m *Image) acquire(ctx context.Context) (err error) {
 	return errors.Join(ctx.Err(), m.Close())
 }
 
-// make fills a new cluster at full speed, in checked runs. The manifest comes last, so an unfinished image is made again.
+// make fills a new cluster. The manifest comes last, so an unfinished image is made again.
 func (m *Image) make(ctx context.Context, binary string, parcels int64) error {
 	if err := os.RemoveAll(m.dir); err != nil {
 		return err
 	}
-	m.PeerPort = 10000 + 10*rand.IntN(100) // below the ports that local chooses
+	m.PeerPort = 10000 + Nodes*rand.IntN(400) // below the ports that local chooses
 	cluster, err := local.Start(ctx, local.Options{Binary: binary, Dir: m.dir, Nodes: Nodes, PeerPort: m.PeerPort, Args: nodeArgs})
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
-	for round, length := 0, time.Second; m.Parcels < parcels; round++ {
-		born, err := fill(ctx, cluster, round, length)
-		if err != nil {
-			return err
-		}
-		m.Parcels += born
-		needed := time.Duration(float64(length) * float64(parcels-m.Parcels) / float64(max(born, 1)))
-		length = min(max(needed, time.Second), 20*time.Second)
+	m.Parcels, err = Fill(ctx, cluster, parcels)
+	if err != nil {
+		return err
 	}
 	if err := errors.Join(cluster.WaitHealthy(ctx), cluster.Close()); err != nil {
 		return err
@@ -110,25 +102,6 @@ func (m *Image) make(ctx context.Context, binary string, parcels int64) error {
 		return err
 	}
 	return os.WriteFile(m.manifest(), text, 0o600)
-}
-
-// fill runs one load, and returns how many parcels it took as far as their release.
-func fill(ctx context.Context, cluster *local.Cluster, round int, length time.Duration) (int64, error) {
-	w := kestrel.Default()
-	w.Prefix, w.Seed, w.BusyKeys = fmt.Sprintf("aged%d-", round), uint64(round), 0
-	// Few are left unfinished, and small events are quicker to send and leave the same monitors.
-	w.Live, w.EventBytes = 5000, 150
-	report, err := load.Run(ctx, load.Options{
-		Workload: w, Cluster: apiclient.Config{URLs: cluster.URLs()},
-		Via: load.Stream, FullSpeed: true, Duration: length, Settle: time.Minute, SkipHistory: true,
-	})
-	if err != nil {
-		return 0, err
-	}
-	if report.Faults() > 0 {
-		return 0, fmt.Errorf("%d faults while filling it: %+v", report.Faults(), report.Verdicts)
-	}
-	return report.ArrivalOrder.Releases, nil
 }
 
 // Restore copies the disks to o.Dir, which must be on the cache's file system, and makes o describe that cluster.

@@ -3,6 +3,7 @@ package kestrel
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"time"
 )
 
@@ -10,6 +11,7 @@ import (
 type Config struct {
 	Seed   uint64
 	Prefix string // goes before every key
+	Shape  Shape  // Returning if empty
 
 	Rate       float64       // events a second, apart from Burst and Shared
 	Live       int           // parcels between created and delivered at any moment
@@ -85,6 +87,8 @@ func (c *Config) validate() error {
 	switch {
 	case !plainPrefix.MatchString(c.Prefix):
 		return fmt.Errorf("the key prefix %q must be at most 64 letters, digits and any of . _ : -", c.Prefix)
+	case !slices.Contains([]Shape{"", Returning, Onward, Deciding}, c.Shape):
+		return fmt.Errorf("the shape must be %s, %s or %s, not %q", Returning, Onward, Deciding, c.Shape)
 	case float64(c.Live)/c.Rate > 1e5:
 		return fmt.Errorf("%d live parcels at %v events a second would each live for weeks", c.Live, c.Rate)
 	case c.Burst.For > 0 && !(c.Burst.Factor >= 1 && c.Burst.Parcels > 0):

@@ -21,14 +21,20 @@ func (b *Builder) journey() {
 		p.Flaw, p.amount = Underpaid, p.duty/2
 	}
 
-	last := b.scans(b.add(Created, b.pick(shop), NoStep))
+	last := b.add(Created, b.pick(shop), NoStep)
+	if b.w.Shape == Deciding && p.Class != Busy {
+		last = b.checkpoints(b.release(b.pick(depot), last))
+		b.add(Delivered, p.Steps[last].Process, last)
+		return
+	}
+	last = b.scans(last)
 	hub := p.Steps[last].Process
 	if b.chance(heldShare) {
 		last = b.add(Held, hub, last)
 	}
 	last = b.release(hub, last)
 	if b.chance(loadedShare) {
-		last = b.load(hub, last)
+		last = b.load(p.Steps[last].Process, last)
 	}
 	last = b.scans(last)
 	b.add(Delivered, p.Steps[last].Process, last)
@@ -58,16 +64,17 @@ func (b *Builder) release(hub uint16, last int16) int16 {
 		beside = b.add(Screened, b.pick(security), last)
 	}
 	office, gateway := b.pick(customs), b.pick(payments)
+	release := func(left, right int16) int16 { return b.join(Released, b.backTo(hub), left, right) }
 	switch b.p.Flaw {
 	case Missing:
 		if b.chance(0.5) {
-			return b.join(Released, hub, b.add(Cleared, office, last), beside)
+			return release(b.add(Cleared, office, last), beside)
 		}
-		return b.join(Released, hub, b.add(Paid, gateway, last), beside)
+		return release(b.add(Paid, gateway, last), beside)
 	case Reversed:
-		return b.join(Released, hub, b.add(Cleared, office, b.add(Paid, gateway, last)), beside)
+		return release(b.add(Cleared, office, b.add(Paid, gateway, last)), beside)
 	case Concurrent:
-		return b.join(Released, hub, b.add(Cleared, office, last), b.add(Paid, gateway, last))
+		return release(b.add(Cleared, office, last), b.add(Paid, gateway, last))
 	}
 
 	// A late parcel passes a process behind a slow link, and its next step overtakes that event.
@@ -77,7 +84,11 @@ func (b *Builder) release(hub uint16, last int16) int16 {
 	} else if late {
 		gateway, overtaker = b.w.remotePay, overtaker+1
 	}
-	released := b.join(Released, hub, b.add(Paid, gateway, b.add(Cleared, office, last)), beside)
+	cleared := b.add(Cleared, office, last)
+	if b.w.Shape == Onward && gateway != b.w.remotePay {
+		gateway = b.pick(payments) // again, now that the office's machine is behind it
+	}
+	released := release(b.add(Paid, gateway, cleared), beside)
 	if late {
 		b.gaps[overtaker] = gap{fixed: 1 + time.Duration(b.random.Float64()*float64(b.w.Lag/2))}
 	}
@@ -91,9 +102,9 @@ func (b *Builder) load(hub uint16, last int16) int16 {
 	}
 	rerouted := b.add(Rerouted, b.pick(shop), last)
 	if b.p.Flaw != None || !b.chance(2*b.w.Violations) {
-		return b.add(Loaded, hub, rerouted)
+		return b.add(Loaded, b.backTo(hub), rerouted)
 	}
-	b.p.Flaw = Raced
+	b.p.Flaw, hub = Raced, b.backTo(hub)
 	return b.join(Scanned, hub, b.add(Loaded, hub, last), rerouted)
 }
 

@@ -59,6 +59,8 @@ const (
 	importShare   = 0.3
 	// meanOtherSteps counts all but scans: created, cleared, paid, released, delivered, and the optional ones.
 	meanOtherSteps = 5 + heldShare + screenedShare + loadedShare*(1+reroutedShare)
+	// meanDecidingSteps is the same for the Deciding shape, which has no holds or loadings, without its checkpoints.
+	meanDecidingSteps = 5 + screenedShare
 
 	busyRuns, busyRunLength = 50, 50 // before customs, and again after
 	maxBurstScans           = 2000
@@ -67,12 +69,13 @@ const (
 
 // Builder works out parcels. It is for one goroutine.
 type Builder struct {
-	w      *Workload
-	source rand.PCG
-	random *rand.Rand
-	p      *Parcel
-	gaps   []gap    // before each step
-	latest []uint16 // for each process, 1 + its latest step, while numbering
+	w        *Workload
+	source   rand.PCG
+	random   *rand.Rand
+	p        *Parcel
+	gaps     []gap    // before each step
+	latest   []uint16 // for each process, 1 + its latest step, while numbering
+	machines []int    // for lastMachines
 }
 
 // gap is the time before a step: a fixed part, and a weight in sharing out the rest of the parcel's life.
@@ -111,8 +114,6 @@ func mix(x uint64) uint64 {
 }
 
 func (b *Builder) chance(share float64) bool { return b.random.Float64() < share }
-
-func (b *Builder) pick(r role) uint16 { return b.w.picks[r][b.random.IntN(len(b.w.picks[r]))] }
 
 // add appends a step that follows one other, and returns its index.
 func (b *Builder) add(t Type, process uint16, after int16) int16 {

@@ -32,7 +32,7 @@ func New(c Config) (*Workload, error) {
 		return nil, err
 	}
 	w := &Workload{Config: c, fleet: newFleet(c)}
-	perParcel := meanOtherSteps + 2*float64(c.RunLength)
+	perParcel := c.stepsPerParcel()
 	if c.BusyKeys > 0 {
 		w.busyEvery = int64(max(c.Live/c.BusyKeys, 10000))
 		perParcel += 2 * busyRuns * busyRunLength / float64(w.busyEvery)

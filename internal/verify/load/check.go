@@ -113,8 +113,8 @@ func (c *comparer) compareParcel(p *kestrel.Parcel, truths []kestrel.Truth) {
 	want := make(map[verdict.Instance]*kestrel.Truth, len(truths))
 	for i := range truths {
 		want[c.comparable(p, truths[i].Instance)] = &truths[i]
-		t.expect(c.w, p, &truths[i])
 	}
+	t.expect(c.w, p, truths)
 	seen := map[verdict.Instance]bool{}
 	for _, h := range c.heardOf(p.Number) {
 		trigger := event.ID{Source: c.names[h.source], Seq: uint64(h.seq)}
@@ -123,7 +123,8 @@ func (c *comparer) compareParcel(p *kestrel.Parcel, truths []kestrel.Truth) {
 		describe := func(what string) {
 			t.example("%s: %s %s at %s:%d is %v, %v", what, p.Key, instance.Rule, trigger.Source, trigger.Seq, h.outcome, h.reason)
 		}
-		switch t.Received++; {
+		t.Received++
+		switch {
 		case seen[instance]:
 			t.Doubled++
 			describe("doubled")
@@ -151,7 +152,8 @@ func (c *comparer) compareParcel(p *kestrel.Parcel, truths []kestrel.Truth) {
 // Only a shared key has several triggers from one process, and it is never idle.
 func (c *comparer) comparable(p *kestrel.Parcel, i verdict.Instance) verdict.Instance {
 	if c.Via == Client {
-		if i.Trigger.Source = serviceOf(i.Trigger.Source); p.Class != kestrel.Common {
+		i.Trigger.Source = serviceOf(i.Trigger.Source)
+		if p.Class != kestrel.Common {
 			i.Trigger.Seq = 0
 		}
 	}
@@ -194,16 +196,25 @@ func (r *run) newTally() *tally {
 	return &tally{seconds: make([][]time.Duration, (r.Duration+time.Second-1)/time.Second)}
 }
 
-func (t *tally) expect(w *kestrel.Workload, p *kestrel.Parcel, truth *kestrel.Truth) {
-	good := truth.Outcome == verdict.Satisfied
-	if t.Expected++; !good {
-		t.Violations++
+// expect counts a parcel's verdicts, and how a checker of arrival order would do on its first release.
+func (t *tally) expect(w *kestrel.Workload, p *kestrel.Parcel, truths []kestrel.Truth) {
+	var first *kestrel.Truth
+	for i := range truths {
+		truth := &truths[i]
+		t.Expected++
+		if truth.Outcome != verdict.Satisfied {
+			t.Violations++
+		}
+		if truth.Rule == kestrel.ReleaseOrder && (first == nil || truth.Decidable < first.Decidable) {
+			first = truth
+		}
 	}
-	if truth.Rule != kestrel.ReleaseOrder || p.Class == kestrel.Common {
+	if first == nil || p.Class == kestrel.Common {
 		return
 	}
 	t.Releases++
-	if looksGood := w.LooksInOrder(p); good && !looksGood {
+	good, looksGood := first.Outcome == verdict.Satisfied, w.LooksInOrder(p)
+	if good && !looksGood {
 		t.FalseAlarms++
 	} else if !good && looksGood {
 		t.Missed++

@@ -62,6 +62,19 @@ func TestOnCluster(t *testing.T) {
 		})
 	}
 
+	for _, shape := range []kestrel.Shape{kestrel.Onward, kestrel.Deciding} {
+		for _, via := range []Via{Client, HTTP} {
+			t.Run(string(shape)+" via "+string(via), func(t *testing.T) {
+				o := small(urls, via)
+				o.Workload.Shape, o.SkipHistory, o.Split = shape, true, o.Duration/2
+				r := mustBeClean(t, o)
+				if r.BeforeSplit.Count+r.AfterSplit.Count != r.ToVerdict.Count {
+					t.Errorf("%+v and %+v don't add up to %+v", r.BeforeSplit, r.AfterSplit, r.ToVerdict)
+				}
+			})
+		}
+	}
+
 	t.Run("parts add up to the whole", func(t *testing.T) {
 		whole, o := mustBeClean(t, small(urls, Stream)), small(urls, Stream)
 		var sum Report

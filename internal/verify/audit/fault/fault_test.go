@@ -21,38 +21,44 @@ func must(t *testing.T, err error) {
 	}
 }
 
-func TestOneWayCutHoldsOneDirectionUntilHealed(t *testing.T) {
+// connect returns a network, and the two ends of a connection that its node a has dialled to its node b.
+func connect(t *testing.T) (network *Network, a, b net.Conn) {
 	network, err := NewNetwork(func() map[string]int { return map[string]int{"a": os.Getpid()} })
 	must(t, err)
-	defer network.Close()
+	t.Cleanup(network.Close)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	defer listener.Close()
 	addr, err := network.Front("b", listener.Addr().String())
 	must(t, err)
-	a, err := net.Dial("tcp", addr)
+	a, err = net.Dial("tcp", addr)
 	must(t, err)
-	defer a.Close()
-	b, err := listener.Accept()
+	t.Cleanup(func() { a.Close() })
+	b, err = listener.Accept()
 	must(t, err)
-	defer b.Close()
+	t.Cleanup(func() { b.Close() })
+	return network, a, b
+}
 
-	passes := func(from, to net.Conn, patience time.Duration) bool {
-		_, err := from.Write([]byte{1})
-		must(t, err)
-		must(t, to.SetReadDeadline(time.Now().Add(patience)))
-		_, err = io.ReadFull(to, make([]byte, 1))
-		return err == nil
-	}
+func passes(t *testing.T, from, to net.Conn, patience time.Duration) bool {
+	_, err := from.Write([]byte{1})
+	must(t, err)
+	must(t, to.SetReadDeadline(time.Now().Add(patience)))
+	_, err = io.ReadFull(to, make([]byte, 1))
+	return err == nil
+}
+
+func TestOneWayCutHoldsOneDirectionUntilHealed(t *testing.T) {
+	network, a, b := connect(t)
 	network.Cut("a", true, false)
-	if passes(a, b, 200*time.Millisecond) {
+	if passes(t, a, b, 200*time.Millisecond) {
 		t.Error("b heard a, which is muted")
 	}
-	if !passes(b, a, time.Minute) {
+	if !passes(t, b, a, time.Minute) {
 		t.Error("a did not hear b")
 	}
 	network.Heal("a")
-	if !passes(a, b, time.Minute) {
+	if !passes(t, a, b, time.Minute) {
 		t.Error("b did not hear a after healing")
 	}
 }

@@ -56,7 +56,8 @@ func freeDisk(s *stage, n *local.Node) error {
 	if err := s.volumes[n.Name].Free(); err != nil {
 		return err
 	}
-	if time.Sleep(500 * time.Millisecond); n.Running() {
+	time.Sleep(500 * time.Millisecond)
+	if n.Running() {
 		return nil
 	}
 	s.Say("%s has stopped by itself, and is started again.", n.Name)

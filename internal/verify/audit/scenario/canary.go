@@ -24,12 +24,12 @@ type canaries struct {
 // round holds the waits of the events that were first sent in one stretch of time.
 type round struct{ affected, others, all audit.Waits }
 
-// releaseCanaries starts keys that avoid a node. One is affected if that node
+// releaseCanaries starts keys that avoid some nodes. One is affected if such a node
 // is its host at the start, or stores anything of it.
-func (s *stage) releaseCanaries(avoided *local.Node) *canaries {
+func (s *stage) releaseCanaries(avoided ...*local.Node) *canaries {
 	c := &canaries{}
 	c.round.Store(&round{})
-	keys, all, healthy := s.newKeys(pick(s, 12, 60)), s.nodes(), s.others(avoided)
+	keys, all, healthy := s.newKeys(pick(s, 12, 60)), s.nodes(), s.others(avoided...)
 	var histories []*audit.History
 	for i, key := range keys {
 		if len(healthy) > 0 {
@@ -38,7 +38,8 @@ func (s *stage) releaseCanaries(avoided *local.Node) *canaries {
 		}
 	}
 	s.survey(histories, func(h *audit.History, m schema.Monitor) {
-		affected := slices.Contains(slices.Concat(m.Holders, m.Witnesses, []string{m.Host}), avoided.Name)
+		involved := slices.Concat(m.Holders, m.Witnesses, []string{m.Host})
+		affected := slices.ContainsFunc(avoided, func(n *local.Node) bool { return slices.Contains(involved, n.Name) })
 		if affected {
 			c.affected++
 		} else {
@@ -61,7 +62,8 @@ func (s *stage) releaseCanaries(avoided *local.Node) *canaries {
 }
 
 func (r *round) add(wait time.Duration, affected bool) {
-	if r.all.Add(wait); affected {
+	r.all.Add(wait)
+	if affected {
 		r.affected.Add(wait)
 	} else {
 		r.others.Add(wait)

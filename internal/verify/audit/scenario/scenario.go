@@ -44,7 +44,13 @@ func All() []Scenario {
 	for _, b := range breakages {
 		all = append(all, Scenario{b.name, "The leader, and then another node, " + b.about + ".", b.prepare, b.strikeEach})
 	}
+	for _, b := range sicknesses {
+		all = append(all, Scenario{b.name, "The leader, and then another node, " + b.about + ". Then one is killed beside a sick one.", b.prepare, b.afflictEach})
+	}
 	return append(all, []Scenario{
+		{"zone-cut", "One of three zones, with the leader in it, is cut off.", prepareZones, zoneCut},
+		{"zone-lost", "One of three zones, with the leader in it, is destroyed.", prepareZones, zoneLost},
+		{"aged", "A cluster with many ended parcels has nodes paused, restarted, added and removed.", prepareAged, agedUpkeep},
 		{"needed-node", "A node with events that others need is cut off, briefly and then too long.", prepareNeededNode, neededNode},
 		{"both-holders", "Two nodes are destroyed in a quiet cluster.", prepareBothHolders, bothHolders},
 		{"both-holders-busy", "Two nodes come back empty together, under load.", prepareBothHolders, bothHoldersBusy},

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -40,6 +41,8 @@ type stage struct {
 	cluster                    local.Options
 	config                     audit.Config
 	wantsNetwork, wantsVolumes bool
+	wantsThrottle              bool
+	parcels                    int64 // ended ones, which the cluster holds before the audit starts
 	// makesDo means that the scenario goes on without a network or volumes if it can't have them.
 	makesDo bool
 	opened  func() // if set, is called before the load starts
@@ -49,10 +52,13 @@ type stage struct {
 	members []*local.Node // known before local.Start returns, since nodes dial the proxies at once
 	network *fault.Network
 	volumes map[string]*fault.Volume
+	// endStutter ends the latest stutter.
+	endStutter func() error
 }
 
 func newStage(ctx context.Context, o Options) *stage {
 	s := &stage{Options: o, random: rand.New(rand.NewPCG(o.Seed, 0)), volumes: map[string]*fault.Volume{}}
+	s.endStutter = func() error { return nil }
 	if s.Say == nil {
 		s.Say = func(string, ...any) {}
 	}
@@ -88,9 +94,27 @@ func (s *stage) open(ctx context.Context) (err error) {
 	if s.running, err = local.Start(ctx, s.cluster); err != nil {
 		return err
 	}
+	if err := s.checkMeans(); err != nil {
+		return err
+	}
+	if err := s.age(ctx); err != nil {
+		return err
+	}
 	s.config.Cluster.URLs = s.running.URLs()
 	s.Audit, err = audit.Start(ctx, s.config)
 	return err
+}
+
+// checkMeans finds out before the script starts whether its fault is possible.
+func (s *stage) checkMeans() error {
+	if s.cluster.Zones > 0 && !s.running.KnowsZones() {
+		return fmt.Errorf("%w: this binary's nodes have no --zone", fault.ErrUnsupported)
+	}
+	if s.wantsThrottle {
+		first := s.running.Nodes[0]
+		return s.volumes[first.Name].Throttle(first.PID(), 0)
+	}
+	return nil
 }
 
 // equip gives a new node its proxy and its volume.
