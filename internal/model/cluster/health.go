@@ -11,8 +11,8 @@ func (v *View) UnderReplicated() int {
 	return n
 }
 
-// FullyCopied reports whether the shard is Normal and has three working,
-// trusted members, of which two have the states.
+// FullyCopied reports whether the shard is Normal and has three working, trusted
+// keepers, of which two have the states.
 func (v *View) FullyCopied(s *Shard) bool {
 	trusted, holders := 0, 0
 	for _, m := range s.Members {
@@ -24,4 +24,37 @@ func (v *View) FullyCopied(s *Shard) bool {
 		}
 	}
 	return s.Mode == Normal && trusted >= 3 && holders >= 2
+}
+
+// Serves reports whether a shard can commit, as far as the view tells.
+func (v *View) Serves(s *Shard) bool {
+	return !s.Lost && s.Mode == Normal && !s.Comparing() && v.CanElect(s) && s.Members[0].Has == States && v.silent(s.Present()) <= len(s.Present().Acceptors)-MinQuorum
+}
+
+// CanElect reports whether the home is working and knows the shard's keys, and enough acceptors are working to show it every commit.
+func (v *View) CanElect(s *Shard) bool {
+	if len(s.Members) == 0 || s.Members[0].Has == Nothing || !v.Node(s.Home()).Working() {
+		return false
+	}
+	for _, e := range s.Past {
+		doubtful := 0
+		for _, a := range e.Acceptors {
+			if a.Restarted && v.Node(a.Node).Working() {
+				doubtful = 1
+			}
+		}
+		if v.silent(e)+doubtful >= e.Quorum {
+			return false
+		}
+	}
+	return true
+}
+
+func (v *View) silent(e Epoch) (n int) {
+	for _, a := range e.Acceptors {
+		if !v.Node(a.Node).Working() {
+			n++
+		}
+	}
+	return n
 }

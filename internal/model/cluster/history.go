@@ -24,5 +24,18 @@ func (v *View) RestoredSince(number uint64) bool {
 	return false
 }
 
-// Comparing reports whether the shard's members are comparing their disks.
-func (s *Shard) Comparing() bool { return s.Mode == Compare || s.Mode == Force }
+// Comparing reports whether the shard has yet to go on from disks that may be old: a quorum has restarted, or an operator has accepted a loss.
+func (s *Shard) Comparing() bool {
+	for _, e := range s.Past {
+		restarted := 0
+		for _, a := range e.Acceptors {
+			if a.Restarted {
+				restarted++
+			}
+		}
+		if restarted >= e.Quorum {
+			return true
+		}
+	}
+	return s.Mode == Force
+}

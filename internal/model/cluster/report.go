@@ -1,19 +1,24 @@
 package cluster
 
-// ReportKind is what a shard's first member tells the control group.
+// ReportKind is what a shard's member tells the control group.
 type ReportKind uint8
 
 // The kinds of report.
 const (
-	// Verified: Node's disk has this epoch's start and is at level Has. The
-	// seat's Has becomes exactly that, and Restarted is cleared.
+	// Verified: Node has caught up with this epoch's leader, or is that leader, and its tables
+	// are at level Has. The seat's Has becomes exactly that, and Stale is cleared.
 	Verified ReportKind = iota
-	// Stalled: Node has kept a commit waiting too long, and should be replaced in this shard.
-	Stalled
-	// Newest ends Compare or Force: Node, a member or a former one, has the
-	// newest disk, at level Has. It becomes the trusted home in a new epoch.
+	// Started: a quorum of this epoch has the whole log, so no past epoch need be asked again.
+	Started
+	// Resumed is Started, by a leader that went on after index End without a disk that may have had more.
+	Resumed
+	// Needed: commits wait for a second holder, so Node, which is away, is not to be waited for.
+	Needed
+	// Diverged: Node has commits that the shard has gone on without. That is a loss, as after Force.
+	Diverged
+	// Newest ends Force: Node, a member or a former one, has the newest disk, at level Has. It becomes the home in a new epoch.
 	Newest
-	// Lost: comparing cannot end without a missing machine or an operator's word.
+	// Lost: no leader can be elected without a missing machine or an operator's word.
 	Lost
 )
 
@@ -24,5 +29,5 @@ type Report struct {
 	Epoch uint64     `proto:"3"`
 	Node  NodeID     `proto:"4"`
 	Has   Level      `proto:"5"`
-	End   uint64     `proto:"9"` // for Newest: the last index of Node's log
+	End   uint64     `proto:"9"`
 }

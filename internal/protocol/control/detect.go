@@ -24,7 +24,6 @@ type peer struct {
 	silent, stuck bool          // the leader has given up on it, for either cause
 
 	leaving   bool
-	accusedAt time.Duration // when it last had another node replaced
 	drainedAt time.Duration // while it is leaving: since when it has had no seat that can move, or 0
 }
 
@@ -34,9 +33,6 @@ type joiner struct {
 	at      time.Duration
 	drafted bool
 }
-
-// stall is one node's complaint about another.
-type stall struct{ first, last time.Duration }
 
 // wants is the state that the node should be in.
 func (p *peer) wants(now time.Duration) cluster.NodeState {
@@ -152,7 +148,6 @@ func (l *leader) excuse(gap time.Duration) {
 	for id, heard := range l.voterHeard {
 		l.voterHeard[id] = min(l.now, heard+gap)
 	}
-	clear(l.stalls)
 }
 
 func (l *leader) onStatus(s status) {
@@ -213,41 +208,6 @@ func (l *leader) onReports(reports []cluster.Report) {
 		if !placement.Current(&l.state.View, r) || len(l.reports) >= 16*len(l.state.Shards) {
 			continue
 		}
-		if r.Kind != cluster.Stalled || l.upholds(l.state.Shards[r.Shard].Home(), r.Node) {
-			l.reports, l.changed = append(l.reports, r), true
-		}
+		l.reports, l.changed = append(l.reports, r), true
 	}
-}
-
-// upholds decides on a Stalled report. Mostly one of the two nodes has failed,
-// and probing finds that. If both keep answering, it is the path between them.
-func (l *leader) upholds(reporter, accused cluster.NodeID) bool {
-	a, b := l.state.Node(reporter), l.state.Node(accused)
-	if !a.Working() || !b.Working() {
-		return false
-	}
-	if l.planner.Avoids(reporter, accused) {
-		return true
-	}
-	key := [2]cluster.NodeID{reporter, accused}
-	s := l.stalls[key]
-	if s == nil || l.now-s.last > stallInterval/2 {
-		s = &stall{first: l.now, last: l.now - retry}
-		l.stalls[key] = s
-	}
-	if l.now-s.last >= retry {
-		s.last = l.now
-		l.probe(reporter, probeTimeout)
-		l.probe(accused, probeTimeout)
-	}
-	p, q := l.peer(a), l.peer(b)
-	bothAnswer := min(p.answered, q.answered) >= s.first
-	if l.now-s.first < stallPersists || !bothAnswer || p.accusedAt != 0 && l.now-p.accusedAt < stallInterval {
-		return false
-	}
-	l.log.Warn("two nodes cannot work together, and are kept apart", "home", a.Name, "member", b.Name)
-	p.accusedAt, l.lastDeath, l.urgent = l.now, l.now, true
-	l.planner.Avoid(reporter, accused, l.Now(l.now))
-	delete(l.stalls, key)
-	return true
 }

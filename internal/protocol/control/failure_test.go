@@ -21,7 +21,10 @@ func (w *world) evicted(victim *machine, id cluster.NodeID) bool {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(w.newest.Shards, func(s cluster.Shard) bool { return s.Member(id) != nil || s.Mode != cluster.Normal })
+	return !slices.ContainsFunc(w.newest.Shards, func(s cluster.Shard) bool {
+		m := s.Member(id)
+		return m != nil && (!m.Away || s.Home() == id) || s.Mode != cluster.Normal
+	})
 }
 
 var faults = []struct {
@@ -199,7 +202,7 @@ func TestWipedFoundersDoNotFoundAgainAndRecoverGoesOn(t *testing.T) {
 			t.Fatal(err)
 		}
 		w.run(4 * time.Second)
-		if s := w.newest.Shards[0]; s.Mode != cluster.Compare || !s.Lost || s.Resets != 0 {
+		if s := w.newest.Shards[0]; !s.Comparing() || !s.Lost || s.Resets != 0 {
 			t.Fatalf("after the group's recovery: %+v", s)
 		}
 		if err := w.await(w.nodes[0].Recover); err != nil {
@@ -223,28 +226,6 @@ func TestALostMajorityThatReturnsJoinsTheRecoveredGroup(t *testing.T) {
 	w.heal()
 	w.settle()
 	w.run(11 * time.Second)
-	w.checkBalance()
-}
-
-func TestAPairThatCannotTalkIsKeptApart(t *testing.T) {
-	w := running(t, 6, 5, 32)
-	shard := slices.IndexFunc(w.newest.Shards, func(s cluster.Shard) bool {
-		return s.Home() != w.leader().Self() && s.Members[1].Node != w.leader().Self()
-	})
-	s := w.newest.Shards[shard]
-	home, accused := w.process(w.newest, s.Home()), s.Members[1].Node
-	complain := func() {
-		home.Report(cluster.Report{Kind: cluster.Stalled, Shard: shard, Epoch: s.Epoch, Node: accused})
-	}
-	complain()
-	if w.run(3 * time.Second); w.newest.Shards[shard].Epoch != s.Epoch {
-		t.Fatal("one report replaced a member")
-	}
-	w.until("replacement", 700*ms, func() bool { complain(); return w.newest.Shards[shard].Member(accused) == nil })
-	if w.run(12 * time.Second); w.newest.Shards[shard].Member(accused) != nil || w.deaths != 0 || w.newest.UnderReplicated() != 0 {
-		t.Fatalf("%d deaths, and the shard is %+v", w.deaths, w.newest.Shards[shard])
-	}
-	w.run(5 * time.Second)
 	w.checkBalance()
 }
 

@@ -93,7 +93,7 @@ func readShard1(r *codec.Reader, index uint64) state.ChangedShard {
 	return state.ChangedShard{
 		Number: uint16(r.Below(cluster.MaxShards)),
 		Shard: cluster.Shard{
-			Epoch: index - r.Uint(), Mode: cluster.Mode(r.Byte()), Lost: r.Bool(),
+			Epoch: index - r.Uint(), Mode: readMode1(r), Lost: r.Bool(),
 			Members: codec.ReadList(r, readMember1), Former: codec.ReadList(r, readNodeID1),
 			Resets: r.Uint(), ResetAt: time.Duration(r.Uint()),
 		},
@@ -102,5 +102,14 @@ func readShard1(r *codec.Reader, index uint64) state.ChangedShard {
 
 func readMember1(r *codec.Reader) cluster.Member {
 	node, flags := readNodeID1(r), r.Byte()
-	return cluster.Member{Node: node, Wants: cluster.Level(flags & 3), Has: cluster.Level(flags >> 2 & 3), Restarted: flags>>4 != 0}
+	return cluster.Member{Node: node, Wants: cluster.Level(flags & 3), Has: cluster.Level(flags >> 2 & 3), Stale: flags>>4 != 0}
+}
+
+// readMode1 takes a shard that was comparing its disks for a normal one, whose members' restart makes it compare them again.
+func readMode1(r *codec.Reader) cluster.Mode {
+	const compare = 2
+	if mode := cluster.Mode(r.Byte()); mode != compare {
+		return mode
+	}
+	return cluster.Normal
 }

@@ -20,37 +20,27 @@ func (c *Control) History() uint64 { return uint64(len(c.state.Histories)) }
 
 // updateHistories takes the declared restores into a draft, and moves the shards that have ended a comparison to a new history.
 func (l *leader) updateHistories(old, next *cluster.View, now time.Duration) {
-	ends := map[int]uint64{}
-	for _, r := range l.reports {
-		if r.Kind == cluster.Newest && placement.Current(old, r) {
-			ends[r.Shard] = r.End
-		}
-	}
 	next.Histories = slices.Clone(next.Histories)
-	for i := range old.Shards {
-		if was, s := &old.Shards[i], &next.Shards[i]; goesOnFromDisk(was, s) {
-			if s.Resets == was.Resets && next.RestoredSince(s.History) {
-				placement.Reset(s, now)
-			}
-			l.enterHistory(next, s, ends[i], now)
+	for _, r := range l.reports {
+		if r.Kind != cluster.Newest && r.Kind != cluster.Started && r.Kind != cluster.Resumed || !placement.Current(old, r) {
+			continue
 		}
+		was, s := &old.Shards[r.Shard], &next.Shards[r.Shard]
+		if !was.Comparing() || s.Comparing() || s.History != was.History {
+			continue
+		}
+		if s.Resets == was.Resets && next.RestoredSince(s.History) {
+			placement.Reset(next, r.Shard, r.Node, now)
+		}
+		l.enterHistory(next, s, r.End, now)
 	}
 	for _, r := range l.requests {
 		if in := codec.NewReader(r.Data); r.Op == opRestored && !next.RestoredSince(in.Uint()) {
 			l.log.Warn("an operator has declared a restore: every shard marks the monitors that may have lost events")
 			l.beginHistory(next, cluster.History{At: now, Restored: true})
-			placement.Distrust(next)
+			placement.Restarted(next, func(cluster.NodeID) bool { return true })
 		}
 	}
-}
-
-// goesOnFromDisk reports whether a change has given a shard a home that only a comparison vouches for.
-func goesOnFromDisk(was, s *cluster.Shard) bool {
-	if !was.Comparing() || s.Mode != cluster.Normal {
-		return false
-	}
-	home := was.Member(s.Home())
-	return home == nil || !home.Trusted() || s.Resets != was.Resets
 }
 
 // enterHistory lets the shards that restart together share one history, which keeps cursors short.

@@ -67,8 +67,8 @@ func (k *checker) checkView(v *cluster.View) {
 		bad := func(what string) { k.t.Fatalf("view %d, shard %d %+v: %s", v.Index, i, s, what) }
 		var seats []byte
 		for j, m := range s.Members {
-			seats = fmt.Append(seats, m.Node, m.Wants, v.Node(m.Node).Incarnation, ";")
-			if m.Has > m.Wants || m.Wants == cluster.Nothing || s.Member(m.Node) != &s.Members[j] || slices.Contains(s.Former, m.Node) {
+			seats = fmt.Append(seats, m.Node, m.Wants, m.Away, v.Node(m.Node).Incarnation, ";")
+			if m.Has > m.Wants || s.Member(m.Node) != &s.Members[j] || slices.Contains(s.Former, m.Node) {
 				bad("impossible seat")
 			}
 		}
@@ -78,10 +78,8 @@ func (k *checker) checkView(v *cluster.View) {
 			bad("the epoch had the members " + first)
 		case len(s.Members) < 2:
 			bad("too few members")
-		case s.Members[0].Wants != cluster.States || len(s.Holders()) < 2:
-			bad("the first member and another must be holders")
-		case s.Mode == cluster.Normal && !s.Members[0].Trusted():
-			bad("the home is not trusted")
+		case !s.Members[0].Trusted() && slices.ContainsFunc(s.Members, func(m cluster.Member) bool { return m.Trusted() && !m.Away }):
+			bad("the home is not trusted, and another member is")
 		}
 		k.seats[key] = string(seats)
 	}
@@ -114,8 +112,8 @@ func (k *checker) checkStep(old, v *cluster.View) {
 				bad("a restarted member is trusted")
 			}
 		}
-		if was.Mode == cluster.Compare && s.Mode == cluster.Compare && s.Epoch == was.Epoch && len(s.Members) != len(was.Members) {
-			bad("a member went while disks were compared")
+		if s.Epoch != was.Epoch && was.Mode == cluster.Normal && s.Resets == was.Resets && len(was.Present().Acceptors) >= 2 && len(s.Past) == 0 {
+			bad("an epoch ended, and need not be sealed")
 		}
 	}
 }

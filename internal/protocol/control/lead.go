@@ -33,7 +33,6 @@ type leader struct {
 	peers      map[cluster.NodeID]*peer
 	joiners    []joiner
 
-	stalls    map[[2]cluster.NodeID]*stall
 	lastDeath time.Duration
 
 	reports  []cluster.Report
@@ -57,7 +56,7 @@ func (c *Control) becomeLeader() {
 	g, f := c.voter.group, &c.follower
 	l := &leader{
 		Control: c, term: g.Term(), group: g, elected: c.now, urgent: true, lastDeath: c.now - rebalanceHold,
-		voterHeard: map[uint64]time.Duration{}, peers: map[cluster.NodeID]*peer{}, stalls: map[[2]cluster.NodeID]*stall{},
+		voterHeard: map[uint64]time.Duration{}, peers: map[cluster.NodeID]*peer{},
 	}
 	c.leader = l
 	l.tickPeers()
@@ -157,12 +156,10 @@ func (l *leader) propose(mark consensus.Mark) {
 	if broken(old.Mark.Term, mark.Term) {
 		// Some node may have seen changes that this group has lost. None of their numbers may come again.
 		next.Index += (mark.Term/consensus.Era - old.Mark.Term/consensus.Era) * eraIndexes
-		for i := range next.Shards {
-			next.Shards[i].Epoch = next.Index
-		}
+		placement.Renew(&next.View)
 	}
 	for _, r := range l.reports {
-		l.planner.Apply(&next.View, r, now)
+		placement.Apply(&next.View, r, now)
 	}
 	l.updateNodes(next)
 	updateSettings(&old.View, &next.View)

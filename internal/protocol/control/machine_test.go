@@ -159,16 +159,23 @@ func (m *machine) serveShards() {
 			m.Report(cluster.Report{Kind: kind, Shard: i, Epoch: s.Epoch, Node: id, Has: has})
 		}
 		switch {
-		case s.Mode == cluster.Compare && w.noWinner:
-			report(cluster.Lost, 0, 0)
-		case s.Mode == cluster.Compare, s.Mode == cluster.Force:
+		case s.Mode == cluster.Force:
 			report(cluster.Newest, m.Self(), cluster.States)
+		case s.Comparing() && w.noWinner:
+			report(cluster.Lost, 0, 0)
 		default:
+			if len(s.Past) > 0 || s.Mode == cluster.Fresh {
+				report(cluster.Started, m.Self(), 0)
+			}
+			if s.Members[0].Has < cluster.States {
+				report(cluster.Verified, m.Self(), cluster.States)
+				continue
+			}
 			for _, seat := range s.Members {
 				peer := w.process(v, seat.Node)
 				inReach := peer != nil && !peer.paused && !w.cut[[2]*machine{m, peer}] && peer.seen.Shards[i].Epoch == s.Epoch
 				copied := w.now >= time.Duration(i+1)*w.copyEvery
-				if inReach && copied && (seat.Has != seat.Wants || seat.Restarted) {
+				if inReach && copied && (seat.Has != seat.Wants || seat.Stale) {
 					report(cluster.Verified, seat.Node, seat.Wants)
 				}
 			}

@@ -71,8 +71,11 @@ func (l *leader) retireNodes(next *state.State) {
 	}
 	seats, former := map[cluster.NodeID]int{}, map[cluster.NodeID]bool{}
 	for _, s := range next.Shards {
+		for _, id := range s.Acceptors() {
+			seats[id]++
+		}
 		for _, m := range s.Members {
-			seats[m.Node]++
+			former[m.Node] = true
 		}
 		for _, id := range s.Former {
 			former[id] = true

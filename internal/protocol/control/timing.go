@@ -19,8 +19,6 @@ const (
 	wariness        = 1500 * ms // added when many nodes are silent at once
 	restartGrace    = 2000 * ms // for other nodes to start too, when the leader itself has just started
 	steady          = 250 * ms  // of prompt answers bring a node back
-	stallPersists   = 500 * ms  // of Stalled reports about a node that answers, before it is replaced
-	stallInterval   = 2000 * ms // between replacements that one node can ask for
 )
 
 // A cluster of more than smallCluster nodes gets slow heartbeats, and its nodes watch each other in a ring.

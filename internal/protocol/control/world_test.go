@@ -142,8 +142,8 @@ func (w *world) well() bool {
 		}
 	}
 	for _, s := range w.newest.Shards {
-		if s.Mode != cluster.Normal || slices.ContainsFunc(s.Members, func(m cluster.Member) bool {
-			return m.Has != m.Wants || m.Restarted || w.process(w.newest, m.Node) == nil
+		if s.Mode != cluster.Normal || len(s.Past) > 0 || slices.ContainsFunc(s.Members, func(m cluster.Member) bool {
+			return m.Has != m.Wants || m.Stale || w.process(w.newest, m.Node) == nil
 		}) {
 			return false
 		}

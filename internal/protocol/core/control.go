@@ -21,7 +21,7 @@ func (e *controlEnv) Send(addr string, message []byte) {
 
 // Save implements control.Env.
 func (e *controlEnv) Save(state []byte) {
-	e.unsynced = append(e.unsynced, e.disk.save(peerproto.KindControlState, state))
+	e.unsynced = append(e.unsynced, e.disk.save(recordControlState, state))
 }
 
 // synced returns how many saves have now become durable.

@@ -110,7 +110,7 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 	c.control, err = control.New(control.Config{
 		Name: cfg.Name, Addr: cfg.Addr, Seeds: cfg.Seeds, Holds: cfg.Holds, Shards: cfg.Shards, Rand: cfg.Rand, Log: cfg.Log,
 		Timeouts: cfg.Timeouts, NotBefore: c.disk.savedClock(),
-	}, c.saver, c.disk.saved(peerproto.KindControlState), now)
+	}, c.saver, c.disk.saved(recordControlState), now)
 	if err == nil && cfg.Restored != nil {
 		c.restore = &restore{history: c.control.History(), declared: cfg.Restored}
 	}
@@ -184,7 +184,7 @@ func (c *Core) receiveData(r *codec.Reader) error {
 	case header.Cluster != c.env.View.Cluster || header.To != c.env.Self():
 		return ErrStranger
 	}
-	defer c.shards.CommitAgreed()
+	defer c.shards.Settle()
 	for r.Len() > 0 {
 		messages := c.messages[:0]
 		for r.Len() > 0 && len(messages) < cap(messages) {
@@ -193,7 +193,7 @@ func (c *Core) receiveData(r *codec.Reader) error {
 				return codec.ErrMalformed
 			}
 		}
-		c.shards.Warm(messages)
+		c.shards.Prefetch(messages)
 		c.host.Warm(messages)
 		for _, message := range messages {
 			if err := c.receiveMessage(header.From, message); err != nil {
@@ -205,16 +205,23 @@ func (c *Core) receiveData(r *codec.Reader) error {
 }
 
 // Flush ends a turn: it sends what the turn produced, and wakes those who were answered.
-// Before any of that it calls startSync, since the turn's journal is then complete, unless all of that may wait.
+// Before any of that it calls startSync, since the turn's journal is then complete.
 func (c *Core) Flush(startSync func()) {
 	c.noticeView()
 	c.shards.ResumeFetched()
 	c.calls.Start()
 	for more := true; more; {
+		if c.env.TakeRedirected() {
+			c.host.LeadersChanged()
+			c.calls.LeadersChanged()
+		}
 		c.host.Start()
-		more = c.env.Out.TakeOwn(func(frame []byte) { _ = c.Receive(frame) })
+		if more = c.receiveOwn(); !more {
+			c.shards.Flush()
+			more = c.receiveOwn()
+		}
 	}
-	c.shards.EndTurn(c.disk.takeCount(), startSync)
+	startSync()
 	c.env.Out.Drain(func(to cluster.NodeID, frame []byte) {
 		if node := c.env.View.Node(to); node != nil {
 			c.send(node.Addr, frame)
@@ -224,6 +231,17 @@ func (c *Core) Flush(startSync func()) {
 	c.calls.Flush()
 	c.noticeRules()
 }
+
+// receiveOwn handles the messages that the node has sent to itself, and reports whether there were any.
+func (c *Core) receiveOwn() bool {
+	return c.env.Out.TakeOwn(func(frame []byte) { _ = c.Receive(frame) })
+}
+
+// Idle is how long the node may wait for an input, besides ticks, before it needs another Flush.
+func (c *Core) Idle() time.Duration { return min(c.host.Due(), c.shards.Due()) - c.env.Now }
+
+// Campaign makes this node try to lead a shard, if it may. That is safe at any time.
+func (c *Core) Campaign(shard int) { c.shards.Campaign(shard) }
 
 func (c *Core) noticeView() {
 	view := c.control.View()
@@ -235,7 +253,7 @@ func (c *Core) noticeView() {
 	c.Advance(c.now)
 	c.shards.ViewChanged()
 	c.host.ViewChanged()
-	c.calls.ViewChanged()
+	c.calls.LeadersChanged()
 }
 
 // Pace is the least time that should pass between the turns of a busy node.

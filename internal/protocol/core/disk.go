@@ -21,13 +21,18 @@ const (
 	probeClock = 100 * time.Millisecond
 )
 
+// The kinds of the records that hold the node's own values. Their numbers are stored.
+const (
+	recordControlState = 39
+	recordClock        = 40
+)
+
 // nodeDisk keeps the node's own values, and notices when the journal stops making progress.
 type nodeDisk struct {
 	disk.Disk
 	now             *time.Duration
 	written, synced disk.Position
 	waitingSince    time.Duration
-	counted         disk.Position
 
 	clock   time.Duration // as last saved
 	clockAt disk.Position
@@ -42,20 +47,13 @@ func (d *nodeDisk) Journal(record []byte) disk.Position {
 	return d.written
 }
 
-// takeCount returns how many records were journaled since it was last called.
-func (d *nodeDisk) takeCount() int {
-	count := d.written - d.counted
-	d.counted = d.written
-	return int(count)
-}
-
 func (d *nodeDisk) noteSynced(through disk.Position) { d.synced, d.waitingSince = through, *d.now }
 
 func (d *nodeDisk) stalled() bool {
 	return d.written > d.synced && *d.now-d.waitingSince >= stalledAfter
 }
 
-func (d *nodeDisk) save(kind peerproto.Kind, value []byte) disk.Position {
+func (d *nodeDisk) save(kind byte, value []byte) disk.Position {
 	record := append([]byte{kind}, value...)
 	d.keep(record)
 	return d.Journal(record)
@@ -64,18 +62,18 @@ func (d *nodeDisk) save(kind peerproto.Kind, value []byte) disk.Position {
 // keep puts a record that save made in the tables.
 func (d *nodeDisk) keep(record []byte) { d.Put(ownSpace, string(record[:1]), record[1:]) }
 
-func (d *nodeDisk) saved(kind peerproto.Kind) []byte {
+func (d *nodeDisk) saved(kind byte) []byte {
 	return bytes.Clone(d.Get(ownSpace, string([]byte{kind})))
 }
 
 // saveClock keeps a power cut from turning cluster time back, which would put off every deadline.
 func (d *nodeDisk) saveClock(now time.Duration, probe bool) {
 	if age := now - d.clock; age >= idleClock || age >= busyClock && d.written > d.clockAt || probe && age >= probeClock && d.written == d.synced {
-		d.clock, d.clockAt = now, d.save(peerproto.KindClock, peerproto.AppendTime(nil, now))
+		d.clock, d.clockAt = now, d.save(recordClock, peerproto.AppendTime(nil, now))
 	}
 }
 
 func (d *nodeDisk) savedClock() time.Duration {
-	r := codec.NewReader(d.saved(peerproto.KindClock))
+	r := codec.NewReader(d.saved(recordClock))
 	return peerproto.ReadTime(&r)
 }

@@ -3,6 +3,7 @@ package core
 import (
 	"fmt"
 
+	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/peerproto"
 )
@@ -12,11 +13,17 @@ func (c *Core) receiveMessage(from cluster.NodeID, message []byte) error {
 	switch message[0] {
 	case peerproto.KindSummon, peerproto.KindCommit, peerproto.KindAskPieces,
 		peerproto.KindLookup, peerproto.KindFence, peerproto.KindRead, peerproto.KindSurvey,
-		peerproto.KindAppend, peerproto.KindAck, peerproto.KindCopy, peerproto.KindCopied,
+		peerproto.KindReplication, peerproto.KindAppeal, peerproto.KindWatching, peerproto.KindChunk, peerproto.KindCopied,
 		peerproto.KindProbe, peerproto.KindPosition, peerproto.KindFetch, peerproto.KindStates:
 		return c.shards.Receive(from, message)
-	case peerproto.KindBundle, peerproto.KindBundleAck:
-		return c.shards.ReceiveBundled(from, message)
+	case peerproto.KindRedirect:
+		var m peerproto.Redirect
+		r := codec.NewReader(message[1:])
+		m.Read(&r)
+		if r.Err() == nil {
+			c.env.Redirected(&m)
+		}
+		return r.Err()
 	case peerproto.KindHurry:
 		c.shards.Hurry()
 		return nil
@@ -30,7 +37,7 @@ func (c *Core) receiveMessage(from cluster.NodeID, message []byte) error {
 
 // replay hands a journal record to the part of the node that wrote it. The shards refuse any kind that is not theirs.
 func (c *Core) replay(record []byte) error {
-	if len(record) > 0 && (record[0] == peerproto.KindControlState || record[0] == peerproto.KindClock) {
+	if len(record) > 0 && (record[0] == recordControlState || record[0] == recordClock) {
 		c.disk.keep(record)
 		return nil
 	}

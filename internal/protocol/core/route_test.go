@@ -7,13 +7,14 @@ import (
 	"testing"
 
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replica"
 	"rove.example/rove/internal/storage/store"
 )
 
 func TestUnknownMessagesAreRefusedAndCounted(t *testing.T) {
 	c := newTrio(t)
 	from, to := c.nodes[0].Peek(), c.nodes[1].Enter()
-	kinds := []peerproto.Kind{0, 31, 200, peerproto.KindDrop, peerproto.KindClock}
+	kinds := []peerproto.Kind{0, 31, 200, replica.RecordTag, recordClock}
 	for _, kind := range kinds {
 		from.env.Out.Send(to.env.Self(), []byte{kind, 0, 0})
 		from.send = func(_ string, frame []byte) {

@@ -32,6 +32,9 @@ func Describe(c *peerproto.Commit, m *monitor.Monitor) {
 	if s.Marked {
 		c.Flags |= peerproto.Marked
 	}
+	if m.HasPieces() {
+		c.Flags |= peerproto.Pieced
+	}
 	state, keep := m.State()
 	c.Keep, c.Data = keep, state[keep:]
 	first, made := m.NewPieces()

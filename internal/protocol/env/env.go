@@ -47,8 +47,7 @@ type Env struct {
 
 	shipments []shipment
 
-	studied *cluster.View // from which leaders comes
-	leaders []Leader
+	leaders leaders
 
 	compiled map[uint64]*compiledRules
 	verdicts map[request.RuleOutcome]*uint64
@@ -56,36 +55,6 @@ type Env struct {
 
 // Self is this node.
 func (e *Env) Self() cluster.NodeID { return e.Out.Self }
-
-// Leader is a shard's first member in an epoch, with what else of the view every commit needs.
-type Leader struct {
-	Epoch    uint64
-	Home     cluster.NodeID
-	Normal   bool // the shard's mode
-	WasReset bool
-}
-
-// Leaders has them by shard. Every message needs one, and here they lie close together.
-func (e *Env) Leaders() []Leader {
-	if e.studied != e.View {
-		e.study()
-	}
-	return e.leaders
-}
-
-func (e *Env) study() {
-	e.studied, e.leaders = e.View, e.leaders[:0]
-	for i := range e.View.Shards {
-		s := &e.View.Shards[i]
-		e.leaders = append(e.leaders, Leader{s.Epoch, s.Home(), s.Mode == cluster.Normal, s.Resets > 0})
-	}
-}
-
-// Route returns a shard's home, and the route for a message to it.
-func (e *Env) Route(shard int) (cluster.NodeID, peerproto.Route) {
-	l := e.Leaders()[shard]
-	return l.Home, peerproto.Route{Shard: shard, Epoch: l.Epoch}
-}
 
 // NewVersion draws the name of a commit, or of a call. It is never 0.
 func (e *Env) NewVersion() uint64 { return e.Rand.Uint64() | 1 }

@@ -146,7 +146,9 @@ func (h *Host) load(s *stay) *monitor.Monitor {
 	}
 	if err := m.Load(entity, key, s.state()); err != nil {
 		h.env.Log.Error("a monitor arrived unreadable", "entity", entity.Name, "key", key, "error", err)
-		h.giveUp(s)
+		s.outdate()
+		s.version, s.loaded, s.phase, s.sentAt = 0, nil, summoning, h.env.Now
+		h.summonHome(s, peerproto.Summon{Key: s.key(), Host: h.env.Self(), Unreadable: true})
 		return nil
 	}
 	return m

@@ -20,8 +20,9 @@ func (h *Host) start(s *stay) {
 	case s.version == 0 && lastHost == 0 && first.Seq == 1 && len(first.After) == 0:
 		s.rules = h.env.NewestRules()
 		h.fold(s)
-	case lastHost != h.env.Self() && h.env.View.Node(lastHost).Working():
-		s.phase, s.sentAt = calling, h.env.Now
+	case h.mayCall(lastHost):
+		s.phase, s.sentAt, s.sentTo = calling, h.env.Now, lastHost
+		h.lateness.sent(h.env.Now)
 		summon := h.summons(s)
 		h.env.Out.Send(lastHost, summon.AppendCall(h.env.Out.Scratch()))
 	default:
@@ -41,7 +42,8 @@ func (h *Host) summons(s *stay) peerproto.Summon {
 // A long search also asks for a turn, whose grant shows whether its state is still the latest.
 func (h *Host) sendHome(s *stay) {
 	home, route := h.env.Route(s.shard)
-	s.sentAt, s.epoch = h.env.Now, route.Epoch
+	s.sentAt, s.sentTo, s.serial = h.env.Now, home, h.env.Leaders()[s.shard].Serial
+	h.lateness.sent(h.env.Now)
 	switch s.phase {
 	case committing:
 		c := &s.commit
@@ -143,7 +145,7 @@ func (h *Host) granted(g *peerproto.Grant) {
 	h.fold(s)
 }
 
-// done ends a hop: the commit is on every member's disk, so its events are acknowledged.
+// done ends a hop: the commit is on a quorum's disks, so its events are acknowledged.
 func (h *Host) done(d *peerproto.Done) {
 	if stayID(d.Ticket) >= h.stays.places() {
 		return
@@ -157,6 +159,7 @@ func (h *Host) done(d *peerproto.Done) {
 		h.count(s, d.LastHost)
 		s.leaveWindow()
 		if !s.commit.Patient {
+			h.lateness.answered(h.env.Now - s.committedAt)
 			h.pace.answered(h.env.Now-s.committedAt, len(h.env.View.Nodes))
 			h.window.answered(s.committedAt, h.env.Now, h.line.waiting())
 		}

@@ -15,6 +15,7 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replication"
 )
 
 const (
@@ -22,8 +23,8 @@ const (
 	giveUpAfter = 3500 * time.Millisecond
 	// resendAfter is how long a home may take to answer, while commits are quick.
 	resendAfter = 400 * time.Millisecond
-	// callTimeout is the same for a last host, after which the home is asked instead.
-	callTimeout = 40 * time.Millisecond
+	// youngVisit is the age up to which a tick passes a visit over.
+	youngVisit = 40 * time.Millisecond
 )
 
 // Host is a node's visiting monitors. It is a state machine without I/O.
@@ -35,6 +36,7 @@ type Host struct {
 
 	window    window
 	pace      pace
+	lateness  lateness
 	silences  silences
 	mayUnpark bool
 	line      line
@@ -50,7 +52,7 @@ type Host struct {
 // New returns a host with no monitors.
 func New(env *env.Env) *Host {
 	env.Stats.HopsFrom = map[cluster.NodeID]uint64{}
-	return &Host{env: env, window: newWindow()}
+	return &Host{env: env, window: newWindow(), lateness: lateness{due: replication.Never, avoided: map[cluster.NodeID]time.Duration{}}}
 }
 
 type batch struct {
@@ -173,7 +175,7 @@ func (h *Host) Tick() {
 	now := h.env.Now
 	h.window.tick(now, h.line.waiting(), h.pace.delay())
 	for _, b := range slices.Backward(h.stays.busy) {
-		if now-b.since < callTimeout {
+		if now-b.since < youngVisit {
 			continue
 		}
 		s := b.stay
@@ -190,7 +192,7 @@ func (h *Host) Tick() {
 			h.giveUp(s)
 		case s.phase == parked && h.serving(s.shard) && !h.tooLate(s):
 			h.trySilent(s)
-		case s.phase > parked && now-s.sentAt >= h.patience(s.phase):
+		case s.phase > calling && now-s.sentAt >= h.patience(s.phase):
 			h.sendHome(s)
 		}
 	}
@@ -202,22 +204,26 @@ func (h *Host) Tick() {
 // patience is how long a visit waits before it sends to the home again. To repeat what is only slow would feed an overload.
 func (h *Host) patience(p phase) time.Duration {
 	switch p {
-	case calling:
-		return callTimeout + 2*h.window.lag
 	case fetching, queued, searching: // each message keeps the fold's turn open
 		return resendAfter
 	}
 	return resendAfter + 3*h.window.lag
 }
 
-// ViewChanged repeats at once what was sent to a shard that has since changed.
+// ViewChanged takes up a new view.
 func (h *Host) ViewChanged() {
 	h.window.fit(h.env.View, h.env.Now)
-	h.silences.fit(h.env.View)
 	maps.DeleteFunc(h.env.Stats.HopsFrom, func(id cluster.NodeID, _ uint64) bool { return h.env.View.Node(id) == nil })
+	maps.DeleteFunc(h.lateness.avoided, func(_ cluster.NodeID, until time.Duration) bool { return until < h.env.Now })
+	h.LeadersChanged()
+}
+
+// LeadersChanged repeats at once what was sent to a leader that has since been replaced.
+func (h *Host) LeadersChanged() {
+	h.silences.fit(h.env.Leaders())
 	h.mayUnpark = true
 	for _, b := range h.stays.busy {
-		if s := b.stay; s.phase > calling && (s.phase == lackingRules || s.epoch != h.env.View.Shards[s.shard].Epoch) {
+		if s := b.stay; s.phase > calling && (s.phase == lackingRules || s.serial != h.env.Leaders()[s.shard].Serial) {
 			s.committedAt = h.env.Now // its wait so far says nothing of the load
 			h.sendHome(s)
 		}

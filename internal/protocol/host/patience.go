@@ -49,7 +49,8 @@ func (h *Host) Hurry() {
 // hurry tells the home if someone has begun to wait for a patient commit.
 func (h *Host) hurry(s *stay) {
 	if s.phase == committing && s.commit.Patient && s.awaited() {
-		s.commit.Patient, s.committedAt = false, h.env.Now // its wait so far says nothing of the load
+		s.commit.Patient, s.committedAt, s.sentAt = false, h.env.Now, h.env.Now // its wait so far says nothing of the load
+		h.lateness.sent(h.env.Now)
 		home, _ := h.env.Route(s.shard)
 		h.env.Out.Send(home, []byte{peerproto.KindHurry})
 	}

@@ -3,12 +3,12 @@ package host
 import (
 	"time"
 
-	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/env"
 )
 
-// silence is what a shard has left unanswered in its present epoch.
+// silence is what a shard has left unanswered under its present leader.
 type silence struct {
-	epoch  uint64
+	serial uint32
 	owes   bool
 	parked bool // a visit waits for its next answer
 	// The first and the last visit since the shard's last answer started at these times.
@@ -18,14 +18,14 @@ type silence struct {
 // silences has them by shard.
 type silences []silence
 
-// fit gives each shard a fresh start with each epoch.
-func (s *silences) fit(view *cluster.View) {
-	if len(*s) != len(view.Shards) {
-		*s = make(silences, len(view.Shards))
+// fit gives each shard a fresh start with each leader.
+func (s *silences) fit(leaders []env.Leader) {
+	if len(*s) != len(leaders) {
+		*s = make(silences, len(leaders))
 	}
-	for i := range view.Shards {
-		if epoch := view.Shards[i].Epoch; (*s)[i].epoch != epoch {
-			(*s)[i] = silence{epoch: epoch}
+	for i, l := range leaders {
+		if (*s)[i].serial != l.Serial {
+			(*s)[i] = silence{serial: l.Serial}
 		}
 	}
 }

@@ -93,7 +93,7 @@ func workFor(h *Host, pauses int64) {
 	for _, f := range h.slow.running {
 		f.pauses.Add(pauses)
 	}
-	h.env.Now += callTimeout
+	h.env.Now += youngVisit
 	h.Tick()
 }
 

@@ -33,6 +33,7 @@ func (l *line) compact() {
 
 // Start sets off the monitors that have events waiting and nothing in flight, as far as the window allows.
 func (h *Host) Start() {
+	h.noticeLate()
 	if h.mayUnpark {
 		h.unpark()
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
@@ -27,7 +28,8 @@ const (
 type visit struct {
 	phase  phase
 	shard  int
-	epoch  uint64 // in which the last message was sent
+	sentTo cluster.NodeID
+	serial uint32 // of the shard's leader, when the last message was sent
 	sentAt time.Duration
 	events []waiting
 	folded int               // this many of them are in the commit

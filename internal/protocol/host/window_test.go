@@ -177,7 +177,7 @@ func TestKeysOfAShardThatIsNotServingNeedNoPlace(t *testing.T) {
 		view.Shards = slices.Clone(view.Shards)
 		view.Shards[0].Mode, h.env.View = mode, &view
 	}
-	setMode(cluster.Compare)
+	setMode(cluster.Force)
 	if sink := h.submit(10 * firstWindow); sink.startedAfter == nil || h.window.used > 0 {
 		t.Errorf("they hold %d places, or their sender's turn", h.window.used)
 	}

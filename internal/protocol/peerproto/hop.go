@@ -39,6 +39,8 @@ type Summon struct {
 	Host cluster.NodeID
 	Have Prefix
 	Hold bool // the host has the monitor, and only asks that its turn last until it commits
+	// Unreadable says that the host could not decode the state that it was given.
+	Unreadable bool
 
 	// Optional:
 	Turn   bool // the host wants a turn, even if no other host is waiting
@@ -53,6 +55,7 @@ func (m *Summon) AppendCall(b []byte) []byte { return m.fields(append(b, KindCal
 
 func (m *Summon) fields(b []byte) []byte {
 	b = codec.Bool(m.Have.append(codec.Uint(codec.Bytes(b, m.Key), m.Host)), m.Hold)
+	b = codec.Bool(b, m.Unreadable)
 	if m.Turn || m.Errand != nil {
 		b = codec.Bool(b, m.Turn)
 	}
@@ -64,7 +67,7 @@ func (m *Summon) fields(b []byte) []byte {
 
 // Read decodes the fields.
 func (m *Summon) Read(r *codec.Reader) {
-	m.Key, m.Host, m.Have, m.Hold = r.View(), readNode(r), readPrefix(r), r.Bool()
+	m.Key, m.Host, m.Have, m.Hold, m.Unreadable = r.View(), readNode(r), readPrefix(r), r.Bool(), r.Bool()
 	if m.Turn = r.Len() > 0 && r.Bool(); r.Len() > 0 {
 		m.Errand = readErrand(r)
 	}
@@ -122,6 +125,7 @@ const (
 	Marked        // it has its "*" verdict
 	Reborn        // it lost a state, so it may not know all of its own verdicts
 	Expired       // an earlier monitor of its key has expired, so its home publishes none of its verdicts
+	Pieced        // its state names pieces
 )
 
 // Commit asks the home to replace version Base of a monitor with Version. A
@@ -191,7 +195,7 @@ func (m *Commit) Read(r *codec.Reader) {
 	}
 }
 
-// Done says that a commit, or an errand, is on the disks of all the shard's members.
+// Done says that a commit, or an errand, is committed, and that two machines can each rebuild its state.
 type Done struct {
 	Ticket   uint32
 	Version  uint64

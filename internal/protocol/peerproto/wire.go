@@ -1,9 +1,7 @@
 // Package peerproto defines the messages that nodes exchange about monitors and shards.
 //
 // A message is a Kind byte and its fields. A frame is a header and messages,
-// each behind its length. Decoded messages alias the frame. Append, Copy,
-// States, Assume and Drop are also the journal's records, so a change to them
-// changes the disk format.
+// each behind its length. Decoded messages alias the frame. No message is stored.
 //
 // A node refuses and counts an unknown kind, but ignores what follows the fields that it knows. So the fields
 // that are called optional come last, and are left out when empty.
@@ -31,41 +29,48 @@ type Kind = byte
 const (
 	KindSummon Kind = 1 + iota
 	KindCommit
-	KindAppend
-	KindAck
-	KindCopy
-	KindCopied
-	KindProbe
-	KindPosition
-	KindFetch
-	KindStates
+	KindAskPieces
 	KindLookup
 	KindFence
 	KindRead
-	KindAssume // journal only
-	KindDrop   // journal only
-	KindAskPieces
 	KindSurvey
+	KindAppeal // has no other fields: the sender has waited too long for the shard's leader
+	KindChunk
+	KindCopied
+	KindProbe // has no other fields
+	KindPosition
+	KindFetch
+	KindStates
 )
 
-// The kinds that go to a host, to a reader, only to the journal, and to several shards.
+// The kinds that go to a host, to a reader, and to all of a node's shards.
 const (
 	KindCall Kind = 32 + iota
 	KindGrant
 	KindMoved
 	KindDone
+	KindPieces
 	KindFound
 	KindFenced
 	KindPage
-	KindControlState
-	KindClock
 	KindRelay
-	KindBundle // see replica.Bundle
-	KindBundleAck
-	KindHurry // has no fields: a home's patient commits are awaited after all
-	KindPieces
 	KindSurveyed
+	KindRedirect
+	KindWatching
+	KindHurry // has no fields: a leader's patient commits are awaited after all
 )
+
+// KindReplication begins the messages of package replication, and its records too, so the number is stored.
+const KindReplication Kind = 65
+
+// MonitorOf returns the monitor that a summons or a commit is about.
+func MonitorOf(message []byte) (shard int, key string, ok bool) {
+	if message[0] != KindSummon && message[0] != KindCommit {
+		return 0, "", false
+	}
+	r := codec.NewReader(message[1:])
+	return ReadRoute(&r).Shard, r.View(), r.Err() == nil
+}
 
 // Route names a shard, and the epoch in which the sender believes it to be.
 type Route struct {
@@ -73,7 +78,7 @@ type Route struct {
 	Epoch uint64
 }
 
-// Append starts a message of this kind. Probe and Drop have no other fields.
+// Append starts a message of this kind.
 func (t Route) Append(b []byte, kind Kind) []byte {
 	return codec.Uint(codec.Uint(append(b, kind), t.Shard), t.Epoch)
 }

@@ -80,8 +80,8 @@ func (c *Calls) Receive(message []byte) error {
 	return r.Err()
 }
 
-// ViewChanged makes the next tick repeat the questions whose home may have changed.
-func (c *Calls) ViewChanged() {
+// LeadersChanged repeats the questions whose leader may have, by the next tick.
+func (c *Calls) LeadersChanged() {
 	for _, f := range c.fences {
 		f.sendAt = min(f.sendAt, c.env.Now+resendAfter/8)
 	}
@@ -89,7 +89,7 @@ func (c *Calls) ViewChanged() {
 		l.sendAt = 0
 	}
 	for _, f := range c.feeds {
-		f.viewChanged()
+		f.leadersChanged()
 	}
 }
 

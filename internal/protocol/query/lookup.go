@@ -66,7 +66,7 @@ func (c *Calls) found(m *peerproto.Found) {
 	for _, member := range c.env.View.Shards[c.env.View.ShardOf(l.name)].Members {
 		if member.Wants == cluster.States {
 			answer.Holders = append(answer.Holders, member.Node)
-		} else {
+		} else if member.Wants == cluster.Keys {
 			answer.Witnesses = append(answer.Witnesses, member.Node)
 		}
 	}

@@ -22,12 +22,12 @@ const (
 
 // read is a question for a page, with its repeats.
 type read struct {
-	after uint64
-	limit int
-	epoch uint64
-	via   cluster.NodeID
-	began time.Duration
-	claim claim
+	after  uint64
+	limit  int
+	serial uint32 // of the shard's leader
+	via    cluster.NodeID
+	began  time.Duration
+	claim  claim
 }
 
 // askWhatIsDue begins and renews the following of shards, and repeats the reads that have no answer.
@@ -41,7 +41,7 @@ func (f *Feed) askWhatIsDue() {
 		if due := now >= s.askAt || s.read.via != f.via(i); !due || s.stage == behind {
 			continue
 		}
-		if _, route := f.calls.env.Route(i); route.Epoch != s.read.epoch || now-s.read.began >= giveUpAfter {
+		if f.calls.env.Leaders()[i].Serial != s.read.serial || now-s.read.began >= giveUpAfter {
 			f.window.release(&s.read.claim) // its page is not likely to come
 		}
 		switch {
@@ -49,6 +49,9 @@ func (f *Feed) askWhatIsDue() {
 		case s.stage == resting:
 			f.ask(i, smallPage)
 		default:
+			if f.calls.env.Leaders()[i].Serial == s.read.serial {
+				f.calls.env.Appeal(i, resendAfter)
+			}
 			f.send(i, smallPage) // a page that is only slow should not come twice
 		}
 	}
@@ -79,7 +82,7 @@ func (f *Feed) send(shard, limit int) {
 	m := peerproto.Read{ID: f.id, Limit: limit, Follow: f.Follow, Via: f.via(shard)}
 	m.Bookmark = peerproto.Bookmark{History: s.history, After: s.after, Outcomes: f.Outcomes, Since: f.since}
 	env.Out.Send(home, m.Append(env.Out.Scratch(), route))
-	s.read.after, s.read.epoch, s.read.via, s.known = s.after, route.Epoch, m.Via, 0
+	s.read.after, s.read.serial, s.read.via, s.known = s.after, env.Leaders()[shard].Serial, m.Via, 0
 	s.askAt = env.Now + min(max(resendAfter, env.Now-s.read.began), longestResend)
 }
 
@@ -93,7 +96,7 @@ func (f *Feed) answered(s *feedShard, p *peerproto.Page) {
 	} else if p.Through == p.After { // the home says that it is far behind
 		s.read.limit = largePage
 	}
-	if home, route := env.Route(p.Shard); f.Follow && route.Epoch == s.read.epoch {
+	if leader := env.Leaders()[p.Shard]; f.Follow && leader.Serial == s.read.serial {
 		// A home's shards are renewed together, in one frame, and different homes at different times.
 		const scatter = 0x9e3779b97f4a7c15
 		period := renewEvery
@@ -101,12 +104,12 @@ func (f *Feed) answered(s *feedShard, p *peerproto.Page) {
 			period /= 2
 		}
 		earliest := env.Now + period/2
-		s.askAt = earliest + period - time.Duration((uint64(earliest)+(f.id+uint64(home))*scatter>>1)%uint64(period))
+		s.askAt = earliest + period - time.Duration((uint64(earliest)+(f.id+uint64(leader.Node))*scatter>>1)%uint64(period))
 	}
 }
 
-// viewChanged makes the next tick ask the shards whose home may have changed.
-func (f *Feed) viewChanged() {
+// leadersChanged asks the shards whose leader has.
+func (f *Feed) leadersChanged() {
 	histories := f.calls.env.View.Histories
 	if n := len(f.histories); n > len(histories) || n > 0 && f.histories[n-1].ID != histories[n-1].ID {
 		f.end(request.ErrUnavailable) // the control group has lost changes, so the cursor must be opened afresh
@@ -114,8 +117,9 @@ func (f *Feed) viewChanged() {
 	}
 	f.histories = histories
 	for i := range f.shards {
-		if s := &f.shards[i]; s.read.epoch != f.calls.env.View.Shards[i].Epoch {
+		if s := &f.shards[i]; s.read.serial != f.calls.env.Leaders()[i].Serial {
 			s.askAt = 0
 		}
 	}
+	f.tick()
 }

@@ -19,9 +19,9 @@ const (
 // AmongPieces reports whether a copy that has come to cursor goes on with a piece.
 func AmongPieces(cursor string) bool { return strings.HasPrefix(cursor, monitorsLetter+firstPiece) }
 
-// ReadCopy returns about limit bytes of the tables, for a member that has come to cursor.
-func (r *Replica) ReadCopy(cursor string, has, wants cluster.Level, limit int) peerproto.Copy {
-	m := peerproto.Copy{At: r.Applied, From: cursor, LastVerdict: r.LastVerdict, Purged: r.Purged}
+// ReadChunk returns about limit bytes of the tables, for a member that has come to cursor.
+func (r *Replica) ReadChunk(cursor string, has, wants cluster.Level, limit int) peerproto.Chunk {
+	m := peerproto.Chunk{At: r.Applied(), From: cursor, LastVerdict: r.LastVerdict, Purged: r.Purged}
 	skipped := 0 // the bytes that were read and are not sent
 	scan := func(letter string, space disk.Space) {
 		if m.Next != "" || cursor != "" && cursor[:1] > letter {
@@ -40,8 +40,7 @@ func (r *Replica) ReadCopy(cursor string, has, wants cluster.Level, limit int) p
 				_, state := splitValue(value)
 				value, skipped = value[len(state):], skipped+len(state)
 			}
-			m.Items = append(append(codec.Uint(m.Items, 1+len(key)), letter...), key...)
-			m.Items = codec.Bytes(m.Items, value)
+			m.Items = appendItem(m.Items, letter, key, value)
 			return true
 		})
 	}
@@ -53,37 +52,69 @@ func (r *Replica) ReadCopy(cursor string, has, wants cluster.Level, limit int) p
 	return m
 }
 
-// TakeCopy stores one stretch of the home's tables. It takes a stretch only at
-// the log index where it was read, so a copy never undoes a newer entry.
-func (r *Replica) TakeCopy(epoch uint64, m *peerproto.Copy) error {
-	if epoch != r.LogEpoch || r.Has >= r.Wants || m.From != r.Cursor || m.At < r.Applied || m.At > r.End() {
-		return ErrOutOfOrder
+func appendItem(b []byte, letter, key string, value []byte) []byte {
+	return codec.Bytes(append(append(codec.Uint(b, 1+len(key)), letter...), key...), value)
+}
+
+// ReadKeyChunk is ReadChunk for one monitor: its pieces from cursor on, and then its record.
+func (r *Replica) ReadKeyChunk(name, cursor string, limit int) peerproto.Chunk {
+	m := peerproto.Chunk{At: r.Applied(), Key: name, From: cursor, LastVerdict: r.LastVerdict, Purged: r.Purged}
+	keys := PiecesOf(name)
+	first := own(keys.Key(0))
+	r.disk.Scan(r.monitors, max(first, strings.TrimPrefix(cursor, monitorsLetter)), func(key string, value []byte) bool {
+		switch {
+		case !strings.HasPrefix(key, first[:len(first)-4]):
+			return false
+		case len(m.Items) >= limit:
+			m.Next = monitorsLetter + key
+			return false
+		}
+		m.Items = appendItem(m.Items, monitorsLetter, key, value)
+		return true
+	})
+	if value := r.disk.Get(r.monitors, name); m.Next == "" && value != nil {
+		m.Items = appendItem(m.Items, monitorsLetter, name, value)
+	}
+	return m
+}
+
+// TakeChunk stores and logs part of the leader's tables, if it is the next. The log must be applied through exactly m.At.
+func (r *Replica) TakeChunk(m *peerproto.Chunk) bool {
+	if r.Has >= r.Wants || m.Key == "" && m.From != r.Cursor {
+		return false
 	}
 	for in := codec.NewReader(m.Items); in.Len() > 0; {
 		if cursor, value := in.Bytes(), in.Bytes(); len(cursor) < 2 || len(value) == 0 {
-			return codec.ErrMalformed
+			return false
 		}
 	}
-	r.Commit(m.At)
+	r.logChunk(m)
+	r.store(m)
+	return true
+}
+
+func (r *Replica) store(m *peerproto.Chunk) {
 	for in := codec.NewReader(m.Items); in.Len() > 0; {
 		cursor, value := in.View(), in.Bytes()
-		if cursor[:1] == batchesLetter {
+		switch cursor[:1] {
+		case batchesLetter:
 			r.disk.Put(r.batches, cursor[1:], value)
-			continue
-		}
-		if cursor[:1] == tombstonesLetter {
+		case tombstonesLetter:
 			r.disk.Retire(r.tombstones(), cursor[1:], 0, value)
-			continue
-		}
-		r.disk.Put(r.monitors, cursor[1:], value)
-		if rec := readRecord(value); rec.Standing() != Finished {
-			r.enter(cursor[1:], rec.Standing())
+		default:
+			r.disk.Put(r.monitors, cursor[1:], value)
+			if rec := readRecord(value); rec.Standing() != Finished {
+				r.enter(cursor[1:], rec.Standing())
+			}
 		}
 	}
-	r.forgetValues()
-	r.LastVerdict, r.Purged, r.Cursor, r.unsaved = m.LastVerdict, m.Purged, own(m.Next), true
+	r.Truncated()
+	r.LastVerdict, r.Purged, r.unsaved = m.LastVerdict, m.Purged, true
+	if m.Key != "" {
+		return
+	}
+	r.Cursor = own(m.Next)
 	if m.Next == "" {
 		r.Has = r.Wants
 	}
-	return nil
 }

@@ -18,7 +18,6 @@ const maxKeep = 1 << 30
 
 // Entry is one step of a shard's log.
 type Entry struct {
-	Epoch  uint64 // in which it was made; with its index, this names the whole log up to it
 	Op     Op
 	Key    string
 	Header []byte
@@ -33,7 +32,7 @@ type Entry struct {
 
 // Append encodes the entry.
 func (e *Entry) Append(b []byte) []byte {
-	b = append(codec.Uint(b, e.Epoch), byte(e.Op))
+	b = append(b, byte(e.Op))
 	if e.Op == Barrier {
 		return b
 	}
@@ -45,7 +44,8 @@ func (e *Entry) Append(b []byte) []byte {
 }
 
 func (e *Entry) read(r *codec.Reader) {
-	if e.Epoch, e.Op = r.Uint(), Op(r.Below(int(Catalog)+1)); e.Op == Barrier {
+	e.Op = Op(r.Below(int(Catalog) + 1))
+	if e.Op == Barrier {
 		return
 	}
 	e.Key, e.Keep, e.ending = r.View(), r.Below(maxKeep), r.Bytes()
@@ -57,12 +57,16 @@ func (e *Entry) read(r *codec.Reader) {
 	}
 }
 
-// keyOf reads only the key of an encoded entry.
-func keyOf(encoded []byte) string {
+// decode reads an entry of the log. An empty one, with which a leader begins, is a Barrier.
+func (e *Entry) decode(encoded []byte) {
+	if len(encoded) == 0 {
+		return
+	}
 	r := codec.NewReader(encoded)
-	r.Uint()
-	r.Byte()
-	return r.View()
+	e.read(&r)
+	if r.Err() != nil {
+		panic("replica: an entry of the log is malformed")
+	}
 }
 
 // change says how the entry turns the monitor's old value into the new one: so many

@@ -1,12 +1,8 @@
 package replica
 
 import (
-	"bytes"
-	"fmt"
 	"iter"
-	"strconv"
 
-	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/disk"
 	"rove.example/rove/internal/protocol/peerproto"
 )
@@ -69,23 +65,4 @@ var storedStandings = []byte{byte(Finished), byte(Unfinished), byte(Timed)}
 func (r *Replica) dropIndex() {
 	r.disk.Clear(r.index.table)
 	r.index = index{table: r.index.table}
-}
-
-// saveIndex writes the index's fields, with the position of the replica for which they hold.
-func (r *Replica) saveIndex(position []byte) {
-	d, x := r.disk, &r.index
-	d.text = codec.Bytes(codec.Bool(codec.Bytes(d.text[:0], position), false), "") // two fields are unused
-	d.text = codec.Bytes(codec.Uint(d.text, x.pages), x.open)
-	d.Put(indexedSpace, strconv.Itoa(r.shard), d.text)
-}
-
-// loadIndex reads what saveIndex wrote.
-func (r *Replica) loadIndex() error {
-	in, x := codec.NewReader(r.disk.Get(indexedSpace, strconv.Itoa(r.shard))), &r.index
-	savedAt, _, _ := in.View(), in.Bool(), in.View()
-	x.pages, x.open = in.Below(maxPages+1), bytes.Clone(in.Bytes())
-	if in.Err() != nil || savedAt != string(r.appendPosition(nil)) {
-		return fmt.Errorf("the index of shard %d is damaged", r.shard)
-	}
-	return nil
 }

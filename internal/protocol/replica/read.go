@@ -12,7 +12,7 @@ import (
 func (r *Replica) Committed(key string) Record { return readRecord(r.disk.Get(r.monitors, key)) }
 
 // Latest returns a monitor as of the log's end. Its State is valid until any replica changes.
-func (r *Replica) Latest(key string) Record { return readRecord(r.valueBefore(key, len(r.tail))) }
+func (r *Replica) Latest(key string) Record { return readRecord(r.valueBefore(key, r.TailLen())) }
 
 // Fetch is disk.Disk's, for a monitor.
 func (r *Replica) Fetch(key string) disk.Read { return r.disk.Fetch(r.monitors, key) }
@@ -95,8 +95,8 @@ func (r *Replica) Chain(index uint64) iter.Seq[Batch] {
 	return func(yield func(Batch) bool) {
 		for index != 0 && index <= r.End() {
 			var b Batch
-			if index > r.Applied {
-				e := r.Entry(int(index - r.Applied - 1))
+			if index > r.Applied() {
+				e := r.Entry(int(index - r.Applied() - 1))
 				b = e.Batch(index)
 			} else {
 				b = r.Batch(index)

@@ -25,7 +25,7 @@ func (r *Replica) Missing(from string, limit int) (wanted []peerproto.State, nex
 
 // MissingInTail lists the tail's versions that have no state.
 func (r *Replica) MissingInTail() (wanted []peerproto.State) {
-	for i := range r.tail {
+	for i := range r.TailLen() {
 		if e := r.Entry(i); e.Op == Write && len(readRecord(r.valueAfter(i)).State) == 0 {
 			wanted = append(wanted, peerproto.State{Key: e.Key, Version: e.version()})
 		}
@@ -46,12 +46,12 @@ func (r *Replica) valuesOf(states []peerproto.State) iter.Seq2[peerproto.State, 
 // old it is: a version names one commit. An empty state says that this holder
 // already knew the version to be lost. It stops after about limit bytes.
 func (r *Replica) Find(wanted []peerproto.State, limit int) (found []peerproto.State) {
-	if r.End() == 0 {
+	if r.Wants == cluster.Nothing && r.TailLen() == 0 {
 		return peerproto.BlankDisk()
 	}
 	for w, value := range r.valuesOf(wanted) {
 		rec := readRecord(value)
-		for i := range r.tail {
+		for i := range r.TailLen() {
 			if e := r.Entry(i); e.Key == w.Key && e.version() == w.Version {
 				rec = readRecord(r.valueAfter(i))
 			}
@@ -69,6 +69,11 @@ func (r *Replica) Find(wanted []peerproto.State, limit int) (found []peerproto.S
 
 // Fill puts states that Find returned on another disk in their places.
 func (r *Replica) Fill(states []peerproto.State) {
+	r.logStates(states)
+	r.fill(states)
+}
+
+func (r *Replica) fill(states []peerproto.State) {
 	var keys []string
 	var values [][]byte
 	for s, value := range r.valuesOf(states) {
@@ -79,10 +84,10 @@ func (r *Replica) Fill(states []peerproto.State) {
 			header, _ := splitValue(value)
 			keys, values = append(keys, s.Key), append(values, appendValue(nil, s.State, header))
 		}
-		for i := range r.tail {
+		for i := range r.TailLen() {
 			if e := r.Entry(i); e.Key == s.Key && e.version() == s.Version {
 				e.Keep, e.Data = 0, s.State
-				r.tail[i].encoded = e.Append(nil)
+				r.Log.Rewrite(r.Applied()+uint64(i)+1, e.Append(nil))
 			}
 		}
 	}
@@ -90,5 +95,5 @@ func (r *Replica) Fill(states []peerproto.State) {
 		r.disk.Put(r.monitors, key, values[i])
 	}
 	r.unsaved = true
-	r.forgetValues()
+	r.Truncated()
 }

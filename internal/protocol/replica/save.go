@@ -1,10 +1,8 @@
 package replica
 
 import (
-	"errors"
+	"bytes"
 	"fmt"
-	"maps"
-	"slices"
 	"strconv"
 
 	"rove.example/rove/internal/base/codec"
@@ -14,71 +12,65 @@ import (
 
 // The disk's tables. Space 0 is the core's.
 const (
-	savedSpace      disk.Space = 1 // each replica's fields and tail, by shard
-	firstShardSpace disk.Space = 2 // then monitors and verdicts, for each shard
+	format1SavedSpace   disk.Space = 1
+	firstShardSpace     disk.Space = 2 // monitors and verdicts, for each shard
+	format1IndexedSpace            = firstShardSpace + 2*cluster.MaxShards
+	firstIndexSpace                = format1IndexedSpace + 1                 // the unfinished monitors, for each shard
+	firstTombstoneSpace            = firstIndexSpace + cluster.MaxShards     // a table for each shard
+	savedSpace                     = firstTombstoneSpace + cluster.MaxShards // each replica's fields, by shard
 
-	// The indexes of unfinished monitors.
-	indexedSpace    = firstShardSpace + 2*cluster.MaxShards // each one's fields, by shard
-	firstIndexSpace = indexedSpace + 1                      // then a table for each shard
-
-	firstTombstoneSpace = firstIndexSpace + cluster.MaxShards // a table for each shard
+	// LogSpace and PageSpace are for package replication.
+	LogSpace, PageSpace = savedSpace + 1, savedSpace + 2
 )
 
 func monitorsOf(shard int) disk.Space { return firstShardSpace + 2*disk.Space(shard) }
 
-// maxScratch is the largest buffer that Save keeps.
-const maxScratch = 64 << 10
-
-// Save writes the replica's fields and tail to its table, ahead of a checkpoint.
+// Save writes the replica's fields to their table, ahead of a checkpoint.
 func (r *Replica) Save() {
 	if !r.unsaved {
 		return
 	}
 	r.unsaved = false
-	if r.LogEpoch == 0 && r.Has == cluster.Nothing {
+	if r.Wants == cluster.Nothing {
 		r.disk.Delete(savedSpace, strconv.Itoa(r.shard))
-		r.disk.Delete(indexedSpace, strconv.Itoa(r.shard))
 		return
 	}
-	b := r.appendPosition(r.disk.scratch[:0])
-	r.saveIndex(b)
-	for i := range r.tail {
-		b = append(b, r.tail[i].encoded...)
-	}
-	if r.disk.Put(savedSpace, strconv.Itoa(r.shard), b); cap(b) <= maxScratch {
-		r.disk.scratch = b
-	}
+	b := codec.Uint(codec.Uint(codec.Uint(r.disk.scratch[:0], r.origin), r.LastVerdict), r.Purged)
+	b = codec.Bytes(append(b, byte(r.Wants), byte(r.Has)), r.Cursor)
+	r.disk.scratch = codec.Bytes(codec.Uint(b, r.index.pages), r.index.open)
+	r.disk.Put(savedSpace, strconv.Itoa(r.shard), r.disk.scratch)
 }
 
-func (r *Replica) appendPosition(b []byte) []byte {
-	for _, v := range [...]uint64{r.LogEpoch, r.Applied, r.AppliedEpoch, r.LastVerdict, r.Purged} {
-		b = codec.Uint(b, v)
-	}
-	return codec.Bytes(append(b, byte(r.Wants), byte(r.Has)), r.Cursor)
+func (r *Replica) load() error {
+	in := codec.NewReader(r.disk.Get(savedSpace, strconv.Itoa(r.shard)))
+	r.origin, r.LastVerdict, r.Purged = in.Uint(), in.Uint(), in.Uint()
+	r.Wants, r.Has, r.Cursor = cluster.Level(in.Byte()), cluster.Level(in.Byte()), in.Text()
+	r.index.pages, r.index.open = in.Below(maxPages+1), bytes.Clone(in.Bytes())
+	return in.Err()
 }
 
-// Load returns the replicas as of the disk's last checkpoint, by shard.
-func Load(d *Disk) (map[int]*Replica, error) {
-	replicas := map[int]*Replica{}
-	var err error
-	d.Scan(savedSpace, "", func(key string, value []byte) bool {
-		var shard int
-		if shard, err = strconv.Atoi(key); err != nil {
-			return false
-		}
-		r, in := New(d, shard), codec.NewReader(value)
-		r.LogEpoch, r.Applied, r.AppliedEpoch, r.LastVerdict, r.Purged = in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint()
-		r.Wants, r.Has, r.Cursor = cluster.Level(in.Byte()), cluster.Level(in.Byte()), in.Text()
-		replicas[shard], err = r, errors.Join(in.Err(), r.pushAll(in.Rest(), 0))
-		return err == nil
+// Load reads the replicas as of the disk's last checkpoint. replica returns a shard's, with its Log set.
+func Load(d *Disk, replica func(shard int) *Replica) error {
+	if err := loadEach(d, format1SavedSpace, func(shard int) error { return replica(shard).loadFormat1() }); err != nil {
+		return err
+	}
+	return loadEach(d, savedSpace, func(shard int) error { return replica(shard).load() })
+}
+
+func loadEach(d *Disk, space disk.Space, load func(shard int) error) error {
+	var keys []string
+	d.Scan(space, "", func(key string, _ []byte) bool {
+		keys = append(keys, own(key))
+		return true
 	})
-	if err != nil {
-		return nil, fmt.Errorf("reading a shard's position: %w", err)
-	}
-	for _, shard := range slices.Sorted(maps.Keys(replicas)) {
-		if err := replicas[shard].loadIndex(); err != nil {
-			return nil, err
+	for _, key := range keys {
+		shard, err := strconv.Atoi(key)
+		if err == nil {
+			err = load(shard)
+		}
+		if err != nil {
+			return fmt.Errorf("reading the position of shard %s: %w", key, err)
 		}
 	}
-	return replicas, nil
+	return nil
 }

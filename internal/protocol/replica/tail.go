@@ -6,19 +6,20 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/disk"
-	"rove.example/rove/internal/base/prefetch"
+	"rove.example/rove/internal/protocol/peerproto"
 )
 
-// Spare buffers are at least minBuffer and at most maxBuffer large.
 const (
-	minBuffer, maxBuffer = 128, 1 << 10
-	maxSpare             = 8192
+	// A state of up to maxWholeBytes is sent whole to a member that lacks the one before. See Record.Large.
+	maxWholeBytes = 8 << 10
+	// Up to maxSpare buffers of up to maxBuffer bytes are kept for the values in tails.
+	maxBuffer, maxSpare = 1 << 10, 1024
 )
 
 // Disk is a disk with the memory that its replicas share.
 type Disk struct {
 	disk.Disk
-	spare       [][]byte // the last one freed is the first used, since the processor still has it
+	spare       [][]byte
 	scratch     []byte
 	batchKey    [8]byte
 	fingerprint Fingerprint
@@ -29,13 +30,10 @@ type Disk struct {
 func (d *Disk) buffer() []byte {
 	last := len(d.spare) - 1
 	if last < 0 {
-		return make([]byte, 0, minBuffer)
+		return nil
 	}
 	b := d.spare[last]
-	if d.spare = d.spare[:last]; last > 0 {
-		next := d.spare[last-1]
-		prefetch.Slice(next[:min(minBuffer, cap(next))])
-	}
+	d.spare = d.spare[:last]
 	return b
 }
 
@@ -53,82 +51,93 @@ var hashSeed = maphash.MakeSeed()
 // HashKey returns the hash of a key. It differs between processes.
 func HashKey(key string) KeyHash { return KeyHash(maphash.String(hashSeed, key)) }
 
-// logged is an entry in the tail.
-type logged struct {
-	key         KeyHash
-	size        int32 // with the whole state
-	hasVerdicts bool
-	encoded     []byte
-	value       []byte // the monitor's stored value after this entry, once that was asked for
+// tail describes the first of the log's entries that are not applied. Only a member that reads through them fills it.
+type tail struct {
+	entries []tailEntry // from first on
+	first   int
+	bytes   int
 }
 
-// push adds e to the tail, and keeps its encoding.
-func (r *Replica) push(e *Entry, encoded []byte) {
-	size := int32(len(encoded) + e.Keep)
-	r.tail = append(r.tail, logged{key: HashKey(e.Key), size: size, hasVerdicts: len(e.Verdicts) > 0, encoded: encoded})
-	r.tailBytes += int(size)
+type tailEntry struct {
+	key   KeyHash
+	size  int    // with the whole state
+	value []byte // the monitor's stored value after this entry, once that was asked for
 }
 
-// pushAll adds copies of encoded entries to the tail, but for the first `skip`.
-func (r *Replica) pushAll(entries []byte, skip uint64) error {
-	for in := codec.NewReader(entries); in.Len() > 0; {
+func (t *tail) push(e *Entry, size int) {
+	t.entries = append(t.entries, tailEntry{key: HashKey(e.Key), size: size + e.Keep})
+	t.bytes += size + e.Keep
+}
+
+func (t *tail) pop(d *Disk) {
+	if t.first == len(t.entries) {
+		return
+	}
+	t.bytes -= t.entries[t.first].size
+	d.recycle(t.entries[t.first].value)
+	t.entries[t.first].value = nil
+	t.first++
+	if 2*t.first >= len(t.entries) {
+		t.entries, t.first = slices.Delete(t.entries, 0, t.first), 0
+	}
+}
+
+// unapplied returns a description of each entry that is not applied.
+func (r *Replica) unapplied() []tailEntry {
+	t := &r.tail
+	for _, encoded := range r.Log.Unapplied()[len(t.entries)-t.first:] {
 		var e Entry
-		encoded := in.Rest()
-		if e.read(&in); in.Err() != nil {
-			return in.Err()
-		}
-		if skip > 0 {
-			skip--
-		} else {
-			r.push(&e, append(r.disk.buffer(), encoded[:len(encoded)-in.Len()]...))
-		}
+		e.decode(encoded)
+		t.push(&e, len(encoded))
 	}
-	return nil
+	return t.entries[t.first:]
 }
 
-// pop removes the tail's first n entries.
-func (r *Replica) pop(n int) {
-	for i := range r.tail[:n] {
-		l := &r.tail[i]
-		r.tailBytes -= int(l.size)
-		r.disk.recycle(l.value)
-		r.disk.recycle(l.encoded)
-	}
-	if r.tail = slices.Delete(r.tail, 0, n); cap(r.tail) > 32 && len(r.tail) == 0 {
-		r.tail = nil
-	}
+// Truncated implements replication.Machine. It is also due when the states that the tail builds on have changed.
+func (r *Replica) Truncated() { r.tail = tail{} }
+
+// Propose adds a leader's next entry. A deferrable one may wait for others before it is sent.
+func (r *Replica) Propose(e *Entry, deferrable bool) {
+	r.unapplied()
+	encoded := e.Append(r.Log.Buffer())
+	r.tail.push(e, len(encoded))
+	r.Log.Propose(encoded, deferrable)
 }
 
-// TailLen is the number of entries that are not committed.
-func (r *Replica) TailLen() int { return len(r.tail) }
+// TailLen is the number of entries that are not applied.
+func (r *Replica) TailLen() int { return int(r.End() - r.Applied()) }
 
-// TailBytes is the size of the tail with whole states.
-func (r *Replica) TailBytes() int { return r.tailBytes }
+// TailBytes is about their size with whole states.
+func (r *Replica) TailBytes() int { return r.tail.bytes }
 
 // Entry returns the tail's entry at a position. It is valid until the replica changes.
 func (r *Replica) Entry(position int) (e Entry) {
-	in := codec.NewReader(r.tail[position].encoded)
-	e.read(&in)
+	e.decode(r.Log.Unapplied()[position])
 	return e
 }
 
 // InTail reports whether an entry of the tail has a key with this hash.
 func (r *Replica) InTail(key KeyHash) bool {
-	for i := range r.tail {
-		if r.tail[i].key == key {
+	entries := r.unapplied()
+	for i := range entries {
+		if entries[i].key == key {
 			return true
 		}
 	}
 	return false
 }
 
-// Encoded returns the tail's entry at a position as it was logged. It is valid until the replica changes.
-func (r *Replica) Encoded(position int) []byte { return r.tail[position].encoded }
+// Large reports whether a state of this size, with these flags, is too large to put in the log whole with each change.
+// A second copy of it is then only on a holder.
+func Large(stateBytes int, flags peerproto.Flags) bool {
+	return stateBytes > maxWholeBytes || flags&peerproto.Pieced != 0
+}
 
-// AppendWhole encodes the tail's entry at a position with its whole state, for a member that may lack the old one.
-func (r *Replica) AppendWhole(b []byte, position int) []byte {
+// AppendWhole implements replication.Machine. It leaves a change to a Large state as it is.
+func (r *Replica) AppendWhole(b []byte, index uint64) []byte {
+	position := int(index - r.Applied() - 1)
 	e := r.Entry(position)
-	if e.Op == Write && e.Keep > 0 {
+	if e.Op == Write && e.Keep > 0 && !Large(e.Keep+len(e.Data), readHeader(e.Header).Flags) {
 		e.Keep = 0
 		_, e.Data = splitValue(r.valueAfter(position))
 	}
@@ -137,10 +146,12 @@ func (r *Replica) AppendWhole(b []byte, position int) []byte {
 
 // valueBefore returns a monitor's stored value as of the entries before a position.
 func (r *Replica) valueBefore(key string, position int) []byte {
-	hash := HashKey(key)
-	for i := position - 1; i >= 0; i-- {
-		if r.tail[i].key == hash && keyOf(r.tail[i].encoded) == key {
-			return r.valueAfter(i)
+	if position > 0 {
+		hash, entries := HashKey(key), r.unapplied()
+		for i := position - 1; i >= 0; i-- {
+			if entries[i].key == hash && keyOf(r.Log.Unapplied()[i]) == key {
+				return r.valueAfter(i)
+			}
 		}
 	}
 	return r.disk.Get(r.monitors, key)
@@ -148,21 +159,26 @@ func (r *Replica) valueBefore(key string, position int) []byte {
 
 // valueAfter returns the stored value that the entry at a position leads to.
 func (r *Replica) valueAfter(position int) []byte {
-	l := &r.tail[position]
-	if e := r.Entry(position); l.value == nil && e.Op == Write {
+	t := &r.unapplied()[position]
+	if t.value != nil {
+		return t.value
+	}
+	if e := r.Entry(position); e.Op == Write {
 		var old []byte
 		if e.Keep > 0 {
 			old = r.valueBefore(e.Key, position)
 		}
 		keep, rest := e.change(old)
-		l.value = append(append(slices.Grow(r.disk.buffer(), keep+len(rest)), old[:keep]...), rest...)
+		t.value = append(append(slices.Grow(r.disk.buffer(), keep+len(rest)), old[:keep]...), rest...)
 	}
-	return l.value
+	return t.value
 }
 
-// forgetValues is due when the states that the tail builds on have changed.
-func (r *Replica) forgetValues() {
-	for i := range r.tail {
-		r.tail[i].value = nil
+// keyOf reads only the key of an encoded entry.
+func keyOf(encoded []byte) string {
+	if len(encoded) <= 1 {
+		return ""
 	}
+	r := codec.NewReader(encoded[1:])
+	return r.View()
 }

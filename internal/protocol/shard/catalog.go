@@ -134,7 +134,7 @@ func (h *home) catalogIsCurrent() bool {
 // catchUp reads the batches that no block describes.
 func (h *home) catchUp(budget *int) {
 	c := h.loadCatalog()
-	for h.replica.Applied >= c.inherited && !h.full() {
+	for h.replica.Applied() >= c.inherited && !h.full() {
 		c.current = true
 		for b := range h.replica.Batches(c.open.through) {
 			if c.open.batches >= blockBatches {
@@ -208,7 +208,7 @@ func (h *home) tallies(f request.Filter) []tally {
 // spanned returns the index through which the stored spans cover the batches.
 func (h *home) spanned() uint64 {
 	c := h.loadCatalog()
-	if h.replica.Applied >= c.closedAt {
+	if h.replica.Applied() >= c.closedAt {
 		c.spanned = c.closed
 	}
 	return c.spanned

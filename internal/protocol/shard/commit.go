@@ -16,6 +16,10 @@ func (h *home) commit(host cluster.NodeID, c *peerproto.Commit) {
 	done := waiter{kind: peerproto.KindCommit, node: host, id: c.Version, ticket: c.Ticket, hash: replica.HashKey(c.Key)}
 	t := h.tour(c.Key)
 	if old.Version == c.Version || t.hasServed(host, c.Version) { // sent again
+		done.key = largeKey(c.Key, len(old.State), &old.Header)
+		if done.key == "" && !h.heldTwice(h.log.First(), "") {
+			h.restate(c.Key, &old)
+		}
 		h.wait(done)
 		return
 	}
@@ -23,7 +27,7 @@ func (h *home) commit(host cluster.NodeID, c *peerproto.Commit) {
 		h.answered(p)
 	}
 	stale := old.Version != c.Base
-	if stale || !t.admits(host) || c.Base == 0 && c.Rules < h.env.NewestRules() || c.Keep > len(old.State) {
+	if stale || !t.admits(host) || c.Base == 0 && c.Rules < h.set.birthRules() || c.Keep > len(old.State) {
 		h.enqueue(c.Key, &old, wish{host: host, refused: c.Version})
 		return
 	}
@@ -45,11 +49,18 @@ func (h *home) commit(host cluster.NodeID, c *peerproto.Commit) {
 	h.writePieces(c)
 	h.write(c, &old, header)
 	h.env.Stats.Commits++
+	header.Flags |= c.Flags
+	done.key = largeKey(c.Key, c.Keep+len(c.Data), &header)
 	if t != nil {
 		h.answerErrands(t, c.Receipts) // first, so that the monitor's host is the last to acknowledge
 		h.endTurn(t, host, c.Version)
 	}
 	h.wait(done)
+}
+
+// restate logs a monitor's latest version again. Under an earlier leader, it may have reached only one machine whole.
+func (h *home) restate(key string, rec *replica.Record) {
+	h.write(&peerproto.Commit{Key: key, Version: rec.Version, Flags: rec.Flags, Deadline: rec.Deadline, Keep: len(rec.State)}, rec, rec.Header)
 }
 
 // write proposes a monitor's next version.
@@ -69,8 +80,7 @@ func (h *home) write(c *peerproto.Commit, old *replica.Record, header replica.He
 	}
 	var room [replica.MaxHeaderBytes]byte
 	e.Header = header.Append(room[:0])
-	h.proposeWith(&e, c.Patient)
-	h.schedule(c.Key, &header)
+	h.replica.Propose(&e, c.Patient)
 }
 
 // withoutRepeats drops the verdicts of instances that already have one, which a

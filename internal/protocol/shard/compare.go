@@ -2,24 +2,21 @@ package shard
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
+	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
 const (
 	probeEvery = 200 * time.Millisecond
-	// waitForFormer is how long disks that need not have everything are waited for.
-	waitForFormer = time.Second
-	// waitForAll is how long a third complete disk is waited for. Two are enough if only one can be old.
-	waitForAll = 10 * time.Second
+	// waitForDisks is how long a comparison waits for the disks that do not answer.
+	waitForDisks = time.Second
 )
 
-// comparison finds the newest disk of a shard whose members have all restarted or gone.
+// comparison finds the best disk at hand, for a shard in which an operator has accepted a loss.
 type comparison struct {
-	set       *Set
 	seat      *seat
 	began     time.Duration
 	probeAt   time.Duration
@@ -27,23 +24,28 @@ type comparison struct {
 	positions map[cluster.NodeID]peerproto.Position
 }
 
-func newComparison(s *Set, st *seat) *comparison {
-	self := s.env.Self()
+func newComparison(st *seat) *comparison {
+	env := st.set.env
 	return &comparison{
-		set: s, seat: st, began: s.env.Now, nodes: append([]cluster.NodeID{self}, s.others(st)...),
-		positions: map[cluster.NodeID]peerproto.Position{self: st.replica.Position()},
+		seat: st, began: env.Now, nodes: append([]cluster.NodeID{env.Self()}, st.others()...),
+		positions: map[cluster.NodeID]peerproto.Position{env.Self(): st.position()},
 	}
 }
 
-func (c *comparison) heard(from cluster.NodeID, p peerproto.Position) {
-	if _, known := c.positions[from]; !known {
-		c.probeAt = 0
+func (st *seat) position() peerproto.Position {
+	return peerproto.Position{Position: st.log.Position(), Has: st.replica.Has}
+}
+
+func (st *seat) heardPosition(from cluster.NodeID, route peerproto.Route, r *codec.Reader) {
+	var m peerproto.Position
+	m.Read(r)
+	if c := st.compare; c != nil && route == st.Route && r.Err() == nil {
+		c.positions[from] = m
 	}
-	c.positions[from] = p
 }
 
 func (c *comparison) tick() {
-	env := c.set.env
+	env := c.seat.set.env
 	if env.Now < c.probeAt {
 		return
 	}
@@ -53,65 +55,30 @@ func (c *comparison) tick() {
 			env.Out.Send(node, c.seat.Append(env.Out.Scratch(), peerproto.KindProbe))
 		}
 	}
-	report := cluster.Report{Kind: cluster.Newest, Shard: c.seat.Shard, Epoch: c.seat.Epoch}
-	placement, waited := c.set.placement(c.seat), env.Now-c.began
-	best, complete := c.newest()
-	switch {
-	case len(c.positions) < len(c.nodes) && waited < waitForFormer:
-		return
-	case placement.Mode == cluster.Force:
-		report.Node, report.Has = best, cmp.Or(c.positions[best].Has, cluster.States)
-	case complete && c.enoughAnswers(placement, best, waited):
-		report.Node, report.Has = best, c.positions[best].Has
-	case placement.Lost || waited < waitForAll:
-		return
-	default:
-		report.Kind = cluster.Lost
+	if len(c.positions) == len(c.nodes) || env.Now-c.began >= waitForDisks {
+		best := c.newest()
+		c.seat.report(cluster.Report{Kind: cluster.Newest, Node: best, Has: cmp.Or(c.positions[best].Has, cluster.States), End: c.positions[best].End})
 	}
-	report.End = c.positions[best].End
-	c.set.report(report)
 }
 
-// newest returns the disk with the longest log of the latest epoch, among those
-// that know every key. It is complete unless another disk shows a commit that it lacks.
-func (c *comparison) newest() (best cluster.NodeID, complete bool) {
+// newest returns the disk with the best log among those that know every key. A member's is
+// preferred if that has the states and is only behind, since it takes the others' later entries.
+func (c *comparison) newest() (best cluster.NodeID) {
 	best = c.nodes[0]
-	var committed uint64
+	current := func(node cluster.NodeID) cluster.Level {
+		if m := c.seat.placement.Member(node); m != nil && m.Trusted() {
+			return c.positions[node].Has
+		}
+		return cluster.Nothing
+	}
 	for _, node := range c.nodes {
 		p, b := c.positions[node], c.positions[best]
-		committed = max(committed, p.Applied)
 		if cmp.Or(
-			cmp.Compare(min(p.Has, cluster.Keys), min(b.Has, cluster.Keys)),
-			compareLogs(p, b), cmp.Compare(p.Has, b.Has),
+			cmp.Compare(min(p.Has, cluster.Keys), min(b.Has, cluster.Keys)), cmp.Compare(current(node), current(best)),
+			p.Compare(b.Position), cmp.Compare(p.Has, b.Has),
 		) > 0 {
 			best = node
 		}
 	}
-	return best, c.positions[best].Has >= cluster.Keys && c.positions[best].End >= committed
-}
-
-// enoughAnswers reports whether a disk that has every commit must be among those that answered, given that at most one is old or empty.
-func (c *comparison) enoughAnswers(placement *cluster.Shard, best cluster.NodeID, waited time.Duration) bool {
-	silent, withData, empty := 0, 0, 0
-	for _, m := range placement.Members {
-		switch p, answered := c.positions[m.Node]; {
-		case m.Has < cluster.Keys:
-		case !answered:
-			silent++
-		case p.Has >= cluster.Keys:
-			withData++
-		default:
-			empty++
-		}
-	}
-	if silent == 0 && withData == 0 {
-		// The last member that had everything is empty. A former one will do if no log anywhere is newer.
-		ahead := func(node cluster.NodeID) bool { return compareLogs(c.positions[node], c.positions[best]) > 0 }
-		return empty == 1 && len(c.positions) == len(c.nodes) && !slices.ContainsFunc(c.nodes, ahead)
-	}
-	return silent == 0 || withData >= 2 && waited >= waitForAll
-}
-
-func compareLogs(a, b peerproto.Position) int {
-	return cmp.Or(cmp.Compare(a.LogEpoch, b.LogEpoch), cmp.Compare(a.End, b.End))
+	return best
 }

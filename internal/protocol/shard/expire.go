@@ -38,7 +38,7 @@ func (h *home) expireAll(keys []string) {
 // goOnExpiring takes the oldest expiry a portion further, or drops it if its monitor has changed.
 func (h *home) goOnExpiring() {
 	t := h.timers
-	if len(t.expiring) == 0 || !h.allStarted() || h.full() || !h.mayExpire() {
+	if len(t.expiring) == 0 || !h.started() || h.full() || !h.mayExpire() {
 		return
 	}
 	if x := &t.expiring[0]; h.replica.Latest(x.key).Version != x.version || h.expire(x) {

@@ -19,19 +19,10 @@ const (
 type fetchQueue struct {
 	waiting, asking []*donor
 
-	// The node last answered a question and a probe, in any shard, at these times.
-	answeredAt, probedAt time.Duration
-	// The view first and last showed this process of it working at these times.
-	incarnation          uint64
-	startedAt, workingAt time.Duration
+	// The node last answered a question, in any shard, and the view last showed it working, at these times.
+	answeredAt, workingAt time.Duration
 	// awaitedUntil is a pending timeout after it last brought a state.
 	awaitedUntil time.Duration
-}
-
-func (q *fetchQueue) noteWorking(incarnation uint64, now time.Duration) {
-	if q.workingAt = now; q.incarnation != incarnation {
-		q.incarnation, q.startedAt = incarnation, now
-	}
 }
 
 func (s *Set) fetchQueue(node cluster.NodeID) *fetchQueue {

@@ -13,18 +13,16 @@ type branch struct{ history, after uint64 }
 
 // enterHistory logs the shard's present history, unless an earlier home has.
 func (h *home) enterHistory() {
-	c, placement := &h.catalog, h.set.placement(h.seat)
+	c, placement := &h.catalog, h.placement
 	if placement.History == 0 {
 		return
 	}
-	if in := codec.NewReader(h.replica.CatalogRecord(branchesKey)); in.Len() > 0 {
-		c.branches = codec.ReadList(&in, func(in *codec.Reader) branch { return branch{in.Uint(), in.Uint()} })
-	}
+	c.branches = h.loggedBranches()
 	if h.history() == placement.History {
 		return
 	}
 	next := branch{placement.History, h.replica.End()}
-	if next.after == placement.Resets<<resetShift { // the log has just jumped
+	if h.log.Inherited() == placement.Resets<<resetShift && placement.Resets > 0 { // the log has just jumped
 		next.after = h.replica.LastVerdict
 	}
 	// A control group that has lost changes gives a number again.
@@ -35,6 +33,20 @@ func (h *home) enterHistory() {
 	h.editCatalog(replica.Edits{}.Set(branchesKey, codec.AppendList(nil, c.branches, func(b []byte, br branch) []byte {
 		return codec.Uint(codec.Uint(b, br.history), br.after)
 	})))
+}
+
+func (st *seat) loggedBranches() []branch {
+	in := codec.NewReader(st.replica.CatalogRecord(branchesKey))
+	return codec.ReadList(&in, func(in *codec.Reader) branch { return branch{in.Uint(), in.Uint()} })
+}
+
+// hasLoggedHistory reports whether the tables show the shard's present history.
+func (st *seat) hasLoggedHistory() bool {
+	if st.placement.History == 0 {
+		return true
+	}
+	branches := st.loggedBranches()
+	return len(branches) > 0 && branches[len(branches)-1].history == st.placement.History
 }
 
 // history returns the number of the history that the log is in.

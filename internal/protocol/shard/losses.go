@@ -5,7 +5,7 @@ import "rove.example/rove/internal/protocol/replica"
 const (
 	// marksPerTick bounds the marks that a node begins in a tick, and marksUnderWay those that are not committed yet.
 	marksPerTick, marksUnderWay = 4096, 8192
-	// marksPerRun go to a member in one message.
+	// marksPerRun are begun in one shard at a time.
 	marksPerRun = 512
 )
 
@@ -35,7 +35,7 @@ func (l *losses) noteSettled(key string) {
 
 // marksWaiting is about how many of the home's marks are not committed yet.
 func (h *home) marksWaiting() int {
-	return int(max(h.timers.losses.through, h.replica.Applied) - h.replica.Applied)
+	return int(max(h.timers.losses.through, h.replica.Applied()) - h.replica.Applied())
 }
 
 // marking reports whether the home has marks to give or to commit. A walk would find those monitors again.
@@ -49,7 +49,7 @@ func (s *Set) markLosses() (more bool) {
 	}
 	room = min(room, s.markBudget)
 	for _, h := range s.homes {
-		if h.timers.losses.owed.Empty() || !h.serving() || !h.keepingUp() {
+		if h.timers.losses.owed.Empty() || !h.keepingUp() {
 			continue
 		}
 		if more = true; room > 0 && h.marksWaiting() == 0 {
@@ -62,9 +62,6 @@ func (s *Set) markLosses() (more bool) {
 // markRun marks up to so many monitors, and returns how many.
 func (h *home) markRun(most int) (n int) {
 	l := &h.timers.losses
-	for i := range h.members[1:] {
-		h.members[i+1].withheld = true // until the run is whole
-	}
 	for ; n < most && !l.owed.Empty() && !h.full(); n++ {
 		if key, rec := l.owed.Pop(); !l.settled[key] && !h.run(key, &rec, 0) {
 			h.scheduleAt(key, h.env.Now)
@@ -72,9 +69,6 @@ func (h *home) markRun(most int) (n int) {
 	}
 	if l.through = h.replica.End(); l.owed.Empty() {
 		l.settled = nil
-	}
-	for i := range h.members[1:] {
-		h.sendTail(&h.members[i+1])
 	}
 	return n
 }

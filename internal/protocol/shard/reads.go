@@ -117,6 +117,7 @@ func (h *home) read(from cluster.NodeID, m *peerproto.Read) {
 	case page.More && h.isFarBehind(m.After):
 		h.catalog.hold.renew(h.env.Now)
 	case m.Follow && !page.More && !page.Gone:
+		h.shareWatcher(from)
 		h.watchers = append(h.watchers, watcher{from, m.Via, m.ID, m.Outcomes, page.Through, h.env.Now + watchLease})
 	}
 	h.env.Out.Send(from, page.Append(h.env.Out.Scratch()))

@@ -8,6 +8,7 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
+	"rove.example/rove/internal/protocol/replication"
 )
 
 const (
@@ -28,6 +29,8 @@ const (
 type repair struct {
 	set    *Set
 	seat   *seat
+	ballot replication.Ballot
+	end    uint64 // of the log
 	giveUp time.Duration
 	donors []*donor
 	survey survey
@@ -67,18 +70,24 @@ func (d *donor) hopeful() bool {
 		return false
 	case within(q.answeredAt, answerPatience), now < q.awaitedUntil:
 		return true
-	case within(q.probedAt, answerPatience) && !within(q.startedAt, answerPatience):
-		return true // it is in reach and only slow, unlike one that crashes whenever it is asked
 	}
 	return within(q.workingAt, fetchGrace) && now < d.repair.giveUp+answerPatience
 }
 
-func newRepair(s *Set, st *seat, last *repair) *repair {
-	p := &repair{set: s, seat: st, giveUp: s.env.Now + s.env.Pending}
-	if last != nil {
+// newRepair goes on with the last one's wait, and with its survey unless the log has grown since.
+func newRepair(st *seat, last *repair) *repair {
+	s := st.set
+	p := &repair{set: s, seat: st, ballot: st.log.Ballot(), end: st.replica.End(), giveUp: s.env.Now + s.env.Pending}
+	switch {
+	case last == nil:
+	case last.ballot == p.ballot:
+		return last
+	case last.end == p.end:
 		p.giveUp, p.survey = last.giveUp, last.survey
+	default:
+		p.giveUp = last.giveUp
 	}
-	for _, node := range s.others(st) {
+	for _, node := range st.others() {
 		p.donors = append(p.donors, &donor{repair: p, node: node})
 	}
 	return p
@@ -94,7 +103,7 @@ func (p *repair) tick() {
 		}
 		q := p.set.fetchQueue(d.node)
 		if heardAt = max(heardAt, q.answeredAt); !d.away {
-			q.noteWorking(n.Incarnation, env.Now)
+			q.workingAt = env.Now
 		}
 	}
 	if env.Now-heardAt > fetchGrace {
@@ -145,30 +154,25 @@ func (p *repair) ask(d *donor) {
 		d.serial = env.NewVersion()
 	}
 	d.askAt = env.Now + fetchResend
-	env.Out.Send(d.node, p.seat.Append(env.Out.Scratch(), peerproto.KindProbe)) // its answer is small, and comes first
 	question := peerproto.States{Serial: d.serial, Items: d.asked}
 	env.Out.Send(d.node, question.Append(nil, p.seat.Route, peerproto.KindFetch))
 }
 
-// hear handles a donor's answer. It may be from an earlier epoch: where nodes stall, epochs can end sooner than answers come.
-func (p *repair) hear(from cluster.NodeID, kind peerproto.Kind, r *codec.Reader, message []byte) {
-	if kind == peerproto.KindPosition {
-		p.set.fetchQueue(from).probedAt = p.set.env.Now
-		return
-	}
+// heardStates handles a donor's answer. It may be from an earlier epoch: where nodes stall, epochs can end sooner than answers come.
+func (st *seat) heardStates(from cluster.NodeID, r *codec.Reader) {
 	var m peerproto.States
-	if m.Read(r); r.Err() == nil {
-		p.heard(from, &m, message)
+	m.Read(r)
+	if r.Err() == nil && st.repair != nil && !st.changed && st.log.State() == replication.Elected {
+		st.repair.heard(from, &m)
 	}
 }
 
 // take stores the states of an answer. A version names one commit, so it does not matter which question it answers.
-func (p *repair) take(from cluster.NodeID, m *peerproto.States, message []byte) {
+func (p *repair) take(from cluster.NodeID, m *peerproto.States) {
 	if !slices.ContainsFunc(m.Items, func(s peerproto.State) bool { return len(s.State) > 0 }) {
 		return
 	}
 	env := p.set.env
-	p.set.disk.Journal(message)
 	p.seat.replica.Fill(m.Items)
 	p.giveUp, p.set.fetchQueue(from).awaitedUntil = max(p.giveUp, env.Now+fetchGrace), env.Now+env.Pending
 	p.survey = survey{startsAt: env.Now + fetchGrace}
@@ -177,10 +181,10 @@ func (p *repair) take(from cluster.NodeID, m *peerproto.States, message []byte) 
 	}
 }
 
-func (p *repair) heard(from cluster.NodeID, m *peerproto.States, message []byte) {
+func (p *repair) heard(from cluster.NodeID, m *peerproto.States) {
 	env, q := p.set.env, p.set.fetchQueue(from)
 	q.answeredAt = env.Now
-	p.take(from, m, message)
+	p.take(from, m)
 	i := slices.IndexFunc(p.donors, func(d *donor) bool { return d.node == from && d.serial == m.Serial })
 	if i < 0 {
 		return
@@ -228,16 +232,12 @@ func (p *repair) writeOff() {
 			p.survey.owed.Push(s.Key, &rec.Header)
 		}
 	}
-	if p.finish(); p.seat.home == nil {
-		return
-	}
-	// A holder that returns lacks this entry, so it is copied anew, and keeps no state that its peer has not.
-	p.seat.home.propose(&replica.Entry{Op: replica.Barrier})
-	p.seat.home.timers.losses.owed = p.survey.owed
+	p.seat.owed = p.survey.owed
+	p.finish()
 }
 
+// finish makes this member a holder, which it then reports. It leads in the next epoch.
 func (p *repair) finish() {
-	p.seat.repair = nil
-	p.set.assume(p.seat, 0)
-	p.set.becomeHome(p.seat, nil)
+	p.seat.repair, p.seat.reportAt = nil, 0
+	p.seat.replica.Assume(p.set.env.NewVersion())
 }

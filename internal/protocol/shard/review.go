@@ -29,7 +29,7 @@ func (s *Set) reviewAll(standing replica.Standing) {
 
 func (h *home) review() {
 	t, r := h.timers, &h.replica
-	if r.Applied < t.sweepAfter || !h.serving() || !h.allStarted() || h.full() || h.marking() {
+	if r.Applied() < t.sweepAfter || !h.started() || h.full() || h.marking() {
 		return
 	}
 	var expired []string

@@ -11,6 +11,7 @@ import (
 // serve handles a message from a host or a reader. What it cannot take now, the sender repeats.
 func (h *home) serve(from cluster.NodeID, kind peerproto.Kind, r *codec.Reader) {
 	if h.full() {
+		h.env.Stats.Unserved++
 		return
 	}
 	switch kind {

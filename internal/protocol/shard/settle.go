@@ -12,7 +12,7 @@ import (
 
 // forgetful reports whether the record may be older than a commit that an operator gave up.
 func (h *home) forgetful(rec *replica.Record) bool {
-	return h.env.Leaders()[h.Shard].WasReset && rec.Touched <= h.set.placement(h.seat).ResetAt && rec.Flags&peerproto.Reborn == 0
+	return h.placement.Resets > 0 && rec.Touched <= h.placement.ResetAt && rec.Flags&peerproto.Reborn == 0
 }
 
 // lost reports whether the record lacks the state of its latest commit, or may.
@@ -94,7 +94,9 @@ func (h *home) run(key string, rec *replica.Record, deadlines time.Duration) boo
 	case rec.Flags&peerproto.Marked == 0 && h.env.View.Suspects(key):
 		m.Mark(verdict.Dropped, "a client's buffer overflowed, and may have dropped an event of this key")
 	case rec.Deadline == 0 || rec.Deadline > deadlines:
-		h.schedule(key, &rec.Header)
+		if !h.replica.InTail(replica.HashKey(key)) {
+			h.schedule(key, &rec.Header)
+		}
 		return true
 	}
 	if m.Expire(deadlines); m.Lacks() {

@@ -123,7 +123,7 @@ func (h *home) pruneSpans(budget *int) {
 		return
 	}
 	if p.from == "" {
-		p.at, p.purged = h.env.Now+h.sweepPeriod(), h.replica.Purged
+		p.at, p.purged = h.env.Now+h.set.sweepPeriod(), h.replica.Purged
 	}
 	var keys []string
 	var spans []span

@@ -20,8 +20,11 @@ func (s *Set) noticeDrops() {
 			continue
 		}
 		s.dropsID = d.ID
-		for _, h := range s.homes {
-			w := &h.timers.suspects
+		for _, st := range s.seats {
+			if st == nil || st.timers == nil {
+				continue
+			}
+			w := &st.timers.suspects
 			waiting := w.entities
 			if w.cursor != "" {
 				waiting = waiting[1:]
@@ -29,7 +32,7 @@ func (s *Set) noticeDrops() {
 			if !slices.Contains(waiting, d.Entity) {
 				w.entities = append(w.entities, d.Entity)
 			}
-			w.after = h.replica.End()
+			w.after = st.replica.End()
 		}
 	}
 }
@@ -37,7 +40,7 @@ func (s *Set) noticeDrops() {
 // walkSuspects takes the first walk a little further.
 func (h *home) walkSuspects() {
 	w := &h.timers.suspects
-	if w.cursor == "" && h.replica.Applied < w.after {
+	if w.cursor == "" && h.replica.Applied() < w.after {
 		return
 	}
 	prefix := ""

@@ -21,8 +21,8 @@ const (
 )
 
 // sweepPeriod is the time between two sweeps of a shard.
-func (h *home) sweepPeriod() time.Duration {
-	return max(time.Second, min(h.env.Retain/4, h.env.RetainIdle/4, time.Hour))
+func (s *Set) sweepPeriod() time.Duration {
+	return max(time.Second, min(s.env.Retain/4, s.env.RetainIdle/4, time.Hour))
 }
 
 // sweep walks the shard a little further. It finds timers that an earlier home
@@ -30,13 +30,13 @@ func (h *home) sweepPeriod() time.Duration {
 func (h *home) sweep() {
 	t := h.timers
 	suspecting := len(t.suspects.entities) > 0
-	if !suspecting && !t.sweeping && h.env.Now < t.sweepAt || h.set.sweepBudget <= 0 || !h.allStarted() || h.full() || h.marking() {
+	if !suspecting && !t.sweeping && h.env.Now < t.sweepAt || h.set.sweepBudget <= 0 || !h.started() || h.full() || h.marking() {
 		return
 	}
 	if suspecting {
 		h.walkSuspects()
 	}
-	if !t.sweeping && h.env.Now >= t.sweepAt && h.replica.Applied >= t.sweepAfter {
+	if !t.sweeping && h.env.Now >= t.sweepAt && h.replica.Applied() >= t.sweepAfter {
 		t.sweeping, t.sweepCursor = true, ""
 	}
 	if !t.sweeping || h.full() {
@@ -48,7 +48,7 @@ func (h *home) sweep() {
 	}
 	t.sweepCursor = h.walk(t.sweepCursor, "", look)
 	if t.sweepCursor == "" {
-		t.sweeping, t.urgent, t.sweepAt = false, false, h.env.Now+h.sweepPeriod()
+		t.sweeping, t.urgent, t.sweepAt = false, false, h.env.Now+h.set.sweepPeriod()
 		t.reviewing = replica.Finished
 	}
 }
@@ -75,7 +75,7 @@ func (h *home) walk(from, prefix string, look int) (next string) {
 }
 
 // attend is what a walk does with a committed monitor: it sets its timer, lists it as lost, or adds it to
-// the expired. One in the tail needs nothing, since this home has put it there. The replica does not change.
+// the expired. One in the tail needs nothing, since it is scheduled when it is applied. The replica does not change.
 func (h *home) attend(key string, rec *replica.Record, budget *int, expired []string) []string {
 	if rec.Version == 0 {
 		return expired

@@ -12,6 +12,8 @@ import (
 const (
 	// graceAfterStart lets events that waited out a failover arrive before any deadline fires.
 	graceAfterStart = 2 * time.Second
+	// graceEvery bounds how often takeovers bring that back, so that they cannot starve the deadlines.
+	graceEvery = 10 * time.Second
 	// timerSpacing is the least time between two looks through a shard's timers.
 	timerSpacing = 100 * time.Millisecond
 	// settlesPerLook bounds the work of one look, and settlesPerTick that of all a node's looks.
@@ -19,10 +21,14 @@ const (
 )
 
 // timers is what a home must do to monitors with no event or query to prompt it.
-// It lasts while the node stays the home, and a sweep rebuilds it.
+// A holder that has led keeps it up to date while it follows, since it may soon lead again. A sweep rebuilds it.
 type timers struct {
 	due  map[string]time.Duration
 	next time.Duration // nothing is due before this
+
+	// No deadline fires before graceUntil, which was set in graceEpoch.
+	graceUntil time.Duration
+	graceEpoch uint64
 
 	sweepAt     time.Duration // when the next sweep begins
 	sweepCursor string
@@ -31,6 +37,9 @@ type timers struct {
 	sweepAfter uint64
 	// urgent says that verdicts may be waiting for this sweep.
 	urgent bool
+	// interrupted says that a home ended while it was marking lost states.
+	interrupted bool
+	resets      uint64 // of the shard, when the sweep began
 
 	// reviewing is the standing that the review looks for now, or Finished once it has ended.
 	reviewing    replica.Standing
@@ -43,6 +52,30 @@ type timers struct {
 	expiring []expiry
 }
 
+// resumeTimers readies the timers for a new home. Without a recent sweep, distant deadlines may be missing from them.
+func (h *home) resumeTimers() {
+	now := h.env.Now
+	if h.timers == nil {
+		h.timers = &timers{}
+		h.sweepSoon()
+	}
+	t := h.timers
+	if t.interrupted || t.resets != h.placement.Resets || !t.urgent && !t.sweeping && now > t.sweepAt+h.set.sweepPeriod()/2 {
+		t.interrupted, t.resets = false, h.placement.Resets
+		h.sweepSoon()
+	}
+	if t.graceEpoch != h.Epoch || now >= t.graceUntil+graceEvery {
+		t.graceEpoch, t.graceUntil = h.Epoch, now+graceAfterStart
+	}
+	t.sweepAfter, t.suspects.after = min(t.sweepAfter, h.replica.End()), min(t.suspects.after, h.replica.End())
+}
+
+// pause forgets the work whose premises another leader may change.
+func (t *timers) pause() {
+	t.interrupted = t.interrupted || !t.losses.owed.Empty() || t.losses.through > 0
+	t.losses = losses{}
+}
+
 // sweepSoon starts the sweep again, for every monitor that the log has now.
 func (h *home) sweepSoon() {
 	t := h.timers
@@ -50,18 +83,18 @@ func (h *home) sweepSoon() {
 	t.reviewing, t.reviewCursor = replica.Timed, ""
 }
 
-// schedule sets or clears a monitor's timer. Distant ones are left to a later sweep.
-func (h *home) schedule(key string, header *replica.Header) {
+// schedule sets or clears a monitor's timer, as of its committed header. Distant ones are left to a later sweep.
+func (st *seat) schedule(key string, header *replica.Header) {
 	at := header.Deadline
-	if header.Flags&peerproto.Marked == 0 && h.env.View.Suspects(key) {
-		at = h.env.Now
+	if header.Flags&peerproto.Marked == 0 && st.set.env.View.Suspects(key) {
+		at = st.set.env.Now
 	}
-	h.scheduleAt(key, at)
+	st.scheduleAt(key, at)
 }
 
-func (h *home) scheduleAt(key string, at time.Duration) {
-	t := h.timers
-	if at == 0 || at > h.env.Now+2*h.sweepPeriod() {
+func (st *seat) scheduleAt(key string, at time.Duration) {
+	t := st.timers
+	if at == 0 || at > st.set.env.Now+2*st.set.sweepPeriod() {
 		if delete(t.due, key); len(t.due) == 0 {
 			t.due = nil // every commit comes here, and an empty map would cost it a read of memory
 		}
@@ -80,7 +113,7 @@ func (h *home) scheduleAt(key string, at time.Duration) {
 
 func (h *home) fireTimers() {
 	t, now := h.timers, h.env.Now
-	if len(t.due) == 0 || now < t.next || h.set.settleBudget <= 0 || now < h.started+graceAfterStart || !h.keepingUp() {
+	if len(t.due) == 0 || now < t.next || h.set.settleBudget <= 0 || now < t.graceUntil || !h.keepingUp() {
 		return
 	}
 	var keys []string
@@ -105,14 +138,4 @@ func (h *home) fireTimers() {
 			h.settle(key, &rec, now)
 		}
 	}
-}
-
-// keepingUp reports whether all members answer, so that hosts can commit.
-func (h *home) keepingUp() bool {
-	for i := range h.members[1:] {
-		if m := &h.members[i+1]; !m.started || h.owes(m) && h.env.Now-m.owedAt > resendAfter {
-			return false
-		}
-	}
-	return true
 }

@@ -61,7 +61,7 @@ func (s *Set) prune() {
 
 func (h *home) prune() {
 	p := &h.timers.pruning
-	if h.env.Now < p.at || !h.serving() || !h.allStarted() || h.full() {
+	if h.env.Now < p.at || !h.started() || h.full() {
 		return
 	}
 	var lapsed []byte

@@ -50,6 +50,10 @@ func (h *home) summon(m *peerproto.Summon) {
 	if !ok {
 		return
 	}
+	if m.Unreadable && rec.Version != 0 { // it is marked and started afresh if it can't be read here either
+		h.settle(m.Key, &rec, 0)
+		rec = h.replica.Latest(m.Key)
+	}
 	w := wish{host: m.Host, have: m.Have, errand: m.Errand}
 	if e := m.Errand; e != nil {
 		if t := h.tour(m.Key); t.hasServed(m.Host, e.ID) {
@@ -117,7 +121,7 @@ func (h *home) holdTurn(key string, host cluster.NodeID) {
 	}
 }
 
-// answerErrands tells the hosts whose errands a commit has run, once it is on every disk.
+// answerErrands tells the hosts whose errands a commit has run, once it is committed.
 func (h *home) answerErrands(t *tour, receipts []peerproto.Receipt) {
 	for _, p := range t.places {
 		if e := p.errand; e != nil {
@@ -130,7 +134,11 @@ func (h *home) answerErrands(t *tour, receipts []peerproto.Receipt) {
 }
 
 func (h *home) answerErrand(t *tour, p *place, ticket uint32) {
-	h.wait(waiter{kind: peerproto.KindCommit, node: p.host, id: p.served.ID, ticket: ticket, hash: t.hash, conflicts: p.served.Conflicts})
+	rec := h.replica.Latest(t.key)
+	h.wait(waiter{
+		kind: peerproto.KindCommit, node: p.host, id: p.served.ID, ticket: ticket, hash: t.hash, conflicts: p.served.Conflicts,
+		key: largeKey(t.key, len(rec.State), &rec.Header),
+	})
 }
 
 // endTurn goes on to the next host without waiting for the commit's sync.
@@ -168,7 +176,7 @@ func (h *home) grant(key string, rec *replica.Record, w wish, t *tour) {
 	g := peerproto.Grant{Key: key, Version: rec.Version, Rules: rec.Rules, Refused: w.refused}
 	g.SetState(rec.State, w.have)
 	if rec.Version == 0 {
-		g.Rules = h.env.NewestRules()
+		g.Rules = h.set.birthRules()
 	} else if t != nil {
 		g.Errands = t.errands(rec.Rules)
 	}

@@ -15,9 +15,8 @@ type waiter struct {
 	node  cluster.NodeID
 	id    uint64 // the commit's version, or the call's id
 
-	// Of a lookup:
-	key  string
-	from uint64
+	key  string // of a lookup, or of a commit whose state is large
+	from uint64 // of a lookup
 
 	bookmark *peerproto.Bookmark // of a fence
 
@@ -28,7 +27,7 @@ type waiter struct {
 	conflicts uint64
 }
 
-// afterBarrier answers only once all members have taken a new entry, which a deposed home cannot bring about.
+// afterBarrier answers only once a quorum has taken a new entry, which a deposed home cannot bring about.
 func (h *home) afterBarrier(w waiter) {
 	h.propose(&replica.Entry{Op: replica.Barrier})
 	h.wait(w)
@@ -42,11 +41,14 @@ func (h *home) wait(w waiter) {
 
 func (h *home) answerWaiters() {
 	out, n := &h.env.Out, 0
-	for ; n < len(h.waiters) && h.waiters[n].index <= h.replica.Applied; n++ {
+	for ; n < len(h.waiters) && h.waiters[n].index <= h.replica.Applied(); n++ {
 		switch w := &h.waiters[n]; w.kind {
 		case peerproto.KindCommit:
-			done := peerproto.Done{Ticket: w.ticket, Version: w.id, LastHost: w.lastHost, Wanted: h.wanted(w.hash), Conflicts: w.conflicts}
-			out.Send(w.node, done.Append(out.Scratch()))
+			if w.key == "" {
+				h.answerCommit(w)
+			} else {
+				h.awaitHolder(w)
+			}
 		case peerproto.KindLookup:
 			if found, ok := h.describe(w.key, w.from); ok {
 				found.ID = w.id
@@ -60,4 +62,10 @@ func (h *home) answerWaiters() {
 	if n > 0 {
 		h.waiters = slices.Delete(h.waiters, 0, n)
 	}
+	h.answerLarge()
+}
+
+func (h *home) answerCommit(w *waiter) {
+	done := peerproto.Done{Ticket: w.ticket, Version: w.id, LastHost: w.lastHost, Wanted: h.wanted(w.hash), Conflicts: w.conflicts}
+	h.env.Out.Send(w.node, done.Append(h.env.Out.Scratch()))
 }

@@ -71,7 +71,9 @@ func describeCluster(standing *Standing) schema.Cluster {
 		state.Epochs += shard.Epoch
 		homes[shard.Home()]++
 		for _, m := range shard.Members {
-			seats[m.Node]++
+			if m.Wants != cluster.Nothing {
+				seats[m.Node]++
+			}
 		}
 		if shard.Lost {
 			state.Lost++

@@ -164,7 +164,7 @@ func TestClusterSaysWhatIsWrong(t *testing.T) {
 	h.contains(h.get("/v1/cluster", 200), `"under_replicated":1`, "no leader")
 	h.change(func(s *Standing) { s.View.Nodes[2].State, s.Leader = cluster.Down, 1 })
 	h.contains(h.get("/v1/cluster", 200), `"under_replicated":1,"shards_unavailable":0`, "Down: n3.")
-	h.change(func(s *Standing) { s.View.Shards[0].Mode, s.View.Shards[0].Lost, s.Leader = cluster.Compare, true, 0 })
+	h.change(func(s *Standing) { s.View.Shards[0].Mode, s.View.Shards[0].Lost, s.Leader = cluster.Force, true, 0 })
 	h.contains(h.get("/v1/cluster", 200), `"shards_unavailable":1,"shards_lost":1`, "rove recover", "no leader")
 	h.change(func(s *Standing) { s.View.VotersBehind, s.Leader = 1, 1 })
 	h.contains(h.get("/v1/cluster", 200), `"under_replicated":2`, "1 of 1 shards are not fully", "1 of 3 voters")

@@ -24,7 +24,7 @@ func (n *node) loop(ctx context.Context) error {
 	begin := func() { slow.turnBegan = time.Now() }
 	// A core that kept the only processor would make each sync wait for the scheduler to take it away.
 	dedicated := runtime.GOMAXPROCS(0) > 2
-	return n.poller.Run(ctx, poll.Turns{Begin: begin, End: n.endTurn, Tick: env.TickEvery, Dedicated: dedicated, Pace: n.core.Peek().Pace})
+	return n.poller.Run(ctx, poll.Turns{Begin: begin, End: n.endTurn, Tick: env.TickEvery, Dedicated: dedicated, Pace: n.core.Peek().Pace, Idle: n.core.Peek().Idle})
 }
 
 // send is silent once the disk has failed. A block that could not be read looks like no

@@ -45,7 +45,7 @@ func (p *Poller) partner(ctx context.Context, inCharge bool, idle time.Duration)
 			p.pair.end(err)
 			return
 		}
-		patience = p.untilTick()
+		patience = p.untilDue()
 		var chore func()
 		chore, inCharge = p.afterTurn()
 		if chore != nil {

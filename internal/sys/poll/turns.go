@@ -27,6 +27,8 @@ type Turns struct {
 	Dedicated bool
 	// Pace, if set, gives the least time from the start of a busy poller's turn to the next.
 	Pace func() time.Duration
+	// Idle, if set, gives the longest time to wait for an input. It is asked after End.
+	Idle func() time.Duration
 }
 
 // schedule is when turns are taken. It belongs to the goroutine whose turn it is.
@@ -34,6 +36,7 @@ type schedule struct {
 	Turns
 	began                    time.Time
 	tickAt, windowAt, turnAt time.Duration
+	dueAt                    time.Duration
 	inputs, bytesRead        int
 	busy, laden              bool
 }
@@ -57,7 +60,7 @@ func (p *Poller) Run(ctx context.Context, turns Turns) error {
 	return nil
 }
 
-func (p *Poller) untilTick() time.Duration { return p.tickAt - time.Since(p.began) }
+func (p *Poller) untilDue() time.Duration { return min(p.tickAt, p.dueAt) - time.Since(p.began) }
 
 func (p *Poller) turn() error {
 	if p.Dedicated {
@@ -68,7 +71,7 @@ func (p *Poller) turn() error {
 			nap(rest, p.Dedicated)
 		}
 	}
-	ready := p.wait(p.untilTick())
+	ready := p.wait(p.untilDue())
 	if p.Begin != nil {
 		p.Begin()
 	}
@@ -85,10 +88,15 @@ func (p *Poller) turn() error {
 	if tick {
 		p.tickAt = p.turnAt + p.Tick
 	}
-	if p.End == nil {
-		return nil
+	var err error
+	if p.End != nil {
+		err = p.End(tick)
 	}
-	return p.End(tick)
+	p.dueAt = p.tickAt
+	if p.Idle != nil {
+		p.dueAt = time.Since(p.began) + min(p.Idle(), p.Tick)
+	}
+	return err
 }
 
 func (p *Poller) wait(limit time.Duration) []readiness {

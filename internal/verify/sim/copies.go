@@ -8,6 +8,7 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/replica"
+	"rove.example/rove/internal/protocol/replication"
 )
 
 // CheckCopies requires that the members of an idle shard have the same monitors
@@ -17,9 +18,10 @@ func (w *World) CheckCopies() {
 		w.Failf("the cluster is not whole: %s", w.describe())
 		return
 	}
-	if _, err := w.ReadAll(); err != nil { // its barrier tells every member how far the log is committed
+	if _, err := w.ReadAll(); err != nil {
 		return
 	}
+	w.Run(2 * time.Second) // the leaders tell every member how far the log is committed
 	w.checkIndexes()
 	for shard, placement := range w.View().Shards {
 		home := w.Node(placement.Home())
@@ -70,7 +72,7 @@ func (n *Node) contents(shard int, level cluster.Level) (list []string) {
 // tables reads the node's disk behind its process's back.
 func (n *Node) tables(shard int) *replica.Replica {
 	r := replica.New(&replica.Disk{Disk: n.disk}, shard)
-	r.LastVerdict = math.MaxUint64
+	r.Log, r.LastVerdict = replication.NewNode(replication.Config{}).NewGroup(shard, nil), math.MaxUint64
 	return r
 }
 

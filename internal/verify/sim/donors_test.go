@@ -188,7 +188,7 @@ func TestHoldersCutOffTogetherEndTheWaitAtOnce(t *testing.T) {
 	stored := false
 	s.Net.Blocked = func(from, to *Node, frame []byte) bool {
 		cut := stored && holds(from) != holds(to)
-		stored = stored || from == s.witness && carries(frame, peerproto.KindAck)
+		stored = stored || from == s.witness && carries(frame, kindAck)
 		return cut
 	}
 	s.ack(s.home, ev("k", "a", "s", 2))

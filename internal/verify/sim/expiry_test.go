@@ -8,7 +8,6 @@ import (
 
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
-	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
 )
 
@@ -56,8 +55,8 @@ func TestKeyIsRememberedWhileItsExpiryIsUncommitted(t *testing.T) {
 	s.Run(time.Second)
 	held := false
 	release := s.hold(func(_, _ *Node, frame []byte) bool {
-		held = held || carries(frame, peerproto.KindAck)
-		return carries(frame, peerproto.KindAck)
+		held = held || carries(frame, kindAck)
+		return carries(frame, kindAck)
 	})
 	s.home.JumpClock(s.RetainIdle + time.Minute)
 	s.await(5*time.Second, "the expiry is proposed", func() bool { return held })

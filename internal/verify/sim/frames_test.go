@@ -59,7 +59,7 @@ func TestDamagedFramesCrashNothing(t *testing.T) {
 func FuzzReceive(f *testing.F) {
 	f.Add(uint16(0), uint16(0), []byte{peerproto.Control, 1, 2, 3}, true)
 	f.Add(uint16(40), uint16(13), []byte{0xff, 0xff, 0xff, 0xff, 0x0f}, false)
-	f.Add(uint16(200), uint16(12), []byte{peerproto.KindCopy}, false)
+	f.Add(uint16(200), uint16(12), []byte{peerproto.KindChunk}, false)
 	f.Fuzz(func(t *testing.T, back, at uint16, patch []byte, cut bool) {
 		s, frames := busyStage(t)
 		frame := frames[len(frames)-1-int(back)%len(frames)]

@@ -4,7 +4,9 @@ import (
 	"maps"
 
 	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/replica"
+	"rove.example/rove/internal/protocol/shard"
 )
 
 // countingDisk counts the entries that are read.
@@ -29,11 +31,12 @@ func (d *countingDisk) Scan(space disk.Space, from string, visit func(string, []
 func (n *Node) replicas() (map[int]*replica.Replica, *countingDisk) {
 	n.Core.PrepareCheckpoint()
 	d := &countingDisk{Disk: openDisk(Image{checkpoint: n.disk.live})}
-	replicas, err := replica.Load(&replica.Disk{Disk: d})
+	set, err := shard.NewSet(&env.Env{}, d, nil)
 	if err != nil {
 		n.world.Failf("the replicas of %s do not load: %v", n.Name, err)
+		return nil, d
 	}
-	return replicas, d
+	return set.Replicas(), d
 }
 
 // checkIndexes requires that no node's index of unfinished monitors understates one.
@@ -43,11 +46,11 @@ func (w *World) checkIndexes() {
 			continue
 		}
 		replicas, _ := n.replicas()
-		for shard, r := range replicas {
+		for number, r := range replicas {
 			listed := maps.Collect(r.Standings(""))
 			for key, rec := range r.Monitors("") {
 				if listed[key] < rec.Standing() {
-					w.Failf("%s lists %q of shard %d with standing %d, not %d", n.Name, key, shard, listed[key], rec.Standing())
+					w.Failf("%s lists %q of shard %d with standing %d, not %d", n.Name, key, number, listed[key], rec.Standing())
 				}
 			}
 		}

@@ -41,6 +41,7 @@ type Node struct {
 	busy      bool // its turns are paced
 	gathering bool // a turn is open
 	turnEnd   time.Duration
+	wakeAt    time.Duration // of the turn that the core has asked for
 	workEnd   time.Duration // when it will be through with the frames that have arrived
 
 	paused     bool
@@ -135,6 +136,14 @@ func (n *Node) endTurn() {
 		d.takeCheckpoint()
 	}
 	d.flushed = d.written
+	if idle := n.Core.Idle(); idle < env.TickEvery && (n.wakeAt <= w.Now || w.Now+idle < n.wakeAt) {
+		n.wakeAt = w.Now + max(idle, 50*time.Microsecond)
+		w.After(n.wakeAt-w.Now, func() {
+			if n.wakeAt == w.Now {
+				n.input(func() {})
+			}
+		})
+	}
 }
 
 // Do runs a call into the core as one turn. It does nothing if no process runs.

@@ -38,9 +38,9 @@ var bugs = []bug{
 		name: "no-fencing", file: "protocol/shard/set.go", // members acknowledge the entries of a deposed home
 		old: "return nil // the fence",
 		with: `var m peerproto.Append
-			if m.Read(&r); PLANTED && kind == peerproto.KindAppend {
+			if m.Read(&r); PLANTED && kind == kindAppend {
 				ack := peerproto.Ack{Index: m.Prev + 1}
-				s.env.Out.Send(from, ack.Append(nil, route, peerproto.KindAck))
+				s.env.Out.Send(from, ack.Append(nil, route, kindAck))
 			}
 			return nil`,
 		tests: []string{"TestRandomFaults", "TestDeposedHomeAnswersNothing"}, scenario: "pause", given: "late-news",
@@ -59,7 +59,7 @@ var bugs = []bug{
 		name: "home-goes-on-alone", file: "protocol/shard/home.go", // the fence is there, and the home walks round it
 		old: "if h.owes(m) && m.resendDue(now)",
 		with: `if PLANTED && h.owes(m) && now-m.owedAt >= stalledAfter {
-				h.acked(m.node, peerproto.KindAck, &peerproto.Ack{Index: h.replica.End()})
+				h.acked(m.node, kindAck, &peerproto.Ack{Index: h.replica.End()})
 			}
 			if h.owes(m) && m.resendDue(now)`,
 		tests: []string{"TestRandomFaults", "TestDeposedHomeAnswersNothing"}, scenario: "cut",

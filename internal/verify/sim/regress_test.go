@@ -35,7 +35,7 @@ func TestReplayKeepsAFormerHomesLastState(t *testing.T) {
 	s.ack(s.home, ev("k", "a", "s", 1))
 	homeID := s.home.Core.Control().Self()
 	s.Net.Blocked = func(_, _ *Node, frame []byte) bool {
-		return carries(frame, peerproto.KindAck) && s.View().Shards[0].Member(homeID) == nil
+		return carries(frame, kindAck) && s.View().Shards[0].Member(homeID) == nil
 	}
 	s.home.Cut(true, true)
 	s.await(2*time.Second, "there is a new home", func() bool { return s.homeNow() != s.home })
@@ -70,7 +70,7 @@ func TestFormerMemberStandsInForAnEmptyDisk(t *testing.T) {
 // The birth is in the log before the filter arrives, and in the tables only after the sweep.
 func TestDropFilterMarksABirthInFlight(t *testing.T) {
 	s := newStage(t, 5, 1)
-	release := s.holdKind(peerproto.KindAck)
+	release := s.holdKind(kindAck)
 	a := s.submit(s.home, ev("k", "a", "s", 1))
 	s.addDrops("k")
 	s.Run(100 * ms)

@@ -25,7 +25,7 @@ func TestLostEntryIsSentAgainThoughItsMemberIsBusy(t *testing.T) {
 	load(time.Second)
 	lost := false
 	s.Net.Blocked = func(from, to *Node, frame []byte) bool {
-		lose := !lost && from != s.witness && to != s.witness && carries(frame, peerproto.KindAppend)
+		lose := !lost && from != s.witness && to != s.witness && carries(frame, kindAppend)
 		lost = lost || lose
 		return lose
 	}
@@ -41,7 +41,7 @@ func TestNoEntryNeedsSendingAgainWhileANewHolderIsFilled(t *testing.T) {
 	t.Parallel()
 	s := newStage(t, 5, 1)
 	s.ack(s.home, ev("k", "a", "s", 1))
-	s.Net.Blocked = func(_, _ *Node, frame []byte) bool { return carries(frame, peerproto.KindCopy) }
+	s.Net.Blocked = func(_, _ *Node, frame []byte) bool { return carries(frame, peerproto.KindChunk) }
 	s.backup.Kill()
 	s.Run(3 * time.Second)
 	for seq := uint64(2); seq < 20; seq++ {

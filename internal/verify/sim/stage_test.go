@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"slices"
 	"testing"
@@ -14,6 +13,7 @@ import (
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replication"
 )
 
 const ms = time.Millisecond
@@ -127,16 +127,31 @@ func (s *stage) wantVerdicts(want ...string) {
 	}
 }
 
-var standsFor = map[peerproto.Kind]peerproto.Kind{peerproto.KindBundle: peerproto.KindAppend, peerproto.KindBundleAck: peerproto.KindAck}
+// Package replication's messages get kinds of their own here.
+const (
+	kindAppend  = 128 + peerproto.Kind(replication.KindAppend)
+	kindAck     = 128 + peerproto.Kind(replication.KindAck)
+	kindPrepare = 128 + peerproto.Kind(replication.KindPrepare)
+)
 
-// carries reports whether a frame has a message of this kind, or one that stands for some.
+func kindOf(message []byte) peerproto.Kind {
+	switch {
+	case message[0] != peerproto.KindReplication:
+		return message[0]
+	case replication.Kind(message[1]) == replication.KindJoin:
+		return kindAppend
+	}
+	return 128 + message[1]
+}
+
+// carries reports whether a frame has a message of this kind.
 func carries(frame []byte, kind peerproto.Kind) bool {
 	r := codec.NewReader(frame)
 	if r.Byte() != peerproto.Data {
 		return false
 	}
 	for peerproto.ReadHeader(&r); r.Len() > 0; {
-		if message := r.Bytes(); len(message) > 0 && cmp.Or(standsFor[message[0]], message[0]) == kind {
+		if message := r.Bytes(); len(message) > 0 && kindOf(message) == kind {
 			return true
 		}
 	}

@@ -63,7 +63,7 @@ func TestWitnessAheadLosesItsTail(t *testing.T) {
 	s := newStage(t, 5, 1)
 	s.ack(s.home, ev("k", "a", "s", 1))
 	s.hold(func(from, to *Node, frame []byte) bool {
-		return from == s.home && to == s.backup && carries(frame, peerproto.KindAppend)
+		return from == s.home && to == s.backup && carries(frame, kindAppend)
 	})
 	s.submit(s.home, ev("k", "c", "s", 2))
 	s.Run(50 * ms)
@@ -132,7 +132,7 @@ func TestLostShardWaitsForAnOperator(t *testing.T) {
 func TestIncompleteMemberKnowsOfNoNewKey(t *testing.T) {
 	s := newStage(t, 8, 1)
 	s.ack(s.home, ev("k", "a", "s", 1), ev("k", "b", "s", 2))
-	release := s.holdKind(peerproto.KindCopy)
+	release := s.holdKind(peerproto.KindChunk)
 	s.witness.PowerOff()
 	s.Run(10 * time.Second)
 	newcomer := s.Node(s.View().Shards[0].Members[2].Node)
@@ -151,7 +151,7 @@ func TestIncompleteMemberKnowsOfNoNewKey(t *testing.T) {
 func TestLateCopyUndoesNoCommit(t *testing.T) {
 	s := newStage(t, 5, 1)
 	s.ack(s.home, ev("k", "a", "s", 1))
-	release := s.holdKind(peerproto.KindCopy)
+	release := s.holdKind(peerproto.KindChunk)
 	s.backup.PowerOff()
 	s.Run(2 * time.Second)
 	s.ack(s.home, ev("k", "b", "s", 2), ev("k", "x", "s", 3), ev("other", "x", "s", 1))

@@ -1,7 +1,9 @@
 package placement
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"rove.example/rove/internal/model/cluster"
 )
@@ -33,15 +35,17 @@ func (f *fleet) join() {
 func (f *fleet) settle(rebalance bool) (copies int) {
 	for range 1000 {
 		f.v.Index++
-		f.Plan(f.v, 1, rebalance)
+		f.Plan(f.v, time.Duration(f.v.Index)*Grace, rebalance)
 		changed := false
 		for i := range f.v.Shards {
 			s := &f.v.Shards[i]
 			changed = changed || s.Epoch == f.v.Index
+			changed = changed || len(s.Past) > 0 || slices.ContainsFunc(s.Members, func(m cluster.Member) bool { return m.Away })
+			Apply(f.v, cluster.Report{Kind: cluster.Started, Shard: i, Epoch: s.Epoch}, 1)
 			for _, m := range s.Members {
-				if m.Has < m.Wants {
+				if m.Has < m.Wants && !m.Away {
 					copies++
-					f.Apply(f.v, cluster.Report{Kind: cluster.Verified, Shard: i, Epoch: s.Epoch, Node: m.Node, Has: m.Wants}, 1)
+					Apply(f.v, cluster.Report{Kind: cluster.Verified, Shard: i, Epoch: s.Epoch, Node: m.Node, Has: m.Wants}, 1)
 				}
 			}
 		}
@@ -61,12 +65,14 @@ func (f *fleet) wantEven() {
 	for _, s := range f.v.Shards {
 		homes[s.Home()]++
 		for _, m := range s.Members {
-			seats[m.Node]++
+			if isKeeper(m) {
+				seats[m.Node]++
+			}
 		}
 	}
 	least := len(f.v.Shards) / len(f.ring)
 	for _, id := range f.ring {
-		if homes[id] < least || homes[id] > least+1 || seats[id] < Copies*least || seats[id] > Copies*(least+1) {
+		if homes[id] < least || homes[id] > least+1 || seats[id] < Keepers*least || seats[id] > Keepers*(least+1) {
 			f.t.Fatalf("of %d nodes, node %d has %d homes and %d seats", len(f.ring), id, homes[id], seats[id])
 		}
 	}
@@ -88,7 +94,7 @@ func TestChangesMoveOnlyOneNodesShare(t *testing.T) {
 			n := &f.v.Nodes[i*7%nodes]
 			n.State = cluster.Down
 			want("repair after a death", f.settle(false), 5*homes)
-			want("evening out after a death", f.settle(true), Copies*homes)
+			want("evening out after a death", f.settle(true), Keepers*homes)
 			f.wantEven()
 			n.State = cluster.Up
 			want("a return", f.settle(true), 5*homes)

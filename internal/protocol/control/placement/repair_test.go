@@ -4,17 +4,31 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"rove.example/rove/internal/model/cluster"
 )
 
-// show writes a member as its node, its role (H or W), what it has (0 to 2) and, if it restarted, a question mark.
+// show writes a member as its node, its role (H, W or S), what it has (0 to 2), a question mark if it is stale and a dash if it is away.
+// A past epoch is its quorum and its acceptors.
 func show(s cluster.Shard) string {
-	text := [...]string{"normal", "fresh", "compare", "force"}[s.Mode]
+	text := [...]string{"normal", "fresh", "", "force"}[s.Mode]
 	for _, m := range s.Members {
-		text += fmt.Sprintf(" %d%c%d", m.Node, " WH"[m.Wants], m.Has)
-		if m.Restarted {
+		text += fmt.Sprintf(" %d%c%d", m.Node, "SWH"[m.Wants], m.Has)
+		if m.Stale {
 			text += "?"
+		}
+		if m.Away {
+			text += "-"
+		}
+	}
+	for _, past := range s.Past {
+		text += fmt.Sprint(" ", past.Quorum, "/")
+		for _, a := range past.Acceptors {
+			text += fmt.Sprint(a.Node)
+			if a.Restarted {
+				text += "?"
+			}
 		}
 	}
 	if len(s.Former) > 0 {
@@ -34,6 +48,7 @@ func play(t *testing.T, nodes int, script string) cluster.Shard {
 		v.Nodes = append(v.Nodes, cluster.Node{ID: cluster.NodeID(id + 1), Holds: true})
 	}
 	var p Planner
+	var now time.Duration
 	for step := range strings.SplitSeq(script, ", ") {
 		v.Index++
 		verb, ids, _ := strings.Cut(step, " ")
@@ -49,21 +64,26 @@ func play(t *testing.T, nodes int, script string) cluster.Shard {
 				v.Node(id).State = cluster.Up
 				Restarted(v, func(n cluster.NodeID) bool { return n == id })
 			case "verified":
-				p.Apply(v, r, 1)
+				Apply(v, r, 1)
 			case "late":
 				r.Epoch--
-				p.Apply(v, r, 1)
+				Apply(v, r, 1)
 			case "newest":
 				r.Kind = cluster.Newest
-				p.Apply(v, r, 1)
+				Apply(v, r, 1)
 			default:
 				t.Fatalf("unknown step %q", step)
 			}
 		}
-		if verb == "force" {
+		switch verb {
+		case "force":
 			Force(v)
+		case "started":
+			Apply(v, cluster.Report{Kind: cluster.Started, Epoch: v.Shards[0].Epoch}, 1)
+		case "wait":
+			now += Grace
 		}
-		p.Plan(v, 1, false)
+		p.Plan(v, now, false)
 	}
 	return v.Shards[0]
 }
@@ -73,23 +93,23 @@ func TestRepair(t *testing.T) {
 		nodes        int
 		script, want string
 	}{
-		{4, "down 1", "normal 2H2 3H1 4W0 [1]"},
-		{4, "down 1, late 34", "normal 2H2 3H1 4W0 [1]"},
-		{4, "down 1, verified 34", "normal 2H2 3H2 4W1"},
-		{4, "down 12", "normal 3H1 4H0 [1 2]"},
-		{3, "down 2", "normal 1H2 3H1 [2]"},
-		{3, "down 2, up 2", "normal 1H2 3H1 2W0"},
-		{3, "down 12", "normal 3H1 1H2 2H2"},
-		{3, "down 12, up 2", "normal 2H2 3H1 [1]"},
-		{4, "down 123", "normal 1H2 2H2 3W1"},
-		{4, "restart 1", "normal 2H2 1H2? 3W1"},
-		{4, "down 123, restart 3", "compare 3H1? 1H2 2H2"},
-		{4, "down 123, restart 3, verified 3", "compare 3H1? 1H2 2H2"},
-		{4, "down 123, restart 3, up 2", "normal 2H2 3H1? 4W0 [1]"},
-		{4, "restart 123, newest 2", "normal 2H2 1H2? 3W1?"},
-		{4, "down 1, restart 1234, newest 1", "normal 1H2 2H2? 3H1? 4W0?"},
-		{4, "down 123, force", "force 4H0 1H2 2H2 3W1"},
-		{4, "down 123, force, newest 4, up 1", "normal 4H2 1H0 [2 3]"},
+		{3, "down 2", "normal 1H2 2H2?- 3W1 3/123"},
+		{3, "down 2, started, up 2", "normal 1H2 2H2? 3W1 2/13"},
+		{3, "down 2, started, wait", "normal 1H2 3H1 2/13 [2]"},
+		{3, "down 12", "normal 3W1 1H2?- 2H2?- 3/123"},
+		{3, "down 12, up 2", "normal 3W1 1H2?- 2H2? 3/123"},
+		{5, "started, started", "normal 1H2 2H2 3W1 5S0 4S0"},
+		{5, "started, started, down 1", "normal 2H2 1H2?- 3W1 5S0 4S0 3/12345"},
+		{5, "started, started, down 1, started", "normal 2H2 1H2?- 3W1 5S0 4S0"},
+		{5, "started, started, down 1, started, wait", "normal 2H2 3H1 5W0 4S0 3/2345 [1]"},
+		{5, "started, started, down 1, started, wait, late 34", "normal 2H2 3H1 5W0 4S0 3/2345 [1]"},
+		{5, "started, started, down 1, started, wait, verified 35, started", "normal 2H2 3H2 5W1 4S0"},
+		{5, "started, started, down 1, started, restart 1", "normal 2H2 1H2? 3W1 5S0 4S0 3/2345"},
+		{5, "started, started, down 12, wait, wait", "normal 3W1 1H2?- 2H2?- 5S0 4S0 3/12345"},
+		{5, "started, started, down 12, verified 3", "normal 3H2 1H1?- 2H1?- 5S0 4S0 3/12345 3/345"},
+		{5, "started, started, restart 12345", "normal 1H2? 2H2? 3W1? 5S0 4S0 3/1?2?3?4?5?"},
+		{5, "started, started, down 123, force", "force 5S0 1H2?- 2H2?- 3W1?- 4S0 3/12345 2/45"},
+		{5, "started, started, down 123, force, newest 4", "normal 4H2 1H0?- 2H0?- 3W0?- 5S0 1/45"},
 	} {
 		if got := show(play(t, test.nodes, test.script)); got != test.want {
 			t.Errorf("%d nodes, %s: got %s, want %s", test.nodes, test.script, got, test.want)

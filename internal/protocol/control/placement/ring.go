@@ -8,7 +8,7 @@ import (
 )
 
 // ring is the nodes that may be given seats. A shard belongs on its home and
-// the next two nodes, so each home replicates to one fixed pair, and an even
+// the next four nodes, so each home replicates to fixed peers, and an even
 // spread of homes is an even spread of holders and witnesses too.
 type ring []cluster.NodeID
 
@@ -63,7 +63,7 @@ func (r ring) spread(shards []cluster.Shard) []cluster.NodeID {
 			room[id]--
 		}
 	}
-	for seat := range 2 * Copies {
+	for seat := range 2 * Keepers {
 		for i := range shards {
 			if seat < len(shards[i].Members) {
 				give(i, shards[i].Members[seat].Node)

@@ -1,12 +1,13 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	"rove.example/rove/internal/model/cluster"
 )
 
-// maxFormer is how many removed members a shard remembers. It is twice that while only they may have the states.
+// maxFormer is how many removed keepers a shard remembers. It is twice that while only they may have the states.
 const maxFormer = 4
 
 // shard is a private copy of one shard of a draft.
@@ -21,11 +22,11 @@ func edit(v *cluster.View, i int, change func(shard)) {
 	was := *s
 	s.Members = slices.Clone(s.Members)
 	change(shard{s, v})
-	if !sameSeats(was.Members, s.Members) || was.Mode != s.Mode && was.Mode != cluster.Fresh {
-		s.Epoch = v.Index
+	if len(s.Members) > 0 {
+		slices.SortStableFunc(s.Members[1:], func(a, b cluster.Member) int { return cmp.Compare(b.Wants, a.Wants) })
 	}
-	if s.Mode == cluster.Normal {
-		s.Lost = false
+	if !sameSeats(was.Members, s.Members) || was.Mode != s.Mode && was.Mode != cluster.Fresh || was.Resets != s.Resets {
+		beginEpoch(v, s, &was)
 	}
 	if len(s.Former) > 0 && v.FullyCopied(s) {
 		s.Former = nil
@@ -35,12 +36,32 @@ func edit(v *cluster.View, i int, change func(shard)) {
 	}
 }
 
+// beginEpoch ends the epoch that a shard was in. If anything can have been committed in that, it joins the past ones.
+func beginEpoch(v *cluster.View, s, was *cluster.Shard) {
+	s.Epoch, s.Lost = v.Index, false
+	ended := was.Present()
+	if was.Epoch == v.Index || was.Mode != cluster.Normal || was.Resets != s.Resets || len(ended.Acceptors) < ended.Quorum {
+		return
+	}
+	slices.SortFunc(ended.Acceptors, func(a, b cluster.Acceptor) int { return cmp.Compare(a.Node, b.Node) })
+	covers := func(e cluster.Epoch) bool {
+		return e.Quorum <= ended.Quorum && slices.EqualFunc(e.Acceptors, ended.Acceptors, func(a, b cluster.Acceptor) bool { return a.Node == b.Node })
+	}
+	if !slices.ContainsFunc(s.Past, covers) {
+		s.Past = append(slices.Clip(s.Past), ended)
+	}
+}
+
 func sameSeats(a, b []cluster.Member) bool {
-	return slices.EqualFunc(a, b, func(a, b cluster.Member) bool { return a.Node == b.Node && a.Wants == b.Wants })
+	return slices.EqualFunc(a, b, func(a, b cluster.Member) bool { return a.Node == b.Node && a.Wants == b.Wants && a.Away == b.Away })
 }
 
 // complete reports whether the member has all that its role calls for.
-func complete(m cluster.Member) bool { return m.Trusted() && m.Has == m.Wants }
+func complete(m cluster.Member) bool { return !m.Stale && m.Has == m.Wants }
+
+func isKeeper(m cluster.Member) bool   { return m.Wants != cluster.Nothing }
+func isHolder(m cluster.Member) bool   { return m.Wants == cluster.States }
+func isAcceptor(m cluster.Member) bool { return !m.Away }
 
 func (s shard) working(m cluster.Member) bool { return s.view.Node(m.Node).Working() }
 
@@ -67,27 +88,30 @@ func (s shard) best(match func(cluster.Member) bool) int {
 // lead makes member i the first.
 func (s shard) lead(i int) {
 	m := s.Members[i]
-	m.Wants = cluster.States
 	copy(s.Members[1:], s.Members[:i])
 	s.Members[0] = m
 }
 
-func (s shard) add(id cluster.NodeID, wants cluster.Level) {
-	s.Members = append(s.Members, cluster.Member{Node: id, Wants: wants})
+// give gives a node a role, and a seat if it has none.
+func (s shard) give(id cluster.NodeID, role cluster.Level) {
+	if m := s.Member(id); m != nil {
+		m.Wants = role
+	} else {
+		s.Members = append(s.Members, cluster.Member{Node: id, Wants: role})
+	}
 	s.Former = slices.DeleteFunc(slices.Clone(s.Former), func(f cluster.NodeID) bool { return f == id })
 }
 
-// drop removes the matching members, and remembers them as former ones.
+// drop removes the matching members, and remembers the keepers among them as former ones.
 func (s shard) drop(match func(cluster.Member) bool) {
 	s.Members = slices.DeleteFunc(s.Members, func(m cluster.Member) bool {
-		if !match(m) {
-			return false
+		if match(m) && isKeeper(m) {
+			s.Former = append(slices.Clip(s.Former), m.Node)
 		}
-		s.Former = append(slices.Clip(s.Former), m.Node)
-		return true
+		return match(m)
 	})
 	keep := maxFormer
-	if s.Members[0].Has < cluster.States {
+	if len(s.Members) == 0 || s.Members[0].Has < cluster.States {
 		keep *= 2
 	}
 	s.Former = s.Former[max(0, len(s.Former)-keep):]

@@ -1,0 +1,77 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+)
+
+// Current reports whether the report is about a shard's present epoch.
+func Current(v *cluster.View, r cluster.Report) bool {
+	return r.Shard >= 0 && r.Shard < len(v.Shards) && v.Shards[r.Shard].Epoch == r.Epoch && len(v.Shards[r.Shard].Members) > 0
+}
+
+// Apply acts on a report, at cluster time now. Plan must follow.
+func Apply(v *cluster.View, r cluster.Report, now time.Duration) {
+	if !Current(v, r) {
+		return
+	}
+	edit(v, r.Shard, func(s shard) {
+		m := s.Member(r.Node)
+		switch {
+		case s.Mode == cluster.Force:
+			if r.Kind == cluster.Newest {
+				s.crown(r.Node, r.Has, now)
+			}
+		case r.Kind == cluster.Verified && m != nil && !m.Away:
+			s.verify(m, r.Has)
+		case r.Kind == cluster.Started, r.Kind == cluster.Resumed:
+			s.Mode, s.Past, s.Lost = cluster.Normal, nil, false
+			if r.Kind == cluster.Resumed {
+				s.Resumed = cluster.Resumption{Epoch: r.Epoch, Index: r.End}
+			}
+		case r.Kind == cluster.Needed && m != nil && m.Away && len(s.Past) == 0 && s.count(isAcceptor) >= cluster.MinQuorum:
+			s.drop(func(other cluster.Member) bool { return other.Node == r.Node })
+		case r.Kind == cluster.Diverged:
+			s.Mode = cluster.Force
+		case r.Kind == cluster.Lost:
+			s.Lost = true
+		}
+	})
+}
+
+func (s shard) verify(m *cluster.Member, has cluster.Level) {
+	if has > m.Wants && m.Node == s.Home() { // a witness has recovered the states, or given them up
+		for i := range s.Members {
+			s.Members[i].Has = min(s.Members[i].Has, cluster.Keys)
+		}
+		m.Wants = has
+	}
+	m.Has, m.Stale = min(has, m.Wants), false
+}
+
+// crown ends Force: the node with the newest disk becomes the home.
+func (s shard) crown(id cluster.NodeID, has cluster.Level, now time.Duration) {
+	if s.Member(id) == nil && !slices.Contains(s.Former, id) {
+		return
+	}
+	s.give(id, has)
+	s.Mode, s.Member(id).Has = cluster.Normal, has
+	s.reset(id, now)
+}
+
+// Reset makes a shard go on from one member's disk, as if commits may have been lost.
+func Reset(v *cluster.View, i int, home cluster.NodeID, now time.Duration) {
+	edit(v, i, func(s shard) { s.reset(home, now) })
+}
+
+// reset has the home first take any later entries that the other members have. They are then copied afresh.
+func (s shard) reset(home cluster.NodeID, now time.Duration) {
+	s.lead(slices.IndexFunc(s.Members, func(m cluster.Member) bool { return m.Node == home }))
+	s.Resets, s.ResetAt, s.Resumed, s.Members[0].Stale = s.Resets+1, now, cluster.Resumption{}, false
+	for i := range s.Members[1:] {
+		s.Members[i+1].Has = cluster.Nothing
+	}
+	s.Past = []cluster.Epoch{{Acceptors: s.Present().Acceptors, Quorum: 1}}
+}

@@ -1,0 +1,91 @@
+package env
+
+import (
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replication"
+)
+
+// Leader is who this node believes to lead a shard, with what else of the view every commit needs.
+type Leader struct {
+	Epoch uint64 // of the view
+	Node  cluster.NodeID
+	// Serial changes whenever a question that has no answer yet should be asked again.
+	Serial   uint32
+	Normal   bool // the shard can take commits, as far as the view tells
+	WasReset bool
+}
+
+// leaders is the guesses, which begin with each shard's home and follow redirects.
+type leaders struct {
+	studied *cluster.View
+	list    []Leader
+	ballots []replication.Ballot
+	appeals []time.Duration // when each shard was last appealed
+	changed bool
+}
+
+// Leaders has them by shard. Every message needs one, and here they lie close together.
+func (e *Env) Leaders() []Leader {
+	if e.leaders.studied != e.View {
+		e.leaders.study(e.View)
+	}
+	return e.leaders.list
+}
+
+func (ls *leaders) study(v *cluster.View) {
+	if n := len(v.Shards); len(ls.list) != n {
+		ls.list, ls.ballots, ls.appeals = make([]Leader, n), make([]replication.Ballot, n), make([]time.Duration, n)
+	}
+	ls.studied = v
+	for i := range v.Shards {
+		s, l := &v.Shards[i], &ls.list[i]
+		normal := s.Mode == cluster.Normal && !s.Comparing()
+		if s.Epoch > ls.ballots[i].Epoch {
+			l.Node, ls.ballots[i] = s.Home(), replication.Ballot{Epoch: s.Epoch}
+			l.Serial++
+		} else if normal && !l.Normal {
+			l.Serial++
+		}
+		l.Epoch, l.Normal, l.WasReset = s.Epoch, normal, s.Resets > 0
+	}
+}
+
+// Route returns a shard's leader, and the route for a message to it.
+func (e *Env) Route(shard int) (cluster.NodeID, peerproto.Route) {
+	l := &e.Leaders()[shard]
+	return l.Node, peerproto.Route{Shard: shard, Epoch: l.Epoch}
+}
+
+// Redirected takes a member's word for who leads, unless this node knows better.
+func (e *Env) Redirected(m *peerproto.Redirect) {
+	if m.Shard >= len(e.Leaders()) || !m.Ballot.After(e.leaders.ballots[m.Shard]) {
+		return
+	}
+	l := &e.leaders.list[m.Shard]
+	l.Node, e.leaders.ballots[m.Shard], e.leaders.changed = m.Leader, m.Ballot, true
+	l.Serial++
+}
+
+// TakeRedirected reports whether a leader has changed since its last call.
+func (e *Env) TakeRedirected() bool {
+	changed := e.leaders.changed
+	e.leaders.changed = false
+	return changed
+}
+
+// Appeal tells a shard's other holders that its leader is slow to answer, at most once in an interval.
+func (e *Env) Appeal(shard int, every time.Duration) {
+	leader, route := e.Route(shard)
+	if e.Now < e.leaders.appeals[shard]+every {
+		return
+	}
+	e.leaders.appeals[shard] = e.Now
+	for i, m := range e.View.Shards[shard].Members {
+		if m.Node != leader && !m.Away && (i == 0 || m.Has == cluster.States) {
+			e.Out.Send(m.Node, route.Append(e.Out.Scratch(), peerproto.KindAppeal))
+		}
+	}
+}

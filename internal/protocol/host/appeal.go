@@ -1,0 +1,101 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/replication"
+)
+
+const (
+	// A leader is late once a request has waited lateFactor times the median commit, and at least minLate.
+	// A last host is late after half of that.
+	minLate    = 4 * time.Millisecond
+	lateFactor = 3
+	// medianSteps sets how far one commit moves the median: by this fraction of it.
+	medianSteps = 32
+	// deferredFor is the longest that a leader keeps a patient commit back.
+	deferredFor = 50 * time.Millisecond
+	// avoidHostFor is how long monitors are not called from a host that was late.
+	avoidHostFor = time.Second
+	// fewVisits are looked through in every iteration, which spares a quiet node waking up for those that have ended.
+	fewVisits = 16
+)
+
+// lateness finds the requests that have waited too long. It follows the median
+// commit, so an overloaded cluster, where all wait alike, does not take itself for a sick one.
+type lateness struct {
+	median  time.Duration
+	due     time.Duration // of the next look
+	leaders []cluster.NodeID
+	avoided map[cluster.NodeID]time.Duration
+}
+
+func (l *lateness) limit() time.Duration { return max(minLate, lateFactor*l.median) }
+
+func (l *lateness) answered(took time.Duration) {
+	step := max(l.median, minLate/lateFactor) / medianSteps
+	if took < l.median {
+		step = -step
+	}
+	l.median += step
+}
+
+// sent notes a request that has just left.
+func (l *lateness) sent(now time.Duration) { l.due = min(l.due, now+l.limit()/2) }
+
+// lateAt returns when a visit's request counts as late.
+func (h *Host) lateAt(s *stay) time.Duration {
+	limit := h.lateness.limit()
+	switch {
+	case s.phase == calling:
+		return s.sentAt + limit/2
+	case s.phase == committing && s.commit.Patient:
+		return s.sentAt + deferredFor + limit
+	case s.phase == committing, s.phase == summoning, s.phase == fetching:
+		return s.sentAt + limit
+	}
+	return replication.Never
+}
+
+// noticeLate asks the leader for the monitors that their last hosts have not brought, and appeals to the other
+// holder where a leader is late. It does that for all that waits for that node, since one commit may build on another.
+func (h *Host) noticeLate() {
+	l, now := &h.lateness, h.env.Now
+	if now < l.due && len(h.stays.busy) > fewVisits {
+		return
+	}
+	l.due, l.leaders = replication.Never, l.leaders[:0]
+	for _, b := range h.stays.busy {
+		s := b.stay
+		if s.phase == calling && now >= h.lateAt(s) {
+			l.avoided[s.sentTo] = now + avoidHostFor
+			h.sendHome(s)
+		}
+		at := h.lateAt(s)
+		if now >= at && !slices.Contains(l.leaders, s.sentTo) {
+			l.leaders = append(l.leaders, s.sentTo)
+		}
+		if now >= at { // the longer it has waited, the less another appeal is likely to help
+			at = now + max(l.limit(), (now-at)/2)
+		}
+		l.due = min(l.due, max(at, now+l.limit()/4))
+	}
+	for i := 0; i < len(h.stays.busy) && len(l.leaders) > 0; i++ {
+		if s := h.stays.busy[i].stay; s.phase > calling && slices.Contains(l.leaders, s.sentTo) {
+			h.env.Appeal(s.shard, max(l.limit(), (now-s.sentAt)/4))
+		}
+	}
+}
+
+// mayCall reports whether a monitor's last host is worth asking.
+func (h *Host) mayCall(node cluster.NodeID) bool {
+	if until, late := h.lateness.avoided[node]; late && h.env.Now < until {
+		return false
+	}
+	return node != h.env.Self() && h.env.View.Node(node).Working()
+}
+
+// Due is the cluster time by which Start should be called again.
+func (h *Host) Due() time.Duration { return h.lateness.due }

@@ -1,0 +1,240 @@
+package replication
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+)
+
+const (
+	prepareEvery = 100 * time.Millisecond
+	// fetchPatience is how long the member with the best log may bring none of it, before another election looks again.
+	fetchPatience = 2 * time.Second
+	// A promise brings up to offerBytes of entries, and the answer to a fetch at least one and about fetchBytes.
+	offerBytes, fetchBytes = 4 << 10, 64 << 10
+	// awaitDisksFor is how long silent acceptors are waited for, where the restarted ones suffice unless two of their disks are old.
+	awaitDisksFor = 10 * time.Second
+	stuckAfter    = 3 * time.Second
+)
+
+// election is a candidate's work, from its first Prepare until it leads.
+type election struct {
+	state    State
+	promises []promise // its own first
+	askAt    time.Duration
+	evidence evidence
+
+	// Once the promises suffice:
+	best      *promise
+	matched   uint64
+	fetchedAt time.Duration
+}
+
+type promise struct {
+	from cluster.NodeID
+	promiseMessage
+}
+
+func (e *election) find(node cluster.NodeID) *promise {
+	for i := range e.promises {
+		if e.promises[i].from == node {
+			return &e.promises[i]
+		}
+	}
+	return nil
+}
+
+// mayLead reports whether the member is the shard's home, or a holder that has every state.
+func (g *Group) mayLead() bool {
+	p, self := g.placement, g.placement.Member(g.node.self)
+	switch {
+	case self == nil || self.Away || g.behind || g.diverged || p.Mode == cluster.Force:
+		return false
+	case self.Node == p.Home():
+		return true
+	}
+	return p.Mode == cluster.Normal && self.Has == cluster.States && g.machine.Level() == cluster.States && (!self.Stale || g.homeLacksStates())
+}
+
+func (g *Group) homeLacksStates() bool { return g.placement.Members[0].Has < cluster.States }
+
+// mustLead reports whether the member campaigns without being asked.
+func (g *Group) mustLead() bool {
+	return g.mayLead() && (g.placement.Home() == g.node.self || g.homeLacksStates())
+}
+
+// Campaign tries to take the lead, if this member may. That is safe at any time.
+func (g *Group) Campaign() {
+	if !g.mayLead() {
+		return
+	}
+	position := slices.IndexFunc(g.placement.Members, func(m cluster.Member) bool { return m.Node == g.node.self })
+	assert(position < MaxMembers, "a ballot can name its owner")
+	g.promise(g.promised.next(g.placement.Epoch, position))
+	g.apply()
+	own := promise{from: g.node.self, promiseMessage: promiseMessage{Position: g.Position()}}
+	g.election = &election{state: Campaigning, promises: []promise{own}}
+	g.node.Stats.Elections++
+	g.machine.StateChanged()
+	g.tickElection(g.node.Now())
+}
+
+func (g *Group) tickElection(now time.Duration) {
+	e := g.election
+	switch {
+	case e.state != Campaigning || now < e.askAt:
+	case e.best == nil:
+		e.askAt = now + prepareEvery
+		for _, node := range g.placement.Acceptors() {
+			if e.find(node) == nil {
+				g.prepare(node, false)
+			}
+		}
+		g.countPromises()
+	case now-e.fetchedAt >= fetchPatience:
+		g.Campaign()
+	default:
+		g.fetch()
+	}
+}
+
+func (g *Group) prepare(to cluster.NodeID, fetch bool) {
+	m := prepareMessage{g.Position(), max(g.commit, g.election.matched), fetch}
+	g.node.send(to, m.append(g.begin(KindPrepare, g.promised)))
+}
+
+func (g *Group) fetch() {
+	g.election.askAt = g.node.Now() + fetchPatience/2
+	g.prepare(g.election.best.from, true)
+}
+
+// handlePrepare promises. The answer counts entries that are not synced yet, since their acknowledgements are still to come.
+func (g *Group) handlePrepare(from cluster.NodeID, ballot Ballot, m *prepareMessage) {
+	if !g.admits(from, ballot) || g.diverged {
+		return
+	}
+	g.apply()
+	l, answer := &g.log, promiseMessage{Position: g.Position(), watermark: g.node.watermark}
+	answer.prev = min(max(l.base, m.matched), l.end())
+	if l.has(m.End, m.Last) {
+		answer.prev = m.End
+	}
+	answer.prevBallot = l.ballotAt(answer.prev)
+	b := answer.appendHead(g.begin(KindPromise, ballot))
+	switch {
+	case answer.Compare(m.Position) <= 0:
+	case m.fetch:
+		b, _ = l.encode(b, answer.prev, l.end(), fetchBytes, nil)
+	case answer.prev >= l.paged && l.appliedBytes+l.unappliedBytes <= offerBytes+pageBytes:
+		b, _ = l.encode(b, answer.prev, l.end(), offerBytes, nil)
+	}
+	g.node.send(from, b)
+}
+
+func (g *Group) handlePromise(from cluster.NodeID, ballot Ballot, m *promiseMessage) error {
+	e := g.election
+	if _, err := m.end(); err != nil || ballot != g.promised || e == nil || e.state != Campaigning {
+		return err
+	}
+	g.node.RaiseWatermark(m.watermark)
+	switch {
+	case e.best == nil && e.find(from) == nil:
+		m.entries = bytes.Clone(m.entries)
+		e.promises = append(e.promises, promise{from, *m})
+		g.countPromises()
+	case e.best != nil && e.best.from == from:
+		if end, _ := m.end(); end > e.matched { // a repeated answer must not start a second chain of fetches
+			g.adopt(m)
+		}
+	}
+	return nil
+}
+
+// countPromises chooses the best log once no commit of any unsealed epoch can be missing from all who have promised.
+func (g *Group) countPromises() {
+	e := g.election
+	e.evidence = e.weigh(g.placement.Present())
+	for _, past := range g.placement.Past {
+		e.evidence = max(e.evidence, e.weigh(past))
+	}
+	if e.evidence == lacking || e.evidence == likely && g.node.Now()-g.epochBegan < awaitDisksFor {
+		return
+	}
+	e.best = &e.promises[0]
+	for i := range e.promises {
+		if p := &e.promises[i]; p.Compare(e.best.Position) > 0 {
+			e.best = p
+		}
+	}
+	g.adopt(&e.best.promiseMessage)
+}
+
+// evidence is how well the promises cover one epoch's commits.
+type evidence uint8
+
+const (
+	sure   evidence = iota
+	likely          // unless several disks are old
+	lacking
+)
+
+// weigh counts the acceptors that may have synced an entry without showing it. It takes a quorum of them to hide a commit.
+func (e *election) weigh(epoch cluster.Epoch) evidence {
+	silent, restarted, empty := 0, 0, 0
+	for _, a := range epoch.Acceptors {
+		p := e.find(a.Node)
+		switch {
+		case p == nil:
+			silent++
+		case !a.Restarted:
+		case p.Joined:
+			restarted++
+		default:
+			restarted, empty = restarted+1, empty+1
+		}
+	}
+	switch {
+	case silent+restarted < epoch.Quorum:
+		return sure
+	case silent+max(empty, min(restarted, 1)) >= epoch.Quorum:
+		return lacking
+	case silent == 0: // waiting would show nothing more
+		return sure
+	}
+	return likely
+}
+
+// adopt takes entries of the best log, and asks for more until it has them all.
+func (g *Group) adopt(m *promiseMessage) {
+	e, l := g.election, &g.log
+	if g.Position().Compare(e.best.Position) < 0 {
+		if !l.has(m.prev, m.prevBallot) || g.contradicts(&m.batch) {
+			e.state, g.behind = Behind, true
+			g.machine.StateChanged()
+			return
+		}
+		if !g.joined {
+			g.join(g.placement.Member(g.node.self).Wants, 0)
+		}
+		e.matched, _ = m.end()
+		e.fetchedAt = g.node.Now()
+		g.take(&m.batch, min(m.Applied, e.matched), 0)
+		g.apply()
+	}
+	if g.Position().Compare(e.best.Position) < 0 {
+		g.fetch()
+		return
+	}
+	if l.applied == 0 {
+		g.join(g.placement.Member(g.node.self).Wants, g.machine.Origin())
+	}
+	e.state = Elected
+	g.machine.StateChanged()
+}
+
+// Stuck reports whether the member has campaigned for a while, and the acceptors in reach may all lack a commit.
+func (g *Group) Stuck() bool {
+	return g.State() == Campaigning && g.election.evidence == lacking && g.node.Now()-g.epochBegan >= stuckAfter
+}

@@ -1,0 +1,95 @@
+package replication
+
+import (
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+)
+
+// leaderlessFor is how long a member that may lead waits for a word from one that was meant to.
+const leaderlessFor = time.Second
+
+// admits takes up a ballot that a member leads or campaigns in, or refuses it.
+func (g *Group) admits(from cluster.NodeID, ballot Ballot) bool {
+	if g.promised.After(ballot) {
+		g.reject(from, 0)
+		return false
+	}
+	if ballot.After(g.promised) {
+		g.promise(ballot)
+		g.machine.StateChanged()
+	}
+	g.heardAt, g.appealedAt = g.node.Now(), 0
+	return g.promised == ballot && g.leader == nil && g.election == nil
+}
+
+func (g *Group) reject(to cluster.NodeID, prev uint64) {
+	m := rejectMessage{prev, g.Position()}
+	g.node.send(to, m.append(g.begin(KindReject, g.promised)))
+}
+
+func (g *Group) handleAppend(from cluster.NodeID, h Head, m *appendMessage) error {
+	end, err := m.end()
+	if err != nil || !g.admits(from, h.Ballot) {
+		return err
+	}
+	l := &g.log
+	if m.prev <= g.commit && (m.prev < g.commit || m.prevBallot != l.ballotAt(m.prev)) {
+		g.diverged = g.diverged || g.contradicts(&m.batch)
+	}
+	switch {
+	case g.diverged:
+		return nil
+	case m.prev < l.base || l.has(m.prev, m.prevBallot):
+	case m.atBase:
+		g.restart(m.prev, m.prevBallot)
+	default:
+		g.reject(from, m.prev)
+		return nil
+	}
+	if h.Kind == KindJoin {
+		g.node.RaiseWatermark(m.watermark)
+		g.join(m.role, m.origin)
+	}
+	g.take(&m.batch, min(m.commit, end), m.trimTo)
+	g.matched = max(g.matched, end)
+	g.node.acknowledge(g, from, g.matched)
+	if !g.following {
+		g.following = true
+		g.machine.StateChanged()
+	}
+	return nil
+}
+
+// take accepts and logs another member's entries, with what it knows of how far they are committed and synced.
+func (g *Group) take(b *batch, commit, trimTo uint64) {
+	news := commit > g.commit || trimTo > g.trimTo
+	g.accept(b)
+	g.commit, g.trimTo = max(g.commit, commit), max(g.trimTo, trimTo)
+	if news {
+		g.enqueue()
+	}
+	if news || len(b.entries) > 0 {
+		g.write(append(g.beginEntries(b.prev, b.prevBallot), b.entries...))
+	}
+}
+
+// ApplyThrough applies the log through exactly an index that the leader of a ballot has applied, and reports whether it could.
+func (g *Group) ApplyThrough(ballot Ballot, index uint64) bool {
+	if ballot != g.promised || !g.following || index < g.commit || index > g.matched {
+		return false
+	}
+	g.commit = index
+	g.apply()
+	return true
+}
+
+func (g *Group) tickFollower(now time.Duration) {
+	switch {
+	case now-g.heardAt < leaderlessFor:
+	case !g.followsThisEpoch() && g.mustLead(), g.appealedAt != 0 && now-g.appealedAt >= leaderlessFor && g.mayLead():
+		g.Campaign()
+	}
+}
+
+func (g *Group) followsThisEpoch() bool { return g.following && g.promised.Epoch == g.placement.Epoch }

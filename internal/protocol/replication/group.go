@@ -1,0 +1,327 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/cluster"
+)
+
+// Machine is what a Group's entries are applied to, and hears what becomes of the group.
+type Machine interface {
+	// Apply takes the next committed entry. It is valid during the call, which must not change the group.
+	Apply(index uint64, entry []byte)
+	// Appended is a hint that another member's entry has joined the log.
+	Appended(entry []byte)
+	// Truncated says that entries which were not applied have been dropped.
+	Truncated()
+	// Clear deletes the tables, since the log does not go on from where they are.
+	Clear()
+	// Join says what the tables are to hold from now on, and the origin of the leader's.
+	// With fromStart, they will be given every entry that the log ever had.
+	Join(role cluster.Level, origin uint64, fromStart bool)
+	// Role and Origin are as at the last Join. Level is how much of all that was ever applied the tables hold.
+	Role() cluster.Level
+	Origin() uint64
+	Level() cluster.Level
+	// AppendWhole appends the entry at an index, which is not applied yet, in a form that builds on no earlier one.
+	AppendWhole(b []byte, index uint64) []byte
+
+	// StateChanged says that State or Leader has.
+	StateChanged()
+	// Progressed tells a leader's machine that members have answered, and that what they committed is applied.
+	Progressed()
+}
+
+// State is what a member does in its group.
+type State uint8
+
+// The states.
+const (
+	Following   State = iota
+	Campaigning       // it is gathering promises, or entries
+	Elected           // it has every committed entry, and may call Lead
+	Behind            // it won, but the entries that follow its log are gone
+	Leading
+)
+
+// Group is one member's part in one shard's log.
+type Group struct {
+	// What every entry needs comes first, to share cache lines.
+	node      *Node
+	machine   Machine
+	leader    *leader // while it leads
+	promised  Ballot  // it refuses earlier ones
+	commit    uint64
+	trimTo    uint64 // every keeper has synced the log through here
+	matched   uint64 // the log is that of the promised ballot's leader through here
+	heardAt   time.Duration
+	following bool // it has taken entries in the promised ballot
+	proposing bool // it is in the node's list of that name
+	queued    bool // in the node's committed
+	unsaved   bool
+	joined    bool
+	log       log
+
+	placement  *cluster.Shard
+	epochBegan time.Duration
+	election   *election // from Campaigning until Leading
+	appealedAt time.Duration
+	diverged   bool
+	behind     bool // it has been in that state, in this epoch
+}
+
+// NewGroup gives the node an empty log for a shard.
+func (n *Node) NewGroup(shard int, m Machine) *Group {
+	if shard >= len(n.groups) {
+		n.groups = append(n.groups, make([]*Group, shard+1-len(n.groups))...)
+	}
+	n.groups[shard] = &Group{node: n, machine: m, log: log{shard: shard, store: &n.store}}
+	return n.groups[shard]
+}
+
+// Configure takes the shard's placement in a new view.
+func (g *Group) Configure(placement *cluster.Shard) {
+	last := g.placement
+	g.placement = placement
+	resumed := placement.Resumed
+	if g.log.applied > resumed.Index && g.log.ballotAt(g.log.applied).Epoch < resumed.Epoch && placement.Mode != cluster.Force {
+		g.diverged = true
+	}
+	if last != nil && last.Epoch == placement.Epoch {
+		return
+	}
+	if last == nil { // an earlier process may have made promises in any earlier epoch
+		g.promise(Ballot{Epoch: placement.Epoch})
+	}
+	g.epochBegan, g.heardAt, g.behind = g.node.Now(), g.node.Now(), false
+	g.diverged = g.diverged && (last == nil || last.Resets == placement.Resets)
+	g.stepDown()
+	if g.mustLead() {
+		g.Campaign()
+	} else {
+		g.machine.StateChanged()
+	}
+}
+
+// promise makes the member refuse earlier ballots. That needs no sync, since a new process begins a new epoch.
+func (g *Group) promise(ballot Ballot) {
+	g.stepDown()
+	g.promised, g.matched, g.following, g.appealedAt = ballot, 0, false, 0
+}
+
+func (g *Group) stepDown() {
+	if g.leader != nil {
+		g.logProposals()
+		g.leader.release()
+	}
+	g.leader, g.election = nil, nil
+}
+
+// State is what the member does now.
+func (g *Group) State() State {
+	switch {
+	case g.leader != nil:
+		return Leading
+	case g.election != nil:
+		return g.election.state
+	}
+	return Following
+}
+
+// Leader returns the member that leads or means to, as far as this one knows, and its ballot.
+func (g *Group) Leader() (cluster.NodeID, Ballot) {
+	first, members := Ballot{Epoch: g.placement.Epoch}, g.placement.Members
+	if !g.promised.After(first) || g.promised.owner() >= len(members) {
+		return g.placement.Home(), first
+	}
+	return members[g.promised.owner()].Node, g.promised
+}
+
+// Follows reports whether the member has taken entries from the leader of the ballot that it has promised.
+func (g *Group) Follows() bool { return g.following }
+
+// Diverged reports whether the member has applied entries that the shard has gone on without. It takes no others.
+func (g *Group) Diverged() bool { return g.diverged }
+
+// Shard is the shard's number.
+func (g *Group) Shard() int { return g.log.shard }
+
+// Position says how far the log has come.
+func (g *Group) Position() Position {
+	return Position{Last: g.log.newest.ballot, Applied: g.log.applied, End: g.log.end(), Joined: g.joined}
+}
+
+// Applied is the index of the last entry that the machine was given.
+func (g *Group) Applied() uint64 { return g.log.applied }
+
+// Committed is the index through which the machine is about to be given entries.
+func (g *Group) Committed() uint64 { return g.commit }
+
+// End is the index of the last entry.
+func (g *Group) End() uint64 { return g.log.end() }
+
+// Unapplied returns the entries after Applied, which are valid until the group changes. A leader's first is empty.
+func (g *Group) Unapplied() [][]byte { return g.log.entries[g.log.applied-g.log.paged:] }
+
+// UnappliedBytes is their size.
+func (g *Group) UnappliedBytes() int { return g.log.unappliedBytes }
+
+// Rewrite replaces an entry that is not applied yet with another form of it. The caller logs what it needs to do that again.
+func (g *Group) Rewrite(index uint64, entry []byte) {
+	l := &g.log
+	l.unappliedBytes += len(entry) - len(l.entry(index))
+	l.entries[index-l.paged-1], g.unsaved = entry, true
+}
+
+func (g *Group) receive(from cluster.NodeID, h Head, r *codec.Reader) error {
+	if h.Ballot.Epoch > g.placement.Epoch {
+		return nil
+	}
+	switch h.Kind {
+	case KindAppend, KindJoin:
+		var m appendMessage
+		m.read(r, h)
+		if r.Err() == nil {
+			return g.handleAppend(from, h, &m)
+		}
+	case KindAck:
+		var m ackMessage
+		m.read(r)
+		if r.Err() == nil {
+			g.handleAck(from, h.Ballot, &m)
+		}
+	case KindReject:
+		var m rejectMessage
+		m.read(r)
+		if r.Err() == nil {
+			g.handleReject(from, h.Ballot, &m)
+		}
+	case KindPrepare:
+		var m prepareMessage
+		m.read(r)
+		if r.Err() == nil {
+			g.handlePrepare(from, h.Ballot, &m)
+		}
+	case KindPromise:
+		var m promiseMessage
+		m.read(r)
+		if r.Err() == nil {
+			return g.handlePromise(from, h.Ballot, &m)
+		}
+	case KindHandOver:
+		if h.Ballot == g.promised && g.mustLead() {
+			g.Campaign()
+		}
+	case KindPing, KindPong:
+	}
+	return r.Err()
+}
+
+// accept makes a batch part of the log, which has the entry before it. It drops only entries that conflict.
+func (g *Group) accept(b *batch) {
+	l := &g.log
+	for r := b.reader(); r.next(); {
+		if r.index <= l.applied || l.has(r.index, r.ballot) {
+			continue
+		}
+		if r.index <= l.end() {
+			assert(r.index > g.commit, "a committed entry is never replaced")
+			l.truncate(r.index - 1)
+			g.machine.Truncated()
+		}
+		l.push(r.ballot, append(l.store.buffer(), r.entry...))
+		g.machine.Appended(r.entry)
+	}
+}
+
+// contradicts reports whether a batch shows another history than the committed entries here.
+func (g *Group) contradicts(b *batch) bool {
+	l := &g.log
+	for r, more := b.reader(), true; more && r.index <= g.commit; more = r.next() {
+		if r.ballot.After(l.ballotAt(g.commit)) || r.index >= l.base && r.ballot != l.ballotAt(r.index) {
+			return true
+		}
+	}
+	return false
+}
+
+// enqueue has the next Apply attend to the group.
+func (g *Group) enqueue() {
+	if !g.queued {
+		g.queued, g.node.committed = true, append(g.node.committed, g)
+	}
+}
+
+func (g *Group) apply() {
+	l := &g.log
+	for l.applied < g.commit {
+		entry := l.applyNext()
+		g.machine.Apply(l.applied, entry)
+		g.unsaved = true
+	}
+	l.trim(g.trimTo)
+}
+
+// join tells the machine its role, if that is news.
+func (g *Group) join(role cluster.Level, origin uint64) {
+	if g.joined && role == g.machine.Role() && origin == g.machine.Origin() {
+		return
+	}
+	g.apply()
+	g.write(codec.Uint(codec.Uint(g.beginRecord(recordJoin), role), origin))
+	g.redoJoin(role, origin)
+}
+
+func (g *Group) redoJoin(role cluster.Level, origin uint64) {
+	g.joined = true
+	g.machine.Join(role, origin, g.log.applied == 0)
+}
+
+// restart drops the log and the tables, and goes on after an entry of the leader's.
+func (g *Group) restart(index uint64, ballot Ballot) {
+	g.apply()
+	g.write(ballot.Append(codec.Uint(g.beginRecord(recordRestart), index)))
+	g.redoRestart(index, ballot)
+}
+
+func (g *Group) redoRestart(index uint64, ballot Ballot) {
+	g.redoRestartLog(index, ballot)
+	g.machine.Clear()
+}
+
+func (g *Group) redoRestartLog(index uint64, ballot Ballot) {
+	g.log.restart(index, ballot)
+	g.commit, g.trimTo = index, index
+	g.machine.Truncated()
+}
+
+// Jump is for a member that has won after data was given up. It applies the whole log, and goes on
+// from a far index. So no other log matches this one, and the other members are copied to afresh.
+func (g *Group) Jump(index uint64) {
+	assert(g.election != nil && g.election.state != Campaigning && index > g.log.end(), "only a winner jumps, and forward")
+	g.commit = g.log.end()
+	g.apply()
+	g.write(g.promised.Append(codec.Uint(g.beginRecord(recordJump), index)))
+	g.redoRestartLog(index, g.promised)
+	g.election.state, g.behind = Elected, false
+}
+
+// Drop deletes the log and the tables, and takes the group from its node.
+func (g *Group) Drop() {
+	n := g.node
+	g.stepDown()
+	if g.joined {
+		g.write(g.beginRecord(recordDrop))
+		g.redoDrop()
+		g.save()
+	}
+	n.groups[g.log.shard] = nil
+	n.appeals = slices.DeleteFunc(n.appeals, func(other *Group) bool { return other == g })
+}
+
+func (g *Group) redoDrop() {
+	g.redoRestart(0, Ballot{})
+	g.joined = false
+}

@@ -1,0 +1,392 @@
+package replication
+
+import (
+	"iter"
+	"math"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+)
+
+const (
+	// probeAfter is how long a member may owe an answer before it is asked where its log stands.
+	probeAfter = 200 * time.Millisecond
+	// remindEvery is how many ticks pass between two looks for members that no new entry has told of the last commit.
+	remindEvery = 25
+	// messageBytes is about the most entries in one message.
+	messageBytes = 32 << 10
+)
+
+// leader is what the leader of a ballot knows.
+type leader struct {
+	members []progress
+	logged  uint64 // entries through here are in the write-ahead log, and may be sent
+	first   uint64 // the index of the ballot's first entry
+	quorum  int
+	// writeTo is how many prompt acceptors are sent each entry. Spares make up the number.
+	writeTo int
+	unsure  bool
+	askAt   time.Duration // when the home may next be asked to lead
+}
+
+// progress is what the leader knows of one member, itself included.
+type progress struct {
+	peer        *peer
+	acked, sent uint64
+	owedAt      time.Duration // it has owed an answer since then
+	inFlight    int           // bytes, about
+
+	role, level cluster.Level
+	away        bool
+	// keepsStates says that the member, from its tables or from its log, can rebuild what an entry leads to.
+	keepsStates bool
+	answered    bool // in this ballot
+	probing     bool // it is sent no entries until it has confirmed the one at sent
+	blocked     bool // it waits for room among the bytes in flight to its peer
+
+	toldCommit, toldTrim, toldWatermark uint64
+	lastLook                            uint64 // sent, at the last reminder
+}
+
+func (m *progress) owes() bool { return m.probing || m.acked < m.sent || !m.answered }
+
+// needsWhole reports whether the member counts as a copy of states, and may lack those that entries build on.
+func (m *progress) needsWhole() bool { return m.keepsStates && m.level < cluster.States }
+
+// landed notes that so many of the member's bytes are no longer in flight.
+func (m *progress) landed(bytes int) {
+	m.inFlight -= bytes
+	m.peer.inFlight -= bytes
+}
+
+func (l *leader) release() {
+	for i := range l.members {
+		l.members[i].landed(l.members[i].inFlight)
+	}
+}
+
+func (l *leader) member(node cluster.NodeID) *progress {
+	for i := range l.members {
+		if l.members[i].peer.id == node {
+			return &l.members[i]
+		}
+	}
+	return nil
+}
+
+// Lead begins to lead, once the member is Elected.
+func (g *Group) Lead() {
+	n, e := g.node, g.election
+	assert(g.State() == Elected, "only a member that has every committed entry leads")
+	quorum, end := g.placement.Present().Quorum, g.log.end()
+	l := &leader{logged: end, quorum: quorum, writeTo: quorum, unsure: e.evidence == likely}
+	copies := 0
+	for _, m := range g.placement.Members {
+		p := progress{peer: n.peers.get(m.Node), role: m.Wants, away: m.Away, sent: end, owedAt: n.Now(), toldWatermark: math.MaxUint64}
+		if promised := e.find(m.Node); promised != nil && m.Node != n.self {
+			p.sent = g.resumeAt(promised.Position)
+		}
+		if !m.Away && !m.Stale {
+			p.level = m.Has
+		}
+		if m.Away && m.Wants != cluster.Nothing { // a spare that began late would first need all that this keeper has missed
+			l.writeTo = quorum + 1
+		}
+		if p.keepsStates = !m.Away && m.Wants != cluster.Keys; p.keepsStates {
+			copies++
+		}
+		l.members = append(l.members, p)
+	}
+	for i := range l.members { // where there is no other, a witness's log is the second copy
+		m := &l.members[i]
+		m.keepsStates = m.keepsStates || copies < 2 && !m.away
+	}
+	g.election, g.leader = nil, l
+	if end > 0 { // entries of earlier ballots count only once one of this ballot does
+		g.Propose(g.Buffer(), false)
+	} else {
+		g.markProposing()
+		n.acknowledge(g, n.self, 0)
+	}
+	l.first, n.hurried = g.log.end(), true
+	g.machine.StateChanged()
+}
+
+// resumeAt returns the last index at which a member's log is known to be this one.
+func (g *Group) resumeAt(p Position) uint64 {
+	if g.log.has(p.End, p.Last) {
+		return p.End
+	}
+	return min(p.Applied, g.log.applied)
+}
+
+// Buffer returns an empty buffer in which to build an entry for Propose.
+func (g *Group) Buffer() []byte { return g.node.store.buffer() }
+
+// Propose adds an entry to a leader's log, and keeps its buffer. A deferrable one may wait for others before it is sent.
+func (g *Group) Propose(entry []byte, deferrable bool) {
+	assert(g.leader != nil, "only a leader proposes")
+	n := g.node
+	g.log.push(g.promised, entry)
+	g.markProposing()
+	switch {
+	case !deferrable:
+		n.hurried = true
+	case n.deferred == 0:
+		n.deferred, n.deferredSince = 1, n.Now()
+	default:
+		n.deferred++
+	}
+}
+
+func (g *Group) markProposing() {
+	if !g.proposing {
+		g.proposing, g.node.proposing = true, append(g.node.proposing, g)
+	}
+}
+
+// logProposals puts a leader's new entries in its own write-ahead log.
+func (g *Group) logProposals() {
+	l, n := g.leader, g.node
+	if l == nil || l.logged == g.log.end() {
+		return
+	}
+	for l.logged < g.log.end() {
+		record := g.beginEntries(l.logged, g.log.ballotAt(l.logged))
+		record, l.logged = g.log.encode(record, l.logged, g.log.end(), maxScratch/2, nil)
+		g.write(record)
+	}
+	self := l.member(n.self)
+	self.sent = l.logged
+	n.peers.noteSent(self.peer, g, l.logged, n.Now())
+	n.acknowledge(g, n.self, l.logged)
+}
+
+// sendToAll sends new entries to the keepers, and to as many spares as make up for those that are late.
+func (g *Group) sendToAll() {
+	l, now := g.leader, g.node.Now()
+	wanted := l.writeTo
+	for i := range l.members { // the keepers come first
+		m := &l.members[i]
+		last := l.logged
+		if m.role == cluster.Nothing && wanted <= 0 {
+			last = l.first
+		}
+		if m.away {
+			continue
+		}
+		if m.peer.id != g.node.self {
+			g.sendEntries(m, last, now)
+		}
+		if !m.peer.late(now) && !m.probing && m.sent >= last {
+			wanted--
+		}
+	}
+}
+
+// sendEntries sends a member the log through an index, as far as there is room among the bytes in flight.
+func (g *Group) sendEntries(m *progress, last uint64, now time.Duration) {
+	for !m.probing && !m.blocked && (m.sent < last || m.toldWatermark == math.MaxUint64) {
+		if !m.peer.hasRoom(m.sent < g.log.applied) {
+			g.node.peers.block(m, g)
+			return
+		}
+		g.sendAppend(m, last, now)
+	}
+}
+
+// sendAppend sends one message, with entries up to an index or none.
+func (g *Group) sendAppend(m *progress, last uint64, now time.Duration) {
+	n, l := g.node, &g.log
+	if !m.owes() {
+		m.owedAt = now
+	}
+	a := appendMessage{commit: g.commit, trimTo: g.trimTo, atBase: m.sent < l.base || m.sent == l.base && (m.probing || m.acked < m.sent)}
+	a.prev = max(m.sent, l.base)
+	a.prevBallot = l.ballotAt(a.prev)
+	kind := KindAppend
+	if a.atBase || m.probing || a.prevBallot != g.promised || m.toldWatermark != n.watermark {
+		kind, a.role, a.origin, a.watermark = KindJoin, m.role, g.machine.Origin(), n.watermark
+	}
+	var rewrite func([]byte, uint64) []byte
+	if m.needsWhole() {
+		rewrite = g.machine.AppendWhole
+	}
+	message, through := l.encode(a.appendHead(g.begin(kind, g.promised), kind), a.prev, last, messageBytes, rewrite)
+	m.sent, m.toldCommit, m.toldTrim, m.toldWatermark = through, min(a.commit, through), a.trimTo, n.watermark
+	if through > a.prev {
+		m.inFlight += len(message)
+		m.peer.inFlight += len(message)
+		n.peers.noteSent(m.peer, g, through, now)
+		n.count(m, a.prev < l.applied, through-a.prev, len(message))
+	}
+	n.send(m.peer.id, message)
+}
+
+func (n *Node) count(m *progress, committed bool, entries uint64, bytes int) {
+	if m.role == cluster.Nothing {
+		n.Stats.SpareEntries += entries
+	} else if committed {
+		n.Stats.CatchUpBytes += uint64(bytes)
+	}
+}
+
+func (g *Group) handleAck(from cluster.NodeID, ballot Ballot, a *ackMessage) {
+	l := g.leader
+	if l == nil || ballot != g.promised || a.index > l.logged {
+		return
+	}
+	m, now := l.member(from), g.node.Now()
+	if m == nil {
+		return
+	}
+	if !m.answered || a.level > m.level {
+		m.level = a.level
+	}
+	if a.index >= m.sent {
+		m.landed(m.inFlight)
+	} else if a.index > m.acked {
+		m.landed(int(uint64(m.inFlight) * (a.index - m.acked) / (m.sent - m.acked)))
+	}
+	if a.index > m.acked || !m.answered {
+		m.owedAt = now
+	}
+	m.answered, m.acked, m.sent = true, max(m.acked, a.index), max(m.sent, a.index)
+	g.node.peers.noteAnswer(m.peer, g, a.index, now)
+	g.advance()
+	if m.probing && m.acked == m.sent {
+		m.probing = false
+		g.sendToAll()
+	}
+}
+
+// advance commits what a quorum has synced, if two of those can rebuild its states. It also finds what every keeper has.
+func (g *Group) advance() {
+	l := g.leader
+	commit, everywhere := g.commit, uint64(math.MaxUint64)
+	for i := range l.members {
+		m := &l.members[i]
+		if m.role != cluster.Nothing {
+			everywhere = min(everywhere, m.acked)
+		}
+		if m.acked > commit && m.acked >= l.first && l.agreeOn(m.acked) {
+			commit = m.acked
+		}
+	}
+	g.commit, g.trimTo = commit, max(g.trimTo, min(everywhere, commit))
+	g.enqueue()
+}
+
+func (l *leader) agreeOn(index uint64) bool {
+	synced, copies := 0, 0
+	for i := range l.members {
+		if m := &l.members[i]; m.acked >= index && m.answered && !m.away {
+			synced++
+			if m.keepsStates {
+				copies++
+			}
+		}
+	}
+	return synced >= l.quorum && copies >= 2
+}
+
+func (g *Group) handleReject(from cluster.NodeID, promised Ballot, r *rejectMessage) {
+	if promised.After(g.promised) {
+		g.promise(promised)
+		g.heardAt = g.node.Now()
+		g.machine.StateChanged()
+		return
+	}
+	if g.leader == nil || promised != g.promised {
+		return
+	}
+	// All that was sent after a lost message is refused too, and only the first refusal may count.
+	m := g.leader.member(from)
+	if m == nil || r.prev <= m.acked && m.answered || r.prev > m.sent || m.probing && r.prev != m.sent {
+		return
+	}
+	m.landed(m.inFlight)
+	m.sent = max(m.acked, min(g.resumeAt(r.Position), r.prev-min(r.prev, 1)))
+	g.probe(m, g.node.Now())
+	g.sendToAll()
+}
+
+// probe asks a member whether it has what it was sent. Nothing is sent again until the answer shows that it was lost.
+func (g *Group) probe(m *progress, now time.Duration) {
+	m.probing, m.owedAt = true, now
+	g.sendAppend(m, 0, now)
+}
+
+func (g *Group) tickLeader(now time.Duration) {
+	n, l := g.node, g.leader
+	remind, probed := (n.ticks+g.log.shard/64)%remindEvery == 0, false
+	for i := range l.members {
+		m := &l.members[i]
+		switch {
+		case m.away || m.peer.id == n.self:
+		case m.owes() && now-m.owedAt >= probeAfter+n.peers.lateAfter():
+			g.probe(m, now)
+			probed = true
+		case remind:
+			g.remind(m, now)
+		}
+	}
+	if probed {
+		g.sendToAll()
+	}
+	g.offerLeadBack(now)
+}
+
+// remind tells a member that has been sent nothing lately what it may apply and drop.
+func (g *Group) remind(m *progress, now time.Duration) {
+	idle := m.sent == m.lastLook && !m.owes() && !m.blocked
+	if idle && (m.toldCommit < min(g.commit, m.sent) || m.toldTrim < min(g.trimTo, m.sent)) {
+		g.sendAppend(m, 0, now)
+	}
+	m.lastLook = m.sent
+}
+
+// Ballot is the one that the member has promised, or leads in.
+func (g *Group) Ballot() Ballot { return g.promised }
+
+// First is the index of a leader's first entry. All that earlier leaders committed lies before it.
+func (g *Group) First() uint64 { return g.leader.first }
+
+// Inherited is the end of the log that a leader began with.
+func (g *Group) Inherited() uint64 { return g.leader.first - min(g.leader.first, 1) }
+
+// Started reports whether a quorum has taken up a leader's log. Earlier epochs then need not be asked again.
+func (g *Group) Started() bool { return g.leader.agreeOn(g.leader.first) }
+
+// Unsure reports whether a leader went on without hearing from acceptors that may have had more.
+func (g *Group) Unsure() bool { return g.leader.unsure }
+
+// Member is what a leader knows of one member.
+type Member struct {
+	Node        cluster.NodeID
+	Role, Level cluster.Level
+	// Synced is the index through which it has the log, once it has Answered in this ballot.
+	Synced   uint64
+	Answered bool
+	// Current says that it has been sent every applied entry, and no later commit index.
+	Current bool
+}
+
+// Members yields a leader's members, itself among them.
+func (g *Group) Members() iter.Seq[Member] {
+	return func(yield func(Member) bool) {
+		for i := range g.leader.members {
+			m := &g.leader.members[i]
+			if !yield(Member{m.peer.id, m.role, m.level, m.acked, m.answered, m.answered && !m.probing && m.sent >= g.log.applied}) {
+				return
+			}
+		}
+	}
+}
+
+// NoteLevel tells a leader that a copy has brought a member's tables to a level.
+func (g *Group) NoteLevel(node cluster.NodeID, level cluster.Level) {
+	if m := g.leader.member(node); m != nil && m.answered {
+		m.level = max(m.level, level)
+	}
+}

@@ -1,0 +1,212 @@
+package replication
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/model/cluster"
+)
+
+const (
+	// A quiet leader would spend four frames and three syncs on each entry. So one that nobody waits for is deferred
+	// for deferFor, or until maxDeferred are, and leaves with the next that is awaited. See journal/patient-commits.md.
+	// After 40 ms, TCP would acknowledge the request that caused it in a packet of its own.
+	deferFor    = 30 * time.Millisecond
+	maxDeferred = 32
+	// applyTogether is how many groups' entries are prefetched at a time.
+	applyTogether = 32
+)
+
+// Never is the time at which nothing is due.
+const Never = time.Duration(math.MaxInt64)
+
+// Config is what a Node needs from its caller.
+type Config struct {
+	// Tag is the first byte of every message and record.
+	Tag  byte
+	Disk disk.Disk
+	// Saved and Pages are two tables for the logs.
+	Saved, Pages disk.Space
+	// Send copies a message and sends it.
+	Send func(to cluster.NodeID, message []byte)
+	Now  func() time.Duration
+	// Prefetch, if set, is given groups whose committed entries are about to be applied.
+	Prefetch func(groups []*Group)
+}
+
+// Stats counts what a Node has done.
+type Stats struct {
+	Elections    uint64 // begun
+	Takeovers    uint64 // those among them in which it took the lead from a silent leader
+	SpareEntries uint64 // sent to spares
+	CatchUpBytes uint64 // of committed entries, sent to members that had missed them
+}
+
+// Node is one machine's part in all shards' logs.
+type Node struct {
+	Config
+	Stats Stats
+
+	self      cluster.NodeID
+	watermark uint64
+	store     store
+	groups    []*Group // by shard; nil where the node has no log
+	ticks     int
+
+	proposing     []*Group // have entries that are not logged or sent yet
+	deferred      int
+	deferredSince time.Duration
+	hurried       bool
+
+	committed       []*Group // have entries to apply, or answers to tell their machines of
+	unsynced        []unsyncedAck
+	written, synced disk.Position
+
+	peers     peers
+	appeals   []*Group // wait for the verdict of a probe
+	appealsAt time.Duration
+}
+
+// unsyncedAck is an answer that may be given once the disk is synced through a position.
+type unsyncedAck struct {
+	at     disk.Position
+	group  *Group
+	ballot Ballot
+	to     cluster.NodeID
+	ackMessage
+}
+
+// NewNode returns a node with no groups.
+func NewNode(c Config) *Node {
+	return &Node{Config: c, store: store{Disk: c.Disk, saved: c.Saved, pages: c.Pages}, peers: newPeers(), appealsAt: Never}
+}
+
+// SetSelf says which node this is.
+func (n *Node) SetSelf(id cluster.NodeID) { n.self = id }
+
+// Watermark is a number that only rises. A leader's is at least that of any earlier leader when it proposed a committed entry.
+func (n *Node) Watermark() uint64 { return n.watermark }
+
+// RaiseWatermark makes the watermark at least so high.
+func (n *Node) RaiseWatermark(to uint64) { n.watermark = max(n.watermark, to) }
+
+func (n *Node) send(to cluster.NodeID, message []byte) {
+	n.Send(to, message)
+	n.store.reuse(message)
+}
+
+// Receive handles a message, of which r has what follows the head. One for a shard that has no Group here is dropped.
+func (n *Node) Receive(from cluster.NodeID, h Head, r *codec.Reader) error {
+	switch {
+	case h.Kind == KindPing:
+		n.send(from, n.appendPing(KindPong, time.Duration(r.Uint())))
+	case h.Kind == KindPong:
+		n.peers.get(from).notePong(time.Duration(r.Uint()), n.Now())
+	case h.Kind == 0 || h.Kind > KindPong:
+		r.Fail()
+	case r.Err() == nil && h.Shard < len(n.groups) && n.groups[h.Shard] != nil && n.groups[h.Shard].placement != nil:
+		return n.groups[h.Shard].receive(from, h, r)
+	}
+	return r.Err()
+}
+
+// acknowledge answers a leader, which may be this node, once all that was logged so far is synced.
+func (n *Node) acknowledge(g *Group, to cluster.NodeID, index uint64) {
+	a := unsyncedAck{n.written, g, g.promised, to, ackMessage{index, g.machine.Level()}}
+	if n.written > n.synced {
+		n.unsynced = append(n.unsynced, a)
+	} else {
+		n.deliver(&a)
+	}
+}
+
+func (n *Node) deliver(a *unsyncedAck) {
+	if a.to == n.self {
+		a.group.handleAck(a.to, a.ballot, &a.ackMessage)
+	} else {
+		n.send(a.to, a.append(a.group.begin(KindAck, a.ballot)))
+	}
+}
+
+// Synced says that the write-ahead log is durable through a position.
+func (n *Node) Synced(through disk.Position) {
+	n.synced = through
+	done := 0
+	for ; done < len(n.unsynced) && n.unsynced[done].at <= through; done++ {
+		n.deliver(&n.unsynced[done])
+	}
+	n.unsynced = slices.Delete(n.unsynced, 0, done)
+}
+
+// Apply gives the machines the entries that have been committed, for many groups at a time.
+func (n *Node) Apply() {
+	for done := 0; done < len(n.committed); { // a machine may cause more
+		groups := n.committed[done:min(done+applyTogether, len(n.committed))]
+		done += len(groups)
+		if n.Prefetch != nil {
+			n.Prefetch(groups)
+		}
+		for _, g := range groups {
+			g.queued = false
+			g.apply()
+			if g.leader != nil {
+				g.machine.Progressed()
+			}
+		}
+	}
+	clear(n.committed)
+	n.committed = n.committed[:0]
+}
+
+// Hurry has the deferred entries sent at the end of this iteration.
+func (n *Node) Hurry() { n.hurried = true }
+
+// Flush ends an iteration. It logs and sends new entries, unless all of them may wait, and acts on peers that are late.
+func (n *Node) Flush() {
+	now := n.Now()
+	n.judgeAppeals(now)
+	if n.peers.noticeLate(now) {
+		for _, g := range n.groups {
+			if g != nil && g.leader != nil && g.commit < g.leader.logged {
+				g.sendToAll()
+			}
+		}
+	}
+	n.resumeBlocked()
+	if n.deferred == 0 || n.hurried || n.deferred >= maxDeferred || now-n.deferredSince >= deferFor {
+		for _, g := range n.proposing {
+			g.proposing = false
+			if g.leader != nil {
+				g.logProposals()
+				g.sendToAll()
+			}
+		}
+		clear(n.proposing)
+		n.proposing, n.deferred = n.proposing[:0], 0
+	}
+	n.hurried = false
+}
+
+// Due is the time by which Flush should be called again, apart from ticks.
+func (n *Node) Due() time.Duration { return min(n.peers.due(), n.appealsAt) }
+
+// Tick repeats what went unanswered.
+func (n *Node) Tick() {
+	n.ticks++
+	now := n.Now()
+	for _, g := range n.groups {
+		switch {
+		case g == nil || g.placement == nil:
+		case g.leader != nil:
+			g.tickLeader(now)
+		case g.election != nil:
+			g.tickElection(now)
+		default:
+			g.tickFollower(now)
+		}
+	}
+	n.peers.tick(now)
+}

@@ -1,0 +1,227 @@
+package replication
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+)
+
+const (
+	// A peer is late once it has owed an answer for lateFactor times the usual, and at least for minLate.
+	minLate    = 2 * time.Millisecond
+	lateFactor = 3
+	// It then counts as late for holdFactor times as long as it took, up to maxHold. So one that stutters stays late.
+	holdFactor = 20
+	maxHold    = 5 * time.Second
+	// usualSteps sets how far one answer moves the usual time: by this fraction of it.
+	usualSteps = 16
+
+	// A peer is sent no entries while maxInFlight bytes are on their way to it, and no committed ones while catchUpInFlight are.
+	maxInFlight     = 8 << 20
+	catchUpInFlight = 256 << 10
+)
+
+// peers is how promptly the other nodes, and this one's own disk, answer. A node's
+// shards share its connections and its disk, so what one shard sees holds for all.
+type peers struct {
+	byID    map[cluster.NodeID]*peer
+	all     []*peer
+	timed   []*peer // have a sample
+	blocked []*peer
+	// usual follows the median time to an answer. It rises under overload, which therefore makes nobody late.
+	usual     time.Duration
+	checkedAt time.Duration
+}
+
+type peer struct {
+	id       cluster.NodeID
+	inFlight int
+	// sample is the entry whose answer is being timed, and latest the last that was sent.
+	sample, latest sending
+	overdue        bool // the sample is
+	lateUntil      time.Duration
+
+	waiting  []*Group // for room in flight
+	lateTime time.Duration
+	tickedAt time.Duration
+
+	pingedAt, pongFor, pongAt time.Duration
+	suspectedAt               time.Duration // when the probe of this peer began
+}
+
+type sending struct {
+	group  *Group
+	ballot Ballot
+	index  uint64
+	at     time.Duration
+}
+
+func (s *sending) obsolete() bool { return s.group.leader == nil || s.group.promised != s.ballot }
+
+func (s *sending) answeredBy(g *Group, index uint64) bool { return s.group == g && index >= s.index }
+
+func newPeers() peers { return peers{byID: map[cluster.NodeID]*peer{}, usual: minLate / lateFactor} }
+
+func (ps *peers) get(id cluster.NodeID) *peer {
+	p := ps.byID[id]
+	if p == nil {
+		p = &peer{id: id}
+		ps.byID[id], ps.all = p, append(ps.all, p)
+	}
+	return p
+}
+
+func (ps *peers) lateAfter() time.Duration { return max(minLate, lateFactor*ps.usual) }
+
+func (p *peer) late(now time.Duration) bool { return p.overdue || now < p.lateUntil }
+
+func (ps *peers) noteSent(p *peer, g *Group, index uint64, now time.Duration) {
+	p.latest = sending{g, g.promised, index, now}
+	if p.sample.group == nil {
+		p.sample = p.latest
+		if !slices.Contains(ps.timed, p) {
+			ps.timed = append(ps.timed, p)
+		}
+	}
+}
+
+func (ps *peers) noteAnswer(p *peer, g *Group, index uint64, now time.Duration) {
+	if p.latest.answeredBy(g, index) {
+		p.latest = sending{}
+	}
+	if !p.sample.answeredBy(g, index) {
+		return
+	}
+	step := ps.usual / usualSteps
+	if now-p.sample.at < ps.usual {
+		step = -step
+	}
+	ps.usual = max(ps.usual+step, time.Microsecond*usualSteps)
+	p.endSample(now)
+}
+
+func (p *peer) endSample(now time.Duration) {
+	if p.overdue {
+		p.lateUntil = max(p.lateUntil, now+min(holdFactor*(now-p.sample.at), maxHold))
+	}
+	if p.latest.group != nil && p.latest.obsolete() {
+		p.latest = sending{}
+	}
+	p.sample, p.overdue = p.latest, false
+}
+
+// noticeLate reports whether a peer has just become late.
+func (ps *peers) noticeLate(now time.Duration) (news bool) {
+	limit := ps.lateAfter()
+	for _, p := range ps.timed {
+		if p.sample.group != nil && p.sample.obsolete() {
+			p.endSample(now)
+		}
+		switch owed := now - p.sample.at; {
+		case p.sample.group == nil || p.overdue || owed < limit:
+		case owed >= 3*limit && now-ps.checkedAt >= 2*limit: // this node did not run, so the answer may be waiting unread
+			p.sample.at = now
+		default:
+			news = news || !p.late(now)
+			p.overdue = true
+		}
+	}
+	ps.checkedAt = now
+	ps.timed = slices.DeleteFunc(ps.timed, func(p *peer) bool { return p.sample.group == nil })
+	return news
+}
+
+func (ps *peers) due() time.Duration {
+	due := Never
+	for _, p := range ps.timed {
+		if p.sample.group != nil && !p.overdue {
+			due = min(due, p.sample.at+ps.lateAfter())
+		}
+	}
+	return due
+}
+
+func (p *peer) hasRoom(catchingUp bool) bool {
+	if catchingUp {
+		return p.inFlight < catchUpInFlight
+	}
+	return p.inFlight < maxInFlight
+}
+
+func (ps *peers) block(m *progress, g *Group) {
+	p := m.peer
+	if len(p.waiting) == 0 && !slices.Contains(ps.blocked, p) {
+		ps.blocked = append(ps.blocked, p)
+	}
+	m.blocked, p.waiting = true, append(p.waiting, g)
+}
+
+// resumeBlocked lets the groups that wait for room go on, each in its turn.
+func (n *Node) resumeBlocked() {
+	ps := &n.peers
+	for _, p := range ps.blocked {
+		for turns := len(p.waiting); turns > 0 && p.hasRoom(false); turns-- {
+			g := p.waiting[0]
+			var m *progress
+			if g.leader != nil {
+				m = g.leader.member(p.id)
+			}
+			if m != nil && m.blocked && !p.hasRoom(m.sent < g.log.applied) {
+				break
+			}
+			p.waiting = p.waiting[1:]
+			if m != nil && m.blocked {
+				m.blocked = false
+				g.sendToAll()
+			}
+		}
+	}
+	ps.blocked = slices.DeleteFunc(ps.blocked, func(p *peer) bool { return len(p.waiting) == 0 })
+}
+
+func (ps *peers) tick(now time.Duration) {
+	for _, p := range ps.all {
+		if p.late(now) && p.tickedAt != 0 {
+			p.lateTime += now - p.tickedAt
+		}
+		p.tickedAt = now
+	}
+}
+
+// Peer is how promptly one node has answered this one's entries.
+type Peer struct {
+	Node cluster.NodeID
+	Late bool
+	// LateTime is for how long, in all, it has counted as late.
+	LateTime time.Duration
+	// Owed is how long ago the entry that it has yet to answer was sent, or 0.
+	Owed time.Duration
+}
+
+// Peers yields the nodes that this one has led, and itself for its own disk.
+func (n *Node) Peers() iter.Seq[Peer] {
+	return func(yield func(Peer) bool) {
+		now := n.Now()
+		for _, p := range n.peers.all {
+			peer := Peer{Node: p.id, Late: p.late(now), LateTime: p.lateTime}
+			if p.sample.group != nil {
+				peer.Owed = now - p.sample.at
+			}
+			if !yield(peer) {
+				return
+			}
+		}
+	}
+}
+
+// KeepPeers forgets the nodes that the cluster no longer knows.
+func (n *Node) KeepPeers(known func(cluster.NodeID) bool) {
+	n.peers.all = slices.DeleteFunc(n.peers.all, func(p *peer) bool {
+		if !known(p.id) {
+			delete(n.peers.byID, p.id)
+		}
+		return !known(p.id)
+	})
+}

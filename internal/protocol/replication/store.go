@@ -1,0 +1,227 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/base/prefetch"
+	"rove.example/rove/internal/model/cluster"
+)
+
+// Spare buffers are at least minBuffer and at most maxBuffer large.
+const (
+	minBuffer, maxBuffer = 128, 1 << 10
+	maxSpareBuffers      = 8192
+	// maxScratch is the largest buffer for messages and records that is used again.
+	maxScratch = 256 << 10
+)
+
+// store is the disk, with the memory that a node's logs share.
+type store struct {
+	disk.Disk
+	saved, pages       disk.Space
+	spare              [][]byte // the last one freed is the first used, since the processor still has it
+	scratch, rewritten []byte
+}
+
+func (s *store) buffer() []byte {
+	last := len(s.spare) - 1
+	if last < 0 {
+		return make([]byte, 0, minBuffer)
+	}
+	b := s.spare[last]
+	s.spare = s.spare[:last]
+	if last > 0 {
+		prefetch.Slice(s.spare[last-1][:minBuffer])
+	}
+	return b
+}
+
+func (s *store) recycle(b []byte) {
+	if cap(b) >= minBuffer && cap(b) <= maxBuffer && len(s.spare) < maxSpareBuffers {
+		s.spare = append(s.spare, b[:0])
+	}
+}
+
+// reuse makes b the scratch buffer, unless it has grown large.
+func (s *store) reuse(b []byte) {
+	if cap(b) <= maxScratch {
+		s.scratch = b[:0]
+	}
+	if cap(s.rewritten) > maxScratch {
+		s.rewritten = nil
+	}
+}
+
+// The kinds of record in the write-ahead log. Their numbers are stored. A record has the effect
+// of what a member has accepted, so a replay decides nothing.
+const (
+	recordEntries byte = 1 + iota
+	recordJoin
+	recordRestart
+	recordJump
+	recordDrop
+)
+
+// beginRecord starts a record. Every kind first says how far the log was committed and trimmed before it.
+func (g *Group) beginRecord(kind byte) []byte {
+	b := codec.Uint(append(g.node.store.scratch[:0], g.node.Tag, kind), g.log.shard)
+	return codec.Uint(codec.Uint(b, g.commit), g.commit-min(g.commit, g.trimTo))
+}
+
+func (g *Group) write(record []byte) {
+	g.node.written = g.node.store.Journal(record)
+	g.node.store.reuse(record)
+	g.unsaved = true
+}
+
+func (g *Group) beginEntries(prev uint64, prevBallot Ballot) []byte {
+	return prevBallot.Append(codec.Uint(g.beginRecord(recordEntries), prev))
+}
+
+// Record applies what is committed, and logs how far that is. It returns the record's position.
+func (g *Group) Record() disk.Position {
+	g.logProposals()
+	g.apply()
+	g.write(g.beginEntries(g.log.applied, g.log.ballotAt(g.log.applied)))
+	return g.node.written
+}
+
+// Replay repeats one record of the write-ahead log. group returns a shard's Group.
+func (n *Node) Replay(record []byte, group func(shard int) *Group) error {
+	r := codec.NewReader(record[1:])
+	kind, g := r.Byte(), group(r.Below(cluster.MaxShards))
+	commit := r.Uint()
+	trimTo := commit - min(commit, r.Uint())
+	if kind == recordEntries {
+		b := batch{prev: r.Uint(), prevBallot: ReadBallot(&r), entries: r.Rest()}
+		if _, err := b.end(); err != nil || r.Err() != nil || b.prev > g.log.end() {
+			return fmt.Errorf("shard %d: entries after %d do not follow the log's end at %d", g.log.shard, b.prev, g.log.end())
+		}
+		g.accept(&b)
+	}
+	g.commit, g.trimTo, g.unsaved = max(g.commit, min(commit, g.log.end())), max(g.trimTo, trimTo), true
+	g.apply()
+	switch kind {
+	case recordEntries:
+	case recordJoin:
+		g.redoJoin(readLevel(&r), r.Uint())
+	case recordRestart:
+		g.redoRestart(r.Uint(), ReadBallot(&r))
+	case recordJump:
+		g.redoRestartLog(r.Uint(), ReadBallot(&r))
+	case recordDrop:
+		g.redoDrop()
+	default:
+		r.Fail()
+	}
+	return r.Err()
+}
+
+// Save writes the logs to their table, ahead of a checkpoint.
+func (n *Node) Save() {
+	n.Apply()
+	for _, g := range n.groups {
+		if g != nil && g.unsaved {
+			g.save()
+		}
+	}
+}
+
+func (g *Group) save() {
+	s, l := &g.node.store, &g.log
+	g.unsaved = false
+	if !g.joined {
+		s.Delete(s.saved, strconv.Itoa(l.shard))
+		return
+	}
+	b := codec.Uint(codec.Uint(codec.Uint(s.scratch[:0], l.base), l.paged), l.applied)
+	b = codec.AppendList(b, l.pages, codec.Uint)
+	terms := append(slices.Clip(l.older), l.newest)
+	terms = slices.DeleteFunc(terms, func(t term) bool { return t.first > l.paged })
+	b = codec.AppendList(b, terms, func(b []byte, t term) []byte { return t.ballot.Append(codec.Uint(b, t.first)) })
+	b, _ = l.encode(b, l.paged, l.end(), math.MaxInt/2, nil)
+	s.Put(s.saved, strconv.Itoa(l.shard), b)
+	s.reuse(b)
+}
+
+// Load reads the logs as of the disk's last checkpoint. group returns a shard's Group.
+func (n *Node) Load(group func(shard int) *Group) (err error) {
+	var keys []string
+	n.store.Scan(n.store.saved, "", func(key string, _ []byte) bool {
+		keys = append(keys, string([]byte(key)))
+		return true
+	})
+	for _, key := range keys {
+		shard, keyErr := strconv.Atoi(key)
+		if keyErr == nil {
+			err = group(shard).load(n.store.Get(n.store.saved, key))
+		}
+		if err = errors.Join(keyErr, err); err != nil {
+			return fmt.Errorf("reading the log of shard %s: %w", key, err)
+		}
+	}
+	return nil
+}
+
+func (g *Group) load(saved []byte) error {
+	r, l := codec.NewReader(saved), &g.log
+	l.base, l.paged, g.commit = r.Uint(), r.Uint(), r.Uint()
+	l.pages = codec.ReadList(&r, (*codec.Reader).Uint)
+	terms := codec.ReadList(&r, func(r *codec.Reader) term { return term{r.Uint(), ReadBallot(r)} })
+	if len(terms) == 0 {
+		return codec.ErrMalformed
+	}
+	l.older, l.newest, l.applied = terms[:len(terms)-1], terms[len(terms)-1], l.paged
+	b := batch{l.paged, l.newest.ballot, r.Rest()}
+	if end, err := b.end(); err != nil || end < g.commit {
+		return codec.ErrMalformed
+	}
+	g.accept(&b)
+	for l.applied < g.commit { // the tables have them already
+		l.applyNext()
+	}
+	g.joined = true
+	return nil
+}
+
+// Import lets a reader of an earlier format edit the log, while the disk is loaded or replayed.
+type Import struct{ g *Group }
+
+// Import returns the means to.
+func (g *Group) Import() Import {
+	g.joined, g.unsaved = true, true
+	return Import{g}
+}
+
+// Restart empties the log, which goes on after an entry that the tables are taken to have.
+func (i Import) Restart(index uint64, ballot Ballot) { i.g.redoRestartLog(index, ballot) }
+
+// Truncate drops the entries that are not applied.
+func (i Import) Truncate() {
+	i.g.log.truncate(i.g.log.applied)
+	i.g.machine.Truncated()
+}
+
+// Push adds a copy of an entry.
+func (i Import) Push(ballot Ballot, entry []byte) {
+	i.g.log.push(ballot, append(i.g.node.store.buffer(), entry...))
+}
+
+// Commit applies the log through an index, as far as it goes, and keeps none of those entries.
+func (i Import) Commit(index uint64) {
+	i.g.commit = max(i.g.commit, min(index, i.g.log.end()))
+	i.g.trimTo = i.g.commit
+	i.g.apply()
+}
+
+// Has reports whether the log has the entry of this ballot at an index.
+func (i Import) Has(index uint64, ballot Ballot) bool { return i.g.log.has(index, ballot) }
+
+// Drop deletes the log and the tables.
+func (i Import) Drop() { i.g.redoDrop() }

@@ -1,0 +1,182 @@
+package shard
+
+import (
+	"bytes"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replication"
+)
+
+const (
+	// maxParked bounds the bytes of messages that wait for a newer view, and of those that wait for elections.
+	maxParked = 8 << 20
+	// parkFor is how long a request waits for an election. Its sender repeats it by then.
+	parkFor = 500 * time.Millisecond
+)
+
+type parkedMessage struct {
+	from    cluster.NodeID
+	message []byte
+}
+
+// parking is messages that cannot be handled yet.
+type parking struct {
+	messages []parkedMessage
+	bytes    int
+	since    time.Duration
+}
+
+func (p *parking) add(from cluster.NodeID, message []byte, now time.Duration) {
+	if len(p.messages) == 0 {
+		p.since = now
+	}
+	p.messages, p.bytes = append(p.messages, parkedMessage{from, bytes.Clone(message)}), p.bytes+len(message)
+}
+
+func (p *parking) take() []parkedMessage {
+	messages := p.messages
+	*p = parking{}
+	return messages
+}
+
+// isEarly reports whether a message is from a newer epoch than this node's view. If so, it is kept for that view.
+func (s *Set) isEarly(from cluster.NodeID, route peerproto.Route, message []byte) bool {
+	switch {
+	case route.Epoch <= s.env.Leaders()[route.Shard].Epoch:
+		return false
+	case s.early.bytes+len(message) > maxParked:
+		s.env.Stats.Unserved++
+	default:
+		s.early.add(from, message, s.env.Now)
+	}
+	return true
+}
+
+// Receive handles a message for a shard. Settle is due after a run of these.
+func (s *Set) Receive(from cluster.NodeID, message []byte) error {
+	r := codec.NewReader(message)
+	kind := r.Byte()
+	switch kind {
+	case peerproto.KindReplication:
+		return s.receiveReplication(from, message, &r)
+	case peerproto.KindWatching:
+		var m peerproto.Watching
+		m.Read(&r)
+		s.watching.note(m.Node, s.env.Now)
+		return r.Err()
+	}
+	route := peerproto.ReadRoute(&r)
+	if r.Err() != nil || route.Shard >= len(s.env.View.Shards) {
+		return codec.ErrMalformed
+	}
+	if s.isEarly(from, route, message) || route.Shard >= len(s.seats) || s.seats[route.Shard] == nil {
+		return nil
+	}
+	switch st := s.seats[route.Shard]; kind {
+	case peerproto.KindChunk:
+		st.takeChunk(from, route, &r)
+	case peerproto.KindCopied:
+		st.heardCopied(from, route, &r)
+	case peerproto.KindProbe:
+		position := st.position()
+		s.env.Out.Send(from, position.Append(s.env.Out.Scratch(), route))
+	case peerproto.KindPosition:
+		st.heardPosition(from, route, &r)
+	case peerproto.KindFetch:
+		st.donate(from, route, &r)
+	case peerproto.KindStates:
+		st.heardStates(from, &r)
+	case peerproto.KindAppeal:
+		st.appeal(from, message)
+	default:
+		st.request(from, message, &r)
+	}
+	return r.Err()
+}
+
+func (s *Set) receiveReplication(from cluster.NodeID, message []byte, r *codec.Reader) error {
+	head := replication.ReadHead(r)
+	if r.Err() != nil || head.Shard >= len(s.env.View.Shards) {
+		return codec.ErrMalformed
+	}
+	if head.HasShard() && s.isEarly(from, peerproto.Route{Shard: head.Shard, Epoch: head.Ballot.Epoch}, message) {
+		return nil
+	}
+	return s.logs.Receive(from, head, r)
+}
+
+// request handles a question for the shard's leader. What cannot be taken now, the sender repeats.
+func (st *seat) request(from cluster.NodeID, message []byte, r *codec.Reader) {
+	s := st.set
+	if st.changed {
+		s.Settle()
+	}
+	switch leader, _ := st.log.Leader(); {
+	case st.home != nil:
+		if !s.awaitsDisk(st.home, from, message, *r) {
+			st.home.serve(from, message[0], r)
+		}
+	case leader != s.env.Self():
+		st.redirect(from)
+	default:
+		st.log.Appeal()
+		st.park(from, message)
+	}
+}
+
+// appeal hears that a node has waited too long for the shard's leader. It is told if this member takes over.
+func (st *seat) appeal(from cluster.NodeID, message []byte) {
+	st.redirect(from)
+	if st.log.State() == replication.Following {
+		st.log.Appeal()
+		st.park(from, message)
+	}
+}
+
+func (st *seat) redirect(to cluster.NodeID) {
+	m := peerproto.Redirect{Shard: st.Shard}
+	m.Leader, m.Ballot = st.log.Leader()
+	st.set.env.Out.Send(to, m.Append(st.set.env.Out.Scratch()))
+}
+
+func (st *seat) park(from cluster.NodeID, message []byte) {
+	s := st.set
+	if s.parkedBytes+len(message) > maxParked {
+		s.env.Stats.Unserved++
+		return
+	}
+	s.parkedBytes += len(message)
+	st.parked.add(from, message, s.env.Now)
+}
+
+func (st *seat) takeParked() []parkedMessage {
+	st.set.parkedBytes -= st.parked.bytes
+	return st.parked.take()
+}
+
+// resumeParked handles the waiting requests again, after a change of role. An appeal needs only its answer.
+func (st *seat) resumeParked() {
+	for _, p := range st.takeParked() {
+		if p.message[0] == peerproto.KindAppeal {
+			st.redirect(p.from)
+		} else {
+			_ = st.set.Receive(p.from, p.message) // a malformed one changes nothing
+		}
+	}
+}
+
+// donate answers a member that is recovering states.
+func (st *seat) donate(to cluster.NodeID, route peerproto.Route, r *codec.Reader) {
+	var m peerproto.States
+	m.Read(r)
+	e, cargo := st.set.env, env.Cargo{Kind: peerproto.KindStates, ID: m.Serial}
+	// An answer does not wait for other bulk, since states are given up if their donor stays silent.
+	if r.Err() == nil && !e.OnItsWay(to, cargo) {
+		m.Items = st.replica.Find(m.Items, maxFetchBytes)
+		e.Ship(to, cargo, m.Bytes(), func(b []byte) []byte { return m.Append(b, route, peerproto.KindStates) })
+	}
+}

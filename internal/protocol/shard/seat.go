@@ -1,0 +1,200 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replica"
+	"rove.example/rove/internal/protocol/replication"
+)
+
+// resetShift spaces the logs of a shard that an operator has reset, so that an
+// old log never matches a new one, and old cursors stay behind all new verdicts.
+const resetShift = 48
+
+// seat is this node's place in one shard. It is the machine of the shard's log.
+type seat struct {
+	replica replica.Replica
+	log     *replication.Group
+	home    *home   // while it leads and serves
+	timers  *timers // once it has led, for as long as it has every state
+	set     *Set
+	peerproto.Route
+
+	placement *cluster.Shard
+	changed   bool
+	announced replication.Ballot // the last of its own that readers were told of
+	parked    parking
+	reportAt  time.Duration
+	repair    *repair
+	owed      replica.Headers // the monitors that a repair has given up, for the next home to mark
+	compare   *comparison
+}
+
+// machine gives a seat the methods that replication needs.
+type machine struct {
+	*replica.Replica
+	st *seat
+}
+
+func (s *Set) seat(shard int) *seat {
+	if shard >= len(s.seats) {
+		s.seats = append(s.seats, make([]*seat, shard+1-len(s.seats))...)
+	}
+	if s.seats[shard] == nil {
+		st := &seat{set: s, Route: peerproto.Route{Shard: shard}, replica: *replica.New(s.disk, shard)}
+		st.log = s.logs.NewGroup(shard, &machine{&st.replica, st})
+		st.replica.Log, s.seats[shard] = st.log, st
+	}
+	return s.seats[shard]
+}
+
+// Apply implements replication.Machine.
+func (m *machine) Apply(index uint64, encoded []byte) {
+	var e replica.Entry
+	var header replica.Header
+	m.ApplyEntry(index, encoded, &e, &header)
+	if m.st.timers != nil && e.Op == replica.Write {
+		m.st.schedule(e.Key, &header)
+	}
+	if h := m.st.home; h != nil && len(e.Verdicts) > 0 {
+		h.publish(e.Batch(index))
+	}
+}
+
+// StateChanged implements replication.Machine. A home ends at once, and the rest waits for Settle.
+func (m *machine) StateChanged() {
+	st := m.st
+	if h := st.home; h != nil && (st.log.State() != replication.Leading || st.log.Ballot() != h.ballot) {
+		h.resign()
+	}
+	st.markChanged()
+}
+
+// Progressed implements replication.Machine.
+func (m *machine) Progressed() {
+	if h := m.st.home; h != nil {
+		h.answerWaiters()
+	} else {
+		m.st.markChanged()
+	}
+}
+
+func (st *seat) markChanged() {
+	if !st.changed {
+		st.changed, st.set.changed = true, append(st.set.changed, st)
+	}
+}
+
+// configure takes the shard's placement in a new view.
+func (st *seat) configure(placement *cluster.Shard) {
+	newEpoch := st.placement == nil || st.Epoch != placement.Epoch
+	st.placement, st.Epoch = placement, placement.Epoch
+	if newEpoch {
+		st.compare, st.reportAt = nil, 0
+	}
+	if newEpoch && placement.Mode == cluster.Force && placement.Home() == st.set.env.Self() {
+		st.compare = newComparison(st)
+	}
+	st.log.Configure(placement)
+	if st.home == nil && st.log.State() == replication.Leading {
+		st.markChanged()
+	}
+}
+
+// takeUpRole does what the group's state calls for.
+func (st *seat) takeUpRole() {
+	if st.replica.Has < cluster.States {
+		st.timers = nil
+	}
+	if st.log.Follows() {
+		st.owed = replica.Headers{}
+	}
+	if st.replica.Has != cluster.Keys || st.log.Follows() || st.placement.Home() != st.set.env.Self() {
+		st.repair = nil
+	}
+	state := st.log.State()
+	if state == replication.Elected || state == replication.Behind {
+		st.won()
+	}
+	if st.log.State() == replication.Leading && st.home == nil && st.mayServe() {
+		st.openHome()
+	}
+	if state != replication.Following && st.announced != st.log.Ballot() {
+		st.announced = st.log.Ballot()
+		st.set.watching.each(st.set.env.Now, st.redirect)
+	}
+	st.resumeParked()
+}
+
+// won goes on from an election: it leads with every state, and otherwise first recovers those.
+func (st *seat) won() {
+	r, self := &st.replica, st.placement.Member(st.set.env.Self())
+	if floor := st.placement.Resets << resetShift; r.End() < floor {
+		if self.Node != st.placement.Home() {
+			return
+		}
+		st.log.Jump(floor)
+		if r.Has == cluster.Nothing {
+			r.Clear()
+			r.Assume(st.set.env.NewVersion())
+		}
+	}
+	switch {
+	case st.log.State() != replication.Elected:
+	case r.Has == cluster.States && self.Wants == cluster.States:
+		st.log.Lead()
+	case r.Has == cluster.Keys && self.Node == st.placement.Home():
+		st.repair = newRepair(st, st.repair)
+	}
+	st.reportAt = 0
+}
+
+// mayServe reports whether a leader can take commits. After a restart of most members, the view must first give
+// the shard a new history, and the leader must see in the tables whether an earlier one has logged that.
+func (st *seat) mayServe() bool {
+	return st.set.env.Leaders()[st.Shard].Normal && (st.log.Applied() >= st.log.First() || st.hasLoggedHistory())
+}
+
+func (st *seat) tick() {
+	now := st.set.env.Now
+	if len(st.parked.messages) > 0 && now-st.parked.since >= parkFor {
+		st.set.env.Stats.Unserved += uint64(len(slices.DeleteFunc(st.takeParked(), func(p parkedMessage) bool { return p.message[0] == peerproto.KindAppeal })))
+	}
+	switch {
+	case st.compare != nil:
+		st.compare.tick()
+	case st.repair != nil && st.log.State() == replication.Elected:
+		st.repair.tick()
+	}
+	if now >= st.reportAt {
+		st.reportNews()
+	}
+}
+
+// canDrop reports whether the shard is fully copied without this node, which has no seat in it.
+func (st *seat) canDrop() bool {
+	unsure := func(m cluster.Member) bool { return m.Stale || m.Has < m.Wants }
+	p := st.placement
+	return st.replica.Wants == cluster.Nothing && !st.log.Diverged() ||
+		p.Mode == cluster.Normal && !slices.Contains(p.Former, st.set.env.Self()) && !slices.ContainsFunc(p.Members, unsure) && !st.log.Diverged()
+}
+
+func (st *seat) drop() {
+	st.takeParked()
+	st.log.Drop()
+	st.replica.Save()
+	st.set.seats[st.Shard], st.repair = nil, nil
+}
+
+// others lists the members and former members besides this node.
+func (st *seat) others() []cluster.NodeID {
+	nodes := slices.Clone(st.placement.Former)
+	for _, m := range st.placement.Members {
+		nodes = append(nodes, m.Node)
+	}
+	slices.Sort(nodes)
+	return slices.DeleteFunc(slices.Compact(nodes), func(id cluster.NodeID) bool { return id == st.set.env.Self() })
+}
