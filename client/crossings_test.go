@@ -266,3 +266,16 @@ func TestSharedFlowKeepsEveryEdge(t *testing.T) {
 		wantPast(t, node, fmt.Sprint(i), "released", "paid", "scanned", "scanned", "scanned", "scanned")
 	}
 }
+
+func TestADroppedJoinLeavesAGap(t *testing.T) {
+	node := streamtest.Start(t, 1)
+	full, last, ctx := start(t, client.Options{BufferBytes: 1}, node), start(t, client.Options{}, node), client.Fork(t.Context())
+	for range 20 {
+		scanner := start(t, client.Options{}, node)
+		client.Join(ctx, scanner.Emit(t.Context(), "parcel", "P1", "scanned"))
+		flush(scanner)
+	}
+	last.Emit(last.Import(t.Context(), full.Export(ctx)), "parcel", "P1", "delivered")
+	flush(full, last)
+	wantPast(t, node, "P1", "delivered", "missing")
+}
