@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
 	"rove.example/rove/internal/tools/local"
@@ -39,8 +38,7 @@ type Stage struct {
 	dir   string
 	notes map[string]float64
 
-	mu      sync.Mutex
-	members []*local.Node // known before Cluster is, since nodes dial the proxies at once
+	members local.Roster
 }
 
 // Note adds a figure to the run's result. It is for Strike's own goroutine.
@@ -69,7 +67,7 @@ func (s *Stage) open(ctx context.Context, scenario Scenario) (err error) {
 		err = scenario.Aged.Restore(&o)
 	}
 	if err == nil && f.Network {
-		s.Network, err = fault.NewNetwork(s.processes)
+		s.Network, err = fault.NewNetwork(s.members.PIDs)
 	}
 	if err != nil {
 		return err
@@ -89,9 +87,7 @@ func (s *Stage) open(ctx context.Context, scenario Scenario) (err error) {
 }
 
 func (s *Stage) equip(n *local.Node, withVolume bool) (err error) {
-	s.mu.Lock()
-	s.members = append(s.members, n)
-	s.mu.Unlock()
+	s.members.Add(n)
 	if s.Network != nil {
 		n.Advertise, err = s.Network.Front(n.Name, n.PeerAddr)
 	}
@@ -103,19 +99,7 @@ func (s *Stage) equip(n *local.Node, withVolume bool) (err error) {
 }
 
 // nodes lists all nodes, running or not.
-func (s *Stage) nodes() []*local.Node {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.Clone(s.members)
-}
-
-func (s *Stage) processes() map[string]int {
-	pids := map[string]int{}
-	for _, n := range s.nodes() {
-		pids[n.Name] = n.PID()
-	}
-	return pids
-}
+func (s *Stage) nodes() []*local.Node { return s.members.All() }
 
 func (s *Stage) close() {
 	report := func(err error) {

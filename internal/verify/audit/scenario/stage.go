@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -48,8 +47,7 @@ type stage struct {
 	opened  func() // if set, is called before the load starts
 
 	running *local.Cluster
-	mu      sync.Mutex
-	members []*local.Node // known before local.Start returns, since nodes dial the proxies at once
+	members local.Roster
 	network *fault.Network
 	volumes map[string]*fault.Volume
 	// endStutter ends the latest stutter.
@@ -85,7 +83,7 @@ func withVolumes(s *stage) { s.wantsVolumes = true }
 
 func (s *stage) open(ctx context.Context) (err error) {
 	if s.wantsNetwork {
-		if s.network, err = fault.NewNetwork(s.processes); err != nil && !s.makesDo {
+		if s.network, err = fault.NewNetwork(s.members.PIDs); err != nil && !s.makesDo {
 			return err
 		}
 	}
@@ -119,9 +117,7 @@ func (s *stage) checkMeans() error {
 
 // equip gives a new node its proxy and its volume.
 func (s *stage) equip(n *local.Node) (err error) {
-	s.mu.Lock()
-	s.members = append(s.members, n)
-	s.mu.Unlock()
+	s.members.Add(n)
 	if s.network != nil {
 		if n.Advertise, err = s.network.Front(n.Name, n.PeerAddr); err != nil {
 			return err
@@ -141,19 +137,7 @@ func (s *stage) equip(n *local.Node) (err error) {
 }
 
 // equipped lists all nodes, running or not.
-func (s *stage) equipped() []*local.Node {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.Clone(s.members)
-}
-
-func (s *stage) processes() map[string]int {
-	pids := map[string]int{}
-	for _, n := range s.equipped() {
-		pids[n.Name] = n.PID()
-	}
-	return pids
-}
+func (s *stage) equipped() []*local.Node { return s.members.All() }
 
 func (s *stage) close() {
 	s.abandon()
