@@ -117,7 +117,8 @@ func (c *collector) receive(frame []byte) (err error) {
 			err = c.keeper.take(&r)
 		case msgRound:
 			number, changes, verdicts := r.Uint(), r.Bytes(), r.Bytes()
-			if c.followed[from]++; c.self == (from+1)%len(c.out) && number != c.followed[from] {
+			c.followed[from]++
+			if c.self == (from+1)%len(c.out) && number != c.followed[from] {
 				return fmt.Errorf("round %d came in place of %d, and a collector can't recover", number, c.followed[from])
 			}
 			c.copies = append(c.copies, copied{from, number, c.journal(changes, verdicts)})
@@ -153,7 +154,8 @@ func (c *collector) endTurn(synced disk.Position, send func(to int, frame []byte
 		c.out[home] = codec.Uint(c.begin(home, msgStored), c.copies[0].round)
 	}
 	c.finishRounds(synced)
-	if c.own, c.out[c.self] = c.out[c.self], c.own[:0]; len(c.own) > 0 {
+	c.own, c.out[c.self] = c.out[c.self], c.own[:0]
+	if len(c.own) > 0 {
 		if err := c.receive(c.own); err != nil {
 			return err
 		}
@@ -183,7 +185,8 @@ func (c *collector) closeRound() {
 	copyTo := func(node int, changes []byte) {
 		c.out[node] = codec.Bytes(codec.Bytes(codec.Uint(c.begin(node, msgRound), r.number), changes), verdicts)
 	}
-	if copyTo(c.backup(), changes); len(verdicts) > 0 {
+	copyTo(c.backup(), changes)
+	if len(verdicts) > 0 {
 		copyTo(c.witness(), nil)
 	}
 	c.rounds, c.open = append(c.rounds, r), round{number: r.number + 1}

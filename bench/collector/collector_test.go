@@ -72,7 +72,8 @@ func TestAcknowledgesAfterTwoDisksAndPublishesAfterThree(t *testing.T) {
 			if published != 0 || holds != (sink.acked == 0) {
 				t.Errorf("disk %d is stuck (a holder: %t), yet %d acknowledged and %d published", stuck, holds, sink.acked, published)
 			}
-			if settle(-1); sink.acked != 1 || published != 1 {
+			settle(-1)
+			if sink.acked != 1 || published != 1 {
 				t.Errorf("with all disks well, %d acknowledged and %d published", sink.acked, published)
 			}
 		}

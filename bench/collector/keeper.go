@@ -45,7 +45,8 @@ type keeper struct {
 // fold reads an event, and stores its monitor's next state. The first keep bytes have not changed.
 func (k *keeper) fold(r *codec.Reader) (state []byte, keep int, verdicts []verdict.Verdict, err error) {
 	e, digest := &k.event, r.Fixed64()
-	if k.after = clientproto.ReadEvent(r, e, k.after[:0]); r.Err() != nil {
+	k.after = clientproto.ReadEvent(r, e, k.after[:0])
+	if r.Err() != nil {
 		return nil, 0, nil, r.Err()
 	}
 	e.Digest, k.name = digest, cluster.AppendKey(k.name[:0], e.Entity, e.Key)

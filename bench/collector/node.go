@@ -126,7 +126,8 @@ func (n *node) loop(ctx context.Context, addrs []string) error {
 	return n.poller.Run(ctx, poll.Turns{Tick: env.TickEvery, Dedicated: true, End: func(bool) error {
 		n.store.Flush()
 		err := n.collector.endTurn(disk.Position(n.synced.Load()), send)
-		if n.store.Flush(); n.store.WantsCheckpoint() {
+		n.store.Flush()
+		if n.store.WantsCheckpoint() {
 			n.store.Checkpoint()
 		}
 		return err

@@ -49,7 +49,8 @@ func TestNodesJoinStopAndComeBack(t *testing.T) {
 	must(c.WaitHealthy(t.Context()))
 	must(first.Restart(t.Context()))
 	state, err := fourth.Client().Cluster(t.Context())
-	if must(err); len(state.Nodes) != 4 || first.PID() == before {
+	must(err)
+	if len(state.Nodes) != 4 || first.PID() == before {
 		t.Errorf("pid %d, then %d, in %+v", before, first.PID(), state)
 	}
 }

@@ -49,7 +49,8 @@ func (b *Builder) scans(last int16) int16 {
 	for range runs {
 		at := b.pick(depot)
 		for i := range length {
-			if last = b.add(Scanned, at, last); i > 0 && b.w.ScanGap > 0 {
+			last = b.add(Scanned, at, last)
+			if i > 0 && b.w.ScanGap > 0 {
 				b.gaps[last] = gap{fixed: b.w.ScanGap}
 			}
 		}

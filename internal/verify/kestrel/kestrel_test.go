@@ -104,7 +104,8 @@ func TestOracleFindsExactlyThePlantedFlaws(t *testing.T) {
 			if p.Flaw == Raced {
 				want = append(want, NoRerouteRace)
 			}
-			if flaws[p.Flaw]++; !slices.Equal(got, want) {
+			flaws[p.Flaw]++
+			if !slices.Equal(got, want) {
 				t.Fatalf("parcel %d with flaw %d breaks %v, want %v", n, p.Flaw, got, want)
 			}
 		}

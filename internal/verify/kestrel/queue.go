@@ -25,7 +25,8 @@ func (q *queue) push(e entry) {
 
 func (q *queue) pop() {
 	last := (*q)[len(*q)-1]
-	if *q = (*q)[:len(*q)-1]; len(*q) > 0 {
+	*q = (*q)[:len(*q)-1]
+	if len(*q) > 0 {
 		q.replaceFirst(last)
 	}
 }

@@ -17,7 +17,8 @@ func WriteEvents(ctx context.Context, to io.Writer, w *kestrel.Workload, parcels
 		if _, err := out.Write(append(event.AppendJSON(out.AvailableBuffer(), &a.Event), '\n')); err != nil {
 			return events, err
 		}
-		if events++; events%(64*chunk) == 0 {
+		events++
+		if events%(64*chunk) == 0 {
 			if err := ctx.Err(); err != nil {
 				return events, err
 			}

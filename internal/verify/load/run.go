@@ -223,7 +223,8 @@ func (r *run) awaitBacklog(ctx context.Context, limit int64) int64 {
 	left := r.backlog()
 	for last, changed := left, r.now(); left > limit && ctx.Err() == nil && r.now()-changed < r.Settle; {
 		time.Sleep(time.Millisecond)
-		if left = r.backlog(); left != last {
+		left = r.backlog()
+		if left != last {
 			last, changed = left, r.now()
 		}
 	}

@@ -50,7 +50,8 @@ func corruptFiles(s *stage) {
 		logged := len(logOf(n))
 		s.start(n)
 		s.await(patience, func() bool { return !n.Running() || n.Client().Ready(s.ctx) == nil })
-		if s.rest(); !n.Running() {
+		s.rest()
+		if !n.Running() {
 			said := logOf(n)[logged:]
 			s.Say("%s refused its disk.", n.Name)
 			s.Assert(refuses, strings.Contains(said, n.Dir), "%s stopped without naming the damaged file: %s", n.Name, said)
@@ -101,7 +102,8 @@ func strangers(s *stage) {
 	s.must("asking the other cluster", err)
 	own := n.Dir
 	for _, twin := range foreign.Nodes {
-		if twin.Kill(); twin.Name == n.Name {
+		twin.Kill()
+		if twin.Name == n.Name {
 			n.Dir = twin.Dir
 		}
 	}
