@@ -67,7 +67,7 @@ func (g *Group) mustLead() bool {
 
 // Campaign tries to take the lead, if this member may. That is safe at any time.
 func (g *Group) Campaign() {
-	if !g.mayLead() {
+	if g.placement == nil || !g.mayLead() {
 		return
 	}
 	position := slices.IndexFunc(g.placement.Members, func(m cluster.Member) bool { return m.Node == g.node.self })

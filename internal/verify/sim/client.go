@@ -64,6 +64,9 @@ func (n *Node) Hurry() {
 func (n *Node) Submit(e event.Event, done func(request.Result)) {
 	w, answered := n.world, false
 	answer := func(r request.Result) {
+		if r == request.Acked && w.ledger != nil {
+			w.ledger.checkAcknowledged(&e)
+		}
 		if !answered {
 			answered = true
 			w.After(0, func() { done(r) })

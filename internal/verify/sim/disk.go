@@ -36,6 +36,10 @@ type memDisk struct {
 	lastRead        disk.Read
 	lent            [][]byte // what Get has returned since the last change
 	readBytes       int      // and the size of all that it has
+
+	// onDurable, if set, is given each record once no power cut can lose it. Until then it is in volatile.
+	onDurable func(record []byte)
+	volatile  [][]byte
 }
 
 func openDisk(image Image) *memDisk {
@@ -49,7 +53,17 @@ func (d *memDisk) image(unsyncedKept int) Image {
 	return Image{d.checkpoint, slices.Clone(d.journal[:max(0, len(d.journal)-lost)])}
 }
 
-func (d *memDisk) takeCheckpoint() { d.Image = Image{checkpoint: d.live.clone()} }
+func (d *memDisk) takeCheckpoint() {
+	d.Image = Image{checkpoint: d.live.clone()}
+	d.becomeDurable(d.written)
+}
+
+func (d *memDisk) becomeDurable(through disk.Position) {
+	for len(d.volatile) > int(d.written-through) {
+		d.onDurable(d.volatile[0])
+		d.volatile = d.volatile[1:]
+	}
+}
 
 func (d *memDisk) replay(apply func([]byte) error) error {
 	for _, record := range d.journal {
@@ -61,7 +75,11 @@ func (d *memDisk) replay(apply func([]byte) error) error {
 }
 
 func (d *memDisk) Journal(record []byte) disk.Position {
-	d.journal = append(d.journal, bytes.Clone(record))
+	record = bytes.Clone(record)
+	d.journal = append(d.journal, record)
+	if d.onDurable != nil {
+		d.volatile = append(d.volatile, record)
+	}
 	d.written++
 	return d.written
 }

@@ -27,6 +27,7 @@ type Node struct {
 	Core *core.Core // nil while no process runs
 	// Disk is what the next process starts from. Crash sets it, and a test may replace it.
 	Disk Image
+	Sick Sickness
 	Counts
 
 	world     *World
@@ -75,6 +76,9 @@ func (n *Node) Start() {
 		return
 	}
 	n.Core = c
+	if w.ledger != nil {
+		n.startShadow()
+	}
 	c.UseBackground(background{n, c})
 	var tick func()
 	tick = func() {
@@ -107,6 +111,9 @@ func (n *Node) input(do func()) {
 		return
 	}
 	n.inputs++
+	if w.ledger != nil && c.View() != nil {
+		w.ledger.noteView(c.View())
+	}
 	c.Advance(w.Now - n.boot)
 	do()
 	switch {
@@ -157,12 +164,13 @@ func (n *Node) sync() {
 	n.syncing = true
 	n.Syncs++
 	through := n.syncDue
-	n.world.After(time.Duration(n.world.Rand.ExpFloat64()*float64(n.world.SyncTime)), func() {
+	n.world.After(time.Duration(n.world.Rand.ExpFloat64()*float64(n.world.SyncTime+n.Sick.SyncTime)), func() {
 		if n.disk != d || n.Core == nil {
 			return
 		}
 		if n.syncing = false; !n.diskStuck {
 			d.synced = through
+			d.becomeDurable(through)
 			n.input(func() { n.Core.Synced(through) })
 		}
 	})

@@ -27,6 +27,12 @@ var Timeouts = cluster.Timeouts{Pending: 40 * time.Second, Retain: 10 * time.Min
 
 func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
 
+func shuffled[T any](r *rand.Rand, list []T) []T {
+	list = slices.Clone(list)
+	r.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
+	return list
+}
+
 // RunSeed runs one random cluster under load and faults, heals it, and checks every promise.
 func RunSeed(seed uint64, log io.Writer) error {
 	r := rand.New(rand.NewPCG(seed, 1))
@@ -51,21 +57,27 @@ func RunSeed(seed uint64, log io.Writer) error {
 		w.Patient = 0.9
 	}
 	w.Pace.Every = pick(r, 0, 600*time.Microsecond, 5*time.Millisecond)
+	w.Takeovers = pick(r, 0, 0, 0.03, 0.3)
 	if err := w.Found(Rules); err != nil {
 		return err
 	}
 	l := NewWorkload(w)
-	switch plot := r.IntN(12); {
+	switch plot := r.IntN(14); {
 	case plot < 4 && o.Nodes >= 5:
 		l.Add(mix, faultSpan)
-		l.loseHolders()
+		l.loseTwo(plot < 2)
 	case plot == 4 && o.Nodes >= 5:
 		l.Add(mix, faultSpan)
 		l.loseShard()
 		l.Add(mix, time.Second)
+	case plot <= 4:
+		l.weather(mix)
 	case plot == 5:
 		l.weather(mix)
 		return l.outliveRetention(mix)
+	case plot < 8:
+		l.Add(mix, faultSpan)
+		l.restoreDisks(pick(r, 1, 1, 2))
 	default:
 		l.weather(mix)
 	}
@@ -95,6 +107,16 @@ func (l *Workload) weather(mix Mix) {
 	(&storm{world: w}).blow()
 }
 
+// backUp waits a little, and returns a copy of every disk.
+func (w *World) backUp() map[*Node]Image {
+	w.Run(w.Between(0, time.Second))
+	old := map[*Node]Image{}
+	for _, n := range w.Nodes {
+		old[n] = n.Snapshot()
+	}
+	return old
+}
+
 // victims waits for a random moment at which the cluster is whole, and returns the members of one shard.
 func (w *World) victims() (nodes []*Node) {
 	w.Run(w.Between(time.Second, faultSpan))
@@ -116,16 +138,15 @@ func (w *World) votersAtLeast(want int) bool {
 	return want <= 0
 }
 
-// loseHolders takes two machines away at about the same time. Each comes back
-// with a whole, old or empty disk, before or after the pending timeout, or never.
-func (l *Workload) loseHolders() {
+// loseTwo takes two members of a shard away at about the same time: its holders, or any two. Each
+// comes back with a whole, old or empty disk, before or after the pending timeout, or never.
+func (l *Workload) loseTwo(holders bool) {
 	w := l.world
-	w.Run(w.Between(0, time.Second))
-	old := map[*Node]Image{}
-	for _, n := range w.Nodes {
-		old[n] = n.Snapshot()
+	old, members := w.backUp(), w.victims()
+	if !holders {
+		members = shuffled(w.Rand, members)
 	}
-	victims, gap := w.victims()[:2], pick(w.Rand, 0, w.Between(0, time.Second))
+	victims, gap := members[:2], pick(w.Rand, 0, w.Between(0, time.Second))
 	exposed, wholeInTime := make([]bool, w.Shards), 0
 	for i, n := range victims {
 		w.Run(gap * time.Duration(i))
@@ -162,7 +183,44 @@ func (l *Workload) loseHolders() {
 	}
 }
 
-// loseShard destroys all three members of a shard, and has an operator recover the cluster.
+// restoreDisks cuts the power of the whole cluster, perhaps while one machine is down already. So many
+// machines come back with old disks, and others are late. No verdict may be lost, and no state without a mark.
+func (l *Workload) restoreDisks(restored int) {
+	w := l.world
+	old := w.backUp()
+	w.Run(w.Between(0, faultSpan/2))
+	w.RunUntil(time.Minute, func() bool { return w.Healthy() && w.votersAtLeast(min(len(w.Nodes)-1, 4)|1) })
+	nodes, oneDown, latest := shuffled(w.Rand, w.Nodes), w.chance(0.6), 25*time.Second
+	if len(nodes) < 5 {
+		restored = 1
+	}
+	if restored > 1 { // the contract asks a shard to wait out only one old disk
+		oneDown, latest = false, 5*time.Second
+	}
+	if oneDown {
+		nodes[len(nodes)-1].PowerOff()
+		w.Run(w.Between(0, faultSpan/2))
+	}
+	for i, n := range nodes {
+		n.PowerOff()
+		late := w.Between(0, time.Second)
+		if i < restored {
+			n.Disk = old[n]
+		} else if w.chance(0.4) {
+			late = w.Between(0, latest)
+		}
+		w.Notef("%s will be back in %v, with an old disk: %v", n.Name, late, i < restored)
+		w.After(late, n.Start)
+	}
+	for _, k := range l.keys {
+		if oneDown || restored > 1 {
+			k.fate = mayLose
+		}
+	}
+	w.Run(latest)
+}
+
+// loseShard destroys all three keepers of a shard, and has an operator recover the cluster.
 func (l *Workload) loseShard() {
 	w := l.world
 	for _, n := range w.victims()[:3] {

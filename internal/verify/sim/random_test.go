@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"flag"
+	"fmt"
 	"io"
 	"os"
 	"runtime"
@@ -35,7 +36,7 @@ func eachSeed(t *testing.T, count uint64, run func(seed uint64) error) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < count && failures.Load() < *maxFailures; i = next.Add(1) - 1 {
-				if err := run(*firstSeed + i); err != nil {
+				if err := surviving(run, *firstSeed+i); err != nil {
 					failures.Add(1)
 					t.Error(err)
 				}
@@ -43,6 +44,16 @@ func eachSeed(t *testing.T, count uint64, run func(seed uint64) error) {
 		})
 	}
 	workers.Wait()
+}
+
+// surviving turns a node's panic into the failure of its seed.
+func surviving(run func(seed uint64) error, seed uint64) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("seed %d panics: %v\n%s", seed, cause, debug.Stack())
+		}
+	}()
+	return run(seed)
 }
 
 func TestSeedReplaysIdentically(t *testing.T) {

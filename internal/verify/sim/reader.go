@@ -100,6 +100,9 @@ func (c *connection) Offer(shard int, through query.Place, items []byte) bool {
 	c.cursor.Places[shard], c.cursor.Histories = through, c.feed.Histories()
 	for _, v := range query.ReadItems(nil, bytes.Clone(items), c.wanted.Outcomes) {
 		c.node.Verdicts++
+		if c.world.ledger != nil {
+			c.world.ledger.checkPublished(v)
+		}
 		if c.Verdicts = append(c.Verdicts, v); c.OnVerdict != nil {
 			c.OnVerdict(v)
 		}

@@ -15,9 +15,11 @@ type storm struct {
 func (s *storm) blow() {
 	w := s.world
 	s.backups = map[*Node]Image{}
-	faults := []func(*Node){s.restart, s.restart, s.loseDisk, s.pause, s.cut, s.stickDisk, s.partition, s.powerCut, s.churn, s.badNetwork, s.jumpClock}
-	w.Rand.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
-	faults = faults[:1+w.Rand.IntN(len(faults))] // each run has its own mix
+	faults := []func(*Node){
+		s.restart, s.restart, s.loseDisk, s.pause, s.cut, s.stickDisk, s.partition, s.powerCut, s.churn, s.badNetwork, s.jumpClock,
+		s.slowDisk, s.lateLinks, s.lossyLinks, s.stutter, s.overload, s.cutLink, s.absence,
+	}
+	faults = shuffled(w.Rand, faults)[:1+w.Rand.IntN(len(faults))] // each run has its own mix
 	gap := []time.Duration{500 * time.Millisecond, 2 * time.Second, 4 * time.Second}[w.Rand.IntN(3)]
 	for end := w.Now + faultSpan; w.Now < end && w.Err() == nil; {
 		w.Run(w.Between(0, gap))
@@ -36,9 +38,15 @@ func (s *storm) blow() {
 
 // lasting undoes a fault after a while.
 func (s *storm) lasting(undo func()) {
+	s.undoAfter(s.world.Between(0, pick(s.world.Rand, 100*time.Millisecond, time.Second, 4*time.Second)), undo)
+}
+
+// lingering undoes a fault after a good part of the storm.
+func (s *storm) lingering(undo func()) { s.undoAfter(s.world.Between(time.Second, faultSpan), undo) }
+
+func (s *storm) undoAfter(d time.Duration, undo func()) {
 	s.active++
-	longest := []time.Duration{100 * time.Millisecond, time.Second, 4 * time.Second}[s.world.Rand.IntN(3)]
-	s.world.After(s.world.Between(0, longest), func() {
+	s.world.After(d, func() {
 		s.active--
 		undo()
 	})

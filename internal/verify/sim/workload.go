@@ -64,6 +64,7 @@ const never = time.Duration(1<<63 - 1)
 
 // NewWorkload starts two followers, which change nodes now and then.
 func NewWorkload(w *World) *Workload {
+	w.WatchDisks()
 	l := &Workload{world: w, byName: map[string]*key{}, final: map[instance]verdict.Verdict{}}
 	for _, outcomes := range []verdict.Outcomes{verdict.AllOutcomes, 1 << verdict.Violated} {
 		r := w.NewReader(outcomes, true)
@@ -148,6 +149,9 @@ func (l *Workload) send(k *key, i int) {
 	}
 	if n != nil {
 		k.lastHost = uint32(n.Core.Control().Self())
+	}
+	if w.chance(w.Takeovers) {
+		w.forceTakeover(k.name)
 	}
 	w.Send(n, e, func(r request.Result) {
 		if before, answered := k.results[i]; answered && before != r {

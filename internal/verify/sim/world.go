@@ -62,16 +62,19 @@ type World struct {
 	ColdReads float64
 	// Patient is the share of events whose senders are not waiting for the answer.
 	Patient float64
-	Nodes   []*Node
-	Rand    *rand.Rand
-	Now     time.Duration
+	// Takeovers is the share of a workload's events at which a holder is made to campaign.
+	Takeovers float64
+	Nodes     []*Node
+	Rand      *rand.Rand
+	Now       time.Duration
 
 	queue   agenda
 	serial  uint64
 	byAddr  map[string]*Node
 	seeds   []string
 	failure error
-	digest  uint32 // of every frame so far, if there is a log
+	ledger  *ledger // nil unless the disks are watched
+	digest  uint32  // of every frame so far, if there is a log
 }
 
 // New starts a cluster's nodes. They found it once the world runs.
@@ -181,7 +184,7 @@ func (w *World) send(from *Node, addr string, frame []byte) {
 		from.ControlFrames++
 		from.ControlBytes += uint64(len(frame))
 	}
-	if to == nil || w.Net.Blocked != nil && w.Net.Blocked(from, to, frame) || from.mute || to.deaf || w.chance(w.Net.Loss) {
+	if to == nil || w.Net.Blocked != nil && w.Net.Blocked(from, to, frame) || from.mute || to.deaf || w.chance(w.Net.Loss+from.Sick.Loss) {
 		return
 	}
 	frame = bytes.Clone(frame)
@@ -204,7 +207,7 @@ func (w *World) send(from *Node, addr string, frame []byte) {
 		}
 	}
 	// A connection keeps frames in order, unless one is late.
-	arrives := max(from.arrivals[to], w.Now+w.Net.Delay+w.Between(0, w.Net.Jitter))
+	arrives := max(from.arrivals[to], w.Now+w.Net.Delay+from.Sick.Delay+w.Between(0, w.Net.Jitter))
 	from.arrivals[to] = arrives
 	if w.chance(w.Net.Late) {
 		arrives += w.Between(0, w.Net.LateBy)

@@ -1,0 +1,159 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"time"
+
+	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replica"
+)
+
+// ledger records which disks have ever held each state and each verdict durably. A disk that is
+// lost stays in it, since an answer that counted on that disk may still be on its way.
+type ledger struct {
+	world    *World
+	states   map[string][]*storedState // by the name of a monitor or a piece, oldest first
+	verdicts map[verdict.Verdict]*storedVerdict
+	// pairAt is when a node last worked under a view in which at most two machines could store anything.
+	pairAt time.Duration
+}
+
+// storedState is one version of a monitor or a piece, and the disks that could each rebuild it alone.
+type storedState struct {
+	replica.Record
+	disks []*shadow
+}
+
+type storedVerdict struct {
+	since    time.Duration
+	machines []*Node
+}
+
+// WatchDisks checks every later acknowledgement and every verdict that is read against what the disks have synced.
+func (w *World) WatchDisks() {
+	if w.ledger != nil {
+		return
+	}
+	w.ledger = &ledger{world: w, states: map[string][]*storedState{}, verdicts: map[verdict.Verdict]*storedVerdict{}}
+	for _, n := range w.Nodes {
+		if n.Core != nil {
+			n.startShadow()
+		}
+	}
+}
+
+func with[T comparable](set []T, item T) []T {
+	if slices.Contains(set, item) {
+		return set
+	}
+	return append(set, item)
+}
+
+func (l *ledger) state(name string, version uint64) *storedState {
+	for _, s := range slices.Backward(l.states[name]) {
+		if s.Version == version {
+			return s
+		}
+	}
+	return nil
+}
+
+func (l *ledger) enterState(disk *shadow, name string, rec replica.Record) {
+	if len(rec.State) == 0 {
+		return
+	}
+	s := l.state(name, rec.Version)
+	if s == nil {
+		s, name = &storedState{Record: replica.Record{Header: rec.Header, State: bytes.Clone(rec.State)}}, strings.Clone(name)
+		l.states[name] = append(l.states[name], s)
+	}
+	if !bytes.Equal(s.State, rec.State) {
+		l.world.Failf("%s has another state for version %x of %.40q than an earlier disk had", disk.node.Name, rec.Version, name)
+	}
+	s.disks = with(s.disks, disk)
+}
+
+func (l *ledger) enterVerdicts(machine *Node, name string, encoded []byte) {
+	if len(encoded) == 0 {
+		return
+	}
+	for v := range peerproto.Verdicts(strings.Clone(name), bytes.Clone(encoded)) {
+		if l.verdicts[v] == nil {
+			l.verdicts[v] = &storedVerdict{since: l.world.Now}
+		}
+		l.verdicts[v].machines = with(l.verdicts[v].machines, machine)
+	}
+}
+
+// noteView is due before each input of a node.
+func (l *ledger) noteView(view *cluster.View) {
+	up := 0
+	for i := range view.Nodes {
+		if n := &view.Nodes[i]; n.Holds && n.State == cluster.Up {
+			up++
+		}
+	}
+	if up < cluster.FullQuorum {
+		l.pairAt = l.world.Now
+	}
+}
+
+// checkAcknowledged requires that two machines could each rebuild, from their own disk, a whole state that has the event.
+func (l *ledger) checkAcknowledged(e *event.Event) {
+	name := string(cluster.AppendKey(nil, e.Entity, e.Key))
+	var machines []*Node
+	for _, s := range slices.Backward(l.states[name]) {
+		for _, disk := range l.disksWith(e, name, s) {
+			machines = with(machines, disk.node)
+		}
+		if len(machines) >= 2 {
+			return
+		}
+	}
+	l.world.Failf("%.40s %.40v was acknowledged when %d machines could rebuild its state", e.Key, e.ID, len(machines))
+}
+
+// disksWith returns the disks that had a state and all its pieces, if that state has the event.
+func (l *ledger) disksWith(e *event.Event, name string, s *storedState) []*shadow {
+	var m monitor.Monitor
+	rules, err := compileRules([]byte(l.world.View().Rules[s.Rules-1]))
+	if err != nil || m.Load(rules.Entity(e.Entity), e.Key, s.State) != nil {
+		return nil
+	}
+	disks, keys := slices.Clone(s.disks), replica.PiecesOf(name)
+	for wanted := m.Wanted(); len(wanted) > 0; wanted = m.Wanted() {
+		for _, id := range wanted {
+			piece := l.state(keys.Key(id.Number), id.Hash)
+			if piece == nil {
+				return nil
+			}
+			m.Shelf().Put(id.Number, piece.State)
+			disks = slices.DeleteFunc(disks, func(d *shadow) bool { return !slices.Contains(piece.disks, d) })
+		}
+	}
+	if m.Fold(e, 0, l.world.Pending) != monitor.Repeat {
+		return nil
+	}
+	return disks
+}
+
+// checkPublished requires that three machines have synced a verdict, or two if no more have been up at some time since the first did.
+func (l *ledger) checkPublished(v verdict.Verdict) {
+	stored, want := l.verdicts[v], cluster.FullQuorum
+	if stored == nil {
+		stored = &storedVerdict{since: l.world.Now}
+	}
+	if l.pairAt >= stored.since {
+		want = cluster.MinQuorum
+	}
+	// After a loss that an operator has accepted, a shard goes on from all that is on its best disk.
+	if len(stored.machines) < want && l.world.View().Shards[l.world.ShardOf(v.Key)].Resets == 0 {
+		l.world.Failf("a verdict was published when %d machines had it: %.200v", len(stored.machines), v)
+	}
+}
