@@ -63,8 +63,18 @@ func (r *Replica) note(n note) {
 
 // addPage overwrites any page that an earlier sifting has left behind.
 func (r *Replica) addPage(page []byte) {
-	r.disk.Put(r.index.table, string([]byte{0, byte(r.index.pages)}), page)
+	r.disk.Put(r.index.table, pageKey(r.index.pages), page)
 	r.index.pages++
+}
+
+func pageKey(number int) string { return string([]byte{0, byte(number)}) }
+
+// cleanNotes leaves no note of a finished monitor, in use or left behind.
+func (r *Replica) cleanNotes() {
+	r.sift(maxKept)
+	for number := r.index.pages; number < maxPages; number++ {
+		r.disk.Delete(r.index.table, pageKey(number))
+	}
 }
 
 // sift leaves one note for each of the youngest unfinished monitors, up to

@@ -38,7 +38,14 @@ func (h *home) expireAll(keys []string) {
 // goOnExpiring takes the oldest expiry a portion further, or drops it if its monitor has changed.
 func (h *home) goOnExpiring() {
 	t := h.timers
-	if len(t.expiring) == 0 || !h.started() || h.full() || !h.mayExpire() {
+	if len(t.expiring) == 0 && !t.expired || !h.started() || h.full() || !h.mayExpire() {
+		return
+	}
+	if len(t.expiring) == 0 {
+		if !t.sweeping { // an empty one rids the members' indexes of the expired keys
+			h.propose(&replica.Entry{Op: replica.Prune})
+			t.expired = false
+		}
 		return
 	}
 	if x := &t.expiring[0]; h.replica.Latest(x.key).Version != x.version || h.expire(x) {
@@ -60,5 +67,6 @@ func (h *home) expire(x *expiry) bool {
 	rec := h.replica.Committed(x.key)
 	tombstone := h.tombstoneFor(&rec).Append(nil)
 	h.propose(&replica.Entry{Op: replica.Expire, Key: x.key, Header: tombstone, Keep: h.replica.CountPieces(x.key), Data: x.listed})
+	h.timers.expired = true
 	return true
 }

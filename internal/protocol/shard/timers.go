@@ -50,6 +50,7 @@ type timers struct {
 	pruning  pruning
 	// expiring has the expiries that are not done yet.
 	expiring []expiry
+	expired  bool // since the last empty Prune entry
 }
 
 // resumeTimers readies the timers for a new home. Without a recent sweep, distant deadlines may be missing from them.

@@ -77,7 +77,7 @@ func (s *Store) erase(replayFrom point) {
 	began := time.Now()
 	err := s.wal.erase(s.closed, replayFrom.address)
 	if err == nil {
-		err = s.health.guard(func() error { return s.cold.compact(s.closed, s.opts.EraseBelow) })
+		err = s.health.guard(func() error { return s.cold.compact(s.closed, s.opts.Erasable) })
 	}
 	if err == nil {
 		err = errors.Join(s.noteErased(began), s.measure())
@@ -88,11 +88,17 @@ func (s *Store) erase(replayFrom point) {
 	s.restUntil.Store(time.Now().Add(eraseRest * time.Since(began)).UnixNano())
 }
 
-// compact merges the files of the tables below a space, which drops deleted and overwritten
+// compact merges the files of the erasable tables, which drops deleted and overwritten
 // entries. It goes in steps, so that it needs little room and holds up no other merge for long.
-func (c *coldTables) compact(ctx context.Context, below disk.Space) error {
-	for from := 0; from < int(below); from += spacesPerMerge {
-		to := min(from+spacesPerMerge, int(below))
+func (c *coldTables) compact(ctx context.Context, erasable func(disk.Space) bool) error {
+	for from, to := 0, 0; from < markerSpace; from = max(to, from+1) {
+		to = from
+		for to < min(from+spacesPerMerge, markerSpace) && erasable(disk.Space(to)) {
+			to++
+		}
+		if to == from {
+			continue
+		}
 		if err := errors.Join(ctx.Err(), c.db.Compact(ctx, appendColdKey(nil, from, ""), appendColdKey(nil, to, ""), false)); err != nil {
 			return err
 		}

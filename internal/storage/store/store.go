@@ -20,7 +20,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -46,8 +45,8 @@ type Options struct {
 	Log     *slog.Logger
 	// Filtering gives each table its kind of filter: disk.GrowingFilter unless set.
 	Filtering func(disk.Space) disk.Filtering
-	// EraseBelow is the first of the tables that hold nothing worth erasing. Unless it is set, all do.
-	EraseBelow disk.Space
+	// Erasable reports whether a table holds anything worth erasing. Unless it is set, all do.
+	Erasable func(disk.Space) bool
 	// CacheBytes is the memory for table entries: 15 MiB unless set. About 75%
 	// of it stays filled after a checkpoint. An entry costs about 60 bytes, its key and its value.
 	CacheBytes int
@@ -70,11 +69,13 @@ func (o Options) withDefaults() Options {
 	if o.Fetched == nil {
 		o.Fetched = func() {}
 	}
+	if o.Erasable == nil {
+		o.Erasable = func(disk.Space) bool { return true }
+	}
 	if o.Filtering == nil {
 		o.Filtering = func(disk.Space) disk.Filtering { return disk.GrowingFilter }
 	}
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
-	o.EraseBelow = cmp.Or(o.EraseBelow, math.MaxUint16)
 	o.CacheBytes = cmp.Or(o.CacheBytes, 15<<20)
 	o.WALBytes = cmp.Or(o.WALBytes, 128<<20)
 	o.CheckpointAge = cmp.Or(o.CheckpointAge, time.Minute)

@@ -3,11 +3,13 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/replica"
 )
 
@@ -97,5 +99,26 @@ func TestKeyMayBeUsedAfreshPastTheHorizon(t *testing.T) {
 	s.CheckCopies()
 	if n := s.tombstones(s.witness); n != 0 {
 		t.Errorf("%d tombstones are left past their time", n)
+	}
+}
+
+func TestIdleMembersKeepNothingOfAnExpiredMonitor(t *testing.T) {
+	s := newStage(t, 3, 1)
+	for i := range 200 {
+		s.ack(s.home, ev(fmt.Sprint("private", i), "a", "s", 1))
+	}
+	s.home.JumpClock(s.RetainIdle + time.Minute)
+	s.Run(5 * time.Second)
+	for _, n := range s.Nodes {
+		n.Do((*core.Core).PrepareCheckpoint)
+		s.Run(10 * ms)
+		for space := range replica.PageSpace + 1 {
+			n.disk.Scan(space, "", func(key string, value []byte) bool {
+				if strings.Contains(key+string(value), "private") {
+					t.Fatalf("%s has %.40q in table %d", n.Name, key+string(value), space)
+				}
+				return true
+			})
+		}
 	}
 }
