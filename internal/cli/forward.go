@@ -24,7 +24,8 @@ type ForwardCmd struct {
 // Help is the long part of the command's help.
 func (*ForwardCmd) Help() string {
 	return "Each verdict is delivered at least once, with its id as the idempotency key. " +
-		"ROVE_FORWARD_AUTHORIZATION, if set, is sent to the receiver as the Authorization header."
+		"ROVE_FORWARD_AUTHORIZATION, if set, is sent to the receiver as the Authorization header.\n\n" +
+		"If verdicts have expired unread or the cluster was restored, it tells the receiver and exits with 2. The next run goes on past the loss."
 }
 
 // Run forwards until ctx ends.

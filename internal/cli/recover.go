@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/server/node"
 	"rove.example/rove/internal/tools/apiclient"
 )
 
@@ -15,18 +16,28 @@ const recoveryTimeout = 2 * time.Minute
 
 // RecoverCmd is `rove recover`.
 type RecoverCmd struct {
-	Yes bool `help:"Do it. Without this the command only says what is wrong."`
+	Yes      bool     `help:"Do it. Without this the command only says what is wrong."`
+	Restored bool     `help:"Declare that several disks were put back from a backup."`
+	Data     []string `type:"path" sep:"none" placeholder:"DIR" help:"With --restored: mark this stopped node's data directory, so that the node declares the restore before it takes events."`
 	Connection
 }
 
 // Help is the long part of the command's help.
 func (*RecoverCmd) Help() string {
 	return "Use this only when `rove status` asks for it and the missing machines are gone for good. " +
-		"The cluster goes on from the best disks that it has, and what only the missing machines stored is lost."
+		"The cluster goes on from the best disks that it has, and what only the missing machines stored is lost.\n\n" +
+		"After restoring a backup, run `rove recover --restored --data DIR --yes` on each machine before starting its node. " +
+		"If the nodes have started already, leave out --data and run it once."
 }
 
 // Run gives the operator's word to the first node that answers.
 func (c *RecoverCmd) Run(ctx context.Context, out *Output) error {
+	if c.Restored {
+		return c.declareRestore(ctx, out)
+	}
+	if len(c.Data) > 0 {
+		return errors.New("--data goes only with --restored")
+	}
 	client, err := c.Reach(ctx)
 	if err != nil {
 		return err
@@ -46,16 +57,43 @@ func (c *RecoverCmd) Run(ctx context.Context, out *Output) error {
 	if err := client.Recover(ctx); err != nil {
 		return err
 	}
-	if err := awaitRecovery(ctx, out, client); err != nil {
+	if err := awaitRecovery(ctx, out, client, true); err != nil {
 		return err
 	}
 	out.Notef("Every shard is serving again. `rove status` shows what is left to copy.")
 	return nil
 }
 
+func (c *RecoverCmd) declareRestore(ctx context.Context, out *Output) error {
+	if !c.Yes {
+		return errors.New("nothing was changed: add --yes to mark every monitor as one that may have lost events")
+	}
+	for _, dir := range c.Data {
+		if err := node.MarkRestored(dir); err != nil {
+			return fmt.Errorf("--data %s: %w", dir, err)
+		}
+		out.Notef("The node on %s will declare the restore when it starts.", dir)
+	}
+	if len(c.Data) > 0 {
+		return nil
+	}
+	client, err := c.Reach(ctx)
+	if err != nil {
+		return err
+	}
+	if err := client.DeclareRestore(ctx); err != nil {
+		return err
+	}
+	if err := awaitRecovery(ctx, out, client, false); err != nil {
+		return err
+	}
+	out.Notef("The restore is declared, and every shard is serving again.")
+	return nil
+}
+
 // awaitRecovery waits until every shard serves. A cluster that had no leader
 // finds its lost shards only once it has one, and needs the word again for them.
-func awaitRecovery(ctx context.Context, out *Output, client *apiclient.Client) error {
+func awaitRecovery(ctx context.Context, out *Output, client *apiclient.Client, acceptLoss bool) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	var last schema.Cluster
@@ -69,11 +107,12 @@ func awaitRecovery(ctx context.Context, out *Output, client *apiclient.Client) e
 		if err != nil {
 			continue
 		}
-		if last = state; serving(&state) {
+		last = state
+		if serving(&state) {
 			return nil
 		}
 		out.Progress("%d of %d shards are not serving yet", state.Unavailable, state.Shards)
-		if state.Leader != "" && state.Lost > 0 {
+		if acceptLoss && state.Leader != "" && state.Lost > 0 {
 			_ = client.Recover(ctx) // a failure shows as shards that stay lost
 		}
 	}

@@ -46,8 +46,8 @@ func (c *RulesListCmd) Run(ctx context.Context, out *Output) error {
 		out.Notef("There are no rules yet: `rove rules put FILE` stores some.")
 		return nil
 	}
-	if len(status.Unreachable) > 0 {
-		defer out.Notef("No answer from %s: the counts leave those nodes out.", strings.Join(status.Unreachable, ", "))
+	if status.ShardsMissing > 0 {
+		defer out.Notef("%d shards did not answer: the counts leave them out.", status.ShardsMissing)
 	}
 	if !out.Terminal {
 		return jsonLines(out, status.Rules)
@@ -56,8 +56,11 @@ func (c *RulesListCmd) Run(ctx context.Context, out *Output) error {
 	for _, r := range status.Rules {
 		table.Row(r.Entity, r.Rule, r.Kind, r.Satisfied, r.Violated, r.Inconclusive, strings.Join(r.Triggers, " | "), strings.Join(r.UnseenTypes, ", "))
 	}
+	for _, r := range status.Others {
+		table.Row(r.Entity, r.Rule, "", r.Satisfied, r.Violated, r.Inconclusive, "", "")
+	}
 	err = table.Flush()
-	out.Printf("\nVersion %d. Counts are since each node's start.\n", status.Version)
+	out.Printf("\nVersion %d. The counts include verdicts that have expired.\n", status.Version)
 	for _, r := range slices.DeleteFunc(status.Rules, func(r schema.RuleStatus) bool { return r.Seen }) {
 		out.Printf("The trigger of %q has never been seen. Is %q spelled as your services send it?\n", r.Rule, strings.Join(r.Triggers, " | "))
 	}

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"time"
 
 	"rove.example/rove/internal/model/verdict"
 )
@@ -16,6 +17,7 @@ type VerdictPrinter struct {
 	w      io.Writer
 	line   []byte
 	headed bool
+	dated  bool // the first verdict had a time, as those of a cluster do
 }
 
 // Verdicts returns a printer that writes to w, which is Stdout or a buffer in front of it.
@@ -37,7 +39,14 @@ func (p *VerdictPrinter) appendRow(v *verdict.Verdict) {
 	p.out.EndProgress()
 	if !p.headed {
 		p.headed = true
+		p.dated = v.UnixMilli != 0
+		p.appendTime("TIME")
 		p.line = fmt.Appendf(p.line, verdictColumns, "OUTCOME", "RULE", "MONITOR", "TRIGGER", "WHY")
+	}
+	if v.UnixMilli == 0 {
+		p.appendTime("-")
+	} else {
+		p.appendTime(time.UnixMilli(v.UnixMilli).Format(time.DateTime))
 	}
 	trigger, why := "-", v.Message
 	if v.Trigger.Seq != 0 {
@@ -47,4 +56,10 @@ func (p *VerdictPrinter) appendRow(v *verdict.Verdict) {
 		why = v.ReasonCode() + ": " + why
 	}
 	p.line = fmt.Appendf(p.line, verdictColumns, v.Outcome, Text(v.Rule), Text(v.Entity+"/"+v.Key), Text(trigger), Text(why))
+}
+
+func (p *VerdictPrinter) appendTime(text string) {
+	if p.dated {
+		p.line = fmt.Appendf(p.line, "%-*s  ", len(time.DateTime), text)
+	}
 }

@@ -2,15 +2,20 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/apiclient"
 )
+
+const defaultNewest = 100
 
 // VerdictsCmd is `rove verdicts`.
 type VerdictsCmd struct {
@@ -19,6 +24,9 @@ type VerdictsCmd struct {
 	Part    cluster.Part `default:"1/1" placeholder:"I/N" help:"Show only the keys in part I of N, so that N readers can share the work."`
 	After   string       `placeholder:"CURSOR" help:"Start after this cursor, or with now, after all verdicts so far."`
 	Cursors bool         `help:"Print cursor lines too, for --after."`
+	Newest  int          `short:"n" placeholder:"N" help:"Show only the N newest, the newest first. With --rule or --entity, the default is 100."`
+	Rule    string       `help:"Show only this rule's newest verdicts."`
+	Entity  string       `help:"Show only this entity's newest verdicts."`
 	Connection
 }
 
@@ -27,6 +35,9 @@ func (c *VerdictsCmd) Run(ctx context.Context, out *Output) error {
 	outcomes, err := verdict.ParseOutcomes(c.Outcome)
 	if err != nil {
 		return err
+	}
+	if c.Newest != 0 || c.Rule != "" || c.Entity != "" {
+		return c.printNewest(ctx, out, request.Filter{Entity: c.Entity, Rule: c.Rule, Outcomes: outcomes})
 	}
 	client, err := c.Reach(ctx)
 	if err != nil {
@@ -43,13 +54,14 @@ func (c *VerdictsCmd) Run(ctx context.Context, out *Output) error {
 		broken = true
 	}
 	query.OnCursor = func(cursor string) {
-		if broken = false; c.Cursors {
+		broken = false
+		if c.Cursors {
 			_, _ = buffered.Write(append(event.AppendString([]byte(`{"cursor":`), cursor), "}\n"...)) // as above
 		}
 	}
 	stream, err := client.Verdicts(ctx, query)
 	if err != nil {
-		return err
+		return withWayOn(err)
 	}
 	defer stream.Close()
 
@@ -63,5 +75,37 @@ func (c *VerdictsCmd) Run(ctx context.Context, out *Output) error {
 	if errors.Is(err, io.EOF) || (c.Follow && ctx.Err() != nil) {
 		err = nil
 	}
-	return errors.Join(err, buffered.Flush())
+	return errors.Join(withWayOn(err), buffered.Flush())
+}
+
+// withWayOn adds the cursor that resumes past a loss to its error.
+func withWayOn(err error) error {
+	if cursor := apiclient.CursorPastLoss(err); cursor != "" {
+		return fmt.Errorf("%w\nTo read all that is left, use --after %s", err, cursor)
+	}
+	return err
+}
+
+func (c *VerdictsCmd) printNewest(ctx context.Context, out *Output, filter request.Filter) error {
+	if c.Follow || c.After != "" || c.Cursors || c.Part.Count() > 1 {
+		return errors.New("--newest, --rule and --entity can't be used with --follow, --after, --cursors or --part")
+	}
+	client, err := c.Reach(ctx)
+	if err != nil {
+		return err
+	}
+	newest, err := client.Newest(ctx, filter, cmp.Or(c.Newest, defaultNewest))
+	if err != nil {
+		return err
+	}
+	printer := out.Verdicts(out.Stdout)
+	for i := range newest.Verdicts {
+		if err := printer.Print(&newest.Verdicts[i]); err != nil {
+			return err
+		}
+	}
+	if newest.ShardsMissing > 0 {
+		return fmt.Errorf("the list is partial: %d shards did not answer", newest.ShardsMissing)
+	}
+	return nil
 }

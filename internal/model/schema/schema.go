@@ -38,6 +38,8 @@ type Error struct {
 	Message string `json:"error"`
 	// Line is the first bad line of the request's body, from 1.
 	Line int `json:"line,omitempty"`
+	// Cursor, with CursorGone, resumes past the loss.
+	Cursor string `json:"cursor,omitempty"`
 	// Mistakes lists everything that is wrong with a rules file.
 	Mistakes []Mistake `json:"mistakes,omitempty"`
 }
@@ -114,7 +116,11 @@ type RulesVersion struct {
 type RulesStatus struct {
 	Version uint64       `json:"version"`
 	Rules   []RuleStatus `json:"rules"`
-	// Unreachable names the nodes that the counts leave out.
+	// Others counts the verdicts of "*", and of rules that the newest version lacks.
+	Others []RuleCounts `json:"others"`
+	// ShardsMissing is how many shards the counts leave out, since they did not answer.
+	ShardsMissing int `json:"shards_missing"`
+	// Unreachable names the nodes that are down.
 	Unreachable []string `json:"unreachable"`
 }
 
@@ -131,7 +137,7 @@ type RuleStatus struct {
 	Counts
 }
 
-// Counts are the verdicts published since each node's start.
+// Counts are numbers of published verdicts.
 type Counts struct {
 	Satisfied    uint64 `json:"satisfied"`
 	Violated     uint64 `json:"violated"`

@@ -12,6 +12,8 @@ const (
 	present = "now"
 	// followCheck is how long a follower waits for the news that its cursor would skip verdicts. A shard that answers later ends the feed.
 	followCheck = 400 * time.Millisecond
+	// lossCheck is how much longer it waits for the other shards once there is a loss, so that one new cursor does for all.
+	lossCheck = 1500 * time.Millisecond
 )
 
 // Opening is a checked cursor, from which a feed can begin.
@@ -71,8 +73,8 @@ func (c *Calls) check(o *Opening, loss request.Loss, patience time.Duration, don
 			o.Places[i], o.targets[i] = Place{f.History, f.Shared}, f.LastVerdict
 		}
 		switch lost := loss.Restored || loss.Expired; {
-		case lost && !complete && patience < giveUpAfter: // so that one new cursor does for all shards
-			c.check(o, loss, giveUpAfter, done)
+		case lost && !complete && patience == followCheck:
+			c.check(o, loss, lossCheck, done)
 		case lost:
 			o.Since = since
 			loss.Cursor = o.String()

@@ -61,6 +61,9 @@ func describe(err error) schema.Error {
 	if known, ok := errors.AsType[*answerError](err); ok {
 		return known.body
 	}
+	if loss, ok := errors.AsType[*request.Loss](err); ok {
+		return schema.Error{Code: schema.CursorGone, Message: loss.Error(), Cursor: loss.Cursor}
+	}
 	code := schema.Unavailable
 	switch {
 	case errors.Is(err, request.ErrNotFound):

@@ -28,8 +28,11 @@ type Backend interface {
 	AddDropFilter(ctx context.Context, entity string, filter dropfilter.Filter) error
 	// Monitor may return request.ErrNotFound.
 	Monitor(ctx context.Context, entity, key string) (request.Monitor, error)
-	// Subscribe reads verdicts after a cursor ("" for the start, "now" for the end so far). It may return request.ErrBadCursor.
+	// Subscribe reads verdicts after a cursor ("" for the start, "now" for the end so far).
+	// It may return request.ErrBadCursor or a *request.Loss.
 	Subscribe(after string, wanted request.Selection) (Subscription, error)
+	// Survey counts the verdicts that match a filter, and lists up to limit of the newest.
+	Survey(ctx context.Context, filter request.Filter, limit int) (request.Survey, error)
 
 	// PutRules stores a file that parses, and returns once new monitors everywhere get it.
 	PutRules(ctx context.Context, text string) (version uint64, err error)
@@ -37,6 +40,8 @@ type Backend interface {
 	AddSeen(ctx context.Context, names []string) error
 	// Recover is the operator's word to go on without data that is gone for good.
 	Recover(ctx context.Context) error
+	// DeclareRestore is the operator's word that several disks were put back from a backup.
+	DeclareRestore(ctx context.Context) error
 
 	Stats(ctx context.Context) (request.Stats, error)
 	// Ask runs, on a node (this one too), the handler that Handle gave for the topic.

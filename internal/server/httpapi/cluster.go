@@ -57,6 +57,11 @@ func (s *Server) postRecover(r *http.Request) (any, error) {
 	return map[string]bool{"accepted": true}, s.backend.Recover(r.Context())
 }
 
+func (s *Server) postRestored(r *http.Request) (any, error) {
+	s.log.Warn("an operator declared a restore", "from", r.RemoteAddr)
+	return map[string]bool{"accepted": true}, s.backend.DeclareRestore(r.Context())
+}
+
 func describeCluster(standing *Standing) schema.Cluster {
 	view := standing.View
 	state := schema.Cluster{

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"strconv"
@@ -182,6 +183,23 @@ func (f *fake) Recover(context.Context) error {
 	return nil
 }
 
+func (f *fake) DeclareRestore(ctx context.Context) error { return f.Recover(ctx) }
+
+func (f *fake) Survey(_ context.Context, filter request.Filter, limit int) (request.Survey, error) {
+	s := request.Survey{Missing: 2, Counts: map[request.RuleOutcome]uint64{
+		{Entity: "parcel", Rule: "order", Outcome: verdict.Violated}: 6, {Entity: "parcel", Rule: "*", Outcome: verdict.Inconclusive}: 1,
+	}}
+	f.locked(func() {
+		f.asked++
+		for _, v := range slices.Backward(f.verdicts) {
+			if filter.Matches(&v) && len(s.Newest) < limit {
+				s.Newest = append(s.Newest, v)
+			}
+		}
+	})
+	return s, nil
+}
+
 func (f *fake) Stats(context.Context) (request.Stats, error) {
 	return request.Stats{
 		EventsAcked: uint64(len(f.taken())), Hops: 5, HopsFrom: map[cluster.NodeID]uint64{2: 5}, PeerSentBytes: 99,
@@ -213,6 +231,14 @@ func (f *fake) Subscribe(after string, wanted request.Selection) (Subscription, 
 	next, err := strconv.Atoi("0" + strings.TrimPrefix(after, "now"))
 	if err != nil {
 		return nil, request.ErrBadCursor
+	}
+	f.locked(func() {
+		if errors.Is(f.feedError, request.ErrGone) && after != "" {
+			err = &request.Loss{Expired: true, Cursor: "7"}
+		}
+	})
+	if err != nil {
+		return nil, err
 	}
 	return &fakeFeed{f, next, wanted.Outcomes, wanted.Follow}, nil
 }

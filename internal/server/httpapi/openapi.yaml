@@ -85,8 +85,49 @@ paths:
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "410":
-          description: The cursor is older than the verdicts that are kept.
+          description: The cursor would skip verdicts, after expiry or a restore. The answer has a cursor that resumes past the loss.
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+        "503": {$ref: "#/components/responses/TryAgain"}
+    post:
+      operationId: postVerdicts
+      summary: The same as GET, for a cursor that is too long for a URL
+      requestBody:
+        required: true
+        content:
+          application/x-www-form-urlencoded:
+            schema:
+              type: object
+              properties: {follow: {type: boolean}, outcome: {type: string}, part: {type: string}, after: {type: string}}
+      responses:
+        "200":
+          description: JSON lines.
+          content: {application/x-ndjson: {schema: {type: string}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "410":
+          description: The cursor would skip verdicts, after expiry or a restore. The answer has a cursor that resumes past the loss.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+        "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/verdicts/newest:
+    get:
+      operationId: getNewest
+      summary: List and count the newest verdicts, by entity, rule and outcome
+      parameters:
+        - {name: entity, in: query, schema: {type: string}}
+        - {name: rule, in: query, description: "A rule's name, or `*` for the verdicts on whole monitors.", schema: {type: string}}
+        - name: outcome
+          in: query
+          explode: false
+          schema: {type: array, items: {$ref: "#/components/schemas/Outcome"}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 1000, default: 100}}
+      responses:
+        "200":
+          description: What the shards that answered have.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Newest"}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/TryAgain"}
   /v1/monitors/{entity}/{key}:
     parameters:
@@ -214,6 +255,19 @@ paths:
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/cluster/restored:
+    post:
+      operationId: declareRestore
+      summary: Declare that several disks were put back from a backup
+      responses:
+        "200":
+          description: Every shard compares its disks and marks its monitors. GET /v1/cluster shows the progress.
+          content:
+            application/json:
+              schema: {type: object, required: [accepted], properties: {accepted: {type: boolean}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/TryAgain"}
   /v1/openapi.yaml:
     get:
       operationId: getOpenAPI
@@ -331,6 +385,27 @@ components:
           description: A later release may add reasons, so pass on any that you don't know.
           enum: [match, no_match, missing_event, dropped, conflict, state_lost, overdue, rule_error, limit, unordered, expired]
         message: {type: string}
+        rules_version: {type: integer, description: The version that the monitor was born under. Verdicts stored in format 1 have none.}
+        time: {type: string, format: date-time, description: "When it was committed, by one node's clock, for display. Verdicts stored in format 1 have none."}
+    Newest:
+      type: object
+      required: [verdicts, counts, shards_missing]
+      properties:
+        verdicts: {type: array, description: The newest first., items: {$ref: "#/components/schemas/Verdict"}}
+        counts: {$ref: "#/components/schemas/RuleCounts"}
+        shards_missing: {type: integer, description: The list and the counts leave out this many shards.}
+    RuleCounts:
+      type: array
+      description: Verdicts that were ever published, including those that have expired.
+      items:
+        type: object
+        required: [entity, rule, satisfied, violated, inconclusive]
+        properties:
+          entity: {type: string}
+          rule: {type: string}
+          satisfied: {$ref: "#/components/schemas/Count"}
+          violated: {$ref: "#/components/schemas/Count"}
+          inconclusive: {$ref: "#/components/schemas/Count"}
     CursorLine:
       type: object
       required: [cursor]
@@ -451,8 +526,10 @@ components:
         truncated: {$ref: "#/components/schemas/Names"}
     RulesStatus:
       type: object
-      required: [version, rules, unreachable]
+      required: [version, rules, others, shards_missing, unreachable]
       properties:
+        others: {$ref: "#/components/schemas/RuleCounts"}
+        shards_missing: {type: integer, description: The counts leave out this many shards.}
         version: {$ref: "#/components/schemas/Count"}
         unreachable: {$ref: "#/components/schemas/Names"}
         rules:
@@ -562,6 +639,7 @@ components:
             method_not_allowed, cursor_gone, too_large, unsupported_encoding, busy, not_ready, unavailable]
         error: {type: string, description: The cause in plain words.}
         line: {type: integer, description: "The first bad line of the body, from 1."}
+        cursor: {type: string, description: "With cursor_gone: resumes with every unread verdict that the cluster still has."}
         mistakes:
           type: array
           description: Everything that is wrong with a rules file.

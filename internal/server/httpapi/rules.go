@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/schema"
 )
 
@@ -75,28 +76,33 @@ func (s *Server) getRules(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) getRulesStatus(*http.Request) (any, error) {
-	stats, err := s.clusterStats()
+	standing := s.backend.Standing()
+	if standing.View == nil {
+		return nil, notReady(standing)
+	}
+	survey, err := s.allCounts()
 	if err != nil {
 		return nil, err
 	}
-	standing := s.backend.Standing()
-	status := schema.RulesStatus{Version: uint64(len(standing.View.Rules)), Rules: describeRules(standing), Unreachable: []string{}}
-	counts := map[ruleName]*schema.Counts{}
+	status := schema.RulesStatus{
+		Version: uint64(len(standing.View.Rules)), Rules: describeRules(standing), ShardsMissing: survey.Missing,
+		Others: []schema.RuleCounts{}, Unreachable: []string{},
+	}
+	listed := map[ruleName]*schema.Counts{}
 	for i := range status.Rules {
 		rule := &status.Rules[i]
-		counts[ruleName{rule.Entity, rule.Rule}] = &rule.Counts
+		listed[ruleName{rule.Entity, rule.Rule}] = &rule.Counts
 	}
-	for _, node := range stats.Nodes {
-		if node.Stats == nil {
-			status.Unreachable = append(status.Unreachable, node.ID)
-			continue
+	for _, c := range countsByRule(survey.Counts) {
+		if counts := listed[ruleName{c.Entity, c.Rule}]; counts != nil {
+			*counts = c.Counts
+		} else {
+			status.Others = append(status.Others, c)
 		}
-		for _, part := range node.Stats.Verdicts {
-			if sum := counts[ruleName{part.Entity, part.Rule}]; sum != nil {
-				sum.Satisfied += part.Satisfied
-				sum.Violated += part.Violated
-				sum.Inconclusive += part.Inconclusive
-			}
+	}
+	for _, node := range standing.View.Nodes {
+		if node.State == cluster.Down {
+			status.Unreachable = append(status.Unreachable, node.Name)
 		}
 	}
 	return status, nil

@@ -24,9 +24,10 @@ import (
 )
 
 const (
-	readyPath   = "/readyz"
-	eventsPath  = "/v1/events"
-	clusterPath = "/v1/cluster"
+	readyPath    = "/readyz"
+	eventsPath   = "/v1/events"
+	verdictsPath = "/v1/verdicts"
+	clusterPath  = "/v1/cluster"
 )
 
 // Options configure a Server. All but Poller are optional.
@@ -66,6 +67,7 @@ type Server struct {
 	seen    *seenTypes
 	drops   dropCounter
 	stats   statsCache
+	counts  countsCache
 	metrics *metrics
 }
 
@@ -115,18 +117,20 @@ func (s *Server) addRoutes() {
 func (s *Server) routes() map[string]methods {
 	const get, post, put = http.MethodGet, http.MethodPost, http.MethodPut
 	return map[string]methods{
-		eventsPath:            {post: s.postEvents},
-		clientproto.Path:      {get: s.getStream},
-		"/v1/verdicts":        {get: s.whileAuthorized(s.getVerdicts)},
-		monitorsPath:          {get: s.asJSON(s.getMonitor)},
-		"/v1/rules":           {get: s.getRules, put: s.putRules},
-		"/v1/rules/status":    {get: s.asJSON(s.getRulesStatus)},
-		clusterPath:           {get: s.asJSON(s.getCluster)},
-		"/v1/cluster/stats":   {get: s.asJSON(s.getClusterStats)},
-		"/v1/cluster/recover": {post: s.asJSON(s.postRecover)},
-		"/v1/openapi.yaml":    {get: getOpenAPI},
-		"/metrics":            {get: s.metrics.handler.ServeHTTP},
-		readyPath:             {get: s.asJSON(s.getReady)},
+		eventsPath:             {post: s.postEvents},
+		clientproto.Path:       {get: s.getStream},
+		verdictsPath:           {get: s.whileAuthorized(s.getVerdicts), post: s.whileAuthorized(s.getVerdicts)},
+		"/v1/verdicts/newest":  {get: s.asJSON(s.getNewest)},
+		monitorsPath:           {get: s.asJSON(s.getMonitor)},
+		"/v1/rules":            {get: s.getRules, put: s.putRules},
+		"/v1/rules/status":     {get: s.asJSON(s.getRulesStatus)},
+		clusterPath:            {get: s.asJSON(s.getCluster)},
+		"/v1/cluster/stats":    {get: s.asJSON(s.getClusterStats)},
+		"/v1/cluster/recover":  {post: s.asJSON(s.postRecover)},
+		"/v1/cluster/restored": {post: s.asJSON(s.postRestored)},
+		"/v1/openapi.yaml":     {get: getOpenAPI},
+		"/metrics":             {get: s.metrics.handler.ServeHTTP},
+		readyPath:              {get: s.asJSON(s.getReady)},
 	}
 }
 

@@ -133,10 +133,10 @@ func TestStatsAreSummedAndCached(t *testing.T) {
 	h.contains(h.get("/v1/cluster/stats", 200), `"hops_from":{"n2":5}`, `{"id":"n3","state":"up","reachable":false}`)
 	const calls = 50
 	for range calls {
-		h.contains(h.get("/v1/rules/status", 200), `"violated":6`, `"unreachable":["n3"]`)
+		h.contains(h.get("/v1/rules/status", 200), `"violated":6`, `"shards_missing":2`, `"others":[{"entity":"parcel","rule":"*"`)
 	}
 	h.locked(func() {
-		if h.asked >= 3*calls {
+		if h.asked >= calls {
 			t.Errorf("%d questions for %d calls", h.asked, calls)
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"mime"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -21,6 +22,9 @@ const (
 	cursorInterval = 400 * time.Millisecond
 	// cursorBytes of verdicts bring a cursor sooner. Sockets swallow megabytes in one interval, which take a slow reader seconds.
 	cursorBytes = 256 << 10
+	// maxFormBytes is room for any cursor.
+	maxFormBytes    = 256 << 10
+	listingAttempts = 3
 )
 
 // verdictWriter is one answer to GET /v1/verdicts.
@@ -35,32 +39,31 @@ type verdictWriter struct {
 	started     bool // the status is sent
 }
 
+// getVerdicts also takes its parameters as a posted form, since proxies limit a URL, and a cursor grows with the shards.
 func (s *Server) getVerdicts(w http.ResponseWriter, r *http.Request) {
-	query := r.URL.Query()
-	after := query.Get("after")
-	wanted, err := selection(query)
+	err := readForm(w, r)
 	if err != nil {
 		s.refuse(w, r, err)
 		return
 	}
-	sub, err := s.backend.Subscribe(after, wanted)
+	wanted, err := selection(r.Form)
 	if err != nil {
 		s.refuse(w, r, err)
 		return
 	}
-	defer sub.Close()
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
 
-	out := verdictWriter{server: s, w: w, sub: sub, follow: wanted.Follow, cursorAt: time.Now()}
-	// Nothing can refuse such a call any more. And a reader that began at the present needs a cursor to resume from.
-	if wanted.Follow && (after == "" || after == "now") {
-		out.appendCursor(false)
-		err = out.send()
-	}
-	if err == nil {
-		err = out.run(ctx)
+	out := verdictWriter{server: s, w: w, follow: wanted.Follow}
+	// If verdicts expire under a listing that has sent nothing, it begins again. It then either owes them no more,
+	// or is refused with a cursor that resumes past them.
+	for range listingAttempts {
+		err = out.read(ctx, r.Form.Get("after"), wanted)
+		if _, refused := errors.AsType[*request.Loss](err); refused || out.started || !errors.Is(err, request.ErrGone) {
+			break
+		}
+		err = request.ErrUnavailable
 	}
 	if err != nil && s.ctx.Err() != nil {
 		err = errStopping
@@ -72,18 +75,42 @@ func (s *Server) getVerdicts(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func selection(query url.Values) (wanted request.Selection, err error) {
+func readForm(w http.ResponseWriter, r *http.Request) error {
+	if r.Method != http.MethodPost {
+		r.Form = r.URL.Query()
+		return nil
+	}
+	if kind, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); kind != schema.FormType {
+		return refusal(schema.BadRequest, "the body must be a form, with the Content-Type %s", schema.FormType)
+	}
+	control := http.NewResponseController(w)
+	_ = control.SetReadDeadline(time.Now().Add(bodyTimeout)) // not every ResponseWriter has deadlines
+	r.Body = http.MaxBytesReader(w, r.Body, maxFormBytes)
+	if err := r.ParseForm(); err != nil {
+		return refusal(schema.BadRequest, "reading the form: %v", err)
+	}
+	_ = control.SetReadDeadline(time.Time{}) // or the stream would end with it
+	return nil
+}
+
+func outcomesIn(query url.Values) (outcomes verdict.Outcomes, err error) {
 	for _, list := range query["outcome"] {
 		if list == "" {
 			continue
 		}
 		more, err := verdict.ParseOutcomes(list)
 		if err != nil {
-			return wanted, refusal(schema.BadRequest, "outcome: %v", err)
+			return 0, refusal(schema.BadRequest, "outcome: %v", err)
 		}
-		wanted.Outcomes |= more
+		outcomes |= more
 	}
-	wanted.Outcomes = cmp.Or(wanted.Outcomes, verdict.AllOutcomes)
+	return cmp.Or(outcomes, verdict.AllOutcomes), nil
+}
+
+func selection(query url.Values) (wanted request.Selection, err error) {
+	if wanted.Outcomes, err = outcomesIn(query); err != nil {
+		return wanted, err
+	}
 	if text := query.Get("part"); text != "" {
 		if err := wanted.Part.UnmarshalText([]byte(text)); err != nil {
 			return wanted, refusal(schema.BadRequest, "part %v", err)
@@ -95,6 +122,22 @@ func selection(query url.Values) (wanted request.Selection, err error) {
 		}
 	}
 	return wanted, nil
+}
+
+// read answers from a new subscription.
+func (o *verdictWriter) read(ctx context.Context, after string, wanted request.Selection) (err error) {
+	if o.sub, err = o.server.backend.Subscribe(after, wanted); err != nil {
+		return err
+	}
+	defer o.sub.Close()
+	o.lines, o.sinceCursor, o.cursorAt = nil, 0, time.Now()
+	if o.follow { // a reader that began at the start or the present needs a cursor to resume from
+		o.appendCursor(false)
+		if err := o.send(); err != nil {
+			return err
+		}
+	}
+	return o.run(ctx)
 }
 
 // run copies verdicts until the end. A follower gets each batch at once. A
@@ -140,6 +183,7 @@ func (o *verdictWriter) send() error {
 		o.server.awaitReader(o.w)
 		setType(o.w, schema.VerdictsType)
 		o.w.Header().Set("Cache-Control", "no-store")
+		o.w.Header().Set("X-Accel-Buffering", "no") // or nginx holds lines back until it has a buffer full
 		o.w.Header().Set("Trailer", schema.ErrorTrailer)
 	}
 	if _, err := o.w.Write(o.lines); err != nil {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -52,7 +53,7 @@ func TestVerdictRefusals(t *testing.T) {
 	}
 	h.refused(h.get("/v1/verdicts?after=junk", 400), schema.BadCursor, 0)
 	h.locked(func() { h.feedError = request.ErrGone })
-	h.refused(h.get("/v1/verdicts?after=0&follow=true", 410), schema.CursorGone, 0)
+	h.contains(h.get("/v1/verdicts?after=0&follow=true", 410), `"code":"cursor_gone"`, `"cursor":"7"`)
 	h.locked(func() { h.feedError = request.ErrUnavailable })
 	h.refused(h.get("/v1/verdicts", 503), schema.Unavailable, 0)
 }
@@ -69,8 +70,8 @@ func TestStreamThatFailsLateIsNotComplete(t *testing.T) {
 	defer verdicts.Close()
 	_, err = verdicts.Next()
 	h.must(err)
-	if _, err := verdicts.Next(); apiclient.StatusOf(err) != http.StatusGone {
-		t.Errorf("the client got %v, not the cause in the trailer", err)
+	if _, err := verdicts.Next(); apiclient.StatusOf(err) != http.StatusGone || apiclient.CursorPastLoss(err) != "7" {
+		t.Errorf("the client got %v, not the refusal of its cursor", err)
 	}
 }
 
@@ -123,5 +124,54 @@ func TestFollowerFromNowGetsACursorBeforeAnyVerdict(t *testing.T) {
 	first, err := bufio.NewReader(resp.Body).ReadString('\n')
 	if h.must(err); first != `{"cursor":"0"}`+"\n" {
 		t.Errorf("the first line is %s", first)
+	}
+}
+
+func TestLongCursorGoesInABody(t *testing.T) {
+	h := start(t)
+	h.publish("A", verdict.Violated, "")
+	h.publish("B", verdict.Violated, "")
+	limited := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if len(r.RequestURI) > 8000 {
+			w.WriteHeader(http.StatusRequestURITooLong)
+			return
+		}
+		h.server.ServeHTTP(w, r)
+	}))
+	defer limited.Close()
+	client, err := apiclient.New(apiclient.Config{URLs: []string{limited.URL}, Token: testToken})
+	h.must(err)
+	verdicts, err := client.Verdicts(t.Context(), apiclient.Query{After: strings.Repeat("0", 20_000) + "1"})
+	h.must(err)
+	defer verdicts.Close()
+	if v, err := verdicts.Next(); err != nil || v.Key != "B" {
+		t.Errorf("got %v, %v", v, err)
+	}
+}
+
+func TestStreamTellsProxiesNotToBufferAndEndsForHead(t *testing.T) {
+	h := start(t)
+	for range 2 { // the second call uses the first one's connection
+		resp, err := h.http.Client().Do(h.request(http.MethodHead, "/v1/verdicts?follow=true", nil))
+		h.must(err)
+		h.must(resp.Body.Close())
+		if resp.StatusCode != http.StatusOK || resp.Header.Get("X-Accel-Buffering") != "no" {
+			t.Errorf("got %s with %v", resp.Status, resp.Header)
+		}
+	}
+}
+
+func TestNewest(t *testing.T) {
+	h := start(t)
+	for i, key := range []string{"A", "B", "C", "D"} {
+		h.publish(key, verdict.Outcome(i%2), "")
+	}
+	got := decode[schema.Newest](h, h.get("/v1/verdicts/newest?outcome=satisfied&entity=parcel&limit=1", 200))
+	if len(got.Verdicts) != 1 || got.Verdicts[0].Key != "C" || got.ShardsMissing != 2 || len(got.Counts) != 2 {
+		t.Errorf("got %+v", got)
+	}
+	h.contains(h.get("/v1/verdicts/newest?rule=none", 200), `"verdicts":[]`)
+	for _, query := range []string{"limit=-1", "limit=1001", "limit=x", "outcome=pending", "rule=" + strings.Repeat("r", 5000)} {
+		h.refused(h.get("/v1/verdicts/newest?"+query, 400), schema.BadRequest, 0)
 	}
 }

@@ -45,15 +45,15 @@ func (n *node) command(ctx context.Context, start func(done func(error))) error 
 	return err
 }
 
-// Confirm implements api.Backend.
+// Confirm implements httpapi.Backend.
 func (n *node) Confirm(ctx context.Context) error {
 	return n.command(ctx, func(done func(error)) { n.core.Enter().Confirm(done) })
 }
 
-// Hurry implements api.Backend.
+// Hurry implements httpapi.Backend.
 func (n *node) Hurry() { n.poller.Post(func() { n.core.Enter().Hurry() }) }
 
-// Submit implements api.Backend.
+// Submit implements httpapi.Backend.
 func (n *node) Submit(b request.Batch) {
 	if !n.inbox.addBatch(b) {
 		for i := range b.Events {
@@ -63,7 +63,7 @@ func (n *node) Submit(b request.Batch) {
 	}
 }
 
-// AddDrops implements api.Backend.
+// AddDrops implements httpapi.Backend.
 func (n *node) AddDrops(ctx context.Context, f dropfilter.Filter) error {
 	return n.command(ctx, func(done func(error)) {
 		c := n.core.Enter()
@@ -75,7 +75,7 @@ func (n *node) AddDrops(ctx context.Context, f dropfilter.Filter) error {
 	})
 }
 
-// Monitor implements api.Backend.
+// Monitor implements httpapi.Backend.
 func (n *node) Monitor(ctx context.Context, entity, key string) (request.Monitor, error) {
 	if n.Standing().View == nil {
 		return request.Monitor{}, request.ErrUnavailable
@@ -83,22 +83,43 @@ func (n *node) Monitor(ctx context.Context, entity, key string) (request.Monitor
 	return call(ctx, n, func(done func(request.Monitor, error)) { n.core.Enter().Calls().Lookup(entity, key, done) })
 }
 
-// PutRules implements api.Backend.
+// Survey implements httpapi.Backend.
+func (n *node) Survey(ctx context.Context, filter request.Filter, limit int) (request.Survey, error) {
+	if n.Standing().View == nil {
+		return request.Survey{}, request.ErrUnavailable
+	}
+	return call(ctx, n, func(done func(request.Survey, error)) {
+		n.core.Enter().Calls().Survey(filter, limit, func(s request.Survey) { done(s, nil) })
+	})
+}
+
+// PutRules implements httpapi.Backend.
 func (n *node) PutRules(ctx context.Context, text string) (uint64, error) {
 	return call(ctx, n, func(done func(uint64, error)) { n.core.Enter().PutRules(text, done) })
 }
 
-// AddSeen implements api.Backend.
+// AddSeen implements httpapi.Backend.
 func (n *node) AddSeen(ctx context.Context, names []string) error {
 	return n.command(ctx, func(done func(error)) { n.core.Enter().Control().AddSeen(names, done) })
 }
 
-// Recover implements api.Backend.
+// Recover implements httpapi.Backend.
 func (n *node) Recover(ctx context.Context) error {
 	return n.command(ctx, func(done func(error)) { n.core.Enter().Control().Recover(done) })
 }
 
-// Stats implements api.Backend.
+// DeclareRestore implements httpapi.Backend.
+func (n *node) DeclareRestore(ctx context.Context) error {
+	if err := n.Confirm(ctx); err != nil {
+		return err
+	}
+	return n.command(ctx, func(done func(error)) {
+		control := n.core.Enter().Control()
+		control.DeclareRestore(control.History(), done)
+	})
+}
+
+// Stats implements httpapi.Backend.
 func (n *node) Stats(ctx context.Context) (request.Stats, error) {
 	stats, err := call(ctx, n, func(done func(request.Stats, error)) { done(n.core.Peek().Stats(), nil) })
 	peers, disk := n.peers.Stats(), n.store.Stats()

@@ -180,6 +180,10 @@ func listenHTTP(cfg *Config, secrets *access.Secrets, ceiling fdlimit.Ceiling) (
 // connect opens the peer port and recovers the core from the disk.
 func (n *node) connect(listen string, ceiling fdlimit.Ceiling) (err error) {
 	cfg := &n.cfg
+	restored, err := cfg.pendingRestore()
+	if err != nil {
+		return err
+	}
 	n.peers, err = transport.Listen(transport.Config{
 		Listen: listen, Advertise: cfg.Advertise, Keys: n.secrets.ClusterKeys(), Log: cfg.Log, Poller: n.poller, Deliver: n.deliver,
 		BulkBytes: peerproto.BulkBytes, Ceiling: ceiling,
@@ -192,7 +196,7 @@ func (n *node) connect(listen string, ceiling fdlimit.Ceiling) (err error) {
 		Name: cfg.Name, Addr: cfg.Advertise, Seeds: cfg.Seeds, Holds: !cfg.NoShards, Shards: cfg.Shards,
 		Timeouts: cluster.Timeouts{Pending: cfg.PendingTimeout, Retain: cfg.Retain, RetainIdle: cfg.RetainIdle},
 		Disk:     n.store, Replay: n.store.Replay, Send: n.send, SendingBulk: n.peers.SendingBulk, Log: cfg.Log,
-		Wall: time.Now, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Aside: n.aside,
+		Restored: restored, Wall: time.Now, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Aside: n.aside,
 	}, func() time.Duration { return time.Since(n.began) })
 	if err != nil {
 		return errors.Join(fmt.Errorf("%s: %w", cfg.Dir, err), n.peers.Close())

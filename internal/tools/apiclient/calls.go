@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
 )
 
@@ -69,6 +70,12 @@ func (c *Client) RulesStatus(ctx context.Context) (schema.RulesStatus, error) {
 	return call[schema.RulesStatus](ctx, c, http.MethodGet, "/v1/rules/status", nil)
 }
 
+// Newest lists up to limit of the newest verdicts that match a filter, and counts all of them.
+func (c *Client) Newest(ctx context.Context, f request.Filter, limit int) (schema.Newest, error) {
+	query := url.Values{"entity": {f.Entity}, "rule": {f.Rule}, "outcome": {f.Outcomes.String()}, "limit": {strconv.Itoa(limit)}}
+	return call[schema.Newest](ctx, c, http.MethodGet, verdictsPath+"/newest?"+query.Encode(), nil)
+}
+
 // Monitor looks up one monitor. An unknown one gives an *Error with status 404.
 func (c *Client) Monitor(ctx context.Context, entity, key string) (schema.Monitor, error) {
 	return call[schema.Monitor](ctx, c, http.MethodGet, monitorPath(entity, key), nil)
@@ -102,6 +109,12 @@ func (c *Client) Stats(ctx context.Context) (schema.ClusterStats, error) {
 // Recover tells the cluster, through the current node only, to go on without data that is gone for good.
 func (c *Client) Recover(ctx context.Context) error {
 	_, err := c.doAt(ctx, int(c.current.Load()), http.MethodPost, "/v1/cluster/recover", nil)
+	return err
+}
+
+// DeclareRestore tells the cluster, through the current node only, that several disks were put back from a backup.
+func (c *Client) DeclareRestore(ctx context.Context) error {
+	_, err := c.doAt(ctx, int(c.current.Load()), http.MethodPost, "/v1/cluster/restored", nil)
 	return err
 }
 

@@ -122,6 +122,14 @@ func StatusOf(err error) int {
 	return 0
 }
 
+// CursorPastLoss returns the cursor that came with a refusal to skip verdicts, or "".
+func CursorPastLoss(err error) string {
+	if refusal, ok := errors.AsType[*Error](err); ok {
+		return refusal.Body.Cursor
+	}
+	return ""
+}
+
 // Temporary reports whether the same call may succeed later or on another node.
 func Temporary(err error) bool {
 	if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired {
@@ -167,6 +175,9 @@ func (c *Client) open(ctx context.Context, node int, method, path string, body [
 	req, err := http.NewRequestWithContext(ctx, method, c.urls[node]+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
+	}
+	if path == verdictsPath && body != nil {
+		req.Header.Set("Content-Type", schema.FormType)
 	}
 	if c.token != "" {
 		req.Header.Set("Authorization", "Bearer "+c.token)

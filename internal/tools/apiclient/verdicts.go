@@ -26,6 +26,10 @@ const (
 	// resumeLimit is how long a stream that does not follow goes on trying without progress.
 	resumeLimit  = 10 * time.Second
 	maxLineBytes = 16 << 20
+	// maxQueryBytes is the longest query that goes in a URL. Proxies commonly allow 8 KiB.
+	maxQueryBytes = 7 << 10
+
+	verdictsPath = "/v1/verdicts"
 )
 
 // Query selects verdicts.
@@ -66,16 +70,18 @@ type Verdicts struct {
 
 // verdictLine is any line of the stream, with no type that would slow decoding.
 type verdictLine struct {
-	ID       string   `json:"id"`
-	Rule     string   `json:"rule"`
-	Entity   string   `json:"entity"`
-	Key      string   `json:"key"`
-	Trigger  event.ID `json:"trigger"`
-	Outcome  string   `json:"outcome"`
-	Reason   string   `json:"reason"`
-	Message  string   `json:"message"`
-	Cursor   string   `json:"cursor"`
-	Complete bool     `json:"complete"`
+	ID           string   `json:"id"`
+	Rule         string   `json:"rule"`
+	Entity       string   `json:"entity"`
+	Key          string   `json:"key"`
+	Trigger      event.ID `json:"trigger"`
+	Outcome      string   `json:"outcome"`
+	Reason       string   `json:"reason"`
+	Message      string   `json:"message"`
+	RulesVersion uint64   `json:"rules_version"`
+	Time         string   `json:"time"`
+	Cursor       string   `json:"cursor"`
+	Complete     bool     `json:"complete"`
 }
 
 // Verdicts opens a stream on the first node that answers. Ending ctx ends a waiting Next.
@@ -143,7 +149,7 @@ func (s *Verdicts) connect() error {
 	silent := fmt.Errorf("%s has gone silent", s.client.urls[s.node])
 	s.hangUp, s.watchdog = hangUp, time.AfterFunc(silenceLimit, func() { hangUp(silent) })
 	defer s.watchdog.Stop()
-	response, err := s.client.open(ctx, s.node, http.MethodGet, "/v1/verdicts?"+query.Encode(), nil)
+	response, err := s.request(ctx, query.Encode())
 	if err != nil {
 		hangUp(nil)
 		return err
@@ -156,6 +162,13 @@ func (s *Verdicts) connect() error {
 	s.response, s.lines = response, bufio.NewScanner(watchedReader{response.Body, s.watchdog, s.query.OnWait})
 	s.lines.Buffer(make([]byte, 64<<10), maxLineBytes)
 	return nil
+}
+
+func (s *Verdicts) request(ctx context.Context, query string) (*http.Response, error) {
+	if len(query) > maxQueryBytes {
+		return s.client.open(ctx, s.node, http.MethodPost, verdictsPath, []byte(query))
+	}
+	return s.client.open(ctx, s.node, http.MethodGet, verdictsPath+"?"+query, nil)
 }
 
 // watchedReader runs the watchdog only while it waits, so a slow caller does not look like a silent node.
@@ -199,6 +212,14 @@ func (s *Verdicts) readLine() (found bool, err error) {
 		return false, err
 	}
 	v.SetReasonCode(line.Reason)
+	v.RulesVersion, v.UnixMilli = line.RulesVersion, 0
+	if line.Time != "" {
+		at, err := time.Parse(time.RFC3339, line.Time)
+		if err != nil {
+			return false, err
+		}
+		v.UnixMilli = at.UnixMilli()
+	}
 	s.sinceCursor = append(s.sinceCursor, line.ID)
 	if _, repeat := s.repeats[line.ID]; repeat {
 		delete(s.repeats, line.ID)
@@ -228,8 +249,8 @@ func (s *Verdicts) whyEnded() error {
 		return fmt.Errorf("the verdict stream broke: %w", err)
 	}
 	switch code := schema.Code(s.response.Trailer.Get(schema.ErrorTrailer)); code {
-	case schema.CursorGone:
-		return &Error{http.StatusGone, schema.Error{Code: code, Message: request.ErrGone.Error()}}
+	case schema.CursorGone: // resuming gets the refusal itself, with its cursor
+		return request.ErrGone
 	case schema.Unavailable:
 		return &Error{http.StatusServiceUnavailable, schema.Error{Code: code, Message: request.ErrUnavailable.Error()}}
 	}
@@ -257,7 +278,8 @@ func (s *Verdicts) prepareResume(cause error) error {
 	s.sinceCursor = nil
 	nodes := len(s.client.urls)
 	s.node = (s.node + 1) % nodes
-	if s.failures++; s.failures%nodes == 0 {
+	s.failures++
+	if s.failures%nodes == 0 {
 		return pause(s.ctx, s.failures/nodes-1)
 	}
 	return nil

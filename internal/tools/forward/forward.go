@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
@@ -34,6 +33,8 @@ type Receiver interface {
 	BatchSize() int
 	// Deliver returns nil only once the receiver has accepted all the verdicts. It is called concurrently.
 	Deliver(ctx context.Context, verdicts []verdict.Verdict) error
+	// Notify returns nil only once the receiver has accepted the notice.
+	Notify(ctx context.Context, n Notice) error
 }
 
 // forgetful is a Receiver that loses what it has accepted when it restarts.
@@ -86,6 +87,12 @@ func Run(ctx context.Context, c Config) error {
 	}
 
 	for first := range items {
+		// The first cursor says when the reading began. Without it, a restart could not know what has expired since.
+		if file.state.Cursor == "" {
+			if err := file.advance(first.cursor); err != nil {
+				return err
+			}
+		}
 		verdicts, cursor := takeRound(first, items)
 		if err := c.deliver(ctx, verdicts); err != nil {
 			return err
@@ -95,7 +102,7 @@ func Run(ctx context.Context, c Config) error {
 		}
 	}
 	if status := apiclient.StatusOf(readErr); status == http.StatusGone || status == http.StatusBadRequest {
-		return fmt.Errorf("%w: remove %s to start again from the oldest verdict that is kept", readErr, c.CursorFile)
+		return c.reportLoss(ctx, file, readErr)
 	}
 	return readErr
 }
@@ -125,7 +132,8 @@ func (c *Config) read(ctx context.Context, after string, items chan<- item) erro
 	broken := false
 	query := apiclient.Query{After: after, Outcomes: c.Outcomes, Follow: true}
 	query.OnCursor = func(cursor string) {
-		if broken = false; ctx.Err() == nil { // once ctx has ended, put may have skipped a verdict
+		broken = false
+		if ctx.Err() == nil { // once ctx has ended, put may have skipped a verdict
 			put(item{cursor: cursor})
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -27,12 +28,16 @@ func violation(i int) *verdict.Verdict {
 	}
 }
 
-// configFor serves count verdicts, with a cursor after each ten. The cursor "old" gets 410.
+// configFor serves count verdicts, with a cursor after each ten. The cursor "old" gets 410, and any other word 400.
 func configFor(t *testing.T, count int, receiver Receiver) Config {
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		first, err := strconv.Atoi("0" + r.URL.Query().Get("after"))
+		if r.URL.Query().Get("after") == "old" {
+			http.Error(w, `{"code":"cursor_gone","error":"verdicts have expired","cursor":"10"}`, http.StatusGone)
+			return
+		}
 		if err != nil {
-			w.WriteHeader(http.StatusGone)
+			w.WriteHeader(http.StatusBadRequest)
 			return
 		}
 		w.Header().Set("Content-Type", "application/x-ndjson")
@@ -166,12 +171,13 @@ func TestCursorNeverPassesAnUndeliveredVerdict(t *testing.T) {
 }
 
 func TestUnusableCursorFileIsLeftAlone(t *testing.T) {
-	c := configFor(t, 0, webhook{})
+	receiver, _ := noticeHook(t, http.StatusOK)
+	c := configFor(t, 0, receiver)
 	for cause, text := range map[string]string{
 		"damaged":   `{"form`,
 		"format 1":  `{"format":2}`,
 		"--outcome": `{"format":1,"outcomes":"violated","cursor":"10"}`,
-		"remove":    `{"format":1,"outcomes":"satisfied,violated,inconclusive","cursor":"old"}`,
+		"remove":    `{"format":1,"outcomes":"satisfied,violated,inconclusive","cursor":"foreign"}`,
 	} {
 		must(t, os.WriteFile(c.CursorFile, []byte(text), 0o600))
 		err := Run(t.Context(), c)
@@ -192,6 +198,44 @@ func TestRetryAfter(t *testing.T) {
 	for header, want := range map[string]time.Duration{"": 0, "soon": 0, "-1": 0, "3": 3 * time.Second, "999999": maxRetryAfter, "Fri, 01 Jan 2100 00:00:00 GMT": maxRetryAfter} {
 		if got := retryAfter(header); got != want {
 			t.Errorf("%q: got %v, want %v", header, got, want)
+		}
+	}
+}
+
+// noticeHook is a webhook that fails once, and then answers with a status. It passes on the bodies.
+func noticeHook(t *testing.T, status int) (Receiver, <-chan string) {
+	bodies := make(chan string, 100)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		bodies <- string(body)
+		if len(bodies) == 1 {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			w.WriteHeader(status)
+		}
+	}))
+	t.Cleanup(server.Close)
+	receiver, err := NewWebhook(server.URL, "")
+	must(t, err)
+	return receiver, bodies
+}
+
+func TestLossIsReportedAndTheNextRunGoesOn(t *testing.T) {
+	for _, status := range []int{http.StatusOK, http.StatusBadRequest} {
+		receiver, bodies := noticeHook(t, status)
+		c := configFor(t, 20, receiver)
+		must(t, os.WriteFile(c.CursorFile, []byte(`{"format":1,"outcomes":"satisfied,violated,inconclusive","cursor":"old"}`), 0o600))
+		if err := Run(t.Context(), c); err == nil || !strings.Contains(err.Error(), "cannot resume") {
+			t.Fatalf("the forwarder ended with %v", err)
+		}
+		if len(bodies) != 2 || !strings.Contains(<-bodies, `"notice":"cannot_resume"`) || storedCursor(c) != 10 {
+			t.Fatalf("with status %d, %d more notices were sent, and the cursor is %d", status, len(bodies), storedCursor(c))
+		}
+		h, receiver := newHook(t, func(string, int) int { return http.StatusNoContent })
+		c.Receiver = receiver
+		runUntil(t, c, "the rest is delivered", func() bool { return storedCursor(c) == 20 })
+		if h.count(h.accepted, "P9") != 0 || h.count(h.accepted, "P10") != 1 {
+			t.Errorf("delivered: %v", h.accepted)
 		}
 	}
 }

@@ -42,6 +42,7 @@ func newEndpoint(address, authorization string) (endpoint, error) {
 
 // refusedError is any answer but 2xx.
 type refusedError struct {
+	code         int
 	status, text string
 	retryAfter   time.Duration
 }
@@ -71,7 +72,7 @@ func (e endpoint) post(ctx context.Context, body []byte, idempotencyKey string) 
 	if resp.StatusCode/100 == 2 {
 		return nil
 	}
-	return &refusedError{resp.Status, fmt.Sprintf("%.200s", bytes.TrimSpace(text)), retryAfter(resp.Header.Get("Retry-After"))}
+	return &refusedError{resp.StatusCode, resp.Status, fmt.Sprintf("%.200s", bytes.TrimSpace(text)), retryAfter(resp.Header.Get("Retry-After"))}
 }
 
 // retryAfter reads either form of the header.

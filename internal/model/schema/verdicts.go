@@ -1,0 +1,18 @@
+package schema
+
+import "rove.example/rove/internal/model/verdict"
+
+// MaxNewest is the largest limit that GET /v1/verdicts/newest takes.
+const MaxNewest = 1000
+
+// Newest answers GET /v1/verdicts/newest.
+type Newest struct {
+	Verdicts []verdict.Verdict `json:"verdicts"` // newest first
+	// Counts has all matching verdicts that the cluster has ever published.
+	Counts []RuleCounts `json:"counts"`
+	// ShardsMissing is how many shards did not answer. The list and the counts leave them out.
+	ShardsMissing int `json:"shards_missing"`
+}
+
+// FormType is the content type of the body of POST /v1/verdicts.
+const FormType = "application/x-www-form-urlencoded"
