@@ -60,6 +60,13 @@ func (*backend) AddDropFilter(context.Context, string, dropfilter.Filter) error 
 func (*backend) PutRules(context.Context, string) (uint64, error) { return 0, errors.ErrUnsupported }
 func (*backend) Recover(context.Context) error                    { return errors.ErrUnsupported }
 
+func (*backend) DeclareRestore(context.Context) error { return errors.ErrUnsupported }
+func (*backend) StopMarking(context.Context) error    { return errors.ErrUnsupported }
+
+func (*backend) Survey(context.Context, request.Filter, int) (request.Survey, error) {
+	return request.Survey{}, errors.ErrUnsupported
+}
+
 func (*backend) Monitor(context.Context, string, string) (request.Monitor, error) {
 	return request.Monitor{}, errors.ErrUnsupported
 }

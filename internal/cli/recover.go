@@ -14,11 +14,15 @@ import (
 // recoveryTimeout is how long the command watches a recovery, which goes on without it.
 const recoveryTimeout = 2 * time.Minute
 
+const markingAdvice = "Each new key there is marked inconclusive, and still judged. " +
+	"Once no lost key can get another event, run `rove recover --stop-marking`."
+
 // RecoverCmd is `rove recover`.
 type RecoverCmd struct {
-	Yes      bool     `help:"Do it. Without this the command only says what is wrong."`
-	Restored bool     `help:"Declare that several disks were put back from a backup."`
-	Data     []string `type:"path" sep:"none" placeholder:"DIR" help:"With --restored: mark this stopped node's data directory, so that the node declares the restore before it takes events."`
+	Yes         bool     `help:"Do it. Without this the command only says what is wrong."`
+	Restored    bool     `xor:"what" help:"Declare that several disks were put back from a backup."`
+	Data        []string `type:"path" sep:"none" placeholder:"DIR" help:"With --restored: mark this stopped node's data directory, so that the node declares the restore before it takes events."`
+	StopMarking bool     `xor:"what" help:"Stop marking new keys as inconclusive, since no key that was lost can get another event."`
 	Connection
 }
 
@@ -37,6 +41,9 @@ func (c *RecoverCmd) Run(ctx context.Context, out *Output) error {
 	}
 	if len(c.Data) > 0 {
 		return errors.New("--data goes only with --restored")
+	}
+	if c.StopMarking {
+		return c.stopMarking(ctx, out)
 	}
 	client, err := c.Reach(ctx)
 	if err != nil {
@@ -60,7 +67,7 @@ func (c *RecoverCmd) Run(ctx context.Context, out *Output) error {
 	if err := awaitRecovery(ctx, out, client, true); err != nil {
 		return err
 	}
-	out.Notef("Every shard is serving again. `rove status` shows what is left to copy.")
+	out.Notef("Every shard is serving again. `rove status` shows what is left to copy.\nSome shards may have lost keys. %s", markingAdvice)
 	return nil
 }
 
@@ -87,7 +94,22 @@ func (c *RecoverCmd) declareRestore(ctx context.Context, out *Output) error {
 	if err := awaitRecovery(ctx, out, client, false); err != nil {
 		return err
 	}
-	out.Notef("The restore is declared, and every shard is serving again.")
+	out.Notef("The restore is declared, and every shard is serving again.\nAny shard may have lost keys. %s", markingAdvice)
+	return nil
+}
+
+func (c *RecoverCmd) stopMarking(ctx context.Context, out *Output) error {
+	if !c.Yes {
+		return errors.New("nothing was changed: add --yes to have a lost key judged as a new one, should it get another event")
+	}
+	client, err := c.Reach(ctx)
+	if err != nil {
+		return err
+	}
+	if err := client.StopMarking(ctx); err != nil {
+		return err
+	}
+	out.Notef("New keys are no longer marked.")
 	return nil
 }
 

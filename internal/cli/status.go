@@ -75,6 +75,9 @@ func printCluster(out *Output, state *schema.Cluster, all schema.ClusterStats) e
 	}
 	err := table.Flush()
 	out.Printf("\n%s\n", cmp.Or(state.Problem, fmt.Sprintf("All %d shards are fully copied.", state.Shards)))
+	if state.Marking > 0 {
+		out.Printf("%d shards may have lost keys. %s\n", state.Marking, markingAdvice)
+	}
 	if state.RulesVersion == 0 {
 		out.Printf("There are no rules yet: `rove rules put FILE` stores some.\n")
 	}

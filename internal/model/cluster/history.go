@@ -39,3 +39,18 @@ func (s *Shard) Comparing() bool {
 	}
 	return s.Mode == Force
 }
+
+// MarksNewKeys reports whether a key that the shard doesn't know may be one that it lost in a reset.
+func (v *View) MarksNewKeys(s *Shard, now time.Duration) bool {
+	return s.Resets > 0 && s.ResetAt > v.MarkingStoppedAt && now < s.ResetAt+v.Timeouts.RetainIdle
+}
+
+// Marking counts the shards that mark new keys.
+func (v *View) Marking(now time.Duration) (shards int) {
+	for i := range v.Shards {
+		if v.MarksNewKeys(&v.Shards[i], now) {
+			shards++
+		}
+	}
+	return shards
+}

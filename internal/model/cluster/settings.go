@@ -12,6 +12,8 @@ type Settings struct {
 	Format    uint64    `proto:"1"`
 	Timeouts  Timeouts  `proto:"2"`
 	Histories []History `proto:"8"`
+	// MarkingStoppedAt is when an operator last said that new keys need not be marked for the resets so far.
+	MarkingStoppedAt time.Duration `proto:"9"`
 }
 
 // Timeouts are the values of --pending-timeout, --retain and --retain-idle.

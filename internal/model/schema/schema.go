@@ -167,6 +167,8 @@ type Cluster struct {
 	Unavailable     int `json:"shards_unavailable"`
 	Lost            int `json:"shards_lost"`
 	VotersBehind    int `json:"voters_behind"`
+	// Marking is the number of shards that mark each new key, since it may be one that they lost.
+	Marking int `json:"shards_marking,omitempty"`
 	// Epochs is the sum of the shards' epochs. It grows with every failover or move.
 	Epochs uint64 `json:"epochs"`
 

@@ -18,6 +18,11 @@ func (c *Control) DeclareRestore(history uint64, done func(error)) {
 // History is the number of the newest history that this node knows of, even before it is admitted.
 func (c *Control) History() uint64 { return uint64(len(c.state.Histories)) }
 
+// StopMarking is an operator's word that no key which a reset may have lost will get another event.
+func (c *Control) StopMarking(done func(error)) {
+	c.call(request{Op: opStopMarking}, func(_ uint64, err error) { done(err) })
+}
+
 // updateHistories takes the declared restores into a draft, and moves the shards that have ended a comparison to a new history.
 func (l *leader) updateHistories(old, next *cluster.View, now time.Duration) {
 	next.Histories = slices.Clone(next.Histories)

@@ -206,6 +206,8 @@ func serve(s *state.State, r request, now time.Duration) {
 		s.AddDrops(cluster.Drops{ID: s.Index * maxRequests, Entity: r.Entity, Filter: r.Data}, now, r.Keep)
 	case opSeen:
 		s.AddSeen(s.Unseen(r.Names))
+	case opStopMarking:
+		s.MarkingStoppedAt = now
 	case opForce:
 		placement.Force(&s.View)
 	case opConfirm, opRefounded, opRestored, ops:

@@ -22,6 +22,7 @@ const (
 	opForce
 	opRefounded // changes nothing: it only waits for the new group's first commit
 	opRestored
+	opStopMarking
 	ops
 )
 

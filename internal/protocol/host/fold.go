@@ -93,11 +93,15 @@ func (f *folding) run(m *monitor.Monitor, more func() bool) bool {
 
 const forgottenMessage = "an operator gave up data in this monitor's shard, which may have held its earlier events"
 
-// mayHaveForgotten reports whether a waiting event follows earlier ones without
-// naming them, in a shard where those may be gone without trace.
+// mayHaveForgotten reports whether a key's earlier events may be gone without trace. A key that
+// was lost looks like a new one, unless an event says that it follows others without naming them.
 func (h *Host) mayHaveForgotten(s *stay) bool {
-	return h.env.Leaders()[s.shard].WasReset && h.env.Now < h.env.View.Shards[s.shard].ResetAt+h.env.Retain &&
-		slices.ContainsFunc(s.events, func(w waiting) bool { return w.event().Resumes })
+	if !h.env.Leaders()[s.shard].WasReset {
+		return false
+	}
+	shard := &h.env.View.Shards[s.shard]
+	return s.version == 0 && h.env.View.MarksNewKeys(shard, h.env.Now) ||
+		h.env.Now < shard.ResetAt+h.env.Retain && slices.ContainsFunc(s.events, func(w waiting) bool { return w.event().Resumes })
 }
 
 func resultOf(r monitor.Result) request.Result {

@@ -42,6 +42,8 @@ type Backend interface {
 	Recover(ctx context.Context) error
 	// DeclareRestore is the operator's word that several disks were put back from a backup.
 	DeclareRestore(ctx context.Context) error
+	// StopMarking is the operator's word that no key which was lost in those ways will get another event.
+	StopMarking(ctx context.Context) error
 
 	Stats(ctx context.Context) (request.Stats, error)
 	// Ask runs, on a node (this one too), the handler that Handle gave for the topic.
@@ -62,6 +64,8 @@ type Standing struct {
 	Trouble string
 	// Leader is the control group's leader, or 0 while this node hears from none.
 	Leader cluster.NodeID
+	// Marking is how many shards mark new keys after a reset.
+	Marking int
 }
 
 // unfit says why the node should get no events, or is "" if it should.

@@ -62,13 +62,18 @@ func (s *Server) postRestored(r *http.Request) (any, error) {
 	return map[string]bool{"accepted": true}, s.backend.DeclareRestore(r.Context())
 }
 
+func (s *Server) postStopMarking(r *http.Request) (any, error) {
+	s.log.Warn("an operator stopped the marking of new keys", "from", r.RemoteAddr)
+	return map[string]bool{"accepted": true}, s.backend.StopMarking(r.Context())
+}
+
 func describeCluster(standing *Standing) schema.Cluster {
 	view := standing.View
 	state := schema.Cluster{
 		ID: fmt.Sprintf("%016x", view.Cluster), Self: nodeName(view, standing.Self), Ready: standing.unfit() == "",
 		Leader: nodeName(view, standing.Leader), Voters: []string{}, Nodes: []schema.Node{},
 		Shards: len(view.Shards), UnderReplicated: view.UnderReplicated(), VotersBehind: view.VotersBehind,
-		RulesVersion: uint64(len(view.Rules)),
+		RulesVersion: uint64(len(view.Rules)), Marking: standing.Marking,
 	}
 	homes, seats := map[cluster.NodeID]int{}, map[cluster.NodeID]int{}
 	for i := range view.Shards {

@@ -185,6 +185,8 @@ func (f *fake) Recover(context.Context) error {
 
 func (f *fake) DeclareRestore(ctx context.Context) error { return f.Recover(ctx) }
 
+func (f *fake) StopMarking(ctx context.Context) error { return f.Recover(ctx) }
+
 func (f *fake) Survey(_ context.Context, filter request.Filter, limit int) (request.Survey, error) {
 	s := request.Survey{Missing: 2, Counts: map[request.RuleOutcome]uint64{
 		{Entity: "parcel", Rule: "order", Outcome: verdict.Violated}: 6, {Entity: "parcel", Rule: "*", Outcome: verdict.Inconclusive}: 1,

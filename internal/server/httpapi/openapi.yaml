@@ -255,13 +255,26 @@ paths:
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/cluster/stop-marking:
+    post:
+      operationId: stopMarking
+      summary: Stop marking new keys after a recovery or a restore
+      responses:
+        "200":
+          description: New keys are no longer marked.
+          content:
+            application/json:
+              schema: {type: object, required: [accepted], properties: {accepted: {type: boolean}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/TryAgain"}
   /v1/cluster/restored:
     post:
       operationId: declareRestore
       summary: Declare that several disks were put back from a backup
       responses:
         "200":
-          description: Every shard compares its disks and marks its monitors. GET /v1/cluster shows the progress.
+          description: Every shard marks its monitors. GET /v1/cluster shows the progress.
           content:
             application/json:
               schema: {type: object, required: [accepted], properties: {accepted: {type: boolean}}}
@@ -574,6 +587,7 @@ components:
         under_replicated: {$ref: "#/components/schemas/Count"}
         shards_unavailable: {$ref: "#/components/schemas/Count"}
         shards_lost: {$ref: "#/components/schemas/Count"}
+        shards_marking: {type: integer, description: "Shards that mark each new key, since it may be one that they lost."}
         voters_behind: {$ref: "#/components/schemas/Count"}
         epochs: {$ref: "#/components/schemas/Count"}
         rules_version: {$ref: "#/components/schemas/Count"}

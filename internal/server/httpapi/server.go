@@ -117,20 +117,21 @@ func (s *Server) addRoutes() {
 func (s *Server) routes() map[string]methods {
 	const get, post, put = http.MethodGet, http.MethodPost, http.MethodPut
 	return map[string]methods{
-		eventsPath:             {post: s.postEvents},
-		clientproto.Path:       {get: s.getStream},
-		verdictsPath:           {get: s.whileAuthorized(s.getVerdicts), post: s.whileAuthorized(s.getVerdicts)},
-		"/v1/verdicts/newest":  {get: s.asJSON(s.getNewest)},
-		monitorsPath:           {get: s.asJSON(s.getMonitor)},
-		"/v1/rules":            {get: s.getRules, put: s.putRules},
-		"/v1/rules/status":     {get: s.asJSON(s.getRulesStatus)},
-		clusterPath:            {get: s.asJSON(s.getCluster)},
-		"/v1/cluster/stats":    {get: s.asJSON(s.getClusterStats)},
-		"/v1/cluster/recover":  {post: s.asJSON(s.postRecover)},
-		"/v1/cluster/restored": {post: s.asJSON(s.postRestored)},
-		"/v1/openapi.yaml":     {get: getOpenAPI},
-		"/metrics":             {get: s.metrics.handler.ServeHTTP},
-		readyPath:              {get: s.asJSON(s.getReady)},
+		eventsPath:                 {post: s.postEvents},
+		clientproto.Path:           {get: s.getStream},
+		verdictsPath:               {get: s.whileAuthorized(s.getVerdicts), post: s.whileAuthorized(s.getVerdicts)},
+		"/v1/verdicts/newest":      {get: s.asJSON(s.getNewest)},
+		monitorsPath:               {get: s.asJSON(s.getMonitor)},
+		"/v1/rules":                {get: s.getRules, put: s.putRules},
+		"/v1/rules/status":         {get: s.asJSON(s.getRulesStatus)},
+		clusterPath:                {get: s.asJSON(s.getCluster)},
+		"/v1/cluster/stats":        {get: s.asJSON(s.getClusterStats)},
+		"/v1/cluster/recover":      {post: s.asJSON(s.postRecover)},
+		"/v1/cluster/restored":     {post: s.asJSON(s.postRestored)},
+		"/v1/cluster/stop-marking": {post: s.asJSON(s.postStopMarking)},
+		"/v1/openapi.yaml":         {get: getOpenAPI},
+		"/metrics":                 {get: s.metrics.handler.ServeHTTP},
+		readyPath:                  {get: s.asJSON(s.getReady)},
 	}
 }
 

@@ -119,6 +119,11 @@ func (n *node) DeclareRestore(ctx context.Context) error {
 	})
 }
 
+// StopMarking implements httpapi.Backend.
+func (n *node) StopMarking(ctx context.Context) error {
+	return n.command(ctx, func(done func(error)) { n.core.Enter().Control().StopMarking(done) })
+}
+
 // Stats implements httpapi.Backend.
 func (n *node) Stats(ctx context.Context) (request.Stats, error) {
 	stats, err := call(ctx, n, func(done func(request.Stats, error)) { done(n.core.Peek().Stats(), nil) })

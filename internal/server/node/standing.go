@@ -81,6 +81,9 @@ func (n *node) publishStanding() {
 		if s.View != last.View {
 			n.warm(s.View, last.View)
 		}
+		if s.View != last.View || last.Marking > 0 {
+			s.Marking = s.View.Marking(n.core.Peek().Now())
+		}
 	}
 	switch {
 	case n.closing.Load():

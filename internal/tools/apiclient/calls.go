@@ -118,6 +118,12 @@ func (c *Client) DeclareRestore(ctx context.Context) error {
 	return err
 }
 
+// StopMarking tells the cluster that no key which it may have lost will get another event.
+func (c *Client) StopMarking(ctx context.Context) error {
+	_, err := c.Do(ctx, http.MethodPost, "/v1/cluster/stop-marking", nil)
+	return err
+}
+
 // Ready returns nil if a node takes events.
 func (c *Client) Ready(ctx context.Context) error {
 	_, err := c.Do(ctx, http.MethodGet, "/readyz", nil)

@@ -69,6 +69,7 @@ func RunSeed(seed uint64, log io.Writer) error {
 	case plot == 4 && o.Nodes >= 5:
 		l.Add(mix, faultSpan)
 		l.loseShard()
+		l.stopMarking()
 		l.Add(mix, time.Second)
 	case plot <= 4:
 		l.weather(mix)
@@ -244,6 +245,14 @@ func (l *Workload) loseShard() {
 		}
 	}
 	w.Failf("the cluster does not recover: %s", w.describe())
+}
+
+// stopMarking has an operator say that keys from now on are new.
+func (l *Workload) stopMarking() {
+	w := l.world
+	for stopped := false; !stopped && w.Err() == nil; w.Run(5 * time.Second) {
+		w.AnyReady().Do(func(c *core.Core) { c.Control().StopMarking(func(err error) { stopped = err == nil }) })
+	}
 }
 
 // outliveRetention lets the monitors so far expire in a second storm, and checks what remains.
