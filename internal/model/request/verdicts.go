@@ -21,6 +21,9 @@ func (f Filter) Matches(v *verdict.Verdict) bool {
 // Filter returns the filter that picks the verdicts of this count.
 func (k RuleOutcome) Filter() Filter { return Filter{k.Entity, k.Rule, 1 << k.Outcome} }
 
+// MaxNewest is the most verdicts that a survey lists.
+const MaxNewest = 1000
+
 // Survey is what the cluster has of the verdicts that match a filter.
 type Survey struct {
 	// Counts has all that were ever published, the expired ones too.

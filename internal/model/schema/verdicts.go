@@ -2,9 +2,6 @@ package schema
 
 import "rove.example/rove/internal/model/verdict"
 
-// MaxNewest is the largest limit that GET /v1/verdicts/newest takes.
-const MaxNewest = 1000
-
 // Newest answers GET /v1/verdicts/newest.
 type Newest struct {
 	Verdicts []verdict.Verdict `json:"verdicts"` // newest first

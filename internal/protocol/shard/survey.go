@@ -50,7 +50,7 @@ func (h *home) listNewest(answer *peerproto.Surveyed, m *peerproto.Survey) {
 			answer.Before = 0
 			return
 		}
-		for _, b := range slices.Backward(h.matchesIn(s, m.Filter, m.Limit)) {
+		for _, b := range slices.Backward(h.matchesIn(s, m.Filter)) {
 			b.At = min(answer.Newest, h.timeOf(b.Key, b.Verdicts))
 			if answer.Newest = b.At; b.At < m.Since || found >= m.Limit || bytes >= surveyBytes {
 				return
@@ -69,12 +69,12 @@ type match struct {
 	count int
 }
 
-// matchesIn copies the matches in a span, with at most limit verdicts of each.
-func (h *home) matchesIn(s span, f request.Filter, limit int) (matches []match) {
+// matchesIn copies the matches in a span. It cuts a batch short only beyond the longest list.
+func (h *home) matchesIn(s span, f request.Filter) (matches []match) {
 	for b := range h.batchesIn(s) {
 		m := match{index: b.Index}
 		for v := range peerproto.Verdicts(b.Key, b.Verdicts) {
-			if !f.Matches(&v) || m.count == limit {
+			if !f.Matches(&v) || m.count == request.MaxNewest {
 				continue
 			}
 			if stamp, ok := peerproto.StampOf(b.Verdicts); ok && m.count == 0 {

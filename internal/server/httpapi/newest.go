@@ -26,8 +26,8 @@ func (s *Server) getNewest(r *http.Request) (any, error) {
 	limit := defaultNewest
 	if text := query.Get("limit"); text != "" {
 		limit, err = strconv.Atoi(text)
-		if err != nil || limit < 0 || limit > schema.MaxNewest {
-			return nil, refusal(schema.BadRequest, "limit must be a number from 0 to %d, not %.40q", schema.MaxNewest, text)
+		if err != nil || limit < 0 || limit > request.MaxNewest {
+			return nil, refusal(schema.BadRequest, "limit must be a number from 0 to %d, not %.40q", request.MaxNewest, text)
 		}
 	}
 	filter := request.Filter{Entity: query.Get("entity"), Rule: query.Get("rule"), Outcomes: outcomes}

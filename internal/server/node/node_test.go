@@ -1,9 +1,12 @@
 package node
 
 import (
+	"errors"
+	"io"
 	"net"
 	"testing"
 
+	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/query"
 	"rove.example/rove/internal/storage/store"
 )
@@ -38,6 +41,10 @@ func TestNothingLeavesOnceTheDiskHasFailed(t *testing.T) {
 	n.send("127.0.0.1:1", []byte("frame"))
 	if s.Offer(0, query.Place{After: 2}, nil) || len(s.unread.pages) != 1 {
 		t.Error("the cursor moved past verdicts that may have been unreadable")
+	}
+	s.End(io.EOF)
+	if !errors.Is(s.end, request.ErrUnavailable) {
+		t.Errorf("a listing ended with %v", s.end)
 	}
 }
 

@@ -77,6 +77,10 @@ func (a *Audit) read(ctx context.Context, s *subscriber, node *apiclient.Client,
 	stream, err := node.Verdicts(ctx, apiclient.Query{
 		After: s.cursor, Outcomes: s.who.outcomes(), Follow: follow, OnCursor: s.takeCursor, OnBreak: hangUp,
 	})
+	if resume := apiclient.CursorPastLoss(err); resume != "" && a.tolerance.DataLost {
+		s.cursor = resume
+		return errors.New("the cursor was refused after a loss of data") // which is temporary
+	}
 	if err != nil {
 		return err
 	}

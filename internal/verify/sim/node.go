@@ -23,6 +23,8 @@ type Counts struct {
 
 // Node is one simulated machine.
 type Node struct {
+	restored func() // see MarkRestored
+
 	Name string
 	Core *core.Core // nil while no process runs
 	// Disk is what the next process starts from. Crash sets it, and a test may replace it.
@@ -69,7 +71,7 @@ func (n *Node) Start() {
 		Disk: n.disk, Replay: n.disk.replay, Send: func(addr string, frame []byte) { w.send(n, addr, frame) },
 		SendingBulk: func(addr string) bool { return w.Now < n.bulkUntil[addr] },
 		Rand:        rand.New(rand.NewPCG(w.Rand.Uint64(), 0)), Log: w.logger(n.Name), Compile: compileRules, Sizes: w.Sizes,
-		Aside: n.aside,
+		Aside: n.aside, Restored: n.restored,
 	}, w.Now-n.boot)
 	if err != nil {
 		w.Failf("%s cannot start: %v", n.Name, err)
@@ -99,6 +101,9 @@ func (n *Node) Start() {
 	}
 	w.After(w.Between(0, env.TickEvery), tick)
 }
+
+// MarkRestored makes a stopped node declare a restore when it starts.
+func (n *Node) MarkRestored() { n.restored = func() { n.restored = nil } }
 
 // input gives the core one input, now or after the pause. The turn ends at once, unless turns are paced.
 func (n *Node) input(do func()) {

@@ -250,9 +250,12 @@ func (l *Workload) loseShard() {
 // stopMarking has an operator say that keys from now on are new.
 func (l *Workload) stopMarking() {
 	w := l.world
-	for stopped := false; !stopped && w.Err() == nil; w.Run(5 * time.Second) {
-		w.AnyReady().Do(func(c *core.Core) { c.Control().StopMarking(func(err error) { stopped = err == nil }) })
+	stopped := false
+	w.AnyReady().Do(func(c *core.Core) { c.Control().StopMarking(func(err error) { stopped = err == nil }) })
+	if !w.RunUntil(clientPatience, func() bool { return stopped }) {
+		w.Failf("the marking of new keys does not stop: %s", w.describe())
 	}
+	w.Run(time.Second)
 }
 
 // outliveRetention lets the monitors so far expire in a second storm, and checks what remains.

@@ -181,6 +181,10 @@ func loseForGood(s *stage, fits func(voters int) bool) {
 	s.Say("Running rove recover on %s.", survivor.Name)
 	s.patiently("rove recover", func(ctx context.Context) error { return s.rove(ctx, "recover", "--yes", "--url", survivor.URL) })
 	s.awaitHealth()
+	s.patiently("rove recover --stop-marking", func(ctx context.Context) error {
+		return s.rove(ctx, "recover", "--stop-marking", "--yes", "--url", survivor.URL)
+	})
+	s.sleep(time.Second)
 	// Parcels born from now on must be checked in full.
 	born := len(s.Histories())
 	s.sleep(2 * time.Second)

@@ -70,6 +70,7 @@ func retention(s *stage) {
 	gone(http.StatusNotFound, func() error { _, err := s.Look(s.ctx, first, s.History(key)); return err })
 	gone(http.StatusGone, func() error {
 		_, err := first.Do(s.ctx, http.MethodGet, "/v1/verdicts?after="+cursor, nil)
+		s.Assert(expires, apiclient.StatusOf(err) != http.StatusGone || apiclient.CursorPastLoss(err) != "", "the refusal has no cursor: %v", err)
 		return err
 	})
 }

@@ -72,6 +72,7 @@ func All() []Scenario {
 		{"stalled-subscriber", "Subscribers stop reading.", nil, stalledSubscriber},
 		{"lost-shard", "All three members of a shard are destroyed, and an operator recovers.", prepareLoss(8), lostShard},
 		{"lost-majority", "Most voters are destroyed, and an operator recovers.", prepareLoss(5), lostMajority},
+		{"restore", "All disks are put back from a backup, and an operator declares that.", prepareRestore, restore},
 		{"corrupt-files", "A node starts on corrupt and on truncated files.", nil, corruptFiles},
 		{"strangers", "Nodes with the wrong key, and from another cluster, try to take part.", prepareStrangers, strangers},
 		{"bad-input", "Nodes get oversized and malformed requests and frames.", nil, badInput},
