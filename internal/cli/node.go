@@ -26,6 +26,7 @@ type NodeCmd struct {
 	HTTP      string   `name:"http" required:"" placeholder:"HOST:PORT" help:"Where it serves the HTTP interface."`
 	Seeds     []string `required:"" placeholder:"HOST:PORT" help:"The founding nodes' peer addresses: three or more, the same on every node."`
 	Advertise string   `placeholder:"HOST:PORT" help:"Where other nodes reach it, if that is not --listen."`
+	Zone      string   `placeholder:"NAME" help:"The zone or rack whose machines fail together. A cluster with three or more outlives any one."`
 
 	NoShards       bool          `help:"Hold no shards, as suits a short-lived machine."`
 	Shards         int           `default:"${default_shards}" help:"The number of shards. It counts only at founding."`
@@ -70,7 +71,7 @@ func (c *NodeCmd) Run(ctx context.Context, out *Output) error {
 		}()
 	}
 	err := node.Run(ctx, node.Config{
-		Name: c.ID, Dir: c.Data, Listen: c.Listen, Advertise: c.Advertise, HTTP: c.HTTP, Seeds: c.Seeds,
+		Name: c.ID, Zone: c.Zone, Dir: c.Data, Listen: c.Listen, Advertise: c.Advertise, HTTP: c.HTTP, Seeds: c.Seeds,
 		Access: c.access(), Reload: reload,
 		NoShards: c.NoShards, Shards: c.Shards, PendingTimeout: c.PendingTimeout, Retain: c.Retain, RetainIdle: c.RetainIdle,
 		TraceBytes: int64(c.TraceSize), Version: Version(), Log: c.Logger(out).With("node", c.ID),

@@ -15,38 +15,6 @@ const DefaultShards = 1024
 // MaxShards is the most shards that a cluster can have. The layout of the disk depends on it.
 const MaxShards = 4096
 
-// NodeID is the number that the control group gives a node's name. Numbers
-// start at 1 and are never given to another name.
-type NodeID uint32
-
-// NodeState says whether a node may be given work.
-type NodeState uint8
-
-// The states of a node.
-const (
-	Up      NodeState = iota
-	Leaving           // still working, and handing its shards over
-	Down
-	Left // stopped after handing over
-)
-
-// Node is one member of the cluster.
-type Node struct {
-	ID   NodeID `proto:"1"`
-	Name string `proto:"2"`
-	Addr string `proto:"3"` // peer address
-	// Incarnation names the process. Every start draws a new one.
-	Incarnation uint64    `proto:"4"`
-	State       NodeState `proto:"5"`
-	Holds       bool      `proto:"6"` // may be a member of shards
-	Voter       bool      `proto:"7"`
-	// Timeouts are the process's flags. Only those of the view are in force.
-	Timeouts Timeouts `proto:"8"`
-}
-
-// Working reports whether the node is believed to answer.
-func (n *Node) Working() bool { return n != nil && n.State <= Leaving }
-
 // Drops is a filter of keys whose events a client dropped and could not list.
 type Drops struct {
 	ID     uint64            `proto:"1"` // grows whenever a filter is added or changed

@@ -191,6 +191,9 @@ type Node struct {
 	HoldsShards bool   `json:"holds_shards"`
 	Homes       int    `json:"homes"`
 	Seats       int    `json:"seats"`
+	Zone        string `json:"zone,omitempty"`
+	Slow        string `json:"slow,omitempty"` // disk, process or network
+	Restarting  bool   `json:"restarting,omitempty"`
 }
 
 // ClusterStats answers GET /v1/cluster/stats.

@@ -25,6 +25,7 @@ import (
 type Config struct {
 	Name, Addr string
 	Seeds      []string // the founders' addresses
+	Zone       string   // the machines that fail together with this one, or ""
 	Holds      bool     // may be a member of shards
 	Shards     int      // counts only at founding; 0 means cluster.DefaultShards
 	// Timeouts are what this node asks for: see updateSettings.

@@ -40,7 +40,10 @@ type follower struct {
 
 // node describes this process.
 func (c *Control) node() cluster.Node {
-	return cluster.Node{ID: c.self, Name: c.cfg.Name, Addr: c.cfg.Addr, Incarnation: c.incarnation, Holds: c.cfg.Holds, Timeouts: c.cfg.Timeouts}
+	return cluster.Node{
+		ID: c.self, Name: c.cfg.Name, Addr: c.cfg.Addr, Incarnation: c.incarnation,
+		Holds: c.cfg.Holds, Timeouts: c.cfg.Timeouts, Zone: c.cfg.Zone,
+	}
 }
 
 func (c *Control) status(term uint64, stamp time.Duration) status {

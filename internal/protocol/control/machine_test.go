@@ -14,11 +14,11 @@ import (
 
 // machine is an address and a disk, with the process that runs there, if any.
 type machine struct {
-	timeouts   cluster.Timeouts
-	w          *world
-	name, addr string
-	holds      bool
-	disk       []byte
+	timeouts         cluster.Timeouts
+	w                *world
+	name, addr, zone string
+	holds            bool
+	disk             []byte
 
 	*control.Control
 	started       time.Duration
@@ -48,7 +48,7 @@ func kill(machines ...*machine) {
 func (m *machine) start() {
 	w := m.w
 	kill(m)
-	cfg := control.Config{Name: m.name, Addr: m.addr, Seeds: w.seeds, Holds: m.holds, Shards: w.shards, NotBefore: m.clock, Timeouts: m.timeouts,
+	cfg := control.Config{Name: m.name, Addr: m.addr, Zone: m.zone, Seeds: w.seeds, Holds: m.holds, Shards: w.shards, NotBefore: m.clock, Timeouts: m.timeouts,
 		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 2))}
 	if *trace {
 		cfg.Log = slog.New(slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {

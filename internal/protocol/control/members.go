@@ -28,7 +28,8 @@ var stateNames = [...]string{cluster.Up: "up", cluster.Leaving: "leaving", clust
 // admit puts a process in a draft, under its name's id. A process that the cluster forgot keeps the id that it had.
 func admit(s *state.State, n cluster.Node) cluster.NodeID {
 	if known := s.Named(n.Name); known != nil {
-		n.ID, n.Voter = known.ID, known.Voter
+		n.ID, n.Voter, n.Team, n.CopyTime = known.ID, known.Voter, known.Team, known.CopyTime
+		n.Slow, n.Avoided = known.Slow, known.Avoided
 	} else if n.ID == 0 || s.Node(n.ID) != nil {
 		n.ID = s.LastNode + 1
 	}
@@ -129,19 +130,39 @@ func (l *leader) handOver() {
 	}
 }
 
-// candidate returns the best node to give a vote to, or nil. Holders come first, since they
-// are meant to stay, and then the nodes that have been in the cluster longest.
+// candidate returns the best node to give a vote to, or nil. Those of the zone with the fewest voters come first, then
+// holders, since they are meant to stay, then prompt ones, and then the nodes that have been in the cluster longest.
 func (l *leader) candidate(s *state.State) (best *cluster.Node) {
+	var least int
 	for i := range s.Nodes {
 		n := &s.Nodes[i]
-		if n.Voter || n.State != cluster.Up || best != nil && (best.Holds || !n.Holds) {
+		if n.Voter || n.State != cluster.Up || n.Restarting {
 			continue
 		}
-		if p := l.peers[n.ID]; p != nil && p.incarnation == n.Incarnation && p.wellFrom != 0 && (p.deadline == 0 || p.deadline-l.now > silence-beat) {
-			best = n
+		rank := 4 * votersBeside(s, n)
+		if !n.Holds {
+			rank += 2
+		}
+		if !n.Prompt() {
+			rank++
+		}
+		p := l.peers[n.ID]
+		answers := p != nil && p.incarnation == n.Incarnation && p.wellFrom != 0 && (p.deadline == 0 || p.deadline-l.now > silence-beat)
+		if answers && (best == nil || rank < least) {
+			best, least = n, rank
 		}
 	}
 	return best
+}
+
+// votersBeside counts the other voters in a node's zone.
+func votersBeside(s *state.State, n *cluster.Node) (count int) {
+	for _, v := range s.Voters {
+		if n.Zone != "" && v.Node != n.ID && s.Node(v.Node).Zone == n.Zone {
+			count++
+		}
+	}
+	return count
 }
 
 // newlySynced returns a voter's new record if its process has the log on its disk, and the state does not say so yet.
@@ -180,14 +201,16 @@ func (l *leader) updateVoters(next *state.State) (add, remove uint64) {
 	candidate := l.candidate(next)
 	unfit, spare, allWell := l.reviewVoters(next, candidate)
 	voters := slices.Clone(next.Voters)
+	// A voter of a crowded zone goes once its successor has come.
+	spreads := allWell && len(voters) == votersFor(up) && candidate != nil && votersBeside(next, candidate) < votersBeside(next, next.Node(spare.Node))
 	switch {
 	case unfit != 0 && len(voters) > minVoters:
 		remove = unfit
-	case candidate != nil && (unfit != 0 || len(voters) < votersFor(up)):
+	case candidate != nil && (unfit != 0 || len(voters) < votersFor(up) || spreads):
 		add = next.Index
 		voters = append(voters, state.Voter{ID: add, Node: candidate.ID, Incarnation: candidate.Incarnation})
 	case allWell && len(voters) > votersFor(up):
-		remove = spare
+		remove = spare.ID
 	default:
 		return 0, 0
 	}
@@ -201,22 +224,25 @@ func (l *leader) updateVoters(next *state.State) (add, remove uint64) {
 }
 
 // reviewVoters finds a voter that should lose its vote, and the one that is easiest to spare. Neither is the leader.
-func (l *leader) reviewVoters(s *state.State, candidate *cluster.Node) (unfit, spare uint64, allWell bool) {
+func (l *leader) reviewVoters(s *state.State, candidate *cluster.Node) (unfit uint64, spare state.Voter, allWell bool) {
 	allWell = true
+	crowd := 0
 	for _, v := range s.Voters {
 		n := s.Node(v.Node)
 		allWell = allWell && n.State == cluster.Up && l.voterAnswers(v, 2*beat)
 		if v.ID == l.group.ID() {
 			continue
 		}
-		spare = v.ID
+		if beside := votersBeside(s, n); beside >= crowd {
+			spare, crowd = v, beside
+		}
 		// A node whose disk hangs goes on answering heartbeats.
 		p := l.peer(l.state.Node(v.Node))
 		stuck := n.State == cluster.Down && p.state == cluster.Down && l.now-p.since >= voterGrace
 		switch silent := !l.voterAnswers(v, voterGrace); {
 		case silent, stuck, n.State == cluster.Left:
 			return v.ID, spare, false
-		case n.State == cluster.Leaving, !n.Holds && candidate != nil && candidate.Holds:
+		case n.State == cluster.Leaving, !n.Holds && candidate != nil && candidate.Holds && votersBeside(s, candidate) <= votersBeside(s, n):
 			unfit = v.ID
 		}
 	}

@@ -134,10 +134,10 @@ func TestBothHoldersDieAndTheWitnessLeads(t *testing.T) {
 	kill(w.process(w.newest, was[0].Node), w.process(w.newest, was[1].Node))
 	w.until("failover", time.Second, func() bool { return w.newest.Shards[0].Home() == was[2].Node })
 	s := w.newest.Shards[0]
-	if s.Members[0].Has != cluster.Keys || len(s.Members) != 3 || len(s.Former) != 2 {
+	if s.Members[0].Has != cluster.Keys || len(s.Present().Acceptors) != 3 || !s.Member(was[0].Node).Away || !s.Member(was[1].Node).Away {
 		t.Fatalf("%+v", s)
 	}
-	if w.settle(); w.newest.Shards[0].Former != nil {
+	if w.settle(); w.newest.Shards[0].Former != nil || len(w.newest.Shards[0].Members) != 3 {
 		t.Fatalf("former members are kept: %+v", w.newest.Shards[0])
 	}
 }

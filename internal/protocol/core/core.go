@@ -28,7 +28,7 @@ var ErrStranger = errors.New("the sender belongs to another cluster, or takes th
 
 // Config describes one node.
 type Config struct {
-	Name, Addr       string
+	Name, Addr, Zone string
 	Seeds            []string
 	Holds            bool
 	Shards           int
@@ -108,7 +108,7 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 		return nil, fmt.Errorf("replaying the journal: %w", err)
 	}
 	c.control, err = control.New(control.Config{
-		Name: cfg.Name, Addr: cfg.Addr, Seeds: cfg.Seeds, Holds: cfg.Holds, Shards: cfg.Shards, Rand: cfg.Rand, Log: cfg.Log,
+		Name: cfg.Name, Addr: cfg.Addr, Zone: cfg.Zone, Seeds: cfg.Seeds, Holds: cfg.Holds, Shards: cfg.Shards, Rand: cfg.Rand, Log: cfg.Log,
 		Timeouts: cfg.Timeouts, NotBefore: c.disk.savedClock(),
 	}, c.saver, c.disk.saved(recordControlState), now)
 	if err == nil && cfg.Restored != nil {

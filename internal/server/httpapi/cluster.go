@@ -95,6 +95,7 @@ func describeCluster(standing *Standing) schema.Cluster {
 	for _, n := range view.Nodes {
 		state.Nodes = append(state.Nodes, schema.Node{
 			ID: n.Name, State: stateNames[n.State], Addr: n.Addr, Voter: n.Voter, HoldsShards: n.Holds, Homes: homes[n.ID], Seats: seats[n.ID],
+			Zone: n.Zone, Slow: n.Slow.String(), Restarting: n.Restarting,
 		})
 		if n.Voter {
 			state.Voters = append(state.Voters, n.Name)

@@ -583,6 +583,9 @@ components:
               holds_shards: {type: boolean}
               homes: {$ref: "#/components/schemas/Count"}
               seats: {$ref: "#/components/schemas/Count"}
+              zone: {type: string}
+              slow: {type: string, enum: [disk, process, network], description: Why the node has stayed far slower than the others.}
+              restarting: {type: boolean, description: It has announced a restart and keeps its seats.}
         shards: {$ref: "#/components/schemas/Count"}
         under_replicated: {$ref: "#/components/schemas/Count"}
         shards_unavailable: {$ref: "#/components/schemas/Count"}

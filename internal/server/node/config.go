@@ -12,16 +12,21 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/server/access"
 )
 
-const minSeeds = 3
+const (
+	minSeeds     = 3
+	maxZoneBytes = 128
+)
 
 // Config is everything that a node is started with. Zero values take the defaults.
 type Config struct {
 	Name      string
+	Zone      string // the machines that fail together with this one
 	Dir       string
 	Listen    string // peer address
 	Advertise string // peer address as others dial it, if that is not Listen
@@ -81,6 +86,8 @@ func (c *Config) validate() error {
 	switch {
 	case c.Name == "":
 		return errors.New("--id is empty")
+	case len(c.Zone) > maxZoneBytes || strings.ContainsFunc(c.Zone, func(r rune) bool { return unicode.IsSpace(r) || !unicode.IsPrint(r) }):
+		return fmt.Errorf("--zone must be one word of at most %d bytes, not %.80q", maxZoneBytes, c.Zone)
 	case c.Dir == "":
 		return errors.New("--data is empty")
 	case len(slices.Compact(slices.Sorted(slices.Values(c.Seeds)))) < minSeeds:

@@ -11,8 +11,10 @@ import (
 // fleet is a planner whose copies finish at once.
 type fleet struct {
 	Planner
-	t *testing.T
-	v *cluster.View
+	t     *testing.T
+	v     *cluster.View
+	now   time.Duration
+	check func(*cluster.Shard) // if set, sees every shard of every view
 }
 
 func newFleet(t *testing.T, nodes int) *fleet {
@@ -31,25 +33,44 @@ func (f *fleet) join() {
 	f.v.Nodes = append(f.v.Nodes, cluster.Node{ID: cluster.NodeID(len(f.v.Nodes) + 1), Holds: true})
 }
 
+// step plans once, lets every shard catch up, and then lets time pass.
+func (f *fleet) step(rebalance bool, pass time.Duration) (copies int, changed bool) {
+	f.v.Index++
+	f.Plan(f.v, f.now, rebalance)
+	f.now += pass
+	for i := range f.v.Shards {
+		s := &f.v.Shards[i]
+		if f.check != nil {
+			f.check(s)
+		}
+		changed = changed || s.Epoch == f.v.Index || len(s.Past) > 0 || slices.ContainsFunc(s.Members, func(m cluster.Member) bool { return m.Away })
+		Apply(f.v, cluster.Report{Kind: cluster.Started, Shard: i, Epoch: s.Epoch}, 1)
+		for _, m := range s.Members {
+			if m.Has < m.Wants && !m.Away {
+				copies++
+			}
+			if !complete(m) {
+				Apply(f.v, cluster.Report{Kind: cluster.Verified, Shard: i, Epoch: s.Epoch, Node: m.Node, Has: m.Wants}, 1)
+			}
+		}
+	}
+	return copies, changed
+}
+
+// run plans for a while, and returns how many copies were made.
+func (f *fleet) run(d, every time.Duration) (copies int) {
+	for range d / every {
+		made, _ := f.step(true, every)
+		copies += made
+	}
+	return copies
+}
+
 // settle plans until the map stands still, and returns how many copies that took.
 func (f *fleet) settle(rebalance bool) (copies int) {
 	for range 1000 {
-		f.v.Index++
-		f.Plan(f.v, time.Duration(f.v.Index)*Grace, rebalance)
-		changed := false
-		for i := range f.v.Shards {
-			s := &f.v.Shards[i]
-			changed = changed || s.Epoch == f.v.Index
-			changed = changed || len(s.Past) > 0 || slices.ContainsFunc(s.Members, func(m cluster.Member) bool { return m.Away })
-			Apply(f.v, cluster.Report{Kind: cluster.Started, Shard: i, Epoch: s.Epoch}, 1)
-			for _, m := range s.Members {
-				if m.Has < m.Wants && !m.Away {
-					copies++
-					Apply(f.v, cluster.Report{Kind: cluster.Verified, Shard: i, Epoch: s.Epoch, Node: m.Node, Has: m.Wants}, 1)
-				}
-			}
-		}
-		if !changed {
+		made, changed := f.step(rebalance, MaxGrace)
+		if copies += made; !changed {
 			return copies
 		}
 	}
@@ -71,7 +92,8 @@ func (f *fleet) wantEven() {
 		}
 	}
 	least := len(f.v.Shards) / len(f.ring)
-	for _, id := range f.ring {
+	for _, site := range f.ring {
+		id := site.id
 		if homes[id] < least || homes[id] > least+1 || seats[id] < Keepers*least || seats[id] > Keepers*(least+1) {
 			f.t.Fatalf("of %d nodes, node %d has %d homes and %d seats", len(f.ring), id, homes[id], seats[id])
 		}

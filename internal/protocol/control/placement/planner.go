@@ -3,7 +3,6 @@
 package placement
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -15,77 +14,78 @@ const (
 	Holders, Keepers, Acceptors = 2, 3, 5
 	// maxCopying limits the seats that a node fills, as source or receiver, before moves wait.
 	maxCopying = 64
-	// Grace is how long a keeper may be down before it is replaced. If it returns by then, it gets only what it missed.
-	Grace = 3 * time.Second
 )
 
 // Planner holds the leader's intentions. None is needed for safety, so a new leader starts from the zero value.
 type Planner struct {
-	ring      ring
-	homes     []cluster.NodeID // where each shard's home should be
-	downSince map[cluster.NodeID]time.Duration
+	ring     ring
+	zones    zones
+	homes    []cluster.NodeID // where each shard's home should be
+	absences absences
+	takers   int // the nodes of the ring that are up
 }
 
 // CanDrain reports whether, at the last Plan, there were enough nodes to take over a leaving node's seats.
-func (p *Planner) CanDrain() bool { return len(p.ring) >= 2 }
-
-// overdue reports whether a node that is not working should lose its seats.
-func (p *Planner) overdue(n *cluster.Node, now time.Duration) bool {
-	return n == nil || n.State == cluster.Left || now-p.downSince[n.ID] >= Grace
-}
-
-func (p *Planner) noteDown(v *cluster.View, now time.Duration) {
-	if p.downSince == nil {
-		p.downSince = map[cluster.NodeID]time.Duration{}
-	}
-	maps.DeleteFunc(p.downSince, func(id cluster.NodeID, _ time.Duration) bool { return v.Node(id) == nil || v.Node(id).Working() })
-	for i := range v.Nodes {
-		n := &v.Nodes[i]
-		if _, known := p.downSince[n.ID]; !known && !n.Working() {
-			p.downSince[n.ID] = now
-		}
-	}
-}
+func (p *Planner) CanDrain() bool { return p.takers >= Holders }
 
 // Plan takes one step for every shard: it fails over, fills empty seats and
 // drains leaving nodes. With rebalance, it also starts moves that only even out the load.
 func (p *Planner) Plan(v *cluster.View, now time.Duration, rebalance bool) {
-	p.noteDown(v, now)
-	r := ringOf(v)
+	p.zones = zonesOf(v)
+	p.absences.update(v, p.zones, now)
+	r := p.ringOf(v)
 	changed := p.homes == nil || !slices.Equal(r, p.ring)
-	p.ring = r
+	p.ring, p.takers = r, 0
+	for _, s := range r {
+		if v.Node(s.id).Working() {
+			p.takers++
+		}
+	}
+	if changed {
+		r.drawTeams(v)
+	}
 	copying := map[cluster.NodeID]int{}
 	for i := range v.Shards {
-		edit(v, i, func(s shard) { p.repair(s, now) })
+		edit(v, i, p.repair)
 		countCopying(copying, &v.Shards[i])
 	}
 	if changed {
-		p.homes = r.spread(v.Shards)
+		p.homes = r.spread(v)
 	}
 	if !p.CanDrain() {
 		return
 	}
 	var seats []cluster.Member
-	for i := range v.Shards {
-		seats = p.seatsFrom(seats[:0], p.homes[i])
-		if !sameSeats(v.Shards[i].Members, seats) {
+	for i, home := range p.homes {
+		seats = appendSeats(seats[:0], v, home)
+		if len(seats) > 0 && !sameSeats(v.Shards[i].Members, seats) {
 			edit(v, i, func(s shard) { p.move(s, seats, copying, rebalance) })
 		}
 	}
 }
 
-// seatsFrom appends the seats that a shard with this home should have, as they are once they are filled.
-func (p *Planner) seatsFrom(seats []cluster.Member, home cluster.NodeID) []cluster.Member {
-	roles := [Acceptors]cluster.Level{cluster.States, cluster.States, cluster.Keys}
-	for id := range p.ring.from(home) {
-		role := roles[len(seats)]
-		seats = append(seats, cluster.Member{Node: id, Wants: role, Has: role})
-		if len(seats) == Acceptors {
-			break
+// appendSeats appends the seats that a shard with this home should have, as they are once they are filled.
+// There are none while one of those keepers is away.
+func appendSeats(seats []cluster.Member, v *cluster.View, home cluster.NodeID) []cluster.Member {
+	peers := v.Node(home).Team.Peers()
+	ids, roles := [Acceptors]cluster.NodeID{home}, [Acceptors]cluster.Level{cluster.States, cluster.States, cluster.Keys}
+	copy(ids[1:], peers[:])
+	if yields(v.Node(home)) && !yields(v.Node(ids[1])) {
+		ids[0], ids[1] = ids[1], ids[0]
+	}
+	for i, id := range ids {
+		switch {
+		case v.Node(id).Working():
+			seats = append(seats, cluster.Member{Node: id, Wants: roles[i], Has: roles[i]})
+		case id != 0 && i < Keepers:
+			return seats[:0]
 		}
 	}
 	return seats
 }
+
+// yields reports whether a node should let the other holder be the home.
+func yields(n *cluster.Node) bool { return !n.Prompt() || n.Restarting }
 
 func countCopying(copying map[cluster.NodeID]int, s *cluster.Shard) {
 	for _, m := range s.Members {
@@ -114,40 +114,56 @@ func (p *Planner) move(s shard, want []cluster.Member, copying map[cluster.NodeI
 		return n.State == cluster.Leaving || !n.Holds
 	})
 	if !rebalance && !draining && (len(missing) > 0 || s.count(isKeeper) <= Keepers) {
-		s.shedSpares()
+		p.shedSpares(s)
 		return
 	}
 	if len(missing) == 0 {
 		s.Members = slices.Clone(want)
+		p.addSpares(s)
 		return
 	}
 	busy := func(m cluster.Member) bool { return copying[m.Node] >= maxCopying }
 	if busy(s.Members[0]) || slices.ContainsFunc(missing, busy) {
 		return
 	}
-	s.shedKeepers(want)
+	p.shedKeepers(s, want)
+	crowded := func(w cluster.Member) bool { return p.zones.beside(s.Members, w.Node, cluster.Keys) >= maxPerZone }
+	lastResort := draining && !slices.ContainsFunc(missing, func(w cluster.Member) bool { return !crowded(w) })
 	for _, w := range missing {
-		s.give(w.Node, w.Wants)
+		if lastResort || !crowded(w) { // the others join once a keeper has been shed
+			s.give(w.Node, w.Wants)
+		}
 	}
-	s.shedSpares()
+	p.shedSpares(s)
+	p.addSpares(s)
 	countCopying(copying, s.Shard)
 }
 
 // shedKeepers removes those that joined for a move whose goal has changed since.
-func (s shard) shedKeepers(want []cluster.Member) {
+func (p *Planner) shedKeepers(s shard, want []cluster.Member) {
 	for i := len(s.Members) - 1; i > 0; i-- {
 		rest := cluster.Shard{Members: slices.Delete(slices.Clone(s.Members), i, i+1)}
 		wanted := slices.ContainsFunc(want, func(w cluster.Member) bool { return w.Node == s.Members[i].Node && isKeeper(w) })
-		if isKeeper(s.Members[i]) && !wanted && s.view.FullyCopied(&rest) {
+		if isKeeper(s.Members[i]) && !wanted && s.view.FullyCopied(&rest) && p.zones.asSpread(s.Members, rest.Members) {
 			s.Members = rest.Members
 		}
 	}
 }
 
 // shedSpares removes those that the shard has no need of. Each is one more machine that can help to make three failures.
-func (s shard) shedSpares() {
-	for i := len(s.Members) - 1; i > 0 && len(s.Members) > Acceptors; i-- {
+func (p *Planner) shedSpares(s shard) {
+	p.shedCrowded(s)
+	for i := len(s.Members) - 1; i > 0 && s.count(isAcceptor) > Acceptors; i-- {
 		if !isKeeper(s.Members[i]) {
+			s.Members = slices.Delete(s.Members, i, i+1)
+		}
+	}
+}
+
+// shedCrowded removes the spares of zones that have too many members, unless a quorum needs them.
+func (p *Planner) shedCrowded(s shard) {
+	for i := len(s.Members) - 1; i > 0; i-- {
+		if m := s.Members[i]; !isKeeper(m) && p.zones.beside(s.Members, m.Node, cluster.Nothing) >= maxPerZone && s.count(isAcceptor) > cluster.FullQuorum {
 			s.Members = slices.Delete(s.Members, i, i+1)
 		}
 	}

@@ -2,13 +2,12 @@ package placement
 
 import (
 	"slices"
-	"time"
 
 	"rove.example/rove/internal/model/cluster"
 )
 
 // repair gives a shard a working home and enough working members.
-func (p *Planner) repair(s shard, now time.Duration) {
+func (p *Planner) repair(s shard) {
 	if s.Mode == cluster.Fresh {
 		return
 	}
@@ -21,16 +20,22 @@ func (p *Planner) repair(s shard, now time.Duration) {
 	}
 	s.drop(func(m cluster.Member) bool { return m.Away && !isKeeper(m) })
 	p.addSpares(s)
+	p.shedCrowded(s)
 	s.chooseHome()
 	if home := s.Members[0]; s.Mode != cluster.Normal || home.Away || !home.Trusted() || home.Has < cluster.States {
 		return // any of the disks may be needed
 	}
 	if settled && s.count(isAcceptor) >= cluster.MinQuorum {
 		s.drop(func(m cluster.Member) bool {
-			return m.Away && (m.Has == cluster.Nothing || p.overdue(s.view.Node(m.Node), now))
+			return m.Away && (m.Has == cluster.Nothing || !p.absences.awaited[m.Node])
 		})
 	}
-	s.fillRoles()
+	p.addSpares(s)
+	keepers := s.count(isKeeper)
+	p.fillRoles(s)
+	if s.count(isKeeper) > keepers {
+		p.shedSpares(s)
+	}
 	p.addSpares(s)
 }
 
@@ -43,36 +48,66 @@ func (s shard) chooseHome() {
 	if home >= 0 {
 		s.lead(home)
 	}
+	if s.Mode == cluster.Normal && yields(s.view.Node(s.Home())) {
+		if other := s.best(func(m cluster.Member) bool { return isHolder(m) && complete(m) && !yields(s.view.Node(m.Node)) }); other >= 0 {
+			s.lead(other)
+		}
+	}
 }
 
-// fillRoles promotes members until there are two holders and three keepers. Those that are away still count.
-func (s shard) fillRoles() {
-	promote := func(role cluster.Level) bool {
-		i := s.best(func(m cluster.Member) bool { return !m.Away && m.Wants < role })
+// fillRoles adds keepers until there are three, and two holders among them. Those that are away still count.
+func (p *Planner) fillRoles(s shard) {
+	for s.count(isHolder) < Holders && p.promote(s, cluster.States) {
+	}
+	for s.count(isKeeper) < Keepers && p.promote(s, cluster.Keys) {
+	}
+}
+
+// promote gives a role to a node of a zone that has no such member, if there is one. It prefers
+// the home's team, where the shard belongs in the end, and then the member that has most.
+func (p *Planner) promote(s shard, role cluster.Level) bool {
+	team := s.view.Node(s.Home()).Team
+	planned := []cluster.NodeID{team.Backup}
+	if role == cluster.Keys {
+		planned = append(planned, team.Witness)
+	}
+	for _, id := range planned {
+		var has cluster.Level
+		if m := s.Member(id); m != nil {
+			has = m.Wants
+		}
+		room := has == cluster.Keys || s.count(isKeeper) < Keepers
+		if has < role && room && s.view.Node(id).Working() && !slices.Contains(s.Former, id) && p.zones.beside(s.Members, id, cluster.Keys) == 0 {
+			s.give(id, role)
+			return true
+		}
+	}
+	for allowed := range Keepers {
+		i := s.best(func(m cluster.Member) bool {
+			return !m.Away && m.Wants < role && p.zones.beside(s.Members, m.Node, role) <= allowed
+		})
 		if i >= 0 {
 			s.Members[i].Wants = role
+			return true
 		}
-		return i >= 0
 	}
-	for s.count(isHolder) < Holders && promote(cluster.States) {
-	}
-	for s.count(isKeeper) < Keepers && promote(cluster.Keys) {
-	}
+	return false
 }
 
-// addSpares adds the home's neighbours until the shard has enough acceptors. A former keeper
-// would lose its tables as a spare, so it is taken only where no quorum could do without it.
+// addSpares adds nodes until the shard has enough acceptors. One that would crowd a zone is taken only where no
+// quorum could do without it. So is a former keeper, which would lose its tables as a spare.
 func (p *Planner) addSpares(s shard) {
 	for _, wanted := range [...]int{Acceptors, cluster.FullQuorum} {
 		missing := wanted - s.count(isAcceptor)
 		if missing <= 0 {
 			return
 		}
-		for id := range p.ring.from(s.Home()) {
+		for id := range p.ring.candidates(s.view, s.Home()) {
 			if missing == 0 {
 				break
 			}
-			if s.Member(id) == nil && (wanted == cluster.FullQuorum || !slices.Contains(s.Former, id)) {
+			suits := !slices.Contains(s.Former, id) && p.zones.beside(s.Members, id, cluster.Nothing) < maxPerZone
+			if s.Member(id) == nil && (suits || wanted == cluster.FullQuorum) {
 				s.give(id, cluster.Nothing)
 				missing--
 			}

@@ -81,7 +81,7 @@ func play(t *testing.T, nodes int, script string) cluster.Shard {
 		case "started":
 			Apply(v, cluster.Report{Kind: cluster.Started, Epoch: v.Shards[0].Epoch}, 1)
 		case "wait":
-			now += Grace
+			now += MinGrace
 		}
 		p.Plan(v, now, false)
 	}
@@ -101,9 +101,9 @@ func TestRepair(t *testing.T) {
 		{5, "started, started", "normal 1H2 2H2 3W1 5S0 4S0"},
 		{5, "started, started, down 1", "normal 2H2 1H2?- 3W1 5S0 4S0 3/12345"},
 		{5, "started, started, down 1, started", "normal 2H2 1H2?- 3W1 5S0 4S0"},
-		{5, "started, started, down 1, started, wait", "normal 2H2 3H1 5W0 4S0 3/2345 [1]"},
-		{5, "started, started, down 1, started, wait, late 34", "normal 2H2 3H1 5W0 4S0 3/2345 [1]"},
-		{5, "started, started, down 1, started, wait, verified 35, started", "normal 2H2 3H2 5W1 4S0"},
+		{5, "started, started, down 1, started, wait", "normal 2H2 4H0 3W1 5S0 3/2345 [1]"},
+		{5, "started, started, down 1, started, wait, late 34", "normal 2H2 4H0 3W1 5S0 3/2345 [1]"},
+		{5, "started, started, down 1, started, wait, verified 4, started", "normal 2H2 4H2 3W1 5S0"},
 		{5, "started, started, down 1, started, restart 1", "normal 2H2 1H2? 3W1 5S0 4S0 3/2345"},
 		{5, "started, started, down 12, wait, wait", "normal 3W1 1H2?- 2H2?- 5S0 4S0 3/12345"},
 		{5, "started, started, down 12, verified 3", "normal 3H2 1H1?- 2H1?- 5S0 4S0 3/12345 3/345"},

@@ -2,15 +2,20 @@ package placement
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"rove.example/rove/internal/model/cluster"
 )
 
-// ring is the nodes that may be given seats. A shard belongs on its home and
-// the next four nodes, so each home replicates to fixed peers, and an even
-// spread of homes is an even spread of holders and witnesses too.
-type ring []cluster.NodeID
+// ring is the nodes that may be given seats, in the order in which a home looks for peers.
+type ring []site
+
+type site struct {
+	id      cluster.NodeID
+	zone    int
+	avoided bool
+}
 
 // byPosition scatters the ids, so that machines that joined together are rarely neighbours.
 func byPosition(a, b cluster.NodeID) int {
@@ -18,50 +23,78 @@ func byPosition(a, b cluster.NodeID) int {
 	return cmp.Compare(uint32(a)*golden, uint32(b)*golden)
 }
 
-func ringOf(v *cluster.View) ring {
-	var r ring
-	for _, n := range v.Nodes {
-		if n.Holds && n.State == cluster.Up {
-			r = append(r, n.ID)
+// ringOf keeps a node that is down in its place while it is awaited, so that nothing moves for a short absence.
+func (p *Planner) ringOf(v *cluster.View) (r ring) {
+	founding := slices.ContainsFunc(v.Shards, func(s cluster.Shard) bool { return s.Mode == cluster.Fresh })
+	for i := range v.Nodes {
+		n := &v.Nodes[i]
+		if n.Holds && (n.State == cluster.Up || p.absences.awaited[n.ID] && n.Team != cluster.Team{} && !founding) {
+			r = append(r, site{n.ID, p.zones.of(n.ID), n.Avoided})
 		}
 	}
-	slices.SortFunc(r, byPosition)
+	slices.SortFunc(r, func(a, b site) int { return byPosition(a.id, b.id) })
 	return r
 }
 
-// from yields every node once, starting at the position of id, which need not be in the ring.
-func (r ring) from(id cluster.NodeID) func(yield func(cluster.NodeID) bool) {
-	start, _ := slices.BinarySearchFunc(r, id, byPosition)
+func (r ring) find(id cluster.NodeID) (position int, found bool) {
+	return slices.BinarySearchFunc(r, id, func(s site, id cluster.NodeID) int { return byPosition(s.id, id) })
+}
+
+// candidates yields the nodes that could join a home's shards, the best first: its team, and then the ring from
+// its position on. Some come twice. The home need not be in the ring.
+func (r ring) candidates(v *cluster.View, home cluster.NodeID) iter.Seq[cluster.NodeID] {
 	return func(yield func(cluster.NodeID) bool) {
-		for i := range r {
-			if !yield(r[(start+i)%len(r)]) {
-				return
+		offer := func(id cluster.NodeID) bool { return !v.Node(id).Working() || yield(id) }
+		if n := v.Node(home); n != nil {
+			for _, id := range n.Team.Peers() {
+				if !offer(id) {
+					return
+				}
+			}
+		}
+		start, _ := r.find(home)
+		for _, avoided := range [...]bool{false, true} {
+			for i := range r {
+				if s := r[(start+i)%len(r)]; s.avoided == avoided && !offer(s.id) {
+					return
+				}
 			}
 		}
 	}
 }
 
 // spread gives each shard a home, evenly, and moves as few as it can.
-func (r ring) spread(shards []cluster.Shard) []cluster.NodeID {
-	homes := make([]cluster.NodeID, len(shards))
-	if len(r) == 0 {
-		return homes
+func (r ring) spread(v *cluster.View) []cluster.NodeID {
+	shards := v.Shards
+	var ids []cluster.NodeID
+	for _, s := range r {
+		if !s.avoided {
+			ids = append(ids, s.id)
+		}
 	}
-	now := make(map[cluster.NodeID]int, len(r))
+	if len(ids) == 0 {
+		return nil
+	}
+	homes, settled := make([]cluster.NodeID, len(shards)), make([]cluster.NodeID, len(shards))
+	now := make(map[cluster.NodeID]int, len(ids))
 	for i := range shards {
-		now[shards[i].Home()]++
+		settled[i] = teamOwner(v, &shards[i])
+		now[cmp.Or(settled[i], shards[i].Home())]++
 	}
-	fullest := slices.Clone(r)
+	fullest := slices.Clone(ids)
 	slices.SortStableFunc(fullest, func(a, b cluster.NodeID) int { return now[b] - now[a] })
-	room := make(map[cluster.NodeID]int, len(r))
+	room := make(map[cluster.NodeID]int, len(ids))
 	for i, id := range fullest {
-		room[id] = (len(shards) + len(r) - 1 - i) / len(r)
+		room[id] = (len(shards) + len(ids) - 1 - i) / len(ids)
 	}
 	give := func(shard int, id cluster.NodeID) {
 		if homes[shard] == 0 && room[id] > 0 {
 			homes[shard] = id
 			room[id]--
 		}
+	}
+	for i, id := range settled {
+		give(i, id)
 	}
 	for seat := range 2 * Keepers {
 		for i := range shards {
@@ -72,8 +105,21 @@ func (r ring) spread(shards []cluster.Shard) []cluster.NodeID {
 	}
 	for i, next := 0, 0; i < len(shards); i++ {
 		for ; homes[i] == 0; next++ {
-			give(i, r[next%len(r)])
+			give(i, ids[next%len(ids)])
 		}
 	}
 	return homes
+}
+
+// teamOwner returns the holder whose team the shard's keepers are, or 0. That need not be its home while a node is slow or away.
+func teamOwner(v *cluster.View, s *cluster.Shard) cluster.NodeID {
+	has := func(id cluster.NodeID, role cluster.Level) bool {
+		return s.Member(id) != nil && s.Member(id).Wants == role
+	}
+	for _, m := range s.Members {
+		if n := v.Node(m.Node); n != nil && isHolder(m) && has(n.Team.Backup, cluster.States) && (n.Team.Witness == 0 || has(n.Team.Witness, cluster.Keys)) {
+			return m.Node
+		}
+	}
+	return 0
 }

@@ -134,7 +134,7 @@ func (s *State) applyNodes(d *Delta) (valid bool) {
 		s.Nodes = slices.DeleteFunc(slices.Clone(s.Nodes), func(n cluster.Node) bool { return slices.Contains(d.Gone, n.ID) })
 	}
 	for _, n := range d.Nodes {
-		if n.State > cluster.Left {
+		if n.State > cluster.Left || n.Slow > cluster.SlowLink {
 			return false
 		}
 		s.PutNode(n)

@@ -1,0 +1,75 @@
+package cluster
+
+import "time"
+
+// NodeID is the number that the control group gives a node's name. Numbers
+// start at 1 and are never given to another name.
+type NodeID uint32
+
+// NodeState says whether a node may be given work.
+type NodeState uint8
+
+// The states of a node.
+const (
+	Up      NodeState = iota
+	Leaving           // still working, and handing its shards over
+	Down
+	Left // stopped after handing over
+)
+
+// Node is one member of the cluster.
+type Node struct {
+	ID   NodeID `proto:"1"`
+	Name string `proto:"2"`
+	Addr string `proto:"3"` // peer address
+	// Incarnation names the process. Every start draws a new one.
+	Incarnation uint64    `proto:"4"`
+	State       NodeState `proto:"5"`
+	Holds       bool      `proto:"6"` // may be a member of shards
+	Voter       bool      `proto:"7"`
+	// Timeouts are the process's flags. Only those of the view are in force.
+	Timeouts Timeouts `proto:"8"`
+	// Zone names the machines that fail together with this one, or is "".
+	Zone string `proto:"9"`
+	// Team is whom the shards that have their home here should have as members.
+	Team Team `proto:"10"`
+	// CopyTime is about how long it would take to copy what the node stores.
+	CopyTime time.Duration `proto:"11"`
+	// Restarting means that the process is stopping or has stopped, and that another will soon start on its disk.
+	Restarting bool `proto:"12"`
+	// Slow says why the node has stayed far slower than the others. It is then no shard's home.
+	Slow Slowness `proto:"13"`
+	// Avoided means that it has been Slow for so long that it gets only the seats that no other node can take.
+	Avoided bool `proto:"14"`
+}
+
+// Working reports whether the node is believed to answer.
+func (n *Node) Working() bool { return n != nil && n.State <= Leaving }
+
+// Prompt reports whether the node is believed to answer, and about as fast as the others.
+func (n *Node) Prompt() bool { return n.Working() && n.Slow == NotSlow }
+
+// Team is a home's fixed peers. A seat that no node can take is 0.
+type Team struct {
+	Backup      NodeID `proto:"1"`
+	Witness     NodeID `proto:"2"`
+	FirstSpare  NodeID `proto:"3"`
+	SecondSpare NodeID `proto:"4"`
+}
+
+// Peers lists the team in the order of a shard's members.
+func (t Team) Peers() [4]NodeID { return [...]NodeID{t.Backup, t.Witness, t.FirstSpare, t.SecondSpare} }
+
+// Slowness is the evidence that a node is slow.
+type Slowness uint8
+
+// The kinds of slowness.
+const (
+	NotSlow     Slowness = iota
+	SlowDisk             // its syncs take long
+	SlowProcess          // its timers fire late, as when it is frozen now and then, or its core is full
+	SlowLink             // its answers come late, though it notices nothing itself
+)
+
+// String is the word that users see, or "".
+func (s Slowness) String() string { return [...]string{"", "disk", "process", "network"}[s] }

@@ -1,0 +1,63 @@
+package placement
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+)
+
+// A keeper that is down keeps its seats for a grace. If it returns by then, it gets only what it missed.
+const (
+	// MinGrace and MaxGrace bound the usual one, which is as long as copying the node would take. A lost zone gets the longest.
+	MinGrace, MaxGrace = 3 * time.Second, 3 * time.Minute
+	// RestartGrace is for a node that said that it would be back.
+	RestartGrace = 5 * time.Minute
+	// copyRate is how many stored bytes a second are copied beside live traffic.
+	copyRate = 32 << 20
+)
+
+// CopyTime rounds to a power of two, so that the view seldom changes for it.
+func CopyTime(storedBytes uint64) time.Duration {
+	t := MinGrace
+	for t < MaxGrace && t < time.Duration(storedBytes/copyRate)*time.Second {
+		t *= 2
+	}
+	return min(t, MaxGrace)
+}
+
+// absences is what a planner knows of the nodes that are not working.
+type absences struct {
+	since   map[cluster.NodeID]time.Duration
+	awaited map[cluster.NodeID]bool // their grace has not ended
+}
+
+func (a *absences) update(v *cluster.View, z zones, now time.Duration) {
+	if a.since == nil {
+		a.since, a.awaited = map[cluster.NodeID]time.Duration{}, map[cluster.NodeID]bool{}
+	}
+	clear(a.awaited)
+	maps.DeleteFunc(a.since, func(id cluster.NodeID, _ time.Duration) bool { return v.Node(id) == nil || v.Node(id).Working() })
+	// A departure needs whole shards, and does not wait as long as the longer graces.
+	departure := slices.ContainsFunc(v.Nodes, func(n cluster.Node) bool { return n.State == cluster.Leaving })
+	lost := z.lost(v)
+	for i := range v.Nodes {
+		n := &v.Nodes[i]
+		if n.State != cluster.Down {
+			continue
+		}
+		if _, known := a.since[n.ID]; !known {
+			a.since[n.ID] = now
+		}
+		grace := max(MinGrace, n.CopyTime)
+		switch {
+		case departure:
+		case n.Restarting:
+			grace = RestartGrace
+		case lost[z.of(n.ID)]:
+			grace = MaxGrace
+		}
+		a.awaited[n.ID] = now-a.since[n.ID] < grace
+	}
+}
