@@ -49,6 +49,9 @@ func (c scraper) Collect(out chan<- prometheus.Metric) {
 	page.gauge("rove_has_leader", "1 if this node hears from the control group's leader.", oneIf(standing.Leader != 0))
 	page.gauge("rove_ingest_bytes", "Memory held by events that are not yet answered.", float64(s.ingest.Load().Bytes))
 	page.counter("rove_events_dropped_total", "Events that this node's senders say they dropped.", s.drops.total.Load())
+	if s.options.Store != nil {
+		page.gauge("rove_store_bytes", "Size of the store's files, as of its last checkpoint.", float64(s.options.Store.Stats().DiskBytes))
+	}
 	if s.options.Trace != nil {
 		trace := s.options.Trace.Stats()
 		page.gauge("rove_trace_bytes", "Size of the trace log.", float64(trace.Bytes))
@@ -133,7 +136,7 @@ func (p page) stats(s *schema.Stats) {
 	p.counter("rove_commits_total", "Commits accepted as a home.", s.Commits)
 	p.counter("rove_bad_messages_total", "Peer messages refused as malformed or foreign.", s.BadMessages)
 	p.counter("rove_peer_sent_bytes_total", "Bytes sent to other nodes.", s.PeerSentBytes)
-	p.counter("rove_syncs_total", "Syncs of the journal.", s.Syncs)
+	p.counter("rove_syncs_total", "Syncs of the write-ahead log.", s.Syncs)
 	p.sample(prometheus.CounterValue, "rove_sync_seconds_total", "Time spent in those syncs.", s.SyncSeconds, nil)
 	p.gauge("rove_events_waiting", "Events taken in and not yet answered.", float64(s.EventsWaiting))
 	p.gauge("rove_monitors_in_flight", "Monitors being summoned or committed.", float64(s.KeysInFlight))

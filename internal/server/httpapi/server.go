@@ -18,6 +18,7 @@ import (
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/server/access"
 	"rove.example/rove/internal/server/ingest"
+	"rove.example/rove/internal/storage/store"
 	"rove.example/rove/internal/storage/tracelog"
 	"rove.example/rove/internal/sys/fdlimit"
 	"rove.example/rove/internal/sys/poll"
@@ -39,6 +40,7 @@ type Options struct {
 	// Secrets is shown in the metrics.
 	Secrets *access.Secrets
 	Trace   *tracelog.Log
+	Store   *store.Store // only for its metrics
 	Log     *slog.Logger
 	Version string
 	// Lasting bounds the connections that may stay open. Any other gets one call that is no stream.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/request"
 )
 
@@ -61,18 +60,6 @@ func (n *node) Submit(b request.Batch) {
 		}
 		b.Sink.Flush()
 	}
-}
-
-// AddDrops implements httpapi.Backend.
-func (n *node) AddDrops(ctx context.Context, f dropfilter.Filter) error {
-	return n.command(ctx, func(done func(error)) {
-		c := n.core.Enter()
-		if c.View() == nil {
-			done(request.ErrUnavailable)
-			return
-		}
-		c.Control().AddDrops(f, c.View().Timeouts.Retain, done)
-	})
 }
 
 // Monitor implements httpapi.Backend.

@@ -18,6 +18,7 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replica"
 	"rove.example/rove/internal/server/access"
 	"rove.example/rove/internal/server/httpapi"
 	"rove.example/rove/internal/server/transport"
@@ -85,7 +86,7 @@ func Run(ctx context.Context, cfg Config) error {
 	n.standing.Store(&httpapi.Standing{Why: "this node is starting"})
 	failed := make(chan error, 3)
 	n.store, err = store.Open(filepath.Join(cfg.Dir, "store"), store.Options{
-		Synced: n.inbox.addSynced, Fetched: n.poller.Wake, Log: cfg.Log,
+		Synced: n.inbox.addSynced, Fetched: n.poller.Wake, Log: cfg.Log, Filtering: replica.Filtering, Erasable: replica.Erasable,
 		Failed: func(err error) { failed <- fmt.Errorf("the disk has failed: %w", err) },
 	})
 	if err != nil {
@@ -105,13 +106,14 @@ func Run(ctx context.Context, cfg Config) error {
 	defer stopLoop()
 	go func() { failed <- n.loop(loopCtx) }()
 	go n.watchHealth(loopCtx)
+	go n.followRetention(loopCtx, trace)
 	go secrets.Watch(loopCtx, cfg.Reload, cfg.Log, func() {
 		if err := n.peers.SetKeys(secrets.ClusterKeys()); err != nil {
 			cfg.Log.Error("kept the last cluster keys", "error", err)
 		}
 	})
 	handler := httpapi.New(n, httpapi.Options{
-		Tokens: secrets.Tokens, Secrets: secrets, Poller: n.poller, Trace: trace, Log: cfg.Log, Version: cfg.Version, Retain: min(cfg.Retain, cfg.RetainIdle),
+		Tokens: secrets.Tokens, Secrets: secrets, Poller: n.poller, Trace: trace, Store: n.store, Log: cfg.Log, Version: cfg.Version, Retain: min(cfg.Retain, cfg.RetainIdle),
 		Lasting: descriptors.Lasting,
 	})
 	server := &http.Server{
