@@ -129,6 +129,6 @@ func bystander(s *measure.Scenario) {
 
 // expireAll starts the nodes with a retention that every aged parcel is past. Few live ones let the window open soon.
 func expireAll(s *measure.Scenario) {
-	s.Cluster.Args = append(s.Cluster.Args, "--retain=60s")
+	s.Cluster.Args, s.Unsettled = append(s.Cluster.Args, "--retain=60s"), true
 	s.Load.Workload.Live, s.Load.Workload.BusyKeys, s.Load.Warmup = 2000, 0, time.Second/2
 }

@@ -28,6 +28,8 @@ type Scenario struct {
 	Repair time.Duration
 	// Aged, if set, is what the nodes' disks hold at the start.
 	Aged *aged.Image
+	// Unsettled starts the load on an aged cluster at once, though it may still be moving shards.
+	Unsettled bool
 	// Profiles, if set, is a folder for pprof profiles of the first node and of this process.
 	Profiles string
 }

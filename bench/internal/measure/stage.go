@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/tools/local"
+	"rove.example/rove/internal/verify/aged"
 	"rove.example/rove/internal/verify/audit/fault"
 )
 
@@ -79,6 +80,9 @@ func (s *Stage) open(ctx context.Context, scenario Scenario) (err error) {
 		return scenario.Cluster.Prepare(n)
 	}
 	s.Cluster, err = local.Start(ctx, o)
+	if err == nil && scenario.Aged != nil && !scenario.Unsettled {
+		err = aged.Settle(ctx, s.Cluster)
+	}
 	if err == nil && f.Victims != nil {
 		s.Victims, err = f.Victims(ctx, s.Cluster)
 	}

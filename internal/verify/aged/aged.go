@@ -94,7 +94,7 @@ func (m *Image) make(ctx context.Context, binary string, parcels int64) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(cluster.WaitHealthy(ctx), cluster.Close()); err != nil {
+	if err := errors.Join(Settle(ctx, cluster), cluster.Close()); err != nil {
 		return err
 	}
 	text, err := json.Marshal(m)

@@ -1,0 +1,57 @@
+package aged
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"rove.example/rove/internal/tools/local"
+	"rove.example/rove/internal/verify/audit/fault"
+)
+
+const (
+	settleLimit = 10 * time.Minute
+	// restingBytes is far more than idle nodes send each other in a second, and far less than one copy does.
+	restingBytes   = 200_000
+	restingSeconds = 2
+)
+
+// Settle waits until an idle cluster has stopped moving shards. After a start it moves
+// some for a long while, though it is healthy, and that would count against whatever is measured next.
+func Settle(ctx context.Context, cluster *local.Cluster) error {
+	ctx, cancel := context.WithTimeout(ctx, settleLimit)
+	defer cancel()
+	var last activity
+	for rested := 0; rested < restingSeconds; {
+		now, err := readActivity(ctx, cluster)
+		if err != nil {
+			return fmt.Errorf("wait for the aged cluster to stop moving shards: %w", err)
+		}
+		rested++
+		if now.epochs != last.epochs || now.sent-last.sent > restingBytes {
+			rested = 0
+		}
+		last = now
+		fault.Wait(ctx, time.Second)
+	}
+	return cluster.WaitHealthy(ctx)
+}
+
+// activity is two counters that grow while shards move.
+type activity struct{ epochs, sent float64 }
+
+func readActivity(ctx context.Context, cluster *local.Cluster) (activity, error) {
+	state, err := cluster.Nodes[0].Client().Cluster(ctx)
+	if err != nil {
+		return activity{}, err
+	}
+	a := activity{epochs: float64(state.Epochs)}
+	for _, n := range cluster.Nodes {
+		metrics, err := n.Client().Metrics(ctx)
+		if err != nil {
+			return a, err
+		}
+		a.sent += metrics["rove_peer_sent_bytes_total"]
+	}
+	return a, nil
+}
