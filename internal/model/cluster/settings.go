@@ -12,6 +12,7 @@ type Settings struct {
 	Format    uint64    `proto:"1"`
 	Timeouts  Timeouts  `proto:"2"`
 	Histories []History `proto:"8"`
+	Gaps      []Gap     `proto:"12"`
 	// MarkingStoppedAt is when an operator last said that new keys need not be marked for the resets so far.
 	MarkingStoppedAt time.Duration `proto:"9"`
 }
@@ -21,4 +22,11 @@ type Timeouts struct {
 	Pending    time.Duration `proto:"1"`
 	Retain     time.Duration `proto:"2"`
 	RetainIdle time.Duration `proto:"3"`
+}
+
+// Gap is the indexes that the control group skipped when it went on without some voters. A view with such an index has changes that were lost.
+type Gap struct {
+	After  uint64        `proto:"1"`
+	Before uint64        `proto:"2"`
+	At     time.Duration `proto:"3"` // cluster time
 }

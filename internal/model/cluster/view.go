@@ -37,6 +37,7 @@ type View struct {
 	// Seen is the sorted names of the event types that have occurred.
 	Seen []string
 	// VotersBehind counts the voters that are not working, or are not known to have the group's log on their disks.
+	// It also counts those that the group lacks to make three.
 	VotersBehind int
 }
 

@@ -56,11 +56,12 @@ type diskQuestion struct {
 type diskAnswer struct {
 	Asker uint64              `proto:"1"`
 	Voter uint64              `proto:"2"` // the sender's Raft id, or 0
-	Kept  bool                `proto:"3"`
+	LogID uint64              `proto:"3"` // the id under which the log was written
 	Live  bool                `proto:"4"`
 	Led   bool                `proto:"5"`
 	Leads bool                `proto:"6"`
 	Log   consensus.StoredLog `proto:"7"`
+	Name  string              `proto:"8"`
 }
 
 type suspicion struct {
@@ -83,6 +84,7 @@ type request struct {
 	Keep    time.Duration `proto:"6"`
 	From    string        `proto:"7"`
 	Entity  string        `proto:"8"` // of the filter
+	Missed  missed        `proto:"9"`
 }
 
 type answer struct {

@@ -64,6 +64,9 @@ type Control struct {
 	admitted             bool
 	leaving, diskStalled bool
 
+	missed      missed
+	missedTimer timer
+
 	disk      disk
 	founding  founding
 	follower  follower

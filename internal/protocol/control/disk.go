@@ -44,16 +44,17 @@ func (c *Control) flushDisk() {
 		return
 	}
 	d.begun, d.begunIndex, d.begunAt, d.wanted = d.begun+1, c.state.Index, c.now, false
-	c.env.Save(seal(savedState{c.cfg.Name, c.Now(c.now), c.voter.logID, c.ownLog().Stored(), c.state.Whole()}))
+	c.env.Save(seal(savedState{c.cfg.Name, c.Now(c.now), c.voter.logID, c.ownLog().Stored(), c.state.Whole(), c.missed}))
 }
 
 // savedState is all that a node keeps of the control group.
 type savedState struct {
-	Name  string              `proto:"1"`
-	Clock time.Duration       `proto:"2"`
-	LogID uint64              `proto:"3"`
-	Log   consensus.StoredLog `proto:"4"`
-	State state.Change        `proto:"5"`
+	Name   string              `proto:"1"`
+	Clock  time.Duration       `proto:"2"`
+	LogID  uint64              `proto:"3"`
+	Log    consensus.StoredLog `proto:"4"`
+	State  state.Change        `proto:"5"`
+	Missed missed              `proto:"6"`
 }
 
 func readSaved(blob []byte) (savedState, error) {
@@ -81,6 +82,7 @@ func (c *Control) load(blob []byte) error {
 	if c.state, err = c.state.Apply(saved.State); err != nil {
 		return err
 	}
+	c.missed = saved.Missed
 	c.voter.logID, c.cluster, c.offset = saved.LogID, c.state.Cluster, max(saved.Clock, c.cfg.NotBefore)-c.now
 	return nil
 }

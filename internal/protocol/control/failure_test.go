@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/control/placement"
 )
 
 var seeds = flag.Uint64("seeds", 60, "number of random histories")
@@ -137,7 +138,14 @@ func TestPowerCutHealsDespiteOneBadDiskOrMissingMachine(t *testing.T) {
 						}
 					}
 					w.run(300 * ms)
-					t.Log("healed after", 300*ms+w.until("healing", 5*time.Second, w.well))
+					if flaw == "away" && n == 3 { // either of the other two disks could be old
+						if w.run(time.Minute); w.leader() != nil || !strings.Contains(w.alive()[0].Why(), "waits for "+m.name) {
+							t.Fatalf("two restarted voters went on, or say %q", w.alive()[0].Why())
+						}
+						m.start()
+					}
+					t.Log("serving after", 300*ms+w.until("serving", 5*time.Second, w.serving))
+					w.until("healing", placement.MinGrace+time.Second, w.well)
 					if !slices.Equal(w.newest.Rules, []string{"kept"}) || w.leader().clock < clock {
 						t.Fatalf("rules %q at %v, after %v", w.newest.Rules, w.leader().clock, clock)
 					}
@@ -166,20 +174,25 @@ func TestRestartedVotersDoNotForgetWhatOnlyACutOffLeaderKnows(t *testing.T) {
 	w.settle()
 }
 
-func TestAnOldDiskAndACutTogetherNeverReuseAnEpoch(t *testing.T) {
+func TestAnOldDiskAndACutTogetherLoseNothing(t *testing.T) {
 	w := running(t, 3, 3, 16)
 	leader, partner, laggard := w.voters()[0], w.voters()[1], w.voters()[2]
 	old := partner.disk
 	w.isolate(laggard, true, true)
-	w.run(2 * time.Second)
-	lost := w.newest.Index
+	if _, err := w.putRules(leader, "kept"); err != nil {
+		t.Fatal(err)
+	}
 	clear(w.cut)
 	w.isolate(leader, true, true)
 	partner.disk = old
 	partner.start()
-	w.until("a view past the lost ones", 5*time.Second, func() bool { return laggard.View().Index > lost })
+	if w.run(time.Minute); partner.Leader() != 0 || laggard.Leader() != 0 {
+		t.Fatal("an old disk and a laggard went on")
+	}
 	w.heal()
-	w.settle()
+	if w.settle(); len(laggard.View().Rules) != 1 {
+		t.Fatal("acknowledged rules are lost")
+	}
 }
 
 func TestWipedFoundersDoNotFoundAgainAndRecoverGoesOn(t *testing.T) {

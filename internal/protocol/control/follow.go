@@ -221,6 +221,7 @@ func (c *Control) applyChange(change state.Change) error {
 func (c *Control) adopt(next *state.State, change state.Change) {
 	old, f := c.state, &c.follower
 	next.CountVotersBehind()
+	c.noteMissed(old, next)
 	c.state, f.fetchWait = next, 0
 	f.remember(change)
 	me := next.Named(c.cfg.Name)

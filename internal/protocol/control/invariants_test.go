@@ -16,6 +16,7 @@ type checker struct {
 	byIndex map[uint64]*cluster.View
 	seats   map[[2]uint64]string // by shard and epoch
 	deaths  int
+	forked  bool // changes of the view are lost on purpose
 	lenient bool // errors from Receive, and Fatal, are expected
 }
 
@@ -55,7 +56,7 @@ func (k *checker) observe(m *machine) {
 		k.t.Fatalf("%s has another view %d:\n%+v\n%+v", m.name, v.Index, first, v)
 	}
 	if k.newest == nil || v.Index > k.newest.Index {
-		if k.newest != nil {
+		if k.newest != nil && !k.forked {
 			k.checkStep(k.newest, v)
 		}
 		k.newest = v

@@ -156,6 +156,7 @@ func (l *leader) propose(mark consensus.Mark) {
 	if broken(old.Mark.Term, mark.Term) {
 		// Some node may have seen changes that this group has lost. None of their numbers may come again.
 		next.Index += (mark.Term/consensus.Era - old.Mark.Term/consensus.Era) * eraIndexes
+		next.AddGap(old.Index, now)
 		placement.Renew(&next.View)
 	}
 	for _, r := range l.reports {
@@ -210,6 +211,8 @@ func serve(s *state.State, r request, now time.Duration) {
 		s.MarkingStoppedAt = now
 	case opForce:
 		placement.Force(&s.View)
+	case opMissed:
+		r.Missed.force(&s.View)
 	case opConfirm, opRefounded, opRestored, ops:
 	}
 }

@@ -209,6 +209,8 @@ func (l *leader) updateVoters(next *state.State) (add, remove uint64) {
 	case candidate != nil && (unfit != 0 || len(voters) < votersFor(up) || spreads):
 		add = next.Index
 		voters = append(voters, state.Voter{ID: add, Node: candidate.ID, Incarnation: candidate.Incarnation})
+	case unfit != 0 && len(voters) == minVoters && l.longGone(unfit):
+		remove = unfit // both others are needed anyway, and this way either can restart
 	case allWell && len(voters) > votersFor(up):
 		remove = spare.ID
 	default:
@@ -221,6 +223,12 @@ func (l *leader) updateVoters(next *state.State) (add, remove uint64) {
 	}
 	next.SetVoters(voters)
 	return add, remove
+}
+
+// longGone reports whether a voter's node has been down, or has left, for voterGrace.
+func (l *leader) longGone(id uint64) bool {
+	p := l.peer(l.voterNode(id))
+	return p.state >= cluster.Down && l.now-p.since >= voterGrace
 }
 
 // reviewVoters finds a voter that should lose its vote, and the one that is easiest to spare. Neither is the leader.

@@ -71,14 +71,10 @@ func (c *Control) refound(r *recovery) {
 			disks = append(disks, d.Disk)
 		}
 	}
-	log, _ := consensus.Compare(0, len(disks), c.state.Mark, disks)
-	s := c.state
-	for _, change := range log.Payloads() {
-		if next, err := s.Apply(change); err == nil {
-			s = next
-		}
-	}
-	s = s.Draft()
+	log := consensus.Newest(0, c.state.Mark, disks)
+	states := statesAlong(c.state, log)
+	last := states[len(states)-1]
+	s := last.Draft()
 	s.LastNode += recoveryNodes
 	for i, n := range s.Nodes {
 		if _, answered := r.disks[n.Addr]; !answered && n.Working() {
@@ -90,6 +86,7 @@ func (c *Control) refound(r *recovery) {
 	// Should two nodes recover at once, the higher index wins.
 	rank := uint64(me) % consensus.Era
 	s.Index = (s.Index/recoveryIndexes+1)*recoveryIndexes + rank*recoveryIndexes/consensus.Era
+	s.AddGap(last.Index, c.Now(c.now))
 	s.Mark = consensus.Mark{Term: (log.Term/recoveryTerms+1)*recoveryTerms + rank*consensus.Era, Index: log.Last().Index + 1}
 	s.SetVoters([]state.Voter{{ID: s.Index, Node: me, Incarnation: c.incarnation}})
 	placement.Distrust(&s.View)

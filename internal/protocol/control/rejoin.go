@@ -1,28 +1,40 @@
 package control
 
 import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"rove.example/rove/internal/protocol/control/consensus"
+	"rove.example/rove/internal/protocol/control/state"
 )
 
 // rejoin is a restarted voter's comparison of disks. Its own may be old or
 // empty, so it neither votes nor counts until it has the newest log that the voters have.
 type rejoin struct {
 	id       uint64
-	disks    map[uint64]answeredDisk // by Raft id
+	disks    map[string]answeredDisk // by name
 	askTimer timer
 	likely   time.Duration // since when enough disks have been at hand, or 0
+	awaited  []string      // the names of the voters that have not answered, while the others do not suffice
+	// states are those along the newest log, which ends at weighed.
+	states  []*state.State
+	weighed consensus.Mark
 }
 
 type answeredDisk struct {
 	consensus.Disk
 	index uint64 // of the state that the log follows
+	at    time.Duration
+	logID uint64 // the Raft id under which the log was written
 }
 
 func (c *Control) ownDisk() consensus.Disk {
 	v := &c.voter
-	return consensus.Disk{Log: c.ownLog(), Kept: v.logID == c.appointment().ID, Live: v.group != nil, Led: c.led(), Leads: c.leader != nil}
+	return consensus.Disk{Log: c.ownLog(), Live: v.group != nil, Led: c.led(), Leads: c.leader != nil}
 }
 
 func (c *Control) askDisks(addrs ...string) {
@@ -32,7 +44,7 @@ func (c *Control) askDisks(addrs ...string) {
 func (c *Control) onCompare(m *message, q diskQuestion) error {
 	if c.state.Index > 0 {
 		d := c.ownDisk()
-		c.send(kindDisk, diskAnswer{q.Asker, c.appointment().ID, d.Kept, d.Live, d.Led, d.Leads, d.Log.Stored()}, m.From)
+		c.send(kindDisk, diskAnswer{q.Asker, c.appointment().ID, c.voter.logID, d.Live, d.Led, d.Leads, d.Log.Stored(), c.cfg.Name}, m.From)
 	}
 	return nil
 }
@@ -42,12 +54,12 @@ func (c *Control) onDisk(m *message, a diskAnswer) error {
 	if err != nil || a.Asker != c.incarnation {
 		return err
 	}
-	d := answeredDisk{consensus.Disk{Kept: a.Kept, Live: a.Live, Led: a.Led, Leads: a.Leads, Log: log}, m.Index}
+	d := answeredDisk{consensus.Disk{Live: a.Live, Led: a.Led, Leads: a.Leads, Log: log}, m.Index, c.now, a.LogID}
 	if c.recovery != nil {
 		c.recovery.disks[m.From] = d
 	}
-	if j := c.voter.rejoin; j != nil && a.Voter != 0 {
-		j.disks[a.Voter] = d
+	if j := c.voter.rejoin; j != nil {
+		j.disks[a.Name] = d
 		c.noteVoterAddr(a.Voter, m.From)
 	}
 	return nil
@@ -56,34 +68,98 @@ func (c *Control) onDisk(m *message, a diskAnswer) error {
 func (c *Control) settleRejoin(id uint64) {
 	j := c.voter.rejoin
 	if j == nil || j.id != id {
-		j = &rejoin{id: id, disks: map[uint64]answeredDisk{}}
+		j = &rejoin{id: id, disks: map[string]answeredDisk{}}
 		c.voter.rejoin = j
 	}
 	if j.askTimer.due(c.now, beat) {
-		c.askDisks(append(c.voterAddrs(), c.cfg.Seeds...)...)
-	}
-	disks := []consensus.Disk{c.ownDisk()}
-	for _, v := range c.state.Voters {
-		if d, answered := j.disks[v.ID]; answered && v.ID != id {
-			if d.index > c.state.Index {
-				return // that state is being fetched
+		addrs := append(c.voterAddrs(), c.cfg.Seeds...)
+		for _, s := range j.states {
+			for _, v := range s.Voters {
+				addrs = append(addrs, s.Node(v.Node).Addr)
 			}
-			disks = append(disks, d.Disk)
 		}
+		c.askDisks(slices.Compact(slices.Sorted(slices.Values(addrs)))...)
 	}
-	if c.state.Index == foundingIndex && len(disks) == len(c.state.Voters) {
-		for i := range disks {
-			disks[i].Kept = true // no voter knows of a commit, so an empty disk has lost nothing
+	j.disks[c.cfg.Name] = answeredDisk{c.ownDisk(), c.state.Index, c.now, c.voter.logID}
+	var disks []consensus.Disk
+	for _, name := range slices.Sorted(maps.Keys(j.disks)) {
+		d := j.disks[name]
+		if d.index > c.state.Index {
+			return // that state is being fetched
 		}
+		disks = append(disks, d.Disk)
 	}
-	log, certainty := consensus.Compare(id, len(c.state.Voters), c.state.Mark, disks)
-	switch {
-	case certainty == consensus.Unknown:
+	log := consensus.Newest(id, c.state.Mark, disks)
+	switch certainty := c.weighDisks(j, log); {
+	case certainty == consensus.Unknown, j.leaderIsSilent(c.now):
 		j.likely = 0
-	case certainty == consensus.Likely && j.likely == 0:
-		j.likely = c.now
-	case certainty == consensus.Sure || c.now-j.likely >= compareGrace:
-		c.log.Info("voting again after comparing disks", "answered", len(disks), "voters", len(c.state.Voters))
-		c.startVoting(id, log)
+		return
+	case certainty == consensus.Likely:
+		if j.likely = cmp.Or(j.likely, c.now); c.now-j.likely < compareGrace {
+			return
+		}
+		log.Term = consensus.NextEra(log.Term)
 	}
+	c.log.Info("voting again after comparing disks", "answered", len(disks), "voters", len(c.state.Voters))
+	c.startVoting(id, log)
+}
+
+// weighDisks judges by the state's voters, and by each later set that the log names, since that may have committed more.
+func (c *Control) weighDisks(j *rejoin, log consensus.Log) consensus.Certainty {
+	if j.weighed != log.Last() || j.states == nil || j.states[0] != c.state {
+		j.weighed, j.states = log.Last(), statesAlong(c.state, log)
+	}
+	certainty := consensus.Sure
+	j.awaited = j.awaited[:0]
+	for _, s := range j.states {
+		var disks []consensus.Disk
+		var silent []string
+		for _, v := range s.Voters {
+			name := s.Node(v.Node).Name
+			if d, answered := j.disks[name]; answered {
+				d.Kept = d.logID == v.ID
+				d.Live = d.Live && d.Kept
+				disks = append(disks, d.Disk)
+			} else {
+				silent = append(silent, name)
+			}
+		}
+		if s.Index == foundingIndex && len(silent) == 0 {
+			continue // no voter knows of a commit, so an empty disk has lost nothing
+		}
+		certainty = min(certainty, consensus.Weigh(len(s.Voters), disks))
+		if certainty == consensus.Unknown {
+			j.awaited = silent
+			break
+		}
+	}
+	return certainty
+}
+
+// statesAlong returns a state and those that a log's entries lead to, committed or not.
+func statesAlong(s *state.State, log consensus.Log) []*state.State {
+	states := []*state.State{s}
+	for _, change := range log.Payloads() {
+		if next, err := s.Apply(change); err == nil {
+			s, states = next, append(states, next)
+		}
+	}
+	return states
+}
+
+// leaderIsSilent reports whether voters hear a leader that has not answered. It may still count on what the earlier process acknowledged.
+func (j *rejoin) leaderIsSilent(now time.Duration) bool {
+	led := false
+	for _, d := range j.disks {
+		if d.Leads {
+			return false
+		}
+		led = led || d.Live && d.Led && now-d.at < silence
+	}
+	return led
+}
+
+func (j *rejoin) why() string {
+	return fmt.Sprintf("the control group waits for %s: the voters that restarted may have old disks, and so may lack its latest changes. "+
+		"If the missing machines are lost for good, run `rove recover` against one surviving node", strings.Join(j.awaited, ", "))
 }

@@ -22,6 +22,7 @@ const (
 	opForce
 	opRefounded // changes nothing: it only waits for the new group's first commit
 	opRestored
+	opMissed
 	opStopMarking
 	ops
 )
@@ -166,6 +167,7 @@ func (c *Control) Report(r cluster.Report) {
 }
 
 func (c *Control) tickCaller() {
+	c.reportMissed()
 	k := &c.caller
 	for _, call := range k.calls {
 		c.sendCall(call)

@@ -237,6 +237,9 @@ func (c *Control) onAbdicate(_ *message, a abdication) error {
 func broken(earlier, later uint64) bool { return earlier/consensus.Era != later/consensus.Era }
 
 func (c *Control) whyNoLeader() string {
+	if j := c.voter.rejoin; j != nil && len(j.awaited) > 0 && c.now-c.follower.heard >= compareGrace {
+		return j.why()
+	}
 	if c.now-c.follower.heard < groupLost {
 		return "waiting for the control group to elect a leader"
 	}

@@ -151,6 +151,12 @@ func (w *world) well() bool {
 	return true
 }
 
+// serving reports whether every process is admitted, and every shard serves.
+func (w *world) serving() bool {
+	return !slices.ContainsFunc(w.alive(), func(m *machine) bool { return m.Why() != "" }) &&
+		!slices.ContainsFunc(w.newest.Shards, func(s cluster.Shard) bool { return !w.newest.Serves(&s) })
+}
+
 // settle runs until all is well and has stood still for a second.
 func (w *world) settle() time.Duration {
 	w.t.Helper()

@@ -130,7 +130,7 @@ func problem(standing *Standing, state *schema.Cluster) string {
 	add(!state.Ready, "This node is not ready: %s.", standing.unfit())
 	add(len(down) > 0, "Down: %s.", strings.Join(down, ", "))
 	add(state.ShardsBehind() > 0, "%d of %d shards are not fully copied.", state.ShardsBehind(), state.Shards)
-	add(state.VotersBehind > 0, "%d of %d voters are down or catching up.", state.VotersBehind, len(state.Voters))
+	add(state.VotersBehind > 0, "%d of %d voters are down or catching up.", state.VotersBehind, max(len(state.Voters), 3))
 	return strings.Join(sentences, " ")
 }
 

@@ -17,36 +17,47 @@ type Disk struct {
 // Certainty says how far a comparison of disks can be relied on.
 type Certainty uint8
 
-// The certainties.
+// The certainties, each better than the one before.
 const (
-	// Unknown: a committed entry may be on none of the disks at hand.
+	// Unknown: one old or empty disk, with the silent voters, could hide a committed entry.
 	Unknown Certainty = iota
-	// Likely: the disks have every committed entry, unless one of them is old.
+	// Likely: it would take several old disks, and a silent voter might show that.
 	Likely
-	// Sure: they have every committed entry, even if one is old.
+	// Sure: no voter that has yet to answer can have more.
 	Sure
 )
 
-// Compare picks the log that a restarted voter may go on from. The disks are
-// those of the voters that answered, its own included, and base is the newest
-// state that any of them knows.
-func Compare(id uint64, voters int, base Mark, disks []Disk) (Log, Certainty) {
+// Weigh counts the voters that may have synced an entry without showing it. It takes a majority of them to hide a commit.
+// The disks are those of the voters that answered.
+func Weigh(voters int, disks []Disk) Certainty {
+	silent, restarted, empty := voters-len(disks), 0, 0
+	for _, d := range disks {
+		if !d.Live {
+			restarted++
+		}
+		if !d.Live && !d.Kept {
+			empty++
+		}
+	}
+	switch majority := voters/2 + 1; {
+	case silent+max(empty, min(restarted, 1)) >= majority:
+		return Unknown
+	case silent > 0 && silent+restarted >= majority:
+		return Likely
+	}
+	return Sure
+}
+
+// Newest picks the log that a restarted voter goes on from. base is the newest state that any of the disks follows.
+func Newest(id uint64, base Mark, disks []Disk) Log {
 	best := Log{}.Rebase(base)
-	var kept, live int
 	var term, leaderTerm uint64
-	led := false
 	for _, d := range disks {
 		l := d.Log.Rebase(base)
 		if l.Last().After(best.Last()) || l.Last() == best.Last() && l.Commit > best.Commit {
 			best = l
 		}
-		term, led = max(term, l.Term), led || d.Led
-		if d.Kept {
-			kept++
-		}
-		if d.Live {
-			live++
-		}
+		term = max(term, l.Term)
 		if d.Leads {
 			leaderTerm = max(leaderTerm, l.Term)
 		}
@@ -58,14 +69,8 @@ func Compare(id uint64, voters int, base Mark, disks []Disk) (Log, Certainty) {
 	if leaderTerm != term {
 		best.Term++
 	}
-	meetsEveryMajority := (voters + 1) / 2
-	switch {
-	case kept < meetsEveryMajority:
-		return best, Unknown
-	case led && leaderTerm != term && len(disks) < voters:
-	case live >= meetsEveryMajority, kept > meetsEveryMajority, len(disks) == voters:
-		return best, Sure
-	}
-	best.Term = (term/Era + 1) * Era
-	return best, Likely
+	return best
 }
+
+// NextEra returns the first term after a possible break in history.
+func NextEra(term uint64) uint64 { return (term/Era + 1) * Era }

@@ -34,13 +34,18 @@ func TestCompare(t *testing.T) {
 	}{
 		{"a working group is not disturbed", 3, []Disk{empty, follower, leader}, Sure, 3},
 		{"a power cut", 3, []Disk{short, newest, empty}, Sure, 4},
-		{"one of five is away", 5, []Disk{short, short, short, newest}, Sure, 4},
-		{"one of three is away", 3, []Disk{short, newest}, Likely, Era},
-		{"the leader has not answered", 5, []Disk{short, follower, follower, follower}, Likely, Era},
+		{"one of five is away", 5, []Disk{short, short, short, newest}, Likely, 4},
+		{"two of five are away", 5, []Disk{short, short, newest}, Unknown, 4},
+		{"one of five is away, and one empty", 5, []Disk{empty, follower, follower, leader}, Sure, 3},
+		{"two of five are empty", 5, []Disk{empty, empty, follower, follower, leader}, Sure, 3},
+		{"one of three is away", 3, []Disk{short, newest}, Unknown, 4},
+		{"one of three is away, and one runs", 3, []Disk{short, follower}, Unknown, 4},
+		{"both of two", 2, []Disk{empty, newest}, Sure, 4},
+		{"the leader has not answered", 5, []Disk{short, follower, follower, follower}, Sure, 4},
 		{"one is away and one empty", 3, []Disk{empty, leader}, Unknown, 3},
 		{"most are empty", 3, []Disk{empty, empty, newest}, Unknown, 4},
 	} {
-		got, certainty := Compare(7, test.voters, base, test.disks)
+		got, certainty := Newest(7, base, test.disks), Weigh(test.voters, test.disks)
 		if certainty != test.want || got.Term != test.term || got.Vote != 7 || got.Last() != newest.Log.Last() {
 			t.Errorf("%s: certainty %d, log %+v", test.name, certainty, got)
 		}

@@ -171,3 +171,12 @@ func Force(v *cluster.View) {
 		})
 	}
 }
+
+// Lose accepts that one shard may have lost commits.
+func Lose(v *cluster.View, i int) {
+	edit(v, i, func(s shard) {
+		if s.Mode == cluster.Normal {
+			s.Mode = cluster.Force
+		}
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"reflect"
 	"slices"
+	"time"
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/control/consensus"
@@ -99,7 +100,7 @@ const MinVoters = 3
 // was large enough no weaker.
 func (s *State) CountVotersBehind() {
 	spare := len(s.Voters) > MinVoters
-	s.VotersBehind = 0
+	s.VotersBehind = max(0, MinVoters-len(s.Voters))
 	for _, v := range s.Voters {
 		switch n := s.Node(v.Node); {
 		case n.Working() && v == v.Synced(n):
@@ -128,6 +129,14 @@ func (s *State) PutNode(n cluster.Node) {
 		s.Nodes = slices.Insert(s.Nodes, i, n)
 	}
 	s.LastNode = max(s.LastNode, n.ID)
+}
+
+// maxGaps is how many a view remembers.
+const maxGaps = 32
+
+// AddGap notes that a draft's index has jumped, from that of the last state known.
+func (s *State) AddGap(after uint64, now time.Duration) {
+	s.Gaps = append(slices.Clone(s.Gaps[max(0, len(s.Gaps)+1-maxGaps):]), cluster.Gap{After: after, Before: s.Index, At: now})
 }
 
 // AddSeen adds names to a draft's Seen.

@@ -1,0 +1,55 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/control/placement"
+	"rove.example/rove/internal/protocol/control/state"
+)
+
+// noteMissed looks whether the group has gone on without the state that this node had. That takes
+// several old disks, or an operator's word. The shards that changed since may have commits that no member knows of.
+func (c *Control) noteMissed(old, next *state.State) {
+	i := slices.IndexFunc(next.Gaps, func(g cluster.Gap) bool { return g.After < old.Index && old.Index < g.Before })
+	if i < 0 {
+		return
+	}
+	gap := next.Gaps[i]
+	c.missed.Since = max(c.missed.Since, gap.At)
+	for shard, s := range old.Shards {
+		if s.Epoch > gap.After && !slices.Contains(c.missed.Shards, uint16(shard)) {
+			c.missed.Shards = append(c.missed.Shards, uint16(shard))
+		}
+	}
+	c.log.Error("the cluster went on without changes that this node has: the monitors of the shards that moved will be marked, and rules that were put then are gone",
+		"shards", len(c.missed.Shards), "rules_version_here", len(old.Rules), "rules_version", len(next.Rules))
+}
+
+// reportMissed tells the leader until the view shows that each of those shards has been reset.
+func (c *Control) reportMissed() {
+	m := &c.missed
+	m.Shards = slices.DeleteFunc(m.Shards, func(i uint16) bool { return !m.concerns(&c.state.View, i) })
+	if len(m.Shards) > 0 && c.led() && c.missedTimer.due(c.now, callRetry) {
+		c.call(request{Op: opMissed, Missed: missed{m.Since, slices.Clone(m.Shards)}}, func(uint64, error) {})
+	}
+}
+
+// missed lists the shards that had epochs in views that the group went on without, at cluster time Since.
+type missed struct {
+	Since  time.Duration `proto:"1"`
+	Shards []uint16      `proto:"2"`
+}
+
+func (m missed) concerns(v *cluster.View, shard uint16) bool {
+	return int(shard) < len(v.Shards) && v.Shards[shard].ResetAt < m.Since
+}
+
+func (m missed) force(v *cluster.View) {
+	for _, shard := range m.Shards {
+		if m.concerns(v, shard) {
+			placement.Lose(v, int(shard))
+		}
+	}
+}

@@ -1,0 +1,113 @@
+package control_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+)
+
+// Some voters are down while the others go on, and shrink the group if they have the time. Then all
+// stop, one disk goes back, and the voters that know most are late.
+func TestOneOldDiskNeverHidesAChange(t *testing.T) {
+	for seed := range uint64(60) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w := running(t, seed, 3+int(seed%5), 8)
+			voters := w.voters()
+			w.rand.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+			restored, early, old := voters[0], voters[1:1+len(voters)/2], voters[0].disk
+			kill(early...)
+			w.run(time.Second + w.upTo(5*time.Second))
+			if _, err := w.putRules(restored, "kept"); err != nil {
+				t.Fatal(err)
+			}
+			kill(w.nodes...)
+			restored.disk = [][]byte{old, nil}[seed/5%2]
+			start(append(early, restored)...)
+			if w.run(30 * time.Second); w.leader() != nil {
+				t.Fatal("the group went on")
+			}
+			w.heal()
+			if w.settle(); len(w.newest.Rules) != 1 {
+				t.Fatal("acknowledged rules are lost")
+			}
+		})
+	}
+}
+
+func TestAnyTwoOfFiveFailWithNoOperator(t *testing.T) {
+	failures := map[string]func(*machine){
+		"dies":     func(m *machine) { kill(m) },
+		"restarts": (*machine).start,
+		"is wiped": func(m *machine) { m.disk = nil; m.start() },
+	}
+	for first, failFirst := range failures {
+		for second, failSecond := range failures {
+			for _, apart := range []time.Duration{0, time.Second, 3200 * ms, 10 * time.Second} {
+				t.Run(fmt.Sprintf("one %s, and another %s %v later", first, second, apart), func(t *testing.T) {
+					w := running(t, uint64(apart), 5, 8)
+					voters := w.voters()
+					failFirst(voters[0])
+					w.run(apart)
+					failSecond(voters[1])
+					w.settle()
+				})
+			}
+		}
+	}
+}
+
+func TestTwoNodesRestartLongAfterTheThirdDied(t *testing.T) {
+	w := running(t, 1, 3, 8)
+	kill(w.nodes[0])
+	if w.run(5 * time.Second); w.newest.VotersBehind != 1 {
+		t.Fatalf("%d voters are behind", w.newest.VotersBehind)
+	}
+	w.nodes[1].disk = nil
+	start(w.nodes[1:]...)
+	w.settle()
+	w.heal()
+	w.run(12 * time.Second)
+	w.settle()
+	w.checkBalance()
+}
+
+func TestAVoterThatReturnsWithLostChangesHasItsShardsReset(t *testing.T) {
+	for _, restored := range []int{2, 4} { // an operator goes on from two, and four go on by themselves
+		w := running(t, 1, 5, 16)
+		w.run(3 * time.Second)
+		var backups [][]byte
+		for _, m := range w.nodes {
+			backups = append(backups, m.disk)
+		}
+		w.nodes[0].start()
+		w.settle()
+		w.run(3 * time.Second)
+		kill(w.nodes...)
+		w.forked = true
+		clear(w.byIndex)
+		clear(w.seats)
+		for i, m := range w.nodes[:restored] {
+			m.disk = backups[i]
+			m.start()
+		}
+		if w.run(6 * time.Second); restored == 2 {
+			if err := w.await(w.nodes[0].Recover); err != nil {
+				t.Fatal(err)
+			}
+		}
+		w.run(5 * time.Second)
+		wasReset := func(s cluster.Shard) bool { return s.Resets > 0 }
+		if w.leader() == nil || slices.ContainsFunc(w.newest.Shards, wasReset) {
+			t.Fatalf("%d restored disks did not just go on", restored)
+		}
+		w.heal()
+		w.run(5 * time.Second)
+		w.settle()
+		if i := slices.IndexFunc(w.newest.Shards, func(s cluster.Shard) bool { return s.Resets != 1 }); i >= 0 {
+			t.Fatalf("after %d restored disks, shard %d was reset %d times", restored, i, w.newest.Shards[i].Resets)
+		}
+	}
+}
