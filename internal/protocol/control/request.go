@@ -194,8 +194,3 @@ func (c *Control) onReports(_ *message, list reportList) error {
 	}
 	return nil
 }
-
-// AddDrops is AddDropFilter for any entity.
-func (c *Control) AddDrops(f dropfilter.Filter, keep time.Duration, done func(error)) {
-	c.AddDropFilter("", f, keep, done)
-}
