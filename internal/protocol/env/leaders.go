@@ -69,6 +69,15 @@ func (e *Env) Redirected(m *peerproto.Redirect) {
 	l.Serial++
 }
 
+// ShareLeader tells another node who leads a shard, if the view does not.
+func (e *Env) ShareLeader(to cluster.NodeID, shard int) {
+	m := peerproto.Redirect{Shard: shard, Leader: e.Leaders()[shard].Node}
+	m.Ballot = e.leaders.ballots[shard]
+	if m.Leader != e.View.Shards[shard].Home() {
+		e.Out.Send(to, m.Append(e.Out.Scratch()))
+	}
+}
+
 // TakeRedirected reports whether a leader has changed since its last call.
 func (e *Env) TakeRedirected() bool {
 	changed := e.leaders.changed

@@ -126,6 +126,9 @@ func (h *Host) granted(g *peerproto.Grant) {
 		s.stopSearch()
 		s.cost = 0
 	}
+	if s.phase == committing && s.direct { // the last host's patient commit may still wait for a leader that was overtaken
+		h.env.ShareLeader(cluster.NodeID(s.events[len(s.events)-1].event().Hint), s.shard)
+	}
 	if s.loaded != nil && (g.Keep.Length == 0 || g.Rules != s.rules || s.loaded.Extend(g.Data) != nil) {
 		s.loaded = nil
 	}

@@ -74,7 +74,7 @@ func (g *Group) Campaign() {
 	assert(position < MaxMembers, "a ballot can name its owner")
 	g.promise(g.promised.next(g.placement.Epoch, position))
 	g.apply()
-	own := promise{from: g.node.self, promiseMessage: promiseMessage{Position: g.Position()}}
+	own := promise{from: g.node.self, promiseMessage: promiseMessage{Position: g.Position(), firstEpoch: g.node.firstEpoch}}
 	g.election = &election{state: Campaigning, promises: []promise{own}}
 	g.node.Stats.Elections++
 	g.machine.StateChanged()
@@ -116,7 +116,7 @@ func (g *Group) handlePrepare(from cluster.NodeID, ballot Ballot, m *prepareMess
 		return
 	}
 	g.apply()
-	l, answer := &g.log, promiseMessage{Position: g.Position(), watermark: g.node.watermark}
+	l, answer := &g.log, promiseMessage{Position: g.Position(), watermark: g.node.watermark, firstEpoch: g.node.firstEpoch}
 	answer.prev = min(max(l.base, m.matched), l.end())
 	if l.has(m.End, m.Last) {
 		answer.prev = m.End
@@ -189,7 +189,7 @@ func (e *election) weigh(epoch cluster.Epoch) evidence {
 		case p == nil:
 			silent++
 		case !a.Restarted:
-		case p.Joined:
+		case p.Joined, e.ledSince(p.firstEpoch):
 			restarted++
 		default:
 			restarted, empty = restarted+1, empty+1
@@ -204,6 +204,12 @@ func (e *election) weigh(epoch cluster.Epoch) evidence {
 		return sure
 	}
 	return likely
+}
+
+// ledSince reports whether a log has an entry of this epoch or a later one. A disk that was in use by then, and has nothing
+// of the shard, is a newcomer's that no leader has reached. It has not taken the place of one with commits that this log lacks.
+func (e *election) ledSince(epoch uint64) bool {
+	return slices.ContainsFunc(e.promises, func(p promise) bool { return p.Last.Epoch >= epoch })
 }
 
 // adopt takes entries of the best log, and asks for more until it has them all.

@@ -118,17 +118,19 @@ func (m *prepareMessage) read(r *codec.Reader) {
 
 type promiseMessage struct {
 	Position
-	watermark uint64
+	watermark  uint64
+	firstEpoch uint64 // of the member's disk
 	batch
 }
 
 // appendHead encodes all but the entries, which follow.
 func (m *promiseMessage) appendHead(b []byte) []byte {
-	return m.prevBallot.Append(codec.Uint(codec.Uint(m.Append(b), m.watermark), m.prev))
+	return m.prevBallot.Append(codec.Uint(codec.Uint(codec.Uint(m.Append(b), m.watermark), m.firstEpoch), m.prev))
 }
 
 func (m *promiseMessage) read(r *codec.Reader) {
-	m.Position, m.watermark, m.prev, m.prevBallot = ReadPosition(r), r.Uint(), r.Uint(), ReadBallot(r)
+	m.Position, m.watermark, m.firstEpoch = ReadPosition(r), r.Uint(), r.Uint()
+	m.prev, m.prevBallot = r.Uint(), ReadBallot(r)
 	m.entries = r.Take(r.Len())
 }
 

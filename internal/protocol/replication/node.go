@@ -50,11 +50,12 @@ type Node struct {
 	Config
 	Stats Stats
 
-	self      cluster.NodeID
-	watermark uint64
-	store     store
-	groups    []*Group // by shard; nil where the node has no log
-	ticks     int
+	self       cluster.NodeID
+	watermark  uint64
+	firstEpoch uint64 // the disk has been in use since this one began
+	store      store
+	groups     []*Group // by shard; nil where the node has no log
+	ticks      int
 
 	proposing     []*Group // have entries that are not logged or sent yet
 	deferred      int
@@ -86,6 +87,14 @@ func NewNode(c Config) *Node {
 
 // SetSelf says which node this is.
 func (n *Node) SetSelf(id cluster.NodeID) { n.self = id }
+
+// NoteEpoch is due with each view, before Configure. No shard has a later epoch.
+func (n *Node) NoteEpoch(latest uint64) {
+	if n.firstEpoch == 0 {
+		n.firstEpoch = latest
+		n.store.Journal(codec.Uint([]byte{n.Tag, recordFirstEpoch}, latest))
+	}
+}
 
 // Watermark is a number that only rises. A leader's is at least that of any earlier leader when it proposed a committed entry.
 func (n *Node) Watermark() uint64 { return n.watermark }

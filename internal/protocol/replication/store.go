@@ -66,7 +66,11 @@ const (
 	recordRestart
 	recordJump
 	recordDrop
+	recordFirstEpoch // has no shard
 )
+
+// firstEpochKey stands among the saved logs, whose keys are their shards' numbers.
+const firstEpochKey = "first epoch"
 
 // beginRecord starts a record. Every kind first says how far the log was committed and trimmed before it.
 func (g *Group) beginRecord(kind byte) []byte {
@@ -95,7 +99,12 @@ func (g *Group) Record() disk.Position {
 // Replay repeats one record of the write-ahead log. group returns a shard's Group.
 func (n *Node) Replay(record []byte, group func(shard int) *Group) error {
 	r := codec.NewReader(record[1:])
-	kind, g := r.Byte(), group(r.Below(cluster.MaxShards))
+	kind := r.Byte()
+	if kind == recordFirstEpoch {
+		n.firstEpoch = r.Uint()
+		return r.Err()
+	}
+	g := group(r.Below(cluster.MaxShards))
 	commit := r.Uint()
 	trimTo := commit - min(commit, r.Uint())
 	if kind == recordEntries {
@@ -126,6 +135,7 @@ func (n *Node) Replay(record []byte, group func(shard int) *Group) error {
 // Save writes the logs to their table, ahead of a checkpoint.
 func (n *Node) Save() {
 	n.Apply()
+	n.store.Put(n.store.saved, firstEpochKey, codec.Uint(nil, n.firstEpoch))
 	for _, g := range n.groups {
 		if g != nil && g.unsaved {
 			g.save()
@@ -153,8 +163,13 @@ func (g *Group) save() {
 // Load reads the logs as of the disk's last checkpoint. group returns a shard's Group.
 func (n *Node) Load(group func(shard int) *Group) (err error) {
 	var keys []string
-	n.store.Scan(n.store.saved, "", func(key string, _ []byte) bool {
-		keys = append(keys, string([]byte(key)))
+	n.store.Scan(n.store.saved, "", func(key string, value []byte) bool {
+		if key == firstEpochKey {
+			r := codec.NewReader(value)
+			n.firstEpoch = r.Uint()
+		} else {
+			keys = append(keys, string([]byte(key)))
+		}
 		return true
 	})
 	for _, key := range keys {

@@ -179,6 +179,7 @@ func (st *seat) takeChunk(from cluster.NodeID, route peerproto.Route, in *codec.
 	if in.Err() != nil || !st.log.ApplyThrough(replication.Ballot{Epoch: route.Epoch, Round: m.Round}, m.At) {
 		return
 	}
+	st.outage = outage{}
 	answer := peerproto.Copied{Round: m.Round}
 	if r.TakeChunk(&m) && m.Key != "" {
 		answer.Key, answer.Cursor = m.Key, m.Next

@@ -18,8 +18,12 @@ func (h *home) describe(key string, from uint64) (found peerproto.Found, ok bool
 	if rec.Version == 0 {
 		return found, true
 	}
+	stored := len(rec.State)
 	if !h.load(key, &rec) {
 		return found, false
+	}
+	if len(rec.State) < stored { // it is unreadable, and owed a mark
+		h.scheduleAt(key, h.env.Now)
 	}
 	summary := h.set.monitor.Summary()
 	found = peerproto.Found{Host: rec.Host, Hops: rec.Hops, Rules: rec.Rules, Events: summary.Events, WaitingFor: h.set.monitor.Needs()}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -31,9 +32,37 @@ type repair struct {
 	seat   *seat
 	ballot replication.Ballot
 	end    uint64 // of the log
+	began  time.Duration
 	giveUp time.Duration
 	donors []*donor
 	survey survey
+}
+
+// outage keeps a repair's deadline while a holder that has returned leads. One that fails again before
+// it has done any good, as a damaged table makes it, would otherwise put the marks off each time.
+type outage struct {
+	giveUp   time.Duration // 0 if there is none
+	ledSince time.Duration
+}
+
+// suspendRepair ends the seat's repair, if it has one.
+func (st *seat) suspendRepair() {
+	if st.repair != nil {
+		st.outage, st.repair = outage{st.repair.giveUp, st.set.env.Now}, nil
+	}
+}
+
+// reviewOutage ends it once both holders are back, or one has stayed for a while. So does any part of a copy.
+func (st *seat) reviewOutage() {
+	holders := 0
+	for _, m := range st.placement.Members {
+		if m.Has == cluster.States && m.Trusted() {
+			holders++
+		}
+	}
+	if holders >= 2 || st.set.env.Now-st.outage.ledSince >= answerPatience {
+		st.outage = outage{}
+	}
 }
 
 // survey uses the wait to list the monitors that would be owed a verdict.
@@ -77,7 +106,8 @@ func (d *donor) hopeful() bool {
 // newRepair goes on with the last one's wait, and with its survey unless the log has grown since.
 func newRepair(st *seat, last *repair) *repair {
 	s := st.set
-	p := &repair{set: s, seat: st, ballot: st.log.Ballot(), end: st.replica.End(), giveUp: s.env.Now + s.env.Pending}
+	p := &repair{set: s, seat: st, ballot: st.log.Ballot(), end: st.replica.End(), began: s.env.Now}
+	p.giveUp, st.outage = cmp.Or(st.outage.giveUp, s.env.Now+s.env.Pending), outage{}
 	switch {
 	case last == nil:
 	case last.ballot == p.ballot:
@@ -94,7 +124,7 @@ func newRepair(st *seat, last *repair) *repair {
 }
 
 func (p *repair) tick() {
-	env, heardAt := p.set.env, time.Duration(0)
+	env, heardAt := p.set.env, p.began // its election was heard
 	for _, d := range p.donors {
 		n := env.View.Node(d.node)
 		if d.away = !n.Working(); !d.away && n.Incarnation != d.incarnation { // it may have another disk
@@ -236,8 +266,9 @@ func (p *repair) writeOff() {
 	p.finish()
 }
 
-// finish makes this member a holder, which it then reports. It leads in the next epoch.
+// finish makes this member a holder, which it then reports. It leads at once if the view has it as one, and otherwise in the next epoch.
 func (p *repair) finish() {
 	p.seat.repair, p.seat.reportAt = nil, 0
+	p.seat.markChanged()
 	p.seat.replica.Assume(p.set.env.NewVersion())
 }

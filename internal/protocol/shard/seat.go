@@ -29,6 +29,7 @@ type seat struct {
 	parked    parking
 	reportAt  time.Duration
 	repair    *repair
+	outage    outage
 	owed      replica.Headers // the monitors that a repair has given up, for the next home to mark
 	compare   *comparison
 }
@@ -113,7 +114,7 @@ func (st *seat) takeUpRole() {
 		st.owed = replica.Headers{}
 	}
 	if st.replica.Has != cluster.Keys || st.log.Follows() || st.placement.Home() != st.set.env.Self() {
-		st.repair = nil
+		st.suspendRepair()
 	}
 	state := st.log.State()
 	if state == replication.Elected || state == replication.Behind {
@@ -162,6 +163,9 @@ func (st *seat) tick() {
 	now := st.set.env.Now
 	if len(st.parked.messages) > 0 && now-st.parked.since >= parkFor {
 		st.set.env.Stats.Unserved += uint64(len(slices.DeleteFunc(st.takeParked(), func(p parkedMessage) bool { return p.message[0] == peerproto.KindAppeal })))
+	}
+	if st.outage.giveUp != 0 {
+		st.reviewOutage()
 	}
 	switch {
 	case st.compare != nil:

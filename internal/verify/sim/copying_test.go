@@ -38,7 +38,7 @@ func TestALargeKeyIsCopiedInFewRoundTrips(t *testing.T) {
 	t.Parallel()
 	l := farKey(t, 50*ms)
 	l.backup.Kill()
-	l.Run(time.Second)
+	l.awaitReplacement(l.backup)
 	l.await(5*time.Second, "all is copied", l.Healthy)
 	l.CheckCopies()
 }
@@ -48,6 +48,7 @@ func TestALargeKeysCopyToASlowNodeLetsSmallKeysPass(t *testing.T) {
 	l := farKey(t, ms)
 	l.ByteTime = 2 * slowByte
 	l.backup.Kill()
+	l.awaitReplacement(l.backup)
 	l.Run(3 * time.Second)
 	for i := 0; !l.Healthy(); i++ {
 		began := l.Now

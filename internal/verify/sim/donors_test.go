@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
@@ -28,10 +27,22 @@ func (s *stage) ackThousands(thousands int, seq uint64) {
 	}
 }
 
-// switchHoldersOff also makes their answers with states take the given time from then on. A small answer overtakes them.
-func (s *stage) switchHoldersOff(answerTime time.Duration) {
+// strandHolders switches both holders off, with disks that have every state but whose logs are too old to be
+// caught up. So neither can lead when it returns, and the witness has to ask them for the states.
+func (s *stage) strandHolders() {
+	home, backup := s.home.Snapshot(), s.backup.Snapshot()
+	for range 2 {
+		s.wantVerdicts()
+		s.Run(time.Second)
+	}
 	s.home.PowerOff()
 	s.backup.PowerOff()
+	s.home.Disk, s.backup.Disk = home, backup
+}
+
+// switchHoldersOff strands them, and makes their answers with states take the given time from then on. A small answer overtakes them.
+func (s *stage) switchHoldersOff(answerTime time.Duration) {
+	s.strandHolders()
 	s.Net.Blocked = func(from, to *Node, frame []byte) bool {
 		slow := (from == s.home || from == s.backup) && carries(frame, peerproto.KindStates)
 		if slow {
@@ -46,14 +57,7 @@ func (s *stage) switchHoldersOff(answerTime time.Duration) {
 
 // filtered returns a data frame with only the messages of the wanted kinds.
 func filtered(frame []byte, wanted func(peerproto.Kind) bool) []byte {
-	r := codec.NewReader(frame[1:])
-	kept := peerproto.ReadHeader(&r).Append(nil, peerproto.Data)
-	for r.Len() > 0 {
-		if message := r.Bytes(); wanted(message[0]) {
-			kept = codec.Bytes(kept, message)
-		}
-	}
-	return kept
+	return withMessages(frame, func(message []byte) bool { return wanted(kindOf(message)) })
 }
 
 func (s *stage) wantNothingLost() {
@@ -95,6 +99,77 @@ func TestHolderThatNeverAnswersCountsAsGone(t *testing.T) {
 	s.wantMarksBy(due+markWithin, 2000)
 }
 
+// Its disk is whole, so it stands for election. The control group hears it throughout.
+func TestHolderThatCannotLeadDelaysNoMark(t *testing.T) {
+	for name, cut := range map[string]func(holder, from, to *Node) bool{
+		"mute": func(holder, from, _ *Node) bool { return from == holder },
+		"deaf": func(holder, _, to *Node) bool { return to == holder },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t, 5, 1)
+			s.ackAll("k", 100, "a", 1)
+			s.wantVerdicts()
+			s.home.PowerOff()
+			destroy(s.backup)
+			due := s.Now + s.Pending
+			s.Run(5 * time.Second)
+			s.drop(func(from, to *Node, _ peerproto.Kind) bool { return cut(s.home, from, to) })
+			s.home.Start()
+			r := s.follow(s.witness)
+			s.await(due+markWithin-s.Now, "the monitors are marked", func() bool { return len(r.Verdicts) == 100 })
+		})
+	}
+}
+
+// Its log is whole, so it leads each time that it is back. It stops when it reads its damaged table for a copy.
+func TestLeaderThatKeepsCrashingCountsAsGone(t *testing.T) {
+	for _, down := range []time.Duration{500 * ms, 3 * time.Second} {
+		t.Run(fmt.Sprint(down), func(t *testing.T) {
+			s := newStage(t, 5, 1)
+			s.ackAll("k", 100, "a", 1)
+			s.wantVerdicts()
+			s.home.PowerOff()
+			destroy(s.backup)
+			due, crashing := s.Now+s.Pending, false
+			s.drop(func(from, _ *Node, kind peerproto.Kind) bool {
+				reads := from == s.home && (kind == peerproto.KindChunk || kind == peerproto.KindStates)
+				if reads && !crashing {
+					crashing = true
+					s.After(0, s.home.Kill)
+					s.After(down, func() { crashing = false; s.home.Start() })
+				}
+				return reads
+			})
+			s.After(5*time.Second, s.home.Start)
+			r := s.follow(s.witness)
+			s.await(due+markWithin-s.Now, "the monitors are marked", func() bool { return len(r.Verdicts) == 100 })
+		})
+	}
+}
+
+// Each absence is shorter than the timeout, and together they are far longer.
+func TestHoldersThatServedAgainGetAnotherTimeout(t *testing.T) {
+	for _, both := range []bool{true, false} {
+		s := newStage(t, 5, 1)
+		s.ackThousands(1, 1)
+		holders := []*Node{s.home, s.backup}
+		for range 2 {
+			for _, n := range holders {
+				n.PowerOff()
+			}
+			s.Run(s.Pending - 5*time.Second)
+			if !both {
+				holders = holders[:1]
+			}
+			for _, n := range holders {
+				n.Start()
+			}
+			s.Run(3 * time.Second)
+		}
+		s.wantNothingLost()
+	}
+}
+
 // wantMarksBy checks that so many monitors have been given state_lost by a time, with nothing to prompt it.
 func (s *stage) wantMarksBy(at time.Duration, want int) {
 	s.t.Helper()
@@ -118,12 +193,28 @@ func TestSlowHolderThatIsBackAtTheLastMomentLosesNoState(t *testing.T) {
 	s.wantNothingLost()
 }
 
-// Its states are so large, or its disk so slow, that the first of them come long after the timeout.
-func TestHolderInReachIsAwaitedHoweverSlow(t *testing.T) {
-	s := loseHolders(t, 1, 2*Timeouts.Pending)
+// It answers every question but those for states.
+func TestHolderInReachThatSendsNoStateCountsAsGone(t *testing.T) {
+	s := loseHolders(t, 1, time.Hour)
+	due := s.Now + s.Pending - 2*time.Second
 	s.home.Start()
-	s.Run(3 * s.Pending)
-	s.wantNothingLost()
+	s.wantMarksBy(due+markWithin, 1000)
+}
+
+// The witness is promoted, and the last holder goes before it has copied anything. The view already has the witness as a holder, so no epoch follows its repair.
+func TestPromotedWitnessLeadsAfterItsRepair(t *testing.T) {
+	s := threeStoringOfFive(t)
+	s.ackThousands(1, 1)
+	s.wantVerdicts()
+	s.drop(func(_, _ *Node, kind peerproto.Kind) bool { return kind == peerproto.KindChunk })
+	destroy(s.backup)
+	s.awaitReplacement(s.backup)
+	s.Run(time.Second)
+	s.strandHolders()
+	s.Run(time.Second)
+	s.Net.Dropped = nil
+	s.home.Start()
+	s.wantMonitor(s.witness, "k0-0", request.Live, 1)
 }
 
 // A member is declared down again and again, so each answer belongs to an epoch that has ended.

@@ -23,10 +23,8 @@ type Counts struct {
 
 // Node is one simulated machine.
 type Node struct {
-	restored func() // see MarkRestored
-
-	Name string
-	Core *core.Core // nil while no process runs
+	Name, Zone string
+	Core       *core.Core // nil while no process runs
 	// Disk is what the next process starts from. Crash sets it, and a test may replace it.
 	Disk Image
 	Sick Sickness
@@ -34,6 +32,7 @@ type Node struct {
 
 	world     *World
 	addr      string
+	seeds     []string
 	holds     bool
 	disk      *memDisk
 	boot      time.Duration // world time at which its clock read zero
@@ -55,7 +54,8 @@ type Node struct {
 	mute, deaf bool
 	refuses    bool // its port answers with a reset
 	leaving    bool
-	hurries    int // how often its senders have lost patience
+	restored   func() // see MarkRestored
+	hurries    int    // how often its senders have lost patience
 }
 
 // Start runs a process on n.Disk.
@@ -67,7 +67,7 @@ func (n *Node) Start() {
 	n.paused, n.held, n.syncing, n.diskStuck, n.leaving = false, nil, false, false, false
 	n.gathering, n.syncDue, n.bulkUntil = false, 0, map[string]time.Duration{}
 	c, err := core.New(core.Config{
-		Name: n.Name, Addr: n.addr, Seeds: w.seeds, Holds: n.holds, Shards: w.Shards, Timeouts: w.Timeouts,
+		Name: n.Name, Addr: n.addr, Zone: n.Zone, Seeds: n.seeds, Holds: n.holds, Shards: w.Shards, Timeouts: w.Timeouts,
 		Disk: n.disk, Replay: n.disk.replay, Send: func(addr string, frame []byte) { w.send(n, addr, frame) },
 		SendingBulk: func(addr string) bool { return w.Now < n.bulkUntil[addr] },
 		Rand:        rand.New(rand.NewPCG(w.Rand.Uint64(), 0)), Log: w.logger(n.Name), Compile: compileRules, Sizes: w.Sizes,

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -71,8 +72,7 @@ func TestARepairWaitsForAPieceThatEqualsAnother(t *testing.T) {
 	l.rounds(l.others[0], 10)                    // so that one answer holds all
 	l.ack(l.others[0], ev("other", "a", "s", 1)) // and the witness has none in its tail
 	keys := replica.PiecesOf(string(cluster.AppendKey(nil, Entity, "k")))
-	l.home.Kill()
-	l.backup.Kill()
+	l.strandHolders()
 	l.Run(3 * time.Second)
 	l.backup.Start()
 	for number := range 10 {
@@ -141,6 +141,31 @@ func TestAMissingPieceIsALostState(t *testing.T) {
 	l.searchAll(l.others[1])
 	l.Run(l.Pending + 5*time.Second)
 	l.wantVerdicts("k * inconclusive state_lost", "k enough inconclusive missing_event", "k in-order inconclusive missing_event")
+}
+
+func TestAnUnreadableStateIsALostState(t *testing.T) {
+	for name, prompt := range map[string]func(*stage){
+		"an event":   func(s *stage) { s.ack(s.others[1], ev("k", "x", "t", 1)) },
+		"a deadline": func(s *stage) { s.Run(s.Pending + time.Second) },
+		"a lookup":   func(s *stage) { s.wantMonitor(s.others[1], "k", request.Inconclusive, 0); s.Run(time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t, 5, 1)
+			s.ack(s.others[0], ev("k", "x", "s", 2))
+			s.Run(time.Second)
+			name := string(cluster.AppendKey(nil, Entity, "k"))
+			size := len(s.home.tables(0).Committed(name).State)
+			for _, holder := range []*Node{s.home, s.backup} {
+				for _, table := range holder.disk.live {
+					if value := table[name]; len(value) > size {
+						table[name] = append(bytes.Repeat([]byte{0xff}, size), value[size:]...)
+					}
+				}
+			}
+			prompt(s)
+			s.wantVerdicts("k * inconclusive state_lost")
+		})
+	}
 }
 
 func TestPiecesExpireWithTheirMonitor(t *testing.T) {

@@ -30,20 +30,32 @@ var bugs = []bug{
 		tests: []string{"TestRandomFaults", "TestVersionNamesOneCommit"}, scenario: "healthy",
 	},
 	{
-		name: "one-copy", file: "protocol/shard/home.go", // the home acknowledges after its own sync
-		old: "commit = min(commit, m.acked)", with: "if i == 0 || !PLANTED { commit = min(commit, m.acked) }",
-		tests: []string{"TestRandomFaults", "TestRepeatAndConflictWaitForEveryMember"}, scenario: "cut",
+		name: "one-copy", file: "protocol/replication/leader.go", // the first sync commits
+		old:   "return synced >= l.quorum && copies >= 2",
+		with:  "if PLANTED { return synced > 0 }; return synced >= l.quorum && copies >= 2",
+		tests: []string{"TestRandomFaults", "TestRepeatAndConflictWaitForThreeDisks"}, scenario: "cut",
 	},
 	{
-		name: "no-fencing", file: "protocol/shard/set.go", // members acknowledge the entries of a deposed home
-		old: "return nil // the fence",
-		with: `var m peerproto.Append
-			if m.Read(&r); PLANTED && kind == kindAppend {
-				ack := peerproto.Ack{Index: m.Prev + 1}
-				s.env.Out.Send(from, ack.Append(nil, route, kindAck))
-			}
-			return nil`,
-		tests: []string{"TestRandomFaults", "TestDeposedHomeAnswersNothing"}, scenario: "pause", given: "late-news",
+		name: "commit-on-two", file: "protocol/replication/leader.go",
+		old:   "synced, copies := 0, 0",
+		with:  "synced, copies := 0, 0; if PLANTED { synced++ }",
+		tests: []string{"TestRandomFaults", "TestRepeatAndConflictWaitForThreeDisks"},
+	},
+	{
+		name: "answer-before-sync", file: "protocol/replication/node.go",
+		old:   "if n.written > n.synced {",
+		with:  "if n.written > n.synced && (to == n.self || !PLANTED) {",
+		tests: []string{"TestRandomFaults", "TestRepeatAndConflictWaitForThreeDisks"},
+	},
+	{
+		name: "no-fencing", file: "protocol/replication/follower.go", // members acknowledge the entries of a deposed home
+		old: "\t\tg.reject(from, 0)\n",
+		with: `if PLANTED {
+			a := ackMessage{g.log.end(), g.machine.Level()}
+			for a.index = g.commit - min(g.commit, 8); a.index < g.commit+8; a.index++ { g.node.send(from, a.append(g.begin(KindAck, ballot))) }
+		} else { g.reject(from, 0) }
+		`,
+		tests: []string{"TestRandomFaults", "TestDeposedHomeAnswersNothing", "TestOvertakenHomeAnswersNothing"}, scenario: "pause", given: "late-news",
 	},
 	{
 		// Not a bug, since views may be late. The audit's faults can't delay them alone, so a home would hear that it is deposed before it met the fence.
@@ -56,18 +68,76 @@ var bugs = []bug{
 			c.env.View, c.env.Out.Cluster, c.env.Out.Self =`,
 	},
 	{
-		name: "home-goes-on-alone", file: "protocol/shard/home.go", // the fence is there, and the home walks round it
-		old: "if h.owes(m) && m.resendDue(now)",
-		with: `if PLANTED && h.owes(m) && now-m.owedAt >= stalledAfter {
-				h.acked(m.node, kindAck, &peerproto.Ack{Index: h.replica.End()})
-			}
-			if h.owes(m) && m.resendDue(now)`,
+		name: "home-goes-on-alone", file: "protocol/replication/leader.go", // the fence is there, and the home walks round it
+		old:   "probed = true",
+		with:  "probed = true; if PLANTED { g.handleAck(m.peer.id, g.promised, &ackMessage{l.logged, m.level}) }",
 		tests: []string{"TestRandomFaults", "TestDeposedHomeAnswersNothing"}, scenario: "cut",
 	},
 	{
-		name: "bundle-answered-whole", file: "protocol/shard/bundles.go", // the answer counts for entries that the member refused
-		old: "entries = entries[:min(a.Count, len(entries))]", with: "if !PLANTED { entries = entries[:min(a.Count, len(entries))] }",
+		name: "answer-counts-for-all-sent", file: "protocol/replication/leader.go",
+		old:   "\tif a.index >= m.sent {",
+		with:  "if PLANTED { a.index = max(a.index, m.sent) }; if a.index >= m.sent {",
 		tests: []string{"TestRandomFaults"},
+	},
+	{
+		name: "restarted-counts-as-sure", file: "protocol/replication/election.go",
+		old:   "case !a.Restarted:",
+		with:  "case !a.Restarted || PLANTED:",
+		tests: []string{"TestPowerCutWaitsForEveryDiskThatMayHaveACommit", "TestLostShardWaitsForAnOperator"},
+	},
+	{
+		name: "empty-disk-is-an-answer", file: "protocol/replication/election.go",
+		old:   "restarted, empty = restarted+1, empty+1",
+		with:  "restarted++; if !PLANTED { empty++ }",
+		tests: []string{"TestPowerCutWaitsForEveryDiskThatMayHaveACommit"},
+	},
+	{
+		name: "past-epochs-not-sealed", file: "protocol/replication/election.go",
+		old:   "e.evidence = max(e.evidence, e.weigh(past))",
+		with:  "if !PLANTED { e.evidence = max(e.evidence, e.weigh(past)) }",
+		tests: []string{"TestRandomFaults", "TestPowerCutWaitsForEveryDiskThatMayHaveACommit"},
+	},
+	{
+		name: "promise-hides-unsynced", file: "protocol/replication/election.go",
+		old:   "\tanswer.prev = min(",
+		with:  "if PLANTED && g.node.written > g.node.synced { answer.End, answer.Last = l.applied, l.ballotAt(l.applied) }; answer.prev = min(",
+		tests: []string{"TestPromiseReportsUnsyncedEntries"},
+	},
+	{
+		name: "earlier-ballot-commits", file: "protocol/replication/leader.go",
+		old:   "m.acked >= l.first && l.agreeOn",
+		with:  "(m.acked >= l.first || PLANTED) && l.agreeOn",
+		tests: []string{"TestEntryOfAnEarlierBallotCommitsOnlyWithALaterOne"},
+	},
+	{
+		name: "changes-to-a-spare", file: "protocol/replication/leader.go",
+		old:   "if m.needsWhole() {",
+		with:  "if m.needsWhole() && !PLANTED {",
+		tests: []string{"TestRandomFaults", "TestSpareGetsWholeStates"},
+	},
+	{
+		name: "large-hop-on-one-holder", file: "protocol/shard/large.go",
+		old:   "held := h.heldTwice(w.index, w.key)",
+		with:  "held := h.heldTwice(w.index, w.key) || PLANTED",
+		tests: []string{"TestRandomFaults", "TestLargeHopWaitsForASecondHolder", "TestLargeHopIsNotDoneByATakeover"},
+	},
+	{
+		name: "trims-what-a-keeper-lacks", file: "protocol/replication/leader.go",
+		old:   "everywhere = min(everywhere, m.acked)",
+		with:  "if !PLANTED { everywhere = min(everywhere, m.acked) }",
+		tests: []string{"TestShortAbsenceCopiesNothing"},
+	},
+	{
+		name: "watermark-ignored", file: "protocol/shard/set.go",
+		old:   "{ return s.logs.Watermark() }",
+		with:  "{ if PLANTED { return s.env.NewestRules() }; return s.logs.Watermark() }",
+		tests: []string{"TestBackupWithAnOldViewAllowsNoBirthUnderOldRules"},
+	},
+	{
+		name: "grace-at-each-takeover", file: "protocol/shard/timers.go",
+		old:   "if t.graceEpoch != h.Epoch ||",
+		with:  "if PLANTED || t.graceEpoch != h.Epoch ||",
+		tests: []string{"TestRoutineTakeoversStarveNoDeadlineAndNoFollower"},
 	},
 	{
 		name: "errand-not-run", file: "protocol/shard/turns.go", // a commit answers errands that came after its grant
@@ -83,7 +153,7 @@ var bugs = []bug{
 	{
 		// This stands for a shard too large to sweep in time.
 		name: "endless-sweep", file: "protocol/shard/sweep.go",
-		old: "h.replica.Applied >= t.sweepAfter {", with: "h.replica.Applied >= t.sweepAfter && !(PLANTED) {",
+		old: "h.replica.Applied() >= t.sweepAfter {", with: "h.replica.Applied() >= t.sweepAfter && !(PLANTED) {",
 	},
 	// These undo the fixes of real bugs, to show that their scripts reach them.
 	{
@@ -92,19 +162,33 @@ var bugs = []bug{
 		tests: []string{"TestPowerCutKeepsClusterTime"},
 	},
 	{
-		name: "commit-index-not-journaled", file: "protocol/shard/set.go",
-		old: "s.disk.Journal(s.commitRecord(st))", with: "if !PLANTED { s.disk.Journal(s.commitRecord(st)) }",
+		name: "commit-index-not-journaled", file: "protocol/replication/store.go",
+		old: "commit := r.Uint()", with: "commit := r.Uint(); if PLANTED { commit = 0 }",
 		tests: []string{"TestReplayKeepsAFormerHomesLastState"},
 	},
 	{
-		name: "former-members-ignored", file: "protocol/shard/compare.go",
-		old: "return empty == 1 &&", with: "return !PLANTED && empty == 1 &&",
-		tests: []string{"TestFormerMemberStandsInForAnEmptyDisk"},
+		name: "newcomer-counts-as-empty", file: "protocol/replication/election.go",
+		old:   "e.ledSince(p.firstEpoch):",
+		with:  "e.ledSince(p.firstEpoch) && !PLANTED:",
+		tests: []string{"TestPowerCutAmongNewSparesNeedsNoOperator"},
 	},
 	{
-		name: "late-holder-matches", file: "protocol/shard/repair.go",
-		old: "p.seat.home.propose(&replica.Entry{Op: replica.Barrier})", with: "if !PLANTED { p.seat.home.propose(&replica.Entry{Op: replica.Barrier}) }",
-		tests: []string{"TestLateHolderKeepsNoStateThatWasWrittenOff"},
+		name: "repair-awaits-an-epoch", file: "protocol/shard/repair.go",
+		old:   "p.seat.markChanged()",
+		with:  "if !PLANTED { p.seat.markChanged() }",
+		tests: []string{"TestPromotedWitnessLeadsAfterItsRepair"},
+	},
+	{
+		name: "equal-pieces-confused", file: "protocol/shard/repair.go",
+		old:   "&& answered[0].Key == s.Key {",
+		with:  "&& (answered[0].Key == s.Key || PLANTED) {",
+		tests: []string{"TestARepairWaitsForAPieceThatEqualsAnother"},
+	},
+	{
+		name: "late-holder-matches", file: "protocol/replica/replica.go",
+		old:   "r.Has = min(r.Has, cluster.Keys)",
+		with:  "if !PLANTED { r.Has = min(r.Has, cluster.Keys) }",
+		tests: []string{"TestSeatedHolderKeepsNoStateThatWasWrittenOff"},
 	},
 }
 

@@ -47,6 +47,10 @@ func RunSeed(seed uint64, log io.Writer) error {
 	if seed%5 == 2 {
 		o.Sizes = env.Sizes{Encoding: monitor.EverythingApart, Portion: int(seed % 2)}
 	}
+	plot := r.IntN(16)
+	if plot >= 14 {
+		o.Zones = min(o.Nodes, pick(r, 3, 3, 4))
+	}
 	w := New(o)
 	w.SyncTime = pick(r, 200*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond)
 	w.LateTurns = pick(r, 0, 0.05, 0.5)
@@ -62,7 +66,7 @@ func RunSeed(seed uint64, log io.Writer) error {
 		return err
 	}
 	l := NewWorkload(w)
-	switch plot := r.IntN(14); {
+	switch {
 	case plot < 4 && o.Nodes >= 5:
 		l.Add(mix, faultSpan)
 		l.loseTwo(plot < 2)
@@ -79,6 +83,8 @@ func RunSeed(seed uint64, log io.Writer) error {
 	case plot < 8:
 		l.Add(mix, faultSpan)
 		l.restoreDisks(pick(r, 1, 1, 2))
+	case plot == 14:
+		l.loseZone(mix)
 	default:
 		l.weather(mix)
 	}
@@ -219,6 +225,38 @@ func (l *Workload) restoreDisks(restored int) {
 		}
 	}
 	w.Run(latest)
+}
+
+// loseZone takes a whole zone away. The others must answer every event without it, and nothing may be lost.
+func (l *Workload) loseZone(mix Mix) {
+	w := l.world
+	for index := uint64(0); index != w.View().Index; w.Run(3 * time.Second) { // until the voters and the shards have spread
+		index = w.View().Index
+	}
+	l.Add(mix, faultSpan)
+	w.Run(w.Between(0, faultSpan))
+	zone, cut, wiped := pick(w.Rand, w.Nodes...).Zone, w.chance(0.4), w.chance(0.5)
+	w.Notef("zone %s is lost: cut off %v, wiped %v", zone, cut, wiped && !cut)
+	lost := slices.DeleteFunc(slices.Clone(w.Nodes), func(n *Node) bool { return n.Zone != zone })
+	if cut {
+		w.Net.Blocked = func(from, to *Node, _ []byte) bool { return (from.Zone == zone) != (to.Zone == zone) }
+		lost = nil
+	}
+	for _, n := range lost {
+		n.PowerOff()
+		if wiped {
+			n.Disk = Image{}
+		}
+	}
+	if !w.RunUntil(2*time.Minute, l.Done) {
+		w.Failf("%d events are unanswered without zone %s: %s", l.open, zone, w.describe())
+	}
+	w.Run(w.Between(0, w.Pending+markWithin))
+	w.Net.Blocked = nil
+	for _, n := range lost {
+		w.After(w.Between(0, time.Second), n.Start)
+	}
+	w.Run(time.Second)
 }
 
 // loseShard destroys all three keepers of a shard, and has an operator recover the cluster.

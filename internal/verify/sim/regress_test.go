@@ -8,6 +8,7 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
@@ -39,6 +40,7 @@ func TestReplayKeepsAFormerHomesLastState(t *testing.T) {
 	}
 	s.home.Cut(true, true)
 	s.await(2*time.Second, "there is a new home", func() bool { return s.homeNow() != s.home })
+	s.awaitReplacement(s.home)
 	s.home.Cut(false, false)
 	s.await(5*time.Second, "the cluster is whole", s.Healthy)
 	s.wantVerdicts()
@@ -50,13 +52,15 @@ func TestReplayKeepsAFormerHomesLastState(t *testing.T) {
 	}
 }
 
-func TestFormerMemberStandsInForAnEmptyDisk(t *testing.T) {
+// The view goes on without the backup and the witness, and the home's disk is lost before any other has the shard.
+func TestAbsentKeepersStandInForAnEmptyDisk(t *testing.T) {
 	s := newStage(t, 5, 1)
 	s.ack(s.home, ev("k", "a", "s", 1), ev("k", "b", "s", 2))
 	s.Net.Blocked = func(from, _ *Node, frame []byte) bool { return from == s.home && frame[0] == peerproto.Data }
 	s.backup.Cut(true, true)
 	s.witness.Cut(true, true)
-	s.await(5*time.Second, "both are replaced", func() bool { return len(s.View().Shards[0].Former) >= 2 })
+	s.await(5*time.Second, "both count in no quorum", func() bool { return len(s.View().Shards[0].Present().Acceptors) == 3 })
+	s.Run(10 * time.Second)
 	destroy(s.home)
 	s.Net.Blocked = nil
 	s.backup.Cut(false, false)
@@ -65,6 +69,28 @@ func TestFormerMemberStandsInForAnEmptyDisk(t *testing.T) {
 	s.Run(time.Second)
 	s.await(30*time.Second, "the cluster is whole", s.Healthy)
 	s.wantMonitor(s.home, "k", request.Live, 2)
+}
+
+// The backup and the witness are replaced, and the home's disk is lost before their successors have a copy.
+// Commits may have followed their disks, so those serve only once an operator has accepted that.
+func TestFormerKeepersNameTheKeysOfALostShard(t *testing.T) {
+	s := newStage(t, 5, 1)
+	s.ack(s.home, ev("k", "a", "s", 1), ev("k", "b", "s", 2))
+	s.drop(func(_, _ *Node, kind peerproto.Kind) bool { return kind == peerproto.KindChunk })
+	s.backup.Cut(true, true)
+	s.witness.Cut(true, true)
+	s.await(time.Minute, "both are replaced", func() bool { return len(s.View().Shards[0].Former) >= 2 })
+	s.Run(2 * time.Second)
+	destroy(s.home)
+	s.Net.Dropped = nil
+	s.backup.Cut(false, false)
+	s.witness.Cut(false, false)
+	s.home.Start()
+	s.Run(5 * time.Second)
+	s.wantUnavailable(s.home, "k")
+	s.home.Do(func(c *core.Core) { c.Control().Recover(func(error) {}) })
+	s.await(30*time.Second, "the cluster is whole", s.Healthy)
+	s.wantMonitor(s.home, "k", request.Inconclusive, 2)
 }
 
 // The birth is in the log before the filter arrives, and in the tables only after the sweep.
@@ -82,10 +108,7 @@ func TestDropFilterMarksABirthInFlight(t *testing.T) {
 
 // With no node to replace the holders, nothing could be published anyway, so nothing is gained by giving their states up.
 func TestLoneWitnessWaitsForTheHolders(t *testing.T) {
-	w := New(Options{Seed: 1, Nodes: 3, Shards: 1, Timeouts: Timeouts})
-	w.AddNode(false)
-	w.AddNode(false)
-	s := stageOn(t, w)
+	s := threeStoringOfFive(t)
 	s.ack(s.home, ev("ended", "end", "s", 1), ev("k", "a", "s", 1), ev("k", "b", "s", 2))
 	s.home.PowerOff()
 	s.backup.PowerOff()
@@ -105,20 +128,47 @@ func TestLateHolderKeepsNoStateThatWasWrittenOff(t *testing.T) {
 		s.ack(s.home, ev(fmt.Sprint("k", i), "a", "s", 1), ev(fmt.Sprint("k", i), "end", "s", 2))
 	}
 	s.wantVerdicts()
-	before := s.View()
 	s.home.PowerOff()
 	s.backup.PowerOff()
 	s.Run(s.Pending + 5*time.Second)
-	s.home.Start()
-	s.backup.Start()
-	s.Run(10 * time.Second)
-	s.CheckCopies()
-	for i := range 50 { // two such holders would agree with each other
-		key := fmt.Sprint("k", i)
-		if m, _ := s.lookup(s.witness, key); m.Status == request.Ended && before.Shards[s.ShardOf(key)].Home() == before.Shards[0].Home() {
-			t.Fatalf("%s has its state again", key)
+	var lost []string
+	for shard, placement := range s.View().Shards {
+		for name, rec := range s.Node(placement.Home()).tables(shard).Monitors("") {
+			if _, key := cluster.SplitKey(name); len(rec.State) == 0 {
+				lost = append(lost, key)
+			}
 		}
 	}
+	if len(lost) == 0 {
+		t.Fatal("no state was written off")
+	}
+	s.home.Start()
+	s.backup.Start()
+	s.await(time.Minute, "both keep shards again", func() bool { return s.keeps(s.home) && s.keeps(s.backup) })
+	s.Run(10 * time.Second)
+	s.CheckCopies()
+	for _, key := range lost { // two such holders would agree with each other
+		s.wantMonitor(s.witness, key, request.Inconclusive, 0)
+	}
+}
+
+// The holders return just as the witness gives their states up, and so before they have lost their seats.
+func TestSeatedHolderKeepsNoStateThatWasWrittenOff(t *testing.T) {
+	s := newStage(t, 5, 1)
+	s.ackAll("k", 20, "end", 1)
+	s.wantVerdicts()
+	s.Run(time.Second)
+	s.drop(func(from, to *Node, _ peerproto.Kind) bool {
+		return (from == s.home || from == s.backup || to == s.home || to == s.backup) && s.View().Shards[0].Members[0].Has < cluster.States
+	})
+	s.home.PowerOff()
+	s.backup.PowerOff()
+	s.Run(s.Pending / 2)
+	s.home.Start()
+	s.backup.Start()
+	s.Run(s.Pending/2 + markWithin)
+	s.CheckCopies()
+	s.wantMonitor(s.witness, "k0", request.Inconclusive, 0)
 }
 
 // The monitor's last event is already older than its retention when its deadline fires.

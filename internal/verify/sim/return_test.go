@@ -1,22 +1,15 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
-
-	"rove.example/rove/internal/model/cluster"
 )
 
-func (s *stage) seated(id cluster.NodeID) bool {
-	return slices.ContainsFunc(s.View().Shards, func(shard cluster.Shard) bool { return shard.Member(id) != nil })
-}
-
-// wantNoSeat fails if the node is given a seat in the time that follows.
-func (s *stage) wantNoSeat(id cluster.NodeID, during time.Duration) {
+// wantNoSeat fails if the node is made a keeper in the time that follows.
+func (s *stage) wantNoSeat(n *Node, during time.Duration) {
 	s.t.Helper()
-	if s.RunUntil(during, func() bool { return s.seated(id) }) {
-		s.t.Fatalf("at %v: node %d was given a seat", s.Now, id)
+	if s.RunUntil(during, func() bool { return s.keeps(n) }) {
+		s.t.Fatalf("at %v: %s was made a keeper", s.Now, n.Name)
 	}
 }
 
@@ -24,29 +17,27 @@ func (s *stage) wantNoSeat(id cluster.NodeID, during time.Duration) {
 func TestSeatlessNodeWithAStuckDiskGetsNoSeat(t *testing.T) {
 	s := newStage(t, 6, 12)
 	n := s.Nodes[5]
-	id := n.Core.Control().Self()
 	n.Kill()
-	s.Run(3 * time.Second)
+	s.awaitReplacement(n)
 	n.Start()
-	s.wantNoSeat(id, 6*time.Second)
+	s.wantNoSeat(n, 6*time.Second)
 	n.StickDisk(true)
-	s.wantNoSeat(id, 30*time.Second)
+	s.wantNoSeat(n, 30*time.Second)
 	n.StickDisk(false)
-	s.await(15*time.Second, "the node has a seat again", func() bool { return s.seated(id) })
+	s.await(15*time.Second, "the node has a seat again", func() bool { return s.keeps(n) })
 }
 
 func TestNodeThatKeepsStallingGetsNoSeat(t *testing.T) {
 	s := newStage(t, 5, 12)
 	n := s.Nodes[4]
-	id := n.Core.Control().Self()
 	n.Pause(true)
 	s.Run(15 * time.Second)
 	for range 3 {
 		n.Pause(false)
-		s.wantNoSeat(id, 5*time.Second)
+		s.wantNoSeat(n, 5*time.Second)
 		n.Pause(true)
-		s.wantNoSeat(id, 15*time.Second)
+		s.wantNoSeat(n, 15*time.Second)
 	}
 	n.Pause(false)
-	s.await(15*time.Second, "the node has a seat again", func() bool { return s.seated(id) })
+	s.await(15*time.Second, "the node has a seat again", func() bool { return s.keeps(n) })
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
@@ -23,12 +24,22 @@ type stage struct {
 	*World
 	t                     *testing.T
 	home, backup, witness *Node
-	others                []*Node
+	others                []*Node // the spares too
+	spares                []*Node
 }
 
 func newStage(t *testing.T, nodes, shards int) *stage {
 	t.Helper()
 	return stageOn(t, New(Options{Seed: 1, Nodes: nodes, Shards: shards, Timeouts: Timeouts}))
+}
+
+// threeStoringOfFive has no spares, and a control group that outlives two machines.
+func threeStoringOfFive(t *testing.T) *stage {
+	t.Helper()
+	w := New(Options{Seed: 1, Nodes: 3, Shards: 1, Timeouts: Timeouts})
+	w.AddNode(false)
+	w.AddNode(false)
+	return stageOn(t, w)
 }
 
 func stageOn(t *testing.T, w *World) *stage {
@@ -46,7 +57,33 @@ func stageOn(t *testing.T, w *World) *stage {
 	members := w.View().Shards[0].Members
 	s.home, s.backup, s.witness = w.Node(members[0].Node), w.Node(members[1].Node), w.Node(members[2].Node)
 	s.others = slices.DeleteFunc(slices.Clone(w.Nodes), func(n *Node) bool { return n == s.home || n == s.backup || n == s.witness })
+	for _, id := range w.View().Shards[0].WithRole(cluster.Nothing) {
+		s.spares = append(s.spares, w.Node(id))
+	}
 	return s
+}
+
+// members lists the first home, backup, witness and spares.
+func (s *stage) members() []*Node { return append([]*Node{s.home, s.backup, s.witness}, s.spares...) }
+
+// outsider returns a node that had no seat at first.
+func (s *stage) outsider() *Node {
+	return s.others[slices.IndexFunc(s.others, func(n *Node) bool { return !slices.Contains(s.spares, n) })]
+}
+
+// awaitReplacement waits until a node that is down has lost its seats.
+func (s *stage) awaitReplacement(n *Node) {
+	s.t.Helper()
+	s.await(time.Minute, n.Name+" is replaced", func() bool { return !s.keeps(n) })
+}
+
+// keeps reports whether the node is a holder or witness of any shard.
+func (s *stage) keeps(n *Node) bool {
+	return slices.ContainsFunc(s.View().Shards, func(shard cluster.Shard) bool { return s.keepsShard(n, &shard) })
+}
+
+func (s *stage) keepsShard(n *Node, shard *cluster.Shard) bool {
+	return slices.ContainsFunc(shard.Members, func(m cluster.Member) bool { return m.Wants != cluster.Nothing && s.Node(m.Node) == n })
 }
 
 func ev(key, typ, source string, seq uint64, after ...event.ID) event.Event {
@@ -109,6 +146,16 @@ func (s *stage) wantUnavailable(n *Node, key string) {
 	}
 }
 
+func (s *stage) wantNoCompleteRead(n *Node) {
+	s.t.Helper()
+	r := s.NewReader(verdict.AllOutcomes, false)
+	r.Connect(n)
+	s.Run(clientPatience)
+	if !errors.Is(r.Ended, request.ErrUnavailable) {
+		s.t.Errorf("a read at %s ended with: %v", n.Name, r.Ended)
+	}
+}
+
 // wantVerdicts compares all verdicts, each as "key rule outcome" with the reason if it is inconclusive.
 func (s *stage) wantVerdicts(want ...string) {
 	s.t.Helper()
@@ -132,6 +179,7 @@ const (
 	kindAppend  = 128 + peerproto.Kind(replication.KindAppend)
 	kindAck     = 128 + peerproto.Kind(replication.KindAck)
 	kindPrepare = 128 + peerproto.Kind(replication.KindPrepare)
+	kindPromise = 128 + peerproto.Kind(replication.KindPromise)
 )
 
 func kindOf(message []byte) peerproto.Kind {
@@ -156,6 +204,23 @@ func carries(frame []byte, kind peerproto.Kind) bool {
 		}
 	}
 	return false
+}
+
+// drop loses the messages that match from now on, and no others.
+func (s *stage) drop(match func(from, to *Node, kind peerproto.Kind) bool) {
+	s.Net.Dropped = func(from, to *Node, message []byte) bool { return match(from, to, kindOf(message)) }
+}
+
+// count counts the messages of a kind from now on. It takes the place of drop.
+func (s *stage) count(kind peerproto.Kind) *int {
+	n := new(int)
+	s.drop(func(_, _ *Node, sent peerproto.Kind) bool {
+		if sent == kind {
+			*n++
+		}
+		return false
+	})
+	return n
 }
 
 // hold keeps back the frames that match. release ends that, and delivers them.

@@ -6,12 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replication"
 )
 
-// With no control group there is no failover, so the shards of a dead node stall for good.
+// With no control group, and no answer from any member, the shards that a dead node keeps stall for good.
 func TestLastingStallDelaysNoHealthyKey(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
@@ -30,13 +31,20 @@ func TestLastingStallDelaysNoHealthyKey(t *testing.T) {
 			for _, n := range dead {
 				n.PowerOff()
 			}
+			stalled := make([]bool, len(view.Shards))
+			for i := range stalled {
+				stalled[i] = slices.ContainsFunc(dead, func(n *Node) bool { return s.keepsShard(n, &view.Shards[i]) })
+			}
+			s.Net.Dropped = func(_, _ *Node, message []byte) bool {
+				r := codec.NewReader(message[1:])
+				return kindOf(message) == kindAck && stalled[replication.ReadHead(&r).Shard]
+			}
 			var waits []time.Duration
 			healthy, began := 0, s.Now
 			for i := 0; s.Now-began < 5*time.Second; i++ {
 				key, sent := fmt.Sprint(i), s.Now
 				e := ev(key, "scanned", "s", 1)
-				if slices.ContainsFunc(view.Shards[view.ShardOf(string(cluster.AppendKey(nil, Entity, key)))].Members,
-					func(m cluster.Member) bool { return slices.Contains(dead, s.byAddr[view.Node(m.Node).Addr]) }) {
+				if stalled[s.ShardOf(key)] {
 					s.Send(s.Nodes[0], e, func(request.Result) { t.Errorf("key %s has not stalled", key) })
 				} else if i%c.thinned == 0 {
 					healthy++

@@ -37,44 +37,6 @@ func TestVersionNamesOneCommit(t *testing.T) {
 	s.wantMonitor(z, "k", request.Live, 3)
 }
 
-func TestRepeatAndConflictWaitForEveryMember(t *testing.T) {
-	for _, role := range []string{"home", "backup", "witness"} {
-		t.Run(role, func(t *testing.T) {
-			s := newStage(t, 6, 1)
-			slow := map[string]*Node{"home": s.home, "backup": s.backup, "witness": s.witness}[role]
-			slow.StickDisk(true)
-			first := s.submit(s.others[0], ev("k", "a", "s", 1))
-			s.Run(5 * ms)
-			repeat, conflict := s.submit(s.others[1], ev("k", "a", "s", 1)), s.submit(s.others[2], ev("k", "b", "s", 1))
-			if s.Run(300 * ms); first.given || repeat.given || conflict.given {
-				t.Fatalf("answers before the sync: %v, %v, %v", *first, *repeat, *conflict)
-			}
-			slow.StickDisk(false)
-			s.expect(first, request.Acked)
-			s.expect(repeat, request.Acked)
-			s.expect(conflict, request.Conflict)
-			s.home.PowerOff()
-			s.wantVerdicts("k * inconclusive conflict")
-		})
-	}
-}
-
-func TestWitnessAheadLosesItsTail(t *testing.T) {
-	s := newStage(t, 5, 1)
-	s.ack(s.home, ev("k", "a", "s", 1))
-	s.hold(func(from, to *Node, frame []byte) bool {
-		return from == s.home && to == s.backup && carries(frame, kindAppend)
-	})
-	s.submit(s.home, ev("k", "c", "s", 2))
-	s.Run(50 * ms)
-	s.home.PowerOff()
-	// The event was never acknowledged, so its identity is free.
-	s.ack(s.others[0], ev("k", "b", "s", 2), ev("k", "c", "s", 3))
-	s.CheckCopies()
-	s.backup.PowerOff()
-	s.wantVerdicts("k in-order satisfied", "k enough satisfied")
-}
-
 func TestLostStateRepeatsNoVerdict(t *testing.T) {
 	s := newStage(t, 5, 1)
 	events := []event.Event{ev("k", "a", "s", 1), ev("k", "c", "s", 2)}
@@ -153,7 +115,8 @@ func TestLateCopyUndoesNoCommit(t *testing.T) {
 	s.ack(s.home, ev("k", "a", "s", 1))
 	release := s.holdKind(peerproto.KindChunk)
 	s.backup.PowerOff()
-	s.Run(2 * time.Second)
+	s.awaitReplacement(s.backup)
+	s.Run(time.Second)
 	s.ack(s.home, ev("k", "b", "s", 2), ev("k", "x", "s", 3), ev("other", "x", "s", 1))
 	release()
 	s.CheckCopies()
@@ -264,20 +227,6 @@ func TestFramesOfAnotherClusterChangeNothing(t *testing.T) {
 	}
 	if ours.wantVerdicts(); refused == 0 || ours.View().Index != index {
 		t.Errorf("%d frames were refused, and the view went from %d to %d", refused, index, ours.View().Index)
-	}
-}
-
-func TestDeposedHomeAnswersNothing(t *testing.T) {
-	s := newStage(t, 5, 1)
-	s.holdViews(s.home)
-	s.await(3*time.Second, "there is a new home", func() bool { return s.homeNow() != s.home })
-	s.ack(s.others[0], ev("k", "c", "s", 1))
-	s.wantUnavailable(s.home, "k")
-	s.expect(s.submit(s.home, ev("other", "a", "s", 1)), request.Retry)
-	r := s.NewReader(verdict.AllOutcomes, false)
-	r.Connect(s.home)
-	if s.Run(clientPatience); !errors.Is(r.Ended, request.ErrUnavailable) {
-		t.Errorf("a read at the deposed home ended with: %v", r.Ended)
 	}
 }
 

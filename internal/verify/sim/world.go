@@ -9,9 +9,12 @@ import (
 	"hash/crc32"
 	"io"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
+	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
@@ -24,6 +27,7 @@ type Options struct {
 	Seed   uint64
 	Nodes  int
 	Shards int
+	Zones  int // the machines are dealt to so many, or have none
 	cluster.Timeouts
 	env.Sizes
 	// Log receives the nodes' logs and the faults, if it is set.
@@ -40,6 +44,8 @@ type Network struct {
 	LateBy time.Duration
 	// Blocked, if set, drops the frames for which it returns true.
 	Blocked func(from, to *Node, frame []byte) bool
+	// Dropped, if set, does the same for single messages of a data frame.
+	Dropped func(from, to *Node, message []byte) bool
 }
 
 // Pace makes a busy node gather its inputs into fewer turns, as a real one does.
@@ -99,6 +105,13 @@ func address(i int) string { return fmt.Sprintf("n%d:7000", i+1) }
 func (w *World) AddNode(holds bool) *Node {
 	i := len(w.Nodes)
 	n := &Node{world: w, Name: fmt.Sprintf("n%d", i+1), addr: address(i), holds: holds, arrivals: map[*Node]time.Duration{}}
+	n.seeds = w.seeds
+	if i >= founders && w.Now > 0 { // the founders may all be gone
+		n.seeds = slices.Sorted(maps.Keys(w.byAddr))
+	}
+	if w.Zones > 0 {
+		n.Zone = fmt.Sprint("z", i%w.Zones)
+	}
 	w.Nodes, w.byAddr[n.addr] = append(w.Nodes, n), n
 	n.Start()
 	return n
@@ -187,7 +200,11 @@ func (w *World) send(from *Node, addr string, frame []byte) {
 	if to == nil || w.Net.Blocked != nil && w.Net.Blocked(from, to, frame) || from.mute || to.deaf || w.chance(w.Net.Loss+from.Sick.Loss) {
 		return
 	}
-	frame = bytes.Clone(frame)
+	if w.Net.Dropped != nil && frame[0] == peerproto.Data {
+		frame = withMessages(frame, func(message []byte) bool { return !w.Net.Dropped(from, to, message) })
+	} else {
+		frame = bytes.Clone(frame)
+	}
 	receive := func() {
 		to.FramesIn++
 		to.BytesIn += uint64(len(frame))
@@ -220,6 +237,18 @@ func (w *World) send(from *Node, addr string, frame []byte) {
 	if w.chance(w.Net.Repeat) {
 		w.After(arrives-w.Now+w.Between(0, w.Net.LateBy), deliver)
 	}
+}
+
+// withMessages returns a copy of a data frame with only the wanted messages.
+func withMessages(frame []byte, wanted func(message []byte) bool) []byte {
+	r := codec.NewReader(frame[1:])
+	kept := peerproto.ReadHeader(&r).Append(nil, peerproto.Data)
+	for r.Len() > 0 {
+		if message := r.Bytes(); wanted(message) {
+			kept = codec.Bytes(kept, message)
+		}
+	}
+	return kept
 }
 
 func (w *World) damage(frame []byte) []byte {
