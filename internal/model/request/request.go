@@ -68,6 +68,7 @@ type Monitor struct {
 
 // Stats counts what one node has done since it started.
 type Stats struct {
+	Internals
 	EventsAcked   uint64
 	EventsRetried uint64
 	Conflicts     uint64
@@ -84,7 +85,6 @@ type Stats struct {
 	Seats         uint64 // shards of which it is a member
 	Subscribers   uint64
 	Verdicts      map[RuleOutcome]uint64 // published as a home
-	Unserved      uint64                 // requests that a shard dropped for want of room or of a leader; their senders repeat them
 	BadMessages   uint64
 	PeerSentBytes uint64
 	Peers         uint64 // open peer connections

@@ -275,7 +275,11 @@ func (c *Core) View() *cluster.View { return c.env.View }
 func (c *Core) Now() time.Duration { return c.env.Now }
 
 // Stats returns a copy of the node's counts.
-func (c *Core) Stats() request.Stats { return c.env.Snapshot() }
+func (c *Core) Stats() request.Stats {
+	stats := c.env.Snapshot()
+	c.shards.Describe(&stats.Internals)
+	return stats
+}
 
 // Busy reports whether any event is still unanswered.
 func (c *Core) Busy() bool { return c.env.Stats.EventsWaiting > 0 }

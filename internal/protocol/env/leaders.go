@@ -92,6 +92,7 @@ func (e *Env) Appeal(shard int, every time.Duration) {
 		return
 	}
 	e.leaders.appeals[shard] = e.Now
+	e.Stats.Appeals++
 	for i, m := range e.View.Shards[shard].Members {
 		if m.Node != leader && !m.Away && (i == 0 || m.Has == cluster.States) {
 			e.Out.Send(m.Node, route.Append(e.Out.Scratch(), peerproto.KindAppeal))

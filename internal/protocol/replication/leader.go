@@ -178,7 +178,7 @@ func (g *Group) sendToAll() {
 		if m.peer.id != g.node.self {
 			g.sendEntries(m, last, now)
 		}
-		if !m.peer.late(now) && !m.probing && m.sent >= last {
+		if !m.peer.late() && !m.probing && m.sent >= last {
 			wanted--
 		}
 	}

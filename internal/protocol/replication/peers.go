@@ -12,7 +12,10 @@ const (
 	// A peer is late once it has owed an answer for lateFactor times the usual, and at least for minLate.
 	minLate    = 2 * time.Millisecond
 	lateFactor = 3
-	// It then counts as late for holdFactor times as long as it took, up to maxHold. So one that stutters stays late.
+	// It is prompt again after so many answers in time. Any longer, and a busy cluster would write to its spares for good.
+	promptAnswers = 3
+	// It counts as troubled, and is not given the lead back, for holdFactor times as long
+	// as it took, up to maxHold. So one that stutters stays troubled.
 	holdFactor = 20
 	maxHold    = 5 * time.Second
 	// usualSteps sets how far one answer moves the usual time: by this fraction of it.
@@ -41,7 +44,8 @@ type peer struct {
 	// sample is the entry whose answer is being timed, and latest the last that was sent.
 	sample, latest sending
 	overdue        bool // the sample is
-	lateUntil      time.Duration
+	doubted        int  // it is late until it has given so many more answers in time
+	troubledUntil  time.Duration
 
 	waiting  []*Group // for room in flight
 	lateTime time.Duration
@@ -75,7 +79,9 @@ func (ps *peers) get(id cluster.NodeID) *peer {
 
 func (ps *peers) lateAfter() time.Duration { return max(minLate, lateFactor*ps.usual) }
 
-func (p *peer) late(now time.Duration) bool { return p.overdue || now < p.lateUntil }
+func (p *peer) late() bool { return p.overdue || p.doubted > 0 }
+
+func (p *peer) troubled(now time.Duration) bool { return p.overdue || now < p.troubledUntil }
 
 func (ps *peers) noteSent(p *peer, g *Group, index uint64, now time.Duration) {
 	p.latest = sending{g, g.promised, index, now}
@@ -103,8 +109,10 @@ func (ps *peers) noteAnswer(p *peer, g *Group, index uint64, now time.Duration) 
 }
 
 func (p *peer) endSample(now time.Duration) {
+	p.doubted = max(p.doubted-1, 0)
 	if p.overdue {
-		p.lateUntil = max(p.lateUntil, now+min(holdFactor*(now-p.sample.at), maxHold))
+		p.doubted = promptAnswers
+		p.troubledUntil = max(p.troubledUntil, now+min(holdFactor*(now-p.sample.at), maxHold))
 	}
 	if p.latest.group != nil && p.latest.obsolete() {
 		p.latest = sending{}
@@ -124,7 +132,7 @@ func (ps *peers) noticeLate(now time.Duration) (news bool) {
 		case owed >= 3*limit && now-ps.checkedAt >= 2*limit: // this node did not run, so the answer may be waiting unread
 			p.sample.at = now
 		default:
-			news = news || !p.late(now)
+			news = news || !p.late()
 			p.overdue = true
 		}
 	}
@@ -183,7 +191,7 @@ func (n *Node) resumeBlocked() {
 
 func (ps *peers) tick(now time.Duration) {
 	for _, p := range ps.all {
-		if p.late(now) && p.tickedAt != 0 {
+		if p.troubled(now) && p.tickedAt != 0 {
 			p.lateTime += now - p.tickedAt
 		}
 		p.tickedAt = now
@@ -205,7 +213,7 @@ func (n *Node) Peers() iter.Seq[Peer] {
 	return func(yield func(Peer) bool) {
 		now := n.Now()
 		for _, p := range n.peers.all {
-			peer := Peer{Node: p.id, Late: p.late(now), LateTime: p.lateTime}
+			peer := Peer{Node: p.id, Late: p.troubled(now), LateTime: p.lateTime}
 			if p.sample.group != nil {
 				peer.Owed = now - p.sample.at
 			}

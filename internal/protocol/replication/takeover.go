@@ -86,7 +86,7 @@ func (n *Node) judgeAppeals(now time.Duration) {
 			n.appeals, n.appealsAt = append(n.appeals, g), min(n.appealsAt, at)
 			continue
 		}
-		suspect.lateUntil = max(suspect.lateUntil, now+keepLeadFor)
+		suspect.doubted, suspect.troubledUntil = promptAnswers, max(suspect.troubledUntil, now+keepLeadFor)
 		n.Stats.Takeovers++
 		g.Campaign()
 	}
@@ -97,7 +97,7 @@ func (g *Group) offerLeadBack(now time.Duration) {
 	l := g.leader
 	home := &l.members[0]
 	fit := home.level == cluster.States && home.answered && home.acked >= l.first && !home.probing && home.sent >= g.commit
-	if home.peer.id != g.node.self && fit && !home.peer.late(now) && now >= l.askAt {
+	if home.peer.id != g.node.self && fit && !home.peer.troubled(now) && now >= l.askAt {
 		l.askAt = now + offerEvery
 		g.node.send(home.peer.id, g.begin(KindHandOver, g.promised))
 	}

@@ -122,6 +122,7 @@ func (h *home) sendChunk(m replication.Member) {
 	}
 	h.env.Ship(m.Node, cargo, r.bytes, func(b []byte) []byte { return chunk.Append(b, h.Route) })
 	r.sendAt = h.env.Now + copyResend
+	h.env.Stats.CopyBytes += uint64(r.bytes)
 	if r.bytes >= copyOverhead {
 		s.copies.underWay = append(s.copies.underWay, r)
 	}

@@ -113,9 +113,14 @@ func (n *node) StopMarking(ctx context.Context) error {
 
 // Stats implements httpapi.Backend.
 func (n *node) Stats(ctx context.Context) (request.Stats, error) {
-	stats, err := call(ctx, n, func(done func(request.Stats, error)) { done(n.core.Peek().Stats(), nil) })
+	stats, err := call(ctx, n, func(done func(request.Stats, error)) {
+		stats := n.core.Peek().Stats()
+		stats.FramesUnread, stats.DiskBacklog = n.framesUnread, uint64(n.store.Backlog())
+		done(stats, nil)
+	})
 	peers, disk := n.peers.Stats(), n.store.Stats()
 	stats.PeerSentBytes, stats.Peers = peers.SentBytes, uint64(peers.Connections)
+	stats.FramesUnsent = peers.DroppedFrames
 	stats.Syncs, stats.SyncSeconds = disk.Syncs, disk.SyncTime.Seconds()
 	return stats, err
 }

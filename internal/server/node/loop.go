@@ -44,6 +44,7 @@ func (n *node) deliver(frame []byte) {
 	case len(frame) > 0 && frame[0] == peerproto.Ask:
 		n.receiveAsk(frame[1:])
 	case len(frame) > 0 && frame[0] == peerproto.Data && n.store.Backlog() > maxBacklog:
+		n.framesUnread++
 	default:
 		if err := n.core.Enter().Receive(frame); err != nil {
 			n.complain.Do(func() { n.cfg.Log.Warn("refused a peer's message", "error", err) })

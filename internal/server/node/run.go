@@ -30,6 +30,8 @@ import (
 
 // node is the core with its sockets and disk. It implements httpapi.Backend.
 type node struct {
+	framesUnread uint64 // used by the loop
+
 	cfg     Config
 	secrets *access.Secrets
 	began   time.Time

@@ -1,0 +1,53 @@
+package request
+
+import (
+	"math/bits"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+)
+
+// Internals is the part of a node's counts that shows where its time goes.
+type Internals struct {
+	// CommitTimes is how long this node's hosts waited for commits that were not deferred.
+	CommitTimes Histogram
+	Appeals     uint64 // sent by its hosts and readers, against leaders that were late
+	Elections   uint64
+	Takeovers   uint64
+	// SpareEntries and CatchUpBytes were sent to spares, and to keepers that had missed them.
+	SpareEntries, CatchUpBytes uint64
+	CopyBytes                  uint64 // of tables, sent to new keepers
+	Copies                     uint64 // under way, from this node
+	Uncommitted                uint64 // entries in its logs
+	ParkedBytes                uint64 // of messages that wait for a view, an election or the disk
+	Lags                       []Lag
+
+	// Unserved counts the messages that a shard dropped for want of room or of a leader.
+	Unserved uint64
+	// FramesUnsent never reached a connection, and FramesUnread came while the disk was too far behind.
+	FramesUnsent, FramesUnread uint64
+	DiskBacklog                uint64 // bytes
+}
+
+// Lag is how far behind one node is with this one's entries. It may be this node, for its own disk.
+type Lag struct {
+	Node cluster.NodeID
+	Owed time.Duration
+}
+
+// Histogram counts times in buckets whose bounds double, from a quarter of a millisecond.
+type Histogram struct {
+	Buckets [16]uint64 // the last has no bound
+	Sum     time.Duration
+}
+
+const firstBound = 250 * time.Microsecond
+
+// Add counts one time.
+func (h *Histogram) Add(took time.Duration) {
+	h.Buckets[min(bits.Len64(uint64(max(took-1, 0)/firstBound)), len(h.Buckets)-1)]++
+	h.Sum += took
+}
+
+// Bound is the longest time in a bucket.
+func (h *Histogram) Bound(bucket int) time.Duration { return firstBound << bucket }

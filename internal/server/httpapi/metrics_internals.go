@@ -1,0 +1,40 @@
+package httpapi
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/request"
+)
+
+func (p page) internals(view *cluster.View, in *request.Internals) {
+	p.histogram("rove_commit_seconds", "How long this node waited for the commits that a sender or a verdict was waiting for.", &in.CommitTimes)
+	p.counter("rove_appeals_total", "Times that this node told a shard's other holder of a late leader.", in.Appeals)
+	p.counter("rove_elections_total", "Times that this node campaigned to lead a shard.", in.Elections)
+	p.counter("rove_takeovers_total", "Elections in which this node took a shard from a silent leader.", in.Takeovers)
+	p.counter("rove_spare_entries_total", "Log entries sent to spares, in place of late keepers.", in.SpareEntries)
+	p.counter("rove_catch_up_bytes_total", "Bytes of log sent to keepers that had missed them.", in.CatchUpBytes)
+	p.counter("rove_copy_bytes_total", "Bytes of tables sent to new keepers.", in.CopyBytes)
+	p.gauge("rove_copies", "Copies of a shard's tables that this node is sending.", float64(in.Copies))
+	p.gauge("rove_uncommitted_entries", "Entries that wait for a quorum, in the shards that this node leads.", float64(in.Uncommitted))
+	p.gauge("rove_parked_bytes", "Messages that wait for a newer view, an election or a read from the disk.", float64(in.ParkedBytes))
+	p.gauge("rove_disk_backlog_bytes", "Memory that waits to be written to the disk.", float64(in.DiskBacklog))
+	for _, lag := range in.Lags {
+		p.gauge("rove_peer_lag_seconds", "How long a member of this node's shards has owed it an answer.", lag.Owed.Seconds(), "peer", nodeName(view, lag.Node))
+	}
+	const dropped, help = "rove_messages_dropped_total", "Messages and frames that this node dropped. Their senders repeat them."
+	p.counter(dropped, help, in.Unserved, "cause", "shard_busy")
+	p.counter(dropped, help, in.FramesUnsent, "cause", "peer_unreachable")
+	p.counter(dropped, help, in.FramesUnread, "cause", "disk_behind")
+}
+
+func (p page) histogram(name, help string, h *request.Histogram) {
+	buckets, count := map[float64]uint64{}, uint64(0)
+	for i, n := range h.Buckets {
+		count += n
+		if i < len(h.Buckets)-1 {
+			buckets[h.Bound(i).Seconds()] = count
+		}
+	}
+	p <- prometheus.MustNewConstHistogram(prometheus.NewDesc(name, help, nil, nil), count, h.Sum.Seconds(), buckets)
+}
