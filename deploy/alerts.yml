@@ -35,6 +35,14 @@ groups:
           summary: "{{ $value }} shards are not fully copied"
           description: Another failure could lose state. Full copies need three working nodes that hold shards.
 
+      - alert: RoveNodeSlow
+        expr: rove_node_slow > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.cause }} of {{ $labels.node }} is far slower than the others'"
+          description: The cluster has moved its homes and seats away. Events that are sent to it may still wait, so mend or replace the machine.
+
       - alert: RoveNodeDown
         expr: up{job=~"rove.*"} == 0
         for: 5m

@@ -21,6 +21,7 @@ tests:
       - {series: 'rove_ready{job="rove",instance="a"}', values: 0x1500}
       - {series: 'rove_has_leader{job="rove",instance="a"}', values: 0x1500}
       - {series: 'rove_cluster_nodes{job="rove",instance="a",state="down"}', values: 1x1500}
+      - {series: 'rove_node_slow{job="rove",instance="a",node="a",cause="disk"}', values: 1x1500}
       - {series: 'rove_shards_lost{job="rove",instance="a"}', values: 3x1500}
       - {series: 'rove_shards_unavailable{job="rove",instance="a"}', values: 3x1500}
       - {series: 'rove_shards_under_replicated{job="rove",instance="a"}', values: 3x1500}
@@ -36,4 +37,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 25h
-        exp_samples: [{labels: "{}", value: 15}]
+        exp_samples: [{labels: "{}", value: 16}]

@@ -41,7 +41,7 @@ spec:
   template:
     metadata: {labels: {app: rove}}
     spec:
-      # A stopping node stays until others have verified copies of all its shards, so a rollout keeps three copies throughout.
+      # If the cluster can't do without a stopping node, the node stays until others have verified copies of all its shards.
       terminationGracePeriodSeconds: 7200
       automountServiceAccountToken: false
       securityContext: {runAsNonRoot: true, runAsUser: 65532, fsGroup: 65532}
@@ -70,6 +70,8 @@ spec:
           ports:
             - {name: peer, containerPort: 7700}
             - {name: http, containerPort: 7701}
+          # A rollout copies nothing. A pod that is not back in five minutes is replaced, so keep its volume until `under_replicated` is 0.
+          lifecycle: {preStop: {exec: {command: [/rove, restart, "1"]}}}
           readinessProbe: {httpGet: {path: /readyz, port: http}, periodSeconds: 2}
           resources: {requests: {cpu: 250m, memory: 256Mi}}
           securityContext: {readOnlyRootFilesystem: true, allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}

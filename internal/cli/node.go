@@ -50,7 +50,8 @@ type NodeCmd struct {
 // Help is the long part of the command's help.
 func (*NodeCmd) Help() string {
 	return "The same line founds a cluster, joins it, or comes back with a whole, old or empty disk. " +
-		"SIGTERM hands the node's work over first, and the exit code is 1 if that could not be finished.\n\n" +
+		"SIGTERM hands the node's work over first, and the exit code is 1 if that could not be finished. " +
+		"SIGUSR1 stops it for a restart, and nothing is copied.\n\n" +
 		"ROVE_TOKEN guards the HTTP interface, and ROVE_CLUSTER_KEY (16 or more characters) the traffic between nodes. " +
 		"A node listens beyond loopback only with both. The files of tokens, keys and certificates are read again when they change, and at SIGHUP."
 }
@@ -63,6 +64,9 @@ func (c *NodeCmd) Run(ctx context.Context, out *Output) error {
 	reload := make(chan os.Signal, 1)
 	signal.Notify(reload, syscall.SIGHUP)
 	defer signal.Stop(reload)
+	restart := make(chan os.Signal, 1)
+	signal.Notify(restart, restartSignal)
+	defer signal.Stop(restart)
 	node.TuneRuntime()
 	if c.Tethered {
 		go func() {
@@ -72,7 +76,7 @@ func (c *NodeCmd) Run(ctx context.Context, out *Output) error {
 	}
 	err := node.Run(ctx, node.Config{
 		Name: c.ID, Zone: c.Zone, Dir: c.Data, Listen: c.Listen, Advertise: c.Advertise, HTTP: c.HTTP, Seeds: c.Seeds,
-		Access: c.access(), Reload: reload,
+		Access: c.access(), Reload: reload, Restart: restart,
 		NoShards: c.NoShards, Shards: c.Shards, PendingTimeout: c.PendingTimeout, Retain: c.Retain, RetainIdle: c.RetainIdle,
 		TraceBytes: int64(c.TraceSize), Version: Version(), Log: c.Logger(out).With("node", c.ID),
 	})

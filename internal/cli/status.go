@@ -59,7 +59,7 @@ func printCluster(out *Output, state *schema.Cluster, all schema.ClusterStats) e
 	for _, n := range all.Nodes {
 		stats[n.ID] = n.Stats
 	}
-	table := out.Table("NODE", "STATE", "ROLE", "PEER ADDRESS", "HOMES", "SEATS", "MONITORS", "EVENTS", "HOPS")
+	table := out.Table("NODE", "STATE", "ZONE", "ROLE", "PEER ADDRESS", "HOMES", "SEATS", "MONITORS", "EVENTS", "HOPS")
 	for _, n := range state.Nodes {
 		role := "-"
 		if n.ID == state.Leader {
@@ -71,17 +71,32 @@ func printCluster(out *Output, state *schema.Cluster, all schema.ClusterStats) e
 		if s := stats[n.ID]; s != nil {
 			counters = []any{s.Resident, s.EventsAcked, s.Hops}
 		}
-		table.Row(append([]any{n.ID, n.State, role, n.Addr, n.Homes, n.Seats}, counters...)...)
+		table.Row(append([]any{n.ID, describeState(n), cmp.Or(n.Zone, "-"), role, n.Addr, n.Homes, n.Seats}, counters...)...)
 	}
 	err := table.Flush()
 	out.Printf("\n%s\n", cmp.Or(state.Problem, fmt.Sprintf("All %d shards are fully copied.", state.Shards)))
 	if state.Marking > 0 {
 		out.Printf("%d shards may have lost keys. %s\n", state.Marking, markingAdvice)
 	}
+	for _, n := range state.Nodes {
+		if n.Slow != "" && n.State == "up" {
+			out.Printf("The %s of %s is far slower than the others', so the cluster works around it.\n", n.Slow, n.ID)
+		}
+	}
 	if state.RulesVersion == 0 {
 		out.Printf("There are no rules yet: `rove rules put FILE` stores some.\n")
 	}
 	return err
+}
+
+func describeState(n schema.Node) string {
+	switch {
+	case n.Restarting:
+		return "restarting"
+	case n.Slow != "" && n.State == "up":
+		return "slow"
+	}
+	return n.State
 }
 
 func (c *StatusCmd) showMonitor(ctx context.Context, out *Output, client *apiclient.Client) error {

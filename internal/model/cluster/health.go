@@ -28,7 +28,11 @@ func (v *View) FullyCopied(s *Shard) bool {
 
 // Serves reports whether a shard can commit, as far as the view tells.
 func (v *View) Serves(s *Shard) bool {
-	return !s.Lost && s.Mode == Normal && !s.Comparing() && v.CanElect(s) && s.Members[0].Has == States && v.silent(s.Present()) <= len(s.Present().Acceptors)-MinQuorum
+	if s.Lost || s.Mode != Normal || s.Comparing() || !v.CanElect(s) {
+		return false
+	}
+	home, present := s.Members[0], s.Present()
+	return home.Has == States && !home.Stale && len(present.Acceptors)-v.silent(present) >= MinQuorum
 }
 
 // CanElect reports whether the home is working and knows the shard's keys, and enough acceptors are working to show it every commit.

@@ -20,6 +20,8 @@ const (
 	Newest
 	// Lost: no leader can be elected without a missing machine or an operator's word.
 	Lost
+	// Lagging: the keeper Node is so far behind that the log is no longer to be kept for it.
+	Lagging
 )
 
 // Report is repeated until the view shows its effect. It counts only in the epoch that it names.

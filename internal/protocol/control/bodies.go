@@ -25,6 +25,9 @@ type status struct {
 	// Term and Stamp repeat the ping that this answers, and are 0 if there was none.
 	Term  uint64        `proto:"5"`
 	Stamp time.Duration `proto:"6"`
+
+	Restarting bool  `proto:"7"`
+	Waits      waits `proto:"8"` // of the last round
 }
 
 type referral struct {

@@ -3,7 +3,7 @@
 // monotonic time, and all that it does goes through Env.
 //
 // Every node follows (follow.go) and can make requests (request.go). Up to five
-// also vote (vote.go, rejoin.go), and one of those leads (lead.go, detect.go).
+// also vote (vote.go, rejoin.go), and one of those leads (lead.go, detect.go, slow.go).
 package control
 
 import (
@@ -18,6 +18,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/control/placement"
 	"rove.example/rove/internal/protocol/control/state"
 )
 
@@ -61,8 +62,10 @@ type Control struct {
 	view    *cluster.View
 	self    cluster.NodeID
 	// admitted means that the state names this very process.
-	admitted             bool
-	leaving, diskStalled bool
+	admitted                         bool
+	leaving, restarting, diskStalled bool
+	copyTime                         time.Duration
+	stopwatch                        stopwatch
 
 	missed      missed
 	missedTimer timer
@@ -107,7 +110,9 @@ func New(cfg Config, env Env, saved []byte, now time.Duration) (*Control, error)
 // Tick runs the timers. Call it every 20 ms.
 func (c *Control) Tick(now time.Duration) {
 	c.advance(now)
+	c.stopwatch.tick(now)
 	if c.fatal == nil {
+		c.tickRestart()
 		c.tickFounding()
 		c.tickFollower()
 		c.tickRing()
@@ -181,6 +186,9 @@ func (c *Control) SetDiskStalled(stalled bool) {
 		c.diskStalled, c.follower.news = stalled, true
 	}
 }
+
+// SetStored says how many bytes this node's shards take on its disk.
+func (c *Control) SetStored(bytes uint64) { c.copyTime = placement.CopyTime(bytes) }
 
 // View returns the newest view, or nil until this process is admitted. From
 // then on, each of its seats is in an epoch that began after its start was known.

@@ -23,8 +23,13 @@ type peer struct {
 	stuckAt       time.Duration // when it began to say that its disk hangs, or 0
 	silent, stuck bool          // the leader has given up on it, for either cause
 
-	leaving   bool
-	drainedAt time.Duration // while it is leaving: since when it has had no seat that can move, or 0
+	waits     waits
+	roundTrip time.Duration // the longest of a ping in this round
+	record
+
+	copyTime            time.Duration
+	leaving, restarting bool
+	drainedAt           time.Duration // since when it has had no seat that can move, while it is leaving, or may restart; or 0
 }
 
 // joiner is a process that answered a ping and is not yet in the state.
@@ -40,7 +45,7 @@ func (p *peer) wants(now time.Duration) cluster.NodeState {
 	switch {
 	case p.state == cluster.Left:
 		return cluster.Left
-	case p.silent, p.stuck, p.state == cluster.Down && !back:
+	case p.silent, p.stuck, p.state == cluster.Down && (!back || p.restarting):
 		return cluster.Down
 	case p.leaving || p.state == cluster.Leaving:
 		return cluster.Leaving
@@ -164,7 +169,7 @@ func (l *leader) onStatus(s status) {
 		n = l.state.Named(s.Node.Name)
 	}
 	if n == nil || n.Incarnation != s.Node.Incarnation {
-		if !s.Admitted && !s.Leaving && !s.Stalled {
+		if !s.Admitted && !s.Leaving && !s.Restarting && !s.Stalled {
 			l.noteJoiner(s.Node, sent)
 		}
 		return
@@ -174,8 +179,10 @@ func (l *leader) onStatus(s status) {
 		return
 	}
 	p.answered, p.deadline, p.silent, p.leaving = sent, 0, false, s.Leaving
+	l.changed = l.changed || p.restarting != s.Restarting
+	p.restarting, p.waits, p.copyTime, p.roundTrip = s.Restarting, s.Waits, s.Node.CopyTime, max(p.roundTrip, l.now-sent)
 	p.pingAt = sent + beat
-	if !n.Voter && n.Working() && len(l.state.Nodes) > smallCluster {
+	if !n.Voter && n.Prompt() && len(l.state.Nodes) > smallCluster {
 		every := beatFor(len(l.state.Nodes))
 		p.pingAt = sent + every - (sent+time.Duration(n.ID)*beatPerNode)%every // spread over the period
 	}

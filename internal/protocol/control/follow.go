@@ -42,12 +42,12 @@ type follower struct {
 func (c *Control) node() cluster.Node {
 	return cluster.Node{
 		ID: c.self, Name: c.cfg.Name, Addr: c.cfg.Addr, Incarnation: c.incarnation,
-		Holds: c.cfg.Holds, Timeouts: c.cfg.Timeouts, Zone: c.cfg.Zone,
+		Holds: c.cfg.Holds, Timeouts: c.cfg.Timeouts, Zone: c.cfg.Zone, CopyTime: c.copyTime,
 	}
 }
 
 func (c *Control) status(term uint64, stamp time.Duration) status {
-	return status{c.node(), c.admitted, c.leaving, c.diskStalled, term, stamp}
+	return status{c.node(), c.admitted, c.leaving, c.diskStalled, term, stamp, c.restarting, c.stopwatch.last}
 }
 
 func (c *Control) sendStatus(term uint64, stamp time.Duration, addrs ...string) {

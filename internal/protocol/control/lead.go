@@ -28,12 +28,14 @@ type leader struct {
 	planner    placement.Planner
 	beatTimer  timer
 	seedTimer  timer
+	roundTimer timer
 
 	voterHeard map[uint64]time.Duration // by Raft id
 	peers      map[cluster.NodeID]*peer
 	joiners    []joiner
 
 	lastDeath time.Duration
+	handsOver bool // it has asked another voter to take its place
 
 	reports  []cluster.Report
 	requests []request // not yet in a proposal
@@ -94,6 +96,10 @@ func (l *leader) tick() {
 		l.changed = l.changed || news
 	}
 	l.tickPeers()
+	if l.roundTimer.due(l.now, max(slowRound, beatFor(len(l.state.Nodes)))) {
+		l.judgeRound()
+		l.changed = true
+	}
 }
 
 // hasMajority reports whether most of these voters have answered Raft lately.
@@ -163,6 +169,8 @@ func (l *leader) propose(mark consensus.Mark) {
 		placement.Apply(&next.View, r, now)
 	}
 	l.updateNodes(next)
+	l.updateRestarts(next)
+	l.updateSlow(next)
 	updateSettings(&old.View, &next.View)
 	next.Drops = slices.DeleteFunc(next.Drops, func(d cluster.Drops) bool { return d.Until <= now })
 	for _, r := range l.requests {

@@ -13,10 +13,12 @@ import (
 type Handover struct {
 	// Shards counts those that still count on this node's disk.
 	Shards int
-	// Over means that the process may stop. Its disk may then be thrown away, unless Err or LastNodes is set.
+	// Over means that the process may stop. Its disk may then be thrown away, unless Err, LastNodes or Restart is set.
 	Over bool
 	// LastNodes means that the whole cluster is stopping, so that no node is left to take anything over.
 	LastNodes bool
+	// Restart means that the node keeps its seats, and that the cluster expects it back with its disk.
+	Restart bool
 	// Err says why the handover can't be finished.
 	Err error
 }
@@ -33,18 +35,18 @@ type departure struct {
 // Leave begins to hand this node's seats and vote to others.
 func (c *Control) Leave() {
 	if !c.leaving {
-		c.leaving, c.follower.news, c.follower.leaveAt = true, true, c.now
+		c.leaving, c.restarting, c.follower.news, c.follower.leaveAt = true, false, true, c.now
 		c.departure.progressAt = c.now
 	}
 }
 
-// Left reports whether the process may stop after Leave.
+// Left reports whether the process may stop after Leave or Restart.
 func (c *Control) Left() bool { return c.Handover().Over }
 
 // Handover says how Leave is going. It has no time limit as long as shards keep moving.
 func (c *Control) Handover() Handover {
 	if !c.leaving {
-		return Handover{}
+		return Handover{Restart: c.restarting, Over: c.restarting && c.mayRestart()}
 	}
 	me, d := c.state.Named(c.cfg.Name), &c.departure
 	if me == nil {

@@ -28,7 +28,7 @@ var stateNames = [...]string{cluster.Up: "up", cluster.Leaving: "leaving", clust
 // admit puts a process in a draft, under its name's id. A process that the cluster forgot keeps the id that it had.
 func admit(s *state.State, n cluster.Node) cluster.NodeID {
 	if known := s.Named(n.Name); known != nil {
-		n.ID, n.Voter, n.Team, n.CopyTime = known.ID, known.Voter, known.Team, known.CopyTime
+		n.ID, n.Voter, n.Team = known.ID, known.Voter, known.Team
 		n.Slow, n.Avoided = known.Slow, known.Avoided
 	} else if n.ID == 0 || s.Node(n.ID) != nil {
 		n.ID = s.LastNode + 1
@@ -41,9 +41,11 @@ func admit(s *state.State, n cluster.Node) cluster.NodeID {
 func (l *leader) updateNodes(next *state.State) {
 	for i := range next.Nodes {
 		n := &next.Nodes[i]
-		if want := l.peer(n).wants(l.now); want != n.State {
+		p := l.peer(n)
+		if want := p.wants(l.now); want != n.State {
 			l.setState(n, want)
 		}
+		n.CopyTime = cmp.Or(p.copyTime, n.CopyTime)
 	}
 	admitted := map[cluster.NodeID]bool{}
 	for i, j := range l.joiners {
@@ -107,26 +109,30 @@ func (l *leader) handedOver(next *state.State, n *cluster.Node, seats int) bool 
 		return false
 	}
 	p.drainedAt = cmp.Or(p.drainedAt, l.now)
-	_, canPassOn := l.heir()
+	canPassOn := l.heir().ID != 0
 	voteCanMove := n.Voter && (len(next.Voters) > minVoters || l.candidate(next) != nil) && l.planner.CanDrain()
 	keeps := voteCanMove || n.Incarnation == l.incarnation && canPassOn
 	return !keeps || l.now-p.drainedAt >= leavePatience
 }
 
-// heir returns a voter that could lead in this node's place.
-func (l *leader) heir() (id uint64, ok bool) {
+// heir returns a voter that could lead in this node's place, and a prompt one if it can. Its ID is 0 if there is none.
+func (l *leader) heir() (heir state.Voter) {
 	for _, v := range l.state.Voters {
-		if n := l.state.Node(v.Node); v.ID != l.group.ID() && l.peer(n).wants(l.now) == cluster.Up && l.voterAnswers(v, 2*beat) {
-			return v.ID, true
+		n := l.state.Node(v.Node)
+		able := v.ID != l.group.ID() && l.peer(n).wants(l.now) == cluster.Up && !n.Restarting && l.voterAnswers(v, 2*beat)
+		if able && (heir.ID == 0 || !l.state.Node(heir.Node).Prompt()) {
+			heir = v
 		}
 	}
-	return 0, false
+	return heir
 }
 
-// handOver passes leadership on when this node is leaving.
+// handOver passes leadership on when this node is leaving, restarting or slow.
 func (l *leader) handOver() {
-	if heir, ok := l.heir(); ok && l.leaving {
-		l.group.Transfer(heir)
+	self, heir := l.state.Node(l.appointment().Node), l.heir()
+	if heir.ID != 0 && (l.leaving || self.Restarting || self.Slow != cluster.NotSlow && l.state.Node(heir.Node).Prompt()) {
+		l.handsOver = true
+		l.group.Transfer(heir.ID)
 	}
 }
 

@@ -4,6 +4,9 @@ import "time"
 
 const ms = time.Millisecond
 
+// tickEvery is how often Tick is called.
+const tickEvery = 20 * ms
+
 // Failure detection. A silent node is noticed within beat, and is dead silence
 // later. A silent leader is replaced after electionTimeout, and is dead probeTimeout after that.
 const (
@@ -29,6 +32,13 @@ const (
 	ringSilence  = 400 * ms
 )
 
+// Slow nodes.
+const (
+	slowRound = time.Second
+	// slowPatience is the least time for which a node is slow before its seats move, and well before its homes come back.
+	slowPatience = 30 * time.Second
+)
+
 // Membership.
 const (
 	listenFirst     = 1000 * ms // founders listen for a living cluster
@@ -39,6 +49,7 @@ const (
 	leaveLeaderless = 30 * time.Second // any other does
 	leaveStandstill = 5 * time.Minute  // a leaving node's seats may stand still, as while large shards are copied
 	leavePatience   = 20 * time.Second // a leaving node's vote may stay with it after its last seat
+	restartPatience = time.Minute      // a node that wants to restart waits until the cluster can do without it
 	forgetAfter     = time.Hour
 	groupLost       = 5 * time.Second // without a leader, before Why mentions recovery
 	recoverListen   = 1500 * ms

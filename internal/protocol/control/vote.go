@@ -133,7 +133,7 @@ func (c *Control) settleVoter() {
 	switch leads := v.group != nil && v.group.Leads(); {
 	case leads && (c.leader == nil || c.leader.term != v.group.Term()):
 		c.becomeLeader()
-	case !leads && c.leader != nil && !c.leaving:
+	case !leads && c.leader != nil && !c.leader.handsOver:
 		c.abdicate() // a higher term ended it, perhaps a restarted voter's, and no election need be under way
 	case !leads:
 		c.leader = nil

@@ -35,6 +35,8 @@ type Config struct {
 	cluster.Timeouts // what this node asks for. Those of the view are in force
 
 	Disk disk.Disk
+	// StoredBytes, if set, returns the size of the disk's tables.
+	StoredBytes func() uint64
 	// Replay passes the disk's journal to apply.
 	Replay func(apply func(record []byte) error) error
 	// Send copies a frame and sends it. Frames may be lost, repeated or reordered.
@@ -68,6 +70,8 @@ type Core struct {
 	calls   *query.Calls
 	restore *restore // nil unless one is still to be declared
 
+	storedBytes func() uint64
+
 	rules        *rules.Set // the newest that are compiled
 	rulesVersion uint64
 	afterRules   []rulesWaiter
@@ -77,7 +81,7 @@ type Core struct {
 
 // New recovers a node from its disk. now is the process's monotonic time.
 func New(cfg Config, now time.Duration) (*Core, error) {
-	c := &Core{send: cfg.Send, now: now}
+	c := &Core{storedBytes: cfg.StoredBytes, send: cfg.Send, now: now}
 	c.env.Rand, c.env.Log, c.env.Compile, c.env.Sizes = cfg.Rand, cfg.Log, cfg.Compile, cfg.Sizes
 	if cfg.Compile == nil {
 		c.env.Compile = rules.Parse
@@ -126,7 +130,13 @@ func (c *Core) Advance(now time.Duration) {
 // Tick is due every env.TickEvery.
 func (c *Core) Tick() {
 	c.control.SetDiskStalled(c.disk.stalled())
+	if c.storedBytes != nil {
+		c.control.SetStored(c.storedBytes())
+	}
 	c.control.Tick(c.now)
+	for peer := range c.shards.Logs().Peers() {
+		c.control.NoteOwed(peer.Node, peer.Owed)
+	}
 	c.declareRestore()
 	c.noticeView()
 	if c.env.View != nil {
@@ -140,6 +150,7 @@ func (c *Core) Tick() {
 
 // Synced says that the journal is durable through a position.
 func (c *Core) Synced(through disk.Position) {
+	c.control.NoteSync(c.SyncWait())
 	c.disk.noteSynced(through)
 	for range c.saver.synced(through) {
 		c.control.Saved(c.now)

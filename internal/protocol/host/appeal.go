@@ -94,7 +94,7 @@ func (h *Host) mayCall(node cluster.NodeID) bool {
 	if until, late := h.lateness.avoided[node]; late && h.env.Now < until {
 		return false
 	}
-	return node != h.env.Self() && h.env.View.Node(node).Working()
+	return node != h.env.Self() && h.env.View.Node(node).Prompt()
 }
 
 // Due is the cluster time by which Start should be called again.

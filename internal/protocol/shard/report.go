@@ -10,6 +10,9 @@ import (
 // reportEvery paces reports that the view does not show yet.
 const reportEvery = 150 * time.Millisecond
 
+// maxLag is how many entries are kept for a keeper, whether it is up or away. Past that it loses its seat.
+const maxLag = 1 << 17
+
 func (st *seat) report(r cluster.Report) {
 	r.Shard, r.Epoch = st.Shard, st.Epoch
 	st.set.report(r)
@@ -59,6 +62,9 @@ func (st *seat) reportMembers() {
 			st.verify(m.Node, cluster.States)
 		case m.Answered && (m.Synced >= log.First() || m.Level < p.Member(m.Node).Has):
 			st.verify(m.Node, m.Level)
+		}
+		if m.Role != cluster.Nothing && m.Node != p.Home() && log.Applied() > max(m.Synced, log.First())+maxLag {
+			st.report(cluster.Report{Kind: cluster.Lagging, Node: m.Node})
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/model/verdict"
 )
@@ -110,6 +111,12 @@ func (p page) cluster(standing *Standing) {
 	nodes := map[string]float64{}
 	for _, n := range state.Nodes {
 		nodes[n.State]++
+		if n.ID == state.Self {
+			for cause := cluster.SlowDisk; cause <= cluster.SlowLink; cause++ {
+				p.gauge("rove_node_slow", "1 if the cluster works around this node, because it is far slower than the others.",
+					oneIf(n.Slow == cause.String()), "node", n.ID, "cause", cause.String())
+			}
+		}
 	}
 	for _, name := range stateNames {
 		p.gauge("rove_cluster_nodes", "The cluster's nodes.", nodes[name], "state", name)

@@ -36,6 +36,8 @@ type Config struct {
 	Access access.Config
 	// Reload, if set, has the secrets' files read at once.
 	Reload <-chan os.Signal
+	// Restart, if set, stops the node for a restart: it keeps its seats.
+	Restart <-chan os.Signal
 
 	NoShards bool // hold no shards
 	Shards   int  // counts only when a cluster is founded

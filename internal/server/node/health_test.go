@@ -16,7 +16,7 @@ func ringView(nodes int) *cluster.View {
 		view.Nodes = append(view.Nodes, cluster.Node{ID: cluster.NodeID(i + 1), Holds: true})
 		var shard cluster.Shard
 		for k := range 3 {
-			shard.Members = append(shard.Members, cluster.Member{Node: cluster.NodeID((i+k)%nodes + 1)})
+			shard.Members = append(shard.Members, cluster.Member{Node: cluster.NodeID((i+k)%nodes + 1), Wants: cluster.States, Has: cluster.States})
 		}
 		view.Shards = append(view.Shards, shard)
 	}

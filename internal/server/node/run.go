@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/control"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
@@ -134,13 +135,18 @@ func Run(ctx context.Context, cfg Config) error {
 	}()
 	cfg.Log.Info("node started", "id", cfg.Name, "peer", cfg.Advertise, "http", listener.Addr().String())
 
+	begin := (*control.Control).Restart
 	select {
 	case err := <-failed:
 		return err
+	case <-cfg.Restart:
 	case <-ctx.Done():
+		if len(cfg.Restart) == 0 { // a supervisor may send both, one right after the other
+			begin = (*control.Control).Leave
+		}
 	}
 	handedOver := make(chan error, 1)
-	go func() { handedOver <- n.handOver(loopCtx) }()
+	go func() { handedOver <- n.handOver(loopCtx, begin) }()
 	select {
 	case err := <-failed:
 		return errors.Join(err, ErrNotHandedOver)
@@ -199,7 +205,7 @@ func (n *node) connect(listen string, ceiling fdlimit.Ceiling) (err error) {
 	n.core, err = core.NewTimed(core.Config{
 		Name: cfg.Name, Addr: cfg.Advertise, Zone: cfg.Zone, Seeds: cfg.Seeds, Holds: !cfg.NoShards, Shards: cfg.Shards,
 		Timeouts: cluster.Timeouts{Pending: cfg.PendingTimeout, Retain: cfg.Retain, RetainIdle: cfg.RetainIdle},
-		Disk:     n.store, Replay: n.store.Replay, Send: n.send, SendingBulk: n.peers.SendingBulk, Log: cfg.Log,
+		Disk:     n.store, StoredBytes: n.store.TableBytes, Replay: n.store.Replay, Send: n.send, SendingBulk: n.peers.SendingBulk, Log: cfg.Log,
 		Restored: restored, Wall: time.Now, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Aside: n.aside,
 	}, func() time.Duration { return time.Since(n.began) })
 	if err != nil {

@@ -24,17 +24,23 @@ const (
 // ErrNotHandedOver is in the error of a node that stopped while shards still counted on its disk.
 var ErrNotHandedOver = errors.New("the handover is unfinished, so keep this node's disk, and start it again or wait until `rove status` shows full copies")
 
-// handOver gives the node's shards and its vote to others. It takes as long as shards keep moving.
-func (n *node) handOver(ctx context.Context) error {
+// handOver gives the node's work to others, from begin on. It takes as long as shards keep moving.
+func (n *node) handOver(ctx context.Context, begin func(*control.Control)) error {
 	log := n.cfg.Log
 	log.Info("handing over")
-	n.poller.Post(func() { n.core.Enter().Control().Leave() })
+	n.poller.Post(func() { begin(n.core.Enter().Control()) })
 	report := rate.Sometimes{Interval: reportEvery}
 	for unanswered := 0; unanswered < stuckCalls && ctx.Err() == nil; time.Sleep(pollEvery) {
 		h, err := call(ctx, n, func(done func(control.Handover, error)) { done(n.core.Enter().Control().Handover(), nil) })
 		switch {
 		case err != nil:
 			unanswered++
+		case h.Restart && h.Over:
+			log.Info("stopping for a restart: the cluster waits for this node and its disk")
+			return nil
+		case h.Restart:
+			unanswered = 0
+			report.Do(func() { log.Info("the node stops for a restart as soon as its shards can do without it") })
 		case !h.Over:
 			unanswered = 0
 			report.Do(func() {

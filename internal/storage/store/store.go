@@ -109,7 +109,7 @@ type Store struct {
 	fetches fetches
 	checkpoints
 	erasures
-	diskBytes atomic.Uint64
+	walBytes, tableBytes atomic.Uint64
 }
 
 var _ disk.Disk = (*Store)(nil)
@@ -219,9 +219,12 @@ func (s *Store) Stats() Stats {
 		Checkpoints: s.finished.Load(),
 		ColdReads:   s.cold.reads.Load(),
 		ColdWrites:  s.cold.writes.Load(),
-		DiskBytes:   s.diskBytes.Load(),
+		DiskBytes:   s.walBytes.Load() + s.TableBytes(),
 	}
 }
+
+// TableBytes is Stats.DiskBytes without the write-ahead log.
+func (s *Store) TableBytes() uint64 { return s.tableBytes.Load() }
 
 // measure brings Stats.DiskBytes up to date.
 func (s *Store) measure() error {
@@ -229,14 +232,15 @@ func (s *Store) measure() error {
 	if err != nil {
 		return err
 	}
-	size := int64(len(segments)) * s.opts.segmentBytes
+	s.walBytes.Store(uint64(int64(len(segments)) * s.opts.segmentBytes))
+	var size int64
 	for number := range uint64(2) {
 		if info, err := s.dir.fs.Stat(s.dir.file(hotName(number))); err == nil {
 			size += info.Size()
 		}
 	}
 	return s.health.guard(func() error {
-		s.diskBytes.Store(uint64(size) + s.cold.db.Metrics().DiskSpaceUsage())
+		s.tableBytes.Store(uint64(size) + s.cold.db.Metrics().DiskSpaceUsage())
 		return nil
 	})
 }

@@ -20,9 +20,10 @@ type Trial struct {
 	Life           time.Duration // of a parcel
 	For            time.Duration // how long the steady load is measured
 	Pace           Pace
-	Patient        float64 // as in World
-	NoHints        bool    // every hop goes through the home
-	Kill           bool    // then cut the power of the control group's leader, under load
+	Patient        float64      // as in World
+	NoHints        bool         // every hop goes through the home
+	Kill           bool         // then cut the power of the control group's leader, under load
+	Prepare        func(*World) // if set, is called before the load begins
 }
 
 // Span is what each node did in a stretch of time.
@@ -99,6 +100,9 @@ func (t *trial) play() {
 	}
 	t.Idle = w.measure(func() { w.Run(5 * time.Second) })
 	t.follow()
+	if t.Prepare != nil {
+		t.Prepare(w)
+	}
 	if t.zero = w.Now - t.workload.Start(); t.Kill {
 		t.end += failoverSpan
 	}

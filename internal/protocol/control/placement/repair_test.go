@@ -68,6 +68,9 @@ func play(t *testing.T, nodes int, script string) cluster.Shard {
 			case "late":
 				r.Epoch--
 				Apply(v, r, 1)
+			case "lagging":
+				r.Kind = cluster.Lagging
+				Apply(v, r, 1)
 			case "newest":
 				r.Kind = cluster.Newest
 				Apply(v, r, 1)
@@ -105,6 +108,9 @@ func TestRepair(t *testing.T) {
 		{5, "started, started, down 1, started, wait, late 34", "normal 2H2 4H0 3W1 5S0 3/2345 [1]"},
 		{5, "started, started, down 1, started, wait, verified 4, started", "normal 2H2 4H2 3W1 5S0"},
 		{5, "started, started, down 1, started, restart 1", "normal 2H2 1H2? 3W1 5S0 4S0 3/2345"},
+		{5, "started, started, lagging 3", "normal 1H2 2H2 5W0 4S0 3/12345 [3]"},
+		{5, "started, started, lagging 1", "normal 1H2 2H2 3W1 5S0 4S0"},
+		{5, "started, started, down 2, started, lagging 2", "normal 1H2 3H1 5W0 4S0 3/1345 [2]"},
 		{5, "started, started, down 12, wait, wait", "normal 3W1 1H2?- 2H2?- 5S0 4S0 3/12345"},
 		{5, "started, started, down 12, verified 3", "normal 3H2 1H1?- 2H1?- 5S0 4S0 3/12345 3/345"},
 		{5, "started, started, restart 12345", "normal 1H2? 2H2? 3W1? 5S0 4S0 3/1?2?3?4?5?"},

@@ -11,7 +11,8 @@ const (
 	backupSeat = iota
 	witnessSeat
 	firstSpareSeat
-	teamSeats = Acceptors - 1
+	secondSpareSeat
+	teamSeats
 )
 
 // vacant is the peer of a seat that nobody has, and barred the cost of a node that can't take a seat.
@@ -56,7 +57,7 @@ func (r ring) drawTeams(v *cluster.View) {
 				ids[seat] = r[peer].id
 			}
 		}
-		v.Node(r[home].id).Team = cluster.Team{Backup: ids[0], Witness: ids[1], FirstSpare: ids[2], SecondSpare: ids[3]}
+		v.Node(r[home].id).Team = cluster.Team{Backup: ids[backupSeat], Witness: ids[witnessSeat], FirstSpare: ids[firstSpareSeat], SecondSpare: ids[secondSpareSeat]}
 	}
 }
 

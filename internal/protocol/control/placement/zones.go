@@ -6,7 +6,7 @@ const (
 	// minZones is how many zones it takes for a quorum to outlive any one. Fewer are ignored.
 	minZones = 3
 	// maxPerZone is how many of a shard's acceptors may fail together.
-	maxPerZone = Acceptors - cluster.FullQuorum
+	maxPerZone = cluster.FullQuorum - 1
 )
 
 // zones numbers the zones of the nodes that have one. Any other node is a zone to itself.

@@ -35,12 +35,6 @@ type Delta struct {
 	Settings *cluster.Settings `proto:"15"`
 }
 
-// ChangedShard is a shard's new placement.
-type ChangedShard struct {
-	Number uint16        `proto:"1"`
-	Shard  cluster.Shard `proto:"2"`
-}
-
 // Change is an encoded Delta.
 type Change []byte
 
@@ -77,8 +71,9 @@ func Diff(old, next *State) Change {
 	}
 	changed := changedShards(old, next)
 	d.Shards = make([]ChangedShard, len(changed))
+	var packed []byte
 	for i, number := range changed {
-		d.Shards[i] = ChangedShard{uint16(number), next.Shards[number]}
+		packed, d.Shards[i] = pack(packed, number, next.Shards[number])
 	}
 	for _, drops := range next.Drops {
 		if old.filter(drops.ID) != nil {
@@ -153,6 +148,9 @@ func (s *State) applyShards(d *Delta) (valid bool) {
 	}
 	invalid := func(m cluster.Member) bool { return m.Wants > cluster.States || m.Has > m.Wants }
 	for _, c := range d.Shards {
+		if err := c.unpack(); err != nil {
+			return false
+		}
 		if c.Number >= d.ShardCount || c.Shard.Mode > cluster.Force || slices.ContainsFunc(c.Shard.Members, invalid) {
 			return false
 		}

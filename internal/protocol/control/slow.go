@@ -1,0 +1,154 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/control/state"
+)
+
+const (
+	// A round is bad for a node whose longest wait is slowFactor times the usual one, and longer by slowMargin.
+	slowFactor, slowMargin = 3, 15 * ms
+	// A bad round adds badRound to a node's score, and a good one takes 1 off. So one bad round alone does not make it unwell.
+	badRound, unwellScore, slowScore = 2, 3, 10
+	// slowShare means that at most one node in so many is slow at a time, or one in a smaller cluster.
+	slowShare = 8
+	// maxRelapses is how often the time to recover doubles.
+	maxRelapses = 5
+)
+
+// record is what the leader remembers of a node's rounds.
+type record struct {
+	score     int
+	wait      time.Duration // the longest of the last bad round
+	cause     cluster.Slowness
+	slowSince time.Duration
+	unwellAt  time.Duration
+	relapses  int
+}
+
+// secondLongest keeps the two longest of some waits, since one node's word is not enough.
+type secondLongest struct{ first, second time.Duration }
+
+func (s secondLongest) with(wait time.Duration) secondLongest {
+	return secondLongest{max(s.first, wait), max(s.second, min(s.first, wait))}
+}
+
+// judgeRound scores every node against the others. If all are slow, as under overload, none is.
+func (l *leader) judgeRound() {
+	seen, accused := map[cluster.NodeID]secondLongest{}, map[cluster.NodeID]secondLongest{}
+	var judged []*cluster.Node
+	for i := range l.state.Nodes {
+		n := &l.state.Nodes[i]
+		if !n.Working() {
+			continue
+		}
+		judged = append(judged, n)
+		w := &l.peer(n).waits
+		for _, p := range w.Peers {
+			seen[p.Node] = seen[p.Node].with(p.Wait)
+			if w.accuses(p) {
+				accused[p.Node] = accused[p.Node].with(p.Wait)
+			}
+		}
+	}
+	if len(judged) < minVoters {
+		return
+	}
+	all := make([]time.Duration, len(judged))
+	for i, n := range judged {
+		w := &l.peer(n).waits
+		all[i] = max(w.Sync, w.Tick, seen[n.ID].second)
+	}
+	slices.Sort(all)
+	usual, receiving := all[(len(all)-1)*3/4], catchingUp(&l.state.View)
+	for _, n := range judged {
+		p, answers := l.peer(n), accused[n.ID].second
+		if n.Avoided { // few send it entries
+			answers = max(answers, p.roundTrip)
+		}
+		wait, cause := blame(&p.waits, answers)
+		p.roundTrip = 0
+		switch bad := wait > max(slowFactor*usual, usual+slowMargin); {
+		case !bad:
+			p.score = max(0, p.score-1)
+		case !receiving[n.ID]:
+			p.score, p.wait, p.cause = min(p.score+badRound, slowScore), wait, cause
+		}
+		if p.score >= unwellScore || p.unwellAt == 0 {
+			p.unwellAt = l.now
+		}
+	}
+}
+
+// blame returns a node's longest wait and its cause. A late process makes syncs seem late too, and either makes answers late.
+func blame(own *waits, answers time.Duration) (time.Duration, cluster.Slowness) {
+	wait := max(own.Tick, own.Sync, answers)
+	switch {
+	case 2*own.Tick >= wait:
+		return wait, cluster.SlowProcess
+	case 3*own.Sync >= wait: // an answer waits for the sync under way, and then for its own
+		return wait, cluster.SlowDisk
+	}
+	return wait, cluster.SlowLink
+}
+
+// catchingUp returns the nodes that are being sent a copy or what they missed, which excuses them.
+func catchingUp(v *cluster.View) map[cluster.NodeID]bool {
+	nodes := map[cluster.NodeID]bool{}
+	for i := range v.Shards {
+		for _, m := range v.Shards[i].Members {
+			if m.Stale || m.Has < m.Wants {
+				nodes[m.Node] = true
+			}
+		}
+	}
+	return nodes
+}
+
+// updateSlow marks the nodes of a draft that have stayed slow, the worst first, and clears those that have stayed well.
+func (l *leader) updateSlow(next *state.State) {
+	var suspects []*cluster.Node
+	working, slow := 0, 0
+	for i := range next.Nodes {
+		n := &next.Nodes[i]
+		p := l.peers[n.ID]
+		if !n.Working() || p == nil || p.incarnation != n.Incarnation {
+			continue
+		}
+		working++
+		if n.Slow != cluster.NotSlow {
+			l.reviewSlow(n, &p.record)
+			slow++
+		} else if p.score >= slowScore {
+			suspects = append(suspects, n)
+		}
+	}
+	slices.SortStableFunc(suspects, func(a, b *cluster.Node) int { return cmp.Compare(l.peers[b.ID].wait, l.peers[a.ID].wait) })
+	room := max(0, max(1, working/slowShare)-slow)
+	for _, n := range suspects[:min(room, len(suspects))] {
+		r := &l.peers[n.ID].record
+		if r.slowSince != 0 && l.now-r.slowSince < forgetAfter {
+			r.relapses = min(r.relapses+1, maxRelapses)
+		} else {
+			r.relapses = 0
+		}
+		n.Slow, r.slowSince = r.cause, l.now
+		l.log.Warn("a node is far slower than the others, so its homes move", "member", n.Name, "cause", n.Slow.String(), "wait", r.wait.String())
+	}
+}
+
+func (l *leader) reviewSlow(n *cluster.Node, r *record) {
+	r.slowSince, r.unwellAt = cmp.Or(r.slowSince, l.now), cmp.Or(r.unwellAt, l.now)
+	switch patience := max(slowPatience, n.CopyTime); {
+	case l.now-r.unwellAt >= patience<<r.relapses:
+		n.Slow, n.Avoided = cluster.NotSlow, false
+		l.log.Info("a slow node is well again", "member", n.Name)
+	case !n.Avoided && r.score >= slowScore && l.now-r.slowSince >= patience:
+		n.Avoided = true
+		l.log.Warn("a node stays slow, so its seats move", "member", n.Name, "cause", n.Slow.String())
+	}
+}

@@ -1,0 +1,66 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+)
+
+// maxPeerWaits bounds a status. A home has four peers, and more only while shards move.
+const maxPeerWaits = 16
+
+// waits is the longest that a node waited for each thing in one round. The longest follow the tail of verdicts' times, and hardly the load.
+type waits struct {
+	Sync  time.Duration `proto:"1"`
+	Tick  time.Duration `proto:"2"`
+	Peers []peerWait    `proto:"3"`
+}
+
+// peerWait is how long a member owed this node an answer to entries.
+type peerWait struct {
+	Node cluster.NodeID `proto:"1"`
+	Wait time.Duration  `proto:"2"`
+}
+
+// stopwatch gathers a node's waits.
+type stopwatch struct {
+	last, present waits
+	tickedAt      time.Duration
+	heldUp        bool // the last tick came late, so answers may be waiting unread
+	round         timer
+}
+
+func (s *stopwatch) tick(now time.Duration) {
+	var late time.Duration
+	if s.round.set {
+		late = now - s.tickedAt - tickEvery
+	}
+	s.tickedAt, s.heldUp, s.present.Tick = now, late > tickEvery/2, max(s.present.Tick, late)
+	if s.round.due(now, slowRound) {
+		s.last, s.present = s.present, waits{}
+	}
+}
+
+// NoteSync takes how long a sync of this node's disk took.
+func (c *Control) NoteSync(took time.Duration) {
+	c.stopwatch.present.Sync = max(c.stopwatch.present.Sync, took)
+}
+
+// NoteOwed takes, after a Tick, how long a member has owed this node an answer.
+func (c *Control) NoteOwed(member cluster.NodeID, owed time.Duration) {
+	w := &c.stopwatch.present
+	if owed <= 0 || member == c.self || c.stopwatch.heldUp {
+		return
+	}
+	if i := slices.IndexFunc(w.Peers, func(p peerWait) bool { return p.Node == member }); i >= 0 {
+		w.Peers[i].Wait = max(w.Peers[i].Wait, owed)
+	} else if len(w.Peers) < maxPeerWaits {
+		w.Peers = append(w.Peers, peerWait{member, owed})
+	}
+}
+
+// accuses reports whether one peer's wait stands out. A node whose own link is slow waits long for all, and accuses none.
+func (w *waits) accuses(p peerWait) bool {
+	return len(w.Peers) == 1 || slices.ContainsFunc(w.Peers, func(other peerWait) bool { return 2*other.Wait <= p.Wait })
+}

@@ -1,0 +1,180 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/request"
+)
+
+var rivals = flag.Uint64("rivals", 0, "measure the placement among slow machines, with so many seeds")
+
+// ailments make a machine slow, and return the cure.
+var ailments = []struct {
+	name  string
+	cause cluster.Slowness
+	begin func(*Node) (cure func())
+}{
+	{"slow disk", cluster.SlowDisk, sicken(Sickness{SyncTime: 25 * ms})},
+	{"late link", cluster.SlowLink, sicken(Sickness{Delay: 40 * ms})},
+	{"lossy link", cluster.SlowLink, sicken(Sickness{Loss: 0.05})},
+	{"stutter", cluster.SlowProcess, func(n *Node) func() { return n.Stutter(50*ms, 500*ms) }},
+}
+
+func sicken(s Sickness) func(*Node) func() {
+	return func(n *Node) func() {
+		n.Sick = s
+		return func() { n.Sick = Sickness{} }
+	}
+}
+
+// trickle sends a node the first events of new keys, for good.
+func (s *stage) trickle(n *Node, every time.Duration) {
+	var next func()
+	next = func() {
+		s.Send(n, ev(fmt.Sprint("k", s.Now), "a", "s", 1), func(request.Result) {})
+		s.After(s.Between(0, 2*every), next)
+	}
+	next()
+}
+
+func (s *stage) slowNodes() []cluster.Node {
+	return slices.DeleteFunc(slices.Clone(s.View().Nodes), func(n cluster.Node) bool { return n.Slow == cluster.NotSlow })
+}
+
+// heldBy counts the shards whose home a node is, and those that it keeps.
+func (s *stage) heldBy(id cluster.NodeID) (homes, seats int) {
+	for _, shard := range s.View().Shards {
+		if shard.Home() == id {
+			homes++
+		}
+		if m := shard.Member(id); m != nil && m.Wants != cluster.Nothing {
+			seats++
+		}
+	}
+	return homes, seats
+}
+
+func TestWorkLeavesASlowMachineAndComesBack(t *testing.T) {
+	for _, ailment := range ailments {
+		t.Run(ailment.name, func(t *testing.T) {
+			t.Parallel()
+			s := newStage(t, 7, 14)
+			id := s.home.Core.Control().Leader()
+			sick := s.Node(id)
+			s.trickle(s.Nodes[slices.IndexFunc(s.Nodes, func(n *Node) bool { return n != sick })], 3*ms)
+			_, seats := s.heldBy(id)
+			cure, began := ailment.begin(sick), s.Now
+			s.await(20*time.Second, "it is named", func() bool { return len(s.slowNodes()) > 0 })
+			t.Log("named after", s.Now-began)
+			s.Run(time.Second)
+			if homes, kept := s.heldBy(id); s.View().Node(id).Slow != ailment.cause || homes > 0 || kept != seats || sick.Core.Control().Leader() == id {
+				t.Fatalf("slow: %+v; node %d has %d homes and %d of %d seats, and node %d leads", s.slowNodes(), id, homes, kept, seats, sick.Core.Control().Leader())
+			}
+			s.await(45*time.Second, "its seats have moved", func() bool {
+				_, kept := s.heldBy(id)
+				return kept == 0
+			})
+			if ailment.name != "lossy link" { // with no entries to lose, that looks well
+				s.Run(5 * time.Second)
+				index := s.View().Index
+				if s.Run(35 * time.Second); s.View().Index != index {
+					t.Fatalf("the placement does not rest: %+v", s.View().Nodes)
+				}
+			}
+			cure()
+			s.await(45*time.Second, "its homes are back", func() bool {
+				homes, _ := s.heldBy(id)
+				return homes == 2 && len(s.slowNodes()) == 0 && s.Healthy()
+			})
+		})
+	}
+}
+
+func TestAClusterThatIsSlowAllOverNamesNobody(t *testing.T) {
+	for _, ailment := range ailments {
+		t.Run(ailment.name, func(t *testing.T) {
+			t.Parallel()
+			s := newStage(t, 7, 14)
+			s.trickle(s.home, 3*ms)
+			for _, n := range s.Nodes {
+				ailment.begin(n)
+				s.Run(70 * ms)
+			}
+			if s.RunUntil(30*time.Second, func() bool { return len(s.slowNodes()) > 0 }) {
+				t.Fatalf("%+v", s.slowNodes())
+			}
+		})
+	}
+}
+
+func TestOnlyTheWorstFewAreSlowAtOnce(t *testing.T) {
+	s := newStage(t, 12, 24)
+	s.trickle(s.Nodes[0], 3*ms)
+	s.Nodes[3].Sick.SyncTime, s.Nodes[7].Sick.SyncTime = 20*ms, 30*ms
+	s.Run(20 * time.Second)
+	if slow := s.slowNodes(); len(slow) != 1 || slow[0].Name != s.Nodes[3].Name && slow[0].Name != s.Nodes[7].Name {
+		t.Fatalf("%+v", slow)
+	}
+}
+
+// TestRivals prints the figures of journal/how-many-acceptors.md.
+func TestRivals(t *testing.T) {
+	if *rivals == 0 {
+		t.Skip("it only measures: give -rivals")
+	}
+	const nodes, idle = 20, 4 // the idle ones hold shards and get no events
+	cases := map[string]func(*World){
+		"calm": func(*World) {},
+		"passing": func(w *World) { // too brief for placement to help
+			var next func()
+			next = func() {
+				w.After(300*ms, ailments[0].begin(w.Nodes[nodes+w.Rand.IntN(idle)]))
+				w.After(time.Second, next)
+			}
+			next()
+		},
+	}
+	for _, ailment := range ailments {
+		cases[ailment.name] = func(w *World) { ailment.begin(w.Nodes[nodes]) }
+	}
+	for name, prepare := range cases {
+		for seed := range *rivals {
+			var view *cluster.View
+			f, err := Trial{Seed: seed, Nodes: nodes, Holders: nodes, Shards: 96, Rate: 2000, Life: 45 * time.Second, For: 10 * time.Second, Prepare: func(w *World) {
+				for range idle {
+					w.AddNode(true)
+				}
+				w.Run(5 * time.Second)
+				view = w.View()
+				prepare(w)
+			}}.Run()
+			if err != nil {
+				t.Fatal(err)
+			}
+			events := f.Loaded.Sum(func(c Counts) uint64 { return c.Events })
+			t.Logf("%s: p50 %v, p99 %v, %.2f frames and %.2f syncs an event, %d triples", name, f.Latency(0.5), f.Latency(0.99),
+				f.Loaded.Sum(func(c Counts) uint64 { return c.Frames })/events, f.Loaded.Sum(func(c Counts) uint64 { return c.Syncs })/events, fatalTriples(view))
+		}
+	}
+}
+
+// fatalTriples counts the sets of three machines whose loss leaves some shard waiting for an operator.
+func fatalTriples(v *cluster.View) int {
+	triples := map[[3]cluster.NodeID]bool{}
+	for _, s := range v.Shards {
+		ids := slices.Sorted(slices.Values(s.Acceptors()))
+		for i, a := range ids {
+			for j, b := range ids[:i] {
+				for _, c := range ids[:j] {
+					triples[[...]cluster.NodeID{a, b, c}] = true
+				}
+			}
+		}
+	}
+	return len(triples)
+}
