@@ -18,6 +18,7 @@ type peer struct {
 
 	pingAt        time.Duration // of the next ping
 	deadline      time.Duration // for an answer; 0 if none is owed
+	askedAt       time.Duration // when the first ping that is not answered yet was sent
 	answered      time.Duration // when the last answered ping was sent
 	wellFrom      time.Duration // start of the present run of good answers, or 0
 	stuckAt       time.Duration // when it began to say that its disk hangs, or 0
@@ -112,7 +113,7 @@ func (l *leader) tickPeers() {
 func (l *leader) pingPeer(n *cluster.Node, p *peer) {
 	l.ping(n.Addr)
 	if p.deadline == 0 {
-		p.deadline = l.now + silence
+		p.deadline, p.askedAt = l.now+silence, l.now
 	}
 	p.pingAt = l.now + retry
 	if p.silent {
@@ -178,9 +179,12 @@ func (l *leader) onStatus(s status) {
 	if sent < p.answered {
 		return
 	}
+	if p.deadline != 0 { // a ping that was lost counts too
+		p.roundTrip = max(p.roundTrip, l.now-p.askedAt)
+	}
 	p.answered, p.deadline, p.silent, p.leaving = sent, 0, false, s.Leaving
 	l.changed = l.changed || p.restarting != s.Restarting
-	p.restarting, p.waits, p.copyTime, p.roundTrip = s.Restarting, s.Waits, s.Node.CopyTime, max(p.roundTrip, l.now-sent)
+	p.restarting, p.waits, p.copyTime = s.Restarting, s.Waits, s.Node.CopyTime
 	p.pingAt = sent + beat
 	if !n.Voter && n.Prompt() && len(l.state.Nodes) > smallCluster {
 		every := beatFor(len(l.state.Nodes))

@@ -79,12 +79,10 @@ func TestWorkLeavesASlowMachineAndComesBack(t *testing.T) {
 				_, kept := s.heldBy(id)
 				return kept == 0
 			})
-			if ailment.name != "lossy link" { // with no entries to lose, that looks well
-				s.Run(5 * time.Second)
-				index := s.View().Index
-				if s.Run(35 * time.Second); s.View().Index != index {
-					t.Fatalf("the placement does not rest: %+v", s.View().Nodes)
-				}
+			s.Run(5 * time.Second)
+			index := s.View().Index
+			if s.Run(35 * time.Second); s.View().Index != index {
+				t.Fatalf("the placement does not rest: %+v", s.View().Nodes)
 			}
 			cure()
 			s.await(45*time.Second, "its homes are back", func() bool {
@@ -119,6 +117,39 @@ func TestOnlyTheWorstFewAreSlowAtOnce(t *testing.T) {
 	s.Run(20 * time.Second)
 	if slow := s.slowNodes(); len(slow) != 1 || slow[0].Name != s.Nodes[3].Name && slow[0].Name != s.Nodes[7].Name {
 		t.Fatalf("%+v", slow)
+	}
+}
+
+// Each zone in turn, the leader's among them, is cut off for 50 s.
+func TestALostZoneHoldsNothingUpAndCopiesNothing(t *testing.T) {
+	for _, nodes := range []int{6, 12} {
+		s := stageOn(t, New(Options{Seed: 1, Nodes: nodes, Zones: 3, Shards: 2 * nodes, Timeouts: Timeouts}))
+		for i := range 3 {
+			zone, sender := s.Nodes[i].Zone, s.Nodes[i+1]
+			var longest time.Duration
+			open := 0
+			send := func(length time.Duration) {
+				for range length / (10 * ms) {
+					sent := s.Now
+					open++
+					s.Send(sender, ev(fmt.Sprint("k", s.Now), "a", "s", 1), func(request.Result) { open, longest = open-1, max(longest, s.Now-sent) })
+					s.Run(10 * ms)
+					for _, shard := range s.View().Shards {
+						if slices.ContainsFunc(shard.Members, func(m cluster.Member) bool { return m.Has < m.Wants }) {
+							t.Fatalf("without %s, at %v, a shard is copied: %+v", zone, s.Now, shard)
+						}
+					}
+				}
+			}
+			s.Net.Blocked = func(from, to *Node, _ []byte) bool { return (from.Zone == zone) != (to.Zone == zone) }
+			send(50 * time.Second)
+			s.Net.Blocked = nil
+			send(13 * time.Second)
+			s.await(time.Second, "all is answered and whole", func() bool { return open == 0 && s.Healthy() })
+			if t.Logf("%d nodes, without %s: the longest wait was %v", nodes, zone, longest); longest > 200*ms {
+				t.Fail()
+			}
+		}
 	}
 }
 

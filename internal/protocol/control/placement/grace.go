@@ -10,8 +10,10 @@ import (
 
 // A keeper that is down keeps its seats for a grace. If it returns by then, it gets only what it missed.
 const (
-	// MinGrace and MaxGrace bound the usual one, which is as long as copying the node would take. A lost zone gets the longest.
-	MinGrace, MaxGrace = 3 * time.Second, 3 * time.Minute
+	// MinGrace is the least of the usual one, which is as long as copying the node would take.
+	MinGrace = 3 * time.Second
+	// MaxGrace is the most, and what a lost zone gets.
+	MaxGrace = 3 * time.Minute
 	// RestartGrace is for a node that said that it would be back.
 	RestartGrace = 5 * time.Minute
 	// copyRate is how many stored bytes a second are copied beside live traffic.
@@ -29,16 +31,22 @@ func CopyTime(storedBytes uint64) time.Duration {
 
 // absences is what a planner knows of the nodes that are not working.
 type absences struct {
-	since   map[cluster.NodeID]time.Duration
+	down    map[cluster.NodeID]absence
 	awaited map[cluster.NodeID]bool // their grace has not ended
 }
 
+type absence struct {
+	since time.Duration
+	// withZone stays set while the zone's other nodes come back.
+	withZone bool
+}
+
 func (a *absences) update(v *cluster.View, z zones, now time.Duration) {
-	if a.since == nil {
-		a.since, a.awaited = map[cluster.NodeID]time.Duration{}, map[cluster.NodeID]bool{}
+	if a.down == nil {
+		a.down, a.awaited = map[cluster.NodeID]absence{}, map[cluster.NodeID]bool{}
 	}
 	clear(a.awaited)
-	maps.DeleteFunc(a.since, func(id cluster.NodeID, _ time.Duration) bool { return v.Node(id) == nil || v.Node(id).Working() })
+	maps.DeleteFunc(a.down, func(id cluster.NodeID, _ absence) bool { return v.Node(id) == nil || v.Node(id).Working() })
 	// A departure needs whole shards, and does not wait as long as the longer graces.
 	departure := slices.ContainsFunc(v.Nodes, func(n cluster.Node) bool { return n.State == cluster.Leaving })
 	lost := z.lost(v)
@@ -47,17 +55,20 @@ func (a *absences) update(v *cluster.View, z zones, now time.Duration) {
 		if n.State != cluster.Down {
 			continue
 		}
-		if _, known := a.since[n.ID]; !known {
-			a.since[n.ID] = now
+		absent, known := a.down[n.ID]
+		if !known {
+			absent.since = now
 		}
+		absent.withZone = absent.withZone || lost[z.of(n.ID)]
+		a.down[n.ID] = absent
 		grace := max(MinGrace, n.CopyTime)
 		switch {
 		case departure:
 		case n.Restarting:
 			grace = RestartGrace
-		case lost[z.of(n.ID)]:
+		case absent.withZone:
 			grace = MaxGrace
 		}
-		a.awaited[n.ID] = now-a.since[n.ID] < grace
+		a.awaited[n.ID] = now-absent.since < grace
 	}
 }

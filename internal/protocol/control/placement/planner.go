@@ -9,12 +9,15 @@ import (
 	"rove.example/rove/internal/model/cluster"
 )
 
+// A shard should have two holders, which are keepers with the witness, and spares to make up the acceptors.
 const (
-	// A shard should have two Holders, which are Keepers with the witness, and spares to make up the Acceptors.
-	Holders, Keepers, Acceptors = 2, 3, 5
-	// maxCopying limits the seats that a node fills, as source or receiver, before moves wait.
-	maxCopying = 64
+	Holders   = 2
+	Keepers   = 3
+	Acceptors = 5
 )
+
+// maxCopying limits the seats that a node fills, as source or receiver, before moves wait.
+const maxCopying = 64
 
 // Planner holds the leader's intentions. None is needed for safety, so a new leader starts from the zero value.
 type Planner struct {

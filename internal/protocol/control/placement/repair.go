@@ -57,15 +57,17 @@ func (s shard) chooseHome() {
 
 // fillRoles adds keepers until there are three, and two holders among them. Those that are away still count.
 func (p *Planner) fillRoles(s shard) {
-	for s.count(isHolder) < Holders && p.promote(s, cluster.States) {
+	for range Holders - s.count(isHolder) {
+		p.promote(s, cluster.States)
 	}
-	for s.count(isKeeper) < Keepers && p.promote(s, cluster.Keys) {
+	for range Keepers - s.count(isKeeper) {
+		p.promote(s, cluster.Keys)
 	}
 }
 
 // promote gives a role to a node of a zone that has no such member, if there is one. It prefers
 // the home's team, where the shard belongs in the end, and then the member that has most.
-func (p *Planner) promote(s shard, role cluster.Level) bool {
+func (p *Planner) promote(s shard, role cluster.Level) {
 	team := s.view.Node(s.Home()).Team
 	planned := []cluster.NodeID{team.Backup}
 	if role == cluster.Keys {
@@ -79,7 +81,7 @@ func (p *Planner) promote(s shard, role cluster.Level) bool {
 		room := has == cluster.Keys || s.count(isKeeper) < Keepers
 		if has < role && room && s.view.Node(id).Working() && !slices.Contains(s.Former, id) && p.zones.beside(s.Members, id, cluster.Keys) == 0 {
 			s.give(id, role)
-			return true
+			return
 		}
 	}
 	for allowed := range Keepers {
@@ -88,10 +90,9 @@ func (p *Planner) promote(s shard, role cluster.Level) bool {
 		})
 		if i >= 0 {
 			s.Members[i].Wants = role
-			return true
+			return
 		}
 	}
-	return false
 }
 
 // addSpares adds nodes until the shard has enough acceptors. One that would crowd a zone is taken only where no
