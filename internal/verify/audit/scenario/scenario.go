@@ -49,7 +49,7 @@ func All() []Scenario {
 	}
 	return append(all, []Scenario{
 		{"zone-cut", "One of three zones, with the leader in it, is cut off.", prepareZones, zoneCut},
-		{"zone-lost", "One of three zones, with the leader in it, is destroyed.", prepareZones, zoneLost},
+		{"zone-lost", "One of three zones, with the leader in it, is destroyed, and comes back empty.", prepareZones, zoneLost},
 		{"aged", "A cluster with many ended parcels has nodes paused, restarted, added and removed.", prepareAged, agedUpkeep},
 		{"needed-node", "A node with events that others need is cut off, briefly and then too long.", prepareNeededNode, neededNode},
 		{"both-holders", "Two nodes are destroyed in a quiet cluster.", prepareBothHolders, bothHolders},

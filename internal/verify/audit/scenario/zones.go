@@ -23,10 +23,7 @@ func (s *stage) leadersZone() []*local.Node {
 // zoneCut parts the leader's zone from the other two. Its nodes still reach each other, and their senders.
 func zoneCut(s *stage) {
 	zone := s.leadersZone()
-	var names []string
-	for _, n := range zone {
-		names = append(names, n.Name)
-	}
+	names := namesOf(zone)
 	c := s.releaseCanaries(zone...)
 	s.Say("%v are cut off together.", names)
 	s.network.Isolate(names...)
@@ -39,14 +36,25 @@ func zoneCut(s *stage) {
 	s.measure(audit.Wait("longest wait of any key in the other zones", during.all.Longest(), affectedLimit))
 }
 
-// zoneLost destroys the leader's zone, disks and all. No monitor may be lost with it.
+// zoneLost destroys the leader's zone, disks and all. No monitor may be lost with it, and the other two carry on.
+// The cluster waits minutes for a zone before it copies its shards elsewhere, so full health comes when the zone is rebuilt.
 func zoneLost(s *stage) {
-	zone := s.leadersZone()
+	zone, keys := s.leadersZone(), s.newKeys(2000)
+	s.send(s.clientOf(zone...), steps(keys, "cleared")...)
 	s.freeze(zone...)
-	for _, n := range zone {
-		s.destroy(n.Name)
-	}
-	s.must("changing the list of nodes", s.Use(urlsOf(s.nodes())))
+	s.destroy(namesOf(zone)...)
+	s.send(s.clientOf(s.nodes()...), slices.Concat(steps(keys, "paid", "cleared"), steps(keys, "released", "paid"))...)
+	s.rest()
+	s.Say("The zone comes back with empty disks.")
+	s.start(zone...)
 	s.awaitHealth()
 	s.rest()
+}
+
+func namesOf(nodes []*local.Node) []string {
+	var names []string
+	for _, n := range nodes {
+		names = append(names, n.Name)
+	}
+	return names
 }
