@@ -17,6 +17,7 @@ import (
 type rejoin struct {
 	id       uint64
 	disks    map[string]answeredDisk // by name
+	askers   []string                // the addresses of others that compare, which the state lacks if they have moved
 	askTimer timer
 	likely   time.Duration // since when enough disks have been at hand, or 0
 	awaited  []string      // the names of the voters that have not answered, while the others do not suffice
@@ -42,6 +43,9 @@ func (c *Control) askDisks(addrs ...string) {
 }
 
 func (c *Control) onCompare(m *message, q diskQuestion) error {
+	if j := c.voter.rejoin; j != nil && !slices.Contains(j.askers, m.From) {
+		j.askers = append(j.askers, m.From)
+	}
 	if c.state.Index > 0 {
 		d := c.ownDisk()
 		c.send(kindDisk, diskAnswer{q.Asker, c.appointment().ID, c.voter.logID, d.Live, d.Led, d.Leads, d.Log.Stored(), c.cfg.Name}, m.From)
@@ -72,7 +76,7 @@ func (c *Control) settleRejoin(id uint64) {
 		c.voter.rejoin = j
 	}
 	if j.askTimer.due(c.now, beat) {
-		addrs := append(c.voterAddrs(), c.cfg.Seeds...)
+		addrs := slices.Concat(c.voterAddrs(), c.cfg.Seeds, j.askers)
 		for _, s := range j.states {
 			for _, v := range s.Voters {
 				addrs = append(addrs, s.Node(v.Node).Addr)
