@@ -141,7 +141,7 @@ func (q *inquiry) blameAbsence(term *rules.Term, wellPlaced func(*vertex) bool) 
 		q.blame(schema.GuardFailed, "%v happened, but it is not %s: %s.", v, term.Label, guardValues(term, v))
 	case q.finding.Outcome == schema.Pending:
 	case q.whole:
-		q.blame(schema.NeverHappened, "%s never happened: the key has no such event so far.", name)
+		q.blame(schema.NeverHappened, "%s never happened: the key has no such event so far.", name).Step = name
 	default:
 		q.blame(schema.Undetermined, "%s is not among the events shown. It may be one of those that are absent.", name)
 	}

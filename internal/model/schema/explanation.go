@@ -119,6 +119,8 @@ type Cause struct {
 	Text string    `json:"text"`
 	// Link is the causal link that an Unlinked cause lacks.
 	Link *Link `json:"link,omitempty"`
+	// Step is the term of the rule that a NeverHappened cause is about.
+	Step string `json:"step,omitempty"`
 }
 
 // Link names two events by their places in Explanation.Events.

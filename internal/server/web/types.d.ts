@@ -6,12 +6,26 @@ interface EventID {
 }
 
 interface Verdict {
+  id: string;
+  time?: string;
   rule: string;
   entity: string;
   key: string;
   trigger?: EventID;
   outcome: string;
   message: string;
+}
+
+interface Newest {
+  verdicts: Verdict[];
+  counts: RuleCounts[];
+  shards_missing: number;
+}
+
+interface Monitor {
+  status: string;
+  events: number;
+  verdicts: Verdict[];
 }
 
 interface Cluster {
@@ -23,6 +37,7 @@ interface Cluster {
   under_replicated: number;
   voters_behind: number;
   shards_unavailable: number;
+  shards_marking?: number;
   problem?: string;
 }
 
@@ -44,9 +59,12 @@ interface ClusterStats {
   nodes: { id: string; stats?: Stats }[];
 }
 
-interface RuleStatus extends Counts {
+interface RuleCounts extends Counts {
   entity: string;
   rule: string;
+}
+
+interface RuleStatus extends RuleCounts {
   kind: string;
   seen: boolean;
   unseen_types: string[];
@@ -55,7 +73,8 @@ interface RuleStatus extends Counts {
 interface RulesStatus {
   version: number;
   rules: RuleStatus[];
-  unreachable: string[];
+  others: RuleCounts[];
+  shards_missing: number;
 }
 
 interface GraphEvent extends EventID {
@@ -69,10 +88,16 @@ interface GraphEvent extends EventID {
   conflict?: boolean;
 }
 
+interface Link {
+  from: number;
+  to: number;
+}
+
 interface Cause {
   kind: string;
   text: string;
-  link?: { from: number; to: number };
+  link?: Link;
+  step?: string;
 }
 
 interface Finding {

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http/httptest"
-	"strconv"
 	"testing"
 	"time"
 
@@ -112,31 +111,16 @@ func (f *fleet) Monitor(context.Context, string, string) (request.Monitor, error
 	}}}, nil
 }
 
-func (f *fleet) Subscribe(after string, wanted request.Selection) (httpapi.Subscription, error) {
-	next, err := strconv.ParseUint("0"+after, 10, 64)
-	if err != nil {
-		return nil, request.ErrBadCursor
-	}
-	return &flood{f, next, wanted.Outcomes}, nil
-}
-
-// flood numbers its verdicts in their keys.
-type flood struct {
-	fleet    *fleet
-	next     uint64
-	outcomes verdict.Outcomes
-}
-
-func (s *flood) Next(context.Context) (list []verdict.Verdict, _ error) {
-	time.Sleep(20 * time.Millisecond)
-	for end := s.fleet.counted(verdictsASecond); s.next < end; s.next++ {
-		v := verdict.Verdict{Entity: "parcel", Key: fmt.Sprint("P", s.next), Outcome: verdict.Outcome(s.next % 3), Message: "no paid in its past"}
-		if v.Rule = kestrel.RuleNames[s.next%4]; s.outcomes.Has(v.Outcome) {
-			list = append(list, v)
+// Survey lists from a flood of verdicts, which are numbered in their keys.
+func (f *fleet) Survey(_ context.Context, filter request.Filter, limit int) (s request.Survey, _ error) {
+	end := f.counted(verdictsASecond) + 1_000_000
+	s.Counts = map[request.RuleOutcome]uint64{{Entity: "parcel", Rule: kestrel.ReleaseOrder, Outcome: verdict.Violated}: end}
+	for n := end; n > 0 && len(s.Newest) < limit; n-- {
+		v := verdict.Verdict{Entity: "parcel", Key: fmt.Sprint("P", n), Outcome: verdict.Outcome(n % 3), Message: "no paid in its past"}
+		v.Rule = kestrel.RuleNames[n%4]
+		if filter.Matches(&v) {
+			s.Newest = append(s.Newest, v)
 		}
 	}
-	return list, nil
+	return s, nil
 }
-
-func (s *flood) Cursor() string { return strconv.FormatUint(s.next, 10) }
-func (s *flood) Close()         {}

@@ -13,7 +13,7 @@ import (
 	"rove.example/rove/internal/verify/localtest"
 )
 
-const received = `Number(all("#feed-state")[0].textContent.replace(/\D/g, ""))`
+const counted = `Number(all("#feed-state")[0].textContent.replace(/\D/g, ""))`
 
 func TestTokenIsAskedForAndStaysOutOfTheAddress(t *testing.T) {
 	b := openTab(t, serveFleet(t).URL)
@@ -38,16 +38,16 @@ func TestLargeBusyCluster(t *testing.T) {
 	evaluate[bool](b, `window.stalls = []; window.since = performance.now();
 		new PerformanceObserver((list) => stalls.push(...list.getEntries().map((e) => e.duration))).observe({type: "longtask"}); true`)
 	server.CloseClientConnections()
-	b.until(received + ` > 50000`)
+	b.until(counted + ` > 1050000`)
 	b.until(`all("#feed-rows tr").length == 100 && all("*").length < 2000`)
-	// The keys count up from P0, so a verdict that the reconnection lost or doubled would show here.
-	b.until(`all("#feed-rows a")[0].textContent == "P" + (` + received + ` - 1)`)
+	// The keys count up, so a verdict that was lost, doubled or out of place would show here.
+	b.until(`all("#feed-rows a").every((link, i) => link.textContent == "P" + (` + counted + ` - i))`)
 	t.Log(evaluate[string](b, "`tasks over 50 ms in ${Math.round(performance.now() - since)} ms: ${stalls}`"))
 
 	b.click("#pause")
 	b.shows("#feed-state", "list held")
 	b.write("#filter-key", "77")
-	b.write("#filter-rule", kestrel.DutyCovered)
+	b.write("#filter-rule", "parcel "+kestrel.DutyCovered)
 	b.until(`all("#feed-rows tr").length > 0 && all("#feed-rows tr").every((row) => /P\d*77\d*duty-covered/.test(row.textContent))`)
 
 	b.write("#lookup-key", "long\r")

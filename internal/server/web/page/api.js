@@ -1,7 +1,9 @@
 // Calls to the node that served the page.
 
 const TOKEN_ITEM = "rove-token";
-const CALL_TIMEOUT_MS = 20_000;
+const CALL_TIMEOUT_MS = 6000;
+/** What has not been renewed for this long is called old. */
+const SILENCE_MS = 5000;
 
 class Refusal extends Error {
   /**
@@ -37,26 +39,11 @@ async function call(path, signal) {
 /**
  * @template T
  * @param {string} path
+ * @param {number} [timeoutMs]
  * @returns {Promise<T>}
  */
-async function getJSON(path) {
-  return (await call(path, AbortSignal.timeout(CALL_TIMEOUT_MS))).json();
-}
-
-/**
- * Yields a body's whole lines, as many at a time as have come.
- * @param {Response} response
- */
-async function* linesOf(response) {
-  const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
-  let rest = "";
-  while (reader) {
-    const { value, done } = await reader.read();
-    if (done) return;
-    const lines = (rest + value).split("\n");
-    rest = lines.pop() ?? "";
-    yield lines;
-  }
+async function getJSON(path, timeoutMs = CALL_TIMEOUT_MS) {
+  return (await call(path, AbortSignal.timeout(timeoutMs))).json();
 }
 
 /** Asks for the token, and resolves once one has been entered. */

@@ -1,7 +1,10 @@
 // The space-time diagram: a line for each source, with causal order running to the right.
 
 const LANE_HEIGHT = 42;
-const SOURCE_LETTERS = 28;
+/** A lane has this much more where its source's name goes beneath it, as on a phone. */
+const NAME_HEIGHT = 14;
+const NAME_LETTERS = 48;
+const LETTER_WIDTH = 7.3;
 
 /** @typedef {Point & {event: GraphEvent}} Spot */
 
@@ -18,10 +21,17 @@ function drawDiagram(events, inWindow, finding) {
   const roles = new Map(finding?.marks.map((mark) => [mark.event, mark.role]));
   /** @param {number} place */
   const shown = (place) => roles.has(place) || inWindow(place);
-  const letters = Math.max(...events.filter((_, place) => shown(place)).map((e) => e.source.length), 0);
-  const margin = Math.ceil(28 + 7.3 * Math.min(letters, SOURCE_LETTERS));
-  const { spots, lanes, width } = layOut(events, shown, box.clientWidth - margin);
-  const height = lanes.size * LANE_HEIGHT + 16;
+  const letters = Math.max(...events.filter((_, place) => shown(place)).map((e) => e.source.length), 7);
+  const namesWidth = Math.ceil(28 + LETTER_WIDTH * Math.min(letters, NAME_LETTERS));
+  const beside = namesWidth < box.clientWidth / 4;
+  const [margin, laneHeight] = beside ? [namesWidth, LANE_HEIGHT] : [0, LANE_HEIGHT + NAME_HEIGHT];
+  const { spots, lanes, gaps, absent, width, height } = layOut(
+    events,
+    shown,
+    finding,
+    box.clientWidth - margin,
+    laneHeight,
+  );
   const arrow = svg(
     "marker",
     {
@@ -36,10 +46,12 @@ function drawDiagram(events, inWindow, finding) {
     },
     svg("path", { d: "M0 0L8 4L0 8z" }),
   );
-  const sources = svg("svg", { class: "sources", width: margin, height });
+  const sources = svg("svg", { class: "sources", width: Math.max(1, margin), height });
   const plot = svg("svg", { width, height, role: "group", "aria-label": "Events in causal order" }, arrow);
   for (const [source, y] of lanes) {
-    sources.append(svg("text", { x: 16, y: y + 4 }, shorten(source, SOURCE_LETTERS), svg("title", {}, source)));
+    sources.append(
+      svg("text", { x: 16, y: y + (beside ? 4 : 22) }, shorten(source, NAME_LETTERS), svg("title", {}, source)),
+    );
     plot.append(svg("line", { class: "lane", x1: 0, x2: width - 16, y1: y, y2: y }));
   }
   for (const to of spots.values()) {
@@ -48,14 +60,8 @@ function drawDiagram(events, inWindow, finding) {
     if (before.includes(undefined))
       plot.append(svg("path", { class: "edge stub", d: `M${to.x - 38} ${to.y + 14}L${to.x - 10} ${to.y + 4}` }));
   }
-  for (const { link } of finding?.causes ?? []) {
-    const [from, to] = link ? [spots.get(link.from), spots.get(link.to)] : [];
-    if (!from || !to) continue;
-    plot.append(
-      svg("path", { class: "gap", d: edgePath(from, to) }),
-      svg("text", { class: "gap-label offender", x: (from.x + to.x) / 2, y: (from.y + to.y) / 2 + 4 }, "no link"),
-    );
-  }
+  for (const gap of gaps) plot.append(gapMark(gap));
+  for (const step of absent) plot.append(absentMark(step));
   for (const [place, spot] of spots) plot.append(eventDot(spot, roles.get(place) ?? "plain"));
   fill(box, sources, plot);
   const focus = spots.get(finding?.marks[0]?.event ?? 0);
@@ -63,28 +69,113 @@ function drawDiagram(events, inWindow, finding) {
 }
 
 /**
- * Puts each event to the right of all that it follows.
+ * Gives each event a depth beyond all that it follows, and beyond the event that it should have followed.
+ * @param {GraphEvent[]} events
+ * @param {Link[]} missing
+ */
+function depthsOf(events, missing) {
+  /** @type {number[]} */
+  const depths = events.map(() => 0);
+  const deepen = () =>
+    events.forEach((e, place) => {
+      for (const before of e.follows) depths[place] = Math.max(depths[place] ?? 0, (depths[before] ?? 0) + 1);
+    });
+  deepen();
+  for (const { from, to } of missing) {
+    depths[to] = Math.max(depths[to] ?? 0, (depths[from] ?? 0) + 1);
+    deepen();
+  }
+  return depths;
+}
+
+/**
+ * Puts events in columns by depth, each as wide as its labels. A missing link or step gets a column of its own.
  * @param {GraphEvent[]} events
  * @param {(place: number) => boolean} shown
+ * @param {Finding | undefined} finding
  * @param {number} room
+ * @param {number} laneHeight
  */
-function layOut(events, shown, room) {
-  /** @type {number[]} */
-  const depths = [];
-  for (const e of events) depths.push(e.follows.reduce((depth, place) => Math.max(depth, (depths[place] ?? 0) + 1), 0));
-  const columns = [...new Set(depths.filter((_, place) => shown(place)))].sort((a, b) => a - b);
-  const step = Math.min(150, Math.max(62, (room - 16) / columns.length));
+function layOut(events, shown, finding, room, laneHeight) {
+  const links = finding?.causes.flatMap((cause) => cause.link ?? []) ?? [];
+  const steps = finding?.causes.flatMap((cause) => cause.step ?? []) ?? [];
+  const depths = depthsOf(events, links);
+  /** @param {number | undefined} place */
+  const justBefore = (place) => (depths[place ?? -1] ?? 0) - 0.5;
+  const stepDepth = justBefore(finding?.marks.find((mark) => mark.role === "trigger")?.event) - 0.25;
+
+  /** @type {Map<number, number>} */
+  const widths = new Map();
+  /** @type {(depth: number, label: string) => void} */
+  const reserve = (depth, label) =>
+    void widths.set(depth, Math.max(widths.get(depth) ?? 56, label.length * LETTER_WIDTH + 14));
+  events.forEach((e, place) => shown(place) && reserve(depths[place] ?? 0, eventLabel(e)));
+  for (const { to } of links) reserve(justBefore(to), GAP_LABEL);
+  for (const step of steps) reserve(stepDepth, absentLabel(step));
+  const slack = Math.max(0, Math.min(70, (room - 24 - sum(widths.values(), (w) => w)) / widths.size));
+  /** @type {Map<number, number>} */
+  const columns = new Map();
+  let right = 8;
+  for (const [depth, width] of [...widths].sort(([a], [b]) => a - b)) {
+    columns.set(depth, right + (width + slack) / 2);
+    right += width + slack;
+  }
+
   /** @type {Map<string, number>} */
   const lanes = new Map();
   /** @type {Map<number, Spot>} */
   const spots = new Map();
+  /** @param {number} lane */
+  const laneY = (lane) => lane * laneHeight + 36;
   events.forEach((event, place) => {
     if (!shown(place)) return;
-    const y = lanes.get(event.source) ?? lanes.size * LANE_HEIGHT + 36;
+    const y = lanes.get(event.source) ?? laneY(lanes.size);
     lanes.set(event.source, y);
-    spots.set(place, { event, y, x: (columns.indexOf(depths[place] ?? 0) + 0.5) * step });
+    spots.set(place, { event, y, x: columns.get(depths[place] ?? 0) ?? 0 });
   });
-  return { spots, lanes, width: Math.floor(Math.max(room, columns.length * step + 16)) };
+  const gaps = links.flatMap((link) => {
+    const [from, to] = [spots.get(link.from), spots.get(link.to)];
+    return from && to ? [{ from, to, x: columns.get(justBefore(link.to)) ?? 0, y: (from.y + to.y) / 2 }] : [];
+  });
+  const absent = steps.map((step, i) => ({ step, x: columns.get(stepDepth) ?? 0, y: laneY(lanes.size + i) }));
+  const [width, height] = [Math.floor(Math.max(room - 1, right + 16)), (lanes.size + steps.length) * laneHeight + 16];
+  return { spots, lanes, gaps, absent, width, height };
+}
+
+const GAP_LABEL = "no link";
+
+/** @param {GraphEvent} e */
+const eventLabel = (e) => shorten(e.type ?? e.state, NAME_LETTERS);
+
+/** @param {string} step */
+const absentLabel = (step) => `${shorten(step, NAME_LETTERS)} never happened`;
+
+/** @param {Point} at */
+const cross = ({ x, y }) => svg("path", { class: "cross", d: `M${x - 5} ${y - 5}l10 10m0 -10l-10 10` });
+
+/**
+ * A missing link is broken in the middle and has no arrowhead, so that nobody takes it for a real one.
+ * @param {Point & {from: Point, to: Point}} gap
+ */
+function gapMark({ from, to, x, y }) {
+  return svg(
+    "g",
+    { class: "mark offender" },
+    svg("path", { class: "gap", d: `M${from.x} ${from.y}L${x - 14} ${y}M${x + 14} ${y}L${to.x} ${to.y}` }),
+    cross({ x, y }),
+    svg("text", { x, y: y - 12 }, GAP_LABEL),
+  );
+}
+
+/** @param {Point & {step: string}} absent */
+function absentMark({ step, x, y }) {
+  return svg(
+    "g",
+    { class: "mark offender never" },
+    svg("circle", { class: "gap", cx: x, cy: y, r: 11 }),
+    cross({ x, y }),
+    svg("text", { x, y: y - 17 }, absentLabel(step)),
+  );
 }
 
 /** @type {(from: Point, to: Point) => string} */
@@ -117,11 +208,13 @@ function eventDot({ event, x, y }, role) {
       class: `event ${event.state} ${role}`,
       transform: `translate(${x} ${y})`,
       tabindex: 0,
+      "data-name": `event ${eventName(event)}`,
       "aria-label": visible(about),
     },
     svg("circle", { class: "halo", r: 12 }),
     svg("circle", { class: "dot", r: role === "plain" ? 5 : 6.5 }),
-    svg("text", { y: -15 }, shorten(event.type ?? event.state, 12)),
+    svg("text", { y: -15 }, eventLabel(event)),
+    svg("title", {}, about),
   );
   dot.onclick = dot.onfocus = () => fill(part("event-detail"), html("code", {}, about));
   return dot;

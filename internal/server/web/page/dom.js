@@ -38,6 +38,12 @@ function fill(element, ...children) {
 }
 
 /**
+ * Sets an element's text, unless it has that already. So a selection in it stays, and a screen reader is not told twice.
+ * @type {(element: HTMLElement, text: string) => HTMLElement}
+ */
+const say = (element, text) => (element.textContent === visible(text) ? element : fill(element, text));
+
+/**
  * @template {Element} T
  * @param {T} element
  * @param {Attributes} attributes
@@ -62,7 +68,8 @@ const badge = (outcome) => html("span", { class: `badge ${outcome}` }, outcome);
  * Cuts out the middle, since names tend to differ at the end.
  * @type {(text: string, most: number) => string}
  */
-const shorten = (text, most) => (text.length > most ? `${text.slice(0, most - 5)}…${text.slice(-4)}` : text);
+const shorten = (text, most) =>
+  text.length > most ? `${text.slice(0, Math.ceil(most / 2) - 1)}…${text.slice(-Math.floor(most / 2))}` : text;
 
 /** @param {number} n */
 const count = (n) => n.toLocaleString("en", { maximumFractionDigits: n < 10 ? 1 : 0 });
@@ -75,6 +82,9 @@ const sum = (list, value) => [...list].reduce((total, item) => total + value(ite
 
 /** @type {(ms: number) => Promise<void>} */
 const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));
+
+/** @param {number} then by performance.now */
+const secondsSince = (then) => Math.round((performance.now() - then) / 1000);
 
 /** @param {unknown} error */
 const messageOf = (error) => (error instanceof Error ? error.message : String(error));

@@ -1,166 +1,171 @@
-// The list of live verdicts. Its memory and its drawing are bounded, whatever their rate.
+// The list of the newest verdicts. It asks for them afresh, so its work does not grow with their rate.
 
 const FEED_ROWS = 100;
-/** How many verdicts a change of filter looks back over. */
-const FEED_KEPT = 10_000;
-/** A cluster with more verdicts than this is followed from now, not from its start. */
-const FEED_REPLAYED = 100_000;
+/** How many of the newest verdicts a search by key looks through. */
+const FEED_SEARCHED = 1000;
+const FEED_EVERY_MS = 1500;
+const FEED_OUTCOMES = "violated,inconclusive";
 
 class Feed {
-  /** @type {Verdict[]} oldest first */
-  kept = [];
-  /** @type {Verdict[]} */
-  matching = [];
-  received = 0;
-  cursor = "";
-  /** The cluster's count of verdicts. */
-  total = 0;
-  stale = false;
+  /** @type {Newest | undefined} */
+  answer;
+  answeredAt = 0;
+  /** The question that is asked, and the rows that are drawn. */
+  asked = "";
+  drawn = "";
+  loads = 0;
   paused = false;
+  hovered = false;
   trouble = "";
-  /** @type {AbortController | undefined} */
-  stream;
 
   rule = byID("filter-rule", HTMLSelectElement);
   key = byID("filter-key", HTMLInputElement);
   outcomes = [...part("filters").querySelectorAll("input")].filter((input) => input.type === "checkbox");
 
   constructor() {
-    for (const box of this.outcomes) box.onchange = () => this.restart();
-    this.rule.onchange = this.key.oninput = () => this.refilter();
+    for (const input of [...this.outcomes, this.rule, this.key]) input.oninput = () => this.writeFilters();
+    addEventListener("hashchange", () => this.readFilters());
     part("pause").onclick = () => {
       this.paused = !this.paused;
       part("pause").ariaPressed = String(this.paused);
       this.draw();
     };
+    // A finger leaves no pointer behind, so only a mouse holds the rows.
+    part("feed-rows").onpointerenter = (event) => (this.hovered = event.pointerType === "mouse");
+    part("feed-rows").onpointerleave = () => (this.hovered = false);
+    this.readFilters();
     setInterval(() => this.draw(), 250);
+    void this.poll();
   }
 
   /** @param {RulesStatus} status */
   noteRules(status) {
-    this.total = sum(status.rules, (r) => r.satisfied + r.violated + r.inconclusive);
-    const listed = new Set([...this.rule.options].map((option) => option.value));
-    for (const name of new Set([...status.rules.map((r) => r.rule), "*"])) {
-      if (!listed.has(name)) this.rule.append(html("option", { value: name }, name));
-    }
-  }
-
-  stop() {
-    this.stream?.abort();
-    this.stream = undefined;
-  }
-
-  /** Follows the stream, unless it does already. */
-  start() {
-    if (!this.stream) void this.follow((this.stream = new AbortController()).signal);
-  }
-
-  /** The node filters by outcome, and a cursor holds for one choice of outcomes. */
-  restart() {
-    this.stop();
-    this.forget();
-    this.start();
-  }
-
-  forget() {
-    [this.kept, this.received, this.cursor] = [[], 0, ""];
-    this.refilter();
-  }
-
-  /** @param {AbortSignal} signal */
-  async follow(signal) {
-    const outcome = this.outcomes
-      .filter((box) => box.checked)
-      .map((box) => box.value)
-      .join();
-    const beginning = () => (this.total > FEED_REPLAYED ? "now" : "");
-    let after = this.cursor || beginning();
-    while (outcome && !signal.aborted) {
-      try {
-        await this.read(
-          await call(`v1/verdicts?${new URLSearchParams({ follow: "true", outcome, after })}`, signal),
-          signal,
-        );
-      } catch (error) {
-        if (signal.aborted) return;
-        if (after && refusedWith(error, 400, 410)) {
-          after = after === "now" ? "" : beginning();
-          this.forget();
-          continue;
-        }
-      }
-      this.trouble = "reconnecting…";
-      await sleep(1000);
-      after = this.cursor || after;
-    }
+    for (const r of allRules(status)) this.offerRule(r.entity, r.rule);
   }
 
   /**
-   * Verdicts count once a cursor follows them, so none shows twice after a reconnection.
-   * @param {Response} response
-   * @param {AbortSignal} signal
+   * Returns the value of a rule's option, which it adds if need be.
+   * @type {(entity: string, rule: string) => string}
    */
-  async read(response, signal) {
-    /** @type {Verdict[]} */
-    let batch = [];
-    for await (const lines of linesOf(response)) {
-      if (signal.aborted) return;
-      for (const line of lines) {
-        /** @type {Verdict | {cursor: string}} */
-        const item = JSON.parse(line);
-        if ("cursor" in item) {
-          this.add(batch);
-          [batch, this.cursor, this.trouble] = [[], item.cursor, ""];
-        } else {
-          batch.push(item);
-        }
-      }
-    }
+  offerRule(entity, rule) {
+    const value = JSON.stringify([entity, rule]);
+    if (![...this.rule.options].some((option) => option.value === value))
+      this.rule.append(html("option", { value }, `${entity} ${rule}`));
+    return value;
   }
 
-  /** @param {Verdict[]} batch */
-  add(batch) {
-    const matching = this.select(batch);
-    this.received += batch.length;
-    this.kept = this.kept.concat(batch).slice(-FEED_KEPT);
-    this.matching = this.matching.concat(matching).slice(-FEED_ROWS);
-    this.stale ||= matching.length > 0;
+  readFilters() {
+    const fields = address();
+    const [outcomes, rule] = [(fields.get("outcome") ?? FEED_OUTCOMES).split(","), fields.get("rule")];
+    for (const box of this.outcomes) box.checked = outcomes.includes(box.value);
+    this.rule.value = rule ? this.offerRule(fields.get("of") ?? "", rule) : "";
+    this.key.value = fields.get("contains") ?? "";
+    this.refilter();
   }
 
-  /** @param {Verdict[]} verdicts */
-  select(verdicts) {
-    const [rule, key] = [this.rule.value, this.key.value];
-    return verdicts.filter((v) => (!rule || v.rule === rule) && v.key.includes(key));
+  writeFilters() {
+    const { entity, rule, outcome } = this.question();
+    amendAddress({
+      outcome: outcome === FEED_OUTCOMES ? undefined : outcome,
+      of: entity || undefined,
+      rule: rule || undefined,
+      contains: this.key.value || undefined,
+    });
+    this.refilter();
+  }
+
+  question() {
+    /** @type {[string, string]} */
+    const [entity, rule] = JSON.parse(this.rule.value || '["",""]');
+    const outcome = this.outcomes.flatMap((box) => (box.checked ? [box.value] : [])).join();
+    return { entity, rule, outcome, limit: String(this.key.value ? FEED_SEARCHED : FEED_ROWS) };
   }
 
   refilter() {
-    this.matching = this.select(this.kept).slice(-FEED_ROWS);
-    this.drawRows();
+    if (this.asked === String(new URLSearchParams(this.question()))) this.drawRows();
+    else void this.load();
+  }
+
+  async poll() {
+    for (;;) {
+      await sleep(FEED_EVERY_MS);
+      if (!document.hidden && !this.paused) await this.load();
+    }
+  }
+
+  async load() {
+    if (part("app").hidden) return;
+    const question = this.question();
+    const [asked, load] = [String(new URLSearchParams(question)), ++this.loads];
+    if (asked !== this.asked) [this.asked, this.answer] = [asked, undefined];
+    try {
+      /** @type {Newest} */
+      const answer = question.outcome
+        ? await getJSON(`v1/verdicts/newest?${asked}`)
+        : { verdicts: [], counts: [], shards_missing: 0 };
+      if (load !== this.loads) return;
+      const first = !this.answer;
+      [this.answer, this.answeredAt, this.trouble] = [answer, performance.now(), ""];
+      if (first) this.drawRows();
+    } catch (error) {
+      if (load !== this.loads) return;
+      this.trouble = messageOf(error);
+      if (!this.answer) this.drawRows();
+    }
   }
 
   draw() {
     // Rows hold still under the pointer and the keyboard, or nobody could pick one.
-    const held = this.paused || part("feed-rows").matches(":hover, :has(:focus-visible)");
-    fill(part("feed-state"), this.trouble || `${count(this.received)} received${held ? ", list held" : ""}`);
-    if (this.stale && !held) this.drawRows();
+    const held = this.paused || this.hovered || part("feed-rows").matches(":has(:focus-visible)");
+    const total = sum(this.answer?.counts ?? [], (c) => c.satisfied + c.violated + c.inconclusive);
+    const state = [
+      this.answer && `${count(total)} in all`,
+      this.answer && this.key.value && `keys searched among the newest ${count(this.answer.verdicts.length)}`,
+      held && "list held",
+    ];
+    say(part("feed-state"), state.filter(Boolean).join(" · "));
+    const warning = this.warning();
+    say(part("feed-notice"), warning).hidden = !warning;
+    if (!held) this.drawRows();
+  }
+
+  warning() {
+    if (!this.answer) return this.trouble && `The list can't be read: ${this.trouble}.`;
+    if (!this.paused && performance.now() - this.answeredAt > SILENCE_MS)
+      return `This list is ${secondsSince(this.answeredAt)} s old: ${this.trouble || "the node is not answering"}.`;
+    const missing = this.answer.shards_missing;
+    return missing ? `This list is partial: ${plural(missing, "shard")} did not answer.` : "";
   }
 
   drawRows() {
-    this.stale = false;
-    part("feed-empty").hidden = this.matching.length > 0;
-    fill(part("feed-rows"), ...this.matching.toReversed().map(verdictRow));
+    const rows = (this.answer?.verdicts ?? []).filter((v) => v.key.includes(this.key.value)).slice(0, FEED_ROWS);
+    part("feed-empty").hidden = rows.length > 0 || !this.answer || this.answer.shards_missing > 0;
+    const drawn = `${keyLink("", "")} ${rows.map((v) => v.id)}`;
+    if (drawn !== this.drawn) fill(part("feed-rows"), ...rows.map(verdictRow));
+    this.drawn = drawn;
   }
 }
 
 /** @param {Verdict} v */
 function verdictRow(v) {
-  const link = html("a", { href: keyLink(v.entity, v.key, v) }, shorten(v.key, 200));
+  const link = html(
+    "a",
+    { href: keyLink(v.entity, v.key, v), title: visible(v.key), "data-verdict": v.id },
+    shorten(v.key, 200),
+  );
+  const at = v.time ? new Date(v.time) : undefined;
+  const today = at?.toDateString() === new Date().toDateString();
   return html(
     "tr",
     {},
+    html(
+      "td",
+      { class: "quiet", title: v.time ?? "" },
+      at ? (today ? at.toLocaleTimeString() : at.toLocaleString()) : "–",
+    ),
     html("td", {}, badge(v.outcome)),
-    html("td", {}, html("span", { class: "quiet" }, `${shorten(v.entity, 40)} `), link),
-    html("td", {}, v.rule),
+    html("td", { class: "name" }, html("span", { class: "quiet" }, `${shorten(v.entity, 40)} `), link),
+    html("td", { class: "name", title: v.rule === "*" ? MARK_MEANING : "" }, v.rule),
     html("td", { class: "quiet", title: visible(v.message) }, v.message),
   );
 }

@@ -5,51 +5,64 @@ const nodeMap = new NodeMap();
 const keyPanel = new KeyPanel();
 const meter = new Meter();
 
+/** When the node last gave its picture of the cluster, and the time that it has for the next. */
+let heard = { at: performance.now(), withinMs: SILENCE_MS };
+
 /** @param {boolean} open */
 function showApp(open) {
   const opens = open && part("app").hidden;
   part("app").hidden = part("lookup").hidden = part("health").hidden = !open;
-  if (opens) void keyPanel.load();
+  if (opens) void Promise.all([keyPanel.open(), feed.load()]);
 }
 
 /** Reads the cluster once, and returns the seconds until the next reading. */
 async function refresh() {
   /** @type {Cluster} */
   const cluster = await getJSON("v1/cluster");
+  // A node keeps a reading for a second, and a reading grows with the square of the number of nodes.
+  const seconds = Math.max(1.1, cluster.nodes.length / 100);
+  heard = { at: performance.now(), withinMs: SILENCE_MS + (seconds - 1) * 1000 };
   showApp(true);
   if (!part("tiles").hasChildNodes()) showCluster(cluster, new Map());
   /** @type {[ClusterStats, RulesStatus]} */
   const [stats, rules] = await Promise.all([getJSON("v1/cluster/stats"), getJSON("v1/rules/status")]);
-  // A node keeps a reading for a second, and a reading grows with the square of the number of nodes.
-  const seconds = Math.max(1.1, cluster.nodes.length / 100);
-  const rates = meter.read(stats);
-  showCluster(cluster, rates);
+  heard.at = performance.now();
+  const [rates, observed] = [meter.read(stats), asObserved(cluster, stats, rules)];
+  showCluster(observed, rates);
   showRules(rules);
-  nodeMap.update(cluster, rates, seconds);
+  nodeMap.update(observed, rates, seconds);
   feed.noteRules(rules);
-  feed.start();
   return seconds;
 }
 
+/** @param {string} why */
+function showSilence(why) {
+  showHealth("no answer", "violated", `This node gives no picture of the cluster, so what follows may be old: ${why}.`);
+  for (const value of part("tiles").querySelectorAll("dd")) say(value, "?").className = "quiet";
+  nodeMap.doubt();
+}
+
 async function main() {
+  showTitle();
+  addEventListener("hashchange", showTitle);
+  addEventListener("visibilitychange", () => (heard.at = performance.now()));
+  setInterval(() => {
+    if (!document.hidden && !part("app").hidden && performance.now() - heard.at > heard.withinMs)
+      showSilence("it is not answering");
+  }, 500);
   for (;;) {
     let seconds = 1;
     try {
-      if (document.hidden) feed.stop();
-      else seconds = await refresh();
+      if (!document.hidden) seconds = await refresh();
     } catch (error) {
-      const locked = refusedWith(error, 401);
+      const locked = refusedWith(error, 401, 403);
       showApp(!locked);
       if (locked) {
-        feed.stop();
         await askForToken();
         continue;
       }
-      showHealth(
-        "no answer",
-        "violated",
-        `This node gives no picture of the cluster, so what follows may be old: ${messageOf(error)}.`,
-      );
+      heard.at = performance.now();
+      showSilence(messageOf(error));
     }
     await sleep(seconds * 1000);
   }

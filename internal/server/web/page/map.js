@@ -66,6 +66,13 @@ class NodeMap {
     fill(part("map-note"), links.length ? `a dot is ${plural(Math.round(hopsPerDot), "hop")}` : "no hops just now");
   }
 
+  /** Shows that nothing is known any more. */
+  doubt() {
+    [this.links, this.dots] = [[], []];
+    for (const node of this.nodes) Object.assign(node, { state: "unknown", about: `${node.id}: unknown` });
+    fill(part("map-note"));
+  }
+
   radius() {
     const n = this.nodes.length;
     return n > RING_NODES ? Math.min(10, 110 / Math.sqrt(n)) : Math.min(20, 260 / n);
@@ -142,7 +149,7 @@ class NodeMap {
    * @param {CSSStyleDeclaration} style
    */
   drawNodes(pen, style) {
-    const [card, ink, up, leaving, down] = ["card", "ink", "good", "doubt", "bad"].map((name) =>
+    const [card, ink, up, leaving, down, unknown] = ["card", "ink", "good", "doubt", "bad", "quiet"].map((name) =>
       style.getPropertyValue(`--${name}`),
     );
     /** @type {(colour: string | undefined, alpha: number) => void} */
@@ -159,7 +166,7 @@ class NodeMap {
     for (const node of this.nodes) {
       const at = this.onScreen(node);
       const isUp = node.state === "up";
-      const colour = isUp ? up : node.state === "leaving" ? leaving : down;
+      const colour = isUp ? up : node.state === "leaving" ? leaving : node.state === "unknown" ? unknown : down;
       use(card, 1);
       disc(pen, at, radius);
       use(colour, isUp ? 0.12 + (named ? 0.2 : 0.4) * (node.events / busiest) : 1);

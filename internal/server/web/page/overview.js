@@ -1,5 +1,7 @@
 // The cluster's health, its rates, and the counts by rule.
 
+const MARK_MEANING = "the monitor may have missed something";
+
 /** Turns readings of the nodes' counters into rates. */
 class Meter {
   /** @type {Map<string, Stats | undefined>} */
@@ -40,8 +42,31 @@ class Meter {
  * @param {string} [problem]
  */
 function showHealth(word, tone, problem) {
-  Object.assign(fill(part("health"), word), { className: `badge ${tone}`, hidden: false });
-  fill(part("problem"), problem).hidden = !problem;
+  Object.assign(say(part("health"), word), { className: `badge ${tone}`, hidden: false });
+  say(part("problem"), problem ?? "").hidden = !problem;
+}
+
+/**
+ * Corrects a node's picture by who has just answered. Without a leader, that picture stays as it was before the trouble.
+ * @param {Cluster} cluster
+ * @param {ClusterStats} stats
+ * @param {RulesStatus} rules
+ * @returns {Cluster}
+ */
+function asObserved(cluster, stats, rules) {
+  const answered = new Set(stats.nodes.flatMap((node) => (node.stats ? [node.id] : [])));
+  const nodes = cluster.nodes.map((n) => {
+    if (answered.has(n.id)) return n.state === "down" ? { ...n, state: "up" } : n;
+    return n.state === "up" ? { ...n, state: "silent" } : n;
+  });
+  const silent = nodes.flatMap((node) => (node.state === "silent" ? [node.id] : []));
+  const problems = [
+    silent.length > 0 && `No answer from ${shorten(silent.join(", "), 200)}.`,
+    rules.shards_missing > cluster.shards_unavailable && `${plural(rules.shards_missing, "shard")} did not answer.`,
+    cluster.problem,
+  ];
+  const unavailable = Math.max(cluster.shards_unavailable, rules.shards_missing);
+  return { ...cluster, nodes, shards_unavailable: unavailable, problem: problems.filter(Boolean).join(" ") };
 }
 
 /**
@@ -54,8 +79,10 @@ function showCluster(cluster, rates) {
     [`node ${cluster.self}`, cluster.leader && `leader ${cluster.leader}`, cluster.version].filter(Boolean).join(" · "),
   );
   if (!cluster.problem) showHealth("healthy", "satisfied");
+  else if (!cluster.leader) showHealth("no leader", "violated", cluster.problem);
   else if (cluster.shards_unavailable > 0) showHealth("partly unavailable", "violated", cluster.problem);
   else showHealth("degraded", "inconclusive", cluster.problem);
+  part("marking").hidden = !cluster.shards_marking;
 
   /** @type {(name: string, value: string, tone?: string) => HTMLElement} */
   const tile = (name, value, tone = "") =>
@@ -64,26 +91,39 @@ function showCluster(cluster, rates) {
   const share = (name, good, all) => tile(name, `${count(good)} / ${count(all)}`, good < all ? "inconclusive" : "");
   /** @type {(name: string, field: "events" | "hops" | "verdicts") => HTMLElement} */
   const rate = (name, field) => tile(name, rates.size ? count(sum(rates.values(), (r) => r[field])) : "–");
+  /** @type {(name: string, lacking: number) => HTMLElement} */
+  const ofShards = (name, lacking) =>
+    cluster.leader ? share(name, cluster.shards - lacking, cluster.shards) : tile(name, "unknown", "violated");
   const members = cluster.nodes.filter((node) => node.state !== "left");
   fill(
     part("tiles"),
     share("Nodes up", members.filter((node) => node.state === "up").length, members.length),
-    share("Shards serving", cluster.shards - cluster.shards_unavailable, cluster.shards),
-    share("Shards fully copied", cluster.shards - cluster.under_replicated + cluster.voters_behind, cluster.shards),
+    ofShards("Shards serving", cluster.shards_unavailable),
+    ofShards("Shards fully copied", cluster.under_replicated - cluster.voters_behind),
     rate("Events a second", "events"),
     rate("Hops a second", "hops"),
     rate("Verdicts a second", "verdicts"),
   );
 }
 
+/**
+ * Lists the newest rules, each entity's "*", and the earlier rules that have given verdicts.
+ * @param {RulesStatus} status
+ * @returns {(RuleCounts & Partial<RuleStatus>)[]}
+ */
+function allRules({ rules, others }) {
+  const marks = [...new Set(rules.map((r) => r.entity))]
+    .filter((entity) => !others.some((r) => r.entity === entity && r.rule === "*"))
+    .map((entity) => ({ entity, rule: "*", satisfied: 0, violated: 0, inconclusive: 0 }));
+  return [...rules, ...marks, ...others];
+}
+
 /** @param {RulesStatus} status */
-function showRules({ version, rules, unreachable }) {
-  const without = unreachable.length ? `, without ${plural(unreachable.length, "node")}` : "";
-  fill(
-    part("rules-note"),
-    version ? `version ${version}, since each node's start${without}` : "none yet: rove rules put FILE",
-  );
-  fill(part("rule-rows"), ...rules.map(ruleRow));
+function showRules(status) {
+  const { version, rules, shards_missing: missing } = status;
+  const partial = missing ? `, partial: without ${plural(missing, "shard")}` : "";
+  say(part("rules-note"), version ? `version ${version}${partial}` : "none yet: rove rules put FILE");
+  fill(part("rule-rows"), ...allRules(status).map(ruleRow));
 
   const entities = [...new Set(rules.map((r) => r.entity))];
   const list = part("entities");
@@ -92,7 +132,7 @@ function showRules({ version, rules, unreachable }) {
   byID("lookup-entity", HTMLInputElement).value ||= entities[0] ?? "";
 }
 
-/** @param {RuleStatus} r */
+/** @param {RuleCounts & Partial<RuleStatus>} r */
 function ruleRow(r) {
   /** @param {keyof Counts} outcome */
   const cell = (outcome) => html("td", { class: `number ${r[outcome] ? outcome : "quiet"}` }, count(r[outcome]));
@@ -101,8 +141,10 @@ function ruleRow(r) {
     {},
     html("span", { class: "quiet" }, `${r.entity} `),
     `${r.rule} `,
-    !r.seen && html("span", { class: "badge inconclusive" }, "trigger never seen"),
-    r.unseen_types.length > 0 &&
+    r.rule === "*" && html("small", { class: "quiet" }, MARK_MEANING),
+    r.rule !== "*" && !r.kind && html("small", { class: "quiet" }, "an earlier rule"),
+    r.seen === false && html("span", { class: "badge inconclusive" }, "trigger never seen"),
+    !!r.unseen_types?.length &&
       html("small", { class: "inconclusive" }, `no event yet of type ${r.unseen_types.join(", ")}`),
   );
   return html("tr", {}, name, cell("satisfied"), cell("violated"), cell("inconclusive"));
