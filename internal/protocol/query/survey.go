@@ -12,8 +12,12 @@ import (
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
-// surveyPatience is how long a survey waits for a shard, before it goes on without it.
-const surveyPatience = time.Second
+const (
+	// surveyPatience is how long a survey waits for a shard, before it goes on without it.
+	surveyPatience = time.Second
+	// shardsPerRound keeps short the turns in which homes read for an ordinary list.
+	shardsPerRound = 16
+)
 
 // survey merges the shards' newest verdicts. It first asks every shard for its counts, which come with the
 // time of its newest match. Then it asks for verdicts, in rounds, only where the list could still gain some.
@@ -125,9 +129,10 @@ func (c *Calls) nextRound(s *survey) bool {
 		since = s.found[s.limit-1].at
 	}
 	s.call = c.newCall(min(surveyPatience, s.endAt-c.env.Now))
-	wanted = wanted[:min(len(wanted), s.limit)]
+	share := max(1, s.limit/len(wanted))
+	wanted = wanted[:min(len(wanted), s.limit, max(shardsPerRound, s.limit/8))]
 	for _, i := range wanted {
-		s.shards[i].question = &peerproto.Survey{ID: s.id, Filter: s.filter, Limit: s.limit / len(wanted), Before: s.shards[i].before, Since: since}
+		s.shards[i].question = &peerproto.Survey{ID: s.id, Filter: s.filter, Limit: share, Before: s.shards[i].before, Since: since}
 	}
 	s.open = len(wanted)
 	c.sendSurvey(s)

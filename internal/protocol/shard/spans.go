@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"iter"
+	"slices"
 	"time"
 
 	"rove.example/rove/internal/base/codec"
@@ -81,10 +82,19 @@ func (h *home) spanAfter(index uint64, outcomes verdict.Outcomes) span {
 }
 
 // spanBefore returns a span that ends no earlier than the last batch before an index with one of these kinds of verdict.
-// If there is no such batch, it may be empty.
+// If there is no such batch, it may be empty. The catalog must be current.
 func (h *home) spanBefore(index uint64, kinds []request.RuleOutcome) (previous span) {
-	if s := h.unspanned(); s.first < index {
+	if s := h.unspanned(); s.first < index && h.catalog.spanned != h.catalog.closed {
 		return span{s.first, index - 1}
+	}
+	for _, t := range h.catalog.open.tallies {
+		wanted := slices.ContainsFunc(kinds, func(k request.RuleOutcome) bool { return k.Filter().Has(t.RuleOutcome) })
+		if wanted && t.first < index && t.last > previous.last {
+			previous = t.span
+		}
+	}
+	if previous.first != 0 {
+		return span{previous.first, min(previous.last, index-1)}
 	}
 	for _, kind := range kinds {
 		for _, value := range h.replica.CatalogRecords(listOf(backward, kind), sortable(^(index - 1))) {

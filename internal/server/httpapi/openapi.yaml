@@ -509,6 +509,7 @@ components:
                 type: string
                 enum: [never_happened, afterwards, unlinked, wrong_order, guard, where, assert, intervened, matched, late, awaiting, undetermined]
               text: {type: string}
+              step: {type: string, description: "With never_happened: the term of the rule that no event fits."}
               link:
                 type: object
                 required: [from, to]
