@@ -22,7 +22,16 @@ A list first asks every shard for its counts and the time of its newest match, a
 
 Five nodes and 1,024 shards on one busy machine. `fd5eef8` stored 2 million verdicts, one in 1,000 a violation, and the new program added a million. Each time is the median of five calls.
 
-FIGURES
+| the newest 100 of | after the upgrade | at 3 million | 3 s after a node was killed |
+|---|---|---|---|
+| the violations | 174 ms | 27 ms | 28 ms |
+| a rule with 5 to 8 verdicts | 39 ms | 4 ms | 4 ms |
+| all verdicts | 42 ms | 21 ms | 20 ms |
+
+The slowest call took 3 s, right after the million. The old store was indexed within 1.5 s of the start, and the counts were exact.
+Listing all 2,005 violations after a restart took 1.4 s with `fd5eef8`, and 0.3 s with the index. While the killed node's shards were being copied it took 4.7 s.
+An earlier run scanned all batches after the last block and asked 100 shards at once, and had 57, 7 and 43 ms at 3 million. The machine's load differed between the runs.
+The cost to the main job was not measured by itself.
 
 ## What went wrong
 

@@ -64,10 +64,12 @@ func (c *Calls) found(m *peerproto.Found) {
 		answer.Verdicts = slices.AppendSeq(answer.Verdicts, peerproto.Verdicts(l.name, portion))
 	}
 	for _, member := range c.env.View.Shards[c.env.View.ShardOf(l.name)].Members {
-		if member.Wants == cluster.States {
+		switch member.Wants {
+		case cluster.States:
 			answer.Holders = append(answer.Holders, member.Node)
-		} else if member.Wants == cluster.Keys {
+		case cluster.Keys:
 			answer.Witnesses = append(answer.Witnesses, member.Node)
+		case cluster.Nothing:
 		}
 	}
 	l.done(answer, nil)

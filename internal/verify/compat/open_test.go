@@ -16,6 +16,7 @@ import (
 
 	"rove.example/rove/client"
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/local"
 )
@@ -34,6 +35,7 @@ func TestEveryFixtureOpens(t *testing.T) {
 			f.checkLongNames(c.Pieced)
 			f.checkFilter()
 			f.checkCursors(c)
+			f.checkNewest()
 			f.checkRestart(c)
 		})
 	}
@@ -109,6 +111,25 @@ func (f fleet) checkCursors(c contents) {
 		if got, _ := f.verdictsAfter(cursor); !slices.Equal(got, want) {
 			f.Errorf("the verdicts after %q are %v, want %v", cursor, got, want)
 		}
+	}
+}
+
+// checkNewest wants the fixture's verdicts listed and counted with the later ones.
+func (f fleet) checkNewest() {
+	want, _ := f.verdictsAfter("")
+	newest, err := f.Nodes[0].Client().Newest(f.Context(), request.Filter{Outcomes: verdict.AllOutcomes}, request.MaxNewest)
+	must(f.T, err)
+	var listed []string
+	for _, v := range newest.Verdicts {
+		listed = append(listed, v.ID())
+	}
+	var counted uint64
+	for _, c := range newest.Counts {
+		counted += c.Satisfied + c.Violated + c.Inconclusive
+	}
+	slices.Sort(listed)
+	if !slices.Equal(listed, want) || counted != uint64(len(want)) {
+		f.Errorf("of %d verdicts, %d are listed and %d counted, without %d shards", len(want), len(listed), counted, newest.ShardsMissing)
 	}
 }
 

@@ -241,3 +241,36 @@ func TestNewestAndCountsAgreeWithAFullReadAfterFailovers(t *testing.T) {
 	s.wantRead(s.NewReader(violations, false), 0, map[string]int{"k": 221})
 	s.CheckCopies()
 }
+
+func TestExpiryWaitsForAReaderThatIsCatchingUpAndThenLeavesNoIndex(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 1)
+	for i := range 600 {
+		key := fmt.Sprint("ended", i)
+		s.ack(s.home, ev(key, "c", "s", 1), ev(key, "end", "s", 2))
+	}
+	spans := func() (n int) {
+		for range s.home.tables(0).CatalogRecords("s", "") {
+			n++
+		}
+		return n
+	}
+	if spans() == 0 {
+		t.Fatal("600 batches have no spans")
+	}
+	s.home.JumpClock(s.Retain - time.Minute)
+	r := s.NewReader(violations, true)
+	r.Refusing = 1
+	r.Connect(s.home)
+	s.Run(s.Retain / 2)
+	r.Refusing = 0
+	s.await(clientPatience, "the reader has all or is refused", func() bool { return len(r.Verdicts) == 1200 || r.Ended != nil })
+	if r.Ended != nil {
+		t.Errorf("after %d verdicts: %v", len(r.Verdicts), r.Ended)
+	}
+	s.Run(s.Retain)
+	got := s.survey(request.Filter{Outcomes: violations}, 10)
+	if spans() != 0 || len(got.Newest) != 0 || total(got) != 1200 {
+		t.Errorf("%d spans and %d verdicts are left, and %d are counted", spans(), len(got.Newest), total(got))
+	}
+}

@@ -75,7 +75,7 @@ func NewWorkload(w *World) *Workload {
 			switch {
 			case r.Ended == nil, errors.Is(r.Ended, request.ErrUnavailable):
 			case errors.Is(r.Ended, request.ErrGone) && l.lostLogs:
-				r.AcceptLoss()
+				_ = r.AcceptLoss() // if the read ended midway, the next one is refused
 			default:
 				w.Failf("a follower's read ended: %v", r.Ended)
 			}
