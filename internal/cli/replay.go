@@ -1,13 +1,10 @@
 package cli
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
 	"fmt"
-	"io"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -17,7 +14,6 @@ import (
 )
 
 const (
-	replayBatch    = 256 << 10   // bytes of events that are written or sent at once
 	replayProgress = 4096        // events between reports of progress
 	replayPatience = time.Minute // how long a batch that is not acknowledged is sent again
 )
@@ -74,75 +70,53 @@ func (c *ReplayCmd) replay(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	spool, err := os.CreateTemp("", "rove-replay-")
+	spool, err := replay.NewSpool()
 	if err != nil {
 		return err
 	}
 	defer spool.Close()
-	if err := os.Remove(spool.Name()); err != nil {
+	if err := c.convert(ctx, out, format, spool); err != nil {
 		return err
 	}
-	events, err := c.convert(ctx, out, format, spool)
+	done := 0
+	err = spool.Deliver(func(lines []byte) error {
+		out.Progress("replayed %d of %d events", done, spool.Events())
+		done += bytes.Count(lines, []byte("\n"))
+		return deliver(lines)
+	})
 	if err != nil {
 		return err
 	}
-	if _, err := spool.Seek(0, io.SeekStart); err != nil {
-		return err
-	}
-	lines := bufio.NewScanner(spool)
-	lines.Buffer(make([]byte, replayBatch), event.MaxBodyBytes)
-	lines.Split(wholeLines)
-	for done := 0; lines.Scan(); {
-		if err := deliver(lines.Bytes()); err != nil {
-			return err
-		}
-		done += bytes.Count(lines.Bytes(), []byte("\n"))
-		out.Progress("replayed %d of %d events", done, events)
-	}
-	if err := lines.Err(); err != nil {
-		return err
-	}
-	out.Notef("replayed %s", plural(events, "event"))
+	out.Notef("replayed %s", plural(done, "event"))
 	return nil
 }
 
-// wholeLines is a bufio.SplitFunc that takes all the whole lines at hand.
-func wholeLines(data []byte, _ bool) (advance int, lines []byte, err error) {
-	if end := bytes.LastIndexByte(data, '\n') + 1; end > 0 {
-		return end, data[:end], nil
-	}
-	return 0, nil, nil
-}
-
-// convert writes the log's events as JSON lines, and counts them.
-func (c *ReplayCmd) convert(ctx context.Context, out *Output, format replay.Format, to io.Writer) (events int, err error) {
+// convert puts the log's events in a spool.
+func (c *ReplayCmd) convert(ctx context.Context, out *Output, format replay.Format, to *replay.Spool) error {
 	in, err := out.OpenInput(c.Log)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer in.Close()
 	text, err := replay.Decode(in, c.Encoding)
 	if err != nil {
-		return 0, in.Wrap(err)
+		return in.Wrap(err)
 	}
-	buffer := bufio.NewWriterSize(to, replayBatch)
 	var unwritten error
 	err = format.Read(text, &replay.Sink{Entity: c.Entity, Note: out.Notef, Event: func(e *event.Event) error {
-		events++
-		if events%replayProgress == 0 {
-			out.Progress("read %d events (%s)", events, in.Done())
+		unwritten = cmp.Or(to.Add(e), ctx.Err())
+		if to.Events()%replayProgress == 0 {
+			out.Progress("read %d events (%s)", to.Events(), in.Done())
 		}
-		_, unwritten = buffer.Write(append(event.AppendJSON(buffer.AvailableBuffer(), e), '\n'))
-		unwritten = cmp.Or(unwritten, ctx.Err())
 		return unwritten
 	}})
 	switch {
 	case unwritten != nil:
-		return 0, unwritten
+		return unwritten
 	case err != nil:
-		return 0, in.Wrap(err)
+		return in.Wrap(err)
 	}
-	return events, buffer.Flush()
+	return nil
 }
 
 var formatOfExtension = map[string]string{

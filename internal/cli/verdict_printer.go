@@ -55,6 +55,9 @@ func (p *VerdictPrinter) appendRow(v *verdict.Verdict) {
 	if v.Outcome == verdict.Inconclusive {
 		why = v.ReasonCode() + ": " + why
 	}
+	if v.Labels != "" {
+		why += " " + string(v.Labels)
+	}
 	p.line = fmt.Appendf(p.line, verdictColumns, v.Outcome, Text(v.Rule), Text(v.Entity+"/"+v.Key), Text(trigger), Text(why))
 }
 

@@ -64,6 +64,9 @@ func (q *inquiry) findings(in *Input) []schema.Finding {
 	if in.Rules != nil && judged {
 		for _, rule := range in.Rules.Rules {
 			byName[rule.Name], definitions[rule.Name] = rule, definition(rule)
+			if in.Rules.Withdrawn(rule) {
+				continue
+			}
 			for _, v := range q.open(rule, decided) {
 				list = append(list, schema.Finding{Rule: rule.Name, Trigger: v.ID, Outcome: schema.Pending})
 			}

@@ -24,8 +24,12 @@ func (q *inquiry) showTotals() {
 	if q.finding.Reason == verdict.RuleError.String() {
 		result = "can't be evaluated"
 	}
+	demand := clip(q.rule.Assertion.Source, maxQuoted)
+	if q.rule.Where != nil {
+		demand += " where " + clip(q.rule.Where.Source, maxQuoted)
+	}
 	q.blame(schema.AssertFailed, "%s %s for %v: %s.",
-		clip(q.rule.Assertion.Source, maxQuoted), result, q.trigger, cmp.Or(strings.Join(read, "; "), "it reads nothing"))
+		demand, result, q.trigger, cmp.Or(strings.Join(read, "; "), "it reads nothing"))
 }
 
 // describeTotal works a total out over the trigger and its past, and marks those events.

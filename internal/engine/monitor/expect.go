@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"slices"
+	"time"
 
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/verdict"
@@ -64,7 +65,7 @@ func (m *Monitor) judgeAwaited(role *rules.Role) {
 		if f := m.instances.list[i].fact; m.putsOff() {
 			m.commit(m.appendOpen(instance{rule: rule.Index, fact: f, deadline: atOnce, answer: m.out.take()}))
 		} else {
-			m.give(rule.Name, m.history.factID(f), verdict.Satisfied, verdict.Match)
+			m.give(rule, m.history.factID(f), verdict.Satisfied, verdict.Match)
 		}
 		m.settle(i)
 	}
@@ -134,8 +135,17 @@ func (m *Monitor) answerPassing(x *triggerIndex, rule *rules.Rule, oldest int) b
 func (m *Monitor) openExpectations() {
 	c := &m.current
 	for _, role := range c.typ.KeptUntracked.Roles {
-		if c.triggers(role) && c.guards[role.Index] == rules.True {
-			m.commit(m.appendOpen(instance{rule: role.Rule.Index, fact: len(m.history.facts) - 1, deadline: later(c.now, role.Rule.Within), triggered: c.time}))
+		if c.triggers(role) && c.guards[role.Index] == rules.True && !m.rules.Withdrawn(role.Rule) {
+			m.commit(m.appendOpen(instance{rule: role.Rule.Index, fact: len(m.history.facts) - 1, deadline: later(c.now, c.waitFor(role.Rule)), triggered: c.time}))
 		}
 	}
+}
+
+// waitFor is how long an instance that the event triggers stays open. If its own time counts, "within" is
+// measured in the log, and the monitor waits only for the rest of the log, as for any event that is on its way.
+func (c *arrival) waitFor(rule *rules.Rule) time.Duration {
+	if c.time.IsZero() {
+		return rule.Within
+	}
+	return c.timeout
 }

@@ -225,7 +225,7 @@ func (m *Monitor) endInstances(reason verdict.Reason, message string) {
 	for _, role := range m.current.roles() {
 		if m.current.triggers(role) {
 			m.out.say(message)
-			m.give(role.Rule.Name, m.current.id, verdict.Inconclusive, reason)
+			m.give(role.Rule, m.current.id, verdict.Inconclusive, reason)
 		}
 	}
 }

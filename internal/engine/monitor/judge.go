@@ -61,6 +61,20 @@ func (s *instances) doubt(rule *rules.Rule) int {
 
 func (m *Monitor) settle(i int) { m.commit(codec.Uint(m.begin(tagSettle), i)) }
 
+// EndWithdrawn ends the open instances of withdrawn rules with no verdict, and reports whether there were any.
+func (m *Monitor) EndWithdrawn() (ended bool) {
+	if !m.rules.AnyWithdrawn() {
+		return false
+	}
+	for i := m.instances.first; i < len(m.instances.list); i++ {
+		if in := &m.instances.list[i]; in.deadline != 0 && m.rules.Withdrawn(m.rules.Rules[in.rule]) {
+			m.settle(i)
+			ended = true
+		}
+	}
+	return ended
+}
+
 func (m *Monitor) decide(rule *rules.Rule) { m.commit(codec.Uint(m.begin(tagDecided), rule.Index)) }
 
 // judge gives the verdicts that the current event decides, and works out its marks.
@@ -72,7 +86,7 @@ func (m *Monitor) judge() {
 		guard := c.guards[i]
 		k := newMark(guard, guard, guard)
 		switch {
-		case guard == rules.False:
+		case guard == rules.False, m.rules.Withdrawn(role.Rule):
 		case c.triggers(role):
 			m.judgeTrigger(role, guard)
 		case role.Use == rules.AsStep:
@@ -97,7 +111,7 @@ func (m *Monitor) judgeTrigger(role *rules.Role, guard rules.Truth) {
 	rule, id := role.Rule, m.current.id
 	if guard == rules.Unknown {
 		m.out.say("the guard of ", rule.When.Label, unknownCause)
-		m.give(rule.Name, id, verdict.Inconclusive, verdict.RuleError)
+		m.give(rule, id, verdict.Inconclusive, verdict.RuleError)
 		return
 	}
 	switch rule.Kind {
@@ -120,16 +134,16 @@ func (m *Monitor) judgePattern(role *rules.Role) {
 	switch {
 	case m.search.exhausted():
 		m.out.say(m.overran(rule))
-		m.give(rule.Name, id, verdict.Inconclusive, verdict.Limit)
+		m.give(rule, id, verdict.Inconclusive, verdict.Limit)
 	case found == rules.True:
 		m.sayMatch(rule, plan)
-		m.give(rule.Name, id, onMatch, verdict.Match)
+		m.give(rule, id, onMatch, verdict.Match)
 	case found == rules.Unknown:
 		m.out.say("no match is sure: a guard or where", unknownCause)
-		m.give(rule.Name, id, verdict.Inconclusive, verdict.RuleError)
+		m.give(rule, id, verdict.Inconclusive, verdict.RuleError)
 	default:
 		m.sayNoMatch(rule)
-		m.give(rule.Name, id, onNoMatch, verdict.NoMatch)
+		m.give(rule, id, onNoMatch, verdict.NoMatch)
 	}
 }
 
@@ -179,7 +193,7 @@ func (m *Monitor) judgeNever(role *rules.Role, bound rules.Truth) {
 		m.overran(rule)
 	case found == rules.True:
 		m.sayMatch(rule, role.Term.Whole)
-		m.give(rule.Name, event.ID{}, verdict.Violated, verdict.Match)
+		m.give(rule, event.ID{}, verdict.Violated, verdict.Match)
 		m.decide(rule)
 		if i := m.instances.doubt(rule); i != none {
 			m.settle(i)
@@ -192,14 +206,15 @@ func (m *Monitor) judgeNever(role *rules.Role, bound rules.Truth) {
 func (m *Monitor) expireInstance(i int) {
 	in := m.instances.list[i]
 	switch rule := m.rules.Rules[in.rule]; {
+	case m.rules.Withdrawn(rule):
 	case in.fact == none:
 		m.mark(verdict.RuleError, "rule "+clip(rule.Name)+" may have a match: a guard or where"+unknownCause)
 	case in.answer != "":
 		m.out.say(in.answer)
-		m.give(rule.Name, m.history.factID(in.fact), verdict.Satisfied, verdict.Match)
+		m.give(rule, m.history.factID(in.fact), verdict.Satisfied, verdict.Match)
 	default:
 		m.sayOverdue(rule)
-		m.give(rule.Name, m.history.factID(in.fact), verdict.Inconclusive, verdict.Overdue)
+		m.give(rule, m.history.factID(in.fact), verdict.Inconclusive, verdict.Overdue)
 	}
 	m.settle(i)
 }

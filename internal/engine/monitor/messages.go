@@ -23,10 +23,13 @@ type outbox struct {
 	verdicts []verdict.Verdict
 	text     []byte
 	// start is where the message being written starts in text.
-	start int
+	start      int
+	labelBytes int // of the verdicts
 }
 
-func (o *outbox) discard() { o.verdicts, o.text, o.start = o.verdicts[:0], o.text[:0], 0 }
+func (o *outbox) discard() {
+	o.verdicts, o.text, o.start, o.labelBytes = o.verdicts[:0], o.text[:0], 0, 0
+}
 
 // say adds to the message being written.
 func (o *outbox) say(parts ...string) {
@@ -42,15 +45,23 @@ func (o *outbox) take() string {
 	return s
 }
 
-// give makes a verdict with the message being written.
-func (m *Monitor) give(rule string, trigger event.ID, outcome verdict.Outcome, reason verdict.Reason) {
+// give makes a verdict with the message being written. rule is nil for the "*" verdict.
+func (m *Monitor) give(rule *rules.Rule, trigger event.ID, outcome verdict.Outcome, reason verdict.Reason) {
 	o := &m.out
 	message := o.take()
+	name, labels := verdict.Monitor, verdict.Labels("")
+	if rule != nil {
+		if m.rules.Withdrawn(rule) {
+			return
+		}
+		name, labels = rule.Name, rule.Labels
+	}
+	o.labelBytes += len(labels)
 	o.say(trigger.Source)
 	trigger.Source = o.take()
 	o.verdicts = append(o.verdicts, verdict.Verdict{
-		Entity: m.rules.Name, Key: m.key, Instance: verdict.Instance{Rule: rule, Trigger: trigger},
-		Outcome: outcome, Reason: reason, Message: message,
+		Entity: m.rules.Name, Key: m.key, Instance: verdict.Instance{Rule: name, Trigger: trigger},
+		Outcome: outcome, Reason: reason, Message: message, Labels: labels,
 	})
 }
 

@@ -171,7 +171,7 @@ func (m *Monitor) Mark(reason verdict.Reason, message string) {
 func (m *Monitor) mark(reason verdict.Reason, message string) {
 	if m.flags&marked == 0 {
 		m.out.say(message)
-		m.give(verdict.Monitor, event.ID{}, verdict.Inconclusive, reason)
+		m.give(nil, event.ID{}, verdict.Inconclusive, reason)
 		m.raise(marked)
 	}
 }

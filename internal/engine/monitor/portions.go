@@ -20,7 +20,7 @@ const (
 func (m *Monitor) Portion(bytes int) { m.portion = bytes }
 
 func (m *Monitor) portionFull() bool {
-	return m.portion > 0 && len(m.out.text)+verdictOverhead*len(m.out.verdicts)+m.pieces.readBytes >= m.portion
+	return m.portion > 0 && len(m.out.text)+m.out.labelBytes+verdictOverhead*len(m.out.verdicts)+m.pieces.readBytes >= m.portion
 }
 
 // putsOff is portionFull for a caller with work in hand, which it then leaves for resume.

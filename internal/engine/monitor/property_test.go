@@ -97,7 +97,11 @@ func (g *generator) rule(maxTerms int) string {
 	var spec string
 	switch kind := g.oneOf("require", "require", "forbid", "forbid", "never", "expect", "assert"); kind {
 	case "assert":
-		return "when: " + g.term(false) + " as t; assert: " + strings.ReplaceAll(g.assertion(), "?.", "t.") + g.oneOf("", "", "; unordered: ignore")
+		spec = "when: " + g.term(false) + " as t; assert: " + strings.ReplaceAll(g.assertion(), "?.", "t.") + g.oneOf("", "", "; unordered: ignore")
+		if g.chance(60) {
+			return spec
+		}
+		g.names = []string{"t"}
 	case "never":
 		spec = "never: " + g.pattern(maxTerms, false)
 	case "expect":

@@ -33,17 +33,25 @@ func (m *Monitor) judgeAssertion(role *rules.Role) {
 	switch truth := m.truthOf(rule.Assertion.Checks); {
 	case s.exhausted():
 		m.out.say(m.overran(rule))
-		m.give(rule.Name, id, verdict.Inconclusive, verdict.Limit)
+		m.give(rule, id, verdict.Inconclusive, verdict.Limit)
 	case truth == rules.True:
-		m.out.say(clip(rule.Assertion.Source), " is true")
-		m.give(rule.Name, id, verdict.Satisfied, verdict.Match)
+		m.sayAssertion(rule, " is true")
+		m.give(rule, id, verdict.Satisfied, verdict.Match)
 	case truth == rules.False:
-		m.out.say(clip(rule.Assertion.Source), " is false")
-		m.give(rule.Name, id, verdict.Violated, verdict.NoMatch)
+		m.sayAssertion(rule, " is false")
+		m.give(rule, id, verdict.Violated, verdict.NoMatch)
 	default:
-		m.out.say(clip(rule.Assertion.Source), unknownCause)
-		m.give(rule.Name, id, verdict.Inconclusive, verdict.RuleError)
+		m.sayAssertion(rule, unknownCause)
+		m.give(rule, id, verdict.Inconclusive, verdict.RuleError)
 	}
+}
+
+func (m *Monitor) sayAssertion(rule *rules.Rule, result string) {
+	m.out.say(clip(rule.Assertion.Source))
+	if rule.Where != nil {
+		m.out.say(" where ", clip(rule.Where.Source))
+	}
+	m.out.say(result)
 }
 
 // totalOfPast returns a total over the current event's past.

@@ -15,7 +15,7 @@ import (
 
 // tracks reports whether the monitor still looks for a rule's unlinked events.
 func (m *Monitor) tracks(rule *rules.Rule) bool {
-	return rule.Unordered && m.format != untrackedFormat && !m.instances.decided.has(rule.Index)
+	return rule.Unordered && m.format != untrackedFormat && !m.instances.decided.has(rule.Index) && !m.rules.Withdrawn(rule)
 }
 
 // track looks for unlinked events once the current event surely matches a role.
@@ -156,7 +156,7 @@ func (m *Monitor) trackTotalled(rule *rules.Rule) {
 func (m *Monitor) giveUnordered(rule *rules.Rule, trigger int) {
 	m.out.say(", which no context links to ")
 	m.sayEvent(trigger)
-	m.give(rule.Name, event.ID{}, verdict.Inconclusive, verdict.Unordered)
+	m.give(rule, event.ID{}, verdict.Inconclusive, verdict.Unordered)
 	m.decide(rule)
 }
 

@@ -174,9 +174,6 @@ func (r *reader) checkCompanions(kind Kind, fields map[string]field, at place) {
 	if f, ok := fields["unordered"]; ok && kind != Forbid && kind != Assert {
 		r.report(f.at, "unordered goes only with forbid and assert", "other rules cannot pass because a link is missing")
 	}
-	if f, ok := fields["where"]; ok && kind == Assert {
-		r.report(f.at, "assert takes no where", `add the condition with "&&", or choose triggers with a guard on when`)
-	}
 }
 
 // bindings are the names that a rule's terms bind.

@@ -76,7 +76,7 @@ func TestLabelsAndRetention(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if e := set.Entity("e"); fmt.Sprint(e.Retain, e.RetainIdle, e.Rules[0].Labels) != "1h0m0s 48h0m0s map[severity:page tier:1]" {
+	if e := set.Entity("e"); fmt.Sprint(e.Retain, e.RetainIdle, e.Rules[0].Labels.Map()) != "1h0m0s 48h0m0s map[severity:page tier:1]" {
 		t.Errorf("%+v, %v", e, e.Rules[0].Labels)
 	}
 }
@@ -99,7 +99,6 @@ func TestOneError(t *testing.T) {
 		head + `{name: r, when: t, assert: 'sum^("a") > 1'}`:              "an event type and an expression",
 		head + `{name: r, when: t, assert: 'sum("a", count^("b")) > 1'}`:  "not inside another total",
 		head + `{name: r, when: t, assert: '^attrs.n > 1'}`:               `unknown name "attrs"`,
-		head + `{name: r, when: t, assert: 'true', ^where: 'true'}`:       "takes no where",
 		head + `{name: r, when: t, require: a, where: 'count^("a") > 1'}`: "only in assert",
 		head + `{name: r, when: t as t, require: "a[^t.n > 1]"}`:          `unknown name "t"`,
 		head + `{name: r, when: t, require: "a as x -> not b[^y.n > 1]"}`: `unknown name "y"`,

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"rove.example/rove/internal/model/verdict"
 )
 
 // Every verdict of a rule may carry its labels, so they are few and short.
@@ -16,11 +18,11 @@ const (
 var reservedLabels = []string{"alertname", "entity", "id", "key", "outcome", "reason", "rule", "trigger", "verdict_id"}
 
 // labels reads a rule's labels. Their names must be valid in Prometheus and Alertmanager.
-func (r *reader) labels(f field) map[string]string {
+func (r *reader) labels(f field) verdict.Labels {
 	entries, ok := r.entries(f.value)
 	if !ok || len(entries) > maxLabels {
 		r.report(f.at, fmt.Sprintf("labels must be a mapping with at most %d entries", maxLabels), "write labels: {severity: page}")
-		return nil
+		return ""
 	}
 	labels := map[string]string{}
 	for _, entry := range entries {
@@ -37,5 +39,5 @@ func (r *reader) labels(f field) map[string]string {
 		}
 		labels[entry.name] = value
 	}
-	return labels
+	return verdict.LabelsOf(labels)
 }

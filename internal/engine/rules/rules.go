@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/verdict"
 )
 
 // Set holds the rules of every entity in one file.
@@ -53,6 +54,8 @@ type Entity struct {
 	unnamed     *Type
 	typeByName  map[string]*Type
 	termByLabel map[string]int
+	// withdrawn is by Rule.Index, or nil if no rule is.
+	withdrawn []bool
 }
 
 // Type returns what the rules do with events of the named type, or nil if no term can match them.
@@ -116,7 +119,7 @@ type Rule struct {
 	// Unordered says that a Forbid or Assert rule reports events that nothing links to a trigger.
 	Unordered bool
 	// Labels go with the rule's verdicts to those who route them.
-	Labels map[string]string
+	Labels verdict.Labels
 
 	// Plans find a match for a trigger, one for each chain that may hold the match's newest event.
 	Plans []*Plan

@@ -173,6 +173,8 @@ func (a *Assertion) plan(rule *Rule) {
 		}
 		a.Checks = append(a.Checks, check)
 	}
+	where, _, _ := new(Plan).checks(rule.conditions(), rule.When, nil)
+	a.Checks = append(a.Checks, where...)
 	if rule.Unordered {
 		a.Totalled = &Term{}
 		for _, total := range a.Totals {

@@ -86,6 +86,11 @@ func (e *Event) finish(attrs uint64) error {
 	case e.Resumes && !strings.Contains(e.Source, "#"):
 		return errors.New(`"resumes" needs a source of the form PROCESS#GENERATION`)
 	}
+	if e.Replayed {
+		if err := e.checkTime(); err != nil {
+			return err
+		}
+	}
 	for _, id := range e.After {
 		if err := e.checkAfter(id); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package event
 
 import (
+	"fmt"
 	"math/big"
 	"strings"
 	"time"
@@ -17,18 +18,33 @@ var timeLayouts = []string{
 // Instant returns what the event's Time stands for, or the zero time if it has none that can be read.
 // A text with no offset is in UTC.
 func (e *Event) Instant() time.Time {
+	t, _ := e.readTime()
+	return t
+}
+
+// checkTime refuses a replayed event whose time would silently count as none.
+func (e *Event) checkTime() error {
+	text := strings.TrimSpace(codec.View(e.Time))
+	if _, ok := e.readTime(); ok || text == "" || text == "null" {
+		return nil
+	}
+	return fmt.Errorf(`a replayed event's "time" must be like "2026-02-02T09:00:00Z" or a number of seconds since 1970, not %.40q`, strings.Trim(text, `"`))
+}
+
+func (e *Event) readTime() (_ time.Time, ok bool) {
 	text := strings.TrimSpace(codec.View(e.Time))
 	if !strings.HasPrefix(text, `"`) {
-		return sinceEpoch(text)
+		t := sinceEpoch(text)
+		return t, !t.IsZero()
 	}
 	text, _ = Unquote(codec.Unview(text))
 	text = strings.ToUpper(strings.Replace(text, " ", "T", 1))
 	for _, layout := range timeLayouts {
 		if t, err := time.Parse(layout, text); err == nil {
-			return t.UTC()
+			return t.UTC(), true
 		}
 	}
-	return time.Time{}
+	return time.Time{}, false
 }
 
 // sinceEpoch reads a number of seconds since 1970. From 10^11 on, which would be after the year 5000,

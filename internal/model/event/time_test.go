@@ -1,6 +1,7 @@
 package event
 
 import (
+	"strings"
 	"testing"
 	"time"
 )
@@ -29,5 +30,21 @@ func TestReplayedSurvivesJSON(t *testing.T) {
 	e := parse(t, head+`,"replayed":true}`)
 	if !parse(t, string(AppendJSON(nil, &e))).Replayed || parse(t, head+`,"replayed":"by us"}`).Replayed {
 		t.Error("the mark is lost, or taken from a value other than true")
+	}
+}
+
+func TestReplayedEventWithAnUnreadableTimeIsRefused(t *testing.T) {
+	for fields, refused := range map[string]bool{
+		`"replayed":true,"time":"02/03/2026"`: true,
+		`"time":{},"replayed":true`:           true,
+		`"replayed":true,"time":"2026-03-02"`: false,
+		`"replayed":true,"time":null`:         false,
+		`"replayed":true`:                     false,
+		`"time":"02/03/2026"`:                 false,
+	} {
+		err := new(Parser).Parse([]byte(`{"entity":"e","key":"k","type":"a","source":"s","seq":1,`+fields+`}`), new(Event))
+		if (err != nil) != refused || refused && !strings.Contains(err.Error(), `"time" must be like`) {
+			t.Errorf("%s: %v", fields, err)
+		}
 	}
 }

@@ -51,6 +51,9 @@ func AppendJSON(b []byte, v *Verdict) []byte {
 	b = append(append(b, `,"outcome":"`...), v.Outcome.String()...)
 	b = event.AppendString(append(b, `","reason":`...), v.ReasonCode())
 	b = event.AppendString(append(b, `,"message":`...), v.Message)
+	if v.Labels != "" {
+		b = append(append(b, `,"labels":`...), v.Labels...)
+	}
 	if v.RulesVersion != 0 {
 		b = strconv.AppendUint(append(b, `,"rules_version":`...), v.RulesVersion, 10)
 	}
@@ -70,6 +73,7 @@ func (v *Verdict) UnmarshalJSON(data []byte) error {
 		Trigger                    event.ID
 		Outcome                    *Outcome
 		Reason                     *string
+		Labels                     map[string]string
 		RulesVersion               uint64 `json:"rules_version"`
 		Time                       time.Time
 	}
@@ -81,7 +85,7 @@ func (v *Verdict) UnmarshalJSON(data []byte) error {
 	}
 	*v = Verdict{
 		Entity: in.Entity, Key: in.Key, Instance: Instance{Rule: in.Rule, Trigger: in.Trigger},
-		Outcome: *in.Outcome, Message: in.Message, RulesVersion: in.RulesVersion,
+		Outcome: *in.Outcome, Message: in.Message, Labels: LabelsOf(in.Labels), RulesVersion: in.RulesVersion,
 	}
 	if !in.Time.IsZero() {
 		v.UnixMilli = in.Time.UnixMilli()

@@ -66,6 +66,7 @@ type Verdict struct {
 	Outcome Outcome
 	Reason  Reason
 	Message string
+	Labels  Labels // those of its rule
 	// RulesVersion is the version that the monitor was born under, and UnixMilli the time on its home's clock when
 	// the verdict was committed. Only a cluster sets them, and it did not in format 1.
 	RulesVersion uint64

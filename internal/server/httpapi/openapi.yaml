@@ -398,6 +398,7 @@ components:
           description: A later release may add reasons, so pass on any that you don't know.
           enum: [match, no_match, missing_event, dropped, conflict, state_lost, overdue, rule_error, limit, unordered, expired]
         message: {type: string}
+        labels: {type: object, additionalProperties: {type: string}, description: "Those of its rule, if it has any."}
         rules_version: {type: integer, description: The version that the monitor was born under. Verdicts stored in format 1 have none.}
         time: {type: string, format: date-time, description: "When it was committed, by one node's clock, for display. Verdicts stored in format 1 have none."}
     Newest:

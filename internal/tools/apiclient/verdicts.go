@@ -70,18 +70,19 @@ type Verdicts struct {
 
 // verdictLine is any line of the stream, with no type that would slow decoding.
 type verdictLine struct {
-	ID           string   `json:"id"`
-	Rule         string   `json:"rule"`
-	Entity       string   `json:"entity"`
-	Key          string   `json:"key"`
-	Trigger      event.ID `json:"trigger"`
-	Outcome      string   `json:"outcome"`
-	Reason       string   `json:"reason"`
-	Message      string   `json:"message"`
-	RulesVersion uint64   `json:"rules_version"`
-	Time         string   `json:"time"`
-	Cursor       string   `json:"cursor"`
-	Complete     bool     `json:"complete"`
+	ID           string            `json:"id"`
+	Rule         string            `json:"rule"`
+	Entity       string            `json:"entity"`
+	Key          string            `json:"key"`
+	Trigger      event.ID          `json:"trigger"`
+	Outcome      string            `json:"outcome"`
+	Reason       string            `json:"reason"`
+	Message      string            `json:"message"`
+	Labels       map[string]string `json:"labels"`
+	RulesVersion uint64            `json:"rules_version"`
+	Time         string            `json:"time"`
+	Cursor       string            `json:"cursor"`
+	Complete     bool              `json:"complete"`
 }
 
 // Verdicts opens a stream on the first node that answers. Ending ctx ends a waiting Next.
@@ -212,6 +213,7 @@ func (s *Verdicts) readLine() (found bool, err error) {
 		return false, err
 	}
 	v.SetReasonCode(line.Reason)
+	v.Labels = verdict.LabelsOf(line.Labels)
 	v.RulesVersion, v.UnixMilli = line.RulesVersion, 0
 	if line.Time != "" {
 		at, err := time.Parse(time.RFC3339, line.Time)

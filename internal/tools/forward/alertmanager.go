@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -61,13 +62,16 @@ var alertKinds = [...]struct{ name, severity string }{
 	verdict.Inconclusive: {"RoveInconclusive", "warning"},
 }
 
+// alertOf gives an alert the labels of its rule, which may replace the severity.
 func alertOf(v *verdict.Verdict, start, end time.Time) alert {
 	kind := alertKinds[v.Outcome]
+	labels := map[string]string{"severity": kind.severity}
+	maps.Copy(labels, v.Labels.Map())
+	maps.Copy(labels, map[string]string{
+		"alertname": kind.name, "verdict_id": v.ID(), "entity": v.Entity, "key": v.Key, "rule": v.Rule, "reason": v.ReasonCode(),
+	})
 	return alert{
-		Labels: map[string]string{
-			"alertname": kind.name, "severity": kind.severity, "verdict_id": v.ID(),
-			"entity": v.Entity, "key": v.Key, "rule": v.Rule, "reason": v.ReasonCode(),
-		},
+		Labels: labels,
 		Annotations: map[string]string{
 			"summary":     fmt.Sprintf("%s %s: rule %s is %s", v.Entity, v.Key, v.Rule, v.Outcome),
 			"description": v.Message,

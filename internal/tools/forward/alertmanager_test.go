@@ -115,5 +115,8 @@ func TestAlertmanagerShowsEachVerdictOnce(t *testing.T) {
 			a.StartsAt.After(time.Now()) || time.Until(a.EndsAt) < 50*time.Minute {
 			t.Fatalf("verdict %d became %+v", i, a)
 		}
+		if want := [...]string{"critical ", `none "<pay>"`}[i%2]; a.Labels["severity"]+" "+a.Labels["team"] != want {
+			t.Fatalf("verdict %d has the labels %v, want %s", i, a.Labels, want)
+		}
 	}
 }

@@ -22,9 +22,13 @@ import (
 )
 
 func violation(i int) *verdict.Verdict {
+	var labels map[string]string
+	if i%2 == 1 {
+		labels = map[string]string{"severity": "none", "team": `"<pay>"`}
+	}
 	return &verdict.Verdict{
 		Entity: "parcel", Key: "P" + strconv.Itoa(i), Instance: verdict.Instance{Rule: "order"},
-		Outcome: verdict.Violated, Reason: verdict.NoMatch, Message: "no <paid> event",
+		Outcome: verdict.Violated, Reason: verdict.NoMatch, Message: "no <paid> event", Labels: verdict.LabelsOf(labels),
 	}
 }
 

@@ -33,6 +33,9 @@ func (r *rule) assert(h *history, trigger *node) truth {
 		}
 		names[t.variable] = limited(t.over(elements))
 	}
+	if r.where != nil {
+		return min(r.assertion.eval(names), r.where.eval(map[string]any{r.when.name: trigger.attrs()}))
+	}
 	return r.assertion.eval(names)
 }
 
