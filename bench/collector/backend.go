@@ -57,8 +57,20 @@ func (*backend) Handle(string, func(context.Context, []byte) ([]byte, error)) {}
 func (*backend) AddDropFilter(context.Context, string, dropfilter.Filter) error {
 	return errors.ErrUnsupported
 }
-func (*backend) PutRules(context.Context, string) (uint64, error) { return 0, errors.ErrUnsupported }
-func (*backend) Recover(context.Context) error                    { return errors.ErrUnsupported }
+
+func (*backend) PutRules(context.Context, string, ...cluster.Retention) (uint64, error) {
+	return 0, errors.ErrUnsupported
+}
+
+func (*backend) Withdraw(context.Context, string, string) (uint64, error) {
+	return 0, errors.ErrUnsupported
+}
+
+func (*backend) Census(context.Context) (request.Survey, error) {
+	return request.Survey{}, errors.ErrUnsupported
+}
+
+func (*backend) Recover(context.Context) error { return errors.ErrUnsupported }
 
 func (*backend) DeclareRestore(context.Context) error { return errors.ErrUnsupported }
 func (*backend) StopMarking(context.Context) error    { return errors.ErrUnsupported }

@@ -22,11 +22,12 @@ const putRulesTimeout = 20 * time.Second
 
 // RulesCmd is `rove rules`.
 type RulesCmd struct {
-	List  RulesListCmd  `cmd:"" default:"withargs" help:"List the cluster's rules with their verdict counts. This is the default."`
-	Get   RulesGetCmd   `cmd:"" help:"Print the cluster's rules file."`
-	Put   RulesPutCmd   `cmd:"" help:"Replace the cluster's rules. Monitors that exist keep theirs."`
-	Check RulesCheckCmd `cmd:"" help:"Look for mistakes in a rules file, with no cluster."`
-	Test  RulesTestCmd  `cmd:"" help:"Run the tests written beside rules files, with no cluster."`
+	List     RulesListCmd     `cmd:"" default:"withargs" help:"List the cluster's rules with their verdict counts. This is the default."`
+	Get      RulesGetCmd      `cmd:"" help:"Print the cluster's rules file."`
+	Put      RulesPutCmd      `cmd:"" help:"Replace the cluster's rules. Monitors that exist keep theirs."`
+	Withdraw RulesWithdrawCmd `cmd:"" help:"Stop a rule's verdicts on every monitor, whatever version it was born under."`
+	Check    RulesCheckCmd    `cmd:"" help:"Look for mistakes in a rules file, with no cluster."`
+	Test     RulesTestCmd     `cmd:"" help:"Run the tests written beside rules files, with no cluster."`
 }
 
 // RulesListCmd is `rove rules list`.
@@ -49,11 +50,18 @@ func (c *RulesListCmd) Run(ctx context.Context, out *Output) error {
 	if status.ShardsMissing > 0 {
 		defer out.Notef("%d shards did not answer: the counts leave them out.", status.ShardsMissing)
 	}
+	old, err := oldVersions(ctx, client, out, status.Version)
+	if err != nil {
+		return err
+	}
 	if !out.Terminal {
-		return jsonLines(out, status.Rules)
+		return errors.Join(jsonLines(out, status.Rules), jsonLines(out, old))
 	}
 	table := out.Table("ENTITY", "RULE", "KIND", "SATISFIED", "VIOLATED", "INCONCLUSIVE", "TRIGGER", "NEVER SEEN")
 	for _, r := range status.Rules {
+		if r.Withdrawn {
+			r.Kind = "withdrawn"
+		}
 		table.Row(r.Entity, r.Rule, r.Kind, r.Satisfied, r.Violated, r.Inconclusive, strings.Join(r.Triggers, " | "), strings.Join(r.UnseenTypes, ", "))
 	}
 	for _, r := range status.Others {
@@ -61,10 +69,52 @@ func (c *RulesListCmd) Run(ctx context.Context, out *Output) error {
 	}
 	err = table.Flush()
 	out.Printf("\nVersion %d. The counts include verdicts that have expired.\n", status.Version)
-	for _, r := range slices.DeleteFunc(status.Rules, func(r schema.RuleStatus) bool { return r.Seen }) {
+	for _, v := range old {
+		out.Printf("Version %d is still used by %s of %q.\n", v.Version, plural(int(v.Monitors), "live monitor"), v.Entity)
+	}
+	for _, r := range slices.DeleteFunc(status.Rules, func(r schema.RuleStatus) bool { return r.Seen || r.Withdrawn }) {
 		out.Printf("The trigger of %q has never been seen. Is %q spelled as your services send it?\n", r.Rule, strings.Join(r.Triggers, " | "))
 	}
 	return err
+}
+
+// oldVersions lists those before the newest that live monitors use.
+func oldVersions(ctx context.Context, client *apiclient.Client, out *Output, newest uint64) ([]schema.VersionInUse, error) {
+	if newest == 1 {
+		return nil, nil
+	}
+	versions, err := client.RulesVersions(ctx)
+	if versions.ShardsMissing > 0 {
+		out.Notef("%d shards have not counted their live monitors yet, so old versions may have more. Ask again in a moment.", versions.ShardsMissing)
+	}
+	return slices.DeleteFunc(versions.InUse, func(v schema.VersionInUse) bool { return v.Version >= newest }), err
+}
+
+// RulesWithdrawCmd is `rove rules withdraw`.
+type RulesWithdrawCmd struct {
+	Entity string `arg:"" help:"The rule's entity."`
+	Rule   string `arg:"" help:"The rule's name."`
+	Connection
+}
+
+// Run withdraws the rule.
+func (c *RulesWithdrawCmd) Run(ctx context.Context, out *Output) error {
+	client, err := c.Reach(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, putRulesTimeout)
+	defer cancel()
+	version, err := client.Withdraw(ctx, c.Entity, c.Rule)
+	if err != nil {
+		return err
+	}
+	out.Notef("Fix or remove %q in your rules file: if you put a file that has it, it applies to new keys again.", c.Rule)
+	if !out.Terminal {
+		return out.JSON(schema.RulesVersion{Version: version})
+	}
+	out.Printf("The rule gives no more verdicts, as of version %d.\n", version)
+	return nil
 }
 
 // RulesGetCmd is `rove rules get`.

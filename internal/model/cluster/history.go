@@ -42,7 +42,7 @@ func (s *Shard) Comparing() bool {
 
 // MarksNewKeys reports whether a key that the shard doesn't know may be one that it lost in a reset.
 func (v *View) MarksNewKeys(s *Shard, now time.Duration) bool {
-	return s.Resets > 0 && s.ResetAt > v.MarkingStoppedAt && now < s.ResetAt+v.Timeouts.RetainIdle
+	return s.Resets > 0 && s.ResetAt > v.MarkingStoppedAt && now < s.ResetAt+v.LongestTimeouts().RetainIdle
 }
 
 // Marking counts the shards that mark new keys.

@@ -54,6 +54,10 @@ func (v *View) AddRules(text []byte) {
 	if v.isNewest(text) {
 		return
 	}
+	v.appendRules(text)
+}
+
+func (v *View) appendRules(text []byte) {
 	stored := string(text)
 	if all, _ := v.rulesBytes(); all > packAbove {
 		if packed, err := v.pack(text); err == nil { // otherwise it only takes more room
@@ -72,9 +76,10 @@ func (v *View) RoomForRules(text []byte) error {
 	return fmt.Errorf("%w: it keeps all %d, and they take %d MiB. The newest stays in force", ErrRulesFull, len(v.Rules), all>>20)
 }
 
+// isNewest reports whether storing a text would change nothing. After a withdrawal, it would bring the rule back.
 func (v *View) isNewest(text []byte) bool {
 	newest, err := v.RulesText(uint64(len(v.Rules)))
-	return len(v.Rules) > 0 && err == nil && string(newest) == string(text)
+	return len(v.Rules) > 0 && err == nil && string(newest) == string(text) && !v.AnyWithdrawn(uint64(len(v.Rules)))
 }
 
 func (v *View) rulesBytes() (all, packed int) {

@@ -9,10 +9,12 @@ const Format = 2
 // Settings is the part of a view that is small and seldom changes. A change carries it whole.
 type Settings struct {
 	// Format is that of the newest program that has led the cluster.
-	Format    uint64    `proto:"1"`
-	Timeouts  Timeouts  `proto:"2"`
-	Histories []History `proto:"8"`
-	Gaps      []Gap     `proto:"12"`
+	Format      uint64       `proto:"1"`
+	Timeouts    Timeouts     `proto:"2"`
+	Histories   []History    `proto:"8"`
+	Gaps        []Gap        `proto:"12"`
+	Withdrawals []Withdrawal `proto:"20"`
+	Retentions  []Retention  `proto:"21"`
 	// MarkingStoppedAt is when an operator last said that new keys need not be marked for the resets so far.
 	MarkingStoppedAt time.Duration `proto:"9"`
 }

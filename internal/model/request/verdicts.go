@@ -1,6 +1,10 @@
 package request
 
-import "rove.example/rove/internal/model/verdict"
+import (
+	"cmp"
+
+	"rove.example/rove/internal/model/verdict"
+)
 
 // Filter picks verdicts by entity, rule and outcome. An empty name stands for any.
 type Filter struct {
@@ -29,8 +33,21 @@ type Survey struct {
 	// Counts has all that were ever published, the expired ones too.
 	Counts map[RuleOutcome]uint64
 	Newest []verdict.Verdict // newest first
+	// Monitors is what a census gives in place of those: how many have not ended, or have an open instance.
+	Monitors map[EntityVersion]uint64
 	// Missing is how many shards did not answer, and are left out.
 	Missing int
+}
+
+// EntityVersion is an entity's rules in one version.
+type EntityVersion struct {
+	Entity  string
+	Version uint64
+}
+
+// Compare puts newer versions first.
+func (v EntityVersion) Compare(o EntityVersion) int {
+	return cmp.Or(cmp.Compare(o.Version, v.Version), cmp.Compare(v.Entity, o.Entity))
 }
 
 // Loss is the ErrGone of a cursor that would skip verdicts.

@@ -107,7 +107,22 @@ type Arrival struct {
 	Event json.RawMessage `json:"event"`
 }
 
-// RulesVersion answers PUT /v1/rules.
+// RulesVersions answers GET /v1/rules/versions.
+type RulesVersions struct {
+	Version uint64         `json:"version"` // the newest
+	InUse   []VersionInUse `json:"in_use"`  // newest first
+	// ShardsMissing is how many shards the counts leave out, since they did not answer in time.
+	ShardsMissing int `json:"shards_missing"`
+}
+
+// VersionInUse counts an entity's monitors that were born under a version, and have not ended or have an open instance.
+type VersionInUse struct {
+	Entity   string `json:"entity"`
+	Version  uint64 `json:"version"`
+	Monitors uint64 `json:"monitors"`
+}
+
+// RulesVersion answers PUT /v1/rules and POST /v1/rules/withdraw.
 type RulesVersion struct {
 	Version uint64 `json:"version"`
 }
@@ -133,7 +148,9 @@ type RuleStatus struct {
 	// Seen means that an event with one of the trigger's types has arrived.
 	Seen bool `json:"seen"`
 	// UnseenTypes lists the types, anywhere in the rule, of which no event has arrived.
-	UnseenTypes []string `json:"unseen_types"`
+	UnseenTypes []string          `json:"unseen_types"`
+	Labels      map[string]string `json:"labels,omitempty"`
+	Withdrawn   bool              `json:"withdrawn,omitempty"`
 	Counts
 }
 

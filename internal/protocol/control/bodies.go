@@ -82,12 +82,14 @@ type request struct {
 	ID      uint64        `proto:"1"`
 	Op      op            `proto:"2"`
 	Expires time.Duration `proto:"3"` // cluster time
-	Data    []byte        `proto:"4"` // the rules, or the filter
+	Data    []byte        `proto:"4"` // the rules, the filter, or the name of a rule
 	Names   []string      `proto:"5"`
 	Keep    time.Duration `proto:"6"`
 	From    string        `proto:"7"`
-	Entity  string        `proto:"8"` // of the filter
+	Entity  string        `proto:"8"` // of the filter or the rule
 	Missed  missed        `proto:"9"`
+
+	Retentions []cluster.Retention `proto:"20"` // of the rules
 }
 
 type answer struct {

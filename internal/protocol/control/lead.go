@@ -205,11 +205,16 @@ func (l *leader) publish(old *state.State, change state.Change) {
 
 func serve(s *state.State, r request, now time.Duration) {
 	switch r.Op {
-	case opRules:
+	case opRules, opWithdraw:
 		if slices.ContainsFunc(s.Puts, func(p state.Put) bool { return p.Request == r.ID }) {
 			return
 		}
-		s.AddRules(r.Data)
+		if r.Op == opWithdraw {
+			s.Withdraw(r.Entity, string(r.Data))
+		} else {
+			s.AddRules(r.Data)
+			s.SetRetentions(r.Retentions)
+		}
 		s.Puts = append(s.Puts[max(0, len(s.Puts)+1-maxPuts):], state.Put{Request: r.ID, Version: uint64(len(s.Rules))})
 	case opDrops:
 		s.AddDrops(cluster.Drops{ID: s.Index * maxRequests, Entity: r.Entity, Filter: r.Data}, now, r.Keep)

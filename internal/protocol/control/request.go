@@ -24,6 +24,7 @@ const (
 	opRestored
 	opMissed
 	opStopMarking
+	opWithdraw
 	ops
 )
 
@@ -59,8 +60,14 @@ func (k *caller) replace(from, to op) {
 }
 
 // PutRules makes text the newest version of the rules, unless it is already. When done is called, View has it.
-func (c *Control) PutRules(text string, done func(version uint64, err error)) {
-	c.call(request{Op: opRules, Data: []byte(text)}, done)
+// entities has the retention of each entity in the text.
+func (c *Control) PutRules(text string, done func(version uint64, err error), entities ...cluster.Retention) {
+	c.call(request{Op: opRules, Data: []byte(text), Retentions: entities}, done)
+}
+
+// Withdraw stops a rule in every version of the rules. When done is called, View has the version that says so.
+func (c *Control) Withdraw(entity, rule string, done func(version uint64, err error)) {
+	c.call(request{Op: opWithdraw, Entity: entity, Data: []byte(rule)}, done)
 }
 
 // AddDropFilter puts a filter of an entity's keys in the view for at least keep.

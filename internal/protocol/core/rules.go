@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 )
 
@@ -24,8 +25,19 @@ func (c *Core) Rules() *rules.Set { return c.rules }
 func (c *Core) AwaitsRules() bool { return c.rules == nil && c.env.Compiling(c.env.NewestRules()) }
 
 // PutRules stores a rules file, and is done once no monitor can be born under an older one.
-func (c *Core) PutRules(text string, done func(version uint64, err error)) {
-	c.control.PutRules(text, func(version uint64, err error) {
+// entities has the retention of each entity in it.
+func (c *Core) PutRules(text string, done func(version uint64, err error), entities ...cluster.Retention) {
+	c.control.PutRules(text, c.onceInForce(done), entities...)
+}
+
+// Withdraw stops a rule, and is done once no shard can commit another verdict of it.
+func (c *Core) Withdraw(entity, rule string, done func(version uint64, err error)) {
+	c.control.Withdraw(entity, rule, c.onceInForce(done))
+}
+
+// onceInForce puts done off until the leader of every shard has the version, and so has any later leader.
+func (c *Core) onceInForce(done func(version uint64, err error)) func(uint64, error) {
+	return func(version uint64, err error) {
 		if err != nil || c.env.View == nil {
 			done(0, request.ErrUnavailable)
 			return
@@ -33,7 +45,7 @@ func (c *Core) PutRules(text string, done func(version uint64, err error)) {
 		c.calls.Fence(version, func(err error) {
 			c.afterRules = append(c.afterRules, rulesWaiter{c.now + putWaitsFor, func() { done(version, err) }})
 		})
-	})
+	}
 }
 
 // Confirm calls done once View and Rules are at least as new as all that was committed before this call.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/cluster"
 )
 
 // keepCompiled is how long an old version of the rules stays compiled, at least, after its last use.
@@ -15,6 +16,8 @@ type compiledRules struct {
 	set       *rules.Set
 	usedAt    time.Duration
 	compiling bool
+	// asOf is the newest version when set got its withdrawals. Each withdrawal makes a version.
+	asOf uint64
 }
 
 // NewestRules is the version of the rules under which monitors are born.
@@ -31,7 +34,18 @@ func (e *Env) Rules(version uint64) *rules.Set {
 		c = e.compile(version)
 	}
 	c.usedAt = e.Now
+	if c.set != nil && c.asOf != e.NewestRules() {
+		c.set, c.asOf = WithWithdrawals(c.set, e.View, version), e.NewestRules()
+	}
 	return c.set
+}
+
+// WithWithdrawals returns a version of the rules as a view has it.
+func WithWithdrawals(set *rules.Set, view *cluster.View, version uint64) *rules.Set {
+	if !view.AnyWithdrawn(version) {
+		return set
+	}
+	return set.Withdraw(func(entity, rule string) bool { return view.Withdrawn(entity, rule, version) })
 }
 
 // Compiling reports whether Rules has been asked for a version, and will soon have it.

@@ -16,26 +16,28 @@ type Survey struct {
 	Limit  int
 	Before uint64        // a log index
 	Since  time.Duration // older verdicts are of no use
+	Census bool          // asks only for the counts of monitors
 }
 
 // Append encodes the message.
 func (m *Survey) Append(b []byte, to Route) []byte {
 	b = codec.Bytes(codec.Bytes(codec.Uint(to.Append(b, KindSurvey), m.ID), m.Filter.Entity), m.Filter.Rule)
-	return AppendTime(codec.Uint(codec.Uint(append(b, byte(m.Filter.Outcomes)), m.Limit), m.Before), m.Since)
+	return codec.Bool(AppendTime(codec.Uint(codec.Uint(append(b, byte(m.Filter.Outcomes)), m.Limit), m.Before), m.Since), m.Census)
 }
 
 // Read decodes the fields.
 func (m *Survey) Read(r *codec.Reader) {
 	m.ID, m.Filter = r.Uint(), request.Filter{Entity: r.View(), Rule: r.View(), Outcomes: verdict.Outcomes(r.Byte())}
-	m.Limit, m.Before, m.Since = r.Below(maxLength), r.Uint(), ReadTime(r)
+	m.Limit, m.Before, m.Since, m.Census = r.Below(maxLength), r.Uint(), ReadTime(r), r.Bool()
 }
 
 // Surveyed answers a Survey.
 type Surveyed struct {
-	ID      uint64
-	Shard   int
-	Counts  []Count
-	Batches []Listed // newest first
+	ID       uint64
+	Shard    int
+	Counts   []Count
+	Monitors []MonitorCount
+	Batches  []Listed // newest first
 	// The matching verdicts that remain lie below the log index Before, and are no newer than Newest. If Before is 0, none remain.
 	Before uint64
 	Newest time.Duration
@@ -44,6 +46,12 @@ type Surveyed struct {
 // Count is how many verdicts a rule has given with one outcome.
 type Count struct {
 	request.RuleOutcome
+	N uint64
+}
+
+// MonitorCount is how many unfinished monitors have one version of an entity's rules.
+type MonitorCount struct {
+	request.EntityVersion
 	N uint64
 }
 
@@ -77,6 +85,9 @@ func (m *Surveyed) Append(b []byte) []byte {
 	b = codec.AppendList(b, m.Batches, func(b []byte, l Listed) []byte {
 		return codec.Bytes(codec.Bytes(AppendTime(b, l.At), l.Key), l.Verdicts)
 	})
+	b = codec.AppendList(b, m.Monitors, func(b []byte, c MonitorCount) []byte {
+		return codec.Uint(codec.Uint(codec.Bytes(b, c.Entity), c.Version), c.N)
+	})
 	return AppendTime(codec.Uint(b, m.Before), m.Newest)
 }
 
@@ -84,5 +95,8 @@ func (m *Surveyed) Append(b []byte) []byte {
 func (m *Surveyed) Read(r *codec.Reader) {
 	m.ID, m.Shard, m.Counts = r.Uint(), r.Below(cluster.MaxShards), codec.ReadList(r, ReadCount)
 	m.Batches = codec.ReadList(r, func(r *codec.Reader) Listed { return Listed{ReadTime(r), r.View(), r.Bytes()} })
+	m.Monitors = codec.ReadList(r, func(r *codec.Reader) MonitorCount {
+		return MonitorCount{request.EntityVersion{Entity: r.Text(), Version: r.Uint()}, r.Uint()}
+	})
 	m.Before, m.Newest = r.Uint(), ReadTime(r)
 }

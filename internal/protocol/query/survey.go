@@ -50,11 +50,21 @@ type dated struct {
 
 // Survey counts the verdicts that match a filter, and lists up to limit of the newest.
 func (c *Calls) Survey(filter request.Filter, limit int, done func(request.Survey)) {
+	c.beginSurvey(&peerproto.Survey{Filter: filter}, limit, surveyPatience, done)
+}
+
+// Census counts the unfinished monitors by the version of their rules.
+func (c *Calls) Census(done func(request.Survey)) {
+	c.beginSurvey(&peerproto.Survey{Census: true}, 0, giveUpAfter, done)
+}
+
+func (c *Calls) beginSurvey(question *peerproto.Survey, limit int, patience time.Duration, done func(request.Survey)) {
 	s := &survey{
-		call: c.newCall(surveyPatience), filter: filter, limit: limit, done: done, endAt: c.env.Now + giveUpAfter,
-		shards: make([]surveyShard, len(c.env.View.Shards)), result: request.Survey{Counts: map[request.RuleOutcome]uint64{}},
+		call: c.newCall(patience), filter: question.Filter, limit: limit, done: done, endAt: c.env.Now + giveUpAfter,
+		shards: make([]surveyShard, len(c.env.View.Shards)),
+		result: request.Survey{Counts: map[request.RuleOutcome]uint64{}, Monitors: map[request.EntityVersion]uint64{}},
 	}
-	question := &peerproto.Survey{ID: s.id, Filter: filter}
+	question.ID = s.id
 	for i := range s.shards {
 		s.shards[i].question = question
 	}
@@ -81,6 +91,9 @@ func (c *Calls) surveyed(m *peerproto.Surveyed) {
 	s := c.surveys[i]
 	for _, count := range m.Counts {
 		s.result.Counts[count.RuleOutcome] += count.N
+	}
+	for _, count := range m.Monitors {
+		s.result.Monitors[count.EntityVersion] += count.N
 	}
 	for _, b := range m.Batches {
 		for v := range peerproto.Verdicts(strings.Clone(b.Key), bytes.Clone(b.Verdicts)) {

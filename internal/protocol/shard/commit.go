@@ -73,6 +73,7 @@ func (h *home) write(c *peerproto.Commit, old *replica.Record, header replica.He
 	} else if header.Flags&peerproto.Reborn != 0 && len(c.Verdicts) > 0 {
 		e.Verdicts = h.withoutRepeats(c.Key, c.Verdicts, old)
 	}
+	e.Verdicts = h.withoutWithdrawn(c.Key, header.Rules, e.Verdicts)
 	if len(e.Verdicts) > 0 {
 		header.LastVerdict = h.replica.End() + 1
 		stamp := peerproto.Stamp{Rules: header.Rules, At: h.env.Now, Wall: h.env.Wall().UnixMilli()}

@@ -65,7 +65,7 @@ func (h *home) expire(x *expiry) bool {
 	}
 	h.recordExpiry(x.newest)
 	rec := h.replica.Committed(x.key)
-	tombstone := h.tombstoneFor(&rec).Append(nil)
+	tombstone := h.tombstoneFor(x.key, &rec).Append(nil)
 	h.propose(&replica.Entry{Op: replica.Expire, Key: x.key, Header: tombstone, Keep: h.replica.CountPieces(x.key), Data: x.listed})
 	h.timers.expired = true
 	return true

@@ -116,6 +116,6 @@ func (x *expiryHold) renew(now time.Duration) {
 // mayExpire reports whether monitors may be deleted now.
 func (h *home) mayExpire() bool {
 	x, now := h.catalog.hold, h.env.Now
-	held := now < x.until && now-x.since < min(h.env.Retain, maxHold)
+	held := now < x.until && now-x.since < min(h.env.View.ShortestRetention(), maxHold)
 	return !held && h.catalogIsCurrent()
 }

@@ -36,6 +36,7 @@ type home struct {
 	watchers   []watcher
 	receivers  []*receiver
 	catalog    catalog
+	census     census
 }
 
 func (st *seat) openHome() {

@@ -45,15 +45,19 @@ func (p *parking) take() []parkedMessage {
 
 // isEarly reports whether a message is from a newer epoch than this node's view. If so, it is kept for that view.
 func (s *Set) isEarly(from cluster.NodeID, route peerproto.Route, message []byte) bool {
-	switch {
-	case route.Epoch <= s.env.Leaders()[route.Shard].Epoch:
+	if route.Epoch <= s.env.Leaders()[route.Shard].Epoch {
 		return false
-	case s.early.bytes+len(message) > maxParked:
-		s.env.Stats.Unserved++
-	default:
-		s.early.add(from, message, s.env.Now)
 	}
+	s.keepForNextView(from, message)
 	return true
+}
+
+func (s *Set) keepForNextView(from cluster.NodeID, message []byte) {
+	if s.early.bytes+len(message) > maxParked {
+		s.env.Stats.Unserved++
+		return
+	}
+	s.early.add(from, message, s.env.Now)
 }
 
 // Receive handles a message for a shard. Settle is due after a run of these.
@@ -117,7 +121,7 @@ func (st *seat) request(from cluster.NodeID, message []byte, r *codec.Reader) {
 	}
 	switch leader, _ := st.log.Leader(); {
 	case st.home != nil:
-		if !s.awaitsDisk(st.home, from, message, *r) {
+		if !s.awaitsRules(from, message, *r) && !s.awaitsDisk(st.home, from, message, *r) {
 			st.home.serve(from, message[0], r)
 		}
 	case leader != s.env.Self():

@@ -107,6 +107,7 @@ func (s *Set) ViewChanged() {
 		}
 	}
 	s.noticeDrops()
+	s.followRetention()
 	for _, p := range s.early.take() {
 		_ = s.Receive(p.from, p.message) // a malformed one changes nothing
 	}
@@ -124,6 +125,7 @@ func (s *Set) Tick() {
 		s.copyBudget, s.indexBudget = 0, 0
 	}
 	s.review()
+	s.takeCensuses()
 	s.prune()
 	for i := range s.homes { // from a moving start, so that all get a share of the budgets
 		s.homes[(i+s.ticks*31)%len(s.homes)].tick()

@@ -84,6 +84,10 @@ func (h *home) run(key string, rec *replica.Record, deadlines time.Duration) boo
 		return false
 	}
 	m, c := &h.set.monitor, peerproto.Commit{Key: key, Version: h.env.NewVersion()}
+	if h.set.lacksRules() && rec.Deadline != 0 && rec.Deadline <= deadlines {
+		return false
+	}
+	withdrawn := m.EndWithdrawn()
 	switch {
 	case len(rec.State) == 0 && rec.Version != 0:
 		m.Mark(verdict.StateLost, "both machines that held this monitor's state are gone")
@@ -93,7 +97,7 @@ func (h *home) run(key string, rec *replica.Record, deadlines time.Duration) boo
 		c.Flags = peerproto.Reborn
 	case rec.Flags&peerproto.Marked == 0 && h.env.View.Suspects(key):
 		m.Mark(verdict.Dropped, "a client's buffer overflowed, and may have dropped an event of this key")
-	case rec.Deadline == 0 || rec.Deadline > deadlines:
+	case !withdrawn && (rec.Deadline == 0 || rec.Deadline > deadlines):
 		if !h.replica.InTail(replica.HashKey(key)) {
 			h.schedule(key, &rec.Header)
 		}

@@ -22,7 +22,24 @@ const (
 
 // sweepPeriod is the time between two sweeps of a shard.
 func (s *Set) sweepPeriod() time.Duration {
-	return max(time.Second, min(s.env.Retain/4, s.env.RetainIdle/4, time.Hour))
+	return periodFor(s.env.View.ShortestRetention())
+}
+
+// timerReach is how far ahead a home keeps timers. An entity's short retention leaves it alone, since sweeps may not keep that pace.
+func (s *Set) timerReach() time.Duration { return 2 * periodFor(min(s.env.Retain, s.env.RetainIdle)) }
+
+func periodFor(retention time.Duration) time.Duration {
+	return max(time.Second, min(retention/4, time.Hour))
+}
+
+// followRetention brings the next sweeps forward if the shortest retention has fallen.
+func (s *Set) followRetention() {
+	latest := s.env.Now + s.sweepPeriod()
+	for _, st := range s.seats {
+		if st != nil && st.timers != nil {
+			st.timers.sweepAt = min(st.timers.sweepAt, latest)
+		}
+	}
 }
 
 // sweep walks the shard a little further. It finds timers that an earlier home
@@ -80,11 +97,11 @@ func (h *home) attend(key string, rec *replica.Record, budget *int, expired []st
 	if rec.Version == 0 {
 		return expired
 	}
-	switch doubt, old := h.inDoubt(key, rec), h.expired(rec); {
+	switch doubt, old := h.inDoubt(key, rec), rec.Deadline == 0 && h.pastRetention(key, rec); {
 	case !doubt && !old && rec.Deadline == 0, h.replica.InTail(replica.HashKey(key)):
 	case isOwed(rec):
 		h.timers.losses.owed.Push(key, &rec.Header)
-	case doubt:
+	case doubt, h.mayAwaitWithdrawn(key, rec):
 		*budget -= timerCost
 		h.scheduleAt(key, h.env.Now)
 	case old:
@@ -105,10 +122,11 @@ func (h *home) inDoubt(key string, rec *replica.Record) bool {
 	return rec.Flags&peerproto.Marked == 0 && h.env.View.Suspects(key)
 }
 
-func (h *home) expired(rec *replica.Record) bool {
-	keep := h.env.RetainIdle
+func (h *home) pastRetention(key string, rec *replica.Record) bool {
+	timeouts := h.env.View.TimeoutsOfKey(key)
+	keep := timeouts.RetainIdle
 	if rec.Flags&peerproto.Ended != 0 {
-		keep = h.env.Retain
+		keep = timeouts.Retain
 	}
-	return rec.Deadline == 0 && h.env.Now-rec.Touched > keep
+	return h.env.Now-rec.Touched > keep
 }

@@ -25,9 +25,10 @@ type pruning struct {
 }
 
 // tombstoneFor returns the tombstone of a monitor that expires now. It lasts at least RetainIdle from its commit.
-func (h *home) tombstoneFor(rec *replica.Record) replica.Tombstone {
-	step := max(time.Second, (h.env.RetainIdle / tombstoneSteps).Truncate(time.Second))
-	until := (h.env.Now + h.env.RetainIdle + time.Second).Truncate(step) + step
+func (h *home) tombstoneFor(key string, rec *replica.Record) replica.Tombstone {
+	keep := h.env.View.TimeoutsOfKey(key).RetainIdle
+	step := max(time.Second, (keep / tombstoneSteps).Truncate(time.Second))
+	until := (h.env.Now + keep + time.Second).Truncate(step) + step
 	return replica.Tombstone{Until: until, Marked: rec.Flags&peerproto.Marked != 0}
 }
 

@@ -35,7 +35,12 @@ type Backend interface {
 	Survey(ctx context.Context, filter request.Filter, limit int) (request.Survey, error)
 
 	// PutRules stores a file that parses, and returns once new monitors everywhere get it.
-	PutRules(ctx context.Context, text string) (version uint64, err error)
+	// entities has the retention of each entity in it.
+	PutRules(ctx context.Context, text string, entities ...cluster.Retention) (version uint64, err error)
+	// Withdraw stops a rule in every version, and returns once no further verdict of it can be published.
+	Withdraw(ctx context.Context, entity, rule string) (version uint64, err error)
+	// Census counts the unfinished monitors by the version of their rules.
+	Census(ctx context.Context) (request.Survey, error)
 	// AddSeen adds names to the view's Seen set.
 	AddSeen(ctx context.Context, names []string) error
 	// Recover is the operator's word to go on without data that is gone for good.

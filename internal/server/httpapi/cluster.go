@@ -140,5 +140,5 @@ func (s *Server) retention(view *cluster.View) time.Duration {
 	if view == nil {
 		return s.options.Retain
 	}
-	return min(s.options.Retain, view.Timeouts.Retain, view.Timeouts.RetainIdle)
+	return min(s.options.Retain, view.ShortestRetention())
 }

@@ -9,6 +9,7 @@ import (
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/protocol/env"
 )
 
 // explaining bounds the memory that explanations take from the process, and from checking.
@@ -67,5 +68,5 @@ func (s *Server) rulesOfVersion(ctx context.Context, entity string, version uint
 		return nil, err
 	}
 	set, err := rules.Parse(text)
-	return set.Entity(entity), err
+	return env.WithWithdrawals(set, view, version).Entity(entity), err
 }

@@ -165,7 +165,16 @@ func (f *fake) Monitor(_ context.Context, entity, key string) (request.Monitor, 
 	}, nil
 }
 
-func (f *fake) PutRules(_ context.Context, text string) (uint64, error) {
+func (f *fake) Withdraw(_ context.Context, entity, rule string) (uint64, error) {
+	f.change(func(s *Standing) { s.View.Withdraw(entity, rule) })
+	return uint64(len(f.Standing().View.Rules)), nil
+}
+
+func (*fake) Census(context.Context) (request.Survey, error) {
+	return request.Survey{Monitors: map[request.EntityVersion]uint64{{Entity: "parcel", Version: 1}: 2}}, nil
+}
+
+func (f *fake) PutRules(_ context.Context, text string, _ ...cluster.Retention) (uint64, error) {
 	set, err := rules.Parse([]byte(text))
 	f.change(func(s *Standing) { s.Rules, s.View.Rules = set, append(slices.Clone(s.View.Rules), text) })
 	return uint64(len(f.Standing().View.Rules)), err

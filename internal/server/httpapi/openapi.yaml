@@ -220,6 +220,35 @@ paths:
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/rules/versions:
+    get:
+      operationId: getRulesVersions
+      summary: Count the live monitors of each version of the rules
+      responses:
+        "200":
+          description: The versions in use, newest first.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RulesVersions"}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/rules/withdraw:
+    post:
+      operationId: withdrawRule
+      summary: Stop a rule's verdicts on every monitor
+      parameters:
+        - {name: entity, in: query, required: true, schema: {type: string}}
+        - {name: rule, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: No further verdict of the rule is published.
+          content:
+            application/json:
+              schema: {type: object, required: [version], properties: {version: {$ref: "#/components/schemas/Count"}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/TryAgain"}
   /v1/cluster:
     get:
       operationId: getCluster
@@ -539,6 +568,21 @@ components:
               event: {$ref: "#/components/schemas/Event"}
         unreachable: {$ref: "#/components/schemas/Names"}
         truncated: {$ref: "#/components/schemas/Names"}
+    RulesVersions:
+      type: object
+      required: [version, in_use, shards_missing]
+      properties:
+        version: {$ref: "#/components/schemas/Count"}
+        shards_missing: {type: integer, description: The counts leave out this many shards.}
+        in_use:
+          type: array
+          items:
+            type: object
+            required: [entity, version, monitors]
+            properties:
+              entity: {type: string}
+              version: {$ref: "#/components/schemas/Count"}
+              monitors: {$ref: "#/components/schemas/Count"}
     RulesStatus:
       type: object
       required: [version, rules, others, shards_missing, unreachable]
@@ -559,6 +603,8 @@ components:
               triggers: {$ref: "#/components/schemas/Names"}
               seen: {type: boolean, description: An event with one of the trigger's types has arrived.}
               unseen_types: {$ref: "#/components/schemas/Names"}
+              labels: {type: object, additionalProperties: {type: string}}
+              withdrawn: {type: boolean}
               satisfied: {$ref: "#/components/schemas/Count"}
               violated: {$ref: "#/components/schemas/Count"}
               inconclusive: {$ref: "#/components/schemas/Count"}

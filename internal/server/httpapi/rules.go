@@ -1,21 +1,26 @@
 package httpapi
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
 )
 
 const maxRulesBytes = 1 << 20
 
 func (s *Server) putRules(w http.ResponseWriter, r *http.Request) {
-	text, err := readRules(w, r)
+	text, set, err := readRules(w, r)
 	if view := s.backend.Standing().View; err == nil && view != nil {
 		if full := view.RoomForRules(text); full != nil {
 			err = refusal(schema.TooLarge, "%v", full)
@@ -23,7 +28,7 @@ func (s *Server) putRules(w http.ResponseWriter, r *http.Request) {
 	}
 	var version uint64
 	if err == nil {
-		version, err = s.backend.PutRules(r.Context(), string(text))
+		version, err = s.backend.PutRules(r.Context(), string(text), retentionsOf(set)...)
 	}
 	if err != nil {
 		s.refuse(w, r, err)
@@ -33,18 +38,26 @@ func (s *Server) putRules(w http.ResponseWriter, r *http.Request) {
 	writeJSON(w, http.StatusOK, schema.RulesVersion{Version: version})
 }
 
+func retentionsOf(set *rules.Set) (list []cluster.Retention) {
+	for _, e := range set.Entities() {
+		list = append(list, cluster.Retention{Entity: e.Name, Retain: e.Retain, RetainIdle: e.RetainIdle})
+	}
+	return list
+}
+
 // readRules returns the request's body if it is a good rules file.
-func readRules(w http.ResponseWriter, r *http.Request) ([]byte, error) {
+func readRules(w http.ResponseWriter, r *http.Request) ([]byte, *rules.Set, error) {
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout)) // not every ResponseWriter has deadlines
 	text, err := io.ReadAll(io.LimitReader(r.Body, maxRulesBytes+1))
 	if err != nil {
-		return nil, unreadable(err)
+		return nil, nil, unreadable(err)
 	}
 	if len(text) > maxRulesBytes {
-		return nil, refusal(schema.TooLarge, "the rules are over the limit of %d bytes", maxRulesBytes)
+		return nil, nil, refusal(schema.TooLarge, "the rules are over the limit of %d bytes", maxRulesBytes)
 	}
-	if _, err = rules.Parse(text); err == nil {
-		return text, nil
+	set, err := rules.Parse(text)
+	if err == nil {
+		return text, set, nil
 	}
 	body := schema.Error{Code: schema.BadRules, Message: err.Error()}
 	if mistakes, ok := errors.AsType[rules.Errors](err); ok && len(mistakes) > 0 {
@@ -53,7 +66,7 @@ func readRules(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 			body.Mistakes = append(body.Mistakes, schema.Mistake(m))
 		}
 	}
-	return nil, &answerError{body}
+	return nil, nil, &answerError{body}
 }
 
 func (s *Server) getRules(w http.ResponseWriter, r *http.Request) {
@@ -108,6 +121,52 @@ func (s *Server) getRulesStatus(*http.Request) (any, error) {
 	return status, nil
 }
 
+func (s *Server) getRulesVersions(r *http.Request) (any, error) {
+	census, err := s.backend.Census(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	answer := schema.RulesVersions{Version: uint64(len(s.backend.Standing().View.Rules)), InUse: []schema.VersionInUse{}, ShardsMissing: census.Missing}
+	for _, v := range slices.SortedFunc(maps.Keys(census.Monitors), request.EntityVersion.Compare) {
+		answer.InUse = append(answer.InUse, schema.VersionInUse{Entity: v.Entity, Version: v.Version, Monitors: census.Monitors[v]})
+	}
+	return answer, nil
+}
+
+func (s *Server) postWithdraw(r *http.Request) (any, error) {
+	entity, rule := r.URL.Query().Get("entity"), r.URL.Query().Get("rule")
+	if entity == "" || rule == "" {
+		return nil, refusal(schema.BadRequest, "name the rule with ?entity=ENTITY&rule=RULE")
+	}
+	if err := s.findRule(r.Context(), entity, rule); err != nil {
+		return nil, err
+	}
+	version, err := s.backend.Withdraw(r.Context(), entity, rule)
+	if err != nil {
+		return nil, err
+	}
+	s.log.Warn("an operator withdrew a rule", "entity", entity, "rule", rule, "version", version, "from", r.RemoteAddr)
+	return schema.RulesVersion{Version: version}, nil
+}
+
+// findRule fails unless some version has the rule, so that a typing error does not pass for a withdrawal.
+func (s *Server) findRule(ctx context.Context, entity, name string) error {
+	standing, err := s.confirmed(ctx)
+	if err != nil {
+		return err
+	}
+	for version := uint64(len(standing.View.Rules)); version > 0; version-- {
+		e, err := s.rulesOfVersion(ctx, entity, version)
+		if err != nil || ctx.Err() != nil {
+			return cmp.Or(err, ctx.Err())
+		}
+		if e != nil && slices.ContainsFunc(e.Rules, func(r *rules.Rule) bool { return r.Name == name }) {
+			return nil
+		}
+	}
+	return refusal(schema.NotFound, "no version of the rules has a rule %.100q for the entity %.100q", name, entity)
+}
+
 // describeRules lists the newest rules, without counts.
 func describeRules(standing *Standing) []schema.RuleStatus {
 	list := []schema.RuleStatus{}
@@ -116,7 +175,8 @@ func describeRules(standing *Standing) []schema.RuleStatus {
 			triggers, all := typesOf(rule)
 			list = append(list, schema.RuleStatus{
 				Entity: entity.Name, Rule: rule.Name, Kind: rule.Kind.String(), Triggers: triggers,
-				Seen:        len(unseen(standing.View, entity.Name, triggers)) < len(triggers),
+				Seen:      len(unseen(standing.View, entity.Name, triggers)) < len(triggers),
+				Withdrawn: entity.Withdrawn(rule), Labels: rule.Labels.Map(),
 				UnseenTypes: unseen(standing.View, entity.Name, all),
 			})
 		}

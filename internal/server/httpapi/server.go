@@ -68,6 +68,7 @@ type Server struct {
 	ingest  *ingest.Server
 	seen    *seenTypes
 	drops   dropCounter
+	greeted greetedStreams
 	stats   statsCache
 	counts  countsCache
 	metrics *metrics
@@ -89,6 +90,7 @@ func New(b Backend, o Options) *Server {
 	b.Handle(statsTopic, s.answerStats)
 	b.Handle(traceTopic, s.answerTrace)
 	s.spawn(func() { s.seen.publish(s.ctx, b, s.log) })
+	s.spawn(s.followRetention)
 	return s
 }
 
@@ -126,6 +128,8 @@ func (s *Server) routes() map[string]methods {
 		monitorsPath:               {get: s.asJSON(s.getMonitor)},
 		"/v1/rules":                {get: s.getRules, put: s.putRules},
 		"/v1/rules/status":         {get: s.asJSON(s.getRulesStatus)},
+		"/v1/rules/versions":       {get: s.asJSON(s.getRulesVersions)},
+		"/v1/rules/withdraw":       {post: s.asJSON(s.postWithdraw)},
 		clusterPath:                {get: s.asJSON(s.getCluster)},
 		"/v1/cluster/stats":        {get: s.asJSON(s.getClusterStats)},
 		"/v1/cluster/recover":      {post: s.asJSON(s.postRecover)},

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
+	"time"
 
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/clientproto"
@@ -22,7 +24,8 @@ func (s *Server) getStream(w http.ResponseWriter, r *http.Request) {
 		s.refuse(w, r, notReady(standing))
 		return
 	}
-	conn, err := clientproto.Accept(w, r, clientproto.Greeting{Node: uint32(standing.Self), Retain: s.retention(standing.View)})
+	retain := s.retention(standing.View)
+	conn, err := clientproto.Accept(w, r, clientproto.Greeting{Node: uint32(standing.Self), Retain: retain})
 	if errors.Is(err, clientproto.ErrNotUpgrade) {
 		s.refuse(w, r, refusal(schema.BadRequest, "%v", err))
 		return
@@ -37,13 +40,15 @@ func (s *Server) getStream(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	token := bearer(r)
-	if !s.spawn(func() { s.attend(stream, token) }) {
+	if !s.spawn(func() { s.attend(stream, token, retain) }) {
 		stream.Abort(errStopping)
 	}
 }
 
 // attend counts a stream while it lasts, and ends it when the server closes or its token is withdrawn.
-func (s *Server) attend(stream *ingest.Stream, token string) {
+func (s *Server) attend(stream *ingest.Stream, token string, retain time.Duration) {
+	s.greeted.Store(stream, retain)
+	defer s.greeted.Delete(stream)
 	s.metrics.streams.Inc()
 	defer s.metrics.streams.Dec()
 	ctx, cancel := context.WithCancel(s.ctx)
@@ -54,6 +59,31 @@ func (s *Server) attend(stream *ingest.Stream, token string) {
 		cause = errWithdrawn
 	}
 	stream.End(cause)
+}
+
+// greetedStreams has, for each open *ingest.Stream, the retention that its client was told.
+type greetedStreams = sync.Map
+
+var errRetentionFell = errors.New("the cluster's shortest retention has fallen: connect again to learn it")
+
+// followRetention ends the streams whose clients would repeat an event for too long. They connect again, and learn the new retention.
+func (s *Server) followRetention() {
+	tick := time.NewTicker(time.Second)
+	defer tick.Stop()
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-tick.C:
+		}
+		retain := s.retention(s.backend.Standing().View)
+		for stream, told := range s.greeted.Range {
+			if told.(time.Duration) > retain {
+				s.greeted.Delete(stream)
+				s.spawn(func() { stream.(*ingest.Stream).End(errRetentionFell) })
+			}
+		}
+	}
 }
 
 // streamNode is the ingest.Node.

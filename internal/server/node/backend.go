@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 )
 
@@ -81,8 +82,23 @@ func (n *node) Survey(ctx context.Context, filter request.Filter, limit int) (re
 }
 
 // PutRules implements httpapi.Backend.
-func (n *node) PutRules(ctx context.Context, text string) (uint64, error) {
-	return call(ctx, n, func(done func(uint64, error)) { n.core.Enter().PutRules(text, done) })
+func (n *node) PutRules(ctx context.Context, text string, entities ...cluster.Retention) (uint64, error) {
+	return call(ctx, n, func(done func(uint64, error)) { n.core.Enter().PutRules(text, done, entities...) })
+}
+
+// Withdraw implements httpapi.Backend.
+func (n *node) Withdraw(ctx context.Context, entity, rule string) (uint64, error) {
+	return call(ctx, n, func(done func(uint64, error)) { n.core.Enter().Withdraw(entity, rule, done) })
+}
+
+// Census implements httpapi.Backend.
+func (n *node) Census(ctx context.Context) (request.Survey, error) {
+	if n.Standing().View == nil {
+		return request.Survey{}, request.ErrUnavailable
+	}
+	return call(ctx, n, func(done func(request.Survey, error)) {
+		n.core.Enter().Calls().Census(func(s request.Survey) { done(s, nil) })
+	})
 }
 
 // AddSeen implements httpapi.Backend.

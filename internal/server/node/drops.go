@@ -15,6 +15,10 @@ func (n *node) AddDropFilter(ctx context.Context, entity string, f dropfilter.Fi
 			done(request.ErrUnavailable)
 			return
 		}
-		c.Control().AddDropFilter(entity, f, c.View().Timeouts.Retain, done)
+		timeouts := c.View().TimeoutsOf(entity)
+		if entity == "" {
+			timeouts = c.View().LongestTimeouts()
+		}
+		c.Control().AddDropFilter(entity, f, timeouts.Retain, done)
 	})
 }

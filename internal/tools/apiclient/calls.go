@@ -43,6 +43,20 @@ func (c *Client) PutRules(ctx context.Context, yaml []byte) (uint64, error) {
 	return answer.Version, err
 }
 
+// Withdraw stops a rule's verdicts on every monitor, and returns the version that says so. It tries until ctx ends.
+func (c *Client) Withdraw(ctx context.Context, entity, rule string) (uint64, error) {
+	path := "/v1/rules/withdraw?" + url.Values{"entity": {entity}, "rule": {rule}}.Encode()
+	answer, err := Retry(ctx, func() (schema.RulesVersion, error) {
+		return call[schema.RulesVersion](ctx, c, http.MethodPost, path, nil)
+	})
+	return answer.Version, err
+}
+
+// RulesVersions counts the live monitors of each version of the rules.
+func (c *Client) RulesVersions(ctx context.Context) (schema.RulesVersions, error) {
+	return call[schema.RulesVersions](ctx, c, http.MethodGet, "/v1/rules/versions", nil)
+}
+
 // Retry returns the first result that is not a temporary failure. If ctx ends first, the error names the last failure.
 func Retry[T any](ctx context.Context, try func() (T, error)) (T, error) {
 	var last error

@@ -1,0 +1,76 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Retention is what the rules say of how long an entity's monitors are kept. A time of 0 leaves that to the cluster.
+type Retention struct {
+	Entity     string        `proto:"1"`
+	Retain     time.Duration `proto:"2"`
+	RetainIdle time.Duration `proto:"3"`
+	// Removed says that the newest rules lack the entity. Its monitors are kept as it last said.
+	Removed bool `proto:"4"`
+}
+
+// SetRetentions gives a draft the retentions of all entities in its newest rules.
+func (s *Settings) SetRetentions(all []Retention) {
+	var list []Retention
+	for _, r := range all {
+		if r.Retain != 0 || r.RetainIdle != 0 {
+			list = append(list, r)
+		}
+	}
+	for _, old := range s.Retentions {
+		if !slices.ContainsFunc(all, func(r Retention) bool { return r.Entity == old.Entity }) {
+			old.Removed = true
+			list = append(list, old)
+		}
+	}
+	s.Retentions = list
+}
+
+// over puts the entity's times in place of the cluster's. If it sets only one, the other gives way to it.
+func (r *Retention) over(t Timeouts) Timeouts {
+	t.Retain = cmp.Or(r.Retain, min(t.Retain, r.RetainIdle))
+	t.RetainIdle = cmp.Or(r.RetainIdle, max(t.RetainIdle, r.Retain))
+	return t
+}
+
+// TimeoutsOf returns those that hold for an entity.
+func (s *Settings) TimeoutsOf(entity string) Timeouts {
+	for i := range s.Retentions {
+		if r := &s.Retentions[i]; r.Entity == entity {
+			return r.over(s.Timeouts)
+		}
+	}
+	return s.Timeouts
+}
+
+// TimeoutsOfKey is TimeoutsOf the entity in a monitor's name.
+func (s *Settings) TimeoutsOfKey(name string) Timeouts {
+	entity, _ := SplitKey(name)
+	return s.TimeoutsOf(entity)
+}
+
+// ShortestRetention is how long every monitor that can still get events is kept.
+func (s *Settings) ShortestRetention() time.Duration {
+	shortest := min(s.Timeouts.Retain, s.Timeouts.RetainIdle)
+	for i := range s.Retentions {
+		if r := &s.Retentions[i]; !r.Removed {
+			shortest = min(shortest, r.over(s.Timeouts).Retain)
+		}
+	}
+	return shortest
+}
+
+// LongestTimeouts has the longest of each among all entities.
+func (s *Settings) LongestTimeouts() Timeouts {
+	t := s.Timeouts
+	for _, r := range s.Retentions {
+		t.Retain, t.RetainIdle = max(t.Retain, r.Retain), max(t.RetainIdle, r.RetainIdle, r.Retain)
+	}
+	return t
+}

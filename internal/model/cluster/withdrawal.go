@@ -1,0 +1,41 @@
+package cluster
+
+import "slices"
+
+// Withdrawal stops a rule on the monitors that were born under any version of the rules up to Through.
+type Withdrawal struct {
+	Entity  string `proto:"1"`
+	Rule    string `proto:"2"`
+	Through uint64 `proto:"3"`
+}
+
+// Withdraw stops a rule in every version of a draft. That makes a new version with the same text,
+// so whoever is known to have the version has the withdrawal too.
+func (v *View) Withdraw(entity, rule string) {
+	newest := uint64(len(v.Rules))
+	text, err := v.RulesText(newest)
+	if newest == 0 || err != nil || v.Withdrawn(entity, rule, newest) {
+		return
+	}
+	v.appendRules(text)
+	list := []Withdrawal{{entity, rule, newest + 1}}
+	for _, w := range v.Withdrawals {
+		if w.Through == newest {
+			w.Through++
+		}
+		if w.Entity != entity || w.Rule != rule {
+			list = append(list, w)
+		}
+	}
+	v.Withdrawals = list
+}
+
+// Withdrawn reports whether a rule gives no verdicts on the monitors of a version.
+func (v *View) Withdrawn(entity, rule string, version uint64) bool {
+	return slices.ContainsFunc(v.Withdrawals, func(w Withdrawal) bool { return version <= w.Through && w.Rule == rule && w.Entity == entity })
+}
+
+// AnyWithdrawn reports whether some rule is withdrawn from the monitors of a version.
+func (v *View) AnyWithdrawn(version uint64) bool {
+	return slices.ContainsFunc(v.Withdrawals, func(w Withdrawal) bool { return version <= w.Through })
+}
