@@ -30,7 +30,7 @@ func TestRuleIsLabelledCountedAndWithdrawn(t *testing.T) {
 	const labels = `"labels":{"severity":"none","team":"customs"}`
 	rulesFile := filepath.Join(t.TempDir(), "rules.yaml")
 	u.must(os.WriteFile(rulesFile, []byte(labelledRules), 0o600))
-	u.contains(u.run(1, histories("first", 1), "check", rulesFile, "-"), labels)
+	u.contains(u.run(1, histories("first", 1), "check", "--rules", rulesFile, "-"), labels)
 
 	u.run(0, strings.Replace(labelledRules, "none", "page", 1), "rules", "put", "-")
 	u.contains(u.run(2, "", "rules", "withdraw", "parcel", "trail"), `no version of the rules has a rule "trail"`)
