@@ -1,11 +1,14 @@
 package main
 
 import (
+	"context"
 	"runtime"
 	"testing"
 	"time"
 
+	"rove.example/rove/bench/internal/measure"
 	"rove.example/rove/internal/tools/local"
+	"rove.example/rove/internal/verify/audit/fault"
 )
 
 // TestFaultsShowInTheFigures checks what a slow machine can't undo: a fault only adds time, and a dead node's work still counts.
@@ -19,8 +22,15 @@ func TestFaultsShowInTheFigures(t *testing.T) {
 		Nodes: 4, Rate: 1000, Live: 100, Processes: 20, EventBytes: 200,
 	}
 	out := newSummary(f.Binary, "")
-	for _, name := range []string{"late", "kill-leader"} {
-		if err := f.measure(t.Context(), find(name)[0], binary, out); err != nil {
+	// A cluster may hide one late node, but no verdict can be given without crossing a link.
+	allLate := &measure.Fault{Network: true, Strike: func(_ context.Context, s *measure.Stage) error {
+		for _, n := range s.Well {
+			s.Network.Degrade(n.Name, fault.Link{Delay: 40 * time.Millisecond})
+		}
+		return nil
+	}}
+	for _, s := range []scenario{{name: "late", fault: allLate}, find("kill-leader")[0]} {
+		if err := f.measure(t.Context(), s, binary, out); err != nil {
 			t.Fatal(err)
 		}
 	}

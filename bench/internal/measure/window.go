@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"rove.example/rove/internal/verify/aged"
 	"rove.example/rove/internal/verify/audit/fault"
 )
 
@@ -102,7 +103,9 @@ func (w *window) finish(ran bool) error {
 	w.striking.Wait()
 	if ran && w.Fault != nil {
 		ctx, cancel := context.WithTimeout(w.ctx, w.Repair)
-		_ = w.stage.Cluster.WaitHealthy(ctx) // watchCopies sees how this ends
+		// Health alone is not enough: a node that has just ended is not missed yet, and planned moves don't count against it.
+		_ = w.stage.Cluster.WaitHealthy(ctx) // watchCopies sees how these end
+		_ = aged.Settle(ctx, w.stage.Cluster)
 		cancel()
 		fault.Wait(w.ctx, 2*watchEvery)
 		w.repaired.metrics = w.meter.readMetrics(w.ctx)

@@ -2,7 +2,9 @@ package aged
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"rove.example/rove/internal/tools/local"
@@ -41,12 +43,16 @@ func Settle(ctx context.Context, cluster *local.Cluster) error {
 type activity struct{ epochs, sent float64 }
 
 func readActivity(ctx context.Context, cluster *local.Cluster) (activity, error) {
-	state, err := cluster.Nodes[0].Client().Cluster(ctx)
+	running := slices.DeleteFunc(cluster.All(), func(n *local.Node) bool { return !n.Running() })
+	if len(running) == 0 {
+		return activity{}, errors.New("no node is running")
+	}
+	state, err := running[0].Client().Cluster(ctx)
 	if err != nil {
 		return activity{}, err
 	}
 	a := activity{epochs: float64(state.Epochs)}
-	for _, n := range cluster.Nodes {
+	for _, n := range running {
 		metrics, err := n.Client().Metrics(ctx)
 		if err != nil {
 			return a, err
