@@ -1,0 +1,186 @@
+package logmodel
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"rove.example/rove/internal/model/cluster"
+)
+
+// maxNodes is the largest cluster, and the highest node number.
+const maxNodes = 9
+
+// Command is one line of a script: a verb, the nodes that it is about (all, if none), and perhaps a number, as in "run 1 3 4 n=2".
+// One that cannot be done, such as a write on a node that does not lead, does nothing.
+type Command struct {
+	Verb  string
+	Nodes []cluster.NodeID
+	N     int
+}
+
+var verbs = map[string]func(w *World, c Command, nodes nodeSet){
+	// Every script begins with a cluster of n nodes, and may end with heal.
+	"cluster": func(w *World, c Command, _ nodeSet) { w.found(c.N) },
+	"heal":    func(w *World, _ Command, _ nodeSet) { w.heal() },
+	"status":  onEach((*process).showStatus),
+
+	// What a member's caller does. An entry gets n bytes of padding.
+	"write":     func(w *World, c Command, nodes nodeSet) { w.each(nodes, func(p *process) { w.write(p, c.N) }) },
+	"campaign":  onEach(campaign),
+	"appeal":    onEach(appeal),
+	"watermark": onEach(raiseWatermark),
+	"learn":     onEach((*process).learn),
+
+	// The nodes take n steps among themselves, or as many as they can. With talk, they don't reach the control group.
+	"run":  func(w *World, c Command, nodes nodeSet) { w.run(nodes, stepsOf(c), true) },
+	"talk": func(w *World, c Command, nodes nodeSet) { w.run(nodes, stepsOf(c), false) },
+	"wait": func(w *World, c Command, nodes nodeSet) { w.wait(nodes, c.N) }, // for n ms
+
+	// These are about the message from the first node to the second that has n others before it.
+	"deliver": func(w *World, c Command, _ nodeSet) { w.pick(c, true, true) },
+	"repeat":  func(w *World, c Command, _ nodeSet) { w.pick(c, true, false) },
+	"lose":    func(w *World, c Command, _ nodeSet) { w.pick(c, false, true) },
+	// cut loses all that is on its way to or from the nodes.
+	"cut": func(w *World, _ Command, nodes nodeSet) {
+		w.take(func(m message) bool { return nodes.has(m.from) || nodes.has(m.to) })
+	},
+
+	// A disk syncs after each iteration, except between stall and sync. An old one is as at its last backup, or at the founding.
+	"stall":         onEach(func(p *process) { p.stalled = true }),
+	"sync":          onEach(func(p *process) { p.stalled = false }),
+	"checkpoint":    onEach((*process).checkpoint),
+	"backup":        onEach(backUp),
+	"restart":       func(w *World, _ Command, nodes nodeSet) { w.restart(nodes, nil) },
+	"restart-old":   onBadDisk(func(p *process) image { return p.backup }),
+	"restart-empty": onBadDisk(func(*process) image { return image{} }),
+
+	// What the control group decides, rightly or not. A node that it takes for down goes on running.
+	"down":      func(w *World, _ Command, nodes nodeSet) { w.changeView(nodes, cluster.Down, false) },
+	"up":        func(w *World, _ Command, nodes nodeSet) { w.changeView(nodes, cluster.Up, false) },
+	"rebalance": func(w *World, _ Command, _ nodeSet) { w.plan(true, func(*cluster.View) {}) },
+}
+
+func onEach(act func(*process)) func(*World, Command, nodeSet) {
+	return func(w *World, _ Command, nodes nodeSet) { w.each(nodes, act) }
+}
+
+// onBadDisk keeps to what the protocol promises to bear: one bad disk, and no other until the shard is whole again.
+func onBadDisk(from func(*process) image) func(*World, Command, nodeSet) {
+	return func(w *World, c Command, nodes nodeSet) {
+		if w.whole() && len(c.Nodes) == 1 {
+			w.restart(nodes, from)
+		}
+	}
+}
+
+func stepsOf(c Command) int {
+	if c.N == 0 {
+		return maxSteps
+	}
+	return c.N
+}
+
+func backUp(p *process) { p.backup = p.disk.durable }
+
+func campaign(p *process) {
+	if p.group != nil {
+		p.group.Campaign()
+	}
+}
+
+func appeal(p *process) {
+	if p.group != nil {
+		p.group.Appeal()
+	}
+}
+
+func raiseWatermark(p *process) {
+	p.world.watermark++
+	p.node.RaiseWatermark(p.world.watermark)
+}
+
+func (w *World) pick(c Command, deliver, remove bool) {
+	before := c.N
+	for i, m := range w.network {
+		if !slices.Equal(c.Nodes, []cluster.NodeID{m.from, m.to}) {
+			continue
+		}
+		if before > 0 {
+			before--
+			continue
+		}
+		if remove {
+			w.network = slices.Delete(w.network, i, i+1)
+		}
+		if deliver {
+			w.deliver(m)
+		} else if w.Trace != nil {
+			w.tracef("lost: %d>%d %s", m.from, m.to, w.Describe(m.body))
+		}
+		return
+	}
+}
+
+// Run does some commands. It returns the first broken invariant, or panic of the code under test. The world is then of no more use.
+func (w *World) Run(commands ...Command) error {
+	return attempt(func() {
+		for _, c := range commands {
+			verbs[c.Verb](w, c, w.nodesOf(c))
+		}
+	})
+}
+
+func attempt(f func()) (err error) {
+	defer func() {
+		if failure := recover(); failure != nil {
+			err = fmt.Errorf("%v", failure)
+		}
+	}()
+	f()
+	return nil
+}
+
+func (w *World) nodesOf(c Command) (nodes nodeSet) {
+	if len(c.Nodes) == 0 {
+		return w.everyone()
+	}
+	for _, id := range c.Nodes {
+		nodes |= 1 << id
+	}
+	return nodes
+}
+
+// Parse undoes String.
+func Parse(line string) (c Command, err error) {
+	verb, rest, _ := strings.Cut(line, " ")
+	if verbs[verb] == nil {
+		return c, fmt.Errorf("%q is not a verb", verb)
+	}
+	c.Verb = verb
+	for word := range strings.FieldsSeq(rest) {
+		digits, isN := strings.CutPrefix(word, "n=")
+		number, err := strconv.Atoi(digits)
+		switch {
+		case err != nil || number < 0 || !isN && (number == 0 || number > maxNodes):
+			return c, fmt.Errorf("%q is neither a node nor n=NUMBER", word)
+		case isN:
+			c.N = number
+		default:
+			c.Nodes = append(c.Nodes, cluster.NodeID(number))
+		}
+	}
+	return c, nil
+}
+
+func (c Command) String() string {
+	text := c.Verb
+	for _, id := range c.Nodes {
+		text += fmt.Sprint(" ", id)
+	}
+	if c.N != 0 {
+		text += fmt.Sprint(" n=", c.N)
+	}
+	return text
+}

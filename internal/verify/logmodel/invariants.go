@@ -1,0 +1,169 @@
+package logmodel
+
+import (
+	"fmt"
+	"slices"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/replication"
+)
+
+// What is checked.
+const (
+	agreementInvariant    = "agreement"
+	durabilityInvariant   = "durability"
+	oneLeaderInvariant    = "one leader for a ballot"
+	completenessInvariant = "leader completeness"
+	retentionInvariant    = "retention"
+	tablesInvariant       = "whole tables"
+	replayInvariant       = "replay"
+	watermarkInvariant    = "watermark"
+	progressInvariant     = "progress"
+)
+
+// check ends the run unless an invariant holds. Run recovers the panic, as it does those of the code under test.
+func check(holds bool, invariant, format string, args ...any) {
+	if !holds {
+		panic(invariant + ": " + fmt.Sprintf(format, args...))
+	}
+}
+
+// history is what only an observer of all machines knows.
+type history struct {
+	commits    []commit
+	elections  []election
+	watermarks map[string]uint64 // of each entry's leader, when it proposed that
+}
+
+type commit struct {
+	name   string
+	ballot replication.Ballot // of the leader that first applied it
+}
+
+// election is what the winner of a ballot had.
+type election struct {
+	node      cluster.NodeID
+	ballot    replication.Ballot
+	applied   int
+	unapplied []string
+	watermark uint64
+}
+
+func (w *World) checkApplied(p *process, index uint64, name string) {
+	check(p.level == cluster.Nothing || len(p.entries) == int(index)-1, tablesInvariant,
+		"node %d applies entry %d to tables that have %d", p.id, index, len(p.entries))
+	if int(index) <= len(w.commits) {
+		check(w.commits[index-1].name == name, agreementInvariant, "node %d applies %q at %d, where %q was committed", p.id, name, index, w.commits[index-1].name)
+		return
+	}
+	check(p.is(replication.Leading), agreementInvariant, "node %d applies entry %d, which no leader has committed", p.id, index)
+	w.commits = append(w.commits, commit{name, p.group.Ballot()})
+	if name != "" {
+		w.tracef("%d commits %s at %d", p.id, name, index)
+		w.checkDurable(p.placement(), name)
+	}
+	for i := range w.elections {
+		w.checkInherited(&w.elections[i], int(index))
+	}
+}
+
+func (w *World) checkDurable(s *cluster.Shard, name string) {
+	present, synced, able, copies := 0, 0, 0, 0
+	for _, m := range s.Members {
+		if m.Away {
+			continue
+		}
+		has, keepsStates := slices.Contains(w.process(m.Node).synced, name), m.Wants != cluster.Keys
+		present, synced = present+1, synced+count(has)
+		able, copies = able+count(keepsStates), copies+count(keepsStates && has)
+	}
+	check(synced >= min(max(present, 2), 3), durabilityInvariant, "%s is committed on %d of %d disks", name, synced, present)
+	check(copies >= 2 || able < 2, durabilityInvariant, "%s is committed with %d copies of its state", name, copies)
+}
+
+func count(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+func (w *World) checkElected(p *process) {
+	g := p.group
+	if i := slices.IndexFunc(w.elections, func(e election) bool { return e.ballot == g.Ballot() }); i >= 0 {
+		check(w.elections[i].node == p.id, oneLeaderInvariant, "nodes %d and %d have won %v", w.elections[i].node, p.id, g.Ballot())
+		return
+	}
+	e := election{node: p.id, ballot: g.Ballot(), applied: int(g.Applied()), watermark: p.node.Watermark()}
+	for _, entry := range g.Unapplied() {
+		e.unapplied = append(e.unapplied, EntryName(entry))
+	}
+	for i := range w.commits {
+		w.checkInherited(&e, i+1)
+	}
+	w.elections = append(w.elections, e)
+}
+
+// checkInherited holds an election against a commit, whichever came first.
+func (w *World) checkInherited(e *election, index int) {
+	c := w.commits[index-1]
+	if !e.ballot.After(c.ballot) {
+		return
+	}
+	if i := index - e.applied - 1; i >= 0 && (i >= len(e.unapplied) || e.unapplied[i] != c.name) {
+		check(false, completenessInvariant, "node %d has won %v without entry %d, which %v committed", e.node, e.ballot, index, c.ballot)
+	}
+	if e.watermark < w.watermarks[c.name] {
+		check(false, watermarkInvariant, "node %d has won %v with a lower one than %s was proposed under", e.node, e.ballot, c.name)
+	}
+}
+
+// checkNotBehind is for a member that cannot get the entries that follow its log. Only a new keeper or a bad disk may come to that.
+func (w *World) checkNotBehind(p *process) {
+	if p.view == nil || p.damaged || p.level == cluster.Nothing {
+		return
+	}
+	then, now := p.placement().Member(p.id), w.view.Shards[0].Member(p.id)
+	check(then == nil || now == nil || min(then.Has, now.Has) == cluster.Nothing, retentionInvariant, "the entries that keeper %d lacks are gone", p.id)
+}
+
+// whole reports whether the view shows nothing left to repair.
+func (w *World) whole() bool {
+	s := &w.view.Shards[0]
+	return len(s.Past) == 0 && !slices.ContainsFunc(s.Members, incomplete) && len(s.Holders()) >= 2
+}
+
+// heal ends all faults. The shard must then commit a new entry, and be whole with that entry on every keeper.
+func (w *World) heal() {
+	w.changeView(w.everyone(), cluster.Up, false)
+	for _, p := range w.processes {
+		p.stalled = false
+		p.iterate()
+	}
+	var writer replication.Ballot
+	var index uint64
+	for range 120 {
+		w.run(w.everyone(), maxSteps, true)
+		leader := w.leader()
+		switch {
+		case leader == nil:
+			w.each(w.everyone(), appeal)
+		case leader.group.Ballot() != writer:
+			w.write(leader, 0)
+			writer, index = leader.group.Ballot(), leader.group.End()
+			continue
+		case leader.group.Applied() >= index && w.whole() && w.keepersHave(index):
+			return
+		}
+		w.wait(w.everyone(), 250)
+	}
+	check(false, progressInvariant, "the shard is not whole 30 s after the last fault: %s", showShard(&w.view.Shards[0]))
+}
+
+func (w *World) keepersHave(index uint64) bool {
+	return !slices.ContainsFunc(w.view.Shards[0].Members, func(m cluster.Member) bool {
+		p := w.process(m.Node)
+		check(p.level >= m.Has, tablesInvariant, "the view trusts node %d with more than its tables have", p.id)
+		return m.Wants != cluster.Nothing && p.position().End < index
+	})
+}

@@ -1,0 +1,108 @@
+package logmodel
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"rove.example/rove/internal/model/cluster"
+)
+
+// Counterexample is a run that breaks an invariant.
+type Counterexample struct {
+	Commands []Command
+	Broken   error
+}
+
+func (c *Counterexample) Error() string {
+	lines := []string{c.Broken.Error()}
+	for _, command := range c.Commands {
+		lines = append(lines, "> "+command.String())
+	}
+	return strings.Join(lines, "\n")
+}
+
+// Shrink leaves out every command without which the same invariant still breaks.
+func (c *Counterexample) Shrink() {
+	kind := func(err error) string { return strings.SplitN(err.Error(), ":", 2)[0] }
+	for size := 0; size != len(c.Commands); {
+		size = len(c.Commands)
+		for _, span := range []int{16, 4, 2, 1} {
+			for i := len(c.Commands) - span; i > 0; i = min(i-1, len(c.Commands)-span) {
+				fewer := slices.Delete(slices.Clone(c.Commands), i, i+span)
+				if err := new(World).Run(fewer...); err != nil && kind(err) == kind(c.Broken) {
+					c.Commands, c.Broken = fewer, err
+				}
+			}
+		}
+	}
+}
+
+// Coverage is what a run came to.
+type Coverage struct{ Commits, Elections, Recoveries int }
+
+// Random runs so many commands that a seed draws, and then heals. Each seed has its own cluster and its own mix of faults.
+func Random(seed uint64, length int) (Coverage, *Counterexample) {
+	r, w := rand.New(rand.NewPCG(seed, 0)), new(World)
+	var mix []string
+	for _, verb := range []string{"write", "run", "talk", "deliver"} {
+		mix = append(mix, slices.Repeat([]string{verb}, 2+r.IntN(6))...)
+	}
+	for _, verb := range []string{
+		"campaign", "appeal", "watermark", "learn", "wait", "wait", "repeat", "lose", "cut", "stall", "sync", "checkpoint",
+		"backup", "restart", "restart-old", "restart-empty", "down", "up", "rebalance",
+	} {
+		mix = append(mix, slices.Repeat([]string{verb}, r.IntN(3))...)
+	}
+	commands := []Command{{Verb: "cluster", N: []int{2, 3, 4, 5, 5, 5, 6, 7}[r.IntN(8)]}}
+	padding := []int{0, 0, 5000, 40_000}[r.IntN(4)] // enough for pages, and for several messages and fetches
+	for {
+		if err := w.Run(commands[len(commands)-1]); err != nil {
+			return Coverage{}, &Counterexample{commands, err}
+		}
+		switch {
+		case len(commands) > length:
+			return Coverage{len(w.commits), len(w.elections), int(w.origins)}, nil
+		case len(commands) == length:
+			commands = append(commands, Command{Verb: "heal"})
+		default:
+			commands = append(commands, w.draw(r, mix[r.IntN(len(mix))], padding))
+		}
+	}
+}
+
+func (w *World) draw(r *rand.Rand, verb string, padding int) Command {
+	c := Command{Verb: verb, Nodes: []cluster.NodeID{cluster.NodeID(1 + r.IntN(len(w.processes)))}}
+	switch verb {
+	case "write":
+		c.Nodes, c.N = nil, padding*r.IntN(2)
+	case "run", "talk":
+		c.Nodes, c.N = w.drawMost(r), r.IntN(5)
+	case "wait":
+		c.Nodes, c.N = nil, []int{5, 250, 600, 3200}[r.IntN(4)]
+	case "deliver", "repeat", "lose":
+		if len(w.network) > 0 {
+			m := w.network[r.IntN(len(w.network))]
+			c.Nodes, c.N = []cluster.NodeID{m.from, m.to}, r.IntN(3)*r.IntN(2)
+		}
+	case "campaign", "appeal":
+		holders := append(w.view.Shards[0].Holders(), w.view.Shards[0].Home())
+		c.Nodes[0] = holders[r.IntN(len(holders))]
+	case "restart", "up", "sync", "checkpoint":
+		if r.IntN(2) == 0 {
+			c.Nodes = w.drawMost(r)
+		}
+	case "rebalance":
+		c.Nodes = nil
+	}
+	return c
+}
+
+func (w *World) drawMost(r *rand.Rand) (nodes []cluster.NodeID) {
+	for _, p := range w.processes {
+		if r.IntN(4) > 0 {
+			nodes = append(nodes, p.id)
+		}
+	}
+	return nodes
+}

@@ -1,0 +1,77 @@
+package logmodel
+
+import (
+	"bytes"
+	"slices"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/cluster"
+)
+
+// tables stands for a member's replica. Its levels change by the same rules.
+type tables struct {
+	role, level cluster.Level
+	origin      uint64
+	entries     []string // the names of all applied entries, unless the level is Nothing
+}
+
+// EntryName returns an entry without its padding. A leader's first entry has no name.
+func EntryName(entry []byte) string { return string(bytes.TrimRight(entry, ".")) }
+
+func (t *tables) Role() cluster.Level  { return t.role }
+func (t *tables) Level() cluster.Level { return t.level }
+func (t *tables) Origin() uint64       { return t.origin }
+
+func (t *tables) Join(role cluster.Level, origin uint64, fromStart bool) {
+	if origin != t.origin {
+		t.level = min(t.level, cluster.Keys)
+	}
+	t.role, t.level, t.origin = role, min(t.level, role), origin
+	if fromStart {
+		t.level = role
+	}
+	if t.level == cluster.Nothing {
+		t.entries = nil
+	}
+}
+
+func (t *tables) append(b []byte) []byte {
+	b = codec.Uint(codec.Uint(codec.Uint(b, t.role), t.level), t.origin)
+	return codec.AppendList(b, t.entries, codec.Bytes)
+}
+
+func readTables(r *codec.Reader) tables {
+	return tables{cluster.Level(r.Uint()), cluster.Level(r.Uint()), r.Uint(), codec.ReadList(r, (*codec.Reader).Text)}
+}
+
+// Apply implements replication.Machine, as do the methods below and those of tables.
+func (p *process) Apply(index uint64, entry []byte) {
+	name := EntryName(entry)
+	p.world.checkApplied(p, index, name)
+	if p.level != cluster.Nothing {
+		p.entries = append(p.entries, name)
+	}
+}
+
+func (p *process) Appended(entry []byte) { p.unsynced = append(p.unsynced, EntryName(entry)) }
+
+func (p *process) Clear() {
+	p.world.checkNotBehind(p)
+	p.tables = tables{origin: p.origin}
+}
+
+func (p *process) AppendWhole(b []byte, index uint64) []byte {
+	return append(b, p.group.Unapplied()[index-p.group.Applied()-1]...)
+}
+
+func (p *process) Truncated()    {}
+func (p *process) StateChanged() {}
+func (p *process) Progressed()   {}
+
+// replaceTables logs and makes the change that a copy or a state recovery ends with.
+func (p *process) replaceTables(t tables) {
+	p.group.Record()
+	t.entries = slices.Clone(t.entries)
+	p.disk.Journal(t.append([]byte{tablesTag}))
+	p.tables = t
+}

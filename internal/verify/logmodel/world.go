@@ -1,0 +1,257 @@
+package logmodel
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/control/placement"
+	"rove.example/rove/internal/protocol/replication"
+)
+
+const (
+	tickEvery = 20 * time.Millisecond
+	// maxSteps ends a run among members that would go on asking each other for ever.
+	maxSteps = 64
+)
+
+// World is the machines, the network and the control group.
+type World struct {
+	// Trace, if set, is told all that happens. Describe then puts a message into words.
+	Trace    func(line string)
+	Describe func(message []byte) string
+
+	now       time.Duration
+	processes []*process // node n is at n-1
+	network   []message  // in the order of sending
+	view      *cluster.View
+	planner   placement.Planner
+	history
+
+	writes             int
+	origins, watermark uint64
+}
+
+type message struct {
+	from, to cluster.NodeID
+	body     []byte
+}
+
+// nodeSet has bit n for node n.
+type nodeSet uint16
+
+func (s nodeSet) has(id cluster.NodeID) bool { return s>>id&1 != 0 }
+
+func (w *World) everyone() nodeSet { return (1<<len(w.processes) - 1) << 1 }
+
+func (w *World) process(id cluster.NodeID) *process { return w.processes[id-1] }
+
+// each lets some processes act, in one iteration each.
+func (w *World) each(nodes nodeSet, act func(*process)) {
+	for _, p := range w.processes {
+		if nodes.has(p.id) {
+			act(p)
+			p.iterate()
+		}
+	}
+}
+
+func (w *World) tracef(format string, args ...any) {
+	if w.Trace != nil {
+		w.Trace(fmt.Sprintf(format, args...))
+	}
+}
+
+// found makes nodes 1 and 2 the holders, 3 the witness, and 4 and 5 the spares, as far as there are so many. Node 1 commits one entry.
+func (w *World) found(nodes int) {
+	w.now, w.watermarks = time.Second, map[string]uint64{}
+	w.view = &cluster.View{Index: 1, Shards: []cluster.Shard{{Epoch: 1}}}
+	roles := []cluster.Level{cluster.States, cluster.States, cluster.Keys, cluster.Nothing, cluster.Nothing}
+	for i := range nodes {
+		id, s := cluster.NodeID(i+1), &w.view.Shards[0]
+		w.view.Nodes = append(w.view.Nodes, cluster.Node{ID: id, Holds: true})
+		w.processes = append(w.processes, w.start(&machine{id: id}, image{}))
+		if i < len(roles) {
+			s.Members = append(s.Members, cluster.Member{Node: id, Wants: roles[i], Has: roles[i]})
+		}
+	}
+	trace := w.Trace
+	w.Trace = nil
+	w.run(w.everyone(), maxSteps, true)
+	w.write(w.process(1), 0)
+	w.run(w.everyone(), maxSteps, true)
+	w.each(w.everyone(), backUp)
+	w.Trace = trace
+	w.tracef("view: %s", showShard(&w.view.Shards[0]))
+}
+
+// leader returns the process that leads in the latest ballot, or nil.
+func (w *World) leader() (leader *process) {
+	for _, p := range w.processes {
+		if p.is(replication.Leading) && (leader == nil || p.group.Ballot().After(leader.group.Ballot())) {
+			leader = p
+		}
+	}
+	return leader
+}
+
+func (w *World) write(p *process, padding int) {
+	if !p.is(replication.Leading) {
+		return
+	}
+	w.writes++
+	name := "w" + strconv.Itoa(w.writes)
+	w.watermarks[name], p.unsynced = p.node.Watermark(), append(p.unsynced, name)
+	p.group.Propose(append(append(p.group.Buffer(), name...), bytes.Repeat([]byte{'.'}, padding)...), false)
+	p.iterate()
+}
+
+func (w *World) deliver(m message) {
+	p, r := w.process(m.to), codec.NewReader(m.body[1:])
+	if w.Trace != nil {
+		w.tracef("%d>%d %s", m.from, m.to, w.Describe(m.body))
+	}
+	head := replication.ReadHead(&r)
+	if p.view == nil || head.Ballot.Epoch > p.placement().Epoch {
+		p.learn()
+	}
+	if err := p.node.Receive(m.from, head, &r); err != nil {
+		panic(fmt.Sprintf("node %d cannot read a message from %d: %v", m.to, m.from, err))
+	}
+	p.iterate()
+}
+
+// take removes the messages that match from the network.
+func (w *World) take(match func(message) bool) (taken []message) {
+	w.network = slices.DeleteFunc(w.network, func(m message) bool {
+		if match(m) {
+			taken = append(taken, m)
+			return true
+		}
+		return false
+	})
+	return taken
+}
+
+// run takes steps among some nodes, until there is nothing to do. What they send to others stays in the network.
+func (w *World) run(among nodeSet, steps int, withControl bool) {
+	for steps > 0 && w.step(among, withControl) {
+		steps--
+	}
+}
+
+// step does the first of these that is possible: deliver every message between the nodes, let the time pass until
+// one finds an answer late, give them the newest view, and have them copy tables and report.
+func (w *World) step(among nodeSet, withControl bool) bool {
+	wave := w.take(func(m message) bool { return among.has(m.from) && among.has(m.to) })
+	for _, m := range wave {
+		w.deliver(m)
+	}
+	return len(wave) > 0 || w.awaitDue(among, replication.Never) || withControl && (w.spreadView(among) || w.report(among))
+}
+
+// awaitDue moves the clock to the first time before a limit at which one of some nodes has something to do.
+func (w *World) awaitDue(among nodeSet, limit time.Duration) bool {
+	due := limit
+	for _, p := range w.processes {
+		if among.has(p.id) {
+			due = min(due, p.node.Due())
+		}
+	}
+	if due == limit {
+		return false
+	}
+	w.now = max(w.now+time.Microsecond, due)
+	w.each(among, func(*process) {})
+	return true
+}
+
+// wait lets time pass. Only some nodes run meanwhile, and no message arrives.
+func (w *World) wait(among nodeSet, milliseconds int) {
+	for end := w.now + time.Duration(milliseconds)*time.Millisecond; w.now < end; {
+		next := min(end, w.now+tickEvery)
+		if !w.awaitDue(among, next) {
+			w.now = next
+			w.each(among, func(p *process) { p.node.Tick() })
+		}
+	}
+}
+
+func (w *World) spreadView(among nodeSet) (news bool) {
+	for _, p := range w.processes {
+		if among.has(p.id) && p.view != w.view {
+			p.learn()
+			news = true
+		}
+	}
+	return news
+}
+
+func (w *World) report(among nodeSet) (news bool) {
+	var reports []cluster.Report
+	for _, p := range w.processes {
+		if among.has(p.id) {
+			news = p.copyTables(among) || news
+			reports = append(reports, p.reports()...)
+		}
+	}
+	if len(reports) == 0 {
+		return news
+	}
+	return w.plan(false, func(v *cluster.View) {
+		for _, r := range reports {
+			placement.Apply(v, r, w.now)
+		}
+	}) || news
+}
+
+// plan has the control group agree on the next view, and reports whether the shard's placement has changed.
+func (w *World) plan(rebalance bool, edit func(*cluster.View)) bool {
+	was := showShard(&w.view.Shards[0])
+	next := *w.view
+	next.Index, next.Nodes, next.Shards = next.Index+1, slices.Clone(next.Nodes), slices.Clone(next.Shards)
+	edit(&next)
+	w.planner.Plan(&next, w.now, rebalance)
+	w.view = &next
+	is := showShard(&next.Shards[0])
+	if is != was {
+		w.tracef("view: %s", is)
+	}
+	return is != was
+}
+
+func (w *World) changeView(nodes nodeSet, state cluster.NodeState, restarted bool) {
+	w.plan(false, func(v *cluster.View) {
+		for i := range v.Nodes {
+			if nodes.has(v.Nodes[i].ID) {
+				v.Nodes[i].State = state
+			}
+		}
+		if restarted {
+			placement.Restarted(v, nodes.has)
+		}
+	})
+}
+
+// restart cuts the power of some machines, and starts a process on each. Messages to and from the old ones may still arrive.
+func (w *World) restart(nodes nodeSet, from func(*process) image) {
+	w.changeView(nodes, cluster.Up, true)
+	for i, old := range w.processes {
+		if !nodes.has(old.id) {
+			continue
+		}
+		if from != nil {
+			old.damaged = true
+			w.processes[i] = w.start(old.machine, from(old))
+		} else {
+			w.processes[i] = w.start(old.machine, old.disk.durable)
+			was, is := old.syncedAt, w.processes[i].position()
+			check(is.Compare(was) == 0, replayInvariant, "node %d had synced %d@%v, and restarts with %d@%v", old.id, was.End, was.Last, is.End, is.Last)
+		}
+		w.processes[i].learn()
+	}
+}
