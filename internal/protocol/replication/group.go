@@ -261,7 +261,9 @@ func (g *Group) apply() {
 		g.machine.Apply(l.applied, entry)
 		g.unsaved = true
 	}
+	base := l.base
 	l.trim(g.trimTo)
+	g.unsaved = g.unsaved || l.base != base // the saved log may list pages that are gone now
 }
 
 // join tells the machine its role, if that is news.
@@ -312,9 +314,11 @@ func (g *Group) Jump(index uint64) {
 func (g *Group) Drop() {
 	n := g.node
 	g.stepDown()
-	if g.joined {
+	if g.joined || g.log.end() > 0 {
 		g.write(g.beginRecord(recordDrop))
 		g.redoDrop()
+	}
+	if g.unsaved { // also if a replay has done the above
 		g.save()
 	}
 	n.groups[g.log.shard] = nil

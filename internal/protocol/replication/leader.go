@@ -15,6 +15,8 @@ const (
 	remindEvery = 25
 	// messageBytes is about the most entries in one message.
 	messageBytes = 32 << 10
+	// minCopies is how many of those that have synced a committed entry can rebuild the state that it leads to.
+	minCopies = 2
 )
 
 // leader is what the leader of a ballot knows.
@@ -27,6 +29,8 @@ type leader struct {
 	writeTo int
 	unsure  bool
 	askAt   time.Duration // when the home may next be asked to lead
+	// Any message may be lost, so each one to a member carries the watermark until that has answered for an entry after raisedAt.
+	watermark, raisedAt uint64
 }
 
 // progress is what the leader knows of one member, itself included.
@@ -40,12 +44,13 @@ type progress struct {
 	away        bool
 	// keepsStates says that the member, from its tables or from its log, can rebuild what an entry leads to.
 	keepsStates bool
+	greeted     bool // it has been sent a message in this ballot
 	answered    bool // in this ballot
 	probing     bool // it is sent no entries until it has confirmed the one at sent
 	blocked     bool // it waits for room among the bytes in flight to its peer
 
-	toldCommit, toldTrim, toldWatermark uint64
-	lastLook                            uint64 // sent, at the last reminder
+	toldCommit, toldTrim uint64
+	lastLook             uint64 // sent, at the last reminder
 }
 
 func (m *progress) owes() bool { return m.probing || m.acked < m.sent || !m.answered }
@@ -79,10 +84,10 @@ func (g *Group) Lead() {
 	n, e := g.node, g.election
 	assert(g.State() == Elected, "only a member that has every committed entry leads")
 	quorum, end := g.placement.Present().Quorum, g.log.end()
-	l := &leader{logged: end, quorum: quorum, writeTo: quorum, unsure: e.evidence == likely}
+	l := &leader{logged: end, quorum: quorum, writeTo: quorum, unsure: e.evidence == likely, watermark: n.watermark, raisedAt: end}
 	copies := 0
 	for _, m := range g.placement.Members {
-		p := progress{peer: n.peers.get(m.Node), role: m.Wants, away: m.Away, sent: end, owedAt: n.Now(), toldWatermark: math.MaxUint64}
+		p := progress{peer: n.peers.get(m.Node), role: m.Wants, away: m.Away, sent: end, owedAt: n.Now()}
 		if promised := e.find(m.Node); promised != nil && m.Node != n.self {
 			p.sent = g.resumeAt(promised.Position)
 		}
@@ -99,7 +104,7 @@ func (g *Group) Lead() {
 	}
 	for i := range l.members { // where there is no other, a witness's log is the second copy
 		m := &l.members[i]
-		m.keepsStates = m.keepsStates || copies < 2 && !m.away
+		m.keepsStates = m.keepsStates || copies < minCopies && !m.away
 	}
 	g.election, g.leader = nil, l
 	if end > 0 { // entries of earlier ballots count only once one of this ballot does
@@ -165,11 +170,11 @@ func (g *Group) logProposals() {
 // sendToAll sends new entries to the keepers, and to as many spares as make up for those that are late.
 func (g *Group) sendToAll() {
 	l, now := g.leader, g.node.Now()
-	wanted := l.writeTo
+	wanted, copies := l.writeTo, 0
 	for i := range l.members { // the keepers come first
 		m := &l.members[i]
 		last := l.logged
-		if m.role == cluster.Nothing && wanted <= 0 {
+		if m.role == cluster.Nothing && wanted <= 0 && copies >= minCopies {
 			last = l.first
 		}
 		if m.away {
@@ -180,13 +185,16 @@ func (g *Group) sendToAll() {
 		}
 		if !m.peer.late() && !m.probing && m.sent >= last {
 			wanted--
+			if m.keepsStates {
+				copies++
+			}
 		}
 	}
 }
 
 // sendEntries sends a member the log through an index, as far as there is room among the bytes in flight.
 func (g *Group) sendEntries(m *progress, last uint64, now time.Duration) {
-	for !m.probing && !m.blocked && (m.sent < last || m.toldWatermark == math.MaxUint64) {
+	for !m.probing && !m.blocked && (m.sent < last || !m.greeted) {
 		if !m.peer.hasRoom(m.sent < g.log.applied) {
 			g.node.peers.block(m, g)
 			return
@@ -204,8 +212,11 @@ func (g *Group) sendAppend(m *progress, last uint64, now time.Duration) {
 	a := appendMessage{commit: g.commit, trimTo: g.trimTo, atBase: m.sent < l.base || m.sent == l.base && (m.probing || m.acked < m.sent)}
 	a.prev = max(m.sent, l.base)
 	a.prevBallot = l.ballotAt(a.prev)
+	if g.leader.watermark != n.watermark {
+		g.leader.watermark, g.leader.raisedAt = n.watermark, l.end()
+	}
 	kind := KindAppend
-	if a.atBase || m.probing || a.prevBallot != g.promised || m.toldWatermark != n.watermark {
+	if a.atBase || m.probing || a.prevBallot != g.promised || m.acked <= g.leader.raisedAt {
 		kind, a.role, a.origin, a.watermark = KindJoin, m.role, g.machine.Origin(), n.watermark
 	}
 	var rewrite func([]byte, uint64) []byte
@@ -213,7 +224,7 @@ func (g *Group) sendAppend(m *progress, last uint64, now time.Duration) {
 		rewrite = g.machine.AppendWhole
 	}
 	message, through := l.encode(a.appendHead(g.begin(kind, g.promised), kind), a.prev, last, messageBytes, rewrite)
-	m.sent, m.toldCommit, m.toldTrim, m.toldWatermark = through, min(a.commit, through), a.trimTo, n.watermark
+	m.sent, m.toldCommit, m.toldTrim, m.greeted = through, min(a.commit, through), a.trimTo, true
 	if through > a.prev {
 		m.inFlight += len(message)
 		m.peer.inFlight += len(message)
@@ -287,7 +298,7 @@ func (l *leader) agreeOn(index uint64) bool {
 			}
 		}
 	}
-	return synced >= l.quorum && copies >= 2
+	return synced >= l.quorum && copies >= minCopies
 }
 
 func (g *Group) handleReject(from cluster.NodeID, promised Ballot, r *rejectMessage) {
