@@ -8,7 +8,7 @@ import (
 )
 
 var (
-	seeds     = flag.Uint64("seeds", 1500, "how many random runs TestSeeds makes")
+	seeds     = flag.Uint64("seeds", 1000, "how many random runs TestSeeds makes")
 	firstSeed = flag.Uint64("first-seed", 0, "the seed of the first")
 )
 

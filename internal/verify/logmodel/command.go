@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/control/placement"
 )
 
 // maxNodes is the largest cluster, and the highest node number.
@@ -59,6 +60,7 @@ var verbs = map[string]func(w *World, c Command, nodes nodeSet){
 	// What the control group decides, rightly or not. A node that it takes for down goes on running.
 	"down":      func(w *World, _ Command, nodes nodeSet) { w.changeView(nodes, cluster.Down, false) },
 	"up":        func(w *World, _ Command, nodes nodeSet) { w.changeView(nodes, cluster.Up, false) },
+	"lagging":   onEach(reportLagging),
 	"rebalance": func(w *World, _ Command, _ nodeSet) { w.plan(true, func(*cluster.View) {}) },
 }
 
@@ -93,6 +95,15 @@ func campaign(p *process) {
 func appeal(p *process) {
 	if p.group != nil {
 		p.group.Appeal()
+	}
+}
+
+// reportLagging is the word of a leader that has kept too many entries for a keeper.
+func reportLagging(p *process) {
+	w := p.world
+	if m := w.view.Shards[0].Member(p.id); m != nil && m.Wants != cluster.Nothing && w.leader() != nil && w.leader() != p {
+		r := cluster.Report{Kind: cluster.Lagging, Epoch: w.leader().placement().Epoch, Node: p.id}
+		w.plan(false, func(v *cluster.View) { placement.Apply(v, r, w.now) })
 	}
 }
 

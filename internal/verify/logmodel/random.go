@@ -50,7 +50,7 @@ func Random(seed uint64, length int) (Coverage, *Counterexample) {
 	}
 	for _, verb := range []string{
 		"campaign", "appeal", "watermark", "learn", "wait", "wait", "repeat", "lose", "cut", "stall", "sync", "checkpoint",
-		"backup", "restart", "restart-old", "restart-empty", "down", "up", "rebalance",
+		"backup", "restart", "restart-old", "restart-empty", "down", "up", "lagging", "rebalance",
 	} {
 		mix = append(mix, slices.Repeat([]string{verb}, r.IntN(3))...)
 	}
