@@ -27,6 +27,11 @@ type Internals struct {
 	// FramesUnsent never reached a connection, and FramesUnread came while the disk was too far behind.
 	FramesUnsent, FramesUnread uint64
 	DiskBacklog                uint64 // bytes
+
+	// FramesSent and FramesReceived went between nodes. Senders' packets are not among them.
+	FramesSent, FramesReceived uint64
+	Forwarded                  uint64 // frames that it passed on for other nodes
+	Detours                    uint64 // peers that it reaches only through a third node
 }
 
 // Lag is how far behind one node is with this one's entries. It may be this node, for its own disk.

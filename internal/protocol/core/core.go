@@ -20,6 +20,7 @@ import (
 	"rove.example/rove/internal/protocol/host"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/query"
+	"rove.example/rove/internal/protocol/routing"
 	"rove.example/rove/internal/protocol/shard"
 )
 
@@ -68,6 +69,7 @@ type Core struct {
 	host    *host.Host
 	shards  *shard.Set
 	calls   *query.Calls
+	router  *routing.Router
 	restore *restore // nil unless one is still to be declared
 
 	storedBytes func() uint64
@@ -99,11 +101,12 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 		c.env.Wall = func() time.Time { return time.Unix(0, 0).Add(c.env.Now) }
 	}
 	c.env.SendingBulk = func(to cluster.NodeID) bool {
-		node := c.env.View.Node(to)
+		node := c.env.View.Node(c.router.NextHop(to))
 		return node != nil && cfg.SendingBulk != nil && cfg.SendingBulk(node.Addr)
 	}
 	c.disk = &nodeDisk{Disk: cfg.Disk, now: &c.now}
-	c.saver, c.host, c.calls = &controlEnv{disk: c.disk, send: cfg.Send}, host.New(&c.env), query.New(&c.env)
+	c.saver, c.host, c.calls = &controlEnv{disk: c.disk, send: c.transmit}, host.New(&c.env), query.New(&c.env)
+	c.router = routing.New(&c.env, c.transmit, c.receiveMessages)
 	var err error
 	if c.shards, err = shard.NewSet(&c.env, c.disk, func(r cluster.Report) { c.control.Report(r) }); err != nil {
 		return nil, err
@@ -141,6 +144,7 @@ func (c *Core) Tick() {
 	c.noticeView()
 	if c.env.View != nil {
 		c.env.WatchBulk()
+		c.router.Tick()
 		c.shards.Tick()
 		c.host.Tick()
 		c.calls.Tick()
@@ -168,16 +172,26 @@ func (c *Core) Submit(b request.Batch) { c.host.Submit(b) }
 // Hurry is due when a sender that was patient has begun to wait: see host.Patient.
 func (c *Core) Hurry() { c.host.Hurry() }
 
+func (c *Core) transmit(addr string, frame []byte) {
+	c.env.Stats.FramesSent++
+	c.send(addr, frame)
+}
+
 // Receive handles a frame from another node. The frame is not kept.
 func (c *Core) Receive(frame []byte) error {
+	c.env.Stats.FramesReceived++
+	return c.receive(frame)
+}
+
+func (c *Core) receive(frame []byte) error {
 	r := codec.NewReader(frame)
 	var err error
-	switch r.Byte() {
+	switch channel := r.Byte(); channel {
 	case peerproto.Control:
 		err = c.control.Receive(c.now, r.Rest())
 		c.noticeView()
-	case peerproto.Data:
-		err = c.receiveData(&r)
+	case peerproto.Data, peerproto.Routed:
+		err = c.receiveData(channel, &r)
 	default:
 		err = codec.ErrMalformed
 	}
@@ -187,7 +201,7 @@ func (c *Core) Receive(frame []byte) error {
 	return err
 }
 
-func (c *Core) receiveData(r *codec.Reader) error {
+func (c *Core) receiveData(channel peerproto.Channel, r *codec.Reader) error {
 	header := peerproto.ReadHeader(r)
 	switch {
 	case r.Err() != nil || c.env.View == nil:
@@ -196,7 +210,14 @@ func (c *Core) receiveData(r *codec.Reader) error {
 		return ErrStranger
 	}
 	defer c.shards.Settle()
-	for r.Len() > 0 {
+	if header.From == c.env.Self() && channel == peerproto.Data {
+		return c.receiveMessages(header.From, r.Rest())
+	}
+	return c.router.Receive(channel, header.From, r.Rest())
+}
+
+func (c *Core) receiveMessages(from cluster.NodeID, all []byte) error {
+	for r := codec.NewReader(all); r.Len() > 0; {
 		messages := c.messages[:0]
 		for r.Len() > 0 && len(messages) < cap(messages) {
 			messages = append(messages, r.Bytes())
@@ -207,7 +228,7 @@ func (c *Core) receiveData(r *codec.Reader) error {
 		c.shards.Prefetch(messages)
 		c.host.Warm(messages)
 		for _, message := range messages {
-			if err := c.receiveMessage(header.From, message); err != nil {
+			if err := c.receiveMessage(from, message); err != nil {
 				return err
 			}
 		}
@@ -233,11 +254,8 @@ func (c *Core) Flush(startSync func()) {
 		}
 	}
 	startSync()
-	c.env.Out.Drain(func(to cluster.NodeID, frame []byte) {
-		if node := c.env.View.Node(to); node != nil {
-			c.send(node.Addr, frame)
-		}
-	})
+	c.env.Out.Drain(c.router.Send)
+	c.router.Flush()
 	c.host.Flush()
 	c.calls.Flush()
 	c.noticeRules()
@@ -245,7 +263,7 @@ func (c *Core) Flush(startSync func()) {
 
 // receiveOwn handles the messages that the node has sent to itself, and reports whether there were any.
 func (c *Core) receiveOwn() bool {
-	return c.env.Out.TakeOwn(func(frame []byte) { _ = c.Receive(frame) })
+	return c.env.Out.TakeOwn(func(frame []byte) { _ = c.receive(frame) })
 }
 
 // Idle is how long the node may wait for an input, besides ticks, before it needs another Flush.
@@ -289,6 +307,7 @@ func (c *Core) Now() time.Duration { return c.env.Now }
 func (c *Core) Stats() request.Stats {
 	stats := c.env.Snapshot()
 	c.shards.Describe(&stats.Internals)
+	stats.Detours = uint64(c.router.Detours())
 	return stats
 }
 

@@ -11,8 +11,8 @@ import (
 const BulkBytes = 2 << 20
 
 const (
-	// frameTarget is the size past which a frame is closed and another begun.
-	frameTarget = 1 << 20
+	// FrameTarget is the size past which a frame is closed and another begun.
+	FrameTarget = 1 << 20
 	// keptBuffer is the largest buffer that is used again.
 	keptBuffer = 256 << 10
 	// spareBuffers bounds the idle buffers, which all peers share.
@@ -52,7 +52,7 @@ type frame struct {
 }
 
 func (f *frame) takes(to cluster.NodeID) bool {
-	return f.to == to && f.bytes != nil && !f.closed && len(f.bytes) < frameTarget
+	return f.to == to && f.bytes != nil && !f.closed && len(f.bytes) < FrameTarget
 }
 
 // Scratch returns an empty buffer for building one message.

@@ -20,6 +20,7 @@ const (
 	Data    Channel = 1 + iota // the messages of this package
 	Control                    // the control group
 	Ask                        // questions between HTTP interfaces
+	Routed                     // the bundles of package routing
 )
 
 // Kind is the first byte of a message.

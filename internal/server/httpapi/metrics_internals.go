@@ -19,6 +19,10 @@ func (p page) internals(view *cluster.View, in *request.Internals) {
 	p.gauge("rove_uncommitted_entries", "Entries that wait for a quorum, in the shards that this node leads.", float64(in.Uncommitted))
 	p.gauge("rove_parked_bytes", "Messages that wait for a newer view, an election or a read from the disk.", float64(in.ParkedBytes))
 	p.gauge("rove_disk_backlog_bytes", "Memory that waits to be written to the disk.", float64(in.DiskBacklog))
+	p.counter("rove_peer_frames_sent_total", "Frames sent to other nodes.", in.FramesSent)
+	p.counter("rove_peer_frames_received_total", "Frames received from other nodes.", in.FramesReceived)
+	p.counter("rove_forwarded_total", "Frames that this node passed on between two others.", in.Forwarded)
+	p.gauge("rove_detours", "Nodes that this one reaches only through a third.", float64(in.Detours))
 	for _, lag := range in.Lags {
 		p.gauge("rove_peer_lag_seconds", "How long a member of this node's shards has owed it an answer.", lag.Owed.Seconds(), "peer", nodeName(view, lag.Node))
 	}

@@ -43,7 +43,7 @@ func (n *node) deliver(frame []byte) {
 	switch {
 	case len(frame) > 0 && frame[0] == peerproto.Ask:
 		n.receiveAsk(frame[1:])
-	case len(frame) > 0 && frame[0] == peerproto.Data && n.store.Backlog() > maxBacklog:
+	case len(frame) > 0 && frame[0] != peerproto.Control && n.store.Backlog() > maxBacklog:
 		n.framesUnread++
 	default:
 		if err := n.core.Enter().Receive(frame); err != nil {

@@ -214,7 +214,7 @@ func (w *World) send(from *Node, addr string, frame []byte) {
 		to.input(func() { _ = to.Core.Receive(frame) })
 	}
 	deliver := receive
-	if w.ByteTime > 0 && frame[0] == peerproto.Data {
+	if w.ByteTime > 0 && frame[0] != peerproto.Control {
 		deliver = func() {
 			to.workEnd = max(to.workEnd, w.Now) + w.ByteTime*time.Duration(len(frame))
 			if len(frame) >= peerproto.BulkBytes {

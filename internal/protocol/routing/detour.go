@@ -1,0 +1,174 @@
+package routing
+
+import (
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+)
+
+const (
+	// probeAfter is how long a peer may owe an answer before it is probed. A patient commit takes half of that.
+	probeAfter = 100 * time.Millisecond
+	// The rounds of a probe begin firstRound apart and slow down, since the peer may only be overloaded.
+	firstRound, slowestRound = 40 * time.Millisecond, 500 * time.Millisecond
+	// A link is cut once a direct ping has waited cutFactor times as long as one through a third node took, and at least minCut.
+	minCut    = 80 * time.Millisecond
+	cutFactor = 4
+	// A peer that answered a probe is left alone for restFactor times as long as it took.
+	restFactor = 8
+	// bulkExcuse is for how long bulk on a link explains its silence.
+	bulkExcuse = 5 * time.Second
+)
+
+// watch is whether a peer can be reached directly.
+type watch struct {
+	listed    bool           // in Router.watched
+	askedAt   time.Duration  // of the oldest request since its last answer, or 0
+	restUntil time.Duration  // no probe begins before
+	healedAt  time.Duration  // when its last detour ended
+	detour    cluster.NodeID // the node that all frames for it pass, or 0
+	probe     probe
+}
+
+// probe pings a peer in rounds, directly and through a third node, until a direct ping is answered.
+type probe struct {
+	began   time.Duration // 0 unless it is under way
+	roundAt time.Duration // of the next round
+	rounds  int
+	third   cluster.NodeID // of the last round
+	reached bool           // the peer has answered that way
+	cutAt   time.Duration  // when the link counts as cut, or 0 without evidence
+}
+
+func (r *Router) noteAsked(l *link) {
+	if l.askedAt == 0 {
+		l.askedAt = r.env.Now
+		r.list(l)
+	}
+}
+
+func (r *Router) list(l *link) {
+	if !l.listed {
+		l.listed, r.watched = true, append(r.watched, l)
+	}
+}
+
+// tickWatch reports whether the link has to be looked at again.
+func (r *Router) tickWatch(l *link) bool {
+	now, p := r.env.Now, &l.probe
+	switch {
+	case !r.env.View.Node(l.id).Working():
+		l.watch = watch{}
+		return false
+	case p.began == 0 && l.askedAt == 0:
+		return false
+	case p.began == 0 && now < max(l.askedAt+probeAfter, l.restUntil):
+		return true
+	case p.began == 0:
+		p.began = now
+	case p.cutAt != 0 && now >= p.cutAt && l.detour == 0:
+		r.takeDetour(l, p.third)
+		p.roundAt = now
+	}
+	if now >= p.roundAt {
+		r.pingRound(l)
+	}
+	return true
+}
+
+func (r *Router) pingRound(l *link) {
+	now, p := r.env.Now, &l.probe
+	m := ping{sentAt: now}
+	r.post(l.id, kindPing, l.id, m.append(r.scratch[:0]))
+	if p.rounds > 0 { // most probes end with their first ping
+		if !p.reached || !r.env.View.Node(p.third).Prompt() {
+			p.third, p.cutAt = r.nextThird(l), 0
+		}
+		m.cut = l.detour != 0
+		if p.third != 0 {
+			r.post(p.third, kindPing, l.id, m.append(r.scratch[:0]))
+		}
+	}
+	p.rounds++
+	p.reached, p.roundAt = false, now+min(max(firstRound, (now-p.began)/2), slowestRound)
+}
+
+// nextThird goes round the nodes that could pass a peer's frames on. It takes a slow one only if there is no other.
+func (r *Router) nextThird(l *link) (slow cluster.NodeID) {
+	nodes := r.env.View.Nodes
+	first := int(l.id+r.env.Self()) + l.probe.rounds
+	for i := range nodes {
+		switch n := &nodes[(first+i)%len(nodes)]; {
+		case n.ID == l.id || n.ID == r.env.Self() || !n.Working():
+		case n.Prompt() && n.ID != l.probe.third:
+			return n.ID
+		case slow == 0 || n.Prompt():
+			slow = n.ID
+		}
+	}
+	return slow
+}
+
+func (r *Router) takeDetour(l *link, via cluster.NodeID) {
+	if l.detour == 0 {
+		view := r.env.View
+		r.env.Log.Warn("a node answers only through another, so its messages take a detour", "node", view.Node(l.id).Name, "through", view.Node(via).Name)
+	}
+	l.detour = via
+}
+
+func (r *Router) receivePing(l *link, via cluster.NodeID, m ping) {
+	now := r.env.Now
+	answer := pong{pingedAt: m.sentAt, deafFor: now - l.heardAt, laden: r.env.Laden(l.id)}
+	r.post(via, kindPong, l.id, answer.append(r.scratch[:0]))
+	// The peer finds that the link has healed up to a round later.
+	if m.cut && via != l.id && l.detour == 0 && now-l.healedAt > 2*slowestRound {
+		r.takeDetour(l, via)
+		l.probe = probe{began: now, roundAt: now + slowestRound, rounds: 1, third: via, reached: true}
+		r.list(l)
+	}
+}
+
+func (r *Router) receivePong(l *link, via cluster.NodeID, m pong) {
+	now, p := r.env.Now, &l.probe
+	took := now - m.pingedAt
+	switch {
+	case p.began == 0 || m.pingedAt < p.began || took < 0:
+	case via == l.id:
+		if l.detour != 0 {
+			r.env.Log.Info("a node answers directly again", "node", r.env.View.Node(l.id).Name)
+			l.healedAt = now
+		}
+		l.askedAt, l.detour, l.probe, l.restUntil = 0, 0, probe{}, now+restFactor*min(took, slowestRound)
+	case l.detour != 0:
+		l.detour, p.third, p.reached = via, via, true
+	default:
+		p.third, p.reached = via, true
+		if !r.seemsCut(l, m) {
+			p.cutAt = 0
+		} else if p.cutAt == 0 {
+			p.cutAt = now + max(minCut, cutFactor*took)
+		}
+	}
+}
+
+// seemsCut reports whether, during the probe, one of the two nodes has had no direct frame from the other.
+// A link that is only full keeps delivering, unless one large frame takes it up.
+func (r *Router) seemsCut(l *link, m pong) bool {
+	began := l.probe.began
+	if (m.laden || r.env.Laden(l.id)) && r.env.Now-began < bulkExcuse {
+		return false
+	}
+	half := (m.pingedAt - began) / 2
+	return r.env.Now-l.heardAt >= half || m.deafFor >= half
+}
+
+// Detours counts the peers whose frames take one.
+func (r *Router) Detours() (n int) {
+	for _, l := range r.watched {
+		if l.detour != 0 {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,140 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+// followers returns two nodes that the control group keeps hearing when the link between them is cut.
+func (s *stage) followers() (a, b *Node) {
+	for _, n := range s.Nodes {
+		if c := n.Core.Control(); c.Self() != c.Leader() {
+			a, b = n, a
+		}
+	}
+	return a, b
+}
+
+func (s *stage) detours() (sum uint64) {
+	for _, n := range s.Nodes {
+		if n.Core != nil {
+			sum += n.Core.Stats().Detours
+		}
+	}
+	return sum
+}
+
+// decideEverywhere has new keys decided at each node, and returns how long that took.
+func (s *stage) decideEverywhere(nodes ...*Node) time.Duration {
+	s.t.Helper()
+	began, open := s.Now, 0
+	for _, n := range nodes {
+		for i := range 40 {
+			open++
+			s.Send(n, ev(fmt.Sprint(n.Name, "-", began, "-", i), "c", "s", 1), func(request.Result) { open-- })
+		}
+	}
+	s.await(time.Minute, "every event is acknowledged", func() bool { return open == 0 })
+	return s.Now - began
+}
+
+func TestCutLinkTakesADetourUntilItHeals(t *testing.T) {
+	t.Parallel()
+	for _, oneWay := range []bool{false, true} {
+		t.Run(fmt.Sprint("one way ", oneWay), func(t *testing.T) {
+			t.Parallel()
+			s := newStage(t, 3, 12)
+			a, b := s.followers()
+			view := s.View().Index
+			s.Net.Blocked = func(from, to *Node, _ []byte) bool { return from == a && to == b || !oneWay && from == b && to == a }
+			if took := s.decideEverywhere(s.Nodes...); took > time.Second {
+				t.Errorf("the first events took %v", took)
+			}
+			s.Run(5 * time.Second)
+			if took := s.decideEverywhere(s.Nodes...); took > 30*ms || s.detours() != 2 || s.View().Index != view {
+				t.Errorf("later ones took %v, with %d detours and %d new views", took, s.detours(), s.View().Index-view)
+			}
+			s.Net.Blocked = nil
+			s.await(1200*ms, "the detours end", func() bool { return s.detours() == 0 })
+			s.Run(time.Second)
+			s.Net.Blocked = func(_, _ *Node, frame []byte) bool {
+				if frame[0] == peerproto.Routed {
+					t.Error("a well cluster sends a probe or takes a detour")
+				}
+				return false
+			}
+			s.decideEverywhere(s.Nodes...)
+			s.Run(time.Second)
+		})
+	}
+}
+
+// The one that only answers has no request of its own to miss.
+func TestDetourIsTakenWhenOnlyAnswersAreLost(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 8, 1)
+	asker := s.others[len(s.others)-1]
+	s.ack(s.home, ev("k", "a", "s", 1))
+	s.Net.Blocked = func(from, to *Node, frame []byte) bool {
+		return from == s.home && to == asker && frame[0] != peerproto.Control
+	}
+	s.wantMonitor(asker, "k", request.Live, 1)
+}
+
+func TestDetourOutlastsItsThirdNode(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 8, 32)
+	a, b := s.followers()
+	var third, cutToo *Node
+	s.Net.Blocked = func(from, to *Node, frame []byte) bool {
+		if from == a && to != b && frame[0] == peerproto.Routed {
+			third = to
+		}
+		return frame[0] != peerproto.Control && (to == b && (from == a || from == cutToo) || from == b && (to == a || to == cutToo))
+	}
+	s.decideEverywhere(a, b)
+	s.Run(2 * time.Second)
+	if cutToo = third; s.detours() != 2 {
+		t.Fatalf("there are %d detours", s.detours())
+	}
+	if took := s.decideEverywhere(a, b); took > 3*time.Second {
+		t.Errorf("the events took %v", took)
+	}
+}
+
+func TestSlownessCausesNoDetour(t *testing.T) {
+	t.Parallel()
+	for name, slow := range map[string]func(s *stage, n *Node){
+		"overload":  func(s *stage, _ *Node) { s.ByteTime = 50 * time.Microsecond },
+		"stutter":   func(_ *stage, n *Node) { n.Stutter(300*ms, 400*ms) },
+		"late link": func(_ *stage, n *Node) { n.Sick.Delay = 150 * ms },
+		"slow disk": func(_ *stage, n *Node) { n.Sick.SyncTime = 200 * ms },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStage(t, 3, 12)
+			n, _ := s.followers()
+			slow(s, n)
+			probes := 0
+			s.Net.Blocked = func(_, _ *Node, frame []byte) bool {
+				if frame[0] == peerproto.Routed {
+					probes++
+				}
+				if s.detours() > 0 {
+					s.Failf("there is a detour")
+				}
+				return false
+			}
+			for range 8 {
+				s.decideEverywhere(s.Nodes...)
+			}
+			if probes == 0 {
+				t.Error("nobody was slow enough to be probed")
+			}
+		})
+	}
+}
