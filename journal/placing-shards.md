@@ -47,6 +47,38 @@ So movement follows one node's share and not the cluster's size, but it is not t
 average, a return 9.2, and a death 11.5 and then 4.8, against 7.7. That is the ring's price for batching, and we left it.
 `TestChangesMoveOnlyOneNodesShare` holds these bounds.
 
+## Zones: from a ring to teams
+
+The figures above are the plain ring's. It can't keep three neighbours in three zones.
+
+| option | finding |
+|---|---|
+| Interleave the zones in the ring (on paper) | Positions then follow from ranks, so one join shifts many. Unequal zones leave neighbours in one zone. |
+| Skip to the next node of another zone (on paper) | The node after a run of one zone serves that whole run. |
+| Store each home's team in the view, and change the fewest seats | Chosen. A founding cluster without zones gets the same ring as before. |
+
+The teams are in the view because a new leader can't tell them from the shards while a backup stands in for a home. Load is evened by the shortest chain of seats, each passed to the next node.
+That first took up to 236 copies for a return among 25 nodes, over the ring's bound of 205. Trying the old backup first as the new witness, which needs no copy, met the bound again.
+
+Over seven layouts from 6 to 400 nodes, a join took 4.8 copies for each new home on average and 8.6 at worst, where 3 is the least. A loss took 4.1, and 2.1 more to even out.
+With three zones, a new backup often forces a new witness. Also giving a vacant witness seat to the old backup did not lower the worst case, and was taken out. The bound is 9 in `TestZonesHoldThroughJoinsDeathsAndDepartures`.
+In the simulator, cutting off each of three zones for 50 s copied nothing, and the longest wait for an acknowledgement was 12 ms, among 6 and 12 nodes.
+
+Five machines in zones of three, one and one can't outlive both any zone and any two machines. They keep five voters, so the large zone's loss needs it back, or an operator.
+
+## The size of a change
+
+Five members and the past epochs made changes larger. They are now packed as one number for each node. These are control bytes for each node, from `TestAThousandNodes`.
+
+| | as messages | packed |
+|---|---|---|
+| 397 nodes join | 326 KB | 176 KB |
+| 997 nodes join | 367 KB | 223 KB |
+| a node fails, among 400 | 1,077 | 674 |
+| the leader fails, among 400 | 1,507 | 902 |
+
+A join of many is still 2 to 2.5 times what it was with three members.
+
 ## Seats for a node that has just come back
 
 The audit's `stuck-disk` scenario with seed 9007 hangs one node's disk twice, and the second time it held up keys that had nothing on that node for 570 to 600 ms.

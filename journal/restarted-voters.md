@@ -48,6 +48,32 @@ to it until their timeout, which cost 0.85 s in a simulator trace. A deposed lea
 Cluster time was first saved every 10 s. The whole-system simulator showed deadlines firing late after a
 power cut, since time went back by that much. The caller now passes in a floor from its own log.
 
+## Likely was not enough
+
+Going on from a likely log was wrong. One machine was down, the other two went on and crashed, one came back from a backup and one was late. The group then went on from a view
+that lacked the shards' newest epochs, and 600 of 600 published verdicts were gone with no mark. The jump kept numbers unique, and we had taken that for safety.
+
+`consensus.Weigh` now counts as the shards' elections do: the silent voters, and one old disk or all the empty ones, must not make up a majority. It is asked for every set of voters in the newest log,
+since a group of five may have shrunk to three and gone on. "Likely" now means that it would take several old disks. The same faults now lose nothing, with three nodes and with five.
+
+The price is that one of three voters can't restart while another is silent. Even a running third voter can't know that the other two didn't go on without it.
+To win most of that back, a voter that has been down for 3 s is removed even from a group of three. The two that are left are a majority only together, so either can restart with any disk.
+That loses one case: the third comes back just as one of the two dies, before it has its vote again.
+
+A node that returns with a view that the group went on without was only logged. The view now lists its jumps, so such a node knows, and has the shards that moved there reset.
+
+One mistake on the way: when all five voters moved to new addresses, the three seeds had been enough. Now they needed a fourth, whose address they didn't know. A voter now asks back whoever asks it.
+
+These tests had the old rule as their premise, and were replaced:
+
+| test | was | is |
+|---|---|---|
+| `TestCompare` | Two disks of three are likely, and four of five are sure. | Two of three are unknown, and four of five are likely. It has five more cases. |
+| `TestPowerCutHealsDespiteOneBadDiskOrMissingMachine`, with a machine away | Three nodes go on, and all is fully copied in 5 s. | Three nodes wait a minute and name the missing one. Every shard serves in 5 s, and is fully copied within the grace and a second more. |
+| `TestAnOldDiskAndACutTogetherNeverReuseAnEpoch` | The group goes on, and skips the lost numbers. | As `...LoseNothing`, it waits and keeps acknowledged rules. |
+| `TestBothHoldersDieAndTheWitnessLeads` | Both holders are former members at once. | Both are away, three acceptors are left, and in the end there are three members. |
+| `TestRepair`, three cases | The witness becomes the new holder. | The home's planned backup does, and the witness stays. |
+
 ## Limit
 
 Two empty disks among three voters need an operator, even if the survivor has everything: nothing can show that it has.

@@ -159,38 +159,43 @@ func TestRivals(t *testing.T) {
 		t.Skip("it only measures: give -rivals")
 	}
 	const nodes, idle = 20, 4 // the idle ones hold shards and get no events
-	cases := map[string]func(*World){
-		"calm": func(*World) {},
-		"passing": func(w *World) { // too brief for placement to help
+	// passing slows some disks for 300 ms in every second, which is too brief for placement to help.
+	passing := func(atOnce int) func(*World) {
+		return func(w *World) {
 			var next func()
 			next = func() {
-				w.After(300*ms, ailments[0].begin(w.Nodes[nodes+w.Rand.IntN(idle)]))
+				for _, i := range w.Rand.Perm(len(w.Nodes))[:atOnce] {
+					w.After(300*ms, ailments[0].begin(w.Nodes[i]))
+				}
 				w.After(time.Second, next)
 			}
 			next()
-		},
+		}
 	}
+	cases := map[string]func(*World){"calm": func(*World) {}, "one passing": passing(1), "four passing": passing(4)}
 	for _, ailment := range ailments {
 		cases[ailment.name] = func(w *World) { ailment.begin(w.Nodes[nodes]) }
 	}
 	for name, prepare := range cases {
-		for seed := range *rivals {
-			var view *cluster.View
-			f, err := Trial{Seed: seed, Nodes: nodes, Holders: nodes, Shards: 96, Rate: 2000, Life: 45 * time.Second, For: 10 * time.Second, Prepare: func(w *World) {
-				for range idle {
-					w.AddNode(true)
+		t.Run(name, func(t *testing.T) {
+			for seed := range *rivals {
+				var view *cluster.View
+				f, err := Trial{Seed: seed, Nodes: nodes, Holders: nodes, Shards: 96, Rate: 2000, Life: 45 * time.Second, For: 10 * time.Second, Prepare: func(w *World) {
+					for range idle {
+						w.AddNode(true)
+					}
+					w.Run(5 * time.Second)
+					view = w.View()
+					prepare(w)
+				}}.Run()
+				if err != nil {
+					t.Fatal(err)
 				}
-				w.Run(5 * time.Second)
-				view = w.View()
-				prepare(w)
-			}}.Run()
-			if err != nil {
-				t.Fatal(err)
+				events := f.Loaded.Sum(func(c Counts) uint64 { return c.Events })
+				t.Logf("%s: p50 %v, p99 %v, %.2f frames and %.2f syncs an event, %d triples", name, f.Latency(0.5), f.Latency(0.99),
+					f.Loaded.Sum(func(c Counts) uint64 { return c.Frames })/events, f.Loaded.Sum(func(c Counts) uint64 { return c.Syncs })/events, fatalTriples(view))
 			}
-			events := f.Loaded.Sum(func(c Counts) uint64 { return c.Events })
-			t.Logf("%s: p50 %v, p99 %v, %.2f frames and %.2f syncs an event, %d triples", name, f.Latency(0.5), f.Latency(0.99),
-				f.Loaded.Sum(func(c Counts) uint64 { return c.Frames })/events, f.Loaded.Sum(func(c Counts) uint64 { return c.Syncs })/events, fatalTriples(view))
-		}
+		})
 	}
 }
 
