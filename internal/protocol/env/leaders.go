@@ -64,6 +64,9 @@ func (e *Env) Redirected(m *peerproto.Redirect) {
 	if m.Shard >= len(e.Leaders()) || !m.Ballot.After(e.leaders.ballots[m.Shard]) {
 		return
 	}
+	if m.Ballot.Foreseen() && m.Ballot.Epoch == e.leaders.ballots[m.Shard].Epoch {
+		return // everything in flight would be sent again to the same leader
+	}
 	l := &e.leaders.list[m.Shard]
 	l.Node, e.leaders.ballots[m.Shard], e.leaders.changed = m.Leader, m.Ballot, true
 	l.Serial++

@@ -13,6 +13,8 @@ const (
 	// A last host is late after half of that.
 	minLate    = 4 * time.Millisecond
 	lateFactor = 3
+	// byteTime is added for each byte of a monitor. A large one keeps any leader busy, and would drive the lead from holder to holder.
+	byteTime = time.Microsecond
 	// medianSteps sets how far one commit moves the median: by this fraction of it.
 	medianSteps = 32
 	// deferredFor is the longest that a leader keeps a patient commit back.
@@ -45,16 +47,25 @@ func (l *lateness) answered(took time.Duration) {
 // sent notes a request that has just left.
 func (l *lateness) sent(now time.Duration) { l.due = min(l.due, now+l.limit()/2) }
 
+// lateAfter is how long a request may wait. In an overload the queues are long and uneven, and the
+// median says little of the longest. A takeover would only move that queue, so those set the limit.
+func (h *Host) lateAfter() time.Duration {
+	if h.window.crowded(h.env.Now) {
+		return max(h.lateness.limit(), lateFactor*h.window.lag)
+	}
+	return h.lateness.limit()
+}
+
 // lateAt returns when a visit's request counts as late.
 func (h *Host) lateAt(s *stay) time.Duration {
-	limit := h.lateness.limit()
+	limit := h.lateAfter()
 	switch {
 	case s.phase == calling:
 		return s.sentAt + limit/2
 	case s.phase == committing && s.commit.Patient:
 		return s.sentAt + deferredFor + limit
 	case s.phase == committing, s.phase == summoning, s.phase == fetching:
-		return s.sentAt + limit
+		return s.sentAt + limit + time.Duration(max(len(s.state()), s.commit.Bytes()))*byteTime
 	}
 	return replication.Never
 }
@@ -84,7 +95,7 @@ func (h *Host) noticeLate() {
 	}
 	for i := 0; i < len(h.stays.busy) && len(l.leaders) > 0; i++ {
 		if s := h.stays.busy[i].stay; s.phase > calling && slices.Contains(l.leaders, s.sentTo) {
-			h.env.Appeal(s.shard, max(l.limit(), (now-s.sentAt)/4))
+			h.env.Appeal(s.shard, max(h.lateAfter(), (now-s.sentAt)*3/4))
 		}
 	}
 }

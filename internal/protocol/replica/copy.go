@@ -19,8 +19,8 @@ const (
 // AmongPieces reports whether a copy that has come to cursor goes on with a piece.
 func AmongPieces(cursor string) bool { return strings.HasPrefix(cursor, monitorsLetter+firstPiece) }
 
-// ReadChunk returns about limit bytes of the tables, for a member that has come to cursor.
-func (r *Replica) ReadChunk(cursor string, has, wants cluster.Level, limit int) peerproto.Chunk {
+// ReadChunk returns about limit bytes of the tables, for a member that has come to cursor. It leaves out the monitors that were copied ahead.
+func (r *Replica) ReadChunk(cursor string, has, wants cluster.Level, ahead map[string]bool, limit int) peerproto.Chunk {
 	m := peerproto.Chunk{At: r.Applied(), From: cursor, LastVerdict: r.LastVerdict, Purged: r.Purged}
 	skipped := 0 // the bytes that were read and are not sent
 	scan := func(letter string, space disk.Space) {
@@ -35,6 +35,10 @@ func (r *Replica) ReadChunk(cursor string, has, wants cluster.Level, limit int) 
 			if len(m.Items) >= limit || skipped >= maxScanBytes {
 				m.Next = letter + key
 				return false
+			}
+			if space == r.monitors && ahead[key] {
+				skipped += len(value)
+				return true
 			}
 			if space == r.monitors && wants < cluster.States {
 				_, state := splitValue(value)

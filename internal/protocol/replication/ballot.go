@@ -24,6 +24,9 @@ func (b Ballot) After(other Ballot) bool {
 	return b.Epoch > other.Epoch || b.Epoch == other.Epoch && b.Round > other.Round
 }
 
+// Foreseen reports whether a view tells as much as the ballot: it is at most the home's first in its epoch.
+func (b Ballot) Foreseen() bool { return b.Round <= MaxMembers }
+
 // owner is the position of the member that the ballot belongs to.
 func (b Ballot) owner() int { return int(b.Round % MaxMembers) }
 

@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	prepareEvery = 100 * time.Millisecond
+	// The wait before asking again doubles between these, or a busy candidate would drown in its own answers.
+	firstPrepareWait, lastPrepareWait = 100 * time.Millisecond, time.Second
 	// fetchPatience is how long the member with the best log may bring none of it, before another election looks again.
 	fetchPatience = 2 * time.Second
 	// A promise brings up to offerBytes of entries, and the answer to a fetch at least one and about fetchBytes.
@@ -21,10 +22,10 @@ const (
 
 // election is a candidate's work, from its first Prepare until it leads.
 type election struct {
-	state    State
-	promises []promise // its own first
-	askAt    time.Duration
-	evidence evidence
+	state        State
+	promises     []promise // its own first
+	began, askAt time.Duration
+	evidence     evidence
 
 	// Once the promises suffice:
 	best      *promise
@@ -75,7 +76,7 @@ func (g *Group) Campaign() {
 	g.promise(g.promised.next(g.placement.Epoch, position))
 	g.apply()
 	own := promise{from: g.node.self, promiseMessage: promiseMessage{Position: g.Position(), firstEpoch: g.node.firstEpoch}}
-	g.election = &election{state: Campaigning, promises: []promise{own}}
+	g.election = &election{state: Campaigning, promises: []promise{own}, began: g.node.Now()}
 	g.node.Stats.Elections++
 	g.machine.StateChanged()
 	g.tickElection(g.node.Now())
@@ -86,14 +87,14 @@ func (g *Group) tickElection(now time.Duration) {
 	switch {
 	case e.state != Campaigning || now < e.askAt:
 	case e.best == nil:
-		e.askAt = now + prepareEvery
+		e.askAt = now + min(firstPrepareWait+now-e.began, lastPrepareWait)
 		for _, node := range g.placement.Acceptors() {
 			if e.find(node) == nil {
 				g.prepare(node, false)
 			}
 		}
 		g.countPromises()
-	case now-e.fetchedAt >= fetchPatience:
+	case now-e.fetchedAt >= fetchPatience+g.node.peers.lateAfter():
 		g.Campaign()
 	default:
 		g.fetch()
@@ -112,6 +113,7 @@ func (g *Group) fetch() {
 
 // handlePrepare promises. The answer counts entries that are not synced yet, since their acknowledgements are still to come.
 func (g *Group) handlePrepare(from cluster.NodeID, ballot Ballot, m *prepareMessage) {
+	repeated := ballot == g.promised
 	if !g.admits(from, ballot) || g.diverged {
 		return
 	}
@@ -127,7 +129,7 @@ func (g *Group) handlePrepare(from cluster.NodeID, ballot Ballot, m *prepareMess
 	case answer.Compare(m.Position) <= 0:
 	case m.fetch:
 		b, _ = l.encode(b, answer.prev, l.end(), fetchBytes, nil)
-	case answer.prev >= l.paged && l.appliedBytes+l.unappliedBytes <= offerBytes+pageBytes:
+	case !repeated && answer.prev >= l.paged && l.appliedBytes+l.unappliedBytes <= offerBytes+pageBytes:
 		b, _ = l.encode(b, answer.prev, l.end(), offerBytes, nil)
 	}
 	g.node.send(from, b)
@@ -242,5 +244,5 @@ func (g *Group) adopt(m *promiseMessage) {
 
 // Stuck reports whether the member has campaigned for a while, and the acceptors in reach may all lack a commit.
 func (g *Group) Stuck() bool {
-	return g.State() == Campaigning && g.election.evidence == lacking && g.node.Now()-g.epochBegan >= stuckAfter
+	return g.State() == Campaigning && g.election.evidence == lacking && g.node.Now()-g.election.began >= stuckAfter
 }

@@ -18,12 +18,15 @@ const (
 	// as it took, up to maxHold. So one that stutters stays troubled.
 	holdFactor = 20
 	maxHold    = 5 * time.Second
-	// usualSteps sets how far one answer moves the usual time: by this fraction of it.
-	usualSteps = 16
+	// One answer moves its peer's mean time by this fraction of the difference. That mean counts for meanLasts.
+	meanSteps = 8
+	meanLasts = time.Second
 
 	// A peer is sent no entries while maxInFlight bytes are on their way to it, and no committed ones while catchUpInFlight are.
 	maxInFlight     = 8 << 20
 	catchUpInFlight = 256 << 10
+	// Commits go on without a late peer, so nothing else would keep its queue short.
+	lateInFlight = 32 << 10
 )
 
 // peers is how promptly the other nodes, and this one's own disk, answer. A node's
@@ -33,8 +36,10 @@ type peers struct {
 	all     []*peer
 	timed   []*peer // have a sample
 	blocked []*peer
-	// usual follows the median time to an answer. It rises under overload, which therefore makes nobody late.
+	// usual is the median of the peers' mean times. It rises under overload, which therefore makes nobody late.
+	// A median of single answers would not, since the quickest peer gives most of those.
 	usual     time.Duration
+	means     []time.Duration
 	checkedAt time.Duration
 }
 
@@ -42,10 +47,11 @@ type peer struct {
 	id       cluster.NodeID
 	inFlight int
 	// sample is the entry whose answer is being timed, and latest the last that was sent.
-	sample, latest sending
-	overdue        bool // the sample is
-	doubted        int  // it is late until it has given so many more answers in time
-	troubledUntil  time.Duration
+	sample, latest   sending
+	overdue          bool // the sample is
+	doubted          int  // it is late until it has given so many more answers in time
+	troubledUntil    time.Duration
+	mean, answeredAt time.Duration
 
 	waiting  []*Group // for room in flight
 	lateTime time.Duration
@@ -100,11 +106,11 @@ func (ps *peers) noteAnswer(p *peer, g *Group, index uint64, now time.Duration) 
 	if !p.sample.answeredBy(g, index) {
 		return
 	}
-	step := ps.usual / usualSteps
-	if now-p.sample.at < ps.usual {
-		step = -step
+	took := now - p.sample.at
+	if p.answeredAt == 0 || p.sample.at-p.answeredAt >= meanLasts {
+		p.mean = took
 	}
-	ps.usual = max(ps.usual+step, time.Microsecond*usualSteps)
+	p.mean, p.answeredAt = p.mean+(took-p.mean)/meanSteps, now
 	p.endSample(now)
 }
 
@@ -152,7 +158,10 @@ func (ps *peers) due() time.Duration {
 }
 
 func (p *peer) hasRoom(catchingUp bool) bool {
-	if catchingUp {
+	switch {
+	case p.late():
+		return p.inFlight < lateInFlight
+	case catchingUp:
 		return p.inFlight < catchUpInFlight
 	}
 	return p.inFlight < maxInFlight
@@ -190,11 +199,19 @@ func (n *Node) resumeBlocked() {
 }
 
 func (ps *peers) tick(now time.Duration) {
+	ps.means = ps.means[:0]
 	for _, p := range ps.all {
+		if p.answeredAt != 0 && now-p.answeredAt < meanLasts {
+			ps.means = append(ps.means, p.mean)
+		}
 		if p.troubled(now) && p.tickedAt != 0 {
 			p.lateTime += now - p.tickedAt
 		}
 		p.tickedAt = now
+	}
+	if len(ps.means) > 0 {
+		slices.Sort(ps.means)
+		ps.usual = ps.means[(len(ps.means)-1)/2]
 	}
 }
 

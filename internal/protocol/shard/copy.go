@@ -113,7 +113,7 @@ func (h *home) sendChunk(m replication.Member) {
 	if limit := max(chunkBytes, min(chunkBytes<<r.doublings, s.copyBudget)); r.key != "" {
 		chunk = h.replica.ReadKeyChunk(r.key, r.keyCursor, limit)
 	} else {
-		chunk = h.replica.ReadChunk(r.cursor, m.Level, m.Role, limit)
+		chunk = h.replica.ReadChunk(r.cursor, m.Level, m.Role, r.copiedKeys, limit)
 	}
 	chunk.Round, r.bytes = h.ballot.Round, len(chunk.Items)
 	s.copyBudget -= copyOverhead + r.bytes

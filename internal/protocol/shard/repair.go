@@ -31,7 +31,7 @@ type repair struct {
 	set    *Set
 	seat   *seat
 	ballot replication.Ballot
-	end    uint64 // of the log
+	end    replication.Position // of the log
 	began  time.Duration
 	giveUp time.Duration
 	donors []*donor
@@ -103,16 +103,16 @@ func (d *donor) hopeful() bool {
 	return within(q.workingAt, fetchGrace) && now < d.repair.giveUp+answerPatience
 }
 
-// newRepair goes on with the last one's wait, and with its survey unless the log has grown since.
+// newRepair goes on with the last one's wait, and with its survey unless the log has changed since.
 func newRepair(st *seat, last *repair) *repair {
 	s := st.set
-	p := &repair{set: s, seat: st, ballot: st.log.Ballot(), end: st.replica.End(), began: s.env.Now}
+	p := &repair{set: s, seat: st, ballot: st.log.Ballot(), end: st.log.Position(), began: s.env.Now}
 	p.giveUp, st.outage = cmp.Or(st.outage.giveUp, s.env.Now+s.env.Pending), outage{}
 	switch {
 	case last == nil:
 	case last.ballot == p.ballot:
 		return last
-	case last.end == p.end:
+	case last.end.Compare(p.end) == 0:
 		p.giveUp, p.survey = last.giveUp, last.survey
 	default:
 		p.giveUp = last.giveUp
@@ -257,8 +257,10 @@ func (p *repair) stillNeeds(asked, answered []peerproto.State) bool {
 func (p *repair) writeOff() {
 	env, r := p.set.env, &p.seat.replica
 	env.Log.Error("both holders of a shard are gone: its monitors without a state become inconclusive", "shard", p.seat.Shard)
+	listed := map[string]bool{} // a version that was logged again is in the tail twice
 	for _, s := range r.MissingInTail() {
-		if rec := r.Latest(s.Key); rec.Version == s.Version && isOwed(&rec) {
+		if rec := r.Latest(s.Key); rec.Version == s.Version && isOwed(&rec) && !listed[s.Key] {
+			listed[s.Key] = true
 			p.survey.owed.Push(s.Key, &rec.Header)
 		}
 	}

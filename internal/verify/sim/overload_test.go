@@ -92,16 +92,16 @@ func TestSlowNetworkLeavesAUsefulWindow(t *testing.T) {
 
 func TestKeysOfAPausedNodeFillNoWindow(t *testing.T) {
 	t.Parallel()
-	s := slowStage(t, 5, 5)
+	s := slowStage(t, 8, 8)
 	s.SyncTime, s.Net.Delay = ms, 15*ms // commits are in time, and yet too slow to make a window grow fast
-	view := s.View()
+	victim, view := s.witness.Core.Control().Self(), s.View()
 	var longest time.Duration
 	for i := range 60_000 {
 		if i == 40_000 {
 			s.witness.Pause(true)
 		}
 		key, sent := fmt.Sprint(i), s.Now
-		spared := !s.keepsShard(s.witness, &view.Shards[s.ShardOf(key)])
+		spared := view.Shards[s.ShardOf(key)].Member(victim) == nil
 		s.Send(s.home, ev(key, "scanned", "s", 1), func(request.Result) {
 			if spared && i > 40_000 {
 				longest = max(longest, s.Now-sent)
@@ -112,6 +112,6 @@ func TestKeysOfAPausedNodeFillNoWindow(t *testing.T) {
 		}
 	}
 	if s.Run(time.Second); longest == 0 || longest > 100*ms {
-		t.Errorf("a key that the paused node does not keep waited %v", longest)
+		t.Errorf("a key without a member on the paused node waited %v", longest)
 	}
 }

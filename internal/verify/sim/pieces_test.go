@@ -217,8 +217,10 @@ func TestASearchEndsThoughEachTryGoesToAnotherNode(t *testing.T) {
 func TestAFetchHasSeveralQuestionsInFlight(t *testing.T) {
 	t.Parallel()
 	l := farKey(t, 80*ms)
-	if l.ack(l.others[1], l.trigger()); l.others[1].BytesIn > 4.5*largeState {
-		t.Errorf("the host took in %d bytes", l.others[1].BytesIn)
+	before := l.others[1].BytesIn
+	l.ack(l.others[1], l.trigger())
+	if got := l.others[1].BytesIn - before; got > 4.5*largeState {
+		t.Errorf("the host took in %d bytes", got)
 	}
 }
 

@@ -179,6 +179,11 @@ var bugs = []bug{
 		tests: []string{"TestPromotedWitnessLeadsAfterItsRepair"},
 	},
 	{
+		name: "marked-twice", file: "protocol/shard/repair.go",
+		old: "listed[s.Key] = true", with: "listed[s.Key] = !PLANTED",
+		tests: []string{"TestVersionThatIsLoggedTwiceGetsOneMark"},
+	},
+	{
 		name: "equal-pieces-confused", file: "protocol/shard/repair.go",
 		old:   "&& answered[0].Key == s.Key {",
 		with:  "&& (answered[0].Key == s.Key || PLANTED) {",

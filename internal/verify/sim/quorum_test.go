@@ -188,6 +188,25 @@ func TestEntryOfAnEarlierBallotCommitsOnlyWithALaterOne(t *testing.T) {
 	}
 }
 
+// The backup cannot tell that the home's commit reached a second holder, so it logs that version again.
+func TestVersionThatIsLoggedTwiceGetsOneMark(t *testing.T) {
+	s := newStage(t, 5, 1)
+	s.ack(s.home, ev("k", "a", "s", 1))
+	s.wantVerdicts()
+	s.Run(time.Second)
+	s.drop(func(_, to *Node, kind peerproto.Kind) bool {
+		return kind == kindAck || kind == kindAppend && slices.Contains(s.spares, to)
+	})
+	s.submit(s.backup, ev("k", "b", "s", 2))
+	s.Run(ms)
+	s.backup.Campaign(0)
+	s.Run(20 * ms)
+	destroy(s.home, s.backup)
+	s.Net.Dropped = nil
+	s.Run(s.Pending + markWithin)
+	s.wantVerdicts("k * inconclusive state_lost")
+}
+
 // While the backup lags, the second copy of a small state is in a spare's log.
 func TestSpareGetsWholeStates(t *testing.T) {
 	s := watchedStage(t, 5)

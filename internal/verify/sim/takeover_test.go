@@ -42,6 +42,19 @@ func TestRoutineTakeoversStarveNoDeadlineAndNoFollower(t *testing.T) {
 	}
 }
 
+// An election that takes a few ticks, long after its epoch began, is no news for the control group.
+func TestSlowTakeoverIsNotALostShard(t *testing.T) {
+	s := newStage(t, 5, 1)
+	s.Run(5 * time.Second)
+	index, release := s.View().Index, s.holdKind(kindPromise)
+	s.backup.Campaign(0)
+	s.Run(300 * ms)
+	release()
+	if s.Run(3 * time.Second); s.View().Index != index {
+		t.Errorf("the view has changed%s", s.describe())
+	}
+}
+
 func TestBackupWithAnOldViewAllowsNoBirthUnderOldRules(t *testing.T) {
 	s := watchedStage(t, 6)
 	if s.backup.Core.Control().Leader() == s.backup.Core.Control().Self() {
@@ -91,5 +104,40 @@ func TestSuccessorPushesWhatADeadHomeCommitted(t *testing.T) {
 	s.await(20*ms, "the verdicts are published", func() bool { return len(r.Verdicts) == 2 })
 	if s.Run(10 * time.Second); len(r.Verdicts) != 2 {
 		t.Errorf("%d verdicts were published", len(r.Verdicts))
+	}
+}
+
+func TestOverloadCausesNoStormOfTakeovers(t *testing.T) {
+	t.Parallel()
+	s := slowStage(t, 5, 5)
+	s.ByteTime = 10 * time.Microsecond
+	prepares := s.count(kindPrepare)
+	s.drain("flood", 2000, 2000)
+	if elections := *prepares / 4; elections > s.Shards/10 {
+		t.Errorf("the flood caused %d elections in %d shards", elections, s.Shards)
+	}
+}
+
+// The candidate is so busy that the promises take seconds to reach it.
+func TestBusyCandidateAsksLessAndLessOften(t *testing.T) {
+	s := newStage(t, 5, 1)
+	release, prepares := s.holdKind(kindPromise), s.count(kindPrepare)
+	s.backup.Campaign(0)
+	s.Run(2 * time.Second)
+	release()
+	if each := *prepares / 4; each > 6 {
+		t.Errorf("each member was asked %d times", each)
+	}
+}
+
+// The leader's own disk answers at once, and far more often than its busy peers.
+func TestEvenOverloadSeldomBringsInTheSpares(t *testing.T) {
+	t.Parallel()
+	s := slowStage(t, 5, 5)
+	s.drain("calm", 8, 200)
+	_, needed := s.drain("calm again", 8, 200)
+	s.ByteTime = 10 * time.Microsecond
+	if _, bytes := s.drain("busy", 8, 1000); bytes > needed*5/4 {
+		t.Errorf("an event takes %.0f bytes, and %.0f in a calm cluster", bytes, needed)
 	}
 }
