@@ -89,10 +89,10 @@ func (e *Env) TakeRedirected() bool {
 }
 
 // Appeal tells a shard's other holders that its leader is slow to answer, at most once in an interval.
-func (e *Env) Appeal(shard int, every time.Duration) {
+func (e *Env) Appeal(shard int, every time.Duration) (sent bool) {
 	leader, route := e.Route(shard)
 	if e.Now < e.leaders.appeals[shard]+every {
-		return
+		return false
 	}
 	e.leaders.appeals[shard] = e.Now
 	e.Stats.Appeals++
@@ -101,4 +101,5 @@ func (e *Env) Appeal(shard int, every time.Duration) {
 			e.Out.Send(m.Node, route.Append(e.Out.Scratch(), peerproto.KindAppeal))
 		}
 	}
+	return true
 }

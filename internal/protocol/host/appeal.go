@@ -15,6 +15,8 @@ const (
 	lateFactor = 3
 	// byteTime is added for each byte of a monitor. A large one keeps any leader busy, and would drive the lead from holder to holder.
 	byteTime = time.Microsecond
+	// The budget is at least minAppeals. Each is paid for by appealCost commits, or by one tick.
+	minAppeals, appealCost = 32, 8
 	// medianSteps sets how far one commit moves the median: by this fraction of it.
 	medianSteps = 32
 	// deferredFor is the longest that a leader keeps a patient commit back.
@@ -31,6 +33,7 @@ type lateness struct {
 	median  time.Duration
 	due     time.Duration // of the next look
 	leaders []cluster.NodeID
+	owed    int // for the appeals since a leader last changed
 	avoided map[cluster.NodeID]time.Duration
 }
 
@@ -42,6 +45,7 @@ func (l *lateness) answered(took time.Duration) {
 		step = -step
 	}
 	l.median += step
+	l.repay(1)
 }
 
 // sent notes a request that has just left.
@@ -93,12 +97,32 @@ func (h *Host) noticeLate() {
 		}
 		l.due = min(l.due, max(at, now+l.limit()/4))
 	}
-	for i := 0; i < len(h.stays.busy) && len(l.leaders) > 0; i++ {
-		if s := h.stays.busy[i].stay; s.phase > calling && slices.Contains(l.leaders, s.sentTo) {
-			h.env.Appeal(s.shard, max(h.lateAfter(), (now-s.sentAt)*3/4))
+	if len(l.leaders) > 0 {
+		h.appeal()
+	}
+}
+
+// appeal is for all that waits for the late leaders. A sudden overload makes every request late before
+// the median has followed, so appeals that change no leader draw on a budget of one for each shard.
+func (h *Host) appeal() {
+	l, now := &h.lateness, h.env.Now
+	for _, b := range h.stays.busy {
+		s := b.stay
+		if l.owed >= max(len(h.silences), minAppeals)*appealCost {
+			return
+		}
+		if s.phase <= calling || !slices.Contains(l.leaders, s.sentTo) {
+			continue
+		}
+		sent := h.env.Appeal(s.shard, max(h.lateAfter(), (now-s.sentAt)*3/4))
+		if sent {
+			l.owed += appealCost
 		}
 	}
 }
+
+// repay gives part of the budget for appeals back.
+func (l *lateness) repay(amount int) { l.owed = max(0, l.owed-amount) }
 
 // mayCall reports whether a monitor's last host is worth asking.
 func (h *Host) mayCall(node cluster.NodeID) bool {

@@ -173,6 +173,7 @@ func (h *Host) Receive(message []byte) error {
 // Tick repeats what went unanswered, and gives up on events that have waited too long.
 func (h *Host) Tick() {
 	now := h.env.Now
+	h.lateness.repay(appealCost)
 	h.window.tick(now, h.line.waiting(), h.pace.delay())
 	for _, b := range slices.Backward(h.stays.busy) {
 		if now-b.since < youngVisit {
@@ -221,7 +222,7 @@ func (h *Host) ViewChanged() {
 // LeadersChanged repeats at once what was sent to a leader that has since been replaced.
 func (h *Host) LeadersChanged() {
 	h.silences.fit(h.env.Leaders())
-	h.mayUnpark = true
+	h.mayUnpark, h.lateness.owed = true, 0
 	for _, b := range h.stays.busy {
 		if s := b.stay; s.phase > calling && (s.phase == lackingRules || s.serial != h.env.Leaders()[s.shard].Serial) {
 			s.committedAt = h.env.Now // its wait so far says nothing of the load
