@@ -32,6 +32,7 @@ var verbs = map[string]func(w *World, c Command, nodes nodeSet){
 	"campaign":  onEach(campaign),
 	"appeal":    onEach(appeal),
 	"watermark": onEach(raiseWatermark),
+	"report":    func(w *World, _ Command, nodes nodeSet) { w.report(nodes) }, // as of the view that it has
 	"learn":     onEach((*process).learn),
 
 	// The nodes take n steps among themselves, or as many as they can. With talk, they don't reach the control group.

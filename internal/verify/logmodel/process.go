@@ -43,8 +43,10 @@ func (w *World) start(m *machine, from image) *process {
 	p.entries = slices.Clone(p.entries)
 	p.node = replication.NewNode(replication.Config{
 		Tag: logTag, Disk: p.disk, Saved: 1, Pages: 2,
-		Send: func(to cluster.NodeID, body []byte) { w.network = append(w.network, message{m.id, to, slices.Clone(body)}) },
-		Now:  func() time.Duration { return w.now },
+		Send: func(to cluster.NodeID, body []byte) {
+			w.network = append(w.network, message{m.id, to, slices.Clone(body)})
+		},
+		Now: func() time.Duration { return w.now },
 	})
 	err := p.node.Load(p.open)
 	check(err == nil, replayInvariant, "node %d cannot load its log: %v", m.id, err)

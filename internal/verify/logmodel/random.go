@@ -49,10 +49,10 @@ func Random(seed uint64, length int) (Coverage, *Counterexample) {
 		mix = append(mix, slices.Repeat([]string{verb}, 2+r.IntN(6))...)
 	}
 	for _, verb := range []string{
-		"campaign", "appeal", "watermark", "learn", "wait", "wait", "repeat", "lose", "cut", "stall", "sync", "checkpoint",
+		"campaign", "appeal", "watermark", "learn", "report", "wait", "wait", "repeat", "lose", "cut", "stall", "sync", "checkpoint",
 		"backup", "restart", "restart-old", "restart-empty", "down", "up", "lagging", "rebalance",
 	} {
-		mix = append(mix, slices.Repeat([]string{verb}, r.IntN(3))...)
+		mix = append(mix, slices.Repeat([]string{verb}, []int{0, 0, 1, 1, 2, 5}[r.IntN(6)])...)
 	}
 	commands := []Command{{Verb: "cluster", N: []int{2, 3, 4, 5, 5, 5, 6, 7}[r.IntN(8)]}}
 	padding := []int{0, 0, 5000, 40_000}[r.IntN(4)] // enough for pages, and for several messages and fetches

@@ -1,0 +1,89 @@
+package logmodel
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+var mutate = flag.Bool("mutate", false, "build the protocol with each of its rules broken in turn")
+
+// mutant breaks one rule, by replacing text in a file under internal. Its script is in package replication's testdata.
+type mutant struct{ script, file, right, wrong string }
+
+const (
+	logCode     = "protocol/replication/"
+	plannerCode = "protocol/control/placement/"
+)
+
+var mutants = []mutant{
+	{"needs_three_disks", logCode + "leader.go", "synced >= l.quorum &&", "synced >= 2 &&"},
+	{"needs_sync", logCode + "node.go", "if n.written > n.synced {", "if false {"},
+	{"needs_two_copies", logCode + "leader.go", "l.quorum && copies >= minCopies", "l.quorum && copies >= 1"},
+	{"needs_own_ballot", logCode + "leader.go", "m.acked >= l.first && l.agreeOn", "l.agreeOn"},
+	{"needs_ack_of_ballot", logCode + "leader.go", "l == nil || ballot != g.promised || a.index", "l == nil || a.index"},
+	{"needs_promise_kept", logCode + "follower.go", "if g.promised.After(ballot) {\n\t\tg.reject(from, 0)\n\t\treturn false", "if g.promised.After(ballot) {\n\t\treturn g.State() == Following"},
+	{"needs_log_matching", logCode + "log.go", "index <= l.end() && l.ballotAt(index) == ballot", "index <= l.end()"},
+	{"needs_distinct_ballots", logCode + "ballot.go", "*MaxMembers + uint64(position)", "*MaxMembers + 0*uint64(position)"},
+	{"needs_enough_promises", logCode + "election.go", "case silent+restarted < epoch.Quorum:", "case silent+restarted <= epoch.Quorum:"},
+	{"needs_latest_ballot", logCode + "ballot.go", "p.Last.Compare(other.Last), cmp.Compare(p.End, other.End)", "cmp.Compare(p.End, other.End), p.Last.Compare(other.Last)"},
+	{"needs_past_sealed", logCode + "election.go", "max(e.evidence, e.weigh(past))", "min(e.evidence, e.weigh(past))"},
+	{"needs_start_on_quorum", logCode + "leader.go", "return g.leader.agreeOn(g.leader.first)", "return true"},
+	{"needs_report_of_epoch", plannerCode + "report.go", "v.Shards[r.Shard].Epoch == r.Epoch", "v.Shards[r.Shard].Epoch >= r.Epoch"},
+	{"needs_restart_fenced", logCode + "group.go", "g.promise(Ballot{Epoch: placement.Epoch})", ""},
+	{"needs_restart_doubted", plannerCode + "repair.go", "a.Restarted || match(a.Node)", "a.Restarted"},
+	{"needs_every_keeper", logCode + "leader.go", "min(everywhere, commit))", "commit)"},
+	{"needs_away_keeper", logCode + "leader.go", "if m.role != cluster.Nothing {\n\t\t\teverywhere", "if m.role != cluster.Nothing && !m.away {\n\t\t\teverywhere"},
+	{"trim_is_saved", logCode + "group.go", "l.base != base", "l.base < base"},
+	{"drop_is_saved", logCode + "group.go", "if g.unsaved { //", "if g.unsaved && n.written > n.synced { //"},
+	{"watermark_survives_loss", logCode + "leader.go", "m.acked <= g.leader.raisedAt", "!m.greeted"},
+}
+
+// TestMutants shows that each rule is needed, and that its script holds it: with the rule broken, the script must break an
+// invariant. If it does not, or there is none yet, random runs look for a counterexample to make one from.
+func TestMutants(t *testing.T) {
+	if !*mutate {
+		t.Skip("it builds the protocol many times; use -mutate")
+	}
+	for _, m := range mutants {
+		t.Run(m.script, func(t *testing.T) {
+			t.Parallel()
+			overlay := m.overlay(t)
+			test := func(args ...string) string {
+				out, _ := exec.Command("go", append([]string{"test", "-vet=off", "-overlay", overlay, "../../" + logCode}, args...)...).CombinedOutput()
+				return string(out)
+			}
+			_, broken, found := strings.Cut(test("-run", "TestScripts/^"+m.script+"$"), "broken: ")
+			if !found {
+				t.Fatalf("the script breaks no invariant. Random runs give:\n%s", test("-run", "TestSeeds", "-seeds", "5000"))
+			}
+			t.Log(strings.SplitN(broken, "\n", 2)[0])
+		})
+	}
+}
+
+// overlay returns the path of a file that makes the go command build the mutant.
+func (m mutant) overlay(t *testing.T) string {
+	must := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	path, err := filepath.Abs("../../" + m.file)
+	must(err)
+	source, err := os.ReadFile(path)
+	must(err)
+	if strings.Count(string(source), m.right) != 1 {
+		t.Fatalf("%s no longer has exactly one %q", m.file, m.right)
+	}
+	changed, overlay := filepath.Join(t.TempDir(), "mutant.go"), filepath.Join(t.TempDir(), "overlay.json")
+	must(os.WriteFile(changed, []byte(strings.Replace(string(source), m.right, m.wrong, 1)), 0o600))
+	replacements, err := json.Marshal(map[string]any{"Replace": map[string]string{path: changed}})
+	must(err)
+	must(os.WriteFile(overlay, replacements, 0o600))
+	return overlay
+}
