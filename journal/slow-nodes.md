@@ -31,6 +31,8 @@ for 50 ms in every 500 was named, and lost its seats 30 s later. The p99 was 19 
 
 A node with no seats is sent no entries, so a lossy link had nothing to show in. The leader now times such a node's pings from the first unanswered one, and so counts the lost ones.
 
+The usual wait was first taken over all nodes. With 80 hosts on five overloaded holders it was therefore a host's, and holders were named and lost their seats. Only nodes that hold shards now set it, and the limit on slow nodes.
+
 ## Limits
 
 A node that is slow only because of its homes looks well without them, and gets them back. The doubling wait, up to 16 minutes, is all that bounds this. A new leader forgets the relapses.

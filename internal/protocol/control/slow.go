@@ -55,13 +55,14 @@ func (l *leader) judgeRound() {
 			}
 		}
 	}
-	if len(judged) < minVoters {
-		return
+	var all []time.Duration
+	for _, n := range judged {
+		if w := &l.peer(n).waits; n.Holds { // the others are sent no entries, so they would always seem quicker
+			all = append(all, max(w.Sync, w.Tick, seen[n.ID].second))
+		}
 	}
-	all := make([]time.Duration, len(judged))
-	for i, n := range judged {
-		w := &l.peer(n).waits
-		all[i] = max(w.Sync, w.Tick, seen[n.ID].second)
+	if len(all) < minVoters {
+		return
 	}
 	slices.Sort(all)
 	usual, receiving := all[(len(all)-1)*3/4], catchingUp(&l.state.View)
@@ -112,14 +113,16 @@ func catchingUp(v *cluster.View) map[cluster.NodeID]bool {
 // updateSlow marks the nodes of a draft that have stayed slow, the worst first, and clears those that have stayed well.
 func (l *leader) updateSlow(next *state.State) {
 	var suspects []*cluster.Node
-	working, slow := 0, 0
+	holders, slow := 0, 0
 	for i := range next.Nodes {
 		n := &next.Nodes[i]
 		p := l.peers[n.ID]
 		if !n.Working() || p == nil || p.incarnation != n.Incarnation {
 			continue
 		}
-		working++
+		if n.Holds {
+			holders++
+		}
 		if n.Slow != cluster.NotSlow {
 			l.reviewSlow(n, &p.record)
 			slow++
@@ -128,7 +131,7 @@ func (l *leader) updateSlow(next *state.State) {
 		}
 	}
 	slices.SortStableFunc(suspects, func(a, b *cluster.Node) int { return cmp.Compare(l.peers[b.ID].wait, l.peers[a.ID].wait) })
-	room := max(0, max(1, working/slowShare)-slow)
+	room := max(0, max(1, holders/slowShare)-slow)
 	for _, n := range suspects[:min(room, len(suspects))] {
 		r := &l.peers[n.ID].record
 		if r.slowSince != 0 && l.now-r.slowSince < forgetAfter {
