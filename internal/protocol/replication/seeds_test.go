@@ -8,16 +8,29 @@ import (
 )
 
 var (
-	seeds     = flag.Uint64("seeds", 1000, "how many random runs TestSeeds makes")
+	seeds     = flag.Uint64("seeds", 1000, "how many random runs each test makes")
 	firstSeed = flag.Uint64("first-seed", 0, "the seed of the first")
 )
 
 // TestSeeds loses, repeats and reorders messages, among stalls, restarts and the real planner's epochs.
 // It prints a failure as a script for testdata.
 func TestSeeds(t *testing.T) {
-	var total logmodel.Coverage
+	total := runSeeds(t, false)
+	if runs := int(*seeds); runs >= 100 && (total.Commits < 5*runs || total.Elections < 3*runs || total.Recoveries == 0) {
+		t.Error("the runs have come to too little to show anything")
+	}
+}
+
+// TestLosses puts back several disks at once. No node may panic, and the members must come to agree again.
+func TestLosses(t *testing.T) {
+	if total := runSeeds(t, true); *seeds >= 100 && total.Resets == 0 {
+		t.Error("no run has come to a reset")
+	}
+}
+
+func runSeeds(t *testing.T, losses bool) (total logmodel.Coverage) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		c, found := logmodel.Random(seed, 150)
+		c, found := logmodel.Random(seed, 150, losses)
 		if found != nil {
 			found.Shrink()
 			t.Fatalf("seed %d: %v", seed, found)
@@ -25,9 +38,8 @@ func TestSeeds(t *testing.T) {
 		total.Commits += c.Commits
 		total.Elections += c.Elections
 		total.Recoveries += c.Recoveries
+		total.Resets += c.Resets
 	}
 	t.Logf("%+v", total)
-	if runs := int(*seeds); runs >= 100 && (total.Commits < 5*runs || total.Elections < 3*runs || total.Recoveries == 0) {
-		t.Error("the runs have come to too little to show anything")
-	}
+	return total
 }

@@ -58,6 +58,10 @@ var verbs = map[string]func(w *World, c Command, nodes nodeSet){
 	"restart-old":   onBadDisk(func(p *process) image { return p.backup }),
 	"restart-empty": onBadDisk(func(*process) image { return image{} }),
 
+	// After a restore, several disks may be old, and commits lost. With recover, an operator accepts that.
+	"restore": func(w *World, _ Command, nodes nodeSet) { w.restore(nodes) },
+	"recover": func(w *World, _ Command, _ nodeSet) { w.acceptLoss() },
+
 	// What the control group decides, rightly or not. A node that it takes for down goes on running.
 	"down":      func(w *World, _ Command, nodes nodeSet) { w.changeView(nodes, cluster.Down, false) },
 	"up":        func(w *World, _ Command, nodes nodeSet) { w.changeView(nodes, cluster.Up, false) },

@@ -50,6 +50,9 @@ type election struct {
 }
 
 func (w *World) checkApplied(p *process, index uint64, name string) {
+	if w.lossy {
+		return
+	}
 	check(p.level == cluster.Nothing || len(p.entries) == int(index)-1, tablesInvariant,
 		"node %d applies entry %d to tables that have %d", p.id, index, len(p.entries))
 	if int(index) <= len(w.commits) {
@@ -94,6 +97,9 @@ func (w *World) checkElected(p *process) {
 		check(w.elections[i].node == p.id, oneLeaderInvariant, "nodes %d and %d have won %v", w.elections[i].node, p.id, g.Ballot())
 		return
 	}
+	if w.lossy {
+		return
+	}
 	e := election{node: p.id, ballot: g.Ballot(), applied: int(g.Applied()), watermark: p.node.Watermark()}
 	for _, entry := range g.Unapplied() {
 		e.unapplied = append(e.unapplied, EntryName(entry))
@@ -120,7 +126,7 @@ func (w *World) checkInherited(e *election, index int) {
 
 // checkNotBehind is for a member that cannot get the entries that follow its log. Only a new keeper or a bad disk may come to that.
 func (w *World) checkNotBehind(p *process) {
-	if p.view == nil || p.damaged || p.level == cluster.Nothing {
+	if w.lossy || p.view == nil || p.damaged || p.level == cluster.Nothing {
 		return
 	}
 	then, now := p.placement().Member(p.id), w.view.Shards[0].Member(p.id)
@@ -130,7 +136,7 @@ func (w *World) checkNotBehind(p *process) {
 // whole reports whether the view shows nothing left to repair.
 func (w *World) whole() bool {
 	s := &w.view.Shards[0]
-	return len(s.Past) == 0 && !slices.ContainsFunc(s.Members, incomplete) && len(s.Holders()) >= 2
+	return s.Mode == cluster.Normal && len(s.Past) == 0 && !slices.ContainsFunc(s.Members, incomplete) && len(s.Holders()) >= 2
 }
 
 // heal ends all faults. The shard must then commit a new entry, and be whole with that entry on every keeper.
@@ -148,11 +154,12 @@ func (w *World) heal() {
 		switch {
 		case leader == nil:
 			w.each(w.everyone(), appeal)
+			w.acceptLoss()
 		case leader.group.Ballot() != writer:
 			w.write(leader, 0)
 			writer, index = leader.group.Ballot(), leader.group.End()
 			continue
-		case leader.group.Applied() >= index && w.whole() && w.keepersHave(index):
+		case leader.group.Applied() >= index && w.whole() && w.keepersHave(leader, index):
 			return
 		}
 		w.wait(w.everyone(), 250)
@@ -160,10 +167,15 @@ func (w *World) heal() {
 	check(false, progressInvariant, "the shard is not whole 30 s after the last fault: %s", showShard(&w.view.Shards[0]))
 }
 
-func (w *World) keepersHave(index uint64) bool {
+func (w *World) keepersHave(leader *process, index uint64) bool {
 	return !slices.ContainsFunc(w.view.Shards[0].Members, func(m cluster.Member) bool {
 		p := w.process(m.Node)
 		check(p.level >= m.Has, tablesInvariant, "the view trusts node %d with more than its tables have", p.id)
-		return m.Wants != cluster.Nothing && p.position().End < index
+		if m.Wants == cluster.Nothing || p.position().End < index {
+			return m.Wants != cluster.Nothing
+		}
+		same := len(p.entries) <= len(leader.entries) && slices.Equal(p.entries, leader.entries[:len(p.entries)])
+		check(same, tablesInvariant, "node %d has %q, and its leader %q", p.id, p.entries, leader.entries)
+		return false
 	})
 }

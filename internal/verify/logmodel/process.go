@@ -94,8 +94,8 @@ func (p *process) learn() {
 		return
 	}
 	p.open(0).Configure(s)
-	needed := slices.Contains(s.Former, p.id) || slices.ContainsFunc(s.Members, incomplete)
-	if !s.Involves(p.id) && (p.role == cluster.Nothing || !needed) {
+	needed := s.Mode != cluster.Normal || slices.Contains(s.Former, p.id) || slices.ContainsFunc(s.Members, incomplete)
+	if !s.Involves(p.id) && !p.group.Diverged() && (p.role == cluster.Nothing || !needed) {
 		p.world.tracef("%d drops its log", p.id)
 		p.group.Drop()
 		p.group = nil
@@ -133,11 +133,14 @@ func (p *process) takeUpRole() {
 	if p.group == nil {
 		return
 	}
-	check(!p.group.Diverged(), agreementInvariant, "node %d has commits that the shard went on without", p.id)
+	check(!p.group.Diverged() || p.world.lossy, agreementInvariant, "node %d has commits that the shard went on without", p.id)
 	if p.is(replication.Behind) {
 		p.world.checkNotBehind(p)
 	}
-	if !p.is(replication.Elected) {
+	if !p.is(replication.Elected) && !p.is(replication.Behind) {
+		return
+	}
+	if mayLead := p.jumpIfReset(); !mayLead || p.is(replication.Behind) {
 		return
 	}
 	p.world.checkElected(p)
@@ -147,10 +150,14 @@ func (p *process) takeUpRole() {
 		p.group.Lead()
 		p.node.Flush()
 	case p.level == cluster.Keys && p.placement().Home() == p.id:
-		p.world.tracef("%d recovers the states", p.id)
-		p.world.origins++
-		p.replaceTables(tables{cluster.States, cluster.States, p.world.origins, p.entries})
+		p.assumeStates()
 	}
+}
+
+func (p *process) assumeStates() {
+	p.world.tracef("%d recovers the states", p.id)
+	p.world.origins++
+	p.replaceTables(tables{cluster.States, cluster.States, p.world.origins, p.entries})
 }
 
 // reports returns what the process would tell the control group.
@@ -167,7 +174,7 @@ func (p *process) reports() (reports []cluster.Report) {
 	case p.is(replication.Elected):
 		verify(p.id, p.level)
 	case p.is(replication.Leading):
-		if len(s.Past) > 0 && g.Started() {
+		if (len(s.Past) > 0 || s.Lost) && g.Started() {
 			started := cluster.Report{Kind: cluster.Started, Epoch: s.Epoch, Node: p.id, End: g.Inherited()}
 			if g.Unsure() {
 				started.Kind = cluster.Resumed

@@ -39,10 +39,11 @@ func (c *Counterexample) Shrink() {
 }
 
 // Coverage is what a run came to.
-type Coverage struct{ Commits, Elections, Recoveries int }
+type Coverage struct{ Commits, Elections, Recoveries, Resets int }
 
 // Random runs so many commands that a seed draws, and then heals. Each seed has its own cluster and its own mix of faults.
-func Random(seed uint64, length int) (Coverage, *Counterexample) {
+// With losses, it also restores any number of disks from their backups.
+func Random(seed uint64, length int, losses bool) (Coverage, *Counterexample) {
 	r, w := rand.New(rand.NewPCG(seed, 0)), new(World)
 	var mix []string
 	for _, verb := range []string{"write", "run", "talk", "deliver"} {
@@ -54,6 +55,9 @@ func Random(seed uint64, length int) (Coverage, *Counterexample) {
 	} {
 		mix = append(mix, slices.Repeat([]string{verb}, []int{0, 0, 1, 1, 2, 5}[r.IntN(6)])...)
 	}
+	if losses {
+		mix = append(mix, "restore", "recover")
+	}
 	commands := []Command{{Verb: "cluster", N: []int{2, 3, 4, 5, 5, 5, 6, 7}[r.IntN(8)]}}
 	padding := []int{0, 0, 5000, 40_000}[r.IntN(4)] // enough for pages, and for several messages and fetches
 	for {
@@ -62,7 +66,7 @@ func Random(seed uint64, length int) (Coverage, *Counterexample) {
 		}
 		switch {
 		case len(commands) > length:
-			return Coverage{len(w.commits), len(w.elections), int(w.origins)}, nil
+			return Coverage{len(w.commits), len(w.elections), int(w.origins), int(w.view.Shards[0].Resets)}, nil
 		case len(commands) == length:
 			commands = append(commands, Command{Verb: "heal"})
 		default:
@@ -88,11 +92,11 @@ func (w *World) draw(r *rand.Rand, verb string, padding int) Command {
 	case "campaign", "appeal":
 		holders := append(w.view.Shards[0].Holders(), w.view.Shards[0].Home())
 		c.Nodes[0] = holders[r.IntN(len(holders))]
-	case "restart", "up", "sync", "checkpoint":
+	case "restart", "restore", "up", "sync", "checkpoint":
 		if r.IntN(2) == 0 {
 			c.Nodes = w.drawMost(r)
 		}
-	case "rebalance":
+	case "rebalance", "recover":
 		c.Nodes = nil
 	}
 	return c

@@ -35,6 +35,12 @@ func showShard(s *cluster.Shard) string {
 			}
 		}
 	}
+	if s.Lost {
+		text += "; lost"
+	}
+	if s.Mode == cluster.Force {
+		text += "; comparing disks"
+	}
 	if s.Resumed.Epoch != 0 {
 		text += fmt.Sprintf("; resumed after %d", s.Resumed.Index)
 	}

@@ -32,6 +32,7 @@ type World struct {
 	planner   placement.Planner
 	history
 
+	lossy              bool // more disks have been bad than the protocol bears
 	writes             int
 	origins, watermark uint64
 }
@@ -196,7 +197,7 @@ func (w *World) report(among nodeSet) (news bool) {
 	for _, p := range w.processes {
 		if among.has(p.id) {
 			news = p.copyTables(among) || news
-			reports = append(reports, p.reports()...)
+			reports = slices.Concat(reports, p.reports(), p.lossReports(among))
 		}
 	}
 	if len(reports) == 0 {
