@@ -12,6 +12,8 @@ Each node puts that time in the view, because the node that dies may be the lead
 A node keeps its place in the ring while it is awaited. Otherwise the load would be evened out without it after 10 s, and again with it after its return.
 
 The log is kept for a keeper for at most 131,072 entries of a shard. The shard's leader counts them from the keeper's last answer, or from its own first entry if that is later.
+So the count begins again at each takeover. With the limit lowered to 300 and a link from the home to the witness cut, the simulator replaced the witness. The planner then tried it again,
+and dropped it again, for as long as the link was cut. The shard stayed fully copied on the others.
 
 ## Announcing a restart (weighed on paper)
 
