@@ -47,4 +47,15 @@ with `unordered: ignore`.
 
 A pattern of several chains could take n³: thousands of triggers race with one chain, and all events of another follow
 them. So a trigger that fails now speaks for those in its past. That doesn't hold if the rule reads the trigger or has a
-last `not`, and such a rule can still be that slow on such a history.
+last `not`, so those were measured: 17 rules, on up to four shapes of history with a third of the events unlinked
+triggers, in single runs on a busy machine.
+
+| `forbid`, with `when: t as t` | 2,500 events | 10,000 events |
+|---|---|---|
+| a last `not`, alone or beside another chain, or `x.id == t.id` on the chain that has the newest event | under 35 ms | under 160 ms |
+| `a as x -> b` or `a as x, b`, where only an older event is compared with the trigger | 0.2 to 0.6 s | 4 to 7 s |
+| `a as x, b as y`, where `x.id + y.id == -t.id` | 1.9 s | 5,339 events in 8 s |
+
+These grew as n², not n³, because the indexes answer the innermost level, and none gave `limit`. The second row is at most about 1.5 ms for an event.
+The third takes as long when all triggers come last, which is the n for each trigger that such a `where` costs anyway. So the search was left as it is.
+A `where` on three events that no index serves was not measured, and should still be cubic, as it is for linked events.

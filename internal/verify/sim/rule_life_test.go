@@ -77,24 +77,30 @@ func TestHomeDropsAWithdrawnVerdictThatWasOnItsWay(t *testing.T) {
 // The new leader has not heard of the withdrawal, and neither has the host, which is the same node.
 func TestLeaderWithAnOldViewGivesNoWithdrawnVerdict(t *testing.T) {
 	for rule, typ := range map[string]string{"bad": "t", "soon": "t0"} {
-		s := newStage(t, 5, 1)
-		s.putRules(lifeRules)
-		s.ack(s.backup, ev("k", "t0", "a", 1), ev("k", "s", "a", 2))
-		s.Run(7900 * ms)
-		release := s.hold(func(_, to *Node, frame []byte) bool { return to == s.backup && frame[0] == peerproto.Control })
-		s.withdraw(s.witness, rule)
-		s.backup.Campaign(0)
-		s.Run(20 * ms)
-		a := s.submit(s.backup, ev("k", typ, "a", 3))
-		s.Run(300 * ms)
-		release()
-		s.expect(a, request.Acked)
-		s.Run(5 * time.Second)
-		if rule == "bad" {
-			s.wantVerdicts("k good satisfied", "k soon inconclusive overdue")
-		} else {
-			s.wantVerdicts()
-		}
+		t.Run(rule, func(t *testing.T) {
+			s := newStage(t, 5, 1)
+			s.putRules(lifeRules)
+			s.ack(s.backup, ev("k", "t0", "a", 1), ev("k", "s", "a", 2))
+			s.Run(6 * time.Second)
+			release := s.hold(func(_, to *Node, frame []byte) bool { return to == s.backup && frame[0] == peerproto.Control })
+			s.withdraw(s.witness, rule)
+			s.home.PowerOff()
+			s.backup.Campaign(0)
+			s.Run(20 * ms)
+			a := s.submit(s.backup, ev("k", typ, "a", 3))
+			s.Run(3 * time.Second) // past the deadline, and the grace of a new leader
+			if old := s.backup.Core; len(old.View().Rules) != 2 || old.Stats().Homes != 1 {
+				t.Fatalf("the backup has version %d of the rules, and leads %d shards.", len(old.View().Rules), old.Stats().Homes)
+			}
+			release()
+			s.expect(a, request.Acked)
+			s.Run(5 * time.Second)
+			if rule == "bad" {
+				s.wantVerdicts("k good satisfied", "k soon inconclusive overdue")
+			} else {
+				s.wantVerdicts()
+			}
+		})
 	}
 }
 

@@ -143,6 +143,7 @@ function ruleRow(r) {
     `${r.rule} `,
     r.rule === "*" && html("small", { class: "quiet" }, MARK_MEANING),
     r.rule !== "*" && !r.kind && html("small", { class: "quiet" }, "an earlier rule"),
+    r.withdrawn && html("small", { class: "quiet" }, "withdrawn"),
     r.seen === false && html("span", { class: "badge inconclusive" }, "trigger never seen"),
     !!r.unseen_types?.length &&
       html("small", { class: "inconclusive" }, `no event yet of type ${r.unseen_types.join(", ")}`),
