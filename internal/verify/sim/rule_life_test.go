@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -74,34 +75,41 @@ func TestHomeDropsAWithdrawnVerdictThatWasOnItsWay(t *testing.T) {
 	s.wantVerdicts("k good satisfied")
 }
 
-// The new leader has not heard of the withdrawal, and neither has the host, which is the same node.
-func TestLeaderWithAnOldViewGivesNoWithdrawnVerdict(t *testing.T) {
-	for rule, typ := range map[string]string{"bad": "t", "soon": "t0"} {
-		t.Run(rule, func(t *testing.T) {
-			s := newStage(t, 5, 1)
-			s.putRules(lifeRules)
-			s.ack(s.backup, ev("k", "t0", "a", 1), ev("k", "s", "a", 2))
-			s.Run(6 * time.Second)
-			release := s.hold(func(_, to *Node, frame []byte) bool { return to == s.backup && frame[0] == peerproto.Control })
-			s.withdraw(s.witness, rule)
-			s.home.PowerOff()
-			s.backup.Campaign(0)
-			s.Run(20 * ms)
-			a := s.submit(s.backup, ev("k", typ, "a", 3))
-			s.Run(3 * time.Second) // past the deadline, and the grace of a new leader
-			if old := s.backup.Core; len(old.View().Rules) != 2 || old.Stats().Homes != 1 {
-				t.Fatalf("the backup has version %d of the rules, and leads %d shards.", len(old.View().Rules), old.Stats().Homes)
-			}
-			release()
-			s.expect(a, request.Acked)
-			s.Run(5 * time.Second)
-			if rule == "bad" {
-				s.wantVerdicts("k good satisfied", "k soon inconclusive overdue")
-			} else {
-				s.wantVerdicts()
-			}
-		})
+// takeOverUnaware withdraws a rule, and then has the backup lead although it has not heard of that. release tells it.
+func (s *stage) takeOverUnaware(rule string) (release func()) {
+	s.t.Helper()
+	release = s.hold(func(_, to *Node, frame []byte) bool { return to == s.backup && frame[0] == peerproto.Control })
+	s.withdraw(s.witness, rule)
+	s.home.PowerOff()
+	s.backup.Campaign(0)
+	s.Run(100 * ms)
+	if c := s.backup.Core; len(c.View().Rules) != 2 || c.Stats().Homes != 1 {
+		s.t.Fatalf("the backup has version %d of the rules, and leads %d shards", len(c.View().Rules), c.Stats().Homes)
 	}
+	return release
+}
+
+func TestLeaderWithAnOldViewCommitsNoWithdrawnVerdict(t *testing.T) {
+	s := newStage(t, 5, 1)
+	s.putRules(lifeRules)
+	s.ack(s.backup, ev("k", "t0", "a", 1))
+	release := s.takeOverUnaware("bad")
+	a := s.submit(s.backup, ev("k", "t", "a", 2))
+	s.Run(300 * ms)
+	release()
+	s.expect(a, request.Acked)
+	s.wantVerdicts("k good satisfied")
+}
+
+func TestLeaderWithAnOldViewFiresNoWithdrawnDeadline(t *testing.T) {
+	s := newStage(t, 5, 1)
+	s.putRules(strings.Replace(lifeRules, "8s", "1s", 1))
+	s.ack(s.backup, ev("k", "s", "a", 1))
+	release := s.takeOverUnaware("soon")
+	s.Run(3 * time.Second) // past the grace of a new leader
+	release()
+	s.Run(5 * time.Second)
+	s.wantVerdicts()
 }
 
 func TestCensusOfVersionsSurvivesFailoverAndRestart(t *testing.T) {
