@@ -30,9 +30,18 @@ func (l *link) readAnswers() error {
 			return fmt.Errorf("read answers: %w", err)
 		}
 		payload = frame
-		if kind == clientproto.Goodbye {
+		switch kind {
+		case clientproto.Answers:
+		case clientproto.Deciding:
+			types, err := clientproto.ReadDeciding(payload)
+			if err != nil {
+				return fmt.Errorf("read the deciding types: %w", err)
+			}
+			l.sender.intake.deciding.Store(types)
+			continue
+		case clientproto.Goodbye:
 			return fmt.Errorf("it ended the stream: %q", payload)
-		} else if kind != clientproto.Answers {
+		default:
 			return fmt.Errorf("it sent a frame of kind %d", kind)
 		}
 		if answers, err = clientproto.ReadAnswers(answers[:0], payload); err != nil {
@@ -67,7 +76,14 @@ func (l *link) match(answers []clientproto.Answer, done []answered) ([]answered,
 			it := l.sent[i]
 			l.sent[i] = nil
 			l.inFlight--
-			l.batchInterval.answered(number, now)
+			l.answeredUpTo = max(l.answeredUpTo, number+1)
+			if it == handedOver {
+				l.progressed = l.progressed || a.Result != clientproto.Retry
+				continue
+			}
+			if took, timed := l.batchInterval.answered(number, now); timed {
+				l.sender.answerTimes.add(took)
+			}
 			if a.Result == clientproto.Retry || it.isReport() && a.Result != clientproto.Acked {
 				l.later.push(l.sender.intake.arenaOf(it).moveOut(it))
 				l.retried++
@@ -89,6 +105,7 @@ func (l *link) match(answers []clientproto.Answer, done []answered) ([]answered,
 	} else {
 		l.sent = l.sent[gone:]
 	}
+	l.setAlarm(now)
 	return done, nil
 }
 
@@ -99,7 +116,7 @@ func (l *link) settled(done []answered) {
 	wake := l.waiting
 	for _, a := range done {
 		if a.item != nil && a.kind == itemCount {
-			l.counting = false
+			l.sender.counting.Store(false)
 		}
 		wake = wake || a.result == clientproto.Refused
 	}

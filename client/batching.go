@@ -32,11 +32,13 @@ func (p *batchInterval) sent(number uint64, now time.Duration) {
 	}
 }
 
-// answered takes note of an item's answer.
-func (p *batchInterval) answered(number uint64, now time.Duration) {
-	if p.timing && number == p.number {
-		p.timing, p.took = false, [2]time.Duration{p.took[1], now - p.sentAt}
+// answered takes note of an item's answer, and returns how long that took if the item was being timed.
+func (p *batchInterval) answered(number uint64, now time.Duration) (took time.Duration, timed bool) {
+	if !p.timing || number != p.number {
+		return 0, false
 	}
+	p.timing, p.took = false, [2]time.Duration{p.took[1], now - p.sentAt}
+	return p.took[1], true
 }
 
 // gap goes by the quicker of the last two answers, so that one stalled key does not slow the others.
@@ -65,6 +67,17 @@ func (c *Client) arm() {
 	if !c.intake.armed.Load() && !c.intake.armed.Swap(true) {
 		c.timer.Reset(c.linger())
 	}
+}
+
+// rush has the sender look now, and reports whether it will. It does that once in a gap at most, so a busy client still has batches.
+func (c *Client) rush() bool {
+	in := &c.intake
+	if in.rushed.Load() || c.now() < time.Duration(in.nextRush.Load()) {
+		return false
+	}
+	in.rushed.Store(true)
+	c.wake()
+	return true
 }
 
 // wake has the sender look now, whatever becomes of its timer.

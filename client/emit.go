@@ -94,8 +94,9 @@ func (c *Client) stamp(e *event.Event, place place, past causal.Clock, after []I
 // submit queues or drops a stamped event. The item holds its attributes, or is nil for the reason given.
 func (c *Client) submit(e *event.Event, key keyHash, it *item, why problem) (dropped bool) {
 	in := &c.intake
+	decides := in.deciding.Load().Has(e.Type)
 	if it != nil {
-		e.Attrs, it.key = it.data, key
+		e.Attrs, it.key, it.decides = it.data, key, decides
 		it.data = clientproto.AppendHead(it.data, e)
 		if len(it.data) > event.MaxBytes || in.closed.Load() {
 			in.events.free(it)
@@ -123,7 +124,9 @@ func (c *Client) submit(e *event.Event, key keyHash, it *item, why problem) (dro
 		}
 		in.push(it)
 	}
-	c.arm()
+	if !decides || !c.rush() {
+		c.arm()
+	}
 	return dropped
 }
 

@@ -1,6 +1,10 @@
 package client
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"rove.example/rove/internal/model/clientproto"
+)
 
 // cacheLine keeps what one processor writes apart from what another reads.
 type cacheLine [64]byte
@@ -13,6 +17,9 @@ type intake struct {
 	closed    atomic.Bool
 	problems  atomic.Uint32 // for the sender to report, since Emit runs no hooks
 	nextBatch atomic.Int64  // the earliest time for the sender to take the items again
+	rushed    atomic.Bool   // the sender was woken for an event that can decide something
+	nextRush  atomic.Int64  // the earliest time to do that again
+	deciding  atomic.Pointer[clientproto.TypeSet]
 	_         cacheLine
 
 	newest    atomic.Pointer[item] // the items that the sender has not yet taken, linked backward

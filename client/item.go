@@ -12,16 +12,17 @@ import (
 
 // item is one thing to send until it is answered.
 type item struct {
-	next   *item
-	slab   *slab         // where it lies, or nil if it is from the pools
-	data   []byte        // an event's attributes and then its head, or a notice, or a report's whole frame
-	key    keyHash       // held in the table until the item is finished; 0 for joins and reports
-	order  uint64        // the count of events queued, up to this one
-	expiry time.Duration // when an event is given up; 0 until the sender first looks at it
-	sentAt time.Duration // when it was first sent on the current link, or 0
-	head   uint32        // where the head starts in data
-	steps  uint16        // the room that it was made with, in sizeSteps
-	kind   itemKind
+	next    *item
+	slab    *slab         // where it lies, or nil if it is from the pools
+	data    []byte        // an event's attributes and then its head, or a notice, or a report's whole frame
+	key     keyHash       // held in the table until the item is finished; 0 for joins and reports
+	order   uint64        // the count of events queued, up to this one
+	expiry  time.Duration // when an event is given up; 0 until the sender first looks at it
+	sentAt  time.Duration // when it was first sent on the current link, or 0
+	head    uint32        // where the head starts in data
+	steps   uint16        // the room that it was made with, in sizeSteps
+	kind    itemKind
+	decides bool // its type can decide a verdict
 }
 
 type itemKind uint8

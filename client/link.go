@@ -26,12 +26,13 @@ var (
 // link is one stream to a node. The sender's goroutine writes, another reads
 // answers, and while anything is unanswered a timer watches for a stall.
 type link struct {
-	sender *sender
-	conn   *clientproto.Conn
-	index  int // of the node
-	ctx    context.Context
-	end    context.CancelCauseFunc
-	tasks  sync.WaitGroup
+	sender    *sender
+	conn      *clientproto.Conn
+	index     int  // of the node
+	relieving bool // it is the second link of a relief
+	ctx       context.Context
+	end       context.CancelCauseFunc
+	tasks     sync.WaitGroup
 
 	mu            sync.Mutex
 	sent          []*item // by number, from base; nil once answered
@@ -42,10 +43,10 @@ type link struct {
 	due           bool   // a tick has passed: time to send later, and the drop filter
 	waiting       bool   // the writer has more to send, and wants to hear of answers
 	deferrable    bool   // what the node was last told
-	counting      bool   // a count of drops is in flight
 	heard         bool   // something was acknowledged since the last batch
 	acknowledged  bool   // or at any time
 	batchInterval batchInterval
+	lateness
 
 	watch      *time.Timer
 	watching   bool
@@ -66,27 +67,18 @@ func newLink(s *sender, conn *clientproto.Conn, index int) *link {
 func (l *link) run(ctx context.Context) (*clientproto.Conn, error) {
 	s, opened := l.sender, l.sender.now()
 	s.node.Store(l.conn.Node)
-	s.mu.Lock()
-	s.stats.Connects++
-	s.mu.Unlock()
-	l.ctx, l.end = context.WithCancelCause(ctx)
-	context.AfterFunc(l.ctx, func() { _ = l.conn.SetDeadline(time.Unix(1, 0)) })
-	l.tasks.Go(func() { l.end(l.readAnswers()) })
+	l.open(ctx)
+	relief := relief{sender: s, own: l, index: l.index}
 	for l.ctx.Err() == nil {
-		if err := l.write(); err != nil {
-			l.end(err)
-			break
+		to := relief.steer()
+		if err := to.write(); err != nil {
+			to.end(err)
+			continue
 		}
 		s.sleep(l.ctx)
 	}
-	l.mu.Lock() // a tick that is under way ends first, and later ones do nothing
-	if l.watch != nil {
-		l.watch.Stop()
-	}
-	l.mu.Unlock()
-	l.tasks.Wait()
-	l.conn.Close()
-	l.requeue()
+	relief.close()
+	l.close()
 	if l.acknowledged {
 		s.timeout = minTimeout
 	}
@@ -98,10 +90,37 @@ func (l *link) run(ctx context.Context) (*clientproto.Conn, error) {
 	return l.first, context.Cause(l.ctx)
 }
 
+// open starts to read answers.
+func (l *link) open(ctx context.Context) {
+	s := l.sender
+	s.mu.Lock()
+	s.stats.Connects++
+	s.mu.Unlock()
+	l.alarm = time.AfterFunc(answerLimit, s.wake)
+	l.alarm.Stop()
+	l.ctx, l.end = context.WithCancelCause(ctx)
+	context.AfterFunc(l.ctx, func() { _ = l.conn.SetDeadline(time.Unix(1, 0)) })
+	l.tasks.Go(func() { l.end(l.readAnswers()) })
+}
+
+// close follows the link's end, and leaves what is unanswered in the backlog.
+func (l *link) close() {
+	l.mu.Lock() // a tick that is under way ends first, and later ones do nothing
+	if l.watch != nil {
+		l.watch.Stop()
+	}
+	l.mu.Unlock()
+	l.tasks.Wait()
+	l.alarm.Stop()
+	l.conn.Close()
+	l.requeue()
+}
+
 func (l *link) requeue() {
-	s, again := l.sender, queue{}
+	s, again, resent := l.sender, queue{}, l.retried
 	for _, it := range l.sent {
-		if it != nil {
+		if it != nil && it != handedOver {
+			resent++
 			again.push(s.intake.arenaOf(it).moveOut(it))
 		}
 	}
@@ -109,12 +128,14 @@ func (l *link) requeue() {
 	again.append(s.backlog.take())
 	for it := again.pop(); it != nil; it = again.pop() {
 		it.sentAt = 0
-		if it.kind != itemCount { // a count is made afresh
+		if it.kind == itemCount { // it is made afresh
+			s.counting.Store(false)
+		} else {
 			s.backlog.push(it)
 		}
 	}
 	s.mu.Lock()
-	s.stats.Resent += uint64(l.inFlight) + l.retried
+	s.stats.Resent += resent
 	s.mu.Unlock()
 }
 
@@ -168,9 +189,13 @@ func (l *link) batch(b []byte, unreported bool) []byte {
 		l.batchInterval.sent(l.base+uint64(len(l.sent)), now)
 		l.sent = append(l.sent, it)
 		l.inFlight++
+		if it.decides && len(s.nodes) > 1 { // only a prompt answer shows that no second node is needed
+			l.decidingUpTo = l.base + uint64(len(l.sent))
+		}
 	}
 	l.waiting = unreported || !s.backlog.empty()
-	b = l.appendDeferrable(b)
+	b = l.appendDeferrable(b, now)
+	l.setAlarm(now)
 	if l.deferrable {
 		l.batchInterval = batchInterval{} // gathered answers say nothing of the node's speed
 	}
@@ -187,9 +212,10 @@ func (l *link) batch(b []byte, unreported bool) []byte {
 
 // appendDeferrable lets the node gather answers while nothing waits for them. A process with
 // few events is otherwise woken once for each. The caller holds mu.
-func (l *link) appendDeferrable(b []byte) []byte {
+func (l *link) appendDeferrable(b []byte, now time.Duration) []byte {
 	o := &l.sender.options
-	deferrable := !l.sender.urgent && !l.waiting && o.OnAck == nil && l.inFlight < min(deferrableItems, o.Window/4)
+	deferrable := !l.sender.urgent && !l.waiting && l.decidingUpTo <= l.base &&
+		o.OnAck == nil && l.inFlight < min(deferrableItems, o.Window/4)
 	if deferrable == l.deferrable || deferrable && len(b) == 0 {
 		return b
 	}
@@ -197,6 +223,7 @@ func (l *link) appendDeferrable(b []byte) []byte {
 	if deferrable {
 		return clientproto.AppendNumber(b, clientproto.Patience, 1)
 	}
+	l.hurriedAt = now
 	return clientproto.AppendNumber(b, clientproto.Patience, 0)
 }
 
@@ -206,10 +233,10 @@ func (l *link) queueReportsAndRetries(unreported bool) {
 	// A count that waits in a frozen node's socket would be counted twice once
 	// it is resent, so it goes only to a node that has just shown life.
 	alive := l.heard || l.inFlight == 0 && s.backlog.empty() && l.later.empty()
-	if unreported && alive && !l.counting && l.inFlight < s.options.Window {
+	if unreported && alive && !s.counting.Load() && l.inFlight < s.options.Window {
 		if it := s.takeCount(); it != nil {
 			front.push(it)
-			l.counting = true
+			s.counting.Store(true)
 		}
 	}
 	if l.due {
@@ -233,7 +260,7 @@ func (l *link) check() {
 	if l.ctx.Err() != nil {
 		return
 	}
-	if l.index > 0 && now > l.returnAt {
+	if l.index > 0 && !l.relieving && now > l.returnAt {
 		l.returnAt = now + s.returnAfter
 		l.tasks.Go(l.tryFirst)
 	}
@@ -256,7 +283,8 @@ func (l *link) check() {
 		return
 	}
 	l.due = true
-	if l.waiting || !l.later.empty() {
+	lateAt, owed := l.lateAt()
+	if l.waiting || !l.later.empty() || owed && now >= lateAt {
 		s.wake()
 	}
 	l.watch.Reset(tick)

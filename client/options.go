@@ -18,8 +18,8 @@ import (
 // Options configures a client. Zero values mean the defaults.
 type Options struct {
 	// Nodes lists the URLs of nodes' HTTP ports. The client uses the first, which
-	// should be on this machine, and the others only while the first does not
-	// work. The default is the comma-separated list in ROVE_URL.
+	// should be on this machine, and the others only while the first is late or
+	// does not work. The default is the comma-separated list in ROVE_URL.
 	Nodes []string
 	// Name is the service's name, of letters, digits, '.', '_' and '-'. Its first
 	// 20 bytes start the names of the client's sources, for people to read.
@@ -31,6 +31,7 @@ type Options struct {
 
 	// Linger is how long the first event of a batch waits for others. Negative means no wait. The default
 	// adapts: no wait after 3 ms with no events, else 300 µs, or up to 20 ms while the node is slow to answer.
+	// An event that can decide a verdict ends the wait, though only once in each such time.
 	Linger time.Duration
 	// BufferBytes bounds the memory of unanswered events. Past it, new events are dropped. The default is 32 MiB.
 	// The memory can pass this by an eighth, and for a few seconds double, if a part of a full buffer stalls.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"rove.example/rove/internal/model/clientproto"
@@ -33,6 +34,9 @@ type sender struct {
 
 	urgent     bool // a Flush waits, or the buffer is filling
 	pollCredit pollCredit
+
+	counting    atomic.Bool // a count of drops is in flight
+	answerTimes answerTimes
 
 	timeout     time.Duration
 	returnAfter time.Duration
@@ -81,7 +85,7 @@ func (s *sender) run(ctx context.Context) {
 func (s *sender) dial(ctx context.Context, index int, timeout time.Duration) (*clientproto.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return clientproto.Dial(ctx, s.nodes[index], s.options.Token, s.options.TLS)
+	return clientproto.DialDeciding(ctx, s.nodes[index], s.options.Token, s.options.TLS)
 }
 
 // rest follows the given number of failed rounds of all the nodes.
@@ -116,6 +120,10 @@ func (s *sender) collect(gap time.Duration) (unreported bool) {
 	s.urgent = in.flushing.Load() || in.events.used.Load() > in.events.limit/8
 	if s.urgent {
 		gap = minGap
+	}
+	if in.rushed.Load() {
+		in.nextRush.Store(int64(s.now() + max(gap, s.options.Linger)))
+		in.rushed.Store(false)
 	}
 	items, count := in.take()
 	if s.options.Linger == 0 && s.pollCredit.again(count, gap) {

@@ -2,7 +2,7 @@ import { asName, type Attrs, toJSON } from "./attrs.js";
 import type { Audience } from "./audience.js";
 import type { Clock } from "./clock.js";
 import { currentToken, Flow, flows, MAX_FLOW_KEYS } from "./flow.js";
-import { CLOSED, Ledger, type Receipt, type Stats } from "./ledger.js";
+import { JOIN_TYPE, CLOSED, Ledger, type Receipt, type Stats } from "./ledger.js";
 import { complete, type Options, RoveError, type Settings } from "./options.js";
 import { Sender } from "./sender.js";
 import { distinct, type Key, nameEachOther } from "./several.js";
@@ -85,15 +85,15 @@ export class Client {
     flow.client = this;
     if (flow.inDoubt) this.#forgot("an event follows a part of a streamed response, whose trailer has not come");
     const receipt = this.#ledger.emit(past, asName(type), json);
-    if (!flow.advance(this.#after(past, receipt))) {
+    if (!flow.advance(this.#after(past, receipt, type))) {
       this.#forgot(`one flow holds ${MAX_FLOW_KEYS} keys; give each unit of work its own, with fork()`);
     }
     return receipt;
   }
 
   /** Schedules the sending of an event, and returns the clock in which it stands for its past. */
-  #after(past: Clock, { source, seq }: Receipt): Clock {
-    this.#sender.sendSoon();
+  #after(past: Clock, { source, seq }: Receipt, type = JOIN_TYPE): Clock {
+    this.#sender.sendSoon(type);
     if (!this.#ledger.closed && !this.#stranded) Client.#unflushed.add(this);
     return { entity: past.entity, key: past.key, latest: [{ source, seq }], hint: this.#ledger.node };
   }

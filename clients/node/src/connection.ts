@@ -1,12 +1,14 @@
 import http from "node:http";
 import https from "node:https";
 import type { Socket } from "node:net";
-import { decodeHello, type Frame, FrameReader, type Hello } from "./frames.js";
+import { decodeDeciding, decodeHello, type Frame, FrameReader, type Hello, Kind } from "./frames.js";
 import type { Settings } from "./options.js";
 
 /** An open stream to a node. It does not keep the process alive. */
 export class Connection {
   hello: Hello = { node: 0, retainMs: 0 };
+  /** The event types that can decide a verdict, as the node last told them. */
+  deciding: ReadonlySet<string> = new Set();
   onFrame: (frame: Frame) => void = () => {};
   /** Resolves with the cause once the stream has ended. */
   readonly ended: Promise<Error>;
@@ -21,7 +23,10 @@ export class Connection {
 
   #read(chunk: Buffer): void {
     try {
-      for (const frame of this.#frames.push(chunk)) this.onFrame(frame);
+      for (const frame of this.#frames.push(chunk)) {
+        if (frame.kind === Kind.deciding) this.deciding = decodeDeciding(frame.payload);
+        else this.onFrame(frame);
+      }
     } catch (error) {
       this.socket.destroy(error as Error);
     }
@@ -33,6 +38,7 @@ export class Connection {
     const headers = {
       connection: "Upgrade",
       upgrade: "rove-stream/1",
+      "rove-deciding": "1",
       ...(settings.token && { authorization: `Bearer ${settings.token}` }),
     };
     return new Promise((resolve, reject) => {

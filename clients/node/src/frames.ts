@@ -1,7 +1,7 @@
 import { malformed, Reader, Writer } from "./bytes.js";
 import type { EventID } from "./clock.js";
 
-export const Kind = { hello: 1, events: 2, drops: 4, answers: 5, goodbye: 6, filter: 8 } as const;
+export const Kind = { hello: 1, events: 2, drops: 4, answers: 5, goodbye: 6, filter: 8, deciding: 9 } as const;
 export const Result = { acked: 0, conflict: 1, retry: 2, refused: 3 } as const;
 export const MAX_EVENT_BYTES = 256 << 10;
 const MAX_PAYLOAD = 4 << 20;
@@ -69,6 +69,13 @@ export function decodeHello({ kind, payload }: Frame): Hello {
   if (kind !== Kind.hello) throw malformed();
   const reader = new Reader(payload);
   return { node: reader.uint(), retainMs: reader.uint() };
+}
+
+/** The names of the event types that can decide a verdict. "*" stands for all. */
+export function decodeDeciding(payload: Buffer): Set<string> {
+  const types = new Set<string>();
+  for (const reader = new Reader(payload); !reader.done;) types.add(reader.text());
+  return types;
 }
 
 /** One result for `count` items, numbered from `first`. */

@@ -72,6 +72,8 @@ export class Ledger {
   /** The id of the node last connected to. */
   node = 0;
   closed = false;
+  /** A count of drops is on its way. */
+  counting = false;
   /** Items to send, oldest first. */
   queue = new Queue<Item>();
   readonly flushes = new Set<Flush>();

@@ -1,5 +1,6 @@
 import type { Connection } from "./connection.js";
 import { decodeAnswers, encodeFrame, type Frame, Kind, Result } from "./frames.js";
+import type { AnswerTimes } from "./lateness.js";
 import type { Item, Ledger } from "./ledger.js";
 import type { Settings } from "./options.js";
 
@@ -12,70 +13,160 @@ const LONE_TIMEOUT_MS = 2000;
 /** The longest that a link waits for its oldest item. Nodes answer within 4 s of reading one. */
 export const ANSWER_LIMIT_MS = 5000;
 const BATCH_BYTES = 128 << 10;
+/** Gives answers time to be read, in case it was this process that stood still. */
+const SECOND_LOOK_MS = 1;
+/** A link with more in flight is late through its own queue, which no other node should get too. */
+const MAX_HAND_OVER = 2048;
+
+/** What a sender's links share. */
+export interface Shared {
+  readonly ledger: Ledger;
+  readonly settings: Settings;
+  readonly answerTimes: AnswerTimes;
+  /** Chooses a link, and sends what waits. */
+  send(): void;
+}
 
 /** Sends the ledger's items over one stream, and watches for a stall while any is unanswered. */
 export class Link {
   /** Whether the node has acknowledged anything. */
   acknowledged = false;
-  readonly #sent = new Map<number, Item>();
+  /** Whether it takes items from the ledger's queue. */
+  active = false;
+  /** Null holds the place of an item that the other link has taken. */
+  readonly #sent = new Map<number, Item | null>();
   #next = 0;
   /** Answered with "retry". */
   #later: Item[] = [];
-  #counting = false;
+  /** One past the highest number that was answered, and that was handed over. */
+  #answeredUpTo = 0;
+  #handedUpTo = 0;
+  #timed: { number: number; sentAt: number } | undefined;
+  #suspectedAt = 0;
+  #alarm: NodeJS.Timeout | undefined;
   #watch: NodeJS.Timeout | undefined;
   #progressed = false;
+  /** The node has acknowledged something since the last batch. */
+  #heard = false;
   /** Counted in ticks, so that a blocked event loop blames no node. */
   #stalledMs = 0;
   /** The number of the oldest unanswered item at the last tick, and how long it has been that. */
   #head: number | undefined;
   #headAgeMs = 0;
+  private readonly ledger: Ledger;
+  private readonly settings: Settings;
 
   constructor(
     private readonly connection: Connection,
-    private readonly ledger: Ledger,
-    private readonly settings: Settings,
+    private readonly shared: Shared,
     private readonly timeoutMs: number,
-    private readonly onTick: () => void,
+    private readonly onTick: () => void = () => {},
   ) {
+    [this.ledger, this.settings] = [shared.ledger, shared.settings];
+    this.ledger.counts.connects++;
     connection.onFrame = (frame) => this.#receive(frame);
   }
 
-  /** Sends until the stream ends, puts back what is unanswered, and returns the cause. */
-  async run(): Promise<Error> {
-    this.#sendDue();
-    const cause = await this.connection.ended;
+  /** Resolves with the cause once the stream has ended. */
+  get ended(): Promise<Error> {
+    return this.connection.ended;
+  }
+
+  /** Whether the node says that events of a type can decide a verdict. */
+  decides(type: string): boolean {
+    return this.connection.deciding.has(type) || this.connection.deciding.has("*");
+  }
+
+  /** Makes this the link that new items go to. */
+  activate(): void {
+    this.active = true;
+    this.ledger.node = this.connection.hello.node;
+    this.#queueDue();
+  }
+
+  /** Follows the stream's end, and puts back what is unanswered. */
+  putBack(): void {
     clearTimeout(this.#watch);
-    const again = [...this.#sent.values(), ...this.#later];
+    clearTimeout(this.#alarm);
+    const again = [...this.#sent.values(), ...this.#later].filter((item) => item !== null);
     this.ledger.counts.resent += again.length;
-    const items = [...again, ...this.ledger.queue.takeAll()].filter((item) => item.kind !== Kind.drops); // a count is made afresh
-    for (const item of items) item.sentAt = undefined;
-    this.ledger.queue.prepend(items);
-    return cause;
+    for (const item of [...again, ...this.ledger.queue.takeAll()].toReversed()) {
+      item.sentAt = undefined;
+      if (item.kind === Kind.drops)
+        this.ledger.counting = false; // a count is made afresh
+      else this.ledger.queue.prepend([item]);
+    }
+  }
+
+  /**
+   * Puts the unanswered events and notices at the front of the queue.
+   * Reports stay, since a count of drops that reached two nodes would be counted twice.
+   */
+  handOver(): void {
+    const again = this.#later;
+    for (const [number, item] of this.#sent) {
+      if (item?.kind !== Kind.events) continue;
+      this.#sent.set(number, null);
+      again.push(item);
+    }
+    for (const item of again) item.sentAt = undefined;
+    this.ledger.counts.resent += again.length;
+    this.ledger.queue.prepend(again);
+    [this.#later, this.#handedUpTo, this.#timed] = [[], this.#next, undefined];
+  }
+
+  /** "late" if the node is late with items that could be handed over, and "well" if it is fit to take some. */
+  health(now: number): "late" | "well" | "behind" {
+    const lateAt = this.#lateAt;
+    if (now < lateAt) return this.#answeredUpTo >= this.#handedUpTo ? "well" : "behind";
+    if (this.#suspectedAt < lateAt) this.#suspectedAt = now;
+    const left = this.#suspectedAt + SECOND_LOOK_MS - now;
+    if (left > 0) this.#setAlarm(left);
+    return left <= 0 && this.#sent.size <= MAX_HAND_OVER ? "late" : "behind";
+  }
+
+  /** When the node will be late. An item that a later one has overtaken does not count, since only its key is slow. */
+  get #lateAt(): number {
+    const first = this.#sent.get(Math.max(this.#answeredUpTo, this.#handedUpTo));
+    return (first?.sentAt ?? Infinity) + this.shared.answerTimes.limitMs;
+  }
+
+  #setAlarm(afterMs: number): void {
+    clearTimeout(this.#alarm);
+    if (this.settings.nodes.length === 1 || afterMs === Infinity) return;
+    this.#alarm = setTimeout(() => this.shared.send(), Math.ceil(afterMs)).unref();
   }
 
   end(cause: string): void {
     this.connection.socket.destroy(new Error(cause));
   }
 
-  /** Sends all that the window has room for. `heard` says that the node has just acknowledged something. */
-  send(heard = false): void {
+  /** Sends all that the window has room for. */
+  send(): void {
     const {
       ledger,
       connection: { socket },
     } = this;
     if (socket.destroyed) return;
     // A count that waits in a frozen node's socket would be counted twice once it is resent.
-    const alive = heard || this.#sent.size + this.#later.length + ledger.queue.length === 0;
-    const count = alive && !this.#counting && ledger.takeCount();
+    const alive = this.#heard || this.#sent.size + this.#later.length + ledger.queue.length === 0;
+    const count = alive && !ledger.counting && this.#sent.size < this.settings.window && ledger.takeCount();
     if (count) {
-      this.#counting = true;
+      ledger.counting = true;
       ledger.queue.prepend([count]);
     }
+    this.#heard = false;
     socket.cork();
     while (this.#sent.size < this.settings.window && ledger.queue.length > 0) this.#sendBatch();
     socket.uncork();
     ledger.endFlushes();
+    this.#keepWatch();
+  }
+
+  #keepWatch(): void {
     if (this.#busy) this.#watch ??= setTimeout(() => this.#tick(), TICK_MS).unref();
+    const left = this.#lateAt - performance.now();
+    if (left > 0) this.#setAlarm(left);
   }
 
   /** Writes a frame of events, and then any report that ended the run of them. */
@@ -87,6 +178,7 @@ export class Link {
       if (!item) break;
       if (this.ledger.expire(item, now)) continue;
       item.sentAt ??= now;
+      this.#timed ??= { number: this.#next, sentAt: now };
       this.#sent.set(this.#next++, item);
       size += item.data.length;
       if (item.kind === Kind.events) {
@@ -99,37 +191,45 @@ export class Link {
     if (report) this.connection.socket.write(encodeFrame(report.kind, [report.data]));
   }
 
-  #sendDue(): void {
+  #queueDue(): void {
     this.ledger.counts.resent += this.#later.length;
     this.ledger.queue.prepend([...this.ledger.takeFilters(), ...this.#later]);
     this.#later = [];
-    this.send();
   }
 
   #receive({ kind, payload }: Frame): void {
     if (kind === Kind.goodbye) throw new Error(`it ended the stream: ${JSON.stringify(payload.toString())}`);
     if (kind !== Kind.answers) throw new Error(`it sent a frame of kind ${kind}`);
-    let heard = false;
     for (const { first, count, result, cause } of decodeAnswers(payload)) {
       for (let number = first; number < first + count; number++) {
         const item = this.#sent.get(number);
-        if (!item) throw new Error(`it answered item ${number}, which is not awaited`);
+        if (item === undefined) throw new Error(`it answered item ${number}, which is not awaited`);
         this.#sent.delete(number);
+        this.#answeredUpTo = Math.max(this.#answeredUpTo, number + 1);
+        if (item === null) {
+          this.#progressed ||= result !== Result.retry;
+          continue;
+        }
+        if (number === this.#timed?.number) {
+          this.shared.answerTimes.add(performance.now() - this.#timed.sentAt);
+          this.#timed = undefined;
+        }
         if (result === Result.retry || (item.kind !== Kind.events && result !== Result.acked)) {
           this.#later.push(item);
           continue;
         }
         this.ledger.settle(item, result, cause);
         if (item.kind === Kind.drops)
-          this.#counting = false; // no sign of health: even a node that is cut off takes it
-        else heard = this.#progressed = this.acknowledged = true;
+          this.ledger.counting = false; // no sign of health: even a node that is cut off takes it
+        else this.#heard = this.#progressed = this.acknowledged = true;
       }
     }
-    this.send(heard);
+    this.#keepWatch();
+    this.shared.send();
   }
 
   get #busy(): boolean {
-    return this.#sent.size > 0 || this.#later.length > 0 || this.ledger.busy;
+    return this.#sent.size > 0 || this.#later.length > 0 || (this.active && this.ledger.busy);
   }
 
   #tick(): void {
@@ -140,8 +240,10 @@ export class Link {
     this.#headAgeMs = head !== undefined && head === this.#head ? this.#headAgeMs + TICK_MS : 0;
     this.#head = head;
     this.onTick();
-    if (this.#shouldLeave()) this.end("it has stopped acknowledging events");
-    else this.#sendDue();
+    if (this.#shouldLeave()) return this.end("it has stopped acknowledging events");
+    this.#queueDue();
+    this.#keepWatch();
+    this.shared.send();
   }
 
   /** Whether a new stream would do better. */

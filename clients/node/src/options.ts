@@ -15,7 +15,7 @@ export class RoveError extends Error {
 }
 
 export interface Options {
-  /** URLs of nodes. The first, on this machine, is used whenever it works. Default: the list in `ROVE_URL`. */
+  /** URLs of nodes. The first, on this machine, is used unless it is late. Default: the list in `ROVE_URL`. */
   nodes?: readonly string[];
   /** The service's name, of letters, digits, '.', '_' and '-'. Its first 20 start the names of its sources. */
   name?: string;
@@ -23,7 +23,7 @@ export interface Options {
   token?: string;
   /** For https URLs, such as `{ ca }`. */
   tls?: SecureContextOptions;
-  /** How long the first event of a batch waits for others. Default: 1. */
+  /** How long the first event of a batch waits for others, unless one can decide a verdict. Default: 1. */
   lingerMs?: number;
   /** Bounds the memory of unanswered events. Past it, new events are dropped. Default: 32 MiB. */
   bufferBytes?: number;

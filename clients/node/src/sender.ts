@@ -1,15 +1,20 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { Connection } from "./connection.js";
+import { AnswerTimes } from "./lateness.js";
 import type { Ledger } from "./ledger.js";
 import { ANSWER_LIMIT_MS, Link, MIN_TIMEOUT_MS } from "./link.js";
 import { RoveError, type Settings } from "./options.js";
+import { Relief } from "./relief.js";
 
 const [MIN_PAUSE_MS, MAX_PAUSE_MS] = [20, 1000]; // between failed rounds of the nodes
 const [MIN_RETURN_MS, MAX_RETURN_MS] = [2000, 60_000]; // between attempts to go back to the first node
 
 /** Chooses a node and keeps a link to it. With nothing to send it sets no timers. */
 export class Sender {
+  readonly answerTimes = new AnswerTimes();
   #link: Link | undefined;
+  #relief: Relief | undefined;
+  #nextRush = 0;
   #linger: NodeJS.Timeout | undefined;
   #running = false;
   #stopped = false;
@@ -19,20 +24,26 @@ export class Sender {
   #first: Connection | undefined;
 
   constructor(
-    private readonly ledger: Ledger,
-    private readonly settings: Settings,
+    readonly ledger: Ledger,
+    readonly settings: Settings,
   ) {
     this.send();
   }
 
-  sendSoon(): void {
-    this.#linger ??= setTimeout(() => this.send(), this.settings.lingerMs).unref();
+  /** An event that can decide a verdict goes when the running code yields, but only once in a linger. */
+  sendSoon(type: string): void {
+    if (this.#link?.decides(type) && performance.now() >= this.#nextRush) {
+      this.#nextRush = performance.now() + this.settings.lingerMs;
+      queueMicrotask(() => this.send());
+    } else {
+      this.#linger ??= setTimeout(() => this.send(), this.settings.lingerMs).unref();
+    }
   }
 
   send(): void {
     clearTimeout(this.#linger);
     this.#linger = undefined;
-    if (this.#link) this.#link.send();
+    if (this.#relief) this.#relief.send();
     else if (!this.#running && !this.#stopped) void this.#run();
   }
 
@@ -67,18 +78,21 @@ export class Sender {
     this.#first = undefined;
     if (connection instanceof Error) return { cause: connection, acknowledged: false };
     if (this.#stopped) connection.socket.destroy();
-    this.ledger.node = connection.hello.node;
-    this.ledger.counts.connects++;
     const opened = performance.now();
     let triedAt = opened;
-    const link = new Link(connection, this.ledger, this.settings, this.#timeoutMs, () => {
+    const link = new Link(connection, this, this.#timeoutMs, () => {
       if (index === 0 || performance.now() - triedAt < this.#returnMs) return;
       triedAt = performance.now();
       void this.#tryFirst(link);
     });
-    this.#link = link;
-    const cause = await link.run();
-    this.#link = undefined;
+    const relief = new Relief(link, index, this.settings, (second) => new Link(second, this, MIN_TIMEOUT_MS));
+    [this.#link, this.#relief] = [link, relief];
+    link.activate();
+    link.send();
+    const cause = await link.ended;
+    this.#link = this.#relief = undefined;
+    relief.close();
+    link.putBack();
     if (index === 0 && performance.now() - opened > MAX_RETURN_MS) this.#returnMs = MIN_RETURN_MS;
     return { cause, acknowledged: link.acknowledged };
   }

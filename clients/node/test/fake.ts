@@ -27,6 +27,7 @@ export class FakeNode {
   readonly filters = new Map<string, Set<number>>();
   dropped = 0;
   retainMs = 0;
+  deciding: string[] = [];
   #down = false;
   readonly #sockets: Duplex[] = [];
 
@@ -48,10 +49,21 @@ export class FakeNode {
     for (const socket of this.#sockets.splice(0)) socket.destroy();
   }
 
+  /** Stops reading, or goes on. */
+  setFrozen(frozen: boolean): void {
+    for (const socket of this.#sockets) socket[frozen ? "pause" : "resume"]();
+  }
+
   #accept(socket: Duplex, id: number): void {
     this.#sockets.push(socket);
     socket.write("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: rove-stream/1\r\n\r\n");
     socket.write(encodeFrame(Kind.hello, [new Writer().uint(id).uint(this.retainMs).bytes()]));
+    socket.write(
+      encodeFrame(
+        Kind.deciding,
+        this.deciding.map((type) => new Writer().text(type).bytes()),
+      ),
+    );
     const frames = new FrameReader();
     let next = 0;
     socket.on("data", (chunk: Buffer) => {

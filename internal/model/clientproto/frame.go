@@ -42,6 +42,9 @@ const (
 	Patience
 	// Filter holds an entity and a dropfilter.Filter of its keys, and is acknowledged once that is durable.
 	Filter
+	// Deciding holds the names of the event types that can decide a verdict. A node
+	// sends one after its Hello and whenever they change, if the client has asked.
+	Deciding
 )
 
 const (
@@ -83,7 +86,7 @@ func ReadNumber(payload []byte) (uint64, error) {
 // ParseHeader returns the kind and the payload's size of the frame that starts with these HeaderBytes.
 func ParseHeader(header []byte) (Kind, int, error) {
 	size, kind := binary.LittleEndian.Uint32(header), Kind(header[4])
-	if kind < Hello || kind > Filter {
+	if kind < Hello || kind > Deciding {
 		return 0, 0, fmt.Errorf("frame of unknown kind %d: %w", kind, codec.ErrMalformed)
 	}
 	if size > MaxPayload {

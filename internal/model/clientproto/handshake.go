@@ -96,13 +96,22 @@ func (e *StatusError) Error() string {
 
 // Dial opens a stream to the node at an http or https URL. The token and config are optional.
 func Dial(ctx context.Context, node *url.URL, token string, config *tls.Config) (*Conn, error) {
+	return dial(ctx, node, token, config, false)
+}
+
+// DialDeciding is Dial for a client that reads Deciding frames.
+func DialDeciding(ctx context.Context, node *url.URL, token string, config *tls.Config) (*Conn, error) {
+	return dial(ctx, node, token, config, true)
+}
+
+func dial(ctx context.Context, node *url.URL, token string, config *tls.Config, deciding bool) (*Conn, error) {
 	conn, err := connect(ctx, node, config)
 	if err != nil {
 		return nil, err
 	}
 	stop := context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Unix(1, 0)) })
 	c := &Conn{Conn: conn, Reader: bufio.NewReaderSize(conn, 1024)}
-	err = c.upgrade(node, token)
+	err = c.upgrade(node, token, deciding)
 	if !stop() {
 		err = ctx.Err()
 	}
@@ -128,10 +137,13 @@ func connect(ctx context.Context, node *url.URL, config *tls.Config) (net.Conn, 
 	return (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address)
 }
 
-func (c *Conn) upgrade(node *url.URL, token string) error {
+func (c *Conn) upgrade(node *url.URL, token string, deciding bool) error {
 	target := *node
 	target.Path = strings.TrimSuffix(node.Path, "/") + Path
 	request := &http.Request{Method: http.MethodGet, URL: &target, Header: http.Header{"Connection": {"Upgrade"}, "Upgrade": {Protocol}}}
+	if deciding {
+		request.Header.Set(decidingHeader, "1")
+	}
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}

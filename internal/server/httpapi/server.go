@@ -65,13 +65,14 @@ type Server struct {
 	closing sync.Mutex // orders spawn and Close
 	running sync.WaitGroup
 
-	ingest  *ingest.Server
-	seen    *seenTypes
-	drops   dropCounter
-	greeted greetedStreams
-	stats   statsCache
-	counts  countsCache
-	metrics *metrics
+	ingest   *ingest.Server
+	seen     *seenTypes
+	drops    dropCounter
+	greeted  greetedStreams
+	deciding decidingFrame
+	stats    statsCache
+	counts   countsCache
+	metrics  *metrics
 }
 
 // New returns a server, and registers its topics with the backend.

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net/http"
@@ -40,14 +41,19 @@ func (s *Server) getStream(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	token := bearer(r)
-	if !s.spawn(func() { s.attend(stream, token, retain) }) {
+	told := &greeting{retain: retain}
+	if clientproto.WantsDeciding(r) {
+		told.deciding = s.deciding.of(standing.Rules)
+		stream.Tell(told.deciding)
+	}
+	if !s.spawn(func() { s.attend(stream, token, told) }) {
 		stream.Abort(errStopping)
 	}
 }
 
 // attend counts a stream while it lasts, and ends it when the server closes or its token is withdrawn.
-func (s *Server) attend(stream *ingest.Stream, token string, retain time.Duration) {
-	s.greeted.Store(stream, retain)
+func (s *Server) attend(stream *ingest.Stream, token string, told *greeting) {
+	s.greeted.Store(stream, told)
 	defer s.greeted.Delete(stream)
 	s.metrics.streams.Inc()
 	defer s.metrics.streams.Dec()
@@ -61,12 +67,35 @@ func (s *Server) attend(stream *ingest.Stream, token string, retain time.Duratio
 	stream.End(cause)
 }
 
-// greetedStreams has, for each open *ingest.Stream, the retention that its client was told.
+// greetedStreams has, for each open *ingest.Stream, its *greeting.
 type greetedStreams = sync.Map
+
+// greeting is what a stream's client was told.
+type greeting struct {
+	retain   time.Duration
+	deciding []byte // the last such frame, or nil if the client wants none
+}
+
+// decidingFrame keeps the frame that names the deciding types of the latest rules.
+type decidingFrame struct {
+	mu    sync.Mutex
+	rules *rules.Set
+	frame []byte
+}
+
+func (d *decidingFrame) of(set *rules.Set) []byte {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.frame == nil || d.rules != set {
+		d.rules, d.frame = set, clientproto.AppendDeciding(nil, set.DecidingTypes())
+	}
+	return d.frame
+}
 
 var errRetentionFell = errors.New("the cluster's shortest retention has fallen: connect again to learn it")
 
 // followRetention ends the streams whose clients would repeat an event for too long. They connect again, and learn the new retention.
+// It tells the others when the deciding types change.
 func (s *Server) followRetention() {
 	tick := time.NewTicker(time.Second)
 	defer tick.Stop()
@@ -76,11 +105,16 @@ func (s *Server) followRetention() {
 			return
 		case <-tick.C:
 		}
-		retain := s.retention(s.backend.Standing().View)
-		for stream, told := range s.greeted.Range {
-			if told.(time.Duration) > retain {
+		standing := s.backend.Standing()
+		retain, deciding := s.retention(standing.View), s.deciding.of(standing.Rules)
+		for key, value := range s.greeted.Range {
+			stream, told := key.(*ingest.Stream), value.(*greeting)
+			if told.retain > retain {
 				s.greeted.Delete(stream)
-				s.spawn(func() { stream.(*ingest.Stream).End(errRetentionFell) })
+				s.spawn(func() { stream.End(errRetentionFell) })
+			} else if told.deciding != nil && !bytes.Equal(told.deciding, deciding) {
+				told.deciding = deciding
+				stream.Tell(deciding)
 			}
 		}
 	}

@@ -26,15 +26,16 @@ type Node struct {
 	URL string
 	id  uint32
 
-	mu      sync.Mutex
-	retain  time.Duration
-	policy  Policy
-	down    bool
-	conns   []*clientproto.Conn
-	events  []event.Event
-	drops   cluster.View
-	dropped uint64
-	frames  int
+	mu       sync.Mutex
+	retain   time.Duration
+	policy   Policy
+	down     bool
+	conns    []*clientproto.Conn
+	events   []event.Event
+	drops    cluster.View
+	dropped  uint64
+	frames   int
+	deciding []string
 }
 
 // New returns a node that acknowledges every valid event, for the caller to serve.
@@ -64,6 +65,13 @@ func (n *Node) SetRetain(retain time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.retain = retain
+}
+
+// SetDeciding sets the deciding types that new streams are told of.
+func (n *Node) SetDeciding(types ...string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.deciding = types
 }
 
 // SetDown breaks the open streams, and says whether to refuse new ones.
@@ -112,6 +120,9 @@ func (n *Node) accept(w http.ResponseWriter, r *http.Request) (*clientproto.Conn
 	conn, err := clientproto.Accept(w, r, clientproto.Greeting{Node: n.id, Retain: n.retain})
 	if err == nil {
 		n.conns = append(n.conns, conn)
+	}
+	if err == nil && clientproto.WantsDeciding(r) {
+		_, _ = conn.Write(clientproto.AppendDeciding(nil, n.deciding)) // the first read fails too
 	}
 	return conn, err
 }

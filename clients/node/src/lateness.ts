@@ -1,0 +1,19 @@
+/** An answer is late after `LATE_FACTOR` times the usual time, and at least `MIN_LATE_MS`. */
+const [MIN_LATE_MS, LATE_FACTOR] = [8, 3];
+/** Stands in until some answer has been timed. */
+const FIRST_LATE_MS = 50;
+const KEPT = 5;
+
+/** The latest times that nodes took to answer. Where all nodes are slow, as in an overload, none is late. */
+export class AnswerTimes {
+  /** How long an answer may take. */
+  limitMs = FIRST_LATE_MS;
+  readonly #latest: number[] = [];
+
+  add(tookMs: number): void {
+    if (this.#latest.length === KEPT) this.#latest.shift();
+    this.#latest.push(tookMs);
+    const median = this.#latest.toSorted((a, b) => a - b)[this.#latest.length >> 1]!;
+    this.limitMs = Math.max(MIN_LATE_MS, LATE_FACTOR * median);
+  }
+}
