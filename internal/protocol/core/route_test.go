@@ -14,7 +14,7 @@ import (
 func TestUnknownMessagesAreRefusedAndCounted(t *testing.T) {
 	c := newTrio(t)
 	from, to := c.nodes[0].Peek(), c.nodes[1].Enter()
-	kinds := []peerproto.Kind{0, 31, 200, replica.RecordTag, recordClock}
+	kinds := []peerproto.Kind{0, 31, 200, replica.RecordTag}
 	for _, kind := range kinds {
 		from.env.Out.Send(to.env.Self(), []byte{kind, 0, 0})
 		from.send = func(_ string, frame []byte) {

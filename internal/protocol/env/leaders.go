@@ -20,11 +20,12 @@ type Leader struct {
 
 // leaders is the guesses, which begin with each shard's home and follow redirects.
 type leaders struct {
-	studied *cluster.View
-	list    []Leader
-	ballots []replication.Ballot
-	appeals []time.Duration // when each shard was last appealed
-	changed bool
+	studied   *cluster.View
+	list      []Leader
+	ballots   []replication.Ballot
+	appeals   []time.Duration // when each shard was last appealed
+	changed   bool
+	lateAfter time.Duration
 }
 
 // Leaders has them by shard. Every message needs one, and here they lie close together.
@@ -103,3 +104,9 @@ func (e *Env) Appeal(shard int, every time.Duration) (sent bool) {
 	}
 	return true
 }
+
+// LateAfter is the longest that a well node has lately taken to answer this one's entries, with a margin. Nothing quicker is worth an appeal.
+func (e *Env) LateAfter() time.Duration { return e.leaders.lateAfter }
+
+// SetLateAfter sets it.
+func (e *Env) SetLateAfter(d time.Duration) { e.leaders.lateAfter = d }

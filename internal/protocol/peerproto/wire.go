@@ -64,15 +64,6 @@ const (
 // KindReplication begins the messages of package replication, and its records too, so the number is stored.
 const KindReplication Kind = 65
 
-// MonitorOf returns the monitor that a summons or a commit is about.
-func MonitorOf(message []byte) (shard int, key string, ok bool) {
-	if message[0] != KindSummon && message[0] != KindCommit {
-		return 0, "", false
-	}
-	r := codec.NewReader(message[1:])
-	return ReadRoute(&r).Shard, r.View(), r.Err() == nil
-}
-
 // Route names a shard, and the epoch in which the sender believes it to be.
 type Route struct {
 	Shard int

@@ -26,6 +26,8 @@ func Describe(message []byte) string {
 		var m ackMessage
 		m.read(&r)
 		return fmt.Sprintf("ack %v through %d", h.Ballot, m.index)
+	case KindInquire:
+		return fmt.Sprintf("inquire %v", h.Ballot)
 	case KindReject:
 		var m rejectMessage
 		m.read(&r)

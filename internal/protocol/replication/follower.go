@@ -9,6 +9,9 @@ import (
 // leaderlessFor is how long a member that may lead waits for a word from one that was meant to.
 const leaderlessFor = time.Second
 
+// A follower applies entries at its next tick, unless it has so many. Nobody waits for that, and many cost little more than one.
+const applyAfterEntries, applyAfterBytes = 32, 64 << 10
+
 // admits takes up a ballot that a member leads or campaigns in, or refuses it.
 func (g *Group) admits(from cluster.NodeID, ballot Ballot) bool {
 	if g.promised.After(ballot) {
@@ -66,7 +69,7 @@ func (g *Group) take(b *batch, commit, trimTo uint64) {
 	news := commit > g.commit || trimTo > g.trimTo
 	g.accept(b)
 	g.commit, g.trimTo = max(g.commit, commit), max(g.trimTo, trimTo)
-	if news {
+	if g.commit-g.log.applied >= applyAfterEntries || g.log.unappliedBytes >= applyAfterBytes {
 		g.enqueue()
 	}
 	if news || len(b.entries) > 0 {
@@ -85,10 +88,18 @@ func (g *Group) ApplyThrough(ballot Ballot, index uint64) bool {
 }
 
 func (g *Group) tickFollower(now time.Duration) {
+	if g.hasToApply() {
+		g.enqueue()
+	}
+	appealed := g.appealedAt != 0 && g.mayLead()
 	switch {
-	case now-g.heardAt < leaderlessFor:
-	case !g.followsThisEpoch() && g.mustLead(), g.appealedAt != 0 && now-g.appealedAt >= leaderlessFor && g.mayLead():
+	case now-g.heardAt >= leaderlessFor && !g.followsThisEpoch() && g.mustLead(), appealed && now-g.appealedAt >= leaderlessFor:
 		g.Campaign()
+	case appealed && now-max(g.appealedAt, g.inquiredAt) >= leaderlessFor/4:
+		// Its node answers pings. It may only have nothing to commit, while a host waits for a key.
+		leader, ballot := g.Leader()
+		g.inquiredAt = now
+		g.node.send(leader, g.begin(KindInquire, ballot))
 	}
 }
 

@@ -66,8 +66,9 @@ type Group struct {
 
 	placement  *cluster.Shard
 	epochBegan time.Duration
-	election   *election // from Campaigning until Leading
-	appealedAt time.Duration
+	election   *election     // from Campaigning until Leading
+	appealedAt time.Duration // by the first appeal since the leader was last heard
+	inquiredAt time.Duration
 	diverged   bool
 	behind     bool // it has been in that state, in this epoch
 }
@@ -214,6 +215,10 @@ func (g *Group) receive(from cluster.NodeID, h Head, r *codec.Reader) error {
 		if h.Ballot == g.promised && g.mustLead() {
 			g.Campaign()
 		}
+	case KindInquire:
+		if l := g.leader; l != nil && h.Ballot == g.promised && l.member(from) != nil && !l.member(from).away {
+			g.sendAppend(l.member(from), 0, g.node.Now())
+		}
 	case KindPing, KindPong:
 	}
 	return r.Err()
@@ -252,6 +257,11 @@ func (g *Group) enqueue() {
 	if !g.queued {
 		g.queued, g.node.committed = true, append(g.node.committed, g)
 	}
+}
+
+func (g *Group) hasToApply() bool {
+	l := &g.log
+	return l.applied < g.commit || g.trimTo > l.paged || len(l.pages) > 0 && g.trimTo >= l.pages[0]
 }
 
 func (g *Group) apply() {

@@ -28,9 +28,11 @@ type leader struct {
 	// writeTo is how many prompt acceptors are sent each entry. Spares make up the number.
 	writeTo int
 	unsure  bool
+	watched bool          // the machine hears of every answer
 	askAt   time.Duration // when the home may next be asked to lead
 	// Any message may be lost, so each one to a member carries the watermark until that has answered for an entry after raisedAt.
 	watermark, raisedAt uint64
+	room                [5]progress // for members
 }
 
 // progress is what the leader knows of one member, itself included.
@@ -40,6 +42,7 @@ type progress struct {
 	owedAt      time.Duration // it has owed an answer since then
 	inFlight    int           // bytes, about
 
+	node        cluster.NodeID
 	role, level cluster.Level
 	away        bool
 	// keepsStates says that the member, from its tables or from its log, can rebuild what an entry leads to.
@@ -72,7 +75,7 @@ func (l *leader) release() {
 
 func (l *leader) member(node cluster.NodeID) *progress {
 	for i := range l.members {
-		if l.members[i].peer.id == node {
+		if l.members[i].node == node {
 			return &l.members[i]
 		}
 	}
@@ -85,9 +88,10 @@ func (g *Group) Lead() {
 	assert(g.State() == Elected, "only a member that has every committed entry leads")
 	quorum, end := g.placement.Present().Quorum, g.log.end()
 	l := &leader{logged: end, quorum: quorum, writeTo: quorum, unsure: e.evidence == likely, watermark: n.watermark, raisedAt: end}
+	l.members = l.room[:0]
 	copies := 0
 	for _, m := range g.placement.Members {
-		p := progress{peer: n.peers.get(m.Node), role: m.Wants, away: m.Away, sent: end, owedAt: n.Now()}
+		p := progress{node: m.Node, peer: n.peers.get(m.Node), role: m.Wants, away: m.Away, sent: end, owedAt: n.Now()}
 		if promised := e.find(m.Node); promised != nil && m.Node != n.self {
 			p.sent = g.resumeAt(promised.Position)
 		}
@@ -180,7 +184,7 @@ func (g *Group) sendToAll() {
 		if m.away {
 			continue
 		}
-		if m.peer.id != g.node.self {
+		if m.node != g.node.self {
 			g.sendEntries(m, last, now)
 		}
 		if !m.peer.late() && !m.probing && m.sent >= last {
@@ -231,7 +235,7 @@ func (g *Group) sendAppend(m *progress, last uint64, now time.Duration) {
 		n.peers.noteSent(m.peer, g, through, now)
 		n.count(m, a.prev < l.applied, through-a.prev, len(message))
 	}
-	n.send(m.peer.id, message)
+	n.send(m.node, message)
 }
 
 func (n *Node) count(m *progress, committed bool, entries uint64, bytes int) {
@@ -284,9 +288,15 @@ func (g *Group) advance() {
 			commit = m.acked
 		}
 	}
-	g.commit, g.trimTo = commit, max(g.trimTo, min(everywhere, commit))
-	g.enqueue()
+	trimTo := max(g.trimTo, min(everywhere, commit))
+	if commit > g.commit || trimTo > g.trimTo || l.watched {
+		g.commit, g.trimTo = commit, trimTo
+		g.enqueue()
+	}
 }
+
+// WatchAnswers says whether a leader's machine is to hear of progress that commits nothing.
+func (g *Group) WatchAnswers(watch bool) { g.leader.watched = watch }
 
 func (l *leader) agreeOn(index uint64) bool {
 	synced, copies := 0, 0
@@ -334,7 +344,7 @@ func (g *Group) tickLeader(now time.Duration) {
 	for i := range l.members {
 		m := &l.members[i]
 		switch {
-		case m.away || m.peer.id == n.self:
+		case m.away || m.node == n.self:
 		case m.owes() && now-m.owedAt >= probeAfter+n.peers.lateAfter():
 			g.probe(m, now)
 			probed = true
@@ -388,7 +398,7 @@ func (g *Group) Members() iter.Seq[Member] {
 	return func(yield func(Member) bool) {
 		for i := range g.leader.members {
 			m := &g.leader.members[i]
-			if !yield(Member{m.peer.id, m.role, m.level, m.acked, m.answered, m.answered && !m.probing && m.sent >= g.log.applied}) {
+			if !yield(Member{m.node, m.role, m.level, m.acked, m.answered, m.answered && !m.probing && m.sent >= g.log.applied}) {
 				return
 			}
 		}

@@ -19,6 +19,7 @@ const (
 	KindPrepare                  // asks for a promise to refuse earlier ballots
 	KindPromise                  // gives it, with the entries that the candidate may lack
 	KindHandOver                 // asks the shard's home to lead again
+	KindInquire                  // asks a silent leader for a sign that it still leads
 	KindPing
 	KindPong
 )
@@ -43,7 +44,11 @@ func ReadHead(r *codec.Reader) (h Head) {
 }
 
 func (g *Group) begin(kind Kind, ballot Ballot) []byte {
-	return ballot.Append(codec.Uint(append(g.node.store.scratch[:0], g.node.Tag, byte(kind)), g.log.shard))
+	return g.node.begin(kind, g.log.shard, ballot)
+}
+
+func (n *Node) begin(kind Kind, shard int, ballot Ballot) []byte {
+	return ballot.Append(codec.Uint(append(n.store.scratch[:0], n.Tag, byte(kind)), shard))
 }
 
 func readLevel(r *codec.Reader) cluster.Level { return cluster.Level(r.Below(int(cluster.States) + 1)) }
@@ -62,8 +67,12 @@ type appendMessage struct {
 
 // appendHead encodes all but the entries, which follow.
 func (m *appendMessage) appendHead(b []byte, kind Kind) []byte {
-	b = codec.Uint(codec.Uint(b, m.prev), zigzag(m.commit-m.prev))
-	b = codec.Uint(b, m.commit-m.trimTo)
+	b = codec.Uint(b, m.prev)
+	if m.trimTo == m.commit { // as it is while every keeper is prompt
+		b = codec.Uint(b, zigzag(m.commit-m.prev)<<1)
+	} else {
+		b = codec.Uint(codec.Uint(b, zigzag(m.commit-m.prev)<<1|1), m.commit-m.trimTo)
+	}
 	if kind == KindJoin {
 		b = codec.Uint(codec.Bool(m.prevBallot.Append(b), m.atBase), m.role)
 		b = codec.Uint(codec.Uint(b, m.origin), m.watermark)
@@ -73,8 +82,12 @@ func (m *appendMessage) appendHead(b []byte, kind Kind) []byte {
 
 func (m *appendMessage) read(r *codec.Reader, h Head) {
 	m.prev, m.prevBallot = r.Uint(), h.Ballot
-	m.commit = m.prev + unzigzag(r.Uint())
-	m.trimTo = m.commit - min(m.commit, r.Uint())
+	commit := r.Uint()
+	m.commit = m.prev + unzigzag(commit>>1)
+	m.trimTo = m.commit
+	if commit&1 != 0 {
+		m.trimTo -= min(m.commit, r.Uint())
+	}
 	if h.Kind == KindJoin {
 		m.prevBallot, m.atBase, m.role = ReadBallot(r), r.Bool(), readLevel(r)
 		m.origin, m.watermark = r.Uint(), r.Uint()

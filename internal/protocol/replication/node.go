@@ -75,6 +75,7 @@ type Node struct {
 type unsyncedAck struct {
 	at     disk.Position
 	group  *Group
+	shard  int
 	ballot Ballot
 	to     cluster.NodeID
 	ackMessage
@@ -124,7 +125,7 @@ func (n *Node) Receive(from cluster.NodeID, h Head, r *codec.Reader) error {
 
 // acknowledge answers a leader, which may be this node, once all that was logged so far is synced.
 func (n *Node) acknowledge(g *Group, to cluster.NodeID, index uint64) {
-	a := unsyncedAck{n.written, g, g.promised, to, ackMessage{index, g.machine.Level()}}
+	a := unsyncedAck{n.written, g, g.log.shard, g.promised, to, ackMessage{index, g.machine.Level()}}
 	if n.written > n.synced {
 		n.unsynced = append(n.unsynced, a)
 	} else {
@@ -136,7 +137,7 @@ func (n *Node) deliver(a *unsyncedAck) {
 	if a.to == n.self {
 		a.group.handleAck(a.to, a.ballot, &a.ackMessage)
 	} else {
-		n.send(a.to, a.append(a.group.begin(KindAck, a.ballot)))
+		n.send(a.to, a.append(n.begin(KindAck, a.shard, a.ballot)))
 	}
 }
 
@@ -145,6 +146,9 @@ func (n *Node) Synced(through disk.Position) {
 	n.synced = through
 	done := 0
 	for ; done < len(n.unsynced) && n.unsynced[done].at <= through; done++ {
+		if done%applyTogether == 0 {
+			n.prefetchOwn(n.unsynced[done:min(done+applyTogether, len(n.unsynced))])
+		}
 		n.deliver(&n.unsynced[done])
 	}
 	n.unsynced = slices.Delete(n.unsynced, 0, done)
@@ -155,6 +159,7 @@ func (n *Node) Apply() {
 	for done := 0; done < len(n.committed); { // a machine may cause more
 		groups := n.committed[done:min(done+applyTogether, len(n.committed))]
 		done += len(groups)
+		prefetchCommitted(groups)
 		if n.Prefetch != nil {
 			n.Prefetch(groups)
 		}
@@ -199,6 +204,9 @@ func (n *Node) Flush() {
 	n.hurried = false
 }
 
+// LateAfter is how long a peer may now owe an answer before it counts as late.
+func (n *Node) LateAfter() time.Duration { return n.peers.lateAfter() }
+
 // Due is the time by which Flush should be called again, apart from ticks.
 func (n *Node) Due() time.Duration { return min(n.peers.due(), n.appealsAt) }
 
@@ -217,5 +225,5 @@ func (n *Node) Tick() {
 			g.tickFollower(now)
 		}
 	}
-	n.peers.tick(now)
+	n.peers.tick(n.self, now)
 }

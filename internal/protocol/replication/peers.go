@@ -21,6 +21,12 @@ const (
 	// One answer moves its peer's mean time by this fraction of the difference. That mean counts for meanLasts.
 	meanSteps = 8
 	meanLasts = time.Second
+	// A peer's peak is its slowest recent answer, and falls by this fraction with each later one.
+	peakSteps = 256
+	// It counts once the peer has given peakAnswers, and for peakLasts after the last. No peer is late before peakFactor times the least peak.
+	peakAnswers = 32
+	peakLasts   = 10 * time.Second
+	peakFactor  = 2
 
 	// A peer is sent no entries while maxInFlight bytes are on their way to it, and no committed ones while catchUpInFlight are.
 	maxInFlight     = 8 << 20
@@ -38,8 +44,10 @@ type peers struct {
 	blocked []*peer
 	// usual is the median of the peers' mean times. It rises under overload, which therefore makes nobody late.
 	// A median of single answers would not, since the quickest peer gives most of those.
-	usual     time.Duration
-	means     []time.Duration
+	usual time.Duration
+	means []time.Duration
+	// leastPeak is of the other nodes. Delays that even the best of them has are the cluster's, and no machine's fault.
+	leastPeak time.Duration
 	checkedAt time.Duration
 }
 
@@ -47,11 +55,13 @@ type peer struct {
 	id       cluster.NodeID
 	inFlight int
 	// sample is the entry whose answer is being timed, and latest the last that was sent.
-	sample, latest   sending
-	overdue          bool // the sample is
-	doubted          int  // it is late until it has given so many more answers in time
-	troubledUntil    time.Duration
-	mean, answeredAt time.Duration
+	sample, latest sending
+	overdue        bool // the sample is
+	doubted        int  // it is late until it has given so many more answers in time
+	troubledUntil  time.Duration
+	mean, peak     time.Duration
+	answeredAt     time.Duration
+	answers        int
 
 	waiting  []*Group // for room in flight
 	lateTime time.Duration
@@ -83,7 +93,9 @@ func (ps *peers) get(id cluster.NodeID) *peer {
 	return p
 }
 
-func (ps *peers) lateAfter() time.Duration { return max(minLate, lateFactor*ps.usual) }
+func (ps *peers) lateAfter() time.Duration {
+	return max(minLate, lateFactor*ps.usual, peakFactor*ps.leastPeak)
+}
 
 func (p *peer) late() bool { return p.overdue || p.doubted > 0 }
 
@@ -111,6 +123,7 @@ func (ps *peers) noteAnswer(p *peer, g *Group, index uint64, now time.Duration) 
 		p.mean = took
 	}
 	p.mean, p.answeredAt = p.mean+(took-p.mean)/meanSteps, now
+	p.peak, p.answers = max(p.peak-p.peak/peakSteps, took), p.answers+1
 	p.endSample(now)
 }
 
@@ -198,9 +211,12 @@ func (n *Node) resumeBlocked() {
 	ps.blocked = slices.DeleteFunc(ps.blocked, func(p *peer) bool { return len(p.waiting) == 0 })
 }
 
-func (ps *peers) tick(now time.Duration) {
-	ps.means = ps.means[:0]
+func (ps *peers) tick(self cluster.NodeID, now time.Duration) {
+	ps.means, ps.leastPeak = ps.means[:0], 0
 	for _, p := range ps.all {
+		if p.id != self && p.answers >= peakAnswers && now-p.answeredAt < peakLasts && (ps.leastPeak == 0 || p.peak < ps.leastPeak) {
+			ps.leastPeak = p.peak
+		}
 		if p.answeredAt != 0 && now-p.answeredAt < meanLasts {
 			ps.means = append(ps.means, p.mean)
 		}

@@ -138,6 +138,7 @@ func (n *Node) Save() {
 	n.store.Put(n.store.saved, firstEpochKey, codec.Uint(nil, n.firstEpoch))
 	for _, g := range n.groups {
 		if g != nil && g.unsaved {
+			g.apply()
 			g.save()
 		}
 	}

@@ -70,7 +70,7 @@ func (g *Group) takeOverAt(suspect *peer) time.Duration {
 		return Never
 	}
 	slices.Sort(answers)
-	return suspect.suspectedAt + max(2*answers[needed-1], n.peers.lateAfter())
+	return suspect.suspectedAt + max(2*answers[needed-1], n.peers.lateAfter()/2)
 }
 
 func (n *Node) judgeAppeals(now time.Duration) {

@@ -29,10 +29,10 @@ func messageTraits(from cluster.NodeID, message []byte) traits {
 	r := codec.NewReader(message[1:])
 	switch message[0] {
 	case peerproto.KindReplication:
-		switch replication.Kind(r.Byte()) {
+		switch replication.KindOf(message) {
 		case replication.KindAppend, replication.KindJoin, replication.KindPrepare, replication.KindPing:
 			return asks
-		case replication.KindHandOver:
+		case replication.KindHandOver, replication.KindInquire:
 			return 0
 		}
 		return answers

@@ -33,6 +33,7 @@ func (h *home) answerLarge() {
 		}
 		return held
 	})
+	h.log.WatchAnswers(len(h.large) > 0)
 }
 
 // awaitHolder keeps a committed hop of a large state, once for each host and version.

@@ -43,13 +43,13 @@ func (p *parking) take() []parkedMessage {
 	return messages
 }
 
-// isEarly reports whether a message is from a newer epoch than this node's view. If so, it is kept for that view.
-func (s *Set) isEarly(from cluster.NodeID, route peerproto.Route, message []byte) bool {
-	if route.Epoch <= s.env.Leaders()[route.Shard].Epoch {
-		return false
+// keepForView keeps a message from a newer epoch than this node's view.
+func (s *Set) keepForView(from cluster.NodeID, message []byte) {
+	if s.early.bytes+len(message) > maxParked {
+		s.env.Stats.Unserved++
+		return
 	}
-	s.keepForNextView(from, message)
-	return true
+	s.early.add(from, message, s.env.Now)
 }
 
 func (s *Set) keepForNextView(from cluster.NodeID, message []byte) {
@@ -66,7 +66,7 @@ func (s *Set) Receive(from cluster.NodeID, message []byte) error {
 	kind := r.Byte()
 	switch kind {
 	case peerproto.KindReplication:
-		return s.receiveReplication(from, message, &r)
+		return s.receiveReplication(from, message)
 	case peerproto.KindWatching:
 		var m peerproto.Watching
 		m.Read(&r)
@@ -77,7 +77,11 @@ func (s *Set) Receive(from cluster.NodeID, message []byte) error {
 	if r.Err() != nil || route.Shard >= len(s.env.View.Shards) {
 		return codec.ErrMalformed
 	}
-	if s.isEarly(from, route, message) || route.Shard >= len(s.seats) || s.seats[route.Shard] == nil {
+	if route.Epoch > s.env.Leaders()[route.Shard].Epoch {
+		s.keepForView(from, message)
+		return nil
+	}
+	if route.Shard >= len(s.seats) || s.seats[route.Shard] == nil {
 		return nil
 	}
 	switch st := s.seats[route.Shard]; kind {
@@ -102,15 +106,19 @@ func (s *Set) Receive(from cluster.NodeID, message []byte) error {
 	return r.Err()
 }
 
-func (s *Set) receiveReplication(from cluster.NodeID, message []byte, r *codec.Reader) error {
-	head := replication.ReadHead(r)
-	if r.Err() != nil || head.Shard >= len(s.env.View.Shards) {
-		return codec.ErrMalformed
+func (s *Set) receiveReplication(from cluster.NodeID, message []byte) error {
+	leaders, m := s.env.Leaders(), replication.Split(message)
+	for m.Next() {
+		if m.Shard >= len(leaders) {
+			return codec.ErrMalformed
+		}
+		if m.HasShard() && m.Ballot.Epoch > leaders[m.Shard].Epoch {
+			s.keepForView(from, m.Append(nil, peerproto.KindReplication))
+		} else if err := s.logs.Receive(from, m.Head, &m.Fields); err != nil {
+			return err
+		}
 	}
-	if head.HasShard() && s.isEarly(from, peerproto.Route{Shard: head.Shard, Epoch: head.Ballot.Epoch}, message) {
-		return nil
-	}
-	return s.logs.Receive(from, head, r)
+	return m.Err()
 }
 
 // request handles a question for the shard's leader. What cannot be taken now, the sender repeats.
@@ -119,17 +127,18 @@ func (st *seat) request(from cluster.NodeID, message []byte, r *codec.Reader) {
 	if st.changed {
 		s.Settle()
 	}
-	switch leader, _ := st.log.Leader(); {
-	case st.home != nil:
-		if !s.awaitsRules(from, message, *r) && !s.awaitsDisk(st.home, from, message, *r) {
-			st.home.serve(from, message[0], r)
+	if h := st.home; h != nil {
+		if !s.awaitsRules(from, message, *r) && !s.awaitsDisk(h, from, message, *r) {
+			h.serve(from, message[0], r)
 		}
-	case leader != s.env.Self():
-		st.redirect(from)
-	default:
-		st.log.Appeal()
-		st.park(from, message)
+		return
 	}
+	if leader, _ := st.log.Leader(); leader != s.env.Self() {
+		st.redirect(from)
+		return
+	}
+	st.log.Appeal()
+	st.park(from, message)
 }
 
 // appeal hears that a node has waited too long for the shard's leader. It is told if this member takes over.

@@ -16,15 +16,17 @@ const resetShift = 48
 
 // seat is this node's place in one shard. It is the machine of the shard's log.
 type seat struct {
-	replica replica.Replica
+	// What every entry needs comes first, to share cache lines.
 	log     *replication.Group
+	machine machine
 	home    *home   // while it leads and serves
 	timers  *timers // once it has led, for as long as it has every state
 	set     *Set
 	peerproto.Route
+	changed bool
+	replica replica.Replica
 
 	placement *cluster.Shard
-	changed   bool
 	announced replication.Ballot // the last of its own that readers were told of
 	parked    parking
 	reportAt  time.Duration
@@ -46,7 +48,8 @@ func (s *Set) seat(shard int) *seat {
 	}
 	if s.seats[shard] == nil {
 		st := &seat{set: s, Route: peerproto.Route{Shard: shard}, replica: *replica.New(s.disk, shard)}
-		st.log = s.logs.NewGroup(shard, &machine{&st.replica, st})
+		st.machine = machine{&st.replica, st}
+		st.log = s.logs.NewGroup(shard, &st.machine)
 		st.replica.Log, s.seats[shard] = st.log, st
 	}
 	return s.seats[shard]

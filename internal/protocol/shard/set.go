@@ -20,10 +20,11 @@ import (
 
 // Set is all the shards of one node. It is a state machine without I/O.
 type Set struct {
-	env    *env.Env
-	disk   *replica.Disk
-	logs   *replication.Node
-	report func(cluster.Report)
+	env     *env.Env
+	disk    *replica.Disk
+	logs    *replication.Node
+	batcher replication.Batcher
+	report  func(cluster.Report)
 
 	seats    []*seat // by shard; nil where this node has neither a seat nor data
 	homes    []*home
@@ -39,6 +40,7 @@ type Set struct {
 	parkedBytes int
 
 	budgets
+	prefetching prefetching
 
 	monitor monitor.Monitor // for the home's own look at a state
 	stamped [512]byte       // holds an entry's verdicts
@@ -46,10 +48,10 @@ type Set struct {
 
 // NewSet loads the shards as of the disk's last checkpoint. The write-ahead log follows through Replay.
 func NewSet(e *env.Env, d disk.Disk, report func(cluster.Report)) (*Set, error) {
-	s := &Set{env: e, disk: &replica.Disk{Disk: d}, report: report}
+	s := &Set{env: e, disk: &replica.Disk{Disk: d}, report: report, batcher: replication.Batcher{Send: e.Out.Send}}
 	s.logs = replication.NewNode(replication.Config{
 		Tag: peerproto.KindReplication, Disk: d, Saved: replica.LogSpace, Pages: replica.PageSpace,
-		Send: e.Out.Send, Now: func() time.Duration { return e.Now }, Prefetch: s.prefetchEntries,
+		Send: s.batcher.Add, Now: func() time.Duration { return e.Now }, Prefetch: s.prefetchEntries,
 	})
 	if err := s.logs.Load(s.group); err != nil {
 		return nil, err
@@ -118,6 +120,7 @@ func (s *Set) ViewChanged() {
 func (s *Set) Tick() {
 	s.ticks++
 	s.logs.Tick()
+	s.env.SetLateAfter(s.logs.LateAfter())
 	s.Settle()
 	s.renew(s.env.Now)
 	s.env.Stats.Homes = uint64(len(s.homes))
@@ -154,6 +157,7 @@ func (s *Set) Settle() {
 			st.takeUpRole()
 		}
 	}
+	s.batcher.Flush()
 }
 
 // Hurry has all entries sent and synced at the end of this iteration.
@@ -192,22 +196,3 @@ func (s *Set) Campaign(shard int) {
 
 // birthRules is the oldest version of the rules that a monitor may be born under. An earlier leader may have had a newer view than this node.
 func (s *Set) birthRules() uint64 { return s.logs.Watermark() }
-
-// Prefetch brings the monitors that some messages name into the processor's cache. It changes nothing.
-func (s *Set) Prefetch(messages [][]byte) {
-	for _, message := range messages {
-		if shard, key, ok := peerproto.MonitorOf(message); ok {
-			s.disk.ExpectRead(shard, key)
-		}
-	}
-	s.disk.Prefetch()
-}
-
-func (s *Set) prefetchEntries(groups []*replication.Group) {
-	for _, g := range groups {
-		if st := s.seats[g.Shard()]; st != nil {
-			st.replica.ExpectApply()
-		}
-	}
-	s.disk.Prefetch()
-}

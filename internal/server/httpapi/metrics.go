@@ -67,10 +67,12 @@ func (c scraper) Collect(out chan<- prometheus.Metric) {
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, statsTimeout)
 	defer cancel()
-	stats, err := s.ownStats(ctx)
+	counts, err := s.backend.Stats(ctx)
 	page.gauge("rove_core_responding", "1 if the node's core gave its counters for this scrape.", oneIf(err == nil))
 	if err == nil {
+		stats := s.describeStats(&counts)
 		page.stats(stats)
+		page.internals(standing.View, &counts.Internals)
 		page.verdicts(standing, stats.Verdicts)
 	}
 }

@@ -94,6 +94,10 @@ func (s *Server) ownStats(ctx context.Context) (*schema.Stats, error) {
 	if err != nil {
 		return nil, err
 	}
+	return s.describeStats(&in), nil
+}
+
+func (s *Server) describeStats(in *request.Stats) *schema.Stats {
 	view := s.backend.Standing().View
 	hopsFrom := make(map[string]uint64, len(in.HopsFrom))
 	for id, hops := range in.HopsFrom {
@@ -105,7 +109,7 @@ func (s *Server) ownStats(ctx context.Context) (*schema.Stats, error) {
 		Births: in.Births, Hops: in.Hops, DirectHops: in.DirectHops, HopsFrom: hopsFrom, Refolds: in.Refolds,
 		Commits: in.Commits, Homes: in.Homes, Seats: in.Seats, Subscribers: in.Subscribers, Verdicts: countsByRule(in.Verdicts),
 		BadMessages: in.BadMessages, PeerSentBytes: in.PeerSentBytes, Peers: in.Peers, Syncs: in.Syncs, SyncSeconds: in.SyncSeconds,
-	}, nil
+	}
 }
 
 type ruleName struct{ entity, rule string }

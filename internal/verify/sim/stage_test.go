@@ -186,10 +186,10 @@ func kindOf(message []byte) peerproto.Kind {
 	switch {
 	case message[0] != peerproto.KindReplication:
 		return message[0]
-	case replication.Kind(message[1]) == replication.KindJoin:
+	case replication.KindOf(message) == replication.KindJoin:
 		return kindAppend
 	}
-	return 128 + message[1]
+	return 128 + peerproto.Kind(replication.KindOf(message))
 }
 
 // carries reports whether a frame has a message of this kind.

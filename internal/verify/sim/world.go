@@ -18,6 +18,7 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replication"
 )
 
 const founders = 3
@@ -244,11 +245,24 @@ func withMessages(frame []byte, wanted func(message []byte) bool) []byte {
 	r := codec.NewReader(frame[1:])
 	kept := peerproto.ReadHeader(&r).Append(nil, peerproto.Data)
 	for r.Len() > 0 {
-		if message := r.Bytes(); wanted(message) {
-			kept = codec.Bytes(kept, message)
+		for _, message := range singly(r.Bytes()) {
+			if wanted(message) {
+				kept = codec.Bytes(kept, message)
+			}
 		}
 	}
 	return kept
+}
+
+// singly returns the messages that one joins.
+func singly(message []byte) (messages [][]byte) {
+	if message[0] != peerproto.KindReplication {
+		return [][]byte{message}
+	}
+	for m := replication.Split(message); m.Next(); {
+		messages = append(messages, m.Append(nil, peerproto.KindReplication))
+	}
+	return messages
 }
 
 func (w *World) damage(frame []byte) []byte {

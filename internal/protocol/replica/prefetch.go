@@ -5,6 +5,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/base/prefetch"
 	"rove.example/rove/internal/model/cluster"
 )
 
@@ -56,4 +57,10 @@ func (r *Replica) Appended(encoded []byte) {
 	if key := in.View(); in.Uint() > 0 {
 		r.Fetch(key)
 	}
+}
+
+// PrefetchTail is a hint that a monitor is about to be read through the tail.
+func (r *Replica) PrefetchTail() {
+	prefetch.Slice(r.tail.entries)
+	prefetch.Next(r.tail.entries)
 }

@@ -1,0 +1,65 @@
+package shard
+
+import (
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/prefetch"
+	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replication"
+)
+
+// prefetching is the memory of Prefetch.
+type prefetching struct {
+	seats  []*seat
+	groups []*replication.Group
+}
+
+// Prefetch brings what some messages will need into the processor's cache. It changes nothing.
+func (s *Set) Prefetch(messages [][]byte) {
+	p := &s.prefetching
+	for _, message := range messages {
+		switch message[0] {
+		case peerproto.KindReplication:
+			for m := replication.Split(message); m.Next(); {
+				s.expect(m.Shard)
+			}
+		case peerproto.KindSummon, peerproto.KindCommit:
+			r := codec.NewReader(message[1:])
+			shard := peerproto.ReadRoute(&r).Shard
+			s.expect(shard)
+			s.disk.ExpectRead(shard, r.View())
+		}
+	}
+	for _, st := range p.seats {
+		p.groups = append(p.groups, st.log)
+		if st.home != nil {
+			prefetch.Value(st.home)
+			st.replica.PrefetchTail()
+		}
+	}
+	replication.PrefetchGroups(p.groups)
+	s.disk.Prefetch()
+	p.seats, p.groups = p.seats[:0], p.groups[:0]
+}
+
+func (s *Set) expect(shard int) {
+	if shard < len(s.seats) && s.seats[shard] != nil {
+		prefetch.Value(s.seats[shard])
+		s.prefetching.seats = append(s.prefetching.seats, s.seats[shard])
+	}
+}
+
+// prefetchEntries is for groups whose committed entries are about to be applied.
+func (s *Set) prefetchEntries(groups []*replication.Group) {
+	for _, g := range groups {
+		if st := s.seats[g.Shard()]; st != nil && st.home != nil {
+			prefetch.Slice(st.home.waiters)
+			prefetch.Value(st.timers)
+		}
+	}
+	for _, g := range groups {
+		if st := s.seats[g.Shard()]; st != nil {
+			st.replica.ExpectApply()
+		}
+	}
+	s.disk.Prefetch()
+}
