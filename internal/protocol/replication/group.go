@@ -160,6 +160,9 @@ func (g *Group) Applied() uint64 { return g.log.applied }
 // Committed is the index through which the machine is about to be given entries.
 func (g *Group) Committed() uint64 { return g.commit }
 
+// Trimmed is the index through which every keeper is known to have synced the log.
+func (g *Group) Trimmed() uint64 { return max(g.trimTo, g.log.base) }
+
 // End is the index of the last entry.
 func (g *Group) End() uint64 { return g.log.end() }
 

@@ -12,6 +12,8 @@ const (
 	// A peer is late once it has owed an answer for lateFactor times the usual, and at least for minLate.
 	minLate    = 2 * time.Millisecond
 	lateFactor = 3
+	// maxLate bounds that. After an outage, the latest answers are as slow as it was long.
+	maxLate = time.Second
 	// It is prompt again after so many answers in time. Any longer, and a busy cluster would write to its spares for good.
 	promptAnswers = 3
 	// It counts as troubled, and is not given the lead back, for holdFactor times as long
