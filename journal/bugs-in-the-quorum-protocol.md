@@ -2,7 +2,7 @@
 
 The protocol was attacked in the simulator after it was written, with sicker machines, forced takeovers, and two new
 checks against what the disks have synced (see [the simulator](../docs/internals/simulator.md)). Those two checks found
-no bug, though they find six planted ones within ten seeds or so. The bugs lay around the core: in repairs, in what counts as
+no bug, though they find eight planted ones within ten seeds. The bugs lay around the core: in repairs, in what counts as
 an empty disk, and in overload. All times and sizes here are simulated.
 
 ## Wrong answers and shards that stayed down
@@ -16,6 +16,7 @@ an empty disk, and in overload. All times and sizes here are simulated.
 | A holder that led, and crashed on reading its table, restarted the witness's wait each time. No mark ever came. | Reading, after an old script failed for another reason | The deadline stands until the holder has done some good. | `TestLeaderThatKeepsCrashingCountsAsGone` |
 | A lookup of an unreadable state said `inconclusive`, and no verdict followed. | A new script | The lookup schedules the mark. | `TestAnUnreadableStateIsALostState` |
 | An election of a few ticks, in an epoch over 3 s old, was reported as a lost shard. | The view changed during a flood | The time counts from the election's start. | `TestSlowTakeoverIsNotALostShard` |
+| That fix hid a lost shard from `rove recover`, since its two holders ended each other's campaigns every second. | 2 seeds in 6,000 | While nobody has led in the epoch, the time counts from its start. | `TestRivalCandidatesStillReportALostShard` |
 | A campaign before a node's first view crashed it. | The first seeds with forced takeovers | It does nothing. | Random runs |
 
 For the new spares, two simpler rules were rejected. Trusting empty disks whenever all have answered would let three

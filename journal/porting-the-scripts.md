@@ -22,7 +22,7 @@ The checks and limits of these are as they were.
 
 | scripts | what changed |
 |---|---|
-| Those of `donors_test.go` that use `loseHolders` or `switchHoldersOff`, and `TestARepairWaitsForAPieceThatEqualsAnother` | A holder that returns with a whole log now leads, and nobody fetches states. So most of these passed without a repair. The holders now return with all their states and a log too old to catch up. `TestLeaderThatKeepsCrashingCountsAsGone`, `TestHolderThatCannotLeadDelaysNoMark` and `TestHoldersThatServedAgainGetAnotherTimeout` cover holders with whole logs. |
+| Those of `donors_test.go` that use `loseHolders` or `switchHoldersOff`, `TestReturningHoldersAreNotFloodedWithQuestions` and `TestARepairWaitsForAPieceThatEqualsAnother` | A holder that returns with a whole log now leads, and nobody fetches states. So most of these passed without a repair. The holders now return with all their states and a log too old to catch up. `TestLeaderThatKeepsCrashingCountsAsGone`, `TestHolderThatCannotLeadDelaysNoMark` and `TestHoldersThatServedAgainGetAnotherTimeout` cover holders with whole logs. |
 | `TestLateCopyUndoesNoCommit`, `TestALargeKeyIsCopiedInFewRoundTrips`, `TestALargeKeysCopyToASlowNodeLetsSmallKeysPass`, `TestNoEntryNeedsSendingAgainWhileANewHolderIsFilled`, `TestReplayKeepsAFormerHomesLastState` | They wait until the node is replaced, where they had waited a fixed time. The 5 s for copying a large key count from then. |
 | `TestSeatlessNodeWithAStuckDiskGetsNoSeat`, `TestNodeThatKeepsStallingGetsNoSeat` | A seat means a keeper's. Such a node may be a spare, which is sent no copy and which no commit needs. |
 | `TestLastingStallDelaysNoHealthyKey` | A dead node stalls nothing now. The same shards are stalled by dropping their members' answers. |

@@ -244,5 +244,12 @@ func (g *Group) adopt(m *promiseMessage) {
 
 // Stuck reports whether the member has campaigned for a while, and the acceptors in reach may all lack a commit.
 func (g *Group) Stuck() bool {
-	return g.State() == Campaigning && g.election.evidence == lacking && g.node.Now()-g.election.began >= stuckAfter
+	if g.State() != Campaigning || g.election.evidence != lacking {
+		return false
+	}
+	since := g.election.began
+	if len(g.placement.Past) > 0 { // nobody has led in this epoch, and the holders may keep ending each other's campaigns
+		since = g.epochBegan
+	}
+	return g.node.Now()-since >= stuckAfter
 }

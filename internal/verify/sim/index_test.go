@@ -98,8 +98,7 @@ func TestReturningHoldersAreNotFloodedWithQuestions(t *testing.T) {
 	for i := range 60 {
 		s.ackAll(fmt.Sprint("k", i, "-"), 1000, "a", 1)
 	}
-	s.home.PowerOff()
-	s.backup.PowerOff()
+	s.strandHolders()
 	s.Run(5 * time.Second)
 	most := 0
 	s.Net.Blocked = func(_, _ *Node, frame []byte) bool {

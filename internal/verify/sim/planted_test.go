@@ -31,8 +31,8 @@ var bugs = []bug{
 	},
 	{
 		name: "one-copy", file: "protocol/replication/leader.go", // the first sync commits
-		old:   "return synced >= l.quorum && copies >= 2",
-		with:  "if PLANTED { return synced > 0 }; return synced >= l.quorum && copies >= 2",
+		old:   "return synced >= l.quorum",
+		with:  "if PLANTED { return synced > 0 }; return synced >= l.quorum",
 		tests: []string{"TestRandomFaults", "TestRepeatAndConflictWaitForThreeDisks"}, scenario: "cut",
 	},
 	{
@@ -182,6 +182,16 @@ var bugs = []bug{
 		name: "marked-twice", file: "protocol/shard/repair.go",
 		old: "listed[s.Key] = true", with: "listed[s.Key] = !PLANTED",
 		tests: []string{"TestVersionThatIsLoggedTwiceGetsOneMark"},
+	},
+	{
+		name: "slow-election-is-lost", file: "protocol/replication/election.go",
+		old: "if len(g.placement.Past) > 0 {", with: "if len(g.placement.Past) > 0 || PLANTED {",
+		tests: []string{"TestSlowTakeoverIsNotALostShard"},
+	},
+	{
+		name: "outage-forgotten", file: "protocol/shard/repair.go",
+		old: "if holders >= 2 ||", with: "if PLANTED || holders >= 2 ||",
+		tests: []string{"TestLeaderThatKeepsCrashingCountsAsGone"},
 	},
 	{
 		name: "equal-pieces-confused", file: "protocol/shard/repair.go",

@@ -55,6 +55,20 @@ func TestSlowTakeoverIsNotALostShard(t *testing.T) {
 	}
 }
 
+// The witness and both spares are gone, and requests make the holders end each other's campaigns.
+func TestRivalCandidatesStillReportALostShard(t *testing.T) {
+	s := newStage(t, 8, 1)
+	s.ack(s.home, ev("k", "a", "s", 1))
+	s.Run(time.Second)
+	wiped := s.members()[2:]
+	destroy(wiped...)
+	for _, n := range wiped {
+		n.Start()
+	}
+	s.keepTakingOver(time.Second)
+	s.await(30*time.Second, "the shard counts as lost", func() bool { return s.View().Shards[0].Lost })
+}
+
 func TestBackupWithAnOldViewAllowsNoBirthUnderOldRules(t *testing.T) {
 	s := watchedStage(t, 6)
 	if s.backup.Core.Control().Leader() == s.backup.Core.Control().Self() {
