@@ -96,7 +96,7 @@ func (ps *peers) get(id cluster.NodeID) *peer {
 }
 
 func (ps *peers) lateAfter() time.Duration {
-	return max(minLate, lateFactor*ps.usual, peakFactor*ps.leastPeak)
+	return min(max(minLate, lateFactor*ps.usual, peakFactor*ps.leastPeak), maxLate)
 }
 
 func (p *peer) late() bool { return p.overdue || p.doubted > 0 }
