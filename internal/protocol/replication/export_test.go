@@ -8,6 +8,7 @@ import (
 )
 
 // Describe puts a message into words. An entry is its index, its ballot and its name, as in 3@1.2b:w2.
+// The name of one that has a whole state begins with a plus sign.
 func Describe(message []byte) string {
 	r := codec.NewReader(message[1:])
 	switch h := ReadHead(&r); h.Kind {

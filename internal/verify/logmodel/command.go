@@ -27,8 +27,9 @@ var verbs = map[string]func(w *World, c Command, nodes nodeSet){
 	"heal":    func(w *World, _ Command, _ nodeSet) { w.heal() },
 	"status":  onEach((*process).showStatus),
 
-	// What a member's caller does. An entry gets n bytes of padding.
-	"write":     func(w *World, c Command, nodes nodeSet) { w.each(nodes, func(p *process) { w.write(p, c.N) }) },
+	// What a member's caller does. An entry gets n bytes of padding, and with defer it may wait for others.
+	"write":     onWrite(false),
+	"defer":     onWrite(true),
 	"campaign":  onEach(campaign),
 	"appeal":    onEach(appeal),
 	"watermark": onEach(raiseWatermark),
@@ -71,6 +72,12 @@ var verbs = map[string]func(w *World, c Command, nodes nodeSet){
 
 func onEach(act func(*process)) func(*World, Command, nodeSet) {
 	return func(w *World, _ Command, nodes nodeSet) { w.each(nodes, act) }
+}
+
+func onWrite(deferrable bool) func(*World, Command, nodeSet) {
+	return func(w *World, c Command, nodes nodeSet) {
+		w.each(nodes, func(p *process) { w.write(p, c.N, deferrable) })
+	}
 }
 
 // onBadDisk keeps to what the protocol promises to bear: one bad disk, and no other until the shard is whole again.

@@ -63,22 +63,25 @@ func (w *World) checkApplied(p *process, index uint64, name string) {
 	w.commits = append(w.commits, commit{name, p.group.Ballot()})
 	if name != "" {
 		w.tracef("%d commits %s at %d", p.id, name, index)
-		w.checkDurable(p.placement(), name)
+		w.checkDurable(p.placement(), name, index < p.group.First())
 	}
 	for i := range w.elections {
 		w.checkInherited(&w.elections[i], int(index))
 	}
 }
 
-func (w *World) checkDurable(s *cluster.Shard, name string) {
+// checkDurable asks for no whole copy of an inherited entry. No host is answered for one until package shard has seen to that.
+func (w *World) checkDurable(s *cluster.Shard, name string, inherited bool) {
 	present, synced, able, copies := 0, 0, 0, 0
 	for _, m := range s.Members {
 		if m.Away {
 			continue
 		}
-		has, keepsStates := slices.Contains(w.process(m.Node).synced, name), m.Wants != cluster.Keys
+		p := w.process(m.Node)
+		whole := slices.Contains(p.synced, held{name, true})
+		has, keepsStates := whole || slices.Contains(p.synced, held{name, false}), m.Wants != cluster.Keys
 		present, synced = present+1, synced+count(has)
-		able, copies = able+count(keepsStates), copies+count(keepsStates && has)
+		able, copies = able+count(keepsStates), copies+count(whole || has && (p.level == cluster.States || inherited && keepsStates))
 	}
 	check(synced >= min(max(present, 2), 3), durabilityInvariant, "%s is committed on %d of %d disks", name, synced, present)
 	check(copies >= 2 || able < 2, durabilityInvariant, "%s is committed with %d copies of its state", name, copies)
@@ -102,7 +105,7 @@ func (w *World) checkElected(p *process) {
 	}
 	e := election{node: p.id, ballot: g.Ballot(), applied: int(g.Applied()), watermark: p.node.Watermark()}
 	for _, entry := range g.Unapplied() {
-		e.unapplied = append(e.unapplied, EntryName(entry))
+		e.unapplied = append(e.unapplied, entryName(entry))
 	}
 	for i := range w.commits {
 		w.checkInherited(&e, i+1)
@@ -156,7 +159,7 @@ func (w *World) heal() {
 			w.each(w.everyone(), appeal)
 			w.acceptLoss()
 		case leader.group.Ballot() != writer:
-			w.write(leader, 0)
+			w.write(leader, 0, false)
 			writer, index = leader.group.Ballot(), leader.group.End()
 			continue
 		case leader.group.Applied() >= index && w.whole() && w.keepersHave(leader, index):

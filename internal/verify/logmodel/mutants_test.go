@@ -24,6 +24,7 @@ var mutants = []mutant{
 	{"needs_three_disks", logCode + "leader.go", "synced >= l.quorum &&", "synced >= 2 &&"},
 	{"needs_sync", logCode + "node.go", "if n.written > n.synced {", "if false {"},
 	{"needs_two_copies", logCode + "leader.go", "l.quorum && copies >= minCopies", "l.quorum && copies >= 1"},
+	{"needs_whole_states", logCode + "leader.go", "if m.needsWhole() {", "if false {"},
 	{"needs_own_ballot", logCode + "leader.go", "m.acked >= l.first && l.agreeOn", "l.agreeOn"},
 	{"needs_ack_of_ballot", logCode + "leader.go", "l == nil || ballot != g.promised || a.index", "l == nil || a.index"},
 	{"needs_promise_kept", logCode + "follower.go", "if g.promised.After(ballot) {\n\t\tg.reject(from, 0)\n\t\treturn false", "if g.promised.After(ballot) {\n\t\treturn g.State() == Following"},
@@ -41,6 +42,7 @@ var mutants = []mutant{
 	{"trim_is_saved", logCode + "group.go", "l.base != base", "l.base < base"},
 	{"drop_is_saved", logCode + "group.go", "if g.unsaved { //", "if g.unsaved && n.written > n.synced { //"},
 	{"watermark_survives_loss", logCode + "leader.go", "m.acked <= g.leader.raisedAt", "!m.greeted"},
+	{"probe_after_long_stall", logCode + "peers.go", "leastPeak), maxLate)", "leastPeak), Never/4)"},
 }
 
 // TestMutants shows that each rule is needed, and that its script holds it: with the rule broken, the script must break an

@@ -19,8 +19,8 @@ const (
 type machine struct {
 	id      cluster.NodeID
 	backup  image
-	synced  []string // the names of all entries that it has ever synced
-	damaged bool     // its disk has been old or empty
+	synced  []held // all entries that it has ever synced
+	damaged bool   // its disk has been old or empty
 }
 
 // process is one run of a node. It does for its one Group what package shard does.
@@ -34,7 +34,8 @@ type process struct {
 	view  *cluster.View      // nil during the replay
 
 	stalled  bool // its disk is
-	unsynced []string
+	deferred bool // it has had entries that its write-ahead log did not, so syncedAt may be too far
+	unsynced []held
 	syncedAt replication.Position
 }
 

@@ -50,7 +50,7 @@ func Random(seed uint64, length int, losses bool) (Coverage, *Counterexample) {
 		mix = append(mix, slices.Repeat([]string{verb}, 2+r.IntN(6))...)
 	}
 	for _, verb := range []string{
-		"campaign", "appeal", "watermark", "learn", "report", "wait", "wait", "repeat", "lose", "cut", "stall", "sync", "checkpoint",
+		"defer", "campaign", "appeal", "watermark", "learn", "report", "wait", "wait", "repeat", "lose", "cut", "stall", "sync", "checkpoint",
 		"backup", "restart", "restart-old", "restart-empty", "down", "up", "lagging", "rebalance",
 	} {
 		mix = append(mix, slices.Repeat([]string{verb}, []int{0, 0, 1, 1, 2, 5}[r.IntN(6)])...)
@@ -78,7 +78,7 @@ func Random(seed uint64, length int, losses bool) (Coverage, *Counterexample) {
 func (w *World) draw(r *rand.Rand, verb string, padding int) Command {
 	c := Command{Verb: verb, Nodes: []cluster.NodeID{cluster.NodeID(1 + r.IntN(len(w.processes)))}}
 	switch verb {
-	case "write":
+	case "write", "defer":
 		c.Nodes, c.N = nil, padding*r.IntN(2)
 	case "run", "talk":
 		c.Nodes, c.N = w.drawMost(r), r.IntN(5)

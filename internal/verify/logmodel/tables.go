@@ -15,8 +15,16 @@ type tables struct {
 	entries     []string // the names of all applied entries, unless the level is Nothing
 }
 
-// EntryName returns an entry without its padding. A leader's first entry has no name.
-func EntryName(entry []byte) string { return string(bytes.TrimRight(entry, ".")) }
+// An entry is a name and dots for padding, after wholeMark if it builds on no earlier state. A leader's first is empty.
+var wholeMark = []byte("+")
+
+func entryName(entry []byte) string { return string(bytes.Trim(entry, ".+")) }
+
+// held is an entry that a machine has been given.
+type held struct {
+	name  string
+	whole bool // it could then rebuild the state that the entry leads to
+}
 
 func (t *tables) Role() cluster.Level  { return t.role }
 func (t *tables) Level() cluster.Level { return t.level }
@@ -46,14 +54,16 @@ func readTables(r *codec.Reader) tables {
 
 // Apply implements replication.Machine, as do the methods below and those of tables.
 func (p *process) Apply(index uint64, entry []byte) {
-	name := EntryName(entry)
+	name := entryName(entry)
 	p.world.checkApplied(p, index, name)
 	if p.level != cluster.Nothing {
 		p.entries = append(p.entries, name)
 	}
 }
 
-func (p *process) Appended(entry []byte) { p.unsynced = append(p.unsynced, EntryName(entry)) }
+func (p *process) Appended(entry []byte) {
+	p.unsynced = append(p.unsynced, held{entryName(entry), bytes.HasPrefix(entry, wholeMark) || p.level == cluster.States})
+}
 
 func (p *process) Clear() {
 	p.world.checkNotBehind(p)
@@ -61,7 +71,8 @@ func (p *process) Clear() {
 }
 
 func (p *process) AppendWhole(b []byte, index uint64) []byte {
-	return append(b, p.group.Unapplied()[index-p.group.Applied()-1]...)
+	entry := p.group.Unapplied()[index-p.group.Applied()-1]
+	return append(append(b, wholeMark...), bytes.TrimPrefix(entry, wholeMark)...)
 }
 
 func (p *process) Truncated()    {}

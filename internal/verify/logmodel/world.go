@@ -83,7 +83,7 @@ func (w *World) found(nodes int) {
 	trace := w.Trace
 	w.Trace = nil
 	w.run(w.everyone(), maxSteps, true)
-	w.write(w.process(1), 0)
+	w.write(w.process(1), 0, false)
 	w.run(w.everyone(), maxSteps, true)
 	w.each(w.everyone(), backUp)
 	w.Trace = trace
@@ -100,14 +100,15 @@ func (w *World) leader() (leader *process) {
 	return leader
 }
 
-func (w *World) write(p *process, padding int) {
+func (w *World) write(p *process, padding int, deferrable bool) {
 	if !p.is(replication.Leading) {
 		return
 	}
 	w.writes++
 	name := "w" + strconv.Itoa(w.writes)
-	w.watermarks[name], p.unsynced = p.node.Watermark(), append(p.unsynced, name)
-	p.group.Propose(append(append(p.group.Buffer(), name...), bytes.Repeat([]byte{'.'}, padding)...), false)
+	w.watermarks[name], p.unsynced = p.node.Watermark(), append(p.unsynced, held{name, true})
+	p.group.Propose(append(append(p.group.Buffer(), name...), bytes.Repeat([]byte{'.'}, padding)...), deferrable)
+	p.deferred = p.deferred || deferrable
 	p.iterate()
 }
 
@@ -251,7 +252,7 @@ func (w *World) restart(nodes nodeSet, from func(*process) image) {
 		} else {
 			w.processes[i] = w.start(old.machine, old.disk.durable)
 			was, is := old.syncedAt, w.processes[i].position()
-			check(is.Compare(was) == 0, replayInvariant, "node %d had synced %d@%v, and restarts with %d@%v", old.id, was.End, was.Last, is.End, is.Last)
+			check(is.Compare(was) == 0 || old.deferred, replayInvariant, "node %d had synced %d@%v, and restarts with %d@%v", old.id, was.End, was.Last, is.End, is.Last)
 		}
 		w.processes[i].learn()
 	}
