@@ -32,6 +32,7 @@ type Internals struct {
 	FramesSent, FramesReceived uint64
 	Forwarded                  uint64 // frames that it passed on for other nodes
 	Detours                    uint64 // peers that it reaches only through a third node
+	Relays, RelaysReplaced     uint64 // that carry its frames, and that it left for being late
 }
 
 // Lag is how far behind one node is with this one's entries. It may be this node, for its own disk.

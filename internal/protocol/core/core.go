@@ -105,8 +105,8 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 		return node != nil && cfg.SendingBulk != nil && cfg.SendingBulk(node.Addr)
 	}
 	c.disk = &nodeDisk{Disk: cfg.Disk, now: &c.now}
-	c.saver, c.host, c.calls = &controlEnv{disk: c.disk, send: c.transmit}, host.New(&c.env), query.New(&c.env)
-	c.router = routing.New(&c.env, c.transmit, c.receiveMessages)
+	c.router = routing.New(&c.env, routing.Node{Transmit: c.transmit, Deliver: c.receiveMessages, DeliverControl: c.receiveControl})
+	c.saver, c.host, c.calls = &controlEnv{disk: c.disk, send: c.router.SendControl}, host.New(&c.env), query.New(&c.env)
 	var err error
 	if c.shards, err = shard.NewSet(&c.env, c.disk, func(r cluster.Report) { c.control.Report(r) }); err != nil {
 		return nil, err
@@ -144,6 +144,9 @@ func (c *Core) Tick() {
 	c.noticeView()
 	if c.env.View != nil {
 		c.env.WatchBulk()
+		for node := range c.control.Owing() {
+			c.router.Missed(node)
+		}
 		c.router.Tick()
 		c.shards.Tick()
 		c.host.Tick()
@@ -188,8 +191,7 @@ func (c *Core) receive(frame []byte) error {
 	var err error
 	switch channel := r.Byte(); channel {
 	case peerproto.Control:
-		err = c.control.Receive(c.now, r.Rest())
-		c.noticeView()
+		err = c.receiveControl(r.Rest())
 	case peerproto.Data, peerproto.Routed:
 		err = c.receiveData(channel, &r)
 	default:
@@ -199,6 +201,11 @@ func (c *Core) receive(frame []byte) error {
 		c.env.Stats.BadMessages++
 	}
 	return err
+}
+
+func (c *Core) receiveControl(message []byte) error {
+	defer c.noticeView()
+	return c.control.Receive(c.now, message)
 }
 
 func (c *Core) receiveData(channel peerproto.Channel, r *codec.Reader) error {
@@ -267,7 +274,9 @@ func (c *Core) receiveOwn() bool {
 }
 
 // Idle is how long the node may wait for an input, besides ticks, before it needs another Flush.
-func (c *Core) Idle() time.Duration { return min(c.host.Due(), c.shards.Due()) - c.env.Now }
+func (c *Core) Idle() time.Duration {
+	return min(c.host.Due(), c.shards.Due(), c.router.Due()) - c.env.Now
+}
 
 // Campaign makes this node try to lead a shard, if it may. That is safe at any time.
 func (c *Core) Campaign(shard int) { c.shards.Campaign(shard) }
@@ -307,7 +316,7 @@ func (c *Core) Now() time.Duration { return c.env.Now }
 func (c *Core) Stats() request.Stats {
 	stats := c.env.Snapshot()
 	c.shards.Describe(&stats.Internals)
-	stats.Detours = uint64(c.router.Detours())
+	c.router.Describe(&stats.Internals)
 	return stats
 }
 

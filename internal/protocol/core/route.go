@@ -29,7 +29,7 @@ func (c *Core) receiveMessage(from cluster.NodeID, message []byte) error {
 		return nil
 	case peerproto.KindCall, peerproto.KindGrant, peerproto.KindMoved, peerproto.KindDone, peerproto.KindPieces:
 		return c.host.Receive(message)
-	case peerproto.KindFound, peerproto.KindFenced, peerproto.KindPage, peerproto.KindRelay, peerproto.KindSurveyed:
+	case peerproto.KindFound, peerproto.KindFenced, peerproto.KindPage, peerproto.KindSurveyed:
 		return c.calls.Receive(message)
 	}
 	return fmt.Errorf("node %d sent a message of unknown kind %d", from, message[0])

@@ -195,6 +195,15 @@ func (m *Commit) Read(r *codec.Reader) {
 	}
 }
 
+// IsPatient reports whether a message of KindCommit is marked so.
+func IsPatient(message []byte) bool {
+	var m Commit
+	r := codec.NewReader(message[1:])
+	ReadRoute(&r)
+	m.Read(&r)
+	return m.Patient
+}
+
 // Done says that a commit, or an errand, is committed, and that two machines can each rebuild its state.
 type Done struct {
 	Ticket   uint32

@@ -138,21 +138,19 @@ type Read struct {
 	Bookmark
 	Limit  int // bytes to scan
 	Follow bool
-	// Via is the node through which new verdicts should go, or 0.
-	Via cluster.NodeID
 }
 
 // Append encodes the message.
 func (m *Read) Append(b []byte, to Route) []byte {
 	b = codec.Uint(m.append(codec.Uint(to.Append(b, KindRead), m.ID)), m.Limit)
-	return codec.Uint(codec.Bool(b, m.Follow), m.Via)
+	return codec.Bool(b, m.Follow)
 }
 
 // Read decodes the fields.
 func (m *Read) Read(r *codec.Reader) {
 	m.ID = r.Uint()
 	m.read(r)
-	m.Limit, m.Follow, m.Via = r.Below(maxLength), r.Bool(), readNode(r)
+	m.Limit, m.Follow = r.Below(maxLength), r.Bool()
 }
 
 // Page holds a shard's wanted verdicts with a log index in (After, Through].
@@ -178,25 +176,6 @@ func (m *Page) Append(b []byte) []byte {
 func (m *Page) Read(r *codec.Reader) {
 	m.ID, m.Shard, m.After, m.Through, m.History = r.Uint(), r.Below(cluster.MaxShards), r.Uint(), r.Uint(), r.Uint()
 	m.Answer, m.More, m.Gone, m.Items = r.Bool(), r.Bool(), r.Bool(), r.Take(r.Len())
-}
-
-// Relay asks a node to pass a Page on, with others for the same reader.
-type Relay struct {
-	To   cluster.NodeID
-	Page Page
-}
-
-// Append encodes the message.
-func (m *Relay) Append(b []byte) []byte {
-	return m.Page.Append(codec.Uint(append(b, KindRelay), m.To))
-}
-
-// Read decodes the fields.
-func (m *Relay) Read(r *codec.Reader) {
-	if m.To = readNode(r); r.Byte() != KindPage {
-		r.Fail()
-	}
-	m.Page.Read(r)
 }
 
 // AppendItem adds the verdicts of one commit to a page's items.

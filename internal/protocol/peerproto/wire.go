@@ -54,7 +54,7 @@ const (
 	KindFound
 	KindFenced
 	KindPage
-	KindRelay
+	_ // begins a record of the core's in the write-ahead log
 	KindSurveyed
 	KindRedirect
 	KindWatching

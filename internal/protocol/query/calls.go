@@ -24,7 +24,6 @@ type Calls struct {
 	fences  []*fence
 	surveys []*survey
 	feeds   []*Feed
-	relay   relay
 	traffic uint64 // the node's count of events and commits, at the last tick
 }
 
@@ -70,11 +69,6 @@ func (c *Calls) Receive(message []byte) error {
 			if f.id == m.ID && r.Err() == nil && m.Shard < len(f.shards) && c.knows(m.History) {
 				f.page(&m)
 			}
-		}
-	case peerproto.KindRelay:
-		var m peerproto.Relay
-		if m.Read(&r); r.Err() == nil {
-			c.relay.hold(m)
 		}
 	}
 	return r.Err()
@@ -123,10 +117,9 @@ func (c *Calls) Tick() {
 	c.env.Stats.Subscribers = uint64(len(c.feeds))
 }
 
-// Start passes on relayed pages and asks for more history. It is due once in each turn,
+// Start asks for more history. It is due once in each turn,
 // which bounds how long reading this node's own shards can hold it up.
 func (c *Calls) Start() {
-	c.relay.pass(&c.env.Out, c.env.Now)
 	for _, f := range c.feeds {
 		f.askForMore()
 	}

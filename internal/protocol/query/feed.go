@@ -43,7 +43,6 @@ type Feed struct {
 	shards  []feedShard
 	behind  int // shards that wait for a turn
 	turn    int // the shard whose turn came last
-	lanes   [lanes]lane
 	window  window
 	unread  int // without follow: shards that have not reached their target
 	giveUp  time.Duration
@@ -61,9 +60,7 @@ type feedShard struct {
 	target  uint64 // without follow: where to stop
 	stage   stage
 	askAt   time.Duration // when it is asked next, unless it is behind
-	// unproven is the relay that the home has agreed to push through, until a page has come that way.
-	unproven cluster.NodeID
-	read     read // the latest
+	read    read          // the latest
 }
 
 // stage is what a feed waits for in one shard.
@@ -131,7 +128,6 @@ func (f *Feed) tick() {
 		f.end(request.ErrUnavailable)
 		return
 	}
-	f.steerLanes()
 	f.askWhatIsDue()
 }
 
@@ -153,14 +149,10 @@ func (f *Feed) page(p *peerproto.Page) {
 	}
 	// Only one answer may lead to the next read, or each repeated read would be repeated for good.
 	if p.Answer && s.stage == asked && p.After == s.read.after {
-		f.noteAnswer(s, p)
 		f.answered(s, p)
 	}
-	if !p.Answer {
-		f.notePush(p.Shard)
-		if f.paused {
-			f.overrun += len(p.Items)
-		}
+	if !p.Answer && f.paused {
+		f.overrun += len(p.Items)
 	}
 	s.known = max(s.known, p.Through)
 	fits := p.After <= s.after && (p.Through > s.after || p.History > s.history) && (p.Answer || f.overrun <= maxOverrun)

@@ -3,14 +3,12 @@ package query
 import (
 	"time"
 
-	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
 const (
-	// renewEvery is how often a follower confirms its place with each home. Through a relay it does so
-	// twice as often, since only a renewal shows that one home cannot reach the relay.
+	// renewEvery is how often a follower confirms its place with each home.
 	renewEvery = 2 * time.Second
 	// Every shard is asked for a small page at once, and its pages grow while it has more.
 	// So many shards that are a little behind catch up together.
@@ -25,7 +23,6 @@ type read struct {
 	after  uint64
 	limit  int
 	serial uint32 // of the shard's leader
-	via    cluster.NodeID
 	began  time.Duration
 	claim  claim
 }
@@ -38,7 +35,7 @@ func (f *Feed) askWhatIsDue() {
 			continue
 		}
 		s := &f.shards[i]
-		if due := now >= s.askAt || s.read.via != f.via(i); !due || s.stage == behind {
+		if now < s.askAt || s.stage == behind {
 			continue
 		}
 		if f.calls.env.Leaders()[i].Serial != s.read.serial || now-s.read.began >= giveUpAfter {
@@ -79,10 +76,10 @@ func (f *Feed) ask(shard, limit int) {
 func (f *Feed) send(shard, limit int) {
 	env, s := f.calls.env, &f.shards[shard]
 	home, route := env.Route(shard)
-	m := peerproto.Read{ID: f.id, Limit: limit, Follow: f.Follow, Via: f.via(shard)}
+	m := peerproto.Read{ID: f.id, Limit: limit, Follow: f.Follow}
 	m.Bookmark = peerproto.Bookmark{History: s.history, After: s.after, Outcomes: f.Outcomes, Since: f.since}
 	env.Out.Send(home, m.Append(env.Out.Scratch(), route))
-	s.read.after, s.read.serial, s.read.via, s.known = s.after, env.Leaders()[shard].Serial, m.Via, 0
+	s.read.after, s.read.serial, s.known = s.after, env.Leaders()[shard].Serial, 0
 	s.askAt = env.Now + min(max(resendAfter, env.Now-s.read.began), longestResend)
 }
 
@@ -99,12 +96,8 @@ func (f *Feed) answered(s *feedShard, p *peerproto.Page) {
 	if leader := env.Leaders()[p.Shard]; f.Follow && leader.Serial == s.read.serial {
 		// A home's shards are renewed together, in one frame, and different homes at different times.
 		const scatter = 0x9e3779b97f4a7c15
-		period := renewEvery
-		if s.read.via != 0 {
-			period /= 2
-		}
-		earliest := env.Now + period/2
-		s.askAt = earliest + period - time.Duration((uint64(earliest)+(f.id+uint64(leader.Node))*scatter>>1)%uint64(period))
+		earliest := env.Now + renewEvery/2
+		s.askAt = earliest + renewEvery - time.Duration((uint64(earliest)+(f.id+uint64(leader.Node))*scatter>>1)%uint64(renewEvery))
 	}
 }
 

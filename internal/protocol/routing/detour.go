@@ -16,6 +16,8 @@ const (
 	cutFactor = 4
 	// A peer that answered a probe is left alone for restFactor times as long as it took.
 	restFactor = 8
+	// missedFor is how long a peer that is down has to come back, once it answers through a third node.
+	missedFor = 3 * time.Second
 	// bulkExcuse is for how long bulk on a link explains its silence.
 	bulkExcuse = 5 * time.Second
 )
@@ -26,6 +28,7 @@ type watch struct {
 	askedAt   time.Duration  // of the oldest request since its last answer, or 0
 	restUntil time.Duration  // no probe begins before
 	healedAt  time.Duration  // when its last detour ended
+	missedAt  time.Duration  // when the control group last missed it
 	detour    cluster.NodeID // the node that all frames for it pass, or 0
 	probe     probe
 }
@@ -47,6 +50,17 @@ func (r *Router) noteAsked(l *link) {
 	}
 }
 
+// Missed says that the control group's leader, on this node, is waiting for a peer. That is probed at once, even if it is down:
+// were it declared down for one cut link, shards would go on with fewer copies than there are machines for.
+func (r *Router) Missed(peer cluster.NodeID) {
+	l := r.link(peer)
+	l.missedAt = r.env.Now
+	if l.probe.began == 0 && r.env.Now >= l.restUntil {
+		l.probe.began = r.env.Now
+		r.list(l)
+	}
+}
+
 func (r *Router) list(l *link) {
 	if !l.listed {
 		l.listed, r.watched = true, append(r.watched, l)
@@ -56,8 +70,8 @@ func (r *Router) list(l *link) {
 // tickWatch reports whether the link has to be looked at again.
 func (r *Router) tickWatch(l *link) bool {
 	now, p := r.env.Now, &l.probe
-	switch {
-	case !r.env.View.Node(l.id).Working():
+	switch node := r.env.View.Node(l.id); {
+	case node == nil || !node.Working() && now-l.missedAt >= missedFor:
 		l.watch = watch{}
 		return false
 	case p.began == 0 && l.askedAt == 0:
@@ -139,6 +153,10 @@ func (r *Router) receivePong(l *link, via cluster.NodeID, m pong) {
 			r.env.Log.Info("a node answers directly again", "node", r.env.View.Node(l.id).Name)
 			l.healedAt = now
 		}
+		if l.askedAt != 0 && took < probeAfter/cutFactor && r.relayed(l) { // the peer is well, so the relay may not reach it
+			l.bypass(now)
+			r.post(l.id, kindBypass, l.id, nil)
+		}
 		l.askedAt, l.detour, l.probe, l.restUntil = 0, 0, probe{}, now+restFactor*min(took, slowestRound)
 	case l.detour != 0:
 		l.detour, p.third, p.reached = via, via, true
@@ -161,14 +179,4 @@ func (r *Router) seemsCut(l *link, m pong) bool {
 	}
 	half := (m.pingedAt - began) / 2
 	return r.env.Now-l.heardAt >= half || m.deafFor >= half
-}
-
-// Detours counts the peers whose frames take one.
-func (r *Router) Detours() (n int) {
-	for _, l := range r.watched {
-		if l.detour != 0 {
-			n++
-		}
-	}
-	return n
 }

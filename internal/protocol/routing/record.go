@@ -13,8 +13,13 @@ type kind byte
 
 const (
 	kindMessages kind = 1 + iota // what follows the header of a Data frame
+	kindControl                  // what follows the channel of a Control frame
 	kindPing
 	kindPong
+	kindPoll
+	kindReceipt
+	kindAdvice
+	kindBypass // has no fields: the two nodes should leave relays out for a while
 )
 
 // record is one item of a bundle, which is a frame of the channel peerproto.Routed.
@@ -57,3 +62,34 @@ func (m pong) append(b []byte) []byte {
 }
 
 func readPong(r *codec.Reader) pong { return pong{readTime(r), readTime(r), r.Bool()} }
+
+// poll asks a relay for a receipt, and for all that it has for the hub.
+type poll struct {
+	serial uint64
+	period time.Duration // until the next
+}
+
+func (m poll) append(b []byte) []byte { return codec.Uint(codec.Uint(b, m.serial), m.period) }
+func readPoll(r *codec.Reader) poll   { return poll{r.Uint(), readTime(r)} }
+
+type receipt struct {
+	serial uint64
+	demand int // the relay's own frames a second
+}
+
+func (m receipt) append(b []byte) []byte  { return codec.Uint(codec.Uint(b, m.serial), m.demand) }
+func readReceipt(r *codec.Reader) receipt { return receipt{r.Uint(), r.Below(math.MaxInt32)} }
+
+// advice tells a peer how to send to a hub.
+type advice struct {
+	way
+	repeat time.Duration // the last relay has failed, and may have swallowed the frames of this long
+}
+
+func (m advice) append(b []byte) []byte {
+	return codec.Uint(codec.Uint(codec.Uint(b, m.via), m.scope), m.repeat)
+}
+
+func readAdvice(r *codec.Reader) advice {
+	return advice{way{readNode(r), scope(r.Below(int(allFrames) + 1))}, readTime(r)}
+}

@@ -7,38 +7,57 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replication"
 )
 
 // keptBuffer is the largest buffer that a link uses again.
 const keptBuffer = 16 << 10
 
+// Node is what lies on either side of a Router.
+type Node struct {
+	// Transmit copies a frame and sends it to a neighbour.
+	Transmit func(addr string, frame []byte)
+	// Deliver handles the messages of one Data frame, and DeliverControl a message of the control group.
+	Deliver        func(from cluster.NodeID, messages []byte) error
+	DeliverControl func(message []byte) error
+}
+
 // Router is one node's ways to the others. It needs a view.
 type Router struct {
-	env *env.Env
-	// transmit copies a frame and sends it to a neighbour.
-	transmit func(addr string, frame []byte)
-	// deliver handles the messages of one frame.
-	deliver func(from cluster.NodeID, messages []byte) error
+	env  *env.Env
+	node Node
 
 	links   map[cluster.NodeID]*link
 	loaded  []*link // have a bundle
 	watched []*link // owe an answer, or are being probed
 	scratch [64]byte
+
+	hub         hub
+	relays      relays
+	copies      copies
+	adviceStale bool // the relays have changed
+	dueAt       time.Duration
 }
 
 // link is what a node knows of one peer.
 type link struct {
-	id      cluster.NodeID
-	bundle  []byte        // the frame that is being filled
-	heardAt time.Duration // of the last direct frame
+	id        cluster.NodeID
+	bundle    []byte        // the frame that is being filled
+	heardAt   time.Duration // of the last direct frame
+	holdUntil time.Duration // the bundle waits until then
+	// If the peer is a hub whose polls are late, it gets a bundle only so often.
+	polledAt, holdFor time.Duration
 	watch
+	advised
 }
 
-// New returns a router that sends frames with transmit, and passes the messages for this node to deliver.
-func New(env *env.Env, transmit func(addr string, frame []byte), deliver func(from cluster.NodeID, messages []byte) error) *Router {
-	return &Router{env: env, transmit: transmit, deliver: deliver, links: map[cluster.NodeID]*link{}}
+// New returns a node's router.
+func New(env *env.Env, node Node) *Router {
+	env.Leeways = map[cluster.NodeID]time.Duration{}
+	return &Router{env: env, node: node, links: map[cluster.NodeID]*link{}, dueAt: replication.Never}
 }
 
 func (r *Router) link(id cluster.NodeID) *link {
@@ -63,19 +82,47 @@ func (r *Router) Send(to cluster.NodeID, frame []byte) {
 	reader := codec.NewReader(frame[1:])
 	peerproto.ReadHeader(&reader)
 	l, messages := r.link(to), reader.Rest()
-	if traitsOf(r.env.Self(), messages)&asks != 0 {
+	t := traitsOf(r.env.Self(), messages)
+	if t&asks != 0 {
 		r.noteAsked(l)
 	}
-	if l.detour == 0 {
-		r.emit(to, frame)
-		return
+	if t&pinned == 0 {
+		r.noteTraffic(l, t)
 	}
-	r.post(l.detour, kindMessages, to, messages)
+	if l.detour != 0 {
+		r.post(l.detour, kindMessages, to, messages)
+	} else if t&pinned != 0 || !r.sendByRelay(l, t, messages) {
+		r.emit(to, frame)
+	}
+}
+
+// SendControl takes a Control frame, which it copies. It needs no view.
+// The frame goes direct even beside a detour, since the address may have a new process.
+func (r *Router) SendControl(addr string, frame []byte) {
+	r.node.Transmit(addr, frame)
+	for _, l := range r.watched {
+		if l.detour == 0 {
+			continue
+		}
+		if node := r.env.View.Node(l.id); node != nil && node.Addr == addr {
+			r.post(l.detour, kindControl, l.id, frame[1:])
+		}
+	}
+}
+
+// sendByRelay reports whether the frame's way is through one.
+func (r *Router) sendByRelay(l *link, t traits, messages []byte) bool {
+	via := r.wayTo(l, t)
+	if via != 0 {
+		r.post(via, kindMessages, l.id, messages)
+		r.copies.keep(relayed{r.env.Now, via, l.id, t, messages})
+	}
+	return via != 0
 }
 
 func (r *Router) emit(to cluster.NodeID, frame []byte) {
 	if node := r.env.View.Node(to); node != nil {
-		r.transmit(node.Addr, frame)
+		r.node.Transmit(node.Addr, frame)
 	}
 }
 
@@ -106,14 +153,62 @@ func (r *Router) dispatch(l *link) {
 
 // Flush ends an iteration, after its last Send.
 func (r *Router) Flush() {
-	for _, l := range r.loaded {
-		r.dispatch(l)
+	now, rs := r.env.Now, &r.relays
+	r.hub.counted.iterations++
+	r.replaceLateRelays()
+	if r.adviceStale {
+		r.adviseAll(0, 0)
 	}
-	r.loaded = r.loaded[:0]
+	r.dueAt = replication.Never
+	if len(rs.slots) > 0 {
+		if now >= rs.pollAt {
+			r.pollRelays()
+		}
+		r.dueAt = rs.pollAt
+	}
+	if r.hub.grid && r.relays.polledAt(rs.polls) != now {
+		return
+	}
+	r.loaded = slices.DeleteFunc(r.loaded, func(l *link) bool {
+		if !r.hub.grid && now < l.holdUntil && len(l.bundle) < keptBuffer {
+			r.dueAt = min(r.dueAt, l.holdUntil)
+			return false
+		}
+		r.dispatch(l)
+		if now-l.polledAt < adviceFor {
+			l.holdUntil = now + l.holdFor
+		}
+		return true
+	})
+	for _, s := range rs.slots {
+		if s.node != 0 {
+			r.link(s.node).holdUntil = rs.pollAt
+		}
+	}
+}
+
+// Due is the time by which Flush should be called again.
+func (r *Router) Due() time.Duration { return r.dueAt }
+
+// Describe adds the router's gauges to a node's counts.
+func (r *Router) Describe(in *request.Internals) {
+	for _, l := range r.watched {
+		if l.detour != 0 {
+			in.Detours++
+		}
+	}
+	for _, s := range r.relays.slots {
+		if s.proven {
+			in.Relays++
+		}
+	}
 }
 
 // Tick is due every env.TickEvery.
 func (r *Router) Tick() {
+	r.tickHub()
+	r.tickLeeways()
+	r.copies.tick(r.env.Now)
 	r.watched = slices.DeleteFunc(r.watched, func(l *link) bool {
 		l.listed = r.tickWatch(l)
 		return !l.listed
@@ -124,7 +219,7 @@ func (r *Router) Tick() {
 func (r *Router) Receive(channel peerproto.Channel, from cluster.NodeID, rest []byte) error {
 	if r.env.View.Node(from) == nil { // it has joined in a later view
 		if channel == peerproto.Data {
-			return r.deliver(from, rest)
+			return r.node.Deliver(from, rest)
 		}
 		return nil
 	}
@@ -163,10 +258,20 @@ func (r *Router) receiveRecord(via *link, m *record) error {
 	switch m.kind {
 	case kindMessages:
 		return r.receiveMessages(l, m.body)
+	case kindControl:
+		return r.node.DeliverControl(m.body)
 	case kindPing:
 		r.receivePing(l, via.id, readPing(&body))
 	case kindPong:
 		r.receivePong(l, via.id, readPong(&body))
+	case kindPoll:
+		r.receivePoll(l, readPoll(&body))
+	case kindReceipt:
+		r.receiveReceipt(l, readReceipt(&body))
+	case kindBypass:
+		l.bypass(r.env.Now)
+	case kindAdvice:
+		r.receiveAdvice(l, readAdvice(&body))
 	default:
 		body.Fail()
 	}
@@ -174,8 +279,12 @@ func (r *Router) receiveRecord(via *link, m *record) error {
 }
 
 func (r *Router) receiveMessages(l *link, messages []byte) error {
-	if l.askedAt != 0 && traitsOf(l.id, messages)&answers != 0 {
+	t := traitsOf(l.id, messages)
+	if t&answers != 0 {
 		l.askedAt = 0
 	}
-	return r.deliver(l.id, messages)
+	if t&pinned == 0 {
+		r.noteTraffic(l, t)
+	}
+	return r.node.Deliver(l.id, messages)
 }

@@ -13,49 +13,75 @@ type traits uint8
 const (
 	asks    traits = 1 << iota // its receiver owes its sender an answer
 	answers                    // it shows that its sender hears its receiver
+	urgent                     // a verdict or a reader may be waiting for it
+	pinned                     // it passes no relay
+)
+
+const (
+	// largestRelayed is the largest frame that passes a relay. A larger one costs more in bytes than in packets.
+	largestRelayed = 8 << 10
+	// settled is traits to which further messages can add nothing that matters.
+	settled = asks | answers | pinned
 )
 
 // traitsOf joins the traits of the messages that a node has sent in one frame.
 func traitsOf(from cluster.NodeID, messages []byte) (all traits) {
-	for r := codec.NewReader(messages); r.Len() > 0; {
+	if len(messages) > largestRelayed {
+		all = pinned
+	}
+	for r := codec.NewReader(messages); r.Len() > 0 && all&settled != settled; {
 		if message := r.Bytes(); len(message) > 0 {
-			all |= messageTraits(from, message)
+			all |= messageTraits(from, message, all&pinned == 0)
 		}
 	}
 	return all
 }
 
-func messageTraits(from cluster.NodeID, message []byte) traits {
+// messageTraits may leave out urgent unless that is wanted.
+func messageTraits(from cluster.NodeID, message []byte, wantUrgent bool) traits {
 	r := codec.NewReader(message[1:])
 	switch message[0] {
 	case peerproto.KindReplication:
 		switch replication.KindOf(message) {
 		case replication.KindAppend, replication.KindJoin, replication.KindPrepare, replication.KindPing:
-			return asks
+			return pinned | asks
 		case replication.KindHandOver, replication.KindInquire:
-			return 0
+			return pinned
 		}
-		return answers
+		return pinned | answers
+	case peerproto.KindCommit:
+		if wantUrgent && !peerproto.IsPatient(message) {
+			return asks | urgent
+		}
+		return asks
 	case peerproto.KindSummon:
 		var m peerproto.Summon
 		peerproto.ReadRoute(&r)
 		m.Read(&r)
 		if m.Host != from || m.Hold {
-			return 0
+			return urgent
 		}
-		return asks
+		return asks | urgent
 	case peerproto.KindPage:
 		var m peerproto.Page
 		m.Read(&r)
 		if m.Answer {
-			return answers
+			return answers | urgent
 		}
-	case peerproto.KindCommit, peerproto.KindAskPieces, peerproto.KindLookup, peerproto.KindFence, peerproto.KindRead,
-		peerproto.KindSurvey, peerproto.KindChunk, peerproto.KindProbe, peerproto.KindFetch:
-		return asks
-	case peerproto.KindGrant, peerproto.KindDone, peerproto.KindPieces, peerproto.KindFound, peerproto.KindFenced,
-		peerproto.KindSurveyed, peerproto.KindCopied, peerproto.KindPosition, peerproto.KindStates:
+	case peerproto.KindDone:
 		return answers
+	case peerproto.KindMoved, peerproto.KindWatching:
+		return 0
+	case peerproto.KindAppeal, peerproto.KindRedirect:
+		return pinned
+	case peerproto.KindChunk, peerproto.KindProbe, peerproto.KindFetch:
+		return pinned | asks
+	case peerproto.KindCopied, peerproto.KindPosition, peerproto.KindStates:
+		return pinned | answers
+	case peerproto.KindAskPieces, peerproto.KindLookup, peerproto.KindFence, peerproto.KindRead, peerproto.KindSurvey:
+		return asks | urgent
+	case peerproto.KindGrant, peerproto.KindPieces, peerproto.KindFound, peerproto.KindFenced, peerproto.KindSurveyed:
+		return answers | urgent
 	}
-	return 0
+	return urgent
 }

@@ -22,11 +22,11 @@ const (
 
 // watcher is a follower that has been sent every wanted verdict through `sent`, and none lies beyond.
 type watcher struct {
-	node, via cluster.NodeID
-	id        uint64
-	outcomes  verdict.Outcomes
-	sent      uint64
-	until     time.Duration
+	node     cluster.NodeID
+	id       uint64
+	outcomes verdict.Outcomes
+	sent     uint64
+	until    time.Duration
 }
 
 // publish counts a commit's verdicts and sends them to the followers.
@@ -59,14 +59,9 @@ func (h *home) publish(b replica.Batch) {
 
 func (h *home) push(w *watcher, index uint64, items []byte) {
 	out := &h.env.Out
-	m := peerproto.Relay{To: w.node, Page: peerproto.Page{ID: w.id, Shard: h.Shard, After: w.sent, Through: index, History: h.history(), Items: items}}
-	// A relay does not hold its own pages: if it failed with one, that would have to wait for a new home.
+	page := peerproto.Page{ID: w.id, Shard: h.Shard, After: w.sent, Through: index, History: h.history(), Items: items}
 	w.sent = index
-	if w.via != 0 && w.via != h.env.Self() {
-		out.Send(w.via, m.Append(out.Scratch()))
-	} else {
-		out.Send(w.node, m.Page.Append(out.Scratch()))
-	}
+	out.Send(w.node, page.Append(out.Scratch()))
 }
 
 // fenced answers a Fence whose barrier is committed.
@@ -118,7 +113,7 @@ func (h *home) read(from cluster.NodeID, m *peerproto.Read) {
 		h.catalog.hold.renew(h.env.Now)
 	case m.Follow && !page.More && !page.Gone:
 		h.shareWatcher(from)
-		h.watchers = append(h.watchers, watcher{from, m.Via, m.ID, m.Outcomes, page.Through, h.env.Now + watchLease})
+		h.watchers = append(h.watchers, watcher{from, m.ID, m.Outcomes, page.Through, h.env.Now + watchLease})
 	}
 	h.env.Out.Send(from, page.Append(h.env.Out.Scratch()))
 }

@@ -22,6 +22,8 @@ func (p page) internals(view *cluster.View, in *request.Internals) {
 	p.counter("rove_peer_frames_sent_total", "Frames sent to other nodes.", in.FramesSent)
 	p.counter("rove_peer_frames_received_total", "Frames received from other nodes.", in.FramesReceived)
 	p.counter("rove_forwarded_total", "Frames that this node passed on between two others.", in.Forwarded)
+	p.gauge("rove_relays", "Nodes that bundle this one's frames, because it has too many.", float64(in.Relays))
+	p.counter("rove_relays_replaced_total", "Relays that this node left for being late.", in.RelaysReplaced)
 	p.gauge("rove_detours", "Nodes that this one reaches only through a third.", float64(in.Detours))
 	for _, lag := range in.Lags {
 		p.gauge("rove_peer_lag_seconds", "How long a member of this node's shards has owed it an answer.", lag.Owed.Seconds(), "peer", nodeName(view, lag.Node))

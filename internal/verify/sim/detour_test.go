@@ -138,3 +138,23 @@ func TestSlownessCausesNoDetour(t *testing.T) {
 		})
 	}
 }
+
+// Were the node declared down, the other two would publish verdicts with two copies.
+func TestNodeCutOffFromTheControlLeaderStaysUp(t *testing.T) {
+	t.Parallel()
+	for _, ways := range [][2]bool{{true, true}, {true, false}, {false, true}} {
+		s := newStage(t, 3, 12)
+		n, _ := s.followers()
+		leader, view := s.Node(n.Core.Control().Leader()), s.View().Index
+		s.Net.Blocked = func(from, to *Node, _ []byte) bool {
+			return ways[0] && from == n && to == leader || ways[1] && from == leader && to == n
+		}
+		s.Run(5 * time.Second)
+		if s.View().Index != view {
+			t.Errorf("with the cut %v, the view has changed", ways)
+		}
+		if took := s.decideEverywhere(s.Nodes...); took > 30*ms {
+			t.Errorf("with the cut %v, events took %v", ways, took)
+		}
+	}
+}

@@ -19,6 +19,9 @@ type Counts struct {
 	Frames, Bytes               uint64 // sent, the control group's included
 	ControlFrames, ControlBytes uint64
 	FramesIn, BytesIn           uint64
+	SenderPackets               uint64        // to and from its senders
+	Acks                        uint64        // TCP's own packets between peers, both ways
+	Busy                        time.Duration // by World.Costs
 }
 
 // Node is one simulated machine.
@@ -39,6 +42,7 @@ type Node struct {
 	arrivals  map[*Node]time.Duration
 	bulkUntil map[string]time.Duration // when its last bulk frame to an address is through
 
+	cpu       processor
 	inputs    int  // since the last tick
 	busy      bool // its turns are paced
 	gathering bool // a turn is open
@@ -66,6 +70,7 @@ func (n *Node) Start() {
 	n.disk.cold = func() bool { return w.chance(w.ColdReads) }
 	n.paused, n.held, n.syncing, n.diskStuck, n.leaving = false, nil, false, false, false
 	n.gathering, n.syncDue, n.bulkUntil = false, 0, map[string]time.Duration{}
+	n.cpu = processor{}
 	c, err := core.New(core.Config{
 		Name: n.Name, Addr: n.addr, Zone: n.Zone, Seeds: n.seeds, Holds: n.holds, Shards: w.Shards, Timeouts: w.Timeouts,
 		Disk: n.disk, Replay: n.disk.replay, Send: func(addr string, frame []byte) { w.send(n, addr, frame) },
@@ -91,6 +96,7 @@ func (n *Node) Start() {
 		if n.paused {
 			return
 		}
+		n.cpu.paced = n.inputs >= busyInputs
 		n.busy, n.inputs = float64(n.inputs) >= w.Pace.Above*env.TickEvery.Seconds(), 0
 		n.input(c.Tick)
 		if err := c.Control().Fatal(); err != nil {
@@ -118,6 +124,10 @@ func (n *Node) input(do func()) {
 	n.inputs++
 	if w.ledger != nil && c.View() != nil {
 		w.ledger.noteView(c.View())
+	}
+	if w.Costs != (Costs{}) {
+		n.enqueue(do)
+		return
 	}
 	c.Advance(w.Now - n.boot)
 	do()
@@ -168,6 +178,7 @@ func (n *Node) sync() {
 	}
 	n.syncing = true
 	n.Syncs++
+	n.charge(n.world.Costs.Sync)
 	through := n.syncDue
 	n.world.After(time.Duration(n.world.Rand.ExpFloat64()*float64(n.world.SyncTime+n.Sick.SyncTime)), func() {
 		if n.disk != d || n.Core == nil {

@@ -7,162 +7,189 @@ import (
 
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
-	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
-// busyFeed is a large cluster in which one follower gets the verdicts of 6,000 new keys a second.
-type busyFeed struct {
+// busyPair is a large cluster in which one host decides 8,000 new keys a second, and another node follows their verdicts.
+// Neither holds shards, and nor do most nodes, so that a fault in a relay need touch nothing else.
+type busyPair struct {
 	*stage
-	reader  *Reader
-	ackedAt map[string]time.Duration
-	seen    map[instance]bool
-	worst   time.Duration // from an acknowledgement to a verdict
-	pages   int           // frames with pages that the follower's node was sent
-	relay   *Node         // the latest to be sent a page to pass on, besides the events' node
+	host, follower *Node
+	reader         *Reader
+	keys           int
+	sentAt         map[string]time.Duration
+	seen           map[instance]bool
+	worst          time.Duration   // from an event to its verdict
+	relays         map[*Node]*Node // the latest that each node has sent a bundle to, among those without shards
 }
 
-func newBusyFeed(t *testing.T, seed uint64) *busyFeed {
+func newBusyPair(t *testing.T, seed uint64, holders int) *busyPair {
 	t.Helper()
-	f := &busyFeed{
-		stage:   stageOn(t, New(Options{Seed: seed, Nodes: 40, Shards: 128, Timeouts: Timeouts})),
-		ackedAt: map[string]time.Duration{}, seen: map[instance]bool{},
+	w := New(Options{Seed: seed, Nodes: holders, Shards: 128, Timeouts: Timeouts})
+	p := &busyPair{stage: stageOn(t, w), sentAt: map[string]time.Duration{}, seen: map[instance]bool{}, relays: map[*Node]*Node{}}
+	for range 32 {
+		w.AddNode(false)
 	}
-	f.reader = f.NewReader(verdict.AllOutcomes, true)
-	f.reader.OnVerdict = func(v verdict.Verdict) {
-		if f.seen[instanceOf(v)] {
-			f.Failf("given twice: %+v", v)
-		}
-		f.seen[instanceOf(v)] = true
-		if at, ok := f.ackedAt[v.Key]; ok {
-			f.worst = max(f.worst, f.Now-at)
-		}
+	for index := uint64(0); index != w.View().Index; w.Run(3 * time.Second) {
+		index = w.View().Index
 	}
-	f.Net.Blocked = func(_, to *Node, frame []byte) bool {
-		if to == f.home && carries(frame, peerproto.KindPage) {
-			f.pages++
+	p.host, p.follower = w.Node(w.View().Nodes[holders+7].ID), w.Node(w.View().Nodes[holders+23].ID)
+	p.reader = p.NewReader(verdict.AllOutcomes, true)
+	p.reader.OnVerdict = func(v verdict.Verdict) {
+		if p.seen[instanceOf(v)] {
+			p.Failf("given twice: %+v", v)
 		}
-		if to != f.backup && carries(frame, peerproto.KindRelay) {
-			f.relay = to
+		p.seen[instanceOf(v)], p.worst = true, max(p.worst, p.Now-p.sentAt[v.Key])
+	}
+	p.Net.Blocked = func(from, to *Node, frame []byte) bool {
+		if frame[0] == peerproto.Routed && !to.holds && to != p.host && to != p.follower {
+			p.relays[from] = to
 		}
 		return false
 	}
-	f.reader.Connect(f.home)
-	return f
+	p.reader.Connect(p.follower)
+	p.load(500 * ms)
+	p.worst = 0
+	return p
 }
 
-// load runs for a while, and returns how many keys it made.
-func (f *busyFeed) load(span time.Duration) (keys int) {
-	for end := f.Now + span; f.Now < end && f.Err() == nil; keys++ {
-		key := fmt.Sprint("parcel-", f.Now)
-		f.Send(f.backup, ev(key, "c", "s", 1), func(request.Result) { f.ackedAt[key] = f.Now })
-		f.Run(time.Second / 6000)
-	}
-	return keys
-}
-
-func (f *busyFeed) awaitAll(keys int) {
-	f.t.Helper()
-	f.await(time.Minute, "the follower has both verdicts of every key", func() bool { return len(f.seen) == 2*keys })
-}
-
-func TestBusyFeedComesThroughRelays(t *testing.T) {
-	t.Parallel()
-	f := newBusyFeed(t, 1)
-	keys := f.load(time.Second)
-	f.pages = 0
-	more := f.load(time.Second)
-	if f.pages > more*2/3 || f.worst > 10*ms {
-		t.Errorf("%d commits took %d frames, and up to %v", more, f.pages, f.worst)
-	}
-	f.awaitAll(keys + more)
-
-	f.Run(time.Second)
-	f.relay = nil
-	if f.load(20 * ms); f.relay != nil {
-		t.Error("a feed that has gone quiet still has a relay")
+func (p *busyPair) load(span time.Duration) {
+	for end := p.Now + span; p.Now < end && p.Err() == nil; p.keys++ {
+		key := fmt.Sprint("parcel-", p.keys)
+		p.sentAt[key] = p.Now
+		p.Send(p.host, ev(key, "c", "s", 1), func(request.Result) {})
+		p.Run(time.Second / 8000)
 	}
 }
 
-// Its node would otherwise be swamped just when it is short of time.
-func TestFeedKeepsToRelaysWhenItsOwnNodeIsLate(t *testing.T) {
-	t.Parallel()
-	f := newBusyFeed(t, 1)
-	keys := f.load(time.Second)
-	count := f.Net.Blocked
-	f.Net.Blocked = func(_, to *Node, frame []byte) bool { return to == f.home && carries(frame, peerproto.KindPage) }
-	keys += f.load(150 * ms)
-	f.Net.Blocked = count
-	keys += f.load(500 * ms)
-	f.pages = 0
-	more := f.load(time.Second)
-	if f.pages > more*2/3 {
-		t.Errorf("%d commits took %d frames", more, f.pages)
-	}
-	f.awaitAll(keys + more)
+func (p *busyPair) awaitAll() {
+	p.t.Helper()
+	p.await(time.Minute, "the follower has both verdicts of every key", func() bool { return len(p.seen) == 2*p.keys })
 }
 
-func TestFeedLeavesASilentRelay(t *testing.T) {
-	t.Parallel()
-	f := newBusyFeed(t, 1)
-	keys := f.load(time.Second)
-	failed := f.relay
-	if failed == nil {
-		t.Fatal("there is no relay")
-	}
-	failed.Pause(true)
-	if f.awaitAll(keys + f.load(time.Second)); f.worst > 250*ms {
-		t.Errorf("a verdict came %v after its acknowledgement", f.worst)
-	}
-}
-
-func TestFeedLeavesARelayThatOneHomeCannotReach(t *testing.T) {
-	t.Parallel()
-	f := newBusyFeed(t, 1)
-	keys := f.load(time.Second)
-	var cutOff, relay *Node
-	f.Net.Blocked = func(from, to *Node, frame []byte) bool {
-		if cutOff == nil && carries(frame, peerproto.KindRelay) {
-			cutOff, relay = from, to
+func (p *busyPair) takeovers() (sum uint64) {
+	for _, n := range p.Nodes {
+		if n.Core != nil {
+			sum += n.Core.Stats().Takeovers
 		}
-		return from == cutOff && to == relay && carries(frame, peerproto.KindRelay)
 	}
-	// The second renewal at the latest shows the loss.
-	if keys += f.load(3200 * ms); f.worst > 1600*ms {
-		t.Errorf("a verdict waited %v for a renewal", f.worst)
+	return sum
+}
+
+func TestBusyNodesFramesDoNotGrowWithTheirPeers(t *testing.T) {
+	t.Parallel()
+	for _, holders := range []int{16, 64} {
+		p := newBusyPair(t, 1, holders)
+		appeals, takeovers := p.host.Core.Stats().Appeals, p.takeovers()
+		p.measure(func() { p.load(500 * ms) })
+		for n, direct := range map[*Node]uint64{p.host: 8000, p.follower: 4000} {
+			if frames := n.Frames + n.FramesIn; frames > direct*6/10 {
+				t.Errorf("with %d homes, %s has %d frames in place of %d", holders, n.Name, frames, direct)
+			}
+		}
+		if p.worst > 15*ms || p.host.Core.Stats().Appeals != appeals || p.takeovers() != takeovers {
+			t.Errorf("a verdict took %v, and there were %d appeals", p.worst, p.host.Core.Stats().Appeals-appeals)
+		}
+		for _, n := range p.Nodes {
+			if busy := n == p.host || n == p.follower; busy != (n.Core.Stats().Relays > 0) {
+				t.Errorf("%s has %d relays", n.Name, n.Core.Stats().Relays)
+			}
+		}
+		p.awaitAll()
+
+		p.Run(time.Second)
+		clear(p.relays)
+		p.load(5 * ms)
+		if p.awaitAll(); len(p.relays) > 0 {
+			t.Error("nodes that have gone quiet still have relays")
+		}
 	}
-	f.worst = 0
-	if f.awaitAll(keys + f.load(2*time.Second)); cutOff == nil || f.worst > 250*ms {
-		t.Errorf("a verdict came %v after its acknowledgement", f.worst)
+}
+
+func TestNoRelayHoldsUpAVerdict(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(*Node){
+		"frozen":    func(n *Node) { n.Pause(true) },
+		"dead":      (*Node).PowerOff,
+		"mute":      func(n *Node) { n.Cut(true, false) },
+		"late link": func(n *Node) { n.Sick.Delay = 40 * ms },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newBusyPair(t, 1, 16)
+			takeovers := p.takeovers()
+			for _, hub := range []*Node{p.host, p.follower} {
+				fault(p.relays[hub])
+				if p.load(200 * ms); hub.Core.Stats().RelaysReplaced == 0 {
+					t.Errorf("%s has left no relay", hub.Name)
+				}
+			}
+			if p.awaitAll(); p.worst > 22*ms || p.takeovers() != takeovers {
+				t.Errorf("a verdict took %v, and there were %d takeovers", p.worst, p.takeovers()-takeovers)
+			}
+		})
+	}
+}
+
+// It would otherwise be swamped just when it is short of time.
+func TestHubKeepsItsRelaysWhenItIsLateItself(t *testing.T) {
+	t.Parallel()
+	p := newBusyPair(t, 1, 16)
+	relays := p.follower.Core.Stats().Relays
+	p.follower.Pause(true)
+	p.load(150 * ms)
+	p.follower.Pause(false)
+	p.load(100 * ms)
+	if stats := p.follower.Core.Stats(); stats.Relays < relays || stats.RelaysReplaced > 0 {
+		t.Errorf("it has %d relays of %d, and has replaced %d", stats.Relays, relays, stats.RelaysReplaced)
+	}
+	p.awaitAll()
+}
+
+func TestHomeGoesPastARelayThatItCannotReach(t *testing.T) {
+	t.Parallel()
+	for _, ofHost := range []bool{true, false} {
+		p := newBusyPair(t, 1, 16)
+		relay := p.relays[p.follower]
+		if ofHost {
+			relay = p.relays[p.host]
+		}
+		var home *Node
+		p.Net.Blocked = func(from, to *Node, frame []byte) bool {
+			if home == nil && from.holds && to == relay && frame[0] == peerproto.Routed {
+				home = from
+			}
+			return from == home && to == relay && frame[0] != peerproto.Control
+		}
+		p.load(time.Second)
+		first := p.worst
+		p.worst = 0
+		p.load(time.Second)
+		if p.awaitAll(); home == nil || first > 800*ms || p.worst > 15*ms {
+			t.Errorf("a verdict took %v, and a later one %v", first, p.worst)
+		}
 	}
 }
 
 func TestRelayedFeedIsWholeOnABadNetwork(t *testing.T) {
 	t.Parallel()
-	f := newBusyFeed(t, *firstSeed)
-	keys := f.load(time.Second)
-	f.Net.Loss, f.Net.Repeat, f.Net.Late, f.Net.LateBy, f.reader.Refusing = 0.005, 0.02, 0.02, 50*ms, 0.01
-	keys += f.load(500 * ms)
-	f.relay.PowerOff()
-	keys += f.load(500 * ms)
-	f.Net.Loss = 0
-	f.awaitAll(keys)
+	p := newBusyPair(t, *firstSeed, 16)
+	p.Net.Loss, p.Net.Repeat, p.Net.Late, p.Net.LateBy, p.reader.Refusing = 0.005, 0.02, 0.02, 50*ms, 0.01
+	p.load(300 * ms)
+	p.relays[p.follower].PowerOff()
+	p.load(300 * ms)
+	p.Net.Loss = 0
+	p.awaitAll()
 }
 
-// Each relay that a lane tries is as bad as the last.
-func TestFeedGoesOnWhenNoRelayWorks(t *testing.T) {
+func TestHubsGoDirectWhenNoRelayWorks(t *testing.T) {
 	t.Parallel()
-	f := newBusyFeed(t, *firstSeed)
-	keys := f.load(time.Second)
-	f.Net.Blocked = func(_, to *Node, frame []byte) bool {
-		if !carries(frame, peerproto.KindRelay) {
-			return false
-		}
-		rest := filtered(frame, func(kind peerproto.Kind) bool { return kind != peerproto.KindRelay })
-		f.After(0, func() { to.Do(func(c *core.Core) { _ = c.Receive(rest) }) })
-		return true
+	p := newBusyPair(t, *firstSeed, 16)
+	p.Net.Blocked = func(from, to *Node, frame []byte) bool {
+		return frame[0] == peerproto.Routed && !from.holds && (to == p.host || to == p.follower)
 	}
-	if f.awaitAll(keys + f.load(2*time.Second)); f.worst > 250*ms {
-		t.Errorf("a verdict came %v after its acknowledgement", f.worst)
+	p.load(500 * ms)
+	if p.awaitAll(); p.worst > 100*ms {
+		t.Errorf("a verdict took %v", p.worst)
 	}
 }

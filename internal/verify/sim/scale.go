@@ -20,10 +20,13 @@ type Trial struct {
 	Life           time.Duration // of a parcel
 	For            time.Duration // how long the steady load is measured
 	Pace           Pace
-	Patient        float64      // as in World
-	NoHints        bool         // every hop goes through the home
-	Kill           bool         // then cut the power of the control group's leader, under load
-	Prepare        func(*World) // if set, is called before the load begins
+	Costs          Costs
+	RoundTrip      time.Duration // the mean; 0 for a quick network
+	Skew           *float64      // in place of that of kestrel.Default
+	Patient        float64       // as in World
+	NoHints        bool          // every hop goes through the home
+	Kill           bool          // then cut the power of the control group's leader, under load
+	Prepare        func(*World)  // if set, is called before the load begins
 }
 
 // Span is what each node did in a stretch of time.
@@ -32,11 +35,13 @@ type Span struct {
 	Nodes  []Counts
 }
 
-// Figures is what a trial counted. Times are simulated, and no computation takes any.
+// Figures is what a trial counted. Times are simulated, and computation takes only what Costs says.
 type Figures struct {
 	Idle, Loaded, Failover Span
 	Subscriber             int // the index of the node that follows all verdicts
 	Hops, DirectHops       uint64
+	Appeals, Takeovers     uint64
+	Hubs, RelaysReplaced   uint64          // nodes that have relays at the end of Loaded, and late relays so far
 	AllEvents              uint64          // with those before and after Loaded
 	Peers                  int             // the most that any node sent to
 	StoredBytes            float64         // on a holder, for each monitor with its verdicts
@@ -70,6 +75,9 @@ func (c Trial) Run() (Figures, error) {
 	config := kestrel.Default()
 	config.Seed, config.Rate, config.Machines, config.BusyKeys = c.Seed, c.Rate, c.Nodes, 0
 	config.Processes, config.EventBytes = max(config.Processes, c.Nodes*5/2), 0
+	if c.Skew != nil {
+		config.Skew = *c.Skew
+	}
 	const eventsPerParcel = 12
 	config.Live = int(c.Rate * c.Life.Seconds() / eventsPerParcel)
 	workload, err := kestrel.New(config)
@@ -98,6 +106,10 @@ func (t *trial) play() {
 		index = w.View().Index
 		w.Run(3 * time.Second)
 	}
+	if t.RoundTrip > 0 {
+		w.Net.Delay, w.Net.Jitter = t.RoundTrip*2/5, t.RoundTrip/5
+	}
+	w.Costs = t.Costs
 	t.Idle = w.measure(func() { w.Run(5 * time.Second) })
 	t.follow()
 	if t.Prepare != nil {
@@ -112,6 +124,8 @@ func (t *trial) play() {
 	for _, n := range w.Nodes {
 		stats := n.Core.Stats()
 		t.Hops, t.DirectHops, t.AllEvents = t.Hops+stats.Hops, t.DirectHops+stats.DirectHops, t.AllEvents+stats.EventsAcked
+		t.Appeals, t.Takeovers = t.Appeals+stats.Appeals, t.Takeovers+stats.Takeovers
+		t.Hubs, t.RelaysReplaced = t.Hubs+min(stats.Relays, 1), t.RelaysReplaced+stats.RelaysReplaced
 		t.Peers = max(t.Peers, len(n.arrivals))
 	}
 	if t.Kill {
@@ -164,6 +178,7 @@ func (t *trial) emit(schedule *kestrel.Schedule, lastHost map[int]uint32) {
 		if n.Core != nil {
 			lastHost[item.Slot] = uint32(n.Core.Control().Self())
 		}
+		n.chargeEvent()
 		w.Send(n, e, func(request.Result) {
 			if t.open--; t.victim != nil && n != t.victim {
 				t.LongestWait = max(t.LongestWait, w.Now-sent)

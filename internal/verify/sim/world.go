@@ -60,6 +60,7 @@ type World struct {
 	Options
 	Net      Network
 	Pace     Pace
+	Costs    Costs         // in place of Pace
 	SyncTime time.Duration // the mean
 	// ByteTime is how long a node works on each byte of the data frames that it gets. Later ones wait for that.
 	ByteTime time.Duration
@@ -192,6 +193,7 @@ func (w *World) send(from *Node, addr string, frame []byte) {
 	if w.Log != nil {
 		w.digest = crc32.Update(w.digest^uint32(w.Now), crc32.IEEETable, frame)
 	}
+	leaves := w.Now + from.charge(w.Costs.Frame)
 	from.Frames++
 	from.Bytes += uint64(len(frame))
 	if frame[0] == peerproto.Control {
@@ -208,6 +210,7 @@ func (w *World) send(from *Node, addr string, frame []byte) {
 	}
 	receive := func() {
 		to.FramesIn++
+		to.chargeFrame(from)
 		to.BytesIn += uint64(len(frame))
 		if to.Core == nil && to.refuses {
 			from.input(func() { from.Core.Control().Unreachable(addr) })
@@ -225,7 +228,7 @@ func (w *World) send(from *Node, addr string, frame []byte) {
 		}
 	}
 	// A connection keeps frames in order, unless one is late.
-	arrives := max(from.arrivals[to], w.Now+w.Net.Delay+from.Sick.Delay+w.Between(0, w.Net.Jitter))
+	arrives := max(from.arrivals[to], leaves+w.Net.Delay+from.Sick.Delay+w.Between(0, w.Net.Jitter))
 	from.arrivals[to] = arrives
 	if w.chance(w.Net.Late) {
 		arrives += w.Between(0, w.Net.LateBy)

@@ -1,0 +1,115 @@
+package sim
+
+import "time"
+
+// Costs is how long a machine's one core takes for each thing. With none set, nothing takes any time.
+type Costs struct {
+	Frame time.Duration // to send one, or to receive one. A sender's packet costs the same
+	Turn  time.Duration
+	Sync  time.Duration
+	Event time.Duration // apart from frames and syncs
+}
+
+const (
+	// senderGap is the least time between the packets in which a machine's senders bring events. Each is answered by one.
+	senderGap = 400 * time.Microsecond
+	// A frame is acknowledged in a packet of its own, unless its receiver has sent one the other way within talkingFor.
+	talkingFor = 5 * time.Millisecond
+	// busyInputs in a tick make a node rest between turns for as long as its core asks.
+	busyInputs = 60
+)
+
+// processor makes a machine's inputs wait while it works. A turn takes all that have come, and pays
+// for them first. Each frame that it sends then leaves when it is paid for.
+type processor struct {
+	waiting  []func()
+	working  bool
+	owed     time.Duration // by the turn under way, or else the next
+	sending  bool
+	senderAt time.Duration
+	beganAt  time.Duration
+	paced    bool
+}
+
+// charge returns how long from now the work is done, if a turn is ending.
+func (n *Node) charge(d time.Duration) time.Duration {
+	n.Busy += d
+	n.cpu.owed += d
+	if !n.cpu.sending {
+		return 0
+	}
+	return n.cpu.owed
+}
+
+func (n *Node) chargeFrame(from *Node) {
+	w := n.world
+	n.charge(w.Costs.Frame)
+	if w.Costs.Frame > 0 && w.Now-n.arrivals[from] > talkingFor {
+		n.Acks++
+		from.Acks++
+		n.charge(w.Costs.Frame)
+		from.charge(w.Costs.Frame)
+	}
+}
+
+func (n *Node) chargeEvent() {
+	w := n.world
+	n.charge(w.Costs.Event)
+	if w.Now >= n.cpu.senderAt {
+		n.cpu.senderAt = w.Now + senderGap
+		n.SenderPackets += 2
+		n.charge(2 * w.Costs.Frame)
+	}
+}
+
+func (n *Node) enqueue(do func()) {
+	p := &n.cpu
+	p.waiting = append(p.waiting, do)
+	if !p.working {
+		p.working = true
+		n.rest(0)
+	}
+}
+
+// rest begins the next turn after at least so long, if an input waits then.
+func (n *Node) rest(d time.Duration) {
+	w, p, c := n.world, &n.cpu, n.Core
+	if p.paced {
+		d = max(d, p.beganAt+c.Pace()-w.Now)
+	}
+	w.After(d, func() {
+		if n.Core != c {
+			return
+		}
+		if len(p.waiting) == 0 {
+			p.working = false
+			return
+		}
+		n.charge(w.Costs.Turn)
+		inputs, cost := p.waiting, p.owed
+		p.waiting, p.owed, p.beganAt = nil, 0, w.Now
+		w.After(cost, func() {
+			if n.Core == c {
+				n.work(inputs)
+			}
+		})
+	})
+}
+
+func (n *Node) work(inputs []func()) {
+	p := &n.cpu
+	if n.paused {
+		n.held, p.waiting, p.working = append(append(inputs, p.waiting...), n.held...), nil, false
+		return
+	}
+	next := p.owed
+	p.owed, p.sending = 0, true
+	n.Core.Advance(n.world.Now - n.boot)
+	for _, do := range inputs {
+		do()
+	}
+	n.endTurn()
+	cost := p.owed
+	p.owed, p.sending = next, false
+	n.rest(cost)
+}
