@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/verify/kestrel"
 	"rove.example/rove/internal/verify/sim"
 )
 
@@ -64,7 +65,14 @@ func main() {
 	flag.Float64Var(&f.sweepRate, "sweep", 500_000, "unfinished monitors that a node looks at in a second, after a failure")
 	flag.Float64Var(&f.copyMB, "copy", 25, "MB that a node copies in a second")
 	flag.Float64Var(&f.connectionKiB, "connection", 22, "KiB of memory for a peer connection")
+	t.Skew = flag.Float64("skew", kestrel.Default().Skew, "how unevenly depots are busy; 0 makes them even")
+	flag.DurationVar(&t.RoundTrip, "round-trip", 0, "between nodes; 0 for a quick network")
+	packet := flag.Duration("packet", 0, "if set, each node has one core, of which a packet takes this long each way, and inputs wait for it")
 	flag.Parse()
+	if *packet > 0 {
+		p.send, p.receive = *packet, *packet
+		t.Costs = sim.Costs{Frame: *packet, Turn: p.turn, Sync: p.sync, Event: p.event}
+	}
 	if t.Holders = cmp.Or(t.Holders, t.Nodes); t.Holders < 3 || t.Holders > t.Nodes {
 		log.Fatal("from 3 nodes to all of them can hold shards")
 	}
@@ -83,6 +91,7 @@ var counts = []struct {
 	of   func(sim.Counts) uint64
 }{
 	{"events", events},
+	{"senders' packets", func(c sim.Counts) uint64 { return c.SenderPackets }},
 	{"frames sent", func(c sim.Counts) uint64 { return c.Frames }},
 	{"frames read", func(c sim.Counts) uint64 { return c.FramesIn }},
 	{"bytes sent", func(c sim.Counts) uint64 { return c.Bytes }},
@@ -117,6 +126,11 @@ func printCounts(f *sim.Figures) {
 	}
 	fmt.Printf("\nHops: %.2f an event, %.1f%% direct. Simulated time to a verdict: p50 %v, p99 %v.\n",
 		float64(f.Hops)/float64(f.AllEvents), 100*float64(f.DirectHops)/float64(f.Hops), f.Latency(0.5), f.Latency(0.99))
+	busiest := slices.MaxFunc(f.Loaded.Nodes, func(a, b sim.Counts) int { return cmp.Compare(a.Events, b.Events) })
+	seconds := f.Loaded.Length.Seconds()
+	fmt.Printf("The busiest host, each second: %.0f events, %.0f peer frames, %.0f acknowledgements and %.0f senders' packets, with %.2f of its core.\n",
+		float64(busiest.Events)/seconds, float64(busiest.Frames+busiest.FramesIn)/seconds, float64(busiest.Acks)/seconds, float64(busiest.SenderPackets)/seconds, busiest.Busy.Seconds()/seconds)
+	fmt.Printf("Nodes with relays: %d. Late relays: %d. Appeals: %d. Takeovers: %d.\n", f.Hubs, f.RelaysReplaced, f.Appeals, f.Takeovers)
 	if f.Failover.Nodes != nil {
 		fmt.Printf("After the kill: longest wait %v, fully copied in %v, control bytes a node %s.\n", f.LongestWait.Round(time.Millisecond),
 			f.WholeAfter, spread(f.Failover, "%.0f", func(c sim.Counts) float64 { return float64(controlBytes(c)) }))
