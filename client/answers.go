@@ -106,6 +106,7 @@ func (l *link) match(answers []clientproto.Answer, done []answered) ([]answered,
 		l.sent = l.sent[gone:]
 	}
 	l.setAlarm(now)
+	l.sender.earnRepeats(len(done))
 	return done, nil
 }
 

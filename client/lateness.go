@@ -16,8 +16,9 @@ const (
 	gathering = 200 * time.Millisecond
 	// secondLook gives answers time to be read, in case it was this process that stood still.
 	secondLook = time.Millisecond
-	// A link with more than maxHandOver items in flight is late through its own queue, which no other node should get too.
-	maxHandOver = 2048
+	// Each item that is handed over is paid for by repeatCost answers, so a sudden overload is not doubled.
+	// A client starts with enough for firstRepeats, and saves up for at most maxRepeats.
+	repeatCost, firstRepeats, maxRepeats = 8, 4, 2048
 )
 
 // handedOver holds the place of an item that the other link has taken. Its answer shows only that the node is alive.
@@ -101,7 +102,7 @@ func (l *link) health(now time.Duration) (late, well bool) {
 		l.suspectedAt = now
 		l.alarm.Reset(secondLook)
 	}
-	return now-l.suspectedAt >= secondLook && l.inFlight <= maxHandOver, false
+	return now-l.suspectedAt >= secondLook && int64(l.inFlight)*repeatCost <= l.sender.repeatCredit.Load(), false
 }
 
 // handOver puts the unanswered events and notices at the front of the backlog.
@@ -125,9 +126,17 @@ func (l *link) handOver() {
 	again.append(s.backlog)
 	s.backlog = again
 	l.handedUpTo, l.batchInterval, l.retried, l.waiting = l.base+uint64(len(l.sent)), batchInterval{}, 0, false
+	s.repeatCredit.Add(-repeatCost * int64(moved))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.stats.Resent += moved
+}
+
+// earnRepeats takes note of answered items.
+func (s *sender) earnRepeats(answers int) {
+	if s.repeatCredit.Load() < maxRepeats*repeatCost {
+		s.repeatCredit.Add(int64(answers))
+	}
 }
 
 // standBy says that the backlog goes to the other link from now on.

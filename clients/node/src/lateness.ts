@@ -17,3 +17,22 @@ export class AnswerTimes {
     this.limitMs = Math.max(MIN_LATE_MS, LATE_FACTOR * median);
   }
 }
+
+const [REPEAT_COST, FIRST_REPEATS, MAX_REPEATS] = [8, 4, 2048];
+
+/** Each item that is handed over is paid for by `REPEAT_COST` answers, so a sudden overload is not doubled. */
+export class RepeatBudget {
+  #credit = FIRST_REPEATS * REPEAT_COST;
+
+  earn(): void {
+    this.#credit = Math.min(this.#credit + 1, MAX_REPEATS * REPEAT_COST);
+  }
+
+  covers(items: number): boolean {
+    return items * REPEAT_COST <= this.#credit;
+  }
+
+  spend(items: number): void {
+    this.#credit -= items * REPEAT_COST;
+  }
+}

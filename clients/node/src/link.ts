@@ -1,6 +1,6 @@
 import type { Connection } from "./connection.js";
 import { decodeAnswers, encodeFrame, type Frame, Kind, Result } from "./frames.js";
-import type { AnswerTimes } from "./lateness.js";
+import type { AnswerTimes, RepeatBudget } from "./lateness.js";
 import type { Item, Ledger } from "./ledger.js";
 import type { Settings } from "./options.js";
 
@@ -15,14 +15,13 @@ export const ANSWER_LIMIT_MS = 5000;
 const BATCH_BYTES = 128 << 10;
 /** Gives answers time to be read, in case it was this process that stood still. */
 const SECOND_LOOK_MS = 1;
-/** A link with more in flight is late through its own queue, which no other node should get too. */
-const MAX_HAND_OVER = 2048;
 
 /** What a sender's links share. */
 export interface Shared {
   readonly ledger: Ledger;
   readonly settings: Settings;
   readonly answerTimes: AnswerTimes;
+  readonly repeats: RepeatBudget;
   /** Chooses a link, and sends what waits. */
   send(): void;
 }
@@ -111,6 +110,7 @@ export class Link {
     }
     for (const item of again) item.sentAt = undefined;
     this.ledger.counts.resent += again.length;
+    this.shared.repeats.spend(again.length);
     this.ledger.queue.prepend(again);
     [this.#later, this.#handedUpTo, this.#timed] = [[], this.#next, undefined];
   }
@@ -122,7 +122,7 @@ export class Link {
     if (this.#suspectedAt < lateAt) this.#suspectedAt = now;
     const left = this.#suspectedAt + SECOND_LOOK_MS - now;
     if (left > 0) this.#setAlarm(left);
-    return left <= 0 && this.#sent.size <= MAX_HAND_OVER ? "late" : "behind";
+    return left <= 0 && this.shared.repeats.covers(this.#sent.size) ? "late" : "behind";
   }
 
   /** When the node will be late. An item that a later one has overtaken does not count, since only its key is slow. */
@@ -218,6 +218,7 @@ export class Link {
           this.#later.push(item);
           continue;
         }
+        this.shared.repeats.earn();
         this.ledger.settle(item, result, cause);
         if (item.kind === Kind.drops)
           this.ledger.counting = false; // no sign of health: even a node that is cut off takes it
