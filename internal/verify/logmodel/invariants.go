@@ -153,6 +153,7 @@ func (w *World) heal() {
 	var index uint64
 	for range 120 {
 		w.run(w.everyone(), maxSteps, true)
+		w.wait(w.everyone(), 1) // followers apply at a tick
 		leader := w.leader()
 		switch {
 		case leader == nil:
