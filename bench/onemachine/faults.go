@@ -128,22 +128,30 @@ var restart = &measure.Fault{Victims: follower, Strike: func(_ context.Context, 
 	return s.Victims[0].Start()
 }}
 
-var removeNode = &measure.Fault{Victims: follower, Strike: stop}
-
-var stopAndStart = &measure.Fault{Victims: follower, Strike: func(ctx context.Context, s *measure.Stage) error {
-	return errors.Join(stop(ctx, s), s.Victims[0].Start())
+var removeNode = &measure.Fault{Victims: follower, Strike: func(ctx context.Context, s *measure.Stage) error {
+	timeStop(ctx, s, s.Victims[0].Stop)
+	return nil
 }}
 
-// stop sends SIGTERM. A node that can't finish handing over is a figure, and no failure of the run.
-func stop(ctx context.Context, s *measure.Stage) error {
+var stopAndStart = &measure.Fault{Victims: follower, Strike: func(ctx context.Context, s *measure.Stage) error {
+	timeStop(ctx, s, s.Victims[0].Stop)
+	return s.Victims[0].Start()
+}}
+
+var restartBySignal = &measure.Fault{Victims: follower, Strike: func(ctx context.Context, s *measure.Stage) error {
+	timeStop(ctx, s, s.Victims[0].StopForRestart)
+	return s.Victims[0].Start()
+}}
+
+// timeStop notes how long a node takes to stop. One that can't finish handing over is a figure, and no failure of the run.
+func timeStop(ctx context.Context, s *measure.Stage, stop func(context.Context) error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Minute)
 	defer cancel()
 	began := time.Now()
-	if err := s.Victims[0].Stop(ctx); err != nil {
+	if err := stop(ctx); err != nil {
 		s.Note("unclean_stop", 1)
 	}
 	s.Note("stop_s", time.Since(began).Seconds())
-	return nil
 }
 
 var addNode = &measure.Fault{Strike: func(ctx context.Context, s *measure.Stage) error {

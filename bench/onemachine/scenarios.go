@@ -65,6 +65,7 @@ var groups = []group{
 		{name: "aged-calm", rate: light, aged: true},
 		{name: "aged-pause", rate: light, aged: true, length: 30 * time.Second, fault: pauseBriefly},
 		{name: "aged-restart", rate: light, aged: true, length: 30 * time.Second, fault: restart},
+		{name: "aged-signal", rate: light, aged: true, length: 30 * time.Second, fault: restartBySignal},
 		{name: "aged-term", rate: light, aged: true, length: 40 * time.Second, fault: stopAndStart},
 		{name: "aged-holders", rate: light, aged: true, length: 40 * time.Second, fault: pauseBothHolders},
 		{name: "aged-add", rate: light, aged: true, length: 30 * time.Second, fault: addNode},

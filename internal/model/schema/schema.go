@@ -81,6 +81,7 @@ type Monitor struct {
 	Host         string            `json:"host"`
 	Holders      []string          `json:"holders"`
 	Witnesses    []string          `json:"witnesses"`
+	Spares       []string          `json:"spares"`
 	Hops         uint64            `json:"hops"`
 	Events       uint64            `json:"events"`
 	RulesVersion uint64            `json:"rules_version"`

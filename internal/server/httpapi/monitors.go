@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"strings"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/schema"
 )
 
@@ -41,7 +42,17 @@ func (s *Server) monitor(ctx context.Context, entity, key string) (schema.Monito
 	return schema.Monitor{
 		Entity: entity, Key: key, Status: m.Status,
 		Host: nodeName(view, m.Host), Holders: nodeNames(view, m.Holders), Witnesses: nodeNames(view, m.Witnesses),
-		Hops: m.Hops, Events: m.Events, RulesVersion: m.RulesVersion,
+		Spares: nodeNames(view, sparesOf(view, entity, key)),
+		Hops:   m.Hops, Events: m.Events, RulesVersion: m.RulesVersion,
 		WaitingFor: orEmpty(m.WaitingFor), Verdicts: orEmpty(m.Verdicts), VerdictsTruncated: m.VerdictsTruncated,
 	}, nil
+}
+
+func sparesOf(view *cluster.View, entity, key string) (spares []cluster.NodeID) {
+	for _, m := range view.Shards[view.ShardOf(string(cluster.AppendKey(nil, entity, key)))].Members {
+		if m.Wants == cluster.Nothing {
+			spares = append(spares, m.Node)
+		}
+	}
+	return spares
 }

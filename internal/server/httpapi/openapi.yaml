@@ -457,7 +457,7 @@ components:
         complete: {type: boolean}
     Monitor:
       type: object
-      required: [entity, key, status, host, holders, witnesses, hops, events, rules_version, waiting_for, verdicts]
+      required: [entity, key, status, host, holders, witnesses, spares, hops, events, rules_version, waiting_for, verdicts]
       properties:
         entity: {type: string}
         key: {type: string}
@@ -465,6 +465,7 @@ components:
         host: {type: string, description: Where the monitor last ran.}
         holders: {$ref: "#/components/schemas/Names"}
         witnesses: {$ref: "#/components/schemas/Names"}
+        spares: {$ref: "#/components/schemas/Names"}
         hops: {$ref: "#/components/schemas/Count"}
         events: {$ref: "#/components/schemas/Count"}
         rules_version: {$ref: "#/components/schemas/Count"}

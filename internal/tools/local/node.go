@@ -165,13 +165,18 @@ func (n *Node) Kill() {
 }
 
 // Stop sends SIGTERM, and waits while the node hands its work over. If ctx ends first, it kills the node.
-func (n *Node) Stop(ctx context.Context) error {
+func (n *Node) Stop(ctx context.Context) error { return n.stop(ctx, syscall.SIGTERM) }
+
+// StopForRestart is Stop with SIGUSR1, after which the node keeps its seats.
+func (n *Node) StopForRestart(ctx context.Context) error { return n.stop(ctx, syscall.SIGUSR1) }
+
+func (n *Node) stop(ctx context.Context, signal os.Signal) error {
 	p := n.process.Load()
 	if p == nil || !p.running() {
 		return nil
 	}
 	p.unwanted.Store(true)
-	_ = p.cmd.Process.Signal(syscall.SIGTERM) // it may have ended already
+	_ = p.cmd.Process.Signal(signal) // it may have ended already
 	select {
 	case <-p.exited:
 		if p.err != nil {

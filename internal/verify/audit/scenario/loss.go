@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/model/verdict"
@@ -35,11 +36,12 @@ func (s *stage) placements() placements {
 	return p
 }
 
-// doom returns the monitors whose holders are all among the victims, and spares the others.
+// doom returns the monitors that lose both holders with the victims, or a quorum of their members. It spares the others.
 func (p placements) doom(victims []string) []*audit.History {
 	var doomed []*audit.History
 	for h, m := range p {
-		if within(m.Holders, victims) {
+		members := slices.Concat(m.Holders, m.Witnesses, m.Spares)
+		if countAmong(m.Holders, victims) == len(m.Holders) || countAmong(members, victims) >= cluster.FullQuorum {
 			doomed = append(doomed, h)
 		} else {
 			h.Spare()
@@ -48,8 +50,8 @@ func (p placements) doom(victims []string) []*audit.History {
 	return doomed
 }
 
-func within(names, set []string) bool {
-	return !slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(set, name) })
+func countAmong(names, set []string) int {
+	return len(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !slices.Contains(set, name) }))
 }
 
 // anyPlacement draws the placement of a monitor that fits.
@@ -152,19 +154,18 @@ func lostMajority(s *stage) {
 	loseForGood(s, func(voters int) bool { return voters >= 3 })
 }
 
-// loseForGood destroys the three members of a shard, chosen by how many of them vote.
+// loseForGood destroys the three keepers of a shard, chosen by how many of them vote.
 func loseForGood(s *stage, fits func(voters int) bool) {
 	before, placed := s.state(), s.placements()
-	members := func(m schema.Monitor) []string { return slices.Concat(m.Holders, m.Witnesses) }
+	keepers := func(m schema.Monitor) []string { return slices.Concat(m.Holders, m.Witnesses) }
 	chosen, ok := s.anyPlacement(placed, func(m schema.Monitor) bool {
-		voters := slices.DeleteFunc(members(m), func(name string) bool { return !slices.Contains(before.Voters, name) })
-		return len(members(m)) == 3 && fits(len(voters))
+		return len(keepers(m)) == 3 && fits(countAmong(keepers(m), before.Voters))
 	})
 	if !ok {
 		return
 	}
-	placed.doom(members(chosen))
-	victims := s.destroy(members(chosen)...)
+	placed.doom(keepers(chosen))
+	victims := s.destroy(keepers(chosen)...)
 	survivor := s.anyNode()
 	s.start(victims...)
 	s.sleep(s.config.PendingTimeout + time.Second)

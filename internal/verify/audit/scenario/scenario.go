@@ -70,7 +70,7 @@ func All() []Scenario {
 		{"rules-change", "The rules keep changing under load.", nil, rulesChange},
 		{"retention", "New keys keep coming, with a short --retain.", prepareRetention, retention},
 		{"stalled-subscriber", "Subscribers stop reading.", nil, stalledSubscriber},
-		{"lost-shard", "All three members of a shard are destroyed, and an operator recovers.", prepareLoss(8), lostShard},
+		{"lost-shard", "Both holders and the witness of a shard are destroyed, and an operator recovers.", prepareLoss(8), lostShard},
 		{"lost-majority", "Most voters are destroyed, and an operator recovers.", prepareLoss(5), lostMajority},
 		{"restore", "All disks are put back from a backup, and an operator declares that.", prepareRestore, restore},
 		{"corrupt-files", "A node starts on corrupt and on truncated files.", nil, corruptFiles},
