@@ -117,15 +117,40 @@ func bothHolders(s *stage) {
 	timedOut := time.Since(began) >= s.config.PendingTimeout
 	s.Assert(showsLoss, apiclient.Temporary(err) || m.Status == request.Pending || timedOut, "%s at first: %+v, %v", chosen.Key, m, err)
 
-	s.awaitMarks(live, verdict.StateLost, s.config.PendingTimeout+patience)
-	s.measure(audit.Wait(fmt.Sprintf("time until all %d lost live monitors were marked", len(live)), time.Since(began), s.config.PendingTimeout+markLimit))
+	unmarked, lastMarkAt := s.awaitUnprompted(live)
+	s.measure(audit.Wait(fmt.Sprintf("time until all %d lost live monitors were marked", len(live)-len(unmarked)), lastMarkAt.Sub(began), s.config.PendingTimeout+markLimit))
+	var intact []string
 	s.survey(doomed, func(h *audit.History, m schema.Monitor) {
+		// A witness keeps a new state until it hears that it is committed, so it may have the whole of a young one.
+		if before := placed[h]; m.Status == before.Status && m.Events == before.Events && m.Status != request.Inconclusive {
+			intact = append(intact, h.Key)
+			return
+		}
 		s.Assert(showsLoss, m.Status == request.Inconclusive, "%s after the timeout: %+v", h.Key, m)
+		s.Assert(audit.Marked, !slices.Contains(unmarked, h.Key), "%s was not marked before it was looked up", h.Key)
 	})
+	isIntact := func(key string) bool { return slices.Contains(intact, key) }
+	live, ended = slices.DeleteFunc(live, isIntact), slices.DeleteFunc(ended, isIntact)
+	s.Assert(showsLoss, len(intact) < len(doomed), "none of %d monitors without holders was lost", len(doomed))
+	s.awaitMarks(live, verdict.StateLost, patience)
 	s.send(survivors, steps(ended, "pinged")...)
 	s.awaitMarks(ended, verdict.StateLost, patience)
 	s.start(victims...)
 	s.awaitHealth()
+}
+
+// awaitUnprompted waits for the marks of monitors that nobody asks about. It returns those that got none, and the time of the last.
+func (s *stage) awaitUnprompted(keys []string) (unmarked []string, lastMarkAt time.Time) {
+	unmarked, lastMarkAt = slices.Clone(keys), time.Now()
+	s.await(s.config.PendingTimeout+patience, func() bool {
+		before := len(unmarked)
+		unmarked = slices.DeleteFunc(unmarked, func(key string) bool { return s.countMarked([]string{key}) == 1 })
+		if len(unmarked) < before {
+			lastMarkAt = time.Now()
+		}
+		return len(unmarked) == 0
+	})
+	return unmarked, lastMarkAt
 }
 
 func bothHoldersBusy(s *stage) {
