@@ -16,7 +16,7 @@ const (
 // budgets is the background work that a tick may still spend, shared by all homes. What that work costs
 // depends on the disk and on the machine's load, so a late tick halves it, and each punctual one adds a step.
 type budgets struct {
-	copyBudget, sweepBudget, indexBudget, settleBudget, markBudget int
+	copyBudget, sweepBudget, indexBudget, pruneBudget, settleBudget, markBudget int
 
 	withheld  int // steps of the full share
 	renewedAt time.Duration
@@ -29,6 +29,6 @@ func (b *budgets) renew(now time.Duration) {
 	}
 	b.withheld, b.renewedAt = fullShare-share, now
 	b.copyBudget, b.settleBudget = copyBytesPerTick*share/fullShare, settlesPerTick*share/fullShare
-	b.markBudget = marksPerTick * share / fullShare
+	b.markBudget, b.pruneBudget = marksPerTick*share/fullShare, prunePerTick*share/fullShare
 	b.sweepBudget, b.indexBudget = sweepPerTick*share/fullShare, sweepPerTick*share/fullShare
 }

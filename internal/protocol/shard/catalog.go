@@ -107,18 +107,20 @@ func (h *home) loadCatalog() *catalog {
 	return c
 }
 
-// tendCatalog is the catalog's work in the background.
-func (h *home) tendCatalog() {
-	c, budget := &h.catalog, &h.set.sweepBudget
-	switch {
-	case c.current && c.open.batches >= blockBatches && !h.full():
+func (h *home) closeFullBlock() {
+	if c := &h.catalog; c.current && c.open.batches >= blockBatches && !h.full() {
 		h.closeBlock()
-	case *budget <= 0:
-	case !c.current:
+	}
+}
+
+// readCatalog is the catalog's chore.
+func (h *home) readCatalog() {
+	switch budget := &h.set.sweepBudget; {
+	case h.catalog.current:
+		h.pruneSpans(budget)
+	case h.replica.Applied() >= h.catalog.inherited && !h.full():
 		*budget -= sweepOverhead
 		h.catchUp(budget)
-	default:
-		h.pruneSpans(budget)
 	}
 }
 
@@ -153,6 +155,9 @@ func (h *home) catchUp(budget *int) {
 			return
 		}
 		h.closeBlock()
+		if h.set.sliceOver() {
+			return
+		}
 	}
 }
 

@@ -41,17 +41,12 @@ func (h *home) askCensus(a asker) {
 	}
 }
 
-// takeCensuses goes on with them, one shard after another, with what the reviews have left of the budget.
-func (s *Set) takeCensuses() {
-	for _, h := range s.homes {
-		for len(h.census.askers) > 0 && h.started() && s.indexBudget > 0 {
-			h.goOnCounting()
-		}
-	}
-}
-
-func (h *home) goOnCounting() {
+// takeCensus goes on with the count, if someone waits for it.
+func (h *home) takeCensus() {
 	c := &h.census
+	if len(c.askers) == 0 || !h.started() {
+		return
+	}
 	unfinished := func(s replica.Standing) bool { return s != replica.Finished }
 	c.cursor = h.set.walkIndex(&h.replica, c.cursor, unfinished, func(key string, rec *replica.Record) {
 		if rec.Version != 0 && unfinished(rec.Standing()) && rec.Flags&peerproto.Expired == 0 {

@@ -69,8 +69,15 @@ func (h *home) hasCopyOf(node cluster.NodeID, key string) bool {
 	return r != nil && r.copiedKeys[key]
 }
 
+// tickCopies does not leave a copy to the chores while commits wait for it.
 func (h *home) tickCopies() {
 	h.seekHolder()
+	if len(h.large) > 0 {
+		h.sendChunks()
+	}
+}
+
+func (h *home) sendChunks() {
 	for m := range h.log.Members() {
 		if m.Current && m.Level < m.Role {
 			h.sendChunk(m)
@@ -155,6 +162,7 @@ func (st *seat) heardCopied(from cluster.NodeID, route peerproto.Route, in *code
 	h.answerLarge()
 	if advanced { // waiting for the tick would hold one shard to a chunk for each
 		h.tickCopies()
+		st.set.chores.pending = true
 	}
 }
 

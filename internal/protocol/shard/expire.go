@@ -11,25 +11,22 @@ import (
 // expiry lists a monitor's batches of verdicts for its Expire entry. That takes reading
 // them all, so one with more than a portion of them goes on in later ticks.
 type expiry struct {
-	key     string
-	version uint64
-	next    uint64 // the newest batch that is not listed yet
-	listed  []byte
-	newest  newestByOutcome
+	key    string
+	header replica.Header
+	next   uint64 // the newest batch that is not listed yet
+	listed []byte
+	newest newestByOutcome
 }
 
 // expireAll is for monitors that are not in the tail.
-func (h *home) expireAll(keys []string) {
-	if len(keys) == 0 || !h.mayExpire() {
+func (h *home) expireAll(expired []expiry) {
+	if len(expired) == 0 || !h.mayExpire() {
 		return
 	}
 	t := h.timers
-	for _, key := range keys {
-		if slices.ContainsFunc(t.expiring, func(x expiry) bool { return x.key == key }) {
-			continue
-		}
-		rec := h.replica.Committed(key)
-		if x := (expiry{key: key, version: rec.Version, next: rec.LastVerdict}); !h.expire(&x) {
+	for _, x := range expired {
+		begun := slices.ContainsFunc(t.expiring, func(other expiry) bool { return other.key == x.key })
+		if !begun && !h.expire(&x) {
 			t.expiring = append(t.expiring, x)
 		}
 	}
@@ -48,7 +45,7 @@ func (h *home) goOnExpiring() {
 		}
 		return
 	}
-	if x := &t.expiring[0]; h.replica.Latest(x.key).Version != x.version || h.expire(x) {
+	if x := &t.expiring[0]; h.replica.Latest(x.key).Version != x.header.Version || h.expire(x) {
 		t.expiring = slices.Delete(t.expiring, 0, 1)
 	}
 }
@@ -64,8 +61,7 @@ func (h *home) expire(x *expiry) bool {
 		}
 	}
 	h.recordExpiry(x.newest)
-	rec := h.replica.Committed(x.key)
-	tombstone := h.tombstoneFor(x.key, &rec).Append(nil)
+	tombstone := h.tombstoneFor(x.key, &x.header).Append(nil)
 	h.propose(&replica.Entry{Op: replica.Expire, Key: x.key, Header: tombstone, Keep: h.replica.CountPieces(x.key), Data: x.listed})
 	h.timers.expired = true
 	return true

@@ -80,8 +80,7 @@ func (h *home) tick() {
 	}
 	h.tickCopies()
 	h.tickTours()
-	h.tendCatalog()
-	h.sweep()
+	h.closeFullBlock()
 	h.goOnExpiring()
 	h.fireTimers()
 }

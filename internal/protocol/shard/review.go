@@ -9,30 +9,16 @@ const (
 	indexStretch = 1024
 )
 
-// review lets new homes walk their indexes of unfinished monitors a little further.
-// Those with a deadline go first, in all shards, and the sweeps wait for that. The
-// rest are reviewed beside the sweeps, which are sooner done if most monitors are unfinished.
-func (s *Set) review() {
-	s.reviewAll(replica.Timed)
-	s.sweepBudget = s.indexBudget
-	s.reviewAll(replica.Unfinished)
-	s.prune()
-}
+// A new home reviews its index of unfinished monitors: first those with a deadline, and then the others.
+func (h *home) reviewDeadlines()  { h.review(replica.Timed) }
+func (h *home) reviewUnfinished() { h.review(replica.Unfinished) }
 
-func (s *Set) reviewAll(standing replica.Standing) {
-	for _, h := range s.homes {
-		if h.timers.reviewing == standing && s.indexBudget > 0 {
-			h.review()
-		}
-	}
-}
-
-func (h *home) review() {
+func (h *home) review(standing replica.Standing) {
 	t, r := h.timers, &h.replica
-	if r.Applied() < t.sweepAfter || !h.started() || h.full() || h.marking() {
+	if t.reviewing != standing || r.Applied() < t.sweepAfter || !h.started() || h.full() || h.marking() {
 		return
 	}
-	var expired []string
+	var expired []expiry
 	wanted := func(s replica.Standing) bool { return s == t.reviewing }
 	next := h.set.walkIndex(r, t.reviewCursor, wanted, func(key string, rec *replica.Record) {
 		expired = h.attend(key, rec, &h.set.indexBudget, expired)
@@ -63,8 +49,9 @@ func (s *Set) walkIndex(r *replica.Replica, from string, wanted func(replica.Sta
 		}
 	}
 	s.indexBudget += len(keys)
+	checkAt := s.indexBudget - stepsPerCheck
 	for key, rec := range r.Selected(keys, &s.indexBudget) {
-		if s.indexBudget < overdraft && key != keys[0] {
+		if key != keys[0] && (s.indexBudget < overdraft || s.indexBudget < checkAt && s.sliceOver()) {
 			next = key
 			break
 		}

@@ -40,6 +40,7 @@ type Set struct {
 	parkedBytes int
 
 	budgets
+	chores chores
 	prefetching prefetching
 
 	monitor monitor.Monitor // for the home's own look at a state
@@ -53,6 +54,7 @@ func NewSet(e *env.Env, d disk.Disk, report func(cluster.Report)) (*Set, error) 
 		Tag: peerproto.KindReplication, Disk: d, Saved: replica.LogSpace, Pages: replica.PageSpace,
 		Send: s.batcher.Add, Now: func() time.Duration { return e.Now }, Prefetch: s.prefetchEntries,
 	})
+	s.listChores()
 	if err := s.logs.Load(s.group); err != nil {
 		return nil, err
 	}
@@ -127,9 +129,7 @@ func (s *Set) Tick() {
 	if s.markLosses() {
 		s.copyBudget, s.indexBudget = 0, 0
 	}
-	s.review()
-	s.takeCensuses()
-	s.prune()
+	s.chores.pending = true
 	for i := range s.homes { // from a moving start, so that all get a share of the budgets
 		s.homes[(i+s.ticks*31)%len(s.homes)].tick()
 	}
@@ -165,12 +165,13 @@ func (s *Set) Hurry() { s.logs.Hurry() }
 
 // Flush logs and sends the iteration's entries, unless they may all wait for more.
 func (s *Set) Flush() {
+	s.doChores()
 	s.logs.Flush()
 	s.Settle()
 }
 
 // Due is the cluster time by which Flush should be called again.
-func (s *Set) Due() time.Duration { return s.logs.Due() }
+func (s *Set) Due() time.Duration { return s.choresDue(s.logs.Due()) }
 
 // Logs is the node's part in replication, for its counts.
 func (s *Set) Logs() *replication.Node { return s.logs }

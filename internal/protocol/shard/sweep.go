@@ -16,6 +16,8 @@ const (
 	sweepOverhead = 200
 	timerCost     = 10
 	expiryCost    = replica.LookupCost
+	// expiriesPerWalk keeps a walk within a slice or two, since each of them reads verdicts from the disk.
+	expiriesPerWalk = 24
 	// overdraft is how far a walk may take its budget below zero, so that it gets somewhere for having opened a table.
 	overdraft = -2 * sweepOverhead
 )
@@ -47,7 +49,7 @@ func (s *Set) followRetention() {
 func (h *home) sweep() {
 	t := h.timers
 	suspecting := len(t.suspects.entities) > 0
-	if !suspecting && !t.sweeping && h.env.Now < t.sweepAt || h.set.sweepBudget <= 0 || !h.started() || h.full() || h.marking() {
+	if !suspecting && !t.sweeping && h.env.Now < t.sweepAt || !h.started() || h.full() || h.marking() {
 		return
 	}
 	if suspecting {
@@ -73,15 +75,16 @@ func (h *home) sweep() {
 // walk attends to the monitors with a prefix from a key on, as far as the budget goes at this cost
 // for a look. It returns the key to go on from, or "" at the end.
 func (h *home) walk(from, prefix string, look int) (next string) {
-	var expired []string
-	budget := &h.set.sweepBudget
+	var expired []expiry
+	budget, steps := &h.set.sweepBudget, 0
 	*budget -= sweepOverhead
 	for key, rec := range h.replica.Monitors(from) {
 		if !strings.HasPrefix(key, prefix) {
 			break
 		}
 		*budget -= look
-		if *budget < overdraft {
+		steps++
+		if *budget < overdraft || len(expired) == expiriesPerWalk || steps%stepsPerCheck == 0 && h.set.sliceOver() {
 			next = own(key)
 			break
 		}
@@ -93,7 +96,7 @@ func (h *home) walk(from, prefix string, look int) (next string) {
 
 // attend is what a walk does with a committed monitor: it sets its timer, lists it as lost, or adds it to
 // the expired. One in the tail needs nothing, since it is scheduled when it is applied. The replica does not change.
-func (h *home) attend(key string, rec *replica.Record, budget *int, expired []string) []string {
+func (h *home) attend(key string, rec *replica.Record, budget *int, expired []expiry) []expiry {
 	if rec.Version == 0 {
 		return expired
 	}
@@ -106,7 +109,7 @@ func (h *home) attend(key string, rec *replica.Record, budget *int, expired []st
 		h.scheduleAt(key, h.env.Now)
 	case old:
 		*budget -= expiryCost
-		return append(expired, own(key))
+		return append(expired, expiry{key: own(key), header: rec.Header, next: rec.LastVerdict})
 	default:
 		*budget -= timerCost
 		h.schedule(key, &rec.Header)

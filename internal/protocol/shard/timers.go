@@ -14,6 +14,8 @@ const (
 	graceAfterStart = 2 * time.Second
 	// graceEvery bounds how often takeovers bring that back, so that they cannot starve the deadlines.
 	graceEvery = 10 * time.Second
+	// firstSweepAfter spares a sweep to a holder that leads only while the other is away.
+	firstSweepAfter = time.Minute
 	// timerSpacing is the least time between two looks through a shard's timers.
 	timerSpacing = 100 * time.Millisecond
 	// settlesPerLook bounds the work of one look, and settlesPerTick that of all a node's looks.
@@ -77,11 +79,15 @@ func (t *timers) pause() {
 	t.losses = losses{}
 }
 
-// sweepSoon starts the sweep again, for every monitor that the log has now.
+// sweepSoon starts the review and the sweep again, for every monitor that the log has now.
+// Unless there is a drop filter, the review finds all that is owed a verdict, so the sweep can wait.
 func (h *home) sweepSoon() {
 	t := h.timers
 	t.sweepAt, t.sweeping, t.sweepAfter, t.urgent = 0, false, h.replica.End(), true
 	t.reviewing, t.reviewCursor = replica.Timed, ""
+	if len(h.env.View.Drops) == 0 {
+		t.sweepAt = h.env.Now + min(h.set.sweepPeriod()/4, firstSweepAfter)
+	}
 }
 
 // schedule sets or clears a monitor's timer, as of its committed header. Distant ones are left to a later sweep.

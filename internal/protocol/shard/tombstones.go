@@ -25,11 +25,11 @@ type pruning struct {
 }
 
 // tombstoneFor returns the tombstone of a monitor that expires now. It lasts at least RetainIdle from its commit.
-func (h *home) tombstoneFor(key string, rec *replica.Record) replica.Tombstone {
+func (h *home) tombstoneFor(key string, header *replica.Header) replica.Tombstone {
 	keep := h.env.View.TimeoutsOfKey(key).RetainIdle
 	step := max(time.Second, (keep / tombstoneSteps).Truncate(time.Second))
 	until := (h.env.Now + keep + time.Second).Truncate(step) + step
-	return replica.Tombstone{Until: until, Marked: rec.Flags&peerproto.Marked != 0}
+	return replica.Tombstone{Until: until, Marked: header.Flags&peerproto.Marked != 0}
 }
 
 // revive gives a key with no monitor an Expired one, if a tombstone shows that it has had events before.
@@ -53,13 +53,7 @@ func (h *home) revive(key string) (ok bool) {
 	return true
 }
 
-// prune takes one shard's walk a little further.
-func (s *Set) prune() {
-	if len(s.homes) > 0 {
-		s.homes[s.ticks%len(s.homes)].prune()
-	}
-}
-
+// prune takes the walk a little further.
 func (h *home) prune() {
 	p := &h.timers.pruning
 	if h.env.Now < p.at || !h.started() || h.full() {
@@ -68,7 +62,7 @@ func (h *home) prune() {
 	var lapsed []byte
 	looked, next := 0, replica.Fingerprint{}
 	for fingerprint, tombstone := range h.replica.Tombstones(p.from) {
-		if looked == prunePerTick {
+		if looked == prunePerTick || looked >= stepsPerCheck && h.set.sliceOver() {
 			next = fingerprint
 			break
 		}
@@ -77,6 +71,7 @@ func (h *home) prune() {
 			lapsed = append(lapsed, fingerprint[:]...)
 		}
 	}
+	h.set.pruneBudget -= sweepOverhead + looked
 	if len(lapsed) > 0 {
 		h.propose(&replica.Entry{Op: replica.Prune, Data: lapsed})
 	}

@@ -1,0 +1,103 @@
+package shard
+
+import "time"
+
+const (
+	// sliceLength is about how long chores hold the loop at a time, and so how long they hold up an event at one node.
+	sliceLength = time.Millisecond
+	// restFactor is how many times as long as a slice took the loop is then left to live traffic.
+	restFactor = 3
+	// A node that has had no traffic for quietAfter takes no rests, and its slices are quietFactor times as long.
+	quietAfter, quietFactor = time.Second, 5
+	// stepsPerCheck is how many steps of a scan lie between two looks at the clock. It gets that far in any slice.
+	stepsPerCheck = 256
+)
+
+// A chore is work of the homes that nobody's commit waits for, and that reads much of their tables.
+type chore struct {
+	budget *int
+	step   func(*home) // spends some of the budget, unless the home has nothing to do
+	next   int         // counts the homes that have had their turn
+}
+
+// chores runs them in slices. The budgets bound how much is done in a tick, but what that costs
+// depends on the disk and the caches, so a slice ends by the clock. See journal/yielding-to-live-traffic.md.
+type chores struct {
+	deadlines chore
+	others    []chore
+	turn      int
+
+	pending   bool // there may be work, and budget for it
+	restUntil time.Duration
+	sliceEnd  time.Time // zero between slices
+	traffic   uint64
+	busyUntil time.Duration
+}
+
+func (s *Set) listChores() {
+	s.chores.deadlines = chore{budget: &s.indexBudget, step: (*home).reviewDeadlines}
+	s.chores.others = []chore{
+		{budget: &s.indexBudget, step: (*home).reviewUnfinished},
+		{budget: &s.indexBudget, step: (*home).takeCensus},
+		{budget: &s.copyBudget, step: (*home).sendChunks},
+		{budget: &s.sweepBudget, step: (*home).readCatalog},
+		{budget: &s.sweepBudget, step: (*home).sweep},
+		{budget: &s.pruneBudget, step: (*home).prune},
+	}
+}
+
+// choresDue is when the next slice should begin, or else later.
+func (s *Set) choresDue(later time.Duration) time.Duration {
+	if !s.chores.pending {
+		return later
+	}
+	return min(s.chores.restUntil, later)
+}
+
+// doChores runs a slice, if one is due. A new home's search for deadlines goes first, and the other chores take turns.
+func (s *Set) doChores() {
+	c, now := &s.chores, s.env.Now
+	if !c.pending || now < c.restUntil {
+		return
+	}
+	if traffic := s.env.Stats.EventsAcked + s.env.Stats.Commits; traffic != c.traffic {
+		c.traffic, c.busyUntil = traffic, now+quietAfter
+	}
+	length, rests := sliceLength, time.Duration(restFactor)
+	if now >= c.busyUntil {
+		length, rests = quietFactor*sliceLength, 0
+	}
+	began, unspent := s.env.Wall(), s.indexBudget
+	c.sliceEnd = began.Add(length)
+	over := s.runChore(&c.deadlines)
+	s.sweepBudget -= unspent - s.indexBudget
+	for i := 0; i < len(c.others) && !over; i++ {
+		c.turn++
+		over = s.runChore(&c.others[c.turn%len(c.others)])
+	}
+	took := s.env.Wall().Sub(began)
+	c.pending, c.sliceEnd, c.restUntil = over, time.Time{}, now+took+min(rests*took, lateTick)
+}
+
+// runChore goes round the homes until none has work or the budget is spent, or else reports that the slice is over.
+func (s *Set) runChore(c *chore) (over bool) {
+	for idle := 0; idle < len(s.homes) && *c.budget > 0; {
+		unspent := *c.budget
+		c.next++
+		c.step(s.homes[c.next%len(s.homes)])
+		switch {
+		case *c.budget == unspent:
+			idle++
+		case s.sliceOver():
+			return true
+		default:
+			idle = 0
+		}
+	}
+	return false
+}
+
+// sliceOver reports whether the chore that is running should stop.
+func (s *Set) sliceOver() bool {
+	return !s.chores.sliceEnd.IsZero() && s.env.Wall().After(s.chores.sliceEnd)
+}
