@@ -102,14 +102,11 @@ func (r *Replica) store(m *peerproto.Chunk) {
 		cursor, value := in.View(), in.Bytes()
 		switch cursor[:1] {
 		case batchesLetter:
-			r.disk.Put(r.batches, cursor[1:], value)
+			r.disk.Retire(r.batches, cursor[1:], 0, value)
 		case tombstonesLetter:
 			r.disk.Retire(r.tombstones(), cursor[1:], 0, value)
 		default:
-			r.disk.Put(r.monitors, cursor[1:], value)
-			if rec := readRecord(value); rec.Standing() != Finished {
-				r.enter(cursor[1:], rec.Standing())
-			}
+			r.storeCopied(cursor[1:], value)
 		}
 	}
 	r.Truncated()
@@ -121,4 +118,15 @@ func (r *Replica) store(m *peerproto.Chunk) {
 	if m.Next == "" {
 		r.Has = r.Wants
 	}
+}
+
+// storeCopied keeps a finished monitor from pushing the live ones out of the disk's cache.
+func (r *Replica) storeCopied(key string, value []byte) {
+	rec := readRecord(value)
+	if rec.Standing() == Finished {
+		r.disk.Retire(r.monitors, key, 0, value)
+		return
+	}
+	r.disk.Put(r.monitors, key, value)
+	r.enter(key, rec.Standing())
 }

@@ -152,6 +152,7 @@ func (c *coldTables) ingest(snap *snapshot, spills []spill, m marker) error {
 	if snap != nil {
 		err = c.writeChanges(w, snap, spills, &changes)
 	}
+	m.filterKeys = c.countKeys()
 	if err := errors.Join(err, w.Set(markerKey, m.encode()), w.Close()); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -19,6 +20,10 @@ const (
 	boundedFilterWords = 1 << 21
 	// staleKeys is how many deleted keys may stay in a filter before it is worth rebuilding.
 	staleKeys = 1 << 20
+	// After each stretch of keys a build rests so many times as long as that took. Each block that it reads is garbage
+	// at once, so at full speed it would keep the collector running.
+	buildStretch, buildRest = 4096, 3
+	longestBuildRest        = 20 * time.Millisecond
 )
 
 // bitmap is a Bloom filter in which a key sets three bits of one word.
@@ -41,7 +46,8 @@ type filter struct {
 
 	mu          sync.Mutex
 	next        bitmap // being built
-	keys, stale int
+	keys, stale int    // while one is being built, those since it began
+	expected    int    // in the one being built
 	outgrown    bool
 }
 
@@ -75,7 +81,28 @@ func (f *filters) mayHave(space disk.Space, hash uint64) bool {
 	return word.Load()&mask == mask
 }
 
-// updateFilters is called after an ingest, and before the added keys leave the cache. It also begins the first builds.
+// beginFilters starts the first builds, for about so many keys.
+func (c *coldTables) beginFilters(keys [disk.NoFilter]int) {
+	for kind := range disk.NoFilter {
+		f := &c.byKind[kind]
+		f.mu.Lock()
+		f.keys = keys[kind]
+		c.rebuildIfDue(kind)
+		f.mu.Unlock()
+	}
+}
+
+func (f *filters) countKeys() (keys [disk.NoFilter]int) {
+	for kind := range disk.NoFilter {
+		of := &f.byKind[kind]
+		of.mu.Lock()
+		keys[kind] = max(0, of.expected+of.keys-of.stale)
+		of.mu.Unlock()
+	}
+	return keys
+}
+
+// updateFilters is called after an ingest, and before the added keys leave the cache.
 func (c *coldTables) updateFilters(changes *keyChanges) {
 	for kind := range disk.NoFilter {
 		f := &c.byKind[kind]
@@ -109,13 +136,13 @@ func (c *coldTables) rebuildIfDue(kind disk.Filtering) {
 		words, mostKeys = min(words, boundedFilterWords), boundedFilterWords*mostKeysPerWord
 	}
 	next := make(bitmap, words)
-	f.next, f.keys, f.stale = next, 0, 0
+	f.next, f.expected, f.keys, f.stale = next, f.keys-f.stale, 0, 0
 	c.builder.Go(func() {
 		keys, err := c.fill(next, kind, mostKeys)
 		c.check(err)
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		f.next, f.keys, f.outgrown = nil, f.keys+keys, keys > mostKeys
+		f.next, f.expected, f.keys, f.outgrown = nil, 0, f.keys+keys, keys > mostKeys
 		switch {
 		case err != nil || c.closing.Load():
 		case f.outgrown:
@@ -133,15 +160,29 @@ func (c *coldTables) fill(f bitmap, kind disk.Filtering, mostKeys int) (keys int
 	if err != nil {
 		return 0, err
 	}
+	began := time.Now()
 	for ok := it.First(); ok && keys <= mostKeys && !c.closing.Load(); {
 		space, key := splitColdKey(it.Key())
 		if c.filtering(space) != kind {
-			ok = it.SeekGE(appendColdKey(nil, int(space)+1, ""))
+			ok = it.SeekGE(appendColdKey(nil, c.nextSpace(space, kind), ""))
 			continue
 		}
 		f.add(hashKey(space, key))
 		keys++
+		if keys%buildStretch == 0 {
+			time.Sleep(min(buildRest*time.Since(began), longestBuildRest))
+			began = time.Now()
+		}
 		ok = it.Next()
 	}
 	return keys, it.Close()
+}
+
+// nextSpace returns the first table of a kind that follows another table, or markerSpace.
+func (f *filters) nextSpace(after disk.Space, kind disk.Filtering) int {
+	next := int(after) + 1
+	for next < markerSpace && f.filtering(disk.Space(next)) != kind {
+		next++
+	}
+	return next
 }

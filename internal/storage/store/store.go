@@ -158,7 +158,7 @@ func (s *Store) open() (err error) {
 		}
 	}
 	s.wal, err = openWAL(s.dir.sub(walName), s.last, s.opts, s.health)
-	s.cold.updateFilters(&keyChanges{})
+	s.cold.beginFilters(s.last.filterKeys)
 	s.resetAge()
 	return errors.Join(err, s.openErasures(fresh), s.measure())
 }
