@@ -43,3 +43,11 @@ The first guess was that takeovers explained every failing overload script. With
 These were tried and dropped. A pause that grows between appeals helped a flood's first two seconds, from 5,500 events to
 7,100 on average, but ordinary lateness at a busy host would keep it long, and delay the appeal that matters. Probing a silent peer once for
 all shards gained nothing. Neither did 8 KB in flight to a late peer, or sending nothing to an overdue spare.
+
+## Still open
+
+`TestCrowdedKeyMovesInAnOverloadedCluster` fails. Its flood takes about 11 s where the last release took 8. The difference
+is in the first three seconds, when all keepers seem late and the spares are sent everything. Events then wait past the time at which
+their senders are told to try again, and some writer is unlucky twice. With the spares switched off the flood took 9.8 s, and two seeds of three passed.
+
+A holder that is replaced early, because a large hop waits for it, may get a successor outside the home's next team. The shard is then copied a second time.
