@@ -18,7 +18,7 @@ const (
 	secondLook = time.Millisecond
 	// Each item that is handed over is paid for by repeatCost answers, so a sudden overload is not doubled.
 	// A client starts with enough for firstRepeats, and saves up for at most maxRepeats.
-	repeatCost, firstRepeats, maxRepeats = 8, 4, 2048
+	repeatCost, firstRepeats, maxRepeats = 8, 8, 2048
 )
 
 // handedOver holds the place of an item that the other link has taken. Its answer shows only that the node is alive.
@@ -82,7 +82,7 @@ func (l *link) setAlarm(now time.Duration) {
 		return
 	}
 	switch at, owed := l.lateAt(); {
-	case !owed || l.deferrable: // a tick notices those
+	case !owed:
 		l.alarm.Stop()
 	case at > now:
 		l.alarm.Reset(at - now)

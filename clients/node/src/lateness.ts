@@ -18,7 +18,7 @@ export class AnswerTimes {
   }
 }
 
-const [REPEAT_COST, FIRST_REPEATS, MAX_REPEATS] = [8, 4, 2048];
+const [REPEAT_COST, FIRST_REPEATS, MAX_REPEATS] = [8, 8, 2048];
 
 /** Each item that is handed over is paid for by `REPEAT_COST` answers, so a sudden overload is not doubled. */
 export class RepeatBudget {
