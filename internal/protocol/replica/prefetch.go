@@ -10,12 +10,19 @@ import (
 )
 
 // maxExpected bounds the entries of one replica that are prefetched together.
-const maxExpected = 8
+const maxExpected = 32
 
 // expected is the keys that are about to be used. It is only a hint.
 type expected struct {
 	keys  []disk.Key
 	names []byte // of the batches among keys
+	bases []base
+}
+
+// base is a state that an entry builds on.
+type base struct {
+	replica *Replica
+	key     string
 }
 
 // ExpectRead notes, for Prefetch, that a monitor is about to be read.
@@ -28,11 +35,14 @@ func (r *Replica) ExpectApply() {
 	if r.Wants == cluster.Nothing {
 		return
 	}
-	d, applied := r.disk, r.Applied()
+	d, applied, follows := r.disk, r.Applied(), r.Log.Follows()
 	for i, encoded := range r.Log.Unapplied()[:min(r.Log.Committed()-applied, maxExpected)] {
 		var e Entry
 		e.decode(encoded)
 		d.ExpectRead(r.shard, e.Key)
+		if follows && e.Keep > 0 && r.Wants == cluster.States {
+			d.bases = append(d.bases, base{r, e.Key})
+		}
 		if len(e.Verdicts) > 0 {
 			d.names = binary.BigEndian.AppendUint64(d.names, applied+uint64(i)+1)
 			d.keys = append(d.keys, disk.Key{Space: r.batches, Name: codec.View(d.names[len(d.names)-8:])})
@@ -41,22 +51,22 @@ func (r *Replica) ExpectApply() {
 }
 
 // Prefetch brings what was noted into the processor's cache, so that the misses overlap.
+// It begins to read the states that followers need and that are not in memory.
 func (d *Disk) Prefetch() {
 	if len(d.keys) > 0 {
 		d.Warm(d.keys)
 	}
-	d.keys, d.names = d.keys[:0], d.names[:0]
+	for _, b := range d.bases {
+		b.replica.reading = b.replica.Fetch(b.key) != 0 || b.replica.reading
+	}
+	d.keys, d.names, d.bases = d.keys[:0], d.names[:0], d.bases[:0]
 }
 
-// Appended implements replication.Machine. A holder begins to read the state that an entry builds on, if that is not in memory.
-func (r *Replica) Appended(encoded []byte) {
-	if r.Wants != cluster.States || len(encoded) == 0 || Op(encoded[0]) != Write {
-		return
-	}
-	in := codec.NewReader(encoded[1:])
-	if key := in.View(); in.Uint() > 0 {
-		r.Fetch(key)
-	}
+// Ready implements replication.Machine. It is false once after Prefetch has begun to read a state that an entry builds on.
+func (r *Replica) Ready() bool {
+	reading := r.reading
+	r.reading = false
+	return !reading
 }
 
 // PrefetchTail is a hint that a monitor is about to be read through the tail.

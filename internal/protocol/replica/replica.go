@@ -20,7 +20,7 @@ type Replica struct {
 	Log               *replication.Group
 	disk              *Disk
 	monitors, batches disk.Space
-	unsaved           bool
+	unsaved, reading  bool
 	Wants, Has        cluster.Level
 	tail              tail
 

@@ -12,8 +12,10 @@ import (
 type Machine interface {
 	// Apply takes the next committed entry. It is valid during the call, which must not change the group.
 	Apply(index uint64, entry []byte)
-	// Appended is a hint that another member's entry has joined the log.
+	// Appended says that another member's entry has joined the log.
 	Appended(entry []byte)
+	// Ready reports whether the next entries can be applied without waiting for the disk. If not, a follower tries again at its next tick.
+	Ready() bool
 	// Truncated says that entries which were not applied have been dropped.
 	Truncated()
 	// Clear deletes the tables, since the log does not go on from where they are.
@@ -57,9 +59,10 @@ type Group struct {
 	trimTo    uint64 // every keeper has synced the log through here
 	matched   uint64 // the log is that of the promised ballot's leader through here
 	heardAt   time.Duration
-	following bool // it has taken entries in the promised ballot
-	proposing bool // it is in the node's list of that name
-	queued    bool // in the node's committed
+	following bool  // it has taken entries in the promised ballot
+	proposing bool  // it is in the node's list of that name
+	postponed uint8 // ticks for which the machine has not been ready
+	queued    bool  // in the node's committed
 	unsaved   bool
 	joined    bool
 	log       log

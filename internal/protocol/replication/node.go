@@ -18,6 +18,8 @@ const (
 	maxDeferred = 32
 	// applyTogether is how many groups' entries are prefetched at a time.
 	applyTogether = 32
+	// maxPostponed is how often in a row a follower puts off applying, for a machine that is not ready.
+	maxPostponed = 8
 )
 
 // Never is the time at which nothing is due.
@@ -165,6 +167,11 @@ func (n *Node) Apply() {
 		}
 		for _, g := range groups {
 			g.queued = false
+			if !g.machine.Ready() && g.leader == nil && g.postponed < maxPostponed {
+				g.postponed++
+				continue
+			}
+			g.postponed = 0
 			g.apply()
 			if g.leader != nil {
 				g.machine.Progressed()

@@ -79,8 +79,7 @@ func (h *home) write(c *peerproto.Commit, old *replica.Record, header replica.He
 		stamp := peerproto.Stamp{Rules: header.Rules, At: h.env.Now, Wall: h.env.Wall().UnixMilli()}
 		e.Verdicts = append(stamp.Append(h.set.stamped[:0]), e.Verdicts...)
 	}
-	var room [replica.MaxHeaderBytes]byte
-	e.Header = header.Append(room[:0])
+	e.Header = header.Append(h.set.header[:0])
 	h.replica.Propose(&e, c.Patient)
 }
 

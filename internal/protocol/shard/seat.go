@@ -68,6 +68,9 @@ func (m *machine) Apply(index uint64, encoded []byte) {
 	}
 }
 
+// Appended implements replication.Machine. The tail is described when it is first read.
+func (*machine) Appended([]byte) {}
+
 // StateChanged implements replication.Machine. A home ends at once, and the rest waits for Settle.
 func (m *machine) StateChanged() {
 	st := m.st

@@ -43,8 +43,9 @@ type Set struct {
 	chores chores
 	prefetching prefetching
 
-	monitor monitor.Monitor // for the home's own look at a state
-	stamped [512]byte       // holds an entry's verdicts
+	monitor monitor.Monitor              // for the home's own look at a state
+	header  [replica.MaxHeaderBytes]byte // holds an entry's
+	stamped [512]byte                    // holds an entry's verdicts
 }
 
 // NewSet loads the shards as of the disk's last checkpoint. The write-ahead log follows through Replay.

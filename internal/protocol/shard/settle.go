@@ -12,7 +12,7 @@ import (
 
 // forgetful reports whether the record may be older than a commit that an operator gave up.
 func (h *home) forgetful(rec *replica.Record) bool {
-	return h.placement.Resets > 0 && rec.Touched <= h.placement.ResetAt && rec.Flags&peerproto.Reborn == 0
+	return h.env.Leaders()[h.Shard].WasReset && rec.Touched <= h.placement.ResetAt && rec.Flags&peerproto.Reborn == 0
 }
 
 // lost reports whether the record lacks the state of its latest commit, or may.

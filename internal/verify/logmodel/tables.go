@@ -65,6 +65,8 @@ func (p *process) Appended(entry []byte) {
 	p.unsynced = append(p.unsynced, held{entryName(entry), bytes.HasPrefix(entry, wholeMark) || p.level == cluster.States})
 }
 
+func (*process) Ready() bool { return true }
+
 func (p *process) Clear() {
 	p.world.checkNotBehind(p)
 	p.tables = tables{origin: p.origin}
