@@ -12,7 +12,6 @@ import (
 	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
-	"rove.example/rove/internal/protocol/host"
 	"rove.example/rove/internal/server/httpapi"
 )
 
@@ -27,11 +26,9 @@ func (b *backend) publish(verdicts []byte) { b.verdicts <- bytes.Clone(verdicts)
 
 func (b *backend) Standing() *httpapi.Standing { return &b.standing }
 
-// Submit starts every event at once. The collector has no window, so only the HTTP interface's memory bounds it.
+// Submit starts every event at once. The collector has no limiter, so only the HTTP interface's memory bounds it.
 func (b *backend) Submit(batch request.Batch) {
-	if pacer, ok := batch.Sink.(host.Pacer); ok {
-		pacer.Started(1 << 20)
-	}
+	batch.Sink.Dequeued(request.Quota{Shared: 1 << 20})
 	b.node.submit(batch)
 }
 

@@ -27,10 +27,12 @@ func (d *slowDisk) Put(s disk.Space, key string, value []byte) {
 	d.tables[s][string(codec.Unview(key))] = value
 }
 
-type countingSink struct{ acked int }
+type countingSink struct {
+	request.Unpaced
+	acked int
+}
 
 func (s *countingSink) Done(int, request.Result) { s.acked++ }
-func (*countingSink) Flush()                     {}
 
 // The comparison is fair only if the collector waits for as many disks as rove promises.
 func TestAcknowledgesAfterTwoDisksAndPublishesAfterThree(t *testing.T) {

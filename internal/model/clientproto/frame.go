@@ -33,7 +33,8 @@ const (
 	// frame. It is a stream's only source for the drop metric: notices with
 	// Dropped set are not counted again. The node acknowledges it at once.
 	Drops
-	// Answers holds answers back to back: see AnswerWriter.
+	// Answers holds answers back to back: see AnswerWriter. An empty one says
+	// that the node is overloaded, and is acknowledging other events.
 	Answers
 	// Goodbye holds the text of the cause for which the node ends the stream.
 	Goodbye

@@ -25,21 +25,59 @@ const (
 	Acked    Result = iota // its effect is on the disks of two machines
 	Conflict               // refused for good: its identity was used with other content
 	Retry                  // not known to be stored: send it again, to any node
+	Busy                   // like Retry, for a whole batch with no Sender that found no place. None of it was stored
 )
 
 // Sink hears what became of a batch. The core calls it, so it must not block.
 type Sink interface {
+	// Sender says who has sent the batch, and whether that one's quota had kept it back.
+	Sender() (_ Sender, backlogged bool)
+	// Dequeued is called once, before the last Done, when none of the batch's events is in the core's queue any more.
+	Dequeued(Quota)
+	// Deferrable reports whether the answers may now come some tens of milliseconds late, since nobody waits for them.
+	Deferrable() bool
 	// Done is called exactly once for each event, within 4 s. The core does not touch that event again.
 	Done(index int, result Result)
 	// Flush follows a run of Done calls, and is the moment to wake a writer.
 	Flush()
 }
 
-// Batch is valid events, with their digests, for entities that have rules.
+// Sender tells the sources of batches at one node apart. Each keeps to its Quota. 0 is a source that can't.
+type Sender uint64
+
+// Batch is valid events, with their digests, for entities that have rules. It has at least one.
 type Batch struct {
 	Events []event.Event
 	Sink   Sink
 }
+
+// Quota is how many events may be submitted and not yet dequeued. An event needs room under only one of them.
+type Quota struct {
+	Own    int // of one Sender
+	Fresh  int // the least for any Sender that is new, or is not backlogged
+	Shared int // of all Senders together
+}
+
+// The quotas that hold until the core has given others.
+const (
+	FirstQuota       = 16
+	FirstSharedQuota = 1024
+)
+
+// Unpaced has the methods of a Sink whose sender ignores quotas, and waits for every answer.
+type Unpaced struct{}
+
+// Sender implements Sink.
+func (Unpaced) Sender() (Sender, bool) { return 0, false }
+
+// Dequeued implements Sink.
+func (Unpaced) Dequeued(Quota) {}
+
+// Deferrable implements Sink.
+func (Unpaced) Deferrable() bool { return false }
+
+// Flush implements Sink.
+func (Unpaced) Flush() {}
 
 // Status is the summary of a monitor.
 type Status string

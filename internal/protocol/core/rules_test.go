@@ -9,11 +9,12 @@ import (
 )
 
 // outcome is the Sink of one event.
-type outcome struct{ acked bool }
+type outcome struct {
+	request.Unpaced
+	acked bool
+}
 
 func (o *outcome) Done(_ int, r request.Result) { o.acked = r == request.Acked }
-
-func (*outcome) Flush() {}
 
 func TestANodeWorksOnWhileRulesCompile(t *testing.T) {
 	c := newTrio(t)

@@ -130,10 +130,9 @@ func TestFreezeInATurnDoesNotMoveClusterTimeAhead(t *testing.T) {
 	}
 }
 
-type anyResult struct{}
+type anyResult struct{ request.Unpaced }
 
 func (anyResult) Done(int, request.Result) {}
-func (anyResult) Flush()                   {}
 
 func TestFreezeInATurnDoesNotFireADeadlineEarly(t *testing.T) {
 	for name, way := range ways {

@@ -10,7 +10,7 @@ import (
 
 const (
 	// A leader is late once a request has waited lateFactor times the median commit, and at least minLate.
-	// A last host is late after half of that.
+	// A last host is late after two thirds of that.
 	minLate    = 4 * time.Millisecond
 	lateFactor = 3
 	// byteTime is added for each byte of a monitor. A large one keeps any leader busy, and would drive the lead from holder to holder.
@@ -21,8 +21,6 @@ const (
 	medianSteps = 32
 	// deferredFor is the longest that a leader keeps a patient commit back.
 	deferredFor = 50 * time.Millisecond
-	// avoidHostFor is how long monitors are not called from a host that was late.
-	avoidHostFor = time.Second
 	// fewVisits are looked through in every iteration, which spares a quiet node waking up for those that have ended.
 	fewVisits = 16
 )
@@ -34,7 +32,6 @@ type lateness struct {
 	due     time.Duration // of the next look
 	leaders []cluster.NodeID
 	owed    int // for the appeals since a leader last changed
-	avoided map[cluster.NodeID]time.Duration
 }
 
 func (l *lateness) limit() time.Duration { return max(minLate, lateFactor*l.median) }
@@ -52,12 +49,13 @@ func (l *lateness) answered(took time.Duration) {
 func (l *lateness) sent(now time.Duration) { l.due = min(l.due, now+l.limit()/2) }
 
 // lateAfter is how long a request may wait. In an overload the queues are long and uneven, and the
-// median says little of the longest. A takeover would only move that queue, so those set the limit.
+// median says little of the longest. A takeover would only move that queue.
 func (h *Host) lateAfter() time.Duration {
-	if h.window.crowded(h.env.Now) {
-		return max(h.lateness.limit(), lateFactor*h.window.lag)
+	limit := max(h.lateness.limit(), h.env.LateAfter())
+	if h.overloaded() {
+		return max(limit, 2*maxTarget)
 	}
-	return h.lateness.limit()
+	return limit
 }
 
 // lateAt returns when a visit's request counts as late.
@@ -65,7 +63,7 @@ func (h *Host) lateAt(s *stay) time.Duration {
 	limit := h.lateAfter()
 	switch {
 	case s.phase == calling:
-		return s.sentAt + limit/2
+		return s.sentAt + limit*2/3
 	case s.phase == committing && s.commit.Patient:
 		return s.sentAt + deferredFor + limit
 	case s.phase == committing, s.phase == summoning, s.phase == fetching:
@@ -85,7 +83,6 @@ func (h *Host) noticeLate() {
 	for _, b := range h.stays.busy {
 		s := b.stay
 		if s.phase == calling && now >= h.lateAt(s) {
-			l.avoided[s.sentTo] = now + avoidHostFor
 			h.sendHome(s)
 		}
 		at := h.lateAt(s)
@@ -108,7 +105,7 @@ func (h *Host) appeal() {
 	l, now := &h.lateness, h.env.Now
 	for _, b := range h.stays.busy {
 		s := b.stay
-		if l.owed >= max(len(h.silences), minAppeals)*appealCost {
+		if l.owed >= max(len(h.env.Leaders()), minAppeals)*appealCost {
 			return
 		}
 		if s.phase <= calling || !slices.Contains(l.leaders, s.sentTo) {
@@ -126,9 +123,6 @@ func (l *lateness) repay(amount int) { l.owed = max(0, l.owed-amount) }
 
 // mayCall reports whether a monitor's last host is worth asking.
 func (h *Host) mayCall(node cluster.NodeID) bool {
-	if until, late := h.lateness.avoided[node]; late && h.env.Now < until {
-		return false
-	}
 	return node != h.env.Self() && h.env.View.Node(node).Prompt()
 }
 

@@ -6,16 +6,13 @@ const (
 	// A sender weighs 1, and 1 more for each weightStep that other events wait for its own.
 	weightStep = 500 * time.Millisecond
 	maxArrears = 31 * weightStep
+	// What a sender weighs beyond 1 halves in so many rounds of the queue, unless more of its events turn out to be late.
+	weightLasts = 10
+	// A host weighs 1, and the square of its arrears in hostSteps. All hosts are a little behind in an overload, and that must not slow every commit.
+	hostStep = 3 * time.Second
 	// A host's arrears count in full if one of its events in awaitedShare was waited for.
 	awaitedShare = 16
 )
-
-// Laggard is a request.Sink that can favour a sender that has fallen behind others.
-type Laggard interface {
-	// Behind is called before the Done of an event that others had long waited for.
-	// Its sender deserves weight times the share of one that is not behind.
-	Behind(weight int)
-}
 
 // arrears is how far a host's senders are behind those of other hosts. No sender says how old an event is,
 // but one that comes late finds others waiting for it. Equal shares of an overloaded cluster would leave
@@ -31,14 +28,14 @@ func weightOf(behind time.Duration) float64 { return 1 + float64(behind)/float64
 
 // noteArrears learns from an event that is being acknowledged.
 func (h *Host) noteArrears(w *waiting) {
-	a, awaited := &h.window.arrears, min(w.awaited, maxArrears)
-	if a.acked++; awaited > 0 {
-		a.awaited.add(awaited)
+	a, awaited := &h.limiter.arrears, min(w.awaited, maxArrears)
+	a.acked++
+	if awaited == 0 {
+		return
 	}
-	if awaited >= weightStep {
-		if l, ok := w.batch.Sink.(Laggard); ok {
-			l.Behind(int(weightOf(awaited)))
-		}
+	a.awaited.add(awaited)
+	if s := w.batch.sender; s != nil {
+		s.weight = max(s.weight, weightOf(awaited))
 	}
 }
 
@@ -48,5 +45,6 @@ func (a *arrears) endRound() float64 {
 		mean := a.awaited.total / time.Duration(max(a.awaited.count, a.acked/awaitedShare))
 		*a = arrears{behind: (3*a.behind + mean) / 4}
 	}
-	return weightOf(a.behind)
+	behind := float64(a.behind) / float64(hostStep)
+	return 1 + behind*behind
 }

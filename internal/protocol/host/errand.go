@@ -79,7 +79,7 @@ func (h *Host) errandDone(s *stay, conflicts uint64) {
 			s.events[i].result = request.Conflict
 		}
 	}
-	s.leaveWindow()
+	s.freePlace()
 	h.acknowledge(s)
 }
 

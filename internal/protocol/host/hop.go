@@ -160,11 +160,11 @@ func (h *Host) done(d *peerproto.Done) {
 		h.errandDone(s, d.Conflicts)
 	case s.phase == committing && s.commit.Version == d.Version:
 		h.count(s, d.LastHost)
-		s.leaveWindow()
+		s.freePlace()
 		if !s.commit.Patient {
+			h.env.Stats.CommitTimes.Add(h.env.Now - s.committedAt)
 			h.lateness.answered(h.env.Now - s.committedAt)
-			h.pace.answered(h.env.Now-s.committedAt, len(h.env.View.Nodes))
-			h.window.answered(s.committedAt, h.env.Now, h.line.waiting())
+			h.limiter.answered(s.committedAt, h.env.Now, h.waiting())
 		}
 		if d.Wanted {
 			s.outdate()

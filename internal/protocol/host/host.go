@@ -23,6 +23,8 @@ const (
 	giveUpAfter = 3500 * time.Millisecond
 	// resendAfter is how long a home may take to answer, while commits are quick.
 	resendAfter = 400 * time.Millisecond
+	// Slow commits add so many times their median to that, up to maxResendDelay.
+	commitsBeforeResend, maxResendDelay = 6, 1500 * time.Millisecond
 	// youngVisit is the age up to which a tick passes a visit over.
 	youngVisit = 40 * time.Millisecond
 )
@@ -34,12 +36,10 @@ type Host struct {
 	shelves shelves
 	ahead   *stay // the last whose fetch could have several questions in flight
 
-	window    window
-	pace      pace
+	queue     queue
+	ready     fifo[*stay] // visits that wait for a place
+	limiter   limiter
 	lateness  lateness
-	silences  silences
-	mayUnpark bool
-	line      line
 	patientAt time.Duration // of the last patient commit
 
 	answered []*batch // have had Done since their last Flush
@@ -52,13 +52,16 @@ type Host struct {
 // New returns a host with no monitors.
 func New(env *env.Env) *Host {
 	env.Stats.HopsFrom = map[cluster.NodeID]uint64{}
-	return &Host{env: env, window: newWindow(), lateness: lateness{due: replication.Never, avoided: map[cluster.NodeID]time.Duration{}}}
+	return &Host{env: env, queue: queue{senders: map[request.Sender]*sender{}, limit: firstLimit}, limiter: newLimiter(), lateness: lateness{due: replication.Never}}
 }
 
 type batch struct {
 	request.Batch
-	pacer      Pacer // until it is told
-	unanswered int
+	since      time.Duration
+	sender     *sender // or nil
+	backlogged bool
+	class      class
+	taken      int // this many have left the queue
 	answered   bool
 	errand     uint64 // its id, if the events are another host's
 }
@@ -74,32 +77,6 @@ type waiting struct {
 }
 
 func (w *waiting) event() *event.Event { return &w.batch.Events[w.index] }
-
-// Submit queues events at their monitors. Work on them begins in Start, so that
-// all that arrive together share a commit.
-func (h *Host) Submit(r request.Batch) {
-	b := &batch{Batch: r, unanswered: len(r.Events)}
-	b.pacer, _ = r.Sink.(Pacer)
-	h.env.Stats.EventsWaiting += uint64(len(r.Events))
-	var names []name
-	for i := range r.Events {
-		if i%warmEvents == 0 {
-			names = h.warmFor(r.Events[i:min(i+warmEvents, len(r.Events))])
-		}
-		w := waiting{batch: b, index: i, since: h.env.Now}
-		if h.env.View == nil {
-			h.answer(&w, request.Retry)
-			continue
-		}
-		s := h.stays.open(names[i%warmEvents])
-		if s.visit == nil {
-			h.beginVisit(s)
-		}
-		s.events = append(s.events, w)
-		h.hurry(s)
-	}
-	h.line.add(place{end: b})
-}
 
 // Flush wakes the senders of the events that were answered.
 func (h *Host) Flush() {
@@ -124,11 +101,8 @@ func (h *Host) answer(w *waiting, result request.Result) {
 		h.noteArrears(w)
 	case request.Conflict:
 		stats.Conflicts++
-	case request.Retry:
+	case request.Retry, request.Busy:
 		stats.EventsRetried++
-	}
-	if w.batch.unanswered--; w.batch.unanswered == 0 {
-		h.started(w.batch)
 	}
 	w.batch.Sink.Done(w.index, result)
 	if !w.batch.answered {
@@ -174,25 +148,23 @@ func (h *Host) Receive(message []byte) error {
 func (h *Host) Tick() {
 	now := h.env.Now
 	h.lateness.repay(appealCost)
-	h.window.tick(now, h.line.waiting(), h.pace.delay())
+	h.tickAdmission()
 	for _, b := range slices.Backward(h.stays.busy) {
 		if now-b.since < youngVisit {
 			continue
 		}
 		s := b.stay
-		if s.startedAt < h.window.overtakenUntil {
-			s.leaveWindow()
+		if s.startedAt < h.limiter.overtakenUntil {
+			s.freePlace()
 		}
 		switch {
 		case now-s.events[0].since >= giveUpAfter && h.mayLast(s):
 			h.outlast(s)
 		case now-s.events[0].since >= giveUpAfter:
-			if s.countedIn == &h.window.used {
-				h.window.lose()
+			if s.limiter != nil {
+				h.limiter.lose()
 			}
 			h.giveUp(s)
-		case s.phase == parked && h.serving(s.shard) && !h.tooLate(s):
-			h.trySilent(s)
 		case s.phase > calling && now-s.sentAt >= h.patience(s.phase):
 			h.sendHome(s)
 		}
@@ -208,23 +180,28 @@ func (h *Host) patience(p phase) time.Duration {
 	case fetching, queued, searching: // each message keeps the fold's turn open
 		return resendAfter
 	}
-	return resendAfter + 3*h.window.lag
+	if h.overloaded() {
+		return resendAfter + maxResendDelay
+	}
+	return resendAfter + min(commitsBeforeResend*h.commitTime(), maxResendDelay)
 }
 
 // ViewChanged takes up a new view.
 func (h *Host) ViewChanged() {
-	h.window.fit(h.env.View, h.env.Now)
+	h.limiter.fit(h.env.View, h.env.Now)
 	maps.DeleteFunc(h.env.Stats.HopsFrom, func(id cluster.NodeID, _ uint64) bool { return h.env.View.Node(id) == nil })
-	maps.DeleteFunc(h.lateness.avoided, func(_ cluster.NodeID, until time.Duration) bool { return until < h.env.Now })
 	h.LeadersChanged()
 }
 
 // LeadersChanged repeats at once what was sent to a leader that has since been replaced.
 func (h *Host) LeadersChanged() {
-	h.silences.fit(h.env.Leaders())
-	h.mayUnpark, h.lateness.owed = true, 0
+	h.lateness.owed = 0
 	for _, b := range h.stays.busy {
-		if s := b.stay; s.phase > calling && (s.phase == lackingRules || s.serial != h.env.Leaders()[s.shard].Serial) {
+		switch s := b.stay; {
+		case s.phase == parked && h.serving(s.shard):
+			s.phase = starting
+			h.ready.push(s)
+		case s.phase > calling && (s.phase == lackingRules || s.serial != h.env.Leaders()[s.shard].Serial):
 			s.committedAt = h.env.Now // its wait so far says nothing of the load
 			h.sendHome(s)
 		}

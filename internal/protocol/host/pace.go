@@ -4,36 +4,28 @@ import "time"
 
 const (
 	minPace = 250 * time.Microsecond
-	// A turn sends a packet to each peer, so the longest pace grows with the cluster, between these bounds.
+	// An iteration sends a packet to each peer, so the longest pace grows with the cluster, between these bounds.
 	pacePerNode                = 400 * time.Microsecond
 	fewNodesPace, anyNodesPace = 2500 * time.Microsecond, 20 * time.Millisecond
 	// The pace grows by 1 for each slowness that the median commit takes beyond quickCommit.
 	quickCommit = 5 * time.Millisecond
 	slowness    = 6
-	// paceSteps sets how far one commit moves the pace: by this fraction of it.
-	paceSteps = 64
 	// A slow commit waits through about this many rests, on its host, its home and their members.
 	restsInACommit = 10
 )
 
-// pace follows the median time of a commit. Where the network or the disks are slow, a longer rest between
-// turns adds little to that time, and saves packets and syncs. Stalled keys barely move a median.
-type pace struct{ aboveMin time.Duration }
-
-func (p *pace) get() time.Duration { return minPace + p.aboveMin }
-
-// delay is what long rests add to a slow commit. A smaller window would not shorten it.
-func (p *pace) delay() time.Duration { return restsInACommit * max(0, p.get()-fewNodesPace) }
-
-// answered notes how long a commit took, in a cluster of so many nodes.
-func (p *pace) answered(took time.Duration, nodes int) {
-	step := p.get() / paceSteps
-	if took < quickCommit+slowness*p.aboveMin {
-		step = -step
+// Pace is the least time that should pass between the iterations of a busy node. Where the network or the disks
+// are slow, a longer rest adds little to a commit's time, and saves packets and syncs. Stalled keys barely move a median.
+func (h *Host) Pace() time.Duration {
+	longest := fewNodesPace
+	if view := h.env.View; view != nil {
+		longest = min(max(time.Duration(len(view.Nodes))*pacePerNode, fewNodesPace), anyNodesPace)
 	}
-	longest := min(max(time.Duration(nodes)*pacePerNode, fewNodesPace), anyNodesPace)
-	p.aboveMin = min(max(p.aboveMin+step, 0), longest-minPace)
+	return min(minPace+max(0, h.commitTime()-quickCommit)/slowness, longest)
 }
 
-// Pace is the least time that should pass between the turns of a busy node.
-func (h *Host) Pace() time.Duration { return h.pace.get() }
+// commitTime is the median of late. Every timeout and rest of the host that depends on the cluster's speed follows it.
+func (h *Host) commitTime() time.Duration { return h.lateness.median }
+
+// resting is what long rests add to a slow commit. A lower limit would not shorten it.
+func (h *Host) resting() time.Duration { return restsInACommit * max(0, h.Pace()-fewNodesPace) }

@@ -8,7 +8,7 @@ import (
 
 func TestPaceFollowsTheUsualCommit(t *testing.T) {
 	const ms = time.Millisecond
-	var p pace
+	h := newPacedHost()
 	for _, c := range []struct {
 		name     string
 		nodes    int
@@ -23,29 +23,30 @@ func TestPaceFollowsTheUsualCommit(t *testing.T) {
 		{"which has room again", 1000, []time.Duration{4 * ms}, minPace, minPace},
 		{"one key in three stalls", 5, []time.Duration{time.Second, ms, ms}, minPace, minPace},
 	} {
+		h.env.View.Nodes = slices.Repeat(h.env.View.Nodes[:1], c.nodes)
 		for range 500 {
 			for _, took := range c.took {
-				p.answered(took, c.nodes)
+				h.lateness.answered(took)
 			}
 		}
-		if got := p.get(); got < c.from || got > c.to {
+		if got := h.Pace(); got < c.from || got > c.to {
 			t.Errorf("%s: the pace is %v, want %v to %v", c.name, got, c.from, c.to)
 		}
 	}
 }
 
 // Among many nodes, commits are slow because each rests between its turns, however few are in flight.
-func TestLongRestsDoNotShrinkTheWindow(t *testing.T) {
-	windowAmong := func(nodes int) int {
+func TestLongRestsDoNotShrinkTheLimit(t *testing.T) {
+	limitAmong := func(nodes int) int {
 		h := newPacedHost()
 		h.env.View.Nodes = slices.Repeat(h.env.View.Nodes, nodes)
 		for range 40 {
-			h.submit(max(0, 2*h.window.size-len(h.stays.busy)))
+			h.submit(max(1, 2*h.limiter.size-len(h.stays.busy)))
 			h.answerAfter(240*time.Millisecond, h.inFlight())
 		}
-		return h.window.size
+		return h.limiter.size
 	}
-	if few, many := windowAmong(5), windowAmong(100); many < 2*few {
-		t.Errorf("the window is %d among 5 nodes, and %d among 100", few, many)
+	if few, many := limitAmong(5), limitAmong(100); many < 2*few {
+		t.Errorf("the limit is %d among 5 nodes, and %d among 100", few, many)
 	}
 }

@@ -14,29 +14,22 @@ const (
 	longestKept = 100 * time.Millisecond
 )
 
-// Patient is a request.Sink whose sender may not be waiting for its answers.
-type Patient interface {
-	// Patient reports whether they may now come some tens of milliseconds late.
-	Patient() bool
-}
-
 // awaited reports whether a sender, or a later event, waits for the end of a visit's commit.
 func (v *visit) awaited() bool {
 	return v.folded < len(v.events) || slices.ContainsFunc(v.events, func(w waiting) bool {
-		sink, ok := w.batch.Sink.(Patient)
-		return !ok || !sink.Patient()
+		return w.batch.Sink == nil || !w.batch.Sink.Deferrable()
 	})
 }
 
 // offerPatience marks a new commit if nobody waits for it, and its place in the window will not be missed.
 // Its home may then keep it back, until others can share its frames and syncs.
 func (h *Host) offerPatience(s *stay) {
-	if len(s.commit.Verdicts) == 0 && h.window.used < min(maxPatient, h.window.size/2) && !s.awaited() {
+	if len(s.commit.Verdicts) == 0 && h.limiter.used < min(maxPatient, h.limiter.size/2) && !s.awaited() {
 		s.commit.Patient, h.patientAt = true, h.env.Now
 	}
 }
 
-// Hurry is due when a Patient has stopped being so.
+// Hurry is due when a sink has stopped being deferrable.
 func (h *Host) Hurry() {
 	if h.env.Now-h.patientAt > longestKept {
 		return // an overloaded host has thousands of visits, and none is patient

@@ -35,7 +35,7 @@ func (h *Host) fetch(s *stay, m *monitor.Monitor) {
 		h.giveUp(s)
 		return
 	}
-	s.leaveWindow()
+	s.freePlace()
 	s.loaded, s.folded, s.phase = nil, 0, fetching
 	s.questions, s.fetchedAt = nil, h.env.Now
 	h.sendHome(s)
@@ -85,7 +85,7 @@ func (h *Host) fetched(m *peerproto.Pieces) {
 			s.wanted = s.wanted[1:]
 		}
 	}
-	switch h.heard(s.shard); len(s.wanted) {
+	switch len(s.wanted) {
 	case before:
 	case 0:
 		h.fold(s)

@@ -27,6 +27,7 @@ func hostWithPieces() (*Host, *stay, []peerproto.Piece) {
 		})
 	}
 	h.Submit(request.Batch{Events: events, Sink: new(results)})
+	h.admit()
 	s := h.stays.busy[0].stay
 	s.version, s.rules = 1, 1 // a birth has no pieces
 	h.Start()

@@ -82,7 +82,7 @@ func (f *slowFold) need() int64 { return max(f.pauses.Load(), 1<<f.stay.cost) }
 
 // putAside has a fold that was abandoned done again in the background.
 func (h *Host) putAside(s *stay) {
-	s.leaveWindow()
+	s.freePlace()
 	s.loaded, s.folded, s.phase = nil, 0, queued
 	h.sendHome(s)
 	if len(h.slow.running) < maxSlowFolds {

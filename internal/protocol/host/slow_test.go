@@ -23,6 +23,9 @@ type results []request.Result
 
 func (r *results) Done(_ int, result request.Result) { *r = append(*r, result) }
 func (*results) Flush()                              {}
+func (*results) Sender() (request.Sender, bool)      { return 0, false }
+func (*results) Dequeued(request.Quota)              {}
+func (*results) Deferrable() bool                    { return false }
 
 const slowPairs = 50
 

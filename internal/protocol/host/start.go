@@ -1,90 +1,123 @@
 package host
 
-import "slices"
+import (
+	"time"
 
-// Pacer is a request.Sink that takes events in no faster than the host sets them off.
-type Pacer interface {
-	// Started is called once, before the last Done, when none of the batch's events waits for a place
-	// in the window any more. allowance is how many events may now be submitted and not started.
-	Started(allowance int)
-}
+	"rove.example/rove/internal/model/request"
+)
 
-// line is the visits that wait for a place in the window, in the order that they came.
-type line struct {
-	places []place
-	next   int
-}
-
-// place holds a visit, or else marks where a batch's visits end.
-type place struct {
-	stay *stay
-	end  *batch
-}
-
-func (l *line) add(p place)  { l.places = append(l.places, p) }
-func (l *line) waiting() int { return len(l.places) - l.next }
-
-// compact drops the places that have been passed, once they are the greater part.
-func (l *line) compact() {
-	if l.next >= l.waiting() {
-		l.places, l.next = slices.Delete(l.places, 0, l.next), 0
+// Submit puts events in the queue. Work on them begins in Start, so that all that arrive together share a commit.
+func (h *Host) Submit(r request.Batch) {
+	b := &batch{Batch: r, since: h.env.Now}
+	h.env.Stats.EventsWaiting += uint64(len(r.Events))
+	if h.env.View == nil {
+		h.refuse(b, request.Retry)
+		return
 	}
+	h.queue.add(b)
 }
 
-// Start sets off the monitors that have events waiting and nothing in flight, as far as the window allows.
+// Start sets off the monitors that have events waiting and nothing in flight, as far as the limiter allows.
 func (h *Host) Start() {
 	h.noticeLate()
-	if h.mayUnpark {
-		h.unpark()
+	for h.startReady() && h.queue.events > 0 && h.limiter.hasRoom() {
+		h.admit()
 	}
-	defer h.line.compact()
-	for warmed := h.line.next; h.line.waiting() > 0; h.line.next++ {
-		if h.line.next == warmed && h.window.hasRoom() {
-			warmed = min(warmed+warmEvents, len(h.line.places))
-			h.warmLine(h.line.places[h.line.next:warmed])
+	if h.queue.events > 0 {
+		h.queue.noteBackedUp(h.env.Now)
+	}
+}
+
+// admit moves events from the queue to their monitors. It takes somewhat more than there are places for,
+// so that events of one key that came together still share a commit.
+func (h *Host) admit() {
+	most := max(h.limiter.size-h.limiter.used, h.limiter.size/4)
+	for h.queue.events > 0 && h.ready.len() < most {
+		b, from, to := h.queue.take(min(warmEvents, most-h.ready.len()))
+		for i, name := range h.warmFor(b.Events[from:to]) {
+			s := h.stays.open(name)
+			if s.visit == nil {
+				h.beginVisit(s)
+			}
+			s.events = append(s.events, waiting{batch: b, index: from + i, since: b.since})
+			h.hurry(s)
 		}
-		switch p := h.line.places[h.line.next]; {
-		case p.end != nil:
-			h.started(p.end)
-		case p.stay.visit == nil || p.stay.phase != starting: // it was given up while it waited
-		case !h.serving(p.stay.shard):
-			p.stay.phase = parked
-		case h.tooLate(p.stay):
-			h.giveUp(p.stay)
-		case h.silent(p.stay.shard):
-			h.trySilent(p.stay)
-		case h.window.hasRoom():
-			h.enter(p.stay, &h.window.used)
+		if to == len(b.Events) {
+			h.dequeued(b)
+		}
+	}
+}
+
+// startReady reports whether it has started all that were ready.
+func (h *Host) startReady() bool {
+	for warmed := 0; h.ready.len() > 0; warmed-- {
+		if warmed <= 0 && h.limiter.hasRoom() {
+			warmed = min(warmEvents, h.ready.len())
+			h.warmStays(h.ready.all()[:warmed])
+		}
+		switch s := h.ready.all()[0]; {
+		case s.visit == nil || s.phase != starting: // it was given up while it waited
+		case !h.serving(s.shard):
+			s.phase = parked
+		case h.limiter.hasRoom():
+			h.limiter.used++
+			s.limiter, s.startedAt = &h.limiter, h.env.Now
+			h.start(s)
 		default:
+			return false
+		}
+		h.ready.pop()
+	}
+	return true
+}
+
+func (h *Host) dequeued(b *batch) {
+	b.Sink.Dequeued(h.queue.quotaAfter(b, h.env.Now))
+}
+
+// refuse answers the events of a batch that have had no place.
+func (h *Host) refuse(b *batch, result request.Result) {
+	h.dequeued(b)
+	for i := b.taken; i < len(b.Events); i++ {
+		h.answer(&waiting{batch: b, index: i}, result)
+	}
+}
+
+// expireQueued refuses the events whose answer would come after their senders have been told to try again.
+func (h *Host) expireQueued() {
+	longest := giveUpAfter - min(resendAfter/2+2*h.commitTime(), time.Second)
+	for {
+		b, result := h.queue.expire(h.env.Now, longest)
+		if b == nil {
 			return
 		}
+		h.refuse(b, result)
 	}
 }
 
-// tooLate reports whether a visit's answer would come after its sender has been told to try again.
-func (h *Host) tooLate(s *stay) bool {
-	return h.window.crowded(h.env.Now) && h.env.Now-s.events[0].since >= giveUpAfter-2*maxLag
-}
-
-// enter starts a visit, whose place counts in used.
-func (h *Host) enter(s *stay, used *int) {
-	*used++
-	s.countedIn, s.startedAt = used, h.env.Now
-	h.silences[s.shard].asked(h.env.Now)
-	h.start(s)
-}
-
-func (h *Host) started(b *batch) {
-	if b.pacer != nil {
-		b.pacer.Started(h.window.allowance(h.env.Now))
-		b.pacer = nil
+// tickAdmission expires what has waited for too long, and adjusts the limit.
+func (h *Host) tickAdmission() {
+	now := h.env.Now
+	h.queue.tick(now, h.limiter.size)
+	h.expireQueued()
+	if h.queue.calm(now) {
+		h.limiter.calmCommit = h.commitTime()
 	}
+	h.limiter.tick(now, h.waiting(), leeway{resting: h.resting(), bystanders: h.queue.hasBystanders(now)})
 }
 
-// leaveWindow frees a visit's place, if it has one.
-func (v *visit) leaveWindow() {
-	if v.countedIn != nil {
-		*v.countedIn--
-		v.countedIn = nil
+// overloaded reports whether commits are late, or events wait for a place.
+func (h *Host) overloaded() bool { return h.limiter.crowded(h.env.Now) || h.queue.backedUp(h.env.Now) }
+
+// waiting is about how many visits wait for a place.
+func (h *Host) waiting() int { return h.ready.len() + h.queue.events }
+
+func (h *Host) serving(shard int) bool { return h.env.Leaders()[shard].Normal }
+
+// freePlace gives a visit's place back to the limiter, if it has one.
+func (v *visit) freePlace() {
+	if v.limiter != nil {
+		v.limiter.used--
+		v.limiter = nil
 	}
 }

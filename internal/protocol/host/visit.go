@@ -14,7 +14,7 @@ type phase uint8
 
 const (
 	starting     phase = iota // nothing is in flight
-	parked                    // nor will be, while its shard is silent or not serving
+	parked                    // nor will be, while its shard is not serving
 	calling                   // the last host was asked for the monitor
 	summoning                 // the home was asked
 	lackingRules              // the monitor's rules have not reached this node, or are being compiled
@@ -37,7 +37,7 @@ type visit struct {
 	direct bool              // the monitor came straight from its last host
 	errand *peerproto.Errand // the first events, while they are left at the home
 
-	countedIn              *int // the window's count that includes it, or nil
+	limiter                *limiter // nil unless it holds a place there
 	startedAt, committedAt time.Duration
 
 	slow *slowFold // while the phase is searching
@@ -57,14 +57,14 @@ func (h *Host) beginVisit(s *stay) {
 	}
 	v.shard = h.env.View.ShardOf(s.key())
 	h.stays.makeBusy(s, v, h.env.Now)
-	h.line.add(place{stay: s})
+	h.ready.push(s)
 }
 
 // endVisit lets the monitor stay, or forgets it.
 func (h *Host) endVisit(s *stay, keep bool) {
 	const maxSpare = 2048
 	v := s.visit
-	v.leaveWindow()
+	v.freePlace()
 	if h.stays.makeIdle(s, h.env.Now); keep {
 		h.stays.makeRoom(s)
 	} else {
@@ -79,14 +79,13 @@ func (h *Host) endVisit(s *stay, keep bool) {
 
 // acknowledge answers the events that were folded, and then ends the visit or starts it again for the rest.
 func (h *Host) acknowledge(s *stay) {
-	h.heard(s.shard)
 	for i := range s.events[:s.folded] {
 		h.answer(&s.events[i], s.events[i].result)
 	}
 	s.events, s.folded, s.lasting = slices.Delete(s.events, 0, s.folded), 0, false
 	if s.dropErrands(); len(s.events) > 0 {
 		s.phase = starting
-		h.line.add(place{stay: s})
+		h.ready.push(s)
 		return
 	}
 	h.endVisit(s, s.commit.Flags&peerproto.Ended == 0 && (!s.away || s.crowded || s.large()))

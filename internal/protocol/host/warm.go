@@ -53,14 +53,9 @@ func (h *Host) warmFor(events []event.Event) []name {
 	return w.names
 }
 
-// warmLine warms the visits that are about to start.
-func (h *Host) warmLine(places []place) {
-	w := &h.warming
-	for _, p := range places {
-		if p.stay != nil {
-			w.stays = append(w.stays, p.stay)
-		}
-	}
+// warmStays warms the visits that are about to start.
+func (h *Host) warmStays(stays []*stay) {
+	h.warming.stays = append(h.warming.stays, stays...)
 	h.warm()
 }
 
@@ -84,7 +79,6 @@ func (h *Host) warm() {
 	}
 	for _, s := range visited {
 		prefetch.Slice(s.events)
-		prefetch.Value(&h.silences[s.shard])
 		prefetch.Value(&h.env.Leaders()[s.shard])
 	}
 	for _, s := range visited {

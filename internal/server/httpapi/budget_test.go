@@ -8,32 +8,34 @@ import (
 
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
-	"rove.example/rove/internal/server/ingest"
 )
 
-// fallBehind makes the core start nothing, so a turn lasts until its events are answered.
+// fallBehind keeps the batches that stall in the core's queue.
 func (h *harness) fallBehind() { h.locked(func() { h.behind = true }) }
 
-func TestBodiesGet429WhileTheCoreIsBehind(t *testing.T) {
-	t.Parallel()
+func TestBodyThatTheCoreRefusesGets429(t *testing.T) {
 	h := start(t)
-	h.fallBehind()
-	const lines = 50_000
-	body, answered := strings.Repeat(line("A", "stall"), lines), make(chan error)
-	go func() {
-		_, err := h.client.Post(t.Context(), []byte(body))
-		answered <- err
-	}()
-	h.eventually("the large body is in", func() bool { return h.waiting() == lines })
-	h.post(line("B", "paid"), 200)
-	h.refused(h.post(strings.Repeat(line("C", "paid"), 5000), 429), schema.Busy, 0)
-	h.release()
-	h.must(<-answered)
-	h.post(strings.Repeat(line("C", "paid"), 5000), 200)
+	h.refused(h.post(strings.Repeat(line("C", "busy"), 5000), 429), schema.Busy, 0)
 }
 
-func TestStreamsTakeSmallTurnsWhileTheCoreIsBehind(t *testing.T) {
+// A stream's share must not depend on how its client has cut its events into frames.
+func TestStreamFillsItsQuotaFromManyFrames(t *testing.T) {
+	h := start(t)
+	h.quiet = true
+	h.fallBehind()
+	s := h.dial()
+	s.write(slices.Repeat(eventsFrame(parcel("stall")), request.FirstSharedQuota+300))
+	for _, quota := range []int{request.FirstSharedQuota, 100, 100, 100} {
+		h.eventually("the quota is used", func() bool { return h.waiting() >= quota })
+		if n := h.release(); n != quota {
+			t.Fatalf("the core was given %d events, under a quota of %d", n, quota)
+		}
+	}
+}
+
+func TestStreamsKeepToTheirQuotasWhileTheCoreIsBehind(t *testing.T) {
 	t.Parallel()
 	h := start(t)
 	h.quiet = true
@@ -46,8 +48,9 @@ func TestStreamsTakeSmallTurnsWhileTheCoreIsBehind(t *testing.T) {
 		s.write(frame)
 		senders = append(senders, s)
 	}
-	h.eventually("every stream waits", func() bool { return h.server.ingest.Load().ForTurn == streams })
-	if n := h.waiting(); n > 4*ingest.FirstAllowance {
+	const quotas = request.FirstSharedQuota + (streams-1)*request.FirstQuota
+	h.eventually("every stream has used its quota", func() bool { return h.waiting() >= quotas })
+	if n := h.waiting(); n > quotas+request.FirstQuota {
 		t.Errorf("the core was given %d events", n)
 	}
 	released := 0
@@ -85,11 +88,11 @@ func TestDoubtsAboutAnEntityHoldUpNoOthers(t *testing.T) {
 	defer posting.Wait()
 	defer close(confirmed)
 	posting.Go(func() {
-		_, _ = h.client.Post(t.Context(), []byte(strings.Repeat(strings.Replace(line("A", "paid"), "parcel", "pallet", 1), ingest.FirstAllowance)))
+		_, _ = h.client.Post(t.Context(), []byte(strings.Repeat(strings.Replace(line("A", "paid"), "parcel", "pallet", 1), request.FirstSharedQuota)))
 	})
 	<-asked
 	s := h.dial()
-	s.write(eventsFrame(append(slices.Repeat([]event.Event{unknown}, ingest.FirstAllowance), parcel("paid"))...))
-	s.expect(ingest.FirstAllowance, clientproto.Acked)
+	s.write(eventsFrame(append(slices.Repeat([]event.Event{unknown}, request.FirstSharedQuota), parcel("paid"))...))
+	s.expect(request.FirstSharedQuota, clientproto.Acked)
 	h.post(line("B", "paid"), 200)
 }

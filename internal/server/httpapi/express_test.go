@@ -14,8 +14,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"rove.example/rove/internal/server/ingest"
 )
 
 var listens = map[string]func(*httptest.Server){"plain": (*httptest.Server).Start, "TLS": (*httptest.Server).StartTLS}
@@ -305,13 +303,8 @@ func (c *caller) laneIsBusy() (busy bool) {
 func TestExpressLaneRefusesWhileTheCoreIsBehind(t *testing.T) {
 	c := startExpress(t, listens["plain"], time.Minute)
 	c.join()
-	queued := c.server.ingest.NewBody()
-	text, _ := queued.Grow(t.Context(), ingest.FirstAllowance, 0)
-	copy(text, strings.Repeat("\n", len(text)))
-	c.must(queued.TakeIn(t.Context(), 0))
-	c.write(rawPost(line("P", "paid")))
+	c.write(rawPost(line("P", "busy")))
 	c.contains(c.answer(), "429", "Retry-After")
-	queued.Recycle()
 	c.join()
 }
 

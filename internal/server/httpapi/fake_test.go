@@ -17,8 +17,6 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
-	"rove.example/rove/internal/protocol/host"
-	"rove.example/rove/internal/server/ingest"
 )
 
 // fake is a Backend that answers an event by its type: "conflict", "retry",
@@ -29,7 +27,8 @@ type fake struct {
 
 	mu          sync.Mutex
 	quiet       bool // keep no record of events
-	behind      bool // start no batch
+	behind      bool // batches that stall stay queued until release
+	queued      []request.Sink
 	submitted   []string
 	stalled     []func()
 	filters     map[string]dropfilter.Filter
@@ -82,8 +81,10 @@ func (f *fake) Confirm(context.Context) error {
 func (f *fake) Submit(batch request.Batch) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if !f.behind {
-		batch.Sink.(host.Pacer).Started(ingest.FirstAllowance)
+	if f.behind && batch.Events[0].Type == "stall" {
+		f.queued = append(f.queued, batch.Sink)
+	} else {
+		batch.Sink.Dequeued(request.Quota{Own: request.FirstQuota, Fresh: request.FirstQuota, Shared: request.FirstSharedQuota})
 	}
 	for i := range batch.Events {
 		e := &batch.Events[i]
@@ -98,6 +99,8 @@ func (f *fake) Submit(batch request.Batch) {
 			f.stall(batch, i)
 		case "conflict":
 			done(request.Conflict)
+		case "busy":
+			done(request.Busy)
 		case "retry":
 			done(request.Retry)
 		default:
@@ -124,6 +127,10 @@ func (f *fake) stall(batch request.Batch, i int) {
 // release answers the stalled events, and returns their number.
 func (f *fake) release() (n int) {
 	f.locked(func() {
+		for _, sink := range f.queued {
+			sink.Dequeued(request.Quota{Own: 100})
+		}
+		f.queued = nil
 		for _, answer := range f.stalled {
 			answer()
 		}

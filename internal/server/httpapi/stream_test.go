@@ -178,7 +178,7 @@ func TestBurstingStreamIsHeldBackAndOthersAreNot(t *testing.T) {
 	h.eventually("the burst waits for room", func() bool {
 		return h.server.ingest.Load().Bytes+(256<<10) > ingest.HeavyBytes
 	})
-	time.Sleep(5 * ingest.SliceTime) // without a cap, the window would let more in by now
+	time.Sleep(500 * time.Millisecond) // without a cap, more would be in by now
 	if used := h.server.ingest.Load().Bytes; used > ingest.BudgetBytes {
 		t.Errorf("%d bytes are held", used)
 	}

@@ -1,9 +1,7 @@
 package ingest
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -13,9 +11,6 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 )
-
-// ErrBusy says that a body got no turn in time.
-var ErrBusy = errors.New("too many events are waiting")
 
 // LineError is a body's first bad line.
 type LineError struct {
@@ -27,9 +22,11 @@ type LineError struct {
 func (e *LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Number, e.Cause) }
 
 // Body is events as JSON lines, on their way through the core. It is their batch's Sink.
-// Its owner calls Grow and fills the bytes, calls TakeIn, submits the events, and calls Recycle once they are answered.
+// Its owner calls Grow and fills the bytes, calls Parse, submits the events, and calls Recycle once they are answered.
 type Body struct {
-	// TakeIn sets Events, and the Lines that they are on. Done sets their Results.
+	request.Unpaced // a body comes whole
+
+	// Parse sets Events, and the Lines that they are on. Done sets their Results.
 	Events  []event.Event
 	Lines   []int
 	Results []request.Result
@@ -53,9 +50,9 @@ func (s *Server) NewBody() *Body {
 }
 
 // Grow returns the body's bytes at a new size, starting with what it had. It reports false if no room comes in time.
-func (b *Body) Grow(ctx context.Context, size int, patience time.Duration) ([]byte, bool) {
+func (b *Body) Grow(ctx context.Context, size int, timeout time.Duration) ([]byte, bool) {
 	capacity := capacityFor(size)
-	if !b.budget.acquire(ctx, claim{share: &b.share, lane: b.budget.laneFor(capacity), bytes: capacity - b.share.bytes}, patience) {
+	if !b.budget.acquire(ctx, claim{share: &b.share, heavy: capacity > LightBytes, bytes: capacity - b.share.bytes}, timeout) {
 		return nil, false
 	}
 	old := b.text
@@ -70,12 +67,8 @@ func (b *Body) Grow(ctx context.Context, size int, patience time.Duration) ([]by
 // Truncate keeps only the first bytes.
 func (b *Body) Truncate(size int) { b.text.Bytes = b.text.Bytes[:size] }
 
-// TakeIn waits for the body's turn, and parses it. It may return ErrBusy or a *LineError.
-func (b *Body) TakeIn(ctx context.Context, patience time.Duration) error {
-	lines := bytes.Count(b.text.Bytes, []byte{'\n'}) + 1
-	if !b.budget.acquire(ctx, claim{share: &b.share, lane: b.budget.laneFor(b.share.bytes), events: lines}, patience) {
-		return ErrBusy
-	}
+// Parse reads the events in the bytes. It may return a *LineError.
+func (b *Body) Parse() error {
 	err := b.parse()
 	b.budget.charge(&b.share, len(b.Events)*eventOverhead)
 	b.Results = slices.Grow(b.Results, len(b.Events))[:len(b.Events)]
@@ -93,9 +86,6 @@ func (b *Body) parse() error {
 	return nil
 }
 
-// Pass ends the turn of a body that has something else to wait for.
-func (b *Body) Pass() { b.budget.pass(&b.share) }
-
 // Answered gives one value, after the last event's result.
 func (b *Body) Answered() <-chan struct{} { return b.answered }
 
@@ -106,12 +96,6 @@ func (b *Body) Done(index int, result request.Result) {
 		b.answered <- struct{}{}
 	}
 }
-
-// Started implements host.Pacer.
-func (b *Body) Started(allowance int) { b.budget.started(&b.share, allowance) }
-
-// Flush does nothing, since the body may be in use again by now.
-func (*Body) Flush() {}
 
 // Recycle gives the body's room back. Nothing of it may be used afterwards.
 func (b *Body) Recycle() {

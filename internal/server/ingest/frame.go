@@ -17,6 +17,7 @@ type frame struct {
 	share      share
 	batch      clientproto.Batch
 	items      []uint64 // the item number of each submitted event
+	backlogged bool     // as its stream was
 	unanswered int      // guarded by Stream.mu
 }
 
@@ -31,14 +32,14 @@ func (s frameSink) Done(index int, result request.Result) {
 	s.stream.answer(s.frame, s.frame.items[index], clientproto.Result(result), "")
 }
 
-// Started implements host.Pacer.
-func (s frameSink) Started(allowance int) { s.stream.server.budget.started(&s.frame.share, allowance) }
+// Sender implements request.Sink.
+func (s frameSink) Sender() (request.Sender, bool) { return s.stream.sender, s.frame.backlogged }
 
-// Behind implements host.Laggard.
-func (s frameSink) Behind(weight int) { s.stream.grantFavour(weight - 1) }
+// Dequeued lets the stream bring more.
+func (s frameSink) Dequeued(quota request.Quota) { s.stream.dequeued(len(s.frame.items), quota) }
 
-// Patient implements host.Patient.
-func (s frameSink) Patient() bool {
+// Deferrable reports what the client last said.
+func (s frameSink) Deferrable() bool {
 	s.stream.mu.Lock()
 	defer s.stream.mu.Unlock()
 	return s.stream.patient
@@ -150,12 +151,10 @@ func (s *Server) takeEvents(set *rules.Set, ready bool, st *Stream, f *frame) {
 		}
 	}
 	if good > 0 {
-		s.node.Submit(request.Batch{Events: events[:good], Sink: frameSink{st, f}})
+		f.backlogged = st.backlogged
+		st.submit(events[:good], frameSink{st, f})
 	}
 	if len(doubts) > 0 {
-		if good == 0 {
-			s.budget.pass(&f.share)
-		}
 		go s.settle(st, f, doubts)
 	}
 	if good < len(events) {

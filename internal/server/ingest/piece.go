@@ -12,6 +12,8 @@ import (
 const (
 	// minRation is how much is read at a time of a stream that has had to wait. The rest stays with its client.
 	minRation = 16 << 10
+	// rationPerEvent is read for each event of a quota, if that comes to more.
+	rationPerEvent = 512
 	// UnsentLimit is how many bytes of answers may wait for a client that does not read, before its frames wait too.
 	UnsentLimit = 64 << 10
 )
@@ -21,18 +23,12 @@ type piece struct {
 	kind         clientproto.Kind // 0 for no piece
 	header, size int              // the bytes to skip, and those to take
 	events       int
-	// Its sender had this favour, and could have brought so many events.
-	favour, portion int
-}
-
-// ration is how much to read at a time of a stream whose piece has to wait: about its next portion.
-func (p *piece) ration() int {
-	return min(max(p.portion*p.size/max(p.events, 1), minRation), (1+p.favour)*minRation)
 }
 
 // Data takes in pieces while they are admitted. It implements poll.Handler.
 func (st *Stream) Data(unused []byte) (used int, _ error) {
 	var err error
+	st.heldBack = false
 	for err == nil && !st.ending {
 		if st.next.kind == 0 {
 			st.next, err = st.nextPiece(unused[used:])
@@ -52,6 +48,10 @@ func (st *Stream) Data(unused []byte) (used int, _ error) {
 	} else if st.ending {
 		st.conn.Pause()
 	}
+	if st.next.kind == 0 && !st.heldBack { // it has taken all that was read
+		st.backlogged = false
+		st.setRation(2 * st.ration)
+	}
 	return used, nil
 }
 
@@ -69,9 +69,12 @@ func (st *Stream) nextPiece(data []byte) (piece, error) {
 		p.header, data = clientproto.HeaderBytes, data[clientproto.HeaderBytes:]
 	}
 	if p.kind == clientproto.Events {
-		p.favour = st.takeFavour()
-		p.portion = st.server.budget.portion(p.favour)
-		p.size, p.events = st.wholeEvents(data[:min(left, len(data))], p.portion)
+		allowed := st.allowed()
+		if allowed == 0 {
+			st.conn.Pause()
+			return piece{}, nil
+		}
+		p.size, p.events = st.wholeEvents(data[:min(left, len(data))], allowed)
 	}
 	if p.events == 0 {
 		if len(data) < left {
@@ -104,36 +107,30 @@ func parseClientHeader(header []byte) (clientproto.Kind, int, error) {
 	return kind, size, err
 }
 
-// admit reports whether the next piece has its turn and its room. If not, reading stops until it may have.
+// admit reports whether the next piece has its room. If not, reading stops until it may have.
 func (st *Stream) admit() bool {
-	if st.claim != nil { // the budget may be filling st.room
-		st.conn.Pause()
-		return false
-	}
-	switch hasTurn := st.room.unstarted > 0; {
+	switch {
+	case st.claim != nil: // the budget may be filling st.room
 	case st.room.bytes > 0:
 		return true
-	case !hasTurn && st.conn.Unsent() >= UnsentLimit: // with a turn, it would hold up others
+	case st.conn.Unsent() >= UnsentLimit:
 		time.AfterFunc(recheckEvery, st.granted)
-	case st.next.events > 0 && !hasTurn && !st.ask(claim{events: st.next.events, favour: st.next.favour}):
-	case st.ask(claim{bytes: capacityFor(st.next.size)}):
+	case st.askForRoom():
 		return true
 	}
 	st.conn.Pause()
 	return false
 }
 
-// ask makes a claim for the next piece, and reports whether it was granted at once.
-func (st *Stream) ask(c claim) bool {
+// askForRoom reports whether the next piece got it at once.
+func (st *Stream) askForRoom() bool {
 	st.mu.Lock()
 	held := st.held
 	st.mu.Unlock()
-	c.share, c.lane, c.granted = &st.room, st.server.budget.laneFor(held+capacityFor(st.next.size)), st.granted
-	st.claim = st.server.budget.ask(c)
+	bytes := capacityFor(st.next.size)
+	st.claim = st.server.budget.ask(claim{share: &st.room, bytes: bytes, heavy: held+bytes > LightBytes, granted: st.granted})
 	if st.claim != nil {
-		st.setRation(st.next.ration())
-	} else if c.events > 0 {
-		st.setRation(2 * st.ration)
+		st.setRation(minRation)
 	}
 	return st.claim == nil
 }
@@ -146,19 +143,4 @@ func (st *Stream) stopWaiting() {
 		st.server.budget.withdraw(st.claim)
 	}
 	st.server.budget.release(&st.room)
-}
-
-func (st *Stream) grantFavour(favour int) {
-	st.mu.Lock()
-	defer st.mu.Unlock()
-	st.favour = max(st.favour, favour)
-}
-
-// takeFavour returns the favour for one piece. It fades, unless more events turn out to be late.
-func (st *Stream) takeFavour() int {
-	st.mu.Lock()
-	defer st.mu.Unlock()
-	favour := st.favour
-	st.favour = favour * 15 / 16
-	return favour
 }

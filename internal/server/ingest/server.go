@@ -1,5 +1,5 @@
 // Package ingest takes events in: it serves the client libraries' binary streams, parses
-// posted bodies, and decides when each sender has room and a turn. It knows nothing of HTTP.
+// posted bodies, and holds each sender to its room in memory and its quota. It knows nothing of HTTP.
 package ingest
 
 import (
@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"sync/atomic"
 
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/dropfilter"
@@ -48,14 +49,23 @@ type Server struct {
 
 	budget               *budget
 	stragglers, patients stragglers
+
+	lastSender atomic.Uint64
+	// The events from streams that the core has not dequeued, and how many any stream may bring that to.
+	queued, sharedQuota atomic.Int64
+	freshQuota          atomic.Int64
+	alive               keepAlive
 }
 
 // New returns a server whose streams the poller reads.
 func New(ctx context.Context, node Node, poller *poll.Poller, log *slog.Logger) *Server {
-	return &Server{
-		ctx: ctx, node: node, poller: poller, log: log, budget: newBudget(),
+	s := &Server{
+		ctx: ctx, node: node, poller: poller, log: log, budget: &budget{},
 		stragglers: stragglers{wait: stragglerTime}, patients: stragglers{wait: patientTime},
 	}
+	s.sharedQuota.Store(request.FirstSharedQuota)
+	s.freshQuota.Store(request.FirstQuota)
+	return s
 }
 
 // Serve takes over a connection whose greeting is done, and of which some bytes may have been read already.
@@ -65,14 +75,15 @@ func (s *Server) Serve(conn net.Conn, alreadyRead []byte) (*Stream, error) {
 		return nil, err
 	}
 	stream := newStream(s, adopted)
+	s.alive.streams.Store(stream, nil)
 	adopted.Serve(stream, alreadyRead)
 	return stream, nil
 }
 
 // Load is how full a Server is.
 type Load struct {
-	Bytes            int // of events that are not yet answered
-	ForRoom, ForTurn int // senders that wait
+	Bytes   int // of events that are not yet answered
+	ForRoom int // senders that wait
 }
 
 // Load returns the present load.
@@ -80,5 +91,5 @@ func (s *Server) Load() Load {
 	b := s.budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return Load{Bytes: b.used, ForRoom: len(b.light.forRoom) + len(b.heavy.forRoom), ForTurn: len(b.light.forTurn) + len(b.heavy.forTurn)}
+	return Load{Bytes: b.used, ForRoom: len(b.light) + len(b.heavy)}
 }

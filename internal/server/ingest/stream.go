@@ -9,6 +9,7 @@ import (
 
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/sys/poll"
 )
 
@@ -23,32 +24,37 @@ const (
 type Stream struct {
 	server *Server
 	conn   *poll.Conn
+	sender request.Sender
 	open   context.Context // ends when the stream is closed
 	closed context.CancelFunc
 
 	// These belong to the poller's goroutine.
-	nextItem uint64
-	left     int    // the bytes of an Events frame that have not been taken yet
-	next     piece  // what is being admitted
-	room     share  // for that
-	claim    *claim // waits for its turn, or its room
-	ration   int
-	arena    [4]event.ID // for measuring events
-	granted  func()
-	ending   bool
+	nextItem   uint64
+	left       int    // the bytes of an Events frame that have not been taken yet
+	next       piece  // what is being admitted
+	room       share  // for that
+	claim      *claim // waits for its room
+	ration     int
+	arena      [4]event.ID // for measuring events
+	granted    func()
+	ending     bool
+	heldBack   bool // its quota has ended the present run of pieces
+	backlogged bool // its quota has held it back, and it has not caught up since
 
-	mu        sync.Mutex
-	held      int // the cost of its unanswered frames
-	favour    int // how many portions it gets beyond one, since its client is behind others
-	answers   clientproto.AnswerWriter
-	out       []byte
-	due       bool        // a frame is fully answered
-	patient   bool        // answers are never due before their time
-	waitingIn *stragglers // the queue that will have its answers written, or nil
+	mu            sync.Mutex
+	held          int  // the cost of its unanswered frames
+	queued, quota int  // its events that the core has not dequeued, and how many those may be
+	awaitsQuota   bool // it is paused until most of those are
+	wrote         bool // answers, since the last showLife
+	answers       clientproto.AnswerWriter
+	out           []byte
+	due           bool        // a frame is fully answered
+	patient       bool        // answers are never due before their time
+	waitingIn     *stragglers // the queue that will have its answers written, or nil
 }
 
 func newStream(s *Server, conn *poll.Conn) *Stream {
-	st := &Stream{server: s, conn: conn}
+	st := &Stream{server: s, conn: conn, sender: request.Sender(s.lastSender.Add(1))}
 	st.open, st.closed = context.WithCancel(context.Background())
 	st.setRation(minRation)
 	resume := func() {
@@ -87,6 +93,9 @@ func (st *Stream) answer(f *frame, item uint64, result clientproto.Result, cause
 		queue.add(st)
 	}
 	st.mu.Unlock()
+	if finished && result == clientproto.Acked {
+		st.server.alive.acked.Store(true)
+	}
 	if finished {
 		st.server.recycleFrame(f)
 	}
@@ -121,6 +130,7 @@ func (st *Stream) flush() {
 	if st.due && !st.answers.Empty() {
 		st.out = st.answers.Take(st.out)
 		st.conn.Write(nil, st.out)
+		st.wrote = true
 	}
 	st.due = false
 }
@@ -170,5 +180,6 @@ func (st *Stream) Closed(cause error) {
 		st.server.log.Debug("stream ended", "error", cause)
 	}
 	st.stopWaiting()
+	st.server.alive.streams.Delete(st)
 	st.closed()
 }

@@ -39,20 +39,17 @@ func (w *World) PutRules(text string) error {
 	return nil
 }
 
-// answerFunc is a request.Sink for one event.
-type answerFunc func(request.Result)
-
-func (f answerFunc) Done(_ int, r request.Result) { f(r) }
-func (answerFunc) Flush()                         {}
-
-// patientSink is a sender that does not wait for its answer, until its node's next Hurry.
-type patientSink struct {
-	answerFunc
+// eventSink is a request.Sink for one event.
+type eventSink struct {
+	request.Unpaced
+	answer func(request.Result)
+	// With a node, its sender does not wait for the answer until that node's next Hurry.
 	node    *Node
 	hurries int
 }
 
-func (s patientSink) Patient() bool { return s.hurries == s.node.hurries }
+func (s eventSink) Done(_ int, r request.Result) { s.answer(r) }
+func (s eventSink) Deferrable() bool             { return s.node != nil && s.hurries == s.node.hurries }
 
 // Hurry makes all senders wait for the answers that the node owes them.
 func (n *Node) Hurry() {
@@ -77,9 +74,9 @@ func (n *Node) Submit(e event.Event, done func(request.Result)) {
 	}
 	n.Events++
 	w.After(clientPatience, func() { answer(request.Retry) })
-	var sink request.Sink = answerFunc(answer)
+	sink := eventSink{answer: answer}
 	if w.chance(w.Patient) {
-		sink = patientSink{answer, n, n.hurries}
+		sink.node, sink.hurries = n, n.hurries
 	}
 	n.Do(func(c *core.Core) { c.Submit(request.Batch{Events: []event.Event{e}, Sink: sink}) })
 }

@@ -12,12 +12,14 @@ import (
 	"rove.example/rove/internal/protocol/core"
 )
 
-// outbox is a machine's backlog. It gives its node the oldest events, as fast as the node allows.
+// outbox is a sender's backlog. It gives its node the oldest events, as fast as its quota allows.
 type outbox struct {
-	node      *Node
-	backlog   []parcel
-	allowance int
-	sending   bool
+	node       *Node
+	sender     request.Sender
+	backlog    []parcel
+	quota      request.Quota
+	sending    bool
+	backlogged bool
 }
 
 type parcel struct {
@@ -30,15 +32,19 @@ func (o *outbox) add(p parcel) {
 	o.soon()
 }
 
-// soon sends a batch, unless one has not been started yet.
+// soon sends a batch, unless one is still queued.
 func (o *outbox) soon() {
 	if o.sending || len(o.backlog) == 0 {
 		return
 	}
 	o.sending = true
 	o.node.world.After(ms, func() {
-		n := min(len(o.backlog), max(1, o.allowance))
-		batch := request.Batch{Sink: turn{o, o.backlog[:n]}}
+		n := min(len(o.backlog), max(1, o.quota.Own))
+		if !o.backlogged {
+			n = min(len(o.backlog), max(n, o.quota.Fresh))
+		}
+		batch := request.Batch{Sink: sent{box: o, parcels: o.backlog[:n], backlogged: o.backlogged}}
+		o.backlogged = n < len(o.backlog)
 		for _, p := range o.backlog[:n] {
 			if err := p.event.Seal(); err != nil {
 				o.node.world.Failf("bad event: %v", err)
@@ -50,20 +56,22 @@ func (o *outbox) soon() {
 	})
 }
 
-// turn is a batch's host.Pacer.
-type turn struct {
-	box     *outbox
-	parcels []parcel
+// sent is a batch's request.Sink.
+type sent struct {
+	request.Unpaced
+	box        *outbox
+	parcels    []parcel
+	backlogged bool
 }
 
-func (turn) Flush() {}
+func (t sent) Sender() (request.Sender, bool) { return t.box.sender, t.backlogged }
 
-func (t turn) Started(allowance int) {
-	t.box.allowance, t.box.sending = allowance, false
+func (t sent) Dequeued(quota request.Quota) {
+	t.box.quota, t.box.sending = quota, false
 	t.box.soon()
 }
 
-func (t turn) Done(i int, result request.Result) {
+func (t sent) Done(i int, result request.Result) {
 	if result == request.Acked {
 		t.parcels[i].acked()
 		return
@@ -72,12 +80,12 @@ func (t turn) Done(i int, result request.Result) {
 	t.box.soon()
 }
 
-// shares floods the cluster from every node, and returns what each has acknowledged once the windows have settled.
+// shares floods the cluster from every node, and returns what each has acknowledged once the limits have settled.
 // The events are their keys' first, and the last node's keys are plain numbers.
 func (s *stage) shares(each int) []int {
 	acked := make([]int, len(s.Nodes))
 	for n, node := range s.Nodes {
-		box := &outbox{node: node}
+		box := &outbox{node: node, sender: 1}
 		for i := range each {
 			key := fmt.Sprint(node.Name, "-", i)
 			if n == len(s.Nodes)-1 {
@@ -110,14 +118,59 @@ func TestOverloadFavoursTheHostThatOthersWaitFor(t *testing.T) {
 	t.Parallel()
 	const keys = 25_000
 	s := slowStage(t, 20, 5)
-	ahead, sent := &outbox{node: s.Nodes[0]}, 0
+	ahead, acks := &outbox{node: s.Nodes[0], sender: 2}, 0
 	for i := range keys {
-		ahead.add(parcel{ev(strconv.Itoa(i), "scanned", "s", 2), func() { sent++ }})
+		ahead.add(parcel{ev(strconv.Itoa(i), "scanned", "s", 2), func() { acks++ }})
 	}
-	s.await(time.Minute, "the later events are acknowledged", func() bool { return sent == keys })
+	s.await(time.Minute, "the later events are acknowledged", func() bool { return acks == keys })
 	s.Run(3 * time.Second)
 	s.ByteTime = 3 * time.Microsecond
 	if acked := s.shares(keys); acked[len(acked)-1] <= 4*median(acked) {
 		t.Error("the last host does not catch up")
+	}
+}
+
+// The times here are simulated.
+func TestSteadySendersKeepTheirLatencyInAFlood(t *testing.T) {
+	t.Parallel()
+	const floodSenders, each = 40, 1000
+	s := slowStage(t, 5, 5)
+	s.ByteTime = time.Microsecond
+	var waits []time.Duration
+	var quiet []*outbox
+	for _, node := range s.Nodes {
+		quiet = append(quiet, &outbox{node: node, sender: 1})
+	}
+	keys := 0
+	send := func(events int) {
+		for range events {
+			began := s.Now
+			keys++
+			quiet[keys%len(quiet)].add(parcel{ev(fmt.Sprint("quiet-", keys), "scanned", "s", 1), func() { waits = append(waits, s.Now-began) }})
+			s.Run(5 * ms)
+		}
+	}
+	send(600)
+	flooded := 0
+	for _, node := range s.Nodes {
+		for sender := range request.Sender(floodSenders) {
+			box := &outbox{node: node, sender: 100 + sender}
+			for i := range each {
+				box.add(parcel{ev(fmt.Sprint(node.Name, "-", sender, "-", i), "scanned", "s", 1), func() { flooded++ }})
+			}
+		}
+	}
+	const events = 300
+	send(300)
+	waits = nil
+	send(events)
+	s.await(time.Second, "the steady senders' events are acknowledged", func() bool { return len(waits) >= events })
+	slices.Sort(waits)
+	t.Logf("they waited %v at the median, and at most %v, beside %d others", waits[events/2], waits[len(waits)-1], flooded)
+	if flooded >= floodSenders*each*len(s.Nodes)/2 {
+		t.Fatal("the flood has not lasted")
+	}
+	if waits[len(waits)-1] > 150*ms {
+		t.Error("the flood has delayed them")
 	}
 }

@@ -35,17 +35,26 @@ func hostOfOneShard(text string) *Host {
 	return h
 }
 
-// pacedSink records when its batch was started.
+// pacedSink records when its batch left the queue.
 type pacedSink struct {
 	results
 	startedAfter []int // so many results
+	quota        request.Quota
+	sender       request.Sender
+	backlogged   bool
 }
 
-func (s *pacedSink) Started(int) { s.startedAfter = append(s.startedAfter, len(s.results)) }
+func (s *pacedSink) Sender() (request.Sender, bool) { return s.sender, s.backlogged }
+
+func (s *pacedSink) Dequeued(quota request.Quota) {
+	s.startedAfter, s.quota = append(s.startedAfter, len(s.results)), quota
+}
 
 // submit gives the host the first event of so many new keys.
-func (h *pacedHost) submit(keys int) *pacedSink {
-	events, sink := make([]event.Event, keys), &pacedSink{}
+func (h *pacedHost) submit(keys int) *pacedSink { return h.submitTo(&pacedSink{sender: 1}, keys) }
+
+func (h *pacedHost) submitTo(sink *pacedSink, keys int) *pacedSink {
+	events := make([]event.Event, keys)
 	for i := range events {
 		h.keys++
 		events[i] = event.Event{Entity: "f", Key: fmt.Sprint(h.keys), Type: "a", ID: event.ID{Source: "s", Seq: 1}}
@@ -81,66 +90,65 @@ func (h *pacedHost) answerAfter(d time.Duration, commits []peerproto.Done) {
 
 func TestBatchIsStartedOnceAllOfItHasAPlace(t *testing.T) {
 	h := newPacedHost()
-	sink := h.submit(2 * firstWindow)
-	if n := len(h.inFlight()); n != firstWindow || sink.startedAfter != nil {
+	sink := h.submit(2 * firstLimit)
+	if n := len(h.inFlight()); n != firstLimit || sink.startedAfter != nil {
 		t.Fatalf("%d commits are in flight; started after %v answers", n, sink.startedAfter)
 	}
 	h.answerAfter(time.Millisecond, h.inFlight())
 	h.answerAfter(time.Millisecond, h.inFlight())
-	if !slices.Equal(sink.startedAfter, []int{firstWindow}) || len(sink.results) != 2*firstWindow || h.window.used != 0 {
-		t.Errorf("started after %v of %d answers; %d places are held", sink.startedAfter, len(sink.results), h.window.used)
+	if !slices.Equal(sink.startedAfter, []int{firstLimit}) || len(sink.results) != 2*firstLimit || h.limiter.used != 0 {
+		t.Errorf("started after %v of %d answers; %d places are held", sink.startedAfter, len(sink.results), h.limiter.used)
 	}
 }
 
 func TestEventsWithoutAPlaceAreAnsweredInTime(t *testing.T) {
-	const keys = 30 * firstWindow
+	const keys = 30 * firstLimit
 	h := newPacedHost()
 	sink := h.submit(keys)
 	h.wait(giveUpAfter)
-	if len(sink.results) != keys || len(sink.startedAfter) != 1 || sink.startedAfter[0] >= keys ||
-		h.window.used != 0 || h.window.usedBySilent != 0 {
-		t.Errorf("started after %v of %d answers; %d places are held", sink.startedAfter, len(sink.results), h.window.used)
+	if len(sink.results) != keys || len(sink.startedAfter) != 1 || sink.startedAfter[0] >= keys || h.limiter.used != 0 {
+		t.Errorf("started after %v of %d answers; %d places are held", sink.startedAfter, len(sink.results), h.limiter.used)
 	}
 }
 
-func TestWindowFollowsTheTimeToCommit(t *testing.T) {
+func TestLimitFollowsTheTimeToCommit(t *testing.T) {
 	h := newPacedHost()
 	rounds := func(n int, took time.Duration) int {
 		for range n {
-			h.submit(max(0, 4*h.window.size-len(h.stays.busy)))
+			h.submit(max(1, 4*h.limiter.size-len(h.stays.busy)-h.queue.events))
 			h.answerAfter(took, h.inFlight())
 		}
 		return len(h.inFlight())
 	}
-	if n := rounds(12, 2*maxTarget); n > firstWindow/8 {
+	if n := rounds(12, 2*maxTarget); n > firstLimit/8 {
 		t.Errorf("%d commits are in flight while each is late", n)
 	}
 	h.answerAfter(time.Millisecond, h.inFlight())
 	h.wait(crowdedFor + 2*maxTarget)
-	if n := rounds(1, time.Millisecond); n < firstWindow {
+	if n := rounds(1, time.Millisecond); n < firstLimit {
 		t.Errorf("%d commits are in flight once they are quick again", n)
 	}
 }
 
-func TestIdleHostForgetsItsLargeWindow(t *testing.T) {
+func TestIdleHostForgetsItsLargeLimit(t *testing.T) {
 	h := newPacedHost()
-	for h.submit(20 * firstWindow); len(h.inFlight()) > 0; {
+	for h.submit(20 * firstLimit); len(h.inFlight()) > 0; {
 		h.answerAfter(time.Millisecond, h.inFlight())
 	}
 	h.wait(time.Second)
-	if h.submit(20 * firstWindow); len(h.inFlight()) != firstWindow {
+	if h.submit(20 * firstLimit); len(h.inFlight()) != firstLimit {
 		t.Errorf("%d commits are in flight", len(h.inFlight()))
 	}
 }
 
-func TestAFewSlowKeysLeaveTheWindowAlone(t *testing.T) {
+func TestAFewSlowKeysLeaveTheLimitAlone(t *testing.T) {
 	h := newPacedHost()
 	for range 10 {
 		h.submit(lateCommits - 1)
 		h.answerAfter(time.Second, h.inFlight())
 	}
-	if sink := h.submit(firstWindow); sink.startedAfter == nil {
-		t.Errorf("the window has shrunk to %d", h.window.size)
+	if sink := h.submit(firstLimit); sink.startedAfter == nil {
+		t.Errorf("the window has shrunk to %d", h.limiter.size)
 	}
 }
 
@@ -155,10 +163,10 @@ func TestStalledKeysHoldUpNoOthers(t *testing.T) {
 	}
 }
 
-func TestFullWindowOfStalledKeysIsProbed(t *testing.T) {
+func TestFullLimitOfStalledKeysIsProbed(t *testing.T) {
 	h := newPacedHost()
-	h.submit(firstWindow)
-	sink := h.submit(firstWindow / 2)
+	h.submit(firstLimit)
+	sink := h.submit(firstLimit / 2)
 	h.wait(overtakenAfter)
 	stalled := len(h.inFlight())
 	for len(h.inFlight()) == stalled && h.env.Now < time.Second {
@@ -178,48 +186,23 @@ func TestKeysOfAShardThatIsNotServingNeedNoPlace(t *testing.T) {
 		view.Shards[0].Mode, h.env.View = mode, &view
 	}
 	setMode(cluster.Force)
-	if sink := h.submit(10 * firstWindow); sink.startedAfter == nil || h.window.used > 0 {
-		t.Errorf("they hold %d places, or their sender's turn", h.window.used)
+	if sink := h.submit(10 * firstLimit); sink.startedAfter == nil || h.limiter.used > 0 {
+		t.Errorf("they hold %d places, or their sender's turn", h.limiter.used)
 	}
 	setMode(cluster.Normal)
 	h.ViewChanged()
-	if h.Start(); len(h.inFlight()) != firstWindow {
+	if h.Start(); len(h.inFlight()) != firstLimit {
 		t.Errorf("%d commits are in flight once it serves", len(h.inFlight()))
-	}
-}
-
-func TestSilentShardIsAlwaysTriedAndGoesOnAtItsFirstAnswer(t *testing.T) {
-	h := newPacedHost()
-	h.submit(1)
-	h.wait(giveUpAfter)
-	if sink := h.submit(10 * firstWindow); sink.startedAfter == nil || h.window.used > 0 || len(h.inFlight()) == 0 {
-		t.Fatalf("its keys hold %d places or their sender's turn, with %d in flight", h.window.used, len(h.inFlight()))
-	}
-	if h.answerAfter(0, h.inFlight()[:1]); h.window.used < firstWindow {
-		t.Errorf("%d more commits are in flight once it has answered", h.window.used)
-	}
-}
-
-// A crowded host's window is always full, so a shard that waited for spare room would starve.
-func TestCrowdedHostTriesASilentShardAgain(t *testing.T) {
-	h := newPacedHost()
-	h.submit(1)
-	h.wait(giveUpAfter)
-	h.window.calmAt, h.window.used = h.env.Now+crowdedFor, h.window.size
-	h.submit(1)
-	h.window.used--
-	if h.Start(); len(h.inFlight()) != 1 {
-		t.Error("its key did not get the next place")
 	}
 }
 
 func TestBatchThatNeverGetsAPlaceIsStartedBeforeItsLastAnswer(t *testing.T) {
 	const keys = 10
 	h := newPacedHost()
-	h.window.used = math.MaxInt32
+	h.limiter.used = math.MaxInt32
 	sink := h.submit(keys)
 	h.wait(giveUpAfter)
-	if len(sink.results) != keys || !slices.Equal(sink.startedAfter, []int{keys - 1}) {
+	if len(sink.results) != keys || !slices.Equal(sink.startedAfter, []int{0}) {
 		t.Errorf("started after %v of %d answers", sink.startedAfter, len(sink.results))
 	}
 }

@@ -1,0 +1,172 @@
+package host
+
+import (
+	"math"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+)
+
+const (
+	// The limit never shrinks below minLimit.
+	minLimit = 8
+	// An idle host's limit is firstLimit where every node holds shards. Where few do
+	// it is smaller, since all hosts may fill theirs at once.
+	firstLimit = 256
+	// promptGrowth is how many places a prompt answer adds. It outgrows the visits
+	// that stall even when a failed node has a seat in three shards of four.
+	promptGrowth = 3
+
+	// A commit is late after a time between these. It is targetScale over the root of the limit, but grows more slowly past longTarget.
+	minTarget, maxTarget    = 60 * time.Millisecond, time.Second
+	targetScale, longTarget = 6 * time.Second, 300 * time.Millisecond
+	// For the sake of bystanders the target is divided by this, but stays as many times a calm commit's time. That costs throughput.
+	bystanderFactor = 4
+	// A round is late if lateCommits of its commits are, and one in lateShare. A few slow keys can't make it so.
+	lateCommits, lateShare = 4, 32
+	// crowdedFor is how long the cluster counts as crowded after a late round.
+	crowdedFor = time.Second
+	// A visit gives up its place once a commit that was sent this much later has been answered in time.
+	// It then waits for a stalled shard, and not in a queue that others share. After a very quick commit, overtakenTimes its time is enough.
+	overtakenAfter, overtakenTimes = 100 * time.Millisecond, 10
+	// probes is how many places are added to a full limit in a round without answers, to find shards that work.
+	// Unless the cluster is crowded, each tick without answers adds some too: as many, where every node holds shards.
+	probes = 4
+)
+
+// limiter bounds the visits that a host has in flight, by how long commits take. A cluster that is
+// offered too much thus has short queues, and the excess waits with its senders. See journal/overload.md.
+type limiter struct {
+	size, used int
+	// The size runs ahead of the use by no more than idle and proven, which is how many commits were in time in the last round.
+	idle, proven int
+
+	target     time.Duration
+	calmAt     time.Duration
+	heardAt    time.Duration // of the last answer
+	cutAt      time.Duration
+	calmCommit time.Duration // the median, while the queue was last calm
+	// Visits that started before this, and are still in flight, have been overtaken.
+	overtakenUntil time.Duration
+	round          round
+	arrears        arrears
+}
+
+// leeway is what the target depends on, besides the limiter's own counts.
+type leeway struct {
+	resting    time.Duration // what the nodes' rests add to a commit
+	bystanders bool
+}
+
+// round is what a limiter has seen since it last took stock.
+type round struct {
+	ends      time.Duration
+	all, late timings
+	afterCut  int  // late commits that were sent since the limit last shrank
+	filled    bool // a visit had to wait
+}
+
+type timings struct {
+	count int
+	total time.Duration
+}
+
+func (t *timings) add(took time.Duration) { t.count, t.total = t.count+1, t.total+took }
+
+// mean is 0 for too few timings to go by.
+func (t *timings) mean() time.Duration {
+	if t.count < lateCommits {
+		return 0
+	}
+	return t.total / time.Duration(t.count)
+}
+
+func newLimiter() limiter { return limiter{size: minLimit, idle: minLimit, target: longTarget} }
+
+// fit sets the idle size by the share of nodes that hold shards.
+func (l *limiter) fit(view *cluster.View, now time.Duration) {
+	hosts, holders := 0, 0
+	for i := range view.Nodes {
+		if n := &view.Nodes[i]; n.Working() {
+			if hosts++; n.Holds {
+				holders++
+			}
+		}
+	}
+	if l.idle = max(minLimit, firstLimit*holders/max(hosts, 1)); !l.crowded(now) {
+		l.size = max(l.size, l.idle)
+	}
+}
+
+func (l *limiter) crowded(now time.Duration) bool { return now < l.calmAt }
+
+// hasRoom is asked for a visit that is waiting.
+func (l *limiter) hasRoom() bool {
+	l.round.filled = l.round.filled || l.used >= l.size
+	return l.used < l.size
+}
+
+// lose takes a place away, since its visit was never answered.
+func (l *limiter) lose() { l.size = max(minLimit, l.size-1) }
+
+// answered notes the end of a commit, while so many visits wait for a place.
+func (l *limiter) answered(sentAt, now time.Duration, waiting int) {
+	took, r := now-sentAt, &l.round
+	l.heardAt = now
+	switch r.all.add(took); {
+	case took > l.target:
+		if r.late.add(took); sentAt >= l.cutAt {
+			r.afterCut++
+		}
+	case !l.crowded(now):
+		// A visit may also have to send for its monitor, and to commit twice.
+		l.overtakenUntil = max(l.overtakenUntil, sentAt-2*took-min(overtakenTimes*took, overtakenAfter))
+		if took <= l.target/4 {
+			l.size = min(l.size+promptGrowth, l.used+waiting+l.idle+l.proven)
+		}
+	}
+}
+
+// tick probes, and takes stock when a round is over.
+func (l *limiter) tick(now time.Duration, waiting int, leeway leeway) {
+	r := &l.round
+	if waiting > 0 && l.used >= l.size && now-l.heardAt >= overtakenAfter && !l.crowded(now) {
+		l.size += max(1, probes*l.idle/firstLimit)
+	}
+	if now < r.ends {
+		return
+	}
+	switch l.proven = r.all.count - r.late.count; {
+	case r.late.count >= lateCommits && r.late.count*lateShare >= r.all.count:
+		l.calmAt = now + crowdedFor
+		if r.afterCut >= lateCommits {
+			keep := min(max(float64(l.target)/float64(r.late.mean()), 0.25), 0.8)
+			l.size, l.cutAt = max(minLimit, int(keep*float64(l.size))), now
+		}
+	case r.filled && r.all.count == 0:
+		l.size += probes
+	case r.all.count == 0 && l.used == 0 && !l.crowded(now): // what the cluster once took says nothing of the next flood
+		l.size = l.idle
+	case !l.crowded(now):
+		l.size = max(l.size, l.idle+l.proven)
+		fallthrough
+	default:
+		if r.filled && l.proven > 0 {
+			l.size += max(1, l.size/8)
+		}
+	}
+	target := targetFor(l.size, l.arrears.endRound())
+	if leeway.bystanders {
+		target = min(target, max(target/bystanderFactor, bystanderFactor*l.calmCommit))
+	}
+	l.target = min(target+leeway.resting, maxTarget)
+	*r = round{ends: now + l.target}
+}
+
+// targetFor is longer for a smaller limit and for a greater weight. So among hosts that meet the same delay, none is squeezed
+// out and the weightier get more. And a delay that no limit can shorten, such as a slow disk's, stops the shrinking early.
+func targetFor(size int, weight float64) time.Duration {
+	target := max(float64(targetScale)/math.Sqrt(float64(size)), float64(minTarget))
+	target = min(target, math.Sqrt(target*float64(longTarget)))
+	return time.Duration(target * math.Sqrt(weight))
+}

@@ -1,0 +1,48 @@
+package ingest
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"rove.example/rove/internal/model/clientproto"
+)
+
+// keepAliveEvery is under half of the second for which a client puts up with silence.
+const keepAliveEvery = 300 * time.Millisecond
+
+// keepAlive tells the clients whose events wait in an overload that the node is working for others. One that left
+// would send them all again, and enough of those keep a cluster overloaded for good. See journal/overload.md.
+type keepAlive struct {
+	streams sync.Map    // its keys are the open *Stream
+	running atomic.Bool // from when the core's queue backs up, until a look finds it free
+	acked   atomic.Bool // since the last look
+}
+
+func (s *Server) startKeepAlive() {
+	if !s.alive.running.Swap(true) {
+		time.AfterFunc(keepAliveEvery, s.showLife)
+	}
+}
+
+func (s *Server) showLife() {
+	if s.alive.acked.Swap(false) {
+		for st := range s.alive.streams.Range {
+			st.(*Stream).showLife()
+		}
+	}
+	s.alive.running.Store(false)
+	if s.queued.Load() > 0 {
+		s.startKeepAlive()
+	}
+}
+
+// showLife writes an empty frame of answers, if the client is owed some and has had none since the last call.
+func (st *Stream) showLife() {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.held > 0 && !st.wrote {
+		st.conn.Write(nil, clientproto.AppendFrame(nil, clientproto.Answers, nil))
+	}
+	st.wrote = false
+}
