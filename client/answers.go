@@ -67,6 +67,9 @@ func (l *link) match(answers []clientproto.Answer, done []answered) ([]answered,
 	now := l.sender.now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if len(answers) == 0 { // the node is overloaded, and acknowledges others' events
+		l.progressed = true
+	}
 	for _, a := range answers {
 		for number := a.First; number < a.First+a.Count; number++ {
 			i := number - l.base
