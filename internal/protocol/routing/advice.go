@@ -11,10 +11,8 @@ import (
 const (
 	// Advice holds for adviceFor. A hub renews it, with other traffic, after half of that.
 	adviceFor = time.Second
-	// copiesFor is how long a frame that went to a relay can be repeated.
-	copiesFor = 100 * time.Millisecond
-	// A frame that should have made the hub renew its advice is lost if that has not come after renewalWait.
-	renewalWait = 100 * time.Millisecond
+	// As often, it confirms that a peer's frames come through the relay. The peer waits confirmWait for that.
+	confirmWait = 100 * time.Millisecond
 	// Two nodes whose relay may not reach both stay direct for a while, which doubles as long as the trouble comes back.
 	shortestBypass, longestBypass = 2 * time.Second, time.Minute
 )
@@ -27,10 +25,12 @@ type way struct {
 
 // advised is the ways between this node and a peer, as either has told the other.
 type advised struct {
-	given, taken           way
-	givenAt, takenAt       time.Duration
-	renewalAt              time.Duration // by when the peer's next advice is due, or 0
-	bypassUntil, bypassFor time.Duration
+	given, taken             way
+	givenAt, takenAt         time.Duration
+	givenSerial, takenSerial uint64
+	// When this node last confirmed the peer's way, when the peer last confirmed this one's, and by when it should again, or 0.
+	gaveConfirmAt, tookConfirmAt, confirmBy time.Duration
+	bypassUntil, bypassFor                  time.Duration
 }
 
 func (a *advised) bypass(now time.Duration) {
@@ -41,7 +41,7 @@ func (a *advised) bypass(now time.Duration) {
 		a.bypassFor = 0
 	}
 	a.bypassFor = min(max(2*a.bypassFor, shortestBypass), longestBypass)
-	a.bypassUntil, a.renewalAt = now+a.bypassFor, 0
+	a.bypassUntil, a.confirmBy = now+a.bypassFor, 0
 }
 
 // wayTo returns the relay for a frame, or 0. A hub prefers its own relays to those of another hub.
@@ -52,13 +52,13 @@ func (r *Router) wayTo(l *link, t traits) cluster.NodeID {
 		return 0
 	case r.hub.scope.covers(t):
 		return r.relayFor(l.id)
-	case l.renewalAt != 0 && now >= l.renewalAt:
+	case l.confirmBy != 0 && now >= l.confirmBy:
 		l.bypass(now)
 		return 0
 	case !l.taken.scope.covers(t) || now-l.takenAt >= adviceFor || !r.env.View.Node(l.taken.via).Prompt():
 		return 0
-	case l.renewalAt == 0 && now-l.takenAt >= adviceFor/2:
-		l.renewalAt = now + renewalWait
+	case l.confirmBy == 0 && now-l.tookConfirmAt >= adviceFor/2:
+		l.confirmBy = now + confirmWait
 	}
 	return l.taken.via
 }
@@ -76,39 +76,58 @@ func (r *Router) wayFrom(l *link) way {
 }
 
 // noteTraffic counts a frame to or from a peer, and sees that the peer knows the way here.
+// Telling all peers of each change at once would stall the relays that pass the word on.
 func (r *Router) noteTraffic(l *link, t traits) {
 	r.hub.count(t)
-	if r.hub.scope.covers(t) && r.env.Now-l.givenAt >= adviceFor/2 {
-		r.advise(l, advice{way: r.wayFrom(l)})
+	age := r.env.Now - l.givenAt
+	if !r.hub.scope.covers(t) && age >= adviceFor {
+		return
+	}
+	if way := r.wayFrom(l); way != l.given || age >= adviceFor/2 {
+		r.advise(l, advice{way: way})
+	}
+}
+
+// confirm is due when a peer's frame has come in a bundle.
+func (r *Router) confirm(l *link) {
+	if l.given.via != 0 && r.env.Now-l.gaveConfirmAt >= adviceFor/2 {
+		l.gaveConfirmAt = r.env.Now
+		way := r.wayFrom(l)
+		r.advise(l, advice{way: way, confirms: way.via != 0})
 	}
 }
 
 func (r *Router) advise(l *link, m advice) {
 	if m.via != 0 || l.given.via != 0 {
 		l.given, l.givenAt = m.way, r.env.Now
+		l.givenSerial = max(l.givenSerial+1, uint64(r.env.Now))
+		m.serial = l.givenSerial
 		r.post(cmp.Or(m.via, l.id), kindAdvice, l.id, m.append(r.scratch[:0]))
 	}
 }
 
-// adviseAll tells the peers whose way has changed. Those that had the failed relay repeat what they have sent it lately.
-func (r *Router) adviseAll(failed cluster.NodeID, lately time.Duration) {
-	r.adviceStale = false
+// recall tells the peers of a failed relay their new way, and to repeat what they have sent it lately.
+func (r *Router) recall(failed cluster.NodeID, lately time.Duration) {
 	for i := range r.env.View.Nodes {
 		l := r.links[r.env.View.Nodes[i].ID]
-		if l == nil || r.env.Now-l.givenAt >= adviceFor || l.given == r.wayFrom(l) {
-			continue
+		if l != nil && l.given.via == failed && r.env.Now-l.givenAt < adviceFor {
+			r.advise(l, advice{way: r.wayFrom(l), repeat: lately})
 		}
-		m := advice{way: r.wayFrom(l)}
-		if l.given.via == failed {
-			m.repeat = lately
-		}
-		r.advise(l, m)
 	}
 }
 
 func (r *Router) receiveAdvice(hub *link, m advice) {
+	if m.serial <= hub.takenSerial && r.env.Now-hub.takenAt < adviceFor {
+		return
+	}
 	old := hub.taken.via
-	hub.taken, hub.takenAt, hub.renewalAt = m.way, r.env.Now, 0
+	hub.taken, hub.takenAt, hub.takenSerial = m.way, r.env.Now, m.serial
+	if m.confirms { // it may only have been late
+		hub.tookConfirmAt, hub.bypassUntil = r.env.Now, 0
+	}
+	if m.confirms || m.via == 0 {
+		hub.confirmBy = 0
+	}
 	r.env.Leeways[hub.id] = 2 * unhurriedPeriod
 	if m.via == r.env.Self() {
 		hub.taken.via = hub.id

@@ -6,6 +6,9 @@ import (
 	"rove.example/rove/internal/model/cluster"
 )
 
+// copiesFor is how long a frame that went to a relay can be repeated, at least.
+const copiesFor = 100 * time.Millisecond
+
 // copies is the frames that went to relays lately. The older half is forgotten every copiesFor.
 type copies struct {
 	newer, older generation

@@ -17,8 +17,8 @@ const (
 	// A node whose packets cost more than those limits assume never reaches them: its iterations grow long
 	// instead, and batch. So it is strained once they have strainedFrames each.
 	strainedFrames = 20
-	// A hub takes enough relays that each gets about relayFrames a second at most.
-	relayFrames = 4000
+	// A hub takes enough relays that each gets about relayFrames a second at most, and has relayPeers to tell if another fails.
+	relayFrames, relayPeers = 4000, 128
 	// Frames are counted over countFor. A hub gives up relays after calmFor in which half as many frames again would not need them.
 	countFor = 40 * time.Millisecond
 	calmFor  = 500 * time.Millisecond
@@ -40,6 +40,8 @@ func (s scope) covers(t traits) bool { return s == allFrames || s == unhurriedFr
 
 // demand is the frames that could pass relays, sent and received, and the iterations that handled them.
 type demand struct{ frames, urgent, iterations int }
+
+func (d demand) strained() bool { return d.frames >= max(strainedFrames*d.iterations, busyFrames/2) }
 
 // hub decides whether this node has more frames than it can afford.
 type hub struct {
@@ -71,7 +73,7 @@ func (h *hub) endCount(now time.Duration) {
 	last := demand{perSecond(h.counted.frames), perSecond(h.counted.urgent), perSecond(h.counted.iterations)}
 	h.steady = demand{min(last.frames, h.last.frames), min(last.urgent, h.last.urgent), max(last.iterations, h.last.iterations)}
 	h.counted, h.last, h.countedAt = demand{}, last, now
-	if h.strainedAt == 0 && h.steady.frames >= max(strainedFrames*h.steady.iterations, busyFrames/2) {
+	if h.strainedAt == 0 && h.steady.strained() {
 		h.strainedAt = h.steady.frames
 	}
 }
@@ -94,7 +96,7 @@ func (h *hub) noteBusy(node cluster.NodeID, now time.Duration) {
 }
 
 // needs returns the scope and the number of relays for so many frames a second.
-func (h *hub) needs(frames, urgent int) (scope, int) {
+func (h *hub) needs(frames, urgent, nodes int) (scope, int) {
 	s, relayed := unhurriedFrames, frames-urgent
 	switch {
 	case h.strainedAt > 0 && frames >= h.strainedAt, urgent >= urgentFrames, frames >= busyFrames && urgent >= frames*3/4:
@@ -103,21 +105,21 @@ func (h *hub) needs(frames, urgent int) (scope, int) {
 		return noFrames, 0
 	}
 	relays := 2
-	for relays < columns && relayed > relays*relayFrames {
+	for relays < columns && (relayed > relays*relayFrames || nodes > relays*relayPeers) {
 		relays *= 2
 	}
 	return s, relays
 }
 
 func (r *Router) tickHub() {
-	h, now, have := &r.hub, r.env.Now, len(r.relays.slots)
+	h, now, have, nodes := &r.hub, r.env.Now, len(r.relays.slots), len(r.env.View.Nodes)
 	if now-h.countedAt < countFor {
 		return
 	}
 	h.endCount(now)
-	scope, relays := h.needs(h.steady.frames, h.steady.urgent)
-	ample, ampleRelays := h.needs(h.last.frames*3/2, h.last.urgent*3/2)
-	if ample >= h.scope && (ampleRelays >= have || h.grid) {
+	scope, relays := h.needs(h.steady.frames, h.steady.urgent, nodes)
+	ample, ampleRelays := h.needs(h.last.frames*3/2, h.last.urgent*3/2, nodes)
+	if h.last.strained() || ample >= h.scope && (ampleRelays >= have || h.grid) {
 		h.neededAt = now
 	}
 	if now-h.neededAt < calmFor {
@@ -129,7 +131,7 @@ func (r *Router) tickHub() {
 	// Among equals a relay only moves the work, and adds to it. That pays once iterations are long enough to fill the bundles.
 	crowded, grid := now < h.crowdedUntil, false
 	switch {
-	case len(r.env.View.Nodes) < fewestNodes, crowded && h.strainedAt == 0:
+	case nodes < fewestNodes, crowded && h.strainedAt == 0:
 		scope, relays = noFrames, 0
 	case crowded:
 		relays, grid = columns-1, true

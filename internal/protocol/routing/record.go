@@ -83,13 +83,16 @@ func readReceipt(r *codec.Reader) receipt { return receipt{r.Uint(), r.Below(mat
 // advice tells a peer how to send to a hub.
 type advice struct {
 	way
-	repeat time.Duration // the last relay has failed, and may have swallowed the frames of this long
+	serial   uint64        // rises, since advice comes by different ways
+	confirms bool          // the peer's frames have been coming through
+	repeat   time.Duration // the last relay has failed, and may have swallowed the frames of this long
 }
 
 func (m advice) append(b []byte) []byte {
-	return codec.Uint(codec.Uint(codec.Uint(b, m.via), m.scope), m.repeat)
+	b = codec.Uint(codec.Uint(codec.Uint(b, m.via), m.scope), m.serial)
+	return codec.Uint(codec.Bool(b, m.confirms), m.repeat)
 }
 
 func readAdvice(r *codec.Reader) advice {
-	return advice{way{readNode(r), scope(r.Below(int(allFrames) + 1))}, readTime(r)}
+	return advice{way{readNode(r), scope(r.Below(int(allFrames) + 1))}, r.Uint(), r.Bool(), readTime(r)}
 }

@@ -56,7 +56,7 @@ func (rs *relays) find(node cluster.NodeID) int {
 	return slices.IndexFunc(rs.slots, func(s slot) bool { return s.node == node })
 }
 
-// relayFor returns the relay that carries a peer's frames, or 0. A slot without a proven one borrows the next.
+// relayFor returns the relay that carries a peer's frames, or 0. The peers of a slot without a proven one are spread over the others.
 // In a grid, the peer itself gets the bundle then, as it does if it is in this node's column.
 func (r *Router) relayFor(peer cluster.NodeID) cluster.NodeID {
 	slots := r.relays.slots
@@ -64,8 +64,11 @@ func (r *Router) relayFor(peer cluster.NodeID) cluster.NodeID {
 	if r.hub.grid && (first == len(slots) || !slots[first].proven) {
 		return peer
 	}
+	if len(slots) > 0 && slots[first%len(slots)].proven {
+		return slots[first%len(slots)].node
+	}
 	for i := range slots {
-		if s := &slots[(first+i)%len(slots)]; s.proven {
+		if s := &slots[(int(peer/columns)+i)%len(slots)]; s.proven {
 			return s.node
 		}
 	}
@@ -80,7 +83,7 @@ func (r *Router) keepRelays(n int) {
 		rs.slots = append(rs.slots, slot{})
 		r.chooseRelay(len(rs.slots)-1, 0)
 	}
-	r.adviceStale, r.env.Neighbours = true, 0
+	r.env.Neighbours = 0
 	if r.hub.grid {
 		r.env.Neighbours = n + len(r.env.View.Nodes)/columns
 	}
@@ -96,7 +99,6 @@ func (r *Router) chooseRelay(i, step int) {
 		}
 	}
 	s := &r.relays.slots[i]
-	r.adviceStale = r.adviceStale || s.proven
 	*s = slot{step: step, chosenAt: r.env.Now, answered: r.relays.polls}
 	if len(fit) > 0 {
 		row, _ := slices.BinarySearch(fit, self-self%columns)
@@ -153,40 +155,40 @@ func (r *Router) receiveReceipt(relay *link, m receipt) {
 	case busy && !r.hub.grid:
 		r.chooseRelay(i, s.step+1)
 	case !s.proven && (took < rs.lateAfter() || m.serial+1 >= rs.polls): // a strained hub reads every receipt late
-		s.proven, r.adviceStale = true, true
+		s.proven = true
 	}
 }
 
-// replaceLateRelays also has all that a late one may have swallowed sent again, by this node and by its peers.
-func (r *Router) replaceLateRelays() {
+// reviewRelays replaces those that are late or unfit.
+func (r *Router) reviewRelays() {
 	rs, now := &r.relays, r.env.Now
 	var newest uint64
 	for _, s := range rs.slots {
 		newest = max(newest, s.answered)
 	}
 	for i, s := range rs.slots {
-		if !s.proven {
-			if now-s.chosenAt >= trialFor+rs.lateAfter() {
-				r.chooseRelay(i, s.step+1)
-			}
-			continue
-		}
-		if r.hub.grid && s.step > 0 && now-s.chosenAt >= crowdFor { // the load is even only if all keep to their rows
-			r.chooseRelay(i, 0)
-			continue
-		}
-		if s.answered == rs.polls {
-			continue
-		}
-		// Polls measure the wait, since they stop while this node does not run.
-		owedAt := rs.polledAt(s.answered + 1)
-		overtaken := newest > s.answered+1 && rs.polledAt(newest)+rs.usual-owedAt >= rs.lateAfter()
-		if overtaken || time.Duration(rs.polls-s.answered-1)*r.period() >= aloneFactor*rs.lateAfter() {
+		switch {
+		case s.proven && (r.isLate(s, newest) || !r.env.View.Node(s.node).Prompt()):
+			// All that it may have swallowed is sent again, by this node and by its peers.
 			r.env.Stats.RelaysReplaced++
 			since := rs.polledAt(s.answered) - rs.usual
 			r.chooseRelay(i, s.step+1)
-			r.adviseAll(s.node, now-since)
+			r.recall(s.node, now-since)
 			r.repeat(s.node, 0, since)
+		case !s.proven && now-s.chosenAt >= trialFor+rs.lateAfter():
+			r.chooseRelay(i, s.step+1)
+		case r.hub.grid && s.step > 0 && now-s.chosenAt >= crowdFor: // the load is even only if all keep to their rows
+			r.chooseRelay(i, 0)
 		}
 	}
+}
+
+// isLate measures a relay's wait in polls, which stop while this node does not run. newest is the latest that any has answered.
+func (r *Router) isLate(s slot, newest uint64) bool {
+	rs, owed := &r.relays, s.answered+1
+	if owed >= rs.polls {
+		return false
+	}
+	overtaken := newest > owed && rs.polledAt(newest)+rs.usual-rs.polledAt(owed) >= rs.lateAfter()
+	return overtaken || time.Duration(rs.polls-owed)*r.period() >= aloneFactor*rs.lateAfter()
 }

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -29,17 +30,17 @@ type Node struct {
 type Router struct {
 	env  *env.Env
 	node Node
+	view *cluster.View // at the last tick
 
 	links   map[cluster.NodeID]*link
 	loaded  []*link // have a bundle
 	watched []*link // owe an answer, or are being probed
 	scratch [64]byte
 
-	hub         hub
-	relays      relays
-	copies      copies
-	adviceStale bool // the relays have changed
-	dueAt       time.Duration
+	hub    hub
+	relays relays
+	copies copies
+	dueAt  time.Duration
 }
 
 // link is what a node knows of one peer.
@@ -155,10 +156,7 @@ func (r *Router) dispatch(l *link) {
 func (r *Router) Flush() {
 	now, rs := r.env.Now, &r.relays
 	r.hub.counted.iterations++
-	r.replaceLateRelays()
-	if r.adviceStale {
-		r.adviseAll(0, 0)
-	}
+	r.reviewRelays()
 	r.dueAt = replication.Never
 	if len(rs.slots) > 0 {
 		if now >= rs.pollAt {
@@ -166,7 +164,7 @@ func (r *Router) Flush() {
 		}
 		r.dueAt = rs.pollAt
 	}
-	if r.hub.grid && r.relays.polledAt(rs.polls) != now {
+	if r.hub.grid && rs.polledAt(rs.polls) != now { // all bundles leave with the polls
 		return
 	}
 	r.loaded = slices.DeleteFunc(r.loaded, func(l *link) bool {
@@ -206,6 +204,10 @@ func (r *Router) Describe(in *request.Internals) {
 
 // Tick is due every env.TickEvery.
 func (r *Router) Tick() {
+	if view := r.env.View; view != r.view {
+		r.view = view
+		maps.DeleteFunc(r.links, func(id cluster.NodeID, _ *link) bool { return view.Node(id) == nil })
+	}
 	r.tickHub()
 	r.tickLeeways()
 	r.copies.tick(r.env.Now)
@@ -257,6 +259,7 @@ func (r *Router) receiveRecord(via *link, m *record) error {
 	l, body := r.link(m.from), codec.NewReader(m.body)
 	switch m.kind {
 	case kindMessages:
+		r.confirm(l)
 		return r.receiveMessages(l, m.body)
 	case kindControl:
 		return r.node.DeliverControl(m.body)

@@ -97,7 +97,7 @@ func TestBusyNodesFramesDoNotGrowWithTheirPeers(t *testing.T) {
 		}
 		p.awaitAll()
 
-		p.Run(time.Second)
+		p.Run(2 * time.Second)
 		clear(p.relays)
 		p.load(5 * ms)
 		if p.awaitAll(); len(p.relays) > 0 {
@@ -124,6 +124,7 @@ func TestNoRelayHoldsUpAVerdict(t *testing.T) {
 					t.Errorf("%s has left no relay", hub.Name)
 				}
 			}
+			t.Log("the slowest verdict took", p.worst)
 			if p.awaitAll(); p.worst > 22*ms || p.takeovers() != takeovers {
 				t.Errorf("a verdict took %v, and there were %d takeovers", p.worst, p.takeovers()-takeovers)
 			}
@@ -137,9 +138,16 @@ func TestHubKeepsItsRelaysWhenItIsLateItself(t *testing.T) {
 	p := newBusyPair(t, 1, 16)
 	relays := p.follower.Core.Stats().Relays
 	p.follower.Pause(true)
-	p.load(150 * ms)
+	p.load(300 * ms)
 	p.follower.Pause(false)
 	p.load(100 * ms)
+	p.Net.Blocked = func(_, to *Node, frame []byte) bool {
+		if to == p.follower && frame[0] == peerproto.Data {
+			p.Failf("a home sends to it directly")
+		}
+		return false
+	}
+	p.load(500 * ms)
 	if stats := p.follower.Core.Stats(); stats.Relays < relays || stats.RelaysReplaced > 0 {
 		t.Errorf("it has %d relays of %d, and has replaced %d", stats.Relays, relays, stats.RelaysReplaced)
 	}
@@ -191,5 +199,17 @@ func TestHubsGoDirectWhenNoRelayWorks(t *testing.T) {
 	p.load(500 * ms)
 	if p.awaitAll(); p.worst > 100*ms {
 		t.Errorf("a verdict took %v", p.worst)
+	}
+}
+
+// Run checks every verdict. Packets cost so much here that a small load fills every node.
+func TestEquallyBusyNodesRelayForEachOther(t *testing.T) {
+	t.Parallel()
+	f, err := Trial{
+		Seed: *firstSeed, Nodes: 48, Holders: 48, Shards: 192, Rate: 120_000, Life: 400 * ms, For: 300 * ms, Skew: new(0.0),
+		Costs: Costs{Frame: 100 * time.Microsecond},
+	}.Run()
+	if err != nil || f.Hubs < 40 {
+		t.Errorf("%d nodes have relays (%v)", f.Hubs, err)
 	}
 }
