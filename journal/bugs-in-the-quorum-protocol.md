@@ -23,6 +23,8 @@ For the new spares, two simpler rules were rejected. Trusting empty disks whenev
 wiped machines pass unnoticed. Marking a disk as seated when it first sees the view would make a wiped one look merely
 old after its second restart. The rule chosen is that an empty disk is a newcomer's if some log has an entry from its
 first epoch or later, since that entry's leader had adopted all that an earlier disk in its place could have held.
+A later seed, 1 in 5,000, had spares that joined the cluster after the shard's last entry. So a disk also counts as its node's
+first if, in its first view, no shard has to hear from an earlier process of that node.
 
 ## Overload
 

@@ -91,7 +91,7 @@ func (s *Set) Save() {
 func (s *Set) ViewChanged() {
 	view, self := s.env.View, s.env.Self()
 	s.logs.SetSelf(self)
-	s.logs.NoteEpoch(view.Index)
+	s.noteEpoch()
 	s.logs.RaiseWatermark(s.env.NewestRules())
 	s.logs.KeepPeers(func(id cluster.NodeID) bool { return view.Node(id) != nil })
 	maps.DeleteFunc(s.fetches, func(id cluster.NodeID, _ *fetchQueue) bool { return view.Node(id) == nil })

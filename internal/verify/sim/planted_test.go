@@ -194,6 +194,11 @@ var bugs = []bug{
 		tests: []string{"TestLeaderThatKeepsCrashingCountsAsGone"},
 	},
 	{
+		name: "first-disk-counts-as-new", file: "protocol/shard/newcomer.go",
+		old: "s.logs.NoteEpoch(1)", with: "if PLANTED { s.logs.NoteEpoch(view.Index) }; s.logs.NoteEpoch(1)",
+		tests: []string{"TestPowerCutAmongNewSparesNeedsNoOperator"},
+	},
+	{
 		name: "equal-pieces-confused", file: "protocol/shard/repair.go",
 		old:   "&& answered[0].Key == s.Key {",
 		with:  "&& (answered[0].Key == s.Key || PLANTED) {",

@@ -324,9 +324,18 @@ func TestPowerCutWaitsForEveryDiskThatMayHaveACommit(t *testing.T) {
 
 // Three machines become spares, and the power fails before any leader has written to them. Their disks lack nothing.
 func TestPowerCutAmongNewSparesNeedsNoOperator(t *testing.T) {
-	s := watchedStage(t, 8)
+	for _, nodes := range []int{8, 5} { // the spares are old machines, or join after the shard's last entry
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) { cutPowerAmongNewSpares(watchedStage(t, nodes)) })
+	}
+}
+
+func cutPowerAmongNewSpares(s *stage) {
 	s.ack(s.home, ev("k", "c", "s", 1))
-	s.drop(func(_, _ *Node, kind peerproto.Kind) bool { return kind == kindAppend })
+	s.drop(func(_, _ *Node, kind peerproto.Kind) bool { return kind == kindPrepare })
+	for len(s.Nodes) < 8 {
+		s.AddNode(true)
+	}
+	s.Run(time.Second)
 	for _, n := range s.members()[2:] {
 		n.PowerOff()
 		s.Run(4 * time.Second)
