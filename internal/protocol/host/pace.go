@@ -1,6 +1,9 @@
 package host
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	minPace = 250 * time.Microsecond
@@ -19,7 +22,7 @@ const (
 func (h *Host) Pace() time.Duration {
 	longest := fewNodesPace
 	if view := h.env.View; view != nil {
-		longest = min(max(time.Duration(len(view.Nodes))*pacePerNode, fewNodesPace), anyNodesPace)
+		longest = min(max(time.Duration(cmp.Or(h.env.Neighbours, len(view.Nodes)))*pacePerNode, fewNodesPace), anyNodesPace)
 	}
 	return min(minPace+max(0, h.commitTime()-quickCommit)/slowness, longest)
 }

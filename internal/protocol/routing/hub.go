@@ -22,7 +22,7 @@ const (
 	// Frames are counted over countFor. A hub gives up relays after calmFor in which half as many frames again would not need them.
 	countFor = 40 * time.Millisecond
 	calmFor  = 500 * time.Millisecond
-	// A node is crowded for crowdFor once it has met, within that long, so many others that are about as busy.
+	// A node is crowded for crowdFor once it has met, within that long, so many others that are about as busy, while short of relays.
 	crowd    = 6
 	crowdFor = 2 * time.Second
 )

@@ -56,6 +56,15 @@ func (rs *relays) find(node cluster.NodeID) int {
 	return slices.IndexFunc(rs.slots, func(s slot) bool { return s.node == node })
 }
 
+func (rs *relays) countProven() (n int) {
+	for _, s := range rs.slots {
+		if s.proven {
+			n++
+		}
+	}
+	return n
+}
+
 // relayFor returns the relay that carries a peer's frames, or 0. The peers of a slot without a proven one are spread over the others.
 // In a grid, the peer itself gets the bundle then, as it does if it is in this node's column.
 func (r *Router) relayFor(peer cluster.NodeID) cluster.NodeID {
@@ -148,7 +157,7 @@ func (r *Router) receiveReceipt(relay *link, m receipt) {
 	}
 	rs.usual += step
 	busy := r.hub.tooBusy(m.demand)
-	if busy {
+	if busy && (r.hub.grid || 2*rs.countProven() <= len(rs.slots)) {
 		r.hub.noteBusy(relay.id, r.env.Now)
 	}
 	switch {

@@ -195,11 +195,7 @@ func (r *Router) Describe(in *request.Internals) {
 			in.Detours++
 		}
 	}
-	for _, s := range r.relays.slots {
-		if s.proven {
-			in.Relays++
-		}
-	}
+	in.Relays = uint64(r.relays.countProven())
 }
 
 // Tick is due every env.TickEvery.
