@@ -27,7 +27,7 @@ var mutants = []mutant{
 	{"needs_whole_states", logCode + "leader.go", "if m.needsWhole() {", "if false {"},
 	{"needs_own_ballot", logCode + "leader.go", "m.acked >= l.first && l.agreeOn", "l.agreeOn"},
 	{"needs_ack_of_ballot", logCode + "leader.go", "l == nil || ballot != g.promised || a.index", "l == nil || a.index"},
-	{"needs_promise_kept", logCode + "follower.go", "if g.promised.After(ballot) {\n\t\tg.reject(from, 0)\n\t\treturn false", "if g.promised.After(ballot) {\n\t\treturn g.State() == Following"},
+	{"needs_promise_kept", logCode + "follower.go", "if g.promised.After(ballot) {\n\t\tg.reject(from, 0)\n\t\treturn false", "if g.promised.After(ballot) {\n\t\tg.promise(ballot)"},
 	{"needs_log_matching", logCode + "log.go", "index <= l.end() && l.ballotAt(index) == ballot", "index <= l.end()"},
 	{"needs_distinct_ballots", logCode + "ballot.go", "*MaxMembers + uint64(position)", "*MaxMembers + 0*uint64(position)"},
 	{"needs_enough_promises", logCode + "election.go", "case silent+restarted < epoch.Quorum:", "case silent+restarted <= epoch.Quorum:"},
