@@ -379,3 +379,25 @@ func TestOldDiskAndLateMachineLoseNoVerdict(t *testing.T) {
 		}
 	}
 }
+
+func TestCutLinkPublishesNoVerdictOnTwoMachines(t *testing.T) {
+	for i := range 3 {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			s := watchedStage(t, 3)
+			between := s.Nodes[i]
+			r := s.follow(between)
+			s.Net.Blocked = func(from, to *Node, _ []byte) bool { return from != between && to != between }
+			r.OnVerdict = func(v verdict.Verdict) {
+				if n := len(s.ledger.verdicts[v].machines); n < 3 {
+					t.Errorf("at %v: three machines are up, and a verdict is on %d", s.Now, n)
+				}
+			}
+			for key := range 10 {
+				s.Send(between, ev(fmt.Sprint(key), "d", "s", 1), func(request.Result) {})
+				s.Run(time.Second)
+			}
+			s.Net.Blocked = nil
+			s.await(20*time.Second, "all verdicts are published", func() bool { return len(r.Verdicts) == 10 })
+		})
+	}
+}
