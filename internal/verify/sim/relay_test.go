@@ -196,7 +196,7 @@ func TestHubsGoDirectWhenNoRelayWorks(t *testing.T) {
 	p.Net.Blocked = func(from, to *Node, frame []byte) bool {
 		return frame[0] == peerproto.Routed && !from.holds && (to == p.host || to == p.follower)
 	}
-	p.load(500 * ms)
+	p.load(2 * time.Second)
 	if p.awaitAll(); p.worst > 100*ms {
 		t.Errorf("a verdict took %v", p.worst)
 	}
