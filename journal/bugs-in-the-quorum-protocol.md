@@ -17,13 +17,14 @@ an empty disk, and in overload. All times and sizes here are simulated.
 | A lookup of an unreadable state said `inconclusive`, and no verdict followed. | A new script | The lookup schedules the mark. | `TestAnUnreadableStateIsALostState` |
 | An election of a few ticks, in an epoch over 3 s old, was reported as a lost shard. | The view changed during a flood | The time counts from the election's start. | `TestSlowTakeoverIsNotALostShard` |
 | That fix hid a lost shard from `rove recover`, since its two holders ended each other's campaigns every second. | 2 seeds in 6,000 | While nobody has led in the epoch, the time counts from its start. | `TestRivalCandidatesStillReportALostShard` |
+| Among three machines, cutting the link between the control group's leader and another put verdicts on two. | A new script | The control group's messages take detours too. | `TestCutLinkPublishesNoVerdictOnTwoMachines` |
 | A campaign before a node's first view crashed it. | The first seeds with forced takeovers | It does nothing. | Random runs |
 
 For the new spares, two simpler rules were rejected. Trusting empty disks whenever all have answered would let three
 wiped machines pass unnoticed. Marking a disk as seated when it first sees the view would make a wiped one look merely
 old after its second restart. The rule chosen is that an empty disk is a newcomer's if some log has an entry from its
 first epoch or later, since that entry's leader had adopted all that an earlier disk in its place could have held.
-A later seed, 1 in 5,000, had spares that joined the cluster after the shard's last entry. So a disk also counts as its node's
+A later seed had spares that joined the cluster after the shard's last entry, and the same fix cured one more in those 10,000. So a disk also counts as its node's
 first if, in its first view, no shard has to hear from an earlier process of that node.
 
 ## Overload
