@@ -67,6 +67,7 @@ func (l *link) match(answers []clientproto.Answer, done []answered) ([]answered,
 	now := l.sender.now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.silent = false
 	if len(answers) == 0 { // the node is overloaded, and acknowledges others' events
 		l.progressed = true
 	}

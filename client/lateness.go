@@ -11,14 +11,16 @@ const (
 	minLate    = 8 * time.Millisecond
 	lateFactor = 3
 	// firstLate stands in until some answer has been timed.
-	firstLate = 50 * time.Millisecond
+	firstLate = 100 * time.Millisecond
 	// gathering is the most that a well node adds to an answer that it may defer.
 	gathering = 200 * time.Millisecond
 	// secondLook gives answers time to be read, in case it was this process that stood still.
 	secondLook = time.Millisecond
-	// Each item that is handed over is paid for by repeatCost answers, so a sudden overload is not doubled.
-	// A client starts with enough for firstRepeats, and saves up for at most maxRepeats.
-	repeatCost, firstRepeats, maxRepeats = 8, 8, 2048
+	// Each item that is handed over is paid for by repeatCost answers. A client that can't pay waits thriftFactor
+	// times as long, so uneven answers cause few repeats. It starts with enough for firstRepeats.
+	repeatCost, firstRepeats, thriftFactor = 16, 8, 4
+	// A link with more than maxRepeats in flight is late through its own queue, which no other node should get too.
+	maxRepeats = 2048
 )
 
 // handedOver holds the place of an item that the other link has taken. Its answer shows only that the node is alive.
@@ -59,6 +61,7 @@ type lateness struct {
 	decidingUpTo uint64        // one past the highest that can decide something
 	hurriedAt    time.Duration // when the node was last told not to defer answers
 	suspectedAt  time.Duration // when the node first seemed late, or 0
+	silent       bool          // the node has answered nothing since items were handed over
 	alarm        *time.Timer
 }
 
@@ -69,7 +72,11 @@ func (l *link) lateAt() (at time.Duration, owed bool) {
 	if i >= uint64(len(l.sent)) {
 		return 0, false
 	}
-	at = max(l.sent[i].sentAt, l.hurriedAt) + l.sender.answerTimes.limit()
+	limit := l.sender.answerTimes.limit()
+	if int64(uint64(len(l.sent))-i)*repeatCost > l.sender.repeatCredit.Load() {
+		limit *= thriftFactor
+	}
+	at = max(l.sent[i].sentAt, l.hurriedAt) + limit
 	if l.deferrable {
 		at += gathering
 	}
@@ -96,13 +103,13 @@ func (l *link) health(now time.Duration) (late, well bool) {
 	at, owed := l.lateAt()
 	if !owed || now < at {
 		l.suspectedAt = 0
-		return false, l.answeredUpTo >= l.handedUpTo
+		return false, !l.silent
 	}
 	if l.suspectedAt < at {
 		l.suspectedAt = now
 		l.alarm.Reset(secondLook)
 	}
-	return now-l.suspectedAt >= secondLook && int64(l.inFlight)*repeatCost <= l.sender.repeatCredit.Load(), false
+	return now-l.suspectedAt >= secondLook && l.inFlight <= maxRepeats, false
 }
 
 // handOver puts the unanswered events and notices at the front of the backlog.
@@ -126,7 +133,8 @@ func (l *link) handOver() {
 	again.append(s.backlog)
 	s.backlog = again
 	l.handedUpTo, l.batchInterval, l.retried, l.waiting = l.base+uint64(len(l.sent)), batchInterval{}, 0, false
-	s.repeatCredit.Add(-repeatCost * int64(moved))
+	l.silent = true
+	s.repeatCredit.Add(-min(repeatCost*int64(moved), s.repeatCredit.Load()))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.stats.Resent += moved

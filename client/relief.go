@@ -49,7 +49,7 @@ func (r *relief) steer() *link {
 	case secondLate && ownWell:
 		r.second.handOver()
 		r.goBack(now)
-	case secondLate, ownWell && now-r.switchedAt >= r.diversion: // if both are late, the cause is elsewhere
+	case ownWell && now-r.switchedAt >= r.diversion:
 		r.goBack(now)
 	}
 	if r.diverted {

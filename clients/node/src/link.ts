@@ -1,6 +1,6 @@
 import type { Connection } from "./connection.js";
 import { decodeAnswers, encodeFrame, type Frame, Kind, Result } from "./frames.js";
-import type { AnswerTimes, RepeatBudget } from "./lateness.js";
+import { type AnswerTimes, MAX_REPEATS, type RepeatBudget } from "./lateness.js";
 import type { Item, Ledger } from "./ledger.js";
 import type { Settings } from "./options.js";
 
@@ -42,6 +42,8 @@ export class Link {
   #handedUpTo = 0;
   #timed: { number: number; sentAt: number } | undefined;
   #suspectedAt = 0;
+  /** The node has answered nothing since items were handed over. */
+  #silent = false;
   #alarm: NodeJS.Timeout | undefined;
   #watch: NodeJS.Timeout | undefined;
   #progressed = false;
@@ -110,6 +112,7 @@ export class Link {
     }
     for (const item of again) item.sentAt = undefined;
     this.ledger.counts.resent += again.length;
+    this.#silent = true;
     this.shared.repeats.spend(again.length);
     this.ledger.queue.prepend(again);
     [this.#later, this.#handedUpTo, this.#timed] = [[], this.#next, undefined];
@@ -118,17 +121,17 @@ export class Link {
   /** "late" if the node is late with items that could be handed over, and "well" if it is fit to take some. */
   health(now: number): "late" | "well" | "behind" {
     const lateAt = this.#lateAt;
-    if (now < lateAt) return this.#answeredUpTo >= this.#handedUpTo ? "well" : "behind";
+    if (now < lateAt) return this.#silent ? "behind" : "well";
     if (this.#suspectedAt < lateAt) this.#suspectedAt = now;
     const left = this.#suspectedAt + SECOND_LOOK_MS - now;
     if (left > 0) this.#setAlarm(left);
-    return left <= 0 && this.shared.repeats.covers(this.#sent.size) ? "late" : "behind";
+    return left <= 0 && this.#sent.size <= MAX_REPEATS ? "late" : "behind";
   }
 
   /** When the node will be late. An item that a later one has overtaken does not count, since only its key is slow. */
   get #lateAt(): number {
-    const first = this.#sent.get(Math.max(this.#answeredUpTo, this.#handedUpTo));
-    return (first?.sentAt ?? Infinity) + this.shared.answerTimes.limitMs;
+    const [first, { answerTimes, repeats }] = [Math.max(this.#answeredUpTo, this.#handedUpTo), this.shared];
+    return (this.#sent.get(first)?.sentAt ?? Infinity) + answerTimes.limitMs * repeats.thrift(this.#next - first);
   }
 
   #setAlarm(afterMs: number): void {
@@ -200,6 +203,8 @@ export class Link {
   #receive({ kind, payload }: Frame): void {
     if (kind === Kind.goodbye) throw new Error(`it ended the stream: ${JSON.stringify(payload.toString())}`);
     if (kind !== Kind.answers) throw new Error(`it sent a frame of kind ${kind}`);
+    this.#silent = false;
+    if (payload.length === 0) this.#progressed = true; // the node is overloaded, and acknowledges others' events
     for (const { first, count, result, cause } of decodeAnswers(payload)) {
       for (let number = first; number < first + count; number++) {
         const item = this.#sent.get(number);

@@ -42,8 +42,8 @@ export class Relief {
       const relapsed = now - this.#switchedAt <= MAX_DIVERSION_MS / 2;
       this.#diversionMs = relapsed ? Math.min(2 * this.#diversionMs, MAX_DIVERSION_MS) : MIN_DIVERSION_MS;
       this.#switch(this.own, this.#second!);
-    } else if (second === "late") {
-      if (own === "well") this.#second!.handOver(); // if both are late, the cause is elsewhere
+    } else if (second === "late" && own === "well") {
+      this.#second!.handOver();
       this.#switch(this.#second!, this.own);
     } else if (second && own === "well" && now - this.#switchedAt >= this.#diversionMs) {
       this.#switch(this.#second!, this.own);
