@@ -45,6 +45,7 @@ func main() {
 	flag.IntVar(&t.Nodes, "nodes", 1000, "nodes")
 	flag.IntVar(&t.Holders, "holders", 0, "nodes that hold shards; 0 for all")
 	flag.IntVar(&t.Shards, "shards", cluster.DefaultShards, "shards")
+	flag.StringVar((*string)(&t.Shape), "shape", "returning", "how parcels travel: returning, onward or deciding")
 	flag.Float64Var(&t.Rate, "rate", 1e6, "events a second")
 	flag.DurationVar(&t.Life, "life", 800*time.Millisecond, "of a simulated parcel, and so of the warm-up")
 	flag.DurationVar(&t.For, "for", 300*time.Millisecond, "how long to measure")
@@ -124,8 +125,9 @@ func printCounts(f *sim.Figures) {
 		fmt.Printf("| %s | %.2f | %s | %s | %.0f |\n", count.name, f.Loaded.Sum(count.of)/f.Loaded.Sum(events),
 			spread(f.Loaded, "%.0f", rate(f.Loaded)), spread(f.Idle, "%.0f", rate(f.Idle)), rate(f.Loaded)(f.Loaded.Nodes[f.Subscriber]))
 	}
-	fmt.Printf("\nHops: %.2f an event, %.1f%% direct. Simulated time to a verdict: p50 %v, p99 %v.\n",
-		float64(f.Hops)/float64(f.AllEvents), 100*float64(f.DirectHops)/float64(f.Hops), f.Latency(0.5), f.Latency(0.99))
+	fmt.Printf("\nHops: %.2f an event, %.1f%% direct, %.1f%% sent ahead. Refused commits: %.4f an event. Simulated time to a verdict: p50 %v, p99 %v.\n",
+		float64(f.Hops)/float64(f.AllEvents), 100*float64(f.DirectHops)/float64(f.Hops), 100*float64(f.GuessedHops)/float64(f.Hops),
+		float64(f.Refolds)/float64(f.AllEvents), f.Latency(0.5), f.Latency(0.99))
 	busiest := slices.MaxFunc(f.Loaded.Nodes, func(a, b sim.Counts) int { return cmp.Compare(a.Events, b.Events) })
 	seconds := f.Loaded.Length.Seconds()
 	fmt.Printf("The busiest host, each second: %.0f events, %.0f peer frames, %.0f acknowledgements and %.0f senders' packets, with %.2f of its core.\n",

@@ -116,6 +116,7 @@ type Stats struct {
 	Births        uint64
 	Hops          uint64 // arrivals at this node that changed a monitor's host
 	DirectHops    uint64 // those that came straight from the last host
+	GuessedHops   uint64 // those that used a copy that was sent ahead
 	HopsFrom      map[cluster.NodeID]uint64
 	Refolds       uint64 // commits that lost the version check
 	Commits       uint64 // as a home

@@ -239,6 +239,7 @@ type Stats struct {
 	Births        uint64            `json:"births"`
 	Hops          uint64            `json:"hops"`
 	DirectHops    uint64            `json:"direct_hops"`
+	GuessedHops   uint64            `json:"guessed_hops"`
 	HopsFrom      map[string]uint64 `json:"hops_from"`
 	Refolds       uint64            `json:"refolds"`
 	Commits       uint64            `json:"commits"`

@@ -11,6 +11,7 @@ import (
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/forecast"
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
@@ -36,6 +37,7 @@ type Env struct {
 	Rand             *rand.Rand
 	Log              *slog.Logger
 	Stats            request.Stats
+	Returns          forecast.Returns // what this node has learnt as a leader
 	// Compile parses a rules file.
 	Compile func(text []byte) (*rules.Set, error)
 	// Aside, if set, calls work on another goroutine, and then done in a later turn.

@@ -125,6 +125,7 @@ func (h *Host) commit(s *stay, m *monitor.Monitor, f *folding) {
 	s.setState(c.Keep, c.Data)
 	c.Key, c.Data = s.key(), s.state()[c.Keep:]
 	s.version, s.phase, s.committedAt = c.Version, committing, h.env.Now
+	s.describeStep()
 	h.offerPatience(s)
 	h.sendHome(s)
 }

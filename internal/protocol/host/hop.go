@@ -9,6 +9,9 @@ import (
 // start folds at once where the monitor is here or is new, and otherwise sends for it.
 // Both guesses may be wrong: the home then refuses the commit and sends the real state.
 func (h *Host) start(s *stay) {
+	if s.guessed {
+		h.tryGuess(s)
+	}
 	newest := s.events[len(s.events)-1].event()
 	lastHost := cluster.NodeID(newest.Hint)
 	switch first := s.events[0].event(); {
@@ -111,6 +114,9 @@ func (h *Host) letGo(s *stay) {
 func (h *Host) granted(g *peerproto.Grant) {
 	s := h.stays.find(g.Key)
 	switch {
+	case g.Ahead:
+		h.keepGuess(g, s)
+		return
 	case s == nil || s.visit == nil || s.phase <= parked || s.phase == queued:
 		return
 	case s.phase == searching && (g.Direct || g.Version == s.version):
@@ -135,6 +141,7 @@ func (h *Host) granted(g *peerproto.Grant) {
 	// Sending for a large state first costs less than having a fold refused.
 	s.shared = g.Version != s.version && g.Keep.Length+len(g.Data) >= largeState
 	s.version, s.rules, s.direct, s.away = g.Version, g.Rules, g.Direct, false
+	s.guessed = false
 	if s.phase == committing {
 		h.env.Stats.Refolds++
 	}
@@ -182,6 +189,9 @@ func (h *Host) count(s *stay, lastHost cluster.NodeID) {
 		stats.HopsFrom[lastHost]++
 		if s.direct {
 			stats.DirectHops++
+		}
+		if s.commit.Guessed {
+			stats.GuessedHops++
 		}
 	}
 	s.direct = false

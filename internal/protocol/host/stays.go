@@ -50,6 +50,7 @@ type stay struct {
 	shared  bool  // ask for the monitor before folding: this copy is probably not the latest
 	away    bool  // it certainly is not
 	crowded bool  // other hosts were waiting for it too at its last visit
+	guessed bool  // it was sent ahead, and no commit builds on it yet
 	recent  bool  // it has had a visit since the hand last passed
 	cost    uint8 // a slow fold that was stopped is taken to need 1<<cost pauses
 	place   int32 // among the busy stays

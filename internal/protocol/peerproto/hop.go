@@ -82,6 +82,7 @@ type Grant struct {
 	Keep    Prefix // the state is this, which the summoner has, then Data
 	Data    []byte
 	Direct  bool   // sent by the last host
+	Ahead   bool   // sent by the leader unasked, as a guess
 	Refused uint64 // the commit that this answers, or 0 for a summons
 
 	Errands []*Errand // optional: other hosts' events, to be folded too
@@ -98,7 +99,7 @@ func (m *Grant) SetState(state []byte, have Prefix) {
 func (m *Grant) Append(b []byte) []byte {
 	b = codec.Fixed64(codec.Bytes(append(b, KindGrant), m.Key), m.Version)
 	b = codec.Bytes(m.Keep.append(codec.Uint(b, m.Rules)), m.Data)
-	b = codec.Uint(codec.Bool(b, m.Direct), m.Refused)
+	b = codec.Uint(codec.Bool(codec.Bool(b, m.Direct), m.Ahead), m.Refused)
 	for _, e := range m.Errands {
 		b = e.append(b)
 	}
@@ -109,7 +110,7 @@ func (m *Grant) Append(b []byte) []byte {
 func (m *Grant) Read(r *codec.Reader) {
 	m.Key, m.Version = r.View(), r.Fixed64()
 	m.Rules, m.Keep, m.Data = r.Uint(), readPrefix(r), r.Bytes()
-	m.Direct, m.Refused = r.Bool(), r.Uint()
+	m.Direct, m.Ahead, m.Refused = r.Bool(), r.Bool(), r.Uint()
 	for r.Len() > 0 && r.Err() == nil {
 		m.Errands = append(m.Errands, readErrand(r))
 	}
@@ -142,6 +143,8 @@ type Commit struct {
 	Ticket        uint32 // comes back in Done, and tells the host which monitor is meant
 	Direct        bool   // the last host gave the monitor up, so it needs no Moved
 	Patient       bool   // nobody waits for it, so it may wait for company
+	Guessed       bool   // Base was sent ahead
+	LastType      uint16 // a hash of the last event's type
 
 	Pieces   []Piece   // new ones that the state names
 	Receipts []Receipt // optional
@@ -155,6 +158,7 @@ const (
 	directBit byte = 1 << iota
 	patientBit
 	piecesBit
+	guessedBit
 )
 
 func bit(set bool, value byte) byte {
@@ -169,7 +173,8 @@ func (m *Commit) Append(b []byte, to Route) []byte {
 	b = codec.Fixed64(codec.Fixed64(codec.Bytes(to.Append(b, KindCommit), m.Key), m.Base), m.Version)
 	b = AppendTime(append(codec.Uint(b, m.Rules), byte(m.Flags)), m.Deadline)
 	b = codec.Bytes(codec.Bytes(codec.Uint(b, m.Keep), m.Data), m.Verdicts)
-	b = append(codec.Uint(b, m.Ticket), bit(m.Direct, directBit)|bit(m.Patient, patientBit)|bit(len(m.Pieces) > 0, piecesBit))
+	bits := bit(m.Direct, directBit) | bit(m.Patient, patientBit) | bit(len(m.Pieces) > 0, piecesBit) | bit(m.Guessed, guessedBit)
+	b = append(codec.Uint(b, m.Ticket), bits, byte(m.LastType), byte(m.LastType>>8))
 	if len(m.Pieces) > 0 {
 		b = appendPieces(b, m.Pieces)
 	}
@@ -186,7 +191,8 @@ func (m *Commit) Read(r *codec.Reader) {
 	m.Keep, m.Data, m.Verdicts = r.Below(maxLength), r.Bytes(), r.Bytes()
 	m.Ticket = uint32(r.Below(maxLength))
 	bits := r.Byte()
-	m.Direct, m.Patient = bits&directBit != 0, bits&patientBit != 0
+	m.Direct, m.Patient, m.Guessed = bits&directBit != 0, bits&patientBit != 0, bits&guessedBit != 0
+	m.LastType = uint16(r.Byte()) | uint16(r.Byte())<<8
 	if bits&piecesBit != 0 {
 		m.Pieces = readPieces(r)
 	}

@@ -51,6 +51,9 @@ func (h *home) commit(host cluster.NodeID, c *peerproto.Commit) {
 	h.env.Stats.Commits++
 	header.Flags |= c.Flags
 	done.key = largeKey(c.Key, c.Keep+len(c.Data), &header)
+	if t == nil || len(t.places) == 1 { // no other host wants it
+		h.sendAhead(c, host, old.Host)
+	}
 	if t != nil {
 		h.answerErrands(t, c.Receipts) // first, so that the monitor's host is the last to acknowledge
 		h.endTurn(t, host, c.Version)

@@ -673,6 +673,7 @@ components:
         births: {$ref: "#/components/schemas/Count"}
         hops: {$ref: "#/components/schemas/Count"}
         direct_hops: {$ref: "#/components/schemas/Count"}
+        guessed_hops: {$ref: "#/components/schemas/Count"}
         hops_from: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
         refolds: {$ref: "#/components/schemas/Count"}
         commits: {$ref: "#/components/schemas/Count"}

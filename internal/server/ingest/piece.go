@@ -101,7 +101,7 @@ func (st *Stream) wholeEvents(data []byte, limit int) (size, events int) {
 
 func parseClientHeader(header []byte) (clientproto.Kind, int, error) {
 	kind, size, err := clientproto.ParseHeader(header)
-	if err == nil && (kind == clientproto.Hello || kind == clientproto.Answers || kind == clientproto.Goodbye) {
+	if err == nil && (kind == clientproto.Hello || kind == clientproto.Answers || kind == clientproto.Goodbye || kind == clientproto.Deciding) {
 		err = fmt.Errorf("a client may not send a frame of kind %d with %d bytes", kind, size)
 	}
 	return kind, size, err

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -16,6 +17,7 @@ type Trial struct {
 	Seed           uint64
 	Nodes, Holders int // the first Holders nodes hold shards
 	Shards         int
+	Shape          kestrel.Shape // empty for the default
 	Rate           float64       // events a second
 	Life           time.Duration // of a parcel
 	For            time.Duration // how long the steady load is measured
@@ -40,6 +42,7 @@ type Figures struct {
 	Idle, Loaded, Failover Span
 	Subscriber             int // the index of the node that follows all verdicts
 	Hops, DirectHops       uint64
+	GuessedHops, Refolds   uint64
 	Appeals, Takeovers     uint64
 	Hubs, RelaysReplaced   uint64          // nodes that have relays at the end of Loaded, and late relays so far
 	AllEvents              uint64          // with those before and after Loaded
@@ -78,6 +81,7 @@ func (c Trial) Run() (Figures, error) {
 	if c.Skew != nil {
 		config.Skew = *c.Skew
 	}
+	config.Shape = cmp.Or(c.Shape, config.Shape)
 	const eventsPerParcel = 12
 	config.Live = int(c.Rate * c.Life.Seconds() / eventsPerParcel)
 	workload, err := kestrel.New(config)
@@ -126,6 +130,7 @@ func (t *trial) play() {
 		t.Hops, t.DirectHops, t.AllEvents = t.Hops+stats.Hops, t.DirectHops+stats.DirectHops, t.AllEvents+stats.EventsAcked
 		t.Appeals, t.Takeovers = t.Appeals+stats.Appeals, t.Takeovers+stats.Takeovers
 		t.Hubs, t.RelaysReplaced = t.Hubs+min(stats.Relays, 1), t.RelaysReplaced+stats.RelaysReplaced
+		t.GuessedHops, t.Refolds = t.GuessedHops+stats.GuessedHops, t.Refolds+stats.Refolds
 		t.Peers = max(t.Peers, len(n.arrivals))
 	}
 	if t.Kill {

@@ -1,0 +1,40 @@
+package host
+
+import (
+	"rove.example/rove/internal/protocol/forecast"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+// keepGuess takes in a copy that a leader has sent ahead of this node's next event. The monitor has not
+// moved: the copy is given to no caller, and a commit that builds on it is checked like any other.
+func (h *Host) keepGuess(g *peerproto.Grant, earlier *stay) {
+	if earlier != nil && earlier.visit != nil {
+		return
+	}
+	if earlier != nil {
+		h.stays.forget(earlier)
+	}
+	s := h.stays.open(name{g.Key, hashKey(g.Key)})
+	h.stays.countIdle(s, -1)
+	s.setState(0, g.Data)
+	s.version, s.rules, s.guessed, s.idleSince, s.recent = g.Version, g.Rules, true, h.env.Now, true
+	s.outdate()
+	h.stays.countIdle(s, 1)
+	h.stays.makeRoom(s)
+}
+
+// tryGuess takes a copy that was sent ahead for the monitor itself, if the first waiting event is ready in it.
+// If it is not, the monitor has probably been elsewhere since.
+func (h *Host) tryGuess(s *stay) {
+	entity, key := h.rulesOf(s)
+	s.guessed = entity != nil && h.monitor.Load(entity, key, s.state()) == nil && h.monitor.HasPast(s.events[0].event())
+	if s.guessed {
+		s.away, s.shared = false, false
+	}
+}
+
+// describeStep gives a new commit what its leader learns from.
+func (s *stay) describeStep() {
+	last := s.events[max(s.folded, 1)-1].event()
+	s.commit.LastType, s.commit.Guessed, s.guessed = uint16(forecast.TypeOf(last.Entity, last.Type)), s.guessed, false
+}
