@@ -42,6 +42,8 @@ type Config struct {
 	Replay func(apply func(record []byte) error) error
 	// Send copies a frame and sends it. Frames may be lost, repeated or reordered.
 	Send func(addr string, frame []byte)
+	// Asked, if set, is given what follows the channel of an Ask frame that has come by a detour.
+	Asked func(rest []byte)
 	// SendingBulk, if set, reports whether a frame of peerproto.BulkBytes or more still waits for the network.
 	SendingBulk func(addr string) bool
 	Rand        *rand.Rand
@@ -69,6 +71,7 @@ type Core struct {
 	host    *host.Host
 	shards  *shard.Set
 	calls   *query.Calls
+	asked   func(rest []byte)
 	router  *routing.Router
 	restore *restore // nil unless one is still to be declared
 
@@ -83,7 +86,7 @@ type Core struct {
 
 // New recovers a node from its disk. now is the process's monotonic time.
 func New(cfg Config, now time.Duration) (*Core, error) {
-	c := &Core{storedBytes: cfg.StoredBytes, send: cfg.Send, now: now}
+	c := &Core{storedBytes: cfg.StoredBytes, send: cfg.Send, asked: cfg.Asked, now: now}
 	c.env.Rand, c.env.Log, c.env.Compile, c.env.Sizes = cfg.Rand, cfg.Log, cfg.Compile, cfg.Sizes
 	if cfg.Compile == nil {
 		c.env.Compile = rules.Parse
@@ -105,7 +108,7 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 		return node != nil && cfg.SendingBulk != nil && cfg.SendingBulk(node.Addr)
 	}
 	c.disk = &nodeDisk{Disk: cfg.Disk, now: &c.now}
-	c.router = routing.New(&c.env, routing.Node{Transmit: c.transmit, Deliver: c.receiveMessages, DeliverControl: c.receiveControl})
+	c.router = routing.New(&c.env, routing.Node{Transmit: c.transmit, Deliver: c.receiveMessages, DeliverFrame: c.receiveDetoured})
 	c.saver, c.host, c.calls = &controlEnv{disk: c.disk, send: c.router.SendControl}, host.New(&c.env), query.New(&c.env)
 	var err error
 	if c.shards, err = shard.NewSet(&c.env, c.disk, func(r cluster.Report) { c.control.Report(r) }); err != nil {
@@ -208,6 +211,18 @@ func (c *Core) receiveControl(message []byte) error {
 	return c.control.Receive(c.now, message)
 }
 
+func (c *Core) receiveDetoured(frame []byte) error {
+	r := codec.NewReader(frame)
+	switch channel := r.Byte(); {
+	case channel == peerproto.Control:
+		return c.receiveControl(r.Rest())
+	case channel == peerproto.Ask && c.asked != nil:
+		c.asked(r.Rest())
+		return nil
+	}
+	return codec.ErrMalformed
+}
+
 func (c *Core) receiveData(channel peerproto.Channel, r *codec.Reader) error {
 	header := peerproto.ReadHeader(r)
 	switch {
@@ -302,6 +317,9 @@ func (c *Core) PrepareCheckpoint() { c.shards.Save() }
 
 // Control is the node's part in the control group.
 func (c *Core) Control() *control.Control { return c.control }
+
+// Router chooses the ways to other nodes. It needs a View.
+func (c *Core) Router() *routing.Router { return c.router }
 
 // Calls asks the shards' homes. It needs a View.
 func (c *Core) Calls() *query.Calls { return c.calls }

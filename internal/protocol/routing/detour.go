@@ -28,7 +28,7 @@ type watch struct {
 	askedAt   time.Duration  // of the oldest request since its last answer, or 0
 	restUntil time.Duration  // no probe begins before
 	healedAt  time.Duration  // when its last detour ended
-	missedAt  time.Duration  // when the control group last missed it
+	missedAt  time.Duration  // when it last missed a heartbeat
 	detour    cluster.NodeID // the node that all frames for it pass, or 0
 	probe     probe
 }
@@ -50,7 +50,7 @@ func (r *Router) noteAsked(l *link) {
 	}
 }
 
-// Missed says that the control group's leader, on this node, is waiting for a peer. That is probed at once, even if it is down:
+// Missed says that a peer has left a heartbeat unanswered. It is probed at once, even if it is down:
 // were it declared down for one cut link, shards would go on with fewer copies than there are machines for.
 func (r *Router) Missed(peer cluster.NodeID) {
 	l := r.link(peer)
@@ -179,4 +179,14 @@ func (r *Router) seemsCut(l *link, m pong) bool {
 	}
 	half := (m.pingedAt - began) / 2
 	return r.env.Now-l.heardAt >= half || m.deafFor >= half
+}
+
+// Detours counts the peers whose frames take one.
+func (r *Router) Detours() (n int) {
+	for _, l := range r.watched {
+		if l.detour != 0 {
+			n++
+		}
+	}
+	return n
 }

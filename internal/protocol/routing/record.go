@@ -13,7 +13,7 @@ type kind byte
 
 const (
 	kindMessages kind = 1 + iota // what follows the header of a Data frame
-	kindControl                  // what follows the channel of a Control frame
+	kindFrame                    // a whole frame of the channel Control or Ask
 	kindPing
 	kindPong
 	kindPoll

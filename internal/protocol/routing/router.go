@@ -21,9 +21,9 @@ const keptBuffer = 16 << 10
 type Node struct {
 	// Transmit copies a frame and sends it to a neighbour.
 	Transmit func(addr string, frame []byte)
-	// Deliver handles the messages of one Data frame, and DeliverControl a message of the control group.
-	Deliver        func(from cluster.NodeID, messages []byte) error
-	DeliverControl func(message []byte) error
+	// Deliver handles the messages of one Data frame, and DeliverFrame a whole frame of the channel Control or Ask.
+	Deliver      func(from cluster.NodeID, messages []byte) error
+	DeliverFrame func(frame []byte) error
 }
 
 // Router is one node's ways to the others. It needs a view.
@@ -106,9 +106,18 @@ func (r *Router) SendControl(addr string, frame []byte) {
 			continue
 		}
 		if node := r.env.View.Node(l.id); node != nil && node.Addr == addr {
-			r.post(l.detour, kindControl, l.id, frame[1:])
+			r.SendByDetour(l.id, frame)
 		}
 	}
+}
+
+// SendByDetour copies and sends a Control or Ask frame if the peer has a detour, and reports whether it has.
+func (r *Router) SendByDetour(to cluster.NodeID, frame []byte) bool {
+	via := r.NextHop(to)
+	if via != to {
+		r.post(via, kindFrame, to, frame)
+	}
+	return via != to
 }
 
 // sendByRelay reports whether the frame's way is through one.
@@ -190,11 +199,7 @@ func (r *Router) Due() time.Duration { return r.dueAt }
 
 // Describe adds the router's gauges to a node's counts.
 func (r *Router) Describe(in *request.Internals) {
-	for _, l := range r.watched {
-		if l.detour != 0 {
-			in.Detours++
-		}
-	}
+	in.Detours = uint64(r.Detours())
 	in.Relays = uint64(r.relays.countProven())
 }
 
@@ -257,8 +262,8 @@ func (r *Router) receiveRecord(via *link, m *record) error {
 	case kindMessages:
 		r.confirm(l)
 		return r.receiveMessages(l, m.body)
-	case kindControl:
-		return r.node.DeliverControl(m.body)
+	case kindFrame:
+		return r.node.DeliverFrame(m.body)
 	case kindPing:
 		r.receivePing(l, via.id, readPing(&body))
 	case kindPong:

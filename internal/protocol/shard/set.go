@@ -40,7 +40,7 @@ type Set struct {
 	parkedBytes int
 
 	budgets
-	chores chores
+	chores      chores
 	prefetching prefetching
 
 	monitor monitor.Monitor              // for the home's own look at a state

@@ -81,7 +81,17 @@ func (n *node) sendAsk(to cluster.NodeID, kind byte, id uint64, topic string, bo
 	if kind == ping || kind == pong {
 		send = n.peers.SendUrgent
 	}
-	send(s.View.Node(to).Addr, append(frame, body...))
+	frame = append(frame, body...)
+	if !n.detours.Load() {
+		send(s.View.Node(to).Addr, frame)
+		return
+	}
+	n.poller.Post(func() {
+		sent := n.core.Enter().Router().SendByDetour(to, frame)
+		if !sent {
+			send(s.View.Node(to).Addr, frame)
+		}
+	})
 }
 
 func (n *node) receiveAsk(frame []byte) {

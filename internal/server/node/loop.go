@@ -62,6 +62,7 @@ func (n *node) endTurn(tick bool) error {
 	}
 	if tick {
 		n.core.Enter().Tick()
+		n.detours.Store(n.core.Peek().Router().Detours() > 0)
 	}
 	n.core.Enter().Flush(n.startSync)
 	if n.store.WantsCheckpoint() {

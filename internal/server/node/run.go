@@ -47,6 +47,7 @@ type node struct {
 	standing atomic.Pointer[httpapi.Standing]
 	closing  atomic.Bool
 	stuck    atomic.Bool // the loop takes no turns
+	detours  atomic.Bool // some peer has one
 	admitted time.Time
 	settled  bool // the shards were in order once, or settleTime has passed
 	health   health
@@ -206,7 +207,7 @@ func (n *node) connect(listen string, ceiling fdlimit.Ceiling) (err error) {
 		Name: cfg.Name, Addr: cfg.Advertise, Zone: cfg.Zone, Seeds: cfg.Seeds, Holds: !cfg.NoShards, Shards: cfg.Shards,
 		Timeouts: cluster.Timeouts{Pending: cfg.PendingTimeout, Retain: cfg.Retain, RetainIdle: cfg.RetainIdle},
 		Disk:     n.store, StoredBytes: n.store.TableBytes, Replay: n.store.Replay, Send: n.send, SendingBulk: n.peers.SendingBulk, Log: cfg.Log,
-		Restored: restored, Wall: time.Now, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Aside: n.aside,
+		Asked: n.receiveAsk, Restored: restored, Wall: time.Now, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Aside: n.aside,
 	}, func() time.Duration { return time.Since(n.began) })
 	if err != nil {
 		return errors.Join(fmt.Errorf("%s: %w", cfg.Dir, err), n.peers.Close())

@@ -55,6 +55,9 @@ func (n *node) checkHealth() {
 	}
 	s := symptoms{view: core.View(), self: core.Control().Self(), syncWait: core.SyncWait(), acked: core.Stats().EventsAcked}
 	for _, peer := range n.health.round(s) {
+		if n.health.unanswered[peer] > 1 { // an idle node has no other cause to look for a detour
+			n.core.Enter().Router().Missed(peer)
+		}
 		n.sendAsk(peer, ping, 0, "", nil)
 	}
 	switch trouble := n.health.trouble; trouble {
