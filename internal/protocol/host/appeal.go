@@ -60,14 +60,14 @@ func (h *Host) lateAfter() time.Duration {
 
 // lateAt returns when a visit's request counts as late.
 func (h *Host) lateAt(s *stay) time.Duration {
-	limit := h.lateAfter()
+	limit, sentAt := h.lateAfter(), s.sentAt+h.env.Leeways[s.sentTo]
 	switch {
 	case s.phase == calling:
-		return s.sentAt + limit*2/3
+		return sentAt + limit*2/3
 	case s.phase == committing && s.commit.Patient:
-		return s.sentAt + deferredFor + limit
+		return sentAt + deferredFor + limit
 	case s.phase == committing, s.phase == summoning, s.phase == fetching:
-		return s.sentAt + limit + time.Duration(max(len(s.state()), s.commit.Bytes()))*byteTime
+		return sentAt + limit + time.Duration(max(len(s.state()), s.commit.Bytes()))*byteTime
 	}
 	return replication.Never
 }

@@ -80,7 +80,7 @@ func (r *Router) tickWatch(l *link) bool {
 		return true
 	case p.began == 0:
 		p.began = now
-	case p.cutAt != 0 && now >= p.cutAt && l.detour == 0:
+	case p.cutAt != 0 && now >= p.cutAt && l.detour == 0 && r.env.View.Node(p.third).Working():
 		r.takeDetour(l, p.third)
 		p.roundAt = now
 	}

@@ -2,11 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
@@ -211,5 +213,24 @@ func TestEquallyBusyNodesRelayForEachOther(t *testing.T) {
 	}.Run()
 	if err != nil || f.Hubs < 40 {
 		t.Errorf("%d nodes have relays (%v)", f.Hubs, err)
+	}
+}
+
+func TestDamagedBundlesCrashNothing(t *testing.T) {
+	t.Parallel()
+	p := newBusyPair(t, *firstSeed, 16)
+	p.Net.Blocked = func(_, to *Node, frame []byte) bool {
+		if frame[0] == peerproto.Routed && len(frame) < 40 && p.chance(0.3) { // too short to hold a message, whose damage would be a lie
+			damaged := slices.Clone(frame)
+			damaged[1+p.Rand.IntN(len(frame)-1)] = byte(p.Rand.Uint32())
+			p.After(0, func() { to.Do(func(c *core.Core) { _ = c.Receive(damaged) }) })
+		}
+		return false
+	}
+	p.load(100 * ms)
+	p.Run(300 * ms)
+	p.Net.Blocked = nil
+	if p.awaitAll(); p.host.Core.Stats().BadMessages == 0 {
+		t.Error("none was refused")
 	}
 }
