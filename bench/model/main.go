@@ -74,7 +74,8 @@ func main() {
 		p.send, p.receive = *packet, *packet
 		t.Costs = sim.Costs{Frame: *packet, Turn: p.turn, Sync: p.sync, Event: p.event}
 	}
-	if t.Holders = cmp.Or(t.Holders, t.Nodes); t.Holders < 3 || t.Holders > t.Nodes {
+	t.Holders = cmp.Or(t.Holders, t.Nodes)
+	if t.Holders < 3 || t.Holders > t.Nodes {
 		log.Fatal("from 3 nodes to all of them can hold shards")
 	}
 	figures, err := t.Run()

@@ -89,7 +89,8 @@ func (p *explanationPrinter) shownFindings() (shown []*schema.Finding) {
 	counts := map[string]int{}
 	for i := range p.Findings {
 		f := &p.Findings[i]
-		if counts[f.Outcome]++; p.all || counts[f.Outcome] <= shownPerList {
+		counts[f.Outcome]++
+		if p.all || counts[f.Outcome] <= shownPerList {
 			shown = append(shown, f)
 		}
 	}

@@ -174,7 +174,8 @@ func mergeLoadReports(out *Output, paths []string) (*load.Report, error) {
 				err = sum.Merge(&part)
 			}
 		}
-		if in.Close(); !errors.Is(err, io.EOF) {
+		in.Close()
+		if !errors.Is(err, io.EOF) {
 			return nil, in.Wrap(err)
 		}
 	}

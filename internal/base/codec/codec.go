@@ -75,7 +75,8 @@ func (r *Reader) Uint() (v uint64) {
 		if shift == 63 && b > 1 {
 			break
 		}
-		if v |= b & 0x7f << (shift & 63); b < 0x80 {
+		v |= b & 0x7f << (shift & 63)
+		if b < 0x80 {
 			r.at = at + 1
 			return v
 		}

@@ -17,7 +17,8 @@ func ReadList[T any](r *Reader, readItem func(*Reader) T) []T {
 	}
 	items := make([]T, 0, min(n, 1024))
 	for range n {
-		if items = append(items, readItem(r)); r.Err() != nil {
+		items = append(items, readItem(r))
+		if r.Err() != nil {
 			return nil
 		}
 	}

@@ -60,7 +60,8 @@ func (x *Index[ID]) Guess(ids []ID, hashes []uint32) []ID {
 
 // Add adds an id that is not in the index.
 func (x *Index[ID]) Add(hash uint32, id ID) {
-	if x.used++; x.used*4 > len(x.slots)*3 {
+	x.used++
+	if x.used*4 > len(x.slots)*3 {
 		old := x.slots
 		x.slots = make([]uint64, max(firstSlots, 2*len(old)))
 		for _, slot := range old {

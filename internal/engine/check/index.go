@@ -54,7 +54,8 @@ func (x *index) swap(hash, address uint32) (previous uint32) {
 		}
 	}
 	e := x.find(hash)
-	if previous, *e = e.address, (indexEntry{hash, address}); previous == 0 {
+	previous, *e = e.address, (indexEntry{hash, address})
+	if previous == 0 {
 		x.count++
 	}
 	return previous

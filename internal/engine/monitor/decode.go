@@ -70,7 +70,8 @@ func (m *Monitor) decodeNameApart(r *codec.Reader) {
 		r.Fail()
 		return
 	}
-	if h.apartNames = append(h.apartNames, apartName{len(h.sources), number}); len(h.apartNames) == 1 {
+	h.apartNames = append(h.apartNames, apartName{len(h.sources), number})
+	if len(h.apartNames) == 1 {
 		h.findName = m.findName
 	}
 	h.sources = append(h.sources, source{first: m.format.readDigest(r)})

@@ -97,7 +97,8 @@ func (s *Sealer) Parse(text string) (Token, error) {
 	}
 	tokens := make([]Token, 0, 2)
 	for part := range strings.SplitSeq(text, ",") {
-		if part = strings.Trim(part, " \t\r\n"); part == "" {
+		part = strings.Trim(part, " \t\r\n")
+		if part == "" {
 			continue
 		}
 		t, err := s.parseOne(part)
@@ -163,7 +164,8 @@ func (r *reader) clock() Clock {
 	c := Clock{Entity: r.name(), Key: r.View(), Latest: r.ids}
 	r.ids = nil
 	hint, count := r.Uint(), r.Count()
-	if c.Hint = uint32(hint); hint > math.MaxUint32 || count == 0 {
+	c.Hint = uint32(hint)
+	if hint > math.MaxUint32 || count == 0 {
 		r.Fail()
 	}
 	for previous := ""; count > 0 && r.Err() == nil; count-- {

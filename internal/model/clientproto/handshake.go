@@ -131,7 +131,8 @@ func connect(ctx context.Context, node *url.URL, config *tls.Config) (net.Conn, 
 	if node.Scheme != "https" {
 		return new(net.Dialer).DialContext(ctx, "tcp", address)
 	}
-	if config = config.Clone(); config != nil {
+	config = config.Clone()
+	if config != nil {
 		config.NextProtos = nil // HTTP/2 has no Upgrade
 	}
 	return (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address)

@@ -84,7 +84,8 @@ func (v *View) isNewest(text []byte) bool {
 
 func (v *View) rulesBytes() (all, packed int) {
 	for _, stored := range v.Rules {
-		if all += len(stored); strings.HasPrefix(stored, packedMark) {
+		all += len(stored)
+		if strings.HasPrefix(stored, packedMark) {
 			packed += len(stored)
 		}
 	}

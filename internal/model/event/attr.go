@@ -11,7 +11,8 @@ import (
 func Attr(attrs []byte, name string) (value []byte) {
 	// Each round starts at the opening brace or at a comma.
 	for i := skipSpace(attrs, 0); i < len(attrs); i = skipSpace(attrs, i) {
-		if i = skipSpace(attrs, i+1); at(attrs, i) != '"' {
+		i = skipSpace(attrs, i+1)
+		if at(attrs, i) != '"' {
 			break
 		}
 		_, end, escaped := scanString(attrs, i)
@@ -24,7 +25,8 @@ func Attr(attrs []byte, name string) (value []byte) {
 			found, _ = unescape(room[:0], found)
 		}
 		start := skipSpace(attrs, skipSpace(attrs, end)+1)
-		if _, i = scanValue(attrs, start, 0); i < 0 {
+		_, i = scanValue(attrs, start, 0)
+		if i < 0 {
 			break
 		}
 		if string(found) != name {

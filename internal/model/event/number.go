@@ -55,18 +55,21 @@ func scanNumber(b []byte, i int) (n number, next int) {
 	}
 	point := i
 	if at(b, i) == '.' {
-		if v, i = scanDigits(b, i+1, v); i == point+1 {
+		v, i = scanDigits(b, i+1, v)
+		if i == point+1 {
 			return n, ^i
 		}
 	}
 	end := i
 	switch {
 	case at(b, i)|0x20 == 'e':
-		if i++; at(b, i) == '+' || at(b, i) == '-' {
+		i++
+		if at(b, i) == '+' || at(b, i) == '-' {
 			i++
 		}
 		first := i
-		if _, i = scanDigits(b, i, 0); i == first {
+		_, i = scanDigits(b, i, 0)
+		if i == first {
 			return n, ^i
 		}
 	case end == point && end-start <= 19:
@@ -108,7 +111,8 @@ func appendNormal(b []byte, text string) []byte {
 	whole, fraction, _ := strings.Cut(mantissa, ".")
 	digits := bytes.TrimLeft(append(append(b, whole...), fraction...), "0")
 	shift := int64(len(digits) - len(fraction))
-	if digits = bytes.TrimRight(digits, "0"); len(digits) == 0 {
+	digits = bytes.TrimRight(digits, "0")
+	if len(digits) == 0 {
 		return nil
 	}
 	exponent, err := strconv.ParseInt(cmp.Or(power, "0"), 10, 62)
@@ -136,14 +140,16 @@ func exactWhole(digits []byte, whole int, exponent []byte) (v uint64, ok bool) {
 			}
 			digit = uint64(digits[i] - '0')
 		}
-		if whole--; whole < 0 {
+		whole--
+		if whole < 0 {
 			if digit != 0 {
 				return 0, false
 			}
 			continue
 		}
 		hi, lo := bits.Mul64(v, 10)
-		if v = lo + digit; hi != 0 || v < lo {
+		v = lo + digit
+		if hi != 0 || v < lo {
 			return 0, false
 		}
 	}

@@ -88,7 +88,8 @@ func (p *Parser) Parse(line []byte, e *Event) error {
 		case "attrs":
 			e.Attrs, attrs, i, err = parseAttrs(line, i)
 		default:
-			if _, i = scanValue(line, i, 0); i < 0 {
+			_, i = scanValue(line, i, 0)
+			if i < 0 {
 				return syntaxError(line, ^i)
 			}
 			err = e.setOptional(field, line[start:i:i])
@@ -100,7 +101,8 @@ func (p *Parser) Parse(line []byte, e *Event) error {
 			return err
 		}
 	}
-	if i = skipSpace(line, i+1); i < len(line) {
+	i = skipSpace(line, i+1)
+	if i < len(line) {
 		return fmt.Errorf("text follows the event at byte %d: put one JSON object on each line", i+1)
 	}
 	return e.finish(attrs)
@@ -121,7 +123,8 @@ func (p *Parser) member(b []byte, i int) (name string, next int, err error) {
 	if name, i, err = p.name(b, i, "a name"); err != nil {
 		return "", 0, err
 	}
-	if i = skipSpace(b, i); at(b, i) != ':' {
+	i = skipSpace(b, i)
+	if at(b, i) != ':' {
 		return "", 0, syntaxError(b, i)
 	}
 	return name, skipSpace(b, i+1), nil
@@ -129,7 +132,8 @@ func (p *Parser) member(b []byte, i int) (name string, next int, err error) {
 
 // nextMember moves from the end of a value to the next member, or to the closing brace.
 func nextMember(b []byte, i int) (next int, more bool, err error) {
-	switch i = skipSpace(b, i); at(b, i) {
+	i = skipSpace(b, i)
+	switch at(b, i) {
 	case ',':
 		return skipSpace(b, i+1), true, nil
 	case '}':
@@ -147,11 +151,13 @@ func (p *Parser) name(b []byte, i int, field string) (s string, next int, err er
 	if end := i + 1 + plainPrefix(b[i+1:]); at(b, end) == '"' {
 		return codec.View(b[i+1 : end]), end + 1, nil
 	}
-	if _, next, _ = scanString(b, i); next < 0 {
+	_, next, _ = scanString(b, i)
+	if next < 0 {
 		return "", 0, syntaxError(b, ^next)
 	}
 	start, exact := len(p.text), false
-	if p.text, exact = unescape(p.text, b[i+1:next-1]); !exact {
+	p.text, exact = unescape(p.text, b[i+1:next-1])
+	if !exact {
 		// UTF-8 has no spelling for it.
 		return "", 0, fmt.Errorf("%s holds half of a UTF-16 surrogate pair", field)
 	}
@@ -196,7 +202,8 @@ func parseAttrs(b []byte, i int) (attrs []byte, hash uint64, next int, err error
 		next, err = onlyNull(b, i, `"attrs"`, "an object")
 		return nil, emptyObject, next, err
 	}
-	if hash, next = scanObject(b, i, 0); next < 0 {
+	hash, next = scanObject(b, i, 0)
+	if next < 0 {
 		return nil, 0, 0, syntaxError(b, ^next)
 	}
 	if b[skipSpace(b, i+1)] != '}' {
@@ -210,11 +217,13 @@ func parseAttrs(b []byte, i int) (attrs []byte, hash uint64, next int, err error
 func (e *Event) setOptional(field string, value []byte) error {
 	switch field {
 	case "time":
-		if e.Time = value; value[0] == 'n' {
+		e.Time = value
+		if value[0] == 'n' {
 			e.Time = nil
 		}
 	case "dropped":
-		if e.Dropped = value[0] == 't'; !e.Dropped && value[0] != 'f' && value[0] != 'n' {
+		e.Dropped = value[0] == 't'
+		if !e.Dropped && value[0] != 'f' && value[0] != 'n' {
 			return wrongValue(value, 0, `"dropped"`, "true or false")
 		}
 	case "resumes":
@@ -231,7 +240,8 @@ func (e *Event) setOptional(field string, value []byte) error {
 
 // onlyNull accepts a null where a value of another kind was wanted.
 func onlyNull(b []byte, i int, field, want string) (next int, err error) {
-	if next = scanWord(b, i, "null"); next < 0 {
+	next = scanWord(b, i, "null")
+	if next < 0 {
 		return 0, wrongValue(b, i, field, want)
 	}
 	return next, nil

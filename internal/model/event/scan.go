@@ -121,7 +121,8 @@ func plainString(b []byte, i int) (h uint64, next int) {
 
 // scanString reads the string whose opening quote is b[i].
 func scanString(b []byte, i int) (h uint64, next int, escaped bool) {
-	if h, next = plainString(b, i); next == 0 {
+	h, next = plainString(b, i)
+	if next == 0 {
 		return otherString(b, i)
 	}
 	return h, next, false
@@ -163,7 +164,8 @@ func scanObject(b []byte, i, depth int) (h uint64, next int) {
 	if depth >= MaxDepth {
 		return 0, ^i
 	}
-	if i = skipSpace(b, i+1); at(b, i) == '}' {
+	i = skipSpace(b, i+1)
+	if at(b, i) == '}' {
 		return emptyObject, i + 1
 	}
 	for {
@@ -172,13 +174,16 @@ func scanObject(b []byte, i, depth int) (h uint64, next int) {
 		}
 		name, next := plainString(b, i)
 		if next == 0 {
-			if name, next, _ = otherString(b, i); next < 0 {
+			name, next, _ = otherString(b, i)
+			if next < 0 {
 				return 0, next
 			}
 		}
 		// Most JSON has no spaces.
-		if i = next; at(b, i) != ':' {
-			if i = skipSpace(b, i); at(b, i) != ':' {
+		i = next
+		if at(b, i) != ':' {
+			i = skipSpace(b, i)
+			if at(b, i) != ':' {
 				return 0, ^i
 			}
 		}
@@ -187,15 +192,18 @@ func scanObject(b []byte, i, depth int) (h uint64, next int) {
 			value, next = plainString(b, i+1)
 		}
 		if next == 0 {
-			if value, next = scanValue(b, skipSpace(b, i+1), depth+1); next < 0 {
+			value, next = scanValue(b, skipSpace(b, i+1), depth+1)
+			if next < 0 {
 				return 0, next
 			}
 		}
-		if h += mix(name*3, value); at(b, next) == ',' && at(b, next+1) == '"' {
+		h += mix(name*3, value)
+		if at(b, next) == ',' && at(b, next+1) == '"' {
 			i = next + 1
 			continue
 		}
-		switch i = skipSpace(b, next); at(b, i) {
+		i = skipSpace(b, next)
+		switch at(b, i) {
 		case ',':
 			i = skipSpace(b, i+1)
 		case '}':
@@ -211,16 +219,19 @@ func scanArray(b []byte, i, depth int) (h uint64, next int) {
 		return 0, ^i
 	}
 	h = seedArray
-	if i = skipSpace(b, i+1); at(b, i) == ']' {
+	i = skipSpace(b, i+1)
+	if at(b, i) == ']' {
 		return h, i + 1
 	}
 	for {
 		var item uint64
-		if item, i = scanValue(b, i, depth+1); i < 0 {
+		item, i = scanValue(b, i, depth+1)
+		if i < 0 {
 			return 0, i
 		}
 		h = mix(h*3, item)
-		switch i = skipSpace(b, i); at(b, i) {
+		i = skipSpace(b, i)
+		switch at(b, i) {
 		case ',':
 			i = skipSpace(b, i+1)
 		case ']':

@@ -64,7 +64,8 @@ func endOfText(b []byte, next int) error {
 	if next < 0 {
 		return syntaxError(b, ^next)
 	}
-	if next = skipSpace(b, next); next < len(b) {
+	next = skipSpace(b, next)
+	if next < len(b) {
 		return syntaxError(b, next)
 	}
 	return nil

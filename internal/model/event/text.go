@@ -15,7 +15,8 @@ import (
 func otherString(b []byte, i int) (h uint64, next int, escaped bool) {
 	start := i + 1
 	for i = start + textPrefix(b[start:]); at(b, i) != '"'; i += textPrefix(b[i:]) {
-		switch escaped = true; {
+		escaped = true
+		switch {
 		case at(b, i) != '\\':
 			return 0, ^i, true
 		case unescaped[at(b, i+1)] != 0:
@@ -114,7 +115,8 @@ func AppendString(b []byte, s string) []byte {
 			return append(b, '"')
 		}
 		r, size := utf8.DecodeRuneInString(s)
-		switch s = s[size:]; {
+		s = s[size:]
+		switch {
 		case r == '"' || r == '\\':
 			b = append(b, '\\', byte(r))
 		case r < ' ':

@@ -52,7 +52,8 @@ func (e *Event) readTime() (_ time.Time, ok bool) {
 func sinceEpoch(text string) time.Time {
 	const longest, tooMany = 64, 1e11
 	size, _ := Double(text)
-	if size = max(size, -size); len(text) > longest || size < 1e-9 && strings.Trim(text, "0.") != "" || size >= tooMany*1e9 {
+	size = max(size, -size)
+	if len(text) > longest || size < 1e-9 && strings.Trim(text, "0.") != "" || size >= tooMany*1e9 {
 		return time.Time{}
 	}
 	count, ok := new(big.Rat).SetString(text)

@@ -99,7 +99,8 @@ func (c *Control) settleRejoin(id uint64) {
 		j.likely = 0
 		return
 	case certainty == consensus.Likely:
-		if j.likely = cmp.Or(j.likely, c.now); c.now-j.likely < compareGrace {
+		j.likely = cmp.Or(j.likely, c.now)
+		if c.now-j.likely < compareGrace {
 			return
 		}
 		log.Term = consensus.NextEra(log.Term)

@@ -270,7 +270,8 @@ func (c *Core) Flush(startSync func()) {
 			c.calls.LeadersChanged()
 		}
 		c.host.Start()
-		if more = c.receiveOwn(); !more {
+		more = c.receiveOwn()
+		if !more {
 			c.shards.Flush()
 			more = c.receiveOwn()
 		}

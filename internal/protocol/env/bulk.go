@@ -50,7 +50,8 @@ func (e *Env) OnItsWay(to cluster.NodeID, cargo Cargo) bool {
 
 // Ship is Out.Build, and remembers the message if it is bulk.
 func (e *Env) Ship(to cluster.NodeID, cargo Cargo, bytes int, encode func([]byte) []byte) {
-	if e.Out.Build(to, bytes, encode); bytes >= peerproto.BulkBytes && to != e.Self() {
+	e.Out.Build(to, bytes, encode)
+	if bytes >= peerproto.BulkBytes && to != e.Self() {
 		settle := bulkSettle + bulkSettlePerMiB*time.Duration(bytes)>>20
 		e.shipments = append(e.shipments, shipment{to: to, cargo: cargo, settle: settle, leftAt: e.Now})
 	}

@@ -19,14 +19,16 @@ type Prefix struct {
 func PrefixOf(state []byte) Prefix { return Prefix{len(state), xxhash.Sum64(state)} }
 
 func (p Prefix) append(b []byte) []byte {
-	if b = codec.Uint(b, p.Length); p.Length > 0 {
+	b = codec.Uint(b, p.Length)
+	if p.Length > 0 {
 		b = codec.Fixed64(b, p.Hash)
 	}
 	return b
 }
 
 func readPrefix(r *codec.Reader) (p Prefix) {
-	if p.Length = r.Below(maxLength); p.Length > 0 {
+	p.Length = r.Below(maxLength)
+	if p.Length > 0 {
 		p.Hash = r.Fixed64()
 	}
 	return p
@@ -68,7 +70,8 @@ func (m *Summon) fields(b []byte) []byte {
 // Read decodes the fields.
 func (m *Summon) Read(r *codec.Reader) {
 	m.Key, m.Host, m.Have, m.Hold, m.Unreadable = r.View(), readNode(r), readPrefix(r), r.Bool(), r.Bool()
-	if m.Turn = r.Len() > 0 && r.Bool(); r.Len() > 0 {
+	m.Turn = r.Len() > 0 && r.Bool()
+	if r.Len() > 0 {
 		m.Errand = readErrand(r)
 	}
 }
@@ -90,7 +93,8 @@ type Grant struct {
 
 // SetState puts in the state, less what the summoner has of it.
 func (m *Grant) SetState(state []byte, have Prefix) {
-	if m.Data = state; have.Length > 0 && have.Length <= len(state) && PrefixOf(state[:have.Length]) == have {
+	m.Data = state
+	if have.Length > 0 && have.Length <= len(state) && PrefixOf(state[:have.Length]) == have {
 		m.Keep, m.Data = have, state[have.Length:]
 	}
 }
@@ -223,7 +227,8 @@ type Done struct {
 // Append encodes the message.
 func (m *Done) Append(b []byte) []byte {
 	b = codec.Fixed64(codec.Uint(append(b, KindDone), m.Ticket), m.Version)
-	if b = codec.Bool(codec.Uint(b, m.LastHost), m.Wanted); m.Conflicts != 0 {
+	b = codec.Bool(codec.Uint(b, m.LastHost), m.Wanted)
+	if m.Conflicts != 0 {
 		b = codec.Uint(b, m.Conflicts)
 	}
 	return b
@@ -248,7 +253,8 @@ type Moved struct {
 
 // Append encodes the message.
 func (m *Moved) Append(b []byte) []byte {
-	if b = codec.Fixed64(codec.Bytes(append(b, KindMoved), m.Key), m.Version); m.Invites != 0 {
+	b = codec.Fixed64(codec.Bytes(append(b, KindMoved), m.Key), m.Version)
+	if m.Invites != 0 {
 		b = codec.Uint(b, m.Invites)
 	}
 	return b
@@ -256,7 +262,8 @@ func (m *Moved) Append(b []byte) []byte {
 
 // Read decodes the fields.
 func (m *Moved) Read(r *codec.Reader) {
-	if m.Key, m.Version = r.View(), r.Fixed64(); r.Len() > 0 {
+	m.Key, m.Version = r.View(), r.Fixed64()
+	if r.Len() > 0 {
 		m.Invites = r.Uint()
 	}
 }

@@ -49,17 +49,20 @@ func (c *Calls) Receive(message []byte) error {
 	switch r.Byte() {
 	case peerproto.KindFound:
 		var m peerproto.Found
-		if m.Read(&r); r.Err() == nil {
+		m.Read(&r)
+		if r.Err() == nil {
 			c.found(&m)
 		}
 	case peerproto.KindFenced:
 		var m peerproto.Fenced
-		if m.Read(&r); r.Err() == nil {
+		m.Read(&r)
+		if r.Err() == nil {
 			c.fenced(&m)
 		}
 	case peerproto.KindSurveyed:
 		var m peerproto.Surveyed
-		if m.Read(&r); r.Err() == nil {
+		m.Read(&r)
+		if r.Err() == nil {
 			c.surveyed(&m)
 		}
 	case peerproto.KindPage:

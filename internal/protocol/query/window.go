@@ -32,7 +32,8 @@ type claim struct {
 
 // yield leaves a cluster of so many nodes time for its events, or stops doing so.
 func (w *window) yield(busy bool, nodes int) {
-	if w.pace = 0; busy {
+	w.pace = 0
+	if busy {
 		w.pace = min(nodes*bytesPerNode, stepBytes)
 	}
 }
@@ -51,7 +52,8 @@ func (w *window) claim(bytes int) claim {
 
 // release empties the claim, so that a second call does nothing.
 func (w *window) release(c *claim) {
-	if w.asked -= c.bytes; c.step == w.step && w.pace == 0 {
+	w.asked -= c.bytes
+	if c.step == w.step && w.pace == 0 {
 		w.fresh -= c.bytes
 	}
 	c.bytes = 0

@@ -37,7 +37,8 @@ func (e *Entry) Append(b []byte) []byte {
 		return b
 	}
 	b = codec.Uint(codec.Uint(codec.Bytes(b, e.Key), e.Keep), len(e.Data)+len(e.Header)+1)
-	if b = codec.Bytes(appendValue(b, e.Data, e.Header), e.Verdicts); len(e.Verdicts) > 0 {
+	b = codec.Bytes(appendValue(b, e.Data, e.Header), e.Verdicts)
+	if len(e.Verdicts) > 0 {
 		b = codec.Uint(b, e.Previous)
 	}
 	return b
@@ -49,10 +50,12 @@ func (e *Entry) read(r *codec.Reader) {
 		return
 	}
 	e.Key, e.Keep, e.ending = r.View(), r.Below(maxKeep), r.Bytes()
-	if e.Header, e.Data = splitValue(e.ending); e.Header == nil {
+	e.Header, e.Data = splitValue(e.ending)
+	if e.Header == nil {
 		r.Fail()
 	}
-	if e.Verdicts = r.Bytes(); len(e.Verdicts) > 0 {
+	e.Verdicts = r.Bytes()
+	if len(e.Verdicts) > 0 {
 		e.Previous = r.Uint()
 	}
 }

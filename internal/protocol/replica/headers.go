@@ -18,7 +18,8 @@ func (q *Headers) Push(key string, h *Header) {
 func (q *Headers) Pop() (key string, rec Record) {
 	in := codec.NewReader(q.encoded)
 	key, rec = in.View(), readRecord(in.Bytes())
-	if q.encoded = in.Rest(); len(q.encoded) == 0 {
+	q.encoded = in.Rest()
+	if len(q.encoded) == 0 {
 		q.encoded = nil
 	}
 	return key, rec

@@ -48,7 +48,8 @@ func (r *Replica) noteWrite(e *Entry, h *Header) {
 
 func (r *Replica) note(n note) {
 	x := &r.index
-	if x.open = n.append(x.open); len(x.open) < pageBytes {
+	x.open = n.append(x.open)
+	if len(x.open) < pageBytes {
 		return
 	}
 	if x.pages < maxPages {
@@ -56,7 +57,8 @@ func (r *Replica) note(n note) {
 	} else {
 		r.sift(maxKept)
 	}
-	if x.open = x.open[:0]; cap(x.open) > 2*pageBytes {
+	x.open = x.open[:0]
+	if cap(x.open) > 2*pageBytes {
 		x.open = nil
 	}
 }
@@ -98,7 +100,8 @@ func (r *Replica) sift(keep int) {
 			kept = n.append(kept)
 		}
 	}
-	if r.disk.scratch = kept; len(kept) > 0 {
+	r.disk.scratch = kept
+	if len(kept) > 0 {
 		r.addPage(kept)
 	}
 }
@@ -106,7 +109,8 @@ func (r *Replica) sift(keep int) {
 // takeNotes removes and returns all notes. The result is valid until the next call.
 func (r *Replica) takeNotes() []byte {
 	d, x := r.disk, &r.index
-	if d.text = d.text[:0]; x.pages > 0 {
+	d.text = d.text[:0]
+	if x.pages > 0 {
 		d.Scan(x.table, "", func(_ string, page []byte) bool {
 			d.text, x.pages = append(d.text, page...), x.pages-1
 			return x.pages > 0
@@ -125,7 +129,8 @@ type sifting struct {
 
 // merge returns one note for each key, in the order of their first. The result is valid until the next call.
 func (s *sifting) merge(text []byte) []note {
-	if s.latest = s.latest[:0]; s.places == nil {
+	s.latest = s.latest[:0]
+	if s.places == nil {
 		s.places = map[string]int{}
 	}
 	for in := codec.NewReader(text); in.Len() > 0; {

@@ -13,10 +13,12 @@ import (
 func (r *Replica) Missing(from string, limit int) (wanted []peerproto.State, next string) {
 	skipped := 0
 	for key, rec := range r.Records(from) {
-		if limit--; limit < 0 || skipped >= maxScanBytes {
+		limit--
+		if limit < 0 || skipped >= maxScanBytes {
 			return wanted, own(key)
 		}
-		if skipped += len(rec.State); len(rec.State) == 0 {
+		skipped += len(rec.State)
+		if len(rec.State) == 0 {
 			wanted = append(wanted, peerproto.State{Key: own(key), Version: rec.Version})
 		}
 	}
@@ -59,7 +61,8 @@ func (r *Replica) Find(wanted []peerproto.State, limit int) (found []peerproto.S
 		if rec.Version == w.Version && (len(rec.State) > 0 || r.Has == cluster.States) {
 			w.State = bytes.Clone(rec.State)
 			found = append(found, w)
-			if limit -= len(rec.State); limit < 0 {
+			limit -= len(rec.State)
+			if limit < 0 {
 				break
 			}
 		}

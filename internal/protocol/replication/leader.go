@@ -101,7 +101,8 @@ func (g *Group) Lead() {
 		if m.Away && m.Wants != cluster.Nothing { // a spare that began late would first need all that this keeper has missed
 			l.writeTo = quorum + 1
 		}
-		if p.keepsStates = !m.Away && m.Wants != cluster.Keys; p.keepsStates {
+		p.keepsStates = !m.Away && m.Wants != cluster.Keys
+		if p.keepsStates {
 			copies++
 		}
 		l.members = append(l.members, p)

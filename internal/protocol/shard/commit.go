@@ -35,7 +35,8 @@ func (h *home) commit(host cluster.NodeID, c *peerproto.Commit) {
 	c.Patient = c.Patient && t == nil // other hosts wait for a turn
 	header := old.Header
 	header.Rules, header.Host, header.Touched = c.Rules, host, h.env.Now
-	if done.lastHost = old.Host; old.Host != 0 && old.Host != host {
+	done.lastHost = old.Host
+	if old.Host != 0 && old.Host != host {
 		if c.Keep == len(old.State) && len(c.Data) == 0 { // only repeats, which change nothing
 			header.Host, done.lastHost = old.Host, host
 		} else {

@@ -56,7 +56,8 @@ func (h *home) expire(x *expiry) bool {
 	for b := range h.replica.Chain(x.next) {
 		x.listed, x.next = codec.Uint(x.listed, b.Index), b.Previous
 		x.newest.add(b)
-		if bytes += len(b.Verdicts); bytes >= env.PortionBytes && x.next != 0 {
+		bytes += len(b.Verdicts)
+		if bytes >= env.PortionBytes && x.next != 0 {
 			return false
 		}
 	}

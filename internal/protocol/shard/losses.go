@@ -52,7 +52,8 @@ func (s *Set) markLosses() (more bool) {
 		if h.timers.losses.owed.Empty() || !h.keepingUp() {
 			continue
 		}
-		if more = true; room > 0 && h.marksWaiting() == 0 {
+		more = true
+		if room > 0 && h.marksWaiting() == 0 {
 			room -= h.markRun(min(room, marksPerRun))
 		}
 	}
@@ -67,7 +68,8 @@ func (h *home) markRun(most int) (n int) {
 			h.scheduleAt(key, h.env.Now)
 		}
 	}
-	if l.through = h.replica.End(); l.owed.Empty() {
+	l.through = h.replica.End()
+	if l.owed.Empty() {
 		l.settled = nil
 	}
 	return n

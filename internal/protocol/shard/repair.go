@@ -127,12 +127,14 @@ func (p *repair) tick() {
 	env, heardAt := p.set.env, p.began // its election was heard
 	for _, d := range p.donors {
 		n := env.View.Node(d.node)
-		if d.away = !n.Working(); !d.away && n.Incarnation != d.incarnation { // it may have another disk
+		d.away = !n.Working()
+		if !d.away && n.Incarnation != d.incarnation { // it may have another disk
 			midway := d.cursor != "" || d.serial != 0 && !d.idle
 			d.incarnation, d.fruitless, d.again = n.Incarnation, false, d.again || midway && env.Now < p.giveUp
 		}
 		q := p.set.fetchQueue(d.node)
-		if heardAt = max(heardAt, q.answeredAt); !d.away {
+		heardAt = max(heardAt, q.answeredAt)
+		if !d.away {
 			q.workingAt = env.Now
 		}
 	}
@@ -176,10 +178,14 @@ func (p *repair) surveyFurther() {
 func (p *repair) ask(d *donor) {
 	env, r := p.set.env, &p.seat.replica
 	if d.serial == 0 {
-		if d.idle = d.fruitless; d.idle {
+		d.idle = d.fruitless
+		if d.idle {
 			d.asked, d.next = nil, ""
-		} else if d.asked, d.next = r.Missing(d.cursor, fetchKeys); d.next == "" {
-			d.asked = append(d.asked, r.MissingInTail()...)
+		} else {
+			d.asked, d.next = r.Missing(d.cursor, fetchKeys)
+			if d.next == "" {
+				d.asked = append(d.asked, r.MissingInTail()...)
+			}
 		}
 		d.serial = env.NewVersion()
 	}
@@ -229,7 +235,8 @@ func (p *repair) heard(from cluster.NodeID, m *peerproto.States) {
 		d.next = "" // the rest of the pass would bring nothing either
 	}
 	d.lacked = d.lacked || p.stillNeeds(d.asked, m.Items)
-	switch d.cursor, d.serial = d.next, 0; {
+	d.cursor, d.serial = d.next, 0
+	switch {
 	case d.next != "":
 		q.join(d)
 	case d.lacked:

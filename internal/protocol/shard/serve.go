@@ -17,24 +17,28 @@ func (h *home) serve(from cluster.NodeID, kind peerproto.Kind, r *codec.Reader) 
 	switch kind {
 	case peerproto.KindSummon:
 		var m peerproto.Summon
-		if m.Read(r); r.Err() == nil && m.Hold {
+		m.Read(r)
+		if r.Err() == nil && m.Hold {
 			h.holdTurn(m.Key, m.Host)
 		} else if r.Err() == nil {
 			h.summon(&m)
 		}
 	case peerproto.KindCommit:
 		var m peerproto.Commit
-		if m.Read(r); r.Err() == nil {
+		m.Read(r)
+		if r.Err() == nil {
 			h.commit(from, &m)
 		}
 	case peerproto.KindAskPieces:
 		var m peerproto.AskPieces
-		if m.Read(r); r.Err() == nil {
+		m.Read(r)
+		if r.Err() == nil {
 			h.sendPieces(from, &m)
 		}
 	case peerproto.KindLookup:
 		var m peerproto.Lookup
-		if m.Read(r); r.Err() == nil {
+		m.Read(r)
+		if r.Err() == nil {
 			if ok := h.resolveDoubt(m.Key); !ok {
 				return
 			}
@@ -42,17 +46,20 @@ func (h *home) serve(from cluster.NodeID, kind peerproto.Kind, r *codec.Reader) 
 		}
 	case peerproto.KindFence:
 		var m peerproto.Fence
-		if m.Read(r); r.Err() == nil && m.Rules <= h.env.NewestRules() {
+		m.Read(r)
+		if r.Err() == nil && m.Rules <= h.env.NewestRules() {
 			h.afterBarrier(waiter{kind: kind, node: from, id: m.ID, bookmark: &m.Bookmark})
 		}
 	case peerproto.KindSurvey:
 		var m peerproto.Survey
-		if m.Read(r); r.Err() == nil {
+		m.Read(r)
+		if r.Err() == nil {
 			h.survey(from, &m)
 		}
 	case peerproto.KindRead:
 		var m peerproto.Read
-		if m.Read(r); r.Err() == nil {
+		m.Read(r)
+		if r.Err() == nil {
 			h.read(from, &m)
 		}
 	}

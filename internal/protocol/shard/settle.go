@@ -62,7 +62,8 @@ func (h *home) load(name string, rec *replica.Record) bool {
 		rec.State = nil
 		return h.set.monitor.Load(rules, key, nil) == nil
 	}
-	if h.set.monitor.Portion(env.PortionBytes); h.set.monitor.HasPieces() {
+	h.set.monitor.Portion(env.PortionBytes)
+	if h.set.monitor.HasPieces() {
 		h.set.monitor.Use(h.shelf(name))
 	}
 	return true
@@ -103,10 +104,12 @@ func (h *home) run(key string, rec *replica.Record, deadlines time.Duration) boo
 		}
 		return true
 	}
-	if m.Expire(deadlines); m.Lacks() {
+	m.Expire(deadlines)
+	if m.Lacks() {
 		return h.giveUpState(key, rec)
 	}
-	if c.Verdicts = env.AppendVerdicts(nil, m); len(c.Verdicts) > 0 {
+	c.Verdicts = env.AppendVerdicts(nil, m)
+	if len(c.Verdicts) > 0 {
 		rec.Touched = h.env.Now // or a verdict that comes long after the last event would expire at once
 	}
 	env.Describe(&c, m)

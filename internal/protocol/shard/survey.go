@@ -56,7 +56,8 @@ func (h *home) listNewest(answer *peerproto.Surveyed, m *peerproto.Survey) {
 		}
 		for _, b := range slices.Backward(h.matchesIn(s, m.Filter)) {
 			b.At = min(answer.Newest, h.timeOf(b.Key, b.Verdicts))
-			if answer.Newest = b.At; b.At < m.Since || found >= m.Limit || bytes >= surveyBytes {
+			answer.Newest = b.At
+			if b.At < m.Since || found >= m.Limit || bytes >= surveyBytes {
 				return
 			}
 			answer.Batches, answer.Before = append(answer.Batches, b.Listed), b.index

@@ -102,7 +102,8 @@ func (st *seat) schedule(key string, header *replica.Header) {
 func (st *seat) scheduleAt(key string, at time.Duration) {
 	t := st.timers
 	if at == 0 || at > st.set.env.Now+st.set.timerReach() {
-		if delete(t.due, key); len(t.due) == 0 {
+		delete(t.due, key)
+		if len(t.due) == 0 {
 			t.due = nil // every commit comes here, and an empty map would cost it a read of memory
 		}
 		return

@@ -99,7 +99,8 @@ func (t *tour) front() *place {
 // failed or given up too. So the liveliest host goes first, though never twice in a row.
 func (t *tour) advance(lapsed bool) {
 	t.holder = t.front()
-	if t.jumped = t.active() && lapsed && !t.jumped; t.jumped {
+	t.jumped = t.active() && lapsed && !t.jumped
+	if t.jumped {
 		for _, p := range t.places {
 			if p.waiting && p.livelier(t.holder) {
 				t.holder = p

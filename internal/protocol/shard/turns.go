@@ -78,7 +78,8 @@ func (h *home) enqueue(key string, rec *replica.Record, w wish) {
 	}
 	p := t.join(w.host, h.env.Now)
 	last := p.wish
-	switch p.wish = w; {
+	p.wish = w
+	switch {
 	case t.holder == nil:
 		t.advance(false)
 		h.beginTurn(t, rec)
@@ -116,7 +117,8 @@ func (h *home) answered(p *place) {
 // holdTurn keeps quick commits of other hosts from making a slow fold stale each time that it is tried.
 func (h *home) holdTurn(key string, host cluster.NodeID) {
 	t := h.tour(key)
-	if h.answered(t.find(host)); t.active() && t.holder.host == host {
+	h.answered(t.find(host))
+	if t.active() && t.holder.host == host {
 		t.until, t.holder.heardAt = max(t.until, h.env.Now+heldTurn), h.env.Now
 	}
 }
@@ -155,7 +157,8 @@ func (h *home) endTurn(t *tour, host cluster.NodeID, version uint64) {
 }
 
 func (h *home) nextTurn(t *tour, lapsed bool) {
-	if t.advance(lapsed); t.active() {
+	t.advance(lapsed)
+	if t.active() {
 		rec := h.replica.Latest(t.key)
 		h.beginTurn(t, &rec)
 	}
@@ -164,7 +167,8 @@ func (h *home) nextTurn(t *tour, lapsed bool) {
 // tickTours ends the turns that have run out, and the tours that nobody needs any more.
 func (h *home) tickTours() {
 	for _, t := range h.tours {
-		if t.forgetSilent(h.env.Now); h.overdue(t) {
+		t.forgetSilent(h.env.Now)
+		if h.overdue(t) {
 			h.nextTurn(t, true)
 		}
 	}

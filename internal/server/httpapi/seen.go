@@ -32,7 +32,8 @@ func typesOf(rule *rules.Rule) (triggers, all []string) {
 		all = append(all, term.Types...)
 	}
 	slices.Sort(all)
-	if all = slices.Compact(all); rule.When == nil || rule.When.Any {
+	all = slices.Compact(all)
+	if rule.When == nil || rule.When.Any {
 		return all, all
 	}
 	return rule.When.Types, all

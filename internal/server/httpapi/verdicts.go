@@ -189,7 +189,8 @@ func (o *verdictWriter) send() error {
 	if _, err := o.w.Write(o.lines); err != nil {
 		return err
 	}
-	if o.lines = o.lines[:0]; cap(o.lines) > 4*cursorBytes {
+	o.lines = o.lines[:0]
+	if cap(o.lines) > 4*cursorBytes {
 		o.lines = nil
 	}
 	return http.NewResponseController(o.w).Flush()

@@ -183,7 +183,8 @@ func (s *subscription) Close() {
 	s.quiet.Stop()
 	_ = s.wake.Close() // it holds no data
 	s.node.poller.Post(func() {
-		if s.closed = true; s.feed != nil {
+		s.closed = true
+		if s.feed != nil {
 			s.feed.Close()
 		}
 	})

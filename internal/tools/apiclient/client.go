@@ -39,7 +39,8 @@ func (c Config) ParseURLs() (urls []*url.URL, err error) {
 		return nil, errors.New("no node's URL was given")
 	}
 	for _, raw := range c.URLs {
-		if raw = strings.TrimSpace(raw); !strings.Contains(raw, "://") {
+		raw = strings.TrimSpace(raw)
+		if !strings.Contains(raw, "://") {
 			raw = "http://" + raw
 		}
 		u, err := url.Parse(strings.TrimRight(raw, "/"))

@@ -151,7 +151,8 @@ func (a *Audit) emit(by *emitter, h *History, after client.Token, e event.Event)
 	a.library.emitWaits.Add(a.Now() - at)
 	e.ID = receipt.ID
 	h.send(e, at)
-	if by.emitted.Add(1); receipt.Dropped {
+	by.emitted.Add(1)
+	if receipt.Dropped {
 		by.dropped.Add(1)
 		h.dropped++
 	}

@@ -70,7 +70,8 @@ func (a *Audit) post(ctx context.Context, node *apiclient.Client, b *body) error
 // deliver posts to the machine's node, and then to any others until one answers.
 func (a *Audit) deliver(ctx context.Context, machine int, b *body) {
 	for n := a.nodes.prefer(machine); apiclient.Temporary(a.post(ctx, n.client, b)); n = a.nodes.any() {
-		if n.fail(); !sleep(ctx, retryPause) {
+		n.fail()
+		if !sleep(ctx, retryPause) {
 			return
 		}
 	}

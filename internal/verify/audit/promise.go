@@ -65,7 +65,8 @@ func (f *findings) Assert(p Promise, held bool, format string, args ...any) bool
 	row := &f.list[i]
 	row.Cases++
 	if !held {
-		if row.Broken++; len(row.Examples) < maxExamples {
+		row.Broken++
+		if len(row.Examples) < maxExamples {
 			row.Examples = append(row.Examples, fmt.Sprintf(format, args...))
 		}
 	}

@@ -146,7 +146,8 @@ func (h *History) Ack(index int, at time.Duration) {
 }
 
 func (h *History) ack(index int, at time.Duration) {
-	if index -= h.sent - len(h.sends); index < 0 || h.sends[index].ackAt != never {
+	index -= h.sent - len(h.sends)
+	if index < 0 || h.sends[index].ackAt != never {
 		return
 	}
 	h.sends[index].ackAt = at
@@ -167,7 +168,8 @@ func (h *History) Spare() { h.change(func() { h.spared = true }) }
 // those so far can be forgotten once they are acknowledged.
 func (h *History) Finish() {
 	h.change(func() {
-		if h.finished = true; h.acked == h.sent {
+		h.finished = true
+		if h.acked == h.sent {
 			h.settle()
 		}
 	})

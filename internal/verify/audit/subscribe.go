@@ -134,7 +134,8 @@ func (a *Audit) subscribe(ctx context.Context, s *subscriber) {
 		if err != nil && !a.Assert(Answers, apiclient.Temporary(err), "subscriber %d, on %s: %v", s.who, node.url, err) {
 			return
 		}
-		if pause = retryPause; err == nil {
+		pause = retryPause
+		if err == nil {
 			pause = pollInterval
 		}
 	}

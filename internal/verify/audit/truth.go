@@ -75,7 +75,8 @@ func (h *History) settle() {
 	var all, acked []event.Event
 	spans := spansOf(h.sends)
 	for _, s := range h.sends {
-		if all = append(all, s.event); s.ackAt != never {
+		all = append(all, s.event)
+		if s.ackAt != never {
 			acked = append(acked, s.event)
 		}
 		t.firstSent, t.lastAck = min(t.firstSent, s.sentAt), max(t.lastAck, s.ackAt)

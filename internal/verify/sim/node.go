@@ -184,7 +184,8 @@ func (n *Node) sync() {
 		if n.disk != d || n.Core == nil {
 			return
 		}
-		if n.syncing = false; !n.diskStuck {
+		n.syncing = false
+		if !n.diskStuck {
 			d.synced = through
 			d.becomeDurable(through)
 			n.input(func() { n.Core.Synced(through) })
@@ -241,7 +242,8 @@ func (n *Node) Cut(out, in bool) {
 // StickDisk makes syncs hang, or lets them go on.
 func (n *Node) StickDisk(stuck bool) {
 	n.world.Notef("%s disk stuck=%v", n.Name, stuck)
-	if n.diskStuck = stuck; n.Core != nil {
+	n.diskStuck = stuck
+	if n.Core != nil {
 		n.sync()
 	}
 }

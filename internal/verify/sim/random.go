@@ -169,7 +169,8 @@ func (l *Workload) loseTwo(holders bool) {
 			n.Disk = pick(w.Rand, Image{}, old[n])
 		}
 		away := pick(w.Rand, w.Between(0, 5*time.Second), w.Between(0, w.Pending-5*time.Second), w.Pending+w.Between(-time.Second, 10*time.Second), time.Hour)
-		if w.After(away, n.Start); whole && away < w.Pending-5*time.Second {
+		w.After(away, n.Start)
+		if whole && away < w.Pending-5*time.Second {
 			wholeInTime++
 		}
 		w.Notef("%s will be back in %v, with a whole disk: %v", n.Name, away, whole)
@@ -264,7 +265,8 @@ func (l *Workload) loseShard() {
 	w := l.world
 	for _, n := range w.victims()[:3] {
 		n.PowerOff()
-		if n.Disk = (Image{}); w.chance(0.5) {
+		n.Disk = (Image{})
+		if w.chance(0.5) {
 			w.After(w.Between(0, 5*time.Second), n.Start)
 		} else {
 			w.After(w.Between(0, 5*time.Second), func() { w.AddNode(true) })

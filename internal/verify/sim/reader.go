@@ -103,7 +103,8 @@ func (c *connection) Offer(shard int, through query.Place, items []byte) bool {
 		if c.world.ledger != nil {
 			c.world.ledger.checkPublished(v)
 		}
-		if c.Verdicts = append(c.Verdicts, v); c.OnVerdict != nil {
+		c.Verdicts = append(c.Verdicts, v)
+		if c.OnVerdict != nil {
 			c.OnVerdict(v)
 		}
 	}

@@ -119,7 +119,8 @@ func (t *trial) play() {
 	if t.Prepare != nil {
 		t.Prepare(w)
 	}
-	if t.zero = w.Now - t.workload.Start(); t.Kill {
+	t.zero = w.Now - t.workload.Start()
+	if t.Kill {
 		t.end += failoverSpan
 	}
 	t.emit(t.workload.NewSchedule(kestrel.Plan{Slice: kestrel.Whole, LastBirth: t.end, End: t.end}), map[int]uint32{})
@@ -158,7 +159,8 @@ func (t *trial) follow() {
 func (t *trial) kill() {
 	w, began := t.world, t.world.Now
 	t.victim = w.Node(w.Nodes[0].Core.Control().Leader())
-	if t.victim.PowerOff(); !w.RunUntil(time.Minute, w.Healthy) {
+	t.victim.PowerOff()
+	if !w.RunUntil(time.Minute, w.Healthy) {
 		w.Failf("the cluster stays under-replicated")
 	}
 	t.WholeAfter = w.Now - began
@@ -185,7 +187,8 @@ func (t *trial) emit(schedule *kestrel.Schedule, lastHost map[int]uint32) {
 		}
 		n.chargeEvent()
 		w.Send(n, e, func(request.Result) {
-			if t.open--; t.victim != nil && n != t.victim {
+			t.open--
+			if t.victim != nil && n != t.victim {
 				t.LongestWait = max(t.LongestWait, w.Now-sent)
 			}
 		})
@@ -210,7 +213,8 @@ func (t *trial) judge() {
 		}
 		for _, truth := range truths {
 			got, ok := t.arrived[instanceOf(truth.Verdict)]
-			if owed++; !ok || got.outcome != truth.Outcome {
+			owed++
+			if !ok || got.outcome != truth.Outcome {
 				w.Failf("the subscriber got %v (given: %v) in place of %+v", got.outcome, ok, truth.Verdict)
 			} else if truth.Decidable >= 0 && got.at < t.zero+t.For {
 				t.Latencies = append(t.Latencies, got.at-t.zero-truth.Decidable)

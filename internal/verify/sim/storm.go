@@ -67,7 +67,8 @@ func (s *storm) loseDisk(n *Node) {
 	}
 	s.wounded = true
 	s.restart(n)
-	if n.Disk = s.backups[n]; s.world.chance(0.5) {
+	n.Disk = s.backups[n]
+	if s.world.chance(0.5) {
 		n.Disk = Image{}
 	}
 	s.world.Notef("%s will come back with an old or empty disk", n.Name)

@@ -39,7 +39,8 @@ func (l *Workload) readOnce() {
 	}
 	r.Connect(n)
 	w.After(10*time.Second, func() {
-		if r.Disconnect(); !errors.Is(r.Ended, io.EOF) {
+		r.Disconnect()
+		if !errors.Is(r.Ended, io.EOF) {
 			return
 		}
 		got := l.index(r.Verdicts, "a complete read")

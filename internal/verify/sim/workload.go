@@ -158,7 +158,8 @@ func (l *Workload) send(k *key, i int) {
 			w.Failf("%s %v was both acknowledged and refused", k.name, e.ID)
 		}
 		l.open--
-		if k.results[i], k.last = r, w.Now; !e.Dropped {
+		k.results[i], k.last = r, w.Now
+		if !e.Dropped {
 			k.acked[e.ID] = true
 		}
 		if r == request.Conflict || w.chance(0.1) {
@@ -195,7 +196,8 @@ func (l *Workload) insist(ask func(c *core.Core, done func(error))) {
 func (l *Workload) ChangeRules(n int) {
 	l.insist(func(c *core.Core, done func(error)) {
 		c.PutRules(edition(n), func(version uint64, err error) {
-			if done(err); err == nil {
+			done(err)
+			if err == nil {
 				l.rules = max(l.rules, version)
 			}
 		})
