@@ -69,7 +69,7 @@ func (l *link) match(answers []clientproto.Answer, done []answered) ([]answered,
 	defer l.mu.Unlock()
 	l.silent = false
 	if len(answers) == 0 { // the node is overloaded, and acknowledges others' events
-		l.progressed = true
+		l.progressed, l.excusedUntil = true, now+overloadExcuse
 	}
 	for _, a := range answers {
 		for number := a.First; number < a.First+a.Count; number++ {

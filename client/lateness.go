@@ -14,6 +14,8 @@ const (
 	firstLate = 100 * time.Millisecond
 	// gathering is the most that a well node adds to an answer that it may defer.
 	gathering = 200 * time.Millisecond
+	// overloadExcuse is how long a node is not late after it has said that it is overloaded. Repeats would only add to that.
+	overloadExcuse = time.Second
 	// secondLook gives answers time to be read, in case it was this process that stood still.
 	secondLook = time.Millisecond
 	// Each item that is handed over is paid for by repeatCost answers. A client that can't pay waits thriftFactor
@@ -62,6 +64,7 @@ type lateness struct {
 	hurriedAt    time.Duration // when the node was last told not to defer answers
 	suspectedAt  time.Duration // when the node first seemed late, or 0
 	silent       bool          // the node has answered nothing since items were handed over
+	excusedUntil time.Duration
 	alarm        *time.Timer
 }
 
@@ -80,7 +83,7 @@ func (l *link) lateAt() (at time.Duration, owed bool) {
 	if l.deferrable {
 		at += gathering
 	}
-	return at, true
+	return max(at, l.excusedUntil), true
 }
 
 // setAlarm has the sender woken when the node will be late. The caller holds mu.

@@ -55,6 +55,28 @@ func TestFailsOverAndComesBack(t *testing.T) {
 	}
 }
 
+func TestStaysWithAnOverloadedNodeThatShowsLife(t *testing.T) {
+	t.Parallel()
+	first, second := streamtest.Start(t, 1), streamtest.Start(t, 2)
+	second.SetDown(true)
+	c := start(t, client.Options{}, first, second)
+	c.Emit(t.Context(), "parcel", "P1", "before")
+	flush(c)
+	first.SetPolicy(always(streamtest.Silence))
+	first.ShowLife()
+	time.Sleep(100 * time.Millisecond)
+	second.SetDown(false)
+	c.Emit(t.Context(), "parcel", "P1", "waits")
+	for range 50 {
+		time.Sleep(50 * time.Millisecond)
+		first.ShowLife()
+	}
+	if stats := c.Stats(); stats.Connects != 1 || stats.Resent != 0 {
+		t.Errorf("it has left: %+v", stats)
+	}
+	flush(c) // the node is silent now
+}
+
 func TestOnlyNodeIsRedialledWhenSilent(t *testing.T) {
 	t.Parallel()
 	node, seen := streamtest.Start(t, 1), 0

@@ -47,6 +47,7 @@ export class Link {
   #alarm: NodeJS.Timeout | undefined;
   #watch: NodeJS.Timeout | undefined;
   #progressed = false;
+  #excusedUntil = 0;
   /** The node has acknowledged something since the last batch. */
   #heard = false;
   /** Counted in ticks, so that a blocked event loop blames no node. */
@@ -131,7 +132,8 @@ export class Link {
   /** When the node will be late. An item that a later one has overtaken does not count, since only its key is slow. */
   get #lateAt(): number {
     const [first, { answerTimes, repeats }] = [Math.max(this.#answeredUpTo, this.#handedUpTo), this.shared];
-    return (this.#sent.get(first)?.sentAt ?? Infinity) + answerTimes.limitMs * repeats.thrift(this.#next - first);
+    const limitMs = answerTimes.limitMs * repeats.thrift(this.#next - first);
+    return Math.max((this.#sent.get(first)?.sentAt ?? Infinity) + limitMs, this.#excusedUntil);
   }
 
   #setAlarm(afterMs: number): void {
@@ -204,7 +206,11 @@ export class Link {
     if (kind === Kind.goodbye) throw new Error(`it ended the stream: ${JSON.stringify(payload.toString())}`);
     if (kind !== Kind.answers) throw new Error(`it sent a frame of kind ${kind}`);
     this.#silent = false;
-    if (payload.length === 0) this.#progressed = true; // the node is overloaded, and acknowledges others' events
+    if (payload.length === 0) {
+      // The node is overloaded, and acknowledges others' events. Repeats would only add to that.
+      this.#progressed = true;
+      this.#excusedUntil = performance.now() + MIN_TIMEOUT_MS;
+    }
     for (const { first, count, result, cause } of decodeAnswers(payload)) {
       for (let number = first; number < first + count; number++) {
         const item = this.#sent.get(number);

@@ -25,7 +25,6 @@ const (
 	Acked    Result = iota // its effect is on the disks of two machines
 	Conflict               // refused for good: its identity was used with other content
 	Retry                  // not known to be stored: send it again, to any node
-	Busy                   // like Retry, for a whole batch with no Sender that found no place. None of it was stored
 )
 
 // Sink hears what became of a batch. The core calls it, so it must not block.
@@ -42,7 +41,8 @@ type Sink interface {
 	Flush()
 }
 
-// Sender tells the sources of batches at one node apart. Each keeps to its Quota. 0 is a source that can't.
+// Sender tells the sources of batches at one node apart. Each keeps to its Quota.
+// 0 stands for all that post bodies. They share one quota, which does not count batches of up to SmallBatch events.
 type Sender uint64
 
 // Batch is valid events, with their digests, for entities that have rules. It has at least one.
@@ -63,6 +63,9 @@ const (
 	FirstQuota       = 16
 	FirstSharedQuota = 1024
 )
+
+// SmallBatch is the most events of a batch that goes ahead of backlogs, whoever has sent it.
+const SmallBatch = 2 * FirstQuota
 
 // Unpaced has the methods of a Sink whose sender ignores quotas, and waits for every answer.
 type Unpaced struct{}

@@ -3,9 +3,10 @@ package host
 import "time"
 
 const (
-	// A sender weighs 1, and 1 more for each weightStep that other events wait for its own.
+	// A sender weighs 1, and the square of the weightSteps that other events wait for its own.
+	// So one that needs a hundred times the share of another is only 5 s behind it.
 	weightStep = 500 * time.Millisecond
-	maxArrears = 31 * weightStep
+	maxArrears = 64 * weightStep
 	// What a sender weighs beyond 1 halves in so many rounds of the queue, unless more of its events turn out to be late.
 	weightLasts = 10
 	// A host weighs 1, and the square of its arrears in hostSteps. All hosts are a little behind in an overload, and that must not slow every commit.
@@ -24,7 +25,10 @@ type arrears struct {
 	awaited timings
 }
 
-func weightOf(behind time.Duration) float64 { return 1 + float64(behind)/float64(weightStep) }
+func weightOf(behind, step time.Duration) float64 {
+	steps := float64(behind) / float64(step)
+	return 1 + steps*steps
+}
 
 // noteArrears learns from an event that is being acknowledged.
 func (h *Host) noteArrears(w *waiting) {
@@ -35,7 +39,7 @@ func (h *Host) noteArrears(w *waiting) {
 	}
 	a.awaited.add(awaited)
 	if s := w.batch.sender; s != nil {
-		s.weight = max(s.weight, weightOf(awaited))
+		s.weight = max(s.weight, weightOf(awaited, weightStep))
 	}
 }
 
@@ -45,6 +49,5 @@ func (a *arrears) endRound() float64 {
 		mean := a.awaited.total / time.Duration(max(a.awaited.count, a.acked/awaitedShare))
 		*a = arrears{behind: (3*a.behind + mean) / 4}
 	}
-	behind := float64(a.behind) / float64(hostStep)
-	return 1 + behind*behind
+	return weightOf(a.behind, hostStep)
 }

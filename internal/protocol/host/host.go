@@ -52,7 +52,7 @@ type Host struct {
 // New returns a host with no monitors.
 func New(env *env.Env) *Host {
 	env.Stats.HopsFrom = map[cluster.NodeID]uint64{}
-	return &Host{env: env, queue: queue{senders: map[request.Sender]*sender{}, limit: firstLimit}, limiter: newLimiter(), lateness: lateness{due: replication.Never}}
+	return &Host{env: env, queue: queue{senders: map[request.Sender]*sender{}, retried: map[uint64]bool{}, limit: firstLimit}, limiter: newLimiter(), lateness: lateness{due: replication.Never}}
 }
 
 type batch struct {
@@ -101,8 +101,9 @@ func (h *Host) answer(w *waiting, result request.Result) {
 		h.noteArrears(w)
 	case request.Conflict:
 		stats.Conflicts++
-	case request.Retry, request.Busy:
+	case request.Retry:
 		stats.EventsRetried++
+		h.queue.noteRetry(w)
 	}
 	w.batch.Sink.Done(w.index, result)
 	if !w.batch.answered {
@@ -158,7 +159,7 @@ func (h *Host) Tick() {
 			s.freePlace()
 		}
 		switch {
-		case now-s.events[0].since >= giveUpAfter && h.mayLast(s):
+		case now-s.events[0].since >= giveUpAfter && h.mayOutlast(s):
 			h.outlast(s)
 		case now-s.events[0].since >= giveUpAfter:
 			if s.limiter != nil {
@@ -215,21 +216,5 @@ func (h *Host) RulesCompiled() {
 			s.committedAt = h.env.Now // its wait so far says nothing of the load
 			h.sendHome(s)
 		}
-	}
-}
-
-// giveUp tells the senders to try again. A commit in flight may still count, which makes their events repeats.
-func (h *Host) giveUp(s *stay) {
-	if h.turnAway(s); s.phase == searching {
-		h.keepCopies(s)
-	} else {
-		// The next try must know a queued fold's cost, and need not fetch all of a large state again.
-		h.endVisit(s, s.phase == queued || s.phase == fetching || s.phase == summoning && s.shared && s.large())
-	}
-}
-
-func (h *Host) turnAway(s *stay) {
-	for i := range s.events {
-		h.answer(&s.events[i], request.Retry)
 	}
 }

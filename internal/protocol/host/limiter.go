@@ -20,8 +20,6 @@ const (
 	// A commit is late after a time between these. It is targetScale over the root of the limit, but grows more slowly past longTarget.
 	minTarget, maxTarget    = 60 * time.Millisecond, time.Second
 	targetScale, longTarget = 6 * time.Second, 300 * time.Millisecond
-	// For the sake of bystanders the target is divided by this, but stays as many times a calm commit's time. That costs throughput.
-	bystanderFactor = 4
 	// A round is late if lateCommits of its commits are, and one in lateShare. A few slow keys can't make it so.
 	lateCommits, lateShare = 4, 32
 	// crowdedFor is how long the cluster counts as crowded after a late round.
@@ -41,21 +39,14 @@ type limiter struct {
 	// The size runs ahead of the use by no more than idle and proven, which is how many commits were in time in the last round.
 	idle, proven int
 
-	target     time.Duration
-	calmAt     time.Duration
-	heardAt    time.Duration // of the last answer
-	cutAt      time.Duration
-	calmCommit time.Duration // the median, while the queue was last calm
+	target  time.Duration
+	calmAt  time.Duration
+	heardAt time.Duration // of the last answer
+	cutAt   time.Duration
 	// Visits that started before this, and are still in flight, have been overtaken.
 	overtakenUntil time.Duration
 	round          round
 	arrears        arrears
-}
-
-// leeway is what the target depends on, besides the limiter's own counts.
-type leeway struct {
-	resting    time.Duration // what the nodes' rests add to a commit
-	bystanders bool
 }
 
 // round is what a limiter has seen since it last took stock.
@@ -127,8 +118,8 @@ func (l *limiter) answered(sentAt, now time.Duration, waiting int) {
 	}
 }
 
-// tick probes, and takes stock when a round is over.
-func (l *limiter) tick(now time.Duration, waiting int, leeway leeway) {
+// tick probes, and takes stock when a round is over. A commit may be later by what resting adds.
+func (l *limiter) tick(now time.Duration, waiting int, resting time.Duration) {
 	r := &l.round
 	if waiting > 0 && l.used >= l.size && now-l.heardAt >= overtakenAfter && !l.crowded(now) {
 		l.size += max(1, probes*l.idle/firstLimit)
@@ -155,11 +146,7 @@ func (l *limiter) tick(now time.Duration, waiting int, leeway leeway) {
 			l.size += max(1, l.size/8)
 		}
 	}
-	target := targetFor(l.size, l.arrears.endRound())
-	if leeway.bystanders {
-		target = min(target, max(target/bystanderFactor, bystanderFactor*l.calmCommit))
-	}
-	l.target = min(target+leeway.resting, maxTarget)
+	l.target = min(targetFor(l.size, l.arrears.endRound())+resting, maxTarget)
 	*r = round{ends: now + l.target}
 }
 

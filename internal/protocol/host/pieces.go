@@ -17,8 +17,6 @@ const (
 	askPieces = 256
 	// One fetch at a host may have this many questions in flight, while their answers are quick.
 	maxQuestions = 4
-	// maxLasting is how many fetches may outlast their senders. Their shelves can pass shelfBytes.
-	maxLasting = freeShelves
 )
 
 // question is one that is in flight. rest is how many wanted pieces come after its own.
@@ -144,29 +142,4 @@ func (h *Host) fetchingStay(key string) *stay {
 		return s
 	}
 	return nil
-}
-
-// mayLast reports whether a visit is a fetch that gets on, and has room to go on without its senders.
-func (h *Host) mayLast(s *stay) bool {
-	if s.phase != fetching || h.env.Now-s.fetchedAt >= giveUpAfter {
-		return false
-	}
-	others := 0
-	for _, b := range h.stays.busy {
-		if b.lasting && b.stay != s {
-			others++
-		}
-	}
-	return others < maxLasting
-}
-
-// outlast tells the senders to try again, and goes on with copies of their events. They may try
-// at another node each time, and none would finish. The commit will make their events repeats.
-func (h *Host) outlast(s *stay) {
-	s.dropErrands()
-	copies := s.copyEvents() // first, since a sender that has its answer uses its buffers again
-	h.turnAway(s)
-	s.events, s.lasting = h.waitingCopies(copies), true
-	// If another host has committed them meanwhile, its state ends this fetch.
-	h.summonHome(s, h.summons(s))
 }

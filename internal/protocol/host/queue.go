@@ -1,44 +1,45 @@
 package host
 
 import (
+	"hash/maphash"
 	"maps"
 	"math"
 	"slices"
 	"time"
 
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 )
 
 const (
 	// roundTime is about how long the queue takes to serve every sender with a backlog once.
-	// So each client hears from its node several times a second, and none leaves and sends it all again.
-	roundTime = 250 * time.Millisecond
-	// An overload is a queue that has been backed up for overloadAfter.
-	overloadAfter = 300 * time.Millisecond
-	// refuseAfter is how long a batch that its sender can't cut waits for its first place. It is then refused whole.
-	refuseAfter = 800 * time.Millisecond
+	// That is within the silence that a client puts up with. Every sender gets an event a round, so shorter ones would blunt the weights.
+	roundTime = 500 * time.Millisecond
 	// backedUpFor is how long the queue counts as backed up after an event has had to stay in it.
 	backedUpFor = 100 * time.Millisecond
 	// forgetSenderAfter bounds the memory of senders that have gone.
 	forgetSenderAfter = 10 * time.Second
+	// maxRetried bounds the events that are remembered until then.
+	maxRetried = 1 << 14
 )
 
 // class is a kind of batch. The classes take turns, and each is first come, first served.
 type class uint8
 
 const (
-	steady class = iota // its sender has the credit for it, and was at work before the overload
-	light               // it is small, or its sender has the credit for it
-	paced               // its sender's quota sets its share
-	whole               // it has no sender that a quota could hold back
+	steady   class = iota // its sender has the credit for it, and was at work before the overload
+	repeated              // it is a small body that has had its wait once, and was told to try again
+	light                 // it is small, or its sender has the credit for it
+	paced                 // its sender's quota sets its share
+	whole                 // it is a body, which can't be cut to a quota
 	classes
 )
 
 // An event costs its class so much, and the class that has paid least goes next.
 // Those with credit have a head start, so that they need not wait out another's run of events.
 var (
-	costs      = [classes]int{steady: 1, light: 4, paced: 64, whole: 64}
-	headStarts = [classes]int{steady: 128 * warmEvents, light: 64 * warmEvents}
+	costs      = [classes]int{steady: 1, repeated: 4, light: 4, paced: 64, whole: 64}
+	headStarts = [classes]int{steady: 128 * warmEvents, repeated: 96 * warmEvents, light: 64 * warmEvents}
 )
 
 // queue is the events that wait for the limiter. It is the node's only admission control: what has
@@ -49,6 +50,7 @@ type queue struct {
 	events  int
 
 	senders map[request.Sender]*sender
+	retried map[uint64]bool // the identities of small bodies' events, since the last sweep
 	sweepAt time.Duration
 	// These are of the senders that have paced batches waiting.
 	backlogged int
@@ -58,26 +60,14 @@ type queue struct {
 	usual    calmRate // of all senders
 	calmTime time.Duration
 
-	limit                       int     // the limiter's, at the last tick
-	throughput                  float64 // events in a roundTime, lately
-	tickedAt                    time.Duration
-	backedUpFrom, backedUpUntil time.Duration
-	bystandersUntil             time.Duration
+	limit         int     // the limiter's, at the last tick
+	throughput    float64 // events in a roundTime, lately
+	tickedAt      time.Duration
+	backedUpUntil time.Duration
 }
 
 func (q *queue) backedUp(now time.Duration) bool { return now < q.backedUpUntil }
 func (q *queue) calm(now time.Duration) bool     { return now >= q.backedUpUntil+calmAfter }
-
-// noteBackedUp is due when events have had to stay in the queue.
-func (q *queue) noteBackedUp(now time.Duration) {
-	if !q.backedUp(now) {
-		q.backedUpFrom = now
-	}
-	q.backedUpUntil = now + backedUpFor
-}
-
-// hasBystanders reports whether steady senders have lately suffered an overload that is mostly others' doing.
-func (q *queue) hasBystanders(now time.Duration) bool { return now < q.bystandersUntil }
 
 func (q *queue) add(b *batch) {
 	b.class = q.classify(b)
@@ -100,10 +90,7 @@ func (q *queue) classify(b *batch) class {
 	id, backlogged := b.Sink.Sender()
 	b.backlogged = backlogged
 	if id == 0 {
-		if len(b.Events) <= lightBurst {
-			return light
-		}
-		return whole
+		return q.classifyBody(b)
 	}
 	s := q.senders[id]
 	if s == nil {
@@ -125,11 +112,33 @@ func (q *queue) classify(b *batch) class {
 	case q.calmTime-s.firstAt < steadyAfter:
 		return light
 	}
-	overloaded := q.backedUp(b.since) && b.since-q.backedUpFrom >= overloadAfter
-	if overloaded && q.usual.perSecond*roundTime.Seconds() < q.throughput/2 {
-		q.bystandersUntil = b.since + calmAfter
-	}
 	return steady
+}
+
+func (q *queue) classifyBody(b *batch) class {
+	switch {
+	case len(b.Events) > request.SmallBatch:
+		return whole
+	case len(q.retried) > 0 && q.retried[identity(&b.Events[0])]:
+		return repeated
+	}
+	return light
+}
+
+// identity hashes what tells an event from others.
+func identity(e *event.Event) uint64 {
+	return maphash.Comparable(hashSeed, struct {
+		key string
+		id  event.ID
+	}{e.Key, e.ID})
+}
+
+// noteRetry is due before an event is answered with Retry. Small bodies have no quota, so
+// they can wait until then, and one that always went to the back might never get through.
+func (q *queue) noteRetry(w *waiting) {
+	if w.batch.sender == nil && w.batch.class != whole && len(q.retried) < maxRetried {
+		q.retried[identity(w.event())] = true
+	}
 }
 
 // nextClass returns the waiting class that has paid least.
@@ -153,7 +162,7 @@ func (q *queue) take(most int) (b *batch, from, to int) {
 	b.taken, q.events, q.throughput = to, q.events-n, q.throughput+float64(n)
 	q.served[c] += n * costs[c]
 	if c >= paced {
-		q.earnings.equal += float64(n) / float64(max(1, q.backlogged+q.waiting[whole].len()))
+		q.earnings.share += float64(n) / max(1, q.weights+float64(q.waiting[whole].len()))
 	}
 	if to == len(b.Events) {
 		q.waiting[c].pop()
@@ -165,29 +174,18 @@ func (q *queue) take(most int) (b *batch, from, to int) {
 	return b, from, to
 }
 
-// expire removes the oldest batch of some class, if it has waited for too long. Its events from b.taken on have had no place.
-func (q *queue) expire(now, longest time.Duration) (b *batch, result request.Result) {
+// expire removes a batch that came before a time, or returns nil. Its events from b.taken on have had no place.
+func (q *queue) expire(before time.Duration) *batch {
 	for c := range classes {
-		for i, b := range q.waiting[c].all() {
-			waited := now - b.since
-			switch {
-			case c == whole && b.taken == 0 && waited >= refuseAfter:
-				result = request.Busy
-			case waited >= longest:
-				result = request.Retry
-			case c == whole && b.taken > 0:
-				continue
-			}
-			if result == request.Acked {
-				break
-			}
-			q.waiting[c].remove(i)
+		if waiting := q.waiting[c].all(); len(waiting) > 0 && waiting[0].since <= before {
+			b := waiting[0]
+			q.waiting[c].pop()
 			q.events -= len(b.Events) - b.taken
 			q.left(b)
-			return b, result
+			return b
 		}
 	}
-	return nil, result
+	return nil
 }
 
 func (q *queue) left(b *batch) {
@@ -200,10 +198,14 @@ func (q *queue) left(b *batch) {
 	}
 }
 
-// share is the events in a round for a sender of some weight, if others that weigh so much join those that wait.
+// round is how many events should wait for each class with a backlog.
+func (q *queue) round() int {
+	return min(max(int(q.throughput), q.limit/2), max(q.limit, request.FirstSharedQuota, request.FirstQuota*q.backlogged))
+}
+
+// share is the part of a round for a sender of some weight, if others that weigh so much join those that wait.
 func (q *queue) share(weight, joining float64) int {
-	round := min(max(int(q.throughput), q.limit/2), max(q.limit, request.FirstSharedQuota, request.FirstQuota*q.backlogged))
-	return max(1, int(math.Round(float64(round)*weight/max(q.weights+joining, weight))))
+	return max(1, int(math.Round(float64(q.round())*weight/max(q.weights+joining, weight))))
 }
 
 // quotaAfter returns what may be submitted now that a batch has left.
@@ -214,6 +216,7 @@ func (q *queue) quotaAfter(b *batch, now time.Duration) request.Quota {
 	}
 	s := b.sender
 	if s == nil {
+		quota.Own = max(quota.Shared, q.round())
 		return quota
 	}
 	share := q.share(s.weight, s.weight)
@@ -244,6 +247,7 @@ func (q *queue) tick(now time.Duration, limit int) {
 	q.throughput, q.tickedAt = q.throughput*math.Exp(-float64(passed)/float64(roundTime)), now
 	if now >= q.sweepAt {
 		q.sweepAt = now + forgetSenderAfter
+		clear(q.retried)
 		maps.DeleteFunc(q.senders, func(_ request.Sender, s *sender) bool { return now-s.seenAt >= forgetSenderAfter })
 	}
 }
@@ -257,13 +261,9 @@ type fifo[T any] struct {
 func (f *fifo[T]) len() int    { return len(f.items) - f.first }
 func (f *fifo[T]) all() []T    { return f.items[f.first:] }
 func (f *fifo[T]) push(item T) { f.items = append(f.items, item) }
-func (f *fifo[T]) pop()        { f.remove(0) }
 
-// remove takes time for each item before the one that it removes.
-func (f *fifo[T]) remove(i int) {
-	all := f.all()
-	copy(all[1:], all[:i])
-	clear(all[:1])
+func (f *fifo[T]) pop() {
+	clear(f.all()[:1])
 	f.first++
 	if f.first >= f.len() {
 		f.items, f.first = slices.Delete(f.items, 0, f.first), 0

@@ -71,16 +71,6 @@ func TestSenderThatOthersWaitForGetsALargerQuota(t *testing.T) {
 	}
 }
 
-func TestBodyThatFindsNoPlaceIsRefusedWhole(t *testing.T) {
-	const keys = 100
-	h := newPacedHost()
-	begun, body := h.submitTo(&pacedSink{}, 20*firstLimit), h.submitTo(&pacedSink{}, keys)
-	h.wait(refuseAfter)
-	if !slices.Equal(body.results, slices.Repeat(results{request.Busy}, keys)) || len(begun.results) > 0 {
-		t.Errorf("it has %d answers, and the body that was begun %d", len(body.results), len(begun.results))
-	}
-}
-
 func TestQueueForgetsSendersThatHaveGone(t *testing.T) {
 	h, _ := backedUpHost(50, 10)
 	h.wait(2*forgetSenderAfter + time.Second)

@@ -9,7 +9,7 @@ import (
 
 const (
 	// A sender may save up the credit for creditLasts at its usual rate, and one without a backlog lightBurst events more.
-	lightBurst  = 2 * request.FirstQuota
+	lightBurst  = request.SmallBatch
 	creditLasts = 500 * time.Millisecond
 	// A sender's usual rate is its mean over about usualOver of calm. Calm begins calmAfter the queue was last backed up.
 	usualOver, calmAfter = 2 * time.Second, 2 * time.Second
@@ -20,7 +20,7 @@ const (
 )
 
 // sender is what the queue knows of one. Its credit buys places ahead of all backlogs. It earns that by its usual
-// rate, and by an equal share while it has no backlog. So an overload stays with the senders that are new or have grown.
+// rate, and while it has no backlog by the share that it would get anyway. So an overload stays with the senders that are new or have grown.
 type sender struct {
 	seenAt  time.Duration
 	firstAt time.Duration // the queue's calmTime when it came
@@ -35,7 +35,7 @@ type sender struct {
 
 // earnings are two totals that only grow. A sender earns by how far they have moved since it last looked.
 type earnings struct {
-	equal float64 // the events that a backlogged sender would have had, with equal shares
+	share float64 // the events that a backlogged sender of weight 1 would have had
 	usual float64 // seconds at a sender's usual rate
 }
 
@@ -43,7 +43,7 @@ func (s *sender) earn(now earnings, backlogged bool) {
 	most := s.usual.perSecond * creditLasts.Seconds()
 	s.credit += s.usual.perSecond * (now.usual - s.earned.usual)
 	if !backlogged {
-		s.credit, most = s.credit+now.equal-s.earned.equal, most+lightBurst
+		s.credit, most = s.credit+now.share-s.earned.share, most+lightBurst
 	}
 	s.credit, s.earned = min(s.credit, most), now
 }

@@ -171,11 +171,6 @@ func (h *Host) commitSlowFold(s *stay, f *slowFold) {
 	}
 }
 
-// keepCopies goes on with a slow fold whose senders have been told to try again.
-// Its commit will make their events repeats. To drop it would be to start afresh
-// with each try, and never finish.
-func (h *Host) keepCopies(s *stay) { s.events = h.waitingCopies(s.slow.copies) }
-
 // waitingCopies returns copies of a visit's events, to take their place.
 func (h *Host) waitingCopies(copies []event.Event) []waiting {
 	return h.appendUnawaited(nil, &batch{Batch: request.Batch{Events: copies}})

@@ -11,7 +11,7 @@ func (h *Host) Submit(r request.Batch) {
 	b := &batch{Batch: r, since: h.env.Now}
 	h.env.Stats.EventsWaiting += uint64(len(r.Events))
 	if h.env.View == nil {
-		h.refuse(b, request.Retry)
+		h.refuse(b)
 		return
 	}
 	h.queue.add(b)
@@ -24,7 +24,7 @@ func (h *Host) Start() {
 		h.admit()
 	}
 	if h.queue.events > 0 {
-		h.queue.noteBackedUp(h.env.Now)
+		h.queue.backedUpUntil = h.env.Now + backedUpFor
 	}
 }
 
@@ -76,22 +76,22 @@ func (h *Host) dequeued(b *batch) {
 }
 
 // refuse answers the events of a batch that have had no place.
-func (h *Host) refuse(b *batch, result request.Result) {
+func (h *Host) refuse(b *batch) {
 	h.dequeued(b)
 	for i := b.taken; i < len(b.Events); i++ {
-		h.answer(&waiting{batch: b, index: i}, result)
+		h.answer(&waiting{batch: b, index: i}, request.Retry)
 	}
 }
 
 // expireQueued refuses the events whose answer would come after their senders have been told to try again.
 func (h *Host) expireQueued() {
-	longest := giveUpAfter - min(resendAfter/2+2*h.commitTime(), time.Second)
+	const longest = giveUpAfter - time.Second
 	for {
-		b, result := h.queue.expire(h.env.Now, longest)
+		b := h.queue.expire(h.env.Now - longest)
 		if b == nil {
 			return
 		}
-		h.refuse(b, result)
+		h.refuse(b)
 	}
 }
 
@@ -100,10 +100,7 @@ func (h *Host) tickAdmission() {
 	now := h.env.Now
 	h.queue.tick(now, h.limiter.size)
 	h.expireQueued()
-	if h.queue.calm(now) {
-		h.limiter.calmCommit = h.commitTime()
-	}
-	h.limiter.tick(now, h.waiting(), leeway{resting: h.resting(), bystanders: h.queue.hasBystanders(now)})
+	h.limiter.tick(now, h.waiting(), h.resting())
 }
 
 // overloaded reports whether commits are late, or events wait for a place.

@@ -15,9 +15,46 @@ import (
 // fallBehind keeps the batches that stall in the core's queue.
 func (h *harness) fallBehind() { h.locked(func() { h.behind = true }) }
 
-func TestBodyThatTheCoreRefusesGets429(t *testing.T) {
+func TestBodiesGet429WhileTheCoreIsBehind(t *testing.T) {
+	t.Parallel()
 	h := start(t)
-	h.refused(h.post(strings.Repeat(line("C", "busy"), 5000), 429), schema.Busy, 0)
+	h.fallBehind()
+	const lines = 50_000
+	body, answered := strings.Repeat(line("A", "stall"), lines), make(chan error)
+	go func() {
+		_, err := h.client.Post(t.Context(), []byte(body))
+		answered <- err
+	}()
+	h.eventually("the large body is in", func() bool { return h.waiting() == lines })
+	h.post(line("B", "paid"), 200)
+	h.refused(h.post(strings.Repeat(line("C", "paid"), 5000), 429), schema.Busy, 0)
+	h.release()
+	h.must(<-answered)
+	h.post(strings.Repeat(line("C", "paid"), 5000), 200)
+}
+
+func TestWaitingStreamHearsThatTheNodeWorksForOthers(t *testing.T) {
+	t.Parallel()
+	h := start(t)
+	h.quiet = true
+	h.fallBehind()
+	waiting, other := h.dial(), h.dial()
+	waiting.write(eventsFrame(parcel("stall")))
+	h.eventually("its event is in", func() bool { return h.waiting() == 1 })
+	heard := make(chan []byte, 1)
+	go func() {
+		_, payload, _ := clientproto.ReadFrame(waiting.conn.Reader, nil)
+		heard <- append([]byte{}, payload...)
+	}()
+	h.eventually("it hears something", func() bool {
+		other.write(eventsFrame(parcel("paid")))
+		return len(heard) == 1
+	})
+	if payload := <-heard; len(payload) > 0 {
+		t.Errorf("it was answered: %v", payload)
+	}
+	h.release()
+	waiting.expect(0, clientproto.Acked)
 }
 
 // A stream's share must not depend on how its client has cut its events into frames.

@@ -16,6 +16,8 @@ import (
 )
 
 const (
+	// quotaTimeout is how long a body that has been read waits for the quota, before it gets 429.
+	quotaTimeout = 800 * time.Millisecond
 	// answerTimeout runs from when a body has been read. With postPatience it stays under 5 s.
 	answerTimeout = 4400 * time.Millisecond
 )
@@ -61,8 +63,9 @@ func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *ingest.Body)
 		return nil, deadline, err
 	}
 	deadline = time.Now().Add(answerTimeout)
-	err = parseBody(p)
+	err = takeIn(r.Context(), p)
 	if err == nil && firstUnknown(standing, p.Events) >= 0 {
+		p.Pass()
 		ctx, cancel := context.WithDeadline(r.Context(), deadline)
 		defer cancel()
 		if standing, err = s.confirmed(ctx); err == nil {
@@ -74,13 +77,16 @@ func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *ingest.Body)
 	return standing, deadline, err
 }
 
-func parseBody(p *ingest.Body) error {
-	err := p.Parse()
+// takeIn waits for the quota, and parses a body.
+func takeIn(ctx context.Context, p *ingest.Body) error {
+	err := p.TakeIn(ctx, quotaTimeout)
 	switch bad, isBad := errors.AsType[*ingest.LineError](err); {
 	case isBad && bad.TooLarge:
 		return lineRefusal(schema.TooLarge, bad.Number, bad.Cause)
 	case isBad:
 		return lineRefusal(schema.BadEvent, bad.Number, bad.Cause)
+	case errors.Is(err, ingest.ErrBusy):
+		return errBusy
 	}
 	return err
 }
@@ -122,9 +128,6 @@ func (s *Server) submitAndWait(standing *Standing, p *ingest.Body, deadline time
 
 // acknowledge answers 200 or 409, unless an event has to be sent again.
 func (s *Server) acknowledge(w http.ResponseWriter, p *ingest.Body) error {
-	if slices.Contains(p.Results, request.Busy) {
-		return errBusy
-	}
 	if slices.Contains(p.Results, request.Retry) {
 		return errNotStored
 	}

@@ -155,7 +155,7 @@ func (s *Server) prepareAtOnce(standing *Standing, p *ingest.Body, body []byte) 
 		return false
 	}
 	copy(text, body)
-	return p.Parse() == nil && len(p.Events) > 0 && firstUnknown(standing, p.Events) < 0
+	return p.TakeIn(s.ctx, 0) == nil && len(p.Events) > 0 && firstUnknown(standing, p.Events) < 0
 }
 
 // expressSink is a post that nobody waits for.

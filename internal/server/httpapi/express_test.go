@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"rove.example/rove/internal/model/request"
 )
 
 var listens = map[string]func(*httptest.Server){"plain": (*httptest.Server).Start, "TLS": (*httptest.Server).StartTLS}
@@ -303,8 +305,13 @@ func (c *caller) laneIsBusy() (busy bool) {
 func TestExpressLaneRefusesWhileTheCoreIsBehind(t *testing.T) {
 	c := startExpress(t, listens["plain"], time.Minute)
 	c.join()
-	c.write(rawPost(line("P", "busy")))
+	queued := c.server.ingest.NewBody()
+	text, _ := queued.Grow(t.Context(), request.FirstSharedQuota, 0)
+	copy(text, strings.Repeat("\n", len(text)))
+	c.must(queued.TakeIn(t.Context(), 0))
+	c.write(rawPost(strings.Repeat(line("P", "paid"), request.SmallBatch+1)))
 	c.contains(c.answer(), "429", "Retry-After")
+	queued.Recycle()
 	c.join()
 }
 

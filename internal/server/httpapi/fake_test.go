@@ -78,11 +78,16 @@ func (f *fake) Confirm(context.Context) error {
 	return confirm()
 }
 
+// backedUp is the quota while the fake is behind.
+var backedUp = request.Quota{Own: 100, Fresh: 1}
+
 func (f *fake) Submit(batch request.Batch) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.behind && batch.Events[0].Type == "stall" {
 		f.queued = append(f.queued, batch.Sink)
+	} else if len(f.queued) > 0 {
+		batch.Sink.Dequeued(backedUp)
 	} else {
 		batch.Sink.Dequeued(request.Quota{Own: request.FirstQuota, Fresh: request.FirstQuota, Shared: request.FirstSharedQuota})
 	}
@@ -99,8 +104,6 @@ func (f *fake) Submit(batch request.Batch) {
 			f.stall(batch, i)
 		case "conflict":
 			done(request.Conflict)
-		case "busy":
-			done(request.Busy)
 		case "retry":
 			done(request.Retry)
 		default:
@@ -128,7 +131,7 @@ func (f *fake) stall(batch request.Batch, i int) {
 func (f *fake) release() (n int) {
 	f.locked(func() {
 		for _, sink := range f.queued {
-			sink.Dequeued(request.Quota{Own: 100})
+			sink.Dequeued(backedUp)
 		}
 		f.queued = nil
 		for _, answer := range f.stalled {

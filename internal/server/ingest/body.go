@@ -1,7 +1,9 @@
 package ingest
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -11,6 +13,9 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 )
+
+// ErrBusy says that a body did not come within the quota in time.
+var ErrBusy = errors.New("too many events are waiting")
 
 // LineError is a body's first bad line.
 type LineError struct {
@@ -22,19 +27,19 @@ type LineError struct {
 func (e *LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Number, e.Cause) }
 
 // Body is events as JSON lines, on their way through the core. It is their batch's Sink.
-// Its owner calls Grow and fills the bytes, calls Parse, submits the events, and calls Recycle once they are answered.
+// Its owner calls Grow and fills the bytes, calls TakeIn, submits the events, and calls Recycle once they are answered.
 type Body struct {
-	request.Unpaced // a body comes whole
+	request.Unpaced
 
-	// Parse sets Events, and the Lines that they are on. Done sets their Results.
+	// TakeIn sets Events, and the Lines that they are on. Done sets their Results.
 	Events  []event.Event
 	Lines   []int
 	Results []request.Result
 
-	budget *budget
-	text   *Buffer
-	share  share
-	parser event.Parser
+	budget, quota *budget
+	text          *Buffer
+	share, queued share // of those two
+	parser        event.Parser
 
 	unanswered atomic.Int32
 	answered   chan struct{}
@@ -45,14 +50,14 @@ var bodies = sync.Pool{New: func() any { return &Body{answered: make(chan struct
 // NewBody returns an empty one, which holds no room yet.
 func (s *Server) NewBody() *Body {
 	b := bodies.Get().(*Body)
-	b.budget = s.budget
+	b.budget, b.quota = s.budget, s.bodyQuota
 	return b
 }
 
 // Grow returns the body's bytes at a new size, starting with what it had. It reports false if no room comes in time.
 func (b *Body) Grow(ctx context.Context, size int, timeout time.Duration) ([]byte, bool) {
 	capacity := capacityFor(size)
-	if !b.budget.acquire(ctx, claim{share: &b.share, heavy: capacity > LightBytes, bytes: capacity - b.share.bytes}, timeout) {
+	if !b.budget.acquire(ctx, claim{share: &b.share, heavy: capacity > LightBytes, amount: capacity - b.share.amount}, timeout) {
 		return nil, false
 	}
 	old := b.text
@@ -67,8 +72,12 @@ func (b *Body) Grow(ctx context.Context, size int, timeout time.Duration) ([]byt
 // Truncate keeps only the first bytes.
 func (b *Body) Truncate(size int) { b.text.Bytes = b.text.Bytes[:size] }
 
-// Parse reads the events in the bytes. It may return a *LineError.
-func (b *Body) Parse() error {
+// TakeIn waits until the body is within the quota, and parses it. It may return ErrBusy or a *LineError.
+func (b *Body) TakeIn(ctx context.Context, timeout time.Duration) error {
+	lines := bytes.Count(b.text.Bytes, []byte{'\n'})
+	if lines > request.SmallBatch && !b.quota.acquire(ctx, claim{share: &b.queued, amount: lines}, timeout) {
+		return ErrBusy
+	}
 	err := b.parse()
 	b.budget.charge(&b.share, len(b.Events)*eventOverhead)
 	b.Results = slices.Grow(b.Results, len(b.Events))[:len(b.Events)]
@@ -84,6 +93,21 @@ func (b *Body) parse() error {
 		}
 	}
 	return nil
+}
+
+// Pass gives up the body's part of the quota, since it has something else to wait for.
+func (b *Body) Pass() {
+	if b.queued.amount > 0 {
+		b.quota.release(&b.queued)
+	}
+}
+
+// Dequeued implements request.Sink.
+func (b *Body) Dequeued(quota request.Quota) {
+	if b.queued.amount > 0 {
+		b.quota.setLimit(quota.Own)
+		b.Pass()
+	}
 }
 
 // Answered gives one value, after the last event's result.
@@ -102,6 +126,7 @@ func (b *Body) Recycle() {
 	if b.text != nil {
 		b.text.Free()
 	}
+	b.Pass()
 	b.budget.release(&b.share)
 	if cap(b.Events) > pooledEvents {
 		return

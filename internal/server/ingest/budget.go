@@ -19,21 +19,26 @@ const (
 	eventOverhead = 192
 )
 
-// budget bounds the memory of what a node has read. Those who wait for room get it first come, first served.
+// budget shares out an amount, first come, first served. A node has one of bytes, and one of the events in bodies.
 type budget struct {
+	// limit and heavyLimit bound what light and heavy claims may bring used to.
+	limit, heavyLimit int
+	// overdraws says that a claim of any size is granted while used is below its limit.
+	overdraws bool
+
 	mu           sync.Mutex
 	used         int
 	light, heavy []*claim
 }
 
 // share is what one body or frame holds of the budget.
-type share struct{ bytes int }
+type share struct{ amount int }
 
-// claim asks for more bytes in a share.
+// claim asks for more in a share.
 type claim struct {
-	share *share
-	bytes int
-	heavy bool
+	share  *share
+	amount int
+	heavy  bool
 	// granted is called, with the budget locked, if the claim is granted later.
 	granted func()
 }
@@ -96,29 +101,43 @@ func (b *budget) acquire(ctx context.Context, c claim, timeout time.Duration) bo
 }
 
 func (b *budget) take(c *claim) bool {
-	if b.used+c.bytes > BudgetBytes || c.heavy && b.used+c.bytes > HeavyBytes {
+	limit, needed := b.limit, c.amount
+	if c.heavy {
+		limit = b.heavyLimit
+	}
+	if b.overdraws {
+		needed = 1
+	}
+	if b.used+needed > limit {
 		return false
 	}
-	b.used += c.bytes
-	c.share.bytes += c.bytes
+	b.used += c.amount
+	c.share.amount += c.amount
 	return true
 }
 
-// charge adds bytes that are already in use, even past the limit.
-func (b *budget) charge(s *share, bytes int) {
+// charge adds what is already in use, even past the limit.
+func (b *budget) charge(s *share, amount int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.used += bytes
-	s.bytes += bytes
+	b.used += amount
+	s.amount += amount
 }
 
 // release empties a share, and lets in whoever now fits.
 func (b *budget) release(s *share) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.used -= s.bytes
+	b.used -= s.amount
 	*s = share{}
 	b.light, b.heavy = b.grant(b.light), b.grant(b.heavy)
+}
+
+// setLimit takes effect at the next release.
+func (b *budget) setLimit(limit int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.limit = limit
 }
 
 func (b *budget) grant(queue []*claim) []*claim {

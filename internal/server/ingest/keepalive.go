@@ -26,23 +26,23 @@ func (s *Server) startKeepAlive() {
 }
 
 func (s *Server) showLife() {
-	if s.alive.acked.Swap(false) {
+	acked, backedUp := s.alive.acked.Swap(false), s.queued.Load() > 0 && s.sharedQuota.Load() == 0
+	if acked && backedUp {
 		for st := range s.alive.streams.Range {
 			st.(*Stream).showLife()
 		}
 	}
 	s.alive.running.Store(false)
-	if s.queued.Load() > 0 {
+	if backedUp {
 		s.startKeepAlive()
 	}
 }
 
-// showLife writes an empty frame of answers, if the client is owed some and has had none since the last call.
+// showLife writes an empty frame of answers, if the client is owed some.
 func (st *Stream) showLife() {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	if st.held > 0 && !st.wrote {
+	if st.held > 0 && st.conn.Unsent() == 0 {
 		st.conn.Write(nil, clientproto.AppendFrame(nil, clientproto.Answers, nil))
 	}
-	st.wrote = false
 }

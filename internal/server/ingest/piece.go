@@ -111,7 +111,7 @@ func parseClientHeader(header []byte) (clientproto.Kind, int, error) {
 func (st *Stream) admit() bool {
 	switch {
 	case st.claim != nil: // the budget may be filling st.room
-	case st.room.bytes > 0:
+	case st.room.amount > 0:
 		return true
 	case st.conn.Unsent() >= UnsentLimit:
 		time.AfterFunc(recheckEvery, st.granted)
@@ -128,7 +128,7 @@ func (st *Stream) askForRoom() bool {
 	held := st.held
 	st.mu.Unlock()
 	bytes := capacityFor(st.next.size)
-	st.claim = st.server.budget.ask(claim{share: &st.room, bytes: bytes, heavy: held+bytes > LightBytes, granted: st.granted})
+	st.claim = st.server.budget.ask(claim{share: &st.room, amount: bytes, heavy: held+bytes > LightBytes, granted: st.granted})
 	if st.claim != nil {
 		st.setRation(minRation)
 	}

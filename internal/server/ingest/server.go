@@ -47,7 +47,7 @@ type Server struct {
 	poller *poll.Poller
 	log    *slog.Logger
 
-	budget               *budget
+	budget, bodyQuota    *budget
 	stragglers, patients stragglers
 
 	lastSender atomic.Uint64
@@ -60,7 +60,9 @@ type Server struct {
 // New returns a server whose streams the poller reads.
 func New(ctx context.Context, node Node, poller *poll.Poller, log *slog.Logger) *Server {
 	s := &Server{
-		ctx: ctx, node: node, poller: poller, log: log, budget: &budget{},
+		ctx: ctx, node: node, poller: poller, log: log,
+		budget:     &budget{limit: BudgetBytes, heavyLimit: HeavyBytes},
+		bodyQuota:  &budget{limit: request.FirstSharedQuota, overdraws: true},
 		stragglers: stragglers{wait: stragglerTime}, patients: stragglers{wait: patientTime},
 	}
 	s.sharedQuota.Store(request.FirstSharedQuota)

@@ -45,7 +45,6 @@ type Stream struct {
 	held          int  // the cost of its unanswered frames
 	queued, quota int  // its events that the core has not dequeued, and how many those may be
 	awaitsQuota   bool // it is paused until most of those are
-	wrote         bool // answers, since the last showLife
 	answers       clientproto.AnswerWriter
 	out           []byte
 	due           bool        // a frame is fully answered
@@ -69,7 +68,7 @@ func newStream(s *Server, conn *poll.Conn) *Stream {
 func (st *Stream) hold(f *frame, items int) uint64 {
 	st.mu.Lock()
 	f.unanswered = items
-	st.held += f.share.bytes
+	st.held += f.share.amount
 	st.mu.Unlock()
 	st.nextItem += uint64(items)
 	return st.nextItem - uint64(items)
@@ -82,7 +81,7 @@ func (st *Stream) answer(f *frame, item uint64, result clientproto.Result, cause
 	f.unanswered--
 	finished := f.unanswered == 0
 	if finished {
-		st.held, st.due = st.held-f.share.bytes, !st.patient
+		st.held, st.due = st.held-f.share.amount, !st.patient
 	}
 	queue := &st.server.stragglers
 	if st.patient {
@@ -130,7 +129,6 @@ func (st *Stream) flush() {
 	if st.due && !st.answers.Empty() {
 		st.out = st.answers.Take(st.out)
 		st.conn.Write(nil, st.out)
-		st.wrote = true
 	}
 	st.due = false
 }

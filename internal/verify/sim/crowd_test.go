@@ -319,6 +319,7 @@ func TestCrowdedKeyMovesInAnOverloadedCluster(t *testing.T) {
 	}
 	c.begin()
 	c.await(time.Minute, "the flood is acknowledged", func() bool { return *acked == each*len(c.Nodes) })
+	t.Logf("a key with one writer waits up to %v", c.longestWait(lone))
 	c.wantServed(c.writers, min(5*time.Second, c.longestWait(lone)*3/2), 0.2)
 	c.wantAllCounted()
 }

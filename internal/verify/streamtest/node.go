@@ -84,6 +84,15 @@ func (n *Node) SetDown(down bool) {
 	n.down, n.conns = down, nil
 }
 
+// ShowLife does what an overloaded node does for the streams that wait. No answer may be on its way.
+func (n *Node) ShowLife() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, conn := range n.conns {
+		_, _ = conn.Write(clientproto.AppendFrame(nil, clientproto.Answers, nil)) // a broken stream shows in its reads
+	}
+}
+
 // ServeHTTP serves one stream.
 func (n *Node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	conn, err := n.accept(w, r)
