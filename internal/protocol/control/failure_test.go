@@ -144,8 +144,12 @@ func TestPowerCutHealsDespiteOneBadDiskOrMissingMachine(t *testing.T) {
 						}
 						m.start()
 					}
-					t.Log("serving after", 300*ms+w.until("serving", 5*time.Second, w.serving))
-					w.until("healing", placement.MinGrace+time.Second, w.well)
+					limit := 5 * time.Second
+					if flaw == "away" { // its seats are kept for a while
+						t.Log("serving after", 300*ms+w.until("serving", limit, w.serving))
+						limit = placement.MinGrace + time.Second
+					}
+					w.until("healing", limit, w.well)
 					if !slices.Equal(w.newest.Rules, []string{"kept"}) || w.leader().clock < clock {
 						t.Fatalf("rules %q at %v, after %v", w.newest.Rules, w.leader().clock, clock)
 					}

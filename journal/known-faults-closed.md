@@ -1,0 +1,78 @@
+# The known faults of the first release, checked again
+
+Outside checks of `fd5eef8` left 45 reproductions. Each is a small program or a file with its rules, run against the built binary or the
+libraries. They are not in this repository. All were run once more at `4290e26`, on one busy machine.
+42 pass unchanged. Two name a path that has moved, and pass with the path mended. One is wrong for the new design.
+
+## Promises
+
+| reproduction | result |
+|---|---|
+| One machine is down, the others crash, and one returns with an old disk | Passes. None of 600 verdicts is lost. |
+| One client overflows beside another's 80,000 keys | Passes. None is marked, and no violation is hidden. |
+| Events come after a key has expired | Passes. No false violation, silent pass or second verdict, in 100 of each. |
+| A client knows that it has lost an edge | Passes. No false violation in 100. |
+| A cursor is used after all disks are restored | Passes. It gets 410. |
+| A cursor is used after its verdicts have expired | Passes. None of 500 is skipped without a 410. |
+| SIGTERM comes while there is no leader | Passes. None of 2,000 monitors is lost. |
+| One link among three nodes is cut, and then two disks are lost | Passes. None of 1,000 verdicts is lost. Its proxy reads only the framing of peer connections, which has not changed. |
+| A block on disk is corrupt | Passes. The node stopped in 18 of 18 rounds, with no wrong lookup. |
+| Events are refused while their entity has no rules | Passes. All 200 monitors are marked. Events that die unacknowledged with their process still leave no mark. |
+| `Emit` runs on a large shared flow | Passes. 11 of 5,000 calls took over 1 ms, and 24 in the control. |
+| A holder returns, and its messages with states are lost | **Wrong now.** See below. |
+
+The last one waits for `state_lost`. A holder that returns with a whole log now leads again, so nobody needs those messages. All 58 monitors
+answered within 2.1 s of the kill, and still had their event 25 s later, so a mark would have no cause. When the holder stays away, the mark comes after 5.2 s, with a timeout of 5 s.
+Three scripts in `internal/verify/sim` stand for it, with the same limit of 15 s past the timeout: `TestHolderInReachThatSendsNoStateCountsAsGone`,
+`TestHolderThatCannotLeadDelaysNoMark` and `TestLeaderThatKeepsCrashingCountsAsGone`.
+
+## Other software
+
+| reproduction | result |
+|---|---|
+| Nodes have different time-zone files | Passes. |
+| Large integers, similar strings and `type` in CEL | Passes. |
+| gRPC's `SendHeader` comes before the first reply | Passes. |
+| Node.js follows a 303 | Passes. |
+| Node.js calls `fetch(url, request)` | Passes. |
+| OpenTelemetry extracts from an empty carrier | Passes. |
+| Behind nginx: a large response header, 256 shards, and the cursor of 4,096 shards | All three pass. |
+| A node is cut off, and asked for `/readyz` | Passes. |
+| A disk hangs, under the shipped alerts | Passes. Two alerts fire. |
+| A node runs out of descriptors | Passes. |
+| A certificate is renewed | Passes. |
+| A token ends in a newline | Passes. |
+| Unusual HTTP requests | Passes. |
+| Name lookups take 3.5 s | It imports two packages that have moved, and passes with their new paths. `TestPeerIsReachedThroughASlowLookup` covers it. |
+| The systemd unit has a private key | It reads a page that has moved, and passes with the new path. It only reads the unit, and no test here runs systemd. |
+
+## Files
+
+| reproduction | result |
+|---|---|
+| A forbidden event has no link to its trigger | Passes, with `unordered`. |
+| An answer is later than `within` | Passes, as inconclusive. |
+| CSV rows are newest first, with two time columns | Passes. It is refused, and the message names `--time`. |
+| A table of spans; CSV with CR line ends | Both pass, with the right verdicts. |
+| A clock log has an unclear layout; one lacks a host | Both pass. They are refused, and the messages name the flags. |
+| A clock log has other lines; has JSON in its texts; is GoVector's merged output | All three pass, with the right verdicts. |
+| XES declares an encoding; has nameless traces | Both pass, with the right verdicts. |
+| Traces in JSON | Passes, with the right verdict. |
+| Mistakes: a no-break space, several runs in a log, a test file named `.YAML` | All three pass. |
+
+## Tests that were replaced
+
+The tests of the control group, of placement and of the simulator were compared with those of `fd5eef8`, line by line.
+[Porting the scripts](porting-the-scripts.md) and [restarted voters](restarted-voters.md) list most of the changes. These were not listed, or had become weaker:
+
+| test | finding | now |
+|---|---|---|
+| `TestRandomFaults` | Its default had gone from 300 seeds to 200. | It has 300 again. |
+| The same | Both holders are lost in 2 of its 16 plots, where it was 4 of 12. The others went to any two members, old disks and zones. | Unchanged. A long run makes up for it. |
+| `TestATailOfLargeStatesFitsAFrame` | It was deleted with nothing in its place. A tail no longer goes in one message. | `TestATailOfLargeStatesIsSentAnEntryAtATime` checks the new bound. |
+| `TestFeedGoesOnWhenNoRelayWorks` | `TestHubsGoDirectWhenNoRelayWorks` has a tighter limit, but a quarter of the load's length. | The load lasts 2 s again. |
+| `TestBusyFeedComesThroughRelays` | Its successor allows 15 ms for 10, but counts from the event and not from its acknowledgement. | Unchanged. |
+| `TestAPairThatCannotTalkIsKeptApart` | No member is replaced for a cut link any more. | `TestCutLinkTakesADetourUntilItHeals` requires that events are acknowledged in a second, with no new view. |
+| `TestAMemberIsSentOlderStateOnlyWhereItMayLackIt` | It tested a function that is gone. | `TestSpareGetsWholeStates` and the byte limits in `large_test.go` cover the behaviour. |
+| `TestKeysOfAPausedNodeFillNoWindow` | It runs on eight nodes, where it ran on five. On five, keys for which the paused node is only a spare wait 125 ms, and the limit is 100. | **Still weaker.** The delay is real, and no verdict is affected. |
+| `TestPowerCutHealsDespiteOneBadDiskOrMissingMachine` | The 5 s are now for serving, and full copies may take 4 s more. That holds for every flaw, not only for a missing machine. | The other flaws have their old limit again. |
