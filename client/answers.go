@@ -85,8 +85,11 @@ func (l *link) match(answers []clientproto.Answer, done []answered) ([]answered,
 				l.progressed = l.progressed || a.Result != clientproto.Retry
 				continue
 			}
+			l.taking = false
 			if took, timed := l.batchInterval.answered(number, now); timed {
 				l.sender.answerTimes.add(took)
+			} else if l.deferrable && l.awaited(number, it) {
+				l.sender.answerTimes.add(now - it.sentAt)
 			}
 			if a.Result == clientproto.Retry || it.isReport() && a.Result != clientproto.Acked {
 				l.later.push(l.sender.intake.arenaOf(it).moveOut(it))
@@ -110,7 +113,6 @@ func (l *link) match(answers []clientproto.Answer, done []answered) ([]answered,
 		l.sent = l.sent[gone:]
 	}
 	l.setAlarm(now)
-	l.sender.earnRepeats(len(done))
 	return done, nil
 }
 

@@ -11,16 +11,16 @@ const (
 	minLate    = 8 * time.Millisecond
 	lateFactor = 3
 	// firstLate stands in until some answer has been timed.
-	firstLate = 100 * time.Millisecond
+	firstLate = 250 * time.Millisecond
 	// gathering is the most that a well node adds to an answer that it may defer.
 	gathering = 200 * time.Millisecond
 	// overloadExcuse is how long a node is not late after it has said that it is overloaded. Repeats would only add to that.
 	overloadExcuse = time.Second
 	// secondLook gives answers time to be read, in case it was this process that stood still.
 	secondLook = time.Millisecond
-	// Each item that is handed over is paid for by repeatCost answers. A client that can't pay waits thriftFactor
-	// times as long, so uneven answers cause few repeats. It starts with enough for firstRepeats.
-	repeatCost, firstRepeats, thriftFactor = 16, 8, 4
+	// Each hand-over doubles the limit, up to maxStretch times, and each timed answer takes a stretchDecay of it back.
+	// So where answers are merely uneven, about one in 44 leads to repeats.
+	maxStretch, stretchDecay = 4, 1.0 / 64
 	// A link with more than maxRepeats in flight is late through its own queue, which no other node should get too.
 	maxRepeats = 2048
 )
@@ -30,10 +30,11 @@ var handedOver = new(item)
 
 // answerTimes has the latest times that nodes took to answer. Where all nodes are slow, as in an overload, none is late.
 type answerTimes struct {
-	mu     sync.Mutex
-	latest [5]time.Duration
-	count  int
-	median time.Duration
+	mu      sync.Mutex
+	latest  [5]time.Duration
+	count   int
+	median  time.Duration
+	stretch float64 // of the limit; less than 1 counts as 1
 }
 
 func (t *answerTimes) add(took time.Duration) {
@@ -41,6 +42,7 @@ func (t *answerTimes) add(took time.Duration) {
 	defer t.mu.Unlock()
 	t.latest[t.count%len(t.latest)] = took
 	t.count++
+	t.stretch *= 1 - stretchDecay
 	sorted, n := t.latest, min(t.count, len(t.latest))
 	slices.Sort(sorted[:n])
 	t.median = sorted[n/2]
@@ -50,21 +52,29 @@ func (t *answerTimes) add(took time.Duration) {
 func (t *answerTimes) limit() time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	limit := max(minLate, lateFactor*t.median)
 	if t.count == 0 {
-		return firstLate
+		limit = firstLate
 	}
-	return max(minLate, lateFactor*t.median)
+	return time.Duration(float64(limit) * max(t.stretch, 1))
+}
+
+// handedOver takes note that some answers were late.
+func (t *answerTimes) handedOver() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.stretch = min(2*max(t.stretch, 1), maxStretch)
 }
 
 // lateness is what a link needs to tell that its node is late. Numbers are those of items.
 type lateness struct {
 	answeredUpTo uint64        // one past the highest that was answered
 	handedUpTo   uint64        // one past the highest that was handed over
-	decidingUpTo uint64        // one past the highest that can decide something
-	hurriedAt    time.Duration // when the node was last told not to defer answers
+	awaitedFrom  uint64        // deciding items from this one on went in awaited frames
+	excusedUntil time.Duration // the node could defer its answers until then, or said that it is overloaded
 	suspectedAt  time.Duration // when the node first seemed late, or 0
 	silent       bool          // the node has answered nothing since items were handed over
-	excusedUntil time.Duration
+	taking       bool          // it was handed items, and must answer one before it hands any back, or they could go to and fro for ever
 	alarm        *time.Timer
 }
 
@@ -75,16 +85,20 @@ func (l *link) lateAt() (at time.Duration, owed bool) {
 	if i >= uint64(len(l.sent)) {
 		return 0, false
 	}
-	limit := l.sender.answerTimes.limit()
-	if int64(uint64(len(l.sent))-i)*repeatCost > l.sender.repeatCredit.Load() {
-		limit *= thriftFactor
-	}
-	at = max(l.sent[i].sentAt, l.hurriedAt) + limit
+	since := max(l.sent[i].sentAt, l.excusedUntil)
 	if l.deferrable {
-		at += gathering
+		since += gathering
+		for ; i < uint64(len(l.sent)); i++ {
+			if l.awaited(l.base+i, l.sent[i]) {
+				since = min(since, max(l.sent[i].sentAt, l.excusedUntil))
+			}
+		}
 	}
-	return max(at, l.excusedUntil), true
+	return since + l.sender.answerTimes.limit(), true
 }
+
+// awaited reports whether the node was told to answer an item promptly, whatever its patience. The caller holds mu.
+func (l *link) awaited(number uint64, it *item) bool { return it.decides && number >= l.awaitedFrom }
 
 // setAlarm has the sender woken when the node will be late. The caller holds mu.
 func (l *link) setAlarm(now time.Duration) {
@@ -112,12 +126,15 @@ func (l *link) health(now time.Duration) (late, well bool) {
 		l.suspectedAt = now
 		l.alarm.Reset(secondLook)
 	}
-	return now-l.suspectedAt >= secondLook && l.inFlight <= maxRepeats, false
+	return now-l.suspectedAt >= secondLook && !l.taking && l.inFlight <= maxRepeats, false
 }
 
-// handOver puts the unanswered events and notices at the front of the backlog.
+// handOver puts the unanswered events and notices at the front of the backlog, for the other link.
 // Reports stay, since a count of drops that reached two nodes would be counted twice.
-func (l *link) handOver() {
+func (l *link) handOver(to *link) {
+	to.mu.Lock()
+	to.taking = true
+	to.mu.Unlock()
 	s, again := l.sender, queue{}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -137,17 +154,10 @@ func (l *link) handOver() {
 	s.backlog = again
 	l.handedUpTo, l.batchInterval, l.retried, l.waiting = l.base+uint64(len(l.sent)), batchInterval{}, 0, false
 	l.silent = true
-	s.repeatCredit.Add(-min(repeatCost*int64(moved), s.repeatCredit.Load()))
+	s.answerTimes.handedOver()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.stats.Resent += moved
-}
-
-// earnRepeats takes note of answered items.
-func (s *sender) earnRepeats(answers int) {
-	if s.repeatCredit.Load() < maxRepeats*repeatCost {
-		s.repeatCredit.Add(int64(answers))
-	}
 }
 
 // standBy says that the backlog goes to the other link from now on.

@@ -166,6 +166,8 @@ func (l *link) batch(b []byte, unreported bool) []byte {
 	defer l.mu.Unlock()
 	l.queueReportsAndRetries(unreported)
 	frame := -1 // where the open Events frame starts
+	// Only a prompt answer shows that no second node is needed. The other events stay deferrable, in frames of their own.
+	marking, marked := len(s.nodes) > 1 && l.mayDefer(), false
 	for len(b) < batchBytes && l.inFlight < s.options.Window && !s.backlog.empty() {
 		it := s.backlog.pop()
 		if s.expire(it, now) {
@@ -174,7 +176,11 @@ func (l *link) batch(b []byte, unreported bool) []byte {
 		if it.isReport() {
 			b, frame = append(b, it.data...), -1
 		} else {
-			if frame < 0 {
+			if awaited := marking && it.decides; frame < 0 || awaited != marked {
+				marked = awaited
+				if awaited {
+					b = clientproto.AppendFrame(b, clientproto.Awaited, nil)
+				}
 				frame, b = len(b), clientproto.Begin(b, clientproto.Events)
 			}
 			b = it.appendTo(b)
@@ -189,8 +195,8 @@ func (l *link) batch(b []byte, unreported bool) []byte {
 		l.batchInterval.sent(l.base+uint64(len(l.sent)), now)
 		l.sent = append(l.sent, it)
 		l.inFlight++
-		if it.decides && len(s.nodes) > 1 { // only a prompt answer shows that no second node is needed
-			l.decidingUpTo = l.base + uint64(len(l.sent))
+		if it.decides && !marking {
+			l.awaitedFrom = l.base + uint64(len(l.sent))
 		}
 	}
 	l.waiting = unreported || !s.backlog.empty()
@@ -210,12 +216,16 @@ func (l *link) batch(b []byte, unreported bool) []byte {
 	return b
 }
 
+// mayDefer reports whether nothing waits for answers. The caller holds mu.
+func (l *link) mayDefer() bool {
+	o := &l.sender.options
+	return !l.sender.urgent && !l.waiting && o.OnAck == nil && l.inFlight < min(deferrableItems, o.Window/4)
+}
+
 // appendDeferrable lets the node gather answers while nothing waits for them. A process with
 // few events is otherwise woken once for each. The caller holds mu.
 func (l *link) appendDeferrable(b []byte, now time.Duration) []byte {
-	o := &l.sender.options
-	deferrable := !l.sender.urgent && !l.waiting && l.decidingUpTo <= l.base &&
-		o.OnAck == nil && l.inFlight < min(deferrableItems, o.Window/4)
+	deferrable := l.mayDefer()
 	if deferrable == l.deferrable || deferrable && len(b) == 0 {
 		return b
 	}
@@ -223,7 +233,7 @@ func (l *link) appendDeferrable(b []byte, now time.Duration) []byte {
 	if deferrable {
 		return clientproto.AppendNumber(b, clientproto.Patience, 1)
 	}
-	l.hurriedAt = now
+	l.excusedUntil = max(l.excusedUntil, now)
 	return clientproto.AppendNumber(b, clientproto.Patience, 0)
 }
 

@@ -44,10 +44,10 @@ func (r *relief) steer() *link {
 	secondLate, secondWell := r.second.health(now)
 	switch {
 	case ownLate && secondWell:
-		r.own.handOver()
+		r.own.handOver(r.second)
 		r.divert(now)
 	case secondLate && ownWell:
-		r.second.handOver()
+		r.second.handOver(r.own)
 		r.goBack(now)
 	case ownWell && now-r.switchedAt >= r.diversion:
 		r.goBack(now)

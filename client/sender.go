@@ -35,18 +35,15 @@ type sender struct {
 	urgent     bool // a Flush waits, or the buffer is filling
 	pollCredit pollCredit
 
-	counting     atomic.Bool // a count of drops is in flight
-	answerTimes  answerTimes
-	repeatCredit atomic.Int64
+	counting    atomic.Bool // a count of drops is in flight
+	answerTimes answerTimes
 
 	timeout     time.Duration
 	returnAfter time.Duration
 }
 
 func newSender(c *Client, nodes []*url.URL) *sender {
-	s := &sender{Client: c, nodes: nodes, timeout: minTimeout, returnAfter: minReturn}
-	s.repeatCredit.Store(firstRepeats * repeatCost)
-	return s
+	return &sender{Client: c, nodes: nodes, timeout: minTimeout, returnAfter: minReturn}
 }
 
 func (s *sender) run(ctx context.Context) {

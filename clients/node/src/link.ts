@@ -1,6 +1,6 @@
 import type { Connection } from "./connection.js";
 import { decodeAnswers, encodeFrame, type Frame, Kind, Result } from "./frames.js";
-import { type AnswerTimes, MAX_REPEATS, type RepeatBudget } from "./lateness.js";
+import type { AnswerTimes } from "./lateness.js";
 import type { Item, Ledger } from "./ledger.js";
 import type { Settings } from "./options.js";
 
@@ -15,13 +15,14 @@ export const ANSWER_LIMIT_MS = 5000;
 const BATCH_BYTES = 128 << 10;
 /** Gives answers time to be read, in case it was this process that stood still. */
 const SECOND_LOOK_MS = 1;
+/** A link with more in flight is late through its own queue, which no other node should get too. */
+const MAX_REPEATS = 2048;
 
 /** What a sender's links share. */
 export interface Shared {
   readonly ledger: Ledger;
   readonly settings: Settings;
   readonly answerTimes: AnswerTimes;
-  readonly repeats: RepeatBudget;
   /** Chooses a link, and sends what waits. */
   send(): void;
 }
@@ -44,10 +45,13 @@ export class Link {
   #suspectedAt = 0;
   /** The node has answered nothing since items were handed over. */
   #silent = false;
+  /** It was handed items, and must answer one before it hands any back, or they could go to and fro for ever. */
+  #taking = false;
+  /** The node has said that it is overloaded, and is not late until then. */
+  #excusedUntil = 0;
   #alarm: NodeJS.Timeout | undefined;
   #watch: NodeJS.Timeout | undefined;
   #progressed = false;
-  #excusedUntil = 0;
   /** The node has acknowledged something since the last batch. */
   #heard = false;
   /** Counted in ticks, so that a blocked event loop blames no node. */
@@ -104,7 +108,8 @@ export class Link {
    * Puts the unanswered events and notices at the front of the queue.
    * Reports stay, since a count of drops that reached two nodes would be counted twice.
    */
-  handOver(): void {
+  handOver(to: Link): void {
+    to.#taking = true;
     const again = this.#later;
     for (const [number, item] of this.#sent) {
       if (item?.kind !== Kind.events) continue;
@@ -114,7 +119,7 @@ export class Link {
     for (const item of again) item.sentAt = undefined;
     this.ledger.counts.resent += again.length;
     this.#silent = true;
-    this.shared.repeats.spend(again.length);
+    this.shared.answerTimes.handedOver();
     this.ledger.queue.prepend(again);
     [this.#later, this.#handedUpTo, this.#timed] = [[], this.#next, undefined];
   }
@@ -126,14 +131,13 @@ export class Link {
     if (this.#suspectedAt < lateAt) this.#suspectedAt = now;
     const left = this.#suspectedAt + SECOND_LOOK_MS - now;
     if (left > 0) this.#setAlarm(left);
-    return left <= 0 && this.#sent.size <= MAX_REPEATS ? "late" : "behind";
+    return left <= 0 && !this.#taking && this.#sent.size <= MAX_REPEATS ? "late" : "behind";
   }
 
   /** When the node will be late. An item that a later one has overtaken does not count, since only its key is slow. */
   get #lateAt(): number {
-    const [first, { answerTimes, repeats }] = [Math.max(this.#answeredUpTo, this.#handedUpTo), this.shared];
-    const limitMs = answerTimes.limitMs * repeats.thrift(this.#next - first);
-    return Math.max((this.#sent.get(first)?.sentAt ?? Infinity) + limitMs, this.#excusedUntil);
+    const first = this.#sent.get(Math.max(this.#answeredUpTo, this.#handedUpTo));
+    return Math.max(first?.sentAt ?? Infinity, this.#excusedUntil) + this.shared.answerTimes.limitMs;
   }
 
   #setAlarm(afterMs: number): void {
@@ -221,6 +225,7 @@ export class Link {
           this.#progressed ||= result !== Result.retry;
           continue;
         }
+        this.#taking = false;
         if (number === this.#timed?.number) {
           this.shared.answerTimes.add(performance.now() - this.#timed.sentAt);
           this.#timed = undefined;
@@ -229,7 +234,6 @@ export class Link {
           this.#later.push(item);
           continue;
         }
-        this.shared.repeats.earn();
         this.ledger.settle(item, result, cause);
         if (item.kind === Kind.drops)
           this.ledger.counting = false; // no sign of health: even a node that is cut off takes it

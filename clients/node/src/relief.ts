@@ -38,12 +38,12 @@ export class Relief {
     if (own === "late" && !second) {
       if (now >= this.#dialAfter) void this.#connect();
     } else if (own === "late" && second === "well") {
-      this.own.handOver();
+      this.own.handOver(this.#second!);
       const relapsed = now - this.#switchedAt <= MAX_DIVERSION_MS / 2;
       this.#diversionMs = relapsed ? Math.min(2 * this.#diversionMs, MAX_DIVERSION_MS) : MIN_DIVERSION_MS;
       this.#switch(this.own, this.#second!);
     } else if (second === "late" && own === "well") {
-      this.#second!.handOver();
+      this.#second!.handOver(this.own);
       this.#switch(this.#second!, this.own);
     } else if (second && own === "well" && now - this.#switchedAt >= this.#diversionMs) {
       this.#switch(this.#second!, this.own);

@@ -1,6 +1,6 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { Connection } from "./connection.js";
-import { AnswerTimes, RepeatBudget } from "./lateness.js";
+import { AnswerTimes } from "./lateness.js";
 import type { Ledger } from "./ledger.js";
 import { ANSWER_LIMIT_MS, Link, MIN_TIMEOUT_MS } from "./link.js";
 import { RoveError, type Settings } from "./options.js";
@@ -12,7 +12,6 @@ const [MIN_RETURN_MS, MAX_RETURN_MS] = [2000, 60_000]; // between attempts to go
 /** Chooses a node and keeps a link to it. With nothing to send it sets no timers. */
 export class Sender {
   readonly answerTimes = new AnswerTimes();
-  readonly repeats = new RepeatBudget();
   #link: Link | undefined;
   #relief: Relief | undefined;
   #nextRush = 0;

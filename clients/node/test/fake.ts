@@ -27,6 +27,7 @@ export class FakeNode {
   readonly filters = new Map<string, Set<number>>();
   dropped = 0;
   retainMs = 0;
+  delayMs = 0;
   deciding: string[] = [];
   #down = false;
   readonly #sockets: Duplex[] = [];
@@ -73,7 +74,10 @@ export class FakeNode {
         if (result === Result.refused) answers.text("the policy says so");
         next++;
       }
-      if (answers.length > 0) socket.write(encodeFrame(Kind.answers, [answers.bytes()]));
+      if (answers.length === 0) return;
+      const write = (): boolean => socket.write(encodeFrame(Kind.answers, [answers.bytes()]));
+      if (this.delayMs > 0) setTimeout(write, this.delayMs);
+      else write();
     });
   }
 

@@ -47,3 +47,14 @@ test("a deciding event does not linger, and takes earlier ones along", async (t)
   rove.emit("parcel", "P1", "released");
   await eventually(() => node.events.length === 3);
 });
+
+test("a cluster that is slow everywhere gets few repeats", async (t) => {
+  const nodes = [await FakeNode.start(t, 1), await FakeNode.start(t, 2)];
+  const rove = connect(t, nodes);
+  for (let i = 0; i < 45; i++) {
+    if (i === 5) for (const node of nodes) node.delayMs = 40;
+    rove.emit("parcel", "P1", "scanned");
+    await rove.flush();
+  }
+  assert.ok(rove.stats().resent <= 10, `${rove.stats().resent} repeats`);
+});

@@ -46,6 +46,9 @@ const (
 	// Deciding holds the names of the event types that can decide a verdict. A node
 	// sends one after its Hello and whenever they change, if the client has asked.
 	Deciding
+	// Awaited is empty, and says that the next Events frame is to be answered at once, whatever
+	// the patience. It is not an item. A client sends it only after it has had a Deciding frame.
+	Awaited
 )
 
 const (
@@ -87,7 +90,7 @@ func ReadNumber(payload []byte) (uint64, error) {
 // ParseHeader returns the kind and the payload's size of the frame that starts with these HeaderBytes.
 func ParseHeader(header []byte) (Kind, int, error) {
 	size, kind := binary.LittleEndian.Uint32(header), Kind(header[4])
-	if kind < Hello || kind > Deciding {
+	if kind < Hello || kind > Awaited {
 		return 0, 0, fmt.Errorf("frame of unknown kind %d: %w", kind, codec.ErrMalformed)
 	}
 	if size > MaxPayload {

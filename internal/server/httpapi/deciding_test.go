@@ -3,6 +3,7 @@ package httpapi
 import (
 	"net/http"
 	"net/url"
+	"slices"
 	"testing"
 	"time"
 
@@ -36,4 +37,23 @@ func TestStreamThatAsksIsToldTheDecidingTypes(t *testing.T) {
 	expect("shipped")
 	other.write(eventsFrame(parcel("paid")))
 	other.expect(0, clientproto.Acked) // which fails at any other frame
+}
+
+func TestAwaitedFrameLeavesTheOthersDeferrable(t *testing.T) {
+	h := start(t)
+	h.locked(func() { h.behind = true })
+	s, stalling := h.dial(), eventsFrame(parcel("stall"))
+	s.write(slices.Concat(clientproto.AppendNumber(nil, clientproto.Patience, 1), stalling, clientproto.AppendFrame(nil, clientproto.Awaited, nil), stalling, stalling))
+	h.eventually("all three wait", func() bool { return h.waiting() == 3 })
+	var deferrable []bool
+	h.locked(func() {
+		for _, sink := range h.queued {
+			deferrable = append(deferrable, sink.Deferrable())
+		}
+	})
+	if !slices.Equal(deferrable, []bool{true, false, true}) {
+		t.Errorf("deferrable: %v", deferrable)
+	}
+	h.release()
+	s.expect(2, clientproto.Acked) // the mark took no number
 }

@@ -18,6 +18,7 @@ type frame struct {
 	batch      clientproto.Batch
 	items      []uint64 // the item number of each submitted event
 	backlogged bool     // as its stream was
+	awaited    bool     // its client waits for it, however patient
 	unanswered int      // guarded by Stream.mu
 }
 
@@ -42,7 +43,7 @@ func (s frameSink) Dequeued(quota request.Quota) { s.stream.dequeued(len(s.frame
 func (s frameSink) Deferrable() bool {
 	s.stream.mu.Lock()
 	defer s.stream.mu.Unlock()
-	return s.stream.patient
+	return s.stream.patient && !s.frame.awaited
 }
 
 // Flush has the answers written.
@@ -89,6 +90,10 @@ func (s *Server) takeFrame(st *Stream, kind clientproto.Kind, f *frame) error {
 		patient, err := clientproto.ReadNumber(f.payload)
 		st.setPatient(patient != 0)
 		return err
+	case clientproto.Awaited:
+		s.recycleFrame(f)
+		st.awaited = true
+		return nil
 	case clientproto.Drops:
 		defer s.recycleFrame(f)
 		count, err := clientproto.ReadNumber(f.payload)
@@ -99,6 +104,7 @@ func (s *Server) takeFrame(st *Stream, kind clientproto.Kind, f *frame) error {
 		st.ackNext()
 		return nil
 	}
+	f.awaited, st.awaited = st.awaited, st.awaited && st.left > 0
 	if err := f.batch.Decode(f.payload); err != nil || len(f.batch.Events) == 0 {
 		s.recycleFrame(f)
 		return err

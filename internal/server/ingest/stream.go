@@ -37,6 +37,7 @@ type Stream struct {
 	ration     int
 	arena      [4]event.ID // for measuring events
 	granted    func()
+	awaited    bool // the next Events frame is, or the rest of the present one
 	ending     bool
 	heldBack   bool // its quota has ended the present run of pieces
 	backlogged bool // its quota has held it back, and it has not caught up since
@@ -79,12 +80,12 @@ func (st *Stream) answer(f *frame, item uint64, result clientproto.Result, cause
 	st.mu.Lock()
 	st.answers.Add(item, result, cause)
 	f.unanswered--
-	finished := f.unanswered == 0
+	finished, patient := f.unanswered == 0, st.patient && !f.awaited
 	if finished {
-		st.held, st.due = st.held-f.share.amount, !st.patient
+		st.held, st.due = st.held-f.share.amount, st.due || !patient
 	}
 	queue := &st.server.stragglers
-	if st.patient {
+	if patient {
 		queue = &st.server.patients
 	}
 	if !st.due && st.waitingIn != queue {
