@@ -7,25 +7,25 @@ import (
 
 // keepGuess takes in a copy that a leader has sent ahead of this node's next event. The monitor has not
 // moved: the copy is given to no caller, and a commit that builds on it is checked like any other.
-func (h *Host) keepGuess(g *peerproto.Grant, earlier *stay) {
-	if earlier != nil && earlier.visit != nil {
+func (h *Host) keepGuess(g *peerproto.Grant, earlier *resident) {
+	if earlier != nil && earlier.operation != nil {
 		return
 	}
 	if earlier != nil {
-		h.stays.forget(earlier)
+		h.residents.forget(earlier)
 	}
-	s := h.stays.open(name{g.Key, hashKey(g.Key)})
-	h.stays.countIdle(s, -1)
+	s := h.residents.open(name{g.Key, hashKey(g.Key)})
+	h.residents.countIdle(s, -1)
 	s.setState(0, g.Data)
 	s.version, s.rules, s.guessed, s.idleSince, s.recent = g.Version, g.Rules, true, h.env.Now, true
 	s.outdate()
-	h.stays.countIdle(s, 1)
-	h.stays.makeRoom(s)
+	h.residents.countIdle(s, 1)
+	h.residents.makeRoom(s)
 }
 
 // tryGuess takes a copy that was sent ahead for the monitor itself, if the first waiting event is ready in it.
 // If it is not, the monitor has probably been elsewhere since.
-func (h *Host) tryGuess(s *stay) {
+func (h *Host) tryGuess(s *resident) {
 	entity, key := h.rulesOf(s)
 	s.guessed = entity != nil && h.monitor.Load(entity, key, s.state()) == nil && h.monitor.HasPast(s.events[0].event())
 	if s.guessed {
@@ -34,7 +34,7 @@ func (h *Host) tryGuess(s *stay) {
 }
 
 // describeStep gives a new commit what its leader learns from.
-func (s *stay) describeStep() {
+func (s *resident) describeStep() {
 	last := s.events[max(s.folded, 1)-1].event()
 	s.commit.LastType, s.commit.Guessed, s.guessed = uint16(forecast.TypeOf(last.Entity, last.Type)), s.guessed, false
 }

@@ -19,10 +19,10 @@ const (
 	minAppeals, appealCost = 32, 8
 	// medianSteps sets how far one commit moves the median: by this fraction of it.
 	medianSteps = 32
-	// deferredFor is the longest that a leader keeps a patient commit back.
+	// deferredFor is the longest that a leader keeps a deferrable commit back.
 	deferredFor = 50 * time.Millisecond
-	// fewVisits are looked through in every iteration, which spares a quiet node waking up for those that have ended.
-	fewVisits = 16
+	// fewOperations are looked through in every iteration, which spares a quiet node waking up for those that have ended.
+	fewOperations = 16
 )
 
 // lateness finds the requests that have waited too long. It follows the median
@@ -58,15 +58,15 @@ func (h *Host) lateAfter() time.Duration {
 	return limit
 }
 
-// lateAt returns when a visit's request counts as late.
-func (h *Host) lateAt(s *stay) time.Duration {
+// lateAt returns when an operation's request counts as late.
+func (h *Host) lateAt(s *resident) time.Duration {
 	limit, sentAt := h.lateAfter(), s.sentAt+h.env.Leeways[s.sentTo]
 	switch {
 	case s.phase == calling:
 		return sentAt + limit*2/3
 	case s.phase == committing && s.commit.Patient:
 		return sentAt + deferredFor + limit
-	case s.phase == committing, s.phase == summoning, s.phase == fetching:
+	case s.phase == committing, s.phase == acquiring, s.phase == fetching:
 		return sentAt + limit + time.Duration(max(len(s.state()), s.commit.Bytes()))*byteTime
 	}
 	return replication.Never
@@ -76,12 +76,12 @@ func (h *Host) lateAt(s *stay) time.Duration {
 // holder where a leader is late. It does that for all that waits for that node, since one commit may build on another.
 func (h *Host) noticeLate() {
 	l, now := &h.lateness, h.env.Now
-	if now < l.due && len(h.stays.busy) > fewVisits {
+	if now < l.due && len(h.residents.busy) > fewOperations {
 		return
 	}
 	l.due, l.leaders = replication.Never, l.leaders[:0]
-	for _, b := range h.stays.busy {
-		s := b.stay
+	for _, b := range h.residents.busy {
+		s := b.resident
 		if s.phase == calling && now >= h.lateAt(s) {
 			h.sendHome(s)
 		}
@@ -103,8 +103,8 @@ func (h *Host) noticeLate() {
 // the median has followed, so appeals that change no leader draw on a budget of one for each shard.
 func (h *Host) appeal() {
 	l, now := &h.lateness, h.env.Now
-	for _, b := range h.stays.busy {
-		s := b.stay
+	for _, b := range h.residents.busy {
+		s := b.resident
 		if l.owed >= max(len(h.env.Leaders()), minAppeals)*appealCost {
 			return
 		}

@@ -22,13 +22,13 @@ const (
 )
 
 // fold runs the monitor over its waiting events, and commits the result.
-func (h *Host) fold(s *stay) {
+func (h *Host) fold(s *resident) {
 	m := h.load(s)
 	if m == nil {
 		return
 	}
 	if m.Supervise(h.slow.inTime); m.HasPieces() {
-		m.Use(h.shelves.open(s.key(), h.env.Now).Shelf)
+		m.Use(h.pieceCaches.open(s.key(), h.env.Now).Shelf)
 	}
 	f := h.folding(s, s.events)
 	f.verdicts = s.commit.Verdicts[:0]
@@ -55,15 +55,15 @@ type folding struct {
 	verdicts   []byte
 }
 
-// encoding returns the one that a stay's next commit may use.
-func (h *Host) encoding(s *stay) monitor.Encoding {
+// encoding returns the one that a resident's next commit may use.
+func (h *Host) encoding(s *resident) monitor.Encoding {
 	if s.version == 0 { // a birth that fails would leave pieces that never expire
 		return monitor.AbridgedValues
 	}
 	return cmp.Or(h.env.Encoding, monitor.Pieces)
 }
 
-func (h *Host) folding(s *stay, events []waiting) folding {
+func (h *Host) folding(s *resident, events []waiting) folding {
 	return folding{
 		events: events[:min(len(events), maxFold)], now: h.env.Now, pending: h.env.Pending, forgotten: h.mayHaveForgotten(s),
 		encoding: h.encoding(s), portion: cmp.Or(h.env.Portion, env.PortionBytes),
@@ -95,7 +95,7 @@ const forgottenMessage = "an operator gave up data in this monitor's shard, whic
 
 // mayHaveForgotten reports whether a key's earlier events may be gone without trace. A key that
 // was lost looks like a new one, unless an event says that it follows others without naming them.
-func (h *Host) mayHaveForgotten(s *stay) bool {
+func (h *Host) mayHaveForgotten(s *resident) bool {
 	if !h.env.Leaders()[s.shard].WasReset {
 		return false
 	}
@@ -112,7 +112,7 @@ func resultOf(r monitor.Result) request.Result {
 }
 
 // commit sends a folded monitor home.
-func (h *Host) commit(s *stay, m *monitor.Monitor, f *folding) {
+func (h *Host) commit(s *resident, m *monitor.Monitor, f *folding) {
 	c := &s.commit
 	s.folded = f.folded
 	*c = peerproto.Commit{
@@ -120,18 +120,18 @@ func (h *Host) commit(s *stay, m *monitor.Monitor, f *folding) {
 		Ticket: uint32(s.id), Direct: s.direct, Receipts: receipts(s.events[:f.folded]),
 	}
 	if env.Describe(c, m); m.HasPieces() {
-		h.shelves.keep(s.key(), m, h.env.Now)
+		h.pieceCaches.keep(s.key(), m, h.env.Now)
 	}
 	s.setState(c.Keep, c.Data)
 	c.Key, c.Data = s.key(), s.state()[c.Keep:]
 	s.version, s.phase, s.committedAt = c.Version, committing, h.env.Now
 	s.describeStep()
-	h.offerPatience(s)
+	h.offerDeferral(s)
 	h.sendHome(s)
 }
 
-// load returns the stay's monitor, or nil if it has put the visit off or ended it.
-func (h *Host) load(s *stay) *monitor.Monitor {
+// load returns the resident's monitor, or nil if it has put the operation off or ended it.
+func (h *Host) load(s *resident) *monitor.Monitor {
 	if s.loaded != nil {
 		return s.loaded
 	}
@@ -152,15 +152,15 @@ func (h *Host) load(s *stay) *monitor.Monitor {
 	if err := m.Load(entity, key, s.state()); err != nil {
 		h.env.Log.Error("a monitor arrived unreadable", "entity", entity.Name, "key", key, "error", err)
 		s.outdate()
-		s.version, s.loaded, s.phase, s.sentAt = 0, nil, summoning, h.env.Now
-		h.summonHome(s, peerproto.Summon{Key: s.key(), Host: h.env.Self(), Unreadable: true})
+		s.version, s.loaded, s.phase, s.sentAt = 0, nil, acquiring, h.env.Now
+		h.acquireFromHome(s, peerproto.Acquire{Key: s.key(), Host: h.env.Self(), Unreadable: true})
 		return nil
 	}
 	return m
 }
 
-// rulesOf returns the rules that a stay's monitor runs under, or nil if this node lacks them.
-func (h *Host) rulesOf(s *stay) (_ *rules.Entity, key string) {
+// rulesOf returns the rules that a resident's monitor runs under, or nil if this node lacks them.
+func (h *Host) rulesOf(s *resident) (_ *rules.Entity, key string) {
 	entity, key := cluster.SplitKey(s.key())
 	return h.env.Rules(s.rules).Entity(entity), key
 }

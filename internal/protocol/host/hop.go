@@ -8,7 +8,7 @@ import (
 
 // start folds at once where the monitor is here or is new, and otherwise sends for it.
 // Both guesses may be wrong: the home then refuses the commit and sends the real state.
-func (h *Host) start(s *stay) {
+func (h *Host) start(s *resident) {
 	if s.guessed {
 		h.tryGuess(s)
 	}
@@ -16,7 +16,7 @@ func (h *Host) start(s *stay) {
 	lastHost := cluster.NodeID(newest.Hint)
 	switch first := s.events[0].event(); {
 	case s.crowded: // it would be invited anyway
-		s.errand = h.packErrand(s)
+		s.delegation = h.packDelegation(s)
 		h.sendHome(s)
 	case s.version != 0 && !s.shared:
 		h.fold(s)
@@ -26,24 +26,24 @@ func (h *Host) start(s *stay) {
 	case h.mayCall(lastHost):
 		s.phase, s.sentAt, s.sentTo = calling, h.env.Now, lastHost
 		h.lateness.sent(h.env.Now)
-		summon := h.summons(s)
-		h.env.Out.Send(lastHost, summon.AppendCall(h.env.Out.Scratch()))
+		acquire := h.acquisition(s)
+		h.env.Out.Send(lastHost, acquire.AppendCall(h.env.Out.Scratch()))
 	default:
 		h.sendHome(s)
 	}
 }
 
-func (h *Host) summons(s *stay) peerproto.Summon {
-	m := peerproto.Summon{Key: s.key(), Host: h.env.Self(), Turn: s.phase == searching, Errand: s.errand}
+func (h *Host) acquisition(s *resident) peerproto.Acquire {
+	m := peerproto.Acquire{Key: s.key(), Host: h.env.Self(), Turn: s.phase == searching, Delegation: s.delegation}
 	if s.large() {
 		m.Have = peerproto.PrefixOf(s.state())
 	}
 	return m
 }
 
-// sendHome sends the commit in flight, word that one is on its way, or else a summons.
-// A long search also asks for a turn, whose grant shows whether its state is still the latest.
-func (h *Host) sendHome(s *stay) {
+// sendHome sends the commit in flight, word that one is on its way, or else asks for the monitor.
+// A long search also asks for a lease, whose grant shows whether its state is still the latest.
+func (h *Host) sendHome(s *resident) {
 	home, route := h.env.Route(s.shard)
 	s.sentAt, s.sentTo, s.serial = h.env.Now, home, h.env.Leaders()[s.shard].Serial
 	h.lateness.sent(h.env.Now)
@@ -57,26 +57,26 @@ func (h *Host) sendHome(s *stay) {
 		h.askAfresh(s)
 	case queued, searching:
 		if s.phase == searching && s.slow.lasts(h.env.Now) {
-			h.summonHome(s, h.summons(s))
+			h.acquireFromHome(s, h.acquisition(s))
 		}
-		h.summonHome(s, peerproto.Summon{Key: s.key(), Host: h.env.Self(), Hold: true})
+		h.acquireFromHome(s, peerproto.Acquire{Key: s.key(), Host: h.env.Self(), Hold: true})
 	default:
-		s.phase = summoning
-		h.summonHome(s, h.summons(s))
+		s.phase = acquiring
+		h.acquireFromHome(s, h.acquisition(s))
 	}
 }
 
-func (h *Host) summonHome(s *stay, m peerproto.Summon) {
+func (h *Host) acquireFromHome(s *resident, m peerproto.Acquire) {
 	home, route := h.env.Route(s.shard)
 	h.env.Out.Send(home, m.Append(h.env.Out.Scratch(), route))
 }
 
 // called hands a monitor to the next host, even while its last commit is in
 // flight. If the monitor is not here, or is still needed, the home is asked.
-func (h *Host) called(m *peerproto.Summon) {
-	out, s := &h.env.Out, h.stays.find(m.Key)
+func (h *Host) called(m *peerproto.Acquire) {
+	out, s := &h.env.Out, h.residents.find(m.Key)
 	free := s != nil && s.version != 0 && !s.away &&
-		(s.visit == nil || s.phase == committing && s.folded == len(s.events))
+		(s.operation == nil || s.phase == committing && s.folded == len(s.events))
 	var g peerproto.Grant
 	if free {
 		g = peerproto.Grant{Key: s.key(), Version: s.version, Rules: s.rules, Direct: true}
@@ -93,7 +93,7 @@ func (h *Host) called(m *peerproto.Summon) {
 
 // moved hears from the home that another node has committed to a monitor.
 func (h *Host) moved(m *peerproto.Moved) {
-	switch s := h.stays.find(m.Key); {
+	switch s := h.residents.find(m.Key); {
 	case s == nil:
 	case m.Invites != 0:
 		h.invited(s, m)
@@ -102,26 +102,26 @@ func (h *Host) moved(m *peerproto.Moved) {
 	}
 }
 
-// letGo forgets a copy that is out of date. A large one stays, so that only the rest need travel.
-func (h *Host) letGo(s *stay) {
+// letGo forgets a copy that is out of date. A large one is kept, so that only the rest need travel.
+func (h *Host) letGo(s *resident) {
 	s.outdate()
-	if s.visit == nil && !s.large() {
-		h.stays.forget(s)
+	if s.operation == nil && !s.large() {
+		h.residents.forget(s)
 	}
 }
 
 // granted takes in a monitor that has arrived, and folds what waits for it.
 func (h *Host) granted(g *peerproto.Grant) {
-	s := h.stays.find(g.Key)
+	s := h.residents.find(g.Key)
 	switch {
 	case g.Ahead:
 		h.keepGuess(g, s)
 		return
-	case s == nil || s.visit == nil || s.phase <= parked || s.phase == queued:
+	case s == nil || s.operation == nil || s.phase <= parked || s.phase == queued:
 		return
 	case s.phase == searching && (g.Direct || g.Version == s.version):
 		return // the search is still of use
-	case s.phase == fetching && g.Version == s.version && len(g.Errands) == 0:
+	case s.phase == fetching && g.Version == s.version && len(g.Delegations) == 0:
 		return // and so is the fetch
 	case s.phase == committing && g.Refused != s.commit.Version:
 		return // it answers an earlier question
@@ -132,7 +132,7 @@ func (h *Host) granted(g *peerproto.Grant) {
 		s.stopSearch()
 		s.cost = 0
 	}
-	if s.phase == committing && s.direct { // the last host's patient commit may still wait for a leader that was overtaken
+	if s.phase == committing && s.direct { // the last host's deferrable commit may still wait for a leader that was overtaken
 		h.env.ShareLeader(cluster.NodeID(s.events[len(s.events)-1].event().Hint), s.shard)
 	}
 	if s.loaded != nil && (g.Keep.Length == 0 || g.Rules != s.rules || s.loaded.Extend(g.Data) != nil) {
@@ -149,22 +149,22 @@ func (h *Host) granted(g *peerproto.Grant) {
 	if g.Version == 0 {
 		s.rules = max(g.Rules, h.env.NewestRules())
 	}
-	s.errand, s.crowded = nil, len(g.Errands) > 0
-	s.dropErrands()
-	h.takeErrands(s, g.Errands)
+	s.delegation, s.crowded = nil, len(g.Delegations) > 0
+	s.dropDelegations()
+	h.takeDelegations(s, g.Delegations)
 	h.fold(s)
 }
 
 // done ends a hop: the commit is on a quorum's disks, so its events are acknowledged.
 func (h *Host) done(d *peerproto.Done) {
-	if stayID(d.Ticket) >= h.stays.places() {
+	if residentID(d.Ticket) >= h.residents.places() {
 		return
 	}
-	s := h.stays.at(stayID(d.Ticket))
+	s := h.residents.at(residentID(d.Ticket))
 	switch {
-	case s.visit == nil:
-	case s.errand != nil && s.errand.ID == d.Version:
-		h.errandDone(s, d.Conflicts)
+	case s.operation == nil:
+	case s.delegation != nil && s.delegation.ID == d.Version:
+		h.delegationDone(s, d.Conflicts)
 	case s.phase == committing && s.commit.Version == d.Version:
 		h.count(s, d.LastHost)
 		s.freePlace()
@@ -180,7 +180,7 @@ func (h *Host) done(d *peerproto.Done) {
 	}
 }
 
-func (h *Host) count(s *stay, lastHost cluster.NodeID) {
+func (h *Host) count(s *resident, lastHost cluster.NodeID) {
 	stats := &h.env.Stats
 	if s.commit.Base == 0 {
 		stats.Births++

@@ -1,4 +1,4 @@
-// Package host runs monitors at the node where their events arrive. It summons
+// Package host runs monitors at the node where their events arrive. It acquires
 // a monitor, folds the waiting events, commits the result to the monitor's home,
 // and keeps the monitor until another node calls for it.
 package host
@@ -25,28 +25,28 @@ const (
 	resendAfter = 400 * time.Millisecond
 	// Slow commits add so many times their median to that, up to maxResendDelay.
 	commitsBeforeResend, maxResendDelay = 6, 1500 * time.Millisecond
-	// youngVisit is the age up to which a tick passes a visit over.
-	youngVisit = 40 * time.Millisecond
+	// youngOperation is the age up to which a tick passes an operation over.
+	youngOperation = 40 * time.Millisecond
 )
 
-// Host is a node's visiting monitors. It is a state machine without I/O.
+// Host is a node's resident monitors. It is a state machine without I/O.
 type Host struct {
-	env     *env.Env
-	stays   stays
-	shelves shelves
-	ahead   *stay // the last whose fetch could have several questions in flight
+	env         *env.Env
+	residents   residents
+	pieceCaches pieceCaches
+	ahead       *resident // the last whose fetch could have several questions in flight
 
-	queue     queue
-	ready     fifo[*stay] // visits that wait for a place
-	limiter   limiter
-	lateness  lateness
-	patientAt time.Duration // of the last patient commit
+	queue      queue
+	ready      fifo[*resident] // operations that wait for a place
+	limiter    limiter
+	lateness   lateness
+	deferredAt time.Duration // of the last deferrable commit
 
-	answered []*batch // have had Done since their last Flush
-	spare    []*visit
-	monitor  monitor.Monitor // for small states, which are loaded for each fold
-	slow     slowFolds
-	warming  warming
+	answered    []*batch // have had Done since their last Flush
+	spare       []*operation
+	monitor     monitor.Monitor // for small states, which are loaded for each fold
+	slow        slowFolds
+	prefetching prefetching
 }
 
 // New returns a host with no monitors.
@@ -63,7 +63,7 @@ type batch struct {
 	class      class
 	taken      int // this many have left the queue
 	answered   bool
-	errand     uint64 // its id, if the events are another host's
+	delegation uint64 // its id, if the events are another host's
 }
 
 // waiting is an event that has no result yet.
@@ -86,11 +86,11 @@ func (h *Host) Flush() {
 	}
 	clear(h.answered)
 	h.answered = h.answered[:0]
-	h.env.Stats.KeysInFlight, h.env.Stats.Resident = uint64(len(h.stays.busy)), uint64(h.stays.idle)
+	h.env.Stats.KeysInFlight, h.env.Stats.Resident = uint64(len(h.residents.busy)), uint64(h.residents.idle)
 }
 
 func (h *Host) answer(w *waiting, result request.Result) {
-	if w.batch.Sink == nil { // a copy, or part of an errand
+	if w.batch.Sink == nil { // a copy, or part of a delegation
 		return
 	}
 	stats := &h.env.Stats
@@ -98,7 +98,7 @@ func (h *Host) answer(w *waiting, result request.Result) {
 	switch result {
 	case request.Acked:
 		stats.EventsAcked++
-		h.noteArrears(w)
+		h.noteLag(w)
 	case request.Conflict:
 		stats.Conflicts++
 	case request.Retry:
@@ -117,7 +117,7 @@ func (h *Host) Receive(message []byte) error {
 	r := codec.NewReader(message)
 	switch r.Byte() {
 	case peerproto.KindCall:
-		var m peerproto.Summon
+		var m peerproto.Acquire
 		if m.Read(&r); r.Err() == nil {
 			h.called(&m)
 		}
@@ -150,11 +150,11 @@ func (h *Host) Tick() {
 	now := h.env.Now
 	h.lateness.repay(appealCost)
 	h.tickAdmission()
-	for _, b := range slices.Backward(h.stays.busy) {
-		if now-b.since < youngVisit {
+	for _, b := range slices.Backward(h.residents.busy) {
+		if now-b.since < youngOperation {
 			continue
 		}
-		s := b.stay
+		s := b.resident
 		if s.startedAt < h.limiter.overtakenUntil {
 			s.freePlace()
 		}
@@ -166,19 +166,19 @@ func (h *Host) Tick() {
 				h.limiter.lose()
 			}
 			h.giveUp(s)
-		case s.phase > calling && now-s.sentAt >= h.patience(s.phase):
+		case s.phase > calling && now-s.sentAt >= h.resendTimeout(s.phase):
 			h.sendHome(s)
 		}
 	}
 	h.shareBackground()
-	h.stays.forgetAged(now)
-	h.tidyShelves()
+	h.residents.forgetAged(now)
+	h.tidyPieceCaches()
 }
 
-// patience is how long a visit waits before it sends to the home again. To repeat what is only slow would feed an overload.
-func (h *Host) patience(p phase) time.Duration {
+// resendTimeout is how long an operation waits before it sends to the home again. To repeat what is only slow would feed an overload.
+func (h *Host) resendTimeout(p phase) time.Duration {
 	switch p {
-	case fetching, queued, searching: // each message keeps the fold's turn open
+	case fetching, queued, searching: // each message keeps the fold's lease open
 		return resendAfter
 	}
 	if h.overloaded() {
@@ -197,8 +197,8 @@ func (h *Host) ViewChanged() {
 // LeadersChanged repeats at once what was sent to a leader that has since been replaced.
 func (h *Host) LeadersChanged() {
 	h.lateness.owed = 0
-	for _, b := range h.stays.busy {
-		switch s := b.stay; {
+	for _, b := range h.residents.busy {
+		switch s := b.resident; {
 		case s.phase == parked && h.serving(s.shard):
 			s.phase = starting
 			h.ready.push(s)
@@ -209,10 +209,10 @@ func (h *Host) LeadersChanged() {
 	}
 }
 
-// RulesCompiled takes up the visits that waited for a version of the rules.
+// RulesCompiled takes up the operations that waited for a version of the rules.
 func (h *Host) RulesCompiled() {
-	for _, b := range h.stays.busy {
-		if s := b.stay; s.phase == lackingRules && !h.env.Compiling(s.rules) {
+	for _, b := range h.residents.busy {
+		if s := b.resident; s.phase == lackingRules && !h.env.Compiling(s.rules) {
 			s.committedAt = h.env.Now // its wait so far says nothing of the load
 			h.sendHome(s)
 		}

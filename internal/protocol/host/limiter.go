@@ -13,7 +13,7 @@ const (
 	// An idle host's limit is firstLimit where every node holds shards. Where few do
 	// it is smaller, since all hosts may fill theirs at once.
 	firstLimit = 256
-	// promptGrowth is how many places a prompt answer adds. It outgrows the visits
+	// promptGrowth is how many places a prompt answer adds. It outgrows the operations
 	// that stall even when a failed node has a seat in three shards of four.
 	promptGrowth = 3
 
@@ -24,7 +24,7 @@ const (
 	lateCommits, lateShare = 4, 32
 	// crowdedFor is how long the cluster counts as crowded after a late round.
 	crowdedFor = time.Second
-	// A visit gives up its place once a commit that was sent this much later has been answered in time.
+	// An operation gives up its place once a commit that was sent this much later has been answered in time.
 	// It then waits for a stalled shard, and not in a queue that others share. After a very quick commit, overtakenTimes its time is enough.
 	overtakenAfter, overtakenTimes = 100 * time.Millisecond, 10
 	// probes is how many places are added to a full limit in a round without answers, to find shards that work.
@@ -32,7 +32,7 @@ const (
 	probes = 4
 )
 
-// limiter bounds the visits that a host has in flight, by how long commits take. A cluster that is
+// limiter bounds the operations that a host has in flight, by how long commits take. A cluster that is
 // offered too much thus has short queues, and the excess waits with its senders. See journal/overload.md.
 type limiter struct {
 	size, used int
@@ -43,10 +43,10 @@ type limiter struct {
 	calmAt  time.Duration
 	heardAt time.Duration // of the last answer
 	cutAt   time.Duration
-	// Visits that started before this, and are still in flight, have been overtaken.
+	// Operations that started before this, and are still in flight, have been overtaken.
 	overtakenUntil time.Duration
 	round          round
-	arrears        arrears
+	lag            lag
 }
 
 // round is what a limiter has seen since it last took stock.
@@ -54,7 +54,7 @@ type round struct {
 	ends      time.Duration
 	all, late timings
 	afterCut  int  // late commits that were sent since the limit last shrank
-	filled    bool // a visit had to wait
+	filled    bool // an operation had to wait
 }
 
 type timings struct {
@@ -91,16 +91,16 @@ func (l *limiter) fit(view *cluster.View, now time.Duration) {
 
 func (l *limiter) crowded(now time.Duration) bool { return now < l.calmAt }
 
-// hasRoom is asked for a visit that is waiting.
+// hasRoom is asked for an operation that is waiting.
 func (l *limiter) hasRoom() bool {
 	l.round.filled = l.round.filled || l.used >= l.size
 	return l.used < l.size
 }
 
-// lose takes a place away, since its visit was never answered.
+// lose takes a place away, since its operation was never answered.
 func (l *limiter) lose() { l.size = max(minLimit, l.size-1) }
 
-// answered notes the end of a commit, while so many visits wait for a place.
+// answered notes the end of a commit, while so many operations wait for a place.
 func (l *limiter) answered(sentAt, now time.Duration, waiting int) {
 	took, r := now-sentAt, &l.round
 	l.heardAt = now
@@ -110,7 +110,7 @@ func (l *limiter) answered(sentAt, now time.Duration, waiting int) {
 			r.afterCut++
 		}
 	case !l.crowded(now):
-		// A visit may also have to send for its monitor, and to commit twice.
+		// An operation may also have to send for its monitor, and to commit twice.
 		l.overtakenUntil = max(l.overtakenUntil, sentAt-2*took-min(overtakenTimes*took, overtakenAfter))
 		if took <= l.target/4 {
 			l.size = min(l.size+promptGrowth, l.used+waiting+l.idle+l.proven)
@@ -146,7 +146,7 @@ func (l *limiter) tick(now time.Duration, waiting int, resting time.Duration) {
 			l.size += max(1, l.size/8)
 		}
 	}
-	l.target = min(targetFor(l.size, l.arrears.endRound())+resting, maxTarget)
+	l.target = min(targetFor(l.size, l.lag.endRound())+resting, maxTarget)
 	*r = round{ends: now + l.target}
 }
 

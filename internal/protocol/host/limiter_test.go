@@ -65,7 +65,7 @@ func (h *pacedHost) submitTo(sink *pacedSink, keys int) *pacedSink {
 }
 
 func (h *pacedHost) inFlight() (commits []peerproto.Done) {
-	for _, s := range h.stays.busy {
+	for _, s := range h.residents.busy {
 		if s.phase == committing {
 			commits = append(commits, peerproto.Done{Ticket: s.commit.Ticket, Version: s.commit.Version})
 		}
@@ -115,7 +115,7 @@ func TestLimitFollowsTheTimeToCommit(t *testing.T) {
 	h := newPacedHost()
 	rounds := func(n int, took time.Duration) int {
 		for range n {
-			h.submit(max(1, 4*h.limiter.size-len(h.stays.busy)-h.queue.events))
+			h.submit(max(1, 4*h.limiter.size-len(h.residents.busy)-h.queue.events))
 			h.answerAfter(took, h.inFlight())
 		}
 		return len(h.inFlight())

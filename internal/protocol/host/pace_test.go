@@ -35,13 +35,13 @@ func TestPaceFollowsTheUsualCommit(t *testing.T) {
 	}
 }
 
-// Among many nodes, commits are slow because each rests between its turns, however few are in flight.
+// Among many nodes, commits are slow because each rests between its iterations, however few are in flight.
 func TestLongRestsDoNotShrinkTheLimit(t *testing.T) {
 	limitAmong := func(nodes int) int {
 		h := newPacedHost()
 		h.env.View.Nodes = slices.Repeat(h.env.View.Nodes, nodes)
 		for range 40 {
-			h.submit(max(1, 2*h.limiter.size-len(h.stays.busy)))
+			h.submit(max(1, 2*h.limiter.size-len(h.residents.busy)))
 			h.answerAfter(240*time.Millisecond, h.inFlight())
 		}
 		return h.limiter.size

@@ -26,8 +26,8 @@ type question struct {
 }
 
 // fetch asks the home for the pieces that a fold lacked, and then has it done again.
-func (h *Host) fetch(s *stay, m *monitor.Monitor) {
-	h.shelves.keep(s.key(), m, h.env.Now)
+func (h *Host) fetch(s *resident, m *monitor.Monitor) {
+	h.pieceCaches.keep(s.key(), m, h.env.Now)
 	if s.wanted = m.Wanted(); len(s.wanted) == 0 {
 		h.env.Log.Error("a monitor's state is at odds with its pieces", "key", s.key())
 		h.giveUp(s)
@@ -40,7 +40,7 @@ func (h *Host) fetch(s *stay, m *monitor.Monitor) {
 }
 
 // askAfresh asks for the first wanted pieces, and takes the questions in flight to be lost.
-func (h *Host) askAfresh(s *stay) {
+func (h *Host) askAfresh(s *resident) {
 	since := h.env.Now
 	if len(s.questions) > 0 {
 		since = s.questions[0].sentAt // a late answer must not pass for a quick one
@@ -50,7 +50,7 @@ func (h *Host) askAfresh(s *stay) {
 }
 
 // ask asks for the next pieces that no question in flight names, if there are any.
-func (h *Host) ask(s *stay, since time.Duration) {
+func (h *Host) ask(s *resident, since time.Duration) {
 	unasked := s.wanted
 	if n := len(s.questions); n > 0 {
 		unasked = unasked[len(unasked)-s.questions[n-1].rest:]
@@ -72,14 +72,14 @@ func (h *Host) ask(s *stay, since time.Duration) {
 
 // fetched takes in the pieces that are wanted next. An answer that comes twice has none, and so prompts no second question.
 func (h *Host) fetched(m *peerproto.Pieces) {
-	s := h.fetchingStay(m.Key)
+	s := h.fetchingResident(m.Key)
 	if s == nil {
 		return
 	}
-	shelf, before := h.shelves.open(m.Key, h.env.Now), len(s.wanted)
+	pieceCache, before := h.pieceCaches.open(m.Key, h.env.Now), len(s.wanted)
 	for _, p := range m.Pieces {
 		if len(s.wanted) > 0 && s.wanted[0].Number == p.Number && s.wanted[0].Hash == monitor.PieceHash(p.Bytes) {
-			shelf.Put(p.Number, bytes.Clone(p.Bytes))
+			pieceCache.Put(p.Number, bytes.Clone(p.Bytes))
 			s.wanted = s.wanted[1:]
 		}
 	}
@@ -93,7 +93,7 @@ func (h *Host) fetched(m *peerproto.Pieces) {
 }
 
 // askOn follows an answer. A quick one earns a further question in flight, and a slow one loses one.
-func (h *Host) askOn(s *stay) {
+func (h *Host) askOn(s *resident) {
 	now := h.env.Now
 	quick := len(s.questions) > 0 && now-s.questions[0].sentAt < env.QuickAnswer
 	s.questions = slices.DeleteFunc(s.questions, func(q question) bool { return q.rest >= len(s.wanted) })
@@ -112,33 +112,33 @@ func (h *Host) askOn(s *stay) {
 }
 
 // mayAskAhead picks one fetch at a time, so that many cannot fill a home's queue to this node.
-func (h *Host) mayAskAhead(s *stay) bool {
+func (h *Host) mayAskAhead(s *resident) bool {
 	if !h.ahead.awaitsPieces() {
 		h.ahead = s
 	}
 	return h.ahead == s
 }
 
-// askSelf asks a home on this node. That answers within the turn, so a long fetch goes on in a later one.
-func (h *Host) askSelf(s *stay) {
+// askSelf asks a home on this node. That answers within the iteration, so a long fetch goes on in a later one.
+func (h *Host) askSelf(s *resident) {
 	if h.slow.background == nil || h.slow.inTime() {
 		h.sendHome(s)
 		return
 	}
 	key := strings.Clone(s.key())
 	h.slow.background.Run(func(func() bool) {}, func() {
-		if s := h.fetchingStay(key); s != nil {
+		if s := h.fetchingResident(key); s != nil {
 			h.sendHome(s)
 		}
 	})
 }
 
 // awaitsPieces may be asked of nil.
-func (s *stay) awaitsPieces() bool { return s != nil && s.visit != nil && s.phase == fetching }
+func (s *resident) awaitsPieces() bool { return s != nil && s.operation != nil && s.phase == fetching }
 
-// fetchingStay returns the key's stay if it waits for pieces, or else nil.
-func (h *Host) fetchingStay(key string) *stay {
-	if s := h.stays.find(key); s.awaitsPieces() {
+// fetchingResident returns the key's resident if it waits for pieces, or else nil.
+func (h *Host) fetchingResident(key string) *resident {
+	if s := h.residents.find(key); s.awaitsPieces() {
 		return s
 	}
 	return nil

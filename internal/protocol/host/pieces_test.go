@@ -14,7 +14,7 @@ import (
 )
 
 // hostWithPieces has committed a key with some pieces, which it returns.
-func hostWithPieces() (*Host, *stay, []peerproto.Piece) {
+func hostWithPieces() (*Host, *resident, []peerproto.Piece) {
 	h := hostOfOneShard("entity: f\nrules:\n- {name: r, when: t as t, require: x as x, where: t.text < x.text}\n")
 	view := *h.env.View
 	view.Nodes = []cluster.Node{{ID: 1, Holds: true, Incarnation: 1}}
@@ -28,7 +28,7 @@ func hostWithPieces() (*Host, *stay, []peerproto.Piece) {
 	}
 	h.Submit(request.Batch{Events: events, Sink: new(results)})
 	h.admit()
-	s := h.stays.busy[0].stay
+	s := h.residents.busy[0].resident
 	s.version, s.rules = 1, 1 // a birth has no pieces
 	h.Start()
 	pieces := s.commit.Pieces
@@ -42,40 +42,40 @@ func submitTrigger(h *Host) {
 	h.Start()
 }
 
-func TestNoLoadedMonitorOutlivesItsShelf(t *testing.T) {
+func TestNoLoadedMonitorOutlivesItsPieceCache(t *testing.T) {
 	h, s, _ := hostWithPieces()
 	submitTrigger(h)
 	if h.done(&peerproto.Done{Ticket: s.commit.Ticket, Version: s.commit.Version}); s.loaded == nil || !s.idle() {
 		t.Fatal("the monitor has not stayed")
 	}
 	h.env.Now += hugeFor
-	if h.Tick(); len(h.shelves) > 0 || s.loaded != nil {
-		t.Errorf("%d shelves are left, or the monitor that holds one", len(h.shelves))
+	if h.Tick(); len(h.pieceCaches) > 0 || s.loaded != nil {
+		t.Errorf("%d pieceCaches are left, or the monitor that holds one", len(h.pieceCaches))
 	}
 }
 
-func TestShelvesAreBounded(t *testing.T) {
-	h, piece := hostOfOneShard(""), make([]byte, shelfBytes/64)
+func TestPieceCachesAreBounded(t *testing.T) {
+	h, piece := hostOfOneShard(""), make([]byte, pieceCacheBytes/64)
 	for _, c := range []struct {
 		key    string
 		pieces int
 	}{{"largest", 65}, {"awaited", 20}, {"oldest", 20}, {"second", 30}, {"older", 20}, {"newest", 20}} {
 		h.env.Now++
-		s := h.shelves.open(c.key, h.env.Now)
+		s := h.pieceCaches.open(c.key, h.env.Now)
 		for number := range c.pieces {
 			s.Put(number, piece)
 		}
 		s.awaited = c.key == "awaited"
 	}
 	h.Tick()
-	if got, want := slices.Sorted(maps.Keys(h.shelves)), []string{"awaited", "largest", "newest", "older", "second"}; !slices.Equal(got, want) {
+	if got, want := slices.Sorted(maps.Keys(h.pieceCaches)), []string{"awaited", "largest", "newest", "older", "second"}; !slices.Equal(got, want) {
 		t.Errorf("kept %q, want %q", got, want)
 	}
 }
 
 func TestAFetchFromThisNodeLetsALateTurnEnd(t *testing.T) {
 	h, s, pieces := hostWithPieces()
-	h.shelves = nil
+	h.pieceCaches = nil
 	submitTrigger(h)
 	if s.phase != fetching || len(s.wanted) < 2 {
 		t.Fatalf("phase %d, and %d pieces are wanted", s.phase, len(s.wanted))

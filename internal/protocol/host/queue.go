@@ -23,7 +23,7 @@ const (
 	maxRetried = 1 << 14
 )
 
-// class is a kind of batch. The classes take turns, and each is first come, first served.
+// class is a kind of batch. The classes alternate, and each is first come, first served.
 type class uint8
 
 const (
@@ -39,7 +39,7 @@ const (
 // Those with credit have a head start, so that they need not wait out another's run of events.
 var (
 	costs      = [classes]int{steady: 1, repeated: 4, light: 4, paced: 64, whole: 64}
-	headStarts = [classes]int{steady: 128 * warmEvents, repeated: 96 * warmEvents, light: 64 * warmEvents}
+	headStarts = [classes]int{steady: 128 * prefetchEvents, repeated: 96 * prefetchEvents, light: 64 * prefetchEvents}
 )
 
 // queue is the events that wait for the limiter. It is the node's only admission control: what has

@@ -64,7 +64,7 @@ func TestQuotasOfManySendersFitARound(t *testing.T) {
 
 func TestSenderThatOthersWaitForGetsALargerQuota(t *testing.T) {
 	h, backlog := backedUpHost(40, request.FirstQuota)
-	h.noteArrears(&waiting{batch: &batch{sender: h.queue.senders[backlog[1].sender]}, awaited: 3 * weightStep})
+	h.noteLag(&waiting{batch: &batch{sender: h.queue.senders[backlog[1].sender]}, awaited: 3 * weightStep})
 	h.freePlaces(1)
 	if usual, late := backlog[0].quota.Own, backlog[1].quota.Own; late < 3*usual {
 		t.Errorf("the quotas are %d and %d", usual, late)

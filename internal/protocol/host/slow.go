@@ -18,7 +18,7 @@ const (
 	// maxSlowFolds bounds the memory of the folds in the background.
 	maxSlowFolds = 8
 	// A slow fold takes no further event after this many pauses, about a second's
-	// work, so that what it has done is committed and other hosts get their turn.
+	// work, so that what it has done is committed and other hosts get a lease.
 	slowPauses = 4096
 	// No fold is stopped for another before it has had this many.
 	trialPauses = 512
@@ -26,9 +26,9 @@ const (
 
 // Background runs the folds that would hold the node up. Without one, every fold runs in place.
 type Background interface {
-	// Late reports whether the present turn has gone on for too long.
+	// Late reports whether the present iteration has gone on for too long.
 	Late() bool
-	// Run calls work on another goroutine, and then done in a later turn.
+	// Run calls work on another goroutine, and then done in a later iteration.
 	// work calls goOn often, and gives up if that returns false.
 	Run(work func(goOn func() bool), done func())
 }
@@ -40,7 +40,7 @@ type slowFolds struct {
 	running    []*slowFold
 }
 
-// UseBackground makes the host move folds to b once they make a turn late.
+// UseBackground makes the host move folds to b once they make an iteration late.
 func (h *Host) UseBackground(b Background) {
 	h.slow = slowFolds{background: b, inTime: func() bool { return !b.Late() }}
 }
@@ -48,18 +48,18 @@ func (h *Host) UseBackground(b Background) {
 // slowFold is a fold in the background. Its work shares only pauses and stopped with the host.
 type slowFold struct {
 	folding
-	rules  *rules.Entity
-	key    string
-	state  []byte
-	shelf  *monitor.Shelf // nil if the key has none here
-	copies []event.Event  // of the stay's first events
+	rules      *rules.Entity
+	key        string
+	state      []byte
+	pieceCache *monitor.Shelf // nil if the key has none here
+	copies     []event.Event  // of the resident's first events
 
 	monitor monitor.Monitor
 	failed  bool
 
-	stay    *stay
-	pauses  atomic.Int64
-	stopped atomic.Bool // the stay no longer waits for it
+	resident *resident
+	pauses   atomic.Int64
+	stopped  atomic.Bool // the resident no longer waits for it
 }
 
 func (f *slowFold) work(goOn func() bool) {
@@ -67,8 +67,8 @@ func (f *slowFold) work(goOn func() bool) {
 	if f.failed = m.Load(f.rules, f.key, f.state) != nil; f.failed {
 		return
 	}
-	if f.shelf != nil {
-		m.Use(f.shelf)
+	if f.pieceCache != nil {
+		m.Use(f.pieceCache)
 	}
 	m.Supervise(func() bool { f.pauses.Add(1); return goOn() && !f.stopped.Load() })
 	f.failed = !f.run(m, func() bool { return f.pauses.Load() < slowPauses })
@@ -78,10 +78,10 @@ func (f *slowFold) work(goOn func() bool) {
 func (f *slowFold) lasts(now time.Duration) bool { return now-f.now >= resendAfter }
 
 // need is how many pauses the fold is taken to need.
-func (f *slowFold) need() int64 { return max(f.pauses.Load(), 1<<f.stay.cost) }
+func (f *slowFold) need() int64 { return max(f.pauses.Load(), 1<<f.resident.cost) }
 
 // putAside has a fold that was abandoned done again in the background.
-func (h *Host) putAside(s *stay) {
+func (h *Host) putAside(s *resident) {
 	s.freePlace()
 	s.loaded, s.folded, s.phase = nil, 0, queued
 	h.sendHome(s)
@@ -90,17 +90,17 @@ func (h *Host) putAside(s *stay) {
 	}
 }
 
-func (h *Host) startSlowFold(s *stay) {
+func (h *Host) startSlowFold(s *resident) {
 	entity, key := h.rulesOf(s)
-	f := &slowFold{stay: s, rules: entity, key: strings.Clone(key), state: slices.Clone(s.state()), copies: s.copyEvents()}
-	s.phase, s.slow, f.shelf = searching, f, h.shelves.lend(s.key())
+	f := &slowFold{resident: s, rules: entity, key: strings.Clone(key), state: slices.Clone(s.state()), copies: s.copyEvents()}
+	s.phase, s.slow, f.pieceCache = searching, f, h.pieceCaches.lend(s.key())
 	f.folding = h.folding(s, h.waitingCopies(f.copies))
 	h.slow.running = append(h.slow.running, f)
 	h.slow.background.Run(f.work, func() { h.endSlowFold(f) })
 }
 
 // copyEvents returns copies of as many of the first events as one fold takes.
-func (v *visit) copyEvents() (copies []event.Event) {
+func (v *operation) copyEvents() (copies []event.Event) {
 	for i := range v.events[:min(len(v.events), maxFold)] {
 		copies = append(copies, v.events[i].event().Clone())
 	}
@@ -108,10 +108,10 @@ func (v *visit) copyEvents() (copies []event.Event) {
 }
 
 // cheapestQueued returns the queued fold that is taken to need least, and of those the oldest. It may be nil.
-func (h *Host) cheapestQueued() (best *stay) {
-	for _, s := range h.stays.busy {
+func (h *Host) cheapestQueued() (best *resident) {
+	for _, s := range h.residents.busy {
 		if s.phase == queued && (best == nil || cmp.Or(cmp.Compare(s.cost, best.cost), cmp.Compare(s.startedAt, best.startedAt)) < 0) {
-			best = s.stay
+			best = s.resident
 		}
 	}
 	return best
@@ -126,14 +126,14 @@ func (h *Host) shareBackground() {
 	}
 	dearest := slices.MaxFunc(running, func(a, b *slowFold) int { return cmp.Compare(a.need(), b.need()) })
 	if next := h.cheapestQueued(); next != nil && dearest.need() >= trialPauses+2<<next.cost {
-		s := dearest.stay
+		s := dearest.resident
 		s.cost = max(s.cost, uint8(bits.Len64(uint64(2*dearest.pauses.Load()))))
 		s.stopSearch()
 	}
 }
 
-// stopSearch leaves the visit's slow fold to end unheard.
-func (v *visit) stopSearch() {
+// stopSearch leaves the operation's slow fold to end unheard.
+func (v *operation) stopSearch() {
 	v.slow.stopped.Store(true)
 	v.phase, v.slow = queued, nil
 }
@@ -142,14 +142,14 @@ func (v *visit) stopSearch() {
 func (h *Host) endSlowFold(f *slowFold) {
 	h.slow.running = slices.DeleteFunc(h.slow.running, func(other *slowFold) bool { return other == f })
 	if !f.stopped.Load() {
-		h.commitSlowFold(f.stay, f)
+		h.commitSlowFold(f.resident, f)
 	}
 	if next := h.cheapestQueued(); next != nil {
 		h.startSlowFold(next)
 	}
 }
 
-func (h *Host) commitSlowFold(s *stay, f *slowFold) {
+func (h *Host) commitSlowFold(s *resident, f *slowFold) {
 	if s.phase, s.slow, s.cost = starting, nil, 0; f.monitor.Lacks() {
 		h.fetch(s, &f.monitor)
 		return
@@ -163,7 +163,7 @@ func (h *Host) commitSlowFold(s *stay, f *slowFold) {
 	}
 	for i := range s.events {
 		if w := &s.events[i]; i < f.folded || w.batch.Sink == nil {
-			w.since = h.env.Now // a refusal of the commit must not end the visit
+			w.since = h.env.Now // a refusal of the commit must not end the operation
 		}
 	}
 	if h.commit(s, &f.monitor, &f.folding); s.large() {
@@ -171,7 +171,7 @@ func (h *Host) commitSlowFold(s *stay, f *slowFold) {
 	}
 }
 
-// waitingCopies returns copies of a visit's events, to take their place.
+// waitingCopies returns copies of an operation's events, to take their place.
 func (h *Host) waitingCopies(copies []event.Event) []waiting {
 	return h.appendUnawaited(nil, &batch{Batch: request.Batch{Events: copies}})
 }

@@ -52,7 +52,7 @@ func submitSlow(h *Host, key string) (events []event.Event, answers *results) {
 func TestSlowFoldOutlastsItsSenders(t *testing.T) {
 	h, b := slowHost()
 	events, answers := submitSlow(h, "k")
-	s := h.stays.busy[0].stay
+	s := h.residents.busy[0].resident
 	h.env.Now += giveUpAfter
 	h.Tick()
 	if want := slices.Repeat(results{request.Retry}, len(events)); !slices.Equal(*answers, want) {
@@ -69,8 +69,8 @@ func TestSlowFoldOutlastsItsSenders(t *testing.T) {
 		}
 	}
 	h.done(&peerproto.Done{Ticket: s.commit.Ticket, Version: s.commit.Version})
-	if verdicts != slowPairs || len(*answers) != len(events) || len(h.stays.busy) > 0 || h.env.Stats.EventsWaiting > 0 {
-		t.Errorf("%d verdicts, %d answers, %d keys and %d events waiting", verdicts, len(*answers), len(h.stays.busy), h.env.Stats.EventsWaiting)
+	if verdicts != slowPairs || len(*answers) != len(events) || len(h.residents.busy) > 0 || h.env.Stats.EventsWaiting > 0 {
+		t.Errorf("%d verdicts, %d answers, %d keys and %d events waiting", verdicts, len(*answers), len(h.residents.busy), h.env.Stats.EventsWaiting)
 	}
 }
 
@@ -86,7 +86,7 @@ func TestSlowFoldsQueue(t *testing.T) {
 	for i := range keys { // the end of one starts the next
 		b.jobs[i]()
 	}
-	if len(b.jobs) != keys || slices.ContainsFunc(h.stays.busy, func(s busyStay) bool { return s.phase != committing }) {
+	if len(b.jobs) != keys || slices.ContainsFunc(h.residents.busy, func(s busyResident) bool { return s.phase != committing }) {
 		t.Errorf("%d of %d folds ran, or one was not committed", len(b.jobs), keys)
 	}
 }
@@ -96,7 +96,7 @@ func workFor(h *Host, pauses int64) {
 	for _, f := range h.slow.running {
 		f.pauses.Add(pauses)
 	}
-	h.env.Now += youngVisit
+	h.env.Now += youngOperation
 	h.Tick()
 }
 
@@ -115,7 +115,7 @@ func TestShortFoldPassesEndlessOnes(t *testing.T) {
 		submitSlow(h, fmt.Sprint(key))
 	}
 	submitSlow(h, "short")
-	dearest, short := h.stays.busy[3].stay, h.stays.busy[maxSlowFolds].stay
+	dearest, short := h.residents.busy[3].resident, h.residents.busy[maxSlowFolds].resident
 	if workFor(h, trialPauses/2); stopped(h) != nil {
 		t.Fatal("a fold was stopped during its trial")
 	}
@@ -148,7 +148,7 @@ func TestStoppedFoldIsNoNewcomerAtItsNextTry(t *testing.T) {
 	h.env.Now += giveUpAfter
 	h.Tick()
 	submitSlow(h, "0")
-	s := h.stays.busy[maxSlowFolds].stay
+	s := h.residents.busy[maxSlowFolds].resident
 	if workFor(h, 1); s.phase != queued || stopped(h) != nil {
 		t.Errorf("it is in phase %d, and has stopped folds %v", s.phase, stopped(h))
 	}
@@ -157,7 +157,7 @@ func TestStoppedFoldIsNoNewcomerAtItsNextTry(t *testing.T) {
 func TestStaleFoldIsStopped(t *testing.T) {
 	h, b := slowHost()
 	submitSlow(h, "k")
-	s := h.stays.busy[0].stay
+	s := h.residents.busy[0].resident
 	if h.granted(&peerproto.Grant{Key: s.key(), Version: s.version, Rules: s.rules}); stopped(h) != nil {
 		t.Fatal("a fold of the latest state was stopped")
 	}

@@ -33,11 +33,11 @@ func (h *Host) Start() {
 func (h *Host) admit() {
 	most := max(h.limiter.size-h.limiter.used, h.limiter.size/4)
 	for h.queue.events > 0 && h.ready.len() < most {
-		b, from, to := h.queue.take(min(warmEvents, most-h.ready.len()))
-		for i, name := range h.warmFor(b.Events[from:to]) {
-			s := h.stays.open(name)
-			if s.visit == nil {
-				h.beginVisit(s)
+		b, from, to := h.queue.take(min(prefetchEvents, most-h.ready.len()))
+		for i, name := range h.prefetchFor(b.Events[from:to]) {
+			s := h.residents.open(name)
+			if s.operation == nil {
+				h.beginOperation(s)
 			}
 			s.events = append(s.events, waiting{batch: b, index: from + i, since: b.since})
 			h.hurry(s)
@@ -50,13 +50,13 @@ func (h *Host) admit() {
 
 // startReady reports whether it has started all that were ready.
 func (h *Host) startReady() bool {
-	for warmed := 0; h.ready.len() > 0; warmed-- {
-		if warmed <= 0 && h.limiter.hasRoom() {
-			warmed = min(warmEvents, h.ready.len())
-			h.warmStays(h.ready.all()[:warmed])
+	for prefetched := 0; h.ready.len() > 0; prefetched-- {
+		if prefetched <= 0 && h.limiter.hasRoom() {
+			prefetched = min(prefetchEvents, h.ready.len())
+			h.prefetchResidents(h.ready.all()[:prefetched])
 		}
 		switch s := h.ready.all()[0]; {
-		case s.visit == nil || s.phase != starting: // it was given up while it waited
+		case s.operation == nil || s.phase != starting: // it was given up while it waited
 		case !h.serving(s.shard):
 			s.phase = parked
 		case h.limiter.hasRoom():
@@ -106,13 +106,13 @@ func (h *Host) tickAdmission() {
 // overloaded reports whether commits are late, or events wait for a place.
 func (h *Host) overloaded() bool { return h.limiter.crowded(h.env.Now) || h.queue.backedUp(h.env.Now) }
 
-// waiting is about how many visits wait for a place.
+// waiting is about how many operations wait for a place.
 func (h *Host) waiting() int { return h.ready.len() + h.queue.events }
 
 func (h *Host) serving(shard int) bool { return h.env.Leaders()[shard].Normal }
 
-// freePlace gives a visit's place back to the limiter, if it has one.
-func (v *visit) freePlace() {
+// freePlace gives an operation's place back to the limiter, if it has one.
+func (v *operation) freePlace() {
 	if v.limiter != nil {
 		v.limiter.used--
 		v.limiter = nil

@@ -9,7 +9,7 @@ import (
 	"rove.example/rove/internal/model/cluster"
 )
 
-// Prefix describes an older state that a summoner still has, so that only the rest need travel.
+// Prefix describes an older state that the asking host still has, so that only the rest need travel.
 type Prefix struct {
 	Length int
 	Hash   uint64
@@ -34,9 +34,9 @@ func readPrefix(r *codec.Reader) (p Prefix) {
 	return p
 }
 
-// Summon asks for a monitor on behalf of Host. As KindCall it goes to the
+// Acquire asks for a monitor on behalf of Host. As KindCall it goes to the
 // monitor's last host, which passes it on to the home if the monitor has left.
-type Summon struct {
+type Acquire struct {
 	Key  string
 	Host cluster.NodeID
 	Have Prefix
@@ -45,34 +45,34 @@ type Summon struct {
 	Unreadable bool
 
 	// Optional:
-	Turn   bool // the host wants a turn, even if no other host is waiting
-	Errand *Errand
+	Turn       bool // the host wants a turn, even if no other host is waiting
+	Delegation *Delegation
 }
 
 // Append encodes the message for the home.
-func (m *Summon) Append(b []byte, to Route) []byte { return m.fields(to.Append(b, KindSummon)) }
+func (m *Acquire) Append(b []byte, to Route) []byte { return m.fields(to.Append(b, KindAcquire)) }
 
 // AppendCall encodes the message for the last host.
-func (m *Summon) AppendCall(b []byte) []byte { return m.fields(append(b, KindCall)) }
+func (m *Acquire) AppendCall(b []byte) []byte { return m.fields(append(b, KindCall)) }
 
-func (m *Summon) fields(b []byte) []byte {
+func (m *Acquire) fields(b []byte) []byte {
 	b = codec.Bool(m.Have.append(codec.Uint(codec.Bytes(b, m.Key), m.Host)), m.Hold)
 	b = codec.Bool(b, m.Unreadable)
-	if m.Turn || m.Errand != nil {
+	if m.Turn || m.Delegation != nil {
 		b = codec.Bool(b, m.Turn)
 	}
-	if m.Errand != nil {
-		b = m.Errand.append(b)
+	if m.Delegation != nil {
+		b = m.Delegation.append(b)
 	}
 	return b
 }
 
 // Read decodes the fields.
-func (m *Summon) Read(r *codec.Reader) {
+func (m *Acquire) Read(r *codec.Reader) {
 	m.Key, m.Host, m.Have, m.Hold, m.Unreadable = r.View(), readNode(r), readPrefix(r), r.Bool(), r.Bool()
 	m.Turn = r.Len() > 0 && r.Bool()
 	if r.Len() > 0 {
-		m.Errand = readErrand(r)
+		m.Delegation = readDelegation(r)
 	}
 }
 
@@ -82,16 +82,16 @@ type Grant struct {
 	Key     string
 	Version uint64
 	Rules   uint64
-	Keep    Prefix // the state is this, which the summoner has, then Data
+	Keep    Prefix // the state is this, which the asking host has, then Data
 	Data    []byte
 	Direct  bool   // sent by the last host
 	Ahead   bool   // sent by the leader unasked, as a guess
-	Refused uint64 // the commit that this answers, or 0 for a summons
+	Refused uint64 // the commit that this answers, or 0 for an acquisition
 
-	Errands []*Errand // optional: other hosts' events, to be folded too
+	Delegations []*Delegation // optional: other hosts' events, to be folded too
 }
 
-// SetState puts in the state, less what the summoner has of it.
+// SetState puts in the state, less what the asking host has of it.
 func (m *Grant) SetState(state []byte, have Prefix) {
 	m.Data = state
 	if have.Length > 0 && have.Length <= len(state) && PrefixOf(state[:have.Length]) == have {
@@ -104,7 +104,7 @@ func (m *Grant) Append(b []byte) []byte {
 	b = codec.Fixed64(codec.Bytes(append(b, KindGrant), m.Key), m.Version)
 	b = codec.Bytes(m.Keep.append(codec.Uint(b, m.Rules)), m.Data)
 	b = codec.Uint(codec.Bool(codec.Bool(b, m.Direct), m.Ahead), m.Refused)
-	for _, e := range m.Errands {
+	for _, e := range m.Delegations {
 		b = e.append(b)
 	}
 	return b
@@ -116,7 +116,7 @@ func (m *Grant) Read(r *codec.Reader) {
 	m.Rules, m.Keep, m.Data = r.Uint(), readPrefix(r), r.Bytes()
 	m.Direct, m.Ahead, m.Refused = r.Bool(), r.Bool(), r.Uint()
 	for r.Len() > 0 && r.Err() == nil {
-		m.Errands = append(m.Errands, readErrand(r))
+		m.Delegations = append(m.Delegations, readDelegation(r))
 	}
 }
 
@@ -214,14 +214,14 @@ func IsPatient(message []byte) bool {
 	return m.Patient
 }
 
-// Done says that a commit, or an errand, is committed, and that two machines can each rebuild its state.
+// Done says that a commit, or a delegation, is committed, and that two machines can each rebuild its state.
 type Done struct {
 	Ticket   uint32
 	Version  uint64
 	LastHost cluster.NodeID // where the monitor ran before, or 0
 	Wanted   bool           // another node has had the monitor since
 
-	Conflicts uint64 // optional: from an errand's Receipt
+	Conflicts uint64 // optional: from a delegation's Receipt
 }
 
 // Append encodes the message.
@@ -246,8 +246,8 @@ func (m *Done) Read(r *codec.Reader) {
 type Moved struct {
 	Key     string
 	Version uint64
-	// Invites is optional. It tells a host that must wait for its turn to send an Errand, for this
-	// version of the rules. Version is then that of its refused commit, or 0 for a summons.
+	// Invites is optional. It tells a host that must wait for its turn to send an Delegation, for this
+	// version of the rules. Version is then that of its refused commit, or 0 for an acquisition.
 	Invites uint64
 }
 

@@ -28,7 +28,7 @@ type Kind = byte
 
 // The kinds that go to a shard, and begin with a Route.
 const (
-	KindSummon Kind = 1 + iota
+	KindAcquire Kind = 1 + iota
 	KindCommit
 	KindAskPieces
 	KindLookup

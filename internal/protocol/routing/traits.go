@@ -54,8 +54,8 @@ func messageTraits(from cluster.NodeID, message []byte, wantUrgent bool) traits 
 			return asks | urgent
 		}
 		return asks
-	case peerproto.KindSummon:
-		var m peerproto.Summon
+	case peerproto.KindAcquire:
+		var m peerproto.Acquire
 		peerproto.ReadRoute(&r)
 		m.Read(&r)
 		if m.Host != from || m.Hold {

@@ -9,7 +9,7 @@ import (
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
-// coldMessages are summonses and commits that wait while their monitors are read from the
+// coldMessages are acquisitions and commits that wait while their monitors are read from the
 // disk, so that other keys need not. To the protocol, they are only slow in the network.
 type coldMessages struct {
 	waiting map[disk.Read][]parkedMessage
@@ -18,7 +18,7 @@ type coldMessages struct {
 
 // awaitsDisk reports whether a message for a home has been put aside. rest is what follows its route.
 func (s *Set) awaitsDisk(h *home, from cluster.NodeID, message []byte, rest codec.Reader) bool {
-	if kind := message[0]; kind != peerproto.KindSummon && kind != peerproto.KindCommit {
+	if kind := message[0]; kind != peerproto.KindAcquire && kind != peerproto.KindCommit {
 		return false
 	}
 	read := h.replica.FetchOrTombstone(rest.View())

@@ -14,7 +14,7 @@ func (h *home) commit(host cluster.NodeID, c *peerproto.Commit) {
 		return
 	}
 	done := waiter{kind: peerproto.KindCommit, node: host, id: c.Version, ticket: c.Ticket, hash: replica.HashKey(c.Key)}
-	t := h.tour(c.Key)
+	t := h.waitQueue(c.Key)
 	if old.Version == c.Version || t.hasServed(host, c.Version) { // sent again
 		done.key = largeKey(c.Key, len(old.State), &old.Header)
 		if done.key == "" && !h.heldTwice(h.log.First(), "") {
@@ -28,11 +28,11 @@ func (h *home) commit(host cluster.NodeID, c *peerproto.Commit) {
 	}
 	stale := old.Version != c.Base
 	if stale || !t.admits(host) || c.Base == 0 && c.Rules < h.set.birthRules() || c.Keep > len(old.State) {
-		h.enqueue(c.Key, &old, wish{host: host, refused: c.Version})
+		h.enqueue(c.Key, &old, leaseRequest{host: host, refused: c.Version})
 		return
 	}
 
-	c.Patient = c.Patient && t == nil // other hosts wait for a turn
+	c.Patient = c.Patient && t == nil // other hosts wait for a lease
 	header := old.Header
 	header.Rules, header.Host, header.Touched = c.Rules, host, h.env.Now
 	done.lastHost = old.Host
@@ -52,12 +52,12 @@ func (h *home) commit(host cluster.NodeID, c *peerproto.Commit) {
 	h.env.Stats.Commits++
 	header.Flags |= c.Flags
 	done.key = largeKey(c.Key, c.Keep+len(c.Data), &header)
-	if t == nil || len(t.places) == 1 { // no other host wants it
+	if t == nil || len(t.contenders) == 1 { // no other host wants it
 		h.sendAhead(c, host, old.Host)
 	}
 	if t != nil {
-		h.answerErrands(t, c.Receipts) // first, so that the monitor's host is the last to acknowledge
-		h.endTurn(t, host, c.Version)
+		h.answerDelegations(t, c.Receipts) // first, so that the monitor's host is the last to acknowledge
+		h.endLease(t, host, c.Version)
 	}
 	h.wait(done)
 }

@@ -24,15 +24,15 @@ const (
 // home serves one shard, for as long as this node leads it in one ballot.
 type home struct {
 	*seat
-	env     *env.Env
-	waiters []waiter
-	tours   []*tour
-	large   []waiter // committed, and waiting for a second holder
+	env        *env.Env
+	waiters    []waiter
+	waitQueues []*waitQueue
+	large      []waiter // committed, and waiting for a second holder
 
 	ballot     replication.Ballot
 	applied    uint64        // at the last tick
 	progressAt time.Duration // when the log was last seen to be committed further, or wholly
-	usualTook  time.Duration // how long the last host took to answer the grant of a turn
+	usualTook  time.Duration // how long the last host took to answer the grant of a lease
 	watchers   []watcher
 	receivers  []*receiver
 	catalog    catalog
@@ -79,7 +79,7 @@ func (h *home) tick() {
 		h.applied, h.progressAt = applied, h.env.Now
 	}
 	h.tickCopies()
-	h.tickTours()
+	h.tickLeases()
 	h.closeFullBlock()
 	h.goOnExpiring()
 	h.fireTimers()

@@ -28,13 +28,13 @@ func (h *home) sendPieces(host cluster.NodeID, ask *peerproto.AskPieces) {
 		piece := h.replica.Latest(keys.Key(w.Number))
 		if piece.Version != w.Hash || len(piece.State) == 0 {
 			if rec := h.replica.Latest(ask.Key); rec.Version != ask.Version || h.giveUpState(ask.Key, &rec) {
-				h.summon(&peerproto.Summon{Key: ask.Key, Host: host})
+				h.acquire(&peerproto.Acquire{Key: ask.Key, Host: host})
 			}
 			return
 		}
 		answer.Pieces = append(answer.Pieces, peerproto.Piece{Number: w.Number, Bytes: piece.State})
 	}
-	h.holdTurn(ask.Key, host)
+	h.renewLease(ask.Key, host)
 	h.env.Out.Build(host, answer.Bytes(), answer.Append)
 }
 

@@ -22,7 +22,7 @@ func (s *Set) Prefetch(messages [][]byte) {
 			for m := replication.Split(message); m.Next(); {
 				s.expect(m.Shard)
 			}
-		case peerproto.KindSummon, peerproto.KindCommit:
+		case peerproto.KindAcquire, peerproto.KindCommit:
 			r := codec.NewReader(message[1:])
 			shard := peerproto.ReadRoute(&r).Shard
 			s.expect(shard)

@@ -15,13 +15,13 @@ func (h *home) serve(from cluster.NodeID, kind peerproto.Kind, r *codec.Reader) 
 		return
 	}
 	switch kind {
-	case peerproto.KindSummon:
-		var m peerproto.Summon
+	case peerproto.KindAcquire:
+		var m peerproto.Acquire
 		m.Read(r)
 		if r.Err() == nil && m.Hold {
-			h.holdTurn(m.Key, m.Host)
+			h.renewLease(m.Key, m.Host)
 		} else if r.Err() == nil {
-			h.summon(&m)
+			h.acquire(&m)
 		}
 	case peerproto.KindCommit:
 		var m peerproto.Commit

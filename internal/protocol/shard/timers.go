@@ -142,7 +142,7 @@ func (h *home) fireTimers() {
 		case rec.Version == 0, h.lost(&rec) && rec.Standing() == replica.Finished: // the index may overstate
 			delete(t.due, key)
 		case h.full():
-		case !h.tour(key).active() || now > t.due[key]+graceAfterStart: // hosts in the queue go first
+		case !h.waitQueue(key).active() || now > t.due[key]+graceAfterStart: // hosts in the queue go first
 			h.settle(key, &rec, now)
 		}
 	}

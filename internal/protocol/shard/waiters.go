@@ -20,7 +20,7 @@ type waiter struct {
 
 	bookmark *peerproto.Bookmark // of a fence
 
-	// Of a commit or an errand:
+	// Of a commit or a delegation:
 	hash      replica.KeyHash
 	ticket    uint32
 	lastHost  cluster.NodeID

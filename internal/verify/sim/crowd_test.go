@@ -37,7 +37,7 @@ func TestCrowdedKeyMovesWhenEveryTurnIsOverdue(t *testing.T) {
 	t.Logf("drained in %v", s.Now-began)
 }
 
-// crowdRules reads a blob, which can make an event too large for an errand.
+// crowdRules reads a blob, which can make an event too large for a delegation.
 const crowdRules = Rules + "  - {name: blob, never: \"e[attrs.blob == 'x']\"}\n"
 
 var (
@@ -167,7 +167,7 @@ func TestNoWriterOfACrowdedKeyStarves(t *testing.T) {
 }
 
 // A turn for each of these writers would outlast their senders' patience.
-func TestLargeEventsOfACrowdedKeyGoAsErrands(t *testing.T) {
+func TestLargeEventsOfACrowdedKeyGoAsDelegations(t *testing.T) {
 	t.Parallel()
 	for _, size := range []int{17 << 10, 63 << 10} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
@@ -185,8 +185,8 @@ func TestLargeEventsOfACrowdedKeyGoAsErrands(t *testing.T) {
 	}
 }
 
-// A host that can leave no errand waits for one turn of each other host.
-func TestHostsWithoutErrandsGetEqualTurns(t *testing.T) {
+// A host that can leave no delegation waits for one turn of each other host.
+func TestHostsWithoutDelegationsGetEqualTurns(t *testing.T) {
 	t.Parallel()
 	for _, writers := range []int{2, 3, 5, 8} {
 		for _, delay := range []time.Duration{5 * ms, 45 * ms, 70 * ms, 130 * ms} {
@@ -206,7 +206,7 @@ func TestHostsWithoutErrandsGetEqualTurns(t *testing.T) {
 	}
 }
 
-// The quick hosts keep the usual turn short, and the distant one can leave no errand.
+// The quick hosts keep the usual turn short, and the distant one can leave no delegation.
 func TestDistantHostGetsItsTurnAmongQuickOnes(t *testing.T) {
 	t.Parallel()
 	for _, delay := range []time.Duration{60 * ms, 150 * ms, 400 * ms} {
@@ -343,7 +343,7 @@ func TestCrowdedKeyHoldsUpNoOtherKey(t *testing.T) {
 	}
 }
 
-func TestErrandsKeepThePromisesOfAHop(t *testing.T) {
+func TestDelegationsKeepThePromisesOfAHop(t *testing.T) {
 	t.Parallel()
 	c := newCrowd(t, 20, 1)
 	c.Net.Delay = 10 * ms
@@ -369,7 +369,7 @@ func TestErrandsKeepThePromisesOfAHop(t *testing.T) {
 		t.Errorf("the results are %v", results)
 	}
 	if commits = c.home.Core.Stats().Commits - commits; commits >= uint64(len(c.writers)) {
-		t.Errorf("it took %d commits, so no errand was run", commits)
+		t.Errorf("it took %d commits, so no delegation was run", commits)
 	}
 	alone := c.writers[len(c.writers)/2].node
 	c.ack(alone, ev("shared", "b", "alone", 1))

@@ -140,8 +140,8 @@ var bugs = []bug{
 		tests: []string{"TestRoutineTakeoversStarveNoDeadlineAndNoFollower"},
 	},
 	{
-		name: "errand-not-run", file: "protocol/shard/turns.go", // a commit answers errands that came after its grant
-		old: "if e := p.errand; e != nil {", with: "if e := p.errand; e != nil { if PLANTED { receipts = append(receipts, peerproto.Receipt{ID: e.ID}) }",
+		name: "delegation-not-run", file: "protocol/shard/leases.go", // a commit answers delegations that came after its grant
+		old: "if e := p.delegation; e != nil {", with: "if e := p.delegation; e != nil { if PLANTED { receipts = append(receipts, peerproto.Receipt{ID: e.ID}) }",
 		tests: []string{"TestRandomFaultsWithCrowds"},
 	},
 	{

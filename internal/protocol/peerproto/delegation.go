@@ -5,9 +5,9 @@ import (
 	"rove.example/rove/internal/model/event"
 )
 
-// Errand is events that a host, which waits for its turn at a monitor, leaves at the home for any other
+// Delegation is events that a host, which waits for its turn at a monitor, leaves at the home for any other
 // host to fold. A Done with its Ticket and ID says that they are committed.
-type Errand struct {
+type Delegation struct {
 	ID     uint64 // random, like a version
 	Ticket uint32
 	Rules  uint64 // the events have only the attributes that this version of the rules reads
@@ -15,17 +15,17 @@ type Errand struct {
 	Events []byte
 }
 
-// MaxErrandEvents is the most events in an errand: one for each bit of a Receipt.
-const MaxErrandEvents = 64
+// MaxDelegationEvents is the most events in a delegation: one for each bit of a Receipt.
+const MaxDelegationEvents = 64
 
-// Receipt says that a commit's state has all the events of an errand.
+// Receipt says that a commit's state has all the events of a delegation.
 type Receipt struct {
 	ID        uint64
 	Conflicts uint64 // has bit i set if event i was refused
 }
 
 // Add appends an event, without its entity, key and hint. Only a replayed event takes its time along.
-func (m *Errand) Add(e *event.Event) {
+func (m *Delegation) Add(e *event.Event) {
 	b := codec.Uint(appendID(codec.Bytes(m.Events, e.Type), e.ID), len(e.After))
 	for _, id := range e.After {
 		b = appendID(b, id)
@@ -38,8 +38,8 @@ func (m *Errand) Add(e *event.Event) {
 	m.Events, m.Count = codec.Fixed64(b, e.Digest), m.Count+1
 }
 
-// Unpack returns the events of a key's errand. They alias its memory.
-func (m *Errand) Unpack(entity, key string) (events []event.Event, err error) {
+// Unpack returns the events of a key's delegation. They alias its memory.
+func (m *Delegation) Unpack(entity, key string) (events []event.Event, err error) {
 	for r := codec.NewReader(m.Events); r.Len() > 0; {
 		e := event.Event{Entity: entity, Key: key, Type: r.View(), ID: readID(&r)}
 		for range r.Count() {
@@ -64,11 +64,11 @@ func appendID(b []byte, id event.ID) []byte { return codec.Uint(codec.Bytes(b, i
 
 func readID(r *codec.Reader) event.ID { return event.ID{Source: r.View(), Seq: r.Uint()} }
 
-func (m *Errand) append(b []byte) []byte {
+func (m *Delegation) append(b []byte) []byte {
 	b = codec.Uint(codec.Uint(codec.Fixed64(b, m.ID), m.Ticket), m.Rules)
 	return codec.Bytes(codec.Uint(b, m.Count), m.Events)
 }
 
-func readErrand(r *codec.Reader) *Errand {
-	return &Errand{ID: r.Fixed64(), Ticket: uint32(r.Below(maxLength)), Rules: r.Uint(), Count: r.Below(maxLength), Events: r.Bytes()}
+func readDelegation(r *codec.Reader) *Delegation {
+	return &Delegation{ID: r.Fixed64(), Ticket: uint32(r.Below(maxLength)), Rules: r.Uint(), Count: r.Below(maxLength), Events: r.Bytes()}
 }

@@ -9,14 +9,14 @@ import (
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
-// phase is where a visit stands.
+// phase is where an operation stands.
 type phase uint8
 
 const (
 	starting     phase = iota // nothing is in flight
 	parked                    // nor will be, while its shard is not serving
 	calling                   // the last host was asked for the monitor
-	summoning                 // the home was asked
+	acquiring                 // the home was asked
 	lackingRules              // the monitor's rules have not reached this node, or are being compiled
 	fetching                  // the fold lacks pieces, and the home was asked for them
 	queued                    // the fold is slow, and waits for the background
@@ -24,18 +24,18 @@ const (
 	committing
 )
 
-// visit is the work on one monitor that has events waiting here.
-type visit struct {
-	phase  phase
-	shard  int
-	sentTo cluster.NodeID
-	serial uint32 // of the shard's leader, when the last message was sent
-	sentAt time.Duration
-	events []waiting
-	folded int               // this many of them are in the commit
-	commit peerproto.Commit  // its Data is part of the stay's state
-	direct bool              // the monitor came straight from its last host
-	errand *peerproto.Errand // the first events, while they are left at the home
+// operation is the work on one monitor that has events waiting here.
+type operation struct {
+	phase      phase
+	shard      int
+	sentTo     cluster.NodeID
+	serial     uint32 // of the shard's leader, when the last message was sent
+	sentAt     time.Duration
+	events     []waiting
+	folded     int                   // this many of them are in the commit
+	commit     peerproto.Commit      // its Data is part of the resident's state
+	direct     bool                  // the monitor came straight from its last host
+	delegation *peerproto.Delegation // the first events, while they are left at the home
 
 	limiter                *limiter // nil unless it holds a place there
 	startedAt, committedAt time.Duration
@@ -48,45 +48,45 @@ type visit struct {
 	lasting   bool          // a fetch has outlasted its senders, and no commit is done since
 }
 
-func (h *Host) beginVisit(s *stay) {
-	var v *visit
+func (h *Host) beginOperation(s *resident) {
+	var v *operation
 	if n := len(h.spare); n > 0 {
 		v, h.spare = h.spare[n-1], h.spare[:n-1]
 	} else {
-		v = &visit{}
+		v = &operation{}
 	}
 	v.shard = h.env.View.ShardOf(s.key())
-	h.stays.makeBusy(s, v, h.env.Now)
+	h.residents.makeBusy(s, v, h.env.Now)
 	h.ready.push(s)
 }
 
-// endVisit lets the monitor stay, or forgets it.
-func (h *Host) endVisit(s *stay, keep bool) {
+// endOperation keeps the monitor, or forgets it.
+func (h *Host) endOperation(s *resident, keep bool) {
 	const maxSpare = 2048
-	v := s.visit
+	v := s.operation
 	v.freePlace()
-	if h.stays.makeIdle(s, h.env.Now); keep {
-		h.stays.makeRoom(s)
+	if h.residents.makeIdle(s, h.env.Now); keep {
+		h.residents.makeRoom(s)
 	} else {
-		h.stays.forget(s)
+		h.residents.forget(s)
 	}
 	if len(h.spare) < maxSpare && cap(v.events) <= 16 && cap(v.commit.Verdicts) <= largeState {
 		clear(v.events)
-		*v = visit{events: v.events[:0], commit: peerproto.Commit{Verdicts: v.commit.Verdicts[:0]}}
+		*v = operation{events: v.events[:0], commit: peerproto.Commit{Verdicts: v.commit.Verdicts[:0]}}
 		h.spare = append(h.spare, v)
 	}
 }
 
-// acknowledge answers the events that were folded, and then ends the visit or starts it again for the rest.
-func (h *Host) acknowledge(s *stay) {
+// acknowledge answers the events that were folded, and then ends the operation or starts it again for the rest.
+func (h *Host) acknowledge(s *resident) {
 	for i := range s.events[:s.folded] {
 		h.answer(&s.events[i], s.events[i].result)
 	}
 	s.events, s.folded, s.lasting = slices.Delete(s.events, 0, s.folded), 0, false
-	if s.dropErrands(); len(s.events) > 0 {
+	if s.dropDelegations(); len(s.events) > 0 {
 		s.phase = starting
 		h.ready.push(s)
 		return
 	}
-	h.endVisit(s, s.commit.Flags&peerproto.Ended == 0 && (!s.away || s.crowded || s.large()))
+	h.endOperation(s, s.commit.Flags&peerproto.Ended == 0 && (!s.away || s.crowded || s.large()))
 }

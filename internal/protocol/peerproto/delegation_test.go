@@ -6,12 +6,12 @@ import (
 	"rove.example/rove/internal/model/event"
 )
 
-func TestAnErrandTakesTheTimeOfReplayedEventsOnly(t *testing.T) {
-	var errand Errand
+func TestADelegationTakesTheTimeOfReplayedEventsOnly(t *testing.T) {
+	var delegation Delegation
 	for _, replayed := range []bool{true, false} {
-		errand.Add(&event.Event{Type: "paid", ID: event.ID{Source: "log", Seq: 1}, Time: []byte("12"), Replayed: replayed, Digest: 1 << 40})
+		delegation.Add(&event.Event{Type: "paid", ID: event.ID{Source: "log", Seq: 1}, Time: []byte("12"), Replayed: replayed, Digest: 1 << 40})
 	}
-	got, err := errand.Unpack("order", "A")
+	got, err := delegation.Unpack("order", "A")
 	if err != nil || !got[0].Replayed || string(got[0].Time) != "12" || got[1].Replayed || got[1].Time != nil || got[1].Digest != 1<<40 {
 		t.Errorf("%+v, %v", got, err)
 	}

@@ -9,12 +9,12 @@ import (
 	"rove.example/rove/internal/model/cluster"
 )
 
-// Whichever hosts ask, and whichever turns lapse, a host that has k ahead of it gets one of the next 2k+2 turns.
-func TestWaitForATurnIsBounded(t *testing.T) {
+// Whichever hosts ask, and whichever leases lapse, a host that has k ahead of it gets one of the next 2k+2 leases.
+func TestWaitForALeaseIsBounded(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 2))
 	for range 200 {
 		hosts, lapsing := 2+r.IntN(40), r.Float64()*1.2
-		tr, allowed := &tour{}, map[*place]int{}
+		tr, allowed := &waitQueue{}, map[*contender]int{}
 		for now := range time.Duration(2000) {
 			if r.IntN(3) > 0 {
 				p := tr.join(cluster.NodeID(1+r.IntN(hosts)), now)
@@ -36,8 +36,8 @@ func TestWaitForATurnIsBounded(t *testing.T) {
 	}
 }
 
-func TestLapsedTurnGoesToTheHostLastHeard(t *testing.T) {
-	tr := &tour{}
+func TestLapsedLeaseGoesToTheHostLastHeard(t *testing.T) {
+	tr := &waitQueue{}
 	for host := range cluster.NodeID(6) {
 		tr.join(host+1, time.Duration(host))
 	}
@@ -47,6 +47,6 @@ func TestLapsedTurnGoesToTheHostLastHeard(t *testing.T) {
 		order = append(order, tr.holder.host)
 	}
 	if want := []cluster.NodeID{1, 6, 2, 5, 3, 4}; !slices.Equal(order, want) {
-		t.Errorf("the turns went to %v, not %v", order, want)
+		t.Errorf("the leases went to %v, not %v", order, want)
 	}
 }

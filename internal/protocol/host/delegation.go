@@ -1,0 +1,123 @@
+package host
+
+import (
+	"slices"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+const (
+	// maxDelegationBytes lets the delegations of many hosts fit one lease.
+	maxDelegationBytes = 16 << 10
+	// One event may pass that, up to maxLoneBytes. A larger one waits for its own host's lease.
+	maxLoneBytes = 64 << 10
+)
+
+// invited hears that other hosts are ahead in the queue for a monitor, and leaves the waiting events for them to fold.
+func (h *Host) invited(s *resident, m *peerproto.Moved) {
+	switch {
+	case s.operation == nil:
+		return
+	case s.phase == committing && s.commit.Version == m.Version:
+		h.takeBack(s)
+	case s.phase != acquiring:
+		return
+	}
+	s.outdate()
+	s.crowded = true
+	if s.rules != m.Invites {
+		s.rules, s.loaded = m.Invites, nil
+	}
+	if s.delegation == nil {
+		s.delegation = h.packDelegation(s)
+	}
+	if s.delegation != nil || s.phase == committing {
+		s.phase = acquiring
+		h.sendHome(s)
+	}
+}
+
+// takeBack undoes a commit that was refused. What remains of the state need not travel again.
+func (h *Host) takeBack(s *resident) {
+	h.env.Stats.Refolds++
+	s.setState(s.commit.Keep, nil)
+	s.loaded = nil
+	s.dropDelegations()
+}
+
+// packDelegation returns the first waiting events with only the attributes that the rules read, or nil.
+func (h *Host) packDelegation(s *resident) *peerproto.Delegation {
+	entity, _ := h.rulesOf(s)
+	if entity == nil {
+		return nil
+	}
+	delegation := peerproto.Delegation{ID: h.env.NewVersion(), Ticket: uint32(s.id), Rules: s.rules}
+	var attrs []byte
+	for i := range s.events[:min(len(s.events), peerproto.MaxDelegationEvents)] {
+		e, longer := *s.events[i].event(), delegation
+		attrs = entity.Type(e.Type).Trim(attrs[:0], e.Attrs)
+		e.Attrs = attrs
+		if longer.Add(&e); len(longer.Events) > maxLoneBytes || i > 0 && len(longer.Events) > maxDelegationBytes {
+			break
+		}
+		delegation = longer
+	}
+	if delegation.Count == 0 {
+		return nil
+	}
+	return &delegation
+}
+
+// delegationDone acknowledges the events that another host has committed.
+func (h *Host) delegationDone(s *resident, conflicts uint64) {
+	s.outdate()
+	s.folded, s.delegation = s.delegation.Count, nil
+	for i := range s.events[:s.folded] {
+		if s.events[i].result = request.Acked; conflicts>>i&1 != 0 {
+			s.events[i].result = request.Conflict
+		}
+	}
+	s.freePlace()
+	h.acknowledge(s)
+}
+
+// takeDelegations adds other hosts' events to those that wait here.
+func (h *Host) takeDelegations(s *resident, delegations []*peerproto.Delegation) {
+	for _, delegation := range delegations {
+		delegation.Events = slices.Clone(delegation.Events)
+		events, err := delegation.Unpack(cluster.SplitKey(s.key()))
+		if err != nil {
+			h.env.Stats.BadMessages++
+			continue
+		}
+		s.events = h.appendUnawaited(s.events, &batch{Batch: request.Batch{Events: events}, delegation: delegation.ID})
+	}
+}
+
+// dropDelegations forgets other hosts' events. The home keeps those that are not committed.
+func (v *operation) dropDelegations() {
+	v.events = slices.DeleteFunc(v.events, func(w waiting) bool { return w.batch.delegation != 0 })
+}
+
+// receipts lists the delegations whose events were all folded.
+func receipts(folded []waiting) (all []peerproto.Receipt) {
+	var receipt peerproto.Receipt
+	for i := range folded {
+		w := &folded[i]
+		if w.batch.delegation == 0 {
+			continue
+		}
+		if w.index == 0 {
+			receipt = peerproto.Receipt{ID: w.batch.delegation}
+		}
+		if w.result == request.Conflict {
+			receipt.Conflicts |= 1 << w.index
+		}
+		if w.index == len(w.batch.Events)-1 {
+			all = append(all, receipt)
+		}
+	}
+	return all
+}

@@ -1,0 +1,99 @@
+package host
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"rove.example/rove/internal/engine/monitor"
+)
+
+const (
+	// pieceCacheBytes bounds the pieces that a host keeps, besides those of its freePieceCaches largest keys.
+	// One key can pass any such bound, and would then be fetched whole for every commit.
+	pieceCacheBytes = 512 << 20
+	freePieceCaches = 2
+)
+
+// pieceCaches holds the pieces of the monitors that were folded here lately, by key. They outlast
+// the residents, so that a fetch goes on where it was when its senders were told to try again.
+type pieceCaches map[string]*pieceCache
+
+type pieceCache struct {
+	*monitor.Shelf
+	usedAt time.Duration
+	// awaited says that a fold has lacked pieces and is not committed yet. To drop them would be to start afresh.
+	awaited bool
+}
+
+// open returns the key's piece cache, which it makes if there is none.
+func (t *pieceCaches) open(key string, now time.Duration) *pieceCache {
+	s := (*t)[key]
+	if s == nil {
+		if s = (&pieceCache{Shelf: new(monitor.Shelf)}); *t == nil {
+			*t = pieceCaches{}
+		}
+		(*t)[strings.Clone(key)] = s
+	}
+	s.usedAt = now
+	return s
+}
+
+// lend gives the key's piece cache, if any, to a slow fold. A copy is kept, in case that fold is stopped.
+func (t pieceCaches) lend(key string) (lent *monitor.Shelf) {
+	if s := t[key]; s != nil {
+		lent, s.Shelf = s.Shelf, s.Copy()
+	}
+	return lent
+}
+
+// keep takes the piece cache of a monitor whose fold has ended.
+func (t *pieceCaches) keep(key string, m *monitor.Monitor, now time.Duration) {
+	s := t.open(key, now)
+	s.Shelf, s.awaited = m.Shelf(), m.Lacks()
+}
+
+// tidyPieceCaches drops the piece caches that have aged, and then the least recently used until the rest fit.
+func (h *Host) tidyPieceCaches() {
+	t, bytes := h.pieceCaches, 0
+	var aged []string
+	for key, s := range t {
+		if bytes += s.Bytes(); h.env.Now-s.usedAt >= hugeFor {
+			aged = append(aged, key)
+		}
+	}
+	slices.Sort(aged)
+	for _, key := range aged {
+		bytes -= h.dropShelf(key)
+	}
+	if bytes <= pieceCacheBytes {
+		return
+	}
+	keys := slices.SortedFunc(maps.Keys(t), func(a, b string) int { return cmp.Or(t[b].Bytes()-t[a].Bytes(), cmp.Compare(a, b)) })
+	for _, key := range keys[:min(len(keys), freePieceCaches)] {
+		bytes -= t[key].Bytes()
+	}
+	keys = keys[min(len(keys), freePieceCaches):]
+	slices.SortStableFunc(keys, func(a, b string) int { return cmp.Compare(t[a].usedAt, t[b].usedAt) })
+	for _, key := range keys {
+		if bytes > pieceCacheBytes && !t[key].awaited {
+			bytes -= h.dropShelf(key)
+		}
+	}
+}
+
+// dropShelf returns the piece cache's size. A loaded monitor goes too, since it would keep the pieces alive.
+func (h *Host) dropShelf(key string) (bytes int) {
+	bytes = h.pieceCaches[key].Bytes()
+	delete(h.pieceCaches, key)
+	switch s := h.residents.find(key); {
+	case s == nil:
+	case s.idle():
+		h.residents.forget(s)
+	default:
+		s.loaded = nil
+	}
+	return bytes
+}

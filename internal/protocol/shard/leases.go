@@ -1,0 +1,190 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replica"
+)
+
+// When several hosts want one monitor, the home gives them leases. No host starves, because:
+//
+//   - Only the holder may commit, so no other host can spoil its lease.
+//   - At least every second lease goes to the front of the queue.
+//   - A lease lasts over twice as long as its host took to answer its last one, in time or not.
+//
+// A grant also brings the delegations of the hosts that wait, so most need no lease of their own.
+// See journal/overdue-turns.md.
+const (
+	// The shortest lease. A large state adds leasePerMiB, since it takes longer to send and to load.
+	leaseLength = 100 * time.Millisecond
+	leasePerMiB = 200 * time.Millisecond
+	// maxTook bounds the answers that lengthen a host's lease. With slower ones its senders give up anyway.
+	maxTook = 1500 * time.Millisecond
+	// maxUsualTook does the same for the last answer of any host, which stands for hosts that have had no lease yet.
+	maxUsualTook = 300 * time.Millisecond
+	// renewedLease is how long a lease goes on after its host has said that it is still folding.
+	renewedLease = time.Second
+)
+
+// waitQueue returns a monitor's wait queue, or nil.
+func (h *home) waitQueue(key string) *waitQueue {
+	for _, t := range h.waitQueues {
+		if t.key == key {
+			return t
+		}
+	}
+	return nil
+}
+
+// wanted reports whether the committed version of a monitor is about to be replaced.
+func (h *home) wanted(key replica.KeyHash) bool {
+	return h.replica.InTail(key) || slices.ContainsFunc(h.waitQueues, func(t *waitQueue) bool { return t.hash == key && t.active() })
+}
+
+func (h *home) acquire(m *peerproto.Acquire) {
+	rec, ok := h.current(m.Key)
+	if !ok {
+		return
+	}
+	if m.Unreadable && rec.Version != 0 { // it is marked and started afresh if it can't be read here either
+		h.settle(m.Key, &rec, 0)
+		rec = h.replica.Latest(m.Key)
+	}
+	w := leaseRequest{host: m.Host, have: m.Have, delegation: m.Delegation}
+	if e := m.Delegation; e != nil {
+		if t := h.waitQueue(m.Key); t.hasServed(m.Host, e.ID) {
+			h.answerDelegation(t, t.find(m.Host), e.Ticket)
+			return
+		}
+		e.Events = slices.Clone(e.Events)
+	}
+	if m.Turn || m.Delegation != nil || h.wanted(replica.HashKey(m.Key)) {
+		h.enqueue(m.Key, &rec, w)
+	} else {
+		h.grant(m.Key, &rec, w, nil)
+	}
+}
+
+// enqueue gives a host the lease, or a place in the queue.
+func (h *home) enqueue(key string, rec *replica.Record, w leaseRequest) {
+	t := h.waitQueue(key)
+	if t == nil {
+		t = &waitQueue{key: own(key), hash: replica.HashKey(key)}
+		h.waitQueues = append(h.waitQueues, t)
+	}
+	p := t.join(w.host, h.env.Now)
+	last := p.leaseRequest
+	p.leaseRequest = w
+	switch {
+	case t.holder == nil:
+		t.advance(false)
+		h.beginLease(t, rec)
+	case p != t.holder:
+		if w.delegation == nil && p != t.front() && rec.Version != 0 {
+			invitation := peerproto.Moved{Key: key, Version: w.refused, Invites: rec.Rules}
+			h.env.Out.Send(w.host, invitation.Append(h.env.Out.Scratch()))
+		}
+	case w.refused != 0 && w.refused != last.refused: // it folded an older state, so its lease is still to come
+		h.beginLease(t, rec)
+	case w.delegation == nil || last.delegation != nil: // not the delegation that crossed its grant
+		h.grant(key, rec, w, t)
+	}
+}
+
+func (h *home) beginLease(t *waitQueue, rec *replica.Record) {
+	t.until = h.env.Now + leaseLength + leasePerMiB*time.Duration(len(rec.State))>>20
+	t.holder.granted(h.env.Now)
+	h.grant(t.key, rec, t.holder.leaseRequest, t)
+}
+
+// overdue reports whether the present lease has run out.
+func (h *home) overdue(t *waitQueue) bool {
+	return t.active() && h.env.Now >= t.until+2*max(t.holder.took, h.usualTook)
+}
+
+// answered learns from a commit or a hold how long its host needs for a lease. p may be nil.
+func (h *home) answered(p *contender) {
+	if p != nil && p.firstGrant != 0 {
+		p.took, h.usualTook = min(h.env.Now-p.firstGrant, maxTook), min(h.env.Now-p.lastGrant, maxUsualTook)
+		p.firstGrant = 0
+	}
+}
+
+// renewLease keeps quick commits of other hosts from making a slow fold stale each time that it is tried.
+func (h *home) renewLease(key string, host cluster.NodeID) {
+	t := h.waitQueue(key)
+	h.answered(t.find(host))
+	if t.active() && t.holder.host == host {
+		t.until, t.holder.heardAt = max(t.until, h.env.Now+renewedLease), h.env.Now
+	}
+}
+
+// answerDelegations tells the hosts whose delegations a commit has run, once it is committed.
+func (h *home) answerDelegations(t *waitQueue, receipts []peerproto.Receipt) {
+	for _, p := range t.contenders {
+		if e := p.delegation; e != nil {
+			if i := slices.IndexFunc(receipts, func(r peerproto.Receipt) bool { return r.ID == e.ID }); i >= 0 {
+				p.serve(receipts[i])
+				h.answerDelegation(t, p, e.Ticket)
+			}
+		}
+	}
+}
+
+func (h *home) answerDelegation(t *waitQueue, p *contender, ticket uint32) {
+	rec := h.replica.Latest(t.key)
+	h.wait(waiter{
+		kind: peerproto.KindCommit, node: p.host, id: p.served.ID, ticket: ticket, hash: t.hash, conflicts: p.served.Conflicts,
+		key: largeKey(t.key, len(rec.State), &rec.Header),
+	})
+}
+
+// endLease goes on to the next host without waiting for the commit's sync.
+func (h *home) endLease(t *waitQueue, host cluster.NodeID, version uint64) {
+	switch p := t.find(host); {
+	case p == nil:
+	case len(t.contenders) == 1: // the usual case: one wrong guess, and no crowd
+		h.waitQueues = slices.DeleteFunc(h.waitQueues, func(other *waitQueue) bool { return other == t })
+	default:
+		p.serve(peerproto.Receipt{ID: version})
+		p.heardAt = h.env.Now
+		h.nextLease(t, false)
+	}
+}
+
+func (h *home) nextLease(t *waitQueue, lapsed bool) {
+	t.advance(lapsed)
+	if t.active() {
+		rec := h.replica.Latest(t.key)
+		h.beginLease(t, &rec)
+	}
+}
+
+// tickLeases ends the leases that have run out, and the wait queues that nobody needs any more.
+func (h *home) tickLeases() {
+	for _, t := range h.waitQueues {
+		t.forgetSilent(h.env.Now)
+		if h.overdue(t) {
+			h.nextLease(t, true)
+		}
+	}
+	h.waitQueues = slices.DeleteFunc(h.waitQueues, func(t *waitQueue) bool { return len(t.contenders) == 0 })
+}
+
+// grant sends a monitor to a host. t is nil unless that host has the lease.
+func (h *home) grant(key string, rec *replica.Record, w leaseRequest, t *waitQueue) {
+	g := peerproto.Grant{Key: key, Version: rec.Version, Rules: rec.Rules, Refused: w.refused}
+	g.SetState(rec.State, w.have)
+	if rec.Version == 0 {
+		g.Rules = h.set.birthRules()
+	} else if t != nil {
+		g.Delegations = t.delegations(rec.Rules)
+	}
+	if cargo := (env.Cargo{Kind: peerproto.KindGrant, ID: g.Version ^ g.Refused}); h.env.Admits(w.host, cargo, len(g.Data)) {
+		h.env.Ship(w.host, cargo, len(g.Data), g.Append)
+	}
+}
