@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"rove.example/rove/internal/base/limits"
 )
 
 const (
@@ -13,7 +15,7 @@ const (
 	// firstLate stands in until some answer has been timed.
 	firstLate = 250 * time.Millisecond
 	// gathering is the most that a well node adds to an answer that it may defer.
-	gathering = 200 * time.Millisecond
+	gathering = limits.ClientDeferral
 	// overloadExcuse is how long a node is not late after it has said that it is overloaded. Repeats would only add to that.
 	overloadExcuse = time.Second
 	// secondLook gives answers time to be read, in case it was this process that stood still.

@@ -9,18 +9,19 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/clientproto"
 )
 
 const (
 	// A node gets minTimeout to connect or to acknowledge something. Each
 	// failed round of the nodes doubles that, so a slow cluster is still used.
-	minTimeout = time.Second
+	minTimeout = limits.ClientSilence
 	// loneTimeout is the least that a client's only URL gets. A new stream may reach
 	// another node behind a load balancer, but may also reach the same busy one.
 	loneTimeout = 2 * time.Second
 	// answerLimit is the longest that a link waits for its oldest item. Nodes answer within 4 s of reading one.
-	answerLimit = 5 * time.Second
+	answerLimit = limits.Answer
 
 	minPause, maxPause   = 20 * time.Millisecond, time.Second // between failed rounds
 	minReturn, maxReturn = 2 * time.Second, time.Minute       // between attempts to go back to the first node

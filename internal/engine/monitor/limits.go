@@ -1,5 +1,7 @@
 package monitor
 
+import "rove.example/rove/internal/base/limits"
+
 // The limits of one key. All lie well past 10,000 events from 1,000 sources.
 const (
 	maxSources = 1 << 16
@@ -12,7 +14,7 @@ const (
 	// A state may use promisedBytes for its first promisedEvents, and maxBytes after them.
 	// Garbage adds at most a fifteenth, and two such states still fit the queue to a peer.
 	promisedEvents = 10_000
-	promisedBytes  = 29 << 20
+	promisedBytes  = limits.StateBytes
 	maxBytes       = 7 << 20
 	// maxPieceBytes bounds the pieces after the first promisedEvents.
 	maxPieceBytes = 640 << 20

@@ -1,10 +1,12 @@
 // Package event defines an event and reads and writes it as JSON.
 package event
 
+import "rove.example/rove/internal/base/limits"
+
 // Size limits on input.
 const (
-	MaxBytes     = 256 << 10 // one event, as a JSON line or in a stream frame
-	MaxBodyBytes = 4 << 20   // one HTTP body or stream frame
+	MaxBytes     = limits.EventBytes // one event, as a JSON line or in a stream frame
+	MaxBodyBytes = limits.BodyBytes  // one HTTP body or stream frame
 )
 
 // JoinType is the type of the silent events with which client libraries stand for a wide clock.

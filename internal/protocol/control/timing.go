@@ -1,27 +1,31 @@
 package control
 
-import "time"
+import (
+	"time"
+
+	"rove.example/rove/internal/base/limits"
+)
 
 const ms = time.Millisecond
 
 // tickEvery is how often Tick is called.
-const tickEvery = 20 * ms
+const tickEvery = limits.Tick
 
 // Failure detection. A silent node is noticed within beat, and is dead silence
 // later. A silent leader is replaced after electionTimeout, and is dead probeTimeout after that.
 const (
-	beat            = 100 * ms // between heartbeats to voters, and to all nodes of a small cluster
-	retry           = 50 * ms  // between pings to a node that owes an answer
-	silence         = 420 * ms // without an answer to any ping
-	probeTimeout    = 240 * ms // the same, for a node that something else points to
-	refusedTimeout  = 120 * ms // the same, for a node whose connection broke
-	electionTimeout = 440 * ms
+	beat            = limits.Heartbeat   // between heartbeats to voters, and to all nodes of a small cluster
+	retry           = 50 * ms            // between pings to a node that owes an answer
+	silence         = limits.NodeSilence // without an answer to any ping
+	probeTimeout    = 240 * ms           // the same, for a node that something else points to
+	refusedTimeout  = 120 * ms           // the same, for a node whose connection broke
+	electionTimeout = limits.ControlElection
 	electionStagger = 40 * ms  // between voters, so that they rarely split the vote
 	stalledWait     = 100 * ms // after a node says that its disk hangs, in case all share that disk
 	ownStall        = 100 * ms
-	wariness        = 1500 * ms // added when many nodes are silent at once
-	restartGrace    = 2000 * ms // for other nodes to start too, when the leader itself has just started
-	steady          = 250 * ms  // of prompt answers bring a node back
+	wariness        = limits.Wariness // added when many nodes are silent at once
+	restartGrace    = 2000 * ms       // for other nodes to start too, when the leader itself has just started
+	steady          = 250 * ms        // of prompt answers bring a node back
 )
 
 // A cluster of more than smallCluster nodes gets slow heartbeats, and its nodes watch each other in a ring.
@@ -57,7 +61,7 @@ const (
 
 // Requests and saving.
 const (
-	callTimeout   = 2900 * ms
+	callTimeout   = limits.ControlGiveUp
 	callRetry     = 200 * ms
 	lazySave      = 2 * time.Second
 	changePerNode = ms / 4 // between changes that only move shards, since each goes to every node

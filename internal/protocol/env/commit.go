@@ -1,13 +1,14 @@
 package env
 
 import (
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
 // PortionBytes is about the most verdicts that go in one commit, so that one key cannot hold up a node or overflow a frame.
-const PortionBytes = 1 << 20
+const PortionBytes = limits.VerdictBytes
 
 // AppendVerdicts drains the monitor's new verdicts onto b.
 func AppendVerdicts(b []byte, m *monitor.Monitor) []byte {

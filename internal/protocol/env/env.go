@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/cluster"
@@ -16,7 +17,7 @@ import (
 )
 
 // TickEvery is how often the state machines are ticked.
-const TickEvery = 20 * time.Millisecond
+const TickEvery = limits.Tick
 
 // QuickAnswer is the round trip under which a long transfer may put more in flight. Other keys and heartbeats wait behind it.
 const QuickAnswer = 100 * time.Millisecond

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/replication"
 )
@@ -20,7 +21,7 @@ const (
 	// medianSteps sets how far one commit moves the median: by this fraction of it.
 	medianSteps = 32
 	// deferredFor is the longest that a leader keeps a deferrable commit back.
-	deferredFor = 50 * time.Millisecond
+	deferredFor = limits.LongestDeferral
 	// fewOperations are looked through in every iteration, which spares a quiet node waking up for those that have ended.
 	fewOperations = 16
 )

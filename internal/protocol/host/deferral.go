@@ -2,8 +2,8 @@ package host
 
 import (
 	"slices"
-	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
@@ -11,7 +11,7 @@ const (
 	// maxDeferrable is how many operations may be in flight for a commit to be deferrable. With more, homes have batches anyway.
 	maxDeferrable = 64
 	// longestKept is well over the time for which a home keeps a deferrable commit back.
-	longestKept = 100 * time.Millisecond
+	longestKept = limits.DeferralMemory
 )
 
 // awaited reports whether a sender, or a later event, waits for the end of an operation's commit.

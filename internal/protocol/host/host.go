@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
@@ -20,9 +21,9 @@ import (
 
 const (
 	// giveUpAfter is how long an event may wait before its sender is told to try again.
-	giveUpAfter = 3500 * time.Millisecond
+	giveUpAfter = limits.HostGiveUp
 	// resendAfter is how long a home may take to answer, while commits are quick.
-	resendAfter = 400 * time.Millisecond
+	resendAfter = limits.HostResend
 	// Slow commits add so many times their median to that, up to maxResendDelay.
 	commitsBeforeResend, maxResendDelay = 6, 1500 * time.Millisecond
 	// youngOperation is the age up to which a tick passes an operation over.

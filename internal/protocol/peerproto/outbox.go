@@ -4,11 +4,12 @@ import (
 	"slices"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 )
 
 // BulkBytes is the size from which a message takes so long to send that it holds up others.
-const BulkBytes = 2 << 20
+const BulkBytes = limits.BulkBytes
 
 const (
 	// FrameTarget is the size past which a frame is closed and another begun.

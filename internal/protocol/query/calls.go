@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
@@ -14,7 +15,7 @@ import (
 
 const (
 	resendAfter = 300 * time.Millisecond
-	giveUpAfter = 3 * time.Second
+	giveUpAfter = limits.QueryGiveUp
 )
 
 // Calls is the questions that a node has open. It is a state machine without I/O.

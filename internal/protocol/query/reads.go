@@ -3,13 +3,14 @@ package query
 import (
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
 const (
 	// renewEvery is how often a follower confirms its place with each home.
-	renewEvery = 2 * time.Second
+	renewEvery = limits.WatchRenewal
 	// Every shard is asked for a small page at once, and its pages grow while it has more.
 	// So many shards that are a little behind catch up together.
 	smallPage, largePage = peerproto.SmallPage, 64 << 10

@@ -5,12 +5,13 @@ import (
 	"math"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 )
 
 const (
 	// probeAfter is how long a member may owe an answer before it is asked where its log stands.
-	probeAfter = 200 * time.Millisecond
+	probeAfter = limits.MemberProbe
 	// remindEvery is how many ticks pass between two looks for members that no new entry has told of the last commit.
 	remindEvery = 25
 	// messageBytes is about the most entries in one message.

@@ -7,6 +7,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 )
 
@@ -14,7 +15,7 @@ const (
 	// A quiet leader would spend four frames and three syncs on each entry. So one that nobody waits for is deferred
 	// for deferFor, or until maxDeferred are, and leaves with the next that is awaited. See journal/patient-commits.md.
 	// After 40 ms, TCP would acknowledge the request that caused it in a packet of its own.
-	deferFor    = 30 * time.Millisecond
+	deferFor    = limits.DeferEntry
 	maxDeferred = 32
 	// applyTogether is how many groups' entries are prefetched at a time.
 	applyTogether = 32

@@ -3,12 +3,13 @@ package routing
 import (
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 )
 
 const (
 	// probeAfter is how long a peer may owe an answer before it is probed. A patient commit takes half of that.
-	probeAfter = 100 * time.Millisecond
+	probeAfter = limits.LinkProbe
 	// The rounds of a probe begin firstRound apart and slow down, since the peer may only be overloaded.
 	firstRound, slowestRound = 40 * time.Millisecond, 500 * time.Millisecond
 	// A link is cut once a direct ping has waited cutFactor times as long as one through a third node took, and at least minCut.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
@@ -16,9 +17,9 @@ const (
 
 	// A home with a tail this long takes no commits.
 	maxTailEntries = 4096
-	maxTailBytes   = 16 << 20
+	maxTailBytes   = limits.TailBytes
 	// One or two large states may pass that.
-	maxShortTailBytes = 28 << 20
+	maxShortTailBytes = limits.ShortTailBytes
 )
 
 // home serves one shard, for as long as this node leads it in one ballot.

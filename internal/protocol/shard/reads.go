@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
@@ -12,7 +13,7 @@ import (
 
 const (
 	// watchLease is how long a follower is sent verdicts after its last Read.
-	watchLease = 6 * time.Second
+	watchLease = limits.WatchLease
 	// A reader that is farBehind log entries is told to ask for a larger page. Its verdicts may have left the
 	// cache, where finding the place costs more than a large page, and it asks all shards for a small one at once.
 	farBehind = 500

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
@@ -15,7 +16,7 @@ const (
 	// maxParked bounds the bytes of messages that wait for a newer view, and of those that wait for elections.
 	maxParked = 8 << 20
 	// parkFor is how long a request waits for an election. Its sender repeats it by then.
-	parkFor = 500 * time.Millisecond
+	parkFor = limits.ParkedRequest
 )
 
 type parkedMessage struct {

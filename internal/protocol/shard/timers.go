@@ -5,13 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
 )
 
 const (
 	// graceAfterStart lets events that waited out a failover arrive before any deadline fires.
-	graceAfterStart = 2 * time.Second
+	graceAfterStart = limits.DeadlineGrace
 	// graceEvery bounds how often takeovers bring that back, so that they cannot starve the deadlines.
 	graceEvery = 10 * time.Second
 	// firstSweepAfter spares a sweep to a holder that leads only while the other is away.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
@@ -12,7 +13,7 @@ import (
 
 const (
 	// forgetAfter is how long a silent host keeps its place. One that waits repeats its request much sooner.
-	forgetAfter = 4 * time.Second
+	forgetAfter = limits.QueuePlace
 	// A grant brings no further delegation past these sizes.
 	grantEvents = 448
 	grantBytes  = 1 << 20

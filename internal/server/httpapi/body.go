@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/server/ingest"
@@ -19,7 +20,7 @@ const (
 	// bodyTimeout bounds how long a slow sender can hold a share of the budget.
 	bodyTimeout = 10 * time.Second
 	// postPatience is how long a body waits for room, in all, before it gets 429.
-	postPatience = 400 * time.Millisecond
+	postPatience = limits.PostQueue
 	// stalledAfter is how long a body may make no progress while others wait for its room.
 	stalledAfter = postPatience / 2
 	// firstChunk is the most room that a body gets before any of it has arrived.

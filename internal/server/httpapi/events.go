@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
@@ -19,7 +20,7 @@ const (
 	// quotaTimeout is how long a body that has been read waits for the quota, before it gets 429.
 	quotaTimeout = 800 * time.Millisecond
 	// answerTimeout runs from when a body has been read. With postPatience it stays under 5 s.
-	answerTimeout = 4400 * time.Millisecond
+	answerTimeout = limits.PostAnswer
 )
 
 var (

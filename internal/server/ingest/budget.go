@@ -5,11 +5,13 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"rove.example/rove/internal/base/limits"
 )
 
 const (
 	// BudgetBytes bounds the memory of events that were read and not yet answered.
-	BudgetBytes = 24 << 20
+	BudgetBytes = limits.IngestBytes
 	// LightBytes is the most that a sender may hold and still count as light.
 	// Light senders queue apart, and the budget past HeavyBytes is kept for them.
 	LightBytes = 128 << 10

@@ -5,11 +5,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/clientproto"
 )
 
 // keepAliveEvery is under half of the second for which a client puts up with silence.
-const keepAliveEvery = 300 * time.Millisecond
+const keepAliveEvery = limits.StreamKeepAlive
 
 // keepAlive tells the clients whose events wait in an overload that the node is working for others. One that left
 // would send them all again, and enough of those keep a cluster overloaded for good. See journal/overload.md.

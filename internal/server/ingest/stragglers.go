@@ -3,13 +3,15 @@ package ingest
 import (
 	"sync"
 	"time"
+
+	"rove.example/rove/internal/base/limits"
 )
 
 const (
 	// stragglerTime bounds how long an answer waits for the rest of its frame.
 	stragglerTime = 20 * time.Millisecond
 	// patientTime is how long answers gather for a client that is not waiting for them.
-	patientTime = 100 * time.Millisecond
+	patientTime = limits.DeferAnswers
 )
 
 // stragglers is streams whose answers are written after a fixed wait, in the order that they came.

@@ -2,14 +2,14 @@ package node
 
 import (
 	"context"
-	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 )
 
 // callTimeout bounds a call into the core, also if the core itself is stuck.
-const callTimeout = 4 * time.Second
+const callTimeout = limits.CoreCall
 
 // call runs start on the core's goroutine, and waits until it has called done.
 func call[T any](ctx context.Context, n *node, start func(done func(T, error))) (T, error) {

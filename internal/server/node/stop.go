@@ -9,12 +9,13 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/protocol/control"
 	"rove.example/rove/internal/server/httpapi"
 )
 
 const (
-	drainLimit  = 4 * time.Second
+	drainLimit  = limits.Drain
 	pollEvery   = 20 * time.Millisecond
 	reportEvery = 5 * time.Second
 	// stuckCalls is how many calls in a row the core may leave unanswered before a handover is given up.

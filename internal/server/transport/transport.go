@@ -20,15 +20,16 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/sys/fdlimit"
 	"rove.example/rove/internal/sys/poll"
 )
 
 const (
 	// MaxFrameBytes is the size of the largest frame.
-	MaxFrameBytes = 64 << 20
+	MaxFrameBytes = limits.FrameBytes
 	// maxQueueBytes may wait for one peer, besides the largest frame among them.
-	maxQueueBytes = 32 << 20
+	maxQueueBytes = limits.PeerQueueBytes
 	// maxHandshakes bounds the memory that strangers can take.
 	maxHandshakes = 1024
 	// ackTimeout ends a connection whose data goes unacknowledged. A new one is

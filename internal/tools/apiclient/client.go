@@ -18,11 +18,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/schema"
 )
 
 // callTimeout bounds one call to one node, which answers within 5 s if it is alive.
-const callTimeout = 7 * time.Second
+const callTimeout = limits.CommandCall
 
 // Config says how to reach a cluster.
 type Config struct {

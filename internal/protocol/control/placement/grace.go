@@ -5,17 +5,18 @@ import (
 	"slices"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 )
 
 // A keeper that is down keeps its seats for a grace. If it returns by then, it gets only what it missed.
 const (
 	// MinGrace is the least of the usual one, which is as long as copying the node would take.
-	MinGrace = 3 * time.Second
+	MinGrace = limits.MinGrace
 	// MaxGrace is the most, and what a lost zone gets.
-	MaxGrace = 3 * time.Minute
+	MaxGrace = limits.MaxGrace
 	// RestartGrace is for a node that said that it would be back.
-	RestartGrace = 5 * time.Minute
+	RestartGrace = limits.RestartGrace
 	// copyRate is how many stored bytes a second are copied beside live traffic.
 	copyRate = 32 << 20
 )

@@ -1,0 +1,96 @@
+// Package limits holds the timeouts and sizes that depend on each other across packages.
+// Its test states each relation, and what would go wrong without it. A constant that
+// matters to one mechanism alone stays with that mechanism.
+package limits
+
+import "time"
+
+// Tick is how often a node's state machines look at their timers, so any of those may fire that much late.
+const Tick = 20 * time.Millisecond
+
+// The way of an answer, from the core out to the caller. Each layer gives up before the
+// one round it, so that the caller learns the cause, and does not merely time out.
+const (
+	// ControlGiveUp is how long a request to the control group may take.
+	ControlGiveUp = 2900 * time.Millisecond
+	// QueryGiveUp is how long a read waits for a shard.
+	QueryGiveUp = 3 * time.Second
+	// HostGiveUp is how long an event may wait before its sender is told to try again.
+	HostGiveUp = 3500 * time.Millisecond
+	// CoreCall bounds a call into the core, also if the core itself is stuck.
+	CoreCall = 4 * time.Second
+	// Drain is how long a node that stops waits for the requests that it has taken.
+	Drain = 4 * time.Second
+	// PostQueue is how long an HTTP body waits for room, in all, before it gets 429.
+	PostQueue = 400 * time.Millisecond
+	// PostAnswer is how long a body waits for its answer, from when it has been read.
+	PostAnswer = 4400 * time.Millisecond
+	// Answer is the time in which a living node answers. A client waits that long for its oldest event.
+	Answer = 5 * time.Second
+	// CommandCall bounds one call of a command to one node.
+	CommandCall = 7 * time.Second
+)
+
+// Signs of life on a client's stream.
+const (
+	// StreamKeepAlive is how often a node that owes answers shows that it lives.
+	StreamKeepAlive = 300 * time.Millisecond
+	// ClientSilence is the least that a client gives a node to connect, or to answer something.
+	ClientSilence = time.Second
+)
+
+// Work that nobody waits for is deferred, so that it shares frames and syncs. Nobody may take that for lateness.
+const (
+	// DeferEntry is how long a leader keeps a deferrable entry back.
+	DeferEntry = 30 * time.Millisecond
+	// LongestDeferral is the longest that this takes, since only a tick ends it.
+	LongestDeferral = DeferEntry + Tick
+	// DeferralMemory is how long a host remembers that a leader may be keeping one of its commits back.
+	DeferralMemory = 100 * time.Millisecond
+	// DeferAnswers is how long answers gather for a client that is not waiting for them.
+	DeferAnswers = 100 * time.Millisecond
+	// ClientDeferral is the most that a client expects a well node to add to an answer that it may defer.
+	ClientDeferral = 200 * time.Millisecond
+	// LinkProbe is how long a peer may owe an answer before the link to it is probed.
+	LinkProbe = 100 * time.Millisecond
+	// MemberProbe is how long a member may owe an answer before it is asked where its log stands.
+	MemberProbe = 200 * time.Millisecond
+)
+
+// Leases, and what renews them.
+const (
+	// WatchRenewal is how often, on average, a feed confirms its place with each leader. One gap may be half as long again.
+	WatchRenewal = 2 * time.Second
+	// WatchLease is how long a feed is sent verdicts after its last read.
+	WatchLease = 6 * time.Second
+	// HostResend is how long a host waits for a leader before it repeats a request, while commits are quick.
+	HostResend = 400 * time.Millisecond
+	// MaxResendDelay is the most that slow commits add to that.
+	MaxResendDelay = 1500 * time.Millisecond
+	// ParkedRequest is how long a request waits for an election.
+	ParkedRequest = 500 * time.Millisecond
+	// HeldLease is how long a lease on a key goes on after its host has said that it is still folding.
+	HeldLease = time.Second
+	// QueuePlace is how long a silent host keeps its place in a key's queue.
+	QueuePlace = 4 * time.Second
+)
+
+// Noticing a failure, and waiting for the node to return.
+const (
+	// Heartbeat is the time between pings to a voter, and to every node of a small cluster.
+	Heartbeat = 100 * time.Millisecond
+	// NodeSilence is how long a node may answer no ping before it is declared down.
+	NodeSilence = 420 * time.Millisecond
+	// ControlElection is how long the control group's leader may be silent before it is replaced.
+	ControlElection = 440 * time.Millisecond
+	// Wariness is added to NodeSilence when many nodes are silent at once.
+	Wariness = 1500 * time.Millisecond
+	// DeadlineGrace is how long a new leader fires no deadline, so that events which waited out a failover arrive first.
+	DeadlineGrace = 2 * time.Second
+	// MinGrace is the least time for which a node that is down keeps its seats. The usual one is as long as copying the node would take.
+	MinGrace = 3 * time.Second
+	// MaxGrace is the most, and what a lost zone gets.
+	MaxGrace = 3 * time.Minute
+	// RestartGrace is for a node that said that it would be back.
+	RestartGrace = 5 * time.Minute
+)
