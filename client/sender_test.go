@@ -217,7 +217,7 @@ func TestTokenAndTLS(t *testing.T) {
 	node.URL = server.URL
 	config := &tls.Config{RootCAs: x509.NewCertPool()}
 	config.RootCAs.AddCert(server.Certificate())
-	right, wrong := start(t, client.Options{Token: "secret", TLS: config}, node), start(t, client.Options{Token: "guess", TLS: config}, node)
+	right, wrong := start(t, client.Options{Token: "secret\n", TLS: config}, node), start(t, client.Options{Token: "guess", TLS: config}, node)
 	right.Emit(t.Context(), "parcel", "P1", "paid")
 	flush(right)
 	eventually(t, "the wrong token is reported", func() bool {

@@ -13,7 +13,7 @@ const DefaultURL = "http://127.0.0.1:7701"
 // Connection holds the flags that say how to reach a cluster. Commands embed it.
 type Connection struct {
 	URL    []string `name:"url" env:"ROVE_URL" default:"${default_url}" group:"Connection" placeholder:"URL" help:"A node's address, or several with commas between. The default is ${default_url}"`
-	Token  string   `env:"ROVE_TOKEN" group:"Connection" placeholder:"TOKEN" help:"The cluster's bearer token. Prefer the variable: other users can see flags."`
+	Token  string   `env:"ROVE_TOKEN" group:"Connection" placeholder:"TOKEN" help:"A bearer token that allows the command. Prefer the variable: other users can see flags."`
 	CAFile string   `name:"ca-file" env:"ROVE_CA_FILE" group:"Connection" placeholder:"FILE" help:"PEM certificates to trust for HTTPS, in place of the system's."`
 }
 

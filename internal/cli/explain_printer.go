@@ -64,7 +64,7 @@ func (p *explanationPrinter) print() error {
 	if len(p.Findings) == 0 {
 		p.heading("No rule has been triggered or violated.")
 	} else if hidden := len(p.Findings) - len(findings); hidden > 0 {
-		p.heading(fmt.Sprintf("… and %d more findings, which --all shows.", hidden))
+		p.heading(fmt.Sprintf("… and %s, which --all shows.", plural(hidden, "more finding")))
 	}
 	return nil
 }
@@ -85,12 +85,15 @@ func (p *explanationPrinter) printRoute() {
 	p.line("  %s, last at %s, stored on %s", plural(int(p.Hops), "hop"), cmp.Or(p.Host, "an unknown node"), strings.Join(p.Holders, " and "))
 }
 
+// shownFindings leaves out those that are satisfied if there are others, which would scroll off the screen.
 func (p *explanationPrinter) shownFindings() (shown []*schema.Finding) {
 	counts := map[string]int{}
+	satisfied := verdict.Satisfied.String()
+	troubled := slices.ContainsFunc(p.Findings, func(f schema.Finding) bool { return f.Outcome != satisfied })
 	for i := range p.Findings {
 		f := &p.Findings[i]
 		counts[f.Outcome]++
-		if p.all || counts[f.Outcome] <= shownPerList {
+		if p.all || counts[f.Outcome] <= shownPerList && (f.Outcome != satisfied || !troubled) {
 			shown = append(shown, f)
 		}
 	}

@@ -37,6 +37,24 @@ func TestExplainFoldsALongHistory(t *testing.T) {
 	}
 }
 
+func TestExplainShowsAViolationWithoutTheSatisfiedFindings(t *testing.T) {
+	rules := saveFile(t, t.TempDir(), "rules.yaml", explainedRules)
+	const good = `{"entity":"parcel","key":"P1","type":"paid","source":"depot","seq":1}
+{"entity":"parcel","key":"P1","type":"released","source":"depot","seq":2}
+`
+	const mixed = good + `{"entity":"parcel","key":"P1","type":"released","source":"port","seq":1}`
+	args := []string{"explain", "parcel", "P1", "--rules", rules, "--events", "-", "--text"}
+	_, alone, _ := runOnFiles(t, good, args...)
+	_, short, _ := runOnFiles(t, mixed, args...)
+	_, long, _ := runOnFiles(t, mixed, append(args, "--all")...)
+	if !strings.Contains(alone, "SATISFIED") || !strings.Contains(long, "SATISFIED") {
+		t.Errorf("a satisfied finding is missing:\n%s\n%s", alone, long)
+	}
+	if strings.Contains(short, "SATISFIED") || !strings.Contains(short, "VIOLATED") || !strings.Contains(short, "1 more finding,") {
+		t.Error(short)
+	}
+}
+
 func TestExplainSaysWhatIsWrongWithItsInput(t *testing.T) {
 	rules := saveFile(t, t.TempDir(), "rules.yaml", explainedRules)
 	for _, c := range []struct {

@@ -17,12 +17,12 @@ type root struct {
 	JSON bool `help:"Print JSON lines on a terminal too."`
 
 	Check  CheckCmd  `cmd:"" help:"Check a file of events, with no cluster."`
-	Replay ReplayCmd `cmd:"" help:"Turn a CSV, XES or vector-clock log into events."`
+	Replay ReplayCmd `cmd:"" help:"Turn a CSV, XES or vector-clock log, or traces, into events."`
 
 	Up       UpCmd       `cmd:"" help:"Start a cluster on this machine."`
 	Node     NodeCmd     `cmd:"" help:"Run one node."`
 	Restart  RestartCmd  `cmd:"" help:"Stop a node for a restart, with nothing copied."`
-	Rules    RulesCmd    `cmd:"" help:"List, store and test rules."`
+	Rules    RulesCmd    `cmd:"" help:"List, store, withdraw and test rules."`
 	Emit     EmitCmd     `cmd:"" help:"Send events to a cluster."`
 	Outbox   OutboxCmd   `cmd:"" help:"Send the events that PostgreSQL transactions commit."`
 	Verdicts VerdictsCmd `cmd:"" help:"Print a cluster's verdicts."`
@@ -30,7 +30,7 @@ type root struct {
 	Explain  ExplainCmd  `cmd:"" help:"Say why a key got its verdicts, on a cluster or in a file."`
 	Forward  ForwardCmd  `cmd:"" help:"Deliver verdicts to a webhook or to Alertmanager."`
 	Load     LoadCmd     `cmd:"" help:"Run the Kestrel Parcel workload, and check and time every verdict."`
-	Recover  RecoverCmd  `cmd:"" help:"Go on without machines that are gone for good."`
+	Recover  RecoverCmd  `cmd:"" help:"Go on without machines that are gone for good, or declare a restore."`
 
 	Demo  DemoCmd  `cmd:"" help:"Start a cluster, run a workload, kill a node, and audit the verdicts."`
 	Audit AuditCmd `cmd:"" help:"Check a cluster's promises from outside."`
@@ -38,6 +38,9 @@ type root struct {
 	Completion CompletionCmd `cmd:"" help:"Print a shell's completion script."`
 	Version    VersionCmd    `cmd:"" help:"Print the version."`
 }
+
+// flagDefaults are the values that flags' tags refer to.
+var flagDefaults = kong.Vars{"default_url": DefaultURL, "default_shards": strconv.Itoa(cluster.DefaultShards)}
 
 // Exit codes, beside 0.
 const (
@@ -86,7 +89,7 @@ func run(ctx context.Context, args []string, out *Output) error {
 		kong.Writers(out.Stdout, out.Stderr),
 		kong.Exit(func(int) { helped = true }),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-		kong.Vars{"default_url": DefaultURL, "default_shards": strconv.Itoa(cluster.DefaultShards)},
+		flagDefaults,
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Bind(out))
 	if err != nil {

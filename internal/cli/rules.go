@@ -109,7 +109,7 @@ func (c *RulesWithdrawCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	out.Notef("Fix or remove %q in your rules file: if you put a file that has it, it applies to new keys again.", c.Rule)
+	defer out.Notef("Fix or remove %q in your rules file: if you put a file that has it, it applies to new keys again.", c.Rule)
 	if !out.Terminal {
 		return out.JSON(schema.RulesVersion{Version: version})
 	}

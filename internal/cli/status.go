@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"rove.example/rove/internal/model/schema"
@@ -60,6 +61,9 @@ func printCluster(out *Output, state *schema.Cluster, all schema.ClusterStats) e
 		stats[n.ID] = n.Stats
 	}
 	table := out.Table("NODE", "STATE", "ZONE", "ROLE", "PEER ADDRESS", "HOMES", "SEATS", "MONITORS", "EVENTS", "HOPS")
+	slices.SortFunc(state.Nodes, func(a, b schema.Node) int { // by length first, so that n10 comes after n9
+		return cmp.Or(cmp.Compare(len(a.ID), len(b.ID)), cmp.Compare(a.ID, b.ID))
+	})
 	for _, n := range state.Nodes {
 		role := "-"
 		if n.ID == state.Leader {
@@ -117,6 +121,8 @@ func (c *StatusCmd) showMonitor(ctx context.Context, out *Output, client *apicli
 	table.Row("status", m.Status)
 	table.Row("host", cmp.Or(m.Host, "-"))
 	table.Row("holders", strings.Join(m.Holders, ", "))
+	table.Row("witnesses", cmp.Or(strings.Join(m.Witnesses, ", "), "-"))
+	table.Row("spares", cmp.Or(strings.Join(m.Spares, ", "), "-"))
 	table.Row("hops", m.Hops)
 	table.Row("events", m.Events)
 	table.Row("rules version", m.RulesVersion)

@@ -154,7 +154,7 @@ test("stops repeating within the node's retention", async (t) => {
 test("sends the bearer token, and reports a wrong one", async (t) => {
   const node = await FakeNode.start(t);
   node.token = "secret";
-  const [right, wrong] = [connect(t, [node], { token: "secret" }), connect(t, [node], { token: "guess" })];
+  const [right, wrong] = [connect(t, [node], { token: "secret\n" }), connect(t, [node], { token: "guess" })];
   right.emit("parcel", "P1", "paid");
   await right.flush();
   await eventually(() => wrong.errors.some((e) => e.message.includes("401")));

@@ -11,8 +11,9 @@ import (
 )
 
 var (
-	errNoToken   = refusal(schema.Unauthorized, "this call needs the cluster's token (ROVE_TOKEN), as Authorization: Bearer TOKEN")
-	errWithdrawn = refusal(schema.Unauthorized, "the token was withdrawn")
+	errNoToken      = refusal(schema.Unauthorized, "this call needs a token (ROVE_TOKEN), as Authorization: Bearer TOKEN")
+	errUnknownToken = refusal(schema.Unauthorized, "this node does not know the token (ROVE_TOKEN): it is mistyped, withdrawn, or not yet given to this node")
+	errWithdrawn    = refusal(schema.Unauthorized, "the token was withdrawn")
 )
 
 // rightsFor returns the rights of which a call needs one, and whom those belong to. Whatever it does not know is for administrators.
@@ -44,8 +45,10 @@ func (s *Server) authorize(r *http.Request) error {
 	switch rights := s.options.Tokens.RightsOf(bearer(r)); {
 	case rights&needed != 0, r.URL.Path == readyPath:
 		return nil
-	case rights == 0:
+	case bearer(r) == "":
 		return errNoToken
+	case rights == 0:
+		return errUnknownToken
 	}
 	return refusal(schema.Forbidden, "this call needs a token to %s, and this token is not one", purpose)
 }

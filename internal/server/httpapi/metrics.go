@@ -152,7 +152,7 @@ func (p page) stats(s *schema.Stats) {
 	p.gauge("rove_monitors_in_flight", "Monitors being summoned or committed.", float64(s.KeysInFlight))
 	p.gauge("rove_monitors_resident", "Monitors staying at this node.", float64(s.Resident))
 	p.gauge("rove_shard_homes", "Shards of which this node is the home.", float64(s.Homes))
-	p.gauge("rove_shard_seats", "Shards of which this node is a member.", float64(s.Seats))
+	p.gauge("rove_shard_seats", "Shards of which this node is a holder or a witness.", float64(s.Seats))
 	p.gauge("rove_subscribers", "Verdict streams that this node feeds.", float64(s.Subscribers))
 	p.gauge("rove_peers", "Open connections to other nodes.", float64(s.Peers))
 }

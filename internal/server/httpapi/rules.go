@@ -175,7 +175,7 @@ func describeRules(standing *Standing) []schema.RuleStatus {
 			triggers, all := typesOf(rule)
 			list = append(list, schema.RuleStatus{
 				Entity: entity.Name, Rule: rule.Name, Kind: rule.Kind.String(), Triggers: triggers,
-				Seen:      len(unseen(standing.View, entity.Name, triggers)) < len(triggers),
+				Seen:      triggerSeen(standing.View, entity.Name, triggers),
 				Withdrawn: entity.Withdrawn(rule), Labels: rule.Labels.Map(),
 				UnseenTypes: unseen(standing.View, entity.Name, all),
 			})

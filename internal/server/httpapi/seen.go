@@ -28,15 +28,27 @@ func unseen(view *cluster.View, entity string, types []string) []string {
 
 // typesOf returns the types that trigger a rule, and all the types that it names. Any term triggers a never rule.
 func typesOf(rule *rules.Rule) (triggers, all []string) {
+	all = []string{}
 	for _, term := range rule.Terms() {
 		all = append(all, term.Types...)
 	}
 	slices.Sort(all)
 	all = slices.Compact(all)
-	if rule.When == nil || rule.When.Any {
+	switch {
+	case rule.When != nil && !rule.When.Any:
+		return rule.When.Types, all
+	case rule.When == nil && len(all) > 0:
 		return all, all
 	}
-	return rule.When.Types, all
+	return []string{anyTrigger}, all
+}
+
+// anyTrigger stands for the triggers of a rule that any event sets off.
+const anyTrigger = "*"
+
+// triggerSeen reports whether an event of one of the types has come. A trigger that names no type can't be misspelled, so it counts as seen.
+func triggerSeen(view *cluster.View, entity string, triggers []string) bool {
+	return slices.Contains(triggers, anyTrigger) || len(unseen(view, entity, triggers)) < len(triggers)
 }
 
 // seenTypes notices the first event of each type that the rules name, and tells the cluster.

@@ -33,6 +33,25 @@ func TestEveryPathButReadyzNeedsTheToken(t *testing.T) {
 	h.refused(h.get("/v1/events", 405), schema.MethodNotAllowed, 0)
 }
 
+func TestAMissingTokenIsToldFromAnUnknownOne(t *testing.T) {
+	h := start(t)
+	for header, want := range map[string]string{"": "needs a token", "Bearer old": "does not know the token"} {
+		req := h.request(http.MethodGet, clusterPath, nil)
+		req.Header.Set("Authorization", header)
+		h.contains(h.send(req, 401), want)
+	}
+}
+
+func TestARuleOnAnyEventIsNotCalledUntriggered(t *testing.T) {
+	h := start(t)
+	h.call(http.MethodPut, "/v1/rules", `entity: parcel
+rules:
+  - {name: final, when: '*', forbid: seized}
+  - {name: light, never: '*[attrs.kg > 30]'}`, 200)
+	h.contains(h.get("/v1/rules/status", 200), `"triggers":["*"],"seen":true,"unseen_types":["seized"]`, `"triggers":["*"],"seen":true,"unseen_types":[]`)
+	h.contains(h.get("/metrics", 200), `rove_rule_trigger_seen{entity="parcel",rule="final"} 1`, `rove_rule_trigger_seen{entity="parcel",rule="light"} 1`)
+}
+
 func TestRecoverIsRefusedToOtherSites(t *testing.T) {
 	h := start(t)
 	req := h.request(http.MethodPost, "/v1/cluster/recover", nil)
