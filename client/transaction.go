@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// outcomePatience is how long a failed commit asks the database whether it took effect.
-	outcomePatience = 5 * time.Second
+	// outcomeTimeout is how long a failed commit asks the database whether it took effect.
+	outcomeTimeout  = 5 * time.Second
 	outcomeInterval = 50 * time.Millisecond
 )
 
@@ -157,7 +157,7 @@ func (t *TxEvents) Commit(commit func() error) error {
 
 // outcome returns what a flow must follow after a failed commit.
 func (t *TxEvents) outcome(pending pendingEvents) []storedEvent {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(t.ctx), outcomePatience)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(t.ctx), outcomeTimeout)
 	defer cancel()
 	for ctx.Err() == nil {
 		committed, err := call[[]storedEvent](ctx, t.outside, "outcome", pending)
@@ -166,7 +166,7 @@ func (t *TxEvents) outcome(pending pendingEvents) []storedEvent {
 		}
 		time.Sleep(outcomeInterval)
 	}
-	t.client.forgot(fmt.Errorf("the database has not said in %v whether transaction %s committed", outcomePatience, pending.Transaction))
+	t.client.forgot(fmt.Errorf("the database has not said in %v whether transaction %s committed", outcomeTimeout, pending.Transaction))
 	for i := range pending.Events {
 		pending.Events[i].ID = causal.Lost
 	}

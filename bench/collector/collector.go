@@ -25,22 +25,22 @@ const (
 
 // collector is one node's protocol. A key's home is fixed by its hash, and the
 // home's backup and witness are the next two nodes. All that a home folds in one
-// turn is a round, which is journaled and copied as one record.
+// iteration is a round, which is logged and copied as one record.
 type collector struct {
 	self    int
 	out     [][]byte // the next frame for each node, this one too
 	own     []byte   // a spare for this node's
 	publish func(verdicts []byte)
 	disk    disk.Disk
-	record  []byte // scratch for the journal
+	record  []byte // scratch for the WAL
 	keeper  keeper
 
 	tickets []ticket // events taken here and not yet acknowledged
 	free    []int
-	sinks   map[request.Sink]struct{} // to flush at the end of the turn
+	sinks   map[request.Sink]struct{} // to flush at the end of the iteration
 	acked   atomic.Uint64
 
-	open     round    // as a home: this turn's
+	open     round    // as a home: this iteration's
 	rounds   []round  // earlier ones, until they are published
 	answered int      // how many of rounds are acknowledged
 	stored   []uint64 // the latest round that each node has synced
@@ -78,7 +78,7 @@ func newCollector(self, nodes int, copyEvents bool, set *rules.Set, d disk.Disk,
 func (c *collector) backup() int  { return (c.self + 1) % len(c.out) }
 func (c *collector) witness() int { return (c.self + 2) % len(c.out) }
 
-func (c *collector) journal(changes, verdicts []byte) disk.Position {
+func (c *collector) log(changes, verdicts []byte) disk.Position {
 	c.record = append(append(c.record[:0], changes...), verdicts...)
 	return c.disk.Journal(c.record)
 }
@@ -121,7 +121,7 @@ func (c *collector) receive(frame []byte) (err error) {
 			if c.self == (from+1)%len(c.out) && number != c.followed[from] {
 				return fmt.Errorf("round %d came in place of %d, and a collector can't recover", number, c.followed[from])
 			}
-			c.copies = append(c.copies, copied{from, number, c.journal(changes, verdicts)})
+			c.copies = append(c.copies, copied{from, number, c.log(changes, verdicts)})
 			c.keeper.keepVerdicts(from, number, verdicts)
 			err = c.keeper.apply(changes)
 		case msgStored:
@@ -147,8 +147,8 @@ func (c *collector) acknowledge(t int) {
 	c.acked.Add(1)
 }
 
-// endTurn does all that the turn's input and the disk's progress allow, and sends each peer at most one frame.
-func (c *collector) endTurn(synced disk.Position, send func(to int, frame []byte)) error {
+// endIteration does all that the iteration's input and the disk's progress allow, and sends each peer at most one frame.
+func (c *collector) endIteration(synced disk.Position, send func(to int, frame []byte)) error {
 	for ; len(c.copies) > 0 && c.copies[0].position <= synced; c.copies = c.copies[1:] {
 		home := c.copies[0].home
 		c.out[home] = codec.Uint(c.begin(home, msgStored), c.copies[0].round)
@@ -180,7 +180,7 @@ func (c *collector) closeRound() {
 		return
 	}
 	changes, verdicts := c.keeper.drain()
-	r.position, r.verdicts = c.journal(changes, verdicts), verdicts
+	r.position, r.verdicts = c.log(changes, verdicts), verdicts
 	c.keeper.keepVerdicts(c.self, r.number, verdicts)
 	copyTo := func(node int, changes []byte) {
 		c.out[node] = codec.Bytes(codec.Bytes(codec.Uint(c.begin(node, msgRound), r.number), changes), verdicts)

@@ -56,7 +56,7 @@ func TestAcknowledgesAfterTwoDisksAndPublishesAfterThree(t *testing.T) {
 					if i != stuck {
 						disks[i].synced = disks[i].written
 					}
-					err := nodes[i].endTurn(disks[i].synced, func(to int, frame []byte) {
+					err := nodes[i].endIteration(disks[i].synced, func(to int, frame []byte) {
 						if err := nodes[to].receive(frame); err != nil {
 							t.Fatal(err)
 						}

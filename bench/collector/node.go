@@ -120,12 +120,12 @@ func (n *node) connect(ctx context.Context, self int, addrs []string) {
 
 func (n *node) submit(b request.Batch) { n.poller.Post(func() { n.collector.submit(b) }) }
 
-// loop gives the collector a turn whenever something has arrived.
+// loop gives the collector an iteration whenever something has arrived.
 func (n *node) loop(ctx context.Context, addrs []string) error {
 	send := func(to int, frame []byte) { n.peers.Send(addrs[to], frame) }
-	return n.poller.Run(ctx, poll.Turns{Tick: env.TickEvery, Dedicated: true, End: func(bool) error {
+	return n.poller.Run(ctx, poll.Loop{Tick: env.TickEvery, Dedicated: true, End: func(bool) error {
 		n.store.Flush()
-		err := n.collector.endTurn(disk.Position(n.synced.Load()), send)
+		err := n.collector.endIteration(disk.Position(n.synced.Load()), send)
 		n.store.Flush()
 		if n.store.WantsCheckpoint() {
 			n.store.Checkpoint()

@@ -17,11 +17,11 @@ import (
 )
 
 // prices is the CPU time of each thing that the simulator counts.
-type prices struct{ send, receive, turn, sync, event, verdict, kiB time.Duration }
+type prices struct{ send, receive, iteration, sync, event, verdict, kiB time.Duration }
 
 // cores is the CPU that a node needs to do so much in so long.
 func (p prices) cores(c sim.Counts, span time.Duration) float64 {
-	total := p.send*time.Duration(c.Frames) + p.receive*time.Duration(c.FramesIn) + p.turn*time.Duration(c.Turns) +
+	total := p.send*time.Duration(c.Frames) + p.receive*time.Duration(c.FramesIn) + p.iteration*time.Duration(c.Iterations) +
 		p.sync*time.Duration(c.Syncs) + p.event*time.Duration(c.Events) + p.verdict*time.Duration(c.Verdicts) +
 		p.kiB*time.Duration(c.Bytes+c.BytesIn)/1024
 	return float64(total) / float64(span)
@@ -49,14 +49,14 @@ func main() {
 	flag.Float64Var(&t.Rate, "rate", 1e6, "events a second")
 	flag.DurationVar(&t.Life, "life", 800*time.Millisecond, "of a simulated parcel, and so of the warm-up")
 	flag.DurationVar(&t.For, "for", 300*time.Millisecond, "how long to measure")
-	flag.DurationVar(&t.Pace.Every, "pace", 250*time.Microsecond, "the least time between a busy node's turns")
+	flag.DurationVar(&t.Pace.Every, "pace", 250*time.Microsecond, "the least time between a busy node's iterations")
 	flag.Float64Var(&t.Pace.Above, "busy", 3000, "inputs a second from which a node is busy")
-	flag.Float64Var(&t.Patient, "patient", 1, "the share of events whose senders do not wait for the answer")
+	flag.Float64Var(&t.Deferrable, "deferrable", 1, "the share of events whose senders do not wait for the answer")
 	flag.BoolVar(&t.NoHints, "no-hints", false, "send every hop through the home")
 	flag.BoolVar(&t.Kill, "kill", false, "then cut the power of the control group's leader")
 	flag.DurationVar(&p.send, "send", 21*time.Microsecond, "CPU to send a frame")
 	flag.DurationVar(&p.receive, "receive", 11*time.Microsecond, "CPU to read a frame")
-	flag.DurationVar(&p.turn, "turn", 21*time.Microsecond, "CPU to wake for a turn")
+	flag.DurationVar(&p.iteration, "iteration", 21*time.Microsecond, "CPU to wake for an iteration")
 	flag.DurationVar(&p.sync, "sync", 108*time.Microsecond, "CPU for a sync")
 	flag.DurationVar(&p.event, "event", 23*time.Microsecond, "CPU for an event, apart from frames and syncs")
 	flag.DurationVar(&p.verdict, "verdict", 2*time.Microsecond, "CPU to give a subscriber a verdict")
@@ -72,7 +72,7 @@ func main() {
 	flag.Parse()
 	if *packet > 0 {
 		p.send, p.receive = *packet, *packet
-		t.Costs = sim.Costs{Frame: *packet, Turn: p.turn, Sync: p.sync, Event: p.event}
+		t.Costs = sim.Costs{Frame: *packet, Iteration: p.iteration, Sync: p.sync, Event: p.event}
 	}
 	t.Holders = cmp.Or(t.Holders, t.Nodes)
 	if t.Holders < 3 || t.Holders > t.Nodes {
@@ -98,7 +98,7 @@ var counts = []struct {
 	{"frames read", func(c sim.Counts) uint64 { return c.FramesIn }},
 	{"bytes sent", func(c sim.Counts) uint64 { return c.Bytes }},
 	{"syncs", func(c sim.Counts) uint64 { return c.Syncs }},
-	{"turns", func(c sim.Counts) uint64 { return c.Turns }},
+	{"iterations", func(c sim.Counts) uint64 { return c.Iterations }},
 	{"control frames", func(c sim.Counts) uint64 { return c.ControlFrames }},
 	{"control bytes", controlBytes},
 }

@@ -15,7 +15,7 @@ import (
 
 const (
 	replayProgress = 4096        // events between reports of progress
-	replayPatience = time.Minute // how long a batch that is not acknowledged is sent again
+	replayTimeout  = time.Minute // how long a batch that is not acknowledged is sent again
 )
 
 // ReplayCmd turns an existing log into events.
@@ -195,7 +195,7 @@ func (c *ReplayCmd) destination(ctx context.Context, out *Output) (func(lines []
 	if err != nil {
 		return nil, err
 	}
-	patience, err := client.Patience(ctx, replayPatience)
+	patience, err := client.Patience(ctx, replayTimeout)
 	if err != nil {
 		return nil, err
 	}

@@ -2,7 +2,7 @@
 // implements it on files, and the simulator in memory.
 package disk
 
-// Position counts journal records since the disk was opened. The first is 1.
+// Position counts WAL records since the disk was opened. The first is 1.
 type Position uint64
 
 // Read names a read in the background.
@@ -19,11 +19,11 @@ type Key struct {
 	FetchOnly bool
 }
 
-// Disk is a journal and a set of tables, used from one goroutine.
+// Disk is a WAL and a set of tables, used from one goroutine.
 //
-// Only the journal makes anything durable. Tables are saved as a whole, and
+// Only the WAL makes anything durable. Tables are saved as a whole, and
 // atomically, at a checkpoint. After a crash they are as at the last finished
-// checkpoint, and the journal records written since that checkpoint began are
+// checkpoint, and the WAL records written since that checkpoint began are
 // replayed: all that were reported as synced, and perhaps some that follow.
 //
 // No method returns an error: a disk that fails stops the node.

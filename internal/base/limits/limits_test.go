@@ -51,7 +51,7 @@ func TestLeasesOutlastTheirRenewals(t *testing.T) {
 	check(t, []relation[time.Duration]{
 		{2 * longestWatchGap, WatchLease, "one lost renewal stops a feed's verdicts"},
 		{HostResend + Tick, ParkedRequest, "a request is dropped before its host repeats it"},
-		{2 * (HostResend + Tick), HeldLease, "one lost message ends the lease of a host that is still folding"},
+		{2 * (HostResend + Tick), RenewedLease, "one lost message ends the lease of a host that is still folding"},
 		{2 * (HostResend + MaxResendDelay + Tick), QueuePlace, "one lost message costs a host its place in a key's queue"},
 	})
 }

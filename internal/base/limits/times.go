@@ -69,8 +69,8 @@ const (
 	MaxResendDelay = 1500 * time.Millisecond
 	// ParkedRequest is how long a request waits for an election.
 	ParkedRequest = 500 * time.Millisecond
-	// HeldLease is how long a lease on a key goes on after its host has said that it is still folding.
-	HeldLease = time.Second
+	// RenewedLease is how long a lease on a key goes on after its host has said that it is still folding.
+	RenewedLease = time.Second
 	// QueuePlace is how long a silent host keeps its place in a key's queue.
 	QueuePlace = 4 * time.Second
 )

@@ -36,7 +36,7 @@ func (s *slot) unpack(packed []byte) error {
 		return fmt.Errorf("loading the monitor of %s %q: %w", s.rules.Name, s.key(), err)
 	}
 	for number := 0; r.Len() > 0 && r.Err() == nil; number++ {
-		s.own.Shelf().Put(number, r.Bytes())
+		s.own.PieceCache().Put(number, r.Bytes())
 	}
 	return r.Err()
 }

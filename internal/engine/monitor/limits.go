@@ -25,7 +25,7 @@ const (
 	inlineBytes = 128
 	// leastWanted is how many bytes of pieces are fetched for a monitor that has none.
 	leastWanted = 256 << 10
-	// expandedBytes is how many bytes of a shelf's lists and objects stay converted for CEL, which takes several times as much.
+	// expandedBytes is how many bytes of a cache's lists and objects stay converted for CEL, which takes several times as much.
 	expandedBytes = 32 << 20
 
 	// recentDigests is how many of the latest events are remembered well enough to see a conflict.

@@ -87,7 +87,7 @@ func (m *Monitor) Load(r *rules.Entity, key string, state []byte) error {
 		*m = Monitor{}
 	}
 	m.rules, m.key, m.encoding, m.portion = r, key, Pieces, 0
-	m.pieces.shelf, m.pieces.lacked, m.pieces.readBytes = nil, 0, 0
+	m.pieces.cache, m.pieces.lacked, m.pieces.readBytes = nil, 0, 0
 	m.search.goOn, m.search.abandoned = nil, false // not in reset, which a compaction also calls
 	m.reset()
 	return m.Extend(state)

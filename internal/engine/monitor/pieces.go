@@ -18,9 +18,9 @@ type pieces struct {
 	bytes int
 	// The caller has those before saved. The others take unsavedBytes.
 	saved, unsavedBytes int
-	shelf               *Shelf // nil until it is needed
-	lacked              int    // the first that was not to be had, counting from 1
-	readBytes           int    // what the shelf's reads have cost
+	cache               *PieceCache // nil until it is needed
+	lacked              int         // the first that was not to be had, counting from 1
+	readBytes           int         // what the cache's reads have cost
 }
 
 type piece struct {
@@ -37,21 +37,21 @@ type PieceID struct {
 // HasPieces reports whether the state has set anything apart.
 func (m *Monitor) HasPieces() bool { return len(m.pieces.list) > 0 }
 
-// Use makes m look for its pieces on a shelf, and put new ones there. It holds until the next Load.
-func (m *Monitor) Use(s *Shelf) {
-	m.pieces.shelf = s
+// Use makes m look for its pieces in a cache, and put new ones there. It holds until the next Load.
+func (m *Monitor) Use(s *PieceCache) {
+	m.pieces.cache = s
 	if s.rules != m.rules {
 		s.rules = m.rules
 		s.forgetValues()
 	}
 }
 
-// Shelf returns the shelf in use, which is a new one if there was none.
-func (m *Monitor) Shelf() *Shelf {
-	if m.pieces.shelf == nil {
-		m.Use(new(Shelf))
+// PieceCache returns the cache in use, which is a new one if there was none.
+func (m *Monitor) PieceCache() *PieceCache {
+	if m.pieces.cache == nil {
+		m.Use(new(PieceCache))
 	}
-	return m.pieces.shelf
+	return m.pieces.cache
 }
 
 // NewPieces returns the pieces made since it was last called, or since Load or Extend, and the number of the first.
@@ -59,7 +59,7 @@ func (m *Monitor) Shelf() *Shelf {
 func (m *Monitor) NewPieces() (first int, made [][]byte) {
 	p := &m.pieces
 	for number := p.saved; number < len(p.list); number++ {
-		made = append(made, p.shelf.pieces[number].bytes)
+		made = append(made, p.cache.pieces[number].bytes)
 	}
 	first, p.saved, p.unsavedBytes = p.saved, len(p.list), 0
 	return first, made
@@ -72,11 +72,11 @@ func (m *Monitor) Unsaved() int { return len(m.log) - m.kept + m.pieces.unsavedB
 func (m *Monitor) Lacks() bool { return m.pieces.lacked != 0 }
 
 // Wanted lists the pieces to fetch when the monitor Lacks one: that one, and then its older and
-// newer neighbours. They about double the shelf, so that even a search of all is begun only a few times.
+// newer neighbours. They about double the cache, so that even a search of all is begun only a few times.
 func (m *Monitor) Wanted() (wanted []PieceID) {
-	list, shelf, room := m.pieces.list, m.Shelf(), leastWanted
+	list, cache, room := m.pieces.list, m.PieceCache(), leastWanted
 	for number, p := range list {
-		if shelf.has(number, p.hash) {
+		if cache.has(number, p.hash) {
 			room += p.size
 		}
 	}
@@ -86,7 +86,7 @@ func (m *Monitor) Wanted() (wanted []PieceID) {
 		if i < lacked {
 			number = lacked - 1 - i
 		}
-		if p := list[number]; !shelf.has(number, p.hash) {
+		if p := list[number]; !cache.has(number, p.hash) {
 			wanted, room = append(wanted, PieceID{number, p.size, p.hash}), room-p.size
 		}
 	}
@@ -95,14 +95,14 @@ func (m *Monitor) Wanted() (wanted []PieceID) {
 
 // piece returns a piece. If it is not to be had, the result is nil and the work in hand is abandoned.
 func (m *Monitor) piece(number int) *shelved {
-	if shelf := m.Shelf(); number < len(m.pieces.list) {
+	if cache := m.PieceCache(); number < len(m.pieces.list) {
 		hash := m.pieces.list[number].hash
-		if !shelf.has(number, hash) && shelf.Read != nil && !m.Lacks() {
-			shelf.Put(number, shelf.Read(number))
+		if !cache.has(number, hash) && cache.Read != nil && !m.Lacks() {
+			cache.Put(number, cache.Read(number))
 			m.pieces.readBytes += readOverhead + m.pieces.list[number].size
 		}
-		if shelf.has(number, hash) {
-			return &shelf.pieces[number]
+		if cache.has(number, hash) {
+			return &cache.pieces[number]
 		}
 	}
 	if !m.Lacks() {
@@ -129,10 +129,10 @@ func (m *Monitor) goesApart(size int) bool {
 
 // setApart makes b a piece, and returns its number.
 func (m *Monitor) setApart(b []byte) int {
-	p, shelf, number := &m.pieces, m.Shelf(), len(m.pieces.list)
-	shelf.Put(number, b)
+	p, cache, number := &m.pieces, m.PieceCache(), len(m.pieces.list)
+	cache.Put(number, b)
 	p.unsavedBytes += len(b)
-	m.commit(m.appendPiece(piece{len(b), shelf.pieces[number].hash}))
+	m.commit(m.appendPiece(piece{len(b), cache.pieces[number].hash}))
 	return number
 }
 
@@ -187,8 +187,8 @@ func (m *Monitor) valuesIn(number int, typ *rules.Type) []rules.Value {
 		return make([]rules.Value, len(typ.Paths))
 	}
 	if len(p.values) != len(typ.Paths) {
-		p.values = m.search.evaluator.ParseValues(p.bytes, len(typ.Paths), m.pieces.shelf.parsedBytes < expandedBytes)
-		m.pieces.shelf.parsedBytes += len(p.bytes)
+		p.values = m.search.evaluator.ParseValues(p.bytes, len(typ.Paths), m.pieces.cache.parsedBytes < expandedBytes)
+		m.pieces.cache.parsedBytes += len(p.bytes)
 	}
 	return p.values
 }

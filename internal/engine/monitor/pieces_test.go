@@ -20,13 +20,13 @@ func (s *pieceStore) save(m *Monitor) {
 }
 
 func (s *pieceStore) serve(m *Monitor) {
-	m.Use(&Shelf{Read: func(number int) []byte { return (*s)[number] }})
+	m.Use(&PieceCache{Read: func(number int) []byte { return (*s)[number] }})
 }
 
 // fill gives m every piece, so that no reads count against its portion.
 func (s *pieceStore) fill(m *Monitor) {
 	for number, piece := range *s {
-		m.Shelf().Put(number, piece)
+		m.PieceCache().Put(number, piece)
 	}
 	m.pieces.readBytes = 0
 }
@@ -35,22 +35,22 @@ func (s *pieceStore) fill(m *Monitor) {
 func (s *pieceStore) foldElsewhere(t *testing.T, m *Monitor, e *event.Event, everythingApart bool) (fetches int) {
 	t.Helper()
 	s.save(m)
-	for state, shelf := stateOf(m), new(Shelf); ; fetches++ {
+	for state, cache := stateOf(m), new(PieceCache); ; fetches++ {
 		if err := m.Load(m.rules, "k", state); err != nil {
 			t.Fatal(err)
 		}
-		m.Use(shelf)
+		m.Use(cache)
 		if everythingApart {
 			m.WriteAtMost(EverythingApart)
 		}
 		if result := m.Fold(e, 0, timeout); (result == Abandoned) != m.Lacks() {
 			t.Fatalf("result %d, and lacking a piece: %t", result, m.Lacks())
 		} else if result != Abandoned {
-			shelf.Read = func(number int) []byte { return (*s)[number] }
+			cache.Read = func(number int) []byte { return (*s)[number] }
 			return fetches
 		}
 		for _, id := range m.Wanted() {
-			shelf.Put(id.Number, (*s)[id.Number])
+			cache.Put(id.Number, (*s)[id.Number])
 		}
 	}
 }
@@ -155,10 +155,10 @@ func TestPiecesAreBoundedAfterThePromisedEvents(t *testing.T) {
 }
 
 func TestAnotherPieceOfTheSameNumberIsNotUsed(t *testing.T) {
-	r, shelf := compile(t, "when: t as t; require: a as x; where: x.v < t.v"), new(Shelf)
+	r, cache := compile(t, "when: t as t; require: a as x; where: x.v < t.v"), new(PieceCache)
 	fold := func(state []byte, events string) *Monitor {
 		m := load(t, r, state)
-		m.Use(shelf)
+		m.Use(cache)
 		m.WriteAtMost(EverythingApart)
 		foldAll(m, script(events))
 		return m

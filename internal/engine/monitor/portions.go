@@ -16,7 +16,7 @@ const (
 )
 
 // Portion makes Fold, Expire and Needs stop early once their verdicts, and the pieces that they
-// have had the shelf read, take so many bytes. It holds until the next Load.
+// have had the cache read, take so many bytes. It holds until the next Load.
 func (m *Monitor) Portion(bytes int) { m.portion = bytes }
 
 func (m *Monitor) portionFull() bool {

@@ -112,7 +112,7 @@ func (l *leader) handedOver(next *state.State, n *cluster.Node, seats int) bool 
 	canPassOn := l.heir().ID != 0
 	voteCanMove := n.Voter && (len(next.Voters) > minVoters || l.candidate(next) != nil) && l.planner.CanDrain()
 	keeps := voteCanMove || n.Incarnation == l.incarnation && canPassOn
-	return !keeps || l.now-p.drainedAt >= leavePatience
+	return !keeps || l.now-p.drainedAt >= leaveTimeout
 }
 
 // heir returns a voter that could lead in this node's place, and a prompt one if it can. Its ID is 0 if there is none.

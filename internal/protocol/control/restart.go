@@ -9,7 +9,7 @@ import (
 )
 
 // Restart is Leave for a process that another will soon follow on the same disk. Its homes move, it keeps its seats,
-// and nothing is copied. If the cluster can't do without it for now, it waits restartPatience for that and then leaves.
+// and nothing is copied. If the cluster can't do without it for now, it waits restartTimeout for that and then leaves.
 func (c *Control) Restart() {
 	if !c.leaving && !c.restarting {
 		c.restarting, c.follower.news, c.follower.leaveAt = true, true, c.now
@@ -17,7 +17,7 @@ func (c *Control) Restart() {
 }
 
 func (c *Control) tickRestart() {
-	if c.restarting && c.now-c.follower.leaveAt >= restartPatience && !c.mayRestart() {
+	if c.restarting && c.now-c.follower.leaveAt >= restartTimeout && !c.mayRestart() {
 		c.log.Warn("the cluster can't do without this node for a restart, so it hands its shards over")
 		c.Leave()
 	}

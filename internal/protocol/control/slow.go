@@ -146,7 +146,7 @@ func (l *leader) updateSlow(next *state.State) {
 
 func (l *leader) reviewSlow(n *cluster.Node, r *record) {
 	r.slowSince, r.unwellAt = cmp.Or(r.slowSince, l.now), cmp.Or(r.unwellAt, l.now)
-	switch patience := max(slowPatience, n.CopyTime); {
+	switch patience := max(slowHold, n.CopyTime); {
 	case l.now-r.unwellAt >= patience<<r.relapses:
 		n.Slow, n.Avoided = cluster.NotSlow, false
 		l.log.Info("a slow node is well again", "member", n.Name)

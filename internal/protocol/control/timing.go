@@ -39,8 +39,8 @@ const (
 // Slow nodes.
 const (
 	slowRound = time.Second
-	// slowPatience is the least time for which a node is slow before its seats move, and well before its homes come back.
-	slowPatience = 30 * time.Second
+	// slowHold is the least time for which a node is slow before its seats move, and well before its homes come back.
+	slowHold = 30 * time.Second
 )
 
 // Membership.
@@ -52,8 +52,8 @@ const (
 	leaveAlone      = 1000 * ms        // a leaving node that has nothing to hand over, or nobody to hand it to, waits for a leader
 	leaveLeaderless = 30 * time.Second // any other does
 	leaveStandstill = 5 * time.Minute  // a leaving node's seats may stand still, as while large shards are copied
-	leavePatience   = 20 * time.Second // a leaving node's vote may stay with it after its last seat
-	restartPatience = time.Minute      // a node that wants to restart waits until the cluster can do without it
+	leaveTimeout    = 20 * time.Second // a leaving node's vote may stay with it after its last seat
+	restartTimeout  = time.Minute      // a node that wants to restart waits until the cluster can do without it
 	forgetAfter     = time.Hour
 	groupLost       = 5 * time.Second // without a leader, before Why mentions recovery
 	recoverListen   = 1500 * ms

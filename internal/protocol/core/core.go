@@ -1,5 +1,5 @@
 // Package core is a whole node as one state machine: frames, events, syncs and
-// ticks go in, and frames and journal records come out. It has no goroutine,
+// ticks go in, and frames and WAL records come out. It has no goroutine,
 // socket or clock, so a real node and the simulator run the same code.
 package core
 
@@ -38,7 +38,7 @@ type Config struct {
 	Disk disk.Disk
 	// StoredBytes, if set, returns the size of the disk's tables.
 	StoredBytes func() uint64
-	// Replay passes the disk's journal to apply.
+	// Replay passes the disk's WAL to apply.
 	Replay func(apply func(record []byte) error) error
 	// Send copies a frame and sends it. Frames may be lost, repeated or reordered.
 	Send func(addr string, frame []byte)
@@ -50,7 +50,7 @@ type Config struct {
 	Log         *slog.Logger
 	// Compile is rules.Parse unless set.
 	Compile func(text []byte) (*rules.Set, error)
-	// Aside calls work on another goroutine, and then done in a later turn. Unless it is set, rules compile in place.
+	// Aside calls work on another goroutine, and then done in a later iteration. Unless it is set, rules compile in place.
 	Aside func(work, done func())
 	// Wall is the clock by which verdicts are dated for display. Unless it is set, they get cluster time.
 	Wall func() time.Time
@@ -59,7 +59,7 @@ type Config struct {
 	env.Sizes
 }
 
-// Core is one node. Its caller uses it from one goroutine, in turns: any number
+// Core is one node. Its caller uses it from one goroutine, in iterations: any number
 // of inputs, and Flush. On a real clock it goes through Timed.
 type Core struct {
 	env     env.Env
@@ -81,7 +81,7 @@ type Core struct {
 	rulesVersion uint64
 	afterRules   []rulesWaiter
 
-	messages [64][]byte // those of a frame whose memory is warmed together
+	messages [64][]byte // those of a frame whose memory is prefetched together
 }
 
 // New recovers a node from its disk. now is the process's monotonic time.
@@ -115,7 +115,7 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 		return nil, err
 	}
 	if err := cfg.Replay(c.replay); err != nil {
-		return nil, fmt.Errorf("replaying the journal: %w", err)
+		return nil, fmt.Errorf("replaying the WAL: %w", err)
 	}
 	c.control, err = control.New(control.Config{
 		Name: cfg.Name, Addr: cfg.Addr, Zone: cfg.Zone, Seeds: cfg.Seeds, Holds: cfg.Holds, Shards: cfg.Shards, Rand: cfg.Rand, Log: cfg.Log,
@@ -158,7 +158,7 @@ func (c *Core) Tick() {
 	}
 }
 
-// Synced says that the journal is durable through a position.
+// Synced says that the WAL is durable through a position.
 func (c *Core) Synced(through disk.Position) {
 	c.control.NoteSync(c.SyncWait())
 	c.disk.noteSynced(through)
@@ -175,7 +175,7 @@ func (c *Core) UseBackground(b host.Background) { c.host.UseBackground(b) }
 // Submit takes events in.
 func (c *Core) Submit(b request.Batch) { c.host.Submit(b) }
 
-// Hurry is due when a sender that was patient has begun to wait: see host.Patient.
+// Hurry is due when a sender that was deferrable has begun to wait: see host.Deferrable.
 func (c *Core) Hurry() { c.host.Hurry() }
 
 func (c *Core) transmit(addr string, frame []byte) {
@@ -248,7 +248,7 @@ func (c *Core) receiveMessages(from cluster.NodeID, all []byte) error {
 			}
 		}
 		c.shards.Prefetch(messages)
-		c.host.Warm(messages)
+		c.host.Prefetch(messages)
 		for _, message := range messages {
 			if err := c.receiveMessage(from, message); err != nil {
 				return err
@@ -258,8 +258,8 @@ func (c *Core) receiveMessages(from cluster.NodeID, all []byte) error {
 	return nil
 }
 
-// Flush ends a turn: it sends what the turn produced, and wakes those who were answered.
-// Before any of that it calls startSync, since the turn's journal is then complete.
+// Flush ends an iteration: it sends what the iteration produced, and wakes those who were answered.
+// Before any of that it calls startSync, since the iteration's WAL is then complete.
 func (c *Core) Flush(startSync func()) {
 	c.noticeView()
 	c.shards.ResumeFetched()
@@ -310,10 +310,10 @@ func (c *Core) noticeView() {
 	c.calls.LeadersChanged()
 }
 
-// Pace is the least time that should pass between the turns of a busy node.
+// Pace is the least time that should pass between the iterations of a busy node.
 func (c *Core) Pace() time.Duration { return c.host.Pace() }
 
-// PrepareCheckpoint makes the disk's tables reflect the whole journal.
+// PrepareCheckpoint makes the disk's tables reflect the whole WAL.
 func (c *Core) PrepareCheckpoint() { c.shards.Save() }
 
 // Control is the node's part in the control group.

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// ownSpace holds the node's own values, each under the kind of its journal record.
+	// ownSpace holds the node's own values, each under the kind of its WAL record.
 	ownSpace disk.Space = 0
 	// stalledAfter is how long a sync may take before the node asks to be evicted.
 	stalledAfter = 500 * time.Millisecond
@@ -27,7 +27,7 @@ const (
 	recordClock        = 40
 )
 
-// nodeDisk keeps the node's own values, and notices when the journal stops making progress.
+// nodeDisk keeps the node's own values, and notices when the WAL stops making progress.
 type nodeDisk struct {
 	disk.Disk
 	now             *time.Duration

@@ -2,7 +2,7 @@ package core
 
 import "time"
 
-// SyncWait is how long journal records have waited with no sync ending, or 0 if none waits.
+// SyncWait is how long WAL records have waited with no sync ending, or 0 if none waits.
 func (c *Core) SyncWait() time.Duration {
 	if c.disk.written == c.disk.synced {
 		return 0

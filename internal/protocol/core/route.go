@@ -12,7 +12,7 @@ import (
 func (c *Core) receiveMessage(from cluster.NodeID, message []byte) error {
 	switch message[0] {
 	case peerproto.KindAcquire, peerproto.KindCommit, peerproto.KindAskPieces,
-		peerproto.KindLookup, peerproto.KindFence, peerproto.KindRead, peerproto.KindSurvey,
+		peerproto.KindLookup, peerproto.KindBarrier, peerproto.KindRead, peerproto.KindSurvey,
 		peerproto.KindReplication, peerproto.KindAppeal, peerproto.KindWatching, peerproto.KindChunk, peerproto.KindCopied,
 		peerproto.KindProbe, peerproto.KindPosition, peerproto.KindFetch, peerproto.KindStates:
 		return c.shards.Receive(from, message)
@@ -29,13 +29,13 @@ func (c *Core) receiveMessage(from cluster.NodeID, message []byte) error {
 		return nil
 	case peerproto.KindCall, peerproto.KindGrant, peerproto.KindMoved, peerproto.KindDone, peerproto.KindPieces:
 		return c.host.Receive(message)
-	case peerproto.KindFound, peerproto.KindFenced, peerproto.KindPage, peerproto.KindSurveyed:
+	case peerproto.KindFound, peerproto.KindBarrierReply, peerproto.KindPage, peerproto.KindSurveyed:
 		return c.calls.Receive(message)
 	}
 	return fmt.Errorf("node %d sent a message of unknown kind %d", from, message[0])
 }
 
-// replay hands a journal record to the part of the node that wrote it. The shards refuse any kind that is not theirs.
+// replay hands a WAL record to the part of the node that wrote it. The shards refuse any kind that is not theirs.
 func (c *Core) replay(record []byte) error {
 	if len(record) > 0 && (record[0] == recordControlState || record[0] == recordClock) {
 		c.disk.keep(record)

@@ -29,7 +29,7 @@ func TestUnknownMessagesAreRefusedAndCounted(t *testing.T) {
 	}
 }
 
-func TestAnUnknownJournalRecordStopsTheStart(t *testing.T) {
+func TestAnUnknownWALRecordStopsTheStart(t *testing.T) {
 	tables, err := store.Open(t.TempDir(), store.Options{})
 	if err != nil {
 		t.Fatal(err)

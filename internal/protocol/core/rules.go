@@ -42,7 +42,7 @@ func (c *Core) onceInForce(done func(version uint64, err error)) func(uint64, er
 			done(0, request.ErrUnavailable)
 			return
 		}
-		c.calls.Fence(version, func(err error) {
+		c.calls.Barrier(version, func(err error) {
 			c.afterRules = append(c.afterRules, rulesWaiter{c.now + putWaitsFor, func() { done(version, err) }})
 		})
 	}

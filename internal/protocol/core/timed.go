@@ -6,7 +6,7 @@ import "time"
 //
 // The core must never take an input at a time from before the input came. A deadline would count from
 // too early, and a peer's clock would seem ahead, which moves the whole cluster's time forward for good.
-// So the clock is read for each input, once it is in hand, and never for a whole turn.
+// So the clock is read for each input, once it is in hand, and never for a whole iteration.
 type Timed struct {
 	core  *Core
 	clock func() time.Duration

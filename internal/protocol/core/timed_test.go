@@ -80,7 +80,7 @@ func (c *trio) split() (follower *member, others []*member) {
 	return c.nodes[i], slices.Delete(slices.Clone(c.nodes), i, i+1)
 }
 
-// run lets time pass, in which only these nodes take turns.
+// run lets time pass, in which only these nodes run.
 func (c *trio) run(span time.Duration, nodes []*member) {
 	for end := c.now + span; c.now < end; {
 		c.now += env.TickEvery
@@ -105,14 +105,14 @@ func (c *trio) receive(m *member, core func() *Core) {
 	}
 }
 
-// ways are two ways for an input to reach a core that was frozen after its turn began.
-// Peek keeps the turn's old reading of the clock, and so shows that the tests would see the harm.
+// ways are two ways for an input to reach a core that was frozen after its iteration began.
+// Peek keeps the iteration's old reading of the clock, and so shows that the tests would see the harm.
 var ways = map[string]struct {
 	core    func(Timed) *Core
 	harmful bool
 }{"Enter": {Timed.Enter, false}, "Peek": {Timed.Peek, true}}
 
-func TestFreezeInATurnDoesNotMoveClusterTimeAhead(t *testing.T) {
+func TestFreezeInAnIterationDoesNotMoveClusterTimeAhead(t *testing.T) {
 	for name, way := range ways {
 		t.Run(name, func(t *testing.T) {
 			c := newTrio(t)
@@ -134,7 +134,7 @@ type anyResult struct{ request.Unpaced }
 
 func (anyResult) Done(int, request.Result) {}
 
-func TestFreezeInATurnDoesNotFireADeadlineEarly(t *testing.T) {
+func TestFreezeInAnIterationDoesNotFireADeadlineEarly(t *testing.T) {
 	for name, way := range ways {
 		t.Run(name, func(t *testing.T) {
 			c := newTrio(t)

@@ -16,58 +16,58 @@ const (
 	bulkMemory = time.Second
 )
 
-// Cargo says what a message carries, so that a repeat is known as one.
-type Cargo struct {
+// TransferID says what a message carries, so that a repeat is known as one.
+type TransferID struct {
 	Kind peerproto.Kind
 	peerproto.Route
 	ID uint64
 }
 
-// shipment is a bulk message that was sent lately.
-type shipment struct {
-	to     cluster.NodeID
-	cargo  Cargo
-	settle time.Duration
-	leftAt time.Duration // it was last known to wait for the network then
-	left   bool
+// bulkSend is a bulk message that was sent lately.
+type bulkSend struct {
+	to       cluster.NodeID
+	transfer TransferID
+	settle   time.Duration
+	leftAt   time.Duration // it was last known to wait for the network then
+	left     bool
 }
 
 // Admits reports whether a message of this size may be sent now. A bulk message has to wait while another
 // is on its way to the same node, and a repeat of one until the node has had time to answer.
 // Otherwise the repeats would delay the answer that ends them. The caller's own timer tries again.
-func (e *Env) Admits(to cluster.NodeID, cargo Cargo, bytes int) bool {
+func (e *Env) Admits(to cluster.NodeID, transfer TransferID, bytes int) bool {
 	if bytes < peerproto.BulkBytes || to == e.Self() {
 		return true
 	}
 	e.WatchBulk()
-	return !e.OnItsWay(to, cargo) && !slices.ContainsFunc(e.shipments, func(s shipment) bool { return s.to == to && !s.left })
+	return !e.OnItsWay(to, transfer) && !slices.ContainsFunc(e.bulkSends, func(s bulkSend) bool { return s.to == to && !s.left })
 }
 
-// OnItsWay reports whether a bulk message with this cargo was sent, and the node has not had time to answer it.
-func (e *Env) OnItsWay(to cluster.NodeID, cargo Cargo) bool {
-	return slices.ContainsFunc(e.shipments, func(s shipment) bool { return s.to == to && s.cargo == cargo && e.Now < s.leftAt+s.settle })
+// OnItsWay reports whether a bulk message with this id was sent, and the node has not had time to answer it.
+func (e *Env) OnItsWay(to cluster.NodeID, transfer TransferID) bool {
+	return slices.ContainsFunc(e.bulkSends, func(s bulkSend) bool { return s.to == to && s.transfer == transfer && e.Now < s.leftAt+s.settle })
 }
 
-// Ship is Out.Build, and remembers the message if it is bulk.
-func (e *Env) Ship(to cluster.NodeID, cargo Cargo, bytes int, encode func([]byte) []byte) {
+// SendLarge is Out.Build, and remembers the message if it is bulk.
+func (e *Env) SendLarge(to cluster.NodeID, transfer TransferID, bytes int, encode func([]byte) []byte) {
 	e.Out.Build(to, bytes, encode)
 	if bytes >= peerproto.BulkBytes && to != e.Self() {
 		settle := bulkSettle + bulkSettlePerMiB*time.Duration(bytes)>>20
-		e.shipments = append(e.shipments, shipment{to: to, cargo: cargo, settle: settle, leftAt: e.Now})
+		e.bulkSends = append(e.bulkSends, bulkSend{to: to, transfer: transfer, settle: settle, leftAt: e.Now})
 	}
 }
 
-// Laden reports whether a node's answers may be late because of bulk that this one has sent it.
-func (e *Env) Laden(node cluster.NodeID) bool {
-	return slices.ContainsFunc(e.shipments, func(s shipment) bool { return s.to == node })
+// Congested reports whether a node's answers may be late because of bulk that this one has sent it.
+func (e *Env) Congested(node cluster.NodeID) bool {
+	return slices.ContainsFunc(e.bulkSends, func(s bulkSend) bool { return s.to == node })
 }
 
 // WatchBulk notes which bulk messages have left. It is due with each tick.
 func (e *Env) WatchBulk() {
-	for i := range e.shipments {
-		if s := &e.shipments[i]; !s.left {
+	for i := range e.bulkSends {
+		if s := &e.bulkSends[i]; !s.left {
 			s.leftAt, s.left = e.Now, !e.Out.HoldsBulk(s.to) && !e.SendingBulk(s.to)
 		}
 	}
-	e.shipments = slices.DeleteFunc(e.shipments, func(s shipment) bool { return e.Now >= s.leftAt+s.settle+bulkMemory })
+	e.bulkSends = slices.DeleteFunc(e.bulkSends, func(s bulkSend) bool { return e.Now >= s.leftAt+s.settle+bulkMemory })
 }

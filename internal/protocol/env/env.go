@@ -41,7 +41,7 @@ type Env struct {
 	Returns          forecast.Returns // what this node has learnt as a leader
 	// Compile parses a rules file.
 	Compile func(text []byte) (*rules.Set, error)
-	// Aside, if set, calls work on another goroutine, and then done in a later turn.
+	// Aside, if set, calls work on another goroutine, and then done in a later iteration.
 	Aside func(work, done func())
 	// SendingBulk reports whether a frame of peerproto.BulkBytes or more still waits for the network to a node.
 	SendingBulk func(to cluster.NodeID) bool
@@ -52,7 +52,7 @@ type Env struct {
 
 	Sizes
 
-	shipments []shipment
+	bulkSends []bulkSend
 
 	leaders leaders
 

@@ -65,7 +65,7 @@ func (h *Host) lateAt(s *resident) time.Duration {
 	switch {
 	case s.phase == calling:
 		return sentAt + limit*2/3
-	case s.phase == committing && s.commit.Patient:
+	case s.phase == committing && s.commit.Deferrable:
 		return sentAt + deferredFor + limit
 	case s.phase == committing, s.phase == acquiring, s.phase == fetching:
 		return sentAt + limit + time.Duration(max(len(s.state()), s.commit.Bytes()))*byteTime

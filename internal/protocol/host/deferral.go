@@ -25,7 +25,7 @@ func (v *operation) awaited() bool {
 // Its home may then keep it back, until others can share its frames and syncs.
 func (h *Host) offerDeferral(s *resident) {
 	if len(s.commit.Verdicts) == 0 && h.limiter.used < min(maxDeferrable, h.limiter.size/2) && !s.awaited() {
-		s.commit.Patient, h.deferredAt = true, h.env.Now
+		s.commit.Deferrable, h.deferredAt = true, h.env.Now
 	}
 }
 
@@ -41,8 +41,8 @@ func (h *Host) Hurry() {
 
 // hurry tells the home if someone has begun to wait for a deferrable commit.
 func (h *Host) hurry(s *resident) {
-	if s.phase == committing && s.commit.Patient && s.awaited() {
-		s.commit.Patient, s.committedAt, s.sentAt = false, h.env.Now, h.env.Now // its wait so far says nothing of the load
+	if s.phase == committing && s.commit.Deferrable && s.awaited() {
+		s.commit.Deferrable, s.committedAt, s.sentAt = false, h.env.Now, h.env.Now // its wait so far says nothing of the load
 		h.lateness.sent(h.env.Now)
 		home, _ := h.env.Route(s.shard)
 		h.env.Out.Send(home, []byte{peerproto.KindHurry})

@@ -59,7 +59,8 @@ func (h *Host) packDelegation(s *resident) *peerproto.Delegation {
 		e, longer := *s.events[i].event(), delegation
 		attrs = entity.Type(e.Type).Trim(attrs[:0], e.Attrs)
 		e.Attrs = attrs
-		if longer.Add(&e); len(longer.Events) > maxLoneBytes || i > 0 && len(longer.Events) > maxDelegationBytes {
+		longer.Add(&e)
+		if len(longer.Events) > maxLoneBytes || i > 0 && len(longer.Events) > maxDelegationBytes {
 			break
 		}
 		delegation = longer
@@ -75,7 +76,8 @@ func (h *Host) delegationDone(s *resident, conflicts uint64) {
 	s.outdate()
 	s.folded, s.delegation = s.delegation.Count, nil
 	for i := range s.events[:s.folded] {
-		if s.events[i].result = request.Acked; conflicts>>i&1 != 0 {
+		s.events[i].result = request.Acked
+		if conflicts>>i&1 != 0 {
 			s.events[i].result = request.Conflict
 		}
 	}

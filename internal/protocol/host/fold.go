@@ -27,8 +27,9 @@ func (h *Host) fold(s *resident) {
 	if m == nil {
 		return
 	}
-	if m.Supervise(h.slow.inTime); m.HasPieces() {
-		m.Use(h.pieceCaches.open(s.key(), h.env.Now).Shelf)
+	m.Supervise(h.slow.inTime)
+	if m.HasPieces() {
+		m.Use(h.pieceCaches.open(s.key(), h.env.Now).PieceCache)
 	}
 	f := h.folding(s, s.events)
 	f.verdicts = s.commit.Verdicts[:0]
@@ -84,7 +85,8 @@ func (f *folding) run(m *monitor.Monitor, more func() bool) bool {
 			return false
 		}
 		w.result, w.awaited, f.verdicts = resultOf(result), m.Awaited(), env.AppendVerdicts(f.verdicts, m)
-		if f.unfinished = result == monitor.Unfinished; f.unfinished {
+		f.unfinished = result == monitor.Unfinished
+		if f.unfinished {
 			break // the next commit folds it again
 		}
 	}
@@ -119,7 +121,8 @@ func (h *Host) commit(s *resident, m *monitor.Monitor, f *folding) {
 		Base: s.version, Version: h.env.NewVersion(), Rules: s.rules, Verdicts: f.verdicts,
 		Ticket: uint32(s.id), Direct: s.direct, Receipts: receipts(s.events[:f.folded]),
 	}
-	if env.Describe(c, m); m.HasPieces() {
+	env.Describe(c, m)
+	if m.HasPieces() {
 		h.pieceCaches.keep(s.key(), m, h.env.Now)
 	}
 	s.setState(c.Keep, c.Data)

@@ -50,8 +50,8 @@ func (h *Host) sendHome(s *resident) {
 	switch s.phase {
 	case committing:
 		c := &s.commit
-		if cargo := (env.Cargo{Kind: peerproto.KindCommit, Route: route, ID: c.Version}); h.env.Admits(home, cargo, c.Bytes()) {
-			h.env.Ship(home, cargo, c.Bytes(), func(b []byte) []byte { return c.Append(b, route) })
+		if transfer := (env.TransferID{Kind: peerproto.KindCommit, Route: route, ID: c.Version}); h.env.Admits(home, transfer, c.Bytes()) {
+			h.env.SendLarge(home, transfer, c.Bytes(), func(b []byte) []byte { return c.Append(b, route) })
 		}
 	case fetching:
 		h.askAfresh(s)
@@ -168,7 +168,7 @@ func (h *Host) done(d *peerproto.Done) {
 	case s.phase == committing && s.commit.Version == d.Version:
 		h.count(s, d.LastHost)
 		s.freePlace()
-		if !s.commit.Patient {
+		if !s.commit.Deferrable {
 			h.env.Stats.CommitTimes.Add(h.env.Now - s.committedAt)
 			h.lateness.answered(h.env.Now - s.committedAt)
 			h.limiter.answered(s.committedAt, h.env.Now, h.waiting())

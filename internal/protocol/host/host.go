@@ -25,7 +25,7 @@ const (
 	// resendAfter is how long a home may take to answer, while commits are quick.
 	resendAfter = limits.HostResend
 	// Slow commits add so many times their median to that, up to maxResendDelay.
-	commitsBeforeResend, maxResendDelay = 6, 1500 * time.Millisecond
+	commitsBeforeResend, maxResendDelay = 6, limits.MaxResendDelay
 	// youngOperation is the age up to which a tick passes an operation over.
 	youngOperation = 40 * time.Millisecond
 )
@@ -119,27 +119,32 @@ func (h *Host) Receive(message []byte) error {
 	switch r.Byte() {
 	case peerproto.KindCall:
 		var m peerproto.Acquire
-		if m.Read(&r); r.Err() == nil {
+		m.Read(&r)
+		if r.Err() == nil {
 			h.called(&m)
 		}
 	case peerproto.KindGrant:
 		var m peerproto.Grant
-		if m.Read(&r); r.Err() == nil {
+		m.Read(&r)
+		if r.Err() == nil {
 			h.granted(&m)
 		}
 	case peerproto.KindMoved:
 		var m peerproto.Moved
-		if m.Read(&r); r.Err() == nil {
+		m.Read(&r)
+		if r.Err() == nil {
 			h.moved(&m)
 		}
 	case peerproto.KindDone:
 		var m peerproto.Done
-		if m.Read(&r); r.Err() == nil {
+		m.Read(&r)
+		if r.Err() == nil {
 			h.done(&m)
 		}
 	case peerproto.KindPieces:
 		var m peerproto.Pieces
-		if m.Read(&r); r.Err() == nil {
+		m.Read(&r)
+		if r.Err() == nil {
 			h.fetched(&m)
 		}
 	}

@@ -79,12 +79,14 @@ func (l *limiter) fit(view *cluster.View, now time.Duration) {
 	hosts, holders := 0, 0
 	for i := range view.Nodes {
 		if n := &view.Nodes[i]; n.Working() {
-			if hosts++; n.Holds {
+			hosts++
+			if n.Holds {
 				holders++
 			}
 		}
 	}
-	if l.idle = max(minLimit, firstLimit*holders/max(hosts, 1)); !l.crowded(now) {
+	l.idle = max(minLimit, firstLimit*holders/max(hosts, 1))
+	if !l.crowded(now) {
 		l.size = max(l.size, l.idle)
 	}
 }
@@ -104,9 +106,11 @@ func (l *limiter) lose() { l.size = max(minLimit, l.size-1) }
 func (l *limiter) answered(sentAt, now time.Duration, waiting int) {
 	took, r := now-sentAt, &l.round
 	l.heardAt = now
-	switch r.all.add(took); {
+	r.all.add(took)
+	switch {
 	case took > l.target:
-		if r.late.add(took); sentAt >= l.cutAt {
+		r.late.add(took)
+		if sentAt >= l.cutAt {
 			r.afterCut++
 		}
 	case !l.crowded(now):
@@ -127,7 +131,8 @@ func (l *limiter) tick(now time.Duration, waiting int, resting time.Duration) {
 	if now < r.ends {
 		return
 	}
-	switch l.proven = r.all.count - r.late.count; {
+	l.proven = r.all.count - r.late.count
+	switch {
 	case r.late.count >= lateCommits && r.late.count*lateShare >= r.all.count:
 		l.calmAt = now + crowdedFor
 		if r.afterCut >= lateCommits {

@@ -65,7 +65,8 @@ func (h *Host) endOperation(s *resident, keep bool) {
 	const maxSpare = 2048
 	v := s.operation
 	v.freePlace()
-	if h.residents.makeIdle(s, h.env.Now); keep {
+	h.residents.makeIdle(s, h.env.Now)
+	if keep {
 		h.residents.makeRoom(s)
 	} else {
 		h.residents.forget(s)
@@ -83,7 +84,8 @@ func (h *Host) acknowledge(s *resident) {
 		h.answer(&s.events[i], s.events[i].result)
 	}
 	s.events, s.folded, s.lasting = slices.Delete(s.events, 0, s.folded), 0, false
-	if s.dropDelegations(); len(s.events) > 0 {
+	s.dropDelegations()
+	if len(s.events) > 0 {
 		s.phase = starting
 		h.ready.push(s)
 		return

@@ -22,7 +22,7 @@ const (
 type pieceCaches map[string]*pieceCache
 
 type pieceCache struct {
-	*monitor.Shelf
+	*monitor.PieceCache
 	usedAt time.Duration
 	// awaited says that a fold has lacked pieces and is not committed yet. To drop them would be to start afresh.
 	awaited bool
@@ -32,7 +32,8 @@ type pieceCache struct {
 func (t *pieceCaches) open(key string, now time.Duration) *pieceCache {
 	s := (*t)[key]
 	if s == nil {
-		if s = (&pieceCache{Shelf: new(monitor.Shelf)}); *t == nil {
+		s = (&pieceCache{PieceCache: new(monitor.PieceCache)})
+		if *t == nil {
 			*t = pieceCaches{}
 		}
 		(*t)[strings.Clone(key)] = s
@@ -42,9 +43,9 @@ func (t *pieceCaches) open(key string, now time.Duration) *pieceCache {
 }
 
 // lend gives the key's piece cache, if any, to a slow fold. A copy is kept, in case that fold is stopped.
-func (t pieceCaches) lend(key string) (lent *monitor.Shelf) {
+func (t pieceCaches) lend(key string) (lent *monitor.PieceCache) {
 	if s := t[key]; s != nil {
-		lent, s.Shelf = s.Shelf, s.Copy()
+		lent, s.PieceCache = s.PieceCache, s.Copy()
 	}
 	return lent
 }
@@ -52,7 +53,7 @@ func (t pieceCaches) lend(key string) (lent *monitor.Shelf) {
 // keep takes the piece cache of a monitor whose fold has ended.
 func (t *pieceCaches) keep(key string, m *monitor.Monitor, now time.Duration) {
 	s := t.open(key, now)
-	s.Shelf, s.awaited = m.Shelf(), m.Lacks()
+	s.PieceCache, s.awaited = m.PieceCache(), m.Lacks()
 }
 
 // tidyPieceCaches drops the piece caches that have aged, and then the least recently used until the rest fit.
@@ -60,13 +61,14 @@ func (h *Host) tidyPieceCaches() {
 	t, bytes := h.pieceCaches, 0
 	var aged []string
 	for key, s := range t {
-		if bytes += s.Bytes(); h.env.Now-s.usedAt >= hugeFor {
+		bytes += s.Bytes()
+		if h.env.Now-s.usedAt >= hugeFor {
 			aged = append(aged, key)
 		}
 	}
 	slices.Sort(aged)
 	for _, key := range aged {
-		bytes -= h.dropShelf(key)
+		bytes -= h.dropPieceCache(key)
 	}
 	if bytes <= pieceCacheBytes {
 		return
@@ -79,13 +81,13 @@ func (h *Host) tidyPieceCaches() {
 	slices.SortStableFunc(keys, func(a, b string) int { return cmp.Compare(t[a].usedAt, t[b].usedAt) })
 	for _, key := range keys {
 		if bytes > pieceCacheBytes && !t[key].awaited {
-			bytes -= h.dropShelf(key)
+			bytes -= h.dropPieceCache(key)
 		}
 	}
 }
 
-// dropShelf returns the piece cache's size. A loaded monitor goes too, since it would keep the pieces alive.
-func (h *Host) dropShelf(key string) (bytes int) {
+// dropPieceCache returns the piece cache's size. A loaded monitor goes too, since it would keep the pieces alive.
+func (h *Host) dropPieceCache(key string) (bytes int) {
 	bytes = h.pieceCaches[key].Bytes()
 	delete(h.pieceCaches, key)
 	switch s := h.residents.find(key); {

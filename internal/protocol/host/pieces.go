@@ -28,7 +28,8 @@ type question struct {
 // fetch asks the home for the pieces that a fold lacked, and then has it done again.
 func (h *Host) fetch(s *resident, m *monitor.Monitor) {
 	h.pieceCaches.keep(s.key(), m, h.env.Now)
-	if s.wanted = m.Wanted(); len(s.wanted) == 0 {
+	s.wanted = m.Wanted()
+	if len(s.wanted) == 0 {
 		h.env.Log.Error("a monitor's state is at odds with its pieces", "key", s.key())
 		h.giveUp(s)
 		return
@@ -60,7 +61,8 @@ func (h *Host) ask(s *resident, since time.Duration) {
 	}
 	ask, size := peerproto.AskPieces{Key: s.key(), Version: s.version}, 0
 	for _, id := range unasked[:min(len(unasked), askPieces)] {
-		if size += id.Size; size > askBytes && len(ask.Wanted) > 0 {
+		size += id.Size
+		if size > askBytes && len(ask.Wanted) > 0 {
 			break
 		}
 		ask.Wanted = append(ask.Wanted, peerproto.WantedPiece{Number: id.Number, Hash: id.Hash})

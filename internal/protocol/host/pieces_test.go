@@ -73,7 +73,7 @@ func TestPieceCachesAreBounded(t *testing.T) {
 	}
 }
 
-func TestAFetchFromThisNodeLetsALateTurnEnd(t *testing.T) {
+func TestAFetchFromThisNodeLetsALateIterationEnd(t *testing.T) {
 	h, s, pieces := hostWithPieces()
 	h.pieceCaches = nil
 	submitTrigger(h)
@@ -86,7 +86,7 @@ func TestAFetchFromThisNodeLetsALateTurnEnd(t *testing.T) {
 	asks()
 	first := pieces[s.wanted[0].Number]
 	if h.fetched(&peerproto.Pieces{Key: s.key(), Pieces: []peerproto.Piece{first}}); asks() || len(b.jobs) != 1 {
-		t.Fatal("the host asked again in the same turn")
+		t.Fatal("the host asked again in the same iteration")
 	}
 	if b.jobs[0](); !asks() {
 		t.Error("the fetch did not go on")

@@ -20,8 +20,8 @@ type prefetching struct {
 	keys      []byte // what names alias
 }
 
-// Warm brings what some messages will need into the processor's cache. It changes nothing.
-func (h *Host) Warm(messages [][]byte) {
+// Prefetch brings what some messages will need into the processor's cache. It changes nothing.
+func (h *Host) Prefetch(messages [][]byte) {
 	w := &h.prefetching
 	for _, message := range messages {
 		switch r := codec.NewReader(message[1:]); message[0] {
@@ -71,7 +71,8 @@ func (h *Host) prefetch() {
 	}
 	active := w.residents[:0]
 	for _, s := range w.residents {
-		if prefetch.Slice(s.bytes); s.operation != nil {
+		prefetch.Slice(s.bytes)
+		if s.operation != nil {
 			prefetch.Value(s.operation)
 			prefetch.Value(&h.residents.busy[s.place])
 			active = append(active, s)

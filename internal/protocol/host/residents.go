@@ -154,7 +154,8 @@ func (t *residents) open(n name) *resident {
 }
 
 func (t *residents) countIdle(s *resident, n int) {
-	switch t.idle += n; {
+	t.idle += n
+	switch {
 	case !s.huge():
 		t.idleBytes += n * s.weight()
 	case n > 0:
@@ -184,13 +185,15 @@ func (t *residents) forget(s *resident) {
 	t.countIdle(s, -1)
 	t.index.Remove(s.hash, s.id)
 	t.free = append(t.free, s.id)
-	if *s = (resident{bytes: s.bytes[:0]}); len(t.free) > spareBuffers || cap(s.bytes) > largeState {
+	*s = (resident{bytes: s.bytes[:0]})
+	if len(t.free) > spareBuffers || cap(s.bytes) > largeState {
 		s.bytes = nil
 	}
 }
 
 func (t *residents) advance() *resident {
-	if t.hand++; t.hand >= t.places() {
+	t.hand++
+	if t.hand >= t.places() {
 		t.hand = 0
 	}
 	return t.at(t.hand)

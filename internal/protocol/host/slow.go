@@ -51,8 +51,8 @@ type slowFold struct {
 	rules      *rules.Entity
 	key        string
 	state      []byte
-	pieceCache *monitor.Shelf // nil if the key has none here
-	copies     []event.Event  // of the resident's first events
+	pieceCache *monitor.PieceCache // nil if the key has none here
+	copies     []event.Event       // of the resident's first events
 
 	monitor monitor.Monitor
 	failed  bool
@@ -64,7 +64,8 @@ type slowFold struct {
 
 func (f *slowFold) work(goOn func() bool) {
 	m := &f.monitor
-	if f.failed = m.Load(f.rules, f.key, f.state) != nil; f.failed {
+	f.failed = m.Load(f.rules, f.key, f.state) != nil
+	if f.failed {
 		return
 	}
 	if f.pieceCache != nil {
@@ -150,7 +151,8 @@ func (h *Host) endSlowFold(f *slowFold) {
 }
 
 func (h *Host) commitSlowFold(s *resident, f *slowFold) {
-	if s.phase, s.slow, s.cost = starting, nil, 0; f.monitor.Lacks() {
+	s.phase, s.slow, s.cost = starting, nil, 0
+	if f.monitor.Lacks() {
 		h.fetch(s, &f.monitor)
 		return
 	}
@@ -166,7 +168,8 @@ func (h *Host) commitSlowFold(s *resident, f *slowFold) {
 			w.since = h.env.Now // a refusal of the commit must not end the operation
 		}
 	}
-	if h.commit(s, &f.monitor, &f.folding); s.large() {
+	h.commit(s, &f.monitor, &f.folding)
+	if s.large() {
 		s.loaded = &f.monitor
 	}
 }

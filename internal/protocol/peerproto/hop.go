@@ -146,7 +146,7 @@ type Commit struct {
 	Verdicts      []byte
 	Ticket        uint32 // comes back in Done, and tells the host which monitor is meant
 	Direct        bool   // the last host gave the monitor up, so it needs no Moved
-	Patient       bool   // nobody waits for it, so it may wait for company
+	Deferrable    bool   // nobody waits for it, so it may wait for company
 	Guessed       bool   // Base was sent ahead
 	LastType      uint16 // a hash of the last event's type
 
@@ -160,7 +160,7 @@ func (m *Commit) Bytes() int { return len(m.Data) + piecesBytes(m.Pieces) }
 // The bits of one byte of a commit's message.
 const (
 	directBit byte = 1 << iota
-	patientBit
+	deferrableBit
 	piecesBit
 	guessedBit
 )
@@ -177,7 +177,7 @@ func (m *Commit) Append(b []byte, to Route) []byte {
 	b = codec.Fixed64(codec.Fixed64(codec.Bytes(to.Append(b, KindCommit), m.Key), m.Base), m.Version)
 	b = AppendTime(append(codec.Uint(b, m.Rules), byte(m.Flags)), m.Deadline)
 	b = codec.Bytes(codec.Bytes(codec.Uint(b, m.Keep), m.Data), m.Verdicts)
-	bits := bit(m.Direct, directBit) | bit(m.Patient, patientBit) | bit(len(m.Pieces) > 0, piecesBit) | bit(m.Guessed, guessedBit)
+	bits := bit(m.Direct, directBit) | bit(m.Deferrable, deferrableBit) | bit(len(m.Pieces) > 0, piecesBit) | bit(m.Guessed, guessedBit)
 	b = append(codec.Uint(b, m.Ticket), bits, byte(m.LastType), byte(m.LastType>>8))
 	if len(m.Pieces) > 0 {
 		b = appendPieces(b, m.Pieces)
@@ -195,7 +195,7 @@ func (m *Commit) Read(r *codec.Reader) {
 	m.Keep, m.Data, m.Verdicts = r.Below(maxLength), r.Bytes(), r.Bytes()
 	m.Ticket = uint32(r.Below(maxLength))
 	bits := r.Byte()
-	m.Direct, m.Patient, m.Guessed = bits&directBit != 0, bits&patientBit != 0, bits&guessedBit != 0
+	m.Direct, m.Deferrable, m.Guessed = bits&directBit != 0, bits&deferrableBit != 0, bits&guessedBit != 0
 	m.LastType = uint16(r.Byte()) | uint16(r.Byte())<<8
 	if bits&piecesBit != 0 {
 		m.Pieces = readPieces(r)
@@ -205,13 +205,13 @@ func (m *Commit) Read(r *codec.Reader) {
 	}
 }
 
-// IsPatient reports whether a message of KindCommit is marked so.
-func IsPatient(message []byte) bool {
+// IsDeferrable reports whether a message of KindCommit is marked so.
+func IsDeferrable(message []byte) bool {
 	var m Commit
 	r := codec.NewReader(message[1:])
 	ReadRoute(&r)
 	m.Read(&r)
-	return m.Patient
+	return m.Deferrable
 }
 
 // Done says that a commit, or a delegation, is committed, and that two machines can each rebuild its state.

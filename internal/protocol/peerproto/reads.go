@@ -88,25 +88,25 @@ func (m *Bookmark) read(r *codec.Reader) {
 	m.History, m.After, m.Outcomes, m.Since = r.Uint(), r.Uint(), verdict.Outcomes(r.Byte()), ReadTime(r)
 }
 
-// Fence asks a home to prove that it still is the home, and that it knows version Rules.
-type Fence struct {
+// Barrier asks a home to prove that it still is the home, and that it knows version Rules.
+type Barrier struct {
 	ID, Rules uint64
 	Bookmark  // to be checked, if it has Outcomes
 }
 
 // Append encodes the message.
-func (m *Fence) Append(b []byte, to Route) []byte {
-	return m.append(codec.Uint(codec.Uint(to.Append(b, KindFence), m.ID), m.Rules))
+func (m *Barrier) Append(b []byte, to Route) []byte {
+	return m.append(codec.Uint(codec.Uint(to.Append(b, KindBarrier), m.ID), m.Rules))
 }
 
 // Read decodes the fields.
-func (m *Fence) Read(r *codec.Reader) {
+func (m *Barrier) Read(r *codec.Reader) {
 	m.ID, m.Rules = r.Uint(), r.Uint()
 	m.read(r)
 }
 
-// Fenced answers a Fence.
-type Fenced struct {
+// BarrierReply answers a Barrier.
+type BarrierReply struct {
 	ID                   uint64
 	Shard                int
 	History, LastVerdict uint64
@@ -117,13 +117,13 @@ type Fenced struct {
 }
 
 // Append encodes the message.
-func (m *Fenced) Append(b []byte) []byte {
-	b = codec.Uint(codec.Uint(append(b, KindFenced), m.ID), m.Shard)
+func (m *BarrierReply) Append(b []byte) []byte {
+	b = codec.Uint(codec.Uint(append(b, KindBarrierReply), m.ID), m.Shard)
 	return AppendTime(codec.Uint(codec.Uint(codec.Uint(b, m.History), m.LastVerdict), m.Shared), m.ExpiredAt)
 }
 
 // Read decodes the fields.
-func (m *Fenced) Read(r *codec.Reader) {
+func (m *BarrierReply) Read(r *codec.Reader) {
 	m.ID, m.Shard, m.History, m.LastVerdict = r.Uint(), r.Below(cluster.MaxShards), r.Uint(), r.Uint()
 	m.Shared, m.ExpiredAt = r.Uint(), ReadTime(r)
 }

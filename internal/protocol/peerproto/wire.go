@@ -32,7 +32,7 @@ const (
 	KindCommit
 	KindAskPieces
 	KindLookup
-	KindFence
+	KindBarrier
 	KindRead
 	KindSurvey
 	KindAppeal // has no other fields: the sender has waited too long for the shard's leader
@@ -52,13 +52,13 @@ const (
 	KindDone
 	KindPieces
 	KindFound
-	KindFenced
+	KindBarrierReply
 	KindPage
 	_ // begins a record of the core's in the write-ahead log
 	KindSurveyed
 	KindRedirect
 	KindWatching
-	KindHurry // has no fields: a leader's patient commits are awaited after all
+	KindHurry // has no fields: a leader's deferrable commits are awaited after all
 )
 
 // KindReplication begins the messages of package replication, and its records too, so the number is stored.

@@ -20,12 +20,12 @@ const (
 
 // Calls is the questions that a node has open. It is a state machine without I/O.
 type Calls struct {
-	env     *env.Env
-	lookups []*lookup
-	fences  []*fence
-	surveys []*survey
-	feeds   []*Feed
-	traffic uint64 // the node's count of events and commits, at the last tick
+	env      *env.Env
+	lookups  []*lookup
+	barriers []*barrier
+	surveys  []*survey
+	feeds    []*Feed
+	traffic  uint64 // the node's count of events and commits, at the last tick
 }
 
 // New returns a node's calls. No call may begin before the node has a view.
@@ -54,8 +54,8 @@ func (c *Calls) Receive(message []byte) error {
 		if r.Err() == nil {
 			c.found(&m)
 		}
-	case peerproto.KindFenced:
-		var m peerproto.Fenced
+	case peerproto.KindBarrierReply:
+		var m peerproto.BarrierReply
 		m.Read(&r)
 		if r.Err() == nil {
 			c.fenced(&m)
@@ -80,7 +80,7 @@ func (c *Calls) Receive(message []byte) error {
 
 // LeadersChanged repeats the questions whose leader may have, by the next tick.
 func (c *Calls) LeadersChanged() {
-	for _, f := range c.fences {
+	for _, f := range c.barriers {
 		f.sendAt = min(f.sendAt, c.env.Now+resendAfter/8)
 	}
 	for _, l := range c.lookups {
@@ -102,11 +102,11 @@ func (c *Calls) Tick() {
 		}
 		return now >= l.giveUp
 	})
-	for _, f := range slices.Clone(c.fences) { // one that ends may begin another
+	for _, f := range slices.Clone(c.barriers) { // one that ends may begin another
 		if now >= f.giveUp {
-			c.endFence(f)
+			c.endBarrier(f)
 		} else if now >= f.sendAt {
-			c.sendFence(f)
+			c.sendBarrier(f)
 		}
 	}
 	c.surveys = slices.DeleteFunc(c.surveys, c.tickSurvey)
@@ -121,7 +121,7 @@ func (c *Calls) Tick() {
 	c.env.Stats.Subscribers = uint64(len(c.feeds))
 }
 
-// Start asks for more history. It is due once in each turn,
+// Start asks for more history. It is due once in each iteration,
 // which bounds how long reading this node's own shards can hold it up.
 func (c *Calls) Start() {
 	for _, f := range c.feeds {

@@ -40,16 +40,16 @@ type Feed struct {
 	since     time.Duration
 	histories []cluster.History
 
-	shards  []feedShard
-	behind  int // shards that wait for a turn
-	turn    int // the shard whose turn came last
-	window  window
-	unread  int // without follow: shards that have not reached their target
-	giveUp  time.Duration
-	overrun int // bytes pushed since the pause began
-	paused  bool
-	offered bool
-	closed  bool
+	shards    []feedShard
+	behind    int // shards that wait for a turn
+	lastAsked int // the shard that was asked last
+	window    window
+	unread    int // without follow: shards that have not reached their target
+	giveUp    time.Duration
+	overrun   int // bytes pushed since the pause began
+	paused    bool
+	offered   bool
+	closed    bool
 }
 
 // feedShard is a feed's place in one shard.
@@ -78,7 +78,7 @@ func (c *Calls) Subscribe(from *Opening, reader Reader) *Feed {
 		Selection: from.wanted, calls: c, id: c.env.NewVersion(), reader: reader, since: from.Since, histories: from.Histories,
 		shards: make([]feedShard, len(from.Places)), giveUp: c.env.Now + giveUpAfter,
 	}
-	f.turn = int(f.id % uint64(len(f.shards))) // so that short visits don't all favour the same shards
+	f.lastAsked = int(f.id % uint64(len(f.shards))) // so that short visits don't all favour the same shards
 	for i, p := range from.Places {
 		s := &f.shards[i]
 		s.history, s.after = p.History, p.After

@@ -31,15 +31,15 @@ func (c *Calls) Open(after string, wanted request.Selection, done func(*Opening,
 	var err error
 	switch {
 	case after == present:
-		c.fence(0, nil, giveUpAfter, func(fences []peerproto.Fenced, complete bool) {
+		c.barrier(0, nil, giveUpAfter, func(barriers []peerproto.BarrierReply, complete bool) {
 			if !complete {
 				done(nil, request.ErrUnavailable)
 				return
 			}
-			for i, f := range fences {
+			for i, f := range barriers {
 				o.Places[i] = Place{f.History, f.LastVerdict}
 			}
-			o.Histories, o.targets = c.env.View.Histories, make([]uint64, len(fences))
+			o.Histories, o.targets = c.env.View.Histories, make([]uint64, len(barriers))
 			done(o, nil)
 		})
 		return
@@ -61,10 +61,10 @@ func (c *Calls) Open(after string, wanted request.Selection, done func(*Opening,
 
 // check asks every shard whether the reader would miss verdicts, and moves its places past any loss.
 func (c *Calls) check(o *Opening, loss request.Loss, patience time.Duration, done func(*Opening, error)) {
-	c.fence(0, o, patience, func(fences []peerproto.Fenced, complete bool) {
-		o.Histories, o.targets = c.env.View.Histories, make([]uint64, len(fences))
+	c.barrier(0, o, patience, func(barriers []peerproto.BarrierReply, complete bool) {
+		o.Histories, o.targets = c.env.View.Histories, make([]uint64, len(barriers))
 		since := c.env.Now
-		for i, f := range fences {
+		for i, f := range barriers {
 			if f.ID == 0 {
 				continue
 			}

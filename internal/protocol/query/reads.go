@@ -59,10 +59,10 @@ func (f *Feed) askWhatIsDue() {
 // Going round the shards in order spreads the reads over the homes.
 func (f *Feed) askForMore() {
 	for f.behind > 0 && !f.paused && !f.closed && f.window.open(f.calls.env.Now) {
-		f.turn = (f.turn + 1) % len(f.shards)
-		if s := &f.shards[f.turn]; s.stage == behind {
+		f.lastAsked = (f.lastAsked + 1) % len(f.shards)
+		if s := &f.shards[f.lastAsked]; s.stage == behind {
 			f.behind--
-			f.ask(f.turn, min(pageGrowth*s.read.limit, largePage))
+			f.ask(f.lastAsked, min(pageGrowth*s.read.limit, largePage))
 			s.read.claim = f.window.claim(s.read.limit)
 		}
 	}

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// surveyPatience is how long a survey waits for a shard, before it goes on without it.
-	surveyPatience = time.Second
-	// shardsPerRound keeps short the turns in which homes read for an ordinary list.
+	// surveyTimeout is how long a survey waits for a shard, before it goes on without it.
+	surveyTimeout = time.Second
+	// shardsPerRound keeps short the iterations in which homes read for an ordinary list.
 	shardsPerRound = 16
 )
 
@@ -50,7 +50,7 @@ type dated struct {
 
 // Survey counts the verdicts that match a filter, and lists up to limit of the newest.
 func (c *Calls) Survey(filter request.Filter, limit int, done func(request.Survey)) {
-	c.beginSurvey(&peerproto.Survey{Filter: filter}, limit, surveyPatience, done)
+	c.beginSurvey(&peerproto.Survey{Filter: filter}, limit, surveyTimeout, done)
 }
 
 // Census counts the unfinished monitors by the version of their rules.
@@ -141,7 +141,7 @@ func (c *Calls) nextRound(s *survey) bool {
 	if len(s.found) == s.limit {
 		since = s.found[s.limit-1].at
 	}
-	s.call = c.newCall(min(surveyPatience, s.endAt-c.env.Now))
+	s.call = c.newCall(min(surveyTimeout, s.endAt-c.env.Now))
 	share := max(1, s.limit/len(wanted))
 	wanted = wanted[:min(len(wanted), s.limit, max(shardsPerRound, s.limit/8))]
 	for _, i := range wanted {

@@ -44,7 +44,7 @@ type index struct {
 // The terms of Monitors apply.
 func (r *Replica) Standings(from string) iter.Seq2[string, Standing] {
 	return func(yield func(string, Standing) bool) {
-		r.sift(0)
+		r.compactNotes(0)
 		r.disk.Scan(r.index.table, max(from, firstMonitor), func(key string, value []byte) bool {
 			return yield(key, Standing(value[0]))
 		})

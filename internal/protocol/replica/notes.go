@@ -6,17 +6,17 @@ import (
 )
 
 const (
-	// Notes go to the disk in pages of about pageBytes, and are sifted when there are maxPages.
+	// Notes go to the disk in pages of about pageBytes, and are compacted when there are maxPages.
 	pageBytes = 512
 	maxPages  = 32
-	// maxKept is how many notes a sifting keeps. With maxPages, it bounds the pause.
+	// maxKept is how many notes a compaction keeps. With maxPages, it bounds the pause.
 	maxKept = 512
 	// The pages' keys sort before firstMonitor, and no monitor's does: its entity has a name.
 	firstMonitor = "\x01"
 )
 
 // notes is a replica's latest changes of standing, oldest first. A birth and an
-// end cost one append each, and cancel out at the next sifting.
+// end cost one append each, and cancel out at the next compaction.
 type notes struct {
 	open  []byte // the newest, which are in no page yet
 	pages int    // at the start of the index's table
@@ -55,7 +55,7 @@ func (r *Replica) note(n note) {
 	if x.pages < maxPages {
 		r.addPage(x.open)
 	} else {
-		r.sift(maxKept)
+		r.compactNotes(maxKept)
 	}
 	x.open = x.open[:0]
 	if cap(x.open) > 2*pageBytes {
@@ -63,7 +63,7 @@ func (r *Replica) note(n note) {
 	}
 }
 
-// addPage overwrites any page that an earlier sifting has left behind.
+// addPage overwrites any page that an earlier compaction has left behind.
 func (r *Replica) addPage(page []byte) {
 	r.disk.Put(r.index.table, pageKey(r.index.pages), page)
 	r.index.pages++
@@ -73,15 +73,15 @@ func pageKey(number int) string { return string([]byte{0, byte(number)}) }
 
 // cleanNotes leaves no note of a finished monitor, in use or left behind.
 func (r *Replica) cleanNotes() {
-	r.sift(maxKept)
+	r.compactNotes(maxKept)
 	for number := r.index.pages; number < maxPages; number++ {
 		r.disk.Delete(r.index.table, pageKey(number))
 	}
 }
 
-// sift leaves one note for each of the youngest unfinished monitors, up to
+// compactNotes leaves one note for each of the youngest unfinished monitors, up to
 // keep of them, and moves the effect of the other notes to the index's entries.
-func (r *Replica) sift(keep int) {
+func (r *Replica) compactNotes(keep int) {
 	latest, kept := r.disk.merge(r.takeNotes()), r.disk.scratch[:0]
 	for _, n := range latest {
 		if n.standing != Finished {
@@ -120,15 +120,15 @@ func (r *Replica) takeNotes() []byte {
 	return d.text
 }
 
-// sifting is the memory for sifting notes.
-type sifting struct {
+// compaction is the memory for compacting notes.
+type compaction struct {
 	text   []byte
 	latest []note
 	places map[string]int // in latest
 }
 
 // merge returns one note for each key, in the order of their first. The result is valid until the next call.
-func (s *sifting) merge(text []byte) []note {
+func (s *compaction) merge(text []byte) []note {
 	s.latest = s.latest[:0]
 	if s.places == nil {
 		s.places = map[string]int{}

@@ -19,8 +19,10 @@ const (
 	firstTombstoneSpace            = firstIndexSpace + cluster.MaxShards     // a table for each shard
 	savedSpace                     = firstTombstoneSpace + cluster.MaxShards // each replica's fields, by shard
 
-	// LogSpace and PageSpace are for package replication.
-	LogSpace, PageSpace = savedSpace + 1, savedSpace + 2
+	// LogSpace is where package replication saves its logs.
+	LogSpace = savedSpace + 1
+	// PageSpace is where it keeps their older entries.
+	PageSpace = savedSpace + 2
 )
 
 func monitorsOf(shard int) disk.Space { return firstShardSpace + 2*disk.Space(shard) }

@@ -24,7 +24,7 @@ type Disk struct {
 	batchKey    [8]byte
 	fingerprint Fingerprint
 	expected
-	sifting
+	compaction
 }
 
 func (d *Disk) buffer() []byte {

@@ -11,8 +11,8 @@ import (
 const (
 	// The wait before asking again doubles between these, or a busy candidate would drown in its own answers.
 	firstPrepareWait, lastPrepareWait = 100 * time.Millisecond, time.Second
-	// fetchPatience is how long the member with the best log may bring none of it, before another election looks again.
-	fetchPatience = 2 * time.Second
+	// fetchTimeout is how long the member with the best log may bring none of it, before another election looks again.
+	fetchTimeout = 2 * time.Second
 	// A promise brings up to offerBytes of entries, and the answer to a fetch at least one and about fetchBytes.
 	offerBytes, fetchBytes = 4 << 10, 64 << 10
 	// awaitDisksFor is how long silent acceptors are waited for, where the restarted ones suffice unless two of their disks are old.
@@ -94,7 +94,7 @@ func (g *Group) tickElection(now time.Duration) {
 			}
 		}
 		g.countPromises()
-	case now-e.fetchedAt >= fetchPatience+g.node.peers.lateAfter():
+	case now-e.fetchedAt >= fetchTimeout+g.node.peers.lateAfter():
 		g.Campaign()
 	default:
 		g.fetch()
@@ -107,7 +107,7 @@ func (g *Group) prepare(to cluster.NodeID, fetch bool) {
 }
 
 func (g *Group) fetch() {
-	g.election.askAt = g.node.Now() + fetchPatience/2
+	g.election.askAt = g.node.Now() + fetchTimeout/2
 	g.prepare(g.election.best.from, true)
 }
 

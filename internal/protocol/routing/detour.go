@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// probeAfter is how long a peer may owe an answer before it is probed. A patient commit takes half of that.
+	// probeAfter is how long a peer may owe an answer before it is probed. A deferrable commit takes half of that.
 	probeAfter = limits.LinkProbe
 	// The rounds of a probe begin firstRound apart and slow down, since the peer may only be overloaded.
 	firstRound, slowestRound = 40 * time.Millisecond, 500 * time.Millisecond
@@ -134,7 +134,7 @@ func (r *Router) takeDetour(l *link, via cluster.NodeID) {
 
 func (r *Router) receivePing(l *link, via cluster.NodeID, m ping) {
 	now := r.env.Now
-	answer := pong{pingedAt: m.sentAt, deafFor: now - l.heardAt, laden: r.env.Laden(l.id)}
+	answer := pong{pingedAt: m.sentAt, deafFor: now - l.heardAt, congested: r.env.Congested(l.id)}
 	r.post(via, kindPong, l.id, answer.append(r.scratch[:0]))
 	// The peer finds that the link has healed up to a round later.
 	if m.cut && via != l.id && l.detour == 0 && now-l.healedAt > 2*slowestRound {
@@ -175,7 +175,7 @@ func (r *Router) receivePong(l *link, via cluster.NodeID, m pong) {
 // A link that is only full keeps delivering, unless one large frame takes it up.
 func (r *Router) seemsCut(l *link, m pong) bool {
 	began := l.probe.began
-	if (m.laden || r.env.Laden(l.id)) && r.env.Now-began < bulkExcuse {
+	if (m.congested || r.env.Congested(l.id)) && r.env.Now-began < bulkExcuse {
 		return false
 	}
 	half := (m.pingedAt - began) / 2

@@ -52,13 +52,13 @@ func (m ping) append(b []byte) []byte { return codec.Bool(codec.Uint(b, m.sentAt
 func readPing(r *codec.Reader) ping   { return ping{readTime(r), r.Bool()} }
 
 type pong struct {
-	pingedAt time.Duration
-	deafFor  time.Duration // since the sender last got a direct frame from the receiver
-	laden    bool          // its direct frames wait behind bulk
+	pingedAt  time.Duration
+	deafFor   time.Duration // since the sender last got a direct frame from the receiver
+	congested bool          // its direct frames wait behind bulk
 }
 
 func (m pong) append(b []byte) []byte {
-	return codec.Bool(codec.Uint(codec.Uint(b, m.pingedAt), m.deafFor), m.laden)
+	return codec.Bool(codec.Uint(codec.Uint(b, m.pingedAt), m.deafFor), m.congested)
 }
 
 func readPong(r *codec.Reader) pong { return pong{readTime(r), readTime(r), r.Bool()} }

@@ -50,7 +50,7 @@ func messageTraits(from cluster.NodeID, message []byte, wantUrgent bool) traits 
 		}
 		return pinned | answers
 	case peerproto.KindCommit:
-		if wantUrgent && !peerproto.IsPatient(message) {
+		if wantUrgent && !peerproto.IsDeferrable(message) {
 			return asks | urgent
 		}
 		return asks
@@ -78,9 +78,9 @@ func messageTraits(from cluster.NodeID, message []byte, wantUrgent bool) traits 
 		return pinned | asks
 	case peerproto.KindCopied, peerproto.KindPosition, peerproto.KindStates:
 		return pinned | answers
-	case peerproto.KindAskPieces, peerproto.KindLookup, peerproto.KindFence, peerproto.KindRead, peerproto.KindSurvey:
+	case peerproto.KindAskPieces, peerproto.KindLookup, peerproto.KindBarrier, peerproto.KindRead, peerproto.KindSurvey:
 		return asks | urgent
-	case peerproto.KindGrant, peerproto.KindPieces, peerproto.KindFound, peerproto.KindFenced, peerproto.KindSurveyed:
+	case peerproto.KindGrant, peerproto.KindPieces, peerproto.KindFound, peerproto.KindBarrierReply, peerproto.KindSurveyed:
 		return answers | urgent
 	}
 	return urgent

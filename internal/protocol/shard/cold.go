@@ -33,7 +33,7 @@ func (s *Set) awaitsDisk(h *home, from cluster.NodeID, message []byte, rest code
 	return true
 }
 
-// ResumeFetched handles the messages whose monitors have been read. It is due in each turn.
+// ResumeFetched handles the messages whose monitors have been read. It is due in each iteration.
 func (s *Set) ResumeFetched() {
 	for _, read := range s.disk.Fetched() {
 		waiting := s.cold.waiting[read]

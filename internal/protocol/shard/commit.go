@@ -32,7 +32,7 @@ func (h *home) commit(host cluster.NodeID, c *peerproto.Commit) {
 		return
 	}
 
-	c.Patient = c.Patient && t == nil // other hosts wait for a lease
+	c.Deferrable = c.Deferrable && t == nil // other hosts wait for a lease
 	header := old.Header
 	header.Rules, header.Host, header.Touched = c.Rules, host, h.env.Now
 	done.lastHost = old.Host
@@ -84,7 +84,7 @@ func (h *home) write(c *peerproto.Commit, old *replica.Record, header replica.He
 		e.Verdicts = append(stamp.Append(h.set.stamped[:0]), e.Verdicts...)
 	}
 	e.Header = header.Append(h.set.header[:0])
-	h.replica.Propose(&e, c.Patient)
+	h.replica.Propose(&e, c.Deferrable)
 }
 
 // withoutRepeats drops the verdicts of instances that already have one, which a

@@ -109,8 +109,8 @@ func (h *home) sendChunk(m replication.Member) {
 	if i := slices.IndexFunc(h.large, func(w waiter) bool { return !r.copiedKeys[w.key] }); i >= 0 && r.key == "" && m.Role == cluster.States {
 		r.key, r.keyCursor, r.bytes = h.large[i].key, "", 0
 	}
-	cargo := env.Cargo{Kind: peerproto.KindChunk, Route: h.Route, ID: xxhash.Sum64String(r.cursor + r.key + r.keyCursor)}
-	if !h.env.Admits(m.Node, cargo, r.bytes) {
+	transfer := env.TransferID{Kind: peerproto.KindChunk, Route: h.Route, ID: xxhash.Sum64String(r.cursor + r.key + r.keyCursor)}
+	if !h.env.Admits(m.Node, transfer, r.bytes) {
 		return
 	}
 	if r.sendAt != 0 { // the last one got no answer
@@ -124,10 +124,10 @@ func (h *home) sendChunk(m replication.Member) {
 	}
 	chunk.Round, r.bytes = h.ballot.Round, len(chunk.Items)
 	s.copyBudget -= copyOverhead + r.bytes
-	if !h.env.Admits(m.Node, cargo, r.bytes) {
+	if !h.env.Admits(m.Node, transfer, r.bytes) {
 		return
 	}
-	h.env.Ship(m.Node, cargo, r.bytes, func(b []byte) []byte { return chunk.Append(b, h.Route) })
+	h.env.SendLarge(m.Node, transfer, r.bytes, func(b []byte) []byte { return chunk.Append(b, h.Route) })
 	r.sendAt = h.env.Now + copyResend
 	h.env.Stats.CopyBytes += uint64(r.bytes)
 	if r.bytes >= copyOverhead {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
@@ -27,7 +28,7 @@ const (
 	// maxUsualTook does the same for the last answer of any host, which stands for hosts that have had no lease yet.
 	maxUsualTook = 300 * time.Millisecond
 	// renewedLease is how long a lease goes on after its host has said that it is still folding.
-	renewedLease = time.Second
+	renewedLease = limits.RenewedLease
 )
 
 // waitQueue returns a monitor's wait queue, or nil.
@@ -184,7 +185,7 @@ func (h *home) grant(key string, rec *replica.Record, w leaseRequest, t *waitQue
 	} else if t != nil {
 		g.Delegations = t.delegations(rec.Rules)
 	}
-	if cargo := (env.Cargo{Kind: peerproto.KindGrant, ID: g.Version ^ g.Refused}); h.env.Admits(w.host, cargo, len(g.Data)) {
-		h.env.Ship(w.host, cargo, len(g.Data), g.Append)
+	if transfer := (env.TransferID{Kind: peerproto.KindGrant, ID: g.Version ^ g.Refused}); h.env.Admits(w.host, transfer, len(g.Data)) {
+		h.env.SendLarge(w.host, transfer, len(g.Data), g.Append)
 	}
 }

@@ -44,8 +44,8 @@ func (h *home) giveUpState(key string, rec *replica.Record) bool {
 	return h.settle(key, rec, 0)
 }
 
-// shelf gives a monitor that runs at its home the pieces on this disk. Deadlines and lookups need no values.
-func (h *home) shelf(key string) *monitor.Shelf {
+// pieceCache gives a monitor that runs at its home the pieces on this disk. Deadlines and lookups need no values.
+func (h *home) pieceCache(key string) *monitor.PieceCache {
 	keys := replica.PiecesOf(key)
-	return &monitor.Shelf{Read: func(number int) []byte { return bytes.Clone(h.replica.Latest(keys.Key(number)).State) }}
+	return &monitor.PieceCache{Read: func(number int) []byte { return bytes.Clone(h.replica.Latest(keys.Key(number)).State) }}
 }

@@ -65,9 +65,9 @@ func (h *home) push(w *watcher, index uint64, items []byte) {
 	out.Send(w.node, page.Append(out.Scratch()))
 }
 
-// fenced answers a Fence whose barrier is committed.
-func (h *home) fenced(id uint64, mark *peerproto.Bookmark) peerproto.Fenced {
-	answer := peerproto.Fenced{ID: id, Shard: h.Shard, History: h.history(), LastVerdict: h.replica.LastVerdict}
+// answerBarrier answers a Barrier, once its empty entry is committed.
+func (h *home) answerBarrier(id uint64, mark *peerproto.Bookmark) peerproto.BarrierReply {
+	answer := peerproto.BarrierReply{ID: id, Shard: h.Shard, History: h.history(), LastVerdict: h.replica.LastVerdict}
 	answer.Shared, answer.ExpiredAt = h.check(mark)
 	if mark.Outcomes != 0 && h.isFarBehind(answer.Shared) {
 		h.catalog.hold.renew(h.env.Now)

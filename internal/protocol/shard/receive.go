@@ -187,10 +187,10 @@ func (st *seat) resumeParked() {
 func (st *seat) donate(to cluster.NodeID, route peerproto.Route, r *codec.Reader) {
 	var m peerproto.States
 	m.Read(r)
-	e, cargo := st.set.env, env.Cargo{Kind: peerproto.KindStates, ID: m.Serial}
+	e, transfer := st.set.env, env.TransferID{Kind: peerproto.KindStates, ID: m.Serial}
 	// An answer does not wait for other bulk, since states are given up if their donor stays silent.
-	if r.Err() == nil && !e.OnItsWay(to, cargo) {
+	if r.Err() == nil && !e.OnItsWay(to, transfer) {
 		m.Items = st.replica.Find(m.Items, maxFetchBytes)
-		e.Ship(to, cargo, m.Bytes(), func(b []byte) []byte { return m.Append(b, route, peerproto.KindStates) })
+		e.SendLarge(to, transfer, m.Bytes(), func(b []byte) []byte { return m.Append(b, route, peerproto.KindStates) })
 	}
 }

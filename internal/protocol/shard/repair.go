@@ -18,9 +18,9 @@ const (
 	fetchResend   = 500 * time.Millisecond
 	// fetchGrace puts off giving up while states are still arriving.
 	fetchGrace = 2 * time.Second
-	// answerPatience is how long a working donor may be silent once the pending timeout has
+	// answerTimeout is how long a working donor may be silent once the pending timeout has
 	// passed. It leaves time for the marks, which are promised within 15 s.
-	answerPatience = 10 * time.Second
+	answerTimeout = 10 * time.Second
 )
 
 // repair is a witness that has become the home because both holders are gone. It
@@ -60,7 +60,7 @@ func (st *seat) reviewOutage() {
 			holders++
 		}
 	}
-	if holders >= 2 || st.set.env.Now-st.outage.ledSince >= answerPatience {
+	if holders >= 2 || st.set.env.Now-st.outage.ledSince >= answerTimeout {
 		st.outage = outage{}
 	}
 }
@@ -97,10 +97,10 @@ func (d *donor) hopeful() bool {
 	switch {
 	case d.fruitless:
 		return false
-	case within(q.answeredAt, answerPatience), now < q.awaitedUntil:
+	case within(q.answeredAt, answerTimeout), now < q.awaitedUntil:
 		return true
 	}
-	return within(q.workingAt, fetchGrace) && now < d.repair.giveUp+answerPatience
+	return within(q.workingAt, fetchGrace) && now < d.repair.giveUp+answerTimeout
 }
 
 // newRepair goes on with the last one's wait, and with its survey unless the log has changed since.
@@ -173,7 +173,7 @@ func (p *repair) surveyFurther() {
 	v.done = v.cursor == ""
 }
 
-// ask sends the next stretch of the pass. The last one includes the tail.
+// ask sends the next chunk of the pass. The last one includes the tail.
 // An unanswered question is repeated as it was, so that a late answer counts.
 func (p *repair) ask(d *donor) {
 	env, r := p.set.env, &p.seat.replica

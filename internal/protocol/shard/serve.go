@@ -44,8 +44,8 @@ func (h *home) serve(from cluster.NodeID, kind peerproto.Kind, r *codec.Reader) 
 			}
 			h.afterBarrier(waiter{kind: kind, node: from, id: m.ID, key: own(m.Key), from: m.From})
 		}
-	case peerproto.KindFence:
-		var m peerproto.Fence
+	case peerproto.KindBarrier:
+		var m peerproto.Barrier
 		m.Read(r)
 		if r.Err() == nil && m.Rules <= h.env.NewestRules() {
 			h.afterBarrier(waiter{kind: kind, node: from, id: m.ID, bookmark: &m.Bookmark})

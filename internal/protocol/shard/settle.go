@@ -64,7 +64,7 @@ func (h *home) load(name string, rec *replica.Record) bool {
 	}
 	h.set.monitor.Portion(env.PortionBytes)
 	if h.set.monitor.HasPieces() {
-		h.set.monitor.Use(h.shelf(name))
+		h.set.monitor.Use(h.pieceCache(name))
 	}
 	return true
 }

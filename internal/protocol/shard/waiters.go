@@ -54,8 +54,8 @@ func (h *home) answerWaiters() {
 				found.ID = w.id
 				out.Send(w.node, found.Append(out.Scratch()))
 			}
-		case peerproto.KindFence:
-			fenced := h.fenced(w.id, w.bookmark)
+		case peerproto.KindBarrier:
+			fenced := h.answerBarrier(w.id, w.bookmark)
 			out.Send(w.node, fenced.Append(out.Scratch()))
 		}
 	}

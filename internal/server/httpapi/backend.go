@@ -22,7 +22,7 @@ type Backend interface {
 
 	// Submit hands events to the core, and returns at once. The caller bounds how many are unanswered.
 	Submit(batch request.Batch)
-	// Hurry says that a sink has stopped being patient, with events unanswered: see host.Patient.
+	// Hurry says that a sink has stopped being deferrable, with events unanswered: see host.Deferrable.
 	Hurry()
 	// AddDropFilter marks every monitor of an entity (of any, for "") that the filter claims, and returns once that is durable.
 	AddDropFilter(ctx context.Context, entity string, filter dropfilter.Filter) error

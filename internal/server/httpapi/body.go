@@ -19,10 +19,10 @@ import (
 const (
 	// bodyTimeout bounds how long a slow sender can hold a share of the budget.
 	bodyTimeout = 10 * time.Second
-	// postPatience is how long a body waits for room, in all, before it gets 429.
-	postPatience = limits.PostQueue
+	// postTimeout is how long a body waits for room, in all, before it gets 429.
+	postTimeout = limits.PostQueue
 	// stalledAfter is how long a body may make no progress while others wait for its room.
-	stalledAfter = postPatience / 2
+	stalledAfter = postTimeout / 2
 	// firstChunk is the most room that a body gets before any of it has arrived.
 	firstChunk = 16 << 10
 )
@@ -37,7 +37,7 @@ func (s *Server) readBody(w http.ResponseWriter, r *http.Request, p *ingest.Body
 	if stated {
 		limit = int(r.ContentLength)
 	}
-	filled, patience := 0, postPatience
+	filled, patience := 0, postTimeout
 	for size := min(firstChunk, limit); ; size = min(size*4, limit) {
 		if stated && filled > 0 {
 			size = limit

@@ -19,7 +19,7 @@ import (
 const (
 	// quotaTimeout is how long a body that has been read waits for the quota, before it gets 429.
 	quotaTimeout = 800 * time.Millisecond
-	// answerTimeout runs from when a body has been read. With postPatience it stays under 5 s.
+	// answerTimeout runs from when a body has been read. With postTimeout it stays under 5 s.
 	answerTimeout = limits.PostAnswer
 )
 

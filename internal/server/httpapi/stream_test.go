@@ -240,7 +240,7 @@ func BenchmarkStream100Events(b *testing.B) {
 	}
 }
 
-func TestPatientStreamGetsEveryAnswer(t *testing.T) {
+func TestDeferrableStreamGetsEveryAnswer(t *testing.T) {
 	t.Parallel()
 	s := start(t).dial()
 	s.write(clientproto.AppendNumber(nil, clientproto.Patience, 1))

@@ -18,7 +18,7 @@ type frame struct {
 	batch      clientproto.Batch
 	items      []uint64 // the item number of each submitted event
 	backlogged bool     // as its stream was
-	awaited    bool     // its client waits for it, however patient
+	awaited    bool     // its client waits for it, however deferrable
 	unanswered int      // guarded by Stream.mu
 }
 
@@ -43,7 +43,7 @@ func (s frameSink) Dequeued(quota request.Quota) { s.stream.dequeued(len(s.frame
 func (s frameSink) Deferrable() bool {
 	s.stream.mu.Lock()
 	defer s.stream.mu.Unlock()
-	return s.stream.patient && !s.frame.awaited
+	return s.stream.deferrable && !s.frame.awaited
 }
 
 // Flush has the answers written.
@@ -87,8 +87,8 @@ func (s *Server) takeFrame(st *Stream, kind clientproto.Kind, f *frame) error {
 		return nil
 	case clientproto.Patience:
 		defer s.recycleFrame(f)
-		patient, err := clientproto.ReadNumber(f.payload)
-		st.setPatient(patient != 0)
+		deferrable, err := clientproto.ReadNumber(f.payload)
+		st.setDeferrable(deferrable != 0)
 		return err
 	case clientproto.Awaited:
 		s.recycleFrame(f)

@@ -32,7 +32,7 @@ type Node interface {
 	ConfirmedRules(ctx context.Context) (*rules.Set, error)
 	// Submit takes valid events, and returns at once.
 	Submit(batch request.Batch)
-	// Hurry says that a sink has stopped being patient, with events unanswered.
+	// Hurry says that a sink has stopped being deferrable, with events unanswered.
 	Hurry()
 	// AddDropFilter marks every monitor of an entity that the filter claims, and returns once that is durable.
 	AddDropFilter(ctx context.Context, entity string, filter dropfilter.Filter) error
@@ -48,7 +48,7 @@ type Server struct {
 	log    *slog.Logger
 
 	budget, bodyQuota    *budget
-	stragglers, patients stragglers
+	stragglers, deferred stragglers
 
 	lastSender atomic.Uint64
 	// The events from streams that the core has not dequeued, and how many any stream may bring that to.
@@ -63,7 +63,7 @@ func New(ctx context.Context, node Node, poller *poll.Poller, log *slog.Logger) 
 		ctx: ctx, node: node, poller: poller, log: log,
 		budget:     &budget{limit: BudgetBytes, heavyLimit: HeavyBytes},
 		bodyQuota:  &budget{limit: request.FirstSharedQuota, overdraws: true},
-		stragglers: stragglers{wait: stragglerTime}, patients: stragglers{wait: patientTime},
+		stragglers: stragglers{wait: stragglerTime}, deferred: stragglers{wait: deferTime},
 	}
 	s.sharedQuota.Store(request.FirstSharedQuota)
 	s.freshQuota.Store(request.FirstQuota)

@@ -10,8 +10,8 @@ import (
 const (
 	// stragglerTime bounds how long an answer waits for the rest of its frame.
 	stragglerTime = 20 * time.Millisecond
-	// patientTime is how long answers gather for a client that is not waiting for them.
-	patientTime = limits.DeferAnswers
+	// deferTime is how long answers gather for a client that is not waiting for them.
+	deferTime = limits.DeferAnswers
 )
 
 // stragglers is streams whose answers are written after a fixed wait, in the order that they came.

@@ -49,7 +49,7 @@ type Stream struct {
 	answers       clientproto.AnswerWriter
 	out           []byte
 	due           bool        // a frame is fully answered
-	patient       bool        // answers are never due before their time
+	deferrable    bool        // answers are never due before their time
 	waitingIn     *stragglers // the queue that will have its answers written, or nil
 }
 
@@ -80,13 +80,13 @@ func (st *Stream) answer(f *frame, item uint64, result clientproto.Result, cause
 	st.mu.Lock()
 	st.answers.Add(item, result, cause)
 	f.unanswered--
-	finished, patient := f.unanswered == 0, st.patient && !f.awaited
+	finished, deferrable := f.unanswered == 0, st.deferrable && !f.awaited
 	if finished {
-		st.held, st.due = st.held-f.share.amount, st.due || !patient
+		st.held, st.due = st.held-f.share.amount, st.due || !deferrable
 	}
 	queue := &st.server.stragglers
-	if patient {
-		queue = &st.server.patients
+	if deferrable {
+		queue = &st.server.deferred
 	}
 	if !st.due && st.waitingIn != queue {
 		st.waitingIn = queue
@@ -101,11 +101,11 @@ func (st *Stream) answer(f *frame, item uint64, result clientproto.Result, cause
 	}
 }
 
-// setPatient says whether answers may gather. If not, those that have are written.
-func (st *Stream) setPatient(patient bool) {
+// setDeferrable says whether answers may gather. If not, those that have are written.
+func (st *Stream) setDeferrable(deferrable bool) {
 	st.mu.Lock()
-	hurry := st.patient && !patient && st.held > 0
-	st.patient, st.due = patient, st.due || !patient
+	hurry := st.deferrable && !deferrable && st.held > 0
+	st.deferrable, st.due = deferrable, st.due || !deferrable
 	st.mu.Unlock()
 	st.flush()
 	if hurry {

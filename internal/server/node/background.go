@@ -9,20 +9,20 @@ import (
 	"rove.example/rove/internal/sys/poll"
 )
 
-// lateAfter is how long a turn may last before its long folds move to the background.
+// lateAfter is how long an iteration may last before its long folds move to the background.
 const lateAfter = 5 * time.Millisecond
 
-// background is a host.Background. Its jobs take turns on one processor.
+// background is a host.Background. Its jobs share one processor.
 type background struct {
-	ctx       context.Context
-	core      core.Timed
-	poller    *poll.Poller
-	processor chan struct{}
-	turnBegan time.Time
+	ctx            context.Context
+	core           core.Timed
+	poller         *poll.Poller
+	processor      chan struct{}
+	iterationBegan time.Time
 }
 
 // Late implements host.Background.
-func (b *background) Late() bool { return time.Since(b.turnBegan) > lateAfter }
+func (b *background) Late() bool { return time.Since(b.iterationBegan) > lateAfter }
 
 // Run implements host.Background.
 func (b *background) Run(work func(goOn func() bool), done func()) {
@@ -44,7 +44,7 @@ func (b *background) yield() bool {
 	return b.ctx.Err() == nil
 }
 
-// aside runs work that can't pause, and so takes no turns with the slow folds.
+// aside runs work that can't pause, and so does not share a processor with the slow folds.
 func (n *node) aside(work, done func()) {
 	go func() {
 		work()

@@ -37,7 +37,7 @@ type health struct {
 type symptoms struct {
 	view     *cluster.View
 	self     cluster.NodeID
-	syncWait time.Duration // since the journal last made progress, while records wait for it
+	syncWait time.Duration // since the WAL last made progress, while records wait for it
 	acked    uint64        // events so far
 }
 

@@ -9,7 +9,7 @@ import (
 	"rove.example/rove/internal/sys/poll"
 )
 
-// inbox carries events and syncs from any goroutine to the core's next turn.
+// inbox carries events and syncs from any goroutine to the core's next iteration.
 type inbox struct {
 	poller *poll.Poller
 	synced atomic.Uint64
@@ -35,7 +35,7 @@ func (in *inbox) addBatch(b request.Batch) bool {
 	return open
 }
 
-// noteSynced is for a caller after whom a turn follows anyway.
+// noteSynced is for a caller after whom an iteration follows anyway.
 func (in *inbox) noteSynced(through disk.Position) { in.synced.Store(uint64(through)) }
 
 func (in *inbox) addSynced(through disk.Position) {

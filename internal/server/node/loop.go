@@ -15,16 +15,16 @@ import (
 const maxBacklog = 128 << 20
 
 // loop runs the core on the poller's goroutine, until ctx ends or the node can't go on.
-// In each turn the poller gives it frames from peers, events from streams, and posted calls.
+// In each iteration the poller gives it frames from peers, events from streams, and posted calls.
 func (n *node) loop(ctx context.Context) error {
 	defer n.inbox.close()
 	slow := &background{ctx: ctx, core: n.core, poller: n.poller, processor: make(chan struct{}, 1)}
 	n.core.Enter().UseBackground(slow)
 	n.sync = func() { n.store.Sync(n.inbox.noteSynced) }
-	begin := func() { slow.turnBegan = time.Now() }
+	begin := func() { slow.iterationBegan = time.Now() }
 	// A core that kept the only processor would make each sync wait for the scheduler to take it away.
 	dedicated := runtime.GOMAXPROCS(0) > 2
-	return n.poller.Run(ctx, poll.Turns{Begin: begin, End: n.endTurn, Tick: env.TickEvery, Dedicated: dedicated, Pace: n.core.Peek().Pace, Idle: n.core.Peek().Idle})
+	return n.poller.Run(ctx, poll.Loop{Begin: begin, End: n.endIteration, Tick: env.TickEvery, Dedicated: dedicated, Pace: n.core.Peek().Pace, Idle: n.core.Peek().Idle})
 }
 
 // send is silent once the disk has failed. A block that could not be read looks like no
@@ -52,7 +52,7 @@ func (n *node) deliver(frame []byte) {
 	}
 }
 
-func (n *node) endTurn(tick bool) error {
+func (n *node) endIteration(tick bool) error {
 	for _, b := range n.inbox.takeBatches() {
 		n.core.Enter().Submit(b)
 	}

@@ -42,11 +42,11 @@ type node struct {
 	poller  *poll.Poller
 	inbox   inbox
 	asks    asks
-	sync    func() // of the journal, as a chore for the poller
+	sync    func() // of the WAL, as a task for the poller
 
 	standing atomic.Pointer[httpapi.Standing]
 	closing  atomic.Bool
-	stuck    atomic.Bool // the loop takes no turns
+	stuck    atomic.Bool // the loop does not iterate
 	detours  atomic.Bool // some peer has one
 	admitted time.Time
 	settled  bool // the shards were in order once, or settleTime has passed

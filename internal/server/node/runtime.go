@@ -6,7 +6,7 @@ import (
 	"runtime/debug"
 )
 
-// processors is one for the core, one for the journal, and two for HTTP and the
+// processors is one for the core, one for the WAL, and two for HTTP and the
 // garbage collector. More of them spend their time looking for work. With fewer,
 // also on one CPU, a goroutine waits for another's system call.
 const processors = 4

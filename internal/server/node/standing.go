@@ -82,7 +82,7 @@ func (n *node) publishStanding() {
 			!n.core.Peek().AwaitsRules() && !slices.ContainsFunc(s.View.Shards, func(s cluster.Shard) bool { return s.Mode != cluster.Normal })
 		s.Ready, s.Trouble = n.settled, n.health.trouble
 		if s.View != last.View {
-			n.warm(s.View, last.View)
+			n.predial(s.View, last.View)
 		}
 		if s.View != last.View || last.Marking > 0 {
 			s.Marking = s.View.Marking(n.core.Peek().Now())
@@ -104,8 +104,8 @@ func (n *node) publishStanding() {
 	}
 }
 
-// warm connects to the working nodes, so that no event waits for a handshake.
-func (n *node) warm(view, last *cluster.View) {
+// predial connects to the working nodes, so that no event waits for a handshake.
+func (n *node) predial(view, last *cluster.View) {
 	if last != nil && slices.Equal(view.Nodes, last.Nodes) {
 		return
 	}
@@ -115,5 +115,5 @@ func (n *node) warm(view, last *cluster.View) {
 			addrs = append(addrs, peer.Addr)
 		}
 	}
-	n.peers.Warm(addrs)
+	n.peers.Predial(addrs)
 }

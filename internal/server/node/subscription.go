@@ -164,7 +164,7 @@ func (s *subscription) take(ctx context.Context) error {
 			s.feed.Resume()
 		})
 	} else if len(s.taken.items) >= batchBytes {
-		s.node.poller.Wake() // a feed reads this node's own shards a page to a turn
+		s.node.poller.Wake() // a feed reads this node's own shards a page to an iteration
 	}
 	if end != nil {
 		s.Flush() // the next call must not wait

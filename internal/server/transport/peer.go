@@ -18,7 +18,7 @@ const (
 	mismatchBackoff = time.Second
 	// Most dials give up quickly, so that a healed network is noticed soon. Every
 	// fourth is patient enough for a distant peer.
-	quickDial, patientDial = 400 * time.Millisecond, 3 * time.Second
+	quickDial, longDial = 400 * time.Millisecond, 3 * time.Second
 	// Connections made within crossing of each other are taken as dialled from both ends at once.
 	crossing = time.Second
 	// bulkLingers is how long a bulk frame that has reached the kernel may still be in the way.
@@ -110,8 +110,8 @@ func (p *peer) dropQueue() {
 	p.queue, p.queued = nil, allowance{}
 }
 
-// warm reports whether it began a dial.
-func (p *peer) warm() bool {
+// predial reports whether it began a dial.
+func (p *peer) predial() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.startDial()
@@ -130,7 +130,7 @@ func (p *peer) startDial() bool {
 	timeout := quickDial
 	p.attempts++
 	if p.attempts%4 == 0 {
-		timeout = patientDial
+		timeout = longDial
 	}
 	p.dialling = true
 	go p.dial(time.Until(p.nextDial), timeout)

@@ -10,7 +10,7 @@ import (
 
 func TestPeerIsReachedThroughASlowLookup(t *testing.T) {
 	a := start(t, Config{lookup: func(ctx context.Context, _ string) ([]string, error) {
-		sleep(ctx, patientDial+quickDial)
+		sleep(ctx, longDial+quickDial)
 		return []string{"127.0.0.1"}, ctx.Err()
 	}})
 	b := start(t, Config{})

@@ -36,7 +36,7 @@ const (
 	// quicker than TCP's backoff, whose gaps pass a second from here on.
 	ackTimeout = 2 * time.Second
 	keepAlive  = 30 * time.Second
-	warmGap    = 10 * time.Millisecond
+	predialGap = 10 * time.Millisecond
 )
 
 // Config configures a Transport.
@@ -84,9 +84,9 @@ type Transport struct {
 	ctx         context.Context
 	cancel      context.CancelFunc
 
-	mu       sync.RWMutex
-	peers    map[string]*peer
-	stopWarm context.CancelFunc
+	mu          sync.RWMutex
+	peers       map[string]*peer
+	stopPredial context.CancelFunc
 
 	mismatch atomic.Pointer[mismatch] // the latest
 
@@ -105,7 +105,7 @@ func Listen(c Config) (*Transport, error) {
 		incarnation: rand.Uint64(),
 		log:         newQuietLog(cmp.Or(c.Log, slog.New(slog.DiscardHandler))),
 		peers:       map[string]*peer{},
-		stopWarm:    func() {},
+		stopPredial: func() {},
 	}
 	if len(c.Keys) > 0 {
 		if err := t.useKeys(c.Keys); err != nil {
@@ -171,21 +171,21 @@ func (t *Transport) peer(addr string) *peer {
 	return p
 }
 
-// Warm dials these peers gradually, in the background, so that first frames need
+// Predial dials these peers gradually, in the background, so that first frames need
 // not wait for a handshake. It replaces the previous list, and forgets
 // unconnected peers that are not on it.
-func (t *Transport) Warm(addrs []string) {
+func (t *Transport) Predial(addrs []string) {
 	addrs = slices.Clone(addrs)
 	ctx, cancel := context.WithCancel(t.ctx)
 	t.mu.Lock()
-	t.stopWarm()
-	t.stopWarm = cancel
+	t.stopPredial()
+	t.stopPredial = cancel
 	t.mu.Unlock()
 	go func() {
 		t.forgetAllBut(addrs)
 		// In random order, two nodes seldom dial each other at once.
 		for _, i := range rand.Perm(len(addrs)) {
-			if addrs[i] != t.Addr() && t.peer(addrs[i]).warm() && !sleep(ctx, warmGap) {
+			if addrs[i] != t.Addr() && t.peer(addrs[i]).predial() && !sleep(ctx, predialGap) {
 				return
 			}
 		}

@@ -188,7 +188,7 @@ func TestPeerThatStopsReadingCostsBoundedMemory(t *testing.T) {
 			last <- struct{}{}
 		}
 	}})
-	a.Warm([]string{a.Addr(), b.Addr()})
+	a.Predial([]string{a.Addr(), b.Addr()})
 	eventually(t, "it is connected", func() bool { return a.Stats().Connections == 1 })
 	for frame := make([]byte, 1<<20); a.Stats().DroppedFrames == 0; a.Send(b.Addr(), frame) {
 		if a.Stats().SentFrames > 400 {

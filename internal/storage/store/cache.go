@@ -127,7 +127,8 @@ func (c *cache) add(space disk.Space, key string, hash uint64, value []byte) *en
 // addCold caches what Pebble has of a key, or that it has nothing.
 func (c *cache) addCold(space disk.Space, key string, hash uint64, value []byte) {
 	e := c.add(space, key, hash, value)
-	if e.clean = true; value != nil {
+	e.clean = true
+	if value != nil {
 		e.usage = revived
 	}
 }
@@ -166,7 +167,8 @@ func (c *cache) splice(id entryID, keep int, rest []byte, hint usage) {
 	}
 	at.length = uint32(length)
 	bytes, moved := c.contents(*at), at.page != old.page || at.offset != old.offset
-	if copy(bytes[kept:], rest); moved {
+	copy(bytes[kept:], rest)
+	if moved {
 		copy(bytes, c.contents(old)[:kept])
 	}
 	if moved && !shared {

@@ -61,7 +61,8 @@ func (a *cells) take(room int) cell {
 	p := &a.pages[id]
 	place := p.taken.firstAbsent()
 	p.taken.add(place)
-	if p.used++; p.full() {
+	p.used++
+	if p.full() {
 		*open = (*open)[:len(*open)-1]
 	}
 	return cell{page: id, offset: uint16(place * size)}
@@ -94,7 +95,8 @@ func (a *cells) free(c cell) {
 			*open = append(*open, c.page)
 		}
 		p.taken.remove(int(c.offset) / p.size)
-		if p.used--; p.used > 0 || len(*open) == 1 {
+		p.used--
+		if p.used > 0 || len(*open) == 1 {
 			return
 		}
 		*open = slices.DeleteFunc(*open, func(id uint32) bool { return id == c.page })

@@ -42,7 +42,8 @@ func (s *syncer) sync(synced func(disk.Position)) bool {
 	if err != nil {
 		s.health.fail(fmt.Errorf("write the WAL: %w", err))
 	}
-	if s.ended = err != nil || s.last.final; s.ended {
+	s.ended = err != nil || s.last.final
+	if s.ended {
 		for _, f := range s.files {
 			_ = f.Close() // all that matters was synced
 		}

@@ -59,7 +59,8 @@ func (s *Store) write(space disk.Space, key string, keep int, rest []byte, hint 
 	if keep+len(rest) == 0 {
 		s.deleted = true
 	}
-	if c.writes++; c.writes%writesPerTidy == 0 {
+	c.writes++
+	if c.writes%writesPerTidy == 0 {
 		s.tidy()
 	}
 }

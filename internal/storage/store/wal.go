@@ -72,7 +72,8 @@ func (w *wal) append(record []byte) disk.Position {
 		w.health.fail(fmt.Errorf("a WAL record has %d bytes, and the limit is %d", len(record), MaxRecordBytes))
 	default:
 		w.staged = binary.LittleEndian.AppendUint32(w.staged, uint32(len(record)))
-		if w.stagedRecords++; len(w.staged)+len(record) >= stagedBytes {
+		w.stagedRecords++
+		if len(w.staged)+len(record) >= stagedBytes {
 			w.handOver(record)
 		} else {
 			w.staged = append(w.staged, record...)

@@ -27,8 +27,8 @@ const (
 	spareBuffers    = 4
 	// flushEvery bounds what a killed process loses.
 	flushEvery = 500 * time.Millisecond
-	// diskPatience is how long Find and Close wait for a slow disk.
-	diskPatience = 2 * time.Second
+	// diskTimeout is how long Find and Close wait for a slow disk.
+	diskTimeout = 2 * time.Second
 )
 
 // Options configures a Log.
@@ -105,7 +105,8 @@ func (l *Log) Append(events []event.Event) {
 		if l.filling == nil {
 			l.filling = l.emptyBuffer()
 		}
-		if l.filling = appendRecord(l.filling, &events[i], now); len(l.filling) >= fullBytes {
+		l.filling = appendRecord(l.filling, &events[i], now)
+		if len(l.filling) >= fullBytes {
 			l.handOver()
 			select {
 			case l.wake <- struct{}{}:
@@ -178,7 +179,7 @@ func (l *Log) write(all bool) {
 // Find returns the events of one key that the log still has, oldest first, with
 // any repeats. Their digests are not set. If they take over 64 MiB, it returns the newest.
 func (l *Log) Find(entity, key string) ([]Entry, error) {
-	done, timeout := make(chan struct{}), time.After(diskPatience)
+	done, timeout := make(chan struct{}), time.After(diskTimeout)
 	select {
 	case l.flushes <- done:
 		select {
@@ -212,7 +213,7 @@ func (l *Log) Close() error {
 	select {
 	case <-l.stopped:
 		return nil
-	case <-time.After(diskPatience):
-		return fmt.Errorf("close the trace log: the disk did not answer in %v", diskPatience)
+	case <-time.After(diskTimeout):
+		return fmt.Errorf("close the trace log: the disk did not answer in %v", diskTimeout)
 	}
 }

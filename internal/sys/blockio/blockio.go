@@ -1,6 +1,6 @@
 // Package blockio writes whole blocks to a file, past the page cache where the
 // file system allows it. That costs less CPU, and leaves the kernel no dirty
-// pages to write back in a burst while the journal is waiting for a sync.
+// pages to write back in a burst while the WAL is waiting for a sync.
 package blockio
 
 import (
@@ -13,7 +13,7 @@ const (
 	// BlockBytes is the unit of writing.
 	BlockBytes = 4 << 10
 	// TrickleBytes is the most that background work should give the disk at once,
-	// and so the most that a sync of the journal has to queue behind.
+	// and so the most that a sync of the WAL has to queue behind.
 	TrickleBytes = 256 << 10
 )
 

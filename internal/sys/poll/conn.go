@@ -70,7 +70,7 @@ func (p *Poller) Adopt(stream net.Conn) (*Conn, error) {
 	return c, nil
 }
 
-// Ration sets how much is read in a turn, as far as the poller allows, and returns that.
+// Ration sets how much is read in an iteration, as far as the poller allows, and returns that.
 // Only handlers and posted functions call it, once Serve has been called.
 func (c *Conn) Ration(bytes int) int {
 	c.ration = min(bytes, readBytes)

@@ -6,32 +6,32 @@ import (
 	"time"
 )
 
-// idleTicks is how often a goroutine that stands by looks up unasked. A chore that hangs while nothing
+// idleTicks is how often a goroutine that stands by looks up unasked. A task that hangs while nothing
 // at all arrives delays one tick by at most that long.
 const idleTicks = 3
 
-// pair is two goroutines, of which at most one takes turns, and at most one is out on a chore.
-// Any other stands by at the door. That is open while nobody takes turns, so the next input wakes it.
+// pair is two goroutines, of which at most one iterates, and at most one is out on a task.
+// Any other stands by at the gate. That is open while nobody iterates, so the next input wakes it.
 type pair struct {
-	door  *door
+	gate  *gate
 	ended chan error
 
 	mu                sync.Mutex
 	vacant, out, over bool
-	present           int // the last to leave closes the door
+	present           int // the last to leave closes the gate
 }
 
-// MayStepOut reports whether this turn may call StepOut. A laden poller stays on its thread, whose cache it needs.
-func (p *Poller) MayStepOut() bool { return p.pair != nil && !p.laden }
+// MayStepOut reports whether this iteration may call StepOut. A loaded poller stays on its thread, whose cache it needs.
+func (p *Poller) MayStepOut() bool { return p.pair != nil && !p.loaded }
 
-// StepOut has the goroutine of this turn do a chore afterwards, so that no thread is woken for it, or by it.
-// The chore may block for good, since a second goroutine takes the turns meanwhile. A turn follows it.
-// While one is under way the next waits, and a later one takes the place of that. Only a turn calls it.
-func (p *Poller) StepOut(chore func()) { p.chore = chore }
+// StepOut has the goroutine of this iteration do a task afterwards, so that no thread is woken for it, or by it.
+// The task may block for good, since a second goroutine takes the loop meanwhile. An iteration follows it.
+// While one is under way the next waits, and a later one takes the place of that. Only an iteration calls it.
+func (p *Poller) StepOut(task func()) { p.task = task }
 
-// runInPair does not wait for a chore that is under way.
-func (p *Poller) runInPair(ctx context.Context, door *door) error {
-	p.pair = &pair{door: door, ended: make(chan error, 1), present: 2}
+// runInPair does not wait for a task that is under way.
+func (p *Poller) runInPair(ctx context.Context, gate *gate) error {
+	p.pair = &pair{gate: gate, ended: make(chan error, 1), present: 2}
 	idle := idleTicks * p.Tick
 	go p.partner(ctx, true, idle)
 	go p.partner(ctx, false, idle)
@@ -40,42 +40,42 @@ func (p *Poller) runInPair(ctx context.Context, door *door) error {
 
 func (p *Poller) partner(ctx context.Context, inCharge bool, idle time.Duration) {
 	defer p.pair.leave()
-	for patience := idle; inCharge || p.standBy(patience, idle); {
-		if err := p.turn(); err != nil || ctx.Err() != nil {
+	for timeout := idle; inCharge || p.standBy(timeout, idle); {
+		if err := p.iterate(); err != nil || ctx.Err() != nil {
 			p.pair.end(err)
 			return
 		}
-		patience = p.untilDue()
-		var chore func()
-		chore, inCharge = p.afterTurn()
-		if chore != nil {
-			chore()
-			inCharge, patience = p.comeBack(), idle
+		timeout = p.untilDue()
+		var task func()
+		task, inCharge = p.afterIteration()
+		if task != nil {
+			task()
+			inCharge, timeout = p.comeBack(), idle
 		}
 	}
 }
 
-// afterTurn gives the turns up for a chore, or so that the partner can go straight on when it is back from one.
-func (p *Poller) afterTurn() (chore func(), inCharge bool) {
+// afterIteration gives the loop up for a task, or so that the partner can go straight on when it is back from one.
+func (p *Poller) afterIteration() (task func(), inCharge bool) {
 	pair := p.pair
 	pair.mu.Lock()
 	defer pair.mu.Unlock()
 	switch {
-	case !pair.out && p.chore != nil:
-		chore, p.chore, pair.out = p.chore, nil, true
-	case !pair.out || p.laden:
+	case !pair.out && p.task != nil:
+		task, p.task, pair.out = p.task, nil, true
+	case !pair.out || p.loaded:
 		return nil, true
 	}
 	pair.vacant = true
-	pair.door.set(true)
+	pair.gate.set(true)
 	p.sleeping.Store(true)
 	if p.woken.Load() {
 		p.Wake()
 	}
-	return chore, false
+	return task, false
 }
 
-// comeBack reports whether the turns were free to take after a chore.
+// comeBack reports whether the loop was free to take after a task.
 func (p *Poller) comeBack() bool {
 	p.pair.mu.Lock()
 	defer p.pair.mu.Unlock()
@@ -85,10 +85,10 @@ func (p *Poller) comeBack() bool {
 	return inCharge
 }
 
-// standBy returns true once this goroutine has taken the turns over, and false once they have ended.
-func (p *Poller) standBy(patience, idle time.Duration) bool {
-	for ; ; patience = idle {
-		p.pair.door.wait(milliseconds(patience))
+// standBy returns true once this goroutine has taken the loop over, and false once it has ended.
+func (p *Poller) standBy(timeout, idle time.Duration) bool {
+	for ; ; timeout = idle {
+		p.pair.gate.wait(milliseconds(timeout))
 		p.pair.mu.Lock()
 		inCharge, over := p.takeCharge(), p.pair.over
 		p.pair.mu.Unlock()
@@ -104,7 +104,7 @@ func (p *Poller) takeCharge() bool {
 		return false
 	}
 	p.pair.vacant = false
-	p.pair.door.set(false)
+	p.pair.gate.set(false)
 	p.sleeping.Store(false)
 	return true
 }
@@ -121,6 +121,6 @@ func (p *pair) leave() {
 	defer p.mu.Unlock()
 	p.present--
 	if p.present == 0 {
-		p.door.close()
+		p.gate.close()
 	}
 }

@@ -19,7 +19,7 @@ func runPair(t *testing.T, tick time.Duration, end func(p *Poller, tick bool) er
 	}
 	ended := make(chan error, 1)
 	go func() {
-		ended <- p.Run(t.Context(), Turns{Tick: tick, Dedicated: true, End: func(tick bool) error { return end(p, tick) }})
+		ended <- p.Run(t.Context(), Loop{Tick: tick, Dedicated: true, End: func(tick bool) error { return end(p, tick) }})
 	}()
 	return p, ended
 }
@@ -34,7 +34,7 @@ func await[T any](t *testing.T, what string, c <-chan T) (value T) {
 	return value
 }
 
-// hang returns once the poller is out on a chore that lasts as long as ctx.
+// hang returns once the poller is out on a task that lasts as long as ctx.
 func hang(ctx context.Context, t *testing.T, p *Poller) {
 	t.Helper()
 	out := make(chan struct{})
@@ -44,10 +44,10 @@ func hang(ctx context.Context, t *testing.T, p *Poller) {
 			<-ctx.Done()
 		})
 	})
-	await(t, "the chore", out)
+	await(t, "the task", out)
 }
 
-func TestSocketsAreReadDuringAChore(t *testing.T) {
+func TestSocketsAreReadDuringATask(t *testing.T) {
 	p, _ := runPair(t, time.Hour, func(*Poller, bool) error { return nil })
 	_, client := serveOn(t, p, "")
 	ctx, release := context.WithCancel(t.Context())
@@ -65,10 +65,10 @@ func TestSocketsAreReadDuringAChore(t *testing.T) {
 	default:
 	}
 	release()
-	await(t, "the chore that waited", next)
+	await(t, "the task that waited", next)
 }
 
-func TestTicksGoOnDuringAChoreAndRunEnds(t *testing.T) {
+func TestTicksGoOnDuringATaskAndRunEnds(t *testing.T) {
 	ticks := 0
 	p, ended := runPair(t, time.Millisecond, func(p *Poller, tick bool) error {
 		if tick && p.pair.out {
@@ -84,7 +84,7 @@ func TestTicksGoOnDuringAChoreAndRunEnds(t *testing.T) {
 	}
 }
 
-// With no ticks, a wake-up that is lost while the turns change hands stops this for good.
+// With no ticks, a wake-up that is lost while the loop changes hands stops this for good.
 func TestNoWakeUpIsLostBetweenPartners(t *testing.T) {
 	finished, seen := make(chan int, 1), make(chan int, 1)
 	p, _ := runPair(t, time.Hour, func(*Poller, bool) error {
@@ -95,23 +95,23 @@ func TestNoWakeUpIsLostBetweenPartners(t *testing.T) {
 		}
 		return nil
 	})
-	turns := 0 // unguarded, for the race detector
+	iterations := 0 // unguarded, for the race detector
 	for i := range 3000 {
 		posted := make(chan struct{})
 		p.Post(func() {
-			turns++
+			iterations++
 			p.StepOut(func() { finished <- i })
 		})
 		for began := time.Now(); time.Since(began) < time.Duration(i%100)*time.Microsecond; {
 			runtime.Gosched()
 		}
 		p.Post(func() {
-			turns++
+			iterations++
 			close(posted)
 		})
 		await(t, "a posted call", posted)
-		if got := await(t, "the turn after a chore", seen); got != i || turns != 2*i+2 {
-			t.Fatalf("round %d ended as %d, after %d calls", i, got, turns)
+		if got := await(t, "the iteration after a task", seen); got != i || iterations != 2*i+2 {
+			t.Fatalf("round %d ended as %d, after %d calls", i, got, iterations)
 		}
 	}
 }
@@ -124,18 +124,18 @@ func TestManyBytesInFewInputsKeepAPollerFromSteppingOut(t *testing.T) {
 	}
 	defer p.stop()
 	p.pair, p.schedule = &pair{}, schedule{began: time.Now(), windowAt: time.Hour}
-	turn := func() {
-		if err := p.turn(); err != nil {
+	iterate := func() {
+		if err := p.iterate(); err != nil {
 			t.Fatal(err)
 		}
 	}
 	endWindow := func() {
 		p.inputs, p.windowAt = 0, 0 // however the kernel cut the bytes up
-		turn()
+		iterate()
 	}
 	l, client := serveOn(t, p, "")
-	go func() { _, _ = io.WriteString(client, strings.Repeat("x", ladenBytes)+"\npause\n") }()
-	for limit := time.Now().Add(time.Minute); len(l.paused) == 0; turn() {
+	go func() { _, _ = io.WriteString(client, strings.Repeat("x", loadedBytes)+"\npause\n") }()
+	for limit := time.Now().Add(time.Minute); len(l.paused) == 0; iterate() {
 		if time.Now().After(limit) {
 			t.Fatal("the bytes never came")
 		}

@@ -1,9 +1,9 @@
-// Package poll reads many sockets on one goroutine, in turns.
+// Package poll reads many sockets on one goroutine, in a loop.
 //
 // With a goroutine for each socket, every small frame wakes a thread and is then
 // handed to another, which costs many times the work on the frame. Here the
 // goroutine that reads a frame also acts on it, and a busy poller rests between
-// turns, so that each turn has more to do and senders need wake nobody.
+// iterations, so that each iteration has more to do and senders need wake nobody.
 package poll
 
 import (
@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// readBytes is the most that one socket is read in a turn.
+// readBytes is the most that one socket is read in an iteration.
 const readBytes = 256 << 10
 
 // Poller owns a set of connections. Run calls their handlers. Its other methods are for any goroutine.
@@ -33,8 +33,8 @@ type Poller struct {
 
 	// These belong to Run.
 	schedule
-	pair       *pair // nil if one goroutine takes all turns
-	chore      func()
+	pair       *pair // nil if one goroutine runs the loop alone
+	task       func()
 	conns      map[int]*Conn
 	running    []func()
 	raw, plain []byte
@@ -64,12 +64,12 @@ func Start(ctx context.Context) (*Poller, error) {
 		err = p.watch.share()
 	}
 	if err == nil {
-		go func() { _ = p.Run(ctx, Turns{Tick: time.Second}) }() // only Turns.End can fail it
+		go func() { _ = p.Run(ctx, Loop{Tick: time.Second}) }() // only Loop.End can fail it
 	}
 	return p, err
 }
 
-// Wake makes sure that another turn begins.
+// Wake makes sure that another iteration begins.
 func (p *Poller) Wake() {
 	p.woken.Store(true)
 	if p.sleeping.Load() && p.sleeping.CompareAndSwap(true, false) {
@@ -81,7 +81,7 @@ func (p *Poller) Wake() {
 	}
 }
 
-// Post has Run call f in the next turn. It returns false once Run has ended.
+// Post has Run call f in the next iteration. It returns false once Run has ended.
 func (p *Poller) Post(f func()) bool {
 	p.mu.Lock()
 	open := !p.stopped
@@ -101,7 +101,7 @@ func (p *Poller) dispatch(ready []readiness) {
 			_, _ = readPipe(r.fd, p.raw)
 		}
 	}
-	p.woken.Store(false) // the rest of this turn sees whatever the wakers brought
+	p.woken.Store(false) // the rest of this iteration sees whatever the wakers brought
 	p.runPosted()
 }
 

@@ -92,7 +92,7 @@ func (w *watcher) wait(milliseconds int, dedicated bool) []readiness {
 	case w.file != nil:
 		n = w.park(milliseconds)
 	default:
-		n, _ = unix.EpollWait(w.fd, w.events[:], milliseconds) // an interrupted wait is an empty turn
+		n, _ = unix.EpollWait(w.fd, w.events[:], milliseconds) // an interrupted wait is an empty iteration
 	}
 	w.ready = w.ready[:0]
 	for _, e := range w.events[:max(n, 0)] {

@@ -41,7 +41,7 @@ func (w *watcher) wait(milliseconds int, _ bool) []readiness {
 		}
 		w.fds = append(w.fds, entry)
 	}
-	_, _ = unix.Poll(w.fds, milliseconds) // an interrupted wait is an empty turn
+	_, _ = unix.Poll(w.fds, milliseconds) // an interrupted wait is an empty iteration
 	for _, entry := range w.fds {
 		if entry.Revents != 0 {
 			w.ready = append(w.ready, readiness{int(entry.Fd), readable | writable})

@@ -14,8 +14,8 @@ import (
 const (
 	// window bounds the rows that are sent and not yet answered.
 	window = 8 * batchRows
-	// nodePatience is how long a node may take nothing. It is above the 4 s in which a live node answers.
-	nodePatience = 5 * time.Second
+	// nodeTimeout is how long a node may take nothing. It is above the 4 s in which a live node answers.
+	nodeTimeout = 5 * time.Second
 )
 
 // link is a stream to one node. Unlike a POST it gets an answer for each event, so a stalled key holds up no other.
@@ -40,7 +40,7 @@ type answer struct {
 }
 
 func dial(ctx context.Context, node *url.URL, token string, secure *tls.Config) (*link, error) {
-	ctx, cancel := context.WithTimeout(ctx, nodePatience)
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
 	conn, err := clientproto.Dial(ctx, node, token, secure)
 	if err != nil {
@@ -89,7 +89,7 @@ func (l *link) send(rows []row) error {
 	if l.waitingSince.IsZero() {
 		l.waitingSince = time.Now()
 	}
-	_ = l.conn.SetWriteDeadline(time.Now().Add(nodePatience)) // Write fails too
+	_ = l.conn.SetWriteDeadline(time.Now().Add(nodeTimeout)) // Write fails too
 	_, err := l.conn.Write(frame)
 	return err
 }
@@ -132,8 +132,8 @@ func (l *link) match(received []answer, answers []clientproto.Answer) []answer {
 }
 
 func (l *link) checkProgress() error {
-	if !l.waitingSince.IsZero() && time.Since(l.waitingSince) > nodePatience {
-		return fmt.Errorf("%s has taken no event for %v", l.host, nodePatience)
+	if !l.waitingSince.IsZero() && time.Since(l.waitingSince) > nodeTimeout {
+		return fmt.Errorf("%s has taken no event for %v", l.host, nodeTimeout)
 	}
 	return nil
 }

@@ -81,7 +81,7 @@ func TestWriteFixture(t *testing.T) {
 	}
 	must(t, f.WaitHealthy(t.Context()))
 
-	// All that follows is only in the journals. Some of it builds on states in the checkpoints.
+	// All that follows is only in the WALs. Some of it builds on states in the checkpoints.
 	keys = append(keys, f.sendParcels("new-", secondRules, &c)...)
 	for _, key := range inFlight() {
 		f.send(0, cleared(key), paid(key, 10))
@@ -176,7 +176,7 @@ func (f fleet) sendFilter() string {
 	return filteredLive
 }
 
-// replaceStore leaves a node with copies of every shard in its journal.
+// replaceStore leaves a node with copies of every shard in its WAL.
 func (f fleet) replaceStore(n *local.Node) {
 	n.Kill()
 	must(f.T, os.RemoveAll(filepath.Join(n.Dir, "store")))
@@ -185,7 +185,7 @@ func (f fleet) replaceStore(n *local.Node) {
 }
 
 // killWithWorkInFlight freezes the control group's followers in turn, and kills all nodes before that is noticed.
-// Some journals are left with entries that were never committed, of shards and of the control group.
+// Some WALs are left with entries that were never committed, of shards and of the control group.
 func (f fleet) killWithWorkInFlight() {
 	state, err := f.api().Cluster(f.Context())
 	must(f.T, err)

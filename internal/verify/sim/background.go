@@ -6,21 +6,21 @@ import (
 	"rove.example/rove/internal/protocol/core"
 )
 
-// background is a host.Background for one process. Its turns are late at random.
+// background is a host.Background for one process. Its iterations are late at random.
 type background struct {
 	node *Node
 	core *core.Core
 }
 
 // Late implements host.Background.
-func (b background) Late() bool { return b.node.world.chance(b.node.world.LateTurns) }
+func (b background) Late() bool { return b.node.world.chance(b.node.world.LateIterations) }
 
 // Run implements host.Background. A few jobs outlast their senders' patience.
 func (b background) Run(work func(goOn func() bool), done func()) {
 	n, w := b.node, b.node.world
 	longest := pick(w.Rand, time.Millisecond, 20*time.Millisecond, 300*time.Millisecond)
 	if w.chance(0.01) {
-		longest = clientPatience
+		longest = clientTimeout
 	}
 	w.Notef("%s folds in the background", n.Name)
 	w.After(w.Between(0, longest), func() {
@@ -31,11 +31,11 @@ func (b background) Run(work func(goOn func() bool), done func()) {
 	})
 }
 
-// aside compiles rules. That is slow in a world with late turns.
+// aside compiles rules. That is slow in a world with late iterations.
 func (n *Node) aside(work, done func()) {
 	w, process := n.world, n.Core
 	var takes time.Duration
-	if w.LateTurns > 0 {
+	if w.LateIterations > 0 {
 		takes = w.Between(0, 500*time.Millisecond)
 	}
 	w.After(takes, func() {

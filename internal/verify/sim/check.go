@@ -46,7 +46,7 @@ func (l *Workload) Check() error {
 			l.checkKey(k, m, err, byKey[k.name])
 		})
 	}
-	w.RunUntil(clientPatience, l.Done)
+	w.RunUntil(clientTimeout, l.Done)
 	w.CheckCopies()
 	w.Notef("the digest of all frames is %08x", w.digest)
 	return w.Err()

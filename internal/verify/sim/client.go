@@ -9,8 +9,8 @@ import (
 	"rove.example/rove/internal/protocol/core"
 )
 
-// clientPatience is how long a client waits for a node that may be frozen.
-const clientPatience = 5 * time.Second
+// clientTimeout is how long a client waits for a node that may be frozen.
+const clientTimeout = 5 * time.Second
 
 // AnyReady returns a random node that would take a call, or nil.
 func (w *World) AnyReady() *Node {
@@ -73,9 +73,9 @@ func (n *Node) Submit(e event.Event, done func(request.Result)) {
 		w.Failf("bad event: %v", err)
 	}
 	n.Events++
-	w.After(clientPatience, func() { answer(request.Retry) })
+	w.After(clientTimeout, func() { answer(request.Retry) })
 	sink := eventSink{answer: answer}
-	if w.chance(w.Patient) {
+	if w.chance(w.Deferrable) {
 		sink.node, sink.hurries = n, n.hurries
 	}
 	n.Do(func(c *core.Core) { c.Submit(request.Batch{Events: []event.Event{e}, Sink: sink}) })

@@ -124,7 +124,7 @@ func (c *crowd) wantServed(writers []*writer, limit time.Duration, share float64
 func (c *crowd) wantAllCounted() {
 	c.t.Helper()
 	c.stopped, c.Net = true, Network{Delay: ms}
-	c.Run(2 * clientPatience)
+	c.Run(2 * clientTimeout)
 	var acked uint64
 	for _, w := range c.writers {
 		acked += w.acked
@@ -385,7 +385,7 @@ func TestRandomFaultsWithCrowds(t *testing.T) {
 		if err := w.Found(Rules); err != nil {
 			return err
 		}
-		w.Net.Delay, w.LateTurns = pick(w.Rand, 2*ms, 15*ms, 60*ms), 0.2
+		w.Net.Delay, w.LateIterations = pick(w.Rand, 2*ms, 15*ms, 60*ms), 0.2
 		l := NewWorkload(w)
 		l.weather(Mix{Keys: 12, MaxEvents: 2, Hot: 1, Gaps: 0.15})
 		return l.Check()

@@ -56,7 +56,7 @@ func (s *stage) readOn(r *Reader) (keys []string, losses []*request.Loss) {
 	r.Verdicts = nil
 	for range 4 {
 		r.Connect(s.AnyReady())
-		s.await(clientPatience, "a read ends", func() bool { return r.Ended != nil })
+		s.await(clientTimeout, "a read ends", func() bool { return r.Ended != nil })
 		if errors.Is(r.Ended, io.EOF) {
 			for _, v := range r.Verdicts {
 				keys = append(keys, v.Key)
@@ -189,7 +189,7 @@ func (s *stage) survey(f request.Filter, limit int) (got request.Survey) {
 	s.AnyReady().Do(func(c *core.Core) {
 		c.Calls().Survey(f, limit, func(answer request.Survey) { got, done = answer, true })
 	})
-	s.await(clientPatience, "a survey ends", func() bool { return done })
+	s.await(clientTimeout, "a survey ends", func() bool { return done })
 	return got
 }
 
@@ -264,7 +264,7 @@ func TestExpiryWaitsForAReaderThatIsCatchingUpAndThenLeavesNoIndex(t *testing.T)
 	r.Connect(s.home)
 	s.Run(s.Retain / 2)
 	r.Refusing = 0
-	s.await(clientPatience, "the reader has all or is refused", func() bool { return len(r.Verdicts) == 1200 || r.Ended != nil })
+	s.await(clientTimeout, "the reader has all or is refused", func() bool { return len(r.Verdicts) == 1200 || r.Ended != nil })
 	if r.Ended != nil {
 		t.Errorf("after %d verdicts: %v", len(r.Verdicts), r.Ended)
 	}

@@ -22,7 +22,7 @@ func (t tables) clone() tables {
 // Image is what a disk holds while its machine is off.
 type Image struct {
 	checkpoint tables
-	journal    [][]byte
+	wal        [][]byte
 }
 
 // memDisk is a disk.Disk that forgets what was not synced.
@@ -30,7 +30,7 @@ type memDisk struct {
 	Image
 	live            tables
 	written, synced disk.Position
-	flushed         disk.Position // written as of the last turn
+	flushed         disk.Position // written as of the last iteration
 	cold            func() bool   // says that a key is still being read
 	reading         []disk.Read
 	lastRead        disk.Read
@@ -43,14 +43,14 @@ type memDisk struct {
 }
 
 func openDisk(image Image) *memDisk {
-	image.journal = slices.Clone(image.journal)
+	image.wal = slices.Clone(image.wal)
 	return &memDisk{Image: image, live: image.checkpoint.clone()}
 }
 
 // image returns the disk as a power cut leaves it, with some of the unsynced records.
 func (d *memDisk) image(unsyncedKept int) Image {
 	lost := max(0, int(d.written-d.synced)-unsyncedKept)
-	return Image{d.checkpoint, slices.Clone(d.journal[:max(0, len(d.journal)-lost)])}
+	return Image{d.checkpoint, slices.Clone(d.wal[:max(0, len(d.wal)-lost)])}
 }
 
 func (d *memDisk) takeCheckpoint() {
@@ -66,7 +66,7 @@ func (d *memDisk) becomeDurable(through disk.Position) {
 }
 
 func (d *memDisk) replay(apply func([]byte) error) error {
-	for _, record := range d.journal {
+	for _, record := range d.wal {
 		if err := apply(record); err != nil {
 			return err
 		}
@@ -76,7 +76,7 @@ func (d *memDisk) replay(apply func([]byte) error) error {
 
 func (d *memDisk) Journal(record []byte) disk.Position {
 	record = bytes.Clone(record)
-	d.journal = append(d.journal, record)
+	d.wal = append(d.wal, record)
 	if d.onDurable != nil {
 		d.volatile = append(d.volatile, record)
 	}

@@ -93,7 +93,7 @@ func TestDeadlinesNeedNoSweep(t *testing.T) {
 
 // Holders that return are asked for the states of many shards, and get only a few stretches at a time.
 func TestReturningHoldersAreNotFloodedWithQuestions(t *testing.T) {
-	const shards, mostInOneTurn = 100, 64 << 10
+	const shards, mostInOneIteration = 100, 64 << 10
 	s := newStage(t, 5, shards)
 	for i := range 60 {
 		s.ackAll(fmt.Sprint("k", i, "-"), 1000, "a", 1)
@@ -110,7 +110,7 @@ func TestReturningHoldersAreNotFloodedWithQuestions(t *testing.T) {
 	s.home.Start()
 	s.backup.Start()
 	s.Run(s.Pending + 5*time.Second)
-	if most == 0 || most > mostInOneTurn {
+	if most == 0 || most > mostInOneIteration {
 		t.Errorf("a node was sent %d bytes of questions at once", most)
 	}
 	s.wantVerdicts()

@@ -133,7 +133,7 @@ func (l *ledger) disksWith(e *event.Event, name string, s *storedState) []*shado
 			if piece == nil {
 				return nil
 			}
-			m.Shelf().Put(id.Number, piece.State)
+			m.PieceCache().Put(id.Number, piece.State)
 			disks = slices.DeleteFunc(disks, func(d *shadow) bool { return !slices.Contains(piece.disks, d) })
 		}
 	}

@@ -9,13 +9,13 @@ import (
 	"rove.example/rove/internal/protocol/env"
 )
 
-// checkpointChance is how often a turn ends in a checkpoint, for each record journaled.
+// checkpointChance is how often an iteration ends in a checkpoint, for each record written.
 const checkpointChance = 0.01
 
 // Counts is what a machine has done so far.
 type Counts struct {
 	Events, Verdicts            uint64 // submitted here, and given to readers here
-	Turns, Syncs                uint64
+	Iterations, Syncs           uint64
 	Frames, Bytes               uint64 // sent, the control group's included
 	ControlFrames, ControlBytes uint64
 	FramesIn, BytesIn           uint64
@@ -42,13 +42,13 @@ type Node struct {
 	arrivals  map[*Node]time.Duration
 	bulkUntil map[string]time.Duration // when its last bulk frame to an address is through
 
-	cpu       processor
-	inputs    int  // since the last tick
-	busy      bool // its turns are paced
-	gathering bool // a turn is open
-	turnEnd   time.Duration
-	wakeAt    time.Duration // of the turn that the core has asked for
-	workEnd   time.Duration // when it will be through with the frames that have arrived
+	cpu          processor
+	inputs       int  // since the last tick
+	busy         bool // its iterations are paced
+	gathering    bool // an iteration is open
+	iterationEnd time.Duration
+	wakeAt       time.Duration // of the iteration that the core has asked for
+	workEnd      time.Duration // when it will be through with the frames that have arrived
 
 	paused     bool
 	held       []func() // inputs that arrived during a pause
@@ -111,7 +111,7 @@ func (n *Node) Start() {
 // MarkRestored makes a stopped node declare a restore when it starts.
 func (n *Node) MarkRestored() { n.restored = func() { n.restored = nil } }
 
-// input gives the core one input, now or after the pause. The turn ends at once, unless turns are paced.
+// input gives the core one input, now or after the pause. The iteration ends at once, unless iterations are paced.
 func (n *Node) input(do func()) {
 	w, c := n.world, n.Core
 	switch {
@@ -132,11 +132,11 @@ func (n *Node) input(do func()) {
 	c.Advance(w.Now - n.boot)
 	do()
 	switch {
-	case !n.busy || w.Now >= n.turnEnd:
-		n.endTurn()
+	case !n.busy || w.Now >= n.iterationEnd:
+		n.endIteration()
 	case !n.gathering:
 		n.gathering = true
-		w.After(n.turnEnd-w.Now, func() {
+		w.After(n.iterationEnd-w.Now, func() {
 			if n.Core == c && n.gathering {
 				n.input(func() {})
 			}
@@ -144,10 +144,10 @@ func (n *Node) input(do func()) {
 	}
 }
 
-func (n *Node) endTurn() {
+func (n *Node) endIteration() {
 	w, d := n.world, n.disk
-	n.Turns++
-	n.gathering, n.turnEnd = false, w.Now+w.Pace.Every
+	n.Iterations++
+	n.gathering, n.iterationEnd = false, w.Now+w.Pace.Every
 	n.Core.Flush(func() {
 		n.syncDue = d.written
 		n.sync()
@@ -168,7 +168,7 @@ func (n *Node) endTurn() {
 	}
 }
 
-// Do runs a call into the core as one turn. It does nothing if no process runs.
+// Do runs a call into the core as one iteration. It does nothing if no process runs.
 func (n *Node) Do(call func(*core.Core)) { n.input(func() { call(n.Core) }) }
 
 func (n *Node) sync() {

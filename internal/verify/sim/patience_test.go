@@ -13,7 +13,7 @@ import (
 func patientStage(t *testing.T) *stage {
 	t.Helper()
 	s := newStage(t, 5, 1)
-	s.Patient, s.SyncTime = 1, 20*time.Microsecond
+	s.Deferrable, s.SyncTime = 1, 20*time.Microsecond
 	return s
 }
 
@@ -27,7 +27,7 @@ func (s *stage) wantAnswered(after time.Duration, want bool, answers ...*answer)
 	}
 }
 
-func TestPatientCommitsShareTheirSyncs(t *testing.T) {
+func TestDeferrableCommitsShareTheirSyncs(t *testing.T) {
 	s := patientStage(t)
 	syncs := func() uint64 { return s.home.Syncs + s.backup.Syncs + s.witness.Syncs }
 	before := syncs()
@@ -42,7 +42,7 @@ func TestPatientCommitsShareTheirSyncs(t *testing.T) {
 	}
 }
 
-func TestNobodyWaitsForAPatientCommit(t *testing.T) {
+func TestNobodyWaitsForADeferrableCommit(t *testing.T) {
 	for name, interrupt := range map[string]func(*stage){
 		"a verdict of another key":  func(s *stage) { s.submit(s.others[1], ev("other", "c", "p", 1)) },
 		"the key's next event here": func(s *stage) { s.submit(s.others[0], ev("k", "b", "p", 2)) },
@@ -50,7 +50,7 @@ func TestNobodyWaitsForAPatientCommit(t *testing.T) {
 		"a lookup":                  func(s *stage) { s.others[1].Lookup(Entity, "k", func(request.Monitor, error) {}) },
 		"its sender":                func(s *stage) { s.others[0].Hurry() },
 		"another sender": func(s *stage) {
-			s.Patient = 0
+			s.Deferrable = 0
 			s.submit(s.others[1], ev("other", "a", "p", 1))
 		},
 	} {
@@ -66,9 +66,9 @@ func TestNobodyWaitsForAPatientCommit(t *testing.T) {
 
 func TestPatientHomeStillSyncsForOthers(t *testing.T) {
 	s := stageOn(t, New(Options{Seed: 1, Nodes: 3, Shards: 12, Timeouts: Timeouts}))
-	s.Patient, s.SyncTime = 1, 20*time.Microsecond
+	s.Deferrable, s.SyncTime = 1, 20*time.Microsecond
 	for i := range 12 { // every home has some to keep back
-		s.submit(s.home, ev(fmt.Sprint("patient", i), "a", "p", 1))
+		s.submit(s.home, ev(fmt.Sprint("deferrable", i), "a", "p", 1))
 	}
 	s.Run(2 * ms)
 	s.wantAnswered(3*ms, true, s.submit(s.backup, ev("urgent", "c", "p", 1)))

@@ -4,10 +4,10 @@ import "time"
 
 // Costs is how long a machine's one core takes for each thing. With none set, nothing takes any time.
 type Costs struct {
-	Frame time.Duration // to send one, or to receive one. A sender's packet costs the same
-	Turn  time.Duration
-	Sync  time.Duration
-	Event time.Duration // apart from frames and syncs
+	Frame     time.Duration // to send one, or to receive one. A sender's packet costs the same
+	Iteration time.Duration
+	Sync      time.Duration
+	Event     time.Duration // apart from frames and syncs
 }
 
 const (
@@ -15,23 +15,23 @@ const (
 	senderGap = 400 * time.Microsecond
 	// A frame is acknowledged in a packet of its own, unless its receiver has sent one the other way within talkingFor.
 	talkingFor = 5 * time.Millisecond
-	// busyInputs in a tick make a node rest between turns for as long as its core asks.
+	// busyInputs in a tick make a node rest between iterations for as long as its core asks.
 	busyInputs = 60
 )
 
-// processor makes a machine's inputs wait while it works. A turn takes all that have come, and pays
+// processor makes a machine's inputs wait while it works. An iteration takes all that have come, and pays
 // for them first. Each frame that it sends then leaves when it is paid for.
 type processor struct {
 	waiting  []func()
 	working  bool
-	owed     time.Duration // by the turn under way, or else the next
+	owed     time.Duration // by the iteration under way, or else the next
 	sending  bool
 	senderAt time.Duration
 	beganAt  time.Duration
 	paced    bool
 }
 
-// charge returns how long from now the work is done, if a turn is ending.
+// charge returns how long from now the work is done, if an iteration is ending.
 func (n *Node) charge(d time.Duration) time.Duration {
 	n.Busy += d
 	n.cpu.owed += d
@@ -71,7 +71,7 @@ func (n *Node) enqueue(do func()) {
 	}
 }
 
-// rest begins the next turn after at least so long, if an input waits then.
+// rest begins the next iteration after at least so long, if an input waits then.
 func (n *Node) rest(d time.Duration) {
 	w, p, c := n.world, &n.cpu, n.Core
 	if p.paced {
@@ -85,7 +85,7 @@ func (n *Node) rest(d time.Duration) {
 			p.working = false
 			return
 		}
-		n.charge(w.Costs.Turn)
+		n.charge(w.Costs.Iteration)
 		inputs, cost := p.waiting, p.owed
 		p.waiting, p.owed, p.beganAt = nil, 0, w.Now
 		w.After(cost, func() {
@@ -108,7 +108,7 @@ func (n *Node) work(inputs []func()) {
 	for _, do := range inputs {
 		do()
 	}
-	n.endTurn()
+	n.endIteration()
 	cost := p.owed
 	p.owed, p.sending = next, false
 	n.rest(cost)

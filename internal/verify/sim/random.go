@@ -53,12 +53,12 @@ func RunSeed(seed uint64, log io.Writer) error {
 	}
 	w := New(o)
 	w.SyncTime = pick(r, 200*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond)
-	w.LateTurns = pick(r, 0, 0.05, 0.5)
+	w.LateIterations = pick(r, 0, 0.05, 0.5)
 	if seed%4 == 3 {
 		w.ColdReads = 0.4
 	}
 	if seed%3 == 2 {
-		w.Patient = 0.9
+		w.Deferrable = 0.9
 	}
 	w.Pace.Every = pick(r, 0, 600*time.Microsecond, 5*time.Millisecond)
 	w.Takeovers = pick(r, 0, 0, 0.03, 0.3)
@@ -292,7 +292,7 @@ func (l *Workload) stopMarking() {
 	w := l.world
 	stopped := false
 	w.AnyReady().Do(func(c *core.Core) { c.Control().StopMarking(func(err error) { stopped = err == nil }) })
-	if !w.RunUntil(clientPatience, func() bool { return stopped }) {
+	if !w.RunUntil(clientTimeout, func() bool { return stopped }) {
 		w.Failf("the marking of new keys does not stop: %s", w.describe())
 	}
 	w.Run(time.Second)

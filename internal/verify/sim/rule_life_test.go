@@ -26,14 +26,14 @@ func (s *stage) putRules(text string, entities ...cluster.Retention) {
 	s.t.Helper()
 	stored := false
 	s.AnyReady().Do(func(c *core.Core) { c.PutRules(text, func(_ uint64, err error) { stored = err == nil }, entities...) })
-	s.await(clientPatience, "the rules are stored", func() bool { return stored })
+	s.await(clientTimeout, "the rules are stored", func() bool { return stored })
 }
 
 func (s *stage) withdraw(n *Node, rule string) {
 	s.t.Helper()
 	done := false
 	n.Do(func(c *core.Core) { c.Withdraw(Entity, rule, func(_ uint64, err error) { done = err == nil }) })
-	s.await(clientPatience, "the rule is withdrawn", func() bool { return done })
+	s.await(clientTimeout, "the rule is withdrawn", func() bool { return done })
 }
 
 func (s *stage) wantGone(key string) {
@@ -124,7 +124,7 @@ func TestCensusOfVersionsSurvivesFailoverAndRestart(t *testing.T) {
 		t.Helper()
 		var got *request.Survey
 		s.AnyReady().Do(func(c *core.Core) { c.Calls().Census(func(survey request.Survey) { got = &survey }) })
-		s.await(clientPatience, "the census ends", func() bool { return got != nil })
+		s.await(clientTimeout, "the census ends", func() bool { return got != nil })
 		if want := fmt.Sprintf("0 map[{%s 2}:29 {%[1]s 3}:1]", Entity); fmt.Sprint(got.Missing, got.Monitors) != want {
 			t.Fatalf("got %+v, want %s", got, want)
 		}
@@ -153,7 +153,7 @@ func TestEntityKeepsItsOwnRetention(t *testing.T) {
 	exists := func(entity string) (found bool) {
 		answered := false
 		s.home.Lookup(entity, "k", func(_ request.Monitor, err error) { found, answered = err == nil, true })
-		s.await(clientPatience, "a lookup is answered", func() bool { return answered })
+		s.await(clientTimeout, "a lookup is answered", func() bool { return answered })
 		return found
 	}
 

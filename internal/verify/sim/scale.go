@@ -25,7 +25,7 @@ type Trial struct {
 	Costs          Costs
 	RoundTrip      time.Duration // the mean; 0 for a quick network
 	Skew           *float64      // in place of that of kestrel.Default
-	Patient        float64       // as in World
+	Deferrable     float64       // as in World
 	NoHints        bool          // every hop goes through the home
 	Kill           bool          // then cut the power of the control group's leader, under load
 	Prepare        func(*World)  // if set, is called before the load begins
@@ -89,7 +89,7 @@ func (c Trial) Run() (Figures, error) {
 		return Figures{}, err
 	}
 	w := New(Options{Seed: c.Seed, Nodes: c.Holders, Shards: c.Shards, Timeouts: Timeouts})
-	w.Pace, w.Patient = c.Pace, c.Patient
+	w.Pace, w.Deferrable = c.Pace, c.Deferrable
 	for len(w.Nodes) < c.Nodes {
 		w.AddNode(false)
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // shadow is what a machine would recover if its power failed now. It replays each record of one
-// process's journal as that becomes durable, and enters what it can rebuild in the world's ledger.
+// process's WAL as that becomes durable, and enters what it can rebuild in the world's ledger.
 type shadow struct {
 	node   *Node
 	disk   *replica.Disk
@@ -29,7 +29,7 @@ func (n *Node) startShadow() {
 	s.logs = replication.NewNode(replication.Config{Tag: peerproto.KindReplication, Disk: d, Saved: replica.LogSpace, Pages: replica.PageSpace})
 	s.must(s.logs.Load(s.group))
 	s.must(replica.Load(s.disk, func(number int) *replica.Replica { return s.shard(number).Replica }))
-	for _, record := range d.journal {
+	for _, record := range d.wal {
 		s.replay(record)
 	}
 	s.loaded = true

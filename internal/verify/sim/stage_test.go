@@ -111,7 +111,7 @@ func (s *stage) await(limit time.Duration, what string, done func() bool) {
 
 func (s *stage) expect(a *answer, want request.Result) {
 	s.t.Helper()
-	if s.await(2*clientPatience, "an event is answered", func() bool { return a.given }); a.result != want {
+	if s.await(2*clientTimeout, "an event is answered", func() bool { return a.given }); a.result != want {
 		s.t.Fatalf("at %v: an event got result %d, not %d", s.Now, a.result, want)
 	}
 }
@@ -128,7 +128,7 @@ func (s *stage) lookup(n *Node, key string) (m request.Monitor, err error) {
 	s.t.Helper()
 	answered := false
 	n.Lookup(Entity, key, func(got request.Monitor, e error) { m, err, answered = got, e, true })
-	s.await(clientPatience, "a lookup is answered", func() bool { return answered })
+	s.await(clientTimeout, "a lookup is answered", func() bool { return answered })
 	return m, err
 }
 
@@ -150,7 +150,7 @@ func (s *stage) wantNoCompleteRead(n *Node) {
 	s.t.Helper()
 	r := s.NewReader(verdict.AllOutcomes, false)
 	r.Connect(n)
-	s.Run(clientPatience)
+	s.Run(clientTimeout)
 	if !errors.Is(r.Ended, request.ErrUnavailable) {
 		s.t.Errorf("a read at %s ended with: %v", n.Name, r.Ended)
 	}

@@ -90,11 +90,11 @@ func TestBackupWithAnOldViewAllowsNoBirthUnderOldRules(t *testing.T) {
 	s.wantVerdicts("k edition-1 violated")
 }
 
-func TestVerdictDoesNotWaitForAPatientCommitAtAStalledHome(t *testing.T) {
+func TestVerdictDoesNotWaitForADeferrableCommitAtAStalledHome(t *testing.T) {
 	s := watchedStage(t, 7)
 	x, y := s.outsider(), s.spares[0]
 	r := s.follow(y)
-	s.Patient = 1
+	s.Deferrable = 1
 	first := s.submit(x, ev("k", "a", "s", 1))
 	s.wantAnswered(3*ms, false, first)
 	s.home.Pause(true)

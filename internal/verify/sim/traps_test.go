@@ -46,7 +46,7 @@ func TestLostStateRepeatsNoVerdict(t *testing.T) {
 	destroy(s.home, s.backup)
 	s.Run(s.Pending / 2)
 	s.wantUnavailable(s.witness, "k")
-	s.Run(s.Pending/2 + markWithin - clientPatience)
+	s.Run(s.Pending/2 + markWithin - clientTimeout)
 	s.wantVerdicts("k in-order violated", "k enough satisfied", "k * inconclusive state_lost")
 	s.wantMonitor(s.witness, "ended", request.Inconclusive, 0)
 	s.ack(s.others[0], events...)

@@ -177,7 +177,7 @@ func (l *Workload) insist(ask func(c *core.Core, done func(error))) {
 		if succeeded {
 			return
 		}
-		w.After(w.Between(time.Second, clientPatience), try)
+		w.After(w.Between(time.Second, clientTimeout), try)
 		if n := w.AnyReady(); n != nil {
 			n.Do(func(c *core.Core) {
 				ask(c, func(err error) {

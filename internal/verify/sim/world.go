@@ -49,9 +49,9 @@ type Network struct {
 	Dropped func(from, to *Node, message []byte) bool
 }
 
-// Pace makes a busy node gather its inputs into fewer turns, as a real one does.
+// Pace makes a busy node gather its inputs into fewer iterations, as a real one does.
 type Pace struct {
-	Every time.Duration // the least time between two turns
+	Every time.Duration // the least time between two iterations
 	Above float64       // inputs a second from which that applies
 }
 
@@ -64,12 +64,12 @@ type World struct {
 	SyncTime time.Duration // the mean
 	// ByteTime is how long a node works on each byte of the data frames that it gets. Later ones wait for that.
 	ByteTime time.Duration
-	// LateTurns is how often a long fold is told to move to the background.
-	LateTurns float64
+	// LateIterations is how often a long fold is told to move to the background.
+	LateIterations float64
 	// ColdReads is how often a disk says that a key has yet to be read, each time that it is asked.
 	ColdReads float64
-	// Patient is the share of events whose senders are not waiting for the answer.
-	Patient float64
+	// Deferrable is the share of events whose senders are not waiting for the answer.
+	Deferrable float64
 	// Takeovers is the share of a workload's events at which a holder is made to campaign.
 	Takeovers float64
 	Nodes     []*Node

@@ -202,7 +202,8 @@ func (n *Node) Past(key, eventType string) []string {
 	byID, start := map[event.ID]event.Event{}, event.ID{}
 	for _, e := range slices.Backward(n.Events()) {
 		if e.Key == key && !e.Dropped {
-			if byID[e.ID] = e; e.Type == eventType {
+			byID[e.ID] = e
+			if e.Type == eventType {
 				start = e.ID
 			}
 		}

@@ -22,7 +22,7 @@ func Apply(v *cluster.View, r cluster.Report, now time.Duration) {
 		switch {
 		case s.Mode == cluster.Force:
 			if r.Kind == cluster.Newest {
-				s.crown(r.Node, r.Has, now)
+				s.promote(r.Node, r.Has, now)
 			}
 		case r.Kind == cluster.Verified && m != nil && !m.Away:
 			s.verify(m, r.Has)
@@ -56,8 +56,8 @@ func (s shard) verify(m *cluster.Member, has cluster.Level) {
 	m.Has, m.Stale = min(has, m.Wants), false
 }
 
-// crown ends Force: the node with the newest disk becomes the home.
-func (s shard) crown(id cluster.NodeID, has cluster.Level, now time.Duration) {
+// promote ends Force: the node with the newest disk becomes the home.
+func (s shard) promote(id cluster.NodeID, has cluster.Level, now time.Duration) {
 	if s.Member(id) == nil && !slices.Contains(s.Former, id) {
 		return
 	}

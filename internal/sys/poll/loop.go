@@ -7,16 +7,16 @@ import (
 	"rove.example/rove/internal/sys/thread"
 )
 
-// A poller that had busyInputs or more in the last busyWindow is busy. One that is busy, or read ladenBytes then, is laden.
-// Inputs alone would miss a poller at its limit, whose turns are few and long.
+// A poller that had busyInputs or more in the last busyWindow is busy. One that is busy, or read loadedBytes then, is loaded.
+// Inputs alone would miss a poller at its limit, whose iterations are few and long.
 const (
-	busyInputs = 60
-	ladenBytes = 64 << 10
-	busyWindow = 20 * time.Millisecond
+	busyInputs  = 60
+	loadedBytes = 64 << 10
+	busyWindow  = 20 * time.Millisecond
 )
 
-// Turns is what Run does round the handlers.
-type Turns struct {
+// Loop is what Run does round the handlers.
+type Loop struct {
 	// Begin and End are optional. An error from End ends Run.
 	Begin func()
 	End   func(tick bool) error
@@ -25,35 +25,35 @@ type Turns struct {
 	// Dedicated says that the program has a processor (in GOMAXPROCS) to spare
 	// for Run. It then keeps that while it waits, which saves the scheduler much work.
 	Dedicated bool
-	// Pace, if set, gives the least time from the start of a busy poller's turn to the next.
+	// Pace, if set, gives the least time from the start of a busy poller's iteration to the next.
 	Pace func() time.Duration
 	// Idle, if set, gives the longest time to wait for an input. It is asked after End.
 	Idle func() time.Duration
 }
 
-// schedule is when turns are taken. It belongs to the goroutine whose turn it is.
+// schedule is when the loop iterates. It belongs to the goroutine that has the loop.
 type schedule struct {
-	Turns
-	began                    time.Time
-	tickAt, windowAt, turnAt time.Duration
-	dueAt                    time.Duration
-	inputs, bytesRead        int
-	busy, laden              bool
+	Loop
+	began                        time.Time
+	tickAt, windowAt, iteratedAt time.Duration
+	dueAt                        time.Duration
+	inputs, bytesRead            int
+	busy, loaded                 bool
 }
 
-// Run takes turns until ctx ends, and then closes all connections.
-// Turns never overlap, though two goroutines may share them: see StepOut.
-func (p *Poller) Run(ctx context.Context, turns Turns) error {
+// Run iterates until ctx ends, and then closes all connections.
+// Iterations never overlap, though two goroutines may share them: see StepOut.
+func (p *Poller) Run(ctx context.Context, loop Loop) error {
 	defer p.stop()
 	defer context.AfterFunc(ctx, p.Wake)()
-	p.schedule = schedule{Turns: turns, began: time.Now()}
-	if turns.Dedicated {
-		if door, err := p.watch.newDoor(); err == nil { // without one, nobody steps out
-			return p.runInPair(ctx, door)
+	p.schedule = schedule{Loop: loop, began: time.Now()}
+	if loop.Dedicated {
+		if gate, err := p.watch.newGate(); err == nil { // without one, nobody steps out
+			return p.runInPair(ctx, gate)
 		}
 	}
 	for ctx.Err() == nil {
-		if err := p.turn(); err != nil {
+		if err := p.iterate(); err != nil {
 			return err
 		}
 	}
@@ -62,12 +62,12 @@ func (p *Poller) Run(ctx context.Context, turns Turns) error {
 
 func (p *Poller) untilDue() time.Duration { return min(p.tickAt, p.dueAt) - time.Since(p.began) }
 
-func (p *Poller) turn() error {
+func (p *Poller) iterate() error {
 	if p.Dedicated {
 		thread.Yield()
 	}
 	if p.busy && p.Pace != nil {
-		if rest := p.turnAt + p.Pace() - time.Since(p.began); rest > 0 {
+		if rest := p.iteratedAt + p.Pace() - time.Since(p.began); rest > 0 {
 			nap(rest, p.Dedicated)
 		}
 	}
@@ -75,18 +75,18 @@ func (p *Poller) turn() error {
 	if p.Begin != nil {
 		p.Begin()
 	}
-	p.turnAt = time.Since(p.began)
+	p.iteratedAt = time.Since(p.began)
 	p.dispatch(ready)
 
 	p.inputs += len(ready)
-	if p.turnAt >= p.windowAt {
+	if p.iteratedAt >= p.windowAt {
 		p.busy = p.inputs >= busyInputs
-		p.laden = p.busy || p.bytesRead >= ladenBytes
-		p.inputs, p.bytesRead, p.windowAt = 0, 0, p.turnAt+busyWindow
+		p.loaded = p.busy || p.bytesRead >= loadedBytes
+		p.inputs, p.bytesRead, p.windowAt = 0, 0, p.iteratedAt+busyWindow
 	}
-	tick := p.turnAt >= p.tickAt
+	tick := p.iteratedAt >= p.tickAt
 	if tick {
-		p.tickAt = p.turnAt + p.Tick
+		p.tickAt = p.iteratedAt + p.Tick
 	}
 	var err error
 	if p.End != nil {

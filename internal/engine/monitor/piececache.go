@@ -11,10 +11,10 @@ import (
 // PieceHash tells a piece from any other that has had its number. It is stored, and is never 0.
 func PieceHash(piece []byte) uint64 { return xxhash.Sum64(piece) | 1 }
 
-// Shelf holds some of one key's pieces, by number. It is only a cache: a monitor
+// PieceCache holds some of one key's pieces, by number. It may lack any: a monitor
 // takes a piece from it if the hash is the one that its state names.
-type Shelf struct {
-	// Read, if set, is asked for a piece that is not here. The shelf keeps the result, which may be nil.
+type PieceCache struct {
+	// Read, if set, is asked for a piece that is not here. The cache keeps the result, which may be nil.
 	Read func(number int) []byte
 
 	pieces []shelved
@@ -31,27 +31,27 @@ type shelved struct {
 }
 
 // Put keeps a piece, which must not change afterwards.
-func (s *Shelf) Put(number int, piece []byte) {
+func (s *PieceCache) Put(number int, piece []byte) {
 	s.pieces = append(s.pieces, make([]shelved, max(0, number+1-len(s.pieces)))...)
 	s.bytes += len(piece) - len(s.pieces[number].bytes)
 	s.pieces[number] = shelved{hash: PieceHash(piece), bytes: piece}
 }
 
 // Bytes is the size of the pieces.
-func (s *Shelf) Bytes() int { return s.bytes }
+func (s *PieceCache) Bytes() int { return s.bytes }
 
-func (s *Shelf) has(number int, hash uint64) bool {
+func (s *PieceCache) has(number int, hash uint64) bool {
 	return number < len(s.pieces) && s.pieces[number].hash == hash
 }
 
-// Copy returns a shelf with the same pieces, which another goroutine may use.
-func (s *Shelf) Copy() *Shelf {
-	c := &Shelf{pieces: slices.Clone(s.pieces), bytes: s.bytes}
+// Copy returns a cache with the same pieces, which another goroutine may use.
+func (s *PieceCache) Copy() *PieceCache {
+	c := &PieceCache{pieces: slices.Clone(s.pieces), bytes: s.bytes}
 	c.forgetValues()
 	return c
 }
 
-func (s *Shelf) forgetValues() {
+func (s *PieceCache) forgetValues() {
 	for i := range s.pieces {
 		s.pieces[i].values = nil
 	}

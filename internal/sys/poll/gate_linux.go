@@ -9,14 +9,14 @@ import (
 	"rove.example/rove/internal/sys/thread"
 )
 
-// door is an epoll set round a watcher's. It is opened and shut without waking the thread that waits at it.
-type door struct {
+// gate is an epoll set round a watcher's. It is opened and shut without waking the thread that waits at it.
+type gate struct {
 	fd, watcher int
 	event       unix.EpollEvent
 }
 
-// newDoor returns one that is shut.
-func (w *watcher) newDoor() (*door, error) {
+// newGate returns one that is shut.
+func (w *watcher) newGate() (*gate, error) {
 	fd, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, err
@@ -24,10 +24,10 @@ func (w *watcher) newDoor() (*door, error) {
 	if err := unix.EpollCtl(fd, unix.EPOLL_CTL_ADD, w.fd, &unix.EpollEvent{}); err != nil {
 		return nil, errors.Join(err, unix.Close(fd))
 	}
-	return &door{fd: fd, watcher: w.fd}, nil
+	return &gate{fd: fd, watcher: w.fd}, nil
 }
 
-func (d *door) set(open bool) {
+func (d *gate) set(open bool) {
 	var event unix.EpollEvent
 	if open {
 		event.Events = unix.EPOLLIN
@@ -35,9 +35,9 @@ func (d *door) set(open bool) {
 	_ = unix.EpollCtl(d.fd, unix.EPOLL_CTL_MOD, d.watcher, &event) // a change takes no memory, so it can't fail
 }
 
-// wait returns when the door is open and the watcher has something ready, or the time is up. It may return sooner.
-func (d *door) wait(milliseconds int) {
+// wait returns when the gate is open and the watcher has something ready, or the time is up. It may return sooner.
+func (d *gate) wait(milliseconds int) {
 	_, _ = thread.Block(unix.SYS_EPOLL_PWAIT, uintptr(d.fd), uintptr(unsafe.Pointer(&d.event)), 1, uintptr(milliseconds))
 }
 
-func (d *door) close() { _ = unix.Close(d.fd) }
+func (d *gate) close() { _ = unix.Close(d.fd) }
