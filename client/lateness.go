@@ -24,7 +24,8 @@ const (
 	// So where answers are merely uneven, about one in 44 leads to repeats.
 	maxStretch, stretchDecay = 4, 1.0 / 64
 	// A link with more than maxRepeats in flight is late through its own queue, which no other node should get too.
-	maxRepeats = 2048
+	// A new client may hand over firstRepeats, and one more for each historyShare events acknowledged, so its first burst is not doubled.
+	maxRepeats, firstRepeats, historyShare = 2048, 8, 8
 )
 
 // handedOver holds the place of an item that the other link has taken. Its answer shows only that the node is alive.
@@ -128,7 +129,14 @@ func (l *link) health(now time.Duration) (late, well bool) {
 		l.suspectedAt = now
 		l.alarm.Reset(secondLook)
 	}
-	return now-l.suspectedAt >= secondLook && !l.taking && l.inFlight <= maxRepeats, false
+	return now-l.suspectedAt >= secondLook && !l.taking && l.inFlight <= l.sender.mostRepeats(), false
+}
+
+// mostRepeats returns how many items may be handed over at once.
+func (s *sender) mostRepeats() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return int(min(firstRepeats+s.stats.Acked/historyShare, maxRepeats))
 }
 
 // handOver puts the unanswered events and notices at the front of the backlog, for the other link.

@@ -17,6 +17,8 @@ const BATCH_BYTES = 128 << 10;
 const SECOND_LOOK_MS = 1;
 /** A link with more in flight is late through its own queue, which no other node should get too. */
 const MAX_REPEATS = 2048;
+/** A new client may hand over fewer, so that its first burst is not doubled. */
+const [FIRST_REPEATS, HISTORY_SHARE] = [8, 8];
 
 /** What a sender's links share. */
 export interface Shared {
@@ -131,7 +133,8 @@ export class Link {
     if (this.#suspectedAt < lateAt) this.#suspectedAt = now;
     const left = this.#suspectedAt + SECOND_LOOK_MS - now;
     if (left > 0) this.#setAlarm(left);
-    return left <= 0 && !this.#taking && this.#sent.size <= MAX_REPEATS ? "late" : "behind";
+    const most = Math.min(FIRST_REPEATS + this.ledger.counts.acked / HISTORY_SHARE, MAX_REPEATS);
+    return left <= 0 && !this.#taking && this.#sent.size <= most ? "late" : "behind";
   }
 
   /** When the node will be late. An item that a later one has overtaken does not count, since only its key is slow. */
