@@ -161,7 +161,7 @@ func (h *Host) Tick() {
 			continue
 		}
 		s := b.resident
-		if s.startedAt < h.limiter.overtakenUntil {
+		if s.limiter != nil && h.limiter.hasStalled(s.startedAt, now, h.commitTime()) {
 			s.freePlace()
 		}
 		switch {

@@ -45,6 +45,7 @@ type limiter struct {
 	cutAt   time.Duration
 	// Operations that started before this, and are still in flight, have been overtaken.
 	overtakenUntil time.Duration
+	stallSeenAt    time.Duration // when one of those was last found
 	round          round
 	lag            lag
 }
@@ -72,7 +73,9 @@ func (t *timings) mean() time.Duration {
 	return t.total / time.Duration(t.count)
 }
 
-func newLimiter() limiter { return limiter{size: minLimit, idle: minLimit, target: longTarget} }
+func newLimiter() limiter {
+	return limiter{size: minLimit, idle: minLimit, target: longTarget, stallSeenAt: -overtakenAfter}
+}
 
 // fit sets the idle size by the share of nodes that hold shards.
 func (l *limiter) fit(view *cluster.View, now time.Duration) {
@@ -97,6 +100,16 @@ func (l *limiter) crowded(now time.Duration) bool { return now < l.calmAt }
 func (l *limiter) hasRoom() bool {
 	l.round.filled = l.round.filled || l.used >= l.size
 	return l.used < l.size
+}
+
+// hasStalled is asked of an operation that holds a place. While others are known to have stalled, it need not be
+// overtaken itself, since few keys may be left that could overtake it.
+func (l *limiter) hasStalled(startedAt, now, commitTime time.Duration) bool {
+	if startedAt < l.overtakenUntil {
+		l.stallSeenAt = now
+		return true
+	}
+	return now-l.stallSeenAt < overtakenAfter && now-startedAt >= overtakenTimes*commitTime && !l.crowded(now)
 }
 
 // lose takes a place away, since its operation was never answered.
