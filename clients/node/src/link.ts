@@ -177,8 +177,8 @@ export class Link {
 
   #keepWatch(): void {
     if (this.#busy) this.#watch ??= setTimeout(() => this.#tick(), TICK_MS).unref();
-    const left = this.#lateAt - performance.now();
-    if (left > 0) this.#setAlarm(left);
+    const lateAt = this.#lateAt;
+    if (this.#suspectedAt < lateAt) this.#setAlarm(Math.max(lateAt - performance.now(), 1)); // timers can fire early
   }
 
   /** Writes a frame of events, and then any report that ended the run of them. */
