@@ -100,7 +100,7 @@ func (l *link) lateAt() (at time.Duration, owed bool) {
 	return since + l.sender.answerTimes.limit(), true
 }
 
-// awaited reports whether the node was told to answer an item promptly, whatever its patience. The caller holds mu.
+// awaited reports whether the node was told to answer an item promptly, whatever its deferral. The caller holds mu.
 func (l *link) awaited(number uint64, it *item) bool { return it.decides && number >= l.awaitedFrom }
 
 // setAlarm has the sender woken when the node will be late. The caller holds mu.

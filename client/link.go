@@ -231,10 +231,10 @@ func (l *link) appendDeferrable(b []byte, now time.Duration) []byte {
 	}
 	l.deferrable = deferrable
 	if deferrable {
-		return clientproto.AppendNumber(b, clientproto.Patience, 1)
+		return clientproto.AppendNumber(b, clientproto.Deferral, 1)
 	}
 	l.excusedUntil = max(l.excusedUntil, now)
-	return clientproto.AppendNumber(b, clientproto.Patience, 0)
+	return clientproto.AppendNumber(b, clientproto.Deferral, 0)
 }
 
 // queueReportsAndRetries puts reports and retries at the front of the backlog. The caller holds mu.

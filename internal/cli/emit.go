@@ -32,7 +32,7 @@ func (c *EmitCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	if c.Timeout, err = client.Patience(ctx, c.Timeout); err != nil {
+	if c.Timeout, err = client.SendTimeout(ctx, c.Timeout); err != nil {
 		return err
 	}
 	in, err := out.OpenInput(c.File)

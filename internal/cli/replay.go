@@ -195,12 +195,12 @@ func (c *ReplayCmd) destination(ctx context.Context, out *Output) (func(lines []
 	if err != nil {
 		return nil, err
 	}
-	patience, err := client.Patience(ctx, replayTimeout)
+	timeout, err := client.SendTimeout(ctx, replayTimeout)
 	if err != nil {
 		return nil, err
 	}
 	return func(lines []byte) error {
-		ctx, cancel := context.WithTimeout(ctx, patience)
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		answer, err := client.Send(ctx, lines)
 		if err == nil && len(answer.Conflicts) > 0 {

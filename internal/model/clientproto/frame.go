@@ -38,16 +38,16 @@ const (
 	Answers
 	// Goodbye holds the text of the cause for which the node ends the stream.
 	Goodbye
-	// Patience holds 1 if the node may from now on gather answers for about
+	// Deferral holds 1 if the node may from now on gather answers for about
 	// 100 ms, or 0 if it may not, as at the start. It is not an item.
-	Patience
+	Deferral
 	// Filter holds an entity and a dropfilter.Filter of its keys, and is acknowledged once that is durable.
 	Filter
 	// Deciding holds the names of the event types that can decide a verdict. A node
 	// sends one after its Hello and whenever they change, if the client has asked.
 	Deciding
 	// Awaited is empty, and says that the next Events frame is to be answered at once, whatever
-	// the patience. It is not an item. A client sends it only after it has had a Deciding frame.
+	// the deferral. It is not an item. A client sends it only after it has had a Deciding frame.
 	Awaited
 )
 
@@ -72,7 +72,7 @@ func AppendFrame(b []byte, kind Kind, payload []byte) []byte {
 	return b
 }
 
-// AppendNumber appends a Drops or Patience frame.
+// AppendNumber appends a Drops or Deferral frame.
 func AppendNumber(b []byte, kind Kind, n uint64) []byte {
 	start := len(b)
 	b = codec.Uint(Begin(b, kind), n)
@@ -80,7 +80,7 @@ func AppendNumber(b []byte, kind Kind, n uint64) []byte {
 	return b
 }
 
-// ReadNumber decodes the payload of a Drops or Patience frame.
+// ReadNumber decodes the payload of a Drops or Deferral frame.
 func ReadNumber(payload []byte) (uint64, error) {
 	r := codec.NewReader(payload)
 	n := r.Uint()

@@ -90,18 +90,18 @@ func (l *leader) tickPeers() {
 		}
 	}
 	// When many nodes are late at once, the fault is more likely here or in the network.
-	var patience time.Duration
+	var extra time.Duration
 	if late > max(2, working/8) {
-		patience = wariness
+		extra = wariness
 	}
 	// A leader that has gone deaf can still propose, and its successor would commit that.
 	hears := l.hasMajority(l.state.Voters, 2*beat)
 	for i := range l.state.Nodes {
 		p := l.peers[l.state.Nodes[i].ID]
-		if hears && p.deadline != 0 && l.now >= p.deadline+patience {
+		if hears && p.deadline != 0 && l.now >= p.deadline+extra {
 			p.silent, p.wellFrom = true, 0
 		}
-		p.stuck = p.stuckAt != 0 && l.now >= p.stuckAt+stalledWait+patience
+		p.stuck = p.stuckAt != 0 && l.now >= p.stuckAt+stalledWait+extra
 		l.urgent = l.urgent || p.wants(l.now) != p.state
 	}
 	l.joiners = slices.DeleteFunc(l.joiners, func(j joiner) bool { return j.drafted && l.now-j.at > restartGrace })

@@ -146,11 +146,11 @@ func (l *leader) updateSlow(next *state.State) {
 
 func (l *leader) reviewSlow(n *cluster.Node, r *record) {
 	r.slowSince, r.unwellAt = cmp.Or(r.slowSince, l.now), cmp.Or(r.unwellAt, l.now)
-	switch patience := max(slowHold, n.CopyTime); {
-	case l.now-r.unwellAt >= patience<<r.relapses:
+	switch hold := max(slowHold, n.CopyTime); {
+	case l.now-r.unwellAt >= hold<<r.relapses:
 		n.Slow, n.Avoided = cluster.NotSlow, false
 		l.log.Info("a slow node is well again", "member", n.Name)
-	case !n.Avoided && r.score >= slowScore && l.now-r.slowSince >= patience:
+	case !n.Avoided && r.score >= slowScore && l.now-r.slowSince >= hold:
 		n.Avoided = true
 		l.log.Warn("a node stays slow, so its seats move", "member", n.Name, "cause", n.Slow.String())
 	}

@@ -34,7 +34,7 @@ func (h *Host) start(s *resident) {
 }
 
 func (h *Host) acquisition(s *resident) peerproto.Acquire {
-	m := peerproto.Acquire{Key: s.key(), Host: h.env.Self(), Turn: s.phase == searching, Delegation: s.delegation}
+	m := peerproto.Acquire{Key: s.key(), Host: h.env.Self(), WantsLease: s.phase == searching, Delegation: s.delegation}
 	if s.large() {
 		m.Have = peerproto.PrefixOf(s.state())
 	}

@@ -5,7 +5,7 @@ import (
 	"rove.example/rove/internal/model/event"
 )
 
-// Delegation is events that a host, which waits for its turn at a monitor, leaves at the home for any other
+// Delegation is events that a host, which waits for its lease on a monitor, leaves at the home for any other
 // host to fold. A Done with its Ticket and ID says that they are committed.
 type Delegation struct {
 	ID     uint64 // random, like a version

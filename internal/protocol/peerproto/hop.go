@@ -40,12 +40,12 @@ type Acquire struct {
 	Key  string
 	Host cluster.NodeID
 	Have Prefix
-	Hold bool // the host has the monitor, and only asks that its turn last until it commits
+	Hold bool // the host has the monitor, and only asks that its lease last until it commits
 	// Unreadable says that the host could not decode the state that it was given.
 	Unreadable bool
 
 	// Optional:
-	Turn       bool // the host wants a turn, even if no other host is waiting
+	WantsLease bool // the host wants a lease, even if no other host is waiting
 	Delegation *Delegation
 }
 
@@ -58,8 +58,8 @@ func (m *Acquire) AppendCall(b []byte) []byte { return m.fields(append(b, KindCa
 func (m *Acquire) fields(b []byte) []byte {
 	b = codec.Bool(m.Have.append(codec.Uint(codec.Bytes(b, m.Key), m.Host)), m.Hold)
 	b = codec.Bool(b, m.Unreadable)
-	if m.Turn || m.Delegation != nil {
-		b = codec.Bool(b, m.Turn)
+	if m.WantsLease || m.Delegation != nil {
+		b = codec.Bool(b, m.WantsLease)
 	}
 	if m.Delegation != nil {
 		b = m.Delegation.append(b)
@@ -70,7 +70,7 @@ func (m *Acquire) fields(b []byte) []byte {
 // Read decodes the fields.
 func (m *Acquire) Read(r *codec.Reader) {
 	m.Key, m.Host, m.Have, m.Hold, m.Unreadable = r.View(), readNode(r), readPrefix(r), r.Bool(), r.Bool()
-	m.Turn = r.Len() > 0 && r.Bool()
+	m.WantsLease = r.Len() > 0 && r.Bool()
 	if r.Len() > 0 {
 		m.Delegation = readDelegation(r)
 	}
@@ -246,7 +246,7 @@ func (m *Done) Read(r *codec.Reader) {
 type Moved struct {
 	Key     string
 	Version uint64
-	// Invites is optional. It tells a host that must wait for its turn to send an Delegation, for this
+	// Invites is optional. It tells a host that must wait for its lease to send a Delegation, for this
 	// version of the rules. Version is then that of its refused commit, or 0 for an acquisition.
 	Invites uint64
 }

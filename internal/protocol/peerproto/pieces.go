@@ -33,7 +33,7 @@ func readPieces(r *codec.Reader) (pieces []Piece) {
 	return pieces
 }
 
-// AskPieces asks the home for pieces that a version of a monitor names. It also holds the host's turn.
+// AskPieces asks the home for pieces that a version of a monitor names. It also holds the host's lease.
 // The answer is Pieces, or a Grant if the home lacks one.
 type AskPieces struct {
 	Key     string

@@ -29,8 +29,8 @@ func (c *Calls) Barrier(rules uint64, done func(error)) {
 	})
 }
 
-func (c *Calls) barrier(rules uint64, opening *Opening, patience time.Duration, done func([]peerproto.BarrierReply, bool)) {
-	f := &barrier{call: c.newCall(patience), rules: rules, opening: opening, done: done}
+func (c *Calls) barrier(rules uint64, opening *Opening, timeout time.Duration, done func([]peerproto.BarrierReply, bool)) {
+	f := &barrier{call: c.newCall(timeout), rules: rules, opening: opening, done: done}
 	f.answers = make([]peerproto.BarrierReply, len(c.env.View.Shards))
 	for shard := range f.answers {
 		if f.awaits(shard) {

@@ -37,8 +37,8 @@ type call struct {
 	sendAt, giveUp time.Duration
 }
 
-func (c *Calls) newCall(patience time.Duration) call {
-	return call{id: c.env.NewVersion(), giveUp: c.env.Now + patience}
+func (c *Calls) newCall(timeout time.Duration) call {
+	return call{id: c.env.NewVersion(), giveUp: c.env.Now + timeout}
 }
 
 // knows reports whether this node's view has a history. If not, an answer from it waits to be asked for again.

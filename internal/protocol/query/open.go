@@ -60,8 +60,8 @@ func (c *Calls) Open(after string, wanted request.Selection, done func(*Opening,
 }
 
 // check asks every shard whether the reader would miss verdicts, and moves its places past any loss.
-func (c *Calls) check(o *Opening, loss request.Loss, patience time.Duration, done func(*Opening, error)) {
-	c.barrier(0, o, patience, func(barriers []peerproto.BarrierReply, complete bool) {
+func (c *Calls) check(o *Opening, loss request.Loss, timeout time.Duration, done func(*Opening, error)) {
+	c.barrier(0, o, timeout, func(barriers []peerproto.BarrierReply, complete bool) {
 		o.Histories, o.targets = c.env.View.Histories, make([]uint64, len(barriers))
 		since := c.env.Now
 		for i, f := range barriers {
@@ -73,7 +73,7 @@ func (c *Calls) check(o *Opening, loss request.Loss, patience time.Duration, don
 			o.Places[i], o.targets[i] = Place{f.History, f.Shared}, f.LastVerdict
 		}
 		switch lost := loss.Restored || loss.Expired; {
-		case lost && !complete && patience == followCheck:
+		case lost && !complete && timeout == followCheck:
 			c.check(o, loss, lossCheck, done)
 		case lost:
 			o.Since = since

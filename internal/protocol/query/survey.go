@@ -58,9 +58,9 @@ func (c *Calls) Census(done func(request.Survey)) {
 	c.beginSurvey(&peerproto.Survey{Census: true}, 0, giveUpAfter, done)
 }
 
-func (c *Calls) beginSurvey(question *peerproto.Survey, limit int, patience time.Duration, done func(request.Survey)) {
+func (c *Calls) beginSurvey(question *peerproto.Survey, limit int, timeout time.Duration, done func(request.Survey)) {
 	s := &survey{
-		call: c.newCall(patience), filter: question.Filter, limit: limit, done: done, endAt: c.env.Now + giveUpAfter,
+		call: c.newCall(timeout), filter: question.Filter, limit: limit, done: done, endAt: c.env.Now + giveUpAfter,
 		shards: make([]surveyShard, len(c.env.View.Shards)),
 		result: request.Survey{Counts: map[request.RuleOutcome]uint64{}, Monitors: map[request.EntityVersion]uint64{}},
 	}

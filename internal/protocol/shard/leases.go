@@ -63,7 +63,7 @@ func (h *home) acquire(m *peerproto.Acquire) {
 		}
 		e.Events = slices.Clone(e.Events)
 	}
-	if m.Turn || m.Delegation != nil || h.wanted(replica.HashKey(m.Key)) {
+	if m.WantsLease || m.Delegation != nil || h.wanted(replica.HashKey(m.Key)) {
 		h.enqueue(m.Key, &rec, w)
 	} else {
 		h.grant(m.Key, &rec, w, nil)

@@ -37,17 +37,17 @@ func (s *Server) readBody(w http.ResponseWriter, r *http.Request, p *ingest.Body
 	if stated {
 		limit = int(r.ContentLength)
 	}
-	filled, patience := 0, postTimeout
+	filled, timeout := 0, postTimeout
 	for size := min(firstChunk, limit); ; size = min(size*4, limit) {
 		if stated && filled > 0 {
 			size = limit
 		}
 		asked := time.Now()
-		text, ok := p.Grow(r.Context(), size, patience)
+		text, ok := p.Grow(r.Context(), size, timeout)
 		if !ok {
 			return errBusy
 		}
-		patience -= time.Since(asked)
+		timeout -= time.Since(asked)
 		var err error
 		for n := 0; filled < size && err == nil; filled += n {
 			n, err = body.Read(text[filled:])

@@ -43,7 +43,7 @@ func TestAwaitedFrameLeavesTheOthersDeferrable(t *testing.T) {
 	h := start(t)
 	h.locked(func() { h.behind = true })
 	s, stalling := h.dial(), eventsFrame(parcel("stall"))
-	s.write(slices.Concat(clientproto.AppendNumber(nil, clientproto.Patience, 1), stalling, clientproto.AppendFrame(nil, clientproto.Awaited, nil), stalling, stalling))
+	s.write(slices.Concat(clientproto.AppendNumber(nil, clientproto.Deferral, 1), stalling, clientproto.AppendFrame(nil, clientproto.Awaited, nil), stalling, stalling))
 	h.eventually("all three wait", func() bool { return h.waiting() == 3 })
 	var deferrable []bool
 	h.locked(func() {

@@ -243,21 +243,21 @@ func BenchmarkStream100Events(b *testing.B) {
 func TestDeferrableStreamGetsEveryAnswer(t *testing.T) {
 	t.Parallel()
 	s := start(t).dial()
-	s.write(clientproto.AppendNumber(nil, clientproto.Patience, 1))
+	s.write(clientproto.AppendNumber(nil, clientproto.Deferral, 1))
 	for range 3 {
 		s.write(eventsFrame(parcel("paid")))
 	}
 	for item := range uint64(3) {
 		s.expect(item, clientproto.Acked)
 	}
-	s.write(clientproto.AppendNumber(eventsFrame(parcel("paid")), clientproto.Patience, 0))
+	s.write(clientproto.AppendNumber(eventsFrame(parcel("paid")), clientproto.Deferral, 0))
 	s.expect(3, clientproto.Acked) // the frames of patience took no number
 }
 
 func TestEndOfPatienceHurriesTheCore(t *testing.T) {
 	t.Parallel()
 	s := start(t).dial()
-	s.write(clientproto.AppendNumber(nil, clientproto.Patience, 1))
-	s.write(clientproto.AppendNumber(eventsFrame(parcel("stall")), clientproto.Patience, 0))
+	s.write(clientproto.AppendNumber(nil, clientproto.Deferral, 1))
+	s.write(clientproto.AppendNumber(eventsFrame(parcel("stall")), clientproto.Deferral, 0))
 	s.expect(0, clientproto.Acked)
 }

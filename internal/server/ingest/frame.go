@@ -11,7 +11,7 @@ import (
 	"rove.example/rove/internal/model/request"
 )
 
-// frame is one piece from a client, held until all its items are answered.
+// frame is one intake from a client, held until all its items are answered.
 type frame struct {
 	payload    []byte
 	share      share
@@ -85,7 +85,7 @@ func (s *Server) takeFrame(st *Stream, kind clientproto.Kind, f *frame) error {
 		}
 		go s.takeFilter(st, f, st.hold(f, 1), entity, filter)
 		return nil
-	case clientproto.Patience:
+	case clientproto.Deferral:
 		defer s.recycleFrame(f)
 		deferrable, err := clientproto.ReadNumber(f.payload)
 		st.setDeferrable(deferrable != 0)

@@ -31,7 +31,7 @@ type Stream struct {
 	// These belong to the poller's goroutine.
 	nextItem   uint64
 	left       int    // the bytes of an Events frame that have not been taken yet
-	next       piece  // what is being admitted
+	next       intake // what is being admitted
 	room       share  // for that
 	claim      *claim // waits for its room
 	ration     int
@@ -39,7 +39,7 @@ type Stream struct {
 	granted    func()
 	awaited    bool // the next Events frame is, or the rest of the present one
 	ending     bool
-	heldBack   bool // its quota has ended the present run of pieces
+	heldBack   bool // its quota has ended the present run of intakes
 	backlogged bool // its quota has held it back, and it has not caught up since
 
 	mu            sync.Mutex

@@ -21,22 +21,22 @@ type addresses struct {
 	looking chan struct{} // closed when the lookup that is under way ends, or nil
 }
 
-// resolve looks the host up. If that fails or takes longer than patience, the last answer serves.
-func (a *addresses) resolve(ctx context.Context, lookup lookupFunc, host string, patience time.Duration) ([]string, error) {
+// resolve looks the host up. If that fails or takes longer than timeout, the last answer serves.
+func (a *addresses) resolve(ctx context.Context, lookup lookupFunc, host string, timeout time.Duration) ([]string, error) {
 	a.mu.Lock()
 	if a.looking == nil {
 		a.looking = make(chan struct{})
 		go a.refresh(ctx, lookup, host)
 	}
 	looking := a.looking
-	var impatient <-chan time.Time
+	var timedOut <-chan time.Time
 	if a.known != nil {
-		impatient = time.After(patience)
+		timedOut = time.After(timeout)
 	}
 	a.mu.Unlock()
 	select {
 	case <-looking:
-	case <-impatient:
+	case <-timedOut:
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -23,9 +23,9 @@ func (c *Client) Send(ctx context.Context, lines []byte) (schema.Acked, error) {
 	return Retry(ctx, func() (schema.Acked, error) { return c.Post(ctx, lines) })
 }
 
-// Patience returns how long Send may go on: most, or half the cluster's retention
+// SendTimeout returns how long Send may go on: most, or half the cluster's retention
 // if that is less, since a later repeat might get a second verdict. It asks for as long as most.
-func (c *Client) Patience(ctx context.Context, most time.Duration) (time.Duration, error) {
+func (c *Client) SendTimeout(ctx context.Context, most time.Duration) (time.Duration, error) {
 	ctx, cancel := context.WithTimeout(ctx, most)
 	defer cancel()
 	cluster, err := Retry(ctx, func() (schema.Cluster, error) { return c.Cluster(ctx) })

@@ -42,7 +42,7 @@ func TestPatienceEndsWithinTheRetention(t *testing.T) {
 	var calls atomic.Int32
 	client := clientOf(t, answering(503, "", &calls), answering(200, `{"retain_ms":60000}`, &calls))
 	for most, want := range map[time.Duration]time.Duration{time.Hour: 30 * time.Second, 20 * time.Second: 20 * time.Second} {
-		if got, err := client.Patience(t.Context(), most); err != nil || got != want {
+		if got, err := client.SendTimeout(t.Context(), most); err != nil || got != want {
 			t.Errorf("for %v: got %v, %v", most, got, err)
 		}
 	}

@@ -140,7 +140,7 @@ func (n *Node) take(kind clientproto.Kind, payload []byte, answer func(clientpro
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	switch kind {
-	case clientproto.Patience, clientproto.Awaited: // answering at once is always allowed
+	case clientproto.Deferral, clientproto.Awaited: // answering at once is always allowed
 		return nil
 	case clientproto.Filter:
 		entity, filter, err := clientproto.ReadFilter(kind, payload)

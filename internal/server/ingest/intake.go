@@ -18,20 +18,20 @@ const (
 	UnsentLimit = 64 << 10
 )
 
-// piece is what a stream takes in at once: some events of an Events frame, or a whole frame of another kind.
-type piece struct {
-	kind         clientproto.Kind // 0 for no piece
+// intake is what a stream takes in at once: some events of an Events frame, or a whole frame of another kind.
+type intake struct {
+	kind         clientproto.Kind // 0 for no intake
 	header, size int              // the bytes to skip, and those to take
 	events       int
 }
 
-// Data takes in pieces while they are admitted. It implements poll.Handler.
+// Data takes in intakes while they are admitted. It implements poll.Handler.
 func (st *Stream) Data(unused []byte) (used int, _ error) {
 	var err error
 	st.heldBack = false
 	for err == nil && !st.ending {
 		if st.next.kind == 0 {
-			st.next, err = st.nextPiece(unused[used:])
+			st.next, err = st.nextIntake(unused[used:])
 			if st.next.kind == 0 {
 				break
 			}
@@ -40,7 +40,7 @@ func (st *Stream) Data(unused []byte) (used int, _ error) {
 			break
 		}
 		p := st.next
-		st.next, used = piece{}, used+p.header+p.size
+		st.next, used = intake{}, used+p.header+p.size
 		err = st.server.takeFrame(st, p.kind, st.newFrame(unused[used-p.size:used], p.events))
 	}
 	if err != nil {
@@ -55,16 +55,16 @@ func (st *Stream) Data(unused []byte) (used int, _ error) {
 	return used, nil
 }
 
-// nextPiece returns the piece that data starts with, or none if too little has arrived.
-func (st *Stream) nextPiece(data []byte) (piece, error) {
-	p, left := piece{kind: clientproto.Events}, st.left
+// nextIntake returns the intake that data starts with, or none if too little has arrived.
+func (st *Stream) nextIntake(data []byte) (intake, error) {
+	p, left := intake{kind: clientproto.Events}, st.left
 	if left == 0 {
 		if len(data) < clientproto.HeaderBytes {
-			return piece{}, nil
+			return intake{}, nil
 		}
 		var err error
 		if p.kind, left, err = parseClientHeader(data); err != nil {
-			return piece{}, err
+			return intake{}, err
 		}
 		p.header, data = clientproto.HeaderBytes, data[clientproto.HeaderBytes:]
 	}
@@ -72,13 +72,13 @@ func (st *Stream) nextPiece(data []byte) (piece, error) {
 		allowed := st.allowed()
 		if allowed == 0 {
 			st.conn.Pause()
-			return piece{}, nil
+			return intake{}, nil
 		}
 		p.size, p.events = st.wholeEvents(data[:min(left, len(data))], allowed)
 	}
 	if p.events == 0 {
 		if len(data) < left {
-			return piece{}, nil
+			return intake{}, nil
 		}
 		p.size = left // if these are events, they are malformed, and decoding says so
 	}
@@ -107,7 +107,7 @@ func parseClientHeader(header []byte) (clientproto.Kind, int, error) {
 	return kind, size, err
 }
 
-// admit reports whether the next piece has its room. If not, reading stops until it may have.
+// admit reports whether the next intake has its room. If not, reading stops until it may have.
 func (st *Stream) admit() bool {
 	switch {
 	case st.claim != nil: // the budget may be filling st.room
@@ -122,7 +122,7 @@ func (st *Stream) admit() bool {
 	return false
 }
 
-// askForRoom reports whether the next piece got it at once.
+// askForRoom reports whether the next intake got it at once.
 func (st *Stream) askForRoom() bool {
 	st.mu.Lock()
 	held := st.held
@@ -137,7 +137,7 @@ func (st *Stream) askForRoom() bool {
 
 func (st *Stream) setRation(bytes int) { st.ration = st.conn.Ration(bytes) }
 
-// stopWaiting gives back what was claimed for the next piece.
+// stopWaiting gives back what was claimed for the next intake.
 func (st *Stream) stopWaiting() {
 	if st.claim != nil {
 		st.server.budget.withdraw(st.claim)
