@@ -55,9 +55,26 @@ func (s *Settings) TimeoutsOfKey(name string) Timeouts {
 	return s.TimeoutsOf(entity)
 }
 
+// UsualRetention is how long every monitor is kept whose entity sets no retention.
+func (s *Settings) UsualRetention() time.Duration {
+	return min(s.Timeouts.Retain, s.Timeouts.RetainIdle)
+}
+
+// BriefEntities lists, in order, the entities of the newest rules whose retention is shorter than the usual one.
+func (s *Settings) BriefEntities() []string {
+	var names []string
+	for i := range s.Retentions {
+		if r := &s.Retentions[i]; !r.Removed && r.over(s.Timeouts).Retain < s.UsualRetention() {
+			names = append(names, r.Entity)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 // ShortestRetention is how long every monitor that can still get events is kept.
 func (s *Settings) ShortestRetention() time.Duration {
-	shortest := min(s.Timeouts.Retain, s.Timeouts.RetainIdle)
+	shortest := s.UsualRetention()
 	for i := range s.Retentions {
 		if r := &s.Retentions[i]; !r.Removed {
 			shortest = min(shortest, r.over(s.Timeouts).Retain)

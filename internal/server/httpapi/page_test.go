@@ -22,7 +22,7 @@ func TestPageIsTheSameWithoutTheTokenButForItsStatus(t *testing.T) {
 }
 
 func TestExplanationShowsWhatCouldNotBeRead(t *testing.T) {
-	log, err := tracelog.Open(t.TempDir(), tracelog.Options{})
+	log, err := tracelog.OpenSplit(t.TempDir(), tracelog.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}

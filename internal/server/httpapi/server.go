@@ -39,7 +39,7 @@ type Options struct {
 	Tokens *access.Tokens
 	// Secrets is shown in the metrics.
 	Secrets *access.Secrets
-	Trace   *tracelog.Log
+	Trace   *tracelog.Split
 	Store   *store.Store // only for its metrics
 	Log     *slog.Logger
 	Version string

@@ -85,7 +85,7 @@ func TestMonitorKeysMayHoldAnything(t *testing.T) {
 }
 
 func TestTraceComesFromEveryNodeThatAnswers(t *testing.T) {
-	log, err := tracelog.Open(t.TempDir(), tracelog.Options{})
+	log, err := tracelog.OpenSplit(t.TempDir(), tracelog.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}

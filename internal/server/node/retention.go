@@ -7,8 +7,8 @@ import (
 	"rove.example/rove/internal/storage/tracelog"
 )
 
-// followRetention keeps the node's files to the shortest retention, which may change while it runs.
-func (n *node) followRetention(ctx context.Context, trace *tracelog.Log) {
+// followRetention keeps the node's files to the retention, which may change while it runs.
+func (n *node) followRetention(ctx context.Context, trace *tracelog.Split) {
 	tick := time.NewTicker(time.Second)
 	defer tick.Stop()
 	for {
@@ -19,7 +19,7 @@ func (n *node) followRetention(ctx context.Context, trace *tracelog.Log) {
 		}
 		if view := n.Standing().View; view != nil {
 			retain := view.ShortestRetention()
-			trace.SetRetain(retain)
+			trace.SetRetention(tracelog.Retention{Usual: view.UsualRetention(), Brief: retain, BriefEntities: view.BriefEntities()})
 			n.store.EraseEvery(max(time.Second, retain/2))
 		}
 	}

@@ -50,6 +50,7 @@ type files struct {
 	lastWarn time.Time
 	bytes    atomic.Int64
 	retain   atomic.Int64
+	reserved atomic.Int64 // of opts.MaxBytes, for another log
 }
 
 func (f *files) retention() time.Duration { return time.Duration(f.retain.Load()) }
@@ -145,7 +146,7 @@ func (f *files) expire() {
 	if f.active.bytes >= min(maxSegmentBytes, f.opts.MaxBytes/minSegments) || time.Since(f.opened) > f.retention()/minSegments {
 		f.seal()
 	}
-	for len(f.sealed) > 0 && (f.bytes.Load() > f.opts.MaxBytes || time.Since(f.sealed[0].written) > f.retention()) {
+	for len(f.sealed) > 0 && (f.bytes.Load()+f.reserved.Load() > f.opts.MaxBytes || time.Since(f.sealed[0].written) > f.retention()) {
 		f.removeOldest()
 	}
 }
