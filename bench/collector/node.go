@@ -81,7 +81,7 @@ func (c *nodeCmd) Run(ctx context.Context) error {
 	if err := n.store.Replay(func([]byte) error { return errors.New("a collector needs an empty disk") }); err != nil {
 		return err
 	}
-	trace, err := tracelog.Open(filepath.Join(c.Data, "trace"), tracelog.Options{MaxBytes: 1 << 30, Retain: time.Hour, Log: log})
+	trace, err := tracelog.OpenSplit(filepath.Join(c.Data, "trace"), tracelog.Options{MaxBytes: 1 << 30, Retain: time.Hour, Log: log})
 	if err != nil {
 		return err
 	}
