@@ -1,5 +1,8 @@
 # Overload
 
+[One queue](#one-queue) is the present design. The sections before it are how we got there, in the words of their time:
+the window is now the limit, a visit an operation, and arrears lag.
+
 **Problem.** One benchmark run, on a host that withheld much of its CPU, fell 88 s behind at 150,000 events/s.
 Five nodes and the load on three cores, offered that rate for 5 s through 1,000 clients, showed a collapse that fed itself:
 not finished after 170 s, and up to 1.1 GB a node.
@@ -23,7 +26,7 @@ A one-event POST beside a body of 50,000 events then got 429, the burst scenario
 
 ## The design
 
-1. **A host keeps a window of visits** (`host/window.go`), by the time from a commit to its answer. Other visits wait in a line at the host.
+1. **A host keeps a window of visits** (now `host/limiter.go`), by the time from a commit to its answer. Other visits wait in a line at the host.
 2. **Senders take turns at that line** (`api/budget.go`). The 24 MiB still bounds memory, and no longer sets the delay.
 3. **A stream's frames are taken in pieces**, smaller the more streams wait. Every client hears from its node several times a second,
    so none reconnects, and a waiting stream holds 16 KiB. That made dropping streams, and a larger ration for peers, unnecessary.
@@ -97,7 +100,7 @@ one host up to 5,000 new keys a second, and sends the stalled ones again. The ta
 In every run the later half of the keys waited under 7 ms. We had expected worse, but once a healthy key gets through, it overtakes the rest.
 The harm came while none did, since four probes in 300 ms seldom hit a healthy shard.
 
-A host now notes which shards owe it an answer (`host/silence.go`). After 100 ms their further visits leave the line, and take no place
+A host now notes which shards owe it an answer (`host/silence.go`, since deleted). After 100 ms their further visits leave the line, and take no place
 from other keys. A full window that hears nothing also probes at every tick. The difficulty is that the start of an overload is silent too.
 These are the times for an event in the flood of 5 slow nodes, where few events in flight take 490 µs:
 
@@ -134,7 +137,7 @@ with 300,000 events waiting, a kill and a pause. It gave 50,951 inconclusive ver
    with 20 hosts on 5 holders, a holder got 298 events where the median host got about 2,100. The target now goes on growing, by the fourth root, and the figures are 1,010 and about 2,700.
 
 **How a node learns who is behind.** An event that makes waiting events ready shows how long they had waited, and that is the very time that `--pending-timeout` bounds.
-It needs no new message, and works for HTTP and old clients too. It sets a weight for the stream and for the host (`host/arrears.go`). Weighed on paper:
+It needs no new message, and works for HTTP and old clients too. It sets a weight for the stream and for the host (now `host/lag.go`). Weighed on paper:
 
 | option | why not |
 |---|---|
@@ -172,12 +175,83 @@ In eight at 100,000 over HTTP it was 59 and 61. Three pairs at full speed gave 2
 Through the library, with an early form of the weights, five nodes with 200,000 events waiting had no inconclusive verdict before or after, and little changed: the longest waits were 17.2 and 16.7 s.
 In a simulated closed loop of very slow nodes, good for 400 events/s each, no variant clearly beat equal shares: a key's events were at most 15 to 30 s apart, against 17. Rounds there have too few commits to steer by.
 
+## One queue
+
+**Problem.** Three times the capacity for 60 s left `fd5eef8` at under half of its capacity for minutes. A bystander with 500 events/s had a p99 of 95 s,
+and a fifth of its verdicts were inconclusive. Admission had six parts, half of them outside the simulator.
+
+**Method.** Five nodes shared two cores. We measured their full speed, started a checked bystander of 50 processes, and then offered three times that speed through 1,000 clients.
+Each host logged its queue once a second. Other work kept the machine at a load of 45 to 150, and full speed varied from 20,000 to 27,000 events/s.
+All figures are single runs, and the replication code changed between some. Only differences of about a half or more mean much.
+
+### The causes
+
+The profile blamed `coldTables.get`, which was only the last link.
+
+1. **A stream's turn took at most one frame.** A client that sends each event as it happens got one event a round, whatever its portion. We found this by reading.
+2. **Senders drifted apart.** The busiest process sends 2,100 events/s and the quietest 22, and an equal share was 23. A weight of at most 32 can't make up a ratio of 100.
+   So a key's events came tens of seconds apart. Live monitors outgrew the cache, and then timed out. The CPU for an event rose from 54 to over 200 µs, much of it in Pebble's reads and compactions and in timers.
+3. **Clients left and sent everything again.** One round of over a second was enough. Each new stream brought a fresh quota, which made the next round longer. One host knew 2,900 senders where there were 210 clients.
+
+### The design
+
+The host queues batches, and takes them as its limit allows (`host/queue.go`). `request.Sink` has the whole interface, and `ingest` only keeps to the quotas that it is given, and bounds memory.
+
+| part | why |
+|---|---|
+| A quota counts events, over any number of frames. | Cause 1. |
+| A sender's weight is the square of its lag, and a round lasts 500 ms. | Cause 2. A ratio of 100 then needs a lag of 5 s. |
+| A backed-up node that is acknowledging events sends empty frames of answers. A new stream gets no more than an equal share. | Cause 3. |
+| A sender earns credit at twice the rate that it had in calm, and events with credit go first. | An equal share does not protect the bystander, whose busiest process sends 68 events/s. |
+| A small body that was told to try again goes ahead of other small bodies. | They have no quota. In the simulator a writer's longest wait fell from 9.6 to 3.7 s. |
+| An overloaded host neither appeals nor resends for about 2 s. | With 80 simulated hosts on 5 holders, a flood's time for an event fell from 202 to 110 µs through the later resending alone. |
+
+| step | flood | bystander's p99 | its inconclusive verdicts |
+|---|---|---|---|
+| the queue, with equal shares going first | 20 s | 35 s | 34 of 3,139 |
+| credit by usual rate, with no bound on its sum | 15 s | unfinished, and throughput halved | |
+| its sum held to 80% of the throughput, and learnt only after 2 s of calm | 15 s | 1.5 s | 0, and none in the flood |
+| the design above, but a backlogged sender saves only half a second of credit | 30 s | 8.7 s | 0; 2.5% in the flood |
+| the same, with none of the bystander's processes replaced | 58 s | 56 s | 179 of 14,490 |
+| it saves 4 s (chosen), with none replaced | 30 s | 1.5 s | 0 |
+| the same, with about six replaced during the run | 30 s | 16 s | 0 |
+
+In the run of 58 s the cluster took about 20,000 events/s on average until the backlog was gone, where it had taken about 26,000 in the flood's first half minute. Its worst 5 s gave 10,000.
+In the floods of 30 s, throughput stayed near the full speed that we had measured. In one we saw the backlog end, and the bystander's p99 was back under 30 ms at the next sample, 3 s later.
+The last two runs were stopped 75 s after they began, with the backlog still draining.
+
+We first blamed the bystander's long waits on replaced processes alone. The run without any showed a second cause: a sender with a backlog spends its credit once in a round,
+and a round took longer than the credit that it could save.
+
+### What we tried and took out
+
+- **A smaller limit while a host has bystanders.** With a target of a quarter, the bystander's p99 fell to 200 to 400 ms at first. But one host had no bystanders, kept its large limit, and took about three times the others' share.
+  Its senders ran ahead, and the cluster collapsed as before. The hosts would have to agree on it, which needs a flag in commits and their answers. We did not try that.
+- **A smaller limit for all.** Fixed at 128 and 320, it gave p99s of about 180 and 250 ms in most seconds, at about 23,000 and 25,000 events/s, where a free limit gave 30,000 or more.
+  A target of a third gave about 280 ms against 650, and 14,500 events/s against 17,500. None reached 100 ms, so we kept the throughput.
+- **Refusing bodies in the core.** It was simpler, but refused bodies had been parsed and traced, about twice as many events as were committed. Bodies now wait for a quota before they are parsed.
+- **Remembering retried events by their digest.** The test passed, but by luck: a digest leaves out the key and the identity.
+- **An equal share for new senders until their first backlog.** The bystander's p99 was 9.4 s against 8.7. The cap on credit was still wrong then, so it deserves another try.
+
+### Each old mechanism alone
+
+| mechanism | with | without | decision |
+|---|---|---|---|
+| silent shards: a healthy key's longest simulated wait, in the three cases of `TestLastingStallDelaysNoHealthyKey` | 4.6, 4.7, 5.3 ms | 4.6, 4.6, 4.8 ms | Deleted in `bae360c`, with the ingest turns and the window of heavy bytes. |
+| lag: marked monitors at one node, about a minute into a flood | 13,800 in 270,000 events | 18,600 in 179,000 | Kept. Both runs still had the smaller limit, and collapsed. With lag and without that limit, none did. |
+
+Silence turned out to matter in one case. After other changes, the thinned case met a gap of 70 ms between healthy keys, the limit filled, and a key waited 76 ms against 5.6 with silence.
+Now an operation gives up its place by its age alone, for 100 ms after another was overtaken. That gives 5.0 ms, in ten lines.
+
+The pace, the resending and the appeals now follow one median of the commit times.
+
 ## What is left
 
-- **A sender can still fall `--pending-timeout` behind.** It may be stopped for that long, need more than its one node can take, or need more than a weight of 32 gives. The contract fixes the timeout.
-  Weights also act only once a sender is late, so the longest waits above are still five times an even spread.
-- A sender whose events nobody waits for has a weight of 1, so beside late ones it gets less than before. Bodies over HTTP have no weight of their own, only their host's.
-- Simulated nodes good for only 150 events/s each collapsed under their first window. We did not try them again.
-- A tenfold burst still more than doubles other keys' p99 on busy cores: 15.5 to 43 ms and 27.8 to 39 ms with weights, and 15 to 47 ms without. We tried nothing for it.
+- **A bystander's p99 is far from 100 ms.** Its commits wait in the same sockets and logs as the flood's.
+- **A process that starts during an overload has no usual rate.** It can fall tens of seconds behind, as can a client that changes its node.
+- **A sender can still fall `--pending-timeout` behind.** It may be stopped for that long, or need more than its one node can take. A flooding process that is replaced leaves its backlog behind its successor's events.
+- We have no sound figure for a tenfold burst at one node. On the busy machine even the calm p99 was about 50 ms. Nothing was dropped.
+- Bodies over HTTP have no weight of their own, only their host's.
+- Clients of `fd5eef8` ignore the empty frames, so they can still leave in a crowd. We did not measure them.
 
-To see it: `go run ./bench/onemachine overload http-overload`.
+To see it: `go run ./bench/onemachine flood overload http-overload burst`.

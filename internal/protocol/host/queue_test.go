@@ -78,3 +78,14 @@ func TestQueueForgetsSendersThatHaveGone(t *testing.T) {
 		t.Errorf("it has %d senders, %d of them backlogged, and %d events", len(q.senders), q.backlogged, q.events)
 	}
 }
+
+// It gets one batch in a round, and a round can take twice its time.
+func TestSteadySenderWithABacklogCatchesUp(t *testing.T) {
+	const rate = 100
+	s := sender{usual: calmRate{perSecond: rate}}
+	round := 2 * roundTime.Seconds()
+	s.earn(earnings{usual: usualFactor * round}, true)
+	if !s.spend(int(usualFactor * rate * round)) {
+		t.Error("it has lost some of the credit that it earned in a round")
+	}
+}

@@ -8,9 +8,11 @@ import (
 )
 
 const (
-	// A sender may save up the credit for creditLasts at its usual rate, and one without a backlog lightBurst events more.
+	// A sender may save up the credit for creditLasts at its usual rate, and lightBurst events more.
 	lightBurst  = request.SmallBatch
 	creditLasts = 500 * time.Millisecond
+	// One with a backlog spends its credit only once in a round. With less than several rounds' worth, it would never catch up.
+	backlogCreditLasts = 8 * roundTime
 	// A sender's usual rate is its mean over about usualOver of calm. Calm begins calmAfter the queue was last backed up.
 	usualOver, calmAfter = 2 * time.Second, 2 * time.Second
 	// A sender is steady once it has seen steadyAfter of calm.
@@ -40,10 +42,10 @@ type earnings struct {
 }
 
 func (s *sender) earn(now earnings, backlogged bool) {
-	most := s.usual.perSecond * creditLasts.Seconds()
+	most := s.usual.perSecond * backlogCreditLasts.Seconds()
 	s.credit += s.usual.perSecond * (now.usual - s.earned.usual)
 	if !backlogged {
-		s.credit, most = s.credit+now.share-s.earned.share, most+lightBurst
+		s.credit, most = s.credit+now.share-s.earned.share, s.usual.perSecond*creditLasts.Seconds()+lightBurst
 	}
 	s.credit, s.earned = min(s.credit, most), now
 }
