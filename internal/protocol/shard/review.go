@@ -26,12 +26,17 @@ func (h *home) review(standing replica.Standing) {
 	h.expireAll(expired)
 	switch t.reviewCursor = next; {
 	case next != "":
-	case t.reviewing == replica.Timed:
+	case t.reviewing == replica.Timed && h.mayOweMarks():
 		t.reviewing = replica.Unfinished
 	default:
 		// Only a drop filter can owe a finished monitor a verdict.
 		t.reviewing, t.urgent = replica.Finished, t.urgent && len(h.env.View.Drops) > 0
 	}
+}
+
+// mayOweMarks reports whether a monitor without a deadline can be in doubt. Reading them all would take most of a sweep.
+func (h *home) mayOweMarks() bool {
+	return h.replica.Origin() != 0 || h.placement.Resets > 0 || len(h.env.View.Drops) > 0
 }
 
 // walkIndex visits a stretch of the monitors whose standing in the index is wanted, as far as the

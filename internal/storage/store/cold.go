@@ -162,7 +162,9 @@ func (c *coldTables) ingest(snap *snapshot, spills []spill, m marker) error {
 	for _, change := range changes {
 		c.writes.Add(uint64(len(change.added) + change.deleted))
 	}
-	c.updateFilters(&changes)
+	if snap != nil {
+		c.updateFilters(&changes)
+	}
 	return nil
 }
 

@@ -20,7 +20,7 @@ const (
 	boundedFilterWords = 1 << 21
 	// staleKeys is how many deleted keys may stay in a filter before it is worth rebuilding.
 	staleKeys = 1 << 20
-	// After each stretch of keys a build rests so many times as long as that took. Each block that it reads is garbage
+	// After each stretch of keys a build in a busy store rests so many times as long as that took. Each block that it reads is garbage
 	// at once, so at full speed it would keep the collector running.
 	buildStretch, buildRest = 4096, 3
 	longestBuildRest        = 20 * time.Millisecond
@@ -54,6 +54,7 @@ type filter struct {
 // filters has a filter for each kind of table.
 type filters struct {
 	filtering func(disk.Space) disk.Filtering
+	walHead   *atomic.Int64 // moves while the store is in use
 	byKind    [disk.NoFilter]filter
 	closing   atomic.Bool
 	builder   sync.WaitGroup
@@ -82,7 +83,8 @@ func (f *filters) mayHave(space disk.Space, hash uint64) bool {
 }
 
 // beginFilters starts the first builds, for about so many keys.
-func (c *coldTables) beginFilters(keys [disk.NoFilter]int) {
+func (c *coldTables) beginFilters(keys [disk.NoFilter]int, walHead *atomic.Int64) {
+	c.walHead = walHead
 	for kind := range disk.NoFilter {
 		f := &c.byKind[kind]
 		f.mu.Lock()
@@ -160,7 +162,7 @@ func (c *coldTables) fill(f bitmap, kind disk.Filtering, mostKeys int) (keys int
 	if err != nil {
 		return 0, err
 	}
-	began := time.Now()
+	began, head := time.Now(), c.walHead.Load()
 	for ok := it.First(); ok && keys <= mostKeys && !c.closing.Load(); {
 		space, key := splitColdKey(it.Key())
 		if c.filtering(space) != kind {
@@ -170,8 +172,10 @@ func (c *coldTables) fill(f bitmap, kind disk.Filtering, mostKeys int) (keys int
 		f.add(hashKey(space, key))
 		keys++
 		if keys%buildStretch == 0 {
-			time.Sleep(min(buildRest*time.Since(began), longestBuildRest))
-			began = time.Now()
+			if c.walHead.Load() != head {
+				time.Sleep(min(buildRest*time.Since(began), longestBuildRest))
+			}
+			began, head = time.Now(), c.walHead.Load()
 		}
 		ok = it.Next()
 	}

@@ -158,9 +158,12 @@ func (s *Store) open() (err error) {
 		}
 	}
 	s.wal, err = openWAL(s.dir.sub(walName), s.last, s.opts, s.health)
-	s.cold.beginFilters(s.last.filterKeys)
+	if err != nil {
+		return err
+	}
+	s.cold.beginFilters(s.last.filterKeys, &s.wal.head)
 	s.resetAge()
-	return errors.Join(err, s.openErasures(fresh), s.measure())
+	return errors.Join(s.openErasures(fresh), s.measure())
 }
 
 // create fills a new directory with an empty WAL and a first checkpoint.

@@ -14,12 +14,14 @@ import (
 const (
 	settleLimit = 10 * time.Minute
 	// restingBytes is far more than idle nodes send each other in a second, and far less than one copy does.
-	restingBytes   = 200_000
+	restingBytes = 200_000
+	// restingGarbage is likewise for what they allocate, beside a walk through their tables.
+	restingGarbage = 20 << 20
 	restingSeconds = 2
 )
 
-// Settle waits until an idle cluster has stopped moving shards. After a start it moves
-// some for a long while, though it is healthy, and that would count against whatever is measured next.
+// Settle waits until an idle cluster has stopped moving and reading shards. After a start it does
+// so for a long while, though it is healthy, and that would count against whatever is measured next.
 func Settle(ctx context.Context, cluster *local.Cluster) error {
 	ctx, cancel := context.WithTimeout(ctx, settleLimit)
 	defer cancel()
@@ -30,7 +32,7 @@ func Settle(ctx context.Context, cluster *local.Cluster) error {
 			return fmt.Errorf("wait for the aged cluster to stop moving shards: %w", err)
 		}
 		rested++
-		if now.epochs != last.epochs || now.sent-last.sent > restingBytes {
+		if now.epochs != last.epochs || now.sent-last.sent > restingBytes || now.allocated-last.allocated > restingGarbage {
 			rested = 0
 		}
 		last = now
@@ -39,8 +41,8 @@ func Settle(ctx context.Context, cluster *local.Cluster) error {
 	return cluster.WaitHealthy(ctx)
 }
 
-// activity is two counters that grow while shards move.
-type activity struct{ epochs, sent float64 }
+// activity is counters that grow while shards move, or nodes read through them.
+type activity struct{ epochs, sent, allocated float64 }
 
 func readActivity(ctx context.Context, cluster *local.Cluster) (activity, error) {
 	running := slices.DeleteFunc(cluster.All(), func(n *local.Node) bool { return !n.Running() })
@@ -58,6 +60,7 @@ func readActivity(ctx context.Context, cluster *local.Cluster) (activity, error)
 			return a, err
 		}
 		a.sent += metrics["rove_peer_sent_bytes_total"]
+		a.allocated += metrics["go_memstats_alloc_bytes_total"]
 	}
 	return a, nil
 }
