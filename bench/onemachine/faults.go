@@ -158,3 +158,9 @@ var addNode = &measure.Fault{Strike: func(ctx context.Context, s *measure.Stage)
 	_, err := s.Cluster.Add(context.WithoutCancel(ctx))
 	return err
 }}
+
+// shortenRetention makes every aged parcel due to expire, in a cluster that has been calm. It needs rules that can set a retention.
+var shortenRetention = &measure.Fault{Strike: func(ctx context.Context, s *measure.Stage) error {
+	_, err := s.Well[0].Client().PutRules(ctx, []byte("retain: 12s\n"+kestrel.Rules))
+	return err
+}}

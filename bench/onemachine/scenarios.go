@@ -71,6 +71,7 @@ var groups = []group{
 		{name: "aged-add", rate: light, aged: true, length: 30 * time.Second, fault: addNode},
 		{name: "aged-remove", rate: light, aged: true, length: 30 * time.Second, fault: removeNode},
 		{name: "aged-expiry", rate: light, aged: true, length: 30 * time.Second, adjust: expireAll},
+		{name: "aged-retain", rate: light, aged: true, length: 30 * time.Second, fault: shortenRetention, adjust: skipRepair},
 	}},
 	{"pressure", []scenario{
 		{name: "burst", rate: peak, length: 22 * time.Second, adjust: burst},
@@ -133,3 +134,6 @@ func expireAll(s *measure.Scenario) {
 	s.Cluster.Args, s.Unsettled = append(s.Cluster.Args, "--retain=60s"), true
 	s.Load.Workload.Live, s.Load.Workload.BusyKeys, s.Load.Warmup = 2000, 0, time.Second/2
 }
+
+// skipRepair ends the run with its window, for a fault after which the cluster does not rest for minutes.
+func skipRepair(s *measure.Scenario) { s.Repair = 0 }

@@ -45,12 +45,13 @@ func (r *Replica) Selected(keys []string, budget *int) iter.Seq2[string, Record]
 	}
 }
 
-// readMany visits the values of n keys. While those are in order and close together,
+// readMany visits the values of n keys. While those are many, in order and close together,
 // it reads them in one scan, which is far cheaper than a lookup for each.
 func (r *Replica) readMany(n int, keyAt func(int) string, budget *int, visit func(i int, value []byte) bool) {
-	const mostSkipped, earnedByEach = 1024, LookupCost / 4
+	// Opening a scan costs as much as some lookups, and it may then find the keys far apart.
+	const fewest, mostSkipped, earnedByEach = 32, 4 * LookupCost, LookupCost / 4
 	next, skipped, more := 0, 0, true
-	if n > 0 {
+	if n >= fewest {
 		r.disk.Scan(r.monitors, keyAt(0), func(key string, value []byte) bool {
 			for *budget--; more && next < n && keyAt(next) <= key; next++ {
 				switch {

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// A filter is built with two bytes for a key, and again once it has under a byte for a key. It then passes 4% of absent keys.
-	builtKeysPerWord, mostKeysPerWord = 4, 8
+	// A filter is built with 11 bits for a key, and again once it has under 8. It passes 2% of absent keys at first, and then 4%.
+	builtKeysPerWord, mostKeysPerWord = 6, 8
 	leastFilterWords                  = 1 << 17 // 1 MiB
 	// boundedFilterWords is the most that the tables with a disk.BoundedFilter get: 16 MiB.
 	boundedFilterWords = 1 << 21
