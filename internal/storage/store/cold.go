@@ -42,14 +42,16 @@ type coldTables struct {
 	db     *pebble.DB
 	opts   *pebble.Options
 	health *health
+	pacer  *pacer
 	filters
 
 	reads, writes atomic.Uint64
 }
 
-func openColdTables(dir directory, fresh bool, h *health, options Options) (*coldTables, error) {
+func openColdTables(dir directory, fresh bool, h *health, p *pacer, options Options) (*coldTables, error) {
 	o := pebbleOptions(dir, fresh, h, options.Log)
-	c := &coldTables{dir: dir, opts: o, health: h}
+	o.FS = pacedMerges{o.FS, p}
+	c := &coldTables{dir: dir, opts: o, health: h, pacer: p}
 	c.filtering = options.Filtering
 	err := h.guard(func() (err error) {
 		c.db, err = pebble.Open(dir.file(tablesName), o)

@@ -17,7 +17,7 @@ import (
 const (
 	// erasedName is an empty file, whose time is that of the last erasure. So restarts don't put the next one off.
 	erasedName = "ERASED"
-	// eraseRest is how many times as long as an erasure took the store rests before the next.
+	// eraseRest is how many times as long as an erasure has worked the store rests, during it and before the next.
 	eraseRest = 10
 	// spacesPerMerge is how many tables are merged in one step.
 	spacesPerMerge = 128
@@ -74,7 +74,7 @@ func (s *Store) eraseDue() bool {
 // erase runs after a checkpoint, whose replay begins at the given point.
 func (s *Store) erase(replayFrom point) {
 	defer s.erasing.Store(false)
-	began := time.Now()
+	began, restedBefore := time.Now(), s.pacer.mergesRested.Load()
 	err := s.wal.erase(s.closed, replayFrom.address)
 	if err == nil {
 		err = s.health.guard(func() error { return s.cold.compact(s.closed, s.opts.Erasable) })
@@ -85,7 +85,8 @@ func (s *Store) erase(replayFrom point) {
 	if err != nil && s.closed.Err() == nil {
 		s.health.fail(fmt.Errorf("erase deleted entries: %w", err))
 	}
-	s.restUntil.Store(time.Now().Add(eraseRest * time.Since(began)).UnixNano())
+	rested := time.Duration(s.pacer.mergesRested.Load() - restedBefore)
+	s.restUntil.Store(time.Now().Add(eraseRest*(time.Since(began)-rested) - rested).UnixNano())
 }
 
 // compact merges the files of the erasable tables, which drops deleted and overwritten

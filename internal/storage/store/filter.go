@@ -5,7 +5,6 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -20,10 +19,9 @@ const (
 	boundedFilterWords = 1 << 21
 	// staleKeys is how many deleted keys may stay in a filter before it is worth rebuilding.
 	staleKeys = 1 << 20
-	// After each stretch of keys a build in a busy store rests so many times as long as that took. Each block that it reads is garbage
-	// at once, so at full speed it would keep the collector running.
-	buildStretch, buildRest = 4096, 3
-	longestBuildRest        = 20 * time.Millisecond
+	// buildStretch is how many keys a build reads between two rests. Each block that it reads
+	// is garbage at once, so at full speed it would keep the collector running.
+	buildStretch = 4096
 )
 
 // bitmap is a Bloom filter in which a key sets three bits of one word.
@@ -54,7 +52,6 @@ type filter struct {
 // filters has a filter for each kind of table.
 type filters struct {
 	filtering func(disk.Space) disk.Filtering
-	walHead   *atomic.Int64 // moves while the store is in use
 	byKind    [disk.NoFilter]filter
 	closing   atomic.Bool
 	builder   sync.WaitGroup
@@ -83,8 +80,7 @@ func (f *filters) mayHave(space disk.Space, hash uint64) bool {
 }
 
 // beginFilters starts the first builds, for about so many keys.
-func (c *coldTables) beginFilters(keys [disk.NoFilter]int, walHead *atomic.Int64) {
-	c.walHead = walHead
+func (c *coldTables) beginFilters(keys [disk.NoFilter]int) {
 	for kind := range disk.NoFilter {
 		f := &c.byKind[kind]
 		f.mu.Lock()
@@ -162,7 +158,7 @@ func (c *coldTables) fill(f bitmap, kind disk.Filtering, mostKeys int) (keys int
 	if err != nil {
 		return 0, err
 	}
-	began, head := time.Now(), c.walHead.Load()
+	work := c.pacer.begin()
 	for ok := it.First(); ok && keys <= mostKeys && !c.closing.Load(); {
 		space, key := splitColdKey(it.Key())
 		if c.filtering(space) != kind {
@@ -172,10 +168,7 @@ func (c *coldTables) fill(f bitmap, kind disk.Filtering, mostKeys int) (keys int
 		f.add(hashKey(space, key))
 		keys++
 		if keys%buildStretch == 0 {
-			if c.walHead.Load() != head {
-				time.Sleep(min(buildRest*time.Since(began), longestBuildRest))
-			}
-			began, head = time.Now(), c.walHead.Load()
+			work.rest()
 		}
 		ok = it.Next()
 	}

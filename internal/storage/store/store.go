@@ -105,6 +105,7 @@ type Store struct {
 	wal     *wal
 	cache   *cache
 	cold    *coldTables
+	pacer   pacer
 	warming warming
 	fetches fetches
 	checkpoints
@@ -135,7 +136,7 @@ func (s *Store) open() (err error) {
 		return err
 	}
 	fresh := format == 0
-	if s.cold, err = openColdTables(s.dir, fresh, s.health, s.opts); err != nil {
+	if s.cold, err = openColdTables(s.dir, fresh, s.health, &s.pacer, s.opts); err != nil {
 		return err
 	}
 	if fresh {
@@ -161,7 +162,8 @@ func (s *Store) open() (err error) {
 	if err != nil {
 		return err
 	}
-	s.cold.beginFilters(s.last.filterKeys, &s.wal.head)
+	s.pacer.wal.Store(s.wal)
+	s.cold.beginFilters(s.last.filterKeys)
 	s.resetAge()
 	return errors.Join(s.openErasures(fresh), s.measure())
 }
@@ -229,7 +231,7 @@ func (s *Store) Stats() Stats {
 // TableBytes is Stats.DiskBytes without the write-ahead log.
 func (s *Store) TableBytes() uint64 { return s.tableBytes.Load() }
 
-// measure brings Stats.DiskBytes up to date.
+// measure brings Stats.DiskBytes up to date, and tells the pacer whether the merges keep up.
 func (s *Store) measure() error {
 	segments, err := s.dir.fs.List(s.dir.file(walName))
 	if err != nil {
@@ -243,7 +245,9 @@ func (s *Store) measure() error {
 		}
 	}
 	return s.health.guard(func() error {
-		s.tableBytes.Store(uint64(size) + s.cold.db.Metrics().DiskSpaceUsage())
+		metrics := s.cold.db.Metrics()
+		s.tableBytes.Store(uint64(size) + metrics.DiskSpaceUsage())
+		s.pacer.lagging.Store(metrics.Levels[0].Sublevels >= laggingSublevels)
 		return nil
 	})
 }

@@ -1,0 +1,81 @@
+package store
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// restFactor is how many times as long as a stretch of background work took it then rests, but at most longestRest.
+	restFactor, longestRest = 3, 20 * time.Millisecond
+	// mergeStretch is how many bytes a merge writes between two rests.
+	mergeStretch = 64 << 10
+	// laggingSublevels in Pebble's level 0 show that its merges, which begin at 16, can't afford rests.
+	laggingSublevels = 24
+	// mergeCategory is what Pebble calls the files that its merges write.
+	mergeCategory vfs.DiskWriteCategory = "pebble-compaction"
+)
+
+// pacer makes work in the background leave most of a processor and of the disk to the WAL, while that is in use.
+type pacer struct {
+	wal     atomic.Pointer[wal] // nil until it is open
+	lagging atomic.Bool
+	// mergesRested is the sum of the merges' rests, in nanoseconds.
+	mergesRested atomic.Int64
+}
+
+// stretch is a piece of work between two rests.
+type stretch struct {
+	pacer   *pacer
+	began   time.Time
+	walHead int64
+}
+
+func (p *pacer) begin() stretch {
+	s := stretch{pacer: p, began: time.Now()}
+	if w := p.wal.Load(); w != nil {
+		s.walHead = w.head.Load()
+	}
+	return s
+}
+
+// rest ends the stretch and begins the next. It returns how long it has rested in between.
+func (s *stretch) rest() (rested time.Duration) {
+	if now := s.pacer.begin(); now.walHead != s.walHead {
+		rested = min(restFactor*now.began.Sub(s.began), longestRest)
+		time.Sleep(rested)
+	}
+	*s = s.pacer.begin()
+	return rested
+}
+
+// pacedMerges is a file system on which Pebble's merges rest as they write.
+type pacedMerges struct {
+	vfs.FS
+	pacer *pacer
+}
+
+func (fs pacedMerges) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := fs.FS.Create(name, category)
+	if err != nil || category != mergeCategory {
+		return f, err
+	}
+	return &pacedFile{File: f, stretch: fs.pacer.begin()}, nil
+}
+
+type pacedFile struct {
+	vfs.File
+	stretch
+	written int
+}
+
+func (f *pacedFile) Write(b []byte) (int, error) {
+	f.written += len(b)
+	if f.written >= mergeStretch && !f.pacer.lagging.Load() {
+		f.written = 0
+		f.pacer.mergesRested.Add(int64(f.rest()))
+	}
+	return f.File.Write(b)
+}
