@@ -10,14 +10,19 @@ const (
 	// A node that has had no traffic for quietAfter takes no rests, and its slices are quietFactor times as long.
 	quietAfter, quietFactor = time.Second, 5
 	// stepsPerCheck is how many steps of a scan lie between two looks at the clock. It gets that far in any slice.
-	stepsPerCheck = 256
+	stepsPerCheck = 128
+	// stepsPerTurn is how often a home goes on with a chore before the next one does. The store resumes a recent scan cheaply.
+	stepsPerTurn = 16
 )
 
 // A chore is work of the homes that nobody's commit waits for, and that reads much of their tables.
 type chore struct {
 	budget *int
 	step   func(*home) // spends some of the budget, unless the home has nothing to do
-	next   int         // counts the homes that have had their turn
+	// inOrder has the first homes finish before the others begin. It is for work that has an end, and waits for answers.
+	inOrder bool
+	next    int // counts the homes that have had their turn
+	steps   int // in this turn
 }
 
 // chores runs them in slices. The budgets bound how much is done in a tick, but what that costs
@@ -39,8 +44,9 @@ func (s *Set) listChores() {
 	s.chores.others = []chore{
 		{budget: &s.indexBudget, step: (*home).reviewUnfinished},
 		{budget: &s.indexBudget, step: (*home).takeCensus},
-		{budget: &s.copyBudget, step: (*home).sendChunks},
+		{budget: &s.copyBudget, step: (*home).sendChunks, inOrder: true},
 		{budget: &s.sweepBudget, step: (*home).readCatalog},
+		{budget: &s.sweepBudget, step: (*home).walkSuspects},
 		{budget: &s.sweepBudget, step: (*home).sweep},
 		{budget: &s.pruneBudget, step: (*home).prune},
 	}
@@ -81,17 +87,22 @@ func (s *Set) doChores() {
 
 // runChore goes round the homes until none has work or the budget is spent, or else reports that the slice is over.
 func (s *Set) runChore(c *chore) (over bool) {
+	if c.inOrder {
+		c.next = 0
+	}
 	for idle := 0; idle < len(s.homes) && *c.budget > 0; {
 		unspent := *c.budget
-		c.next++
 		c.step(s.homes[c.next%len(s.homes)])
-		switch {
-		case *c.budget == unspent:
-			idle++
-		case s.sliceOver():
+		if *c.budget == unspent {
+			idle, c.next, c.steps = idle+1, c.next+1, 0
+			continue
+		}
+		idle, c.steps = 0, c.steps+1
+		if c.steps == stepsPerTurn {
+			c.next, c.steps = c.next+1, 0
+		}
+		if s.sliceOver() {
 			return true
-		default:
-			idle = 0
 		}
 	}
 	return false

@@ -42,7 +42,7 @@ func TestChoresYieldToLiveTrafficAndStarveNone(t *testing.T) {
 	if share < 0.2 || share > 0.26 || longest > 2*sliceLength {
 		t.Errorf("chores took %.2f of the time, and up to %v at once", share, longest)
 	}
-	if slices.Max(steps)-slices.Min(steps) > 4 {
+	if slices.Max(steps)-slices.Min(steps) > 2*stepsPerTurn {
 		t.Errorf("the homes and chores got these numbers of steps: %v", steps)
 	}
 }

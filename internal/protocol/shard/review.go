@@ -15,7 +15,7 @@ func (h *home) reviewUnfinished() { h.review(replica.Unfinished) }
 
 func (h *home) review(standing replica.Standing) {
 	t, r := h.timers, &h.replica
-	if t.reviewing != standing || r.Applied() < t.sweepAfter || !h.started() || h.full() || h.marking() {
+	if t.reviewing != standing || r.Applied() < t.sweepAfter || !h.mayWalk() {
 		return
 	}
 	var expired []expiry

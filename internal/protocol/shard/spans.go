@@ -129,7 +129,7 @@ type spanWalk struct {
 func (h *home) pruneSpans(budget *int) {
 	const spansAtOnce = 16
 	p := &h.catalog.walk
-	if p.from == "" && (h.env.Now < p.at || p.purged == h.replica.Purged) || h.full() {
+	if p.from == "" && (h.env.Now < p.at || h.timers.sweeping || p.purged == h.replica.Purged) || h.full() {
 		return
 	}
 	if p.from == "" {
@@ -151,6 +151,10 @@ func (h *home) pruneSpans(budget *int) {
 	}
 	var edits replica.Edits
 	for i, key := range keys {
+		if i > 0 && h.set.sliceOver() {
+			p.from = key
+			break
+		}
 		*budget -= routineLook * replica.LookupCost
 		in := codec.NewReader([]byte(key[1:]))
 		if !h.spanHas(spans[i], peerproto.ReadRuleOutcome(&in).Filter()) {

@@ -40,7 +40,7 @@ func (s *Set) noticeDrops() {
 // walkSuspects takes the first walk a little further.
 func (h *home) walkSuspects() {
 	w := &h.timers.suspects
-	if w.cursor == "" && h.replica.Applied() < w.after {
+	if len(w.entities) == 0 || w.cursor == "" && h.replica.Applied() < w.after || !h.mayWalk() {
 		return
 	}
 	prefix := ""

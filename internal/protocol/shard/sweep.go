@@ -17,7 +17,7 @@ const (
 	timerCost     = 10
 	expiryCost    = replica.LookupCost
 	// expiriesPerWalk keeps a walk within a slice or two, since each of them reads verdicts from the disk.
-	expiriesPerWalk = 24
+	expiriesPerWalk = 16
 	// overdraft is how far a walk may take its budget below zero, so that it gets somewhere for having opened a table.
 	overdraft = -2 * sweepOverhead
 )
@@ -48,17 +48,13 @@ func (s *Set) followRetention() {
 // had, lost states, keys in a drop filter, and monitors past their retention.
 func (h *home) sweep() {
 	t := h.timers
-	suspecting := len(t.suspects.entities) > 0
-	if !suspecting && !t.sweeping && h.env.Now < t.sweepAt || !h.started() || h.full() || h.marking() {
+	if !t.sweeping && h.env.Now < t.sweepAt || !h.mayWalk() {
 		return
-	}
-	if suspecting {
-		h.walkSuspects()
 	}
 	if !t.sweeping && h.env.Now >= t.sweepAt && h.replica.Applied() >= t.sweepAfter {
 		t.sweeping, t.sweepCursor = true, ""
 	}
-	if !t.sweeping || h.full() {
+	if !t.sweeping {
 		return
 	}
 	look := routineLook
@@ -71,6 +67,9 @@ func (h *home) sweep() {
 		t.reviewing = replica.Finished
 	}
 }
+
+// mayWalk reports whether the tables show what a walk should act on, and the log has room for that.
+func (h *home) mayWalk() bool { return h.started() && !h.full() && !h.marking() }
 
 // walk attends to the monitors with a prefix from a key on, as far as the budget goes at this cost
 // for a look. It returns the key to go on from, or "" at the end.

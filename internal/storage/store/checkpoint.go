@@ -55,6 +55,7 @@ func (s *Store) resetAge() {
 func (s *Store) WantsCheckpoint() bool {
 	s.tidy()
 	s.adoptFetched()
+	s.cold.closeOldScans()
 	if s.busy || s.health.err() != nil {
 		return false
 	}
@@ -131,6 +132,7 @@ func (s *Store) awaitCheckpoint() {
 
 func (s *Store) adopt(result saved) {
 	s.saving = nil
+	s.cold.closeScans()
 	if s.health.err() == nil {
 		s.last, s.spills, s.cache.shared = result.marker, result.spills, false
 	}

@@ -44,6 +44,7 @@ type coldTables struct {
 	health *health
 	pacer  *pacer
 	filters
+	pausedScans
 
 	reads, writes atomic.Uint64
 }
@@ -67,6 +68,7 @@ func (c *coldTables) close() error {
 	if c.closing.Swap(true) {
 		return nil
 	}
+	c.closeScans()
 	c.builder.Wait()
 	return c.db.Close()
 }
@@ -115,30 +117,6 @@ func (c *coldTables) get(space disk.Space, key string) []byte {
 	value = bytes.Clone(value)
 	c.check(closer.Close())
 	return value
-}
-
-func (c *coldTables) scan(space disk.Space, from string, visit func(key string, value []byte) bool) {
-	if c.health.err() != nil {
-		return
-	}
-	c.reads.Add(1)
-	first := appendColdKey(nil, int(space), from)
-	it, err := c.db.NewIter(&pebble.IterOptions{
-		LowerBound:      first,
-		UpperBound:      appendColdKey(nil, int(space)+1, ""),
-		PointKeyFilters: []pebble.BlockPropertyFilter{blocksWith(first[:prefixBytes]), nil}[:1], // Pebble wants room for one more
-	})
-	if err != nil {
-		c.check(err)
-		return
-	}
-	for ok := it.First(); ok; ok = it.Next() {
-		value, err := it.ValueAndErr()
-		if err != nil || !visit(codec.View(it.Key()[prefixBytes:]), value) {
-			break
-		}
-	}
-	c.check(it.Close())
 }
 
 // ingest applies a snapshot's clears and spills, and the marker, all at once.
