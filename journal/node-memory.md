@@ -46,3 +46,23 @@ After each step it gives 25,000 of the oldest another event.
 An old monitor was read from Pebble on the core's goroutine, at both holders, so a burst of them delayed other keys.
 The filter of absent keys holds verdicts' keys too, and has a fixed size. So on a node that retains some tens of millions of
 keys, births will cost a read as well. That was not measured. Both reads [are now made in the background](reading-cold-monitors.md).
+
+## An aged node
+
+With five million parcels kept, 20,000 live ones and 10,000 events/s, the largest of five nodes took 106 to 116 MiB when built without cgo.
+One run with cgo took 157, and a look at such a node found 20 MB in glibc's arenas.
+
+| part | MB |
+|---|---|
+| the program's file, which is shared and can be reclaimed | up to 42, and 5 more than in `fd5eef8` |
+| the cache of table entries, with its index | 16 to 20 |
+| the filters of absent keys | 8 |
+| Pebble's block cache of 4 MiB, as Go allocates it | 5.5 |
+| the rest of the live heap | about 15 |
+| the collector's headroom, its own tables, and gaps that the load's opening burst left in spans | 25 to 30 |
+
+The filters now have 11 bits for a key in place of 16, and the block cache is 2 MiB. Together they took the live heap from 47 or 48 MiB to 41 to 44, and the Go runtime's memory
+from 80 to 67 in the calm parts of runs. The largest node had 101 to 105 MiB, with a copy or mass expiry under way. **That misses 100.**
+About 5 MiB of that gain may come from measuring a copied binary, and not one fresh from the linker. Neither table is read on the main job's path, but for the 2 to 4% of births that pass the filter.
+
+A smaller cache of entries and a lower `GOGC` would each save a few more, and were not tried, since both cost the main job.

@@ -86,3 +86,13 @@ Not covered: wall clocks set apart, and loss of a drive's own write cache.
 - **In the audit.** It ignored acknowledgements for a parcel whose events it had already forgotten, and so
   reported them missing. It looked in the logs for the words "another cluster", which no document promises,
   and now requires the other cluster's id. Formatting an endless wait overflowed and looped for ever.
+
+## Losses under a quorum
+
+With five acceptors, `lost-shard` and `lost-majority` failed with 10 and 31 `state_lost` marks that the audit saw no cause for. It spared every monitor that kept a holder.
+But a commit may have been on any three acceptors alone, so `rove recover` must reset each shard that has lost three. A lookup now names a shard's spares, and
+the audit allows marks only where both holders or three members were destroyed. Both scenarios then passed, so no mark lay in any other shard.
+On five nodes every shard loses three, so `lost-majority` holds only the parcels born afterwards to a full check.
+
+`both-holders` failed once, since one monitor was not marked. It was the youngest, and a lookup showed it live with its three events, so its state was not lost.
+Most likely the witness still had it whole in its log. The scenario now excuses a monitor only if it has the same status and count of events as before. Every other one must be marked before anybody looks it up.

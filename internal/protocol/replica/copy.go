@@ -20,6 +20,7 @@ const (
 func AmongPieces(cursor string) bool { return strings.HasPrefix(cursor, monitorsLetter+firstPiece) }
 
 // ReadChunk returns about limit bytes of the tables, for a member that has come to cursor. It leaves out the monitors that were copied ahead.
+// What it reads and leaves out counts half, so a chunk takes about as long to read for any member.
 func (r *Replica) ReadChunk(cursor string, has, wants cluster.Level, ahead map[string]bool, limit int) peerproto.Chunk {
 	m := peerproto.Chunk{At: r.Applied(), From: cursor, LastVerdict: r.LastVerdict, Purged: r.Purged}
 	skipped := 0 // the bytes that were read and are not sent
@@ -32,7 +33,7 @@ func (r *Replica) ReadChunk(cursor string, has, wants cluster.Level, ahead map[s
 			from = cursor[1:]
 		}
 		r.disk.Scan(space, from, func(key string, value []byte) bool {
-			if len(m.Items) >= limit || skipped >= maxScanBytes {
+			if len(m.Items)+skipped/2 >= limit {
 				m.Next = letter + key
 				return false
 			}

@@ -16,7 +16,7 @@ import (
 const (
 	// firstPiece begins the key of every piece. All monitors sort before it, since no entity's name is that long.
 	firstPiece = "\xff\xff\xff\xff"
-	// maxScanBytes bounds the states that one step of a copy or a repair reads without sending them.
+	// maxScanBytes bounds the states that one step of a repair reads without sending them.
 	maxScanBytes = 1 << 20
 	// pieceTouched and pieceFlags make a sweep of the monitors leave a piece alone.
 	pieceTouched = 200 * 365 * 24 * time.Hour
