@@ -50,7 +50,7 @@ keys, births will cost a read as well. That was not measured. Both reads [are no
 ## An aged node
 
 With five million parcels kept, 20,000 live ones and 10,000 events/s, the largest of five nodes took 106 to 116 MiB when built without cgo.
-One run with cgo took 157, and a look at such a node found 20 MB in glibc's arenas.
+Runs with cgo took 157 and more, and a look at such a node found 20 MB in glibc's arenas.
 
 | part | MB |
 |---|---|
@@ -62,7 +62,8 @@ One run with cgo took 157, and a look at such a node found 20 MB in glibc's aren
 | the collector's headroom, its own tables, and gaps that the load's opening burst left in spans | 25 to 30 |
 
 The filters now have 11 bits for a key in place of 16, and the block cache is 2 MiB. Together they took the live heap from 47 or 48 MiB to 41 to 44, and the Go runtime's memory
-from 80 to 67 in the calm parts of runs. The largest node had 101 to 105 MiB, with a copy or mass expiry under way. **That misses 100.**
-About 5 MiB of that gain may come from measuring a copied binary, and not one fresh from the linker. Neither table is read on the main job's path, but for the 2 to 4% of births that pass the filter.
+from 80 to 67 in the calm parts of runs. The largest node had 101 to 105 MiB, with a copy or mass expiry under way, and 95 in one calm run. **So 100 is met only in calm.**
+It had 120 when it was starved of processors and fell seconds behind.
+About 5 MiB of the fall in resident memory may come from measuring a copied binary, and not one fresh from the linker. Neither table is read on the main job's path, but for the 2 to 4% of births that pass the filter.
 
 A smaller cache of entries and a lower `GOGC` would each save a few more, and were not tried, since both cost the main job.

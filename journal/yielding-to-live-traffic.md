@@ -30,6 +30,7 @@ Checkpoints were suspected too. Calm stretches with a checkpoint in them mostly 
 | Fewer than 32 monitors are looked up, and a scan gives up after 160 useless steps. | Not isolated. An idle start's review took about as long as before. |
 | The last six scans that stopped early keep their iterators for up to a second (`store/scans.go`), a home takes 16 steps in a row, and spans are pruned after a sweep. | In mass expiry, reads of Pebble, most of them one for each expiry, rose from 800 to 2,000 a second to 600 to 4,700. |
 | Pebble's merges rest like the filter's pass, unless level 0 lags (`store/pace.go`). | Not isolated: it came in the same run as the last row. |
+| A chunk for a witness counts the states that it skips, so it no longer reads up to 1 MiB at once. | Not measured. |
 | Copied verdicts and finished monitors are marked as retired, so that they leave the cache before live ones. | Not measured. |
 
 A slice reads the real clock, which a state machine otherwise never does. In the simulator it stands still, so the first slice of a tick spends the budgets, as before.
@@ -37,9 +38,23 @@ Moving scans to other goroutines would take them off the loop altogether. It was
 
 ## What was reached
 
-RESULTS
+The targets were a p99 of at most twice the calm one, at most 2 s under-replicated, and a wait of at most 1 s when both holders pause.
+No verdict was wrong, missing or doubled in these runs, which had windows of 10 to 16 s and builds from along the way.
 
-The price is a slower copy: while it has traffic, a node sends COPYRATE, where its budget allows 25.
+| case | p99 before, after, ms | slowest, ms | under-replicated, s | sent beyond the calm rate, MB |
+|---|---|---|---|---|
+| `aged-pause` | 43, 106 | 192 | 1.0 | 8 |
+| `aged-restart`, two runs | 17, 37 and 13, 27 | 60 and 556 | 0.9 and 1.0 | 6 |
+| `aged-signal`, two runs | 31, 73 and 41, 84 | 133 and 169 | 1.9 and 7.5 | 12 and 20 |
+| `aged-holders` | 75, 194 | 298 | 2.1 for both | 13 |
+| `aged-add`, two runs | 35, 95 and 22, 181 | 166 and 364 | 0 | 1,130 |
+| `aged-retain`, two runs | 61, 325 and 33, 352 | 503 and 600 | 0 | |
+
+So only what was missed is copied, but **no case was shown to stay within twice the calm p99**, and adding a node and mass expiry were far from it.
+Two other runs of `aged-holders` waited 11 and 19 s, while other work kept 7 and 8 of the 12 cores busy. We take that for starvation, and have not proved it.
+All five nodes also shared one disk. While a node was added, one that copied nothing still had turns of up to 9 ms, perhaps for each new view.
+
+The price is a slower copy: while it has traffic, a node sends about 4 to 6 MB/s, where its budget allows 25.
 
 A witness that recovers states from an old disk still serves only once it has them all, and does not fetch live keys first.
 Holders now keep their seats while they are away, and one that returns with its disk leads at once, so that case needs both holders to lose their current disks.

@@ -33,7 +33,7 @@ type Env struct {
 	cluster.Timeouts                  // those of the view
 	Now              time.Duration    // cluster time
 	View             *cluster.View    // nil until this process is admitted
-	Wall             func() time.Time // for display only
+	Wall             func() time.Time // for display, and for timing chores
 	Out              peerproto.Outbox
 	Rand             *rand.Rand
 	Log              *slog.Logger
