@@ -251,7 +251,7 @@ The pace, the resending and the appeals now follow one median of the commit time
 - **A process that starts during an overload has no usual rate.** It can fall tens of seconds behind, as can a client that changes its node.
 - **A sender can still fall `--pending-timeout` behind.** It may be stopped for that long, or need more than its one node can take. A flooding process that is replaced leaves its backlog behind its successor's events.
 - We have no sound figure for a tenfold burst at one node. On the busy machine even the calm p99 was about 50 ms. Nothing was dropped.
-- Bodies over HTTP have no weight of their own, only their host's.
+- Bodies over HTTP have no weight of their own, only their host's. One flood of 10 s through HTTP ran at about 20,000 events/s, where full speed was 31,000. We did not look for the cause.
 - Clients of `fd5eef8` ignore the empty frames, so they can still leave in a crowd. We did not measure them.
 
 To see it: `go run ./bench/onemachine flood overload http-overload burst`.
