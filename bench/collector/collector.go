@@ -80,7 +80,7 @@ func (c *collector) witness() int { return (c.self + 2) % len(c.out) }
 
 func (c *collector) log(changes, verdicts []byte) disk.Position {
 	c.record = append(append(c.record[:0], changes...), verdicts...)
-	return c.disk.Journal(c.record)
+	return c.disk.AppendWAL(c.record)
 }
 
 // begin starts a message. The caller appends the rest, and stores the result in c.out[to].

@@ -18,7 +18,7 @@ type slowDisk struct {
 	written, synced disk.Position
 }
 
-func (d *slowDisk) Journal([]byte) disk.Position {
+func (d *slowDisk) AppendWAL([]byte) disk.Position {
 	d.written++
 	return d.written
 }

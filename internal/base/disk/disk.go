@@ -15,7 +15,7 @@ type Space uint16
 type Key struct {
 	Space Space
 	Name  string
-	// FetchOnly tells Warm that the value is not needed yet.
+	// FetchOnly tells Prefetch that the value is not needed yet.
 	FetchOnly bool
 }
 
@@ -28,8 +28,8 @@ type Key struct {
 //
 // No method returns an error: a disk that fails stops the node.
 type Disk interface {
-	// Journal appends a copy of one record. It does not block.
-	Journal(record []byte) Position
+	// AppendWAL appends a copy of one record. It does not block.
+	AppendWAL(record []byte) Position
 	// Get returns the value or nil. The value is valid until the next change to any table.
 	Get(space Space, key string) []byte
 	// Put copies the key and the value, which is not empty.
@@ -44,8 +44,8 @@ type Disk interface {
 	Fetch(space Space, key string) Read
 	// Fetched returns the reads that have ended since its last call. A change may have overtaken one, so Fetch has the last word.
 	Fetched() []Read
-	// Warm is a hint that these keys are about to be used. Memory is slow, and many reads of it at once take as long as one.
-	Warm(keys []Key)
+	// Prefetch is a hint that these keys are about to be used. Memory is slow, and many reads of it at once take as long as one.
+	Prefetch(keys []Key)
 	// Clear deletes a whole table, in a time that does not depend on its size.
 	Clear(space Space)
 	// Scan visits the keys from `from` on, in order, until visit returns false.

@@ -38,12 +38,12 @@ type nodeDisk struct {
 	clockAt disk.Position
 }
 
-// Journal implements disk.Disk.
-func (d *nodeDisk) Journal(record []byte) disk.Position {
+// AppendWAL implements disk.Disk.
+func (d *nodeDisk) AppendWAL(record []byte) disk.Position {
 	if d.written == d.synced {
 		d.waitingSince = *d.now
 	}
-	d.written = d.Disk.Journal(record)
+	d.written = d.Disk.AppendWAL(record)
 	return d.written
 }
 
@@ -56,7 +56,7 @@ func (d *nodeDisk) stalled() bool {
 func (d *nodeDisk) save(kind byte, value []byte) disk.Position {
 	record := append([]byte{kind}, value...)
 	d.keep(record)
-	return d.Journal(record)
+	return d.AppendWAL(record)
 }
 
 // keep puts a record that save made in the tables.

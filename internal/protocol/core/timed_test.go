@@ -35,8 +35,8 @@ type member struct {
 	inbox   [][]byte
 }
 
-func (m *member) Journal(record []byte) disk.Position {
-	m.written = m.Disk.Journal(record)
+func (m *member) AppendWAL(record []byte) disk.Position {
+	m.written = m.Disk.AppendWAL(record)
 	return m.written
 }
 

@@ -54,7 +54,7 @@ func (r *Replica) ExpectApply() {
 // It begins to read the states that followers need and that are not in memory.
 func (d *Disk) Prefetch() {
 	if len(d.keys) > 0 {
-		d.Warm(d.keys)
+		d.Disk.Prefetch(d.keys)
 	}
 	for _, b := range d.bases {
 		b.replica.reading = b.replica.Fetch(b.key) != 0 || b.replica.reading

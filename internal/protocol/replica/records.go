@@ -49,7 +49,7 @@ func (r *Replica) Redo(tag byte, in *codec.Reader) error {
 
 func (r *Replica) logChunk(c *peerproto.Chunk) {
 	b := codec.Bytes(codec.Bytes(r.beginRecord(recordChunk), c.Key), c.Next)
-	r.disk.Journal(codec.Bytes(codec.Uint(codec.Uint(b, c.LastVerdict), c.Purged), c.Items))
+	r.disk.AppendWAL(codec.Bytes(codec.Uint(codec.Uint(b, c.LastVerdict), c.Purged), c.Items))
 }
 
 func (r *Replica) logStates(states []peerproto.State) {
@@ -57,7 +57,7 @@ func (r *Replica) logStates(states []peerproto.State) {
 	for _, s := range states {
 		b = codec.Bytes(codec.Fixed64(codec.Bytes(b, s.Key), s.Version), s.State)
 	}
-	r.disk.Journal(b)
+	r.disk.AppendWAL(b)
 }
 
 func readStates(in *codec.Reader) (states []peerproto.State) {
@@ -69,7 +69,7 @@ func readStates(in *codec.Reader) (states []peerproto.State) {
 
 // Assume declares the replica a complete holder, of a new origin: the states that it lacks are lost.
 func (r *Replica) Assume(origin uint64) {
-	r.disk.Journal(codec.Uint(r.beginRecord(recordAssume), origin))
+	r.disk.AppendWAL(codec.Uint(r.beginRecord(recordAssume), origin))
 	r.assume(origin)
 }
 

@@ -96,7 +96,7 @@ func (n *Node) SetSelf(id cluster.NodeID) { n.self = id }
 func (n *Node) NoteEpoch(latest uint64) {
 	if n.firstEpoch == 0 {
 		n.firstEpoch = latest
-		n.store.Journal(codec.Uint([]byte{n.Tag, recordFirstEpoch}, latest))
+		n.store.AppendWAL(codec.Uint([]byte{n.Tag, recordFirstEpoch}, latest))
 	}
 }
 

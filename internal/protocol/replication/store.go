@@ -79,7 +79,7 @@ func (g *Group) beginRecord(kind byte) []byte {
 }
 
 func (g *Group) write(record []byte) {
-	g.node.written = g.node.store.Journal(record)
+	g.node.written = g.node.store.AppendWAL(record)
 	g.node.store.reuse(record)
 	g.unsaved = true
 }

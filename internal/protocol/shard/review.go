@@ -3,10 +3,10 @@ package shard
 import "rove.example/rove/internal/protocol/replica"
 
 const (
-	// indexOverhead is what opening an index costs, in the unit of sweepPerTick. It includes sifting the notes.
+	// indexOverhead is what opening an index costs, in the unit of sweepPerTick. It includes compacting the notes.
 	indexOverhead = 1000
-	// indexStretch is how many monitors are taken from an index at a time.
-	indexStretch = 1024
+	// indexChunk is how many monitors are taken from an index at a time.
+	indexChunk = 1024
 )
 
 // A new home reviews its index of unfinished monitors: first those with a deadline, and then the others.
@@ -24,7 +24,8 @@ func (h *home) review(standing replica.Standing) {
 		expired = h.attend(key, rec, &h.set.indexBudget, expired)
 	})
 	h.expireAll(expired)
-	switch t.reviewCursor = next; {
+	t.reviewCursor = next
+	switch {
 	case next != "":
 	case t.reviewing == replica.Timed && h.mayOweMarks():
 		t.reviewing = replica.Unfinished
@@ -39,12 +40,13 @@ func (h *home) mayOweMarks() bool {
 	return h.replica.Origin() != 0 || h.placement.Resets > 0 || len(h.env.View.Drops) > 0
 }
 
-// walkIndex visits a stretch of the monitors whose standing in the index is wanted, as far as the
+// walkIndex visits a chunk of the monitors whose standing in the index is wanted, as far as the
 // budget goes. It returns the key to go on from, or "" at the end. visit must not change the replica.
 func (s *Set) walkIndex(r *replica.Replica, from string, wanted func(replica.Standing) bool, visit func(string, *replica.Record)) (next string) {
 	var keys []string
 	for key, standing := range r.Standings(from) {
-		if s.indexBudget--; s.indexBudget < overdraft || len(keys) == indexStretch {
+		s.indexBudget--
+		if s.indexBudget < overdraft || len(keys) == indexChunk {
 			next = own(key)
 			break
 		}

@@ -141,7 +141,8 @@ func (h *home) pruneSpans(budget *int) {
 	p.from = ""
 	*budget -= sweepOverhead
 	for key, value := range h.replica.CatalogRecords(spansPrefix, from) {
-		if *budget--; *budget < overdraft || len(keys) == spansAtOnce {
+		*budget--
+		if *budget < overdraft || len(keys) == spansAtOnce {
 			p.from = own(key)
 			break
 		}

@@ -37,7 +37,7 @@ func TestNothingLeavesOnceTheDiskHasFailed(t *testing.T) {
 	if !s.Offer(0, query.Place{After: 1}, nil) {
 		t.Fatal("a sound node offers nothing")
 	}
-	disk.Journal([]byte("before Replay, this fails the store"))
+	disk.AppendWAL([]byte("before Replay, this fails the store"))
 	n.send("127.0.0.1:1", []byte("frame"))
 	if s.Offer(0, query.Place{After: 2}, nil) || len(s.unread.pages) != 1 {
 		t.Error("the cursor moved past verdicts that may have been unreadable")

@@ -57,7 +57,7 @@ func (p *parcels) event() {
 	p.store.Get(space, key)
 	m.events++
 	value := p.value(30 + 18*m.events)
-	p.store.Journal(value)
+	p.store.AppendWAL(value)
 	p.store.Put(space, key, value)
 	if m.events%4 == 0 {
 		p.count++

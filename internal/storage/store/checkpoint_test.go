@@ -20,7 +20,7 @@ func TestDiskUseLevelsOffWhenKeysAreDeleted(t *testing.T) {
 	for n := range rounds * perRound {
 		value := make([]byte, valueBytes)
 		_, _ = noise.Read(value)
-		s.Journal(value)
+		s.AppendWAL(value)
 		s.Put(0, key(n), value)
 		s.Delete(0, key(n-5*perRound))
 		if n%perRound == 0 {

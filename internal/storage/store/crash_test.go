@@ -131,7 +131,7 @@ func TestLargeRecordSpansSegments(t *testing.T) {
 		if want == nil {
 			want = [][]byte{[]byte("first"), big, {}, []byte("last")}
 			for _, record := range want {
-				s.Journal(record)
+				s.AppendWAL(record)
 			}
 		}
 		if err := s.Close(); err != nil || s.Backlog() != 0 {
@@ -143,7 +143,7 @@ func TestLargeRecordSpansSegments(t *testing.T) {
 func TestRecordCutShortByACrashIsDroppedForGood(t *testing.T) {
 	w, fs := newWorkload(t, 0), vfs.NewCrashableMem()
 	w.open("data", tiny(fs))
-	w.store.Journal(change{serial: 1, value: make([]byte, 100_000)}.encode())
+	w.store.AppendWAL(change{serial: 1, value: make([]byte, 100_000)}.encode())
 	w.history = make([]change, 1)
 	w.close()
 	for number := int64(1); number <= w.store.wal.segments.last; number++ { // as if only its first frame had landed
@@ -156,7 +156,7 @@ func TestRecordCutShortByACrashIsDroppedForGood(t *testing.T) {
 	for range 2 {
 		w.open("data", tiny(fs))
 		w.history = append(w.history, change{serial: len(w.history) + 1, key: "k", value: []byte("after")})
-		w.store.Journal(w.history[len(w.history)-1].encode())
+		w.store.AppendWAL(w.history[len(w.history)-1].encode())
 		w.close()
 	}
 }

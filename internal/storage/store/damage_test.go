@@ -39,7 +39,7 @@ func TestDamageIsRefusedByName(t *testing.T) {
 	w.store.Checkpoint()
 	w.store.awaitCheckpoint()
 	last, start := w.store.last, w.store.wal.head.Load()
-	w.store.Journal(change{serial: len(w.history) + 1, value: make([]byte, 100_000)}.encode())
+	w.store.AppendWAL(change{serial: len(w.history) + 1, value: make([]byte, 100_000)}.encode())
 	if err := w.store.Close(); err != nil {
 		t.Fatal(err)
 	}

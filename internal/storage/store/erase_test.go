@@ -28,7 +28,7 @@ func TestDeletedEntriesLeaveEveryFile(t *testing.T) {
 	s := must(reopen(dir, o))
 	for n := range 3000 { // through reused segments, both hot files and Pebble
 		value := []byte(rand.Text() + secret + rand.Text())
-		s.Journal(value)
+		s.AppendWAL(value)
 		s.Put(1, strconv.Itoa(n), value)
 		if n%300 == 0 || n > 2997 {
 			s.Checkpoint()

@@ -19,9 +19,9 @@ const (
 	boundedFilterWords = 1 << 21
 	// staleKeys is how many deleted keys may stay in a filter before it is worth rebuilding.
 	staleKeys = 1 << 20
-	// buildStretch is how many keys a build reads between two rests. Each block that it reads
+	// buildChunk is how many keys a build reads between two rests. Each block that it reads
 	// is garbage at once, so at full speed it would keep the collector running.
-	buildStretch = 4096
+	buildChunk = 4096
 )
 
 // bitmap is a Bloom filter in which a key sets three bits of one word.
@@ -167,7 +167,7 @@ func (c *coldTables) fill(f bitmap, kind disk.Filtering, mostKeys int) (keys int
 		}
 		f.add(hashKey(space, key))
 		keys++
-		if keys%buildStretch == 0 {
+		if keys%buildChunk == 0 {
 			work.rest()
 		}
 		ok = it.Next()

@@ -193,7 +193,7 @@ func (w *workload) open(dir string, o Options) {
 func (w *workload) write() {
 	c := randomChange(w.rand, len(w.history)+1)
 	record := c.encode()
-	w.store.Journal(record)
+	w.store.AppendWAL(record)
 	c.applyTo(w.store)
 	w.history = append(w.history, c)
 	w.model.apply(c)

@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// restFactor is how many times as long as a stretch of background work took it then rests, but at most longestRest.
+	// restFactor is how many times as long as a chunk of background work took it then rests, but at most longestRest.
 	restFactor, longestRest = 3, 20 * time.Millisecond
-	// mergeStretch is how many bytes a merge writes between two rests.
-	mergeStretch = 64 << 10
+	// mergeChunk is how many bytes a merge writes between two rests.
+	mergeChunk = 64 << 10
 	// laggingSublevels in Pebble's level 0 show that its merges, which begin at 16, can't afford rests.
 	laggingSublevels = 24
 	// mergeCategory is what Pebble calls the files that its merges write.
@@ -26,23 +26,23 @@ type pacer struct {
 	mergesRested atomic.Int64
 }
 
-// stretch is a piece of work between two rests.
-type stretch struct {
+// chunk is a piece of work between two rests.
+type chunk struct {
 	pacer   *pacer
 	began   time.Time
 	walHead int64
 }
 
-func (p *pacer) begin() stretch {
-	s := stretch{pacer: p, began: time.Now()}
+func (p *pacer) begin() chunk {
+	s := chunk{pacer: p, began: time.Now()}
 	if w := p.wal.Load(); w != nil {
 		s.walHead = w.head.Load()
 	}
 	return s
 }
 
-// rest ends the stretch and begins the next. It returns how long it has rested in between.
-func (s *stretch) rest() (rested time.Duration) {
+// rest ends the chunk and begins the next. It returns how long it has rested in between.
+func (s *chunk) rest() (rested time.Duration) {
 	if now := s.pacer.begin(); now.walHead != s.walHead {
 		rested = min(restFactor*now.began.Sub(s.began), longestRest)
 		time.Sleep(rested)
@@ -62,18 +62,18 @@ func (fs pacedMerges) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 	if err != nil || category != mergeCategory {
 		return f, err
 	}
-	return &pacedFile{File: f, stretch: fs.pacer.begin()}, nil
+	return &pacedFile{File: f, chunk: fs.pacer.begin()}, nil
 }
 
 type pacedFile struct {
 	vfs.File
-	stretch
+	chunk
 	written int
 }
 
 func (f *pacedFile) Write(b []byte) (int, error) {
 	f.written += len(b)
-	if f.written >= mergeStretch && !f.pacer.lagging.Load() {
+	if f.written >= mergeChunk && !f.pacer.lagging.Load() {
 		f.written = 0
 		f.pacer.mergesRested.Add(int64(f.rest()))
 	}

@@ -26,11 +26,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 )
 
 // MaxRecordBytes is the size of the largest WAL record. A larger one fails the store.
-const MaxRecordBytes = 128 << 20
+const MaxRecordBytes = limits.RecordBytes
 
 // Options configures a Store. Every field is optional.
 type Options struct {
@@ -79,7 +80,7 @@ func (o Options) withDefaults() Options {
 	o.CacheBytes = cmp.Or(o.CacheBytes, 15<<20)
 	o.WALBytes = cmp.Or(o.WALBytes, 128<<20)
 	o.CheckpointAge = cmp.Or(o.CheckpointAge, time.Minute)
-	o.fs = patientFS{cmp.Or(o.fs, vfs.Default), o.Log}
+	o.fs = retryingFS{cmp.Or(o.fs, vfs.Default), o.Log}
 	o.segmentBytes = cmp.Or(o.segmentBytes, 4<<20)
 	return o
 }
@@ -98,16 +99,16 @@ type Stats struct {
 // Store is a disk.Disk. Stats may be called from any goroutine, and the other
 // methods from one at a time.
 type Store struct {
-	opts    Options
-	dir     directory
-	lock    io.Closer
-	health  *health
-	wal     *wal
-	cache   *cache
-	cold    *coldTables
-	pacer   pacer
-	warming warming
-	fetches fetches
+	opts        Options
+	dir         directory
+	lock        io.Closer
+	health      *health
+	wal         *wal
+	cache       *cache
+	cold        *coldTables
+	pacer       pacer
+	prefetching prefetching
+	fetches     fetches
 	checkpoints
 	erasures
 	walBytes, tableBytes atomic.Uint64
@@ -180,7 +181,7 @@ func (s *Store) create() error {
 }
 
 // Replay passes apply each record that was appended to the WAL since the last finished
-// checkpoint began. It is called once, before Journal. apply may use the tables
+// checkpoint began. It is called once, before AppendWAL. apply may use the tables
 // and keep the record.
 func (s *Store) Replay(apply func(record []byte) error) error {
 	if err := s.wal.replay(apply); err != nil {
@@ -189,8 +190,8 @@ func (s *Store) Replay(apply func(record []byte) error) error {
 	return s.health.err()
 }
 
-// Journal implements disk.Disk.
-func (s *Store) Journal(record []byte) disk.Position {
+// AppendWAL implements disk.Disk.
+func (s *Store) AppendWAL(record []byte) disk.Position {
 	s.changed = true
 	return s.wal.append(record)
 }

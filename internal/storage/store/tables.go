@@ -65,15 +65,15 @@ func (s *Store) write(space disk.Space, key string, keep int, rest []byte, hint 
 	}
 }
 
-// warming is Warm's memory.
-type warming struct {
+// prefetching is Prefetch's memory.
+type prefetching struct {
 	hashes []uint32
 	ids    []entryID
 }
 
-// Warm implements disk.Disk. It goes from index to entries to values, one step for all keys at a time.
-func (s *Store) Warm(keys []disk.Key) {
-	c, w := s.cache, &s.warming
+// Prefetch implements disk.Disk. It goes from index to entries to values, one step for all keys at a time.
+func (s *Store) Prefetch(keys []disk.Key) {
+	c, w := s.cache, &s.prefetching
 	w.hashes = w.hashes[:0]
 	for _, key := range keys {
 		hash := uint32(hashKey(key.Space, key.Name))

@@ -29,7 +29,7 @@ func openDisk(i image) *memoryDisk {
 	return d
 }
 
-func (d *memoryDisk) Journal(record []byte) disk.Position {
+func (d *memoryDisk) AppendWAL(record []byte) disk.Position {
 	d.unsynced = append(d.unsynced, slices.Clone(record))
 	d.written++
 	return d.written

@@ -85,6 +85,6 @@ func (p *process) Progressed()   {}
 func (p *process) replaceTables(t tables) {
 	p.group.Record()
 	t.entries = slices.Clone(t.entries)
-	p.disk.Journal(t.append([]byte{tablesTag}))
+	p.disk.AppendWAL(t.append([]byte{tablesTag}))
 	p.tables = t
 }

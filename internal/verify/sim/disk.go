@@ -74,7 +74,7 @@ func (d *memDisk) replay(apply func([]byte) error) error {
 	return nil
 }
 
-func (d *memDisk) Journal(record []byte) disk.Position {
+func (d *memDisk) AppendWAL(record []byte) disk.Position {
 	record = bytes.Clone(record)
 	d.wal = append(d.wal, record)
 	if d.onDurable != nil {
@@ -120,7 +120,7 @@ func (d *memDisk) Fetched() (ended []disk.Read) {
 	return ended
 }
 
-func (d *memDisk) Warm([]disk.Key) {}
+func (d *memDisk) Prefetch([]disk.Key) {}
 
 func (d *memDisk) Put(space disk.Space, key string, value []byte) { d.Splice(space, key, 0, value) }
 

@@ -29,7 +29,7 @@ func TestLackOfDescriptorsIsNoFailedDisk(t *testing.T) {
 	if err := s.Replay(func([]byte) error { return nil }); err != nil {
 		t.Fatal(err)
 	}
-	s.Journal([]byte("record"))
+	s.AppendWAL([]byte("record"))
 	if err := s.Close(); err != nil || refused.Load() == 0 {
 		t.Errorf("after %d refusals: %v", refused.Load(), err)
 	}
