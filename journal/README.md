@@ -1,0 +1,166 @@
+# The journal
+
+Each entry records one design decision: the problem, the options with their figures, the choice, and what failed. For how rove works today, read
+[the manual](../docs/internals/architecture.md). An entry's figures, paths and names are those of the commit that it describes.
+
+| status | meaning |
+|---|---|
+| current | The decision still holds. |
+| superseded | A later decision has replaced it, or the part that is named. |
+| history | It records measurements or findings at one time. |
+
+**The contract**, in these entries, is what rove owes its users: the [promises](../docs/concepts/promises.md), and the behaviour and limits in
+[the reference](../docs/reference). A design may change freely, but not at the contract's expense. That is why, for example, a key of 10,000 large events must be
+checked in full, whatever mechanisms that takes.
+
+Only `fd5eef8` was released. The first to fourth "releases" in older entries are stages before it. Those entries also use words that have since changed:
+
+| then | now | then | now |
+|---|---|---|---|
+| turn (of the loop) | iteration | turn (at a key) | lease |
+| journal (of the store) | write-ahead log, WAL | errand | delegation |
+| patient | deferrable | stay, visit | resident, operation |
+| warm | prefetch | shelf | piece cache |
+| stretch | chunk | window, arrears (of a host) | limit, lag |
+
+## Aims
+
+| entry | subject | status |
+|---|---|---|
+| [job-and-target](job-and-target.md) | The one job, number and size by which the work is judged. | current |
+| [migrating-or-collecting](migrating-or-collecting.md) | What moving the monitor wins and loses against moving the events. | current |
+| [baseline](baseline.md) | The first complete commit, against which early gains were measured. | history |
+
+## Rules and monitors
+
+| entry | subject | status |
+|---|---|---|
+| [what-a-verdict-means](what-a-verdict-means.md) | Which order a verdict follows, and when it may be given. | current |
+| [matching](matching.md) | How patterns are matched without trying every combination. | current |
+| [totals](totals.md) | Totals over a trigger's past, and `not` terms that read the match. | current |
+| [unordered](unordered.md) | Why unlinked events get a verdict of their own. | current |
+| [exact-values](exact-values.md) | Why no value is rounded or merged. | current |
+| [events-about-several-keys](events-about-several-keys.md) | How a rule can span two keys. | current |
+| [monitor-state](monitor-state.md) | How a monitor's state is encoded. | condensed values superseded by [large-states](large-states.md) |
+| [large-states](large-states.md) | Pieces, portions and bulk, for keys of hundreds of megabytes. | current |
+| [sharing-the-background](sharing-the-background.md) | How long searches share a processor. | current |
+| [rule-life](rule-life.md) | Withdrawals, labels, versions in use and retention. | current |
+| [versions-of-the-rules](versions-of-the-rules.md) | Why old rules are packed and never dropped. | release tags superseded by [one-format-number](one-format-number.md) |
+| [noticing-unseen-triggers](noticing-unseen-triggers.md) | How a misspelled trigger is noticed. | current |
+| [explaining-a-verdict](explaining-a-verdict.md) | How `rove explain` says more than a monitor can. | current |
+
+## Clients and context
+
+| entry | subject | status |
+|---|---|---|
+| [emit-and-the-sender](emit-and-the-sender.md) | How `Emit` avoids waiting. | current |
+| [filling-a-batch](filling-a-batch.md) | How long a sender waits to fill a batch. | current |
+| [a-second-node-for-senders](a-second-node-for-senders.md) | Going to a second node while the first is late, and sending deciding events at once. | current |
+| [bursts-wait-at-the-sender](bursts-wait-at-the-sender.md) | Why a burst waits in the client and not on disk. | current |
+| [carrying-context](carrying-context.md) | How order is carried in bounded memory and headers. | current |
+| [size-of-a-clock](size-of-a-clock.md) | How large key-scoped clocks get. | current |
+| [lost-edges](lost-edges.md) | The crossings at which order was lost with no mark. | current |
+| [sealed-tokens](sealed-tokens.md) | How names are kept from third parties. | current |
+| [events-in-transactions](events-in-transactions.md) | How an event commits with a database row. | current |
+| [drop-filters](drop-filters.md) | How dropped keys are marked without harming others. | current |
+| [parsing-events](parsing-events.md) | Reading an event in one pass. | current |
+
+## Hops and load
+
+| entry | subject | status |
+|---|---|---|
+| [direct-hops](direct-hops.md) | Asking the last host for a monitor, and who holds the shards. | current |
+| [sending-ahead](sending-ahead.md) | Sending a monitor to the host where it will probably decide. | current |
+| [overdue-turns](overdue-turns.md) | A key with many writers. | current |
+| [taking-events-in](taking-events-in.md) | How a node bounds the memory of events that it has read. | admission superseded by [overload](overload.md) |
+| [overload](overload.md) | Limits, quotas and fair shares past capacity. | current |
+| [patient-commits](patient-commits.md) | Deferring the commits that nobody waits for. | current |
+| [relays](relays.md) | Bundling the frames of busy nodes. | current |
+| [detours](detours.md) | Going round a cut link. | current |
+
+## Replication
+
+| entry | subject | status |
+|---|---|---|
+| [where-a-monitor-is-stored](where-a-monitor-is-stored.md) | Why a shard has a home, a backup and a witness. The model that it cites is not in this repository. | its commit rule superseded by [how-many-acceptors](how-many-acceptors.md) |
+| [replicating-a-shard](replicating-a-shard.md) | The first protocol, which committed on all three members. | superseded by [the protocol](../docs/internals/protocol.md) |
+| [how-many-acceptors](how-many-acceptors.md) | Why a commit takes any three of five. | current |
+| [checking-the-log](checking-the-log.md) | What the model of the log has searched, and what it leaves out. | current |
+| [bugs-in-the-quorum-protocol](bugs-in-the-quorum-protocol.md) | What the simulator found in the present protocol. | history |
+| [porting-the-scripts](porting-the-scripts.md) | What became of the simulator's scripts when the protocol changed. | history |
+| [slow-holders](slow-holders.md) | Why state recovery waits for a holder that is only slow. | current |
+| [finding-deadlines](finding-deadlines.md) | The index by which a new home finds its deadlines. | current |
+| [remembering-expired-keys](remembering-expired-keys.md) | Tombstones for expired keys. | current |
+
+## The control group
+
+| entry | subject | status |
+|---|---|---|
+| [noticing-failures](noticing-failures.md) | Noticing a failure in under a second, at any size. | current |
+| [slow-nodes](slow-nodes.md) | Noticing a node that is slow and not down. | current |
+| [placing-shards](placing-shards.md) | How shards are placed on nodes and zones. | current |
+| [restarts-and-graces](restarts-and-graces.md) | How long a node that is down keeps its seats. | current |
+| [restarted-voters](restarted-voters.md) | How a restarted voter gets its vote back. | current |
+| [finishing-a-handover](finishing-a-handover.md) | Why a node that leaves has no time limit. | current |
+| [readiness](readiness.md) | When a node says that it is ready. | current |
+| [one-format-number](one-format-number.md) | One format number, and an upgrade that stops every node. | current |
+| [changing-secrets](changing-secrets.md) | Separate tokens, and secrets that change on a running cluster. | current |
+
+## Storage
+
+| entry | subject | status |
+|---|---|---|
+| [journal-on-disk](journal-on-disk.md) | How the write-ahead log reaches the disk. | current |
+| [hot-and-cold-entries](hot-and-cold-entries.md) | Why only cold entries go to Pebble. | current |
+| [reading-cold-monitors](reading-cold-monitors.md) | Reading from disk without holding up other keys. | current |
+| [yielding-to-live-traffic](yielding-to-live-traffic.md) | How background work on an aged cluster gives way to events. | current |
+| [erasing-expired-data](erasing-expired-data.md) | How deleted data leaves the files. | current |
+| [trace-log-layout](trace-log-layout.md) | The trace log's layout. | current |
+| [node-memory](node-memory.md) | Where a node's memory goes. | current |
+
+## A node's speed
+
+| entry | subject | status |
+|---|---|---|
+| [one-thread-reads-the-sockets](one-thread-reads-the-sockets.md) | Why one loop reads all sockets. | current |
+| [peer-connections](peer-connections.md) | How nodes connect to each other. | reading superseded by [one-thread-reads-the-sockets](one-thread-reads-the-sockets.md) |
+| [crowds-of-connections](crowds-of-connections.md) | Limits on descriptors, and stalled uploads. | current |
+| [small-posts](small-posts.md) | Why small posts bypass `net/http`. | current |
+| [cpu-per-event](cpu-per-event.md) | What cut the nodes' CPU for an event, change by change. | history |
+| [the-slowest-verdicts](the-slowest-verdicts.md) | Where the slowest verdicts waited. | history |
+| [special-mechanisms-of-a-node](special-mechanisms-of-a-node.md) | Which ways round the standard library pay, each measured alone. | current |
+| [delays-and-windows](delays-and-windows.md) | Which delays and windows remain and why, and the size of one event's path. | current |
+
+## Reading verdicts
+
+| entry | subject | status |
+|---|---|---|
+| [verdict-streams-and-forwarding](verdict-streams-and-forwarding.md) | Reading and forwarding verdicts without loss. | cursors superseded by [cursors-and-histories](cursors-and-histories.md) |
+| [cursors-and-histories](cursors-and-histories.md) | Cursors that notice expiry and restores. | current |
+| [listing-the-newest-verdicts](listing-the-newest-verdicts.md) | The catalog behind totals and the list of the newest verdicts. | current |
+| [the-page](the-page.md) | The page that every node serves. | current |
+
+## Files and logs
+
+| entry | subject | status |
+|---|---|---|
+| [checking-a-file](checking-a-file.md) | How `rove check` bounds its memory. | current |
+| [replaying-logs](replaying-logs.md) | Turning existing logs into events. | its guesses superseded by [guessing-in-logs](guessing-in-logs.md) |
+| [guessing-in-logs](guessing-in-logs.md) | Where a log reader may not guess. | current |
+| [order-in-traces](order-in-traces.md) | What order a trace really shows. | current |
+| [real-input](real-input.md) | Other people's logs, on a cluster and in `rove check`. | history |
+
+## Measuring and checking
+
+| entry | subject | status |
+|---|---|---|
+| [judging-a-load](judging-a-load.md) | Timing and judging a load without disturbing it. | current |
+| [measuring-a-sick-fleet](measuring-a-sick-fleet.md) | Benchmarks with slow, lossy and aged nodes. | current |
+| [outside-audit](outside-audit.md) | How the audit checks real processes. | current |
+| [real-machines](real-machines.md) | Runs on up to 400 machines. | history |
+| [thousand-nodes](thousand-nodes.md) | What breaks first at 1,000 simulated nodes. | its relays superseded by [relays](relays.md) |
+| [bugs-the-checkers-found](bugs-the-checkers-found.md) | What the simulator and the audit found in the first protocol. | history |
+| [first-use](first-use.md) | What went wrong when only the manual was followed. | history |
+| [review-against-the-manuals](review-against-the-manuals.md) | The code, read against the manuals of what it relies on. | history |
+| [last-audit](last-audit.md) | Every promise, checked from outside before the first release. | history |
+| [known-faults-closed](known-faults-closed.md) | The first release's known faults, checked again. | history |
