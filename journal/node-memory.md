@@ -62,7 +62,7 @@ Runs with cgo took 157 and more, and a look at such a node found 20 MB in glibc'
 | the collector's headroom, its own tables, and gaps that the load's opening burst left in spans | 25 to 30 |
 
 The filters now have 11 bits for a key in place of 16, and the block cache is 2 MiB. Together they took the live heap from 47 or 48 MiB to 41 to 44, and the Go runtime's memory
-from 80 to 67 in the calm parts of runs. The largest node had 101 to 105 MiB, with a copy or mass expiry under way, and 95 in one calm run. **So 100 is met only in calm.**
+from 80 to 67 in the calm parts of runs. The largest node had 101 to 108 MiB in runs with a fault, and 95 in one calm run. **So 100 is met only in calm.**
 It had 120 when it was starved of processors and fell seconds behind.
 About 5 MiB of the fall in resident memory may come from measuring a copied binary, and not one fresh from the linker. Neither table is read on the main job's path, but for the 2 to 4% of births that pass the filter.
 

@@ -50,7 +50,17 @@ No verdict was wrong, missing or doubled in these runs, which had windows of 10 
 | `aged-add`, two runs | 35, 95 and 22, 181 | 166 and 364 | 0 | 1,130 |
 | `aged-retain`, two runs | 61, 325 and 33, 352 | 503 and 600 | 0 | |
 
-So only what was missed is copied, but **no case was shown to stay within twice the calm p99**, and adding a node and mass expiry were far from it.
+The last build ran once more, for 12 s, when the machine had become nearly idle:
+
+| case | p99 before, after, ms | slowest, ms | under-replicated, s | sent, MB | largest node, MiB |
+|---|---|---|---|---|---|
+| `aged-signal` | 13, 65 | 118 | 1.8 | 11 | 104 |
+| `aged-pause` | 16, 40 | 83 | 1.1 | 9 | 104 |
+| `aged-remove`, which took 34 s | 14, 78 | 527 | 0 | 821 | 108 |
+
+In the removal the median was 30 ms, so a copy still slows most events, and we have not found out how. A receiver does not pace itself, which is the next thing to try.
+
+So only what was missed is copied, but **no case was shown to stay within twice the calm p99**, and adding or removing a node and mass expiry were far from it.
 Two other runs of `aged-holders` waited 11 and 19 s, while other work kept 7 and 8 of the 12 cores busy. We take that for starvation, and have not proved it.
 All five nodes also shared one disk. While a node was added, one that copied nothing still had turns of up to 9 ms, perhaps for each new view.
 
