@@ -164,3 +164,4 @@ Only `fd5eef8` was released. The first to fourth "releases" in older entries are
 | [review-against-the-manuals](review-against-the-manuals.md) | The code, read against the manuals of what it relies on. | history |
 | [last-audit](last-audit.md) | Every promise, checked from outside before the first release. | history |
 | [known-faults-closed](known-faults-closed.md) | The first release's known faults, checked again. | history |
+| [second-use](second-use.md) | A shop built from the manual alone, with the present code. | history |

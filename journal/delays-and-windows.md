@@ -70,7 +70,7 @@ A statement counts if it ran at least 190 times more than in an idle period of t
 | commit | files | packages | statements |
 |---|---|---|---|
 | `fd5eef8` | 167 | 26 | 2,822 |
-| `dd0e783` | 219 | 32 | 3,498 |
+| `d844018` | 219 | 32 | 3,498 |
 
 A run some commits earlier gave 208 files and 3,380 statements. We did not find out how much of that difference is chance.
 The path has grown, where the aim was to shrink it. Replication has its own package now, with 13 files on the path, and routing adds 6.

@@ -64,7 +64,7 @@ func (c *Calls) sendBarrier(f *barrier) {
 	f.sendAt = c.env.Now + resendAfter
 }
 
-func (c *Calls) fenced(m *peerproto.BarrierReply) {
+func (c *Calls) barrierAnswered(m *peerproto.BarrierReply) {
 	i := slices.IndexFunc(c.barriers, func(f *barrier) bool { return f.id == m.ID })
 	if i < 0 || !c.barriers[i].awaits(m.Shard) || !c.knows(m.History) {
 		return

@@ -58,7 +58,7 @@ func (c *Calls) Receive(message []byte) error {
 		var m peerproto.BarrierReply
 		m.Read(&r)
 		if r.Err() == nil {
-			c.fenced(&m)
+			c.barrierAnswered(&m)
 		}
 	case peerproto.KindSurveyed:
 		var m peerproto.Surveyed

@@ -84,11 +84,12 @@ var backedUp = request.Quota{Own: 100, Fresh: 1}
 func (f *fake) Submit(batch request.Batch) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.behind && batch.Events[0].Type == "stall" {
+	switch {
+	case f.behind && batch.Events[0].Type == "stall":
 		f.queued = append(f.queued, batch.Sink)
-	} else if len(f.queued) > 0 {
+	case len(f.queued) > 0:
 		batch.Sink.Dequeued(backedUp)
-	} else {
+	default:
 		batch.Sink.Dequeued(request.Quota{Own: request.FirstQuota, Fresh: request.FirstQuota, Shared: request.FirstSharedQuota})
 	}
 	for i := range batch.Events {
