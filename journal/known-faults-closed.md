@@ -68,7 +68,7 @@ The tests of the control group, of placement and of the simulator were compared 
 | test | finding | now |
 |---|---|---|
 | `TestRandomFaults` | Its default had gone from 300 seeds to 200. | It has 300 again. |
-| The same | Both holders are lost in 2 of its 16 plots, where it was 4 of 12. The others went to any two members, old disks and zones. | Unchanged. A long run makes up for it. |
+| The same | Both holders are lost in 2 of its 16 plots, where it was 4 of 12. The others went to any two members, old disks and zones. | **Still fewer.** 1,200 new seeds passed at `ad6a063`. |
 | `TestATailOfLargeStatesFitsAFrame` | It was deleted with nothing in its place. A tail no longer goes in one message. | `TestATailOfLargeStatesIsSentAnEntryAtATime` checks the new bound. |
 | `TestFeedGoesOnWhenNoRelayWorks` | `TestHubsGoDirectWhenNoRelayWorks` has a tighter limit, but a quarter of the load's length. | The load lasts 2 s again. |
 | `TestBusyFeedComesThroughRelays` | Its successor allows 15 ms for 10, but counts from the event and not from its acknowledgement. | Unchanged. |
@@ -76,3 +76,12 @@ The tests of the control group, of placement and of the simulator were compared 
 | `TestAMemberIsSentOlderStateOnlyWhereItMayLackIt` | It tested a function that is gone. | `TestSpareGetsWholeStates` and the byte limits in `large_test.go` cover the behaviour. |
 | `TestKeysOfAPausedNodeFillNoWindow` | It runs on eight nodes, where it ran on five. On five, keys for which the paused node is only a spare wait 125 ms, and the limit is 100. | **Still weaker.** The delay is real, and no verdict is affected. |
 | `TestPowerCutHealsDespiteOneBadDiskOrMissingMachine` | The 5 s are now for serving, and full copies may take 4 s more. That holds for every flaw, not only for a missing machine. | The other flaws have their old limit again. |
+
+## A new check from outside
+
+A separate program, written from the documentation, drew 13 rules of all kinds from each seed and evaluated them by brute force. It sent events through HTTP and both libraries to
+3 to 9 nodes on one busy machine, each in its own network namespace. Nodes were killed, paused, cut off and given old or empty disks, singly, in pairs, by zone and all at once.
+In 48 runs, with about 400 faults and 2 million events, no verdict was wrong, and none was missing or given twice unless its key was marked or a restore declared. It did not test unsynced writes, clocks set apart or an aged cluster.
+
+Four runs failed at first. Three were mistakes of the checker: it miscounted a restore, and didn't allow that a conflicting event stands once the first is lost, or that an event which a library gives up may have arrived.
+In the fourth, 66 posts took 6 to 8 s just after a 14 s outage, with a load average over 100. The checker did not yet record its own stalls, and the same seed did not show it again, so the cause is not known.
