@@ -60,7 +60,8 @@ gave 28 to 79 µs an event for one binary, which says nothing. So the two binari
 | with | 61.4, 49.6, 35.9, 40.8, 44.2 |
 | without | 58.1, 55.8, 36.9, 44.0, 50.9 |
 
-It saved 3 to 13% in four pairs, and cost 6% in one. That is weak evidence, and a quiet machine should repeat it.
+It saved 3 to 13% in four pairs, and cost 6% in one. Once the machine was nearly quiet, alternating runs of 5 s gave 22.5, 21.0, 23.2 and 21.5 µs with it,
+and 24.1, 22.9, 23.8 and 21.1 without. So it saves about 4% at full speed, and throughput was higher in all four pairs, by 1 to 10%.
 
 ## The size of one event's path
 
