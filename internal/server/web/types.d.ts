@@ -68,6 +68,7 @@ interface RuleStatus extends RuleCounts {
   kind: string;
   seen: boolean;
   unseen_types: string[];
+  withdrawn?: boolean;
 }
 
 interface RulesStatus {
