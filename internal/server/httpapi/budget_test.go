@@ -84,10 +84,12 @@ func TestStreamsKeepToTheirQuotasWhileTheCoreIsBehind(t *testing.T) {
 		s := h.dial()
 		s.write(frame)
 		senders = append(senders, s)
+		// Streams that split the shared quota would come to fewer events, by how their bytes happened to arrive.
+		h.eventually("the first stream has used the shared quota", func() bool { return h.waiting() >= request.FirstSharedQuota })
 	}
 	const quotas = request.FirstSharedQuota + (streams-1)*request.FirstQuota
 	h.eventually("every stream has used its quota", func() bool { return h.waiting() >= quotas })
-	if n := h.waiting(); n > quotas+request.FirstQuota {
+	if n := h.waiting(); n != quotas {
 		t.Errorf("the core was given %d events", n)
 	}
 	released := 0
