@@ -31,6 +31,10 @@ for 50 ms in every 500 was named, and lost its seats 30 s later. The p99 was 19 
 
 A node with no seats is sent no entries, so a lossy link had nothing to show in. The leader now times such a node's pings from the first unanswered one, and so counts the lost ones.
 
+A round at first needed two accusers of its own. A link that loses 5% of its frames strikes each leader only now and then, so in the simulator
+about half of the rounds had one, and the node was not named in 20 s. An accusation now also counts if another node made one in the round before.
+The four ailments are then named after 4.9 to 6.9 s, and still none when all seven nodes have them.
+
 The usual wait was first taken over all nodes. With 80 hosts on five overloaded holders it was therefore a host's, and holders were named and lost their seats. Only nodes that hold shards now set it, and the limit on slow nodes.
 
 ## Limits

@@ -28,6 +28,7 @@ type record struct {
 	slowSince time.Duration
 	unwellAt  time.Duration
 	relapses  int
+	earlier   waits // what it reported for the round before
 }
 
 // secondLongest keeps the two longest of some waits, since one node's word is not enough.
@@ -37,9 +38,23 @@ func (s secondLongest) with(wait time.Duration) secondLongest {
 	return secondLongest{max(s.first, wait), max(s.second, min(s.first, wait))}
 }
 
+// testimony is the waits that others report of one node.
+type testimony struct {
+	longest time.Duration // in this round
+	lately  secondLongest // each witness's longest in this round and the one before
+}
+
+func (t testimony) with(present, earlier time.Duration) testimony {
+	return testimony{max(t.longest, present), t.lately.with(max(present, earlier))}
+}
+
+// wait is the longest of this round that a second witness bears out. That may have been in
+// the round before, since a lossy link strikes each of a node's few leaders only now and then.
+func (t testimony) wait() time.Duration { return min(t.longest, t.lately.second) }
+
 // judgeRound scores every node against the others. If all are slow, as under overload, none is.
 func (l *leader) judgeRound() {
-	seen, accused := map[cluster.NodeID]secondLongest{}, map[cluster.NodeID]secondLongest{}
+	seen, accused := map[cluster.NodeID]testimony{}, map[cluster.NodeID]testimony{}
 	var judged []*cluster.Node
 	for i := range l.state.Nodes {
 		n := &l.state.Nodes[i]
@@ -47,18 +62,18 @@ func (l *leader) judgeRound() {
 			continue
 		}
 		judged = append(judged, n)
-		w := &l.peer(n).waits
-		for _, p := range w.Peers {
-			seen[p.Node] = seen[p.Node].with(p.Wait)
-			if w.accuses(p) {
-				accused[p.Node] = accused[p.Node].with(p.Wait)
-			}
+		p := l.peer(n)
+		for _, id := range named(&p.waits, &p.earlier) {
+			present, earlier := p.waits.of(id), p.earlier.of(id)
+			seen[id] = seen[id].with(present, earlier)
+			accused[id] = accused[id].with(p.waits.accusation(present), p.earlier.accusation(earlier))
 		}
+		p.earlier = p.waits
 	}
 	var all []time.Duration
 	for _, n := range judged {
 		if w := &l.peer(n).waits; n.Holds { // the others are sent no entries, so they would always seem quicker
-			all = append(all, max(w.Sync, w.Tick, seen[n.ID].second))
+			all = append(all, max(w.Sync, w.Tick, seen[n.ID].wait()))
 		}
 	}
 	if len(all) < minVoters {
@@ -67,7 +82,7 @@ func (l *leader) judgeRound() {
 	slices.Sort(all)
 	usual, receiving := all[(len(all)-1)*3/4], catchingUp(&l.state.View)
 	for _, n := range judged {
-		p, answers := l.peer(n), accused[n.ID].second
+		p, answers := l.peer(n), accused[n.ID].wait()
 		if n.Avoided { // few send it entries
 			answers = max(answers, p.roundTrip)
 		}

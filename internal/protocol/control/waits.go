@@ -60,7 +60,27 @@ func (c *Control) NoteOwed(member cluster.NodeID, owed time.Duration) {
 	}
 }
 
-// accuses reports whether one peer's wait stands out. A node whose own link is slow waits long for all, and accuses none.
-func (w *waits) accuses(p peerWait) bool {
-	return len(w.Peers) == 1 || slices.ContainsFunc(w.Peers, func(other peerWait) bool { return 2*other.Wait <= p.Wait })
+// named lists the peers in either of two rounds.
+func named(a, b *waits) (nodes []cluster.NodeID) {
+	for _, p := range slices.Concat(a.Peers, b.Peers) {
+		nodes = append(nodes, p.Node)
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+// of returns the wait for one peer, or 0.
+func (w *waits) of(node cluster.NodeID) time.Duration {
+	if i := slices.IndexFunc(w.Peers, func(p peerWait) bool { return p.Node == node }); i >= 0 {
+		return w.Peers[i].Wait
+	}
+	return 0
+}
+
+// accusation returns one peer's wait if that stands out, or 0. A node whose own link is slow waits long for all, and accuses none.
+func (w *waits) accusation(wait time.Duration) time.Duration {
+	if len(w.Peers) == 1 || slices.ContainsFunc(w.Peers, func(other peerWait) bool { return 2*other.Wait <= wait }) {
+		return wait
+	}
+	return 0
 }
