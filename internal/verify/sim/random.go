@@ -47,8 +47,8 @@ func RunSeed(seed uint64, log io.Writer) error {
 	if seed%5 == 2 {
 		o.Sizes = env.Sizes{Encoding: monitor.EverythingApart, Portion: int(seed % 2)}
 	}
-	plot := r.IntN(16)
-	if plot >= 14 {
+	plot := r.IntN(24)
+	if plot == 14 || plot == 15 {
 		o.Zones = min(o.Nodes, pick(r, 3, 3, 4))
 	}
 	w := New(o)
@@ -67,17 +67,17 @@ func RunSeed(seed uint64, log io.Writer) error {
 	}
 	l := NewWorkload(w)
 	switch {
-	case plot < 4 && o.Nodes >= 5:
+	case (plot < 4 || plot >= 18) && o.Nodes >= 5:
 		l.Add(mix, faultSpan)
-		l.loseTwo(plot < 2)
-	case plot == 4 && o.Nodes >= 5:
+		l.loseTwo(plot != 2 && plot != 3)
+	case (plot == 4 || plot == 16) && o.Nodes >= 5:
 		l.Add(mix, faultSpan)
 		l.loseShard()
 		l.stopMarking()
 		l.Add(mix, time.Second)
 	case plot <= 4:
 		l.weather(mix)
-	case plot == 5:
+	case plot == 5 || plot == 17:
 		l.weather(mix)
 		return l.outliveRetention(mix)
 	case plot < 8:

@@ -16,7 +16,7 @@ import (
 
 var (
 	firstSeed   = flag.Uint64("seed", 1, "the first seed")
-	seeds       = flag.Uint64("seeds", 300, "how many seeds to run; a single one is logged")
+	seeds       = flag.Uint64("seeds", 450, "how many seeds to run; a single one is logged")
 	maxFailures = flag.Uint64("failures", 20, "stop after this many seeds have failed")
 )
 
