@@ -85,6 +85,7 @@ Only `fd5eef8` was released. The first to fourth "releases" in older entries are
 | [where-a-monitor-is-stored](where-a-monitor-is-stored.md) | Why a shard has a home, a backup and a witness. The model that it cites is not in this repository. | its commit rule superseded by [how-many-acceptors](how-many-acceptors.md) |
 | [replicating-a-shard](replicating-a-shard.md) | The first protocol, which committed on all three members. | superseded by [the protocol](../docs/internals/protocol.md) |
 | [how-many-acceptors](how-many-acceptors.md) | Why a commit takes any three of five. | current |
+| [commits-across-an-epoch](commits-across-an-epoch.md) | Why a leader that has stepped down still answers commits in flight. | current |
 | [checking-the-log](checking-the-log.md) | What the model of the log has searched, and what it leaves out. | current |
 | [bugs-in-the-quorum-protocol](bugs-in-the-quorum-protocol.md) | What the simulator found in the present protocol. | history |
 | [porting-the-scripts](porting-the-scripts.md) | What became of the simulator's scripts when the protocol changed. | history |

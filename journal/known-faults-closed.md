@@ -67,14 +67,14 @@ The tests of the control group, of placement and of the simulator were compared 
 
 | test | finding | now |
 |---|---|---|
-| `TestRandomFaults` | Its default had gone from 300 seeds to 200. | It has 300 again. |
-| The same | Both holders are lost in 2 of its 16 plots, where it was 4 of 12. The others went to any two members, old disks and zones. | **Still fewer.** 1,200 new seeds passed at `ad6a063`. |
+| `TestRandomFaults` | Its default had gone from 300 seeds to 200. | It has 450. |
+| The same | Both holders are lost in 2 of its 16 plots, where it was 4 of 12. The others went to any two members, old disks and zones. | It is 8 of 24. With 450 seeds, no other plot is played less often than before. |
 | `TestATailOfLargeStatesFitsAFrame` | It was deleted with nothing in its place. A tail no longer goes in one message. | `TestATailOfLargeStatesIsSentAnEntryAtATime` checks the new bound. |
 | `TestFeedGoesOnWhenNoRelayWorks` | `TestHubsGoDirectWhenNoRelayWorks` has a tighter limit, but a quarter of the load's length. | The load lasts 2 s again. |
 | `TestBusyFeedComesThroughRelays` | Its successor allows 15 ms for 10, but counts from the event and not from its acknowledgement. | Unchanged. |
 | `TestAPairThatCannotTalkIsKeptApart` | No member is replaced for a cut link any more. | `TestCutLinkTakesADetourUntilItHeals` requires that events are acknowledged in a second, with no new view. |
 | `TestAMemberIsSentOlderStateOnlyWhereItMayLackIt` | It tested a function that is gone. | `TestSpareGetsWholeStates` and the byte limits in `large_test.go` cover the behaviour. |
-| `TestKeysOfAPausedNodeFillNoWindow` | It runs on eight nodes, where it ran on five. On five, keys for which the paused node is only a spare wait 125 ms, and the limit is 100. | **Still weaker.** The delay is real, and no verdict is affected. |
+| `TestKeysOfAPausedNodeFillNoWindow` | It ran on eight nodes, where it had run on five. On five, keys for which the paused node is only a spare waited 125 ms, and the limit is 100. | It runs on both, and counts those keys. They [wait 91 ms](commits-across-an-epoch.md). |
 | `TestPowerCutHealsDespiteOneBadDiskOrMissingMachine` | The 5 s are now for serving, and full copies may take 4 s more. That holds for every flaw, not only for a missing machine. | The other flaws have their old limit again. |
 
 ## A new check from outside

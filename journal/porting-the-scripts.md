@@ -30,7 +30,8 @@ The checks and limits of these are as they were.
 | `TestAFetchHasSeveralQuestionsInFlight` | It counts the host's bytes from the start of the fetch. That node is a spare too, and had been sent entries before. |
 
 With five nodes, `TestKeysOfAPausedNodeFillNoWindow` showed a cost of the design. Keys whose shards had the paused node
-only as a spare waited up to 120 ms where a commit takes 62, probably because dropping a spare begins an epoch.
+only as a spare waited up to 120 ms where a commit takes 62, because dropping a spare begins an epoch.
+That is [since shortened](commits-across-an-epoch.md), and the script runs on five nodes again.
 
 `TestLargeStateTravelsAsASuffix` is unchanged. The planted bug in `TestARepairWaitsForAPieceThatEqualsAnother` is new,
 and shows that the script reaches the comparison of keys again.

@@ -34,6 +34,9 @@ type Machine interface {
 	StateChanged()
 	// Progressed tells a leader's machine that members have answered, and that what they committed is applied.
 	Progressed()
+	// CommittedLate says that the log of a ballot in which the member no longer leads is committed through an index.
+	// Those entries may not be applied yet. The call must not change the group.
+	CommittedLate(ballot Ballot, index uint64)
 }
 
 // State is what a member does in its group.
@@ -70,6 +73,7 @@ type Group struct {
 	placement  *cluster.Shard
 	epochBegan time.Duration
 	election   *election     // from Campaigning until Leading
+	former     *former       // while answers to it may still commit entries
 	appealedAt time.Duration // by the first appeal since the leader was last heard
 	inquiredAt time.Duration
 	diverged   bool
@@ -119,6 +123,9 @@ func (g *Group) stepDown() {
 	if g.leader != nil {
 		g.logProposals()
 		g.leader.release()
+		if g.commit < g.leader.logged {
+			g.former = &former{g.leader, g.promised, g.commit}
+		}
 	}
 	g.leader, g.election = nil, nil
 }
@@ -330,6 +337,7 @@ func (g *Group) Jump(index uint64) {
 func (g *Group) Drop() {
 	n := g.node
 	g.stepDown()
+	g.former = nil
 	if g.joined || g.log.end() > 0 {
 		g.write(g.beginRecord(recordDrop))
 		g.redoDrop()

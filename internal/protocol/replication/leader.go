@@ -251,6 +251,9 @@ func (n *Node) count(m *progress, committed bool, entries uint64, bytes int) {
 func (g *Group) handleAck(from cluster.NodeID, ballot Ballot, a *ackMessage) {
 	l := g.leader
 	if l == nil || ballot != g.promised || a.index > l.logged {
+		if g.former != nil && ballot == g.former.ballot {
+			g.countFormerAck(from, a.index)
+		}
 		return
 	}
 	m, now := l.member(from), g.node.Now()
@@ -280,14 +283,10 @@ func (g *Group) handleAck(from cluster.NodeID, ballot Ballot, a *ackMessage) {
 // advance commits what a quorum has synced, if two of those can rebuild its states. It also finds what every keeper has.
 func (g *Group) advance() {
 	l := g.leader
-	commit, everywhere := g.commit, uint64(math.MaxUint64)
+	commit, everywhere := l.committed(g.commit), uint64(math.MaxUint64)
 	for i := range l.members {
-		m := &l.members[i]
-		if m.role != cluster.Nothing {
+		if m := &l.members[i]; m.role != cluster.Nothing {
 			everywhere = min(everywhere, m.acked)
-		}
-		if m.acked > commit && m.acked >= l.first && l.agreeOn(m.acked) {
-			commit = m.acked
 		}
 	}
 	trimTo := max(g.trimTo, min(everywhere, commit))
@@ -299,6 +298,16 @@ func (g *Group) advance() {
 
 // WatchAnswers says whether a leader's machine is to hear of progress that commits nothing.
 func (g *Group) WatchAnswers(watch bool) { g.leader.watched = watch }
+
+// committed returns the last index that the answers so far commit, if that is past a known one.
+func (l *leader) committed(commit uint64) uint64 {
+	for i := range l.members {
+		if m := &l.members[i]; m.acked > commit && m.acked >= l.first && l.agreeOn(m.acked) {
+			commit = m.acked
+		}
+	}
+	return commit
+}
 
 func (l *leader) agreeOn(index uint64) bool {
 	synced, copies := 0, 0

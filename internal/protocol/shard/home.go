@@ -53,6 +53,7 @@ func (st *seat) openHome() {
 func (h *home) resign() {
 	h.home, h.set.homes = nil, slices.DeleteFunc(h.set.homes, func(other *home) bool { return other == h })
 	h.timers.pause()
+	h.leaveOrphans()
 	appeal := h.Append(nil, peerproto.KindAppeal)
 	for _, w := range slices.Concat(h.waiters, h.large) {
 		if !slices.ContainsFunc(h.parked.messages, func(p parkedMessage) bool { return p.from == w.node }) {

@@ -29,6 +29,7 @@ type seat struct {
 	placement *cluster.Shard
 	announced replication.Ballot // the last of its own that readers were told of
 	parked    parking
+	orphans   orphans
 	reportAt  time.Duration
 	repair    *repair
 	outage    outage
@@ -87,6 +88,11 @@ func (m *machine) Progressed() {
 	} else {
 		m.st.markChanged()
 	}
+}
+
+// CommittedLate implements replication.Machine.
+func (m *machine) CommittedLate(ballot replication.Ballot, index uint64) {
+	m.st.answerOrphans(ballot, index)
 }
 
 func (st *seat) markChanged() {

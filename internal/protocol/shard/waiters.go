@@ -6,6 +6,7 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
+	"rove.example/rove/internal/protocol/replication"
 )
 
 // waiter is an answer that may be given once the log is committed through index.
@@ -65,7 +66,34 @@ func (h *home) answerWaiters() {
 	h.answerLarge()
 }
 
-func (h *home) answerCommit(w *waiter) {
-	done := peerproto.Done{Ticket: w.ticket, Version: w.id, LastHost: w.lastHost, Wanted: h.wanted(w.hash), Conflicts: w.conflicts}
-	h.env.Out.Send(w.node, done.Append(h.env.Out.Scratch()))
+func (h *home) answerCommit(w *waiter) { h.sendDone(w, h.wanted(w.hash)) }
+
+func (st *seat) sendDone(w *waiter, wanted bool) {
+	out := &st.set.env.Out
+	done := peerproto.Done{Ticket: w.ticket, Version: w.id, LastHost: w.lastHost, Wanted: wanted, Conflicts: w.conflicts}
+	out.Send(w.node, done.Append(out.Scratch()))
+}
+
+// orphans are the commits that were in flight when the seat's last home ended. Their hosts repeat them to
+// the next leader, but most are committed in the old ballot long before that one could answer.
+type orphans struct {
+	ballot  replication.Ballot
+	waiters []waiter
+}
+
+// leaveOrphans passes on the waiters that need nothing but the commit of their entries.
+func (h *home) leaveOrphans() {
+	needsHome := func(w waiter) bool { return w.kind != peerproto.KindCommit || w.key != "" }
+	h.orphans = orphans{h.ballot, slices.DeleteFunc(slices.Clone(h.waiters), needsHome)}
+}
+
+func (st *seat) answerOrphans(ballot replication.Ballot, committed uint64) {
+	o := &st.orphans
+	for ballot == o.ballot && len(o.waiters) > 0 && o.waiters[0].index <= committed {
+		st.sendDone(&o.waiters[0], false)
+		o.waiters = o.waiters[1:]
+	}
+	if len(o.waiters) == 0 {
+		*o = orphans{}
+	}
 }

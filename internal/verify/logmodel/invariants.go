@@ -33,6 +33,14 @@ type history struct {
 	commits    []commit
 	elections  []election
 	watermarks map[string]uint64 // of each entry's leader, when it proposed that
+	proposals  map[slot]string   // a leader's first entry has no name
+	late       []slot            // committed by answers to a former leader, and perhaps applied by nobody yet
+}
+
+// slot is an index in one ballot's log.
+type slot struct {
+	ballot replication.Ballot
+	index  int
 }
 
 type commit struct {
@@ -66,7 +74,26 @@ func (w *World) checkApplied(p *process, index uint64, name string) {
 		w.checkDurable(p.placement(), name, index < p.group.First())
 	}
 	for i := range w.elections {
-		w.checkInherited(&w.elections[i], int(index))
+		w.checkInherited(&w.elections[i], int(index), w.commits[index-1])
+	}
+	w.checkLateCommits()
+}
+
+func (w *World) checkCommittedLate(s slot) {
+	if !w.lossy {
+		w.late = append(w.late, s)
+		w.checkLateCommits()
+	}
+}
+
+// checkLateCommits holds what former leaders took for committed against all that has been applied, and against every election.
+func (w *World) checkLateCommits() {
+	for _, s := range w.late {
+		name := w.proposals[s]
+		check(s.index > len(w.commits) || w.commits[s.index-1].name == name, agreementInvariant, "%v has committed %q late, and another entry is applied at %d", s.ballot, name, s.index)
+		for i := range w.elections {
+			w.checkInherited(&w.elections[i], s.index, commit{name, s.ballot})
+		}
 	}
 }
 
@@ -107,15 +134,15 @@ func (w *World) checkElected(p *process) {
 	for _, entry := range g.Unapplied() {
 		e.unapplied = append(e.unapplied, entryName(entry))
 	}
-	for i := range w.commits {
-		w.checkInherited(&e, i+1)
+	for i, c := range w.commits {
+		w.checkInherited(&e, i+1, c)
 	}
 	w.elections = append(w.elections, e)
+	w.checkLateCommits()
 }
 
 // checkInherited holds an election against a commit, whichever came first.
-func (w *World) checkInherited(e *election, index int) {
-	c := w.commits[index-1]
+func (w *World) checkInherited(e *election, index int, c commit) {
 	if !e.ballot.After(c.ballot) {
 		return
 	}

@@ -6,6 +6,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/replication"
 )
 
 // tables stands for a member's replica. Its levels change by the same rules.
@@ -80,6 +81,10 @@ func (p *process) AppendWhole(b []byte, index uint64) []byte {
 func (p *process) Truncated()    {}
 func (p *process) StateChanged() {}
 func (p *process) Progressed()   {}
+
+func (p *process) CommittedLate(ballot replication.Ballot, index uint64) {
+	p.world.checkCommittedLate(slot{ballot, int(index)})
+}
 
 // replaceTables logs and makes the change that a copy or a state recovery ends with.
 func (p *process) replaceTables(t tables) {

@@ -69,7 +69,7 @@ func (w *World) tracef(format string, args ...any) {
 
 // found makes nodes 1 and 2 the holders, 3 the witness, and 4 and 5 the spares, as far as there are so many. Node 1 commits one entry.
 func (w *World) found(nodes int) {
-	w.now, w.watermarks = time.Second, map[string]uint64{}
+	w.now, w.watermarks, w.proposals = time.Second, map[string]uint64{}, map[slot]string{}
 	w.view = &cluster.View{Index: 1, Shards: []cluster.Shard{{Epoch: 1}}}
 	roles := []cluster.Level{cluster.States, cluster.States, cluster.Keys, cluster.Nothing, cluster.Nothing}
 	for i := range nodes {
@@ -108,6 +108,7 @@ func (w *World) write(p *process, padding int, deferrable bool) {
 	name := "w" + strconv.Itoa(w.writes)
 	w.watermarks[name], p.unsynced = p.node.Watermark(), append(p.unsynced, held{name, true})
 	p.group.Propose(append(append(p.group.Buffer(), name...), bytes.Repeat([]byte{'.'}, padding)...), deferrable)
+	w.proposals[slot{p.group.Ballot(), int(p.group.End())}] = name
 	p.deferred = p.deferred || deferrable
 	p.iterate()
 }

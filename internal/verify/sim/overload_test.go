@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 )
 
@@ -92,7 +93,14 @@ func TestSlowNetworkLeavesAUsefulWindow(t *testing.T) {
 
 func TestKeysOfAPausedNodeFillNoWindow(t *testing.T) {
 	t.Parallel()
-	s := slowStage(t, 8, 8)
+	for _, nodes := range []int{5, 8} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) { pauseANodeUnderLoad(t, nodes) })
+	}
+}
+
+func pauseANodeUnderLoad(t *testing.T, nodes int) {
+	t.Parallel()
+	s := slowStage(t, nodes, nodes)
 	s.SyncTime, s.Net.Delay = ms, 15*ms // commits are in time, and yet too slow to make a window grow fast
 	victim, view := s.witness.Core.Control().Self(), s.View()
 	var longest time.Duration
@@ -101,7 +109,8 @@ func TestKeysOfAPausedNodeFillNoWindow(t *testing.T) {
 			s.witness.Pause(true)
 		}
 		key, sent := fmt.Sprint(i), s.Now
-		spared := view.Shards[s.ShardOf(key)].Member(victim) == nil
+		seat := view.Shards[s.ShardOf(key)].Member(victim)
+		spared := seat == nil || seat.Wants == cluster.Nothing
 		s.Send(s.home, ev(key, "scanned", "s", 1), func(request.Result) {
 			if spared && i > 40_000 {
 				longest = max(longest, s.Now-sent)
@@ -112,6 +121,6 @@ func TestKeysOfAPausedNodeFillNoWindow(t *testing.T) {
 		}
 	}
 	if s.Run(time.Second); longest == 0 || longest > 100*ms {
-		t.Errorf("a key without a member on the paused node waited %v", longest)
+		t.Errorf("a key without a keeper on the paused node waited %v", longest)
 	}
 }

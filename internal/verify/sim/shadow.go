@@ -84,6 +84,8 @@ func (*shadowShard) StateChanged() {}
 // Progressed implements replication.Machine.
 func (*shadowShard) Progressed() {}
 
+func (*shadowShard) CommittedLate(replication.Ballot, uint64) {}
+
 func (s *shadowShard) enterTail(position int) {
 	ledger := s.shadow.node.world.ledger
 	if e := s.Entry(position); e.Op == replica.Write {
