@@ -3,6 +3,7 @@ package client_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"rove.example/rove/client"
 	"rove.example/rove/internal/model/verdict"
@@ -117,4 +118,17 @@ func TestOnARealCluster(t *testing.T) {
 			localtest.Want(t, nodes[1], fmt.Sprint("P", i), "paid-first", verdict.Satisfied)
 		}
 	})
+}
+
+func TestADroppedOnlyEventOutlastsRetain(t *testing.T) {
+	t.Parallel()
+	node := localtest.Start(t, rules, "--retain=2s").Nodes[0]
+	full := start(t, client.Options{Nodes: []string{node.URL}, BufferBytes: 1, DropBytes: 1})
+	full.Emit(t.Context(), "parcel", "P1", "seized")
+	flush(full)
+	time.Sleep(4 * time.Second)
+	other := start(t, client.Options{Nodes: []string{node.URL}})
+	other.Emit(t.Context(), "parcel", "P1", "released")
+	flush(other)
+	localtest.Want(t, node, "P1", "*", verdict.Inconclusive)
 }

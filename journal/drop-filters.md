@@ -19,8 +19,13 @@ The Go client allocates a filter 4 KiB at a time, so that no call of `Emit` clea
 has the same fault. Folding a filter to a size that fits its keys makes small reports cheap, but merged filters then add up their fill, and a long overflow saturates them.
 Telling the monitor which process is suspect needs a filter for each process in the view, and a thousand clients can overflow together.
 
-**In the view,** filters merge only if they end in the same quarter of `--retain`, so that a daily overflow does not keep old bits alive. A new one takes in those under eight times
+**In the view,** filters merge only if they end in the same quarter of their retention, so that a daily overflow does not keep old bits alive. A new one takes in those under eight times
 its size, so that every node is not sent 2 MiB for each small report. Past 12 MiB in all, an entity's filter becomes "every key". A steady overflow used to restart the sweep at each report; now a walk is finished first.
+
+**How long a filter lasts.** It used to be `--retain`, 24 hours, while the monitor that a dropped event would have started lives for 720. With `--retain=2s`, a key whose only event
+was dropped got no mark from an event four seconds later. A filter now stores when it was reported, and the control group ends it by the entity's longer retention as that stands
+at the time. A fixed end would have reopened the gap whenever the retention was raised. The bounds on the view are the same. The price is that false marks last 30 times as long,
+and that a week's overflows share a filter. Keeping it for a second `--retain-idle`, as an expired key is remembered, would double that price, and we don't.
 
 **Refused notices.** While an entity has no rules, both an event and its drop notice are refused, and 200 of 200 live monitors stayed unmarked. The key now goes into the filter, which needs no rules.
 Accepting the notice at the node would have covered old clients too, but a misspelled entity would then cause a write to the control group for each frame.

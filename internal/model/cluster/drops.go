@@ -31,10 +31,24 @@ func (v *View) Suspects(name string) bool {
 	return false
 }
 
-// AddDrops adds a filter to a draft, for at least keep. Its ID is at least the one given.
-func (v *View) AddDrops(d Drops, now, keep time.Duration) {
-	step := max(1, keep/dropSteps)
-	d.Until = (now + keep).Truncate(step) + step
+// dropRetention is how long an entity's filters are kept: as long as any monitor that a dropped event would have started.
+func (v *View) dropRetention(entity string) time.Duration {
+	t := v.TimeoutsOf(entity)
+	if entity == "" {
+		t = v.LongestTimeouts()
+	}
+	return max(t.Retain, t.RetainIdle)
+}
+
+// ExpireDrops takes old filters out of a draft. Like monitors, they go by the retention that holds now.
+func (v *View) ExpireDrops(now time.Duration) {
+	v.Drops = slices.DeleteFunc(v.Drops, func(d Drops) bool { return now-d.Latest > v.dropRetention(d.Entity) })
+}
+
+// AddDrops adds a filter to a draft. Its ID is at least the one given.
+func (v *View) AddDrops(d Drops, now time.Duration) {
+	step := max(1, v.dropRetention(d.Entity)/dropSteps)
+	d.Latest = now.Truncate(step) + step
 	for _, old := range v.Drops {
 		d.ID = max(d.ID, old.ID+1)
 	}
@@ -42,7 +56,7 @@ func (v *View) AddDrops(d Drops, now, keep time.Duration) {
 		d.Entity = "" // the filter's hashes still tell entities apart
 	}
 	v.absorb(&d, func(old Drops) bool {
-		return old.Until == d.Until && len(old.Filter) < max(alwaysMergeBytes, mergeFactor*len(d.Filter))
+		return old.Latest == d.Latest && len(old.Filter) < max(alwaysMergeBytes, mergeFactor*len(d.Filter))
 	})
 	if len(v.Drops) >= maxDrops || v.dropBytes()+len(d.Filter) > maxDropBytes {
 		v.absorb(&d, func(Drops) bool { return true })
@@ -61,7 +75,7 @@ func (d *Drops) joins(old Drops) bool {
 func (v *View) absorb(d *Drops, wanted func(old Drops) bool) {
 	for i := len(v.Drops) - 1; i >= 0; i-- {
 		if old := v.Drops[i]; d.joins(old) && wanted(old) {
-			d.Filter, d.Until = dropfilter.Union(old.Filter, d.Filter), max(old.Until, d.Until)
+			d.Filter, d.Latest = dropfilter.Union(old.Filter, d.Filter), max(old.Latest, d.Latest)
 			v.Drops = slices.Delete(v.Drops, i, i+1)
 		}
 	}

@@ -19,7 +19,7 @@ const MaxShards = 4096
 type Drops struct {
 	ID     uint64            `proto:"1"` // grows whenever a filter is added or changed
 	Filter dropfilter.Filter `proto:"2"`
-	Until  time.Duration     `proto:"3"` // cluster time
+	Latest time.Duration     `proto:"3"` // a cluster time that none of its reports came after
 	Entity string            `proto:"4"` // whose keys it has; "" for any, as in the first release
 }
 

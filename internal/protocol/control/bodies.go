@@ -84,7 +84,6 @@ type request struct {
 	Expires time.Duration `proto:"3"` // cluster time
 	Data    []byte        `proto:"4"` // the rules, the filter, or the name of a rule
 	Names   []string      `proto:"5"`
-	Keep    time.Duration `proto:"6"`
 	From    string        `proto:"7"`
 	Entity  string        `proto:"8"` // of the filter or the rule
 	Missed  missed        `proto:"9"`

@@ -63,7 +63,8 @@ func convertChange1(outer *codec.Reader, change []byte) state.Change {
 	// That program noted among the event types that it had stored a large state.
 	d.NewSeen = slices.DeleteFunc(codec.ReadList(r, (*codec.Reader).Text), func(name string) bool { return name == "release 4" })
 	d.Drops = codec.ReadList(r, func(r *codec.Reader) cluster.Drops {
-		return cluster.Drops{ID: r.Uint(), Until: time.Duration(r.Uint()), Filter: r.Bytes()}
+		// This format has the time at which a filter was to end, which is after all its reports.
+		return cluster.Drops{ID: r.Uint(), Latest: time.Duration(r.Uint()), Filter: r.Bytes()}
 	})
 	if changed := r.Bool(); changed {
 		d.Voters = codec.ReadList(r, func(r *codec.Reader) state.Voter {

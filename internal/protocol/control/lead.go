@@ -172,7 +172,7 @@ func (l *leader) propose(mark consensus.Mark) {
 	l.updateRestarts(next)
 	l.updateSlow(next)
 	updateSettings(&old.View, &next.View)
-	next.Drops = slices.DeleteFunc(next.Drops, func(d cluster.Drops) bool { return d.Until <= now })
+	next.ExpireDrops(now)
 	for _, r := range l.requests {
 		serve(next, r, now)
 	}
@@ -217,7 +217,7 @@ func serve(s *state.State, r request, now time.Duration) {
 		}
 		s.Puts = append(s.Puts[max(0, len(s.Puts)+1-maxPuts):], state.Put{Request: r.ID, Version: uint64(len(s.Rules))})
 	case opDrops:
-		s.AddDrops(cluster.Drops{ID: s.Index * maxRequests, Entity: r.Entity, Filter: r.Data}, now, r.Keep)
+		s.AddDrops(cluster.Drops{ID: s.Index * maxRequests, Entity: r.Entity, Filter: r.Data}, now)
 	case opSeen:
 		s.AddSeen(s.Unseen(r.Names))
 	case opStopMarking:

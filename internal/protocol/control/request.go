@@ -70,13 +70,13 @@ func (c *Control) Withdraw(entity, rule string, done func(version uint64, err er
 	c.call(request{Op: opWithdraw, Entity: entity, Data: []byte(rule)}, done)
 }
 
-// AddDropFilter puts a filter of an entity's keys in the view for at least keep.
-func (c *Control) AddDropFilter(entity string, f dropfilter.Filter, keep time.Duration, done func(error)) {
+// AddDropFilter puts a filter of an entity's keys in the view, for as long as an unfinished monitor is kept.
+func (c *Control) AddDropFilter(entity string, f dropfilter.Filter, done func(error)) {
 	if !f.Valid() {
 		done(fmt.Errorf("a drop filter of %d bytes: %w", len(f), codec.ErrMalformed))
 		return
 	}
-	c.call(request{Op: opDrops, Entity: entity, Data: f, Keep: keep}, func(_ uint64, err error) { done(err) })
+	c.call(request{Op: opDrops, Entity: entity, Data: f}, func(_ uint64, err error) { done(err) })
 }
 
 // AddSeen adds names to the view's Seen.

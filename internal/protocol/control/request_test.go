@@ -12,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/control"
@@ -47,11 +48,15 @@ func TestACutOffLeaderConfirmsAndStoresNothing(t *testing.T) {
 
 func TestDropsMergeAndExpireAndSeenIsASet(t *testing.T) {
 	w := running(t, 3, 4, 16)
-	m := w.nodes[3]
+	m, entities := w.nodes[3], []string{"parcel", "order"}
+	retentions := []cluster.Retention{{Entity: "parcel", RetainIdle: 40 * time.Second}, {Entity: "order", RetainIdle: 80 * time.Second}}
+	if err := w.await(func(done func(error)) { m.PutRules("text", func(_ uint64, err error) { done(err) }, retentions...) }); err != nil {
+		t.Fatal(err)
+	}
 	for i := range 7 {
-		f := dropfilter.Of("parcel", fmt.Sprint(i))
+		f := dropfilter.Of(entities[i/4], fmt.Sprint(i))
 		if err := errors.Join(
-			w.await(func(done func(error)) { m.AddDropFilter("parcel", f, time.Duration(1+i/4)*40*time.Second, done) }),
+			w.await(func(done func(error)) { m.AddDropFilter(entities[i/4], f, done) }),
 			w.await(func(done func(error)) { m.AddSeen([]string{"z", fmt.Sprint(i % 2)}, done) }),
 		); err != nil {
 			t.Fatal(err)
@@ -61,7 +66,7 @@ func TestDropsMergeAndExpireAndSeenIsASet(t *testing.T) {
 	w.settle()
 	v := m.View()
 	for i := range 7 {
-		if len(v.Drops) != 2 || v.Drops[i/4].Entity != "parcel" || !v.Drops[i/4].Filter.Has("parcel", fmt.Sprint(i)) {
+		if len(v.Drops) != 2 || v.Drops[i/4].Entity != entities[i/4] || !v.Drops[i/4].Filter.Has(entities[i/4], fmt.Sprint(i)) {
 			t.Fatalf("key %d is not in the %d filters", i, len(v.Drops))
 		}
 	}

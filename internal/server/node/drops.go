@@ -15,10 +15,6 @@ func (n *node) AddDropFilter(ctx context.Context, entity string, f dropfilter.Fi
 			done(request.ErrUnavailable)
 			return
 		}
-		timeouts := c.View().TimeoutsOf(entity)
-		if entity == "" {
-			timeouts = c.View().LongestTimeouts()
-		}
-		c.Control().AddDropFilter(entity, f, timeouts.Retain, done)
+		c.Control().AddDropFilter(entity, f, done)
 	})
 }

@@ -13,7 +13,7 @@ func TestSuspicionBlocksNoJudging(t *testing.T) {
 	for entity, filter := range map[string]dropfilter.Filter{Entity: dropfilter.Everything, "": bytes.Repeat([]byte{0xff}, dropfilter.FirstSize)} {
 		s := newStage(t, 3, 2)
 		s.ack(s.home, ev("live", "x", "s", 1))
-		s.home.Do(func(c *core.Core) { c.Control().AddDropFilter(entity, filter, time.Hour, func(error) {}) })
+		s.home.Do(func(c *core.Core) { c.Control().AddDropFilter(entity, filter, func(error) {}) })
 		s.Run(5 * time.Second)
 		for _, key := range []string{"live", "later"} {
 			s.ack(s.home, ev(key, "x", "t", 1))
@@ -35,5 +35,21 @@ func TestDropsMarkMonitorsWhoseEntityHasLostItsRules(t *testing.T) {
 	}
 	s.addDrops("k")
 	s.Run(3 * time.Second)
+	s.wantVerdicts("k * inconclusive dropped")
+}
+
+func TestADropIsRememberedAsLongAsItsMonitorWouldBe(t *testing.T) {
+	s := newStage(t, 3, 2)
+	s.addDrops("k", "afresh")
+	s.AnyReady().JumpClock(s.RetainIdle - time.Minute)
+	s.Run(5 * time.Second)
+	s.ack(s.home, ev("k", "a", "t", 1))
+	s.Run(time.Second)
+	s.wantVerdicts("k * inconclusive dropped")
+
+	s.AnyReady().JumpClock(s.RetainIdle/4 + time.Minute)
+	s.Run(5 * time.Second)
+	s.ack(s.home, ev("afresh", "a", "t", 1))
+	s.Run(time.Second)
 	s.wantVerdicts("k * inconclusive dropped")
 }

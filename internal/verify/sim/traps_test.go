@@ -135,7 +135,7 @@ func (s *stage) addDrops(keys ...string) {
 	s.t.Helper()
 	filter, stored := dropfilter.Of(Entity, keys...), false
 	s.AnyReady().Do(func(c *core.Core) {
-		c.Control().AddDropFilter(Entity, filter, time.Hour, func(err error) { stored = err == nil })
+		c.Control().AddDropFilter(Entity, filter, func(err error) { stored = err == nil })
 	})
 	s.await(time.Second, "the filter is stored", func() bool { return stored })
 }

@@ -216,7 +216,7 @@ func (l *Workload) ReportDrops(share float64) {
 	}
 	for _, d := range []cluster.Drops{{Entity: Entity, Filter: dropfilter.Of(Entity, dropped...)}, {Entity: "flooded", Filter: dropfilter.Everything}} {
 		l.insist(func(c *core.Core, done func(error)) {
-			c.Control().AddDropFilter(d.Entity, d.Filter, l.world.Retain, done)
+			c.Control().AddDropFilter(d.Entity, d.Filter, done)
 		})
 	}
 }

@@ -144,7 +144,7 @@ func (n *Node) take(kind clientproto.Kind, payload []byte, answer func(clientpro
 		return nil
 	case clientproto.Filter:
 		entity, filter, err := clientproto.ReadFilter(kind, payload)
-		n.drops.AddDrops(cluster.Drops{Entity: entity, Filter: filter}, 0, time.Hour)
+		n.drops.AddDrops(cluster.Drops{Entity: entity, Filter: filter}, 0)
 		answer(clientproto.Acked, "")
 		return err
 	case clientproto.Drops:
