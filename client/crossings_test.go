@@ -48,7 +48,45 @@ func payMidStream(w http.ResponseWriter, r *http.Request, pay func()) {
 	<-r.Context().Done()
 }
 
+// A medium document is past what is held of a stream, and a huge one is past what is held of a document.
+const medium, huge = 1 << 17, 1 << 21
+
+// payMidDocument answers in two writes of one size.
+func payMidDocument(size int, sized bool) func(http.ResponseWriter, *http.Request, func()) {
+	return func(w http.ResponseWriter, _ *http.Request, pay func()) {
+		if sized {
+			w.Header().Set("Content-Length", fmt.Sprint(2*size))
+		}
+		write(w, size)
+		pay()
+		write(w, size)
+	}
+}
+
+// readJust stops after so many bytes, as a decoder does, and never asks for the body's end.
+func readJust(size int) func(context.Context, getter) {
+	return func(ctx context.Context, get getter) {
+		body := get(ctx)
+		_, _ = io.ReadFull(body, make([]byte, size))
+		body.Close()
+	}
+}
+
 var crossings = []crossing{
+	{name: "in a sized document", want: verdict.Satisfied, answer: payMidDocument(medium, true)},
+	{name: "in a sized document that is read in part", want: verdict.Satisfied, answer: payMidDocument(medium, true), call: readJust(medium + 1)},
+	{name: "in a document that is read in part", want: verdict.Satisfied, answer: payMidDocument(medium, false), call: readJust(medium + 1)},
+	{name: "in a huge sized document", want: verdict.Satisfied, answer: payMidDocument(huge, true)},
+	{name: "in a huge sized document that is read to its length", want: verdict.Satisfied, answer: payMidDocument(huge, true), call: readJust(2 * huge)},
+	{name: "in a huge sized document that is read in part", want: verdict.Inconclusive, answer: payMidDocument(huge, true), call: readJust(huge + 1)},
+	{name: "in a huge document that is read in part", want: verdict.Inconclusive, answer: payMidDocument(huge, false), call: readJust(huge + 1)},
+	{name: "before one huge write, over HTTP/1.1", want: verdict.Satisfied, call: readJust(huge - 1), answer: func(w http.ResponseWriter, _ *http.Request, pay func()) {
+		pay()
+		write(w, huge)
+	}},
+	{name: "never, in a huge sized document", want: verdict.Violated, answer: func(w http.ResponseWriter, r *http.Request, _ func()) {
+		payMidDocument(huge, true)(w, r, func() {})
+	}},
 	{name: "after WriteHeader", want: verdict.Satisfied, answer: func(w http.ResponseWriter, _ *http.Request, pay func()) {
 		w.WriteHeader(http.StatusConflict)
 		pay()
@@ -213,6 +251,36 @@ func TestHeldResponsesReadTheSame(t *testing.T) {
 	c := start(t, client.Options{}, streamtest.Start(t, 1))
 	if plain, wrapped := read(handler), read(c.Middleware(handler)); plain != wrapped {
 		t.Errorf("the answer was\n%s\nand became\n%s", plain, wrapped)
+	}
+}
+
+func TestHugeDocumentsKeepTheirLength(t *testing.T) {
+	c := start(t, client.Options{}, streamtest.Start(t, 1))
+	for name, second := range map[string]int{"whole": huge, "short": 1, "long": huge + 1} {
+		handler := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Length", fmt.Sprint(2*huge))
+			write(w, huge)
+			write(w, second)
+		})
+		read := func(handler http.Handler, transport http.RoundTripper, method string) string {
+			server := httptest.NewServer(handler)
+			defer server.Close()
+			request, _ := http.NewRequestWithContext(client.Fork(t.Context()), method, server.URL, nil)
+			response, err := (&http.Client{Transport: transport}).Do(request)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer response.Body.Close()
+			n, err := io.Copy(io.Discard, response.Body)
+			return fmt.Sprint(response.ContentLength, response.Header["Content-Length"], response.TransferEncoding, n, err)
+		}
+		for _, method := range []string{http.MethodGet, http.MethodHead} {
+			for _, transport := range []http.RoundTripper{http.DefaultTransport, c.Transport(nil)} {
+				if plain, wrapped := read(handler, nil, method), read(c.Middleware(handler), transport, method); plain != wrapped {
+					t.Errorf("%s of a %s document through %T gave %s, and now gives %s", method, name, transport, plain, wrapped)
+				}
+			}
+		}
 	}
 }
 

@@ -16,10 +16,17 @@ const (
 	HeaderName = "Rove-Context"
 	// streamHeader is "open" in the header of a response whose handler may emit between its writes.
 	// It is "end" in that response's trailer, beside the handler's last token.
+	// It is "accept" in the request of a caller that understands lengthHeader.
 	streamHeader = "Rove-Stream"
+	// lengthHeader stands in for Content-Length, which leaves no room for a trailer in HTTP/1.1.
+	lengthHeader = "Rove-Length"
+	// writtenHeader says how many bytes of an open response were written before its header's token was taken.
+	writtenHeader = "Rove-Written"
 
 	// heldBytes is how much of a response waits for the handler to return, so that its header has the whole flow.
 	heldBytes = 32 << 10
+	// heldDocumentBytes is the same for a document: a response that has a stated length, or starts with a write past heldBytes.
+	heldDocumentBytes = 1 << 20
 )
 
 // Middleware gives each request's context a flow that follows the caller's events, and the
@@ -28,6 +35,7 @@ func (c *Client) Middleware(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx := c.Import(r.Context(), r.Header.Values(HeaderName)...)
 		stamped := &responseWriter{ResponseWriter: w, client: c, ctx: ctx, caller: AudienceBehind(r.RemoteAddr, r.Header.Values)}
+		stamped.mayMoveLength = r.Header.Get(streamHeader) == "accept" && r.Proto == "HTTP/1.1" && r.Method != http.MethodHead
 		defer stamped.finish() // also after a panic, which an outer layer may answer
 		next.ServeHTTP(stamped, r.WithContext(ctx))
 	})
@@ -55,7 +63,12 @@ type responseWriter struct {
 	open   bool  // it told the caller to wait for the trailer
 	sent   Token // what it carried
 
+	document  bool
 	wroteMore bool // after the write that took the header along
+
+	mayMoveLength bool
+	movedLength   int64 // 0 unless the header has lengthHeader
+	written       int64
 }
 
 func (w *responseWriter) WriteHeader(status int) {
@@ -68,21 +81,38 @@ func (w *responseWriter) WriteHeader(status int) {
 }
 
 func (w *responseWriter) Write(b []byte) (int, error) {
+	w.written += int64(len(b))
 	if !w.left {
 		w.WriteHeader(http.StatusOK)
-		if len(w.body)+len(b) <= heldBytes {
+		length := lengthIn(w.header, "Content-Length")
+		w.document = w.document || length > 0 || len(w.body) == 0 && len(b) > heldBytes
+		whole := length > 0 && w.written >= length
+		if w.written <= heldBytes || w.document && !whole && max(w.written, length) <= heldDocumentBytes {
 			w.body = append(w.body, b...)
 			return len(b), nil
 		}
-		// A document comes in one large write or has a stated length. Anything else this long is a stream.
-		streaming := len(w.body) > 0 && w.header.Get("Content-Length") == ""
-		if err := w.release(streaming); err != nil {
+		if len(w.body) == 0 && !whole && w.header.Get(streamHeader) == "" { // often the only write, and then its reader need not wait for the trailer
+			w.header.Set(writtenHeader, strconv.Itoa(len(b)))
+		}
+		if err := w.release(!whole); err != nil {
 			return 0, err
 		}
 	} else {
 		w.wroteMore = true
 	}
+	if w.movedLength > 0 && w.written > w.movedLength {
+		return 0, http.ErrContentLength
+	}
 	return w.ResponseWriter.Write(b)
+}
+
+// lengthIn returns 0 if the field is absent or is no length.
+func lengthIn(header http.Header, name string) int64 {
+	length, err := strconv.ParseInt(header.Get(name), 10, 64)
+	if err != nil {
+		return 0
+	}
+	return max(0, length)
 }
 
 // release passes on what is held, with the token.
@@ -117,6 +147,11 @@ func (w *responseWriter) stamp(header http.Header, streaming bool) {
 		header.Set(streamHeader, "open")
 	}
 	w.open = header.Get(streamHeader) == "open"
+	if length := lengthIn(header, "Content-Length"); w.open && w.mayMoveLength && length > heldDocumentBytes {
+		w.movedLength = length
+		header.Set(lengthHeader, header.Get("Content-Length"))
+		header.Del("Content-Length")
+	}
 	if w.open {
 		w.sent = w.client.knownPast(flowOf(w.ctx)) // the caller doubts it until the trailer comes
 	} else {
@@ -138,7 +173,7 @@ func headerSize(header http.Header) (size int) {
 	return size
 }
 
-var errAfterHeader = errors.New("a handler emitted after the header of a large response had left, so its caller may not follow that; emit before answering")
+var errAfterHeader = errors.New("a handler emitted after the header of a relayed response had left, so its caller may not follow that; emit before answering")
 
 // finish runs when the handler has ended.
 func (w *responseWriter) finish() {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"strconv"
 	"sync"
 	"sync/atomic"
 )
@@ -29,10 +30,11 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	c, ctx := t.client, r.Context()
 	var answered atomic.Bool
 	r = r.Clone(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotFirstResponseByte: func() { answered.Store(true) }}))
+	if r.Header == nil {
+		r.Header = http.Header{}
+	}
+	r.Header.Set(streamHeader, "accept")
 	if text := c.RequestHeader(c.withTokens(c.Past(ctx), r.Header.Values(HeaderName)), receiverOf(r)); text != "" {
-		if r.Header == nil {
-			r.Header = http.Header{}
-		}
 		r.Header.Set(HeaderName, text)
 	}
 	response, err := t.base.RoundTrip(r)
@@ -44,8 +46,12 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	c.Absorb(ctx, response.Header.Values(HeaderName)...)
 	if response.ContentLength != 0 && response.StatusCode != http.StatusSwitchingProtocols && response.Body != nil {
-		open := response.Header.Get(streamHeader) == "open"
-		response.Body = &responseBody{ReadCloser: response.Body, response: response, client: c, ctx: ctx, open: open}
+		body := &responseBody{ReadCloser: response.Body, response: response, client: c, ctx: ctx}
+		body.open = response.Header.Get(streamHeader) == "open"
+		if body.open && r.Method != http.MethodHead {
+			body.takeLengths()
+		}
+		response.Body = body
 	}
 	return response, nil
 }
@@ -73,19 +79,53 @@ type responseBody struct {
 	ctx      context.Context
 	open     bool
 
+	length  int64 // of an open document; 0 for any other response
+	covered int64 // so many bytes can tell of nothing that the header's token lacks
+	read    int64
+
 	mu      sync.Mutex // Close may run beside Read
 	doubted bool
 	ended   bool
 }
 
+// takeLengths reads the byte counts in an open response's header, and gives it back its Content-Length.
+func (b *responseBody) takeLengths() {
+	r := b.response
+	moved, written := lengthIn(r.Header, lengthHeader), lengthIn(r.Header, writtenHeader)
+	r.Header.Del(lengthHeader)
+	r.Header.Del(writtenHeader)
+	if r.Header.Get("Content-Encoding") == "" { // or else the handler may have counted other bytes
+		b.covered = written
+		if moved > 0 && r.ContentLength < 0 && !r.Uncompressed {
+			r.ContentLength, r.TransferEncoding = moved, nil
+			r.Header.Set("Content-Length", strconv.FormatInt(moved, 10))
+		}
+	}
+	if r.ContentLength > heldDocumentBytes {
+		b.length = r.ContentLength
+	}
+}
+
 func (b *responseBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
-	if n > 0 && b.open {
+	b.read += int64(n)
+	if b.open && b.read > b.covered {
 		b.doubt()
 	}
-	if errors.Is(err, io.EOF) {
+	switch {
+	case err == nil && b.length > 0 && b.read == b.length: // a decoder asks for no more, so the trailer is fetched now
+		if _, err := io.ReadFull(b.ReadCloser, make([]byte, 1)); errors.Is(err, io.EOF) {
+			b.end(b.response.Trailer)
+		} else {
+			b.end(nil)
+		}
+		return n, io.EOF
+	case errors.Is(err, io.EOF):
 		b.end(b.response.Trailer)
-	} else if err != nil {
+		if b.read < b.length {
+			return n, io.ErrUnexpectedEOF
+		}
+	case err != nil:
 		b.end(nil)
 	}
 	return n, err

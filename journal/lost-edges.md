@@ -23,11 +23,24 @@ rest, and the caller's flow is in doubt from its first read until then.
 
 - Naming the handler's future events in the header would order the caller after things that it never heard of, and so pass real races.
 - Calling every long response a stream would mark callers that decode a large JSON document and never read its end, and every download, since a `Content-Length` leaves no room for a trailer.
-  So a document is not a stream. An emit in the middle of one is the hole that remains.
+  So at first a document was not a stream, and an emit in the middle of one gave a false violation. The next section closes that for Go handlers.
 - Go's reverse proxy flushes whatever it copies, so a response that already has a token keeps its origin's word.
 
 `fetch` shows neither redirects nor trailers. The wrapper follows redirects itself, and a test compares it with `fetch` for seven kinds of call. That test caught our first version following
 a 301 after a streamed body, which `fetch` refuses. Trailers come from Node's diagnostics channel; if that ever stops, streams are marked and not misjudged.
+
+## An emit in the middle of a document
+
+The Go middleware noticed such an emit, but only once the header had left. By then it could tell the caller nothing short of breaking the response. Marking the monitor from the
+server would not stop the caller's event from being judged. So the choice has to be made before the header leaves, when nobody knows whether the handler will emit.
+
+- A document of up to 1 MiB is held to its end. That is exact for every caller and through any proxy. It costs a copy, and the first byte comes later.
+- A longer one is a stream. To keep Go callers' downloads from being marked, its length moves to `Rove-Length`, and the caller fetches the trailer as it reads the last byte.
+  The caller then has to report a short body itself, since chunked encoding ends cleanly. Our first version did that for `HEAD` too, which the test against a plain server caught.
+- One large write is usually the whole answer, and its reader may be a decoder that never asks for the end. `Rove-Written` says that those bytes precede the token, so they raise no doubt.
+
+The price falls on documents of over 1 MiB that are written in parts. A caller that acts on a part of one is marked, and so is one that gets no trailer, such as Node.js over HTTP/1.1 when there is a length.
+That holds even if the handler emitted nothing. Node.js handlers, and a gateway's own events in the middle of a relayed document, still have the hole.
 
 ## gRPC streams
 
