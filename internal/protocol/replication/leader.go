@@ -285,7 +285,8 @@ func (g *Group) advance() {
 	l := g.leader
 	commit, everywhere := l.committed(g.commit), uint64(math.MaxUint64)
 	for i := range l.members {
-		if m := &l.members[i]; m.role != cluster.Nothing {
+		m := &l.members[i]
+		if m.role != cluster.Nothing {
 			everywhere = min(everywhere, m.acked)
 		}
 	}
