@@ -17,6 +17,12 @@ const (
 	// A node whose packets cost more than those limits assume never reaches them: its iterations grow long
 	// instead, and batch. So it is strained once they have strainedFrames each.
 	strainedFrames = 20
+	// Homes share the commits evenly, so a node's own tell it how busy the others are. Unbatched, an average node has
+	// averageFrames for each, and a hub needs outstandingFrames. Among equals with less than half of busyFrames, however short
+	// of time, polls only add to everyone's work.
+	averageFrames, outstandingFrames = 4, 12
+	// Each count moves the rate of commits by this fraction of the way, so that a stall makes no hub.
+	riseSteps, fallSteps = 4, 64
 	// A hub takes enough relays that each gets about relayFrames a second at most, and has relayPeers to tell if another fails.
 	relayFrames, relayPeers = 4000, 128
 	// Frames are counted over countFor. A hub gives up relays after calmFor in which half as many frames again would not need them.
@@ -56,6 +62,9 @@ type hub struct {
 	strainedAt   int           // frames a second, or 0
 	neededAt     time.Duration // when the present scope and relays last were
 
+	commits    uint64 // as home, at countedAt
+	commitRate int    // a second
+
 	busy         []cluster.NodeID // met since busySince
 	busySince    time.Duration
 	crowdedUntil time.Duration
@@ -68,8 +77,13 @@ func (h *hub) count(t traits) {
 	}
 }
 
-func (h *hub) endCount(now time.Duration) {
+func (h *hub) endCount(now time.Duration, commits uint64) {
 	perSecond := func(n int) int { return int(time.Duration(n) * time.Second / (now - h.countedAt)) }
+	rate, steps := perSecond(int(commits-h.commits)), fallSteps
+	if rate > h.commitRate {
+		steps = riseSteps
+	}
+	h.commits, h.commitRate = commits, (h.commitRate*(steps-1)+rate)/steps
 	last := demand{perSecond(h.counted.frames), perSecond(h.counted.urgent), perSecond(h.counted.iterations)}
 	h.steady = demand{min(last.frames, h.last.frames), min(last.urgent, h.last.urgent), max(last.iterations, h.last.iterations)}
 	h.counted, h.last, h.countedAt = demand{}, last, now
@@ -95,10 +109,17 @@ func (h *hub) noteBusy(node cluster.NodeID, now time.Duration) {
 	}
 }
 
+// outstanding reports whether so many frames a second are far more than most nodes have, or most have too many.
+func (h *hub) outstanding(frames int) bool {
+	return frames >= outstandingFrames*h.commitRate || averageFrames*h.commitRate >= busyFrames/2
+}
+
 // needs returns the scope and the number of relays for so many frames a second.
 func (h *hub) needs(frames, urgent, nodes int) (scope, int) {
 	s, relayed := unhurriedFrames, frames-urgent
 	switch {
+	case !h.outstanding(frames):
+		return noFrames, 0
 	case h.strainedAt > 0 && frames >= h.strainedAt, urgent >= urgentFrames, frames >= busyFrames && urgent >= frames*3/4:
 		s, relayed = allFrames, frames
 	case frames < busyFrames:
@@ -116,10 +137,10 @@ func (r *Router) tickHub() {
 	if now-h.countedAt < countFor {
 		return
 	}
-	h.endCount(now)
+	h.endCount(now, r.env.Stats.Commits)
 	scope, relays := h.needs(h.steady.frames, h.steady.urgent, nodes)
 	ample, ampleRelays := h.needs(h.last.frames*3/2, h.last.urgent*3/2, nodes)
-	if h.last.strained() || ample >= h.scope && (ampleRelays >= have || h.grid) {
+	if h.last.strained() && h.outstanding(h.last.frames*2) || ample >= h.scope && (ampleRelays >= have || h.grid) {
 		h.neededAt = now
 	}
 	if now-h.neededAt < calmFor {
