@@ -84,6 +84,7 @@ Only `fd5eef8` was released. The first to fourth "releases" in older entries are
 |---|---|---|
 | [where-a-monitor-is-stored](where-a-monitor-is-stored.md) | Why a shard has a home, a backup and a witness. The model that it cites is not in this repository. | its commit rule superseded by [how-many-acceptors](how-many-acceptors.md) |
 | [replicating-a-shard](replicating-a-shard.md) | The first protocol, which committed on all three members. | superseded by [the protocol](../docs/internals/protocol.md) |
+| [committing-on-a-quorum](committing-on-a-quorum.md) | The present protocol, and when a member counts as late. | current |
 | [how-many-acceptors](how-many-acceptors.md) | Why a commit takes any three of five. | current |
 | [commits-across-an-epoch](commits-across-an-epoch.md) | Why a leader that has stepped down still answers commits in flight. | current |
 | [checking-the-log](checking-the-log.md) | What the model of the log has searched, and what it leaves out. | current |
@@ -159,6 +160,8 @@ Only `fd5eef8` was released. The first to fourth "releases" in older entries are
 | [measuring-a-sick-fleet](measuring-a-sick-fleet.md) | Benchmarks with slow, lossy and aged nodes. | current |
 | [outside-audit](outside-audit.md) | How the audit checks real processes. | current |
 | [real-machines](real-machines.md) | Runs on up to 400 machines. | history |
+| [equal-machines](equal-machines.md) | The present protocol on 48 and 400 equal machines, and what broke there. | history |
+| [figures-after-quorum](figures-after-quorum.md) | Five nodes beside `fd5eef8`. | history |
 | [thousand-nodes](thousand-nodes.md) | What breaks first at 1,000 simulated nodes. | its relays superseded by [relays](relays.md) |
 | [bugs-the-checkers-found](bugs-the-checkers-found.md) | What the simulator and the audit found in the first protocol. | history |
 | [first-use](first-use.md) | What went wrong when only the manual was followed. | history |
