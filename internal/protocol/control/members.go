@@ -130,9 +130,7 @@ func (l *leader) heir() (heir state.Voter) {
 // handOver passes leadership on when this node is leaving, restarting or slow.
 func (l *leader) handOver() {
 	self, heir := l.state.Node(l.appointment().Node), l.heir()
-	// Leading a large cluster is work enough to slow a small machine's process, and would slow the heir's next.
-	slow := self.Slow != cluster.NotSlow && (self.Slow != cluster.SlowProcess || len(l.state.Nodes) <= smallCluster)
-	if heir.ID != 0 && (l.leaving || self.Restarting || slow && l.state.Node(heir.Node).Prompt()) {
+	if heir.ID != 0 && (l.leaving || self.Restarting || self.Slow != cluster.NotSlow && l.state.Node(heir.Node).Prompt()) {
 		l.handsOver = true
 		l.group.Transfer(heir.ID)
 	}
