@@ -85,3 +85,33 @@ In 48 runs, with about 400 faults and 2 million events, no verdict was wrong, an
 
 Four runs failed at first. Three were mistakes of the checker: it miscounted a restore, and didn't allow that a conflicting event stands once the first is lost, or that an event which a library gives up may have arrived.
 In the fourth, 66 posts took 6 to 8 s just after a 14 s outage, with a load average over 100. The checker did not yet record its own stalls, and the same seed did not show it again, so the cause is not known.
+
+## The same check at `c726e71`
+
+The check ran again with new seeds, on 3 to 9 nodes, seven or eight runs at a time on 16 busy cores. All 21 runs at `c726e71` held, with 203 faults and 890,000 events.
+Three of 32 runs at `2670c3d` failed, with 381 faults and 1.7 million events. The two commits have the same replication code.
+
+| promise, at `c726e71` | result |
+|---|---|
+| Order, two machines, one verdict, nothing silent, a cause for every doubt | Held. |
+| Cursors, listings, lookups, hops, zones, expiry, declared restores, changed and withdrawn rules, counted drops | Held. |
+| Bad input, sizes, 200 rules, attributes that stay home, the token, the cluster key, HTTPS, `rove check`'s exit codes | Held, in 35 checks by a second script. |
+| An upgrade from `fd5eef8` under load | Held. All 3,222 verdicts came once, after SIGKILL and after SIGTERM. Mixed releases refuse each other, and the fixtures of both formats open. |
+| `state_lost` within 15 s of the timeout | Held in these runs, but **missed after a power cut** at `2670c3d`. See below. |
+| `Emit` within 1 ms | **Missed** on this busy machine, by 4,636 of 386,757 calls in the two libraries. |
+
+In a fresh clone of `2670c3d` with an empty build cache, `go run ./cmd/rove demo` took 64 s and its audit held, with a p99.99 of 1.12 ms for `Emit`. `go vet ./...` passed.
+
+Two of the three failures were the checker's. It expected the mark of a `never` rule that had been withdrawn before the matching event was sent.
+
+The third was a real delay, with nothing wrong or unmarked. After a power cut, both holders returned with old disks and a spare was 20 s late. `state_lost` came 32 s after the restart, where a timeout of 12 s allows 27.
+Our first guess was that three failures excuse this. A smaller test showed otherwise. It cut the power of five nodes, and one never returned:
+
+| old disks | all 64 shards serve after |
+|---|---|
+| none | 15 s |
+| one, and every shard keeps a whole holder | 26 s |
+| one, whose fellow holder is the absent node | 49 s; the states are given up after 38 s |
+| two | 59 to 60 s |
+
+At those commits a candidate counted its 10 s wait for silent acceptors from the start of the epoch. So each new epoch waited for the same node again.
