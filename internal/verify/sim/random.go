@@ -318,6 +318,10 @@ func (l *Workload) outliveRetention(mix Mix) error {
 		}
 	}
 	w.Run(5 * time.Second)
+	// A commit still in a node's backlog would arrive after its monitor's expiry, and rightly count as a late event.
+	for _, n := range w.Nodes {
+		w.Run(max(0, n.workEnd-w.Now))
+	}
 	w.AnyReady().JumpClock(age)
 	w.Run(time.Second)
 	l.Add(mix, faultSpan)
