@@ -17,6 +17,10 @@ const (
 	historyBytes   = 128 << 10
 )
 
+// referralGap is the least time between two referrals that a node follows. Nodes that name
+// each other as the leader would otherwise keep it going round, and every repeated frame would add a round.
+const referralGap = 5 * ms
+
 // follower is a node's contact with the leader, and its way to newer states.
 type follower struct {
 	leader     cluster.NodeID
@@ -30,6 +34,7 @@ type follower struct {
 	stoppedAt  uint64 // the index at which this node stopped counting as working
 	seekTimer  timer
 	seekRound  int
+	referredAt time.Duration // when it last followed a referral, or 0
 
 	history    []state.Change
 	aheadAddr  string // a node that has a newer state
@@ -75,7 +80,8 @@ func (c *Control) refer(addrs ...string) {
 }
 
 func (c *Control) onRefer(_ *message, r referral) error {
-	if !c.led() {
+	if f := &c.follower; !c.led() && (f.referredAt == 0 || c.now-f.referredAt >= referralGap) {
+		f.referredAt = c.now
 		c.sendStatus(0, 0, r.Leader)
 	}
 	return nil
