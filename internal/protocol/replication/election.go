@@ -161,7 +161,7 @@ func (g *Group) countPromises() {
 	for _, past := range g.placement.Past {
 		e.evidence = max(e.evidence, e.weigh(past))
 	}
-	if e.evidence == lacking || e.evidence == likely && g.node.Now()-g.epochBegan < awaitDisksFor {
+	if e.evidence == lacking || e.evidence == likely && g.node.Now()-g.awaitedSince() < awaitDisksFor {
 		return
 	}
 	e.best = &e.promises[0]
@@ -171,6 +171,14 @@ func (g *Group) countPromises() {
 		}
 	}
 	g.adopt(&e.best.promiseMessage)
+}
+
+// awaitedSince returns when the wait for the silent began. For those that are no longer present, it spans epochs.
+func (g *Group) awaitedSince() time.Duration {
+	if slices.ContainsFunc(g.placement.Present().Acceptors, func(a cluster.Acceptor) bool { return g.election.find(a.Node) == nil }) {
+		return g.epochBegan
+	}
+	return g.unsealedAt
 }
 
 // evidence is how well the promises cover one epoch's commits.

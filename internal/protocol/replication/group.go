@@ -72,6 +72,7 @@ type Group struct {
 
 	placement  *cluster.Shard
 	epochBegan time.Duration
+	unsealedAt time.Duration // since when there have been past epochs, and no further member has gone away
 	election   *election     // from Campaigning until Leading
 	former     *former       // while answers to it may still commit entries
 	appealedAt time.Duration // by the first appeal since the leader was last heard
@@ -103,6 +104,9 @@ func (g *Group) Configure(placement *cluster.Shard) {
 	if last == nil { // an earlier process may have made promises in any earlier epoch
 		g.promise(Ballot{Epoch: placement.Epoch})
 	}
+	if last == nil || len(last.Past) == 0 || hasGoneAway(last, placement) {
+		g.unsealedAt = g.node.Now()
+	}
 	g.epochBegan, g.heardAt, g.behind = g.node.Now(), g.node.Now(), false
 	g.diverged = g.diverged && (last == nil || last.Resets == placement.Resets)
 	g.stepDown()
@@ -111,6 +115,13 @@ func (g *Group) Configure(placement *cluster.Shard) {
 	} else {
 		g.machine.StateChanged()
 	}
+}
+
+func hasGoneAway(last, next *cluster.Shard) bool {
+	return slices.ContainsFunc(last.Members, func(before cluster.Member) bool {
+		now := next.Member(before.Node)
+		return !before.Away && now != nil && now.Away
+	})
 }
 
 // promise makes the member refuse earlier ballots. That needs no sync, since a new process begins a new epoch.
