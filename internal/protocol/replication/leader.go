@@ -401,7 +401,8 @@ type Member struct {
 	// Synced is the index through which it has the log, once it has Answered in this ballot.
 	Synced   uint64
 	Answered bool
-	// Current says that it has been sent every applied entry, and no later commit index.
+	// Current says that it has been sent every applied entry, and no later commit index. None is until the leader has applied
+	// the entries that it inherited: its tables may lack a state that a member's form of those builds on.
 	Current bool
 }
 
@@ -410,7 +411,8 @@ func (g *Group) Members() iter.Seq[Member] {
 	return func(yield func(Member) bool) {
 		for i := range g.leader.members {
 			m := &g.leader.members[i]
-			if !yield(Member{m.node, m.role, m.level, m.acked, m.answered, m.answered && !m.probing && m.sent >= g.log.applied}) {
+			current := m.answered && !m.probing && m.sent >= g.log.applied && g.log.applied >= g.leader.first
+			if !yield(Member{m.node, m.role, m.level, m.acked, m.answered, current}) {
 				return
 			}
 		}
