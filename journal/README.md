@@ -89,6 +89,7 @@ Only `fd5eef8` was released. The first to fourth "releases" in older entries are
 | [commits-across-an-epoch](commits-across-an-epoch.md) | Why a leader that has stepped down still answers commits in flight. | current |
 | [checking-the-log](checking-the-log.md) | What the model of the log has searched, and what it leaves out. | current |
 | [bugs-in-the-quorum-protocol](bugs-in-the-quorum-protocol.md) | What the simulator found in the present protocol. | history |
+| [a-hundred-thousand-seeds](a-hundred-thousand-seeds.md) | The rare faults that only many seeds found. | history |
 | [porting-the-scripts](porting-the-scripts.md) | What became of the simulator's scripts when the protocol changed. | history |
 | [slow-holders](slow-holders.md) | Why state recovery waits for a holder that is only slow. | current |
 | [finding-deadlines](finding-deadlines.md) | The index by which a new home finds its deadlines. | current |
