@@ -77,12 +77,7 @@ func (h *home) tickCopies() {
 	}
 }
 
-// sendChunks waits until the inherited entries are applied. State recovery leaves out the states that those
-// replace, so an earlier chunk could erase a state that the receiver's form of the same entries builds on.
 func (h *home) sendChunks() {
-	if !h.started() {
-		return
-	}
 	for m := range h.log.Members() {
 		if m.Current && m.Level < m.Role {
 			h.sendChunk(m)
