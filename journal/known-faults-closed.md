@@ -115,3 +115,16 @@ Our first guess was that three failures excuse this. A smaller test showed other
 | two | 59 to 60 s |
 
 At those commits a candidate counted its 10 s wait for silent acceptors from the start of the epoch. So each new epoch waited for the same node again.
+
+## The same check at `475cde6`
+
+`8338a29` fixed the repeated 10 s wait that the section above records. The wait for an absent acceptor now spans epochs.
+
+One round ran at `475cde6`, with new seeds and all runs at once on 16 cores. Nothing was run twice.
+
+| check | result |
+|---|---|
+| Eight runs under load on 4 to 7 nodes: no faults, single, zone, double, expiry, restore, repeated power cuts, two old disks | All held, with 51 faults and 345,523 events. |
+| Upgrades from `fd5eef8`, and mixed releases | The tests pass. |
+| A power cut of five nodes, with one old disk and one node that never returns | All 64 shards serve after 27 s, where it was 49 s. The 13 that had no whole holder give up their states then, where it was 38 s. The case of two old disks was not timed again. |
+| `Emit` within 1 ms | Still **missed** on this busy machine, by 2,670 of 148,642 calls. The checker counts these and fails no run for them. |
