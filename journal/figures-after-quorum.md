@@ -20,7 +20,7 @@ No run had a bad verdict or an unacknowledged event.
 
 - **Two harnesses shared the machine**, with its disk and memory. The old binary always ran first, so each binary met a different part of the other harness's work, and much the same part in each repeat.
   That can bias a row, and not only scatter it. The calm part of `kill` had a p99 of 31 to 33 ms, where `client-33k` had 5.7 to 7.5, and the old binary's `cut` had 20 to 31.
-  We did not establish how much of the worse calm p99 is the code's. One harness alone on an idle machine would show it.
+  We did not establish how much of the worse calm p99 is the code's. [One harness alone](#one-harness-alone) did not settle it.
 - Noisy calm parts flatter the targets that are relative to calm. Ten of the twelve kills, pauses and cuts were within 50 ms of their own run's calm slowest, but only five within 50 ms of `client-33k`'s.
 - The machine's host was shared. Its processors waited 15, 31 and 53 s in all, in repeats of about 317 s that used about 3,200 CPU-seconds.
 - The windows are short. The zone was cut off for 4 s where the target says 50, and the burst lasted under 2 s where it says 10. Memory may not have settled.
@@ -62,3 +62,23 @@ Each cell has the three runs in order. Times are in ms. With a fault, they are o
 | kill-leader | new | 33, 33, 33 | 4.46, 3.66, 4.42 | 22.35, 39.84, 20.18 | 82.3, 74.0, 36.0 | 11.10, 49.41, 7.78 | 25.9, 98.4, 16.4 | 109.9, 99.7, 106.8 | 121, 121, 124 |  |
 | zone | old | 10, 9, 9 | 71.68, 14.34, 22.06 | 2119.68, 4591.61, 4546.56 | 2236.4, 5660.7, 5586.9 | 5.32, 5.31, 5.05 | 10.0, 21.7, 6.3 | 303.1, 296.6, 304.5 | 108, 109, 107 |  |
 | zone | new | 10, 10, 10 | 3.74, 3.60, 4.21 | 18.99, 14.10, 19.12 | 59.2, 32.6, 40.7 | 5.49, 5.68, 6.08 | 6.8, 12.4, 9.1 | 271.9, 261.7, 292.6 | 92, 96, 93 |  |
+
+## One harness alone
+
+`bench/onemachine` of `deb9818` measured `fd5eef8` and `deb9818` three times, old first, on a fresh virtual machine that ran nothing else:
+
+```sh
+taskset -c 0-15 onemachine --binary OLD --binary NEW --duration 4s --warmup 2s client-10k client-33k client-100k http-33k | grep RESULT | cut -c1-240
+```
+
+A binary's figures are all on one line, so `cut` kept only the first few of `client-100k`. The other three scenarios, memory, events a CPU-second and the count of bad verdicts were lost, and the pipe hid the exit status.
+
+| binary | thousand events/s | p50 | p99 | slowest | nodes' µs an event | peer bytes an event | pacing p99 | others' cores |
+|---|---|---|---|---|---|---|---|---|
+| old | 99, 100, 99 | 12.70, 4.93, 23.60 | 63.42, 12.33, 136.96 | 109.8, 24.8, 225.2 | 51.3, 46.7, 48.9 | 270, 273, 272 | 0.86, 0.46, 1.43 | 0, 0, 0.6 |
+| new | 104, 100, 100 | 66.62, 42.98, 21.47 | **901.12, 251.26, 216.19** | 1283.1, 1238.0, 381.2 | 54.2, 53.3, 52.6 | 343, 346, 339 | 1.87, 1.44, 0.92 | 0.5, 0.5, 0 |
+
+**The new p99 was 14, 20 and 1.6 times the old, where the target is 0.6.** The nodes' CPU for an event rose by 6%, 14% and 8%, within the target of 15%.
+
+The host was busier than before. The machine's processors waited 35, 66 and 163 s in all, in repeats of about 120 s, and the old binary's own p99 varied elevenfold.
+So these runs do not say how much of the gap is the code's. But the new binary was worse in all six pairs at this rate, and its two waits of over 1.2 s are unexplained.
