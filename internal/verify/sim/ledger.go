@@ -28,8 +28,6 @@ type ledger struct {
 type storedState struct {
 	replica.Record
 	disks []*shadow
-	// givenUp says that a state recovery has ended without it.
-	givenUp bool
 }
 
 type storedVerdict struct {
@@ -107,7 +105,6 @@ func (l *ledger) noteView(view *cluster.View) {
 }
 
 // checkAcknowledged requires that two machines could each rebuild, from their own disk, a whole state that has the event.
-// A monitor outlives a piece that state recovery gave up, until it needs that piece and is marked. No disk can be asked for such a piece.
 func (l *ledger) checkAcknowledged(e *event.Event) {
 	name := string(cluster.AppendKey(nil, e.Entity, e.Key))
 	var machines []*Node
@@ -129,7 +126,7 @@ func (l *ledger) disksWith(e *event.Event, name string, s *storedState) []*shado
 	if err != nil || m.Load(rules.Entity(e.Entity), e.Key, s.State) != nil {
 		return nil
 	}
-	disks, keys, incomplete := slices.Clone(s.disks), replica.PiecesOf(name), false
+	disks, keys := slices.Clone(s.disks), replica.PiecesOf(name)
 	for wanted := m.Wanted(); len(wanted) > 0; wanted = m.Wanted() {
 		for _, id := range wanted {
 			piece := l.state(keys.Key(id.Number), id.Hash)
@@ -137,25 +134,11 @@ func (l *ledger) disksWith(e *event.Event, name string, s *storedState) []*shado
 				return nil
 			}
 			m.PieceCache().Put(id.Number, piece.State)
-			incomplete = incomplete || piece.givenUp
-			disks = slices.DeleteFunc(disks, func(d *shadow) bool { return !piece.givenUp && !slices.Contains(piece.disks, d) })
+			disks = slices.DeleteFunc(disks, func(d *shadow) bool { return !slices.Contains(piece.disks, d) })
 		}
 	}
 	if m.Fold(e, 0, l.world.Pending) != monitor.Repeat {
 		return nil
-	}
-	if incomplete {
-		return append(disks, l.disksWithMarkAfter(name, s)...)
-	}
-	return disks
-}
-
-// disksWithMarkAfter returns the disks on which a monitor has lost its state since a version. The mark answers for that version's events.
-func (l *ledger) disksWithMarkAfter(name string, s *storedState) (disks []*shadow) {
-	for _, later := range l.states[name] {
-		if later != s && later.Flags&peerproto.Reborn != 0 && later.Touched >= s.Touched {
-			disks = append(disks, later.disks...)
-		}
 	}
 	return disks
 }

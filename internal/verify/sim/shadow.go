@@ -61,13 +61,8 @@ func (s *shadow) replay(record []byte) {
 		s.must(s.logs.Replay(record, s.group))
 	case replica.IsRecord(record[0]):
 		number, rest := replica.RecordShard(record)
-		shard := s.shard(number)
-		origin := shard.Origin()
-		s.must(shard.Redo(record[0], &rest))
-		shard.enterAll()
-		if shard.Origin() != origin {
-			shard.enterGivenUp()
-		}
+		s.must(s.shard(number).Redo(record[0], &rest))
+		s.shard(number).enterAll()
 	}
 }
 
@@ -112,14 +107,5 @@ func (s *shadowShard) enterAll() {
 	}
 	for position := range s.TailLen() {
 		s.enterTail(position)
-	}
-}
-
-// enterGivenUp notes what a state recovery that has just ended did not find.
-func (s *shadowShard) enterGivenUp() {
-	for name, rec := range s.Records("") {
-		if stored := s.shadow.node.world.ledger.state(name, rec.Version); stored != nil && len(rec.State) == 0 {
-			stored.givenUp = true
-		}
 	}
 }
