@@ -37,10 +37,9 @@ func (n note) append(b []byte) []byte {
 func readNote(in *codec.Reader) note { return note{in.View(), Standing(in.Byte()), in.Bool()} }
 
 // noteWrite notes a commit, unless it can't have raised the standing or finished the monitor. That
-// needs no look at the old header: a monitor stays Ended, and a birth keeps nothing of an old state.
-// Nor does a rebirth, but a monitor that is reborn and has not ended was unfinished before.
+// needs no look at the old header: a monitor stays Ended until it is reborn, and a birth or rebirth keeps nothing of an old state.
 func (r *Replica) noteWrite(e *Entry, h *Header) {
-	if h.Deadline != 0 || h.Flags&peerproto.Ended != 0 || e.Keep == 0 && h.Flags&peerproto.Reborn == 0 {
+	if h.Deadline != 0 || h.Flags&peerproto.Ended != 0 || e.Keep == 0 {
 		standing := h.Standing()
 		r.note(note{e.Key, standing, e.Keep == 0 && standing != Finished})
 	}
