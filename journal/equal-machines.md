@@ -44,3 +44,16 @@ I suspect that a key with hundreds of writers stops making progress once its hos
 ### Not run
 
 The burst with a kill, one machine's capacity, full speed on 25 and 100 machines, and 900 machines were not run. The bare round trip was not taken on the 400.
+
+## The outside check on 36 machines
+
+The machines had one core, in three zones. The recorder and its judge were written from the manual alone, and sent through HTTP and both libraries.
+Throughout, one disk did 40 operations a second, one machine's packets were 40 ms late, one lost 5%, and two clocks were set two hours ahead and a day behind.
+
+| commit | further faults | result |
+|---|---|---|
+| `c726e71`, 216,000 events | five power cuts of single machines, three of them together; a pause; an old disk; an empty disk; one zone cut off for 45 s | Every promise that it judges held. 292 of 83,777 calls of `Emit` took over 1 ms. |
+| `475cde6`, 110,000 events | a pause; an old disk; one zone cut off for 35 s; a power cut of one zone, and then of all machines | No verdict was wrong, missing or doubled. 78 of 45,604 calls of `Emit` took over 1 ms. One check failed, as follows. |
+
+In the second run I had put the old disk back without a sync, so the last power cut emptied its `FORMAT` file. That node refused to start, and said why.
+The final tour of a monitor over the nodes then lacked one lookup. The recorder asks any node, so it probably asked that one; the hops before and after were 29 and 31.
