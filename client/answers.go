@@ -3,7 +3,9 @@ package client
 import (
 	"fmt"
 	"slices"
+	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/clientproto"
 )
 
@@ -39,6 +41,11 @@ func (l *link) readAnswers() error {
 			}
 			l.sender.intake.deciding.Store(types)
 			continue
+		case clientproto.Gap:
+			if err := l.takeGap(payload); err != nil {
+				return err
+			}
+			continue
 		case clientproto.Goodbye:
 			return fmt.Errorf("it ended the stream: %q", payload)
 		default:
@@ -62,6 +69,20 @@ func (l *link) readAnswers() error {
 	}
 }
 
+// takeGap follows a node that has become saturated, or has caught up.
+func (l *link) takeGap(payload []byte) error {
+	milliseconds, err := clientproto.ReadNumber(payload)
+	if err != nil {
+		return fmt.Errorf("read the gap: %w", err)
+	}
+	now := l.sender.now()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.askedGap = time.Duration(min(milliseconds, uint64(limits.BatchGap.Milliseconds()))) * time.Millisecond
+	l.excusedUntil = max(l.excusedUntil, now) // events that waited under the old gap are not late
+	return nil
+}
+
 // match takes the answered items out of the window, and appends to done those that need no resending.
 func (l *link) match(answers []clientproto.Answer, done []answered) ([]answered, error) {
 	now := l.sender.now()
@@ -80,6 +101,9 @@ func (l *link) match(answers []clientproto.Answer, done []answered) ([]answered,
 			it := l.sent[i]
 			l.sent[i] = nil
 			l.inFlight--
+			if len(l.stalledItems) > 0 {
+				delete(l.stalledItems, number)
+			}
 			l.answeredUpTo = max(l.answeredUpTo, number+1)
 			if it == handedOver {
 				l.progressed = l.progressed || a.Result != clientproto.Retry

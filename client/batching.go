@@ -12,6 +12,8 @@ const (
 	idleAfter = 3 * time.Millisecond
 	// gapsInAnswer is how many batches are sent in the time that a node takes to answer one.
 	gapsInAnswer = 8
+	// fullBatch is how many items are worth a write, whatever gap a node has asked for.
+	fullBatch = 64
 	// So many items pay for one look of the sender's that finds none.
 	itemsForAPoll = 2
 )
@@ -44,6 +46,29 @@ func (p *batchInterval) answered(number uint64, now time.Duration) (took time.Du
 // gap goes by the quicker of the last two answers, so that one stalled key does not slow the others.
 func (p *batchInterval) gap() time.Duration {
 	return min(max(min(p.took[0], p.took[1])/gapsInAnswer, minGap), maxGap)
+}
+
+// fillTime tells how long the client takes to emit a full batch.
+type fillTime struct {
+	took, since time.Duration
+	items       int
+}
+
+// note takes the count of a look at the intake.
+func (f *fillTime) note(found int, now time.Duration) {
+	f.items += found
+	if f.items >= fullBatch {
+		*f = fillTime{took: (now - f.since) * fullBatch / time.Duration(f.items), since: now}
+	}
+}
+
+// useOf returns how much of a gap is of use: none if items come further apart, and no more than fills a batch.
+func (f *fillTime) useOf(gap, now time.Duration) time.Duration {
+	took := max(f.took, now-f.since)
+	if gap*fullBatch < took {
+		return 0
+	}
+	return min(gap, took)
 }
 
 // pollCredit says whether items come so often that the sender had better set its own timer. That spares Emit

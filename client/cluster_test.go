@@ -86,22 +86,22 @@ func TestOnARealCluster(t *testing.T) {
 		}
 	})
 
-	t.Run("hops come straight from the last host", func(t *testing.T) {
+	t.Run("a monitor tours the nodes without being folded twice", func(t *testing.T) {
 		var clients []*tested
 		for _, node := range nodes {
 			clients = append(clients, connect(t, client.Options{Nodes: []string{node.URL}}))
 			eventually(t, "it is connected", func() bool { return clients[len(clients)-1].Stats().Connects > 0 })
 		}
-		hops, direct := sum(t, nodes, "rove_hops_total"), sum(t, nodes, "rove_direct_hops_total")
+		hops, refolds := sum(t, nodes, "rove_hops_total"), sum(t, nodes, "rove_refolds_total")
 		message := ""
 		for i := range 31 {
 			c := clients[i%len(clients)]
 			message = c.Export(c.Emit(c.Import(t.Context(), message), "parcel", "touring", "scanned"))
 			flush(c)
 		}
-		hops, direct = sum(t, nodes, "rove_hops_total")-hops, sum(t, nodes, "rove_direct_hops_total")-direct
-		if hops < 30 || direct < 0.8*hops {
-			t.Errorf("%v of %v hops were direct", direct, hops)
+		hops, refolds = sum(t, nodes, "rove_hops_total")-hops, sum(t, nodes, "rove_refolds_total")-refolds
+		if hops < 30 || refolds > 0.2*hops {
+			t.Errorf("%v commits were refused in %v hops", refolds, hops)
 		}
 	})
 

@@ -227,6 +227,42 @@ func gateway(t *testing.T, rove *client.Client, origin string) *httptest.Server 
 	return server
 }
 
+// A client of the first release puts a token in a stream's header, and does not say that it is a stream.
+func TestGatewayHoldsOnlyFinishedResponses(t *testing.T) {
+	c := start(t, client.Options{}, streamtest.Start(t, 1))
+	token := c.Export(c.Emit(t.Context(), "parcel", "P1", "paid"))
+	origin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(client.HeaderName, token)
+		payMidStream(w, r, func() {})
+	}))
+	defer origin.Close()
+	response, err := http.Get(gateway(t, c.Client, origin.URL).URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if _, err := io.ReadFull(response.Body, make([]byte, 1)); err != nil || response.Header.Get("Rove-Stream") != "open" {
+		t.Errorf("got %v with the header %v", err, response.Header)
+	}
+}
+
+func TestGatewayKeepsTheTrailersOfAHeldResponse(t *testing.T) {
+	c := start(t, client.Options{}, streamtest.Start(t, 1))
+	origin := httptest.NewServer(c.Middleware(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(http.TrailerPrefix+"Sum", "1")
+		write(w, 1)
+	})))
+	defer origin.Close()
+	response, err := http.Get(gateway(t, c.Client, origin.URL).URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if _, err := io.ReadAll(response.Body); err != nil || response.Trailer.Get("Sum") != "1" {
+		t.Errorf("got %v with the trailer %v", err, response.Trailer)
+	}
+}
+
 func TestHeldResponsesReadTheSame(t *testing.T) {
 	handler := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Trailer", "Sum")

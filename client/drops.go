@@ -21,7 +21,7 @@ func (c *Client) dropCounts() dropCounts {
 func noticeSize(e *event.Event) int { return 24 + len(e.Entity) + len(e.Key) + len(e.Source) }
 
 // newNotice returns the notice that e was dropped, or nil if there is no room for one.
-func (c *Client) newNotice(e *event.Event, key keyHash) *item {
+func (c *Client) newNotice(e *event.Event, key *keyState) *item {
 	if noticeSize(e) > event.MaxBytes {
 		return nil
 	}

@@ -61,7 +61,7 @@ func (c *Client) emit(past causal.Clock, entity, name, eventType string, attrs [
 	it, why := c.intake.events.itemWith(attrs, c.headSize(&e, past.Latest))
 	place := c.keys.next(key, past.Latest)
 	e.After = c.stamp(&e, place, past, room[:0])
-	return Receipt{ID: place.ID, Dropped: c.submit(&e, key, it, why)}
+	return Receipt{ID: place.ID, Dropped: c.submit(&e, place.state, it, why)}
 }
 
 // headSize is very likely room enough for e's head once it is stamped.
@@ -92,7 +92,7 @@ func (c *Client) stamp(e *event.Event, place place, past causal.Clock, after []I
 }
 
 // submit queues or drops a stamped event. The item holds its attributes, or is nil for the reason given.
-func (c *Client) submit(e *event.Event, key keyHash, it *item, why problem) (dropped bool) {
+func (c *Client) submit(e *event.Event, key *keyState, it *item, why problem) (dropped bool) {
 	in := &c.intake
 	decides := in.deciding.Load().Has(e.Type)
 	if it != nil {
@@ -163,7 +163,7 @@ func (c *Client) emitJoin(clock causal.Clock) causal.Clock {
 	e := event.Event{Entity: clock.Entity, Key: clock.Key, Type: JoinType, After: clock.Latest, Hint: clock.Hint}
 	e.ID = ID{Source: c.process + "+" + strconv.FormatUint(c.intake.joins.Add(1), 36), Seq: 1}
 	it, why := c.intake.events.itemWith(nil, c.headSize(&e, e.After))
-	c.submit(&e, 0, it, why)
+	c.submit(&e, nil, it, why)
 	clock.Latest, clock.Hint = []ID{e.ID}, c.node.Load()
 	return clock
 }

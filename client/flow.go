@@ -25,6 +25,8 @@ type flow struct {
 	since  uint64       // strayCount when the unit of work began
 	unread atomic.Int32 // streams that it has read from, whose past has not come yet
 
+	streamed atomic.Bool // it has been answered with a stream
+
 	updating sync.Mutex // held for a whole update; Emit never takes it
 
 	mu      sync.Mutex // held only for work on one key

@@ -15,7 +15,7 @@ type item struct {
 	next    *item
 	slab    *slab         // where it lies, or nil if it is from the pools
 	data    []byte        // an event's attributes and then its head, or a notice, or a report's whole frame
-	key     keyHash       // held in the table until the item is finished; 0 for joins and reports
+	key     *keyState     // held in the table until the item is finished; nil for joins and reports
 	order   uint64        // the count of events queued, up to this one
 	expiry  time.Duration // when an event is given up; 0 until the sender first looks at it
 	sentAt  time.Duration // when it was first sent on the current link, or 0

@@ -5,7 +5,7 @@ import (
 	"strconv"
 )
 
-// keyHash stands for an entity and a key. It is never 0.
+// keyHash stands for an entity and a key.
 //
 // Two keys that collided would share their numbers, and both monitors would see gaps: inconclusive, never wrong.
 type keyHash uint64
@@ -13,11 +13,12 @@ type keyHash uint64
 var hashSeed = maphash.MakeSeed()
 
 func hashKey(entity, key string) keyHash {
-	return max(keyHash(maphash.String(hashSeed, entity)*31+maphash.String(hashSeed, key)), 1)
+	return keyHash(maphash.String(hashSeed, entity)*31 + maphash.String(hashSeed, key))
 }
 
 // keyState is this process's place in one key's order.
 type keyState struct {
+	key      keyHash
 	source   string
 	seq      uint64
 	followed uint32 // a hash of the other sources' events that the latest event followed
@@ -38,8 +39,9 @@ const maxSpared = 16
 // first event asks the monitor to put it after the earlier generations.
 type keyTable struct {
 	states     map[keyHash]*keyState
-	ring       []keyHash
-	hand       int // the oldest place in a full ring
+	ring       []*keyState
+	spare      *keyState // the last one evicted, which spares Emit an allocation
+	hand       int       // the oldest place in a full ring
 	limit      int
 	listings   uint32
 	process    string
@@ -55,15 +57,16 @@ func (t *keyTable) init(process string, limit int) {
 // place is where an event stands in its key's order.
 type place struct {
 	ID
-	resumes bool // it is its source's first, and the key may have had an earlier one
-	stale   bool // its past brings no news from other sources since the last event
+	state   *keyState // which it holds
+	resumes bool      // it is its source's first, and the key may have had an earlier one
+	stale   bool      // its past brings no news from other sources since the last event
 }
 
 // next numbers a key's next event, and holds the key in the table until release.
 func (t *keyTable) next(key keyHash, past []ID) place {
 	k := t.states[key]
 	if k == nil {
-		k = &keyState{source: t.source}
+		k = t.newState(key)
 		t.states[key] = k
 	}
 	k.seq++
@@ -78,47 +81,56 @@ func (t *keyTable) next(key keyHash, past []ID) place {
 	if !stale {
 		k.followed = followed
 	}
-	return place{ID{Source: k.source, Seq: k.seq}, k.seq == 1 && t.generation > 0, stale}
+	return place{ID{Source: k.source, Seq: k.seq}, k, k.seq == 1 && t.generation > 0, stale}
+}
+
+func (t *keyTable) newState(key keyHash) *keyState {
+	k := t.spare
+	if k == nil {
+		k = new(keyState)
+	}
+	t.spare, *k = nil, keyState{key: key, source: t.source}
+	return k
 }
 
 // release ends one hold.
-func (t *keyTable) release(key keyHash) {
-	k := t.states[key]
+func (t *keyTable) release(k *keyState) {
 	k.usedAt = t.listings
 	k.holds--
 	if k.holds == 0 && !k.listed {
 		k.listed = true
-		t.list(key)
+		t.list(k)
 	}
 }
 
 // list puts a key in the ring.
-func (t *keyTable) list(key keyHash) {
+func (t *keyTable) list(k *keyState) {
 	t.listings++
 	if len(t.ring) < t.limit {
-		t.ring = append(t.ring, key)
+		t.ring = append(t.ring, k)
 		return
 	}
 	for spared := 0; ; spared++ {
 		oldest := &t.ring[t.hand]
 		t.hand = (t.hand + 1) % len(t.ring)
-		switch old := t.states[*oldest]; {
+		switch old := *oldest; {
 		case old.holds > 0: // its release lists it again
 			old.listed = false
 		case int(t.listings-old.usedAt) <= t.limit/2 && spared < maxSpared:
 			continue
 		default:
-			t.evict(*oldest, old.source)
+			t.evict(old)
 		}
-		*oldest = key
+		*oldest = k
 		return
 	}
 }
 
-func (t *keyTable) evict(key keyHash, source string) {
-	delete(t.states, key)
+func (t *keyTable) evict(k *keyState) {
+	delete(t.states, k.key)
 	t.evicted++
-	if source == t.source {
+	t.spare = k
+	if k.source == t.source {
 		t.generation++
 		t.source = t.process + "#" + strconv.FormatUint(t.generation, 10)
 	}

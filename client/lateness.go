@@ -89,7 +89,9 @@ func (l *link) lateAt() (at time.Duration, owed bool) {
 		return 0, false
 	}
 	since := max(l.sent[i].sentAt, l.excusedUntil)
-	if l.deferrable {
+	if l.askedGap > 0 {
+		since += gathering
+	} else if l.deferrable {
 		since += gathering
 		for ; i < uint64(len(l.sent)); i++ {
 			if l.awaited(l.base+i, l.sent[i]) {
@@ -152,13 +154,17 @@ func (l *link) handOver(to *link) {
 	for i, it := range l.sent {
 		if it != nil && it != handedOver && !it.isReport() {
 			l.sent[i], it.sentAt = handedOver, 0
-			again.push(it)
+			if l.stalledItems[l.base+uint64(i)] {
+				s.stalled.push(it)
+			} else {
+				again.push(it)
+			}
 			moved++
 		}
 	}
 	for it := l.later.pop(); it != nil; it = l.later.pop() {
 		it.sentAt = 0
-		again.push(it)
+		s.stalled.push(it)
 	}
 	again.append(s.backlog)
 	s.backlog = again

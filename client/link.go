@@ -16,6 +16,8 @@ const (
 	batchBytes = 128 << 10
 	// deferrableItems is how many items may be unanswered while the node gathers answers.
 	deferrableItems = 32
+	// Stalled items may fill one of the window's stalledShare parts, so that other keys still have room.
+	stalledShare = 4
 )
 
 var (
@@ -38,14 +40,16 @@ type link struct {
 	sent          []*item // by number, from base; nil once answered
 	base          uint64
 	inFlight      int
-	later         queue  // answered with Retry
-	retried       uint64 // how many those were, since the last tick's resending
-	due           bool   // a tick has passed: time to send later, and the drop filter
-	waiting       bool   // the writer has more to send, and wants to hear of answers
-	deferrable    bool   // what the node was last told
-	heard         bool   // something was acknowledged since the last batch
-	acknowledged  bool   // or at any time
+	stalledItems  map[uint64]bool // the numbers of those in flight that came from the sender's stalled
+	later         queue           // answered with Retry
+	retried       uint64          // how many those were, since the last tick's resending
+	due           bool            // a tick has passed: time to send later, and the drop filter
+	waiting       bool            // the writer has more to send, and wants to hear of answers
+	deferrable    bool            // what the node was last told
+	heard         bool            // something was acknowledged since the last batch
+	acknowledged  bool            // or at any time
 	batchInterval batchInterval
+	askedGap      time.Duration // by a saturated node
 	lateness
 
 	watch      *time.Timer
@@ -55,16 +59,23 @@ type link struct {
 	head       uint64        // base at the last tick
 	headAge    time.Duration // how long that item has been the oldest unanswered one
 	returnAt   time.Duration
-	first      *clientproto.Conn // a stream to the first node, once that is back
+	leaving    bool // it looks for a successor
+	successor  stream
+}
+
+// stream is a connection to one of the nodes, or only the node if conn is nil.
+type stream struct {
+	conn  *clientproto.Conn
+	index int
 }
 
 func newLink(s *sender, conn *clientproto.Conn, index int) *link {
-	return &link{sender: s, conn: conn, index: index, due: true, returnAt: s.now() + s.returnAfter}
+	return &link{sender: s, conn: conn, index: index, due: true, returnAt: s.now() + s.returnAfter, stalledItems: map[uint64]bool{}}
 }
 
 // run sends until the link ends, and leaves what is unanswered in the backlog.
-// It returns a stream to the first node if that is why it ended.
-func (l *link) run(ctx context.Context) (*clientproto.Conn, error) {
+// It returns the stream that is to take its place, if it has one.
+func (l *link) run(ctx context.Context) (stream, error) {
 	s, opened := l.sender, l.sender.now()
 	s.node.Store(l.conn.Node)
 	l.open(ctx)
@@ -82,12 +93,13 @@ func (l *link) run(ctx context.Context) (*clientproto.Conn, error) {
 	if l.acknowledged {
 		s.timeout = minTimeout
 	}
+	cause := context.Cause(l.ctx)
 	if l.index == 0 && s.now()-opened > maxReturn {
 		s.returnAfter = minReturn
-	} else if l.first != nil {
+	} else if errors.Is(cause, errReturning) {
 		s.returnAfter = min(2*s.returnAfter, maxReturn)
 	}
-	return l.first, context.Cause(l.ctx)
+	return l.successor, cause
 }
 
 // open starts to read answers.
@@ -117,23 +129,28 @@ func (l *link) close() {
 }
 
 func (l *link) requeue() {
-	s, again, resent := l.sender, queue{}, l.retried
-	for _, it := range l.sent {
-		if it != nil && it != handedOver {
-			resent++
-			again.push(s.intake.arenaOf(it).moveOut(it))
+	s, again, resent, now := l.sender, queue{}, l.retried, l.sender.now()
+	for i, it := range l.sent {
+		if it == nil || it == handedOver {
+			continue
 		}
+		resent++
+		to, number := &again, l.base+uint64(i)
+		if l.stalledItems[number] || number < l.answeredUpTo && now-it.sentAt >= minTimeout {
+			to = &s.stalled
+		}
+		to.push(s.intake.arenaOf(it).moveOut(it))
 	}
-	again.append(l.later)
-	again.append(s.backlog.take())
-	for it := again.pop(); it != nil; it = again.pop() {
+	s.stalled.append(l.later)
+	again.append(s.backlog)
+	s.backlog = again
+	s.keepUnsent(func(it *item) bool {
 		it.sentAt = 0
 		if it.kind == itemCount { // it is made afresh
 			s.counting.Store(false)
-		} else {
-			s.backlog.push(it)
 		}
-	}
+		return it.kind != itemCount
+	})
 	s.mu.Lock()
 	s.stats.Resent += resent
 	s.mu.Unlock()
@@ -142,7 +159,7 @@ func (l *link) requeue() {
 // write sends all that the window has room for.
 func (l *link) write() error {
 	l.mu.Lock()
-	gap := l.batchInterval.gap()
+	gap := max(l.batchInterval.gap(), l.sender.fillTime.useOf(l.askedGap, l.sender.now()))
 	l.mu.Unlock()
 	unreported := l.sender.collect(gap)
 	buffer := buffers.Get().(*[]byte)
@@ -167,11 +184,21 @@ func (l *link) batch(b []byte, unreported bool) []byte {
 	l.queueReportsAndRetries(unreported)
 	frame := -1 // where the open Events frame starts
 	// Only a prompt answer shows that no second node is needed. The other events stay deferrable, in frames of their own.
-	marking, marked := len(s.nodes) > 1 && l.mayDefer(), false
-	for len(b) < batchBytes && l.inFlight < s.options.Window && !s.backlog.empty() {
-		it := s.backlog.pop()
+	marking, marked := len(s.nodes) > 1 && l.askedGap == 0 && l.mayDefer(), false
+	for len(b) < batchBytes && l.inFlight < s.options.Window {
+		from := &s.backlog
+		if !s.stalled.empty() && stalledShare*len(l.stalledItems) < s.options.Window {
+			from = &s.stalled
+		}
+		it := from.pop()
+		if it == nil {
+			break
+		}
 		if s.expire(it, now) {
 			continue
+		}
+		if from == &s.stalled {
+			l.stalledItems[l.base+uint64(len(l.sent))] = true
 		}
 		if it.isReport() {
 			b, frame = append(b, it.data...), -1
@@ -199,7 +226,7 @@ func (l *link) batch(b []byte, unreported bool) []byte {
 			l.awaitedFrom = l.base + uint64(len(l.sent))
 		}
 	}
-	l.waiting = unreported || !s.backlog.empty()
+	l.waiting = unreported || s.hasUnsent()
 	b = l.appendDeferrable(b, now)
 	l.setAlarm(now)
 	if l.deferrable {
@@ -237,12 +264,12 @@ func (l *link) appendDeferrable(b []byte, now time.Duration) []byte {
 	return clientproto.AppendNumber(b, clientproto.Deferral, 0)
 }
 
-// queueReportsAndRetries puts reports and retries at the front of the backlog. The caller holds mu.
+// queueReportsAndRetries puts reports at the front of the backlog, and retries among the stalled items. The caller holds mu.
 func (l *link) queueReportsAndRetries(unreported bool) {
 	s, front := l.sender, queue{}
 	// A count that waits in a frozen node's socket would be counted twice once
 	// it is resent, so it goes only to a node that has just shown life.
-	alive := l.heard || l.inFlight == 0 && s.backlog.empty() && l.later.empty()
+	alive := l.heard || l.inFlight == 0 && !s.hasUnsent() && l.later.empty()
 	if unreported && alive && !s.counting.Load() && l.inFlight < s.options.Window {
 		if it := s.takeCount(); it != nil {
 			front.push(it)
@@ -251,7 +278,7 @@ func (l *link) queueReportsAndRetries(unreported bool) {
 	}
 	if l.due {
 		front.append(s.takeFilters())
-		front.append(l.later.take())
+		s.stalled.append(l.later.take())
 		s.mu.Lock()
 		s.stats.Resent += l.retried
 		s.mu.Unlock()
@@ -288,9 +315,9 @@ func (l *link) check() {
 		s.intake.notices.rest()
 		return
 	}
-	if l.shouldLeave(now) {
-		l.end(errSilent)
-		return
+	if !l.leaving && l.shouldLeave(now) {
+		l.leaving = true
+		l.tasks.Go(l.leave)
 	}
 	l.due = true
 	lateAt, owed := l.lateAt()
@@ -318,17 +345,35 @@ func (l *link) shouldLeave(now time.Duration) bool {
 
 // tryFirst ends the link if the first node takes streams again.
 func (l *link) tryFirst() {
-	conn, err := l.sender.dial(l.ctx, 0, minTimeout)
-	if err != nil {
-		return
+	if conn, err := l.sender.dial(l.ctx, 0, minTimeout); err == nil {
+		l.yield(stream{conn, 0}, errReturning)
 	}
+}
+
+// leave ends the link once one of the next nodes has taken a stream, or none will.
+// The link goes on meanwhile, since perhaps only some keys are stalled.
+func (l *link) leave() {
+	s := l.sender
+	for i := 1; i <= len(s.nodes) && !l.relieving; i++ {
+		index := (l.index + i) % len(s.nodes)
+		if conn, err := s.dial(l.ctx, index, s.timeout); err == nil {
+			l.yield(stream{conn, index}, errSilent)
+			return
+		}
+	}
+	l.end(errSilent)
+}
+
+// yield ends the link in favour of another stream, unless it has a successor already.
+func (l *link) yield(to stream, cause error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.first != nil {
-		l.first.Close()
+	if l.successor.conn != nil {
+		to.conn.Close()
+		return
 	}
-	l.first = conn
-	l.end(errReturning)
+	l.successor = to
+	l.end(cause)
 }
 
 // buffers holds scratch space for encoding batches.

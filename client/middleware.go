@@ -3,7 +3,6 @@ package client
 import (
 	"bufio"
 	"context"
-	"errors"
 	"maps"
 	"net"
 	"net/http"
@@ -16,16 +15,18 @@ const (
 	HeaderName = "Rove-Context"
 	// streamHeader is "open" in the header of a response whose handler may emit between its writes.
 	// It is "end" in that response's trailer, beside the handler's last token.
-	// It is "accept" in the request of a caller that understands lengthHeader.
+	// It is "accept" in the request of a caller that understands lengthHeader and writtenHeader.
 	streamHeader = "Rove-Stream"
 	// lengthHeader stands in for Content-Length, which leaves no room for a trailer in HTTP/1.1.
 	lengthHeader = "Rove-Length"
-	// writtenHeader says how many bytes of an open response were written before its header's token was taken.
+	// writtenHeader says how many bytes of a response were written before its header's token was taken.
+	// Unless the response is open, that is all of them, so a gateway knows that it may wait for the end.
 	writtenHeader = "Rove-Written"
 
 	// heldBytes is how much of a response waits for the handler to return, so that its header has the whole flow.
 	heldBytes = 32 << 10
-	// heldDocumentBytes is the same for a document: a response that has a stated length, or starts with a write past heldBytes.
+	// heldDocumentBytes is the same for a document: a response that has a stated length, starts with a write
+	// past heldBytes, or is relayed from an origin that had finished it.
 	heldDocumentBytes = 1 << 20
 )
 
@@ -35,7 +36,8 @@ func (c *Client) Middleware(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx := c.Import(r.Context(), r.Header.Values(HeaderName)...)
 		stamped := &responseWriter{ResponseWriter: w, client: c, ctx: ctx, caller: AudienceBehind(r.RemoteAddr, r.Header.Values)}
-		stamped.mayMoveLength = r.Header.Get(streamHeader) == "accept" && r.Proto == "HTTP/1.1" && r.Method != http.MethodHead
+		stamped.accepted = r.Header.Get(streamHeader) == "accept"
+		stamped.mayMoveLength = stamped.accepted && r.Proto == "HTTP/1.1" && r.Method != http.MethodHead
 		defer stamped.finish() // also after a panic, which an outer layer may answer
 		next.ServeHTTP(stamped, r.WithContext(ctx))
 	})
@@ -64,8 +66,10 @@ type responseWriter struct {
 	sent   Token // what it carried
 
 	document  bool
-	wroteMore bool // after the write that took the header along
+	flushOwed bool // a flush was put off
+	bypassed  bool // it relays a stream whose trailer does not come to the flow, so only that trailer can end it
 
+	accepted      bool // the caller understands the byte counts
 	mayMoveLength bool
 	movedLength   int64 // 0 unless the header has lengthHeader
 	written       int64
@@ -85,25 +89,26 @@ func (w *responseWriter) Write(b []byte) (int, error) {
 	if !w.left {
 		w.WriteHeader(http.StatusOK)
 		length := lengthIn(w.header, "Content-Length")
-		w.document = w.document || length > 0 || len(w.body) == 0 && len(b) > heldBytes
+		w.document = w.document || length > 0 || len(w.body) == 0 && len(b) > heldBytes || w.relaysDocument()
 		whole := length > 0 && w.written >= length
 		if w.written <= heldBytes || w.document && !whole && max(w.written, length) <= heldDocumentBytes {
 			w.body = append(w.body, b...)
 			return len(b), nil
 		}
-		if len(w.body) == 0 && !whole && w.header.Get(streamHeader) == "" { // often the only write, and then its reader need not wait for the trailer
-			w.header.Set(writtenHeader, strconv.Itoa(len(b)))
-		}
 		if err := w.release(!whole); err != nil {
 			return 0, err
 		}
-	} else {
-		w.wroteMore = true
 	}
 	if w.movedLength > 0 && w.written > w.movedLength {
 		return 0, http.ErrContentLength
 	}
 	return w.ResponseWriter.Write(b)
+}
+
+// relaysDocument reports whether what is held is a part of a response that its origin had finished, and that can be held to its end.
+func (w *responseWriter) relaysDocument() bool {
+	length := lengthIn(w.header, writtenHeader)
+	return w.header.Get(streamHeader) != "open" && length > 0 && length <= heldDocumentBytes && w.written <= length
 }
 
 // lengthIn returns 0 if the field is absent or is no length.
@@ -142,18 +147,20 @@ func (w *responseWriter) release(streaming bool) error {
 }
 
 func (w *responseWriter) stamp(header http.Header, streaming bool) {
-	relayed := len(header.Values(HeaderName)) > 0 // a proxy flushes whatever it copies, and the origin has said whether that is a stream
-	if streaming && !relayed {
-		header.Set(streamHeader, "open")
-	}
-	w.open = header.Get(streamHeader) == "open"
-	if length := lengthIn(header, "Content-Length"); w.open && w.mayMoveLength && length > heldDocumentBytes {
-		w.movedLength = length
-		header.Set(lengthHeader, header.Get("Content-Length"))
-		header.Del("Content-Length")
+	f := flowOf(w.ctx)
+	w.bypassed = header.Get(streamHeader) == "open" && !f.streamed.Load()
+	w.open = streaming || w.bypassed
+	header.Del(streamHeader)
+	header.Del(writtenHeader)
+	// A lone large write is often the whole answer, and then its reader need not wait for the trailer.
+	covered := !w.open || len(w.body) == 0 && !w.bypassed && f.unread.Load() == 0
+	if covered && w.accepted && w.written > 0 {
+		header.Set(writtenHeader, strconv.FormatInt(w.written, 10))
 	}
 	if w.open {
-		w.sent = w.client.knownPast(flowOf(w.ctx)) // the caller doubts it until the trailer comes
+		header.Set(streamHeader, "open")
+		w.moveLength(header)
+		w.sent = w.client.knownPast(f) // the caller doubts it until the trailer comes
 	} else {
 		w.sent = w.client.Past(w.ctx)
 	}
@@ -161,6 +168,17 @@ func (w *responseWriter) stamp(header http.Header, streaming bool) {
 	header.Del(HeaderName)
 	if text := w.client.ReplyHeader(token, w.caller, headerSize(header)); text != "" {
 		header.Set(HeaderName, text)
+	}
+}
+
+// moveLength makes room for a trailer. The caller then waits for the handler's end, so a
+// handler that flushes a short response of its own, perhaps to go on working, keeps its length.
+func (w *responseWriter) moveLength(header http.Header) {
+	length, relayed := lengthIn(header, "Content-Length"), header.Get(HeaderName) != ""
+	if w.mayMoveLength && (length > heldDocumentBytes || relayed && length > 0) {
+		w.movedLength = length
+		header.Set(lengthHeader, header.Get("Content-Length"))
+		header.Del("Content-Length")
 	}
 }
 
@@ -173,19 +191,18 @@ func headerSize(header http.Header) (size int) {
 	return size
 }
 
-var errAfterHeader = errors.New("a handler emitted after the header of a relayed response had left, so its caller may not follow that; emit before answering")
-
 // finish runs when the handler has ended.
 func (w *responseWriter) finish() {
 	if !w.left {
 		_ = w.release(false) // fails only if the caller is gone
+		if w.flushOwed {
+			w.Flush() // a proxy asks for it so that trailers can follow
+		}
 		return
 	}
 	late, header := w.client.Past(w.ctx).Since(w.sent), w.Header()
-	if w.open {
+	if w.open && !w.bypassed {
 		header.Set(http.TrailerPrefix+streamHeader, "end")
-	} else if w.wroteMore && !late.empty() {
-		w.client.forgot(errAfterHeader)
 	}
 	const trailer = http.TrailerPrefix + HeaderName
 	late = w.client.withTokens(late, header[trailer])
@@ -197,7 +214,14 @@ func (w *responseWriter) finish() {
 func (w *responseWriter) Flush() { _ = w.FlushError() }
 
 func (w *responseWriter) FlushError() error {
-	whole := w.Header().Get("Content-Length") == strconv.Itoa(len(w.body))
+	if !w.left {
+		w.WriteHeader(http.StatusOK)
+		if w.relaysDocument() { // a proxy flushes whatever it copies
+			w.flushOwed = true
+			return nil
+		}
+	}
+	whole := w.header.Get("Content-Length") == strconv.Itoa(len(w.body))
 	if err := w.release(!whole); err != nil {
 		return err
 	}

@@ -30,7 +30,7 @@ type Options struct {
 	TLS *tls.Config
 
 	// Linger is how long the first event of a batch waits for others. Negative means no wait. The default
-	// adapts: no wait after 3 ms with no events, else 300 µs, or up to 20 ms while the node is slow to answer.
+	// adapts: no wait after 3 ms with no events, else 300 µs, or up to 100 ms while the node is slow to answer.
 	// An event that can decide a verdict ends the wait, though only once in each such time.
 	Linger time.Duration
 	// BufferBytes bounds the memory of unanswered events. Past it, new events are dropped. The default is 32 MiB.

@@ -40,6 +40,7 @@ func call[T any](ctx context.Context, query Query, function string, argument any
 type storedEvent struct {
 	Key
 	ID
+	Unlinked string `json:"unlinked,omitempty"` // its row's place, if SQL wrote it with no past
 }
 
 // tokenAfter returns the token that follows the events.

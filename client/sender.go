@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -32,9 +33,11 @@ type sender struct {
 	*Client
 	nodes   []*url.URL
 	backlog queue // taken from the client, and not on a link
+	stalled queue // the same for items that a node did not answer in time, perhaps because of their keys
 
 	urgent     bool // a Flush waits, or the buffer is filling
 	pollCredit pollCredit
+	fillTime   fillTime
 
 	counting    atomic.Bool // a count of drops is in flight
 	answerTimes answerTimes
@@ -49,37 +52,42 @@ func newSender(c *Client, nodes []*url.URL) *sender {
 
 func (s *sender) run(ctx context.Context) {
 	defer s.abandon()
-	var conn *clientproto.Conn
-	for index, failures := 0, 0; ctx.Err() == nil; {
+	var next stream
+	for failures := 0; ctx.Err() == nil; {
 		var err error
-		if conn == nil {
-			conn, err = s.dial(ctx, index, s.timeout)
+		tried := next.index
+		if next.conn == nil {
+			next.conn, err = s.dial(ctx, tried, s.timeout)
 		}
 		if err == nil {
-			l := newLink(s, conn, index)
-			conn, err = l.run(ctx)
+			l := newLink(s, next.conn, tried)
+			next, err = l.run(ctx)
 			if l.acknowledged {
 				failures = 0
 			}
 		}
-		if conn != nil {
-			index = 0
+		if ctx.Err() != nil || errors.Is(err, errReturning) {
 			continue
 		}
-		if ctx.Err() != nil {
-			return
+		s.report(fmt.Errorf("node %s: %w", s.nodes[tried].Host, err))
+		failures++
+		roundFailed := failures%len(s.nodes) == 0
+		if roundFailed {
+			s.timeout = min(2*s.timeout, answerLimit)
 		}
-		s.report(fmt.Errorf("node %s: %w", s.nodes[index].Host, err))
-		index, failures = (index+1)%len(s.nodes), failures+1
-		if failures%len(s.nodes) == 0 {
+		if next.conn != nil {
+			continue
+		}
+		next.index = (tried + 1) % len(s.nodes)
+		if roundFailed {
 			s.rest(ctx, failures/len(s.nodes))
 		}
 		if s.awaitWork(ctx) {
-			index, failures = 0, 0
+			next.index, failures = 0, 0
 		}
 	}
-	if conn != nil {
-		conn.Close()
+	if next.conn != nil {
+		next.conn.Close()
 	}
 }
 
@@ -91,24 +99,33 @@ func (s *sender) dial(ctx context.Context, index int, timeout time.Duration) (*c
 
 // rest follows the given number of failed rounds of all the nodes.
 func (s *sender) rest(ctx context.Context, rounds int) {
-	s.timeout = min(2*s.timeout, answerLimit)
 	pause := min(minPause<<min(rounds-1, 10), maxPause)
 	select {
 	case <-time.After(pause/2 + rand.N(pause/2)):
 	case <-ctx.Done():
 	}
 	s.collect(minGap)
-	all, now := s.backlog.take(), s.now()
-	for it := all.pop(); it != nil; it = all.pop() {
-		if !s.expire(it, now) {
-			s.backlog.push(it)
+	now := s.now()
+	s.keepUnsent(func(it *item) bool { return !s.expire(it, now) })
+}
+
+func (s *sender) hasUnsent() bool { return !s.backlog.empty() || !s.stalled.empty() }
+
+// keepUnsent forgets the items that are on no link, unless keep wants them.
+func (s *sender) keepUnsent(keep func(*item) bool) {
+	for _, q := range [...]*queue{&s.stalled, &s.backlog} {
+		all := q.take()
+		for it := all.pop(); it != nil; it = all.pop() {
+			if keep(it) {
+				q.push(it)
+			}
 		}
 	}
 }
 
 // awaitWork returns once there is something to send, and reports whether it had to wait.
 func (s *sender) awaitWork(ctx context.Context) (waited bool) {
-	for ; !s.collect(minGap) && s.backlog.empty() && ctx.Err() == nil; waited = true {
+	for ; !s.collect(minGap) && !s.hasUnsent() && ctx.Err() == nil; waited = true {
 		s.sleep(ctx)
 	}
 	return waited
@@ -127,6 +144,7 @@ func (s *sender) collect(gap time.Duration) (unreported bool) {
 		in.rushed.Store(false)
 	}
 	items, count := in.take()
+	s.fillTime.note(count, s.now())
 	if s.options.Linger == 0 && s.pollCredit.again(count, gap) {
 		in.armed.Store(true)
 		s.timer.Reset(gap)

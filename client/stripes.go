@@ -30,13 +30,13 @@ func (s keyStripes) next(key keyHash, past []ID) place {
 	return t.next(key, past)
 }
 
-// release ignores 0.
-func (s keyStripes) release(key keyHash) {
-	if key != 0 {
-		t := s.of(key)
+// release ignores nil.
+func (s keyStripes) release(k *keyState) {
+	if k != nil {
+		t := s.of(k.key)
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		t.release(key)
+		t.release(k)
 	}
 }
 

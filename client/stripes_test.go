@@ -16,7 +16,7 @@ func TestAKeyThatReturnsToItsStripeNeverRepeatsAnID(t *testing.T) {
 		for key := range keys {
 			hash := hashKey("parcel", strconv.Itoa(key))
 			p := stripes.next(hash, nil)
-			stripes.release(hash)
+			stripes.release(p.state)
 			if seen[named{key, p.ID}] || round > 0 && p.Seq == 1 && !p.resumes {
 				t.Fatalf("key %d got %+v in round %d", key, p, round)
 			}

@@ -80,16 +80,47 @@ func (t *TxEvents) write(ctx context.Context, keys []Key, eventType string, attr
 	object := string(appendAttrs(nil, attrs))
 	events := make([]unnumberedEvent, len(keys))
 	for i, k := range keys {
-		after := map[string]uint64{}
-		for _, id := range t.client.clockIn(t.flows[0], k).Join(t.client.clockIn(own, k)).Latest {
-			after[id.Source] = id.Seq
-		}
-		events[i] = unnumberedEvent{Key: k, Type: eventType, Attrs: object, After: after}
+		events[i] = unnumberedEvent{Key: k, Type: eventType, Attrs: object, After: t.after(k, t.flows[0], own)}
 	}
 	transaction, err := call[string](ctx, t.inside, "emit_all", events)
 	if t.transaction == "" {
 		t.transaction = transaction
 	}
+	return err
+}
+
+// after returns what an event for the key follows in the flows.
+func (t *TxEvents) after(k Key, flows ...*flow) map[string]uint64 {
+	clock := t.client.clockIn(flows[0], k)
+	for _, f := range flows[1:] {
+		clock = clock.Join(t.client.clockIn(f, k))
+	}
+	after := map[string]uint64{}
+	for _, id := range clock.Latest {
+		after[id.Source] = id.Seq
+	}
+	return after
+}
+
+// link makes the events that SQL wrote, as in a trigger, follow the flows. The caller holds mu.
+func (t *TxEvents) link(events []storedEvent) error {
+	type link struct {
+		Place string            `json:"place"`
+		After map[string]uint64 `json:"after"`
+	}
+	var links []link
+	for _, e := range events {
+		if e.Unlinked == "" {
+			continue
+		}
+		if after := t.after(e.Key, t.flows...); len(after) > 0 {
+			links = append(links, link{e.Unlinked, after})
+		}
+	}
+	if len(links) == 0 {
+		return nil
+	}
+	_, err := call[int](t.ctx, t.inside, "link", links)
 	return err
 }
 
@@ -139,6 +170,9 @@ func (t *TxEvents) Commit(commit func() error) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	pending, err := t.pending(t.ctx)
+	if err == nil {
+		err = t.link(pending.Events)
+	}
 	if err != nil {
 		return err
 	}

@@ -51,6 +51,9 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 		if body.open && r.Method != http.MethodHead {
 			body.takeLengths()
 		}
+		if f := flowOf(ctx); body.open && f != nil {
+			f.streamed.Store(true)
+		}
 		response.Body = body
 	}
 	return response, nil
@@ -97,7 +100,7 @@ func (b *responseBody) takeLengths() {
 	if r.Header.Get("Content-Encoding") == "" { // or else the handler may have counted other bytes
 		b.covered = written
 		if moved > 0 && r.ContentLength < 0 && !r.Uncompressed {
-			r.ContentLength, r.TransferEncoding = moved, nil
+			r.ContentLength, r.TransferEncoding, b.length = moved, nil, moved
 			r.Header.Set("Content-Length", strconv.FormatInt(moved, 10))
 		}
 	}

@@ -1,9 +1,7 @@
 package clients_test
 
 import (
-	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"strings"
@@ -12,6 +10,7 @@ import (
 	"time"
 
 	"rove.example/rove/client"
+	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/apiclient"
 	"rove.example/rove/internal/tools/local"
 	"rove.example/rove/internal/verify/localtest"
@@ -77,21 +76,11 @@ func (s shop) do(till string, steps ...step) {
 
 // verdicts counts the cluster's verdicts by "KEY RULE OUTCOME".
 func (s shop) verdicts() (map[string]int, error) {
-	stream, err := s.cluster.Nodes[0].Client().Verdicts(s.Context(), apiclient.Query{})
-	if err != nil {
-		return nil, err
-	}
-	defer stream.Close()
 	counts := map[string]int{}
-	for {
-		v, err := stream.Next()
-		if errors.Is(err, io.EOF) {
-			return counts, nil
-		} else if err != nil {
-			return nil, err
-		}
+	_, err := s.cluster.Nodes[0].Client().EachVerdict(s.Context(), apiclient.Query{}, func(v *verdict.Verdict) {
 		counts[fmt.Sprint(v.Key, " ", v.Rule, " ", v.Outcome)]++
-	}
+	})
+	return counts, err
 }
 
 // want waits until the outbox is empty and the cluster has exactly these verdicts.
@@ -193,6 +182,10 @@ func TestEventsExistExactlyIfTheyCommit(t *testing.T) {
 		s.do(till, transaction(query("SELECT rove.emit('order', 'trigger', 'placed'), rove.emit('order', 'trigger', 'paid')")),
 			emit("shipped", order("trigger")))
 
+		// Those events follow the flow too, whatever their key looks like.
+		const odd = `"after" : null`
+		s.do(till, emit("placed", order(odd)), transaction(query("SELECT rove.emit('order', '%s', 'paid')", odd)), emit("shipped", order(odd)))
+
 		// A message that is stored in the transaction carries its events.
 		o := order("message")
 		s.do(till, transaction(write("placed", o), write("paid", o), export("INSERT INTO messages VALUES ($1)")))
@@ -203,7 +196,7 @@ func TestEventsExistExactlyIfTheyCommit(t *testing.T) {
 		s.caller.Emit(s.caller.Import(s.Context(), token), o.Entity, o.Key, "shipped")
 
 		s.Relay(s.cluster.URLs()...) // only now, so every event outside a transaction arrived first
-		s.want(append(want, paidAndShipped("rows", "died after", "trigger", "message")...)...)
+		s.want(append(want, paidAndShipped("rows", "died after", "trigger", odd, "message")...)...)
 	})
 }
 

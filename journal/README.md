@@ -43,6 +43,7 @@ Only `fd5eef8` was released. The first to fourth "releases" in older entries are
 | [events-about-several-keys](events-about-several-keys.md) | How a rule can span two keys. | current |
 | [monitor-state](monitor-state.md) | How a monitor's state is encoded. | condensed values superseded by [large-states](large-states.md) |
 | [large-states](large-states.md) | Pieces, portions and bulk, for keys of hundreds of megabytes. | current |
+| [lost-pieces](lost-pieces.md) | How a monitor whose state was recovered without a piece is found and marked. | current |
 | [sharing-the-background](sharing-the-background.md) | How long searches share a processor. | current |
 | [rule-life](rule-life.md) | Withdrawals, labels, versions in use and retention. | current |
 | [versions-of-the-rules](versions-of-the-rules.md) | Why old rules are packed and never dropped. | release tags superseded by [one-format-number](one-format-number.md) |
@@ -69,13 +70,15 @@ Only `fd5eef8` was released. The first to fourth "releases" in older entries are
 
 | entry | subject | status |
 |---|---|---|
-| [direct-hops](direct-hops.md) | Asking the last host for a monitor, and who holds the shards. | current |
+| [direct-hops](direct-hops.md) | Asking the last host for a monitor, and who holds the shards. | direct hops superseded by [hops-through-the-home](hops-through-the-home.md) |
+| [hops-through-the-home](hops-through-the-home.md) | Why a host asks a monitor's home for it, and other ways to shorten a real fleet's tail. | current |
 | [sending-ahead](sending-ahead.md) | Sending a monitor to the host where it will probably decide. | current |
-| [overdue-turns](overdue-turns.md) | A key with many writers. | current |
+| [overdue-turns](overdue-turns.md) | A key with many writers. | partly superseded by [crowds-of-waiting-hosts](crowds-of-waiting-hosts.md) |
+| [crowds-of-waiting-hosts](crowds-of-waiting-hosts.md) | Why a short stall of one shard lasted, how stalled keys held up others, and folding at the home. | current |
 | [taking-events-in](taking-events-in.md) | How a node bounds the memory of events that it has read. | admission superseded by [overload](overload.md) |
 | [overload](overload.md) | Limits, quotas and fair shares past capacity. | current |
 | [patient-commits](patient-commits.md) | Deferring the commits that nobody waits for. | current |
-| [relays](relays.md) | Bundling the frames of busy nodes. | current |
+| [relays](relays.md) | Bundling the frames of busy nodes, and what else was tried on full machines. | current |
 | [detours](detours.md) | Going round a cut link. | current |
 
 ## Replication
@@ -100,10 +103,12 @@ Only `fd5eef8` was released. The first to fourth "releases" in older entries are
 | entry | subject | status |
 |---|---|---|
 | [noticing-failures](noticing-failures.md) | Noticing a failure in under a second, at any size. | current |
+| [telling-hundreds-of-nodes](telling-hundreds-of-nodes.md) | Keeping the frames of the leader and the seeds few. | current |
 | [slow-nodes](slow-nodes.md) | Noticing a node that is slow and not down. | current |
 | [placing-shards](placing-shards.md) | How shards are placed on nodes and zones. | current |
 | [restarts-and-graces](restarts-and-graces.md) | How long a node that is down keeps its seats. | current |
 | [restarted-voters](restarted-voters.md) | How a restarted voter gets its vote back. | current |
+| [knowing-a-bad-disk](knowing-a-bad-disk.md) | How the cluster tells that a disk is old or empty, and what it still can't tell. | current |
 | [finishing-a-handover](finishing-a-handover.md) | Why a node that leaves has no time limit. | current |
 | [readiness](readiness.md) | When a node says that it is ready. | current |
 | [one-format-number](one-format-number.md) | One format number, and an upgrade that stops every node. | current |
@@ -125,12 +130,15 @@ Only `fd5eef8` was released. The first to fourth "releases" in older entries are
 
 | entry | subject | status |
 |---|---|---|
-| [one-thread-reads-the-sockets](one-thread-reads-the-sockets.md) | Why one loop reads all sockets. | current |
+| [one-thread-reads-the-sockets](one-thread-reads-the-sockets.md) | Why one loop reads all sockets. | current; the pause is superseded by [verdicts-go-first](verdicts-go-first.md) |
 | [peer-connections](peer-connections.md) | How nodes connect to each other. | reading superseded by [one-thread-reads-the-sockets](one-thread-reads-the-sockets.md) |
 | [crowds-of-connections](crowds-of-connections.md) | Limits on descriptors, and stalled uploads. | current |
 | [small-posts](small-posts.md) | Why small posts bypass `net/http`. | current |
 | [cpu-per-event](cpu-per-event.md) | What cut the nodes' CPU for an event, change by change. | history |
+| [spacing-writes](spacing-writes.md) | Why a saturated node asks for a gap between writes, and what an event still costs. | current |
+| [other-interfaces](other-interfaces.md) | Listings, lookups, Node.js, `check`, `replay` and `Emit` on a busy core, beside `fd5eef8`. Why rare violations are looked up singly, and XES is read with `gosax`. | current |
 | [the-slowest-verdicts](the-slowest-verdicts.md) | Where the slowest verdicts waited. | history |
+| [verdicts-go-first](verdicts-go-first.md) | Sending and syncing what a verdict waits for at once, and a thread for the streams under strain. | current |
 | [special-mechanisms-of-a-node](special-mechanisms-of-a-node.md) | Which ways round the standard library pay, each measured alone. | current |
 | [delays-and-windows](delays-and-windows.md) | Which delays and windows remain and why, and the size of one event's path. | current |
 
@@ -160,9 +168,12 @@ Only `fd5eef8` was released. The first to fourth "releases" in older entries are
 | [judging-a-load](judging-a-load.md) | Timing and judging a load without disturbing it. | current |
 | [measuring-a-sick-fleet](measuring-a-sick-fleet.md) | Benchmarks with slow, lossy and aged nodes. | current |
 | [outside-audit](outside-audit.md) | How the audit checks real processes. | current |
+| [audit-of-the-finished-round](audit-of-the-finished-round.md) | Every promise, checked from outside on aged clusters and on 33 machines, and the fault that stands. | current |
 | [real-machines](real-machines.md) | Runs on up to 400 machines. | history |
 | [equal-machines](equal-machines.md) | The present protocol on 48 and 400 equal machines, and what broke there. | history |
+| [four-hundred-and-nine-hundred](four-hundred-and-nine-hundred.md) | The last runs on 400 and 900 machines, and what still fails there. | history |
 | [figures-after-quorum](figures-after-quorum.md) | Five nodes beside `fd5eef8`. | history |
+| [figures-of-the-second-release](figures-of-the-second-release.md) | Five nodes beside `fd5eef8`, `baseline`, Flink, JetStream and the collector. | current |
 | [thousand-nodes](thousand-nodes.md) | What breaks first at 1,000 simulated nodes. | its relays superseded by [relays](relays.md) |
 | [bugs-the-checkers-found](bugs-the-checkers-found.md) | What the simulator and the audit found in the first protocol. | history |
 | [first-use](first-use.md) | What went wrong when only the manual was followed. | history |

@@ -25,7 +25,7 @@ wiped machines pass unnoticed. Marking a disk as seated when it first sees the v
 old after its second restart. The rule chosen is that an empty disk is a newcomer's if some log has an entry from its
 first epoch or later, since that entry's leader had adopted all that an earlier disk in its place could have held.
 A later seed had spares that joined the cluster after the shard's last entry, and the same fix cured one more in those 10,000. So a disk also counts as its node's
-first if, in its first view, no shard has to hear from an earlier process of that node.
+first if, in its first view, no shard has to hear from an earlier process of that node. Both rules were later [replaced](knowing-a-bad-disk.md).
 
 ## Overload
 

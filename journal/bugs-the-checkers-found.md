@@ -64,3 +64,34 @@ into the core reads it for each input (`core.Timed`). The simulator pauses nodes
 **A false violation after `rove recover`.** Found by reading. An event that resumes a client's earlier generation follows events
 that it does not name. If their monitor had vanished with its shard, the new one took that past for empty. For `--retain` after a
 recovery, such an event now marks its monitor.
+
+## A survey of shards that were still moving
+
+The audit's `lost-shard` failed once, with `state_lost` for a key that it had spared. The scenario looks up each key's members, destroys
+three nodes, and spares the keys that keep a holder and lose fewer than three members. We suspected the new rules for bad disks. The test was wrong:
+in a new cluster, shards are still moving to the nodes that joined last, so the lookups were out of date at the kill.
+
+We logged every change of every shard, and started the last three nodes 1.5 to 2 s late. Then 6 of 12 runs failed. Each of the 11 keys that the failures named
+was in a shard that had moved onto three victims, or had just them as its holders. In 20 runs, no spared shard was reset without three victims in one epoch.
+Some got their third victim just after the kill, before its death was noticed. The first failure's logs don't show placements, so its cause is inferred.
+
+The survey now waits until every shard has just its three keepers and no epoch changes for a second, and is repeated if one changes meanwhile.
+The same 12 runs pass, and no shard changed between survey and kill. Watching the epochs alone would miss a slow copy, during which they stand still.
+What a spared key must show is unchanged. These scenarios no longer strike in mid-move, which they did only by chance.
+
+**`rove recover` can found the control group anew without need.** With four clusters on four cores, syncs stalled and leaders kept stepping down. The command
+then failed after 2.9 s, as any change does. But in one run its node heard no leader for 1.5 s, and founded the group anew although all eight nodes had answered.
+The simulator does the same with all disks stuck for 6 s. If one spare has died too, a shard that would have gone on is then reported lost,
+and a second `rove recover` would mark its monitors. So the group is now left alone while most voters answer and are voting.
+
+## The suite on starved cores
+
+The whole suite ran at `6d11133` on 16 cores that it shared with an audit, at a load average of about 150. Three tests failed. We changed none of them, and they passed in the next run, on 32 cores with little else to do.
+
+| test | what happened | our reading, not proved |
+|---|---|---|
+| `TestShortForms/overflow-frozen` | A node counted 1,501 drops where there were 765. | A client repeats its count if the stream breaks before the answer, and a node can't recognise the repeat. The manual says so, and `fd5eef8` does the same. The cure is a running total with the client's id, which needs a new frame. It is not built. |
+| `TestShortForms/needed-node` | Twenty events got no answer in time after the cut had healed. | The control group went through 46 terms, so its voters were starved or their disks stalled. |
+| `TestBodiesGet429WhileTheCoreIsBehind` | A body that the test holds back got 503. | The test took longer than a post may wait. |
+
+The simulator's tests take about 1,000 CPU-seconds, which on two cores comes close to Go's default limit of ten minutes. The README's command now allows an hour.

@@ -51,3 +51,16 @@ Full speed stayed about a fifth dearer, of which some 7% had come before the new
 - A host that got no answer from a slow fold fell back on a takeover, even from a leader that was only idle. That broke the leases of a busy key. The host now first asks the leader whether it lives.
 - The first client that hurried deciding events asked for prompt answers for its whole stream. On 48 machines the syncs rose to about one an event. It now asks for each frame.
 - [bugs-in-the-quorum-protocol](bugs-in-the-quorum-protocol.md) has the faults that the simulator and the model found.
+
+## Storms of takeovers
+
+With five nodes at 100,000 events/s, about one run in five had a p99 far above the others, and 600 to 2,000 elections in 3 s. A checkpoint or a collection holds a loop for 5 to 10 ms there, which is
+over three medians. The backup then takes 200 shards, every host repeats what it has in flight, and that makes the next node late. Fixed limits of 40 and 60 ms gave no such run in twelve,
+but would slow every failover. So a host now waits 2 µs for each commit that it has in a second, up to 50 ms. That is 4 ms at 10,000 events/s on five nodes, as before, and about 40 at 100,000.
+
+| eight alternate runs of 4 s on 16 idle cores | p99, ms |
+|---|---|
+| before | 13.9, 14.1, 8.7, 54.1, 21.3, 9.3, 9.1, 12.3 |
+| after | 10.4, 9.8, 9.5, 13.4, 8.7, 7.8, 9.0, 16.1 |
+
+Six pairs on ten cores of an overloaded machine showed nothing: 10 to 500 ms before, and 71 to 377 after.

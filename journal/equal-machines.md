@@ -1,6 +1,6 @@
 # The quorum protocol on equal machines
 
-The figures are in [the manual](../docs/operating/many-machines.md). This entry says how they came about, and what went wrong.
+The figures for 48 machines are in [the manual](../docs/operating/many-machines.md). This entry says how they and the first on 400 came about, and what went wrong.
 
 ## 48 machines
 
@@ -8,6 +8,19 @@ These ran at `dea636f`, and the long lossy run at `6ff64f2`. They came before th
 Two well nodes were once named as having slow disks. Whether their hosts' disks really were slow is not known.
 
 ## 400 machines
+
+The figures of that time were these. Each is the p99 in ms of one run on 400 machines, and spans 16 load machines. [Later runs](four-hundred-and-nine-hundred.md) have replaced them in the manual.
+
+| events/s | `fd5eef8` | the quorum protocol |
+|---|---|---|
+| 33,000 | 90 to 173 | 51 to 81, and 170 at one load machine |
+| 33,000, with ten slow disks | 265 to 397 | 47 to 135, and 225 at that one |
+| 50,000, two runs | 259 to 419 | 73 to 102; 130 to 707 |
+| 66,000 | 484 to 672 | 338 to 700 at twelve, and 11,000 to 18,000 at four |
+| 70,000 | 2,300 to 5,800 | 285 to 476 |
+| 70,000, even depots | 292 to 453 | 612 to 1,225, and five load machines did not finish |
+| 100,000 | 570 to 5,600 | 3,600 to 6,800 |
+| 100,000, even depots | 143 to 289 | past capacity, which was about 88,000 events/s |
 
 | step | result |
 |---|---|
@@ -40,6 +53,7 @@ A first form also forbade the grid, and failed its test. The grid is therefore a
 In three runs, three to five of the 16 load machines had acknowledgements that took about 20 s, or did not finish. Where I looked, over 1% of their events waited, were sent again about once a second, and
 were all answered within a second, 9 to 11 s after the load had ended. The workload has four parcels with 5,000 events each, written from ever new machines, and each belongs to one load machine. That fits the count, so
 I suspect that a key with hundreds of writers stops making progress once its hosts' waits run out. It was not reproduced. Two starved runs of an aged five-node cluster also waited 11 and 19 s.
+[A later entry](crowds-of-waiting-hosts.md) found a stall that fits, and that needs no such key.
 
 ### Not run
 

@@ -29,6 +29,14 @@ hear only after the commit, and just before it the client asks which events stan
 
 At first the client skipped that question if it had written nothing. A flow then missed the events of triggers, so now it always asks.
 
+## Events from triggers
+
+The flow followed a trigger's event, but the event did not follow the flow, so `cleared` in a request and `paid` from its trigger gave a false violation.
+Putting the flow in a setting at `BEGIN` would cost every transaction a round trip, and miss what the flow hears afterwards. So just before the commit the client fills in the
+`after` of the rows that have none, and only if there is something to fill in. That order is true, since the events exist only from the commit.
+It finds the rows by `ctid`, with sequential scans turned off, because a scan takes predicate locks under `SERIALIZABLE`. The price is that services need `SELECT` and `UPDATE` on the outbox.
+A deferred trigger fires after that call. Firing it early with `SET CONSTRAINTS` would change when the program's own constraints fail, so it stays unlinked.
+
 ## A commit with no answer
 
 Treating it as a rollback gave a false violation in `TestACommitWithNoAnswer`, in both cases where the commit had in fact gone through. Treating

@@ -37,7 +37,7 @@ clock of another event, so the log was refused anyway. The repair was removed, a
 people and spreadsheets save them. Nothing crashed. An OTLP kind written `2.0` was read as none, `1200,50` between semicolons was refused though it has one reading, and
 a no-break space in YAML got a message that missed the cause. Those are fixed. Text is still compared exactly, so composed and decomposed accents differ.
 
-**The cost of `encoding/xml`.** A reader of our own for plain tags, 172 lines, is gone: an import is off the critical path, and the library also follows a
+**The cost of `encoding/xml`**, which [a faster library has since replaced](other-interfaces.md#xes). A reader of our own for plain tags, 172 lines, is gone: an import is off the critical path, and the library also follows a
 declared encoding. These are three alternating runs on a busy machine, and include the temporary file and the reading of times:
 
 | log | seconds at `fd5eef8` | now |

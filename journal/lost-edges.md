@@ -39,13 +39,35 @@ server would not stop the caller's event from being judged. So the choice has to
   The caller then has to report a short body itself, since chunked encoding ends cleanly. Our first version did that for `HEAD` too, which the test against a plain server caught.
 - One large write is usually the whole answer, and its reader may be a decoder that never asks for the end. `Rove-Written` says that those bytes precede the token, so they raise no doubt.
 
-The price falls on documents of over 1 MiB that are written in parts. A caller that acts on a part of one is marked, and so is one that gets no trailer, such as Node.js over HTTP/1.1 when there is a length.
-That holds even if the handler emitted nothing. Node.js handlers, and a gateway's own events in the middle of a relayed document, still have the hole.
+The price falls on documents of over 1 MiB that are written in parts. A caller that acts on a part of one is marked, and so is one that gets no trailer.
+That holds even if the handler emitted nothing.
+
+## Node.js handlers, and gateways
+
+The same hole remained in Node.js, and in any gateway that passed on the origin's word that a response was no stream. `TestCrossingsBetweenLanguages` now tries each language as caller, gateway and origin,
+with four shapes and three sizes of response, and with the payment made by the origin, by the gateway or by nobody. Before the change, 94 of its 680 calls gave a false violation, and 71 were marked needlessly. Now none does either.
+Its first version missed the Go gateway's hole, because the origin had no token to relay unless the caller had emitted something.
+
+Each hop now decides for itself: a header that leaves before the handler's last byte says `open`. The hard part is that a proxy flushes whatever it copies.
+
+| option for a relayed response that is no stream | verdict |
+|---|---|
+| Make it a stream at the first flush | Any JSON answer of over 2 KiB is chunked, so a decoder that never asks for the end would be marked behind every gateway. |
+| Hold it whenever it has a token and no `open` | The streams of `fd5eef8` look just so, and server-sent events would stall. |
+| Hold it for a limited time | In Go, a timer would write the header while the handler may be changing it. |
+| **The origin states, in `Rove-Written`, the size of a response that it has finished** | Chosen. The gateway puts off flushes only within that size. |
+
+Node.js sends each write at once, so its handlers never flush, and one may be waiting for its caller. A document therefore waits only 1 s there, and only for the turn if a write has a callback. It then goes on as a stream with its length moved.
+Held buffers are copied, since a handler may fill one again. The `fetch` wrapper gives a moved length back and checks it, or else every long download would be marked.
+
+The test found a third hole, in four calls. A Go gateway with the middleware but a plain transport said `end` for an origin's stream whose trailer it had dropped. Now a gateway ends a relayed stream only if its own flow took that stream.
+Reading the code found a fourth: in Node.js, a part of a stream that was read through `clone()` raised no doubt.
 
 ## gRPC streams
 
 gRPC has no metadata for a single message. Marking each message after the first would have made all streaming services inconclusive. So a message carries what is new in
 an unknown protobuf field, on a shallow copy, and only when the flow has grown. Sending the whole token would have been quadratic for a stream of many parcels.
+Messages from generators older than `google.golang.org/protobuf` at first went without a token, and unmarked. They now go through `protoadapt`. One with no place for unknown fields is encoded first, and a receiver of that kind is marked.
 Interceptors don't see the attempts that gRPC retries, but a stats handler does.
 
 ## A call with no answer

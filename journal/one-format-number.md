@@ -48,8 +48,7 @@ with no view gives the refused handshake as its cause instead.
 `fd5eef8` wrote it, with `TestWriteFixture` moved to that commit's import paths. Its three journals hold 33 to 548 appends, 2 to 4 copy records and an
 uncommitted Raft entry each. They hold no record of the kinds `States`, `Assume` or `Drop`, and no uncommitted change of voters.
 
-`2670c3d` wrote the fixture of format 2, with the same test and workload. That workload has no totals, withdrawn rules, zones or expired keys, so a change to how those
-are stored needs a richer fixture first.
+`e122053` wrote the fixture of format 2, with the same test. Its workload also has totals, stored triggers, sealed tokens, a withdrawn rule, an expired key and zones.
 
 ## Timeouts in the view
 

@@ -17,8 +17,8 @@ must have gone on after the answer, so only its start counts. Durations need no 
 briefly after its answer can't be told from one that does not.
 
 **A wrong guess.** A table with no kinds at first got only a note that calls were not known to be waited for. On the Online Boutique traces, "the
-payment service finishes before shipping starts" was then violated in 18 of 18 checkouts, and it holds in all 18 once calls are waited for. Such a table now needs `--calls`. In the JSON formats a span with no
-kind is by convention not a remote call, so there it stays a note.
+payment service finishes before shipping starts" was then violated in 18 of 18 checkouts, and it holds in all 18 once calls are waited for. Such a table now needs `--calls`. The JSON formats kept the note for a while, since there a span with no
+kind is by convention not a remote call. But a note stops no false verdict, so they are now refused too, as are siblings whose parent names no process. None of the public JSON samples has either.
 
 **Missing spans.** A missing parent may have been the link between any two others. The key gets a drop notice that all its events follow, so it is
 inconclusive at once, on a cluster too. Refusing the file would let one broken trace block thousands.

@@ -1,6 +1,6 @@
 # Overload
 
-[One queue](#one-queue) is the present design. The sections before it are how we got there, in the words of their time:
+[A fair queue](#a-fair-queue) is the present design. The sections before it are how we got there, in the words of their time:
 the window is now the limit, a visit an operation, and arrears lag.
 
 **Problem.** One benchmark run, on a host that withheld much of its CPU, fell 88 s behind at 150,000 events/s.
@@ -245,13 +245,107 @@ Now an operation gives up its place by its age alone, for 100 ms after another w
 
 The pace, the resending and the appeals now follow one median of the commit times.
 
+### What that left
+
+The bystander's p99 was far from 100 ms, and a process that started during an overload had no usual rate. One flood of 10 s through HTTP ran at about 20,000 events/s, where full speed was 31,000.
+
+## A fair queue
+
+**Method.** Five nodes shared two cores. The flood of 1,000 clients had a third core, and the bystanders a fourth. Their generators were at most 3 ms late at p99, so they were not what starved.
+Other work on the machine's other cores moved the capacity between 25,000 and 70,000 events/s, sometimes within one run. Figures are single runs of 20 to 45 s at 105,000 or 150,000 events/s, unless they say otherwise.
+The generator holds at most a million events back, so after about 10 s the flood is a closed loop with that backlog.
+
+### Where a bystander waited
+
+1. **At its host, for seconds.** In 45 s its p99 rose from 0.3 s to 11 s. One that posted small bodies, and so needed no credit, had 0.95 s. One that started in the flood had not sent its 500 parcels' history when the flood ended.
+2. **In every node's iteration, for longer and longer.** The mean commit rose from 125 to 290 ms. Every host took itself to be behind, and so bore later commits.
+3. **Not on the disk.** A sync took 2 to 4 ms.
+
+With the new queue, the host's own wait was 0 ms at the median and about 10 at p90. The hop took 0 and 35 ms, and the commit 60 and 115.
+So what remains is the limit divided by the throughput. A node takes in all that is ready, and a commit waits through about nine of its syncs' intervals. There is no single queue for it to skip.
+
+### Throughput against delay
+
+One flood of 70 s changed a fixed limit every 1.5 s, so that the machine's noise hit all sizes alike. These are the means of four nodes.
+
+| limit | events/s a node | share of 1,024's | bystander's wait for its acknowledgement, p50 and p99 in ms |
+|---|---|---|---|
+| 128 | 5,670 | 67% | 23, 66 |
+| 256 | 6,730 | 80% | 40, 159 |
+| 512 | 7,980 | 94% | 70, 187 |
+| 1,024, about the old one | 8,450 | 100% | 132, 328 |
+| 2,048 | 9,410 | 111% | 252, 666 |
+
+An iteration has a fixed cost in packets, syncs and wake-ups, so efficiency follows the limit, and the delay then follows the machine's speed.
+With 0.4 core a node, **no limit gives both 90% and 100 ms**. We kept the throughput. A large limit's target is now a minute divided by its size, at least 30 ms, plus twice the quickest commit.
+That settles at 400 to 600 here, and should cost about 6% of full speed by this table. Small limits' targets are a fifth shorter than they were.
+
+| tried | result |
+|---|---|
+| 2.5 s over the root of the size, for all sizes | Among 20 simulated hosts one got 129 events where the median got 1,900. |
+| the quickest commit of all time, slowly forgotten | After the network had slowed, healthy keys waited 177 to 199 ms, where `TestKeysOfAPausedNodeFillNoWindow` allows 100. The last round's quickest passes. |
+| no jump in the limit for 5 s after a cut | It failed `TestLimitFollowsTheTimeToCommit`, and we had no figure for its gain. |
+| a small limit only while there are bystanders | On paper. Hosts must agree on it, and at full speed the quiet processes look like bystanders too. |
+
+### Who goes first
+
+Max-min fairness alone fails twice. An equal share was about 35 events/s, and the bystander's busiest process sends 68. And the flood's quiet senders would run ahead of its busy ones, until their events timed out.
+Both have one cure: a sender whose events only wait for others gains nothing by its share, and should give it up. So the queue is a self-clocked fair queue, and we looked for the right cost of an event.
+We logged the newest parcel that each sender had reached, which shows how far apart they are.
+
+| cost of an event | the flood's senders | bystander's p99, with the old limit |
+|---|---|---|
+| 1, and 1,024 times the square of the share of early events | The longest wait was 12 s after 25 s. Shops, whose events mostly follow nothing, are seldom early. | 0.55 s |
+| the square of the sender's longest wait, over that of the longest wait for it | The longest wait was 13 s after 25 s, and growing. | 2.8 s |
+| the same with a cap, and no floor of 1 | 25 s after 35 s. A few new processes were far ahead, so everyone looked late, and a cost of 1 bought about 100 events/s. | 0.75 s |
+| the same with steps half as long | 25 s | 4.5 s |
+| counts of early events against those waited for, in place of times | From p10 to p75 they were at parcels 91,000 to 108,000. Shops were at 189,000. | 0.47 s |
+| the same, with a memory twice as long | alike | 2.0 s |
+| counts, only after an event was seen to wait for 500 ms | 75,000 to 122,000 | 0.25 s, with a smaller limit |
+| counts, after that or after a backlog (chosen) | 135,000 to 146,000, and shops at 167,000 | 0.31 to 0.36 s, with a smaller limit |
+
+Times were our first guess, and the old design's. But the longest wait is set by whoever is furthest ahead, and a process that has just replaced another is ahead by the whole backlog. Counts ignore how far.
+A host's weight now comes from the same counts. They sum to nothing over the cluster, so the hosts can no longer all be behind, and the mean commit stayed level through a flood.
+
+A well sender can be early too, when a call overtakes a batch. So early events count only for a sender that has had a backlog for 200 ms, or whose event was still waiting 500 ms later.
+The host sees the second for free: the monitor is still there, at the same version. The usual rate is gone. A sender can save 256 events of its share, which carries it through a flood's first seconds.
+
+Small bodies first had the virtual time as their tag. Senders with savings then went before them, and a bystander that posted had a p99 of 0.88 s against the library's 0.46. As one sender with savings of its own it had 0.23 against 0.28.
+They pass the limit only beside another's backlog. Where they were the flood themselves, that only lengthened the queues: a crowded key's longest simulated wait was 4.3 to 6.7 s over four seeds, against 4.1 to 5.3.
+
+### Floods through HTTP
+
+The nodes refused 350 bodies a second, and took about 40. Throwing those away was only 2.5% of their CPU. The cost was in the sender, which offered each to every node in turn, and moved all of its later calls too.
+So events were folded far from their keys' others, and hops rose from 0.43 an event to 0.66. `apiclient` now stays with a node that has taken some of its events in the last 2 s, and hops are 0.41.
+
+Each try was also a fresh lottery, which by our sums some bodies would lose for longer than `--pending-timeout`. A node now knows a refused body by a hash of its first 16 KiB, and gives it its old place in line.
+We did not measure that change by itself.
+
+The library's hedges were no part of the problem. Streams grew from 1,080 to between 1,100 and 1,260 in a flood, and no event was answered with a retry.
+
+### Whole runs
+
+[The manual](../docs/operating/performance.md#past-capacity) has the runs of 60 s. The one that carried 75% had measured its capacity at 54,700 events/s, where the other two found 25,700 and 34,000.
+
+These are short alternate runs at full speed, with nodes and load on four cores, in thousands of events/s. The shorter queues seem to cost HTTP about 8%, and the library less than the noise.
+
+| | before, at `160ee38` | the queue | the queue and the smaller limit |
+|---|---|---|---|
+| library | 88, 78, 95 | 74, 83, 95 | 82, 85, 89 |
+| HTTP | | 177, 165, 145 | 135, 259, 120 |
+| HTTP, later | | 87, 111, 121, 112, 105 | 88, 101, 104, 103 |
+
+The smaller limit left the p99 at 10,000 events/s alone: 20 to 23 ms before and 20 to 24 after, on those crowded cores.
+
 ## What is left
 
-- **A bystander's p99 is far from 100 ms.** Its commits wait in the same sockets and logs as the flood's.
-- **A process that starts during an overload has no usual rate.** It can fall tens of seconds behind, as can a client that changes its node.
-- **A sender can still fall `--pending-timeout` behind.** It may be stopped for that long, or need more than its one node can take. A flooding process that is replaced leaves its backlog behind its successor's events.
-- We have no sound figure for a tenfold burst at one node. On the busy machine even the calm p99 was about 50 ms. Nothing was dropped.
-- Bodies over HTTP have no weight of their own, only their host's. One flood of 10 s through HTTP ran at about 20,000 events/s, where full speed was 31,000. We did not look for the cause.
+- **A bystander's p99 is over 100 ms on small nodes,** as above. To do better, its messages would need iterations and syncs of their own.
+- **A flood's own verdicts can be `missing_event`.** A process that replaces another is ahead by the whole backlog, and so are senders whose events mostly follow nothing. They are slowed but never stopped, since a client leaves a node that answers it nothing.
+  A timeout that stood still during an overload would end this, but would break the promise of when it fires.
+- **A sender that nobody waits for** pays less again only over about 1,000 events. In `TestEarlySendersYieldAndLeaveRoomForANewOne` such senders had 13,000 events taken where those before them had 37,000. No event waits for that, but verdicts come later.
+- **A flood's first seconds** can delay a few of a bystander's events by 1 to 1.5 s. Our guess is that it hedges them to a second node, where it has no savings.
+- **Senders that never wait for each other** get equal shares, so a bystander that needs more than such a share falls behind with them.
+- **Large clusters** have small limits, whose targets are still 300 ms and more. We ran those only in the simulator.
 - Clients of `fd5eef8` ignore the empty frames, so they can still leave in a crowd. We did not measure them.
 
-To see it: `go run ./bench/onemachine flood overload http-overload burst`.
+To see it: `go run ./bench/onemachine flood http-flood overload http-overload burst`.

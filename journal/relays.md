@@ -64,6 +64,38 @@ Other nodes' hosts allow a hub 8 ms more. Without that, 92% of hops were direct 
 - **The grid alone did not help the wait.** It halved the CPU for each event, but nodes still rested for 20 ms between iterations, as for 99 peers, and the median stayed at 270 ms. Resting by the number of neighbours gave 127.
 - **Resting less did not help a lone hub,** whose p99 rose, so only a grid does that.
 
+## On real machines
+
+These are one-core machines that lost up to half their core to their hosts. [The method](hops-through-the-home.md#method) switches options within one run, here every 3 s, and each row has about 76,000 verdicts.
+
+| 400 machines, 100,000 events/s, uneven depots | p50, ms | p99 | packets an event |
+|---|---|---|---|
+| relays as above | 46 | 228 | 17.1 |
+| no relays | 34 | 637 | 15.4 |
+| none below 3,000 frames a second, however strained | 55 | 303 | 17.6 |
+| **a poll every 6 ms** | 41 | 217 | 16.8 |
+| never count a member as late | 51 | 321 | 16.6 |
+| send each awaited entry to a spare at once | 57 | 314 | 19.3 |
+
+So relays cut the tail to a third, and cost the median a third. A hub now polls at half its receipts' usual time, between the old period and 6 ms, so that a quick network keeps its quick polls.
+
+**The grid is deleted.** `b430ab0` still has it. On 64 machines at 28,000 events/s its median was 58 ms against 50 without, and at full speed it carried 208,000 events/s against 215,000, in single runs.
+It had fewer neighbours, but rested less, and so sent as many frames. A trial on 400 machines was spoilt by a late start.
+
+We then looked for another way to keep a machine's share of full speed, which fell from 10,100 events/s on 16 machines to 3,400 on 64. Each row is one run of 12 s on a new cluster of 64.
+
+| | thousand events/s | frames an event |
+|---|---|---|
+| rests of up to 20 ms, as before | 259, and 215 in the run above | 0.59 |
+| up to 60 ms | 268 | 0.57 |
+| up to 2.5 ms | 187 | 0.88 |
+| short rests, and a gap of up to 96 ms between frames to a peer outside the team | 287 | 0.42 |
+
+The last gains a tenth, which is less than two runs of the first differ by, so it is not kept. At full speed these machines spend about two thirds of their time on packets and on their hosts, whatever the rate.
+
+Taking work from busy machines sooner did not help either. With 20 s for each turn, the p99 on 400 machines was 281 ms as it is, 298 with no node ever named slow, and 568 when a node lost its seats at once for
+waiting half as long again as the others. The rest of the fleet was too full to take the work.
+
 ## What is not known
 
 The limits are counts of frames, not measured costs. A large machine on an ordinary network could afford more, and pays a few milliseconds for relays that it does not need.

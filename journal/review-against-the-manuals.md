@@ -210,3 +210,76 @@ The rule for repairs, the lists of lost monitors and the longer rests were only 
 - A holder that answers probes but never sends its states is awaited for good. Its shards answer 503 meanwhile, past the 15 s in which marks are otherwise due.
 - Deadlines run during a long search or fetch. So a trigger can get `missing_event` while the event that it lacks is at a node, not yet acknowledged.
 - The limit on nested lists counts items, not bytes. A `map` that makes a long string for each item can still take much memory.
+
+## Sixth review: the changes since `fd5eef8`
+
+This one read the store, the trace log, the server, the commands and their tools, the rules, most of the matcher, both clients, the gRPC and OpenTelemetry adapters and `deploy`.
+Of the protocol it read only `query`, `replica`, and the catalog and expiry in `shard`. It did not read `replication`, `routing`, `host` or `control`.
+
+| read against | fault | now |
+|---|---|---|
+| `time.Duration` has 292 years | With `retain-idle: 2562047h`, the longest that parses, a tombstone's end overflowed. In the simulator, an event for the expired key was judged as its first and got two false violations. By reading, the marking after a recovery and the wait for a holder overflowed too. | Flags and rules are cut to 100 years as they come in. |
+| PostgreSQL's `client_encoding` defaults to the database's, and pgx does not set it | In a LATIN1 database, an event with an accent in its key stayed in the outbox, and was logged as if its entity had no rules. | The relay asks for UTF-8. |
+| PostgreSQL checks the text that it sends for that | With that fix alone, one bad byte in an SQL_ASCII database would fail every query of the relay. | `rove.emit` refuses such an event. |
+| The YAML library's numbers | A rule test rounded `12345678901234567.89` and took a 24-digit integer for text. It failed on a rule that `rove check` satisfied with the same event. | Numbers reach the rules as they are written. |
+| A removal is durable only after a sync of its directory | The mark of a restore could come back after a power cut, and declare a second restore. Found by reading; it has no test. | The directory is synced. |
+| `follow` may come in a posted form | A node that was short of descriptors refused a follower only if `follow` was in the URL. Readers post it once their cursor is long. | The handler refuses both. |
+
+**Long times.** Saturating each sum was weighed on paper. There are at least five of them, and the next one would be forgotten. Refusing long values would stop a node that starts today.
+
+**Repeats and dead code.** `deadcode -test` lists nothing. It passes over exported methods that reflection might call, and a count of names found one of those unused.
+Of the 99 pairs that a search for six equal lines gave, some 60 are lists of imports. The others are tables, declarations, the decoding of one message after another, and the opening lines of tests.
+Three pairs led to a real repeat: eight loops read a listing of verdicts to its end, and they now share `EachVerdict`. Reading found shorter ones: the connection's settings in three commands, and parts of two verdicts' messages.
+
+### The time of the tests
+
+These are single runs on eight cores that other work also used.
+
+| | before | after |
+|---|---|---|
+| `storage/store` under the race detector | 585 s | 119 s |
+| `TestFilterGrowsWithItsKeys` in that | 468 s | 68 s, beside five other tests |
+| the simulator's tests that run one at a time | 194 s | 91 s |
+| all of the simulator's tests | 303 s | 307 s |
+
+The filter's test stored 1.5 million keys under the detector too. The filter's least size is now an option for tests, so the same growth takes a twentieth of the keys there.
+The simulator's total did not fall, since its eight cores were full in both runs. Running more of it side by side can only help a machine with idle cores.
+`GOGC=400` took the CPU time of six long tests from 50 to 39 s, but their memory from 1.8 to 3.8 GB. The cluster of 1,000 nodes already takes 4.4 GB, so it was not kept.
+
+### Left as it is
+
+- A service that writes to a database that is not UTF-8 must set `client_encoding` itself. The libraries use its connection, and don't check that.
+- A quarter of the time of the simulated cluster of 1,000 nodes is in `state.Diff`.
+
+## Seventh review: the protocol
+
+This one read `replication`, `shard`, `replica`, `control`, `host`, `routing` and `query` beside [the protocol's page](../docs/internals/protocol.md).
+It also read `core`, and the latest changes to ingest, the store, the poller and the Go client.
+Each of the first three faults has a test that failed before the fix. The random runs had found none of them.
+
+| read against | fault | now |
+|---|---|---|
+| "Founders that come back empty never found a second cluster" | A node that waits to be admitted had been slowed to one request in 2 s, but founders listen for only 1 s. A restarted member counted as such a node. With every voter gone, three empty founders began a second cluster beside two members. | Only a node that its own view does not name slows down (`TestWipedFoundersHearOfRestartedMembers`). |
+| "Shards answer 503 until the restore is declared" | The keepers went back to a backup, and the spares knew that the log had since been trimmed past it. The keepers counted as bad disks even after the declaration, so the shard stayed lost. | That evidence is ignored until the shard has been reset (`TestDeclaredRestoreGoesOnFromDisksThatShowTheirAge`). |
+| "Any two machines failing still ends with no operator" | After a reset the home had to hear from every acceptor's first process. If any member restarted or died before that election, the shard waited for a second `rove recover`. | Such a member counts as if it had failed just before the reset (`TestFailureDuringAResetNeedsNoSecondOperator`). |
+| The manual's limits | `rove rules check` passed a file of up to 4 MiB, and a node refused one of over 1 MiB. The commands had a third limit of 16 MiB. | `rules.Read` has the only limit. |
+
+The earlier test of a declared restore missed the second fault, because a spare learns of a trim only with a new leader's first entry. Its script had no new epoch after the last commit.
+
+**A failure during a reset.** Comparing the disks again, with no operator, was weighed on paper. If the failed member is the home, the others may have dropped their tables already, and a brief restart would then cost the whole shard.
+So the home is still awaited with its disk. The epoch that a reset makes up also no longer stands in for the real one after it, which is sealed like any other.
+
+**Syncs of a restored directory.** They now have a test. It checks which paths are synced before and after the mark, and cuts no power.
+
+**The streams' own thread.** A build with the race detector was made to move the streams out and back every three seconds. One run of `rove demo` on it, with 39,858 events and a kill, showed no race and broke no promise.
+Folds at the home, detached events and gathered syncs were only read, and showed no fault.
+
+**Repeats and dead code.** Two functions that kept a message for the next view had the same body. Nothing was left of fetching a monitor from its last host.
+
+### Left as it is
+
+These were found by reading, and have no test.
+
+- When a node's earlier disk comes back, its mark as replaced is lifted in every past epoch that had one. That is too much if the node had a third disk in one of those, or if two epochs share an entry. The disk then counts as restarted, which still covers one bad disk.
+- A machine that starts twice on different empty disks, and then on its own, stays marked. Three such machines in one shard need an operator.
+- The Go client sends its stalled events in one queue. An event of a well key that has had one `Retry` can wait there behind those of a shard that is down.

@@ -41,7 +41,7 @@ Delayed acknowledgements were meant for many quiet connections. So 24 nodes also
 | syncing on the loop's thread | Kept. It saves 11 to 14% on a quiet node, in every pair, and most nodes of a large fleet are quiet. |
 | four processors | Kept. On one core it saves about a fifth. |
 | `GOGC=15` | Kept. It saves about 25 MiB, a fifth of a node, at no cost that we could see. |
-| delayed acknowledgements | Deleted. They were not measured on a real network, where a packet costs more than on loopback. |
+| delayed acknowledgements | Deleted. They were not measured on a real network, where a packet costs more than on loopback. **They are back:** on 64 real machines they cut the packets for an event from 14.5 to 13.9, and from 15.2 to 14.2 with uneven depots, in single runs. A larger cluster has quieter connections, and should gain more. |
 | huge pages | Deleted. [Their first measurement](cpu-per-event.md), 3%, was within the noise too. **That was wrong, and they are back:** both trials ran where a node mostly sleeps. At full speed, on four 8-core virtual machines, a node took 29.9, 31.6, 23.2 and 22.8 µs an event without them, and 19.5, 29.9, 20.5 and 19.8 with them. |
 | one malloc arena | Deleted. Releases are built without cgo, which also takes about 10 MiB less. A long run with cgo and a full block cache may [still show the growth](node-memory.md) that it prevented. |
 

@@ -105,6 +105,9 @@ with a GET, whose 200 would pass for a delivery.
 Alertmanager has no idempotency key, so the verdict's id is a label, and a repeat merges with the first. Against
 Debian's Alertmanager, 150 verdicts delivered twice showed as 150 alerts.
 
+The alerts that the forwarder repeats were at first only in its memory. One reboot of a machine that ran both programs lost those that had not notified yet.
+They now go to a file before the cursor moves. A second cursor, an hour behind, would have needed no new file, but it would raise each alert with a later end, and could get 410 for verdicts that were delivered.
+
 ## What a real cluster showed
 
 With three of five nodes killed, the survivors still reported `"under_replicated":0`: with no leader, nothing updates

@@ -2,9 +2,7 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"time"
 
 	"rove.example/rove/internal/model/verdict"
@@ -50,16 +48,6 @@ func failOver(ctx context.Context, cluster *local.Cluster) error {
 
 // countVerdicts reads a listing to its end.
 func countVerdicts(ctx context.Context, client *apiclient.Client, query apiclient.Query) (n int, err error) {
-	listing, err := client.Verdicts(ctx, query)
-	if err != nil {
-		return 0, err
-	}
-	defer listing.Close()
-	for _, err = listing.Next(); err == nil; _, err = listing.Next() {
-		n++
-	}
-	if errors.Is(err, io.EOF) {
-		return n, nil
-	}
+	_, err = client.EachVerdict(ctx, query, func(*verdict.Verdict) { n++ })
 	return n, err
 }

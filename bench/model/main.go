@@ -52,7 +52,6 @@ func main() {
 	flag.DurationVar(&t.Pace.Every, "pace", 250*time.Microsecond, "the least time between a busy node's iterations")
 	flag.Float64Var(&t.Pace.Above, "busy", 3000, "inputs a second from which a node is busy")
 	flag.Float64Var(&t.Deferrable, "deferrable", 1, "the share of events whose senders do not wait for the answer")
-	flag.BoolVar(&t.NoHints, "no-hints", false, "send every hop through the home")
 	flag.BoolVar(&t.Kill, "kill", false, "then cut the power of the control group's leader")
 	flag.DurationVar(&p.send, "send", 21*time.Microsecond, "CPU to send a frame")
 	flag.DurationVar(&p.receive, "receive", 11*time.Microsecond, "CPU to read a frame")
@@ -126,8 +125,8 @@ func printCounts(f *sim.Figures) {
 		fmt.Printf("| %s | %.2f | %s | %s | %.0f |\n", count.name, f.Loaded.Sum(count.of)/f.Loaded.Sum(events),
 			spread(f.Loaded, "%.0f", rate(f.Loaded)), spread(f.Idle, "%.0f", rate(f.Idle)), rate(f.Loaded)(f.Loaded.Nodes[f.Subscriber]))
 	}
-	fmt.Printf("\nHops: %.2f an event, %.1f%% direct, %.1f%% sent ahead. Refused commits: %.4f an event. Simulated time to a verdict: p50 %v, p99 %v.\n",
-		float64(f.Hops)/float64(f.AllEvents), 100*float64(f.DirectHops)/float64(f.Hops), 100*float64(f.GuessedHops)/float64(f.Hops),
+	fmt.Printf("\nHops: %.2f an event, %.1f%% sent ahead. Refused commits: %.4f an event. Simulated time to a verdict: p50 %v, p99 %v.\n",
+		float64(f.Hops)/float64(f.AllEvents), 100*float64(f.GuessedHops)/float64(f.Hops),
 		float64(f.Refolds)/float64(f.AllEvents), f.Latency(0.5), f.Latency(0.99))
 	busiest := slices.MaxFunc(f.Loaded.Nodes, func(a, b sim.Counts) int { return cmp.Compare(a.Events, b.Events) })
 	seconds := f.Loaded.Length.Seconds()

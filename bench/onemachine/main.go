@@ -117,6 +117,8 @@ func (f *flags) measure(ctx context.Context, s scenario, binary string, out *sum
 		defer func() { err = errors.Join(err, setup.Aged.Close()) }()
 	}
 	if s.flooded {
+		cores := measure.Cores()
+		defer func() { err = errors.Join(err, moveTo(cores)) }()
 		if err := addFlood(ctx, &setup); err != nil {
 			return err
 		}

@@ -75,7 +75,8 @@ var groups = []group{
 	}},
 	{"pressure", []scenario{
 		{name: "burst", rate: peak, length: 22 * time.Second, adjust: burst},
-		{name: "flood", rate: 500, flooded: true, length: 90 * time.Second, adjust: bystander},
+		{name: "flood", rate: bystanderRate, flooded: true, length: 4 * time.Minute, adjust: bystander},
+		{name: "http-flood", via: load.HTTP, rate: bystanderRate, flooded: true, length: 4 * time.Minute, adjust: bystander},
 		{name: "shared-key", rate: peak, adjust: sharedKey},
 		{name: "overload", rate: peak, fullSpeed: true, adjust: overload},
 		{name: "http-overload", via: load.HTTP, rate: peak, fullSpeed: true, adjust: overload},
@@ -123,10 +124,9 @@ func sharedKey(s *measure.Scenario) { s.Load.Workload.Shared = kestrel.Shared{Wr
 // overload keeps far more events unanswered than the nodes have room for, however fast the machine is.
 func overload(s *measure.Scenario) { s.Load.Window = 500_000 }
 
-// bystander is a small program with few parcels.
 func bystander(s *measure.Scenario) {
 	w := &s.Load.Workload
-	w.Live, w.Processes, w.BusyKeys, s.Load.Settle = 500, 50, 0, 40*time.Second
+	w.Live, w.Processes, w.BusyKeys, s.Load.Settle = bystanderLive, bystanderProcesses, 0, 40*time.Second
 }
 
 // expireAll starts the nodes with a retention that every aged parcel is past. Few live ones let the window open soon.

@@ -37,7 +37,7 @@ func figuresOf(m *measure.Result) map[string]float64 {
 	}
 	maps.Copy(figures, m.Notes)
 	if _, costed := m.Notes["events_per_cpu_s"]; costed {
-		figures["load_us"], figures["syncs_per_node_s"], figures["sync_ms"], figures["direct_hops"] = m.LoadCPU, math.Round(m.Syncs), m.SyncMS, m.DirectHops
+		figures["load_us"], figures["syncs_per_node_s"], figures["sync_ms"] = m.LoadCPU, math.Round(m.Syncs), m.SyncMS
 	}
 	times := func(l *load.Latency, p50, p99, slowest string) {
 		if l != nil {

@@ -3,6 +3,7 @@ package rovegrpc_test
 import (
 	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"net"
 	"strings"
@@ -72,6 +73,25 @@ func (p payments) FullDuplexCall(stream pb.TestService_FullDuplexCallServer) err
 	return err
 }
 
+// oldMessage is a request or a response of FullDuplexCall, as generators wrote it before google.golang.org/protobuf.
+type oldMessage struct {
+	Request          *pb.Payload `protobuf:"bytes,3,opt,name=request"`
+	XXX_unrecognized []byte      //nolint:revive // the generator's name
+}
+
+func (m *oldMessage) Reset()       { *m = oldMessage{} }
+func (*oldMessage) String() string { return "" }
+func (*oldMessage) ProtoMessage()  {}
+
+// bareMessage is an oldMessage that keeps no unknown fields.
+type bareMessage struct {
+	Request *pb.Payload `protobuf:"bytes,3,opt,name=request"`
+}
+
+func (m *bareMessage) Reset()       { *m = bareMessage{} }
+func (*bareMessage) String() string { return "" }
+func (*bareMessage) ProtoMessage()  {}
+
 func answerPanics(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (_ any, err error) {
 	defer func() {
 		if recover() != nil {
@@ -135,6 +155,26 @@ func TestCrossings(t *testing.T) {
 			fleet.Want(key, verdict.Satisfied, "there", "back")
 		}
 	})
+
+	for key, c := range map[string]struct {
+		request, reply any
+		back           verdict.Outcome
+	}{
+		"old":  {&oldMessage{Request: &pb.Payload{Body: []byte("old")}}, &oldMessage{}, verdict.Satisfied},
+		"bare": {&bareMessage{Request: &pb.Payload{Body: []byte("bare")}}, &bareMessage{}, verdict.Inconclusive},
+	} {
+		t.Run(key+" generated code", func(t *testing.T) {
+			ctx := client.Fork(t.Context())
+			stream := must(stub.FullDuplexCall(ctx))
+			caller.Emit(ctx, "parcel", key, "cleared")
+			if err := errors.Join(stream.SendMsg(c.request), stream.RecvMsg(c.reply)); err != nil {
+				t.Fatal(err)
+			}
+			caller.Emit(ctx, "parcel", key, "released")
+			fleet.Want(key, verdict.Satisfied, "there")
+			fleet.Want(key, c.back, "back")
+		})
+	}
 
 	t.Run("a codec that cannot carry tokens", func(t *testing.T) {
 		converse(t, stub, []string{"json"}, grpc.CallContentSubtype("json"))

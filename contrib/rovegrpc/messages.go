@@ -9,7 +9,9 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/protoadapt"
 	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"rove.example/rove/client"
 )
@@ -37,8 +39,8 @@ func (m *messages) news() client.Token {
 
 // send passes on the message, or a copy with a token if the flow has grown.
 func (m *messages) send(message any, next func(any) error) error {
-	original, ok := message.(proto.Message)
-	if !ok {
+	original := reflected(message)
+	if original == nil {
 		return next(message)
 	}
 	past := m.rove.Past(m.ctx)
@@ -48,7 +50,11 @@ func (m *messages) send(message any, next func(any) error) error {
 	if text == "" {
 		return next(message)
 	}
-	if err := next(withToken(original.ProtoReflect(), text)); err != nil {
+	stamped, err := withToken(original, text)
+	if err != nil {
+		return err
+	}
+	if err := next(stamped); err != nil {
 		return err
 	}
 	m.mu.Lock()
@@ -57,24 +63,51 @@ func (m *messages) send(message any, next func(any) error) error {
 	return nil
 }
 
+// reflected also takes messages from generators that predate google.golang.org/protobuf. It returns nil for any other value.
+func reflected(message any) protoreflect.Message {
+	switch m := message.(type) {
+	case proto.Message:
+		return m.ProtoReflect()
+	case protoadapt.MessageV1:
+		return protoadapt.MessageV2Of(m).ProtoReflect()
+	}
+	return nil
+}
+
+// keepsUnknownFields is false for older generated types that have no place for them.
+func keepsUnknownFields(message protoreflect.Message) bool {
+	if _, current := protoadapt.MessageV1Of(message.Interface()).(proto.Message); current {
+		return true
+	}
+	probe := message.New()
+	probe.SetUnknown(protowire.AppendString(protowire.AppendTag(nil, tokenField, protowire.BytesType), ""))
+	return len(probe.GetUnknown()) > 0
+}
+
 // withToken leaves the original as it is, since other streams may be sending it too.
-func withToken(original protoreflect.Message, text string) proto.Message {
+func withToken(original protoreflect.Message, text string) (any, error) {
+	field := protowire.AppendString(protowire.AppendTag(nil, tokenField, protowire.BytesType), text)
+	if !keepsUnknownFields(original) {
+		encoded, err := proto.Marshal(original.Interface())
+		carrier := &emptypb.Empty{} // its unknown fields encode as the original's own do
+		carrier.ProtoReflect().SetUnknown(append(encoded, field...))
+		return carrier, err
+	}
 	shallow := original.New()
 	original.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
 		shallow.Set(field, value)
 		return true
 	})
-	unknown := protowire.AppendTag(slices.Clone(original.GetUnknown()), tokenField, protowire.BytesType)
-	shallow.SetUnknown(protowire.AppendString(unknown, text))
-	return shallow.Interface()
+	shallow.SetUnknown(slices.Concat(original.GetUnknown(), field))
+	return protoadapt.MessageV1Of(shallow.Interface()), nil
 }
 
-var errNotProtobuf = errors.New("a stream's messages are not protobuf, and so cannot carry tokens")
+var errNotProtobuf = errors.New("a stream's messages are not protobuf or keep no unknown fields, and so cannot carry tokens")
 
 // take moves the tokens of a received message into the flow.
 func (m *messages) take(message any, protobuf bool) {
-	received, ok := message.(proto.Message)
-	if !ok || !protobuf {
+	received := reflected(message)
+	if received == nil || !protobuf || !keepsUnknownFields(received) {
 		if !m.lost {
 			m.rove.Lose(m.ctx, errNotProtobuf)
 		}
@@ -82,7 +115,7 @@ func (m *messages) take(message any, protobuf bool) {
 		return
 	}
 	var others []byte
-	for unknown := received.ProtoReflect().GetUnknown(); len(unknown) > 0; {
+	for unknown := received.GetUnknown(); len(unknown) > 0; {
 		number, kind, size := protowire.ConsumeField(unknown)
 		if size < 0 {
 			return
@@ -95,7 +128,7 @@ func (m *messages) take(message any, protobuf bool) {
 		}
 		unknown = unknown[size:]
 	}
-	received.ProtoReflect().SetUnknown(others)
+	received.SetUnknown(others)
 }
 
 // isProtobuf reports whether a stream's codec keeps unknown fields.

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"rove.example/rove/internal/tools/apiclient"
 	"rove.example/rove/internal/verify/audit"
 	"rove.example/rove/internal/verify/audit/fault"
 	"rove.example/rove/internal/verify/audit/scenario"
@@ -82,7 +81,7 @@ func (c *AuditCmd) Run(ctx context.Context, out *Output) error {
 func (c *AuditCmd) config() audit.Config {
 	rate := cmp.Or(c.Rate, 2000)
 	config := audit.Config{
-		Cluster: apiclient.Config{URLs: c.URL, Token: c.Token, CAFile: c.CAFile},
+		Cluster: c.apiConfig(),
 		Seed:    c.Seed, Rate: rate, Live: cmp.Or(c.Live, max(1, int(rate/2))), LibraryShare: c.LibraryShare,
 		PendingTimeout: c.PendingTimeout, Retain: c.Retain, Patience: c.Patience,
 		Tolerance: audit.Tolerance{

@@ -3,7 +3,6 @@ package cli
 import (
 	"bufio"
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 
@@ -31,10 +30,7 @@ func (c *CheckCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return fmt.Errorf("--outcome: %w", err)
 	}
-	if c.Rules == "-" && c.Events == "-" {
-		return errors.New("the rules and the events can't both come from standard input")
-	}
-	_, set, err := readRules(out, c.Rules)
+	set, err := readRulesFor(out, c.Rules, c.Events)
 	if err != nil {
 		return err
 	}

@@ -49,10 +49,7 @@ func (c *ExplainCmd) fromCluster(ctx context.Context, _ *Output) (x schema.Expla
 }
 
 func (c *ExplainCmd) fromFile(ctx context.Context, out *Output) (x schema.Explanation, err error) {
-	if c.Rules == "-" && c.Events == "-" {
-		return x, errors.New("the rules and the events can't both come from standard input")
-	}
-	_, set, err := readRules(out, c.Rules)
+	set, err := readRulesFor(out, c.Rules, c.Events)
 	if err != nil {
 		return x, err
 	}

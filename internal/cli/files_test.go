@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"rove.example/rove/internal/base/limits"
 )
 
 // runOnFiles runs a command that needs no cluster, and returns its exit code, Stdout and Stderr.
@@ -115,6 +117,17 @@ func TestRulesTestIgnoresTheSpellingOfExtensions(t *testing.T) {
 		if code, _, notes := runOnFiles(t, "", "rules", "test", path); code != 0 {
 			t.Errorf("%s: exit %d: %s", path, code, notes)
 		}
+	}
+}
+
+func TestRulesCheckHasTheSizeLimitOfACluster(t *testing.T) {
+	largest := fineRules + strings.Repeat("#", limits.RulesBytes-len(fineRules))
+	if code, _, notes := runOnFiles(t, largest, "rules", "check", "-"); code != 0 {
+		t.Errorf("at the limit: exit %d: %s", code, notes)
+	}
+	code, _, notes := runOnFiles(t, largest+"#", "rules", "check", "-")
+	if code != ExitFailure || !strings.Contains(notes, "over the limit of 1048576 bytes") {
+		t.Errorf("past the limit: exit %d: %s", code, notes)
 	}
 }
 

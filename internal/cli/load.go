@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
-	"rove.example/rove/internal/tools/apiclient"
 	"rove.example/rove/internal/verify/kestrel"
 	"rove.example/rove/internal/verify/load"
 )
@@ -123,7 +122,7 @@ func (c *LoadCmd) drive(ctx context.Context, out *Output, rules string) (*load.R
 	}
 	report, err := load.Run(ctx, load.Options{
 		Workload: c.config(len(c.URL), load.NewPrefix()), Rules: rules, ReplaceRules: c.ReplaceRules,
-		Cluster: apiclient.Config{URLs: c.URL, Token: c.Token, CAFile: c.CAFile}, Via: c.Via,
+		Cluster: c.apiConfig(), Via: c.Via,
 		Warmup: c.Warmup, Duration: c.Duration, Settle: c.Settle,
 		FullSpeed: c.FullSpeed, Window: c.Window, Tick: c.Tick, Linger: c.Linger, Lanes: c.Lanes, Calls: c.Calls,
 		Part: c.Part, StartAt: c.StartAt, SubscribeAt: c.SubscribeAt, WholeStream: c.WholeStream, SkipHistory: c.Prefix == nil,

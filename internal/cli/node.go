@@ -3,14 +3,9 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"log/slog"
-	"math"
 	"os"
 	"os/signal"
-	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
@@ -94,37 +89,4 @@ func (c *NodeCmd) access() access.Config {
 		ClusterKey: access.Source{Value: os.Getenv("ROVE_CLUSTER_KEY"), File: c.ClusterKeyFile},
 		TLSCert:    c.TLSCert, TLSKey: c.TLSKey,
 	}
-}
-
-// Logging holds the log flags of the commands that run as services.
-type Logging struct {
-	LogLevel slog.Level `default:"info" env:"ROVE_LOG_LEVEL" help:"debug, info, warn or error."`
-}
-
-// Logger logs to Stderr: as text on a terminal, else as JSON lines.
-func (l *Logging) Logger(out *Output) *slog.Logger {
-	options := &slog.HandlerOptions{Level: l.LogLevel}
-	if isTerminal(out.Stderr) {
-		return slog.New(slog.NewTextHandler(out.Stderr, options))
-	}
-	return slog.New(slog.NewJSONHandler(out.Stderr, options))
-}
-
-// byteSize is a flag such as 512MiB.
-type byteSize int64
-
-var byteUnits = map[string]float64{
-	"": 1, "b": 1, "kb": 1e3, "mb": 1e6, "gb": 1e9, "tb": 1e12, "kib": 1 << 10, "mib": 1 << 20, "gib": 1 << 30, "tib": 1 << 40,
-}
-
-func (s *byteSize) UnmarshalText(text []byte) error {
-	lower := strings.ToLower(string(text))
-	digits := strings.TrimRight(lower, "kmgtib")
-	number, err := strconv.ParseFloat(strings.TrimSpace(digits), 64)
-	size := number * byteUnits[lower[len(digits):]]
-	if inRange := size >= 1 && size < math.MaxInt64; err != nil || !inRange {
-		return fmt.Errorf("%q is not a size such as 512MiB or 2GB", text)
-	}
-	*s = byteSize(size)
-	return nil
 }

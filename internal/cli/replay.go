@@ -42,7 +42,7 @@ type ReplayCmd struct {
 	Key     string   `group:"Vector-clock logs" placeholder:"REGEXP" help:"Finds the key in an event's text (default: one key for the whole run)."`
 	Type    []string `group:"Vector-clock logs" sep:"none" placeholder:"NAME=REGEXP" help:"Gives the type NAME to events whose text matches. May be repeated; the first match counts (default: the text is the type)."`
 	Runs    string   `group:"Vector-clock logs" placeholder:"REGEXP" help:"Matches the line between two runs."`
-	Partial bool     `group:"Vector-clock logs" help:"Judge a log that lacks some events as if no rule could match them. Also for traces that lack spans."`
+	Partial bool     `group:"Vector-clock logs" help:"Judge a log that lacks some events as if no rule could match them. Also for traces that lack spans, or names of services."`
 
 	Calls string `group:"Traces" enum:",sync,async" default:"" placeholder:"HOW" help:"Whether spans wait for their children in other processes, sync or async, where they record no kind."`
 

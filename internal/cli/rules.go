@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 	"strconv"
@@ -202,28 +201,4 @@ func putRules(ctx context.Context, client *apiclient.Client, text []byte) (uint6
 	ctx, cancel := context.WithTimeout(ctx, putRulesTimeout)
 	defer cancel()
 	return client.PutRules(ctx, text)
-}
-
-// maxRulesFile stops a file of events that was given as the rules from being read whole.
-const maxRulesFile = 16 << 20
-
-// readRules returns a rules file's text and its compiled form. The error has a line for each mistake.
-func readRules(out *Output, path string) ([]byte, *rules.Set, error) {
-	file, err := out.Open(path)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, maxRulesFile+1))
-	if err != nil {
-		return nil, nil, err
-	}
-	if len(text) > maxRulesFile {
-		return nil, nil, fmt.Errorf("%s is too large to be a rules file", path)
-	}
-	set, err := rules.Parse(text)
-	if mistakes, ok := errors.AsType[rules.Errors](err); ok {
-		err = fmt.Errorf("%s has %s:\n  %s", path, plural(len(mistakes), "mistake"), strings.ReplaceAll(err.Error(), "\n", "\n  "))
-	}
-	return text, set, err
 }

@@ -15,7 +15,7 @@ type RulesCheckCmd struct {
 
 // Run prints the warnings. Mistakes are an error.
 func (c *RulesCheckCmd) Run(ctx context.Context, out *Output) error {
-	_, set, err := readRules(out, c.File)
+	set, err := readRulesFor(out, c.File, c.Events)
 	if err != nil {
 		return err
 	}

@@ -35,6 +35,16 @@ func (p *VerdictPrinter) Print(v *verdict.Verdict) error {
 	return err
 }
 
+// PrintLine is Print for a verdict whose JSON is at hand.
+func (p *VerdictPrinter) PrintLine(v *verdict.Verdict, line []byte) error {
+	if p.out.Terminal {
+		return p.Print(v)
+	}
+	p.line = append(append(p.line[:0], line...), '\n')
+	_, err := p.w.Write(p.line)
+	return err
+}
+
 func (p *VerdictPrinter) appendRow(v *verdict.Verdict) {
 	p.out.EndProgress()
 	if !p.headed {

@@ -69,7 +69,7 @@ func (c *VerdictsCmd) Run(ctx context.Context, out *Output) error {
 	for err == nil {
 		var v *verdict.Verdict
 		if v, err = stream.Next(); err == nil {
-			err = printer.Print(v)
+			err = printer.PrintLine(v, stream.Line())
 		}
 	}
 	if errors.Is(err, io.EOF) || (c.Follow && ctx.Err() != nil) {

@@ -57,12 +57,11 @@ type Result struct {
 	RSS     float64 `json:"rss_mib"`
 	PeakRSS float64 `json:"peak_rss_mib"`
 
-	PeerBytes  float64 `json:"peer_bytes_per_event"`
-	Hops       float64 `json:"hops_per_event"`
-	DirectHops float64 `json:"direct_hop_share"`
-	Refolds    float64 `json:"refolds_per_event"`
-	Syncs      float64 `json:"syncs_per_node_s"`
-	SyncMS     float64 `json:"sync_ms"`
+	PeerBytes float64 `json:"peer_bytes_per_event"`
+	Hops      float64 `json:"hops_per_event"`
+	Refolds   float64 `json:"refolds_per_event"`
+	Syncs     float64 `json:"syncs_per_node_s"`
+	SyncMS    float64 `json:"sync_ms"`
 }
 
 // Build compiles the rove command into dir, and returns its path.
@@ -115,12 +114,11 @@ func (w *window) result(report *load.Report) *Result {
 		Busy:            ratio(max(0, w.closed.coresCPU-w.opened.coresCPU-ownCPU-nodesCPU), report.Seconds),
 		UnderReplicated: ratio(w.underReplicated.Seconds(), 1), Unrepaired: w.unrepaired,
 
-		PeerBytes:  ratio(grew(peerBytes), acked),
-		Hops:       ratio(grew("rove_hops_total"), acked),
-		DirectHops: ratio(grew("rove_direct_hops_total"), grew("rove_hops_total")),
-		Refolds:    ratio(grew("rove_refolds_total"), acked),
-		Syncs:      ratio(grew("rove_syncs_total"), report.Seconds*float64(len(w.stage.nodes()))),
-		SyncMS:     ratio(1000*grew("rove_sync_seconds_total"), grew("rove_syncs_total")),
+		PeerBytes: ratio(grew(peerBytes), acked),
+		Hops:      ratio(grew("rove_hops_total"), acked),
+		Refolds:   ratio(grew("rove_refolds_total"), acked),
+		Syncs:     ratio(grew("rove_syncs_total"), report.Seconds*float64(len(w.stage.nodes()))),
+		SyncMS:    ratio(1000*grew("rove_sync_seconds_total"), grew("rove_syncs_total")),
 	}
 	if w.Fault != nil && !w.Fault.SendsEvents {
 		calmRate := (w.struck.metrics[peerBytes] - w.opened.metrics[peerBytes]) / w.struck.at.Sub(w.opened.at).Seconds()

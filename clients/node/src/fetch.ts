@@ -2,8 +2,8 @@ import { AsyncLocalStorage } from "node:async_hooks";
 import { subscribe } from "node:diagnostics_channel";
 import { type Audience, audienceAt } from "./audience.js";
 import type { Client } from "./client.js";
-import { flows, inFlow } from "./flow.js";
-import { HEADER, STREAM_HEADER } from "./http.js";
+import { asLength, HEADER, LENGTH_HEADER, STREAM_HEADER } from "./fields.js";
+import { type Flow, flows, inFlow } from "./flow.js";
 import { Token } from "./token.js";
 
 const REDIRECTS = [301, 302, 303, 307, 308];
@@ -95,9 +95,10 @@ async function send(
   const headers = new Headers(init.headers);
   const text = rove.requestHeader(rove.parse(headers.get(HEADER)).join(rove.past()), to);
   if (text) headers.set(HEADER, text);
+  headers.set(STREAM_HEADER, "accept");
   const exchange = new Exchange(rove);
   try {
-    const response = await exchanges.run(exchange, base, input, { ...init, headers });
+    const response = withLength(await exchanges.run(exchange, base, input, { ...init, headers }));
     exchange.answered(response);
     return response;
   } catch (error) {
@@ -106,13 +107,47 @@ async function send(
   }
 }
 
+/** Gives a response back the length that made room for its trailer, and fails a body of another length. */
+function withLength(response: Response): Response {
+  const { status, statusText, body, url, redirected, type } = response;
+  const length = asLength(response.headers.get(LENGTH_HEADER));
+  // Under an encoding, the handler may have counted other bytes.
+  if (length === 0 || !body || response.headers.has("content-encoding")) return response;
+  const headers = new Headers(response.headers);
+  for (const name of [LENGTH_HEADER, "transfer-encoding"]) headers.delete(name);
+  headers.set("content-length", String(length));
+  const reader = body.getReader();
+  let read = 0;
+  const counted = new ReadableStream({
+    type: "bytes",
+    async pull(controller) {
+      const { done, value } = await reader.read();
+      read += value?.byteLength ?? 0;
+      if (read > length || (done && read < length)) {
+        await reader.cancel();
+        throw new TypeError("terminated", { cause: new Error("the body's length does not match its Content-Length") });
+      }
+      if (done) {
+        controller.close();
+        controller.byobRequest?.respond(0);
+      } else controller.enqueue(value);
+    },
+    cancel: (reason) => reader.cancel(reason),
+  });
+  return Object.defineProperties(new Response(counted, { status, statusText, headers }), {
+    url: { value: url },
+    redirected: { value: redirected, configurable: true },
+    type: { value: type },
+  });
+}
+
 /** What comes back for one request. */
 class Exchange {
   readonly #flow = flows.getStore();
   #gotHeader = false;
   #ended = false;
-  /** Set while the response is an open stream whose trailer has not come. */
-  #open: Response | undefined;
+  /** The response and its clones, if it is an open stream. */
+  readonly #open: Response[] = [];
 
   constructor(private readonly rove: Client) {}
 
@@ -124,16 +159,25 @@ class Exchange {
 
   answered(response: Response): void {
     if (!this.#gotHeader || response.redirected) this.rove.absorb(response.headers.get(HEADER));
-    if (this.#ended || response.headers.get(STREAM_HEADER) !== "open") return;
-    this.#open = response;
-    if (this.#flow) this.#flow.streams.add(response);
-    else this.rove.absorb(Token.lost.toString());
+    if (response.headers.get(STREAM_HEADER) !== "open") return;
+    if (this.#flow) this.#watch(response, this.#flow);
+    else if (!this.#ended) this.rove.absorb(Token.lost.toString());
+  }
+
+  /** Has the flow in doubt from the first read of the response, or of a clone, until the trailer comes. */
+  #watch(response: Response, flow: Flow): Response {
+    flow.streamed = true;
+    if (this.#ended) return response;
+    this.#open.push(response);
+    flow.streams.add(response);
+    const clone = response.clone.bind(response);
+    return Object.defineProperty(response, "clone", { value: () => this.#watch(clone(), flow), configurable: true });
   }
 
   trailer(tokens: string[], ended: boolean): void {
     inFlow(this.#flow, () => this.rove.absorb(tokens));
     this.#ended = ended;
-    if (ended && this.#open) this.#flow?.streams.delete(this.#open);
+    if (ended) for (const response of this.#open) this.#flow?.streams.delete(response);
   }
 
   failed(error: unknown): void {

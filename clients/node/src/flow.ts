@@ -13,6 +13,8 @@ export class Flow {
   #own: Map<string, Clock> | undefined;
   /** Streamed responses whose trailer has not come. What is read from one may tell of events that only that names. */
   readonly streams = new Set<Response>();
+  /** It has been answered with a stream. */
+  streamed = false;
   /** The client that last added to the flow. */
   client: { absorb(text: string): void } | undefined;
 

@@ -19,6 +19,8 @@ export interface Queryable {
 interface StoredEvent extends EventID {
   readonly entity: string;
   readonly key: string;
+  /** Its row's place, if SQL wrote it with no past. */
+  readonly unlinked?: string;
 }
 
 /** The events that a transaction would commit. */
@@ -87,7 +89,7 @@ export class TxEvents {
     this.#flows.add(flows.getStore());
     const past = this.rove.past();
     const events = keys.map(([entity, key]) => {
-      const after = Object.fromEntries(past.clock(entity, key).latest.map((id) => [id.source, id.seq]));
+      const after = afterOf(past, entity, key);
       return { entity, key, type: asName(type), attrs: attrs.trim().toWellFormed(), after };
     });
     const written = call<string>(this.inside, "emit_all", events);
@@ -122,6 +124,7 @@ export class TxEvents {
     this.#mustBeOpen();
     this.end();
     const pending = await this.#pending();
+    await this.#link(pending.events.filter((event) => event.unlinked));
     try {
       await commit();
     } catch (error) {
@@ -129,6 +132,16 @@ export class TxEvents {
       throw error;
     }
     this.#absorb(pending.events);
+  }
+
+  /** Makes the events that SQL wrote, as in a trigger, follow the flows. */
+  async #link(events: readonly StoredEvent[]): Promise<void> {
+    if (events.length === 0) return;
+    const past = Token.empty.join(...Array.from(this.#flows, (flow) => inFlow(flow, () => this.rove.past())));
+    const links = events
+      .map(({ entity, key, unlinked }) => ({ place: unlinked, after: afterOf(past, entity, key) }))
+      .filter(({ after }) => Object.keys(after).length > 0);
+    if (links.length > 0) await call(this.inside, "link", links);
   }
 
   /** Refuses further events. Call it at a rollback, if the connection then goes back to a pool. */
@@ -163,6 +176,10 @@ export class TxEvents {
     this.rove.lose(`the database has not said whether transaction ${pending.transaction} committed`, tokenAfter(lost));
     return lost;
   }
+}
+
+function afterOf(past: Token, entity: string, key: string): Record<string, number> {
+  return Object.fromEntries(past.clock(entity, key).latest.map((id) => [id.source, id.seq]));
 }
 
 function jsonOf(attrs: Attrs | undefined): string {

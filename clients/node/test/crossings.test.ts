@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { AsyncResource } from "node:async_hooks";
 import type { IncomingMessage, ServerResponse } from "node:http";
 import { test, type TestContext } from "node:test";
 import { setImmediate as nextTurn } from "node:timers/promises";
@@ -37,6 +38,13 @@ const answers: Record<string, Handle> = {
     response.addTrailers({ sum: "1" });
     response.end("b");
   },
+  "a flushed response of a stated length": (response, pay) => [
+    response.writeHead(200, { "content-length": 1 }).flushHeaders(),
+    pay(),
+    response.end("x"),
+  ],
+  "a document whose writes are awaited": (response, pay) =>
+    response.setHeader("content-length", 2).write("a", () => [pay(), response.end("b")]),
   "a redirect with an unfinished body": (response, pay, { url }) =>
     url === "/" ? [pay(), response.writeHead(303, { location: "/receipt" }).write("moved")] : response.end(),
   ...Object.fromEntries(
@@ -85,16 +93,84 @@ test("what follows a part of a stream is never judged", async (t) => {
 });
 
 test("what follows a stream that can have no trailer is never judged", async (t) => {
-  const { caller, url, call, pastOf } = await pair(t, (response, pay) => [
-    response.writeHead(200, { "content-length": 1 }).flushHeaders(),
-    pay(),
-    response.end("x"),
-  ]);
+  const { caller, url, pastOf } = await pair(t, answers["a flushed response of a stated length"]!);
+  const bare = fetcher(caller, (input) => fetch(input)); // as behind a proxy that drops the request's fields
   await fork(async () => {
-    await (await call(url)).text();
+    await (await bare(url)).text();
     release(caller);
   });
   assert.equal(await pastOf("released"), "missing");
+});
+
+test("what follows a part of a stream's clone is never judged", async (t) => {
+  const { caller, url, call, pastOf } = await pair(t, (response, pay) => [
+    response.flushHeaders(),
+    pay(),
+    response.write("a"),
+  ]);
+  await fork(async () => {
+    await (await call(url)).clone().body!.getReader().read();
+    release(caller);
+  });
+  assert.equal(await pastOf("released"), "missing");
+});
+
+test("a document leaves while its handler waits for the caller", async (t) => {
+  let finish!: () => void;
+  const { caller, url, call, pastOf } = await pair(t, (response, pay) => {
+    response.setHeader("content-length", 2).write("a");
+    finish = AsyncResource.bind(() => [pay(), response.end("b")]);
+  });
+  await fork(async () => {
+    const response = await call(url);
+    finish();
+    assert.deepEqual(
+      [response.url, response.headers.get("content-length"), await response.text()],
+      [`${url}/`, "2", "ab"],
+    );
+    release(caller);
+  });
+  assert.equal(await pastOf("released"), "paid");
+});
+
+test("an outer layer's flush finds the writes before it", async (t) => {
+  const rove = connect(t, [await FakeNode.start(t)]);
+  const inner = handler(rove, (_, response: ServerResponse & { flush(): void }) => [
+    response.write("a"),
+    response.flush(),
+  ]);
+  const url = await serve(t, (request, response) => {
+    let buffered = "";
+    const write = (chunk: string): boolean => !!(buffered += chunk);
+    const end = response.end.bind(response);
+    inner(request, Object.assign(response, { write, flush: () => end(buffered) }));
+  });
+  assert.equal(await (await fetch(url)).text(), "a");
+});
+
+test("a held document keeps what its buffer had", async (t) => {
+  const { url, call } = await pair(t, async (response) => {
+    const buffer = Buffer.alloc(1);
+    response.setHeader("content-length", 3);
+    for (const letter of "abc") {
+      response.write(buffer.fill(letter));
+      await nextTurn();
+    }
+    response.end();
+  });
+  assert.equal(await fork(async () => (await call(url)).text()), "abc");
+});
+
+test("a body that misses its moved length fails", async (t) => {
+  const { url, call } = await pair(t, (response, _, request) => {
+    response.writeHead(200, { "content-length": 2 }).flushHeaders();
+    response.end(request.url!.slice(1));
+  });
+  for (const body of ["a", "abc"])
+    await assert.rejects(
+      fork(async () => (await call(`${url}/${body}`)).text()),
+      TypeError,
+    );
 });
 
 test("what follows an unreadable answer is never judged", async (t) => {

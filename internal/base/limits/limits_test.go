@@ -42,6 +42,7 @@ func TestDeferralIsNotLateness(t *testing.T) {
 		{LongestDeferral, MemberProbe, "a leader probes members for entries that it has kept back"},
 		{LongestDeferral, HostResend, "a host repeats every deferred commit"},
 		{LongestDeferral + DeferAnswers + DeferAnswers/4, ClientDeferral, "a client takes a well node for a late one"},
+		{2 * BatchGap, ClientDeferral, "a client takes a saturated node's spaced answers for late ones"},
 		{ClientDeferral, ClientSilence, "a client leaves a node for deferring its answers"},
 	})
 }

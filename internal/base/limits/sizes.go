@@ -6,6 +6,8 @@ const (
 	EventBytes = 256 << 10
 	// BodyBytes bounds one HTTP body, or one frame of a stream.
 	BodyBytes = 4 << 20
+	// RulesBytes bounds a rules file, on a cluster and without one.
+	RulesBytes = 1 << 20
 	// IngestBytes bounds the memory of events that were read and not yet answered.
 	IngestBytes = 24 << 20
 )

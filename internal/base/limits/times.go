@@ -49,6 +49,8 @@ const (
 	DeferralMemory = 100 * time.Millisecond
 	// DeferAnswers is how long answers gather for a client that is not waiting for them.
 	DeferAnswers = 100 * time.Millisecond
+	// BatchGap is the longest that a saturated node has a stream's writes spaced out.
+	BatchGap = 100 * time.Millisecond
 	// ClientDeferral is the most that a client expects a well node to add to an answer that it may defer.
 	ClientDeferral = 200 * time.Millisecond
 	// LinkProbe is how long a peer may owe an answer before the link to it is probed.

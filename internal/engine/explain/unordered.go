@@ -4,18 +4,16 @@ import (
 	"regexp"
 	"strings"
 
+	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/schema"
 )
-
-// unlinkedTo stands before the trigger in the message of an "unordered" verdict.
-const unlinkedTo = ", which no context links to "
 
 var oneEvent = regexp.MustCompile(`(?s)^` + eventInMessage + `$`)
 
 // showUnordered marks the events that the verdict's message names, and the links that they lack.
 func (q *inquiry) showUnordered() {
-	events, trigger, _ := strings.Cut(q.finding.Message, unlinkedTo)
+	events, trigger, _ := strings.Cut(q.finding.Message, monitor.UnlinkedTo)
 	form := oneEvent
 	if q.rule.Kind == rules.Forbid {
 		form = q.matchMessage()

@@ -12,8 +12,7 @@ import (
 // arrival is the event being folded, reduced to its place in the order and what rules can see of it.
 type arrival struct {
 	now, timeout time.Duration
-	awaited      time.Duration // see Awaited
-	putOff       bool          // some work is left for resume
+	putOff       bool // some work is left for resume
 
 	id     event.ID
 	at     place // the source is none if it is new

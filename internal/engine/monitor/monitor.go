@@ -126,7 +126,7 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 		return Abandoned
 	}
 	c := &m.current
-	c.now, c.timeout, c.awaited, c.putOff = now, pendingTimeout, 0, false
+	c.now, c.timeout, c.putOff = now, pendingTimeout, false
 	at, result := place{m.history.find(e.Source), e.Seq}, Taken
 	switch {
 	case m.arrived(at):

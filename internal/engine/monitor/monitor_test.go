@@ -256,13 +256,13 @@ func TestMessages(t *testing.T) {
 	}
 }
 
-func TestAwaitedIsTheLongestWaitThatAFoldEnded(t *testing.T) {
+func TestWaitingCountsTheEventsThatAreNotReady(t *testing.T) {
 	m := load(t, compile(t, "when: t; require: a"), nil)
-	want := []time.Duration{0, 0, 2 * time.Second, 0}
+	want := []int{1, 2, 0, 0}
 	for i, e := range script("s:3 t; s:2 a; s:1 a; s:4 t") {
 		m.Fold(&e, time.Duration(i)*time.Second, timeout)
-		if m.Awaited() != want[i] {
-			t.Errorf("event %d: got %v, want %v", i, m.Awaited(), want[i])
+		if m.Waiting() != want[i] {
+			t.Errorf("event %d: got %v, want %v", i, m.Waiting(), want[i])
 		}
 	}
 }

@@ -17,14 +17,14 @@ type PieceCache struct {
 	// Read, if set, is asked for a piece that is not here. The cache keeps the result, which may be nil.
 	Read func(number int) []byte
 
-	pieces []shelved
+	pieces []cachedPiece
 	bytes  int
 	// The values that were parsed hold results that depend on the rules.
 	rules       *rules.Entity
 	parsedBytes int
 }
 
-type shelved struct {
+type cachedPiece struct {
 	hash   uint64
 	bytes  []byte
 	values []rules.Value // once they were asked for. They outlast a Load, with all that searches have learnt of them
@@ -32,9 +32,9 @@ type shelved struct {
 
 // Put keeps a piece, which must not change afterwards.
 func (s *PieceCache) Put(number int, piece []byte) {
-	s.pieces = append(s.pieces, make([]shelved, max(0, number+1-len(s.pieces)))...)
+	s.pieces = append(s.pieces, make([]cachedPiece, max(0, number+1-len(s.pieces)))...)
 	s.bytes += len(piece) - len(s.pieces[number].bytes)
-	s.pieces[number] = shelved{hash: PieceHash(piece), bytes: piece}
+	s.pieces[number] = cachedPiece{hash: PieceHash(piece), bytes: piece}
 }
 
 // Bytes is the size of the pieces.

@@ -37,6 +37,9 @@ type PieceID struct {
 // HasPieces reports whether the state has set anything apart.
 func (m *Monitor) HasPieces() bool { return len(m.pieces.list) > 0 }
 
+// PieceCount is how many pieces the state names.
+func (m *Monitor) PieceCount() int { return len(m.pieces.list) }
+
 // Use makes m look for its pieces in a cache, and put new ones there. It holds until the next Load.
 func (m *Monitor) Use(s *PieceCache) {
 	m.pieces.cache = s
@@ -94,7 +97,7 @@ func (m *Monitor) Wanted() (wanted []PieceID) {
 }
 
 // piece returns a piece. If it is not to be had, the result is nil and the work in hand is abandoned.
-func (m *Monitor) piece(number int) *shelved {
+func (m *Monitor) piece(number int) *cachedPiece {
 	if cache := m.PieceCache(); number < len(m.pieces.list) {
 		hash := m.pieces.list[number].hash
 		if !cache.has(number, hash) && cache.Read != nil && !m.Lacks() {

@@ -48,9 +48,7 @@ func (m *Monitor) judgeAssertion(role *rules.Role) {
 
 func (m *Monitor) sayAssertion(rule *rules.Rule, result string) {
 	m.out.say(clip(rule.Assertion.Source))
-	if rule.Where != nil {
-		m.out.say(" where ", clip(rule.Where.Source))
-	}
+	m.sayWhere(rule)
 	m.out.say(result)
 }
 

@@ -152,9 +152,12 @@ func (m *Monitor) trackTotalled(rule *rules.Rule) {
 	}
 }
 
+// UnlinkedTo stands before the trigger in the message of an "unordered" verdict.
+const UnlinkedTo = ", which no context links to "
+
 // giveUnordered ends the message that names the unlinked events. The trigger is a fact or the current event.
 func (m *Monitor) giveUnordered(rule *rules.Rule, trigger int) {
-	m.out.say(", which no context links to ")
+	m.out.say(UnlinkedTo)
 	m.sayEvent(trigger)
 	m.give(rule, event.ID{}, verdict.Inconclusive, verdict.Unordered)
 	m.decide(rule)

@@ -213,7 +213,6 @@ func (m *Monitor) recall(i int) uint32 {
 	c, w := &m.current, &m.waiting.waiters[i]
 	c.id, c.at, c.waited, c.closed = m.history.id(w.at), w.at, true, w.deadline == 0
 	c.time = w.time
-	c.awaited = max(c.awaited, c.timeout-max(w.deadline-c.now, 0))
 	c.typ, c.guards = nil, c.guards[:0]
 	r := codec.NewReader(m.log[w.body.start:])
 	if typ := r.Uint(); typ > 0 {
@@ -242,5 +241,5 @@ func (m *Monitor) recallWhole(i int) {
 	}
 }
 
-// Awaited is the longest wait, up to the pending timeout, of the events that the last Fold made ready.
-func (m *Monitor) Awaited() time.Duration { return m.current.awaited }
+// Waiting counts the events that are not ready.
+func (m *Monitor) Waiting() int { return m.waiting.count }

@@ -3,21 +3,30 @@ package rules
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/goccy/go-yaml/ast"
+
+	"rove.example/rove/internal/base/limits"
 )
 
-// MaxBytes is the size of the largest rules file.
-const MaxBytes = 4 << 20
+// ErrTooLarge refuses a file of over limits.RulesBytes.
+var ErrTooLarge = fmt.Errorf("the rules are over the limit of %d bytes", limits.RulesBytes)
+
+// Read returns the text of a rules file. It stops with ErrTooLarge once that is past the limit.
+func Read(file io.Reader) ([]byte, error) {
+	text, err := io.ReadAll(io.LimitReader(file, limits.RulesBytes+1))
+	if len(text) > limits.RulesBytes {
+		return nil, ErrTooLarge
+	}
+	return text, err
+}
 
 // Parse compiles a rules file. Its error is of type Errors.
 func Parse(text []byte) (*Set, error) {
-	if len(text) > MaxBytes {
-		return nil, Errors{{Line: 1, Column: 1, Message: fmt.Sprintf("the file has %d bytes, and the limit is %d", len(text), MaxBytes)}}
-	}
 	r := &reader{}
 	set := &Set{byName: map[string]*Entity{}}
 	for _, document := range r.documents(text) {

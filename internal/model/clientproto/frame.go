@@ -49,7 +49,15 @@ const (
 	// Awaited is empty, and says that the next Events frame is to be answered at once, whatever
 	// the deferral. It is not an item. A client sends it only after it has had a Deciding frame.
 	Awaited
+	// Gap holds the milliseconds that a saturated node wants between the client's writes, and may leave between
+	// its own, or 0 as at the start. A node sends it when that changes, if the client has asked.
+	Gap
 )
+
+// FromNode reports whether only a node sends frames of this kind.
+func (k Kind) FromNode() bool {
+	return k == Hello || k == Answers || k == Goodbye || k == Deciding || k == Gap
+}
 
 const (
 	// HeaderBytes is the size of a frame's header: the payload's length in four bytes, then the kind.
@@ -72,7 +80,7 @@ func AppendFrame(b []byte, kind Kind, payload []byte) []byte {
 	return b
 }
 
-// AppendNumber appends a Drops or Deferral frame.
+// AppendNumber appends a Drops, Deferral or Gap frame.
 func AppendNumber(b []byte, kind Kind, n uint64) []byte {
 	start := len(b)
 	b = codec.Uint(Begin(b, kind), n)
@@ -80,7 +88,7 @@ func AppendNumber(b []byte, kind Kind, n uint64) []byte {
 	return b
 }
 
-// ReadNumber decodes the payload of a Drops or Deferral frame.
+// ReadNumber decodes the payload of a Drops, Deferral or Gap frame.
 func ReadNumber(payload []byte) (uint64, error) {
 	r := codec.NewReader(payload)
 	n := r.Uint()
@@ -90,7 +98,7 @@ func ReadNumber(payload []byte) (uint64, error) {
 // ParseHeader returns the kind and the payload's size of the frame that starts with these HeaderBytes.
 func ParseHeader(header []byte) (Kind, int, error) {
 	size, kind := binary.LittleEndian.Uint32(header), Kind(header[4])
-	if kind < Hello || kind > Awaited {
+	if kind < Hello || kind > Gap {
 		return 0, 0, fmt.Errorf("frame of unknown kind %d: %w", kind, codec.ErrMalformed)
 	}
 	if size > MaxPayload {

@@ -2,6 +2,7 @@ package clientproto
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -99,7 +100,7 @@ func Dial(ctx context.Context, node *url.URL, token string, config *tls.Config) 
 	return dial(ctx, node, token, config, false)
 }
 
-// DialDeciding is Dial for a client that reads Deciding frames.
+// DialDeciding is Dial for a client that reads Deciding and Gap frames.
 func DialDeciding(ctx context.Context, node *url.URL, token string, config *tls.Config) (*Conn, error) {
 	return dial(ctx, node, token, config, true)
 }
@@ -127,15 +128,22 @@ func connect(ctx context.Context, node *url.URL, config *tls.Config) (net.Conn, 
 	if port == "" {
 		port = node.Scheme
 	}
-	address := net.JoinHostPort(node.Hostname(), port)
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(node.Hostname(), port))
+	if err != nil {
+		return nil, err
+	}
 	if node.Scheme != "https" {
-		return new(net.Dialer).DialContext(ctx, "tcp", address)
+		return quiet(conn), nil
 	}
-	config = config.Clone()
-	if config != nil {
-		config.NextProtos = nil // HTTP/2 has no Upgrade
+	config = cmp.Or(config.Clone(), new(tls.Config))
+	config.ServerName = cmp.Or(config.ServerName, node.Hostname())
+	config.NextProtos = nil // HTTP/2 has no Upgrade
+	secure := tls.Client(quiet(conn), config)
+	if err := secure.HandshakeContext(ctx); err != nil {
+		conn.Close()
+		return nil, err
 	}
-	return (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address)
+	return secure, nil
 }
 
 func (c *Conn) upgrade(node *url.URL, token string, deciding bool) error {
@@ -144,6 +152,7 @@ func (c *Conn) upgrade(node *url.URL, token string, deciding bool) error {
 	request := &http.Request{Method: http.MethodGet, URL: &target, Header: http.Header{"Connection": {"Upgrade"}, "Upgrade": {Protocol}}}
 	if deciding {
 		request.Header.Set(decidingHeader, "1")
+		request.Header.Set(gapHeader, "1")
 	}
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)

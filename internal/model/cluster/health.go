@@ -41,13 +41,16 @@ func (v *View) CanElect(s *Shard) bool {
 		return false
 	}
 	for _, e := range s.Past {
-		doubtful := 0
+		restarted, replaced := 0, 0
 		for _, a := range e.Acceptors {
 			if a.Restarted && v.Node(a.Node).Working() {
-				doubtful = 1
+				restarted++
+			}
+			if a.Replaced && v.Node(a.Node).Working() {
+				replaced++
 			}
 		}
-		if v.silent(e)+doubtful >= e.Quorum {
+		if e.MayHideCommit(v.silent(e), restarted, replaced) {
 			return false
 		}
 	}

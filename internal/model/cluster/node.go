@@ -41,6 +41,8 @@ type Node struct {
 	Slow Slowness `proto:"13"`
 	// Avoided means that it has been Slow for so long that it gets only the seats that no other node can take.
 	Avoided bool `proto:"14"`
+	// Displaced is the last incarnation that a process with another disk has followed, or 0. That disk may come back.
+	Displaced uint64 `proto:"15"`
 }
 
 // Working reports whether the node is believed to answer.

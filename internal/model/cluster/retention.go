@@ -20,6 +20,7 @@ func (s *Settings) SetRetentions(all []Retention) {
 	var list []Retention
 	for _, r := range all {
 		if r.Retain != 0 || r.RetainIdle != 0 {
+			r.Retain, r.RetainIdle = min(r.Retain, MaxTimeout), min(r.RetainIdle, MaxTimeout)
 			list = append(list, r)
 		}
 	}

@@ -19,6 +19,9 @@ type Settings struct {
 	MarkingStoppedAt time.Duration `proto:"9"`
 }
 
+// MaxTimeout stands for any longer timeout or retention, whose sum with a cluster time could overflow.
+const MaxTimeout = 100 * 365 * 24 * time.Hour
+
 // Timeouts are the values of --pending-timeout, --retain and --retain-idle.
 type Timeouts struct {
 	Pending    time.Duration `proto:"1"`

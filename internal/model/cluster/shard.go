@@ -77,6 +77,8 @@ type Acceptor struct {
 	Node NodeID `proto:"1"`
 	// Restarted means that another process runs there now, whose disk may be old or empty.
 	Restarted bool `proto:"2"`
+	// Replaced means that it is: the process that was the acceptor has never run on that disk.
+	Replaced bool `proto:"3"`
 }
 
 // Resumption says that the leaders from an epoch on know of no earlier commit past an index.
@@ -119,6 +121,12 @@ func (s *Shard) Involves(id NodeID) bool {
 	return s.Member(id) != nil || slices.ContainsFunc(s.Past, func(e Epoch) bool {
 		return slices.ContainsFunc(e.Acceptors, func(a Acceptor) bool { return a.Node == id })
 	})
+}
+
+// MayHideCommit reports whether a quorum may consist of silent acceptors and bad disks. Among the restarted acceptors,
+// the bad disks are those that are known to be, or else any one.
+func (e Epoch) MayHideCommit(silent, restarted, knownBad int) bool {
+	return silent+max(knownBad, min(restarted, 1)) >= e.Quorum
 }
 
 // Equal reports whether both say the same.

@@ -118,7 +118,6 @@ type Stats struct {
 	Resident      uint64 // monitors staying at this node
 	Births        uint64
 	Hops          uint64 // arrivals at this node that changed a monitor's host
-	DirectHops    uint64 // those that came straight from the last host
 	GuessedHops   uint64 // those that used a copy that was sent ahead
 	HopsFrom      map[cluster.NodeID]uint64
 	Refolds       uint64 // commits that lost the version check

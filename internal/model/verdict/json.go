@@ -14,8 +14,6 @@ import (
 	"rove.example/rove/internal/model/event"
 )
 
-const timeLayout = "2006-01-02T15:04:05.000Z"
-
 // ID is 32 hex digits that depend only on the rule, entity, key and trigger.
 func (v *Verdict) ID() string {
 	var room [32]byte
@@ -58,9 +56,17 @@ func AppendJSON(b []byte, v *Verdict) []byte {
 		b = strconv.AppendUint(append(b, `,"rules_version":`...), v.RulesVersion, 10)
 	}
 	if v.UnixMilli != 0 {
-		b = append(time.UnixMilli(v.UnixMilli).UTC().AppendFormat(append(b, `,"time":"`...), timeLayout), '"')
+		b = append(appendTime(append(b, `,"time":"`...), v.UnixMilli), '"')
 	}
 	return append(b, '}')
+}
+
+// appendTime writes RFC 3339 with milliseconds. The standard library is much quicker without them.
+func appendTime(b []byte, unixMilli int64) []byte {
+	at := time.UnixMilli(unixMilli).UTC()
+	b = at.AppendFormat(b, time.RFC3339)
+	ms := at.Nanosecond() / int(time.Millisecond)
+	return append(b[:len(b)-1], '.', '0'+byte(ms/100), '0'+byte(ms/10%10), '0'+byte(ms%10), 'Z')
 }
 
 // MarshalJSON gives what AppendJSON does.

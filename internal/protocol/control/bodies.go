@@ -18,16 +18,17 @@ type ping struct {
 
 // status is what a process says of itself.
 type status struct {
-	Node     cluster.Node `proto:"1"` // ID is 0 until it was first admitted
-	Admitted bool         `proto:"2"`
-	Leaving  bool         `proto:"3"`
-	Stalled  bool         `proto:"4"`
+	Node    cluster.Node `proto:"1"` // ID is 0 until it was first admitted
+	Leaving bool         `proto:"3"`
+	Stalled bool         `proto:"4"`
 	// Term and Stamp repeat the ping that this answers, and are 0 if there was none.
 	Term  uint64        `proto:"5"`
 	Stamp time.Duration `proto:"6"`
 
 	Restarting bool  `proto:"7"`
 	Waits      waits `proto:"8"` // of the last round
+	// Lineage is set by a process that asks to be admitted.
+	Lineage []uint64 `proto:"9"`
 }
 
 type referral struct {

@@ -52,6 +52,7 @@ type Control struct {
 	env         Env
 	log         *slog.Logger
 	incarnation uint64
+	lineage     lineage
 	fatal       error
 
 	started, now, ticked time.Duration // process time
@@ -104,6 +105,7 @@ func New(cfg Config, env Env, saved []byte, now time.Duration) (*Control, error)
 			return nil, fmt.Errorf("read the saved control state: %w", err)
 		}
 	}
+	c.lineage = c.lineage.extend(c.incarnation, c.state.Named(cfg.Name))
 	return c, nil
 }
 

@@ -36,6 +36,7 @@ type peer struct {
 // joiner is a process that answered a ping and is not yet in the state.
 type joiner struct {
 	node    cluster.Node
+	lineage lineage
 	at      time.Duration
 	drafted bool
 }
@@ -170,8 +171,8 @@ func (l *leader) onStatus(s status) {
 		n = l.state.Named(s.Node.Name)
 	}
 	if n == nil || n.Incarnation != s.Node.Incarnation {
-		if !s.Admitted && !s.Leaving && !s.Restarting && !s.Stalled {
-			l.noteJoiner(s.Node, sent)
+		if len(s.Lineage) > 0 && !s.Leaving && !s.Restarting && !s.Stalled {
+			l.noteJoiner(joiner{node: s.Node, lineage: s.Lineage, at: l.now}, sent)
 		}
 		return
 	}
@@ -200,8 +201,8 @@ func (l *leader) onStatus(s status) {
 
 // noteJoiner queues a new process. To replace another of the same name, it must
 // answer a ping that was sent after that one was taken in, which a dead process cannot.
-func (l *leader) noteJoiner(n cluster.Node, pinged time.Duration) {
-	j := joiner{node: n, at: l.now}
+func (l *leader) noteJoiner(j joiner, pinged time.Duration) {
+	n := &j.node
 	switch i := slices.IndexFunc(l.joiners, func(j joiner) bool { return j.node.Name == n.Name }); {
 	case i < 0:
 		l.joiners = append(l.joiners, j)

@@ -20,6 +20,7 @@ type disk struct {
 // Saved says that the oldest unanswered Save is synced.
 func (c *Control) Saved(now time.Duration) {
 	c.advance(now)
+	c.follower.news = c.follower.news || c.disk.synced == 0 && !c.admitted // it has its lineage to show
 	c.disk.synced, c.disk.syncedIndex = c.disk.begun, c.disk.begunIndex
 	if g := c.voter.group; g != nil {
 		g.Synced(c.disk.synced)
@@ -44,17 +45,18 @@ func (c *Control) flushDisk() {
 		return
 	}
 	d.begun, d.begunIndex, d.begunAt, d.wanted = d.begun+1, c.state.Index, c.now, false
-	c.env.Save(seal(savedState{c.cfg.Name, c.Now(c.now), c.voter.logID, c.ownLog().Stored(), c.state.Whole(), c.missed}))
+	c.env.Save(seal(savedState{c.cfg.Name, c.Now(c.now), c.voter.logID, c.ownLog().Stored(), c.state.Whole(), c.missed, c.lineage}))
 }
 
 // savedState is all that a node keeps of the control group.
 type savedState struct {
-	Name   string              `proto:"1"`
-	Clock  time.Duration       `proto:"2"`
-	LogID  uint64              `proto:"3"`
-	Log    consensus.StoredLog `proto:"4"`
-	State  state.Change        `proto:"5"`
-	Missed missed              `proto:"6"`
+	Name    string              `proto:"1"`
+	Clock   time.Duration       `proto:"2"`
+	LogID   uint64              `proto:"3"`
+	Log     consensus.StoredLog `proto:"4"`
+	State   state.Change        `proto:"5"`
+	Missed  missed              `proto:"6"`
+	Lineage []uint64            `proto:"7"`
 }
 
 func readSaved(blob []byte) (savedState, error) {
@@ -82,7 +84,7 @@ func (c *Control) load(blob []byte) error {
 	if c.state, err = c.state.Apply(saved.State); err != nil {
 		return err
 	}
-	c.missed = saved.Missed
+	c.missed, c.lineage = saved.Missed, saved.Lineage
 	c.voter.logID, c.cluster, c.offset = saved.LogID, c.state.Cluster, max(saved.Clock, c.cfg.NotBefore)-c.now
 	return nil
 }

@@ -364,3 +364,42 @@ func TestADeafLeaderEvictsNoOther(t *testing.T) {
 		}
 	}
 }
+
+// The members that are left have restarted, have no vote, and have long looked for a leader.
+func TestWipedFoundersHearOfRestartedMembers(t *testing.T) {
+	for seed := range uint64(10) {
+		w := running(t, seed, 7, 4)
+		voters := w.voters()
+		kill(w.nodes...)
+		for _, m := range w.nodes[3:] {
+			if !slices.Contains(voters, m) {
+				m.start()
+			}
+		}
+		w.run(10*time.Second + w.upTo(2*time.Second))
+		for _, m := range w.nodes[:3] {
+			m.disk = nil
+			m.start()
+		}
+		w.run(5 * time.Second)
+		if w.nodes[0].View() != nil {
+			t.Fatalf("seed %d: the founders have founded a second cluster", seed)
+		}
+	}
+}
+
+func TestRecoverLeavesAGroupAloneWhoseVotersAreOnlySlow(t *testing.T) {
+	w := running(t, 5, 5, 32)
+	for _, m := range w.nodes {
+		m.stickDisk()
+	}
+	w.run(3 * time.Second)
+	before := w.newest.Index
+	if err := w.await(w.nodes[4].Recover); err == nil {
+		t.Fatal("a group without a leader took a request")
+	}
+	w.heal()
+	if w.settle(); w.newest.Index > before+1000 {
+		t.Fatalf("the group was founded anew: its index went from %d to %d", before, w.newest.Index)
+	}
+}

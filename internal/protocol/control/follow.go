@@ -52,7 +52,7 @@ func (c *Control) node() cluster.Node {
 }
 
 func (c *Control) status(term uint64, stamp time.Duration) status {
-	return status{c.node(), c.admitted, c.leaving, c.diskStalled, term, stamp, c.restarting, c.stopwatch.last}
+	return status{c.node(), c.leaving, c.diskStalled, term, stamp, c.restarting, c.stopwatch.last, c.offeredLineage()}
 }
 
 func (c *Control) sendStatus(term uint64, stamp time.Duration, addrs ...string) {
@@ -140,7 +140,7 @@ func (c *Control) tickFollower() {
 	switch {
 	case !c.led():
 		c.seek()
-	case f.news, !c.admitted && f.seekTimer.due(c.now, beat):
+	case f.news, !c.admitted && f.seekTimer.due(c.now, c.knockEvery()):
 		c.sendStatus(0, 0, f.leaderAddr)
 	}
 	f.news = false
@@ -150,10 +150,20 @@ func (c *Control) tickFollower() {
 	}
 }
 
+// knockEvery is how often a node asks to be admitted. One that joins through the seeds asks less
+// often the longer it has waited, since hundreds that start together would keep the seeds too busy to admit any.
+// A member that has restarted keeps its pace, since founders that came back empty listen for it only for listenFirst.
+func (c *Control) knockEvery() time.Duration {
+	if c.self != 0 || c.founder() || c.state.Named(c.cfg.Name) != nil {
+		return beat
+	}
+	return min(max(beat, (c.now-c.started)/4), slowestKnock)
+}
+
 // seek looks for the leader. It also tells founders that came back empty that their cluster lives.
 func (c *Control) seek() {
 	f := &c.follower
-	if !f.seekTimer.due(c.now, min(beatFor(len(c.state.Nodes)), 4*beat)) {
+	if !f.seekTimer.due(c.now, max(min(beatFor(len(c.state.Nodes)), 4*beat), c.knockEvery())) {
 		return
 	}
 	f.seekRound++

@@ -43,7 +43,7 @@ func (l *leader) updateHistories(old, next *cluster.View, now time.Duration) {
 		if in := codec.NewReader(r.Data); r.Op == opRestored && !next.RestoredSince(in.Uint()) {
 			l.log.Warn("an operator has declared a restore: every shard marks the monitors that may have lost events")
 			l.beginHistory(next, cluster.History{At: now, Restored: true})
-			placement.Restarted(next, func(cluster.NodeID) bool { return true })
+			placement.Restored(next)
 		}
 	}
 }

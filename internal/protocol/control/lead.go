@@ -187,22 +187,6 @@ func (l *leader) propose(mark consensus.Mark) {
 	}
 }
 
-// publish sends a committed change to every node that worked before it or does now.
-func (l *leader) publish(old *state.State, change state.Change) {
-	var addrs []string
-	for i := range l.state.Nodes {
-		n := &l.state.Nodes[i]
-		if was := old.Node(n.ID); was != nil && was.Incarnation != n.Incarnation && was.Addr != n.Addr {
-			addrs = append(addrs, was.Addr)
-		}
-		if n.Working() || old.Node(n.ID).Working() {
-			addrs = append(addrs, n.Addr)
-		}
-	}
-	l.sendChanges([]state.Change{change}, addrs...)
-	l.changed = true
-}
-
 func serve(s *state.State, r request, now time.Duration) {
 	switch r.Op {
 	case opRules, opWithdraw:

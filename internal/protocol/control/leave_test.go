@@ -92,3 +92,24 @@ func TestHandoverTellsAStoppingClusterFromDeadTakers(t *testing.T) {
 		w.leave(w.nodes...)
 	}
 }
+
+func TestALeavingNodeWaitsForHoldersThatAreDownForAMoment(t *testing.T) {
+	w := newWorld(t, 34, 8, 64)
+	for _, m := range w.nodes[:5] {
+		m.holds = false
+	}
+	start(w.nodes...)
+	w.settle()
+	leaver, paused := w.nodes[5], w.nodes[6]
+	paused.paused = true
+	w.until("a holder is down", 2*time.Second, func() bool { return w.newest.Node(paused.Self()).State == cluster.Down })
+	leaver.Leave()
+	if w.run(2 * time.Second); leaver.Left() {
+		t.Fatalf("it gave up: %v", leaver.Handover().Err)
+	}
+	paused.resume()
+	w.until("it has left", 15*time.Second, leaver.Left)
+	if err := leaver.Handover().Err; err != nil {
+		t.Fatal(err)
+	}
+}

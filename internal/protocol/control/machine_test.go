@@ -24,6 +24,7 @@ type machine struct {
 	started       time.Duration
 	paused, stuck bool
 	leaving       bool
+	sent          int
 	backlog       []func() // what arrived during a pause
 	unsynced      []func()
 	seen          *cluster.View
@@ -125,7 +126,7 @@ func (m *machine) Send(addr string, msg []byte) {
 	if to == m {
 		w.t.Fatalf("%s sends to itself", m.name)
 	}
-	w.messages, w.bytes = w.messages+1, w.bytes+len(msg)
+	w.messages, w.bytes, m.sent = w.messages+1, w.bytes+len(msg), m.sent+1
 	if to == nil || w.cut[[2]*machine{m, to}] || w.rand.Float64() < w.loss {
 		return
 	}

@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"rove.example/rove/internal/model/cluster"
@@ -29,7 +30,7 @@ var stateNames = [...]string{cluster.Up: "up", cluster.Leaving: "leaving", clust
 func admit(s *state.State, n cluster.Node) cluster.NodeID {
 	if known := s.Named(n.Name); known != nil {
 		n.ID, n.Voter, n.Team = known.ID, known.Voter, known.Team
-		n.Slow, n.Avoided = known.Slow, known.Avoided
+		n.Slow, n.Avoided, n.Displaced = known.Slow, known.Avoided, known.Displaced
 	} else if n.ID == 0 || s.Node(n.ID) != nil {
 		n.ID = s.LastNode + 1
 	}
@@ -47,15 +48,18 @@ func (l *leader) updateNodes(next *state.State) {
 		}
 		n.CopyTime = cmp.Or(p.copyTime, n.CopyTime)
 	}
-	admitted := map[cluster.NodeID]bool{}
+	admitted := map[cluster.NodeID]lineage{}
 	for i, j := range l.joiners {
 		if !j.drafted {
 			l.log.Info("admitting a node", "member", j.node.Name, "addr", j.node.Addr)
-			admitted[admit(next, j.node)], l.joiners[i].drafted = true, true
+			admitted[admit(next, j.node)], l.joiners[i].drafted = j.lineage, true
 		}
 	}
 	if len(admitted) > 0 {
-		placement.Restarted(&next.View, func(id cluster.NodeID) bool { return admitted[id] })
+		placement.Restarted(&next.View, func(id cluster.NodeID) bool { return admitted[id] != nil })
+	}
+	for _, id := range slices.Sorted(maps.Keys(admitted)) {
+		l.noteDisk(next, id, admitted[id])
 	}
 }
 
@@ -104,7 +108,7 @@ func (l *leader) retireNodes(next *state.State) {
 // handedOver reports whether a leaving node has given away all that can be.
 func (l *leader) handedOver(next *state.State, n *cluster.Node, seats int) bool {
 	p := l.peer(n)
-	if seats > 0 && l.planner.CanDrain() {
+	if seats > 0 && (l.planner.CanDrain() || l.now-l.lastDeath < leavePatience) {
 		p.drainedAt = 0
 		return false
 	}

@@ -60,6 +60,22 @@ func (c *Control) tickRecovery() {
 	}
 }
 
+// findsMajorities reports whether most voters of each state have answered, and are voting.
+func (r *recovery) findsMajorities(states []*state.State) bool {
+	for _, s := range states {
+		voting := 0
+		for _, v := range s.Voters {
+			if d := r.disks[s.Node(v.Node).Addr]; d.Live && d.logID == v.ID {
+				voting++
+			}
+		}
+		if voting <= len(s.Voters)/2 {
+			return false
+		}
+	}
+	return true
+}
+
 func (c *Control) refound(r *recovery) {
 	disks := []consensus.Disk{c.ownDisk()}
 	for _, n := range c.state.Nodes {
@@ -73,6 +89,11 @@ func (c *Control) refound(r *recovery) {
 	}
 	log := consensus.Newest(0, c.state.Mark, disks)
 	states := statesAlong(c.state, log)
+	r.disks[c.cfg.Addr] = answeredDisk{c.ownDisk(), c.state.Index, c.now, c.voter.logID}
+	if r.findsMajorities(states) {
+		c.log.Warn("not founding the control group anew, since most voters are running and can elect a leader")
+		return
+	}
 	last := states[len(states)-1]
 	s := last.Draft()
 	s.LastNode += recoveryNodes
@@ -90,6 +111,7 @@ func (c *Control) refound(r *recovery) {
 	s.Mark = consensus.Mark{Term: (log.Term/recoveryTerms+1)*recoveryTerms + rank*consensus.Era, Index: log.Last().Index + 1}
 	s.SetVoters([]state.Voter{{ID: s.Index, Node: me, Incarnation: c.incarnation}})
 	placement.Distrust(&s.View)
+	c.noteDisk(s, me, c.lineage)
 	c.log.Warn("founding the control group anew, on an operator's word", "answered", len(disks), "nodes", len(s.Nodes))
 	c.adopt(s, nil)
 	c.voter.campaignAt = c.now

@@ -40,8 +40,9 @@ type call struct {
 
 // caller holds what this node has to tell the leader.
 type caller struct {
-	calls   []*call
-	reports []cluster.Report
+	calls       []*call
+	reports     []cluster.Report
+	reportTimer timer
 }
 
 // hurry sends every call again at the next tick.
@@ -166,7 +167,7 @@ func (c *Control) finishCalls() {
 	}
 }
 
-// Report passes a shard's report to the leader at the next tick, once.
+// Report passes a shard's report to the leader soon, once.
 func (c *Control) Report(r cluster.Report) {
 	if placement.Current(&c.state.View, r) && r.Has <= cluster.States {
 		c.caller.reports = append(c.caller.reports, r)
@@ -184,6 +185,9 @@ func (c *Control) tickCaller() {
 	case c.leader != nil:
 		c.leader.onReports(k.reports)
 	case c.led():
+		if !k.reportTimer.due(c.now, time.Duration(len(c.state.Nodes))*reportsPerNode) {
+			return
+		}
 		c.send(kindReports, reportList{k.reports}, c.follower.leaderAddr)
 	case len(k.reports) < 4*len(c.state.Shards):
 		return // a leader may be elected in a moment

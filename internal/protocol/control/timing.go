@@ -46,10 +46,12 @@ const (
 // Membership.
 const (
 	listenFirst     = 1000 * ms // founders listen for a living cluster
+	slowestKnock    = 2000 * ms // between a new node's requests to be admitted
 	compareGrace    = 1500 * ms // a restarted voter waits for the other voters' disks
 	voterGrace      = 3000 * ms // a dead voter keeps its vote
 	rebalanceHold   = 10 * time.Second
 	leaveAlone      = 1000 * ms        // a leaving node that has nothing to hand over, or nobody to hand it to, waits for a leader
+	leavePatience   = 5 * time.Second  // a leaving node waits for those that could take its seats, and have just gone down
 	leaveLeaderless = 30 * time.Second // any other does
 	leaveStandstill = 5 * time.Minute  // a leaving node's seats may stand still, as while large shards are copied
 	leaveTimeout    = 20 * time.Second // a leaving node's vote may stay with it after its last seat
@@ -61,10 +63,11 @@ const (
 
 // Requests and saving.
 const (
-	callTimeout   = limits.ControlGiveUp
-	callRetry     = 200 * ms
-	lazySave      = 2 * time.Second
-	changePerNode = ms / 4 // between changes that only move shards, since each goes to every node
+	callTimeout    = limits.ControlGiveUp
+	callRetry      = 200 * ms
+	lazySave       = 2 * time.Second
+	reportsPerNode = ms     // between the messages with one node's reports, since all go to the leader
+	changePerNode  = ms / 4 // between changes that only move shards, since each goes to every node
 )
 
 // beatFor is the time between the leader's pings to a node that does not vote.

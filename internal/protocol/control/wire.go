@@ -32,6 +32,7 @@ const (
 	kindReports              // node to leader
 	kindRequest              // node to leader
 	kindAnswer               // answers kindRequest
+	kindCircular             // leader to node, which passes a change on
 	kinds
 )
 
@@ -42,7 +43,7 @@ var handlers = [kinds]handler{
 	kindRaft: withBody((*Control).onRaft), kindAbdicate: withBody((*Control).onAbdicate),
 	kindCompare: withBody((*Control).onCompare), kindDisk: withBody((*Control).onDisk),
 	kindBeat: (*Control).onBeat, kindSuspect: withBody((*Control).onSuspect), kindReports: withBody((*Control).onReports),
-	kindRequest: withBody((*Control).onRequest), kindAnswer: withBody((*Control).onAnswer),
+	kindRequest: withBody((*Control).onRequest), kindAnswer: withBody((*Control).onAnswer), kindCircular: withBody((*Control).onCircular),
 }
 
 type handler func(*Control, *message) error

@@ -75,6 +75,7 @@ type Core struct {
 	router  *routing.Router
 	restore *restore // nil unless one is still to be declared
 
+	gathering   gathering
 	storedBytes func() uint64
 
 	rules        *rules.Set // the newest that are compiled
@@ -135,6 +136,8 @@ func (c *Core) Advance(now time.Duration) {
 
 // Tick is due every env.TickEvery.
 func (c *Core) Tick() {
+	c.gathering.tick()
+	c.shards.Logs().SetBusy(c.gathering.busy)
 	c.control.SetDiskStalled(c.disk.stalled())
 	if c.storedBytes != nil {
 		c.control.SetStored(c.storedBytes())
@@ -173,7 +176,10 @@ func (c *Core) Synced(through disk.Position) {
 func (c *Core) UseBackground(b host.Background) { c.host.UseBackground(b) }
 
 // Submit takes events in.
-func (c *Core) Submit(b request.Batch) { c.host.Submit(b) }
+func (c *Core) Submit(b request.Batch) {
+	c.gathering.inputs++
+	c.host.Submit(b)
+}
 
 // Hurry is due when a sender that was deferrable has begun to wait: see host.Deferrable.
 func (c *Core) Hurry() { c.host.Hurry() }
@@ -186,6 +192,7 @@ func (c *Core) transmit(addr string, frame []byte) {
 // Receive handles a frame from another node. The frame is not kept.
 func (c *Core) Receive(frame []byte) error {
 	c.env.Stats.FramesReceived++
+	c.gathering.inputs++
 	return c.receive(frame)
 }
 
@@ -276,11 +283,14 @@ func (c *Core) Flush(startSync func()) {
 			more = c.receiveOwn()
 		}
 	}
-	startSync()
-	c.env.Out.Drain(c.router.Send)
+	if c.gathering.syncIsDue(c.now, c.disk.written, c.shards.Logs().UrgentThrough()) {
+		startSync()
+	}
+	c.gathering.framesAt = c.env.Out.Drain(c.now, c.gathering.frameWait(), c.router.Send)
 	c.router.Flush()
+	c.calls.Flush() // verdicts go before acknowledgements, which are many
 	c.host.Flush()
-	c.calls.Flush()
+	c.shards.CatchUp()
 	c.noticeRules()
 }
 
@@ -291,7 +301,7 @@ func (c *Core) receiveOwn() bool {
 
 // Idle is how long the node may wait for an input, besides ticks, before it needs another Flush.
 func (c *Core) Idle() time.Duration {
-	return min(c.host.Due(), c.shards.Due(), c.router.Due()) - c.env.Now
+	return min(min(c.host.Due(), c.shards.Due(), c.router.Due())-c.env.Now, c.gathering.due()-c.now)
 }
 
 // Campaign makes this node try to lead a shard, if it may. That is safe at any time.
@@ -304,6 +314,7 @@ func (c *Core) noticeView() {
 	}
 	c.env.View, c.env.Out.Cluster, c.env.Out.Self = view, view.Cluster, c.control.Self()
 	c.env.Timeouts = view.Timeouts
+	c.env.Out.KeepNodes(view)
 	c.Advance(c.now)
 	c.shards.ViewChanged()
 	c.host.ViewChanged()

@@ -27,7 +27,7 @@ func (c *Core) receiveMessage(from cluster.NodeID, message []byte) error {
 	case peerproto.KindHurry:
 		c.shards.Hurry()
 		return nil
-	case peerproto.KindCall, peerproto.KindGrant, peerproto.KindMoved, peerproto.KindDone, peerproto.KindPieces:
+	case peerproto.KindGrant, peerproto.KindMoved, peerproto.KindDone, peerproto.KindPieces:
 		return c.host.Receive(message)
 	case peerproto.KindFound, peerproto.KindBarrierReply, peerproto.KindPage, peerproto.KindSurveyed:
 		return c.calls.Receive(message)

@@ -45,8 +45,6 @@ type Env struct {
 	Aside func(work, done func())
 	// SendingBulk reports whether a frame of peerproto.BulkBytes or more still waits for the network to a node.
 	SendingBulk func(to cluster.NodeID) bool
-	// Neighbours is about how many nodes an iteration sends to while all nodes are each other's relays, and otherwise 0.
-	Neighbours int
 	// Leeways is how much longer than usual the answers of some nodes may take, because they pass a relay.
 	Leeways map[cluster.NodeID]time.Duration
 

@@ -92,7 +92,7 @@ func (e *Env) TakeRedirected() bool {
 // Appeal tells a shard's other holders that its leader is slow to answer, at most once in an interval.
 func (e *Env) Appeal(shard int, every time.Duration) (sent bool) {
 	leader, route := e.Route(shard)
-	if e.Now < e.leaders.appeals[shard]+every {
+	if e.Now < e.leaders.appeals[shard]+max(every, e.ReminderGap()) {
 		return false
 	}
 	e.leaders.appeals[shard] = e.Now

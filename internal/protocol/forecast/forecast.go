@@ -10,6 +10,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"rove.example/rove/internal/base/prefetch"
 	"rove.example/rove/internal/model/cluster"
 )
 
@@ -133,6 +134,14 @@ func (r *Returns) setOf(key string) (set *[ways]trail, tag uint8) {
 	const scatter = 0x9e3779b97f4a7c15 // a node's keys have some bits of their hash in common
 	hash := xxhash.Sum64String(key) * scatter
 	return &r.sets[hash>>(64-setBits)], max(uint8(hash>>32), 1)
+}
+
+// Prefetch is a hint that a monitor's commit is about to be observed.
+func (r *Returns) Prefetch(key string) {
+	if r.sets != nil {
+		set, _ := r.setOf(key)
+		prefetch.Value(set)
+	}
 }
 
 // trail returns a monitor's trail, at the front of its set. A new one replaces the least recently used.

@@ -6,7 +6,7 @@ import (
 )
 
 // keepGuess takes in a copy that a leader has sent ahead of this node's next event. The monitor has not
-// moved: the copy is given to no caller, and a commit that builds on it is checked like any other.
+// moved: a commit that builds on the copy is checked like any other.
 func (h *Host) keepGuess(g *peerproto.Grant, earlier *resident) {
 	if earlier != nil && earlier.operation != nil {
 		return
@@ -21,16 +21,6 @@ func (h *Host) keepGuess(g *peerproto.Grant, earlier *resident) {
 	s.outdate()
 	h.residents.countIdle(s, 1)
 	h.residents.makeRoom(s)
-}
-
-// tryGuess takes a copy that was sent ahead for the monitor itself, if the first waiting event is ready in it.
-// If it is not, the monitor has probably been elsewhere since.
-func (h *Host) tryGuess(s *resident) {
-	entity, key := h.rulesOf(s)
-	s.guessed = entity != nil && h.monitor.Load(entity, key, s.state()) == nil && h.monitor.HasPast(s.events[0].event())
-	if s.guessed {
-		s.away, s.shared = false, false
-	}
 }
 
 // describeStep gives a new commit what its leader learns from.

@@ -11,9 +11,13 @@ import (
 
 const (
 	// A leader is late once a request has waited lateFactor times the median commit, and at least minLate.
-	// A last host is late after two thirds of that.
 	minLate    = 4 * time.Millisecond
 	lateFactor = 3
+	// A takeover makes the hosts repeat all that is in flight, and holds more up meanwhile. The busier they are, the longer a pause must be
+	// to be worth that. So a leader is not late before busyTime for each commit that the host has in a second, up to maxBusyLate.
+	busyTime, maxBusyLate = 2 * time.Microsecond, 50 * time.Millisecond
+	// Each tick moves the rate of commits by this fraction of the way.
+	rateSteps = 16
 	// byteTime is added for each byte of a monitor. A large one keeps any leader busy, and would drive the lead from holder to holder.
 	byteTime = time.Microsecond
 	// The budget is at least minAppeals. Each is paid for by appealCost commits, or by one tick.
@@ -29,13 +33,22 @@ const (
 // lateness finds the requests that have waited too long. It follows the median
 // commit, so an overloaded cluster, where all wait alike, does not take itself for a sick one.
 type lateness struct {
-	median  time.Duration
-	due     time.Duration // of the next look
-	leaders []cluster.NodeID
-	owed    int // for the appeals since a leader last changed
+	median        time.Duration
+	due           time.Duration // of the next look
+	leaders       []cluster.NodeID
+	commits, rate int // since the last tick, and in a second
+	owed          int // for the appeals since a leader last changed
 }
 
-func (l *lateness) limit() time.Duration { return max(minLate, lateFactor*l.median) }
+func (l *lateness) limit() time.Duration {
+	return max(minLate, lateFactor*l.median, min(time.Duration(l.rate)*busyTime, maxBusyLate))
+}
+
+func (l *lateness) tick() {
+	l.rate += (l.commits*int(time.Second/limits.Tick) - l.rate) / rateSteps
+	l.commits = 0
+	l.repay(appealCost)
+}
 
 func (l *lateness) answered(took time.Duration) {
 	step := max(l.median, minLate/lateFactor) / medianSteps
@@ -63,8 +76,6 @@ func (h *Host) lateAfter() time.Duration {
 func (h *Host) lateAt(s *resident) time.Duration {
 	limit, sentAt := h.lateAfter(), s.sentAt+h.env.Leeways[s.sentTo]
 	switch {
-	case s.phase == calling:
-		return sentAt + limit*2/3
 	case s.phase == committing && s.commit.Deferrable:
 		return sentAt + deferredFor + limit
 	case s.phase == committing, s.phase == acquiring, s.phase == fetching:
@@ -73,8 +84,8 @@ func (h *Host) lateAt(s *resident) time.Duration {
 	return replication.Never
 }
 
-// noticeLate asks the leader for the monitors that their last hosts have not brought, and appeals to the other
-// holder where a leader is late. It does that for all that waits for that node, since one commit may build on another.
+// noticeLate appeals to the other holder where a leader is late.
+// It does that for all that waits for that node, since one commit may build on another.
 func (h *Host) noticeLate() {
 	l, now := &h.lateness, h.env.Now
 	if now < l.due && len(h.residents.busy) > fewOperations {
@@ -83,9 +94,6 @@ func (h *Host) noticeLate() {
 	l.due, l.leaders = replication.Never, l.leaders[:0]
 	for _, b := range h.residents.busy {
 		s := b.resident
-		if s.phase == calling && now >= h.lateAt(s) {
-			h.sendHome(s)
-		}
 		at := h.lateAt(s)
 		if now >= at && !slices.Contains(l.leaders, s.sentTo) {
 			l.leaders = append(l.leaders, s.sentTo)
@@ -109,7 +117,7 @@ func (h *Host) appeal() {
 		if l.owed >= max(len(h.env.Leaders()), minAppeals)*appealCost {
 			return
 		}
-		if s.phase <= calling || !slices.Contains(l.leaders, s.sentTo) {
+		if s.phase <= parked || !slices.Contains(l.leaders, s.sentTo) {
 			continue
 		}
 		sent := h.env.Appeal(s.shard, max(h.lateAfter(), (now-s.sentAt)*3/4))
@@ -121,11 +129,6 @@ func (h *Host) appeal() {
 
 // repay gives part of the budget for appeals back.
 func (l *lateness) repay(amount int) { l.owed = max(0, l.owed-amount) }
-
-// mayCall reports whether a monitor's last host is worth asking.
-func (h *Host) mayCall(node cluster.NodeID) bool {
-	return node != h.env.Self() && h.env.View.Node(node).Prompt()
-}
 
 // Due is the cluster time by which Start should be called again.
 func (h *Host) Due() time.Duration { return h.lateness.due }

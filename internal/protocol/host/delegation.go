@@ -15,7 +15,7 @@ const (
 	maxLoneBytes = 64 << 10
 )
 
-// invited hears that other hosts are ahead in the queue for a monitor, and leaves the waiting events for them to fold.
+// invited hears that other hosts are ahead in the queue for a monitor, and leaves the waiting events at the home.
 func (h *Host) invited(s *resident, m *peerproto.Moved) {
 	switch {
 	case s.operation == nil:
@@ -30,13 +30,25 @@ func (h *Host) invited(s *resident, m *peerproto.Moved) {
 	if s.rules != m.Invites {
 		s.rules, s.loaded = m.Invites, nil
 	}
+	hasPlace := s.phase == acquiring && s.needsLease()
 	if s.delegation == nil {
-		s.delegation = h.packDelegation(s)
+		h.delegate(s)
 	}
-	if s.delegation != nil || s.phase == committing {
+	if s.delegation != nil || !hasPlace {
 		s.phase = acquiring
 		h.sendHome(s)
 	}
+}
+
+// needsLease reports whether the waiting events may be unfit for a delegation.
+func (v *operation) needsLease() bool {
+	return v.undelegable || len(v.events[0].event().Attrs) > maxLoneBytes
+}
+
+// delegate readies a delegation, or else a request for a lease.
+func (h *Host) delegate(s *resident) {
+	s.delegation = h.packDelegation(s)
+	s.undelegable = s.delegation == nil
 }
 
 // takeBack undoes a commit that was refused. What remains of the state need not travel again.

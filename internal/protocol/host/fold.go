@@ -23,10 +23,12 @@ const (
 
 // fold runs the monitor over its waiting events, and commits the result.
 func (h *Host) fold(s *resident) {
-	m := h.load(s)
-	if m == nil {
-		return
+	if m := h.load(s); m != nil {
+		h.foldLoaded(s, m)
 	}
+}
+
+func (h *Host) foldLoaded(s *resident, m *monitor.Monitor) {
 	m.Supervise(h.slow.inTime)
 	if m.HasPieces() {
 		m.Use(h.pieceCaches.open(s.key(), h.env.Now).PieceCache)
@@ -79,12 +81,12 @@ func (f *folding) run(m *monitor.Monitor, more func() bool) bool {
 		m.Mark(verdict.StateLost, forgottenMessage)
 	}
 	for ; f.folded < len(f.events) && len(f.verdicts) < env.PortionBytes && m.Unsaved() < maxFoldBytes && more(); f.folded++ {
-		w := &f.events[f.folded]
+		w, waited := &f.events[f.folded], m.Waiting()
 		result := m.Fold(w.event(), f.now, f.pending)
 		if result == monitor.Abandoned {
 			return false
 		}
-		w.result, w.awaited, f.verdicts = resultOf(result), m.Awaited(), env.AppendVerdicts(f.verdicts, m)
+		w.result, w.moreWaiting, f.verdicts = resultOf(result), m.Waiting()-waited, env.AppendVerdicts(f.verdicts, m)
 		f.unfinished = result == monitor.Unfinished
 		if f.unfinished {
 			break // the next commit folds it again
@@ -119,7 +121,7 @@ func (h *Host) commit(s *resident, m *monitor.Monitor, f *folding) {
 	s.folded = f.folded
 	*c = peerproto.Commit{
 		Base: s.version, Version: h.env.NewVersion(), Rules: s.rules, Verdicts: f.verdicts,
-		Ticket: uint32(s.id), Direct: s.direct, Receipts: receipts(s.events[:f.folded]),
+		Ticket: uint32(s.id), Receipts: receipts(s.events[:f.folded]),
 	}
 	env.Describe(c, m)
 	if m.HasPieces() {
@@ -129,6 +131,7 @@ func (h *Host) commit(s *resident, m *monitor.Monitor, f *folding) {
 	c.Key, c.Data = s.key(), s.state()[c.Keep:]
 	s.version, s.phase, s.committedAt = c.Version, committing, h.env.Now
 	s.describeStep()
+	h.noteFolded(s)
 	h.offerDeferral(s)
 	h.sendHome(s)
 }
@@ -156,7 +159,7 @@ func (h *Host) load(s *resident) *monitor.Monitor {
 		h.env.Log.Error("a monitor arrived unreadable", "entity", entity.Name, "key", key, "error", err)
 		s.outdate()
 		s.version, s.loaded, s.phase, s.sentAt = 0, nil, acquiring, h.env.Now
-		h.acquireFromHome(s, peerproto.Acquire{Key: s.key(), Host: h.env.Self(), Unreadable: true})
+		h.acquireFromHome(s, peerproto.Acquire{Key: s.key(), Unreadable: true})
 		return nil
 	}
 	return m

@@ -6,35 +6,39 @@ import (
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
-// start folds at once where the monitor is here or is new, and otherwise sends for it.
+// start folds at once where the monitor is here or is new, and otherwise asks its home for it.
 // Both guesses may be wrong: the home then refuses the commit and sends the real state.
 func (h *Host) start(s *resident) {
-	if s.guessed {
-		h.tryGuess(s)
-	}
-	newest := s.events[len(s.events)-1].event()
-	lastHost := cluster.NodeID(newest.Hint)
 	switch first := s.events[0].event(); {
 	case s.crowded: // it would be invited anyway
-		s.delegation = h.packDelegation(s)
+		h.delegate(s)
 		h.sendHome(s)
-	case s.version != 0 && !s.shared:
-		h.fold(s)
-	case s.version == 0 && lastHost == 0 && first.Seq == 1 && len(first.After) == 0:
+	case s.version != 0 && (!s.shared || s.guessed):
+		h.tryCopy(s)
+	case s.version == 0 && first.Seq == 1 && len(first.After) == 0:
 		s.rules = h.env.NewestRules()
 		h.fold(s)
-	case h.mayCall(lastHost):
-		s.phase, s.sentAt, s.sentTo = calling, h.env.Now, lastHost
-		h.lateness.sent(h.env.Now)
-		acquire := h.acquisition(s)
-		h.env.Out.Send(lastHost, acquire.AppendCall(h.env.Out.Scratch()))
 	default:
 		h.sendHome(s)
 	}
 }
 
+// tryCopy takes the copy that is here for the monitor itself, if the first waiting event is ready in it.
+// If it is not, the monitor has probably been elsewhere since. A large one is dearer to ask for, and is given the benefit of the doubt.
+func (h *Host) tryCopy(s *resident) {
+	switch m := h.load(s); {
+	case m == nil:
+	case s.large() || m.HasPast(s.events[0].event()):
+		s.away, s.shared = false, false
+		h.foldLoaded(s, m)
+	default:
+		s.outdate()
+		h.sendHome(s)
+	}
+}
+
 func (h *Host) acquisition(s *resident) peerproto.Acquire {
-	m := peerproto.Acquire{Key: s.key(), Host: h.env.Self(), WantsLease: s.phase == searching, Delegation: s.delegation}
+	m := peerproto.Acquire{Key: s.key(), WantsLease: s.phase == searching, Undelegable: s.needsLease(), Delegation: s.delegation, Urgent: h.mayDecide(s)}
 	if s.large() {
 		m.Have = peerproto.PrefixOf(s.state())
 	}
@@ -50,6 +54,10 @@ func (h *Host) sendHome(s *resident) {
 	switch s.phase {
 	case committing:
 		c := &s.commit
+		c.Undelegable = s.needsLease()
+		if len(c.Verdicts) > 0 {
+			h.env.Out.Rush(home)
+		}
 		if transfer := (env.TransferID{Kind: peerproto.KindCommit, Route: route, ID: c.Version}); h.env.Admits(home, transfer, c.Bytes()) {
 			h.env.SendLarge(home, transfer, c.Bytes(), func(b []byte) []byte { return c.Append(b, route) })
 		}
@@ -59,7 +67,7 @@ func (h *Host) sendHome(s *resident) {
 		if s.phase == searching && s.slow.lasts(h.env.Now) {
 			h.acquireFromHome(s, h.acquisition(s))
 		}
-		h.acquireFromHome(s, peerproto.Acquire{Key: s.key(), Host: h.env.Self(), Hold: true})
+		h.acquireFromHome(s, peerproto.Acquire{Key: s.key(), Hold: true})
 	default:
 		s.phase = acquiring
 		h.acquireFromHome(s, h.acquisition(s))
@@ -68,27 +76,10 @@ func (h *Host) sendHome(s *resident) {
 
 func (h *Host) acquireFromHome(s *resident, m peerproto.Acquire) {
 	home, route := h.env.Route(s.shard)
+	if m.Urgent {
+		h.env.Out.Rush(home)
+	}
 	h.env.Out.Send(home, m.Append(h.env.Out.Scratch(), route))
-}
-
-// called hands a monitor to the next host, even while its last commit is in
-// flight. If the monitor is not here, or is still needed, the home is asked.
-func (h *Host) called(m *peerproto.Acquire) {
-	out, s := &h.env.Out, h.residents.find(m.Key)
-	free := s != nil && s.version != 0 && !s.away &&
-		(s.operation == nil || s.phase == committing && s.folded == len(s.events))
-	var g peerproto.Grant
-	if free {
-		g = peerproto.Grant{Key: s.key(), Version: s.version, Rules: s.rules, Direct: true}
-		g.SetState(s.state(), m.Have)
-	}
-	if !free || len(g.Data) >= peerproto.BulkBytes { // bulk would come after the caller has asked the home too
-		home, route := h.env.Route(h.env.View.ShardOf(m.Key))
-		out.Send(home, m.Append(out.Scratch(), route))
-		return
-	}
-	out.Send(m.Host, g.Append(out.Scratch()))
-	h.letGo(s)
 }
 
 // moved hears from the home that another node has committed to a monitor.
@@ -119,7 +110,7 @@ func (h *Host) granted(g *peerproto.Grant) {
 		return
 	case s == nil || s.operation == nil || s.phase <= parked || s.phase == queued:
 		return
-	case s.phase == searching && (g.Direct || g.Version == s.version):
+	case s.phase == searching && g.Version == s.version:
 		return // the search is still of use
 	case s.phase == fetching && g.Version == s.version && len(g.Delegations) == 0:
 		return // and so is the fetch
@@ -132,16 +123,13 @@ func (h *Host) granted(g *peerproto.Grant) {
 		s.stopSearch()
 		s.cost = 0
 	}
-	if s.phase == committing && s.direct { // the last host's deferrable commit may still wait for a leader that was overtaken
-		h.env.ShareLeader(cluster.NodeID(s.events[len(s.events)-1].event().Hint), s.shard)
-	}
 	if s.loaded != nil && (g.Keep.Length == 0 || g.Rules != s.rules || s.loaded.Extend(g.Data) != nil) {
 		s.loaded = nil
 	}
+	s.crowded = len(g.Delegations) > 0 || s.crowded && g.Version != s.version
 	// Sending for a large state first costs less than having a fold refused.
 	s.shared = g.Version != s.version && g.Keep.Length+len(g.Data) >= largeState
-	s.version, s.rules, s.direct, s.away = g.Version, g.Rules, g.Direct, false
-	s.guessed = false
+	s.version, s.rules, s.away, s.guessed = g.Version, g.Rules, false, false
 	if s.phase == committing {
 		h.env.Stats.Refolds++
 	}
@@ -149,7 +137,7 @@ func (h *Host) granted(g *peerproto.Grant) {
 	if g.Version == 0 {
 		s.rules = max(g.Rules, h.env.NewestRules())
 	}
-	s.delegation, s.crowded = nil, len(g.Delegations) > 0
+	s.delegation = nil
 	s.dropDelegations()
 	h.takeDelegations(s, g.Delegations)
 	h.fold(s)
@@ -167,6 +155,7 @@ func (h *Host) done(d *peerproto.Done) {
 		h.delegationDone(s, d.Conflicts)
 	case s.phase == committing && s.commit.Version == d.Version:
 		h.count(s, d.LastHost)
+		h.lateness.commits++
 		s.freePlace()
 		if !s.commit.Deferrable {
 			h.env.Stats.CommitTimes.Add(h.env.Now - s.committedAt)
@@ -187,12 +176,8 @@ func (h *Host) count(s *resident, lastHost cluster.NodeID) {
 	} else if lastHost != 0 && lastHost != h.env.Self() {
 		stats.Hops++
 		stats.HopsFrom[lastHost]++
-		if s.direct {
-			stats.DirectHops++
-		}
 		if s.commit.Guessed {
 			stats.GuessedHops++
 		}
 	}
-	s.direct = false
 }

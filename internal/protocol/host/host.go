@@ -1,6 +1,6 @@
 // Package host runs monitors at the node where their events arrive. It acquires
 // a monitor, folds the waiting events, commits the result to the monitor's home,
-// and keeps the monitor until another node calls for it.
+// and keeps the monitor until it has moved on.
 package host
 
 import (
@@ -41,7 +41,9 @@ type Host struct {
 	ready      fifo[*resident] // operations that wait for a place
 	limiter    limiter
 	lateness   lateness
+	deciding   deciding
 	deferredAt time.Duration // of the last deferrable commit
+	reminders  reminders
 
 	answered    []*batch // have had Done since their last Flush
 	spare       []*operation
@@ -61,8 +63,11 @@ type batch struct {
 	since      time.Duration
 	sender     *sender // or nil
 	backlogged bool
-	class      class
-	taken      int // this many have left the queue
+	light      bool    // it is small, and no sender of it is past its share
+	tag, cost  float64 // in the queue
+	position   int     // in the queue's heap
+	taken      int     // this many have left the queue
+	left       bool    // none is in the queue any more
 	answered   bool
 	delegation uint64 // its id, if the events are another host's
 }
@@ -72,9 +77,10 @@ type waiting struct {
 	batch *batch
 	index int
 	since time.Duration
-	// Once folded: what it gets when the commit is done, and how long other events had waited for it.
-	result  request.Result
-	awaited time.Duration
+	// Once folded: what it gets when the commit is done, and how many more of the key's events wait for their past.
+	// That is 1 if it waits itself, and below 0 if others had waited for it.
+	result      request.Result
+	moreWaiting int
 }
 
 func (w *waiting) event() *event.Event { return &w.batch.Events[w.index] }
@@ -99,7 +105,6 @@ func (h *Host) answer(w *waiting, result request.Result) {
 	switch result {
 	case request.Acked:
 		stats.EventsAcked++
-		h.noteLag(w)
 	case request.Conflict:
 		stats.Conflicts++
 	case request.Retry:
@@ -113,16 +118,10 @@ func (h *Host) answer(w *waiting, result request.Result) {
 	}
 }
 
-// Receive handles a call, a grant, a moved, a done or pieces.
+// Receive handles a grant, a moved, a done or pieces.
 func (h *Host) Receive(message []byte) error {
 	r := codec.NewReader(message)
 	switch r.Byte() {
-	case peerproto.KindCall:
-		var m peerproto.Acquire
-		m.Read(&r)
-		if r.Err() == nil {
-			h.called(&m)
-		}
 	case peerproto.KindGrant:
 		var m peerproto.Grant
 		m.Read(&r)
@@ -154,7 +153,7 @@ func (h *Host) Receive(message []byte) error {
 // Tick repeats what went unanswered, and gives up on events that have waited too long.
 func (h *Host) Tick() {
 	now := h.env.Now
-	h.lateness.repay(appealCost)
+	h.lateness.tick()
 	h.tickAdmission()
 	for _, b := range slices.Backward(h.residents.busy) {
 		if now-b.since < youngOperation {
@@ -172,10 +171,11 @@ func (h *Host) Tick() {
 				h.limiter.lose()
 			}
 			h.giveUp(s)
-		case s.phase > calling && now-s.sentAt >= h.resendTimeout(s.phase):
+		case s.phase > parked && now-s.sentAt >= h.resendTimeout(s.phase) && h.mayRemind(s):
 			h.sendHome(s)
 		}
 	}
+	h.detachStalled()
 	h.shareBackground()
 	h.residents.forgetAged(now)
 	h.tidyPieceCaches()
@@ -208,10 +208,19 @@ func (h *Host) LeadersChanged() {
 		case s.phase == parked && h.serving(s.shard):
 			s.phase = starting
 			h.ready.push(s)
-		case s.phase > calling && (s.phase == lackingRules || s.serial != h.env.Leaders()[s.shard].Serial):
+		case s.phase > parked && (s.phase == lackingRules || s.serial != h.env.Leaders()[s.shard].Serial):
 			s.committedAt = h.env.Now // its wait so far says nothing of the load
 			h.sendHome(s)
+			h.warnLastHost(s)
 		}
+	}
+}
+
+// warnLastHost tells the node that had a monitor last of a new leader. Its deferrable commit may still wait for the old one.
+func (h *Host) warnLastHost(s *resident) {
+	last := cluster.NodeID(s.events[len(s.events)-1].event().Hint)
+	if last != h.env.Self() && h.env.View.Node(last).Working() {
+		h.env.ShareLeader(last, s.shard)
 	}
 }
 

@@ -13,13 +13,19 @@ const (
 	// An idle host's limit is firstLimit where every node holds shards. Where few do
 	// it is smaller, since all hosts may fill theirs at once.
 	firstLimit = 256
+	// Light senders may pass the limit by one part in lightShare, so that they need not wait for a place.
+	lightShare = 4
 	// promptGrowth is how many places a prompt answer adds. It outgrows the operations
 	// that stall even when a failed node has a seat in three shards of four.
 	promptGrowth = 3
 
 	// A commit is late after a time between these. It is targetScale over the root of the limit, but grows more slowly past longTarget.
 	minTarget, maxTarget    = 60 * time.Millisecond, time.Second
-	targetScale, longTarget = 6 * time.Second, 300 * time.Millisecond
+	targetScale, longTarget = 6 * time.Second, 200 * time.Millisecond
+	// A large limit fills its batches anyway, and more would only queue. Its target is queueScale over the limit, at least minQueue,
+	// and quickestTimes the last round's quickest commit more, which no limit can shorten.
+	queueScale, minQueue = time.Minute, 30 * time.Millisecond
+	quickestTimes        = 2
 	// A round is late if lateCommits of its commits are, and one in lateShare. A few slow keys can't make it so.
 	lateCommits, lateShare = 4, 32
 	// crowdedFor is how long the cluster counts as crowded after a late round.
@@ -39,10 +45,12 @@ type limiter struct {
 	// The size runs ahead of the use by no more than idle and proven, which is how many commits were in time in the last round.
 	idle, proven int
 
-	target  time.Duration
-	calmAt  time.Duration
-	heardAt time.Duration // of the last answer
-	cutAt   time.Duration
+	target   time.Duration
+	weight   float64
+	quickest time.Duration
+	calmAt   time.Duration
+	heardAt  time.Duration // of the last answer
+	cutAt    time.Duration
 	// Operations that started before this, and are still in flight, have been overtaken.
 	overtakenUntil time.Duration
 	stallSeenAt    time.Duration // when one of those was last found
@@ -54,6 +62,7 @@ type limiter struct {
 type round struct {
 	ends      time.Duration
 	all, late timings
+	quickest  time.Duration
 	afterCut  int  // late commits that were sent since the limit last shrank
 	filled    bool // an operation had to wait
 }
@@ -74,7 +83,7 @@ func (t *timings) mean() time.Duration {
 }
 
 func newLimiter() limiter {
-	return limiter{size: minLimit, idle: minLimit, target: longTarget, stallSeenAt: -overtakenAfter}
+	return limiter{size: minLimit, idle: minLimit, target: longTarget, weight: 1, quickest: maxTarget, stallSeenAt: -overtakenAfter}
 }
 
 // fit sets the idle size by the share of nodes that hold shards.
@@ -96,10 +105,10 @@ func (l *limiter) fit(view *cluster.View, now time.Duration) {
 
 func (l *limiter) crowded(now time.Duration) bool { return now < l.calmAt }
 
-// hasRoom is asked for an operation that is waiting.
-func (l *limiter) hasRoom() bool {
+// hasRoom is asked for an operation that is waiting, and says whether a light sender waits for it to start.
+func (l *limiter) hasRoom(light bool) bool {
 	l.round.filled = l.round.filled || l.used >= l.size
-	return l.used < l.size
+	return l.used < l.size || light && l.used < l.size+l.size/lightShare
 }
 
 // hasStalled is asked of an operation that holds a place. While others are known to have stalled, it need not be
@@ -118,7 +127,10 @@ func (l *limiter) lose() { l.size = max(minLimit, l.size-1) }
 // answered notes the end of a commit, while so many operations wait for a place.
 func (l *limiter) answered(sentAt, now time.Duration, waiting int) {
 	took, r := now-sentAt, &l.round
-	l.heardAt = now
+	l.heardAt, l.quickest = now, min(l.quickest, took)
+	if r.all.count == 0 || took < r.quickest {
+		r.quickest = took
+	}
 	r.all.add(took)
 	switch {
 	case took > l.target:
@@ -141,9 +153,18 @@ func (l *limiter) tick(now time.Duration, waiting int, resting time.Duration) {
 	if waiting > 0 && l.used >= l.size && now-l.heardAt >= overtakenAfter && !l.crowded(now) {
 		l.size += max(1, probes*l.idle/firstLimit)
 	}
-	if now < r.ends {
-		return
+	over := now >= r.ends
+	if over {
+		l.endRound(now)
 	}
+	l.target = min(time.Duration(float64(l.targetForSize())*math.Sqrt(l.weight))+resting, maxTarget)
+	if over {
+		*r = round{ends: now + l.target}
+	}
+}
+
+func (l *limiter) endRound(now time.Duration) {
+	r := &l.round
 	l.proven = r.all.count - r.late.count
 	switch {
 	case r.late.count >= lateCommits && r.late.count*lateShare >= r.all.count:
@@ -164,14 +185,16 @@ func (l *limiter) tick(now time.Duration, waiting int, resting time.Duration) {
 			l.size += max(1, l.size/8)
 		}
 	}
-	l.target = min(targetFor(l.size, l.lag.endRound())+resting, maxTarget)
-	*r = round{ends: now + l.target}
+	l.weight = l.lag.endRound()
+	if r.all.count > 0 {
+		l.quickest = r.quickest
+	}
 }
 
-// targetFor is longer for a smaller limit and for a greater weight. So among hosts that meet the same delay, none is squeezed
-// out and the weightier get more. And a delay that no limit can shorten, such as a slow disk's, stops the shrinking early.
-func targetFor(size int, weight float64) time.Duration {
-	target := max(float64(targetScale)/math.Sqrt(float64(size)), float64(minTarget))
+// targetForSize is longer for a smaller limit. So among hosts that meet the same delay, none is squeezed out.
+// And a delay that no limit can shorten, such as a slow disk's, stops the shrinking early.
+func (l *limiter) targetForSize() time.Duration {
+	target := max(float64(targetScale)/math.Sqrt(float64(l.size)), float64(minTarget))
 	target = min(target, math.Sqrt(target*float64(longTarget)))
-	return time.Duration(target * math.Sqrt(weight))
+	return min(time.Duration(target), max(queueScale/time.Duration(l.size), minQueue)+quickestTimes*l.quickest)
 }

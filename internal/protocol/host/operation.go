@@ -15,7 +15,6 @@ type phase uint8
 const (
 	starting     phase = iota // nothing is in flight
 	parked                    // nor will be, while its shard is not serving
-	calling                   // the last host was asked for the monitor
 	acquiring                 // the home was asked
 	lackingRules              // the monitor's rules have not reached this node, or are being compiled
 	fetching                  // the fold lacks pieces, and the home was asked for them
@@ -26,16 +25,16 @@ const (
 
 // operation is the work on one monitor that has events waiting here.
 type operation struct {
-	phase      phase
-	shard      int
-	sentTo     cluster.NodeID
-	serial     uint32 // of the shard's leader, when the last message was sent
-	sentAt     time.Duration
-	events     []waiting
-	folded     int                   // this many of them are in the commit
-	commit     peerproto.Commit      // its Data is part of the resident's state
-	direct     bool                  // the monitor came straight from its last host
-	delegation *peerproto.Delegation // the first events, while they are left at the home
+	phase       phase
+	shard       int
+	sentTo      cluster.NodeID
+	serial      uint32 // of the shard's leader, when the last message was sent
+	sentAt      time.Duration
+	events      []waiting
+	folded      int                   // this many of them are in the commit
+	commit      peerproto.Commit      // its Data is part of the resident's state
+	delegation  *peerproto.Delegation // the first events, while they are left at the home
+	undelegable bool                  // they could not be left there
 
 	limiter                *limiter // nil unless it holds a place there
 	startedAt, committedAt time.Duration
@@ -80,10 +79,11 @@ func (h *Host) endOperation(s *resident, keep bool) {
 
 // acknowledge answers the events that were folded, and then ends the operation or starts it again for the rest.
 func (h *Host) acknowledge(s *resident) {
+	h.reminders.served(s.shard, h.env.Now)
 	for i := range s.events[:s.folded] {
 		h.answer(&s.events[i], s.events[i].result)
 	}
-	s.events, s.folded, s.lasting = slices.Delete(s.events, 0, s.folded), 0, false
+	s.events, s.folded, s.lasting, s.undelegable = slices.Delete(s.events, 0, s.folded), 0, false, false
 	s.dropDelegations()
 	if len(s.events) > 0 {
 		s.phase = starting

@@ -1,12 +1,10 @@
 package host
 
 import (
-	"cmp"
 	"time"
 )
 
 const (
-	minPace = 250 * time.Microsecond
 	// An iteration sends a packet to each peer, so the longest pace grows with the cluster, between these bounds.
 	pacePerNode                = 400 * time.Microsecond
 	fewNodesPace, anyNodesPace = 2500 * time.Microsecond, 20 * time.Millisecond
@@ -17,14 +15,14 @@ const (
 	restsInACommit = 10
 )
 
-// Pace is the least time that should pass between the iterations of a busy node. Where the network or the disks
-// are slow, a longer rest adds little to a commit's time, and saves packets and syncs. Stalled keys barely move a median.
+// Pace is the least time that should pass between the iterations of a busy node. It is 0 while commits are quick. Where the
+// network or the disks are slow, a rest adds little to a commit's time, and saves packets and syncs. Stalled keys barely move a median.
 func (h *Host) Pace() time.Duration {
 	longest := fewNodesPace
 	if view := h.env.View; view != nil {
-		longest = min(max(time.Duration(cmp.Or(h.env.Neighbours, len(view.Nodes)))*pacePerNode, fewNodesPace), anyNodesPace)
+		longest = min(max(time.Duration(len(view.Nodes))*pacePerNode, fewNodesPace), anyNodesPace)
 	}
-	return min(minPace+max(0, h.commitTime()-quickCommit)/slowness, longest)
+	return min(max(0, h.commitTime()-quickCommit)/slowness, longest)
 }
 
 // commitTime is the median of late. Every timeout and rest of the host that depends on the cluster's speed follows it.

@@ -15,13 +15,13 @@ func TestPaceFollowsTheUsualCommit(t *testing.T) {
 		took     []time.Duration
 		from, to time.Duration
 	}{
-		{"quick commits", 5, []time.Duration{ms, 4 * ms}, minPace, minPace},
-		{"a slow network", 5, []time.Duration{8 * ms, 12 * ms, 16 * ms}, 1300 * time.Microsecond, 1500 * time.Microsecond},
+		{"quick commits", 5, []time.Duration{ms, 4 * ms}, 0, 0},
+		{"a slow network", 5, []time.Duration{8 * ms, 12 * ms, 16 * ms}, 1050 * time.Microsecond, 1250 * time.Microsecond},
 		{"a very slow one", 5, []time.Duration{time.Second}, fewNodesPace, fewNodesPace},
 		{"a full cluster of 25", 25, []time.Duration{100 * ms}, 10 * ms, 10 * ms},
 		{"one of 1,000", 1000, []time.Duration{time.Second}, anyNodesPace, anyNodesPace},
-		{"which has room again", 1000, []time.Duration{4 * ms}, minPace, minPace},
-		{"one key in three stalls", 5, []time.Duration{time.Second, ms, ms}, minPace, minPace},
+		{"which has room again", 1000, []time.Duration{4 * ms}, 0, 0},
+		{"one key in three stalls", 5, []time.Duration{time.Second, ms, ms}, 0, 0},
 	} {
 		h.env.View.Nodes = slices.Repeat(h.env.View.Nodes[:1], c.nodes)
 		for range 500 {

@@ -25,7 +25,7 @@ func (h *Host) Prefetch(messages [][]byte) {
 	w := &h.prefetching
 	for _, message := range messages {
 		switch r := codec.NewReader(message[1:]); message[0] {
-		case peerproto.KindCall, peerproto.KindGrant, peerproto.KindMoved:
+		case peerproto.KindGrant, peerproto.KindMoved:
 			w.hashes = append(w.hashes, hashKey(r.View()))
 		case peerproto.KindDone:
 			if id := r.Below(int(h.residents.places())); id != 0 {

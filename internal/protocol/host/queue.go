@@ -1,6 +1,7 @@
 package host
 
 import (
+	"container/heap"
 	"hash/maphash"
 	"maps"
 	"math"
@@ -12,9 +13,12 @@ import (
 )
 
 const (
-	// roundTime is about how long the queue takes to serve every sender with a backlog once.
-	// That is within the silence that a client puts up with. Every sender gets an event a round, so shorter ones would blunt the weights.
-	roundTime = 500 * time.Millisecond
+	// roundTime is about how long a sender's quota lasts it. That is within the silence that a client puts up with.
+	roundTime = 400 * time.Millisecond
+	// overdueAfter is how long a batch waits for its tag to come up, before it goes by its age too.
+	overdueAfter = time.Second
+	// maxCredit is how much of its share a sender may save up. In calm it earns that in a second.
+	maxCredit = 256
 	// backedUpFor is how long the queue counts as backed up after an event has had to stay in it.
 	backedUpFor = 100 * time.Millisecond
 	// forgetSenderAfter bounds the memory of senders that have gone.
@@ -23,107 +27,87 @@ const (
 	maxRetried = 1 << 14
 )
 
-// class is a kind of batch. The classes alternate, and each is first come, first served.
-type class uint8
-
-const (
-	steady   class = iota // its sender has the credit for it, and was at work before the overload
-	repeated              // it is a small body that has had its wait once, and was told to try again
-	light                 // it is small, or its sender has the credit for it
-	paced                 // its sender's quota sets its share
-	whole                 // it is a body, which can't be cut to a quota
-	classes
-)
-
-// An event costs its class so much, and the class that has paid least goes next.
-// Those with credit have a head start, so that they need not wait out another's run of events.
-var (
-	costs      = [classes]int{steady: 1, repeated: 4, light: 4, paced: 64, whole: 64}
-	headStarts = [classes]int{steady: 128 * prefetchEvents, repeated: 96 * prefetchEvents, light: 64 * prefetchEvents}
-)
-
 // queue is the events that wait for the limiter. It is the node's only admission control: what has
 // no quota to enter it stays with its sender. See journal/overload.md.
+//
+// It is a self-clocked fair queue. Each event moves its sender's tag on by its cost. The batch with
+// the least tag goes next, and sets the virtual time. So a sender that takes less than its share goes ahead of all backlogs.
 type queue struct {
-	waiting [classes]fifo[*batch]
-	served  [classes]int // what each class has paid
-	events  int
+	tagged   byTag        // the batches of streams, and small bodies
+	arrivals fifo[*batch] // the same by age
+	large    fifo[*batch] // bodies that can't be cut to a quota
+	// byAge is how many more events have gone by their age than by their tag, while both kinds were waiting.
+	byAge  int
+	events int
 
-	senders map[request.Sender]*sender
-	retried map[uint64]bool // the identities of small bodies' events, since the last sweep
-	sweepAt time.Duration
-	// These are of the senders that have paced batches waiting.
-	backlogged int
-	weights    float64
+	virtual  float64
+	smallTag float64 // of the last small body
+	senders  map[request.Sender]*sender
+	retried  map[uint64]bool // the identities of small bodies' events, since the last sweep
+	sweepAt  time.Duration
 
-	earnings earnings
-	usual    calmRate // of all senders
-	calmTime time.Duration
-
-	limit         int     // the limiter's, at the last tick
-	throughput    float64 // events in a roundTime, lately
-	tickedAt      time.Duration
-	backedUpUntil time.Duration
+	weights        float64 // of the senders that have batches waiting; each is 1 over its cost
+	waitingSenders int
+	throughput     float64 // events in a roundTime, lately
+	limit          int     // the limiter's, at the last tick
+	tickedAt       time.Duration
+	backedUpUntil  time.Duration
 }
 
 func (q *queue) backedUp(now time.Duration) bool { return now < q.backedUpUntil }
-func (q *queue) calm(now time.Duration) bool     { return now >= q.backedUpUntil+calmAfter }
+
+func (b *batch) isLarge() bool { return b.sender == nil && len(b.Events) > request.SmallBatch }
 
 func (q *queue) add(b *batch) {
-	b.class = q.classify(b)
-	if s := b.sender; b.class == paced {
-		if s.queued == 0 {
-			s.counted = s.weight
-			q.backlogged, q.weights = q.backlogged+1, q.weights+s.counted
-		}
-		s.queued++
-	}
-	if next, ok := q.nextClass(); ok && q.waiting[b.class].len() == 0 {
-		q.served[b.class] = max(q.served[b.class], q.served[next]-headStarts[next]) // an idle class saves nothing up
-	}
-	q.waiting[b.class].push(b)
+	var id request.Sender
+	id, b.backlogged = b.Sink.Sender()
 	q.events += len(b.Events)
+	switch {
+	case id != 0:
+		q.charge(id, b)
+	case b.isLarge():
+		q.large.push(b)
+		return
+	default:
+		q.chargeSmallBody(b)
+	}
+	b.payForNext()
+	heap.Push(&q.tagged, b)
+	q.arrivals.push(b)
 }
 
-// classify finds a batch's sender, and charges it for a light one.
-func (q *queue) classify(b *batch) class {
-	id, backlogged := b.Sink.Sender()
-	b.backlogged = backlogged
-	if id == 0 {
-		return q.classifyBody(b)
-	}
+// charge gives a batch its sender and its tag. No sender owes for longer than it takes a batch to be overdue.
+func (q *queue) charge(id request.Sender, b *batch) {
 	s := q.senders[id]
 	if s == nil {
-		s = &sender{weight: 1, credit: float64(min(lightBurst, q.share(1, 1))), earned: q.earnings, firstAt: q.calmTime}
+		s = &sender{tag: q.virtual, caughtUpAt: b.since}
 		q.senders[id] = s
 	}
-	b.sender, s.seenAt = s, b.since
-	s.earn(q.earnings, backlogged)
-	if q.calm(b.since) {
-		s.usual.add(len(b.Events), q.calmTime)
-		q.usual.add(len(b.Events), q.calmTime)
-		s.credit = max(s.credit, lightBurst)
-	} else {
-		s.usual.add(0, q.calmTime)
+	s.noteBatch(b.backlogged, b.since)
+	b.sender, b.cost = s, s.cost()
+	if s.queued == 0 {
+		s.counted = 1 / b.cost
+		q.waitingSenders, q.weights = q.waitingSenders+1, q.weights+s.counted
 	}
-	switch enough := s.spend(len(b.Events)); {
-	case !enough:
-		return paced
-	case q.calmTime-s.firstAt < steadyAfter:
-		return light
-	}
-	return steady
+	s.queued++
+	maxDebt := max(q.share()*float64(overdueAfter)/float64(roundTime), request.FirstSharedQuota)
+	b.tag = min(max(s.tag, q.virtual-maxCredit), q.virtual+maxDebt)
+	s.tag = b.tag + float64(len(b.Events))*b.cost
+	b.light = !b.backlogged && s.tag <= q.virtual && len(b.Events) <= request.SmallBatch
 }
 
-func (q *queue) classifyBody(b *batch) class {
-	switch {
-	case len(b.Events) > request.SmallBatch:
-		return whole
-	case len(q.retried) > 0 && q.retried[identity(&b.Events[0])]:
-		return repeated
+// chargeSmallBody gives one its tag. Together they are a sender that weighs as much as all others.
+func (q *queue) chargeSmallBody(b *batch) {
+	b.tag = q.virtual - maxCredit
+	if len(q.retried) == 0 || !q.retried[identity(&b.Events[0])] {
+		b.tag = max(b.tag, q.smallTag) + float64(len(b.Events))/(q.weights+1)
+		q.smallTag = b.tag
 	}
-	return light
+	b.light = q.smallTag <= q.virtual && q.waitingSenders+q.large.len() > 0 // they don't pass the limit for a backlog of their own
 }
+
+// payForNext moves a batch's tag past the events that will be taken next.
+func (b *batch) payForNext() { b.tag += float64(min(prefetchEvents, len(b.Events)-b.taken)) * b.cost }
 
 // identity hashes what tells an event from others.
 func identity(e *event.Event) uint64 {
@@ -136,120 +120,152 @@ func identity(e *event.Event) uint64 {
 // noteRetry is due before an event is answered with Retry. Small bodies have no quota, so
 // they can wait until then, and one that always went to the back might never get through.
 func (q *queue) noteRetry(w *waiting) {
-	if w.batch.sender == nil && w.batch.class != whole && len(q.retried) < maxRetried {
+	if w.batch.sender == nil && !w.batch.isLarge() && len(q.retried) < maxRetried {
 		q.retried[identity(w.event())] = true
 	}
 }
 
-// nextClass returns the waiting class that has paid least.
-func (q *queue) nextClass() (next class, ok bool) {
-	least := 0
-	for c := range classes {
-		served := q.served[c] - headStarts[c]
-		if q.waiting[c].len() > 0 && (!ok || served < least) {
-			next, least, ok = c, served, true
+// lightIsNext reports whether the least tag is that of a small batch within its sender's share.
+func (q *queue) lightIsNext() bool { return len(q.tagged) > 0 && q.tagged[0].light }
+
+// oldest returns the batch that has waited longest, of those that are large or came by a time, or nil.
+func (q *queue) oldest(cameBy time.Duration) (b *batch) {
+	if q.large.len() > 0 {
+		b = q.large.all()[0]
+	}
+	if q.arrivals.len() > 0 {
+		if first := q.arrivals.all()[0]; first.since <= cameBy && (b == nil || first.since < b.since) {
+			b = first
 		}
 	}
-	return next, ok
+	return b
 }
 
-// take removes up to so many events, all of one batch, and returns where they are in it. Some must be waiting.
-func (q *queue) take(most int) (b *batch, from, to int) {
-	c, _ := q.nextClass()
-	b = q.waiting[c].all()[0]
-	from, to = b.taken, min(b.taken+most, len(b.Events))
-	n := to - from
-	b.taken, q.events, q.throughput = to, q.events-n, q.throughput+float64(n)
-	q.served[c] += n * costs[c]
-	if c >= paced {
-		q.earnings.share += float64(n) / max(1, q.weights+float64(q.waiting[whole].len()))
+// take removes some events, all of one batch, and returns where they are in it. Some must be waiting.
+// Half go by their age, if that many are in large or overdue batches.
+func (q *queue) take(now time.Duration) (b *batch, from, to int) {
+	b = q.oldest(now - overdueAfter)
+	contested := b != nil && len(q.tagged) > 0
+	tagged := b == nil || contested && q.byAge > -prefetchEvents
+	if tagged {
+		b = q.tagged[0]
+		q.virtual = max(q.virtual, b.tag)
 	}
+	from, to = b.taken, min(b.taken+prefetchEvents, len(b.Events))
+	switch {
+	case !contested:
+		q.byAge = 0
+	case tagged:
+		q.byAge -= to - from
+	default:
+		q.byAge += to - from
+	}
+	b.taken, q.events, q.throughput = to, q.events-(to-from), q.throughput+float64(to-from)
 	if to == len(b.Events) {
-		q.waiting[c].pop()
-		q.left(b)
-	}
-	if q.events == 0 {
-		q.served = [classes]int{}
+		q.remove(b)
+	} else if !b.isLarge() {
+		b.payForNext()
+		heap.Fix(&q.tagged, b.position)
 	}
 	return b, from, to
 }
 
-// expire removes a batch that came before a time, or returns nil. Its events from b.taken on have had no place.
-func (q *queue) expire(before time.Duration) *batch {
-	for c := range classes {
-		if waiting := q.waiting[c].all(); len(waiting) > 0 && waiting[0].since <= before {
-			b := waiting[0]
-			q.waiting[c].pop()
-			q.events -= len(b.Events) - b.taken
-			q.left(b)
-			return b
-		}
-	}
-	return nil
-}
-
-func (q *queue) left(b *batch) {
-	if b.class != paced {
+// remove takes a batch out. A large one must be the first.
+func (q *queue) remove(b *batch) {
+	b.left = true
+	if b.isLarge() {
+		q.large.pop()
 		return
 	}
-	b.sender.queued--
-	if b.sender.queued == 0 {
-		q.backlogged, q.weights = q.backlogged-1, q.weights-b.sender.counted
+	heap.Remove(&q.tagged, b.position)
+	for q.arrivals.len() > 0 && q.arrivals.all()[0].left {
+		q.arrivals.pop()
+	}
+	if s := b.sender; s != nil {
+		s.queued--
+		if s.queued == 0 {
+			q.waitingSenders, q.weights = q.waitingSenders-1, max(0, q.weights-s.counted)
+		}
 	}
 }
 
-// round is how many events should wait for each class with a backlog.
-func (q *queue) round() int {
-	return min(max(int(q.throughput), q.limit/2), max(q.limit, request.FirstSharedQuota, request.FirstQuota*q.backlogged))
+// expire removes a batch that came by a time, or returns nil. Its events from b.taken on have had no place.
+func (q *queue) expire(cameBy time.Duration) *batch {
+	b := q.oldest(cameBy)
+	if b == nil || b.since > cameBy {
+		return nil
+	}
+	q.events -= len(b.Events) - b.taken
+	q.remove(b)
+	return b
 }
 
-// share is the part of a round for a sender of some weight, if others that weigh so much join those that wait.
-func (q *queue) share(weight, joining float64) int {
-	return max(1, int(math.Round(float64(q.round())*weight/max(q.weights+joining, weight))))
-}
+// round is how many events should wait, if there is a backlog.
+func (q *queue) round() int { return max(int(q.throughput), q.limit/2) }
+
+// share is the part of a round for one more sender, whose events cost 1.
+func (q *queue) share() float64 { return float64(q.round()) / (q.weights + 1) }
 
 // quotaAfter returns what may be submitted now that a batch has left.
 func (q *queue) quotaAfter(b *batch, now time.Duration) request.Quota {
-	quota := request.Quota{Fresh: min(request.FirstQuota, q.share(1, 1))}
+	quota := request.Quota{Fresh: min(request.FirstQuota, max(1, int(q.share())))}
+	calmQuota := max(q.limit, request.FirstSharedQuota)
 	if !q.backedUp(now) {
-		quota.Shared = max(q.limit, request.FirstSharedQuota)
+		quota.Shared = calmQuota
 	}
 	s := b.sender
 	if s == nil {
-		quota.Own = max(quota.Shared, q.round())
+		quota.Own = max(quota.Shared, min(q.round(), calmQuota))
 		return quota
 	}
-	share := q.share(s.weight, s.weight)
-	if s.queued > 0 {
-		share = q.share(s.weight, 0)
-	}
+	most := max(s.quota, request.FirstQuota)
 	if b.backlogged { // it grows by steps, since the other senders of a flood may not have come yet
-		s.quota = min(share, max(s.quota, request.FirstQuota)+len(b.Events))
-	} else {
-		s.quota = min(share, s.quota)
+		most += len(b.Events)
 	}
-	s.weight = 1 + (s.weight-1)*math.Exp2(-float64(len(b.Events))/float64(weightLasts*share))
-	s.earn(q.earnings, b.backlogged)
-	quota.Own = max(1, s.quota+int(s.credit))
+	weight, others := 1/s.cost(), q.weights
+	if s.queued > 0 {
+		others = max(0, others-s.counted)
+	}
+	s.quota = max(1, min(most, int(math.Round(float64(q.round())*weight/(others+weight)))))
+	quota.Own = max(s.quota, min(int((q.virtual-s.tag)*weight), request.SmallBatch)) // it may spend what it has saved
 	return quota
 }
 
 func (q *queue) tick(now time.Duration, limit int) {
-	q.limit = limit
-	passed, factor := now-q.tickedAt, float64(usualFactor)
-	if q.calm(now) {
-		q.calmTime += passed
-		q.usual.add(0, q.calmTime)
-	} else if q.backedUp(now) {
-		factor = min(factor, usualShare*q.throughput/roundTime.Seconds()/max(q.usual.perSecond, 1))
+	passed := now - q.tickedAt
+	q.limit, q.tickedAt, q.throughput = limit, now, q.throughput*math.Exp(-float64(passed)/float64(roundTime))
+	if !q.backedUp(now) {
+		q.virtual += maxCredit * passed.Seconds()
 	}
-	q.earnings.usual += factor * passed.Seconds()
-	q.throughput, q.tickedAt = q.throughput*math.Exp(-float64(passed)/float64(roundTime)), now
 	if now >= q.sweepAt {
 		q.sweepAt = now + forgetSenderAfter
 		clear(q.retried)
 		maps.DeleteFunc(q.senders, func(_ request.Sender, s *sender) bool { return now-s.seenAt >= forgetSenderAfter })
 	}
+}
+
+// byTag is a heap of batches, with the least tag on top.
+type byTag []*batch
+
+func (t byTag) Len() int { return len(t) }
+
+func (t byTag) Less(i, j int) bool {
+	return t[i].tag < t[j].tag || t[i].tag == t[j].tag && t[i].since < t[j].since
+}
+
+func (t byTag) Swap(i, j int) {
+	t[i], t[j] = t[j], t[i]
+	t[i].position, t[j].position = i, j
+}
+
+func (t *byTag) Push(x any) {
+	b := x.(*batch)
+	b.position, *t = len(*t), append(*t, b)
+}
+
+func (t *byTag) Pop() any {
+	*t = slices.Delete(*t, len(*t)-1, len(*t))
+	return nil
 }
 
 // fifo is a queue in a slice.

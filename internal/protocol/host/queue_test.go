@@ -20,13 +20,13 @@ func backedUpHost(senders, each int) (h *pacedHost, backlog []*pacedSink) {
 
 func (h *pacedHost) freePlaces(n int) { h.answerAfter(0, h.inFlight()[:n]) }
 
-func TestLightSendersGoAheadOfABacklog(t *testing.T) {
+func TestLightSendersGoAheadOfABacklogAndNeedNoFreePlace(t *testing.T) {
 	h, backlog := backedUpHost(50, 100)
+	h.queue.senders[2] = &sender{tag: h.queue.virtual - maxCredit}
 	h.submitTo(&pacedSink{}, 5000)
 	stream, post := h.submitTo(&pacedSink{sender: 2}, 3), h.submitTo(&pacedSink{}, 3)
-	h.freePlaces(1)
-	if stream.startedAfter == nil || post.startedAfter == nil || backlog[0].startedAfter != nil {
-		t.Errorf("the stream left the queue %d times, and the post %d", len(stream.startedAfter), len(post.startedAfter))
+	if stream.startedAfter == nil || post.startedAfter == nil || backlog[0].startedAfter != nil || h.ready.len() > 0 {
+		t.Errorf("the stream left the queue %d times, and the post %d; %d wait for a place", len(stream.startedAfter), len(post.startedAfter), h.ready.len())
 	}
 }
 
@@ -62,30 +62,60 @@ func TestQuotasOfManySendersFitARound(t *testing.T) {
 	}
 }
 
-func TestSenderThatOthersWaitForGetsALargerQuota(t *testing.T) {
-	h, backlog := backedUpHost(40, request.FirstQuota)
-	h.noteLag(&waiting{batch: &batch{sender: h.queue.senders[backlog[1].sender]}, awaited: 3 * weightStep})
-	h.freePlaces(1)
-	if usual, late := backlog[0].quota.Own, backlog[1].quota.Own; late < 3*usual {
-		t.Errorf("the quotas are %d and %d", usual, late)
+func TestOnlyAFloodPaysForEarlyEvents(t *testing.T) {
+	for name, c := range map[string]struct {
+		backlogged, stillWaits, pays bool
+	}{
+		"a sender that overtakes others by moments": {},
+		"a sender with a lasting backlog":           {backlogged: true, pays: true},
+		"a sender whose event waits for long":       {stillWaits: true, pays: true},
+	} {
+		s, monitor := sender{}, &resident{version: 1}
+		s.noteFolded(monitor, 1, 0)
+		monitor.away = !c.stillWaits
+		s.noteBatch(c.backlogged, longWait)
+		for range leadOver {
+			s.noteFolded(monitor, 1, longWait)
+		}
+		if pays := s.cost() > 1; pays != c.pays {
+			t.Errorf("%s pays %.1f for an event", name, s.cost())
+		}
+		early := s.cost()
+		s.noteFolded(monitor, -leadOver, longWait)
+		if c.pays && s.cost() > early/4 {
+			t.Errorf("%s pays %.1f once it is waited for, and paid %.1f", name, s.cost(), early)
+		}
+		monitor.away = true
+		s.noteBatch(false, longWait+floodedFor)
+		if s.cost() != 1 {
+			t.Errorf("%s still pays %.1f after the flood", name, s.cost())
+		}
+	}
+}
+
+// Its client would leave a node that answered it nothing.
+func TestDearSenderYieldsUntilItIsOverdue(t *testing.T) {
+	h := newPacedHost()
+	h.submit(firstLimit)
+	h.queue.senders[2] = &sender{lead: 1, floodedUntil: time.Hour}
+	dear := h.submitTo(&pacedSink{sender: 2, backlogged: true}, request.FirstQuota)
+	for i := range request.Sender(10) {
+		h.submitTo(&pacedSink{sender: 100 + i, backlogged: true}, 1000)
+	}
+	h.freePlaces(firstLimit)
+	if dear.startedAfter != nil {
+		t.Fatal("it went ahead of cheaper senders")
+	}
+	h.answerAfter(overdueAfter, h.inFlight())
+	if dear.startedAfter == nil || dear.quota.Own != 1 || len(dear.results) > 0 {
+		t.Errorf("it left the queue %d times, with the quota %+v and the results %v", len(dear.startedAfter), dear.quota, dear.results)
 	}
 }
 
 func TestQueueForgetsSendersThatHaveGone(t *testing.T) {
 	h, _ := backedUpHost(50, 10)
 	h.wait(2*forgetSenderAfter + time.Second)
-	if q := &h.queue; len(q.senders) != 0 || q.events != 0 || q.backlogged != 0 {
-		t.Errorf("it has %d senders, %d of them backlogged, and %d events", len(q.senders), q.backlogged, q.events)
-	}
-}
-
-// It gets one batch in a round, and a round can take twice its time.
-func TestSteadySenderWithABacklogCatchesUp(t *testing.T) {
-	const rate = 100
-	s := sender{usual: calmRate{perSecond: rate}}
-	round := 2 * roundTime.Seconds()
-	s.earn(earnings{usual: usualFactor * round}, true)
-	if !s.spend(int(usualFactor * rate * round)) {
-		t.Error("it has lost some of the credit that it earned in a round")
+	if q := &h.queue; len(q.senders) != 0 || q.events != 0 || len(q.tagged) != 0 {
+		t.Errorf("it has %d senders, %d batches, and %d events", len(q.senders), len(q.tagged), q.events)
 	}
 }

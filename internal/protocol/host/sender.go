@@ -3,69 +3,76 @@ package host
 import (
 	"math"
 	"time"
-
-	"rove.example/rove/internal/model/request"
 )
 
 const (
-	// A sender may save up the credit for creditLasts at its usual rate, and lightBurst events more.
-	lightBurst  = request.SmallBatch
-	creditLasts = 500 * time.Millisecond
-	// One with a backlog spends its credit only once in a round. With less than several rounds' worth, it would never catch up.
-	backlogCreditLasts = 8 * roundTime
-	// A sender's usual rate is its mean over about usualOver of calm. Calm begins calmAfter the queue was last backed up.
-	usualOver, calmAfter = 2 * time.Second, 2 * time.Second
-	// A sender is steady once it has seen steadyAfter of calm.
-	steadyAfter = time.Second
-	// A sender earns up to usualFactor times its usual rate, as long as all that comes to at most usualShare of the throughput.
-	usualFactor, usualShare = 2, 0.8
+	// An event costs 1 at a lead of 0, and 2 to the power of costDoublings at a lead of 1.
+	costDoublings = 10
+	// A lead is a mean over about leadOver events that were early or were waited for. It fades over leadFades others.
+	leadOver, leadFades = 16, 1024
+	// A sender is in a flood for floodedFor after it has had a backlog for longBacklog, or one of its events has waited for longWait.
+	floodedFor, longBacklog, longWait = 3 * time.Second, 200 * time.Millisecond, 500 * time.Millisecond
 )
 
-// sender is what the queue knows of one. Its credit buys places ahead of all backlogs. It earns that by its usual
-// rate, and while it has no backlog by the share that it would get anyway. So an overload stays with the senders that are new or have grown.
+// sender is what the queue knows of one.
+//
+// An event is early if it must wait for another in its past, and nothing is gained by taking it in first. So a sender
+// in a flood pays more for its events the more often they are early, and less the more often they are waited for.
+// That keeps a flood's senders abreast, each at the same fraction of its rate. It leaves at least the share
+// of the busiest of them to any sender that is no part of the flood. See journal/overload.md.
 type sender struct {
 	seenAt  time.Duration
-	firstAt time.Duration // the queue's calmTime when it came
-	usual   calmRate
-	credit  float64 // in events
-	earned  earnings
+	tag     float64 // the virtual time up to which it has had its share
+	quota   int
+	queued  int     // its batches that wait
+	counted float64 // its weight, as the queue's sum has it
 
-	quota           int
-	queued          int     // its batches that are paced
-	weight, counted float64 // its weight now, and as the queue's sum has it
+	lead         float64       // from 0 if it is only waited for, to 1 if it only waits
+	caughtUpAt   time.Duration // when it last had no backlog
+	floodedUntil time.Duration
+	watched      earlyEvent
 }
 
-// earnings are two totals that only grow. A sender earns by how far they have moved since it last looked.
-type earnings struct {
-	share float64 // the events that a backlogged sender of weight 1 would have had
-	usual float64 // seconds at a sender's usual rate
+// earlyEvent names the state in which an event was left waiting. It waits as long as no other commit follows.
+type earlyEvent struct {
+	resident *resident // nil for none
+	version  uint64
+	foldedAt time.Duration
 }
 
-func (s *sender) earn(now earnings, backlogged bool) {
-	most := s.usual.perSecond * backlogCreditLasts.Seconds()
-	s.credit += s.usual.perSecond * (now.usual - s.earned.usual)
+func (s *sender) cost() float64 { return math.Exp2(costDoublings * s.lead) }
+
+// noteBatch finds out whether the sender is in a flood. Early events alone don't show that, since well senders overtake each other by moments.
+func (s *sender) noteBatch(backlogged bool, now time.Duration) {
+	s.seenAt = now
 	if !backlogged {
-		s.credit, most = s.credit+now.share-s.earned.share, s.usual.perSecond*creditLasts.Seconds()+lightBurst
+		s.caughtUpAt = now
 	}
-	s.credit, s.earned = min(s.credit, most), now
-}
-
-// spend reports whether the credit was enough.
-func (s *sender) spend(events int) bool {
-	enough := s.credit >= float64(events)
-	s.credit = max(0, s.credit-float64(events))
-	return enough
-}
-
-// calmRate is a mean rate of events, on a clock that runs only in calm.
-type calmRate struct {
-	perSecond float64
-	at        time.Duration
-}
-
-func (r *calmRate) add(events int, calmTime time.Duration) {
-	if calmTime != r.at {
-		r.perSecond, r.at = r.perSecond*math.Exp(-float64(calmTime-r.at)/float64(usualOver)), calmTime
+	flooded := now-s.caughtUpAt >= longBacklog
+	if e := s.watched; e.resident != nil && now-e.foldedAt >= longWait {
+		flooded = flooded || e.resident.version == e.version && !e.resident.away
+		s.watched = earlyEvent{}
 	}
-	r.perSecond += float64(events) / usualOver.Seconds()
+	if flooded {
+		s.floodedUntil = now + floodedFor
+	}
+	if now >= s.floodedUntil {
+		s.lead = 0
+	}
+}
+
+// noteFolded learns from an event that is being committed, by how many more events wait for their past after it.
+func (s *sender) noteFolded(r *resident, moreWaiting int, now time.Duration) {
+	if moreWaiting > 0 && s.watched.resident == nil {
+		s.watched = earlyEvent{resident: r, version: r.version, foldedAt: now}
+	}
+	switch {
+	case now >= s.floodedUntil:
+	case moreWaiting > 0:
+		s.lead += (1 - s.lead) / leadOver
+	case moreWaiting < 0:
+		s.lead /= 1 + float64(-moreWaiting)/leadOver
+	default:
+		s.lead -= s.lead / leadFades
+	}
 }

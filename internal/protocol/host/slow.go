@@ -161,7 +161,7 @@ func (h *Host) commitSlowFold(s *resident, f *slowFold) {
 		return
 	}
 	for i, w := range f.events[:f.folded] {
-		s.events[i].result = w.result
+		s.events[i].result, s.events[i].moreWaiting = w.result, w.moreWaiting
 	}
 	for i := range s.events {
 		if w := &s.events[i]; i < f.folded || w.batch.Sink == nil {

@@ -20,20 +20,23 @@ func (h *Host) Submit(r request.Batch) {
 // Start sets off the monitors that have events waiting and nothing in flight, as far as the limiter allows.
 func (h *Host) Start() {
 	h.noticeLate()
-	for h.startReady() && h.queue.events > 0 && h.limiter.hasRoom() {
-		h.admit()
+	for light := h.queue.lightIsNext(); h.startReady(light) && h.queue.events > 0; h.admit() {
+		light = h.queue.lightIsNext()
+		if !h.limiter.hasRoom(light) {
+			break
+		}
 	}
 	if h.queue.events > 0 {
 		h.queue.backedUpUntil = h.env.Now + backedUpFor
 	}
 }
 
-// admit moves events from the queue to their monitors. It takes somewhat more than there are places for,
-// so that events of one key that came together still share a commit.
+// admit moves events from the queue to their monitors. It takes all that there are places for before any starts,
+// so that events of one key that came together share a commit.
 func (h *Host) admit() {
-	most := max(h.limiter.size-h.limiter.used, h.limiter.size/4)
+	most := max(h.limiter.size-h.limiter.used, 1)
 	for h.queue.events > 0 && h.ready.len() < most {
-		b, from, to := h.queue.take(min(prefetchEvents, most-h.ready.len()))
+		b, from, to := h.queue.take(h.env.Now)
 		for i, name := range h.prefetchFor(b.Events[from:to]) {
 			s := h.residents.open(name)
 			if s.operation == nil {
@@ -49,9 +52,9 @@ func (h *Host) admit() {
 }
 
 // startReady reports whether it has started all that were ready.
-func (h *Host) startReady() bool {
+func (h *Host) startReady(light bool) bool {
 	for prefetched := 0; h.ready.len() > 0; prefetched-- {
-		if prefetched <= 0 && h.limiter.hasRoom() {
+		if prefetched <= 0 && h.limiter.hasRoom(light) {
 			prefetched = min(prefetchEvents, h.ready.len())
 			h.prefetchResidents(h.ready.all()[:prefetched])
 		}
@@ -59,7 +62,7 @@ func (h *Host) startReady() bool {
 		case s.operation == nil || s.phase != starting: // it was given up while it waited
 		case !h.serving(s.shard):
 			s.phase = parked
-		case h.limiter.hasRoom():
+		case h.limiter.hasRoom(light):
 			h.limiter.used++
 			s.limiter, s.startedAt = &h.limiter, h.env.Now
 			h.start(s)

@@ -34,32 +34,27 @@ func readPrefix(r *codec.Reader) (p Prefix) {
 	return p
 }
 
-// Acquire asks for a monitor on behalf of Host. As KindCall it goes to the
-// monitor's last host, which passes it on to the home if the monitor has left.
+// Acquire asks a home for a monitor.
 type Acquire struct {
 	Key  string
-	Host cluster.NodeID
 	Have Prefix
 	Hold bool // the host has the monitor, and only asks that its lease last until it commits
 	// Unreadable says that the host could not decode the state that it was given.
 	Unreadable bool
+	Urgent     bool // a verdict may be waiting for the grant
 
 	// Optional:
-	WantsLease bool // the host wants a lease, even if no other host is waiting
-	Delegation *Delegation
+	WantsLease  bool // the host wants a lease, even if no other host is waiting
+	Undelegable bool // its events may be unfit for a delegation
+	Delegation  *Delegation
 }
 
-// Append encodes the message for the home.
-func (m *Acquire) Append(b []byte, to Route) []byte { return m.fields(to.Append(b, KindAcquire)) }
-
-// AppendCall encodes the message for the last host.
-func (m *Acquire) AppendCall(b []byte) []byte { return m.fields(append(b, KindCall)) }
-
-func (m *Acquire) fields(b []byte) []byte {
-	b = codec.Bool(m.Have.append(codec.Uint(codec.Bytes(b, m.Key), m.Host)), m.Hold)
-	b = codec.Bool(b, m.Unreadable)
-	if m.WantsLease || m.Delegation != nil {
-		b = codec.Bool(b, m.WantsLease)
+// Append encodes the message.
+func (m *Acquire) Append(b []byte, to Route) []byte {
+	b = codec.Bool(m.Have.append(codec.Bytes(to.Append(b, KindAcquire), m.Key)), m.Hold)
+	b = codec.Bool(codec.Bool(b, m.Unreadable), m.Urgent)
+	if m.WantsLease || m.Undelegable || m.Delegation != nil {
+		b = codec.Bool(codec.Bool(b, m.WantsLease), m.Undelegable)
 	}
 	if m.Delegation != nil {
 		b = m.Delegation.append(b)
@@ -69,8 +64,10 @@ func (m *Acquire) fields(b []byte) []byte {
 
 // Read decodes the fields.
 func (m *Acquire) Read(r *codec.Reader) {
-	m.Key, m.Host, m.Have, m.Hold, m.Unreadable = r.View(), readNode(r), readPrefix(r), r.Bool(), r.Bool()
-	m.WantsLease = r.Len() > 0 && r.Bool()
+	m.Key, m.Have, m.Hold, m.Unreadable, m.Urgent = r.View(), readPrefix(r), r.Bool(), r.Bool(), r.Bool()
+	if r.Len() > 0 {
+		m.WantsLease, m.Undelegable = r.Bool(), r.Bool()
+	}
 	if r.Len() > 0 {
 		m.Delegation = readDelegation(r)
 	}
@@ -84,7 +81,6 @@ type Grant struct {
 	Rules   uint64
 	Keep    Prefix // the state is this, which the asking host has, then Data
 	Data    []byte
-	Direct  bool   // sent by the last host
 	Ahead   bool   // sent by the leader unasked, as a guess
 	Refused uint64 // the commit that this answers, or 0 for an acquisition
 
@@ -103,7 +99,7 @@ func (m *Grant) SetState(state []byte, have Prefix) {
 func (m *Grant) Append(b []byte) []byte {
 	b = codec.Fixed64(codec.Bytes(append(b, KindGrant), m.Key), m.Version)
 	b = codec.Bytes(m.Keep.append(codec.Uint(b, m.Rules)), m.Data)
-	b = codec.Uint(codec.Bool(codec.Bool(b, m.Direct), m.Ahead), m.Refused)
+	b = codec.Uint(codec.Bool(b, m.Ahead), m.Refused)
 	for _, e := range m.Delegations {
 		b = e.append(b)
 	}
@@ -114,7 +110,7 @@ func (m *Grant) Append(b []byte) []byte {
 func (m *Grant) Read(r *codec.Reader) {
 	m.Key, m.Version = r.View(), r.Fixed64()
 	m.Rules, m.Keep, m.Data = r.Uint(), readPrefix(r), r.Bytes()
-	m.Direct, m.Ahead, m.Refused = r.Bool(), r.Bool(), r.Uint()
+	m.Ahead, m.Refused = r.Bool(), r.Uint()
 	for r.Len() > 0 && r.Err() == nil {
 		m.Delegations = append(m.Delegations, readDelegation(r))
 	}
@@ -145,9 +141,9 @@ type Commit struct {
 	Data          []byte
 	Verdicts      []byte
 	Ticket        uint32 // comes back in Done, and tells the host which monitor is meant
-	Direct        bool   // the last host gave the monitor up, so it needs no Moved
 	Deferrable    bool   // nobody waits for it, so it may wait for company
 	Guessed       bool   // Base was sent ahead
+	Undelegable   bool   // as in Acquire, should it be refused
 	LastType      uint16 // a hash of the last event's type
 
 	Pieces   []Piece   // new ones that the state names
@@ -159,10 +155,10 @@ func (m *Commit) Bytes() int { return len(m.Data) + piecesBytes(m.Pieces) }
 
 // The bits of one byte of a commit's message.
 const (
-	directBit byte = 1 << iota
-	deferrableBit
+	deferrableBit byte = 1 << iota
 	piecesBit
 	guessedBit
+	undelegableBit
 )
 
 func bit(set bool, value byte) byte {
@@ -177,7 +173,7 @@ func (m *Commit) Append(b []byte, to Route) []byte {
 	b = codec.Fixed64(codec.Fixed64(codec.Bytes(to.Append(b, KindCommit), m.Key), m.Base), m.Version)
 	b = AppendTime(append(codec.Uint(b, m.Rules), byte(m.Flags)), m.Deadline)
 	b = codec.Bytes(codec.Bytes(codec.Uint(b, m.Keep), m.Data), m.Verdicts)
-	bits := bit(m.Direct, directBit) | bit(m.Deferrable, deferrableBit) | bit(len(m.Pieces) > 0, piecesBit) | bit(m.Guessed, guessedBit)
+	bits := bit(m.Deferrable, deferrableBit) | bit(len(m.Pieces) > 0, piecesBit) | bit(m.Guessed, guessedBit) | bit(m.Undelegable, undelegableBit)
 	b = append(codec.Uint(b, m.Ticket), bits, byte(m.LastType), byte(m.LastType>>8))
 	if len(m.Pieces) > 0 {
 		b = appendPieces(b, m.Pieces)
@@ -195,7 +191,8 @@ func (m *Commit) Read(r *codec.Reader) {
 	m.Keep, m.Data, m.Verdicts = r.Below(maxLength), r.Bytes(), r.Bytes()
 	m.Ticket = uint32(r.Below(maxLength))
 	bits := r.Byte()
-	m.Direct, m.Deferrable, m.Guessed = bits&directBit != 0, bits&deferrableBit != 0, bits&guessedBit != 0
+	m.Deferrable, m.Guessed = bits&deferrableBit != 0, bits&guessedBit != 0
+	m.Undelegable = bits&undelegableBit != 0
 	m.LastType = uint16(r.Byte()) | uint16(r.Byte())<<8
 	if bits&piecesBit != 0 {
 		m.Pieces = readPieces(r)

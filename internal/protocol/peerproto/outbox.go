@@ -1,7 +1,10 @@
 package peerproto
 
 import (
+	"maps"
+	"math"
 	"slices"
+	"time"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/limits"
@@ -16,8 +19,12 @@ const (
 	FrameTarget = 1 << 20
 	// keptBuffer is the largest buffer that is used again.
 	keptBuffer = 256 << 10
+	// gatherBytes is the size from which a frame gains little by waiting for more.
+	gatherBytes = 16 << 10
 	// spareBuffers bounds the idle buffers, which all peers share.
 	spareBuffers = 32
+	// maxRiders is how many bytes of messages wait for a frame to one node.
+	maxRiders = 1 << 10
 )
 
 // Header opens a Data frame.
@@ -40,8 +47,10 @@ type Outbox struct {
 	Self    cluster.NodeID
 
 	frames  []frame
-	open    map[cluster.NodeID]int // index into frames
-	recent  [64]int                // a guess at open, by the low bits of a node's id
+	open    map[cluster.NodeID]int    // index into frames
+	recent  [64]int                   // a guess at open, by the low bits of a node's id
+	riders  map[cluster.NodeID][]byte // messages that wait for the next frame
+	rushed  []cluster.NodeID
 	spare   [][]byte
 	scratch [2048]byte
 }
@@ -50,6 +59,8 @@ type frame struct {
 	to     cluster.NodeID
 	bytes  []byte
 	closed bool
+	// keptUntil is set by the first Drain that keeps the frame back.
+	keptUntil time.Duration
 }
 
 func (f *frame) takes(to cluster.NodeID) bool {
@@ -67,6 +78,23 @@ func (o *Outbox) Send(to cluster.NodeID, message []byte) {
 	}
 	f := &o.frames[*guess]
 	f.bytes = codec.Bytes(f.bytes, message)
+}
+
+// SendLater is Send for a message that is not worth a frame. It leaves with the node's next other message, or once many such wait.
+func (o *Outbox) SendLater(to cluster.NodeID, message []byte) {
+	if _, open := o.open[to]; open || to == o.Self || len(o.riders[to])+len(message) > maxRiders {
+		o.Send(to, message)
+		return
+	}
+	if o.riders == nil {
+		o.riders = map[cluster.NodeID][]byte{}
+	}
+	o.riders[to] = codec.Bytes(o.riders[to], message)
+}
+
+// KeepNodes drops what waits for nodes that a view does not have.
+func (o *Outbox) KeepNodes(view *cluster.View) {
+	maps.DeleteFunc(o.riders, func(id cluster.NodeID, _ []byte) bool { return view.Node(id) == nil })
 }
 
 // Build sends the message that encode appends, which has about so many bytes. A bulk one is built in its own frame.
@@ -94,7 +122,11 @@ func (o *Outbox) frameFor(to cluster.NodeID) int {
 	if n := len(o.spare); n > 0 {
 		buffer, o.spare = o.spare[n-1], o.spare[:n-1]
 	}
-	return o.begin(to, Header{o.Cluster, o.Self, to}.Append(buffer, Data))
+	buffer = Header{o.Cluster, o.Self, to}.Append(buffer, Data)
+	if riders := o.riders[to]; len(riders) > 0 {
+		buffer, o.riders[to] = append(buffer, riders...), riders[:0]
+	}
+	return o.begin(to, buffer)
 }
 
 // begin makes a frame the one that takes a node's next messages, and returns its index.
@@ -129,17 +161,41 @@ func (o *Outbox) TakeOwn(receive func(frame []byte)) bool {
 	return true
 }
 
-// Drain passes every other frame to send, which must copy it.
-func (o *Outbox) Drain(send func(to cluster.NodeID, frame []byte)) {
+// Rush says that a verdict waits for what this iteration sends to a node.
+func (o *Outbox) Rush(to cluster.NodeID) {
+	if last := len(o.rushed) - 1; last < 0 || o.rushed[last] != to {
+		o.rushed = append(o.rushed, to)
+	}
+}
+
+// Drain passes the other frames to send, which must copy them. One that is small and not rushed
+// first gathers messages for a while. Drain returns the time by which it should be called again.
+func (o *Outbox) Drain(now, gather time.Duration, send func(to cluster.NodeID, frame []byte)) (due time.Duration) {
+	for _, to := range o.rushed {
+		if i, ok := o.open[to]; ok {
+			o.frames[i].closed = true
+		}
+	}
+	due, o.rushed = math.MaxInt64, o.rushed[:0]
+	kept := o.frames[:0]
 	for _, f := range o.frames {
-		if f.bytes != nil {
+		if f.keptUntil == 0 {
+			f.keptUntil = now + gather
+		}
+		switch {
+		case f.bytes == nil:
+		case now < f.keptUntil && !f.closed && len(f.bytes) < gatherBytes:
+			o.open[f.to] = len(kept)
+			kept, due = append(kept, f), min(due, f.keptUntil)
+		default:
 			send(f.to, f.bytes)
 			o.recycle(f.bytes)
 			delete(o.open, f.to)
 		}
 	}
-	clear(o.frames)
-	o.frames = o.frames[:0]
+	clear(o.frames[len(kept):])
+	o.frames = kept
+	return due
 }
 
 func (o *Outbox) recycle(b []byte) {

@@ -46,8 +46,7 @@ const (
 
 // The kinds that go to a host, to a reader, and to all of a node's shards.
 const (
-	KindCall Kind = 32 + iota
-	KindGrant
+	KindGrant Kind = 33 + iota
 	KindMoved
 	KindDone
 	KindPieces

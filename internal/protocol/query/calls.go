@@ -46,6 +46,9 @@ func (c *Calls) knows(history uint64) bool { return history <= uint64(len(c.env.
 
 // Receive handles a home's answer.
 func (c *Calls) Receive(message []byte) error {
+	if message[0] == peerproto.KindPage {
+		return c.receivePage(message[1:])
+	}
 	r := codec.NewReader(message)
 	switch r.Byte() {
 	case peerproto.KindFound:
@@ -66,13 +69,18 @@ func (c *Calls) Receive(message []byte) error {
 		if r.Err() == nil {
 			c.surveyed(&m)
 		}
-	case peerproto.KindPage:
-		var m peerproto.Page
-		m.Read(&r)
-		for _, f := range c.feeds {
-			if f.id == m.ID && r.Err() == nil && m.Shard < len(f.shards) && c.knows(m.History) {
-				f.page(&m)
-			}
+	}
+	return r.Err()
+}
+
+// receivePage has a reader of its own, since the other kinds move theirs to the heap.
+func (c *Calls) receivePage(fields []byte) error {
+	var m peerproto.Page
+	r := codec.NewReader(fields)
+	m.Read(&r)
+	for _, f := range c.feeds {
+		if f.id == m.ID && r.Err() == nil && m.Shard < len(f.shards) && c.knows(m.History) {
+			f.page(&m)
 		}
 	}
 	return r.Err()

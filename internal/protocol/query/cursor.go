@@ -64,9 +64,9 @@ func (c *Cursor) String() string {
 }
 
 func (c *Cursor) median(of func(Place) uint64) uint64 {
-	values := make([]uint64, len(c.Places))
-	for i, p := range c.Places {
-		values[i] = of(p)
+	values := make([]uint64, 0, 1024) // which is on the stack, and has room for the default number of shards
+	for _, p := range c.Places {
+		values = append(values, of(p))
 	}
 	slices.Sort(values)
 	return values[len(values)/2]

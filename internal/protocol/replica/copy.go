@@ -17,7 +17,7 @@ const (
 )
 
 // AmongPieces reports whether a copy that has come to cursor goes on with a piece.
-func AmongPieces(cursor string) bool { return strings.HasPrefix(cursor, monitorsLetter+firstPiece) }
+func AmongPieces(cursor string) bool { return strings.HasPrefix(cursor, monitorsLetter+FirstPiece) }
 
 // ReadChunk returns about limit bytes of the tables, for a member that has come to cursor. It leaves out the monitors that were copied ahead.
 // What it reads and leaves out counts half, so a chunk takes about as long to read for any member.

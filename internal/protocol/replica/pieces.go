@@ -14,8 +14,8 @@ import (
 // for a state. So they are logged, copied and repaired like monitors, and the witness has their headers.
 // They are written in order and deleted only together, so their numbers have no gaps.
 const (
-	// firstPiece begins the key of every piece. All monitors sort before it, since no entity's name is that long.
-	firstPiece = "\xff\xff\xff\xff"
+	// FirstPiece begins the key of every piece. All monitors sort before it, since no entity's name is that long.
+	FirstPiece = "\xff\xff\xff\xff"
 	// maxScanBytes bounds the states that one step of a repair reads without sending them.
 	maxScanBytes = 1 << 20
 	// pieceTouched and pieceFlags make a sweep of the monitors leave a piece alone.
@@ -24,13 +24,19 @@ const (
 )
 
 // PieceKeys makes the keys of one monitor's pieces. Their size does not follow that of its name.
-type PieceKeys [len(firstPiece) + 16 + 4]byte
+type PieceKeys [len(FirstPiece) + 16 + 4]byte
 
 // PiecesOf returns them for the monitor with this name.
 func PiecesOf(name string) (k PieceKeys) {
 	sum := sha256.Sum256(codec.Unview(name))
-	copy(k[copy(k[:], firstPiece):], sum[:])
+	copy(k[copy(k[:], FirstPiece):len(k)-4], sum[:])
 	return k
+}
+
+// SplitPieceKey undoes Key. The first result equals what PiecesOf gives for the piece's monitor.
+func SplitPieceKey(key string) (k PieceKeys, number int) {
+	at := copy(k[:len(k)-4], key)
+	return k, int(binary.BigEndian.Uint32(codec.Unview(key[at:])))
 }
 
 // Key returns a piece's key, which is valid until the next call.

@@ -21,7 +21,7 @@ func (r *Replica) Fetch(key string) disk.Read { return r.disk.Fetch(r.monitors, 
 // only in the loop's body, which must not change the replica.
 func (r *Replica) Monitors(from string) iter.Seq2[string, Record] {
 	return func(yield func(string, Record) bool) {
-		r.disk.Scan(r.monitors, from, func(key string, value []byte) bool { return key < firstPiece && yield(key, readRecord(value)) })
+		r.disk.Scan(r.monitors, from, func(key string, value []byte) bool { return key < FirstPiece && yield(key, readRecord(value)) })
 	}
 }
 

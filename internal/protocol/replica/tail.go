@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A state of up to maxWholeBytes is sent whole to a member that lacks the one before. See Record.Large.
+	// A state of up to maxWholeBytes is sent whole to a member that lacks the one before. See Large.
 	maxWholeBytes = 8 << 10
 	// Up to maxSpare buffers of up to maxBuffer bytes are kept for the values in tails.
 	maxBuffer, maxSpare = 1 << 10, 1024

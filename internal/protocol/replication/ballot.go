@@ -52,8 +52,6 @@ func ReadBallot(r *codec.Reader) Ballot { return Ballot{r.Uint(), r.Uint()} }
 type Position struct {
 	Last         Ballot // of the entry at End
 	Applied, End uint64
-	// Joined is false on a disk that no leader of the shard has written to.
-	Joined bool
 }
 
 // Compare orders logs. Among those that a new leader hears of, the greatest has every committed entry.
@@ -63,12 +61,12 @@ func (p Position) Compare(other Position) int {
 
 // Append encodes the position.
 func (p Position) Append(b []byte) []byte {
-	return codec.Bool(codec.Uint(codec.Uint(p.Last.Append(b), p.Applied), p.End), p.Joined)
+	return codec.Uint(codec.Uint(p.Last.Append(b), p.Applied), p.End)
 }
 
 // ReadPosition undoes Append.
 func ReadPosition(r *codec.Reader) Position {
-	return Position{Last: ReadBallot(r), Applied: r.Uint(), End: r.Uint(), Joined: r.Bool()}
+	return Position{Last: ReadBallot(r), Applied: r.Uint(), End: r.Uint()}
 }
 
 // assert stops the node if one of the protocol's own invariants is broken.

@@ -8,7 +8,7 @@
 // A Node has one Group for each shard. Its caller uses both from one goroutine, and has these duties:
 //
 //   - At the start, call Load and Replay before anything else, and SetSelf before the first Configure.
-//   - Give each Group every new placement of its shard, with NoteEpoch and Configure. Keep back the messages of a later epoch until then.
+//   - Give each Group every new placement of its shard, with Configure. Keep back the messages of a later epoch until then.
 //   - Call Apply after a run of Receive or Synced, and Flush at the end of each iteration, before the disk's sync begins.
 //   - Begin an iteration no later than Due, and call Tick about every 20 ms.
 //   - Call Save before each checkpoint.

@@ -75,7 +75,7 @@ func (g *Group) Campaign() {
 	assert(position < MaxMembers, "a ballot can name its owner")
 	g.promise(g.promised.next(g.placement.Epoch, position))
 	g.apply()
-	own := promise{from: g.node.self, promiseMessage: promiseMessage{Position: g.Position(), firstEpoch: g.node.firstEpoch}}
+	own := promise{from: g.node.self, promiseMessage: promiseMessage{Position: g.Position(), trimmed: g.Trimmed()}}
 	g.election = &election{state: Campaigning, promises: []promise{own}, began: g.node.Now()}
 	g.node.Stats.Elections++
 	g.machine.StateChanged()
@@ -118,7 +118,7 @@ func (g *Group) handlePrepare(from cluster.NodeID, ballot Ballot, m *prepareMess
 		return
 	}
 	g.apply()
-	l, answer := &g.log, promiseMessage{Position: g.Position(), watermark: g.node.watermark, firstEpoch: g.node.firstEpoch}
+	l, answer := &g.log, promiseMessage{Position: g.Position(), watermark: g.node.watermark, trimmed: g.Trimmed()}
 	answer.prev = min(max(l.base, m.matched), l.end())
 	if l.has(m.End, m.Last) {
 		answer.prev = m.End
@@ -157,9 +157,9 @@ func (g *Group) handlePromise(from cluster.NodeID, ballot Ballot, m *promiseMess
 // countPromises chooses the best log once no commit of any unsealed epoch can be missing from all who have promised.
 func (g *Group) countPromises() {
 	e := g.election
-	e.evidence = e.weigh(g.placement.Present())
+	e.evidence = g.weigh(g.placement.Present())
 	for _, past := range g.placement.Past {
-		e.evidence = max(e.evidence, e.weigh(past))
+		e.evidence = max(e.evidence, g.weigh(past))
 	}
 	if e.evidence == lacking || e.evidence == likely && g.node.Now()-g.awaitedSince() < awaitDisksFor {
 		return
@@ -181,6 +181,14 @@ func (g *Group) awaitedSince() time.Duration {
 	return g.unsealedAt
 }
 
+// Awaited is how long a member that is Elected has waited for acceptors that it then went on without.
+func (g *Group) Awaited() time.Duration {
+	if g.election.evidence != likely {
+		return 0
+	}
+	return awaitDisksFor
+}
+
 // evidence is how well the promises cover one epoch's commits.
 type evidence uint8
 
@@ -191,24 +199,24 @@ const (
 )
 
 // weigh counts the acceptors that may have synced an entry without showing it. It takes a quorum of them to hide a commit.
-func (e *election) weigh(epoch cluster.Epoch) evidence {
-	silent, restarted, empty := 0, 0, 0
+func (g *Group) weigh(epoch cluster.Epoch) evidence {
+	silent, restarted, bad := 0, 0, 0
 	for _, a := range epoch.Acceptors {
-		p := e.find(a.Node)
+		p := g.election.find(a.Node)
 		switch {
 		case p == nil:
 			silent++
 		case !a.Restarted:
-		case p.Joined, e.ledSince(p.firstEpoch):
-			restarted++
+		case a.Replaced, g.hasGoneBack(p) && !g.restored:
+			restarted, bad = restarted+1, bad+1
 		default:
-			restarted, empty = restarted+1, empty+1
+			restarted++
 		}
 	}
 	switch {
 	case silent+restarted < epoch.Quorum:
 		return sure
-	case silent+max(empty, min(restarted, 1)) >= epoch.Quorum:
+	case epoch.MayHideCommit(silent, restarted, bad):
 		return lacking
 	case silent == 0: // waiting would show nothing more
 		return sure
@@ -216,10 +224,14 @@ func (e *election) weigh(epoch cluster.Epoch) evidence {
 	return likely
 }
 
-// ledSince reports whether a log has an entry of this epoch or a later one. A disk that was in use by then, and has nothing
-// of the shard, is a newcomer's that no leader has reached. It has not taken the place of one with commits that this log lacks.
-func (e *election) ledSince(epoch uint64) bool {
-	return slices.ContainsFunc(e.promises, func(p promise) bool { return p.Last.Epoch >= epoch })
+// ExpectOldDisks says whether an operator has declared a restore for which the shard is yet to be reset.
+// An election then goes on from logs that have gone back.
+func (g *Group) ExpectOldDisks(restored bool) { g.restored = restored }
+
+// hasGoneBack reports whether a keeper lacks entries that another member knows every keeper to have synced.
+func (g *Group) hasGoneBack(p *promise) bool {
+	m := g.placement.Member(p.from)
+	return m != nil && m.Has != cluster.Nothing && slices.ContainsFunc(g.election.promises, func(other promise) bool { return other.trimmed > p.End })
 }
 
 // adopt takes entries of the best log, and asks for more until it has them all.

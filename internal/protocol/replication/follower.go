@@ -56,7 +56,7 @@ func (g *Group) handleAppend(from cluster.NodeID, h Head, m *appendMessage) erro
 	}
 	g.take(&m.batch, min(m.commit, end), m.trimTo)
 	g.matched = max(g.matched, end)
-	g.node.acknowledge(g, from, g.matched)
+	g.node.acknowledge(g, from, g.matched, m.urgent)
 	if !g.following {
 		g.following = true
 		g.machine.StateChanged()
@@ -88,8 +88,8 @@ func (g *Group) ApplyThrough(ballot Ballot, index uint64) bool {
 }
 
 func (g *Group) tickFollower(now time.Duration) {
-	if g.hasToApply() {
-		g.enqueue()
+	if g.hasToApply() && !g.queued {
+		g.node.behind = append(g.node.behind, g)
 	}
 	appealed := g.appealedAt != 0 && g.mayLead()
 	switch {

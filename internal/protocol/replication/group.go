@@ -79,6 +79,7 @@ type Group struct {
 	inquiredAt time.Duration
 	diverged   bool
 	behind     bool // it has been in that state, in this epoch
+	restored   bool // see ExpectOldDisks
 }
 
 // NewGroup gives the node an empty log for a shard.
@@ -172,7 +173,7 @@ func (g *Group) Shard() int { return g.log.shard }
 
 // Position says how far the log has come.
 func (g *Group) Position() Position {
-	return Position{Last: g.log.newest.ballot, Applied: g.log.applied, End: g.log.end(), Joined: g.joined}
+	return Position{Last: g.log.newest.ballot, Applied: g.log.applied, End: g.log.end()}
 }
 
 // Applied is the index of the last entry that the machine was given.
@@ -189,9 +190,6 @@ func (g *Group) End() uint64 { return g.log.end() }
 
 // Unapplied returns the entries after Applied, which are valid until the group changes. A leader's first is empty.
 func (g *Group) Unapplied() [][]byte { return g.log.entries[g.log.applied-g.log.paged:] }
-
-// UnappliedBytes is their size.
-func (g *Group) UnappliedBytes() int { return g.log.unappliedBytes }
 
 // Rewrite replaces an entry that is not applied yet with another form of it. The caller logs what it needs to do that again.
 func (g *Group) Rewrite(index uint64, entry []byte) {

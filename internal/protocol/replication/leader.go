@@ -25,6 +25,7 @@ type leader struct {
 	members []progress
 	logged  uint64 // entries through here are in the write-ahead log, and may be sent
 	first   uint64 // the index of the ballot's first entry
+	urgent  uint64 // and of the last urgent one
 	quorum  int
 	// writeTo is how many prompt acceptors are sent each entry. Spares make up the number.
 	writeTo int
@@ -117,7 +118,7 @@ func (g *Group) Lead() {
 		g.Propose(g.Buffer(), false)
 	} else {
 		g.markProposing()
-		n.acknowledge(g, n.self, 0)
+		n.acknowledge(g, n.self, 0, false)
 	}
 	l.first, n.hurried = g.log.end(), true
 	g.machine.StateChanged()
@@ -150,6 +151,9 @@ func (g *Group) Propose(entry []byte, deferrable bool) {
 	}
 }
 
+// Rush makes a leader's last entry urgent: no member lets it wait for company, on the way to the disk or back.
+func (g *Group) Rush() { g.leader.urgent = g.log.end() }
+
 func (g *Group) markProposing() {
 	if !g.proposing {
 		g.proposing, g.node.proposing = true, append(g.node.proposing, g)
@@ -170,7 +174,7 @@ func (g *Group) logProposals() {
 	self := l.member(n.self)
 	self.sent = l.logged
 	n.peers.noteSent(self.peer, g, l.logged, n.Now())
-	n.acknowledge(g, n.self, l.logged)
+	n.acknowledge(g, n.self, l.logged, l.urgent > self.acked)
 }
 
 // sendToAll sends new entries to the keepers, and to as many spares as make up for those that are late.
@@ -218,6 +222,10 @@ func (g *Group) sendAppend(m *progress, last uint64, now time.Duration) {
 	a := appendMessage{commit: g.commit, trimTo: g.trimTo, atBase: m.sent < l.base || m.sent == l.base && (m.probing || m.acked < m.sent)}
 	a.prev = max(m.sent, l.base)
 	a.prevBallot = l.ballotAt(a.prev)
+	a.urgent = !n.busy || g.leader.urgent > max(a.prev, g.commit) && last > a.prev
+	if a.urgent {
+		n.Rush(m.node)
+	}
 	if g.leader.watermark != n.watermark {
 		g.leader.watermark, g.leader.raisedAt = n.watermark, l.end()
 	}
@@ -388,6 +396,9 @@ func (g *Group) First() uint64 { return g.leader.first }
 // Inherited is the end of the log that a leader began with.
 func (g *Group) Inherited() uint64 { return g.leader.first - min(g.leader.first, 1) }
 
+// AppliedInherited reports whether a leader's tables have all that earlier leaders logged.
+func (g *Group) AppliedInherited() bool { return g.log.applied >= g.leader.first }
+
 // Started reports whether a quorum has taken up a leader's log. Earlier epochs then need not be asked again.
 func (g *Group) Started() bool { return g.leader.agreeOn(g.leader.first) }
 
@@ -411,7 +422,7 @@ func (g *Group) Members() iter.Seq[Member] {
 	return func(yield func(Member) bool) {
 		for i := range g.leader.members {
 			m := &g.leader.members[i]
-			current := m.answered && !m.probing && m.sent >= g.log.applied && g.log.applied >= g.leader.first
+			current := m.answered && !m.probing && m.sent >= g.log.applied && g.AppliedInherited()
 			if !yield(Member{m.node, m.role, m.level, m.acked, m.answered, current}) {
 				return
 			}

@@ -57,6 +57,7 @@ func readLevel(r *codec.Reader) cluster.Level { return cluster.Level(r.Below(int
 type appendMessage struct {
 	batch
 	commit, trimTo uint64
+	urgent         bool
 
 	// Of KindJoin only:
 	atBase    bool // the leader has no earlier entries, so a member that lacks the one at prev starts over
@@ -65,13 +66,23 @@ type appendMessage struct {
 	watermark uint64
 }
 
+// The bits that an append has below its commit index.
+const (
+	trimBit, urgentBit = 1, 2
+	appendBits         = 2
+)
+
 // appendHead encodes all but the entries, which follow.
 func (m *appendMessage) appendHead(b []byte, kind Kind) []byte {
 	b = codec.Uint(b, m.prev)
+	commit := zigzag(m.commit-m.prev) << appendBits
+	if m.urgent {
+		commit |= urgentBit
+	}
 	if m.trimTo == m.commit { // as it is while every keeper is prompt
-		b = codec.Uint(b, zigzag(m.commit-m.prev)<<1)
+		b = codec.Uint(b, commit)
 	} else {
-		b = codec.Uint(codec.Uint(b, zigzag(m.commit-m.prev)<<1|1), m.commit-m.trimTo)
+		b = codec.Uint(codec.Uint(b, commit|trimBit), m.commit-m.trimTo)
 	}
 	if kind == KindJoin {
 		b = codec.Uint(codec.Bool(m.prevBallot.Append(b), m.atBase), m.role)
@@ -83,9 +94,9 @@ func (m *appendMessage) appendHead(b []byte, kind Kind) []byte {
 func (m *appendMessage) read(r *codec.Reader, h Head) {
 	m.prev, m.prevBallot = r.Uint(), h.Ballot
 	commit := r.Uint()
-	m.commit = m.prev + unzigzag(commit>>1)
-	m.trimTo = m.commit
-	if commit&1 != 0 {
+	m.commit = m.prev + unzigzag(commit>>appendBits)
+	m.trimTo, m.urgent = m.commit, commit&urgentBit != 0
+	if commit&trimBit != 0 {
 		m.trimTo -= min(m.commit, r.Uint())
 	}
 	if h.Kind == KindJoin {
@@ -131,18 +142,18 @@ func (m *prepareMessage) read(r *codec.Reader) {
 
 type promiseMessage struct {
 	Position
-	watermark  uint64
-	firstEpoch uint64 // of the member's disk
+	watermark uint64
+	trimmed   uint64 // every keeper has synced the log through here
 	batch
 }
 
 // appendHead encodes all but the entries, which follow.
 func (m *promiseMessage) appendHead(b []byte) []byte {
-	return m.prevBallot.Append(codec.Uint(codec.Uint(codec.Uint(m.Append(b), m.watermark), m.firstEpoch), m.prev))
+	return m.prevBallot.Append(codec.Uint(codec.Uint(codec.Uint(m.Append(b), m.watermark), m.trimmed), m.prev))
 }
 
 func (m *promiseMessage) read(r *codec.Reader) {
-	m.Position, m.watermark, m.firstEpoch = ReadPosition(r), r.Uint(), r.Uint()
+	m.Position, m.watermark, m.trimmed = ReadPosition(r), r.Uint(), r.Uint()
 	m.prev, m.prevBallot = r.Uint(), ReadBallot(r)
 	m.entries = r.Take(r.Len())
 }

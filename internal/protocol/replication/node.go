@@ -35,6 +35,8 @@ type Config struct {
 	Saved, Pages disk.Space
 	// Send copies a message and sends it.
 	Send func(to cluster.NodeID, message []byte)
+	// Rush, if set, is told that a node is about to be sent a message that must not wait for company.
+	Rush func(to cluster.NodeID)
 	Now  func() time.Duration
 	// Prefetch, if set, is given groups whose committed entries are about to be applied.
 	Prefetch func(groups []*Group)
@@ -53,21 +55,23 @@ type Node struct {
 	Config
 	Stats Stats
 
-	self       cluster.NodeID
-	watermark  uint64
-	firstEpoch uint64 // the disk has been in use since this one began
-	store      store
-	groups     []*Group // by shard; nil where the node has no log
-	ticks      int
+	self      cluster.NodeID
+	watermark uint64
+	store     store
+	groups    []*Group // by shard; nil where the node has no log
+	ticks     int
 
 	proposing     []*Group // have entries that are not logged or sent yet
 	deferred      int
 	deferredSince time.Duration
 	hurried       bool
+	busy          bool
 
 	committed       []*Group // have entries to apply, or answers to tell their machines of
+	behind          []*Group // followers that had entries to apply at the last tick
 	unsynced        []unsyncedAck
 	written, synced disk.Position
+	urgentThrough   disk.Position // the last record with an urgent entry
 
 	peers     peers
 	appeals   []*Group // wait for the verdict of a probe
@@ -81,24 +85,24 @@ type unsyncedAck struct {
 	shard  int
 	ballot Ballot
 	to     cluster.NodeID
+	urgent bool
 	ackMessage
 }
 
 // NewNode returns a node with no groups.
 func NewNode(c Config) *Node {
+	if c.Rush == nil {
+		c.Rush = func(cluster.NodeID) {}
+	}
 	return &Node{Config: c, store: store{Disk: c.Disk, saved: c.Saved, pages: c.Pages}, peers: newPeers(), appealsAt: Never}
 }
 
 // SetSelf says which node this is.
 func (n *Node) SetSelf(id cluster.NodeID) { n.self = id }
 
-// NoteEpoch is due with each view, before Configure. No shard has a later epoch.
-func (n *Node) NoteEpoch(latest uint64) {
-	if n.firstEpoch == 0 {
-		n.firstEpoch = latest
-		n.store.AppendWAL(codec.Uint([]byte{n.Tag, recordFirstEpoch}, latest))
-	}
-}
+// SetBusy says whether this node lets its own frames wait for company. One that does not asks the same of
+// its members, since it would take a busy one for late.
+func (n *Node) SetBusy(busy bool) { n.busy = busy }
 
 // Watermark is a number that only rises. A leader's is at least that of any earlier leader when it proposed a committed entry.
 func (n *Node) Watermark() uint64 { return n.watermark }
@@ -115,6 +119,7 @@ func (n *Node) send(to cluster.NodeID, message []byte) {
 func (n *Node) Receive(from cluster.NodeID, h Head, r *codec.Reader) error {
 	switch {
 	case h.Kind == KindPing:
+		n.Rush(from)
 		n.send(from, n.appendPing(KindPong, time.Duration(r.Uint())))
 	case h.Kind == KindPong:
 		n.peers.get(from).notePong(time.Duration(r.Uint()), n.Now())
@@ -127,8 +132,11 @@ func (n *Node) Receive(from cluster.NodeID, h Head, r *codec.Reader) error {
 }
 
 // acknowledge answers a leader, which may be this node, once all that was logged so far is synced.
-func (n *Node) acknowledge(g *Group, to cluster.NodeID, index uint64) {
-	a := unsyncedAck{n.written, g, g.log.shard, g.promised, to, ackMessage{index, g.machine.Level()}}
+func (n *Node) acknowledge(g *Group, to cluster.NodeID, index uint64, urgent bool) {
+	a := unsyncedAck{n.written, g, g.log.shard, g.promised, to, urgent, ackMessage{index, g.machine.Level()}}
+	if urgent {
+		n.urgentThrough = n.written
+	}
 	if n.written > n.synced {
 		n.unsynced = append(n.unsynced, a)
 	} else {
@@ -139,10 +147,16 @@ func (n *Node) acknowledge(g *Group, to cluster.NodeID, index uint64) {
 func (n *Node) deliver(a *unsyncedAck) {
 	if a.to == n.self {
 		a.group.handleAck(a.to, a.ballot, &a.ackMessage)
-	} else {
-		n.send(a.to, a.append(n.begin(KindAck, a.shard, a.ballot)))
+		return
 	}
+	if a.urgent {
+		n.Rush(a.to)
+	}
+	n.send(a.to, a.append(n.begin(KindAck, a.shard, a.ballot)))
 }
+
+// UrgentThrough is the position in the write-ahead log of the last urgent entry.
+func (n *Node) UrgentThrough() disk.Position { return n.urgentThrough }
 
 // Synced says that the write-ahead log is durable through a position.
 func (n *Node) Synced(through disk.Position) {
@@ -181,6 +195,21 @@ func (n *Node) Apply() {
 	}
 	clear(n.committed)
 	n.committed = n.committed[:0]
+}
+
+// CatchUp has a few followers apply what was committed by the last tick. Nobody waits for that, but all of them
+// at once would hold a busy node up for a millisecond. The next tick takes those that are left.
+func (n *Node) CatchUp() { n.catchUp(applyTogether) }
+
+func (n *Node) catchUp(most int) {
+	rest := max(0, len(n.behind)-most)
+	for _, g := range n.behind[rest:] {
+		if g.leader == nil && g.placement != nil {
+			g.enqueue()
+		}
+	}
+	clear(n.behind[rest:])
+	n.behind = n.behind[:rest]
 }
 
 // Hurry has the deferred entries sent at the end of this iteration.
@@ -222,7 +251,11 @@ func (n *Node) Due() time.Duration { return min(n.peers.due(), n.appealsAt) }
 func (n *Node) Tick() {
 	n.ticks++
 	now := n.Now()
-	for _, g := range n.groups {
+	n.catchUp(len(n.behind))
+	for i, g := range n.groups {
+		if i%applyTogether == 0 {
+			prefetchTick(n.groups[i:min(i+applyTogether, len(n.groups))])
+		}
 		switch {
 		case g == nil || g.placement == nil:
 		case g.leader != nil:

@@ -66,11 +66,11 @@ const (
 	recordRestart
 	recordJump
 	recordDrop
-	recordFirstEpoch // has no shard
+	recordUnused // has no shard, and is skipped
 )
 
-// firstEpochKey stands among the saved logs, whose keys are their shards' numbers.
-const firstEpochKey = "first epoch"
+// unusedKey may stand among the saved logs, whose keys are their shards' numbers.
+const unusedKey = "first epoch"
 
 // beginRecord starts a record. Every kind first says how far the log was committed and trimmed before it.
 func (g *Group) beginRecord(kind byte) []byte {
@@ -100,9 +100,8 @@ func (g *Group) Record() disk.Position {
 func (n *Node) Replay(record []byte, group func(shard int) *Group) error {
 	r := codec.NewReader(record[1:])
 	kind := r.Byte()
-	if kind == recordFirstEpoch {
-		n.firstEpoch = r.Uint()
-		return r.Err()
+	if kind == recordUnused {
+		return nil
 	}
 	g := group(r.Below(cluster.MaxShards))
 	commit := r.Uint()
@@ -135,7 +134,6 @@ func (n *Node) Replay(record []byte, group func(shard int) *Group) error {
 // Save writes the logs to their table, ahead of a checkpoint.
 func (n *Node) Save() {
 	n.Apply()
-	n.store.Put(n.store.saved, firstEpochKey, codec.Uint(nil, n.firstEpoch))
 	for _, g := range n.groups {
 		if g != nil && g.unsaved {
 			g.apply()
@@ -164,11 +162,8 @@ func (g *Group) save() {
 // Load reads the logs as of the disk's last checkpoint. group returns a shard's Group.
 func (n *Node) Load(group func(shard int) *Group) (err error) {
 	var keys []string
-	n.store.Scan(n.store.saved, "", func(key string, value []byte) bool {
-		if key == firstEpochKey {
-			r := codec.NewReader(value)
-			n.firstEpoch = r.Uint()
-		} else {
+	n.store.Scan(n.store.saved, "", func(key string, _ []byte) bool {
+		if key != unusedKey {
 			keys = append(keys, string([]byte(key)))
 		}
 		return true

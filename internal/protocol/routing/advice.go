@@ -69,7 +69,7 @@ func (r *Router) relayed(l *link) bool {
 }
 
 func (r *Router) wayFrom(l *link) way {
-	if via := r.relayFor(l.id); via != 0 && !r.hub.grid && r.env.Now >= l.bypassUntil {
+	if via := r.relayFor(l.id); via != 0 && r.env.Now >= l.bypassUntil {
 		return way{via, r.hub.scope}
 	}
 	return way{}

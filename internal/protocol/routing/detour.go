@@ -77,7 +77,7 @@ func (r *Router) tickWatch(l *link) bool {
 		return false
 	case p.began == 0 && l.askedAt == 0:
 		return false
-	case p.began == 0 && now < max(l.askedAt+probeAfter, l.restUntil):
+	case p.began == 0 && now < max(l.askedAt+max(probeAfter, r.env.ReminderGap()), l.restUntil):
 		return true
 	case p.began == 0:
 		p.began = now
@@ -104,8 +104,12 @@ func (r *Router) pingRound(l *link) {
 			r.post(p.third, kindPing, l.id, m.append(r.scratch[:0]))
 		}
 	}
+	gap := min(max(firstRound, (now-p.began)/2), slowestRound)
+	if !p.reached && l.detour == 0 && now-l.missedAt >= missedFor { // so far the peer seems only slow
+		gap = max(gap, r.env.ReminderGap())
+	}
 	p.rounds++
-	p.reached, p.roundAt = false, now+min(max(firstRound, (now-p.began)/2), slowestRound)
+	p.reached, p.roundAt = false, now+gap
 }
 
 // nextThird goes round the nodes that could pass a peer's frames on. It takes a slow one only if there is no other.

@@ -18,9 +18,8 @@ const (
 	// instead, and batch. So it is strained once they have strainedFrames each.
 	strainedFrames = 20
 	// Homes share the commits evenly, so a node's own tell it how busy the others are. Unbatched, an average node has
-	// averageFrames for each, and a hub needs outstandingFrames. Among equals with less than half of busyFrames, however short
-	// of time, polls only add to everyone's work.
-	averageFrames, outstandingFrames = 4, 12
+	// four frames for each, and a hub needs outstandingFrames. Among equals, however short of time, polls only add to everyone's work.
+	outstandingFrames = 12
 	// Each count moves the rate of commits by this fraction of the way, so that a stall makes no hub.
 	riseSteps, fallSteps = 4, 64
 	// A hub takes enough relays that each gets about relayFrames a second at most, and has relayPeers to tell if another fails.
@@ -52,8 +51,6 @@ func (d demand) strained() bool { return d.frames >= max(strainedFrames*d.iterat
 // hub decides whether this node has more frames than it can afford.
 type hub struct {
 	scope scope
-	// grid means that most nodes are as busy, so that they are each other's relays.
-	grid bool
 
 	counted   demand // since countedAt
 	countedAt time.Duration
@@ -109,10 +106,8 @@ func (h *hub) noteBusy(node cluster.NodeID, now time.Duration) {
 	}
 }
 
-// outstanding reports whether so many frames a second are far more than most nodes have, or most have too many.
-func (h *hub) outstanding(frames int) bool {
-	return frames >= outstandingFrames*h.commitRate || averageFrames*h.commitRate >= busyFrames/2
-}
+// outstanding reports whether so many frames a second are far more than most nodes have.
+func (h *hub) outstanding(frames int) bool { return frames >= outstandingFrames*h.commitRate }
 
 // needs returns the scope and the number of relays for so many frames a second.
 func (h *hub) needs(frames, urgent, nodes int) (scope, int) {
@@ -140,7 +135,7 @@ func (r *Router) tickHub() {
 	h.endCount(now, r.env.Stats.Commits)
 	scope, relays := h.needs(h.steady.frames, h.steady.urgent, nodes)
 	ample, ampleRelays := h.needs(h.last.frames*3/2, h.last.urgent*3/2, nodes)
-	if h.last.strained() && h.outstanding(h.last.frames*2) || ample >= h.scope && (ampleRelays >= have || h.grid) {
+	if h.last.strained() && h.outstanding(h.last.frames*2) || ample >= h.scope && ampleRelays >= have {
 		h.neededAt = now
 	}
 	if now-h.neededAt < calmFor {
@@ -149,19 +144,8 @@ func (r *Router) tickHub() {
 	if scope != allFrames {
 		h.strainedAt = 0
 	}
-	// Among equals a relay only moves the work, and adds to it. That pays once iterations are long enough to fill the bundles.
-	crowded, grid := now < h.crowdedUntil, false
-	switch {
-	case nodes < fewestNodes, crowded && h.strainedAt == 0:
+	if nodes < fewestNodes || now < h.crowdedUntil { // among equals a relay only moves the work, and adds to it
 		scope, relays = noFrames, 0
-	case crowded:
-		relays, grid = columns-1, true
-	case h.grid && relays > 0:
-		relays = columns
-	}
-	if grid != h.grid {
-		h.grid = grid
-		r.keepRelays(0)
 	}
 	if scope != h.scope || relays != len(r.relays.slots) {
 		h.scope, h.neededAt = scope, now

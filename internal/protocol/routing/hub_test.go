@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestOnlyAnOutstandingNodeOrABusyClusterNeedsRelays(t *testing.T) {
+func TestOnlyAnOutstandingNodeNeedsRelays(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
 		name            string
@@ -15,7 +15,7 @@ func TestOnlyAnOutstandingNodeOrABusyClusterNeedsRelays(t *testing.T) {
 		{"a strained node among equals", 2200, 250, noFrames},
 		{"a strained node with a hot depot", 4200, 250, allFrames},
 		{"a node without shards", 2200, 0, allFrames},
-		{"equals at full speed", 3500, 1200, allFrames},
+		{"equals at full speed", 3500, 1200, noFrames},
 	} {
 		var h hub
 		const counts = int(time.Second / countFor)

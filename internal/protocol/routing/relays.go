@@ -12,6 +12,7 @@ const (
 	columns = 8
 	// Relays are polled by what they carry, and so that polls and receipts are at most 4,000 frames a second.
 	urgentPeriod, unhurriedPeriod = 2 * time.Millisecond, 4 * time.Millisecond
+	slowestPeriod                 = 6 * time.Millisecond
 	periodPerRelay                = 500 * time.Microsecond
 	// longestHold is the most that a relay keeps a bundle back for a poll.
 	longestHold = 20 * time.Millisecond
@@ -66,13 +67,9 @@ func (rs *relays) countProven() (n int) {
 }
 
 // relayFor returns the relay that carries a peer's frames, or 0. The peers of a slot without a proven one are spread over the others.
-// In a grid, the peer itself gets the bundle then, as it does if it is in this node's column.
 func (r *Router) relayFor(peer cluster.NodeID) cluster.NodeID {
 	slots := r.relays.slots
 	first := int(peer-r.env.Self()-1) % columns
-	if r.hub.grid && (first == len(slots) || !slots[first].proven) {
-		return peer
-	}
 	if len(slots) > 0 && slots[first%len(slots)].proven {
 		return slots[first%len(slots)].node
 	}
@@ -91,10 +88,6 @@ func (r *Router) keepRelays(n int) {
 	for len(rs.slots) < n {
 		rs.slots = append(rs.slots, slot{})
 		r.chooseRelay(len(rs.slots)-1, 0)
-	}
-	r.env.Neighbours = 0
-	if r.hub.grid {
-		r.env.Neighbours = n + len(r.env.View.Nodes)/columns
 	}
 }
 
@@ -115,12 +108,13 @@ func (r *Router) chooseRelay(i, step int) {
 	}
 }
 
-// period is the time between polls.
+// period is the time between polls. Where receipts take long, more polls would add little but packets.
 func (r *Router) period() time.Duration {
+	least := unhurriedPeriod
 	if r.hub.scope == allFrames {
-		return max(urgentPeriod, time.Duration(len(r.relays.slots))*periodPerRelay)
+		least = max(urgentPeriod, time.Duration(len(r.relays.slots))*periodPerRelay)
 	}
-	return unhurriedPeriod
+	return max(least, min(r.relays.usual/2, slowestPeriod))
 }
 
 func (r *Router) pollRelays() {
@@ -157,11 +151,11 @@ func (r *Router) receiveReceipt(relay *link, m receipt) {
 	}
 	rs.usual += step
 	busy := r.hub.tooBusy(m.demand)
-	if busy && (r.hub.grid || 2*rs.countProven() <= len(rs.slots)) {
+	if busy && 2*rs.countProven() <= len(rs.slots) {
 		r.hub.noteBusy(relay.id, r.env.Now)
 	}
 	switch {
-	case busy && !r.hub.grid:
+	case busy:
 		r.chooseRelay(i, s.step+1)
 	case !s.proven && (took < rs.lateAfter() || m.serial+1 >= rs.polls): // a strained hub reads every receipt late
 		s.proven = true
@@ -186,8 +180,6 @@ func (r *Router) reviewRelays() {
 			r.repeat(s.node, 0, since)
 		case !s.proven && now-s.chosenAt >= trialFor+rs.lateAfter():
 			r.chooseRelay(i, s.step+1)
-		case r.hub.grid && s.step > 0 && now-s.chosenAt >= crowdFor: // the load is even only if all keep to their rows
-			r.chooseRelay(i, 0)
 		}
 	}
 }

@@ -83,7 +83,7 @@ func (r *Router) Send(to cluster.NodeID, frame []byte) {
 	reader := codec.NewReader(frame[1:])
 	peerproto.ReadHeader(&reader)
 	l, messages := r.link(to), reader.Rest()
-	t := traitsOf(r.env.Self(), messages)
+	t := traitsOf(messages)
 	if t&asks != 0 {
 		r.noteAsked(l)
 	}
@@ -173,11 +173,8 @@ func (r *Router) Flush() {
 		}
 		r.dueAt = rs.pollAt
 	}
-	if r.hub.grid && rs.polledAt(rs.polls) != now { // all bundles leave with the polls
-		return
-	}
 	r.loaded = slices.DeleteFunc(r.loaded, func(l *link) bool {
-		if !r.hub.grid && now < l.holdUntil && len(l.bundle) < keptBuffer {
+		if now < l.holdUntil && len(l.bundle) < keptBuffer {
 			r.dueAt = min(r.dueAt, l.holdUntil)
 			return false
 		}
@@ -283,7 +280,7 @@ func (r *Router) receiveRecord(via *link, m *record) error {
 }
 
 func (r *Router) receiveMessages(l *link, messages []byte) error {
-	t := traitsOf(l.id, messages)
+	t := traitsOf(messages)
 	if t&answers != 0 {
 		l.askedAt = 0
 	}

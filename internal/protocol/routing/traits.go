@@ -2,7 +2,6 @@ package routing
 
 import (
 	"rove.example/rove/internal/base/codec"
-	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replication"
 )
@@ -24,21 +23,21 @@ const (
 	settled = asks | answers | pinned
 )
 
-// traitsOf joins the traits of the messages that a node has sent in one frame.
-func traitsOf(from cluster.NodeID, messages []byte) (all traits) {
+// traitsOf joins the traits of the messages in one frame.
+func traitsOf(messages []byte) (all traits) {
 	if len(messages) > largestRelayed {
 		all = pinned
 	}
 	for r := codec.NewReader(messages); r.Len() > 0 && all&settled != settled; {
 		if message := r.Bytes(); len(message) > 0 {
-			all |= messageTraits(from, message, all&pinned == 0)
+			all |= messageTraits(message, all&pinned == 0)
 		}
 	}
 	return all
 }
 
 // messageTraits may leave out urgent unless that is wanted.
-func messageTraits(from cluster.NodeID, message []byte, wantUrgent bool) traits {
+func messageTraits(message []byte, wantUrgent bool) traits {
 	r := codec.NewReader(message[1:])
 	switch message[0] {
 	case peerproto.KindReplication:
@@ -58,7 +57,7 @@ func messageTraits(from cluster.NodeID, message []byte, wantUrgent bool) traits 
 		var m peerproto.Acquire
 		peerproto.ReadRoute(&r)
 		m.Read(&r)
-		if m.Host != from || m.Hold {
+		if m.Hold {
 			return urgent
 		}
 		return asks | urgent

@@ -20,6 +20,8 @@ type budgets struct {
 
 	withheld  int // steps of the full share
 	renewedAt time.Duration
+
+	promptAfter time.Duration // no catalog is read on the spot before then
 }
 
 func (b *budgets) renew(now time.Duration) {

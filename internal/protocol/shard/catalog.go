@@ -17,6 +17,8 @@ const (
 	totalsKey   = "T"
 	branchesKey = "B"
 	expiriesKey = "E"
+	// checkedOriginKey has the last origin for which a pieceCheck has ended.
+	checkedOriginKey = "O"
 )
 
 const (
@@ -24,6 +26,8 @@ const (
 	blockBatches = 128
 	// promptCatchUp is how many batches a home reads on the spot, for a question that needs its catalog.
 	promptCatchUp = 4 * blockBatches
+	// promptPause is how long a node reads none on the spot after that was not enough.
+	promptPause = time.Second
 )
 
 // catalog is what a home knows about its shard's verdicts. All of it is in the replica, or follows from
@@ -57,6 +61,7 @@ type tally struct {
 // block is a run of batches.
 type block struct {
 	tallies []tally
+	places  [verdict.NumOutcomes]places // of outcomes besides satisfied
 	batches int
 	through uint64
 	next    int // the tally after the last one used: a monitor gives its verdicts in the order of its rules
@@ -74,6 +79,9 @@ func (b *block) add(index uint64, at time.Duration, v *verdict.Verdict) {
 	}
 	t := &b.tallies[i]
 	t.N, t.last, t.newest, b.next = t.N+1, index, max(t.newest, at), i+1
+	if v.Outcome != verdict.Satisfied {
+		b.places[v.Outcome] = b.places[v.Outcome].add(index)
+	}
 }
 
 func indexOfTally(tallies []tally, key request.RuleOutcome) int {
@@ -125,10 +133,14 @@ func (h *home) readCatalog() {
 }
 
 // catalogIsCurrent brings the catalog up to date, unless that takes long, as it does once after an upgrade from format 1.
+// One question goes to all of a node's homes at once, so after one such try the others leave the work to the background too.
 func (h *home) catalogIsCurrent() bool {
-	if !h.catalog.current {
+	if !h.catalog.current && h.env.Now >= h.set.promptAfter {
 		budget := promptCatchUp
 		h.catchUp(&budget)
+		if !h.catalog.current && budget < promptCatchUp {
+			h.set.promptAfter = h.env.Now + promptPause
+		}
 	}
 	return h.catalog.current
 }
@@ -188,7 +200,7 @@ func (h *home) closeBlock() {
 		return peerproto.AppendTime(t.Append(b), t.newest)
 	})
 	h.spanned()
-	h.editCatalog(spanEdits(c.open.tallies).Set(totalsKey, totals))
+	h.editCatalog(spanEdits(&c.open).Set(totalsKey, totals))
 	c.closed, c.closedAt = c.open.through, h.replica.End()
 	c.open = block{tallies: c.open.tallies[:0], through: c.closed}
 }

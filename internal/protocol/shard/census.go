@@ -44,7 +44,7 @@ func (h *home) askCensus(a asker) {
 // takeCensus goes on with the count, if someone waits for it.
 func (h *home) takeCensus() {
 	c := &h.census
-	if len(c.askers) == 0 || !h.started() {
+	if len(c.askers) == 0 || !h.log.AppliedInherited() {
 		return
 	}
 	unfinished := func(s replica.Standing) bool { return s != replica.Finished }

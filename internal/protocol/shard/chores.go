@@ -42,6 +42,7 @@ type chores struct {
 func (s *Set) listChores() {
 	s.chores.deadlines = chore{budget: &s.indexBudget, step: (*home).reviewDeadlines}
 	s.chores.others = []chore{
+		{budget: &s.indexBudget, step: (*home).checkPieces},
 		{budget: &s.indexBudget, step: (*home).reviewUnfinished},
 		{budget: &s.indexBudget, step: (*home).takeCensus},
 		{budget: &s.copyBudget, step: (*home).sendChunks, inOrder: true},

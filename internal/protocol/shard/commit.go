@@ -28,29 +28,13 @@ func (h *home) commit(host cluster.NodeID, c *peerproto.Commit) {
 	}
 	stale := old.Version != c.Base
 	if stale || !t.admits(host) || c.Base == 0 && c.Rules < h.set.birthRules() || c.Keep > len(old.State) {
-		h.enqueue(c.Key, &old, leaseRequest{host: host, refused: c.Version})
+		h.enqueue(c.Key, &old, leaseRequest{host: host, refused: c.Version, wantsLease: c.Undelegable})
 		return
 	}
 
 	c.Deferrable = c.Deferrable && t == nil // other hosts wait for a lease
-	header := old.Header
-	header.Rules, header.Host, header.Touched = c.Rules, host, h.env.Now
-	done.lastHost = old.Host
-	if old.Host != 0 && old.Host != host {
-		if c.Keep == len(old.State) && len(c.Data) == 0 { // only repeats, which change nothing
-			header.Host, done.lastHost = old.Host, host
-		} else {
-			header.Hops++
-		}
-		if !c.Direct {
-			moved := peerproto.Moved{Key: c.Key, Version: old.Version}
-			h.env.Out.Send(old.Host, moved.Append(h.env.Out.Scratch()))
-		}
-	}
-	h.writePieces(c)
-	h.write(c, &old, header)
-	h.env.Stats.Commits++
-	header.Flags |= c.Flags
+	var header replica.Header
+	header, done.lastHost = h.accept(host, c, &old)
 	done.key = largeKey(c.Key, c.Keep+len(c.Data), &header)
 	if t == nil || len(t.contenders) == 1 { // no other host wants it
 		h.sendAhead(c, host, old.Host)
@@ -60,6 +44,31 @@ func (h *home) commit(host cluster.NodeID, c *peerproto.Commit) {
 		h.endLease(t, host, c.Version)
 	}
 	h.wait(done)
+}
+
+// accept logs a commit that has passed the check. It returns the new header, and the host that the monitor has left.
+func (h *home) accept(host cluster.NodeID, c *peerproto.Commit, old *replica.Record) (header replica.Header, lastHost cluster.NodeID) {
+	header = old.Header
+	header.Rules, header.Host, header.Touched = c.Rules, host, h.env.Now
+	lastHost = old.Host
+	if old.Host != 0 && old.Host != host {
+		if c.Keep == len(old.State) && len(c.Data) == 0 { // only repeats, which change nothing
+			header.Host, lastHost = old.Host, host
+		} else {
+			header.Hops++
+		}
+		moved := peerproto.Moved{Key: c.Key, Version: old.Version}
+		if h.waitQueue(c.Key) == nil {
+			h.env.Out.SendLater(old.Host, moved.Append(h.env.Out.Scratch()))
+		} else { // a key that hosts contend for is soon wanted there again
+			h.env.Out.Send(old.Host, moved.Append(h.env.Out.Scratch()))
+		}
+	}
+	h.writePieces(c)
+	h.write(c, old, header)
+	h.env.Stats.Commits++
+	header.Flags |= c.Flags
+	return header, lastHost
 }
 
 // restate logs a monitor's latest version again. Under an earlier leader, it may have reached only one machine whole.
@@ -85,6 +94,9 @@ func (h *home) write(c *peerproto.Commit, old *replica.Record, header replica.He
 	}
 	e.Header = header.Append(h.set.header[:0])
 	h.replica.Propose(&e, c.Deferrable)
+	if len(e.Verdicts) > 0 {
+		h.log.Rush()
+	}
 }
 
 // withoutRepeats drops the verdicts of instances that already have one, which a

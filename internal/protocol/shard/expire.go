@@ -35,7 +35,7 @@ func (h *home) expireAll(expired []expiry) {
 // goOnExpiring takes the oldest expiry a portion further, or drops it if its monitor has changed.
 func (h *home) goOnExpiring() {
 	t := h.timers
-	if len(t.expiring) == 0 && !t.expired || !h.started() || h.full() || !h.mayExpire() {
+	if len(t.expiring) == 0 && !t.expired || !h.log.AppliedInherited() || h.full() || !h.mayExpire() {
 		return
 	}
 	if len(t.expiring) == 0 {

@@ -38,6 +38,7 @@ type home struct {
 	receivers  []*receiver
 	catalog    catalog
 	census     census
+	pieceCheck *pieceCheck // from a state recovery until it has ended
 }
 
 func (st *seat) openHome() {
@@ -47,6 +48,7 @@ func (st *seat) openHome() {
 	h.resumeTimers()
 	h.timers.losses.owed, st.owed = st.owed, replica.Headers{}
 	h.openCatalog()
+	h.openPieceCheck()
 }
 
 // resign ends the home. Those who wait for it are told to ask again, once it is known whom.
@@ -70,11 +72,10 @@ func (h *home) full() bool {
 // propose adds an entry to the log, to be sent at the end of this iteration.
 func (h *home) propose(e *replica.Entry) { h.replica.Propose(e, false) }
 
-// started reports whether all that earlier leaders logged is in the tables.
-func (h *home) started() bool { return h.replica.Applied() >= h.log.First() }
-
 // keepingUp reports whether entries are being committed, so that hosts can commit too.
-func (h *home) keepingUp() bool { return h.started() && h.env.Now-h.progressAt <= stalledAfter }
+func (h *home) keepingUp() bool {
+	return h.log.AppliedInherited() && h.env.Now-h.progressAt <= stalledAfter
+}
 
 func (h *home) tick() {
 	if applied := h.replica.Applied(); applied > h.applied || applied == h.replica.End() {

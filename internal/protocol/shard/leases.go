@@ -17,7 +17,7 @@ import (
 //   - At least every second lease goes to the front of the queue.
 //   - A lease lasts over twice as long as its host took to answer its last one, in time or not.
 //
-// A grant also brings the delegations of the hosts that wait, so most need no lease of their own.
+// Most need no lease of their own, since they leave delegations. The home folds those, or else a grant brings them along.
 // See journal/overdue-turns.md.
 const (
 	// The shortest lease. A large state adds leasePerMiB, since it takes longer to send and to load.
@@ -43,10 +43,10 @@ func (h *home) waitQueue(key string) *waitQueue {
 
 // wanted reports whether the committed version of a monitor is about to be replaced.
 func (h *home) wanted(key replica.KeyHash) bool {
-	return h.replica.InTail(key) || slices.ContainsFunc(h.waitQueues, func(t *waitQueue) bool { return t.hash == key && t.active() })
+	return h.replica.InTail(key) || slices.ContainsFunc(h.waitQueues, func(t *waitQueue) bool { return t.hash == key && (t.active() || t.due) })
 }
 
-func (h *home) acquire(m *peerproto.Acquire) {
+func (h *home) acquire(host cluster.NodeID, m *peerproto.Acquire) {
 	rec, ok := h.current(m.Key)
 	if !ok {
 		return
@@ -55,15 +55,18 @@ func (h *home) acquire(m *peerproto.Acquire) {
 		h.settle(m.Key, &rec, 0)
 		rec = h.replica.Latest(m.Key)
 	}
-	w := leaseRequest{host: m.Host, have: m.Have, delegation: m.Delegation}
+	if m.Urgent {
+		h.env.Out.Rush(host)
+	}
+	w := leaseRequest{host: host, have: m.Have, delegation: m.Delegation, wantsLease: m.WantsLease || m.Undelegable}
 	if e := m.Delegation; e != nil {
-		if t := h.waitQueue(m.Key); t.hasServed(m.Host, e.ID) {
-			h.answerDelegation(t, t.find(m.Host), e.Ticket)
+		if t := h.waitQueue(m.Key); t.hasServed(host, e.ID) {
+			h.answerDelegation(t, t.find(host), e.Ticket)
 			return
 		}
 		e.Events = slices.Clone(e.Events)
 	}
-	if m.WantsLease || m.Delegation != nil || h.wanted(replica.HashKey(m.Key)) {
+	if m.WantsLease || m.Delegation != nil || h.replica.InTail(replica.HashKey(m.Key)) || h.waitQueue(m.Key) != nil {
 		h.enqueue(m.Key, &rec, w)
 	} else {
 		h.grant(m.Key, &rec, w, nil)
@@ -77,23 +80,34 @@ func (h *home) enqueue(key string, rec *replica.Record, w leaseRequest) {
 		t = &waitQueue{key: own(key), hash: replica.HashKey(key)}
 		h.waitQueues = append(h.waitQueues, t)
 	}
+	if h.joinsCrowd(t, rec, w) {
+		h.invite(key, rec, w)
+		return
+	}
 	p := t.join(w.host, h.env.Now)
 	last := p.leaseRequest
 	p.leaseRequest = w
 	switch {
+	case t.holder == nil && t.hasDelegations():
+		h.nextLease(t, false)
 	case t.holder == nil:
 		t.advance(false)
 		h.beginLease(t, rec)
 	case p != t.holder:
 		if w.delegation == nil && p != t.front() && rec.Version != 0 {
-			invitation := peerproto.Moved{Key: key, Version: w.refused, Invites: rec.Rules}
-			h.env.Out.Send(w.host, invitation.Append(h.env.Out.Scratch()))
+			h.invite(key, rec, w)
 		}
 	case w.refused != 0 && w.refused != last.refused: // it folded an older state, so its lease is still to come
 		h.beginLease(t, rec)
 	case w.delegation == nil || last.delegation != nil: // not the delegation that crossed its grant
 		h.grant(key, rec, w, t)
 	}
+}
+
+// invite asks a host for a delegation. One that can leave none then asks for a lease.
+func (h *home) invite(key string, rec *replica.Record, w leaseRequest) {
+	invitation := peerproto.Moved{Key: key, Version: w.refused, Invites: rec.Rules}
+	h.env.Out.Send(w.host, invitation.Append(h.env.Out.Scratch()))
 }
 
 func (h *home) beginLease(t *waitQueue, rec *replica.Record) {
@@ -129,7 +143,7 @@ func (h *home) answerDelegations(t *waitQueue, receipts []peerproto.Receipt) {
 	for _, p := range t.contenders {
 		if e := p.delegation; e != nil {
 			if i := slices.IndexFunc(receipts, func(r peerproto.Receipt) bool { return r.ID == e.ID }); i >= 0 {
-				p.serve(receipts[i])
+				p.serve(receipts[i], h.replica.End())
 				h.answerDelegation(t, p, e.Ticket)
 			}
 		}
@@ -148,16 +162,27 @@ func (h *home) answerDelegation(t *waitQueue, p *contender, ticket uint32) {
 func (h *home) endLease(t *waitQueue, host cluster.NodeID, version uint64) {
 	switch p := t.find(host); {
 	case p == nil:
-	case len(t.contenders) == 1: // the usual case: one wrong guess, and no crowd
+	case len(t.contenders) == 1 && !t.due: // the usual case: one wrong guess, and no crowd
 		h.waitQueues = slices.DeleteFunc(h.waitQueues, func(other *waitQueue) bool { return other == t })
 	default:
-		p.serve(peerproto.Receipt{ID: version})
+		p.serve(peerproto.Receipt{ID: version}, h.replica.End())
 		p.heardAt = h.env.Now
 		h.nextLease(t, false)
 	}
 }
 
+// nextLease grants it at once, or after the home has had its turn at the delegations.
 func (h *home) nextLease(t *waitQueue, lapsed bool) {
+	switch {
+	case !t.hasDelegations():
+		h.grantNext(t, lapsed)
+	case !t.due:
+		t.holder, t.due, t.lapsed = nil, true, lapsed
+		h.set.crowds = append(h.set.crowds, dueCrowd{h, t})
+	}
+}
+
+func (h *home) grantNext(t *waitQueue, lapsed bool) {
 	t.advance(lapsed)
 	if t.active() {
 		rec := h.replica.Latest(t.key)
@@ -169,6 +194,9 @@ func (h *home) nextLease(t *waitQueue, lapsed bool) {
 func (h *home) tickLeases() {
 	for _, t := range h.waitQueues {
 		t.forgetSilent(h.env.Now)
+		if h.env.Now-t.foldedAt >= loadedFor {
+			t.loaded = nil
+		}
 		if h.overdue(t) {
 			h.nextLease(t, true)
 		}
@@ -184,6 +212,9 @@ func (h *home) grant(key string, rec *replica.Record, w leaseRequest, t *waitQue
 		g.Rules = h.set.birthRules()
 	} else if t != nil {
 		g.Delegations = t.delegations(rec.Rules)
+	}
+	if t != nil { // the key's events follow each other closely, so every wait adds up
+		h.env.Out.Rush(w.host)
 	}
 	if transfer := (env.TransferID{Kind: peerproto.KindGrant, ID: g.Version ^ g.Refused}); h.env.Admits(w.host, transfer, len(g.Data)) {
 		h.env.SendLarge(w.host, transfer, len(g.Data), g.Append)

@@ -28,7 +28,7 @@ func (h *home) sendPieces(host cluster.NodeID, ask *peerproto.AskPieces) {
 		piece := h.replica.Latest(keys.Key(w.Number))
 		if piece.Version != w.Hash || len(piece.State) == 0 {
 			if rec := h.replica.Latest(ask.Key); rec.Version != ask.Version || h.giveUpState(ask.Key, &rec) {
-				h.acquire(&peerproto.Acquire{Key: ask.Key, Host: host})
+				h.acquire(host, &peerproto.Acquire{Key: ask.Key})
 			}
 			return
 		}

@@ -26,7 +26,11 @@ func (s *Set) Prefetch(messages [][]byte) {
 			r := codec.NewReader(message[1:])
 			shard := peerproto.ReadRoute(&r).Shard
 			s.expect(shard)
-			s.disk.ExpectRead(shard, r.View())
+			key := r.View()
+			s.disk.ExpectRead(shard, key)
+			if message[0] == peerproto.KindCommit {
+				s.env.Returns.Prefetch(key)
+			}
 		}
 	}
 	for _, st := range p.seats {

@@ -62,6 +62,7 @@ func (h *home) push(w *watcher, index uint64, items []byte) {
 	out := &h.env.Out
 	page := peerproto.Page{ID: w.id, Shard: h.Shard, After: w.sent, Through: index, History: h.history(), Items: items}
 	w.sent = index
+	out.Rush(w.node)
 	out.Send(w.node, page.Append(out.Scratch()))
 }
 
@@ -125,13 +126,12 @@ func (h *home) fill(page *peerproto.Page, m *peerproto.Read) {
 		page.Through, page.More = m.After, true
 		return
 	}
-	work := 0
-	for done := m.After; done < h.replica.LastVerdict; work += seekWork {
-		if work >= m.Limit {
-			page.Through, page.More = done, true
-			return
+	work, done := 0, m.After
+	for _, s := range h.spansAfter(done, m.Outcomes, m.Limit/seekWork+1) {
+		s.first = max(s.first, done+1)
+		if s.first > s.last {
+			continue
 		}
-		s := h.spanAfter(done, m.Outcomes)
 		for b := range h.batchesIn(s) {
 			if work >= m.Limit {
 				page.Through, page.More = b.Index-1, true
@@ -142,7 +142,13 @@ func (h *home) fill(page *peerproto.Page, m *peerproto.Read) {
 				page.Items = peerproto.AppendItem(page.Items, b.Index, b.Key, b.Verdicts)
 			}
 		}
-		done = s.last
+		work, done = work+seekWork, s.last
+		if work >= m.Limit || done >= h.replica.LastVerdict {
+			break
+		}
+	}
+	if done < h.replica.LastVerdict {
+		page.Through, page.More = done, true
 	}
 }
 

@@ -44,16 +44,8 @@ func (p *parking) take() []parkedMessage {
 	return messages
 }
 
-// keepForView keeps a message from a newer epoch than this node's view.
+// keepForView keeps a message until the next view, since this one lacks its epoch or its rules.
 func (s *Set) keepForView(from cluster.NodeID, message []byte) {
-	if s.early.bytes+len(message) > maxParked {
-		s.env.Stats.Unserved++
-		return
-	}
-	s.early.add(from, message, s.env.Now)
-}
-
-func (s *Set) keepForNextView(from cluster.NodeID, message []byte) {
 	if s.early.bytes+len(message) > maxParked {
 		s.env.Stats.Unserved++
 		return

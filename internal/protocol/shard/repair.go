@@ -107,7 +107,8 @@ func (d *donor) hopeful() bool {
 func newRepair(st *seat, last *repair) *repair {
 	s := st.set
 	p := &repair{set: s, seat: st, ballot: st.log.Ballot(), end: st.log.Position(), began: s.env.Now}
-	p.giveUp, st.outage = cmp.Or(st.outage.giveUp, s.env.Now+s.env.Pending), outage{}
+	timeout := max(0, s.env.Pending-st.log.Awaited()) // the holders were missing during that wait too
+	p.giveUp, st.outage = cmp.Or(st.outage.giveUp, s.env.Now+timeout), outage{}
 	switch {
 	case last == nil:
 	case last.ballot == p.ballot:

@@ -111,6 +111,7 @@ func (st *seat) configure(placement *cluster.Shard) {
 	if newEpoch && placement.Mode == cluster.Force && placement.Home() == st.set.env.Self() {
 		st.compare = newComparison(st)
 	}
+	st.log.ExpectOldDisks(st.set.env.View.RestoredSince(placement.History))
 	st.log.Configure(placement)
 	if st.home == nil && st.log.State() == replication.Leading {
 		st.markChanged()
@@ -168,7 +169,7 @@ func (st *seat) won() {
 // mayServe reports whether a leader can take commits. After a restart of most members, the view must first give
 // the shard a new history, and the leader must see in the tables whether an earlier one has logged that.
 func (st *seat) mayServe() bool {
-	return st.set.env.Leaders()[st.Shard].Normal && (st.log.Applied() >= st.log.First() || st.hasLoggedHistory())
+	return st.set.env.Leaders()[st.Shard].Normal && (st.log.AppliedInherited() || st.hasLoggedHistory())
 }
 
 func (st *seat) tick() {

@@ -19,9 +19,9 @@ func (h *home) serve(from cluster.NodeID, kind peerproto.Kind, r *codec.Reader) 
 		var m peerproto.Acquire
 		m.Read(r)
 		if r.Err() == nil && m.Hold {
-			h.renewLease(m.Key, m.Host)
+			h.renewLease(m.Key, from)
 		} else if r.Err() == nil {
-			h.acquire(&m)
+			h.acquire(from, &m)
 		}
 	case peerproto.KindCommit:
 		var m peerproto.Commit

@@ -29,6 +29,7 @@ type Set struct {
 	seats    []*seat // by shard; nil where this node has neither a seat nor data
 	homes    []*home
 	changed  []*seat // their groups' states have
+	crowds   []dueCrowd
 	early    parking // messages that wait for a newer view
 	cold     coldMessages
 	dropsID  uint64
@@ -53,7 +54,7 @@ func NewSet(e *env.Env, d disk.Disk, report func(cluster.Report)) (*Set, error) 
 	s := &Set{env: e, disk: &replica.Disk{Disk: d}, report: report, batcher: replication.Batcher{Send: e.Out.Send}}
 	s.logs = replication.NewNode(replication.Config{
 		Tag: peerproto.KindReplication, Disk: d, Saved: replica.LogSpace, Pages: replica.PageSpace,
-		Send: s.batcher.Add, Now: func() time.Duration { return e.Now }, Prefetch: s.prefetchEntries,
+		Send: s.batcher.Add, Rush: e.Out.Rush, Now: func() time.Duration { return e.Now }, Prefetch: s.prefetchEntries,
 	})
 	s.listChores()
 	if err := s.logs.Load(s.group); err != nil {
@@ -91,7 +92,6 @@ func (s *Set) Save() {
 func (s *Set) ViewChanged() {
 	view, self := s.env.View, s.env.Self()
 	s.logs.SetSelf(self)
-	s.noteEpoch()
 	s.logs.RaiseWatermark(s.env.NewestRules())
 	s.logs.KeepPeers(func(id cluster.NodeID) bool { return view.Node(id) != nil })
 	maps.DeleteFunc(s.fetches, func(id cluster.NodeID, _ *fetchQueue) bool { return view.Node(id) == nil })
@@ -166,9 +166,16 @@ func (s *Set) Hurry() { s.logs.Hurry() }
 
 // Flush logs and sends the iteration's entries, unless they may all wait for more.
 func (s *Set) Flush() {
+	s.serveCrowds()
 	s.doChores()
 	s.logs.Flush()
 	s.Settle()
+}
+
+// CatchUp does a little of the followers' work. It is due once the iteration's frames have left.
+func (s *Set) CatchUp() {
+	s.logs.CatchUp()
+	s.logs.Apply()
 }
 
 // Due is the cluster time by which Flush should be called again.

@@ -19,7 +19,7 @@ func (h *home) forgetful(rec *replica.Record) bool {
 func (h *home) lost(rec *replica.Record) bool { return len(rec.State) == 0 || h.forgetful(rec) }
 
 // current returns a monitor's latest version. If that is not fit for a host to
-// build on, it first makes one that is. It fails while the rules are still on their way.
+// build on, it first makes one that is. It fails while the rules are still on their way, or its pieces are in doubt.
 func (h *home) current(key string) (rec replica.Record, ok bool) {
 	rec = h.replica.Latest(key)
 	end := h.replica.End()
@@ -28,6 +28,7 @@ func (h *home) current(key string) (rec replica.Record, ok bool) {
 		ok = h.revive(key)
 	case h.lost(&rec):
 		ok = h.settle(key, &rec, 0)
+	case h.mayLackPiece(&rec):
 	default:
 		return rec, true
 	}
@@ -38,7 +39,7 @@ func (h *home) current(key string) (rec replica.Record, ok bool) {
 }
 
 // resolveDoubt gives a monitor the "*" verdict that it is owed, ahead of the sweep.
-// A key that only a drop filter knows gets its monitor this way. It fails while the rules are still on their way.
+// A key that only a drop filter knows gets its monitor this way. It fails when current does.
 func (h *home) resolveDoubt(key string) (ok bool) {
 	rec := h.replica.Latest(key)
 	if rec.Version == 0 && h.env.View.Suspects(key) && h.replica.Tombstone(key).Until <= h.env.Now {
@@ -47,7 +48,7 @@ func (h *home) resolveDoubt(key string) (ok bool) {
 	} else if rec.Version != 0 && h.inDoubt(key, &rec) {
 		h.settle(key, &rec, 0)
 	}
-	return !h.env.Compiling(rec.Rules)
+	return !h.env.Compiling(rec.Rules) && !h.mayLackPiece(&rec)
 }
 
 // load puts a record's state in the set's monitor. A lost state loads as a new monitor.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -40,10 +41,52 @@ func readSpan(value []byte) span {
 	return span{first, first + in.Uint()}
 }
 
+// maxSingles is the most batches of a block that are cheaper to look up singly than to scan for.
+const maxSingles = 8
+
+// places is where a block has one outcome: a span for each batch while those are few, and then one for all.
+type places []span
+
+func (p places) add(index uint64) places {
+	switch n := len(p); {
+	case n > 0 && p[n-1].last == index:
+		return p
+	case n == maxSingles || n == 1 && p[0].first != p[0].last:
+		return append(p[:0], span{p[0].first, index})
+	}
+	return append(p, span{index, index})
+}
+
+// encode gives a span around all places, which is what readSpan sees, and then each place if there are several.
+func (p places) encode() []byte {
+	value := span{p[0].first, p[len(p)-1].last}.encode()
+	if len(p) > 1 {
+		for _, s := range p {
+			value = codec.Uint(value, s.first-p[0].first)
+		}
+	}
+	return value
+}
+
+// appendPlaces decodes places, and appends those that reach beyond an index.
+func appendPlaces(spans []span, value []byte, index uint64) []span {
+	in := codec.NewReader(value)
+	first, length := in.Uint(), in.Uint()
+	if in.Len() == 0 {
+		return append(spans, span{first, first + length})
+	}
+	for in.Len() > 0 && in.Err() == nil {
+		if single := first + in.Uint(); single > index {
+			spans = append(spans, span{single, single})
+		}
+	}
+	return spans
+}
+
 // spanEdits stores the spans of a block.
-func spanEdits(tallies []tally) (edits replica.Edits) {
+func spanEdits(b *block) (edits replica.Edits) {
 	var byOutcome [verdict.NumOutcomes]span
-	for _, t := range tallies {
+	for _, t := range b.tallies {
 		edits = edits.Set(listOf(backward, t.RuleOutcome)+sortable(^t.first), t.encode())
 		s := &byOutcome[t.Outcome]
 		s.first, s.last = min(cmp.Or(s.first, t.first), t.first), max(s.last, t.last)
@@ -55,30 +98,44 @@ func spanEdits(tallies []tally) (edits replica.Edits) {
 		}
 		edits = edits.Set(listOf(backward, kind)+sortable(^s.first), s.encode())
 		if kind.Outcome != verdict.Satisfied {
-			edits = edits.Set(listOf(forward, kind)+sortable(s.last), s.encode())
+			edits = edits.Set(listOf(forward, kind)+sortable(s.last), b.places[outcome].encode())
 		}
 	}
 	return edits
 }
 
-// spanAfter returns a span that begins no later than the first batch after an index with one of these outcomes.
-func (h *home) spanAfter(index uint64, outcomes verdict.Outcomes) span {
-	next := h.unspanned()
-	if outcomes.Has(verdict.Satisfied) || index+1 >= next.first {
-		return span{index + 1, next.last}
+// spansAfter returns the first n spans, in the order of their beginnings, in which batches after an index may have
+// one of these outcomes. They may overlap. It reads them in one go, since a seek back to the catalog is costly.
+func (h *home) spansAfter(index uint64, outcomes verdict.Outcomes, n int) []span {
+	if outcomes.Has(verdict.Satisfied) {
+		return []span{{index + 1, math.MaxUint64}}
+	}
+	c := h.loadCatalog()
+	spans, openIsNext := []span{h.unspanned()}, h.spanned() == c.closed
+	if openIsNext {
+		spans[0].first = c.open.through + 1
 	}
 	for _, outcome := range [...]verdict.Outcome{verdict.Violated, verdict.Inconclusive} {
 		if !outcomes.Has(outcome) {
 			continue
 		}
+		if openIsNext {
+			spans = append(spans, c.open.places[outcome]...)
+		}
+		if index >= c.spanned || !slices.ContainsFunc(c.totals, func(t tally) bool { return t.Outcome == outcome }) {
+			continue
+		}
+		enough := len(spans) + n
 		for _, value := range h.replica.CatalogRecords(listOf(forward, request.RuleOutcome{Outcome: outcome}), sortable(index+1)) {
-			if s := readSpan(value); s.first < next.first {
-				next = s
+			spans = appendPlaces(spans, value, index)
+			if len(spans) >= enough {
+				break
 			}
-			break
 		}
 	}
-	return span{max(next.first, index+1), next.last}
+	spans = slices.DeleteFunc(spans, func(s span) bool { return s.last <= index })
+	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.first, b.first) })
+	return spans[:min(n, len(spans))]
 }
 
 // spanBefore returns a span that ends no earlier than the last batch before an index with one of these kinds of verdict.
@@ -110,6 +167,12 @@ func (h *home) spanBefore(index uint64, kinds []request.RuleOutcome) (previous s
 // batchesIn yields the batches of a span, under the terms of replica.Monitors.
 func (h *home) batchesIn(s span) iter.Seq[replica.Batch] {
 	return func(yield func(replica.Batch) bool) {
+		if s.first == s.last { // a lookup reads one of the store's files, and a scan all of them
+			if b := h.replica.Batch(s.first); len(b.Verdicts) > 0 {
+				yield(b)
+			}
+			return
+		}
 		for b := range h.replica.Batches(s.first - 1) {
 			if b.Index > s.last || !yield(b) || b.Index == s.last {
 				return

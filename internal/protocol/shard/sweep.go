@@ -69,7 +69,7 @@ func (h *home) sweep() {
 }
 
 // mayWalk reports whether the tables show what a walk should act on, and the log has room for that.
-func (h *home) mayWalk() bool { return h.started() && !h.full() && !h.marking() }
+func (h *home) mayWalk() bool { return h.log.AppliedInherited() && !h.full() && !h.marking() }
 
 // walk attends to the monitors with a prefix from a key on, as far as the budget goes at this cost
 // for a look. It returns the key to go on from, or "" at the end.

@@ -56,7 +56,7 @@ func (h *home) revive(key string) (ok bool) {
 // prune takes the walk a little further.
 func (h *home) prune() {
 	p := &h.timers.pruning
-	if h.env.Now < p.at || !h.started() || h.full() {
+	if h.env.Now < p.at || !h.log.AppliedInherited() || h.full() {
 		return
 	}
 	var lapsed []byte

@@ -19,7 +19,7 @@ type waiter struct {
 	key  string // of a lookup, or of a commit whose state is large
 	from uint64 // of a lookup
 
-	bookmark *peerproto.Bookmark // of a fence
+	bookmark *peerproto.Bookmark // of a barrier
 
 	// Of a commit or a delegation:
 	hash      replica.KeyHash
@@ -56,8 +56,8 @@ func (h *home) answerWaiters() {
 				out.Send(w.node, found.Append(out.Scratch()))
 			}
 		case peerproto.KindBarrier:
-			fenced := h.answerBarrier(w.id, w.bookmark)
-			out.Send(w.node, fenced.Append(out.Scratch()))
+			reply := h.answerBarrier(w.id, w.bookmark)
+			out.Send(w.node, reply.Append(out.Scratch()))
 		}
 	}
 	if n > 0 {

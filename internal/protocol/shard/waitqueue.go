@@ -28,6 +28,7 @@ type waitQueue struct {
 	holder *contender    // which has the lease, or nil if nobody waits
 	until  time.Duration // when the lease of a host that answers at once runs out
 	jumped bool          // the holder did not come from the front
+	crowd
 }
 
 // contender is what a wait queue knows of one host.
@@ -36,7 +37,8 @@ type contender struct {
 	waiting bool
 	heardAt time.Duration
 	// served names its last commit or delegation that was accepted.
-	served peerproto.Receipt
+	served   peerproto.Receipt
+	servedAt uint64 // the index that answers it
 	// Unless firstGrant is 0, it owes answers to the grants that were sent between these times.
 	firstGrant, lastGrant time.Duration
 	took                  time.Duration // its last answer took no longer
@@ -48,6 +50,7 @@ type leaseRequest struct {
 	have       peerproto.Prefix
 	refused    uint64 // the commit that it sent, or 0 for an acquisition
 	delegation *peerproto.Delegation
+	wantsLease bool // it may leave no delegation
 }
 
 // find returns a host's place, or nil. t may be nil.
@@ -136,8 +139,8 @@ func (t *waitQueue) delegations(rules uint64) (delegations []*peerproto.Delegati
 }
 
 // serve takes a host out of the queue. Its place stays, to recognise what it sends again.
-func (p *contender) serve(r peerproto.Receipt) {
-	p.served, p.waiting, p.delegation, p.firstGrant = r, false, nil, 0
+func (p *contender) serve(r peerproto.Receipt, index uint64) {
+	p.served, p.servedAt, p.waiting, p.delegation, p.firstGrant = r, index, false, nil, 0
 }
 
 // granted notes that the host owes an answer.

@@ -26,7 +26,7 @@ func (s *Set) awaitsRules(from cluster.NodeID, message []byte, rest codec.Reader
 	if len(c.Verdicts) == 0 {
 		return false
 	}
-	s.keepForNextView(from, message)
+	s.keepForView(from, message)
 	return true
 }
 

@@ -29,8 +29,8 @@ const (
 
 var errStalled = refusal(schema.Busy, "the body stopped arriving while others waited for its room: send it again, to any node")
 
-// readBody fills p, taking its room from the budget first.
-func (s *Server) readBody(w http.ResponseWriter, r *http.Request, p *ingest.Body) error {
+// readBody fills p, taking its room from the budget first. It sets the body's place once its first chunk has come.
+func (s *Server) readBody(w http.ResponseWriter, r *http.Request, p *ingest.Body, place *ingest.Place) error {
 	body := s.watchUpload(w, r.Body)
 	defer body.end()
 	stated, limit := r.ContentLength >= 0, event.MaxBodyBytes
@@ -51,6 +51,9 @@ func (s *Server) readBody(w http.ResponseWriter, r *http.Request, p *ingest.Body
 		var err error
 		for n := 0; filled < size && err == nil; filled += n {
 			n, err = body.Read(text[filled:])
+		}
+		if size <= firstChunk {
+			*place = s.ingest.Recognize(p, text[:filled])
 		}
 		if err == nil && size < limit {
 			continue

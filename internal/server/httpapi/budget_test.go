@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -14,6 +15,18 @@ import (
 
 // fallBehind keeps the batches that stall in the core's queue.
 func (h *harness) fallBehind() { h.locked(func() { h.behind = true }) }
+
+// waitingBySender counts each sender's events in the core's queue.
+func (h *harness) waitingBySender() []int {
+	counts := map[request.Sender]int{}
+	h.locked(func() {
+		for _, batch := range h.queued {
+			sender, _ := batch.Sink.Sender()
+			counts[sender] += len(batch.Events)
+		}
+	})
+	return slices.Collect(maps.Values(counts))
+}
 
 func TestBodiesGet429WhileTheCoreIsBehind(t *testing.T) {
 	t.Parallel()
@@ -78,25 +91,43 @@ func TestStreamsKeepToTheirQuotasWhileTheCoreIsBehind(t *testing.T) {
 	h.quiet = true
 	h.fallBehind()
 	const streams, each = 20, 3000
-	frame := eventsFrame(slices.Repeat([]event.Event{parcel("stall")}, each)...)
-	var senders []*sender
-	for range streams {
-		s := h.dial()
-		s.write(frame)
-		senders = append(senders, s)
-		// Streams that split the shared quota would come to fewer events, by how their bytes happened to arrive.
-		h.eventually("the first stream has used the shared quota", func() bool { return h.waiting() >= request.FirstSharedQuota })
+	senders := make([]*sender, streams)
+	for i := range senders {
+		senders[i] = h.dial()
 	}
-	const quotas = request.FirstSharedQuota + (streams-1)*request.FirstQuota
-	h.eventually("every stream has used its quota", func() bool { return h.waiting() >= quotas })
-	if n := h.waiting(); n != quotas {
-		t.Errorf("the core was given %d events", n)
+	frame := eventsFrame(slices.Repeat([]event.Event{parcel("stall")}, each)...)
+	var racing sync.WaitGroup
+	for _, s := range senders {
+		racing.Go(func() {
+			for part := range slices.Chunk(frame, 1<<10) {
+				if _, err := s.conn.Write(part); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+
+	// How the streams split the shared quota depends on how their bytes arrive, but no split may pass it.
+	h.eventually("every stream has used its quota, and the shared one is gone", func() bool {
+		taken := h.waitingBySender()
+		return len(taken) == streams && slices.Min(taken) >= request.FirstQuota && h.waiting() >= request.FirstSharedQuota
+	})
+	taken, shared := h.waitingBySender(), 0
+	for _, events := range taken {
+		if events > request.FirstQuota {
+			shared += events
+		}
+	}
+	if shared > request.FirstSharedQuota {
+		t.Errorf("the streams that passed their own quotas gave the core %d events: %v", shared, taken)
 	}
 	released := 0
 	h.eventually("every event is in", func() bool {
 		released += h.release()
 		return released == streams*each
 	})
+	racing.Wait()
 	for _, s := range senders {
 		for item := range uint64(each) {
 			s.expect(item, clientproto.Acked)

@@ -4,9 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
-	"strconv"
 
-	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/sys/poll"
 )
@@ -36,10 +34,11 @@ func connectionOf(r *http.Request) *connection {
 func (s *Server) serveOnce(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Connection", "close")
 	s.metrics.brief.Inc()
-	follow, _ := strconv.ParseBool(r.URL.Query().Get("follow")) // the handler refuses any other value
-	if follow || r.URL.Path == clientproto.Path {
-		s.refuse(w, r, errCrowded)
-		return
-	}
 	s.ServeHTTP(w, r)
+}
+
+// mayLast reports whether a call may become a stream.
+func mayLast(r *http.Request) bool {
+	conn, attached := r.Context().Value(connectionKey{}).(*connection)
+	return !attached || !conn.brief
 }

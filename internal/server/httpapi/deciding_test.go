@@ -10,6 +10,17 @@ import (
 	"rove.example/rove/internal/model/clientproto"
 )
 
+// dialAsking opens a stream that asks for every optional kind of frame.
+func (h *harness) dialAsking() *clientproto.Conn {
+	address, err := url.Parse(h.http.URL)
+	h.must(err)
+	asking, err := clientproto.DialDeciding(h.Context(), address, testToken, h.http.Client().Transport.(*http.Transport).TLSClientConfig)
+	h.must(err)
+	h.Cleanup(func() { asking.Close() })
+	h.must(asking.SetDeadline(time.Now().Add(40 * time.Second)))
+	return asking
+}
+
 func TestStreamThatAsksIsToldTheDecidingTypes(t *testing.T) {
 	h := start(t)
 	put := func(trigger string) {
@@ -17,12 +28,7 @@ func TestStreamThatAsksIsToldTheDecidingTypes(t *testing.T) {
 		h.must(err)
 	}
 	put("released")
-	address, err := url.Parse(h.http.URL)
-	h.must(err)
-	asking, err := clientproto.DialDeciding(t.Context(), address, testToken, h.http.Client().Transport.(*http.Transport).TLSClientConfig)
-	h.must(err)
-	defer asking.Close()
-	h.must(asking.SetDeadline(time.Now().Add(40 * time.Second)))
+	asking := h.dialAsking()
 	expect := func(trigger string) {
 		kind, payload, err := clientproto.ReadFrame(asking.Reader, nil)
 		h.must(err)
@@ -47,8 +53,8 @@ func TestAwaitedFrameLeavesTheOthersDeferrable(t *testing.T) {
 	h.eventually("all three wait", func() bool { return h.waiting() == 3 })
 	var deferrable []bool
 	h.locked(func() {
-		for _, sink := range h.queued {
-			deferrable = append(deferrable, sink.Deferrable())
+		for _, batch := range h.queued {
+			deferrable = append(deferrable, batch.Sink.Deferrable())
 		}
 	})
 	if !slices.Equal(deferrable, []bool{true, false, true}) {

@@ -60,11 +60,14 @@ func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *ingest.Body)
 	if !standing.Ready {
 		return nil, deadline, notReady(standing)
 	}
-	if err := s.readBody(w, r, p); err != nil {
-		return nil, deadline, err
+	var place ingest.Place
+	if err = s.readBody(w, r, p, &place); err == nil {
+		deadline = time.Now().Add(answerTimeout)
+		err = takeIn(r.Context(), p)
 	}
-	deadline = time.Now().Add(answerTimeout)
-	err = takeIn(r.Context(), p)
+	if errors.Is(err, errBusy) {
+		s.ingest.Keep(place)
+	}
 	if err == nil && firstUnknown(standing, p.Events) >= 0 {
 		p.Pass()
 		ctx, cancel := context.WithDeadline(r.Context(), deadline)

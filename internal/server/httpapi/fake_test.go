@@ -20,7 +20,7 @@ import (
 )
 
 // fake is a Backend that answers an event by its type: "conflict", "retry",
-// "stall" (not before release), and otherwise with an acknowledgement.
+// "stall" (not before release), "detach" (likewise, out of its batch), and otherwise with an acknowledgement.
 // Of its three nodes, n2 answers as n1 does, and n3 never answers.
 type fake struct {
 	standing atomic.Pointer[Standing]
@@ -28,7 +28,7 @@ type fake struct {
 	mu          sync.Mutex
 	quiet       bool // keep no record of events
 	behind      bool // batches that stall stay queued until release
-	queued      []request.Sink
+	queued      []request.Batch
 	submitted   []string
 	stalled     []func()
 	filters     map[string]dropfilter.Filter
@@ -86,7 +86,7 @@ func (f *fake) Submit(batch request.Batch) {
 	defer f.mu.Unlock()
 	switch {
 	case f.behind && batch.Events[0].Type == "stall":
-		f.queued = append(f.queued, batch.Sink)
+		f.queued = append(f.queued, batch)
 	case len(f.queued) > 0:
 		batch.Sink.Dequeued(backedUp)
 	default:
@@ -103,6 +103,8 @@ func (f *fake) Submit(batch request.Batch) {
 		switch e.Type {
 		case "stall":
 			f.stall(batch, i)
+		case "detach":
+			f.stall(batch.Sink.(request.Detacher).Detach(batch, i), 0)
 		case "conflict":
 			done(request.Conflict)
 		case "retry":
@@ -131,8 +133,8 @@ func (f *fake) stall(batch request.Batch, i int) {
 // release answers the stalled events, and returns their number.
 func (f *fake) release() (n int) {
 	f.locked(func() {
-		for _, sink := range f.queued {
-			sink.Dequeued(backedUp)
+		for _, batch := range f.queued {
+			batch.Sink.Dequeued(backedUp)
 		}
 		f.queued = nil
 		for _, answer := range f.stalled {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"maps"
 	"net/http"
 	"slices"
@@ -16,8 +15,6 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
 )
-
-const maxRulesBytes = 1 << 20
 
 func (s *Server) putRules(w http.ResponseWriter, r *http.Request) {
 	text, set, err := readRules(w, r)
@@ -48,12 +45,12 @@ func retentionsOf(set *rules.Set) (list []cluster.Retention) {
 // readRules returns the request's body if it is a good rules file.
 func readRules(w http.ResponseWriter, r *http.Request) ([]byte, *rules.Set, error) {
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout)) // not every ResponseWriter has deadlines
-	text, err := io.ReadAll(io.LimitReader(r.Body, maxRulesBytes+1))
+	text, err := rules.Read(r.Body)
+	if errors.Is(err, rules.ErrTooLarge) {
+		return nil, nil, refusal(schema.TooLarge, "%v", err)
+	}
 	if err != nil {
 		return nil, nil, unreadable(err)
-	}
-	if len(text) > maxRulesBytes {
-		return nil, nil, refusal(schema.TooLarge, "the rules are over the limit of %d bytes", maxRulesBytes)
 	}
 	set, err := rules.Parse(text)
 	if err == nil {

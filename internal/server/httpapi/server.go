@@ -91,7 +91,7 @@ func New(b Backend, o Options) *Server {
 	b.Handle(statsTopic, s.answerStats)
 	b.Handle(traceTopic, s.answerTrace)
 	s.spawn(func() { s.seen.publish(s.ctx, b, s.log) })
-	s.spawn(s.followRetention)
+	s.spawn(s.refreshGreetings)
 	return s
 }
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/storage/tracelog"
@@ -116,7 +117,7 @@ func TestRulesArePutAndRead(t *testing.T) {
 	body := h.call(http.MethodPut, "/v1/rules", strings.Replace(testRules, "-> paid", "-> ->", 1), 400)
 	h.refused(body, schema.BadRules, 5)
 	h.contains(body, `"mistakes":[{"line":5`)
-	h.call(http.MethodPut, "/v1/rules", strings.Repeat("#", maxRulesBytes+1), 413)
+	h.call(http.MethodPut, "/v1/rules", strings.Repeat("#", limits.RulesBytes+1), 413)
 	if got := h.get("/v1/rules", 200); got != text {
 		t.Errorf("got %q", got)
 	}

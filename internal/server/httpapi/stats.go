@@ -106,7 +106,7 @@ func (s *Server) describeStats(in *request.Stats) *schema.Stats {
 	return &schema.Stats{
 		EventsAcked: in.EventsAcked, EventsRetried: in.EventsRetried, EventsDropped: s.drops.total.Load(),
 		Conflicts: in.Conflicts, EventsWaiting: in.EventsWaiting, KeysInFlight: in.KeysInFlight, Resident: in.Resident,
-		Births: in.Births, Hops: in.Hops, DirectHops: in.DirectHops, GuessedHops: in.GuessedHops, HopsFrom: hopsFrom, Refolds: in.Refolds,
+		Births: in.Births, Hops: in.Hops, GuessedHops: in.GuessedHops, HopsFrom: hopsFrom, Refolds: in.Refolds,
 		Commits: in.Commits, Homes: in.Homes, Seats: in.Seats, Subscribers: in.Subscribers, Verdicts: countsByRule(in.Verdicts),
 		BadMessages: in.BadMessages, PeerSentBytes: in.PeerSentBytes, Peers: in.Peers, Syncs: in.Syncs, SyncSeconds: in.SyncSeconds,
 	}

@@ -150,6 +150,7 @@ func TestStreamEndsAtABadFrame(t *testing.T) {
 		"unknown kind":      {0, 0, 0, 0, 99},
 		"past the limit":    {255, 255, 255, 255, byte(clientproto.Events)},
 		"may not send":      clientproto.AppendFrame(nil, clientproto.Goodbye, nil),
+		"of kind 11":        clientproto.AppendNumber(nil, clientproto.Gap, 5),
 		"filter of 5 bytes": clientproto.AppendFrame(nil, clientproto.FirstFilter, []byte("short")),
 		"filter of 6 bytes": clientproto.AppendFilter(nil, "parcel", []byte("zzzaaa")),
 		"malformed":         clientproto.AppendFrame(nil, clientproto.Events, []byte{0, 200}),

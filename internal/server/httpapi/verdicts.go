@@ -15,6 +15,7 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/server/ingest"
 )
 
 const (
@@ -47,6 +48,9 @@ func (s *Server) getVerdicts(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	wanted, err := selection(r.Form)
+	if err == nil && wanted.Follow && !mayLast(r) {
+		err = errCrowded
+	}
 	if err != nil {
 		s.refuse(w, r, err)
 		return
@@ -66,7 +70,7 @@ func (s *Server) getVerdicts(w http.ResponseWriter, r *http.Request) {
 		err = request.ErrUnavailable
 	}
 	if err != nil && s.ctx.Err() != nil {
-		err = errStopping
+		err = ingest.ErrStopping
 	}
 	if err != nil && out.started {
 		w.Header().Set(schema.ErrorTrailer, string(describe(err).Code))

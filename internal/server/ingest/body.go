@@ -42,6 +42,7 @@ type Body struct {
 	parser        event.Parser
 
 	unanswered atomic.Int32
+	detached   int // so many of those are
 	answered   chan struct{}
 }
 
@@ -118,6 +119,8 @@ func (b *Body) Done(index int, result request.Result) {
 	b.Results[index] = result
 	if b.unanswered.Add(-1) == 0 {
 		b.answered <- struct{}{}
+	} else if b.detached > 0 {
+		b.shed()
 	}
 }
 

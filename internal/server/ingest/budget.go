@@ -34,7 +34,10 @@ type budget struct {
 }
 
 // share is what one body or frame holds of the budget.
-type share struct{ amount int }
+type share struct {
+	amount int
+	since  time.Time // its claims go ahead of those with later times; a stream's is zero
+}
 
 // claim asks for more in a share.
 type claim struct {
@@ -61,7 +64,11 @@ func (b *budget) ask(c claim) (queued *claim) {
 	}
 	queued = new(c)
 	queue := b.queueOf(queued)
-	*queue = append(*queue, queued)
+	place := len(*queue)
+	for place > 0 && (*queue)[place-1].share.since.After(c.share.since) {
+		place--
+	}
+	*queue = slices.Insert(*queue, place, queued)
 	return queued
 }
 

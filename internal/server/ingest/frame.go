@@ -3,6 +3,7 @@ package ingest
 import (
 	"fmt"
 	"sync"
+	"time"
 
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/clientproto"
@@ -16,10 +17,12 @@ type frame struct {
 	payload    []byte
 	share      share
 	batch      clientproto.Batch
-	items      []uint64 // the item number of each submitted event
-	backlogged bool     // as its stream was
-	awaited    bool     // its client waits for it, however deferrable
-	unanswered int      // guarded by Stream.mu
+	items      []uint64  // the item number of each submitted event
+	backlogged bool      // as its stream was
+	awaited    bool      // its client waits for it, however deferrable
+	unanswered int       // guarded by Stream.mu
+	size       int       // its items
+	began      time.Time // zero unless it is timed
 }
 
 // frameSink is a frame's request.Sink. It names the stream itself, since the frame may be in use again by the time of Flush.
@@ -47,7 +50,7 @@ func (s frameSink) Deferrable() bool {
 }
 
 // Flush has the answers written.
-func (s frameSink) Flush() { s.stream.flush() }
+func (s frameSink) Flush() { s.stream.flushAside() }
 
 // frames has a pool for each capacity of payload, so that a frame's lists are about as long as it needs.
 var frames = make([]sync.Pool, len(buffers))
@@ -69,7 +72,7 @@ func (st *Stream) newFrame(payload []byte, events int) *frame {
 
 func (s *Server) recycleFrame(f *frame) {
 	s.budget.release(&f.share)
-	if len(f.batch.Events) <= pooledEvents {
+	if f.payload != nil && len(f.batch.Events) <= pooledEvents {
 		f.batch.Events, f.items = f.batch.Events[:0], f.items[:0] // they point only into the frame itself
 		frames[classOf(cap(f.payload))].Put(f)
 	}

@@ -49,7 +49,7 @@ func (st *Stream) Data(unused []byte) (used int, _ error) {
 		st.conn.Pause()
 	}
 	if st.next.kind == 0 && !st.heldBack { // it has taken all that was read
-		st.backlogged = false
+		st.backlogged = st.backlogged && (used < len(unused) || st.left > 0) // a read that ends within a frame has left more behind
 		st.setRation(2 * st.ration)
 	}
 	return used, nil
@@ -101,7 +101,7 @@ func (st *Stream) wholeEvents(data []byte, limit int) (size, events int) {
 
 func parseClientHeader(header []byte) (clientproto.Kind, int, error) {
 	kind, size, err := clientproto.ParseHeader(header)
-	if err == nil && (kind == clientproto.Hello || kind == clientproto.Answers || kind == clientproto.Goodbye || kind == clientproto.Deciding) {
+	if err == nil && kind.FromNode() {
 		err = fmt.Errorf("a client may not send a frame of kind %d with %d bytes", kind, size)
 	}
 	return kind, size, err

@@ -6,9 +6,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"log/slog"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/dropfilter"
@@ -49,6 +51,9 @@ type Server struct {
 
 	budget, bodyQuota    *budget
 	stragglers, deferred stragglers
+	spacing              spacing
+
+	seniority seniority
 
 	lastSender atomic.Uint64
 	// The events from streams that the core has not dequeued, and how many any stream may bring that to.
@@ -61,10 +66,12 @@ type Server struct {
 func New(ctx context.Context, node Node, poller *poll.Poller, log *slog.Logger) *Server {
 	s := &Server{
 		ctx: ctx, node: node, poller: poller, log: log,
-		budget:     &budget{limit: BudgetBytes, heavyLimit: HeavyBytes},
-		bodyQuota:  &budget{limit: request.FirstSharedQuota, overdraws: true},
-		stragglers: stragglers{wait: stragglerTime}, deferred: stragglers{wait: deferTime},
+		budget:    &budget{limit: BudgetBytes, heavyLimit: HeavyBytes},
+		seniority: seniority{seed: maphash.MakeSeed()},
+		bodyQuota: &budget{limit: request.FirstSharedQuota, overdraws: true},
 	}
+	s.stragglers.wait = func() time.Duration { return max(stragglerTime, s.spacing.current()/2) }
+	s.deferred.wait = func() time.Duration { return deferTime }
 	s.sharedQuota.Store(request.FirstSharedQuota)
 	s.freshQuota.Store(request.FirstQuota)
 	return s

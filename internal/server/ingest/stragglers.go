@@ -14,9 +14,9 @@ const (
 	deferTime = limits.DeferAnswers
 )
 
-// stragglers is streams whose answers are written after a fixed wait, in the order that they came.
+// stragglers is streams whose answers are written after a wait, in the order that they came.
 type stragglers struct {
-	wait    time.Duration
+	wait    func() time.Duration
 	mu      sync.Mutex
 	streams []straggler
 }
@@ -29,9 +29,10 @@ type straggler struct {
 func (s *stragglers) add(st *Stream) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.streams = append(s.streams, straggler{st, time.Now().Add(s.wait)})
+	wait := s.wait()
+	s.streams = append(s.streams, straggler{st, time.Now().Add(wait)})
 	if len(s.streams) == 1 {
-		time.AfterFunc(s.wait, s.flush)
+		time.AfterFunc(wait, s.flush)
 	}
 }
 
@@ -46,7 +47,7 @@ func (s *stragglers) flush() {
 	due := s.streams[:n]
 	s.streams = s.streams[n:]
 	if len(s.streams) > 0 {
-		time.AfterFunc(max(s.wait/4, s.streams[0].due.Sub(now)), s.flush)
+		time.AfterFunc(max(s.wait()/4, s.streams[0].due.Sub(now)), s.flush)
 	}
 	s.mu.Unlock()
 	for _, entry := range due {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -22,11 +23,12 @@ const (
 
 // Stream is the node's end of one client's stream. The poller reads it, and answers come from any goroutine.
 type Stream struct {
-	server *Server
-	conn   *poll.Conn
-	sender request.Sender
-	open   context.Context // ends when the stream is closed
-	closed context.CancelFunc
+	server   *Server
+	conn     *poll.Conn
+	sender   request.Sender
+	flushNow func()          // flush, for posting
+	open     context.Context // ends when the stream is closed
+	closed   context.CancelFunc
 
 	// These belong to the poller's goroutine.
 	nextItem   uint64
@@ -51,11 +53,16 @@ type Stream struct {
 	due           bool        // a frame is fully answered
 	deferrable    bool        // answers are never due before their time
 	waitingIn     *stragglers // the queue that will have its answers written, or nil
+	unwritten     int         // answers
+	usesGaps      bool
+	gap           time.Duration // what the client was last told
+	took          time.Duration // about the longest of its latest timed frames
 }
 
 func newStream(s *Server, conn *poll.Conn) *Stream {
 	st := &Stream{server: s, conn: conn, sender: request.Sender(s.lastSender.Add(1))}
 	st.open, st.closed = context.WithCancel(context.Background())
+	st.flushNow = st.flush
 	st.setRation(minRation)
 	resume := func() {
 		st.claim = nil
@@ -67,6 +74,11 @@ func newStream(s *Server, conn *poll.Conn) *Stream {
 
 // hold counts a frame as held until its items are answered, and returns the first one's number.
 func (st *Stream) hold(f *frame, items int) uint64 {
+	st.server.spacing.unanswered.Add(int64(items))
+	f.size, f.began = items, time.Time{}
+	if st.server.spacing.current() > 0 || rand.N(sampleEvery) == 0 {
+		f.began = time.Now()
+	}
 	st.mu.Lock()
 	f.unanswered = items
 	st.held += f.share.amount
@@ -80,9 +92,16 @@ func (st *Stream) answer(f *frame, item uint64, result clientproto.Result, cause
 	st.mu.Lock()
 	st.answers.Add(item, result, cause)
 	f.unanswered--
+	st.unwritten++
 	finished, deferrable := f.unanswered == 0, st.deferrable && !f.awaited
+	if finished && !f.began.IsZero() {
+		now := time.Now()
+		st.took = max(now.Sub(f.began), st.took-st.took/tookDecay)
+		st.server.spacing.sample(f.began, now, deferrable)
+	}
 	if finished {
-		st.held, st.due = st.held-f.share.amount, st.due || !deferrable
+		st.held -= f.share.amount
+		st.due = st.due || !deferrable && (st.gap == 0 || st.held == 0 && !st.deferrable || st.unwritten >= worthAWrite)
 	}
 	queue := &st.server.stragglers
 	if deferrable {
@@ -93,12 +112,14 @@ func (st *Stream) answer(f *frame, item uint64, result clientproto.Result, cause
 		queue.add(st)
 	}
 	st.mu.Unlock()
-	if finished && result == clientproto.Acked {
+	if !finished {
+		return
+	}
+	if result == clientproto.Acked {
 		st.server.alive.acked.Store(true)
 	}
-	if finished {
-		st.server.recycleFrame(f)
-	}
+	st.server.spacing.unanswered.Add(int64(-f.size))
+	st.server.recycleFrame(f)
 }
 
 // setDeferrable says whether answers may gather. If not, those that have are written.
@@ -128,10 +149,28 @@ func (st *Stream) flush() {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	if st.due && !st.answers.Empty() {
-		st.out = st.answers.Take(st.out)
+		st.out, st.unwritten = st.answers.Take(st.out), 0
+		if gap := st.server.spacing.gapAfter(st.took); st.usesGaps && gap != st.gap {
+			st.out, st.gap = clientproto.AppendNumber(st.out, clientproto.Gap, uint64(gap.Milliseconds())), gap
+		}
 		st.conn.Write(nil, st.out)
 	}
 	st.due = false
+}
+
+// flushAside is flush for the core, which leaves the write to the streams' own thread if they have one.
+func (st *Stream) flushAside() {
+	poller := st.server.poller
+	if !poller.Apart() {
+		st.flush()
+		return
+	}
+	st.mu.Lock()
+	due := st.due
+	st.mu.Unlock()
+	if due && !poller.Post(st.flushNow) {
+		st.flush()
+	}
 }
 
 // Open ends when the stream is closed.

@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -53,11 +54,11 @@ func (c *Config) fillDefaults() {
 	if c.Advertise == "" {
 		c.Advertise = nameAmong(c.Seeds, c.Listen)
 	}
-	orDefault(&c.Shards, cluster.DefaultShards)
-	orDefault(&c.PendingTimeout, 30*time.Second)
-	orDefault(&c.Retain, 24*time.Hour)
-	orDefault(&c.RetainIdle, 720*time.Hour)
-	orDefault(&c.Log, slog.Default())
+	c.Shards = cmp.Or(c.Shards, cluster.DefaultShards)
+	c.PendingTimeout = min(cmp.Or(c.PendingTimeout, 30*time.Second), cluster.MaxTimeout)
+	c.Retain = min(cmp.Or(c.Retain, 24*time.Hour), cluster.MaxTimeout)
+	c.RetainIdle = min(cmp.Or(c.RetainIdle, 720*time.Hour), cluster.MaxTimeout)
+	c.Log = cmp.Or(c.Log, slog.Default())
 }
 
 // nameAmong returns the seed that is another name for addr, as localhost is for 127.0.0.1, or else addr.
@@ -75,13 +76,6 @@ func nameAmong(seeds []string, addr string) string {
 		}
 	}
 	return addr
-}
-
-func orDefault[T comparable](field *T, value T) {
-	var zero T
-	if *field == zero {
-		*field = value
-	}
 }
 
 func (c *Config) validate() error {

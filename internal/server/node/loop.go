@@ -24,7 +24,10 @@ func (n *node) loop(ctx context.Context) error {
 	begin := func() { slow.iterationBegan = time.Now() }
 	// A core that kept the only processor would make each sync wait for the scheduler to take it away.
 	dedicated := runtime.GOMAXPROCS(0) > 2
-	return n.poller.Run(ctx, poll.Loop{Begin: begin, End: n.endIteration, Tick: env.TickEvery, Dedicated: dedicated, Pace: n.core.Peek().Pace, Idle: n.core.Peek().Idle})
+	spare := runtime.GOMAXPROCS(0) >= processors && runtime.NumCPU() >= spareCores
+	return n.poller.Run(ctx, poll.Loop{
+		Begin: begin, End: n.endIteration, Tick: env.TickEvery, Dedicated: dedicated, Spare: spare, Pace: n.core.Peek().Pace, Idle: n.core.Peek().Idle,
+	})
 }
 
 // send is silent once the disk has failed. A block that could not be read looks like no
@@ -76,7 +79,7 @@ func (n *node) endIteration(tick bool) error {
 	return nil
 }
 
-// startSync spares a quiet node two wake-ups: the goroutine that has the records syncs them, and then answers for them.
+// startSync spares two wake-ups, unless the loop is strained: the goroutine that has the records syncs them, and then answers for them.
 func (n *node) startSync() {
 	if !n.poller.MayStepOut() {
 		n.store.Flush()

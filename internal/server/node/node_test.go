@@ -3,9 +3,12 @@ package node
 import (
 	"errors"
 	"io"
+	"math"
 	"net"
 	"testing"
+	"time"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/query"
 	"rove.example/rove/internal/storage/store"
@@ -22,6 +25,16 @@ func TestFounderFindsItselfAmongTheSeedsByAnotherName(t *testing.T) {
 		cfg := Config{Listen: c.listen, Advertise: c.advertise, Seeds: []string{"127.0.0.1:7001", "localhost:7002", "localhost:7003"}}
 		if cfg.fillDefaults(); cfg.Advertise != c.want {
 			t.Errorf("%+v: advertises %s", c, cfg.Advertise)
+		}
+	}
+}
+
+func TestTheLongestTimeoutsLeaveRoomForAClusterTime(t *testing.T) {
+	cfg := Config{PendingTimeout: math.MaxInt64, Retain: math.MaxInt64, RetainIdle: math.MaxInt64}
+	cfg.fillDefaults()
+	for _, timeout := range []time.Duration{cfg.PendingTimeout, cfg.Retain, cfg.RetainIdle} {
+		if timeout != cluster.MaxTimeout {
+			t.Errorf("a timeout is %v", timeout)
 		}
 	}
 }

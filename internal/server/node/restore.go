@@ -14,19 +14,41 @@ import (
 const restoredName = "RESTORED"
 
 // MarkRestored makes the node that next starts on a data directory declare a restore, before it does any work.
-func MarkRestored(dir string) error {
+func MarkRestored(dir string) error { return markRestored(dir, syncPath) }
+
+func markRestored(dir string, sync func(path string) error) error {
 	if err := store.CheckStopped(filepath.Join(dir, "store")); err != nil {
 		return err
 	}
-	mark, err := os.Create(filepath.Join(dir, restoredName))
+	if err := syncTree(dir, sync); err != nil {
+		return err
+	}
+	mark := filepath.Join(dir, restoredName)
+	if err := os.WriteFile(mark, nil, 0o600); err != nil {
+		return err
+	}
+	return errors.Join(sync(mark), sync(dir))
+}
+
+// syncTree makes a fresh copy durable, which the store takes all files that it finds to be.
+func syncTree(dir string, sync func(path string) error) error {
+	return fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && (entry.IsDir() || entry.Type().IsRegular()) {
+			err = sync(filepath.Join(dir, name))
+		}
+		if errors.Is(err, fs.ErrPermission) { // such as lost+found, which is not the node's
+			return nil
+		}
+		return err
+	})
+}
+
+func syncPath(path string) error {
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	parent, err := os.Open(dir)
-	if err != nil {
-		return errors.Join(err, mark.Close())
-	}
-	return errors.Join(mark.Sync(), mark.Close(), parent.Sync(), parent.Close())
+	return errors.Join(file.Sync(), file.Close())
 }
 
 // pendingRestore returns core.Config's Restored.
@@ -39,7 +61,8 @@ func (cfg *Config) pendingRestore() (declared func(), err error) {
 	}
 	cfg.Log.Warn("this disk is from a backup: the node takes no events until the cluster knows")
 	return func() {
-		if err := os.Remove(path); err != nil {
+		// A mark that came back after a power cut would make every live monitor inconclusive again.
+		if err := errors.Join(os.Remove(path), syncPath(cfg.Dir)); err != nil {
 			cfg.Log.Error("remove the mark of the restore, or the next start declares another", "error", err)
 		}
 	}, nil

@@ -75,14 +75,22 @@ func Run(ctx context.Context, cfg Config) error {
 	if descriptors.Limit < fdlimit.Least {
 		return fmt.Errorf("the limit on open files (ulimit -n) is %d, and a node needs %d or more", descriptors.Limit, fdlimit.Least)
 	}
+	// A port that is taken must show before the disk is touched. But opening a slow disk takes many
+	// seconds, in which callers had better be refused, and go to another node, than be left waiting.
 	listener, err := listenHTTP(&cfg, secrets, descriptors.Callers)
 	if err != nil {
 		return err
 	}
-	defer listener.Close()
+	if err := listener.Close(); err != nil {
+		return err
+	}
 
 	n := &node{cfg: cfg, secrets: secrets, began: time.Now(), complain: rate.Sometimes{Interval: 5 * time.Second}}
 	if n.poller, err = poll.New(); err != nil {
+		return err
+	}
+	streams, err := n.poller.Guest()
+	if err != nil {
 		return err
 	}
 	n.inbox.poller = n.poller
@@ -105,6 +113,10 @@ func Run(ctx context.Context, cfg Config) error {
 		return errors.Join(err, n.store.Close())
 	}
 	defer n.peers.Close()
+	if listener, err = listenHTTP(&cfg, secrets, descriptors.Callers); err != nil {
+		return errors.Join(err, n.store.Close())
+	}
+	defer listener.Close()
 
 	loopCtx, stopLoop := context.WithCancel(context.Background())
 	defer stopLoop()
@@ -117,7 +129,7 @@ func Run(ctx context.Context, cfg Config) error {
 		}
 	})
 	handler := httpapi.New(n, httpapi.Options{
-		Tokens: secrets.Tokens, Secrets: secrets, Poller: n.poller, Trace: trace, Store: n.store, Log: cfg.Log, Version: cfg.Version, Retain: min(cfg.Retain, cfg.RetainIdle),
+		Tokens: secrets.Tokens, Secrets: secrets, Poller: streams, Trace: trace, Store: n.store, Log: cfg.Log, Version: cfg.Version, Retain: min(cfg.Retain, cfg.RetainIdle),
 		Lasting: descriptors.Lasting,
 	})
 	server := &http.Server{

@@ -23,7 +23,7 @@ const (
 	handshakeTimeout = 3 * time.Second
 )
 
-// mismatchError says that the other end is there, but is not a peer that we can talk to.
+// mismatchError says that the other end is there, but is not a peer that this node can talk to.
 type mismatchError string
 
 func (e mismatchError) Error() string { return string(e) }

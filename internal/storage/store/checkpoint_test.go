@@ -12,6 +12,7 @@ import (
 )
 
 func TestDiskUseLevelsOffWhenKeysAreDeleted(t *testing.T) {
+	t.Parallel()
 	const rounds, perRound, valueBytes = 200, 200, 1000
 	fs, noise := vfs.NewMem(), rand.NewChaCha8([32]byte{})
 	s := must(reopen("data", Options{fs: fs, segmentBytes: 256 << 10, CacheBytes: 100 << 10, WALBytes: 1 << 20}))

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -53,7 +54,7 @@ func openColdTables(dir directory, fresh bool, h *health, p *pacer, options Opti
 	o := pebbleOptions(dir, fresh, h, options.Log)
 	o.FS = pacedMerges{o.FS, p}
 	c := &coldTables{dir: dir, opts: o, health: h, pacer: p}
-	c.filtering = options.Filtering
+	c.filtering, c.leastWords = options.Filtering, options.filterWords
 	err := h.guard(func() (err error) {
 		c.db, err = pebble.Open(dir.file(tablesName), o)
 		return err
@@ -155,10 +156,11 @@ func (c *coldTables) writeChanges(w *sstable.Writer, snap *snapshot, spills []sp
 			return err
 		}
 	}
+	changes.reserve(spills, c.filtering)
 	var buf []byte
 	for _, s := range spills {
 		change := &changes[c.filtering(s.space)]
-		for id := range snap.slab.prefetched(s.ids) {
+		for id := range snap.slab.prefetched(slices.Values(s.ids)) {
 			e, key := snap.slab.at(id), snap.slab.key(id)
 			buf = appendColdKey(buf[:0], int(s.space), key)
 			switch hash := hashKey(s.space, key); {

@@ -39,6 +39,7 @@ func (fs linkAlone) Link(from, to string) error {
 // Each round cuts the power before every write and sync, from the store's
 // creation or recovery on, and checks each disk so left. The next round goes on from one of them.
 func TestPowerLossAtEveryPoint(t *testing.T) {
+	t.Parallel()
 	type crash struct {
 		fs     *vfs.MemFS
 		synced int64
@@ -113,6 +114,7 @@ func TestFullDiskFailsOnceAndLosesNothingSynced(t *testing.T) {
 }
 
 func TestLargeRecordSpansSegments(t *testing.T) {
+	t.Parallel()
 	dir, big := t.TempDir(), make([]byte, 64<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(big)
 	var want [][]byte

@@ -30,6 +30,7 @@ func flip(offset int64) func(string) error {
 func halve(path string) error { return os.Truncate(path, must(os.Stat(path)).Size()/2) }
 
 func TestDamageIsRefusedByName(t *testing.T) {
+	t.Parallel()
 	original := t.TempDir()
 	w := newWorkload(t, 1)
 	o := tiny(vfs.Default)

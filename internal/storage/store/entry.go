@@ -73,16 +73,22 @@ func (s *slab) prefetch(ids []entryID) {
 }
 
 // prefetched yields the ids, and prefetches them some at a time.
-func (s *slab) prefetched(ids []entryID) iter.Seq[entryID] {
+func (s *slab) prefetched(ids iter.Seq[entryID]) iter.Seq[entryID] {
 	return func(yield func(entryID) bool) {
-		for some := range slices.Chunk(ids, 32) {
+		some := make([]entryID, 0, 32)
+		yieldSome := func() bool {
 			s.prefetch(some)
-			for _, id := range some {
-				if !yield(id) {
-					return
-				}
+			stopped := slices.ContainsFunc(some, func(id entryID) bool { return !yield(id) })
+			some = some[:0]
+			return !stopped
+		}
+		for id := range ids {
+			some = append(some, id)
+			if len(some) == cap(some) && !yieldSome() {
+				return
 			}
 		}
+		yieldSome()
 	}
 }
 

@@ -14,7 +14,8 @@ import (
 const (
 	// A filter is built with 11 bits for a key, and again once it has under 8. It passes 2% of absent keys at first, and then 4%.
 	builtKeysPerWord, mostKeysPerWord = 6, 8
-	leastFilterWords                  = 1 << 17 // 1 MiB
+	// leastFilterWords is a filter's first size: 1 MiB.
+	leastFilterWords = 1 << 17
 	// boundedFilterWords is the most that the tables with a disk.BoundedFilter get: 16 MiB.
 	boundedFilterWords = 1 << 21
 	// staleKeys is how many deleted keys may stay in a filter before it is worth rebuilding.
@@ -51,10 +52,11 @@ type filter struct {
 
 // filters has a filter for each kind of table.
 type filters struct {
-	filtering func(disk.Space) disk.Filtering
-	byKind    [disk.NoFilter]filter
-	closing   atomic.Bool
-	builder   sync.WaitGroup
+	filtering  func(disk.Space) disk.Filtering
+	leastWords int
+	byKind     [disk.NoFilter]filter
+	closing    atomic.Bool
+	builder    sync.WaitGroup
 }
 
 // keyChange is what one checkpoint did to the set of keys in some tables.
@@ -65,6 +67,17 @@ type keyChange struct {
 
 // keyChanges has one for each disk.Filtering.
 type keyChanges [disk.NoFilter + 1]keyChange
+
+// reserve makes room for all the keys that the spills may add.
+func (changes *keyChanges) reserve(spills []spill, filtering func(disk.Space) disk.Filtering) {
+	var most [len(changes)]int
+	for _, s := range spills {
+		most[filtering(s.space)] += len(s.ids)
+	}
+	for kind := range changes {
+		changes[kind].added = make([]uint64, 0, most[kind])
+	}
+}
 
 func (f *filters) mayHave(space disk.Space, hash uint64) bool {
 	kind := f.filtering(space)
@@ -129,7 +142,7 @@ func (c *coldTables) rebuildIfDue(kind disk.Filtering) {
 	if f.next != nil || c.closing.Load() || !full && f.stale <= max(staleKeys, f.keys/2) {
 		return
 	}
-	words, mostKeys := max(leastFilterWords, (f.keys-f.stale)/builtKeysPerWord), math.MaxInt
+	words, mostKeys := max(c.leastWords, (f.keys-f.stale)/builtKeysPerWord), math.MaxInt
 	if kind == disk.BoundedFilter {
 		words, mostKeys = min(words, boundedFilterWords), boundedFilterWords*mostKeysPerWord
 	}

@@ -36,8 +36,10 @@ func bury(s *Store, count int) {
 }
 
 func TestFilterGrowsWithItsKeys(t *testing.T) {
-	const keys, probes = leastFilterWords * mostKeysPerWord * 3 / 2, 10_000
-	s := must(reopen("data", Options{fs: vfs.NewMem(), segmentBytes: 256 << 10}))
+	t.Parallel()
+	const words = leastFilterWords / thinning
+	const keys, probes = words * mostKeysPerWord * 3 / 2, 10_000
+	s := must(reopen("data", Options{fs: vfs.NewMem(), segmentBytes: 256 << 10, CacheBytes: 15 << 20 / thinning, filterWords: words}))
 	defer s.Close()
 	bury(s, keys)
 	stored, absent, key := rand.New(rand.NewPCG(1, 1)), rand.New(rand.NewPCG(2, 2)), new([8]byte)

@@ -243,6 +243,7 @@ func (w *workload) close() {
 }
 
 func TestTablesMatchAModel(t *testing.T) {
+	t.Parallel()
 	const seeds uint64 = max(1, 8/thinning)
 	for seed := range seeds {
 		w, o, dir := newWorkload(t, seed), tiny(vfs.NewMem()), "data"
@@ -250,6 +251,9 @@ func TestTablesMatchAModel(t *testing.T) {
 			o.fs, dir = vfs.Default, t.TempDir()
 		}
 		o.CacheBytes <<= seed % 4
+		if seed%2 == 0 {
+			o.filterWords = 1 // so that filters are rebuilt while checkpoints add to them
+		}
 		for range 3 {
 			w.open(dir, o)
 			w.run(3000)

@@ -71,7 +71,7 @@ func (s *snapshot) unwanted(e *entry) bool {
 
 // split keeps the best-ranked entries, up to keepBytes, and spills the others
 // and the unwanted. It returns the kept entries that Pebble lacks.
-func (s *snapshot) split(keepBytes int) (hot []entryID, spills []spill) {
+func (s *snapshot) split(keepBytes int) (hot bitset[entryID], spills []spill) {
 	var bytesAt [ranks]int
 	for id := range s.inUse.all() {
 		if e := s.slab.at(id); !s.unwanted(e) {
@@ -83,8 +83,8 @@ func (s *snapshot) split(keepBytes int) (hot []entryID, spills []spill) {
 		keepBytes -= bytesAt[edge]
 	}
 
-	hot = make([]entryID, 0, 64*len(s.inUse))
-	bySpace := make([][]entryID, len(s.read))
+	hot = make(bitset[entryID], len(s.inUse))
+	leaving := make(bitset[entryID], len(s.inUse))
 	for id := range s.inUse.all() {
 		e := s.slab.at(id)
 		rank := s.rank(e)
@@ -93,12 +93,12 @@ func (s *snapshot) split(keepBytes int) (hot []entryID, spills []spill) {
 			keepBytes -= s.slab.size(id)
 		}
 		if !keep {
-			bySpace[e.space] = append(bySpace[e.space], id)
+			leaving.add(id)
 		} else if !e.clean {
-			hot = append(hot, id)
+			hot.add(id)
 		}
 	}
-	for space, ids := range bySpace {
+	for space, ids := range s.bySpace(leaving) {
 		if len(ids) > 0 {
 			s.slab.prefetch(ids)
 			slices.SortFunc(ids, func(a, b entryID) int { return strings.Compare(s.slab.key(a), s.slab.key(b)) })
@@ -106,6 +106,24 @@ func (s *snapshot) split(keepBytes int) (hot []entryID, spills []spill) {
 		}
 	}
 	return hot, spills
+}
+
+// bySpace lists some entries for each space. The lists share one allocation.
+func (s *snapshot) bySpace(entries bitset[entryID]) [][]entryID {
+	counts, total := make([]int32, len(s.read)), 0
+	for id := range entries.all() {
+		counts[s.slab.at(id).space]++
+		total++
+	}
+	lists, room := make([][]entryID, len(counts)), make([]entryID, total)
+	for space, count := range counts {
+		lists[space], room = room[:0:count], room[count:]
+	}
+	for id := range entries.all() {
+		list := &lists[s.slab.at(id).space]
+		*list = append(*list, id)
+	}
+	return lists
 }
 
 // limit returns a key just above the last of these that is not deleted, or "".

@@ -58,6 +58,7 @@ type Options struct {
 
 	fs           vfs.FS
 	segmentBytes int64
+	filterWords  int
 }
 
 func (o Options) withDefaults() Options {
@@ -82,6 +83,7 @@ func (o Options) withDefaults() Options {
 	o.CheckpointAge = cmp.Or(o.CheckpointAge, time.Minute)
 	o.fs = retryingFS{cmp.Or(o.fs, vfs.Default), o.Log}
 	o.segmentBytes = cmp.Or(o.segmentBytes, 4<<20)
+	o.filterWords = cmp.Or(o.filterWords, leastFilterWords)
 	return o
 }
 

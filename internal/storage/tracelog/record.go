@@ -20,7 +20,7 @@ import (
 //	checksum  4 bytes  CRC-32C of what follows
 //	hash      4 bytes  of the key
 //	time      8 bytes  Unix nanoseconds
-//	event              as the stream package encodes it
+//	event              as package clientproto encodes it
 //
 // Each write starts on a block and is padded with at least four zeros.
 type record []byte

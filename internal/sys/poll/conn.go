@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -44,6 +45,7 @@ type Conn struct {
 	expected  int
 	encrypted []byte
 	watched   interest
+	readAt    time.Duration // 0 unless it is among acks.heard
 	paused    bool
 	finished  bool
 
@@ -153,7 +155,7 @@ func (c *Conn) ready(now interest) {
 	case err != nil || n == 0:
 		c.end(cmp.Or(err, io.EOF))
 	default:
-		c.poller.bytesRead += n
+		c.poller.acks.noteRead(c, c.poller.iteratedAt)
 		c.take(c.poller.raw[:n])
 	}
 }

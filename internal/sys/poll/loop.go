@@ -7,12 +7,17 @@ import (
 	"rove.example/rove/internal/sys/thread"
 )
 
-// A poller that had busyInputs or more in the last busyWindow is busy. One that is busy, or read loadedBytes then, is loaded.
-// Inputs alone would miss a poller at its limit, whose iterations are few and long.
+// A poller that had busyInputs or more in the last busyWindow is busy.
 const (
-	busyInputs  = 60
-	loadedBytes = 64 << 10
-	busyWindow  = 20 * time.Millisecond
+	busyInputs = 60
+	busyWindow = 20 * time.Millisecond
+)
+
+// A poller that has worked for strainedShare percent of a window is strained, until that falls below easedShare.
+// Its inputs queue anyway, so a short rest adds little to their wait, and fewer iterations leave more time for them.
+const (
+	strainedShare, easedShare = 70, 55
+	strainedPace              = 200 * time.Microsecond
 )
 
 // Loop is what Run does round the handlers.
@@ -25,7 +30,10 @@ type Loop struct {
 	// Dedicated says that the program has a processor (in GOMAXPROCS) to spare
 	// for Run. It then keeps that while it waits, which saves the scheduler much work.
 	Dedicated bool
+	// Spare says that the program has a second processor to spare, and the machine a core, for a Guest.
+	Spare bool
 	// Pace, if set, gives the least time from the start of a busy poller's iteration to the next.
+	// A strained poller then also keeps to strainedPace.
 	Pace func() time.Duration
 	// Idle, if set, gives the longest time to wait for an input. It is asked after End.
 	Idle func() time.Duration
@@ -37,8 +45,26 @@ type schedule struct {
 	began                        time.Time
 	tickAt, windowAt, iteratedAt time.Duration
 	dueAt                        time.Duration
-	inputs, bytesRead            int
-	busy, loaded                 bool
+	worked                       time.Duration // in this window
+	inputs                       int
+	busy, strained               bool
+}
+
+func (s *schedule) endWindow(now time.Duration) {
+	share := 100 * s.worked / (now - s.windowAt + busyWindow)
+	s.busy, s.strained = s.inputs >= busyInputs, share >= strainedShare || s.strained && share >= easedShare
+	s.inputs, s.worked, s.windowAt = 0, 0, now+busyWindow
+}
+
+// pace is the least time from the start of one iteration to the next.
+func (s *schedule) pace() time.Duration {
+	switch {
+	case !s.busy || s.Pace == nil:
+		return 0
+	case s.strained:
+		return max(s.Pace(), strainedPace)
+	}
+	return s.Pace()
 }
 
 // Run iterates until ctx ends, and then closes all connections.
@@ -66,12 +92,14 @@ func (p *Poller) iterate() error {
 	if p.Dedicated {
 		thread.Yield()
 	}
-	if p.busy && p.Pace != nil {
-		if rest := p.iteratedAt + p.Pace() - time.Since(p.began); rest > 0 {
-			nap(rest, p.Dedicated)
-		}
+	if rest := p.iteratedAt + p.pace() - time.Since(p.began); rest > 0 {
+		nap(rest, p.Dedicated)
 	}
-	ready := p.wait(p.untilDue())
+	return p.handle(p.wait(p.untilDue()))
+}
+
+// handle is the work of an iteration.
+func (p *Poller) handle(ready []readiness) error {
 	if p.Begin != nil {
 		p.Begin()
 	}
@@ -80,21 +108,26 @@ func (p *Poller) iterate() error {
 
 	p.inputs += len(ready)
 	if p.iteratedAt >= p.windowAt {
-		p.busy = p.inputs >= busyInputs
-		p.loaded = p.busy || p.bytesRead >= loadedBytes
-		p.inputs, p.bytesRead, p.windowAt = 0, 0, p.iteratedAt+busyWindow
+		p.endWindow(p.iteratedAt)
 	}
 	tick := p.iteratedAt >= p.tickAt
 	if tick {
 		p.tickAt = p.iteratedAt + p.Tick
+		p.acks.delayAgain(p.iteratedAt)
+		if p.guest != nil {
+			p.guest.tick(p.iteratedAt)
+		}
 	}
 	var err error
 	if p.End != nil {
 		err = p.End(tick)
 	}
+	now := time.Since(p.began)
+	p.worked += now - p.iteratedAt
+	p.workedInAll.Add(int64(now - p.iteratedAt))
 	p.dueAt = p.tickAt
 	if p.Idle != nil {
-		p.dueAt = time.Since(p.began) + min(p.Idle(), p.Tick)
+		p.dueAt = now + min(p.Idle(), p.Tick)
 	}
 	return err
 }

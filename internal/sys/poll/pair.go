@@ -21,8 +21,8 @@ type pair struct {
 	present           int // the last to leave closes the gate
 }
 
-// MayStepOut reports whether this iteration may call StepOut. A loaded poller stays on its thread, whose cache it needs.
-func (p *Poller) MayStepOut() bool { return p.pair != nil && !p.loaded }
+// MayStepOut reports whether this iteration may call StepOut. A strained poller stays on its thread, whose cache it needs.
+func (p *Poller) MayStepOut() bool { return p.pair != nil && !p.strained }
 
 // StepOut has the goroutine of this iteration do a task afterwards, so that no thread is woken for it, or by it.
 // The task may block for good, since a second goroutine takes the loop meanwhile. An iteration follows it.
@@ -63,7 +63,7 @@ func (p *Poller) afterIteration() (task func(), inCharge bool) {
 	switch {
 	case !pair.out && p.task != nil:
 		task, p.task, pair.out = p.task, nil, true
-	case !pair.out || p.loaded:
+	case !pair.out || p.strained:
 		return nil, true
 	}
 	pair.vacant = true

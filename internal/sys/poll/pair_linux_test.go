@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"runtime"
-	"strings"
 	"testing"
 	"time"
 )
@@ -113,37 +112,5 @@ func TestNoWakeUpIsLostBetweenPartners(t *testing.T) {
 		if got := await(t, "the iteration after a task", seen); got != i || iterations != 2*i+2 {
 			t.Fatalf("round %d ended as %d, after %d calls", i, got, iterations)
 		}
-	}
-}
-
-// A poller at its limit has few inputs, each with many bytes. It must stay on its thread, and need not rest.
-func TestManyBytesInFewInputsKeepAPollerFromSteppingOut(t *testing.T) {
-	p, err := New()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer p.stop()
-	p.pair, p.schedule = &pair{}, schedule{began: time.Now(), windowAt: time.Hour}
-	iterate := func() {
-		if err := p.iterate(); err != nil {
-			t.Fatal(err)
-		}
-	}
-	endWindow := func() {
-		p.inputs, p.windowAt = 0, 0 // however the kernel cut the bytes up
-		iterate()
-	}
-	l, client := serveOn(t, p, "")
-	go func() { _, _ = io.WriteString(client, strings.Repeat("x", loadedBytes)+"\npause\n") }()
-	for limit := time.Now().Add(time.Minute); len(l.paused) == 0; iterate() {
-		if time.Now().After(limit) {
-			t.Fatal("the bytes never came")
-		}
-	}
-	if endWindow(); p.MayStepOut() || p.busy {
-		t.Errorf("after many bytes: may step out %v, busy %v", p.MayStepOut(), p.busy)
-	}
-	if endWindow(); !p.MayStepOut() {
-		t.Error("after a quiet window it may not step out")
 	}
 }

@@ -2,7 +2,7 @@
 //
 // With a goroutine for each socket, every small frame wakes a thread and is then
 // handed to another, which costs many times the work on the frame. Here the
-// goroutine that reads a frame also acts on it, and a busy poller rests between
+// goroutine that reads a frame also acts on it, and a strained poller rests between
 // iterations, so that each iteration has more to do and senders need wake nobody.
 package poll
 
@@ -22,10 +22,12 @@ const readBytes = 256 << 10
 
 // Poller owns a set of connections. Run calls their handlers. Its other methods are for any goroutine.
 type Poller struct {
-	watch    *watcher
-	wakeUp   [2]int // a pipe
-	sleeping atomic.Bool
-	woken    atomic.Bool
+	watch       *watcher
+	wakeUp      [2]int // a pipe
+	sleeping    atomic.Bool
+	woken       atomic.Bool
+	apart       atomic.Bool
+	workedInAll atomic.Int64 // nanoseconds, in all iterations
 
 	mu      sync.Mutex
 	posted  []func()
@@ -33,9 +35,11 @@ type Poller struct {
 
 	// These belong to Run.
 	schedule
-	pair       *pair // nil if one goroutine runs the loop alone
+	pair       *pair  // nil if one goroutine runs the loop alone
+	guest      *guest // or nil
 	task       func()
 	conns      map[int]*Conn
+	acks       acks
 	running    []func()
 	raw, plain []byte
 }
@@ -99,6 +103,8 @@ func (p *Poller) dispatch(ready []readiness) {
 			c.ready(r.interest)
 		} else if r.fd == p.wakeUp[0] {
 			_, _ = readPipe(r.fd, p.raw)
+		} else if p.guest != nil && r.fd == p.guest.fd {
+			p.guest.visit()
 		}
 	}
 	p.woken.Store(false) // the rest of this iteration sees whatever the wakers brought
@@ -120,6 +126,9 @@ func (p *Poller) stop() {
 	p.stopped = true
 	p.mu.Unlock()
 	p.runPosted()
+	if p.guest != nil {
+		p.guest.end()
+	}
 	for _, c := range p.conns {
 		c.Close(nil)
 		c.finish()

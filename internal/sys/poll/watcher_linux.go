@@ -26,6 +26,9 @@ func newWatcher() (*watcher, error) {
 	return &watcher{fd: fd}, nil
 }
 
+// descriptor is what another watcher can watch, to learn that this one has something ready.
+func (w *watcher) descriptor() int { return w.fd }
+
 func (w *watcher) close() {
 	if w.file != nil {
 		_ = w.file.Close()
@@ -117,6 +120,8 @@ func nap(d time.Duration, dedicated bool) {
 		_ = unix.Nanosleep(&length, nil)
 	}
 }
+
+func delayAcks(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) } // it only saves packets
 
 func readSocket(fd int, p []byte) (int, error) { return transfer(unix.SYS_RECVFROM, fd, p, 0) }
 

@@ -17,6 +17,8 @@ type watcher struct {
 
 func newWatcher() (*watcher, error) { return &watcher{wanted: map[int]interest{}}, nil }
 
+func (*watcher) descriptor() int { return -1 }
+
 func (*watcher) close() {}
 
 func (*watcher) share() error { return nil }
@@ -51,6 +53,8 @@ func (w *watcher) wait(milliseconds int, _ bool) []readiness {
 }
 
 func nap(d time.Duration, _ bool) { time.Sleep(d) }
+
+func delayAcks(int) {}
 
 func readSocket(fd int, p []byte) (int, error) { return unix.Read(fd, p) }
 

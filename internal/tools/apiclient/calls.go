@@ -15,7 +15,7 @@ import (
 
 // Post sends JSON lines, trying each node at most once. Conflicts are in the answer, not an error.
 func (c *Client) Post(ctx context.Context, lines []byte) (schema.Acked, error) {
-	return call[schema.Acked](ctx, c, http.MethodPost, "/v1/events", lines)
+	return call[schema.Acked](ctx, c, http.MethodPost, eventsPath, lines)
 }
 
 // Send is Post, repeated until the events are acknowledged or refused for good, or ctx ends.

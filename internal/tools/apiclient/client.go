@@ -22,8 +22,14 @@ import (
 	"rove.example/rove/internal/model/schema"
 )
 
-// callTimeout bounds one call to one node, which answers within 5 s if it is alive.
-const callTimeout = limits.CommandCall
+const (
+	// callTimeout bounds one call to one node, which answers within 5 s if it is alive.
+	callTimeout = limits.CommandCall
+	// busyPatience is how long a client stays with a node that refuses all of its events for its load.
+	busyPatience = 2 * time.Second
+
+	eventsPath = "/v1/events"
+)
 
 // Config says how to reach a cluster.
 type Config struct {
@@ -76,6 +82,13 @@ type Client struct {
 	token   string
 	http    *http.Client
 	current atomic.Int32 // index in urls
+	took    atomic.Pointer[taking]
+}
+
+// taking is when a node last took events.
+type taking struct {
+	node int
+	at   time.Time
 }
 
 // New checks the configuration. It does not connect.
@@ -150,12 +163,23 @@ func (c *Client) Do(ctx context.Context, method, path string, body []byte) (answ
 	first := int(c.current.Load())
 	for i := range c.urls {
 		node := (first + i) % len(c.urls)
-		if answer, err = c.doAt(ctx, node, method, path, body); !Temporary(err) || ctx.Err() != nil {
+		answer, err = c.doAt(ctx, node, method, path, body)
+		if err == nil && path == eventsPath {
+			c.took.Store(&taking{node: node, at: time.Now()})
+		}
+		if !Temporary(err) || ctx.Err() != nil || c.isOnlyBusy(node, err) {
 			break
 		}
 		c.leave(node)
 	}
 	return answer, err
+}
+
+// isOnlyBusy reports whether a node has refused for its load, and still takes some of this client's events.
+// To offer them to every other node would add to an overload, and fold them far from their keys' other events.
+func (c *Client) isOnlyBusy(node int, err error) bool {
+	last := c.took.Load()
+	return StatusOf(err) == http.StatusTooManyRequests && last != nil && last.node == node && time.Since(last.at) < busyPatience
 }
 
 // leave moves on from a node that failed, unless another call already has.

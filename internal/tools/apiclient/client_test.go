@@ -186,3 +186,28 @@ func BenchmarkVerdicts(b *testing.B) {
 		}
 	}
 }
+
+func TestSendStaysWithABusyNodeThatHasJustTakenEvents(t *testing.T) {
+	var own, other atomic.Int32
+	busyOnce := func(w http.ResponseWriter, _ *http.Request) {
+		if own.Add(1) == 2 {
+			w.WriteHeader(http.StatusTooManyRequests)
+		}
+		fmt.Fprint(w, `{"acked":1}`)
+	}
+	client := clientOf(t, busyOnce, answering(200, `{"acked":1}`, &other))
+	for range 2 {
+		if _, err := client.Send(t.Context(), nil); err != nil {
+			t.Fatal(err)
+		}
+		client.took.Load().at = time.Now().Add(time.Hour) // however slow this test is
+	}
+	if own.Load() != 3 || other.Load() != 0 {
+		t.Errorf("%d calls to its own node, and %d to the other", own.Load(), other.Load())
+	}
+	client.took.Load().at = time.Now().Add(-busyPatience)
+	own.Store(1)
+	if _, err := client.Send(t.Context(), nil); err != nil || other.Load() != 1 {
+		t.Errorf("%d calls to the other node, once its own has taken nothing for long: %v", other.Load(), err)
+	}
+}

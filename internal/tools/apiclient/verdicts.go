@@ -100,6 +100,24 @@ func (c *Client) Verdicts(ctx context.Context, q Query) (*Verdicts, error) {
 	return nil, err
 }
 
+// EachVerdict reads a listing to its end, and returns the cursor after it. A verdict is valid as one from Next is.
+func (c *Client) EachVerdict(ctx context.Context, q Query, visit func(*verdict.Verdict)) (cursor string, err error) {
+	listing, err := c.Verdicts(ctx, q)
+	if err != nil {
+		return "", err
+	}
+	defer listing.Close()
+	for {
+		v, err := listing.Next()
+		if errors.Is(err, io.EOF) {
+			return listing.Cursor(), nil
+		} else if err != nil {
+			return "", err
+		}
+		visit(v)
+	}
+}
+
 // Next waits for a verdict. The struct is reused by the next call, but its strings may be kept.
 // Without Follow it returns io.EOF after the last one.
 func (s *Verdicts) Next() (*verdict.Verdict, error) {

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"rove.example/rove/internal/model/verdict"
@@ -17,23 +16,12 @@ import (
 const (
 	alertsPath = "/api/v2/alerts"
 	alertBatch = 64
-	// maxFiringBytes bounds the alerts that are kept for reminders: about 60,000. The oldest go first.
-	maxFiringBytes = 32 << 20
 )
 
 type alertmanager struct {
 	endpoint
 	alertFor time.Duration
-
-	mu          sync.Mutex
-	firing      []raised // oldest first
-	firingBytes int
-}
-
-// raised is an alert as it was sent.
-type raised struct {
-	json.RawMessage
-	endsAt time.Time
+	firing   firingAlerts
 }
 
 // NewAlertmanager raises one alert for each verdict, firing for alertFor. Its
@@ -83,45 +71,39 @@ func alertOf(v *verdict.Verdict, start, end time.Time) alert {
 func (a *alertmanager) Deliver(ctx context.Context, verdicts []verdict.Verdict) error {
 	now := time.Now()
 	end := now.Add(a.alertFor)
-	alerts := make([]raised, len(verdicts))
+	alerts := make([]alert, len(verdicts))
 	for i := range verdicts {
-		text, err := json.Marshal(alertOf(&verdicts[i], now, end))
+		alerts[i] = alertOf(&verdicts[i], now, end)
+	}
+	return a.raise(ctx, alerts...)
+}
+
+// raise sends alerts, and keeps them for reminders.
+func (a *alertmanager) raise(ctx context.Context, alerts ...alert) error {
+	texts := make([]raised, len(alerts))
+	for i := range alerts {
+		text, err := json.Marshal(&alerts[i])
 		if err != nil {
 			return err
 		}
-		alerts[i] = raised{text, end}
+		texts[i] = raised{text, alerts[i].EndsAt}
 	}
-	if err := a.send(ctx, alerts); err != nil {
+	if err := a.send(ctx, texts); err != nil {
 		return err
 	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for _, r := range alerts {
-		a.firing, a.firingBytes = append(a.firing, r), a.firingBytes+len(r.RawMessage)
-	}
-	a.forgetOld()
-	return nil
+	return a.firing.add(texts)
 }
+
+func (a *alertmanager) KeepIn(path string) error { return a.firing.load(path) }
 
 // Remind sends the alerts that are still firing again. Alertmanager keeps them only in memory, and expects this of its clients.
 func (a *alertmanager) Remind(ctx context.Context) error {
-	a.mu.Lock()
-	a.forgetOld()
-	firing := slices.Clone(a.firing)
-	a.mu.Unlock()
-	for batch := range slices.Chunk(firing, alertBatch) {
+	for batch := range slices.Chunk(a.firing.list(), alertBatch) {
 		if err := a.send(ctx, batch); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func (a *alertmanager) forgetOld() {
-	for now := time.Now(); len(a.firing) > 0 && (a.firingBytes > maxFiringBytes || a.firing[0].endsAt.Before(now)); {
-		a.firingBytes -= len(a.firing[0].RawMessage)
-		a.firing[0], a.firing = raised{}, a.firing[1:]
-	}
 }
 
 func (a *alertmanager) send(ctx context.Context, alerts []raised) error {

@@ -80,12 +80,39 @@ func TestRestartedAlertmanagerGetsTheFiringAlertsAgain(t *testing.T) {
 	}
 }
 
+func TestAlertsOutlastARestartOfBothPrograms(t *testing.T) {
+	const count = 150
+	first, second := startAlertmanager(t), startAlertmanager(t)
+	receiver, err := NewAlertmanager(first, "", time.Hour)
+	must(t, err)
+	c := configFor(t, count, receiver)
+	runUntil(t, c, "all are delivered", func() bool { return storedCursor(c) == count })
+	must(t, receiver.Notify(t.Context(), Notice{ID: "1"}))
+	must(t, writeSynced(c.CursorFile+".firing", os.O_APPEND, []byte("\n{\"labels\":{\"cut sh")))
+
+	c.Receiver, err = NewAlertmanager(second, "", time.Hour)
+	must(t, err)
+	runUntil(t, c, "the second process has every alert and the notice", func() bool { return len(activeAlerts(t, second)) == count+1 })
+}
+
+func TestEndedAlertsLeaveTheFile(t *testing.T) {
+	var f firingAlerts
+	must(t, f.load(filepath.Join(t.TempDir(), "firing")))
+	ended := raised{[]byte(`{"labels":{"ended":"1"}}`), time.Now().Add(-time.Second)}
+	must(t, f.add([]raised{ended, {[]byte("{}"), time.Now().Add(time.Hour)}}))
+	text, err := os.ReadFile(f.path)
+	if err != nil || string(text) != "\n{}" {
+		t.Errorf("the file has %q: %v", text, err)
+	}
+}
+
 func TestRemindersLeaveOutEndedAlertsAndAreBounded(t *testing.T) {
 	half, soon := make([]byte, maxFiringBytes/2), time.Now().Add(time.Hour)
 	for _, first := range []raised{{nil, time.Now().Add(-time.Second)}, {[]byte("1"), soon}} {
-		a := alertmanager{firing: []raised{first, {half, soon}, {half, soon}}, firingBytes: len(first.RawMessage) + maxFiringBytes}
-		if a.forgetOld(); len(a.firing) != 2 || a.firingBytes != maxFiringBytes {
-			t.Errorf("%d alerts are kept, in %d bytes", len(a.firing), a.firingBytes)
+		var f firingAlerts
+		f.keep(first, raised{half, soon}, raised{half, soon})
+		if len(f.alerts) != 2 || f.bytes != maxFiringBytes {
+			t.Errorf("%d alerts are kept, in %d bytes", len(f.alerts), f.bytes)
 		}
 	}
 }

@@ -59,19 +59,15 @@ func (f *cursorFile) load(outcomes string) error {
 	return nil
 }
 
-// advance stores a cursor, unless it is empty or old news. A crash leaves the
-// old file or the new one. The directory is not synced: the old cursor only repeats verdicts.
+// advance stores a cursor, unless it is empty or old news. The directory is not synced: the old cursor only repeats verdicts.
 func (f *cursorFile) advance(cursor string) error {
 	if cursor == "" || cursor == f.state.Cursor {
 		return nil
 	}
 	f.state.Cursor = cursor
-	next, err := os.OpenFile(f.path+".next", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	text, err := json.Marshal(f.state)
 	if err == nil {
-		err = errors.Join(json.NewEncoder(next).Encode(f.state), next.Sync(), next.Close())
-	}
-	if err == nil {
-		err = os.Rename(next.Name(), f.path)
+		err = replaceFile(f.path, append(text, '\n'))
 	}
 	if err != nil {
 		return fmt.Errorf("storing the cursor: %w", err)
@@ -80,3 +76,20 @@ func (f *cursorFile) advance(cursor string) error {
 }
 
 func (f *cursorFile) close() { f.lock.Close() }
+
+// replaceFile leaves the old file or the new one after a crash.
+func replaceFile(path string, text []byte) error {
+	if err := writeSynced(path+".next", os.O_TRUNC, text); err != nil {
+		return err
+	}
+	return os.Rename(path+".next", path)
+}
+
+func writeSynced(path string, flag int, text []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|flag, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(text)
+	return errors.Join(err, file.Sync(), file.Close())
+}

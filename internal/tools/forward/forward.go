@@ -39,6 +39,8 @@ type Receiver interface {
 
 // forgetful is a Receiver that loses what it has accepted when it restarts.
 type forgetful interface {
+	// KeepIn names the file for what the receiver should still hold, and reads what an earlier run left there. It comes before any other call.
+	KeepIn(path string) error
 	// Remind delivers again what the receiver should still hold. It runs beside Deliver.
 	Remind(ctx context.Context) error
 }
@@ -83,6 +85,9 @@ func Run(ctx context.Context, c Config) error {
 		close(items)
 	})
 	if receiver, ok := c.Receiver.(forgetful); ok {
+		if err := receiver.KeepIn(c.CursorFile + ".firing"); err != nil {
+			return err
+		}
 		background.Go(func() { c.remind(ctx, receiver) })
 	}
 
@@ -180,13 +185,13 @@ func (c *Config) deliver(ctx context.Context, verdicts []verdict.Verdict) error 
 // remind runs until ctx ends.
 func (c *Config) remind(ctx context.Context, receiver forgetful) {
 	for {
+		if err := receiver.Remind(ctx); err != nil && ctx.Err() == nil {
+			c.Log.Warn("reminder failed", "error", err)
+		}
 		select {
 		case <-time.After(cmp.Or(c.remindEvery, remindInterval)):
 		case <-ctx.Done():
 			return
-		}
-		if err := receiver.Remind(ctx); err != nil && ctx.Err() == nil {
-			c.Log.Warn("reminder failed", "error", err)
 		}
 	}
 }

@@ -58,13 +58,9 @@ func (w webhook) Notify(ctx context.Context, n Notice) error {
 
 func (a *alertmanager) Notify(ctx context.Context, n Notice) error {
 	now := time.Now()
-	text, err := json.Marshal(alert{
+	return a.raise(ctx, alert{
 		Labels:      map[string]string{"alertname": "RoveVerdictsLost", "severity": "critical", "notice_id": n.ID},
 		Annotations: map[string]string{"summary": "rove forward could not resume", "description": n.Message},
 		StartsAt:    now, EndsAt: now.Add(a.alertFor),
 	})
-	if err != nil {
-		return err
-	}
-	return a.send(ctx, []raised{{RawMessage: text}})
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/event"
@@ -118,4 +119,21 @@ func TestMistakesEndTheRelayWithTheirCause(t *testing.T) {
 		}
 	}
 	db.Await("rove.outbox", 1)
+}
+
+// Unless it is told otherwise, PostgreSQL sends text in the database's own encoding.
+func TestTheRelayReadsADatabaseInAnotherEncoding(t *testing.T) {
+	t.Parallel()
+	node := streamtest.Start(t, 1)
+	western, url := createDatabase(t, pgtest.Start(t, ""), "LATIN1")
+	if _, err := western.Exec(`SELECT rove.emit('parcel', 'Zürich', 'payé', '{"to":"Málaga"}')`); err != nil {
+		t.Fatal(err)
+	}
+	startRelay(t, url, node.URL)
+	for deadline := time.Now().Add(time.Minute); len(node.Events()) == 0 && time.Now().Before(deadline); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	if events := node.Events(); len(events) != 1 || events[0].Key != "Zürich" || events[0].Type != "payé" || string(events[0].Attrs) != `{"to":"Málaga"}` {
+		t.Errorf("got %+v", events)
+	}
 }

@@ -31,6 +31,8 @@ RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     latest  rove.keys;
     line    text;
+    place   tid;
+    entry   jsonb;
     earlier int := coalesce(nullif(current_setting('rove.written', true), ''), '0');
     page    text := 'rove.written_' || earlier / 100;
 BEGIN
@@ -47,15 +49,21 @@ BEGIN
 
     line := json_build_object('entity', entity, 'key', key, 'type', type, 'source', latest.source, 'seq', latest.seq,
         'after', after, 'attrs', attrs, 'time', clock_timestamp());
-    IF octet_length(line) > 262144 THEN
+    -- The conversion also refuses text that the relay could not read as UTF-8.
+    IF octet_length(convert_to(line, 'UTF8')) > 262144 THEN
         RAISE program_limit_exceeded USING MESSAGE = 'rove: an event passes the limit of 262144 bytes';
     END IF;
     INSERT INTO rove.outbox (entity, key, source, seq, event)
-    VALUES (latest.entity, latest.key, latest.source, latest.seq, translate(line, E'\r\n', '  '));
+    VALUES (latest.entity, latest.key, latest.source, latest.seq, translate(line, E'\r\n', '  '))
+    RETURNING ctid INTO place;
+    entry := to_jsonb(latest);
+    IF after IS NULL THEN
+        entry := entry || jsonb_build_object('unlinked', place); -- for rove.link
+    END IF;
 
     -- A local setting rolls back with a savepoint, and reading it takes no predicate lock.
     -- The list is cut into pages, since each addition copies one.
-    PERFORM set_config(page, concat(current_setting(page, true), ',', row_to_json(latest)), true),
+    PERFORM set_config(page, concat(current_setting(page, true), ',', entry), true),
         set_config('rove.written', (earlier + 1)::text, true);
 
     -- Else the relay could send an event that a crash then takes back.
@@ -101,6 +109,23 @@ BEGIN
         RAISE invalid_transaction_state USING MESSAGE = 'rove: the events were written in another transaction, or in none';
     END IF;
     RETURN json_build_object('transaction', id, 'events', rove.uncommitted());
+END $$;
+
+-- Gives an `after` to events of this transaction that SQL wrote with none, and returns how many.
+-- It finds them by their place, since any scan would take predicate locks on other transactions' rows.
+CREATE OR REPLACE FUNCTION rove.link(links text) RETURNS text LANGUAGE plpgsql SET enable_seqscan = off AS $$
+DECLARE
+    absent constant text := '"after" : null';
+    l record;
+BEGIN
+    FOR l IN SELECT * FROM json_to_recordset(links::json) AS list(place tid, after jsonb) LOOP
+        UPDATE rove.outbox SET event = overlay(event PLACING '"after" : ' || l.after::text FROM strpos(event, absent) FOR length(absent))
+        WHERE ctid = l.place AND strpos(event, absent) > 0;
+        IF NOT FOUND THEN
+            RAISE invalid_transaction_state USING MESSAGE = 'rove: a row of rove.outbox was changed before its commit';
+        END IF;
+    END LOOP;
+    RETURN json_array_length(links::json);
 END $$;
 
 -- The latest committed event of each of some keys.

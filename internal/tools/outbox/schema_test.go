@@ -1,14 +1,44 @@
 package outbox_test
 
 import (
+	"database/sql"
 	"os"
 	"regexp"
 	"strings"
 	"testing"
 
+	"rove.example/rove/internal/tools/outbox"
 	"rove.example/rove/internal/verify/pgtest"
 	"rove.example/rove/internal/verify/streamtest"
 )
+
+// linkLast gives a past to the transaction's last event.
+const linkLast = `SELECT rove.link(json_build_array(json_build_object('place', rove.uncommitted() -> -1 -> 'unlinked', 'after', '{"bank": 1}'::json))::text)`
+
+func TestLinkingFailsNoSerializableTransaction(t *testing.T) {
+	t.Parallel()
+	db := pgtest.Start(t, "")
+	db.Exec("ANALYZE rove.outbox") // a scan of an empty table looks cheapest
+	var open []*sql.Tx
+	for _, key := range []string{"P1", "P2"} {
+		tx, err := db.DB.BeginTx(t.Context(), &sql.TxOptions{Isolation: sql.LevelSerializable})
+		if err == nil {
+			_, err = tx.Exec("SELECT rove.emit('parcel', '" + key + "', 'paid');" + linkLast)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		open = append(open, tx)
+	}
+	for _, tx := range open {
+		if err := tx.Commit(); err != nil {
+			t.Error(err)
+		}
+	}
+	if linked := db.Count("rove.outbox WHERE event::json -> 'after' ->> 'bank' = '1'"); linked != 2 {
+		t.Errorf("%d of 2 events are linked", linked)
+	}
+}
 
 func TestTheDocumentedPrivilegesSuffice(t *testing.T) {
 	t.Parallel()
@@ -20,7 +50,7 @@ func TestTheDocumentedPrivilegesSuffice(t *testing.T) {
 	db := pgtest.Start(t, "CREATE ROLE service; CREATE ROLE relay LOGIN;"+grants)
 	db.Exec(`SET LOCAL ROLE service;
 		SELECT rove.pending(rove.emit_all('[{"entity": "parcel", "key": "P1", "type": "paid"}]'));
-		SELECT rove.emit('parcel', 'P1', 'released'), rove.latest('[{"entity": "parcel", "key": "P1"}]')`)
+		SELECT rove.emit('parcel', 'P1', 'released'), rove.latest('[{"entity": "parcel", "key": "P1"}]');` + linkLast)
 	db.Await("rove.outbox", 2)
 	startRelay(t, db.URL+"&user=relay", streamtest.Start(t, 1).URL)
 	db.Await("rove.outbox", 0)
@@ -52,4 +82,32 @@ func TestTheOutcomeOfATransactionThatACrashLost(t *testing.T) {
 			t.Errorf("with the id %s, the event is not known to be gone", id)
 		}
 	}
+}
+
+// A row that is not UTF-8 would fail every one of the relay's queries.
+func TestADatabaseWithNoEncodingTakesOnlyUTF8(t *testing.T) {
+	t.Parallel()
+	plain, _ := createDatabase(t, pgtest.Start(t, ""), "SQL_ASCII")
+	if _, err := plain.Exec(`SELECT rove.emit('parcel', 'Zürich', 'paid')`); err != nil {
+		t.Error(err)
+	}
+	if _, err := plain.Exec(`SELECT rove.emit('parcel', E'Z\xfcrich', 'paid')`); err == nil || !strings.Contains(err.Error(), "UTF8") {
+		t.Errorf("got %v", err)
+	}
+}
+
+// createDatabase adds one with the outbox to a server. It returns a connection that speaks UTF-8, and a URL that names no encoding.
+func createDatabase(t *testing.T, server *pgtest.Server, encoding string) (db *sql.DB, url string) {
+	t.Helper()
+	server.Exec("CREATE DATABASE other TEMPLATE template0 ENCODING '" + encoding + "'")
+	url = strings.Replace(server.URL, "/postgres?", "/other?", 1)
+	db, err := sql.Open("pgx", url+"&client_encoding=UTF8")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = db.Close() })
+	if _, err := db.Exec(outbox.Schema); err != nil {
+		t.Fatal(err)
+	}
+	return db, url
 }

@@ -49,6 +49,7 @@ func openTable(url string) (*table, error) {
 	}
 	// A cached plan would be one for an empty table, just when there is a backlog.
 	config.DefaultQueryExecMode = pgx.QueryExecModeExec
+	config.RuntimeParams["client_encoding"] = "UTF8" // the default is the database's own
 	return &table{config: config}, nil
 }
 

@@ -155,7 +155,7 @@ func isJSONNumber(text string) bool {
 }
 
 // isLongCode reports whether a number is an integer of over 64 bits, such as a tracking number.
-// Rules would round it, and take its neighbours for equal.
+// It stays text, since it is a name and no amount.
 func isLongCode(number string) bool {
 	if len(number) < len("-9223372036854775808") || strings.ContainsAny(number, ".eE") {
 		return false

@@ -156,32 +156,32 @@ func (n *spanNode) isUnder(top *spanNode, limit int) bool {
 	return false
 }
 
-// stretch is a child in the same process, or a mark, which is first and last at once.
-type stretch struct{ first, last *point }
+// interval is a child in the same process, or a mark, which is first and last at once.
+type interval struct{ first, last *point }
 
 // orderWithin orders a span's marks and local children by its own clock, and puts its end after what it waited for.
 func (g *spanGraph) orderWithin(n *spanNode) {
-	var local []stretch
+	var local []interval
 	for _, m := range n.marks {
 		p := g.addPoint(n, cmp.Or(m.name, "unknown"), m.at)
 		p.attrs = m.attrs
 		p.follow(n.first)
-		local = append(local, stretch{p, p})
+		local = append(local, interval{p, p})
 	}
 	for _, child := range n.children {
 		// A server or consumer may be another replica of the same service, with another clock.
 		if n.process != "" && child.process == n.process && child.kind != kindServer && child.kind != kindConsumer {
-			local = append(local, stretch{child.first, child.last})
+			local = append(local, interval{child.first, child.last})
 		} else {
 			g.orderCall(n, child)
 		}
 	}
-	local = slices.DeleteFunc(local, func(s stretch) bool { return s.first.at.IsZero() })
-	endOf := func(s stretch) time.Time { return cmp.Or(s.last, s.first).at }
-	slices.SortStableFunc(local, func(a, b stretch) int { return cmp.Or(a.first.at.Compare(b.first.at), endOf(a).Compare(endOf(b))) })
-	var open []stretch // those so far that the next to start might directly follow
+	local = slices.DeleteFunc(local, func(s interval) bool { return s.first.at.IsZero() })
+	endOf := func(s interval) time.Time { return cmp.Or(s.last, s.first).at }
+	slices.SortStableFunc(local, func(a, b interval) int { return cmp.Or(a.first.at.Compare(b.first.at), endOf(a).Compare(endOf(b))) })
+	var open []interval // those so far that the next to start might directly follow
 	for _, next := range local {
-		var latest *stretch // of those that ended, the last to start
+		var latest *interval // of those that ended, the last to start
 		for _, s := range open {
 			if s.precedes(next) {
 				next.first.follow(s.last)
@@ -189,7 +189,7 @@ func (g *spanGraph) orderWithin(n *spanNode) {
 			}
 		}
 		if latest != nil {
-			open = slices.DeleteFunc(open, func(s stretch) bool { return s.last.at.Before(latest.first.at) })
+			open = slices.DeleteFunc(open, func(s interval) bool { return s.last.at.Before(latest.first.at) })
 		}
 		if next.last == nil {
 			continue
@@ -201,9 +201,9 @@ func (g *spanGraph) orderWithin(n *spanNode) {
 	}
 }
 
-// precedes reports whether s ended before a stretch that is sorted after it began.
+// precedes reports whether s ended before an interval that is sorted after it began.
 // Within one tick of the clock, only the list of marks gives an order.
-func (s stretch) precedes(next stretch) bool {
+func (s interval) precedes(next interval) bool {
 	if s.first.at.Equal(next.first.at) {
 		return s.first == s.last && next.first == next.last
 	}

@@ -104,15 +104,15 @@ func (c CSV) readSpans(t *table, to *Sink) error {
 	}
 	clearRootMarks(spans)
 	g, err := newSpanGraph(spans, c.Spans)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case g.unknownCalls > 0 && at.kind < 0 && c.Spans.Calls == "":
-		return fmt.Errorf("this table of spans has no column of kinds, so nothing shows whether the parents of %d spans in other processes waited for them: "+
-			"pass --calls sync if they did, as with RPCs, or else --calls async", g.unknownCalls)
-	case g.hasUnplacedSiblings() && at.service < 0 && at.instance < 0 && !c.Times.None:
+	}
+	if !c.Times.None && at.service < 0 && at.instance < 0 && g.hasUnplacedSiblings() {
 		return errors.New("this table of spans has no column for the service or host, so nothing shows which times come from one clock: " +
 			"add the column service_name, or pass --no-time to take order from parents alone")
+	}
+	if err := c.Spans.checkSettled(g, !c.Times.None); err != nil {
+		return err
 	}
 	return c.Spans.emit(g, keyAttr, to)
 }

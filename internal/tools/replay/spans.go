@@ -17,6 +17,7 @@ import (
 // Spans says what to assume where spans record nothing.
 type Spans struct {
 	// Partial takes a span whose parent is missing for a root. Otherwise its key is inconclusive.
+	// It also accepts spans that name no process.
 	Partial bool
 	// Calls says whether a parent waited ("sync") or not ("async") for a child of no kind that ran in another process.
 	Calls string
@@ -148,6 +149,19 @@ func (s *span) merge(other *span) error {
 	return nil
 }
 
+// checkSettled refuses spans that leave open an order which may have held, since its lack could give a false violation.
+func (o Spans) checkSettled(g *spanGraph, timed bool) error {
+	switch {
+	case g.unknownCalls > 0 && o.Calls == "":
+		return fmt.Errorf("%d spans have a parent in another process, and no kinds that show whether it waited for them: "+
+			"pass --calls sync if it did, as with RPCs, or else --calls async", g.unknownCalls)
+	case timed && !o.Partial && g.hasUnplacedSiblings():
+		return errors.New("some spans name no service or host, so nothing shows which times come from one clock: " +
+			"name their service, or pass --partial to leave their children unordered")
+	}
+	return nil
+}
+
 // emit gives each key the order that the spans record. The key is the value of an attribute, or else the trace's id.
 func (o Spans) emit(g *spanGraph, keyAttr string, to *Sink) error {
 	points, err := g.stamp()
@@ -220,10 +234,6 @@ func (o Spans) note(g *spanGraph, brokenKeys int, keyAttr string, to *Sink) {
 	}
 	if g.crossTrace > 0 && keyAttr == "" {
 		to.Note("%d links lead to other traces, which are other keys; --case names an attribute to take the key from", g.crossTrace)
-	}
-	if g.unknownCalls > 0 && o.Calls == "" {
-		to.Note("%d spans have a parent in another process and no kind, so nothing shows that the parent waited for them; "+
-			"pass --calls sync if it did", g.unknownCalls)
 	}
 	if g.hasUnplacedSiblings() {
 		to.Note("some spans name no service or host, so they are not ordered among their siblings")

@@ -178,6 +178,30 @@ func TestTableOfSpansWithNoKindsNeedsToBeTold(t *testing.T) {
 	}
 }
 
+func TestTracesThatLeaveTheOrderOpenNeedToBeTold(t *testing.T) {
+	const nameless = `[{"traceId":"1","id":"a","name":"root","timestamp":1770000000000000,"duration":9},
+		{"traceId":"1","id":"b","parentId":"a","name":"first","timestamp":1770000000000001,"duration":1},
+		{"traceId":"1","id":"c","parentId":"a","name":"second","timestamp":1770000000000005,"duration":1}]`
+	const kindless = `[{"traceId":"1","id":"a","name":"call","timestamp":1770000000000000,"duration":9,"localEndpoint":{"serviceName":"x"}},
+		{"traceId":"1","id":"b","parentId":"a","name":"answer","timestamp":1770000000000001,"duration":1,"localEndpoint":{"serviceName":"y"}}]`
+	for _, c := range []struct {
+		log, flag, claim string
+		told             Spans
+	}{
+		{nameless, "--partial", "first.end || second", Spans{Partial: true}},
+		{kindless, "--calls sync", "answer.end < call.end", Spans{Calls: "sync"}},
+	} {
+		if _, err := read(Traces{}, c.log, ""); err == nil || !strings.Contains(err.Error(), c.flag) {
+			t.Errorf("got %v, want a word of %s", err, c.flag)
+		}
+		events, _, err := readEvents(Traces{Spans: c.told}, c.log, "")
+		if err != nil {
+			t.Fatal(err)
+		}
+		checkOrder(t, events, c.claim)
+	}
+}
+
 func TestTroubleInTracesIsNamed(t *testing.T) {
 	for log, want := range map[string]string{
 		"[]":                                  "no spans",

@@ -19,12 +19,12 @@ const (
 
 // Spool keeps a log's events as JSON lines in a temporary file, until the whole log is known to be good.
 type Spool struct {
-	file      *os.File
-	buffer    *bufio.Writer
-	size      int64
-	events    int
-	keys      map[string]int // numbered by their first events
-	stretches []keyLines
+	file   *os.File
+	buffer *bufio.Writer
+	size   int64
+	events int
+	keys   map[string]int // numbered by their first events
+	runs   []keyLines
 }
 
 // keyLines is adjacent lines of one key.
@@ -59,12 +59,12 @@ func (s *Spool) Add(e *event.Event) error {
 		key = len(s.keys)
 		s.keys[strings.Clone(e.Key)] = key
 	}
-	if last := len(s.stretches) - 1; last < 0 || s.stretches[last].key != key || s.size-s.stretches[last].start >= batchBytes {
-		s.stretches = append(s.stretches, keyLines{key: key, start: s.size})
+	if last := len(s.runs) - 1; last < 0 || s.runs[last].key != key || s.size-s.runs[last].start >= batchBytes {
+		s.runs = append(s.runs, keyLines{key: key, start: s.size})
 	}
 	n, err := s.buffer.Write(append(event.AppendJSON(s.buffer.AvailableBuffer(), e), '\n'))
 	s.size, s.events = s.size+int64(n), s.events+1
-	s.stretches[len(s.stretches)-1].end = s.size
+	s.runs[len(s.runs)-1].end = s.size
 	return err
 }
 
@@ -75,16 +75,16 @@ func (s *Spool) Deliver(deliver func(lines []byte) error) error {
 		return err
 	}
 	if s.events > keepOrderUpTo {
-		slices.SortStableFunc(s.stretches, func(a, b keyLines) int { return cmp.Compare(a.key, b.key) })
+		slices.SortStableFunc(s.runs, func(a, b keyLines) int { return cmp.Compare(a.key, b.key) })
 	}
 	var lines []byte
-	for i, r := range s.stretches {
+	for i, r := range s.runs {
 		from, size := len(lines), int(r.end-r.start)
 		lines = slices.Grow(lines, size)[:from+size]
 		if _, err := s.file.ReadAt(lines[from:], r.start); err != nil {
 			return err
 		}
-		if len(lines) < batchBytes && i < len(s.stretches)-1 {
+		if len(lines) < batchBytes && i < len(s.runs)-1 {
 			continue
 		}
 		if err := deliver(lines); err != nil {

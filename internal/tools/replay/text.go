@@ -69,6 +69,9 @@ func (l *lineEnds) Read(b []byte) (int, error) {
 		}
 		l.afterCR = c == '\r'
 	}
+	if len(kept) == 0 && n > 0 && err == nil { // some readers take an empty read for the end
+		return l.Read(b)
+	}
 	return len(kept), err
 }
 

@@ -48,6 +48,9 @@ func (t Traces) Read(in Text, to *Sink) error {
 	if err != nil {
 		return err
 	}
+	if err := t.Spans.checkSettled(g, true); err != nil {
+		return err
+	}
 	return t.Spans.emit(g, t.Case, to)
 }
 

@@ -2,7 +2,6 @@ package replay
 
 import (
 	"cmp"
-	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -21,6 +20,8 @@ type XES struct {
 const (
 	xesName = "concept:name"
 	xesTime = "time:timestamp"
+	// usualAttrBytes is room for most events' attributes, which would otherwise grow many times.
+	usualAttrBytes = 384
 )
 
 // xesReader is the state of one XES file.
@@ -53,64 +54,35 @@ func (x XES) Read(in Text, to *Sink) error {
 		return err
 	}
 	r := &xesReader{XES: x, log: log, names: map[string]int{}}
-	decoder := newXMLDecoder(in)
+	tags, err := newXMLTags(in)
+	if err != nil {
+		return err
+	}
 	var path []string
 	for isLog := false; ; {
-		token, err := decoder.Token()
-		line, _ := decoder.InputPos()
-		switch element := token.(type) {
-		case xml.StartElement:
-			path = append(path, element.Name.Local)
-			isLog = isLog || path[0] == "log"
-			if path[0] == "log" && len(path) > 1 {
-				err = r.open(path[1:], line, attributeOf(element))
-			}
-		case xml.EndElement:
-			if path[0] == "log" && len(path) == 2 && path[1] == "trace" {
-				err = r.closeTrace()
-			}
-			path = path[:len(path)-1]
-		}
-		switch syntax, _ := errors.AsType[*xml.SyntaxError](err); {
+		tag, err := tags.next()
+		switch {
 		case errors.Is(err, io.EOF) && isLog:
 			return r.finish(to)
 		case errors.Is(err, io.EOF):
 			return errors.New("this is not an XES file: it has no <log> element")
-		case syntax != nil && strings.HasSuffix(syntax.Msg, "invalid UTF-8"):
-			return notUTF8(syntax.Line)
 		case err != nil:
+		case tag.isEnd:
+			if path[0] == "log" && len(path) == 2 && path[1] == "trace" {
+				err = r.closeTrace()
+			}
+			path = path[:len(path)-1]
+		default:
+			path = append(path, tag.name)
+			isLog = isLog || path[0] == "log"
+			if path[0] == "log" && len(path) > 1 {
+				err = r.open(path[1:], tags.line, xesAttribute{tag.name, tag.key, tag.value})
+			}
+		}
+		if err != nil {
 			return err
 		}
 	}
-}
-
-func newXMLDecoder(in Text) *xml.Decoder {
-	decoder := xml.NewDecoder(in)
-	decoder.CharsetReader = func(name string, rest io.Reader) (io.Reader, error) {
-		// A declaration of UTF-16 that could be read without decoding is untrue.
-		if in.decoded || strings.EqualFold(name, "utf-16") {
-			return rest, nil
-		}
-		declared, err := findEncoding(name)
-		if err != nil {
-			return nil, err
-		}
-		return declared.NewDecoder().Reader(rest), nil
-	}
-	return decoder
-}
-
-func attributeOf(element xml.StartElement) xesAttribute {
-	a := xesAttribute{kind: element.Name.Local}
-	for _, attr := range element.Attr {
-		switch attr.Name.Local {
-		case "key":
-			a.key = attr.Value
-		case "value":
-			a.value = attr.Value
-		}
-	}
-	return a
 }
 
 // open takes in an element, given its path below the log. Nested attributes are left out.
@@ -122,7 +94,7 @@ func (r *xesReader) open(path []string, line int, a xesAttribute) error {
 	case len(path) == 1:
 		*trace = xesTrace{line: line, attrs: trace.attrs[:0], steps: trace.steps[:0]}
 	case len(path) == 2 && a.kind == "event":
-		trace.steps = append(trace.steps, step{line: line})
+		trace.steps = append(trace.steps, step{line: line, attrs: make(attrs, 0, usualAttrBytes)})
 	case a.kind == "event" || a.kind == "trace":
 		return fmt.Errorf("line %d: <%s> can't stand inside <%s>", line, a.kind, path[len(path)-2])
 	case len(path) == 2 && a.key == cmp.Or(r.Case, xesName):

@@ -2,9 +2,7 @@ package compat
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -35,6 +33,9 @@ func clusterOptions() local.Options {
 
 // contents is what a fixture's cluster answered just before it was killed.
 type contents struct {
+	// Format is that of the stores, or 0 for format 1.
+	Format   int                `json:"format"`
+	Zones    int                `json:"zones"`
 	Peers    []string           `json:"peers"`
 	Rules    string             `json:"rules"`
 	Monitors map[string]monitor `json:"monitors"`
@@ -43,7 +44,7 @@ type contents struct {
 	AfterCursor []string `json:"after_cursor"`
 	// LastCursor was taken after all verdicts of Monitors.
 	LastCursor string `json:"last_cursor"`
-	// Tokens follow a clearance and a payment of the parcel that names them.
+	// Tokens follow all events of the parcel that names them.
 	Tokens map[string]string `json:"tokens"`
 	// Abridged is a key whose state has abridged labels, and whose rules are packed.
 	Abridged string `json:"abridged"`
@@ -125,7 +126,7 @@ func (f fleet) send(node int, lines ...string) schema.Acked {
 // emit runs a process that uses the client library, until its events are acknowledged.
 func (f fleet) emit(node int, process func(*client.Client)) {
 	f.Helper()
-	c, err := client.New(client.Options{Name: "service", Nodes: []string{f.Nodes[node].URL}})
+	c, err := client.New(client.Options{Name: "service", Secret: "the fixtures' context secret", Nodes: []string{f.Nodes[node].URL}})
 	must(f.T, err)
 	process(c)
 	must(f.T, c.Close(f.Context()))
@@ -144,16 +145,8 @@ func (f fleet) monitor(key string) monitor {
 // verdictsAfter returns the sorted ids of the verdicts after a cursor, and the cursor after them.
 func (f fleet) verdictsAfter(cursor string) (ids []string, next string) {
 	f.Helper()
-	stream, err := f.api().Verdicts(f.Context(), apiclient.Query{After: cursor})
+	next, err := f.api().EachVerdict(f.Context(), apiclient.Query{After: cursor}, func(v *verdict.Verdict) { ids = append(ids, v.ID()) })
 	must(f.T, err)
-	defer stream.Close()
-	for {
-		v, err := stream.Next()
-		if errors.Is(err, io.EOF) {
-			slices.Sort(ids)
-			return ids, stream.Cursor()
-		}
-		must(f.T, err)
-		ids = append(ids, v.ID())
-	}
+	slices.Sort(ids)
+	return ids, next
 }

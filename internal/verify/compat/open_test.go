@@ -34,6 +34,9 @@ func TestEveryFixtureOpens(t *testing.T) {
 			f.checkLabels(c.Abridged)
 			f.checkLongNames(c.Pieced)
 			f.checkFilter()
+			if c.Format >= 2 {
+				f.checkFormat2(c)
+			}
 			f.checkCursors(c)
 			f.checkNewest()
 			f.checkRestart(c)
@@ -54,6 +57,7 @@ func open(t *testing.T, dir string) (fleet, contents) {
 		hangUpAt(t, addr)
 	}
 	options := clusterOptions()
+	options.Zones = c.Zones
 	options.Prepare = func(n *local.Node) error {
 		data, err := fs.Sub(archive, n.Name)
 		if err != nil {
@@ -134,7 +138,11 @@ func (f fleet) checkNewest() {
 }
 
 func allKeys(c contents) []string {
-	return slices.Concat(slices.Collect(maps.Keys(c.Monitors)), inFlight(), []string{filteredUnborn})
+	keys := slices.Concat(slices.Collect(maps.Keys(c.Monitors)), inFlight(), []string{filteredUnborn})
+	if c.Format >= 2 {
+		keys = append(keys, expiredKey)
+	}
+	return keys
 }
 
 // checkRestart reads back what this version has written on top of the fixture.

@@ -19,6 +19,7 @@ import (
 
 	"rove.example/rove/client"
 	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/storage/store"
@@ -38,7 +39,7 @@ rules:
     when: held
     expect: released
     within: 1000h
-`
+` + format2Rules
 
 const secondRules = firstRules + `  - name: inspected
     when: released
@@ -62,8 +63,8 @@ func TestWriteFixture(t *testing.T) {
 		t.Skip("only with -fixture")
 	}
 	options := clusterOptions()
-	options.Dir = t.TempDir()
-	c := contents{Rules: thirdRules, Monitors: map[string]monitor{}, Tokens: map[string]string{}}
+	options.Dir, options.Zones = t.TempDir(), 3
+	c := contents{Format: cluster.Format, Zones: options.Zones, Rules: thirdRules, Monitors: map[string]monitor{}, Tokens: map[string]string{}}
 	options.Prepare = func(n *local.Node) error {
 		n.PeerAddr = strings.Replace(n.PeerAddr, "127.0.0.1", writersHost, 1)
 		n.Advertise, n.LogFile = n.PeerAddr, filepath.Join(t.TempDir(), "log")
@@ -72,7 +73,9 @@ func TestWriteFixture(t *testing.T) {
 	}
 	f := fleet{t, local.StartTest(t, options)}
 
-	keys := f.sendParcels("old-", firstRules, &c)
+	f.expireKey()
+	keys := []string{f.withdrawRule()}
+	keys = append(keys, f.sendParcels("old-", firstRules, &c)...)
 	_, c.Cursor = f.verdictsAfter("")
 	f.killAll()
 	for _, n := range f.Nodes {
@@ -135,7 +138,7 @@ func (f fleet) sendParcels(prefix, rules string, c *contents) (keys []string) {
 		ctx := service.Emit(f.Context(), "parcel", key, "cleared", client.Int("duty", 10))
 		c.Tokens[key] = service.Export(service.Emit(ctx, "parcel", key, "paid", client.Int("amount", 10)))
 	})
-	return keys
+	return append(keys, f.sendFormat2(prefix, c)...)
 }
 
 // sendLongNames makes a monitor with pieces, whose payments wait for their clearance, and returns its key.
@@ -218,7 +221,7 @@ func checkpoint(t *testing.T, n *local.Node, seeds []string) {
 	disk, err := store.Open(filepath.Join(n.Dir, "store"), store.Options{CacheBytes: 2 << 10, Log: log})
 	must(t, err)
 	machines, err := core.New(core.Config{
-		Name: n.Name, Addr: n.Advertise, Seeds: seeds, Holds: true, Disk: disk, Replay: disk.Replay,
+		Name: n.Name, Addr: n.Advertise, Zone: n.Zone, Seeds: seeds, Holds: true, Disk: disk, Replay: disk.Replay,
 		Send: func(string, []byte) {}, Log: log, Rand: rand.New(rand.NewPCG(1, 2)),
 	}, 0)
 	must(t, err)

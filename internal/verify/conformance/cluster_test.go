@@ -3,9 +3,7 @@ package conformance
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"regexp"
 	"strings"
 	"testing"
@@ -83,18 +81,8 @@ func prefixKey(t *testing.T, line []byte, prefix string) []byte {
 
 func listVerdicts(ctx context.Context, t *testing.T, client *apiclient.Client) (all []verdict.Verdict) {
 	t.Helper()
-	stream, err := client.Verdicts(ctx, apiclient.Query{})
-	if err != nil {
+	if _, err := client.EachVerdict(ctx, apiclient.Query{}, func(v *verdict.Verdict) { all = append(all, *v) }); err != nil {
 		t.Fatal(err)
 	}
-	defer stream.Close()
-	for {
-		v, err := stream.Next()
-		if errors.Is(err, io.EOF) {
-			return all
-		} else if err != nil {
-			t.Fatal(err)
-		}
-		all = append(all, *v)
-	}
+	return all
 }

@@ -2,9 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
-	"errors"
 	"flag"
-	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -13,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/apiclient"
 	"rove.example/rove/internal/tools/local"
 	"rove.example/rove/internal/verify/load"
@@ -46,18 +45,10 @@ func (u *upgrade) install(binary string) {
 
 // verdictsAfter counts how often each verdict comes after a cursor, and returns the cursor after them.
 func (u *upgrade) verdictsAfter(cursor string) (times map[string]int, next string) {
-	stream, err := u.Nodes[0].Client().Verdicts(u.Context(), apiclient.Query{After: cursor})
-	u.must(err)
-	defer stream.Close()
 	times = map[string]int{}
-	for {
-		v, err := stream.Next()
-		if errors.Is(err, io.EOF) {
-			return times, stream.Cursor()
-		}
-		u.must(err)
-		times[v.ID()]++
-	}
+	next, err := u.Nodes[0].Client().EachVerdict(u.Context(), apiclient.Query{After: cursor}, func(v *verdict.Verdict) { times[v.ID()]++ })
+	u.must(err)
+	return times, next
 }
 
 // The load has the released client library and reader, and checks every verdict against the oracle.

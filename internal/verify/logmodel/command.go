@@ -55,17 +55,17 @@ var verbs = map[string]func(w *World, c Command, nodes nodeSet){
 	"sync":          onEach(func(p *process) { p.stalled = false }),
 	"checkpoint":    onEach((*process).checkpoint),
 	"backup":        onEach(backUp),
-	"restart":       func(w *World, _ Command, nodes nodeSet) { w.restart(nodes, nil) },
-	"restart-old":   onBadDisk(func(p *process) image { return p.backup }),
-	"restart-empty": onBadDisk(func(*process) image { return image{} }),
+	"restart":       func(w *World, _ Command, nodes nodeSet) { w.restart(nodes, 0, nil) },
+	"restart-old":   onBadDisk(false, func(p *process) image { return p.backup }),
+	"restart-empty": onBadDisk(true, func(*process) image { return image{} }),
 
 	// After a restore, several disks may be old, and commits lost. With recover, an operator accepts that.
 	"restore": func(w *World, _ Command, nodes nodeSet) { w.restore(nodes) },
 	"recover": func(w *World, _ Command, _ nodeSet) { w.acceptLoss() },
 
 	// What the control group decides, rightly or not. A node that it takes for down goes on running.
-	"down":      func(w *World, _ Command, nodes nodeSet) { w.changeView(nodes, cluster.Down, false) },
-	"up":        func(w *World, _ Command, nodes nodeSet) { w.changeView(nodes, cluster.Up, false) },
+	"down":      func(w *World, _ Command, nodes nodeSet) { w.changeView(nodes, cluster.Down) },
+	"up":        func(w *World, _ Command, nodes nodeSet) { w.changeView(nodes, cluster.Up) },
 	"lagging":   onEach(reportLagging),
 	"rebalance": func(w *World, _ Command, _ nodeSet) { w.plan(true, func(*cluster.View) {}) },
 }
@@ -81,10 +81,14 @@ func onWrite(deferrable bool) func(*World, Command, nodeSet) {
 }
 
 // onBadDisk keeps to what the protocol promises to bear: one bad disk, and no other until the shard is whole again.
-func onBadDisk(from func(*process) image) func(*World, Command, nodeSet) {
+func onBadDisk(shows bool, from func(*process) image) func(*World, Command, nodeSet) {
 	return func(w *World, c Command, nodes nodeSet) {
+		var replaced nodeSet
+		if shows {
+			replaced = nodes
+		}
 		if w.whole() && len(c.Nodes) == 1 {
-			w.restart(nodes, from)
+			w.restart(nodes, replaced, from)
 		}
 	}
 }

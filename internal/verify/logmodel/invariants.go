@@ -171,7 +171,7 @@ func (w *World) whole() bool {
 
 // heal ends all faults. The shard must then commit a new entry, and be whole with that entry on every keeper.
 func (w *World) heal() {
-	w.changeView(w.everyone(), cluster.Up, false)
+	w.changeView(w.everyone(), cluster.Up)
 	for _, p := range w.processes {
 		p.stalled = false
 		p.iterate()

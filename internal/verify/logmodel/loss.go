@@ -18,7 +18,7 @@ const resetShift = 48
 // restore restarts machines from their backups, however many disks are bad already.
 func (w *World) restore(nodes nodeSet) {
 	w.lossy = true
-	w.restart(nodes, func(p *process) image { return p.backup })
+	w.restart(nodes, 0, func(p *process) image { return p.backup })
 }
 
 // acceptLoss is `rove recover`.

@@ -89,7 +89,6 @@ func (p *process) learn() {
 		return
 	}
 	p.view = p.world.view
-	p.node.NoteEpoch(p.view.Index)
 	s := p.placement()
 	if p.group == nil && !s.Involves(p.id) {
 		return

@@ -30,7 +30,9 @@ func showShard(s *cluster.Shard) string {
 		text += "; past: " + strconv.Itoa(past.Quorum) + " of"
 		for _, a := range past.Acceptors {
 			text += " " + strconv.Itoa(int(a.Node))
-			if a.Restarted {
+			if a.Replaced {
+				text += "!"
+			} else if a.Restarted {
 				text += "?"
 			}
 		}

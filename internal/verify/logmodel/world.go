@@ -227,22 +227,30 @@ func (w *World) plan(rebalance bool, edit func(*cluster.View)) bool {
 	return is != was
 }
 
-func (w *World) changeView(nodes nodeSet, state cluster.NodeState, restarted bool) {
-	w.plan(false, func(v *cluster.View) {
-		for i := range v.Nodes {
-			if nodes.has(v.Nodes[i].ID) {
-				v.Nodes[i].State = state
-			}
+func (w *World) changeView(nodes nodeSet, state cluster.NodeState) {
+	w.plan(false, func(v *cluster.View) { setState(v, nodes, state) })
+}
+
+func setState(v *cluster.View, nodes nodeSet, state cluster.NodeState) {
+	for i := range v.Nodes {
+		if nodes.has(v.Nodes[i].ID) {
+			v.Nodes[i].State = state
 		}
-		if restarted {
-			placement.Restarted(v, nodes.has)
-		}
-	})
+	}
 }
 
 // restart cuts the power of some machines, and starts a process on each. Messages to and from the old ones may still arrive.
-func (w *World) restart(nodes nodeSet, from func(*process) image) {
-	w.changeView(nodes, cluster.Up, true)
+// The control group can tell that the disks of those in replaced are not the ones that they had.
+func (w *World) restart(nodes, replaced nodeSet, from func(*process) image) {
+	w.plan(false, func(v *cluster.View) {
+		setState(v, nodes, cluster.Up)
+		placement.Restarted(v, nodes.has)
+		for _, n := range v.Nodes {
+			if replaced.has(n.ID) {
+				placement.Replaced(v, n.ID, false)
+			}
+		}
+	})
 	for i, old := range w.processes {
 		if !nodes.has(old.id) {
 			continue

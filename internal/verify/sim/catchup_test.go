@@ -121,3 +121,37 @@ func TestFilteredListingHasEveryAlarm(t *testing.T) {
 	s.ackAll("last-", 100, "c", 1)
 	check("at a new home")
 }
+
+// Blocks get no alarm, a few and many, of two outcomes that interleave.
+func TestFilteredListingHasRareAlarms(t *testing.T) {
+	t.Parallel()
+	const inconclusive = 1 << verdict.Inconclusive
+	s := newStage(t, 5, 1)
+	check := func(when string) {
+		all, err := s.ReadAll()
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, outcomes := range []verdict.Outcomes{violations, inconclusive, violations | inconclusive} {
+			want := slices.DeleteFunc(slices.Clone(all), func(v verdict.Verdict) bool { return !outcomes.Has(v.Outcome) })
+			r := s.NewReader(outcomes, false)
+			r.Connect(s.others[0])
+			s.await(time.Minute, "the listing ends", func() bool { return r.Ended != nil })
+			if len(want) == 0 || !slices.Equal(r.Verdicts, want) || !errors.Is(r.Ended, io.EOF) {
+				t.Fatalf("%s, outcomes %v: %d of %d alarms, and the end %v", when, outcomes, len(r.Verdicts), len(want), r.Ended)
+			}
+		}
+	}
+	for round, gap := range slices.Repeat([]int{300, 20, 20, 40, 3, 3, 3, 3, 3, 3, 100, 60}, 2) {
+		for seq, typ := range []string{"a", "b", "c"} {
+			s.ackAll(fmt.Sprint("satisfied-", round, "-"), gap, typ, uint64(seq+1))
+		}
+		s.ackAll(fmt.Sprint("violated-", round, "-"), 1+round%2, "c", 1)
+		s.ackAll(fmt.Sprint("incomplete-", round, "-"), 1, "c", 2)
+		s.Run(5 * time.Second)
+	}
+	check("at the first home")
+	s.home.Kill()
+	s.await(time.Minute, "the shard has a new home", s.Healthy)
+	check("at a new home")
+}

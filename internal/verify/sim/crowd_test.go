@@ -64,7 +64,11 @@ type crowd struct {
 
 func newCrowd(t *testing.T, writers, shards int) *crowd {
 	t.Helper()
-	const holders = 5
+	return newCrowdOn(t, writers, 5, shards)
+}
+
+func newCrowdOn(t *testing.T, writers, holders, shards int) *crowd {
+	t.Helper()
 	w := New(Options{Seed: *firstSeed, Nodes: holders, Shards: shards, Timeouts: Timeouts})
 	for range writers {
 		w.AddNode(false)
@@ -380,14 +384,17 @@ func TestDelegationsKeepThePromisesOfAHop(t *testing.T) {
 
 // Every key here has a long history that arrives at many nodes, on a network slow enough for queues to form.
 func TestRandomFaultsWithCrowds(t *testing.T) {
-	eachSeed(t, max(1, *seeds/10), func(seed uint64) error {
-		w := New(Options{Seed: seed, Nodes: 6 + int(seed%7), Shards: 2, Timeouts: Timeouts})
-		if err := w.Found(Rules); err != nil {
-			return err
-		}
-		w.Net.Delay, w.LateIterations = pick(w.Rand, 2*ms, 15*ms, 60*ms), 0.2
-		l := NewWorkload(w)
-		l.weather(Mix{Keys: 12, MaxEvents: 2, Hot: 1, Gaps: 0.15})
-		return l.Check()
-	})
+	eachSeed(t, max(1, *seeds/10), func(seed uint64) error { return playCrowds(Options{Seed: seed}) })
+}
+
+func playCrowds(o Options) error {
+	o.Nodes, o.Shards, o.Timeouts = 6+int(o.Seed%7), 2, Timeouts
+	w := New(o)
+	if err := w.Found(Rules); err != nil {
+		return err
+	}
+	w.Net.Delay, w.LateIterations = pick(w.Rand, 2*ms, 15*ms, 60*ms), 0.2
+	l := NewWorkload(w)
+	l.weather(Mix{Keys: 12, MaxEvents: 2, Hot: 1, Gaps: 0.15})
+	return l.Check()
 }

@@ -147,8 +147,10 @@ func (d *memDisk) Clear(space disk.Space) {
 }
 
 func (d *memDisk) Scan(space disk.Space, from string, visit func(string, []byte) bool) {
-	for _, key := range slices.Sorted(maps.Keys(d.live[space])) {
-		if key >= from && !visit(key, d.live[space][key]) {
+	keys := slices.DeleteFunc(slices.Collect(maps.Keys(d.live[space])), func(key string) bool { return key < from })
+	slices.Sort(keys)
+	for _, key := range keys {
+		if !visit(key, d.live[space][key]) {
 			return
 		}
 	}

@@ -174,3 +174,47 @@ func TestSteadySendersGoAheadOfAFlood(t *testing.T) {
 		t.Error("the flood has delayed them")
 	}
 }
+
+// Each key's first event comes from one of five busy senders, and its second from one of 200 quiet ones.
+// Equal shares would serve 40 events that can only wait for each that they wait for. The times here are simulated.
+func TestEarlySendersYieldAndLeaveRoomForANewOne(t *testing.T) {
+	t.Parallel()
+	const quietEach, keys = 40, 60_000
+	s := slowStage(t, 5, 5)
+	s.ByteTime = 2 * time.Microsecond
+	var busy, quiet []*outbox
+	for _, node := range s.Nodes {
+		busy = append(busy, &outbox{node: node, sender: 1})
+		for sender := range request.Sender(quietEach) {
+			quiet = append(quiet, &outbox{node: node, sender: 100 + sender})
+		}
+	}
+	firsts, seconds := 0, 0
+	for i := range keys {
+		key := strconv.Itoa(i)
+		busy[i%len(busy)].add(parcel{ev(key, "scanned", "s", 1), func() { firsts++ }})
+		quiet[i/len(busy)%len(quiet)].add(parcel{ev(key, "scanned", "s", 2), func() { seconds++ }})
+	}
+	s.Run(3 * time.Second)
+
+	const events = 400
+	var waits []time.Duration
+	newcomer := &outbox{node: s.Nodes[0], sender: 2}
+	for i := range events {
+		began := s.Now
+		newcomer.add(parcel{ev(fmt.Sprint("new-", i), "scanned", "s", 1), func() { waits = append(waits, s.Now-began) }})
+		s.Run(5 * ms)
+	}
+	s.await(time.Second, "the new sender's events are acknowledged", func() bool { return len(waits) == events })
+	t.Logf("%d first and %d second events; the new sender waited at most %v", firsts, seconds, slices.Max(waits))
+	switch {
+	case firsts >= keys*3/4:
+		t.Fatal("the flood has not lasted")
+	case seconds > firsts*3/2:
+		t.Error("the quiet senders have run ahead")
+	case seconds < firsts/5:
+		t.Error("the quiet senders are starved")
+	case slices.Max(waits) > 600*ms:
+		t.Error("the flood has delayed the new sender")
+	}
+}

@@ -85,6 +85,7 @@ func TestNewHomeReadsOnlyUnfinishedMonitors(t *testing.T) {
 }
 
 func TestDeadlinesNeedNoSweep(t *testing.T) {
+	t.Parallel()
 	binary := buildMutant(t, ".", "test", "-c", "-vet=off")
 	if out, code := runMutant(t, binary, "endless-sweep", "-test.run=^TestNewHomeReadsOnlyUnfinishedMonitors$"); code != 0 {
 		t.Fatal(out)
@@ -93,6 +94,7 @@ func TestDeadlinesNeedNoSweep(t *testing.T) {
 
 // Holders that return are asked for the states of many shards, and get only a few stretches at a time.
 func TestReturningHoldersAreNotFloodedWithQuestions(t *testing.T) {
+	t.Parallel()
 	const shards, mostInOneIteration = 100, 64 << 10
 	s := newStage(t, 5, shards)
 	for i := range 60 {

@@ -87,14 +87,14 @@ var bugs = []bug{
 	},
 	{
 		name: "empty-disk-is-an-answer", file: "protocol/replication/election.go",
-		old:   "restarted, empty = restarted+1, empty+1",
-		with:  "restarted++; if !PLANTED { empty++ }",
-		tests: []string{"TestPowerCutWaitsForEveryDiskThatMayHaveACommit"},
+		old:   "restarted, bad = restarted+1, bad+1",
+		with:  "restarted++; if !PLANTED { bad++ }",
+		tests: []string{"TestPowerCutWaitsForEveryDiskThatMayHaveACommit", "TestThreeDisksLostInTurnWaitForAnOperator", "TestRandomFaultsOfThreeDisks"},
 	},
 	{
 		name: "past-epochs-not-sealed", file: "protocol/replication/election.go",
-		old:   "e.evidence = max(e.evidence, e.weigh(past))",
-		with:  "if !PLANTED { e.evidence = max(e.evidence, e.weigh(past)) }",
+		old:   "e.evidence = max(e.evidence, g.weigh(past))",
+		with:  "if !PLANTED { e.evidence = max(e.evidence, g.weigh(past)) }",
 		tests: []string{"TestRandomFaults", "TestPowerCutWaitsForEveryDiskThatMayHaveACommit"},
 	},
 	{
@@ -167,12 +167,6 @@ var bugs = []bug{
 		tests: []string{"TestReplayKeepsAFormerHomesLastState"},
 	},
 	{
-		name: "newcomer-counts-as-empty", file: "protocol/replication/election.go",
-		old:   "e.ledSince(p.firstEpoch):",
-		with:  "e.ledSince(p.firstEpoch) && !PLANTED:",
-		tests: []string{"TestPowerCutAmongNewSparesNeedsNoOperator"},
-	},
-	{
 		name: "repair-awaits-an-epoch", file: "protocol/shard/repair.go",
 		old:   "p.seat.markChanged()",
 		with:  "if !PLANTED { p.seat.markChanged() }",
@@ -194,9 +188,19 @@ var bugs = []bug{
 		tests: []string{"TestLeaderThatKeepsCrashingCountsAsGone"},
 	},
 	{
-		name: "first-disk-counts-as-new", file: "protocol/shard/newcomer.go",
-		old: "s.logs.NoteEpoch(1)", with: "if PLANTED { s.logs.NoteEpoch(view.Index) }; s.logs.NoteEpoch(1)",
-		tests: []string{"TestPowerCutAmongNewSparesNeedsNoOperator"},
+		name: "admitted-before-its-disk-knows", file: "protocol/control/lineage.go",
+		old: "c.disk.synced == 0 {", with: "c.disk.synced == 0 && !PLANTED {",
+		tests: []string{"TestPowerCutsInARowNeedNoOperator"},
+	},
+	{
+		name: "admitted-process-forgotten", file: "protocol/control/lineage.go",
+		old: "oldest = 1", with: "if !PLANTED { oldest = 1 }",
+		tests: []string{"TestACrashLoopMakesNoDiskOld"},
+	},
+	{
+		name: "hop-builds-on-a-lost-piece", file: "protocol/shard/settle.go",
+		old: "case h.mayLackPiece(&rec):", with: "case h.mayLackPiece(&rec) && !PLANTED:",
+		tests: []string{"TestNoHopBuildsOnALostPiece"},
 	},
 	{
 		name: "equal-pieces-confused", file: "protocol/shard/repair.go",
@@ -275,6 +279,7 @@ func runMutant(t *testing.T, binary, planted string, args ...string) (string, in
 }
 
 func TestSimulatorFindsPlantedBugs(t *testing.T) {
+	t.Parallel()
 	binary := buildMutant(t, ".", "test", "-c", "-vet=off")
 	for _, b := range bugs {
 		for _, test := range b.tests {
@@ -294,6 +299,7 @@ func TestSimulatorFindsPlantedBugs(t *testing.T) {
 }
 
 func TestRandomFaultsWithLongFolds(t *testing.T) {
+	t.Parallel()
 	binary := buildMutant(t, ".", "test", "-c", "-vet=off")
 	run := func(seed, seeds uint64) string {
 		out, code := runMutant(t, binary, "long-folds", "-test.run=^TestRandomFaults$", fmt.Sprint("-seed=", seed), fmt.Sprint("-seeds=", seeds))

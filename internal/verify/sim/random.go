@@ -272,6 +272,12 @@ func (l *Workload) loseShard() {
 			w.After(w.Between(0, 5*time.Second), func() { w.AddNode(true) })
 		}
 	}
+	l.acceptLoss()
+}
+
+// acceptLoss has an operator recover the cluster, after a while.
+func (l *Workload) acceptLoss() {
+	w := l.world
 	for _, k := range l.keys {
 		k.fate = forsaken
 	}

@@ -57,6 +57,7 @@ func surviving(run func(seed uint64) error, seed uint64) (err error) {
 }
 
 func TestSeedReplaysIdentically(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		var first, second strings.Builder
 		if err := errors.Join(RunSeed(seed, &first), RunSeed(seed, &second)); err != nil {

@@ -205,13 +205,13 @@ func TestHubsGoDirectWhenNoRelayWorks(t *testing.T) {
 }
 
 // Run checks every verdict. Packets cost so much here that a small load fills every node.
-func TestEquallyBusyNodesRelayForEachOther(t *testing.T) {
+func TestEquallyBusyNodesTakeNoRelays(t *testing.T) {
 	t.Parallel()
 	f, err := Trial{
 		Seed: *firstSeed, Nodes: 48, Holders: 48, Shards: 192, Rate: 120_000, Life: 400 * ms, For: 300 * ms, Skew: new(0.0),
 		Costs: Costs{Frame: 100 * time.Microsecond},
 	}.Run()
-	if err != nil || f.Hubs < 40 {
+	if err != nil || f.Hubs > 2 {
 		t.Errorf("%d nodes have relays (%v)", f.Hubs, err)
 	}
 }

@@ -175,3 +175,14 @@ func TestEntityKeepsItsOwnRetention(t *testing.T) {
 		t.Errorf("after the cluster's retention, plain exists: %v, and kept: %v", exists("plain"), exists("kept"))
 	}
 }
+
+// Users write the longest time that parses to mean for ever.
+func TestTheLongestRetentionLeavesATombstone(t *testing.T) {
+	s := newStage(t, 3, 1)
+	s.putRules(lifeRules, cluster.Retention{Entity: Entity, Retain: 4 * time.Second, RetainIdle: 2562047 * time.Hour})
+	s.ack(s.home, ev("k", "end", "a", 1))
+	s.Run(8 * time.Second)
+	s.wantGone("k")
+	s.ack(s.home, ev("k", "t", "a", 1))
+	s.wantVerdicts("k * inconclusive expired")
+}

@@ -26,7 +26,6 @@ type Trial struct {
 	RoundTrip      time.Duration // the mean; 0 for a quick network
 	Skew           *float64      // in place of that of kestrel.Default
 	Deferrable     float64       // as in World
-	NoHints        bool          // every hop goes through the home
 	Kill           bool          // then cut the power of the control group's leader, under load
 	Prepare        func(*World)  // if set, is called before the load begins
 }
@@ -41,7 +40,7 @@ type Span struct {
 type Figures struct {
 	Idle, Loaded, Failover Span
 	Subscriber             int // the index of the node that follows all verdicts
-	Hops, DirectHops       uint64
+	Hops                   uint64
 	GuessedHops, Refolds   uint64
 	Appeals, Takeovers     uint64
 	Hubs, RelaysReplaced   uint64          // nodes that have relays at the end of Loaded, and late relays so far
@@ -128,7 +127,7 @@ func (t *trial) play() {
 	t.Loaded = w.measure(func() { w.Run(t.For) })
 	for _, n := range w.Nodes {
 		stats := n.Core.Stats()
-		t.Hops, t.DirectHops, t.AllEvents = t.Hops+stats.Hops, t.DirectHops+stats.DirectHops, t.AllEvents+stats.EventsAcked
+		t.Hops, t.AllEvents = t.Hops+stats.Hops, t.AllEvents+stats.EventsAcked
 		t.Appeals, t.Takeovers = t.Appeals+stats.Appeals, t.Takeovers+stats.Takeovers
 		t.Hubs, t.RelaysReplaced = t.Hubs+min(stats.Relays, 1), t.RelaysReplaced+stats.RelaysReplaced
 		t.GuessedHops, t.Refolds = t.GuessedHops+stats.GuessedHops, t.Refolds+stats.Refolds
@@ -179,7 +178,7 @@ func (t *trial) emit(schedule *kestrel.Schedule, lastHost map[int]uint32) {
 		var e event.Event
 		t.workload.Event(item.Parcel, item.Step, &e)
 		n := w.Nodes[t.workload.Fleet[item.Parcel.Steps[item.Step].Process].Machine]
-		if !t.NoHints && item.Step > 0 {
+		if item.Step > 0 {
 			e.Hint = lastHost[item.Slot]
 		}
 		if n.Core != nil {

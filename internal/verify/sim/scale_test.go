@@ -13,6 +13,7 @@ var perNode = flag.Float64("rate", 10, "events a second for each node, in TestLa
 
 // Run checks every verdict. The waits here are simulated time.
 func TestLargeClusters(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []int{100, 400, 1000} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			f, err := Trial{
@@ -23,8 +24,8 @@ func TestLargeClusters(t *testing.T) {
 				t.Fatal(err)
 			}
 			t.Logf("%d verdicts, p99 %v; after the kill: longest wait %v, whole in %v", len(f.Latencies), f.Latency(0.99), f.LongestWait, f.WholeAfter)
-			if len(f.Latencies) == 0 || f.Latency(0.99) > 25*ms || f.LongestWait > 2*time.Second || f.DirectHops < f.Hops*8/10 {
-				t.Errorf("a limit is missed; %d of %d hops were direct", f.DirectHops, f.Hops)
+			if len(f.Latencies) == 0 || f.Latency(0.99) > 25*ms || f.LongestWait > 2*time.Second || f.Refolds > f.Hops*2/10 {
+				t.Errorf("a limit is missed; %d commits were refused in %d hops", f.Refolds, f.Hops)
 			}
 		})
 	}

@@ -122,6 +122,7 @@ func TestOnlyTheWorstFewAreSlowAtOnce(t *testing.T) {
 
 // Each zone in turn, the leader's among them, is cut off for 50 s.
 func TestALostZoneHoldsNothingUpAndCopiesNothing(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []int{6, 12} {
 		s := stageOn(t, New(Options{Seed: 1, Nodes: nodes, Zones: 3, Shards: 2 * nodes, Timeouts: Timeouts}))
 		for i := range 3 {

@@ -43,11 +43,14 @@ func TestAnAbsentMemberIsAwaitedOnlyOnce(t *testing.T) {
 		n.PowerOff()
 	}
 	s.backup.Disk = old
+	began := s.Now
 	for _, n := range s.Nodes {
 		if n != s.home {
 			n.Start()
 		}
 	}
-	s.Run(s.Pending + 15*time.Second)
+	s.Run(s.Pending - 2*clientTimeout)
+	s.wantUnavailable(s.witness, "k")
+	s.Run(began + s.Pending + 6*time.Second - s.Now) // the wait counts toward the timeout
 	s.wantMonitor(s.witness, "k", request.Inconclusive, 0)
 }

@@ -93,6 +93,15 @@ func (n *Node) ShowLife() {
 	}
 }
 
+// AskForGap tells the open streams to leave so long between their writes.
+func (n *Node) AskForGap(gap time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, conn := range n.conns {
+		_, _ = conn.Write(clientproto.AppendNumber(nil, clientproto.Gap, uint64(gap.Milliseconds()))) // a broken stream needs none
+	}
+}
+
 // ServeHTTP serves one stream.
 func (n *Node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	conn, err := n.accept(w, r)

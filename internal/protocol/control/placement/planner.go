@@ -32,7 +32,7 @@ type Planner struct {
 func (p *Planner) CanDrain() bool { return p.takers >= Holders }
 
 // Plan takes one step for every shard: it fails over, fills empty seats and
-// drains leaving nodes. With rebalance, it also starts moves that only even out the load.
+// drains leaving nodes. With rebalance, or while the homes are very uneven, it also starts moves that only even out the load.
 func (p *Planner) Plan(v *cluster.View, now time.Duration, rebalance bool) {
 	p.zones = zonesOf(v)
 	p.absences.update(v, p.zones, now)
@@ -58,6 +58,7 @@ func (p *Planner) Plan(v *cluster.View, now time.Duration, rebalance bool) {
 	if !p.CanDrain() {
 		return
 	}
+	rebalance = rebalance || r.lopsided(v)
 	var seats []cluster.Member
 	for i, home := range p.homes {
 		seats = appendSeats(seats[:0], v, home)

@@ -22,6 +22,8 @@ func (p *Planner) repair(s shard) {
 	p.addSpares(s)
 	p.shedCrowded(s)
 	s.chooseHome()
+	s.excuseFromReset()
+	s.noticeLostTables()
 	if home := s.Members[0]; s.Mode != cluster.Normal || home.Away || !home.Trusted() || home.Has < cluster.States {
 		return // any of the disks may be needed
 	}
@@ -37,6 +39,18 @@ func (p *Planner) repair(s shard) {
 		p.shedSpares(s)
 	}
 	p.addSpares(s)
+}
+
+// noticeLostTables is for a shard whose keepers are all there, and all behind the best log. Nobody campaigns in
+// it any more. It needs an operator's word, which a declared restore has given already.
+func (s shard) noticeLostTables() {
+	switch {
+	case s.Mode != cluster.Normal || len(s.Past) == 0 || s.count(func(m cluster.Member) bool { return m.Away || m.Has != cluster.Nothing }) > 0:
+	case s.view.RestoredSince(s.History):
+		s.Mode = cluster.Force
+	default:
+		s.Lost = true
+	}
 }
 
 // chooseHome prefers a trusted keeper. One that is stale must be shown to have the log first, which a holder does by campaigning.
@@ -125,15 +139,44 @@ func Restarted(v *cluster.View, match func(cluster.NodeID) bool) {
 		}
 		was := *s
 		beginEpoch(v, s, &was)
-		s.Members, s.Past = slices.Clone(s.Members), slices.Clone(s.Past)
+		s.Members = slices.Clone(s.Members)
 		for j, m := range s.Members {
 			s.Members[j].Stale = m.Stale || match(m.Node) && isKeeper(m) && s.Mode != cluster.Fresh
 		}
-		for j := range s.Past {
-			s.Past[j].Acceptors = slices.Clone(s.Past[j].Acceptors)
-			for k, a := range s.Past[j].Acceptors {
-				s.Past[j].Acceptors[k].Restarted = a.Restarted || match(a.Node)
-			}
+		editPast(s, func(a *cluster.Acceptor) { a.Restarted = a.Restarted || match(a.Node) })
+	}
+}
+
+// Replaced follows Restarted for a node whose disk is not the one that its last process left. If it is the
+// one that the node had before that, it is right again for the epochs that have been missing it.
+// A shard that is yet to be reset after a declared restore goes on from any disks.
+func Replaced(v *cluster.View, id cluster.NodeID, isBack bool) {
+	for i := range v.Shards {
+		if s := &v.Shards[i]; s.Involves(id) && !v.RestoredSince(s.History) {
+			editPast(s, func(a *cluster.Acceptor) {
+				if a.Node == id {
+					a.Replaced = !a.Replaced || !isBack
+				}
+			})
+		}
+	}
+}
+
+// Restored has every shard compare its disks again, and take them as they are.
+func Restored(v *cluster.View) {
+	Restarted(v, func(cluster.NodeID) bool { return true })
+	for i := range v.Shards {
+		editPast(&v.Shards[i], func(a *cluster.Acceptor) { a.Replaced = false })
+	}
+}
+
+// editPast changes a private copy of each acceptor of the shard's past epochs.
+func editPast(s *cluster.Shard, change func(*cluster.Acceptor)) {
+	s.Past = slices.Clone(s.Past)
+	for i := range s.Past {
+		s.Past[i].Acceptors = slices.Clone(s.Past[i].Acceptors)
+		for j := range s.Past[i].Acceptors {
+			change(&s.Past[i].Acceptors[j])
 		}
 	}
 }

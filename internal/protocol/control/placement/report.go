@@ -78,5 +78,26 @@ func (s shard) reset(home cluster.NodeID, now time.Duration) {
 	for i := range s.Members[1:] {
 		s.Members[i+1].Has = cluster.Nothing
 	}
-	s.Past = []cluster.Epoch{{Acceptors: s.Present().Acceptors, Quorum: 1}}
+	s.Past = []cluster.Epoch{{Acceptors: s.Present().Acceptors, Quorum: askAll}}
+}
+
+// askAll is the quorum of the past epoch that a reset makes up. Nothing was committed in it, and it has the home hear from every acceptor.
+const askAll = 1
+
+// excuseFromReset takes a member that has failed since a reset as if it had failed just before, so that the operator need not
+// speak twice. The home is awaited with its disk, since the others may have dropped their tables.
+func (s shard) excuseFromReset() {
+	if len(s.Past) == 0 || s.Past[0].Quorum != askAll {
+		return
+	}
+	var asked []cluster.Acceptor
+	for _, a := range s.Past[0].Acceptors {
+		switch {
+		case a.Node == s.Home() && a.Replaced:
+			asked = append(asked, a)
+		case a.Node == s.Home() || s.view.Node(a.Node).Working():
+			asked = append(asked, cluster.Acceptor{Node: a.Node})
+		}
+	}
+	s.Past = slices.Concat([]cluster.Epoch{{Acceptors: asked, Quorum: askAll}}, s.Past[1:])
 }

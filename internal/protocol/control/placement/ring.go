@@ -111,6 +111,20 @@ func (r ring) spread(v *cluster.View) []cluster.NodeID {
 	return homes
 }
 
+// lopsided reports whether a node is the home of far more shards than failures could have left it, as the seeds of a large new cluster are.
+func (r ring) lopsided(v *cluster.View) bool {
+	const shares = 8
+	most, homes := shares*(len(v.Shards)/len(r)+1), map[cluster.NodeID]int{}
+	for i := range v.Shards {
+		home := v.Shards[i].Home()
+		homes[home]++
+		if home != 0 && homes[home] > most {
+			return true
+		}
+	}
+	return false
+}
+
 // teamOwner returns the holder whose team the shard's keepers are, or 0. That need not be its home while a node is slow or away.
 func teamOwner(v *cluster.View, s *cluster.Shard) cluster.NodeID {
 	has := func(id cluster.NodeID, role cluster.Level) bool {

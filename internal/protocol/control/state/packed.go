@@ -29,8 +29,30 @@ func pack(b []byte, number int, s cluster.Shard) ([]byte, ChangedShard) {
 			return codec.Uint(b, uint64(a.Node)<<1|flag(a.Restarted, 1))
 		})
 	})
+	if replaced := listReplaced(s.Past); len(replaced) > 0 {
+		b = codec.AppendList(b, replaced, codec.Uint)
+	}
 	s.Members, s.Past = nil, nil
 	return b, ChangedShard{uint16(number), s, b[start:]}
+}
+
+// listReplaced returns the positions of the Replaced among all the epochs' acceptors.
+func listReplaced(past []cluster.Epoch) (positions []int) {
+	for i, a := range acceptorsOf(past) {
+		if a.Replaced {
+			positions = append(positions, i)
+		}
+	}
+	return positions
+}
+
+func acceptorsOf(past []cluster.Epoch) (all []*cluster.Acceptor) {
+	for _, e := range past {
+		for i := range e.Acceptors {
+			all = append(all, &e.Acceptors[i])
+		}
+	}
+	return all
 }
 
 func appendMember(b []byte, m cluster.Member) []byte {
@@ -62,5 +84,10 @@ func (c *ChangedShard) unpack() error {
 			return cluster.Acceptor{Node: cluster.NodeID(n >> 1), Restarted: n&1 != 0}
 		})}
 	})
+	if acceptors := acceptorsOf(c.Shard.Past); r.Len() > 0 && len(acceptors) > 0 {
+		for _, i := range codec.ReadList(&r, func(r *codec.Reader) int { return r.Below(len(acceptors)) }) {
+			acceptors[i].Replaced = true
+		}
+	}
 	return r.Err()
 }

@@ -2,12 +2,11 @@ package scenario
 
 import (
 	"context"
-	"errors"
-	"io"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/apiclient"
 	"rove.example/rove/internal/verify/aged"
 	"rove.example/rove/internal/verify/audit"
@@ -60,23 +59,13 @@ type history struct{ verdicts, digest uint64 }
 
 func (s *stage) readHistory() (h history) {
 	s.patiently("listing the old verdicts", func(ctx context.Context) error {
-		listing, err := s.clientOf(s.nodes()...).Verdicts(ctx, apiclient.Query{})
-		if err != nil {
-			return err
-		}
-		defer listing.Close()
-		for {
-			v, err := listing.Next()
-			switch {
-			case errors.Is(err, io.EOF):
-				return nil
-			case err != nil:
-				return err
-			case v.Entity == kestrel.Entity:
+		_, err := s.clientOf(s.nodes()...).EachVerdict(ctx, apiclient.Query{}, func(v *verdict.Verdict) {
+			if v.Entity == kestrel.Entity {
 				h.verdicts++
 				h.digest += xxhash.Sum64String(v.Key + " " + v.Rule + " " + v.Trigger.Source + " " + v.Outcome.String())
 			}
-		}
+		})
+		return err
 	})
 	return h
 }

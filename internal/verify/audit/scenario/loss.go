@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -15,6 +14,7 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/control/placement"
 	"rove.example/rove/internal/tools/apiclient"
 	"rove.example/rove/internal/tools/local"
 	"rove.example/rove/internal/verify/audit"
@@ -25,15 +25,39 @@ const (
 	saysSo    audit.Promise = "A cluster that has lost data for good says so, and waits for the operator"
 	// markLimit is how long after the pending timeout lost monitors must be marked.
 	markLimit = 15 * time.Second
+	// epochStart is how long a shard gets to start its latest epoch. Until it has, it needs its former members too.
+	epochStart = time.Second
 )
 
 // placements is where each monitor was stored at one moment.
 type placements map[*audit.History]schema.Monitor
 
-func (s *stage) placements() placements {
-	p := placements{}
-	s.survey(s.Histories(), func(h *audit.History, m schema.Monitor) { p[h] = m })
+// placements looks again while shards are moving, as they are in a new cluster. A fault would find them elsewhere.
+func (s *stage) placements() (p placements) {
+	settled := s.await(patience, func() bool {
+		before := s.state()
+		if !atRest(before) {
+			return false
+		}
+		s.sleep(epochStart)
+		p = placements{}
+		s.survey(s.Histories(), func(h *audit.History, m schema.Monitor) { p[h] = m })
+		after := s.state()
+		return atRest(after) && after.Epochs == before.Epochs
+	})
+	if !settled {
+		s.must("finding where monitors are", errors.New("the shards keep moving"))
+	}
 	return p
+}
+
+// atRest reports whether every shard has just its keepers. One in mid-move has more, and its epoch stands still while they are copied to.
+func atRest(state schema.Cluster) bool {
+	seats := 0
+	for _, n := range state.Nodes {
+		seats += n.Seats
+	}
+	return state.Leader != "" && state.ShardsBehind() == 0 && seats == placement.Keepers*state.Shards
 }
 
 // doom returns the monitors that lose both holders with the victims, or a quorum of their members. It spares the others.
@@ -230,18 +254,7 @@ func (s *stage) readsComplete(n *local.Node) bool {
 
 // readAll reads verdicts to the end, and returns the last cursor.
 func readAll(ctx context.Context, node *apiclient.Client, query apiclient.Query) (string, error) {
-	stream, err := node.Verdicts(ctx, query)
-	if err != nil {
-		return "", err
-	}
-	defer stream.Close()
-	for err == nil {
-		_, err = stream.Next()
-	}
-	if errors.Is(err, io.EOF) {
-		return stream.Cursor(), nil
-	}
-	return "", err
+	return node.EachVerdict(ctx, query, func(*verdict.Verdict) {})
 }
 
 // rove runs one of the product's commands, as an operator would.

@@ -3,9 +3,9 @@ package scenario
 import (
 	"context"
 	"errors"
-	"io"
 	"os"
 
+	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/apiclient"
 	"rove.example/rove/internal/verify/audit"
 )
@@ -52,18 +52,6 @@ func restore(s *stage) {
 
 // noteKeys adds the keys of the verdicts after a cursor to a set.
 func noteKeys(ctx context.Context, client *apiclient.Client, after string, keys map[string]bool) error {
-	stream, err := client.Verdicts(ctx, apiclient.Query{After: after})
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	for {
-		v, err := stream.Next()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		keys[v.Key] = true
-	}
+	_, err := client.EachVerdict(ctx, apiclient.Query{After: after}, func(v *verdict.Verdict) { keys[v.Key] = true })
+	return err
 }

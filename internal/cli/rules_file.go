@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"rove.example/rove/internal/engine/rules"
+)
+
+// readRules returns a rules file's text and its compiled form. The error has a line for each mistake.
+func readRules(out *Output, path string) ([]byte, *rules.Set, error) {
+	file, err := out.Open(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer file.Close()
+	text, err := rules.Read(file)
+	if errors.Is(err, rules.ErrTooLarge) {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	set, err := rules.Parse(text)
+	if mistakes, ok := errors.AsType[rules.Errors](err); ok {
+		err = fmt.Errorf("%s has %s:\n  %s", path, plural(len(mistakes), "mistake"), strings.ReplaceAll(err.Error(), "\n", "\n  "))
+	}
+	return text, set, err
+}
+
+// readRulesFor is readRules for a command that reads a file of events too.
+func readRulesFor(out *Output, path, eventsPath string) (*rules.Set, error) {
+	if path == "-" && eventsPath == "-" {
+		return nil, errors.New("the rules and the events can't both come from standard input")
+	}
+	_, set, err := readRules(out, path)
+	return set, err
+}

@@ -1,0 +1,102 @@
+package shard
+
+import (
+	"iter"
+	"slices"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replica"
+)
+
+// bytesPerStep is how much of a record a scan reads for one step of its budget.
+const bytesPerStep = 512
+
+// pieceCheck finds the monitors for which a state recovery brought the state, but not every piece. It goes through
+// the pieces, and then through the monitors if any piece is lost. A record in the catalog ends it, after the marks.
+// So every home of the new origin begins it again until one has got that far.
+type pieceCheck struct {
+	cursor     string
+	lost       map[replica.PieceKeys][]int // the numbers of each monitor's lost pieces
+	inMonitors bool
+	suspects   []string // monitors that have a state and a lost piece, which that state may not name
+	scanned    bool
+}
+
+// openPieceCheck begins the check, unless the log shows one for the origin of these tables.
+func (h *home) openPieceCheck() {
+	origin := h.replica.Origin()
+	if origin == 0 {
+		return
+	}
+	if checked := codec.NewReader(h.replica.CatalogRecord(checkedOriginKey)); checked.Uint() != origin {
+		h.pieceCheck = &pieceCheck{cursor: replica.FirstPiece, lost: map[replica.PieceKeys][]int{}}
+	}
+}
+
+// mayLackPiece reports whether a monitor has to wait for the check.
+func (h *home) mayLackPiece(rec *replica.Record) bool {
+	return h.pieceCheck != nil && rec.Flags&peerproto.Pieced != 0 && len(rec.State) > 0
+}
+
+// checkPieces takes the check a little further.
+func (h *home) checkPieces() {
+	c := h.pieceCheck
+	switch {
+	case c == nil || !h.log.AppliedInherited() || h.full():
+	case len(c.suspects) > 0:
+		if h.markIfIncomplete(c.suspects[0]) {
+			c.suspects = c.suspects[1:]
+			h.set.indexBudget -= replica.LookupCost
+		}
+	case c.scanned:
+		h.editCatalog(replica.Edits{}.Set(checkedOriginKey, codec.Uint(nil, h.replica.Origin())))
+		h.pieceCheck = nil
+	case c.inMonitors:
+		c.cursor = h.set.scan(h.replica.Monitors(c.cursor), func(key string, rec *replica.Record) {
+			if h.mayLackPiece(rec) && len(c.lost[replica.PiecesOf(key)]) > 0 {
+				c.suspects = append(c.suspects, own(key))
+			}
+		})
+		c.scanned = c.cursor == ""
+	default:
+		c.cursor = h.set.scan(h.replica.Records(c.cursor), func(key string, rec *replica.Record) {
+			if len(rec.State) == 0 {
+				monitor, number := replica.SplitPieceKey(key)
+				c.lost[monitor] = append(c.lost[monitor], number)
+			}
+		})
+		c.inMonitors, c.scanned = c.cursor == "", c.cursor == "" && len(c.lost) == 0
+	}
+}
+
+// markIfIncomplete gives a state up if it names a lost piece. It fails while the rules are still on their way.
+func (h *home) markIfIncomplete(key string) (ok bool) {
+	rec, keys := h.replica.Latest(key), replica.PiecesOf(key)
+	if !h.mayLackPiece(&rec) {
+		return true
+	}
+	if !h.load(key, &rec) {
+		return false
+	}
+	// Pieces outlast a lost state, and the monitor that follows it uses their numbers again.
+	lacks := func(number int) bool {
+		return number < h.set.monitor.PieceCount() && len(h.replica.Latest(keys.Key(number)).State) == 0
+	}
+	return !slices.ContainsFunc(h.pieceCheck.lost[replica.PiecesOf(key)], lacks) || h.giveUpState(key, &rec)
+}
+
+// scan visits records as far as the budget and the slice go. It returns the key to go on from, or "" at the end.
+func (s *Set) scan(records iter.Seq2[string, replica.Record], visit func(string, *replica.Record)) (next string) {
+	steps := 0
+	for key, rec := range records {
+		if steps > 0 && (steps >= s.indexBudget || steps >= stepsPerCheck && s.sliceOver()) {
+			next = own(key)
+			break
+		}
+		visit(key, &rec)
+		steps += 1 + len(rec.State)/bytesPerStep
+	}
+	s.indexBudget -= sweepOverhead + steps
+	return next
+}

@@ -1,0 +1,107 @@
+package forward
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+)
+
+// maxFiringBytes bounds the alerts that are kept for reminders: about 60,000. The oldest go first.
+const maxFiringBytes = 32 << 20
+
+// raised is an alert as it was sent.
+type raised struct {
+	json.RawMessage
+	endsAt time.Time
+}
+
+// firingAlerts are those that Alertmanager should still hold. Their file has one on each line, and outlasts both programs.
+type firingAlerts struct {
+	mu        sync.Mutex
+	path      string
+	alerts    []raised // oldest first
+	bytes     int
+	fileBytes int // also counts alerts that have ended
+}
+
+// load takes up the alerts of an earlier run.
+func (f *firingAlerts) load(path string) error {
+	text, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.path, f.alerts, f.bytes = path, nil, 0
+	for line := range bytes.Lines(text) {
+		var a alert
+		if json.Unmarshal(line, &a) == nil { // a write that was cut short left the cursor before its verdicts
+			f.keep(raised{bytes.TrimSpace(line), a.EndsAt})
+		}
+	}
+	return f.rewrite()
+}
+
+// add returns once the alerts are on disk.
+func (f *firingAlerts) add(alerts []raised) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	text := linesOf(alerts)
+	if err := writeSynced(f.path, os.O_APPEND, text); err != nil {
+		return fmt.Errorf("storing the firing alerts: %w", err)
+	}
+	f.fileBytes += len(text)
+	f.keep(alerts...)
+	if f.fileBytes > 2*f.bytes {
+		return f.rewrite()
+	}
+	return nil
+}
+
+// list returns the alerts that have not ended.
+func (f *firingAlerts) list() []raised {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.keep()
+	return slices.Clone(f.alerts)
+}
+
+// keep adds alerts in memory, and forgets the old ones.
+func (f *firingAlerts) keep(alerts ...raised) {
+	for _, r := range alerts {
+		f.alerts, f.bytes = append(f.alerts, r), f.bytes+len(r.RawMessage)
+	}
+	for now := time.Now(); len(f.alerts) > 0 && (f.bytes > maxFiringBytes || f.alerts[0].endsAt.Before(now)); {
+		f.bytes -= len(f.alerts[0].RawMessage)
+		f.alerts[0], f.alerts = raised{}, f.alerts[1:]
+	}
+}
+
+// rewrite syncs the directory too, since later alerts go only to the new file.
+func (f *firingAlerts) rewrite() error {
+	text := linesOf(f.alerts)
+	if err := replaceFile(f.path, text); err != nil {
+		return fmt.Errorf("storing the firing alerts: %w", err)
+	}
+	dir, err := os.Open(filepath.Dir(f.path))
+	if err != nil {
+		return err
+	}
+	f.fileBytes = len(text)
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// linesOf puts each line's end before it, which also ends a line that a failed write has cut short.
+func linesOf(alerts []raised) (text []byte) {
+	for _, r := range alerts {
+		text = append(append(text, '\n'), r.RawMessage...)
+	}
+	return text
+}

@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
+)
+
+// oneCore is about what the work costs on a slow virtual machine with a tunnelled network.
+var oneCore = Costs{Frame: 300 * time.Microsecond, Iteration: 40 * time.Microsecond, Sync: 200 * time.Microsecond, Event: 50 * time.Microsecond}
+
+// impatient is a client that leaves a node which acknowledges nothing for a while, and hears no more from it.
+type impatient struct {
+	world   *World
+	nodes   []*Node
+	waiting map[event.ID]event.Event
+	order   []event.ID
+	link    int
+	heardAt time.Duration
+}
+
+func (c *impatient) send(e event.Event) {
+	if len(c.waiting) == 0 {
+		c.heardAt = c.world.Now
+	}
+	c.waiting[e.ID], c.order = e, append(c.order, e.ID)
+	c.submit(e)
+}
+
+func (c *impatient) submit(e event.Event) {
+	link, n := c.link, c.nodes[c.link%len(c.nodes)]
+	n.chargeEvent()
+	n.Submit(e, func(r request.Result) {
+		if link == c.link && r != request.Retry {
+			delete(c.waiting, e.ID)
+			c.heardAt = c.world.Now
+		}
+	})
+}
+
+func (c *impatient) watch() {
+	c.world.After(250*ms, c.watch)
+	if len(c.waiting) == 0 || c.world.Now-c.heardAt < limits.ClientSilence {
+		return
+	}
+	c.link, c.heardAt = c.link+1, c.world.Now
+	for _, id := range c.order {
+		if e, ok := c.waiting[id]; ok {
+			c.submit(e)
+		}
+	}
+}
+
+// newImpatient returns a client of five neighbouring nodes.
+func (c *crowd) newImpatient() *impatient {
+	client, first := &impatient{world: c.World, waiting: map[event.ID]event.Event{}}, c.Rand.IntN(len(c.writers))
+	for i := range 5 {
+		client.nodes = append(client.nodes, c.writers[(first+i)%len(c.writers)].node)
+	}
+	c.After(c.Between(0, 250*ms), client.watch)
+	return client
+}
+
+// A short stall leaves hundreds of hosts waiting for one shard. What they send meanwhile must not keep it stalled.
+func TestWaitingHostsLetAShardRecover(t *testing.T) {
+	t.Parallel()
+	const run = 50
+	for _, tc := range []struct {
+		hosts, clients, keys int
+		stall, limit         time.Duration
+	}{
+		{300, 100, 1, time.Second, 3 * time.Second},
+		{300, 100, 100, time.Second, 3 * time.Second},
+		{400, 200, 1, 2 * time.Second, 8 * time.Second},
+	} {
+		t.Run(fmt.Sprint(tc.clients, " clients of ", tc.keys, " keys"), func(t *testing.T) {
+			t.Parallel()
+			c := newCrowdOn(t, tc.hosts, 20, 1)
+			c.Net.Delay, c.Net.Jitter, c.Costs, c.SyncTime = 2*ms, 4*ms, oneCore, 2*ms
+			var all []*impatient
+			for i := range tc.clients {
+				client := c.newImpatient()
+				all = append(all, client)
+				c.After(c.Between(0, tc.stall), func() {
+					for seq := range uint64(run) {
+						e := ev(fmt.Sprint("key", i%tc.keys), "e", fmt.Sprint("scanner", i), seq+1)
+						if seq == 0 && i > 0 && tc.keys == 1 {
+							e.After = []event.ID{{Source: fmt.Sprint("scanner", i-1), Seq: run}}
+						}
+						client.send(e)
+					}
+				})
+			}
+			c.home.Pause(true)
+			c.backup.Pause(true)
+			c.Run(tc.stall)
+			c.home.Pause(false)
+			c.backup.Pause(false)
+			began := c.Now
+			c.await(tc.limit, "every event is acknowledged", func() bool {
+				return !slices.ContainsFunc(all, func(client *impatient) bool { return len(client.waiting) > 0 })
+			})
+			t.Logf("it took %v", c.Now-began)
+		})
+	}
+}
