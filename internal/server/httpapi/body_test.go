@@ -27,7 +27,7 @@ func (h *harness) beginUpload(length int, start string) net.Conn {
 
 func TestUploadsThatBarelyBeganHoldLittleRoomAndMayFinish(t *testing.T) {
 	h := start(t)
-	h.quiet = true
+	h.keepNoRecord()
 	const uploads = 250
 	body := paddedLine("paid", 100_000)
 	var last net.Conn
@@ -48,7 +48,7 @@ func TestUploadsThatBarelyBeganHoldLittleRoomAndMayFinish(t *testing.T) {
 
 func TestStalledUploadsGiveWayToOthers(t *testing.T) {
 	h := start(t)
-	h.quiet = true
+	h.keepNoRecord()
 	for held := ingest.LightBytes; held <= ingest.BudgetBytes; held += ingest.LightBytes {
 		h.beginUpload(ingest.LightBytes, strings.Repeat(" ", 2*firstChunk))
 		h.eventually("the upload holds its room", func() bool { return h.server.ingest.Load().Bytes == held })

@@ -49,7 +49,7 @@ func TestBodiesGet429WhileTheCoreIsBehind(t *testing.T) {
 func TestWaitingStreamHearsThatTheNodeWorksForOthers(t *testing.T) {
 	t.Parallel()
 	h := start(t)
-	h.quiet = true
+	h.keepNoRecord()
 	h.fallBehind()
 	waiting, other := h.dial(), h.dial()
 	waiting.write(eventsFrame(parcel("stall")))
@@ -73,7 +73,7 @@ func TestWaitingStreamHearsThatTheNodeWorksForOthers(t *testing.T) {
 // A stream's share must not depend on how its client has cut its events into frames.
 func TestStreamFillsItsQuotaFromManyFrames(t *testing.T) {
 	h := start(t)
-	h.quiet = true
+	h.keepNoRecord()
 	h.fallBehind()
 	s := h.dial()
 	s.write(slices.Repeat(eventsFrame(parcel("stall")), request.FirstSharedQuota+300))
@@ -88,7 +88,7 @@ func TestStreamFillsItsQuotaFromManyFrames(t *testing.T) {
 func TestStreamsKeepToTheirQuotasWhileTheCoreIsBehind(t *testing.T) {
 	t.Parallel()
 	h := start(t)
-	h.quiet = true
+	h.keepNoRecord()
 	h.fallBehind()
 	const streams, each = 20, 3000
 	senders := make([]*sender, streams)

@@ -12,7 +12,7 @@ import (
 func TestStalledEventsLeaveRoomForTheRestOfTheirStream(t *testing.T) {
 	t.Parallel()
 	h := start(t)
-	h.quiet = true
+	h.keepNoRecord()
 	s, big := h.dial(), parcel("paid")
 	big.Attrs = []byte(`{"a":"` + strings.Repeat("x", 250<<10) + `"}`)
 	const frames = 2 * ingest.BudgetBytes / (256 << 10)

@@ -74,7 +74,7 @@ func TestNodeThatIsNotReadySaysWhy(t *testing.T) {
 
 func TestBodyLimitWithAndWithoutALength(t *testing.T) {
 	h := start(t)
-	h.quiet = true
+	h.keepNoRecord()
 	const lineBytes = 64 << 10
 	full := strings.Repeat(paddedLine("paid", lineBytes), event.MaxBodyBytes/lineBytes)
 	for _, wrap := range []func(io.Reader) io.Reader{
@@ -148,7 +148,7 @@ func TestDropNoticesCountOnce(t *testing.T) {
 
 // postDirectly returns a function that posts a body of n events with no network.
 func postDirectly(h *harness, n int) func() {
-	h.quiet = true
+	h.keepNoRecord()
 	body := strings.Repeat(`{"entity":"parcel","key":"P1","type":"scanned","source":"depot-4","seq":1,"after":{"pay-3":1},"attrs":{"note":"`+
 		strings.Repeat("x", 480)+`"}}`+"\n", n)
 	reader := strings.NewReader(body)

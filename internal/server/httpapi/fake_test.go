@@ -59,6 +59,9 @@ func (f *fake) locked(do func()) {
 	do()
 }
 
+// keepNoRecord takes the lock, since the race detector sees no order through the poller's sockets.
+func (f *fake) keepNoRecord() { f.locked(func() { f.quiet = true }) }
+
 // change publishes an edited copy of the standing.
 func (f *fake) change(edit func(*Standing)) {
 	f.locked(func() {

@@ -166,7 +166,7 @@ func TestStreamEndsAtABadFrame(t *testing.T) {
 func TestBurstingStreamIsHeldBackAndOthersAreNot(t *testing.T) {
 	t.Parallel()
 	h := start(t)
-	h.quiet = true
+	h.keepNoRecord()
 	burst, other := h.dial(), h.dial()
 	big := parcel("stall")
 	big.Attrs = []byte(`{"a":"` + strings.Repeat("x", 250<<10) + `"}`)

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"rove.example/rove/internal/model/cluster"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"rove.example/rove/internal/sys/blockio"
@@ -65,7 +67,8 @@ func TestDamageIsRefusedByName(t *testing.T) {
 		says   string
 	}{
 		{formatName, os.Remove, "is missing"},
-		{formatName, flip(11), "reads only"},
+		{formatName, flip(0), "reads only"},
+		{formatName, func(path string) error { return os.WriteFile(path, []byte(formatText(cluster.Format+1)), 0o600) }, "reads only"},
 		{segment(start), os.Remove, "is missing"},
 		{segment(start + 50_000), os.Remove, "is missing"},
 		{segment(start + 50_000), removeFromHere, "is missing"},

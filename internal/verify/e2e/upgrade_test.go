@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"flag"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -11,13 +12,14 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/apiclient"
 	"rove.example/rove/internal/tools/local"
 	"rove.example/rove/internal/verify/load"
 )
 
-var releasedBinary = flag.String("released-binary", "", "the rove of the last release, for the tests of upgrading")
+var releasedBinary = flag.String("released-binary", "", "the rove of an earlier release, for the tests of upgrading")
 
 // upgrade is a cluster of the released binary, whose user runs that binary too.
 type upgrade struct {
@@ -116,14 +118,14 @@ func TestReleasesDoNotMix(t *testing.T) {
 	u.install(u.next)
 	u.must(upgraded.Start())
 	u.eventually("the new node names the cause", logs(upgraded, "stop every node, and start them all with one release"))
-	u.eventually("an old node names the cause", logs(old, "it speaks version 2 of the peer protocol"))
+	u.eventually("an old node names the cause", logs(old, fmt.Sprintf("it speaks version %d of the peer protocol", cluster.Format)))
 	u.eventually("the new node tells its callers", func() bool {
 		_, err := upgraded.Client().Cluster(u.Context())
-		return err != nil && strings.Contains(err.Error(), "it speaks version 1")
+		return err != nil && strings.Contains(err.Error(), "it speaks version ")
 	})
 	upgraded.Kill()
 
 	seeds := strings.Join([]string{old.PeerAddr, u.Nodes[1].PeerAddr, upgraded.PeerAddr}, ",")
 	u.contains(u.run(2, "", "node", "--id", upgraded.Name, "--data", upgraded.Dir, "--listen", upgraded.PeerAddr, "--http", upgraded.HTTPAddr, "--seeds", seeds),
-		`says "rove store 2\n", but this version of rove reads only`)
+		fmt.Sprintf(`says "rove store %d\n", but this version of rove reads only`, cluster.Format))
 }

@@ -1,0 +1,14 @@
+# The tests of intake had a data race
+
+**Found by** CI, which refused a submission with nine failing tests in `internal/server/httpapi` (R31 in the list).
+
+**How it showed.** `go test -race -short ./internal/server/httpapi` failed in 3 runs of 3. The nine names suggested a race in the poller or the express lane,
+but there was only one report in each run. The detector fails every test that is running when it reports, and these run in parallel.
+
+**Cause.** The race was in a test, and not in the product. `TestStalledEventsLeaveRoomForTheRestOfTheirStream` set the fake backend's `quiet` field without its lock, after
+the poller's goroutine had started, and that goroutine read the field under the lock. The write does come first, since the event is sent over a socket afterwards.
+But the poller reads sockets with raw system calls, so the detector sees no edge there. The other tests that set the field got their edge by luck, through `net/http`.
+
+**Fix.** All eight places call `keepNoRecord`, which takes the lock. No other field of the fake is written without it.
+
+**Test.** The package's tests under the race detector, which CI runs.
