@@ -135,17 +135,18 @@ func (c *Client) clockIn(f *flow, k Key) causal.Clock {
 type pendingEvents struct {
 	Transaction string        `json:"transaction"`
 	Events      []storedEvent `json:"events"`
+	Deleted     bool          `json:"deleted"` // only for passing back
 }
 
 // pending asks which events stand, since only the database knows of savepoints and triggers. The caller holds mu.
-func (t *TxEvents) pending(ctx context.Context) (pendingEvents, error) {
+func (t *TxEvents) pending(ctx context.Context, function string) (pendingEvents, error) {
 	switch {
 	case t.ended:
 		return pendingEvents{}, errTransactionEnded
 	case t.client == nil:
 		return pendingEvents{}, nil
 	}
-	return call[pendingEvents](ctx, t.inside, "pending", t.transaction)
+	return call[pendingEvents](ctx, t.inside, function, t.transaction)
 }
 
 // Export is [Client.Export] with this transaction's events so far. Store the text
@@ -153,7 +154,7 @@ func (t *TxEvents) pending(ctx context.Context) (pendingEvents, error) {
 func (t *TxEvents) Export(ctx context.Context) (string, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	pending, err := t.pending(ctx)
+	pending, err := t.pending(ctx, "pending")
 	if err != nil {
 		return "", err
 	}
@@ -169,7 +170,7 @@ func (t *TxEvents) Export(ctx context.Context) (string, error) {
 func (t *TxEvents) Commit(commit func() error) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	pending, err := t.pending(t.ctx)
+	pending, err := t.pending(t.ctx, "finish") // which runs the deferred triggers
 	if err == nil {
 		err = t.link(pending.Events)
 	}

@@ -97,9 +97,9 @@ export class TxEvents {
     return written;
   }
 
-  /** Asks which events stand, since only the database knows of savepoints and triggers. */
-  async #pending(): Promise<Pending> {
-    return call(this.inside, "pending", (await this.#transaction) ?? "");
+  /** Asks which events stand: only the database knows of savepoints and triggers. `finish` runs the deferred ones. */
+  async #pending(name: "pending" | "finish"): Promise<Pending> {
+    return call(this.inside, name, (await this.#transaction) ?? "");
   }
 
   /**
@@ -108,7 +108,7 @@ export class TxEvents {
    */
   async export(): Promise<string> {
     this.#mustBeOpen();
-    const own = tokenAfter((await this.#pending()).events);
+    const own = tokenAfter((await this.#pending("pending")).events);
     // The events are added after narrowing, since a join event must not follow what may yet be rolled back.
     return this.rove.past().join(own).toString();
   }
@@ -123,7 +123,7 @@ export class TxEvents {
   async commit(commit: () => PromiseLike<unknown>): Promise<void> {
     this.#mustBeOpen();
     this.end();
-    const pending = await this.#pending();
+    const pending = await this.#pending("finish");
     await this.#link(pending.events.filter((event) => event.unlinked));
     try {
       await commit();

@@ -14,6 +14,8 @@ import (
 const (
 	// window bounds the rows that are sent and not yet answered.
 	window = 8 * batchRows
+	// windowBytes bounds their size, well under what makes a node stop reading. Probes have half as much again.
+	windowBytes = 4 * batchBytes
 	// nodeTimeout is how long a node may take nothing. It is above the 4 s in which a live node answers.
 	nodeTimeout = 5 * time.Second
 )
@@ -25,12 +27,16 @@ type link struct {
 	// open holds the unanswered rows by their numbers in the stream.
 	open map[uint64]row
 	sent uint64
+	// load is what the open rows add up to, and probes what those of stalled keys do.
+	load, probes load
 	// waitingSince is when the node last took an event, or was next given one. It is zero if nothing is owed.
 	waitingSince time.Time
 
 	answers chan []clientproto.Answer // closed when the stream breaks
 	broken  error                     // set before that
 }
+
+type load struct{ rows, bytes int }
 
 // answer is what a node said of a row.
 type answer struct {
@@ -46,7 +52,7 @@ func dial(ctx context.Context, node *url.URL, token string, secure *tls.Config) 
 	if err != nil {
 		return nil, err
 	}
-	l := &link{conn: conn, host: node.Host, open: map[uint64]row{}, answers: make(chan []clientproto.Answer, window)}
+	l := &link{conn: conn, host: node.Host, open: map[uint64]row{}, answers: make(chan []clientproto.Answer, 2*window)}
 	go l.read()
 	return l, nil
 }
@@ -68,7 +74,21 @@ func (l *link) read() {
 	}
 }
 
-func (l *link) hasRoom() bool { return len(l.open)+batchRows <= window }
+func (l *link) hasRoom() bool { return l.load.rows+batchRows <= window && l.load.bytes < windowBytes }
+
+func (l *link) hasRoomToProbe() bool {
+	return l.probes.rows < window/2 && l.probes.bytes < windowBytes/2
+}
+
+// count adds a row to the load, or with a sign of -1 takes it off.
+func (l *link) count(r row, sign int) {
+	total := &l.load
+	if r.Probe {
+		total = &l.probes
+	}
+	total.rows += sign
+	total.bytes += sign * r.size
+}
 
 // send writes a batch, with a drop notice for each row that holds no valid event.
 func (l *link) send(rows []row) error {
@@ -83,6 +103,7 @@ func (l *link) send(rows []row) error {
 		frame = clientproto.AppendEvent(frame, &e)
 		r.Line = nil
 		l.open[l.sent] = r
+		l.count(r, 1)
 		l.sent++
 	}
 	clientproto.End(frame)
@@ -118,6 +139,7 @@ func (l *link) match(received []answer, answers []clientproto.Answer) []answer {
 			if r, ok := l.open[number]; ok {
 				received = append(received, answer{r, a.Result, a.Cause})
 				delete(l.open, number)
+				l.count(r, -1)
 			}
 		}
 		switch {

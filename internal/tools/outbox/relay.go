@@ -17,7 +17,7 @@ import (
 const (
 	// pollInterval is how often an outbox with no backlog is read.
 	pollInterval = 20 * time.Millisecond
-	// retryInterval is the rest after a failure, and how long a row or an entity that a node did not take is passed over.
+	// retryInterval is the rest after a failure, and how long a key or an entity that a node did not take is passed over.
 	retryInterval = 500 * time.Millisecond
 	// warnInterval is how often one kind of trouble is logged.
 	warnInterval = time.Minute
@@ -39,9 +39,8 @@ type relay struct {
 	dials  int
 	link   *link // nil between two nodes
 
-	// These hold what a node did not take, and when.
-	restingRows     map[int64]time.Time
-	restingEntities map[string]time.Time
+	stalled         stalls
+	restingEntities map[string]time.Time // when a node refused each
 	warned          map[string]time.Time
 }
 
@@ -76,7 +75,7 @@ func Relay(ctx context.Context, config Config) error {
 }
 
 func newRelay(config Config) (*relay, error) {
-	r := &relay{Config: config, restingRows: map[int64]time.Time{}, restingEntities: map[string]time.Time{}, warned: map[string]time.Time{}}
+	r := &relay{Config: config, stalled: stalls{}, restingEntities: map[string]time.Time{}, warned: map[string]time.Time{}}
 	var errs [3]error
 	r.table, errs[0] = openTable(config.Database)
 	r.nodes, errs[1] = config.Cluster.ParseURLs()
@@ -91,29 +90,30 @@ func (r *relay) step(ctx context.Context) error {
 		return err
 	}
 	answers, err := r.exchange(ctx, rows)
+	unsettled := r.settle(ctx, answers)
 	if err != nil {
 		r.leaveNode() // its unanswered rows go to the next
 	}
-	return errors.Join(r.settle(ctx, answers), err)
+	return errors.Join(unsettled, err)
 }
 
-// nextBatch returns the oldest rows that are neither under way nor resting.
-func (r *relay) nextBatch(ctx context.Context) ([]row, error) {
-	if r.link != nil && !r.link.hasRoom() {
-		return nil, nil
-	}
-	ids := stillResting(r.restingRows)
-	if r.link != nil {
-		for _, open := range r.link.open {
-			ids = append(ids, open.ID)
+// nextBatch returns the oldest rows that are neither under way, stalled nor resting, and the probes that are due.
+func (r *relay) nextBatch(ctx context.Context) (rows []row, err error) {
+	if r.link == nil || r.link.hasRoom() {
+		var ids []int64
+		if r.link != nil {
+			for _, open := range r.link.open {
+				ids = append(ids, open.ID)
+			}
 		}
+		maps.DeleteFunc(r.restingEntities, func(_ string, at time.Time) bool { return time.Since(at) > retryInterval })
+		rows, err = r.table.oldest(ctx, ids, slices.Collect(maps.Keys(r.stalled)), slices.Collect(maps.Keys(r.restingEntities)))
 	}
-	return r.table.oldest(ctx, ids, stillResting(r.restingEntities))
-}
-
-func stillResting[K comparable](since map[K]time.Time) []K {
-	maps.DeleteFunc(since, func(_ K, at time.Time) bool { return time.Since(at) > retryInterval })
-	return slices.Collect(maps.Keys(since))
+	if err != nil || r.link == nil || !r.link.hasRoomToProbe() {
+		return rows, err
+	}
+	probes, err := r.stalled.probes(ctx, r.table)
+	return append(rows, probes...), err
 }
 
 func (r *relay) exchange(ctx context.Context, rows []row) (answers []answer, err error) {
@@ -128,7 +128,7 @@ func (r *relay) exchange(ctx context.Context, rows []row) (answers []answer, err
 	if err != nil {
 		return nil, err
 	}
-	if len(rows) == batchRows {
+	if len(rows) >= batchRows {
 		return r.link.receive(0)
 	}
 	return r.link.receive(pollInterval)
@@ -136,6 +136,9 @@ func (r *relay) exchange(ctx context.Context, rows []row) (answers []answer, err
 
 func (r *relay) leaveNode() {
 	if r.link != nil {
+		for _, unanswered := range r.link.open {
+			r.stalled.add(unanswered)
+		}
 		r.link.close()
 		r.link = nil
 	}
@@ -143,21 +146,27 @@ func (r *relay) leaveNode() {
 
 // settle deletes the acknowledged rows. If it fails, they are sent again.
 func (r *relay) settle(ctx context.Context, answers []answer) error {
-	var acknowledged []int64
+	for _, a := range answers {
+		if a.result == clientproto.Retry {
+			r.stalled.add(a.row)
+		} else {
+			delete(r.stalled, a.Source)
+		}
+	}
+	var acknowledged []row
 	for _, a := range answers {
 		var err error
 		switch {
 		case a.result == clientproto.Retry:
-			r.restingRows[a.ID] = time.Now()
 		case a.result == clientproto.Refused: // the event itself is valid, so its entity has no rules yet
 			r.restingEntities[a.Entity] = time.Now()
 			r.warn("an entity's events wait in the outbox", "entity", a.Entity, "cause", a.cause)
 		case a.result == clientproto.Conflict:
-			err = r.setAside(ctx, a.row, "its identity was used with other content, as after a restore of the database")
+			err = r.setAside(ctx, a.row, "its identity was used with other content")
 		case a.Flaw != "":
 			err = r.setAside(ctx, a.row, a.Flaw)
 		case a.result == clientproto.Acked:
-			acknowledged = append(acknowledged, a.ID)
+			acknowledged = append(acknowledged, a.row)
 		}
 		if err != nil {
 			return err
@@ -183,7 +192,7 @@ func (r *relay) warn(message string, args ...any) {
 
 func temporary(err error) bool {
 	if failure, ok := errors.AsType[databaseError](err); ok {
-		return failure.temporary()
+		return !failure.lasting
 	}
 	if refusal, ok := errors.AsType[*clientproto.StatusError](err); ok {
 		err = &apiclient.Error{Status: refusal.Status}

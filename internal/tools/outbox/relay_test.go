@@ -53,8 +53,10 @@ func TestOddEventsHoldUpNoOthers(t *testing.T) {
 	localtest.Want(t, node, "bad", "*", verdict.Inconclusive)
 	localtest.Want(t, node, "restored", "paid-first", verdict.Violated)
 
-	// A restore of the database gives a number out again.
-	db.Exec(`UPDATE rove.keys SET seq = 0 WHERE key = 'restored'; SELECT rove.emit('parcel', 'restored', 'paid')`)
+	// Under an earlier schema, a restore of the database gave a number out again.
+	db.Exec(`INSERT INTO rove.outbox (entity, key, source, seq, event)
+		SELECT entity, key, source, seq, json_build_object('entity', entity, 'key', key, 'type', 'paid', 'source', source, 'seq', seq)
+		FROM rove.keys WHERE key = 'restored'`)
 	localtest.Want(t, node, "restored", "*", verdict.Inconclusive)
 	db.Await("rove.outbox WHERE refused IS NOT NULL AND entity = 'parcel'", 2)
 

@@ -1,5 +1,15 @@
--- rove's outbox, for PostgreSQL 13 or later. Running this again changes nothing.
+-- rove's outbox, for PostgreSQL 13 or later. Running this again changes nothing, and running it over an earlier release's keeps the rows.
 CREATE SCHEMA IF NOT EXISTS rove;
+
+CREATE OR REPLACE FUNCTION rove.new_source() RETURNS text LANGUAGE sql AS $$
+    SELECT 'db.' || left(replace(gen_random_uuid()::text, '-', ''), 12)
+$$;
+
+-- A name as rove.keys holds it. An index takes no long text, so such a name gives way to a digest, padded to be no short name.
+CREATE OR REPLACE FUNCTION rove.indexed(name text) RETURNS text LANGUAGE sql STABLE AS $$
+    SELECT CASE WHEN octet_length(convert_to(name, 'UTF8')) <= 1000 THEN name
+        ELSE lpad(encode(sha256(convert_to(name, 'UTF8')), 'hex'), 1001, '#') END
+$$;
 
 -- Each key's latest event. The row's lock puts the key's transactions in order,
 -- and a rollback gives the number back. The source is random, so that neither
@@ -7,7 +17,7 @@ CREATE SCHEMA IF NOT EXISTS rove;
 CREATE TABLE IF NOT EXISTS rove.keys (
     entity text COLLATE "C" NOT NULL,
     key    text COLLATE "C" NOT NULL,
-    source text NOT NULL DEFAULT 'db.' || left(replace(gen_random_uuid()::text, '-', ''), 12),
+    source text NOT NULL DEFAULT rove.new_source(),
     seq    bigint NOT NULL DEFAULT 1,
     PRIMARY KEY (entity, key)
 );
@@ -24,6 +34,90 @@ CREATE TABLE IF NOT EXISTS rove.outbox (
     refused text           -- why the cluster will never take it
 ) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000);
 
+CREATE OR REPLACE FUNCTION rove.note_deletion() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM set_config('rove.deleted', 'true', true); -- for rove.outcome
+    RETURN NULL;
+END $$;
+
+-- What the tables have gained since the first release.
+DO $$
+DECLARE
+    old record;
+BEGIN
+    IF EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'rove.keys'::regclass AND attname = 'writer') THEN
+        RETURN;
+    END IF;
+    ALTER TABLE rove.keys
+        ADD server text, -- the database, and the run of the server, in which the row was last written
+        ADD writer xid,  -- the xmin that it had then
+        ADD ended jsonb NOT NULL DEFAULT '[]'; -- the last event of each of the key's earlier sources
+    CREATE TRIGGER note_deletion AFTER DELETE ON rove.keys EXECUTE FUNCTION rove.note_deletion();
+
+    -- To link a trigger's event to its flow, a service changes the row that it has written.
+    FOR old IN SELECT DISTINCT grantee FROM pg_class, aclexplode(relacl) WHERE oid = 'rove.outbox'::regclass AND privilege_type = 'INSERT' AND grantee <> relowner LOOP
+        EXECUTE 'GRANT SELECT, UPDATE ON rove.outbox TO ' || CASE old.grantee WHEN 0 THEN 'PUBLIC' ELSE old.grantee::regrole::text END;
+    END LOOP;
+
+    FOR old IN SELECT ctid FROM rove.keys WHERE greatest(octet_length(entity), octet_length(key)) > 250 LOOP
+        BEGIN
+            UPDATE rove.keys SET entity = rove.indexed(entity), key = rove.indexed(key) WHERE ctid = old.ctid;
+        EXCEPTION WHEN character_not_in_repertoire OR untranslatable_character THEN -- such a key gets no more events
+        END;
+    END LOOP;
+
+    -- Text that is not UTF-8 would fail the relay's every query. With its bytes escaped it is an invalid row, which marks its monitor.
+    FOR old IN SELECT id, entity, key, event FROM rove.outbox WHERE refused IS NULL AND getdatabaseencoding() <> 'UTF8' LOOP
+        BEGIN
+            PERFORM convert_to(old.event, 'UTF8');
+        EXCEPTION WHEN character_not_in_repertoire OR untranslatable_character THEN
+            UPDATE rove.outbox SET event = encode(convert_to(event, 'SQL_ASCII'), 'escape') WHERE id = old.id;
+            BEGIN
+                PERFORM convert_to(old.entity || old.key, 'UTF8');
+            EXCEPTION WHEN character_not_in_repertoire OR untranslatable_character THEN
+                UPDATE rove.outbox SET entity = encode(convert_to(entity, 'SQL_ASCII'), 'escape'), key = encode(convert_to(key, 'SQL_ASCII'), 'escape')
+                WHERE id = old.id;
+            END;
+        END;
+    END LOOP;
+END $$;
+
+-- Takes a key's next number, and its lock.
+--
+-- A row that has come through a restart, a failover or a restore may be behind numbers that were given out. Its
+-- server or its xmin then differs from what it recorded, and the key goes on under a new source.
+CREATE OR REPLACE FUNCTION rove.next_number(entity text, key text) RETURNS rove.keys LANGUAGE plpgsql AS $$
+DECLARE
+    here   text := concat(extract(epoch FROM pg_postmaster_start_time()), '/', (SELECT oid FROM pg_database WHERE datname = current_database()));
+    taken  record;
+BEGIN
+    INSERT INTO rove.keys AS k (entity, key, server, writer)
+    VALUES (rove.indexed(next_number.entity), rove.indexed(next_number.key), here, pg_current_xact_id()::xid)
+    ON CONFLICT ON CONSTRAINT keys_pkey DO UPDATE SET server = here, writer = excluded.writer,
+        source = CASE WHEN k.server = here AND k.writer = k.xmin THEN k.source ELSE excluded.source END,
+        seq    = CASE WHEN k.server = here AND k.writer = k.xmin THEN k.seq + 1 ELSE 1 END,
+        ended  = CASE WHEN k.server = here AND k.writer = k.xmin THEN k.ended ELSE k.ended || jsonb_build_object('source', k.source, 'seq', k.seq) END
+    RETURNING k AS latest, k.writer = k.xmin AS stamped INTO taken;
+    IF NOT taken.stamped THEN -- a savepoint has an id of its own, which shows only in a row that it wrote
+        INSERT INTO rove.keys AS k SELECT (taken.latest).* ON CONFLICT ON CONSTRAINT keys_pkey DO UPDATE SET writer = k.xmin;
+    END IF;
+    RETURN taken.latest;
+END $$;
+
+-- The `after` that names the events of both. One that is no object is left for the relay to refuse.
+CREATE OR REPLACE FUNCTION rove.joined(after json, other jsonb) RETURNS json LANGUAGE plpgsql AS $$
+BEGIN
+    IF json_typeof(after) NOT IN ('object', 'null') THEN
+        RETURN after;
+    END IF;
+    RETURN (
+        SELECT json_object_agg(key, value) FROM (
+            SELECT DISTINCT ON (key) key, value
+            FROM (SELECT * FROM jsonb_each(nullif(after::jsonb, 'null')) UNION ALL SELECT * FROM jsonb_each(other)) named
+            ORDER BY key, value DESC
+        ) latest);
+END $$;
+
 -- Writes one event, which follows the key's earlier ones here and those in `after`.
 -- A bad event fails the transaction, so that none commits without its event.
 CREATE OR REPLACE FUNCTION rove.emit(entity text, key text, type text, attrs json DEFAULT NULL, after json DEFAULT NULL)
@@ -32,10 +126,17 @@ DECLARE
     latest  rove.keys;
     line    text;
     place   tid;
+    linked  boolean := after IS NOT NULL;
     entry   jsonb;
+    failure json := nullif(current_setting('rove.failure', true), '');
     earlier int := coalesce(nullif(current_setting('rove.written', true), ''), '0');
     page    text := 'rove.written_' || earlier / 100;
 BEGIN
+    IF failure IS NOT NULL THEN -- no flow could hear of this event: see rove.finish
+        RAISE USING ERRCODE = failure ->> 'state', MESSAGE = failure ->> 'message', DETAIL = failure ->> 'detail',
+            SCHEMA = failure ->> 'schema', TABLE = failure ->> 'table', CONSTRAINT = failure ->> 'constraint',
+            HINT = 'rove: a deferred trigger writes an event, so the transaction must pass SET CONSTRAINTS ALL IMMEDIATE at its end';
+    END IF;
     IF (entity <> '' AND key <> '' AND type <> '') IS NOT TRUE THEN
         RAISE invalid_parameter_value USING MESSAGE = 'rove: an event needs an entity, a key and a type';
     END IF;
@@ -43,9 +144,12 @@ BEGIN
         RAISE invalid_parameter_value USING MESSAGE = 'rove: the attributes are not a JSON object';
     END IF;
 
-    INSERT INTO rove.keys AS k (entity, key) VALUES (emit.entity, emit.key)
-    ON CONFLICT ON CONSTRAINT keys_pkey DO UPDATE SET seq = k.seq + 1
-    RETURNING * INTO latest;
+    latest := rove.next_number(entity, key);
+    entry := jsonb_build_object('entity', entity, 'key', key, 'source', latest.source, 'seq', latest.seq);
+    IF latest.seq = 1 AND latest.ended <> '[]' THEN
+        entry := entry || jsonb_build_object('previous', latest.ended -> -1); -- for rove.latest
+        after := rove.joined(after, jsonb_build_object(latest.ended -> -1 ->> 'source', latest.ended -> -1 -> 'seq'));
+    END IF;
 
     line := json_build_object('entity', entity, 'key', key, 'type', type, 'source', latest.source, 'seq', latest.seq,
         'after', after, 'attrs', attrs, 'time', clock_timestamp());
@@ -54,10 +158,9 @@ BEGIN
         RAISE program_limit_exceeded USING MESSAGE = 'rove: an event passes the limit of 262144 bytes';
     END IF;
     INSERT INTO rove.outbox (entity, key, source, seq, event)
-    VALUES (latest.entity, latest.key, latest.source, latest.seq, translate(line, E'\r\n', '  '))
+    VALUES (emit.entity, emit.key, latest.source, latest.seq, translate(line, E'\r\n', '  '))
     RETURNING ctid INTO place;
-    entry := to_jsonb(latest);
-    IF after IS NULL THEN
+    IF NOT linked THEN
         entry := entry || jsonb_build_object('unlinked', place); -- for rove.link
     END IF;
 
@@ -86,13 +189,23 @@ END $$;
 
 -- The client libraries call the functions below. Each takes and returns JSON as text, which every driver can pass.
 
+-- Passes text from or to a client library, which speaks UTF-8 whatever its connection says.
+CREATE OR REPLACE FUNCTION rove.utf8(message text) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+    IF pg_client_encoding() NOT IN ('UTF8', 'SQL_ASCII') AND getdatabaseencoding() <> 'SQL_ASCII' AND message ~ '[^[:ascii:]]' THEN
+        RAISE character_not_in_repertoire USING
+            MESSAGE = format('rove: text that is not ASCII needs a connection with client_encoding=UTF8, and this one has %s', pg_client_encoding());
+    END IF;
+    RETURN message;
+END $$;
+
 -- Writes events, locking their keys in a fixed order. It returns the transaction's id.
 CREATE OR REPLACE FUNCTION rove.emit_all(events text) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
     e record;
 BEGIN
     FOR e IN
-        SELECT * FROM json_to_recordset(events::json) AS list(entity text, key text, type text, attrs text, after json)
+        SELECT * FROM json_to_recordset(rove.utf8(events)::json) AS list(entity text, key text, type text, attrs text, after json)
         ORDER BY list.entity COLLATE "C", list.key COLLATE "C"
     LOOP
         PERFORM rove.emit(e.entity, e.key, e.type, nullif(e.attrs, '')::json, e.after);
@@ -108,19 +221,40 @@ BEGIN
     IF transaction_id::json #>> '{}' NOT IN ('', coalesce(id, '')) THEN
         RAISE invalid_transaction_state USING MESSAGE = 'rove: the events were written in another transaction, or in none';
     END IF;
-    RETURN json_build_object('transaction', id, 'events', rove.uncommitted());
+    RETURN rove.utf8(json_build_object('transaction', id, 'events', rove.uncommitted(),
+        'deleted', current_setting('rove.deleted', true) IS NOT DISTINCT FROM 'true')::text);
+END $$;
+
+-- rove.pending for a transaction whose next statement is its commit. It runs the deferred triggers first, since they may write events.
+-- If they fail they are undone, and left for the commit, which gives the program their error or may yet pass them.
+CREATE OR REPLACE FUNCTION rove.finish(transaction_id text) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+    detail text; in_schema text; in_table text; broken text;
+BEGIN
+    BEGIN
+        SET CONSTRAINTS ALL IMMEDIATE;
+    EXCEPTION WHEN transaction_rollback THEN
+        RAISE;
+    WHEN OTHERS THEN
+        GET STACKED DIAGNOSTICS detail = PG_EXCEPTION_DETAIL, in_schema = SCHEMA_NAME, in_table = TABLE_NAME, broken = CONSTRAINT_NAME;
+        PERFORM set_config('rove.failure', json_build_object('state', SQLSTATE, 'message', SQLERRM,
+            'detail', detail, 'schema', in_schema, 'table', in_table, 'constraint', broken)::text, true);
+    END;
+    RETURN rove.pending(transaction_id);
 END $$;
 
 -- Gives an `after` to events of this transaction that SQL wrote with none, and returns how many.
 -- It finds them by their place, since any scan would take predicate locks on other transactions' rows.
 CREATE OR REPLACE FUNCTION rove.link(links text) RETURNS text LANGUAGE plpgsql SET enable_seqscan = off AS $$
 DECLARE
-    absent constant text := '"after" : null';
     l record;
 BEGIN
-    FOR l IN SELECT * FROM json_to_recordset(links::json) AS list(place tid, after jsonb) LOOP
-        UPDATE rove.outbox SET event = overlay(event PLACING '"after" : ' || l.after::text FROM strpos(event, absent) FOR length(absent))
-        WHERE ctid = l.place AND strpos(event, absent) > 0;
+    FOR l IN SELECT * FROM json_to_recordset(rove.utf8(links)::json) AS list(place tid, after jsonb) LOOP
+        -- No name can hold these quotes, and such an `after` names at most the key's earlier source.
+        UPDATE rove.outbox SET event = (
+            SELECT overlay(event PLACING '"after" : ' || rove.joined(own[1]::json, l.after)::text FROM strpos(event, '"after" : ' || own[1]) FOR length('"after" : ' || own[1]))
+            FROM regexp_match(event, '"after" : (null|[{][^}]*[}])') own)
+        WHERE ctid = l.place;
         IF NOT FOUND THEN
             RAISE invalid_transaction_state USING MESSAGE = 'rove: a row of rove.outbox was changed before its commit';
         END IF;
@@ -133,12 +267,15 @@ CREATE OR REPLACE FUNCTION rove.latest(wanted text) RETURNS text LANGUAGE plpgsq
 BEGIN
     RETURN (
         SELECT coalesce(json_agg(committed), '[]') FROM (
-            SELECT k.entity, k.key, k.source, coalesce(own.first - 1, k.seq) AS seq
-            FROM json_to_recordset(wanted::json) AS w(entity text, key text)
-            CROSS JOIN LATERAL (SELECT * FROM rove.keys WHERE entity = w.entity AND key = w.key LIMIT 1) k
+            SELECT w.entity, w.key, coalesce(own.previous ->> 'source', own.source, k.source) AS source,
+                coalesce((own.previous ->> 'seq')::bigint, own.seq - 1, k.seq) AS seq
+            FROM json_to_recordset(rove.utf8(wanted)::json) AS w(entity text, key text)
+            CROSS JOIN LATERAL (SELECT * FROM rove.keys WHERE entity = rove.indexed(w.entity) AND key = rove.indexed(w.key) LIMIT 1) k
             LEFT JOIN (
-                SELECT entity, key, min(seq) AS first FROM json_populate_recordset(NULL::rove.keys, rove.uncommitted()) GROUP BY 1, 2
-            ) own ON own.entity = k.entity AND own.key = k.key
+                SELECT DISTINCT ON (entity, key) *
+                FROM ROWS FROM (json_to_recordset(rove.uncommitted()) AS (entity text, key text, source text, seq bigint, previous json)) WITH ORDINALITY
+                ORDER BY entity, key, ordinality
+            ) own ON own.entity = w.entity AND own.key = w.key
         ) committed WHERE seq > 0);
 END $$;
 
@@ -154,8 +291,12 @@ BEGIN
         RETURN 'null';
     ELSIF pg_xact_status(id) = 'aborted' THEN
         RETURN '[]';
+    ELSIF pending::json ->> 'deleted' = 'true' THEN -- it may have left no row to tell by
+        RETURN pending::json -> 'events';
     END IF;
     RETURN (
-        SELECT coalesce(json_agg(e), '[]') FROM json_populate_recordset(NULL::rove.keys, pending::json -> 'events') e
-        WHERE e.seq <= (SELECT k.seq FROM rove.keys k WHERE (k.entity, k.key, k.source) = (e.entity, e.key, e.source)));
+        SELECT coalesce(json_agg(e), '[]') FROM json_to_recordset(pending::json -> 'events') AS e(entity text, key text, source text, seq bigint)
+        WHERE EXISTS (
+            SELECT FROM rove.keys k, jsonb_to_recordset(k.ended || jsonb_build_object('source', k.source, 'seq', k.seq)) AS last(source text, seq bigint)
+            WHERE k.entity = rove.indexed(e.entity) AND k.key = rove.indexed(e.key) AND last.source = e.source AND last.seq >= e.seq));
 END $$;

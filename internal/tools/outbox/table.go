@@ -4,10 +4,13 @@ package outbox
 
 import (
 	"context"
+	"crypto/sha256"
 	_ "embed"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
+	"unicode"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -33,6 +36,11 @@ type row struct {
 	Seq                 uint64
 	Line                []byte
 	Flaw                string `db:"-"` // why Line is no event; a drop notice is sent in its place
+	Probe               bool   `db:"-"` // its key is stalled
+
+	// These stand for Line, which is not kept once it is sent. After a failover or a restore, ID alone may name another event.
+	size   int
+	digest [sha256.Size]byte
 }
 
 // table is the outbox of one database. Each call is a single statement, so that a relay
@@ -40,6 +48,8 @@ type row struct {
 type table struct {
 	config *pgx.ConnConfig
 	conn   *pgx.Conn // nil until the first call, and after a failed one
+	// worked holds the statements that have succeeded.
+	worked map[string]bool
 }
 
 func openTable(url string) (*table, error) {
@@ -50,32 +60,56 @@ func openTable(url string) (*table, error) {
 	// A cached plan would be one for an empty table, just when there is a backlog.
 	config.DefaultQueryExecMode = pgx.QueryExecModeExec
 	config.RuntimeParams["client_encoding"] = "UTF8" // the default is the database's own
-	return &table{config: config}, nil
+	return &table{config: config, worked: map[string]bool{}}, nil
 }
 
-// oldest returns the next batch, without the given rows and entities. A key's rows come in
+// oldest returns the next batch, without the given rows, sources and entities. A key's rows come in
 // the order of their numbers, since each got its id under the key's lock.
-func (t *table) oldest(ctx context.Context, ids []int64, entities []string) ([]row, error) {
+func (t *table) oldest(ctx context.Context, ids []int64, sources, entities []string) ([]row, error) {
 	return t.query(ctx, `
 		SELECT id, entity, key, source, seq, event FROM (
 			SELECT *, sum(octet_length(event)) OVER (ORDER BY id) - octet_length(event) AS before
 			FROM rove.outbox
-			WHERE refused IS NULL AND id NOT IN (SELECT unnest($1::bigint[])) AND entity NOT IN (SELECT unnest($2::text[]))
-			ORDER BY id LIMIT $3
-		) batch WHERE before < $4 ORDER BY id`, ids, entities, batchRows, batchBytes)
+			WHERE refused IS NULL AND id NOT IN (SELECT unnest($1::bigint[]))
+				AND source NOT IN (SELECT unnest($2::text[])) AND entity NOT IN (SELECT unnest($3::text[]))
+			ORDER BY id LIMIT $4
+		) batch WHERE before < $5 ORDER BY id`, ids, sources, entities, batchRows, batchBytes)
+}
+
+// firstOfEach returns a batch with the oldest row of each source, in the order of the sources.
+func (t *table) firstOfEach(ctx context.Context, sources []string) ([]row, error) {
+	return t.query(ctx, `
+		SELECT id, entity, key, source, seq, event FROM (
+			SELECT o.*, place, sum(octet_length(event)) OVER (ORDER BY place) - octet_length(event) AS before
+			FROM (
+				SELECT min(id) AS id, array_position($1::text[], source) AS place FROM rove.outbox
+				WHERE refused IS NULL AND source IN (SELECT unnest($1::text[])) GROUP BY source
+			) first JOIN rove.outbox o USING (id)
+		) batch WHERE before < $2 ORDER BY place`, sources, batchBytes)
 }
 
 // remove deletes rows, but for those that another relay is deleting.
-func (t *table) remove(ctx context.Context, ids []int64) error {
+func (t *table) remove(ctx context.Context, rows []row) error {
+	ids, digests := make([]int64, len(rows)), make([][]byte, len(rows))
+	for i := range rows {
+		ids[i], digests[i] = rows[i].ID, rows[i].digest[:]
+	}
 	_, err := t.query(ctx, `
 		DELETE FROM rove.outbox WHERE id = ANY(ARRAY(
-			SELECT id FROM rove.outbox WHERE id = ANY($1::bigint[]) FOR UPDATE SKIP LOCKED))`, ids)
+			SELECT id FROM rove.outbox
+			WHERE id = ANY($1::bigint[]) AND sha256(convert_to(event, 'UTF8')) = ANY($2::bytea[]) FOR UPDATE SKIP LOCKED))`, ids, digests)
 	return err
 }
 
 // setAside keeps a row from being sent again.
 func (t *table) setAside(ctx context.Context, r row, cause string) error {
-	_, err := t.query(ctx, `UPDATE rove.outbox SET refused = $2 WHERE id = $1`, r.ID, cause)
+	cause = strings.Map(func(c rune) rune { // every encoding can hold the rest
+		if c == 0 || c > unicode.MaxASCII {
+			return '?'
+		}
+		return c
+	}, cause)
+	_, err := t.query(ctx, `UPDATE rove.outbox SET refused = $3 WHERE id = $1 AND sha256(convert_to(event, 'UTF8')) = $2`, r.ID, r.digest[:], cause)
 	return err
 }
 
@@ -85,15 +119,19 @@ func (t *table) query(ctx context.Context, sql string, args ...any) ([]row, erro
 	if t.conn == nil {
 		conn, err := pgx.ConnectConfig(ctx, t.config)
 		if err != nil {
-			return nil, databaseError{err}
+			return nil, t.failure(sql, err)
 		}
 		t.conn = conn
 	}
 	result, _ := t.conn.Query(ctx, sql, args...) // CollectRows returns the error
 	rows, err := pgx.CollectRows(result, pgx.RowToStructByPos[row])
 	if err != nil {
-		t.close(ctx) // after a failover, the name may lead to another server
-		return nil, databaseError{err}
+		defer t.close(ctx) // after a failover, the name may lead to another server
+		return nil, t.failure(sql, err)
+	}
+	t.worked[sql] = true
+	for i := range rows {
+		rows[i].size, rows[i].digest = len(rows[i].Line), sha256.Sum256(rows[i].Line)
 	}
 	return rows, nil
 }
@@ -106,23 +144,39 @@ func (t *table) close(ctx context.Context) {
 }
 
 // databaseError is a failure of the database, as opposed to the cluster.
-type databaseError struct{ error }
+type databaseError struct {
+	error
+	lasting bool // waiting won't mend it
+}
 
 func (e databaseError) Unwrap() error { return e.error }
 
 func (e databaseError) Error() string {
-	const undefinedTable = "42P01"
 	if e.state() == undefinedTable {
 		return "the database has no outbox: run the SQL that `rove outbox schema` prints"
 	}
 	return fmt.Sprintf("the database: %v", e.error)
 }
 
-// temporary is false for a wrong password or database, a missing table and a missing privilege.
-func (e databaseError) temporary() bool {
-	state := e.state()
-	class := state[:min(len(state), 2)]
-	return class != "28" && class != "3D" && class != "42"
+const (
+	wrongPassword    = "28P01"
+	missingPrivilege = "42501"
+	undefinedTable   = "42P01"
+)
+
+// failure judges a statement's error. A missing role, database, table or privilege is a mistake in the setup only
+// if it was never there. A restore takes them all away for a while.
+func (t *table) failure(sql string, err error) databaseError {
+	e := databaseError{error: err}
+	switch state := e.state(); {
+	case state == wrongPassword:
+		e.lasting = true
+	case state == missingPrivilege && t.conn != nil:
+		e.lasting = !t.worked[sql]
+	case strings.HasPrefix(state, "28"), strings.HasPrefix(state, "3D"), strings.HasPrefix(state, "42"):
+		e.lasting = len(t.worked) == 0
+	}
+	return e
 }
 
 // state is the SQLSTATE, or empty if the server did not answer.

@@ -37,6 +37,20 @@ type Server struct {
 // Start makes a database with the outbox and the given SQL. It skips the test if PostgreSQL is not installed.
 func Start(t testing.TB, schema string) *Server {
 	t.Helper()
+	s := StartBare(t)
+	s.Exec(outbox.Schema + schema)
+	return s
+}
+
+// StartBare is Start with no outbox.
+func StartBare(t testing.TB) *Server {
+	t.Helper()
+	return start(t, "initdb", "--username=rove", "--auth=trust", "--encoding=UTF8", "--locale=C", "--no-sync")
+}
+
+// start runs a server on the directory that a program makes.
+func start(t testing.TB, program string, args ...string) *Server {
+	t.Helper()
 	s := &Server{t: t, programs: findPrograms(t)}
 	var err error
 	s.dir, err = os.MkdirTemp("", "rove-postgres") // another user can't reach t.TempDir
@@ -45,9 +59,9 @@ func Start(t testing.TB, schema string) *Server {
 	if os.Geteuid() == 0 {
 		s.giveTo("nobody")
 	}
-	out, err := s.command("initdb", "--username=rove", "--auth=trust", "--encoding=UTF8", "--locale=C", "--no-sync").CombinedOutput()
+	out, err := s.command(program, args...).CombinedOutput()
 	if err != nil {
-		t.Fatalf("initdb: %v: %s", err, out)
+		t.Fatalf("%s: %v: %s", program, err, out)
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	s.check(err)
@@ -62,7 +76,6 @@ func Start(t testing.TB, schema string) *Server {
 		_ = s.DB.Close()
 	})
 	s.Restart()
-	s.Exec(outbox.Schema + schema)
 	return s
 }
 

@@ -1,0 +1,57 @@
+package clients_test
+
+import (
+	"strings"
+	"testing"
+
+	"rove.example/rove/client"
+	"rove.example/rove/internal/verify/pgtest"
+)
+
+// deferredSchema has two deferred triggers. One writes an event. The other breaks a deferred constraint, and mends it again.
+const deferredSchema = `
+CREATE TABLE payments (id text);
+CREATE FUNCTION paid() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM rove.emit('order', NEW.id, 'paid'); RETURN NULL; END $$;
+CREATE CONSTRAINT TRIGGER paid AFTER INSERT ON payments INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION paid();
+CREATE TABLE shuffles (id int);
+CREATE FUNCTION shuffle() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN INSERT INTO checked_at_commit VALUES (7), (7); DELETE FROM checked_at_commit; RETURN NULL; END $$;
+CREATE CONSTRAINT TRIGGER shuffle AFTER INSERT ON shuffles INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION shuffle();`
+
+func TestEventsOfDeferredTriggersAreLinkedToTheFlow(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		s.Exec(deferredSchema)
+		s.Relay(s.cluster.URLs()...)
+		till := s.till(s.URL)
+		pay := func(key string) step { return query("INSERT INTO payments VALUES ('%s')", key) }
+		shuffle := query("INSERT INTO shuffles VALUES (1)")
+		s.do(till, emit("placed", order("deferred")), transaction(pay("deferred")), emit("shipped", order("deferred")))
+
+		// The program's constraints stay deferred past an export, and within its own deferred triggers.
+		o := order("constraints")
+		s.do(till, transaction(write("placed", o), query("INSERT INTO checked_at_commit VALUES (1), (1)"), export("INSERT INTO messages VALUES ($1)"),
+			query("DELETE FROM checked_at_commit"), shuffle, write("paid", o)), emit("shipped", o))
+
+		// No event is committed that the flow could not hear of.
+		for _, bad := range []step{query("INSERT INTO checked_at_commit VALUES (1), (1)"), shuffle} {
+			if err := post(s.Context(), s.caller, till, transaction(pay("failed"), bad)); err == nil || !strings.Contains(err.Error(), "checked_at_commit_id_key") {
+				s.Errorf("%s: got %v", bad.SQL, err)
+			}
+		}
+		s.want(paidAndShipped("deferred", "constraints")...)
+	})
+}
+
+func TestACommitWithNoAnswerThatDeletedItsKey(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		proxy := s.Proxy()
+		till, o, ctx := s.till(proxy.URL), order("O1"), client.Fork(s.Context())
+		s.Relay(s.cluster.URLs()...)
+		proxy.CutNext(pgtest.CutAnswer)
+		if err := post(ctx, s.caller, till, transaction(write("placed", o), write("paid", o), query("DELETE FROM rove.keys"))); err == nil {
+			s.Error("the commit did not fail")
+		}
+		s.caller.Emit(ctx, o.Entity, o.Key, "shipped")
+		s.want(paidAndShipped("O1")...)
+	})
+}

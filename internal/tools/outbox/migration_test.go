@@ -1,0 +1,68 @@
+package outbox_test
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"rove.example/rove/internal/tools/outbox"
+	"rove.example/rove/internal/verify/pgtest"
+	"rove.example/rove/internal/verify/streamtest"
+)
+
+// firstSchema is that of the first release with an outbox.
+func firstSchema(t *testing.T) string {
+	t.Helper()
+	schema, err := os.ReadFile("testdata/schema-160ee38.sql")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(schema)
+}
+
+func TestAnEarlierSchemaIsMigratedWithItsRows(t *testing.T) {
+	t.Parallel()
+	db, node := pgtest.StartBare(t), streamtest.Start(t, 1)
+	keys := []string{"P1", strings.Repeat("é", 400), strings.Repeat("x", 5000)}
+	for i, schema := range []string{firstSchema(t), outbox.Schema, outbox.Schema} {
+		db.Exec(schema)
+		db.Exec(`SELECT rove.emit('parcel', key, $2) FROM unnest($1::text[]) key`, keys, fmt.Sprint("step ", i))
+	}
+	startRelay(t, db.URL, node.URL)
+	db.Await("rove.outbox", 0)
+	for _, key := range keys {
+		if past := fmt.Sprint(node.Past(key, "step 2")); past != "[step 0 step 1]" {
+			t.Errorf("for a key of %d bytes, the past is %s", len(key), past)
+		}
+	}
+}
+
+func TestEarlierRowsThatAreNotUTF8MarkTheirMonitors(t *testing.T) {
+	t.Parallel()
+	node := streamtest.Start(t, 1)
+	plain, url := createDatabase(t, pgtest.StartBare(t), "SQL_ASCII")
+	for _, sql := range []string{"DROP SCHEMA rove CASCADE", firstSchema(t),
+		`SELECT rove.emit('parcel', 'Zürich', E'pay\xe9'), rove.emit('parcel', repeat(E'\xfc', 300), 'paid'), rove.emit('parcel', 'Málaga', 'paid')`,
+		outbox.Schema,
+	} {
+		if _, err := plain.Exec(sql); err != nil {
+			t.Fatal(err)
+		}
+	}
+	startRelay(t, url, node.URL)
+	await(t, "three events", func() bool { return len(node.Events()) >= 3 })
+	if e := node.Events(); e[0].Key != "Zürich" || !e[0].Dropped || !e[1].Dropped || e[2].Key != "Málaga" || e[2].Dropped {
+		t.Errorf("got %+v", e)
+	}
+}
+
+func TestTheEarlierPrivilegesSufficeAfterTheMigration(t *testing.T) {
+	t.Parallel()
+	db := pgtest.StartBare(t)
+	db.Exec(firstSchema(t) + `CREATE ROLE "a service"; GRANT USAGE ON SCHEMA rove TO "a service";
+		GRANT SELECT, INSERT, UPDATE ON rove.keys TO "a service"; GRANT INSERT ON rove.outbox TO "a service"`)
+	db.Exec(outbox.Schema)
+	db.Exec(`SET LOCAL ROLE "a service"; SELECT rove.emit('parcel', 'P1', 'paid');` + linkLast)
+	db.Await("rove.outbox WHERE event::json -> 'after' ->> 'bank' = '1'", 1)
+}

@@ -1,0 +1,36 @@
+package pgtest
+
+import (
+	"fmt"
+	"os/exec"
+	"path/filepath"
+)
+
+// Replica starts an asynchronous replica that has every commit so far, and then stops getting them.
+func (s *Server) Replica() *Server {
+	s.t.Helper()
+	replica := start(s.t, "pg_basebackup", "--dbname", s.URL, "--write-recovery-conf", "--checkpoint=fast", "--no-sync")
+	replica.Exec("ALTER SYSTEM SET primary_conninfo = ''")
+	replica.Restart()
+	return replica
+}
+
+// TakeOver crashes the primary, and promotes this replica.
+func (s *Server) TakeOver(primary *Server) {
+	s.t.Helper()
+	primary.Crash()
+	s.Exec("SELECT pg_promote()")
+}
+
+// Or returns a URL that leads to whichever of two servers is the primary.
+func (s *Server) Or(other *Server) string {
+	return fmt.Sprintf("postgres://rove@127.0.0.1:%d,127.0.0.1:%d/postgres?sslmode=disable&target_session_attrs=read-write", s.port, other.port)
+}
+
+// Run runs one of PostgreSQL's client programs, such as pg_dump, on this server.
+func (s *Server) Run(program string, args ...string) {
+	s.t.Helper()
+	if out, err := exec.Command(filepath.Join(s.programs, program), append(args, "--dbname", s.URL)...).CombinedOutput(); err != nil {
+		s.t.Fatalf("%s: %v: %s", program, err, out)
+	}
+}
