@@ -12,3 +12,4 @@ But the poller reads sockets with raw system calls, so the detector sees no edge
 **Fix.** All eight places call `keepNoRecord`, which takes the lock. No other field of the fake is written without it.
 
 **Test.** The package's tests under the race detector, which CI runs.
+After the fix, 50 runs of the package under the detector passed, five at a time on a machine with a load of about 40.

@@ -1,10 +1,10 @@
 package cluster
 
-// UnderReplicated counts the shards that are not fully copied, and the missing copies of the control group's log.
+// UnderReplicated counts the shards that are not fully copied or would not outlive a zone, and the missing copies of the control group's log.
 func (v *View) UnderReplicated() int {
-	n := v.VotersBehind
+	n, exposure := v.VotersBehind, v.Exposure()
 	for i := range v.Shards {
-		if !v.FullyCopied(&v.Shards[i]) {
+		if s := &v.Shards[i]; !v.FullyCopied(s) || exposure.Has(s) {
 			n++
 		}
 	}

@@ -20,7 +20,6 @@ func (s *Settings) SetRetentions(all []Retention) {
 	var list []Retention
 	for _, r := range all {
 		if r.Retain != 0 || r.RetainIdle != 0 {
-			r.Retain, r.RetainIdle = min(r.Retain, MaxTimeout), min(r.RetainIdle, MaxTimeout)
 			list = append(list, r)
 		}
 	}
@@ -31,6 +30,16 @@ func (s *Settings) SetRetentions(all []Retention) {
 		}
 	}
 	s.Retentions = list
+	s.BoundRetentions()
+}
+
+// BoundRetentions cuts a draft's retentions to MaxTimeout. A view that an earlier release stored may have longer ones.
+func (s *Settings) BoundRetentions() {
+	s.Retentions = slices.Clone(s.Retentions)
+	for i := range s.Retentions {
+		r := &s.Retentions[i]
+		r.Retain, r.RetainIdle = min(r.Retain, MaxTimeout), min(r.RetainIdle, MaxTimeout)
+	}
 }
 
 // over puts the entity's times in place of the cluster's. If it sets only one, the other gives way to it.

@@ -29,7 +29,9 @@ func updateSettings(old, next *cluster.View) {
 		case len(slices.Compact(asked)) == 1:
 			*inForce = asked[0]
 		}
+		*inForce = min(*inForce, cluster.MaxTimeout)
 	}
+	next.BoundRetentions()
 }
 
 func timeoutsOf(t *cluster.Timeouts) [3]*time.Duration {

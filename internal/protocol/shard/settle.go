@@ -42,9 +42,14 @@ func (h *home) current(key string) (rec replica.Record, ok bool) {
 // A key that only a drop filter knows gets its monitor this way. It fails when current does.
 func (h *home) resolveDoubt(key string) (ok bool) {
 	rec := h.replica.Latest(key)
-	if rec.Version == 0 && h.env.View.Suspects(key) && h.replica.Tombstone(key).Until <= h.env.Now {
-		rec.Rules, rec.Touched = h.env.NewestRules(), h.env.Now
-		h.settle(key, &rec, 0)
+	if rec.Version == 0 && h.env.View.Suspects(key) {
+		switch tombstone := h.replica.Tombstone(key); {
+		case tombstone.Until <= h.env.Now:
+			rec.Rules, rec.Touched = h.env.NewestRules(), h.env.Now
+			h.settle(key, &rec, 0)
+		case !tombstone.Marked:
+			return h.revive(key)
+		}
 	} else if rec.Version != 0 && h.inDoubt(key, &rec) {
 		h.settle(key, &rec, 0)
 	}

@@ -5,16 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
 )
 
 const (
-	// graceAfterStart lets events that waited out a failover arrive before any deadline fires.
-	graceAfterStart = limits.DeadlineGrace
-	// graceEvery bounds how often takeovers bring that back, so that they cannot starve the deadlines.
-	graceEvery = 10 * time.Second
 	// firstSweepAfter spares a sweep to a holder that leads only while the other is away.
 	firstSweepAfter = time.Minute
 	// timerSpacing is the least time between two looks through a shard's timers.
@@ -29,9 +24,7 @@ type timers struct {
 	due  map[string]time.Duration
 	next time.Duration // nothing is due before this
 
-	// No deadline fires before graceUntil, which was set in graceEpoch.
-	graceUntil time.Duration
-	graceEpoch uint64
+	grace grace
 
 	sweepAt     time.Duration // when the next sweep begins
 	sweepCursor string
@@ -68,9 +61,7 @@ func (h *home) resumeTimers() {
 		t.interrupted, t.resets = false, h.placement.Resets
 		h.sweepSoon()
 	}
-	if t.graceEpoch != h.Epoch || now >= t.graceUntil+graceEvery {
-		t.graceEpoch, t.graceUntil = h.Epoch, now+graceAfterStart
-	}
+	t.grace.begin(h.Epoch, now)
 	t.sweepAfter, t.suspects.after = min(t.sweepAfter, h.replica.End()), min(t.suspects.after, h.replica.End())
 }
 
@@ -122,13 +113,17 @@ func (st *seat) scheduleAt(key string, at time.Duration) {
 
 func (h *home) fireTimers() {
 	t, now := h.timers, h.env.Now
-	if len(t.due) == 0 || now < t.next || h.set.settleBudget <= 0 || now < t.graceUntil || !h.keepingUp() {
+	if !h.keepingUp() {
+		return
+	}
+	through := t.grace.serve(now)
+	if len(t.due) == 0 || now < t.next || h.set.settleBudget <= 0 || through == 0 {
 		return
 	}
 	var keys []string
 	t.next = now + time.Hour
 	for key, at := range maps.All(t.due) {
-		if at <= now {
+		if at <= through {
 			keys = append(keys, key)
 		}
 		t.next = min(t.next, at)
@@ -140,11 +135,11 @@ func (h *home) fireTimers() {
 	for _, key := range keys {
 		rec := h.replica.Latest(key)
 		switch {
-		case rec.Version == 0, h.lost(&rec) && rec.Standing() == replica.Finished: // the index may overstate
+		case rec.Version == 0, h.lost(&rec) && !h.inDoubt(key, &rec): // the index may overstate
 			delete(t.due, key)
 		case h.full():
 		case !h.waitQueue(key).active() || now > t.due[key]+graceAfterStart: // hosts in the queue go first
-			h.settle(key, &rec, now)
+			h.settle(key, &rec, through)
 		}
 	}
 }

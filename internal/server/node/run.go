@@ -104,7 +104,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	trace, err := tracelog.OpenSplit(filepath.Join(cfg.Dir, "trace"), tracelog.Options{MaxBytes: cfg.TraceBytes, Retain: cfg.Retain, Log: cfg.Log})
+	trace, err := tracelog.OpenSplit(filepath.Join(cfg.Dir, "trace"), tracelog.Options{MaxBytes: cfg.TraceBytes, Log: cfg.Log})
 	if err != nil {
 		return errors.Join(err, n.store.Close())
 	}

@@ -7,10 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"rove.example/rove/internal/model/cluster"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/sys/blockio"
 )
 

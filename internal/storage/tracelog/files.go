@@ -25,6 +25,8 @@ const (
 	// The log is cut into at least this many segments, by size and by age.
 	minSegments = 16
 	warnEvery   = time.Minute
+	// storeRoom is how much of its disk the log leaves free for the store, or half of a small disk.
+	storeRoom = 1 << 30
 )
 
 type segment struct {
@@ -97,7 +99,11 @@ func (f *files) write(buf []byte) (lost int) {
 		x = x.add(r, int(f.active.bytes)+at)
 	}
 	buf = pad(buf)
-	if err := f.writeBlocks(buf); err != nil {
+	err := f.makeRoom(int64(len(buf)))
+	if err == nil {
+		err = f.writeBlocks(buf)
+	}
+	if err != nil {
 		f.warn(err)
 		lost = (len(x) - len(f.index)) / indexEntryBytes
 		// On a full disk, the WAL needs the room more, and new events more than old.
@@ -148,6 +154,30 @@ func (f *files) expire() {
 	}
 	for len(f.sealed) > 0 && (f.bytes.Load()+f.reserved.Load() > f.opts.MaxBytes || time.Since(f.sealed[0].written) > f.retention()) {
 		f.removeOldest()
+	}
+}
+
+// makeRoom removes the oldest segments until so many more bytes would leave the store its room.
+func (f *files) makeRoom(bytes int64) error {
+	disk, err := f.opts.usage(f.dir)
+	if err != nil {
+		return err
+	}
+	most := f.bytes.Load() + int64(disk.AvailBytes) - min(storeRoom, int64(disk.TotalBytes/2)) - bytes
+	for f.bytes.Load() > most && len(f.sealed) > 0 {
+		f.removeOldest()
+	}
+	if f.bytes.Load() > most {
+		return fmt.Errorf("the disk has only %d MiB free, which are kept for the store", disk.AvailBytes>>20)
+	}
+	return nil
+}
+
+// tidy is for a log that may be idle while the store grows.
+func (f *files) tidy() {
+	f.expire()
+	if f.bytes.Load() > 0 && f.makeRoom(0) != nil {
+		f.seal()
 	}
 }
 

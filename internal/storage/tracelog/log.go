@@ -2,17 +2,20 @@
 // see one key's events later.
 //
 // The log is an aid, not a promise: it is never synced, it drops events rather
-// than wait for the disk, and its oldest files go when it is too big or too old.
+// than wait for the disk, and its oldest files go when it is too big or too old, or the disk is short of room.
 package tracelog
 
 import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/sys/blockio"
@@ -35,9 +38,11 @@ const (
 type Options struct {
 	// MaxBytes bounds the files: 512 MiB unless set, and at least 1 MiB.
 	MaxBytes int64
-	// Retain is how long events are kept: 24 hours unless set.
+	// Retain is how long events are kept. Unless it is set, none goes for its age before SetRetain.
 	Retain time.Duration
 	Log    *slog.Logger
+
+	usage func(dir string) (vfs.DiskUsage, error) // of the real disk unless set
 }
 
 // Entry is one event, and when this node took it in.
@@ -74,7 +79,10 @@ type Log struct {
 // Open opens the log in dir, or makes one there.
 func Open(dir string, o Options) (*Log, error) {
 	o.MaxBytes = max(1<<20, cmp.Or(o.MaxBytes, 512<<20))
-	o.Retain = cmp.Or(o.Retain, 24*time.Hour)
+	o.Retain = cmp.Or(o.Retain, math.MaxInt64)
+	if o.usage == nil {
+		o.usage = vfs.Default.GetDiskUsage
+	}
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	f, err := openFiles(dir, o)
 	if err != nil {
@@ -144,7 +152,7 @@ func (l *Log) run() {
 			l.write(false)
 		case <-tick.C:
 			l.write(true)
-			l.files.expire()
+			l.files.tidy()
 		case done := <-l.flushes:
 			l.write(true)
 			close(done)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/dropfilter"
+	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
 )
 
@@ -52,4 +53,26 @@ func TestADropIsRememberedAsLongAsItsMonitorWouldBe(t *testing.T) {
 	s.ack(s.home, ev("afresh", "a", "t", 1))
 	s.Run(time.Second)
 	s.wantVerdicts("k * inconclusive dropped")
+}
+
+func TestADropMarksAnEndedMonitorWhoseStateIsLost(t *testing.T) {
+	s := newStage(t, 5, 1)
+	s.ack(s.home, ev("k", "end", "s", 1), ev("spared", "end", "s", 1))
+	s.Run(time.Second)
+	destroy(s.home, s.backup)
+	s.Run(s.Pending + 15*time.Second)
+	s.wantVerdicts()
+	s.addDrops("k")
+	s.Run(5 * time.Second)
+	s.wantVerdicts("k * inconclusive state_lost")
+}
+
+func TestALookupMarksAnExpiredKeyThatHasADrop(t *testing.T) {
+	s := newStage(t, 3, 1)
+	s.ack(s.home, ev("k", "end", "s", 1))
+	s.expire()
+	s.addDrops("k")
+	s.Run(time.Second)
+	s.wantMonitor(s.home, "k", request.Inconclusive, 0)
+	s.wantVerdicts("k * inconclusive expired")
 }

@@ -134,9 +134,9 @@ var bugs = []bug{
 		tests: []string{"TestBackupWithAnOldViewAllowsNoBirthUnderOldRules"},
 	},
 	{
-		name: "grace-at-each-takeover", file: "protocol/shard/timers.go",
-		old:   "if t.graceEpoch != h.Epoch ||",
-		with:  "if PLANTED || t.graceEpoch != h.Epoch ||",
+		name: "grace-at-each-takeover", file: "protocol/shard/grace.go",
+		old:   "if g.epoch != epoch ||",
+		with:  "if PLANTED || g.epoch != epoch ||",
 		tests: []string{"TestRoutineTakeoversStarveNoDeadlineAndNoFollower"},
 	},
 	{

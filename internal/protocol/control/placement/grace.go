@@ -49,7 +49,7 @@ func (a *absences) update(v *cluster.View, z zones, now time.Duration) {
 	clear(a.awaited)
 	maps.DeleteFunc(a.down, func(id cluster.NodeID, _ absence) bool { return v.Node(id) == nil || v.Node(id).Working() })
 	// A departure needs whole shards, and does not wait as long as the longer graces.
-	departure := slices.ContainsFunc(v.Nodes, func(n cluster.Node) bool { return n.State == cluster.Leaving })
+	departure := slices.ContainsFunc(v.Nodes, func(n cluster.Node) bool { return n.State == cluster.Leaving && seated(v, n.ID) })
 	lost := z.lost(v)
 	for i := range v.Nodes {
 		n := &v.Nodes[i]
@@ -72,4 +72,8 @@ func (a *absences) update(v *cluster.View, z zones, now time.Duration) {
 		}
 		a.awaited[n.ID] = now-absent.since < grace
 	}
+}
+
+func seated(v *cluster.View, id cluster.NodeID) bool {
+	return slices.ContainsFunc(v.Shards, func(s cluster.Shard) bool { return s.Member(id) != nil })
 }

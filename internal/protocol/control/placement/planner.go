@@ -31,7 +31,7 @@ type Planner struct {
 // CanDrain reports whether, at the last Plan, there were enough nodes to take over a leaving node's seats.
 func (p *Planner) CanDrain() bool { return p.takers >= Holders }
 
-// Plan takes one step for every shard: it fails over, fills empty seats and
+// Plan takes one step for every shard: it fails over, fills empty seats, spreads keepers over zones and
 // drains leaving nodes. With rebalance, or while the homes are very uneven, it also starts moves that only even out the load.
 func (p *Planner) Plan(v *cluster.View, now time.Duration, rebalance bool) {
 	p.zones = zonesOf(v)
@@ -59,11 +59,12 @@ func (p *Planner) Plan(v *cluster.View, now time.Duration, rebalance bool) {
 		return
 	}
 	rebalance = rebalance || r.lopsided(v)
+	exposure := v.Exposure()
 	var seats []cluster.Member
 	for i, home := range p.homes {
 		seats = appendSeats(seats[:0], v, home)
 		if len(seats) > 0 && !sameSeats(v.Shards[i].Members, seats) {
-			edit(v, i, func(s shard) { p.move(s, seats, copying, rebalance) })
+			edit(v, i, func(s shard) { p.move(s, seats, copying, rebalance || exposure.Has(s.Shard)) })
 		}
 	}
 }

@@ -2,30 +2,14 @@ package placement
 
 import "rove.example/rove/internal/model/cluster"
 
-const (
-	// minZones is how many zones it takes for a quorum to outlive any one. Fewer are ignored.
-	minZones = 3
-	// maxPerZone is how many of a shard's acceptors may fail together.
-	maxPerZone = cluster.FullQuorum - 1
-)
+// maxPerZone is how many of a shard's acceptors may fail together.
+const maxPerZone = cluster.FullQuorum - 1
 
 // zones numbers the zones of the nodes that have one. Any other node is a zone to itself.
 type zones map[cluster.NodeID]int
 
 func zonesOf(v *cluster.View) zones {
-	z, numbers := zones{}, map[string]int{}
-	for i := range v.Nodes {
-		if n := &v.Nodes[i]; n.Zone != "" && n.Holds && n.State != cluster.Left {
-			if numbers[n.Zone] == 0 {
-				numbers[n.Zone] = len(numbers) + 1
-			}
-			z[n.ID] = numbers[n.Zone]
-		}
-	}
-	if len(numbers) < minZones {
-		return nil
-	}
-	return z
+	return v.Zones(func(n *cluster.Node) bool { return n.State != cluster.Left })
 }
 
 func (z zones) of(id cluster.NodeID) int {

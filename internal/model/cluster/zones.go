@@ -1,0 +1,63 @@
+package cluster
+
+import "cmp"
+
+// minZones is how many zones it takes for a quorum to outlive any one. Fewer are ignored.
+const minZones = 3
+
+// Zones numbers, from 1, the named zones of the nodes that may hold shards and that count.
+// Each other such node is a zone to itself, and has no entry. The result is nil if there are too few zones.
+func (v *View) Zones(counts func(*Node) bool) map[NodeID]int {
+	zones, numbers, unnamed := map[NodeID]int{}, map[string]int{}, 0
+	for i := range v.Nodes {
+		switch n := &v.Nodes[i]; {
+		case !n.Holds || !counts(n):
+		case n.Zone == "":
+			unnamed++
+		default:
+			if numbers[n.Zone] == 0 {
+				numbers[n.Zone] = len(numbers) + 1
+			}
+			zones[n.ID] = numbers[n.Zone]
+		}
+	}
+	if len(numbers) == 0 || len(numbers)+unnamed < minZones {
+		return nil
+	}
+	return zones
+}
+
+// Exposure tells which shards would not outlive a zone, although there are enough zones for that.
+type Exposure struct {
+	zones map[NodeID]int
+}
+
+// Exposure goes by the nodes that are up, since no others can take a copy.
+func (v *View) Exposure() Exposure {
+	return Exposure{v.Zones(func(n *Node) bool { return n.State == Up })}
+}
+
+// Has reports whether the shard's keepers are in under three zones, its states in one, or a quorum of its acceptors in one.
+func (e Exposure) Has(s *Shard) bool {
+	if e.zones == nil {
+		return false
+	}
+	acceptors, keepers, holders := map[int]int{}, map[int]bool{}, map[int]bool{}
+	quorum := s.Present().Quorum
+	for _, m := range s.Members {
+		zone := cmp.Or(e.zones[m.Node], -int(m.Node))
+		if !m.Away {
+			acceptors[zone]++
+		}
+		if acceptors[zone] >= quorum {
+			return true
+		}
+		if m.Trusted() {
+			keepers[zone] = true
+		}
+		if m.Trusted() && m.Has == States {
+			holders[zone] = true
+		}
+	}
+	return len(keepers) < minZones || len(holders) < 2
+}

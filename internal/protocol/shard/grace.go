@@ -1,0 +1,46 @@
+package shard
+
+import (
+	"time"
+
+	"rove.example/rove/internal/base/limits"
+)
+
+const (
+	// graceAfterStart lets events that waited out a failover arrive before a deadline fires.
+	graceAfterStart = limits.DeadlineGrace
+	// graceEvery bounds how often takeovers within one epoch bring that back.
+	graceEvery = 10 * time.Second
+)
+
+// grace holds deadlines back while a home is new. Every epoch begins one, and epochs can follow each other without end.
+// So a deadline also fires once this node has served the shard for a whole grace since, in however many parts.
+type grace struct {
+	until time.Duration
+	epoch uint64 // in which until was set
+
+	// This node has served for a whole grace since cleared, and for served since next.
+	cleared, next, served time.Duration
+	countedAt             time.Duration
+}
+
+// begin is for a new home.
+func (g *grace) begin(epoch uint64, now time.Duration) {
+	if g.epoch != epoch || now >= g.until+graceEvery {
+		g.epoch, g.until = epoch, now+graceAfterStart
+	}
+	g.countedAt = now
+}
+
+// serve notes a tick in which hosts can commit, and returns the time up to which deadlines may fire.
+func (g *grace) serve(now time.Duration) (through time.Duration) {
+	g.served += min(now-g.countedAt, 2*limits.Tick) // a longer gap was no service
+	g.countedAt = now
+	if g.served >= graceAfterStart || g.next == 0 {
+		g.cleared, g.next, g.served = g.next, now, 0
+	}
+	if now < g.until {
+		return g.cleared
+	}
+	return now
+}
