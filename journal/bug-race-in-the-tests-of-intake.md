@@ -12,4 +12,7 @@ But the poller reads sockets with raw system calls, so the detector sees no edge
 **Fix.** All eight places call `keepNoRecord`, which takes the lock. No other field of the fake is written without it.
 
 **Test.** The package's tests under the race detector, which CI runs.
-After the fix, 50 runs of the package under the detector passed, five at a time on a machine with a load of about 40.
+After the fix, the detector reported nothing in 50 runs of the package, five at a time on a machine with a load of about 40.
+
+**Another failure on the way.** One of those 50 runs failed in `TestBodiesGet429WhileTheCoreIsBehind`. It holds a body of 50,000 events while it makes two more posts, and the server gives that body's answer up after 4 s, as it should.
+Under the detector, beside all the package's other parallel tests, that took 4.9 s. The test now runs alone, with the same sizes and checks.

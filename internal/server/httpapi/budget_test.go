@@ -28,8 +28,8 @@ func (h *harness) waitingBySender() []int {
 	return slices.Collect(maps.Values(counts))
 }
 
+// It runs alone, since all of it must fit in the time that the large body has for its answer.
 func TestBodiesGet429WhileTheCoreIsBehind(t *testing.T) {
-	t.Parallel()
 	h := start(t)
 	h.fallBehind()
 	const lines = 50_000
