@@ -34,7 +34,7 @@ func (c *CheckCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	in, err := out.OpenInput(c.Events)
+	in, err := out.OpenEvents(c.Events)
 	if err != nil {
 		return err
 	}

@@ -35,7 +35,7 @@ func (c *EmitCmd) Run(ctx context.Context, out *Output) error {
 	if c.Timeout, err = client.SendTimeout(ctx, c.Timeout); err != nil {
 		return err
 	}
-	in, err := out.OpenInput(c.File)
+	in, err := out.OpenEvents(c.File)
 	if err != nil {
 		return err
 	}

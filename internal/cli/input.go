@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -20,9 +21,10 @@ type Input struct {
 	// Name is what messages call it.
 	Name string
 
-	size int64 // 0 if unknown
-	raw  countingReader
-	file *os.File // if it is a regular one, and not gzipped
+	size  int64 // 0 if unknown
+	empty bool
+	raw   countingReader
+	file  *os.File // if it is a regular one, and not gzipped
 }
 
 type countingReader struct {
@@ -65,7 +67,9 @@ func (o *Output) OpenInput(path string) (*Input, error) {
 	}
 	buffered := bufio.NewReaderSize(&in.raw, 32<<10)
 	in.Reader = buffered
-	if start, _ := buffered.Peek(len(gzipMagic)); string(start) == gzipMagic {
+	start, err := buffered.Peek(len(gzipMagic))
+	in.empty = len(start) == 0 && errors.Is(err, io.EOF)
+	if string(start) == gzipMagic {
 		in.file = nil
 		in.Reader, err = gzip.NewReader(buffered)
 		if err != nil {
@@ -74,6 +78,16 @@ func (o *Output) OpenInput(path string) (*Input, error) {
 		}
 	}
 	return in, nil
+}
+
+// OpenEvents is OpenInput for a command whose exit code vouches for all the events. A pipeline has the exit code
+// of its last command, so empty standard input is all that shows of an earlier one that failed or was killed.
+func (o *Output) OpenEvents(path string) (*Input, error) {
+	in, err := o.OpenInput(path)
+	if err == nil && path == "-" && in.empty {
+		return nil, errors.New("standard input is empty, as if the command before this one had failed: send a blank line for no events")
+	}
+	return in, err
 }
 
 // Contents is for use in place of Read. For a plain file it is an *io.SectionReader, which many cores can read at once.

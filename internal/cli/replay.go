@@ -44,7 +44,8 @@ type ReplayCmd struct {
 	Runs    string   `group:"Vector-clock logs" placeholder:"REGEXP" help:"Matches the line between two runs."`
 	Partial bool     `group:"Vector-clock logs" help:"Judge a log that lacks some events as if no rule could match them. Also for traces that lack spans, or names of services."`
 
-	Calls string `group:"Traces" enum:",sync,async" default:"" placeholder:"HOW" help:"Whether spans wait for their children in other processes, sync or async, where they record no kind."`
+	Calls   string `group:"Traces" enum:",sync,async" default:"" placeholder:"HOW" help:"Whether spans wait for their children in other processes, sync or async, where they record no kind."`
+	Awaited bool   `group:"Traces" help:"Take spans that are too close for their clock to order to have followed each other, where only one order is possible."`
 
 	Connection
 }
@@ -66,7 +67,8 @@ func (c *ReplayCmd) replay(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	deliver, err := c.destination(ctx, out)
+	piped := &unfinishedLines{to: out.Stdout}
+	deliver, err := c.destination(ctx, out, piped)
 	if err != nil {
 		return err
 	}
@@ -84,6 +86,9 @@ func (c *ReplayCmd) replay(ctx context.Context, out *Output) error {
 		done += bytes.Count(lines, []byte("\n"))
 		return deliver(lines)
 	})
+	if err == nil && len(piped.held) > 0 {
+		err = piped.finish()
+	}
 	if err != nil {
 		return err
 	}
@@ -127,7 +132,7 @@ func (c *ReplayCmd) format() (replay.Format, error) {
 	name := cmp.Or(c.Format, formatOfExtension[filepath.Ext(strings.TrimSuffix(strings.ToLower(c.Log), ".gz"))])
 	times := replay.Times{Format: c.TimeFormat, Zone: c.TimeZone, None: c.NoTime}
 	order := replay.Order{File: c.FileOrder, Sort: c.Sort}
-	spans := replay.Spans{Partial: c.Partial, Calls: c.Calls}
+	spans := replay.Spans{Partial: c.Partial, Calls: c.Calls, Awaited: c.Awaited}
 	timeName := strings.Join(c.Time, "")
 	switch name {
 	case "":
@@ -168,6 +173,7 @@ func (c *ReplayCmd) checkFlags(format string) error {
 		{"--runs", c.Runs != "", "shiviz"},
 		{"--partial", c.Partial, "csv shiviz traces"},
 		{"--calls", c.Calls != "", "csv traces"},
+		{"--awaited", c.Awaited, "csv traces"},
 	} {
 		if flag.given && !strings.Contains(flag.formats, format) {
 			return fmt.Errorf("the format is %s, but %s is for another one (see --help)", format, flag.name)
@@ -177,7 +183,7 @@ func (c *ReplayCmd) checkFlags(format string) error {
 }
 
 // destination returns the function that takes each batch of lines.
-func (c *ReplayCmd) destination(ctx context.Context, out *Output) (func(lines []byte) error, error) {
+func (c *ReplayCmd) destination(ctx context.Context, out *Output, piped *unfinishedLines) (func(lines []byte) error, error) {
 	if !c.Send {
 		return func(lines []byte) error {
 			if err := ctx.Err(); err != nil {
@@ -187,8 +193,7 @@ func (c *ReplayCmd) destination(ctx context.Context, out *Output) (func(lines []
 				out.Printf("%s", lines)
 				return nil
 			}
-			_, err := out.Stdout.Write(lines)
-			return err
+			return piped.write(lines)
 		}, nil
 	}
 	client, err := c.Reach(ctx)

@@ -7,10 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/apiclient"
 )
@@ -106,6 +108,27 @@ func (c *VerdictsCmd) printNewest(ctx context.Context, out *Output, filter reque
 	}
 	if newest.ShardsMissing > 0 {
 		return fmt.Errorf("the list is partial: %d shards did not answer", newest.ShardsMissing)
+	}
+	if len(newest.Verdicts) == 0 && (filter.Entity != "" || filter.Rule != "") {
+		return checkNames(ctx, client, filter)
+	}
+	return nil
+}
+
+// checkNames keeps a misspelt rule or entity from passing for one with nothing to report.
+func checkNames(ctx context.Context, client *apiclient.Client, filter request.Filter) error {
+	status, err := client.RulesStatus(ctx)
+	if err != nil {
+		return err
+	}
+	known := status.Others
+	for _, r := range status.Rules {
+		known = append(known, schema.RuleCounts{Entity: r.Entity, Rule: r.Rule}, schema.RuleCounts{Entity: r.Entity, Rule: "*"})
+	}
+	if !slices.ContainsFunc(known, func(r schema.RuleCounts) bool {
+		return r.Entity == cmp.Or(filter.Entity, r.Entity) && r.Rule == cmp.Or(filter.Rule, r.Rule)
+	}) {
+		return errors.New("no rule and no verdict has this --rule and --entity: `rove rules` lists the names")
 	}
 	return nil
 }

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"rove.example/rove/internal/base/codec"
@@ -12,7 +11,7 @@ import (
 
 const (
 	probeEvery = 200 * time.Millisecond
-	// waitForDisks is how long a comparison waits for former keepers, and for members that are down.
+	// waitForDisks is how long a comparison waits for the disks that do not answer.
 	waitForDisks = time.Second
 )
 
@@ -56,11 +55,7 @@ func (c *comparison) tick() {
 			env.Out.Send(node, c.seat.Append(env.Out.Scratch(), peerproto.KindProbe))
 		}
 	}
-	owes := func(m cluster.Member) bool {
-		_, known := c.positions[m.Node]
-		return !known && !m.Away
-	}
-	if len(c.positions) == len(c.nodes) || env.Now-c.began >= waitForDisks && !slices.ContainsFunc(c.seat.placement.Members, owes) {
+	if len(c.positions) == len(c.nodes) || env.Now-c.began >= waitForDisks {
 		best := c.newest()
 		c.seat.report(cluster.Report{Kind: cluster.Newest, Node: best, Has: cmp.Or(c.positions[best].Has, cluster.States), End: c.positions[best].End})
 	}

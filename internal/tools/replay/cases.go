@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -54,6 +55,7 @@ type caseState struct {
 type step struct {
 	line                int
 	key, activity, time string
+	zoneColumn          string // names one that may hold the zone of its time
 	attrs               attrs
 	at                  time.Time // set once the time is read
 }
@@ -68,6 +70,10 @@ func (c *cases) add(s step) (err error) {
 	s.at, err = c.times.read(s.line, s.time)
 	if err != nil {
 		return err
+	}
+	if s.zoneColumn != "" && c.times.unzoned > 0 && c.times.zone == nil {
+		return fmt.Errorf("line %d: the time has no zone, and the column %q may hold it: "+
+			"name the time's columns and then that one, each with --time, or pass --time-zone if all times are in one zone", s.line, s.zoneColumn)
 	}
 	if c.times.doubt != nil || c.order.Sort {
 		s.attrs = slices.Clone(s.attrs)
@@ -161,6 +167,9 @@ func (c *cases) finish() error {
 	}
 	if err := c.release(); err != nil {
 		return err
+	}
+	if len(c.byName) == 0 {
+		return errors.New("the log has no events")
 	}
 	c.times.finish(c.to)
 	if c.backwards.count > 0 {

@@ -225,7 +225,7 @@ func TestTroubleIsNamed(t *testing.T) {
 		{CSV{}, "case,activity,sum,note\nA,a,1,\nA,b,1,5,\n", "line 3 has 5 values"},
 		{CSV{}, timed + "A;a;1;2026-02-01\nA;b;2026-02-02\n", `line 4 ends before the column "time"`},
 		{CSV{}, header + "A;a;1\nactivity;case;sum\n", "line 4 is a header with other columns"},
-		{CSV{}, header + "1.23457E+15;a\n", "a spreadsheet has rounded the case"},
+		{CSV{}, header + "1.23457E+15;a\n", "a spreadsheet has rounded the id"},
 		{CSV{}, header + "A;a;1.234\nA;b;0.5\nA;b;0,5", `line 3: "1.234" in column "sum" can be read in more than one way`},
 		{CSV{}, "case,activity,timestamp,time\nA,a,2026-02-01,long", `{"time":"long","timestamp":"2026-02-01T00:00:00Z"}`},
 		{CSV{}, header + "A;a;1.234\nA;b;0.5\n", `{"sum":1.234}`},

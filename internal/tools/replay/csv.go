@@ -35,9 +35,19 @@ var (
 	// timeName matches names such as start_time, createdAt and ts, and dateShape most dates that can't be read.
 	timeName  = regexp.MustCompile(`(?i:time|(^|[^a-z])(date|ts|at|when|start|end|epoch)$)|[a-z]At$`)
 	dateShape = regexp.MustCompile(`\d:\d\d(:\d\d|$| )|\d{4}\D{1,2}\d\d?\D{1,2}\d\d?(\D|$).*\d:\d\d|^\d\d?\.? \pL+\.? \d{4}$|^\d{4}年`)
+	// zoneName matches, as columnKey spells them, the names of columns that hold a zone. Others hold one if their value has zoneShape.
+	zoneName  = regexp.MustCompile(`^(tz|(utc|gmt)offset)|(timezone|tz)(name|id|offset)?$`)
+	zoneShape = regexp.MustCompile(`^((UTC|GMT)?[-+]\d\d:?\d\d|[A-Z][a-z]+(/[A-Z][\w-]+)+)$`)
 	// roundedID is what a spreadsheet makes of a long number.
 	roundedID = regexp.MustCompile(`^\d[.,]\d+E\+\d\d$`)
 )
+
+func checkNotRounded(line int, id string) error {
+	if strings.Contains(id, "E+") && roundedID.MatchString(id) {
+		return fmt.Errorf("line %d: a spreadsheet has rounded the id %q, which merges it with others: export the column as text", line, id)
+	}
+	return nil
+}
 
 // mayBeTime reports whether a named value could be an event's time. A number could only if its name says so, or it is a recent Unix time.
 func mayBeTime(name, value string) bool {
@@ -59,7 +69,7 @@ func (c CSV) Read(in Text, to *Sink) error {
 		return c.readSpans(t, to)
 	}
 	if c.Spans != (Spans{}) {
-		return fmt.Errorf("--partial and --calls are for spans, but there are no columns for a span's id and parent in %q", t.names)
+		return fmt.Errorf("--partial, --calls and --awaited are for spans, but there are no columns for a span's id and parent in %q", t.names)
 	}
 	return c.readCases(t, to)
 }
@@ -82,9 +92,10 @@ func (c CSV) readCases(t *table, to *Sink) error {
 	var buffer attrs
 	err = t.each([]int{key, activity}, func(r row) (err error) {
 		s := step{line: r.line, key: r.cell(key), activity: r.cell(activity)}
-		if strings.Contains(s.key, "E+") && roundedID.MatchString(s.key) {
-			return fmt.Errorf("line %d: a spreadsheet has rounded the case %q, which merges cases: export the column as text", r.line, s.key)
+		if err := checkNotRounded(r.line, s.key); err != nil {
+			return err
 		}
+		s.zoneColumn = clock.zoneBeside(r)
 		s.time, err = clock.read(r, columns)
 		if err != nil {
 			return err
@@ -110,15 +121,34 @@ type timeColumns struct {
 	front  []int
 	// date is joined to a time of day that has no date, unless it is -1.
 	date int
+	// zone is joined behind the time, unless it is -1. The columns in zones may hold one, but were not named.
+	zone  int
+	zones []zoneColumn
 	// unsure counts down the rows in which to look for a time that has no usual name.
 	unsure int
+}
+
+type zoneColumn struct {
+	index int
+	name  string
+	sure  bool // its name says so
+}
+
+// zoneBeside names a column that gives the row a zone other than UTC, or returns "".
+func (t *timeColumns) zoneBeside(r row) string {
+	for _, z := range t.zones {
+		if cell := r.cell(z.index); (z.sure || zoneShape.MatchString(cell)) && !noValue.MatchString(cell) && !slices.Contains([]string{"z", "utc", "gmt", "etcutc", ""}, strings.Trim(columnKey(cell), "0")) {
+			return z.name
+		}
+	}
+	return ""
 }
 
 // timeSample is how many rows are searched for such a time.
 const timeSample = 1000
 
 func (c CSV) timeColumns(h header) (t *timeColumns, err error) {
-	t = &timeColumns{column: -1, date: -1}
+	t = &timeColumns{column: -1, date: -1, zone: -1}
 	if c.Times.None {
 		return t, nil
 	}
@@ -129,6 +159,16 @@ func (c CSV) timeColumns(h header) (t *timeColumns, err error) {
 		t.column, err = h.find(timeRole, name)
 		if err != nil {
 			return nil, err
+		}
+	}
+	for i, name := range h.names {
+		key := columnKey(name)
+		switch sure := zoneName.MatchString(key); {
+		case !sure && key != "zone" && key != "offset":
+		case i == t.column && len(t.front) > 0:
+			t.zone, t.column, t.front = i, t.front[len(t.front)-1], t.front[:len(t.front)-1]
+		default:
+			t.zones = append(t.zones, zoneColumn{i, name, sure})
 		}
 	}
 	if len(c.Time) == 0 {
@@ -166,6 +206,9 @@ func (t *timeColumns) read(r row, others columns) (string, error) {
 		return "", fmt.Errorf("line %d ends before the column %q: it has lost a value, or was cut short", r.line, t.name)
 	}
 	text := r.cell(t.column)
+	if text != "" && t.zone >= 0 {
+		text = strings.TrimSpace(text + " " + r.cell(t.zone))
+	}
 	if len(t.front) == 0 && t.date >= 0 && timeOfDay.MatchString(text) {
 		return r.cell(t.date) + " " + text, nil
 	}

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -43,8 +44,11 @@ var (
 	writtenTime = regexp.MustCompile(`^(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*\.?,? )?` +
 		`(\d{1,4}|[a-z]{3,9})(?:st|nd|rd|th)?[-/., ]+(\d{1,2}|[a-z]{3,9})(?:st|nd|rd|th)?[-/., ]+(\d{1,4})\.?` +
 		`(?:(?:t|:|,? | at )(\d{1,2})[:.](\d\d)(?:[:.](\d\d)([.,]\d+)?)? ?(am|pm)?)?` +
-		` ?(?:(z|utc|gmt)?([-+]\d\d?(?::?\d\d)?)?)(?: utc|\[[\w/+-]+\])?$`)
-	timeOfDay = regexp.MustCompile(`^\d{1,2}:\d\d`)
+		` ?(?:(z|utc|gmt)?([-+]\d\d?(?::?\d\d)?)?)(?: utc)?$`)
+	zoneSuffix = regexp.MustCompile(`\[([\w/+-]+)\]$| ([A-Z][a-z]+/[\w/+-]+)$`)
+	// packedDate matches YYYYMMDDhh and YYMMDDhhmm, where they would be a Unix time from 2033 on.
+	packedDate = regexp.MustCompile(`^(20\d\d(0[1-9]|1[0-2])[0-3]\d[0-2]\d|[23]\d(0[1-9]|1[0-2])[0-3]\d[0-2]\d[0-5]\d)$`)
+	timeOfDay  = regexp.MustCompile(`^\d{1,2}:\d\d`)
 )
 
 // writtenFields are the groups of writtenTime.
@@ -52,6 +56,7 @@ type writtenFields struct {
 	date                                 [3]string
 	hour, minute, second, fraction, half string
 	zone, offset                         string
+	location                             string // an IANA name
 }
 
 // splitTime takes a date apart, with its time of day and zone if it has them.
@@ -61,11 +66,15 @@ func splitTime(text string) (f writtenFields, ok bool) {
 		f.offset = strings.TrimPrefix(f.zone, "Z")
 		return f, true
 	}
+	location := ""
+	if m := zoneSuffix.FindStringSubmatch(text); m != nil {
+		text, location = strings.TrimSuffix(text, m[0]), m[1]+m[2]
+	}
 	m := writtenTime.FindStringSubmatch(strings.ToLower(strings.Join(strings.Fields(text), " ")))
 	if m == nil || m[4] == "" && m[10] != "" {
 		return f, false
 	}
-	return writtenFields{[3]string(m[1:4]), m[4], m[5], m[6], m[7], m[8], m[9], m[10]}, true
+	return writtenFields{[3]string(m[1:4]), m[4], m[5], m[6], m[7], m[8], m[9], m[10], location}, true
 }
 
 // readDate reads the fields in this format. A year of four digits in front, or a month's name beside one, fits every format.
@@ -122,7 +131,30 @@ func (t timeFormat) readDate(f writtenFields) (r reading, ok bool) {
 		}
 		zone = time.FixedZone("", seconds)
 	}
-	return reading{time.Date(date.Year(), date.Month(), date.Day(), hour, minute, second, nanos, zone), f.zone+f.offset != ""}, true
+	r = reading{time.Date(date.Year(), date.Month(), date.Day(), hour, minute, second, nanos, zone), f.zone+f.offset != ""}
+	if r.hasZone || f.location == "" {
+		return r, true
+	}
+	if zone, err = loadZone(f.location); err != nil {
+		return r, false
+	}
+	at, ok := inZone(r.at, zone)
+	return reading{at, true}, ok
+}
+
+// zones has the result of loadZone for each name, since a log may name one on every line.
+var zones sync.Map
+
+func loadZone(name string) (*time.Location, error) {
+	known, _ := zones.Load(name)
+	if zone, ok := known.(*time.Location); ok {
+		return zone, nil
+	}
+	zone, err := time.LoadLocation(name)
+	if err == nil {
+		zones.Store(name, zone)
+	}
+	return zone, err
 }
 
 // digits is the value of a group of digits, or 0 if it is empty.

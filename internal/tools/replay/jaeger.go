@@ -65,10 +65,10 @@ func (j jaegerSpan) span(process jaegerProcess) *span {
 	s := &span{
 		id: newSpanID(j.TraceID, j.SpanID), parent: newSpanID(j.TraceID, j.ParentSpanID),
 		name: j.OperationName, kind: parseKind(tags.text("span.kind")),
-		failed:  isFailure(string(tags["error"])) || isFailure(string(tags["otel.status_code"])),
-		service: process.ServiceName, process: process.ServiceName + string(resource.json()),
 		start: j.StartTime.time(time.Microsecond), attrs: joinValues(resource, tags),
 	}
+	s.setProcess(process.ServiceName, resource)
+	s.failed = isError(string(tags["error"])) || isError(tags.text("otel.status_code"))
 	if j.StartTime != 0 {
 		s.end = (j.StartTime + j.Duration).time(time.Microsecond)
 	}

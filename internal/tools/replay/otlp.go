@@ -15,22 +15,29 @@ type otlpExport struct {
 }
 
 type otlpResourceSpans struct {
-	Resource struct{ Attributes otlpAttributes }
+	Resource otlpDescribed
 	// Before version 1 of the protocol, a scope was called an instrumentation library.
 	ScopeSpans, InstrumentationLibrarySpans []struct{ Spans []otlpSpan }
 }
 
+// otlpDescribed is whatever has attributes.
+type otlpDescribed struct {
+	Attributes             otlpAttributes
+	DroppedAttributesCount count
+}
+
 type otlpSpan struct {
-	TraceID, SpanID, ParentSpanID, Name string
-	Kind                                json.RawMessage
-	StartTimeUnixNano, EndTimeUnixNano  count
-	Attributes                          otlpAttributes
-	Status                              struct{ Code json.RawMessage }
-	Links                               []struct{ TraceID, SpanID string }
-	Events                              []struct {
+	otlpDescribed
+	TraceID, SpanID, ParentSpanID, Name   string
+	Kind                                  json.RawMessage
+	StartTimeUnixNano, EndTimeUnixNano    count
+	DroppedEventsCount, DroppedLinksCount count
+	Status                                struct{ Code json.RawMessage }
+	Links                                 []struct{ TraceID, SpanID string }
+	Events                                []struct {
 		Name         string
 		TimeUnixNano count
-		Attributes   otlpAttributes
+		otlpDescribed
 	}
 }
 
@@ -49,11 +56,11 @@ type otlpValue struct {
 func (e *otlpExport) spans() (spans []*span) {
 	for _, group := range slices.Concat(e.ResourceSpans, e.Batches) {
 		resource := group.Resource.Attributes.values()
-		process := "resource " + string(resource.json())
 		for _, scope := range slices.Concat(group.ScopeSpans, group.InstrumentationLibrarySpans) {
 			for _, o := range scope.Spans {
 				s := o.span()
-				s.service, s.process, s.attrs = resource.text("service.name"), process, joinValues(resource, s.attrs)
+				s.setProcess(resource.text("service.name"), resource)
+				s.attrs, s.lostParts = joinValues(resource, s.attrs), s.lostParts || group.Resource.DroppedAttributesCount > 0
 				spans = append(spans, s)
 			}
 		}
@@ -64,14 +71,16 @@ func (e *otlpExport) spans() (spans []*span) {
 func (o otlpSpan) span() *span {
 	s := &span{
 		id: newSpanID(o.TraceID, o.SpanID), parent: newSpanID(o.TraceID, o.ParentSpanID),
-		name: o.Name, kind: parseKind(string(o.Kind)), failed: isFailure(string(o.Status.Code)),
+		name: o.Name, kind: parseKind(string(o.Kind)), lostParts: o.DroppedAttributesCount+o.DroppedEventsCount+o.DroppedLinksCount > 0,
 		start: o.StartTimeUnixNano.time(time.Nanosecond), end: o.EndTimeUnixNano.time(time.Nanosecond), attrs: o.Attributes.values(),
 	}
+	s.failed, _ = parseStatus(string(o.Status.Code), s.kind)
 	for _, link := range o.Links {
 		s.links = append(s.links, newSpanID(cmp.Or(link.TraceID, o.TraceID), link.SpanID))
 	}
 	for _, e := range o.Events {
 		s.marks = append(s.marks, mark{e.Name, e.TimeUnixNano.time(time.Nanosecond), e.Attributes.values()})
+		s.lostParts = s.lostParts || e.DroppedAttributesCount > 0
 	}
 	return s
 }

@@ -268,10 +268,10 @@ func (r *logReader) attrsOf(e *logged) []byte {
 	for _, g := range e.groups {
 		switch {
 		case g.value == "":
-		case isJSONNumber(g.value) && !isLongCode(g.value):
-			a = a.raw(g.name, g.value)
 		case g.name == r.timeGroup && !e.at.IsZero():
 			a = a.text(g.name, timeText(e.at))
+		case isJSONNumber(g.value) && !isLongCode(g.value):
+			a = a.raw(g.name, g.value)
 		default:
 			a = a.text(g.name, g.value)
 		}

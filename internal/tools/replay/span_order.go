@@ -19,6 +19,9 @@ type point struct {
 	before []*point
 	// visiting says that the point's predecessors are being stamped.
 	visiting bool
+	// unsure says that the clock leaves open whether the point, or one in its past, follows some other.
+	unsure bool
+	flaw   *flaw // of its trace, or of one in its past
 }
 
 func (p *point) follow(earlier *point) { p.before = append(p.before, earlier) }
@@ -33,23 +36,26 @@ type spanNode struct {
 
 // spanGraph is the order that spans record. Times are compared only within one span and its children in the same process.
 type spanGraph struct {
+	Spans
+	keyAttr string // "" if each trace is a key
+
 	nodes  []*spanNode
 	byID   map[spanID][]*spanNode
 	points []*point
-	// missing has, for each trace that lacks spans, the id of one.
-	missing map[string]string
+	flaws  map[string]*flaw // by trace
 	// crossTrace counts references to other traces, and unknownCalls the remote children that may or may not be waited for.
 	crossTrace, unknownCalls int
-	syncCalls                bool
 }
 
-func newSpanGraph(spans []*span, o Spans) (*spanGraph, error) {
-	g := &spanGraph{byID: map[spanID][]*spanNode{}, missing: map[string]string{}, syncCalls: o.Calls == "sync"}
+func newSpanGraph(spans []*span, o Spans, keyAttr string) (*spanGraph, error) {
+	g := &spanGraph{Spans: o, keyAttr: keyAttr, byID: map[spanID][]*spanNode{}, flaws: map[string]*flaw{}}
+	unifyIDs(spans)
 	for _, s := range spans {
 		if err := g.add(s); err != nil {
 			return nil, err
 		}
 	}
+	findCutStarts(g.nodes)
 	// The same spans give the same events, in whatever order they were exported.
 	slices.SortFunc(g.nodes, func(a, b *spanNode) int {
 		return cmp.Or(cmp.Compare(a.id.trace, b.id.trace), a.start.Compare(b.start), cmp.Compare(a.id.span, b.id.span), cmp.Compare(a.kind, b.kind))
@@ -60,6 +66,9 @@ func newSpanGraph(spans []*span, o Spans) (*spanGraph, error) {
 		if !n.end.IsZero() {
 			n.last = g.addPoint(n, name+endSuffix, n.end)
 			n.last.follow(n.first)
+		}
+		if n.lostParts || n.attrs.reportLoss() {
+			g.lacks(n, "some of its events, links or attributes, which its SDK dropped")
 		}
 	}
 	for _, n := range g.nodes {
@@ -76,10 +85,14 @@ func (g *spanGraph) add(s *span) error {
 	if s.id.trace == "" || s.id.span == "" {
 		return fmt.Errorf("line %d: the span %.80q has no id, or no trace id", s.line, s.name)
 	}
+	if i := slices.IndexFunc(g.byID[s.id], func(known *spanNode) bool { return known.repeats(s) }); i >= 0 {
+		g.byID[s.id][i].merge(s)
+		return nil
+	}
 	for _, known := range g.byID[s.id] {
-		callAndAnswer := (known.kind == kindServer) != (s.kind == kindServer) && known.kind != "" && s.kind != ""
-		if known.process == s.process && !callAndAnswer {
-			return known.merge(s)
+		// A message that is delivered twice has two receivers with its id.
+		if known.process == s.process && known.kind != kindServer && s.kind != kindServer {
+			g.unordered(s, "another span has its id")
 		}
 	}
 	n := &spanNode{span: s}
@@ -93,20 +106,43 @@ func (g *spanGraph) addPoint(n *spanNode, name string, at time.Time) *point {
 	return p
 }
 
-// resolve finds the span that n refers to. Where several share the id, that is the one in n's process, or else the server's.
+// lacks marks a trace for something that one of its spans names, and the file does not have.
+func (g *spanGraph) lacks(n *spanNode, what string) {
+	if !g.Partial && g.flaws[n.id.trace] == nil {
+		g.flaws[n.id.trace] = &flaw{missingSpan, fmt.Sprintf("span %s of trace %s is missing %s; --partial judges what there is", n.id.span, n.id.trace, what)}
+	}
+}
+
+// unordered marks a trace whose spans fit no one order.
+func (g *spanGraph) unordered(s *span, why string) {
+	if g.flaws[s.id.trace] == nil {
+		g.flaws[s.id.trace] = &flaw{unknownOrder, fmt.Sprintf("span %s of trace %s, on line %d, can't be ordered: %s", s.id.span, s.id.trace, s.line, why)}
+	}
+}
+
+// matters reports whether one span can bear on the key of another.
+func (g *spanGraph) matters(a, b spanID) bool { return g.keyAttr != "" || a.trace == b.trace }
+
+// resolve finds the span that n refers to. Where several share the id, that is the one in n's process, or else the server's, or else the one that was running.
 func (g *spanGraph) resolve(id spanID, n *spanNode) (best *spanNode) {
-	bestScore := -1
+	bestScore, tied := -1, false
 	for _, other := range g.byID[id] {
 		score := 0
 		if other.process == n.process {
-			score += 2
+			score += 4
+			if !n.start.Before(other.start) && !n.start.After(other.end) {
+				score++
+			}
 		}
 		if other.kind == kindServer {
-			score++
+			score += 2
 		}
-		if score > bestScore {
-			best, bestScore = other, score
+		if score >= bestScore {
+			best, bestScore, tied = other, score, score == bestScore
 		}
+	}
+	if tied && g.matters(id, n.id) {
+		g.unordered(n.span, "it names the id "+id.span+", which several spans have")
 	}
 	return best
 }
@@ -115,35 +151,48 @@ func (g *spanGraph) resolve(id spanID, n *spanNode) (best *spanNode) {
 func (g *spanGraph) attach(n *spanNode) {
 	shared := g.byID[n.id]
 	caller := slices.IndexFunc(shared, func(other *spanNode) bool { return other.kind != kindServer })
+	hasParent := n.parent.span != "" && n.parent != n.id
+	if n.shared && n.kind == kindServer && caller < 0 && hasParent {
+		g.lacks(n, "its client's half")
+	}
 	switch {
 	case n.kind == kindServer && caller >= 0:
 		n.up = shared[caller]
-	case n.parent.span == "" || n.parent == n.id:
+	case !hasParent:
 		return
 	default:
 		n.up = g.resolve(n.parent, n)
 	}
 	if n.up == nil {
-		g.missing[n.id.trace] = n.parent.span
+		g.lacks(n, "its parent "+n.parent.span)
 		return
 	}
 	n.up.children = append(n.up.children, n)
 	n.first.follow(n.up.first)
 }
 
-// followLinks puts a span's start after the starts of the spans that it links to.
+// followLinks puts a span's start after the starts of the spans that it links to. If its own clock shows
+// that one of them started later, the link was added on the way, and only the span's end follows.
 func (g *spanGraph) followLinks(n *spanNode) {
 	for _, id := range n.links {
 		if id.trace != n.id.trace {
 			g.crossTrace++
 		}
 		switch linked := g.resolve(id, n); {
-		case linked == nil && id.trace == n.id.trace && id.span != "":
-			g.missing[id.trace] = id.span
-		case linked != nil && !linked.isUnder(n, len(g.nodes)):
+		case linked == nil && g.matters(id, n.id) && id.span != "":
+			g.lacks(n, "the span "+id.span+" that it links to")
+		case linked == nil, linked.isUnder(n, len(g.nodes)):
+		case !n.sharesClock(linked) || !linked.sharesClock(n) || n.start.IsZero() || linked.first.mayPrecede(n.first):
 			n.first.follow(linked.first)
+		case n.last != nil:
+			n.last.follow(linked.first)
 		}
 	}
+}
+
+// sharesClock reports whether another span ran in this one's process. A server or consumer may be another replica of the same service.
+func (n *spanNode) sharesClock(other *spanNode) bool {
+	return n.process != "" && other.process == n.process && other.kind != kindServer && other.kind != kindConsumer
 }
 
 // isUnder reports whether n is top or one of its descendants. The limit ends the search among parents that form a circle.
@@ -156,9 +205,6 @@ func (n *spanNode) isUnder(top *spanNode, limit int) bool {
 	return false
 }
 
-// interval is a child in the same process, or a mark, which is first and last at once.
-type interval struct{ first, last *point }
-
 // orderWithin orders a span's marks and local children by its own clock, and puts its end after what it waited for.
 func (g *spanGraph) orderWithin(n *spanNode) {
 	var local []interval
@@ -169,51 +215,22 @@ func (g *spanGraph) orderWithin(n *spanNode) {
 		local = append(local, interval{p, p})
 	}
 	for _, child := range n.children {
-		// A server or consumer may be another replica of the same service, with another clock.
-		if n.process != "" && child.process == n.process && child.kind != kindServer && child.kind != kindConsumer {
+		if n.sharesClock(child) {
 			local = append(local, interval{child.first, child.last})
-		} else {
-			g.orderCall(n, child)
-		}
-	}
-	local = slices.DeleteFunc(local, func(s interval) bool { return s.first.at.IsZero() })
-	endOf := func(s interval) time.Time { return cmp.Or(s.last, s.first).at }
-	slices.SortStableFunc(local, func(a, b interval) int { return cmp.Or(a.first.at.Compare(b.first.at), endOf(a).Compare(endOf(b))) })
-	var open []interval // those so far that the next to start might directly follow
-	for _, next := range local {
-		var latest *interval // of those that ended, the last to start
-		for _, s := range open {
-			if s.precedes(next) {
-				next.first.follow(s.last)
-				latest = &s
-			}
-		}
-		if latest != nil {
-			open = slices.DeleteFunc(open, func(s interval) bool { return s.last.at.Before(latest.first.at) })
-		}
-		if next.last == nil {
 			continue
 		}
-		open = append(open, next)
-		if n.last != nil && !next.last.at.After(n.end) {
-			n.last.follow(next.last)
+		if child.vagueProcess && n.vagueProcess && child.service == n.service && child.process != n.process && child.kind != "" && child.kind != kindServer && child.kind != kindConsumer {
+			g.unordered(child.span, "its parent's resource differs from its own, and neither has a service.instance.id or host.name to show whether they share a clock")
 		}
+		g.orderCall(n, child)
 	}
-}
-
-// precedes reports whether s ended before an interval that is sorted after it began.
-// Within one tick of the clock, only the list of marks gives an order.
-func (s interval) precedes(next interval) bool {
-	if s.first.at.Equal(next.first.at) {
-		return s.first == s.last && next.first == next.last
-	}
-	return !s.last.at.After(next.first.at)
+	g.orderByClock(n, local)
 }
 
 // orderCall puts the end of a call after the work of its server, if it got an answer.
 func (g *spanGraph) orderCall(caller, callee *spanNode) {
 	unknown := callee.kind == "" && (caller.kind == "" || caller.kind == kindClient) || callee.kind == kindServer && caller.kind == ""
-	isCall := caller.kind == kindClient && callee.kind == kindServer || unknown && g.syncCalls
+	isCall := caller.kind == kindClient && callee.kind == kindServer || unknown && g.Calls == "sync"
 	if unknown && !isCall && caller.process != "" {
 		g.unknownCalls++
 	}
@@ -222,10 +239,13 @@ func (g *spanGraph) orderCall(caller, callee *spanNode) {
 		return
 	}
 	// Durations need no common clock. A server that took longer than its caller went on after the answer.
-	if callee.last != nil && callee.end.Sub(callee.start) <= caller.end.Sub(caller.start) {
+	caller.last.follow(callee.first)
+	switch longer := callee.end.Sub(callee.start) - caller.end.Sub(caller.start); {
+	case callee.last == nil:
+	case longer <= 0:
 		caller.last.follow(callee.last)
-	} else {
-		caller.last.follow(callee.first)
+	case longer < caller.tick()+callee.tick():
+		g.followIfAwaited(caller.last, callee.last)
 	}
 }
 
@@ -240,22 +260,20 @@ func (n *spanNode) servers() []*spanNode {
 
 // stamp gives every point a vector clock, and returns them with causes first. A point continues the chain of a predecessor
 // in its process if that is still free, and the chains are the clocks' hosts, so a long trace has few sources.
-func (g *spanGraph) stamp() (sorted []*point, err error) {
+func (g *spanGraph) stamp() (sorted []*point) {
 	tails, named := map[string]*point{}, map[string]int{}
-	var visit func(p *point) error
-	visit = func(p *point) error {
+	var visit func(p *point)
+	visit = func(p *point) {
 		if p.visiting {
-			return fmt.Errorf("line %d: the parents and links of span %s in trace %s lead back to it", p.line, p.span.id.span, p.span.id.trace)
+			g.unordered(p.span, "its parents and links lead back to it")
 		}
-		if p.clock != nil {
-			return nil
+		if p.visiting || p.clock != nil {
+			return
 		}
 		p.visiting = true
 		clock := map[string]uint64{}
 		for _, earlier := range p.before {
-			if err := visit(earlier); err != nil {
-				return err
-			}
+			visit(earlier)
 			for host, count := range earlier.clock {
 				clock[host] = max(clock[host], count)
 			}
@@ -278,12 +296,9 @@ func (g *spanGraph) stamp() (sorted []*point, err error) {
 		clock[p.host]++
 		p.clock, p.count, tails[p.host] = clock, clock[p.host], p
 		sorted = append(sorted, p)
-		return nil
 	}
 	for _, p := range g.points {
-		if err := visit(p); err != nil {
-			return nil, err
-		}
+		visit(p)
 	}
-	return sorted, nil
+	return sorted
 }

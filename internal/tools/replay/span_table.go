@@ -18,10 +18,11 @@ var (
 	startRole  = role{"--time", slices.Concat([][]string{{"starttimeunixnano", "starttime", "starttimestamp", "start"}}, timeRole.usual)}
 	endRole    = role{"", [][]string{{"endtimeunixnano", "endtime", "endtimestamp", "end"}}}
 	kindRole   = role{"", [][]string{{"spankind"}, {"kind"}}}
-	statusRole = role{"", [][]string{{"statuscode"}, {"status"}, {"error"}}}
+	statusRole = role{"", [][]string{{"statuscode", "otelstatuscode"}, {"status"}}}
+	errorRole  = role{"", [][]string{{"error", "iserror", "haserror"}}}
 	// A process is named by its service and by its instance.
 	serviceRole  = role{"", [][]string{{"servicename"}, {"service"}}}
-	instanceRole = role{"", [][]string{{"serviceinstanceid"}, {"podname", "pod"}, {"hostname", "host"}}}
+	instanceRole = role{"", [][]string{{"serviceinstanceid"}, {"podname", "k8spodname", "pod"}, {"hostname", "host"}}}
 )
 
 // isSpanTable reports whether the rows are spans, whose order is that of their parents and not of the file.
@@ -30,7 +31,7 @@ func (c CSV) isSpanTable(h header) bool {
 }
 
 // spanColumns are indexes, or -1.
-type spanColumns struct{ trace, id, parent, name, start, end, kind, status, service, instance int }
+type spanColumns struct{ trace, id, parent, name, start, end, kind, status, failure, service, instance int }
 
 func (c CSV) spanColumns(h header) (at spanColumns, err error) {
 	if len(c.Time) > 1 {
@@ -43,7 +44,7 @@ func (c CSV) spanColumns(h header) (at spanColumns, err error) {
 	}
 	at = spanColumns{
 		find(traceRole, ""), find(spanRole, ""), find(parentRole, ""), find(nameRole, c.Activity),
-		find(startRole, strings.Join(c.Time, "")), find(endRole, ""), find(kindRole, ""), find(statusRole, ""),
+		find(startRole, strings.Join(c.Time, "")), find(endRole, ""), find(kindRole, ""), find(statusRole, ""), find(errorRole, ""),
 		find(serviceRole, ""), find(instanceRole, ""),
 	}
 	switch {
@@ -87,7 +88,13 @@ func (c CSV) readSpans(t *table, to *Sink) error {
 	var spans []*span
 	var stamps []writtenStamp
 	err = t.each([]int{at.trace, at.id, at.name}, func(r row) error {
-		s := at.span(r)
+		s, err := at.span(r)
+		if err != nil {
+			return err
+		}
+		if err := checkNotRounded(r.line, r.cell(keyColumn)); err != nil {
+			return err
+		}
 		spans = append(spans, s)
 		stamps = append(stamps, writtenStamp{r.line, r.cell(at.start), &s.start}, writtenStamp{r.line, r.cell(at.end), &s.end})
 		cells, err := columns.add(nil, r)
@@ -103,7 +110,7 @@ func (c CSV) readSpans(t *table, to *Sink) error {
 		return err
 	}
 	clearRootMarks(spans)
-	g, err := newSpanGraph(spans, c.Spans)
+	g, err := newSpanGraph(spans, c.Spans, keyAttr)
 	if err != nil {
 		return err
 	}
@@ -114,7 +121,7 @@ func (c CSV) readSpans(t *table, to *Sink) error {
 	if err := c.Spans.checkSettled(g, !c.Times.None); err != nil {
 		return err
 	}
-	return c.Spans.emit(g, keyAttr, to)
+	return g.emit(to)
 }
 
 // clearRootMarks removes the words that tables write for no parent, unless a span has one as its id.
@@ -133,15 +140,21 @@ func clearRootMarks(spans []*span) {
 	}
 }
 
-func (at spanColumns) span(r row) *span {
+func (at spanColumns) span(r row) (*span, error) {
 	trace, parent := r.cell(at.trace), r.cell(at.parent)
 	if noValue.MatchString(parent) {
 		parent = ""
 	}
-	return &span{
+	s := &span{
 		line: r.line, id: newSpanID(trace, r.cell(at.id)), parent: newSpanID(trace, parent),
 		name: r.cell(at.name), kind: parseKind(r.cell(at.kind)),
-		failed:  isFailure(r.cell(at.status)),
 		service: cmp.Or(r.cell(at.service), r.cell(at.instance)), process: strings.TrimSpace(r.cell(at.service) + " " + r.cell(at.instance)),
 	}
+	failed, known := parseStatus(r.cell(at.status), s.kind)
+	if !known {
+		return nil, fmt.Errorf("line %d: the status %.40q is not OK, ERROR, UNSET, OTLP's number for one of those or an HTTP status: "+
+			"write one of these, or rename the column to leave it out of span.error", r.line, r.cell(at.status))
+	}
+	s.failed = failed || isError(r.cell(at.failure))
+	return s, cmp.Or(checkNotRounded(r.line, trace), checkNotRounded(r.line, r.cell(at.id)), checkNotRounded(r.line, parent))
 }

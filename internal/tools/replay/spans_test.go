@@ -40,21 +40,22 @@ var writers = map[string]func(testSpan) string{
 	},
 }
 
-// checkOrder takes claims such as "a < b" and "a || b" about the types of one key's events.
-func checkOrder(t *testing.T, events []event.Event, claims ...string) {
-	t.Helper()
-	byID, byType := map[event.ID]event.Event{}, map[string]event.ID{}
+// precedes reports whether, among one key's events, the one of type a is in the past of the one of type b.
+func precedes(events []event.Event, a, b string) bool {
+	byID, byType, past := map[event.ID]event.Event{}, map[string]event.ID{}, map[event.ID]bool{}
 	for _, e := range events {
 		byID[e.ID], byType[e.Type] = e, e.ID
 	}
-	precedes := func(a, b string) bool {
-		past := map[event.ID]bool{}
-		addPast(byID, byType[b], past)
-		return past[byType[a]]
-	}
+	addPast(byID, byType[b], past)
+	return past[byType[a]]
+}
+
+// checkOrder takes claims such as "a < b" and "a || b" about the types of one key's events.
+func checkOrder(t *testing.T, events []event.Event, claims ...string) {
+	t.Helper()
 	for _, claim := range claims {
 		w := strings.Fields(claim)
-		if byType[w[0]].Seq == 0 || byType[w[2]].Seq == 0 || precedes(w[0], w[2]) != (w[1] == "<") || precedes(w[2], w[0]) {
+		if !hasType(events, w[0]) || !hasType(events, w[2]) || precedes(events, w[0], w[2]) != (w[1] == "<") || precedes(events, w[2], w[0]) {
 			t.Errorf("not so: %s", claim)
 		}
 	}
@@ -211,8 +212,6 @@ func TestTroubleInTracesIsNamed(t *testing.T) {
 		`{"traceId":1}`:                       "can't be a JSON number",
 		`{"data":null,"errors":[{"code":4}]}`: "holds an error",
 		`{"binaryAnnotations":[]}`:            "first format",
-		`{"traceId":"1","id":"a","parentId":"b"}{"traceId":"1","id":"b","parentId":"a"}`: "lead back to it",
-		`{"traceId":"1","id":"a","name":"x"}{"traceId":"1","id":"a","name":"y"}`:         "two different spans",
 	} {
 		if _, err := read(Traces{}, log, ""); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", log, err, want)

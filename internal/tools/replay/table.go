@@ -2,14 +2,12 @@ package replay
 
 import (
 	"bufio"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
 	"unicode"
-	"unicode/utf8"
 )
 
 // headerWindow is how far into the file the header may be.
@@ -18,7 +16,7 @@ const headerWindow = 256 << 10
 // table reads the rows below a header.
 type table struct {
 	header
-	rows *csv.Reader
+	rows rowReader
 	// Rows may have empty cells past the header's only if all do, since otherwise a value was split in two.
 	wide, other rowWidth
 }
@@ -61,7 +59,7 @@ func openTable(in io.Reader, isHeader func(header) bool) (*table, error) {
 		h.line++
 		offset += len(line)
 		for _, h.separator = range ",;\t|" {
-			cells, _ := newRowReader(strings.NewReader(line), h.separator).Read()
+			cells, _, _ := newRowReader(strings.NewReader(line), h.separator, 0)()
 			h.names, h.width = trimRow(cells), len(cells)
 			if !isHeader(h) {
 				continue
@@ -69,7 +67,7 @@ func openTable(in io.Reader, isHeader func(header) bool) (*table, error) {
 			_, _ = buffered.Discard(offset) // it was peeked
 			// Blank lines stand in for those so far, so that line numbers are the file's.
 			rest := io.MultiReader(strings.NewReader(strings.Repeat("\n", h.line)), buffered)
-			return &table{header: h, rows: newRowReader(rest, h.separator)}, h.check()
+			return &table{header: h, rows: newRowReader(rest, h.separator, h.width)}, h.check()
 		}
 	}
 	first, _, _ := strings.Cut(strings.TrimSpace(string(start)), "\n")
@@ -79,21 +77,14 @@ func openTable(in io.Reader, isHeader func(header) bool) (*table, error) {
 
 func (h header) check() error {
 	for i, name := range h.names {
-		if !utf8.ValidString(name) {
-			return notUTF8(h.line)
+		if err := checkText(h.line, name); err != nil {
+			return err
 		}
 		if name != "" && slices.Index(h.names, name) < i {
 			return fmt.Errorf("line %d: two columns are named %q", h.line, name)
 		}
 	}
 	return nil
-}
-
-func newRowReader(in io.Reader, separator rune) *csv.Reader {
-	rows := csv.NewReader(in)
-	rows.Comma, rows.FieldsPerRecord, rows.ReuseRecord = separator, -1, true
-	rows.TrimLeadingSpace = separator != '\t'
-	return rows
 }
 
 // trimRow removes space around each cell, and empty cells from the end.
@@ -111,14 +102,13 @@ func trimRow(cells []string) []string {
 // each calls take with every row but blank ones and repeats of the header. The row must have values in the required columns.
 func (t *table) each(required []int, take func(row) error) error {
 	for {
-		cells, err := t.rows.Read()
+		cells, line, err := t.rows()
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		r := row{cells: trimRow(cells), width: len(cells)}
-		r.line, _ = t.rows.FieldPos(0)
+		r := row{line: line, cells: trimRow(cells), width: len(cells)}
 		if len(r.cells) == 0 || slices.Equal(r.cells, t.names) {
 			continue
 		}
@@ -146,8 +136,11 @@ func (t *table) checkRow(r row, required []int) error {
 		return fmt.Errorf(tooWide, r.line, len(r.cells), len(t.names), t.separator)
 	case t.wide.line > 0 && t.other.line > 0:
 		return fmt.Errorf(tooWide, t.wide.line, t.wide.cells, t.width, t.separator)
-	case slices.ContainsFunc(r.cells, func(cell string) bool { return !utf8.ValidString(cell) }):
-		return notUTF8(r.line)
+	}
+	for _, cell := range r.cells {
+		if err := checkText(r.line, cell); err != nil {
+			return err
+		}
 	}
 	for _, i := range required {
 		if r.cell(i) == "" {

@@ -5,12 +5,15 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"strings"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"rove.example/rove/internal/base/codec"
 )
 
 // Text is a log whose lines end in LF. Unless it is decoded, its bytes are left for the formats to check.
@@ -44,6 +47,9 @@ func findEncoding(name string) (encoding.Encoding, error) {
 	found, err := htmlindex.Get(name)
 	if err != nil {
 		return nil, fmt.Errorf("unknown encoding %q: pass --encoding with a name such as windows-1252 or shift_jis", name)
+	}
+	if found == unicode.UTF8 { // its decoder would replace the bytes that the formats refuse
+		return encoding.Nop, nil
 	}
 	return found, nil
 }
@@ -84,11 +90,22 @@ func (t Text) all() ([]byte, error) {
 	number := 0
 	for line := range bytes.Lines(data) {
 		number++
-		if !utf8.Valid(line) {
-			return nil, notUTF8(number)
+		if err := checkText(number, codec.View(line)); err != nil {
+			return nil, err
 		}
 	}
 	return data, nil
+}
+
+// checkText refuses what is not UTF-8. Much text in UTF-16 is also valid UTF-8, but for its NULs.
+func checkText(line int, text string) error {
+	if strings.Contains(text, "\x00") {
+		return fmt.Errorf("line %d has NUL bytes: if the file is in UTF-16, pass --encoding utf-16le or utf-16be", line)
+	}
+	if !utf8.ValidString(text) {
+		return notUTF8(line)
+	}
+	return nil
 }
 
 func notUTF8(line int) error {

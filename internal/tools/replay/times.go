@@ -89,6 +89,15 @@ func (r *timeReader) read(line int, text string) (time.Time, error) {
 	return at, nil
 }
 
+// readAlone reads a time that says nothing of the log's format. It returns the zero time unless there is just one reading.
+func (r *timeReader) readAlone(text string) time.Time {
+	alone := timeReader{formats: timeFormats[:len(timeFormats)-1], zone: r.zone}
+	if at, err := alone.read(0, text); err == nil && alone.doubt == nil {
+		return at
+	}
+	return time.Time{}
+}
+
 // writtenStamp is a time as a log has it, and where to put it.
 type writtenStamp struct {
 	line int
@@ -139,7 +148,7 @@ func (r *timeReader) readings(text string) (fits []timeFormat, readings []readin
 		ok := false
 		if isNumber && format.unit != 0 {
 			found, ok = format.readNumber(text)
-			ok = ok && (r.named || isRecent(found.at))
+			ok = ok && (r.named || isRecent(found.at) && !packedDate.MatchString(text))
 		} else if isDate {
 			found, ok = format.readDate(fields)
 		}

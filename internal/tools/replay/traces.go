@@ -23,6 +23,11 @@ type document struct {
 	otlpExport
 	// Result wraps an export in Jaeger's third API.
 	Result *otlpExport `json:"result"`
+	// Trace does so in Tempo's second API, and Java's logging exporter writes each resource's spans bare.
+	Trace *otlpExport `json:"trace"`
+	otlpResourceSpans
+	// A collector's file also has the other signals.
+	ResourceMetrics, ResourceLogs, ResourceProfiles, ScopeMetrics, ScopeLogs json.RawMessage
 
 	jaegerTrace
 	Data   []jaegerTrace     `json:"data"`
@@ -44,14 +49,17 @@ func (t Traces) Read(in Text, to *Sink) error {
 	if !errors.Is(err, io.EOF) {
 		return err
 	}
-	g, err := newSpanGraph(r.spans, t.Spans)
+	if r.logs.count > 0 {
+		to.Note("%d objects hold logs, first on line %d; only spans were read", r.logs.count, r.logs.line)
+	}
+	g, err := newSpanGraph(r.spans, t.Spans, t.Case)
 	if err != nil {
 		return err
 	}
 	if err := t.Spans.checkSettled(g, true); err != nil {
 		return err
 	}
-	return t.Spans.emit(g, t.Case, to)
+	return g.emit(to)
 }
 
 type traceReader struct {
@@ -61,6 +69,7 @@ type traceReader struct {
 	line, counted int
 	depth         int // of arrays
 	spans         []*span
+	logs          tally
 }
 
 // next reads an object, or a bracket of the arrays around the objects.
@@ -106,6 +115,9 @@ func (r *traceReader) readObject(text []byte) error {
 		}
 		return err
 	}
+	if d.ResourceLogs != nil || d.ScopeLogs != nil {
+		r.logs.add(r.line)
+	}
 	spans, err := d.spans()
 	for _, s := range spans {
 		s.line = r.line
@@ -122,6 +134,12 @@ func (d *document) spans() (spans []*span, err error) {
 		return d.otlpExport.spans(), nil
 	case d.Result != nil:
 		return d.Result.spans(), nil
+	case d.Trace != nil:
+		return d.Trace.spans(), nil
+	case d.ScopeSpans != nil || d.InstrumentationLibrarySpans != nil:
+		return (&otlpExport{ResourceSpans: []otlpResourceSpans{d.otlpResourceSpans}}).spans(), nil
+	case d.ResourceMetrics != nil || d.ResourceLogs != nil || d.ResourceProfiles != nil || d.ScopeMetrics != nil || d.ScopeLogs != nil:
+		return nil, nil
 	case d.Spans != nil:
 		return d.jaegerTrace.spans(), nil
 	case d.Data != nil:
@@ -147,7 +165,7 @@ func (c *count) UnmarshalJSON(text []byte) error {
 	}
 	n, err := strconv.ParseInt(strings.TrimSuffix(strings.Trim(string(text), `"`), ".0"), 10, 64)
 	if err != nil {
-		return fmt.Errorf("the time or duration %.40s is not a whole number", text)
+		return fmt.Errorf("the time, duration or count %.40s is not a whole number", text)
 	}
 	*c = count(n)
 	return nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strconv"
 	"strings"
 )
@@ -116,7 +117,7 @@ func (r *xesReader) describe(s *step, a xesAttribute) {
 	case a.key == r.log.timeName && !r.Times.None:
 		s.time, r.hasTimes = strings.TrimSpace(a.value), true
 	default:
-		s.attrs = a.appendTo(s.attrs)
+		s.attrs = r.appendAttribute(s.attrs, a)
 		if r.otherDate == "" && !r.hasTimes && (a.kind == "date" || a.kind == "string" && mayBeTime(a.key, a.value)) {
 			r.otherDate = a.key
 		}
@@ -146,7 +147,7 @@ func (r *xesReader) closeTrace() error {
 		}
 		s.key = trace.name
 		for _, a := range trace.attrs {
-			s.attrs = a.appendTo(s.attrs)
+			s.attrs = r.appendAttribute(s.attrs, a)
 		}
 		if err := r.log.add(s); err != nil {
 			return err
@@ -172,12 +173,24 @@ func (r *xesReader) finish(to *Sink) error {
 	return r.log.finish()
 }
 
-// appendTo keeps the attribute's declared type. A value that JSON has no such form for, like NaN, stays text.
-func (a xesAttribute) appendTo(to attrs) attrs {
-	switch a.kind {
+// leadingZeros matches those of a number, after its sign.
+var leadingZeros = regexp.MustCompile(`^([-+]?)0+(\d)`)
+
+// appendAttribute keeps the attribute's declared type, and writes a date as the event's time is written.
+// A value that JSON has no such form for, like NaN, stays text.
+func (r *xesReader) appendAttribute(to attrs, a xesAttribute) attrs {
+	switch value := strings.TrimSpace(a.value); a.kind {
 	case "int", "float":
-		if number := tidyNumber(strings.TrimSpace(a.value)); number != "" && !isLongCode(number) {
+		number := tidyNumber(value)
+		if number == "" {
+			number = tidyNumber(leadingZeros.ReplaceAllString(value, "$1$2"))
+		}
+		if number != "" && !isLongCode(number) {
 			return to.raw(a.key, number)
+		}
+	case "date":
+		if at := r.log.times.readAlone(value); !at.IsZero() {
+			return to.text(a.key, timeText(at))
 		}
 	case "boolean":
 		if truth, err := strconv.ParseBool(a.value); err == nil {

@@ -25,8 +25,8 @@ func (z zipkinSpan) span() *span {
 	at := z.LocalEndpoint
 	s := &span{
 		id: newSpanID(z.TraceID, z.ID), parent: newSpanID(z.TraceID, z.ParentID),
-		name: z.Name, kind: parseKind(z.Kind), failed: z.Tags["error"] != nil,
-		service: at.ServiceName, process: at.ServiceName + at.IPv4 + at.IPv6,
+		name: z.Name, kind: parseKind(z.Kind), shared: z.Shared, failed: z.Tags["error"] != nil || isError(z.Tags.text("otel.status_code")),
+		service: at.ServiceName, process: at.ServiceName + at.IPv4 + at.IPv6 + z.Tags.instance(),
 		start: z.Timestamp.time(time.Microsecond), attrs: z.Tags,
 	}
 	if z.Shared && s.kind == "" {

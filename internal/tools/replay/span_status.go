@@ -1,0 +1,64 @@
+package replay
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// spanKind is a kind of OpenTelemetry's, in lower case, or "" if none is recorded.
+type spanKind string
+
+const (
+	kindInternal spanKind = "internal"
+	kindServer   spanKind = "server"
+	kindClient   spanKind = "client"
+	kindProducer spanKind = "producer"
+	kindConsumer spanKind = "consumer"
+)
+
+// word spells a kind, a status or a flag in one way. Tables write a number such as 2 as 2.0.
+func word(text string) string { return columnKey(strings.TrimSuffix(text, ".0")) }
+
+// parseKind reads a name such as CLIENT or SPAN_KIND_CLIENT, or OTLP's number.
+func parseKind(text string) spanKind {
+	name := strings.TrimPrefix(word(text), "spankind")
+	for i, kind := range []spanKind{kindInternal, kindServer, kindClient, kindProducer, kindConsumer} {
+		if name == string(kind) || name == strconv.Itoa(i+1) {
+			return kind
+		}
+	}
+	return ""
+}
+
+// parseStatus reads a status such as ERROR or STATUS_CODE_ERROR, OTLP's number for it, or HTTP's.
+// As in OpenTelemetry, a status from 400 to 499 is a failure for all but the server. One that is not known counts as a failure.
+func parseStatus(text string, kind spanKind) (failed, known bool) {
+	status := strings.TrimPrefix(word(text), "statuscode")
+	if code, _ := strconv.Atoi(status); code >= 100 && code < 600 {
+		return code >= 500 || code >= 400 && kind != kindServer, true
+	}
+	if status == "1" || !isError(status) {
+		return false, true
+	}
+	return true, slices.Contains([]string{"2", "error", "failed", "failure"}, status)
+}
+
+// isError reads a flag, or a message that is there only after a failure.
+func isError(text string) bool {
+	flag := word(text)
+	return !noValue.MatchString(flag) && !slices.Contains([]string{"0", "f", "false", "n", "no", "noerror", "nil", "ok", "success", "unset"}, flag)
+}
+
+// lostParts are the counts, as columnKey spells them, of what an SDK threw away when a span passed its limits.
+var lostParts = []string{"droppedeventscount", "droppedlinkscount", "droppedattributescount"}
+
+// reportLoss reports whether the attributes hold such a count, which formats other than OTLP have as a tag or a column.
+func (v values) reportLoss() bool {
+	for name := range v {
+		if strings.Contains(name, "ropped") && slices.Contains(lostParts, strings.TrimPrefix(columnKey(name), "otel")) && isError(v.text(name)) {
+			return true
+		}
+	}
+	return false
+}
