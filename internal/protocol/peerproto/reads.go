@@ -136,7 +136,7 @@ const SmallPage = 1 << 10
 type Read struct {
 	ID uint64
 	Bookmark
-	Limit  int // bytes to scan
+	Limit  int // bytes to scan; 0 asks only that the verdicts beyond the bookmark be kept, and gets no answer
 	Follow bool
 }
 

@@ -31,6 +31,9 @@ func (c *Calls) Barrier(rules uint64, done func(error)) {
 
 func (c *Calls) barrier(rules uint64, opening *Opening, timeout time.Duration, done func([]peerproto.BarrierReply, bool)) {
 	f := &barrier{call: c.newCall(timeout), rules: rules, opening: opening, done: done}
+	if opening != nil {
+		f.id = opening.id
+	}
 	f.answers = make([]peerproto.BarrierReply, len(c.env.View.Shards))
 	for shard := range f.answers {
 		if f.awaits(shard) {

@@ -46,6 +46,7 @@ type Feed struct {
 	window    window
 	unread    int // without follow: shards that have not reached their target
 	giveUp    time.Duration
+	holdAt    time.Duration
 	overrun   int // bytes pushed since the pause began
 	paused    bool
 	offered   bool
@@ -75,8 +76,8 @@ const (
 // Subscribe feeds a reader the verdicts after an opening: all that were final then, or with Follow also all to come.
 func (c *Calls) Subscribe(from *Opening, reader Reader) *Feed {
 	f := &Feed{
-		Selection: from.wanted, calls: c, id: c.env.NewVersion(), reader: reader, since: from.Since, histories: from.Histories,
-		shards: make([]feedShard, len(from.Places)), giveUp: c.env.Now + giveUpAfter,
+		Selection: from.wanted, calls: c, id: from.id, reader: reader, since: from.Since, histories: from.Histories,
+		shards: make([]feedShard, len(from.Places)), giveUp: c.env.Now + giveUpAfter, holdAt: c.env.Now + holdEvery,
 	}
 	f.lastAsked = int(f.id % uint64(len(f.shards))) // so that short visits don't all favour the same shards
 	for i, p := range from.Places {
@@ -121,7 +122,13 @@ func (f *Feed) end(err error) {
 func (f *Feed) wants(s *feedShard) bool { return f.Follow || s.after < s.target }
 
 func (f *Feed) tick() {
-	if f.closed || f.paused {
+	if f.closed {
+		return
+	}
+	if f.calls.env.Now >= f.holdAt {
+		f.holdUnread()
+	}
+	if f.paused {
 		return
 	}
 	if !f.Follow && f.calls.env.Now >= f.giveUp {

@@ -19,6 +19,7 @@ const (
 // Opening is a checked cursor, from which a feed can begin.
 type Opening struct {
 	Cursor
+	id      uint64 // of its barrier and then of its feed, so that a home keeps verdicts for both as for one reader
 	wanted  request.Selection
 	targets []uint64 // without Follow: each shard's newest verdicts
 }
@@ -26,7 +27,7 @@ type Opening struct {
 // Open checks what a reader gave for "after": a cursor, "" for the start, or "now".
 // If the cursor would skip verdicts, the error is a *request.Loss.
 func (c *Calls) Open(after string, wanted request.Selection, done func(*Opening, error)) {
-	o := &Opening{Cursor: startCursor(c.env.View, c.env.Now), wanted: wanted}
+	o := &Opening{Cursor: startCursor(c.env.View, c.env.Now), id: c.env.NewVersion(), wanted: wanted}
 	var loss request.Loss
 	var err error
 	switch {

@@ -17,6 +17,8 @@ const (
 	pageGrowth           = 4
 	// longestResend is the longest wait before a read is repeated.
 	longestResend = time.Second
+	// holdEvery is how often a feed that can't read on asks the homes to keep its verdicts.
+	holdEvery = 3 * time.Second
 )
 
 // read is a question for a page, with its repeats.
@@ -55,6 +57,16 @@ func (f *Feed) askWhatIsDue() {
 	}
 }
 
+// holdUnread keeps verdicts from expiring in the shards that wait for a slow reader, or for their turn.
+func (f *Feed) holdUnread() {
+	f.holdAt = f.calls.env.Now + holdEvery
+	for i := range f.shards {
+		if s := &f.shards[i]; f.Part.Has(i) && f.wants(s) && (f.paused || s.stage == behind) {
+			f.sendRead(i, 0)
+		}
+	}
+}
+
 // askForMore gives the shards that are behind their turns, as far as the window allows.
 // Going round the shards in order spreads the reads over the homes.
 func (f *Feed) askForMore() {
@@ -74,12 +86,17 @@ func (f *Feed) ask(shard, limit int) {
 	f.send(shard, limit)
 }
 
-func (f *Feed) send(shard, limit int) {
+func (f *Feed) sendRead(shard, limit int) {
 	env, s := f.calls.env, &f.shards[shard]
 	home, route := env.Route(shard)
 	m := peerproto.Read{ID: f.id, Limit: limit, Follow: f.Follow}
 	m.Bookmark = peerproto.Bookmark{History: s.history, After: s.after, Outcomes: f.Outcomes, Since: f.since}
 	env.Out.Send(home, m.Append(env.Out.Scratch(), route))
+}
+
+func (f *Feed) send(shard, limit int) {
+	env, s := f.calls.env, &f.shards[shard]
+	f.sendRead(shard, limit)
 	s.read.after, s.read.serial, s.known = s.after, env.Leaders()[shard].Serial, 0
 	s.askAt = env.Now + min(max(resendAfter, env.Now-s.read.began), longestResend)
 }
@@ -112,7 +129,7 @@ func (f *Feed) leadersChanged() {
 	f.histories = histories
 	for i := range f.shards {
 		if s := &f.shards[i]; s.read.serial != f.calls.env.Leaders()[i].Serial {
-			s.askAt = 0
+			s.askAt, f.holdAt = 0, min(f.holdAt, f.calls.env.Now+resendAfter)
 		}
 	}
 	f.tick()

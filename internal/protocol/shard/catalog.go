@@ -47,8 +47,8 @@ type catalog struct {
 	open    block // the batches after closed
 	current bool  // open reaches the newest batch, and publish keeps it so
 
-	hold expiryHold
-	walk spanWalk
+	holds []hold
+	walk  spanWalk
 }
 
 // tally sums up one rule's verdicts of one outcome.
@@ -97,6 +97,7 @@ func indexOfTally(tallies []tally, key request.RuleOutcome) int {
 func (h *home) openCatalog() {
 	h.enterHistory()
 	h.catalog.inherited = h.replica.End()
+	h.catalog.holds = []hold{{until: h.env.Now + holdGrace}}
 }
 
 // loadCatalog is put off until it is needed, since a failover makes many homes at once.

@@ -20,7 +20,7 @@ type expiry struct {
 
 // expireAll is for monitors that are not in the tail.
 func (h *home) expireAll(expired []expiry) {
-	if len(expired) == 0 || !h.mayExpire() {
+	if len(expired) == 0 || !h.catalogIsCurrent() {
 		return
 	}
 	t := h.timers
@@ -35,7 +35,7 @@ func (h *home) expireAll(expired []expiry) {
 // goOnExpiring takes the oldest expiry a portion further, or drops it if its monitor has changed.
 func (h *home) goOnExpiring() {
 	t := h.timers
-	if len(t.expiring) == 0 && !t.expired || !h.log.AppliedInherited() || h.full() || !h.mayExpire() {
+	if len(t.expiring) == 0 && !t.expired || !h.log.AppliedInherited() || h.full() || !h.catalogIsCurrent() {
 		return
 	}
 	if len(t.expiring) == 0 {

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -14,8 +13,12 @@ import (
 const (
 	// maxSteps bounds a staircase. Beyond it, a reader may be told of a loss that was not its own.
 	maxSteps = 16
-	// A reader that is catching up holds expiry back for holdLease after each page, and for at most maxHold in all.
-	holdLease, maxHold = 10 * time.Second, time.Hour
+	// holdLease is how long a reader that is behind keeps its verdicts from expiring, after its last word.
+	holdLease = 10 * time.Second
+	// holdGrace is how long a new home waits for the words of the last one's readers.
+	holdGrace = 2 * time.Second
+	// maxHold is how long a monitor is kept past its retention for readers, unless that retention is shorter.
+	maxHold = time.Hour
 )
 
 // expiries tells, for each outcome, whether a verdict beyond some index has expired since some time.
@@ -102,20 +105,25 @@ func (h *home) recordExpiry(newest newestByOutcome) {
 	h.editCatalog(replica.Edits{}.Set(expiriesKey, record))
 }
 
-// expiryHold lets readers that are catching up get past the oldest verdicts. In a busy cluster
-// some expire every second, so no long read would otherwise end without a loss.
-type expiryHold struct{ since, until time.Duration }
-
-func (x *expiryHold) renew(now time.Duration) {
-	if now >= x.until {
-		x.since = 0
-	}
-	x.since, x.until = cmp.Or(x.since, now), now+holdLease
+// hold keeps the verdicts beyond a reader's place from expiring. In a busy cluster some
+// expire every second, so no long read would otherwise end without a loss.
+type hold struct {
+	reader, after uint64
+	until         time.Duration
 }
 
-// mayExpire reports whether monitors may be deleted now.
-func (h *home) mayExpire() bool {
-	x, now := h.catalog.hold, h.env.Now
-	held := now < x.until && now-x.since < min(h.env.View.ShortestRetention(), maxHold)
-	return !held && h.catalogIsCurrent()
+// holdFor notes a reader's place, if it is behind, or else that it needs nothing kept.
+func (h *home) holdFor(reader, after uint64, behind bool) {
+	c, now := &h.catalog, h.env.Now
+	c.holds = slices.DeleteFunc(c.holds, func(x hold) bool { return x.reader == reader || x.until <= now })
+	if behind {
+		c.holds = append(c.holds, hold{reader, after, now + holdLease})
+	}
+}
+
+// isHeld reports whether a monitor that is past its retention waits for a reader.
+func (h *home) isHeld(key string, rec *replica.Record) bool {
+	unread := slices.ContainsFunc(h.catalog.holds, func(x hold) bool { return x.after < rec.LastVerdict && h.env.Now < x.until })
+	keep := h.retention(key, rec)
+	return unread && h.env.Now-rec.Touched-keep <= min(keep, maxHold)
 }

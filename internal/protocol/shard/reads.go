@@ -70,8 +70,8 @@ func (h *home) push(w *watcher, index uint64, items []byte) {
 func (h *home) answerBarrier(id uint64, mark *peerproto.Bookmark) peerproto.BarrierReply {
 	answer := peerproto.BarrierReply{ID: id, Shard: h.Shard, History: h.history(), LastVerdict: h.replica.LastVerdict}
 	answer.Shared, answer.ExpiredAt = h.check(mark)
-	if mark.Outcomes != 0 && h.isFarBehind(answer.Shared) {
-		h.catalog.hold.renew(h.env.Now)
+	if mark.Outcomes != 0 { // its feed comes next, or else its return with a cursor past a loss
+		h.holdFor(id, answer.Shared, answer.Shared < answer.LastVerdict)
 	}
 	return answer
 }
@@ -95,6 +95,10 @@ func (h *home) read(from cluster.NodeID, m *peerproto.Read) {
 	if m.History > h.history() {
 		return
 	}
+	if m.Limit == 0 {
+		h.holdFor(m.ID, m.After, true)
+		return
+	}
 	page := peerproto.Page{ID: m.ID, Shard: h.Shard, After: m.After, Through: m.After, History: h.history(), Answer: true}
 	upToDate := false
 	h.watchers = slices.DeleteFunc(h.watchers, func(w watcher) bool {
@@ -110,10 +114,8 @@ func (h *home) read(from cluster.NodeID, m *peerproto.Read) {
 	if !page.Gone && !upToDate {
 		h.fill(&page, m)
 	}
-	switch {
-	case page.More && h.isFarBehind(m.After):
-		h.catalog.hold.renew(h.env.Now)
-	case m.Follow && !page.More && !page.Gone:
+	h.holdFor(m.ID, shared, page.More || page.Gone || m.Follow && len(page.Items) > 0) // a follower says when it has them
+	if m.Follow && !page.More && !page.Gone {
 		h.shareWatcher(from)
 		h.watchers = append(h.watchers, watcher{from, m.ID, m.Outcomes, page.Through, h.env.Now + watchLease})
 	}

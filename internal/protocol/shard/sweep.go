@@ -106,6 +106,7 @@ func (h *home) attend(key string, rec *replica.Record, budget *int, expired []ex
 	case doubt, h.mayAwaitWithdrawn(key, rec):
 		*budget -= timerCost
 		h.scheduleAt(key, h.env.Now)
+	case old && h.isHeld(key, rec):
 	case old:
 		*budget -= expiryCost
 		return append(expired, expiry{key: own(key), header: rec.Header, next: rec.LastVerdict})
@@ -125,10 +126,13 @@ func (h *home) inDoubt(key string, rec *replica.Record) bool {
 }
 
 func (h *home) pastRetention(key string, rec *replica.Record) bool {
+	return h.env.Now-rec.Touched > h.retention(key, rec)
+}
+
+func (h *home) retention(key string, rec *replica.Record) time.Duration {
 	timeouts := h.env.View.TimeoutsOfKey(key)
-	keep := timeouts.RetainIdle
 	if rec.Flags&peerproto.Ended != 0 {
-		keep = timeouts.Retain
+		return timeouts.Retain
 	}
-	return h.env.Now-rec.Touched > keep
+	return timeouts.RetainIdle
 }

@@ -455,6 +455,7 @@ components:
       properties:
         cursor: {type: string}
         complete: {type: boolean}
+        ready: {type: boolean, description: "False while /readyz fails on this node, which may then not hear of new verdicts."}
     Monitor:
       type: object
       required: [entity, key, status, host, holders, witnesses, spares, hops, events, rules_version, waiting_for, verdicts]

@@ -175,6 +175,8 @@ func (o *verdictWriter) appendCursor(complete bool) {
 	o.lines = event.AppendString(append(o.lines, `{"cursor":`...), o.sub.Cursor())
 	if complete {
 		o.lines = append(o.lines, `,"complete":true`...)
+	} else if o.follow && o.server.backend.Standing().unfit() != "" { // it can't tell machines that are down from its being cut off
+		o.lines = append(o.lines, `,"ready":false`...)
 	}
 	o.lines = append(o.lines, "}\n"...)
 	o.cursorAt, o.sinceCursor = time.Now(), 0

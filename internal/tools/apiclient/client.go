@@ -145,6 +145,19 @@ func CursorPastLoss(err error) string {
 	return ""
 }
 
+// RefusesCursor reports whether a node has said that a cursor is of no use, as opposed to refusing the call for another cause.
+func RefusesCursor(err error) bool {
+	refusal, ok := errors.AsType[*Error](err)
+	return ok && (refusal.Body.Code == schema.CursorGone || refusal.Body.Code == schema.BadCursor)
+}
+
+// OfOneNode reports whether a failure that is not [Temporary] may lie with one node's address, certificate or proxy.
+// A node's own refusals have a code, and the others would give them too.
+func OfOneNode(err error) bool {
+	refusal, ok := errors.AsType[*Error](err)
+	return !ok || refusal.Body.Code == "" && refusal.Status != http.StatusUnauthorized && refusal.Status != http.StatusForbidden
+}
+
 // Temporary reports whether the same call may succeed later or on another node.
 func Temporary(err error) bool {
 	if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired {

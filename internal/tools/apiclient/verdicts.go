@@ -24,7 +24,9 @@ const (
 	// silenceLimit is how long a node may send nothing. It owes a cursor every second.
 	silenceLimit = 2500 * time.Millisecond
 	// resumeLimit is how long a stream that does not follow goes on trying without progress.
-	resumeLimit  = 10 * time.Second
+	resumeLimit = 10 * time.Second
+	// unreadyLimit is how long a follower stays with a node that says it is not ready. The others may be no better.
+	unreadyLimit = 2 * time.Second
 	maxLineBytes = 16 << 20
 	// maxQueryBytes is the longest query that goes in a URL. Proxies commonly allow 8 KiB.
 	maxQueryBytes = 7 << 10
@@ -58,10 +60,12 @@ type Verdicts struct {
 	lines    *bufio.Scanner
 	watchdog *time.Timer
 	hangUp   context.CancelCauseFunc
+	readyAt  time.Time // when it connected, or the node last was ready
 
 	sinceCursor []string            // ids of the verdicts read since the cursor
 	repeats     map[string]struct{} // ids returned before a break, and due again
 	failures    int
+	refusals    int // the latest failures that waiting won't mend
 	failedAt    time.Time
 	complete    bool
 	line        verdictLine
@@ -83,21 +87,35 @@ type verdictLine struct {
 	Time         string            `json:"time"`
 	Cursor       string            `json:"cursor"`
 	Complete     bool              `json:"complete"`
+	Ready        *bool             `json:"ready"`
 }
 
 // Verdicts opens a stream on the first node that answers. Ending ctx ends a waiting Next.
 func (c *Client) Verdicts(ctx context.Context, q Query) (*Verdicts, error) {
 	s := &Verdicts{ctx: ctx, client: c, query: q, node: int(c.current.Load()), repeats: map[string]struct{}{}}
-	var err error
+	var failure error
 	for range c.urls {
-		if err = s.connect(); err == nil {
+		switch err := s.connect(); {
+		case err == nil:
 			return s, nil
-		} else if !Temporary(err) {
-			break
+		case s.isFinal(err):
+			return nil, err
+		case Temporary(err):
+			failure = err
 		}
 		s.node = (s.node + 1) % len(c.urls)
 	}
-	return nil, err
+	return nil, failure
+}
+
+// isFinal counts a failure, and reports whether no node is worth another try.
+func (s *Verdicts) isFinal(err error) bool {
+	if Temporary(err) {
+		s.refusals = 0
+		return false
+	}
+	s.refusals++
+	return !OfOneNode(err) || s.refusals >= len(s.client.urls)
 }
 
 // EachVerdict reads a listing to its end, and returns the cursor after it. A verdict is valid as one from Next is.
@@ -150,7 +168,7 @@ func (s *Verdicts) Close() {
 	}
 }
 
-func (s *Verdicts) connect() error {
+func (s *Verdicts) parameters() url.Values {
 	query := url.Values{}
 	if s.query.After != "" {
 		query.Set("after", s.query.After)
@@ -161,6 +179,11 @@ func (s *Verdicts) connect() error {
 	if s.query.Part.Count() > 1 {
 		query.Set("part", s.query.Part.String())
 	}
+	return query
+}
+
+func (s *Verdicts) connect() error {
+	query := s.parameters()
 	if s.query.Follow {
 		query.Set("follow", "true")
 	}
@@ -179,6 +202,7 @@ func (s *Verdicts) connect() error {
 		return fmt.Errorf("%s is not a rove node: its /v1/verdicts has the content type %q, not %s", s.client.urls[s.node], kind, schema.VerdictsType)
 	}
 	s.response, s.lines = response, bufio.NewScanner(watchedReader{response.Body, s.watchdog, s.query.OnWait})
+	s.readyAt = time.Now()
 	s.lines.Buffer(make([]byte, 64<<10), maxLineBytes)
 	return nil
 }
@@ -223,7 +247,7 @@ func (s *Verdicts) readLine() (found bool, err error) {
 	}
 	if line.ID == "" {
 		s.takeCursor()
-		return false, nil
+		return false, s.checkReady()
 	}
 	v := &s.verdict
 	v.Entity, v.Key, v.Rule, v.Trigger, v.Message = line.Entity, line.Key, line.Rule, line.Trigger, line.Message
@@ -264,13 +288,35 @@ func (s *Verdicts) takeCursor() {
 	}
 }
 
+// checkReady leaves a node that may be cut off. It goes on sending cursors, so its silence won't show that.
+func (s *Verdicts) checkReady() error {
+	if s.line.Ready == nil || *s.line.Ready {
+		s.readyAt = time.Now()
+	} else if time.Since(s.readyAt) > unreadyLimit {
+		return fmt.Errorf("%s is not ready, and may not hear of new verdicts", s.client.urls[s.node])
+	}
+	return nil
+}
+
+// askForLoss returns the refusal of the cursor, with the one that resumes past the loss. Only a listing waits for slow shards to give it.
+func (s *Verdicts) askForLoss() error {
+	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+	defer cancel()
+	response, err := s.request(ctx, s.parameters().Encode())
+	if err != nil {
+		return err
+	}
+	response.Body.Close()
+	return request.ErrGone
+}
+
 func (s *Verdicts) whyEnded() error {
 	if err := s.lines.Err(); err != nil {
 		return fmt.Errorf("the verdict stream broke: %w", err)
 	}
 	switch code := schema.Code(s.response.Trailer.Get(schema.ErrorTrailer)); code {
-	case schema.CursorGone: // resuming gets the refusal itself, with its cursor
-		return request.ErrGone
+	case schema.CursorGone:
+		return s.askForLoss()
 	case schema.Unavailable:
 		return &Error{http.StatusServiceUnavailable, schema.Error{Code: code, Message: request.ErrUnavailable.Error()}}
 	}
@@ -286,7 +332,7 @@ func (s *Verdicts) prepareResume(cause error) error {
 	if err := s.ctx.Err(); err != nil {
 		return err
 	}
-	if !Temporary(cause) || (!s.query.Follow && time.Since(s.failedAt) > resumeLimit) {
+	if s.isFinal(cause) || (!s.query.Follow && time.Since(s.failedAt) > resumeLimit) {
 		return cause
 	}
 	if s.query.OnBreak != nil {

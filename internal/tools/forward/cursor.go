@@ -93,3 +93,11 @@ func writeSynced(path string, flag int, text []byte) error {
 	_, err = file.Write(text)
 	return errors.Join(err, file.Sync(), file.Close())
 }
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

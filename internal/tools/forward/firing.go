@@ -90,12 +90,8 @@ func (f *firingAlerts) rewrite() error {
 	if err := replaceFile(f.path, text); err != nil {
 		return fmt.Errorf("storing the firing alerts: %w", err)
 	}
-	dir, err := os.Open(filepath.Dir(f.path))
-	if err != nil {
-		return err
-	}
 	f.fileBytes = len(text)
-	return errors.Join(dir.Sync(), dir.Close())
+	return syncDir(filepath.Dir(f.path))
 }
 
 // linesOf puts each line's end before it, which also ends a line that a failed write has cut short.

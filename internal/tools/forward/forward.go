@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -23,6 +24,8 @@ const (
 	parallel   = 8
 	firstPause = 100 * time.Millisecond
 	maxPause   = 30 * time.Second
+	// patience is how often the receiver may fail one delivery before that is set aside, to let later ones pass.
+	patience = 5
 	// remindInterval is what Prometheus itself uses for alerts.
 	remindInterval = time.Minute
 )
@@ -64,7 +67,7 @@ type item struct {
 }
 
 // Run forwards until ctx ends or the cluster refuses for good. It stores a
-// cursor only after everything before it was accepted, so it may be killed at any time.
+// cursor only after everything before it was accepted or set aside, so it may be killed at any time.
 func Run(ctx context.Context, c Config) error {
 	file, err := openCursorFile(c.CursorFile, c.Outcomes)
 	if err != nil {
@@ -91,6 +94,8 @@ func Run(ctx context.Context, c Config) error {
 		background.Go(func() { c.remind(ctx, receiver) })
 	}
 
+	background.Go(func() { c.retryRefused(ctx) })
+
 	for first := range items {
 		// The first cursor says when the reading began. Without it, a restart could not know what has expired since.
 		if file.state.Cursor == "" {
@@ -106,7 +111,7 @@ func Run(ctx context.Context, c Config) error {
 			return err
 		}
 	}
-	if status := apiclient.StatusOf(readErr); status == http.StatusGone || status == http.StatusBadRequest {
+	if apiclient.RefusesCursor(readErr) {
 		return c.reportLoss(ctx, file, readErr)
 	}
 	return readErr
@@ -166,20 +171,47 @@ func (c *Config) read(ctx context.Context, after string, items chan<- item) erro
 	}
 }
 
-// deliver returns nil once all the verdicts are accepted. It gives up only when ctx ends.
+// deliver returns nil once all the verdicts are accepted or set aside.
 func (c *Config) deliver(ctx context.Context, verdicts []verdict.Verdict) error {
 	var wg sync.WaitGroup
 	slots := make(chan struct{}, parallel)
-	always := func(error) bool { return true }
-	for batch := range slices.Chunk(verdicts, c.Receiver.BatchSize()) {
+	batches := slices.Collect(slices.Chunk(verdicts, c.Receiver.BatchSize()))
+	errs := make([]error, len(batches))
+	for i, batch := range batches {
 		slots <- struct{}{}
 		wg.Go(func() {
-			_ = c.retry(ctx, "delivery failed", always, func() error { return c.Receiver.Deliver(ctx, batch) }) // fails only with ctx
-			<-slots
+			defer func() { <-slots }()
+			refusal := c.retry(ctx, "delivery failed", patiently(), func() error { return c.Receiver.Deliver(ctx, batch) })
+			if refusal == nil || ctx.Err() != nil {
+				return
+			}
+			for _, v := range batch {
+				errs[i] = cmp.Or(errs[i], c.setAside(v.ID(), verdict.AppendJSON(nil, &v), refusal))
+			}
 		})
 	}
 	wg.Wait()
-	return ctx.Err()
+	return cmp.Or(ctx.Err(), cmp.Or(errs...))
+}
+
+// patiently returns the judge of one delivery's failures. It waits without end for a receiver that takes nothing now.
+func patiently() func(error) bool {
+	failures := 0
+	return func(err error) bool {
+		if !takesNothing(err) {
+			failures++
+		}
+		return failures < patience
+	}
+}
+
+// takesNothing reports whether a failure can't be due to what was sent: the receiver is out of reach, or asks for a pause.
+func takesNothing(err error) bool {
+	if refusal, ok := errors.AsType[*refusedError](err); ok {
+		return refusal.code == http.StatusTooManyRequests || refusal.retryAfter > 0
+	}
+	failure, ok := errors.AsType[*net.OpError](err)
+	return ok && (failure.Op == "dial" || failure.Op == "proxyconnect")
 }
 
 // remind runs until ctx ends.
@@ -188,9 +220,7 @@ func (c *Config) remind(ctx context.Context, receiver forgetful) {
 		if err := receiver.Remind(ctx); err != nil && ctx.Err() == nil {
 			c.Log.Warn("reminder failed", "error", err)
 		}
-		select {
-		case <-time.After(cmp.Or(c.remindEvery, remindInterval)):
-		case <-ctx.Done():
+		if !sleep(ctx, cmp.Or(c.remindEvery, remindInterval)) {
 			return
 		}
 	}
@@ -206,15 +236,27 @@ func (c *Config) retry(ctx context.Context, what string, worthIt func(error) boo
 		if ctx.Err() != nil {
 			break
 		}
-		pause := limit/2 + rand.N(limit/2)
-		if refusal, ok := errors.AsType[*refusedError](err); ok {
-			pause = max(pause, refusal.retryAfter)
-		}
+		pause := max(limit/2+rand.N(limit/2), askedPause(err))
 		c.Log.Warn(what, "error", err, "retry_in", pause.Round(time.Millisecond).String())
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-		}
+		sleep(ctx, pause)
 	}
 	return ctx.Err()
+}
+
+// askedPause is a refusal's Retry-After, or 0.
+func askedPause(err error) time.Duration {
+	if refusal, ok := errors.AsType[*refusedError](err); ok {
+		return refusal.retryAfter
+	}
+	return 0
+}
+
+// sleep returns false if ctx ends first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }

@@ -41,7 +41,7 @@ func configFor(t *testing.T, count int, receiver Receiver) Config {
 			return
 		}
 		if err != nil {
-			w.WriteHeader(http.StatusBadRequest)
+			http.Error(w, `{"code":"bad_cursor","error":"not a cursor of this cluster"}`, http.StatusBadRequest)
 			return
 		}
 		w.Header().Set("Content-Type", "application/x-ndjson")

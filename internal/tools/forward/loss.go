@@ -32,12 +32,19 @@ func (c *Config) reportLoss(ctx context.Context, file *cursorFile, refusal error
 	c.Log.Error("cannot resume, and verdicts may never be delivered", "error", refusal)
 
 	notice := Notice{ID: fmt.Sprintf("%016x", xxhash.Sum64String(file.state.Cursor)), Kind: "cannot_resume", Message: "rove forward " + loss.Error()}
-	err := c.retry(ctx, "notice of the loss not delivered", mayAcceptLater, func() error { return c.Receiver.Notify(ctx, notice) })
+	patient := patiently()
+	worthIt := func(err error) bool { return mayAcceptLater(err) && patient(err) }
+	err := c.retry(ctx, "notice of the loss not delivered", worthIt, func() error { return c.Receiver.Notify(ctx, notice) })
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	if err != nil {
+	if err != nil && !mayAcceptLater(err) {
 		c.Log.Error("the receiver refuses the notice of the loss", "error", err)
+	} else if err != nil {
+		body, _ := json.Marshal(notice) // which has only strings
+		if err := c.setAside(notice.ID, body, err); err != nil {
+			return errors.Join(loss, err)
+		}
 	}
 	return errors.Join(loss, file.advance(resume))
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"database/sql"
 	"fmt"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -79,4 +80,12 @@ func TestALibraryOnAConnectionInAnotherEncodingIsRefused(t *testing.T) {
 			t.Errorf("%s gave %v", call, err)
 		}
 	}
+}
+
+func TestTheRelayPassesOverANodeWithAnotherScheme(t *testing.T) {
+	t.Parallel()
+	db, secure := pgtest.Start(t, "SELECT rove.emit('parcel', 'P1', 'paid')"), httptest.NewTLSServer(nil)
+	defer secure.Close()
+	startRelay(t, db.URL, secure.Listener.Addr().String(), secure.URL, streamtest.Start(t, 1).URL)
+	await(t, "an empty outbox", func() bool { return db.Count("rove.outbox") == 0 })
 }

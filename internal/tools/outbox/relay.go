@@ -37,7 +37,9 @@ type relay struct {
 	nodes  []*url.URL
 	secure *tls.Config
 	dials  int
-	link   *link // nil between two nodes
+	// refusals counts the latest failures in a row that waiting won't mend.
+	refusals int
+	link     *link // nil between two nodes
 
 	stalled         stalls
 	restingEntities map[string]time.Time // when a node refused each
@@ -60,9 +62,10 @@ func Relay(ctx context.Context, config Config) error {
 	for ctx.Err() == nil {
 		err := r.step(ctx)
 		if err == nil || ctx.Err() != nil {
+			r.refusals = 0
 			continue
 		}
-		if !temporary(err) {
+		if r.isFinal(err) {
 			return err
 		}
 		r.warn("events wait in the outbox", "cause", err)
@@ -190,12 +193,18 @@ func (r *relay) warn(message string, args ...any) {
 	}
 }
 
-func temporary(err error) bool {
+// isFinal counts a failure, and reports whether it needs an operator.
+func (r *relay) isFinal(err error) bool {
 	if failure, ok := errors.AsType[databaseError](err); ok {
-		return !failure.lasting
+		return failure.lasting
 	}
 	if refusal, ok := errors.AsType[*clientproto.StatusError](err); ok {
 		err = &apiclient.Error{Status: refusal.Status}
 	}
-	return apiclient.Temporary(err)
+	if apiclient.Temporary(err) {
+		r.refusals = 0
+		return false
+	}
+	r.refusals++
+	return !apiclient.OfOneNode(err) || r.refusals >= len(r.nodes)
 }
