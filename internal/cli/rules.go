@@ -180,7 +180,7 @@ func keepsEntities(ctx context.Context, client *apiclient.Client, next *rules.Se
 	} else if err != nil {
 		return err
 	}
-	current, err := rules.Parse(text)
+	current, err := rules.Load(text)
 	if err != nil {
 		return fmt.Errorf("reading the cluster's rules: %w", err)
 	}

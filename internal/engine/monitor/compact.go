@@ -38,10 +38,12 @@ func (m *Monitor) compact() {
 		}
 	}
 	m.instances.lastAnswer = ""
-	for _, in := range m.instances.list {
-		if in.deadline != 0 {
-			m.log = m.appendOpen(in)
-		}
+	m.log = m.appendInstances(m.instances.list)
+	for _, v := range m.owed {
+		m.log = m.appendOwed(v)
+	}
+	for rule := range m.instances.withdrawn.members() {
+		m.log = codec.Uint(m.begin(tagWithdrawn), rule)
 	}
 	for rule := range m.instances.decided.members() {
 		m.log = codec.Uint(m.begin(tagDecided), rule)

@@ -184,7 +184,7 @@ func (m *Monitor) decodeFact(r *codec.Reader, s *step) {
 	f := fact{typ: int32(i)}
 	if s.tag&factBits == markedFact {
 		f.marks = m.offset(r)
-		r.Take(m.format.keptOf(typ).Span)
+		f.marksPiece = int32(m.readResults(r, m.format.keptOf(typ).Span).piece + 1)
 	}
 	f.values = m.offset(r)
 	skipValues(r, typ)
@@ -235,6 +235,16 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 		if i := index(r, len(m.rules.Rules)); i != none {
 			m.instances.decided.add(i)
 		}
+	case tagWithdrawn:
+		if i := index(r, len(m.rules.Rules)); i != none {
+			m.instances.withdrawn.add(i)
+		}
+	case tagOpenMany:
+		m.decodeOpenMany(r)
+	case tagOwed:
+		m.decodeOwed(r)
+	case tagPaid:
+		m.decodePaid(r)
 	case tagTime:
 		m.nextTime = time.Unix(int64(r.Uint()), int64(r.Below(int(time.Second))))
 	case tagRun:
@@ -284,12 +294,13 @@ func (m *Monitor) decodeWait(r *codec.Reader, tag byte) {
 	w.body.start = m.offset(r)
 	if i := r.Below(len(m.rules.Types) + 1); i > 0 {
 		typ := m.rules.Types[i-1]
-		for _, role := range typ.Roles {
-			guard := rules.Truth(r.Byte())
-			if guard > rules.True {
+		guards := m.readResults(r, len(typ.Roles))
+		w.trigger = guards.trigger
+		for i, guard := range guards.inline {
+			if rules.Truth(guard) > rules.True {
 				r.Fail()
 			}
-			w.trigger = w.trigger || guard != rules.False && role.Use == rules.AsTrigger
+			w.trigger = w.trigger || rules.Truth(guard) != rules.False && typ.Roles[i].Use == rules.AsTrigger
 		}
 		skipValues(r, typ)
 	}
@@ -326,6 +337,23 @@ func (m *Monitor) decodeOpen(r *codec.Reader, tag byte) {
 		in.answer = cmp.Or(r.View(), m.instances.lastAnswer)
 		m.instances.lastAnswer = in.answer
 	}
+	m.addInstance(r, in)
+}
+
+func (m *Monitor) decodeOpenMany(r *codec.Reader) {
+	in, start := instance{fact: index(r, len(m.history.facts)), triggered: m.takeTime()}, decodeDeadline(r)
+	for range r.Count() {
+		in.rule += r.Below(len(m.rules.Rules) - in.rule)
+		if r.Err() != nil {
+			return
+		}
+		in.deadline = later(start, m.within(&in))
+		m.addInstance(r, in)
+	}
+}
+
+// addInstance fails r if the rules allow no such instance.
+func (m *Monitor) addInstance(r *codec.Reader, in instance) {
 	if r.Err() != nil {
 		return
 	}

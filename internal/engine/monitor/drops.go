@@ -7,14 +7,14 @@ import (
 )
 
 // doom works out which waiters have a dropped event in their past. It is built only while
-// a dropped event is missing, and afresh if one arrives after all.
+// a dropped event is missing. If one arrives after all, what follows from the others is worked out again.
 type doom struct {
 	valid bool
 	// drops and waiters say how many of each it has seen.
 	drops, waiters int
 	// from gives, for a source, its first event that is dropped or needs a dropped one.
 	from map[int]doomed
-	// dependents lists for each source the waiters that need one of its events before that.
+	// dependents lists for each source the waiters that need one of its events.
 	dependents [][]dependent
 	todo       []doomedWaiter
 }
@@ -55,12 +55,13 @@ func (m *Monitor) spreadDrops() {
 	if !d.valid {
 		*d = doom{valid: true, from: map[int]doomed{}, dependents: d.dependents[:0]}
 	}
-	for ; d.drops < len(w.drops); d.drops++ {
+	for ; d.drops < len(w.drops) && !m.search.stopped(); d.drops++ {
+		m.search.visits += recordWork
 		if at := w.drops[d.drops]; w.isDropped(at) {
-			d.condemn(at, at)
+			m.condemn(at, at)
 		}
 	}
-	for ; d.waiters < len(w.waiters); d.waiters++ {
+	for ; d.waiters < len(w.waiters) && !m.search.stopped(); d.waiters++ {
 		if x := w.waiters[d.waiters]; !x.left {
 			for need, ok := (place{x.at.source, x.at.seq - 1}), true; ok; need, ok = x.edges.next(m) {
 				if !m.history.isReady(need) {
@@ -69,42 +70,47 @@ func (m *Monitor) spreadDrops() {
 			}
 		}
 	}
-	for len(d.todo) > 0 && !m.putsOff() {
+	for len(d.todo) > 0 && !m.search.stopped() && !m.putsOff() {
 		t := d.todo[len(d.todo)-1]
 		d.todo = d.todo[:len(d.todo)-1]
 		x := &w.waiters[t.waiter]
 		if x.deadline != 0 {
 			m.closeWaiter(t.waiter, verdict.Dropped, "its past has event "+name(m.history.id(t.cause))+", which was dropped")
 		}
-		d.condemn(x.at, t.cause)
+		m.condemn(x.at, t.cause)
 	}
 }
 
 func (d *doom) depend(waiter int, need place) {
 	if first, ok := d.from[need.source]; ok && first.seq <= need.seq {
 		d.todo = append(d.todo, doomedWaiter{waiter, first.cause})
-		return
 	}
 	d.dependents = withList(d.dependents, need.source)
 	d.dependents[need.source] = append(d.dependents[need.source], dependent{waiter, need.seq})
 }
 
 // condemn notes that the event at a place, and so every later one of its source, needs cause.
-func (d *doom) condemn(at, cause place) {
-	if first, ok := d.from[at.source]; ok && first.seq <= at.seq {
+func (m *Monitor) condemn(at, cause place) {
+	d := &m.waiting.doom
+	m.search.visits += recordWork
+	first, had := d.from[at.source]
+	if had && first.seq <= at.seq {
 		return
 	}
 	d.from[at.source] = doomed{at.seq, cause}
 	d.dependents = withList(d.dependents, at.source)
-	spared := d.dependents[at.source][:0]
+	m.search.visits += int64(len(d.dependents[at.source]))
 	for _, x := range d.dependents[at.source] {
-		if x.needs >= at.seq {
+		if x.needs >= at.seq && (!had || x.needs < first.seq) {
 			d.todo = append(d.todo, doomedWaiter{x.waiter, cause})
-		} else {
-			spared = append(spared, x)
 		}
 	}
-	d.dependents[at.source] = spared
+}
+
+// reconsider forgets what followed from the drops, one of which was false.
+func (d *doom) reconsider() {
+	d.drops, d.todo = 0, d.todo[:0]
+	clear(d.from)
 }
 
 // closeWaiter makes a waiter's instances inconclusive. It goes on waiting, for the sake of later events.

@@ -61,6 +61,9 @@ func (m *Monitor) judgeAwaited(role *rules.Role) {
 	}
 	slices.Sort(s.answers)
 	for _, i := range s.answers {
+		if s.stopped() {
+			return
+		}
 		m.sayMatch(rule, s.plan)
 		if f := m.instances.list[i].fact; m.putsOff() {
 			m.commit(m.appendOpen(instance{rule: rule.Index, fact: f, deadline: atOnce, answer: m.out.take()}))
@@ -131,13 +134,24 @@ func (m *Monitor) answerPassing(x *triggerIndex, rule *rules.Rule, oldest int) b
 	return true
 }
 
+// opensInstances reports whether the current event triggers an expect rule.
+func (m *Monitor) opensInstances() bool {
+	c := &m.current
+	return c.typ != nil && slices.ContainsFunc(c.typ.KeptUntracked.Roles, c.triggers)
+}
+
 // openExpectations opens the expect instances of the current event, which is the latest fact if it has any.
 func (m *Monitor) openExpectations() {
 	c := &m.current
+	c.opened = c.opened[:0]
 	for _, role := range c.typ.KeptUntracked.Roles {
-		if c.triggers(role) && c.guards[role.Index] == rules.True && !m.rules.Withdrawn(role.Rule) {
-			m.commit(m.appendOpen(instance{rule: role.Rule.Index, fact: len(m.history.facts) - 1, deadline: later(c.now, c.waitFor(role.Rule)), triggered: c.time}))
+		if c.triggers(role) && c.guards[role.Index] == rules.True && !m.isWithdrawn(role.Rule) {
+			c.opened = append(c.opened, instance{rule: role.Rule.Index, fact: len(m.history.facts) - 1, deadline: later(c.now, c.waitFor(role.Rule)), triggered: c.time})
 		}
+	}
+	if len(c.opened) > 0 {
+		m.search.visits += int64(len(c.opened)) * recordWork
+		m.commit(m.appendInstances(c.opened))
 	}
 }
 

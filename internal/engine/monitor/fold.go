@@ -35,9 +35,11 @@ type arrival struct {
 	values []rules.Value
 	marks  []mark // for each role up to the last kept one
 
-	past, needed set    // scratch memory for dropImplied
-	read         set    // for findRead
-	encoded      []byte // and for writeWait
+	past, needed set        // scratch memory for dropImplied
+	read         set        // for findRead
+	encoded      []byte     // for writeWait
+	results      []byte     // for that and writeReady
+	opened       []instance // and for openExpectations
 }
 
 // recordOverhead is at least the size of a record without its names, values and edges.
@@ -103,14 +105,21 @@ func (m *Monitor) classify(e *event.Event) {
 	if e.Replayed && c.typ.Timed && len(e.Time) > 0 {
 		c.time = e.Instant()
 	}
+	m.learnWithdrawals(e)
 	for _, role := range c.typ.Roles {
-		c.guards = append(c.guards, m.search.evaluator.Guard(role.Term.Guard, e.Attrs))
+		guard := rules.False
+		if !m.leavesOut(role.Rule) {
+			guard = m.search.evaluator.NextGuard(role.Term.Guard, e.Attrs)
+		}
+		c.guards = append(c.guards, guard)
 	}
+	m.search.evaluator.EndEvent()
+	m.search.visits += int64(len(c.guards))
 	c.findRead(c.typ.Roles)
 	for slot, path := range c.typ.Paths {
 		var raw []byte
 		if c.read.has(slot) {
-			raw = path.Extract(e.Attrs)
+			raw = m.search.evaluator.Extract(path, e.Attrs)
 		}
 		c.raw = append(c.raw, m.abridge(slot, raw))
 	}
@@ -168,12 +177,12 @@ func (m *Monitor) admit() {
 	if c.typ != nil && !blind {
 		c.values = c.values[:0]
 		for _, raw := range c.raw {
-			c.values = append(c.values, rules.ParseValue(raw))
+			c.values = append(c.values, m.search.evaluator.Parse(raw))
 		}
 		isFact = m.worthKeeping(own)
 	}
 	if isFact || len(c.steps) > 0 {
-		blind = blind || h.full() || !m.fits(c.size()+c.linksSize())
+		blind = blind || h.full() || !m.fits(c.size()+c.linksSize()) || m.instances.count >= maxOpen && m.opensInstances()
 	}
 
 	switch {
@@ -243,7 +252,8 @@ func (m *Monitor) worthKeeping(own int32) bool {
 			c.raw[slot] = nil
 		}
 	}
-	if c.typ.Copies == 0 || len(c.steps) > 0 {
+	enough := m.rules.Copies(c.typ)
+	if enough == 0 || len(c.steps) > 0 {
 		return true
 	}
 	// It adds nothing to a run that already has enough facts just like it.
@@ -252,7 +262,7 @@ func (m *Monitor) worthKeeping(own int32) bool {
 		switch {
 		case s.fact == none || !m.resembles(int(s.fact)):
 			return true
-		case copies == c.typ.Copies:
+		case copies == enough:
 			return false
 		case s.tag&edgeBits != 0:
 			return true
@@ -301,11 +311,3 @@ func (m *Monitor) resembles(f int) bool {
 }
 
 func (m *Monitor) typeOf(f int) *rules.Type { return m.rules.Types[m.history.facts[f].typ] }
-
-// markOf returns the mark of fact f for a kept role of its type.
-func (m *Monitor) markOf(f, role int) mark {
-	if offset := m.history.facts[f].marks; offset != 0 {
-		return mark(m.log[int(offset)+role])
-	}
-	return sureMark
-}

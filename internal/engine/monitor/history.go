@@ -89,6 +89,8 @@ type fact struct {
 	typ  int32
 	// marks and values are offsets in the log. marks is 0 if all are sure.
 	marks, values uint32
+	// marksPiece is the piece that has the marks, counting from 1, or 0.
+	marksPiece int32
 	// parsed is the place of the values in search.values, counting from 1, or 0.
 	parsed int32
 }
@@ -283,7 +285,9 @@ func (m *Monitor) conflicts(e *event.Event, at place) bool {
 	if !known || e.Dropped || first == m.format.digestOf(e.Digest) {
 		return false
 	}
-	return m.format != untrackedFormat || first != m.format.digestOf(e.RoundedDigest())
+	former := e.FormerDigests()
+	m.search.visits += int64(len(e.Attrs)) * digestWork
+	return first != m.format.digestOf(former.Summed) && (m.format != untrackedFormat || first != m.format.digestOf(former.Rounded))
 }
 
 // intern returns the index of the named source, which it adds if need be.

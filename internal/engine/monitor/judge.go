@@ -29,13 +29,14 @@ type instances struct {
 	// count counts those that are open. None lies before first.
 	count, first int
 	decided      set   // the rules whose instance with no trigger has its verdict
+	withdrawn    set   // the rules for which the state lacks events
 	doubts       []int // the instances of never rules
 	// lastAnswer is the latest in the log. One event may answer thousands of instances with the same words.
 	lastAnswer string
 }
 
 func (s *instances) reset() {
-	s.lastAnswer = ""
+	s.lastAnswer, s.withdrawn = "", s.withdrawn[:0]
 	s.list, s.decided, s.doubts, s.count, s.first = s.list[:0], s.decided[:0], s.doubts[:0], 0, 0
 }
 
@@ -61,20 +62,6 @@ func (s *instances) doubt(rule *rules.Rule) int {
 
 func (m *Monitor) settle(i int) { m.commit(codec.Uint(m.begin(tagSettle), i)) }
 
-// EndWithdrawn ends the open instances of withdrawn rules with no verdict, and reports whether there were any.
-func (m *Monitor) EndWithdrawn() (ended bool) {
-	if !m.rules.AnyWithdrawn() {
-		return false
-	}
-	for i := m.instances.first; i < len(m.instances.list); i++ {
-		if in := &m.instances.list[i]; in.deadline != 0 && m.rules.Withdrawn(m.rules.Rules[in.rule]) {
-			m.settle(i)
-			ended = true
-		}
-	}
-	return ended
-}
-
 func (m *Monitor) decide(rule *rules.Rule) { m.commit(codec.Uint(m.begin(tagDecided), rule.Index)) }
 
 // judge gives the verdicts that the current event decides, and works out its marks.
@@ -86,7 +73,7 @@ func (m *Monitor) judge() {
 		guard := c.guards[i]
 		k := newMark(guard, guard, guard)
 		switch {
-		case guard == rules.False, m.rules.Withdrawn(role.Rule):
+		case guard == rules.False, m.isWithdrawn(role.Rule), m.search.stopped():
 		case c.triggers(role):
 			m.judgeTrigger(role, guard)
 		case role.Use == rules.AsStep:
@@ -94,7 +81,7 @@ func (m *Monitor) judge() {
 		case role.Use == rules.AsAwaited && guard == rules.True:
 			m.judgeAwaited(role)
 		}
-		if k == sureMark && m.tracks(role.Rule) {
+		if k == sureMark && m.tracks(role.Rule) && !m.search.abandoned {
 			m.track(role)
 		}
 		switch {
@@ -206,7 +193,7 @@ func (m *Monitor) judgeNever(role *rules.Role, bound rules.Truth) {
 func (m *Monitor) expireInstance(i int) {
 	in := m.instances.list[i]
 	switch rule := m.rules.Rules[in.rule]; {
-	case m.rules.Withdrawn(rule):
+	case m.isWithdrawn(rule):
 	case in.fact == none:
 		m.mark(verdict.RuleError, "rule "+clip(rule.Name)+" may have a match: a guard or where"+unknownCause)
 	case in.answer != "":

@@ -10,6 +10,8 @@ const (
 	maxSteps   = 1 << 17
 	// maxWords bounds the memory for the steps' sets to 32 MiB: about 23,000 facts.
 	maxWords = 1 << 22
+	// maxOpen bounds the open instances, which take a byte of the state each and a hundred of memory.
+	maxOpen = 3_000_000
 
 	// A state may use promisedBytes for its first promisedEvents, and maxBytes after them.
 	// Garbage adds at most a fifteenth, and two such states still fit the queue to a peer.
@@ -23,6 +25,8 @@ const (
 	// and a part of an event that has more than inlineBytes becomes a piece.
 	largeState  = 128 << 10
 	inlineBytes = 128
+	// inlineTerms takes the place of inlineBytes for an event's results of guards, one for each term of its type.
+	inlineTerms = 512
 	// leastWanted is how many bytes of pieces are fetched for a monitor that has none.
 	leastWanted = 256 << 10
 	// expandedBytes is how many bytes of a cache's lists and objects stay converted for CEL, which takes several times as much.

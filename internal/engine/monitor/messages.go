@@ -15,20 +15,24 @@ import (
 
 const unknownCause = " could not be evaluated (for example, an attribute is missing, or the result is not a boolean)"
 
-// maxQuoted is how many bytes of a name or of a rule's text a message repeats.
-const maxQuoted = 120
+const (
+	// maxQuoted is how many bytes of a name or of a rule's text a message repeats.
+	maxQuoted = 120
+	// maxMessage cuts the message of a match of dozens of events with long names.
+	maxMessage = 4 << 10
+)
 
 // outbox holds the verdicts that have not been drained, and their text.
 type outbox struct {
 	verdicts []verdict.Verdict
 	text     []byte
 	// start is where the message being written starts in text.
-	start      int
-	labelBytes int // of the verdicts
+	start int
+	bytes int // about what the verdicts take when they are stored
 }
 
 func (o *outbox) discard() {
-	o.verdicts, o.text, o.start, o.labelBytes = o.verdicts[:0], o.text[:0], 0, 0
+	o.verdicts, o.text, o.start, o.bytes = o.verdicts[:0], o.text[:0], 0, 0
 }
 
 // say adds to the message being written.
@@ -47,29 +51,42 @@ func (o *outbox) take() string {
 
 // give makes a verdict with the message being written. rule is nil for the "*" verdict.
 func (m *Monitor) give(rule *rules.Rule, trigger event.ID, outcome verdict.Outcome, reason verdict.Reason) {
+	full := m.portion > 0 && m.out.bytes >= m.portion
+	switch message := clipTo(m.out.take(), maxMessage); {
+	case rule != nil && m.isWithdrawn(rule):
+	case full && trigger.Seq > 0: // it is the current event, since those who answer or expire an older one ask for room first
+		m.owe(rule, outcome, reason, message)
+	default:
+		m.emit(rule, trigger, outcome, reason, message)
+	}
+}
+
+// emit adds a verdict to the outbox, which must hold its message.
+func (m *Monitor) emit(rule *rules.Rule, trigger event.ID, outcome verdict.Outcome, reason verdict.Reason, message string) {
 	o := &m.out
-	message := o.take()
 	name, labels := verdict.Monitor, verdict.Labels("")
 	if rule != nil {
-		if m.rules.Withdrawn(rule) {
-			return
-		}
 		name, labels = rule.Name, rule.Labels
 	}
-	o.labelBytes += len(labels)
-	o.say(trigger.Source)
-	trigger.Source = o.take()
+	if n := len(o.verdicts); n > 0 && o.verdicts[n-1].Trigger.Source == trigger.Source {
+		trigger.Source = o.verdicts[n-1].Trigger.Source
+	} else {
+		o.say(trigger.Source)
+		trigger.Source = o.take()
+	}
+	o.bytes += verdictOverhead + len(name) + len(trigger.Source) + len(message) + len(labels)
 	o.verdicts = append(o.verdicts, verdict.Verdict{
 		Entity: m.rules.Name, Key: m.key, Instance: verdict.Instance{Rule: name, Trigger: trigger},
 		Outcome: outcome, Reason: reason, Message: message, Labels: labels,
 	})
 }
 
-func clip(s string) string {
-	if len(s) <= maxQuoted {
+func clip(s string) string { return clipTo(s, maxQuoted) }
+
+func clipTo(s string, end int) string {
+	if len(s) <= end {
 		return s
 	}
-	end := maxQuoted
 	for end > 0 && !utf8.RuneStart(s[end]) {
 		end--
 	}
@@ -82,19 +99,31 @@ func appendName(b []byte, id event.ID) []byte {
 
 func name(id event.ID) string { return string(appendName(nil, id)) }
 
+// idOf identifies a fact, or the current event.
+func (m *Monitor) idOf(f int) event.ID {
+	if f < len(m.history.facts) {
+		return m.history.factID(f)
+	}
+	return m.current.id
+}
+
 // sayEvent names a fact, or the current event.
 func (m *Monitor) sayEvent(f int) {
-	typ, id := m.current.typ, m.current.id
+	typ := m.current.typ
 	if f < len(m.history.facts) {
-		typ, id = m.typeOf(f), m.history.factID(f)
+		typ = m.typeOf(f)
 	}
 	m.out.say(clip(typ.Label), " (")
-	m.out.text = append(appendName(m.out.text, id), ')')
+	m.out.text = append(appendName(m.out.text, m.idOf(f)), ')')
 }
 
 // sayMatch names the events of the match that the search has just found with plan.
 func (m *Monitor) sayMatch(rule *rules.Rule, plan *rules.Plan) {
 	o := &m.out
+	if plan.Concurrent && plan.Levels[1].Twin != rules.None {
+		m.sayTwins()
+		return
+	}
 	separator := "matched "
 	for _, chain := range rule.Pattern.Chains {
 		for _, step := range chain {
@@ -114,6 +143,18 @@ func (m *Monitor) sayMatch(rule *rules.Rule, plan *rules.Plan) {
 			separator = " || "
 		}
 	}
+}
+
+// sayTwins names two concurrent events that fit either term. Their sources decide which comes first, and not their arrival.
+func (m *Monitor) sayTwins() {
+	a, b := m.search.picks[0].fact, m.search.picks[1].fact
+	if m.idOf(a).Source > m.idOf(b).Source {
+		a, b = b, a
+	}
+	m.out.say("matched ")
+	m.sayEvent(a)
+	m.out.say(" || ")
+	m.sayEvent(b)
 }
 
 // sayNoMatch says which step of a rule has no match in the past of the current event.
@@ -214,21 +255,42 @@ func (m *Monitor) sayOverdue(rule *rules.Rule) {
 // maxGapHops bounds how far describeGap follows waiters that wait for other waiters.
 const maxGapHops = 16
 
+// gaps is what one Expire has found out. No event becomes ready meanwhile.
+type gaps struct {
+	began    int64         // search.visits
+	blockers map[int]place // by waiter
+}
+
+// blockerOf returns the first event that a waiter directly follows and that is not ready, or the zero place.
+func (m *Monitor) blockerOf(i int, g *gaps) place {
+	blocker, known := g.blockers[i]
+	if known {
+		return blocker
+	}
+	w := m.waiting.waiters[i]
+	blocker = place{w.at.source, w.at.seq - 1}
+	for ok := true; ok && m.history.isReady(blocker); {
+		blocker, ok = w.edges.next(m)
+	}
+	if g.blockers == nil {
+		g.blockers = map[int]place{}
+	}
+	g.blockers[i] = blocker
+	return blocker
+}
+
 // describeGap names an event that keeps a waiter from being ready.
-func (m *Monitor) describeGap(i int) string {
+func (m *Monitor) describeGap(i int, g *gaps) string {
 	h, start := &m.history, m.waiting.waiters[i].at
 	prefix := "event " + name(h.id(start))
 	var blocker place
 	for range maxGapHops {
-		w := m.waiting.waiters[i]
-		blocker = place{w.at.source, w.at.seq - 1}
-		for ok := true; ok && h.isReady(blocker); {
-			blocker, ok = w.edges.next(m)
-		}
+		m.search.visits += recordWork
+		blocker = m.blockerOf(i, g)
 		if blocker == (place{}) {
 			return prefix + " was not checked in time: the event that completed its past was never acknowledged"
 		}
-		if blocker == w.at {
+		if blocker == m.waiting.waiters[i].at {
 			return prefix + " may follow events that were lost or dropped"
 		}
 		blocker.seq = h.readyCount(blocker.source) + 1

@@ -72,6 +72,7 @@ type Monitor struct {
 	history   history
 	waiting   waitingRoom
 	instances instances
+	owed      []owed
 	timers    heap[timer] // a timer stays after its owner is done, until it comes to the top
 
 	// The rest is scratch memory.
@@ -92,6 +93,9 @@ func (m *Monitor) Load(r *rules.Entity, key string, state []byte) error {
 	m.reset()
 	return m.Extend(state)
 }
+
+// Rules returns those that m was loaded with.
+func (m *Monitor) Rules() *rules.Entity { return m.rules }
 
 // Extend is Load of the present state followed by suffix, without decoding the present state again.
 func (m *Monitor) Extend(suffix []byte) error {
@@ -116,7 +120,7 @@ func (m *Monitor) reset() {
 	m.waiting.reset()
 	m.instances.reset()
 	m.search.reset()
-	m.timers = m.timers[:0]
+	m.owed, m.timers = nil, m.timers[:0]
 }
 
 // Fold takes in one event, or a notice that one was dropped. If the event is not ready,
@@ -127,6 +131,7 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 	}
 	c := &m.current
 	c.now, c.timeout, c.putOff = now, pendingTimeout, false
+	m.search.evaluator.Rounded = m.format == untrackedFormat && m.flags&abridged != 0
 	at, result := place{m.history.find(e.Source), e.Seq}, Taken
 	switch {
 	case m.arrived(at):
@@ -193,12 +198,16 @@ func (m *Monitor) State() (state []byte, keep int) {
 
 // Summary describes the monitor as it is now.
 func (m *Monitor) Summary() Summary {
+	deadline := m.nextTimer().at
+	if len(m.owed) > 0 {
+		deadline = atOnce
+	}
 	return Summary{
 		Events:   m.events,
 		Ended:    m.flags&ended != 0,
 		Waiting:  m.waiting.count > 0,
-		Open:     m.waiting.triggers > 0 || m.instances.count > 0,
+		Open:     m.waiting.triggers > 0 || m.instances.count > 0 || len(m.owed) > 0,
 		Marked:   m.flags&marked != 0,
-		Deadline: m.nextTimer().at,
+		Deadline: deadline,
 	}
 }

@@ -7,8 +7,8 @@ import (
 	"rove.example/rove/internal/engine/rules"
 )
 
-// A large state stops growing by an event's bulky parts: its values, the edges that it waits for, and a
-// long name. Each becomes a piece, which never changes, and the state keeps its size and hash.
+// A large state stops growing by an event's bulky parts: its values, the results of its guards, the edges
+// that it waits for, and a long name. Each becomes a piece, which never changes, and the state keeps its size and hash.
 // The caller stores the pieces, and brings them back when the monitor lacks one.
 // See journal/large-states.md.
 
@@ -190,7 +190,11 @@ func (m *Monitor) valuesIn(number int, typ *rules.Type) []rules.Value {
 		return make([]rules.Value, len(typ.Paths))
 	}
 	if len(p.values) != len(typ.Paths) {
-		p.values = m.search.evaluator.ParseValues(p.bytes, len(typ.Paths), m.pieces.cache.parsedBytes < expandedBytes)
+		values := m.search.evaluator.ParseValues(p.bytes, len(typ.Paths), m.pieces.cache.parsedBytes < expandedBytes)
+		if m.search.abandoned {
+			return values // they mean nothing, and the cache outlasts this fold
+		}
+		p.values = values
 		m.pieces.cache.parsedBytes += len(p.bytes)
 	}
 	return p.values

@@ -7,10 +7,12 @@ import "time"
 // the same event goes on with it.
 
 const (
-	// verdictOverhead is about the size of a verdict without its message and source.
+	// verdictOverhead is about the size of a verdict without its texts.
 	verdictOverhead = 32
 	// readOverhead is what reading a piece from a disk costs besides its bytes, in the same unit.
 	readOverhead = 2 << 10
+	// expiryWork is what one Expire spends on waiters, however few verdicts they have.
+	expiryWork = 4_000_000
 	// atOnce is the deadline of an instance that is answered, and waits only for room for its verdict.
 	atOnce time.Duration = 1
 )
@@ -20,7 +22,7 @@ const (
 func (m *Monitor) Portion(bytes int) { m.portion = bytes }
 
 func (m *Monitor) portionFull() bool {
-	return m.portion > 0 && len(m.out.text)+m.out.labelBytes+verdictOverhead*len(m.out.verdicts)+m.pieces.readBytes >= m.portion
+	return m.portion > 0 && m.out.bytes+m.pieces.readBytes >= m.portion
 }
 
 // putsOff is portionFull for a caller with work in hand, which it then leaves for resume.

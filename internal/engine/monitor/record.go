@@ -97,6 +97,10 @@ const (
 	tagWaitApart               // as tagWait, with the number of a piece in place of the edges
 	tagAnswered                // as tagOpen, and the message of its verdict, or none to repeat the last such
 	tagTime                    // seconds since 1970, nanoseconds: the time of the waiter or instance that comes next
+	tagWithdrawn               // a rule for which events have been left out
+	tagOpenMany                // fact, start, count, and for each instance how many rules further on its own is
+	tagOwed                    // rule, source, seq, outcome, reason, message: a verdict that waits for a portion
+	tagPaid                    // nothing: the first such has been given
 )
 
 type flags uint16
@@ -152,6 +156,7 @@ func withRoom(log []byte, n int) []byte {
 // commit takes the log with the records that were appended to it.
 func (m *Monitor) commit(log []byte) {
 	m.log = log
+	m.search.visits += recordWork
 	if err := m.decode(); err != nil {
 		panic("monitor: cannot decode its own record: " + err.Error())
 	}
@@ -182,6 +187,9 @@ func (m *Monitor) writeReady(kind byte) {
 	}
 	if kind == sureFact || kind == markedFact {
 		m.setValuesApart()
+	}
+	if kind == markedFact {
+		c.results = m.setResultsApart(appendResults(c.results[:0], c.marks), false)
 	}
 	tag := kind
 	switch {
@@ -214,9 +222,7 @@ func (m *Monitor) writeReady(kind byte) {
 	if kind == sureFact || kind == markedFact {
 		b = codec.Uint(b, c.typ.Index)
 		if kind == markedFact {
-			for _, k := range c.marks {
-				b = append(b, byte(k))
-			}
+			b = append(b, c.results...)
 		}
 		b = appendValues(b, c.raw)
 	}
@@ -255,6 +261,7 @@ func (m *Monitor) beginWait(tag byte, at place, digest uint64, deadline time.Dur
 func (m *Monitor) writeWait(deadline time.Duration) {
 	c, tag := &m.current, byte(tagWait)
 	m.setValuesApart()
+	c.results = m.setResultsApart(appendResults(c.results[:0], c.guards), slices.ContainsFunc(c.roles(), c.triggers))
 	c.encoded = appendEdges(c.encoded[:0], c.edges)
 	if m.goesApart(len(c.encoded)) {
 		number := m.setApart(bytes.Clone(c.encoded))
@@ -264,11 +271,7 @@ func (m *Monitor) writeWait(deadline time.Duration) {
 	if c.typ == nil {
 		b = append(b, 0)
 	} else {
-		b = codec.Uint(b, c.typ.Index+1)
-		for _, g := range c.guards {
-			b = append(b, byte(g))
-		}
-		b = appendValues(b, c.raw)
+		b = appendValues(append(codec.Uint(b, c.typ.Index+1), c.results...), c.raw)
 	}
 	m.commit(append(codec.Uint(b, len(c.edges)), c.encoded...))
 }
@@ -284,6 +287,44 @@ func appendEdges(b []byte, edges []place) []byte {
 }
 
 func appendPlace(b []byte, at place) []byte { return codec.Uint(codec.Uint(b, at.source), at.seq) }
+
+// within is how long after its start an instance's deadline lies. That of a trigger with a time is the same for all rules.
+func (m *Monitor) within(in *instance) time.Duration {
+	if in.triggered.IsZero() {
+		return m.rules.Rules[in.rule].Within
+	}
+	return 0
+}
+
+// appendInstances appends the records of those instances that are open. The ones of one trigger share a record.
+func (m *Monitor) appendInstances(list []instance) []byte {
+	var steps []byte
+	for len(list) > 0 {
+		first := &list[0]
+		if list = list[1:]; first.deadline == 0 {
+			continue
+		}
+		start, count, last := first.deadline-m.within(first), 1, first.rule
+		steps = codec.Uint(steps[:0], first.rule)
+		for ; len(list) > 0 && first.fact != none && first.answer == "" && start >= 0; list = list[1:] {
+			in := &list[0]
+			if in.deadline == 0 {
+				continue
+			}
+			if in.fact != first.fact || in.answer != "" || in.rule <= last || in.deadline != later(start, m.within(in)) {
+				break
+			}
+			steps, count, last = codec.Uint(steps, in.rule-last), count+1, in.rule
+		}
+		if count == 1 {
+			m.log = m.appendOpen(*first)
+			continue
+		}
+		m.noteTime(first.triggered)
+		m.log = append(codec.Uint(codec.Uint(codec.Uint(m.begin(tagOpenMany), first.fact), start), count), steps...)
+	}
+	return m.log
+}
 
 func (m *Monitor) appendOpen(in instance) []byte {
 	m.noteTime(in.triggered)
@@ -318,6 +359,7 @@ func (e *edgeReader) next(m *Monitor) (place, bool) {
 	if e.offset >= len(text) {
 		return place{}, false
 	}
+	m.search.visits += edgeReadWork
 	r := codec.NewReader(text[e.offset:])
 	e.source += r.Below(len(m.history.sources) - e.source)
 	at := place{e.source, r.Uint()}

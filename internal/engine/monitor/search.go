@@ -43,7 +43,7 @@ type search struct {
 	askAt     int64
 	abandoned bool
 	edges     int64 // of the events that have become ready
-	visits    int64 // of walks
+	visits    int64 // of walks, and other work that no limit applies to
 
 	// What was derived from the facts since the state was loaded:
 	epoch      uint64

@@ -97,6 +97,7 @@ func (m *Monitor) matching(term *rules.Term, l layer, sure bool) *selection {
 // update gives s the new facts whose mark for a term is at least so true.
 func (m *Monitor) update(s *selection, term *rules.Term, l layer, least rules.Truth) {
 	s.renew(m.search.epoch)
+	m.search.visits += int64(len(m.history.facts) - s.seen)
 	for ; s.seen < len(m.history.facts); s.seen++ {
 		f := s.seen
 		if f%blockSize == 0 {
@@ -123,7 +124,7 @@ func (m *Monitor) valuesOf(i int) []rules.Value {
 		f.parsed = int32(len(s.values)) + 1
 		r := codec.NewReader(m.log[f.values:])
 		for range m.typeOf(i).Paths {
-			s.values = append(s.values, rules.ParseValue(r.Bytes()))
+			s.values = append(s.values, s.evaluator.Parse(r.Bytes()))
 		}
 	}
 	return s.values[f.parsed-1:]

@@ -48,12 +48,23 @@ func (m *Monitor) nextTimer() timer {
 
 // Expire fires the deadlines up to and including now, or a Portion of them. Its verdicts mean nothing if m then Lacks a piece.
 func (m *Monitor) Expire(now time.Duration) {
+	if now >= atOnce {
+		m.pay()
+	}
+	gaps := gaps{began: m.search.visits}
 	for t := m.nextTimer(); t.at != 0 && t.at <= now && !m.putsOff(); t = m.nextTimer() {
 		if t.kind == instanceTimer {
 			m.expireInstance(t.index)
 			continue
 		}
-		message := m.describeGap(t.index)
+		if m.portion > 0 && m.search.visits-gaps.began > expiryWork {
+			m.current.putOff = true
+			break
+		}
+		var message string
+		if m.flags&marked == 0 || m.waiting.waiters[t.index].trigger {
+			message = m.describeGap(t.index, &gaps)
+		}
 		m.mark(verdict.MissingEvent, message)
 		m.closeWaiter(t.index, verdict.MissingEvent, message)
 	}

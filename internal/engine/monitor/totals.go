@@ -125,7 +125,7 @@ func (m *Monitor) totalBefore(total *rules.Total, members *selection, r *running
 		fresh.exclude(&h.rows[known])
 		for i, word := range fresh {
 			block := band*bandBlocks + i
-			for word &= members.facts.word(block); word != 0; word &= word - 1 {
+			for word &= members.facts.word(block); word != 0 && !m.search.stopped(); word &= word - 1 {
 				m.addFact(total, &subtotal, block*blockSize+bits.TrailingZeros64(word))
 			}
 		}

@@ -50,7 +50,7 @@ func TestTotalsKeepOnlyWhatTheyRead(t *testing.T) {
 	m := load(t, r, nil)
 	foldAll(m, script(`s:1 a {"who":"s3cret","card":"CARD","n":1,"name":"s3cret"}; s:2 t {"card":"CARD","who":"s3cret"}`))
 	wantVerdicts(t, m, "r0 s:2 satisfied")
-	trimmed := r.Type("a").Trim(nil, []byte(`{"who":"me","card":"CARD","n":1,"name":"s3cret"}`))
+	trimmed := r.Trim(nil, r.Type("a"), []byte(`{"who":"me","card":"CARD","n":1,"name":"s3cret"}`))
 	if state := stateOf(m); strings.Contains(string(state), "s3cret") || string(trimmed) != `{"card":"CARD","n":1,"who":"me"}` {
 		t.Errorf("the state is %q, and an errand gets %s", state, trimmed)
 	}

@@ -15,7 +15,7 @@ import (
 
 // tracks reports whether the monitor still looks for a rule's unlinked events.
 func (m *Monitor) tracks(rule *rules.Rule) bool {
-	return rule.Unordered && m.format != untrackedFormat && !m.instances.decided.has(rule.Index) && !m.rules.Withdrawn(rule)
+	return rule.Unordered && m.format != untrackedFormat && !m.instances.decided.has(rule.Index) && !m.isWithdrawn(rule)
 }
 
 // track looks for unlinked events once the current event surely matches a role.
@@ -133,11 +133,11 @@ func (m *Monitor) skipPastOf(c *cursor, f int) {
 // endsTracking gives the verdict that the result of matchBeside calls for, and reports whether there was one.
 func (m *Monitor) endsTracking(rule *rules.Rule, found bool) bool {
 	switch s := &m.search; {
+	case s.exhausted(): // a "not" term may have been left unchecked
+		m.overran(rule)
 	case found:
 		m.sayMatch(rule, s.plan)
 		m.giveUnordered(rule, s.trigger.fact)
-	case s.exhausted():
-		m.overran(rule)
 	default:
 		return false
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
-	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
 )
 
@@ -92,7 +91,7 @@ func (w *waitingRoom) addDrop(at place) {
 func (w *waitingRoom) undrop(at place) {
 	if w.isDropped(at) {
 		delete(w.missing, at)
-		w.doom.valid = false
+		w.doom.reconsider()
 	}
 }
 
@@ -148,7 +147,7 @@ func (m *Monitor) watch() {
 		return
 	}
 	w.watching, w.watchers, w.ready = true, w.watchers[:0], w.ready[:0]
-	for source := range m.history.sources {
+	for source := 0; source < len(m.history.sources) && !m.search.stopped(); source++ {
 		m.parkNext(source)
 	}
 }
@@ -214,14 +213,12 @@ func (m *Monitor) recall(i int) uint32 {
 	c.id, c.at, c.waited, c.closed = m.history.id(w.at), w.at, true, w.deadline == 0
 	c.time = w.time
 	c.typ, c.guards = nil, c.guards[:0]
-	r := codec.NewReader(m.log[w.body.start:])
+	r := codec.NewReader(m.log[w.body.start:w.body.end])
 	if typ := r.Uint(); typ > 0 {
 		c.typ = m.rules.Types[typ-1]
-		for range c.typ.Roles {
-			c.guards = append(c.guards, rules.Truth(r.Byte()))
-		}
+		m.recallGuards(&r)
 	}
-	return m.offset(&r)
+	return w.body.end - uint32(r.Len())
 }
 
 // recallWhole is recall with the waiter's values and edges, which may be in pieces.

@@ -1,6 +1,10 @@
 package monitor
 
-import "math"
+import (
+	"math"
+
+	"rove.example/rove/internal/engine/rules"
+)
 
 // The work of matching is counted in units of a few nanoseconds.
 const (
@@ -9,10 +13,10 @@ const (
 	// reducedWork replaces it once searches have shown that they need more.
 	searchWork  = 4_000_000
 	reducedWork = 200_000
-	// supervisedWork is what is done between two questions to a supervisor.
-	supervisedWork = 50_000
 	// fillsPerEdge is how many rows of a table take as long as one edge of an event.
 	fillsPerEdge = 4
+	// The work of writing a record, reading an edge of one, and finding an event's former digests, for each of its bytes.
+	recordWork, edgeReadWork, digestWork = 16, 2, 8
 )
 
 // allowSearch starts the account of a search that a verdict depends on.
@@ -44,7 +48,7 @@ func (m *Monitor) Supervise(goOn func() bool) {
 	if s.evaluator.Stopped == nil {
 		s.evaluator.Stopped = s.stopped
 	}
-	s.goOn, s.askAt = goOn, s.effort()+supervisedWork
+	s.goOn, s.askAt = goOn, s.effort()+rules.SupervisedWork
 }
 
 // effort follows time more closely than work does. It includes what no limit applies to.
@@ -53,13 +57,13 @@ func (s *search) effort() int64 {
 	return s.evaluator.Work + s.evaluator.Read + edgeWork*s.edges + s.visits
 }
 
-func (s *search) stopped() bool { return s.effort() > s.askAt && s.ask() }
+func (s *search) stopped() bool { return s.effort() >= s.askAt && s.ask() }
 
 // abandon ends the work in hand, as a supervisor would.
 func (s *search) abandon() { s.abandoned, s.askAt = true, -1 }
 
 func (s *search) ask() (stop bool) {
-	s.askAt = s.effort() + supervisedWork
+	s.askAt = s.effort() + rules.SupervisedWork
 	if s.abandoned || s.goOn != nil && !s.goOn() {
 		s.abandon()
 	}

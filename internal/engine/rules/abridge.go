@@ -29,8 +29,12 @@ func (ev *Evaluator) Abridge(t *Type, slot int, raw []byte) []byte {
 	if use.whole || len(raw) <= abridgedSize {
 		return nil
 	}
-	v := ParseValue(raw)
+	v := ev.Parse(raw)
 	if v.kind != kindString && v.kind != kindJSON {
+		return nil
+	}
+	// Only the whole value can be compared both with those that were abridged rounded and with exact ones.
+	if ev.Rounded && v.kind == kindJSON && v.roundedFingerprint() != v.fingerprint() {
 		return nil
 	}
 	b := v.appendIdentity([]byte{abridgedTag})

@@ -16,7 +16,6 @@ import (
 	"cel.dev/cel-go/common/overloads"
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
-	"cel.dev/cel-go/interpreter"
 )
 
 // inputPrefix starts the variables that stand for attributes. No user can write it.
@@ -24,12 +23,12 @@ const inputPrefix = "@in"
 
 // environment is CEL's standard library with arithmetic by value. It never changes once built.
 var environment = sync.OnceValues(func() (*cel.Env, error) {
-	return cel.NewEnv(slices.Concat(valueFunctions(), equalityFunctions(), []cel.EnvOption{sortFunction(), cel.EnableMacroCallTracking()})...)
+	return cel.NewEnv(slices.Concat(valueFunctions(), equalityFunctions(), holdFunctions(), mapFunctions(), []cel.EnvOption{matchFunction(), cel.EnableMacroCallTracking()})...)
 })
 
 var (
 	identifier = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_]*$`)
-	decimal    = regexp.MustCompile(`^(-?)\s*([0-9]*\.?[0-9]+(?:[eE][-+]?[0-9]+)?)`)
+	decimal    = regexp.MustCompile(`^(-?)(?:\s|//.*)*([0-9]*\.?[0-9]+(?:[eE][-+]?[0-9]+)?)`)
 	reserved   = strings.Fields("as break const continue else false for function if import in let loop namespace null package return true var void while")
 	typeNames  = strings.Fields("bool bytes list map null_type string type")
 )
@@ -45,6 +44,7 @@ const ownName = "attrs"
 
 // scope says what an expression may read, and how it is compiled.
 type scope struct {
+	allowance   *allowance
 	names       []string
 	projections bool // parts that read one attribute become projections
 	// bounded limits the results of arithmetic to maxAssertDigits.
@@ -94,6 +94,8 @@ type celCompiler struct {
 	env  *cel.Env
 	text string
 	info *ast.SourceInfo
+	// offsets has the place in text of each character, once one has been asked for.
+	offsets []int
 
 	current    *Condition
 	conditions []*Condition
@@ -105,7 +107,15 @@ func (c *celCompiler) report(e ast.Expr, message, hint string) {
 }
 
 func (c *celCompiler) offsetOf(e ast.Expr) int {
-	return byteOffset(c.text, c.info.GetStartLocation(e.ID()))
+	if c.offsets == nil {
+		for offset := range c.text {
+			c.offsets = append(c.offsets, offset)
+		}
+	}
+	if at, ok := c.info.GetOffsetRange(e.ID()); ok && int(at.Start) < len(c.offsets) {
+		return c.offsets[max(at.Start, 0)]
+	}
+	return 0
 }
 
 func (c *celCompiler) split(e ast.Expr) {
@@ -128,13 +138,15 @@ func (c *celCompiler) compile(e ast.Expr) *Condition {
 	if len(c.mistakes) > before {
 		return nil
 	}
+	condition.shortcut = asShortcut(e)
+	accountForMemory(e, false)
 	superviseLoops(e, false)
-	program, err := c.env.PlanProgram(ast.NewAST(e, c.info), cel.OptimizeRegex(interpreter.MatchesRegexOptimization))
+	program, err := c.env.PlanProgram(ast.NewAST(e, c.info))
 	if err != nil {
-		c.report(e, "bad CEL: "+err.Error(), "matches takes an RE2 expression, and only lists and maps can be constructed")
+		c.report(e, "bad CEL: "+err.Error(), "only lists and maps can be constructed")
 		return nil
 	}
-	condition.program, condition.shortcut = program, asShortcut(e)
+	condition.program = program
 	if condition.shortcut != nil {
 		condition.work = condition.shortcut.work
 	}
@@ -195,10 +207,14 @@ func (c *celCompiler) rewrite(e ast.Expr, locals []string) {
 func setLiteral(e ast.Expr, v ref.Val) { e.SetKindCase(ast.NewExprFactory().NewLiteral(e.ID(), v)) }
 
 // readAsWritten gives a literal that the parser has rounded to a double its exact value.
+// In a stored file, one that has too many digits stays rounded.
 func (c *celCompiler) readAsWritten(e ast.Expr) {
 	var v Value
 	if parts := decimal.FindStringSubmatch(c.text[c.offsetOf(e):]); parts != nil {
 		v = ratValue(parseRat(parts[1] + parts[2]))
+	}
+	if rounded, _ := e.AsLiteral().(types.Double); v.Missing() && c.allowance.stored {
+		v.number = floatNumber(float64(rounded))
 	}
 	if v.Missing() {
 		c.report(e, fmt.Sprintf("bad CEL: a number can have at most %d digits", maxDigits), "")
@@ -227,6 +243,9 @@ func (c *celCompiler) replaceFunction(e ast.Expr) {
 	switch name, args := call.FunctionName(), call.Args(); {
 	case e.Kind() == ast.MapKind:
 		e.SetKindCase(ours(sortKeys, factory.NewMap(id, e.AsMap().Entries())))
+	case c.asMatch(e):
+	case name == operators.Index && args[0].AsCall().FunctionName() == byValue+sortKeys:
+		e.SetKindCase(ours(lookUp, args...))
 	case call.IsMemberFunction():
 		if len(args) == 1 && slices.Contains(zonedFunctions, name) {
 			e.SetKindCase(factory.NewMemberCall(id, name, ours(inZone, call.Target(), args[0])))
@@ -250,6 +269,7 @@ func (c *celCompiler) equates(call ast.CallExpr) bool {
 	b, okB := inputIndex(call.Args()[1].AsIdent())
 	if okA && okB {
 		c.current.inputs[a].equated, c.current.inputs[b].equated = true, true
+		c.current.inputs[a].partner, c.current.inputs[b].partner = b, a
 	}
 	return okA && okB
 }

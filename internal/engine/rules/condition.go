@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,8 +19,9 @@ type input struct {
 	projection *Projection // if set, the condition sees only its result
 	// total, if set, stands in place of all the above.
 	total *Total
-	// equated says that the condition only asks whether it equals another input.
+	// equated says that the condition only asks whether it equals the input at partner.
 	equated bool
+	partner int
 }
 
 // Condition is a compiled CEL expression. Its arguments are the attributes that it reads.
@@ -48,6 +50,10 @@ const (
 	iterationWork = 100 // of a loop
 	// bytesPerWork is how much text a shortcut compares in one unit.
 	bytesPerWork = 32
+	// longNumberWork is that of reading or adding a number with hundreds of digits.
+	longNumberWork = 4000
+	// SupervisedWork is what is done between two questions to a supervisor.
+	SupervisedWork = 50_000
 )
 
 // Evaluator evaluates conditions. It holds scratch memory, so it serves one goroutine.
@@ -62,22 +68,35 @@ type Evaluator struct {
 	Read int64
 	// Stopped, if set, is asked while CEL runs. Once it says yes, results mean nothing.
 	Stopped func() bool
+	// Rounded says that abridged values may come from a release that rounded numbers.
+	Rounded bool
 
 	values, projected []Value
 	seen              []*Value
-	outer, inner      activation // for a condition, and for a projection
+	parsed            map[*byte]*Value // by the start of their text
+	outer, inner      activation       // for a condition, and for a projection
 }
 
 // Guard evaluates g on an event's attributes, leaving out the parts that read other events. A nil guard is true.
 func (ev *Evaluator) Guard(g *Guard, attrs []byte) Truth {
+	defer ev.EndEvent()
+	return ev.NextGuard(g, attrs)
+}
+
+// NextGuard is Guard for one of several on the same attributes. What it reads of those serves the others, until EndEvent.
+func (ev *Evaluator) NextGuard(g *Guard, attrs []byte) Truth {
 	if g == nil {
 		return True
 	}
 	return ev.testOn(g.conditions, func(string) []byte { return attrs })
 }
 
+// EndEvent is due before the attributes that NextGuard has read can change.
+func (ev *Evaluator) EndEvent() { ev.parsed = nil }
+
 // Ties evaluates those other parts, given the attributes of the event and of each bound name.
 func (ev *Evaluator) Ties(g *Guard, attrs []byte, bound map[string][]byte) Truth {
+	defer ev.EndEvent()
 	return ev.testOn(g.tied(), func(name string) []byte {
 		if name == ownName {
 			return attrs
@@ -91,8 +110,7 @@ func (ev *Evaluator) testOn(conditions []*Condition, attrsOf func(name string) [
 	for _, c := range conditions {
 		ev.values, ev.Args = slices.Grow(ev.values[:0], len(c.inputs))[:len(c.inputs)], ev.Args[:0]
 		for i, in := range c.inputs {
-			ev.values[i] = ParseValue(in.path.Extract(attrsOf(in.name)))
-			ev.Args = append(ev.Args, &ev.values[i])
+			ev.Args = append(ev.Args, ev.parseOnce(ev.Extract(in.path, attrsOf(in.name)), &ev.values[i]))
 		}
 		result = min(result, ev.Test(c))
 		if result == False {
@@ -101,6 +119,32 @@ func (ev *Evaluator) testOn(conditions []*Condition, attrsOf func(name string) [
 	}
 	clear(ev.values)
 	return result
+}
+
+// Extract is Path.Extract under supervision. The result is nil if the evaluator is stopped.
+func (ev *Evaluator) Extract(p Path, attrs []byte) []byte {
+	ev.Read += int64(len(attrs) * len(p.Keys))
+	if ev.stopped() {
+		return nil
+	}
+	return p.Extract(attrs)
+}
+
+// parseOnce reads a part of the event's attributes. A short one is put in scratch.
+func (ev *Evaluator) parseOnce(raw []byte, scratch *Value) *Value {
+	if len(raw) < indexedList {
+		*scratch = ev.Parse(raw)
+		return scratch
+	}
+	v := ev.parsed[&raw[0]]
+	if v == nil {
+		if ev.parsed == nil {
+			ev.parsed = map[*byte]*Value{}
+		}
+		v = new(ev.Parse(raw))
+		ev.parsed[&raw[0]] = v
+	}
+	return v
 }
 
 // evaluate returns the value of c, which has no projections, on ev.Args.
@@ -119,7 +163,7 @@ func (ev *Evaluator) evaluate(c *Condition) Value {
 
 // operands returns ev.Args as c sees them, through its projections. A nil argument stays nil.
 func (ev *Evaluator) operands(c *Condition) []*Value {
-	if !c.hasProjections {
+	if !c.hasProjections && !ev.Rounded {
 		return ev.Args
 	}
 	ev.projected, ev.seen = slices.Grow(ev.projected[:0], len(c.inputs))[:len(c.inputs)], append(ev.seen[:0], ev.Args...)
@@ -127,6 +171,9 @@ func (ev *Evaluator) operands(c *Condition) []*Value {
 		if projection := c.inputs[i].projection; arg != nil && projection != nil {
 			ev.seen[i] = ev.Through(projection, arg, &ev.projected[i])
 		}
+	}
+	if ev.Rounded {
+		ev.unround(c, ev.seen)
 	}
 	return ev.seen
 }
@@ -154,7 +201,7 @@ func (ev *Evaluator) Test(c *Condition) Truth {
 
 // run gives c to CEL's interpreter. The result is nil after an error.
 func (ev *Evaluator) run(c *Condition, a *activation) (result ref.Val, work int64) {
-	a.evaluator, a.iterations, a.items = ev, 0, 0
+	a.evaluator, a.iterations, a.items, a.held = ev, 0, 0, 0
 	result, _, err := c.program.Eval(a)
 	for _, arg := range a.args {
 		if arg != nil {
@@ -174,11 +221,26 @@ type activation struct {
 	evaluator         *Evaluator
 	args              []*Value
 	iterations, items int64 // of this evaluation's loops
+	held              int64 // see maxHeldBytes
 }
 
 func (a *activation) Parent() interpreter.Activation { return nil }
 
 func (ev *Evaluator) stopped() bool { return ev.Stopped != nil && ev.Stopped() }
+
+var errStopped = errors.New("stopped")
+
+// announce asks for leave to do a piece of work that can't be stopped once it has begun.
+// Stopped gets as many questions as if the work were supervised, so it can refuse what is too long.
+func (ev *Evaluator) announce(work int) bool {
+	for ; work > 0; work -= SupervisedWork {
+		ev.Read += int64(min(work, SupervisedWork))
+		if ev.stopped() {
+			return false
+		}
+	}
+	return true
+}
 
 // ResolveName is called at each use of an argument, whose size stands for the work that CEL does on it.
 func (a *activation) ResolveName(name string) (any, bool) {
@@ -187,6 +249,8 @@ func (a *activation) ResolveName(name string) (any, bool) {
 		return a.iteration(), true
 	case itemVariable:
 		return a.item(), true
+	case accountVariable:
+		return account{activation: a, before: a.held}, true
 	}
 	i, ok := inputIndex(name)
 	if !ok {
@@ -195,7 +259,7 @@ func (a *activation) ResolveName(name string) (any, bool) {
 	ev, arg := a.evaluator, a.args[i]
 	ev.Read += int64(len(arg.text))
 	if ev.stopped() {
-		return types.NewErrFromString("stopped"), true
+		return types.WrapErr(errStopped), true
 	}
 	return arg.boxed(), true
 }

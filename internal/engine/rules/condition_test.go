@@ -10,7 +10,7 @@ import (
 
 func compileGuard(t *testing.T, text string) *Guard {
 	t.Helper()
-	conditions, mistakes := compileCEL(text, scope{names: []string{ownName}})
+	conditions, mistakes := compileCEL(text, scope{allowance: new(allowance), names: []string{ownName}})
 	if len(mistakes) > 0 {
 		t.Fatalf("%s: %v", text, mistakes)
 	}

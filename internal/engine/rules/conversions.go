@@ -3,6 +3,7 @@ package rules
 import (
 	"errors"
 	"reflect"
+	"strconv"
 
 	"cel.dev/cel-go/common/overloads"
 	"cel.dev/cel-go/common/types"
@@ -13,10 +14,18 @@ import (
 var conversions = map[string]func(ref.Val) ref.Val{
 	overloads.TypeConvertInt:       func(v ref.Val) ref.Val { return v.ConvertToType(types.IntType) },
 	overloads.TypeConvertUint:      func(v ref.Val) ref.Val { return v.ConvertToType(types.UintType) },
-	overloads.TypeConvertString:    func(v ref.Val) ref.Val { return v.ConvertToType(types.StringType) },
+	overloads.TypeConvertString:    toText,
 	overloads.TypeConvertDouble:    toNumber,
 	overloads.TypeConvertTimestamp: toTimestamp,
 	overloads.TypeConvertType:      typeOf,
+}
+
+// toText writes a number out, with no exponent.
+func toText(v ref.Val) ref.Val {
+	if f, ok := v.(types.Double); ok {
+		return types.String(strconv.FormatFloat(float64(f), 'f', -1, 64))
+	}
+	return v.ConvertToType(types.StringType)
 }
 
 func toNumber(v ref.Val) ref.Val {
@@ -55,8 +64,11 @@ func typeOf(v ref.Val) ref.Val {
 	case types.Int:
 		return intType | doubleType
 	case types.Uint:
-		return uintType | doubleType
+		return intType | uintType | doubleType
 	case types.Double, rational:
+		if n := valueOf(v); n.rat().IsInt() {
+			return intType | doubleType
+		}
 		return doubleType
 	}
 	return v.ConvertToType(types.TypeType)

@@ -25,9 +25,16 @@ func Read(file io.Reader) ([]byte, error) {
 	return text, err
 }
 
-// Parse compiles a rules file. Its error is of type Errors.
-func Parse(text []byte) (*Set, error) {
-	r := &reader{}
+// Parse compiles a new rules file. Its error is of type Errors.
+func Parse(text []byte) (*Set, error) { return new(reader).read(text) }
+
+// Load compiles a version of the rules that a cluster has stored. It takes every file that Parse has taken in any
+// release, and reads it as that release did, since monitor states refer to its terms. Set.Lapses says what it let pass.
+func Load(text []byte) (*Set, error) {
+	return (&reader{allowance: allowance{stored: true}}).read(text)
+}
+
+func (r *reader) read(text []byte) (*Set, error) {
 	set := &Set{byName: map[string]*Entity{}}
 	for _, document := range r.documents(text) {
 		r.anchors = map[string]ast.Node{}
@@ -35,6 +42,11 @@ func Parse(text []byte) (*Set, error) {
 	}
 	if len(set.entities) == 0 && len(r.errors) == 0 {
 		r.report(place{1, 1}, "the file has no entity", `start with "entity: NAME" and a list of rules`)
+	}
+	for _, e := range set.entities {
+		if len(r.errors) == 0 {
+			r.allowLinking(e)
+		}
 	}
 	if len(r.errors) > 0 {
 		slices.SortStableFunc(r.errors, func(a, b Error) int {
@@ -45,6 +57,7 @@ func Parse(text []byte) (*Set, error) {
 	for _, e := range set.entities {
 		e.link()
 	}
+	set.Lapses = r.lapses
 	return set, nil
 }
 
@@ -87,6 +100,9 @@ func (r *reader) entity(document ast.Node, set *Set) {
 	}
 	lines := map[string]int{}
 	for _, item := range r.list(f, `start each rule with "- name:"`) {
+		if r.givenUp() {
+			return
+		}
 		if rule := r.readRule(item, lines); rule != nil {
 			e.Rules = append(e.Rules, rule)
 		}
@@ -220,7 +236,7 @@ func (r *reader) trigger(f field, names *bindings) *Term {
 		names.complete = false
 		return nil
 	}
-	p := newPatternParser(text)
+	p := newPatternParser(text, &r.allowance)
 	t := p.term()
 	if p.rest() != "" {
 		p.stop("the end of the term", "when takes one term; for several types, write (a | b); "+quoteHint)
@@ -237,7 +253,7 @@ func (r *reader) pattern(f field, kind Kind, names *bindings) Pattern {
 		names.complete = false
 		return Pattern{}
 	}
-	p := newPatternParser(text)
+	p := newPatternParser(text, &r.allowance)
 	pattern := p.pattern()
 	steps := slices.Concat(pattern.Chains...)
 	for _, s := range steps {
@@ -264,7 +280,7 @@ func (r *reader) where(f field, names bindings) *Where {
 	if !ok {
 		return nil
 	}
-	conditions, mistakes := names.compile(text, scope{projections: true})
+	conditions, mistakes := names.compile(text, scope{allowance: &r.allowance, projections: true})
 	r.reportInside(f, mistakes)
 	return &Where{Source: text, conditions: conditions}
 }
@@ -279,7 +295,7 @@ func (r *reader) assertion(f field, names bindings) *Assertion {
 	}
 	a := &Assertion{Source: strings.TrimSpace(text)}
 	var mistakes []mistake
-	a.conditions, mistakes = names.compile(text, scope{bounded: true, assertion: a})
+	a.conditions, mistakes = names.compile(text, scope{allowance: &r.allowance, bounded: true, assertion: a})
 	r.reportInside(f, mistakes)
 	return a
 }

@@ -210,7 +210,7 @@ func FuzzPattern(f *testing.F) {
 	f.Add(`(a | "b c")[attrs.n in [1, "]"]] as x -> not y -> z, w -> not 'v\n'`)
 	f.Add(`a[attrs.l.all(i, i * 2 > -attrs["n"])] || b as y`)
 	f.Fuzz(func(t *testing.T, text string) {
-		p := newPatternParser(text)
+		p := newPatternParser(text, new(allowance))
 		pattern := p.pattern()
 		for _, m := range p.mistakes {
 			if m.offset < 0 || m.offset > len(text) {
@@ -220,7 +220,7 @@ func FuzzPattern(f *testing.F) {
 		if len(p.mistakes) > 0 {
 			return
 		}
-		again := newPatternParser(pattern.String())
+		again := newPatternParser(pattern.String(), new(allowance))
 		if got := again.pattern().String(); len(again.mistakes) > 0 || got != pattern.String() {
 			t.Fatalf("%q reads back as %q, %v", pattern, got, again.mistakes)
 		}

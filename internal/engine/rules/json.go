@@ -2,6 +2,7 @@ package rules
 
 import (
 	"slices"
+	"strings"
 
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
@@ -59,21 +60,27 @@ func boxMembers(items []ref.Val) ref.Val {
 	return newSortedMap(types.NewStringInterfaceMap(types.DefaultTypeAdapter, members))
 }
 
-// mayBeInexact is a quick test for text that isExact could refuse: an escape, an exponent of three digits, or a long number.
+// mayBeInexact is a quick test for text that isExact could refuse.
 func mayBeInexact(text string) bool {
+	return strings.IndexByte(text, '\\') >= 0 || longNumbers(text) > 0
+}
+
+// longNumbers counts what looks like a number with an exponent of three digits, or with hundreds of digits.
+func longNumbers(text string) (n int) {
 	const shortNumber = maxDigits / 4
 	digits, exponent := 0, false
 	for i := range len(text) {
 		switch c := text[i]; {
 		case c-'0' <= 9:
 			digits++
-		case c == '\\' || exponent && digits >= 3 || digits > shortNumber:
-			return true
+			if exponent && digits == 3 || digits%shortNumber == 0 {
+				n++
+			}
 		case c != '-' && c != '+':
 			digits, exponent = 0, c|0x20 == 'e' && digits > 0
 		}
 	}
-	return false
+	return n
 }
 
 // isExact reports whether every string and number in a list or an object has a value.

@@ -24,14 +24,15 @@ type patternParser struct {
 	// offsets says where each term starts.
 	offsets map[*Term]int
 	// guards says where each guard's text starts.
-	guards map[*Guard]int
+	guards    map[*Guard]int
+	allowance *allowance
 }
 
 // anyType is how a term names every type.
 const anyType = "*"
 
-func newPatternParser(text string) *patternParser {
-	return &patternParser{text: text, offsets: map[*Term]int{}, guards: map[*Guard]int{}}
+func newPatternParser(text string, a *allowance) *patternParser {
+	return &patternParser{text: text, offsets: map[*Term]int{}, guards: map[*Guard]int{}, allowance: a}
 }
 
 func (p *patternParser) report(offset int, message, hint string) {
@@ -137,6 +138,9 @@ func (p *patternParser) term() *Term {
 		} else {
 			t.addType(p.eventType(), false)
 		}
+		if len(t.Types) > maxTermTypes && !p.allowance.stored {
+			p.stop(fmt.Sprintf("at most %d types in a term", maxTermTypes), `"*" matches any type`)
+		}
 	}
 	if grouped && !p.accept(")") {
 		p.stop(`"|" or ")"`, "parentheses hold only types, as in (a | b)[guard]; "+quoteHint)
@@ -226,7 +230,7 @@ func (p *patternParser) compileGuard(t *Term, bound bindings) {
 	if !ok {
 		return
 	}
-	conditions, mistakes := bound.compile(t.Guard.Source, scope{names: []string{ownName}})
+	conditions, mistakes := bound.compile(t.Guard.Source, scope{allowance: p.allowance, names: []string{ownName}})
 	t.Guard.setConditions(conditions)
 	for _, m := range mistakes {
 		p.mistakes = append(p.mistakes, mistake{start + m.offset, m.message, m.hint})

@@ -112,7 +112,15 @@ func (r *Rule) reads(t *Term) bool {
 }
 
 // inputsFrom lists what the rule reads of a term's event after that has arrived.
-func (r *Rule) inputsFrom(t *Term) (inputs []input) {
+func (r *Rule) inputsFrom(t *Term) []input {
+	if t.inputs == nil {
+		t.inputs = r.findInputs(t)
+	}
+	return t.inputs
+}
+
+func (r *Rule) findInputs(t *Term) []input {
+	inputs := []input{}
 	collect := func(conditions []*Condition, own *Term) {
 		for _, c := range conditions {
 			for _, in := range c.inputs {

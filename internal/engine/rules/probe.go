@@ -67,7 +67,7 @@ func (ev *Evaluator) Solve(c *Condition, unknown int) (p Probe, ok bool) {
 	}
 	var scratch Value
 	wanted := other.value(args, &scratch)
-	if wanted == nil || wanted.kind == kindOther {
+	if wanted == nil || wanted.kind == kindOther || ev.Rounded && (c.hasProjections || wanted.kind >= kindJSON) {
 		return p, false
 	}
 	p.Missing = wanted.Missing()

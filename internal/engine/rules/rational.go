@@ -51,14 +51,49 @@ func (r rational) ConvertToType(t ref.Type) ref.Val {
 	return types.NoSuchOverloadErr()
 }
 
+// written is a decimal as digits times a power of ten. The digits have no zero at either end, so zero has none.
+type written struct {
+	minus    bool
+	digits   string
+	exponent int
+}
+
+// maxWritten bounds the digits and the exponent of any decimal within maxDigits, such as 1 / 2^3321.
+const maxWritten = maxDigits * 10 / 3
+
+// readDecimal reports false for other text, and for a decimal that is surely too long.
+func readDecimal(text string) (w written, ok bool) {
+	mantissa, power := text, "0"
+	if i := strings.IndexAny(text, "eE"); i >= 0 {
+		mantissa, power = text[:i], text[i+1:]
+	}
+	if mantissa, w.minus = strings.CutPrefix(mantissa, "-"); !w.minus {
+		mantissa = strings.TrimPrefix(mantissa, "+")
+	}
+	whole, fraction, _ := strings.Cut(mantissa, ".")
+	all := whole + fraction
+	exponent, err := strconv.ParseInt(power, 10, 32)
+	if err != nil || all == "" || strings.Trim(all, "0123456789") != "" {
+		return w, false
+	}
+	w.digits = strings.TrimRight(all, "0")
+	w.exponent = int(exponent) - len(fraction) + len(all) - len(w.digits)
+	if w.digits = strings.TrimLeft(w.digits, "0"); w.digits == "" {
+		return written{}, true
+	}
+	return w, len(w.digits) <= maxWritten && w.exponent >= -maxWritten && len(w.digits)+w.exponent <= maxDigits
+}
+
 // parseRat reads a decimal. It returns nil for other text, and where reading it would take long.
 func parseRat(text string) *big.Rat {
-	mantissa, power, scaled := strings.Cut(strings.ToLower(text), "e")
-	exponent, err := strconv.Atoi(power)
-	if scaled && (err != nil || exponent > 2*maxDigits || exponent < -2*maxDigits) || strings.Trim(mantissa, "+-.0123456789") != "" {
+	w, ok := readDecimal(text)
+	if !ok {
 		return nil
 	}
-	r, _ := new(big.Rat).SetString(text)
+	r, _ := new(big.Rat).SetString("0" + w.digits + "e" + strconv.Itoa(w.exponent))
+	if w.minus {
+		r.Neg(r)
+	}
 	return r
 }
 

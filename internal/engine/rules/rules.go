@@ -14,6 +14,9 @@ import (
 
 // Set holds the rules of every entity in one file.
 type Set struct {
+	// Lapses lists the places where a stored file was misread when it was taken, and so still is.
+	Lapses Errors
+
 	entities []*Entity
 	byName   map[string]*Entity
 }
@@ -56,6 +59,8 @@ type Entity struct {
 	termByLabel map[string]int
 	// withdrawn is by Rule.Index, or nil if no rule is.
 	withdrawn []bool
+	// copies is by Type.Index, and leaves the withdrawn rules out. It is nil if there are none.
+	copies []int
 }
 
 // Type returns what the rules do with events of the named type, or nil if no term can match them.
@@ -205,7 +210,7 @@ type Term struct {
 
 	// Index numbers the terms of an entity.
 	Index int
-	// Alike is the Index of the entity's first term with the same Label, which matches the same events.
+	// Alike is the Index of the entity's first term that is known to match the same events.
 	Alike int
 	// Label is the term without its name, for messages.
 	Label string
@@ -217,7 +222,8 @@ type Term struct {
 	// Neither plan looks at a trigger.
 	Whole *Plan
 
-	roles []*Role
+	roles  []*Role
+	inputs []input // see Rule.inputsFrom
 }
 
 // String writes the term as a rules file would.

@@ -18,30 +18,70 @@ type sortedMap struct {
 
 func (m sortedMap) Iterator() traits.Iterator { return m.keys.Iterator() }
 
-func newSortedMap(m traits.Mapper) sortedMap {
+// own returns the map's key that equals a rational, since CEL's map compares those by their address.
+func (m sortedMap) own(key ref.Val) ref.Val {
+	if r, ok := key.(rational); ok {
+		for it := m.Iterator(); it.HasNext() == types.True; {
+			if own := it.Next(); r.Equal(own) == types.True {
+				return own
+			}
+		}
+	}
+	return key
+}
+
+func (m sortedMap) Find(key ref.Val) (ref.Val, bool) { return m.Mapper.Find(m.own(key)) }
+func (m sortedMap) Contains(key ref.Val) ref.Val     { return m.Mapper.Contains(m.own(key)) }
+func (m sortedMap) Get(key ref.Val) ref.Val          { return m.Mapper.Get(m.own(key)) }
+
+func newSortedMap(m traits.Mapper) ref.Val {
 	var keys []ref.Val
 	for it := m.Iterator(); it.HasNext() == types.True; {
 		keys = append(keys, it.Next())
 	}
-	slices.SortFunc(keys, func(left, right ref.Val) int {
-		a, _ := plainValue(left)
-		b, _ := plainValue(right)
-		if order, ok := compare(&a, &b); ok {
-			return order
+	slices.SortFunc(keys, compareKeys)
+	for i := 1; i < len(keys); i++ {
+		if r, ok := keys[i].(rational); ok && r.Equal(keys[i-1]) == types.True {
+			return types.NewErrFromString("the map has a key twice")
 		}
-		return cmp.Compare(a.kind, b.kind)
-	})
+	}
 	return sortedMap{m, types.NewRefValList(types.DefaultTypeAdapter, keys)}
 }
 
-// sortKeys is the function that the compiler puts around each map that an expression writes out.
-const sortKeys = "sorted"
+// compareKeys puts numbers first, and then goes by the kind.
+func compareKeys(left, right ref.Val) int {
+	a, b := valueOf(left), valueOf(right)
+	if order, ok := orderOf(&a, &b); ok {
+		return order
+	}
+	rank := func(v *Value) valueKind {
+		if v.rat() != nil {
+			return kindInt
+		}
+		return v.kind
+	}
+	return cmp.Compare(rank(&a), rank(&b))
+}
 
-func sortFunction() cel.EnvOption {
-	return declare(sortKeys, cel.UnaryBinding(func(v ref.Val) ref.Val {
+const (
+	// sortKeys is the function that the compiler puts around each map that an expression writes out.
+	sortKeys = "sorted"
+	// lookUp indexes such a map. CEL's own operator takes no rational.
+	lookUp = "lookUp"
+)
+
+func mapFunctions() []cel.EnvOption {
+	sort := cel.UnaryBinding(func(v ref.Val) ref.Val {
 		if m, ok := v.(traits.Mapper); ok {
 			return newSortedMap(m)
 		}
 		return v
-	}), cel.DynType)
+	})
+	get := cel.BinaryBinding(func(v, key ref.Val) ref.Val {
+		if m, ok := v.(traits.Mapper); ok {
+			return m.Get(key)
+		}
+		return types.NoSuchOverloadErr()
+	})
+	return []cel.EnvOption{declare(sortKeys, sort, cel.DynType), declare(lookUp, get, cel.DynType, cel.DynType)}
 }

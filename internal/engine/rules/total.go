@@ -2,6 +2,7 @@ package rules
 
 import (
 	"fmt"
+	"math/big"
 	"slices"
 	"strings"
 
@@ -50,6 +51,8 @@ type Subtotal struct {
 	events  int
 	unknown bool
 	value   Value
+	// residue stands in place of value once a sum has passed maxDigits.
+	residue *big.Int
 }
 
 // Events returns how many events have been added.
@@ -66,30 +69,59 @@ func (ev *Evaluator) Add(t *Total, s *Subtotal, guard Truth) {
 		return
 	}
 	element := ev.evaluate(t.element)
-	if s.events == 1 && t.function == sumOf {
+	switch {
+	case element.Missing() || element.pastAssertLimit():
+		s.unknown = true
+	case t.function == sumOf:
+		ev.addToSum(s, &element)
+	default:
+		if s.events == 1 {
+			s.value = element
+		}
+		order, ok := orderOf(&element, &s.value)
+		if s.unknown = !ok; (order < 0) == (t.function == minOf) {
+			s.value = element
+		}
+	}
+}
+
+func (ev *Evaluator) addToSum(s *Subtotal, element *Value) {
+	if s.events == 1 {
 		s.value = Value{number: intNumber(0)}
-	} else if s.events == 1 {
-		s.value = element
 	}
-	if t.function == sumOf {
-		s.value = calculateExactly(add, &s.value, &element)
-	} else if order, ok := orderOf(&element, &s.value); !ok {
-		s.value = Value{}
-	} else if (order < 0) == (t.function == minOf) {
-		s.value = element
+	if s.residue == nil {
+		sum := calculateExactly(add, &s.value, element)
+		if sum.kind == kindOther {
+			ev.Read += longNumberWork
+		}
+		if !sum.Missing() {
+			s.value = sum
+			return
+		}
+		s.value, s.residue = Value{}, addResidue(new(big.Int), s.value.rat())
 	}
-	s.unknown = s.value.Missing() || element.pastAssertLimit()
+	r := element.rat()
+	if s.unknown = r == nil; r != nil {
+		ev.Read += longNumberWork
+		s.residue = addResidue(s.residue, r)
+	}
 }
 
 // Result returns the total's value, which is missing if it is unknown.
 func (t *Total) Result(s *Subtotal) Value {
+	v := s.value
 	switch {
-	case s.unknown || s.value.pastAssertLimit():
+	case s.unknown:
 		return Value{}
 	case t.function == countOf || t.function == sumOf && s.events == 0:
 		return Value{number: intNumber(int64(s.events))}
+	case s.residue != nil:
+		v = ratValue(shortFraction(s.residue))
 	}
-	return s.value
+	if v.pastAssertLimit() {
+		return Value{}
+	}
+	return v
 }
 
 const totalHint = `write count("attempt"), count("attempt", attrs.card == a.card) or sum("refunded", attrs.amount)`
@@ -126,7 +158,7 @@ func (c *celCompiler) compileTotal(e ast.Expr, typ string) *Total {
 	function, args := e.AsCall().FunctionName(), e.AsCall().Args()
 	total := &Total{Source: c.spell(e), Term: &Term{}, function: function}
 	total.Term.addType(typ, typ == anyType)
-	inner := &celCompiler{env: c.env, text: c.text, info: c.info, scope: scope{names: append(slices.Clone(c.names), ownName), bounded: true}}
+	inner := &celCompiler{env: c.env, text: c.text, info: c.info, offsets: c.offsets, scope: scope{allowance: c.allowance, names: append(slices.Clone(c.names), ownName), bounded: true}}
 	switch {
 	case function != countOf:
 		total.element = inner.compile(args[1])
@@ -136,7 +168,6 @@ func (c *celCompiler) compileTotal(e ast.Expr, typ string) *Total {
 		total.Term.Guard = &Guard{Source: source}
 		total.Term.Guard.setConditions(inner.conditions)
 	}
-	// A guard here has a bound on its digits, so it is not Alike one with the same text in a pattern.
 	total.Term.Label = total.Source
 	c.mistakes = append(c.mistakes, inner.mistakes...)
 	return total

@@ -6,17 +6,22 @@ import (
 	"rove.example/rove/internal/model/event"
 )
 
-// Trim appends to b the part of an event's attributes that the rules read, as JSON that gives every
-// guard and "where" the same result as the whole. It appends nothing if they read none. t may be nil.
-func (t *Type) Trim(b, attrs []byte) []byte {
+// Trim appends to b the part of an event's attributes that the rules read, as JSON that gives every guard and
+// "where" the same result as the whole, but for withdrawn ones. It appends nothing if they read none. t may be nil.
+func (e *Entity) Trim(b []byte, t *Type, attrs []byte) []byte {
 	if t == nil || !t.ReadsAttrs || len(attrs) == 0 {
 		return b
 	}
-	paths := slices.Clone(t.Paths)
+	var paths, guarded []Path
 	for _, role := range t.Roles {
-		paths = append(paths, role.Term.Guard.Paths()...)
+		if !e.Withdrawn(role.Rule) {
+			paths, guarded = append(paths, role.Term.Paths...), append(guarded, role.Term.Guard.Paths()...)
+		}
 	}
-	return trim(b, attrs, paths)
+	if len(paths)+len(guarded) == 0 {
+		return b
+	}
+	return trim(b, attrs, append(paths, guarded...))
 }
 
 // trim appends what paths, which start at value, can see of it.
@@ -29,30 +34,31 @@ func trim(b, value []byte, paths []Path) []byte {
 	case value[0] != '{':
 		return append(b, "null"...)
 	}
-	b = append(b, '{')
-	var seen []string
+	var keys []string
+	below, members := map[string][]Path{}, map[string][]byte{}
 	for _, p := range paths {
-		if len(p.Keys) == 0 || slices.Contains(seen, p.Keys[0]) {
+		if len(p.Keys) == 0 {
 			continue
 		}
-		key := p.Keys[0]
-		if member := event.Attr(value, key); member != nil {
-			seen = append(seen, key)
-			if len(seen) > 1 {
+		if below[p.Keys[0]] == nil {
+			keys = append(keys, p.Keys[0])
+		}
+		below[p.Keys[0]] = append(below[p.Keys[0]], Path{Keys: p.Keys[1:], Presence: p.Presence})
+	}
+	for name, member := range event.Members(value) {
+		if below[name] != nil {
+			members[name] = member
+		}
+	}
+	b = append(b, '{')
+	first := len(b)
+	for _, key := range keys {
+		if member := members[key]; member != nil {
+			if len(b) > first {
 				b = append(b, ',')
 			}
-			b = trim(append(event.AppendString(b, key), ':'), member, below(paths, key))
+			b = trim(append(event.AppendString(b, key), ':'), member, below[key])
 		}
 	}
 	return append(b, '}')
-}
-
-// below returns the rest of each path that starts with key.
-func below(paths []Path, key string) (rest []Path) {
-	for _, p := range paths {
-		if len(p.Keys) > 0 && p.Keys[0] == key {
-			rest = append(rest, Path{Keys: p.Keys[1:], Presence: p.Presence})
-		}
-	}
-	return rest
 }

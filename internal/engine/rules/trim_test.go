@@ -28,7 +28,7 @@ rules:
 		{"unnamed", `{"a":1}`, ``},
 	} {
 		typ := set.Entity("e").Type(c.typ)
-		got := typ.Trim(nil, []byte(c.attrs))
+		got := set.Entity("e").Trim(nil, typ, []byte(c.attrs))
 		if string(got) != c.want {
 			t.Errorf("%s %s is trimmed to %s, not %s", c.typ, c.attrs, got, c.want)
 		}

@@ -24,11 +24,9 @@ type Type struct {
 	Paths []Path
 	// ReadsAttrs says that some rule reads an attribute of such events.
 	ReadsAttrs bool
-	// Copies, unless it is 0, says how many events of a run of equal ones can matter:
-	// any match that uses a later one is also a match with the first Copies alone.
-	Copies int
 
-	usage []usage // for each of Paths
+	copies int     // see Entity.Copies
+	usage  []usage // for each of Paths
 }
 
 // Kept is some of a type's roles.
@@ -197,10 +195,14 @@ func (e *Entity) addTerm(role Role) {
 	term := role.Term
 	term.Index = e.Terms
 	e.Terms++
-	if _, ok := e.termByLabel[term.Label]; !ok {
-		e.termByLabel[term.Label] = term.Index
+	term.Alike = term.Index
+	// A total's label has its numbers rounded, and what a tied guard means depends on its rule's names.
+	if role.Use != AsTotal && !term.Tied() {
+		if _, ok := e.termByLabel[term.Label]; !ok {
+			e.termByLabel[term.Label] = term.Index
+		}
+		term.Alike = e.termByLabel[term.Label]
 	}
-	term.Alike = e.termByLabel[term.Label]
 	names := term.Types
 	if term.Any {
 		names = slices.DeleteFunc(slices.Sorted(maps.Keys(e.typeByName)), func(name string) bool { return !term.HasType(name) })
@@ -215,7 +217,7 @@ func (e *Entity) addTerm(role Role) {
 	}
 }
 
-// arrangeRoles moves the roles of KeptUntracked to the front, and works out Kept and Copies.
+// arrangeRoles moves the roles of KeptUntracked to the front, and works out Kept and copies.
 func (t *Type) arrangeRoles() {
 	kept := slices.DeleteFunc(slices.Clone(t.Roles), func(r *Role) bool { return !r.keptUntracked() })
 	t.Roles = slices.Concat(kept, slices.DeleteFunc(t.Roles, (*Role).keptUntracked))
@@ -223,15 +225,22 @@ func (t *Type) arrangeRoles() {
 		r.Index = i
 	}
 	t.Kept, t.KeptUntracked = newKept(t.Roles, (*Role).Kept), newKept(t.Roles, (*Role).keptUntracked)
+	t.copies = copiesFor(t.Kept.Roles, func(*Rule) bool { return false })
+}
+
+func copiesFor(kept []*Role, withdrawn func(*Rule) bool) (copies int) {
 	steps := map[*Rule]int{}
-	for _, r := range t.Kept.Roles {
+	for _, r := range kept {
+		if withdrawn(r.Rule) {
+			continue
+		}
 		if r.latest {
-			t.Copies = 0
-			return
+			return 0
 		}
 		if r.Use == AsStep {
 			steps[r.Rule]++
 		}
-		t.Copies = max(t.Copies, steps[r.Rule], 1)
+		copies = max(copies, steps[r.Rule], 1)
 	}
+	return copies
 }

@@ -39,6 +39,7 @@ type Value struct {
 type extras struct {
 	boxed       ref.Val
 	fingerprint *fingerprint
+	rounded     *fingerprint
 	projections []projected
 	members     members // of a long list
 	// fleeting says that boxed is too large to outlast its use.
@@ -82,12 +83,23 @@ func ParseValue(raw []byte) Value {
 	return Value{number: number{kind: kindString}, text: unescaped}
 }
 
+// Parse is ParseValue under supervision. The value is missing if the evaluator is stopped.
+func (ev *Evaluator) Parse(raw []byte) Value {
+	if len(raw) > shortValue && raw[0] != '"' && raw[0] != abridgedTag && !ev.announce(len(raw)+longNumbers(codec.View(raw))*longNumberWork) {
+		return Value{}
+	}
+	return ParseValue(raw)
+}
+
+// shortValue is the length of JSON that is soon read, whatever it holds.
+const shortValue = 24
+
 // ParseValues reads n values, each behind its length. Unless expanded, their lists and objects are
 // converted for CEL anew for each test, which takes time in place of memory.
 func (ev *Evaluator) ParseValues(b []byte, n int, expanded bool) []Value {
 	values, r := make([]Value, n), codec.NewReader(b)
 	for i := range values {
-		values[i] = ParseValue(r.Bytes())
+		values[i] = ev.Parse(r.Bytes())
 		if values[i].kind == kindJSON && !expanded {
 			values[i].extras().fleeting = true
 		}

@@ -5,7 +5,7 @@ func (s *Set) Withdraw(chosen func(entity, rule string) bool) *Set {
 	if s == nil {
 		return nil
 	}
-	next := &Set{byName: make(map[string]*Entity, len(s.entities))}
+	next := &Set{Lapses: s.Lapses, byName: make(map[string]*Entity, len(s.entities))}
 	for _, old := range s.entities {
 		e := *old
 		e.withdrawn = nil
@@ -18,6 +18,12 @@ func (s *Set) Withdraw(chosen func(entity, rule string) bool) *Set {
 			}
 			e.withdrawn[rule.Index] = true
 		}
+		e.copies = nil
+		if e.withdrawn != nil {
+			for _, t := range e.Types {
+				e.copies = append(e.copies, copiesFor(t.Kept.Roles, e.Withdrawn))
+			}
+		}
 		next.entities, next.byName[e.Name] = append(next.entities, &e), &e
 	}
 	return next
@@ -28,3 +34,22 @@ func (e *Entity) Withdrawn(r *Rule) bool { return e.withdrawn != nil && e.withdr
 
 // AnyWithdrawn reports whether some rule of the entity is withdrawn.
 func (e *Entity) AnyWithdrawn() bool { return e.withdrawn != nil }
+
+// WithdrawnRules lists the Index of each withdrawn rule.
+func (e *Entity) WithdrawnRules() (indexes []int) {
+	for i, withdrawn := range e.withdrawn {
+		if withdrawn {
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes
+}
+
+// Copies says how many events of a run of equal ones can matter, or is 0 if all can:
+// any match that uses a later one is also a match with the first Copies alone.
+func (e *Entity) Copies(t *Type) int {
+	if e.copies != nil {
+		return e.copies[t.Index]
+	}
+	return t.copies
+}

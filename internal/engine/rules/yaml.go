@@ -26,7 +26,15 @@ const (
 	yamlHint = `check the indentation; put a value that starts with a quote or holds ": " or " #" in single quotes`
 )
 
-var documentMarker = regexp.MustCompile(`^(---|\.\.\.)(\s|$)`)
+var (
+	documentMarker = regexp.MustCompile(`^(---|\.\.\.)(\s|$)`)
+	innerTab       = regexp.MustCompile(`\S *\t[ \t]*\S`)
+	innerComment   = regexp.MustCompile(`\s#`)
+	unquotedTypes  = []token.Type{
+		token.StringType, token.BoolType, token.NullType, token.FloatType, token.InfinityType, token.NanType,
+		token.IntegerType, token.BinaryIntegerType, token.OctetIntegerType, token.HexIntegerType,
+	}
+)
 
 // reader walks a file's YAML and collects its errors.
 type reader struct {
@@ -34,6 +42,9 @@ type reader struct {
 	anchors map[string]ast.Node
 	rule    string // the rule being read
 	errors  Errors
+	lapses  Errors
+
+	allowance allowance
 }
 
 // place is a position in the file.
@@ -55,11 +66,17 @@ func startOf(n ast.Node) place {
 }
 
 func (r *reader) report(at place, message, hint string) {
+	if len(r.errors) >= maxMistakes {
+		return
+	}
 	if at.line <= len(r.lines) && strings.Contains(r.lines[max(at.line, 1)-1], "\u00a0") {
 		hint = "the line has a no-break space (U+00A0), which YAML does not take for a space: type a plain one"
 	}
 	r.errors = append(r.errors, Error{Line: at.line, Column: at.column, Rule: r.rule, Message: message, Hint: hint})
 }
+
+// givenUp reports whether the file is refused, and reading on would take long.
+func (r *reader) givenUp() bool { return r.allowance.spent() || len(r.errors) >= maxMistakes }
 
 // documents returns the file's non-empty documents.
 func (r *reader) documents(text []byte) (bodies []ast.Node) {
@@ -83,7 +100,11 @@ func (r *reader) documents(text []byte) (bodies []ast.Node) {
 // document parses lines[start:end].
 func (r *reader) document(start, end int) (bodies []ast.Node) {
 	var tokens token.Tokens
-	for _, t := range lexer.Tokenize(strings.Join(r.lines[start:end], "\n") + "\n") {
+	source := strings.Join(r.lines[start:end], "\n") + "\n"
+	if end > start && strings.TrimSpace(r.lines[end-1]) == "" {
+		source += "#\n" // the lexer misplaces a value that has a line starting with "-", if only blank lines follow
+	}
+	for _, t := range lexer.Tokenize(source) {
 		t.Position.Line += start
 		if t.Type != token.CommentType {
 			tokens = append(tokens, t)
@@ -92,6 +113,7 @@ func (r *reader) document(start, end int) (bodies []ast.Node) {
 	if len(tokens) == 0 || tokens[0].Type == token.DirectiveType || !r.shallow(tokens) {
 		return nil
 	}
+	r.checkUnquoted(tokens)
 	file, err := parser.Parse(tokens, 0, parser.AllowDuplicateMapKey())
 	if err != nil {
 		at, message := placeOf(tokens[0]), err.Error()
@@ -107,6 +129,31 @@ func (r *reader) document(start, end int) (bodies []ast.Node) {
 		}
 	}
 	return bodies
+}
+
+// checkUnquoted refuses the unquoted values that the lexer gets wrong. It deletes a tab inside one,
+// and keeps a comment as text once one of the value's lines has started with "-".
+func (r *reader) checkUnquoted(tokens token.Tokens) {
+	for i, t := range tokens {
+		inBlock := i > 0 && (tokens[i-1].Type == token.LiteralType || tokens[i-1].Type == token.FoldedType)
+		if inBlock || !slices.Contains(unquotedTypes, t.Type) {
+			continue
+		}
+		if innerTab.MatchString(t.Origin) {
+			r.misread(placeOf(t), "a value without quotes has a tab in it", "type a space, or put the whole value in single quotes")
+		} else if innerComment.MatchString(t.Value) {
+			r.misread(placeOf(t), "a value of several lines has a comment in it", `put the comment above the field, or the value in single quotes if it holds " #"`)
+		}
+	}
+}
+
+// misread reports a mistake that a stored file may have.
+func (r *reader) misread(at place, message, hint string) {
+	if r.allowance.stored {
+		r.lapses = append(r.lapses, Error{Line: at.line, Column: at.column, Message: message, Hint: hint})
+	} else {
+		r.report(at, message, hint)
+	}
 }
 
 func (r *reader) shallow(tokens token.Tokens) bool {
@@ -199,6 +246,9 @@ func scalar(n ast.Node) string {
 // text returns a field's value, which must be text that is not empty.
 func (r *reader) text(f field) (string, bool) {
 	s := scalar(f.value)
+	if !r.allow(f.at, len(s)*bytesPerText, "each use of an alias counts as all of its text") {
+		return "", false
+	}
 	if strings.TrimSpace(s) == "" {
 		r.report(f.at, f.name+" must be text that is not empty", `put a value that starts with "!", "*", "[" or "{" in single quotes`)
 		return "", false
@@ -220,7 +270,7 @@ func (r *reader) list(f field, hint string) []ast.Node {
 
 // reportInside reports mistakes in a field's text at their places in the file.
 func (r *reader) reportInside(f field, mistakes []mistake) {
-	for _, m := range mistakes {
+	for _, m := range mistakes[:min(len(mistakes), maxMistakes-len(r.errors))] {
 		r.report(r.locate(f.value, m.offset), m.message, m.hint)
 	}
 }

@@ -2,6 +2,7 @@ package event
 
 import (
 	"bytes"
+	"iter"
 
 	"rove.example/rove/internal/base/codec"
 )
@@ -38,4 +39,24 @@ func Attr(attrs []byte, name string) (value []byte) {
 		}
 	}
 	return value
+}
+
+// Members yields the names and the raw values of a checked JSON object, in their order.
+func Members(object []byte) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		_, rest := Token(object)
+		for {
+			quoted, after := Token(rest)
+			if at(quoted, 0) != '"' {
+				return
+			}
+			start := skipSpace(after, skipSpace(after, 0)+1)
+			_, end := scanValue(after, start, 0)
+			name, _ := Unquote(quoted)
+			if end < 0 || !yield(name, after[start:end:end]) {
+				return
+			}
+			rest = after[end:]
+		}
+	}
 }

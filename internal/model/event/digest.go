@@ -2,24 +2,69 @@ package event
 
 import (
 	"math"
-	"slices"
 	"strconv"
 	"unicode/utf8"
 
 	"rove.example/rove/internal/base/codec"
 )
 
-// RoundedDigest is the digest that monitor states of format 1 may hold for the event. It takes each number
-// for the nearest double, and half a surrogate pair for U+FFFD. For most events it equals Digest.
-func (e *Event) RoundedDigest() uint64 {
-	rounded := Event{Entity: e.Entity, Key: e.Key, Type: e.Type, ID: e.ID, After: slices.Clone(e.After)}
-	for i := 0; i < len(e.Attrs); {
-		rounded.Attrs, i = appendRounded(rounded.Attrs, e.Attrs, i)
+// FormerDigests are what earlier releases may have stored for an event. For most events both equal its Digest.
+type FormerDigests struct {
+	// Summed counts every member of an object, also one whose name comes again.
+	Summed uint64
+	// Rounded, for monitor states of format 1, also takes each number for the nearest double,
+	// and half a surrogate pair for U+FFFD.
+	Rounded uint64
+}
+
+// FormerDigests works them out from the attributes, unless those are Trimmed.
+func (e *Event) FormerDigests() FormerDigests {
+	if e.Trimmed != nil {
+		return e.Trimmed.Former
 	}
-	if rounded.Seal() != nil {
+	if len(e.Attrs) == 0 {
+		return FormerDigests{e.Digest, e.Digest}
+	}
+	var rounded []byte
+	for i := 0; i < len(e.Attrs); {
+		rounded, i = appendRounded(rounded, e.Attrs, i)
+	}
+	present, _ := scanValue(e.Attrs, skipSpace(e.Attrs, 0), 0)
+	digestOf := func(attrs []byte) uint64 {
+		if h, _ := summedHash(Token(attrs)); h != present && h != 0 {
+			return e.digestWith(h)
+		}
 		return e.Digest
 	}
-	return rounded.Digest
+	return FormerDigests{digestOf(e.Attrs), digestOf(rounded)}
+}
+
+// summedHash hashes the value that starts with token, and returns the text after it. The hash is 0 if that is damaged.
+func summedHash(token, rest []byte) (h uint64, after []byte) {
+	open := at(token, 0)
+	if open != '{' && open != '[' {
+		h, _ = scanValue(token, 0, 0)
+		return h, rest
+	}
+	if open == '[' {
+		h = seedArray
+	}
+	for token, rest = Token(rest); len(token) > 0; token, rest = Token(rest) {
+		switch token[0] {
+		case ']':
+			return h, rest
+		case '}':
+			return mix(seedObject, h), rest
+		}
+		var item, value uint64
+		if item, rest = summedHash(token, rest); open == '[' {
+			h = mix(h*3, item)
+		} else {
+			value, rest = summedHash(Token(rest))
+			h += memberHash(item, value)
+		}
+	}
+	return 0, nil
 }
 
 // appendRounded appends the string, number or other byte at offset i of valid JSON.

@@ -43,4 +43,13 @@ type Event struct {
 	Hint uint32
 	// Digest hashes the values of Type, After and Attrs, whatever their spelling.
 	Digest uint64
+	// Trimmed, if set, says that Attrs has only what rules read. It never changes.
+	Trimmed *Trimmed
+}
+
+// Trimmed is what a monitor must know of an event whose other attributes stayed on their node.
+type Trimmed struct {
+	Former FormerDigests
+	// Withdrawn has the places of the entity's rules that were left out of account.
+	Withdrawn []int
 }

@@ -228,8 +228,8 @@ func TestDigestMergesNoValues(t *testing.T) {
 		{"-9007199254740992.5", "-9007199254740992"}, {"1e-999", "0"}, {`["\udce9\udce9"]`, `["\ufffd\ufffd"]`},
 	} {
 		fine, coarse := parse(t, head+`,"attrs":{"v":`+pair[0]+"}}"), parse(t, head+`,"attrs":{"v":`+pair[1]+"}}")
-		if fine.Digest == coarse.Digest || fine.RoundedDigest() != coarse.Digest {
-			t.Errorf("%s and %s: digests %x and %x, rounded %x", pair[0], pair[1], fine.Digest, coarse.Digest, fine.RoundedDigest())
+		if fine.Digest == coarse.Digest || fine.FormerDigests().Rounded != coarse.Digest {
+			t.Errorf("%s and %s: digests %x and %x, rounded %x", pair[0], pair[1], fine.Digest, coarse.Digest, fine.FormerDigests().Rounded)
 		}
 	}
 	if parse(t, head+`,"attrs":{"v":0.10000000000000001}}`).Digest != parse(t, head+`,"attrs":{"v":100000000000000010E-18}}`).Digest {

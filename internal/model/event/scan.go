@@ -1,8 +1,10 @@
 package event
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/bits"
+	"slices"
 	"unsafe"
 )
 
@@ -159,7 +161,7 @@ func scanWord(b []byte, i int, word string) int {
 // emptyObject is the hash of {}, and of attributes that are left out.
 var emptyObject = mix(seedObject, 0)
 
-// scanObject adds up its members' hashes, so that their order does not count.
+// scanObject adds up its members' hashes, so that their order does not count. Of two with one name, only the last does.
 func scanObject(b []byte, i, depth int) (h uint64, next int) {
 	if depth >= MaxDepth {
 		return 0, ^i
@@ -168,6 +170,8 @@ func scanObject(b []byte, i, depth int) (h uint64, next int) {
 	if at(b, i) == '}' {
 		return emptyObject, i + 1
 	}
+	var room [16]member
+	members, names, mayRepeat := room[:0], [4]uint64{}, false
 	for {
 		if at(b, i) != '"' {
 			return 0, ^i
@@ -197,7 +201,9 @@ func scanObject(b []byte, i, depth int) (h uint64, next int) {
 				return 0, next
 			}
 		}
-		h += mix(name*3, value)
+		word, bit := &names[name>>62], uint64(1)<<(name&63)
+		members, mayRepeat = append(members, member{name, memberHash(name, value)}), mayRepeat || *word&bit != 0
+		*word |= bit
 		if at(b, next) == ',' && at(b, next+1) == '"' {
 			i = next + 1
 			continue
@@ -207,11 +213,30 @@ func scanObject(b []byte, i, depth int) (h uint64, next int) {
 		case ',':
 			i = skipSpace(b, i+1)
 		case '}':
-			return mix(seedObject, h), i + 1
+			return hashMembers(members, mayRepeat), i + 1
 		default:
 			return 0, ^i
 		}
 	}
+}
+
+// member holds the hash of a member's name, and that of the whole.
+type member struct{ name, hash uint64 }
+
+func memberHash(name, value uint64) uint64 { return mix(name*3, value) }
+
+// hashMembers may reorder them.
+func hashMembers(members []member, mayRepeat bool) uint64 {
+	if mayRepeat {
+		slices.SortStableFunc(members, func(a, b member) int { return cmp.Compare(a.name, b.name) })
+	}
+	var sum uint64
+	for i, m := range members {
+		if i+1 == len(members) || members[i+1].name != m.name {
+			sum += m.hash
+		}
+	}
+	return mix(seedObject, sum)
 }
 
 func scanArray(b []byte, i, depth int) (h uint64, next int) {

@@ -100,12 +100,16 @@ func (e *Event) finish(attrs uint64) error {
 	if len(e.After) > 1 {
 		e.After = latestOfEach(e.After)
 	}
+	e.Digest = e.digestWith(attrs)
+	return nil
+}
+
+func (e *Event) digestWith(attrs uint64) uint64 {
 	h := mix(hashText(codec.Unview(e.Type))*3, attrs)
 	for _, id := range e.After {
 		h = mix(mix(h*3, hashText(codec.Unview(id.Source))), id.Seq)
 	}
-	e.Digest = h ^ h>>32 // a monitor state keeps only the low bytes
-	return nil
+	return h ^ h>>32 // a monitor state keeps only the low bytes
 }
 
 func (e *Event) checkAfter(id ID) error {

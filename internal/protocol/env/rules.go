@@ -78,6 +78,8 @@ func (e *Env) compile(version uint64) *compiledRules {
 		c.set, c.compiling = set, false
 		if err != nil {
 			e.Log.Error("stored rules do not compile", "version", version, "error", err)
+		} else if len(set.Lapses) > 0 {
+			e.Log.Warn("stored rules are not read as they were written: put a corrected file", "version", version, "error", set.Lapses)
 		}
 	}
 	if e.Aside != nil {

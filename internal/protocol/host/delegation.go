@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
 )
@@ -13,6 +14,8 @@ const (
 	maxDelegationBytes = 16 << 10
 	// One event may pass that, up to maxLoneBytes. A larger one waits for its own host's lease.
 	maxLoneBytes = 64 << 10
+	// maxTrimmedBytes bounds the attributes that are gone through for one delegation.
+	maxTrimmedBytes = 512 << 10
 )
 
 // invited hears that other hosts are ahead in the queue for a monitor, and leaves the waiting events at the home.
@@ -67,10 +70,16 @@ func (h *Host) packDelegation(s *resident) *peerproto.Delegation {
 	}
 	delegation := peerproto.Delegation{ID: h.env.NewVersion(), Ticket: uint32(s.id), Rules: s.rules}
 	var attrs []byte
+	read, withdrawn := 0, entity.WithdrawnRules()
 	for i := range s.events[:min(len(s.events), peerproto.MaxDelegationEvents)] {
 		e, longer := *s.events[i].event(), delegation
-		attrs = entity.Type(e.Type).Trim(attrs[:0], e.Attrs)
-		e.Attrs = attrs
+		if read += len(e.Attrs); i > 0 && read > maxTrimmedBytes {
+			break
+		}
+		attrs = entity.Trim(attrs[:0], entity.Type(e.Type), e.Attrs)
+		if len(e.Attrs) > 0 {
+			e.Attrs, e.Trimmed = attrs, &event.Trimmed{Former: e.FormerDigests(), Withdrawn: withdrawn}
+		}
 		longer.Add(&e)
 		if len(longer.Events) > maxLoneBytes || i > 0 && len(longer.Events) > maxDelegationBytes {
 			break

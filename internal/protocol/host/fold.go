@@ -30,6 +30,7 @@ func (h *Host) fold(s *resident) {
 
 func (h *Host) foldLoaded(s *resident, m *monitor.Monitor) {
 	m.Supervise(h.slow.inTime)
+	h.slow.pauses = 0
 	if m.HasPieces() {
 		m.Use(h.pieceCaches.open(s.key(), h.env.Now).PieceCache)
 	}
@@ -138,10 +139,11 @@ func (h *Host) commit(s *resident, m *monitor.Monitor, f *folding) {
 
 // load returns the resident's monitor, or nil if it has put the operation off or ended it.
 func (h *Host) load(s *resident) *monitor.Monitor {
-	if s.loaded != nil {
+	entity, key := h.rulesOf(s)
+	if s.loaded != nil && s.loaded.Rules() == entity {
 		return s.loaded
 	}
-	entity, key := h.rulesOf(s)
+	s.loaded = nil
 	if entity == nil && (s.rules > h.env.NewestRules() || h.env.Compiling(s.rules)) {
 		s.phase, s.sentAt = lackingRules, h.env.Now
 		return nil

@@ -22,6 +22,8 @@ const (
 	slowPauses = 4096
 	// No fold is stopped for another before it has had this many.
 	trialPauses = 512
+	// A fold leaves the node's loop after this many, however quickly they came. A step that can't be stopped takes its pauses first.
+	loopPauses = 128
 )
 
 // Background runs the folds that would hold the node up. Without one, every fold runs in place.
@@ -37,12 +39,13 @@ type Background interface {
 type slowFolds struct {
 	background Background
 	inTime     func() bool
+	pauses     int // of the fold on the node's loop
 	running    []*slowFold
 }
 
 // UseBackground makes the host move folds to b once they make an iteration late.
 func (h *Host) UseBackground(b Background) {
-	h.slow = slowFolds{background: b, inTime: func() bool { return !b.Late() }}
+	h.slow = slowFolds{background: b, inTime: func() bool { h.slow.pauses++; return h.slow.pauses < loopPauses && !b.Late() }}
 }
 
 // slowFold is a fold in the background. Its work shares only pauses and stopped with the host.
@@ -93,6 +96,10 @@ func (h *Host) putAside(s *resident) {
 
 func (h *Host) startSlowFold(s *resident) {
 	entity, key := h.rulesOf(s)
+	if entity == nil { // they were out of use, and are being compiled again
+		s.phase, s.sentAt = lackingRules, h.env.Now
+		return
+	}
 	f := &slowFold{resident: s, rules: entity, key: strings.Clone(key), state: slices.Clone(s.state()), copies: s.copyEvents()}
 	s.phase, s.slow, f.pieceCache = searching, f, h.pieceCaches.lend(s.key())
 	f.folding = h.folding(s, h.waitingCopies(f.copies))
@@ -121,6 +128,7 @@ func (h *Host) cheapestQueued() (best *resident) {
 // shareBackground stops the dearest fold if a much cheaper one is queued. The stopped fold starts afresh
 // later, and is then taken to need several times what it has had. So long folds lose a bounded share of their work.
 func (h *Host) shareBackground() {
+	h.stopWithdrawn()
 	running := h.slow.running
 	if len(running) < maxSlowFolds || slices.ContainsFunc(running, func(f *slowFold) bool { return f.stopped.Load() }) {
 		return
@@ -130,6 +138,20 @@ func (h *Host) shareBackground() {
 		s := dearest.resident
 		s.cost = max(s.cost, uint8(bits.Len64(uint64(2*dearest.pauses.Load()))))
 		s.stopSearch()
+	}
+}
+
+// stopWithdrawn starts afresh each fold that may be at work on a rule that has been withdrawn since it began.
+func (h *Host) stopWithdrawn() {
+	for _, f := range h.slow.running {
+		if f.stopped.Load() {
+			continue
+		}
+		entity, _ := h.rulesOf(f.resident)
+		if entity != nil && entity != f.rules && !slices.Equal(entity.WithdrawnRules(), f.rules.WithdrawnRules()) {
+			f.resident.cost = 0
+			f.resident.stopSearch()
+		}
 	}
 }
 
@@ -145,7 +167,7 @@ func (h *Host) endSlowFold(f *slowFold) {
 	if !f.stopped.Load() {
 		h.commitSlowFold(f.resident, f)
 	}
-	if next := h.cheapestQueued(); next != nil {
+	for next := h.cheapestQueued(); next != nil && len(h.slow.running) < maxSlowFolds; next = h.cheapestQueued() {
 		h.startSlowFold(next)
 	}
 }

@@ -35,6 +35,13 @@ func (m *Delegation) Add(e *event.Event) {
 	if e.Replayed {
 		b = codec.Bytes(b, e.Time)
 	}
+	b = codec.Bool(b, e.Trimmed != nil)
+	if t := e.Trimmed; t != nil {
+		b = codec.Uint(codec.Fixed64(codec.Fixed64(b, t.Former.Summed), t.Former.Rounded), len(t.Withdrawn))
+		for _, rule := range t.Withdrawn {
+			b = codec.Uint(b, rule)
+		}
+	}
 	m.Events, m.Count = codec.Fixed64(b, e.Digest), m.Count+1
 }
 
@@ -49,6 +56,12 @@ func (m *Delegation) Unpack(entity, key string) (events []event.Event, err error
 		e.Replayed = r.Bool()
 		if e.Replayed {
 			e.Time = r.Bytes()
+		}
+		if r.Bool() {
+			e.Trimmed = &event.Trimmed{Former: event.FormerDigests{Summed: r.Fixed64(), Rounded: r.Fixed64()}}
+			for range r.Count() {
+				e.Trimmed.Withdrawn = append(e.Trimmed.Withdrawn, r.Below(maxLength))
+			}
 		}
 		digest := r.Fixed64()
 		if r.Err() != nil || e.Seal() != nil {

@@ -67,6 +67,6 @@ func (s *Server) rulesOfVersion(ctx context.Context, entity string, version uint
 	if err != nil {
 		return nil, err
 	}
-	set, err := rules.Parse(text)
+	set, err := rules.Load(text)
 	return env.WithWithdrawals(set, view, version).Entity(entity), err
 }

@@ -36,7 +36,7 @@ var unaryFunctions = map[string]func(ref.Val) ref.Val{
 	"limited": limited, "double": toDouble, "type": typeOf, "timestamp": toTimestamp,
 	"int":    func(v ref.Val) ref.Val { return v.ConvertToType(types.IntType) },
 	"uint":   func(v ref.Val) ref.Val { return v.ConvertToType(types.UintType) },
-	"string": func(v ref.Val) ref.Val { return v.ConvertToType(types.StringType) },
+	"string": toString,
 }
 
 var environment = sync.OnceValues(func() (*cel.Env, error) {

@@ -81,6 +81,13 @@ func toDouble(v ref.Val) ref.Val {
 	return spell(r)
 }
 
+func toString(v ref.Val) ref.Val {
+	if r := exact(v); r != nil {
+		v = fraction{r: r}
+	}
+	return v.ConvertToType(types.StringType)
+}
+
 // numberType lists CEL's types that a number has.
 type numberType struct {
 	types.Null
@@ -91,8 +98,10 @@ func typeOf(v ref.Val) ref.Val {
 	switch r := exact(v); {
 	case r == nil:
 		return v.ConvertToType(types.TypeType)
-	case whole(r) != nil:
-		return numberType{names: []string{v.Type().TypeName(), "double"}}
+	case v.Type() == types.UintType:
+		return numberType{names: []string{"int", "uint", "double"}}
+	case r.IsInt():
+		return numberType{names: []string{"int", "double"}}
 	}
 	return numberType{names: []string{"double"}}
 }

@@ -1,0 +1,76 @@
+package monitor
+
+import (
+	"compress/gzip"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"testing"
+
+	"rove.example/rove/internal/model/event"
+)
+
+var offerRules = []string{
+	"when: t as t; require: a as x; where: x.offer == t.offer",
+	"when: t as t; require: a as x; where: x.offer == t.offer || string(x.n) + string(t.n) == 'x'",
+	"when: t as t; require: a as x; where: size(x.note) / 3 == size(t.note) / 3",
+	"when: t as t; require: a as x; where: size(x.note) * 0.1 == t.tenth",
+}
+
+// offer has a price with 17 digits, which no double spells.
+func offer(i int) string {
+	return fmt.Sprintf(`{"n":0,"offer":{"carrier":"Kestrel Parcel standard","id":%d,"price":%.17g},"note":%q,"tenth":%d.%d}`,
+		i, float64(i)+0.1, strings.Repeat("n", 100+i), (100+i)/10, i%10)
+}
+
+// Release fd5eef8 wrote the state: three long events that take it past largeState, and then offers 0 to 99 from source s.
+func TestValuesThatWereAbridgedRoundedStillMatch(t *testing.T) {
+	file, err := os.Open("testdata/offers-fd5eef8.state.gz")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	unpacked, err := gzip.NewReader(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	state, err := io.ReadAll(unpacked)
+	if err != nil {
+		t.Fatal(err)
+	}
+	m := load(t, compile(t, offerRules...), state)
+	for i := 100; i < 110; i++ {
+		m.Fold(new(newEvent("s", i+1, "a", offer(i))), 0, timeout)
+	}
+	for i := range 115 {
+		m.Fold(new(newEvent("x", i+1, "t", offer(i), event.ID{Source: "s", Seq: 110})), 0, timeout)
+		var want []string
+		for rule := range offerRules {
+			want = append(want, fmt.Sprintf("r%d x:%d %s", rule, i+1, map[bool]string{true: "satisfied", false: "violated"}[i < 110]))
+		}
+		wantVerdicts(t, m, want...)
+	}
+}
+
+func TestARepeatedMemberCountsAsRulesReadIt(t *testing.T) {
+	m := load(t, compile(t, "never: a[attrs.n > 100]"), nil)
+	m.Fold(new(newEvent("s", 1, "a", `{"n":900,"n":5}`)), 0, timeout)
+	for attrs, want := range map[string]Result{`{"n":900,"n":5}`: Repeat, `{"n":5}`: Repeat, `{"n":5,"n":900}`: Conflict} {
+		if got := m.Fold(new(newEvent("s", 1, "a", attrs)), 0, timeout); got != want {
+			t.Errorf("%s: got %d, want %d", attrs, got, want)
+		}
+	}
+}
+
+// The digest is the one that both releases gave the event.
+func TestAStoredEventWithARepeatedMemberCanBeRepeated(t *testing.T) {
+	e := newEvent("s", 1, "a", `{"n":900,"o":[{"k":1,"k":2}],"n":5}`)
+	stored := e
+	stored.Digest = 0xb71fdafb9e5bd50f
+	m := load(t, compile(t, "never: b"), nil)
+	m.Fold(&stored, 0, timeout)
+	if got := m.Fold(&e, 0, timeout); got != Repeat {
+		t.Errorf("got %d", got)
+	}
+}
