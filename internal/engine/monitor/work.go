@@ -13,6 +13,8 @@ const (
 	// reducedWork replaces it once searches have shown that they need more.
 	searchWork  = 4_000_000
 	reducedWork = 200_000
+	// supervisedWork is what is done between two questions to a supervisor.
+	supervisedWork = rules.SupervisedWork
 	// fillsPerEdge is how many rows of a table take as long as one edge of an event.
 	fillsPerEdge = 4
 	// The work of writing a record, reading an edge of one, and finding an event's former digests, for each of its bytes.
@@ -48,7 +50,7 @@ func (m *Monitor) Supervise(goOn func() bool) {
 	if s.evaluator.Stopped == nil {
 		s.evaluator.Stopped = s.stopped
 	}
-	s.goOn, s.askAt = goOn, s.effort()+rules.SupervisedWork
+	s.goOn, s.askAt = goOn, s.effort()+supervisedWork
 }
 
 // effort follows time more closely than work does. It includes what no limit applies to.
@@ -63,7 +65,7 @@ func (s *search) stopped() bool { return s.effort() >= s.askAt && s.ask() }
 func (s *search) abandon() { s.abandoned, s.askAt = true, -1 }
 
 func (s *search) ask() (stop bool) {
-	s.askAt = s.effort() + rules.SupervisedWork
+	s.askAt = s.effort() + supervisedWork
 	if s.abandoned || s.goOn != nil && !s.goOn() {
 		s.abandon()
 	}
