@@ -138,7 +138,7 @@ func (c *Client) Close(ctx context.Context) error {
 	c.stop()
 	<-c.stopped
 	if errors.Is(err, ErrClosed) {
-		return nil
+		err = nil // an earlier call has closed it, and the drops tell how that went
 	}
 	switch stats := c.Stats(); {
 	case stats.Refused > 0:

@@ -3,18 +3,27 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 )
 
 // TokenOf returns the causal past that ctx holds now.
 func TokenOf(ctx context.Context) Token {
-	f := flowOf(ctx)
-	return f.doubt(f.update(func(t Token) Token { return t }))
+	return lostIf(withStreams(flowOf(ctx).known(unchanged)))
 }
+
+func unchanged(t Token) Token { return t }
 
 // WithToken returns a context with a new flow, which follows both ctx and the token.
 func WithToken(ctx context.Context, t Token) context.Context {
-	return newFlow(ctx, TokenOf(ctx).Join(t))
+	outer := flowOf(ctx)
+	past, streams := outer.known(unchanged)
+	f := newFlow(ctx, past.Join(t))
+	f.streams = unsure(streams)
+	if outer == nil {
+		f.origin.forked = true
+	}
+	return f
 }
 
 // Fork returns a context with a new flow, which starts from ctx's past and then
@@ -23,33 +32,33 @@ func Fork(ctx context.Context) context.Context { return WithToken(ctx, Token{}) 
 
 // Join adds the past of finished branches to ctx's flow. Like Emit, it returns ctx itself if ctx has a flow.
 func Join(ctx context.Context, branches ...context.Context) context.Context {
+	ctx, f := ensureFlow(ctx)
 	tokens := make([]Token, len(branches))
 	for i, branch := range branches {
-		tokens[i] = TokenOf(branch)
+		var streams []heldStream
+		tokens[i], streams = flowOf(branch).known(unchanged)
+		f.hold(streams, flowOf(branch).takenNames())
 	}
-	ctx, f := ensureFlow(ctx)
 	f.join(Token{}.Join(tokens...))
 	return ctx
 }
 
 // Past is the token that Export writes: TokenOf, narrowed, and with any replies that came back to no flow.
 func (c *Client) Past(ctx context.Context) Token {
-	f := flowOf(ctx)
-	return f.doubt(c.knownPast(f))
+	return lostIf(c.knownPast(flowOf(ctx)))
 }
 
-// knownPast leaves out the doubt about streams that are still being read.
-func (c *Client) knownPast(f *flow) Token {
-	return f.update(func(t Token) Token {
-		if c == nil {
-			return t
-		}
-		var since uint64
-		if f != nil {
-			since = f.since
-		}
-		return c.Narrow(c.strays.addToToken(t, since))
-	})
+// knownPast gives the doubt about streams that are still being read apart, since it may pass.
+func (c *Client) knownPast(f *flow) (t Token, doubt bool) {
+	t, doubt = withStreams(f.known(c.Narrow))
+	if c == nil {
+		return t, doubt
+	}
+	var from origin
+	if f != nil {
+		from = f.origin
+	}
+	return c.Narrow(c.strays.addToToken(t, from)), doubt
 }
 
 // Export returns ctx's past as text, for a message's body or a database row. It leaves nothing out.
@@ -58,27 +67,28 @@ func (c *Client) Export(ctx context.Context) string { return c.Past(ctx).String(
 // Import returns a context for handling a message: a new flow, which follows ctx
 // and the tokens' texts. Damaged text is reported, and makes what follows inconclusive.
 //
-// Importing the same texts again, or some of them, keeps the flow, so that a second
-// layer of middleware does not hide a handler's events from the first layer's response.
+// If ctx was itself imported, as a handler's is, it goes on to follow all that the new flow
+// does, so that the handler's response has those events. The flows of two messages stay concurrent.
 func (c *Client) Import(ctx context.Context, texts ...string) context.Context {
-	text := strings.Join(texts, ",")
-	if f := flowOf(ctx); f != nil && f.importedFrom(text) {
-		return ctx
+	outer, message := flowOf(ctx), c.parse(strings.Join(texts, ","))
+	streams := outer.settle()
+	f := newFlow(ctx, outer.own().Join(message))
+	f.streams, f.imported = unsure(streams), true
+	if outer != nil && outer.imported {
+		f.importers = append(slices.Clip(outer.importers[:min(len(outer.importers), maxImporters-1)]), outer)
 	}
-	f := newFlow(ctx, TokenOf(ctx).Join(c.parse(text)))
-	f.imported, f.text = true, text
+	for _, importer := range f.importers {
+		importer.gather(message)
+	}
 	return f
 }
 
-func (f *flow) importedFrom(text string) bool {
-	return f.imported && (f.text == text || text != "" && strings.Contains(","+f.text+",", ","+text+","))
-}
-
-var errNoFlow = errors.New("a token came back to a context with no flow, so all work that is under way now follows it; " +
+var errNoFlow = errors.New("a token came back to a context with no flow, so work that has one is inconclusive for its keys; " +
 	"pass the work's context to the call, or start one with Fork")
 
 // Absorb adds the tokens of a reply, or of a row that was read, to the flow in ctx, so that its next events follow them.
-// If ctx has no flow, that is reported, and they are followed by all work that is under way or has no flow.
+// If ctx has no flow, that is reported. They are then followed by all work that has no flow, and make
+// any flow that may have made the call inconclusive for their keys.
 func (c *Client) Absorb(ctx context.Context, texts ...string) {
 	c.absorb(ctx, c.parse(strings.Join(texts, ",")))
 }

@@ -124,7 +124,7 @@ var crossings = []crossing{
 		_, _ = body.Read(make([]byte, 1))
 		body.Close()
 	}},
-	{name: "called with no flow", want: verdict.Satisfied, answer: payAtOnce, call: func(_ context.Context, get getter) {
+	{name: "called with no flow", want: verdict.Inconclusive, answer: payAtOnce, call: func(_ context.Context, get getter) {
 		readAll(context.Background(), get)
 	}},
 	{name: "in a stream that is still open", want: verdict.Inconclusive, answer: payMidStream, call: func(ctx context.Context, get getter) {
@@ -328,16 +328,16 @@ func TestRepliesWithNoFlow(t *testing.T) {
 	}
 	underWay := client.Fork(t.Context())
 	reply("first")
-	hub.Emit(hub.Import(t.Context(), depot.Export(underWay)), "parcel", "first", "loaded")
 	hub.Emit(hub.Import(t.Context(), depot.Export(t.Context())), "parcel", "first", "sorted")
+	hub.Emit(hub.Import(t.Context(), depot.Export(underWay)), "parcel", "first", "loaded")
 	for i := range 200 {
 		reply(fmt.Sprint(i))
 	}
 	depot.Emit(underWay, "parcel", "0", "released")
 	depot.Emit(client.Fork(t.Context()), "parcel", "later", "released")
 	flush(depot, bank, hub)
-	wantPast(t, node, "first", "loaded", "paid")
-	wantPast(t, node, "first", "sorted", "loaded", "paid")
+	wantPast(t, node, "first", "sorted", "paid")
+	wantPast(t, node, "first", "loaded", "missing", "paid", "sorted")
 	wantPast(t, node, "0", "released", "missing")
 	wantPast(t, node, "later", "released")
 }

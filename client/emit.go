@@ -34,8 +34,11 @@ func (c *Client) Emit(ctx context.Context, entity, key, eventType string, attrs 
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	var room [1]ID
-	past := c.strays.addToClock(f.clock(entity, key, room[:0]), entity, key, f.since)
+	past := c.strays.addToClock(f.clock(entity, key, room[:0]), entity, key, f.origin)
 	receipt := c.emit(past, entity, key, eventType, attrs)
+	for _, importer := range f.importers {
+		importer.gatherClock(causal.Clock{Entity: entity, Key: key, Latest: []ID{receipt.ID}, Hint: c.node.Load()})
+	}
 	if !f.advance(entity, key, receipt.ID, c.node.Load()) {
 		c.intake.forgotten.Add(1)
 		c.intake.note(tooWide)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -22,10 +23,11 @@ const (
 // past is an immutable base, with overlays for the events emitted since it was made.
 type flow struct {
 	context.Context
-	since  uint64       // strayCount when the unit of work began
-	unread atomic.Int32 // streams that it has read from, whose past has not come yet
+	origin origin
 
-	streamed atomic.Bool // it has been answered with a stream
+	imported  bool                 // Import made it
+	importers []*flow              // the imported flows that it was imported under, which follow what it does
+	gathered  atomic.Pointer[flow] // what the flows that were imported under it have done
 
 	updating sync.Mutex // held for a whole update; Emit never takes it
 
@@ -34,9 +36,8 @@ type flow struct {
 	version uint32   // counts the updates of base
 	merging *overlay // what the update under way is merging into base, or nil if there is none
 	recent  *overlay
-
-	imported bool // Import made it, from text
-	text     string
+	streams []heldStream // never changed in place
+	taken   []string     // the names of the latest streams that it has held
 }
 
 // overlay holds the latest events of the keys that were emitted on.
@@ -108,9 +109,9 @@ func flowOf(ctx context.Context) *flow {
 
 // newFlow starts a unit of work, or a branch of the one that parent is in.
 func newFlow(parent context.Context, token Token) *flow {
-	f := &flow{Context: orBackground(parent), base: token, since: strayCount.Load()}
+	f := &flow{Context: orBackground(parent), base: token, origin: origin{started: true, since: strayCount.Load()}}
 	if outer := flowOf(parent); outer != nil {
-		f.since = outer.since
+		f.origin = outer.origin
 	}
 	return f
 }
@@ -133,11 +134,17 @@ func orBackground(ctx context.Context) context.Context {
 
 // clock returns what the flow knows of a key. It may append to room. The caller holds mu.
 func (f *flow) clock(entity, key string, room []ID) causal.Clock {
-	clock := f.recent.over(f.merging.over(f.base.clock(entity, key, room), f.version), f.version)
-	if f.unread.Load() > 0 {
-		return clock.Forget()
+	clock := f.ownClock(entity, key, room)
+	if g := f.gathered.Load(); g != nil {
+		g.mu.Lock()
+		clock = clockWithStreams(clock.Join(g.ownClock(entity, key, nil)), entity, key, g.streams)
+		g.mu.Unlock()
 	}
-	return clock
+	return clockWithStreams(clock, entity, key, f.streams)
+}
+
+func (f *flow) ownClock(entity, key string, room []ID) causal.Clock {
+	return f.recent.over(f.merging.over(f.base.clock(entity, key, room), f.version), f.version)
 }
 
 // advance records a key's latest event. It returns false if that made the flow lossy. The caller holds mu.
@@ -146,10 +153,15 @@ func (f *flow) advance(entity, key string, latest ID, hint uint32) bool {
 		f.base = f.base.with(entity, key, latest, hint)
 		return true
 	}
+	return f.record(causal.Clock{Entity: entity, Key: key, Latest: []ID{latest}, Hint: hint})
+}
+
+// record is advance for a whole clock.
+func (f *flow) record(clock causal.Clock) bool {
 	if f.recent == nil {
 		f.recent = &overlay{clocks: map[keyName]overlayClock{}}
 	}
-	name, keys, listed := keyName{entity, key}, f.base.keys(), f.base.has(entity, key)
+	name, keys, listed := keyName{clock.Entity, clock.Key}, f.base.keys(), f.base.has(clock.Entity, clock.Key)
 	for _, o := range [...]*overlay{f.merging, f.recent} {
 		if o != nil {
 			_, has := o.clocks[name]
@@ -164,7 +176,7 @@ func (f *flow) advance(entity, key string, latest ID, hint uint32) bool {
 	if !listed {
 		f.recent.added++
 	}
-	f.recent.clocks[name] = overlayClock{causal.Clock{Entity: entity, Key: key, Latest: []ID{latest}, Hint: hint}, f.version}
+	f.recent.clocks[name] = overlayClock{clock, f.version}
 	return true
 }
 
@@ -192,12 +204,26 @@ func (f *flow) update(change func(Token) Token) Token {
 	return token
 }
 
-func (f *flow) join(other Token) { f.update(func(t Token) Token { return t.Join(other) }) }
+// own returns the flow's past, without its streams and what it has gathered.
+func (f *flow) own() Token { return f.update(func(t Token) Token { return t }) }
 
-// doubt returns a token of the flow, made lossy if the past of a stream is still to come.
-func (f *flow) doubt(t Token) Token {
-	if f != nil && f.unread.Load() > 0 {
-		return t.Join(lostToken)
+func (f *flow) join(other Token) {
+	f.update(func(t Token) Token { return t.Join(other) })
+	for _, importer := range f.importers {
+		importer.gather(other)
 	}
-	return t
+}
+
+// known returns the flow's past, and the streams that may add to it. It passes each part of the past through change.
+func (f *flow) known(change func(Token) Token) (Token, []heldStream) {
+	if f == nil {
+		return Token{}, nil
+	}
+	streams := f.settle()
+	token := f.update(change)
+	if g := f.gathered.Load(); g != nil {
+		more, theirs := g.known(change)
+		return token.Join(more), slices.Concat(streams, theirs)
+	}
+	return token, streams
 }

@@ -8,15 +8,26 @@ import (
 	"rove.example/rove/internal/model/causal"
 )
 
-// maxStrays bounds the strays that a client keeps, and so what Emit has to look through.
-const maxStrays = 128
+const (
+	// maxStrays bounds the strays that a client keeps, and so what Emit has to look through.
+	maxStrays = 128
+	// maxEarlierKeys bounds what the strays from before a flow's start add to its token, which has to fit a header.
+	maxEarlierKeys = 16
+)
 
 // strayCount numbers the strays of all clients, since a flow belongs to none of them.
 var strayCount atomic.Uint64
 
-// strays holds the tokens that came back to a context with no flow. The process did hear of
-// them, but nothing says which unit of work: it may be any that was under way, or one with no flow.
-// So all of those follow them, and are lossy once one has been pushed out.
+// origin says how a unit of work began, and so which strays may be replies to it.
+type origin struct {
+	started bool   // with a flow; or else it is work with no flow, which follows all strays
+	since   uint64 // strayCount then
+	forked  bool   // by work with no flow, which may have heard earlier strays
+}
+
+// strays holds the tokens that came back to a context with no flow. The process did hear of them, but nothing
+// says which unit of work. Work with no flow counts as one, and follows them. A flow that may have made the
+// call is marked for their keys, since the edge might hide a race. Both are lossy once one has been pushed out.
 type strays struct {
 	adding sync.Mutex
 	latest atomic.Pointer[[]stray] // oldest first; never changed in place
@@ -51,25 +62,57 @@ func (s *strays) after(count uint64) []stray {
 	return (*latest)[first:]
 }
 
-// addToClock returns a key's clock in a unit of work that began at the given count.
-func (s *strays) addToClock(clock causal.Clock, entity, key string, since uint64) causal.Clock {
-	for _, stray := range s.after(since) {
-		heard := stray.token.clock(entity, key, nil)
-		if len(heard.Latest) > 0 {
+// before returns the strays that work with no flow may have heard before it forked a flow.
+func (s *strays) before(from origin) []stray {
+	if !from.forked {
+		return nil
+	}
+	all := s.after(0)
+	if later := slices.IndexFunc(all, func(s stray) bool { return s.number > from.since }); later >= 0 {
+		return all[:later]
+	}
+	return all
+}
+
+// addToClock returns a key's clock in a unit of work.
+func (s *strays) addToClock(clock causal.Clock, entity, key string, from origin) causal.Clock {
+	var room [1]ID
+	for _, stray := range s.after(from.since) {
+		heard := stray.token.clock(entity, key, room[:0])
+		if from.started {
+			clock = mayHaveHeard(clock, heard)
+		} else if len(heard.Latest) > 0 {
 			clock = clock.Join(heard)
+		}
+	}
+	for _, stray := range s.before(from) {
+		if stray.token.has(entity, key) {
+			clock = mayHaveHeard(clock, stray.token.clock(entity, key, room[:0]))
 		}
 	}
 	return clock
 }
 
 // addToToken is addToClock for all keys.
-func (s *strays) addToToken(t Token, since uint64) Token {
+func (s *strays) addToToken(t Token, from origin) Token {
 	var heard []Token
-	for _, stray := range s.after(since) {
+	for _, stray := range s.after(from.since) {
 		heard = append(heard, stray.token)
 	}
-	if heard == nil {
+	room := maxEarlierKeys
+	for _, stray := range slices.Backward(s.before(from)) {
+		clocks := stray.token.expand().Clocks
+		clocks = clocks[:min(len(clocks), room)]
+		heard = append(heard, tokenOf(causal.Token{Clocks: clocks}))
+		if room -= len(clocks); room == 0 {
+			break
+		}
+	}
+	switch {
+	case heard == nil:
 		return t
+	case from.started:
+		return t.mayHaveHeard(Token{}.Join(heard...))
 	}
 	return t.Join(heard...)
 }

@@ -1,14 +1,19 @@
 package rovegrpc
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"net/url"
 	"strings"
 	"sync"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/stats"
+	"google.golang.org/grpc/status"
 
 	"rove.example/rove/client"
 )
@@ -84,18 +89,42 @@ func UnaryClient(rove *client.Client) grpc.UnaryClientInterceptor {
 	return func(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
 		call := &replies{rove: rove, ctx: ctx}
 		ctx = outgoing(context.WithValue(ctx, repliesKey{}, call), rove, rove.Past(ctx), serverOf(conn))
-		var trailer metadata.MD
-		err := invoke(ctx, method, request, response, conn, append([]grpc.CallOption{grpc.Trailer(&trailer)}, options...)...)
-		call.absorb(trailer)
+		var header, trailer metadata.MD
+		err := invoke(ctx, method, request, response, conn, append([]grpc.CallOption{grpc.Header(&header), grpc.Trailer(&trailer)}, options...)...)
+		call.end(header, trailer, err)
 		return err
 	}
+}
+
+// end takes the trailer of a call with one reply. If gRPC can't read that reply, it does not wait for the trailer.
+func (r *replies) end(header, trailer metadata.MD, err error) {
+	r.absorb(trailer)
+	if code := status.Code(err); len(header) > 0 && len(trailer) == 0 && (code == codes.ResourceExhausted || code == codes.Internal) {
+		r.rove.Lose(r.ctx, fmt.Errorf("a reply could not be read: %w", err))
+	}
+}
+
+// sendsProtobuf reports whether a call's options leave it with a protobuf codec.
+func sendsProtobuf(options []grpc.CallOption) bool {
+	subtype, forced := "", ""
+	for _, option := range options {
+		switch o := option.(type) {
+		case grpc.ContentSubtypeCallOption:
+			subtype = o.ContentSubtype
+		case grpc.ForceCodecCallOption:
+			forced = o.Codec.Name()
+		case grpc.ForceCodecV2CallOption:
+			forced = o.CodecV2.Name()
+		}
+	}
+	return strings.EqualFold(cmp.Or(subtype, forced, "proto"), "proto")
 }
 
 // StreamClient is UnaryClient for streams. The caller's flow grows with each message received, and at the stream's end.
 func StreamClient(rove *client.Client) grpc.StreamClientInterceptor {
 	return func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
 		past, to := rove.Past(ctx), serverOf(conn)
-		s := &clientStream{desc: desc, replies: replies{rove: rove, ctx: ctx}, messages: messages{rove: rove, ctx: ctx, to: to, sent: past}}
+		s := &clientStream{desc: desc, protobuf: sendsProtobuf(options), replies: replies{rove: rove, ctx: ctx}, messages: messages{rove: rove, ctx: ctx, to: to, sent: past}}
 		ctx = outgoing(context.WithValue(ctx, repliesKey{}, &s.replies), rove, past, to)
 		var err error
 		s.ClientStream, err = open(metadata.AppendToOutgoingContext(ctx, messagesKey, "1"), desc, conn, method, options...)
@@ -109,33 +138,58 @@ func StreamClient(rove *client.Client) grpc.StreamClientInterceptor {
 type clientStream struct {
 	grpc.ClientStream
 	desc     *grpc.StreamDesc
+	protobuf bool
 	replies  replies
 	messages messages
 
-	header     sync.Once
-	inMessages bool // the server knows of tokens in messages
-	protobuf   bool
+	taking     sync.Once
+	header     metadata.MD
+	inMessages bool // the server has said that it puts tokens in messages
 }
 
 func (s *clientStream) SendMsg(message any) error {
-	if s.desc.ClientStreams {
-		return s.messages.send(message, s.ClientStream.SendMsg)
+	if s.desc.ClientStreams && s.protobuf {
+		return s.messages.send(s.ClientStream, message)
 	}
 	return s.ClientStream.SendMsg(message)
 }
 
+var errHalfClose = errors.New("a stream's caller has events that followed its last message, and CloseSend can carry no token")
+
+func (s *clientStream) CloseSend() error {
+	if s.desc.ClientStreams && s.protobuf && s.messages.news().String() != "" {
+		s.messages.rove.Lose(client.Fork(s.messages.ctx), errHalfClose) // only reports it, since the caller has lost nothing
+	}
+	return s.ClientStream.CloseSend()
+}
+
+func (s *clientStream) Header() (metadata.MD, error) {
+	header, err := s.ClientStream.Header()
+	s.takeHeader(false)
+	return header, err
+}
+
+// takeHeader leaves the header's token, which may have been cut to fit, if a message has brought a whole one.
+func (s *clientStream) takeHeader(withMessage bool) {
+	s.taking.Do(func() {
+		s.header, _ = s.ClientStream.Header() // with an error there is none, and the caller gets that error
+		s.inMessages = len(s.header[messagesKey]) > 0
+		if !withMessage || !s.inMessages || !s.protobuf {
+			s.replies.absorb(s.header)
+		}
+	})
+}
+
 func (s *clientStream) RecvMsg(message any) error {
 	err := s.ClientStream.RecvMsg(message)
-	s.header.Do(func() {
-		header, _ := s.Header() // with an error there is none, and RecvMsg has returned that error
-		s.inMessages, s.protobuf = len(header[messagesKey]) > 0, isProtobuf(header)
-		s.replies.absorb(header)
-	})
-	if err == nil && s.inMessages && s.desc.ServerStreams {
-		s.messages.take(message, s.protobuf)
-	}
-	if err != nil || !s.desc.ServerStreams {
+	s.takeHeader(err == nil && s.desc.ServerStreams)
+	switch {
+	case !s.desc.ServerStreams:
+		s.replies.end(s.header, s.Trailer(), err)
+	case err != nil:
 		s.replies.absorb(s.Trailer())
+	default:
+		s.messages.take(message, s.protobuf, s.inMessages)
 	}
 	return err
 }

@@ -7,17 +7,16 @@ import (
 	"sync"
 
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/protoadapt"
-	"google.golang.org/protobuf/reflect/protoreflect"
-	"google.golang.org/protobuf/types/known/emptypb"
 
 	"rove.example/rove/client"
 )
 
-// tokenField is the number of the field that carries a token. It is near the largest that protobuf allows.
-const tokenField = protowire.MaxValidNumber - 7701
+// anyStream is either end of a stream.
+type anyStream interface {
+	Context() context.Context
+	SendMsg(message any) error
+	RecvMsg(message any) error
+}
 
 // messages carries tokens in the messages of one stream, since gRPC has no metadata for a single message.
 type messages struct {
@@ -37,24 +36,20 @@ func (m *messages) news() client.Token {
 	return m.rove.Past(m.ctx).Since(m.sent)
 }
 
-// send passes on the message, or a copy with a token if the flow has grown.
-func (m *messages) send(message any, next func(any) error) error {
-	original := reflected(message)
-	if original == nil {
-		return next(message)
-	}
+// send passes on the message, or a copy with a token if the flow has grown. The stream's codec must be protobuf.
+func (m *messages) send(stream anyStream, message any) error {
 	past := m.rove.Past(m.ctx)
 	m.mu.Lock()
 	text := m.rove.Text(past.Since(m.sent), m.to)
 	m.mu.Unlock()
 	if text == "" {
-		return next(message)
+		return stream.SendMsg(message)
 	}
-	stamped, err := withToken(original, text)
+	stamped, err := withToken(stream, message, text)
 	if err != nil {
-		return err
+		return stream.SendMsg(message) // fails in gRPC's own way, unless the message is of no known kind
 	}
-	if err := next(stamped); err != nil {
+	if err := stream.SendMsg(stamped); err != nil {
 		return err
 	}
 	m.mu.Lock()
@@ -63,72 +58,16 @@ func (m *messages) send(message any, next func(any) error) error {
 	return nil
 }
 
-// reflected also takes messages from generators that predate google.golang.org/protobuf. It returns nil for any other value.
-func reflected(message any) protoreflect.Message {
-	switch m := message.(type) {
-	case proto.Message:
-		return m.ProtoReflect()
-	case protoadapt.MessageV1:
-		return protoadapt.MessageV2Of(m).ProtoReflect()
-	}
-	return nil
-}
-
-// keepsUnknownFields is false for older generated types that have no place for them.
-func keepsUnknownFields(message protoreflect.Message) bool {
-	if _, current := protoadapt.MessageV1Of(message.Interface()).(proto.Message); current {
-		return true
-	}
-	probe := message.New()
-	probe.SetUnknown(protowire.AppendString(protowire.AppendTag(nil, tokenField, protowire.BytesType), ""))
-	return len(probe.GetUnknown()) > 0
-}
-
-// withToken leaves the original as it is, since other streams may be sending it too.
-func withToken(original protoreflect.Message, text string) (any, error) {
-	field := protowire.AppendString(protowire.AppendTag(nil, tokenField, protowire.BytesType), text)
-	if !keepsUnknownFields(original) {
-		encoded, err := proto.Marshal(original.Interface())
-		carrier := &emptypb.Empty{} // its unknown fields encode as the original's own do
-		carrier.ProtoReflect().SetUnknown(append(encoded, field...))
-		return carrier, err
-	}
-	shallow := original.New()
-	original.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
-		shallow.Set(field, value)
-		return true
-	})
-	shallow.SetUnknown(slices.Concat(original.GetUnknown(), field))
-	return protoadapt.MessageV1Of(shallow.Interface()), nil
-}
-
 var errNotProtobuf = errors.New("a stream's messages are not protobuf or keep no unknown fields, and so cannot carry tokens")
 
-// take moves the tokens of a received message into the flow.
-func (m *messages) take(message any, protobuf bool) {
-	received := reflected(message)
-	if received == nil || !protobuf || !keepsUnknownFields(received) {
-		if !m.lost {
-			m.rove.Lose(m.ctx, errNotProtobuf)
-		}
+// take moves the tokens of a received message into the flow. The sender is known to put them in, or else may.
+func (m *messages) take(message any, protobuf, known bool) {
+	if texts, kept := takeTokens(message); protobuf && kept {
+		m.rove.Absorb(m.ctx, texts...)
+	} else if known && !m.lost {
 		m.lost = true
-		return
+		m.rove.Lose(m.ctx, errNotProtobuf)
 	}
-	var others []byte
-	for unknown := received.GetUnknown(); len(unknown) > 0; {
-		number, kind, size := protowire.ConsumeField(unknown)
-		if size < 0 {
-			return
-		}
-		if number == tokenField && kind == protowire.BytesType {
-			text, _ := protowire.ConsumeString(unknown[protowire.SizeTag(number):])
-			m.rove.Absorb(m.ctx, text)
-		} else {
-			others = append(others, unknown[:size]...)
-		}
-		unknown = unknown[size:]
-	}
-	received.SetUnknown(others)
 }
 
 // isProtobuf reports whether a stream's codec keeps unknown fields.

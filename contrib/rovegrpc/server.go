@@ -2,6 +2,7 @@ package rovegrpc
 
 import (
 	"context"
+	"sync"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
@@ -54,9 +55,7 @@ func StreamServer(rove *client.Client) grpc.StreamServerInterceptor {
 		request, _ := metadata.FromIncomingContext(s.ctx)
 		s.messages = messages{rove: rove, ctx: s.ctx, to: s.caller}
 		s.inMessages, s.protobuf = len(request[messagesKey]) > 0, isProtobuf(request)
-		if s.inMessages {
-			_ = stream.SetHeader(metadata.Pairs(messagesKey, "1")) // fails only if the caller is gone
-		}
+		s.received = client.TokenOf(s.ctx)
 		defer func() { stream.SetTrailer(s.reply(s.messages.news())) }()
 		return handler(service, s)
 	}
@@ -69,17 +68,22 @@ type serverStream struct {
 	messages   messages
 	inMessages bool // the caller knows of tokens in messages
 	protobuf   bool
-	stamped    bool
+	received   client.Token // what the caller knew
+	stamping   sync.Once
 }
 
 func (s *serverStream) Context() context.Context { return s.ctx }
 
-// stamp puts the flow in the header, for a caller that takes no tokens from messages. If the header has left, the trailer has it.
+// stamp puts the flow in the header as that is about to leave. A header that is
+// set any earlier would also go with an error, and gRPC would then not retry the call.
 func (s *serverStream) stamp() {
-	if !s.stamped && !s.inMessages {
-		_ = s.SetHeader(s.reply(s.rove.Past(s.ctx)))
-	}
-	s.stamped = true
+	s.stamping.Do(func() {
+		header := s.reply(s.rove.Past(s.ctx).Since(s.received))
+		if s.inMessages {
+			header = metadata.Join(header, metadata.Pairs(messagesKey, "1"))
+		}
+		_ = s.SetHeader(header) // if the header has left, the messages and the trailer have it all
+	})
 }
 
 func (s *serverStream) SendHeader(header metadata.MD) error {
@@ -90,7 +94,7 @@ func (s *serverStream) SendHeader(header metadata.MD) error {
 func (s *serverStream) SendMsg(message any) error {
 	s.stamp()
 	if s.inMessages && s.protobuf && s.info.IsServerStream {
-		return s.messages.send(message, s.ServerStream.SendMsg)
+		return s.messages.send(s.ServerStream, message)
 	}
 	return s.ServerStream.SendMsg(message)
 }
@@ -98,7 +102,7 @@ func (s *serverStream) SendMsg(message any) error {
 func (s *serverStream) RecvMsg(message any) error {
 	err := s.ServerStream.RecvMsg(message)
 	if err == nil && s.inMessages && s.info.IsClientStream {
-		s.messages.take(message, s.protobuf)
+		s.messages.take(message, s.protobuf, true)
 	}
 	return err
 }

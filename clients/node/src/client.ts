@@ -1,12 +1,12 @@
 import { asName, type Attrs, toJSON } from "./attrs.js";
 import type { Audience } from "./audience.js";
 import type { Clock } from "./clock.js";
-import { currentToken, Flow, flows, MAX_FLOW_KEYS } from "./flow.js";
+import { Flow, flows, MAX_FLOW_KEYS } from "./flow.js";
 import { JOIN_TYPE, CLOSED, Ledger, type Receipt, type Stats } from "./ledger.js";
 import { complete, type Options, RoveError, type Settings } from "./options.js";
 import { Sender } from "./sender.js";
 import { distinct, type Key, nameEachOther } from "./several.js";
-import { Strays } from "./strays.js";
+import { NO_ORIGIN, Strays } from "./strays.js";
 import { encode, KEY_BUDGET } from "./text.js";
 import { Token } from "./token.js";
 
@@ -41,7 +41,6 @@ export class Client {
   readonly #ledger: Ledger;
   readonly #sender: Sender;
   readonly #strays = new Strays();
-  #emittedOutsideFlow = false;
   /** A flush at exit has failed, so another would only hold the process again. */
   #stranded = false;
 
@@ -57,9 +56,11 @@ export class Client {
    * it to that flow. It copies the event into a buffer and returns: it never waits, and never throws.
    */
   emit(entity: string, key: string, type: string, attrs?: Attrs): Receipt {
-    const flow = flows.getStore();
-    this.#emittedOutsideFlow ||= !flow;
-    return this.#emit(flow ?? new Flow(Token.empty, 0), entity, key, type, attrs);
+    const current = flows.getStore();
+    const flow = current ?? new Flow(Token.empty, NO_ORIGIN);
+    const receipt = this.#emit(flow, entity, key, type, attrs);
+    if (!current) this.#strays.addEvent(flow.clock(asName(entity), asName(key)));
+    return receipt;
   }
 
   /**
@@ -75,13 +76,13 @@ export class Client {
 
   /** `emit` for code that keeps tokens itself. It ignores the current flow. */
   emitAfter(after: Token, entity: string, key: string, type: string, attrs?: Attrs): Receipt & { token: Token } {
-    const flow = new Flow(after, Strays.count);
+    const flow = new Flow(after, { started: true, since: Strays.count, forked: false });
     return { ...this.#emit(flow, entity, key, type, attrs), token: flow.token };
   }
 
   #emit(flow: Flow, entity: string, key: string, type: string, attrs?: Attrs): Receipt {
     const json = toJSON(attrs); // first, since a toJSON method may itself emit
-    const past = this.#strays.addToClock(flow.clock(asName(entity), asName(key)), flow.since);
+    const past = this.#strays.addToClock(flow.clock(asName(entity), asName(key)), flow.origin);
     flow.client = this;
     if (flow.inDoubt) this.#forgot("an event follows a part of a streamed response, whose trailer has not come");
     const receipt = this.#ledger.emit(past, asName(type), json);
@@ -109,14 +110,19 @@ export class Client {
 
   /** The token that `export` writes: the current one, narrowed, and with any replies that came back outside a flow. */
   past(): Token {
+    const known = this.knownPast();
+    return flows.getStore()?.inDoubt ? known.join(Token.lost) : known;
+  }
+
+  /** `past` without the doubt about streams that are still being read, which may pass. */
+  knownPast(): Token {
     const flow = flows.getStore();
-    if (flow) {
-      flow.token = this.narrow(flow.token.join(...this.#strays.after(flow.since)));
-      return flow.past;
-    }
-    if (!this.#emittedOutsideFlow) return this.narrow(Token.empty.join(...this.#strays.after(0)));
+    const origin = flow?.origin ?? NO_ORIGIN;
+    flow?.shorten((token) => this.narrow(token));
+    const token = this.narrow(this.#strays.addToToken(flow?.token ?? Token.empty, origin));
+    if (origin.started || !this.#strays.hasEvents) return token;
     this.#forgot(`an event was emitted, but ${NO_FLOW}`);
-    return Token.lost;
+    return flow ? token.lossyElsewhere() : Token.lost;
   }
 
   /** The current flow's past as text, for a message's body or a database row. It leaves nothing out. */
@@ -139,30 +145,38 @@ export class Client {
     return this.#text(token, to, Math.max(REPLY_HEADER_BYTES - otherBytes, MIN_REPLY_TOKEN_BYTES));
   }
 
-  #text(token: Token, to: Audience, usualBytes: number): string {
-    const { headerBytes = usualBytes, alwaysSeal, sealer } = this.#settings;
+  /** `replyHeader` for a trailer, which Go's net/http reads within 4 KiB whatever `headerBytes` says. */
+  replyTrailer(token: Token, to: Audience, otherBytes: number): string {
+    const room = Math.max(REPLY_HEADER_BYTES - otherBytes, MIN_REPLY_TOKEN_BYTES);
+    return this.#text(token, to, room, room);
+  }
+
+  #text(token: Token, to: Audience, usualBytes: number, mostBytes = Infinity): string {
+    const { alwaysSeal, sealer } = this.#settings;
+    const headerBytes = Math.min(this.#settings.headerBytes ?? usualBytes, mostBytes);
     const { text, omitted } = token.fit(headerBytes, alwaysSeal || to === "anyone" ? sealer : undefined);
     if (omitted > 0)
       this.#forgot(`${omitted} keys do not fit a header of ${headerBytes} bytes; send the token in the body`);
     return text;
   }
 
-  /** Runs `work` in a new flow that follows the current one and the text. Importing the same text again keeps the flow. */
+  /**
+   * Runs `work` in a new flow that follows the current one and the text. If the current one was itself imported, as a
+   * handler's is, it goes on to follow all that `work` does. The flows of two messages stay concurrent.
+   */
   import<T>(text: TokenText, work: () => T): T {
-    const joined = joinText(text);
-    if (flows.getStore()?.imported === joined) return work();
-    return flows.run(new Flow(currentToken().join(this.parse(joined)), undefined, joined), work);
+    return flows.run(Flow.import(flows.getStore(), this.parse(text)), work);
   }
 
   /**
-   * Adds the token of a reply, or of a row that was read, to the current flow. If there is none, that is reported,
-   * and the token is followed by all work that is under way or has no flow.
+   * Adds the token of a reply, or of a row that was read, to the current flow. If there is none, that is reported. It is
+   * then followed by all work that has no flow, and makes any flow that may have made the call inconclusive for its keys.
    */
   absorb(text: TokenText): void {
     const [token, flow] = [this.parse(text), flows.getStore()];
     if (token.isEmpty) return;
     if (flow) {
-      flow.token = flow.token.join(token);
+      flow.absorb(token);
       flow.client = this;
     } else {
       this.#strays.add(token);
@@ -209,8 +223,9 @@ export class Client {
   }
 
   #flushAtExit(): void {
-    this.flush(EXIT_TIMEOUT_MS).catch((error: Error) => {
+    this.flush(Math.max(0, EXIT_TIMEOUT_MS - this.#sender.heldProcessMs)).catch((error: Error) => {
       this.#stranded = true;
+      this.#sender.abortDials();
       this.#settings.onError(new RoveError("dropped", `the process ends with events unsent (${error.message})`));
     });
   }
@@ -220,9 +235,8 @@ export class Client {
    * It resolves only if no event was ever dropped.
    */
   async close(timeoutMs?: number): Promise<void> {
-    if (this.#ledger.closed) return;
     try {
-      await this.flush(timeoutMs);
+      if (!this.#ledger.closed) await this.flush(timeoutMs);
     } finally {
       this.#sender.stop();
       this.#ledger.close();

@@ -39,6 +39,11 @@ export function joinClocks(clock: Clock, later: Pick<Clock, "latest" | "hint">):
   return { ...clock, latest, hint: later.hint || clock.hint };
 }
 
+/** Marks a clock if the other has news. Following that might invent an edge, and ignoring it might lose one. */
+export function mayHaveHeard(clock: Clock, heard: Clock): Clock {
+  return joinClocks(clock, heard) === clock ? clock : forget(clock);
+}
+
 /** The clock with an unknown part added to its past. */
 export function forget(clock: Clock): Clock {
   return joinClocks(clock, { latest: [LOST], hint: 0 });

@@ -33,7 +33,7 @@ export class Connection {
   }
 
   /** Opens a stream and waits for the node's hello, for at most `timeoutMs`. */
-  static open(node: URL, settings: Settings, timeoutMs: number): Promise<Connection> {
+  static open(node: URL, settings: Settings, timeoutMs: number, signal?: AbortSignal): Promise<Connection> {
     const url = new URL(`${node.pathname.replace(/\/$/, "")}/v1/stream`, node);
     const headers = {
       connection: "Upgrade",
@@ -44,8 +44,14 @@ export class Connection {
     return new Promise((resolve, reject) => {
       const request = (url.protocol === "https:" ? https : http).get(url, { ...settings.tls, headers, agent: false });
       const timer = setTimeout(() => fail(new Error("it did not answer in time")), timeoutMs).unref();
-      const fail = (error: Error): void => {
+      const abort = (): void => fail(new Error("the client stopped waiting for it"));
+      signal?.addEventListener("abort", abort);
+      const settle = (): void => {
         clearTimeout(timer);
+        signal?.removeEventListener("abort", abort);
+      };
+      const fail = (error: Error): void => {
+        settle();
         reject(error);
         request.destroy().socket?.destroy();
       };
@@ -60,7 +66,7 @@ export class Connection {
         void connection.ended.then(fail);
         connection.onFrame = (frame) => {
           connection.hello = decodeHello(frame);
-          clearTimeout(timer);
+          settle();
           resolve(connection);
         };
         connection.#read(head);

@@ -1,14 +1,20 @@
 /** The HTTP header that carries a token, in requests and in responses. */
 export const HEADER = "rove-context";
 /**
- * Is "open" in the header of a response whose handler may emit between its writes, and "end" in its trailer.
- * Is "accept" in the request of a caller that understands the two fields below.
+ * Is "open" in a response whose header left before its handler had written all of it, and then "end" in the trailer.
+ * Is "whole" in any other response, so that a gateway may wait for the end. Starts with "call" in a request.
  */
 export const STREAM_HEADER = "rove-stream";
-/** Stands in for Content-Length, which leaves no room for a trailer in HTTP/1.1. */
-export const LENGTH_HEADER = "rove-length";
-/** Counts the bytes that were written before the header's token was taken: all, unless the response is open. */
-export const WRITTEN_HEADER = "rove-written";
+/** Says that even the header of an open response may tell of events that only the trailer names. */
+export const DOUBT_HEADER = "rove-doubt";
+/** Is `fetcher`'s name for an open response. A gateway that copies it shows its `handler` which stream it relays. */
+export const TAKEN_HEADER = "rove-taken";
+/**
+ * A Content-Length leaves no room for a trailer in HTTP/1.1, so an open response moves it to this field, as
+ * "rove-length=LENGTH;ENCODING". Proxies drop the field, so it can't outlive a change to the body.
+ */
+export const LENGTH_HEADER = "keep-alive";
+export const LENGTH_PREFIX = "rove-length=";
 
 /** Gives 0 if a field is absent or is no length. */
 export function asLength(value: unknown): number {

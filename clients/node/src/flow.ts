@@ -1,46 +1,108 @@
 import { AsyncLocalStorage } from "node:async_hooks";
-import { type Clock, forget, nameOf } from "./clock.js";
-import { Strays } from "./strays.js";
+import { type Clock, forget, joinClocks, nameOf } from "./clock.js";
+import { NO_ORIGIN, type Origin, Strays } from "./strays.js";
+import type { Stream } from "./stream.js";
 import { Token } from "./token.js";
 
 /** Bounds the keys that emitting adds to one flow. */
 export const MAX_FLOW_KEYS = 10_000;
+/** Bounds emitting's work in a loop that imports each message under the last. The outermost flows and the nearest are kept. */
+const MAX_IMPORTERS = 8;
+/** Bounds the streams that a flow remembers by name, and those that it keeps for a read after their trailer has come. */
+const MAX_STREAMS = 64;
 
 /** The causal past of one unit of work. It grows in place, which is how a response's past gets back to the caller. */
 export class Flow {
-  #token: Token;
-  /** The token's map, while nothing else has seen it. */
-  #own: Map<string, Clock> | undefined;
-  /** Streamed responses whose trailer has not come. What is read from one may tell of events that only that names. */
-  readonly streams = new Set<Response>();
-  /** It has been answered with a stream. */
-  streamed = false;
+  #base: Token;
+  /** What has been emitted since the base was made. Copying that at each event would take too long. */
+  #recent: Map<string, Clock> | undefined;
+  /** Keys that only `#recent` lists. */
+  #added = 0;
+  /** Further keys were left out. */
+  #full = false;
+  /**
+   * The streams that it may read, and whether it is sure to. That holds for the flow that made the call, and any that
+   * joins that one. A branch that began while the stream was open may or may not be its reader.
+   */
+  #streams: Map<Stream, boolean> | undefined;
+  #taken: string[] = [];
+  /** The imported flows that it was imported under, which follow what it does. Undefined unless it was imported. */
+  #importers: Flow[] | undefined;
+  /** What the flows that were imported under it have done. */
+  #gathered: Flow | undefined;
   /** The client that last added to the flow. */
   client: { absorb(text: string): void } | undefined;
 
   constructor(
     token: Token,
-    /** `Strays.count` when the unit of work began. */
-    readonly since: number = flows.getStore()?.since ?? Strays.count,
-    /** The text that the flow was imported from. */
-    readonly imported?: string,
+    readonly origin: Origin,
   ) {
-    this.#token = token;
+    this.#base = token;
   }
 
-  get token(): Token {
-    this.#own = undefined;
-    return this.#token;
+  /** A flow that follows `outer` and the token, and then goes its own way. */
+  static branch(outer: Flow | undefined, after: Token, origin: Origin): Flow {
+    const flow = new Flow(after, outer?.origin ?? origin);
+    for (const part of outer ? outer.#parts : []) flow.#inherit(part);
+    return flow;
   }
 
-  set token(token: Token) {
-    this.#own = undefined;
-    this.#token = token;
+  /** A message's flow. It does not follow other messages, and an imported `outer` goes on to follow it. */
+  static import(outer: Flow | undefined, message: Token): Flow {
+    const flow = new Flow(Token.empty, outer?.origin ?? { started: true, since: Strays.count, forked: false });
+    if (outer) flow.#inherit(outer);
+    flow.#importers = outer && outer.#importers ? [...outer.#importers.slice(0, MAX_IMPORTERS - 1), outer] : [];
+    flow.absorb(message);
+    return flow;
+  }
+
+  #inherit(outer: Flow): void {
+    this.#base = outer.#settle().join(this.#base);
+    for (const stream of outer.#streams?.keys() ?? []) (this.#streams ??= new Map()).set(stream, false);
+  }
+
+  get #parts(): Flow[] {
+    return this.#gathered ? [this, this.#gathered] : [this];
+  }
+
+  /** The flows that gather this one's events for its importers. */
+  get #gatherers(): Flow[] {
+    return (this.#importers ?? []).map((importer) => (importer.#gathered ??= new Flow(Token.empty, NO_ORIGIN)));
+  }
+
+  /** Brings the base up to date with the recent events, and with the trailers of what it has read. */
+  #settle(): Token {
+    if (this.#recent) {
+      this.#base = new Token(new Map([...this.#base.clocks, ...this.#recent]), this.#base.lossy || this.#full);
+      [this.#recent, this.#added] = [undefined, 0];
+    }
+    for (const [stream, sure] of this.#streams ?? []) {
+      const { trailer } = stream;
+      if (sure && trailer && (stream.told || this.#streams!.size > MAX_STREAMS)) this.#base = this.#base.join(trailer);
+      else if (!trailer?.isEmpty && (sure || !stream.claimed)) continue;
+      this.#streams!.delete(stream);
+    }
+    return this.#base;
+  }
+
+  /** The streams of which it may have read something that its base lacks. */
+  get #told(): Stream[] {
+    return this.#parts.flatMap((part) =>
+      Array.from(part.#streams ?? [])
+        .filter(([stream, sure]) => stream.told && (sure || !stream.claimed))
+        .map(([stream]) => stream),
+    );
   }
 
   /** Whether the past of something that was read is still to come. */
   get inDoubt(): boolean {
-    return this.streams.size > 0 && Array.from(this.streams).some((response) => response.bodyUsed);
+    return !!(this.#streams ?? this.#gathered) && this.#told.some((stream) => !stream.trailer);
+  }
+
+  /** Its past, without that doubt. */
+  get token(): Token {
+    const own = Token.empty.join(...this.#parts.map((part) => part.#settle()));
+    return this.#told.reduce((token, { trailer }) => (trailer ? token.mayHaveHeard(trailer) : token), own);
   }
 
   /** The token, made lossy while the flow is in doubt. */
@@ -48,20 +110,88 @@ export class Flow {
     return this.inDoubt ? this.token.join(Token.lost) : this.token;
   }
 
+  /** Replaces its past with a shorter token that stands for the same. */
+  shorten(narrow: (token: Token) => Token): void {
+    for (const part of this.#parts) part.#base = narrow(part.#settle());
+  }
+
+  absorb(token: Token): void {
+    if (token.isEmpty) return;
+    this.#base = this.#settle().join(token);
+    for (const gatherer of this.#gatherers) {
+      for (const clock of token.clocks.values()) gatherer.#gather(clock); // so a batch of messages takes linear time
+      if (token.lossy) gatherer.absorb(token);
+    }
+  }
+
+  /** Follows a branch that has ended, and takes its streams over. */
+  join(branch: Flow): void {
+    this.client = branch.client ?? this.client;
+    for (const part of branch.#parts) {
+      this.absorb(part.#settle());
+      for (const [stream, sure] of part.#streams ?? []) this.hold(stream, sure);
+      this.#take(part.#taken);
+    }
+  }
+
+  hold(stream: Stream, sure = true): void {
+    for (const flow of [this, ...this.#gatherers]) {
+      if (flow.#streams?.size) flow.#settle();
+      flow.#streams ??= new Map();
+      flow.#streams.set(stream, sure || !!flow.#streams.get(stream));
+    }
+    if (sure) this.#take([stream.name]);
+  }
+
+  #take(names: string[]): void {
+    for (const flow of [this, ...this.#gatherers]) flow.#taken = [...flow.#taken, ...names].slice(-MAX_STREAMS);
+  }
+
+  /** Whether the trailer of the stream of this name comes to the flow. */
+  takes(name: string): boolean {
+    return this.#parts.some((part) => part.#taken.includes(name));
+  }
+
+  /** Its past, for work with no flow to go on from. That can't wait for the trailer of a stream. */
+  get last(): Token {
+    const { token } = this;
+    return this.#parts.some((part) => part.#streams?.size) ? token.join(Token.lost) : token;
+  }
+
   clock(entity: string, key: string): Clock {
-    const clock = this.#token.clock(entity, key);
-    return this.inDoubt ? forget(clock) : clock;
+    let clock = this.#ownClock(entity, key);
+    if (this.#gathered) clock = joinClocks(clock, this.#gathered.clock(entity, key));
+    if (!this.#streams) return clock;
+    for (const [stream, sure] of this.#streams) if (sure) clock = stream.addToClock(clock, true);
+    for (const [stream, sure] of this.#streams) if (!sure) clock = stream.addToClock(clock, false);
+    return clock;
+  }
+
+  #ownClock(entity: string, key: string): Clock {
+    const clock = this.#recent?.get(nameOf(entity, key)) ?? this.#base.clock(entity, key);
+    return this.#full && clock.latest.length === 0 ? forget(clock) : clock;
   }
 
   /** Records a key's clock. Returns false if that made the flow lossy. */
   advance(clock: Clock): boolean {
-    const { clocks, lossy } = this.#token;
+    if (this.#importers?.length) for (const gatherer of this.#gatherers) gatherer.#gather(clock);
     const name = nameOf(clock.entity, clock.key);
-    const fits = clocks.size < MAX_FLOW_KEYS || clocks.has(name);
-    this.#own ??= new Map(clocks);
-    if (fits) this.#own.set(name, clock);
-    this.#token = new Token(this.#own, lossy || !fits);
-    return fits || lossy;
+    const { clocks, lossy } = this.#base;
+    this.#recent ??= new Map();
+    if (!clocks.has(name) && !this.#recent.has(name)) {
+      if (clocks.size + this.#added >= MAX_FLOW_KEYS) {
+        const wasLossy = lossy || this.#full;
+        this.#full = true;
+        return wasLossy;
+      }
+      this.#added++;
+    }
+    this.#recent.set(name, clock);
+    return true;
+  }
+
+  #gather(clock: Clock): void {
+    this.advance(joinClocks(this.#ownClock(clock.entity, clock.key), clock));
   }
 }
 
@@ -79,20 +209,21 @@ export function currentToken(): Token {
 
 /** Runs `work`, and all that it awaits, in a new flow that follows the current one and `after`. */
 export function fork<T>(work: () => T, after = Token.empty): T {
-  return flows.run(new Flow(currentToken().join(after)), work);
+  return flows.run(Flow.branch(flows.getStore(), after, { started: true, since: Strays.count, forked: true }), work);
 }
 
 /** Like `Promise.all`, for concurrent branches. Each has its own flow, which joins the current one as it ends. */
 export function all<T>(branches: Iterable<() => T>): Promise<Awaited<T>[]> {
-  const [parent, start] = [flows.getStore(), currentToken()];
+  const parent = flows.getStore();
+  const start = Flow.branch(parent, Token.empty, NO_ORIGIN);
   return Promise.all(
     Array.from(branches, async (branch): Promise<Awaited<T>> => {
-      const flow = new Flow(start, parent?.since ?? 0);
+      const flow = Flow.branch(start, Token.empty, NO_ORIGIN);
       try {
         return await flows.run(flow, branch);
       } finally {
-        if (parent) parent.token = parent.token.join(flow.past);
-        else flow.client?.absorb(flow.past.toString());
+        if (parent) parent.join(flow);
+        else flow.client?.absorb(flow.last.toString());
       }
     }),
   );

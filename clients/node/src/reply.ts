@@ -1,14 +1,21 @@
+import { ReadStream, statSync } from "node:fs";
 import type { IncomingMessage, OutgoingHttpHeader, OutgoingHttpHeaders, ServerResponse } from "node:http";
 import { type Audience, audienceBehind } from "./audience.js";
 import type { Client } from "./client.js";
-import { asLength, HEADER, LENGTH_HEADER, STREAM_HEADER, WRITTEN_HEADER } from "./fields.js";
+import { asLength, DOUBT_HEADER, HEADER, LENGTH_HEADER, LENGTH_PREFIX, STREAM_HEADER, TAKEN_HEADER } from "./fields.js";
 import { type Flow, flows } from "./flow.js";
-import type { Token } from "./token.js";
+import { Token } from "./token.js";
 
 /** How much of a response waits for the handler's end, so that its header has the whole flow. */
 const HELD_BYTES = 1 << 20;
 /** How long a document waits. A handler may be waiting for its caller to act on the first part. */
 const HELD_DOCUMENT_MS = 1000;
+
+/** What a gateway may have copied of the origin's fields. The last two are of older clients. */
+const OWN_FIELDS = [HEADER, STREAM_HEADER, DOUBT_HEADER, TAKEN_HEADER, "rove-length", "rove-written"];
+
+/** The responses that have passed a `handler`. */
+const served = new WeakSet<ServerResponse>();
 
 type GivenHeaders = OutgoingHttpHeaders | OutgoingHttpHeader[];
 type Trailers = OutgoingHttpHeaders | [string, string][];
@@ -25,11 +32,16 @@ export class Reply {
   #sent: Token | undefined;
   /** The header told the caller to wait for the trailer. */
   #open = false;
-  /** It relays a stream whose trailer does not come to the flow, so only that trailer can end it. */
+  /** It relays a stream whose trailer does not come to the flow, so the handler has to copy that too. */
   #bypassed = false;
+  /** No other `handler` is outside this one. */
+  readonly #outermost: boolean;
+  /** The length that was moved to make room for a trailer, or 0. */
+  #moved = 0;
+  /** The handler has called end. */
+  #ending = false;
   /** The writes that wait for the header. */
   #held: (() => unknown)[] = [];
-  /** The body's bytes until the header is to leave. */
   #written = 0;
   #timer: NodeJS.Timeout | undefined;
   #trailers: Trailers = {};
@@ -41,6 +53,8 @@ export class Reply {
     private readonly response: ServerResponse,
   ) {
     this.#caller = audienceBehind(request);
+    this.#outermost = !served.has(response);
+    served.add(response);
   }
 
   install(): void {
@@ -53,10 +67,14 @@ export class Reply {
       return writeHead(status);
     });
     this.#wrap("write", (write, args) => {
-      if (this.#streaming !== undefined) return write(...args);
-      const bytes = bytesOf(args);
+      const [bytes, before] = [bytesOf(args), this.#written];
       this.#written += bytes ?? 0;
-      if (bytes === undefined || this.#isWhole() || Math.max(this.#written, this.#length()) > HELD_BYTES) {
+      if (this.#streaming !== undefined) {
+        this.#endLater();
+        return write(...args);
+      }
+      // A gateway's last bytes come just before the trailer that ends its doubt.
+      if (bytes === undefined || (this.#isWhole() && !this.flow.inDoubt) || before > HELD_BYTES) {
         this.#release(!this.#isWhole());
         return write(...args);
       }
@@ -65,6 +83,11 @@ export class Reply {
       this.#held.push(() => write(kept, ...rest));
       this.#releaseLater(args.some((arg) => typeof arg === "function"));
       return true;
+    });
+    // A stored file that fills the stated length tells of no later event.
+    response.once("pipe", (source) => {
+      const left = this.#length() - this.#written;
+      if (this.#streaming === undefined && left > HELD_BYTES && storedSize(source) === left) this.#release(false);
     });
     // Compression middleware adds `flush`, which must find the writes that came before it.
     for (const name of ["flushHeaders", "flush"].filter((method) => method in response)) {
@@ -78,9 +101,13 @@ export class Reply {
       return addTrailers(given);
     });
     this.#wrap("end", (end, args) => {
-      if (this.#sent) this.#addTrailer(this.#sent);
-      else this.#written += bytesOf(args) ?? 0;
+      if (this.#ending) return end(...args);
+      this.#ending = true;
       this.#release(false);
+      clearTimeout(this.#timer);
+      const written = this.#written + (bytesOf(args) ?? 0);
+      if (this.#moved && written !== this.#moved) return response.destroy(); // the caller could not tell otherwise
+      this.#addTrailer();
       return end(...args);
     });
     Object.defineProperty(response, "headersSent", {
@@ -115,22 +142,30 @@ export class Reply {
   }
 
   #isWhole(): boolean {
-    return this.response.hasHeader("content-length") && this.#written >= this.#length();
+    const { request, response } = this;
+    if (request.method === "HEAD" || response.statusCode === 204 || response.statusCode === 304) return true;
+    return response.hasHeader("content-length") && this.#written >= this.#length();
   }
 
   /** A document has a stated length, or is relayed from an origin that had finished it. */
   #isDocument(): boolean {
-    const { response } = this;
-    const finished = response.getHeader(STREAM_HEADER) === "open" ? 0 : asLength(response.getHeader(WRITTEN_HEADER));
-    const length = this.#length() || finished;
-    return length > 0 && length <= HELD_BYTES && this.#written <= length;
+    const relaysAll = this.response.getHeader(STREAM_HEADER) === "whole";
+    return (this.#length() > 0 || relaysAll) && Math.max(this.#length(), this.#written) <= HELD_BYTES;
+  }
+
+  /** With its length moved, a response is not complete until it ends, however long its handler goes on working. */
+  #endLater(): void {
+    if (this.#moved && this.#written >= this.#moved && !this.#ending) {
+      clearTimeout(this.#timer);
+      this.#timer = setTimeout(() => this.response.end(), HELD_DOCUMENT_MS);
+    }
   }
 
   /** A stream waits for this turn of the event loop, as it would in Node. So does a write whose callback is awaited. */
   #releaseLater(awaited: boolean): void {
     const release = (): void => {
       try {
-        this.#release(true);
+        this.#release(!this.#isWhole());
       } catch (error) {
         this.response.destroy(error as Error); // such as a bad status; thrown from here, it would end the process
       }
@@ -148,45 +183,80 @@ export class Reply {
 
   #stamp(): void {
     const { rove, flow, request, response } = this;
-    const relayed = rove.parse(response.getHeader(HEADER) as string | string[] | undefined);
-    const accepted = request.headers[STREAM_HEADER] === "accept";
-    this.#bypassed = response.getHeader(STREAM_HEADER) === "open" && !flow.streamed;
-    this.#open = !!this.#streaming || this.#bypassed;
-    for (const name of [HEADER, STREAM_HEADER, WRITTEN_HEADER]) response.removeHeader(name);
-    this.#sent = flows.run(flow, () => rove.past());
+    let relayed = rove.parse(response.getHeader(HEADER) as string | string[] | undefined);
+    this.#bypassed =
+      response.getHeader(STREAM_HEADER) === "open" && !flow.takes(String(response.getHeader(TAKEN_HEADER)));
+    if (this.#ending) relayed = relayed.join(this.#copiedTrailer());
+    this.#open = !this.#ending && (!!this.#streaming || this.#bypassed);
+    this.#bypassed &&= this.#open;
+    const doubt = flow.inDoubt || (this.#bypassed && response.hasHeader(DOUBT_HEADER));
+    for (const name of OWN_FIELDS) response.removeHeader(name);
+    if (String(response.getHeader(LENGTH_HEADER)).startsWith(LENGTH_PREFIX)) response.removeHeader(LENGTH_HEADER);
+    this.#sent = flows.run(flow, () => (this.#open ? rove.knownPast() : rove.past()));
     if (this.#open) {
-      this.#sent = flow.token; // without the flow's doubt, since the caller doubts it until the trailer comes
       response.setHeader(STREAM_HEADER, "open");
-      if (accepted) this.#moveLength();
-    } else if (accepted && this.#written > 0) response.setHeader(WRITTEN_HEADER, this.#written);
-    const others = Object.entries(response.getHeaders()).flatMap(([name, values]) =>
-      [values].flat().map((value) => `${name}: ${value}\r\n`),
+      if (doubt) response.setHeader(DOUBT_HEADER, "1");
+      this.#moveLength();
+    } else if (request.headers[STREAM_HEADER]) response.setHeader(STREAM_HEADER, "whole");
+    const text = rove.replyHeader(
+      relayed.join(this.#sent),
+      this.#caller,
+      sizeOf(Object.entries(response.getHeaders())),
     );
-    const text = rove.replyHeader(relayed.join(this.#sent), this.#caller, others.join("").length);
     if (text) response.setHeader(HEADER, text);
   }
 
-  /** Makes room for a trailer. */
+  /** Makes room for a trailer, if the next hop can give the length back, or at least pass the trailer on. */
   #moveLength(): void {
     const { request, response } = this;
-    if (this.#length() === 0 || request.httpVersion !== "1.1" || request.method === "HEAD") return;
-    response.setHeader(LENGTH_HEADER, this.#length());
+    const asked =
+      String(request.headers[STREAM_HEADER]).startsWith("call") && request.headers["te"]?.includes("trailers");
+    if (!asked || !this.#outermost || request.httpVersion !== "1.1" || this.#length() === 0 || this.#isWhole()) return;
+    this.#moved = this.#length();
+    response.setHeader(LENGTH_HEADER, `${LENGTH_PREFIX}${this.#moved};${response.getHeader("content-encoding") ?? ""}`);
     response.removeHeader("content-length");
   }
 
-  /** Keeps the handler's own trailers, and joins any token that it has copied there. */
-  #addTrailer(sent: Token): void {
+  get #givenTrailers(): [string, string][] {
+    return (Array.isArray(this.#trailers) ? this.#trailers : Object.entries(this.#trailers)) as [string, string][];
+  }
+
+  /** The token that the handler has copied into its trailers. It is lossy if the handler had to copy one, and did not. */
+  #copiedTrailer(): Token {
+    const values = (name: string): string[] =>
+      this.#givenTrailers.filter(([given]) => given.toLowerCase() === name).flatMap(([, text]) => text);
+    const token = this.rove.parse(values(HEADER));
+    return this.#bypassed && !values(STREAM_HEADER).includes("end") ? token.join(Token.lost) : token;
+  }
+
+  /** Keeps the handler's own trailers, and adds what the header lacked. */
+  #addTrailer(): void {
     const { rove } = this;
-    const listed = Array.isArray(this.#trailers);
-    const given = (listed ? this.#trailers : Object.entries(this.#trailers)) as [string, string][];
-    const isToken = ([name]: [string, string]): boolean => name.toLowerCase() === HEADER;
-    const relayed = rove.parse(given.filter(isToken).flatMap(([, text]) => text));
-    const late = flows.run(this.flow, () => rove.past()).since(sent);
-    const text = rove.replyHeader(relayed.join(late), this.#caller, 0);
-    const trailers = given.filter((field) => !isToken(field));
-    if (text) trailers.push([HEADER, text]);
-    if (this.#open && !this.#bypassed) trailers.push([STREAM_HEADER, "end"]);
-    this.response.addTrailers(listed ? trailers : Object.fromEntries(trailers));
+    const trailers = this.#givenTrailers.filter(([name]) => !OWN_FIELDS.includes(name.toLowerCase()));
+    if (this.#open) {
+      const late = flows.run(this.flow, () => rove.past()).since(this.#sent!);
+      const text = rove.replyTrailer(this.#copiedTrailer().join(late), this.#caller, sizeOf(trailers));
+      if (text) trailers.push([HEADER, text]);
+      trailers.push([STREAM_HEADER, "end"]);
+    }
+    const given = this.#trailers;
+    this.response.addTrailers(Array.isArray(given) ? trailers : Object.fromEntries(trailers));
+    this.#trailers = given; // the header may still need its token
+  }
+}
+
+function sizeOf(fields: [string, unknown][]): number {
+  return fields.flatMap(([name, values]) => [values].flat().map((value) => `${name}: ${value}\r\n`)).join("").length;
+}
+
+/** The bytes that a stream will read from a file, and 0 for any other stream. */
+function storedSize(source: unknown): number {
+  if (!(source instanceof ReadStream) || source.bytesRead > 0) return 0;
+  const { path, start = 0, end } = source as ReadStream & { start?: number; end: number };
+  try {
+    return Math.min(statSync(path).size, end + 1) - start;
+  } catch {
+    return 0; // the stream has no path, or reports the error itself
   }
 }
 

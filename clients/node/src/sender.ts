@@ -22,6 +22,9 @@ export class Sender {
   #returnMs = MIN_RETURN_MS;
   /** A stream to the first node, once that is back. */
   #first: Connection | undefined;
+  #dials = new AbortController();
+  /** How long the dial took that has just failed. Unlike an open stream, a dial keeps the process alive. */
+  heldProcessMs = 0;
 
   constructor(
     readonly ledger: Ledger,
@@ -51,6 +54,12 @@ export class Sender {
     this.#stopped = true;
     this.#link?.end("the client is closed");
     this.#first?.socket.destroy();
+    this.abortDials();
+  }
+
+  abortDials(): void {
+    this.#dials.abort();
+    this.#dials = new AbortController();
   }
 
   /** Goes from node to node, until a link ends with nothing left to send. */
@@ -97,8 +106,20 @@ export class Sender {
     return { cause, acknowledged: link.acknowledged };
   }
 
-  #dial(index: number, timeoutMs: number): Promise<Connection | Error> {
-    return Connection.open(this.settings.nodes[index]!, this.settings, timeoutMs).catch((error: Error) => error);
+  async #dial(index: number, timeoutMs: number): Promise<Connection | Error> {
+    const [{ signal }, began] = [this.#dials, performance.now()];
+    try {
+      return await Connection.open(this.settings.nodes[index]!, this.settings, timeoutMs, signal);
+    } catch (error) {
+      const tookMs = performance.now() - began;
+      if (signal.aborted || tookMs > MIN_PAUSE_MS) {
+        // A process that has nothing else to do notices that here.
+        this.heldProcessMs = tookMs;
+        await sleep(MIN_PAUSE_MS, undefined, { ref: false });
+        this.heldProcessMs = 0;
+      }
+      return error as Error;
+    }
   }
 
   /** Ends the link if the first node takes streams again. */

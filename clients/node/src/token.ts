@@ -1,4 +1,4 @@
-import { type Clock, forget, joinClocks, nameOf } from "./clock.js";
+import { type Clock, forget, joinClocks, mayHaveHeard, nameOf } from "./clock.js";
 import type { Sealer } from "./seal.js";
 import { decode, encode, type Fitted } from "./text.js";
 
@@ -53,6 +53,24 @@ export class Token {
   /** The token that follows this one and all the others. Giving the most recent last makes for the best hint. */
   join(...others: Token[]): Token {
     return joinAll([this, ...others]);
+  }
+
+  /** This token, marked for each key of which the other has news. */
+  mayHaveHeard(heard: Token): Token {
+    const marks = Array.from(heard.clocks.values(), (clock) =>
+      mayHaveHeard(this.clock(clock.entity, clock.key), clock),
+    );
+    return this.join(
+      Token.of(
+        marks.filter((clock) => clock.latest.length > 0),
+        heard.lossy,
+      ),
+    );
+  }
+
+  /** This token, with the keys that it does not list marked. */
+  lossyElsewhere(): Token {
+    return new Token(this.clocks, true);
   }
 
   /** The token for a message that is about these keys alone. */

@@ -209,7 +209,7 @@ for (const [name, wrap] of Object.entries({
     await wrap(() => call(url));
     assert.equal(Token.parse(caller.export()).clock("parcel", "P1").latest.length, 1);
     assert.equal(
-      fork(() => caller.export()),
+      caller.import("", () => caller.export()),
       "",
     );
     release(caller);

@@ -1,0 +1,171 @@
+package client
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"rove.example/rove/internal/model/causal"
+)
+
+// maxTaken bounds the streams that a flow remembers by name. A gateway that relays an older one marks its caller.
+const maxTaken = 64
+
+// openResponse is a stream: its header left before its handler had ended. What has been read
+// of it may tell of events that only its trailer names, so its readers are in doubt until then.
+type openResponse struct {
+	told    atomic.Bool           // some of it has been read
+	trailer atomic.Pointer[Token] // once it has ended; lossy if no trailer came
+}
+
+// heldStream is a stream that a flow may read. The flow that made the call, and any that joins that one, are sure to
+// be its readers. A branch that began while it was open may or may not be, since a read has no context.
+type heldStream struct {
+	*openResponse
+	sure bool
+}
+
+func unsure(streams []heldStream) []heldStream {
+	streams = slices.Clone(streams)
+	for i := range streams {
+		streams[i].sure = false
+	}
+	return streams
+}
+
+func (s heldStream) addToClock(clock causal.Clock, entity, key string) causal.Clock {
+	switch trailer := s.trailer.Load(); {
+	case trailer != nil && s.sure:
+		return clock.Join(trailer.clock(entity, key, nil))
+	case trailer != nil:
+		return mayHaveHeard(clock, trailer.clock(entity, key, nil))
+	case s.told.Load():
+		return clock.Forget()
+	}
+	return clock
+}
+
+// clockWithStreams takes the sure streams first, since their news is then none in the others.
+func clockWithStreams(clock causal.Clock, entity, key string, streams []heldStream) causal.Clock {
+	for _, sure := range [...]bool{true, false} {
+		for _, s := range streams {
+			if s.sure == sure {
+				clock = s.addToClock(clock, entity, key)
+			}
+		}
+	}
+	return clock
+}
+
+// withStreams adds the streams that have ended to a flow's past, and reports whether another leaves it in doubt.
+func withStreams(t Token, streams []heldStream) (_ Token, doubt bool) {
+	var maybe Token
+	for _, s := range streams {
+		switch trailer := s.trailer.Load(); {
+		case trailer == nil:
+			doubt = doubt || s.told.Load()
+		case s.sure:
+			t = t.Join(*trailer)
+		default:
+			maybe = maybe.Join(*trailer)
+		}
+	}
+	return t.mayHaveHeard(maybe), doubt
+}
+
+func lostIf(t Token, doubt bool) Token {
+	if doubt {
+		return t.Join(lostToken)
+	}
+	return t
+}
+
+// mayHaveHeard marks a clock if the other has news. Following that might invent an edge, and ignoring it might lose one.
+func mayHaveHeard(clock, heard causal.Clock) causal.Clock {
+	if len(heard.Latest) == 0 || slices.Equal(clock.Join(heard).Latest, clock.Latest) {
+		return clock
+	}
+	return clock.Forget()
+}
+
+// mayHaveHeard is that for all keys.
+func (t Token) mayHaveHeard(heard Token) Token {
+	if heard.empty() {
+		return t
+	}
+	marks := causal.Token{Lossy: heard.lossy()}
+	for _, clock := range heard.expand().Clocks {
+		if own := mayHaveHeard(t.clock(clock.Entity, clock.Key, nil), clock); len(own.Latest) > 0 {
+			marks.Clocks = append(marks.Clocks, own)
+		}
+	}
+	return t.Join(tokenOf(marks))
+}
+
+// hold adds streams, and the names of streams, to the flow and to those that it was imported under.
+func (f *flow) hold(streams []heldStream, names []string) {
+	if len(streams) == 0 && len(names) == 0 {
+		return
+	}
+	for _, importer := range f.importers {
+		importer.gathering().hold(streams, names)
+	}
+	f.settle()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	all := slices.Clone(f.streams)
+	for _, s := range streams {
+		if i := slices.IndexFunc(all, func(held heldStream) bool { return held.openResponse == s.openResponse }); i >= 0 {
+			all[i].sure = all[i].sure || s.sure
+		} else {
+			all = append(all, s)
+		}
+	}
+	names = slices.Concat(f.taken, names)
+	f.streams, f.taken = all, names[max(0, len(names)-maxTaken):]
+}
+
+// settle moves the trailers that have come into the flow's past. It returns the streams that are left.
+func (f *flow) settle() []heldStream {
+	if f == nil {
+		return nil
+	}
+	f.mu.Lock()
+	streams := f.streams
+	f.mu.Unlock()
+	var settled []heldStream
+	for _, s := range streams {
+		trailer := s.trailer.Load()
+		if trailer == nil {
+			continue
+		}
+		if s.sure {
+			f.update(func(t Token) Token { return t.Join(*trailer) })
+		}
+		if own := f.own(); s.sure || !trailer.lossy() && !hasNews(own.mayHaveHeard(*trailer), own) {
+			settled = append(settled, s)
+		}
+	}
+	if settled == nil {
+		return streams
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.streams = slices.DeleteFunc(slices.Clone(f.streams), func(s heldStream) bool { return slices.Contains(settled, s) })
+	return f.streams
+}
+
+func hasNews(t, earlier Token) bool {
+	news := t.Since(earlier)
+	return !news.empty()
+}
+
+// takenNames lists the latest streams whose trailers come to the flow.
+func (f *flow) takenNames() []string {
+	if f == nil {
+		return nil
+	}
+	gathered := f.gathered.Load().takenNames()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Concat(f.taken, gathered)
+}

@@ -1,0 +1,287 @@
+//nolint:bodyclose // the servers close every connection at the end of a test
+package client_test
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"rove.example/rove/client"
+	"rove.example/rove/internal/verify/known"
+)
+
+func TestAStreamReachesTheFlowThatReadsIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		past []string
+		work func(h *hops, ctx context.Context, url string) context.Context
+	}{
+		"after Join": {[]string{"paid"}, func(h *hops, ctx context.Context, url string) context.Context {
+			branch := client.Fork(ctx)
+			response := h.get(branch, url)
+			client.Join(ctx, branch)
+			h.drain(response)
+			return ctx
+		}},
+		"in part, after Join": {[]string{"missing"}, func(h *hops, ctx context.Context, _ string) context.Context {
+			branch := client.Fork(ctx)
+			response := h.get(branch, h.service(func(s served) { paysMidStream(s); s.flush(); s.wait() }))
+			client.Join(ctx, branch)
+			_, _ = io.ReadFull(response.Body, make([]byte, 1))
+			return ctx
+		}},
+		"in a branch, which can't be told from another": {[]string{"missing"}, func(h *hops, ctx context.Context, url string) context.Context {
+			response, branch := h.get(ctx, url), client.Fork(ctx)
+			h.drain(response)
+			return h.caller.Import(context.Background(), h.caller.Export(branch))
+		}},
+		"in a branch that is joined": {[]string{"paid"}, func(h *hops, ctx context.Context, url string) context.Context {
+			response, branch := h.get(ctx, url), client.Fork(ctx)
+			h.drain(response)
+			return client.Join(ctx, branch)
+		}},
+		"but no branch that began before the call": {nil, func(h *hops, ctx context.Context, url string) context.Context {
+			branch := client.Fork(ctx)
+			h.drain(h.get(ctx, url))
+			return branch
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHops(t)
+			h.release(c.work(h, client.Fork(t.Context()), h.service(paysMidStream)), c.past...)
+		})
+	}
+}
+
+func TestAResponseHasTheEventsOfImportedFlows(t *testing.T) {
+	for name, work := range map[string]func(ctx context.Context, s served, origin string){
+		"an event": func(ctx context.Context, s served, _ string) { s.rove.Emit(ctx, "parcel", "P1", "paid") },
+		"a deeper event": func(ctx context.Context, s served, _ string) {
+			for range 20 {
+				ctx = s.rove.Import(ctx, "")
+			}
+			s.rove.Emit(ctx, "parcel", "P1", "paid")
+		},
+		"a relayed stream": func(ctx context.Context, s served, origin string) {
+			s.relay(fetch(ctx, s.rove.Transport(nil), origin, nil))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, ctx := newHops(t), client.Fork(t.Context())
+			origin, message := h.service(paysMidStream), h.caller.Export(h.caller.Emit(t.Context(), "parcel", "P2", "sent"))
+			h.drain(h.get(ctx, h.service(func(s served) { work(s.rove.Import(s.request.Context(), message), s, origin) })))
+			h.release(ctx, "paid")
+		})
+	}
+}
+
+func TestMessagesWithOneTokenStayConcurrent(t *testing.T) {
+	h := newHops(t)
+	batch := h.caller.Import(t.Context(), "")
+	h.drain(h.get(h.caller.Import(batch, ""), h.service(served.pay)))
+	h.release(h.caller.Import(batch, ""))
+}
+
+func TestAForkFromNoFlowMayHaveHeardAReply(t *testing.T) {
+	h := newHops(t)
+	h.drain(h.get(t.Context(), h.service(served.pay)))
+	ctx, hub := client.Fork(t.Context()), h.process(client.Options{})
+	hub.Emit(hub.Import(t.Context(), h.caller.Export(ctx)), "parcel", "P1", "loaded")
+	h.caller.Emit(ctx, "parcel", "P2", "loaded")
+	h.release(ctx, "missing")
+	wantPast(t, h.node, "P1", "loaded", "missing")
+	wantPast(t, h.node, "P2", "loaded")
+}
+
+func TestAForkFromNoFlowAfterManyReplies(t *testing.T) {
+	h := newHops(t)
+	bank := h.process(client.Options{})
+	for i := range 200 {
+		h.caller.Absorb(t.Context(), bank.Export(bank.Emit(t.Context(), "parcel", fmt.Sprint("P", i), "paid")))
+	}
+	h.caller.Emit(client.Fork(t.Context()), "parcel", "P1", "released")
+	flush(h.clients...)
+	known.Bug(t, unlinked(h))
+}
+
+func TestAnOuterLayerAnswersInTheHandlersPlace(t *testing.T) {
+	h, ctx := newHops(t), client.Fork(t.Context())
+	paid := make(chan struct{})
+	slow := h.handler(func(s served) {
+		s.pay()
+		close(paid)
+		<-t.Context().Done()
+	})
+	h.drain(h.get(ctx, h.plain(http.TimeoutHandler(slow, 200*time.Millisecond, "late"))))
+	<-paid
+	h.caller.Emit(ctx, "parcel", "P1", "released")
+	flush(h.clients...)
+	known.Bug(t, unlinked(h))
+}
+
+func unlinked(h *hops) error {
+	if len(h.node.Past("P1", "released")) == 0 {
+		return errors.New("the release neither follows the payment nor is marked")
+	}
+	return nil
+}
+
+func gzipped(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Encoding", "gzip")
+		packer := gzip.NewWriter(w)
+		defer packer.Close()
+		next.ServeHTTP(gzipWriter{w, packer}, r)
+	})
+}
+
+type gzipWriter struct {
+	http.ResponseWriter
+	packer io.Writer
+}
+
+func (w gzipWriter) Write(b []byte) (int, error) { return w.packer.Write(b) }
+
+func inRows(size int) func(served) {
+	return func(s served) {
+		s.pay()
+		for range size / 100 {
+			write(s, 100)
+		}
+	}
+}
+
+// Each way leads to a handler that pays. The caller reads the whole answer.
+func TestWholeAnswersAreCarriedOrMarked(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "label")
+	if err := os.WriteFile(file, make([]byte, huge), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for name, c := range map[string]struct {
+		past string
+		way  func(h *hops) string
+	}{
+		"a page in rows, under gzip":        {"paid", func(h *hops) string { return h.plain(gzipped(h.handler(inRows(medium)))) }},
+		"a long page in rows, under gzip":   {"paid", func(h *hops) string { return h.plain(gzipped(h.handler(inRows(1_200_000)))) }},
+		"a page in rows, behind a proxy":    {"paid", func(h *hops) string { return h.proxy(h.service(inRows(medium)), nil) }},
+		"a huge write, behind a proxy":      {"paid", func(h *hops) string { return h.proxy(h.service(func(s served) { write(s, huge); s.pay() }), nil) }},
+		"an empty stream, behind a proxy":   {"missing", func(h *hops) string { return h.proxy(h.service(func(s served) { s.flush(); s.pay() }), nil) }},
+		"a stream under two middlewares":    {"paid", func(h *hops) string { return h.plain(h.process(client.Options{}).Middleware(h.handler(paysMidStream))) }},
+		"a stream that a gateway has taken": {"paid", func(h *hops) string { return through(h, func(s served, url string) { s.relay(s.call(url)) }) }},
+		"a stream that passes a gateway by": {"missing", func(h *hops) string { return through(h, func(s served, url string) { s.relay(s.bypass(url)) }) }},
+		"the same, after another stream": {"missing", func(h *hops) string {
+			settings := h.service(served.flush)
+			return through(h, func(s served, url string) {
+				h.drain(s.call(settings))
+				s.relay(s.bypass(url))
+				s.flush()
+			})
+		}},
+		"a stream that a gateway takes in a branch": {"missing", func(h *hops) string {
+			return through(h, func(s served, url string) {
+				s.relay(fetch(client.Fork(s.request.Context()), s.rove.Transport(nil), url, nil))
+			})
+		}},
+		"a huge file, behind a proxy": {"paid", func(h *hops) string {
+			return h.proxy(h.service(func(s served) { s.pay(); http.ServeFile(s.ResponseWriter, s.request, file) }), nil)
+		}},
+		"huge content, behind a proxy": {"paid", func(h *hops) string {
+			return h.proxy(h.service(func(s served) {
+				s.pay()
+				http.ServeContent(s.ResponseWriter, s.request, "", time.Time{}, bytes.NewReader(make([]byte, huge)))
+			}), nil)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, ctx := newHops(t), client.Fork(t.Context())
+			h.drain(h.get(ctx, c.way(h)))
+			h.release(ctx, c.past)
+		})
+	}
+}
+
+// through puts a gateway in front of a handler that pays in the middle of a stream.
+func through(h *hops, gateway func(s served, origin string)) string {
+	origin := h.service(paysMidStream)
+	return h.service(func(s served) { gateway(s, origin) })
+}
+
+func TestDoubtIsPassedOn(t *testing.T) {
+	for name, c := range map[string]struct {
+		answer func(served)
+		read   func(io.Reader)
+	}{
+		"in a header": {served.flush, func(io.Reader) {}},
+		"in one huge write": {
+			func(s served) { _ = json.NewEncoder(s).Encode(strings.Repeat("x", huge)) },
+			func(body io.Reader) { _ = json.NewDecoder(body).Decode(new(string)) },
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, ctx := newHops(t), client.Fork(t.Context())
+			origin := h.service(func(s served) { paysMidStream(s); s.flush(); s.wait() })
+			response := h.get(ctx, h.service(func(s served) {
+				_, _ = s.call(origin).Body.Read(make([]byte, 1))
+				c.answer(s)
+				s.wait()
+			}))
+			c.read(response.Body)
+			response.Body.Close()
+			h.release(ctx, "missing")
+		})
+	}
+}
+
+func TestACopiedTrailerIsSealedForOutsiders(t *testing.T) {
+	for _, size := range []int{1, 8000, huge} {
+		h := newHops(t)
+		origin := h.service(func(s served) { s.flush(); s.pay(); write(s, size) })
+		gateway := h.service(func(s served) {
+			response := s.call(origin)
+			s.relay(response)
+			for name, values := range response.Trailer {
+				s.Header()[http.TrailerPrefix+name] = values
+			}
+		})
+		response := fetch(t.Context(), http.DefaultTransport, gateway, http.Header{"X-Forwarded-For": {"192.0.2.1"}})
+		h.drain(response)
+		texts := append(response.Header.Values(client.HeaderName), response.Trailer.Values(client.HeaderName)...)
+		if joined := "," + strings.Join(texts, ","); strings.Contains(joined, ",r1.") {
+			t.Errorf("after %d bytes, an outsider got %q", size, joined)
+		}
+		h.release(h.caller.Import(t.Context(), texts...), "paid")
+	}
+}
+
+// The clients of 160ee38 move a length to a field that outlives a proxy, for a caller that says "accept".
+func TestFieldsOfTheSecondRelease(t *testing.T) {
+	h, ctx := newHops(t), client.Fork(t.Context())
+	bank := h.process(client.Options{})
+	h.drain(h.get(ctx, h.plain(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Rove-Stream") == "accept" {
+			t.Error("the caller asked for Rove-Length")
+		}
+		maps.Copy(w.Header(), http.Header{"Rove-Stream": {"open"}, "Rove-Written": {"1"}})
+		w.(http.Flusher).Flush()
+		w.Header().Set(http.TrailerPrefix+"Rove-Stream", "end")
+		w.Header().Set(http.TrailerPrefix+client.HeaderName, bank.Export(bank.Emit(r.Context(), "parcel", "P1", "paid")))
+	}))))
+	h.release(ctx, "paid")
+
+	url := h.service(func(s served) { payMidDocument(huge, true)(s, s.request, s.pay) })
+	response := fetch(ctx, http.DefaultTransport, url, http.Header{"Rove-Stream": {"accept"}})
+	h.drain(response)
+	if response.ContentLength != 2*huge || response.Header.Get("Rove-Stream") != "open" {
+		t.Errorf("an old caller got %v", response.Header)
+	}
+}

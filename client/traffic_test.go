@@ -1,0 +1,160 @@
+//nolint:bodyclose // the servers close every connection at the end of a test
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"testing"
+
+	"rove.example/rove/client"
+	"rove.example/rove/internal/verify/streamtest"
+)
+
+func TestAProxyMayRewriteALongResponse(t *testing.T) {
+	for _, size := range []int{2*huge - 1, 2*huge + 1} {
+		h := newHops(t)
+		want := bytes.Repeat([]byte("x"), size)
+		origin := h.service(func(s served) { payMidDocument(huge, true)(s, s.request, s.pay) })
+		response := h.get(client.Fork(t.Context()), h.proxy(origin, func([]byte) []byte { return want }))
+		var got bytes.Buffer
+		var err error
+		for err == nil {
+			_, err = io.CopyN(&got, response.Body, huge)
+		}
+		if !errors.Is(err, io.EOF) || got.Len() != size || response.ContentLength >= 0 && response.ContentLength != int64(size) {
+			t.Errorf("read %d of %d bytes, with a stated length of %d: %v", got.Len(), size, response.ContentLength, err)
+		}
+	}
+}
+
+func TestALengthOutlivesAProxyThatDropsTrailers(t *testing.T) {
+	h := newHops(t)
+	response := h.get(t.Context(), h.proxy(h.service(func(s served) { payMidDocument(huge, true)(s, s.request, s.pay) }), nil))
+	h.drain(response)
+	if response.ContentLength != 2*huge {
+		t.Errorf("the header is %v", response.Header)
+	}
+}
+
+func TestAShortBodyFailsBehindAProxy(t *testing.T) {
+	h := newHops(t)
+	origin := h.service(func(s served) {
+		s.Header().Set("Content-Length", fmt.Sprint(2*huge))
+		write(s, huge)
+	})
+	if _, err := io.ReadAll(h.get(t.Context(), h.proxy(origin, bytes.Clone)).Body); err == nil {
+		t.Error("half of a body was taken for all of it")
+	}
+}
+
+func TestAnAnswerArrivesWhileItsHandlerGoesOn(t *testing.T) {
+	for name, c := range map[string]struct {
+		size   int
+		answer func(s served, origin string)
+	}{
+		"relayed and flushed": {1, func(s served, origin string) {
+			target, _ := url.Parse(origin)
+			proxy := httputil.NewSingleHostReverseProxy(target)
+			proxy.Transport = s.rove.Transport(nil)
+			proxy.ServeHTTP(s.ResponseWriter, s.request)
+			s.flush()
+		}},
+		"in a long write": {medium / 2, func(s served, _ string) { write(s, medium) }},
+		"to its huge length": {2 * huge, func(s served, _ string) {
+			payMidDocument(huge, true)(s, s.request, s.pay)
+			s.flush()
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := newHops(t)
+			ctx, cancel := context.WithTimeout(client.Fork(t.Context()), patience)
+			defer cancel()
+			origin := h.service(func(s served) { write(s, 1) })
+			response := h.get(ctx, h.service(func(s served) { c.answer(s, origin); s.wait() }))
+			if _, err := io.ReadFull(response.Body, make([]byte, c.size)); err != nil || ctx.Err() != nil {
+				t.Error(err, ctx.Err())
+			}
+		})
+	}
+}
+
+func TestTheWriterKeepsItsInterfaces(t *testing.T) {
+	h, left := newHops(t), make(chan error, 1)
+	response := h.get(t.Context(), h.service(func(s served) {
+		w, ok := s.ResponseWriter.(interface {
+			http.Flusher
+			http.Hijacker
+			http.Pusher
+			io.ReaderFrom
+			io.StringWriter
+			CloseNotify() <-chan bool
+		})
+		if !ok {
+			left <- errors.New("the writer lacks an interface")
+			return
+		}
+		gone := w.CloseNotify()
+		w.Flush()
+		<-gone
+		left <- nil
+	}))
+	response.Body.Close()
+	if err := <-left; err != nil {
+		t.Error(err)
+	}
+}
+
+func TestATrailerFitsItsReader(t *testing.T) {
+	h, ctx := newHops(t), client.Fork(t.Context())
+	bank := h.process(client.Options{HeaderBytes: 8000})
+	h.drain(h.get(ctx, h.plain(bank.Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.(http.Flusher).Flush()
+		for i := range 500 {
+			bank.Emit(r.Context(), "parcel", fmt.Sprint("P", i+1), "paid")
+		}
+		w.Header().Set(http.TrailerPrefix+"Sum", strings.Repeat("1", 1500))
+	})))))
+	h.release(ctx, "paid")
+}
+
+func TestARequestKeepsItsTrailer(t *testing.T) {
+	h := newHops(t)
+	body, writer := io.Pipe()
+	request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, h.service(func(s served) {
+		_, _ = io.Copy(io.Discard, s.request.Body)
+		s.Header().Set("Sum", s.request.Trailer.Get("Sum"))
+	}), body)
+	request.Trailer = http.Header{"Sum": nil}
+	go func() {
+		_, _ = writer.Write(make([]byte, medium))
+		request.Trailer.Set("Sum", "1")
+		writer.Close()
+	}()
+	response, err := h.caller.Transport(nil).RoundTrip(request)
+	if err != nil || response.Header.Get("Sum") != "1" {
+		t.Fatal(response, err)
+	}
+	response.Body.Close()
+}
+
+func TestEveryCloseTellsOfDrops(t *testing.T) {
+	node := streamtest.Start(t, 1)
+	node.SetPolicy(always(streamtest.Silence))
+	c := start(t, client.Options{}, node)
+	c.Emit(t.Context(), "parcel", "P1", "paid")
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	for i := range 2 {
+		if err := c.Close(ctx); !errors.Is(err, client.ErrDropped) {
+			t.Errorf("call %d of Close returned %v", i+1, err)
+		}
+	}
+}

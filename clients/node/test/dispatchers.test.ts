@@ -1,0 +1,57 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import * as undici from "undici";
+import { fetcher, fork } from "../src/index.js";
+import { Hops } from "./hops.js";
+
+const through = (dispatcher: undici.Dispatcher): RequestInit => ({ dispatcher }) as unknown as RequestInit;
+const keys = (rove: Hops["caller"]): string[] => Array.from(rove.past().clocks.values(), (clock) => clock.key);
+
+const dispatchers: Record<string, () => undici.Dispatcher> = {
+  "a pool": () => new undici.Agent({ connections: 2 }),
+  "retries after an error": () => new undici.RetryAgent(new undici.Agent(), { minTimeout: 1, throwOnError: false }),
+};
+for (const [name, make] of Object.entries(dispatchers)) {
+  for (const streamed of [false, true]) {
+    test(`each flow gets just its own ${streamed ? "trailers" : "headers"} through ${name}`, async (t) => {
+      const hops = await Hops.start(t);
+      const tried = new Set<string>();
+      const url = await hops.service(async ({ rove, request, response }) => {
+        const key = request.url!.slice(1);
+        if (name.startsWith("retries") && !tried.has(key)) return void response.writeHead(tried.add(key) && 503).end();
+        if (streamed) response.flushHeaders();
+        await sleep(5);
+        rove.emit("parcel", key, "paid");
+        response.end("paid");
+      });
+      const dispatcher = make();
+      t.after(() => dispatcher.destroy());
+      const heard = (key: string): Promise<string[]> =>
+        fork(async () => {
+          await (await hops.call(`${url}/${key}`, through(dispatcher))).text();
+          await sleep(50);
+          assert.ok(!hops.caller.past().lossy);
+          return keys(hops.caller);
+        });
+      for (const round of ["abcde", "fghij"]) {
+        assert.deepEqual(
+          await Promise.all(Array.from(round, heard)),
+          Array.from(round, (key) => [key]),
+        );
+      }
+    });
+  }
+}
+
+test("another fetch takes its own Request", async (t) => {
+  const hops = await Hops.start(t);
+  const url = await hops.service(async ({ request, response, pay }) => {
+    pay();
+    if (request.url === "/") response.writeHead(307, { location: "/again" }).end();
+    else response.end(`${request.headers["x"]} ${Buffer.concat(await request.toArray())}`);
+  });
+  const call = fetcher(hops.caller, undici.fetch as unknown as typeof fetch);
+  const request = new undici.Request(url, { method: "POST", body: "b", headers: { x: "a" } });
+  assert.equal(await fork(async () => (await call(request as unknown as Request)).text()), "a b");
+});

@@ -1,0 +1,270 @@
+import assert from "node:assert/strict";
+import { createReadStream, mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import type { ServerResponse } from "node:http";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { Readable } from "node:stream";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { gzipSync } from "node:zlib";
+import { all, currentToken, fetcher, fork, handler, HEADER, Token } from "../src/index.js";
+import { connect, FakeNode, serve } from "./fake.js";
+import { Hops, plainGet, type Served } from "./hops.js";
+
+const HUGE = 2 << 20;
+
+async function paysMidStream({ response, pay }: Served): Promise<void> {
+  response.flushHeaders();
+  await sleep(20);
+  pay();
+  response.end("paid");
+}
+
+const readers: Record<string, [string, (hops: Hops, url: string) => Promise<string>]> = {
+  "after all()": [
+    "paid",
+    async (hops, url) => {
+      const [response] = await all([() => hops.call(url)]);
+      await new Response(response!.body).text();
+      return hops.release();
+    },
+  ],
+  "in a fork": [
+    "paid",
+    async (hops, url) => {
+      const response = await hops.call(url);
+      return fork(() => response.text().then(() => hops.release()));
+    },
+  ],
+  "in a fork, by a reader that has no flow": [
+    "missing",
+    async (hops, url) => {
+      const { body } = await hops.call(url);
+      return fork(() => new Response(body).text().then(() => hops.release()));
+    },
+  ],
+  "beside a fork that does not read it": [
+    "",
+    async (hops, url) => {
+      const response = await hops.call(url);
+      const read = sleep(1).then(() => response.text());
+      return fork(() => read.then(() => hops.release()));
+    },
+  ],
+  "by nobody": ["", (hops, url) => hops.call(url).then(() => sleep(200).then(() => hops.release()))],
+};
+for (const [name, [past, read]] of Object.entries(readers)) {
+  test(`a stream that is read ${name} gives the past "${past}"`, async (t) => {
+    const hops = await Hops.start(t);
+    const url = await hops.service(paysMidStream);
+    assert.equal(await fork(() => read(hops, url)), past);
+  });
+}
+
+/** Gateways in front of a handler that pays in the middle of a stream. */
+const gateways: Record<string, [string, (served: Served, origin: string) => Promise<unknown>]> = {
+  "reads it all": [
+    "paid",
+    async ({ rove, response }, origin) => {
+      const answer = await fetcher(rove)(origin);
+      response.writeHead(200, Object.fromEntries(answer.headers)).end(await answer.text());
+    },
+  ],
+  "reads it in an imported flow": [
+    "paid",
+    ({ rove, response }, origin) =>
+      rove.import(rove.emitAfter(Token.empty, "parcel", "P2", "sent").token.toString(), async () => {
+        const answer = await fetcher(rove)(origin);
+        response.writeHead(200, Object.fromEntries(answer.headers)).flushHeaders();
+        response.end(await answer.text());
+      }),
+  ],
+  "copies the trailer, and emits": [
+    "paid",
+    async ({ rove, request, response }, origin) => {
+      const answer = await plainGet(origin, request.headers);
+      response.writeHead(200, answer.headers).flushHeaders();
+      await answer.toArray();
+      rove.emit("parcel", "P2", "relayed");
+      response.addTrailers(answer.trailers);
+      response.end();
+    },
+  ],
+  "drops the trailer, after another stream": [
+    "missing",
+    async ({ rove, request, response }, origin) => {
+      await (await fetcher(rove)(`${origin}/settings`)).text();
+      const answer = await plainGet(origin, request.headers);
+      answer.pipe(response.writeHead(200, answer.headers));
+    },
+  ],
+};
+for (const [name, [past, relay]] of Object.entries(gateways)) {
+  test(`a gateway that ${name} gives the past "${past}"`, async (t) => {
+    const hops = await Hops.start(t);
+    const origin = await hops.service((served) =>
+      served.request.url === "/" ? paysMidStream(served) : paysMidStream({ ...served, pay() {} }),
+    );
+    const url = await hops.service((served) => relay(served, origin));
+    assert.equal(await fork(async () => [await (await hops.call(url)).text(), await hops.release()][1]), past);
+
+    const outside = await plainGet(url, { "x-forwarded-for": "192.0.2.1" });
+    await outside.toArray();
+    assert.doesNotMatch(`,${outside.headers[HEADER]},${outside.trailers[HEADER]}`, /,\s*r1\./);
+  });
+}
+
+test("a gateway's last bytes wait for the trailer behind them", async (t) => {
+  const hops = await Hops.start(t);
+  const origin = await hops.service(async ({ response, pay }) => {
+    response.setHeader("content-length", 4).flushHeaders();
+    pay();
+    response.write("paid");
+    await sleep(20);
+    response.end();
+  });
+  const url = await hops.service(async ({ rove, response }) => {
+    const answer = await fetcher(rove)(origin);
+    Readable.fromWeb(answer.body!).pipe(response.writeHead(200, Object.fromEntries(answer.headers)));
+  });
+  assert.equal(await fork(async () => [await (await hops.call(url)).text(), await hops.release()][1]), "paid");
+});
+
+test("a flush that sends no header opens no stream", async (t) => {
+  const hops = await Hops.start(t);
+  const rove = hops.process();
+  const inner = handler(rove, (_, response: ServerResponse & { flush(): void }) => {
+    response.flush();
+    rove.emit("parcel", "P1", "paid");
+    response.end("paid");
+  });
+  const url = await serve(t, (request, response) => inner(request, Object.assign(response, { flush() {} })));
+  assert.equal(await fork(async () => [await (await hops.call(url)).text(), await hops.release()][1]), "paid");
+});
+
+test("a doubt is passed on in a header", async (t) => {
+  const hops = await Hops.start(t);
+  const origin = await hops.service(({ response, pay }) => [response.flushHeaders(), pay(), response.write("paid")]);
+  const url = await hops.service(async ({ rove, response }) => {
+    await (await fetcher(rove)(origin)).body!.getReader().read();
+    response.flushHeaders();
+  });
+  assert.equal(await fork(() => hops.call(url).then(() => hops.release())), "missing");
+});
+
+test("messages with one token stay concurrent, and their importer follows them", async (t) => {
+  const hops = await Hops.start(t);
+  const url = await hops.service(({ response, pay }) => [pay(), response.end()]);
+  await hops.caller.import("", async () => {
+    await hops.caller.import("", () => hops.call(url));
+    assert.equal(await hops.caller.import("", () => hops.release()), "");
+    assert.equal(currentToken().clock("parcel", "P1").latest.length, 2);
+  });
+});
+
+for (const [name, start] of Object.entries({ fork, all: (work: () => unknown) => all([work]) })) {
+  test(`${name} after an event outside any flow marks the callee`, async (t) => {
+    const hops = await Hops.start(t);
+    const url = await hops.service(({ response, pay }) => [pay(), response.end()]);
+    hops.caller.emit("parcel", "P1", "cleared");
+    await start(() => hops.call(url));
+    assert.equal(await hops.pastOf("paid"), "missing");
+  });
+}
+
+for (const [past, release] of Object.entries({
+  paid: (hops: Hops) => hops.release(),
+  missing: (hops: Hops) => fork(() => hops.release()),
+})) {
+  test(`a reply to nested branches of no flow gives the past "${past}"`, async (t) => {
+    const hops = await Hops.start(t);
+    const url = await hops.service(({ response, pay }) => [pay(), response.end()]);
+    await all([() => all([() => hops.call(url)])]);
+    assert.equal(await release(hops), past);
+  });
+}
+
+test("a huge file or a huge write needs no trailer", async (t) => {
+  const directory = mkdtempSync(join(tmpdir(), "rove-"));
+  t.after(() => rmSync(directory, { recursive: true }));
+  writeFileSync(join(directory, "label"), Buffer.alloc(HUGE));
+  for (const answer of [
+    ({ response }: Served) =>
+      createReadStream(join(directory, "label")).pipe(response.setHeader("content-length", HUGE)),
+    ({ response }: Served) => [response.write(Buffer.alloc(HUGE)), response.end()],
+  ]) {
+    const hops = await Hops.start(t);
+    const url = await hops.proxy(await hops.service((served) => [served.pay(), answer(served)]));
+    await fork(async () => {
+      assert.equal((await (await hops.call(url)).arrayBuffer()).byteLength, HUGE);
+      assert.equal(await hops.release(), "paid");
+    });
+  }
+});
+
+test("a moved length does not outlive a change to the body", async (t) => {
+  const hops = await Hops.start(t);
+  const packed = gzipSync("x".repeat(1000));
+  const origin = await hops.service(({ response }) => {
+    response.writeHead(200, { "content-length": packed.length, "content-encoding": "gzip" }).flushHeaders();
+    response.end(packed);
+  });
+  const unpacking = await hops.service(async ({ rove, response }) => {
+    const answer = await fetcher(rove)(origin);
+    assert.equal(answer.headers.get("content-length"), String(packed.length));
+    const { "content-length": _, "content-encoding": __, ...headers } = Object.fromEntries(answer.headers);
+    response.writeHead(200, headers).end(await answer.text());
+  });
+  const sized = await hops.service(({ response }) => [
+    response.setHeader("content-length", 999).flushHeaders(),
+    response.end("x".repeat(999)),
+  ]);
+  for (const url of [unpacking, await hops.proxy(sized, "x")]) {
+    const response = await fork(() => hops.call(url));
+    assert.equal((await response.text()).length, 1000);
+    assert.equal(response.headers.get("content-length") ?? "1000", "1000");
+  }
+});
+
+test("a body that fills its length arrives while its handler goes on", async (t) => {
+  const hops = await Hops.start(t);
+  const url = await hops.service(({ response }) => [
+    response.setHeader("content-length", 1).flushHeaders(),
+    response.write("x"),
+  ]);
+  assert.equal(await fork(async () => (await hops.call(url, { signal: AbortSignal.timeout(30_000) })).text()), "x");
+});
+
+test("a trailer fits the 4 KiB that Go reads", async (t) => {
+  const hops = await Hops.start(t);
+  const answer = ({ rove, response }: Served): void => {
+    response.flushHeaders();
+    for (let i = 0; i < 1000; i++) rove.emit("parcel", `P${i}`, "paid");
+    response.addTrailers({ sum: "1".repeat(1500) });
+    response.end();
+  };
+  const response = await plainGet(await hops.service(answer, { headerBytes: 8000 }), {});
+  await response.toArray();
+  assert.ok(response.trailers[HEADER] && response.rawTrailers.join(": ").length < 4000);
+});
+
+test("emitting does not copy a wide flow", async (t) => {
+  const rove = connect(t, [await FakeNode.start(t)]);
+  fork(() => {
+    for (let i = 0; i < 100; i++) rove.emit("parcel", `P${i}`, "scanned");
+    const walks = t.mock.fn(Map.prototype.entries);
+    Object.assign(currentToken().clocks, { [Symbol.iterator]: walks });
+    rove.emit("parcel", "P1", "loaded");
+    assert.equal(walks.mock.callCount(), 0);
+    assert.equal(currentToken().clock("parcel", "P1").latest[0]!.seq, 2);
+  });
+});
+
+test("every close tells of drops", async (t) => {
+  const node = await FakeNode.start(t);
+  node.policy = () => undefined;
+  const rove = connect(t, [node]);
+  rove.emit("parcel", "P1", "paid");
+  await assert.rejects(rove.close(1));
+  await assert.rejects(rove.close(1), { code: "dropped" });
+});
