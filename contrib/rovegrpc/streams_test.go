@@ -59,8 +59,8 @@ func (c *conversation) pastOfRelease() string {
 
 // gogoMessage has a field that protobuf's own reflection panics on, and encodes itself.
 type gogoMessage struct {
-	Inner            [2]uint64 `protobuf:"bytes,1,opt,name=inner,customtype=Uint128"`
-	XXX_unrecognized []byte    //nolint:revive // the generator's name
+	Inner            uint16 `protobuf:"varint,1,opt,name=inner,casttype=uint16"`
+	XXX_unrecognized []byte //nolint:revive // the generator's name
 }
 
 func (m *gogoMessage) Reset()       { *m = gogoMessage{} }
