@@ -15,7 +15,7 @@ import (
 )
 
 // Both ends begin with a preamble in the clear: the magic, the version, and
-// whether they have a key. TLS follows if they do. Then each sends a hello.
+// whether they have a key. TLS follows if they do, and in it the proof of a key. Then each sends a hello.
 const (
 	magic            = "rove-peer"
 	version          = cluster.Format
@@ -63,13 +63,15 @@ func (t *Transport) handshake(conn net.Conn, dialled string) (l *link, err error
 	var stream net.Conn = s
 	l = &link{t: t, outbound: dialled != ""}
 	if keys != nil {
-		stream = keys.secure(s, l.outbound, &l.key)
+		if stream, l.key, err = keys.secure(s, l.outbound); err != nil {
+			return nil, err
+		}
 	}
 	if err := writeHello(stream, hello{t.incarnation, t.Addr(), dialled}); err != nil {
-		return nil, explainTLS(err)
+		return nil, err
 	}
 	if l.remote, err = readHello(stream); err != nil {
-		return nil, explainTLS(err)
+		return nil, err
 	}
 	if l.outbound && l.remote.dialled != "" {
 		// A dial to a free port of this machine can be given that very port as its own.
@@ -103,14 +105,6 @@ func exchangePreambles(conn io.ReadWriter, keyed bool) error {
 		return mismatchError("it has a cluster key, and this node has none (ROVE_CLUSTER_KEY)")
 	}
 	return nil
-}
-
-// explainTLS names the cause when the other end rejected our certificate.
-func explainTLS(err error) error {
-	if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "remote error" {
-		return fmt.Errorf("%w: %w", errWrongKey, err)
-	}
-	return err
 }
 
 func writeHello(w io.Writer, h hello) error {

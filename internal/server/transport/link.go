@@ -16,7 +16,7 @@ type link struct {
 	t          *Transport
 	conn       *poll.Conn
 	remote     hello
-	key        string // the name of the cluster key that it was made with
+	key        string // the cluster key that it was made with
 	outbound   bool
 	since      time.Time
 	largest    int  // of the frames that wait for the kernel

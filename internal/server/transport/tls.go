@@ -2,12 +2,9 @@ package transport
 
 import (
 	"crypto/ed25519"
-	"crypto/pbkdf2"
 	"crypto/rand"
-	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"math/big"
@@ -15,80 +12,53 @@ import (
 	"slices"
 )
 
-// keyRounds slows the guessing of a weak key by someone who has seen the certificate.
-const keyRounds = 100_000
-
 var errKeyWithdrawn = errors.New("its cluster key was withdrawn")
 
-// keyring has a certificate for each cluster key. Two nodes can talk if they share any one, so that keys change
-// a node at a time. Each end must prove that it holds the private half, so names, dates and authorities play no part.
+// keyring has the cluster keys. Two nodes can talk if they share any one, so that keys change a node at a time.
 type keyring struct {
-	names        []string // of the public halves
-	certificates []tls.Certificate
+	keys []string
+	// tls only encrypts. Its certificate is random, since anything that is derived from a key would let others test guesses.
+	tls *tls.Config
 }
 
-func newKeyring(clusterKeys []string) (*keyring, error) {
-	ring := &keyring{}
-	for _, key := range clusterKeys {
-		seed, err := pbkdf2.Key(sha256.New, key, []byte("rove peer certificate 1"), keyRounds, ed25519.SeedSize)
-		if err != nil {
-			return nil, err
-		}
-		private := ed25519.NewKeyFromSeed(seed)
-		template := &x509.Certificate{SerialNumber: big.NewInt(1)}
-		certificate, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
-		if err != nil {
-			return nil, err
-		}
-		ring.names = append(ring.names, keyName(private.Public()))
-		ring.certificates = append(ring.certificates, tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: private})
+func newKeyring(keys []string) (*keyring, error) {
+	if len(keys) > maxKeys {
+		return nil, fmt.Errorf("there are %d, and a node takes at most %d", len(keys), maxKeys)
 	}
-	return ring, nil
-}
-
-func keyName(public any) string {
-	key, _ := public.(ed25519.PublicKey)
-	return hex.EncodeToString(key)
-}
-
-// secure begins TLS. The dialler lists its keys' names as application protocols, the other end shows the certificate
-// of the first that it has too, and the dialler answers with the same. The handshake sets *used to that key's name.
-func (r *keyring) secure(conn net.Conn, outbound bool, used *string) *tls.Conn {
-	config := &tls.Config{
-		MinVersion:         tls.VersionTLS13,
-		ClientAuth:         tls.RequireAnyClientCert,
-		InsecureSkipVerify: true, // VerifyConnection pins the key instead
-		VerifyConnection: func(state tls.ConnectionState) error {
-			if len(state.PeerCertificates) > 0 {
-				*used = keyName(state.PeerCertificates[0].PublicKey)
-			}
-			if !slices.Contains(r.names, *used) {
-				return errWrongKey
-			}
-			return nil
-		},
-		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-			return r.among(hello.SupportedProtos...), nil
-		},
-		GetClientCertificate:        func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return r.among(*used), nil },
+	public, private, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
+	if err != nil {
+		return nil, err
+	}
+	return &keyring{slices.Clone(keys), &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: private}},
+		InsecureSkipVerify:          true, // proveKey tells who is at the other end
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
-	}
-	if !outbound {
-		return tls.Server(conn, config)
-	}
-	config.NextProtos = r.names
-	return tls.Client(conn, config)
+	}}, nil
 }
 
-// among returns the certificate of the first named key that the ring has. With none it returns any, which the other end then refuses.
-func (r *keyring) among(names ...string) *tls.Certificate {
-	for _, name := range names {
-		if i := slices.Index(r.names, name); i >= 0 {
-			return &r.certificates[i]
-		}
+// secure begins TLS, and returns the key that the other end has proved to have.
+func (r *keyring) secure(conn net.Conn, outbound bool) (stream *tls.Conn, key string, err error) {
+	stream = tls.Server(conn, r.tls)
+	if outbound {
+		stream = tls.Client(conn, r.tls)
 	}
-	return &r.certificates[0]
+	if err := stream.Handshake(); err != nil {
+		return nil, "", err
+	}
+	state := stream.ConnectionState()
+	session, err := state.ExportKeyingMaterial("EXPORTER-rove-peer", nil, 32)
+	if err != nil {
+		return nil, "", err
+	}
+	key, err = proveKey(stream, session, r.keys, outbound)
+	return stream, key, err
 }
 
 // SetKeys replaces Config.Keys, and closes the connections that were made with a key that is gone.
@@ -106,7 +76,7 @@ func (t *Transport) SetKeys(keys []string) error {
 func (t *Transport) useKeys(keys []string) error {
 	ring, err := newKeyring(keys)
 	if err != nil {
-		return fmt.Errorf("derive a certificate from a cluster key: %w", err)
+		return fmt.Errorf("use the cluster keys: %w", err)
 	}
 	t.keys.Store(ring)
 	for l := range t.links.Range {
@@ -117,7 +87,7 @@ func (t *Transport) useKeys(keys []string) error {
 
 // checkKey closes a link whose key is no longer valid. The next frame dials with one that is.
 func (l *link) checkKey() {
-	if ring := l.t.keys.Load(); ring != nil && !slices.Contains(ring.names, l.key) {
+	if ring := l.t.keys.Load(); ring != nil && !slices.Contains(ring.keys, l.key) {
 		l.abort(errKeyWithdrawn)
 	}
 }

@@ -330,7 +330,7 @@ func TestAnySharedKeyServesUntilItIsWithdrawn(t *testing.T) {
 	set(b, next)
 	eventually(t, "a dials again", func() bool {
 		for l := range a.links.Range {
-			return l.(*link).key == b.keys.Load().names[0]
+			return l.(*link).key == next
 		}
 		return false
 	})
