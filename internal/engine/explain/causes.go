@@ -40,10 +40,14 @@ func (q *inquiry) walkBack(chain rules.Chain) {
 	for k, step := range slices.Backward(chain) {
 		candidates, reaches := q.eventsOf(step.Term).possible, in(q.clearBefore(target, step.Not))
 		v := cmp.Or(q.latest(candidates, reaches, in(q.prefix(chain[:k+1]))), q.latest(candidates, reaches))
-		if v != nil {
-			q.mark(v, schema.AsStep)
-		} else {
+		switch {
+		case v == nil:
 			v = q.blameStep(step, target)
+		case q.trigger.before(v): // it leads to a later step that is itself too late
+			q.blameLateness(v)
+			q.mark(v, schema.AsOffender)
+		default:
+			q.mark(v, schema.AsStep)
 		}
 		if v != nil {
 			q.picks, target = append(q.picks, pick{step.Term, v}), v
@@ -105,10 +109,10 @@ func (q *inquiry) blameStep(step rules.Step, target *vertex) *vertex {
 		q.latest(candidates, unlinked), q.earliest(candidates, target.before), q.latest(candidates, q.notTrigger))
 	switch {
 	case v == nil:
-		q.blameAbsence(step.Term, q.inTriggersPast)
+		q.blameAbsence(step.Term, q.inTriggersPast, target, nil)
 		return nil
 	case q.trigger.before(v):
-		q.blame(schema.Afterwards, "%v happened afterwards: it follows %v.", v, q.trigger)
+		q.blameLateness(v)
 	case target.before(v):
 		q.blame(schema.WrongOrder, "%v happened after %v, and the rule wants it before.", v, target)
 	default:
@@ -116,6 +120,10 @@ func (q *inquiry) blameStep(step rules.Step, target *vertex) *vertex {
 	}
 	q.mark(v, schema.AsOffender)
 	return v
+}
+
+func (q *inquiry) blameLateness(v *vertex) {
+	q.blame(schema.Afterwards, "%v happened afterwards: it follows %v.", v, q.trigger)
 }
 
 // blameLink is for two events that the graph does not order, where from should precede to.
@@ -129,7 +137,8 @@ func (q *inquiry) blameLink(from, to *vertex) {
 }
 
 // blameAbsence is for a term with no event to spare. Of those that fail its guard, it prefers one that is well placed.
-func (q *inquiry) blameAbsence(term *rules.Term, wellPlaced func(*vertex) bool) {
+// The rule wants it just before one event, or else after one.
+func (q *inquiry) blameAbsence(term *rules.Term, wellPlaced func(*vertex) bool, before, after *vertex) {
 	events := q.eventsOf(term)
 	name := term.Label
 	if len(events.possible) > 0 {
@@ -141,7 +150,12 @@ func (q *inquiry) blameAbsence(term *rules.Term, wellPlaced func(*vertex) bool) 
 		q.blame(schema.GuardFailed, "%v happened, but it is not %s: %s.", v, term.Label, guardValues(term, v))
 	case q.finding.Outcome == schema.Pending:
 	case q.whole:
-		q.blame(schema.NeverHappened, "%s never happened: the key has no such event so far.", name).Step = name
+		cause := q.blame(schema.NeverHappened, "%s never happened: the key has no such event so far.", name)
+		if cause.Step = name; before != nil {
+			cause.Before = new(before.index)
+		} else {
+			cause.After = new(after.index)
+		}
 	default:
 		q.blame(schema.Undetermined, "%s is not among the events shown. It may be one of those that are absent.", name)
 	}
@@ -200,7 +214,7 @@ func (q *inquiry) seekAnswer() {
 	unlinked := func(v *vertex) bool { return !v.before(q.trigger) }
 	v := cmp.Or(q.earliest(candidates, q.trigger.before), q.latest(candidates, q.notTrigger, unlinked), q.latest(candidates, q.notTrigger))
 	if v == nil {
-		q.blameAbsence(term, q.trigger.before)
+		q.blameAbsence(term, q.trigger.before, nil, q.trigger)
 		return
 	}
 	q.mark(v, schema.AsOffender)

@@ -121,6 +121,9 @@ type Cause struct {
 	Link *Link `json:"link,omitempty"`
 	// Step is the term of the rule that a NeverHappened cause is about.
 	Step string `json:"step,omitempty"`
+	// The rule wants that step just Before one event, or After one. Both are places in Explanation.Events.
+	Before *int `json:"before,omitempty"`
+	After  *int `json:"after,omitempty"`
 }
 
 // Link names two events by their places in Explanation.Events.

@@ -217,6 +217,8 @@ type Node struct {
 // ClusterStats answers GET /v1/cluster/stats.
 type ClusterStats struct {
 	Nodes []NodeStats `json:"nodes"`
+	// ReadAtMs is when the counters were read, in Unix time by the answering node's clock. A node keeps a reading for a second.
+	ReadAtMs int64 `json:"read_at_ms"`
 }
 
 // NodeStats is one node's counters. Stats is nil if the node did not answer.

@@ -542,6 +542,8 @@ components:
                 enum: [never_happened, afterwards, unlinked, wrong_order, guard, where, assert, intervened, matched, late, awaiting, undetermined]
               text: {type: string}
               step: {type: string, description: "With never_happened: the term of the rule that no event fits."}
+              before: {type: integer, description: "With never_happened: the place in events of the one that the step should precede."}
+              after: {type: integer, description: "With never_happened in an expect rule: the place of the trigger, which the step should follow."}
               link:
                 type: object
                 required: [from, to]
@@ -648,8 +650,9 @@ components:
         problem: {type: string, description: "What is wrong, in plain words. Absent if all is well."}
     ClusterStats:
       type: object
-      required: [nodes]
+      required: [nodes, read_at_ms]
       properties:
+        read_at_ms: {type: integer, description: "When the counters were read, in Unix time by the answering node's clock."}
         nodes:
           type: array
           items:

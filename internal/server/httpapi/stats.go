@@ -69,6 +69,7 @@ func (s *Server) clusterStats() (schema.ClusterStats, error) {
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, statsTimeout)
 	defer cancel()
+	began := time.Now()
 	replies, err := askAll[schema.Stats](ctx, s, statsTopic, nil)
 	if err != nil {
 		return schema.ClusterStats{}, err
@@ -77,7 +78,7 @@ func (s *Server) clusterStats() (schema.ClusterStats, error) {
 	for i, r := range replies {
 		nodes[i] = schema.NodeStats{ID: r.node.Name, State: stateNames[r.node.State], Reachable: r.answer != nil, Stats: r.answer}
 	}
-	s.stats.stats, s.stats.at = schema.ClusterStats{Nodes: nodes}, time.Now()
+	s.stats.stats, s.stats.at = schema.ClusterStats{Nodes: nodes, ReadAtMs: began.UnixMilli()}, time.Now()
 	return s.stats.stats, nil
 }
 

@@ -22,12 +22,6 @@ interface Newest {
   shards_missing: number;
 }
 
-interface Monitor {
-  status: string;
-  events: number;
-  verdicts: Verdict[];
-}
-
 interface Cluster {
   self: string;
   version: string;
@@ -56,6 +50,7 @@ interface Stats {
 }
 
 interface ClusterStats {
+  read_at_ms: number;
   nodes: { id: string; stats?: Stats }[];
 }
 
@@ -99,6 +94,8 @@ interface Cause {
   text: string;
   link?: Link;
   step?: string;
+  before?: number;
+  after?: number;
 }
 
 interface Finding {

@@ -81,7 +81,8 @@ function depthsOf(events, missing) {
       for (const before of e.follows) depths[place] = Math.max(depths[place] ?? 0, (depths[before] ?? 0) + 1);
     });
   deepen();
-  for (const { from, to } of missing) {
+  // A link that is placed later can push the start of an earlier one past its end.
+  for (const { from, to } of missing.flatMap(() => missing)) {
     depths[to] = Math.max(depths[to] ?? 0, (depths[from] ?? 0) + 1);
     deepen();
   }
@@ -98,11 +99,14 @@ function depthsOf(events, missing) {
  */
 function layOut(events, shown, finding, room, laneHeight) {
   const links = finding?.causes.flatMap((cause) => cause.link ?? []) ?? [];
-  const steps = finding?.causes.flatMap((cause) => cause.step ?? []) ?? [];
   const depths = depthsOf(events, links);
   /** @param {number | undefined} place */
   const justBefore = (place) => (depths[place ?? -1] ?? 0) - 0.5;
-  const stepDepth = justBefore(finding?.marks.find((mark) => mark.role === "trigger")?.event) - 0.25;
+  // The causes list a chain's steps from the last to the first.
+  const steps = (finding?.causes ?? []).flatMap(({ step, before, after }, i) => {
+    const depth = after === undefined ? justBefore(before) - 0.25 : (depths[after] ?? 0) + 0.2;
+    return step ? [{ step, depth: depth - i / 1000 }] : [];
+  });
 
   /** @type {Map<number, number>} */
   const widths = new Map();
@@ -111,7 +115,7 @@ function layOut(events, shown, finding, room, laneHeight) {
     void widths.set(depth, Math.max(widths.get(depth) ?? 56, label.length * LETTER_WIDTH + 14));
   events.forEach((e, place) => shown(place) && reserve(depths[place] ?? 0, eventLabel(e)));
   for (const { to } of links) reserve(justBefore(to), GAP_LABEL);
-  for (const step of steps) reserve(stepDepth, absentLabel(step));
+  for (const { step, depth } of steps) reserve(depth, absentLabel(step));
   const slack = Math.max(0, Math.min(70, (room - 24 - sum(widths.values(), (w) => w)) / widths.size));
   /** @type {Map<number, number>} */
   const columns = new Map();
@@ -137,7 +141,7 @@ function layOut(events, shown, finding, room, laneHeight) {
     const [from, to] = [spots.get(link.from), spots.get(link.to)];
     return from && to ? [{ from, to, x: columns.get(justBefore(link.to)) ?? 0, y: (from.y + to.y) / 2 }] : [];
   });
-  const absent = steps.map((step, i) => ({ step, x: columns.get(stepDepth) ?? 0, y: laneY(lanes.size + i) }));
+  const absent = steps.map(({ step, depth }, i) => ({ step, x: columns.get(depth) ?? 0, y: laneY(lanes.size + i) }));
   const [width, height] = [Math.floor(Math.max(room - 1, right + 16)), (lanes.size + steps.length) * laneHeight + 16];
   return { spots, lanes, gaps, absent, width, height };
 }
@@ -216,6 +220,8 @@ function eventDot({ event, x, y }, role) {
     svg("text", { y: -15 }, eventLabel(event)),
     svg("title", {}, about),
   );
-  dot.onclick = dot.onfocus = () => fill(part("event-detail"), html("code", {}, about));
+  const detail = part("event-detail");
+  dot.onclick = dot.onfocus = () => (fill(detail, html("code", {}, about)).dataset["event"] = eventName(event));
+  if (detail.dataset["event"] === eventName(event)) fill(detail, html("code", {}, about));
   return dot;
 }

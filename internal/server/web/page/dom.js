@@ -68,8 +68,11 @@ const badge = (outcome) => html("span", { class: `badge ${outcome}` }, outcome);
  * Cuts out the middle, since names tend to differ at the end.
  * @type {(text: string, most: number) => string}
  */
-const shorten = (text, most) =>
-  text.length > most ? `${text.slice(0, Math.ceil(most / 2) - 1)}…${text.slice(-Math.floor(most / 2))}` : text;
+const shorten = (text, most) => {
+  const letters = text.length > most ? [...text] : [];
+  if (letters.length <= most) return text;
+  return `${letters.slice(0, Math.ceil(most / 2) - 1).join("")}…${letters.slice(-Math.floor(most / 2)).join("")}`;
+};
 
 /** @param {number} n */
 const count = (n) => n.toLocaleString("en", { maximumFractionDigits: n < 10 ? 1 : 0 });

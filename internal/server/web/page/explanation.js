@@ -2,31 +2,42 @@
 
 const FINDINGS_SHOWN = 100;
 const STOPS_SHOWN = 12;
-/** A history of more than WHOLE_EVENTS is drawn a window at a time, which leaves the marked events in view. */
+/** A history with more events or a longer chain than these is drawn a window at a time, which leaves the marked events in view. */
 const WHOLE_EVENTS = 40;
+const WHOLE_DEPTH = 12;
 const WINDOW_EVENTS = 9;
 const EXPLAIN_TIMEOUT_MS = 20_000;
-/** How often the open key's monitor is asked whether it has changed. */
+/** The least pause between two readings of the open key. */
 const RECHECK_MS = 2000;
 
 /** @param {{rule: string, trigger?: EventID}} instance */
 const instanceName = ({ rule, trigger }) => (trigger ? `${rule} ${trigger.source}:${trigger.seq}` : rule);
 
+/** @param {Finding | undefined} finding */
+const nameOf = (finding) => (finding ? instanceName(finding) : "");
+
 /** @type {(entity: string, key: string, verdict?: Verdict) => string} */
 const keyLink = (entity, key, verdict) => addressWith({ entity, key, at: verdict && instanceName(verdict) });
+
+/** @type {{finding: string, first: number} | undefined} the window of events that the user has paged to */
+let chosen;
 
 class KeyPanel {
   /** Counts loads, so that a slow answer can't replace a later one. */
   loads = 0;
-  /** The monitor as it was when the explanation was read, and when that was last found to hold. */
+  loading = 0;
+  /** The answer that is shown, and when it was last read. */
   shown = "";
   checkedAt = 0;
   /** @type {Element | null} what had the focus before the panel opened */
   opener = null;
+  byKeyboard = false;
 
   constructor() {
     addEventListener("hashchange", () => void this.open());
-    addEventListener("keydown", (event) => event.key === "Escape" && !part("explanation").hidden && this.close());
+    addEventListener("keydown", (event) => {
+      if (event.key === "Escape" && !part("explanation").hidden && event.target !== part("filter-key")) this.close();
+    });
     part("key-refresh").onclick = () => this.load(true);
     part("key-close").onclick = () => this.close();
     part("lookup").onsubmit = (event) => {
@@ -42,11 +53,19 @@ class KeyPanel {
   async open() {
     const [entity, key, panel] = [address().get("entity"), address().get("key"), part("explanation")];
     const closes = !panel.hidden && !(entity && key);
-    if (!panel.contains(document.activeElement) && !closes) this.opener = document.activeElement;
+    if (!panel.contains(document.activeElement) && !closes)
+      [this.opener, this.byKeyboard] = [document.activeElement, !!document.activeElement?.matches(":focus-visible")];
     panel.hidden = !entity || !key;
     [this.shown, this.checkedAt] = ["", 0];
     this.loads++;
     if (closes) this.returnFocus();
+    // A row that was opened by the keyboard stays in the list, for the focus to return to.
+    part("feed-rows").toggleAttribute(
+      "data-held",
+      !panel.hidden && this.byKeyboard && part("feed-rows").contains(this.opener),
+    );
+    chosen = undefined;
+    delete fill(part("event-detail"), "Select an event to see its attributes.").dataset["event"];
     if (panel.hidden) return;
     fill(part("key-name"), shorten(`${entity} ${key}`, 200));
     fill(part("key-facts"), "reading the trace logs…");
@@ -69,9 +88,11 @@ class KeyPanel {
   }
 
   async poll() {
-    for (;;) {
-      await sleep(RECHECK_MS);
-      if (!document.hidden && this.checkedAt) await this.load(false);
+    for (let took = 0; ;) {
+      await sleep(Math.max(RECHECK_MS, 2 * took));
+      const began = performance.now();
+      if (!document.hidden && !part("explanation").hidden && !this.loading) await this.load(false);
+      took = performance.now() - began;
     }
   }
 
@@ -81,36 +102,31 @@ class KeyPanel {
     say(part("key-age"), age).className = old ? "violated" : "quiet";
   }
 
-  /** @param {boolean} always read the trace logs even if the monitor has not changed */
-  async load(always) {
+  /** @param {boolean} asked by the user, who gets a new drawing or the error */
+  async load(asked) {
     const [entity, key, load] = [address().get("entity") ?? "", address().get("key") ?? "", ++this.loads];
     const path = `v1/monitors/${encodeURIComponent(entity)}/${encodeURIComponent(key)}`;
+    this.loading++;
     try {
       // A browser would take these two names for steps in the path, however they are escaped.
       if ([entity, key].some((name) => name === "." || name === ".."))
         throw new Error("use rove explain for this name");
-      /** @type {Monitor | undefined} the trace logs may know a key that has no monitor yet */
-      const m = await getJSON(path).catch((error) =>
-        always || refusedWith(error, 404) ? undefined : Promise.reject(error),
-      );
-      const now = m ? `${m.status} ${m.events} ${m.verdicts.length}` : "none";
+      /** @type {Explanation} */
+      const x = await getJSON(`${path}/explanation`, EXPLAIN_TIMEOUT_MS);
       if (load !== this.loads) return;
-      if (always || now !== this.shown) {
-        this.shown = now;
-        /** @type {Explanation} */
-        const x = await getJSON(`${path}/explanation`, EXPLAIN_TIMEOUT_MS);
-        if (load !== this.loads) return;
-        keepingFocus(() => showExplanation(x, address().get("at")));
-      }
-      this.checkedAt = performance.now();
+      const text = JSON.stringify(x);
+      if (asked || text !== this.shown) keepingFocus(() => showExplanation(x, address().get("at")));
+      [this.shown, this.checkedAt] = [text, performance.now()];
     } catch (error) {
-      if (load !== this.loads) return;
-      if (!refusedWith(error, 404)) this.shown = "";
-      if (!always && !refusedWith(error, 404)) return; // the age shows it
-      this.checkedAt = performance.now();
+      const unknown = refusedWith(error, 404);
+      if (load !== this.loads || (this.shown && !asked && !unknown)) return; // the age shows it
+      [this.shown, this.checkedAt] = ["", unknown ? performance.now() : 0];
       part("key-body").hidden = true;
       fill(part("key-facts"));
       showNotices([`No explanation: ${messageOf(error)}.`]);
+    } finally {
+      this.loading--;
+      this.showAge();
     }
   }
 }
@@ -149,12 +165,13 @@ function showExplanation(x, wanted) {
   fill(part("key-facts"), facts.filter(Boolean).join(" · "));
   const awaited = x.awaited.map((a) => a.text);
   if (awaited.length > 4) awaited.splice(3, Infinity, `It waits for ${count(awaited.length - 3)} more.`);
-  showNotices([...x.gaps, ...(x.hints ?? []), ...awaited]);
+  const selected = x.findings.find((f) => instanceName(f) === wanted);
+  const lacking = wanted && !selected ? [`This key has no finding ${wanted}.`] : [];
+  showNotices([...lacking, ...x.gaps, ...(x.hints ?? []), ...awaited]);
   const stops = x.route.slice(-STOPS_SHOWN).map((stop) => stop.node);
   fill(part("route"), stops.length > 0 && `route ${x.route.length > STOPS_SHOWN ? "… → " : ""}${stops.join(" → ")}`);
-  fill(part("event-detail"), "Select an event to see its attributes.");
   part("key-body").hidden = false;
-  showFindings(x, x.findings.find((f) => instanceName(f) === wanted) ?? x.findings[0]);
+  showFindings(x, selected ?? x.findings[0]);
 }
 
 /**
@@ -168,11 +185,13 @@ function showFindings(x, selected) {
   /** @param {Finding | undefined} finding */
   const select = (finding) => {
     for (const [f, card] of cards) card.ariaCurrent = String(f === finding);
-    showWindow(x.events, (finding?.marks[0]?.event ?? 0) - Math.floor(WINDOW_EVENTS / 2), finding);
+    const marked = (finding?.marks[0]?.event ?? 0) - Math.floor(WINDOW_EVENTS / 2);
+    showWindow(x.events, chosen?.finding === nameOf(finding) ? chosen.first : marked, finding);
   };
   for (const [f, card] of cards) {
     card.onclick = () => {
       amendAddress({ at: instanceName(f) });
+      chosen = undefined;
       select(f);
     };
   }
@@ -211,7 +230,13 @@ function findingCard(f) {
  * @param {Finding | undefined} finding
  */
 function showWindow(events, from, finding) {
-  const last = events.length > WHOLE_EVENTS ? events.length - WINDOW_EVENTS : 0;
+  const whole = events.length <= WHOLE_EVENTS && depthsOf(events, []).every((depth) => depth < WHOLE_DEPTH);
+  const last = whole ? 0 : events.length - WINDOW_EVENTS;
+  /** @param {number} to */
+  const page = (to) => {
+    chosen = { finding: nameOf(finding), first: Math.max(0, Math.min(to, last)) };
+    showWindow(events, to, finding);
+  };
   const first = Math.max(0, Math.min(from, last));
   part("pager").hidden = last === 0;
   fill(
@@ -220,13 +245,13 @@ function showWindow(events, from, finding) {
   );
   Object.assign(part("earlier"), {
     disabled: first === 0,
-    onclick: () => showWindow(events, first - WINDOW_EVENTS, finding),
+    onclick: () => page(first - WINDOW_EVENTS),
   });
   Object.assign(part("later"), {
     disabled: first === last,
-    onclick: () => showWindow(events, first + WINDOW_EVENTS, finding),
+    onclick: () => page(first + WINDOW_EVENTS),
   });
   const slider = byID("position", HTMLInputElement);
-  Object.assign(slider, { max: last, value: first, oninput: () => showWindow(events, slider.valueAsNumber, finding) });
+  Object.assign(slider, { max: last, value: first, oninput: () => page(slider.valueAsNumber) });
   drawDiagram(events, (place) => last === 0 || (place >= first && place < first + WINDOW_EVENTS), finding);
 }

@@ -55,12 +55,16 @@ class Feed {
   }
 
   readFilters() {
-    const fields = address();
+    const [fields, before] = [address(), this.filters()];
     const [outcomes, rule] = [(fields.get("outcome") ?? FEED_OUTCOMES).split(","), fields.get("rule")];
     for (const box of this.outcomes) box.checked = outcomes.includes(box.value);
     this.rule.value = rule ? this.offerRule(fields.get("of") ?? "", rule) : "";
     this.key.value = fields.get("contains") ?? "";
-    this.refilter();
+    if (this.filters() !== before) this.refilter();
+  }
+
+  filters() {
+    return JSON.stringify([this.question(), this.key.value]);
   }
 
   writeFilters() {
@@ -116,7 +120,7 @@ class Feed {
 
   draw() {
     // Rows hold still under the pointer and the keyboard, or nobody could pick one.
-    const held = this.paused || this.hovered || part("feed-rows").matches(":has(:focus-visible)");
+    const held = this.paused || this.hovered || part("feed-rows").matches(":has(:focus-visible), [data-held]");
     const total = sum(this.answer?.counts ?? [], (c) => c.satisfied + c.violated + c.inconclusive);
     const state = [
       this.answer && `${count(total)} in all`,

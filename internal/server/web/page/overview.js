@@ -7,10 +7,14 @@ class Meter {
   /** @type {Map<string, Stats | undefined>} */
   last = new Map();
   lastAt = 0;
+  /** @type {Map<string, Rates>} */
+  rates = new Map();
 
   /** @param {ClusterStats} reading */
   read(reading) {
-    const seconds = (performance.now() - this.lastAt) / 1000;
+    const seconds = (reading.read_at_ms - this.lastAt) / 1000;
+    this.lastAt = reading.read_at_ms;
+    if (seconds === 0) return this.rates;
     /** A counter that falls belongs to a node that has restarted. */
     const rate = (now = 0, before = 0) => Math.max(0, now - before) / seconds;
     /** @param {Stats} stats */
@@ -19,7 +23,7 @@ class Meter {
     const rates = new Map();
     for (const { id, stats } of reading.nodes) {
       const before = this.last.get(id);
-      if (!stats || !before) continue;
+      if (!stats || !before || seconds < 0) continue;
       const hopsBefore = new Map(Object.entries(before.hops_from));
       /** @type {[string, number][]} */
       const hopsFrom = Object.entries(stats.hops_from).map(([from, hops]) => [from, rate(hops, hopsBefore.get(from))]);
@@ -31,8 +35,7 @@ class Meter {
       });
     }
     this.last = new Map(reading.nodes.map(({ id, stats }) => [id, stats]));
-    this.lastAt = performance.now();
-    return rates;
+    return (this.rates = rates);
   }
 }
 
