@@ -11,7 +11,7 @@ func (v *View) UnderReplicated() int {
 	return n
 }
 
-// FullyCopied reports whether the shard is Normal and has three working, trusted
+// FullyCopied reports whether the shard has ended any comparison of disks, and has three working, trusted
 // keepers, of which two have the states.
 func (v *View) FullyCopied(s *Shard) bool {
 	trusted, holders := 0, 0
@@ -23,12 +23,12 @@ func (v *View) FullyCopied(s *Shard) bool {
 			}
 		}
 	}
-	return s.Mode == Normal && trusted >= 3 && holders >= 2
+	return s.Mode == Normal && !s.Comparing() && trusted >= 3 && holders >= 2
 }
 
 // Serves reports whether a shard can commit, as far as the view tells.
 func (v *View) Serves(s *Shard) bool {
-	if s.Lost || s.Mode != Normal || s.Comparing() || !v.CanElect(s) {
+	if s.Lost || s.OneCopy || s.Mode != Normal || s.Comparing() || !v.CanElect(s) {
 		return false
 	}
 	home, present := s.Members[0], s.Present()

@@ -55,7 +55,7 @@ type Shard struct {
 	Former []NodeID `proto:"4"`
 	// Lost means that the disks in reach may all lack a commit.
 	Lost bool `proto:"5"`
-	// Resets counts the Force rounds that ended, and ResetAt is the cluster time of the last.
+	// Resets counts the Force rounds that ended and the declared restores, and ResetAt is the cluster time of the last.
 	Resets  uint64        `proto:"6"`
 	ResetAt time.Duration `proto:"7"`
 	// Past has the earlier epochs whose commits may not have reached a quorum of Members. A new leader must hear from each.
@@ -64,6 +64,10 @@ type Shard struct {
 	Resumed Resumption `proto:"9"`
 	// History is the number of the history that the log is in.
 	History uint64 `proto:"12"`
+	// ResetEpoch is the first epoch of the last reset. Earlier commits that its leader lacked were given up.
+	ResetEpoch uint64 `proto:"16"`
+	// OneCopy means that no second holder has been verified since a Force round. The shard answers nobody meanwhile.
+	OneCopy bool `proto:"17"`
 }
 
 // Epoch is who could commit in one epoch of a shard: any Quorum of its acceptors.
@@ -92,6 +96,12 @@ const (
 	FullQuorum = 3
 	MinQuorum  = 2
 )
+
+// AskAll is the quorum of the past epoch that the end of a Force round makes up. Nothing was committed in it, and it has the home hear from every acceptor.
+const AskAll = 1
+
+// Resetting reports whether the home that a Force round chose has yet to start its log.
+func (s *Shard) Resetting() bool { return len(s.Past) > 0 && s.Past[0].Quorum == AskAll }
 
 // Present is who can commit in the present epoch.
 func (s *Shard) Present() (e Epoch) {

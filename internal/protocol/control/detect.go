@@ -217,7 +217,7 @@ func (l *leader) noteJoiner(j joiner, pinged time.Duration) {
 
 func (l *leader) onReports(reports []cluster.Report) {
 	for _, r := range reports {
-		if !placement.Current(&l.state.View, r) || len(l.reports) >= 16*len(l.state.Shards) {
+		if !placement.Current(&l.state.View, r) || l.resetsTooSoon(r) || len(l.reports) >= 16*len(l.state.Shards) {
 			continue
 		}
 		l.reports, l.changed = append(l.reports, r), true

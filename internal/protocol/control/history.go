@@ -23,11 +23,25 @@ func (c *Control) StopMarking(done func(error)) {
 	c.call(request{Op: opStopMarking}, func(_ uint64, err error) { done(err) })
 }
 
+// ClockLag is how far the cluster time that a node has saved may be behind its last commit.
+const ClockLag = 2500 * ms
+
+// resetsTooSoon reports whether a report would reset its shard while cluster time may still be behind the last commits before a power
+// cut. Their monitors would pass for ones that were written since, and get no mark. The report comes again.
+func (l *leader) resetsTooSoon(r cluster.Report) bool {
+	s := &l.state.Shards[r.Shard]
+	return l.now-l.elected < ClockLag && endsComparison(r) && (s.Mode == cluster.Force || l.state.RestoredSince(s.History))
+}
+
+func endsComparison(r cluster.Report) bool {
+	return r.Kind == cluster.Newest || r.Kind == cluster.Started || r.Kind == cluster.Resumed
+}
+
 // updateHistories takes the declared restores into a draft, and moves the shards that have ended a comparison to a new history.
 func (l *leader) updateHistories(old, next *cluster.View, now time.Duration) {
 	next.Histories = slices.Clone(next.Histories)
 	for _, r := range l.reports {
-		if r.Kind != cluster.Newest && r.Kind != cluster.Started && r.Kind != cluster.Resumed || !placement.Current(old, r) {
+		if !endsComparison(r) || !placement.Current(old, r) {
 			continue
 		}
 		was, s := &old.Shards[r.Shard], &next.Shards[r.Shard]
@@ -35,7 +49,7 @@ func (l *leader) updateHistories(old, next *cluster.View, now time.Duration) {
 			continue
 		}
 		if s.Resets == was.Resets && next.RestoredSince(s.History) {
-			placement.Reset(next, r.Shard, r.Node, now)
+			placement.NoteReset(s, r.Epoch, now)
 		}
 		l.enterHistory(next, s, r.End, now)
 	}

@@ -120,7 +120,7 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 	}
 	c.control, err = control.New(control.Config{
 		Name: cfg.Name, Addr: cfg.Addr, Zone: cfg.Zone, Seeds: cfg.Seeds, Holds: cfg.Holds, Shards: cfg.Shards, Rand: cfg.Rand, Log: cfg.Log,
-		Timeouts: cfg.Timeouts, NotBefore: c.disk.savedClock(),
+		Timeouts: cfg.Timeouts, NotBefore: c.disk.resumedClock(cfg.Restored != nil),
 	}, c.saver, c.disk.saved(recordControlState), now)
 	if err == nil && cfg.Restored != nil {
 		c.restore = &restore{history: c.control.History(), declared: cfg.Restored}

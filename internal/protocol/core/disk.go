@@ -6,6 +6,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/protocol/control"
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
@@ -16,7 +17,7 @@ const (
 	stalledAfter = 500 * time.Millisecond
 	// Cluster time is saved this often while there are other writes, and while there are none.
 	// The idle writes also show within seconds that a disk hangs.
-	busyClock, idleClock = 500 * time.Millisecond, 2 * time.Second
+	busyClock, idleClock = 500 * time.Millisecond, control.ClockLag - 500*time.Millisecond
 	// probeClock applies to a node that waits for seats. It writes nothing else, and must not get them with a disk that hangs.
 	probeClock = 100 * time.Millisecond
 )
@@ -73,7 +74,11 @@ func (d *nodeDisk) saveClock(now time.Duration, probe bool) {
 	}
 }
 
-func (d *nodeDisk) savedClock() time.Duration {
+// resumedClock is the cluster time to go on from. For a disk from a backup, that is after all its commits, so that a reset marks the last ones too.
+func (d *nodeDisk) resumedClock(restored bool) time.Duration {
 	r := codec.NewReader(d.saved(recordClock))
+	if restored {
+		return peerproto.ReadTime(&r) + control.ClockLag
+	}
 	return peerproto.ReadTime(&r)
 }

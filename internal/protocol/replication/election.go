@@ -231,7 +231,9 @@ func (g *Group) ExpectOldDisks(restored bool) { g.restored = restored }
 // hasGoneBack reports whether a keeper lacks entries that another member knows every keeper to have synced.
 func (g *Group) hasGoneBack(p *promise) bool {
 	m := g.placement.Member(p.from)
-	return m != nil && m.Has != cluster.Nothing && slices.ContainsFunc(g.election.promises, func(other promise) bool { return other.trimmed > p.End })
+	return m != nil && m.Has != cluster.Nothing && slices.ContainsFunc(g.election.promises, func(other promise) bool {
+		return other.trimmed > p.End && !g.predatesReset(other.Last)
+	})
 }
 
 // adopt takes entries of the best log, and asks for more until it has them all.

@@ -41,7 +41,7 @@ func (g *Group) handleAppend(from cluster.NodeID, h Head, m *appendMessage) erro
 		g.diverged = g.diverged || g.contradicts(&m.batch)
 	}
 	switch {
-	case g.diverged:
+	case g.Diverged(), g.diverged && !g.startOver(from):
 		return nil
 	case m.prev < l.base || l.has(m.prev, m.prevBallot):
 	case m.atBase:

@@ -165,8 +165,8 @@ func (g *Group) Leader() (cluster.NodeID, Ballot) {
 // Follows reports whether the member has taken entries from the leader of the ballot that it has promised.
 func (g *Group) Follows() bool { return g.following }
 
-// Diverged reports whether the member has applied entries that the shard has gone on without. It takes no others.
-func (g *Group) Diverged() bool { return g.diverged }
+// Diverged reports whether the member has applied entries that the shard has gone on without, and that no reset has given up. It takes no others.
+func (g *Group) Diverged() bool { return g.diverged && !g.predatesReset(g.log.ballotAt(g.log.applied)) }
 
 // Shard is the shard's number.
 func (g *Group) Shard() int { return g.log.shard }
@@ -329,17 +329,6 @@ func (g *Group) redoRestartLog(index uint64, ballot Ballot) {
 	g.log.restart(index, ballot)
 	g.commit, g.trimTo = index, index
 	g.machine.Truncated()
-}
-
-// Jump is for a member that has won after data was given up. It applies the whole log, and goes on
-// from a far index. So no other log matches this one, and the other members are copied to afresh.
-func (g *Group) Jump(index uint64) {
-	assert(g.election != nil && g.election.state != Campaigning && index > g.log.end(), "only a winner jumps, and forward")
-	g.commit = g.log.end()
-	g.apply()
-	g.write(g.promised.Append(codec.Uint(g.beginRecord(recordJump), index)))
-	g.redoRestartLog(index, g.promised)
-	g.election.state, g.behind = Elected, false
 }
 
 // Drop deletes the log and the tables, and takes the group from its node.

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"rove.example/rove/internal/base/codec"
@@ -11,7 +12,7 @@ import (
 
 const (
 	probeEvery = 200 * time.Millisecond
-	// waitForDisks is how long a comparison waits for the disks that do not answer.
+	// waitForDisks is how long a comparison waits for former keepers, and for members that are down.
 	waitForDisks = time.Second
 )
 
@@ -55,7 +56,11 @@ func (c *comparison) tick() {
 			env.Out.Send(node, c.seat.Append(env.Out.Scratch(), peerproto.KindProbe))
 		}
 	}
-	if len(c.positions) == len(c.nodes) || env.Now-c.began >= waitForDisks {
+	owes := func(m cluster.Member) bool {
+		_, known := c.positions[m.Node]
+		return !known && !m.Away
+	}
+	if len(c.positions) == len(c.nodes) || env.Now-c.began >= waitForDisks && !slices.ContainsFunc(c.seat.placement.Members, owes) {
 		best := c.newest()
 		c.seat.report(cluster.Report{Kind: cluster.Newest, Node: best, Has: cmp.Or(c.positions[best].Has, cluster.States), End: c.positions[best].End})
 	}

@@ -22,7 +22,7 @@ func (h *home) enterHistory() {
 		return
 	}
 	next := branch{placement.History, h.replica.End()}
-	if h.log.Inherited() == placement.Resets<<resetShift && placement.Resets > 0 { // the log has just jumped
+	if h.log.JustJumped() {
 		next.after = h.replica.LastVerdict
 	}
 	// A control group that has lost changes gives a number again.

@@ -120,7 +120,7 @@ func (st *seat) request(from cluster.NodeID, message []byte, r *codec.Reader) {
 	if st.changed {
 		s.Settle()
 	}
-	if h := st.home; h != nil {
+	if h := st.home; h != nil && !st.placement.OneCopy {
 		if !s.awaitsRules(from, message, *r) && !s.awaitsDisk(h, from, message, *r) {
 			h.serve(from, message[0], r)
 		}

@@ -10,10 +10,6 @@ import (
 	"rove.example/rove/internal/protocol/replication"
 )
 
-// resetShift spaces the logs of a shard that an operator has reset, so that an
-// old log never matches a new one, and old cursors stay behind all new verdicts.
-const resetShift = 48
-
 // seat is this node's place in one shard. It is the machine of the shard's log.
 type seat struct {
 	// What every entry needs comes first, to share cache lines.
@@ -104,6 +100,7 @@ func (st *seat) markChanged() {
 // configure takes the shard's placement in a new view.
 func (st *seat) configure(placement *cluster.Shard) {
 	newEpoch := st.placement == nil || st.Epoch != placement.Epoch
+	copied := !newEpoch && st.placement.OneCopy && !placement.OneCopy
 	st.placement, st.Epoch = placement, placement.Epoch
 	if newEpoch {
 		st.compare, st.reportAt = nil, 0
@@ -113,7 +110,7 @@ func (st *seat) configure(placement *cluster.Shard) {
 	}
 	st.log.ExpectOldDisks(st.set.env.View.RestoredSince(placement.History))
 	st.log.Configure(placement)
-	if st.home == nil && st.log.State() == replication.Leading {
+	if copied || st.home == nil && st.log.State() == replication.Leading {
 		st.markChanged()
 	}
 }
@@ -146,15 +143,9 @@ func (st *seat) takeUpRole() {
 // won goes on from an election: it leads with every state, and otherwise first recovers those.
 func (st *seat) won() {
 	r, self := &st.replica, st.placement.Member(st.set.env.Self())
-	if floor := st.placement.Resets << resetShift; r.End() < floor {
-		if self.Node != st.placement.Home() {
-			return
-		}
-		st.log.Jump(floor)
-		if r.Has == cluster.Nothing {
-			r.Clear()
-			r.Assume(st.set.env.NewVersion())
-		}
+	if blank := st.log.EndReset(); blank {
+		r.Clear()
+		r.Assume(st.set.env.NewVersion())
 	}
 	switch {
 	case st.log.State() != replication.Elected:

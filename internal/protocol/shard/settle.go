@@ -15,6 +15,11 @@ func (h *home) forgetful(rec *replica.Record) bool {
 	return h.env.Leaders()[h.Shard].WasReset && rec.Touched <= h.placement.ResetAt && rec.Flags&peerproto.Reborn == 0
 }
 
+// overlooksReset reports whether a commit gives birth to a monitor that needs a mark, and has none. Its host folded it before it knew of the reset.
+func (h *home) overlooksReset(c *peerproto.Commit) bool {
+	return c.Base == 0 && c.Flags&peerproto.Marked == 0 && h.env.Leaders()[h.Shard].WasReset && h.env.View.MarksNewKeys(h.placement, h.env.Now)
+}
+
 // lost reports whether the record lacks the state of its latest commit, or may.
 func (h *home) lost(rec *replica.Record) bool { return len(rec.State) == 0 || h.forgetful(rec) }
 

@@ -12,9 +12,6 @@ import (
 // With several bad disks, commits may be lost. No node may panic even then, and once an operator
 // has accepted the loss, the shard must become whole again, with the same tables on every keeper.
 
-// resetShift spaces the logs of a shard that has been reset, as in package shard.
-const resetShift = 48
-
 // restore restarts machines from their backups, however many disks are bad already.
 func (w *World) restore(nodes nodeSet) {
 	w.lossy = true
@@ -28,22 +25,12 @@ func (w *World) acceptLoss() {
 	}
 }
 
-// jumpIfReset makes a home that has won after a reset go on from a far index. It reports whether the winner may lead.
-func (p *process) jumpIfReset() bool {
-	s := p.placement()
-	floor := s.Resets << resetShift
-	if p.group.End() >= floor {
-		return true
-	}
-	if s.Home() != p.id {
-		return false
-	}
-	p.world.tracef("%d jumps", p.id)
-	p.group.Jump(floor)
-	if p.level == cluster.Nothing {
+// endReset lets a home that has won after a reset go on from its own log.
+func (p *process) endReset() {
+	if blank := p.group.EndReset(); blank {
+		p.world.tracef("%d jumps", p.id)
 		p.assumeStates()
 	}
-	return true
 }
 
 // lossReports returns what the process has to say about a loss.

@@ -140,7 +140,7 @@ func (p *process) takeUpRole() {
 	if !p.is(replication.Elected) && !p.is(replication.Behind) {
 		return
 	}
-	if mayLead := p.jumpIfReset(); !mayLead || p.is(replication.Behind) {
+	if p.endReset(); p.is(replication.Behind) {
 		return
 	}
 	p.world.checkElected(p)

@@ -144,7 +144,7 @@ func TestDeclaredRestoreGoesOnFromDisksThatShowTheirAge(t *testing.T) {
 	}
 }
 
-// A member fails as the view resets its shard, and before the home has been elected.
+// A member fails as the view resets its shard.
 func TestFailureDuringAResetNeedsNoSecondOperator(t *testing.T) {
 	for position := range 5 {
 		for _, fault := range []string{"restarts", "stays down", "loses its disk"} {
@@ -169,11 +169,6 @@ func TestFailureDuringAResetNeedsNoSecondOperator(t *testing.T) {
 				}
 				if fault != "stays down" {
 					n.Start()
-				}
-				if n == s.home && fault != "restarts" { // no other disk is known to be of use
-					s.Run(time.Minute)
-					s.wantUnavailable(s.witness, "k")
-					s.witness.Do(func(c *core.Core) { c.Control().Recover(func(error) {}) })
 				}
 				s.Run(5 * time.Second)
 				s.wantVerdicts("k * inconclusive state_lost")

@@ -22,6 +22,8 @@ type ledger struct {
 	verdicts map[verdict.Verdict]*storedVerdict
 	// pairAt is when a node last worked under a view in which at most two machines could store anything.
 	pairAt time.Duration
+	// resetAt is when a node last worked under a view in which a shard had one copy after a reset.
+	resetAt time.Duration
 }
 
 // storedState is one version of a monitor or a piece, and the disks that could each rebuild it alone.
@@ -102,6 +104,9 @@ func (l *ledger) noteView(view *cluster.View) {
 	if up < cluster.FullQuorum {
 		l.pairAt = l.world.Now
 	}
+	if slices.ContainsFunc(view.Shards, func(s cluster.Shard) bool { return s.OneCopy }) {
+		l.resetAt = l.world.Now
+	}
 }
 
 // checkAcknowledged requires that two machines could each rebuild, from their own disk, a whole state that has the event.
@@ -152,8 +157,10 @@ func (l *ledger) checkPublished(v verdict.Verdict) {
 	if l.pairAt >= stored.since {
 		want = cluster.MinQuorum
 	}
-	// After a loss that an operator has accepted, a shard goes on from all that is on its best disk.
-	if len(stored.machines) < want && l.world.View().Shards[l.world.ShardOf(v.Key)].Resets == 0 {
+	if stored.since <= l.resetAt { // after a loss that an operator has accepted, a shard goes on from all that is on its best disk
+		want = cluster.MinQuorum
+	}
+	if len(stored.machines) < want {
 		l.world.Failf("a verdict was published when %d machines had it: %.200v", len(stored.machines), v)
 	}
 }

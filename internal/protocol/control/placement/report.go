@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"slices"
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
@@ -54,50 +53,5 @@ func (s shard) verify(m *cluster.Member, has cluster.Level) {
 		m.Wants = has
 	}
 	m.Has, m.Stale = min(has, m.Wants), false
-}
-
-// promote ends Force: the node with the newest disk becomes the home.
-func (s shard) promote(id cluster.NodeID, has cluster.Level, now time.Duration) {
-	if s.Member(id) == nil && !slices.Contains(s.Former, id) {
-		return
-	}
-	s.give(id, has)
-	s.Mode, s.Member(id).Has = cluster.Normal, has
-	s.reset(id, now)
-}
-
-// Reset makes a shard go on from one member's disk, as if commits may have been lost.
-func Reset(v *cluster.View, i int, home cluster.NodeID, now time.Duration) {
-	edit(v, i, func(s shard) { s.reset(home, now) })
-}
-
-// reset has the home first take any later entries that the other members have. They are then copied afresh.
-func (s shard) reset(home cluster.NodeID, now time.Duration) {
-	s.lead(slices.IndexFunc(s.Members, func(m cluster.Member) bool { return m.Node == home }))
-	s.Resets, s.ResetAt, s.Resumed, s.Members[0].Stale = s.Resets+1, now, cluster.Resumption{}, false
-	for i := range s.Members[1:] {
-		s.Members[i+1].Has = cluster.Nothing
-	}
-	s.Past = []cluster.Epoch{{Acceptors: s.Present().Acceptors, Quorum: askAll}}
-}
-
-// askAll is the quorum of the past epoch that a reset makes up. Nothing was committed in it, and it has the home hear from every acceptor.
-const askAll = 1
-
-// excuseFromReset takes a member that has failed since a reset as if it had failed just before, so that the operator need not
-// speak twice. The home is awaited with its disk, since the others may have dropped their tables.
-func (s shard) excuseFromReset() {
-	if len(s.Past) == 0 || s.Past[0].Quorum != askAll {
-		return
-	}
-	var asked []cluster.Acceptor
-	for _, a := range s.Past[0].Acceptors {
-		switch {
-		case a.Node == s.Home() && a.Replaced:
-			asked = append(asked, a)
-		case a.Node == s.Home() || s.view.Node(a.Node).Working():
-			asked = append(asked, cluster.Acceptor{Node: a.Node})
-		}
-	}
-	s.Past = slices.Concat([]cluster.Epoch{{Acceptors: asked, Quorum: askAll}}, s.Past[1:])
+	s.OneCopy = s.OneCopy && s.count(func(m cluster.Member) bool { return m.Has == cluster.States }) < Holders
 }

@@ -45,7 +45,7 @@ func beginEpoch(v *cluster.View, s, was *cluster.Shard) {
 	}
 	slices.SortFunc(ended.Acceptors, func(a, b cluster.Acceptor) int { return cmp.Compare(a.Node, b.Node) })
 	covers := func(e cluster.Epoch) bool {
-		return e.Quorum != askAll && e.Quorum <= ended.Quorum && slices.EqualFunc(e.Acceptors, ended.Acceptors, func(a, b cluster.Acceptor) bool { return a.Node == b.Node })
+		return e.Quorum != cluster.AskAll && e.Quorum <= ended.Quorum && slices.EqualFunc(e.Acceptors, ended.Acceptors, func(a, b cluster.Acceptor) bool { return a.Node == b.Node })
 	}
 	if !slices.ContainsFunc(s.Past, covers) {
 		s.Past = append(slices.Clip(s.Past), ended)
