@@ -55,11 +55,15 @@ func (*backend) AddDropFilter(context.Context, string, dropfilter.Filter) error 
 	return errors.ErrUnsupported
 }
 
-func (*backend) PutRules(context.Context, string, ...cluster.Retention) (uint64, error) {
+func (*backend) LastChange(context.Context) (request.ChangeID, error) {
 	return 0, errors.ErrUnsupported
 }
 
-func (*backend) Withdraw(context.Context, string, string) (uint64, error) {
+func (*backend) PutRules(context.Context, request.ChangeID, string, ...cluster.Retention) (uint64, error) {
+	return 0, errors.ErrUnsupported
+}
+
+func (*backend) Withdraw(context.Context, request.ChangeID, string, string) (uint64, error) {
 	return 0, errors.ErrUnsupported
 }
 

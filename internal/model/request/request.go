@@ -15,7 +15,11 @@ var (
 	ErrNotFound    = errors.New("no such monitor")
 	ErrGone        = errors.New("the cursor would skip verdicts")
 	ErrBadCursor   = errors.New("the cursor is not from this cluster")
+	ErrOvertaken   = errors.New("the rules were changed while this change was on its way, so it was not made")
 )
+
+// ChangeID names one put or withdrawal of the rules, also one that made no new version. It is 0 before the first.
+type ChangeID uint64
 
 // Result is how one submitted event ended.
 type Result uint8

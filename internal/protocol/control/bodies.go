@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
+	outside "rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/control/consensus"
 	"rove.example/rove/internal/protocol/control/state"
 )
@@ -90,6 +91,7 @@ type request struct {
 	Missed  missed        `proto:"9"`
 
 	Retentions []cluster.Retention `proto:"20"` // of the rules
+	After      outside.ChangeID    `proto:"21"` // the change of the rules that this one must directly follow
 }
 
 type answer struct {

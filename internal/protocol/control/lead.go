@@ -190,7 +190,7 @@ func (l *leader) propose(mark consensus.Mark) {
 func serve(s *state.State, r request, now time.Duration) {
 	switch r.Op {
 	case opRules, opWithdraw:
-		if slices.ContainsFunc(s.Puts, func(p state.Put) bool { return p.Request == r.ID }) {
+		if lastChange(s) != r.After { // so also for a repeat
 			return
 		}
 		if r.Op == opWithdraw {

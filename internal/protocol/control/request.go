@@ -10,6 +10,7 @@ import (
 	"rove.example/rove/internal/model/dropfilter"
 	outside "rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/control/placement"
+	"rove.example/rove/internal/protocol/control/state"
 )
 
 type op uint8
@@ -61,14 +62,24 @@ func (k *caller) replace(from, to op) {
 }
 
 // PutRules makes text the newest version of the rules, unless it is already. When done is called, View has it.
-// entities has the retention of each entity in the text.
+// entities has the retention of each entity in the text. It fails with ErrOvertaken unless LastChange is still the last when it gets to the leader.
 func (c *Control) PutRules(text string, done func(version uint64, err error), entities ...cluster.Retention) {
-	c.call(request{Op: opRules, Data: []byte(text), Retentions: entities}, done)
+	c.call(request{Op: opRules, After: c.LastChange(), Data: []byte(text), Retentions: entities}, done)
 }
 
-// Withdraw stops a rule in every version of the rules. When done is called, View has the version that says so.
+// Withdraw stops a rule in every version of the rules. When done is called, View has the version that says so. It may be overtaken as PutRules may.
 func (c *Control) Withdraw(entity, rule string, done func(version uint64, err error)) {
-	c.call(request{Op: opWithdraw, Entity: entity, Data: []byte(rule)}, done)
+	c.call(request{Op: opWithdraw, After: c.LastChange(), Entity: entity, Data: []byte(rule)}, done)
+}
+
+// LastChange names the last put or withdrawal that this node knows of.
+func (c *Control) LastChange() outside.ChangeID { return lastChange(c.state) }
+
+func lastChange(s *state.State) outside.ChangeID {
+	if len(s.Puts) == 0 {
+		return 0
+	}
+	return outside.ChangeID(s.Puts[len(s.Puts)-1].Request)
 }
 
 // AddDropFilter puts a filter of an entity's keys in the view, for as long as an unfinished monitor is kept.
@@ -159,10 +170,13 @@ func (c *Control) finishCalls() {
 		return true
 	})
 	for _, k := range ended {
-		if succeeded(k) {
-			k.done(k.version, nil)
-		} else {
+		switch {
+		case !succeeded(k):
 			k.done(0, outside.ErrUnavailable)
+		case k.version == 0 && (k.Op == opRules || k.Op == opWithdraw):
+			k.done(0, outside.ErrOvertaken)
+		default:
+			k.done(k.version, nil)
 		}
 	}
 }

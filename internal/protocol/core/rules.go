@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -39,7 +40,7 @@ func (c *Core) Withdraw(entity, rule string, done func(version uint64, err error
 func (c *Core) onceInForce(done func(version uint64, err error)) func(uint64, error) {
 	return func(version uint64, err error) {
 		if err != nil || c.env.View == nil {
-			done(0, request.ErrUnavailable)
+			done(0, cmp.Or(err, request.ErrUnavailable))
 			return
 		}
 		c.calls.Barrier(version, func(err error) {

@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"strconv"
 	"time"
 
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/sys/poll"
 )
 
 // A refused body is read and thrown away within these bounds.
@@ -146,7 +148,6 @@ func (s *Server) asJSON(answer func(*http.Request) (any, error)) http.HandlerFun
 		if value, err := answer(r); err != nil {
 			s.refuse(w, r, err)
 		} else {
-			s.awaitReader(w)
 			writeJSON(w, http.StatusOK, value)
 		}
 	}
@@ -156,6 +157,35 @@ func (s *Server) asJSON(answer func(*http.Request) (any, error)) http.HandlerFun
 func (s *Server) awaitReader(w http.ResponseWriter) {
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(s.readerTimeout)) // not every ResponseWriter has deadlines
 }
+
+// patientBytes is how much of an answer its caller must read in readerTimeout.
+const patientBytes = 32 << 10
+
+// patientWriter starts the caller's time afresh for each part of an answer, so that only a reader that stalls is cut off.
+type patientWriter struct {
+	http.ResponseWriter
+	server  *Server
+	socket  net.Conn // or nil
+	written int
+}
+
+// Write implements http.ResponseWriter.
+func (w *patientWriter) Write(p []byte) (n int, err error) {
+	if w.socket != nil && w.written <= patientBytes && w.written+len(p) > patientBytes {
+		poll.BoundUnsent(w.socket, 2*patientBytes)
+	}
+	w.written += len(p)
+	for first := true; err == nil && (first || n < len(p)); first = false {
+		w.server.awaitReader(w.ResponseWriter)
+		var part int
+		part, err = w.ResponseWriter.Write(p[n:min(len(p), n+patientBytes)])
+		n += part
+	}
+	return n, err
+}
+
+// Unwrap serves http.ResponseController.
+func (w *patientWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 // orEmpty makes a nil list show as [] and not as null.
 func orEmpty[T any](list []T) []T {

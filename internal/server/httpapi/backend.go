@@ -34,11 +34,14 @@ type Backend interface {
 	// Survey counts the verdicts that match a filter, and lists up to limit of the newest.
 	Survey(ctx context.Context, filter request.Filter, limit int) (request.Survey, error)
 
+	// LastChange names the last change of the rules that was made before the call, or a later one.
+	// PutRules and Withdraw return request.ErrOvertaken unless theirs directly follows the one that they are given.
+	LastChange(ctx context.Context) (request.ChangeID, error)
 	// PutRules stores a file that parses, and returns once new monitors everywhere get it.
 	// entities has the retention of each entity in it.
-	PutRules(ctx context.Context, text string, entities ...cluster.Retention) (version uint64, err error)
+	PutRules(ctx context.Context, after request.ChangeID, text string, entities ...cluster.Retention) (version uint64, err error)
 	// Withdraw stops a rule in every version, and returns once no further verdict of it can be published.
-	Withdraw(ctx context.Context, entity, rule string) (version uint64, err error)
+	Withdraw(ctx context.Context, after request.ChangeID, entity, rule string) (version uint64, err error)
 	// Census counts the unfinished monitors by the version of their rules.
 	Census(ctx context.Context) (request.Survey, error)
 	// AddSeen adds names to the view's Seen set.

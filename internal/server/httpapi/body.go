@@ -29,6 +29,14 @@ const (
 
 var errStalled = refusal(schema.Busy, "the body stopped arriving while others waited for its room: send it again, to any node")
 
+// checkLength refuses a request whose body, if it has one, would be taken for an empty one and never read.
+func checkLength(r *http.Request) error {
+	if r.ContentLength == 0 && r.Header["Content-Length"] == nil {
+		return refusal(schema.BadRequest, "the request states no Content-Length, and is not in the chunks of HTTP/1.1")
+	}
+	return nil
+}
+
 // readBody fills p, taking its room from the budget first. It sets the body's place once its first chunk has come.
 func (s *Server) readBody(w http.ResponseWriter, r *http.Request, p *ingest.Body, place *ingest.Place) error {
 	body := s.watchUpload(w, r.Body)

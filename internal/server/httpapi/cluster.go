@@ -52,19 +52,16 @@ func (s *Server) getCluster(*http.Request) (any, error) {
 	return state, nil
 }
 
-func (s *Server) postRecover(r *http.Request) (any, error) {
-	s.log.Warn("an operator asked to go on without lost data", "from", r.RemoteAddr)
-	return map[string]bool{"accepted": true}, s.backend.Recover(r.Context())
+func (s *Server) postRecover(c *change) (any, error) {
+	return c.command("an operator asked to go on without lost data", s.backend.Recover)
 }
 
-func (s *Server) postRestored(r *http.Request) (any, error) {
-	s.log.Warn("an operator declared a restore", "from", r.RemoteAddr)
-	return map[string]bool{"accepted": true}, s.backend.DeclareRestore(r.Context())
+func (s *Server) postRestored(c *change) (any, error) {
+	return c.command("an operator declared a restore", s.backend.DeclareRestore)
 }
 
-func (s *Server) postStopMarking(r *http.Request) (any, error) {
-	s.log.Warn("an operator stopped the marking of new keys", "from", r.RemoteAddr)
-	return map[string]bool{"accepted": true}, s.backend.StopMarking(r.Context())
+func (s *Server) postStopMarking(c *change) (any, error) {
+	return c.command("an operator stopped the marking of new keys", s.backend.StopMarking)
 }
 
 func describeCluster(standing *Standing) schema.Cluster {

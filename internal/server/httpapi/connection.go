@@ -13,6 +13,7 @@ var errCrowded = refusal(schema.Busy, "this node has too many connections for an
 
 // connection is what the server keeps about one connection between its requests.
 type connection struct {
+	socket net.Conn
 	// brief means that it came when no more could stay open.
 	brief bool
 	// smallPosts counts those in a row, which earn it the express lane.
@@ -23,11 +24,14 @@ type connectionKey struct{}
 
 // withConnection is an http.Server's ConnContext.
 func (s *Server) withConnection(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, connectionKey{}, &connection{brief: !poll.Below(s.options.Lasting, conn)})
+	return context.WithValue(ctx, connectionKey{}, &connection{socket: conn, brief: !poll.Below(s.options.Lasting, conn)})
 }
 
 func connectionOf(r *http.Request) *connection {
-	return r.Context().Value(connectionKey{}).(*connection)
+	if conn, attached := r.Context().Value(connectionKey{}).(*connection); attached {
+		return conn
+	}
+	return &connection{}
 }
 
 // serveOnce answers a call on a connection that may not stay open. So probes, operators and posts get through a crowd.
@@ -38,7 +42,4 @@ func (s *Server) serveOnce(w http.ResponseWriter, r *http.Request) {
 }
 
 // mayLast reports whether a call may become a stream.
-func mayLast(r *http.Request) bool {
-	conn, attached := r.Context().Value(connectionKey{}).(*connection)
-	return !attached || !conn.brief
-}
+func mayLast(r *http.Request) bool { return !connectionOf(r).brief }

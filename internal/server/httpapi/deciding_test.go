@@ -24,7 +24,7 @@ func (h *harness) dialAsking() *clientproto.Conn {
 func TestStreamThatAsksIsToldTheDecidingTypes(t *testing.T) {
 	h := start(t)
 	put := func(trigger string) {
-		_, err := h.PutRules(t.Context(), "entity: parcel\nrules:\n  - {name: r, when: "+trigger+", require: paid}\n")
+		_, err := h.PutRules(t.Context(), 0, "entity: parcel\nrules:\n  - {name: r, when: "+trigger+", require: paid}\n")
 		h.must(err)
 	}
 	put("released")

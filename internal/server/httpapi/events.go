@@ -56,6 +56,9 @@ func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *ingest.Body)
 	if r.ContentLength > event.MaxBodyBytes {
 		return nil, deadline, errBodyTooLarge
 	}
+	if err := checkLength(r); err != nil {
+		return nil, deadline, err
+	}
 	standing = s.backend.Standing()
 	if !standing.Ready {
 		return nil, deadline, notReady(standing)

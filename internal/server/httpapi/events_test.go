@@ -47,7 +47,7 @@ func TestUnknownEntityIsConfirmedFirst(t *testing.T) {
 	h.refused(h.post(pallet, 503), schema.Unavailable, 0)
 	h.locked(func() {
 		h.confirm = func() error {
-			_, err := h.PutRules(t.Context(), strings.Replace(testRules, "parcel", "pallet", 1))
+			_, err := h.PutRules(t.Context(), 0, strings.Replace(testRules, "parcel", "pallet", 1))
 			return err
 		}
 	})

@@ -14,7 +14,13 @@ import (
 	"rove.example/rove/internal/sys/poll"
 )
 
-var errEarly = errors.New("a request came before the last one was answered")
+var (
+	errEarly  = errors.New("a request came before the last one was answered")
+	errUnread = errors.New("the sender has left its answers unread")
+)
+
+// readerCheck is how often a connection that is held for its unread answers is looked at.
+const readerCheck = 20 * time.Millisecond
 
 // expressStage is how far a connection's request has come.
 type expressStage uint8
@@ -33,16 +39,17 @@ type expressConn struct {
 	conn *poll.Conn
 	from string
 
-	mu       sync.Mutex
-	stage    expressStage
-	deadline time.Time // of the stage
-	timer    *time.Timer
-	request  *http.Request
-	body     *ingest.Buffer // while it is being received
-	filled   int
-	paused   bool // until the answer is sent
-	last     bool // the server is closing, so this request is the last
-	answer   recordedAnswer
+	mu        sync.Mutex
+	stage     expressStage
+	deadline  time.Time // of the stage
+	timer     *time.Timer
+	request   *http.Request
+	body      *ingest.Buffer // while it is being received
+	filled    int
+	paused    bool // until the answer is sent
+	last      bool // the server is closing, so this request is the last
+	answer    recordedAnswer
+	heldSince time.Time // since when its next request has waited for it to read, or zero
 }
 
 func (c *expressConn) enter(stage expressStage, limit time.Duration) {
@@ -62,6 +69,7 @@ func (c *expressConn) begin(r *http.Request) {
 
 // Data implements poll.Handler.
 func (c *expressConn) Data(unused []byte) (used int, err error) {
+	defer c.lane.server.survive(func() { err = http.ErrAbortHandler })
 	c.conn.Ration(expressHeadBytes + expressBodyBytes)
 	for more := true; more && used < len(unused); {
 		var n int
@@ -92,7 +100,11 @@ func (c *expressConn) read(data []byte) (used int, body *ingest.Buffer, err erro
 			return used, nil, nil
 		}
 		r, headBytes := c.lane.readHead(data[used:])
-		if r == nil || c.conn.Unsent() >= ingest.UnsentLimit {
+		if unsent := c.conn.Unsent(); unsent >= ingest.UnsentLimit || unsent > 0 && r == nil {
+			return used, nil, c.awaitReader()
+		}
+		c.heldSince = time.Time{}
+		if r == nil {
 			return len(data), nil, c.release(data[used:])
 		}
 		used, r.RemoteAddr = used+headBytes, c.from
@@ -111,7 +123,19 @@ func (c *expressConn) read(data []byte) (used int, body *ingest.Buffer, err erro
 	return used + n, body, nil
 }
 
-// release hands the connection back to net/http. It fails for a sender that leaves its answers unread.
+// awaitReader holds the next request back until the sender has read more of its answers.
+func (c *expressConn) awaitReader() error {
+	if c.heldSince.IsZero() {
+		c.heldSince = time.Now()
+	}
+	if time.Since(c.heldSince) > c.lane.server.readerTimeout {
+		return errUnread
+	}
+	time.AfterFunc(readerCheck, func() { c.lane.poller.Post(c.conn.Resume) })
+	return errEarly
+}
+
+// release hands the connection back to net/http.
 func (c *expressConn) release(unused []byte) error {
 	released, err := c.conn.Release(unused)
 	if err == nil {
@@ -140,6 +164,7 @@ func (c *expressConn) post(body []byte) {
 	r.Body = io.NopCloser(bytes.NewReader(bytes.Clone(body)))
 	c.enter(detoured, bodyTimeout) // postEvents keeps to shorter deadlines itself
 	go func() {
+		defer s.survive(func() { c.conn.Close(http.ErrAbortHandler) })
 		var answer recordedAnswer
 		s.ServeHTTP(&answer, r)
 		c.mu.Lock()

@@ -29,8 +29,12 @@ type caller struct {
 }
 
 func startExpress(t *testing.T, listen func(*httptest.Server), idle time.Duration) *caller {
+	return startExpressWith(t, Options{}, listen, idle)
+}
+
+func startExpressWith(t *testing.T, o Options, listen func(*httptest.Server), idle time.Duration) *caller {
 	c := &caller{}
-	c.connect(startWith(t, Options{}, func(s *httptest.Server) {
+	c.connect(startWith(t, o, func(s *httptest.Server) {
 		s.Config.IdleTimeout = idle
 		s.Config.ConnState = func(_ net.Conn, state http.ConnState) {
 			if state == http.StateHijacked {

@@ -39,6 +39,9 @@ type fake struct {
 	feedsClosed int
 	asked       int
 	recovered   bool
+	slow        time.Duration // Confirm takes this long, unless its context ends first
+	overtaken   int           // so many changes of the rules are yet to be
+	leaks       bool          // a panic has left its room in the budget taken
 }
 
 func newFake() *fake {
@@ -75,9 +78,13 @@ func (f *fake) change(edit func(*Standing)) {
 
 func (f *fake) Standing() *Standing { return f.standing.Load() }
 
-func (f *fake) Confirm(context.Context) error {
+func (f *fake) Confirm(ctx context.Context) error {
 	var confirm func() error
-	f.locked(func() { confirm = f.confirm })
+	var slow time.Duration
+	f.locked(func() { confirm, slow = f.confirm, f.slow })
+	if time.Sleep(slow); ctx.Err() != nil {
+		return request.ErrUnavailable
+	}
 	return confirm()
 }
 
@@ -110,6 +117,8 @@ func (f *fake) Submit(batch request.Batch) {
 			f.stall(batch.Sink.(request.Detacher).Detach(batch, i), 0)
 		case "conflict":
 			done(request.Conflict)
+		case "panic":
+			panic("a bug")
 		case "retry":
 			done(request.Retry)
 		default:
@@ -181,7 +190,9 @@ func (f *fake) Monitor(_ context.Context, entity, key string) (request.Monitor, 
 	}, nil
 }
 
-func (f *fake) Withdraw(_ context.Context, entity, rule string) (uint64, error) {
+func (*fake) LastChange(context.Context) (request.ChangeID, error) { return 0, nil }
+
+func (f *fake) Withdraw(_ context.Context, _ request.ChangeID, entity, rule string) (uint64, error) {
 	f.change(func(s *Standing) { s.View.Withdraw(entity, rule) })
 	return uint64(len(f.Standing().View.Rules)), nil
 }
@@ -190,7 +201,11 @@ func (*fake) Census(context.Context) (request.Survey, error) {
 	return request.Survey{Monitors: map[request.EntityVersion]uint64{{Entity: "parcel", Version: 1}: 2}}, nil
 }
 
-func (f *fake) PutRules(_ context.Context, text string, _ ...cluster.Retention) (uint64, error) {
+func (f *fake) PutRules(_ context.Context, _ request.ChangeID, text string, _ ...cluster.Retention) (uint64, error) {
+	var overtaken bool
+	if f.locked(func() { overtaken, f.overtaken = f.overtaken > 0, f.overtaken-1 }); overtaken {
+		return 0, request.ErrOvertaken
+	}
 	set, err := rules.Parse([]byte(text))
 	f.change(func(s *Standing) { s.Rules, s.View.Rules = set, append(slices.Clone(s.View.Rules), text) })
 	return uint64(len(f.Standing().View.Rules)), err

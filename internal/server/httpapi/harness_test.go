@@ -43,7 +43,7 @@ func start(tb testing.TB) *harness { return startWith(tb, Options{}, (*httptest.
 
 func startWith(tb testing.TB, o Options, listen func(*httptest.Server)) *harness {
 	h := &harness{TB: tb, fake: newFake()}
-	_, err := h.PutRules(tb.Context(), testRules)
+	_, err := h.PutRules(tb.Context(), 0, testRules)
 	h.must(err)
 	o.Secrets, err = access.Load(access.Config{Token: access.Source{Value: testToken}})
 	h.must(err)
@@ -62,7 +62,10 @@ func startWith(tb testing.TB, o Options, listen func(*httptest.Server)) *harness
 		h.release()
 		h.server.Close()
 		h.http.Close()
-		h.eventually("the whole budget is returned", func() bool { return h.server.ingest.Load().Bytes == 0 })
+		h.eventually("the whole budget is returned", func() (returned bool) {
+			h.locked(func() { returned = h.leaks || h.server.ingest.Load().Bytes == 0 })
+			return returned
+		})
 	})
 	return h
 }

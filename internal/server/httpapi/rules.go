@@ -16,23 +16,24 @@ import (
 	"rove.example/rove/internal/model/schema"
 )
 
-func (s *Server) putRules(w http.ResponseWriter, r *http.Request) {
-	text, set, err := readRules(w, r)
-	if view := s.backend.Standing().View; err == nil && view != nil {
+func (s *Server) putRules(c *change) (any, error) {
+	text, set, err := readRules(c.w, c.r)
+	if err != nil {
+		return nil, err
+	}
+	if view := s.backend.Standing().View; view != nil {
 		if full := view.RoomForRules(text); full != nil {
-			err = refusal(schema.TooLarge, "%v", full)
+			return nil, refusal(schema.TooLarge, "%v", full)
 		}
 	}
-	var version uint64
-	if err == nil {
-		version, err = s.backend.PutRules(r.Context(), string(text), retentionsOf(set)...)
-	}
+	version, err := c.ofRules(func(ctx context.Context, after request.ChangeID) (uint64, error) {
+		return s.backend.PutRules(ctx, after, string(text), retentionsOf(set)...)
+	})
 	if err != nil {
-		s.refuse(w, r, err)
-		return
+		return nil, err
 	}
-	s.log.Info("rules stored", "version", version, "from", r.RemoteAddr)
-	writeJSON(w, http.StatusOK, schema.RulesVersion{Version: version})
+	s.log.Info("rules stored", "version", version, "from", c.r.RemoteAddr)
+	return schema.RulesVersion{Version: version}, nil
 }
 
 func retentionsOf(set *rules.Set) (list []cluster.Retention) {
@@ -45,6 +46,9 @@ func retentionsOf(set *rules.Set) (list []cluster.Retention) {
 // readRules returns the request's body if it is a good rules file.
 func readRules(w http.ResponseWriter, r *http.Request) ([]byte, *rules.Set, error) {
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout)) // not every ResponseWriter has deadlines
+	if err := checkLength(r); err != nil {
+		return nil, nil, err
+	}
 	text, err := rules.Read(r.Body)
 	if errors.Is(err, rules.ErrTooLarge) {
 		return nil, nil, refusal(schema.TooLarge, "%v", err)
@@ -79,7 +83,6 @@ func (s *Server) getRules(w http.ResponseWriter, r *http.Request) {
 		s.refuse(w, r, err)
 		return
 	}
-	s.awaitReader(w)
 	setType(w, "application/yaml")
 	w.Header().Set("Rove-Rules-Version", strconv.Itoa(len(standing.View.Rules)))
 	_, _ = w.Write(text) // the caller may have gone
@@ -130,7 +133,8 @@ func (s *Server) getRulesVersions(r *http.Request) (any, error) {
 	return answer, nil
 }
 
-func (s *Server) postWithdraw(r *http.Request) (any, error) {
+func (s *Server) postWithdraw(c *change) (any, error) {
+	r := c.r
 	entity, rule := r.URL.Query().Get("entity"), r.URL.Query().Get("rule")
 	if entity == "" || rule == "" {
 		return nil, refusal(schema.BadRequest, "name the rule with ?entity=ENTITY&rule=RULE")
@@ -138,7 +142,9 @@ func (s *Server) postWithdraw(r *http.Request) (any, error) {
 	if err := s.findRule(r.Context(), entity, rule); err != nil {
 		return nil, err
 	}
-	version, err := s.backend.Withdraw(r.Context(), entity, rule)
+	version, err := c.ofRules(func(ctx context.Context, after request.ChangeID) (uint64, error) {
+		return s.backend.Withdraw(ctx, after, entity, rule)
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/pprof"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -127,15 +128,15 @@ func (s *Server) routes() map[string]methods {
 		verdictsPath:               {get: s.whileAuthorized(s.getVerdicts), post: s.whileAuthorized(s.getVerdicts)},
 		"/v1/verdicts/newest":      {get: s.asJSON(s.getNewest)},
 		monitorsPath:               {get: s.asJSON(s.getMonitor)},
-		"/v1/rules":                {get: s.getRules, put: s.putRules},
+		"/v1/rules":                {get: s.getRules, put: s.asChange(s.putRules)},
 		"/v1/rules/status":         {get: s.asJSON(s.getRulesStatus)},
 		"/v1/rules/versions":       {get: s.asJSON(s.getRulesVersions)},
-		"/v1/rules/withdraw":       {post: s.asJSON(s.postWithdraw)},
+		"/v1/rules/withdraw":       {post: s.asChange(s.postWithdraw)},
 		clusterPath:                {get: s.asJSON(s.getCluster)},
 		"/v1/cluster/stats":        {get: s.asJSON(s.getClusterStats)},
-		"/v1/cluster/recover":      {post: s.asJSON(s.postRecover)},
-		"/v1/cluster/restored":     {post: s.asJSON(s.postRestored)},
-		"/v1/cluster/stop-marking": {post: s.asJSON(s.postStopMarking)},
+		"/v1/cluster/recover":      {post: s.asChange(s.postRecover)},
+		"/v1/cluster/restored":     {post: s.asChange(s.postRestored)},
+		"/v1/cluster/stop-marking": {post: s.asChange(s.postStopMarking)},
 		"/v1/openapi.yaml":         {get: getOpenAPI},
 		"/metrics":                 {get: s.metrics.handler.ServeHTTP},
 		readyPath:                  {get: s.asJSON(s.getReady)},
@@ -144,6 +145,7 @@ func (s *Server) routes() map[string]methods {
 
 // ServeHTTP checks who is calling, and routes the call.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	defer s.survive(func() { panic(http.ErrAbortHandler) })
 	switch err := s.authorize(r); {
 	case isPage(r):
 		s.getPage(w, r)
@@ -157,6 +159,14 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// survive is deferred by whatever serves a call. It logs a panic, and then ends only that call.
+func (s *Server) survive(end func()) {
+	if cause := recover(); cause != nil {
+		ingest.LogPanic(s.log, cause)
+		end()
+	}
+}
+
 func (s *Server) route(w http.ResponseWriter, r *http.Request) {
 	r, err := decoded(r)
 	if err != nil {
@@ -164,10 +174,24 @@ func (s *Server) route(w http.ResponseWriter, r *http.Request) {
 		s.refuse(w, r, err)
 		return
 	}
+	if _, err := url.ParseQuery(r.URL.RawQuery); err != nil {
+		s.refuse(w, r, refusal(schema.BadRequest, "the query can't be read: %v; write a semicolon as %%3B, and a percent sign as %%25", err))
+		return
+	}
+	// net/http ends the context when the caller stops writing, but one that only shuts its sending side still waits for its answer.
+	// Every wait has a limit of its own, and a stream notices a caller that has gone when it next writes.
+	ctx, cancel := context.WithCancel(context.WithoutCancel(r.Context()))
+	defer cancel()
+	r = r.WithContext(ctx)
+	if r.URL.Path != eventsPath && r.URL.Path != clientproto.Path {
+		w = &patientWriter{ResponseWriter: w, server: s, socket: connectionOf(r).socket}
+	}
 	if r.Method == http.MethodHead {
-		ctx, cancel := context.WithCancel(r.Context())
-		defer cancel()
-		w, r = headWriter{w, cancel}, r.WithContext(ctx)
+		w = headWriter{w, cancel}
+	}
+	if (r.Method == http.MethodGet || r.Method == http.MethodHead) && strings.HasPrefix(r.URL.Path, monitorsPath) {
+		s.asJSON(s.getMonitor)(w, r) // the router would take parts of a name for steps in the path, and redirect to another key
+		return
 	}
 	s.mux.ServeHTTP(w, r)
 }

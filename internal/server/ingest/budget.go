@@ -28,14 +28,17 @@ type budget struct {
 	// overdraws says that a claim of any size is granted while used is below its limit.
 	overdraws bool
 
-	mu           sync.Mutex
-	used         int
+	mu   sync.Mutex
+	used int
+	// usedLightly is the part that light claims took. They have the room past heavyLimit, whatever others were charged.
+	usedLightly  int
 	light, heavy []*claim
 }
 
 // share is what one body or frame holds of the budget.
 type share struct {
 	amount int
+	light  int       // the part that light claims took
 	since  time.Time // its claims go ahead of those with later times; a stream's is zero
 }
 
@@ -117,8 +120,12 @@ func (b *budget) take(c *claim) bool {
 	if b.overdraws {
 		needed = 1
 	}
-	if b.used+needed > limit {
+	if b.used+needed > limit && (c.heavy || b.usedLightly+needed > b.limit-b.heavyLimit) {
 		return false
+	}
+	if !c.heavy {
+		b.usedLightly += c.amount
+		c.share.light += c.amount
 	}
 	b.used += c.amount
 	c.share.amount += c.amount
@@ -137,7 +144,7 @@ func (b *budget) charge(s *share, amount int) {
 func (b *budget) release(s *share) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.used -= s.amount
+	b.used, b.usedLightly = b.used-s.amount, b.usedLightly-s.light
 	*s = share{}
 	b.light, b.heavy = b.grant(b.light), b.grant(b.heavy)
 }

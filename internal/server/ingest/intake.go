@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"fmt"
+	"net/http"
 	"time"
 
 	"rove.example/rove/internal/base/codec"
@@ -26,7 +27,13 @@ type intake struct {
 }
 
 // Data takes in intakes while they are admitted. It implements poll.Handler.
-func (st *Stream) Data(unused []byte) (used int, _ error) {
+func (st *Stream) Data(unused []byte) (used int, broken error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			LogPanic(st.server.log, cause)
+			broken = http.ErrAbortHandler
+		}
+	}()
 	var err error
 	st.heldBack = false
 	for err == nil && !st.ending {

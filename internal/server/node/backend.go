@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"rove.example/rove/internal/base/limits"
-	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 )
 
@@ -79,16 +78,6 @@ func (n *node) Survey(ctx context.Context, filter request.Filter, limit int) (re
 	return call(ctx, n, func(done func(request.Survey, error)) {
 		n.core.Enter().Calls().Survey(filter, limit, func(s request.Survey) { done(s, nil) })
 	})
-}
-
-// PutRules implements httpapi.Backend.
-func (n *node) PutRules(ctx context.Context, text string, entities ...cluster.Retention) (uint64, error) {
-	return call(ctx, n, func(done func(uint64, error)) { n.core.Enter().PutRules(text, done, entities...) })
-}
-
-// Withdraw implements httpapi.Backend.
-func (n *node) Withdraw(ctx context.Context, entity, rule string) (uint64, error) {
-	return call(ctx, n, func(done func(uint64, error)) { n.core.Enter().Withdraw(entity, rule, done) })
 }
 
 // Census implements httpapi.Backend.

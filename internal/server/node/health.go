@@ -88,9 +88,19 @@ func (h *health) round(s symptoms) []cluster.NodeID {
 
 func (h *health) silent(peer cluster.NodeID) bool { return h.unanswered[peer] >= silentRounds }
 
-// reaches reports whether a shard serves, with no member that is known to be out of reach.
+// reaches reports whether a shard serves, with a holder and a quorum that are not known to be out of reach.
 func (h *health) reaches(view *cluster.View, shard *cluster.Shard) bool {
-	return view.Serves(shard) && !slices.ContainsFunc(shard.Members, func(m cluster.Member) bool { return h.silent(m.Node) })
+	holders, acceptors := 0, 0
+	for _, m := range shard.Members {
+		if m.Away || h.silent(m.Node) {
+			continue
+		}
+		acceptors++
+		if m.Has == cluster.States {
+			holders++
+		}
+	}
+	return holders > 0 && acceptors >= shard.Present().Quorum && view.Serves(shard)
 }
 
 // samplePeers picks among the working nodes that hold shards. Its picks are spread evenly, since neighbours may share a rack.

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/query"
 	"rove.example/rove/internal/server/httpapi"
-	"rove.example/rove/internal/sys/bell"
 )
 
 const (
@@ -27,7 +25,7 @@ const (
 type subscription struct {
 	node     *node
 	outcomes verdict.Outcomes
-	wake     *bell.Bell
+	wake     chan struct{} // holds one ring
 
 	// These belong to the core's goroutine.
 	feed   *query.Feed
@@ -76,12 +74,9 @@ func (n *node) Subscribe(after string, wanted request.Selection) (httpapi.Subscr
 	if n.Standing().View == nil {
 		return nil, request.ErrUnavailable
 	}
-	wake, err := bell.New()
-	if err != nil {
-		return nil, err
-	}
-	s := &subscription{node: n, outcomes: wanted.Outcomes, wake: wake, quiet: time.AfterFunc(maxQuiet, wake.Ring)}
-	err = n.command(context.Background(), func(done func(error)) {
+	s := &subscription{node: n, outcomes: wanted.Outcomes, wake: make(chan struct{}, 1)}
+	s.quiet = time.AfterFunc(maxQuiet, s.Flush)
+	err := n.command(context.Background(), func(done func(error)) {
 		calls := n.core.Enter().Calls()
 		calls.Open(after, wanted, func(from *query.Opening, err error) {
 			if err == nil && !s.closed {
@@ -126,7 +121,12 @@ func (s *subscription) End(err error) {
 }
 
 // Flush implements query.Reader.
-func (s *subscription) Flush() { s.wake.Ring() }
+func (s *subscription) Flush() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
 
 // Next implements httpapi.Subscription.
 func (s *subscription) Next(ctx context.Context) ([]verdict.Verdict, error) {
@@ -147,11 +147,10 @@ func (s *subscription) Next(ctx context.Context) ([]verdict.Verdict, error) {
 // take waits for offers, and takes all that there are. It returns the feed's end once none are left.
 func (s *subscription) take(ctx context.Context) error {
 	s.quiet.Reset(maxQuiet)
-	stop := context.AfterFunc(ctx, s.Flush)
-	err := cmp.Or(s.wake.Wait(), ctx.Err())
-	stop()
-	if err != nil {
-		return err
+	select {
+	case <-s.wake:
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 	s.mu.Lock()
 	s.taken, s.unread, s.returned = s.unread, s.taken.emptied(), 0
@@ -181,7 +180,6 @@ func (s *subscription) Cursor() string { return s.cursor.String() }
 // Close implements httpapi.Subscription.
 func (s *subscription) Close() {
 	s.quiet.Stop()
-	_ = s.wake.Close() // it holds no data
 	s.node.poller.Post(func() {
 		s.closed = true
 		if s.feed != nil {

@@ -25,15 +25,7 @@ type Bell struct {
 	in, out *os.File
 	state   atomic.Int32
 
-	// These belong to the waiter.
-	blocking bool
-	heard    [1]byte
-}
-
-// New returns a bell whose waiter holds no thread.
-func New() (*Bell, error) {
-	out, in, err := os.Pipe()
-	return &Bell{in: in, out: out}, err
+	heard [1]byte // belongs to the waiter
 }
 
 // NewBlocking returns a bell whose waiter keeps its thread, and so needs nothing of the scheduler to go on.
@@ -44,7 +36,7 @@ func NewBlocking() (*Bell, error) {
 	}
 	syscall.CloseOnExec(pipe[0])
 	syscall.CloseOnExec(pipe[1])
-	return &Bell{out: os.NewFile(uintptr(pipe[0]), "bell"), in: os.NewFile(uintptr(pipe[1]), "bell"), blocking: true}, nil
+	return &Bell{out: os.NewFile(uintptr(pipe[0]), "bell"), in: os.NewFile(uintptr(pipe[1]), "bell")}, nil
 }
 
 var oneByte = []byte{0}
@@ -58,9 +50,7 @@ func (b *Bell) Ring() {
 
 // Wait returns once Ring has been called since it last returned.
 func (b *Bell) Wait() (err error) {
-	if b.blocking {
-		thread.Yield()
-	}
+	thread.Yield()
 	if b.state.CompareAndSwap(quiet, awaited) {
 		_, err = b.out.Read(b.heard[:])
 	}

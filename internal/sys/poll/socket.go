@@ -98,18 +98,26 @@ func socketUnder(stream net.Conn) (*Socket, *tls.Conn, error) {
 	return nil, nil, errors.New("a poller takes only TCP, or TLS over its own Socket")
 }
 
-// detach moves the connection to a new descriptor, which Go's own poller does not watch.
+// detach moves the connection to a descriptor that Go's own poller does not watch. That is no higher
+// than the old one, unless something else takes its number first, since the ceilings go by numbers.
 func (s *Socket) detach() (fd int, err error) {
-	defer s.Close()
 	raw, err := s.SyscallConn()
 	if err != nil {
-		return 0, err
+		return 0, errors.Join(err, s.Close())
 	}
 	controlErr := raw.Control(func(old uintptr) { fd, err = duplicate(old) })
-	if controlErr == nil && err == nil && !s.Ceiling.Allows(fd) {
+	_ = s.Close() // the duplicate keeps the connection open
+	if err := errors.Join(controlErr, err); err != nil {
+		return 0, err
+	}
+	if other, err := duplicate(uintptr(fd)); err == nil {
+		_ = unix.Close(max(fd, other))
+		fd = min(fd, other)
+	}
+	if !s.Ceiling.Allows(fd) {
 		return 0, errors.Join(fdlimit.ErrFull, unix.Close(fd))
 	}
-	return fd, errors.Join(controlErr, err)
+	return fd, nil
 }
 
 func duplicate(fd uintptr) (int, error) { return unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }

@@ -1,0 +1,37 @@
+package node
+
+import (
+	"context"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/request"
+)
+
+// LastChange implements httpapi.Backend.
+func (n *node) LastChange(ctx context.Context) (request.ChangeID, error) {
+	return call(ctx, n, func(done func(request.ChangeID, error)) {
+		control := n.core.Enter().Control()
+		control.Confirm(func(err error) { done(control.LastChange(), err) })
+	})
+}
+
+// PutRules implements httpapi.Backend.
+func (n *node) PutRules(ctx context.Context, after request.ChangeID, text string, entities ...cluster.Retention) (uint64, error) {
+	return n.changeRules(ctx, after, func(done func(uint64, error)) { n.core.Enter().PutRules(text, done, entities...) })
+}
+
+// Withdraw implements httpapi.Backend.
+func (n *node) Withdraw(ctx context.Context, after request.ChangeID, entity, rule string) (uint64, error) {
+	return n.changeRules(ctx, after, func(done func(uint64, error)) { n.core.Enter().Withdraw(entity, rule, done) })
+}
+
+// changeRules guards the time up to the start of a change. The control group guards the rest.
+func (n *node) changeRules(ctx context.Context, after request.ChangeID, start func(done func(uint64, error))) (uint64, error) {
+	return call(ctx, n, func(done func(uint64, error)) {
+		if n.core.Enter().Control().LastChange() != after {
+			done(0, request.ErrOvertaken)
+			return
+		}
+		start(done)
+	})
+}

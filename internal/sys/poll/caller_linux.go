@@ -1,0 +1,60 @@
+package poll
+
+import (
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// control runs a function on the descriptor under a stream, if it has one.
+func control(stream net.Conn, do func(fd int)) {
+	if released, ok := stream.(*Released); ok {
+		stream = released.Conn
+	}
+	socket, _, err := socketUnder(stream)
+	if err != nil {
+		return
+	}
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { do(int(fd)) }) // it fails only for a closed connection
+	}
+}
+
+// shows reports whether a socket has one of some events, or an error.
+func shows(fd int, events int16) bool {
+	for {
+		n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: events}}, 0)
+		if err != unix.EINTR {
+			return n > 0
+		}
+	}
+}
+
+// StoppedWriting reports whether the other end has closed the connection, or its sending side of it.
+func StoppedWriting(stream net.Conn) (stopped bool) {
+	control(stream, func(fd int) { stopped = shows(fd, unix.POLLRDHUP) })
+	return stopped
+}
+
+// Delivered waits until the other end has taken all that was written. One that has closed the connection answers with a reset.
+func Delivered(stream net.Conn, timeout time.Duration) (delivered bool) {
+	control(stream, func(fd int) {
+		for end := time.Now().Add(timeout); time.Now().Before(end); time.Sleep(time.Millisecond) {
+			unacknowledged, err := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
+			if err != nil || shows(fd, 0) {
+				return
+			}
+			if delivered = unacknowledged == 0; delivered {
+				return
+			}
+		}
+	})
+	return delivered
+}
+
+// BoundUnsent makes the kernel hold only about so many bytes that it can't send yet. A writer then waits
+// for that much to be read, and not for a third of a buffer of megabytes.
+func BoundUnsent(stream net.Conn, bytes int) {
+	control(stream, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) }) // every kernel since 3.12 has it
+}
