@@ -70,11 +70,11 @@ func (s *Settings) UsualRetention() time.Duration {
 	return min(s.Timeouts.Retain, s.Timeouts.RetainIdle)
 }
 
-// BriefEntities lists, in order, the entities of the newest rules whose retention is shorter than the usual one.
+// BriefEntities lists, in order, the entities whose retention is shorter than the usual one.
 func (s *Settings) BriefEntities() []string {
 	var names []string
 	for i := range s.Retentions {
-		if r := &s.Retentions[i]; !r.Removed && r.over(s.Timeouts).Retain < s.UsualRetention() {
+		if r := &s.Retentions[i]; r.over(s.Timeouts).Retain < s.UsualRetention() {
 			names = append(names, r.Entity)
 		}
 	}
@@ -82,11 +82,16 @@ func (s *Settings) BriefEntities() []string {
 	return names
 }
 
-// ShortestRetention is how long every monitor that can still get events is kept.
-func (s *Settings) ShortestRetention() time.Duration {
+// ShortestRetention is how long every monitor is kept. It sets the pace at which data is erased.
+func (s *Settings) ShortestRetention() time.Duration { return s.shortest(true) }
+
+// SendersRetention is how long every monitor that can still get events is kept.
+func (s *Settings) SendersRetention() time.Duration { return s.shortest(false) }
+
+func (s *Settings) shortest(withRemoved bool) time.Duration {
 	shortest := s.UsualRetention()
 	for i := range s.Retentions {
-		if r := &s.Retentions[i]; !r.Removed {
+		if r := &s.Retentions[i]; withRemoved || !r.Removed {
 			shortest = min(shortest, r.over(s.Timeouts).Retain)
 		}
 	}

@@ -137,5 +137,5 @@ func (s *Server) retention(view *cluster.View) time.Duration {
 	if view == nil {
 		return s.options.Retain
 	}
-	return min(s.options.Retain, view.ShortestRetention())
+	return min(s.options.Retain, view.SendersRetention())
 }

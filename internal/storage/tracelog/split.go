@@ -20,9 +20,9 @@ type Retention struct {
 }
 
 // Split is a node's trace log in two parts, so that an entity with a short
-// retention does not take the events of the others with it. Segments expire whole,
-// so when an entity becomes brief the usual part is kept as briefly, until that
-// entity's events have left it. It is safe for concurrent use, but for SetRetention.
+// retention does not take the events of the others with it.
+// When an entity becomes brief, its earlier events are blanked in the usual part as they come of age.
+// It is safe for concurrent use, but for SetRetention.
 type Split struct {
 	usual, brief *Log
 	entities     atomic.Pointer[[]string] // whose events go to the brief part
@@ -32,6 +32,7 @@ type Split struct {
 	absentPath string
 	retention  Retention
 	changed    time.Time // when retention did
+	blanked    time.Time // the usual part has no earlier events of the brief entities
 }
 
 // OpenSplit opens both parts in dir. They share o.MaxBytes, of which the brief one takes half at most.
@@ -57,22 +58,31 @@ func OpenSplit(dir string, o Options) (*Split, error) {
 // SetRetention must be called every second or so, by one goroutine.
 func (s *Split) SetRetention(r Retention) {
 	if r.Brief != s.retention.Brief || !slices.Equal(r.BriefEntities, s.retention.BriefEntities) {
-		s.retention, s.changed = r, time.Now()
+		s.retention, s.changed, s.blanked = r, time.Now(), time.Time{}
 	}
-	absent := r.BriefEntities
-	// The last event that went astray is flushed, its segment is sealed, and that expires.
-	if clearing := 4*flushEvery + r.Brief/minSegments + r.Brief; time.Since(s.changed) < clearing {
-		absent = slices.DeleteFunc(slices.Clone(absent), func(entity string) bool { return !slices.Contains(s.absent, entity) })
-	}
-	s.saveAbsent(absent)
 	s.entities.Store(&r.BriefEntities)
 	s.brief.SetRetain(r.Brief)
-	if len(absent) < len(r.BriefEntities) {
-		s.usual.SetRetain(r.Brief)
-	} else {
-		s.usual.SetRetain(r.Usual)
-	}
+	s.usual.SetRetain(r.Usual)
+	s.saveAbsent(s.blankStrays(r))
 	s.usual.files.reserved.Store(s.brief.Stats().Bytes)
+}
+
+// blankStrays takes the brief entities' expired events out of the usual part, and returns the entities of which it has none left.
+func (s *Split) blankStrays(r Retention) (absent []string) {
+	absent = slices.DeleteFunc(slices.Clone(r.BriefEntities), func(entity string) bool { return !slices.Contains(s.absent, entity) })
+	// The last event that went astray has been written by now, if it is no later than this.
+	through := time.Now().Add(-r.Brief - 4*flushEvery)
+	if len(absent) == len(r.BriefEntities) || through.Sub(s.blanked) < r.Brief/minSegments {
+		return absent
+	}
+	if err := s.usual.files.blank(r.BriefEntities, s.blanked, through); err != nil {
+		s.usual.files.opts.Log.Warn("can't remove expired events from the trace log", "cause", err.Error())
+		return absent
+	}
+	if s.blanked = through; through.After(s.changed) {
+		return r.BriefEntities
+	}
+	return absent
 }
 
 func (s *Split) saveAbsent(absent []string) {
@@ -86,7 +96,7 @@ func (s *Split) saveAbsent(absent []string) {
 		err = os.WriteFile(s.absentPath, text, 0o600)
 	}
 	if err != nil {
-		s.usual.files.opts.Log.Warn("can't save the trace log's list of entities; a restart may remove events early", "cause", err.Error())
+		s.usual.files.opts.Log.Warn("can't save the trace log's list of entities; a restart will look through the log again", "cause", err.Error())
 	}
 }
 

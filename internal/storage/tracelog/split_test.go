@@ -118,3 +118,23 @@ func TestThePartsShareOneSize(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEntityThatBecomesBriefTakesNoOtherEventsWithIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		s := openSplit(t, dir, Options{})
+		s.Append([]event.Event{scan("P", 1, 10), session("first", 10)})
+		keep(s, Retention{Usual: time.Hour, Brief: time.Hour}, 10*time.Minute)
+		s.Append([]event.Event{session("second", 10), scan("P", 2, 10)})
+		keep(s, briefSessions, 5*time.Second)
+		if onDisk(t, dir, "first") || !onDisk(t, dir, "second") {
+			t.Error("only the older session should have gone")
+		}
+		keep(s, briefSessions, 65*time.Second)
+		wantFound(t, s, "parcel", "P", 2)
+		wantFound(t, s, "session", "second", 0)
+		if onDisk(t, dir, "second") {
+			t.Error("the session's events are still in a file")
+		}
+	})
+}
