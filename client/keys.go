@@ -3,6 +3,7 @@ package client
 import (
 	"hash/maphash"
 	"strconv"
+	"time"
 )
 
 // keyHash stands for an entity and a key.
@@ -21,14 +22,18 @@ type keyState struct {
 	key      keyHash
 	source   string
 	seq      uint64
-	followed uint32 // a hash of the other sources' events that the latest event followed
-	holds    uint32 // unfinished items
-	usedAt   uint32 // the table's count of listings at the last release
-	listed   bool   // it is in the ring
+	at       time.Duration // of the latest event
+	followed uint32        // a hash of the other sources' events that the latest event followed
+	holds    uint32        // unfinished items
+	usedAt   uint32        // the table's count of listings at the last release
+	listed   bool          // it is in the ring
 }
 
 // maxSpared bounds the keys that one eviction passes over, since Emit may be waiting.
 const maxSpared = 16
+
+// maxSpare bounds the evicted states that a table keeps for new keys. Answers evict many at once.
+const maxSpare = 256
 
 // keyTable numbers each key's events, in bounded memory.
 //
@@ -40,14 +45,15 @@ const maxSpared = 16
 type keyTable struct {
 	states     map[keyHash]*keyState
 	ring       []*keyState
-	spare      *keyState // the last one evicted, which spares Emit an allocation
-	hand       int       // the oldest place in a full ring
+	spare      []*keyState // evicted lately; an allocation could make Emit assist the garbage collector
+	hand       int         // the oldest place in a full ring
 	limit      int
 	listings   uint32
 	process    string
 	generation uint64
 	source     string // PROCESS#GENERATION
 	evicted    uint64
+	retain     time.Duration // the cluster keeps a key at least so long; 0 is for ever
 }
 
 func (t *keyTable) init(process string, limit int) {
@@ -63,12 +69,17 @@ type place struct {
 }
 
 // next numbers a key's next event, and holds the key in the table until release.
-func (t *keyTable) next(key keyHash, past []ID) place {
+func (t *keyTable) next(key keyHash, past []ID, now time.Duration) place {
 	k := t.states[key]
 	if k == nil {
 		k = t.newState(key)
 		t.states[key] = k
+	} else if t.retain > 0 && now-k.at > t.retain && k.holds == 0 {
+		// The cluster may have forgotten the key, and would then wait for this source's earlier events.
+		t.retire(k.source)
+		k.source, k.seq = t.source, 0
 	}
+	k.at = now
 	k.seq++
 	k.holds++
 	var followed uint32
@@ -85,11 +96,11 @@ func (t *keyTable) next(key keyHash, past []ID) place {
 }
 
 func (t *keyTable) newState(key keyHash) *keyState {
-	k := t.spare
-	if k == nil {
-		k = new(keyState)
+	if len(t.spare) == 0 {
+		return &keyState{key: key, source: t.source}
 	}
-	t.spare, *k = nil, keyState{key: key, source: t.source}
+	k := t.spare[len(t.spare)-1]
+	t.spare, *k = t.spare[:len(t.spare)-1], keyState{key: key, source: t.source}
 	return k
 }
 
@@ -129,8 +140,15 @@ func (t *keyTable) list(k *keyState) {
 func (t *keyTable) evict(k *keyState) {
 	delete(t.states, k.key)
 	t.evicted++
-	t.spare = k
-	if k.source == t.source {
+	if len(t.spare) < maxSpare {
+		t.spare = append(t.spare, k)
+	}
+	t.retire(k.source)
+}
+
+// retire sees to it that no key starts under a source again.
+func (t *keyTable) retire(source string) {
+	if source == t.source {
 		t.generation++
 		t.source = t.process + "#" + strconv.FormatUint(t.generation, 10)
 	}

@@ -78,6 +78,7 @@ func newLink(s *sender, conn *clientproto.Conn, index int) *link {
 func (l *link) run(ctx context.Context) (stream, error) {
 	s, opened := l.sender, l.sender.now()
 	s.node.Store(l.conn.Node)
+	s.keys.setRetain(l.conn.Retain)
 	l.open(ctx)
 	relief := relief{sender: s, own: l, index: l.index}
 	for l.ctx.Err() == nil {

@@ -1,5 +1,7 @@
 package client
 
+import "time"
+
 // A client has a key table for every stripeKeys keys that it remembers, up to maxStripes.
 const stripeKeys, maxStripes = 2048, 16
 
@@ -23,11 +25,19 @@ func newKeyStripes(process string, keys int) keyStripes {
 
 func (s keyStripes) of(key keyHash) *stripe { return &s[int(uint16(key>>32))*len(s)>>16] }
 
-func (s keyStripes) next(key keyHash, past []ID) place {
+func (s keyStripes) next(key keyHash, past []ID, now time.Duration) place {
 	t := s.of(key)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.next(key, past)
+	return t.next(key, past, now)
+}
+
+func (s keyStripes) setRetain(retain time.Duration) {
+	for i := range s {
+		s[i].mu.Lock()
+		s[i].retain = retain
+		s[i].mu.Unlock()
+	}
 }
 
 // release ignores nil.

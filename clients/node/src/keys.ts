@@ -7,6 +7,8 @@ export interface KeyState {
   followed: string;
   /** Unfinished events and notices. */
   holds: number;
+  /** When it last became idle. */
+  idleAt: number;
 }
 
 /**
@@ -18,6 +20,8 @@ export class KeyTable {
   readonly #idle = new Map<string, KeyState>();
   generation = 0;
   evicted = 0;
+  /** The cluster keeps a key at least so long. 0 is for ever. */
+  retainMs = 0;
   #source: string;
 
   constructor(
@@ -28,8 +32,11 @@ export class KeyTable {
   }
 
   hold(name: string): KeyState {
+    const idle = this.#idle.get(name);
+    // The cluster may have forgotten the key, and would then wait for this source's earlier events.
+    if (idle && this.retainMs > 0 && performance.now() - idle.idleAt > this.retainMs) this.#evict(idle);
     const state = this.#held.get(name) ??
-      this.#idle.get(name) ?? { name, source: this.#source, seq: 0, followed: "", holds: 0 };
+      this.#idle.get(name) ?? { name, source: this.#source, seq: 0, followed: "", holds: 0, idleAt: 0 };
     if (state.holds++ === 0) {
       this.#idle.delete(name);
       this.#held.set(name, state);
@@ -40,15 +47,20 @@ export class KeyTable {
   release(state: KeyState): void {
     if (--state.holds > 0) return;
     this.#held.delete(state.name);
+    state.idleAt = performance.now();
     this.#idle.set(state.name, state);
     if (this.#idle.size <= this.limit) return;
     // A Map is slow to find its first entry after many deletions, so one search serves several evictions.
     const keep = this.limit - Math.min(this.limit >> 4, 256);
     for (const oldest of this.#idle.values()) {
       if (this.#idle.size <= keep) break;
-      this.#idle.delete(oldest.name);
-      this.evicted++;
-      if (oldest.source === this.#source) this.#source = `${this.process}#${++this.generation}`;
+      this.#evict(oldest);
     }
+  }
+
+  #evict(state: KeyState): void {
+    this.#idle.delete(state.name);
+    this.evicted++;
+    if (state.source === this.#source) this.#source = `${this.process}#${++this.generation}`;
   }
 }

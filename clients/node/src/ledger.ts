@@ -1,7 +1,7 @@
 import { Writer } from "./bytes.js";
 import { type Clock, type EventID, forget, nameOf } from "./clock.js";
 import { UnnamedDrops } from "./filter.js";
-import { encodeEvent, Kind, MAX_EVENT_BYTES, Result, type StampedEvent } from "./frames.js";
+import { encodeEvent, Kind, MAX_EVENT_BYTES, Result, type StampedEvent, type Hello } from "./frames.js";
 import { type KeyState, KeyTable } from "./keys.js";
 import { RoveError, type Settings } from "./options.js";
 import { Queue } from "./queue.js";
@@ -94,6 +94,12 @@ export class Ledger {
   stats(): Stats {
     const { emitted, acked, conflicts, dropped } = this.counts;
     return { ...this.counts, buffered: emitted - acked - conflicts - dropped, evicted: this.#keys.evicted };
+  }
+
+  /** Notes the node that new events go to. */
+  greet({ node, retainMs }: Hello): void {
+    this.node = node;
+    this.#keys.retainMs = retainMs;
   }
 
   /** Stamps and queues an event. `attrs` is JSON, or the error that making it gave. */

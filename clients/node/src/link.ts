@@ -88,7 +88,7 @@ export class Link {
   /** Makes this the link that new items go to. */
   activate(): void {
     this.active = true;
-    this.ledger.node = this.connection.hello.node;
+    this.ledger.greet(this.connection.hello);
     this.#queueDue();
   }
 

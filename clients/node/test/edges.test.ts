@@ -268,3 +268,14 @@ test("every close tells of drops", async (t) => {
   await assert.rejects(rove.close(1));
   await assert.rejects(rove.close(1), { code: "dropped" });
 });
+
+test("a key that the cluster may have forgotten starts anew", async (t) => {
+  const node = await FakeNode.start(t);
+  node.retainMs = 500;
+  const rove = connect(t, [node]);
+  const first = rove.emit("parcel", "P1", "paid");
+  await rove.flush();
+  await sleep(node.retainMs + 10);
+  const second = rove.emit("parcel", "P1", "released");
+  assert.ok(second.seq === 1 && second.source !== first.source);
+});
