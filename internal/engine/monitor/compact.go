@@ -37,8 +37,7 @@ func (m *Monitor) compact() {
 			m.log = appendPlace(m.begin(tagDrop), at)
 		}
 	}
-	m.instances.lastAnswer = ""
-	m.log = m.appendInstances(m.instances.list)
+	m.compactInstances()
 	for _, v := range m.owed {
 		m.log = m.appendOwed(v)
 	}

@@ -1,7 +1,6 @@
 package monitor
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"time"
@@ -241,6 +240,8 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 		}
 	case tagOpenMany:
 		m.decodeOpenMany(r)
+	case tagAnswers:
+		m.decodeAnswers(r)
 	case tagOwed:
 		m.decodeOwed(r)
 	case tagPaid:
@@ -329,49 +330,6 @@ func (m *Monitor) decodeEdges(r *codec.Reader, tag byte) edgeReader {
 		r.Uint()
 	}
 	return e
-}
-
-func (m *Monitor) decodeOpen(r *codec.Reader, tag byte) {
-	in := instance{rule: index(r, len(m.rules.Rules)), fact: r.Below(len(m.history.facts)+1) - 1, deadline: decodeDeadline(r), triggered: m.takeTime()}
-	if tag == tagAnswered {
-		in.answer = cmp.Or(r.View(), m.instances.lastAnswer)
-		m.instances.lastAnswer = in.answer
-	}
-	m.addInstance(r, in)
-}
-
-func (m *Monitor) decodeOpenMany(r *codec.Reader) {
-	in, start := instance{fact: index(r, len(m.history.facts)), triggered: m.takeTime()}, decodeDeadline(r)
-	for range r.Count() {
-		in.rule += r.Below(len(m.rules.Rules) - in.rule)
-		if r.Err() != nil {
-			return
-		}
-		in.deadline = later(start, m.within(&in))
-		m.addInstance(r, in)
-	}
-}
-
-// addInstance fails r if the rules allow no such instance.
-func (m *Monitor) addInstance(r *codec.Reader, in instance) {
-	if r.Err() != nil {
-		return
-	}
-	rule := m.rules.Rules[in.rule]
-	valid := rule.Kind == rules.Never
-	if in.fact != none {
-		valid = rule.Kind == rules.Expect && rule.When.Role(m.typeOf(in.fact)) != nil
-	}
-	if !valid || in.deadline == 0 {
-		r.Fail()
-		return
-	}
-	m.timers.push(timer{in.deadline, instanceTimer, len(m.instances.list)})
-	if in.fact == none {
-		m.instances.doubts = append(m.instances.doubts, len(m.instances.list))
-	}
-	m.instances.list = append(m.instances.list, in)
-	m.instances.count++
 }
 
 // decodeRun and decodeAgain read records that compaction writes, before any event waits.

@@ -23,10 +23,11 @@ func (x *triggerIndex) reset() {
 
 // triggersOf returns the index of an expect rule, up to date.
 func (m *Monitor) triggersOf(rule *rules.Rule) *triggerIndex {
+	m.search.visits += int64(len(m.instances.list) - m.search.indexed)
 	for s := &m.search; s.indexed < len(m.instances.list); s.indexed++ {
-		if in := m.instances.list[s.indexed]; in.fact != none && in.answer == "" {
+		if in := m.instances.list[s.indexed]; in.fact != none && in.deadline != 0 && in.answer == 0 {
 			x := &s.notesOn(m.rules.Rules[in.rule].When, guardLayer, true).triggers
-			for len(x.instances) <= in.fact {
+			for len(x.instances) <= int(in.fact) {
 				x.instances = append(x.instances, none)
 			}
 			x.instances[in.fact] = int32(s.indexed)
@@ -37,7 +38,7 @@ func (m *Monitor) triggersOf(rule *rules.Rule) *triggerIndex {
 
 // open returns the open instance of fact f, which may be none, or else none.
 func (x *triggerIndex) open(all []instance, f int) int {
-	if uint(f) < uint(len(x.instances)) && x.instances[f] != none && all[x.instances[f]].deadline != 0 {
+	if uint(f) < uint(len(x.instances)) && x.instances[f] != none && all[x.instances[f]].deadline != 0 && all[x.instances[f]].answer == 0 {
 		return int(x.instances[f])
 	}
 	return none
@@ -53,23 +54,21 @@ func (m *Monitor) judgeAwaited(role *rules.Role) {
 	s.start(rule.Plans[0], true)
 	s.picks[0], s.answers = m.pickCurrent(role), s.answers[:0]
 	triggers := m.triggersOf(rule)
-	oldest, complete := max(m.instances.list[m.instances.first].fact, 0), true
+	oldest, complete := max(int(m.instances.list[m.instances.first].fact), 0), true
 	if rule.Where == nil && m.current.time.IsZero() && len(m.history.words) == 0 && m.current.links.spelled == nil {
 		m.answerAll(triggers, oldest)
 	} else {
 		complete = m.answerPassing(triggers, rule, oldest)
 	}
 	slices.Sort(s.answers)
-	for _, i := range s.answers {
-		if s.stopped() {
-			return
-		}
+	s.visits += int64(len(s.answers)) * recordWork
+	for k, i := range s.answers {
 		m.sayMatch(rule, s.plan)
-		if f := m.instances.list[i].fact; m.putsOff() {
-			m.commit(m.appendOpen(instance{rule: rule.Index, fact: f, deadline: atOnce, answer: m.out.take()}))
-		} else {
-			m.give(rule, m.history.factID(f), verdict.Satisfied, verdict.Match)
+		if m.putsOff() {
+			m.commit(m.appendAnswers(s.answers[k:], m.out.take()))
+			break
 		}
+		m.give(rule, m.history.factID(int(m.instances.list[i].fact)), verdict.Satisfied, verdict.Match)
 		m.settle(i)
 	}
 	if !complete {
@@ -118,7 +117,7 @@ func (m *Monitor) answerPassing(x *triggerIndex, rule *rules.Rule, oldest int) b
 			return false
 		}
 		s.evaluator.Work += candidateWork
-		if rule.TooLate(m.instances.list[i].triggered, m.current.time) {
+		if rule.TooLate(m.instances.groupOf(i).triggered, m.current.time) {
 			continue
 		}
 		m.pickFact(&s.trigger, rule.When, f)
@@ -146,12 +145,12 @@ func (m *Monitor) openExpectations() {
 	c.opened = c.opened[:0]
 	for _, role := range c.typ.KeptUntracked.Roles {
 		if c.triggers(role) && c.guards[role.Index] == rules.True && !m.isWithdrawn(role.Rule) {
-			c.opened = append(c.opened, instance{rule: role.Rule.Index, fact: len(m.history.facts) - 1, deadline: later(c.now, c.waitFor(role.Rule)), triggered: c.time})
+			c.opened = append(c.opened, instance{rule: int32(role.Rule.Index), fact: int32(len(m.history.facts) - 1), deadline: later(c.now, c.waitFor(role.Rule))})
 		}
 	}
 	if len(c.opened) > 0 {
 		m.search.visits += int64(len(c.opened)) * recordWork
-		m.commit(m.appendInstances(c.opened))
+		m.commit(m.appendInstances(c.opened, c.time))
 	}
 }
 

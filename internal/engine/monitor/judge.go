@@ -13,55 +13,6 @@ import (
 // the monitor. Without it, events that arrive together would give results that depend on their order.
 const doubtGrace = 2 * time.Second
 
-// instance is an instance that stays open after its events are ready: an expect rule with its
-// trigger's fact, or a never rule that hangs on an unknown, with no fact.
-type instance struct {
-	rule, fact int
-	deadline   time.Duration // 0 once it is settled
-	// answer, if set, says that the instance is satisfied. It is the message of a verdict that was put off.
-	answer string
-	// triggered is the trigger's own time, if it has one that counts.
-	triggered time.Time
-}
-
-type instances struct {
-	list []instance
-	// count counts those that are open. None lies before first.
-	count, first int
-	decided      set   // the rules whose instance with no trigger has its verdict
-	withdrawn    set   // the rules for which the state lacks events
-	doubts       []int // the instances of never rules
-	// lastAnswer is the latest in the log. One event may answer thousands of instances with the same words.
-	lastAnswer string
-}
-
-func (s *instances) reset() {
-	s.lastAnswer, s.withdrawn = "", s.withdrawn[:0]
-	s.list, s.decided, s.doubts, s.count, s.first = s.list[:0], s.decided[:0], s.doubts[:0], 0, 0
-}
-
-func (s *instances) settle(i int) {
-	if s.list[i].deadline != 0 {
-		s.list[i].deadline = 0
-		s.count--
-	}
-	for s.first < len(s.list) && s.list[s.first].deadline == 0 {
-		s.first++
-	}
-}
-
-// doubt returns the open instance of a never rule, or none.
-func (s *instances) doubt(rule *rules.Rule) int {
-	for _, i := range s.doubts {
-		if s.list[i].rule == rule.Index && s.list[i].deadline != 0 {
-			return i
-		}
-	}
-	return none
-}
-
-func (m *Monitor) settle(i int) { m.commit(codec.Uint(m.begin(tagSettle), i)) }
-
 func (m *Monitor) decide(rule *rules.Rule) { m.commit(codec.Uint(m.begin(tagDecided), rule.Index)) }
 
 // judge gives the verdicts that the current event decides, and works out its marks.
@@ -186,7 +137,8 @@ func (m *Monitor) judgeNever(role *rules.Role, bound rules.Truth) {
 			m.settle(i)
 		}
 	case found == rules.Unknown && m.flags&marked == 0 && m.instances.doubt(rule) == none:
-		m.commit(m.appendOpen(instance{rule: rule.Index, fact: none, deadline: later(c.now, min(c.timeout, doubtGrace))}))
+		doubt := instance{rule: int32(rule.Index), fact: none, deadline: later(c.now, min(c.timeout, doubtGrace))}
+		m.commit(m.appendInstances([]instance{doubt}, time.Time{}))
 	}
 }
 
@@ -196,12 +148,12 @@ func (m *Monitor) expireInstance(i int) {
 	case m.isWithdrawn(rule):
 	case in.fact == none:
 		m.mark(verdict.RuleError, "rule "+clip(rule.Name)+" may have a match: a guard or where"+unknownCause)
-	case in.answer != "":
-		m.out.say(in.answer)
-		m.give(rule, m.history.factID(in.fact), verdict.Satisfied, verdict.Match)
+	case in.answer != 0:
+		m.out.say(m.instances.answers[in.answer-1])
+		m.give(rule, m.history.factID(int(in.fact)), verdict.Satisfied, verdict.Match)
 	default:
 		m.sayOverdue(rule)
-		m.give(rule, m.history.factID(in.fact), verdict.Inconclusive, verdict.Overdue)
+		m.give(rule, m.history.factID(int(in.fact)), verdict.Inconclusive, verdict.Overdue)
 	}
 	m.settle(i)
 }

@@ -95,12 +95,13 @@ const (
 	tagPiece                   // size, hash: the next piece
 	tagNameApart               // the piece that is a source's name, digest of seq 1
 	tagWaitApart               // as tagWait, with the number of a piece in place of the edges
-	tagAnswered                // as tagOpen, and the message of its verdict, or none to repeat the last such
+	tagAnswered                // as tagOpen, and the message of its verdict, or none to repeat the last such. Only releases up to 160ee38 wrote it
 	tagTime                    // seconds since 1970, nanoseconds: the time of the waiter or instance that comes next
 	tagWithdrawn               // a rule for which events have been left out
 	tagOpenMany                // fact, start, count, and for each instance how many rules further on its own is
 	tagOwed                    // rule, source, seq, outcome, reason, message: a verdict that waits for a portion
 	tagPaid                    // nothing: the first such has been given
+	tagAnswers                 // message, count, and for each instance how much further on it is: they are satisfied
 )
 
 type flags uint16
@@ -287,59 +288,6 @@ func appendEdges(b []byte, edges []place) []byte {
 }
 
 func appendPlace(b []byte, at place) []byte { return codec.Uint(codec.Uint(b, at.source), at.seq) }
-
-// within is how long after its start an instance's deadline lies. That of a trigger with a time is the same for all rules.
-func (m *Monitor) within(in *instance) time.Duration {
-	if in.triggered.IsZero() {
-		return m.rules.Rules[in.rule].Within
-	}
-	return 0
-}
-
-// appendInstances appends the records of those instances that are open. The ones of one trigger share a record.
-func (m *Monitor) appendInstances(list []instance) []byte {
-	var steps []byte
-	for len(list) > 0 {
-		first := &list[0]
-		if list = list[1:]; first.deadline == 0 {
-			continue
-		}
-		start, count, last := first.deadline-m.within(first), 1, first.rule
-		steps = codec.Uint(steps[:0], first.rule)
-		for ; len(list) > 0 && first.fact != none && first.answer == "" && start >= 0; list = list[1:] {
-			in := &list[0]
-			if in.deadline == 0 {
-				continue
-			}
-			if in.fact != first.fact || in.answer != "" || in.rule <= last || in.deadline != later(start, m.within(in)) {
-				break
-			}
-			steps, count, last = codec.Uint(steps, in.rule-last), count+1, in.rule
-		}
-		if count == 1 {
-			m.log = m.appendOpen(*first)
-			continue
-		}
-		m.noteTime(first.triggered)
-		m.log = append(codec.Uint(codec.Uint(codec.Uint(m.begin(tagOpenMany), first.fact), start), count), steps...)
-	}
-	return m.log
-}
-
-func (m *Monitor) appendOpen(in instance) []byte {
-	m.noteTime(in.triggered)
-	fields := func(tag byte) []byte {
-		return codec.Uint(codec.Uint(codec.Uint(m.begin(tag), in.rule), in.fact+1), in.deadline)
-	}
-	switch in.answer {
-	case "":
-		return fields(tagOpen)
-	case m.instances.lastAnswer:
-		return codec.Bytes(fields(tagAnswered), "")
-	}
-	m.instances.lastAnswer = in.answer
-	return codec.Bytes(fields(tagAnswered), in.answer)
-}
 
 // edgeReader reads the edges of a wait record that has been decoded before.
 type edgeReader struct {

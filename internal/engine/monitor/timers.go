@@ -37,11 +37,20 @@ func later(now, d time.Duration) time.Duration {
 func (m *Monitor) nextTimer() timer {
 	for len(m.timers) > 0 {
 		t := m.timers[0]
-		if t.kind == waiterTimer && m.waiting.waiters[t.index].deadline != 0 ||
-			t.kind == instanceTimer && m.instances.list[t.index].deadline != 0 {
+		if t.kind == waiterTimer {
+			if m.waiting.waiters[t.index].deadline != 0 {
+				return t
+			}
+			m.timers.pop()
+			continue
+		}
+		g := m.instances.groupOf(t.index)
+		if g.timer == t && m.instances.list[t.index].deadline != 0 {
 			return t
 		}
-		m.timers.pop()
+		if m.timers.pop(); g.timer == t {
+			m.setTimer(g)
+		}
 	}
 	return timer{}
 }
