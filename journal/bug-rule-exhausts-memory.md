@@ -4,7 +4,7 @@
 
 **Cause.** Each string had a limit, and so had the count of nested items, but their bytes together had none.
 
-**Fix.** An evaluation keeps account of what it has made and still holds, and is unknown past 64 MiB (`rules/memory.go`). A part that gives a number or a boolean gives back all that it made, so a loop that only tests long strings has no limit.
+**Fix.** An evaluation keeps account of what it has made and still holds, and is unknown past 64 MiB (`rules/memory.go`). A part that gives a number or a boolean gives back all that it made, so a loop that only tests long strings has no limit. A value also remembered every result of an expression on it, for the life of its key. It now keeps at most twice its own size (`TestAValueRemembersOnlySmallResults`, where 100 results were kept without that).
 
 R26 also names searches of hours, and 1 GB for a search of 10,000 large values. Both stay. The contract allows no `limit` within 10,000 events, such a search delays only its key, and a withdrawal now ends it.
 

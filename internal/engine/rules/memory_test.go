@@ -43,3 +43,25 @@ func TestMatches(t *testing.T) {
 		}
 	}
 }
+
+func TestAValueRemembersOnlySmallResults(t *testing.T) {
+	set, err := Parse([]byte(ruleFile(50, func(i int) string {
+		return fmt.Sprintf(`when: t as t; require: a as x; where: x.s + "%d" == t.s && size(x.s) > t.n`, i)
+	})))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var ev Evaluator
+	text := strings.Repeat("a", 10_000)
+	v := ParseValue([]byte(`"` + text + `"`))
+	for i, rule := range set.Entity("e").Rules {
+		for k, want := range []string{fmt.Sprint(text, i), "10000"} {
+			if got := ev.Through(rule.Where.conditions[k].inputs[0].projection, &v, new(Value)); got.String() != want {
+				t.Fatalf("rule %d: got %.20s", i, got.String())
+			}
+		}
+	}
+	if n := len(v.more.projections); n < 50 || n > 52 {
+		t.Errorf("%d results are kept", n)
+	}
+}

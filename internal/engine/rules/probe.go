@@ -131,6 +131,10 @@ type Range struct {
 
 // Add widens the range to hold v.
 func (r *Range) Add(v *Value) {
+	if v.kind == kindOther { // it has no order here, and may be large
+		r.mixed = true
+		return
+	}
 	if r.low.Missing() {
 		r.low, r.high = *v, *v
 	}

@@ -20,6 +20,9 @@ type projected struct {
 	value Value
 }
 
+// keptBytes, and twice its own length, bound the results that a value remembers. A key may have thousands of values.
+const keptBytes = 1 << 10
+
 // Through returns what projection makes of v, or v itself if projection is nil. The result may be in scratch.
 func (ev *Evaluator) Through(projection *Projection, v, scratch *Value) *Value {
 	if projection == nil {
@@ -48,6 +51,11 @@ func (ev *Evaluator) Through(projection *Projection, v, scratch *Value) *Value {
 		return scratch
 	}
 	more := v.extras()
+	if int64(more.projectedBytes)+inner.held > int64(2*len(v.text)+keptBytes) {
+		*scratch = valueOf(result)
+		return scratch
+	}
+	more.projectedBytes += int32(inner.held)
 	more.projections = append(more.projections, projected{projection.id, valueOf(result)})
 	return &more.projections[len(more.projections)-1].value
 }

@@ -42,6 +42,8 @@ type extras struct {
 	rounded     *fingerprint
 	projections []projected
 	members     members // of a long list
+	// projectedBytes is what the results of projections hold.
+	projectedBytes int32
 	// fleeting says that boxed is too large to outlast its use.
 	fleeting bool
 }

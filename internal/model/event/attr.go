@@ -33,8 +33,9 @@ func Attr(attrs []byte, name string) (value []byte) {
 		if string(found) != name {
 			continue
 		}
+		first := value == nil
 		value = attrs[start:i:i]
-		if rest := attrs[i:]; bytes.IndexByte(rest, '\\') < 0 && !bytes.Contains(rest, codec.Unview(name)) {
+		if rest := attrs[i:]; first && bytes.IndexByte(rest, '\\') < 0 && !bytes.Contains(rest, codec.Unview(name)) {
 			break // the name cannot come again
 		}
 	}
