@@ -26,15 +26,7 @@ const (
 	yamlHint = `check the indentation; put a value that starts with a quote or holds ": " or " #" in single quotes`
 )
 
-var (
-	documentMarker = regexp.MustCompile(`^(---|\.\.\.)(\s|$)`)
-	innerTab       = regexp.MustCompile(`\S *\t[ \t]*\S`)
-	innerComment   = regexp.MustCompile(`\s#`)
-	unquotedTypes  = []token.Type{
-		token.StringType, token.BoolType, token.NullType, token.FloatType, token.InfinityType, token.NanType,
-		token.IntegerType, token.BinaryIntegerType, token.OctetIntegerType, token.HexIntegerType,
-	}
-)
+var documentMarker = regexp.MustCompile(`^(---|\.\.\.)(\s|$)`)
 
 // reader walks a file's YAML and collects its errors.
 type reader struct {
@@ -113,7 +105,13 @@ func (r *reader) document(start, end int) (bodies []ast.Node) {
 	if len(tokens) == 0 || tokens[0].Type == token.DirectiveType || !r.shallow(tokens) {
 		return nil
 	}
-	r.checkUnquoted(tokens)
+	for _, m := range misreadings(tokens) {
+		if r.allowance.stored {
+			r.lapses = append(r.lapses, m)
+		} else {
+			r.report(place{m.Line, m.Column}, m.Message, m.Hint)
+		}
+	}
 	file, err := parser.Parse(tokens, 0, parser.AllowDuplicateMapKey())
 	if err != nil {
 		at, message := placeOf(tokens[0]), err.Error()
@@ -129,31 +127,6 @@ func (r *reader) document(start, end int) (bodies []ast.Node) {
 		}
 	}
 	return bodies
-}
-
-// checkUnquoted refuses the unquoted values that the lexer gets wrong. It deletes a tab inside one,
-// and keeps a comment as text once one of the value's lines has started with "-".
-func (r *reader) checkUnquoted(tokens token.Tokens) {
-	for i, t := range tokens {
-		inBlock := i > 0 && (tokens[i-1].Type == token.LiteralType || tokens[i-1].Type == token.FoldedType)
-		if inBlock || !slices.Contains(unquotedTypes, t.Type) {
-			continue
-		}
-		if innerTab.MatchString(t.Origin) {
-			r.misread(placeOf(t), "a value without quotes has a tab in it", "type a space, or put the whole value in single quotes")
-		} else if innerComment.MatchString(t.Value) {
-			r.misread(placeOf(t), "a value of several lines has a comment in it", `put the comment above the field, or the value in single quotes if it holds " #"`)
-		}
-	}
-}
-
-// misread reports a mistake that a stored file may have.
-func (r *reader) misread(at place, message, hint string) {
-	if r.allowance.stored {
-		r.lapses = append(r.lapses, Error{Line: at.line, Column: at.column, Message: message, Hint: hint})
-	} else {
-		r.report(at, message, hint)
-	}
 }
 
 func (r *reader) shallow(tokens token.Tokens) bool {

@@ -9,6 +9,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/goccy/go-yaml"
+
+	"rove.example/rove/internal/engine/rules"
 )
 
 // File is a file of tests.
@@ -62,6 +64,9 @@ func Parse(text []byte) (*File, error) {
 		return nil, errors.New("the text is not UTF-8")
 	}
 	text = bytes.ReplaceAll(bytes.TrimPrefix(text, []byte("\ufeff")), []byte("\r\n"), []byte("\n"))
+	if err := rules.CheckUnquoted(text); err != nil {
+		return nil, err
+	}
 	decoder := yaml.NewDecoder(bytes.NewReader(text), yaml.Strict())
 	var f File
 	if err := decoder.Decode(&f); err != nil && !errors.Is(err, io.EOF) {
