@@ -6,7 +6,7 @@
 
 **Fix.** In a monitor that `fd5eef8` began and that has abridged values, such a value equals whatever it may have been rounded from (`rules/rounded.go`). A stored fraction equals another operand within a few roundings of it. A new value that rounding would change is kept whole there, so that it can be compared with those of both releases.
 
-Rounding everything in such monitors was weighed and dropped, since `160ee38` has added exact fingerprints to them and nothing tells the two apart. For the same reason, one case can't be mended: a value that `fd5eef8` abridged and an equal one that `160ee38` abridged still differ, as the digits of both are gone.
+Rounding everything in such monitors was weighed and dropped, since `160ee38` has added exact fingerprints to them and nothing tells the two apart. For the same reason, one case can't be mended: a value that `fd5eef8` abridged and an equal one that `160ee38` abridged still differ, as the digits of both are gone. `TestValuesThatTwoReleasesAbridgedMatch` shows that, and is marked as expected to fail.
 
 **Cost.** Those monitors use no index for objects or for expressions of one attribute. Their abridged values stay as coarse as `fd5eef8` made them.
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/verify/known"
 )
 
 func TestGuardsThatOnlyLookAlikeShareNothing(t *testing.T) {
@@ -41,4 +42,22 @@ func TestAConcurrentPairIsNamedAlikeInAnyOrder(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The mark is a timeout, and can't be taken back when the sure match comes.
+func TestAnUnknownMatchMarksAKeyInAnyOrderOrInNone(t *testing.T) {
+	var results []string
+	for _, order := range []string{`a:1 x; b:1 x {"n":2}`, `b:1 x {"n":2}; a:1 x`} {
+		m, events := load(t, compile(t, "never: x[attrs.n > 1]"), nil), script(order)
+		m.Fold(&events[0], 0, timeout)
+		m.Expire(doubtGrace)
+		m.Fold(&events[1], doubtGrace, timeout)
+		m.Expire(Forever)
+		results = append(results, fmt.Sprint(outcomes(m.Verdicts())))
+	}
+	var broken error
+	if results[0] != results[1] {
+		broken = fmt.Errorf("%s in one order, and %s in the other", results[0], results[1])
+	}
+	known.Bug(t, broken)
 }

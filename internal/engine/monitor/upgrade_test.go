@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"compress/gzip"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/verify/known"
 )
 
 var offerRules = []string{
@@ -24,8 +26,9 @@ func offer(i int) string {
 		i, float64(i)+0.1, strings.Repeat("n", 100+i), (100+i)/10, i%10)
 }
 
-// Release fd5eef8 wrote the state: three long events that take it past largeState, and then offers 0 to 99 from source s.
-func TestValuesThatWereAbridgedRoundedStillMatch(t *testing.T) {
+// oldOffers returns a state that release fd5eef8 wrote: three long events that take it past largeState, and then offers 0 to 99 from source s.
+func oldOffers(t *testing.T) []byte {
+	t.Helper()
 	file, err := os.Open("testdata/offers-fd5eef8.state.gz")
 	if err != nil {
 		t.Fatal(err)
@@ -39,7 +42,11 @@ func TestValuesThatWereAbridgedRoundedStillMatch(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	m := load(t, compile(t, offerRules...), state)
+	return state
+}
+
+func TestValuesThatWereAbridgedRoundedStillMatch(t *testing.T) {
+	m := load(t, compile(t, offerRules...), oldOffers(t))
 	for i := 100; i < 110; i++ {
 		m.Fold(new(newEvent("s", i+1, "a", offer(i))), 0, timeout)
 	}
@@ -51,6 +58,21 @@ func TestValuesThatWereAbridgedRoundedStillMatch(t *testing.T) {
 		}
 		wantVerdicts(t, m, want...)
 	}
+}
+
+// Release 160ee38 added a trigger with offer 1, which waits for event s:101. Neither release kept the offer's digits.
+func TestValuesThatTwoReleasesAbridgedMatch(t *testing.T) {
+	suffix, err := os.ReadFile("testdata/offer-160ee38.suffix")
+	if err != nil {
+		t.Fatal(err)
+	}
+	m := load(t, compile(t, offerRules...), append(oldOffers(t), suffix...))
+	foldAll(m, script("s:101 b"))
+	var broken error
+	if got := outcomes(m.Verdicts())[0]; got != "r0 x:1 satisfied" {
+		broken = errors.New(got)
+	}
+	known.Bug(t, broken)
 }
 
 func TestARepeatedMemberCountsAsRulesReadIt(t *testing.T) {
