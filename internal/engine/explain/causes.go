@@ -13,8 +13,14 @@ import (
 // seekMatch builds the nearest thing to a match in the trigger's past, and blames each step that fails.
 // If none does, only "where" can have stood in the way.
 func (q *inquiry) seekMatch() {
-	for _, chain := range q.rule.Pattern.Chains {
-		q.walkBack(chain)
+	if chains := q.rule.Pattern.Chains; q.pickMatch(chains) {
+		for _, p := range q.picks {
+			q.mark(p.vertex, schema.AsStep)
+		}
+	} else {
+		for _, chain := range chains {
+			q.walkBack(chain)
+		}
 	}
 	if len(q.finding.Causes) == 0 && q.rule.Pattern.Concurrent {
 		q.seekRace()
@@ -38,11 +44,11 @@ func (q *inquiry) seekMatch() {
 func (q *inquiry) walkBack(chain rules.Chain) {
 	target := q.trigger
 	for k, step := range slices.Backward(chain) {
-		candidates, reaches := q.eventsOf(step.Term).possible, in(q.clearBefore(target, step.Not))
+		candidates, reaches := q.spareFor(step.Term), in(q.clearBefore(target, step.Not))
 		v := cmp.Or(q.latest(candidates, reaches, in(q.prefix(chain[:k+1]))), q.latest(candidates, reaches))
 		switch {
 		case v == nil:
-			v = q.blameStep(step, target)
+			v = q.blameStep(step, candidates, target)
 		case q.trigger.before(v): // it leads to a later step that is itself too late
 			q.blameLateness(v)
 			q.mark(v, schema.AsOffender)
@@ -93,8 +99,7 @@ func (q *inquiry) blameBarrier(not *rules.Term, from, to *vertex, bound map[stri
 }
 
 // blameStep says why no event of a step leads to target, and returns the one that comes nearest, if any.
-func (q *inquiry) blameStep(step rules.Step, target *vertex) *vertex {
-	candidates := q.eventsOf(step.Term).possible
+func (q *inquiry) blameStep(step rules.Step, candidates []*vertex, target *vertex) *vertex {
 	if v := q.latest(candidates, in(target.past)); v != nil {
 		x := q.eventsOf(step.Not).sure
 		between := x[slices.IndexFunc(x, func(x *vertex) bool { return v.before(x) && x.before(target) })]
@@ -208,6 +213,9 @@ func (q *inquiry) blameWhere() {
 func (q *inquiry) seekAnswer() {
 	term := q.rule.Pattern.Chains[0][0].Term
 	candidates := q.eventsOf(term).sure
+	if q.earliest(candidates, q.trigger.before) == nil {
+		candidates = q.eventsOf(term).possible
+	}
 	if q.finding.Outcome == schema.Pending {
 		q.blame(schema.Awaiting, "%v waits for %s to follow it within %v.", q.trigger, term.Label, q.rule.Within)
 	}
@@ -219,6 +227,8 @@ func (q *inquiry) seekAnswer() {
 	}
 	q.mark(v, schema.AsOffender)
 	switch {
+	case slices.Contains(q.eventsOf(term).unknown, v):
+		q.blame(schema.GuardFailed, "%v happened, but %s can't be evaluated for it: %s.", v, term.Label, guardValues(term, v))
 	case v.before(q.trigger):
 		q.blame(schema.WrongOrder, "%v happened before %v, and the rule wants it after.", v, q.trigger)
 	case !q.trigger.before(v):

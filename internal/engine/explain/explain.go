@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/schema"
@@ -29,6 +30,7 @@ type Input struct {
 	// Rules are those that the monitor was born under. Without them, verdicts get no causes.
 	Rules   *rules.Entity
 	Monitor schema.Monitor
+	Reach   monitor.Reach // as of Monitor
 	// Arrivals were read after Monitor. They are in the order of arrival, repeats included.
 	Arrivals []Arrival
 	// Unread names the nodes whose trace logs could not be read, or not to the end.
@@ -92,6 +94,8 @@ func gaps(in *Input, g *graph) []string {
 	for _, v := range in.Monitor.Verdicts {
 		forgot := v.Reason == verdict.StateLost || v.Reason == verdict.Limit || v.Reason == verdict.Dropped && !has(schema.EventDropped)
 		add(v.Rule == verdict.Monitor && forgot, "The monitor may have missed events: %s.", v.Message)
+		// A key has one such verdict. In a file, no state can be lost behind it.
+		add(v.Rule == verdict.Monitor && in.Monitor.Host != "" && len(list) == 0, "The monitor is marked, so it would not show a later loss: %s.", v.Message)
 	}
 	return list
 }

@@ -50,7 +50,7 @@ func FromFile(ctx context.Context, entity *rules.Entity, key string, lines io.Re
 	} else if summary.Ended {
 		status = request.Ended
 	}
-	return &Input{Rules: entity, Arrivals: arrivals, Monitor: schema.Monitor{
+	return &Input{Rules: entity, Arrivals: arrivals, Reach: m.Reach(), Monitor: schema.Monitor{
 		Entity: entity.Name, Key: key, Status: status, Events: summary.Events, WaitingFor: m.Needs(), Verdicts: m.Verdicts(),
 	}}, nil
 }

@@ -166,7 +166,9 @@ func (g *graph) classify(all []*vertex, in *Input) {
 		awaited[id.Source] = append(awaited[id.Source], id.Seq)
 	}
 	var seen, gone uint64
+	highest := map[string]uint64{}
 	for _, v := range all {
+		highest[v.Source] = max(highest[v.Source], v.Seq)
 		switch seqs := awaited[v.Source]; {
 		case v.event != nil:
 			seen++
@@ -179,7 +181,8 @@ func (g *graph) classify(all []*vertex, in *Input) {
 			v.State, gone = schema.EventExpired, gone+1
 		}
 	}
-	g.unseen = max(gone, in.Monitor.Events-min(seen, in.Monitor.Events))
+	// Events that came after the monitor was read can make up the count, so the ends of the sources are compared too.
+	g.unseen = max(gone+in.Reach.Beyond(highest), in.Monitor.Events-min(seen, in.Monitor.Events))
 }
 
 // linkSources adds the edges of "after", and those that "resumes" implies.

@@ -8,8 +8,10 @@ import "time"
 type History struct {
 	ID uint64        `proto:"1"` // drawn at random
 	At time.Duration `proto:"2"` // cluster time
-	// Extent is the sum of the log indexes at which shards entered it. Of two histories with one parent, it tells which left later.
+	// Extent is the sum of the log indexes at which shards left the earlier histories. Of two histories with one parent, it tells which left later.
 	Extent uint64 `proto:"3"`
+	// Lossy means that shards may be reset as they enter it. Some may then go far back, whatever Extent says.
+	Lossy bool `proto:"9"`
 	// Restored means that an operator declared a restore. A shard that was in an earlier history is reset when it leaves that.
 	Restored bool `proto:"4"`
 }

@@ -106,6 +106,7 @@ type Monitor struct {
 	Hops, Events uint64
 	RulesVersion uint64
 	WaitingFor   []event.ID
+	Reach        []byte // a monitor.Reach
 	Verdicts     []verdict.Verdict
 	// VerdictsTruncated says that the oldest were left out, for their size.
 	VerdictsTruncated bool

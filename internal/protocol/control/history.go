@@ -65,14 +65,17 @@ func (l *leader) updateHistories(old, next *cluster.View, now time.Duration) {
 // enterHistory lets the shards that restart together share one history, which keeps cursors short.
 // It never reuses one that another leader began, since the view may have been restored since.
 func (l *leader) enterHistory(v *cluster.View, s *cluster.Shard, end uint64, now time.Duration) {
-	if n := len(v.Histories); n == 0 || v.Histories[n-1].ID != l.history || s.History == uint64(n) {
-		l.beginHistory(v, cluster.History{At: now})
+	lossy := s.Resets > 0 && s.ResetAt == now
+	if n := len(v.Histories); n == 0 || v.Histories[n-1].ID != l.history || s.History == uint64(n) || lossy && !v.Histories[n-1].Lossy {
+		l.beginHistory(v, cluster.History{At: now, Lossy: lossy})
 	}
-	s.History = uint64(len(v.Histories))
-	v.Histories[s.History-1].Extent += end
+	for ; s.History < uint64(len(v.Histories)); s.History++ {
+		v.Histories[s.History].Extent += end
+	}
 }
 
 func (l *leader) beginHistory(v *cluster.View, h cluster.History) {
+	h.Lossy = h.Lossy || h.Restored
 	h.ID = l.cfg.Rand.Uint64() ^ l.incarnation
 	v.Histories, l.history = append(v.Histories, h), h.ID
 }

@@ -48,6 +48,7 @@ type Found struct {
 	Host                cluster.NodeID
 	Hops, Events, Rules uint64
 	WaitingFor          []event.ID
+	Reach               []byte // a monitor.Reach
 	Verdicts            []byte
 	// Earlier, if set, is the log index of the newest verdicts that were left out.
 	Earlier uint64
@@ -60,7 +61,7 @@ func (m *Found) Append(b []byte) []byte {
 	for _, id := range m.WaitingFor {
 		b = codec.Uint(codec.Bytes(b, id.Source), id.Seq)
 	}
-	return appendIfSet(codec.Bytes(b, m.Verdicts), m.Earlier)
+	return appendIfSet(codec.Bytes(codec.Bytes(b, m.Reach), m.Verdicts), m.Earlier)
 }
 
 // Read decodes the fields.
@@ -70,7 +71,7 @@ func (m *Found) Read(r *codec.Reader) {
 	for range r.Count() {
 		m.WaitingFor = append(m.WaitingFor, event.ID{Source: r.Text(), Seq: r.Uint()})
 	}
-	m.Verdicts, m.Earlier = r.Bytes(), readIfSet(r)
+	m.Reach, m.Verdicts, m.Earlier = r.Bytes(), r.Bytes(), readIfSet(r)
 }
 
 // Bookmark is a reader's place in one shard, with what decides whether it has missed verdicts.

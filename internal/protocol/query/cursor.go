@@ -46,6 +46,9 @@ func startCursor(view *cluster.View, now time.Duration) Cursor {
 func (c *Cursor) String() string {
 	body := codec.Uint(peerproto.AppendTime(codec.Fixed64(nil, c.Cluster), c.Since), len(c.Histories))
 	for _, h := range c.Histories[max(0, len(c.Histories)-ancestors):] {
+		if h.Lossy {
+			h.Extent = 0 // a reader can't be taken to have seen anything that came before it
+		}
 		body = codec.Uint(codec.Fixed64(body, h.ID), h.Extent)
 	}
 	usual := Place{c.median(func(p Place) uint64 { return p.History }), c.median(func(p Place) uint64 { return p.After })}
@@ -161,8 +164,11 @@ func parseCursor(text string, view *cluster.View) (c Cursor, rewound bool, err e
 	if shared == ours || slices.ContainsFunc(view.Shards, func(s cluster.Shard) bool { return s.Comparing() }) {
 		return c, false, request.ErrUnavailable // this node is behind, or the shards have yet to say where they go on from
 	}
-	// If this cluster stayed longer in the shared history than the reader's did, it has verdicts there that the reader never saw.
-	safe := found && view.Histories[shared].Extent <= theirs.history(shared+1).Extent
+	// If this cluster kept more of the shared history than any of the reader's later ones, it has verdicts there that the reader never saw.
+	safe := found
+	for later := shared + 1; safe && later <= theirs.newest; later++ {
+		safe = view.Histories[shared].Extent <= theirs.history(later).Extent
+	}
 	for i := range c.Places {
 		switch p := &c.Places[i]; {
 		case p.History <= shared:

@@ -46,6 +46,7 @@ func (c *Calls) found(m *peerproto.Found) {
 	l := c.lookups[i]
 	if l.from == 0 {
 		l.answer = request.Monitor{Status: m.Status, Host: m.Host, Hops: m.Hops, Events: m.Events, RulesVersion: m.Rules, WaitingFor: m.WaitingFor}
+		l.answer.Reach = bytes.Clone(m.Reach)
 	}
 	l.portions, l.bytes, l.from = append(l.portions, bytes.Clone(m.Verdicts)), l.bytes+len(m.Verdicts), m.Earlier
 	if l.from != 0 && l.bytes < maxListed {

@@ -23,7 +23,7 @@ func (s *Server) explanation(ctx context.Context, entity, key string) (any, erro
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	m, err := s.monitor(ctx, entity, key)
+	m, err := s.backend.Monitor(ctx, entity, key)
 	if err != nil {
 		return nil, err
 	}
@@ -31,7 +31,7 @@ func (s *Server) explanation(ctx context.Context, entity, key string) (any, erro
 	if err != nil {
 		return nil, err
 	}
-	in := explain.Input{Monitor: m, Arrivals: make([]explain.Arrival, len(trace.Events))}
+	in := explain.Input{Monitor: s.describeMonitor(entity, key, &m), Reach: m.Reach, Arrivals: make([]explain.Arrival, len(trace.Events))}
 	if in.Rules, err = s.rulesOfVersion(ctx, entity, m.RulesVersion); err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
 )
 
@@ -38,6 +39,10 @@ func (s *Server) monitor(ctx context.Context, entity, key string) (schema.Monito
 	if err != nil {
 		return schema.Monitor{}, err
 	}
+	return s.describeMonitor(entity, key, &m), nil
+}
+
+func (s *Server) describeMonitor(entity, key string, m *request.Monitor) schema.Monitor {
 	view := s.backend.Standing().View
 	return schema.Monitor{
 		Entity: entity, Key: key, Status: m.Status,
@@ -45,7 +50,7 @@ func (s *Server) monitor(ctx context.Context, entity, key string) (schema.Monito
 		Spares: nodeNames(view, sparesOf(view, entity, key)),
 		Hops:   m.Hops, Events: m.Events, RulesVersion: m.RulesVersion,
 		WaitingFor: orEmpty(m.WaitingFor), Verdicts: orEmpty(m.Verdicts), VerdictsTruncated: m.VerdictsTruncated,
-	}, nil
+	}
 }
 
 func sparesOf(view *cluster.View, entity, key string) (spares []cluster.NodeID) {

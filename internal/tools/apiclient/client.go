@@ -52,7 +52,7 @@ func (c Config) ParseURLs() (urls []*url.URL, err error) {
 		}
 		u, err := url.Parse(strings.TrimRight(raw, "/"))
 		if err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
-			return nil, fmt.Errorf("%q is not an http or https URL", raw)
+			return nil, fmt.Errorf("%q is not an http or https URL", raw[strings.LastIndexByte(raw, '@')+1:])
 		}
 		urls = append(urls, u)
 	}
@@ -79,6 +79,7 @@ func (c Config) TLS() (*tls.Config, error) {
 // It is safe for concurrent use.
 type Client struct {
 	urls    []string
+	shown   []string // the same with no passwords, for messages
 	token   string
 	http    *http.Client
 	current atomic.Int32 // index in urls
@@ -110,7 +111,7 @@ func New(c Config) (*Client, error) {
 	}
 	client := &Client{token: strings.TrimSpace(c.Token), http: &http.Client{Transport: transport}}
 	for _, u := range urls {
-		client.urls = append(client.urls, u.String())
+		client.urls, client.shown = append(client.urls, u.String()), append(client.shown, u.Redacted())
 	}
 	return client, nil
 }
@@ -223,7 +224,7 @@ func (c *Client) open(ctx context.Context, node int, method, path string, body [
 	}
 	resp, err := c.http.Do(req)
 	if err != nil {
-		return nil, fmt.Errorf("no answer from %s: %w", c.urls[node], errors.Unwrap(err))
+		return nil, fmt.Errorf("no answer from %s: %w", c.shown[node], errors.Unwrap(err))
 	}
 	if resp.StatusCode < http.StatusMultipleChoices || resp.StatusCode == http.StatusConflict {
 		return resp, nil
@@ -232,7 +233,7 @@ func (c *Client) open(ctx context.Context, node int, method, path string, body [
 	refusal := &Error{Status: resp.StatusCode}
 	text, _ := io.ReadAll(io.LimitReader(resp.Body, 1<<20))
 	if json.Unmarshal(text, &refusal.Body) != nil || refusal.Body.Message == "" {
-		refusal.Body.Message = fmt.Sprintf("%s answered %s: %.200s", c.urls[node], resp.Status, bytes.TrimSpace(text))
+		refusal.Body.Message = fmt.Sprintf("%s answered %s: %.200s", c.shown[node], resp.Status, bytes.TrimSpace(text))
 	}
 	return nil, refusal
 }

@@ -188,7 +188,7 @@ func (s *Verdicts) connect() error {
 		query.Set("follow", "true")
 	}
 	ctx, hangUp := context.WithCancelCause(s.ctx)
-	silent := fmt.Errorf("%s has gone silent", s.client.urls[s.node])
+	silent := fmt.Errorf("%s has gone silent", s.client.shown[s.node])
 	s.hangUp, s.watchdog = hangUp, time.AfterFunc(silenceLimit, func() { hangUp(silent) })
 	defer s.watchdog.Stop()
 	response, err := s.request(ctx, query.Encode())
@@ -199,7 +199,7 @@ func (s *Verdicts) connect() error {
 	if kind := response.Header.Get("Content-Type"); !strings.HasPrefix(kind, schema.VerdictsType) {
 		hangUp(nil)
 		response.Body.Close()
-		return fmt.Errorf("%s is not a rove node: its /v1/verdicts has the content type %q, not %s", s.client.urls[s.node], kind, schema.VerdictsType)
+		return fmt.Errorf("%s is not a rove node: its /v1/verdicts has the content type %q, not %s", s.client.shown[s.node], kind, schema.VerdictsType)
 	}
 	s.response, s.lines = response, bufio.NewScanner(watchedReader{response.Body, s.watchdog, s.query.OnWait})
 	s.readyAt = time.Now()
@@ -293,7 +293,7 @@ func (s *Verdicts) checkReady() error {
 	if s.line.Ready == nil || *s.line.Ready {
 		s.readyAt = time.Now()
 	} else if time.Since(s.readyAt) > unreadyLimit {
-		return fmt.Errorf("%s is not ready, and may not hear of new verdicts", s.client.urls[s.node])
+		return fmt.Errorf("%s is not ready, and may not hear of new verdicts", s.client.shown[s.node])
 	}
 	return nil
 }
