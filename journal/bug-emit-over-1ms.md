@@ -8,7 +8,7 @@ Found by a tester of the clients (clients-24, R35).
 
 **Fix.** Node.js writes to a small map beside the token. Go keeps up to 256 spare states in each table.
 
-**Other ways.** We guessed that the allocations caused most of Go's late calls, and they did not. In one execution trace of 45 late calls, 21 were preempted by the scheduler, 13 showed no event of the runtime, 4 waited for a key table's lock, and 7 met the garbage collector. `Emit` took 1.7 times the loop's total time, since the loop matches its median, so it is open to preemption that much longer. The lock's waits were left as they are.
+**Other ways.** We guessed that the allocations caused most of Go's late calls, and they did not. In one execution trace of 45 late calls, 21 were preempted by the scheduler, 13 showed no event of the runtime, 4 waited for a key table's lock, and 6 met the garbage collector. `Emit` took 1.7 times the loop's total time, since the loop matches its median, so it is open to preemption that much longer. The lock's waits were left as they are.
 
 **Test.** "emitting does not copy a wide flow" in `clients/node/test/edges.test.ts` failed without the fix. `TestNewKeysTakeTheStatesOfEvictedOnes` counted 99 allocations for 100 keys.
 
