@@ -32,7 +32,7 @@ var mutants = []mutant{
 	{"needs_distinct_ballots", logCode + "ballot.go", "*MaxMembers + uint64(position)", "*MaxMembers + 0*uint64(position)"},
 	{"needs_enough_promises", logCode + "election.go", "case silent+restarted < epoch.Quorum:", "case silent+restarted <= epoch.Quorum:"},
 	{"needs_latest_ballot", logCode + "ballot.go", "p.Last.Compare(other.Last), cmp.Compare(p.End, other.End)", "cmp.Compare(p.End, other.End), p.Last.Compare(other.Last)"},
-	{"needs_past_sealed", logCode + "election.go", "max(e.evidence, e.weigh(past))", "min(e.evidence, e.weigh(past))"},
+	{"needs_past_sealed", logCode + "election.go", "max(e.evidence, g.weigh(past))", "min(e.evidence, g.weigh(past))"},
 	{"needs_start_on_quorum", logCode + "leader.go", "return g.leader.agreeOn(g.leader.first)", "return true"},
 	{"needs_report_of_epoch", plannerCode + "report.go", "v.Shards[r.Shard].Epoch == r.Epoch", "v.Shards[r.Shard].Epoch >= r.Epoch"},
 	{"needs_restart_fenced", logCode + "group.go", "g.promise(Ballot{Epoch: placement.Epoch})", ""},

@@ -23,6 +23,7 @@ type Network struct {
 	mute    map[string]bool // nodes that nobody hears
 	deaf    map[string]bool // nodes that hear nobody
 	apart   map[string]bool // nodes that reach only each other
+	severed [2]string       // nodes that reach all but each other
 	links   map[string]Link // what happens to the bytes that a node sends
 	sockets map[io.Closer]struct{}
 	closed  bool
@@ -84,6 +85,14 @@ func (n *Network) Isolate(nodes ...string) {
 	n.changed.Broadcast()
 }
 
+// CutLink stops the traffic between two nodes. It replaces the last call.
+func (n *Network) CutLink(a, b string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.severed = [2]string{a, b}
+	n.changed.Broadcast()
+}
+
 // Heal ends the node's cut.
 func (n *Network) Heal(node string) { n.Cut(node, false, false) }
 
@@ -118,7 +127,7 @@ func (n *Network) relay(caller net.Conn, to, addr string) {
 func (n *Network) await(from, to string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for (n.mute[from] || n.deaf[to] || n.apart[from] != n.apart[to]) && !n.closed {
+	for (n.mute[from] || n.deaf[to] || n.apart[from] != n.apart[to] || n.severed == [2]string{from, to} || n.severed == [2]string{to, from}) && !n.closed {
 		n.changed.Wait()
 	}
 }

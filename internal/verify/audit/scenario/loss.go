@@ -148,6 +148,7 @@ func bothHolders(s *stage) {
 		// A witness keeps a new state until it hears that it is committed, so it may have the whole of a young one.
 		if before := placed[h]; m.Status == before.Status && m.Events == before.Events && m.Status != request.Inconclusive {
 			intact = append(intact, h.Key)
+			h.Spare() // so its next event must be judged in full, and it may never be marked
 			return
 		}
 		s.Assert(showsLoss, m.Status == request.Inconclusive, "%s after the timeout: %+v", h.Key, m)
@@ -157,7 +158,7 @@ func bothHolders(s *stage) {
 	live, ended = slices.DeleteFunc(live, isIntact), slices.DeleteFunc(ended, isIntact)
 	s.Assert(showsLoss, len(intact) < len(doomed), "none of %d monitors without holders was lost", len(doomed))
 	s.awaitMarks(live, verdict.StateLost, patience)
-	s.send(survivors, steps(ended, "pinged")...)
+	s.send(survivors, steps(slices.Concat(ended, intact), "pinged")...)
 	s.awaitMarks(ended, verdict.StateLost, patience)
 	s.start(victims...)
 	s.awaitHealth()
