@@ -1,6 +1,9 @@
 package cluster
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // History begins whenever shards go on from disks that may be old: after a power cut or a restore, which look
 // alike. Histories are numbered from 1, in the order of View.Histories, and a cluster is founded in history 0.
@@ -14,6 +17,27 @@ type History struct {
 	Lossy bool `proto:"9"`
 	// Restored means that an operator declared a restore. A shard that was in an earlier history is reset when it leaves that.
 	Restored bool `proto:"4"`
+	// From is the index of the last view before that declaration, or 0 if an earlier release made it. Any later one that lacks this history was given up.
+	From uint64 `proto:"5"`
+}
+
+// LastRestore is the ID of the history that the last declared restore began, or 0.
+func (v *View) LastRestore() uint64 {
+	for _, h := range slices.Backward(v.Histories) {
+		if h.Restored {
+			return h.ID
+		}
+	}
+	return 0
+}
+
+// Continues reports whether the view has come from another, which lacks a restore that it has. If not, a restore gave the other up.
+func (v *View) Continues(old *View) bool {
+	n := len(old.Histories)
+	if v.Index <= old.Index || n > len(v.Histories) || n > 0 && old.Histories[n-1].ID != v.Histories[n-1].ID {
+		return false
+	}
+	return !slices.ContainsFunc(v.Histories[n:], func(h History) bool { return h.From != 0 && h.From < old.Index })
 }
 
 // RestoredSince reports whether a restore was declared after the history with this number began.

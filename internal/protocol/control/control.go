@@ -34,8 +34,14 @@ type Config struct {
 	// NotBefore is the last cluster time that this node wrote down elsewhere. After a
 	// power cut, time goes on from there, and not from the last change of the view.
 	NotBefore time.Duration
-	Rand      *rand.Rand
-	Log       *slog.Logger
+	// Restored is set if an operator has marked this disk as one from a backup. It is called once the saved state says so too.
+	Restored func()
+	// Forget drops what the node has of shards, since a restore has given that up. If any has tables, it drops nothing and reports false.
+	Forget func() bool
+	// RefusedPeer, if set, says why the node has lately been unable to talk to a peer that is there, or "".
+	RefusedPeer func() string
+	Rand        *rand.Rand
+	Log         *slog.Logger
 }
 
 // Env is the network and the disk. Its methods must not call the Control.
@@ -72,6 +78,7 @@ type Control struct {
 	missedTimer timer
 
 	disk      disk
+	restore   restore
 	founding  founding
 	follower  follower
 	departure departure
@@ -105,6 +112,9 @@ func New(cfg Config, env Env, saved []byte, now time.Duration) (*Control, error)
 			return nil, fmt.Errorf("read the saved control state: %w", err)
 		}
 	}
+	if cfg.Restored != nil {
+		c.restore.savedRestore = savedRestore{Pending: true, Apart: c.state.Index > 0, Known: c.state.LastRestore()}
+	}
 	c.lineage = c.lineage.extend(c.incarnation, c.state.Named(cfg.Name))
 	return c, nil
 }
@@ -120,6 +130,7 @@ func (c *Control) Tick(now time.Duration) {
 		c.tickRing()
 		c.tickVoter()
 		c.tickRecovery()
+		c.tickRestore()
 	}
 	c.tickCaller()
 	if c.leader != nil {
@@ -162,11 +173,14 @@ func (c *Control) Receive(now time.Duration, msg []byte) error {
 	if ours, err := c.checkCluster(&m); !ours {
 		return err
 	}
-	if m.Cluster != 0 && c.cluster != 0 {
+	handle := handlers[m.Kind]
+	if c.state.Index > 0 && m.Index > 0 && m.Line != c.line() {
+		handle = (*Control).screen
+	} else if m.Cluster != 0 && c.cluster != 0 {
 		c.offset = max(c.offset, m.Time-now)
 		c.noteIndex(m.From, m.Index)
 	}
-	if err := handlers[m.Kind](c, &m); err != nil {
+	if err := handle(c, &m); err != nil {
 		return fmt.Errorf("control message of kind %d from %q: %w", m.Kind, m.From, err)
 	}
 	c.settle()
@@ -192,10 +206,15 @@ func (c *Control) SetDiskStalled(stalled bool) {
 // SetStored says how many bytes this node's shards take on its disk.
 func (c *Control) SetStored(bytes uint64) { c.copyTime = placement.CopyTime(bytes) }
 
-// View returns the newest view, or nil until this process is admitted. From
+// View returns the newest view, or nil until this process is admitted and any restore of its disk is declared. From
 // then on, each of its seats is in an epoch that began after its start was known.
 // The pointer changes exactly when the view does.
-func (c *Control) View() *cluster.View { return c.view }
+func (c *Control) View() *cluster.View {
+	if c.restore.Pending {
+		return nil
+	}
+	return c.view
+}
 
 // Self is this node's id, or 0 until it is admitted.
 func (c *Control) Self() cluster.NodeID { return c.self }

@@ -106,9 +106,6 @@ func (l *leader) tickPeers() {
 		l.urgent = l.urgent || p.wants(l.now) != p.state
 	}
 	l.joiners = slices.DeleteFunc(l.joiners, func(j joiner) bool { return j.drafted && l.now-j.at > restartGrace })
-	if l.seedTimer.due(l.now, listenFirst/4) {
-		l.remindSeeds()
-	}
 }
 
 func (l *leader) pingPeer(n *cluster.Node, p *peer) {
@@ -120,13 +117,6 @@ func (l *leader) pingPeer(n *cluster.Node, p *peer) {
 	if p.silent {
 		p.pingAt = l.now + max(time.Second, beatFor(len(l.state.Nodes)))
 	}
-}
-
-// remindSeeds keeps founders that came back empty from founding a second cluster.
-func (l *leader) remindSeeds() {
-	l.refer(slices.DeleteFunc(slices.Clone(l.cfg.Seeds), func(addr string) bool {
-		return slices.ContainsFunc(l.state.Nodes, func(n cluster.Node) bool { return n.Addr == addr && n.Working() })
-	})...)
 }
 
 // probe pings a node now, and gives up on it unless it answers within the timeout.

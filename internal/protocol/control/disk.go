@@ -22,6 +22,10 @@ func (c *Control) Saved(now time.Duration) {
 	c.advance(now)
 	c.follower.news = c.follower.news || c.disk.synced == 0 && !c.admitted // it has its lineage to show
 	c.disk.synced, c.disk.syncedIndex = c.disk.begun, c.disk.begunIndex
+	if noted := c.cfg.Restored; noted != nil {
+		c.cfg.Restored = nil
+		noted()
+	}
 	if g := c.voter.group; g != nil {
 		g.Synced(c.disk.synced)
 	}
@@ -45,7 +49,7 @@ func (c *Control) flushDisk() {
 		return
 	}
 	d.begun, d.begunIndex, d.begunAt, d.wanted = d.begun+1, c.state.Index, c.now, false
-	c.env.Save(seal(savedState{c.cfg.Name, c.Now(c.now), c.voter.logID, c.ownLog().Stored(), c.state.Whole(), c.missed, c.lineage}))
+	c.env.Save(seal(savedState{c.cfg.Name, c.Now(c.now), c.voter.logID, c.ownLog().Stored(), c.state.Whole(), c.missed, c.lineage, c.restore.savedRestore}))
 }
 
 // savedState is all that a node keeps of the control group.
@@ -57,6 +61,7 @@ type savedState struct {
 	State   state.Change        `proto:"5"`
 	Missed  missed              `proto:"6"`
 	Lineage []uint64            `proto:"7"`
+	Restore savedRestore        `proto:"8"`
 }
 
 func readSaved(blob []byte) (savedState, error) {
@@ -84,7 +89,7 @@ func (c *Control) load(blob []byte) error {
 	if c.state, err = c.state.Apply(saved.State); err != nil {
 		return err
 	}
-	c.missed, c.lineage = saved.Missed, saved.Lineage
+	c.missed, c.lineage, c.restore.savedRestore = saved.Missed, saved.Lineage, saved.Restore
 	c.voter.logID, c.cluster, c.offset = saved.LogID, c.state.Cluster, max(saved.Clock, c.cfg.NotBefore)-c.now
 	return nil
 }

@@ -226,6 +226,10 @@ func (c *Control) applyChange(change state.Change) error {
 		c.fail(err)
 		return err
 	}
+	if c.losesRules(next) {
+		c.fail(fmt.Errorf("the cluster has gone on without rules that this node has used: %w", ErrStartAgain))
+		return nil
+	}
 	if from == 0 {
 		change = nil
 	}
@@ -240,6 +244,7 @@ func (c *Control) adopt(next *state.State, change state.Change) {
 	c.noteMissed(old, next)
 	c.state, f.fetchWait = next, 0
 	f.remember(change)
+	c.noticeDeclaration()
 	me := next.Named(c.cfg.Name)
 	admitted := me != nil && me.Incarnation == c.incarnation
 	switch {

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,12 +15,17 @@ import (
 // foundingIndex is the index of a cluster's first state. The founders' Raft ids lie below it.
 const foundingIndex = maxVoters + 1
 
+// ErrSecondCluster ends a process whose cluster has never had rules, and so has no data, once it hears of one that has.
+// The node should start again with an empty disk, and then joins that one.
+var ErrSecondCluster = errors.New("the seeds founded a second cluster while they were cut off from the first")
+
 // founding is a node's search for its cluster. The seed with the lowest address
 // founds one, once every seed has listened for a while and heard of none.
 type founding struct {
-	blanks  map[string]blank // by address
-	foreign []string         // seeds that belong to another cluster
-	timer   timer
+	blanks   map[string]blank // by address
+	foreign  []string         // seeds that belong to another cluster
+	timer    timer
+	reminder timer
 	// living means that the cluster that this node heard of, at heard, has committed something.
 	living bool
 	heard  time.Duration
@@ -39,13 +45,38 @@ func (c *Control) tickFounding() {
 	if f := &c.founding; c.cluster != 0 && c.state.Index == 0 && !f.living && c.now-f.heard > listenFirst {
 		c.join(0, 0) // its founder crashed before anyone had its state
 	}
-	if c.cluster != 0 || !c.founder() || c.now-c.started < listenFirst || !c.founding.timer.due(c.now, retry) {
+	if c.state.Index > 0 && c.led() && c.founding.reminder.due(c.now, c.remindEvery()) {
+		c.remindSeeds()
+	}
+	if c.cluster != 0 || !c.founder() || c.now-c.started < listenFirst || !c.founding.timer.due(c.now, retry) || c.refusedPeer() != "" {
 		return
 	}
 	c.send(kindBlank, blankFounder{c.node(), c.seedList()}, c.cfg.Seeds...)
 	if c.cfg.Seeds[0] == c.cfg.Addr && c.whyNotFound() == "" {
 		c.found()
 	}
+}
+
+// remindSeeds keeps founders that came back empty from founding a second cluster. Every node does it, since any link may be the only one.
+func (c *Control) remindSeeds() {
+	c.refer(slices.DeleteFunc(slices.Clone(c.cfg.Seeds), func(addr string) bool {
+		return slices.ContainsFunc(c.state.Nodes, func(n cluster.Node) bool { return n.Addr == addr && n.Working() })
+	})...)
+}
+
+func (c *Control) remindEvery() time.Duration {
+	if c.leader != nil {
+		return listenFirst / 4
+	}
+	return max(listenFirst/4, beatFor(len(c.state.Nodes)))
+}
+
+// refusedPeer says why this node can't talk to one that may belong to a living cluster, or "".
+func (c *Control) refusedPeer() string {
+	if c.cfg.RefusedPeer == nil {
+		return ""
+	}
+	return c.cfg.RefusedPeer()
 }
 
 func (c *Control) onBlank(m *message, b blankFounder) error {
@@ -89,6 +120,8 @@ func (c *Control) whyNoCluster() string {
 		return fmt.Sprintf("waiting for a cluster at the seeds %s (this node's address, %s, is not one of them)", c.seedList(), c.cfg.Addr)
 	case c.now-c.started < listenFirst:
 		return "listening for a living cluster before founding one"
+	case c.refusedPeer() != "":
+		return "not founding a cluster, since another may be running: " + c.refusedPeer()
 	}
 	if why := c.whyNotFound(); why != "" {
 		return why
@@ -132,7 +165,7 @@ func (c *Control) join(id uint64, clock time.Duration) {
 
 // checkCluster reports whether a message is for this node's cluster. A node
 // joins the first cluster that it hears of. It leaves one only if that never
-// committed anything, as when a founder crashed half-way and founded again.
+// committed anything, as when a founder crashed half-way and founded again, or if it never had rules.
 func (c *Control) checkCluster(m *message) (ours bool, err error) {
 	if m.Cluster != c.cluster && (c.cluster == 0 && m.Index > 0 || c.state.Index <= foundingIndex && m.Index > foundingIndex) {
 		c.join(m.Cluster, m.Time)
@@ -145,8 +178,11 @@ func (c *Control) checkCluster(m *message) (ours bool, err error) {
 		return true, nil
 	case m.Cluster == 0 || c.cluster == 0:
 		return m.Kind == kindStatus, nil
+	case m.Led && m.Ruled && len(c.state.Rules) == 0:
+		c.fail(fmt.Errorf("%w, which %s belongs to", ErrSecondCluster, m.From))
 	case m.Kind == kindStatus:
 		c.send(kindForeign, nil, m.From)
+	case m.Kind == kindForeign && !m.Ruled && len(c.state.Rules) > 0 && (c.led() || c.now-c.started < groupLost): // those seeds may be about to yield
 	case m.Kind == kindForeign && m.Index > foundingIndex:
 		c.noteForeign(m.From)
 	}

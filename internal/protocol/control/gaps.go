@@ -1,6 +1,7 @@
 package control
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -8,6 +9,15 @@ import (
 	"rove.example/rove/internal/protocol/control/placement"
 	"rove.example/rove/internal/protocol/control/state"
 )
+
+// ErrStartAgain ends a process that has worked under a view which the cluster has given up. It should start again on the same disk.
+var ErrStartAgain = errors.New("start it again")
+
+// losesRules reports whether this process has had rules that a state lacks. Their numbers come again, and it keeps what it has made of them by number.
+func (c *Control) losesRules(next *state.State) bool {
+	had := c.state.Rules
+	return c.view != nil && broken(c.state.Mark.Term, next.Mark.Term) && (len(had) > len(next.Rules) || !slices.Equal(had, next.Rules[:len(had)]))
+}
 
 // noteMissed looks whether the group has gone on without the state that this node had. That takes
 // several old disks, or an operator's word. The shards that changed since may have commits that no member knows of.

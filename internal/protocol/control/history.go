@@ -10,13 +10,13 @@ import (
 )
 
 // DeclareRestore is an operator's word that several disks were put back from a backup. Every shard compares
-// its disks and is reset. That is left out if a restore has been declared since the history with this number began.
-func (c *Control) DeclareRestore(history uint64, done func(error)) {
-	c.call(request{Op: opRestored, Data: codec.Uint(nil, history)}, func(_ uint64, err error) { done(err) })
+// its disks and is reset. That is left out if another restore has been declared since the known one.
+func (c *Control) DeclareRestore(known uint64, done func(error)) {
+	c.call(request{Op: opRestored, Data: codec.Uint(nil, known)}, func(_ uint64, err error) { done(err) })
 }
 
-// History is the number of the newest history that this node knows of, even before it is admitted.
-func (c *Control) History() uint64 { return uint64(len(c.state.Histories)) }
+// LastRestore names the last declared restore that this node knows of, even before it is admitted.
+func (c *Control) LastRestore() uint64 { return c.state.LastRestore() }
 
 // StopMarking is an operator's word that no key which a reset may have lost will get another event.
 func (c *Control) StopMarking(done func(error)) {
@@ -53,12 +53,14 @@ func (l *leader) updateHistories(old, next *cluster.View, now time.Duration) {
 		}
 		l.enterHistory(next, s, r.End, now)
 	}
-	for _, r := range l.requests {
-		if in := codec.NewReader(r.Data); r.Op == opRestored && !next.RestoredSince(in.Uint()) {
-			l.log.Warn("an operator has declared a restore: every shard marks the monitors that may have lost events")
-			l.beginHistory(next, cluster.History{At: now, Restored: true})
-			placement.Restored(next)
-		}
+	declares := func(r request) bool {
+		in := codec.NewReader(r.Data)
+		return r.Op == opRestored && in.Uint() == old.LastRestore()
+	}
+	if l.restore.Pending || slices.ContainsFunc(l.requests, declares) {
+		l.log.Warn("an operator has declared a restore: every shard marks the monitors that may have lost events")
+		l.beginHistory(next, cluster.History{At: now, Restored: true, From: old.Index})
+		placement.Restored(next)
 	}
 }
 

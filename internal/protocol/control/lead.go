@@ -27,7 +27,6 @@ type leader struct {
 	graceUntil time.Duration // nodes that have not answered yet may still be starting
 	planner    placement.Planner
 	beatTimer  timer
-	seedTimer  timer
 	roundTimer timer
 
 	voterHeard map[uint64]time.Duration // by Raft id

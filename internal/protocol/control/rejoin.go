@@ -58,15 +58,20 @@ func (c *Control) onDisk(m *message, a diskAnswer) error {
 	if err != nil || a.Asker != c.incarnation {
 		return err
 	}
-	d := answeredDisk{consensus.Disk{Live: a.Live, Led: a.Led, Leads: a.Leads, Log: log}, m.Index, c.now, a.LogID}
-	if c.recovery != nil {
-		c.recovery.disks[m.From] = d
-	}
-	if j := c.voter.rejoin; j != nil {
-		j.disks[a.Name] = d
+	c.noteAnswer(a.Name, m.From, answeredDisk{consensus.Disk{Live: a.Live, Led: a.Led, Leads: a.Leads, Log: log}, m.Index, c.now, a.LogID})
+	if c.voter.rejoin != nil {
 		c.noteVoterAddr(a.Voter, m.From)
 	}
 	return nil
+}
+
+func (c *Control) noteAnswer(name, addr string, d answeredDisk) {
+	if c.recovery != nil {
+		c.recovery.disks[addr] = d
+	}
+	if j := c.voter.rejoin; j != nil {
+		j.disks[name] = d
+	}
 }
 
 func (c *Control) settleRejoin(id uint64) {
@@ -95,7 +100,7 @@ func (c *Control) settleRejoin(id uint64) {
 	}
 	log := consensus.Newest(id, c.state.Mark, disks)
 	switch certainty := c.weighDisks(j, log); {
-	case certainty == consensus.Unknown, j.leaderIsSilent(c.now):
+	case certainty == consensus.Unknown, j.leaderIsSilent(c.now), c.restore.Apart && c.now-c.started < listenFirst:
 		j.likely = 0
 		return
 	case certainty == consensus.Likely:
@@ -103,6 +108,9 @@ func (c *Control) settleRejoin(id uint64) {
 		if c.now-j.likely < compareGrace {
 			return
 		}
+		log.Term = consensus.NextEra(log.Term)
+	}
+	if c.restore.Apart && !broken(c.state.Mark.Term, log.Term) { // the history that is given up has used the terms and indexes that follow
 		log.Term = consensus.NextEra(log.Term)
 	}
 	c.log.Info("voting again after comparing disks", "answered", len(disks), "voters", len(c.state.Voters))

@@ -66,6 +66,11 @@ type message struct {
 	Time    time.Duration `proto:"4"`
 	From    string        `proto:"5"`
 	Body    []byte        `proto:"6"`
+	// Indexes and times compare only within one line: see screen.
+	Line line `proto:"7"`
+	// Led means that the sender hears a leader, and Ruled that its cluster has had rules, and so may have data.
+	Led   bool `proto:"8"`
+	Ruled bool `proto:"9"`
 }
 
 func openMessage(msg []byte) (message, error) {
@@ -86,6 +91,7 @@ func openMessage(msg []byte) (message, error) {
 // send takes the body that the kind's handler does, or nil.
 func (c *Control) send(k kind, body any, addrs ...string) {
 	m := message{Kind: k, Cluster: c.cluster, Index: c.state.Index, Time: c.Now(c.now), From: c.cfg.Addr}
+	m.Line, m.Led, m.Ruled = c.line(), c.led(), len(c.state.Rules) > 0
 	if body != nil {
 		m.Body = protostruct.Append(nil, body)
 	}

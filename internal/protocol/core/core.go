@@ -54,8 +54,10 @@ type Config struct {
 	Aside func(work, done func())
 	// Wall is the clock by which verdicts are dated for display. Unless it is set, they get cluster time.
 	Wall func() time.Time
-	// Restored is set if an operator has declared that this disk comes from a backup. It is called once the cluster knows.
+	// Restored is set if an operator has declared that this disk comes from a backup. It is called once the disk itself says so.
 	Restored func()
+	// RefusedPeer is as in control.Config.
+	RefusedPeer func() string
 	env.Sizes
 }
 
@@ -73,7 +75,6 @@ type Core struct {
 	calls   *query.Calls
 	asked   func(rest []byte)
 	router  *routing.Router
-	restore *restore // nil unless one is still to be declared
 
 	gathering   gathering
 	storedBytes func() uint64
@@ -120,11 +121,8 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 	}
 	c.control, err = control.New(control.Config{
 		Name: cfg.Name, Addr: cfg.Addr, Zone: cfg.Zone, Seeds: cfg.Seeds, Holds: cfg.Holds, Shards: cfg.Shards, Rand: cfg.Rand, Log: cfg.Log,
-		Timeouts: cfg.Timeouts, NotBefore: c.disk.resumedClock(cfg.Restored != nil),
+		Timeouts: cfg.Timeouts, NotBefore: c.disk.resumedClock(cfg.Restored != nil), Restored: cfg.Restored, Forget: c.forget, RefusedPeer: cfg.RefusedPeer,
 	}, c.saver, c.disk.saved(recordControlState), now)
-	if err == nil && cfg.Restored != nil {
-		c.restore = &restore{history: c.control.History(), declared: cfg.Restored}
-	}
 	return c, err
 }
 
@@ -146,7 +144,6 @@ func (c *Core) Tick() {
 	for peer := range c.shards.Logs().Peers() {
 		c.control.NoteOwed(peer.Node, peer.Owed)
 	}
-	c.declareRestore()
 	c.noticeView()
 	if c.env.View != nil {
 		c.env.WatchBulk()
@@ -309,7 +306,7 @@ func (c *Core) Campaign(shard int) { c.shards.Campaign(shard) }
 
 func (c *Core) noticeView() {
 	view := c.control.View()
-	if view == nil || view == c.env.View || c.restore != nil {
+	if view == nil || view == c.env.View {
 		return
 	}
 	c.env.View, c.env.Out.Cluster, c.env.Out.Self = view, view.Cluster, c.control.Self()

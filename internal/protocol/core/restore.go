@@ -1,24 +1,14 @@
 package core
 
-// restore holds a node back whose disk an operator has put back from a backup. It takes up
-// no view, and so no events and no seats, until the control group has the operator's word.
-type restore struct {
-	history  uint64 // the newest that the disk knew of
-	asking   bool
-	declared func()
-}
+import "rove.example/rove/internal/protocol/peerproto"
 
-func (c *Core) declareRestore() {
-	r := c.restore
-	if r == nil || r.asking || c.control.View() == nil {
-		return
+// forget is control.Config's Forget. The node has no view yet, and its clock is from the history that was given up too.
+func (c *Core) forget() bool {
+	if len(c.shards.Replicas()) > 0 {
+		return false
 	}
-	r.asking = true
-	c.control.DeclareRestore(r.history, func(err error) {
-		r.asking = false // after an error, the next tick asks again
-		if err == nil {
-			c.restore = nil
-			r.declared()
-		}
-	})
+	c.shards.DropLogs()
+	c.disk.save(recordClock, peerproto.AppendTime(nil, 0))
+	c.env.Now = 0
+	return true
 }

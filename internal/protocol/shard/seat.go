@@ -197,6 +197,15 @@ func (st *seat) drop() {
 	st.set.seats[st.Shard], st.repair = nil, nil
 }
 
+// DropLogs deletes every shard's log. It is for a node that has yet to take up a view.
+func (s *Set) DropLogs() {
+	for _, st := range s.seats {
+		if st != nil {
+			st.drop()
+		}
+	}
+}
+
 // others lists the members and former members besides this node.
 func (st *seat) others() []cluster.NodeID {
 	nodes := slices.Clone(st.placement.Former)

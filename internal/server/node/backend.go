@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/request"
@@ -62,10 +63,26 @@ func (n *node) Submit(b request.Batch) {
 	}
 }
 
+var errUnruled = fmt.Errorf("the cluster has had no rules yet, so it knows of no key. If it should, these nodes are cut off from the others: %w", request.ErrUnavailable)
+
+// checkRuled keeps a cluster that has never had rules from giving sure answers. Seeds may have founded it while they were cut off from the real one.
+func (n *node) checkRuled(ctx context.Context) error {
+	switch view := n.Standing().View; {
+	case view == nil:
+		return request.ErrUnavailable
+	case len(view.Rules) > 0:
+		return nil
+	}
+	if err := n.Confirm(ctx); err != nil || len(n.Standing().View.Rules) > 0 {
+		return err
+	}
+	return errUnruled
+}
+
 // Monitor implements httpapi.Backend.
 func (n *node) Monitor(ctx context.Context, entity, key string) (request.Monitor, error) {
-	if n.Standing().View == nil {
-		return request.Monitor{}, request.ErrUnavailable
+	if err := n.checkRuled(ctx); err != nil {
+		return request.Monitor{}, err
 	}
 	return call(ctx, n, func(done func(request.Monitor, error)) { n.core.Enter().Calls().Lookup(entity, key, done) })
 }
@@ -107,7 +124,7 @@ func (n *node) DeclareRestore(ctx context.Context) error {
 	}
 	return n.command(ctx, func(done func(error)) {
 		control := n.core.Enter().Control()
-		control.DeclareRestore(control.History(), done)
+		control.DeclareRestore(control.LastRestore(), done)
 	})
 }
 

@@ -10,7 +10,7 @@ import (
 	"rove.example/rove/internal/storage/store"
 )
 
-// restoredName is a file in the data directory. While it is there, the node has a restore to declare.
+// restoredName is a file in the data directory. The node that finds it notes in its own state that it has a restore to declare, and removes it.
 const restoredName = "RESTORED"
 
 // MarkRestored makes the node that next starts on a data directory declare a restore, before it does any work.

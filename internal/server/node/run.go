@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -57,6 +58,37 @@ type node struct {
 // Run runs a node until ctx ends, then hands its work over and stops.
 func Run(ctx context.Context, cfg Config) error {
 	cfg.fillDefaults()
+	for {
+		err := run(ctx, cfg)
+		if !startsAgain(err) || ctx.Err() != nil {
+			return err
+		}
+		cfg.Log.Warn("this node starts again", "cause", err)
+		if errors.Is(err, control.ErrSecondCluster) {
+			if err := discardStore(cfg.Dir); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func startsAgain(err error) bool {
+	return errors.Is(err, control.ErrSecondCluster) || errors.Is(err, control.ErrStartAgain)
+}
+
+// discardStore renames the store first, so that a crash leaves it whole or gone.
+func discardStore(dir string) error {
+	discarded := filepath.Join(dir, "store.discarded")
+	if err := os.RemoveAll(discarded); err != nil {
+		return err
+	}
+	if err := os.Rename(filepath.Join(dir, "store"), discarded); err != nil {
+		return err
+	}
+	return errors.Join(syncPath(dir), os.RemoveAll(discarded))
+}
+
+func run(ctx context.Context, cfg Config) error {
 	if err := cfg.validate(); err != nil {
 		return err
 	}
@@ -151,6 +183,9 @@ func Run(ctx context.Context, cfg Config) error {
 	begin := (*control.Control).Restart
 	select {
 	case err := <-failed:
+		if startsAgain(err) {
+			return errors.Join(err, n.store.Close())
+		}
 		return err
 	case <-cfg.Restart:
 	case <-ctx.Done():
@@ -219,7 +254,7 @@ func (n *node) connect(listen string, ceiling fdlimit.Ceiling) (err error) {
 		Name: cfg.Name, Addr: cfg.Advertise, Zone: cfg.Zone, Seeds: cfg.Seeds, Holds: !cfg.NoShards, Shards: cfg.Shards,
 		Timeouts: cluster.Timeouts{Pending: cfg.PendingTimeout, Retain: cfg.Retain, RetainIdle: cfg.RetainIdle},
 		Disk:     n.store, StoredBytes: n.store.TableBytes, Replay: n.store.Replay, Send: n.send, SendingBulk: n.peers.SendingBulk, Log: cfg.Log,
-		Asked: n.receiveAsk, Restored: restored, Wall: time.Now, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Aside: n.aside,
+		Asked: n.receiveAsk, Restored: restored, RefusedPeer: n.peers.Mismatch, Wall: time.Now, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Aside: n.aside,
 	}, func() time.Duration { return time.Since(n.began) })
 	if err != nil {
 		return errors.Join(fmt.Errorf("%s: %w", cfg.Dir, err), n.peers.Close())

@@ -74,6 +74,11 @@ func (n *node) Subscribe(after string, wanted request.Selection) (httpapi.Subscr
 	if n.Standing().View == nil {
 		return nil, request.ErrUnavailable
 	}
+	if !wanted.Follow {
+		if err := n.checkRuled(context.Background()); err != nil {
+			return nil, err
+		}
+	}
 	s := &subscription{node: n, outcomes: wanted.Outcomes, wake: make(chan struct{}, 1)}
 	s.quiet = time.AfterFunc(maxQuiet, s.Flush)
 	err := n.command(context.Background(), func(done func(error)) {

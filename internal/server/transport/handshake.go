@@ -28,7 +28,10 @@ type mismatchError string
 
 func (e mismatchError) Error() string { return string(e) }
 
-const errWrongKey = mismatchError("its cluster key differs from this node's (ROVE_CLUSTER_KEY)")
+const (
+	errWrongKey = mismatchError("its cluster key differs from this node's (ROVE_CLUSTER_KEY)")
+	errNotRove  = mismatchError("it does not speak rove's peer protocol")
+)
 
 // hello introduces one end of a connection.
 type hello struct {
@@ -93,7 +96,7 @@ func exchangePreambles(conn io.ReadWriter, keyed bool) error {
 	}
 	r := codec.NewReader(theirs)
 	if string(r.Take(len(magic))) != magic {
-		return mismatchError(fmt.Sprintf("it does not speak rove's peer protocol: it began with %q", theirs))
+		return fmt.Errorf("%w: it began with %q", errNotRove, theirs)
 	}
 	if v := r.Byte(); v != version {
 		return mismatchError(fmt.Sprintf("it speaks version %d of the peer protocol, and this node version %d: stop every node, and start them all with one release", v, version))

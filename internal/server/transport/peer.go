@@ -185,13 +185,13 @@ func (p *peer) connect(timeout time.Duration) (*link, error) {
 	return p.t.handshake(conn, p.name)
 }
 
-// mismatch is a dial that met a node of another release, or with another key.
+// mismatch is a handshake that met a node of another release, or with another key.
 type mismatch struct {
 	at    time.Time
 	cause string
 }
 
-// Mismatch says why a peer that was dialled lately can't be talked to, or "".
+// Mismatch says why a peer that this node has lately dialled, or been dialled by, can't be talked to, or "".
 func (t *Transport) Mismatch() string {
 	if m := t.mismatch.Load(); m != nil && time.Since(m.at) < 3*mismatchBackoff {
 		return m.cause
@@ -199,10 +199,14 @@ func (t *Transport) Mismatch() string {
 	return ""
 }
 
+func (t *Transport) noteMismatch(addr string, err error) {
+	t.mismatch.Store(&mismatch{time.Now(), fmt.Sprintf("this node can't talk to %s: %v", addr, err)})
+}
+
 func (p *peer) report(err error) {
 	if errors.As(err, new(mismatchError)) {
 		p.t.log.warn("can't talk to a peer", p.addr, err)
-		p.t.mismatch.Store(&mismatch{time.Now(), fmt.Sprintf("this node can't talk to %s: %v", p.addr, err)})
+		p.t.noteMismatch(p.addr, err)
 		return
 	}
 	p.t.log.info("can't reach a peer", p.addr, err)

@@ -250,6 +250,9 @@ func (t *Transport) admit(conn net.Conn) {
 	case err != nil:
 		host, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
 		t.log.warn("refused a peer", host, err)
+		if errors.As(err, new(mismatchError)) && !errors.Is(err, errNotRove) {
+			t.noteMismatch(host, err)
+		}
 	case l.remote.dialled == t.Addr():
 		t.peer(l.remote.addr).attach(l)
 	default:

@@ -103,7 +103,7 @@ func TestOldDisksThatShowWaitForAnAbsentMember(t *testing.T) {
 func TestThreeOldDisksWaitForAnOperator(t *testing.T) {
 	for name, decide := range map[string]func(*core.Core){
 		"recover":  func(c *core.Core) { c.Control().Recover(func(error) {}) },
-		"restored": func(c *core.Core) { c.Control().DeclareRestore(c.Control().History(), func(error) {}) },
+		"restored": func(c *core.Core) { c.Control().DeclareRestore(c.Control().LastRestore(), func(error) {}) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t, 5, 1)

@@ -196,7 +196,7 @@ func TestKeyThatIsBornAcrossAResetIsMarked(t *testing.T) {
 	s.drop(func(from, _ *Node, kind peerproto.Kind) bool { return from == host && kind == peerproto.KindCommit })
 	a := s.submit(host, ev("k", "a", "s", 1))
 	s.Run(10 * ms)
-	s.home.Do(func(c *core.Core) { c.Control().DeclareRestore(c.Control().History(), func(error) {}) })
+	s.home.Do(func(c *core.Core) { c.Control().DeclareRestore(c.Control().LastRestore(), func(error) {}) })
 	s.awaitReset()
 	s.Net.Dropped = nil
 	s.expect(a, request.Acked)
@@ -220,7 +220,7 @@ func TestRestoreMarksTheKeysThatWereWrittenLast(t *testing.T) {
 				s.cutPower()
 				s.startAllBut()
 				s.await(time.Minute, "a node is admitted", s.home.Ready)
-				s.home.Do(func(c *core.Core) { c.Control().DeclareRestore(c.Control().History(), func(error) {}) })
+				s.home.Do(func(c *core.Core) { c.Control().DeclareRestore(c.Control().LastRestore(), func(error) {}) })
 			}
 			s.Run(markWithin)
 			s.wantVerdicts(want...)

@@ -1,0 +1,180 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"rove.example/rove/internal/base/protostruct"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/control/consensus"
+	"rove.example/rove/internal/protocol/control/state"
+)
+
+// A restore takes the state back, so its indexes come again with other contents. Nodes therefore work together
+// only within one line, and pass from one to another only by a whole state that they have examined.
+type line struct {
+	Restore uint64 `proto:"1"` // the last that the state has
+	Apart   bool   `proto:"2"` // see savedRestore
+}
+
+// savedRestore is what a disk from a backup says of itself, until the cluster has the operator's word.
+type savedRestore struct {
+	Pending bool `proto:"1"`
+	// Apart means that the node takes nothing from disks that lack the mark, since those may have what the restore is to give up.
+	// That ends if they turn out to be a living cluster.
+	Apart bool   `proto:"2"`
+	Known uint64 `proto:"3"` // the backup's last restore
+}
+
+type restore struct {
+	savedRestore
+	asking bool
+	// These pace the fetches from other lines. Nodes that have no leader must not crowd out those that have one.
+	ledTimer, unledTimer timer
+}
+
+func (c *Control) line() line { return line{c.state.LastRestore(), c.restore.Apart} }
+
+// tickRestore declares a restore in a cluster that the node has joined. A leader that has one pending does so in its first change.
+func (c *Control) tickRestore() {
+	if r := &c.restore; r.Pending && !r.asking && c.view != nil {
+		r.asking = true
+		c.DeclareRestore(r.Known, func(error) { r.asking = false })
+	}
+}
+
+// noticeDeclaration is due with each new state.
+func (c *Control) noticeDeclaration() {
+	if r := &c.restore; r.Pending && c.state.LastRestore() != r.Known {
+		r.savedRestore = savedRestore{}
+		c.persist(true)
+	}
+}
+
+// screen handles a message from another line.
+func (c *Control) screen(m *message) error {
+	switch m.Kind {
+	case kindFetch:
+		c.sendChanges([]state.Change{c.state.Whole()}, m.From)
+	case kindChanges:
+		if examined, err := c.examine(m); examined || err != nil {
+			return err
+		}
+	case kindStatus:
+		c.refer(m.From)
+	case kindCompare:
+		if err := handlers[kindCompare](c, m); err != nil {
+			return err
+		}
+	case kindDisk:
+		a, err := protostruct.Read[diskAnswer](m.Body)
+		if err != nil {
+			return err
+		}
+		if a.Asker == c.incarnation { // its log is of no use here, so it counts as empty
+			c.noteAnswer(a.Name, m.From, answeredDisk{Disk: consensus.Disk{Live: m.Led, Led: m.Led}, at: c.now})
+		}
+	default:
+	}
+	pace := &c.restore.unledTimer
+	if m.Led {
+		pace = &c.restore.ledTimer
+	}
+	if c.mayFollow(m) && pace.due(c.now, callRetry) {
+		c.send(kindFetch, nil, m.From)
+	}
+	return nil
+}
+
+// mayFollow reports whether the line of a message may be one for this node to pass to. A copy of the cluster that is being tried
+// out at other addresses is not.
+func (c *Control) mayFollow(m *message) bool {
+	known := m.Line.Restore == 0 || slices.ContainsFunc(c.state.Histories, func(h cluster.History) bool { return h.ID == m.Line.Restore })
+	if c.restore.Apart {
+		return !known || m.Led && m.Line.Restore == c.state.LastRestore()
+	}
+	return !known && (slices.Contains(c.cfg.Seeds, m.From) || slices.ContainsFunc(c.state.Nodes, func(n cluster.Node) bool { return n.Addr == m.From }))
+}
+
+// examine takes a whole state of another line, if the message has one, and it is this node's to take.
+func (c *Control) examine(m *message) (examined bool, err error) {
+	list, err := protostruct.Read[changeList](m.Body)
+	if err != nil || len(list.Changes) != 1 || !c.mayFollow(m) {
+		return false, err
+	}
+	if from, _ := list.Changes[0].Span(); from != 0 {
+		return false, nil
+	}
+	s, err := c.state.Apply(list.Changes[0])
+	if err != nil {
+		return false, err
+	}
+	if err := checkFormat(&s.View); err != nil {
+		c.fail(err)
+		return true, err
+	}
+	if c.restore.Apart {
+		c.examineFromBackup(m, s)
+	} else {
+		c.examineRestored(m, s)
+	}
+	return true, nil
+}
+
+// examineFromBackup lets a node from a backup join a living cluster, or follow a declaration that its own log has.
+func (c *Control) examineFromBackup(m *message, s *state.State) {
+	declared := s.LastRestore() != c.restore.Known
+	logged := func(later *state.State) bool { return later.LastRestore() == s.LastRestore() }
+	if !m.Led && !slices.ContainsFunc(statesAlong(c.state, c.ownLog()), logged) {
+		return
+	}
+	me := s.Named(c.cfg.Name)
+	moved := me != nil && me.Addr != c.cfg.Addr
+	switch {
+	case !declared && (me == nil || moved), moved && me.Working() && !slices.Contains(c.lineage, me.Incarnation):
+		c.fail(fmt.Errorf("this data directory is from a backup, but its cluster is still running, at %s. To try a backup out, give the copies another cluster key. "+
+			"To restore it, stop every node of that cluster first. To add this node to it, use an empty data directory", m.From))
+	case s.Index > c.state.Index:
+		c.restore.Apart = false
+		if me != nil && !slices.Contains(c.lineage, me.Incarnation) { // the node has run since the cluster's last restore, so that was not this one
+			c.restore.Known = s.LastRestore()
+		}
+		c.follow(m, s)
+	case declared:
+		c.giveUpHistory(m, s)
+	}
+}
+
+// examineRestored takes a state that has a restore which this node has not heard of.
+func (c *Control) examineRestored(m *message, s *state.State) {
+	me := s.Named(c.cfg.Name)
+	switch {
+	case s.Continues(&c.state.View) && (c.self == 0 || me != nil && me.Incarnation == c.incarnation):
+		c.follow(m, s)
+	case m.Led && !c.led():
+		c.giveUpHistory(m, s)
+	}
+}
+
+func (c *Control) follow(m *message, s *state.State) {
+	c.offset = max(c.offset, m.Time-c.now)
+	c.adopt(s, nil)
+}
+
+// giveUpHistory starts afresh from the state of a restored cluster, unless that would destroy data.
+func (c *Control) giveUpHistory(m *message, s *state.State) {
+	switch {
+	case c.self != 0:
+		c.fail(fmt.Errorf("the cluster has been restored from a backup while this node ran: %w", ErrStartAgain))
+	case !c.cfg.Forget():
+		c.fail(errors.New("the cluster has been restored from a backup, and this data directory has shards from after that backup: " +
+			"put this node's copy from the backup in its place, or use an empty data directory"))
+	default:
+		c.log.Warn("the cluster has been restored from a backup: this node gives up what it knew from after that")
+		c.join(c.cluster, m.Time)
+		c.missed = missed{}
+		c.adopt(s, nil)
+		c.persist(true)
+	}
+}
