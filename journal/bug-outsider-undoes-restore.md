@@ -4,7 +4,7 @@
 
 **Cause.** As for [the lost rules](bug-outsider-keeps-lost-rules.md): any view with a higher index won.
 
-**Fix.** The same lines. Nodes from a backup take nothing from unmarked disks, whose answers count as empty ones, unless those are a living cluster. Their first commit declares the restore, in a new era.
+**Fix.** The same lines. Nodes from a backup take nothing from unmarked disks, whose answers count as empty ones, unless those are a living cluster, or machines of the backup that have kept their shards. Their first commit declares the restore, in a new era.
 The mark moves from the file `RESTORED` into the saved state at the start, so that it ends in the same write that has the declaration.
 
 **Rejected on paper.** Only a jump of the index: the lost history may have had a restore or a recover of its own, and so have jumped as far.

@@ -4,11 +4,11 @@
 
 **Cause.** A declaration was skipped if the view had any later restore than the disk. That is meant for the latecomers of one restore, and an earlier restore looked the same.
 
-**Fix.** A latecomer's disk lists the process that the view names. If it doesn't, the node has run since, and it declares a new restore. If most voters are marked, they go on
-[from their own view](bug-outsider-undoes-restore.md), and always declare.
+**Fix.** A latecomer's disk lists the process that the view names. If it doesn't, the node has run since, and it declares a new restore.
 
 **Cost.** None.
 
 **Test.** `TestSecondRestoreOfSomeDisksIsDeclared` saw one reset without the fix.
-The tester's script now sees the declaration, but still fails: it marks three of five disks and expects the other two to join, and those are [refused](bug-holder-outside-backup-stalls-restore.md) until they are emptied.
-The manual now says how to keep such disks.
+
+**A failed attempt.** At first, a majority of marked voters always went on from the backup's view. The tester's script then saw the declaration, but the two machines that had kept their disks were refused.
+Now a marked node follows the newer view of a machine that is in the backup and still has its shards (`TestDeclaredRestoreOfSomeDisksKeepsTheOthers`, which failed with that refusal). The script then held.

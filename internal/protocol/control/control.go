@@ -36,8 +36,10 @@ type Config struct {
 	NotBefore time.Duration
 	// Restored is set if an operator has marked this disk as one from a backup. It is called once the saved state says so too.
 	Restored func()
-	// Forget drops what the node has of shards, since a restore has given that up. If any has tables, it drops nothing and reports false.
-	Forget func() bool
+	// Keeps means that the process has started with tables of shards.
+	Keeps bool
+	// Forget drops the shards' logs of a node that keeps no tables, since a restore has given them up.
+	Forget func()
 	// RefusedPeer, if set, says why the node has lately been unable to talk to a peer that is there, or "".
 	RefusedPeer func() string
 	Rand        *rand.Rand

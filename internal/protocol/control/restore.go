@@ -22,7 +22,7 @@ type line struct {
 type savedRestore struct {
 	Pending bool `proto:"1"`
 	// Apart means that the node takes nothing from disks that lack the mark, since those may have what the restore is to give up.
-	// That ends if they turn out to be a living cluster.
+	// That ends if they turn out to be a living cluster, or machines that the operator has left as they were.
 	Apart bool   `proto:"2"`
 	Known uint64 `proto:"3"` // the backup's last restore
 }
@@ -72,7 +72,7 @@ func (c *Control) screen(m *message) error {
 		if err != nil {
 			return err
 		}
-		if a.Asker == c.incarnation { // its log is of no use here, so it counts as empty
+		if a.Asker == c.incarnation && !c.wasSpared(m) { // its log is of no use here, so it counts as empty
 			c.noteAnswer(a.Name, m.From, answeredDisk{Disk: consensus.Disk{Live: m.Led, Led: m.Led}, at: c.now})
 		}
 	default:
@@ -87,14 +87,25 @@ func (c *Control) screen(m *message) error {
 	return nil
 }
 
+// wasSpared reports whether a message is from a machine of the backup that still has its newer shards. The operator has then
+// put only some disks back, and the newer view says where the rest are.
+func (c *Control) wasSpared(m *message) bool {
+	me := c.state.Named(c.cfg.Name)
+	return c.restore.Apart && m.Keeps && !m.Line.Apart && m.Index > c.state.Index && me != nil && me.Addr == c.cfg.Addr && c.knowsAddr(m.From)
+}
+
+func (c *Control) knowsAddr(addr string) bool {
+	return slices.ContainsFunc(c.state.Nodes, func(n cluster.Node) bool { return n.Addr == addr })
+}
+
 // mayFollow reports whether the line of a message may be one for this node to pass to. A copy of the cluster that is being tried
 // out at other addresses is not.
 func (c *Control) mayFollow(m *message) bool {
 	known := m.Line.Restore == 0 || slices.ContainsFunc(c.state.Histories, func(h cluster.History) bool { return h.ID == m.Line.Restore })
 	if c.restore.Apart {
-		return !known || m.Led && m.Line.Restore == c.state.LastRestore()
+		return !known || (m.Led || c.wasSpared(m)) && m.Line.Restore == c.state.LastRestore()
 	}
-	return !known && (slices.Contains(c.cfg.Seeds, m.From) || slices.ContainsFunc(c.state.Nodes, func(n cluster.Node) bool { return n.Addr == m.From }))
+	return !known && (slices.Contains(c.cfg.Seeds, m.From) || c.knowsAddr(m.From))
 }
 
 // examine takes a whole state of another line, if the message has one, and it is this node's to take.
@@ -122,17 +133,17 @@ func (c *Control) examine(m *message) (examined bool, err error) {
 	return true, nil
 }
 
-// examineFromBackup lets a node from a backup join a living cluster, or follow a declaration that its own log has.
+// examineFromBackup lets a node from a backup join a living cluster or one that was only partly put back, or follow a declaration that its own log has.
 func (c *Control) examineFromBackup(m *message, s *state.State) {
 	declared := s.LastRestore() != c.restore.Known
 	logged := func(later *state.State) bool { return later.LastRestore() == s.LastRestore() }
-	if !m.Led && !slices.ContainsFunc(statesAlong(c.state, c.ownLog()), logged) {
+	if !m.Led && !c.wasSpared(m) && !slices.ContainsFunc(statesAlong(c.state, c.ownLog()), logged) {
 		return
 	}
 	me := s.Named(c.cfg.Name)
 	moved := me != nil && me.Addr != c.cfg.Addr
 	switch {
-	case !declared && (me == nil || moved), moved && me.Working() && !slices.Contains(c.lineage, me.Incarnation):
+	case m.Led && !declared && (me == nil || moved), moved && me.Working() && !slices.Contains(c.lineage, me.Incarnation):
 		c.fail(fmt.Errorf("this data directory is from a backup, but its cluster is still running, at %s. To try a backup out, give the copies another cluster key. "+
 			"To restore it, stop every node of that cluster first. To add this node to it, use an empty data directory", m.From))
 	case s.Index > c.state.Index:
@@ -167,11 +178,12 @@ func (c *Control) giveUpHistory(m *message, s *state.State) {
 	switch {
 	case c.self != 0:
 		c.fail(fmt.Errorf("the cluster has been restored from a backup while this node ran: %w", ErrStartAgain))
-	case !c.cfg.Forget():
+	case c.cfg.Keeps:
 		c.fail(errors.New("the cluster has been restored from a backup, and this data directory has shards from after that backup: " +
 			"put this node's copy from the backup in its place, or use an empty data directory"))
 	default:
 		c.log.Warn("the cluster has been restored from a backup: this node gives up what it knew from after that")
+		c.cfg.Forget()
 		c.join(c.cluster, m.Time)
 		c.missed = missed{}
 		c.adopt(s, nil)

@@ -71,6 +71,7 @@ type message struct {
 	// Led means that the sender hears a leader, and Ruled that its cluster has had rules, and so may have data.
 	Led   bool `proto:"8"`
 	Ruled bool `proto:"9"`
+	Keeps bool `proto:"10"` // see Config
 }
 
 func openMessage(msg []byte) (message, error) {
@@ -91,7 +92,7 @@ func openMessage(msg []byte) (message, error) {
 // send takes the body that the kind's handler does, or nil.
 func (c *Control) send(k kind, body any, addrs ...string) {
 	m := message{Kind: k, Cluster: c.cluster, Index: c.state.Index, Time: c.Now(c.now), From: c.cfg.Addr}
-	m.Line, m.Led, m.Ruled = c.line(), c.led(), len(c.state.Rules) > 0
+	m.Line, m.Led, m.Ruled, m.Keeps = c.line(), c.led(), len(c.state.Rules) > 0, c.cfg.Keeps
 	if body != nil {
 		m.Body = protostruct.Append(nil, body)
 	}

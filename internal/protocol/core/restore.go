@@ -3,12 +3,8 @@ package core
 import "rove.example/rove/internal/protocol/peerproto"
 
 // forget is control.Config's Forget. The node has no view yet, and its clock is from the history that was given up too.
-func (c *Core) forget() bool {
-	if len(c.shards.Replicas()) > 0 {
-		return false
-	}
+func (c *Core) forget() {
 	c.shards.DropLogs()
 	c.disk.save(recordClock, peerproto.AppendTime(nil, 0))
 	c.env.Now = 0
-	return true
 }
