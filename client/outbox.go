@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"unicode/utf8"
 
 	"rove.example/rove/internal/model/causal"
 )
@@ -36,6 +37,19 @@ func call[T any](ctx context.Context, query Query, function string, argument any
 	return result, nil
 }
 
+// checkText refuses what JSON can't carry. Its bytes would be replaced, so that two keys could become one.
+func checkText(keys []Key, texts ...string) error {
+	for _, k := range keys {
+		texts = append(texts, k.Entity, k.Key)
+	}
+	for _, text := range texts {
+		if !utf8.ValidString(text) {
+			return fmt.Errorf("rove: %.60q is not UTF-8", text)
+		}
+	}
+	return nil
+}
+
 // storedEvent names an event that was written in a transaction.
 type storedEvent struct {
 	Key
@@ -59,6 +73,9 @@ func (c *Client) Follow(ctx context.Context, db Query, keys ...Key) (context.Con
 	ctx, f := ensureFlow(ctx)
 	if c == nil || len(keys) == 0 {
 		return ctx, nil
+	}
+	if err := checkText(keys); err != nil {
+		return ctx, err
 	}
 	latest, err := call[[]storedEvent](ctx, db, "latest", keys)
 	f.join(tokenAfter(latest))

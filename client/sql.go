@@ -30,6 +30,24 @@ func (c *Client) Begin(ctx context.Context, db *sql.DB, options *sql.TxOptions) 
 	return ctx, &Tx{tx, events}, nil
 }
 
+// ExecContext is that of [sql.Tx], with [TxEvents.Include].
+func (tx *Tx) ExecContext(ctx context.Context, query string, args ...any) (sql.Result, error) {
+	tx.Include(ctx)
+	return tx.Tx.ExecContext(ctx, query, args...)
+}
+
+// QueryContext is that of [sql.Tx], with [TxEvents.Include].
+func (tx *Tx) QueryContext(ctx context.Context, query string, args ...any) (*sql.Rows, error) {
+	tx.Include(ctx)
+	return tx.Tx.QueryContext(ctx, query, args...)
+}
+
+// QueryRowContext is that of [sql.Tx], with [TxEvents.Include].
+func (tx *Tx) QueryRowContext(ctx context.Context, query string, args ...any) *sql.Row {
+	tx.Include(ctx)
+	return tx.Tx.QueryRowContext(ctx, query, args...)
+}
+
 // Commit ends the transaction, as [TxEvents.Commit] describes.
 func (tx *Tx) Commit() error {
 	err := tx.TxEvents.Commit(tx.Tx.Commit)

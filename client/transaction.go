@@ -30,7 +30,7 @@ type TxEvents struct {
 	ctx             context.Context
 
 	mu          sync.Mutex
-	flows       []*flow // that of ctx, and any other that emitted
+	flows       []*flow // that of ctx, and any other that emitted or ran a statement
 	transaction string  // its id, once an event is written
 	ended       bool
 }
@@ -73,11 +73,12 @@ func (t *TxEvents) write(ctx context.Context, keys []Key, eventType string, attr
 	if t.ended {
 		return errTransactionEnded
 	}
-	own := cmp.Or(flowOf(ctx), t.flows[0])
-	if !slices.Contains(t.flows, own) {
-		t.flows = append(t.flows, own)
-	}
+	own := t.include(ctx)
 	object := string(appendAttrs(nil, attrs))
+	if err := checkText(keys, eventType, object); err != nil {
+		_, _ = call[string](ctx, t.inside, "emit_all", []unnumberedEvent{{}}) // which fails the transaction, as any bad event does
+		return err
+	}
 	events := make([]unnumberedEvent, len(keys))
 	for i, k := range keys {
 		events[i] = unnumberedEvent{Key: k, Type: eventType, Attrs: object, After: t.after(k, t.flows[0], own)}
@@ -87,6 +88,22 @@ func (t *TxEvents) write(ctx context.Context, keys []Key, eventType string, attr
 		t.transaction = transaction
 	}
 	return err
+}
+
+// Include makes the events that SQL writes in this transaction, as in a trigger, follow ctx's flow too, and that flow follow the commit.
+// Call it if statements run in a flow other than the transaction's, such as one from [Client.Import]. A [Tx] does so by itself.
+func (t *TxEvents) Include(ctx context.Context) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.include(ctx)
+}
+
+func (t *TxEvents) include(ctx context.Context) *flow {
+	own := cmp.Or(flowOf(ctx), t.flows[0])
+	if !t.ended && own != t.flows[len(t.flows)-1] && !slices.Contains(t.flows, own) {
+		t.flows = append(t.flows, own)
+	}
+	return own
 }
 
 // after returns what an event for the key follows in the flows.

@@ -6,6 +6,7 @@ import (
 
 	"rove.example/rove/client"
 	"rove.example/rove/internal/verify/pgtest"
+	"rove.example/rove/internal/verify/streamtest"
 )
 
 // deferredSchema has two deferred triggers. One writes an event. The other breaks a deferred constraint, and mends it again.
@@ -54,4 +55,39 @@ func TestACommitWithNoAnswerThatDeletedItsKey(t *testing.T) {
 		s.caller.Emit(ctx, o.Entity, o.Key, "shipped")
 		s.want(paidAndShipped("O1")...)
 	})
+}
+
+func TestATriggersEventFollowsTheFlowOfItsStatement(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		s.Relay(s.cluster.URLs()...)
+		job := s.caller.Export(s.caller.Emit(client.Fork(s.Context()), "order", "O1", "placed"))
+		s.do(s.till(s.URL), transaction(imported(job, query("SELECT rove.emit('order', 'O1', 'paid')"))))
+		s.want("O1 placed-first satisfied")
+	})
+}
+
+func TestTextThatIsNotUTF8FailsItsTransaction(t *testing.T) {
+	t.Parallel()
+	db := pgtest.Start(t, "")
+	rove, err := client.New(client.Options{Nodes: []string{streamtest.Start(t, 1).URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer rove.Close(t.Context())
+	const bad = "M\xfcller"
+	for _, e := range [][4]string{{bad, "O1", "paid", "{}"}, {"order", bad, "paid", "{}"}, {"order", "O1", bad, "{}"}, {"order", "O1", "paid", `{"to":"` + bad + `"}`}} {
+		ctx, tx, err := rove.Begin(t.Context(), db.DB, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := tx.Emit(ctx, e[0], e[1], e[2], client.Object([]byte(e[3]))); err == nil || !strings.Contains(err.Error(), "not UTF-8") {
+			t.Errorf("%q gave %v", e, err)
+		}
+		if tx.Commit() == nil {
+			t.Errorf("%q was committed", e)
+		}
+	}
+	if _, err := rove.Follow(t.Context(), client.SQL(db.DB), order(bad)); err == nil {
+		t.Error("another key was followed")
+	}
 }

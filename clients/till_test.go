@@ -44,6 +44,11 @@ func transaction(steps ...step) step { return step{Do: "transaction", Steps: ste
 // export runs SQL with the transaction's token as its parameter.
 func export(sql string) step { return step{Do: "export", SQL: sql} }
 
+// imported runs steps in a new flow, which follows a token.
+func imported(token string, steps ...step) step {
+	return step{Do: "import", Attrs: token, Steps: steps}
+}
+
 // try ignores a failure, and retry starts again after a deadlock or a serialization failure.
 func try(steps ...step) step   { return step{Do: "try", Steps: steps} }
 func retry(steps ...step) step { return step{Do: "retry", Steps: steps} }
@@ -163,6 +168,8 @@ func (g goTill) step(ctx context.Context, s step) (err error) {
 		}
 	case s.Do == "transaction":
 		err = g.transaction(ctx, s.Steps)
+	case s.Do == "import":
+		err = g.run(g.rove.Import(client.Fork(ctx), s.Attrs), s.Steps)
 	case s.Do == "try":
 		_ = g.run(ctx, s.Steps)
 	case s.Do == "retry":

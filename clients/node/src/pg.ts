@@ -15,6 +15,15 @@ export interface Pool<C extends Connection> extends Queryable {
   connect(callback: never): void;
 }
 
+/** The connection, but each of its queries includes the caller's flow in the transaction. */
+function including<C extends Connection>(db: C, events: TxEvents): C {
+  const query = (...args: Parameters<C["query"]>): unknown => {
+    events.include();
+    return Reflect.apply(db.query, db, args);
+  };
+  return new Proxy(db, { get: (_, name) => (name === "query" ? query : Reflect.get(db, name)) });
+}
+
 /**
  * Runs `work` in a transaction that can also hold events. It commits when `work` returns, and rolls back if it throws.
  * The current flow follows the events once they are committed.
@@ -43,7 +52,7 @@ export async function transaction<C extends Connection, T>(
   };
   try {
     await db.query("BEGIN");
-    const result = await work(db, events);
+    const result = await work(including(db, events), events);
     await events.commit(() => finish("COMMIT"));
     return result;
   } finally {

@@ -56,7 +56,7 @@ export async function follow(rove: Client, db: Queryable, ...keys: Key[]): Promi
  * No flow hears of an event before its commit, so nothing ever waits for one that was rolled back.
  */
 export class TxEvents {
-  /** The flow that began the transaction, and any other that emitted. */
+  /** The flow that began the transaction, and any other that emitted or ran a statement. */
   readonly #flows = new Set<Flow | undefined>([flows.getStore()]);
   /** The transaction's id, once the writes so far have ended. */
   #transaction: Promise<string | undefined> = Promise.resolve(undefined);
@@ -84,9 +84,17 @@ export class TxEvents {
     await this.#write(all, type, nameEachOther(all, jsonOf(attrs)));
   }
 
+  /**
+   * Makes the events that SQL writes in this transaction, as in a trigger, follow the current flow too, and that flow
+   * follow the commit. Call it if statements run in another flow, such as in `import`. `transaction` does so by itself.
+   */
+  include(): void {
+    if (!this.#ended) this.#flows.add(flows.getStore());
+  }
+
   #write(keys: readonly Key[], type: string, attrs: string): Promise<string> {
     this.#mustBeOpen();
-    this.#flows.add(flows.getStore());
+    this.include();
     const past = this.rove.past();
     const events = keys.map(([entity, key]) => {
       const after = afterOf(past, entity, key);

@@ -3,7 +3,7 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { json } from "node:stream/consumers";
 import pg from "pg";
-import { Client, follow, handler, type Key, transaction, type TxEvents } from "../src/index.js";
+import { Client, follow, fork, handler, type Key, transaction, type TxEvents } from "../src/index.js";
 
 interface Step {
   do: string;
@@ -39,6 +39,9 @@ async function run(steps: Step[], db: pg.Pool | pg.PoolClient, events?: TxEvents
         break;
       case "transaction":
         await transaction(rove, pool, (inner, written) => run(step.steps, inner, written));
+        break;
+      case "import":
+        await fork(() => rove.import(step.attrs, () => run(step.steps, db, events)));
         break;
       case "try":
         await run(step.steps, db, events).catch(() => {});
