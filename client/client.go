@@ -88,7 +88,7 @@ func New(options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	seals, err := causal.NewSealer(options.Secret)
+	seals, err := newSealer(&options)
 	if err != nil {
 		return nil, err
 	}

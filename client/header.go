@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -52,6 +53,9 @@ func AudienceAt(hosts ...string) Audience {
 
 // AudienceBehind is [AudienceAt] for a caller: its address, and those that proxies have put in its headers.
 func AudienceBehind(address string, header func(name string) []string) Audience {
+	if len(header("Sec-Fetch-Site")) > 0 && len(header(streamHeader)) == 0 { // a browser, whose proxy may not name it
+		return Anyone
+	}
 	hosts := []string{address}
 	for _, name := range [...]string{"X-Forwarded-For", "X-Real-Ip", "Forwarded"} {
 		values := strings.ToLower(strings.Join(header(name), ","))
@@ -121,8 +125,15 @@ func (c *Client) sealer() *causal.Sealer {
 	return c.seals
 }
 
-// machineSecret serves a cluster with no token, whose nodes listen only on loopback, so that its clients share
-// one machine. Linux draws it at boot. Elsewhere no other process can read this one's sealed tokens.
+// newSealer never seals with the bearer token, which an outsider could then guess offline. Earlier releases did, so it reads such tokens.
+func newSealer(o *Options) (*causal.Sealer, error) {
+	seals, err := causal.NewSealer(cmp.Or(o.Secret, machineSecret()))
+	return seals, errors.Join(err, seals.Add(o.Token, false))
+}
+
+// machineSecret serves until a client has the cluster's. A cluster with no token listens only on loopback, so its clients
+// share one machine and keep to this. Linux draws it at boot.
+// Elsewhere no other process can read this one's sealed tokens.
 func machineSecret() string {
 	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err != nil {

@@ -33,7 +33,7 @@ func (n network) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func TestOutsidersGetSealedRequests(t *testing.T) {
 	node := streamtest.Start(t, 1)
-	c, own := start(t, client.Options{Name: "depot", Token: "one"}, node), start(t, client.Options{Secret: "one"}, node)
+	c, own := start(t, client.Options{Name: "depot", Secret: "one"}, node), start(t, client.Options{Secret: "one"}, node)
 	other := start(t, client.Options{Token: "two"}, node)
 	ctx, got := c.Emit(t.Context(), "parcel", "P1", "cleared"), network{}
 	for _, url := range []string{"http://pay:80?to=moved.internal", "http://10.0.0.1", "http://[::1]:1", "http://a.b.svc.cluster.local.", "https://api.example.com", "http://192.0.2.1"} {
@@ -72,6 +72,7 @@ func TestOutsidersGetSealedReplies(t *testing.T) {
 		{"10.0.0.1:1", "X-Forwarded-For", "10.0.0.2, 172.16.0.1", true},
 		{"192.0.2.1:1", "X-Forwarded-For", "10.0.0.2", false},
 		{"10.0.0.1:1", "X-Forwarded-For", "10.0.0.2, 192.0.2.1", false},
+		{"10.0.0.1:1", "Sec-Fetch-Site", "same-origin", false},
 		{"10.0.0.1:1", "X-Real-IP", "2001:db8::1", false},
 		{"10.0.0.1:1", "Forwarded", `For="[2001:db8::1]:80";proto=http`, false},
 	} {

@@ -44,6 +44,8 @@ type sender struct {
 
 	timeout     time.Duration
 	returnAfter time.Duration
+	// hasSecret says that a node has told the cluster's. Until then a client with a token dials even with nothing to send.
+	hasSecret bool
 }
 
 func newSender(c *Client, nodes []*url.URL) *sender {
@@ -60,6 +62,7 @@ func (s *sender) run(ctx context.Context) {
 			next.conn, err = s.dial(ctx, tried, s.timeout)
 		}
 		if err == nil {
+			s.takeSecret(next.conn.Secret)
 			l := newLink(s, next.conn, tried)
 			next, err = l.run(ctx)
 			if l.acknowledged {
@@ -82,7 +85,7 @@ func (s *sender) run(ctx context.Context) {
 		if roundFailed {
 			s.rest(ctx, failures/len(s.nodes))
 		}
-		if s.awaitWork(ctx) {
+		if (s.hasSecret || s.options.Token == "") && s.awaitWork(ctx) {
 			next.index, failures = 0, 0
 		}
 	}
@@ -95,6 +98,13 @@ func (s *sender) dial(ctx context.Context, index int, timeout time.Duration) (*c
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return clientproto.DialDeciding(ctx, s.nodes[index], s.options.Token, s.options.TLS)
+}
+
+func (s *sender) takeSecret(secret string) {
+	s.hasSecret = s.hasSecret || secret != ""
+	if err := s.seals.Add(secret, s.options.Secret == "" && s.options.Token != ""); err != nil {
+		s.report(err)
+	}
 }
 
 // rest follows the given number of failed rounds of all the nodes.

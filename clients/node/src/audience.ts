@@ -30,6 +30,7 @@ export function audienceAt(...hosts: string[]): Audience {
 
 /** `audienceAt` for a caller: its address, and those that proxies have put in its headers. */
 export function audienceBehind({ socket, headers }: IncomingMessage): Audience {
+  if (headers["sec-fetch-site"] && !headers["rove-stream"]) return "anyone"; // a browser, whose proxy may not name it
   const forwarded = [headers["x-forwarded-for"], headers["x-real-ip"], headers.forwarded].join().toLowerCase();
   const hosts = forwarded.split(/[,; ]+/).map((field) => field.replace(/^for=/, "").replaceAll('"', ""));
   return audienceAt(socket.remoteAddress ?? "", ...hosts.filter((host) => !host.includes("=")));

@@ -61,7 +61,9 @@ export class Connection {
           fail(new Error(`the node answered ${response.statusCode}: ${JSON.stringify(body.trim().slice(0, 512))}`));
         response.setEncoding("utf8").on("error", fail).on("data", refused).on("end", refused);
       });
-      request.on("upgrade", (_response, socket, head) => {
+      request.on("upgrade", (response, socket, head) => {
+        const secret = response.headers["rove-context-secret"];
+        if (secret) settings.sealer.takeClusterSecret(String(secret));
         const connection = new Connection(socket);
         void connection.ended.then(fail);
         connection.onFrame = (frame) => {

@@ -1,7 +1,7 @@
 import { randomBytes } from "node:crypto";
 import type { SecureContextOptions } from "node:tls";
 import type { StampedEvent } from "./frames.js";
-import { machineSecret, Sealer } from "./seal.js";
+import { Sealer } from "./seal.js";
 import { KEY_BUDGET } from "./text.js";
 
 /** What `onError` hears of. */
@@ -37,7 +37,7 @@ export interface Options {
   giveUpMs?: number;
   /** Bounds a token in a header. Default: 7,000 in a request, and in a reply 3,500 less its other headers. */
   headerBytes?: number;
-  /** Seals the tokens that may reach outsiders. Default: `ROVE_CONTEXT_SECRET`, `token`, or this machine's. */
+  /** Seals the tokens that may reach outsiders. Default: `ROVE_CONTEXT_SECRET`, or else the cluster's. */
   secret?: string;
   /** Also seals the headers that go to private hosts, for a network where those may be outsiders. */
   alwaysSeal?: boolean;
@@ -72,7 +72,7 @@ export function complete(options: Options): Settings {
     nodes: nodes.map(parseNode),
     process: (name && `${name.slice(0, 20)}.`) + randomBytes(6).toString("base64url"),
     token,
-    sealer: new Sealer(options.secret || process.env["ROVE_CONTEXT_SECRET"]?.trim() || token || machineSecret()),
+    sealer: new Sealer(options.secret || process.env["ROVE_CONTEXT_SECRET"]?.trim() || "", token),
     alwaysSeal: options.alwaysSeal ?? false,
     tls: options.tls ?? {},
     lingerMs: number("lingerMs", 1, 0),

@@ -7,10 +7,30 @@ export const SEAL_BYTES = NONCE_BYTES + TAG_BYTES;
 
 /** Encrypts the tokens that may reach outsiders, so that only clients with the same secret can read them. */
 export class Sealer {
-  readonly #key: Buffer;
+  /** Whether a node has told the cluster's secret. */
+  hasClusterSecret = false;
+  #key: Buffer;
+  /** The keys that open tokens, by their secrets. */
+  readonly #keys = new Map<string, Buffer>();
+  readonly #prefersCluster: boolean;
 
-  constructor(secret: string) {
-    this.#key = Buffer.from(hkdfSync("sha256", secret, "", "rove sealed token 1", 32));
+  /** It never seals with the bearer token, which an outsider could then guess offline. Earlier releases did. */
+  constructor(secret: string, token: string) {
+    this.#key = this.#add(secret || machineSecret());
+    if (token) this.#add(token);
+    this.#prefersCluster = !secret && !!token;
+  }
+
+  takeClusterSecret(secret: string): void {
+    const key = this.#add(secret);
+    if (this.#prefersCluster) this.#key = key;
+    this.hasClusterSecret = true;
+  }
+
+  #add(secret: string): Buffer {
+    const key = Buffer.from(hkdfSync("sha256", secret, "", "rove sealed token 1", 32));
+    this.#keys.set(secret, key);
+    return key;
   }
 
   seal(data: Buffer): Buffer {
@@ -20,24 +40,28 @@ export class Sealer {
   }
 
   open(sealed: Buffer): Buffer {
-    try {
-      const nonce = sealed.subarray(0, NONCE_BYTES);
-      const cipher = createDecipheriv("aes-256-gcm", this.#key, nonce, { authTagLength: TAG_BYTES });
-      cipher.setAuthTag(sealed.subarray(-TAG_BYTES));
-      return Buffer.concat([cipher.update(sealed.subarray(NONCE_BYTES, -TAG_BYTES)), cipher.final()]);
-    } catch {
-      throw new Error(
-        "it is sealed, and was changed on the way or made with another secret; give all services the same ROVE_CONTEXT_SECRET",
-      );
+    for (const key of this.#keys.values()) {
+      try {
+        const nonce = sealed.subarray(0, NONCE_BYTES);
+        const cipher = createDecipheriv("aes-256-gcm", key, nonce, { authTagLength: TAG_BYTES });
+        cipher.setAuthTag(sealed.subarray(-TAG_BYTES));
+        return Buffer.concat([cipher.update(sealed.subarray(NONCE_BYTES, -TAG_BYTES)), cipher.final()]);
+      } catch {
+        // Another key may fit.
+      }
     }
+    throw new Error(
+      "it is sealed, and was changed on the way or made with a secret that this client lacks, as before it has " +
+        "reached a node; give all services the same ROVE_CONTEXT_SECRET",
+    );
   }
 }
 
 /**
- * Serves a cluster with no token, whose nodes listen only on loopback, so that its clients share one machine.
- * Linux draws it at boot. Elsewhere no other process can read this one's sealed tokens.
+ * Serves until a client has the cluster's. A cluster with no token listens only on loopback, so its clients share one
+ * machine and keep to this. Linux draws it at boot. Elsewhere no other process can read this one's sealed tokens.
  */
-export function machineSecret(): string {
+function machineSecret(): string {
   try {
     return readFileSync("/proc/sys/kernel/random/boot_id", "utf8").trim();
   } catch {

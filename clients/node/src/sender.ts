@@ -78,8 +78,13 @@ export class Sender {
       this.settings.onError(new RoveError("connection", `node ${nodes[index]!.host}: ${cause.message}`));
       index = (index + 1) % nodes.length;
       if (++failures % nodes.length === 0) await this.#rest(failures / nodes.length);
-    } while (!this.#stopped && (this.#first || this.ledger.busy));
+    } while (!this.#stopped && (this.#first || this.ledger.busy || this.#lacksSecret));
     this.#running = false;
+  }
+
+  /** Such a client dials even with nothing to send, since it can't read sealed tokens. */
+  get #lacksSecret(): boolean {
+    return this.settings.token !== "" && !this.settings.sealer.hasClusterSecret;
   }
 
   async #visit(index: number): Promise<{ cause: Error; acknowledged: boolean }> {

@@ -20,6 +20,7 @@ export async function serve(t: TestContext, server: Server | RequestListener): P
 export class FakeNode {
   url = "";
   token = "";
+  secret = "";
   /** Chooses each event's result; undefined is silence. */
   policy: (event: StampedEvent) => number | undefined = () => Result.acked;
   readonly events: (StampedEvent & { attrs: string })[] = [];
@@ -57,7 +58,8 @@ export class FakeNode {
 
   #accept(socket: Duplex, id: number): void {
     this.#sockets.push(socket);
-    socket.write("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: rove-stream/1\r\n\r\n");
+    socket.write("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: rove-stream/1\r\n");
+    socket.write(`Rove-Context-Secret: ${this.secret}\r\n\r\n`);
     socket.write(encodeFrame(Kind.hello, [new Writer().uint(id).uint(this.retainMs).bytes()]));
     socket.write(
       encodeFrame(

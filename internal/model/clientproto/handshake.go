@@ -22,13 +22,17 @@ import (
 const (
 	Path     = "/v1/stream"
 	Protocol = "rove-stream/1"
+
+	secretHeader = "Rove-Context-Secret"
 )
 
-// Greeting is what a node says in its Hello.
+// Greeting is what a node says in its Hello, and in the answer before that.
 type Greeting struct {
 	Node uint32
 	// Retain is how long the node recognises a repeated event, in whole milliseconds. 0 means for ever.
 	Retain time.Duration
+	// Secret is the cluster's for sealing tokens, or empty from a node of an earlier release.
+	Secret string
 }
 
 // AppendHello appends a Hello frame.
@@ -46,7 +50,7 @@ func readHello(from io.Reader) (Greeting, error) {
 	if kind != Hello || retain > math.MaxInt64/uint64(time.Millisecond) {
 		r.Fail()
 	}
-	return Greeting{node, time.Duration(retain) * time.Millisecond}, r.Err()
+	return Greeting{Node: node, Retain: time.Duration(retain) * time.Millisecond}, r.Err()
 }
 
 // Conn is an open stream. Frames are read from Reader, and written to the connection itself.
@@ -77,7 +81,7 @@ func Accept(w http.ResponseWriter, r *http.Request, g Greeting) (*Conn, error) {
 	if err != nil {
 		return nil, fmt.Errorf("take over the connection: %w", err)
 	}
-	const head = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + Protocol + "\r\n\r\n"
+	head := "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + Protocol + "\r\n" + secretHeader + ": " + g.Secret + "\r\n\r\n"
 	if _, err := conn.Write(AppendHello([]byte(head), g)); err != nil {
 		conn.Close()
 		return nil, fmt.Errorf("say hello: %w", err)
@@ -169,5 +173,6 @@ func (c *Conn) upgrade(node *url.URL, token string, deciding bool) error {
 		return &StatusError{Status: response.StatusCode, Body: strings.TrimSpace(string(cause))}
 	}
 	c.Greeting, err = readHello(c.Reader)
+	c.Secret = response.Header.Get(secretHeader)
 	return err
 }

@@ -17,6 +17,8 @@ type Settings struct {
 	Retentions  []Retention  `proto:"21"`
 	// MarkingStoppedAt is when an operator last said that new keys need not be marked for the resets so far.
 	MarkingStoppedAt time.Duration `proto:"9"`
+	// ContextSecret is drawn at random. Clients seal their tokens for outsiders with it, unless they have one of their own.
+	ContextSecret string `proto:"30"`
 }
 
 // MaxTimeout stands for any longer timeout or retention, whose sum with a cluster time could overflow.

@@ -62,6 +62,7 @@ type Control struct {
 	incarnation uint64
 	lineage     lineage
 	fatal       error
+	secret      string // see OfferContextSecret
 
 	started, now, ticked time.Duration // process time
 	offset               time.Duration // cluster time minus process time

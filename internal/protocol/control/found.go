@@ -150,6 +150,7 @@ func (c *Control) found() {
 	}
 	s.SetVoters(voters)
 	updateSettings(&cluster.View{}, &s.View)
+	s.ContextSecret = c.secret
 	c.log.Info("founding a cluster", "cluster", fmt.Sprintf("%016x", s.Cluster), "shards", len(s.Shards))
 	c.join(s.Cluster, 1)
 	c.adopt(s, nil)

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -171,6 +172,7 @@ func (l *leader) propose(mark consensus.Mark) {
 	l.updateRestarts(next)
 	l.updateSlow(next)
 	updateSettings(&old.View, &next.View)
+	next.ContextSecret = cmp.Or(next.ContextSecret, l.secret)
 	next.ExpireDrops(now)
 	for _, r := range l.requests {
 		serve(next, r, now)

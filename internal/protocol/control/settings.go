@@ -38,6 +38,10 @@ func timeoutsOf(t *cluster.Timeouts) [3]*time.Duration {
 	return [...]*time.Duration{&t.Pending, &t.Retain, &t.RetainIdle}
 }
 
+// OfferContextSecret gives the random secret that the cluster takes, if this node founds it or leads it while it has none.
+// It comes before the first tick. Config.Rand is not fit to draw it, since others see what that gives.
+func (c *Control) OfferContextSecret(secret string) { c.secret = secret }
+
 // noteTimeouts logs the timeouts that have come into force for this process.
 func (c *Control) noteTimeouts(t cluster.Timeouts) {
 	values := []any{"pending-timeout", t.Pending.String(), "retain", t.Retain.String(), "retain-idle", t.RetainIdle.String()}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -259,5 +260,6 @@ func (n *node) connect(listen string, ceiling fdlimit.Ceiling) (err error) {
 	if err != nil {
 		return errors.Join(fmt.Errorf("%s: %w", cfg.Dir, err), n.peers.Close())
 	}
+	n.core.Peek().Control().OfferContextSecret(cryptorand.Text())
 	return nil
 }

@@ -1,0 +1,17 @@
+# Names and data show where they should not
+
+**Found by.** Recorded by the project (R34).
+
+**How it showed.** Behind a private proxy that does not name its callers, outsiders get plain tokens. Expired key names stay in `MANIFEST-*`, and data in the
+logs that are kept for an absent member. A node may listen beyond loopback without HTTPS.
+
+**Fix.** Only part of the first is mended. A caller that sends `Sec-Fetch-Site`, as browsers do, and is no rove client, gets a sealed token.
+
+**Other ways.** The rest is open. Any other caller behind such a proxy looks just like a service of `fd5eef8` with an empty flow, which can't read sealed tokens
+and is promised to keep working. Sealing everything would also put each call at the mercy of [the secret's arrival](bug-sealed-token-reveals-bearer-token.md).
+The contract fixes what a node needs to listen beyond loopback, and HTTPS is not part of it. Nothing was tried for the manifest and the logs.
+
+**Test.** A case in `TestOutsidersGetSealedReplies` (client) got a plain token without the fix. `TestAnOutsiderBehindAProxyThatHidesIt` shows the open part, and
+is expected to fail.
+
+**Rerun.** There was no script.
