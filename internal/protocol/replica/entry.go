@@ -72,6 +72,12 @@ func (e *Entry) decode(encoded []byte) {
 	}
 }
 
+// Decode returns an entry of the log, which aliases encoded.
+func Decode(encoded []byte) (e Entry) {
+	e.decode(encoded)
+	return e
+}
+
 // change says how the entry turns the monitor's old value into the new one: so many
 // bytes stay, and rest follows. Without the state that it builds on, the result has no state.
 func (e *Entry) change(old []byte) (keep int, rest []byte) {
@@ -83,7 +89,8 @@ func (e *Entry) change(old []byte) (keep int, rest []byte) {
 
 func (e *Entry) withoutState() []byte { return e.ending[len(e.Data):] }
 
-func (e *Entry) version() uint64 {
+// Version is the one that a Write leads to.
+func (e *Entry) Version() uint64 {
 	r := codec.NewReader(e.Header)
 	return r.Fixed64()
 }

@@ -29,7 +29,7 @@ func (r *Replica) Missing(from string, limit int) (wanted []peerproto.State, nex
 func (r *Replica) MissingInTail() (wanted []peerproto.State) {
 	for i := range r.TailLen() {
 		if e := r.Entry(i); e.Op == Write && len(readRecord(r.valueAfter(i)).State) == 0 {
-			wanted = append(wanted, peerproto.State{Key: e.Key, Version: e.version()})
+			wanted = append(wanted, peerproto.State{Key: e.Key, Version: e.Version()})
 		}
 	}
 	return wanted
@@ -44,17 +44,38 @@ func (r *Replica) valuesOf(states []peerproto.State) iter.Seq2[peerproto.State, 
 	}
 }
 
-// Find returns the states of the wanted versions that this disk has, however
+// Find returns the states of the wanted versions that this disk has, in its tables or in its log, however
 // old it is: a version names one commit. An empty state says that this holder
 // already knew the version to be lost. It stops after about limit bytes.
 func (r *Replica) Find(wanted []peerproto.State, limit int) (found []peerproto.State) {
-	if r.Wants == cluster.Nothing && r.TailLen() == 0 {
+	if r.Wants == cluster.Nothing && r.End() == r.Log.Base() {
 		return peerproto.BlankDisk()
 	}
+	stored := r.findStored(wanted, limit)
+	if r.Has == cluster.States {
+		return stored
+	}
+	for _, w := range wanted {
+		if len(stored) > 0 && stored[0].Key == w.Key && stored[0].Version == w.Version {
+			w, stored = stored[0], stored[1:]
+		} else if w.State = r.rebuild(w.Key, w.Version); len(w.State) == 0 {
+			continue
+		}
+		found = append(found, w)
+		limit -= len(w.State)
+		if limit < 0 {
+			break
+		}
+	}
+	return found
+}
+
+// findStored is Find for the tables, and the entries that are yet to be applied to them.
+func (r *Replica) findStored(wanted []peerproto.State, limit int) (found []peerproto.State) {
 	for w, value := range r.valuesOf(wanted) {
 		rec := readRecord(value)
 		for i := range r.TailLen() {
-			if e := r.Entry(i); e.Key == w.Key && e.version() == w.Version {
+			if e := r.Entry(i); e.Key == w.Key && e.Version() == w.Version {
 				rec = readRecord(r.valueAfter(i))
 			}
 		}
@@ -88,7 +109,7 @@ func (r *Replica) fill(states []peerproto.State) {
 			keys, values = append(keys, s.Key), append(values, appendValue(nil, s.State, header))
 		}
 		for i := range r.TailLen() {
-			if e := r.Entry(i); e.Key == s.Key && e.version() == s.Version {
+			if e := r.Entry(i); e.Key == s.Key && e.Version() == s.Version {
 				e.Keep, e.Data = 0, s.State
 				r.Log.Rewrite(r.Applied()+uint64(i)+1, e.Append(nil))
 			}

@@ -30,8 +30,9 @@ type Replica struct {
 	// origin changes when states are given up. A holder of another origin may have states that the leader lacks, or lack some.
 	origin uint64
 
-	shard int
-	index index
+	shard    int
+	index    index
+	retained *retained
 	// format1Epoch is the last epoch whose start it has, while records of format 1 are replayed.
 	format1Epoch uint64
 }
@@ -79,6 +80,7 @@ func (r *Replica) Join(role cluster.Level, origin uint64, fromStart bool) {
 
 // Clear implements replication.Machine.
 func (r *Replica) Clear() {
+	r.retained = nil
 	if r.Wants == cluster.Nothing {
 		return
 	}
@@ -92,6 +94,7 @@ func (r *Replica) Clear() {
 // ApplyEntry applies the next committed entry. It decodes it into e, and the header that it writes into h.
 func (r *Replica) ApplyEntry(index uint64, encoded []byte, e *Entry, h *Header) {
 	r.tail.pop(r.disk)
+	r.releaseRetained()
 	if r.Wants == cluster.Nothing {
 		return
 	}

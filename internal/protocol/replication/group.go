@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -185,11 +186,33 @@ func (g *Group) Committed() uint64 { return g.commit }
 // Trimmed is the index through which every keeper is known to have synced the log.
 func (g *Group) Trimmed() uint64 { return max(g.trimTo, g.log.base) }
 
+// Base is the index through which this member's entries are gone.
+func (g *Group) Base() uint64 { return g.log.base }
+
 // End is the index of the last entry.
 func (g *Group) End() uint64 { return g.log.end() }
 
 // Unapplied returns the entries after Applied, which are valid until the group changes. A leader's first is empty.
 func (g *Group) Unapplied() [][]byte { return g.log.entries[g.log.applied-g.log.paged:] }
+
+// Entries yields the entries after one index and through another, which lie between Base and End.
+// Each is valid in the loop's body, which must not use the disk.
+func (g *Group) Entries(after, through uint64) iter.Seq2[uint64, []byte] {
+	return func(yield func(uint64, []byte) bool) {
+		l := &g.log
+		for after < min(l.paged, through) {
+			for r := l.pageAfter(after); r.next() && r.index <= through; {
+				if r.index > after && !yield(r.index, r.entry) {
+					return
+				}
+				after = max(after, r.index)
+			}
+		}
+		for after < through && yield(after+1, l.entry(after+1)) {
+			after++
+		}
+	}
+}
 
 // Rewrite replaces an entry that is not applied yet with another form of it. The caller logs what it needs to do that again.
 func (g *Group) Rewrite(index uint64, entry []byte) {

@@ -24,7 +24,7 @@ const (
 )
 
 // repair is a witness that has become the home because both holders are gone. It
-// knows every monitor's version, and asks all who ever held the shard for those
+// knows every monitor's version, and asks all members, itself and former ones too, for those
 // states. The shard waits until none is missing, or until the pending timeout has
 // passed and no donor is hopeful; the states that are missing then are lost.
 type repair struct {
@@ -118,7 +118,7 @@ func newRepair(st *seat, last *repair) *repair {
 	default:
 		p.giveUp = last.giveUp
 	}
-	for _, node := range st.others() {
+	for _, node := range append(st.others(), s.env.Self()) { // its own log may have been a commit's second copy
 		p.donors = append(p.donors, &donor{repair: p, node: node})
 	}
 	return p
@@ -134,7 +134,9 @@ func (p *repair) tick() {
 			d.incarnation, d.fruitless, d.again = n.Incarnation, false, d.again || midway && env.Now < p.giveUp
 		}
 		q := p.set.fetchQueue(d.node)
-		heardAt = max(heardAt, q.answeredAt)
+		if d.node != env.Self() {
+			heardAt = max(heardAt, q.answeredAt)
+		}
 		if !d.away {
 			q.workingAt = env.Now
 		}

@@ -23,6 +23,7 @@ func (t tables) clone() tables {
 type Image struct {
 	checkpoint tables
 	wal        [][]byte
+	leftBy     *memDisk // unless it is a backup
 }
 
 // memDisk is a disk.Disk that forgets what was not synced.
@@ -43,14 +44,14 @@ type memDisk struct {
 }
 
 func openDisk(image Image) *memDisk {
-	image.wal = slices.Clone(image.wal)
+	image.wal, image.leftBy = slices.Clone(image.wal), nil
 	return &memDisk{Image: image, live: image.checkpoint.clone()}
 }
 
 // image returns the disk as a power cut leaves it, with some of the unsynced records.
 func (d *memDisk) image(unsyncedKept int) Image {
 	lost := max(0, int(d.written-d.synced)-unsyncedKept)
-	return Image{d.checkpoint, slices.Clone(d.wal[:max(0, len(d.wal)-lost)])}
+	return Image{checkpoint: d.checkpoint, wal: slices.Clone(d.wal[:max(0, len(d.wal)-lost)])}
 }
 
 func (d *memDisk) takeCheckpoint() {

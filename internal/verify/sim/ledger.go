@@ -14,8 +14,8 @@ import (
 	"rove.example/rove/internal/protocol/replica"
 )
 
-// ledger records which disks have ever held each state and each verdict durably. A disk that is
-// lost stays in it, since an answer that counted on that disk may still be on its way.
+// ledger records which disks have held each state and each verdict durably, for checking answers. A disk that is
+// lost stays in it, since an answer that counted on that disk may still be on its way. See also deletions.go.
 type ledger struct {
 	world    *World
 	states   map[string][]*storedState // by the name of a monitor or a piece, oldest first
@@ -24,6 +24,11 @@ type ledger struct {
 	pairAt time.Duration
 	// resetAt is when a node last worked under a view in which a shard had one copy after a reset.
 	resetAt time.Duration
+
+	disks    []*shadow                // each once, also if it is lost
+	latest   map[string]commit        // by the name of a monitor or a piece; it has no version once that has expired
+	purged   map[int]uint64           // by shard, the index of the newest verdicts that expired
+	loggedAt map[commit]time.Duration // when verdicts first reached a disk, by shard and index
 }
 
 // storedState is one version of a monitor or a piece, and the disks that could each rebuild it alone.
@@ -37,12 +42,15 @@ type storedVerdict struct {
 	machines []*Node
 }
 
-// WatchDisks checks every later acknowledgement and every verdict that is read against what the disks have synced.
+// WatchDisks checks every later acknowledgement, verdict and deletion against what the disks have synced.
 func (w *World) WatchDisks() {
 	if w.ledger != nil {
 		return
 	}
-	w.ledger = &ledger{world: w, states: map[string][]*storedState{}, verdicts: map[verdict.Verdict]*storedVerdict{}}
+	w.ledger = &ledger{
+		world: w, states: map[string][]*storedState{}, verdicts: map[verdict.Verdict]*storedVerdict{},
+		latest: map[string]commit{}, purged: map[int]uint64{}, loggedAt: map[commit]time.Duration{},
+	}
 	for _, n := range w.Nodes {
 		if n.Core != nil {
 			n.startShadow()

@@ -213,7 +213,7 @@ func (n *Node) stop(how string, refuses bool) {
 	}
 	n.world.Notef("%s %s", n.Name, how)
 	n.Disk = n.disk.image(n.world.Rand.IntN(2) * n.world.Rand.IntN(int(n.disk.written-n.disk.synced)+1))
-	n.Core, n.refuses = nil, refuses
+	n.Core, n.refuses, n.Disk.leftBy = nil, refuses, n.disk
 }
 
 // Leave hands the node's work over, and then ends its process.

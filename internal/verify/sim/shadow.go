@@ -1,6 +1,10 @@
 package sim
 
 import (
+	"slices"
+	"strings"
+
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
 	"rove.example/rove/internal/protocol/replication"
@@ -13,19 +17,24 @@ type shadow struct {
 	disk   *replica.Disk
 	logs   *replication.Node
 	shards map[int]*shadowShard
+	of     *memDisk
 	loaded bool
+	lost   bool // its machine has started from another disk since
 }
 
 // shadowShard is a replication.Machine.
 type shadowShard struct {
 	*replica.Replica
 	shadow *shadow
+	number int
+	// The writes and the verdicts in its log, oldest first.
+	states, verdicts []commit
 }
 
 // startShadow follows the node's disk from now on.
 func (n *Node) startShadow() {
 	d := openDisk(n.disk.Image)
-	s := &shadow{node: n, disk: &replica.Disk{Disk: d}, shards: map[int]*shadowShard{}}
+	s := &shadow{node: n, of: n.disk, disk: &replica.Disk{Disk: d}, shards: map[int]*shadowShard{}}
 	s.logs = replication.NewNode(replication.Config{Tag: peerproto.KindReplication, Disk: d, Saved: replica.LogSpace, Pages: replica.PageSpace})
 	s.must(s.logs.Load(s.group))
 	s.must(replica.Load(s.disk, func(number int) *replica.Replica { return s.shard(number).Replica }))
@@ -37,6 +46,13 @@ func (n *Node) startShadow() {
 		shard.enterAll()
 	}
 	n.disk.onDurable = s.replay
+
+	l := n.world.ledger
+	l.disks = slices.DeleteFunc(l.disks, func(earlier *shadow) bool { return earlier.of == n.Disk.leftBy })
+	for _, earlier := range l.disks {
+		earlier.lost = earlier.lost || earlier.node == n
+	}
+	l.disks = append(l.disks, s)
 }
 
 func (s *shadow) must(err error) {
@@ -47,7 +63,7 @@ func (s *shadow) must(err error) {
 
 func (s *shadow) shard(number int) *shadowShard {
 	if s.shards[number] == nil {
-		shard := &shadowShard{replica.New(s.disk, number), s}
+		shard := &shadowShard{Replica: replica.New(s.disk, number), shadow: s, number: number}
 		shard.Log, s.shards[number] = s.logs.NewGroup(number, shard), shard
 	}
 	return s.shards[number]
@@ -58,23 +74,59 @@ func (s *shadow) group(number int) *replication.Group { return s.shard(number).L
 func (s *shadow) replay(record []byte) {
 	switch {
 	case record[0] == peerproto.KindReplication:
-		s.must(s.logs.Replay(record, s.group))
+		var shard *shadowShard
+		s.must(s.logs.Replay(record, func(number int) *replication.Group {
+			shard = s.shard(number)
+			return shard.Log
+		}))
+		if shard != nil {
+			shard.checkTrimmed()
+		}
 	case replica.IsRecord(record[0]):
 		number, rest := replica.RecordShard(record)
-		s.must(s.shard(number).Redo(record[0], &rest))
-		s.shard(number).enterAll()
+		shard := s.shard(number)
+		origin := shard.Origin()
+		s.must(shard.Redo(record[0], &rest))
+		shard.enterAll()
+		if s.loaded && shard.Origin() != origin {
+			shard.noteGivenUp()
+		}
 	}
 }
 
 // Apply implements replication.Machine.
 func (s *shadowShard) Apply(index uint64, encoded []byte) {
 	s.ApplyEntry(index, encoded, new(replica.Entry), new(replica.Header))
+	s.noteApplied(index, encoded)
+}
+
+// Clear implements replication.Machine.
+func (s *shadowShard) Clear() {
+	s.deleting(s.Replica.Clear)
+	s.checkDeleted("dropped", s.states, s.verdicts)
+	s.states, s.verdicts = nil, nil
+}
+
+// Join implements replication.Machine.
+func (s *shadowShard) Join(role cluster.Level, origin uint64, fromStart bool) {
+	if role == cluster.Nothing {
+		s.deleting(s.Replica.Clear)
+	}
+	s.Replica.Join(role, origin, fromStart)
+}
+
+// Truncated implements replication.Machine.
+func (s *shadowShard) Truncated() {
+	s.Replica.Truncated()
+	replaced := func(c commit) bool { return c.index > s.End() && s.End() > 0 }
+	s.states, s.verdicts = slices.DeleteFunc(s.states, replaced), slices.DeleteFunc(s.verdicts, replaced)
 }
 
 // Appended implements replication.Machine.
 func (s *shadowShard) Appended([]byte) {
 	if s.shadow.loaded {
 		s.enterTail(s.TailLen() - 1)
+		s.noteLogged(s.Entry(s.TailLen() - 1))
 	}
 }
 
@@ -87,10 +139,29 @@ func (*shadowShard) Progressed() {}
 func (*shadowShard) CommittedLate(replication.Ballot, uint64) {}
 
 func (s *shadowShard) enterTail(position int) {
-	ledger := s.shadow.node.world.ledger
-	if e := s.Entry(position); e.Op == replica.Write {
-		ledger.enterVerdicts(s.shadow.node, e.Key, e.Verdicts)
-		ledger.enterState(s.shadow, e.Key, s.Latest(e.Key))
+	e := s.Entry(position)
+	if e.Op != replica.Write {
+		return
+	}
+	ledger, rec := s.shadow.node.world.ledger, s.Latest(e.Key)
+	ledger.enterVerdicts(s.shadow.node, e.Key, e.Verdicts)
+	if len(rec.State) == 0 {
+		rec.State = s.rebuild(e.Key, rec.Version)
+	}
+	ledger.enterState(s.shadow, e.Key, rec)
+}
+
+// noteLogged keeps what the log's last entry holds, for the check when it goes.
+func (s *shadowShard) noteLogged(e replica.Entry) {
+	w, c := s.shadow.node.world, commit{s.number, s.End(), strings.Clone(e.Key), e.Version()}
+	if e.Op == replica.Write {
+		s.states = append(s.states, c)
+	}
+	if len(e.Verdicts) > 0 {
+		s.verdicts = append(s.verdicts, c)
+		if place := (commit{shard: c.shard, index: c.index}); w.ledger.loggedAt[place] == 0 {
+			w.ledger.loggedAt[place] = w.Now
+		}
 	}
 }
 
