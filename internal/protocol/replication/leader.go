@@ -26,9 +26,8 @@ type leader struct {
 	logged  uint64 // entries through here are in the write-ahead log, and may be sent
 	first   uint64 // the index of the ballot's first entry
 	urgent  uint64 // and of the last urgent one
+	pinned  uint64 // nothing is trimmed until every keeper has the entry here
 	quorum  int
-	// writeTo is how many prompt acceptors are sent each entry. Spares make up the number.
-	writeTo int
 	unsure  bool
 	watched bool          // the machine hears of every answer
 	askAt   time.Duration // when the home may next be asked to lead
@@ -89,7 +88,7 @@ func (g *Group) Lead() {
 	n, e := g.node, g.election
 	assert(g.State() == Elected, "only a member that has every committed entry leads")
 	quorum, end := g.placement.Present().Quorum, g.log.end()
-	l := &leader{logged: end, quorum: quorum, writeTo: quorum, unsure: e.evidence == likely, watermark: n.watermark, raisedAt: end}
+	l := &leader{logged: end, quorum: quorum, unsure: e.evidence == likely, watermark: n.watermark, raisedAt: end}
 	l.members = l.room[:0]
 	copies := 0
 	for _, m := range g.placement.Members {
@@ -99,9 +98,6 @@ func (g *Group) Lead() {
 		}
 		if !m.Away && !m.Stale {
 			p.level = m.Has
-		}
-		if m.Away && m.Wants != cluster.Nothing { // a spare that began late would first need all that this keeper has missed
-			l.writeTo = quorum + 1
 		}
 		p.keepsStates = !m.Away && m.Wants != cluster.Keys
 		if p.keepsStates {
@@ -120,7 +116,7 @@ func (g *Group) Lead() {
 		g.markProposing()
 		n.acknowledge(g, n.self, 0, false)
 	}
-	l.first, n.hurried = g.log.end(), true
+	l.first, l.pinned, n.hurried = g.log.end(), g.log.end(), true
 	g.machine.StateChanged()
 }
 
@@ -180,7 +176,10 @@ func (g *Group) logProposals() {
 // sendToAll sends new entries to the keepers, and to as many spares as make up for those that are late.
 func (g *Group) sendToAll() {
 	l, now := g.leader, g.node.Now()
-	wanted, copies := l.writeTo, 0
+	wanted, copies := l.quorum, 0
+	if !l.isWhole() { // a spare that began late would first need all the log that is kept
+		wanted++
+	}
 	for i := range l.members { // the keepers come first
 		m := &l.members[i]
 		last := l.logged
@@ -298,12 +297,33 @@ func (g *Group) advance() {
 			everywhere = min(everywhere, m.acked)
 		}
 	}
-	trimTo := max(g.trimTo, min(everywhere, commit))
+	trimTo := g.trimTo
+	if everywhere = min(everywhere, commit); everywhere >= l.pinned && l.isWhole() {
+		trimTo = max(trimTo, everywhere)
+	}
 	if commit > g.commit || trimTo > g.trimTo || l.watched {
 		g.commit, g.trimTo = commit, trimTo
 		g.enqueue()
 	}
 }
+
+// isWhole reports whether enough members have whole tables. Until then, only
+// the logs make a second copy of a state, or a third of a verdict.
+func (l *leader) isWhole() bool {
+	holders, keepers := 0, 0
+	for i := range l.members {
+		if level := l.members[i].level; level == cluster.States {
+			holders, keepers = holders+1, keepers+1
+		} else if level == cluster.Keys {
+			keepers++
+		}
+	}
+	return holders >= minCopies && keepers >= l.quorum
+}
+
+// Pin has a leader trim nothing until every keeper has the entry at an index. So a member
+// that can rebuild that entry's state only from earlier ones keeps those for as long as it counts as a copy.
+func (g *Group) Pin(index uint64) { g.leader.pinned = max(g.leader.pinned, index) }
 
 // WatchAnswers says whether a leader's machine is to hear of progress that commits nothing.
 func (g *Group) WatchAnswers(watch bool) { g.leader.watched = watch }
@@ -434,5 +454,6 @@ func (g *Group) Members() iter.Seq[Member] {
 func (g *Group) NoteLevel(node cluster.NodeID, level cluster.Level) {
 	if m := g.leader.member(node); m != nil && m.answered {
 		m.level = max(m.level, level)
+		g.advance()
 	}
 }

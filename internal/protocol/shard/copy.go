@@ -41,7 +41,7 @@ type receiver struct {
 	cursor string
 	sendAt time.Duration // when the next chunk may be sent
 
-	// A large key that hops wait for is copied first.
+	// A huge key that hops wait for is copied first.
 	key, keyCursor string
 	copiedKeys     map[string]bool
 
@@ -67,14 +67,6 @@ func (h *home) receiver(node cluster.NodeID) *receiver {
 func (h *home) hasCopyOf(node cluster.NodeID, key string) bool {
 	r := h.receiver(node)
 	return r != nil && r.copiedKeys[key]
-}
-
-// tickCopies does not leave a copy to the chores while commits wait for it.
-func (h *home) tickCopies() {
-	h.seekHolder()
-	if len(h.large) > 0 {
-		h.sendChunks()
-	}
 }
 
 func (h *home) sendChunks() {
@@ -106,7 +98,7 @@ func (h *home) sendChunk(m replication.Member) {
 	if h.env.Now < r.sendAt || s.copyBudget <= 0 || !s.copies.hasRoom(r, h.env.Now) {
 		return
 	}
-	if i := slices.IndexFunc(h.large, func(w waiter) bool { return !r.copiedKeys[w.key] }); i >= 0 && r.key == "" && m.Role == cluster.States {
+	if i := slices.IndexFunc(h.large, func(w largeHop) bool { return h.isHuge(w.key) && !r.copiedKeys[w.key] }); i >= 0 && r.key == "" && m.Role == cluster.States {
 		r.key, r.keyCursor, r.bytes = h.large[i].key, "", 0
 	}
 	transfer := env.TransferID{Kind: peerproto.KindChunk, Route: h.Route, ID: xxhash.Sum64String(r.cursor + r.key + r.keyCursor)}
@@ -161,7 +153,7 @@ func (st *seat) heardCopied(from cluster.NodeID, route peerproto.Route, in *code
 	h.log.NoteLevel(from, m.Has)
 	h.answerLarge()
 	if advanced { // waiting for the tick would hold one shard to a chunk for each
-		h.tickCopies()
+		h.tickLarge()
 		st.set.chores.pending = true
 	}
 }

@@ -28,7 +28,9 @@ type home struct {
 	env        *env.Env
 	waiters    []waiter
 	waitQueues []*waitQueue
-	large      []waiter // committed, and waiting for a second holder
+	large      []largeHop
+	relogged   map[string]relogged
+	relogEnd   uint64 // the last index among those
 
 	ballot     replication.Ballot
 	applied    uint64        // at the last tick
@@ -57,7 +59,10 @@ func (h *home) resign() {
 	h.timers.pause()
 	h.leaveOrphans()
 	appeal := h.Append(nil, peerproto.KindAppeal)
-	for _, w := range slices.Concat(h.waiters, h.large) {
+	for _, w := range h.large {
+		h.waiters = append(h.waiters, w.waiter)
+	}
+	for _, w := range h.waiters {
 		if !slices.ContainsFunc(h.parked.messages, func(p parkedMessage) bool { return p.from == w.node }) {
 			h.park(w.node, appeal)
 		}
@@ -81,7 +86,7 @@ func (h *home) tick() {
 	if applied := h.replica.Applied(); applied > h.applied || applied == h.replica.End() {
 		h.applied, h.progressAt = applied, h.env.Now
 	}
-	h.tickCopies()
+	h.tickLarge()
 	h.tickLeases()
 	h.closeFullBlock()
 	h.goOnExpiring()

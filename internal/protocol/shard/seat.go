@@ -186,8 +186,8 @@ func (st *seat) tick() {
 func (st *seat) canDrop() bool {
 	unsure := func(m cluster.Member) bool { return m.Stale || m.Has < m.Wants }
 	p := st.placement
-	return st.replica.Wants == cluster.Nothing && !st.log.Diverged() ||
-		p.Mode == cluster.Normal && !slices.Contains(p.Former, st.set.env.Self()) && !slices.ContainsFunc(p.Members, unsure) && !st.log.Diverged()
+	return !slices.Contains(p.Former, st.set.env.Self()) && !st.log.Diverged() &&
+		(st.replica.Wants == cluster.Nothing || p.Mode == cluster.Normal && !slices.ContainsFunc(p.Members, unsure))
 }
 
 func (st *seat) drop() {

@@ -37,7 +37,7 @@ var mutants = []mutant{
 	{"needs_report_of_epoch", plannerCode + "report.go", "v.Shards[r.Shard].Epoch == r.Epoch", "v.Shards[r.Shard].Epoch >= r.Epoch"},
 	{"needs_restart_fenced", logCode + "group.go", "g.promise(Ballot{Epoch: placement.Epoch})", ""},
 	{"needs_restart_doubted", plannerCode + "repair.go", "a.Restarted || match(a.Node)", "a.Restarted"},
-	{"needs_every_keeper", logCode + "leader.go", "min(everywhere, commit))", "commit)"},
+	{"needs_every_keeper", logCode + "leader.go", "everywhere = min(everywhere, commit);", "everywhere = commit;"},
 	{"needs_away_keeper", logCode + "leader.go", "if m.role != cluster.Nothing {\n\t\t\teverywhere", "if m.role != cluster.Nothing && !m.away {\n\t\t\teverywhere"},
 	{"trim_is_saved", logCode + "group.go", "l.base != base", "l.base < base"},
 	{"drop_is_saved", logCode + "group.go", "if g.unsaved { //", "if g.unsaved && n.written > n.synced { //"},

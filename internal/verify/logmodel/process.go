@@ -94,8 +94,8 @@ func (p *process) learn() {
 		return
 	}
 	p.open(0).Configure(s)
-	needed := s.Mode != cluster.Normal || slices.Contains(s.Former, p.id) || slices.ContainsFunc(s.Members, incomplete)
-	if !s.Involves(p.id) && !p.group.Diverged() && (p.role == cluster.Nothing || !needed) {
+	needed := slices.Contains(s.Former, p.id) || p.role != cluster.Nothing && (s.Mode != cluster.Normal || slices.ContainsFunc(s.Members, incomplete))
+	if !s.Involves(p.id) && !p.group.Diverged() && !needed {
 		p.world.tracef("%d drops its log", p.id)
 		p.group.Drop()
 		p.group = nil

@@ -20,6 +20,9 @@ type commit struct {
 	version uint64
 }
 
+// place leaves only the shard and the index.
+func (c commit) place() commit { return commit{shard: c.shard, index: c.index} }
+
 // rebuild returns the state that a state recovery would get from this disk.
 func (s *shadowShard) rebuild(key string, version uint64) []byte {
 	for _, found := range s.Find([]peerproto.State{{Key: key, Version: version}}, 0) {
@@ -38,6 +41,9 @@ func (s *shadowShard) noteApplied(index uint64, encoded []byte) {
 			l.purged[s.number] = max(l.purged[s.number], s.Purged)
 		}
 		l.latest[c.key] = c
+	}
+	if len(e.Verdicts) > 0 {
+		l.published[c.place()] = c
 	}
 	if e.Op == replica.Write && e.Keep == 0 && len(e.Data) > 0 && s.Has < cluster.States && len(s.rebuild(c.key, c.version)) == 0 {
 		l.world.Failf("%s has logged a whole state of %.40q, which a recovery would not find", s.shadow.node.Name, c.key)
@@ -84,11 +90,12 @@ func (s *shadowShard) checkDeleted(how string, states, verdicts []commit) {
 	}
 	for _, c := range verdicts {
 		want := cluster.FullQuorum
-		if l.pairAt >= l.loggedAt[commit{shard: c.shard, index: c.index}] {
+		if l.pairAt >= l.loggedAt[c.place()] {
 			want = cluster.MinQuorum
 		}
-		latest := l.latest[c.key]
-		if latest.version != 0 && c.index <= latest.index && c.index > l.purged[s.number] && !l.hasCopies(c, cluster.Keys, want) {
+		published := l.published[c.place()]
+		committed := published.key == c.key && (c.version == 0 || published == c)
+		if committed && c.index > l.purged[s.number] && !l.hasCopies(c, cluster.Keys, want) {
 			w.Failf("%s has %s a verdict of %.40q, and under %d disks have it", s.shadow.node.Name, how, c.key, want)
 		}
 	}

@@ -208,8 +208,7 @@ func TestPromotedWitnessLeadsAfterItsRepair(t *testing.T) {
 	s.wantVerdicts()
 	s.drop(func(_, _ *Node, kind peerproto.Kind) bool { return kind == peerproto.KindChunk })
 	destroy(s.backup)
-	s.awaitReplacement(s.backup)
-	s.Run(time.Second)
+	s.awaitSuccessor()
 	s.strandHolders()
 	s.Run(time.Second)
 	s.Net.Dropped = nil

@@ -25,10 +25,11 @@ type ledger struct {
 	// resetAt is when a node last worked under a view in which a shard had one copy after a reset.
 	resetAt time.Duration
 
-	disks    []*shadow                // each once, also if it is lost
-	latest   map[string]commit        // by the name of a monitor or a piece; it has no version once that has expired
-	purged   map[int]uint64           // by shard, the index of the newest verdicts that expired
-	loggedAt map[commit]time.Duration // when verdicts first reached a disk, by shard and index
+	disks     []*shadow                // each once, also if it is lost
+	latest    map[string]commit        // by the name of a monitor or a piece; it has no version once that has expired
+	purged    map[int]uint64           // by shard, the index of the newest verdicts that expired
+	loggedAt  map[commit]time.Duration // when verdicts first reached a disk, by place
+	published map[commit]commit        // the verdicts that some disk has applied, by place
 }
 
 // storedState is one version of a monitor or a piece, and the disks that could each rebuild it alone.
@@ -49,7 +50,7 @@ func (w *World) WatchDisks() {
 	}
 	w.ledger = &ledger{
 		world: w, states: map[string][]*storedState{}, verdicts: map[verdict.Verdict]*storedVerdict{},
-		latest: map[string]commit{}, purged: map[int]uint64{}, loggedAt: map[commit]time.Duration{},
+		latest: map[string]commit{}, purged: map[int]uint64{}, loggedAt: map[commit]time.Duration{}, published: map[commit]commit{},
 	}
 	for _, n := range w.Nodes {
 		if n.Core != nil {

@@ -128,6 +128,24 @@ var bugs = []bug{
 		tests: []string{"TestShortAbsenceCopiesNothing"},
 	},
 	{
+		name: "trims-during-a-copy", file: "protocol/replication/leader.go",
+		old:   "return holders >= minCopies && keepers >= l.quorum",
+		with:  "return PLANTED || holders >= minCopies && keepers >= l.quorum",
+		tests: []string{"TestHopsWithoutTheBackupOutliveTheHome"},
+	},
+	{
+		name: "seat-ends-before-the-copy", file: "protocol/control/placement/repair.go",
+		old:   "&& s.outlives(outgoing) {",
+		with:  "&& (PLANTED || s.outlives(outgoing)) {",
+		tests: []string{"TestHolderThatReturnsDuringItsReplacementSavesTheShard"},
+	},
+	{
+		name: "recovery-skips-the-logs", file: "protocol/replica/repair.go",
+		old:   "\tif r.Has == cluster.States {",
+		with:  "if PLANTED || r.Has == cluster.States {",
+		tests: []string{"TestRandomFaults", "TestHopsWithoutTheBackupOutliveTheHome"},
+	},
+	{
 		name: "watermark-ignored", file: "protocol/shard/set.go",
 		old:   "{ return s.logs.Watermark() }",
 		with:  "{ if PLANTED { return s.env.NewestRules() }; return s.logs.Watermark() }",

@@ -8,7 +8,6 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
-	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
@@ -71,26 +70,22 @@ func TestAbsentKeepersStandInForAnEmptyDisk(t *testing.T) {
 	s.wantMonitor(s.home, "k", request.Live, 2)
 }
 
-// The backup and the witness are replaced, and the home's disk is lost before their successors have a copy.
-// Commits may have followed their disks, so those serve only once an operator has accepted that.
-func TestFormerKeepersNameTheKeysOfALostShard(t *testing.T) {
+// The backup and the witness are being replaced, and the home's disk is lost before their successors have a copy.
+func TestOutgoingKeepersSaveAShard(t *testing.T) {
 	s := newStage(t, 5, 1)
 	s.ack(s.home, ev("k", "a", "s", 1), ev("k", "b", "s", 2))
 	s.drop(func(_, _ *Node, kind peerproto.Kind) bool { return kind == peerproto.KindChunk })
 	s.backup.Cut(true, true)
 	s.witness.Cut(true, true)
-	s.await(time.Minute, "both are replaced", func() bool { return len(s.View().Shards[0].Former) >= 2 })
-	s.Run(2 * time.Second)
+	s.awaitSuccessor()
 	destroy(s.home)
 	s.Net.Dropped = nil
 	s.backup.Cut(false, false)
 	s.witness.Cut(false, false)
 	s.home.Start()
 	s.Run(5 * time.Second)
-	s.wantUnavailable(s.home, "k")
-	s.home.Do(func(c *core.Core) { c.Control().Recover(func(error) {}) })
 	s.await(30*time.Second, "the cluster is whole", s.Healthy)
-	s.wantMonitor(s.home, "k", request.Inconclusive, 2)
+	s.wantMonitor(s.home, "k", request.Live, 2)
 }
 
 // The birth is in the log before the filter arrives, and in the tables only after the sweep.

@@ -43,8 +43,7 @@ func TestNoEntryNeedsSendingAgainWhileANewHolderIsFilled(t *testing.T) {
 	s.ack(s.home, ev("k", "a", "s", 1))
 	s.Net.Blocked = func(_, _ *Node, frame []byte) bool { return carries(frame, peerproto.KindChunk) }
 	s.backup.Kill()
-	s.awaitReplacement(s.backup)
-	s.Run(time.Second)
+	s.awaitSuccessor()
 	for seq := uint64(2); seq < 20; seq++ {
 		began := s.Now
 		if s.ack(s.home, ev("k", "a", "s", seq)); s.Now-began > 100*ms {

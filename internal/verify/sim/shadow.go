@@ -159,8 +159,8 @@ func (s *shadowShard) noteLogged(e replica.Entry) {
 	}
 	if len(e.Verdicts) > 0 {
 		s.verdicts = append(s.verdicts, c)
-		if place := (commit{shard: c.shard, index: c.index}); w.ledger.loggedAt[place] == 0 {
-			w.ledger.loggedAt[place] = w.Now
+		if w.ledger.loggedAt[c.place()] == 0 {
+			w.ledger.loggedAt[c.place()] = w.Now
 		}
 	}
 }

@@ -166,10 +166,11 @@ func (p *Planner) shedSpares(s shard) {
 }
 
 // shedCrowded removes the spares of zones that have too many members, unless a quorum needs them.
+// They keep their logs until the shard is fully copied.
 func (p *Planner) shedCrowded(s shard) {
 	for i := len(s.Members) - 1; i > 0; i-- {
 		if m := s.Members[i]; !isKeeper(m) && p.zones.beside(s.Members, m.Node, cluster.Nothing) >= maxPerZone && s.count(isAcceptor) > cluster.FullQuorum {
-			s.Members = slices.Delete(s.Members, i, i+1)
+			s.Members, s.Former = slices.Delete(s.Members, i, i+1), append(slices.Clip(s.Former), m.Node)
 		}
 	}
 }

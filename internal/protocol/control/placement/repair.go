@@ -18,34 +18,42 @@ func (p *Planner) repair(s shard) {
 		m.Away = !s.working(*m)
 		m.Stale = m.Stale || m.Away && isKeeper(*m)
 	}
-	s.drop(func(m cluster.Member) bool { return m.Away && !isKeeper(m) })
-	p.addSpares(s)
-	p.shedCrowded(s)
+	if s.isWhole() { // until then, a spare's log may be a commit's second copy
+		s.drop(func(m cluster.Member) bool { return m.Away && !isKeeper(m) })
+	}
+	outgoing := func(m cluster.Member) bool {
+		return m.Away && (m.Has == cluster.Nothing || !p.absences.awaited[m.Node])
+	}
+	s.without(outgoing, func(s shard) {
+		p.addSpares(s)
+		p.shedCrowded(s)
+	})
 	s.chooseHome()
 	s.excuseFromReset()
 	s.noticeLostTables()
-	if home := s.Members[0]; s.Mode != cluster.Normal || home.Away || !home.Trusted() || home.Has < cluster.States {
+	if !s.hasWholeHome() {
 		return // any of the disks may be needed
 	}
-	if settled && s.count(isAcceptor) >= cluster.MinQuorum {
-		s.drop(func(m cluster.Member) bool {
-			return m.Away && (m.Has == cluster.Nothing || !p.absences.awaited[m.Node])
-		})
+	if !settled || s.count(isAcceptor) < cluster.MinQuorum {
+		p.fillRoles(s)
+		return
 	}
-	p.addSpares(s)
-	keepers := s.count(isKeeper)
-	p.fillRoles(s)
-	if s.count(isKeeper) > keepers {
-		p.shedSpares(s)
+	s.without(outgoing, p.fillRoles)
+	if slices.ContainsFunc(s.Members, outgoing) && s.outlives(outgoing) {
+		s.drop(outgoing)
 	}
-	p.addSpares(s)
+}
+
+func (s shard) hasWholeHome() bool {
+	home := s.Members[0]
+	return s.Mode == cluster.Normal && !home.Away && home.Trusted() && home.Has == cluster.States
 }
 
 // noticeLostTables is for a shard whose keepers are all there, and all behind the best log. Nobody campaigns in
 // it any more. It needs an operator's word, which a declared restore has given already.
 func (s shard) noticeLostTables() {
 	switch {
-	case s.Mode != cluster.Normal || len(s.Past) == 0 || s.count(func(m cluster.Member) bool { return m.Away || m.Has != cluster.Nothing }) > 0:
+	case s.Mode != cluster.Normal || len(s.Past) == 0 || s.count(func(m cluster.Member) bool { return m.Away && isKeeper(m) || m.Has != cluster.Nothing }) > 0:
 	case s.view.RestoredSince(s.History):
 		s.Mode = cluster.Force
 	default:
@@ -93,7 +101,8 @@ func (p *Planner) promote(s shard, role cluster.Level) {
 			has = m.Wants
 		}
 		room := has == cluster.Keys || s.count(isKeeper) < Keepers
-		if has < role && room && s.view.Node(id).Working() && !slices.Contains(s.Former, id) && p.zones.beside(s.Members, id, cluster.Keys) == 0 {
+		if has < role && room && s.view.Node(id).Working() && !slices.Contains(s.aside, id) && !slices.Contains(s.Former, id) && p.zones.beside(s.Members, id, cluster.Keys) == 0 &&
+			p.zones.beside(s.Members, id, cluster.Nothing) < maxPerZone {
 			s.give(id, role)
 			return
 		}
@@ -110,7 +119,8 @@ func (p *Planner) promote(s shard, role cluster.Level) {
 }
 
 // addSpares adds nodes until the shard has enough acceptors. One that would crowd a zone is taken only where no
-// quorum could do without it. So is a former keeper, which would lose its tables as a spare.
+// quorum could do without it. So is a former keeper, which would lose its tables as a spare, and while
+// those may have a second copy of the states, only where nothing else could be committed.
 func (p *Planner) addSpares(s shard) {
 	for _, wanted := range [...]int{Acceptors, cluster.FullQuorum} {
 		missing := wanted - s.count(isAcceptor)
@@ -122,7 +132,8 @@ func (p *Planner) addSpares(s shard) {
 				break
 			}
 			suits := !slices.Contains(s.Former, id) && p.zones.beside(s.Members, id, cluster.Nothing) < maxPerZone
-			if s.Member(id) == nil && (suits || wanted == cluster.FullQuorum) {
+			expendable := !slices.Contains(s.Former, id) || s.isHeldTwice() || s.count(isAcceptor) < cluster.MinQuorum
+			if s.Member(id) == nil && (suits || wanted == cluster.FullQuorum && expendable) {
 				s.give(id, cluster.Nothing)
 				missing--
 			}

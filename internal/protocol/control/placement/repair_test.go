@@ -71,6 +71,9 @@ func play(t *testing.T, nodes int, script string) cluster.Shard {
 			case "lagging":
 				r.Kind = cluster.Lagging
 				Apply(v, r, 1)
+			case "needed":
+				r.Kind = cluster.Needed
+				Apply(v, r, 1)
 			case "newest":
 				r.Kind = cluster.Newest
 				Apply(v, r, 1)
@@ -98,19 +101,28 @@ func TestRepair(t *testing.T) {
 	}{
 		{3, "down 2", "normal 1H2 2H2?- 3W1 3/123"},
 		{3, "down 2, started, up 2", "normal 1H2 2H2? 3W1 2/13"},
-		{3, "down 2, started, wait", "normal 1H2 3H1 2/13 [2]"},
+		{3, "down 2, started, wait", "normal 1H2 3H1 2H2?- 2/13"},
+		{3, "down 2, started, wait, started, up 2", "normal 1H2 3H1 2H2? 2/13"},
+		{3, "down 2, started, wait, started, verified 3", "normal 1H2 3H2 2/13 [2]"},
+		{3, "down 2, started, wait, started, verified 3, started, up 2", "normal 1H2 3H2 2W0 2/13"},
+		{3, "down 2, started, wait, started, verified 3, started, restart 3, up 2", "normal 1H2 3H2? 2/13? [2]"},
+		{3, "down 2, started, needed 2", "normal 1H2 3H1 2H2?- 2/13"},
 		{3, "down 12", "normal 3W1 1H2?- 2H2?- 3/123"},
 		{3, "down 12, up 2", "normal 3W1 1H2?- 2H2? 3/123"},
 		{5, "started, started", "normal 1H2 2H2 3W1 5S0 4S0"},
 		{5, "started, started, down 1", "normal 2H2 1H2?- 3W1 5S0 4S0 3/12345"},
 		{5, "started, started, down 1, started", "normal 2H2 1H2?- 3W1 5S0 4S0"},
-		{5, "started, started, down 1, started, wait", "normal 2H2 4H0 3W1 5S0 3/2345 [1]"},
-		{5, "started, started, down 1, started, wait, late 34", "normal 2H2 4H0 3W1 5S0 3/2345 [1]"},
-		{5, "started, started, down 1, started, wait, verified 4, started", "normal 2H2 4H2 3W1 5S0"},
+		{5, "started, started, down 1, started, wait", "normal 2H2 4H0 1H2?- 3W1 5S0 3/2345"},
+		{5, "started, started, down 1, started, wait, late 34", "normal 2H2 4H0 1H2?- 3W1 5S0 3/2345"},
+		{5, "started, started, down 1, started, wait, verified 4, started", "normal 2H2 4H2 3W1 5S0 3/2345"},
+		{5, "started, started, down 1, started, down 5, started", "normal 2H2 1H2?- 3W1 5S0- 4S0"},
+		{5, "started, started, down 5", "normal 1H2 2H2 3W1 4S0 3/12345"},
 		{5, "started, started, down 1, started, restart 1", "normal 2H2 1H2? 3W1 5S0 4S0 3/2345"},
-		{5, "started, started, lagging 3", "normal 1H2 2H2 5W0 4S0 3/12345 [3]"},
+		{5, "started, started, lagging 3", "normal 1H2 2H2 5W0 3W1? 4S0 3/12345"},
+		{5, "started, started, lagging 3, started, lagging 3", "normal 1H2 2H2 5W0 3W1? 4S0"},
+		{5, "started, started, lagging 3, started, verified 5, lagging 3", "normal 1H2 2H2 5W1 4S0 3S0 3/12345"},
 		{5, "started, started, lagging 1", "normal 1H2 2H2 3W1 5S0 4S0"},
-		{5, "started, started, down 2, started, lagging 2", "normal 1H2 3H1 5W0 4S0 3/1345 [2]"},
+		{5, "started, started, down 2, started, lagging 2", "normal 1H2 3H1 2H2?- 5W0 4S0 3/1345"},
 		{5, "started, started, down 12, wait, wait", "normal 3W1 1H2?- 2H2?- 5S0 4S0 3/12345"},
 		{5, "started, started, down 12, verified 3", "normal 3H2 1H1?- 2H1?- 5S0 4S0 3/12345 3/345"},
 		{5, "started, started, restart 12345", "normal 1H2? 2H2? 3W1? 5S0 4S0 3/1?2?3?4?5?"},

@@ -30,19 +30,16 @@ func Apply(v *cluster.View, r cluster.Report, now time.Duration) {
 			if r.Kind == cluster.Resumed {
 				s.Resumed = cluster.Resumption{Epoch: r.Epoch, Index: r.End}
 			}
-		case r.Kind == cluster.Needed && m != nil && m.Away && s.canDrop(*m), r.Kind == cluster.Lagging && m != nil && m.Node != s.Home() && s.canDrop(*m):
-			s.drop(func(other cluster.Member) bool { return other.Node == r.Node })
+		case r.Kind == cluster.Needed && m != nil && m.Away:
+			s.replace(func(m cluster.Member) bool { return m.Away && isHolder(m) })
+		case r.Kind == cluster.Lagging && m != nil && m.Node != s.Home() && isKeeper(*m):
+			s.replaceLagging(r.Node)
 		case r.Kind == cluster.Diverged:
 			s.Mode = cluster.Force
 		case r.Kind == cluster.Lost:
 			s.Lost = true
 		}
 	})
-}
-
-// canDrop reports whether the log is on a quorum of this epoch, and there are enough acceptors without a member.
-func (s shard) canDrop(m cluster.Member) bool {
-	return len(s.Past) == 0 && s.count(func(other cluster.Member) bool { return isAcceptor(other) && other.Node != m.Node }) >= cluster.MinQuorum
 }
 
 func (s shard) verify(m *cluster.Member, has cluster.Level) {

@@ -14,6 +14,8 @@ const maxFormer = 4
 type shard struct {
 	*cluster.Shard
 	view *cluster.View
+	// aside has the members that are left out of Members while successors are found for them.
+	aside []cluster.NodeID
 }
 
 // edit lets change work on shard i, and starts an epoch if the result calls for one.
@@ -21,7 +23,7 @@ func edit(v *cluster.View, i int, change func(shard)) {
 	s := &v.Shards[i]
 	was := *s
 	s.Members = slices.Clone(s.Members)
-	change(shard{s, v})
+	change(shard{Shard: s, view: v})
 	if len(s.Members) > 0 {
 		slices.SortStableFunc(s.Members[1:], func(a, b cluster.Member) int { return cmp.Compare(b.Wants, a.Wants) })
 	}
