@@ -22,7 +22,7 @@ type Member struct {
 	Has   Level  `proto:"3"` // what its tables are known to have, of all that it has applied
 	// Stale means that the keeper has been down or has restarted since Has was established. It may be behind, and its disk old or empty.
 	Stale bool `proto:"4"`
-	// Away means that the keeper was down when the epoch began. It counts in no quorum, and the others keep the log for it.
+	// Away means that the member was down when the epoch began, or is catching up. It counts in no quorum, and the others keep the log for a keeper.
 	Away bool `proto:"5"`
 }
 

@@ -22,15 +22,16 @@ const (
 
 // leader is what the leader of a ballot knows.
 type leader struct {
-	members []progress
-	logged  uint64 // entries through here are in the write-ahead log, and may be sent
-	first   uint64 // the index of the ballot's first entry
-	urgent  uint64 // and of the last urgent one
-	pinned  uint64 // nothing is trimmed until every keeper has the entry here
-	quorum  int
-	unsure  bool
-	watched bool          // the machine hears of every answer
-	askAt   time.Duration // when the home may next be asked to lead
+	members  []progress
+	logged   uint64 // entries through here are in the write-ahead log, and may be sent
+	first    uint64 // the index of the ballot's first entry
+	urgent   uint64 // and of the last urgent one
+	pinned   uint64 // nothing is trimmed until every keeper has the entry here
+	quorum   int
+	needsAll bool // every acceptor is in each quorum
+	unsure   bool
+	watched  bool          // the machine hears of every answer
+	askAt    time.Duration // when the home may next be asked to lead
 	// Any message may be lost, so each one to a member carries the watermark until that has answered for an entry after raisedAt.
 	watermark, raisedAt uint64
 	room                [5]progress // for members
@@ -46,6 +47,7 @@ type progress struct {
 	node        cluster.NodeID
 	role, level cluster.Level
 	away        bool
+	learner     *learner // while it is away, and its node works
 	// keepsStates says that the member, from its tables or from its log, can rebuild what an entry leads to.
 	keepsStates bool
 	greeted     bool // it has been sent a message in this ballot
@@ -87,8 +89,8 @@ func (l *leader) member(node cluster.NodeID) *progress {
 func (g *Group) Lead() {
 	n, e := g.node, g.election
 	assert(g.State() == Elected, "only a member that has every committed entry leads")
-	quorum, end := g.placement.Present().Quorum, g.log.end()
-	l := &leader{logged: end, quorum: quorum, unsure: e.evidence == likely, watermark: n.watermark, raisedAt: end}
+	present, end := g.placement.Present(), g.log.end()
+	l := &leader{logged: end, quorum: present.Quorum, needsAll: len(present.Acceptors) <= present.Quorum, unsure: e.evidence == likely, watermark: n.watermark, raisedAt: end}
 	l.members = l.room[:0]
 	copies := 0
 	for _, m := range g.placement.Members {
@@ -187,6 +189,9 @@ func (g *Group) sendToAll() {
 			last = l.first
 		}
 		if m.away {
+			if m.learner != nil {
+				g.sendEntries(m, l.logged, now)
+			}
 			continue
 		}
 		if m.node != g.node.self {
@@ -204,7 +209,7 @@ func (g *Group) sendToAll() {
 // sendEntries sends a member the log through an index, as far as there is room among the bytes in flight.
 func (g *Group) sendEntries(m *progress, last uint64, now time.Duration) {
 	for !m.probing && !m.blocked && (m.sent < last || !m.greeted) {
-		if !m.peer.hasRoom(m.sent < g.log.applied) {
+		if !g.hasRoom(m) {
 			g.node.peers.block(m, g)
 			return
 		}
@@ -384,7 +389,7 @@ func (g *Group) tickLeader(now time.Duration) {
 	for i := range l.members {
 		m := &l.members[i]
 		switch {
-		case m.away || m.node == n.self:
+		case m.absent() || m.node == n.self:
 		case m.owes() && now-m.owedAt >= probeAfter+n.peers.lateAfter():
 			g.probe(m, now)
 			probed = true

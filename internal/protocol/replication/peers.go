@@ -33,7 +33,9 @@ const (
 	// A peer is sent no entries while maxInFlight bytes are on their way to it, and no committed ones while catchUpInFlight are.
 	maxInFlight     = 8 << 20
 	catchUpInFlight = 256 << 10
-	// Commits go on without a late peer, so nothing else would keep its queue short.
+	// A shard whose commits wait for a member to catch up goes before those that don't.
+	awaitedInFlight = 4 * catchUpInFlight
+	// Where commits go on without a late peer, nothing else would keep its queue short.
 	lateInFlight = 32 << 10
 )
 
@@ -172,14 +174,21 @@ func (ps *peers) due() time.Duration {
 	return due
 }
 
-func (p *peer) hasRoom(catchingUp bool) bool {
+// hasRoom reports whether a leader may send a member more entries.
+func (g *Group) hasRoom(m *progress) bool {
+	limit, catchingUp := maxInFlight, m.sent < g.log.applied
 	switch {
-	case p.late():
-		return p.inFlight < lateInFlight
+	case m.away:
+		limit = catchUpInFlight
+	case g.leader.needsAll && catchingUp:
+		limit = awaitedInFlight
+	case g.leader.needsAll:
+	case m.peer.late():
+		limit = lateInFlight
 	case catchingUp:
-		return p.inFlight < catchUpInFlight
+		limit = catchUpInFlight
 	}
-	return p.inFlight < maxInFlight
+	return m.peer.inFlight < limit
 }
 
 func (ps *peers) block(m *progress, g *Group) {
@@ -194,13 +203,13 @@ func (ps *peers) block(m *progress, g *Group) {
 func (n *Node) resumeBlocked() {
 	ps := &n.peers
 	for _, p := range ps.blocked {
-		for turns := len(p.waiting); turns > 0 && p.hasRoom(false); turns-- {
+		for turns := len(p.waiting); turns > 0; turns-- {
 			g := p.waiting[0]
 			var m *progress
 			if g.leader != nil {
 				m = g.leader.member(p.id)
 			}
-			if m != nil && m.blocked && !p.hasRoom(m.sent < g.log.applied) {
+			if m != nil && m.blocked && !g.hasRoom(m) {
 				break
 			}
 			p.waiting = p.waiting[1:]

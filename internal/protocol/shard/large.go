@@ -44,7 +44,7 @@ func (h *home) heldTwice(index uint64, key string) bool {
 // lacksHolder reports whether no second holder is whole and present.
 func (h *home) lacksHolder() bool {
 	for m := range h.log.Members() {
-		if m.Level == cluster.States && m.Node != h.env.Self() {
+		if m.Level == cluster.States && m.Node != h.env.Self() && !h.placement.Member(m.Node).Away {
 			return false
 		}
 	}
@@ -149,7 +149,9 @@ func (h *home) tickLarge() {
 		return
 	}
 	h.sendChunks() // not left to the chores, since commits wait for it
-	present := func(m cluster.Member) bool { return m.Wants == cluster.States && !m.Away && m.Node != h.env.Self() }
+	present := func(m cluster.Member) bool {
+		return m.Wants == cluster.States && (!m.Away || h.isLearner(m)) && m.Node != h.env.Self()
+	}
 	away := slices.IndexFunc(h.placement.Members, func(m cluster.Member) bool { return m.Wants == cluster.States && m.Away })
 	if h.env.Now >= h.reportAt && away >= 0 && !slices.ContainsFunc(h.placement.Members, present) {
 		h.reportMembers()

@@ -8,7 +8,7 @@ import (
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
-// describe says what is committed about a monitor. It fails while the rules are still on their way.
+// describe says what is committed about a monitor. It fails while the rules are still on their way, or its verdicts are withheld.
 func (h *home) describe(key string, from uint64) (found peerproto.Found, ok bool) {
 	if from != 0 {
 		found.Verdicts, found.Earlier = h.verdictsOf(key, from)
@@ -19,7 +19,7 @@ func (h *home) describe(key string, from uint64) (found peerproto.Found, ok bool
 		return found, true
 	}
 	stored := len(rec.State)
-	if !h.load(key, &rec) {
+	if !h.mayShow(rec.LastVerdict) || !h.load(key, &rec) {
 		return found, false
 	}
 	if len(rec.State) < stored { // it is unreadable, and owed a mark

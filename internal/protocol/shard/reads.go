@@ -45,6 +45,9 @@ func (h *home) publish(b replica.Batch) {
 	if c.current {
 		c.open.batches, c.open.through = c.open.batches+1, b.Index
 	}
+	if !h.mayShow(b.Index) {
+		h.watchers = nil // they ask again
+	}
 	if len(h.watchers) == 0 {
 		return
 	}
@@ -92,7 +95,7 @@ func (h *home) isFarBehind(after uint64) bool { return h.replica.LastVerdict > a
 
 // read answers with committed verdicts. Those are right even from a deposed home, only perhaps not all.
 func (h *home) read(from cluster.NodeID, m *peerproto.Read) {
-	if m.History > h.history() {
+	if m.History > h.history() || !h.mayShow(h.replica.LastVerdict) {
 		return
 	}
 	if m.Limit == 0 {

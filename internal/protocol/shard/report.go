@@ -60,6 +60,8 @@ func (st *seat) reportMembers() {
 		switch {
 		case m.Node == st.set.env.Self():
 			st.verify(m.Node, cluster.States)
+		case p.Member(m.Node).Away:
+			st.teach(m)
 		case m.Answered && (m.Synced >= log.First() || m.Level < p.Member(m.Node).Has):
 			st.verify(m.Node, m.Level)
 		}

@@ -53,7 +53,7 @@ func (h *home) serve(from cluster.NodeID, kind peerproto.Kind, r *codec.Reader) 
 	case peerproto.KindSurvey:
 		var m peerproto.Survey
 		m.Read(r)
-		if r.Err() == nil {
+		if r.Err() == nil && (m.Census || h.mayShow(h.replica.LastVerdict)) {
 			h.survey(from, &m)
 		}
 	case peerproto.KindRead:

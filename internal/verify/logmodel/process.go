@@ -182,9 +182,14 @@ func (p *process) reports() (reports []cluster.Report) {
 			reports = append(reports, started)
 		}
 		for m := range g.Members() {
-			if m.Node == p.id {
+			switch {
+			case m.Node == p.id:
 				verify(m.Node, cluster.States)
-			} else if m.Answered && (m.Synced >= g.First() || m.Level < s.Member(m.Node).Has) {
+			case s.Member(m.Node).Away:
+				if g.Teach(m.Node, p.view.Node(m.Node).Working()) {
+					reports = append(reports, cluster.Report{Kind: cluster.Verified, Epoch: s.Epoch, Node: m.Node, Has: m.Level})
+				}
+			case m.Answered && (m.Synced >= g.First() || m.Level < s.Member(m.Node).Has):
 				verify(m.Node, m.Level)
 			}
 		}

@@ -146,6 +146,11 @@ var bugs = []bug{
 		tests: []string{"TestRandomFaults", "TestHopsWithoutTheBackupOutliveTheHome"},
 	},
 	{
+		name: "verdict-on-two-of-three", file: "protocol/shard/learners.go",
+		old: "return !w.active ||", with: "return PLANTED || !w.active ||",
+		tests: []string{"TestThirdNodeCatchesUpWithoutStallingHops"},
+	},
+	{
 		name: "watermark-ignored", file: "protocol/shard/set.go",
 		old:   "{ return s.logs.Watermark() }",
 		with:  "{ if PLANTED { return s.env.NewestRules() }; return s.logs.Watermark() }",

@@ -11,18 +11,18 @@ func (p *Planner) repair(s shard) {
 	if s.Mode == cluster.Fresh {
 		return
 	}
-	settled := len(s.Past) == 0
+	settled, pair := len(s.Past) == 0, s.commitsAsPair()
 	for i := range s.Members {
 		m := &s.Members[i]
-		settled = settled && m.Away != s.working(*m)
-		m.Away = !s.working(*m)
+		away := !s.working(*m) || m.Away && pair
+		settled, m.Away = settled && m.Away == away, away
 		m.Stale = m.Stale || m.Away && isKeeper(*m)
 	}
 	if s.isWhole() { // until then, a spare's log may be a commit's second copy
-		s.drop(func(m cluster.Member) bool { return m.Away && !isKeeper(m) })
+		s.drop(func(m cluster.Member) bool { return !s.working(m) && !isKeeper(m) })
 	}
 	outgoing := func(m cluster.Member) bool {
-		return m.Away && (m.Has == cluster.Nothing || !p.absences.awaited[m.Node])
+		return !s.working(m) && (m.Has == cluster.Nothing || !p.absences.awaited[m.Node])
 	}
 	s.without(outgoing, func(s shard) {
 		p.addSpares(s)
@@ -47,6 +47,13 @@ func (p *Planner) repair(s shard) {
 func (s shard) hasWholeHome() bool {
 	home := s.Members[0]
 	return s.Mode == cluster.Normal && !home.Away && home.Trusted() && home.Has == cluster.States
+}
+
+// commitsAsPair reports whether the shard works with two acceptors. Every commit would
+// wait for a third, so that stays away until the leader has verified that it has caught up.
+func (s shard) commitsAsPair() bool {
+	working := s.count(func(m cluster.Member) bool { return isAcceptor(m) && s.working(m) })
+	return s.hasWholeHome() && !s.Lost && working == cluster.MinQuorum && working == s.count(isAcceptor)
 }
 
 // noticeLostTables is for a shard whose keepers are all there, and all behind the best log. Nobody campaigns in
@@ -122,6 +129,9 @@ func (p *Planner) promote(s shard, role cluster.Level) {
 // quorum could do without it. So is a former keeper, which would lose its tables as a spare, and while
 // those may have a second copy of the states, only where nothing else could be committed.
 func (p *Planner) addSpares(s shard) {
+	if slices.ContainsFunc(s.Members, func(m cluster.Member) bool { return m.Away && s.working(m) }) {
+		return // one is catching up
+	}
 	for _, wanted := range [...]int{Acceptors, cluster.FullQuorum} {
 		missing := wanted - s.count(isAcceptor)
 		if missing <= 0 {
@@ -134,7 +144,12 @@ func (p *Planner) addSpares(s shard) {
 			suits := !slices.Contains(s.Former, id) && p.zones.beside(s.Members, id, cluster.Nothing) < maxPerZone
 			expendable := !slices.Contains(s.Former, id) || s.isHeldTwice() || s.count(isAcceptor) < cluster.MinQuorum
 			if s.Member(id) == nil && (suits || wanted == cluster.FullQuorum && expendable) {
+				learns := s.commitsAsPair() && (len(s.aside) > 0 || slices.ContainsFunc(s.Members, func(m cluster.Member) bool { return !complete(m) }))
 				s.give(id, cluster.Nothing)
+				if learns { // the log that is kept may be long
+					s.Member(id).Away = true
+					return
+				}
 				missing--
 			}
 		}

@@ -100,9 +100,12 @@ func TestRepair(t *testing.T) {
 		script, want string
 	}{
 		{3, "down 2", "normal 1H2 2H2?- 3W1 3/123"},
-		{3, "down 2, started, up 2", "normal 1H2 2H2? 3W1 2/13"},
+		{3, "down 2, started, up 2", "normal 1H2 2H2?- 3W1"},
+		{3, "down 2, started, up 2, verified 2", "normal 1H2 2H2 3W1 2/13"},
+		{3, "down 2, started, up 2, wait, wait", "normal 1H2 2H2?- 3W1"},
+		{3, "down 2, started, up 2, down 3", "normal 1H2 2H2? 3W1?- 2/13"},
 		{3, "down 2, started, wait", "normal 1H2 3H1 2H2?- 2/13"},
-		{3, "down 2, started, wait, started, up 2", "normal 1H2 3H1 2H2? 2/13"},
+		{3, "down 2, started, wait, started, up 2", "normal 1H2 3H1 2H2?-"},
 		{3, "down 2, started, wait, started, verified 3", "normal 1H2 3H2 2/13 [2]"},
 		{3, "down 2, started, wait, started, verified 3, started, up 2", "normal 1H2 3H2 2W0 2/13"},
 		{3, "down 2, started, wait, started, verified 3, started, restart 3, up 2", "normal 1H2 3H2? 2/13? [2]"},

@@ -23,7 +23,8 @@ func Apply(v *cluster.View, r cluster.Report, now time.Duration) {
 			if r.Kind == cluster.Newest {
 				s.promote(r.Node, r.Has, now)
 			}
-		case r.Kind == cluster.Verified && m != nil && !m.Away:
+		case r.Kind == cluster.Verified && m != nil && (!m.Away || s.working(*m)):
+			m.Away = false
 			s.verify(m, r.Has)
 		case r.Kind == cluster.Started, r.Kind == cluster.Resumed:
 			s.Mode, s.Past, s.Lost = cluster.Normal, nil, false
