@@ -205,11 +205,17 @@ func TestHolderInReachThatSendsNoStateCountsAsGone(t *testing.T) {
 func TestPromotedWitnessLeadsAfterItsRepair(t *testing.T) {
 	s := threeStoringOfFive(t)
 	s.ackThousands(1, 1)
-	s.wantVerdicts()
-	s.drop(func(_, _ *Node, kind peerproto.Kind) bool { return kind == peerproto.KindChunk })
+	s.Run(time.Second)
+	old := s.home.Snapshot()
+	for range 2 { // the log is trimmed past that disk
+		s.wantVerdicts()
+		s.Run(time.Second)
+	}
+	s.stallCopies()
 	destroy(s.backup)
 	s.awaitSuccessor()
-	s.strandHolders()
+	s.home.PowerOff()
+	s.home.Disk = old
 	s.Run(time.Second)
 	s.Net.Dropped = nil
 	s.home.Start()
