@@ -45,6 +45,8 @@ type Env struct {
 	Aside func(work, done func())
 	// SendingBulk reports whether a frame of peerproto.BulkBytes or more still waits for the network to a node.
 	SendingBulk func(to cluster.NodeID) bool
+	// Witness is told of each commit that a home confirms to this node.
+	Witness func(*peerproto.Done)
 	// Leeways is how much longer than usual the answers of some nodes may take, because they pass a relay.
 	Leeways map[cluster.NodeID]time.Duration
 

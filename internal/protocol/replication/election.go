@@ -77,6 +77,7 @@ func (g *Group) Campaign() {
 	g.apply()
 	own := promise{from: g.node.self, promiseMessage: promiseMessage{Position: g.Position(), trimmed: g.Trimmed()}}
 	g.election = &election{state: Campaigning, promises: []promise{own}, began: g.node.Now()}
+	g.hear(g.node.witnessedIn(g.log.shard))
 	g.node.Stats.Elections++
 	g.machine.StateChanged()
 	g.tickElection(g.node.Now())
@@ -119,6 +120,7 @@ func (g *Group) handlePrepare(from cluster.NodeID, ballot Ballot, m *prepareMess
 	}
 	g.apply()
 	l, answer := &g.log, promiseMessage{Position: g.Position(), watermark: g.node.watermark, trimmed: g.Trimmed()}
+	answer.witnessed = g.node.witnessedIn(l.shard)
 	answer.prev = min(max(l.base, m.matched), l.end())
 	if l.has(m.End, m.Last) {
 		answer.prev = m.End
@@ -141,6 +143,7 @@ func (g *Group) handlePromise(from cluster.NodeID, ballot Ballot, m *promiseMess
 		return err
 	}
 	g.node.RaiseWatermark(m.watermark)
+	g.hear(m.witnessed)
 	switch {
 	case e.best == nil && e.find(from) == nil:
 		m.entries = bytes.Clone(m.entries)
@@ -161,15 +164,19 @@ func (g *Group) countPromises() {
 	for _, past := range g.placement.Past {
 		e.evidence = max(e.evidence, g.weigh(past))
 	}
+	best := &e.promises[0]
+	for i := range e.promises {
+		if p := &e.promises[i]; p.Compare(best.Position) > 0 {
+			best = p
+		}
+	}
+	if g.lacksWitnessed(best.End) {
+		e.evidence = lacking
+	}
 	if e.evidence == lacking || e.evidence == likely && g.node.Now()-g.awaitedSince() < awaitDisksFor {
 		return
 	}
-	e.best = &e.promises[0]
-	for i := range e.promises {
-		if p := &e.promises[i]; p.Compare(e.best.Position) > 0 {
-			e.best = p
-		}
-	}
+	e.best = best
 	g.adopt(&e.best.promiseMessage)
 }
 

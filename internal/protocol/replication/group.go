@@ -78,6 +78,7 @@ type Group struct {
 	former     *former       // while answers to it may still commit entries
 	appealedAt time.Duration // by the first appeal since the leader was last heard
 	inquiredAt time.Duration
+	testimony  Commit // the latest that other nodes have told it of
 	diverged   bool
 	behind     bool // it has been in that state, in this epoch
 	restored   bool // see ExpectOldDisks
@@ -255,6 +256,10 @@ func (g *Group) receive(from cluster.NodeID, h Head, r *codec.Reader) error {
 		m.read(r)
 		if r.Err() == nil {
 			return g.handlePromise(from, h.Ballot, &m)
+		}
+	case KindTestify:
+		if c := ReadCommit(r); r.Err() == nil {
+			g.hear(c)
 		}
 	case KindHandOver:
 		if h.Ballot == g.promised && g.mustLead() {

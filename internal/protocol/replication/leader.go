@@ -404,9 +404,10 @@ func (g *Group) tickLeader(now time.Duration) {
 }
 
 // remind tells a member that has been sent nothing lately what it may apply and drop.
+// A spare is told where the log begins, so its disk can show that the keepers' disks have gone back.
 func (g *Group) remind(m *progress, now time.Duration) {
 	idle := m.sent == m.lastLook && !m.owes() && !m.blocked
-	if idle && (m.toldCommit < min(g.commit, m.sent) || m.toldTrim < min(g.trimTo, m.sent)) {
+	if idle && (m.toldCommit < min(g.commit, m.sent) || m.toldTrim < min(g.trimTo, m.sent) || m.sent < g.log.base) {
 		g.sendAppend(m, 0, now)
 	}
 	m.lastLook = m.sent

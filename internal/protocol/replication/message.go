@@ -20,6 +20,7 @@ const (
 	KindPromise                  // gives it, with the entries that the candidate may lack
 	KindHandOver                 // asks the shard's home to lead again
 	KindInquire                  // asks a silent leader for a sign that it still leads
+	KindTestify                  // tells the home of a commit that its log must have
 	KindPing
 	KindPong
 )
@@ -144,16 +145,18 @@ type promiseMessage struct {
 	Position
 	watermark uint64
 	trimmed   uint64 // every keeper has synced the log through here
+	witnessed Commit
 	batch
 }
 
 // appendHead encodes all but the entries, which follow.
 func (m *promiseMessage) appendHead(b []byte) []byte {
-	return m.prevBallot.Append(codec.Uint(codec.Uint(codec.Uint(m.Append(b), m.watermark), m.trimmed), m.prev))
+	b = m.witnessed.Append(codec.Uint(codec.Uint(m.Append(b), m.watermark), m.trimmed))
+	return m.prevBallot.Append(codec.Uint(b, m.prev))
 }
 
 func (m *promiseMessage) read(r *codec.Reader) {
-	m.Position, m.watermark, m.trimmed = ReadPosition(r), r.Uint(), r.Uint()
+	m.Position, m.watermark, m.trimmed, m.witnessed = ReadPosition(r), r.Uint(), r.Uint(), ReadCommit(r)
 	m.prev, m.prevBallot = r.Uint(), ReadBallot(r)
 	m.entries = r.Take(r.Len())
 }

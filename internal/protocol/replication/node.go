@@ -60,6 +60,7 @@ type Node struct {
 	store     store
 	groups    []*Group // by shard; nil where the node has no log
 	ticks     int
+	witnessed []Commit // by shard
 
 	proposing     []*Group // have entries that are not logged or sent yet
 	deferred      int

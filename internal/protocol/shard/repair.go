@@ -21,6 +21,8 @@ const (
 	// answerTimeout is how long a working donor may be silent once the pending timeout has
 	// passed. It leaves time for the marks, which are promised within 15 s.
 	answerTimeout = 10 * time.Second
+	// holderStays is how long an idle holder must lead to count as back.
+	holderStays = time.Second
 )
 
 // repair is a witness that has become the home because both holders are gone. It
@@ -43,16 +45,17 @@ type repair struct {
 type outage struct {
 	giveUp   time.Duration // 0 if there is none
 	ledSince time.Duration
+	after    uint64 // the holder's entries follow this one
 }
 
 // suspendRepair ends the seat's repair, if it has one.
 func (st *seat) suspendRepair() {
 	if st.repair != nil {
-		st.outage, st.repair = outage{st.repair.giveUp, st.set.env.Now}, nil
+		st.outage, st.repair = outage{st.repair.giveUp, st.set.env.Now, st.repair.end.End}, nil
 	}
 }
 
-// reviewOutage ends it once both holders are back, or one has stayed for a while. So does any part of a copy.
+// reviewOutage ends it once both holders are back, or one has stayed. So does any commit of a state, or part of a copy.
 func (st *seat) reviewOutage() {
 	holders := 0
 	for _, m := range st.placement.Members {
@@ -60,7 +63,7 @@ func (st *seat) reviewOutage() {
 			holders++
 		}
 	}
-	if holders >= 2 || st.set.env.Now-st.outage.ledSince >= answerTimeout {
+	if holders >= 2 || st.set.env.Now-st.outage.ledSince >= holderStays {
 		st.outage = outage{}
 	}
 }

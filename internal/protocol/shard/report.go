@@ -37,6 +37,10 @@ func (st *seat) reportNews() {
 	case replication.Elected:
 		st.verify(self, st.replica.Has)
 	case replication.Leading:
+		if st.log.LostCommit() && st.placement.Mode == cluster.Normal {
+			st.set.env.Log.Error("a shard went on from old disks, without a commit that another node knows of, so its monitors will be marked", "shard", st.Shard)
+			st.report(cluster.Report{Kind: cluster.Diverged, Node: self})
+		}
 		st.reportMembers()
 	}
 }

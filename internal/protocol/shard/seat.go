@@ -61,6 +61,9 @@ func (m *machine) Apply(index uint64, encoded []byte) {
 	if m.st.timers != nil && e.Op == replica.Write {
 		m.st.schedule(e.Key, &header)
 	}
+	if e.Op == replica.Write && m.st.outage.giveUp != 0 && index > m.st.outage.after {
+		m.st.outage = outage{}
+	}
 	if h := m.st.home; h != nil && len(e.Verdicts) > 0 {
 		h.publish(e.Batch(index))
 	}

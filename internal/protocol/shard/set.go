@@ -56,6 +56,7 @@ func NewSet(e *env.Env, d disk.Disk, report func(cluster.Report)) (*Set, error) 
 		Tag: peerproto.KindReplication, Disk: d, Saved: replica.LogSpace, Pages: replica.PageSpace,
 		Send: s.batcher.Add, Rush: e.Out.Rush, Now: func() time.Duration { return e.Now }, Prefetch: s.prefetchEntries,
 	})
+	e.Witness = func(m *peerproto.Done) { s.logs.Witness(m.Shard, replication.Commit{Epoch: m.Epoch, Index: m.Index}) }
 	s.listChores()
 	if err := s.logs.Load(s.group); err != nil {
 		return nil, err
@@ -99,6 +100,9 @@ func (s *Set) ViewChanged() {
 	for i := range view.Shards {
 		placement := &view.Shards[i]
 		involved := placement.Involves(self)
+		if !involved {
+			s.logs.Testify(i, placement)
+		}
 		if !involved && (i >= len(s.seats) || s.seats[i] == nil) {
 			continue
 		}

@@ -66,11 +66,12 @@ func (h *home) answerWaiters() {
 	h.answerLarge()
 }
 
-func (h *home) answerCommit(w *waiter) { h.sendDone(w, h.wanted(w.hash)) }
+func (h *home) answerCommit(w *waiter) { h.sendDone(w, h.ballot, h.wanted(w.hash)) }
 
-func (st *seat) sendDone(w *waiter, wanted bool) {
+func (st *seat) sendDone(w *waiter, ballot replication.Ballot, wanted bool) {
 	out := &st.set.env.Out
 	done := peerproto.Done{Ticket: w.ticket, Version: w.id, LastHost: w.lastHost, Wanted: wanted, Conflicts: w.conflicts}
+	done.Shard, done.Epoch, done.Index = st.Shard, ballot.Epoch, w.index
 	out.Send(w.node, done.Append(out.Scratch()))
 }
 
@@ -90,7 +91,7 @@ func (h *home) leaveOrphans() {
 func (st *seat) answerOrphans(ballot replication.Ballot, committed uint64) {
 	o := &st.orphans
 	for ballot == o.ballot && len(o.waiters) > 0 && o.waiters[0].index <= committed {
-		st.sendDone(&o.waiters[0], false)
+		st.sendDone(&o.waiters[0], ballot, false)
 		o.waiters = o.waiters[1:]
 	}
 	if len(o.waiters) == 0 {

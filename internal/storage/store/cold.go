@@ -62,7 +62,7 @@ func openColdTables(dir directory, fresh bool, h *health, p *pacer, options Opti
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", dir.file(tablesName), err)
 	}
-	return c, nil
+	return c, c.verify()
 }
 
 func (c *coldTables) close() error {

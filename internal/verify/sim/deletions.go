@@ -38,6 +38,9 @@ func (s *shadowShard) noteApplied(index uint64, encoded []byte) {
 	if (e.Op == replica.Write || e.Op == replica.Expire) && index > l.latest[c.key].index {
 		if e.Op == replica.Expire {
 			c.version = 0
+			for keys, number := replica.PiecesOf(c.key), 0; number < e.Keep; number++ {
+				l.latest[strings.Clone(keys.Key(number))] = c.place()
+			}
 			l.purged[s.number] = max(l.purged[s.number], s.Purged)
 		}
 		l.latest[c.key] = c

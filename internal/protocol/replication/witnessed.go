@@ -1,0 +1,77 @@
+package replication
+
+import (
+	"cmp"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/cluster"
+)
+
+// Commit says that a shard's log was committed through an index in an epoch. Whoever has
+// heard of one can show that disks have gone back, since every later winner must have it.
+type Commit struct{ Epoch, Index uint64 }
+
+// Later returns the later of two commits.
+func (c Commit) Later(other Commit) Commit {
+	if cmp.Or(cmp.Compare(other.Epoch, c.Epoch), cmp.Compare(other.Index, c.Index)) > 0 {
+		return other
+	}
+	return c
+}
+
+// Append encodes it.
+func (c Commit) Append(b []byte) []byte { return codec.Uint(codec.Uint(b, c.Epoch), c.Index) }
+
+// ReadCommit undoes Append.
+func ReadCommit(r *codec.Reader) Commit { return Commit{r.Uint(), r.Uint()} }
+
+// Witness notes a commit that this node was told of as a host, whether or not it is a member of the shard.
+func (n *Node) Witness(shard int, c Commit) {
+	if shard >= len(n.witnessed) {
+		n.witnessed = append(n.witnessed, make([]Commit, shard+1-len(n.witnessed))...)
+	}
+	n.witnessed[shard] = n.witnessed[shard].Later(c)
+}
+
+func (n *Node) witnessedIn(shard int) Commit {
+	if shard >= len(n.witnessed) {
+		return Commit{}
+	}
+	return n.witnessed[shard]
+}
+
+// Testify tells the home of a shard the last commit that this node has witnessed, if several disks that
+// may have had it could be old. It is due with each view, for the shards whose elections do not ask this node.
+func (n *Node) Testify(shard int, placement *cluster.Shard) {
+	c := n.witnessedIn(shard)
+	if c.Index == 0 {
+		return
+	}
+	for _, past := range placement.Past {
+		restarted := 0
+		for _, a := range past.Acceptors {
+			if a.Restarted {
+				restarted++
+			}
+		}
+		if restarted >= cluster.MinQuorum {
+			n.send(placement.Home(), c.Append(n.begin(KindTestify, shard, Ballot{Epoch: placement.Epoch})))
+			return
+		}
+	}
+}
+
+// hear takes another node's word of a commit. Only one of an earlier epoch must be in every log that wins now.
+func (g *Group) hear(c Commit) {
+	if c.Epoch < g.placement.Epoch {
+		g.testimony = g.testimony.Later(c)
+	}
+}
+
+// lacksWitnessed reports whether a log that ends at an index lacks a commit that nobody has given up.
+func (g *Group) lacksWitnessed(end uint64) bool {
+	return end < g.testimony.Index && !g.restored && !g.predatesReset(Ballot{Epoch: g.testimony.Epoch})
+}
+
+// LostCommit reports whether a leader has heard, too late to wait for other disks, of a commit that it did not inherit.
+func (g *Group) LostCommit() bool { return g.lacksWitnessed(g.Inherited()) }

@@ -1,0 +1,49 @@
+package store
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestCorruptBlockInAnyTableStopsTheStart(t *testing.T) {
+	t.Parallel()
+	original, o := t.TempDir(), tiny(vfs.Default)
+	w := newWorkload(t, 1)
+	w.open(original, o)
+	w.run(2000)
+	w.store.awaitCheckpoint()
+	if err := w.store.Close(); err != nil {
+		t.Fatal(err)
+	}
+	s := must(Open(original, o))
+	levels := must(s.cold.db.SSTables())
+	if err := s.Close(); err != nil {
+		t.Fatal(err)
+	}
+	tried := 0
+	for _, level := range levels {
+		for _, table := range level {
+			dir, name := t.TempDir(), table.BackingSSTNum.String()+".sst"
+			if err := os.CopyFS(dir, os.DirFS(original)); err != nil {
+				t.Fatal(err)
+			}
+			if err := flip(3)(filepath.Join(dir, tablesName, name)); err != nil {
+				t.Fatal(err)
+			}
+			s, err := Open(dir, o)
+			if err == nil {
+				_ = s.Close()
+			}
+			if tried++; err == nil || !strings.Contains(err.Error(), name) {
+				t.Errorf("with %s damaged, Open gave: %v", name, err)
+			}
+		}
+	}
+	if tried == 0 {
+		t.Fatal("the store has no tables")
+	}
+}
