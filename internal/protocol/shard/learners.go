@@ -7,22 +7,9 @@ import (
 	"rove.example/rove/internal/protocol/replication"
 )
 
-// While a third member catches up, two commit alone. That is enough for a hop. A verdict
-// must be on three disks if three machines are up, so it is withheld until then.
-type withholding struct {
-	active bool
-	shown  uint64 // the verdicts through here may be read all the same
-}
-
+// isLearner reports whether a member is catching up, while two others commit alone.
 func (st *seat) isLearner(m cluster.Member) bool {
 	return m.Away && st.set.env.View.Node(m.Node).Working()
-}
-
-// noteLearners is due with each view.
-func (st *seat) noteLearners() {
-	if !st.withholding.active && slices.ContainsFunc(st.placement.Members, st.isLearner) {
-		st.withholding = withholding{active: true, shown: st.replica.LastVerdict}
-	}
 }
 
 // teach has a member that is away catch up if its node works, and reports when it has.
@@ -32,11 +19,16 @@ func (st *seat) teach(m replication.Member) {
 	}
 }
 
-// mayShow reports whether the verdicts through an index are on enough disks.
+// mayShow reports whether the verdicts through an index are on enough disks. Two are enough for a
+// hop, but not for a verdict if three machines are up. So those that two have committed wait for the third.
 func (h *home) mayShow(index uint64) bool {
-	w := &h.withholding
-	if w.active && h.log.AppliedInherited() && !slices.ContainsFunc(h.placement.Members, h.isLearner) {
-		w.active = false
+	p := h.placement
+	switch {
+	case index <= h.log.Trimmed():
+		return true
+	case slices.ContainsFunc(p.Members, h.isLearner):
+		return false
 	}
-	return !w.active || index <= w.shown
+	wasPair := slices.ContainsFunc(p.Past, func(e cluster.Epoch) bool { return e.Quorum == cluster.MinQuorum })
+	return !wasPair || h.log.Committed() >= h.log.First()
 }

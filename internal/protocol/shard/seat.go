@@ -22,16 +22,15 @@ type seat struct {
 	changed bool
 	replica replica.Replica
 
-	placement   *cluster.Shard
-	announced   replication.Ballot // the last of its own that readers were told of
-	parked      parking
-	orphans     orphans
-	reportAt    time.Duration
-	repair      *repair
-	outage      outage
-	owed        replica.Headers // the monitors that a repair has given up, for the next home to mark
-	compare     *comparison
-	withholding withholding
+	placement *cluster.Shard
+	announced replication.Ballot // the last of its own that readers were told of
+	parked    parking
+	orphans   orphans
+	reportAt  time.Duration
+	repair    *repair
+	outage    outage
+	owed      replica.Headers // the monitors that a repair has given up, for the next home to mark
+	compare   *comparison
 }
 
 // machine gives a seat the methods that replication needs.
@@ -112,7 +111,6 @@ func (st *seat) configure(placement *cluster.Shard) {
 	if newEpoch && placement.Mode == cluster.Force && placement.Home() == st.set.env.Self() {
 		st.compare = newComparison(st)
 	}
-	st.noteLearners()
 	st.log.ExpectOldDisks(st.set.env.View.RestoredSince(placement.History))
 	st.log.Configure(placement)
 	if copied || st.home == nil && st.log.State() == replication.Leading {

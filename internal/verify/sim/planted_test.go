@@ -147,7 +147,7 @@ var bugs = []bug{
 	},
 	{
 		name: "verdict-on-two-of-three", file: "protocol/shard/learners.go",
-		old: "return !w.active ||", with: "return PLANTED || !w.active ||",
+		old: "case index <= h.log.Trimmed():", with: "case PLANTED || index <= h.log.Trimmed():",
 		tests: []string{"TestThirdNodeCatchesUpWithoutStallingHops"},
 	},
 	{
