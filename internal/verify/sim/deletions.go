@@ -127,7 +127,7 @@ func (l *ledger) hasCopies(c commit, level cluster.Level, want int) bool {
 		case s == nil:
 		case level == cluster.States && len(s.rebuild(c.key, c.version)) > 0,
 			level == cluster.Keys && s.hasVerdicts(c),
-			s.Has >= level && s.End() < c.index && slices.ContainsFunc(l.disks, keepsRest):
+			s.Has >= level && s.Applied() < c.index && slices.ContainsFunc(l.disks, keepsRest):
 			want--
 		}
 		if want == 0 {

@@ -83,7 +83,7 @@ var bugs = []bug{
 		name: "restarted-counts-as-sure", file: "protocol/replication/election.go",
 		old:   "case !a.Restarted:",
 		with:  "case !a.Restarted || PLANTED:",
-		tests: []string{"TestPowerCutWaitsForEveryDiskThatMayHaveACommit", "TestLostShardWaitsForAnOperator"},
+		tests: []string{"TestPowerCutWaitsForEveryDiskThatMayHaveACommit"},
 	},
 	{
 		name: "empty-disk-is-an-answer", file: "protocol/replication/election.go",

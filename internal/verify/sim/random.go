@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -284,7 +285,9 @@ func (l *Workload) acceptLoss() {
 	l.lostLogs = true
 	w.Run(w.Between(5*time.Second, 15*time.Second))
 	for range 3 {
-		w.AnyReady().Do(func(c *core.Core) { c.Control().Recover(func(error) {}) })
+		// No node is ready while the control group itself waits for the operator.
+		running := w.Nodes[slices.IndexFunc(w.Nodes, func(n *Node) bool { return n.Core != nil })]
+		cmp.Or(w.AnyReady(), running).Do(func(c *core.Core) { c.Control().Recover(func(error) {}) })
 		if w.RunUntil(w.Pending+markWithin, w.Healthy) {
 			w.Run(time.Second)
 			return
