@@ -4,7 +4,9 @@
 
 **Cause.** It had lost its seat, and was taken back as a spare, which has no tables. Its successor had only a part of the states.
 
-**Fix.** It [keeps its seat](bug-log-trimmed-during-a-copy.md) until the successor is whole, so it only catches up. A former keeper is taken as a spare only once two members have the states, or where nothing could be committed without it.
+**Fix.** It [keeps its seat](bug-log-trimmed-during-a-copy.md) until the successor is whole, so it only catches up.
+
+**Failed attempt.** We also kept a former keeper out while a holder was being copied to. In the simulator, two machines then published verdicts while three were up, so we took that back.
 
 **Cost.** None beyond that fix's. One that returns after the copy is still wiped and copied to, so its shard has the older verdicts on two disks until then, as it had while the node was down.
 

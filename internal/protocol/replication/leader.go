@@ -323,7 +323,7 @@ func (l *leader) isWhole() bool {
 			keepers++
 		}
 	}
-	return holders >= minCopies && keepers >= l.quorum
+	return holders >= minCopies && keepers >= min(len(l.members), cluster.FullQuorum)
 }
 
 // Pin has a leader trim nothing until every keeper has the entry at an index. So a member

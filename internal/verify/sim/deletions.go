@@ -126,6 +126,7 @@ func (l *ledger) hasCopies(c commit, level cluster.Level, want int) bool {
 		switch {
 		case s == nil:
 		case level == cluster.States && len(s.rebuild(c.key, c.version)) > 0,
+			level == cluster.States && s.Has == level && s.Applied() > c.index, // a checkpoint has a later one, or it was given up
 			level == cluster.Keys && s.hasVerdicts(c),
 			s.Has >= level && s.Applied() < c.index && slices.ContainsFunc(l.disks, keepsRest):
 			want--

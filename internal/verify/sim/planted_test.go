@@ -129,8 +129,8 @@ var bugs = []bug{
 	},
 	{
 		name: "trims-during-a-copy", file: "protocol/replication/leader.go",
-		old:   "return holders >= minCopies && keepers >= l.quorum",
-		with:  "return PLANTED || holders >= minCopies && keepers >= l.quorum",
+		old:   "return holders >= minCopies &&",
+		with:  "return PLANTED || holders >= minCopies &&",
 		tests: []string{"TestHopsWithoutTheBackupOutliveTheHome"},
 	},
 	{

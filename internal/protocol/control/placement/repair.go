@@ -126,8 +126,7 @@ func (p *Planner) promote(s shard, role cluster.Level) {
 }
 
 // addSpares adds nodes until the shard has enough acceptors. One that would crowd a zone is taken only where no
-// quorum could do without it. So is a former keeper, which would lose its tables as a spare, and while
-// those may have a second copy of the states, only where nothing else could be committed.
+// quorum could do without it. So is a former keeper, which would lose its tables as a spare.
 func (p *Planner) addSpares(s shard) {
 	if slices.ContainsFunc(s.Members, func(m cluster.Member) bool { return m.Away && s.working(m) }) {
 		return // one is catching up
@@ -142,8 +141,7 @@ func (p *Planner) addSpares(s shard) {
 				break
 			}
 			suits := !slices.Contains(s.Former, id) && p.zones.beside(s.Members, id, cluster.Nothing) < maxPerZone
-			expendable := !slices.Contains(s.Former, id) || s.isHeldTwice() || s.count(isAcceptor) < cluster.MinQuorum
-			if s.Member(id) == nil && (suits || wanted == cluster.FullQuorum && expendable) {
+			if s.Member(id) == nil && (suits || wanted == cluster.FullQuorum) {
 				learns := s.commitsAsPair() && (len(s.aside) > 0 || slices.ContainsFunc(s.Members, func(m cluster.Member) bool { return !complete(m) }))
 				s.give(id, cluster.Nothing)
 				if learns { // the log that is kept may be long

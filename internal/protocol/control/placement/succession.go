@@ -37,11 +37,8 @@ func (s shard) outlives(match func(cluster.Member) bool) bool {
 
 // isWhole reports whether the shard is fully copied, or has the states on both of its only two acceptors.
 func (s shard) isWhole() bool {
-	return s.view.FullyCopied(s.Shard) || s.Mode == cluster.Normal && s.count(isAcceptor) < cluster.FullQuorum && s.isHeldTwice()
-}
-
-func (s shard) isHeldTwice() bool {
-	return s.count(func(m cluster.Member) bool { return m.Has == cluster.States && !m.Stale }) >= Holders
+	holders := s.count(func(m cluster.Member) bool { return m.Has == cluster.States && !m.Stale })
+	return s.view.FullyCopied(s.Shard) || s.Mode == cluster.Normal && s.count(isAcceptor) < cluster.FullQuorum && holders >= Holders
 }
 
 // replace finds successors for the matching keepers, once the log is on a quorum of this epoch.
