@@ -108,7 +108,7 @@ func TestRepair(t *testing.T) {
 		{3, "down 2, started, wait, started, up 2", "normal 1H2 3H1 2H2?-"},
 		{3, "down 2, started, wait, started, verified 3", "normal 1H2 3H2 2/13 [2]"},
 		{3, "down 2, started, wait, started, verified 3, started, up 2", "normal 1H2 3H2 2W0 2/13"},
-		{3, "down 2, started, wait, started, verified 3, started, restart 3, up 2", "normal 1H2 3H2? 2S0- 2/13?"},
+		{3, "down 2, started, wait, started, verified 3, started, restart 3, up 2", "normal 1H2 3H2? 2W0- 2/13?"},
 		{3, "down 2, started, needed 2", "normal 1H2 3H1 2H2?- 2/13"},
 		{3, "down 12", "normal 3W1 1H2?- 2H2?- 3/123"},
 		{3, "down 12, up 2", "normal 3W1 1H2?- 2H2? 3/123"},
