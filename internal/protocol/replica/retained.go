@@ -22,7 +22,8 @@ func (r *Replica) chain(key string) []uint64 {
 		case e.Keep == 0:
 			x.chains[own(e.Key)] = []uint64{index}
 		case x.chains[e.Key] != nil:
-			x.chains[own(e.Key)] = append(x.chains[e.Key], index)
+			key := own(e.Key) // the map keeps the newest of equal keys
+			x.chains[key] = append(x.chains[key], index)
 		}
 	}
 	x.through = r.Applied()

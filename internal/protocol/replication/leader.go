@@ -26,6 +26,7 @@ type leader struct {
 	logged   uint64 // entries through here are in the write-ahead log, and may be sent
 	first    uint64 // the index of the ballot's first entry
 	urgent   uint64 // and of the last urgent one
+	lastLook uint64 // the commit, at the last reminder
 	pinned   uint64 // nothing is trimmed until every keeper has the entry here
 	quorum   int
 	needsAll bool // every acceptor is in each quorum
@@ -397,6 +398,9 @@ func (g *Group) tickLeader(now time.Duration) {
 			g.remind(m, now)
 		}
 	}
+	if remind {
+		l.lastLook = g.commit
+	}
 	if probed {
 		g.sendToAll()
 	}
@@ -404,10 +408,11 @@ func (g *Group) tickLeader(now time.Duration) {
 }
 
 // remind tells a member that has been sent nothing lately what it may apply and drop.
-// A spare is told where the log begins, so its disk can show that the keepers' disks have gone back.
+// Once the log rests, a spare is told where it begins, so its disk can show that the keepers' disks have gone back.
 func (g *Group) remind(m *progress, now time.Duration) {
 	idle := m.sent == m.lastLook && !m.owes() && !m.blocked
-	if idle && (m.toldCommit < min(g.commit, m.sent) || m.toldTrim < min(g.trimTo, m.sent) || m.sent < g.log.base) {
+	rests := g.commit == g.leader.lastLook
+	if idle && (m.toldCommit < min(g.commit, m.sent) || m.toldTrim < min(g.trimTo, m.sent) || rests && m.sent < g.log.base) {
 		g.sendAppend(m, 0, now)
 	}
 	m.lastLook = m.sent
