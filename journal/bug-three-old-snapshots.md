@@ -4,7 +4,7 @@
 
 **Cause.** A spare heard of the log only at a leader's first entry or while a keeper was late. So no promise could show that the keepers had gone back, though the host had been told of the commit.
 
-**Fix.** A leader whose log has rested for half a second tells its spares where it begins, and they store that. A keeper whose log ends before it is known to be old, also after a power cut.
+**Fix.** A leader whose log has rested for half a second after a write tells its spares where it begins, and they store that. A keeper whose log ends before it is known to be old, also after a power cut.
 For a log that has not rested, each confirmation to a host names its place in the log. A member gives the latest in its promise, and any other host tells the home.
 The shard then waits for an operator. If the word comes after the election, the shard is reset and its monitors are marked.
 
@@ -16,7 +16,8 @@ No rule can mark in one run and not in the other. R3 is the same while the one m
 **Cost.** A confirmation has about 6 more bytes. A spare gets one small message, with a write, whenever its shard comes to rest.
 
 **Tried.** At first spares were told twice a second under load too, which would also cover a busy shard whose hosts all restart. `TestKeysOfAPausedNodeFillNoWindow` then waited 109 ms against its limit of 100, so we gave that up.
-That test is near its limit anyway: with other seeds and no such messages, 4 of 12 runs were over it.
+That test is near its limit anyway: with other seeds and no such messages, 4 of 12 runs were over it. The excess comes from the elections after the paused node is declared down, which fill the host's limiter.
+Two variants that still sent a message during that test failed it as well. The present one sends none there.
 
 **Tests.** `TestThreeOldSnapshotsAreNoticedByThoseWhoKeptRunning` and `TestThreeOldSnapshotsAreNoticedByAHostWithNoSeat`. Without the fix a lookup said `live` with one of two events, and there was no mark.
 A first version brought the right disk back at the end. The shard went on waiting, since a disk from before the last restart counts as replaced. The script now says that the shard waits.

@@ -102,6 +102,9 @@ func (r *Replica) Propose(e *Entry, deferrable bool) {
 	encoded := e.Append(r.Log.Buffer())
 	r.tail.push(e, len(encoded))
 	r.Log.Propose(encoded, deferrable)
+	if e.Op == Write {
+		r.Log.NoteWork()
+	}
 }
 
 // TailLen is the number of entries that are not applied.

@@ -26,7 +26,8 @@ type leader struct {
 	logged   uint64 // entries through here are in the write-ahead log, and may be sent
 	first    uint64 // the index of the ballot's first entry
 	urgent   uint64 // and of the last urgent one
-	lastLook uint64 // the commit, at the last reminder
+	lastLook uint64 // the log's end, at the last reminder
+	work     uint64 // the last entry that the spares must hear of
 	pinned   uint64 // nothing is trimmed until every keeper has the entry here
 	quorum   int
 	needsAll bool // every acceptor is in each quorum
@@ -399,7 +400,7 @@ func (g *Group) tickLeader(now time.Duration) {
 		}
 	}
 	if remind {
-		l.lastLook = g.commit
+		l.lastLook = g.log.end()
 	}
 	if probed {
 		g.sendToAll()
@@ -411,12 +412,15 @@ func (g *Group) tickLeader(now time.Duration) {
 // Once the log rests, a spare is told where it begins, so its disk can show that the keepers' disks have gone back.
 func (g *Group) remind(m *progress, now time.Duration) {
 	idle := m.sent == m.lastLook && !m.owes() && !m.blocked
-	rests := g.commit == g.leader.lastLook
-	if idle && (m.toldCommit < min(g.commit, m.sent) || m.toldTrim < min(g.trimTo, m.sent) || rests && m.sent < g.log.base) {
+	untold := g.log.end() == g.leader.lastLook && m.sent < min(g.log.base, g.leader.work)
+	if idle && (m.toldCommit < min(g.commit, m.sent) || m.toldTrim < min(g.trimTo, m.sent) || untold) {
 		g.sendAppend(m, 0, now)
 	}
 	m.lastLook = m.sent
 }
+
+// NoteWork tells a leader that the loss of its last entry must not pass unnoticed.
+func (g *Group) NoteWork() { g.leader.work = g.log.end() }
 
 // Ballot is the one that the member has promised, or leads in.
 func (g *Group) Ballot() Ballot { return g.promised }

@@ -10,6 +10,9 @@ import (
 // pageBytes is how much of its applied entries a log keeps in memory. The rest is in pages, in a table.
 const pageBytes = 8 << 10
 
+// maxLately is how many terms a log remembers, for the word of a commit that comes some elections late.
+const maxLately = 8
+
 // log is one member's entries of one shard. Their indexes follow these, in this order:
 //
 //	base     every keeper has synced the log through here, so those entries are gone
@@ -22,10 +25,11 @@ type log struct {
 	appliedBytes         int // of entries
 	unappliedBytes       int
 
-	older []term   // from the one that base is in
-	pages []uint64 // the last index of each
-	shard int
-	store *store
+	older  []term   // from the one that base is in
+	lately []term   // the last few that began here, also if they are trimmed
+	pages  []uint64 // the last index of each
+	shard  int
+	store  *store
 }
 
 // term is a run of entries that one leader made.
@@ -62,6 +66,7 @@ func (l *log) push(ballot Ballot, entry []byte) {
 	if ballot != l.newest.ballot {
 		assert(ballot.After(l.newest.ballot), "ballots rise along a log")
 		l.older, l.newest = append(l.older, l.newest), term{l.end() + 1, ballot}
+		l.lately = append(l.lately[max(0, len(l.lately)-maxLately+1):], l.newest)
 	}
 	l.entries = append(l.entries, entry)
 	l.unappliedBytes += len(entry)

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"slices"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
@@ -73,5 +74,9 @@ func (g *Group) lacksWitnessed(end uint64) bool {
 	return end < g.testimony.Index && !g.restored && !g.predatesReset(Ballot{Epoch: g.testimony.Epoch})
 }
 
-// LostCommit reports whether a leader has heard, too late to wait for other disks, of a commit that it did not inherit.
-func (g *Group) LostCommit() bool { return g.lacksWitnessed(g.Inherited()) }
+// LostCommit reports whether a leader has heard, too late to wait for other disks, of a commit that it or an earlier one did not inherit.
+func (g *Group) LostCommit() bool {
+	return g.testimony.Index > 0 && slices.ContainsFunc(g.log.lately, func(t term) bool {
+		return t.ballot.Epoch > g.testimony.Epoch && g.lacksWitnessed(t.first-1)
+	})
+}
