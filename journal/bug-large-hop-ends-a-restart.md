@@ -12,5 +12,5 @@ Only a state of over 1 MiB still has a successor seated, and the absent holder k
 
 **Cost.** The first hop of a large key while a holder is away takes two commits, and sends its state to every acceptor.
 
-**Tests.** In `TestHopsWithoutTheBackupOutliveTheHome` the events of 20 KB and 200 KB got no answer without the fix, since the test lets no copy through. `TestHolderThatReturnsDuringItsReplacementSavesTheShard` has the larger case.
+**Tests.** In `TestHopsWithoutTheBackupOutliveTheHome` the events of 20 KB and 200 KB got no answer without the fix, since the test lets no copy through. `TestHolderThatReturnsDuringItsReplacementSavesTheShard` has the larger case, and `TestRestartBesideLargeKeysCopiesNothing` the restart.
 The first script now loses 0 of 300 monitors, and the second copies 0 MB.

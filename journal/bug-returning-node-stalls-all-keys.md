@@ -11,5 +11,5 @@ Committing on two is enough for a hop, but a verdict must be on three disks when
 
 **Cost.** One more epoch for each return among three nodes. While the node catches up, new verdicts wait, and so do listings and the lookups of keys that have one. They waited before too.
 
-**Tests.** `TestThirdNodeCatchesUpWithoutStallingHops`, with the node's own disk, an empty one and another node. REPLACE9
+**Tests.** `TestThirdNodeCatchesUpWithoutStallingHops`, with the node's own disk, an empty one and another node. With learners switched off, an event waited 1.2 to 2.1 s in five of its six cases.
 A planted bug shows that the ledger notices a verdict that is not withheld. The script's longest wait fell from 5.5 s to 0.1 s.

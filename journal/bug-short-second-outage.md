@@ -8,4 +8,4 @@
 
 **Cost.** A holder that crashes again and again, and commits hops in between, puts the marks off for as long as it does. The usual cause, a damaged table, now [stops its start](bug-corrupt-block-passes-the-start.md).
 
-**Test.** `TestHolderThatCameBackGetsAWholeTimeoutAgain` got `state_lost` in both of its cases without the fix. REPLACEO
+**Test.** `TestHolderThatCameBackGetsAWholeTimeoutAgain` got `state_lost` in both of its cases without the fix. The tester's script now loses none of 84.

@@ -74,7 +74,7 @@ func (g *Group) lacksWitnessed(end uint64) bool {
 	return end < g.testimony.Index && !g.restored && !g.predatesReset(Ballot{Epoch: g.testimony.Epoch})
 }
 
-// LostCommit reports whether a leader has heard, too late to wait for other disks, of a commit that it or an earlier one did not inherit.
+// LostCommit reports whether the member has heard, too late to wait for other disks, of a commit that a later leader did not inherit.
 func (g *Group) LostCommit() bool {
 	return g.testimony.Index > 0 && slices.ContainsFunc(g.log.lately, func(t term) bool {
 		return t.ballot.Epoch > g.testimony.Epoch && g.lacksWitnessed(t.first-1)

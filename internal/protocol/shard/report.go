@@ -22,6 +22,10 @@ func (st *seat) report(r cluster.Report) {
 // reportNews tells the control group what the view does not show yet.
 func (st *seat) reportNews() {
 	self := st.set.env.Self()
+	if st.log.LostCommit() && st.placement.Mode == cluster.Normal {
+		st.set.env.Log.Error("a shard went on from old disks, without a commit that another node knows of, so its monitors will be marked", "shard", st.Shard)
+		st.report(cluster.Report{Kind: cluster.Diverged, Node: self})
+	}
 	switch st.log.State() {
 	case replication.Following:
 		if st.log.Diverged() && st.placement.Mode == cluster.Normal {
@@ -37,10 +41,6 @@ func (st *seat) reportNews() {
 	case replication.Elected:
 		st.verify(self, st.replica.Has)
 	case replication.Leading:
-		if st.log.LostCommit() && st.placement.Mode == cluster.Normal {
-			st.set.env.Log.Error("a shard went on from old disks, without a commit that another node knows of, so its monitors will be marked", "shard", st.Shard)
-			st.report(cluster.Report{Kind: cluster.Diverged, Node: self})
-		}
 		st.reportMembers()
 	}
 }

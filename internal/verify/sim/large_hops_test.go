@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+// hopAll sends an event of each of many keys at once, and requires that all are acknowledged in time.
+func (s *stage) hopAll(keys int, seq uint64, bytes int, within time.Duration) {
+	s.t.Helper()
+	acked := 0
+	for i := range keys {
+		s.Send(s.witness, sized(fmt.Sprint("k", i), seq, bytes), func(r request.Result) {
+			if r == request.Acked {
+				acked++
+			}
+		})
+	}
+	s.await(within, "every hop is done", func() bool { return acked == keys })
+}
+
+// Copying these keys one at a time would take 200 round trips of 10 ms.
+func TestLargeKeysDoNotWaitForACopyWhenAHolderGoes(t *testing.T) {
+	for name, fail := range map[string]func(*Node){"killed": (*Node).Kill, "hung": func(n *Node) { n.StickDisk(true) }} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := watchedStage(t, 5)
+			s.hopAll(200, 1, 10_000, time.Minute)
+			s.Net.Delay = 5 * ms
+			fail(s.backup)
+			s.hopAll(200, 2, 10, time.Second)
+			s.hopAll(200, 3, 10, time.Second)
+		})
+	}
+}
+
+func TestRestartBesideLargeKeysCopiesNothing(t *testing.T) {
+	for _, nodes := range []int{3, 5} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			t.Parallel()
+			s := watchedStage(t, nodes)
+			for seq := range uint64(4) { // the last ones make pieces
+				s.hopAll(5, seq+1, 60_000, time.Minute)
+			}
+			chunks := s.count(peerproto.KindChunk)
+			s.stopForRestart(s.backup)
+			s.hopAll(5, 5, 60_000, time.Second)
+			s.hopAll(5, 6, 10, time.Second)
+			s.backup.Start()
+			s.Run(time.Second)
+			if s.CheckCopies(); *chunks > 0 {
+				t.Errorf("%d chunks were copied", *chunks)
+			}
+		})
+	}
+}
