@@ -137,7 +137,7 @@ var bugs = []bug{
 		name: "seat-ends-before-the-copy", file: "protocol/control/placement/repair.go",
 		old:   "&& s.outlives(outgoing) {",
 		with:  "&& (PLANTED || s.outlives(outgoing)) {",
-		tests: []string{"TestHolderThatReturnsDuringItsReplacementSavesTheShard"},
+		tests: []string{"TestOutgoingKeepersSaveAShard"},
 	},
 	{
 		name: "recovery-skips-the-logs", file: "protocol/replica/repair.go",
