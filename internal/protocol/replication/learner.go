@@ -39,6 +39,7 @@ func (g *Group) Teach(node cluster.NodeID, working bool) bool {
 	default:
 		l.goal, l.began, l.rounds = g.log.end(), now, l.rounds+1
 	}
+	m.peer.learnsUntil = now + maxLate
 	return m.learner.caughtUp
 }
 

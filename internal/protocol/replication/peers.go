@@ -33,9 +33,9 @@ const (
 	// A peer is sent no entries while maxInFlight bytes are on their way to it, and no committed ones while catchUpInFlight are.
 	maxInFlight     = 8 << 20
 	catchUpInFlight = 256 << 10
-	// A shard whose commits wait for a member to catch up goes before those that don't.
+	// A shard whose commits wait for a peer goes before those in which that is still a learner.
 	awaitedInFlight = 4 * catchUpInFlight
-	// Where commits go on without a late peer, nothing else would keep its queue short.
+	// Commits go on without a late peer, so nothing else would keep its queue short.
 	lateInFlight = 32 << 10
 )
 
@@ -60,8 +60,9 @@ type peer struct {
 	inFlight int
 	// sample is the entry whose answer is being timed, and latest the last that was sent.
 	sample, latest sending
-	overdue        bool // the sample is
-	doubted        int  // it is late until it has given so many more answers in time
+	overdue        bool          // the sample is
+	doubted        int           // it is late until it has given so many more answers in time
+	learnsUntil    time.Duration // its link may be full of what it has missed
 	troubledUntil  time.Duration
 	mean, peak     time.Duration
 	answeredAt     time.Duration
@@ -180,9 +181,8 @@ func (g *Group) hasRoom(m *progress) bool {
 	switch {
 	case m.away:
 		limit = catchUpInFlight
-	case g.leader.needsAll && catchingUp:
+	case g.leader.needsAll && g.node.Now() < m.peer.learnsUntil:
 		limit = awaitedInFlight
-	case g.leader.needsAll:
 	case m.peer.late():
 		limit = lateInFlight
 	case catchingUp:
