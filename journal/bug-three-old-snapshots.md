@@ -13,11 +13,12 @@ Work before this fix had already dealt with R2: a disk that is empty, or older t
 **What can't be noticed.** Suppose that every disk with a commit goes back to just before it, and every process that heard of it has ended. The disks and processes are then exactly those of a run with a power cut at that moment, before the commit.
 No rule can mark in one run and not in the other. R3 is the same while the one member that knows better is away: marking there would mark after every power cut that a machine does not return from.
 
-**Cost.** A confirmation has about 6 more bytes. A spare gets one small message, with a write, whenever its shard comes to rest.
+**Cost.** A confirmation has about 5 more bytes. A spare gets one small message, with a write, whenever its shard comes to rest.
 
 **Tried.** At first spares were told twice a second under load too, which would also cover a busy shard whose hosts all restart. `TestKeysOfAPausedNodeFillNoWindow` then waited 109 ms against its limit of 100, so we gave that up.
 That test is near its limit anyway: with other seeds and no such messages, 4 of 12 runs were over it. The excess comes from the elections after the paused node is declared down, which fill the host's limiter.
 Two variants that still sent a message during that test failed it as well. The present one sends none there.
+With the shard's number in each confirmation too, `TestCrowdedKeyMovesInAnOverloadedCluster` missed its share at its own seed and at none of seven others. The host knows the shard, so the number went.
 
 **Tests.** `TestThreeOldSnapshotsAreNoticedByThoseWhoKeptRunning` and `TestThreeOldSnapshotsAreNoticedByAHostWithNoSeat`. Without the fix a lookup said `live` with one of two events, and there was no mark.
 A first version brought the right disk back at the end. The shard went on waiting, since a disk from before the last restart counts as replaced. The script now says that the shard waits.

@@ -14,6 +14,7 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/forecast"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replication"
 )
 
 // TickEvery is how often the state machines are ticked.
@@ -45,8 +46,8 @@ type Env struct {
 	Aside func(work, done func())
 	// SendingBulk reports whether a frame of peerproto.BulkBytes or more still waits for the network to a node.
 	SendingBulk func(to cluster.NodeID) bool
-	// Witness is told of each commit that a home confirms to this node.
-	Witness func(*peerproto.Done)
+	// Witnessed has the commits that homes have confirmed to this node.
+	Witnessed replication.Witnessed
 	// Leeways is how much longer than usual the answers of some nodes may take, because they pass a relay.
 	Leeways map[cluster.NodeID]time.Duration
 

@@ -152,8 +152,10 @@ func (h *Host) done(d *peerproto.Done) {
 	switch {
 	case s.operation == nil:
 	case s.delegation != nil && s.delegation.ID == d.Version:
+		h.env.Witnessed.Note(s.shard, d.Commit)
 		h.delegationDone(s, d.Conflicts)
 	case s.phase == committing && s.commit.Version == d.Version:
+		h.env.Witnessed.Note(s.shard, d.Commit)
 		h.count(s, d.LastHost)
 		h.lateness.commits++
 		s.freePlace()

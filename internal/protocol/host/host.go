@@ -138,7 +138,6 @@ func (h *Host) Receive(message []byte) error {
 		var m peerproto.Done
 		m.Read(&r)
 		if r.Err() == nil {
-			h.env.Witness(&m)
 			h.done(&m)
 		}
 	case peerproto.KindPieces:

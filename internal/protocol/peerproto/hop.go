@@ -7,6 +7,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/replication"
 )
 
 // Prefix describes an older state that the asking host still has, so that only the rest need travel.
@@ -217,9 +218,7 @@ type Done struct {
 	Version  uint64
 	LastHost cluster.NodeID // where the monitor ran before, or 0
 	Wanted   bool           // another node has had the monitor since
-	// The commit is in this shard's log, as of an epoch and through an index.
-	Shard        int
-	Epoch, Index uint64
+	Commit   replication.Commit
 
 	Conflicts uint64 // optional: from a delegation's Receipt
 }
@@ -228,7 +227,7 @@ type Done struct {
 func (m *Done) Append(b []byte) []byte {
 	b = codec.Fixed64(codec.Uint(append(b, KindDone), m.Ticket), m.Version)
 	b = codec.Bool(codec.Uint(b, m.LastHost), m.Wanted)
-	b = codec.Uint(codec.Uint(codec.Uint(b, m.Shard), m.Epoch), m.Index)
+	b = m.Commit.Append(b)
 	if m.Conflicts != 0 {
 		b = codec.Uint(b, m.Conflicts)
 	}
@@ -238,7 +237,7 @@ func (m *Done) Append(b []byte) []byte {
 // Read decodes the fields.
 func (m *Done) Read(r *codec.Reader) {
 	m.Ticket, m.Version, m.LastHost, m.Wanted = uint32(r.Below(maxLength)), r.Fixed64(), readNode(r), r.Bool()
-	m.Shard, m.Epoch, m.Index = r.Below(cluster.MaxShards), r.Uint(), r.Uint()
+	m.Commit = replication.ReadCommit(r)
 	if r.Len() > 0 {
 		m.Conflicts = r.Uint()
 	}

@@ -38,6 +38,8 @@ type Config struct {
 	// Rush, if set, is told that a node is about to be sent a message that must not wait for company.
 	Rush func(to cluster.NodeID)
 	Now  func() time.Duration
+	// Witnessed is nil on a node that is no host.
+	Witnessed *Witnessed
 	// Prefetch, if set, is given groups whose committed entries are about to be applied.
 	Prefetch func(groups []*Group)
 }
@@ -60,7 +62,6 @@ type Node struct {
 	store     store
 	groups    []*Group // by shard; nil where the node has no log
 	ticks     int
-	witnessed []Commit // by shard
 
 	proposing     []*Group // have entries that are not logged or sent yet
 	deferred      int

@@ -12,8 +12,7 @@ import (
 // heard of one can show that disks have gone back, since every later winner must have it.
 type Commit struct{ Epoch, Index uint64 }
 
-// Later returns the later of two commits.
-func (c Commit) Later(other Commit) Commit {
+func (c Commit) later(other Commit) Commit {
 	if cmp.Or(cmp.Compare(other.Epoch, c.Epoch), cmp.Compare(other.Index, c.Index)) > 0 {
 		return other
 	}
@@ -26,19 +25,22 @@ func (c Commit) Append(b []byte) []byte { return codec.Uint(codec.Uint(b, c.Epoc
 // ReadCommit undoes Append.
 func ReadCommit(r *codec.Reader) Commit { return Commit{r.Uint(), r.Uint()} }
 
-// Witness notes a commit that this node was told of as a host, whether or not it is a member of the shard.
-func (n *Node) Witness(shard int, c Commit) {
-	if shard >= len(n.witnessed) {
-		n.witnessed = append(n.witnessed, make([]Commit, shard+1-len(n.witnessed))...)
+// Witnessed has, by shard, the last commit that a node was told of as a host, whether or not it is a member.
+type Witnessed struct{ commits []Commit }
+
+// Note adds a commit.
+func (w *Witnessed) Note(shard int, c Commit) {
+	if shard >= len(w.commits) {
+		w.commits = append(w.commits, make([]Commit, shard+1-len(w.commits))...)
 	}
-	n.witnessed[shard] = n.witnessed[shard].Later(c)
+	w.commits[shard] = w.commits[shard].later(c)
 }
 
 func (n *Node) witnessedIn(shard int) Commit {
-	if shard >= len(n.witnessed) {
+	if n.Witnessed == nil || shard >= len(n.Witnessed.commits) {
 		return Commit{}
 	}
-	return n.witnessed[shard]
+	return n.Witnessed.commits[shard]
 }
 
 // Testify tells the home of a shard the last commit that this node has witnessed, if several disks that
@@ -65,7 +67,7 @@ func (n *Node) Testify(shard int, placement *cluster.Shard) {
 // hear takes another node's word of a commit. Only one of an earlier epoch must be in every log that wins now.
 func (g *Group) hear(c Commit) {
 	if c.Epoch < g.placement.Epoch {
-		g.testimony = g.testimony.Later(c)
+		g.testimony = g.testimony.later(c)
 	}
 }
 

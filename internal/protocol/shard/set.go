@@ -55,8 +55,8 @@ func NewSet(e *env.Env, d disk.Disk, report func(cluster.Report)) (*Set, error) 
 	s.logs = replication.NewNode(replication.Config{
 		Tag: peerproto.KindReplication, Disk: d, Saved: replica.LogSpace, Pages: replica.PageSpace,
 		Send: s.batcher.Add, Rush: e.Out.Rush, Now: func() time.Duration { return e.Now }, Prefetch: s.prefetchEntries,
+		Witnessed: &e.Witnessed,
 	})
-	e.Witness = func(m *peerproto.Done) { s.logs.Witness(m.Shard, replication.Commit{Epoch: m.Epoch, Index: m.Index}) }
 	s.listChores()
 	if err := s.logs.Load(s.group); err != nil {
 		return nil, err
