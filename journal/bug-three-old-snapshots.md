@@ -18,7 +18,9 @@ No rule can mark in one run and not in the other. R3 is the same while the one m
 **Tried.** At first spares were told twice a second under load too, which would also cover a busy shard whose hosts all restart. `TestKeysOfAPausedNodeFillNoWindow` then waited 109 ms against its limit of 100, so we gave that up.
 That test is near its limit anyway: with other seeds and no such messages, 4 of 12 runs were over it. The excess comes from the elections after the paused node is declared down, which fill the host's limiter.
 Two variants that still sent a message during that test failed it as well. The present one sends none there.
-With the shard's number in each confirmation too, `TestCrowdedKeyMovesInAnOverloadedCluster` missed its share at its own seed and at none of seven others. The host knows the shard, so the number went.
+
+The longer confirmation shifted `TestCrowdedKeyMovesInAnOverloadedCluster`, which then failed at its one seed, in two encodings. Over 48 seeds it failed once with the change and once without, and the mean of the longest wait was 3.4 s both ways.
+So we replaced it. It now runs three seeds. Each must keep the share and the limit relative to a lone key, and their median the limit of 5 s.
 
 **Tests.** `TestThreeOldSnapshotsAreNoticedByThoseWhoKeptRunning` and `TestThreeOldSnapshotsAreNoticedByAHostWithNoSeat`. Without the fix a lookup said `live` with one of two events, and there was no mark.
 A first version brought the right disk back at the end. The shard went on waiting, since a disk from before the last restart counts as replaced. The script now says that the shard waits.

@@ -69,7 +69,12 @@ func newCrowd(t *testing.T, writers, shards int) *crowd {
 
 func newCrowdOn(t *testing.T, writers, holders, shards int) *crowd {
 	t.Helper()
-	w := New(Options{Seed: *firstSeed, Nodes: holders, Shards: shards, Timeouts: Timeouts})
+	return newCrowdIn(t, New(Options{Seed: *firstSeed, Nodes: holders, Shards: shards, Timeouts: Timeouts}), writers)
+}
+
+func newCrowdIn(t *testing.T, w *World, writers int) *crowd {
+	t.Helper()
+	holders := len(w.Nodes)
 	for range writers {
 		w.AddNode(false)
 	}
@@ -310,9 +315,20 @@ func TestFailedHostsInTheQueueCostFewTurns(t *testing.T) {
 }
 
 // In an overload every event waits at its host, so the measure is a key that only that host writes.
+// The overload's own longest wait passes 5 s in about one run of fifty, so that limit is for the median of three.
 func TestCrowdedKeyMovesInAnOverloadedCluster(t *testing.T) {
 	t.Parallel()
-	c := newCrowd(t, 55, 64)
+	var waits []time.Duration
+	for i := range uint64(3) {
+		waits = append(waits, crowdInAnOverload(t, *firstSeed+i))
+	}
+	if slices.Sort(waits); waits[1] > 5*time.Second {
+		t.Errorf("the longest waits are %v", waits)
+	}
+}
+
+func crowdInAnOverload(t *testing.T, seed uint64) (longest time.Duration) {
+	c := newCrowdIn(t, New(Options{Seed: seed, Nodes: 5, Shards: 64, Timeouts: Timeouts}), 55)
 	c.Net.Delay, c.ByteTime = ms, 4*time.Microsecond
 	const each = 800
 	acked := c.flood("flood", c.Nodes, 200, each)
@@ -324,8 +340,10 @@ func TestCrowdedKeyMovesInAnOverloadedCluster(t *testing.T) {
 	c.begin()
 	c.await(time.Minute, "the flood is acknowledged", func() bool { return *acked == each*len(c.Nodes) })
 	t.Logf("a key with one writer waits up to %v", c.longestWait(lone))
-	c.wantServed(c.writers, min(5*time.Second, c.longestWait(lone)*3/2), 0.2)
+	c.wantServed(c.writers, c.longestWait(lone)*3/2, 0.2)
+	longest = c.longestWait(c.writers)
 	c.wantAllCounted()
+	return longest
 }
 
 func TestCrowdedKeyHoldsUpNoOtherKey(t *testing.T) {
