@@ -32,6 +32,8 @@ type Node struct {
 	Disk Image
 	Sick Sickness
 	Counts
+	// Exited, if set, is told why a process has ended by itself. That otherwise fails the run.
+	Exited func(cause error)
 
 	world     *World
 	addr      string
@@ -100,7 +102,7 @@ func (n *Node) Start() {
 		n.busy, n.inputs = float64(n.inputs) >= w.Pace.Above*env.TickEvery.Seconds(), 0
 		n.input(c.Tick)
 		if err := c.Control().Fatal(); err != nil {
-			w.Failf("%s stopped: %v", n.Name, err)
+			n.exit(err)
 		} else if n.leaving && c.Control().Left() {
 			n.Kill()
 		}

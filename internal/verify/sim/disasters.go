@@ -1,0 +1,160 @@
+package sim
+
+import (
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// RunDisasters runs one random cluster through restores and recovers, and a storm after each. That must lose nothing more.
+func RunDisasters(seed uint64, log io.Writer) error {
+	r := rand.New(rand.NewPCG(seed, 2))
+	w := New(Options{Seed: seed, Nodes: pick(r, 3, 4, 5, 5, 6, 8), Shards: pick(r, 1, 2, 4, 12), Log: log, Timeouts: Timeouts})
+	w.SyncTime = pick(r, 200*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond)
+	if err := w.Found(Rules); err != nil {
+		return err
+	}
+	l, mix := NewWorkload(w), Mix{Keys: 20, MaxEvents: 11, Hot: 0.05, Gaps: 0.15}
+	var backup map[*Node]Image
+	for range pick(r, 1, 1, 2) {
+		l.Add(mix, faultSpan)
+		if w.Options.Nodes >= 5 && backup == nil && w.chance(0.4) {
+			l.loseThree()
+		} else {
+			if backup == nil {
+				backup = w.stopAndBackUp()
+			}
+			l.restore(backup)
+		}
+		if err := l.outlastStorm(mix); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// stopAndBackUp takes a backup as the manual says.
+func (w *World) stopAndBackUp() map[*Node]Image {
+	w.Run(w.Between(0, faultSpan/2))
+	w.RunUntil(time.Minute, w.Healthy)
+	nodes := w.running()
+	for _, n := range nodes {
+		n.Kill()
+	}
+	backup := w.backUp()
+	for _, n := range nodes {
+		n.Start()
+	}
+	return backup
+}
+
+func (w *World) running() []*Node {
+	return slices.DeleteFunc(slices.Clone(w.Nodes), func(n *Node) bool { return n.Core == nil })
+}
+
+// loseThree gives any three members of a shard old or empty disks, and has an operator recover the cluster.
+func (l *Workload) loseThree() {
+	w := l.world
+	old := w.stopAndBackUp()
+	for _, n := range shuffled(w.Rand, w.victims())[:3] {
+		n.PowerOff()
+		n.Disk = pick(w.Rand, Image{}, old[n])
+		w.After(w.Between(0, 5*time.Second), n.Start)
+	}
+	l.acceptLoss()
+}
+
+// restore lets the cluster grow and get other rules, and then puts a backup back. The nodes that it lacks start with the others, or later.
+// An operator empties the disk of any that is refused. The power may fail once more while the restore is being declared.
+func (l *Workload) restore(backup map[*Node]Image) {
+	w := l.world
+	for range w.Rand.IntN(3) {
+		w.AddNode(w.chance(0.5))
+	}
+	w.Run(w.Between(0, faultSpan))
+	w.RunUntil(time.Minute, w.Healthy)
+	_ = w.PutRules(Rules + "# lost in a restore\n")
+	nodes := w.running()
+	for _, k := range l.keys {
+		k.fate = forsaken
+	}
+	l.lostLogs = true
+	for _, n := range nodes {
+		n.PowerOff()
+	}
+	for _, n := range nodes {
+		late := w.Between(0, pick(w.Rand, time.Millisecond, time.Second, 3*time.Second))
+		if image, inBackup := backup[n]; inBackup {
+			n.Disk = image
+			n.MarkRestored()
+		} else {
+			late = w.Between(0, pick(w.Rand, time.Millisecond, 8*time.Second))
+			n.Exited = func(cause error) {
+				if !strings.Contains(cause.Error(), "restored from a backup") {
+					w.Failf("%s stopped: %v", n.Name, cause)
+				}
+				n.Disk = Image{}
+				n.Start()
+			}
+		}
+		w.After(late, n.Start)
+	}
+	if w.chance(0.4) {
+		w.RunUntil(8*time.Second, func() bool {
+			return slices.ContainsFunc(nodes, func(n *Node) bool { return n.Core != nil && n.Core.Control().Leader() != 0 })
+		})
+		w.Run(w.Between(0, pick(w.Rand, 10*time.Millisecond, 3*time.Second)))
+		for _, n := range w.running() {
+			n.PowerOff()
+			w.After(w.Between(0, time.Second), n.Start)
+		}
+	}
+	w.Run(8 * time.Second)
+	if !w.RunUntil(time.Minute, w.Healthy) {
+		w.Failf("the restored cluster does not serve: %s", w.describe())
+	}
+	for _, n := range w.running() {
+		if n.Exited = nil; w.Err() == nil && len(n.Core.View().Rules) != 1 {
+			w.Failf("%s has rules that the restore took away", n.Name)
+		}
+	}
+}
+
+// outlastStorm follows a reset. Every key that lacks an event must be marked, and a storm must take no verdict and cause no other reset.
+func (l *Workload) outlastStorm(mix Mix) error {
+	w := l.world
+	clear(l.final)
+	if err := l.Check(); err != nil {
+		return err
+	}
+	for _, k := range l.keys {
+		w.AnyReady().Lookup(Entity, k.name, func(m request.Monitor, err error) {
+			if err == nil && m.Events < uint64(len(k.acked)) && m.Status != request.Inconclusive {
+				w.Failf("%s has %d of %d acknowledged events, and is %s", k.name, m.Events, len(k.acked), m.Status)
+			}
+		})
+	}
+	l.stopMarking()
+	shards := w.View().Shards
+	published, _ := w.ReadAll()
+	l.Add(mix, faultSpan)
+	(&storm{world: w}).blow()
+	if err := l.Check(); err != nil {
+		return err
+	}
+	kept, _ := w.ReadAll()
+	if i := slices.IndexFunc(published, func(v verdict.Verdict) bool { return !slices.Contains(kept, v) }); i >= 0 {
+		w.Failf("a storm has taken %+v", published[i])
+	}
+	for i, s := range w.View().Shards {
+		if s.Resets != shards[i].Resets {
+			w.Failf("a storm has reset shard %d", i)
+		}
+	}
+	return w.Err()
+}

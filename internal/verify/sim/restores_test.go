@@ -1,0 +1,188 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/core"
+)
+
+func TestRandomDisasters(t *testing.T) {
+	var log io.Writer
+	if *seeds == 1 {
+		log = os.Stdout
+	}
+	eachSeed(t, max(1, *seeds/10), func(seed uint64) error { return RunDisasters(seed, log) })
+}
+
+// putBackDeclared stops every node, and starts those of a backup from it.
+func (s *stage) putBackDeclared(backup map[*Node]Image) {
+	s.cutPower()
+	for _, n := range s.Nodes {
+		if image, inBackup := backup[n]; inBackup {
+			n.Disk = image
+			n.MarkRestored()
+			n.Start()
+		}
+	}
+}
+
+// exitOf lets the node's process end by itself, and gives the cause once it has.
+func exitOf(n *Node) *string {
+	cause := new(string)
+	n.Exited = func(err error) { *cause = err.Error() }
+	return cause
+}
+
+// ageView makes the view's index grow, as scaling does.
+func (s *stage) ageView(changes int) {
+	for i := range changes {
+		s.AnyReady().Do(func(c *core.Core) { c.Control().AddSeen([]string{fmt.Sprint("type", i)}, func(error) {}) })
+		s.Run(20 * ms)
+	}
+}
+
+func TestNodeOutsideABackupNeverBringsItsHistoryBack(t *testing.T) {
+	t.Parallel()
+	for _, holds := range []bool{false, true} {
+		for _, history := range []string{"short", "long", "restored"} {
+			for _, late := range []time.Duration{0, 10 * time.Second} {
+				t.Run(fmt.Sprint(holds, " ", history, " ", late), func(t *testing.T) {
+					s := newStage(t, 5, 12)
+					s.ack(s.home, ev("known", "a", "s", 1))
+					backup := s.backUpStopped()
+					if history == "restored" {
+						s.putBackDeclared(backup)
+					}
+					outsider := s.AddNode(holds)
+					s.Run(15 * time.Second)
+					if history == "long" {
+						s.ageView(200)
+					}
+					_ = s.PutRules(edition(1))
+					s.ack(outsider, ev("lost", "a", "s", 1))
+					s.Run(3 * time.Second)
+
+					cause := exitOf(outsider)
+					s.putBackDeclared(backup)
+					s.After(late, outsider.Start)
+					s.Run(late + 10*time.Second)
+					if refused := strings.Contains(*cause, "use an empty data directory"); refused != holds || !refused && *cause != "" {
+						t.Fatalf("the node ends with %q", *cause)
+					}
+					s.await(time.Minute, "the cluster is whole", s.Healthy)
+					_ = s.PutRules(edition(2))
+					s.Run(time.Second)
+					for _, n := range s.running() {
+						if rules := n.Core.View().Rules; !slices.Equal(rules, []string{Rules, edition(2)}) {
+							t.Errorf("%s has other rules, in %d versions", n.Name, len(rules))
+						}
+					}
+					s.ack(s.home, ev("lost", "x", "t", 1))
+					s.Run(markWithin)
+					s.wantVerdicts("known * inconclusive state_lost", "lost * inconclusive state_lost")
+				})
+			}
+		}
+	}
+}
+
+func TestNodeThatRunsThroughARestoreCatchesUp(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 4)
+	backup := s.backUpStopped()
+	outsider := s.AddNode(false)
+	_ = s.PutRules(edition(1))
+	s.ageView(100)
+	all := s.Nodes
+	s.Nodes = all[:5]
+	s.putBackDeclared(backup)
+	s.Nodes = all
+	s.Run(10 * time.Second)
+	s.await(time.Minute, "the cluster is whole", s.Healthy)
+	if versions := len(outsider.Core.View().Rules); versions != 1 {
+		t.Errorf("it has %d versions of the rules", versions)
+	}
+}
+
+func TestRestoreGoesOnIfSomeCopiesAreMissingOrUnmarked(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ empty, unmarked, late int }{{1, 0, 0}, {2, 0, 0}, {0, 1, 0}, {0, 2, 0}, {0, 4, 0}, {1, 1, 0}, {0, 0, 1}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			s := newStage(t, 5, 1)
+			s.ack(s.home, ev("k", "a", "s", 1))
+			backup := s.backUpStopped()
+			s.ack(s.home, ev("k", "b", "s", 2))
+			s.cutPower()
+			for i, n := range slices.Backward(s.members()) {
+				if n.Disk = backup[n]; 4-i < c.empty {
+					destroy(n)
+				} else if 4-i >= c.empty+c.unmarked {
+					n.MarkRestored()
+				}
+				s.After(time.Duration(min(i, 1)^1)*time.Duration(c.late)*20*time.Second, n.Start)
+			}
+			s.Run(s.Pending + markWithin)
+			s.wantVerdicts("k * inconclusive state_lost")
+			if resets := s.View().Shards[0].Resets; resets != 1 {
+				t.Errorf("there were %d resets", resets)
+			}
+		})
+	}
+}
+
+// startCopies runs a backup on other machines, with other seeds.
+func (s *stage) startCopies(backup map[*Node]Image) (copies []*Node) {
+	for _, n := range s.Nodes {
+		c := &Node{world: s.World, Name: n.Name, addr: "copy-of-" + n.addr, holds: true, arrivals: map[*Node]time.Duration{}, Disk: backup[n]}
+		for _, seed := range s.seeds {
+			c.seeds = append(c.seeds, "copy-of-"+seed)
+		}
+		c.MarkRestored()
+		s.byAddr[c.addr], copies = c, append(copies, c)
+		c.Start()
+	}
+	return copies
+}
+
+func TestTryingABackupOutLeavesTheLiveClusterAlone(t *testing.T) {
+	t.Parallel()
+	for _, setting := range []string{"in reach", "in reach of one that was restored", "cut off at first"} {
+		t.Run(setting, func(t *testing.T) {
+			s := newStage(t, 5, 4)
+			backup := s.backUpStopped()
+			if setting == "in reach of one that was restored" {
+				s.putBackDeclared(backup)
+				s.await(time.Minute, "the cluster is whole", s.Healthy)
+				(&Workload{world: s.World}).stopMarking()
+			}
+			s.ack(s.home, ev("k", "a", "s", 1))
+			copies := s.startCopies(backup)
+			if setting == "cut off at first" {
+				s.Net.Blocked = func(from, to *Node, _ []byte) bool {
+					return slices.Contains(copies, from) != slices.Contains(copies, to)
+				}
+				s.await(time.Minute, "the copies serve", copies[0].Ready)
+				s.Net.Blocked = nil
+				s.restartAll(nil, false)
+			} else {
+				for _, c := range copies {
+					defer func(cause *string) {
+						if !strings.Contains(*cause, "its cluster is still running") {
+							t.Errorf("a copy ends with %q", *cause)
+						}
+					}(exitOf(c))
+				}
+			}
+			s.Run(markWithin)
+			s.wantMonitor(s.home, "k", request.Live, 1)
+			s.wantVerdicts()
+		})
+	}
+}
