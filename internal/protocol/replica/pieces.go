@@ -16,7 +16,7 @@ import (
 const (
 	// FirstPiece begins the key of every piece. All monitors sort before it, since no entity's name is that long.
 	FirstPiece = "\xff\xff\xff\xff"
-	// maxScanBytes bounds the states that one step of a repair reads without sending them.
+	// maxScanBytes bounds the keys and states that one step of a repair reads, and so its question.
 	maxScanBytes = 1 << 20
 	// pieceTouched and pieceFlags make a sweep of the monitors leave a piece alone.
 	pieceTouched = 200 * 365 * 24 * time.Hour

@@ -11,13 +11,13 @@ import (
 // Missing lists up to limit committed versions that have no state, pieces included, from a key
 // on, and the key to go on from, or "" at the end.
 func (r *Replica) Missing(from string, limit int) (wanted []peerproto.State, next string) {
-	skipped := 0
+	bytesRead := 0
 	for key, rec := range r.Records(from) {
 		limit--
-		if limit < 0 || skipped >= maxScanBytes {
+		if limit < 0 || bytesRead >= maxScanBytes {
 			return wanted, own(key)
 		}
-		skipped += len(rec.State)
+		bytesRead += len(key) + len(rec.State)
 		if len(rec.State) == 0 {
 			wanted = append(wanted, peerproto.State{Key: own(key), Version: rec.Version})
 		}

@@ -7,6 +7,7 @@ import (
 
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/verify/known"
 )
 
 // hopAll sends an event of each of many keys at once, and requires that all are acknowledged in time.
@@ -57,4 +58,31 @@ func TestRestartBesideLargeKeysCopiesNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRestartBesideAHugeKeyCopiesOnlyThatKey(t *testing.T) {
+	t.Parallel()
+	const hugeBytes = 20 * 60_000
+	s := watchedStage(t, 5)
+	s.hopAll(500, 1, 6000, time.Minute)
+	for seq := range uint64(20) {
+		s.ack(s.witness, sized("huge", seq+1, hugeBytes/20))
+	}
+	copied := 0
+	s.Net.Dropped = func(_, _ *Node, message []byte) bool {
+		if message[0] == peerproto.KindChunk {
+			copied += len(message)
+		}
+		return false
+	}
+	s.stopForRestart(s.backup)
+	s.ack(s.witness, ev("huge", "x", "t", 1))
+	s.Run(2 * time.Second)
+	s.backup.Start()
+	s.CheckCopies()
+	var broken error
+	if copied > 2*hugeBytes {
+		broken = fmt.Errorf("%d bytes were copied for a key of %d", copied, hugeBytes)
+	}
+	known.Bug(t, broken)
 }
