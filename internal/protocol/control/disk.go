@@ -14,6 +14,7 @@ type disk struct {
 	begun, synced           uint64
 	begunIndex, syncedIndex uint64 // the state's index in those saves
 	begunAt                 time.Duration
+	begunRuled              bool // the last save has rules
 	wanted                  bool // something waits for the next save
 }
 
@@ -41,14 +42,15 @@ func (c *Control) persist(changed bool) uint64 {
 	return c.disk.begun
 }
 
-// flushDisk saves at once for Raft. A state that is already committed can wait.
+// flushDisk saves at once for Raft. A state that is already committed can wait, unless it
+// brings the first rules: a disk that has none is taken to hold no event.
 func (c *Control) flushDisk() {
-	d := &c.disk
-	due := d.wanted || d.begunIndex != c.state.Index && (c.now-d.begunAt >= lazySave || d.begun == 0)
+	d, ruled := &c.disk, len(c.state.Rules) > 0
+	due := d.wanted || d.begunIndex != c.state.Index && (c.now-d.begunAt >= lazySave || d.begun == 0 || ruled && !d.begunRuled)
 	if !due || d.synced < d.begun || c.state.Index == 0 {
 		return
 	}
-	d.begun, d.begunIndex, d.begunAt, d.wanted = d.begun+1, c.state.Index, c.now, false
+	d.begun, d.begunIndex, d.begunAt, d.begunRuled, d.wanted = d.begun+1, c.state.Index, c.now, ruled, false
 	c.env.Save(seal(savedState{c.cfg.Name, c.Now(c.now), c.voter.logID, c.ownLog().Stored(), c.state.Whole(), c.missed, c.lineage, c.restore.savedRestore}))
 }
 

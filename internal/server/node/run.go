@@ -77,7 +77,7 @@ func startsAgain(err error) bool {
 	return errors.Is(err, control.ErrSecondCluster) || errors.Is(err, control.ErrStartAgain)
 }
 
-// discardStore renames the store first, so that a crash leaves it whole or gone.
+// discardStore sets the store aside. It is kept, in case it is an early copy of a disk from a cluster that still matters.
 func discardStore(dir string) error {
 	discarded := filepath.Join(dir, "store.discarded")
 	if err := os.RemoveAll(discarded); err != nil {
@@ -86,7 +86,7 @@ func discardStore(dir string) error {
 	if err := os.Rename(filepath.Join(dir, "store"), discarded); err != nil {
 		return err
 	}
-	return errors.Join(syncPath(dir), os.RemoveAll(discarded))
+	return syncPath(dir)
 }
 
 func run(ctx context.Context, cfg Config) error {

@@ -3,6 +3,7 @@ package apiclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -175,6 +176,7 @@ func Temporary(err error) bool {
 // A 409 counts as an answer; other refusals are an *Error.
 func (c *Client) Do(ctx context.Context, method, path string, body []byte) (answer []byte, err error) {
 	first := int(c.current.Load())
+	var refusal error // of a node that did answer, which says more than another's silence
 	for i := range c.urls {
 		node := (first + i) % len(c.urls)
 		answer, err = c.doAt(ctx, node, method, path, body)
@@ -182,11 +184,14 @@ func (c *Client) Do(ctx context.Context, method, path string, body []byte) (answ
 			c.took.Store(&taking{node: node, at: time.Now()})
 		}
 		if !Temporary(err) || ctx.Err() != nil || c.isOnlyBusy(node, err) {
-			break
+			return answer, err
+		}
+		if StatusOf(err) != 0 {
+			refusal = err
 		}
 		c.leave(node)
 	}
-	return answer, err
+	return answer, cmp.Or(refusal, err)
 }
 
 // isOnlyBusy reports whether a node has refused for its load, and still takes some of this client's events.

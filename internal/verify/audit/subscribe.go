@@ -77,12 +77,8 @@ func (a *Audit) read(ctx context.Context, s *subscriber, node *apiclient.Client,
 	stream, err := node.Verdicts(ctx, apiclient.Query{
 		After: s.cursor, Outcomes: s.who.outcomes(), Follow: follow, OnCursor: s.takeCursor, OnBreak: hangUp,
 	})
-	if resume := apiclient.CursorPastLoss(err); resume != "" && a.tolerance.DataLost {
-		s.cursor = resume
-		return errors.New("the cursor was refused after a loss of data") // which is temporary
-	}
 	if err != nil {
-		return err
+		return a.passLoss(s, err)
 	}
 	defer stream.Close()
 	for {
@@ -94,7 +90,7 @@ func (a *Audit) read(ctx context.Context, s *subscriber, node *apiclient.Client,
 		case err != nil && ctx.Err() != nil:
 			return context.Cause(ctx)
 		case err != nil:
-			return err
+			return a.passLoss(s, err)
 		case v.Entity == a.rules.entity && strings.HasPrefix(v.Key, a.prefix):
 			s.take(v, a.Now())
 			if s.who == poller {
@@ -102,6 +98,15 @@ func (a *Audit) read(ctx context.Context, s *subscriber, node *apiclient.Client,
 			}
 		}
 	}
+}
+
+// passLoss moves a subscriber past a loss that the scenario has caused, whether its cursor is refused at the start of a response or during it.
+func (a *Audit) passLoss(s *subscriber, err error) error {
+	if resume := apiclient.CursorPastLoss(err); resume != "" && a.tolerance.DataLost {
+		s.cursor = resume
+		return errors.New("the cursor was refused after a loss of data") // which is temporary
+	}
+	return err
 }
 
 // readToEnd reads from any nodes until a response ends complete.

@@ -98,6 +98,11 @@ func strangers(s *stage) {
 		return
 	}
 	defer foreign.Close() // until then its ports stay reserved, so the stranger can reach nothing else
+	// A cluster that has never had rules holds nothing, and its nodes join the one that they find.
+	_, err = foreign.Nodes[0].Client().PutRules(s.ctx, []byte("entity: other\nrules: []\n"))
+	s.must("giving the other cluster rules", err)
+	s.must("waiting for the other cluster", foreign.WaitHealthy(s.ctx))
+	s.sleep(time.Second) // every disk has them
 	twinState, err := foreign.Nodes[0].Client().Cluster(s.ctx)
 	s.must("asking the other cluster", err)
 	own := n.Dir
