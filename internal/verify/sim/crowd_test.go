@@ -69,12 +69,7 @@ func newCrowd(t *testing.T, writers, shards int) *crowd {
 
 func newCrowdOn(t *testing.T, writers, holders, shards int) *crowd {
 	t.Helper()
-	return newCrowdIn(t, New(Options{Seed: *firstSeed, Nodes: holders, Shards: shards, Timeouts: Timeouts}), writers)
-}
-
-func newCrowdIn(t *testing.T, w *World, writers int) *crowd {
-	t.Helper()
-	holders := len(w.Nodes)
+	w := New(Options{Seed: *firstSeed, Nodes: holders, Shards: shards, Timeouts: Timeouts})
 	for range writers {
 		w.AddNode(false)
 	}
@@ -315,20 +310,9 @@ func TestFailedHostsInTheQueueCostFewTurns(t *testing.T) {
 }
 
 // In an overload every event waits at its host, so the measure is a key that only that host writes.
-// The overload's own longest wait passes 5 s in about one run of fifty, so that limit is for the median of three.
 func TestCrowdedKeyMovesInAnOverloadedCluster(t *testing.T) {
 	t.Parallel()
-	var waits []time.Duration
-	for i := range uint64(3) {
-		waits = append(waits, crowdInAnOverload(t, *firstSeed+i))
-	}
-	if slices.Sort(waits); waits[1] > 5*time.Second {
-		t.Errorf("the longest waits are %v", waits)
-	}
-}
-
-func crowdInAnOverload(t *testing.T, seed uint64) (longest time.Duration) {
-	c := newCrowdIn(t, New(Options{Seed: seed, Nodes: 5, Shards: 64, Timeouts: Timeouts}), 55)
+	c := newCrowd(t, 55, 64)
 	c.Net.Delay, c.ByteTime = ms, 4*time.Microsecond
 	const each = 800
 	acked := c.flood("flood", c.Nodes, 200, each)
@@ -340,10 +324,8 @@ func crowdInAnOverload(t *testing.T, seed uint64) (longest time.Duration) {
 	c.begin()
 	c.await(time.Minute, "the flood is acknowledged", func() bool { return *acked == each*len(c.Nodes) })
 	t.Logf("a key with one writer waits up to %v", c.longestWait(lone))
-	c.wantServed(c.writers, c.longestWait(lone)*3/2, 0.2)
-	longest = c.longestWait(c.writers)
+	c.wantServed(c.writers, min(5*time.Second, c.longestWait(lone)*3/2), 0.2)
 	c.wantAllCounted()
-	return longest
 }
 
 func TestCrowdedKeyHoldsUpNoOtherKey(t *testing.T) {
