@@ -119,7 +119,9 @@ export class Client {
     const flow = flows.getStore();
     const origin = flow?.origin ?? NO_ORIGIN;
     flow?.shorten((token) => this.narrow(token));
-    const token = this.narrow(this.#strays.addToToken(flow?.token ?? Token.empty, origin));
+    const known = this.#strays.addToToken(flow?.token ?? Token.empty, origin);
+    if (!known.fit) this.#forgot(`a fork may follow events or replies of many keys, but for those ${NO_FLOW}`);
+    const token = this.narrow(known.token);
     if (origin.started || !this.#strays.hasEvents) return token;
     this.#forgot(`an event was emitted, but ${NO_FLOW}`);
     return flow ? token.lossyElsewhere() : Token.lost;

@@ -67,7 +67,7 @@ export class Exchange {
   static discard(response: Response): void {
     const exchange = Exchange.#ofResponse.get(response);
     if (exchange) {
-      exchange.#stream.responses.length = 0;
+      exchange.#stream.responses.clear();
       if (!exchange.#stream.doubtful) exchange.#stream.trailer = Token.empty;
     }
     void response.body?.cancel().catch(() => {});
@@ -104,7 +104,7 @@ export class Exchange {
 
 /** Ties a response and its clones to their stream. A flow that reads a whole body is sure to be the stream's reader. */
 function watched(response: Response, stream: Stream, headers: Headers): Response {
-  stream.responses.push(response);
+  stream.responses.add(response);
   const methods = response as unknown as Record<string, (() => unknown) | undefined>;
   const define = (name: string, value: unknown): unknown =>
     Object.defineProperty(response, name, { value, configurable: true, writable: true });
@@ -113,14 +113,31 @@ function watched(response: Response, stream: Stream, headers: Headers): Response
     if (!read) continue;
     define(name, () => {
       flows.getStore()?.hold(stream);
-      stream.claimed ||= stream.responses.length === 1 && !stream.told;
+      stream.claimed ||= stream.responses.size === 1 && !stream.told;
       return read();
     });
   }
   const clone = response.clone.bind(response);
-  define("clone", () => watched(clone(), stream, headers));
+  define("clone", () => {
+    const copy = watched(clone(), stream, headers);
+    watchCancel(response, stream); // it has a new body now
+    return copy;
+  });
   define("headers", headers);
+  watchCancel(response, stream);
   return response;
+}
+
+/** A body that is cancelled unread counts as used, but has told nothing. */
+function watchCancel(response: Response, stream: Stream): void {
+  const { body } = response;
+  if (!body?.cancel) return; // another fetch's body may be a stream of Node's own
+  const cancel = body.cancel.bind(body);
+  const value = (reason?: unknown): Promise<void> => {
+    if (!response.bodyUsed && !body.locked) stream.responses.delete(response);
+    return cancel(reason);
+  };
+  Object.defineProperty(body, "cancel", { value, configurable: true, writable: true });
 }
 
 /** Gives back the length that made room for a trailer, unless an outer layer has encoded the body since. */

@@ -7,8 +7,8 @@ const POSITION_BYTES = 3;
 /** The filter that claims every key. */
 const EVERYTHING = Buffer.of(0xff);
 
-/** A Bloom filter of keys with dropped events. It may claim too many, never too few. */
-class DropFilter {
+/** A Bloom filter of keys, such as those with dropped events. It may claim too many, never too few. */
+export class DropFilter {
   readonly #bitmap = Buffer.alloc(SIZE);
   /** The bits that are set, while a list of them is shorter than the bitmap. */
   #positions: number[] | undefined = [];

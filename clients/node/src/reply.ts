@@ -108,6 +108,8 @@ export class Reply {
       const written = this.#written + (bytesOf(args) ?? 0);
       if (this.#moved && written !== this.#moved) return response.destroy(); // the caller could not tell otherwise
       this.#addTrailer();
+      // Node states the length, and so drops trailers, only if the handler has left writeHead to it.
+      if (this.#begun && !this.#sent && this.#givenTrailers.length > 0) response.writeHead(response.statusCode);
       return end(...args);
     });
     Object.defineProperty(response, "headersSent", {

@@ -1,4 +1,5 @@
-import { type Clock, joinClocks, mayHaveHeard, nameOf } from "./clock.js";
+import { type Clock, forget, joinClocks, mayHaveHeard, nameOf } from "./clock.js";
+import { DropFilter, filterBits } from "./filter.js";
 import { Token } from "./token.js";
 
 /** Bounds the strays that a client keeps, and so what emitting has to look through. */
@@ -28,21 +29,29 @@ export class Strays {
   static count = 0;
 
   readonly #all: { number: number; token: Token }[] = [];
-  /** The latest events that were emitted outside any flow, oldest first. */
+  /** The keys that were emitted on outside any flow, oldest first, each with the number of its first event. */
   readonly #emitted = new Map<string, { number: number; clock: Clock }>();
+  /** The number of the oldest such key that is no longer listed. */
+  #firstForgottenEvent = Infinity;
+  /** The keys of the strays that are no longer listed. */
+  #pushedOut: DropFilter | undefined;
 
   add(token: Token): void {
     this.#all.push({ number: ++Strays.count, token });
     if (this.#all.length <= MAX_STRAYS) return;
-    this.#all.shift();
+    for (const { entity, key } of this.#all.shift()!.token.join(this.#all[0]!.token).clocks.values()) {
+      (this.#pushedOut ??= new DropFilter()).add(filterBits(entity, key));
+    }
     this.#all[0]!.token = Token.lost; // stands for itself and all before it
   }
 
   addEvent(clock: Clock): void {
     const name = nameOf(clock.entity, clock.key);
-    this.#emitted.delete(name);
-    this.#emitted.set(name, { number: ++Strays.count, clock });
-    if (this.#emitted.size > MAX_EARLIER_KEYS) this.#emitted.delete(this.#emitted.keys().next().value!);
+    this.#emitted.set(name, { number: this.#emitted.get(name)?.number ?? ++Strays.count, clock });
+    if (this.#emitted.size <= MAX_EARLIER_KEYS) return;
+    const [oldest, { number }] = this.#emitted.entries().next().value!;
+    this.#emitted.delete(oldest);
+    this.#firstForgottenEvent = Math.min(this.#firstForgottenEvent, number);
   }
 
   get hasEvents(): boolean {
@@ -56,22 +65,34 @@ export class Strays {
         clock = (from.started ? mayHaveHeard : joinClocks)(clock, token.clock(clock.entity, clock.key));
       }
     }
-    return clock;
+    return from.forked && this.#pushedOut?.has(filterBits(clock.entity, clock.key)) ? forget(clock) : clock;
   }
 
-  /** `addToClock` for all keys. */
-  addToToken(token: Token, from: Origin): Token {
+  /** `addToClock` for all keys. If the marks for what came earlier do not fit, it marks every key that is not listed. */
+  addToToken(token: Token, from: Origin): { token: Token; fit: boolean } {
+    const earlier = from.forked ? this.#earlier(from.since) : [];
+    if (!earlier) {
+      const clocks = Array.from(token.clocks.values(), (clock) => this.#addEvents(this.addToClock(clock, from)));
+      return { token: Token.of(clocks, true), fit: false };
+    }
     const heard = this.#all.filter(({ number }) => number > from.since).map((stray) => stray.token);
-    if (from.forked) heard.push(...this.#earlier(from.since).map((clock) => Token.of([clock])));
-    if (heard.length === 0) return token;
-    return from.started ? token.mayHaveHeard(Token.empty.join(...heard)) : token.join(...heard);
+    heard.push(...earlier.map((clock) => Token.of([clock])));
+    if (heard.length === 0) return { token, fit: true };
+    return { token: from.started ? token.mayHaveHeard(Token.empty.join(...heard)) : token.join(...heard), fit: true };
   }
 
-  #earlier(count: number): Clock[] {
-    const clocks: Clock[] = [];
-    for (const { number, token } of this.#all.toReversed()) {
-      for (const clock of number <= count ? token.clocks.values() : []) {
-        if (clocks.length === MAX_EARLIER_KEYS) break;
+  #addEvents(clock: Clock): Clock {
+    const emitted = this.#emitted.get(nameOf(clock.entity, clock.key));
+    return emitted ? mayHaveHeard(clock, emitted.clock) : clock;
+  }
+
+  /** The clocks from before a flow's start, unless they are of too many keys. */
+  #earlier(count: number): Clock[] | undefined {
+    if (this.#pushedOut || this.#firstForgottenEvent <= count) return undefined;
+    const [clocks, keys] = [[] as Clock[], new Set<string>()];
+    for (const { number, token } of this.#all) {
+      for (const [name, clock] of number <= count ? token.clocks : []) {
+        if (keys.add(name).size > MAX_EARLIER_KEYS) return undefined;
         clocks.push(clock);
       }
     }

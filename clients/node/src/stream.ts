@@ -8,8 +8,8 @@ import type { Token } from "./token.js";
  */
 export class Stream {
   readonly name = randomUUID();
-  /** The response and its clones. */
-  readonly responses: Response[] = [];
+  /** The response and its clones, but for those that were cancelled unread. */
+  readonly responses = new Set<Response>();
   /** The header itself may tell of such events. */
   doubtful = false;
   trailer: Token | undefined;
@@ -17,7 +17,7 @@ export class Stream {
   claimed = false;
 
   get told(): boolean {
-    return this.doubtful || this.responses.some((response) => response.bodyUsed);
+    return this.doubtful || [...this.responses].some((response) => response.bodyUsed);
   }
 
   /** A key's clock in a flow that is sure to be a reader, or else may be one. */
