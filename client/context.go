@@ -17,9 +17,9 @@ func unchanged(t Token) Token { return t }
 // WithToken returns a context with a new flow, which follows both ctx and the token.
 func WithToken(ctx context.Context, t Token) context.Context {
 	outer := flowOf(ctx)
-	past, streams := outer.known(unchanged)
+	past, streams := branchOff(outer.known(unchanged))
 	f := newFlow(ctx, past.Join(t))
-	f.streams = unsure(streams)
+	f.streams = streams
 	if outer == nil {
 		f.origin.forked = true
 	}
@@ -38,6 +38,9 @@ func Join(ctx context.Context, branches ...context.Context) context.Context {
 		var streams []heldStream
 		tokens[i], streams = flowOf(branch).known(unchanged)
 		f.hold(streams, flowOf(branch).takenNames())
+		for _, s := range streams {
+			s.passTo(f)
+		}
 	}
 	f.join(Token{}.Join(tokens...))
 	return ctx
@@ -58,8 +61,15 @@ func (c *Client) knownPast(f *flow) (t Token, doubt bool) {
 	if f != nil {
 		from = f.origin
 	}
-	return c.Narrow(c.strays.addToToken(t, from)), doubt
+	t, fit := c.strays.addToToken(t, from)
+	if !fit {
+		c.forgot(errManyStrays)
+	}
+	return c.Narrow(t), doubt
 }
+
+var errManyStrays = errors.New("tokens for many keys came back to a context with no flow, so the token of a flow that is forked " +
+	"from no flow makes all other keys inconclusive; pass the work's context to each call")
 
 // Export returns ctx's past as text, for a message's body or a database row. It leaves nothing out.
 func (c *Client) Export(ctx context.Context) string { return c.Past(ctx).String() }
@@ -72,8 +82,9 @@ func (c *Client) Export(ctx context.Context) string { return c.Past(ctx).String(
 func (c *Client) Import(ctx context.Context, texts ...string) context.Context {
 	outer, message := flowOf(ctx), c.parse(strings.Join(texts, ","))
 	streams := outer.settle()
-	f := newFlow(ctx, outer.own().Join(message))
-	f.streams, f.imported = unsure(streams), true
+	past, streams := branchOff(outer.own(), streams)
+	f := newFlow(ctx, past.Join(message))
+	f.streams, f.imported = streams, true
 	if outer != nil && outer.imported {
 		f.importers = append(slices.Clip(outer.importers[:min(len(outer.importers), maxImporters-1)]), outer)
 	}

@@ -15,6 +15,18 @@ const maxTaken = 64
 type openResponse struct {
 	told    atomic.Bool           // some of it has been read
 	trailer atomic.Pointer[Token] // once it has ended; lossy if no trailer came
+
+	messages *messageNews // set for a [Stream], which leaves no doubt, since each message has its own token
+}
+
+// news returns what the stream has brought, or nil if that is not known yet.
+func (s *openResponse) news() *Token {
+	if s.messages != nil {
+		if heard := s.messages.heard.Load(); heard != nil {
+			return heard
+		}
+	}
+	return s.trailer.Load()
 }
 
 // heldStream is a stream that a flow may read. The flow that made the call, and any that joins that one, are sure to
@@ -24,16 +36,25 @@ type heldStream struct {
 	sure bool
 }
 
-func unsure(streams []heldStream) []heldStream {
-	streams = slices.Clone(streams)
-	for i := range streams {
-		streams[i].sure = false
+// branchOff returns the past of a new branch, and the streams that it may read.
+func branchOff(past Token, streams []heldStream) (_ Token, unsure []heldStream) {
+	var begun []heldStream
+	for _, s := range streams {
+		if s.messages != nil && s.messages.begun.Load() {
+			begun = append(begun, s)
+			continue
+		}
+		if s.messages != nil {
+			s.messages.shared.Store(true)
+		}
+		unsure = append(unsure, heldStream{s.openResponse, false})
 	}
-	return streams
+	past, _ = withStreams(past, begun)
+	return past, unsure
 }
 
 func (s heldStream) addToClock(clock causal.Clock, entity, key string) causal.Clock {
-	switch trailer := s.trailer.Load(); {
+	switch trailer := s.news(); {
 	case trailer != nil && s.sure:
 		return clock.Join(trailer.clock(entity, key, nil))
 	case trailer != nil:
@@ -60,7 +81,7 @@ func clockWithStreams(clock causal.Clock, entity, key string, streams []heldStre
 func withStreams(t Token, streams []heldStream) (_ Token, doubt bool) {
 	var maybe Token
 	for _, s := range streams {
-		switch trailer := s.trailer.Load(); {
+		switch trailer := s.news(); {
 		case trailer == nil:
 			doubt = doubt || s.told.Load()
 		case s.sure:
@@ -134,10 +155,10 @@ func (f *flow) settle() []heldStream {
 	f.mu.Unlock()
 	var settled []heldStream
 	for _, s := range streams {
-		trailer := s.trailer.Load()
-		if trailer == nil {
+		if s.trailer.Load() == nil {
 			continue
 		}
+		trailer := s.news()
 		if s.sure {
 			f.update(func(t Token) Token { return t.Join(*trailer) })
 		}

@@ -109,9 +109,20 @@ func TestAForkFromNoFlowAfterManyReplies(t *testing.T) {
 	for i := range 200 {
 		h.caller.Absorb(t.Context(), bank.Export(bank.Emit(t.Context(), "parcel", fmt.Sprint("P", i), "paid")))
 	}
+	h.release(client.Fork(t.Context()), "missing")
+}
+
+func TestAForkFromNoFlowAfterAPartOfAStream(t *testing.T) {
+	h := newHops(t)
+	response := h.get(t.Context(), h.service(func(s served) { paysMidStream(s); s.flush(); s.wait() }))
+	_, _ = io.ReadFull(response.Body, make([]byte, 1))
 	h.caller.Emit(client.Fork(t.Context()), "parcel", "P1", "released")
 	flush(h.clients...)
-	known.Bug(t, unlinked(h))
+	var broken error
+	if len(h.node.Past("P1", "released")) == 0 {
+		broken = errors.New("the release neither follows the payment nor is marked")
+	}
+	known.Bug(t, broken)
 }
 
 func TestAnOuterLayerAnswersInTheHandlersPlace(t *testing.T) {
@@ -126,14 +137,9 @@ func TestAnOuterLayerAnswersInTheHandlersPlace(t *testing.T) {
 	<-paid
 	h.caller.Emit(ctx, "parcel", "P1", "released")
 	flush(h.clients...)
-	known.Bug(t, unlinked(h))
-}
-
-func unlinked(h *hops) error {
 	if len(h.node.Past("P1", "released")) == 0 {
-		return errors.New("the release neither follows the payment nor is marked")
+		t.Error("the release neither follows the payment nor is marked")
 	}
-	return nil
 }
 
 func gzipped(next http.Handler) http.Handler {

@@ -12,13 +12,19 @@ type servedKey struct{}
 
 // Middleware gives each request's context a flow that follows the caller's events, and the
 // response carries that flow back. A response that is streamed also carries it in a trailer.
-// Put it outside any layer that answers in the handler's place, such as [http.TimeoutHandler].
+// Put it outside any layer that answers in the handler's place, other than [http.TimeoutHandler].
 func (c *Client) Middleware(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx := c.Import(context.WithValue(r.Context(), servedKey{}, true), r.Header.Values(HeaderName)...)
 		stamped := newResponseWriter(w, &reply{client: c, flow: flowOf(ctx), request: r})
+		if r.Context().Value(servedKey{}) == nil { // or else the outer middleware's flow follows this one
+			stamped.timeout = guardTimeout(w, stamped.reply)
+		}
 		returned := false
-		defer func() { stamped.finish(returned) }() // also after a panic, which an outer layer may answer
+		defer func() { // also after a panic, which an outer layer may answer
+			stamped.timeout.end()
+			stamped.finish(returned)
+		}()
 		next.ServeHTTP(stamped, r.WithContext(ctx))
 		returned = true
 	})

@@ -6,12 +6,13 @@ import (
 	"sync/atomic"
 
 	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/model/dropfilter"
 )
 
 const (
 	// maxStrays bounds the strays that a client keeps, and so what Emit has to look through.
 	maxStrays = 128
-	// maxEarlierKeys bounds what the strays from before a flow's start add to its token, which has to fit a header.
+	// maxEarlierKeys bounds the marks that the strays from before a flow's start add to its token, which has to fit a header.
 	maxEarlierKeys = 16
 )
 
@@ -31,6 +32,8 @@ type origin struct {
 type strays struct {
 	adding sync.Mutex
 	latest atomic.Pointer[[]stray] // oldest first; never changed in place
+	// pushedOut has the keys of the strays that are no longer listed, or is nil.
+	pushedOut atomic.Pointer[dropfilter.Shared]
 }
 
 type stray struct {
@@ -43,10 +46,20 @@ func (s *strays) add(t Token) {
 	defer s.adding.Unlock()
 	all := append(slices.Clone(s.after(0)), stray{strayCount.Add(1), t})
 	if len(all) > maxStrays {
+		s.remember(all[0].token.Join(all[1].token))
 		all = all[1:]
 		all[0].token = lostToken // stands for itself and all before it
 	}
 	s.latest.Store(&all)
+}
+
+func (s *strays) remember(t Token) {
+	for _, clock := range t.expand().Clocks {
+		if s.pushedOut.Load() == nil {
+			s.pushedOut.Store(new(dropfilter.Shared))
+		}
+		s.pushedOut.Load().Add(new(dropfilter.MarkOf(clock.Entity, clock.Key)))
+	}
 }
 
 // after returns the strays that came after the given count.
@@ -90,29 +103,50 @@ func (s *strays) addToClock(clock causal.Clock, entity, key string, from origin)
 			clock = mayHaveHeard(clock, stray.token.clock(entity, key, room[:0]))
 		}
 	}
+	if filter := s.pushedOut.Load(); from.forked && filter != nil {
+		if mark := dropfilter.MarkOf(entity, key); filter.Has(&mark) {
+			return clock.Forget()
+		}
+	}
 	return clock
 }
 
-// addToToken is addToClock for all keys.
-func (s *strays) addToToken(t Token, from origin) Token {
+// addToToken is addToClock for all keys. If the marks for earlier strays do not fit, it marks every key that t does not list.
+func (s *strays) addToToken(t Token, from origin) (_ Token, fit bool) {
 	var heard []Token
 	for _, stray := range s.after(from.since) {
 		heard = append(heard, stray.token)
 	}
-	room := maxEarlierKeys
-	for _, stray := range slices.Backward(s.before(from)) {
-		clocks := stray.token.expand().Clocks
-		clocks = clocks[:min(len(clocks), room)]
-		heard = append(heard, tokenOf(causal.Token{Clocks: clocks}))
-		if room -= len(clocks); room == 0 {
-			break
+	earlier, fit := s.earlier(from)
+	if !fit {
+		own := t.expand().Clone()
+		for i, clock := range own.Clocks {
+			own.Clocks[i] = s.addToClock(clock, clock.Entity, clock.Key, from)
 		}
+		own.Lossy = true
+		return tokenOf(own), false
 	}
+	heard = append(heard, earlier...)
 	switch {
 	case heard == nil:
-		return t
+		return t, true
 	case from.started:
-		return t.mayHaveHeard(Token{}.Join(heard...))
+		return t.mayHaveHeard(Token{}.Join(heard...)), true
 	}
-	return t.Join(heard...)
+	return t.Join(heard...), true
+}
+
+// earlier returns the clocks of the strays from before a flow's start, unless they are of too many keys.
+func (s *strays) earlier(from origin) (heard []Token, fit bool) {
+	keys := map[keyName]bool{}
+	for _, stray := range s.before(from) {
+		clocks := stray.token.expand().Clocks
+		for _, clock := range clocks {
+			if keys[keyName{clock.Entity, clock.Key}] = true; len(keys) > maxEarlierKeys {
+				return nil, false
+			}
+		}
+		heard = append(heard, tokenOf(causal.Token{Clocks: clocks}))
+	}
+	return heard, !from.forked || s.pushedOut.Load() == nil
 }

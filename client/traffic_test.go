@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
@@ -14,6 +15,7 @@ import (
 	"testing"
 
 	"rove.example/rove/client"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/streamtest"
 )
 
@@ -32,6 +34,20 @@ func TestAProxyMayRewriteALongResponse(t *testing.T) {
 			t.Errorf("read %d of %d bytes, with a stated length of %d: %v", got.Len(), size, response.ContentLength, err)
 		}
 	}
+}
+
+func TestAGatewayThatCopiesEveryFieldMayRewriteALongResponse(t *testing.T) {
+	h := newHops(t)
+	origin := h.service(func(s served) { payMidDocument(huge, true)(s, s.request, s.pay) })
+	response := h.get(client.Fork(t.Context()), h.plain(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		answer := fetch(r.Context(), http.DefaultTransport, origin, r.Header)
+		maps.Copy(w.Header(), answer.Header)
+		w.Header().Del("Content-Length")
+		_, _ = io.CopyN(io.Discard, answer.Body, 1)
+		_, _ = io.Copy(w, answer.Body)
+	})))
+	_, err := io.Copy(io.Discard, response.Body)
+	known.Bug(t, err)
 }
 
 func TestALengthOutlivesAProxyThatDropsTrailers(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -27,8 +28,12 @@ const (
 
 // responseWriter holds the start of a response back, and has the token added just before the header leaves.
 type responseWriter struct {
-	inner http.ResponseWriter
-	reply *reply
+	inner   http.ResponseWriter
+	reply   *reply
+	timeout *timeoutGuard
+
+	hijacked atomic.Bool // before the header left
+	stamped  []string    // the token that the header has got since
 
 	header  http.Header // the handler's own, so that the timer never reads what the handler may be changing
 	applied http.Header // as it was when its changes last went to the inner one
@@ -52,7 +57,22 @@ func newResponseWriter(inner http.ResponseWriter, reply *reply) *responseWriter 
 	return w
 }
 
-func (w *responseWriter) Header() http.Header { return w.header }
+// Header stamps a hijacked connection's header again, since a proxy copies its origin's fields there and then writes it.
+func (w *responseWriter) Header() http.Header {
+	if w.hijacked.Load() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if !slices.Equal(w.header[HeaderName], w.stamped) {
+			w.stampHijacked()
+		}
+	}
+	return w.header
+}
+
+func (w *responseWriter) stampHijacked() {
+	w.reply.stampHeader(w.header, false, Token{})
+	w.stamped = slices.Clone(w.header[HeaderName])
+}
 
 // changes returns the fields that the handler has set since the last call. It passes on those that were deleted.
 func (w *responseWriter) changes() http.Header {
@@ -79,6 +99,7 @@ func (w *responseWriter) WriteHeader(status int) {
 		w.inner.WriteHeader(status)
 	case w.status == 0 && (status < http.StatusOK && status != http.StatusSwitchingProtocols || status > 999):
 		maps.Copy(w.inner.Header(), w.changes())
+		w.timeout.beforeWrite()
 		w.inner.WriteHeader(status)
 	default:
 		w.begin(status)
@@ -223,6 +244,7 @@ func (w *responseWriter) release(open, mayMoveLength bool) error {
 
 func (w *responseWriter) leave() error {
 	w.left = true
+	w.timeout.beforeWrite()
 	if w.timer != nil {
 		w.timer.Stop()
 	}
@@ -304,7 +326,8 @@ func (w *responseWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	conn, buffered, err := http.NewResponseController(w.inner).Hijack()
 	if err == nil && !w.left {
 		w.left = true
-		w.reply.stampHeader(w.header, false, Token{}) // the handler may write these fields itself
+		w.stampHijacked() // the handler may write these fields itself
+		w.hijacked.Store(true)
 	}
 	return conn, buffered, err
 }

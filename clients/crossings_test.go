@@ -151,8 +151,8 @@ func TestCrossingsBetweenLanguages(t *testing.T) {
 		var read, stated string
 		_, err = fmt.Fscan(response.Body, &read, &stated)
 		sized := query.Get("shape") == "sized" || query.Get("shape") == "whole"
-		if strings.HasSuffix(path[1], "copier") && stated == "-1" { // a hop that is not ours may have changed an open response
-			sized = query.Get("shape") == "whole"
+		if strings.HasSuffix(path[1], "copier") && stated == "-1" && query.Get("shape") == "sized" && query.Get("size") == "1200000" {
+			sized = false // its length had to move, and a hop that is not ours may have changed the body since
 		}
 		if err != nil || read != query.Get("size") || sized && stated != read {
 			t.Errorf("%s: read %s bytes of a stated %s: %v", key, read, stated, err)

@@ -1,4 +1,4 @@
-# An outer layer's answer has no token
+# An outer layer's answer had no token
 
 Found by a tester of the clients (clients-14).
 
@@ -6,10 +6,12 @@ Found by a tester of the clients (clients-14).
 
 **Cause.** That layer gives the middleware a writer with a header of its own, and sends none of it at a timeout.
 
-**Fix.** **None: it is still open.** The documents now say to put the middleware outermost, which carries the edge.
+**Fix.** The middleware reaches the real header and its lock by reflection. It puts a mark there at the start. 50 ms before the deadline it takes the lock, which the 503 needs too, and at the deadline it replaces the mark with the token. If it is late, the mark stands. Other layers of this kind are still not known.
 
-**Other ways.** Two ways were weighed on paper, and neither was built. The real writer can be reached only through unexported fields of net/http. A caller could mark every 503 that has no field of ours, but a load balancer's looks the same, so each correct retry would be inconclusive and a double payment would never be judged.
+**Other ways.** These were weighed on paper. A caller could mark every 503 that has no field of ours, but a load balancer's looks the same. Stamping at each event would make `Emit` wait for that lock. Holding the lock from the start would hang a handler that writes round the middleware.
 
-**Test.** `TestAnOuterLayerAnswersInTheHandlersPlace` is marked as a known bug.
+**Cost.** It reads four unexported fields of net/http, and does nothing if they change; the tests then fail. A handler that writes round the middleware in the last 50 ms gets the 503.
 
-**Rerun.** 10 of 10 were still violated.
+**Test.** `TestAnOuterLayerAnswersInTheHandlersPlace` and `TestATimeoutHandlersAnswerHasTheFlow` had empty pasts without the fix. `TestATimeoutHandlerPassesOnAnAnswerInTime` checks that no mark is left behind.
+
+**Rerun.** 10 of 10 were satisfied.

@@ -3,11 +3,14 @@ package rovegrpc
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -49,8 +52,9 @@ func outgoing(ctx context.Context, rove *client.Client, past client.Token, to cl
 
 // replies absorbs each token of a call's headers and trailers once, whichever way it is seen.
 type replies struct {
-	rove *client.Client
-	ctx  context.Context
+	take   func(text string)
+	lose   func(cause error)
+	server atomic.Value // the address of the latest attempt's
 
 	mu   sync.Mutex
 	last string
@@ -64,33 +68,42 @@ func (r *replies) absorb(from metadata.MD) {
 	defer r.mu.Unlock()
 	if text != "" && text != r.last {
 		r.last = text
-		r.rove.Absorb(r.ctx, text)
+		r.take(text)
 	}
 }
 
 // attempts sees the trailer of every attempt of a call. Interceptors see only the last one's.
-type attempts struct{}
+type attempts struct{ quiet }
 
-func (attempts) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context   { return ctx }
-func (attempts) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context { return ctx }
-func (attempts) HandleConn(context.Context, stats.ConnStats)                       {}
+// quiet is a stats handler that does nothing.
+type quiet struct{}
+
+func (quiet) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context   { return ctx }
+func (quiet) HandleRPC(context.Context, stats.RPCStats)                         {}
+func (quiet) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context { return ctx }
+func (quiet) HandleConn(context.Context, stats.ConnStats)                       {}
 
 // HandleRPC waits for an attempt's end, since a trailer can arrive long before the messages ahead of it are read.
 func (attempts) HandleRPC(ctx context.Context, event stats.RPCStats) {
-	end, ended := event.(*stats.End)
 	call, ours := ctx.Value(repliesKey{}).(*replies)
-	if ended && ours {
-		call.absorb(end.Trailer)
+	if !ours {
+		return
+	}
+	switch event := event.(type) {
+	case *stats.OutHeader:
+		call.server.Store(fmt.Sprint(event.RemoteAddr))
+	case *stats.End:
+		call.absorb(event.Trailer)
 	}
 }
 
 // UnaryClient sends the caller's past, and adds the handler's to the caller's flow.
 func UnaryClient(rove *client.Client) grpc.UnaryClientInterceptor {
 	return func(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-		call := &replies{rove: rove, ctx: ctx}
-		ctx = outgoing(context.WithValue(ctx, repliesKey{}, call), rove, rove.Past(ctx), serverOf(conn))
+		call := &replies{take: func(text string) { rove.Absorb(ctx, text) }, lose: func(cause error) { rove.Lose(ctx, cause) }}
+		sent := outgoing(context.WithValue(ctx, repliesKey{}, call), rove, rove.Past(ctx), serverOf(conn))
 		var header, trailer metadata.MD
-		err := invoke(ctx, method, request, response, conn, append([]grpc.CallOption{grpc.Header(&header), grpc.Trailer(&trailer)}, options...)...)
+		err := invoke(sent, method, request, response, conn, append([]grpc.CallOption{grpc.Header(&header), grpc.Trailer(&trailer)}, options...)...)
 		call.end(header, trailer, err)
 		return err
 	}
@@ -99,9 +112,14 @@ func UnaryClient(rove *client.Client) grpc.UnaryClientInterceptor {
 // end takes the trailer of a call with one reply. If gRPC can't read that reply, it does not wait for the trailer.
 func (r *replies) end(header, trailer metadata.MD, err error) {
 	r.absorb(trailer)
-	if code := status.Code(err); len(header) > 0 && len(trailer) == 0 && (code == codes.ResourceExhausted || code == codes.Internal) {
-		r.rove.Lose(r.ctx, fmt.Errorf("a reply could not be read: %w", err))
+	if len(header) > 0 && len(trailer) == 0 && unreadable(status.Convert(err)) {
+		r.lose(fmt.Errorf("a reply could not be read: %w", err))
 	}
+}
+
+// unreadable tells gRPC's own errors about a message from a handler's with the same codes.
+func unreadable(s *status.Status) bool {
+	return (s.Code() == codes.ResourceExhausted || s.Code() == codes.Internal) && strings.HasPrefix(s.Message(), "grpc: ")
 }
 
 // sendsProtobuf reports whether a call's options leave it with a protobuf codec.
@@ -124,13 +142,20 @@ func sendsProtobuf(options []grpc.CallOption) bool {
 func StreamClient(rove *client.Client) grpc.StreamClientInterceptor {
 	return func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
 		past, to := rove.Past(ctx), serverOf(conn)
-		s := &clientStream{desc: desc, protobuf: sendsProtobuf(options), replies: replies{rove: rove, ctx: ctx}, messages: messages{rove: rove, ctx: ctx, to: to, sent: past}}
-		ctx = outgoing(context.WithValue(ctx, repliesKey{}, &s.replies), rove, past, to)
+		flows := rove.OpenStream(ctx)
+		s := &clientStream{desc: desc, protobuf: sendsProtobuf(options), messages: messages{rove: rove, flows: flows, to: to, sent: past}}
+		s.replies.take, s.replies.lose = func(text string) { s.messages.heard(flows.Absorb(text)) }, flows.Lose
+		ctx = metadata.AppendToOutgoingContext(outgoing(context.WithValue(ctx, repliesKey{}, &s.replies), rove, past, to), messagesKey, "1")
+		if desc.ClientStreams {
+			ctx = metadata.AppendToOutgoingContext(ctx, streamKey, rand.Text())
+		}
 		var err error
-		s.ClientStream, err = open(metadata.AppendToOutgoingContext(ctx, messagesKey, "1"), desc, conn, method, options...)
+		s.ClientStream, err = open(ctx, desc, conn, method, options...)
 		if err != nil {
+			flows.Close()
 			return nil, err
 		}
+		s.closer, s.stopWatching = closer{ctx, conn, open}, context.AfterFunc(ctx, flows.Close)
 		return s, nil
 	}
 }
@@ -141,6 +166,11 @@ type clientStream struct {
 	protobuf bool
 	replies  replies
 	messages messages
+
+	closer       closer
+	closed       atomic.Bool // it can send no more
+	owesNews     atomic.Bool // news went ahead of its half-close, and the trailer has yet to confirm that
+	stopWatching func() bool
 
 	taking     sync.Once
 	header     metadata.MD
@@ -154,13 +184,24 @@ func (s *clientStream) SendMsg(message any) error {
 	return s.ClientStream.SendMsg(message)
 }
 
-var errHalfClose = errors.New("a stream's caller has events that followed its last message, and CloseSend can carry no token")
-
 func (s *clientStream) CloseSend() error {
-	if s.desc.ClientStreams && s.protobuf && s.messages.news().String() != "" {
-		s.messages.rove.Lose(client.Fork(s.messages.ctx), errHalfClose) // only reports it, since the caller has lost nothing
+	if s.desc.ClientStreams && s.protobuf && !s.closed.Swap(true) {
+		if text := s.messages.rove.RequestHeader(s.messages.news(), s.messages.to); text != "" {
+			s.owesNews.Store(true)
+			s.closer.send(text, &s.replies)
+		}
 	}
 	return s.ClientStream.CloseSend()
+}
+
+// end runs once no more messages can come.
+func (s *clientStream) end(err error) {
+	s.closed.Store(true)
+	s.stopWatching()
+	s.messages.flows.Close()
+	if s.owesNews.Swap(false) && (err == nil || errors.Is(err, io.EOF)) && len(s.Trailer()[closedKey]) == 0 {
+		s.messages.rove.Lose(client.Fork(context.Background()), errHalfClose) // only reports it, since the caller has lost nothing
+	}
 }
 
 func (s *clientStream) Header() (metadata.MD, error) {
@@ -189,7 +230,9 @@ func (s *clientStream) RecvMsg(message any) error {
 	case err != nil:
 		s.replies.absorb(s.Trailer())
 	default:
-		s.messages.take(message, s.protobuf, s.inMessages)
+		s.messages.heard(s.messages.take(message, s.protobuf, s.inMessages))
+		return nil
 	}
+	s.end(err)
 	return err
 }

@@ -20,12 +20,12 @@ type anyStream interface {
 
 // messages carries tokens in the messages of one stream, since gRPC has no metadata for a single message.
 type messages struct {
-	rove *client.Client
-	ctx  context.Context
-	to   client.Audience
+	rove  *client.Client
+	flows *client.Stream
+	to    client.Audience
 
 	mu   sync.Mutex
-	sent client.Token // what the other side has been told
+	sent client.Token // what the other side knows
 	lost bool
 }
 
@@ -33,12 +33,19 @@ type messages struct {
 func (m *messages) news() client.Token {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.rove.Past(m.ctx).Since(m.sent)
+	return m.flows.Past().Since(m.sent)
+}
+
+// heard notes a token that came from the other side.
+func (m *messages) heard(t client.Token) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.sent = m.sent.Join(t)
 }
 
 // send passes on the message, or a copy with a token if the flow has grown. The stream's codec must be protobuf.
 func (m *messages) send(stream anyStream, message any) error {
-	past := m.rove.Past(m.ctx)
+	past := m.flows.Past()
 	m.mu.Lock()
 	text := m.rove.Text(past.Since(m.sent), m.to)
 	m.mu.Unlock()
@@ -61,13 +68,16 @@ func (m *messages) send(stream anyStream, message any) error {
 var errNotProtobuf = errors.New("a stream's messages are not protobuf or keep no unknown fields, and so cannot carry tokens")
 
 // take moves the tokens of a received message into the flow. The sender is known to put them in, or else may.
-func (m *messages) take(message any, protobuf, known bool) {
-	if texts, kept := takeTokens(message); protobuf && kept {
-		m.rove.Absorb(m.ctx, texts...)
-	} else if known && !m.lost {
-		m.lost = true
-		m.rove.Lose(m.ctx, errNotProtobuf)
+func (m *messages) take(message any, protobuf, known bool) client.Token {
+	texts, kept := takeTokens(message)
+	if protobuf && kept {
+		return m.flows.Receive(texts...)
 	}
+	if known && !m.lost {
+		m.lost = true
+		m.flows.Lose(errNotProtobuf)
+	}
+	return m.flows.Receive()
 }
 
 // isProtobuf reports whether a stream's codec keeps unknown fields.

@@ -21,9 +21,13 @@ const (
 	messagesKey = "rove-messages"
 )
 
-// ServerOptions installs both server interceptors.
+// ServerOptions installs both server interceptors, and a handler for the token that goes ahead of a half-close.
 func ServerOptions(rove *client.Client) []grpc.ServerOption {
-	return []grpc.ServerOption{grpc.ChainUnaryInterceptor(UnaryServer(rove)), grpc.ChainStreamInterceptor(StreamServer(rove))}
+	return []grpc.ServerOption{
+		grpc.ChainUnaryInterceptor(UnaryServer(rove)),
+		grpc.ChainStreamInterceptor(StreamServer(rove)),
+		grpc.StatsHandler(closingCalls{}),
+	}
 }
 
 // DialOptions installs both client interceptors, and a handler for the attempts that gRPC retries unseen by them.

@@ -2,6 +2,8 @@ package rovegrpc
 
 import (
 	"context"
+	"errors"
+	"io"
 	"sync"
 
 	"google.golang.org/grpc"
@@ -51,12 +53,21 @@ func UnaryServer(rove *client.Client) grpc.UnaryServerInterceptor {
 // StreamServer is UnaryServer for streams.
 func StreamServer(rove *client.Client) grpc.StreamServerInterceptor {
 	return func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+		if info.FullMethod == closingMethod { // a handler of unknown services must not see it
+			return nil
+		}
 		s := &serverStream{ServerStream: stream, served: serve(stream.Context(), rove), info: info}
 		request, _ := metadata.FromIncomingContext(s.ctx)
-		s.messages = messages{rove: rove, ctx: s.ctx, to: s.caller}
+		s.messages = messages{rove: rove, flows: rove.OpenStream(s.ctx), to: s.caller}
+		defer s.messages.flows.Close()
+		if name := streamName(s.ctx); name != "" && info.IsClientStream {
+			var release func()
+			s.closing, release = closings.claim(name)
+			defer release()
+		}
 		s.inMessages, s.protobuf = len(request[messagesKey]) > 0, isProtobuf(request)
 		s.received = client.TokenOf(s.ctx)
-		defer func() { stream.SetTrailer(s.reply(s.messages.news())) }()
+		defer func() { stream.SetTrailer(s.trailer()) }()
 		return handler(service, s)
 	}
 }
@@ -70,6 +81,23 @@ type serverStream struct {
 	protobuf   bool
 	received   client.Token // what the caller knew
 	stamping   sync.Once
+	closing    *closing // nil unless the caller may send news with its half-close
+}
+
+// lastNews returns nil unless a token has come ahead of the half-close.
+func (s *serverStream) lastNews() *string {
+	if s.closing == nil {
+		return nil
+	}
+	return s.closing.text.Load()
+}
+
+func (s *serverStream) trailer() metadata.MD {
+	trailer := s.reply(s.messages.news())
+	if s.lastNews() != nil {
+		return metadata.Join(trailer, metadata.Pairs(closedKey, "1"))
+	}
+	return trailer
 }
 
 func (s *serverStream) Context() context.Context { return s.ctx }
@@ -78,7 +106,7 @@ func (s *serverStream) Context() context.Context { return s.ctx }
 // set any earlier would also go with an error, and gRPC would then not retry the call.
 func (s *serverStream) stamp() {
 	s.stamping.Do(func() {
-		header := s.reply(s.rove.Past(s.ctx).Since(s.received))
+		header := s.reply(s.messages.flows.Past().Since(s.received))
 		if s.inMessages {
 			header = metadata.Join(header, metadata.Pairs(messagesKey, "1"))
 		}
@@ -103,6 +131,8 @@ func (s *serverStream) RecvMsg(message any) error {
 	err := s.ServerStream.RecvMsg(message)
 	if err == nil && s.inMessages && s.info.IsClientStream {
 		s.messages.take(message, s.protobuf, true)
+	} else if text := s.lastNews(); text != nil && errors.Is(err, io.EOF) {
+		s.messages.flows.Absorb(*text)
 	}
 	return err
 }

@@ -16,7 +16,6 @@ import (
 
 	"rove.example/rove/client"
 	"rove.example/rove/contrib/rovegrpc"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/streamtest"
 )
 
@@ -182,9 +181,7 @@ func TestAHalfCloseCarriesOrder(t *testing.T) {
 	if err := errors.Join(stream.CloseSend(), stream.RecvMsg(&wrapperspb.StringValue{})); err != nil {
 		t.Fatal(err)
 	}
-	var broken error
-	if c.pastOfRelease() == "" {
-		broken = errors.New("the release neither follows the payment nor is marked")
+	if past := c.pastOfRelease(); past != "paid" {
+		t.Errorf("the release follows %q", past)
 	}
-	known.Bug(t, broken)
 }

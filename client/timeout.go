@@ -1,0 +1,111 @@
+package client
+
+import (
+	"net/http"
+	"reflect"
+	"sync"
+	"time"
+)
+
+// timeoutLead is how long before a deadline the guard takes its place. If it is late, the caller is marked.
+const timeoutLead = 50 * time.Millisecond
+
+// timeoutGuard puts the flow in the answer that an [http.TimeoutHandler] outside the middleware gives in the handler's
+// place. That answer has a header of its own, which only unexported fields lead to. The header holds a mark from the
+// start. Near the deadline the guard takes the lock that the answer needs, so that it can put the token there first.
+type timeoutGuard struct {
+	reply *reply
+	timer *time.Timer
+	yield func() // lets go of the lock for good, since a write needs it too
+
+	mu       *sync.Mutex // the TimeoutHandler's; it guards the fields below
+	answer   *http.ResponseWriter
+	answered *error
+	ended    bool
+}
+
+// guardTimeout returns nil unless w leads to the writer of a TimeoutHandler.
+func guardTimeout(w http.ResponseWriter, r *reply) *timeoutGuard {
+	for reflect.TypeOf(w).String() != "*http.timeoutWriter" {
+		wrapper, ok := w.(interface{ Unwrap() http.ResponseWriter })
+		if !ok || wrapper.Unwrap() == nil {
+			return nil
+		}
+		w = wrapper.Unwrap()
+	}
+	//nolint:bodyclose // a ResponseWriter has no body
+	g := &timeoutGuard{reply: r, mu: fieldOf[sync.Mutex](w, "mu"), answer: fieldOf[http.ResponseWriter](w, "w"), answered: fieldOf[error](w, "err")}
+	request := fieldOf[*http.Request](w, "req")
+	if g.mu == nil || g.answer == nil || g.answered == nil || request == nil {
+		return nil
+	}
+	g.mu.Lock()
+	g.put(lostToken)
+	g.mu.Unlock()
+
+	ctx, yielded := (*request).Context(), make(chan struct{})
+	g.yield = sync.OnceFunc(func() { close(yielded) })
+	hold := func() {
+		g.mu.Lock()
+		go func() {
+			defer g.mu.Unlock()
+			select {
+			case <-ctx.Done():
+			case <-yielded:
+			}
+			if ctx.Err() != nil {
+				g.put(r.client.Past(r.flow))
+			}
+		}()
+	}
+	if deadline, _ := ctx.Deadline(); time.Until(deadline) > timeoutLead {
+		g.timer = time.AfterFunc(time.Until(deadline)-timeoutLead, hold)
+	} else {
+		hold()
+	}
+	return g
+}
+
+// fieldOf returns nil unless the struct that of points at has such a field.
+func fieldOf[T any](of any, name string) *T {
+	field := reflect.ValueOf(of).Elem().FieldByName(name)
+	if !field.IsValid() || field.Type() != reflect.TypeFor[T]() {
+		return nil
+	}
+	return (*T)(field.Addr().UnsafePointer())
+}
+
+// put sets the answer's token, unless it is too late. The caller holds mu.
+func (g *timeoutGuard) put(t Token) {
+	if g.ended || *g.answered != nil {
+		return
+	}
+	header := (*g.answer).Header()
+	header.Del(HeaderName)
+	if text := g.reply.client.ReplyHeader(t, g.reply.caller(), headerSize(header)); text != "" {
+		header.Set(HeaderName, text)
+	}
+}
+
+// beforeWrite must precede each write to the TimeoutHandler's writer. An answer after that keeps the mark.
+func (g *timeoutGuard) beforeWrite() {
+	if g != nil {
+		g.yield()
+	}
+}
+
+// end runs when the handler has ended.
+func (g *timeoutGuard) end() {
+	if g == nil {
+		return
+	}
+	if g.timer != nil {
+		g.timer.Stop()
+	}
+	g.yield()
+	past := g.reply.client.Past(g.reply.flow)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.put(past)
+	g.ended = true
+}

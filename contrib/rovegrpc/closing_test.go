@@ -1,0 +1,136 @@
+package rovegrpc_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/resolver"
+	"google.golang.org/grpc/resolver/manual"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"rove.example/rove/client"
+	"rove.example/rove/contrib/rovegrpc"
+	"rove.example/rove/internal/verify/known"
+)
+
+// depot serves uploads of keys, and releases each once its upload has ended. It answers with the keys that it got.
+func (c *conversation) depot(options ...grpc.ServerOption) string {
+	server := grpc.NewServer(options...)
+	server.RegisterService(&grpc.ServiceDesc{ServiceName: "Parcels", Streams: []grpc.StreamDesc{{
+		StreamName: "Upload", ClientStreams: true,
+		Handler: func(_ any, stream grpc.ServerStream) error {
+			var keys []string
+			for key := new(wrapperspb.StringValue); stream.RecvMsg(key) == nil; {
+				keys = append(keys, key.GetValue())
+			}
+			for _, key := range keys {
+				c.callee.Emit(stream.Context(), "parcel", key, "released")
+			}
+			return stream.SendMsg(wrapperspb.String(strings.Join(keys, ",")))
+		},
+	}}}, nil)
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	go func() { _ = server.Serve(listener) }()
+	c.t.Cleanup(server.Stop)
+	return listener.Addr().String()
+}
+
+// dial takes turns among the servers.
+func (c *conversation) dial(options []grpc.DialOption, addresses ...string) *grpc.ClientConn {
+	var state resolver.State
+	for _, address := range addresses {
+		state.Addresses = append(state.Addresses, resolver.Address{Addr: address})
+	}
+	servers := manual.NewBuilderWithScheme("depots")
+	servers.InitialState(state)
+	conn := must(grpc.NewClient("depots:///", append(options, grpc.WithResolvers(servers), grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithDefaultServiceConfig(`{"loadBalancingConfig": [{"round_robin": {}}]}`))...))
+	c.t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+// upload pays after its last message, and returns the past of the release.
+func (c *conversation) upload(conn *grpc.ClientConn, key string) string {
+	ctx, got := client.Fork(c.ctx), new(wrapperspb.StringValue)
+	stream := must(conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, "/Parcels/Upload"))
+	must(0, stream.SendMsg(wrapperspb.String(key)))
+	c.caller.Emit(ctx, "parcel", key, "paid")
+	if err := errors.Join(stream.CloseSend(), stream.RecvMsg(got), c.caller.Flush(ctx), c.callee.Flush(ctx)); err != nil || got.GetValue() != key {
+		c.t.Fatalf("the handler got %q: %v", got.GetValue(), err)
+	}
+	return strings.Join(c.node.Past(key, "released"), " ")
+}
+
+func TestAHalfCloseFindsItsServer(t *testing.T) {
+	c := converse(t, nil)
+	// These servers share a process, and so would share any token. Only the first takes one.
+	addresses := []string{c.depot(rovegrpc.ServerOptions(c.callee)...), c.depot(), c.depot()}
+	conn, carried := c.dial(rovegrpc.DialOptions(c.caller), addresses...), 0
+	for i := 0; carried < 5; i++ {
+		reports := c.caller.Stats().Forgotten
+		switch past := c.upload(conn, fmt.Sprint("P", i)); {
+		case past == "paid" && c.caller.Stats().Forgotten == reports:
+			carried++
+		case past != "" || c.caller.Stats().Forgotten == reports || i == 1000:
+			t.Fatalf("upload %d follows %q, after %d reports", i, past, reports)
+		}
+		_ = conn.Invoke(c.ctx, "/Parcels/Turn", wrapperspb.String(""), nil) // so that the next server has its turn
+	}
+}
+
+func TestAHalfCloseWithNoNewsMakesNoCall(t *testing.T) {
+	c := converse(t, func(c *conversation, stream grpc.ServerStream) error {
+		err := paysInSecondMessage(c, stream)
+		_ = stream.RecvMsg(&wrapperspb.StringValue{}) // the end
+		return err
+	})
+	var calls atomic.Int32
+	count := func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+		calls.Add(1)
+		return open(ctx, desc, conn, method, options...)
+	}
+	c.conn = c.dial(append(rovegrpc.DialOptions(c.caller), grpc.WithChainStreamInterceptor(count)), c.conn.Target())
+	stream := c.open()
+	c.receive(stream, 2)
+	must(0, stream.CloseSend())
+	if err := stream.RecvMsg(nil); !errors.Is(err, io.EOF) || calls.Load() != 1 || c.caller.Stats().Forgotten > 0 {
+		t.Errorf("%d calls and %d reports: %v", calls.Load(), c.caller.Stats().Forgotten, err)
+	}
+}
+
+func TestAHalfCloseCarriesOrderThroughABalancer(t *testing.T) {
+	c := converse(t, nil)
+	depot := c.dial(nil, c.depot(rovegrpc.ServerOptions(c.callee)...))
+	balancer := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, in grpc.ServerStream) error {
+		if method, _ := grpc.MethodFromServerStream(in); method != "/Parcels/Upload" {
+			return nil // it went to another depot
+		}
+		out, message := must(depot.NewStream(forwarded(in.Context()), &grpc.StreamDesc{ClientStreams: true}, "/Parcels/Upload")), new(wrapperspb.StringValue)
+		for in.RecvMsg(message) == nil {
+			must(0, out.SendMsg(message))
+		}
+		return errors.Join(out.CloseSend(), out.RecvMsg(message), in.SendMsg(message))
+	}))
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	go func() { _ = balancer.Serve(listener) }()
+	t.Cleanup(balancer.Stop)
+	var broken error
+	if c.upload(c.dial(rovegrpc.DialOptions(c.caller), listener.Addr().String()), "P1") == "" {
+		broken = errors.New("the release neither follows the payment nor is marked")
+	}
+	known.Bug(t, broken)
+}
+
+func forwarded(ctx context.Context) context.Context {
+	request, _ := metadata.FromIncomingContext(ctx)
+	return metadata.NewOutgoingContext(ctx, request)
+}

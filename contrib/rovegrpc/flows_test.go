@@ -1,0 +1,126 @@
+package rovegrpc_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"rove.example/rove/client"
+)
+
+func paysInSecondMessage(c *conversation, stream grpc.ServerStream) error {
+	err := stream.SendMsg(wrapperspb.String("welcome"))
+	c.callee.Emit(stream.Context(), "parcel", "P1", "paid")
+	return errors.Join(err, stream.SendMsg(wrapperspb.String("paid")))
+}
+
+func (c *conversation) receive(stream grpc.ClientStream, messages int) {
+	for range messages {
+		_ = stream.RecvMsg(&wrapperspb.StringValue{}) // the third is the end
+	}
+}
+
+func TestAStreamReachesTheFlowThatReadsIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		past string
+		work func(c *conversation, read func(grpc.ClientStream)) context.Context
+	}{
+		"after Join": {"paid", func(c *conversation, read func(grpc.ClientStream)) context.Context {
+			parent := client.Fork(c.ctx)
+			stream := c.open()
+			client.Join(parent, c.ctx)
+			read(stream)
+			return parent
+		}},
+		"in a branch": {"missing", func(c *conversation, read func(grpc.ClientStream)) context.Context {
+			stream, branch := c.open(), client.Fork(c.ctx)
+			read(stream)
+			return branch
+		}},
+		"in a branch that hands the message on": {"missing", func(c *conversation, read func(grpc.ClientStream)) context.Context {
+			stream, branch := c.open(), client.Fork(c.ctx)
+			read(stream)
+			return c.caller.Import(branch)
+		}},
+		"in a branch that is joined": {"paid", func(c *conversation, read func(grpc.ClientStream)) context.Context {
+			stream, branch := c.open(), client.Fork(c.ctx)
+			read(stream)
+			return client.Join(c.ctx, branch)
+		}},
+		"and the branch for that message": {"paid", func(c *conversation, read func(grpc.ClientStream)) context.Context {
+			read(c.open())
+			return client.Fork(c.ctx)
+		}},
+		"but not the branch for an earlier message": {"", func(c *conversation, _ func(grpc.ClientStream)) context.Context {
+			stream := c.open()
+			c.receive(stream, 1)
+			branch := client.Fork(c.ctx)
+			c.receive(stream, 2)
+			return branch
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, messages := range []int{2, 3} {
+				c := converse(t, paysInSecondMessage)
+				ctx := test.work(c, func(stream grpc.ClientStream) { c.receive(stream, messages) })
+				c.caller.Emit(ctx, "parcel", "P1", "released")
+				if past := c.pastOfRelease(); past != test.past {
+					t.Errorf("after %d reads, the release follows %q", messages, past)
+				}
+			}
+		})
+	}
+}
+
+func TestAStreamSendsTheFlowThatJoinedIt(t *testing.T) {
+	c := converse(t, func(c *conversation, stream grpc.ServerStream) error {
+		err := stream.RecvMsg(&wrapperspb.StringValue{})
+		c.callee.Emit(stream.Context(), "parcel", "P1", "released")
+		return err
+	})
+	parent := client.Fork(c.ctx)
+	stream := c.open()
+	c.caller.Emit(client.Join(parent, c.ctx), "parcel", "P1", "paid")
+	must(0, stream.SendMsg(wrapperspb.String("paid")))
+	c.receive(stream, 1)
+	if past := c.pastOfRelease(); past != "paid" {
+		t.Errorf("the release follows %q", past)
+	}
+}
+
+func TestAHandlersBranchMayReadItsStream(t *testing.T) {
+	c := converse(t, func(c *conversation, stream grpc.ServerStream) error {
+		branch := client.Fork(stream.Context())
+		err := stream.RecvMsg(&wrapperspb.StringValue{})
+		c.callee.Emit(branch, "parcel", "P1", "released")
+		return err
+	})
+	stream := c.open()
+	c.caller.Emit(c.ctx, "parcel", "P1", "paid")
+	must(0, stream.SendMsg(wrapperspb.String("paid")))
+	c.receive(stream, 1)
+	if past := c.pastOfRelease(); past != "missing" {
+		t.Errorf("the release follows %q", past)
+	}
+}
+
+func TestAHandlersOwnErrorMarksNobody(t *testing.T) {
+	for _, code := range []codes.Code{codes.ResourceExhausted, codes.Internal} {
+		c := converse(t, func(_ *conversation, stream grpc.ServerStream) error {
+			must(0, stream.SetHeader(metadata.Pairs("request-id", "1")))
+			return status.Error(code, "not now")
+		})
+		unary := c.conn.Invoke(c.ctx, "/Parcels/Pay", wrapperspb.String(""), &wrapperspb.StringValue{})
+		upload := must(c.conn.NewStream(c.ctx, &grpc.StreamDesc{ClientStreams: true}, "/Parcels/Pay")).RecvMsg(&wrapperspb.StringValue{})
+		c.caller.Emit(c.ctx, "parcel", "P1", "released")
+		if past := c.pastOfRelease(); past != "" || status.Code(unary) != code || status.Code(upload) != code {
+			t.Errorf("after %v and %v, the release follows %q", unary, upload, past)
+		}
+	}
+}
