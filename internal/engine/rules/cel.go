@@ -244,7 +244,7 @@ func (c *celCompiler) replaceFunction(e ast.Expr) {
 	case e.Kind() == ast.MapKind:
 		e.SetKindCase(ours(sortKeys, factory.NewMap(id, e.AsMap().Entries())))
 	case c.asMatch(e):
-	case name == operators.Index && args[0].AsCall().FunctionName() == byValue+sortKeys:
+	case name == operators.Index:
 		e.SetKindCase(ours(lookUp, args...))
 	case call.IsMemberFunction():
 		if len(args) == 1 && slices.Contains(zonedFunctions, name) {

@@ -17,8 +17,10 @@ import (
 // CEL's own "matches" compiles an expression of any size, and can't be stopped.
 const (
 	// maxPatternBytes bounds the text of a regular expression, and maxPatternSteps its size with all repeats written out.
-	maxPatternBytes = 16 << 10
+	maxPatternBytes = 256 << 10
 	maxPatternSteps = 100_000
+	// maxWideClasses bounds the classes such as \pL, and the ranges of letters in either case. Each may take kilobytes to read.
+	maxWideClasses = 4000
 
 	// The work of reading one byte of an expression, one range of letters in either case, and compiling one step.
 	patternByteWork = 1000
@@ -29,7 +31,24 @@ const (
 	briefMatchWork = 200_000
 )
 
-var errPatternTooLarge = fmt.Errorf("a regular expression can have at most %d bytes, and %d steps with its repeats written out", maxPatternBytes, maxPatternSteps)
+var (
+	errPatternTooLarge = fmt.Errorf(`a regular expression can have at most %d KiB, %d steps with its repeats written out, and %d classes such as \pL or ranges under (?i)`,
+		maxPatternBytes>>10, maxPatternSteps, maxWideClasses)
+	foldsCase = regexp.MustCompile(`\(\?[a-zA-Z]*i`)
+)
+
+// foldedRanges is at least the number of an expression's ranges that match in either case.
+func foldedRanges(text string) int {
+	if !foldsCase.MatchString(text) {
+		return 0
+	}
+	return strings.Count(text, "-")
+}
+
+// readable reports whether an expression is small enough to be parsed.
+func readable(text string) bool {
+	return len(text) <= maxPatternBytes && strings.Count(text, `\p`)+strings.Count(text, `\P`)+foldedRanges(text) <= maxWideClasses
+}
 
 // matcher is a compiled regular expression.
 type matcher struct {
@@ -72,7 +91,7 @@ func (s patternSize) bytes(text string) int {
 
 // measure returns the size of an expression. If limited, it refuses one that is too large.
 func measure(text string, limited bool) (patternSize, error) {
-	if limited && len(text) > maxPatternBytes {
+	if limited && !readable(text) {
 		return patternSize{}, errPatternTooLarge
 	}
 	parsed, err := syntax.Parse(text, syntax.Perl)
@@ -116,11 +135,7 @@ func (a *allowance) matcher(text string) (*matcher, error) {
 
 // matcher compiles an expression that comes from an event.
 func (ev *Evaluator) matcher(text string) (*matcher, error) {
-	work := len(text) * patternByteWork
-	if strings.Contains(text, "(?") {
-		work += strings.Count(text, "-") * foldedRangeWork
-	}
-	if len(text) <= maxPatternBytes && !ev.announce(work) {
+	if readable(text) && !ev.announce(len(text)*patternByteWork+foldedRanges(text)*foldedRangeWork) {
 		return nil, errStopped
 	}
 	size, err := measure(text, true)

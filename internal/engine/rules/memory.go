@@ -3,7 +3,6 @@ package rules
 import (
 	"errors"
 	"reflect"
-	"slices"
 	"strings"
 
 	"cel.dev/cel-go/cel"
@@ -19,8 +18,8 @@ import (
 // up, into hold(@account, part). The variable is read first, and so says what was held before the part began.
 const (
 	accountVariable = "@account"
-	// holdMade is for a part whose result is new, and holdOther for any other.
-	holdMade, holdOther = "holdMade", "holdOther"
+	// holdMade is for a part whose result is new, holdJoined for "+", and holdOther for any other.
+	holdMade, holdJoined, holdOther = "holdMade", "holdJoined", "holdOther"
 
 	// maxHeldBytes bounds what one evaluation has made and still holds. Past it, the result is unknown.
 	maxHeldBytes = 64 << 20
@@ -53,15 +52,15 @@ func accountOf(v ref.Val) account {
 
 func holdFunctions() []cel.EnvOption {
 	function := func(name string) cel.EnvOption {
-		binding := cel.BinaryBinding(func(a, v ref.Val) ref.Val { return accountOf(a).hold(v, name == holdMade) })
+		binding := cel.BinaryBinding(func(a, v ref.Val) ref.Val { return accountOf(a).hold(v, name) })
 		operands := []*cel.Type{cel.DynType, cel.DynType}
 		return cel.Function(byValue+name, cel.Overload(byValue+name, operands, cel.DynType, binding, cel.OverloadIsNonStrict()))
 	}
-	return []cel.EnvOption{function(holdMade), function(holdOther)}
+	return []cel.EnvOption{function(holdMade), function(holdJoined), function(holdOther)}
 }
 
 // hold accounts for the result of a part. Only a list or a map can keep alive what else the part has made.
-func (a account) hold(v ref.Val, made bool) ref.Val {
+func (a account) hold(v ref.Val, function string) ref.Val {
 	var bytes int64
 	held := a.before
 	switch v := v.(type) {
@@ -76,8 +75,11 @@ func (a account) hold(v ref.Val, made bool) ref.Val {
 	case traits.Mapper:
 		bytes, held = memberBytes*int64(length(v)), a.held
 	}
-	if made {
+	if function != holdOther {
 		a.evaluator.Read += bytes / itemBytes
+		if _, isList := v.(traits.Lister); isList && function == holdJoined {
+			bytes = memberBytes // it only refers to its two parts
+		}
 		held += bytes
 	} else {
 		held = min(held+bytes, a.held)
@@ -103,12 +105,15 @@ func accountForMemory(e ast.Expr, kept bool) (makes bool) {
 	}
 	name := strings.TrimPrefix(call.FunctionName(), byValue)
 	switch {
+	case name == operators.Add:
+		wrap(holdJoined, e)
+		return true
 	case collects && (kept || makes), e.Kind() == ast.ComprehensionKind && e.AsComprehension().AccuInit().Kind() != ast.LiteralKind,
-		slices.Contains([]string{operators.Add, overloads.TypeConvertString, overloads.TypeConvertBytes}, name),
+		name == overloads.TypeConvertString, name == overloads.TypeConvertBytes,
 		kept && (isArithmetic(name) || name == overloads.TypeConvertDouble):
 		wrap(holdMade, e)
 		return true
-	case makes && e.Kind() == ast.CallKind && name != operators.Conditional:
+	case makes && name != operators.Conditional:
 		wrap(holdOther, e)
 	}
 	return makes

@@ -66,7 +66,7 @@ func compareKeys(left, right ref.Val) int {
 const (
 	// sortKeys is the function that the compiler puts around each map that an expression writes out.
 	sortKeys = "sorted"
-	// lookUp indexes such a map. CEL's own operator takes no rational.
+	// lookUp indexes a map or a list. CEL's own operator takes no rational.
 	lookUp = "lookUp"
 )
 
@@ -78,8 +78,9 @@ func mapFunctions() []cel.EnvOption {
 		return v
 	})
 	get := cel.BinaryBinding(func(v, key ref.Val) ref.Val {
-		if m, ok := v.(traits.Mapper); ok {
-			return m.Get(key)
+		_, unhashable := key.(types.Bytes)
+		if indexer, ok := v.(traits.Indexer); ok && !unhashable {
+			return indexer.Get(key)
 		}
 		return types.NoSuchOverloadErr()
 	})
