@@ -226,7 +226,7 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 	case tagOpen, tagAnswered:
 		m.decodeOpen(r, tag)
 	case tagSettle:
-		if i := index(r, len(m.instances.list)); i != none {
+		if i := index(r, m.instances.size); i != none {
 			m.instances.settle(i)
 			m.garbage += 6
 		}

@@ -23,22 +23,26 @@ func (x *triggerIndex) reset() {
 
 // triggersOf returns the index of an expect rule, up to date.
 func (m *Monitor) triggersOf(rule *rules.Rule) *triggerIndex {
-	m.search.visits += int64(len(m.instances.list) - m.search.indexed)
-	for s := &m.search; s.indexed < len(m.instances.list); s.indexed++ {
-		if in := m.instances.list[s.indexed]; in.fact != none && in.deadline != 0 && in.answer == 0 {
-			x := &s.notesOn(m.rules.Rules[in.rule].When, guardLayer, true).triggers
-			for len(x.instances) <= int(in.fact) {
+	s := &m.search
+	for i, g := range m.instances.openFrom(s.indexed) {
+		if s.visits += indexWork; s.stopped() {
+			break
+		}
+		if g.fact != none && m.instances.awaits(i) {
+			x := &s.notesOn(m.rules.Rules[g.rules[i-g.first]].When, guardLayer, true).triggers
+			for len(x.instances) <= int(g.fact) {
 				x.instances = append(x.instances, none)
 			}
-			x.instances[in.fact] = int32(s.indexed)
+			x.instances[g.fact] = int32(i)
 		}
 	}
-	return &m.search.notesOn(rule.When, guardLayer, true).triggers
+	s.indexed = m.instances.size
+	return &s.notesOn(rule.When, guardLayer, true).triggers
 }
 
 // open returns the open instance of fact f, which may be none, or else none.
-func (x *triggerIndex) open(all []instance, f int) int {
-	if uint(f) < uint(len(x.instances)) && x.instances[f] != none && all[x.instances[f]].deadline != 0 && all[x.instances[f]].answer == 0 {
+func (x *triggerIndex) open(all *instances, f int) int {
+	if uint(f) < uint(len(x.instances)) && x.instances[f] != none && all.awaits(int(x.instances[f])) {
 		return int(x.instances[f])
 	}
 	return none
@@ -54,7 +58,7 @@ func (m *Monitor) judgeAwaited(role *rules.Role) {
 	s.start(rule.Plans[0], true)
 	s.picks[0], s.answers = m.pickCurrent(role), s.answers[:0]
 	triggers := m.triggersOf(rule)
-	oldest, complete := max(int(m.instances.list[m.instances.first].fact), 0), true
+	oldest, complete := max(int(m.instances.groupOf(m.instances.first).fact), 0), true
 	if rule.Where == nil && m.current.time.IsZero() && len(m.history.words) == 0 && m.current.links.spelled == nil {
 		m.answerAll(triggers, oldest)
 	} else {
@@ -68,7 +72,7 @@ func (m *Monitor) judgeAwaited(role *rules.Role) {
 			m.commit(m.appendAnswers(s.answers[k:], m.out.take()))
 			break
 		}
-		m.give(rule, m.history.factID(int(m.instances.list[i].fact)), verdict.Satisfied, verdict.Match)
+		m.give(rule, m.history.factID(int(m.instances.groupOf(i).fact)), verdict.Satisfied, verdict.Match)
 		m.settle(i)
 	}
 	if !complete {
@@ -91,7 +95,7 @@ func (m *Monitor) answerAll(x *triggerIndex, oldest int) {
 			continue
 		}
 		x.answered.add(int(step))
-		if i := x.open(m.instances.list, int(h.steps[step].fact)); i != none {
+		if i := x.open(&m.instances, int(h.steps[step].fact)); i != none {
 			s.answers = append(s.answers, i)
 		}
 		s.todo = append(s.todo, h.linksOf(step).steps...)
@@ -108,7 +112,7 @@ func (m *Monitor) answerPassing(x *triggerIndex, rule *rules.Rule, oldest int) b
 		m.join(c, s.plan.Levels[0].Checks, rule.When, rules.Trigger, 1)
 	}
 	for f := m.next(c); f != none; f = m.next(c) {
-		i := x.open(m.instances.list, f)
+		i := x.open(&m.instances, f)
 		if i == none {
 			x.hopeless.add(f)
 			continue

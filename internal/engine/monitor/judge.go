@@ -143,14 +143,11 @@ func (m *Monitor) judgeNever(role *rules.Role, bound rules.Truth) {
 }
 
 func (m *Monitor) expireInstance(i int) {
-	in := m.instances.list[i]
+	in := m.instanceIn(m.instances.groupOf(i), i)
 	switch rule := m.rules.Rules[in.rule]; {
 	case m.isWithdrawn(rule):
 	case in.fact == none:
 		m.mark(verdict.RuleError, "rule "+clip(rule.Name)+" may have a match: a guard or where"+unknownCause)
-	case in.answer != 0:
-		m.out.say(m.instances.answers[in.answer-1])
-		m.give(rule, m.history.factID(int(in.fact)), verdict.Satisfied, verdict.Match)
 	default:
 		m.sayOverdue(rule)
 		m.give(rule, m.history.factID(int(in.fact)), verdict.Inconclusive, verdict.Overdue)

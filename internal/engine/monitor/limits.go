@@ -10,7 +10,7 @@ const (
 	maxSteps   = 1 << 17
 	// maxWords bounds the memory for the steps' sets to 32 MiB: about 23,000 facts.
 	maxWords = 1 << 22
-	// maxOpen bounds the open instances, which take a byte of the state each and a hundred of memory.
+	// maxOpen bounds the open instances, which take a byte of the state each.
 	maxOpen = 3_000_000
 
 	// A state may use promisedBytes for its first promisedEvents, and maxBytes after them.

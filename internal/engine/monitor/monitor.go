@@ -198,9 +198,9 @@ func (m *Monitor) State() (state []byte, keep int) {
 
 // Summary describes the monitor as it is now.
 func (m *Monitor) Summary() Summary {
-	deadline := m.nextTimer().at
-	if len(m.owed) > 0 {
-		deadline = atOnce
+	deadline := atOnce
+	if len(m.owed) == 0 && m.instances.nextAnswer() == nil {
+		deadline = m.nextTimer().at
 	}
 	return Summary{
 		Events:   m.events,

@@ -44,13 +44,11 @@ func (m *Monitor) nextTimer() timer {
 			m.timers.pop()
 			continue
 		}
-		g := m.instances.groupOf(t.index)
-		if g.timer == t && m.instances.list[t.index].deadline != 0 {
+		if m.instances.awaits(t.index) {
 			return t
 		}
-		if m.timers.pop(); g.timer == t {
-			m.setTimer(g)
-		}
+		m.timers.pop()
+		m.renewTimer(t)
 	}
 	return timer{}
 }
@@ -59,6 +57,7 @@ func (m *Monitor) nextTimer() timer {
 func (m *Monitor) Expire(now time.Duration) {
 	if now >= atOnce {
 		m.pay()
+		m.giveAnswers()
 	}
 	gaps := gaps{began: m.search.visits}
 	for t := m.nextTimer(); t.at != 0 && t.at <= now && !m.putsOff(); t = m.nextTimer() {

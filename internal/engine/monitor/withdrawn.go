@@ -41,8 +41,8 @@ func (m *Monitor) EndWithdrawn() (ended bool) {
 	if !m.rules.AnyWithdrawn() {
 		return false
 	}
-	for i := m.instances.first; i < len(m.instances.list); i++ {
-		if in := &m.instances.list[i]; in.deadline != 0 && m.rules.Withdrawn(m.rules.Rules[in.rule]) {
+	for i, g := range m.instances.openFrom(m.instances.first) {
+		if m.rules.Withdrawn(m.rules.Rules[g.rules[i-g.first]]) {
 			m.settle(i)
 			ended = true
 		}

@@ -19,6 +19,8 @@ const (
 	fillsPerEdge = 4
 	// The work of writing a record, reading an edge of one, and finding an event's former digests, for each of its bytes.
 	recordWork, edgeReadWork, digestWork = 16, 2, 8
+	// indexWork is that of putting an instance in the index of its rule.
+	indexWork = 4
 )
 
 // allowSearch starts the account of a search that a verdict depends on.
