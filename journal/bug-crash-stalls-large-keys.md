@@ -11,4 +11,5 @@
 **Test.** `TestLargeKeysDoNotWaitForACopyWhenAHolderGoes`. With the logging of whole states switched off, its hops were not done within a second.
 
 **The script did not hold where we ran it.** We had five cores of a busy machine, which its load fills before the kill: the nodes used about 4.6 of them. There the longest wait was 11.2 s before the fix,
-and 4.5, 8.3 and 2.1 s after it, against the script's limit of 2 s. In the last run we read the metrics of one node, which had copied nothing. We take what is left to be a lack of processors, but have not shown it.
+and 4.5, 8.3, 2.1 and 9.4 s after it, against the script's limit of 2 s. In the third run we read the metrics of one node, which had copied nothing.
+A copy of the script with half the load waited up to 3.6 s before the fix and 0.4 s after it, in one run each. So what is left looks like a lack of processors. The script itself is yet to be run on more.
