@@ -62,7 +62,7 @@ func (c *Client) emit(past causal.Clock, entity, name, eventType string, attrs [
 	e, key := event.Event{Entity: entity, Key: name, Type: eventType}, hashKey(entity, name)
 	var room [4]ID
 	it, why := c.intake.events.itemWith(attrs, c.headSize(&e, past.Latest))
-	place := c.keys.next(key, past.Latest, c.now())
+	place := c.keys.next(entity, key, past.Latest, c.now())
 	e.After = c.stamp(&e, place, past, room[:0])
 	return Receipt{ID: place.ID, Dropped: c.submit(&e, place.state, it, why)}
 }

@@ -96,6 +96,12 @@ func (it *item) appendTo(b []byte) []byte {
 	return append(append(b, it.data[it.head:]...), it.data[:it.head]...)
 }
 
+// entity returns that of an event or notice. The result aliases the item.
+func (it *item) entity() string {
+	r := codec.NewReader(it.data[it.head:])
+	return clientproto.ReadEntity(&r)
+}
+
 // event decodes an event or notice, but for its attributes. The result does not alias the item.
 func (it *item) event() (e event.Event) {
 	r := codec.NewReader(slices.Clone(it.data[it.head:]))

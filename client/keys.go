@@ -4,6 +4,8 @@ import (
 	"hash/maphash"
 	"strconv"
 	"time"
+
+	"rove.example/rove/internal/model/clientproto"
 )
 
 // keyHash stands for an entity and a key.
@@ -53,7 +55,7 @@ type keyTable struct {
 	generation uint64
 	source     string // PROCESS#GENERATION
 	evicted    uint64
-	retain     time.Duration // the cluster keeps a key at least so long; 0 is for ever
+	greeting   clientproto.Greeting // says how long the cluster keeps a key, at least
 }
 
 func (t *keyTable) init(process string, limit int) {
@@ -69,12 +71,12 @@ type place struct {
 }
 
 // next numbers a key's next event, and holds the key in the table until release.
-func (t *keyTable) next(key keyHash, past []ID, now time.Duration) place {
+func (t *keyTable) next(entity string, key keyHash, past []ID, now time.Duration) place {
 	k := t.states[key]
 	if k == nil {
 		k = t.newState(key)
 		t.states[key] = k
-	} else if t.retain > 0 && now-k.at > t.retain && k.holds == 0 {
+	} else if retain := t.greeting.RetainOf(entity); retain > 0 && now-k.at > retain && k.holds == 0 {
 		// The cluster may have forgotten the key, and would then wait for this source's earlier events.
 		t.retire(k.source)
 		k.source, k.seq = t.source, 0

@@ -73,12 +73,20 @@ func newLink(s *sender, conn *clientproto.Conn, index int) *link {
 	return &link{sender: s, conn: conn, index: index, due: true, returnAt: s.now() + s.returnAfter, stalledItems: map[uint64]bool{}}
 }
 
+// retainOf is how long the node recognises a repeat of an item.
+func (l *link) retainOf(it *item) time.Duration {
+	if len(l.conn.Brief) == 0 || it.kind != itemEvent {
+		return l.conn.Retain
+	}
+	return l.conn.RetainOf(it.entity())
+}
+
 // run sends until the link ends, and leaves what is unanswered in the backlog.
 // It returns the stream that is to take its place, if it has one.
 func (l *link) run(ctx context.Context) (stream, error) {
 	s, opened := l.sender, l.sender.now()
 	s.node.Store(l.conn.Node)
-	s.keys.setRetain(l.conn.Retain)
+	s.keys.setRetain(&l.conn.Greeting)
 	l.open(ctx)
 	relief := relief{sender: s, own: l, index: l.index}
 	for l.ctx.Err() == nil {
@@ -217,8 +225,8 @@ func (l *link) batch(b []byte, unreported bool) []byte {
 		if it.sentAt == 0 {
 			it.sentAt = now
 		}
-		if l.conn.Retain > 0 { // a later repeat might start a new monitor, and get a second verdict
-			it.expiry = min(it.expiry, now+l.conn.Retain/2)
+		if retain := l.retainOf(it); retain > 0 { // a later repeat might start a new monitor, and get a second verdict
+			it.expiry = min(it.expiry, now+retain/2)
 		}
 		l.batchInterval.sent(l.base+uint64(len(l.sent)), now)
 		l.sent = append(l.sent, it)

@@ -1,6 +1,10 @@
 package client
 
-import "time"
+import (
+	"time"
+
+	"rove.example/rove/internal/model/clientproto"
+)
 
 // A client has a key table for every stripeKeys keys that it remembers, up to maxStripes.
 const stripeKeys, maxStripes = 2048, 16
@@ -25,17 +29,17 @@ func newKeyStripes(process string, keys int) keyStripes {
 
 func (s keyStripes) of(key keyHash) *stripe { return &s[int(uint16(key>>32))*len(s)>>16] }
 
-func (s keyStripes) next(key keyHash, past []ID, now time.Duration) place {
+func (s keyStripes) next(entity string, key keyHash, past []ID, now time.Duration) place {
 	t := s.of(key)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.next(key, past, now)
+	return t.next(entity, key, past, now)
 }
 
-func (s keyStripes) setRetain(retain time.Duration) {
+func (s keyStripes) setRetain(g *clientproto.Greeting) {
 	for i := range s {
 		s[i].mu.Lock()
-		s[i].retain = retain
+		s[i].greeting = *g
 		s[i].mu.Unlock()
 	}
 }

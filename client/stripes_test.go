@@ -15,7 +15,7 @@ func TestAKeyThatReturnsToItsStripeNeverRepeatsAnID(t *testing.T) {
 	for round := range 3 {
 		for key := range keys {
 			hash := hashKey("parcel", strconv.Itoa(key))
-			p := stripes.next(hash, nil, 0)
+			p := stripes.next("", hash, nil, 0)
 			stripes.release(p.state)
 			if seen[named{key, p.ID}] || round > 0 && p.Seq == 1 && !p.resumes {
 				t.Fatalf("key %d got %+v in round %d", key, p, round)
@@ -34,7 +34,7 @@ func TestNewKeysTakeTheStatesOfEvictedOnes(t *testing.T) {
 	round := func() {
 		for i := range batch {
 			key++
-			batch[i] = stripes.next(key, nil, 0).state
+			batch[i] = stripes.next("", key, nil, 0).state
 		}
 		for _, state := range batch {
 			stripes.release(state)

@@ -61,14 +61,25 @@ export class FrameReader {
 
 export interface Hello {
   node: number;
-  /** How long the node recognises a repeated event. 0 means for ever. */
+  /** How long the node recognises a repeated event of any entity. 0 means for ever. */
   retainMs: number;
+  /** The entities with a short retention of their own, if there are any. All others then have the usual one. */
+  entities?: { brief: Map<string, number>; usualMs: number };
+}
+
+/** `retainMs` for one entity, with Infinity for ever. */
+export function retainOf({ retainMs, entities }: Hello, entity: string): number {
+  return (entities ? (entities.brief.get(entity) ?? entities.usualMs) : retainMs) || Infinity;
 }
 
 export function decodeHello({ kind, payload }: Frame): Hello {
   if (kind !== Kind.hello) throw malformed();
   const reader = new Reader(payload);
-  return { node: reader.uint(), retainMs: reader.uint() };
+  const hello: Hello = { node: reader.uint(), retainMs: reader.uint() };
+  if (reader.done) return hello;
+  hello.entities = { usualMs: reader.uint(), brief: new Map() };
+  for (let count = reader.uint(); count > 0; count--) hello.entities.brief.set(reader.text(), reader.uint());
+  return hello;
 }
 
 /** The names of the event types that can decide a verdict. "*" stands for all. */

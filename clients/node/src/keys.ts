@@ -20,8 +20,6 @@ export class KeyTable {
   readonly #idle = new Map<string, KeyState>();
   generation = 0;
   evicted = 0;
-  /** The cluster keeps a key at least so long. 0 is for ever. */
-  retainMs = 0;
   #source: string;
 
   constructor(
@@ -31,10 +29,11 @@ export class KeyTable {
     this.#source = `${process}#0`;
   }
 
-  hold(name: string): KeyState {
+  /** The cluster keeps the key for at least `retainMs`. */
+  hold(name: string, retainMs: number): KeyState {
     const idle = this.#idle.get(name);
     // The cluster may have forgotten the key, and would then wait for this source's earlier events.
-    if (idle && this.retainMs > 0 && performance.now() - idle.idleAt > this.retainMs) this.#evict(idle);
+    if (idle && performance.now() - idle.idleAt > retainMs) this.#evict(idle);
     const state = this.#held.get(name) ??
       this.#idle.get(name) ?? { name, source: this.#source, seq: 0, followed: "", holds: 0, idleAt: 0 };
     if (state.holds++ === 0) {

@@ -1,7 +1,7 @@
 import { Writer } from "./bytes.js";
 import { type Clock, type EventID, forget, nameOf } from "./clock.js";
 import { UnnamedDrops } from "./filter.js";
-import { encodeEvent, Kind, MAX_EVENT_BYTES, Result, type StampedEvent, type Hello } from "./frames.js";
+import { encodeEvent, type Hello, Kind, MAX_EVENT_BYTES, Result, retainOf, type StampedEvent } from "./frames.js";
 import { type KeyState, KeyTable } from "./keys.js";
 import { RoveError, type Settings } from "./options.js";
 import { Queue } from "./queue.js";
@@ -56,6 +56,7 @@ interface Flush {
 
 /** Stamps events, and accounts for each until it is acknowledged or the cluster knows of its drop. It does no I/O. */
 export class Ledger {
+  #hello: Hello = { node: 0, retainMs: 0 };
   readonly counts = {
     emitted: 0,
     acked: 0,
@@ -97,15 +98,15 @@ export class Ledger {
   }
 
   /** Notes the node that new events go to. */
-  greet({ node, retainMs }: Hello): void {
-    this.node = node;
-    this.#keys.retainMs = retainMs;
+  greet(hello: Hello): void {
+    this.node = hello.node;
+    this.#hello = hello;
   }
 
   /** Stamps and queues an event. `attrs` is JSON, or the error that making it gave. */
   emit(past: Clock, type: string, attrs: string | Error): Receipt {
     const { entity, key } = past;
-    const state = this.#keys.hold(nameOf(entity, key));
+    const state = this.#keys.hold(nameOf(entity, key), retainOf(this.#hello, entity));
     const [source, seq] = [state.source, ++state.seq];
     const resumes = seq === 1 && this.#keys.generation > 0;
     if (resumes && this.#unnamed.has(entity, key)) past = forget(past);

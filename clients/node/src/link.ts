@@ -1,5 +1,5 @@
 import type { Connection } from "./connection.js";
-import { decodeAnswers, encodeFrame, type Frame, Kind, Result } from "./frames.js";
+import { decodeAnswers, encodeFrame, type Frame, Kind, Result, retainOf } from "./frames.js";
 import type { AnswerTimes } from "./lateness.js";
 import type { Item, Ledger } from "./ledger.js";
 import type { Settings } from "./options.js";
@@ -196,7 +196,7 @@ export class Link {
       if (item.kind === Kind.events) {
         events.push(item.data);
         // A later repeat might start a new monitor, and get a second verdict.
-        item.expiry = Math.min(item.expiry, now + (this.connection.hello.retainMs || Infinity) / 2);
+        item.expiry = Math.min(item.expiry, now + retainOf(this.connection.hello, item.event.entity) / 2);
       } else report = item;
     }
     if (events.length > 0) this.connection.socket.write(encodeFrame(Kind.events, events));

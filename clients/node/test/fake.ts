@@ -28,6 +28,8 @@ export class FakeNode {
   readonly filters = new Map<string, Set<number>>();
   dropped = 0;
   retainMs = 0;
+  /** What follows in its hello. */
+  helloRest = new Writer();
   delayMs = 0;
   deciding: string[] = [];
   #down = false;
@@ -60,7 +62,7 @@ export class FakeNode {
     this.#sockets.push(socket);
     socket.write("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: rove-stream/1\r\n");
     socket.write(`Rove-Context-Secret: ${this.secret}\r\n\r\n`);
-    socket.write(encodeFrame(Kind.hello, [new Writer().uint(id).uint(this.retainMs).bytes()]));
+    socket.write(encodeFrame(Kind.hello, [new Writer().uint(id).uint(this.retainMs).bytes(), this.helloRest.bytes()]));
     socket.write(
       encodeFrame(
         Kind.deciding,

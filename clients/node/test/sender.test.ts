@@ -151,6 +151,19 @@ test("stops repeating within the node's retention", async (t) => {
   assert.deepEqual([rove.stats().dropped, node.events.map((e) => e.dropped)], [1, [true]]);
 });
 
+test("one entity's short retention ends only its own repeats", async (t) => {
+  const node = await FakeNode.start(t);
+  node.retainMs = 2;
+  node.helloRest.uint(3_600_000).uint(1).text("session").uint(2);
+  const refusedUntil = performance.now() + 300;
+  node.policy = (event) => (event.dropped || performance.now() > refusedUntil ? Result.acked : Result.retry);
+  const rove = connect(t, [node]);
+  rove.emit("parcel", "P1", "paid");
+  rove.emit("session", "S1", "opened");
+  await rove.flush();
+  assert.equal(node.events.find((e) => e.entity === "parcel")?.dropped, false);
+});
+
 test("sends the bearer token, and reports a wrong one", async (t) => {
   const node = await FakeNode.start(t);
   node.token = "secret";

@@ -48,6 +48,12 @@ func AppendHead(b []byte, e *event.Event) []byte {
 	return codec.Uint(b, len(e.Attrs))
 }
 
+// ReadEntity reads an event only as far as its entity.
+func ReadEntity(r *codec.Reader) string {
+	r.Byte()
+	return r.View()
+}
+
 // ReadEvent decodes one event into e, which then aliases r's input. It puts
 // e.After at the end of arena (which may be nil), and returns the longer arena.
 // The caller checks r.Err, and then e.Seal if the sender is not trusted.

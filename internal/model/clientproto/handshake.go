@@ -8,10 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -29,15 +31,46 @@ const (
 // Greeting is what a node says in its Hello, and in the answer before that.
 type Greeting struct {
 	Node uint32
-	// Retain is how long the node recognises a repeated event, in whole milliseconds. 0 means for ever.
+	// Retain is how long the node recognises a repeated event of any entity, in whole milliseconds. 0 means for ever.
 	Retain time.Duration
 	// Secret is the cluster's for sealing tokens, or empty from a node of an earlier release.
 	Secret string
+	// Brief is optional. It has the entities with a short retention of their own, and all others then have the Usual one.
+	Brief map[string]time.Duration
+	Usual time.Duration
+}
+
+// RetainOf is Retain for one entity.
+func (g *Greeting) RetainOf(entity string) time.Duration {
+	if len(g.Brief) == 0 {
+		return g.Retain
+	}
+	if retain, ok := g.Brief[entity]; ok {
+		return retain
+	}
+	return g.Usual
 }
 
 // AppendHello appends a Hello frame.
 func AppendHello(b []byte, g Greeting) []byte {
-	return AppendFrame(b, Hello, codec.Uint(codec.Uint(nil, g.Node), uint64(g.Retain.Milliseconds())))
+	payload := appendMillis(codec.Uint(nil, g.Node), g.Retain)
+	if len(g.Brief) > 0 {
+		payload = codec.Uint(appendMillis(payload, g.Usual), len(g.Brief))
+		for _, entity := range slices.Sorted(maps.Keys(g.Brief)) {
+			payload = appendMillis(codec.Bytes(payload, entity), g.Brief[entity])
+		}
+	}
+	return AppendFrame(b, Hello, payload)
+}
+
+func appendMillis(b []byte, d time.Duration) []byte { return codec.Uint(b, uint64(d.Milliseconds())) }
+
+func readMillis(r *codec.Reader) time.Duration {
+	ms := r.Uint()
+	if ms > math.MaxInt64/uint64(time.Millisecond) {
+		r.Fail()
+	}
+	return time.Duration(ms) * time.Millisecond
 }
 
 func readHello(from io.Reader) (Greeting, error) {
@@ -46,11 +79,18 @@ func readHello(from io.Reader) (Greeting, error) {
 		return Greeting{}, err
 	}
 	r := codec.NewReader(payload)
-	node, retain := readUint32(&r), r.Uint()
-	if kind != Hello || retain > math.MaxInt64/uint64(time.Millisecond) {
+	g := Greeting{Node: readUint32(&r), Retain: readMillis(&r)}
+	if kind != Hello {
 		r.Fail()
 	}
-	return Greeting{Node: node, Retain: time.Duration(retain) * time.Millisecond}, r.Err()
+	if r.Len() > 0 {
+		g.Usual, g.Brief = readMillis(&r), map[string]time.Duration{}
+		for range r.Count() {
+			entity := r.Text()
+			g.Brief[entity] = readMillis(&r)
+		}
+	}
+	return g, r.Err()
 }
 
 // Conn is an open stream. Frames are read from Reader, and written to the connection itself.

@@ -16,7 +16,7 @@ type greetedStreams = sync.Map
 
 // greeting is what a stream's client was told.
 type greeting struct {
-	retain   time.Duration
+	hello    clientproto.Greeting
 	deciding []byte // the last such frame, or nil if the client wants none
 }
 
@@ -36,7 +36,29 @@ func (d *decidingFrame) of(set *rules.Set) []byte {
 	return d.frame
 }
 
-var errRetentionFell = errors.New("the cluster's shortest retention has fallen: connect again to learn it")
+// hello names each entity with a short retention, so that clients don't give up the events of the others as early.
+func (s *Server) hello(standing *Standing) clientproto.Greeting {
+	g := clientproto.Greeting{Node: uint32(standing.Self), Retain: s.retention(standing.View)}
+	if view := standing.View; view != nil {
+		g.Usual, g.Brief = min(s.options.Retain, view.UsualRetention()), map[string]time.Duration{}
+		for _, entity := range view.BriefEntities() {
+			g.Brief[entity] = min(g.Usual, view.TimeoutsOf(entity).Retain)
+		}
+	}
+	return g
+}
+
+// hasFallen reports whether some entity's retention is shorter than a client was told.
+func hasFallen(told, now *clientproto.Greeting) bool {
+	for entity, retain := range now.Brief {
+		if retain < told.RetainOf(entity) {
+			return true
+		}
+	}
+	return now.Retain < told.Retain || now.Usual < told.Usual
+}
+
+var errRetentionFell = errors.New("a retention has fallen: connect again to learn it")
 
 // refreshGreetings ends the streams whose clients would repeat an event for too long. They connect again, and learn the new retention.
 // It tells the others when the deciding types change.
@@ -50,10 +72,10 @@ func (s *Server) refreshGreetings() {
 		case <-tick.C:
 		}
 		standing := s.backend.Standing()
-		retain, deciding := s.retention(standing.View), s.deciding.of(standing.Rules)
+		hello, deciding := s.hello(standing), s.deciding.of(standing.Rules)
 		for key, value := range s.greeted.Range {
 			stream, told := key.(*ingest.Stream), value.(*greeting)
-			if told.retain > retain {
+			if hasFallen(&told.hello, &hello) {
 				s.greeted.Delete(stream)
 				s.spawn(func() { stream.End(errRetentionFell) })
 			} else if told.deciding != nil && !bytes.Equal(told.deciding, deciding) {

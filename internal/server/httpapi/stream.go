@@ -24,8 +24,9 @@ func (s *Server) getStream(w http.ResponseWriter, r *http.Request) {
 		s.refuse(w, r, notReady(standing))
 		return
 	}
-	retain := s.retention(standing.View)
-	conn, err := clientproto.Accept(w, r, clientproto.Greeting{Node: uint32(standing.Self), Retain: retain, Secret: standing.View.ContextSecret})
+	hello := s.hello(standing)
+	hello.Secret = standing.View.ContextSecret
+	conn, err := clientproto.Accept(w, r, hello)
 	if errors.Is(err, clientproto.ErrNotUpgrade) {
 		s.refuse(w, r, refusal(schema.BadRequest, "%v", err))
 		return
@@ -40,7 +41,7 @@ func (s *Server) getStream(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	token := bearer(r)
-	told := &greeting{retain: retain}
+	told := &greeting{hello: hello}
 	if clientproto.WantsDeciding(r) {
 		told.deciding = s.deciding.of(standing.Rules)
 		stream.Tell(told.deciding)

@@ -24,10 +24,9 @@ type Policy func(e *event.Event) clientproto.Result
 // Node validates and records what it is sent.
 type Node struct {
 	URL string
-	id  uint32
 
 	mu       sync.Mutex
-	retain   time.Duration
+	greeting clientproto.Greeting
 	policy   Policy
 	down     bool
 	conns    []*clientproto.Conn
@@ -39,7 +38,7 @@ type Node struct {
 }
 
 // New returns a node that acknowledges every valid event, for the caller to serve.
-func New(id uint32) *Node { return &Node{id: id} }
+func New(id uint32) *Node { return &Node{greeting: clientproto.Greeting{Node: id}} }
 
 // Start serves a new node on loopback until the test ends.
 func Start(tb testing.TB, id uint32) *Node {
@@ -64,7 +63,14 @@ func (n *Node) SetPolicy(policy Policy) {
 func (n *Node) SetRetain(retain time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.retain = retain
+	n.greeting.Retain = retain
+}
+
+// SetBrief sets the entities' own retentions that new streams are told of, and that of all others.
+func (n *Node) SetBrief(usual time.Duration, brief map[string]time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.greeting.Usual, n.greeting.Brief = usual, brief
 }
 
 // SetDeciding sets the deciding types that new streams are told of.
@@ -135,7 +141,7 @@ func (n *Node) accept(w http.ResponseWriter, r *http.Request) (*clientproto.Conn
 	if n.down {
 		return nil, errors.New("the node is down")
 	}
-	conn, err := clientproto.Accept(w, r, clientproto.Greeting{Node: n.id, Retain: n.retain})
+	conn, err := clientproto.Accept(w, r, n.greeting)
 	if err == nil {
 		n.conns = append(n.conns, conn)
 	}
