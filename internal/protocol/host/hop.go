@@ -153,6 +153,7 @@ func (h *Host) done(d *peerproto.Done) {
 	case s.operation == nil:
 	case s.delegation != nil && s.delegation.ID == d.Version:
 		h.env.Witnessed.Note(s.shard, d.Commit)
+		h.countHop(d.LastHost)
 		h.delegationDone(s, d.Conflicts)
 	case s.phase == committing && s.commit.Version == d.Version:
 		h.env.Witnessed.Note(s.shard, d.Commit)
@@ -175,11 +176,17 @@ func (h *Host) count(s *resident, lastHost cluster.NodeID) {
 	stats := &h.env.Stats
 	if s.commit.Base == 0 {
 		stats.Births++
-	} else if lastHost != 0 && lastHost != h.env.Self() {
-		stats.Hops++
-		stats.HopsFrom[lastHost]++
-		if s.commit.Guessed {
-			stats.GuessedHops++
-		}
+	} else if h.countHop(lastHost) && s.commit.Guessed {
+		stats.GuessedHops++
 	}
+}
+
+// countHop reports whether the monitor has come from another node.
+func (h *Host) countHop(lastHost cluster.NodeID) bool {
+	if lastHost == 0 || lastHost == h.env.Self() {
+		return false
+	}
+	h.env.Stats.Hops++
+	h.env.Stats.HopsFrom[lastHost]++
+	return true
 }

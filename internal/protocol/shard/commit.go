@@ -40,7 +40,7 @@ func (h *home) commit(host cluster.NodeID, c *peerproto.Commit) {
 		h.sendAhead(c, host, old.Host)
 	}
 	if t != nil {
-		h.answerDelegations(t, c.Receipts) // first, so that the monitor's host is the last to acknowledge
+		h.answerDelegations(t, c.Receipts, hop{}) // first, so that the monitor's host is the last to acknowledge
 		h.endLease(t, host, c.Version)
 	}
 	h.wait(done)

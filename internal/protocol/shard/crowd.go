@@ -32,7 +32,6 @@ type crowd struct {
 	costly bool // a fold at the home was given up
 
 	loaded   *monitor.Monitor
-	rules    uint64 // of loaded
 	foldedAt time.Duration
 }
 
@@ -103,8 +102,8 @@ func (h *home) foldDelegations(t *waitQueue, rec *replica.Record) {
 		return
 	}
 	env.Describe(&c, m)
-	h.accept(lastHost, &c, rec)
-	h.answerDelegations(t, c.Receipts)
+	_, from := h.accept(lastHost, &c, rec)
+	h.answerDelegations(t, c.Receipts, hop{from, lastHost})
 }
 
 // foldDelegation adds a delegation's verdicts to a commit, and its receipt unless it is Abandoned or Unfinished.
@@ -136,7 +135,9 @@ func (h *home) foldDelegation(m *monitor.Monitor, d *peerproto.Delegation, c *pe
 func (h *home) loadCrowded(t *waitQueue, rec *replica.Record) *monitor.Monitor {
 	m := t.loaded
 	t.loaded, t.foldedAt = nil, h.env.Now
-	if m != nil && t.rules == rec.Rules {
+	entity, key := cluster.SplitKey(t.key)
+	rules := h.env.Rules(rec.Rules).Entity(entity)
+	if m != nil && m.Rules() == rules { // a withdrawal changes them within a version
 		state, _ := m.State()
 		if rest, ok := bytes.CutPrefix(rec.State, state); ok && m.Extend(rest) == nil {
 			t.loaded = m
@@ -147,13 +148,11 @@ func (h *home) loadCrowded(t *waitQueue, rec *replica.Record) *monitor.Monitor {
 	if len(rec.State) >= loadedState {
 		m = new(monitor.Monitor)
 	}
-	entity, key := cluster.SplitKey(t.key)
-	rules := h.env.Rules(rec.Rules).Entity(entity)
 	if rules == nil || m.Load(rules, key, rec.State) != nil {
 		return nil
 	}
 	if m != &h.set.monitor {
-		t.loaded, t.rules = m, rec.Rules
+		t.loaded = m
 	}
 	return m
 }

@@ -138,12 +138,18 @@ func (h *home) renewLease(key string, host cluster.NodeID) {
 	}
 }
 
+// hop is the change of host that a fold at the home makes. The new host counts it.
+type hop struct{ from, to cluster.NodeID }
+
 // answerDelegations tells the hosts whose delegations a commit has run, once it is committed.
-func (h *home) answerDelegations(t *waitQueue, receipts []peerproto.Receipt) {
+func (h *home) answerDelegations(t *waitQueue, receipts []peerproto.Receipt, moved hop) {
 	for _, p := range t.contenders {
 		if e := p.delegation; e != nil {
 			if i := slices.IndexFunc(receipts, func(r peerproto.Receipt) bool { return r.ID == e.ID }); i >= 0 {
 				p.serve(receipts[i], h.replica.End())
+				if p.host == moved.to {
+					p.servedFrom = moved.from
+				}
 				h.answerDelegation(t, p, e.Ticket)
 			}
 		}
@@ -154,7 +160,8 @@ func (h *home) answerDelegation(t *waitQueue, p *contender, ticket uint32) {
 	rec := h.replica.Latest(t.key)
 	h.wait(waiter{
 		kind: peerproto.KindCommit, node: p.host, id: p.served.ID, ticket: ticket, hash: t.hash, conflicts: p.served.Conflicts,
-		key: largeKey(t.key, len(rec.State), &rec.Header),
+		lastHost: p.servedFrom,
+		key:      largeKey(t.key, len(rec.State), &rec.Header),
 	})
 }
 

@@ -37,8 +37,9 @@ type contender struct {
 	waiting bool
 	heardAt time.Duration
 	// served names its last commit or delegation that was accepted.
-	served   peerproto.Receipt
-	servedAt uint64 // the index that answers it
+	served     peerproto.Receipt
+	servedAt   uint64         // the index that answers it
+	servedFrom cluster.NodeID // the monitor's host until then, if that was a fold at the home which made this one its host
 	// Unless firstGrant is 0, it owes answers to the grants that were sent between these times.
 	firstGrant, lastGrant time.Duration
 	took                  time.Duration // its last answer took no longer
@@ -140,7 +141,7 @@ func (t *waitQueue) delegations(rules uint64) (delegations []*peerproto.Delegati
 
 // serve takes a host out of the queue. Its place stays, to recognise what it sends again.
 func (p *contender) serve(r peerproto.Receipt, index uint64) {
-	p.served, p.servedAt, p.waiting, p.delegation, p.firstGrant = r, index, false, nil, 0
+	p.served, p.servedAt, p.servedFrom, p.waiting, p.delegation, p.firstGrant = r, index, 0, false, nil, 0
 }
 
 // granted notes that the host owes an answer.
