@@ -71,6 +71,8 @@ func (*backend) Census(context.Context) (request.Survey, error) {
 	return request.Survey{}, errors.ErrUnsupported
 }
 
+func (*backend) FreeRules(context.Context) error { return errors.ErrUnsupported }
+
 func (*backend) Recover(context.Context) error { return errors.ErrUnsupported }
 
 func (*backend) DeclareRestore(context.Context) error { return errors.ErrUnsupported }

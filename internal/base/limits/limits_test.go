@@ -54,6 +54,9 @@ func TestLeasesOutlastTheirRenewals(t *testing.T) {
 		{HostResend + Tick, ParkedRequest, "a request is dropped before its host repeats it"},
 		{2 * (HostResend + Tick), RenewedLease, "one lost message ends the lease of a host that is still folding"},
 		{2 * (HostResend + MaxResendDelay + Tick), QueuePlace, "one lost message costs a host its place in a key's queue"},
+		{HostResend + MaxResendDelay + Tick, HeldLease, "a deadline fires between two repeats of the commit that meets it"},
+		{3 * (HeldRenewal + Tick), HeldLease, "two lost reports let a deadline fire whose event waits at a host"},
+		{DeadlineGrace + HostGiveUp + Tick, RefusedLease, "a deadline fires between two tries of the event that meets it"},
 	})
 }
 

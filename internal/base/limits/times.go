@@ -75,6 +75,14 @@ const (
 	RenewedLease = time.Second
 	// QueuePlace is how long a silent host keeps its place in a key's queue.
 	QueuePlace = 4 * time.Second
+	// HeldRenewal is how often a host tells the homes of the events that have waited there for long.
+	HeldRenewal = 400 * time.Millisecond
+	// HeldLease is how long such a report holds back the deadlines that the event may meet.
+	HeldLease = 2 * time.Second
+	// RefusedLease does the same for an event whose sender was told to try again. By then it is committed, or refused once more.
+	RefusedLease = 6 * time.Second
+	// DeadlineSlack is how long after its time a deadline fires, so that the home hears of the events that came just before.
+	DeadlineSlack = 100 * time.Millisecond
 )
 
 // Noticing a failure, and waiting for the node to return.

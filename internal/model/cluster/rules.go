@@ -3,23 +3,28 @@ package cluster
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/klauspost/compress/zstd"
 )
 
-// Every version of the rules is kept, since a monitor may live for ever under the one
+// A version of the rules is kept until its room is needed and no monitor has it. A monitor may live for ever under the one
 // that it was born with. Once they add up, a version is stored packed: compressed, with
 // an earlier version as the dictionary, which leaves little more than what changed.
 const (
 	// packedMark begins a packed version. No YAML does.
 	packedMark = "\x00"
+	// freedMark is all that remains of a freed version. It is no YAML either.
+	freedMark = "\x01"
 	// packAbove is the size of all versions beyond which new ones are packed.
 	packAbove = 256 << 10
 	// maxPackedRules keeps a save of the view quick. maxStoredRules, which also counts
 	// the versions that are not packed, keeps the view within one frame.
 	maxPackedRules = 8 << 20
 	maxStoredRules = 48 << 20
+	// smallChange is what a packed version may take even past maxPackedRules, so that a mistake can still be mended.
+	smallChange = 16 << 10
 )
 
 // ErrRulesFull reports that the cluster can take no more versions of the rules.
@@ -29,9 +34,9 @@ var ErrRulesFull = errors.New("the cluster has no room for another version of th
 // so unpacking takes one step for each bit, and most bases are recent.
 func baseOf(version uint64) uint64 { return version & (version - 1) }
 
-// RulesText returns the rules file of a version. That of version 0 is empty.
+// RulesText returns the rules file of a version. That of version 0, or of a freed one, is empty.
 func (v *View) RulesText(version uint64) ([]byte, error) {
-	if version == 0 {
+	if version == 0 || v.RulesFreed(version) {
 		return nil, nil
 	}
 	stored, packed := strings.CutPrefix(v.Rules[version-1], packedMark)
@@ -67,13 +72,69 @@ func (v *View) appendRules(text []byte) {
 	v.Rules = append(v.Rules, stored)
 }
 
+// ShortOfRoom reports whether unused versions should be freed before text is stored.
+func (v *View) ShortOfRoom(text []byte) bool {
+	all, packed := v.rulesBytes()
+	return (all >= maxStoredRules || packed >= maxPackedRules) && !v.isNewest(text)
+}
+
 // RoomForRules returns ErrRulesFull if text would be a new version, and one too many.
 func (v *View) RoomForRules(text []byte) error {
-	all, packed := v.rulesBytes()
-	if all < maxStoredRules && packed < maxPackedRules || v.isNewest(text) {
+	if !v.ShortOfRoom(text) {
 		return nil
 	}
-	return fmt.Errorf("%w: it keeps all %d, and they take %d MiB. The newest stays in force", ErrRulesFull, len(v.Rules), all>>20)
+	all, _ := v.rulesBytes()
+	if packed, err := v.pack(text); err == nil && len(packed) <= smallChange && all < maxStoredRules {
+		return nil
+	}
+	return fmt.Errorf("%w: the versions that monitors still use take %d MiB. The newest stays in force", ErrRulesFull, all>>20)
+}
+
+// RulesFreed reports whether a version is gone, since no monitor had it.
+func (v *View) RulesFreed(version uint64) bool {
+	return version != 0 && version <= uint64(len(v.Rules)) && v.Rules[version-1] == freedMark
+}
+
+// UnusedRules lists the versions before the newest that are neither used nor freed.
+func (v *View) UnusedRules(used func(version uint64) bool) (unused []uint64) {
+	for version := uint64(1); version < uint64(len(v.Rules)); version++ {
+		if !used(version) && !v.RulesFreed(version) {
+			unused = append(unused, version)
+		}
+	}
+	return unused
+}
+
+// FreeRules frees a draft's unused versions, but for those against which one that stays is packed.
+func (v *View) FreeRules(unused []uint64) {
+	newest := uint64(len(v.Rules))
+	free := make([]bool, newest+1)
+	for _, version := range unused {
+		if version < newest {
+			free[version] = true
+		}
+	}
+	var freed []uint64
+	for version := newest; version > 0; version-- { // a base comes before its dependents
+		if free[version] {
+			freed = append(freed, version)
+		} else if strings.HasPrefix(v.Rules[version-1], packedMark) {
+			free[baseOf(version)] = false
+		}
+	}
+	v.EraseRules(freed)
+}
+
+// EraseRules frees exactly these versions of a draft.
+func (v *View) EraseRules(versions []uint64) {
+	if len(versions) > 0 {
+		v.Rules = slices.Clone(v.Rules)
+	}
+	for _, version := range versions {
+		if version != 0 && version < uint64(len(v.Rules)) {
+			v.Rules[version-1] = freedMark
+		}
+	}
 }
 
 // isNewest reports whether storing a text would change nothing. After a withdrawal, it would bring the rule back.

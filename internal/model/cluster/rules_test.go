@@ -55,7 +55,7 @@ func TestFullHistoryOfRulesRefusesOnlyNewText(t *testing.T) {
 		"plain, and not as big": {strings.Repeat("x", 2*maxPackedRules), false},
 	} {
 		v := &View{Rules: []string{test.filler, "newest"}}
-		if err := v.RoomForRules([]byte("other")); errors.Is(err, ErrRulesFull) != test.full {
+		if err := v.RoomForRules(randomText(0, 4*smallChange)); errors.Is(err, ErrRulesFull) != test.full {
 			t.Errorf("%s: new text got %v", name, err)
 		}
 		if err := v.RoomForRules([]byte("newest")); err != nil {

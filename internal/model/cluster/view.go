@@ -31,7 +31,7 @@ type View struct {
 	Settings
 	Nodes  []Node // sorted by ID
 	Shards []Shard
-	// Rules holds every rules file so far. Version n is Rules[n-1], which only RulesText can read.
+	// Rules holds every rules file so far, but for those that were freed. Version n is Rules[n-1], which only RulesText can read.
 	Rules []string
 	Drops []Drops
 	// Seen is the sorted names of the event types that have occurred.

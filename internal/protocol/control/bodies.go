@@ -92,6 +92,7 @@ type request struct {
 
 	Retentions []cluster.Retention `proto:"20"` // of the rules
 	After      outside.ChangeID    `proto:"21"` // the change of the rules that this one must directly follow
+	Unused     []uint64            `proto:"25"` // versions of the rules
 }
 
 type answer struct {

@@ -201,6 +201,8 @@ func serve(s *state.State, r request, now time.Duration) {
 			s.SetRetentions(r.Retentions)
 		}
 		s.Puts = append(s.Puts[max(0, len(s.Puts)+1-maxPuts):], state.Put{Request: r.ID, Version: uint64(len(s.Rules))})
+	case opFreeRules:
+		s.FreeRules(r.Unused)
 	case opDrops:
 		s.AddDrops(cluster.Drops{ID: s.Index * maxRequests, Entity: r.Entity, Filter: r.Data}, now)
 	case opSeen:

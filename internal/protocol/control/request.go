@@ -26,6 +26,7 @@ const (
 	opMissed
 	opStopMarking
 	opWithdraw
+	opFreeRules
 	ops
 )
 
@@ -70,6 +71,11 @@ func (c *Control) PutRules(text string, done func(version uint64, err error), en
 // Withdraw stops a rule in every version of the rules. When done is called, View has the version that says so. It may be overtaken as PutRules may.
 func (c *Control) Withdraw(entity, rule string, done func(version uint64, err error)) {
 	c.call(request{Op: opWithdraw, After: c.LastChange(), Entity: entity, Data: []byte(rule)}, done)
+}
+
+// FreeRules frees versions of the rules that no monitor has, or can get.
+func (c *Control) FreeRules(unused []uint64, done func(error)) {
+	c.call(request{Op: opFreeRules, Unused: unused}, func(_ uint64, err error) { done(err) })
 }
 
 // LastChange names the last put or withdrawal that this node knows of.

@@ -154,6 +154,7 @@ func (c *Core) Tick() {
 		c.router.Tick()
 		c.shards.Tick()
 		c.host.Tick()
+		c.host.ReportHeld()
 		c.calls.Tick()
 		c.disk.saveClock(c.env.Now, c.shards.AwaitsSeats())
 	}

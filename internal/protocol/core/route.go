@@ -11,7 +11,7 @@ import (
 // receiveMessage hands a message to the part of the node that reads its kind.
 func (c *Core) receiveMessage(from cluster.NodeID, message []byte) error {
 	switch message[0] {
-	case peerproto.KindAcquire, peerproto.KindCommit, peerproto.KindAskPieces,
+	case peerproto.KindAcquire, peerproto.KindCommit, peerproto.KindAskPieces, peerproto.KindHeld,
 		peerproto.KindLookup, peerproto.KindBarrier, peerproto.KindRead, peerproto.KindSurvey,
 		peerproto.KindReplication, peerproto.KindAppeal, peerproto.KindWatching, peerproto.KindChunk, peerproto.KindCopied,
 		peerproto.KindProbe, peerproto.KindPosition, peerproto.KindFetch, peerproto.KindStates:

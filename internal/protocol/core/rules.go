@@ -36,6 +36,18 @@ func (c *Core) Withdraw(entity, rule string, done func(version uint64, err error
 	c.control.Withdraw(entity, rule, c.onceInForce(done))
 }
 
+// FreeRules frees the room of the versions that no monitor has, or can get. It needs a View.
+func (c *Core) FreeRules(done func(error)) {
+	view := c.env.View
+	c.calls.Usage(c.env.NewestRules(), func(s request.Survey) {
+		if s.Missing > 0 {
+			done(request.ErrUnavailable)
+			return
+		}
+		c.control.FreeRules(view.UnusedRules(func(version uint64) bool { return s.Monitors[request.EntityVersion{Version: version}] > 0 }), done)
+	})
+}
+
 // onceInForce puts done off until the leader of every shard has the version, and so has any later leader.
 func (c *Core) onceInForce(done func(version uint64, err error)) func(uint64, error) {
 	return func(version uint64, err error) {

@@ -23,12 +23,12 @@ type compiledRules struct {
 // NewestRules is the version of the rules under which monitors are born.
 func (e *Env) NewestRules() uint64 { return uint64(len(e.View.Rules)) }
 
-// Rules returns one version of the rules, or nil if this node does not have it yet.
+// Rules returns one version of the rules, or nil if this node does not have it yet, or any more.
 // A large file compiles for longer than a node may be silent, so that goes on aside, and the caller must ask again.
 func (e *Env) Rules(version uint64) *rules.Set {
 	c := e.compiled[version]
 	if c == nil {
-		if version == 0 || version > e.NewestRules() {
+		if version == 0 || version > e.NewestRules() || e.View.RulesFreed(version) {
 			return nil
 		}
 		c = e.compile(version)

@@ -1,6 +1,9 @@
 package host
 
-import "rove.example/rove/internal/model/request"
+import (
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/peerproto"
+)
 
 // maxLasting is how many fetches may outlast their senders. Their pieces can pass the cache's bound.
 const maxLasting = freePieceCaches
@@ -13,6 +16,7 @@ func (h *Host) giveUp(s *resident) {
 }
 
 func (h *Host) answerRetry(s *resident) {
+	h.report(peerproto.Held{Key: s.key(), Since: s.heldSince(), Refused: true})
 	for i := range s.events {
 		h.answer(&s.events[i], request.Retry)
 	}
@@ -35,9 +39,10 @@ func (h *Host) mayOutlast(s *resident) bool {
 // outlast tells the senders to try again, and goes on with copies of their events. To drop the work would be
 // to start afresh with each try, perhaps at another node, and never finish. Its commit makes their events repeats.
 func (h *Host) outlast(s *resident) {
-	copies := s.copyEvents() // first, since a sender that has its answer uses its buffers again
+	copies, since := s.copyEvents(), s.heldSince() // first, since a sender that has its answer uses its buffers again
 	h.answerRetry(s)
 	s.events, s.lasting = h.waitingCopies(copies), s.lasting || s.phase == fetching
+	s.events[0].batch.since = since
 	// If another host has committed them meanwhile, its state ends this work.
 	h.acquireFromHome(s, h.acquisition(s))
 }

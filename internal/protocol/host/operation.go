@@ -30,6 +30,7 @@ type operation struct {
 	sentTo      cluster.NodeID
 	serial      uint32 // of the shard's leader, when the last message was sent
 	sentAt      time.Duration
+	reportedAt  time.Duration // when the holders were last told of its long work
 	events      []waiting
 	folded      int                   // this many of them are in the commit
 	commit      peerproto.Commit      // its Data is part of the resident's state

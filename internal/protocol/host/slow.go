@@ -24,6 +24,8 @@ const (
 	trialPauses = 512
 	// A fold leaves the node's loop after this many, however quickly they came. A step that can't be stopped takes its pauses first.
 	loopPauses = 128
+	// The deadlines that a fold sets count from its end if it has taken this long. That costs sending the whole state.
+	postponeAfter = 200 * time.Millisecond
 )
 
 // Background runs the folds that would hold the node up. Without one, every fold runs in place.
@@ -48,7 +50,7 @@ func (h *Host) UseBackground(b Background) {
 	h.slow = slowFolds{background: b, inTime: func() bool { h.slow.pauses++; return h.slow.pauses < loopPauses && !b.Late() }}
 }
 
-// slowFold is a fold in the background. Its work shares only pauses and stopped with the host.
+// slowFold is a fold in the background. Its work shares only pauses, clock and stopped with the host.
 type slowFold struct {
 	folding
 	rules      *rules.Entity
@@ -62,7 +64,8 @@ type slowFold struct {
 
 	resident *resident
 	pauses   atomic.Int64
-	stopped  atomic.Bool // the resident no longer waits for it
+	clock    atomic.Int64 // cluster time, as of the last tick
+	stopped  atomic.Bool  // the resident no longer waits for it
 }
 
 func (f *slowFold) work(goOn func() bool) {
@@ -76,6 +79,9 @@ func (f *slowFold) work(goOn func() bool) {
 	}
 	m.Supervise(func() bool { f.pauses.Add(1); return goOn() && !f.stopped.Load() })
 	f.failed = !f.run(m, func() bool { return f.pauses.Load() < slowPauses })
+	if now := time.Duration(f.clock.Load()); !f.failed && now-f.now >= postponeAfter {
+		m.Postpone(f.now, now, f.pending)
+	}
 }
 
 // lasts reports whether the fold has run for long enough to ask if it is still of use.
@@ -130,6 +136,9 @@ func (h *Host) cheapestQueued() (best *resident) {
 func (h *Host) shareBackground() {
 	h.stopWithdrawn()
 	running := h.slow.running
+	for _, f := range running {
+		f.clock.Store(int64(h.env.Now))
+	}
 	if len(running) < maxSlowFolds || slices.ContainsFunc(running, func(f *slowFold) bool { return f.stopped.Load() }) {
 		return
 	}

@@ -94,6 +94,7 @@ func (h *Host) expireQueued() {
 		if b == nil {
 			return
 		}
+		h.reportRefused(b)
 		h.refuse(b)
 	}
 }

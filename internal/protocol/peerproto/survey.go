@@ -17,18 +17,21 @@ type Survey struct {
 	Before uint64        // a log index
 	Since  time.Duration // older verdicts are of no use
 	Census bool          // asks only for the counts of monitors
+	// Unless Newest is 0, those include ended monitors, and the answer promises no birth under an older version of the rules.
+	Newest uint64
 }
 
 // Append encodes the message.
 func (m *Survey) Append(b []byte, to Route) []byte {
 	b = codec.Bytes(codec.Bytes(codec.Uint(to.Append(b, KindSurvey), m.ID), m.Filter.Entity), m.Filter.Rule)
-	return codec.Bool(AppendTime(codec.Uint(codec.Uint(append(b, byte(m.Filter.Outcomes)), m.Limit), m.Before), m.Since), m.Census)
+	b = codec.Bool(AppendTime(codec.Uint(codec.Uint(append(b, byte(m.Filter.Outcomes)), m.Limit), m.Before), m.Since), m.Census)
+	return codec.Uint(b, m.Newest)
 }
 
 // Read decodes the fields.
 func (m *Survey) Read(r *codec.Reader) {
 	m.ID, m.Filter = r.Uint(), request.Filter{Entity: r.View(), Rule: r.View(), Outcomes: verdict.Outcomes(r.Byte())}
-	m.Limit, m.Before, m.Since, m.Census = r.Below(maxLength), r.Uint(), ReadTime(r), r.Bool()
+	m.Limit, m.Before, m.Since, m.Census, m.Newest = r.Below(maxLength), r.Uint(), ReadTime(r), r.Bool(), r.Uint()
 }
 
 // Surveyed answers a Survey.

@@ -42,6 +42,7 @@ const (
 	KindPosition
 	KindFetch
 	KindStates
+	KindHeld
 )
 
 // The kinds that go to a host, to a reader, and to all of a node's shards.

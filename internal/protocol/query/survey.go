@@ -58,6 +58,12 @@ func (c *Calls) Census(done func(request.Survey)) {
 	c.beginSurvey(&peerproto.Survey{Census: true}, 0, giveUpAfter, done)
 }
 
+// Usage counts all monitors by the version of their rules, with no entity. Unless shards are missing,
+// no other version before newest will have a monitor again.
+func (c *Calls) Usage(newest uint64, done func(request.Survey)) {
+	c.beginSurvey(&peerproto.Survey{Census: true, Newest: newest}, 0, giveUpAfter, done)
+}
+
 func (c *Calls) beginSurvey(question *peerproto.Survey, limit int, timeout time.Duration, done func(request.Survey)) {
 	s := &survey{
 		call: c.newCall(timeout), filter: question.Filter, limit: limit, done: done, endAt: c.env.Now + giveUpAfter,

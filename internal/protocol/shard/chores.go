@@ -48,6 +48,7 @@ func (s *Set) listChores() {
 		{budget: &s.copyBudget, step: (*home).sendChunks, inOrder: true},
 		{budget: &s.sweepBudget, step: (*home).readCatalog},
 		{budget: &s.sweepBudget, step: (*home).walkSuspects},
+		{budget: &s.sweepBudget, step: (*home).findUsage},
 		{budget: &s.sweepBudget, step: (*home).sweep},
 		{budget: &s.pruneBudget, step: (*home).prune},
 	}

@@ -11,9 +11,11 @@ const (
 	graceAfterStart = limits.DeadlineGrace
 	// graceEvery bounds how often takeovers within one epoch bring that back.
 	graceEvery = 10 * time.Second
+	// standstill is how long a home must have been unable to take commits to begin a grace again.
+	standstill = 500 * time.Millisecond
 )
 
-// grace holds deadlines back while a home is new. Every epoch begins one, and epochs can follow each other without end.
+// grace holds deadlines back while a home is new, or has just stood still. Every epoch begins one, and epochs can follow each other without end.
 // So a deadline also fires once this node has served the shard for a whole grace since, in however many parts.
 type grace struct {
 	until time.Duration
@@ -34,6 +36,9 @@ func (g *grace) begin(epoch uint64, now time.Duration) {
 
 // serve notes a tick in which hosts can commit, and returns the time up to which deadlines may fire.
 func (g *grace) serve(now time.Duration) (through time.Duration) {
+	if now-g.countedAt >= standstill {
+		g.until = now + graceAfterStart
+	}
 	g.served += min(now-g.countedAt, 2*limits.Tick) // a longer gap was no service
 	g.countedAt = now
 	if g.served >= graceAfterStart || g.next == 0 {

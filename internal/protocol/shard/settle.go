@@ -20,8 +20,10 @@ func (h *home) overlooksReset(c *peerproto.Commit) bool {
 	return c.Base == 0 && c.Flags&peerproto.Marked == 0 && h.env.Leaders()[h.Shard].WasReset && h.env.View.MarksNewKeys(h.placement, h.env.Now)
 }
 
-// lost reports whether the record lacks the state of its latest commit, or may.
-func (h *home) lost(rec *replica.Record) bool { return len(rec.State) == 0 || h.forgetful(rec) }
+// lost reports whether the record lacks the state of its latest commit, or may, or lacks the rules to read it by.
+func (h *home) lost(rec *replica.Record) bool {
+	return len(rec.State) == 0 || h.forgetful(rec) || h.env.View.RulesFreed(rec.Rules)
+}
 
 // current returns a monitor's latest version. If that is not fit for a host to
 // build on, it first makes one that is. It fails while the rules are still on their way, or its pieces are in doubt.
@@ -63,6 +65,9 @@ func (h *home) resolveDoubt(key string) (ok bool) {
 
 // load puts a record's state in the set's monitor. A lost state loads as a new monitor.
 func (h *home) load(name string, rec *replica.Record) bool {
+	if h.env.View.RulesFreed(rec.Rules) { // it had expired, and an old disk has brought it back
+		rec.Rules, rec.State = h.env.NewestRules(), nil
+	}
 	entity, key := cluster.SplitKey(name)
 	rules := h.env.Rules(rec.Rules).Entity(entity)
 	if rules == nil {
@@ -92,6 +97,7 @@ func (h *home) settle(key string, rec *replica.Record, deadlines time.Duration) 
 
 // run is settle for a monitor that is not among the losses any more.
 func (h *home) run(key string, rec *replica.Record, deadlines time.Duration) bool {
+	freed := h.env.View.RulesFreed(rec.Rules)
 	if !h.load(key, rec) {
 		return false
 	}
@@ -101,6 +107,9 @@ func (h *home) run(key string, rec *replica.Record, deadlines time.Duration) boo
 	}
 	withdrawn := m.EndWithdrawn()
 	switch {
+	case freed:
+		m.Mark(verdict.StateLost, "an old disk brought this monitor back after its version of the rules had been freed")
+		c.Flags = peerproto.Reborn
 	case len(rec.State) == 0 && rec.Version != 0:
 		m.Mark(verdict.StateLost, "both machines that held this monitor's state are gone")
 		c.Flags = peerproto.Reborn

@@ -15,6 +15,10 @@ const surveySpans, surveyBytes = 8, 256 << 10
 // survey answers with the shard's counts, or with its newest verdicts. It commits nothing,
 // so a home that has just been deposed may leave out the last moments.
 func (h *home) survey(from cluster.NodeID, m *peerproto.Survey) {
+	if m.Census && m.Newest != 0 {
+		h.askUsage(asker{from, m.ID}, m.Newest)
+		return
+	}
 	if m.Census {
 		h.askCensus(asker{from, m.ID})
 		return

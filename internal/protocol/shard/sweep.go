@@ -106,7 +106,7 @@ func (h *home) attend(key string, rec *replica.Record, budget *int, expired []ex
 	case doubt, h.mayAwaitWithdrawn(key, rec):
 		*budget -= timerCost
 		h.scheduleAt(key, h.env.Now)
-	case old && h.isHeld(key, rec):
+	case old && (h.isHeld(key, rec) || h.awaitsEvents(key, rec)):
 	case old:
 		*budget -= expiryCost
 		return append(expired, expiry{key: own(key), header: rec.Header, next: rec.LastVerdict})
@@ -127,6 +127,11 @@ func (h *home) inDoubt(key string, rec *replica.Record) bool {
 
 func (h *home) pastRetention(key string, rec *replica.Record) bool {
 	return h.env.Now-rec.Touched > h.retention(key, rec)
+}
+
+// awaitsEvents reports whether a host has events for a monitor that came before its retention ran out.
+func (h *home) awaitsEvents(key string, rec *replica.Record) bool {
+	return h.timers.held.bound(key, h.env.Now, h.env.Now)-rec.Touched <= h.retention(key, rec)
 }
 
 func (h *home) retention(key string, rec *replica.Record) time.Duration {

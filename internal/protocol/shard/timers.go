@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
 )
@@ -25,6 +26,7 @@ type timers struct {
 	next time.Duration // nothing is due before this
 
 	grace grace
+	held  held
 
 	sweepAt     time.Duration // when the next sweep begins
 	sweepCursor string
@@ -44,6 +46,7 @@ type timers struct {
 	losses   losses
 	suspects suspects
 	pruning  pruning
+	usage    usage
 	// expiring has the expiries that are not done yet.
 	expiring []expiry
 	expired  bool // since the last empty Prune entry
@@ -68,7 +71,7 @@ func (h *home) resumeTimers() {
 // pause forgets the work whose premises another leader may change.
 func (t *timers) pause() {
 	t.interrupted = t.interrupted || !t.losses.owed.Empty() || t.losses.through > 0
-	t.losses = losses{}
+	t.losses, t.usage = losses{}, usage{}
 }
 
 // sweepSoon starts the review and the sweep again, for every monitor that the log has now.
@@ -113,22 +116,23 @@ func (st *seat) scheduleAt(key string, at time.Duration) {
 
 func (h *home) fireTimers() {
 	t, now := h.timers, h.env.Now
+	t.held.prune(now)
 	if !h.keepingUp() {
 		return
 	}
-	through := t.grace.serve(now)
-	if len(t.due) == 0 || now < t.next || h.set.settleBudget <= 0 || through == 0 {
+	through := min(t.grace.serve(now), now-limits.DeadlineSlack)
+	if len(t.due) == 0 || now < t.next || h.set.settleBudget <= 0 || through <= 0 {
 		return
 	}
 	var keys []string
 	t.next = now + time.Hour
 	for key, at := range maps.All(t.due) {
-		if at <= through {
+		if at <= through && at <= t.held.bound(key, through, now) {
 			keys = append(keys, key)
 		}
 		t.next = min(t.next, at)
 	}
-	t.next = max(t.next, now+timerSpacing)
+	t.next = max(t.next+limits.DeadlineSlack, now+timerSpacing)
 	slices.Sort(keys)
 	keys = keys[:min(len(keys), settlesPerLook)]
 	h.set.settleBudget -= len(keys)
@@ -139,7 +143,7 @@ func (h *home) fireTimers() {
 			delete(t.due, key)
 		case h.full():
 		case !h.waitQueue(key).active() || now > t.due[key]+graceAfterStart: // hosts in the queue go first
-			h.settle(key, &rec, through)
+			h.settle(key, &rec, t.held.bound(key, through, now))
 		}
 	}
 }

@@ -42,6 +42,8 @@ type Backend interface {
 	PutRules(ctx context.Context, after request.ChangeID, text string, entities ...cluster.Retention) (version uint64, err error)
 	// Withdraw stops a rule in every version, and returns once no further verdict of it can be published.
 	Withdraw(ctx context.Context, after request.ChangeID, entity, rule string) (version uint64, err error)
+	// FreeRules frees the versions of the rules that no monitor has. It needs a View.
+	FreeRules(ctx context.Context) error
 	// Census counts the unfinished monitors by the version of their rules.
 	Census(ctx context.Context) (request.Survey, error)
 	// AddSeen adds names to the view's Seen set.

@@ -52,7 +52,7 @@ func (s *Server) explanation(ctx context.Context, entity, key string) (any, erro
 	return explain.Explain(&in), nil
 }
 
-// rulesOfVersion returns nil for version 0, which a monitor shows while its state is out of reach.
+// rulesOfVersion returns nil for version 0, which a monitor shows while its state is out of reach, and for a freed one.
 func (s *Server) rulesOfVersion(ctx context.Context, entity string, version uint64) (*rules.Entity, error) {
 	if version > uint64(len(s.backend.Standing().View.Rules)) {
 		if err := s.backend.Confirm(ctx); err != nil {
@@ -60,7 +60,7 @@ func (s *Server) rulesOfVersion(ctx context.Context, entity string, version uint
 		}
 	}
 	view := s.backend.Standing().View
-	if version == 0 || version > uint64(len(view.Rules)) {
+	if version == 0 || version > uint64(len(view.Rules)) || view.RulesFreed(version) {
 		return nil, nil
 	}
 	text, err := view.RulesText(version)

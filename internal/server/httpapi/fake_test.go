@@ -192,6 +192,11 @@ func (f *fake) Monitor(_ context.Context, entity, key string) (request.Monitor, 
 
 func (*fake) LastChange(context.Context) (request.ChangeID, error) { return 0, nil }
 
+func (f *fake) FreeRules(context.Context) error {
+	f.change(func(s *Standing) { s.View.FreeRules(s.View.UnusedRules(func(uint64) bool { return false })) })
+	return nil
+}
+
 func (f *fake) Withdraw(_ context.Context, _ request.ChangeID, entity, rule string) (uint64, error) {
 	f.change(func(s *Standing) { s.View.Withdraw(entity, rule) })
 	return uint64(len(f.Standing().View.Rules)), nil

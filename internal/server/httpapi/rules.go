@@ -21,10 +21,8 @@ func (s *Server) putRules(c *change) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if view := s.backend.Standing().View; view != nil {
-		if full := view.RoomForRules(text); full != nil {
-			return nil, refusal(schema.TooLarge, "%v", full)
-		}
+	if err := s.makeRoom(c.r.Context(), text); err != nil {
+		return nil, err
 	}
 	version, err := c.ofRules(func(ctx context.Context, after request.ChangeID) (uint64, error) {
 		return s.backend.PutRules(ctx, after, string(text), retentionsOf(set)...)
@@ -34,6 +32,18 @@ func (s *Server) putRules(c *change) (any, error) {
 	}
 	s.log.Info("rules stored", "version", version, "from", c.r.RemoteAddr)
 	return schema.RulesVersion{Version: version}, nil
+}
+
+// makeRoom frees unused versions if a file needs their room. A small change fits even if that fails.
+func (s *Server) makeRoom(ctx context.Context, text []byte) error {
+	if view := s.backend.Standing().View; view == nil || !view.ShortOfRoom(text) {
+		return nil
+	}
+	err := s.backend.FreeRules(ctx)
+	if full := s.backend.Standing().View.RoomForRules(text); full != nil {
+		return cmp.Or(err, refusal(schema.TooLarge, "%v", full))
+	}
+	return nil
 }
 
 func retentionsOf(set *rules.Set) (list []cluster.Retention) {

@@ -25,6 +25,11 @@ func (n *node) Withdraw(ctx context.Context, after request.ChangeID, entity, rul
 	return n.changeRules(ctx, after, func(done func(uint64, error)) { n.core.Enter().Withdraw(entity, rule, done) })
 }
 
+// FreeRules implements httpapi.Backend.
+func (n *node) FreeRules(ctx context.Context) error {
+	return n.command(ctx, func(done func(error)) { n.core.Enter().FreeRules(done) })
+}
+
 // changeRules guards the time up to the start of a change. The control group guards the rest.
 func (n *node) changeRules(ctx context.Context, after request.ChangeID, start func(done func(uint64, error))) (uint64, error) {
 	return call(ctx, n, func(done func(uint64, error)) {

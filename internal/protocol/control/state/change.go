@@ -29,6 +29,7 @@ type Delta struct {
 	NewRules   []string         `proto:"10"`
 	NewSeen    []string         `proto:"11"`
 	Drops      []cluster.Drops  `proto:"12"` // all, but without the filters that the state before has
+	FreedRules []uint64         `proto:"25"` // versions that the state before has
 	// The rest are whole if they have changed, and otherwise empty.
 	Voters   []Voter           `proto:"13"`
 	Puts     []Put             `proto:"14"`
@@ -58,6 +59,11 @@ func Diff(old, next *State) Change {
 	d := Delta{
 		From: old.Index, To: next.Index, Cluster: next.Cluster, Mark: next.Mark, LastNode: next.LastNode,
 		ShardCount: uint16(len(next.Shards)), NewRules: next.Rules[len(old.Rules):], NewSeen: old.Unseen(next.Seen),
+	}
+	for version := uint64(1); version <= uint64(len(old.Rules)); version++ {
+		if next.RulesFreed(version) && !old.RulesFreed(version) {
+			d.FreedRules = append(d.FreedRules, version)
+		}
 	}
 	for _, n := range old.Nodes {
 		if next.Node(n.ID) == nil {
@@ -107,6 +113,7 @@ func (s *State) Apply(c Change) (*State, error) {
 	next := *s
 	next.Index, next.Cluster, next.Mark, next.LastNode = d.To, d.Cluster, d.Mark, d.LastNode
 	next.Rules = append(slices.Clip(s.Rules), d.NewRules...)
+	next.EraseRules(d.FreedRules)
 	next.AddSeen(d.NewSeen)
 	if d.Voters != nil {
 		next.Voters = d.Voters

@@ -56,7 +56,7 @@ func (s *State) Draft() *State {
 // Same reports whether the two states differ in nothing but their position.
 func (s *State) Same(o *State) bool {
 	return slices.Equal(s.Nodes, o.Nodes) && slices.Equal(s.Voters, o.Voters) && slices.Equal(s.Puts, o.Puts) &&
-		len(s.Rules) == len(o.Rules) && len(s.Seen) == len(o.Seen) &&
+		slices.Equal(s.Rules, o.Rules) && len(s.Seen) == len(o.Seen) &&
 		slices.EqualFunc(s.Drops, o.Drops, func(a, b cluster.Drops) bool { return a.ID == b.ID && a.Latest == b.Latest }) &&
 		reflect.DeepEqual(s.Settings, o.Settings) && len(changedShards(s, o)) == 0
 }

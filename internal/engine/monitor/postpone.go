@@ -1,0 +1,37 @@
+package monitor
+
+import "time"
+
+// Postpone has the deadlines that were set by a Fold at one time count from a later one, so that the time which
+// the fold took is not held against senders. It rewrites the whole state if there are any.
+func (m *Monitor) Postpone(from, to, pendingTimeout time.Duration) {
+	moved := false
+	move := func(deadline *time.Duration, lengths ...time.Duration) {
+		for _, d := range lengths {
+			if *deadline == later(from, d) {
+				*deadline, moved = later(to, d), true
+				return
+			}
+		}
+	}
+	for i := range m.waiting.waiters {
+		if w := &m.waiting.waiters[i]; !w.left {
+			move(&w.deadline, pendingTimeout)
+		}
+	}
+	for i := range m.instances.groups {
+		switch g := &m.instances.groups[i]; {
+		case g.fact == none:
+			move(&g.start, min(pendingTimeout, doubtGrace))
+		case !g.triggered.IsZero():
+			move(&g.start, pendingTimeout)
+		case len(g.rules) == 1:
+			move(&g.start, m.within(g.rules[0], g.triggered))
+		default:
+			move(&g.start, 0)
+		}
+	}
+	if moved {
+		m.compact()
+	}
+}

@@ -1,0 +1,127 @@
+package host
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+// maxReports is how many keys a host names between two renewals, besides those in long work.
+// More would feed an overload, so one report to each home then stands for all keys.
+const maxReports = 16
+
+// reports is what a host keeps track of to tell the homes of the events that wait here.
+type reports struct {
+	renewedAt time.Duration
+	named     int                              // since the last renewal
+	unnamed   map[cluster.NodeID]time.Duration // by home, when the oldest event arrived that no report has named
+}
+
+// ReportHeld tells the homes of the events that have waited here for long, so that no deadline
+// fires which they came in time for. It is due in every tick, after Tick.
+func (h *Host) ReportHeld() {
+	r, now := &h.reminders.reports, h.env.Now
+	for _, b := range h.residents.busy {
+		if now-b.since < youngOperation {
+			continue
+		}
+		switch s := b.resident; s.phase {
+		case lackingRules, fetching, queued, searching:
+			if now-s.reportedAt >= limits.HeldRenewal {
+				s.reportedAt = now
+				h.tellHolders(peerproto.Held{Key: s.key(), Since: s.heldSince()})
+			}
+		case acquiring, committing: // the home has the request, unless it must be repeated
+			if s.sentAt == now && now-s.heldSince() >= resendAfter {
+				h.report(peerproto.Held{Key: s.key(), Since: s.heldSince()})
+			}
+		case starting, parked:
+		}
+	}
+	if now-r.renewedAt >= limits.HeldRenewal {
+		h.reportUnnamed()
+		r.renewedAt, r.named, r.unnamed = now, 0, nil
+	}
+}
+
+// report names a key if there is room for that.
+func (h *Host) report(m peerproto.Held) {
+	switch r, shard := &h.reminders.reports, h.env.View.ShardOf(m.Key); {
+	case !h.serving(shard): // it will begin with a grace
+	case r.named < maxReports:
+		r.named++
+		h.tellHolders(m)
+	default:
+		h.leaveUnnamed(shard, m.Since)
+	}
+}
+
+// leaveUnnamed has the next report to a shard's home cover events that have waited since a time.
+func (h *Host) leaveUnnamed(shard int, since time.Duration) {
+	r := &h.reminders.reports
+	if r.unnamed == nil {
+		r.unnamed = map[cluster.NodeID]time.Duration{}
+	}
+	home, _ := h.env.Route(shard)
+	if known, ok := r.unnamed[home]; !ok || since < known {
+		r.unnamed[home] = since
+	}
+}
+
+// reportRefused is for the events of a batch that have had no place.
+func (h *Host) reportRefused(b *batch) {
+	var key []byte
+	for i := b.taken; i < len(b.Events); i++ {
+		if e := &b.Events[i]; i == b.taken || e.Key != b.Events[i-1].Key || e.Entity != b.Events[i-1].Entity {
+			key = cluster.AppendKey(key[:0], e.Entity, e.Key)
+			h.report(peerproto.Held{Key: string(key), Since: b.since, Refused: true})
+		}
+	}
+}
+
+// reportUnnamed covers the events that wait for a place, too, unless they have waited only a usual round.
+func (h *Host) reportUnnamed() {
+	r, now := &h.reminders.reports, h.env.Now
+	if b := h.queue.oldest(now); b != nil && now-b.since >= roundTime {
+		for shard := range h.env.Leaders() {
+			h.leaveUnnamed(shard, b.since)
+		}
+	}
+	for _, s := range h.ready.all() {
+		if s.operation != nil && now-s.events[0].since >= roundTime {
+			h.leaveUnnamed(s.shard, s.events[0].since)
+		}
+	}
+	for _, home := range slices.Sorted(maps.Keys(r.unnamed)) {
+		if h.env.View.Node(home).Working() {
+			m := peerproto.Held{Since: max(r.unnamed[home], now-giveUpAfter)}
+			h.env.Out.Send(home, m.Append(h.env.Out.Scratch(), peerproto.Route{}))
+		}
+	}
+}
+
+// tellHolders includes the one that does not lead, since it may take over at any moment.
+func (h *Host) tellHolders(m peerproto.Held) {
+	shard := h.env.View.ShardOf(m.Key)
+	_, route := h.env.Route(shard)
+	for _, holder := range h.env.View.Shards[shard].WithRole(cluster.States) {
+		if h.env.View.Node(holder).Working() {
+			h.env.Out.Send(holder, m.Append(h.env.Out.Scratch(), route))
+		}
+	}
+}
+
+// heldSince is when the oldest waiting event arrived. The queue is fair, so that need not be the first.
+func (v *operation) heldSince() time.Duration {
+	since := v.events[0].batch.since
+	for i := range v.events {
+		if b := v.events[i].batch; b.delegation == 0 { // the other host reports those
+			since = min(since, b.since)
+		}
+	}
+	return since
+}
