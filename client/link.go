@@ -45,6 +45,7 @@ type link struct {
 	retried       uint64          // how many those were, since the last tick's resending
 	due           bool            // a tick has passed: time to send later, and the drop filter
 	waiting       bool            // the writer has more to send, and wants to hear of answers
+	behind        bool            // the last batch left new items behind
 	deferrable    bool            // what the node was last told
 	heard         bool            // something was acknowledged since the last batch
 	acknowledged  bool            // or at any time
@@ -190,6 +191,10 @@ func (l *link) batch(b []byte, unreported bool) []byte {
 	s, now := l.sender, l.sender.now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.heard && !l.behind { // other keys go through as fast as they come
+		s.shed(&s.stalled)
+		s.shed(&l.later)
+	}
 	l.queueReportsAndRetries(unreported)
 	frame := -1 // where the open Events frame starts
 	// Only a prompt answer shows that no second node is needed. The other events stay deferrable, in frames of their own.
@@ -235,7 +240,7 @@ func (l *link) batch(b []byte, unreported bool) []byte {
 			l.awaitedFrom = l.base + uint64(len(l.sent))
 		}
 	}
-	l.waiting = unreported || s.hasUnsent()
+	l.waiting, l.behind = unreported || s.hasUnsent(), !s.backlog.empty()
 	b = l.appendDeferrable(b, now)
 	l.setAlarm(now)
 	if l.deferrable {
@@ -364,9 +369,8 @@ func (l *link) tryFirst() {
 func (l *link) leave() {
 	s := l.sender
 	for i := 1; i <= len(s.nodes) && !l.relieving; i++ {
-		index := (l.index + i) % len(s.nodes)
-		if conn, err := s.dial(l.ctx, index, s.timeout); err == nil {
-			l.yield(stream{conn, index}, errSilent)
+		if next, err := s.dialFrom(l.ctx, (l.index+i)%len(s.nodes)); err == nil {
+			l.yield(next, errSilent)
 			return
 		}
 	}

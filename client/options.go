@@ -33,7 +33,8 @@ type Options struct {
 	// adapts: no wait after 3 ms with no events, else 300 µs, or up to 100 ms while the node is slow to answer.
 	// An event that can decide a verdict ends the wait, though only once in each such time.
 	Linger time.Duration
-	// BufferBytes bounds the memory of unanswered events. Past it, new events are dropped. The default is 32 MiB.
+	// BufferBytes bounds the memory of unanswered events. Past it, new events are dropped.
+	// Those of stalled keys go first, once it is seven eighths full. The default is 32 MiB.
 	// The memory can pass this by an eighth, and for a few seconds double, if a part of a full buffer stalls.
 	BufferBytes int
 	// DropBytes bounds the memory of the notices that name dropped events.

@@ -23,6 +23,8 @@ const (
 	loneTimeout = 2 * time.Second
 	// answerLimit is the longest that a link waits for its oldest item. Nodes answer within 4 s of reading one.
 	answerLimit = limits.Answer
+	// Stalled events leave one of the buffer's reservedShare parts to the keys that are being acknowledged.
+	reservedShare = 8
 
 	minPause, maxPause   = 20 * time.Millisecond, time.Second // between failed rounds
 	minReturn, maxReturn = 2 * time.Second, time.Minute       // between attempts to go back to the first node
@@ -59,7 +61,8 @@ func (s *sender) run(ctx context.Context) {
 		var err error
 		tried := next.index
 		if next.conn == nil {
-			next.conn, err = s.dial(ctx, tried, s.timeout)
+			next, err = s.dialFrom(ctx, tried)
+			tried = next.index
 		}
 		if err == nil {
 			s.takeSecret(next.conn.Secret)
@@ -92,12 +95,6 @@ func (s *sender) run(ctx context.Context) {
 	if next.conn != nil {
 		next.conn.Close()
 	}
-}
-
-func (s *sender) dial(ctx context.Context, index int, timeout time.Duration) (*clientproto.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	return clientproto.DialDeciding(ctx, s.nodes[index], s.options.Token, s.options.TLS)
 }
 
 func (s *sender) takeSecret(secret string) {
@@ -187,6 +184,21 @@ func (s *sender) expire(it *item, now time.Duration) bool {
 	return true
 }
 
+// shed drops stalled events to keep a part of the buffer free for other keys.
+func (s *sender) shed(stalled *queue) {
+	var others queue
+	for events := &s.intake.events; events.used.Load() > events.limit-events.limit/reservedShare && !stalled.empty(); {
+		if it := stalled.pop(); it.kind == itemEvent {
+			s.giveUp(it, false)
+			s.intake.note(overflow)
+			s.wake()
+		} else {
+			others.push(it)
+		}
+	}
+	stalled.append(others)
+}
+
 // takeFilters returns items for the drop filters, unless those are empty or earlier ones are on their way.
 // The items' order is the number of drops that they account for together.
 func (s *sender) takeFilters() (items queue) {
@@ -220,5 +232,5 @@ func (s *sender) takeCount() *item {
 	if count == 0 {
 		return nil
 	}
-	return &item{kind: itemCount, order: dropped, data: clientproto.AppendNumber(nil, clientproto.Drops, count)}
+	return &item{kind: itemCount, order: dropped, data: clientproto.AppendDrops(nil, clientproto.DropCount{New: count, Total: dropped, Process: s.process})}
 }

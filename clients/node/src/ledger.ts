@@ -11,6 +11,8 @@ export const JOIN_TYPE = "rove.join";
 export const CLOSED = "rove: the client is closed";
 /** About what an item's objects take on the heap, beside its data. */
 const ITEM_OVERHEAD = 400;
+/** Stalled events leave one of so many parts of the buffer to the keys that are being acknowledged. */
+const RESERVED_SHARE = 8;
 
 /** What emitting made of an event. One that was dropped on the spot uses up its ID all the same. */
 export interface Receipt extends EventID {
@@ -77,6 +79,8 @@ export class Ledger {
   counting = false;
   /** Items to send, oldest first. */
   queue = new Queue<Item>();
+  /** The same for items that a node did not answer in time, perhaps because of their keys. */
+  stalled = new Queue<Item>();
   readonly flushes = new Set<Flush>();
 
   readonly #keys: KeyTable;
@@ -202,6 +206,28 @@ export class Ledger {
     return true;
   }
 
+  /** Drops stalled events to keep a part of the buffer free for other keys. */
+  shed(stalled: Queue<Item>): void {
+    const most = this.settings.bufferBytes * (1 - 1 / RESERVED_SHARE);
+    for (let left = stalled.length; left > 0 && this.counts.bufferedBytes > most; left--) {
+      const item = stalled.shift()!;
+      if (item.kind === Kind.events && !item.event.dropped) {
+        this.#unbuffer(item);
+        this.#drop(item, "the buffer is full");
+      } else stalled.push(item);
+    }
+  }
+
+  /** Forgets the items that are on no link, unless `keep` wants them. */
+  keepUnsent(keep: (item: Item) => boolean): void {
+    for (const queue of [this.stalled, this.queue]) queue.prepend(queue.takeAll().filter(keep));
+  }
+
+  /** How many items are on no link. */
+  get unsent(): number {
+    return this.queue.length + this.stalled.length;
+  }
+
   /** Takes an answer other than "retry". */
   settle(item: Item, result: number, cause: string): void {
     if (item.kind !== Kind.events) {
@@ -233,7 +259,7 @@ export class Ledger {
 
   /** Whether there is anything to send. */
   get busy(): boolean {
-    return this.queue.length > 0 || !this.#hasReported(this.counts);
+    return this.unsent > 0 || !this.#hasReported(this.counts);
   }
 
   #hasReported(drops: { dropped: number; filtered: number }): boolean {
@@ -242,10 +268,10 @@ export class Ledger {
 
   /** An item for the drops that no node has counted, if there are any. */
   takeCount(): Item | undefined {
-    const count = this.counts.dropped - this.#reported.dropped;
-    return count > 0
-      ? { kind: Kind.drops, data: new Writer(8).uint(count).bytes(), upTo: this.counts.dropped }
-      : undefined;
+    const upTo = this.counts.dropped;
+    if (upTo <= this.#reported.dropped) return undefined;
+    const data = new Writer(64).uint(upTo - this.#reported.dropped).uint(upTo);
+    return { kind: Kind.drops, data: data.text(this.settings.process).bytes(), upTo };
   }
 
   /** Items for the drop filters, unless those are empty or earlier ones are on their way. */
@@ -272,7 +298,7 @@ export class Ledger {
   /** Counts all that is unanswered, now and later, as dropped. */
   close(): void {
     this.closed = true;
-    this.queue = new Queue();
+    [this.queue, this.stalled] = [new Queue(), new Queue()];
     this.counts.dropped += this.stats().buffered;
     this.counts.bufferedBytes = 0;
     for (const flush of this.flushes) flush.done(new Error(CLOSED));

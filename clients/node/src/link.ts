@@ -3,6 +3,7 @@ import { decodeAnswers, encodeFrame, type Frame, Kind, Result, retainOf } from "
 import type { AnswerTimes } from "./lateness.js";
 import type { Item, Ledger } from "./ledger.js";
 import type { Settings } from "./options.js";
+import { Queue } from "./queue.js";
 
 /** How often a link that has work checks on its node, and resends what the node asked for again. */
 const TICK_MS = 250;
@@ -13,6 +14,8 @@ const LONE_TIMEOUT_MS = 2000;
 /** The longest that a link waits for its oldest item. Nodes answer within 4 s of reading one. */
 export const ANSWER_LIMIT_MS = 5000;
 const BATCH_BYTES = 128 << 10;
+/** Stalled items may fill one of so many parts of the window, so that other keys still have room. */
+const STALLED_SHARE = 4;
 /** Gives answers time to be read, in case it was this process that stood still. */
 const SECOND_LOOK_MS = 1;
 /** A link with more in flight is late through its own queue, which no other node should get too. */
@@ -29,6 +32,16 @@ export interface Shared {
   send(): void;
 }
 
+/** What a link tells its owner. */
+export interface Hooks {
+  /** Runs on each tick. */
+  onTick(): void;
+  /** Must end the link, but may first find another node. It goes on meanwhile, since perhaps only some keys are stalled. */
+  leave(): void;
+}
+
+export const SILENT = "it has stopped acknowledging events";
+
 /** Sends the ledger's items over one stream, and watches for a stall while any is unanswered. */
 export class Link {
   /** Whether the node has acknowledged anything. */
@@ -37,9 +50,12 @@ export class Link {
   active = false;
   /** Null holds the place of an item that the other link has taken. */
   readonly #sent = new Map<number, Item | null>();
+  /** The numbers of those that came from the ledger's stalled items. */
+  readonly #stalledItems = new Set<number>();
   #next = 0;
+  #leaving = false;
   /** Answered with "retry". */
-  #later: Item[] = [];
+  readonly #later = new Queue<Item>();
   /** One past the highest number that was answered, and that was handed over. */
   #answeredUpTo = 0;
   #handedUpTo = 0;
@@ -56,6 +72,8 @@ export class Link {
   #progressed = false;
   /** The node has acknowledged something since the last batch. */
   #heard = false;
+  /** The last batch left new items behind. */
+  #behind = false;
   /** Counted in ticks, so that a blocked event loop blames no node. */
   #stalledMs = 0;
   /** The number of the oldest unanswered item at the last tick, and how long it has been that. */
@@ -68,7 +86,7 @@ export class Link {
     private readonly connection: Connection,
     private readonly shared: Shared,
     private readonly timeoutMs: number,
-    private readonly onTick: () => void = () => {},
+    private readonly hooks: Hooks = { onTick: () => {}, leave: () => this.end(SILENT) },
   ) {
     [this.ledger, this.settings] = [shared.ledger, shared.settings];
     this.ledger.counts.connects++;
@@ -96,14 +114,25 @@ export class Link {
   putBack(): void {
     clearTimeout(this.#watch);
     clearTimeout(this.#alarm);
-    const again = [...this.#sent.values(), ...this.#later].filter((item) => item !== null);
-    this.ledger.counts.resent += again.length;
-    for (const item of [...again, ...this.ledger.queue.takeAll()].toReversed()) {
-      item.sentAt = undefined;
-      if (item.kind === Kind.drops)
-        this.ledger.counting = false; // a count is made afresh
-      else this.ledger.queue.prepend([item]);
+    const [again, overdue] = [[] as Item[], performance.now() - MIN_TIMEOUT_MS];
+    for (const [number, item] of this.#sent) {
+      if (!item) continue;
+      const stalled = this.#stalledItems.has(number) || (number < this.#answeredUpTo && item.sentAt! <= overdue);
+      (stalled ? this.#later : again).push(item);
     }
+    this.#requeue(again);
+    this.ledger.keepUnsent((item) => {
+      item.sentAt = undefined;
+      if (item.kind === Kind.drops) this.ledger.counting = false; // a count is made afresh
+      return item.kind !== Kind.drops;
+    });
+  }
+
+  /** Puts items at the front of the queue, and those that wait for a retry among the stalled ones. */
+  #requeue(again: Item[]): void {
+    this.ledger.counts.resent += again.length + this.#later.length;
+    this.ledger.queue.prepend(again);
+    for (const item of this.#later.takeAll()) this.ledger.stalled.push(item);
   }
 
   /**
@@ -112,18 +141,17 @@ export class Link {
    */
   handOver(to: Link): void {
     to.#taking = true;
-    const again = this.#later;
+    const again: Item[] = [];
     for (const [number, item] of this.#sent) {
       if (item?.kind !== Kind.events) continue;
       this.#sent.set(number, null);
-      again.push(item);
+      (this.#stalledItems.has(number) ? this.#later : again).push(item);
     }
-    for (const item of again) item.sentAt = undefined;
-    this.ledger.counts.resent += again.length;
+    for (const item of [...again, ...this.#later]) item.sentAt = undefined;
     this.#silent = true;
     this.shared.answerTimes.handedOver();
-    this.ledger.queue.prepend(again);
-    [this.#later, this.#handedUpTo, this.#timed] = [[], this.#next, undefined];
+    this.#requeue(again);
+    [this.#handedUpTo, this.#timed] = [this.#next, undefined];
   }
 
   /** "late" if the node is late with items that could be handed over, and "well" if it is fit to take some. */
@@ -161,18 +189,27 @@ export class Link {
     } = this;
     if (socket.destroyed) return;
     // A count that waits in a frozen node's socket would be counted twice once it is resent.
-    const alive = this.#heard || this.#sent.size + this.#later.length + ledger.queue.length === 0;
+    const alive = this.#heard || this.#sent.size + this.#later.length + ledger.unsent === 0;
     const count = alive && !ledger.counting && this.#sent.size < this.settings.window && ledger.takeCount();
     if (count) {
       ledger.counting = true;
       ledger.queue.prepend([count]);
     }
-    this.#heard = false;
+    if (this.#heard && !this.#behind) for (const stalled of [ledger.stalled, this.#later]) ledger.shed(stalled);
     socket.cork();
-    while (this.#sent.size < this.settings.window && ledger.queue.length > 0) this.#sendBatch();
+    while (this.#source) this.#sendBatch();
+    [this.#heard, this.#behind] = [false, ledger.queue.length > 0];
     socket.uncork();
     ledger.endFlushes();
     this.#keepWatch();
+  }
+
+  /** The queue that the next item comes from, if there is one with room in the window. */
+  get #source(): Queue<Item> | undefined {
+    const { queue, stalled } = this.ledger;
+    if (this.#sent.size >= this.settings.window) return undefined;
+    if (stalled.length > 0 && STALLED_SHARE * this.#stalledItems.size < this.settings.window) return stalled;
+    return queue.length > 0 ? queue : undefined;
   }
 
   #keepWatch(): void {
@@ -185,10 +222,12 @@ export class Link {
   #sendBatch(): void {
     const [events, now] = [[] as Buffer[], performance.now()];
     let report: Item | undefined;
-    for (let size = 0; !report && size < BATCH_BYTES && this.#sent.size < this.settings.window;) {
-      const item = this.ledger.queue.shift();
+    for (let size = 0; !report && size < BATCH_BYTES;) {
+      const source = this.#source;
+      const item = source?.shift();
       if (!item) break;
       if (this.ledger.expire(item, now)) continue;
+      if (source === this.ledger.stalled) this.#stalledItems.add(this.#next);
       item.sentAt ??= now;
       this.#timed ??= { number: this.#next, sentAt: now };
       this.#sent.set(this.#next++, item);
@@ -204,9 +243,8 @@ export class Link {
   }
 
   #queueDue(): void {
-    this.ledger.counts.resent += this.#later.length;
-    this.ledger.queue.prepend([...this.ledger.takeFilters(), ...this.#later]);
-    this.#later = [];
+    this.#requeue([]);
+    this.ledger.queue.prepend(this.ledger.takeFilters());
   }
 
   #receive({ kind, payload }: Frame): void {
@@ -223,6 +261,7 @@ export class Link {
         const item = this.#sent.get(number);
         if (item === undefined) throw new Error(`it answered item ${number}, which is not awaited`);
         this.#sent.delete(number);
+        this.#stalledItems.delete(number);
         this.#answeredUpTo = Math.max(this.#answeredUpTo, number + 1);
         if (item === null) {
           this.#progressed ||= result !== Result.retry;
@@ -258,8 +297,12 @@ export class Link {
     const [head] = this.#sent.keys();
     this.#headAgeMs = head !== undefined && head === this.#head ? this.#headAgeMs + TICK_MS : 0;
     this.#head = head;
-    this.onTick();
-    if (this.#shouldLeave()) return this.end("it has stopped acknowledging events");
+    this.hooks.onTick();
+    if (!this.#leaving && this.#shouldLeave()) {
+      this.#leaving = true;
+      this.hooks.leave();
+    }
+    if (this.connection.socket.destroyed) return;
     this.#queueDue();
     this.#keepWatch();
     this.shared.send();
@@ -268,7 +311,7 @@ export class Link {
   /** Whether a new stream would do better. */
   #shouldLeave(): boolean {
     const limit = performance.now() - ANSWER_LIMIT_MS;
-    if (this.#headAgeMs >= ANSWER_LIMIT_MS || this.#later.some((item) => item.sentAt! < limit)) return true;
+    if (this.#headAgeMs >= ANSWER_LIMIT_MS || [...this.#later].some((item) => item.sentAt! < limit)) return true;
     const timeoutMs = this.acknowledged ? MIN_TIMEOUT_MS : this.timeoutMs;
     if (this.settings.nodes.length === 1) return this.#stalledMs >= Math.max(timeoutMs, LONE_TIMEOUT_MS);
     return this.#stalledMs >= timeoutMs || (this.#later.length > 0 && this.#stalledMs > 0);

@@ -21,8 +21,13 @@ export class Queue<T> {
     return this.#front.pop();
   }
 
+  *[Symbol.iterator](): Iterator<T> {
+    yield* this.#front.toReversed();
+    yield* this.#back;
+  }
+
   takeAll(): T[] {
-    const all = this.#front.toReversed().concat(this.#back);
+    const all = [...this];
     [this.#front, this.#back] = [[], []];
     return all;
   }

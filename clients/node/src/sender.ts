@@ -2,12 +2,20 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Connection } from "./connection.js";
 import { AnswerTimes } from "./lateness.js";
 import type { Ledger } from "./ledger.js";
-import { ANSWER_LIMIT_MS, Link, MIN_TIMEOUT_MS } from "./link.js";
+import { ANSWER_LIMIT_MS, Link, MIN_TIMEOUT_MS, SILENT } from "./link.js";
 import { RoveError, type Settings } from "./options.js";
 import { Relief } from "./relief.js";
 
 const [MIN_PAUSE_MS, MAX_PAUSE_MS] = [20, 1000]; // between failed rounds of the nodes
 const [MIN_RETURN_MS, MAX_RETURN_MS] = [2000, 60_000]; // between attempts to go back to the first node
+
+const RETURNING = "the first node is back";
+
+/** A connection to one of the nodes, or why there is none. */
+interface Stream<T = Connection> {
+  readonly connection: T;
+  readonly index: number;
+}
 
 /** Chooses a node and keeps a link to it. With nothing to send it sets no timers. */
 export class Sender {
@@ -20,8 +28,8 @@ export class Sender {
   #stopped = false;
   #timeoutMs = MIN_TIMEOUT_MS;
   #returnMs = MIN_RETURN_MS;
-  /** A stream to the first node, once that is back. */
-  #first: Connection | undefined;
+  /** The stream that takes the place of the link. */
+  #successor: Stream | undefined;
   #dials = new AbortController();
   /** How long the dial took that has just failed. Unlike an open stream, a dial keeps the process alive. */
   heldProcessMs = 0;
@@ -53,7 +61,7 @@ export class Sender {
   stop(): void {
     this.#stopped = true;
     this.#link?.end("the client is closed");
-    this.#first?.socket.destroy();
+    this.#successor?.connection.socket.destroy();
     this.abortDials();
   }
 
@@ -68,17 +76,18 @@ export class Sender {
     let [index, failures] = [0, 0];
     this.#running = true;
     do {
-      const { cause, acknowledged } = await this.#visit(index);
+      const { connection, index: tried } = this.#successor ?? (await this.#dialFrom(index));
+      [this.#successor, index] = [undefined, tried];
+      const { cause, acknowledged } = await this.#visit(connection, index);
       if (this.#stopped) break;
       if (acknowledged) [failures, this.#timeoutMs] = [0, MIN_TIMEOUT_MS];
-      if (this.#first) {
-        index = 0;
-        continue;
-      }
+      if (cause.message === RETURNING) continue;
       this.settings.onError(new RoveError("connection", `node ${nodes[index]!.host}: ${cause.message}`));
       index = (index + 1) % nodes.length;
-      if (++failures % nodes.length === 0) await this.#rest(failures / nodes.length);
-    } while (!this.#stopped && (this.#first || this.ledger.busy || this.#lacksSecret));
+      if (++failures % nodes.length > 0) continue;
+      this.#timeoutMs = Math.min(2 * this.#timeoutMs, ANSWER_LIMIT_MS);
+      if (!this.#successor) await this.#rest(failures / nodes.length);
+    } while (!this.#stopped && (this.#successor || this.ledger.busy || this.#lacksSecret));
     this.#running = false;
   }
 
@@ -87,17 +96,18 @@ export class Sender {
     return this.settings.token !== "" && !this.settings.sealer.hasClusterSecret;
   }
 
-  async #visit(index: number): Promise<{ cause: Error; acknowledged: boolean }> {
-    const connection = this.#first ?? (await this.#dial(index, this.#timeoutMs));
-    this.#first = undefined;
+  async #visit(connection: Connection | Error, index: number): Promise<{ cause: Error; acknowledged: boolean }> {
     if (connection instanceof Error) return { cause: connection, acknowledged: false };
     if (this.#stopped) connection.socket.destroy();
     const opened = performance.now();
     let triedAt = opened;
-    const link = new Link(connection, this, this.#timeoutMs, () => {
-      if (index === 0 || performance.now() - triedAt < this.#returnMs) return;
-      triedAt = performance.now();
-      void this.#tryFirst(link);
+    const link: Link = new Link(connection, this, this.#timeoutMs, {
+      onTick: () => {
+        if (index === 0 || performance.now() - triedAt < this.#returnMs) return;
+        triedAt = performance.now();
+        void this.#tryFirst(link);
+      },
+      leave: () => void this.#leave(link, index),
     });
     const relief = new Relief(link, index, this.settings, (second) => new Link(second, this, MIN_TIMEOUT_MS));
     [this.#link, this.#relief] = [link, relief];
@@ -111,8 +121,33 @@ export class Sender {
     return { cause, acknowledged: link.acknowledged };
   }
 
-  async #dial(index: number, timeoutMs: number): Promise<Connection | Error> {
-    const [{ signal }, began] = [this.#dials, performance.now()];
+  /**
+   * Gives a node the present timeout to take a stream. After an outage that is long, so the next nodes are tried
+   * meanwhile, one more for each `MIN_TIMEOUT_MS`. It returns the first stream, or the given node's failure.
+   */
+  #dialFrom(first: number): Promise<Stream<Connection | Error>> {
+    const [{ nodes }, timeoutMs, ended] = [this.settings, this.#timeoutMs, new AbortController()];
+    const stop = AbortSignal.any([ended.signal, this.#dials.signal]);
+    const count = Math.min(nodes.length, Math.floor(timeoutMs / MIN_TIMEOUT_MS));
+    return new Promise((resolve) => {
+      const attempt = async (index: number): Promise<void> => {
+        const connection = await this.#dial(index, timeoutMs, stop);
+        if (ended.signal.aborted) {
+          if (!(connection instanceof Error)) connection.socket.destroy();
+        } else if (index === first || !(connection instanceof Error)) {
+          ended.abort();
+          resolve({ connection, index });
+        }
+      };
+      void attempt(first);
+      for (let i = 1; i < count; i++) {
+        setTimeout(() => stop.aborted || attempt((first + i) % nodes.length), i * MIN_TIMEOUT_MS).unref();
+      }
+    });
+  }
+
+  async #dial(index: number, timeoutMs: number, signal = this.#dials.signal): Promise<Connection | Error> {
+    const began = performance.now();
     try {
       return await Connection.open(this.settings.nodes[index]!, this.settings, timeoutMs, signal);
     } catch (error) {
@@ -130,22 +165,36 @@ export class Sender {
   /** Ends the link if the first node takes streams again. */
   async #tryFirst(link: Link): Promise<void> {
     const connection = await this.#dial(0, MIN_TIMEOUT_MS);
-    if (connection instanceof Error) return;
-    if (this.#link !== link || this.#stopped) {
-      connection.socket.destroy();
-      return;
-    }
-    this.#first = connection;
+    if (connection instanceof Error || !this.#yield(link, { connection, index: 0 }, RETURNING)) return;
     this.#returnMs = Math.min(2 * this.#returnMs, MAX_RETURN_MS);
-    link.end("the first node is back");
+  }
+
+  /** Ends the link once one of the next nodes has taken a stream, or none will. */
+  async #leave(link: Link, from: number): Promise<void> {
+    const [{ nodes }, { signal }] = [this.settings, this.#dials];
+    for (let i = 1; i <= nodes.length && this.#link === link && !signal.aborted; i++) {
+      const { connection, index } = await this.#dialFrom((from + i) % nodes.length);
+      if (!(connection instanceof Error)) return void this.#yield(link, { connection, index }, SILENT);
+    }
+    link.end(SILENT);
+  }
+
+  /** Ends the link in favour of another stream, and returns true, unless it is too late for that. */
+  #yield(link: Link, to: Stream, cause: string): boolean {
+    if (this.#link !== link || this.#stopped || this.#successor) {
+      to.connection.socket.destroy();
+      return false;
+    }
+    this.#successor = to;
+    link.end(cause);
+    return true;
   }
 
   async #rest(rounds: number): Promise<void> {
-    this.#timeoutMs = Math.min(2 * this.#timeoutMs, ANSWER_LIMIT_MS);
     const pause = Math.min(MIN_PAUSE_MS * 2 ** (rounds - 1), MAX_PAUSE_MS);
     await sleep((pause * (1 + Math.random())) / 2, undefined, { ref: false });
     if (this.#stopped) return;
-    const [{ queue }, now] = [this.ledger, performance.now()];
-    queue.prepend(queue.takeAll().filter((item) => !this.ledger.expire(item, now)));
+    const now = performance.now();
+    this.ledger.keepUnsent((item) => !this.ledger.expire(item, now));
   }
 }

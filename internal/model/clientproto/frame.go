@@ -88,7 +88,7 @@ func AppendNumber(b []byte, kind Kind, n uint64) []byte {
 	return b
 }
 
-// ReadNumber decodes the payload of a Drops, Deferral or Gap frame.
+// ReadNumber decodes the payload of a Deferral or Gap frame.
 func ReadNumber(payload []byte) (uint64, error) {
 	r := codec.NewReader(payload)
 	n := r.Uint()

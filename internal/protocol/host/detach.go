@@ -24,6 +24,7 @@ func (v *operation) detachEvents() {
 		if sink, ok := w.batch.Sink.(request.Detacher); ok {
 			alone := *w.batch
 			alone.Batch, alone.answered = sink.Detach(w.batch.Batch, w.index), false
+			alone.firstLine = w.index
 			w.batch, w.index = &alone, 0
 		}
 	}

@@ -39,7 +39,12 @@ func (h *Host) ReportHeld() {
 			if s.sentAt == now && now-s.heldSince() >= resendAfter {
 				h.report(peerproto.Held{Key: s.key(), Since: s.heldSince()})
 			}
-		case starting, parked:
+		case parked: // its shard may only seem stalled
+			if now-max(s.reportedAt, s.startedAt) >= resendAfter {
+				s.reportedAt = now
+				h.report(peerproto.Held{Key: s.key(), Since: s.heldSince()})
+			}
+		case starting:
 		}
 	}
 	if now-r.renewedAt >= limits.HeldRenewal {

@@ -44,6 +44,9 @@ type Host struct {
 	deciding   deciding
 	deferredAt time.Duration // of the last deferrable commit
 	reminders  reminders
+	stalls     stalls
+	unfinished unfinished
+	remainder  remainder
 
 	answered    []*batch // have had Done since their last Flush
 	spare       []*operation
@@ -69,7 +72,9 @@ type batch struct {
 	taken      int     // this many have left the queue
 	left       bool    // none is in the queue any more
 	answered   bool
-	delegation uint64 // its id, if the events are another host's
+	progress   *progress // of a large body, or nil
+	firstLine  int       // where its first event is in that
+	delegation uint64    // its id, if the events are another host's
 }
 
 // waiting is an event that has no result yet.
@@ -97,6 +102,9 @@ func (h *Host) Flush() {
 }
 
 func (h *Host) answer(w *waiting, result request.Result) {
+	if w.batch.progress != nil {
+		h.noteProgress(w, result)
+	}
 	if w.batch.Sink == nil { // a copy, or part of a delegation
 		return
 	}
@@ -163,7 +171,9 @@ func (h *Host) Tick() {
 		if s.limiter != nil && h.limiter.hasStalled(s.startedAt, now, h.commitTime()) {
 			s.freePlace()
 		}
+		h.watchStall(s)
 		switch {
+		case s.operation == nil:
 		case now-s.events[0].since >= giveUpAfter && h.mayOutlast(s):
 			h.outlast(s)
 		case now-s.events[0].since >= giveUpAfter:
@@ -176,6 +186,9 @@ func (h *Host) Tick() {
 		}
 	}
 	h.detachStalled()
+	if len(h.unfinished.bodies) > 0 {
+		h.unfinished.tick(now, h.env.View.SendersRetention())
+	}
 	h.shareBackground()
 	h.residents.forgetAged(now)
 	h.tidyPieceCaches()
@@ -197,15 +210,17 @@ func (h *Host) resendTimeout(p phase) time.Duration {
 func (h *Host) ViewChanged() {
 	h.limiter.fit(h.env.View, h.env.Now)
 	maps.DeleteFunc(h.env.Stats.HopsFrom, func(id cluster.NodeID, _ uint64) bool { return h.env.View.Node(id) == nil })
+	h.forgetLostProgress()
 	h.LeadersChanged()
 }
 
 // LeadersChanged repeats at once what was sent to a leader that has since been replaced.
 func (h *Host) LeadersChanged() {
 	h.lateness.owed = 0
+	h.stalls.leadersChanged(h.env.Leaders())
 	for _, b := range h.residents.busy {
 		switch s := b.resident; {
-		case s.phase == parked && h.serving(s.shard):
+		case s.phase == parked && h.answering(s.shard):
 			s.phase = starting
 			h.ready.push(s)
 		case s.phase > parked && (s.phase == lackingRules || s.serial != h.env.Leaders()[s.shard].Serial):

@@ -14,7 +14,7 @@ type phase uint8
 
 const (
 	starting     phase = iota // nothing is in flight
-	parked                    // nor will be, while its shard is not serving
+	parked                    // nor will be, while its shard is not serving, or is stalled
 	acquiring                 // the home was asked
 	lackingRules              // the monitor's rules have not reached this node, or are being compiled
 	fetching                  // the fold lacks pieces, and the home was asked for them
@@ -81,6 +81,7 @@ func (h *Host) endOperation(s *resident, keep bool) {
 // acknowledge answers the events that were folded, and then ends the operation or starts it again for the rest.
 func (h *Host) acknowledge(s *resident) {
 	h.reminders.served(s.shard, h.env.Now)
+	h.stalls.served(s.shard, s.waited(h.env.Now), h.env.Now)
 	for i := range s.events[:s.folded] {
 		h.answer(&s.events[i], s.events[i].result)
 	}

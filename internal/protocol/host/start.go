@@ -15,17 +15,24 @@ func (h *Host) Submit(r request.Batch) {
 		return
 	}
 	h.queue.add(b)
+	if b.isLarge() {
+		b.progress = h.unfinished.resume(b.Events, h.env.Now)
+		b.progress.awaited += len(b.Events)
+		h.dropRemainder(b.progress)
+	}
 }
 
 // Start sets off the monitors that have events waiting and nothing in flight, as far as the limiter allows.
 func (h *Host) Start() {
 	h.noticeLate()
+	h.unpark()
 	for light := h.queue.lightIsNext(); h.startReady(light) && h.queue.events > 0; h.admit() {
 		light = h.queue.lightIsNext()
 		if !h.limiter.hasRoom(light) {
 			break
 		}
 	}
+	h.goOn()
 	if h.queue.events > 0 {
 		h.queue.backedUpUntil = h.env.Now + backedUpFor
 	}
@@ -37,18 +44,27 @@ func (h *Host) admit() {
 	most := max(h.limiter.size-h.limiter.used, 1)
 	for h.queue.events > 0 && h.ready.len() < most {
 		b, from, to := h.queue.take(h.env.Now)
-		for i, name := range h.prefetchFor(b.Events[from:to]) {
-			s := h.residents.open(name)
-			if s.operation == nil {
-				h.beginOperation(s)
-			}
-			s.events = append(s.events, waiting{batch: b, index: from + i, since: b.since})
-			h.hurry(s)
-		}
-		if to == len(b.Events) {
+		if to == len(b.Events) { // first, since its last answer ends the use of its sink
 			h.dequeued(b)
 		}
+		for i, name := range h.prefetchFor(b.Events[from:to]) {
+			if b.settled(from + i) {
+				h.answer(&waiting{batch: b, index: from + i}, b.progress.results[from+i])
+				continue
+			}
+			h.enqueue(name, waiting{batch: b, index: from + i, since: b.since})
+		}
 	}
+}
+
+// enqueue adds an event to those that wait for its monitor.
+func (h *Host) enqueue(n name, w waiting) {
+	s := h.residents.open(n)
+	if s.operation == nil {
+		h.beginOperation(s)
+	}
+	s.events = append(s.events, w)
+	h.hurry(s)
 }
 
 // startReady reports whether it has started all that were ready.
@@ -60,8 +76,8 @@ func (h *Host) startReady(light bool) bool {
 		}
 		switch s := h.ready.all()[0]; {
 		case s.operation == nil || s.phase != starting: // it was given up while it waited
-		case !h.serving(s.shard):
-			s.phase = parked
+		case !h.answering(s.shard):
+			h.startStalled(s)
 		case h.limiter.hasRoom(light):
 			h.limiter.used++
 			s.limiter, s.startedAt = &h.limiter, h.env.Now
@@ -104,6 +120,7 @@ func (h *Host) tickAdmission() {
 	now := h.env.Now
 	h.queue.tick(now, h.limiter.size)
 	h.expireQueued()
+	h.stalls.tick(now, h.limiter.size)
 	h.limiter.tick(now, h.waiting(), h.resting())
 }
 

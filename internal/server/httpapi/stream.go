@@ -98,4 +98,4 @@ func (n streamNode) ConfirmedRules(ctx context.Context) (*rules.Set, error) {
 func (n streamNode) Submit(b request.Batch) { n.server.submit(n.Standing(), b.Events, b.Sink) }
 
 // CountDrops implements ingest.Node.
-func (n streamNode) CountDrops(count uint64) { n.server.drops.total.Add(count) }
+func (n streamNode) CountDrops(count clientproto.DropCount) { n.server.drops.count(count) }

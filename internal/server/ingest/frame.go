@@ -99,7 +99,7 @@ func (s *Server) takeFrame(st *Stream, kind clientproto.Kind, f *frame) error {
 		return nil
 	case clientproto.Drops:
 		defer s.recycleFrame(f)
-		count, err := clientproto.ReadNumber(f.payload)
+		count, err := clientproto.ReadDrops(f.payload)
 		if err != nil {
 			return fmt.Errorf("reading a count of drops: %w", err)
 		}

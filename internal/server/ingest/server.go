@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/sys/poll"
@@ -39,7 +40,7 @@ type Node interface {
 	// AddDropFilter marks every monitor of an entity that the filter claims, and returns once that is durable.
 	AddDropFilter(ctx context.Context, entity string, filter dropfilter.Filter) error
 	// CountDrops adds to the events that senders say they dropped.
-	CountDrops(count uint64)
+	CountDrops(count clientproto.DropCount)
 }
 
 // Server has one budget for all of a node's streams and bodies.

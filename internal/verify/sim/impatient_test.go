@@ -9,6 +9,7 @@ import (
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/verify/known"
 )
 
 // oneCore is about what the work costs on a slow virtual machine with a tunnelled network.
@@ -69,7 +70,6 @@ func (c *crowd) newImpatient() *impatient {
 // A short stall leaves hundreds of hosts waiting for one shard. What they send meanwhile must not keep it stalled.
 func TestWaitingHostsLetAShardRecover(t *testing.T) {
 	t.Parallel()
-	const run = 50
 	for _, tc := range []struct {
 		hosts, clients, keys int
 		stall, limit         time.Duration
@@ -80,32 +80,50 @@ func TestWaitingHostsLetAShardRecover(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint(tc.clients, " clients of ", tc.keys, " keys"), func(t *testing.T) {
 			t.Parallel()
-			c := newCrowdOn(t, tc.hosts, 20, 1)
-			c.Net.Delay, c.Net.Jitter, c.Costs, c.SyncTime = 2*ms, 4*ms, oneCore, 2*ms
-			var all []*impatient
-			for i := range tc.clients {
-				client := c.newImpatient()
-				all = append(all, client)
-				c.After(c.Between(0, tc.stall), func() {
-					for seq := range uint64(run) {
-						e := ev(fmt.Sprint("key", i%tc.keys), "e", fmt.Sprint("scanner", i), seq+1)
-						if seq == 0 && i > 0 && tc.keys == 1 {
-							e.After = []event.ID{{Source: fmt.Sprint("scanner", i-1), Seq: run}}
-						}
-						client.send(e)
-					}
-				})
-			}
-			c.home.Pause(true)
-			c.backup.Pause(true)
-			c.Run(tc.stall)
-			c.home.Pause(false)
-			c.backup.Pause(false)
+			c, recovered := stallUnderCrowd(t, tc.hosts, tc.clients, tc.keys, tc.stall)
 			began := c.Now
-			c.await(tc.limit, "every event is acknowledged", func() bool {
-				return !slices.ContainsFunc(all, func(client *impatient) bool { return len(client.waiting) > 0 })
-			})
+			c.await(tc.limit, "every event is acknowledged", recovered)
 			t.Logf("it took %v", c.Now-began)
 		})
+	}
+}
+
+func TestHundredsOfClientsLetAShardRecover(t *testing.T) {
+	t.Parallel()
+	const limit = 5 * time.Second
+	c, recovered := stallUnderCrowd(t, 400, 400, 400, 4*time.Second)
+	var down error
+	if !c.RunUntil(limit, recovered) {
+		down = fmt.Errorf("events still wait %v after the stall", limit)
+	}
+	known.Bug(t, down)
+}
+
+// stallUnderCrowd pauses both holders of the only shard while clients begin to send. recovered reports whether all is acknowledged.
+func stallUnderCrowd(t *testing.T, hosts, clients, keys int, stall time.Duration) (_ *crowd, recovered func() bool) {
+	const run = 50
+	c := newCrowdOn(t, hosts, 20, 1)
+	c.Net.Delay, c.Net.Jitter, c.Costs, c.SyncTime = 2*ms, 4*ms, oneCore, 2*ms
+	var all []*impatient
+	for i := range clients {
+		client := c.newImpatient()
+		all = append(all, client)
+		c.After(c.Between(0, stall), func() {
+			for seq := range uint64(run) {
+				e := ev(fmt.Sprint("key", i%keys), "e", fmt.Sprint("scanner", i), seq+1)
+				if seq == 0 && i > 0 && keys == 1 {
+					e.After = []event.ID{{Source: fmt.Sprint("scanner", i-1), Seq: run}}
+				}
+				client.send(e)
+			}
+		})
+	}
+	c.home.Pause(true)
+	c.backup.Pause(true)
+	c.Run(stall)
+	c.home.Pause(false)
+	c.backup.Pause(false)
+	return c, func() bool {
+		return !slices.ContainsFunc(all, func(client *impatient) bool { return len(client.waiting) > 0 })
 	}
 }

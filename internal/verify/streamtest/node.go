@@ -163,8 +163,8 @@ func (n *Node) take(kind clientproto.Kind, payload []byte, answer func(clientpro
 		answer(clientproto.Acked, "")
 		return err
 	case clientproto.Drops:
-		count, err := clientproto.ReadNumber(payload)
-		n.dropped += count
+		count, err := clientproto.ReadDrops(payload)
+		n.dropped += count.New
 		answer(clientproto.Acked, "")
 		return err
 	}
