@@ -14,6 +14,6 @@ A caller that has news at `CloseSend` first sends it in a call to a method that 
 
 **Cost.** A prepared message is copied, and compressed again, when it has news to carry. A `CloseSend` with news takes a round trip for each server that it tries, up to 64 or 1 s, and metrics count those calls as unimplemented. `ServerOptions` installs a stats handler.
 
-**Test.** `TestAHeaderCarriesOrder`, `TestPreparedMessagesCarryOrder`, `TestAHalfCloseCarriesOrder` and `TestAHalfCloseFindsItsServer` all lacked the payment without the fix. `TestAHalfCloseWithNoNewsMakesNoCall` showed that the handler's own tokens had counted as news. `TestAHalfCloseCarriesOrderThroughABalancer` is marked as a known bug.
+**Test.** `TestAHeaderCarriesOrder`, `TestPreparedMessagesCarryOrder`, `TestAHalfCloseCarriesOrder` and `TestAHalfCloseFindsItsServer` all lacked the payment without the fix. `TestAHalfCloseWithNoNewsMakesNoCall` showed that the handler's own tokens had counted as news. `TestAHalfCloseCarriesOrderThroughABalancer` is marked as a known bug. So is `TestAHeaderThatIsSentByItsContextCarriesOrder`, since `grpc.SendHeader` goes round the interceptor; no fix was tried.
 
 **Rerun.** 0 of 40 were violated. Of 200 concurrent uploads each, all were satisfied with one server, with three in turn, and with one behind nginx. With nginx balancing three, 150 were violated, and 150 misses were reported.

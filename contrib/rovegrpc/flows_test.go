@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"rove.example/rove/client"
+	"rove.example/rove/internal/verify/known"
 )
 
 func paysInSecondMessage(c *conversation, stream grpc.ServerStream) error {
@@ -123,4 +124,31 @@ func TestAHandlersOwnErrorMarksNobody(t *testing.T) {
 			t.Errorf("after %v and %v, the release follows %q", unary, upload, past)
 		}
 	}
+}
+
+func TestAStreamCarriesOrderToALateBranch(t *testing.T) {
+	c := converse(t, paysInSecondMessage)
+	stream := c.open()
+	c.receive(stream, 1)
+	reader := client.Fork(c.ctx)
+	c.receive(stream, 2)
+	c.caller.Emit(reader, "parcel", "P1", "released")
+	known.Bug(t, c.unlinked())
+}
+
+func TestAHeaderThatIsSentByItsContextCarriesOrder(t *testing.T) {
+	c := converse(t, func(c *conversation, stream grpc.ServerStream) error {
+		c.callee.Emit(stream.Context(), "parcel", "P1", "paid")
+		return errors.Join(grpc.SendHeader(stream.Context(), nil), stream.RecvMsg(&wrapperspb.StringValue{}))
+	})
+	must(c.open().Header())
+	c.caller.Emit(c.ctx, "parcel", "P1", "released")
+	known.Bug(t, c.unlinked())
+}
+
+func (c *conversation) unlinked() error {
+	if c.pastOfRelease() == "" {
+		return errors.New("the release neither follows the payment nor is marked")
+	}
+	return nil
 }
