@@ -218,6 +218,9 @@ func (w *world) await(call func(done func(error))) (err error) {
 
 func (w *world) putRules(m *machine, text string) (version uint64, err error) {
 	w.t.Helper()
+	if err := w.await(m.Confirm); err != nil { // as a node does, since a put must follow the last change
+		return 0, err
+	}
 	err = w.await(func(done func(error)) {
 		m.PutRules(text, func(v uint64, err error) { version = v; done(err) })
 	})
