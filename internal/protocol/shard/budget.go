@@ -22,6 +22,8 @@ type budgets struct {
 	renewedAt time.Duration
 
 	promptAfter time.Duration // no catalog is read on the spot before then
+
+	floods floods
 }
 
 func (b *budgets) renew(now time.Duration) {

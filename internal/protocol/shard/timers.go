@@ -143,7 +143,7 @@ func (h *home) fireTimers() {
 			delete(t.due, key)
 		case h.full():
 		case !h.waitQueue(key).active() || now > t.due[key]+graceAfterStart: // hosts in the queue go first
-			h.settle(key, &rec, t.held.bound(key, through, now))
+			h.settleInTurn(key, &rec, t.held.bound(key, through, now))
 		}
 	}
 }
