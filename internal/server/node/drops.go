@@ -4,17 +4,12 @@ import (
 	"context"
 
 	"rove.example/rove/internal/model/dropfilter"
-	"rove.example/rove/internal/model/request"
 )
 
-// AddDropFilter implements httpapi.Backend.
+// AddDropFilter implements httpapi.Backend. A cluster with no rules takes none, since it may yet give its disks up.
 func (n *node) AddDropFilter(ctx context.Context, entity string, f dropfilter.Filter) error {
-	return n.command(ctx, func(done func(error)) {
-		c := n.core.Enter()
-		if c.View() == nil {
-			done(request.ErrUnavailable)
-			return
-		}
-		c.Control().AddDropFilter(entity, f, done)
-	})
+	if err := n.checkRuled(ctx); err != nil {
+		return err
+	}
+	return n.command(ctx, func(done func(error)) { n.core.Enter().Control().AddDropFilter(entity, f, done) })
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/client"
 	"rove.example/rove/internal/model/cluster"
 )
 
@@ -82,7 +83,11 @@ func TestClusterWithoutRulesGivesNoSureAnswerAndYields(t *testing.T) {
 	runNodes(t, peers[3:6], https[3:6], peers[3:6])
 	awaitAnswer(t, "PUT", https[0], "/v1/rules", "entity: p\nrules:\n  - {name: r, when: t, require: a}\n", http.StatusOK, "")
 	awaitAnswer(t, "GET", https[0], "/v1/monitors/p/k", "", http.StatusNotFound, "")
-	for _, path := range []string{"/v1/monitors/p/k", "/v1/verdicts"} {
+	var end struct{ Cursor string }
+	if err := json.NewDecoder(strings.NewReader(awaitAnswer(t, "GET", https[0], "/v1/verdicts", "", http.StatusOK, "complete"))).Decode(&end); err != nil {
+		t.Fatal(err)
+	}
+	for _, path := range []string{"/v1/monitors/p/k", "/v1/verdicts", "/v1/verdicts?follow=true&after=" + end.Cursor} {
 		awaitAnswer(t, "GET", https[3], path, "", http.StatusServiceUnavailable, "no rules yet")
 	}
 
@@ -132,4 +137,33 @@ func TestSeedsDoNotFoundWhileANodeOfAnotherReleaseCalls(t *testing.T) {
 	}
 	hangUp()
 	awaitAnswer(t, "GET", https[0], "/readyz", "", http.StatusOK, "")
+}
+
+// Such a cluster may yield, and its filters would go with its stores.
+func TestClusterWithoutRulesLeavesDropsWithTheClient(t *testing.T) {
+	t.Parallel()
+	addrs := freeAddrs(t, "127.0.22.3", 6)
+	peers, https := addrs[:3], addrs[3:]
+	runNodes(t, peers, https, peers)
+	awaitAnswer(t, "GET", https[0], "/v1/verdicts", "", http.StatusServiceUnavailable, "no rules yet")
+	c, err := client.New(client.Options{Name: "app", Nodes: []string{"http://" + https[0]}, OnError: func(error) {}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Emit(t.Context(), "p", "k", "t")
+	for end := time.Now().Add(time.Minute); c.Stats().Dropped == 0 && time.Now().Before(end); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	closed := make(chan error, 1)
+	go func() { closed <- c.Close(t.Context()) }()
+	select {
+	case err := <-closed:
+		t.Fatalf("the client has nothing left to tell: %v", err)
+	case <-time.After(2 * time.Second):
+	}
+	awaitAnswer(t, "PUT", https[0], "/v1/rules", "entity: p\nrules:\n  - {name: r, when: t, require: a}\n", http.StatusOK, "")
+	if <-closed == nil {
+		t.Error("Close did not tell of the drop")
+	}
+	awaitAnswer(t, "GET", https[0], "/v1/monitors/p/k", "", http.StatusOK, `"dropped"`)
 }

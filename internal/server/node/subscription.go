@@ -1,7 +1,9 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -91,6 +93,9 @@ func (n *node) Subscribe(after string, wanted request.Selection) (httpapi.Subscr
 			done(err)
 		})
 	})
+	if errors.Is(err, request.ErrBadCursor) { // it may be of the real cluster
+		err = cmp.Or(n.checkRuled(context.Background()), err)
+	}
 	if err != nil {
 		s.Close()
 		return nil, err
