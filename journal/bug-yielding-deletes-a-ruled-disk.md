@@ -8,4 +8,4 @@
 
 **Fix.** The view with the first rules is saved at once. And a store that is given up is kept, as `store.discarded`. The scenario keeps its rules, since without them yielding is right.
 
-**Test.** `TestTheFirstRulesAreSavedAtOnce` had nodes working with rules that their disks lacked without the fix.
+**Test.** `TestRulesAreSavedAtOnce` had nodes working with rules that their disks lacked without the fix.

@@ -25,6 +25,8 @@ const (
 	maxStoredRules = 48 << 20
 	// smallChange is what a packed version may take even past maxPackedRules, so that a mistake can still be mended.
 	smallChange = 16 << 10
+	// skippedVersions is more than a node is taken to miss while it is away.
+	skippedVersions = 1000
 )
 
 // ErrRulesFull reports that the cluster can take no more versions of the rules.
@@ -72,6 +74,19 @@ func (v *View) appendRules(text []byte) {
 	v.Rules = append(v.Rules, stored)
 }
 
+// SkipVersions is for a draft that may lack the last versions of the rules. Monitors name theirs by number, so those
+// numbers count as freed, and never come again. The rules in force go on as a version after them.
+func (v *View) SkipVersions() {
+	newest := uint64(len(v.Rules))
+	text, err := v.RulesText(newest)
+	if newest == 0 || err != nil {
+		return
+	}
+	v.Rules = slices.Concat(v.Rules, slices.Repeat([]string{freedMark}, skippedVersions))
+	v.appendRules(text)
+	v.extendWithdrawals(newest)
+}
+
 // ShortOfRoom reports whether unused versions should be freed before text is stored.
 func (v *View) ShortOfRoom(text []byte) bool {
 	all, packed := v.rulesBytes()
@@ -90,7 +105,7 @@ func (v *View) RoomForRules(text []byte) error {
 	return fmt.Errorf("%w: the versions that monitors still use take %d MiB. The newest stays in force", ErrRulesFull, all>>20)
 }
 
-// RulesFreed reports whether a version is gone, since no monitor had it.
+// RulesFreed reports whether a version is gone, since no monitor had it or a recover skipped it.
 func (v *View) RulesFreed(version uint64) bool {
 	return version != 0 && version <= uint64(len(v.Rules)) && v.Rules[version-1] == freedMark
 }

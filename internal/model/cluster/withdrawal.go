@@ -18,16 +18,24 @@ func (v *View) Withdraw(entity, rule string) {
 		return
 	}
 	v.appendRules(text)
+	v.extendWithdrawals(newest)
 	list := []Withdrawal{{entity, rule, newest + 1}}
 	for _, w := range v.Withdrawals {
-		if w.Through == newest {
-			w.Through++
-		}
 		if w.Entity != entity || w.Rule != rule {
 			list = append(list, w)
 		}
 	}
 	v.Withdrawals = list
+}
+
+// extendWithdrawals keeps the rules that are withdrawn from a version out of the newest too, which repeats it.
+func (v *View) extendWithdrawals(repeated uint64) {
+	v.Withdrawals = slices.Clone(v.Withdrawals)
+	for i := range v.Withdrawals {
+		if w := &v.Withdrawals[i]; w.Through == repeated {
+			w.Through = uint64(len(v.Rules))
+		}
+	}
 }
 
 // Withdrawn reports whether a rule gives no verdicts on the monitors of a version.

@@ -14,7 +14,7 @@ type disk struct {
 	begun, synced           uint64
 	begunIndex, syncedIndex uint64 // the state's index in those saves
 	begunAt                 time.Duration
-	begunRuled              bool // the last save has rules
+	begunRules              int  // the newest version in the last save
 	wanted                  bool // something waits for the next save
 }
 
@@ -43,14 +43,14 @@ func (c *Control) persist(changed bool) uint64 {
 }
 
 // flushDisk saves at once for Raft. A state that is already committed can wait, unless it
-// brings the first rules: a disk that has none is taken to hold no event.
+// brings rules: a disk needs them to read its monitors, and one that has none is taken to hold no event.
 func (c *Control) flushDisk() {
-	d, ruled := &c.disk, len(c.state.Rules) > 0
-	due := d.wanted || d.begunIndex != c.state.Index && (c.now-d.begunAt >= lazySave || d.begun == 0 || ruled && !d.begunRuled)
+	d, rules := &c.disk, len(c.state.Rules)
+	due := d.wanted || d.begunIndex != c.state.Index && (c.now-d.begunAt >= lazySave || d.begun == 0 || rules != d.begunRules)
 	if !due || d.synced < d.begun || c.state.Index == 0 {
 		return
 	}
-	d.begun, d.begunIndex, d.begunAt, d.begunRuled, d.wanted = d.begun+1, c.state.Index, c.now, ruled, false
+	d.begun, d.begunIndex, d.begunAt, d.begunRules, d.wanted = d.begun+1, c.state.Index, c.now, rules, false
 	c.env.Save(seal(savedState{c.cfg.Name, c.Now(c.now), c.voter.logID, c.ownLog().Stored(), c.state.Whole(), c.missed, c.lineage, c.restore.savedRestore}))
 }
 

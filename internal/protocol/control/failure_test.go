@@ -226,7 +226,9 @@ func TestWipedFoundersDoNotFoundAgainAndRecoverGoesOn(t *testing.T) {
 			t.Fatal(err)
 		}
 		w.settle()
-		if s := w.newest.Shards[0]; s.Lost || s.Resets != 1 || s.ResetAt == 0 || len(w.newest.Rules) != 1 {
+		first, _ := w.newest.RulesText(1)
+		inForce, _ := w.newest.RulesText(uint64(len(w.newest.Rules)))
+		if s := w.newest.Shards[0]; s.Lost || s.Resets != 1 || s.ResetAt == 0 || string(first) != "kept" || string(inForce) != "kept" {
 			t.Fatalf("after the shards' recovery: %+v", s)
 		}
 	}

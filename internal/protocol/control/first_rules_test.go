@@ -5,21 +5,24 @@ import (
 	"testing"
 )
 
-// A node whose disk shows no rules gives its store up to any other cluster that it meets, so the disk must not lag in that.
-func TestTheFirstRulesAreSavedAtOnce(t *testing.T) {
+// A node whose disk shows no rules gives its store up to any other cluster that it meets, and one that lacks
+// a version can't read the monitors that it stores. So the disk must not lag in either.
+func TestRulesAreSavedAtOnce(t *testing.T) {
 	w := running(t, 1, 8, 16)
 	for _, m := range w.nodes {
 		if err := w.await(func(done func(error)) { m.AddSeen([]string{m.name}, done) }); err != nil { // every node has just saved
 			t.Fatal(err)
 		}
 	}
-	if _, err := w.putRules(w.nodes[0], "the first rules"); err != nil {
-		t.Fatal(err)
-	}
-	w.run(200 * ms)
-	for _, m := range w.nodes {
-		if len(m.View().Rules) > 0 && !bytes.Contains(m.disk, []byte("the first rules")) {
-			t.Errorf("%s works with rules that its disk lacks", m.name)
+	for i, text := range []string{"the first rules", "later rules"} {
+		if _, err := w.putRules(w.nodes[0], text); err != nil {
+			t.Fatal(err)
+		}
+		w.run(200 * ms)
+		for _, m := range w.nodes {
+			if len(m.View().Rules) > i && !bytes.Contains(m.disk, []byte(text)) {
+				t.Errorf("%s works with %s, which its disk lacks", m.name, text)
+			}
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"rove.example/rove/internal/protocol/control/state"
 )
 
-// A recovery moves the index, the term and the node ids past any that the lost group can have used.
+// A recovery moves the index, the term, the node ids and the version of the rules past any that the lost group can have used.
 const (
 	recoveryIndexes = 1 << 32
 	recoveryTerms   = consensus.Era << 10
@@ -97,6 +97,7 @@ func (c *Control) refound(r *recovery) {
 	last := states[len(states)-1]
 	s := last.Draft()
 	s.LastNode += recoveryNodes
+	s.SkipVersions()
 	for i, n := range s.Nodes {
 		if _, answered := r.disks[n.Addr]; !answered && n.Working() {
 			s.Nodes[i].State = cluster.Down

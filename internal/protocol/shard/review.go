@@ -37,7 +37,7 @@ func (h *home) review(standing replica.Standing) {
 
 // mayOweMarks reports whether a monitor without a deadline can be in doubt. Reading them all would take most of a sweep.
 func (h *home) mayOweMarks() bool {
-	return h.replica.Origin() != 0 || h.placement.Resets > 0 || len(h.env.View.Drops) > 0
+	return h.replica.Origin() != 0 || h.placement.Resets > 0 || len(h.env.View.Drops) > 0 || len(h.env.View.Gaps) > 0
 }
 
 // walkIndex visits a chunk of the monitors whose standing in the index is wanted, as far as the

@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/env"
@@ -65,11 +66,11 @@ func (h *home) resolveDoubt(key string) (ok bool) {
 
 // load puts a record's state in the set's monitor. A lost state loads as a new monitor.
 func (h *home) load(name string, rec *replica.Record) bool {
-	if h.env.View.RulesFreed(rec.Rules) { // it had expired, and an old disk has brought it back
-		rec.Rules, rec.State = h.env.NewestRules(), nil
-	}
 	entity, key := cluster.SplitKey(name)
 	rules := h.env.Rules(rec.Rules).Entity(entity)
+	if h.env.View.RulesFreed(rec.Rules) { // a recover lost them, or an old disk has brought an expired monitor back
+		rules = h.startOver(entity, rec)
+	}
 	if rules == nil {
 		return false
 	}
@@ -83,6 +84,21 @@ func (h *home) load(name string, rec *replica.Record) bool {
 		h.set.monitor.Use(h.pieceCache(name))
 	}
 	return true
+}
+
+// startOver drops the state of a record whose rules are gone, and returns the newest for it, or nil while they are on their way.
+// If they lack its entity, it keeps its number and runs under no rule. So it can be marked now, and starts over once the entity is back.
+func (h *home) startOver(entity string, rec *replica.Record) *rules.Entity {
+	newest := h.env.Rules(h.env.NewestRules())
+	if newest == nil {
+		return nil
+	}
+	rec.State = nil
+	if newest.Entity(entity) == nil {
+		return &rules.Entity{Name: entity}
+	}
+	rec.Rules = h.env.NewestRules()
+	return newest.Entity(entity)
 }
 
 // settle runs a monitor at its home: it marks what the monitor may have missed,
@@ -108,8 +124,11 @@ func (h *home) run(key string, rec *replica.Record, deadlines time.Duration) boo
 	withdrawn := m.EndWithdrawn()
 	switch {
 	case freed:
-		m.Mark(verdict.StateLost, "an old disk brought this monitor back after its version of the rules had been freed")
+		m.Mark(verdict.StateLost, "the cluster no longer has the version of the rules that this monitor was born under")
 		c.Flags = peerproto.Reborn
+		if h.env.View.RulesFreed(rec.Rules) { // nothing is left to do for it
+			c.Flags |= peerproto.Ended
+		}
 	case len(rec.State) == 0 && rec.Version != 0:
 		m.Mark(verdict.StateLost, "both machines that held this monitor's state are gone")
 		c.Flags = peerproto.Reborn

@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/core"
+)
+
+// recoverFromBefore has a node that knows nothing of some work found the control group anew. The others then come back with their disks.
+func (s *stage) recoverFromBefore(work func()) {
+	s.t.Helper()
+	s.Run(3 * time.Second)
+	behind := s.Nodes[slices.IndexFunc(s.Nodes, func(n *Node) bool { return !slices.Contains(s.members(), n) })]
+	behind.Kill()
+	work()
+	s.Run(3 * time.Second)
+	s.cutPower()
+	behind.Start()
+	s.Run(10 * time.Second)
+	behind.Do(func(c *core.Core) { c.Control().Recover(func(error) {}) })
+	s.Run(5 * time.Second)
+	s.startAllBut(behind)
+	s.Run(markWithin)
+	s.await(time.Minute, "the cluster is whole", s.Healthy)
+}
+
+// The two files differ only in the name of a type, so a state of one can be read by the other.
+func TestMonitorsOfRulesThatARecoverLostAreMarked(t *testing.T) {
+	t.Parallel()
+	needs := func(entity, kind string) string {
+		return "entity: " + entity + "\nrules:\n  - {name: r, when: shipped, require: " + kind + "}\n"
+	}
+	for name, before := range map[string]string{"known entity": needs(Entity, "packed"), "new entity": needs("other", "packed")} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := stageOfNine(t)
+			_ = s.PutRules(before)
+			s.recoverFromBefore(func() {
+				_ = s.PutRules(needs(Entity, "opened"))
+				s.ack(s.home, ev("k", "opened", "s", 1))
+			})
+			s.wantVerdicts("k * inconclusive state_lost")
+			s.wantMonitor(s.home, "k", request.Inconclusive, 0)
+			_ = s.PutRules(needs(Entity, "approved"))
+			s.ack(s.home, ev("k", "shipped", "s", 2))
+			s.Run(Timeouts.Pending + markWithin)
+			all, err := s.ReadAll()
+			if err != nil || len(all) != 2 || slices.ContainsFunc(all, func(v verdict.Verdict) bool { return v.Outcome != verdict.Inconclusive }) {
+				t.Errorf("the verdicts are %v (%v)", all, err)
+			}
+		})
+	}
+}

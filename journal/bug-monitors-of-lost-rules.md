@@ -1,0 +1,17 @@
+# Monitors of rules that a recover had lost were read by other rules
+
+**Found** by a second tester of the operator's tools, from a lead that the fix for thawed nodes had left. `rove recover` went on from a view that lacked the last put, while the shards' disks had monitors that were born under it.
+Their events got 503 until that number of a version came again. Then 150 of 150 got `satisfied`, "matched approved (a:2)", where a:2 had been `opened`. 56 of those keys had no mark.
+
+**Cause.** A monitor names its rules by number, and its state names types by their place in that file. A recover used the numbers again.
+Also, a node that does not vote saved a second put up to 2 s late, so a power cut and the loss of the voters were enough.
+
+**Fix.** A recover that founds the control group anew skips 1,000 versions, which count as freed, and stores the rules in force again after them. A monitor of a freed version gets `state_lost` and starts over under the newest rules.
+One whose entity those lack is marked under no rule. Every node saves each new version at once.
+
+**Rejected.** Telling such monitors by the time of their last commit fails, since the recovering node's clock may be from before the lost put.
+
+**Cost.** The version jumps by 1,001. A node that has missed more than 1,000 puts is not covered, nor is a put between two rival recovers.
+
+**Tests.** `TestMonitorsOfRulesThatARecoverLostAreMarked` got no mark without the fix, and `TestRulesAreSavedAtOnce` had three nodes whose disks lacked their rules. `TestWipedFoundersDoNotFoundAgainAndRecoverGoesOn` counted versions, and now compares their texts.
+The tester's script now has every event acknowledged, every such key marked, and no verdict by the wrong file.
