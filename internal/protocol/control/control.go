@@ -66,6 +66,7 @@ type Control struct {
 
 	started, now, ticked time.Duration // process time
 	offset               time.Duration // cluster time minus process time
+	clock                clock
 
 	cluster uint64       // 0 until known
 	state   *state.State // the newest committed state known; Index is 0 if there is none
@@ -109,7 +110,7 @@ func New(cfg Config, env Env, saved []byte, now time.Duration) (*Control, error)
 		incarnation: (cfg.Rand.Uint64() ^ xxhash.Sum64(saved) ^ uint64(now)<<1) | 1,
 		started:     now, now: now, ticked: now, state: &state.State{},
 	}
-	c.follower.heard = now
+	c.follower.heard, c.clock.read = now, now
 	if len(saved) > 0 {
 		if err := c.load(saved); err != nil {
 			return nil, fmt.Errorf("read the saved control state: %w", err)
@@ -146,6 +147,7 @@ func (c *Control) Tick(now time.Duration) {
 // advance sets the time. Silence during a stall of this process says nothing about others, so it does not count.
 func (c *Control) advance(now time.Duration) {
 	c.now = now
+	c.ReadClock(now)
 	if gap := now - c.ticked; gap > ownStall {
 		c.ticked = now
 		c.follower.heard = min(now, c.follower.heard+gap)
@@ -180,7 +182,7 @@ func (c *Control) Receive(now time.Duration, msg []byte) error {
 	if c.state.Index > 0 && m.Index > 0 && m.Line != c.line() {
 		handle = (*Control).screen
 	} else if m.Cluster != 0 && c.cluster != 0 {
-		c.offset = max(c.offset, m.Time-now)
+		c.hearTime(&m)
 		c.noteIndex(m.From, m.Index)
 	}
 	if err := handle(c, &m); err != nil {
@@ -236,15 +238,6 @@ func (c *Control) Fatal() error { return c.fatal }
 func (c *Control) fail(err error) {
 	c.log.Error("this process cannot be part of the cluster", "cause", err)
 	c.fatal, c.leader, c.voter.group = err, nil, nil
-}
-
-// Now returns cluster time. Every message carries its sender's, and a node
-// that is behind moves forward, so the cluster runs by its fastest monotonic clock.
-func (c *Control) Now(now time.Duration) time.Duration {
-	if c.cluster == 0 {
-		return 1
-	}
-	return max(1, now+c.offset)
 }
 
 // Why says in plain words what this node waits for, or "" if all is well.

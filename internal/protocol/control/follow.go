@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -23,18 +24,21 @@ const referralGap = 5 * ms
 
 // follower is a node's contact with the leader, and its way to newer states.
 type follower struct {
-	leader     cluster.NodeID
-	leaderAddr string
-	term       uint64
-	heard      time.Duration // from the leader; or when the wait for one began
-	doubted    time.Duration // when the leader's connection broke, or 0
-	lost       bool          // the leader is known to be gone
-	news       bool          // the leader should hear this node's status now
-	leaveAt    time.Duration
-	stoppedAt  uint64 // the index at which this node stopped counting as working
-	seekTimer  timer
-	seekRound  int
-	referredAt time.Duration // when it last followed a referral, or 0
+	leader        cluster.NodeID
+	leaderAddr    string
+	term          uint64
+	heard         time.Duration // from the leader; or when the wait for one began
+	doubted       time.Duration // when the leader's connection broke, or 0
+	lost          bool          // the leader is known to be gone
+	news          bool          // the leader should hear this node's status now
+	leaveAt       time.Duration
+	stoppedAt     uint64 // the index at which this node stopped counting as working
+	seekTimer     timer
+	seekRound     int
+	referredAt    time.Duration // when it last followed a referral, or 0
+	leaderKnownAt time.Duration // when it first heard of one, or 0
+	offerTimer    timer
+	couriers      map[string]courier // by the address that they pass messages on to
 
 	history    []state.Change
 	aheadAddr  string // a node that has a newer state
@@ -67,6 +71,10 @@ func (c *Control) onStatus(m *message, s status) error {
 		c.leader.onStatus(s)
 	case c.cluster != 0 && s.Term == 0:
 		c.refer(m.From)
+		c.offerErrands(m)
+		if !s.Leaving && !s.Restarting {
+			c.departure.company = c.now
+		}
 	}
 	return nil
 }
@@ -80,6 +88,9 @@ func (c *Control) refer(addrs ...string) {
 }
 
 func (c *Control) onRefer(_ *message, r referral) error {
+	if r.Leader != "" {
+		c.follower.leaderKnownAt = cmp.Or(c.follower.leaderKnownAt, c.now)
+	}
 	if f := &c.follower; !c.led() && (f.referredAt == 0 || c.now-f.referredAt >= referralGap) {
 		f.referredAt = c.now
 		c.sendStatus(0, 0, r.Leader)
@@ -97,6 +108,7 @@ func (c *Control) onPing(m *message, p ping) error {
 
 func (c *Control) hearLeader(id cluster.NodeID, addr string, term uint64) {
 	f := &c.follower
+	f.leaderKnownAt = cmp.Or(f.leaderKnownAt, c.now)
 	changed := f.term != term
 	if changed && c.leader != nil && c.leader.term < term {
 		c.stepDown("another node leads")
@@ -131,6 +143,7 @@ func (c *Control) loseLeader() {
 
 func (c *Control) tickFollower() {
 	f := &c.follower
+	c.tickCouriers()
 	if f.doubted != 0 && c.leader == nil {
 		c.sendStatus(0, 0, f.leaderAddr)
 		if c.now-f.doubted >= refusedTimeout {
@@ -138,8 +151,11 @@ func (c *Control) tickFollower() {
 		}
 	}
 	switch {
-	case !c.led():
+	case !c.led(), c.stranded(): // the leader may not hear it
 		c.seek()
+		if f.news && c.led() {
+			c.sendStatus(0, 0, f.leaderAddr)
+		}
 	case f.news, !c.admitted && f.seekTimer.due(c.now, c.knockEvery()):
 		c.sendStatus(0, 0, f.leaderAddr)
 	}
@@ -177,7 +193,7 @@ func (c *Control) seek() {
 
 // noteIndex remembers where a newer state can be had. The fetch waits a moment, as the change is usually on its way.
 func (c *Control) noteIndex(addr string, index uint64) {
-	if f := &c.follower; index > c.state.Index {
+	if f := &c.follower; index > c.state.Index && index >= f.aheadIndex {
 		if f.fetchWait == 0 {
 			f.fetchWait, f.fetchTimer = retry, timer{c.now + retry/5, true}
 		}
@@ -241,6 +257,7 @@ func (c *Control) applyChange(change state.Change) error {
 func (c *Control) adopt(next *state.State, change state.Change) {
 	old, f := c.state, &c.follower
 	next.CountVotersBehind()
+	next.CountCrowdedZone()
 	c.noteMissed(old, next)
 	c.state, f.fetchWait = next, 0
 	f.remember(change)

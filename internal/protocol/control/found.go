@@ -141,7 +141,7 @@ func (c *Control) found() {
 	for i := range s.Nodes {
 		s.LastNode++
 		s.Nodes[i].ID = s.LastNode
-		if i < votersFor(len(s.Nodes)) {
+		if i < state.VotersFor(len(s.Nodes)) {
 			voters = append(voters, state.Voter{ID: uint64(s.LastNode), Node: s.LastNode, Incarnation: s.Nodes[i].Incarnation})
 		}
 	}

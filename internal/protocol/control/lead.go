@@ -142,7 +142,7 @@ func (l *leader) settle() {
 		l.reads = l.reads[1:]
 	}
 	mark, idle := l.group.Next()
-	if !idle || l.state.Mark != l.group.Base() {
+	if !idle || l.state.Mark != l.group.Base() || l.awaitsClocks() {
 		return
 	}
 	for _, r := range l.proposed {

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,25 +26,26 @@ type Handover struct {
 
 // departure is a leaving node's memory of its progress.
 type departure struct {
-	index      uint64 // of the state that was counted
-	shards     int
-	staying    int // other nodes that could take shards
-	down       int // those that could, if they came back
-	progressAt time.Duration
+	index     uint64 // of the state that was counted
+	countedAt time.Duration
+	shards    int
+	staying   int // other nodes that could take shards
+	down      int // those that could, if they came back
+	// company is when a node that stays last asked this one for the leader.
+	company time.Duration
 }
 
 // Leave begins to hand this node's seats and vote to others.
 func (c *Control) Leave() {
 	if !c.leaving {
 		c.leaving, c.restarting, c.follower.news, c.follower.leaveAt = true, false, true, c.now
-		c.departure.progressAt = c.now
 	}
 }
 
 // Left reports whether the process may stop after Leave or Restart.
 func (c *Control) Left() bool { return c.Handover().Over }
 
-// Handover says how Leave is going. It has no time limit as long as shards keep moving.
+// Handover says how Leave is going. It has no time limit as long as the handover may yet be finished.
 func (c *Control) Handover() Handover {
 	if !c.leaving {
 		return Handover{Restart: c.restarting, Over: c.restarting && c.mayRestart()}
@@ -63,13 +65,13 @@ func (c *Control) Handover() Handover {
 	case !c.admitted || c.fatal != nil:
 		h.Over, h.Err = true, errors.New("the cluster has not admitted this process")
 	case me.State == cluster.Left, me.State == cluster.Down && (d.shards == 0 || noTakers):
-		h.Over = c.diskStalled || c.disk.syncedIndex >= c.follower.stoppedAt
+		// When all stop together, one that has missed a change must still find a node to fetch it from.
+		lingers := noTakers && c.now-d.countedAt < beat
+		h.Over = c.diskStalled || c.disk.syncedIndex >= c.follower.stoppedAt && !lingers
 	case leaderless > leaveAlone && (noTakers || d.shards == 0 && !me.Voter):
 		h.Over = true
-	case leaderless > leaveLeaderless:
-		h.Over, h.Err = true, fmt.Errorf("it has heard from no leader for %v", leaveLeaderless)
-	case c.now-d.progressAt > leaveStandstill:
-		h.Over, h.Err = true, fmt.Errorf("no shard has moved for %v", leaveStandstill)
+	case leaderless > leaveLeaderless && c.now-d.company > leaveLeaderless:
+		h.Over, h.Err = true, fmt.Errorf("it has heard from no leader, and from no node that stays, for %v", leaveLeaderless)
 	}
 	switch {
 	case !h.Over:
@@ -77,6 +79,8 @@ func (c *Control) Handover() Handover {
 		h.LastNodes, h.Err = true, nil
 	case me.Holds && noTakers:
 		h.Err = errors.New("the nodes that could take its shards are down")
+	case d.shards == 0 && me.Voter && d.staying+d.down >= minHolders:
+		h.Err = cmp.Or(h.Err, errors.New("it still has its vote in the control group"))
 	case d.shards == 0:
 		h.Err = nil
 	case h.Err == nil:
@@ -90,15 +94,11 @@ func (d *departure) count(c *Control, self cluster.NodeID) {
 	if d.index == c.state.Index {
 		return
 	}
-	before := d.shards
-	*d = departure{index: c.state.Index, progressAt: d.progressAt}
+	*d = departure{index: c.state.Index, countedAt: c.now, company: d.company}
 	for i := range c.state.Shards {
 		if countsOn(&c.state.View, &c.state.Shards[i], self) {
 			d.shards++
 		}
-	}
-	if d.shards < before {
-		d.progressAt = c.now
 	}
 	for _, n := range c.state.Nodes {
 		switch {

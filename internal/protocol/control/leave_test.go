@@ -44,6 +44,12 @@ func TestHandoverSaysWhenNoLeaderComes(t *testing.T) {
 	m := w.bystander()
 	kill(w.voters()[:3]...)
 	m.Leave()
+	if w.run(2 * time.Minute); m.Left() {
+		t.Fatalf("it gave up while other nodes wait for a leader too: %+v", m.Handover())
+	}
+	for _, other := range w.alive() {
+		other.Leave()
+	}
 	w.until("giving up", time.Minute, m.Left)
 	if h := m.Handover(); h.Err == nil || !strings.Contains(h.Err.Error(), "no leader") || h.Shards == 0 {
 		t.Fatalf("%+v", h)
@@ -61,14 +67,14 @@ func TestHandoverLastsAsLongAsShardsMove(t *testing.T) {
 	}
 }
 
-func TestHandoverSaysWhenShardsStandStill(t *testing.T) {
-	w := running(t, 2, 5, 16)
-	w.copyEvery = 24 * time.Hour
-	m := w.nodes[4]
+func TestHandoverWaitsForOneLargeShard(t *testing.T) {
+	w := running(t, 2, 5, 1)
+	w.copyEvery = 10 * time.Minute
+	m := w.process(w.newest, w.newest.Shards[0].Home())
 	m.Leave()
-	w.until("giving up", 10*time.Minute, m.Left)
-	if h := m.Handover(); h.Err == nil || !strings.Contains(h.Err.Error(), "no shard has moved") {
-		t.Fatalf("%+v", h)
+	took := w.until("the handover", time.Hour, m.Left)
+	if h := m.Handover(); h.Err != nil || h.Shards > 0 || took < 9*time.Minute {
+		t.Fatalf("after %v: %+v", took, h)
 	}
 }
 

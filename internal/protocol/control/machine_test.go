@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -67,6 +68,10 @@ func (m *machine) start() {
 	var beat func()
 	beat = func() {
 		if m.Control != c {
+			return
+		}
+		if errors.Is(c.Fatal(), control.ErrStartAgain) { // as a node does
+			m.start()
 			return
 		}
 		if !m.paused {

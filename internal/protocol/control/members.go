@@ -12,17 +12,10 @@ import (
 
 const (
 	minVoters = state.MinVoters
-	maxVoters = 5
+	maxVoters = state.MaxVoters
 	// minHolders is how many nodes it takes to go on with a shard.
 	minHolders = 2
 )
-
-func votersFor(nodes int) int {
-	if nodes >= maxVoters {
-		return maxVoters
-	}
-	return minVoters
-}
 
 var stateNames = [...]string{cluster.Up: "up", cluster.Leaving: "leaving", cluster.Down: "down", cluster.Left: "left"}
 
@@ -92,7 +85,7 @@ func (l *leader) retireNodes(next *state.State) {
 		}
 	}
 	for i := range next.Nodes {
-		if n := &next.Nodes[i]; n.State == cluster.Leaving && l.handedOver(next, n, seats[n.ID]) {
+		if n := &next.Nodes[i]; n.State == cluster.Leaving && l.handedOver(n, seats[n.ID]) {
 			l.setState(n, cluster.Left)
 		}
 	}
@@ -106,7 +99,7 @@ func (l *leader) retireNodes(next *state.State) {
 }
 
 // handedOver reports whether a leaving node has given away all that can be.
-func (l *leader) handedOver(next *state.State, n *cluster.Node, seats int) bool {
+func (l *leader) handedOver(n *cluster.Node, seats int) bool {
 	p := l.peer(n)
 	if seats > 0 && (l.planner.CanDrain() || l.now-l.lastDeath < leavePatience) {
 		p.drainedAt = 0
@@ -114,65 +107,34 @@ func (l *leader) handedOver(next *state.State, n *cluster.Node, seats int) bool 
 	}
 	p.drainedAt = cmp.Or(p.drainedAt, l.now)
 	canPassOn := l.heir().ID != 0
-	voteCanMove := n.Voter && (len(next.Voters) > minVoters || l.candidate(next) != nil) && l.planner.CanDrain()
+	voteCanMove := n.Voter && l.planner.CanDrain()
 	keeps := voteCanMove || n.Incarnation == l.incarnation && canPassOn
 	return !keeps || l.now-p.drainedAt >= leaveTimeout
 }
 
-// heir returns a voter that could lead in this node's place, and a prompt one if it can. Its ID is 0 if there is none.
+// heir returns a voter that could lead in this node's place, and a prompt holder if it can. Its ID is 0 if there is none.
 func (l *leader) heir() (heir state.Voter) {
 	for _, v := range l.state.Voters {
 		n := l.state.Node(v.Node)
 		able := v.ID != l.group.ID() && l.peer(n).wants(l.now) == cluster.Up && !n.Restarting && l.voterAnswers(v, 2*beat)
-		if able && (heir.ID == 0 || !l.state.Node(heir.Node).Prompt()) {
+		if best := l.state.Node(heir.Node); able && (heir.ID == 0 || !best.Prompt() || !best.Holds && n.Holds && n.Prompt()) {
 			heir = v
 		}
 	}
 	return heir
 }
 
-// handOver passes leadership on when this node is leaving, restarting or slow.
+// handOver passes leadership on when this node is leaving, restarting or slow, or has no shards and should lose its vote.
 func (l *leader) handOver() {
 	self, heir := l.state.Node(l.appointment().Node), l.heir()
-	if heir.ID != 0 && (l.leaving || self.Restarting || self.Slow != cluster.NotSlow && l.state.Node(heir.Node).Prompt()) {
+	if heir.ID == 0 {
+		return
+	}
+	outranked := !self.Holds && l.successor(l.state, self.ID) != nil && l.state.Node(heir.Node).Holds
+	if l.leaving || self.Restarting || (self.Slow != cluster.NotSlow || outranked) && l.state.Node(heir.Node).Prompt() {
 		l.handsOver = true
 		l.group.Transfer(heir.ID)
 	}
-}
-
-// candidate returns the best node to give a vote to, or nil. Those of the zone with the fewest voters come first, then
-// holders, since they are meant to stay, then prompt ones, and then the nodes that have been in the cluster longest.
-func (l *leader) candidate(s *state.State) (best *cluster.Node) {
-	var least int
-	for i := range s.Nodes {
-		n := &s.Nodes[i]
-		if n.Voter || n.State != cluster.Up || n.Restarting {
-			continue
-		}
-		rank := 4 * votersBeside(s, n)
-		if !n.Holds {
-			rank += 2
-		}
-		if !n.Prompt() {
-			rank++
-		}
-		p := l.peers[n.ID]
-		answers := p != nil && p.incarnation == n.Incarnation && p.wellFrom != 0 && (p.deadline == 0 || p.deadline-l.now > silence-beat)
-		if answers && (best == nil || rank < least) {
-			best, least = n, rank
-		}
-	}
-	return best
-}
-
-// votersBeside counts the other voters in a node's zone.
-func votersBeside(s *state.State, n *cluster.Node) (count int) {
-	for _, v := range s.Voters {
-		if n.Zone != "" && v.Node != n.ID && s.Node(v.Node).Zone == n.Zone {
-			count++
-		}
-	}
-	return count
 }
 
 // newlySynced returns a voter's new record if its process has the log on its disk, and the state does not say so yet.
@@ -202,26 +164,24 @@ func (l *leader) updateVoters(next *state.State) (add, remove uint64) {
 	if l.recordSyncs(next) {
 		return 0, 0
 	}
-	up := 0
-	for _, n := range next.Nodes {
-		if n.State == cluster.Up {
-			up++
-		}
-	}
-	candidate := l.candidate(next)
-	unfit, spare, allWell := l.reviewVoters(next, candidate)
-	voters := slices.Clone(next.Voters)
-	// A voter of a crowded zone goes once its successor has come.
-	spreads := allWell && len(voters) == votersFor(up) && candidate != nil && votersBeside(next, candidate) < votersBeside(next, next.Node(spare.Node))
+	unfit, spare, allWell := l.reviewVoters(next)
+	voters, wanted := slices.Clone(next.Voters), next.VotersWanted()
+	var candidate *cluster.Node
 	switch {
-	case unfit != 0 && len(voters) > minVoters:
-		remove = unfit
-	case candidate != nil && (unfit != 0 || len(voters) < votersFor(up) || spreads):
+	case unfit.ID != 0 || len(voters) < wanted:
+		candidate = l.candidate(next, unfit.Node)
+	case allWell && len(voters) == wanted: // a voter that is outranked goes once its successor has come
+		candidate = l.successor(next, spare.Node)
+	}
+	switch {
+	case unfit.ID != 0 && len(voters) > minVoters:
+		remove = unfit.ID
+	case candidate != nil:
 		add = next.Index
 		voters = append(voters, state.Voter{ID: add, Node: candidate.ID, Incarnation: candidate.Incarnation})
-	case unfit != 0 && len(voters) == minVoters && l.longGone(unfit):
-		remove = unfit // both others are needed anyway, and this way either can restart
-	case allWell && len(voters) > votersFor(up):
+	case unfit.ID != 0 && len(voters) == minVoters && l.isGoing(unfit):
+		remove = unfit.ID // both others are needed anyway, and this way either can restart
+	case allWell && len(voters) > wanted:
 		remove = spare.ID
 	default:
 		return 0, 0
@@ -235,33 +195,33 @@ func (l *leader) updateVoters(next *state.State) (add, remove uint64) {
 	return add, remove
 }
 
-// longGone reports whether a voter's node has been down, or has left, for voterGrace.
-func (l *leader) longGone(id uint64) bool {
-	p := l.peer(l.voterNode(id))
-	return p.state >= cluster.Down && l.now-p.since >= voterGrace
+// isGoing reports whether a voter's node has handed its shards over, or has been down or left for voterGrace.
+func (l *leader) isGoing(v state.Voter) bool {
+	p := l.peer(l.state.Node(v.Node))
+	return p.state == cluster.Leaving && p.drainedAt != 0 && l.planner.CanDrain() || p.state >= cluster.Down && l.now-p.since >= voterGrace
 }
 
 // reviewVoters finds a voter that should lose its vote, and the one that is easiest to spare. Neither is the leader.
-func (l *leader) reviewVoters(s *state.State, candidate *cluster.Node) (unfit uint64, spare state.Voter, allWell bool) {
+func (l *leader) reviewVoters(s *state.State) (unfit, spare state.Voter, allWell bool) {
 	allWell = true
-	crowd := 0
+	worst := 0
 	for _, v := range s.Voters {
 		n := s.Node(v.Node)
 		allWell = allWell && n.State == cluster.Up && l.voterAnswers(v, 2*beat)
 		if v.ID == l.group.ID() {
 			continue
 		}
-		if beside := votersBeside(s, n); beside >= crowd {
-			spare, crowd = v, beside
+		if r := rank(s, n, 0); r >= worst {
+			spare, worst = v, r
 		}
 		// A node whose disk hangs goes on answering heartbeats.
 		p := l.peer(l.state.Node(v.Node))
 		stuck := n.State == cluster.Down && p.state == cluster.Down && l.now-p.since >= voterGrace
 		switch silent := !l.voterAnswers(v, voterGrace); {
 		case silent, stuck, n.State == cluster.Left:
-			return v.ID, spare, false
-		case n.State == cluster.Leaving, !n.Holds && candidate != nil && candidate.Holds && votersBeside(s, candidate) <= votersBeside(s, n):
-			unfit = v.ID
+			return v, spare, false
+		case n.State == cluster.Leaving:
+			unfit = v
 		}
 	}
 	return unfit, spare, allWell

@@ -54,6 +54,9 @@ func canSpare(s *state.State, n *cluster.Node) bool {
 	restarts := func(m cluster.Member) bool { return m.Wants != cluster.Nothing && s.Node(m.Node).Restarting }
 	for i := range s.Shards {
 		shard := &s.Shards[i]
+		if len(shard.Past) > 0 && shard.Involves(n.ID) { // its election may need every acceptor that has not restarted
+			return false
+		}
 		if m := shard.Member(n.ID); m != nil && m.Wants != cluster.Nothing && (!s.FullyCopied(shard) || slices.ContainsFunc(shard.Members, restarts)) {
 			return false
 		}

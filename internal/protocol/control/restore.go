@@ -169,7 +169,7 @@ func (c *Control) examineRestored(m *message, s *state.State) {
 }
 
 func (c *Control) follow(m *message, s *state.State) {
-	c.offset = max(c.offset, m.Time-c.now)
+	c.hearTime(m)
 	c.adopt(s, nil)
 }
 

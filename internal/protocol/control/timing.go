@@ -52,8 +52,7 @@ const (
 	rebalanceHold   = 10 * time.Second
 	leaveAlone      = 1000 * ms        // a leaving node that has nothing to hand over, or nobody to hand it to, waits for a leader
 	leavePatience   = 5 * time.Second  // a leaving node waits for those that could take its seats, and have just gone down
-	leaveLeaderless = 30 * time.Second // any other does
-	leaveStandstill = 5 * time.Minute  // a leaving node's seats may stand still, as while large shards are copied
+	leaveLeaderless = 30 * time.Second // any other does, once it hears no node that stays
 	leaveTimeout    = 20 * time.Second // a leaving node's vote may stay with it after its last seat
 	restartTimeout  = time.Minute      // a node that wants to restart waits until the cluster can do without it
 	forgetAfter     = time.Hour

@@ -206,7 +206,7 @@ func (c *Control) onRaft(m *message, r raftMessage) error {
 	c.noteVoterAddr(heard.From, m.From)
 	if heard.FromLeader {
 		c.hearLeader(n.ID, m.From, g.Term())
-	} else if c.leader != nil {
+	} else if heard.InTerm && c.leader != nil {
 		c.leader.voterHeard[heard.From] = c.now
 	}
 	return err

@@ -33,6 +33,8 @@ const (
 	kindRequest              // node to leader
 	kindAnswer               // answers kindRequest
 	kindCircular             // leader to node, which passes a change on
+	kindClock                // asks for a node's time, or answers that
+	kindErrand               // another message, through a third node
 	kinds
 )
 
@@ -44,7 +46,11 @@ var handlers = [kinds]handler{
 	kindCompare: withBody((*Control).onCompare), kindDisk: withBody((*Control).onDisk),
 	kindBeat: (*Control).onBeat, kindSuspect: withBody((*Control).onSuspect), kindReports: withBody((*Control).onReports),
 	kindRequest: withBody((*Control).onRequest), kindAnswer: withBody((*Control).onAnswer), kindCircular: withBody((*Control).onCircular),
+	kindClock: withBody((*Control).onClock),
 }
+
+// An errand's handler calls the others.
+func init() { handlers[kindErrand] = withBody((*Control).onErrand) }
 
 type handler func(*Control, *message) error
 
@@ -72,6 +78,9 @@ type message struct {
 	Led   bool `proto:"8"`
 	Ruled bool `proto:"9"`
 	Keeps bool `proto:"10"` // see Config
+	// Standing says what Time is worth.
+	Standing standing `proto:"11"`
+	Stranded bool     `proto:"12"` // see Control.stranded
 }
 
 func openMessage(msg []byte) (message, error) {
@@ -91,7 +100,7 @@ func openMessage(msg []byte) (message, error) {
 
 // send takes the body that the kind's handler does, or nil.
 func (c *Control) send(k kind, body any, addrs ...string) {
-	m := message{Kind: k, Cluster: c.cluster, Index: c.state.Index, Time: c.Now(c.now), From: c.cfg.Addr}
+	m := message{Kind: k, Cluster: c.cluster, Index: c.state.Index, Time: c.Now(c.now), Standing: c.standing(), Stranded: c.stranded(), From: c.cfg.Addr}
 	m.Line, m.Led, m.Ruled, m.Keeps = c.line(), c.led(), len(c.state.Rules) > 0, c.cfg.Keeps
 	if body != nil {
 		m.Body = protostruct.Append(nil, body)
@@ -100,6 +109,9 @@ func (c *Control) send(k kind, body any, addrs ...string) {
 	for _, addr := range addrs {
 		if addr != c.cfg.Addr && addr != "" {
 			c.env.Send(addr, msg)
+			if k != kindErrand {
+				c.sendByCourier(addr, msg)
+			}
 		}
 	}
 }

@@ -130,6 +130,10 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 // Advance sets the process's monotonic clock for the inputs that follow.
 func (c *Core) Advance(now time.Duration) {
 	c.now = now
+	c.control.ReadClock(now)
+	if c.env.View == nil { // until then, cluster time may still go back
+		c.env.Now = c.control.Now(now)
+	}
 	c.env.Now = max(c.env.Now, c.control.Now(now))
 }
 
@@ -146,7 +150,7 @@ func (c *Core) Tick() {
 		c.control.NoteOwed(peer.Node, peer.Owed)
 	}
 	c.noticeView()
-	if c.env.View != nil {
+	if c.env.View != nil && !c.halted() {
 		c.env.WatchBulk()
 		for node := range c.control.Owing() {
 			c.router.Missed(node)
@@ -232,7 +236,7 @@ func (c *Core) receiveDetoured(frame []byte) error {
 func (c *Core) receiveData(channel peerproto.Channel, r *codec.Reader) error {
 	header := peerproto.ReadHeader(r)
 	switch {
-	case r.Err() != nil || c.env.View == nil:
+	case r.Err() != nil || c.env.View == nil || c.halted():
 		return r.Err()
 	case header.Cluster != c.env.View.Cluster || header.To != c.env.Self():
 		return ErrStranger
@@ -268,6 +272,11 @@ func (c *Core) receiveMessages(from cluster.NodeID, all []byte) error {
 // Before any of that it calls startSync, since the iteration's WAL is then complete.
 func (c *Core) Flush(startSync func()) {
 	c.noticeView()
+	if c.halted() {
+		startSync()
+		c.router.Flush()
+		return
+	}
 	c.shards.ResumeFetched()
 	c.calls.Start()
 	for more := true; more; {
@@ -293,6 +302,9 @@ func (c *Core) Flush(startSync func()) {
 	c.noticeRules()
 }
 
+// halted reports whether all but the control group stands still, as if a pause of the process went on, since its time may be wrong.
+func (c *Core) halted() bool { return c.control.DoubtsTime() }
+
 // receiveOwn handles the messages that the node has sent to itself, and reports whether there were any.
 func (c *Core) receiveOwn() bool {
 	return c.env.Out.TakeOwn(func(frame []byte) { _ = c.receive(frame) })
@@ -300,6 +312,9 @@ func (c *Core) receiveOwn() bool {
 
 // Idle is how long the node may wait for an input, besides ticks, before it needs another Flush.
 func (c *Core) Idle() time.Duration {
+	if c.halted() {
+		return env.TickEvery
+	}
 	return min(min(c.host.Due(), c.shards.Due(), c.router.Due())-c.env.Now, c.gathering.due()-c.now)
 }
 
@@ -311,10 +326,10 @@ func (c *Core) noticeView() {
 	if view == nil || view == c.env.View {
 		return
 	}
+	c.Advance(c.now)
 	c.env.View, c.env.Out.Cluster, c.env.Out.Self = view, view.Cluster, c.control.Self()
 	c.env.Timeouts = view.Timeouts
 	c.env.Out.KeepNodes(view)
-	c.Advance(c.now)
 	c.shards.ViewChanged()
 	c.host.ViewChanged()
 	c.calls.LeadersChanged()

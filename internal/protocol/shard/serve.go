@@ -53,8 +53,9 @@ func (h *home) serve(from cluster.NodeID, kind peerproto.Kind, r *codec.Reader) 
 	case peerproto.KindSurvey:
 		var m peerproto.Survey
 		m.Read(r)
-		if r.Err() == nil && (m.Census || h.mayShow(h.replica.LastVerdict)) {
-			h.survey(from, &m)
+		if r.Err() == nil {
+			m.Filter.Entity, m.Filter.Rule = own(m.Filter.Entity), own(m.Filter.Rule)
+			h.afterBarrier(waiter{kind: kind, node: from, survey: &m})
 		}
 	case peerproto.KindRead:
 		var m peerproto.Read

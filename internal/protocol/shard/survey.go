@@ -12,8 +12,7 @@ import (
 // One answer to a survey reads at most surveySpans spans, and ends once it has surveyBytes.
 const surveySpans, surveyBytes = 8, 256 << 10
 
-// survey answers with the shard's counts, or with its newest verdicts. It commits nothing,
-// so a home that has just been deposed may leave out the last moments.
+// survey answers with the shard's counts, or with its newest verdicts. It is due after a barrier.
 func (h *home) survey(from cluster.NodeID, m *peerproto.Survey) {
 	if m.Census && m.Newest != 0 {
 		h.askUsage(asker{from, m.ID}, m.Newest)

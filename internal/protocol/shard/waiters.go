@@ -20,6 +20,7 @@ type waiter struct {
 	from uint64 // of a lookup
 
 	bookmark *peerproto.Bookmark // of a barrier
+	survey   *peerproto.Survey
 
 	// Of a commit or a delegation:
 	hash      replica.KeyHash
@@ -42,6 +43,7 @@ func (h *home) wait(w waiter) {
 
 func (h *home) answerWaiters() {
 	out, n := &h.env.Out, 0
+	var surveys []waiter // answered last, since that may propose entries
 	for ; n < len(h.waiters) && h.waiters[n].index <= h.replica.Applied(); n++ {
 		switch w := &h.waiters[n]; w.kind {
 		case peerproto.KindCommit:
@@ -58,12 +60,19 @@ func (h *home) answerWaiters() {
 		case peerproto.KindBarrier:
 			reply := h.answerBarrier(w.id, w.bookmark)
 			out.Send(w.node, reply.Append(out.Scratch()))
+		case peerproto.KindSurvey:
+			surveys = append(surveys, *w)
 		}
 	}
 	if n > 0 {
 		h.waiters = slices.Delete(h.waiters, 0, n)
 	}
 	h.answerLarge()
+	for _, w := range surveys {
+		if w.survey.Census || h.mayShow(h.replica.LastVerdict) {
+			h.survey(w.node, w.survey)
+		}
+	}
 }
 
 func (h *home) answerCommit(w *waiter) { h.sendDone(w, h.ballot, h.wanted(w.hash)) }

@@ -112,7 +112,7 @@ func problem(standing *Standing, state *schema.Cluster) string {
 	}
 	var down []string
 	for _, n := range state.Nodes {
-		if n.State == stateNames[cluster.Down] {
+		if n.State == stateNames[cluster.Down] && (n.Seats > 0 || n.Voter || n.Restarting || state.UnderReplicated > 0) { // any other has been replaced
 			down = append(down, n.ID)
 		}
 	}
@@ -127,7 +127,7 @@ func problem(standing *Standing, state *schema.Cluster) string {
 	add(!state.Ready, "This node is not ready: %s.", standing.unfit())
 	add(len(down) > 0, "Down: %s.", strings.Join(down, ", "))
 	add(state.ShardsBehind() > 0, "%d of %d shards are not fully copied.", state.ShardsBehind(), state.Shards)
-	add(state.VotersBehind > 0, "%d of %d voters are down or catching up.", state.VotersBehind, max(len(state.Voters), 3))
+	add(state.VotersBehind > 0, "%d of %d voters are down, catching up or in the wrong zone.", state.VotersBehind, max(len(state.Voters), 3))
 	return strings.Join(sentences, " ")
 }
 

@@ -124,7 +124,7 @@ func (p page) cluster(standing *Standing) {
 		p.gauge("rove_cluster_nodes", "The cluster's nodes.", nodes[name], "state", name)
 	}
 	p.gauge("rove_shards_under_replicated", "The cluster's shards that are not fully copied.", float64(state.ShardsBehind()))
-	p.gauge("rove_voters_behind", "The control group's voters that are down or catching up.", float64(state.VotersBehind))
+	p.gauge("rove_voters_behind", "The control group's voters that are down, catching up or in the wrong zone.", float64(state.VotersBehind))
 	p.gauge("rove_shards_unavailable", "The cluster's shards that are not serving.", float64(state.Unavailable))
 	p.gauge("rove_shards_lost", "The cluster's shards that wait for a missing machine or for rove recover.", float64(state.Lost))
 	p.gauge("rove_rules_version", "The newest version of the rules that this node has.", float64(state.RulesVersion))

@@ -117,6 +117,9 @@ func (d directory) readFormat() (format int, err error) {
 	if err != nil {
 		return 0, err
 	}
+	if len(text) == 0 { // a power cut does this to a fresh copy. The other files have checks of their own, and Open writes the mark anew
+		return oldestFormat, nil
+	}
 	for format := oldestFormat; format <= cluster.Format; format++ {
 		if string(text) == formatText(format) {
 			return format, nil

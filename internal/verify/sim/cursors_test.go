@@ -164,13 +164,13 @@ func TestExpiryRefusesOnlyTheCursorsThatItHarms(t *testing.T) {
 			key := fmt.Sprint("ended", i)
 			s.ack(s.home, ev(key, "c", "s", 1), ev(key, "end", "s", 2))
 		}
-		s.AnyReady().JumpClock(s.Retain - time.Minute)
+		s.JumpClocks(s.Retain - time.Minute)
 		s.Run(time.Second)
 		behind, current, other := s.NewReader(violations, false), s.NewReader(violations, false), s.NewReader(1<<verdict.Inconclusive, false)
 		behind.Begin(s.home)
 		other.Begin(s.home)
 		s.wantRead(current, 0, map[string]int{"kept": 10, "ended": 10})
-		s.AnyReady().JumpClock(s.Retain / 2)
+		s.JumpClocks(s.Retain / 2)
 		s.Run(5 * time.Second)
 		s.restartAll(nil, false)
 		s.wantRead(behind, 1, map[string]int{"kept": 10})
@@ -258,7 +258,7 @@ func TestExpiryWaitsForAReaderThatIsCatchingUpAndThenLeavesNoIndex(t *testing.T)
 	if spans() == 0 {
 		t.Fatal("600 batches have no spans")
 	}
-	s.home.JumpClock(s.Retain - time.Minute)
+	s.JumpClocks(s.Retain - time.Minute)
 	r := s.NewReader(violations, true)
 	r.Refusing = 1
 	r.Connect(s.home)

@@ -16,7 +16,7 @@ import (
 // expire lets every monitor's retention run out.
 func (s *stage) expire() {
 	s.t.Helper()
-	s.AnyReady().JumpClock(s.RetainIdle + time.Minute)
+	s.JumpClocks(s.RetainIdle + time.Minute)
 	s.Run(5 * time.Second)
 	s.wantVerdicts()
 }
@@ -60,7 +60,7 @@ func TestKeyIsRememberedWhileItsExpiryIsUncommitted(t *testing.T) {
 		held = held || carries(frame, kindAck)
 		return carries(frame, kindAck)
 	})
-	s.home.JumpClock(s.RetainIdle + time.Minute)
+	s.JumpClocks(s.RetainIdle + time.Minute)
 	s.await(5*time.Second, "the expiry is proposed", func() bool { return held })
 	late := s.submit(s.home, ev("k", "c", "t", 1))
 	s.Run(50 * ms)
@@ -89,10 +89,10 @@ func TestKeyMayBeUsedAfreshPastTheHorizon(t *testing.T) {
 	s := newStage(t, 3, 1)
 	s.ack(s.home, ev("early", "a", "s", 1), ev("afresh", "a", "s", 1))
 	s.expire()
-	s.home.JumpClock(s.RetainIdle - 10*time.Second)
+	s.JumpClocks(s.RetainIdle - 10*time.Second)
 	s.Run(2 * time.Second)
 	s.ack(s.home, ev("early", "c", "s", 1))
-	s.home.JumpClock(s.RetainIdle / 4)
+	s.JumpClocks(s.RetainIdle / 4)
 	s.Run(2 * time.Second)
 	s.ack(s.home, ev("afresh", "c", "s", 1))
 	s.wantVerdicts("early * inconclusive expired", "afresh in-order violated", "afresh enough violated")
@@ -107,7 +107,7 @@ func TestIdleMembersKeepNothingOfAnExpiredMonitor(t *testing.T) {
 	for i := range 200 {
 		s.ack(s.home, ev(fmt.Sprint("private", i), "a", "s", 1))
 	}
-	s.home.JumpClock(s.RetainIdle + time.Minute)
+	s.JumpClocks(s.RetainIdle + time.Minute)
 	s.Run(5 * time.Second)
 	for _, n := range s.Nodes {
 		n.Do((*core.Core).PrepareCheckpoint)

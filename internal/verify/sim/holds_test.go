@@ -37,7 +37,7 @@ func TestExpiryWaitsForASlowReaderThatIsLittleBehindInEachShard(t *testing.T) {
 	for _, follow := range []bool{false, true} {
 		s := newStage(t, 5, 8)
 		s.endViolated("ended", 40)
-		s.home.JumpClock(s.Retain - time.Minute)
+		s.JumpClocks(s.Retain - time.Minute)
 		s.Run(time.Second)
 		n := s.others[0]
 		r := s.pausedReader(n, follow)

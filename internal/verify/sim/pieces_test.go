@@ -116,7 +116,7 @@ func TestAFloodOfVerdictsExpiresInPortions(t *testing.T) {
 	for seq := range uint64(triggers) {
 		s.ack(s.others[0], ev("k", "c", source, seq+1))
 	}
-	s.home.JumpClock(s.RetainIdle + time.Minute)
+	s.JumpClocks(s.RetainIdle + time.Minute)
 	for until := s.Now + 5*time.Second; s.Now < until; {
 		before := s.home.disk.readBytes
 		if s.Run(env.TickEvery); s.home.disk.readBytes-before > 3*env.PortionBytes {
@@ -171,11 +171,11 @@ func TestAnUnreadableStateIsALostState(t *testing.T) {
 func TestPiecesExpireWithTheirMonitor(t *testing.T) {
 	t.Parallel()
 	l := newLargeKeys(t, monitor.Pieces, "k")
-	l.home.JumpClock(l.Retain + time.Minute)
+	l.JumpClocks(l.Retain + time.Minute)
 	l.Run(5 * time.Second)
 	l.searchAll(l.others[1])
 	l.wantVerdicts("k enough violated", "k in-order violated")
-	l.home.JumpClock(l.RetainIdle + time.Minute)
+	l.JumpClocks(l.RetainIdle + time.Minute)
 	l.Run(5 * time.Second)
 	l.CheckCopies()
 	for name := range l.home.tables(0).Records("") {

@@ -331,7 +331,7 @@ func (l *Workload) outliveRetention(mix Mix) error {
 	for _, n := range w.Nodes {
 		w.Run(max(0, n.workEnd-w.Now))
 	}
-	w.AnyReady().JumpClock(age)
+	w.JumpClocks(age)
 	w.Run(time.Second)
 	l.Add(mix, faultSpan)
 	(&storm{world: w}).blow()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/protocol/core"
+	"rove.example/rove/internal/protocol/peerproto"
 )
 
 // goBack has a host's event acknowledged, and a while later puts all three keepers back to snapshots from just before.
@@ -16,7 +17,11 @@ func (s *stage) goBack(host *Node, after time.Duration) {
 	s.ack(host, ev("k", "a", "s", 1))
 	s.Run(2 * time.Second)
 	old := s.backUp()
+	s.drop(func(_, to *Node, kind peerproto.Kind) bool {
+		return kind == kindAppend && slices.Contains(s.spares, to)
+	})
 	s.ack(host, ev("k", "b", "s", 2))
+	s.Net.Dropped = nil
 	s.Run(after)
 	keepers := s.members()[:3]
 	for _, n := range keepers {

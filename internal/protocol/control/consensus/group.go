@@ -178,8 +178,9 @@ func (g *Group) deliver(messages ...*pb.Message) {
 
 // Heard describes a message that Step took.
 type Heard struct {
-	From       uint64 // 0 if the message was ignored
-	FromLeader bool
+	From uint64 // 0 if the message was ignored
+	// InTerm means that it belongs to the voter's term. A campaign's first messages do not.
+	InTerm, FromLeader bool
 }
 
 // Step takes a peer's message. A loyal voter, one that hears a leader, helps no other to be elected.
@@ -206,9 +207,9 @@ func (g *Group) Step(msg []byte, loyal bool) (Heard, error) {
 	}
 	g.run(func() { g.deliver(m) })
 	if m.GetTerm() != g.Term() {
-		return Heard{}, nil
+		return Heard{From: m.GetFrom()}, nil
 	}
-	return Heard{From: m.GetFrom(), FromLeader: m.GetType() == pb.MsgApp || m.GetType() == pb.MsgHeartbeat}, nil
+	return Heard{From: m.GetFrom(), InTerm: true, FromLeader: m.GetType() == pb.MsgApp || m.GetType() == pb.MsgHeartbeat}, nil
 }
 
 // Synced says that every save up to this number is on disk.

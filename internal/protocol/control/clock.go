@@ -1,0 +1,134 @@
+package control
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+)
+
+// Every message carries its sender's cluster time, and a node that is a little behind moves forward. A larger difference means that a clock
+// has leapt, or has run on while the cluster was down. Deadlines have been set by the leader's time meanwhile, so that is the one to keep.
+const (
+	// maxStep is the largest difference that any node's word settles.
+	maxStep = time.Second
+	// maxDoubt is how long a process holds its work back after a gap in its own clock, if it hears nobody.
+	maxDoubt = 2 * time.Second
+)
+
+// standing is what a process's cluster time is worth to others.
+type standing uint8
+
+const (
+	starting standing = iota // it has no view yet, so nothing counts on its time
+	doubtful                 // its clock has just shown a gap, which is a pause or a leap
+	working
+)
+
+type clock struct {
+	read       time.Duration // the latest process time
+	doubtUntil time.Duration
+	guided     bool // it has heard a working node
+	askTimer   timer
+}
+
+// clockCheck is a question for a node's time, or the answer to one.
+type clockCheck struct {
+	Asker  uint64        `proto:"1"`
+	Stamp  time.Duration `proto:"2"` // the asker's process time
+	Answer bool          `proto:"3"`
+}
+
+// Now returns cluster time. It never goes back once the process has a view.
+func (c *Control) Now(now time.Duration) time.Duration {
+	if c.cluster == 0 {
+		return 1
+	}
+	return max(1, now+c.offset)
+}
+
+// ReadClock takes the process's time. It is due before anything is done at that time.
+func (c *Control) ReadClock(now time.Duration) {
+	k := &c.clock
+	switch gap := now - k.read; {
+	case gap <= maxStep:
+	case c.view == nil:
+		c.offset -= gap // if that time has passed, the others will say so
+	default:
+		k.doubtUntil = now + maxDoubt
+	}
+	k.read = max(k.read, now)
+}
+
+// DoubtsTime reports whether cluster time may have leapt on this node alone. Nothing may expire or be stored by it meanwhile.
+func (c *Control) DoubtsTime() bool { return c.clock.read < c.clock.doubtUntil }
+
+func (c *Control) standing() standing {
+	switch {
+	case c.view == nil:
+		return starting
+	case c.DoubtsTime():
+		return doubtful
+	}
+	return working
+}
+
+// hearTime takes the time of a message, which is its sender's or, after a delay, less.
+func (c *Control) hearTime(m *message) {
+	k, ahead := &c.clock, m.Time-c.Now(c.now)
+	k.guided = k.guided || m.Standing == working
+	switch {
+	case ahead.Abs() <= maxStep:
+		c.offset = max(c.offset, m.Time-c.now)
+		if m.Standing != starting {
+			k.doubtUntil = 0
+		}
+	case ahead > 0 && (c.defersTo(m) || c.resumesFrom(m, ahead)):
+		c.offset, k.doubtUntil = m.Time-c.now, 0
+	case ahead < 0 && c.defersTo(m) && m.Kind != kindClock && k.askTimer.due(c.now, retry):
+		c.send(kindClock, clockCheck{Asker: c.incarnation, Stamp: c.now}, m.From)
+	}
+}
+
+// defersTo reports whether the time of a message's sender counts for more than this node's.
+func (c *Control) defersTo(m *message) bool {
+	follows := c.leader == nil && c.led()
+	return m.Standing == working && (follows && m.From == c.follower.leaderAddr || c.DoubtsTime() || c.view == nil && !follows)
+}
+
+// resumesFrom reports whether this process takes the later time of another that is starting too. One that has heard a working
+// node allows only for what a restart loses, since that node's word may have been old.
+func (c *Control) resumesFrom(m *message, ahead time.Duration) bool {
+	return c.view == nil && m.Standing == starting && (!c.clock.guided || ahead <= ClockLag+maxStep)
+}
+
+// onClock goes back to another node's time. Only a round trip can tell a clock that is behind from a message that is late.
+func (c *Control) onClock(m *message, check clockCheck) error {
+	if !check.Answer {
+		check.Answer = true
+		c.send(kindClock, check, m.From)
+		return nil
+	}
+	switch lead := c.Now(check.Stamp) - m.Time; {
+	case check.Asker != c.incarnation || lead <= maxStep || c.now-check.Stamp > maxStep || !c.defersTo(m):
+	case c.view == nil:
+		c.offset = m.Time - c.now
+	default:
+		c.clock.doubtUntil = math.MaxInt64
+		c.fail(fmt.Errorf("this node's clock has run %v ahead of the cluster's: %w", lead.Round(ms), ErrStartAgain))
+	}
+	return nil
+}
+
+// awaitsClocks reports whether the leader's time is still unfit for the state. One that has just started
+// lets the others answer first, since they may have worked on while the voters were down.
+func (l *leader) awaitsClocks() bool {
+	if l.view == nil && !l.clock.guided && l.now-l.elected < 2*beat {
+		for i := range l.state.Nodes {
+			if n := &l.state.Nodes[i]; !n.Voter && n.Working() && l.peer(n).answered == 0 && !slices.ContainsFunc(l.joiners, func(j joiner) bool { return j.node.Name == n.Name }) {
+				return true
+			}
+		}
+	}
+	return l.DoubtsTime()
+}

@@ -1,0 +1,58 @@
+package control
+
+import (
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/control/state"
+)
+
+// rank orders nodes for a vote, the best lowest. First come the holders whose zones have room for a voter. A node
+// without shards may come and go, so it goes before the other holders only if its own zone has room. Within each
+// of these classes, the zone with the fewest voters comes first. The vote of node `without` is not counted.
+func rank(s *state.State, n *cluster.Node, without cluster.NodeID) int {
+	beside := 0
+	for _, v := range s.Voters {
+		if n.Zone != "" && v.Node != n.ID && v.Node != without && s.Node(v.Node).Zone == n.Zone {
+			beside++
+		}
+	}
+	class := 3
+	switch room := beside < s.VotersPerZone(); {
+	case n.Holds && room:
+		class = 0
+	case n.Zone != "" && room:
+		class = 1
+	case n.Holds:
+		class = 2
+	}
+	return class*2*state.MaxVoters + beside
+}
+
+// candidate returns the best node to give a vote to, or nil. Of those with one rank,
+// prompt ones come first, and then the nodes that have been in the cluster longest.
+func (l *leader) candidate(s *state.State, without cluster.NodeID) (best *cluster.Node) {
+	var least int
+	for i := range s.Nodes {
+		n := &s.Nodes[i]
+		if n.Voter || n.State != cluster.Up || n.Restarting {
+			continue
+		}
+		order := 2 * rank(s, n, without)
+		if !n.Prompt() {
+			order++
+		}
+		p := l.peers[n.ID]
+		answers := p != nil && p.incarnation == n.Incarnation && p.wellFrom != 0 && (p.deadline == 0 || p.deadline-l.now > silence-beat)
+		if answers && (best == nil || order < least) {
+			best, least = n, order
+		}
+	}
+	return best
+}
+
+// successor returns a node that would be a better voter in this one's place, or nil.
+func (l *leader) successor(s *state.State, voter cluster.NodeID) *cluster.Node {
+	if n := l.candidate(s, voter); n != nil && rank(s, n, voter) < rank(s, s.Node(voter), 0) {
+		return n
+	}
+	return nil
+}

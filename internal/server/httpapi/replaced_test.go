@@ -1,0 +1,21 @@
+package httpapi
+
+import (
+	"strings"
+	"testing"
+
+	"rove.example/rove/internal/model/cluster"
+)
+
+func TestAMachineThatHasBeenReplacedIsNoProblem(t *testing.T) {
+	h := start(t)
+	h.change(func(s *Standing) {
+		s.View.Nodes = append(s.View.Nodes, cluster.Node{ID: 9, Name: "old", State: cluster.Down, Holds: true})
+	})
+	got := h.get("/v1/cluster", 200)
+	if h.contains(got, `{"id":"old","state":"down"`); strings.Contains(got, "problem") {
+		t.Errorf("got %s", got)
+	}
+	h.change(func(s *Standing) { s.View.Node(9).Restarting = true })
+	h.contains(h.get("/v1/cluster", 200), "Down: old.")
+}
