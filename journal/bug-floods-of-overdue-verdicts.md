@@ -10,4 +10,4 @@
 
 **Test.** `TestFloodsOfVerdictsTakeTurns`. Without the fix, eight large keys had all their verdicts before a small key's deadline, 400 ms after theirs.
 
-**Rerun.** Three nodes and the senders shared three cores. Other keys waited up to 0.6 s, against 2.5 s for the build without the fix in the next run.
+**Rerun.** Three nodes and the senders shared three cores. Other keys waited up to 0.6 s, against 2.5 s for the build without the fix in the next run. A second run, beside the project's tests, gave 0.98 s, so such a flood is still felt.
