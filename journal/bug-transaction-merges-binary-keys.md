@@ -6,8 +6,8 @@
 
 **Cause.** Go's JSON encoder replaces bad bytes.
 
-**Fix.** The Go client refuses such a name or attributes, and fails the transaction as for any bad event. The Node.js client replaces half a surrogate pair in a
-name, in a transaction as in a plain `emit`, and that is unchanged.
+**Fix.** The Go client refuses such a name or attributes, and fails the transaction as for any bad event. The Node.js client's fault was
+[fixed later](bug-node-merges-keys-with-half-a-pair.md).
 
 **Test.** `TestTextThatIsNotUTF8FailsItsTransaction` (clients). Without the fix the events were committed.
 

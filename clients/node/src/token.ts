@@ -75,7 +75,7 @@ export class Token {
 
   /** The token for a message that is about these keys alone. */
   only(entity: string, ...keys: string[]): Token {
-    const clocks = keys.map((key) => this.clock(entity.toWellFormed(), key.toWellFormed()));
+    const clocks = keys.map((key) => this.clock(entity, key));
     return Token.of(clocks.filter((clock) => clock.latest.length > 0));
   }
 

@@ -45,6 +45,7 @@ function tokenAfter(events: readonly StoredEvent[]): Token {
  * rows, if what was read leads to an event outside a transaction, or to an answer.
  */
 export async function follow(rove: Client, db: Queryable, ...keys: Key[]): Promise<void> {
+  checkNames(keys.flat());
   const wanted = distinct(keys).map(([entity, key]) => ({ entity, key }));
   rove.absorb(tokenAfter(await call(db, "latest", wanted)).toString());
 }
@@ -75,13 +76,13 @@ export class TxEvents {
    * serialization failure.
    */
   async emit(entity: string, key: string, type: string, attrs?: Attrs): Promise<void> {
-    await this.#write(distinct([[entity, key]]), type, jsonOf(attrs));
+    await this.#write(distinct([[entity, key]]), type, jsonOf(attrs)).finally(() => checkNames([entity, key, type]));
   }
 
   /** `emit` for several keys, whose events name each other as in `Client.emitAll`. */
   async emitAll(keys: readonly Key[], type: string, attrs?: Attrs): Promise<void> {
     const all = distinct(keys);
-    await this.#write(all, type, nameEachOther(all, jsonOf(attrs)));
+    await this.#write(all, type, nameEachOther(all, jsonOf(attrs))).finally(() => checkNames([...keys.flat(), type]));
   }
 
   /**
@@ -98,7 +99,7 @@ export class TxEvents {
     const past = this.rove.past();
     const events = keys.map(([entity, key]) => {
       const after = afterOf(past, entity, key);
-      return { entity, key, type: asName(type), attrs: attrs.trim().toWellFormed(), after };
+      return { entity, key, type: asName(type), attrs: attrs.trim(), after };
     });
     const written = call<string>(this.inside, "emit_all", events);
     this.#transaction = Promise.all([this.#transaction, written.catch(() => undefined)]).then(([a, b]) => a ?? b);
@@ -184,6 +185,12 @@ export class TxEvents {
     this.rove.lose(`the database has not said whether transaction ${pending.transaction} committed`, tokenAfter(lost));
     return lost;
   }
+}
+
+/** Says why a name counts as empty. A write goes to the database first, so that it fails the transaction. */
+function checkNames(names: readonly unknown[]): void {
+  const bad = names.find((name) => typeof name === "string" && !name.isWellFormed());
+  if (bad) throw new Error(`rove: the name ${JSON.stringify(bad)} has half a surrogate pair`);
 }
 
 function afterOf(past: Token, entity: string, key: string): Record<string, number> {
