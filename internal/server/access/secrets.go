@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"rove.example/rove/internal/server/transport"
 )
 
 const minClusterKey = 16
@@ -107,6 +109,9 @@ func (s *Secrets) tokenSetter(rights Rights) func([]string) error {
 func (s *Secrets) setClusterKeys(keys []string) error {
 	if len(keys) == 0 {
 		return errors.New("there is no key in it")
+	}
+	if len(keys) > transport.MaxKeys {
+		return fmt.Errorf("there are %d keys, and a node takes at most %d", len(keys), transport.MaxKeys)
 	}
 	for _, key := range keys {
 		if len(key) < minClusterKey {

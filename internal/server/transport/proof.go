@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// maxKeys bounds a handshake's work, and the guesses that one connection can try.
-	maxKeys    = 32
+	// MaxKeys bounds a handshake's work, and the guesses that one connection can try.
+	MaxKeys    = 32
 	shareBytes = 32
 )
 
@@ -43,7 +43,7 @@ func proveKey(stream io.ReadWriter, session []byte, keys []string, outbound bool
 	if err != nil {
 		return "", err
 	}
-	if count[0] == 0 || count[0] > maxKeys {
+	if count[0] == 0 || count[0] > MaxKeys {
 		return "", errWrongKey
 	}
 	theirs := make([]byte, int(count[0])*shareBytes)

@@ -22,8 +22,8 @@ type keyring struct {
 }
 
 func newKeyring(keys []string) (*keyring, error) {
-	if len(keys) > maxKeys {
-		return nil, fmt.Errorf("there are %d, and a node takes at most %d", len(keys), maxKeys)
+	if len(keys) > MaxKeys {
+		return nil, fmt.Errorf("there are %d, and a node takes at most %d", len(keys), MaxKeys)
 	}
 	public, private, err := ed25519.GenerateKey(nil)
 	if err != nil {
