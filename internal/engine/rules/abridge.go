@@ -39,8 +39,9 @@ func (ev *Evaluator) Abridge(t *Type, slot int, raw []byte) []byte {
 	}
 	b := v.appendIdentity([]byte{abridgedTag})
 	for _, projection := range use.projections {
-		text, ok := ev.Through(projection, &v, new(Value)).asJSON()
-		if !ok {
+		result := ev.Through(projection, &v, new(Value))
+		text, ok := result.asJSON()
+		if !ok || ev.Rounded && simpleFraction(result) != nil {
 			return nil
 		}
 		b = codec.Bytes(codec.Uint(b, projection.id), text)

@@ -3,6 +3,8 @@ package rules
 import (
 	"crypto/sha256"
 	"math"
+	"math/big"
+	"slices"
 )
 
 // Release fd5eef8 rounded every number to a double, also in the fingerprints and results of the values that it
@@ -24,11 +26,11 @@ func (ev *Evaluator) unround(c *Condition, operands []*Value) {
 		switch in := &c.inputs[i]; {
 		case arg == nil || arg.kind != kindAbridged:
 		case in.projection != nil:
-			for _, other := range operands {
-				if other != operands[i] && other != nil && withinRounding(operands[i], other) {
-					operands[i] = other
-					break
-				}
+			stored := operands[i]
+			if k := slices.IndexFunc(operands, func(other *Value) bool { return other != stored && other != nil && withinRounding(stored, other) }); k >= 0 {
+				operands[i] = operands[k]
+			} else if fraction := simpleFraction(stored); fraction != nil {
+				operands[i] = fraction
 			}
 		case in.equated:
 			if other := operands[in.partner]; other != nil && other.kind == kindJSON && other.roundedFingerprint() == arg.fingerprint() {
@@ -38,9 +40,36 @@ func (ev *Evaluator) unround(c *Condition, operands []*Value) {
 	}
 }
 
+// simpleFraction returns the fraction of small numbers, such as 10/3, that a stored result seems to be rounded from, or nil.
+// A number lies so close to one by chance less than once in 100,000.
+func simpleFraction(stored *Value) *Value {
+	const simple = 1 << 30 // bounds the numerator times the denominator
+	if stored.kind != kindFloat {
+		return nil
+	}
+	// num/den goes through the convergents of the continued fraction.
+	num, den, lastNum, lastDen := 1.0, 0.0, 0.0, 1.0
+	for rest := math.Abs(stored.float()); ; rest = 1 / (rest - math.Floor(rest)) {
+		num, den, lastNum, lastDen = math.Floor(rest)*num+lastNum, math.Floor(rest)*den+lastDen, num, den
+		if simpleEnough := max(num, 1)*den <= simple; !simpleEnough { // also for NaN
+			return nil
+		}
+		if math.Abs(num/den-math.Abs(stored.float())) > math.Abs(stored.float())*roundoff {
+			continue
+		}
+		fraction := ratValue(big.NewRat(int64(math.Copysign(num, stored.float())), int64(den)))
+		if fraction.Same(stored) {
+			return nil
+		}
+		return &fraction
+	}
+}
+
+// roundoff is the relative error of a few steps of arithmetic in doubles.
+const roundoff = 0x1p-50
+
 // withinRounding reports whether a few steps of arithmetic in doubles could have given a fraction in place of a number.
 func withinRounding(stored, exact *Value) bool {
-	const roundoff = 0x1p-50
 	if stored.kind != kindFloat {
 		return false
 	}
