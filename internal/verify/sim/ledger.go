@@ -22,8 +22,8 @@ type ledger struct {
 	verdicts map[verdict.Verdict]*storedVerdict
 	// pairAt is when a node last worked under a view in which at most two machines could store anything.
 	pairAt time.Duration
-	// resetAt is when a node last worked under a view in which a shard had one copy after a reset.
-	resetAt time.Duration
+	// resetAt is, by shard, when a node last worked under a view in which it had one copy after a reset.
+	resetAt map[int]time.Duration
 
 	disks     []*shadow                // each once, also if it is lost
 	latest    map[string]commit        // by the name of a monitor or a piece; it has no version once that has expired
@@ -49,7 +49,7 @@ func (w *World) WatchDisks() {
 		return
 	}
 	w.ledger = &ledger{
-		world: w, states: map[string][]*storedState{}, verdicts: map[verdict.Verdict]*storedVerdict{},
+		world: w, states: map[string][]*storedState{}, verdicts: map[verdict.Verdict]*storedVerdict{}, resetAt: map[int]time.Duration{},
 		latest: map[string]commit{}, purged: map[int]uint64{}, loggedAt: map[commit]time.Duration{}, published: map[commit]commit{},
 	}
 	for _, n := range w.Nodes {
@@ -113,8 +113,10 @@ func (l *ledger) noteView(view *cluster.View) {
 	if up < cluster.FullQuorum {
 		l.pairAt = l.world.Now
 	}
-	if slices.ContainsFunc(view.Shards, func(s cluster.Shard) bool { return s.OneCopy }) {
-		l.resetAt = l.world.Now
+	for i := range view.Shards {
+		if view.Shards[i].OneCopy {
+			l.resetAt[i] = l.world.Now
+		}
 	}
 }
 
@@ -166,7 +168,7 @@ func (l *ledger) checkPublished(v verdict.Verdict) {
 	if l.pairAt >= stored.since {
 		want = cluster.MinQuorum
 	}
-	if stored.since <= l.resetAt { // after a loss that an operator has accepted, a shard goes on from all that is on its best disk
+	if stored.since <= l.resetAt[l.world.ShardOf(v.Key)] { // after a loss that an operator has accepted, a shard goes on from all that is on its best disk
 		want = cluster.MinQuorum
 	}
 	if len(stored.machines) < want {
