@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
+	"rove.example/rove/internal/verify/known"
 )
 
 // recoverFromBefore has a node that knows nothing of some work found the control group anew. The others then come back with their disks.
@@ -54,4 +56,23 @@ func TestMonitorsOfRulesThatARecoverLostAreMarked(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestMonitorsOfRulesFarPastARecoverAreMarked(t *testing.T) {
+	t.Parallel()
+	s := stageOfNine(t)
+	s.recoverFromBefore(func() {
+		for n := range 1002 {
+			_ = s.PutRules(fmt.Sprintf("entity: %s\nrules: [] # %d\n", Entity, n))
+		}
+		s.ack(s.home, ev("k", "opened", "s", 1))
+	})
+	all, err := s.ReadAll()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(all) != 1 {
+		err = fmt.Errorf("a monitor whose rules are lost has the verdicts %v", all)
+	}
+	known.Bug(t, err)
 }
