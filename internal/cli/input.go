@@ -22,7 +22,7 @@ type Input struct {
 	Name string
 
 	size  int64 // 0 if unknown
-	empty bool
+	piped bool  // it is standard input, or a pipe of another name
 	raw   countingReader
 	file  *os.File // if it is a regular one, and not gzipped
 }
@@ -58,18 +58,16 @@ func (o *Output) OpenInput(path string) (*Input, error) {
 	}
 	in := &Input{Closer: file, Name: path, raw: countingReader{from: file}}
 	if path == "-" {
-		in.Name = "standard input"
+		in.Name, in.piped = "standard input", true
 	} else if info, err := os.Stat(path); err == nil {
-		in.size = info.Size()
+		in.size, in.piped = info.Size(), info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0
 		if info.Mode().IsRegular() && in.size > 0 {
 			in.file, _ = file.(*os.File)
 		}
 	}
 	buffered := bufio.NewReaderSize(&in.raw, 32<<10)
 	in.Reader = buffered
-	start, err := buffered.Peek(len(gzipMagic))
-	in.empty = len(start) == 0 && errors.Is(err, io.EOF)
-	if string(start) == gzipMagic {
+	if start, _ := buffered.Peek(len(gzipMagic)); string(start) == gzipMagic {
 		in.file = nil
 		in.Reader, err = gzip.NewReader(buffered)
 		if err != nil {
@@ -81,13 +79,24 @@ func (o *Output) OpenInput(path string) (*Input, error) {
 }
 
 // OpenEvents is OpenInput for a command whose exit code vouches for all the events. A pipeline has the exit code
-// of its last command, so empty standard input is all that shows of an earlier one that failed or was killed.
+// of its last command, so an empty pipe is all that shows of an earlier one that failed or was killed.
 func (o *Output) OpenEvents(path string) (*Input, error) {
 	in, err := o.OpenInput(path)
-	if err == nil && path == "-" && in.empty {
-		return nil, errors.New("standard input is empty, as if the command before this one had failed: send a blank line for no events")
+	if err != nil || !in.piped {
+		return in, err
 	}
-	return in, err
+	buffered := bufio.NewReader(in.Reader)
+	in.Reader = buffered
+	if _, err = buffered.Peek(1); errors.Is(err, io.EOF) {
+		err = fmt.Errorf("%s is empty, as if the command before this one had failed: send a blank line for no events", in.Name)
+	} else if err != nil {
+		err = in.Wrap(err)
+	}
+	if err != nil {
+		in.Close()
+		return nil, err
+	}
+	return in, nil
 }
 
 // Contents is for use in place of Read. For a plain file it is an *io.SectionReader, which many cores can read at once.

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -23,6 +24,9 @@ type Order struct {
 
 // cases numbers the events of each case.
 type cases struct {
+	// zoneAdvice is set if the format has a better way than writeOffsets.
+	zoneAdvice string
+
 	to       *Sink
 	order    Order
 	times    *timeReader
@@ -71,9 +75,8 @@ func (c *cases) add(s step) (err error) {
 	if err != nil {
 		return err
 	}
-	if s.zoneColumn != "" && c.times.unzoned > 0 && c.times.zone == nil {
-		return fmt.Errorf("line %d: the time has no zone, and the column %q may hold it: "+
-			"name the time's columns and then that one, each with --time, or pass --time-zone if all times are in one zone", s.line, s.zoneColumn)
+	if err := c.times.checkZone(s.line, s.zoneColumn, cmp.Or(c.zoneAdvice, writeOffsets)); err != nil {
+		return err
 	}
 	if c.times.doubt != nil || c.order.Sort {
 		s.attrs = slices.Clone(s.attrs)

@@ -35,9 +35,6 @@ var (
 	// timeName matches names such as start_time, createdAt and ts, and dateShape most dates that can't be read.
 	timeName  = regexp.MustCompile(`(?i:time|(^|[^a-z])(date|ts|at|when|start|end|epoch)$)|[a-z]At$`)
 	dateShape = regexp.MustCompile(`\d:\d\d(:\d\d|$| )|\d{4}\D{1,2}\d\d?\D{1,2}\d\d?(\D|$).*\d:\d\d|^\d\d?\.? \pL+\.? \d{4}$|^\d{4}年`)
-	// zoneName matches, as columnKey spells them, the names of columns that hold a zone. Others hold one if their value has zoneShape.
-	zoneName  = regexp.MustCompile(`^(tz|(utc|gmt)offset)|(timezone|tz)(name|id|offset)?$`)
-	zoneShape = regexp.MustCompile(`^((UTC|GMT)?[-+]\d\d:?\d\d|[A-Z][a-z]+(/[A-Z][\w-]+)+)$`)
 	// roundedID is what a spreadsheet makes of a long number.
 	roundedID = regexp.MustCompile(`^\d[.,]\d+E\+\d\d$`)
 )
@@ -89,13 +86,14 @@ func (c CSV) readCases(t *table, to *Sink) error {
 	if err != nil {
 		return err
 	}
+	log.zoneAdvice = joinColumns
 	var buffer attrs
 	err = t.each([]int{key, activity}, func(r row) (err error) {
 		s := step{line: r.line, key: r.cell(key), activity: r.cell(activity)}
 		if err := checkNotRounded(r.line, s.key); err != nil {
 			return err
 		}
-		s.zoneColumn = clock.zoneBeside(r)
+		s.zoneColumn = clock.zones.beside(r)
 		s.time, err = clock.read(r, columns)
 		if err != nil {
 			return err
@@ -123,25 +121,9 @@ type timeColumns struct {
 	date int
 	// zone is joined behind the time, unless it is -1. The columns in zones may hold one, but were not named.
 	zone  int
-	zones []zoneColumn
+	zones zoneColumns
 	// unsure counts down the rows in which to look for a time that has no usual name.
 	unsure int
-}
-
-type zoneColumn struct {
-	index int
-	name  string
-	sure  bool // its name says so
-}
-
-// zoneBeside names a column that gives the row a zone other than UTC, or returns "".
-func (t *timeColumns) zoneBeside(r row) string {
-	for _, z := range t.zones {
-		if cell := r.cell(z.index); (z.sure || zoneShape.MatchString(cell)) && !noValue.MatchString(cell) && !slices.Contains([]string{"z", "utc", "gmt", "etcutc", ""}, strings.Trim(columnKey(cell), "0")) {
-			return z.name
-		}
-	}
-	return ""
 }
 
 // timeSample is how many rows are searched for such a time.
@@ -161,14 +143,11 @@ func (c CSV) timeColumns(h header) (t *timeColumns, err error) {
 			return nil, err
 		}
 	}
-	for i, name := range h.names {
-		key := columnKey(name)
-		switch sure := zoneName.MatchString(key); {
-		case !sure && key != "zone" && key != "offset":
-		case i == t.column && len(t.front) > 0:
-			t.zone, t.column, t.front = i, t.front[len(t.front)-1], t.front[:len(t.front)-1]
-		default:
-			t.zones = append(t.zones, zoneColumn{i, name, sure})
+	for _, z := range zoneColumnsOf(h) {
+		if z.index == t.column && len(t.front) > 0 && t.zone < 0 {
+			t.zone, t.column, t.front = z.index, t.front[len(t.front)-1], t.front[:len(t.front)-1]
+		} else {
+			t.zones = append(t.zones, z)
 		}
 	}
 	if len(c.Time) == 0 {

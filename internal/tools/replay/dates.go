@@ -45,7 +45,7 @@ var (
 		`(\d{1,4}|[a-z]{3,9})(?:st|nd|rd|th)?[-/., ]+(\d{1,2}|[a-z]{3,9})(?:st|nd|rd|th)?[-/., ]+(\d{1,4})\.?` +
 		`(?:(?:t|:|,? | at )(\d{1,2})[:.](\d\d)(?:[:.](\d\d)([.,]\d+)?)? ?(am|pm)?)?` +
 		` ?(?:(z|utc|gmt)?([-+]\d\d?(?::?\d\d)?)?)(?: utc)?$`)
-	zoneSuffix = regexp.MustCompile(`\[([\w/+-]+)\]$| ([A-Z][a-z]+/[\w/+-]+)$`)
+	zoneSuffix = regexp.MustCompile(`\[([\w/+-]+)\]$| ((?:[A-Z][a-z]+|US)/[\w/+-]+)$`)
 	// packedDate matches YYYYMMDDhh and YYMMDDhhmm, where they would be a Unix time from 2033 on.
 	packedDate = regexp.MustCompile(`^(20\d\d(0[1-9]|1[0-2])[0-3]\d[0-2]\d|[23]\d(0[1-9]|1[0-2])[0-3]\d[0-2]\d[0-5]\d)$`)
 	timeOfDay  = regexp.MustCompile(`^\d{1,2}:\d\d`)
@@ -122,7 +122,8 @@ func (t timeFormat) readDate(f writtenFields) (r reading, ok bool) {
 		if len(f.offset) <= len("+00") {
 			east *= 100
 		}
-		if east/100 > 23 || east%100 > 59 {
+		// Three digits may be minutes, as -300 is for New York.
+		if east/100 > 23 || east%100 > 59 || len(f.offset) == len("-300") {
 			return r, false
 		}
 		seconds := east/100*3600 + east%100*60

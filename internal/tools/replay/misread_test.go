@@ -8,7 +8,15 @@ import (
 	"golang.org/x/text/encoding/unicode"
 )
 
-func TestQuotesInTabSeparatedValues(t *testing.T) {
+func TestQuotesInTabSeparatedValues(t *testing.T) { checkQuotes(t, strings.NewReplacer()) }
+
+func TestQuotesBetweenBars(t *testing.T) {
+	checkQuotes(t, strings.NewReplacer("\t", "|", `\u0009`, "|"))
+}
+
+// checkQuotes takes what turns tabs into the separator.
+func checkQuotes(t *testing.T, separate *strings.Replacer) {
+	t.Helper()
 	for rows, want := range map[string]string{
 		"1\ta\t27\" screen\n":                           `"27\" screen"`,
 		"1\ta\t\"Big\" screen\n":                        `"\"Big\" screen"`,
@@ -20,7 +28,8 @@ func TestQuotesInTabSeparatedValues(t *testing.T) {
 		"1\ta\t\"rush\n1\ta\n2\ta\tscreen 27\"\n":       "line 2",
 		"1\ta\t\"rush\nmore\n":                          "line 2",
 	} {
-		events, _, err := readEvents(CSV{}, "case\tactivity\tnote\n"+rows, "")
+		want = separate.Replace(want)
+		events, _, err := readEvents(CSV{}, separate.Replace("case\tactivity\tnote\n"+rows), "")
 		var notes []string
 		for _, e := range events {
 			notes = append(notes, strings.TrimSuffix(strings.TrimPrefix(string(e.Attrs), `{"note":`), "}"))

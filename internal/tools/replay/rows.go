@@ -15,11 +15,10 @@ type rowReader func() (cells []string, line int, err error)
 
 // newRowReader takes the header's width, or 0 for the header itself.
 func newRowReader(in io.Reader, separator rune, width int) rowReader {
-	if separator == '\t' {
-		return (&tabbedRows{in: bufio.NewReader(in), width: width}).read
+	if separator == '\t' || separator == '|' {
+		return (&looseRows{in: bufio.NewReader(in), separator: separator, width: width}).read
 	}
 	rows := quotedRows(in, separator)
-	rows.TrimLeadingSpace = true
 	return func() (cells []string, line int, err error) {
 		if cells, err = rows.Read(); err == nil {
 			line, _ = rows.FieldPos(0)
@@ -31,19 +30,21 @@ func newRowReader(in io.Reader, separator rune, width int) rowReader {
 func quotedRows(in io.Reader, separator rune) *csv.Reader {
 	rows := csv.NewReader(in)
 	rows.Comma, rows.FieldsPerRecord, rows.ReuseRecord = separator, -1, true
+	rows.TrimLeadingSpace = separator != '\t'
 	return rows
 }
 
-// tabbedRows reads tab-separated values. Spreadsheets quote them as in CSV, and other programs take a quote for a letter like any other.
-type tabbedRows struct {
+// looseRows reads values between tabs or bars. Spreadsheets quote them as in CSV, and other programs take a quote for a letter like any other.
+type looseRows struct {
 	in          *bufio.Reader
+	separator   rune
 	width, line int
 	ahead       string // a line that was read and not used
 }
 
 var quotedCell = regexp.MustCompile(`^"([^"]|"")*"$`)
 
-func (t *tabbedRows) nextLine() (line string, err error) {
+func (t *looseRows) nextLine() (line string, err error) {
 	if t.ahead != "" {
 		line, t.ahead = t.ahead, ""
 		return line, nil
@@ -56,16 +57,16 @@ func (t *tabbedRows) nextLine() (line string, err error) {
 	return line, err
 }
 
-func (t *tabbedRows) read() (cells []string, line int, err error) {
+func (t *looseRows) read() (cells []string, line int, err error) {
 	text, err := t.nextLine()
 	if err != nil {
 		return nil, 0, err
 	}
-	line, cells = t.line, strings.Split(strings.TrimSuffix(text, "\n"), "\t")
-	if !strings.HasPrefix(text, `"`) && !strings.Contains(text, "\t\"") {
+	line, cells = t.line, strings.Split(strings.TrimSuffix(text, "\n"), string(t.separator))
+	if !strings.Contains(text, `"`) {
 		return cells, line, nil
 	}
-	quoted, bad := quotedRows(strings.NewReader(text), '\t').Read()
+	quoted, bad := quotedRows(strings.NewReader(text), t.separator).Read()
 	if bad == nil && (len(cells) != t.width || len(quoted) == t.width) {
 		return quoted, line, nil
 	}
@@ -74,13 +75,13 @@ func (t *tabbedRows) read() (cells []string, line int, err error) {
 			return nil, 0, err
 		}
 		// Where this line and the next are whole rows, the quote opens nothing.
-		if t.ahead != "" && min(len(cells), strings.Count(t.ahead, "\t")+1) < t.width {
+		if t.ahead != "" && min(len(cells), strings.Count(t.ahead, string(t.separator))+1) < t.width {
 			cells, err = t.readQuoted(text, line)
 			return cells, line, err
 		}
 	}
 	for i, cell := range cells {
-		if quotedCell.MatchString(cell) {
+		if cell = strings.TrimSpace(cell); quotedCell.MatchString(cell) {
 			cells[i] = strings.ReplaceAll(cell[1:len(cell)-1], `""`, `"`)
 		}
 	}
@@ -88,7 +89,7 @@ func (t *tabbedRows) read() (cells []string, line int, err error) {
 }
 
 // readQuoted reads a row with a quoted value that goes on past its first line.
-func (t *tabbedRows) readQuoted(first string, line int) ([]string, error) {
+func (t *looseRows) readQuoted(first string, line int) ([]string, error) {
 	unclear := fmt.Errorf("line %d: a value starts with a quote, and the lines below it may be rows or more of that value: "+
 		"put the value in quotes, and double the quotes in it", line)
 	var text strings.Builder
@@ -103,12 +104,12 @@ func (t *tabbedRows) readQuoted(first string, line int) ([]string, error) {
 		quotes += strings.Count(more, `"`)
 		text.WriteString(more)
 	}
-	cells, err := quotedRows(strings.NewReader(text.String()), '\t').Read()
+	cells, err := quotedRows(strings.NewReader(text.String()), t.separator).Read()
 	if err != nil {
 		return nil, unclear
 	}
 	for _, cell := range cells {
-		if _, below, _ := strings.Cut(cell, "\n"); strings.Contains(below, "\t") {
+		if _, below, _ := strings.Cut(cell, "\n"); strings.ContainsRune(below, t.separator) {
 			return nil, unclear
 		}
 	}

@@ -12,20 +12,21 @@ import (
 // needs no more, since two of its times are either equal or at least that far apart.
 const cutStart = time.Millisecond
 
-// findCutStarts sets the slack of the spans of each process whose starts are mostly whole milliseconds.
+// findCutStarts sets the slack of all spans of each process in which most start or end on a whole millisecond.
+// Where a program gives JavaScript's SDK a span's start, it is the end that is cut, or the start less a moment.
 func findCutStarts(nodes []*spanNode) {
 	whole := map[string]int{}
 	for _, n := range nodes {
 		switch {
 		case n.start.IsZero():
-		case isWhole(n.start, cutStart):
+		case isWhole(n.start, cutStart), !n.end.IsZero() && isWhole(n.end, cutStart):
 			whole[n.process]++
-		default:
+		case !n.end.Equal(n.start): // an end that was cut to before the start is moved up to it
 			whole[n.process]--
 		}
 	}
 	for _, n := range nodes {
-		if whole[n.process] > 0 && isWhole(n.start, cutStart) {
+		if whole[n.process] > 0 {
 			n.slack = cutStart
 		}
 	}
@@ -33,10 +34,10 @@ func findCutStarts(nodes []*spanNode) {
 
 func isWhole(at time.Time, unit time.Duration) bool { return at.Truncate(unit).Equal(at) }
 
-// tick is how far the span's duration may be off, because both of its times were cut.
+// tick is how far the span's duration may be off, because its end was cut too.
 func (s *span) tick() time.Duration {
 	for _, unit := range []time.Duration{time.Second, time.Millisecond} {
-		if s.slack > 0 && isWhole(s.start, unit) && isWhole(s.end, unit) {
+		if s.slack > 0 && isWhole(s.end, unit) && (unit == cutStart || isWhole(s.start, unit)) {
 			return unit
 		}
 	}

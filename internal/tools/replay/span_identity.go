@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/base64"
 	"encoding/hex"
+	"maps"
 	"slices"
 	"strings"
 )
@@ -68,22 +69,72 @@ var instanceAttributes = []string{
 	"service.instance.id", "faas.instance", "process.pid", "container.id", "k8s.pod.uid", "k8s.pod.name", "host.id", "host.name",
 }
 
-// instance joins the values of those attributes, and of some more. It is "" if there are none.
-func (v values) instance(more ...string) (name string) {
+// instance has the attributes that tell a process from the others of its service.
+type instance map[string]string
+
+// instance picks OpenTelemetry's, and some more.
+func (v values) instance(more ...string) instance {
+	picked := instance{}
 	for _, attribute := range slices.Concat(instanceAttributes, more) {
-		if value := v.text(attribute); value != "" {
-			name += " " + attribute + "=" + value
-		}
+		picked.set(attribute, v.text(attribute))
+	}
+	return picked
+}
+
+func (i instance) set(attribute, value string) {
+	if value != "" {
+		i[attribute] = value
+	}
+}
+
+func (i instance) name() (name string) {
+	for _, attribute := range slices.Sorted(maps.Keys(i)) {
+		name += " " + attribute + "=" + i[attribute]
 	}
 	return name
+}
+
+// compare reports whether some attribute that both have is the same, and whether some is not.
+func (i instance) compare(other instance) (agree, differ bool) {
+	for attribute, value := range i {
+		if theirs, has := other[attribute]; has {
+			agree, differ = agree || value == theirs, differ || value != theirs
+		}
+	}
+	return agree, differ
+}
+
+// setInstance names the span's process.
+func (s *span) setInstance(service string, i instance) {
+	s.service, s.instance, s.process = service, i, service+i.name()
 }
 
 // setProcess names the span's process by its resource. Collectors add to a resource, so only the attributes
 // that name an instance count, if it has any. Jaeger's own clients have other names for those.
 func (s *span) setProcess(service string, resource values) {
-	instance := resource.instance("hostname", "ip", "client-uuid")
-	s.service, s.vagueProcess = service, instance == ""
-	s.process = service + cmp.Or(instance, string(resource.json()))
+	s.setInstance(service, resource.instance("hostname", "ip", "client-uuid"))
+	s.hasResource = true
+	if len(s.instance) == 0 {
+		s.process += string(resource.json())
+	}
+}
+
+// compareProcess reports whether two spans count as of one process, and otherwise whether they still may be.
+func (s *span) compareProcess(other *span) (same, open bool) {
+	if s.process == other.process {
+		return true, false
+	}
+	agree, differ := s.instance.compare(other.instance)
+	if differ || s.service != other.service || s.process == "" || other.process == "" {
+		return false, false
+	}
+	same = agree || !s.hasResource && !other.hasResource
+	return same, !same
+}
+
+func (s *span) inProcessOf(other *span) bool {
+	same, _ := s.compareProcess(other)
+	return same
 }
 
 // repeats reports whether s is another span with the same id once more, or a part of it that was reported separately.
@@ -94,14 +145,17 @@ func (s *span) repeats(other *span) bool {
 	case callAndAnswer, differ(s.name, other.name), differ(s.parent.span, other.parent.span):
 		return false
 	case s.start.IsZero() || other.start.IsZero():
-		return s.process == other.process
+		return s.inProcessOf(other)
 	}
 	return s.start.Equal(other.start) && (s.process == other.process || s.service == other.service && s.end.Equal(other.end))
 }
 
 // merge takes in a span that repeats s.
 func (s *span) merge(other *span) {
-	s.name, s.kind, s.process = cmp.Or(s.name, other.name), cmp.Or(s.kind, other.kind), min(s.process, other.process)
+	s.name, s.kind = cmp.Or(s.name, other.name), cmp.Or(s.kind, other.kind)
+	if cmp.Or(len(other.instance)-len(s.instance), cmp.Compare(s.process, other.process)) > 0 {
+		s.process, s.instance = other.process, other.instance
+	}
 	s.failed, s.shared, s.lostParts = s.failed || other.failed, s.shared || other.shared, s.lostParts || other.lostParts
 	s.start, s.end = cmp.Or(s.start, other.start), cmp.Or(s.end, other.end)
 	if s.parent.span == "" {

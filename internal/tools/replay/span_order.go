@@ -67,7 +67,7 @@ func newSpanGraph(spans []*span, o Spans, keyAttr string) (*spanGraph, error) {
 			n.last = g.addPoint(n, name+endSuffix, n.end)
 			n.last.follow(n.first)
 		}
-		if n.lostParts || n.attrs.reportLoss() {
+		if n.lostParts || n.attrs.reportLoss() || slices.ContainsFunc(n.marks, func(m mark) bool { return m.attrs.reportLoss() }) {
 			g.lacks(n, "some of its events, links or attributes, which its SDK dropped")
 		}
 	}
@@ -91,7 +91,7 @@ func (g *spanGraph) add(s *span) error {
 	}
 	for _, known := range g.byID[s.id] {
 		// A message that is delivered twice has two receivers with its id.
-		if known.process == s.process && known.kind != kindServer && s.kind != kindServer {
+		if known.inProcessOf(s) && known.kind != kindServer && s.kind != kindServer {
 			g.unordered(s, "another span has its id")
 		}
 	}
@@ -128,7 +128,7 @@ func (g *spanGraph) resolve(id spanID, n *spanNode) (best *spanNode) {
 	bestScore, tied := -1, false
 	for _, other := range g.byID[id] {
 		score := 0
-		if other.process == n.process {
+		if other.inProcessOf(n.span) {
 			score += 4
 			if !n.start.Before(other.start) && !n.start.After(other.end) {
 				score++
@@ -192,8 +192,10 @@ func (g *spanGraph) followLinks(n *spanNode) {
 
 // sharesClock reports whether another span ran in this one's process. A server or consumer may be another replica of the same service.
 func (n *spanNode) sharesClock(other *spanNode) bool {
-	return n.process != "" && other.process == n.process && other.kind != kindServer && other.kind != kindConsumer
+	return n.process != "" && n.inProcessOf(other.span) && !other.isCalled()
 }
+
+func (s *span) isCalled() bool { return s.kind == kindServer || s.kind == kindConsumer }
 
 // isUnder reports whether n is top or one of its descendants. The limit ends the search among parents that form a circle.
 func (n *spanNode) isUnder(top *spanNode, limit int) bool {
@@ -214,13 +216,19 @@ func (g *spanGraph) orderWithin(n *spanNode) {
 		p.follow(n.first)
 		local = append(local, interval{p, p})
 	}
+	known := instance{} // all that the local children say of the process
 	for _, child := range n.children {
 		if n.sharesClock(child) {
+			if _, differ := known.compare(child.instance); differ {
+				g.unordered(child.span, "it names another instance than a sibling, and their parent does not say which is its own")
+			}
+			maps.Copy(known, child.instance)
 			local = append(local, interval{child.first, child.last})
 			continue
 		}
-		if child.vagueProcess && n.vagueProcess && child.service == n.service && child.process != n.process && child.kind != "" && child.kind != kindServer && child.kind != kindConsumer {
-			g.unordered(child.span, "its parent's resource differs from its own, and neither has a service.instance.id or host.name to show whether they share a clock")
+		// Where neither names an instance and the child has no kind, --calls settles it.
+		if _, open := n.compareProcess(child.span); open && !child.isCalled() && (child.kind != "" || len(n.instance)+len(child.instance) > 0) {
+			g.unordered(child.span, "its parent's resource differs from its own, and they have no service.instance.id or host.name in common to show whether they share a clock")
 		}
 		g.orderCall(n, child)
 	}

@@ -34,14 +34,25 @@ func parseKind(text string) spanKind {
 // parseStatus reads a status such as ERROR or STATUS_CODE_ERROR, OTLP's number for it, or HTTP's.
 // As in OpenTelemetry, a status from 400 to 499 is a failure for all but the server. One that is not known counts as a failure.
 func parseStatus(text string, kind spanKind) (failed, known bool) {
-	status := strings.TrimPrefix(word(text), "statuscode")
-	if code, _ := strconv.Atoi(status); code >= 100 && code < 600 {
+	if code := httpStatus(text); code > 0 {
 		return code >= 500 || code >= 400 && kind != kindServer, true
 	}
-	if status == "1" || !isError(status) {
+	status := strings.TrimPrefix(word(text), "statuscode")
+	switch {
+	case strings.HasPrefix(text, "-") && status != "":
+		return true, false
+	case noValue.MatchString(text), slices.Contains([]string{"", "0", "1", "noerror", "nil", "null", "ok", "success", "unset"}, status):
 		return false, true
 	}
 	return true, slices.Contains([]string{"2", "error", "failed", "failure"}, status)
+}
+
+// httpStatus returns 0 for any other text.
+func httpStatus(text string) int {
+	if code, _ := strconv.Atoi(strings.TrimSuffix(text, ".0")); code >= 100 && code < 600 {
+		return code
+	}
+	return 0
 }
 
 // isError reads a flag, or a message that is there only after a failure.
@@ -51,9 +62,9 @@ func isError(text string) bool {
 }
 
 // lostParts are the counts, as columnKey spells them, of what an SDK threw away when a span passed its limits.
-var lostParts = []string{"droppedeventscount", "droppedlinkscount", "droppedattributescount"}
+var lostParts = []string{"droppedeventscount", "droppedlinkscount", "droppedattributescount", "eventdroppedattributescount", "droppedlogcount"}
 
-// reportLoss reports whether the attributes hold such a count, which formats other than OTLP have as a tag or a column.
+// reportLoss reports whether the attributes hold such a count, which formats other than OTLP have as a tag, a log's field or a column.
 func (v values) reportLoss() bool {
 	for name := range v {
 		if strings.Contains(name, "ropped") && slices.Contains(lostParts, strings.TrimPrefix(columnKey(name), "otel")) && isError(v.text(name)) {

@@ -87,6 +87,8 @@ func (c CSV) readSpans(t *table, to *Sink) error {
 	}
 	var spans []*span
 	var stamps []writtenStamp
+	var httpLine, zeroLine int
+	zones, zoned := zoneColumnsOf(t.header), step{}
 	err = t.each([]int{at.trace, at.id, at.name}, func(r row) error {
 		s, err := at.span(r)
 		if err != nil {
@@ -94,6 +96,18 @@ func (c CSV) readSpans(t *table, to *Sink) error {
 		}
 		if err := checkNotRounded(r.line, r.cell(keyColumn)); err != nil {
 			return err
+		}
+		if status := r.cell(at.status); httpStatus(status) > 0 {
+			httpLine = r.line
+		} else if word(status) == "0" && (s.kind == kindClient || s.kind == "") {
+			zeroLine = r.line
+		}
+		if httpLine > 0 && zeroLine > 0 {
+			return fmt.Errorf("line %d: beside the HTTP status on line %d, the status 0 may be UNSET or a call that got no answer: "+
+				"write UNSET or ERROR, or rename the column to leave it out of span.error", zeroLine, httpLine)
+		}
+		if zoned.zoneColumn == "" {
+			zoned = step{line: r.line, zoneColumn: zones.beside(r)}
 		}
 		spans = append(spans, s)
 		stamps = append(stamps, writtenStamp{r.line, r.cell(at.start), &s.start}, writtenStamp{r.line, r.cell(at.end), &s.end})
@@ -106,7 +120,7 @@ func (c CSV) readSpans(t *table, to *Sink) error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(times.readAll(stamps), columns.finish(to)); err != nil {
+	if err := cmp.Or(times.readAll(stamps), times.checkZone(zoned.line, zoned.zoneColumn, writeOffsets), columns.finish(to)); err != nil {
 		return err
 	}
 	clearRootMarks(spans)
@@ -148,8 +162,10 @@ func (at spanColumns) span(r row) (*span, error) {
 	s := &span{
 		line: r.line, id: newSpanID(trace, r.cell(at.id)), parent: newSpanID(trace, parent),
 		name: r.cell(at.name), kind: parseKind(r.cell(at.kind)),
-		service: cmp.Or(r.cell(at.service), r.cell(at.instance)), process: strings.TrimSpace(r.cell(at.service) + " " + r.cell(at.instance)),
 	}
+	host := instance{}
+	host.set("host", r.cell(at.instance))
+	s.setInstance(cmp.Or(r.cell(at.service), r.cell(at.instance)), host)
 	failed, known := parseStatus(r.cell(at.status), s.kind)
 	if !known {
 		return nil, fmt.Errorf("line %d: the status %.40q is not OK, ERROR, UNSET, OTLP's number for one of those or an HTTP status: "+

@@ -38,12 +38,14 @@ type span struct {
 	service           string
 	// process is the same for spans that are timed by one clock, and "" if that is not known.
 	process string
-	// vagueProcess says that no attribute names an instance, so one process may go by several names.
-	vagueProcess bool
-	start, end   time.Time     // zero if not recorded
-	slack        time.Duration // how much later all its times may really be
-	attrs        values
-	marks        []mark
+	// instance is what the span says of that process. One process may go by several names, since not all of its spans need say as much.
+	instance instance
+	// hasResource says that the format describes the process apart from the span, so that any difference there may mean another one.
+	hasResource bool
+	start, end  time.Time     // zero if not recorded
+	slack       time.Duration // how much later all its times may really be
+	attrs       values
+	marks       []mark
 }
 
 // mark is something that happened during a span: an event in OTLP, a log in Jaeger, an annotation in Zipkin.

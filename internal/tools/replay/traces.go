@@ -156,15 +156,18 @@ func (d *document) spans() (spans []*span, err error) {
 		"rove's own events go straight to rove check or rove emit")
 }
 
-// count is a whole number, which may be written as a string.
+// count is a whole number, which may be written as a string. JavaScript's exporter for Zipkin may add a fraction, which is dropped.
 type count int64
 
 func (c *count) UnmarshalJSON(text []byte) error {
 	if string(text) == "null" {
 		return nil
 	}
-	n, err := strconv.ParseInt(strings.TrimSuffix(strings.Trim(string(text), `"`), ".0"), 10, 64)
-	if err != nil {
+	whole, fraction, _ := strings.Cut(strings.Trim(string(text), `"`), ".")
+	n, err := strconv.ParseInt(whole, 10, 64)
+	// A shorter number with a fraction is more likely to count seconds.
+	const leastMicros = 1e14
+	if err != nil || strings.Trim(fraction, "0123456789") != "" || strings.Trim(fraction, "0") != "" && n < leastMicros {
 		return fmt.Errorf("the time, duration or count %.40s is not a whole number", text)
 	}
 	*c = count(n)

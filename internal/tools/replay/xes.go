@@ -35,7 +35,8 @@ type xesReader struct {
 	names           map[string]int
 	nameless, empty tally
 	hasTimes        bool
-	otherDate       string // the key of some event's date that is not its time
+	otherDate       string                 // the key of some event's date that is not its time
+	zones           map[string]*zoneColumn // asZoneColumn of each key so far
 }
 
 // xesTrace is the trace being read. Its own attributes may come after its events.
@@ -54,7 +55,7 @@ func (x XES) Read(in Text, to *Sink) error {
 	if err != nil {
 		return err
 	}
-	r := &xesReader{XES: x, log: log, names: map[string]int{}}
+	r := &xesReader{XES: x, log: log, names: map[string]int{}, zones: map[string]*zoneColumn{}}
 	tags, err := newXMLTags(in)
 	if err != nil {
 		return err
@@ -117,7 +118,7 @@ func (r *xesReader) describe(s *step, a xesAttribute) {
 	case a.key == r.log.timeName && !r.Times.None:
 		s.time, r.hasTimes = strings.TrimSpace(a.value), true
 	default:
-		s.attrs = r.appendAttribute(s.attrs, a)
+		r.addAttribute(s, a)
 		if r.otherDate == "" && !r.hasTimes && (a.kind == "date" || a.kind == "string" && mayBeTime(a.key, a.value)) {
 			r.otherDate = a.key
 		}
@@ -147,7 +148,7 @@ func (r *xesReader) closeTrace() error {
 		}
 		s.key = trace.name
 		for _, a := range trace.attrs {
-			s.attrs = r.appendAttribute(s.attrs, a)
+			r.addAttribute(&s, a)
 		}
 		if err := r.log.add(s); err != nil {
 			return err
@@ -171,6 +172,18 @@ func (r *xesReader) finish(to *Sink) error {
 		to.Note("%d traces have no events, first on line %d; they were left out", r.empty.count, r.empty.line)
 	}
 	return r.log.finish()
+}
+
+func (r *xesReader) addAttribute(s *step, a xesAttribute) {
+	s.attrs = r.appendAttribute(s.attrs, a)
+	z, known := r.zones[a.key]
+	if !known {
+		z = asZoneColumn(-1, strings.Clone(a.key))
+		r.zones[strings.Clone(a.key)] = z
+	}
+	if z != nil && z.namesZone(strings.TrimSpace(a.value)) {
+		s.zoneColumn = z.name
+	}
 }
 
 // leadingZeros matches those of a number, after its sign.

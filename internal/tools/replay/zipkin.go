@@ -9,11 +9,13 @@ import (
 type zipkinSpan struct {
 	TraceID, ID, ParentID, Name, Kind string
 
-	Timestamp, Duration count
-	Shared              bool
-	LocalEndpoint       struct{ ServiceName, IPv4, IPv6 string }
-	Tags                values
-	Annotations         []struct {
+	Timestamp count
+	// Duration is absent for a span that has not ended. JavaScript's exporter writes 0 for one that ended within its clock's tick.
+	Duration      *count
+	Shared        bool
+	LocalEndpoint struct{ ServiceName, IPv4, IPv6 string }
+	Tags          values
+	Annotations   []struct {
 		Timestamp count
 		Value     string
 	}
@@ -26,14 +28,17 @@ func (z zipkinSpan) span() *span {
 	s := &span{
 		id: newSpanID(z.TraceID, z.ID), parent: newSpanID(z.TraceID, z.ParentID),
 		name: z.Name, kind: parseKind(z.Kind), shared: z.Shared, failed: z.Tags["error"] != nil || isError(z.Tags.text("otel.status_code")),
-		service: at.ServiceName, process: at.ServiceName + at.IPv4 + at.IPv6 + z.Tags.instance(),
 		start: z.Timestamp.time(time.Microsecond), attrs: z.Tags,
 	}
+	host := z.Tags.instance()
+	host.set("ipv4", at.IPv4)
+	host.set("ipv6", at.IPv6)
+	s.setInstance(at.ServiceName, host)
 	if z.Shared && s.kind == "" {
 		s.kind = kindServer
 	}
-	if z.Timestamp != 0 && z.Duration != 0 {
-		s.end = (z.Timestamp + z.Duration).time(time.Microsecond)
+	if z.Timestamp != 0 && z.Duration != nil {
+		s.end = (z.Timestamp + *z.Duration).time(time.Microsecond)
 	}
 	for _, a := range z.Annotations {
 		s.marks = append(s.marks, mark{name: a.Value, at: a.Timestamp.time(time.Microsecond)})

@@ -1,0 +1,42 @@
+package replay
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func TestEveryTableAndXESAskAboutAZoneBesideTheTime(t *testing.T) {
+	for _, c := range []struct {
+		name, value string
+		asks        bool
+	}{
+		{"timezone", "Europe/Paris", true}, {"timezone_offset_minutes", "-300", true}, {"user_tz", "CET", true}, {"eventTZ", "-5", true},
+		{"zone", "EST", true}, {"zone", "US/Eastern", true}, {"local_offset", "UTC+1", true}, {"usertz", "Asia/Tokyo", true},
+		{"timezone", "UTC", false}, {"zone", "WEST", false}, {"offset", "1200", false}, {"Lagerplatz", "A7", false}, {"Umsatz", "12", false},
+	} {
+		for _, zone := range []string{"", "Z"} {
+			at := "2026-01-31T14:00:00" + zone
+			for log, format := range map[string]Format{
+				"case,activity,time,%s\n1,a,%[3]s,%[2]s":                                 CSV{},
+				"trace_id,span_id,parent_id,name,start,end,%s\nT,a,,x,%[3]s,%[3]s,%[2]s": CSV{},
+				`<log><trace><event><string key="concept:name" value="a"/><string key=%q value=%q/><date key="time:timestamp" value=%q/></event></trace></log>`: XES{},
+				`<log><trace><string key=%q value=%q/><event><string key="concept:name" value="a"/><date key="time:timestamp" value=%q/></event></trace></log>`: XES{},
+			} {
+				log = fmt.Sprintf(log, c.name, c.value, at)
+				if _, err := read(format, log, ""); (err != nil) != (c.asks && zone == "") || err != nil && !strings.Contains(err.Error(), "--time-zone") {
+					t.Errorf("%q: got %v", log, err)
+				}
+			}
+		}
+	}
+}
+
+func TestAnOffsetInMinutesIsNotReadAsHours(t *testing.T) {
+	for offset, want := range map[string]string{"-300": "line 2", "+120": "line 2", "-5": "T19:00", "-0500": "T19:00", "-5:00": "T19:00", "US/Eastern": "T19:00"} {
+		got, err := read(CSV{Time: []string{"time", "utc_offset"}}, "case,activity,time,utc_offset\n1,a,2026-01-31 14:00:00,"+offset, "")
+		if !strings.Contains(fmt.Sprint(got, err), want) {
+			t.Errorf("%s: got %s, %v; want %s", offset, got, err, want)
+		}
+	}
+}
