@@ -32,6 +32,9 @@ type spanNode struct {
 	up          *spanNode
 	children    []*spanNode
 	first, last *point // last is nil if the span has no end
+	marked      []*point
+	// outlasts is the call that this span answered, if it took longer than that call.
+	outlasts *spanNode
 }
 
 // spanGraph is the order that spans record. Times are compared only within one span and its children in the same process.
@@ -77,6 +80,11 @@ func newSpanGraph(spans []*span, o Spans, keyAttr string) (*spanGraph, error) {
 	for _, n := range g.nodes {
 		g.followLinks(n)
 		g.orderWithin(n)
+	}
+	for _, n := range g.nodes {
+		if n.outlasts != nil {
+			g.weighEarlyWork(n)
+		}
 	}
 	return g, nil
 }
@@ -214,7 +222,7 @@ func (g *spanGraph) orderWithin(n *spanNode) {
 		p := g.addPoint(n, cmp.Or(m.name, "unknown"), m.at)
 		p.attrs = m.attrs
 		p.follow(n.first)
-		local = append(local, interval{p, p})
+		n.marked, local = append(n.marked, p), append(local, interval{p, p})
 	}
 	known := instance{} // all that the local children say of the process
 	for _, child := range n.children {
@@ -254,6 +262,29 @@ func (g *spanGraph) orderCall(caller, callee *spanNode) {
 		caller.last.follow(callee.last)
 	case longer < caller.tick()+callee.tick():
 		g.followIfAwaited(caller.last, callee.last)
+	default:
+		callee.outlasts = caller
+	}
+}
+
+// weighEarlyWork is for a server that went on after its answer, if only because it was slow to end its span.
+// Nothing records when it answered, so whatever its process did within the call's duration may have come first.
+func (g *spanGraph) weighEarlyWork(server *spanNode) {
+	call := server.outlasts
+	latest := server.start.Add(call.end.Sub(call.start) + call.tick() + server.slack)
+	seen := map[*spanNode]bool{server: true} // parents may form a circle
+	for work := []*spanNode{server}; len(work) > 0; work = work[1:] {
+		points := slices.Clone(work[0].marked)
+		for _, child := range work[0].children {
+			if work[0].sharesClock(child) && !seen[child] {
+				seen[child], work, points = true, append(work, child), append(points, child.first, child.last)
+			}
+		}
+		for _, p := range points {
+			if p != nil && !p.at.IsZero() && !p.at.After(latest) {
+				g.followIfAwaited(call.last, p)
+			}
+		}
 	}
 }
 

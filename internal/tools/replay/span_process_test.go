@@ -121,3 +121,22 @@ func TestALossThatOnlyALogReportsMarksTheKey(t *testing.T) {
 		}
 	}
 }
+
+func TestAServerThatOutlastsItsCallLeavesItsEarlyWorkOpen(t *testing.T) {
+	log := func(workStart int) string {
+		return otlpOf(shop, otlpSpanOf("T", "root", "", 1, 900), otlpSpanOf("T", "call", "root", 10, 110, `"kind":3`), otlpSpanOf("T", "ship", "root", 200, 210)) +
+			otlpOf([]string{"service.name", "pay"}, otlpSpanOf("T", "serve", "call", 5001, 5301, `"kind":2`),
+				otlpSpanOf("T", "handle", "serve", workStart, 5290), otlpSpanOf("T", "charge", "handle", workStart+1, workStart+20))
+	}
+	events, _, _ := readEvents(Traces{}, log(5010), "")
+	if ready, marked := judged(events, "T"); !marked || hasType(ready, "ship") || !hasType(ready, "serve.end") {
+		t.Errorf("early work: got %v", events)
+	}
+	events, _, _ = readEvents(Traces{Spans: Spans{Awaited: true}}, log(5010), "")
+	checkOrder(t, events, "charge.end < ship", "handle.end || ship")
+	events, _, _ = readEvents(Traces{}, log(5150), "")
+	if _, marked := judged(events, "T"); marked {
+		t.Error("late work marks the key")
+	}
+	checkOrder(t, events, "serve < ship", "charge || ship")
+}
