@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 )
@@ -25,6 +26,7 @@ type progress struct {
 	open    int              // how many are Retry
 	triedAt time.Duration
 	resets  uint64 // as at its first try
+	view    uint64 // the index, as at its last try
 	awaited int    // the events of its tries that are not answered yet
 	listed  bool
 }
@@ -59,15 +61,31 @@ type unfinished struct {
 }
 
 // resume returns what earlier tries of a body have achieved.
-func (u *unfinished) resume(events []event.Event, now time.Duration) *progress {
+func (u *unfinished) resume(events []event.Event, view *cluster.View, now time.Duration) *progress {
 	body := fingerprintOf(events)
 	i := slices.IndexFunc(u.bodies, func(p *progress) bool { return p.body == body })
 	if i < 0 {
-		return &progress{body: body, results: slices.Repeat([]request.Result{request.Retry}, len(events)), open: len(events), resets: u.resets, triedAt: now}
+		return &progress{body: body, results: slices.Repeat([]request.Result{request.Retry}, len(events)), open: len(events), resets: u.resets, view: view.Index, triedAt: now}
 	}
 	p := u.bodies[i]
 	p.triedAt, u.bodies = now, append(slices.Delete(u.bodies, i, i+1), p)
+	p.reopenMoved(events, view)
 	return p
+}
+
+// reopenMoved forgets the results in each shard that has begun an epoch since the last try. It may have lost both its holders.
+func (p *progress) reopenMoved(events []event.Event, view *cluster.View) {
+	if view.Index == p.view {
+		return
+	}
+	var key []byte
+	for i := range events {
+		key = cluster.AppendKey(key[:0], events[i].Entity, events[i].Key)
+		if p.results[i] != request.Retry && view.Shards[view.ShardOf(codec.View(key))].Epoch > p.view {
+			p.results[i], p.open = request.Retry, p.open+1
+		}
+	}
+	p.view = view.Index
 }
 
 // note takes the result of a body's event.

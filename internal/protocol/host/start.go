@@ -16,7 +16,7 @@ func (h *Host) Submit(r request.Batch) {
 	}
 	h.queue.add(b)
 	if b.isLarge() {
-		b.progress = h.unfinished.resume(b.Events, h.env.Now)
+		b.progress = h.unfinished.resume(b.Events, h.env.View, h.env.Now)
 		b.progress.awaited += len(b.Events)
 		h.dropRemainder(b.progress)
 	}
