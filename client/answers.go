@@ -101,7 +101,8 @@ func (l *link) match(answers []clientproto.Answer, done []answered) ([]answered,
 			it := l.sent[i]
 			l.sent[i] = nil
 			l.inFlight--
-			if len(l.stalledItems) > 0 {
+			wasStalled := l.stalledItems[number]
+			if wasStalled {
 				delete(l.stalledItems, number)
 			}
 			l.answeredUpTo = max(l.answeredUpTo, number+1)
@@ -123,6 +124,9 @@ func (l *link) match(answers []clientproto.Answer, done []answered) ([]answered,
 			done = append(done, answered{it, a.Result, a.Cause})
 			if it.kind != itemCount { // even a node that is cut off takes a count
 				l.heard, l.progressed, l.acknowledged = true, true, true
+			}
+			if it.kind == itemEvent && (wasStalled || now-it.sentAt >= minTimeout) {
+				l.drainsUntil = now + minTimeout
 			}
 		}
 	}

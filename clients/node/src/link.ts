@@ -74,6 +74,8 @@ export class Link {
   #heard = false;
   /** The last batch left new items behind. */
   #behind = false;
+  /** Stalled items count as going through until then. */
+  #drainsUntil = 0;
   /** Counted in ticks, so that a blocked event loop blames no node. */
   #stalledMs = 0;
   /** The number of the oldest unanswered item at the last tick, and how long it has been that. */
@@ -195,7 +197,9 @@ export class Link {
       ledger.counting = true;
       ledger.queue.prepend([count]);
     }
-    if (this.#heard && !this.#behind) for (const stalled of [ledger.stalled, this.#later]) ledger.shed(stalled);
+    if (this.#heard && !this.#behind && performance.now() >= this.#drainsUntil) {
+      for (const stalled of [ledger.stalled, this.#later]) ledger.shed(stalled);
+    }
     socket.cork();
     while (this.#source) this.#sendBatch();
     [this.#heard, this.#behind] = [false, ledger.queue.length > 0];
@@ -256,12 +260,13 @@ export class Link {
       this.#progressed = true;
       this.#excusedUntil = performance.now() + MIN_TIMEOUT_MS;
     }
+    const now = performance.now();
     for (const { first, count, result, cause } of decodeAnswers(payload)) {
       for (let number = first; number < first + count; number++) {
         const item = this.#sent.get(number);
         if (item === undefined) throw new Error(`it answered item ${number}, which is not awaited`);
         this.#sent.delete(number);
-        this.#stalledItems.delete(number);
+        const wasStalled = this.#stalledItems.delete(number);
         this.#answeredUpTo = Math.max(this.#answeredUpTo, number + 1);
         if (item === null) {
           this.#progressed ||= result !== Result.retry;
@@ -275,6 +280,9 @@ export class Link {
         if (result === Result.retry || (item.kind !== Kind.events && result !== Result.acked)) {
           this.#later.push(item);
           continue;
+        }
+        if (item.kind === Kind.events && !item.event.dropped && (wasStalled || now - item.sentAt! >= MIN_TIMEOUT_MS)) {
+          this.#drainsUntil = now + MIN_TIMEOUT_MS;
         }
         this.ledger.settle(item, result, cause);
         if (item.kind === Kind.drops)
