@@ -13,3 +13,5 @@
 **The other half of R8 has no local fix.** A last write that was synced and then damaged has the same bytes as one that a power cut tore, and refusing those would stop nodes after ordinary power cuts.
 A mark after each write would itself be the last write. No commit is lost by it: the disk is then merely old, and an election takes every restarted disk for possibly old.
 Several such disks at once are [noticed like several snapshots](bug-three-old-snapshots.md).
+
+That half is open, and no fix was tried in code. `TestDamageToTheLastSyncedWriteIsReported` (storage/store) is expected to fail. It flips one bit of a synced record, and the store opens without that record and with no error.

@@ -10,6 +10,6 @@ In the simulator, a witness that runs for 5 ms in every 155, and is taken for de
 
 **Failed attempt.** We gave the review its full budget while a home may owe marks. The worse case still took 98 s, and the milder one ended at the same time as before, so that was taken out. Lifting the other budgets too would make the ticks later still, which gets the node declared down. Handing such shards to nodes that are well, sooner, is the next thing to try.
 
-**Not tried.** The other late marks (R24) and the late timeouts with millions of monitors (R39) were not worked on here.
+**Not tried.** [The other late marks](bug-slow-holder-delays-marks.md) (R24) and the late timeouts with millions of monitors (R39) were not worked on here.
 
 **Test.** `TestStarvedHomeMarksLostStatesInTime` is expected to fail. It had 1,097 of 10,000 marks in time.

@@ -14,4 +14,8 @@ The contract fixes what a node needs to listen beyond loopback, and HTTPS is not
 **Test.** A case in `TestOutsidersGetSealedReplies` (client) got a plain token without the fix. `TestAnOutsiderBehindAProxyThatHidesIt` shows the open part, and
 is expected to fail.
 
+`TestDeletedKeysLeaveTheManifest` (storage/store) and `TestAnExpiredKeyLeavesTheLogWhileAMemberIsAway` (verify/sim) are expected to fail too. In the first, an erasure leaves a deleted key in the manifest and in no other file.
+In the second, the retention is 5 s and the witness has announced a restart. The home still stores the key's name 20 s after its event.
+A first version of that test cut the power of one node in three, and showed nothing, because that node soon lost its seat. So the data stays only while the absent member keeps its seat, which is for its grace of up to 5 minutes and until a successor is whole.
+
 **Rerun.** There was no script.

@@ -13,6 +13,6 @@ event can leave before that. It would touch every operation on tokens, in both c
 
 **The upgrade's step.** The changelog told such services to go on to a random `ROVE_CONTEXT_SECRET`. On real processes, a token from a service that had it to one
 that did not yet was `inconclusive`. The earlier steps held in both directions. It now says to keep a random bearer token as the secret, and that any other change must
-reach all services at once. There is still no way to change that secret a service at a time.
+reach all services at once. There is still no way to change that secret a service at a time, which is [a bug of its own](bug-secret-cannot-be-rolled-out.md).
 
 **Test.** `TestASealedTokenThatComesBeforeTheFirstNodeAnswers` (client) is expected to fail.

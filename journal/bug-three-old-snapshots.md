@@ -24,3 +24,6 @@ So we replaced it. It now runs three seeds. Each must keep the share and the lim
 
 **Tests.** `TestThreeOldSnapshotsAreNoticedByThoseWhoKeptRunning` and `TestThreeOldSnapshotsAreNoticedByAHostWithNoSeat`. Without the fix a lookup said `live` with one of two events, and there was no mark.
 A first version brought the right disk back at the end. The shard went on waiting, since a disk from before the last restart counts as replaced. The script now says that the shard waits.
+
+**Still open.** `TestTwoOldDisksBesideAnAbsentMemberLoseNothingSilently` shows the rest of R3, and is expected to fail. After a power cut both holders are back to just before a commit, and the witness stays away.
+The key is then `live` with one of its two events. No fix was tried for that case, for the reason above.

@@ -9,3 +9,6 @@
 - **Zones of three, one and one machines.** Five nodes promise to outlive any two, so the large zone must go on without the other two. To outlive that zone, those two would have to go on without it. In a cut between them both would.
 
 The promises now give these limits with their reasons. `rove recover` is the operator's word that the other history is not the true one.
+
+**Tests.** This is open, and no fix was tried in code. `TestTwoOfThreeVotersAreLostWithNoOperator` has the first three parts on four simulated nodes, and `TestZonesOfThreeOneAndOneOutliveTheLargest` the last.
+Both are expected to fail: when the time for marks has passed, a lookup of the key is still unavailable.

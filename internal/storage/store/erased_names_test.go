@@ -1,0 +1,37 @@
+package store
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/verify/known"
+)
+
+// Pebble's manifest records the first and last key of each file that it ever had.
+func TestDeletedKeysLeaveTheManifest(t *testing.T) {
+	t.Parallel()
+	const name = "q7Zx-4Kp9-mW2v"
+	dir := t.TempDir()
+	s := must(reopen(dir, Options{segmentBytes: 64 << 10, CacheBytes: 1}))
+	s.Put(1, name, []byte("value"))
+	spillAll(s)
+	s.Delete(1, name)
+	spillAll(s)
+	s.EraseEvery(time.Nanosecond)
+	checkpointNow(s)
+	s.eraser.Wait()
+	if err := s.Close(); err != nil {
+		t.Fatal(err)
+	}
+	var kept error
+	for _, path := range filesWith(dir, name) {
+		if !strings.HasPrefix(filepath.Base(path), "MANIFEST") {
+			t.Fatal("the erasure left the key in", path)
+		}
+		kept = fmt.Errorf("after an erasure, a deleted key is still in %s", filepath.Base(path))
+	}
+	known.Bug(t, kept)
+}
