@@ -40,7 +40,7 @@ func (v *View) CanElect(s *Shard) bool {
 	if len(s.Members) == 0 || s.Members[0].Has == Nothing || !v.Node(s.Home()).Working() {
 		return false
 	}
-	for _, e := range s.Past {
+	for _, e := range s.Unsealed() { // an election that needs the others after all reports the shard lost
 		restarted, replaced := 0, 0
 		for _, a := range e.Acceptors {
 			if a.Restarted && v.Node(a.Node).Working() {

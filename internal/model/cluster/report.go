@@ -22,6 +22,8 @@ const (
 	Lost
 	// Lagging: the keeper Node is so far behind that the log is no longer to be kept for it.
 	Lagging
+	// Sealed: a log that reaches Log has every commit of the past epochs. Its node can't lead until it has recovered the states.
+	Sealed
 )
 
 // Report is repeated until the view shows its effect. It counts only in the epoch that it names.
@@ -32,4 +34,5 @@ type Report struct {
 	Node  NodeID     `proto:"4"`
 	Has   Level      `proto:"5"`
 	End   uint64     `proto:"9"`
+	Log   LogEnd     `proto:"10"`
 }

@@ -68,6 +68,21 @@ type Shard struct {
 	ResetEpoch uint64 `proto:"16"`
 	// OneCopy means that no second holder has been verified since a Force round. The shard answers nobody meanwhile.
 	OneCopy bool `proto:"17"`
+	// Seal is what the election before a state recovery has found out about Past. It outlasts the process that won it.
+	Seal Seal `proto:"18"`
+}
+
+// Seal says that nothing more can commit in the first so many past epochs, and that a log which reaches End has all that did.
+type Seal struct {
+	Epochs int    `proto:"1"`
+	End    LogEnd `proto:"2"`
+}
+
+// LogEnd is the index of a log's last entry, with the epoch and the round of its ballot.
+type LogEnd struct {
+	Epoch uint64 `proto:"1"`
+	Round uint64 `proto:"2"`
+	Index uint64 `proto:"3"`
 }
 
 // Epoch is who could commit in one epoch of a shard: any Quorum of its acceptors.
@@ -102,6 +117,9 @@ const AskAll = 1
 
 // Resetting reports whether the home that a Force round chose has yet to start its log.
 func (s *Shard) Resetting() bool { return len(s.Past) > 0 && s.Past[0].Quorum == AskAll }
+
+// Unsealed returns the past epochs that Seal says nothing about.
+func (s *Shard) Unsealed() []Epoch { return s.Past[min(s.Seal.Epochs, len(s.Past)):] }
 
 // Present is who can commit in the present epoch.
 func (s *Shard) Present() (e Epoch) {

@@ -160,15 +160,15 @@ func (g *Group) handlePromise(from cluster.NodeID, ballot Ballot, m *promiseMess
 // countPromises chooses the best log once no commit of any unsealed epoch can be missing from all who have promised.
 func (g *Group) countPromises() {
 	e := g.election
-	e.evidence = g.weigh(g.placement.Present())
-	for _, past := range g.placement.Past {
-		e.evidence = max(e.evidence, g.weigh(past))
-	}
 	best := &e.promises[0]
 	for i := range e.promises {
 		if p := &e.promises[i]; p.Compare(best.Position) > 0 {
 			best = p
 		}
+	}
+	e.evidence = g.weigh(g.placement.Present())
+	for _, past := range g.inDoubt(best.Position) {
+		e.evidence = max(e.evidence, g.weigh(past))
 	}
 	if g.lacksWitnessed(best.End) {
 		e.evidence = lacking

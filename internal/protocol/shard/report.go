@@ -40,6 +40,9 @@ func (st *seat) reportNews() {
 		st.verify(self, cluster.Nothing)
 	case replication.Elected:
 		st.verify(self, st.replica.Has)
+		if end, isNews := st.log.Seal(); isNews {
+			st.report(cluster.Report{Kind: cluster.Sealed, Node: self, Log: end})
+		}
 	case replication.Leading:
 		st.reportMembers()
 	}

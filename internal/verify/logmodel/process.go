@@ -173,6 +173,9 @@ func (p *process) reports() (reports []cluster.Report) {
 		verify(p.id, cluster.Nothing)
 	case p.is(replication.Elected):
 		verify(p.id, p.level)
+		if end, isNews := g.Seal(); isNews {
+			reports = append(reports, cluster.Report{Kind: cluster.Sealed, Epoch: s.Epoch, Node: p.id, Log: end})
+		}
 	case p.is(replication.Leading):
 		if (len(s.Past) > 0 || s.Lost) && g.Started() {
 			started := cluster.Report{Kind: cluster.Started, Epoch: s.Epoch, Node: p.id, End: g.Inherited()}

@@ -190,6 +190,7 @@ func Replaced(v *cluster.View, id cluster.NodeID, isBack bool) {
 func Restored(v *cluster.View) {
 	Restarted(v, func(cluster.NodeID) bool { return true })
 	for i := range v.Shards {
+		v.Shards[i].Seal = cluster.Seal{}
 		editPast(&v.Shards[i], func(a *cluster.Acceptor) { a.Replaced = false })
 	}
 }
@@ -222,6 +223,7 @@ func Distrust(v *cluster.View) {
 	}
 	Restarted(v, func(cluster.NodeID) bool { return true })
 	for i := range v.Shards {
+		v.Shards[i].Seal = cluster.Seal{}
 		for j := range v.Shards[i].Past {
 			past := &v.Shards[i].Past[j]
 			past.Quorum = min(past.Quorum, cluster.MinQuorum)

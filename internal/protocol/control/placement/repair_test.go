@@ -74,6 +74,9 @@ func play(t *testing.T, nodes int, script string) cluster.Shard {
 			case "needed":
 				r.Kind = cluster.Needed
 				Apply(v, r, 1)
+			case "sealed":
+				r.Kind = cluster.Sealed
+				Apply(v, r, 1)
 			case "newest":
 				r.Kind = cluster.Newest
 				Apply(v, r, 1)

@@ -27,10 +27,12 @@ func Apply(v *cluster.View, r cluster.Report, now time.Duration) {
 			m.Away = false
 			s.verify(m, r.Has)
 		case r.Kind == cluster.Started, r.Kind == cluster.Resumed:
-			s.Mode, s.Past, s.Lost = cluster.Normal, nil, false
+			s.Mode, s.Past, s.Seal, s.Lost = cluster.Normal, nil, cluster.Seal{}, false
 			if r.Kind == cluster.Resumed {
 				s.Resumed = cluster.Resumption{Epoch: r.Epoch, Index: r.End}
 			}
+		case r.Kind == cluster.Sealed && len(s.Past) > 0:
+			s.Seal = cluster.Seal{Epochs: len(s.Past), End: r.Log}
 		case r.Kind == cluster.Needed && m != nil && m.Away:
 			s.replace(func(m cluster.Member) bool { return m.Away && isHolder(m) })
 		case r.Kind == cluster.Lagging && m != nil && m.Node != s.Home() && isKeeper(*m):

@@ -19,7 +19,7 @@ func (s shard) promote(id cluster.NodeID, has cluster.Level, now time.Duration) 
 		s.Members[i].Has = cluster.Nothing
 	}
 	s.Members[0].Has, s.Members[0].Stale = has, false
-	s.Mode, s.Resumed, s.OneCopy = cluster.Normal, cluster.Resumption{}, true
+	s.Mode, s.Resumed, s.Seal, s.OneCopy = cluster.Normal, cluster.Resumption{}, cluster.Seal{}, true
 	s.Past = []cluster.Epoch{{Acceptors: s.Present().Acceptors, Quorum: cluster.AskAll}}
 	NoteReset(s.Shard, s.view.Index, now)
 }

@@ -49,7 +49,9 @@ func beginEpoch(v *cluster.View, s, was *cluster.Shard) {
 	covers := func(e cluster.Epoch) bool {
 		return e.Quorum != cluster.AskAll && e.Quorum <= ended.Quorum && slices.EqualFunc(e.Acceptors, ended.Acceptors, func(a, b cluster.Acceptor) bool { return a.Node == b.Node })
 	}
-	if !slices.ContainsFunc(s.Past, covers) {
+	if i := slices.IndexFunc(s.Past, covers); i >= 0 {
+		s.Seal.Epochs = min(s.Seal.Epochs, i) // it now stands for later commits too
+	} else {
 		s.Past = append(slices.Clip(s.Past), ended)
 	}
 }

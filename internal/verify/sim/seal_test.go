@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/request"
+)
+
+func restartEach(s *stage, nodes ...*Node) {
+	for _, n := range nodes {
+		n.PowerOff()
+		s.Run(time.Second)
+		n.Start()
+		s.Run(2 * time.Second)
+	}
+}
+
+// Both holders are gone, and members that are left restart with their own disks while the shard waits for its states.
+func TestRestartsDuringAStateRecoveryNeedNoOperator(t *testing.T) {
+	faults := map[string]func(*stage){
+		"the witness":       func(s *stage) { restartEach(s, s.witness) },
+		"the witness twice": func(s *stage) { restartEach(s, s.witness, s.witness) },
+		"a spare":           func(s *stage) { restartEach(s, s.spares[0]) },
+		"all in turn":       func(s *stage) { restartEach(s, s.spares[0], s.witness, s.spares[1]) },
+		"a holder, empty":   func(s *stage) { s.home.Start(); s.Run(time.Second); restartEach(s, s.witness) },
+	}
+	for name, fault := range faults {
+		for _, nodes := range []int{5, 9} {
+			t.Run(fmt.Sprint(name, "/", nodes), func(t *testing.T) {
+				t.Parallel()
+				s := watchedStage(t, nodes)
+				s.ack(s.home, ev("k", "a", "s", 1))
+				s.Run(2 * time.Second)
+				destroy(s.home, s.backup)
+				s.Run(s.Pending / 2)
+				fault(s)
+				s.Run(s.Pending + markWithin)
+				s.wantVerdicts("k * inconclusive state_lost")
+			})
+		}
+	}
+}
+
+// The witness comes back without the last commit, which only it and the holders had.
+func TestOldDiskDuringAStateRecoveryIsNotTrusted(t *testing.T) {
+	s := newStage(t, 5, 1)
+	s.SyncTime = 0 // so that no spare stands in
+	s.ack(s.home, ev("before", "a", "s", 1))
+	s.Run(2 * time.Second)
+	old := s.witness.Snapshot()
+	s.ack(s.home, ev("k", "a", "s", 1))
+	s.home.Kill()
+	s.backup.Kill()
+	s.Run(s.Pending / 2)
+	s.witness.Kill()
+	s.witness.Disk = old
+	s.witness.Start()
+	s.wantWaiting(s.witness)
+
+	s.home.Start()
+	s.backup.Start()
+	s.Run(5 * time.Second)
+	s.wantMonitor(s.witness, "k", request.Live, 1)
+}
