@@ -67,6 +67,8 @@ type diskAnswer struct {
 	Leads bool                `proto:"6"`
 	Log   consensus.StoredLog `proto:"7"`
 	Name  string              `proto:"8"`
+
+	Lineage lineage `proto:"9"`
 }
 
 type suspicion struct {

@@ -35,7 +35,7 @@ type answeredDisk struct {
 
 func (c *Control) ownDisk() consensus.Disk {
 	v := &c.voter
-	return consensus.Disk{Log: c.ownLog(), Live: v.group != nil, Led: c.led(), Leads: c.leader != nil}
+	return consensus.Disk{Log: c.ownLog(), Lineage: c.lineage, Live: v.group != nil, Led: c.led(), Leads: c.leader != nil}
 }
 
 func (c *Control) askDisks(addrs ...string) {
@@ -48,7 +48,7 @@ func (c *Control) onCompare(m *message, q diskQuestion) error {
 	}
 	if c.state.Index > 0 {
 		d := c.ownDisk()
-		c.send(kindDisk, diskAnswer{q.Asker, c.appointment().ID, c.voter.logID, d.Live, d.Led, d.Leads, d.Log.Stored(), c.cfg.Name}, m.From)
+		c.send(kindDisk, diskAnswer{q.Asker, c.appointment().ID, c.voter.logID, d.Live, d.Led, d.Leads, d.Log.Stored(), c.cfg.Name, c.lineage}, m.From)
 	}
 	return nil
 }
@@ -58,7 +58,7 @@ func (c *Control) onDisk(m *message, a diskAnswer) error {
 	if err != nil || a.Asker != c.incarnation {
 		return err
 	}
-	c.noteAnswer(a.Name, m.From, answeredDisk{consensus.Disk{Live: a.Live, Led: a.Led, Leads: a.Leads, Log: log}, m.Index, c.now, a.LogID})
+	c.noteAnswer(a.Name, m.From, answeredDisk{consensus.Disk{Live: a.Live, Led: a.Led, Leads: a.Leads, Log: log, Lineage: a.Lineage}, m.Index, c.now, a.LogID})
 	if c.voter.rejoin != nil {
 		c.noteVoterAddr(a.Voter, m.From)
 	}
@@ -130,8 +130,8 @@ func (c *Control) weighDisks(j *rejoin, log consensus.Log) consensus.Certainty {
 		for _, v := range s.Voters {
 			name := s.Node(v.Node).Name
 			if d, answered := j.disks[name]; answered {
-				d.Kept = d.logID == v.ID
-				d.Live = d.Live && d.Kept
+				d.Live = d.Live && d.logID == v.ID
+				d.Kept = d.logID == v.ID || slices.Contains(d.Lineage, v.Incarnation) // a newcomer may not have heard of its appointment
 				disks = append(disks, d.Disk)
 			} else {
 				silent = append(silent, name)

@@ -6,7 +6,9 @@ const Era = 1 << 10
 // Disk is one voter's answer to a restarted voter.
 type Disk struct {
 	Log Log
-	// Kept means that the log was written under the voter's present id. An empty disk's was not.
+	// Lineage has the incarnations that have run on the disk.
+	Lineage []uint64
+	// Kept means that the log was written under the voter's present id, or that the voter was appointed on this disk. An empty one has neither.
 	Kept bool
 	// Live means that the process is voting, so its log has not gone back in time.
 	Live bool
