@@ -1,4 +1,4 @@
-# A restart during a state recovery stops the shard until an operator acts
+# A restart during a state recovery stopped the shard until an operator acted
 
 **Found** by a tester of the core. Both holders of some shards were lost. While those waited for their states, a third member restarted with its whole disk. The marks never came, and the shards asked for `rove recover`.
 An announced restart of a spare did it too.
@@ -6,10 +6,15 @@ An announced restart of a spare did it too.
 **Cause.** The past epochs stay in the view for the whole recovery, since nobody leads. A restart marks its node in them, and two silent acceptors with one disk that may be old could hide a commit.
 The cluster granted the announced restart because it looked only at keepers.
 
-**Fix.** An announced restart now waits while the node is an acceptor of a shard that has past epochs. **A crash in that time is still open.** No fix was tried, for lack of time.
-A likely one is for the elected witness to report the position of its log, and for a later election to count the earlier epochs as covered once some promise reaches that position.
+**Fix.** An announced restart now waits while the node is an acceptor of a shard that has past epochs.
+For a crash, the elected witness reports where its log ends, and the view keeps that as the shard's seal. A later election whose best log reaches the seal has all commits of the sealed epochs. One whose log does not weighs them as before.
+A sealed epoch that comes to stand for a later one with the same acceptors is no longer sealed. A restore or a reset ends the seal, and so does a control group that is founded anew.
 
-**Cost.** A spare's restart waits for the recovery, and turns into a handover after a minute.
+**Rejected on paper.** The witness could lead without its states, and so clear the past epochs. That changes what it may commit, and which origin its followers get.
 
-**Test.** `TestAnAnnouncedRestartWaitsForAStateRecovery` could not read the verdicts without the fix. `TestACrashDuringAStateRecoveryNeedsNoOperator` shows what is open.
-The script with announced restarts now holds.
+**Cost.** A spare's announced restart waits for the recovery, and turns into a handover after a minute. The view has one more field for each shard, which `160ee38` would ignore.
+A witness that restarts waits a whole `--pending-timeout` again. A third failure in the moment before the seal is stored still needs a holder or an operator, since nothing then shows that the disk is not old.
+
+**Tests.** `TestAnAnnouncedRestartWaitsForAStateRecovery` could not read the verdicts without the first fix. `TestRestartsDuringAStateRecoveryNeedNoOperator` could not in 8 of its 10 cases when elections ignored the seal.
+`TestOldDiskDuringAStateRecoveryIsNotTrusted` got a 404 for an acknowledged key when they trusted it with any log. `TestSealCoversNoLaterCommit` checks the planner.
+The script holds with announced restarts, and with a crash among five and nine nodes, where the mark came 28 s after the loss.

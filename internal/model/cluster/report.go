@@ -24,6 +24,8 @@ const (
 	Lagging
 	// Sealed: a log that reaches Log has every commit of the past epochs. Its node can't lead until it has recovered the states.
 	Sealed
+	// Outpaced: Node, a learner, won't catch up unless commits wait for it. It becomes an acceptor, and is verified later.
+	Outpaced
 )
 
 // Report is repeated until the view shows its effect. It counts only in the epoch that it names.

@@ -11,8 +11,10 @@ import (
 const (
 	// quickRound is about how long the last round may take, and so how long commits wait once the learner counts.
 	quickRound = 200 * time.Millisecond
-	// maxRounds ends the catching up of a learner that gains nothing on the log.
+	// maxRounds ends the catching up of a learner whose rounds are never quick.
 	maxRounds = 20
+	// paceAfter is how long a learner takes entries before its pace is judged.
+	paceAfter = 2 * time.Second
 )
 
 type learner struct {
@@ -20,27 +22,47 @@ type learner struct {
 	began    time.Duration
 	rounds   int
 	caughtUp bool
+	outpaced bool
+
+	// As of its first answer:
+	answeredAt time.Duration
+	acked, end uint64
 }
 
-// Teach tells a leader whether the node of a member that is away works. It reports whether that member has caught up.
-func (g *Group) Teach(node cluster.NodeID, working bool) bool {
+// isOutpaced reports whether the log grows about as fast as the learner takes it. Verdicts
+// would then be withheld without end, so commits must wait for it after all.
+func (l *learner) isOutpaced(acked, end uint64, now time.Duration) bool {
+	if l.answeredAt == 0 {
+		l.answeredAt, l.acked, l.end = now, acked, end
+	}
+	return now-l.answeredAt >= paceAfter && 4*(end-l.end) > 3*(acked-l.acked)
+}
+
+// Teach tells a leader whether the node of a member that is away works. Once that member is to count, it returns the report that says why.
+func (g *Group) Teach(node cluster.NodeID, working bool) (why cluster.ReportKind, counts bool) {
 	m, now := g.leader.member(node), g.node.Now()
 	switch l := m.learner; {
 	case !working:
 		m.landed(m.inFlight)
 		m.learner = nil
-		return false
+		return 0, false
 	case l == nil:
 		m.learner = &learner{goal: g.log.end(), began: now}
 		g.sendToAll()
-	case l.caughtUp || !m.answered || m.acked < l.goal:
+	case l.caughtUp || l.outpaced || !m.answered:
+	case l.isOutpaced(m.acked, g.log.end(), now):
+		l.outpaced = true
+	case m.acked < l.goal:
 	case now-l.began <= quickRound+g.node.peers.lateAfter() || l.rounds == maxRounds:
 		l.caughtUp = true
 	default:
 		l.goal, l.began, l.rounds = g.log.end(), now, l.rounds+1
 	}
 	m.peer.learnsUntil = now + maxLate
-	return m.learner.caughtUp
+	if m.learner.outpaced {
+		return cluster.Outpaced, true
+	}
+	return cluster.Verified, m.learner.caughtUp
 }
 
 // absent reports whether the member is sent nothing.

@@ -181,7 +181,7 @@ func (g *Group) hasRoom(m *progress) bool {
 	switch {
 	case m.away:
 		limit = catchUpInFlight
-	case g.leader.needsAll && g.node.Now() < m.peer.learnsUntil:
+	case g.leader.needsAll && (catchingUp || g.node.Now() < m.peer.learnsUntil):
 		limit = awaitedInFlight
 	case m.peer.late():
 		limit = lateInFlight

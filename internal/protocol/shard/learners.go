@@ -12,10 +12,10 @@ func (st *seat) isLearner(m cluster.Member) bool {
 	return m.Away && st.set.env.View.Node(m.Node).Working()
 }
 
-// teach has a member that is away catch up if its node works, and reports when it has.
+// teach has a member that is away catch up if its node works, and reports when it is to count.
 func (st *seat) teach(m replication.Member) {
-	if st.log.Teach(m.Node, st.set.env.View.Node(m.Node).Working()) {
-		st.report(cluster.Report{Kind: cluster.Verified, Node: m.Node, Has: m.Level})
+	if why, counts := st.log.Teach(m.Node, st.set.env.View.Node(m.Node).Working()); counts {
+		st.report(cluster.Report{Kind: why, Node: m.Node, Has: m.Level})
 	}
 }
 

@@ -189,8 +189,8 @@ func (p *process) reports() (reports []cluster.Report) {
 			case m.Node == p.id:
 				verify(m.Node, cluster.States)
 			case s.Member(m.Node).Away:
-				if g.Teach(m.Node, p.view.Node(m.Node).Working()) {
-					reports = append(reports, cluster.Report{Kind: cluster.Verified, Epoch: s.Epoch, Node: m.Node, Has: m.Level})
+				if why, counts := g.Teach(m.Node, p.view.Node(m.Node).Working()); counts {
+					reports = append(reports, cluster.Report{Kind: why, Epoch: s.Epoch, Node: m.Node, Has: m.Level})
 				}
 			case m.Answered && (m.Synced >= g.First() || m.Level < s.Member(m.Node).Has):
 				verify(m.Node, m.Level)

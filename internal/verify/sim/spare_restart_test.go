@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"rove.example/rove/internal/protocol/core"
-	"rove.example/rove/internal/verify/known"
 )
 
 // amidStateRecovery has lost both holders of the key "k", and is half way through the wait for its state.
@@ -29,16 +27,4 @@ func TestAnAnnouncedRestartWaitsForAStateRecovery(t *testing.T) {
 	spare.Start()
 	s.Run(s.Pending/2 + markWithin)
 	s.wantVerdicts("k * inconclusive state_lost")
-}
-
-func TestACrashDuringAStateRecoveryNeedsNoOperator(t *testing.T) {
-	s := amidStateRecovery(t)
-	s.witness.Kill()
-	s.witness.Start()
-	s.Run(2*s.Pending + markWithin)
-	var broken error
-	if isLost(s.View().Shards[0]) {
-		broken = errors.New("the shard waits for an operator, although the third node is back with its disk")
-	}
-	known.Bug(t, broken)
 }

@@ -26,6 +26,8 @@ func Apply(v *cluster.View, r cluster.Report, now time.Duration) {
 		case r.Kind == cluster.Verified && m != nil && (!m.Away || s.working(*m)):
 			m.Away = false
 			s.verify(m, r.Has)
+		case r.Kind == cluster.Outpaced && m != nil && s.working(*m):
+			m.Away = false
 		case r.Kind == cluster.Started, r.Kind == cluster.Resumed:
 			s.Mode, s.Past, s.Seal, s.Lost = cluster.Normal, nil, cluster.Seal{}, false
 			if r.Kind == cluster.Resumed {
