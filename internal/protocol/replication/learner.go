@@ -13,8 +13,8 @@ const (
 	quickRound = 200 * time.Millisecond
 	// maxRounds ends the catching up of a learner whose rounds are never quick.
 	maxRounds = 20
-	// paceAfter is how long a learner takes entries before its pace is judged.
-	paceAfter = 2 * time.Second
+	// A learner's pace is judged once the log has gained as much as it had missed, within these bounds. A link is shared by many shards in turn.
+	paceAtLeast, paceAtMost = 2 * time.Second, 15 * time.Second
 )
 
 type learner struct {
@@ -35,7 +35,9 @@ func (l *learner) isOutpaced(acked, end uint64, now time.Duration) bool {
 	if l.answeredAt == 0 {
 		l.answeredAt, l.acked, l.end = now, acked, end
 	}
-	return now-l.answeredAt >= paceAfter && 4*(end-l.end) > 3*(acked-l.acked)
+	elapsed, gained := now-l.answeredAt, end-l.end
+	due := elapsed >= paceAtMost || elapsed >= paceAtLeast && gained >= l.end-l.acked
+	return due && 4*gained > 3*(acked-l.acked)
 }
 
 // Teach tells a leader whether the node of a member that is away works. Once that member is to count, it returns the report that says why.
