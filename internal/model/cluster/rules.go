@@ -23,7 +23,7 @@ const (
 	// the versions that are not packed, keeps the view within one frame.
 	maxPackedRules = 8 << 20
 	maxStoredRules = 48 << 20
-	// smallChange is what a packed version may take even past maxPackedRules, so that a mistake can still be mended.
+	// smallChange is by how much a version may differ from the newest past maxPackedRules, so that a mistake can still be mended.
 	smallChange = 16 << 10
 	// skippedVersions is more than a node is taken to miss while it is away.
 	skippedVersions = 1000
@@ -67,7 +67,7 @@ func (v *View) AddRules(text []byte) {
 func (v *View) appendRules(text []byte) {
 	stored := string(text)
 	if all, _ := v.rulesBytes(); all > packAbove {
-		if packed, err := v.pack(text); err == nil { // otherwise it only takes more room
+		if packed, err := v.pack(text, baseOf(uint64(len(v.Rules))+1)); err == nil { // otherwise it only takes more room
 			stored = packedMark + string(packed)
 		}
 	}
@@ -99,7 +99,7 @@ func (v *View) RoomForRules(text []byte) error {
 		return nil
 	}
 	all, _ := v.rulesBytes()
-	if packed, err := v.pack(text); err == nil && len(packed) <= smallChange && all < maxStoredRules {
+	if change, err := v.pack(text, uint64(len(v.Rules))); err == nil && len(change) <= smallChange && all < maxStoredRules {
 		return nil
 	}
 	return fmt.Errorf("%w: the versions that monitors still use take %d MiB. The newest stays in force", ErrRulesFull, all>>20)
@@ -168,9 +168,9 @@ func (v *View) rulesBytes() (all, packed int) {
 	return all, packed
 }
 
-// pack compresses the text of the next version.
-func (v *View) pack(text []byte) ([]byte, error) {
-	base, err := v.RulesText(baseOf(uint64(len(v.Rules)) + 1))
+// pack compresses a text, with a version as the dictionary.
+func (v *View) pack(text []byte, against uint64) ([]byte, error) {
+	base, err := v.RulesText(against)
 	if err != nil {
 		return nil, err
 	}

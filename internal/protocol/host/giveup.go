@@ -1,8 +1,9 @@
 package host
 
 import (
+	"cmp"
+
 	"rove.example/rove/internal/model/request"
-	"rove.example/rove/internal/protocol/peerproto"
 )
 
 // maxLasting is how many fetches may outlast their senders. Their pieces can pass the cache's bound.
@@ -16,7 +17,7 @@ func (h *Host) giveUp(s *resident) {
 }
 
 func (h *Host) answerRetry(s *resident) {
-	h.report(peerproto.Held{Key: s.key(), Since: s.heldSince(), Refused: true})
+	h.reportRetry(s, s.events)
 	for i := range s.events {
 		h.answer(&s.events[i], request.Retry)
 	}
@@ -39,10 +40,13 @@ func (h *Host) mayOutlast(s *resident) bool {
 // outlast tells the senders to try again, and goes on with copies of their events. To drop the work would be
 // to start afresh with each try, perhaps at another node, and never finish. Its commit makes their events repeats.
 func (h *Host) outlast(s *resident) {
-	copies, since := s.copyEvents(), s.heldSince() // first, since a sender that has its answer uses its buffers again
+	copies := s.copyEvents() // first, since a sender that has its answer uses its buffers again
+	var kept []waiting
+	for i, w := range s.events[:len(copies)] { // each keeps its own arrival, or a later one would hold deadlines back
+		kept = h.appendUnawaited(kept, &batch{Batch: request.Batch{Events: copies[i : i+1]}, since: cmp.Or(w.batch.since, w.since), outlasted: true})
+	}
 	h.answerRetry(s)
-	s.events, s.lasting = h.waitingCopies(copies), s.lasting || s.phase == fetching
-	s.events[0].batch.since = since
+	s.events, s.lasting = kept, s.lasting || s.phase == fetching
 	// If another host has committed them meanwhile, its state ends this work.
 	h.acquireFromHome(s, h.acquisition(s))
 }

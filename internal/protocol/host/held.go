@@ -80,11 +80,37 @@ func (h *Host) leaveUnnamed(shard int, since time.Duration) {
 // reportRefused is for the events of a batch that have had no place.
 func (h *Host) reportRefused(b *batch) {
 	var key []byte
+	var digests []uint64
 	for i := b.taken; i < len(b.Events); i++ {
-		if e := &b.Events[i]; i == b.taken || e.Key != b.Events[i-1].Key || e.Entity != b.Events[i-1].Entity {
+		e := &b.Events[i]
+		digests = append(digests, peerproto.EventDigest(e.ID))
+		if i == len(b.Events)-1 || e.Key != b.Events[i+1].Key || e.Entity != b.Events[i+1].Entity {
 			key = cluster.AppendKey(key[:0], e.Entity, e.Key)
-			h.report(peerproto.Held{Key: string(key), Since: b.since, Refused: true})
+			h.report(peerproto.Held{Key: string(key), Since: b.since, Refused: digests})
+			digests = digests[:0]
 		}
+	}
+}
+
+// reportRetry is for events of an operation whose senders are told to try again.
+func (h *Host) reportRetry(s *resident, events []waiting) {
+	digests := make([]uint64, len(events))
+	for i := range events {
+		digests[i] = peerproto.EventDigest(events[i].event().ID)
+	}
+	h.report(peerproto.Held{Key: s.key(), Since: s.heldSince(), Refused: digests})
+}
+
+// reportCommitted is for folded events that have outlasted their senders. On a busy key, their repeats may be refused without end.
+func (h *Host) reportCommitted(s *resident) {
+	var digests []uint64
+	for i := range s.events[:s.folded] {
+		if w := &s.events[i]; w.batch.outlasted {
+			digests = append(digests, peerproto.EventDigest(w.event().ID))
+		}
+	}
+	if digests != nil {
+		h.tellHolders(peerproto.Held{Key: s.key(), Committed: digests})
 	}
 }
 

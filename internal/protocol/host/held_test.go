@@ -1,6 +1,7 @@
 package host
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -38,13 +39,13 @@ func TestEventsInTheQueueAreReported(t *testing.T) {
 		h.Submit(request.Batch{Events: slices.Repeat([]event.Event{{Entity: "f", Key: "k"}}, size), Sink: new(results)})
 		h.env.Now += time.Second
 		h.ReportHeld()
-		if got := sentReports(h); !slices.Equal(got, []peerproto.Held{want}) {
+		if got := sentReports(h); !reflect.DeepEqual(got, []peerproto.Held{want}) {
 			t.Errorf("%d events that wait: %+v", size, got)
 		}
 		h.env.Now += limits.HostGiveUp
 		h.Tick()
-		want.Key, want.Refused = string(cluster.AppendKey(nil, "f", "k")), true
-		if got := sentReports(h); !slices.Equal(got, []peerproto.Held{want}) {
+		want.Key, want.Refused = string(cluster.AppendKey(nil, "f", "k")), slices.Repeat([]uint64{peerproto.EventDigest(event.ID{})}, size)
+		if got := sentReports(h); !reflect.DeepEqual(got, []peerproto.Held{want}) {
 			t.Errorf("%d events that are refused: %+v", size, got)
 		}
 	}

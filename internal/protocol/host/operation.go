@@ -82,6 +82,7 @@ func (h *Host) endOperation(s *resident, keep bool) {
 func (h *Host) acknowledge(s *resident) {
 	h.reminders.served(s.shard, h.env.Now)
 	h.stalls.served(s.shard, s.waited(h.env.Now), h.env.Now)
+	h.reportCommitted(s)
 	for i := range s.events[:s.folded] {
 		h.answer(&s.events[i], s.events[i].result)
 	}

@@ -7,7 +7,6 @@ import (
 
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/env"
-	"rove.example/rove/internal/protocol/peerproto"
 )
 
 const (
@@ -136,7 +135,7 @@ func (h *Host) returnUnsent(s *resident) {
 	if !slices.ContainsFunc(s.events[sent:], func(w waiting) bool { return w.batch.sender != nil }) {
 		return
 	}
-	h.report(peerproto.Held{Key: s.key(), Since: s.heldSince(), Refused: true})
+	h.reportRetry(s, s.events[sent:])
 	kept := slices.DeleteFunc(s.events[sent:], func(w waiting) bool {
 		if w.batch.sender != nil {
 			h.answer(&w, request.Retry)

@@ -19,9 +19,9 @@ type held struct {
 
 type heldKey struct {
 	reports []heldReport
-	// refused stands for events that are on their way back from their senders. They return as new
-	// arrivals, so it keeps the first time for as long as one refusal follows another.
-	refused heldReport
+	// refused has the events that are on their way back from their senders, by digest. They return as new
+	// arrivals, so each keeps its first time for as long as it is refused again.
+	refused map[uint64]heldReport
 }
 
 // heldReport says that events have waited since a time. It counts until another.
@@ -57,16 +57,20 @@ func (h *held) note(m peerproto.Held, now time.Duration) {
 		k = &heldKey{}
 		h.keys[own(m.Key)] = k
 	}
-	if !m.Refused {
+	if len(m.Refused)+len(m.Committed) == 0 {
 		k.reports = slices.DeleteFunc(k.reports, func(r heldReport) bool { return r.since >= m.Since || r.until <= now })
 		k.reports = append(k.reports, heldReport{m.Since, now + limits.HeldLease})
 		return
 	}
-	since := m.Since
-	if now < k.refused.until {
-		since = min(since, k.refused.since)
+	if k.refused == nil {
+		k.refused = map[uint64]heldReport{}
 	}
-	k.refused = heldReport{since, now + limits.RefusedLease}
+	for _, digest := range m.Refused {
+		k.refused[digest] = heldReport{k.refused[digest].bound(m.Since, now), now + limits.RefusedLease}
+	}
+	for _, digest := range m.Committed {
+		delete(k.refused, digest)
+	}
 }
 
 // bound lowers the time up to which a key's deadlines may fire.
@@ -81,7 +85,10 @@ func (k *heldKey) bound(through, now time.Duration) time.Duration {
 	for _, r := range k.reports {
 		through = r.bound(through, now)
 	}
-	return k.refused.bound(through, now)
+	for _, r := range k.refused {
+		through = r.bound(through, now)
+	}
+	return through
 }
 
 func (r heldReport) bound(through, now time.Duration) time.Duration {
@@ -98,7 +105,8 @@ func (h *held) prune(now time.Duration) {
 	}
 	h.prunedAt = now
 	maps.DeleteFunc(h.keys, func(_ string, k *heldKey) bool {
-		return now >= k.refused.until && (len(k.reports) == 0 || now >= k.reports[len(k.reports)-1].until)
+		maps.DeleteFunc(k.refused, func(_ uint64, r heldReport) bool { return now >= r.until })
+		return len(k.refused) == 0 && (len(k.reports) == 0 || now >= k.reports[len(k.reports)-1].until)
 	})
 	if len(h.keys) == 0 {
 		h.keys = nil

@@ -1,0 +1,47 @@
+package cluster
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"rove.example/rove/internal/verify/known"
+)
+
+// Most versions are packed against one before the newest, or against nothing.
+func TestASmallChangeOfALargeFileFitsAtEveryVersion(t *testing.T) {
+	v := &View{Rules: []string{packedMark + string(make([]byte, maxPackedRules))}}
+	text := randomText(0, 16*smallChange)
+	v.Rules = append(v.Rules, string(text))
+	for range 16 {
+		text = slices.Concat(text, []byte("# mended\n"))
+		if err := v.RoomForRules(text); err != nil {
+			t.Fatalf("after version %d: %v", len(v.Rules), err)
+		}
+		if err := v.RoomForRules(randomText(1, 4*smallChange)); !errors.Is(err, ErrRulesFull) {
+			t.Fatalf("after version %d, a large change got %v", len(v.Rules), err)
+		}
+		v.AddRules(text)
+	}
+}
+
+func TestASmallChangeDoesNotPassTheLimitOfAllVersions(t *testing.T) {
+	v := &View{Rules: []string{strings.Repeat("x", maxStoredRules), "newest"}}
+	if err := v.RoomForRules([]byte("other")); !errors.Is(err, ErrRulesFull) {
+		t.Errorf("new text got %v", err)
+	}
+}
+
+func TestNewRulesFitBesideAllThatMonitorsUse(t *testing.T) {
+	v := &View{}
+	var refused error
+	for version := 0; version < 20 && refused == nil; version++ {
+		text := randomText(byte(version), 1<<20-10)
+		v.FreeRules(v.UnusedRules(func(uint64) bool { return true }))
+		if refused = v.RoomForRules(text); refused == nil {
+			v.AddRules(text)
+		}
+	}
+	known.Bug(t, refused)
+}
