@@ -4,6 +4,6 @@
 
 **Cause.** The fix of files-12 covered only tables of cases, and took every name that ends in tz for a zone.
 
-**Fix.** One check serves both kinds of table and XES. It knows more names and values, and takes tz only as a word. An offset of three digits is refused. A group of a clock log's pattern is still not looked at, since its user names each one.
+**Fix.** One check serves both kinds of table and XES. It knows more names and values, and takes tz only as a word. An offset of three digits is refused. We first left out the groups of a clock log's pattern, since its user names each one. But who writes `(?<tz>…)` expects it to be read, so the check covers those too.
 
-**Test.** `TestEveryTableAndXESAskAboutAZoneBesideTheTime` and `TestAnOffsetInMinutesIsNotReadAsHours` failed without the fix. The tester's script now holds, and so does its control.
+**Test.** `TestEveryTableAndXESAskAboutAZoneBesideTheTime`, `TestAClockLogAsksAboutAZoneBesideTheTime` and `TestAnOffsetInMinutesIsNotReadAsHours` failed without the fix. The tester's script now holds, and so does its control.

@@ -184,7 +184,21 @@ func (r *logReader) readTimes(events []*logged) error {
 			stamps = append(stamps, writtenStamp{e.line, text, &e.at})
 		}
 	}
-	return r.times.readAll(stamps)
+	return cmp.Or(r.times.readAll(stamps), r.checkZones(events))
+}
+
+// checkZones refuses times with no zone if another group of the pattern may hold it.
+func (r *logReader) checkZones(events []*logged) error {
+	if r.timeGroup == "" {
+		return nil
+	}
+	for _, z := range zoneColumnsOf(header{names: r.pattern.SubexpNames()}) {
+		i := slices.IndexFunc(events, func(e *logged) bool { return z.namesZone(e.group(z.name)) })
+		if i >= 0 && z.name != r.timeGroup {
+			return r.times.checkZone(events[i].line, z.name, widenGroup)
+		}
+	}
+	return nil
 }
 
 // emit gives each key of one run exactly the order that the clocks give its events.

@@ -61,6 +61,7 @@ func (all zoneColumns) beside(r row) string {
 // These say how to give each time its own zone.
 const (
 	joinColumns  = "name the time's columns and then that one, each with --time"
+	widenGroup   = "make it part of the time's group"
 	writeOffsets = "write each time with its offset"
 )
 

@@ -40,3 +40,14 @@ func TestAnOffsetInMinutesIsNotReadAsHours(t *testing.T) {
 		}
 	}
 }
+
+func TestAClockLogAsksAboutAZoneBesideTheTime(t *testing.T) {
+	format := ShiViz{Pattern: `(?<time>\S+) (?<tz>\S+) (?<host>\w+) (?<clock>\{.*\}) (?<event>.*)`}
+	for stamp, asks := range map[string]bool{
+		"2026-01-31T14:00:00 Europe/Paris": true, "2026-01-31T14:00:00 -0500": true, "2026-01-31T14:00:00 UTC": false, "2026-01-31T14:00:00Z Europe/Paris": false,
+	} {
+		if _, err := read(format, stamp+` a {"a":1} sent`, ""); (err != nil) != asks || asks && !strings.Contains(err.Error(), "--time-zone") {
+			t.Errorf("%s: got %v", stamp, err)
+		}
+	}
+}
