@@ -137,8 +137,6 @@ func (l *Workload) checkVerdicts(k *key, want, got []verdict.Verdict) {
 	w := l.world
 	marked := slices.ContainsFunc(got, isMark)
 	excused := k.fate == forsaken || k.fate != intact && marked
-	// A key whose events were held up past a timeout may rightly be inconclusive.
-	slow := k.last-k.first > min(w.Pending, within)-3*time.Second
 	for _, v := range got {
 		i := slices.IndexFunc(want, func(t verdict.Verdict) bool { return t.Instance == v.Instance })
 		_, caused := k.causes[v.Reason]
@@ -146,7 +144,7 @@ func (l *Workload) checkVerdicts(k *key, want, got []verdict.Verdict) {
 		case i >= 0 && want[i].Outcome == v.Outcome && (v.Outcome != verdict.Inconclusive || want[i].Reason == v.Reason):
 		case v.Outcome != verdict.Inconclusive:
 			w.Failf("wrong verdict: %+v", v)
-		case excused, isMark(v) && caused, slow && (v.Reason == verdict.MissingEvent || v.Reason == verdict.Overdue):
+		case excused, isMark(v) && caused, l.heldUp(k, v):
 		default:
 			w.Failf("inconclusive without a cause: %+v", v)
 		}

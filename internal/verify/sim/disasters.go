@@ -61,7 +61,9 @@ func (w *World) running() []*Node {
 func (l *Workload) loseThree() {
 	w := l.world
 	old := w.stopAndBackUp()
-	for _, n := range shuffled(w.Rand, w.victims())[:3] {
+	lost := shuffled(w.Rand, w.victims())[:3]
+	l.expectLoss(lost)
+	for _, n := range lost {
 		n.PowerOff()
 		n.Disk = pick(w.Rand, Image{}, old[n])
 		w.After(w.Between(0, 5*time.Second), n.Start)

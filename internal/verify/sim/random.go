@@ -264,7 +264,9 @@ func (l *Workload) loseZone(mix Mix) {
 // loseShard destroys all three keepers of a shard, and has an operator recover the cluster.
 func (l *Workload) loseShard() {
 	w := l.world
-	for _, n := range w.victims()[:3] {
+	lost := w.victims()[:3]
+	l.expectLoss(lost)
+	for _, n := range lost {
 		n.PowerOff()
 		n.Disk = (Image{})
 		if w.chance(0.5) {
@@ -279,9 +281,6 @@ func (l *Workload) loseShard() {
 // acceptLoss has an operator recover the cluster, after a while.
 func (l *Workload) acceptLoss() {
 	w := l.world
-	for _, k := range l.keys {
-		k.fate = forsaken
-	}
 	l.lostLogs = true
 	w.Run(w.Between(5*time.Second, 15*time.Second))
 	for range 3 {

@@ -44,20 +44,21 @@ const (
 	intact    fate = iota
 	mayLose        // both holders failed: its state may be lost, and it is then marked
 	mayExpire      // its retention may have run out
-	forsaken       // all members failed: anything goes, except a wrong verdict
+	forsaken       // most members failed: anything goes, except a wrong verdict
 )
 
 type key struct {
-	name        string
-	events      []event.Event               // those that are sent, with notices and both sides of a conflict
-	results     map[int]request.Result      // by index in events
-	acked       map[event.ID]bool           // without notices
-	causes      map[verdict.Reason]struct{} // for a "*" verdict
-	first, last time.Duration               // first sent, last answered
-	lastHost    uint32
-	minRules    uint64 // the newest rules when its first event was sent
-	fate        fate
-	status      request.Status // at the last check
+	name           string
+	events         []event.Event               // those that are sent, with notices and both sides of a conflict
+	results        map[int]request.Result      // by index in events
+	acked          map[event.ID]bool           // without notices
+	causes         map[verdict.Reason]struct{} // for a "*" verdict
+	first          time.Duration               // when an event was first sent
+	sent, answered map[event.ID]time.Duration  // the first time of each
+	lastHost       uint32
+	minRules       uint64 // the newest rules when its first event was sent
+	fate           fate
+	status         request.Status // at the last check
 }
 
 const never = time.Duration(1<<63 - 1)
@@ -114,6 +115,7 @@ func (l *Workload) newKey(mix Mix) *key {
 	k := &key{
 		name: fmt.Sprint("k", len(l.keys), strings.Repeat("-", mix.Padding)), first: never,
 		results: map[int]request.Result{}, acked: map[event.ID]bool{}, causes: map[verdict.Reason]struct{}{},
+		sent: map[event.ID]time.Duration{}, answered: map[event.ID]time.Duration{},
 	}
 	l.keys, l.byName[k.name] = append(l.keys, k), k
 	length := 2 + w.Rand.IntN(mix.MaxEvents-1)
@@ -144,6 +146,7 @@ func (l *Workload) send(k *key, i int) {
 	if k.first == never {
 		k.first, k.minRules = w.Now, l.rules
 	}
+	l.noteFirst(k.sent, e.ID)
 	if w.chance(0.7) {
 		e.Hint = k.lastHost
 	}
@@ -158,7 +161,8 @@ func (l *Workload) send(k *key, i int) {
 			w.Failf("%s %v was both acknowledged and refused", k.name, e.ID)
 		}
 		l.open--
-		k.results[i], k.last = r, w.Now
+		k.results[i] = r
+		l.noteFirst(k.answered, e.ID)
 		if !e.Dropped {
 			k.acked[e.ID] = true
 		}
@@ -166,6 +170,12 @@ func (l *Workload) send(k *key, i int) {
 			w.After(w.Between(0, 2*time.Second), func() { l.lookUp(k, r == request.Conflict) })
 		}
 	})
+}
+
+func (l *Workload) noteFirst(times map[event.ID]time.Duration, id event.ID) {
+	if _, ok := times[id]; !ok {
+		times[id] = l.world.Now
+	}
 }
 
 // insist makes a request at any node, until one succeeds.

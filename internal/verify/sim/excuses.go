@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// timeoutSlack is how much sooner than a timeout an event must be answered for its absence to be no cause.
+const timeoutSlack = time.Second
+
+// heldUp reports whether a verdict's timeout may rightly have run out, since an event that it waited for was answered too late.
+func (l *Workload) heldUp(k *key, v verdict.Verdict) bool {
+	// The rules have one "within", which waits for an end. That is judged once its own past has come.
+	timeout, awaited := min(l.world.Pending, within), map[event.ID]bool{}
+	switch v.Reason {
+	case verdict.MissingEvent:
+		k.addPast(v.Trigger, awaited)
+	case verdict.Overdue:
+		for _, e := range k.events {
+			if e.Type == "end" {
+				k.addPast(e.ID, awaited)
+			}
+		}
+	default:
+		return false
+	}
+	began := k.first // of a verdict with no trigger
+	if sent, ok := k.sent[v.Trigger]; ok {
+		began = sent
+	}
+	for id, at := range k.answered {
+		if (awaited[id] || isMark(v)) && at-began > timeout-timeoutSlack {
+			return true
+		}
+	}
+	return false
+}
+
+// addPast adds an event and all that it follows to a set.
+func (k *key) addPast(id event.ID, past map[event.ID]bool) {
+	if id.Seq == 0 || past[id] {
+		return
+	}
+	past[id] = true
+	k.addPast(event.ID{Source: id.Source, Seq: id.Seq - 1}, past)
+	for _, e := range k.events {
+		if e.ID == id {
+			for _, before := range e.After {
+				k.addPast(before, past)
+			}
+		}
+	}
+}
+
+// expectLoss notes the fate of each key, just before these machines lose their disks.
+func (l *Workload) expectLoss(machines []*Node) {
+	w, view := l.world, l.world.View()
+	lost := func(id cluster.NodeID) bool { return slices.Contains(machines, w.Node(id)) }
+	var voters []cluster.NodeID
+	for _, n := range view.Nodes {
+		if n.Voter {
+			voters = append(voters, n.ID)
+		}
+	}
+	mostOf := func(ids []cluster.NodeID) bool {
+		return 2*len(slices.DeleteFunc(slices.Clone(ids), lost)) <= len(ids)
+	}
+	for _, k := range l.keys {
+		s := view.Shards[w.ShardOf(k.name)]
+		held := slices.ContainsFunc(s.Members, func(m cluster.Member) bool { return m.Has == cluster.States && !lost(m.Node) })
+		switch {
+		case mostOf(s.Acceptors()):
+			k.fate = forsaken
+		case !held, mostOf(voters): // without the voters, nobody knows whether the shard had other members in the end
+			k.fate = max(k.fate, mayLose)
+		}
+	}
+}
