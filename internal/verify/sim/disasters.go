@@ -21,15 +21,17 @@ func RunDisasters(seed uint64, log io.Writer) error {
 	}
 	l, mix := NewWorkload(w), Mix{Keys: 20, MaxEvents: 11, Hot: 0.05, Gaps: 0.15}
 	var backup map[*Node]Image
+	var versions int // of the rules in the backup
 	for range pick(r, 1, 1, 2) {
 		l.Add(mix, faultSpan)
 		if w.Options.Nodes >= 5 && backup == nil && w.chance(0.4) {
 			l.loseThree()
 		} else {
 			if backup == nil {
+				versions = len(w.View().Rules)
 				backup = w.stopAndBackUp()
 			}
-			l.restore(backup)
+			l.restore(backup, versions)
 		}
 		if err := l.outlastStorm(mix); err != nil {
 			return err
@@ -73,7 +75,7 @@ func (l *Workload) loseThree() {
 
 // restore lets the cluster grow and get other rules, and then puts a backup back. The nodes that it lacks start with the others, or later.
 // An operator empties the disk of any that is refused. The power may fail once more while the restore is being declared.
-func (l *Workload) restore(backup map[*Node]Image) {
+func (l *Workload) restore(backup map[*Node]Image, versions int) {
 	w := l.world
 	for range w.Rand.IntN(3) {
 		w.AddNode(w.chance(0.5))
@@ -121,7 +123,7 @@ func (l *Workload) restore(backup map[*Node]Image) {
 		w.Failf("the restored cluster does not serve: %s", w.describe())
 	}
 	for _, n := range w.running() {
-		if n.Exited = nil; w.Err() == nil && len(n.Core.View().Rules) != 1 {
+		if n.Exited = nil; w.Err() == nil && len(n.Core.View().Rules) != versions {
 			w.Failf("%s has rules that the restore took away", n.Name)
 		}
 	}
