@@ -45,7 +45,7 @@ func (b *responseBody) openStream() {
 	b.stream.told.Store(r.Header.Get(doubtHeader) != "")
 	if f := flowOf(b.ctx); f != nil {
 		r.Header.Set(takenHeader, rand.Text())
-		f.hold([]heldStream{{b.stream, true}}, r.Header.Values(takenHeader))
+		f.hold([]heldStream{{openResponse: b.stream, sure: true}}, r.Header.Values(takenHeader))
 	} else if b.stream.told.Load() {
 		b.client.absorb(b.ctx, lostToken)
 	}

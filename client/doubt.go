@@ -34,35 +34,70 @@ func (s *openResponse) news() *Token {
 type heldStream struct {
 	*openResponse
 	sure bool
+	// readers is the count of a [Stream]'s readers when the branch began, or 0 if no message had come.
+	readers uint64
+}
+
+// hearing says whether the running code follows what a stream has brought.
+type hearing int
+
+const (
+	notHeard hearing = iota
+	maybeHeard
+	surelyHeard
+)
+
+func (s heldStream) hearing() hearing {
+	switch m := s.messages; {
+	case s.sure:
+		return surelyHeard
+	case m == nil:
+		return maybeHeard
+	case m.reader.Load() == uint64(thisGoroutine()):
+		return surelyHeard
+	case m.readers.Load() == s.readers:
+		return notHeard
+	}
+	return maybeHeard
 }
 
 // branchOff returns the past of a new branch, and the streams that it may read.
 func branchOff(past Token, streams []heldStream) (_ Token, unsure []heldStream) {
 	var begun []heldStream
 	for _, s := range streams {
-		if s.messages != nil && s.messages.begun.Load() {
-			begun = append(begun, s)
-			continue
+		held := heldStream{openResponse: s.openResponse}
+		if m := s.messages; m != nil {
+			m.shared.Store(true)
+			if m.begun.Load() {
+				begun, held.readers = append(begun, s), m.readers.Load()
+			}
 		}
-		if s.messages != nil {
-			s.messages.shared.Store(true)
-		}
-		unsure = append(unsure, heldStream{s.openResponse, false})
+		unsure = append(unsure, held)
 	}
 	past, _ = withStreams(past, begun)
 	return past, unsure
 }
 
 func (s heldStream) addToClock(clock causal.Clock, entity, key string) causal.Clock {
-	switch trailer := s.news(); {
-	case trailer != nil && s.sure:
-		return clock.Join(trailer.clock(entity, key, nil))
-	case trailer != nil:
-		return mayHaveHeard(clock, trailer.clock(entity, key, nil))
-	case s.told.Load():
-		return clock.Forget()
+	news := s.news()
+	if news == nil {
+		if s.told.Load() {
+			return clock.Forget()
+		}
+		return clock
 	}
-	return clock
+	heard := news.clock(entity, key, nil)
+	if len(heard.Latest) == 0 {
+		return clock
+	}
+	switch s.hearing() {
+	case surelyHeard:
+		return clock.Join(heard)
+	case maybeHeard:
+		return mayHaveHeard(clock, heard)
+	default:
+		return clock
+	}
 }
 
 // clockWithStreams takes the sure streams first, since their news is then none in the others.
@@ -81,13 +116,13 @@ func clockWithStreams(clock causal.Clock, entity, key string, streams []heldStre
 func withStreams(t Token, streams []heldStream) (_ Token, doubt bool) {
 	var maybe Token
 	for _, s := range streams {
-		switch trailer := s.news(); {
-		case trailer == nil:
+		news := s.news()
+		if news == nil {
 			doubt = doubt || s.told.Load()
-		case s.sure:
-			t = t.Join(*trailer)
-		default:
-			maybe = maybe.Join(*trailer)
+		} else if hearing := s.hearing(); hearing == surelyHeard {
+			t = t.Join(*news)
+		} else if hearing == maybeHeard {
+			maybe = maybe.Join(*news)
 		}
 	}
 	return t.mayHaveHeard(maybe), doubt
@@ -136,7 +171,7 @@ func (f *flow) hold(streams []heldStream, names []string) {
 	all := slices.Clone(f.streams)
 	for _, s := range streams {
 		if i := slices.IndexFunc(all, func(held heldStream) bool { return held.openResponse == s.openResponse }); i >= 0 {
-			all[i].sure = all[i].sure || s.sure
+			all[i].sure, all[i].readers = all[i].sure || s.sure, min(all[i].readers, s.readers)
 		} else {
 			all = append(all, s)
 		}

@@ -10,8 +10,9 @@ import (
 
 // Stream ties a stream of messages that carry tokens to the flows that may use it. It is for adapters to other transports.
 //
-// The flow that opened it, and any that joins that one, send and receive its messages. A branch that begins before the
-// first message comes may be their reader, so it is marked for their keys. A later one is taken to handle what has come.
+// The flow that opened it, and any that joins that one, send and receive its messages. A branch follows them
+// on the goroutine that reads them. Elsewhere it is marked for their keys, unless it began beside a reader that has
+// gone on reading, as the worker for one message does. So call Receive and Absorb on the reader's goroutine.
 type Stream struct {
 	client *Client
 	ctx    context.Context
@@ -24,6 +25,9 @@ type messageNews struct {
 	shared atomic.Bool // another flow holds the stream
 	heard  atomic.Pointer[Token]
 
+	reader  atomic.Uint64 // the goroutine that got the first message, or the latest token
+	readers atomic.Uint64 // how often that has changed
+
 	mu    sync.Mutex
 	heirs []*flow // have joined the opener; never changed in place
 }
@@ -32,7 +36,7 @@ type messageNews struct {
 func (c *Client) OpenStream(ctx context.Context) *Stream {
 	s := &Stream{c, ctx, &openResponse{messages: &messageNews{}}}
 	if f := flowOf(ctx); f != nil {
-		f.hold([]heldStream{{s.state, true}}, nil)
+		f.hold([]heldStream{{openResponse: s.state, sure: true}}, nil)
 	}
 	return s
 }
@@ -52,7 +56,10 @@ func (s *Stream) Past() Token {
 
 // Receive is Absorb for the tokens of a message. It must hear of every message, also one with no token.
 func (s *Stream) Receive(texts ...string) Token {
-	s.state.messages.begun.Store(true)
+	if m := s.state.messages; !m.begun.Load() {
+		m.noteReader()
+		m.begun.Store(true)
+	}
 	return s.Absorb(texts...)
 }
 
@@ -73,14 +80,25 @@ func (s *Stream) Lose(cause error) {
 }
 
 func (s *Stream) absorb(t Token) {
+	if t.empty() {
+		return
+	}
+	m := s.state.messages
+	m.noteReader()
 	s.client.absorb(s.ctx, t)
-	if m := s.state.messages; m.shared.Load() && !t.empty() {
+	if m.shared.Load() {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		if earlier := m.heard.Load(); earlier != nil {
 			t = earlier.Join(t)
 		}
 		m.heard.Store(&t)
+	}
+}
+
+func (m *messageNews) noteReader() {
+	if g := uint64(thisGoroutine()); m.reader.Swap(g) != g {
+		m.readers.Add(1)
 	}
 }
 

@@ -6,12 +6,12 @@ Found by a second tester of the clients, who asked whether [the fix for HTTP's s
 
 **Cause.** The interceptor put each message's token in the opening flow, and no other flow knew of the stream.
 
-**Fix.** Flows hold a gRPC stream as they hold an open response, through the new `client.Stream`. A flow that joins the opener follows the messages, and its own events go out with later ones. A branch that begins before the first message comes may be the reader, and is marked for the keys that arrive.
+**Fix.** Flows hold a gRPC stream as they hold an open response, through the new `client.Stream`. A flow that joins the opener follows the messages, and its own events go out with later ones. A read has no context, so the stream notes the goroutine that reads. A branch follows the messages on that goroutine, which has surely heard them. Elsewhere it is marked, unless it began after a message and the reader has not changed since.
 
-**Other ways.** Marking every branch that begins while the stream is open would mark the usual worker for each message whenever a later message named its key. So a reader that is forked after the first message still loses the edge, as does a sender in a branch that is not joined. The documents list both, and `TestAStreamCarriesOrderToALateBranch` is marked as a known bug.
+**Other ways.** The first fix ignored branches that began after the first message, so a late reader lost the edge. Such a reader and a worker for each message make the same calls in the same order, and differ only in their goroutines. Marking both would put marks for all later keys in each worker's token, and so make an ordinary upload with parallel workers inconclusive. A reader that hands later messages to an older branch on another goroutine still looks like a worker, and the documents list that.
 
-**Cost.** A branch that began that early and never reads is inconclusive for those keys.
+**Cost.** A message with a token reads its goroutine's number from a stack trace, which takes microseconds. So does an event of a branch on a key that the stream has named.
 
-**Test.** `TestAStreamReachesTheFlowThatReadsIt`, `TestAStreamSendsTheFlowThatJoinedIt` and `TestAHandlersBranchMayReadItsStream` in `contrib/rovegrpc` had empty pasts without the fix.
+**Test.** `TestAStreamReachesTheFlowThatReadsIt`, `TestAStreamSendsTheFlowThatJoinedIt`, `TestAHandlersBranchMayReadItsStream` and `TestAStreamCarriesOrderToALateBranch` in `contrib/rovegrpc` had empty pasts without the fix. The last has the worker's case too.
 
-**Rerun.** 10 were satisfied and 10 inconclusive.
+**Rerun.** 10 of 10 late readers were satisfied, on real processes behind nginx.

@@ -8,12 +8,16 @@ Found by a tester of the clients (clients-6).
 
 **Fix.** The header has what is new to the caller, and `Header` takes it. A prepared message gets the token's field behind its bytes, which are read by reflection.
 
-A caller that has news at `CloseSend` first sends it in a call to a method that no server has. A stats handler sees that call before gRPC refuses it, and leaves the token for the stream, which takes it at its end. The caller repeats the call until it goes to the stream's address. **Behind a proxy that balances each call it can still miss.** gRPC gives a stats handler no way to answer, so the caller learns of a miss only from the trailer, and reports it.
+A caller that has news at `CloseSend` first sends it in a call to a method that no server has. A stats handler sees that call before gRPC refuses it, and leaves the token for the stream, which takes it at its end. A stats handler can't answer, so a server that lacks the stream says no by holding the call. While there is no answer the caller sends wider waves of calls, until the right server answers, the stream's trailer comes or 1 s has passed.
+
+`grpc.SendHeader(ctx, ...)` goes round the interceptor, so the handler's context notices when that function asks it for the stream. A wrapper of the stream would break `grpc.SetSendCompressor`, which demands gRPC's own type.
+
+**The limit.** If a proxy never routes the call to the stream's server, that server gets the same bytes whether or not the caller has news. That is a stripped token, and the caller reports it.
 
 **Other ways.** These were weighed on paper. An extra message would reach a handler with no interceptor as data, and the caller can't know of one before the header, which [must not be sent early](bug-grpc-stream-retries-disabled.md). Holding each message back changes the program's timing, and misses a slow emit. Marking at every half-close makes all correct client streams inconclusive. A handler of unknown services or a tap could answer the call, but a server has only one of each, and it may be the program's.
 
-**Cost.** A prepared message is copied, and compressed again, when it has news to carry. A `CloseSend` with news takes a round trip for each server that it tries, up to 64 or 1 s, and metrics count those calls as unimplemented. `ServerOptions` installs a stats handler.
+**Cost.** A prepared message is copied, and compressed again, when it has news to carry. A `CloseSend` with news takes a round trip, or behind a balancer 20 ms and more, up to about 120 calls in 1 s, and metrics count those calls as unimplemented. `ServerOptions` installs a stats handler.
 
-**Test.** `TestAHeaderCarriesOrder`, `TestPreparedMessagesCarryOrder`, `TestAHalfCloseCarriesOrder` and `TestAHalfCloseFindsItsServer` all lacked the payment without the fix. `TestAHalfCloseWithNoNewsMakesNoCall` showed that the handler's own tokens had counted as news. `TestAHalfCloseCarriesOrderThroughABalancer` is marked as a known bug. So is `TestAHeaderThatIsSentByItsContextCarriesOrder`, since `grpc.SendHeader` goes round the interceptor; no fix was tried.
+**Test.** `TestAHeaderCarriesOrder`, `TestPreparedMessagesCarryOrder`, `TestAHalfCloseCarriesOrder` and `TestAHalfCloseFindsItsServer` all lacked the payment without the fix. `TestAHalfCloseWithNoNewsMakesNoCall` showed that the handler's own tokens had counted as news. So did `TestAHeaderThatIsSentByItsContextCarriesOrder`, and `TestAHalfCloseCarriesOrderThroughABalancer` with the waves left out. That test's first balancer never passed the call on. That case is now `TestAProxyThatWithholdsAHalfClosesTokenIsReported`.
 
-**Rerun.** 0 of 40 were violated. Of 200 concurrent uploads each, all were satisfied with one server, with three in turn, and with one behind nginx. With nginx balancing three, 150 were violated, and 150 misses were reported.
+**Rerun.** 0 of 40 were violated. Of 200 concurrent uploads each, all were satisfied with one server, with three in turn, and with one behind nginx. With nginx balancing three, the first fix left 150 violated, since it took any answer for the right one. With held calls, 10 of 10 concurrent uploads were satisfied there.

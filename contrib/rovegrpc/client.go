@@ -52,9 +52,10 @@ func outgoing(ctx context.Context, rove *client.Client, past client.Token, to cl
 
 // replies absorbs each token of a call's headers and trailers once, whichever way it is seen.
 type replies struct {
-	take   func(text string)
-	lose   func(cause error)
-	server atomic.Value // the address of the latest attempt's
+	take    func(text string)
+	lose    func(cause error)
+	server  atomic.Value // the address of the latest attempt's
+	trailed atomic.Bool  // that attempt's trailer has arrived
 
 	mu   sync.Mutex
 	last string
@@ -92,6 +93,9 @@ func (attempts) HandleRPC(ctx context.Context, event stats.RPCStats) {
 	switch event := event.(type) {
 	case *stats.OutHeader:
 		call.server.Store(fmt.Sprint(event.RemoteAddr))
+		call.trailed.Store(false)
+	case *stats.InTrailer:
+		call.trailed.Store(true)
 	case *stats.End:
 		call.absorb(event.Trailer)
 	}

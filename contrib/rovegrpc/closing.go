@@ -21,13 +21,12 @@ const (
 	// closedKey, in a stream's trailer, says that the news came.
 	closedKey = "rove-closed"
 
-	// closingTries and closingTime bound the search for the stream's server among those that a connection takes turns with.
-	closingTries = 64
-	closingTime  = time.Second
-	// A server keeps news for so many streams that it does not know, and for so long, since one may be just about to start.
-	maxUnclaimed      = 1024
-	maxUnclaimedBytes = 16 << 10
-	unclaimedTime     = 10 * time.Second
+	// closingTime bounds the search for the stream's server.
+	closingTime = time.Second
+	// firstWave is how long the first call goes alone. Each later wave of calls lasts twice as long, and is up to four times as wide.
+	firstWave = 20 * time.Millisecond
+	// widestWave leaves most of a connection's streams to the program.
+	widestWave = 32
 )
 
 var errHalfClose = errors.New("a stream's handler did not get the events that its caller emitted between its last message and CloseSend")
@@ -39,37 +38,61 @@ type closer struct {
 	open grpc.Streamer
 }
 
+// send returns once the stream's server has the text. Other servers hold the call, so while there is
+// no answer it calls again, in the hope that a balancer chooses the right one.
 func (c closer) send(text string, stream *replies) {
 	request, _ := metadata.FromOutgoingContext(c.ctx)
 	request.Set(MetadataKey, text)
-	ctx, cancel := context.WithTimeout(metadata.NewOutgoingContext(c.ctx, request), closingTime)
-	defer cancel()
-	for range closingTries {
-		call := &replies{take: func(string) {}}
-		s, err := c.open(context.WithValue(ctx, repliesKey{}, call), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, c.conn, closingMethod)
-		if err != nil {
-			return
+	search, end := context.WithTimeout(metadata.NewOutgoingContext(c.ctx, request), closingTime)
+	defer end()
+	call := func(ctx context.Context) {
+		if c.call(ctx, stream) {
+			end()
 		}
-		_ = s.CloseSend()
-		_ = s.RecvMsg(&encoded{}) // any answer shows that the server has seen the call
-		if call.server.Load() == stream.server.Load() || ctx.Err() != nil {
-			return
+	}
+	go call(search)
+	for width, length := 0, firstWave; search.Err() == nil && !stream.trailed.Load(); length *= 2 {
+		wave, endWave := context.WithCancel(search) // a server would answer at a deadline
+		for range width {
+			go call(wave)
 		}
+		select {
+		case <-time.After(length):
+		case <-search.Done():
+		}
+		endWave()
+		width = min(4*max(width, 1), widestWave)
 	}
 }
 
-// closings has the last news of the streams that this process serves, by their names.
-var closings = closingTable{streams: map[string]*closing{}}
-
-type closingTable struct {
-	mu        sync.Mutex
-	streams   map[string]*closing
-	unclaimed int
+// call reports whether the stream's server has answered, as far as the caller can tell.
+func (c closer) call(ctx context.Context, stream *replies) bool {
+	call := &replies{take: func(string) {}}
+	s, err := c.open(context.WithValue(ctx, repliesKey{}, call), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, c.conn, closingMethod)
+	if err != nil {
+		return ctx.Err() == nil
+	}
+	_ = s.CloseSend()
+	_ = s.RecvMsg(&encoded{}) // any answer shows that the server has seen the call
+	return ctx.Err() == nil && call.server.Load() == stream.server.Load()
 }
 
+// closings has the last news of the streams that one server serves, by their names. It is the stats
+// handler that sees the calls to closingMethod. Interceptors don't, since gRPC refuses an unknown method first.
+type closings struct {
+	quiet
+	mu      sync.Mutex
+	streams map[string]*closing
+}
+
+type closingsKey struct{}
+
 type closing struct {
-	claimed bool // guarded by the table
-	text    atomic.Pointer[string]
+	users int // guarded by the table
+	text  atomic.Pointer[string]
+
+	claiming sync.Once
+	claimed  chan struct{} // closed once the stream has begun here
 }
 
 // streamName takes the last value, since a gateway may have copied its caller's.
@@ -81,55 +104,50 @@ func streamName(ctx context.Context) string {
 	return names[len(names)-1]
 }
 
-// claim returns the place where a stream's news arrives, until release is called.
-func (t *closingTable) claim(name string) (_ *closing, release func()) {
+// use returns the place where a stream's news arrives, until release is called.
+func (t *closings) use(name string) (_ *closing, release func()) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	c := t.streams[name]
 	if c == nil {
-		c = &closing{}
+		c = &closing{claimed: make(chan struct{})}
 		t.streams[name] = c
 	}
-	c.claimed = true
+	c.users++
 	return c, func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if t.streams[name] == c {
+		if c.users--; c.users == 0 {
 			delete(t.streams, name)
 		}
 	}
 }
 
-func (t *closingTable) deliver(name, text string) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	c := t.streams[name]
-	if c == nil {
-		if t.unclaimed == maxUnclaimed || len(name)+len(text) > maxUnclaimedBytes {
-			return
-		}
-		c = &closing{}
-		t.streams[name] = c
-		t.unclaimed++
-		time.AfterFunc(unclaimedTime, func() {
-			t.mu.Lock()
-			defer t.mu.Unlock()
-			t.unclaimed--
-			if !c.claimed {
-				delete(t.streams, name)
-			}
-		})
+// claimClosing is use for the stream itself. It returns nil if no news can come.
+func claimClosing(ctx context.Context) (_ *closing, release func()) {
+	t, _ := ctx.Value(closingsKey{}).(*closings)
+	name := streamName(ctx)
+	if t == nil || name == "" {
+		return nil, func() {}
 	}
-	c.text.Store(&text)
+	c, release := t.use(name)
+	c.claiming.Do(func() { close(c.claimed) })
+	return c, release
 }
 
-// closingCalls sees the calls to closingMethod. Interceptors don't, since gRPC refuses an unknown method first.
-type closingCalls struct{ quiet }
-
-func (closingCalls) TagRPC(ctx context.Context, info *stats.RPCTagInfo) context.Context {
-	if info.FullMethodName == closingMethod {
-		if texts := metadata.ValueFromIncomingContext(ctx, MetadataKey); len(texts) > 0 {
-			closings.deliver(streamName(ctx), texts[0])
+// TagRPC holds a call to closingMethod unless its stream is here. A stats handler has no other way to say no.
+func (t *closings) TagRPC(ctx context.Context, info *stats.RPCTagInfo) context.Context {
+	if info.FullMethodName != closingMethod {
+		return context.WithValue(ctx, closingsKey{}, t)
+	}
+	if texts := metadata.ValueFromIncomingContext(ctx, MetadataKey); len(texts) > 0 {
+		c, release := t.use(streamName(ctx))
+		defer release()
+		c.text.Store(&texts[0])
+		select {
+		case <-c.claimed:
+		case <-ctx.Done():
+		case <-time.After(closingTime):
 		}
 	}
 	return ctx

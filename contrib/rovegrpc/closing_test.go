@@ -19,7 +19,6 @@ import (
 
 	"rove.example/rove/client"
 	"rove.example/rove/contrib/rovegrpc"
-	"rove.example/rove/internal/verify/known"
 )
 
 // depot serves uploads of keys, and releases each once its upload has ended. It answers with the keys that it got.
@@ -72,7 +71,6 @@ func (c *conversation) upload(conn *grpc.ClientConn, key string) string {
 
 func TestAHalfCloseFindsItsServer(t *testing.T) {
 	c := converse(t, nil)
-	// These servers share a process, and so would share any token. Only the first takes one.
 	addresses := []string{c.depot(rovegrpc.ServerOptions(c.callee)...), c.depot(), c.depot()}
 	conn, carried := c.dial(rovegrpc.DialOptions(c.caller), addresses...), 0
 	for i := 0; carried < 5; i++ {
@@ -94,11 +92,7 @@ func TestAHalfCloseWithNoNewsMakesNoCall(t *testing.T) {
 		return err
 	})
 	var calls atomic.Int32
-	count := func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
-		calls.Add(1)
-		return open(ctx, desc, conn, method, options...)
-	}
-	c.conn = c.dial(append(rovegrpc.DialOptions(c.caller), grpc.WithChainStreamInterceptor(count)), c.conn.Target())
+	c.conn = c.dial(append(rovegrpc.DialOptions(c.caller), counting(&calls)), c.conn.Target())
 	stream := c.open()
 	c.receive(stream, 2)
 	must(0, stream.CloseSend())
@@ -107,27 +101,75 @@ func TestAHalfCloseWithNoNewsMakesNoCall(t *testing.T) {
 	}
 }
 
-func TestAHalfCloseCarriesOrderThroughABalancer(t *testing.T) {
-	c := converse(t, nil)
-	depot := c.dial(nil, c.depot(rovegrpc.ServerOptions(c.callee)...))
+// balancer passes each call on to the next of the connections, unless it answers the call itself.
+func (c *conversation) balancer(passes func(method string) bool, depots ...*grpc.ClientConn) *grpc.ClientConn {
+	var turns atomic.Int64
 	balancer := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, in grpc.ServerStream) error {
-		if method, _ := grpc.MethodFromServerStream(in); method != "/Parcels/Upload" {
-			return nil // it went to another depot
+		method, _ := grpc.MethodFromServerStream(in)
+		if !passes(method) {
+			return nil
 		}
-		out, message := must(depot.NewStream(forwarded(in.Context()), &grpc.StreamDesc{ClientStreams: true}, "/Parcels/Upload")), new(wrapperspb.StringValue)
+		out, err := depots[int(turns.Add(1))%len(depots)].NewStream(forwarded(in.Context()), &grpc.StreamDesc{ClientStreams: true}, method)
+		if err != nil {
+			return err
+		}
+		message := new(wrapperspb.StringValue)
 		for in.RecvMsg(message) == nil {
-			must(0, out.SendMsg(message))
+			_ = out.SendMsg(message) // RecvMsg gives the error
 		}
-		return errors.Join(out.CloseSend(), out.RecvMsg(message), in.SendMsg(message))
+		if err := errors.Join(out.CloseSend(), out.RecvMsg(message)); err != nil {
+			return err
+		}
+		in.SetTrailer(out.Trailer())
+		return in.SendMsg(message)
 	}))
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	go func() { _ = balancer.Serve(listener) }()
-	t.Cleanup(balancer.Stop)
-	var broken error
-	if c.upload(c.dial(rovegrpc.DialOptions(c.caller), listener.Addr().String()), "P1") == "" {
-		broken = errors.New("the release neither follows the payment nor is marked")
+	c.t.Cleanup(balancer.Stop)
+	return c.dial(rovegrpc.DialOptions(c.caller), listener.Addr().String())
+}
+
+func TestAHalfCloseCarriesOrderThroughABalancer(t *testing.T) {
+	c := converse(t, nil)
+	var depots []*grpc.ClientConn
+	for range 3 {
+		depots = append(depots, c.dial(nil, c.depot(rovegrpc.ServerOptions(c.callee)...)))
 	}
-	known.Bug(t, broken)
+	conn := c.balancer(func(string) bool { return true }, depots...)
+	for i := range 5 {
+		if past := c.upload(conn, fmt.Sprint("P", i)); past != "paid" || c.caller.Stats().Forgotten > 0 {
+			t.Fatalf("upload %d follows %q, after %d reports", i, past, c.caller.Stats().Forgotten)
+		}
+	}
+}
+
+func TestAProxyThatWithholdsAHalfClosesTokenIsReported(t *testing.T) {
+	c := converse(t, nil)
+	depot := c.dial(nil, c.depot(rovegrpc.ServerOptions(c.callee)...))
+	c.upload(c.balancer(func(method string) bool { return method == "/Parcels/Upload" }, depot), "P1")
+	if reports := c.caller.Stats().Forgotten; reports != 1 {
+		t.Errorf("there were %d reports", reports)
+	}
+}
+
+func TestAHalfCloseSeeksNoStreamThatHasEnded(t *testing.T) {
+	c := converse(t, func(*conversation, grpc.ServerStream) error { return nil })
+	var calls atomic.Int32
+	c.conn = c.dial(append(rovegrpc.DialOptions(c.caller), counting(&calls)), c.conn.Target())
+	stream := c.open()
+	_, _ = stream.Header() // it waits for the trailer, since no header comes
+	c.caller.Emit(c.ctx, "parcel", "P1", "paid")
+	must(0, stream.CloseSend())
+	if calls.Load() > 50 {
+		t.Errorf("there were %d calls", calls.Load())
+	}
+}
+
+func counting(calls *atomic.Int32) grpc.DialOption {
+	return grpc.WithChainStreamInterceptor(func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+		calls.Add(1)
+		return open(ctx, desc, conn, method, options...)
+	})
 }
 
 func forwarded(ctx context.Context) context.Context {

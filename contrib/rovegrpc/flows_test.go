@@ -3,6 +3,7 @@ package rovegrpc_test
 import (
 	"context"
 	"errors"
+	"sync"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -12,7 +13,6 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/verify/known"
 )
 
 func paysInSecondMessage(c *conversation, stream grpc.ServerStream) error {
@@ -39,12 +39,12 @@ func TestAStreamReachesTheFlowThatReadsIt(t *testing.T) {
 			read(stream)
 			return parent
 		}},
-		"in a branch": {"missing", func(c *conversation, read func(grpc.ClientStream)) context.Context {
+		"in a branch": {"paid", func(c *conversation, read func(grpc.ClientStream)) context.Context {
 			stream, branch := c.open(), client.Fork(c.ctx)
 			read(stream)
 			return branch
 		}},
-		"in a branch that hands the message on": {"missing", func(c *conversation, read func(grpc.ClientStream)) context.Context {
+		"in a branch that hands the message on": {"paid", func(c *conversation, read func(grpc.ClientStream)) context.Context {
 			stream, branch := c.open(), client.Fork(c.ctx)
 			read(stream)
 			return c.caller.Import(branch)
@@ -57,13 +57,6 @@ func TestAStreamReachesTheFlowThatReadsIt(t *testing.T) {
 		"and the branch for that message": {"paid", func(c *conversation, read func(grpc.ClientStream)) context.Context {
 			read(c.open())
 			return client.Fork(c.ctx)
-		}},
-		"but not the branch for an earlier message": {"", func(c *conversation, _ func(grpc.ClientStream)) context.Context {
-			stream := c.open()
-			c.receive(stream, 1)
-			branch := client.Fork(c.ctx)
-			c.receive(stream, 2)
-			return branch
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -106,7 +99,7 @@ func TestAHandlersBranchMayReadItsStream(t *testing.T) {
 	c.caller.Emit(c.ctx, "parcel", "P1", "paid")
 	must(0, stream.SendMsg(wrapperspb.String("paid")))
 	c.receive(stream, 1)
-	if past := c.pastOfRelease(); past != "missing" {
+	if past := c.pastOfRelease(); past != "paid" {
 		t.Errorf("the release follows %q", past)
 	}
 }
@@ -126,29 +119,70 @@ func TestAHandlersOwnErrorMarksNobody(t *testing.T) {
 	}
 }
 
+// aside runs work on a goroutine of its own, and waits for it.
+func aside(work func()) {
+	var group sync.WaitGroup
+	group.Go(work)
+	group.Wait()
+}
+
 func TestAStreamCarriesOrderToALateBranch(t *testing.T) {
+	here := func(work func()) { work() }
+	for name, test := range map[string]struct {
+		past string
+		work func(read, release func())
+	}{
+		"that reads on":                         {"paid", func(read, release func()) { here(read); here(release) }},
+		"that reads on in a goroutine":          {"paid", func(read, release func()) { aside(func() { read(); release() }) }},
+		"whose reader is another goroutine":     {"missing", func(read, release func()) { aside(read); aside(release) }},
+		"unless it works beside the old reader": {"", func(read, release func()) { here(read); aside(release) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, messages := range []int{1, 2} {
+				for _, onward := range []bool{false, true} {
+					c := converse(t, paysInSecondMessage)
+					stream := c.open()
+					c.receive(stream, 1)
+					branch := client.Fork(c.ctx)
+					test.work(func() { c.receive(stream, messages) }, func() {
+						if onward {
+							c.caller.Emit(c.caller.Import(t.Context(), c.caller.Export(client.Fork(branch))), "parcel", "P1", "released")
+						} else {
+							c.caller.Emit(branch, "parcel", "P1", "released")
+						}
+					})
+					if past := c.pastOfRelease(); past != test.past {
+						t.Errorf("after %d reads, the release follows %q (in another service: %v)", messages, past, onward)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestABranchThatMayHaveBeenHandedAMessageIsMarked(t *testing.T) {
 	c := converse(t, paysInSecondMessage)
-	stream := c.open()
-	c.receive(stream, 1)
-	reader := client.Fork(c.ctx)
+	stream, branch := c.open(), client.Fork(c.ctx)
 	c.receive(stream, 2)
-	c.caller.Emit(reader, "parcel", "P1", "released")
-	known.Bug(t, c.unlinked())
+	aside(func() { c.caller.Emit(branch, "parcel", "P1", "released") })
+	if past := c.pastOfRelease(); past != "missing" {
+		t.Errorf("the release follows %q", past)
+	}
 }
 
 func TestAHeaderThatIsSentByItsContextCarriesOrder(t *testing.T) {
 	c := converse(t, func(c *conversation, stream grpc.ServerStream) error {
-		c.callee.Emit(stream.Context(), "parcel", "P1", "paid")
-		return errors.Join(grpc.SendHeader(stream.Context(), nil), stream.RecvMsg(&wrapperspb.StringValue{}))
+		ctx, cancel := context.WithCancel(stream.Context())
+		defer cancel()
+		if err := errors.Join(grpc.SetHeader(ctx, metadata.Pairs("request-id", "1")), grpc.SetSendCompressor(ctx, "identity")); err != nil {
+			t.Error(err)
+		}
+		c.callee.Emit(ctx, "parcel", "P1", "paid")
+		return errors.Join(grpc.SendHeader(ctx, nil), stream.RecvMsg(&wrapperspb.StringValue{}))
 	})
 	must(c.open().Header())
 	c.caller.Emit(c.ctx, "parcel", "P1", "released")
-	known.Bug(t, c.unlinked())
-}
-
-func (c *conversation) unlinked() error {
-	if c.pastOfRelease() == "" {
-		return errors.New("the release neither follows the payment nor is marked")
+	if past := c.pastOfRelease(); past != "paid" {
+		t.Errorf("the release follows %q", past)
 	}
-	return nil
 }

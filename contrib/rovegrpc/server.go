@@ -60,12 +60,13 @@ func StreamServer(rove *client.Client) grpc.StreamServerInterceptor {
 		request, _ := metadata.FromIncomingContext(s.ctx)
 		s.messages = messages{rove: rove, flows: rove.OpenStream(s.ctx), to: s.caller}
 		defer s.messages.flows.Close()
-		if name := streamName(s.ctx); name != "" && info.IsClientStream {
+		if info.IsClientStream {
 			var release func()
-			s.closing, release = closings.claim(name)
+			s.closing, release = claimClosing(s.ctx)
 			defer release()
 		}
 		s.inMessages, s.protobuf = len(request[messagesKey]) > 0, isProtobuf(request)
+		s.watched = &headerWatch{s.ctx, s.stamp}
 		s.received = client.TokenOf(s.ctx)
 		defer func() { stream.SetTrailer(s.trailer()) }()
 		return handler(service, s)
@@ -81,6 +82,7 @@ type serverStream struct {
 	protobuf   bool
 	received   client.Token // what the caller knew
 	stamping   sync.Once
+	watched    context.Context
 	closing    *closing // nil unless the caller may send news with its half-close
 }
 
@@ -100,7 +102,7 @@ func (s *serverStream) trailer() metadata.MD {
 	return trailer
 }
 
-func (s *serverStream) Context() context.Context { return s.ctx }
+func (s *serverStream) Context() context.Context { return s.watched }
 
 // stamp puts the flow in the header as that is about to leave. A header that is
 // set any earlier would also go with an error, and gRPC would then not retry the call.
