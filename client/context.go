@@ -22,6 +22,8 @@ func WithToken(ctx context.Context, t Token) context.Context {
 	f.streams = streams
 	if outer == nil {
 		f.origin.forked = true
+	} else {
+		f.gathers = outer.gathers
 	}
 	return f
 }
@@ -77,15 +79,19 @@ func (c *Client) Export(ctx context.Context) string { return c.Past(ctx).String(
 // Import returns a context for handling a message: a new flow, which follows ctx
 // and the tokens' texts. Damaged text is reported, and makes what follows inconclusive.
 //
-// If ctx was itself imported, as a handler's is, it goes on to follow all that the new flow
+// If ctx was itself imported, as a handler's is, or is a branch of such a flow, it goes on to follow all that the new flow
 // does, so that the handler's response has those events. The flows of two messages stay concurrent.
 func (c *Client) Import(ctx context.Context, texts ...string) context.Context {
-	outer, message := flowOf(ctx), c.parse(strings.Join(texts, ","))
+	return importToken(ctx, c.parse(strings.Join(texts, ",")))
+}
+
+func importToken(ctx context.Context, message Token) context.Context {
+	outer := flowOf(ctx)
 	streams := outer.settle()
 	past, streams := branchOff(outer.own(), streams)
 	f := newFlow(ctx, past.Join(message))
-	f.streams, f.imported = streams, true
-	if outer != nil && outer.imported {
+	f.streams, f.gathers = streams, true
+	if outer != nil && outer.gathers {
 		f.importers = append(slices.Clip(outer.importers[:min(len(outer.importers), maxImporters-1)]), outer)
 	}
 	for _, importer := range f.importers {

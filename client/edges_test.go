@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -290,4 +291,34 @@ func TestFieldsOfTheSecondRelease(t *testing.T) {
 	if response.ContentLength != 2*huge || response.Header.Get("Rove-Stream") != "open" {
 		t.Errorf("an old caller got %v", response.Header)
 	}
+}
+
+// again repeats each request once, as a library for retries does after a 503.
+type again struct{}
+
+func (again) RoundTrip(r *http.Request) (*http.Response, error) {
+	if first, err := http.DefaultTransport.RoundTrip(r); err == nil {
+		first.Body.Close()
+	}
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+func TestRetriesBelowTheTransportMarkTheCaller(t *testing.T) {
+	h, ctx := newHops(t), client.Fork(t.Context())
+	h.drain(fetch(ctx, h.caller.Transport(again{}), h.plain(http.NotFoundHandler()), nil))
+	h.caller.Emit(ctx, "parcel", "P2", "loaded")
+	var paying sync.Once
+	h.drain(fetch(ctx, h.caller.Transport(again{}), h.service(func(s served) { paying.Do(s.pay) }), nil))
+	h.release(ctx, "missing")
+	wantPast(t, h.node, "P2", "loaded")
+}
+
+func TestAResponseHasTheEventsThatAJoinedBranchImported(t *testing.T) {
+	h, ctx := newHops(t), client.Fork(t.Context())
+	h.drain(h.get(ctx, h.service(func(s served) {
+		branch := client.Fork(s.request.Context())
+		s.rove.Emit(s.rove.Import(branch), "parcel", "P1", "paid")
+		client.Join(s.request.Context(), branch)
+	})))
+	h.release(ctx, "paid")
 }

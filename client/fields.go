@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"net/http"
 	"strconv"
 	"strings"
@@ -24,6 +25,23 @@ const (
 	lengthHeader = "Keep-Alive"
 	lengthPrefix = "rove-length="
 )
+
+// callFields returns the lines of a request's streamHeader. The second names its host, for takeCallHost.
+func callFields(r *http.Request) []string { return []string{"call", "@" + cmp.Or(r.Host, r.URL.Host)} }
+
+// takeCallHost reports whether a request was sent again by a gateway that does not say so, as a real proxy would.
+// That shows by another host or by joined lines, and such a gateway may copy lengthHeader too.
+// It blanks the host, since a handler that copies the request has the middleware to look after that field.
+func takeCallHost(r *http.Request) (copiedBlindly bool) {
+	lines := r.Header.Values(streamHeader)
+	for i, line := range lines {
+		if before, host, _ := strings.Cut(line, "@"); host != "" {
+			copiedBlindly = !strings.EqualFold(host, r.Host) || strings.Contains(before, ",")
+			lines[i] = line[:len(before)+1]
+		}
+	}
+	return copiedBlindly && r.Header.Get("Via")+r.Header.Get("Forwarded")+r.Header.Get("X-Forwarded-For") == ""
+}
 
 // asLength returns 0 for text that is no length.
 func asLength(text string) int64 {

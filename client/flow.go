@@ -25,8 +25,8 @@ type flow struct {
 	context.Context
 	origin origin
 
-	imported  bool                 // Import made it
-	importers []*flow              // the imported flows that it was imported under, which follow what it does
+	gathers   bool                 // Import made it, or one that it is a branch of
+	importers []*flow              // those of them that it was imported under, which follow what it does
 	gathered  atomic.Pointer[flow] // what the flows that were imported under it have done
 
 	updating sync.Mutex // held for a whole update; Emit never takes it

@@ -15,8 +15,9 @@ type servedKey struct{}
 // Put it outside any layer that answers in the handler's place, other than [http.TimeoutHandler].
 func (c *Client) Middleware(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		ctx := c.Import(context.WithValue(r.Context(), servedKey{}, true), r.Header.Values(HeaderName)...)
-		stamped := newResponseWriter(w, &reply{client: c, flow: flowOf(ctx), request: r})
+		received := c.parse(strings.Join(r.Header.Values(HeaderName), ","))
+		ctx := importToken(context.WithValue(r.Context(), servedKey{}, true), received)
+		stamped := newResponseWriter(w, &reply{client: c, flow: flowOf(ctx), request: r, received: received, copiedBlindly: takeCallHost(r)})
 		if r.Context().Value(servedKey{}) == nil { // or else the outer middleware's flow follows this one
 			stamped.timeout = guardTimeout(w, stamped.reply)
 		}
@@ -40,9 +41,12 @@ func (c *Client) withTokens(t Token, texts []string) Token {
 
 // reply writes a response's fields. Whatever a gateway has copied of the origin's is joined and replaced.
 type reply struct {
-	client  *Client
-	flow    *flow
-	request *http.Request
+	client   *Client
+	flow     *flow
+	request  *http.Request
+	received Token
+
+	copiedBlindly bool // the request came through a gateway that may copy any field
 
 	open bool  // the header told the caller to wait for the trailer
 	sent Token // what it carried
@@ -58,7 +62,7 @@ func (r *reply) caller() Audience {
 func (r *reply) takesLength() bool {
 	q := r.request
 	return q.Proto == "HTTP/1.1" && strings.HasPrefix(q.Header.Get(streamHeader), "call") &&
-		strings.Contains(q.Header.Get("Te"), "trailers") && q.Context().Value(servedKey{}) == nil
+		strings.Contains(q.Header.Get("Te"), "trailers") && q.Context().Value(servedKey{}) == nil && !r.copiedBlindly
 }
 
 // begin notes what the handler relays, once its header is fixed.
@@ -72,6 +76,10 @@ func (r *reply) stampHeader(header http.Header, open bool, more Token) {
 	doubt = doubt || open && r.bypassed && header.Get(doubtHeader) != ""
 	r.open, r.sent = open, lostIf(past, doubt && !open)
 	token := r.client.withTokens(r.sent.Join(more), header.Values(HeaderName))
+	// A rove client keeps what it has sent, and a cache would give that to others. A lossy token may stand for more.
+	if r.request.Header.Get(streamHeader) != "" && !r.received.lossy() {
+		token = token.Since(r.received)
+	}
 	for _, name := range [...]string{HeaderName, streamHeader, doubtHeader, takenHeader, "Rove-Length", "Rove-Written"} { // two are of older clients
 		header.Del(name)
 	}

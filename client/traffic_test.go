@@ -15,7 +15,6 @@ import (
 	"testing"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/streamtest"
 )
 
@@ -46,8 +45,22 @@ func TestAGatewayThatCopiesEveryFieldMayRewriteALongResponse(t *testing.T) {
 		_, _ = io.CopyN(io.Discard, answer.Body, 1)
 		_, _ = io.Copy(w, answer.Body)
 	})))
-	_, err := io.Copy(io.Discard, response.Body)
-	known.Bug(t, err)
+	h.drain(response)
+}
+
+func TestAGatewayThatJoinsFieldsGetsTheLength(t *testing.T) {
+	h := newHops(t)
+	origin := h.service(func(s served) { payMidDocument(huge, true)(s, s.request, s.pay) })
+	h.drain(h.get(client.Fork(t.Context()), h.plain(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		request, _ := http.NewRequestWithContext(r.Context(), http.MethodGet, origin, nil)
+		request.Host = r.Host
+		for name, values := range r.Header { // as Node.js does
+			request.Header.Set(name, strings.Join(values, ", "))
+		}
+		if answer, err := http.DefaultClient.Do(request); err != nil || answer.ContentLength != 2*huge {
+			t.Error(answer, err)
+		}
+	}))))
 }
 
 func TestALengthOutlivesAProxyThatDropsTrailers(t *testing.T) {
@@ -173,4 +186,42 @@ func TestEveryCloseTellsOfDrops(t *testing.T) {
 			t.Errorf("call %d of Close returned %v", i+1, err)
 		}
 	}
+}
+
+// Echo keeps the middleware's writer, and answers a handler's error on it.
+func TestAnOuterLayerMayAnswerOnTheMiddlewaresWriter(t *testing.T) {
+	h, ctx := newHops(t), client.Fork(t.Context())
+	var kept http.ResponseWriter
+	inner := h.handler(func(s served) { s.pay(); kept = s.ResponseWriter })
+	response := h.get(ctx, h.plain(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		inner.ServeHTTP(w, r)
+		kept.Header().Set("Retry-After", "1")
+		kept.WriteHeader(http.StatusTooManyRequests)
+	})))
+	if response.StatusCode != http.StatusTooManyRequests || response.Header.Get("Retry-After") != "1" {
+		t.Errorf("the answer is %d, with %v", response.StatusCode, response.Header)
+	}
+	h.release(ctx, "paid")
+}
+
+// A cache would give that past to other callers.
+func TestAResponseDoesNotEchoItsCallersPast(t *testing.T) {
+	h := newHops(t)
+	response := h.get(h.caller.Emit(t.Context(), "parcel", "P2", "cleared"), h.service(served.pay))
+	if text := response.Header.Get(client.HeaderName); shows(text, "P2") || !shows(text, "P1") {
+		t.Errorf("the token is %q", text)
+	}
+}
+
+func TestAGatewayRelaysALongResponseUnderALayerThatCannotFlush(t *testing.T) {
+	h := newHops(t)
+	origin, _ := url.Parse(h.service(func(s served) { write(s, huge) }))
+	gateway := h.handler(func(s served) {
+		proxy := httputil.NewSingleHostReverseProxy(origin)
+		proxy.Transport = s.rove.Transport(nil)
+		proxy.ServeHTTP(s.ResponseWriter, s.request)
+	})
+	h.drain(h.get(client.Fork(t.Context()), h.plain(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		gateway.ServeHTTP(struct{ http.ResponseWriter }{w}, r)
+	}))))
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptrace"
@@ -9,6 +10,7 @@ import (
 
 // Transport wraps base, or [http.DefaultTransport] if that is nil. Each request carries its context's past, and
 // each response adds to that context's flow. The token is sealed for a public host, and after a redirect to another host.
+// Put it below any transport that retries, so that it sees every answer.
 func (c *Client) Transport(base http.RoundTripper) http.RoundTripper {
 	if base == nil {
 		base = http.DefaultTransport
@@ -23,12 +25,12 @@ type transport struct {
 
 func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	c, ctx := t.client, r.Context()
-	var answered atomic.Bool
-	r = r.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotFirstResponseByte: func() { answered.Store(true) }}))
+	var answers atomic.Int32
+	r = r.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotFirstResponseByte: func() { answers.Add(1) }}))
 	if r.Header = r.Header.Clone(); r.Header == nil { // the trailer stays shared, since the caller may fill it later
 		r.Header = http.Header{}
 	}
-	r.Header.Set(streamHeader, "call")
+	r.Header[streamHeader] = callFields(r)
 	if r.Header.Get("Te") == "" {
 		r.Header.Set("Te", "trailers")
 	}
@@ -37,12 +39,16 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	response, err := t.base.RoundTrip(r)
 	if err != nil {
-		if answered.Load() && ctx.Err() == nil {
+		if answers.Load() > 0 && ctx.Err() == nil {
 			c.Lose(ctx, fmt.Errorf("the answer from %s could not be read: %w", r.URL.Host, err))
 		}
 		return nil, err
 	}
 	c.Absorb(ctx, response.Header.Values(HeaderName)...)
+	// An earlier answer had no token if the service has no middleware. A proxy's error does not show that.
+	if answers.Load() > 1 && (response.Header.Get(streamHeader) != "" || response.StatusCode >= http.StatusInternalServerError) {
+		c.Lose(ctx, errHiddenAnswers)
+	}
 	open := response.Header.Get(streamHeader) == "open"
 	if (open || response.ContentLength != 0) && response.StatusCode != http.StatusSwitchingProtocols && response.Body != nil {
 		body := &responseBody{ReadCloser: response.Body, response: response, client: c, ctx: ctx}
@@ -53,6 +59,9 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	return response, nil
 }
+
+var errHiddenAnswers = errors.New("the transport below rove's has retried a request or followed a redirect, and kept an answer to itself; " +
+	"put rove's Transport below that one")
 
 // CloseIdleConnections serves the method of [http.Client] of the same name.
 func (t *transport) CloseIdleConnections() { (&http.Client{Transport: t.base}).CloseIdleConnections() }

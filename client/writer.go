@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -32,6 +33,7 @@ type responseWriter struct {
 	reply   *reply
 	timeout *timeoutGuard
 
+	finished atomic.Bool // the handler has ended, and an outer layer may go on with this writer
 	hijacked atomic.Bool // before the header left
 	stamped  []string    // the token that the header has got since
 
@@ -59,6 +61,9 @@ func newResponseWriter(inner http.ResponseWriter, reply *reply) *responseWriter 
 
 // Header stamps a hijacked connection's header again, since a proxy copies its origin's fields there and then writes it.
 func (w *responseWriter) Header() http.Header {
+	if w.finished.Load() && !w.hijacked.Load() {
+		return w.inner.Header()
+	}
 	if w.hijacked.Load() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
@@ -147,7 +152,7 @@ func (w *responseWriter) Write(b []byte) (int, error) {
 	}
 	n, err := w.inner.Write(b)
 	if err == nil && w.flushOwed {
-		err = w.flush()
+		err = w.payFlush()
 	}
 	return n, err
 }
@@ -224,7 +229,7 @@ func (w *responseWriter) releaseLater() {
 			}
 		}()
 		if !w.left && w.release(!w.whole(), true) == nil && w.flushOwed {
-			w.err = w.flush()
+			w.err = w.payFlush()
 		}
 	})
 }
@@ -285,6 +290,7 @@ func (w *responseWriter) finish(returned bool) {
 		}
 	}
 	maps.Copy(header, trailer)
+	w.finished.Store(true)
 	if w.moved && returned && w.written < w.length { // net/http would have cut the connection
 		_ = w.flush()
 		panic(http.ErrAbortHandler)
@@ -313,6 +319,14 @@ func (w *responseWriter) FlushError() error {
 func (w *responseWriter) flush() error {
 	w.flushOwed = false
 	return http.NewResponseController(w.inner).Flush()
+}
+
+// payFlush makes a flush that was put off. That an outer layer can't flush is no reason to fail a write.
+func (w *responseWriter) payFlush() error {
+	if err := w.flush(); !errors.Is(err, http.ErrNotSupported) {
+		return err
+	}
+	return nil
 }
 
 func (w *responseWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {

@@ -6,8 +6,16 @@ Found by a second tester of the clients. It is what is left of [clients-4](bug-m
 
 **Cause.** The length moves to `Keep-Alive`, which HTTP tells a proxy to drop. This gateway passes it on.
 
-**Fix.** **None: it is still open.** Three ways were weighed on paper, and none was built. The caller can't forgive a short body, since an origin that dies behind such a gateway looks the same. The origin could move the length only if the caller's port is the one that it sees, but that marks every long answer behind NAT or a TCP proxy. Never moving it marks them all.
+**Fix.** The origin leaves the length in place if the request shows that such a gateway sent it. The caller names its host in `Rove-Stream`, in Go on a second line. A gateway in Go changes the host, and one in Node.js joins the lines. A real proxy names itself in `Via`, `Forwarded` or `X-Forwarded-For`, and is trusted to drop `Keep-Alive`.
 
-**Test.** `TestAGatewayThatCopiesEveryFieldMayRewriteALongResponse` is marked as a known bug. `TestCrossingsBetweenLanguages` had come to allow an unknown length behind a proxy at every size. It now allows that only past 1 MiB, where the length has to move.
+The first version also held the length back from a gateway under rove's own middleware, and `TestCrossingsBetweenLanguages` failed. So the middleware blanks the host that its handler might copy.
 
-**Rerun.** 10 of 10 still failed.
+**Other ways.** The caller can't forgive a short body, since an origin that dies behind such a gateway looks the same. Comparing ports would mark every long answer behind NAT. A probe in `Keep-Alive` would make Node.js's `fetch` throw in a gateway that copies it.
+
+**The limit.** A gateway that breaks HTTP in this way, and leaves no sign in the request or poses as a proxy, can't be told from a direct caller or a real proxy. For a Node.js caller only a changed host is a sign, but its download does not fail.
+
+**Cost.** Behind such a gateway, a long response with a stated length that is written in parts marks its caller.
+
+**Test.** `TestAGatewayThatCopiesEveryFieldMayRewriteALongResponse`, `TestAGatewayThatJoinsFieldsGetsTheLength` and a test in `clients/node/test/edges.test.ts` failed without the fix.
+
+**Rerun.** With a Node.js gateway as a process of its own, 10 of 10 downloads were whole.

@@ -97,8 +97,17 @@ func (attempts) HandleRPC(ctx context.Context, event stats.RPCStats) {
 	case *stats.InTrailer:
 		call.trailed.Store(true)
 	case *stats.End:
-		call.absorb(event.Trailer)
+		if !abandoned(ctx, event.Error) {
+			call.absorb(event.Trailer)
+		}
 	}
+}
+
+// abandoned reports whether the caller has ended a call. It has then heard nothing of a trailer that may have arrived.
+func abandoned(ctx context.Context, err error) bool {
+	code := status.Code(err)
+	return ctx.Err() != nil && (code == codes.Canceled || code == codes.DeadlineExceeded) ||
+		errors.Is(err, grpc.ErrClientConnClosing) //nolint:staticcheck // its code alone could be a handler's
 }
 
 // UnaryClient sends the caller's past, and adds the handler's to the caller's flow.
@@ -229,6 +238,7 @@ func (s *clientStream) RecvMsg(message any) error {
 	err := s.ClientStream.RecvMsg(message)
 	s.takeHeader(err == nil && s.desc.ServerStreams)
 	switch {
+	case abandoned(s.closer.ctx, err):
 	case !s.desc.ServerStreams:
 		s.replies.end(s.header, s.Trailer(), err)
 	case err != nil:

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/stats"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
@@ -183,5 +184,35 @@ func TestAHalfCloseCarriesOrder(t *testing.T) {
 	}
 	if past := c.pastOfRelease(); past != "paid" {
 		t.Errorf("the release follows %q", past)
+	}
+}
+
+func TestACancelledStreamLeavesItsUnreadTrailer(t *testing.T) {
+	c := converse(t, func(c *conversation, stream grpc.ServerStream) error {
+		defer c.callee.Emit(stream.Context(), "parcel", "P1", "paid")
+		return stream.SendMsg(wrapperspb.String("accepted"))
+	})
+	arrived, ended := watch[*stats.InTrailer]{make(chan struct{})}, watch[*stats.End]{make(chan struct{})}
+	conn := c.dial(append(rovegrpc.DialOptions(c.caller), grpc.WithStatsHandler(arrived), grpc.WithStatsHandler(ended)), c.conn.Target())
+	ctx, cancel := context.WithCancel(c.ctx)
+	c.receive(must(conn.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, "/Parcels/Pay")), 1)
+	<-arrived.seen
+	cancel()
+	<-ended.seen
+	c.caller.Emit(c.ctx, "parcel", "P1", "released")
+	if past := c.pastOfRelease(); past != "" {
+		t.Errorf("the release follows %q", past)
+	}
+}
+
+// watch is a stats handler that tells of one event of a kind.
+type watch[Event stats.RPCStats] struct{ seen chan struct{} }
+
+func (watch[_]) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context   { return ctx }
+func (watch[_]) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context { return ctx }
+func (watch[_]) HandleConn(context.Context, stats.ConnStats)                       {}
+func (w watch[Event]) HandleRPC(_ context.Context, event stats.RPCStats) {
+	if _, ok := event.(Event); ok {
+		close(w.seen)
 	}
 }

@@ -1,5 +1,6 @@
 import { randomUUID } from "node:crypto";
 import { subscribe } from "node:diagnostics_channel";
+import { isReadable, type Readable } from "node:stream";
 import type { Client } from "./client.js";
 import { asLength, DOUBT_HEADER, HEADER, LENGTH_HEADER, LENGTH_PREFIX, STREAM_HEADER, TAKEN_HEADER } from "./fields.js";
 import { flows, inFlow } from "./flow.js";
@@ -24,14 +25,18 @@ export class Exchange {
   static readonly #attempts = new WeakMap<object, { exchange: Exchange; stream: Stream }>();
   static #watching = false;
 
-  readonly name = `call ${randomUUID()}`;
+  readonly name: string;
   readonly #flow = flows.getStore();
   /** The token in the latest header. */
   #text = "";
   /** The latest attempt that was answered. */
   #stream = new Stream();
 
-  constructor(private readonly rove: Client) {
+  constructor(
+    private readonly rove: Client,
+    host: string,
+  ) {
+    this.name = `call ${randomUUID()} @${host}`;
     Exchange.#watch();
     Exchange.#named.set(this.name, new WeakRef(this));
     Exchange.#names.register(this, this.name);
@@ -58,7 +63,7 @@ export class Exchange {
       const { exchange, stream } = attempt;
       const { rove } = exchange;
       const texts = valuesOf(trailers, HEADER);
-      if (valuesOf(trailers, STREAM_HEADER).includes("end")) stream.trailer = rove.parse(texts);
+      if (valuesOf(trailers, STREAM_HEADER).includes("end")) stream.arrived = rove.parse(texts);
       else inFlow(exchange.#flow, () => rove.absorb(texts));
     });
   }
@@ -68,7 +73,7 @@ export class Exchange {
     const exchange = Exchange.#ofResponse.get(response);
     if (exchange) {
       exchange.#stream.responses.clear();
-      if (!exchange.#stream.doubtful) exchange.#stream.trailer = Token.empty;
+      if (!exchange.#stream.doubtful) exchange.#stream.arrived = Token.empty;
     }
     void response.body?.cancel().catch(() => {});
   }
@@ -128,16 +133,75 @@ function watched(response: Response, stream: Stream, headers: Headers): Response
   return response;
 }
 
-/** A body that is cancelled unread counts as used, but has told nothing. */
+/** A body that is cancelled unread counts as used, but has told nothing. One that is cancelled later looks drained. */
 function watchCancel(response: Response, stream: Stream): void {
   const { body } = response;
   if (!body?.cancel) return; // another fetch's body may be a stream of Node's own
-  const cancel = body.cancel.bind(body);
-  const value = (reason?: unknown): Promise<void> => {
-    if (!response.bodyUsed && !body.locked) stream.responses.delete(response);
-    return cancel(reason);
+  const cuts = (end: () => object): object => {
+    if (isReadable(body as unknown as Readable)) stream.cutShort.add(body);
+    return end();
   };
-  Object.defineProperty(body, "cancel", { value, configurable: true, writable: true });
+  intercept(body, "cancel", (cancel) => {
+    if (body.locked) return cancel(); // it fails
+    if (!response.bodyUsed) stream.responses.delete(response);
+    return cuts(cancel);
+  });
+  intercept(body, "getReader", (getReader) => intercept(getReader(), "cancel", cuts));
+  for (const name of ["values", Symbol.asyncIterator]) {
+    intercept(body, name, (values, [options]) => {
+      const keepsOpen = (options as { preventCancel?: boolean } | undefined)?.preventCancel;
+      return keepsOpen ? values() : readAhead(body, stream);
+    });
+  }
+}
+
+/** Iterates a body one chunk ahead, since only a further read shows that a chunk was the last. */
+function readAhead(body: ReadableStream, stream: Stream): AsyncIterableIterator<unknown> {
+  const reader = body.getReader();
+  let ahead: Promise<IteratorResult<unknown>> | undefined;
+  let ended = false;
+  const read = async (): Promise<IteratorResult<unknown>> => {
+    const result = await reader.read();
+    if (!result.done) return result;
+    if (!ended) stream.cutShort.delete(body);
+    return { done: true, value: undefined };
+  };
+  const end = (): IteratorResult<unknown> => {
+    ended = true;
+    reader.releaseLock();
+    return { done: true, value: undefined };
+  };
+  stream.cutShort.add(body);
+  return {
+    async next() {
+      if (ended) return end();
+      const due = ahead ?? read();
+      ahead = due.then(read);
+      ahead.catch(() => {}); // the next call gives the error
+      const result = await due;
+      return result.done ? end() : result;
+    },
+    async return(reason) {
+      if (ended) return end();
+      ended = true;
+      await reader.cancel(reason);
+      return end();
+    },
+    [Symbol.asyncIterator]() {
+      return this;
+    },
+  };
+}
+
+/** Has `wrapper` run in place of one object's method, which it gets with the arguments bound. */
+function intercept(
+  target: object,
+  name: PropertyKey,
+  wrapper: (inner: () => object, args: unknown[]) => object,
+): object {
+  const inner = Reflect.get(target, name) as (...args: unknown[]) => object;
+  const value = (...args: unknown[]): object => wrapper(() => inner.apply(target, args), args);
+  return Object.defineProperty(target, name, { value, configurable: true, writable: true });
 }
 
 /** Gives back the length that made room for a trailer, unless an outer layer has encoded the body since. */

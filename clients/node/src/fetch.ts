@@ -95,7 +95,7 @@ async function send(
   const headers = new Headers(init.headers);
   const text = rove.requestHeader(rove.parse(headers.get(HEADER)).join(rove.past()), to);
   if (text) headers.set(HEADER, text);
-  const exchange = new Exchange(rove);
+  const exchange = new Exchange(rove, new URL(isRequest(input) ? input.url : String(input)).host);
   headers.set(STREAM_HEADER, exchange.name);
   if (!headers.has("te")) headers.set("te", "trailers");
   try {

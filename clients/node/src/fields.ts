@@ -1,3 +1,5 @@
+import type { IncomingMessage } from "node:http";
+
 /** The HTTP header that carries a token, in requests and in responses. */
 export const HEADER = "rove-context";
 /**
@@ -15,6 +17,20 @@ export const TAKEN_HEADER = "rove-taken";
  */
 export const LENGTH_HEADER = "keep-alive";
 export const LENGTH_PREFIX = "rove-length=";
+
+/**
+ * Whether a request was sent again by a gateway that does not say so, as a real proxy would. It shows by another host
+ * than the caller named, or by joined lines, and such a gateway may copy the field of a moved length too.
+ * This blanks the host, since a handler that copies the request has its `handler` to look after that field.
+ */
+export function takeCallHost({ headers, headersDistinct }: IncomingMessage): boolean {
+  const [call, host] = String(headers[STREAM_HEADER]).split("@");
+  if (!host) return false;
+  headers[STREAM_HEADER] = `${call}@`;
+  if (headers["via"] || headers.forwarded || headers["x-forwarded-for"]) return false;
+  const joined = call!.includes(",") && headersDistinct?.[STREAM_HEADER]?.length === 1;
+  return joined || host.toLowerCase() !== headers.host?.toLowerCase();
+}
 
 /** Gives 0 if a field is absent or is no length. */
 export function asLength(value: unknown): number {

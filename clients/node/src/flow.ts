@@ -1,7 +1,7 @@
 import { AsyncLocalStorage } from "node:async_hooks";
 import { type Clock, forget, joinClocks, nameOf } from "./clock.js";
 import { NO_ORIGIN, type Origin, Strays } from "./strays.js";
-import type { Stream } from "./stream.js";
+import { Hold, type Stream } from "./stream.js";
 import { Token } from "./token.js";
 
 /** Bounds the keys that emitting adds to one flow. */
@@ -20,13 +20,10 @@ export class Flow {
   #added = 0;
   /** Further keys were left out. */
   #full = false;
-  /**
-   * The streams that it may read, and whether it is sure to. That holds for the flow that made the call, and any that
-   * joins that one. A branch that began while the stream was open may or may not be its reader.
-   */
-  #streams: Map<Stream, boolean> | undefined;
+  /** The streams that it may read. */
+  #streams: Map<Stream, Hold> | undefined;
   #taken: string[] = [];
-  /** The imported flows that it was imported under, which follow what it does. Undefined unless it was imported. */
+  /** The flows that it was imported under, which follow what it does. Only imported flows and their branches have it. */
   #importers: Flow[] | undefined;
   /** What the flows that were imported under it have done. */
   #gathered: Flow | undefined;
@@ -44,6 +41,7 @@ export class Flow {
   static branch(outer: Flow | undefined, after: Token, origin: Origin): Flow {
     const flow = new Flow(after, outer?.origin ?? origin);
     for (const part of outer ? outer.#parts : []) flow.#inherit(part);
+    if (outer && outer.#importers) flow.#importers = [];
     return flow;
   }
 
@@ -58,7 +56,14 @@ export class Flow {
 
   #inherit(outer: Flow): void {
     this.#base = outer.#settle().join(this.#base);
-    for (const stream of outer.#streams?.keys() ?? []) (this.#streams ??= new Map()).set(stream, false);
+    for (const [stream, hold] of outer.#streams ?? []) {
+      this.#raise(stream, hold !== Hold.branch && stream.told ? Hold.heir : Hold.branch);
+    }
+  }
+
+  #raise(stream: Stream, hold: Hold): void {
+    this.#streams ??= new Map();
+    this.#streams.set(stream, Math.max(hold, this.#streams.get(stream) ?? hold) as Hold);
   }
 
   get #parts(): Flow[] {
@@ -76,10 +81,10 @@ export class Flow {
       this.#base = new Token(new Map([...this.#base.clocks, ...this.#recent]), this.#base.lossy || this.#full);
       [this.#recent, this.#added] = [undefined, 0];
     }
-    for (const [stream, sure] of this.#streams ?? []) {
-      const { trailer } = stream;
+    for (const [stream, hold] of this.#streams ?? []) {
+      const [{ trailer }, sure] = [stream, hold === Hold.sure];
       if (sure && trailer && (stream.told || this.#streams!.size > MAX_STREAMS)) this.#base = this.#base.join(trailer);
-      else if (!trailer?.isEmpty && (sure || !stream.claimed)) continue;
+      else if (!trailer?.isEmpty && stream.reaches(hold)) continue;
       this.#streams!.delete(stream);
     }
     return this.#base;
@@ -89,7 +94,7 @@ export class Flow {
   get #told(): Stream[] {
     return this.#parts.flatMap((part) =>
       Array.from(part.#streams ?? [])
-        .filter(([stream, sure]) => stream.told && (sure || !stream.claimed))
+        .filter(([stream, hold]) => stream.told && stream.reaches(hold))
         .map(([stream]) => stream),
     );
   }
@@ -129,18 +134,17 @@ export class Flow {
     this.client = branch.client ?? this.client;
     for (const part of branch.#parts) {
       this.absorb(part.#settle());
-      for (const [stream, sure] of part.#streams ?? []) this.hold(stream, sure);
+      for (const [stream, hold] of part.#streams ?? []) this.hold(stream, hold);
       this.#take(part.#taken);
     }
   }
 
-  hold(stream: Stream, sure = true): void {
+  hold(stream: Stream, hold: Hold = Hold.sure): void {
     for (const flow of [this, ...this.#gatherers]) {
       if (flow.#streams?.size) flow.#settle();
-      flow.#streams ??= new Map();
-      flow.#streams.set(stream, sure || !!flow.#streams.get(stream));
+      flow.#raise(stream, hold);
     }
-    if (sure) this.#take([stream.name]);
+    if (hold === Hold.sure) this.#take([stream.name]);
   }
 
   #take(names: string[]): void {
@@ -162,8 +166,8 @@ export class Flow {
     let clock = this.#ownClock(entity, key);
     if (this.#gathered) clock = joinClocks(clock, this.#gathered.clock(entity, key));
     if (!this.#streams) return clock;
-    for (const [stream, sure] of this.#streams) if (sure) clock = stream.addToClock(clock, true);
-    for (const [stream, sure] of this.#streams) if (!sure) clock = stream.addToClock(clock, false);
+    for (const [stream, hold] of this.#streams) if (hold === Hold.sure) clock = stream.addToClock(clock, hold);
+    for (const [stream, hold] of this.#streams) if (hold !== Hold.sure) clock = stream.addToClock(clock, hold);
     return clock;
   }
 

@@ -1,7 +1,7 @@
 import type { IncomingMessage, ServerResponse } from "node:http";
 import type { Client } from "./client.js";
 import { HEADER } from "./fields.js";
-import { flows } from "./flow.js";
+import { Flow, flows } from "./flow.js";
 import { Reply } from "./reply.js";
 
 /**
@@ -13,15 +13,17 @@ export function handler<Req extends IncomingMessage, Res extends ServerResponse,
   rove: Client,
   handle: (request: Req, response: Res, ...rest: Rest) => T,
 ): (request: Req, response: Res, ...rest: Rest) => T {
-  return (request, response, ...rest) =>
-    rove.import(request.headers[HEADER], () => {
+  return (request, response, ...rest) => {
+    const received = rove.parse(request.headers[HEADER]);
+    return flows.run(Flow.import(flows.getStore(), received), () => {
       const flow = flows.getStore()!;
       // Listeners such as request.on("end") would otherwise run outside the flow, and lose the caller's past.
       for (const emitter of [request, response] as NodeJS.EventEmitter[]) {
         const emit = emitter.emit.bind(emitter);
         emitter.emit = (...args) => flows.run(flow, emit, ...args);
       }
-      new Reply(rove, flow, request, response).install();
+      new Reply(rove, flow, received, request, response).install();
       return handle(request, response, ...rest);
     });
+  };
 }

@@ -2,7 +2,16 @@ import { ReadStream, statSync } from "node:fs";
 import type { IncomingMessage, OutgoingHttpHeader, OutgoingHttpHeaders, ServerResponse } from "node:http";
 import { type Audience, audienceBehind } from "./audience.js";
 import type { Client } from "./client.js";
-import { asLength, DOUBT_HEADER, HEADER, LENGTH_HEADER, LENGTH_PREFIX, STREAM_HEADER, TAKEN_HEADER } from "./fields.js";
+import {
+  asLength,
+  takeCallHost,
+  DOUBT_HEADER,
+  HEADER,
+  LENGTH_HEADER,
+  LENGTH_PREFIX,
+  STREAM_HEADER,
+  TAKEN_HEADER,
+} from "./fields.js";
 import { type Flow, flows } from "./flow.js";
 import { Token } from "./token.js";
 
@@ -36,6 +45,8 @@ export class Reply {
   #bypassed = false;
   /** No other `handler` is outside this one. */
   readonly #outermost: boolean;
+  /** The request came through a gateway that may copy any field. */
+  readonly #copiedBlindly: boolean;
   /** The length that was moved to make room for a trailer, or 0. */
   #moved = 0;
   /** The handler has called end. */
@@ -49,10 +60,12 @@ export class Reply {
   constructor(
     private readonly rove: Client,
     private readonly flow: Flow,
+    private readonly received: Token,
     private readonly request: IncomingMessage,
     private readonly response: ServerResponse,
   ) {
     this.#caller = audienceBehind(request);
+    this.#copiedBlindly = takeCallHost(request);
     this.#outermost = !served.has(response);
     served.add(response);
   }
@@ -200,8 +213,10 @@ export class Reply {
       if (doubt) response.setHeader(DOUBT_HEADER, "1");
       this.#moveLength();
     } else if (request.headers[STREAM_HEADER]) response.setHeader(STREAM_HEADER, "whole");
+    const past = relayed.join(this.#sent);
+    // A rove client keeps what it has sent, and a cache would give that to others. A lossy token may stand for more.
     const text = rove.replyHeader(
-      relayed.join(this.#sent),
+      request.headers[STREAM_HEADER] && !this.received.lossy ? past.since(this.received) : past,
       this.#caller,
       sizeOf(Object.entries(response.getHeaders())),
     );
@@ -214,6 +229,7 @@ export class Reply {
     const asked =
       String(request.headers[STREAM_HEADER]).startsWith("call") && request.headers["te"]?.includes("trailers");
     if (!asked || !this.#outermost || request.httpVersion !== "1.1" || this.#length() === 0 || this.#isWhole()) return;
+    if (this.#copiedBlindly) return;
     this.#moved = this.#length();
     response.setHeader(LENGTH_HEADER, `${LENGTH_PREFIX}${this.#moved};${response.getHeader("content-encoding") ?? ""}`);
     response.removeHeader("content-length");

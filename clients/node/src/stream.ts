@@ -1,6 +1,18 @@
 import { randomUUID } from "node:crypto";
+import { isErrored, isReadable, type Readable } from "node:stream";
 import { type Clock, forget, joinClocks, mayHaveHeard } from "./clock.js";
 import type { Token } from "./token.js";
+
+/** How a flow stands to a stream, from the weakest. */
+export const Hold = {
+  /** It began while the stream was open, and may or may not be its reader. */
+  branch: 0,
+  /** It began after its parent had started to read, and may know some of that. */
+  heir: 1,
+  /** It made the call or read the body, or has joined a flow that did. */
+  sure: 2,
+} as const;
+export type Hold = (typeof Hold)[keyof typeof Hold];
 
 /**
  * A response whose header left before its handler had ended. What has been read of it may tell of events that only its
@@ -12,7 +24,10 @@ export class Stream {
   readonly responses = new Set<Response>();
   /** The header itself may tell of such events. */
   doubtful = false;
-  trailer: Token | undefined;
+  /** The trailer, from when it is off the wire. */
+  arrived: Token | undefined;
+  /** The bodies that were cancelled after a part, or that a loop has yet to finish. */
+  readonly cutShort = new WeakSet<object>();
   /** It is known which flow reads it, so no other does. */
   claimed = false;
 
@@ -20,10 +35,27 @@ export class Stream {
     return this.doubtful || [...this.responses].some((response) => response.bodyUsed);
   }
 
-  /** A key's clock in a flow that is sure to be a reader, or else may be one. */
-  addToClock(clock: Clock, sure: boolean): Clock {
-    if (!this.told || (this.claimed && !sure)) return clock;
+  /** The trailer, unless the program has read only a part of what came before it. */
+  get trailer(): Token | undefined {
+    if (!this.arrived) return undefined;
+    const begun = [...this.responses].filter((response) => response.bodyUsed);
+    return begun.length === 0 || begun.some(({ body }) => this.#isDrained(body!)) ? this.arrived : undefined;
+  }
+
+  #isDrained(body: ReadableStream): boolean {
+    const stream = body as unknown as Readable; // these calls take a web stream too
+    return !isReadable(stream) && !isErrored(stream) && !this.cutShort.has(body);
+  }
+
+  /** Whether a flow may know what has been read. */
+  reaches(hold: Hold): boolean {
+    return hold !== Hold.branch || !this.claimed;
+  }
+
+  /** A key's clock in a flow that holds the stream. */
+  addToClock(clock: Clock, hold: Hold): Clock {
+    if (!this.told || !this.reaches(hold)) return clock;
     if (!this.trailer) return forget(clock);
-    return (sure ? joinClocks : mayHaveHeard)(clock, this.trailer.clock(clock.entity, clock.key));
+    return (hold === Hold.sure ? joinClocks : mayHaveHeard)(clock, this.trailer.clock(clock.entity, clock.key));
   }
 }

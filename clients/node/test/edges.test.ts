@@ -1,4 +1,6 @@
 import assert from "node:assert/strict";
+import { subscribe, unsubscribe } from "node:diagnostics_channel";
+import { EventEmitter, once } from "node:events";
 import { createReadStream, mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import type { ServerResponse } from "node:http";
 import { tmpdir } from "node:os";
@@ -278,4 +280,93 @@ test("a key that the cluster may have forgotten starts anew", async (t) => {
   await sleep(node.retainMs + 10);
   const second = rove.emit("parcel", "P1", "released");
   assert.ok(second.seq === 1 && second.source !== first.source);
+});
+
+test("a response has the events that a branch imported", async (t) => {
+  const hops = await Hops.start(t);
+  const url = await hops.service(async ({ rove, response, pay }) => {
+    await all([() => rove.import("", pay)]);
+    response.end();
+  });
+  assert.equal(await fork(() => hops.call(url).then(() => hops.release())), "paid");
+});
+
+const starts: Record<string, (hops: Hops, work: () => Promise<string>) => Promise<string>> = {
+  "all()": (_, work) => all([work]).then(String),
+  "a fork": (_, work) => fork(work),
+  "an import": (hops, work) => hops.caller.import("", work),
+};
+for (const [name, start] of Object.entries(starts)) {
+  test(`${name} is marked after its parent has read a stream with no trailer`, async (t) => {
+    const hops = await Hops.start(t);
+    const url = await hops.proxy(await hops.service(paysMidStream));
+    const past = await fork(async () => {
+      await (await hops.call(url)).text();
+      return start(hops, () => hops.release());
+    });
+    assert.equal(past, "missing");
+  });
+}
+
+test("a gateway that copies every field gets a response's length", async (t) => {
+  const hops = await Hops.start(t);
+  const origin = await hops.service(async ({ response }) => {
+    response.writeHead(200, { "content-length": 2 }).flushHeaders();
+    response.end("ok");
+  });
+  const url = await serve(t, async (request, response) => {
+    const { host: _, ...headers } = request.headers;
+    const answer = await plainGet(origin, headers);
+    response.end(answer.resume().headers["content-length"]);
+  });
+  assert.equal(await fork(async () => (await hops.call(url)).text()), "2");
+});
+
+const partReaders: Record<string, (body: ReadableStream<Uint8Array>, pause: () => Promise<void>) => Promise<void>> = {
+  "is left open": (body, pause) => body.getReader().read().then(pause),
+  async "is cancelled"(body, pause) {
+    const reader = body.getReader();
+    await reader.read().then(pause);
+    await reader.cancel();
+  },
+  async "is left by its loop"(body, pause) {
+    for await (const _ of body) return await pause();
+  },
+};
+for (const [name, read] of Object.entries(partReaders)) {
+  test(`a stream that ${name} after a part marks its reader, although its trailer has come`, async (t) => {
+    const hops = await Hops.start(t);
+    const signals = new EventEmitter();
+    const url = await hops.service(async ({ response, pay }) => {
+      response.write("accepted");
+      await once(signals, "read");
+      pay();
+      response.end("paid");
+    });
+    const onTrailer = (): boolean => signals.emit("trailer");
+    subscribe("undici:request:trailers", onTrailer);
+    t.after(() => unsubscribe("undici:request:trailers", onTrailer));
+    const past = await fork(async () => {
+      await read((await hops.call(url)).body!, async () => {
+        signals.emit("read");
+        await once(signals, "trailer");
+      });
+      return hops.release();
+    });
+    assert.equal(past, "missing");
+  });
+}
+
+test("a response does not echo its caller's past, which a cache would give to others", async (t) => {
+  const hops = await Hops.start(t);
+  const url = await hops.service(({ response, pay }) => [pay(), response.end()]);
+  const response = await fork(() => {
+    hops.caller.emit("parcel", "P2", "cleared");
+    return hops.call(url);
+  });
+  const { clocks } = Token.parse(response.headers.get(HEADER)!);
+  assert.deepEqual(
+    Array.from(clocks.values(), ({ key }) => key),
+    ["P1"],
+  );
 });
