@@ -17,28 +17,47 @@ type PieceCache struct {
 	// Read, if set, is asked for a piece that is not here. The cache keeps the result, which may be nil.
 	Read func(number int) []byte
 
-	pieces []cachedPiece
-	bytes  int
+	pieces          []cachedPiece
+	bytes, inMemory int
+	shelving
 	// The values that were parsed hold results that depend on the rules.
 	rules       *rules.Entity
 	parsedBytes int
 }
 
 type cachedPiece struct {
-	hash   uint64
-	bytes  []byte
-	values []rules.Value // once they were asked for. They outlast a Load, with all that searches have learnt of them
+	hash uint64
+	size int
+	// shelved says that the shelf has it at offset. Then bytes may be nil.
+	shelved bool
+	offset  int64
+	bytes   []byte
+	values  []rules.Value // once they were asked for. They outlast a Load, with all that searches have learnt of them
 }
 
 // Put keeps a piece, which must not change afterwards.
 func (s *PieceCache) Put(number int, piece []byte) {
 	s.pieces = append(s.pieces, make([]cachedPiece, max(0, number+1-len(s.pieces)))...)
-	s.bytes += len(piece) - len(s.pieces[number].bytes)
-	s.pieces[number] = cachedPiece{hash: PieceHash(piece), bytes: piece}
+	p := &s.pieces[number]
+	s.release(p)
+	s.bytes, s.inMemory = s.bytes+len(piece)-p.size, s.inMemory+len(piece)
+	*p = cachedPiece{hash: PieceHash(piece), size: len(piece), bytes: piece}
+}
+
+// release takes a piece out of memory.
+func (s *PieceCache) release(p *cachedPiece) {
+	if p.values != nil {
+		s.parsedBytes -= len(p.bytes)
+	}
+	s.inMemory -= len(p.bytes)
+	p.bytes, p.values = nil, nil
 }
 
 // Bytes is the size of the pieces.
 func (s *PieceCache) Bytes() int { return s.bytes }
+
+// InMemory is how much of that is in memory.
+func (s *PieceCache) InMemory() int { return s.inMemory }
 
 func (s *PieceCache) has(number int, hash uint64) bool {
 	return number < len(s.pieces) && s.pieces[number].hash == hash
@@ -46,7 +65,8 @@ func (s *PieceCache) has(number int, hash uint64) bool {
 
 // Copy returns a cache with the same pieces, which another goroutine may use.
 func (s *PieceCache) Copy() *PieceCache {
-	c := &PieceCache{pieces: slices.Clone(s.pieces), bytes: s.bytes}
+	c := &PieceCache{pieces: slices.Clone(s.pieces), bytes: s.bytes, inMemory: s.inMemory, shelving: s.shelving}
+	c.borrowed = slices.Clone(s.borrowed)
 	c.forgetValues()
 	return c
 }

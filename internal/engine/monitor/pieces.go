@@ -100,6 +100,10 @@ func (m *Monitor) Wanted() (wanted []PieceID) {
 func (m *Monitor) piece(number int) *cachedPiece {
 	if cache := m.PieceCache(); number < len(m.pieces.list) {
 		hash := m.pieces.list[number].hash
+		if cache.has(number, hash) && cache.pieces[number].shelved && cache.pieces[number].bytes == nil {
+			cache.borrow(number)
+			m.search.visits += int64(readOverhead+m.pieces.list[number].size) / shelvedBytesPerWork
+		}
 		if !cache.has(number, hash) && cache.Read != nil && !m.Lacks() {
 			cache.Put(number, cache.Read(number))
 			m.pieces.readBytes += readOverhead + m.pieces.list[number].size

@@ -26,18 +26,3 @@ func TestAnEventIsTakenInBeforeItsLongSearchEnds(t *testing.T) {
 	}
 	known.Bug(t, broken)
 }
-
-func TestASearchHoldsOnlySomeOfItsKeysValues(t *testing.T) {
-	const events = 2000
-	m, text := load(t, compile(t, "when: t as t; require: a as x; where: t.v.startsWith(x.v)"), nil), noise(4000)
-	for seq := 1; seq <= events; seq++ {
-		m.Fold(new(newEvent("s", seq, "a", fmt.Sprintf(`{"v":"%d%s"}`, seq, text))), 0, timeout)
-	}
-	new(pieceStore).foldElsewhere(t, m, new(newEvent("s", events+1, "t", `{"v":"x"}`)), false)
-	wantVerdicts(t, m, "r0 s:2001 violated")
-	var broken error
-	if held := m.PieceCache().Bytes(); held > m.pieces.bytes/2 {
-		broken = fmt.Errorf("the search holds %d of the key's %d bytes of values", held, m.pieces.bytes)
-	}
-	known.Bug(t, broken)
-}

@@ -21,6 +21,8 @@ const (
 	recordWork, edgeReadWork, digestWork = 16, 2, 8
 	// indexWork is that of putting an instance in the index of its rule.
 	indexWork = 4
+	// shelvedBytesPerWork is how much of a piece is read from a shelf in one unit.
+	shelvedBytesPerWork = 8
 )
 
 // allowSearch starts the account of a search that a verdict depends on.

@@ -175,6 +175,9 @@ func (c *Core) Synced(through disk.Position) {
 	c.shards.Synced(through)
 }
 
+// UseShelves gives the core places for the pieces that don't fit its memory.
+func (c *Core) UseShelves(open func() host.Shelf) { c.host.UseShelves(open) }
+
 // UseBackground gives the core a place for slow folds.
 func (c *Core) UseBackground(b host.Background) { c.host.UseBackground(b) }
 

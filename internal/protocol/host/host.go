@@ -35,6 +35,7 @@ type Host struct {
 	env         *env.Env
 	residents   residents
 	pieceCaches pieceCaches
+	openShelf   func() Shelf
 	ahead       *resident // the last whose fetch could have several questions in flight
 
 	queue      queue
@@ -193,6 +194,7 @@ func (h *Host) Tick() {
 	h.shareBackground()
 	h.residents.forgetAged(now)
 	h.tidyPieceCaches()
+	h.shelvePieces()
 }
 
 // resendTimeout is how long an operation waits before it sends to the home again. To repeat what is only slow would feed an overload.

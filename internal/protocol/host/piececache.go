@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// pieceCacheBytes bounds the pieces that a host keeps, besides those of its freePieceCaches largest keys.
+	// pieceCacheBytes bounds the pieces that a host keeps, in memory or on shelves, besides those of its freePieceCaches largest keys.
 	// One key can pass any such bound, and would then be fetched whole for every commit.
 	pieceCacheBytes = 512 << 20
 	freePieceCaches = 2
@@ -26,6 +26,8 @@ type pieceCache struct {
 	usedAt time.Duration
 	// awaited says that a fold has lacked pieces and is not committed yet. To drop them would be to start afresh.
 	awaited bool
+	shelf   Shelf // nil until it is needed
+	stuck   bool  // the shelf has failed
 }
 
 // open returns the key's piece cache, which it makes if there is none.
@@ -62,7 +64,7 @@ func (h *Host) tidyPieceCaches() {
 	var aged []string
 	for key, s := range t {
 		bytes += s.Bytes()
-		if h.env.Now-s.usedAt >= hugeFor {
+		if h.env.Now-s.usedAt >= hugeFor && !h.isSearching(key) {
 			aged = append(aged, key)
 		}
 	}
@@ -80,7 +82,7 @@ func (h *Host) tidyPieceCaches() {
 	keys = keys[min(len(keys), freePieceCaches):]
 	slices.SortStableFunc(keys, func(a, b string) int { return cmp.Compare(t[a].usedAt, t[b].usedAt) })
 	for _, key := range keys {
-		if bytes > pieceCacheBytes && !t[key].awaited {
+		if bytes > pieceCacheBytes && !t[key].awaited && !h.isSearching(key) {
 			bytes -= h.dropPieceCache(key)
 		}
 	}
@@ -89,6 +91,9 @@ func (h *Host) tidyPieceCaches() {
 // dropPieceCache returns the piece cache's size. A loaded monitor goes too, since it would keep the pieces alive.
 func (h *Host) dropPieceCache(key string) (bytes int) {
 	bytes = h.pieceCaches[key].Bytes()
+	if shelf := h.pieceCaches[key].shelf; shelf != nil {
+		shelf.Close()
+	}
 	delete(h.pieceCaches, key)
 	switch s := h.residents.find(key); {
 	case s == nil:

@@ -7,7 +7,9 @@ import (
 
 	"rove.example/rove/internal/base/disk"
 	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/protocol/host"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/storage/spill"
 	"rove.example/rove/internal/sys/poll"
 )
 
@@ -20,6 +22,8 @@ func (n *node) loop(ctx context.Context) error {
 	defer n.inbox.close()
 	slow := &background{ctx: ctx, core: n.core, poller: n.poller, processor: make(chan struct{}, 1)}
 	n.core.Enter().UseBackground(slow)
+	spilled := spill.New(n.cfg.Dir)
+	n.core.Enter().UseShelves(func() host.Shelf { return spilled.Region() })
 	n.sync = func() { n.store.Sync(n.inbox.noteSynced) }
 	begin := func() { slow.iterationBegan = time.Now() }
 	// A core that kept the only processor would make each sync wait for the scheduler to take it away.
