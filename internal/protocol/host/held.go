@@ -14,9 +14,13 @@ import (
 // More would feed an overload, so one report to each home then stands for all keys.
 const maxReports = 16
 
+// queuedFor is how long events wait for a place before that is reported. The report still comes within a deadline's slack.
+const queuedFor = limits.DeadlineSlack - 2*limits.Tick
+
 // reports is what a host keeps track of to tell the homes of the events that wait here.
 type reports struct {
 	renewedAt time.Duration
+	queueAt   time.Duration                    // when the events that wait for a place were last reported
 	named     int                              // since the last renewal
 	unnamed   map[cluster.NodeID]time.Duration // by home, when the oldest event arrived that no report has named
 }
@@ -47,7 +51,7 @@ func (h *Host) ReportHeld() {
 		case starting:
 		}
 	}
-	if now-r.renewedAt >= limits.HeldRenewal {
+	if now-r.queueAt >= limits.HeldRenewal && h.coverQueue() || now-r.renewedAt >= limits.HeldRenewal {
 		h.reportUnnamed()
 		r.renewedAt, r.named, r.unnamed = now, 0, nil
 	}
@@ -114,19 +118,31 @@ func (h *Host) reportCommitted(s *resident) {
 	}
 }
 
-// reportUnnamed covers the events that wait for a place, too, unless they have waited only a usual round.
-func (h *Host) reportUnnamed() {
+// coverQueue has the next reports cover the events that wait for a place, and says whether there are any to report.
+// Those go to every home, since they also stand for the events that come until the next.
+func (h *Host) coverQueue() bool {
 	r, now := &h.reminders.reports, h.env.Now
-	if b := h.queue.oldest(now); b != nil && now-b.since >= roundTime {
-		for shard := range h.env.Leaders() {
-			h.leaveUnnamed(shard, b.since)
-		}
+	since := now
+	if b := h.queue.oldest(now); b != nil {
+		since = b.since
 	}
 	for _, s := range h.ready.all() {
-		if s.operation != nil && now-s.events[0].since >= roundTime {
-			h.leaveUnnamed(s.shard, s.events[0].since)
+		if s.operation != nil {
+			since = min(since, s.events[0].since)
 		}
 	}
+	if now-since < queuedFor {
+		return false
+	}
+	r.queueAt = now
+	for shard := range h.env.Leaders() {
+		h.leaveUnnamed(shard, since)
+	}
+	return true
+}
+
+func (h *Host) reportUnnamed() {
+	r, now := &h.reminders.reports, h.env.Now
 	for _, home := range slices.Sorted(maps.Keys(r.unnamed)) {
 		if h.env.View.Node(home).Working() {
 			m := peerproto.Held{Since: max(r.unnamed[home], now-giveUpAfter)}

@@ -129,9 +129,14 @@ func (h *home) pastRetention(key string, rec *replica.Record) bool {
 	return h.env.Now-rec.Touched > h.retention(key, rec)
 }
 
-// awaitsEvents reports whether a host has events for a monitor that came before its retention ran out.
+// awaitsEvents reports whether a host has events for a monitor that came before its retention ran out,
+// or may have refused some while this home could not hear of it.
 func (h *home) awaitsEvents(key string, rec *replica.Record) bool {
-	return h.timers.held.bound(key, h.env.Now, h.env.Now)-rec.Touched <= h.retention(key, rec)
+	t, now, through := h.timers, h.env.Now, h.env.Now
+	if !t.expiryGrace.unbrokenSince(rec.Touched) {
+		through = t.expiryGrace.through(now)
+	}
+	return t.held.bound(key, through, now)-rec.Touched <= h.retention(key, rec)
 }
 
 func (h *home) retention(key string, rec *replica.Record) time.Duration {

@@ -25,8 +25,8 @@ type timers struct {
 	due  map[string]time.Duration
 	next time.Duration // nothing is due before this
 
-	grace grace
-	held  held
+	grace, expiryGrace grace
+	held               held
 
 	sweepAt     time.Duration // when the next sweep begins
 	sweepCursor string
@@ -56,7 +56,7 @@ type timers struct {
 func (h *home) resumeTimers() {
 	now := h.env.Now
 	if h.timers == nil {
-		h.timers = &timers{}
+		h.timers = &timers{grace: grace{length: graceAfterStart}, expiryGrace: grace{length: expiryGrace}}
 		h.sweepSoon()
 	}
 	t := h.timers
@@ -65,6 +65,7 @@ func (h *home) resumeTimers() {
 		h.sweepSoon()
 	}
 	t.grace.begin(h.Epoch, now)
+	t.expiryGrace.begin(h.Epoch, now)
 	t.sweepAfter, t.suspects.after = min(t.sweepAfter, h.replica.End()), min(t.suspects.after, h.replica.End())
 }
 
@@ -118,8 +119,10 @@ func (h *home) fireTimers() {
 	t, now := h.timers, h.env.Now
 	t.held.prune(now)
 	if !h.keepingUp() {
+		t.expiryGrace.renew(now)
 		return
 	}
+	t.expiryGrace.count(now)
 	through := min(t.grace.serve(now), now-limits.DeadlineSlack)
 	if len(t.due) == 0 || now < t.next || h.set.settleBudget <= 0 || through <= 0 {
 		return

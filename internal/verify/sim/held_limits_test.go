@@ -62,7 +62,9 @@ func TestNoDeadlineFiresWhileAFloodedNodeHoldsItsEvent(t *testing.T) {
 		return from == n && kind == peerproto.KindCommit && s.Now < lossEnds
 	})
 	s.flood("flood", []*Node{n}, 5000, 5000)
-	known.Bug(t, s.inconclusiveFor(verdict.Overdue, s.insist([]*Node{n}, answerEvent)))
+	if err := s.inconclusiveFor(verdict.Overdue, s.insist([]*Node{n}, answerEvent)); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAMonitorOutlastsAnOutageThatHoldsUpItsEvent(t *testing.T) {
@@ -80,5 +82,7 @@ func TestAMonitorOutlastsAnOutageThatHoldsUpItsEvent(t *testing.T) {
 	s.startAllBut()
 	s.await(time.Minute, "the shard is back", s.Healthy)
 	s.Run(5 * time.Second) // the sender backs off
-	known.Bug(t, s.inconclusiveFor(verdict.Expired, s.insist(s.others[:1], effectEvent)))
+	if err := s.inconclusiveFor(verdict.Expired, s.insist(s.others[:1], effectEvent)); err != nil {
+		t.Error(err)
+	}
 }
