@@ -187,6 +187,12 @@ func (c *Core) Submit(b request.Batch) {
 	c.host.Submit(b)
 }
 
+// Refuse tells the sender of some events to try again.
+func (c *Core) Refuse(b request.Batch) { c.host.Refuse(b) }
+
+// RefuseOld does that for the events that have waited too long, before the next tick would. It needs a view.
+func (c *Core) RefuseOld() { c.host.Tick() }
+
 // Hurry is due when a sender that was deferrable has begun to wait: see host.Deferrable.
 func (c *Core) Hurry() { c.host.Hurry() }
 

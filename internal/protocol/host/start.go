@@ -8,18 +8,25 @@ import (
 
 // Submit puts events in the queue. Work on them begins in Start, so that all that arrive together share a commit.
 func (h *Host) Submit(r request.Batch) {
-	b := &batch{Batch: r, since: h.env.Now}
-	h.env.Stats.EventsWaiting += uint64(len(r.Events))
 	if h.env.View == nil {
-		h.refuse(b)
+		h.Refuse(r)
 		return
 	}
+	b := h.newBatch(r)
 	h.queue.add(b)
 	if b.isLarge() {
 		b.progress = h.unfinished.resume(b.Events, h.env.View, h.env.Now)
 		b.progress.awaited += len(b.Events)
 		h.dropRemainder(b.progress)
 	}
+}
+
+// Refuse tells the sender of some events to try again.
+func (h *Host) Refuse(r request.Batch) { h.refuse(h.newBatch(r)) }
+
+func (h *Host) newBatch(r request.Batch) *batch {
+	h.env.Stats.EventsWaiting += uint64(len(r.Events))
+	return &batch{Batch: r, since: h.env.Now}
 }
 
 // Start sets off the monitors that have events waiting and nothing in flight, as far as the limiter allows.

@@ -29,8 +29,10 @@ func (n *node) loop(ctx context.Context) error {
 	// A core that kept the only processor would make each sync wait for the scheduler to take it away.
 	dedicated := runtime.GOMAXPROCS(0) > 2
 	spare := runtime.GOMAXPROCS(0) >= processors && runtime.NumCPU() >= spareCores
+	waking := new(waking)
+	end := func(tick bool) error { return n.endIteration(tick, waking) }
 	return n.poller.Run(ctx, poll.Loop{
-		Begin: begin, End: n.endIteration, Tick: env.TickEvery, Dedicated: dedicated, Spare: spare, Pace: n.core.Peek().Pace, Idle: n.core.Peek().Idle,
+		Begin: begin, End: end, Tick: env.TickEvery, Dedicated: dedicated, Spare: spare, Pace: n.core.Peek().Pace, Idle: n.core.Peek().Idle,
 	})
 }
 
@@ -59,10 +61,26 @@ func (n *node) deliver(frame []byte) {
 	}
 }
 
-func (n *node) endIteration(tick bool) error {
-	for _, b := range n.inbox.takeBatches() {
-		n.core.Enter().Submit(b)
+// submitWaiting gives the core the events that have come, unless they may be stale.
+func (n *node) submitWaiting(w *waking) {
+	var retention time.Duration
+	if view := n.core.Peek().View(); view != nil {
+		retention = view.SendersRetention()
 	}
+	if w.woke(time.Now(), retention) {
+		n.core.Enter().RefuseOld()
+	}
+	for _, b := range n.inbox.takeBatches() {
+		if w.stale() {
+			n.core.Enter().Refuse(b)
+		} else {
+			n.core.Enter().Submit(b)
+		}
+	}
+}
+
+func (n *node) endIteration(tick bool, waking *waking) error {
+	n.submitWaiting(waking)
 	if through := disk.Position(n.inbox.synced.Load()); through > n.inbox.reported {
 		n.inbox.reported = through
 		n.core.Enter().Synced(through)
