@@ -6,7 +6,7 @@
 
 **Fix.** A pair that fits either term is named in the order of its sources.
 
-The mark stays, and no fix is possible within the contract. If no sure match ever comes, the key must get its `*` after a finite wait, and a verdict can't be taken back. If the sure match comes first, it decides, and nothing hangs on the unknown. So with any wait, a sure match that is later than the wait gives another result, just as a late event does for `missing_event`. The rule's own verdict is `violated` in both orders. `TestAnUnknownMatchMarksAKeyInAnyOrderOrInNone` shows it, and is marked as expected to fail. Which of several matches a `never` names also depends on arrival, since it is given at the first.
+The mark stays, and no fix is possible within the contract. If no sure match ever comes, the key must get its `*` after a finite wait, and a verdict can't be taken back. If the sure match comes first, it decides, and nothing hangs on the unknown. So with any wait, a sure match that is later than the wait gives another result, just as a late event does for `missing_event`. The rule's own verdict is `violated` in both orders. To mark in both orders would make a key inconclusive with nothing in doubt. The promises now state this, and `TestAnUnknownMatchMarksAKeyOnlyIfNoSureOneComesInTime` checks both sides of the wait. Which of several matches a `never` names also depends on arrival, since it is given at the first.
 
 **Test.** `TestAConcurrentPairIsNamedAlikeInAnyOrder` got `w (b:1) || w (a:1)` without the fix.
 

@@ -3,9 +3,9 @@ package monitor
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"rove.example/rove/internal/model/event"
-	"rove.example/rove/internal/verify/known"
 )
 
 func TestGuardsThatOnlyLookAlikeShareNothing(t *testing.T) {
@@ -45,19 +45,23 @@ func TestAConcurrentPairIsNamedAlikeInAnyOrder(t *testing.T) {
 }
 
 // The mark is a timeout, and can't be taken back when the sure match comes.
-func TestAnUnknownMatchMarksAKeyInAnyOrderOrInNone(t *testing.T) {
-	var results []string
-	for _, order := range []string{`a:1 x; b:1 x {"n":2}`, `b:1 x {"n":2}; a:1 x`} {
-		m, events := load(t, compile(t, "never: x[attrs.n > 1]"), nil), script(order)
+func TestAnUnknownMatchMarksAKeyOnlyIfNoSureOneComesInTime(t *testing.T) {
+	const unknown, sure = `a:1 x`, `b:1 x {"n":2}`
+	for _, c := range []struct {
+		order string
+		apart time.Duration
+		want  []string
+	}{
+		{unknown + "; " + sure, doubtGrace - 1, []string{"r0 violated"}},
+		{sure + "; " + unknown, doubtGrace - 1, []string{"r0 violated"}},
+		{sure + "; " + unknown, doubtGrace, []string{"r0 violated"}},
+		{unknown + "; " + sure, doubtGrace, []string{"* rule_error", "r0 violated"}},
+	} {
+		m, events := load(t, compile(t, "never: x[attrs.n > 1]"), nil), script(c.order)
 		m.Fold(&events[0], 0, timeout)
-		m.Expire(doubtGrace)
-		m.Fold(&events[1], doubtGrace, timeout)
+		m.Expire(c.apart)
+		m.Fold(&events[1], c.apart, timeout)
 		m.Expire(Forever)
-		results = append(results, fmt.Sprint(outcomes(m.Verdicts())))
+		wantVerdicts(t, m, c.want...)
 	}
-	var broken error
-	if results[0] != results[1] {
-		broken = fmt.Errorf("%s in one order, and %s in the other", results[0], results[1])
-	}
-	known.Bug(t, broken)
 }

@@ -9,7 +9,6 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
-	"rove.example/rove/internal/verify/known"
 )
 
 // Each search outlasts its sender's patience, so the key's refusals never end.
@@ -42,7 +41,8 @@ func (s *stage) inconclusiveFor(reason verdict.Reason, acked func() bool) error 
 	return nil
 }
 
-func TestNoDeadlineFiresWhileACutOffNodeHoldsItsEvent(t *testing.T) {
+// The home can't tell that node from a dead one, for which no deadline may wait.
+func TestAnEventThatACutOffNodeHoldsComesTooLateButIsTaken(t *testing.T) {
 	s := heldStage(t, 0)
 	s.ack(s.home, askEvent)
 	s.Run(2 * time.Second)
@@ -50,7 +50,9 @@ func TestNoDeadlineFiresWhileACutOffNodeHoldsItsEvent(t *testing.T) {
 	n.Cut(true, true)
 	acked := s.insist([]*Node{n, s.home}, answerEvent)
 	s.After(4*time.Second, func() { n.Cut(false, false) })
-	known.Bug(t, s.inconclusiveFor(verdict.Overdue, acked))
+	s.await(2*time.Minute, "the answer is acknowledged", acked)
+	s.Run(15 * time.Second)
+	s.wantVerdicts("k answered inconclusive overdue")
 }
 
 func TestNoDeadlineFiresWhileAFloodedNodeHoldsItsEvent(t *testing.T) {
