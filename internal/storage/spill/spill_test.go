@@ -14,7 +14,7 @@ func TestRegionsShareAFileWithNoName(t *testing.T) {
 	kept, want := f.Region(), []byte(nil)
 	for _, size := range []int{1, blockBytes - 1, 0, 2*blockBytes + 5, 70_000} {
 		b, other := make([]byte, size), f.Region()
-		random.Read(b)
+		_, _ = random.Read(b) // it never fails
 		if _, err := other.Append(make([]byte, blockBytes+1)); err != nil {
 			t.Fatal(err)
 		}
