@@ -73,6 +73,8 @@ type Client struct {
 	problems problemLog
 	strays   strays
 	seals    *causal.Sealer
+	// awaitsSecret says that the client has a bearer token, and that no node has answered yet.
+	awaitsSecret atomic.Bool
 
 	mu       sync.Mutex // Emit never takes it
 	stats    Stats      // but for what the intake and the keys count
@@ -103,6 +105,7 @@ func New(options Options) (*Client, error) {
 		stop:    stop,
 		stopped: make(chan struct{}),
 	}
+	c.awaitsSecret.Store(options.Token != "")
 	c.keys = newKeyStripes(c.process, options.Keys)
 	c.intake.events.limit, c.intake.notices.limit = int64(options.BufferBytes), int64(options.DropBytes)
 	go newSender(c, nodes).run(ctx)

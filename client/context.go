@@ -82,7 +82,7 @@ func (c *Client) Export(ctx context.Context) string { return c.Past(ctx).String(
 // If ctx was itself imported, as a handler's is, or is a branch of such a flow, it goes on to follow all that the new flow
 // does, so that the handler's response has those events. The flows of two messages stay concurrent.
 func (c *Client) Import(ctx context.Context, texts ...string) context.Context {
-	return importToken(ctx, c.parse(strings.Join(texts, ",")))
+	return importToken(ctx, c.receive(texts...))
 }
 
 func importToken(ctx context.Context, message Token) context.Context {
@@ -107,7 +107,11 @@ var errNoFlow = errors.New("a token came back to a context with no flow, so work
 // If ctx has no flow, that is reported. They are then followed by all work that has no flow, and make
 // any flow that may have made the call inconclusive for their keys.
 func (c *Client) Absorb(ctx context.Context, texts ...string) {
-	c.absorb(ctx, c.parse(strings.Join(texts, ",")))
+	if flowOf(ctx) == nil { // the marks for a stray need its keys
+		c.absorb(ctx, c.parse(strings.Join(texts, ",")))
+	} else {
+		c.absorb(ctx, c.receive(texts...))
+	}
 }
 
 // Lose records that ctx's work has heard from another process, but did not get its token.

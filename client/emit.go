@@ -34,17 +34,23 @@ func (c *Client) Emit(ctx context.Context, entity, key, eventType string, attrs 
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	var room [1]ID
-	past := c.strays.addToClock(f.clock(entity, key, room[:0]), entity, key, f.origin)
-	receipt := c.emit(past, entity, key, eventType, attrs)
+	receipt := c.emit(c.pastIn(f, entity, key, room[:0]), entity, key, eventType, attrs)
 	for _, importer := range f.importers {
 		importer.gatherClock(causal.Clock{Entity: entity, Key: key, Latest: []ID{receipt.ID}, Hint: c.node.Load()})
 	}
 	if !f.advance(entity, key, receipt.ID, c.node.Load()) {
-		c.intake.forgotten.Add(1)
-		c.intake.note(tooWide)
-		c.arm()
+		c.noteLoss(tooWide)
 	}
 	return ctx
+}
+
+// pastIn returns what a key's next event in a flow follows. It may append to room. The caller holds the flow's mu.
+func (c *Client) pastIn(f *flow, entity, key string, room []ID) causal.Clock {
+	past := c.strays.addToClock(f.clock(entity, key, room), entity, key, f.origin)
+	if anyUnopened.Load() {
+		return c.followUnopened(past, f.clock("", unopenedKey, nil))
+	}
+	return past
 }
 
 // EmitAfter is Emit for code that keeps tokens rather than contexts. It copies
@@ -54,7 +60,11 @@ func (c *Client) EmitAfter(after Token, entity, key, eventType string, attrs ...
 		return after, Receipt{}
 	}
 	var room [1]ID
-	receipt := c.emit(after.clock(entity, key, room[:0]), entity, key, eventType, attrs)
+	past := after.clock(entity, key, room[:0])
+	if after.has("", unopenedKey) {
+		past = c.followUnopened(past, after.clock("", unopenedKey, nil))
+	}
+	receipt := c.emit(past, entity, key, eventType, attrs)
 	return after.with(entity, key, receipt.ID, c.node.Load()), receipt
 }
 
@@ -69,8 +79,11 @@ func (c *Client) emit(past causal.Clock, entity, name, eventType string, attrs [
 
 // headSize is very likely room enough for e's head once it is stamped.
 func (c *Client) headSize(e *event.Event, after []ID) int {
-	size := 24 + len(c.process) + len(e.Entity) + len(e.Key) + len(e.Type)
-	for _, id := range after {
+	return 24 + len(c.process) + len(e.Entity) + len(e.Key) + len(e.Type) + idsSize(after)
+}
+
+func idsSize(ids []ID) (size int) {
+	for _, id := range ids {
 		size += len(id.Source) + 4
 	}
 	return size
@@ -149,12 +162,16 @@ func (c *Client) finish(it *item) {
 // 128 bytes of text, given at most 40 for its entity and key. For each key that
 // has grown too wide through joins, it emits a silent event to stand for the rest.
 func (c *Client) Narrow(t Token) Token {
-	if c == nil || t.many == nil || !slices.ContainsFunc(t.many.Clocks, causal.Clock.Wide) {
+	if c == nil {
+		return t
+	}
+	wide := func(clock causal.Clock) bool { return clock.Key != unopenedKey && clock.Wide() }
+	if t = c.open(t); t.many == nil || !slices.ContainsFunc(t.many.Clocks, wide) {
 		return t
 	}
 	narrow := t.many.Clone()
 	for i, clock := range narrow.Clocks {
-		if clock.Wide() {
+		if wide(clock) {
 			narrow.Clocks[i] = c.emitJoin(clock)
 		}
 	}

@@ -52,8 +52,10 @@ func AudienceAt(hosts ...string) Audience {
 }
 
 // AudienceBehind is [AudienceAt] for a caller: its address, and those that proxies have put in its headers.
+// A proxy may not name its callers, so one that shows no sign of a rove client counts as an outsider.
 func AudienceBehind(address string, header func(name string) []string) Audience {
-	if len(header("Sec-Fetch-Site")) > 0 && len(header(streamHeader)) == 0 { // a browser, whose proxy may not name it
+	browser := len(header("Sec-Fetch-Site")) > 0
+	if len(header(streamHeader)) == 0 && (browser || !slices.ContainsFunc(header(HeaderName), causal.IsPlain)) {
 		return Anyone
 	}
 	hosts := []string{address}
@@ -111,7 +113,7 @@ func (c *Client) text(t Token, to Audience, budget int) string {
 	if to == Anyone || c != nil && c.options.AlwaysSeal {
 		fit = c.sealer().Fit
 	}
-	text, omitted := fit(t.expand(), budget)
+	text, omitted := t.fit(fit, budget)
 	if omitted > 0 {
 		c.forgot(fmt.Errorf("%d keys do not fit a header of %d bytes; raise HeaderBytes, or send the token in the body", omitted, budget))
 	}
@@ -128,7 +130,7 @@ func (c *Client) sealer() *causal.Sealer {
 // newSealer never seals with the bearer token, which an outsider could then guess offline. Earlier releases did, so it reads such tokens.
 func newSealer(o *Options) (*causal.Sealer, error) {
 	seals, err := causal.NewSealer(cmp.Or(o.Secret, machineSecret()))
-	return seals, errors.Join(err, seals.Add(o.Token, false))
+	return seals, errors.Join(err, seals.Add(o.Token, false), seals.Add(o.ExtraSecret, false))
 }
 
 // machineSecret serves until a client has the cluster's. A cluster with no token listens only on loopback, so its clients

@@ -78,6 +78,7 @@ func TestOutsidersGetSealedReplies(t *testing.T) {
 	} {
 		request, reply := httptest.NewRequest(http.MethodGet, "/", nil), httptest.NewRecorder()
 		request.RemoteAddr = caller.address
+		request.Header.Set(client.HeaderName, c.Export(c.Emit(t.Context(), "order", "O1", "placed")))
 		request.Header.Set(caller.header, caller.value)
 		handler.ServeHTTP(reply, request)
 		if text := reply.Header().Get(client.HeaderName); shows(text, "parcel") != caller.plain {
@@ -101,8 +102,8 @@ func TestReplyFitsAProxysBuffer(t *testing.T) {
 	}
 	defer response.Body.Close()
 	head, _ := httputil.DumpResponse(response, false)
-	token, err := client.ParseToken(response.Header.Get(client.HeaderName))
-	if left := token.Latest("parcel", "KP1000000999"); len(head) > 4096 || err != nil || len(left) != 1 || left[0].Source != "lost-context" {
+	token, err := client.ParseToken(c.Export(c.Import(t.Context(), response.Header.Get(client.HeaderName))))
+	if left := token.Latest("parcel", "KP1000000999"); len(head) > 4096 || err != nil || c.heard(client.ErrDamaged) || len(left) != 1 || left[0].Source != "lost-context" {
 		t.Errorf("a head of %d bytes, %v; the last key follows %v", len(head), err, left)
 	}
 }

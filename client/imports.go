@@ -21,8 +21,18 @@ func (f *flow) gatherClock(clock causal.Clock) {
 	g.record(g.ownClock(clock.Entity, clock.Key, nil).Join(clock))
 }
 
+func (f *flow) countUnopened() int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.ownClock("", unopenedKey, nil).Latest)
+}
+
 // gather goes key by key, so that a batch of many messages takes linear time.
 func (f *flow) gather(t Token) {
+	if t.has("", unopenedKey) && f.gathering().countUnopened() >= maxGatheredUnopened {
+		t, _ = t.split()
+		t = t.Join(lostToken)
+	}
 	for _, clock := range t.expand().Clocks {
 		f.gatherClock(clock)
 	}

@@ -212,6 +212,7 @@ func (l *link) batch(b []byte, unreported bool) []byte {
 		if s.expire(it, now) {
 			continue
 		}
+		s.openItem(it)
 		if from == &s.stalled {
 			l.stalledItems[l.base+uint64(len(l.sent))] = true
 		}

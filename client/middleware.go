@@ -15,7 +15,7 @@ type servedKey struct{}
 // Put it outside any layer that answers in the handler's place, other than [http.TimeoutHandler].
 func (c *Client) Middleware(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		received := c.parse(strings.Join(r.Header.Values(HeaderName), ","))
+		received := c.receive(r.Header.Values(HeaderName)...)
 		ctx := importToken(context.WithValue(r.Context(), servedKey{}, true), received)
 		stamped := newResponseWriter(w, &reply{client: c, flow: flowOf(ctx), request: r, received: received, copiedBlindly: takeCallHost(r)})
 		if r.Context().Value(servedKey{}) == nil { // or else the outer middleware's flow follows this one
@@ -36,7 +36,7 @@ func (c *Client) withTokens(t Token, texts []string) Token {
 	if len(texts) == 0 {
 		return t
 	}
-	return c.parse(strings.Join(texts, ",")).Join(t)
+	return c.receive(texts...).Join(t)
 }
 
 // reply writes a response's fields. Whatever a gateway has copied of the origin's is joined and replaced.

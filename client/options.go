@@ -55,6 +55,8 @@ type Options struct {
 	// Secret seals the tokens that may reach outsiders. Services that call each other need the same one.
 	// The default is ROVE_CONTEXT_SECRET, or else the cluster's, which a client has once it has reached a node.
 	Secret string
+	// ExtraSecret is one more whose tokens the client reads, for a change of Secret. The default is ROVE_CONTEXT_EXTRA_SECRET.
+	ExtraSecret string
 	// AlwaysSeal also seals the headers that go to private hosts, for a network where those may be outsiders.
 	AlwaysSeal bool
 
@@ -89,6 +91,7 @@ func (o *Options) complete() ([]*url.URL, error) {
 	o.Keys = cmp.Or(o.Keys, 32<<10)
 	o.GiveUp = cmp.Or(o.GiveUp, time.Hour)
 	o.Secret = cmp.Or(o.Secret, strings.TrimSpace(os.Getenv("ROVE_CONTEXT_SECRET")))
+	o.ExtraSecret = cmp.Or(o.ExtraSecret, strings.TrimSpace(os.Getenv("ROVE_CONTEXT_EXTRA_SECRET")))
 	switch {
 	case min(o.BufferBytes, o.DropBytes, o.Window, o.Keys) < 0 || o.GiveUp < 0:
 		return nil, errors.New("rove: BufferBytes, DropBytes, Window, Keys and GiveUp must not be negative")

@@ -12,7 +12,6 @@ import (
 	"rove.example/rove/client"
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/event"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/streamtest"
 )
 
@@ -78,8 +77,8 @@ func TestSilentNodeHoldsUpNoOtherAfterAnOutage(t *testing.T) {
 	_, _ = io.Copy(io.Discard, dial) // it ends once the client has given that dial up
 }
 
-// Only a notice can give a verdict to a key that has no monitor.
-func TestEveryDroppedKeyIsNamed(t *testing.T) {
+// Bounded memory can't name every key, so the filter has the rest.
+func TestEveryDroppedKeyIsNamedOrSuspected(t *testing.T) {
 	t.Parallel()
 	const keys = 2000
 	node := streamtest.Start(t, 1)
@@ -90,11 +89,19 @@ func TestEveryDroppedKeyIsNamed(t *testing.T) {
 	}
 	node.SetDown(false)
 	flush(c)
-	var unnamed error
-	if named := len(node.Events()); named < keys {
-		unnamed = fmt.Errorf("the node heard of %d of %d keys by name", named, keys)
+	named := map[string]bool{}
+	for _, e := range node.Events() {
+		named[e.Key] = true
 	}
-	known.Bug(t, unnamed)
+	_, suspects := node.Drops()
+	for i := range keys {
+		if key := fmt.Sprint(i); !named[key] && !suspects("parcel", key) {
+			t.Errorf("the node heard nothing of the key %s", key)
+		}
+	}
+	if len(named) == 0 || len(named) == keys {
+		t.Errorf("the node heard of %d of %d keys by name", len(named), keys)
+	}
 }
 
 // A first burst is late through its own size, so a second node would only get it twice.

@@ -19,13 +19,15 @@ const (
 	tooLarge
 	tooOld
 	tooWide
+	unopenable
 )
 
 var problemErrors = [...]error{
-	overflow: fmt.Errorf("%w: the buffer is full", ErrDropped),
-	tooLarge: fmt.Errorf("%w: an event passes the limit of %d bytes", ErrDropped, event.MaxBytes),
-	tooOld:   fmt.Errorf("%w: no node acknowledged them in time", ErrDropped),
-	tooWide:  fmt.Errorf("%w: one context holds %d keys; give each unit of work its own, with Fork", ErrForgotten, maxFlowKeys),
+	overflow:   fmt.Errorf("%w: the buffer is full", ErrDropped),
+	tooLarge:   fmt.Errorf("%w: an event passes the limit of %d bytes", ErrDropped, event.MaxBytes),
+	tooOld:     fmt.Errorf("%w: no node acknowledged them in time", ErrDropped),
+	tooWide:    fmt.Errorf("%w: one context holds %d keys; give each unit of work its own, with Fork", ErrForgotten, maxFlowKeys),
+	unopenable: fmt.Errorf("%w: a sealed token that came before any node had answered could not be read", ErrForgotten),
 }
 
 // note leaves a problem for the sender to report.
@@ -33,6 +35,13 @@ func (in *intake) note(p problem) {
 	if in.problems.Load()&(1<<p) == 0 {
 		in.problems.Or(1 << p)
 	}
+}
+
+// noteLoss is forgot for where no hook may run.
+func (c *Client) noteLoss(p problem) {
+	c.intake.forgotten.Add(1)
+	c.intake.note(p)
+	c.arm()
 }
 
 // reportNoted reports each problem that was noted since the last call.

@@ -1,26 +1,35 @@
 package client_test
 
 import (
-	"errors"
 	"testing"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/streamtest"
 )
 
-// A client seals with its secret as soon as it has it, and can't be given a second one to read with.
+// While a step is rolled out, services that have taken it talk to those that have not.
 func TestASecretCanBeChangedOneServiceAtATime(t *testing.T) {
 	t.Parallel()
 	node := streamtest.Start(t, 1)
-	service := func(secret string) *tested { return start(t, client.Options{Secret: secret}, node) }
-	changed, waiting := service("the-new-secret"), service("the-old-secret")
-	if !waiting.reads(sealedBy(service("the-old-secret"))) {
-		t.Fatal("services with the same secret can't read each other")
+	steps := []client.Options{
+		{}, {ExtraSecret: "old"}, {Secret: "old"},
+		{Secret: "old", ExtraSecret: "new"}, {Secret: "new", ExtraSecret: "old"}, {Secret: "new"},
 	}
-	var lost error
-	if !waiting.reads(sealedBy(changed)) || !changed.reads(sealedBy(waiting)) {
-		lost = errors.New("the order between a changed service and another is lost")
+	node.SetSecret("the cluster's")
+	var services []*tested
+	for _, options := range steps {
+		options.Token = "bearer"
+		c := start(t, options, node)
+		c.Emit(t.Context(), "parcel", "P0", "scanned")
+		flush(c)
+		services = append(services, c)
 	}
-	known.Bug(t, lost)
+	for i, changed := range services[1:] {
+		if waiting := services[i]; !waiting.reads(sealedBy(changed)) || !changed.reads(sealedBy(waiting)) {
+			t.Errorf("the order is lost between %+v and %+v", steps[i], steps[i+1])
+		}
+	}
+	if services[len(services)-1].reads(sealedBy(services[2])) {
+		t.Error("the old secret is still read")
+	}
 }

@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -9,7 +8,6 @@ import (
 	"rove.example/rove/client"
 	"rove.example/rove/internal/model/causal"
 	"rove.example/rove/internal/tools/local"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/streamtest"
 )
 
@@ -78,15 +76,23 @@ func TestTokensThatAnEarlierReleaseSealedAreRead(t *testing.T) {
 	}
 }
 
-// Nothing tells such a caller from a service of an earlier release, which can't read sealed tokens.
 func TestAnOutsiderBehindAProxyThatHidesIt(t *testing.T) {
 	c := start(t, client.Options{}, streamtest.Start(t, 1))
-	request, reply := httptest.NewRequest(http.MethodGet, "/", nil), httptest.NewRecorder()
-	request.RemoteAddr = "10.0.0.1:1"
-	c.Middleware(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { c.Emit(r.Context(), "parcel", "P1", "paid") })).ServeHTTP(reply, request)
-	var leak error
-	if text := reply.Header().Get(client.HeaderName); shows(text, "P1") {
-		leak = fmt.Errorf("it can read the key in %s", text)
+	earlier := c.Past(c.Emit(t.Context(), "parcel", "P2", "cleared"))
+	for _, caller := range []struct {
+		header http.Header
+		plain  bool
+	}{
+		{http.Header{}, false},
+		{http.Header{client.HeaderName: {c.Text(earlier, client.Anyone)}}, false},
+		{http.Header{client.HeaderName: {earlier.String()}}, true},
+		{http.Header{"Rove-Stream": {"call"}}, true},
+	} {
+		request, reply := httptest.NewRequest(http.MethodGet, "/", nil), httptest.NewRecorder()
+		request.RemoteAddr, request.Header = "10.0.0.1:1", caller.header
+		c.Middleware(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { c.Emit(r.Context(), "parcel", "P1", "paid") })).ServeHTTP(reply, request)
+		if text := reply.Header().Get(client.HeaderName); shows(text, "P1") != caller.plain || !c.reads(text) {
+			t.Errorf("a caller with %v got %q", caller.header, text)
+		}
 	}
-	known.Bug(t, leak)
 }

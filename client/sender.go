@@ -102,6 +102,7 @@ func (s *sender) takeSecret(secret string) {
 	if err := s.seals.Add(secret, s.options.Secret == "" && s.options.Token != ""); err != nil {
 		s.report(err)
 	}
+	s.awaitsSecret.Store(false)
 }
 
 // rest follows the given number of failed rounds of all the nodes.

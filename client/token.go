@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math"
 	"slices"
 
 	"rove.example/rove/internal/model/causal"
@@ -97,9 +98,12 @@ func ParseToken(text string) (Token, error) {
 	return tokenOf(t), err
 }
 
-// String returns the token as text of letters, digits, '.', '_' and '-'. To
-// keep a joined token short, pass it through [Client.Narrow] first.
-func (t Token) String() string { return t.expand().String() }
+// String returns the token as text of letters, digits, '.', '_' and '-', or several such with commas
+// between. To keep a joined token short, pass it through [Client.Narrow] first.
+func (t Token) String() string {
+	text, _ := t.fit(causal.Token.Fit, math.MaxInt)
+	return text
+}
 
 // MarshalText implements [encoding.TextMarshaler].
 func (t Token) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
@@ -131,6 +135,9 @@ func (t Token) Only(entity string, keys ...string) Token {
 			only.Set(clock)
 		}
 	}
+	if t.has("", unopenedKey) {
+		only.Set(t.clock("", unopenedKey, nil))
+	}
 	return tokenOf(only)
 }
 
@@ -140,5 +147,9 @@ func (t Token) Since(earlier Token) Token { return tokenOf(t.expand().Since(earl
 
 // Latest lists the events of a key that the next one directly follows.
 func (t Token) Latest(entity, key string) []ID {
-	return slices.Clone(t.clock(entity, key, nil).Latest)
+	clock := t.clock(entity, key, nil)
+	if t.has("", unopenedKey) {
+		clock = clock.Forget()
+	}
+	return slices.Clone(clock.Latest)
 }

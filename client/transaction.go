@@ -145,7 +145,7 @@ func (t *TxEvents) link(events []storedEvent) error {
 func (c *Client) clockIn(f *flow, k Key) causal.Clock {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return c.strays.addToClock(f.clock(k.Entity, k.Key, nil), k.Entity, k.Key, f.origin)
+	return c.openClock(c.pastIn(f, k.Entity, k.Key, nil))
 }
 
 // pendingEvents are those that a transaction would commit.

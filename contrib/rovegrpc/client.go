@@ -44,6 +44,9 @@ func outgoing(ctx context.Context, rove *client.Client, past client.Token, to cl
 		delete(request, MetadataKey)
 		ctx = metadata.NewOutgoingContext(ctx, request)
 	}
+	if len(request[callKey]) == 0 {
+		ctx = metadata.AppendToOutgoingContext(ctx, callKey, "call")
+	}
 	if text := rove.RequestHeader(past, to); text != "" {
 		return metadata.AppendToOutgoingContext(ctx, MetadataKey, text)
 	}

@@ -17,6 +17,8 @@ import (
 const (
 	// MetadataKey is the metadata entry that carries a token.
 	MetadataKey = "rove-context"
+	// callKey says that the caller is a rove client, which may get plain tokens.
+	callKey = "rove-stream"
 	// messagesKey says that its sender puts tokens in a stream's messages, and takes them out.
 	messagesKey = "rove-messages"
 )

@@ -1,5 +1,7 @@
 import type { IncomingMessage } from "node:http";
 import { BlockList, isIP } from "node:net";
+import { HEADER, STREAM_HEADER } from "./fields.js";
+import { isPlain } from "./text.js";
 
 /** Who may read a token's text: insiders get it plain, and anyone else sealed. */
 export type Audience = "insiders" | "anyone";
@@ -28,9 +30,12 @@ export function audienceAt(...hosts: string[]): Audience {
   return hosts.every(isPrivate) ? "insiders" : "anyone";
 }
 
-/** `audienceAt` for a caller: its address, and those that proxies have put in its headers. */
+/**
+ * `audienceAt` for a caller: its address, and those that proxies have put in its headers.
+ * A proxy may not name its callers, so one that shows no sign of a rove client counts as an outsider.
+ */
 export function audienceBehind({ socket, headers }: IncomingMessage): Audience {
-  if (headers["sec-fetch-site"] && !headers["rove-stream"]) return "anyone"; // a browser, whose proxy may not name it
+  if (!headers[STREAM_HEADER] && (headers["sec-fetch-site"] || !isPlain(String(headers[HEADER])))) return "anyone";
   const forwarded = [headers["x-forwarded-for"], headers["x-real-ip"], headers.forwarded].join().toLowerCase();
   const hosts = forwarded.split(/[,; ]+/).map((field) => field.replace(/^for=/, "").replaceAll('"', ""));
   return audienceAt(socket.remoteAddress ?? "", ...hosts.filter((host) => !host.includes("=")));

@@ -1,6 +1,6 @@
 import { asName, type Attrs, toJSON } from "./attrs.js";
 import type { Audience } from "./audience.js";
-import type { Clock } from "./clock.js";
+import { type Clock, forget, joinClocks } from "./clock.js";
 import { Flow, flows, MAX_FLOW_KEYS } from "./flow.js";
 import { JOIN_TYPE, CLOSED, Ledger, type Receipt, type Stats } from "./ledger.js";
 import { complete, type Options, RoveError, type Settings } from "./options.js";
@@ -9,6 +9,7 @@ import { distinct, type Key, nameEachOther } from "./several.js";
 import { NO_ORIGIN, Strays } from "./strays.js";
 import { encode, KEY_BUDGET } from "./text.js";
 import { Token } from "./token.js";
+import { isUnopened, keepUnopened, MAX_UNOPENED_BYTES, UNOPENED_KEY, unopenedTexts } from "./unopened.js";
 
 /** A token's text as it comes from a header, a message or a row. */
 export type TokenText = string | readonly string[] | null | undefined;
@@ -29,6 +30,9 @@ const EXIT_TIMEOUT_MS = 10_000;
 export class Client {
   /** The clients that have emitted since the event loop last ran dry. */
   static readonly #unflushed = new Set<Client>();
+
+  /** Spares a process the search for unopened tokens until it has had one. A token belongs to no client. */
+  static #anyUnopened = false;
 
   static {
     process.on("beforeExit", () => {
@@ -82,7 +86,7 @@ export class Client {
 
   #emit(flow: Flow, entity: string, key: string, type: string, attrs?: Attrs): Receipt {
     const json = toJSON(attrs); // first, since a toJSON method may itself emit
-    const past = this.#strays.addToClock(flow.clock(asName(entity), asName(key)), flow.origin);
+    const past = this.#strays.addToClock(this.#clockIn(flow, asName(entity), asName(key)), flow.origin);
     flow.client = this;
     if (flow.inDoubt) this.#forgot("an event follows a part of a streamed response, whose trailer has not come");
     const receipt = this.#ledger.emit(past, asName(type), json);
@@ -90,6 +94,24 @@ export class Client {
       this.#forgot(`one flow holds ${MAX_FLOW_KEYS} keys; give each unit of work its own, with fork()`);
     }
     return receipt;
+  }
+
+  /** A key's clock in a flow, with the flow's sealed texts if they can't be opened yet. */
+  #clockIn(flow: Flow, entity: string, key: string): Clock {
+    const unopened = Client.#anyUnopened ? flow.clock("", UNOPENED_KEY).latest.filter(isUnopened) : [];
+    if (unopened.length > 0 && !this.#settings.sealer.awaitsSecret) flow.shorten((token) => this.#open(token));
+    else if (unopenedTexts(unopened).length > 2 * MAX_UNOPENED_BYTES) {
+      this.#forgot("a flow has too many sealed tokens that came before any node had answered");
+      return forget(flow.clock(entity, key));
+    } else if (unopened.length > 0) return joinClocks(flow.clock(entity, key), { latest: unopened, hint: 0 });
+    return flow.clock(entity, key);
+  }
+
+  /** Replaces a token's unopened texts with what they say, once a node has answered. */
+  #open(token: Token): Token {
+    if (this.#settings.sealer.awaitsSecret) return token;
+    const { rest, texts } = token.split();
+    return texts ? this.parse(texts).join(rest) : token;
   }
 
   /** Schedules the sending of an event, and returns the clock in which it stands for its past. */
@@ -100,9 +122,11 @@ export class Client {
   }
 
   /** A token with the same past, in which a silent event stands for each key's clock that would pass 128 bytes. */
-  narrow(token: Token): Token {
+  narrow(given: Token): Token {
+    const token = this.#open(given);
     const clocks = Array.from(token.clocks.values(), (clock) => {
-      const wide = clock.latest.length > 1 && encode([clock], false).text.length > KEY_BUDGET;
+      const wide =
+        clock.latest.length > 1 && clock.key !== UNOPENED_KEY && encode([clock], false).text.length > KEY_BUDGET;
       return wide ? this.#after(clock, this.#ledger.join(clock)) : clock;
     });
     return Token.of(clocks, token.lossy);
@@ -167,7 +191,7 @@ export class Client {
    * handler's is, it goes on to follow all that `work` does. The flows of two messages stay concurrent.
    */
   import<T>(text: TokenText, work: () => T): T {
-    return flows.run(Flow.import(flows.getStore(), this.parse(text)), work);
+    return flows.run(Flow.import(flows.getStore(), this.receive(text)), work);
   }
 
   /**
@@ -175,7 +199,8 @@ export class Client {
    * then followed by all work that has no flow, and makes any flow that may have made the call inconclusive for its keys.
    */
   absorb(text: TokenText): void {
-    const [token, flow] = [this.parse(text), flows.getStore()];
+    const flow = flows.getStore();
+    const token = flow ? this.receive(text) : this.parse(text); // the marks for a stray need its keys
     if (token.isEmpty) return;
     if (flow) {
       flow.absorb(token);
@@ -197,9 +222,20 @@ export class Client {
     return Token.parse(joinText(text), (cause) => this.#forgot(cause), this.#settings.sealer);
   }
 
+  /** `parse` for a token that goes to a flow. It keeps the parts that the cluster's secret may yet open. */
+  receive(given: TokenText): Token {
+    const [text, { sealer }] = [joinText(given), this.#settings];
+    if (!sealer.awaitsSecret || text.length > MAX_UNOPENED_BYTES) return this.parse(text);
+    const parts = text.split(",").map((part) => {
+      const unopened = keepUnopened(part.trim(), sealer);
+      Client.#anyUnopened ||= !!unopened;
+      return unopened ? Token.of([unopened]) : this.parse(part);
+    });
+    return Token.empty.join(...parts);
+  }
+
   #forgot(cause: string): void {
-    this.#ledger.counts.forgotten++;
-    this.#settings.onError(new RoveError("forgotten", `causal context was lost: ${cause}`));
+    this.#ledger.forgot(cause);
   }
 
   stats(): Stats {

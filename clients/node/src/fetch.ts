@@ -93,7 +93,7 @@ async function send(
   to: Audience,
 ): Promise<Response> {
   const headers = new Headers(init.headers);
-  const text = rove.requestHeader(rove.parse(headers.get(HEADER)).join(rove.past()), to);
+  const text = rove.requestHeader(rove.receive(headers.get(HEADER)).join(rove.past()), to);
   if (text) headers.set(HEADER, text);
   const exchange = new Exchange(rove, new URL(isRequest(input) ? input.url : String(input)).host);
   headers.set(STREAM_HEADER, exchange.name);

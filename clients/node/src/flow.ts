@@ -3,6 +3,7 @@ import { type Clock, forget, joinClocks, nameOf } from "./clock.js";
 import { NO_ORIGIN, type Origin, Strays } from "./strays.js";
 import { Hold, type Stream } from "./stream.js";
 import { Token } from "./token.js";
+import { UNOPENED_KEY, UNOPENED_NAME } from "./unopened.js";
 
 /** Bounds the keys that emitting adds to one flow. */
 export const MAX_FLOW_KEYS = 10_000;
@@ -10,6 +11,8 @@ export const MAX_FLOW_KEYS = 10_000;
 const MAX_IMPORTERS = 8;
 /** Bounds the streams that a flow remembers by name, and those that it keeps for a read after their trailer has come. */
 const MAX_STREAMS = 64;
+/** Bounds the work of a flow that imports a batch of messages whose tokens can't be opened yet. */
+const MAX_GATHERED_UNOPENED = 128;
 
 /** The causal past of one unit of work. It grows in place, which is how a response's past gets back to the caller. */
 export class Flow {
@@ -124,8 +127,11 @@ export class Flow {
     if (token.isEmpty) return;
     this.#base = this.#settle().join(token);
     for (const gatherer of this.#gatherers) {
-      for (const clock of token.clocks.values()) gatherer.#gather(clock); // so a batch of messages takes linear time
-      if (token.lossy) gatherer.absorb(token);
+      const full =
+        token.clocks.has(UNOPENED_NAME) && gatherer.#ownClock("", UNOPENED_KEY).latest.length >= MAX_GATHERED_UNOPENED;
+      const kept = full ? token.split().rest.join(Token.lost) : token;
+      for (const clock of kept.clocks.values()) gatherer.#gather(clock); // so a batch of messages takes linear time
+      if (kept.lossy) gatherer.absorb(kept);
     }
   }
 

@@ -28,6 +28,12 @@ export function encodeEvent(e: StampedEvent, attrs: string): Buffer {
   return writer.text(attrs).bytes();
 }
 
+/** An encoded event with its attributes kept, and all else changed. */
+export function withHead(data: Buffer, from: StampedEvent, to: StampedEvent): Buffer {
+  const head = (e: StampedEvent): Buffer => encodeEvent(e, "").subarray(0, -1); // the last byte is the attributes' length
+  return Buffer.concat([head(to), data.subarray(head(from).length)]);
+}
+
 export function encodeFrame(kind: number, parts: readonly Buffer[]): Buffer {
   const frame = Buffer.concat([Buffer.alloc(HEADER_BYTES), ...parts]);
   frame.writeUInt32LE(frame.length - HEADER_BYTES);

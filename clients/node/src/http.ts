@@ -14,7 +14,7 @@ export function handler<Req extends IncomingMessage, Res extends ServerResponse,
   handle: (request: Req, response: Res, ...rest: Rest) => T,
 ): (request: Req, response: Res, ...rest: Rest) => T {
   return (request, response, ...rest) => {
-    const received = rove.parse(request.headers[HEADER]);
+    const received = rove.receive(request.headers[HEADER]);
     return flows.run(Flow.import(flows.getStore(), received), () => {
       const flow = flows.getStore()!;
       // Listeners such as request.on("end") would otherwise run outside the flow, and lose the caller's past.

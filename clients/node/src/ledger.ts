@@ -1,10 +1,21 @@
 import { Writer } from "./bytes.js";
-import { type Clock, type EventID, forget, nameOf } from "./clock.js";
+import { type Clock, type EventID, forget, joinClocks, nameOf } from "./clock.js";
 import { UnnamedDrops } from "./filter.js";
-import { encodeEvent, type Hello, Kind, MAX_EVENT_BYTES, Result, retainOf, type StampedEvent } from "./frames.js";
+import {
+  encodeEvent,
+  type Hello,
+  Kind,
+  MAX_EVENT_BYTES,
+  Result,
+  retainOf,
+  type StampedEvent,
+  withHead,
+} from "./frames.js";
 import { type KeyState, KeyTable } from "./keys.js";
 import { RoveError, type Settings } from "./options.js";
 import { Queue } from "./queue.js";
+import { Token } from "./token.js";
+import { isUnopened, unopenedTexts } from "./unopened.js";
 
 /** The type of the silent events that stand for a wide clock. */
 export const JOIN_TYPE = "rove.join";
@@ -105,6 +116,30 @@ export class Ledger {
   greet(hello: Hello): void {
     this.node = hello.node;
     this.#hello = hello;
+    if (!this.settings.sealer.awaitsSecret) return;
+    this.settings.sealer.awaitsSecret = false;
+    this.queue.prepend(this.queue.takeAll().map((item) => this.#opened(item)));
+  }
+
+  /** Replaces the sealed texts that an event follows with what they say of its key. */
+  #opened(item: Item): Item {
+    if (item.kind !== Kind.events || !item.event.after.some(isUnopened)) return item;
+    const { entity, key, source, after, hint } = item.event;
+    const token = Token.parse(unopenedTexts(after), (cause) => this.forgot(cause), this.settings.sealer);
+    const past = joinClocks(
+      { entity, key, hint, latest: after.filter((id) => !isUnopened(id)) },
+      token.clock(entity, key),
+    );
+    const event = { ...item.event, hint: past.hint, after: past.latest.filter((id) => id.source !== source) };
+    const opened = { ...item, event, data: withHead(item.data, item.event, event) };
+    this.counts.bufferedBytes += cost(opened) - cost(item);
+    return opened;
+  }
+
+  /** Counts and reports a loss of context. */
+  forgot(cause: string): void {
+    this.counts.forgotten++;
+    this.settings.onError(new RoveError("forgotten", `causal context was lost: ${cause}`));
   }
 
   /** Stamps and queues an event. `attrs` is JSON, or the error that making it gave. */

@@ -39,6 +39,8 @@ export interface Options {
   headerBytes?: number;
   /** Seals the tokens that may reach outsiders. Default: `ROVE_CONTEXT_SECRET`, or else the cluster's. */
   secret?: string;
+  /** One more secret whose tokens it reads, for a change of `secret`. Default: `ROVE_CONTEXT_EXTRA_SECRET`. */
+  extraSecret?: string;
   /** Also seals the headers that go to private hosts, for a network where those may be outsiders. */
   alwaysSeal?: boolean;
   /** Hears of drops, refusals, lost context and failed connections. Default: a process warning. */
@@ -47,7 +49,7 @@ export interface Options {
   onAck?: (event: StampedEvent) => void;
 }
 
-export interface Settings extends Required<Omit<Options, "nodes" | "name" | "secret" | "headerBytes">> {
+export interface Settings extends Required<Omit<Options, "nodes" | "name" | "secret" | "extraSecret" | "headerBytes">> {
   headerBytes: number | undefined;
   sealer: Sealer;
   nodes: URL[];
@@ -72,7 +74,11 @@ export function complete(options: Options): Settings {
     nodes: nodes.map(parseNode),
     process: (name && `${name.slice(0, 20)}.`) + randomBytes(6).toString("base64url"),
     token,
-    sealer: new Sealer(options.secret || process.env["ROVE_CONTEXT_SECRET"]?.trim() || "", token),
+    sealer: new Sealer(
+      options.secret || process.env["ROVE_CONTEXT_SECRET"]?.trim() || "",
+      options.extraSecret || process.env["ROVE_CONTEXT_EXTRA_SECRET"]?.trim() || "",
+      token,
+    ),
     alwaysSeal: options.alwaysSeal ?? false,
     tls: options.tls ?? {},
     lingerMs: number("lingerMs", 1, 0),

@@ -198,7 +198,7 @@ export class Reply {
 
   #stamp(): void {
     const { rove, flow, request, response } = this;
-    let relayed = rove.parse(response.getHeader(HEADER) as string | string[] | undefined);
+    let relayed = rove.receive(response.getHeader(HEADER) as string | string[] | undefined);
     this.#bypassed =
       response.getHeader(STREAM_HEADER) === "open" && !flow.takes(String(response.getHeader(TAKEN_HEADER)));
     if (this.#ending) relayed = relayed.join(this.#copiedTrailer());

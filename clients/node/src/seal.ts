@@ -5,19 +5,25 @@ const [NONCE_BYTES, TAG_BYTES] = [12, 16];
 /** What sealing adds to a token's bytes. */
 export const SEAL_BYTES = NONCE_BYTES + TAG_BYTES;
 
+/** Damage that another secret might mend. */
+export class OtherSecret extends Error {}
+
 /** Encrypts the tokens that may reach outsiders, so that only clients with the same secret can read them. */
 export class Sealer {
   /** Whether a node has told the cluster's secret. */
   hasClusterSecret = false;
+  /** The client has a bearer token, and no node has answered yet. */
+  awaitsSecret: boolean;
   #key: Buffer;
   /** The keys that open tokens, by their secrets. */
   readonly #keys = new Map<string, Buffer>();
   readonly #prefersCluster: boolean;
 
   /** It never seals with the bearer token, which an outsider could then guess offline. Earlier releases did. */
-  constructor(secret: string, token: string) {
+  constructor(secret: string, extraSecret: string, token: string) {
     this.#key = this.#add(secret || machineSecret());
-    if (token) this.#add(token);
+    for (const other of [token, extraSecret]) if (other) this.#add(other);
+    this.awaitsSecret = !!token;
     this.#prefersCluster = !secret && !!token;
   }
 
@@ -50,7 +56,7 @@ export class Sealer {
         // Another key may fit.
       }
     }
-    throw new Error(
+    throw new OtherSecret(
       "it is sealed, and was changed on the way or made with a secret that this client lacks, as before it has " +
         "reached a node; give all services the same ROVE_CONTEXT_SECRET",
     );

@@ -45,6 +45,11 @@ export function encode(clocks: Iterable<Clock>, lossy: boolean, budget = Infinit
   return { text, omitted };
 }
 
+/** Whether text starts as a token that is not sealed. */
+export function isPlain(text: string): boolean {
+  return text.startsWith(PREFIX);
+}
+
 /** Reads one token's text, and throws if it is damaged. */
 export function decode(text: string, sealer?: Sealer): { clocks: Clock[]; lossy: boolean } {
   const [prefix, encoded] = [text.slice(0, PREFIX.length), text.slice(PREFIX.length)];

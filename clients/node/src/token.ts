@@ -1,6 +1,7 @@
 import { type Clock, forget, joinClocks, mayHaveHeard, nameOf } from "./clock.js";
 import type { Sealer } from "./seal.js";
 import { decode, encode, type Fitted } from "./text.js";
+import { UNOPENED_NAME, unopenedTexts } from "./unopened.js";
 
 const MAX_TEXT = 4 << 20;
 
@@ -76,7 +77,8 @@ export class Token {
   /** The token for a message that is about these keys alone. */
   only(entity: string, ...keys: string[]): Token {
     const clocks = keys.map((key) => this.clock(entity, key));
-    return Token.of(clocks.filter((clock) => clock.latest.length > 0));
+    const unopened = this.clocks.get(UNOPENED_NAME);
+    return Token.of([...clocks.filter((clock) => clock.latest.length > 0), ...(unopened ? [unopened] : [])]);
   }
 
   /** What a receiver of an earlier token of the same flow still needs, in order to follow this one. */
@@ -91,7 +93,23 @@ export class Token {
 
   /** The token as text of at most `budget` bytes. If keys are left out, the text is of a lossy token. */
   fit(budget: number, sealer?: Sealer): Fitted {
-    return encode(this.clocks.values(), this.lossy, budget, sealer);
+    const { rest, texts } = this.split();
+    if (!texts) return encode(rest.clocks.values(), rest.lossy, budget, sealer);
+    if (texts.length >= budget / 2) {
+      const { text, omitted } = rest.join(Token.lost).fit(budget, sealer);
+      return { text, omitted: omitted + 1 };
+    }
+    const { text, omitted } = rest.fit(budget - texts.length - 1, sealer);
+    return { text: text ? `${text},${texts}` : texts, omitted };
+  }
+
+  /** The token without the sealed texts that could not be opened yet, and those texts. */
+  split(): { rest: Token; texts: string } {
+    const unopened = this.clocks.get(UNOPENED_NAME);
+    if (!unopened) return { rest: this, texts: "" };
+    const others = new Map(this.clocks);
+    others.delete(UNOPENED_NAME);
+    return { rest: new Token(others, this.lossy), texts: unopenedTexts(unopened.latest) };
   }
 
   toString(): string {

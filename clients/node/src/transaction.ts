@@ -1,10 +1,11 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { asName, type Attrs, toJSON } from "./attrs.js";
 import type { Client } from "./client.js";
-import { type EventID, LOST } from "./clock.js";
+import { type EventID, forget, LOST } from "./clock.js";
 import { type Flow, flows, inFlow } from "./flow.js";
 import { distinct, type Key, nameEachOther } from "./several.js";
 import { Token } from "./token.js";
+import { UNOPENED_NAME } from "./unopened.js";
 
 /** How long a failed commit asks the database whether it took effect. */
 const OUTCOME_PATIENCE_MS = 5000;
@@ -194,7 +195,9 @@ function checkNames(names: readonly unknown[]): void {
 }
 
 function afterOf(past: Token, entity: string, key: string): Record<string, number> {
-  return Object.fromEntries(past.clock(entity, key).latest.map((id) => [id.source, id.seq]));
+  const clock = past.clock(entity, key);
+  const { latest } = past.clocks.has(UNOPENED_NAME) ? forget(clock) : clock;
+  return Object.fromEntries(latest.map((id) => [id.source, id.seq]));
 }
 
 function jsonOf(attrs: Attrs | undefined): string {

@@ -279,7 +279,7 @@ test("outsiders get tokens that only our services can read", async (t) => {
 
   const { url } = await pair(t, (response, pay) => [pay(), response.end()]);
   const forms = [{}, { "x-forwarded-for": "10.0.0.1, 192.0.2.1" }, { forwarded: 'for="[2001:db8::1]:80";proto=http' }];
-  const replies = await Promise.all(forms.map((headers) => fetch(url, { headers: headers as Record<string, string> })));
+  const replies = await Promise.all(forms.map((headers) => fetch(url, { headers: { ...headers, "rove-stream": "call" } as Record<string, string> })));
   assert.deepEqual(
     replies.map((reply) => reply.headers.get(HEADER)!.slice(0, 2)),
     ["r1", "s1", "s1"],
@@ -294,6 +294,6 @@ test("a reply's head fits a proxy's 4 KiB", async (t) => {
   });
   const { headers } = await fetch(url);
   assert.ok([...headers].join(": \r\n").length < 4000);
-  const token = Token.parse(headers.get(HEADER)!);
+  const token = callee.parse(headers.get(HEADER)!);
   assert.ok(token.lossy && token.clocks.size > 50);
 });

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import type { IncomingMessage } from "node:http";
 import { test } from "node:test";
 import { audienceBehind } from "../src/audience.js";
-import { type Client, fork } from "../src/index.js";
+import { type Client, currentToken, fork } from "../src/index.js";
 import { connect, eventually, FakeNode } from "./fake.js";
 
 const sealedBy = (rove: Client): string =>
@@ -29,9 +29,71 @@ test("tokens are sealed with the cluster's secret, and never with the bearer tok
   assert.ok(reads(depot, sealedBy(guesser("depot"))), "an earlier release sealed with the bearer token");
 });
 
+const audienceOf = (headers: object): string =>
+  audienceBehind({ socket: { remoteAddress: "10.0.0.1" }, headers } as IncomingMessage);
+
 test("a browser is an outsider, whatever its proxy says", () => {
-  const from = (headers: object): string =>
-    audienceBehind({ socket: { remoteAddress: "10.0.0.1" }, headers } as IncomingMessage);
-  assert.equal(from({ "sec-fetch-site": "same-origin" }), "anyone");
-  assert.equal(from({ "sec-fetch-site": "same-origin", "rove-stream": "call" }), "insiders");
+  assert.equal(audienceOf({ "sec-fetch-site": "same-origin", "rove-context": "r1.AA" }), "anyone");
+  assert.equal(audienceOf({ "sec-fetch-site": "same-origin", "rove-stream": "call" }), "insiders");
 });
+
+test("a caller that shows no sign of a rove client is an outsider", () => {
+  assert.deepEqual([{}, { "rove-context": "s1.AA" }, { "rove-context": "r1.AA" }].map(audienceOf), [
+    "anyone",
+    "anyone",
+    "insiders",
+  ]);
+});
+
+test("an extra secret is read, and seals nothing", async (t) => {
+  const node = await FakeNode.start(t);
+  const [waiting, ready, changed] = [{ secret: "old" }, { secret: "old", extraSecret: "new" }, { secret: "new" }].map(
+    (secrets) => connect(t, [node], { ...secrets, alwaysSeal: true }),
+  );
+  assert.ok(reads(waiting!, sealedBy(ready!)) && reads(ready!, sealedBy(changed!)));
+});
+
+const release = (rove: Client): unknown => rove.emit("parcel", "P1", "released", { route: "import" });
+const earlyWork: Record<string, [string, (consumer: Client, message: string, depot: Client) => unknown]> = {
+  imported: ["paid", (consumer, message) => consumer.import(message, () => fork(() => release(consumer)))],
+  absorbed: [
+    "paid",
+    (consumer, message) =>
+      fork(() => {
+        consumer.absorb(message);
+        consumer.emitAfter(currentToken().only("parcel", "P1"), "parcel", "P1", "released");
+      }),
+  ],
+  "used once the node has answered": [
+    "paid",
+    (consumer, message) =>
+      consumer.import(message, async () => {
+        consumer.emit("parcel", "P2", "loaded");
+        await consumer.flush();
+        release(consumer);
+      }),
+  ],
+  "passed on": [
+    "paid",
+    (consumer, message, depot) =>
+      depot.import(
+        consumer.import(message, () => consumer.header()),
+        () => release(depot),
+      ),
+  ],
+  "absorbed with no flow": ["missing", (consumer, message) => [consumer.absorb(message), release(consumer)]],
+  "of another secret": ["missing", (consumer) => consumer.import(`s1.${"A".repeat(60)}`, () => release(consumer))],
+};
+for (const [name, [past, work]] of Object.entries(earlyWork)) {
+  test(`a sealed token that comes before the first node answers, ${name}, gives the past "${past}"`, async (t) => {
+    const node = await FakeNode.start(t);
+    node.secret = "the cluster's";
+    const [producer, depot] = [0, 1].map(() => connect(t, [node], { secret: node.secret, alwaysSeal: true }));
+    const consumer = connect(t, [node], { token: "bearer" });
+    await work(consumer, sealedBy(producer!), depot!);
+    await Promise.all([producer!, depot!, consumer].map((client) => client.flush()));
+    assert.equal(node.past("P1", "released").join(), past);
+    assert.equal(consumer.stats().forgotten > 0, past === "missing");
+    assert.equal(consumer.stats().bufferedBytes, 0);
+  });
+}

@@ -75,7 +75,8 @@ func (s *Sealer) Fit(t Token, budget int) (text string, omitted int) {
 	return toText(sealedPrefix, s.ring.Load().sealing.Seal(nil, nil, data, nil)), omitted
 }
 
-var errOtherSecret = errors.New("it is sealed, and was changed on the way or made with a secret that this client lacks, as before it has reached a node; " +
+// ErrOtherSecret is an [ErrDamaged] that another secret might mend.
+var ErrOtherSecret = errors.New("it is sealed, and was changed on the way or made with a secret that this client lacks, as before it has reached a node; " +
 	"give all services the same ROVE_CONTEXT_SECRET")
 
 func (s *Sealer) open(sealed []byte) ([]byte, error) {
@@ -87,5 +88,5 @@ func (s *Sealer) open(sealed []byte) ([]byte, error) {
 			return data, nil
 		}
 	}
-	return nil, errOtherSecret
+	return nil, ErrOtherSecret
 }

@@ -110,6 +110,9 @@ func (s *Sealer) Parse(text string) (Token, error) {
 	return Join(tokens...), nil
 }
 
+// IsPlain reports whether text starts as a token that is not sealed.
+func IsPlain(text string) bool { return strings.HasPrefix(text, prefix) }
+
 var errChanged = errors.New("it was cut short or changed on the way")
 
 func (s *Sealer) parseOne(text string) (Token, error) {

@@ -80,6 +80,13 @@ func (n *Node) SetDeciding(types ...string) {
 	n.deciding = types
 }
 
+// SetSecret sets the cluster's secret that later streams are told.
+func (n *Node) SetSecret(secret string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.greeting.Secret = secret
+}
+
 // SetDown breaks the open streams, and says whether to refuse new ones.
 func (n *Node) SetDown(down bool) {
 	n.mu.Lock()
