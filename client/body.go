@@ -47,7 +47,7 @@ func (b *responseBody) openStream() {
 		r.Header.Set(takenHeader, rand.Text())
 		f.hold([]heldStream{{openResponse: b.stream, sure: true}}, r.Header.Values(takenHeader))
 	} else if b.stream.told.Load() {
-		b.client.absorb(b.ctx, lostToken)
+		b.client.readWithNoFlow(b.stream)
 	}
 }
 
@@ -58,7 +58,7 @@ func (b *responseBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
 	if b.stream != nil && (n > 0 || errors.Is(err, io.EOF)) { // a stream's end is news too
 		if !b.stream.told.Swap(true) && flowOf(b.ctx) == nil {
-			b.client.absorb(b.ctx, lostToken)
+			b.client.readWithNoFlow(b.stream)
 		}
 	}
 	if b.left > 0 {

@@ -21,7 +21,13 @@ func WithToken(ctx context.Context, t Token) context.Context {
 	f := newFlow(ctx, past.Join(t))
 	f.streams = streams
 	if outer == nil {
-		f.origin.forked = true
+		f.origin.forked, f.origin.trail = true, trails.inherited()
+		if trail := f.origin.trail; trail != nil {
+			f.base = lostIf(f.base, trail.heard.lossy())
+			for _, s := range trail.streams {
+				f.streams = append(f.streams, heldStream{openResponse: s})
+			}
+		}
 	} else {
 		f.gathers = outer.gathers
 	}
@@ -70,8 +76,8 @@ func (c *Client) knownPast(f *flow) (t Token, doubt bool) {
 	return c.Narrow(t), doubt
 }
 
-var errManyStrays = errors.New("tokens for many keys came back to a context with no flow, so the token of a flow that is forked " +
-	"from no flow makes all other keys inconclusive; pass the work's context to each call")
+var errManyStrays = errors.New("tokens for many keys came back to a context with no flow, so the token of a flow that this work " +
+	"forks makes all other keys inconclusive; pass the work's context to each call")
 
 // Export returns ctx's past as text, for a message's body or a database row. It leaves nothing out.
 func (c *Client) Export(ctx context.Context) string { return c.Past(ctx).String() }
@@ -127,7 +133,17 @@ func (c *Client) absorb(ctx context.Context, t Token) {
 	case f != nil:
 		f.join(t)
 	case c != nil:
+		trails.add(t)
 		c.strays.add(t)
+		c.forgot(errNoFlow)
+	}
+}
+
+// readWithNoFlow notes that work with no flow has read a part of a stream. Only its forks can wait for the trailer.
+func (c *Client) readWithNoFlow(stream *openResponse) {
+	if c != nil {
+		trails.add(Token{}, stream)
+		c.strays.add(lostToken)
 		c.forgot(errNoFlow)
 	}
 }

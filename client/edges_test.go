@@ -6,7 +6,6 @@ import (
 	"compress/gzip"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -19,7 +18,6 @@ import (
 	"time"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/verify/known"
 )
 
 func TestAStreamReachesTheFlowThatReadsIt(t *testing.T) {
@@ -114,16 +112,45 @@ func TestAForkFromNoFlowAfterManyReplies(t *testing.T) {
 }
 
 func TestAForkFromNoFlowAfterAPartOfAStream(t *testing.T) {
-	h := newHops(t)
-	response := h.get(t.Context(), h.service(func(s served) { paysMidStream(s); s.flush(); s.wait() }))
+	h, rest := newHops(t), make(chan struct{})
+	response := h.get(t.Context(), h.service(func(s served) { paysMidStream(s); s.flush(); <-rest }))
 	_, _ = io.ReadFull(response.Body, make([]byte, 1))
-	h.caller.Emit(client.Fork(t.Context()), "parcel", "P1", "released")
+	aside(func() { h.caller.Emit(client.Fork(t.Context()), "parcel", "P2", "loaded") })
+	h.release(client.Fork(t.Context()), "missing")
+	close(rest)
+	h.drain(response)
+	h.caller.Emit(client.Fork(t.Context()), "parcel", "P3", "loaded")
 	flush(h.clients...)
-	var broken error
-	if len(h.node.Past("P1", "released")) == 0 {
-		broken = errors.New("the release neither follows the payment nor is marked")
-	}
-	known.Bug(t, broken)
+	wantPast(t, h.node, "P2", "loaded", "missing")
+	wantPast(t, h.node, "P3", "loaded")
+}
+
+func TestAForkFromNoFlowAfterADamagedToken(t *testing.T) {
+	h := newHops(t)
+	h.caller.Absorb(t.Context(), "r1.cut")
+	h.release(client.Fork(t.Context()), "missing")
+}
+
+// A background job makes its calls with no flow, for as long as the program runs.
+func TestWorkWithNoFlowLeavesOtherGoroutinesForksAlone(t *testing.T) {
+	h := newHops(t)
+	bank := h.process(client.Options{})
+	aside(func() {
+		for i := range 200 {
+			h.caller.Absorb(t.Context(), bank.Export(bank.Emit(t.Context(), "order", fmt.Sprint(i), "paid")))
+		}
+		h.caller.Absorb(t.Context(), "r1.cut")
+	})
+	ctx := client.Fork(t.Context())
+	h.drain(h.get(ctx, h.service(served.pay)))
+	h.release(ctx, "paid")
+}
+
+// aside runs work on a goroutine of its own, and waits for it.
+func aside(work func()) {
+	var group sync.WaitGroup
+	group.Go(work)
+	group.Wait()
 }
 
 func TestAnOuterLayerAnswersInTheHandlersPlace(t *testing.T) {

@@ -14,6 +14,8 @@ const (
 	maxStrays = 128
 	// maxEarlierKeys bounds the marks that the strays from before a flow's start add to its token, which has to fit a header.
 	maxEarlierKeys = 16
+	// maxSureFilterKeys is how many keys a filter holds before it claims over one stranger in three million.
+	maxSureFilterKeys = 100_000
 )
 
 // strayCount numbers the strays of all clients, since a flow belongs to none of them.
@@ -24,7 +26,10 @@ type origin struct {
 	started bool   // with a flow; or else it is work with no flow, which follows all strays
 	since   uint64 // strayCount then
 	forked  bool   // by work with no flow, which may have heard earlier strays
+	trail   *trail // what that work is known to have heard, or nil
 }
+
+func (o origin) overran() bool { return o.trail != nil && o.trail.overran }
 
 // strays holds the tokens that came back to a context with no flow. The process did hear of them, but nothing
 // says which unit of work. Work with no flow counts as one, and follows them. A flow that may have made the
@@ -33,7 +38,8 @@ type strays struct {
 	adding sync.Mutex
 	latest atomic.Pointer[[]stray] // oldest first; never changed in place
 	// pushedOut has the keys of the strays that are no longer listed, or is nil.
-	pushedOut atomic.Pointer[dropfilter.Shared]
+	pushedOut  atomic.Pointer[dropfilter.Shared]
+	pushedKeys atomic.Uint64
 }
 
 type stray struct {
@@ -59,6 +65,7 @@ func (s *strays) remember(t Token) {
 			s.pushedOut.Store(new(dropfilter.Shared))
 		}
 		s.pushedOut.Load().Add(new(dropfilter.MarkOf(clock.Entity, clock.Key)))
+		s.pushedKeys.Add(1)
 	}
 }
 
@@ -103,7 +110,10 @@ func (s *strays) addToClock(clock causal.Clock, entity, key string, from origin)
 			clock = mayHaveHeard(clock, stray.token.clock(entity, key, room[:0]))
 		}
 	}
-	if filter := s.pushedOut.Load(); from.forked && filter != nil {
+	if from.trail != nil {
+		clock = mayHaveHeard(clock, from.trail.heard.clock(entity, key, room[:0]))
+	}
+	if filter := s.pushedOut.Load(); from.forked && filter != nil && (from.overran() || s.pushedKeys.Load() <= maxSureFilterKeys) {
 		if mark := dropfilter.MarkOf(entity, key); filter.Has(&mark) {
 			return clock.Forget()
 		}
@@ -111,42 +121,45 @@ func (s *strays) addToClock(clock causal.Clock, entity, key string, from origin)
 	return clock
 }
 
-// addToToken is addToClock for all keys. If the marks for earlier strays do not fit, it marks every key that t does not list.
+// addToToken is addToClock for all keys. If the marks for the work's own trail do not fit, it marks every key that t does not list.
 func (s *strays) addToToken(t Token, from origin) (_ Token, fit bool) {
 	var heard []Token
 	for _, stray := range s.after(from.since) {
 		heard = append(heard, stray.token)
 	}
-	earlier, fit := s.earlier(from)
-	if !fit {
+	if !from.started && heard != nil {
+		return t.Join(heard...), true
+	}
+	if before := s.before(from); len(before) > 0 || from.trail != nil || from.forked && s.pushedOut.Load() != nil {
 		own := t.expand().Clone()
 		for i, clock := range own.Clocks {
 			own.Clocks[i] = s.addToClock(clock, clock.Entity, clock.Key, from)
 		}
-		own.Lossy = true
-		return tokenOf(own), false
+		if from.overran() {
+			own.Lossy = true
+			return tokenOf(own), false
+		}
+		t, heard = tokenOf(own), append(heard, latestClocks(before)...)
+		if from.trail != nil {
+			heard = append(heard, from.trail.heard)
+		}
 	}
-	heard = append(heard, earlier...)
-	switch {
-	case heard == nil:
+	if heard == nil {
 		return t, true
-	case from.started:
-		return t.mayHaveHeard(Token{}.Join(heard...)), true
 	}
-	return t.Join(heard...), true
+	return t.mayHaveHeard(Token{}.Join(heard...)), true
 }
 
-// earlier returns the clocks of the strays from before a flow's start, unless they are of too many keys.
-func (s *strays) earlier(from origin) (heard []Token, fit bool) {
+// latestClocks returns the clocks of the keys that the strays named last, up to maxEarlierKeys of them.
+func latestClocks(all []stray) (clocks []Token) {
 	keys := map[keyName]bool{}
-	for _, stray := range s.before(from) {
-		clocks := stray.token.expand().Clocks
-		for _, clock := range clocks {
+	for _, stray := range slices.Backward(all) {
+		for _, clock := range stray.token.expand().Clocks {
 			if keys[keyName{clock.Entity, clock.Key}] = true; len(keys) > maxEarlierKeys {
-				return nil, false
+				return clocks
 			}
+			clocks = append(clocks, tokenOf(causal.Token{Clocks: []causal.Clock{clock}}))
 		}
-		heard = append(heard, tokenOf(causal.Token{Clocks: clocks}))
 	}
-	return heard, !from.forked || s.pushedOut.Load() == nil
+	return clocks
 }

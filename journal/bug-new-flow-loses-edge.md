@@ -6,12 +6,12 @@ Found by a tester of the clients (clients-13).
 
 **Cause.** A new flow began after all replies to no flow, and knew nothing of events outside one. A nested `all()` did not pass its client up.
 
-**Fix.** A flow that is forked from no flow may or may not go on from that work, so it is marked for the keys of the replies that the client keeps. A Bloom filter has the keys of older replies. Its token has marks for up to 16 keys of such replies, and in Node.js of such events. No header can list any number of keys, so past that it marks all keys that the flow has not met, which is reported. `all()` outside a flow counts as work with no flow.
+**Fix.** A flow that is forked from no flow may or may not go on from that work, so it is marked for the keys of the replies that the client keeps. A Bloom filter has the keys of older replies. Its token has marks for up to 16 keys of such replies, and in Node.js of such events. No header can list any number of keys, so past that it marks all keys that the flow has not met, which is reported. That holds only for forks of the work that heard them: the same goroutine or one that it started, or in Node.js the same async context. The client keeps a trail for each, which also has its losses and the streams that it has begun to read. Node.js's older events go to a filter too, since a tester got 10 of 10 violated for a key that a fork had met, and again in `all()`. `all()` outside a flow counts as work with no flow.
 
-**Other ways.** Following those replies would pass real races. The first fix kept just the last 128 replies and 16 keys, and lost the edge past those. Marking every event of a fork once a reply is pushed out would let a few careless calls end all judging in the process.
+**Other ways.** Following those replies would pass real races. The first fix kept just the last 128 replies and 16 keys, and lost the edge past those. Marking every event of a fork once a reply is pushed out would let a few careless calls end all judging in the process. The second fix did much the same: after 17 keys from any background job, every fork's token was lossy for good. A time limit would not have helped a job that keeps running. The price of the trails is that news which one goroutine hands to another, with no flow, is marked only for the latest 16 keys and those that the fork meets.
 
-**Cost.** After a careless call, forked work is inconclusive for its keys, and its headers are up to 16 keys longer. After careless calls about more keys, its callees are inconclusive for keys that it has not met, and so is the work itself after their replies. Handlers and imported flows are spared. The filter takes up to 2 MiB.
+**Cost.** After a careless call, forked work is inconclusive for its keys, and its headers are up to 16 keys longer. After careless calls about more keys, its callees are inconclusive for keys that it has not met, and so is the work itself after their replies. Handlers, imported flows and other work are spared. A filter takes up to 2 MiB. After the first such call, each `Fork` from no flow reads a stack trace. In Node.js 20, an event outside a flow turns async hooks on, as any flow does.
 
-**Test.** `TestAForkFromNoFlowMayHaveHeardAReply` had empty pasts without the fix, and four tests in `clients/node/test/edges.test.ts` failed. `TestAForkFromNoFlowAfterManyReplies`, `TestAForksTokenAfterManyRepliesToNoFlow` and five tests in `bounds.test.ts` failed with the first fix alone. **A loss that names no keys still marks no later fork,** since one stream that is read with no flow would then mark all work for good: `TestAForkFromNoFlowAfterAPartOfAStream` is marked as a known bug. Two older Node.js tests demanded an empty token from such a fork. They now demand it of an imported flow.
+**Test.** `TestAForkFromNoFlowMayHaveHeardAReply` had empty pasts without the fix, and four tests in `clients/node/test/edges.test.ts` failed. `TestAForkFromNoFlowAfterManyReplies`, `TestAForksTokenAfterManyRepliesToNoFlow` and five tests in `bounds.test.ts` failed with the first fix alone. `TestAForkFromNoFlowAfterAPartOfAStream`, `TestAForkFromNoFlowAfterADamagedToken`, `TestWorkWithNoFlowLeavesOtherGoroutinesForksAlone` and their like in `bounds.test.ts` failed with the second. Two older Node.js tests demanded an empty token from such a fork. They now demand it of an imported flow.
 
 **Rerun.** 0 of 40 were violated.

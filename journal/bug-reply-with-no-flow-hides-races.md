@@ -6,7 +6,7 @@ Found by the project, which recorded it (R15).
 
 **Cause.** The client does not know whose reply it is, and guessed that it was everybody's.
 
-**Fix.** Those flows are marked for the reply's keys. Work with no flow still counts as one unit, and follows it. The rest of R15 is beyond a client: goroutines that share a context are one flow as far as it can see, and a stripped token looks like none.
+**Fix.** Those flows are marked for the reply's keys. Work with no flow still counts as one unit, and follows it. The rest of R15 is beyond a client. A stripped token looks like none. Goroutines that share a context could be told apart, but the client can't see whether a channel or a lock orders them, so marking them would mark each correct `WaitGroup`.
 
 **Cost.** A handler that calls with `context.Background()` and then emits on the same key is `inconclusive`, where it was `satisfied`. The call was always reported.
 

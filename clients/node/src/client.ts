@@ -9,6 +9,7 @@ import { distinct, type Key, nameEachOther } from "./several.js";
 import { NO_ORIGIN, Strays } from "./strays.js";
 import { encode, KEY_BUDGET } from "./text.js";
 import { Token } from "./token.js";
+import { noteEvent, openReplies } from "./trail.js";
 import { isUnopened, keepUnopened, MAX_UNOPENED_BYTES, UNOPENED_KEY, unopenedTexts } from "./unopened.js";
 
 /** A token's text as it comes from a header, a message or a row. */
@@ -44,7 +45,7 @@ export class Client {
   readonly #settings: Settings;
   readonly #ledger: Ledger;
   readonly #sender: Sender;
-  readonly #strays = new Strays();
+  readonly #strays = new Strays((clock) => this.#ledger.isLatest(clock));
   /** A flush at exit has failed, so another would only hold the process again. */
   #stranded = false;
 
@@ -63,7 +64,10 @@ export class Client {
     const current = flows.getStore();
     const flow = current ?? new Flow(Token.empty, NO_ORIGIN);
     const receipt = this.#emit(flow, entity, key, type, attrs);
-    if (!current) this.#strays.addEvent(flow.clock(asName(entity), asName(key)));
+    if (current) return receipt;
+    const clock = flow.clock(asName(entity), asName(key));
+    this.#strays.addEvent(clock);
+    noteEvent(clock);
     return receipt;
   }
 
@@ -207,6 +211,7 @@ export class Client {
       flow.client = this;
     } else {
       this.#strays.add(token);
+      openReplies().add(token);
       this.#forgot(`a token came back, but ${NO_FLOW}`);
     }
   }

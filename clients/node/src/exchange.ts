@@ -1,11 +1,13 @@
+import { AsyncLocalStorage } from "node:async_hooks";
 import { randomUUID } from "node:crypto";
 import { subscribe } from "node:diagnostics_channel";
 import { isReadable, type Readable } from "node:stream";
 import type { Client } from "./client.js";
 import { asLength, DOUBT_HEADER, HEADER, LENGTH_HEADER, LENGTH_PREFIX, STREAM_HEADER, TAKEN_HEADER } from "./fields.js";
-import { flows, inFlow } from "./flow.js";
+import { flows } from "./flow.js";
 import { Stream } from "./stream.js";
 import { Token } from "./token.js";
+import { offTrail, openReplies } from "./trail.js";
 
 /** The methods that read a whole body. */
 const READERS = ["arrayBuffer", "blob", "bytes", "formData", "json", "text"];
@@ -27,6 +29,10 @@ export class Exchange {
 
   readonly name: string;
   readonly #flow = flows.getStore();
+  /** Where the answers go if there is no flow. */
+  readonly #replies = this.#flow ? undefined : openReplies();
+  /** Runs a function in the context of the call. */
+  readonly #asCaller = AsyncLocalStorage.snapshot();
   /** The token in the latest header. */
   #text = "";
   /** The latest attempt that was answered. */
@@ -64,7 +70,7 @@ export class Exchange {
       const { rove } = exchange;
       const texts = valuesOf(trailers, HEADER);
       if (valuesOf(trailers, STREAM_HEADER).includes("end")) stream.arrived = rove.parse(texts);
-      else inFlow(exchange.#flow, () => rove.absorb(texts));
+      else exchange.#asCaller(() => rove.absorb(texts));
     });
   }
 
@@ -80,7 +86,7 @@ export class Exchange {
 
   /** Also sees the header of a response that fetch turns into an error, as with `redirect: "error"`. */
   #takeHeader(text: string): void {
-    if (text !== this.#text) inFlow(this.#flow, () => this.rove.absorb(text));
+    if (text !== this.#text) this.#asCaller(() => this.rove.absorb(text));
     this.#text = text;
   }
 
@@ -93,7 +99,10 @@ export class Exchange {
     if (this.#flow) {
       this.#flow.hold(stream);
       this.#flow.client = this.rove;
-    } else this.rove.absorb((stream.trailer ?? Token.lost).toString());
+    } else {
+      offTrail(() => this.rove.absorb((stream.trailer ?? Token.lost).toString())); // only a fork can wait for the trailer
+      this.#replies!.hold(stream);
+    }
     const headers = withLength(response.headers);
     headers.set(TAKEN_HEADER, stream.name);
     return watched(response, stream, headers);

@@ -3,6 +3,7 @@ import { type Clock, forget, joinClocks, nameOf } from "./clock.js";
 import { NO_ORIGIN, type Origin, Strays } from "./strays.js";
 import { Hold, type Stream } from "./stream.js";
 import { Token } from "./token.js";
+import { currentTrail, openReplies } from "./trail.js";
 import { UNOPENED_KEY, UNOPENED_NAME } from "./unopened.js";
 
 /** Bounds the keys that emitting adds to one flow. */
@@ -219,12 +220,18 @@ export function currentToken(): Token {
 
 /** Runs `work`, and all that it awaits, in a new flow that follows the current one and `after`. */
 export function fork<T>(work: () => T, after = Token.empty): T {
-  return flows.run(Flow.branch(flows.getStore(), after, { started: true, since: Strays.count, forked: true }), work);
+  const outer = flows.getStore();
+  const trail = outer ? undefined : currentTrail();
+  const flow = Flow.branch(outer, after, { started: true, since: Strays.count, forked: true, trail });
+  if (trail?.replies.token.lossy) flow.absorb(Token.lost);
+  for (const stream of trail?.streams ?? []) flow.hold(stream, stream.told ? Hold.heir : Hold.branch);
+  return flows.run(flow, work);
 }
 
 /** Like `Promise.all`, for concurrent branches. Each has its own flow, which joins the current one as it ends. */
 export function all<T>(branches: Iterable<() => T>): Promise<Awaited<T>[]> {
   const parent = flows.getStore();
+  if (!parent) openReplies();
   const start = Flow.branch(parent, Token.empty, NO_ORIGIN);
   return Promise.all(
     Array.from(branches, async (branch): Promise<Awaited<T>> => {

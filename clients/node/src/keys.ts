@@ -43,6 +43,10 @@ export class KeyTable {
     return state;
   }
 
+  peek(name: string): KeyState | undefined {
+    return this.#held.get(name) ?? this.#idle.get(name);
+  }
+
   release(state: KeyState): void {
     if (--state.holds > 0) return;
     this.#held.delete(state.name);

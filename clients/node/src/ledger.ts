@@ -157,6 +157,12 @@ export class Ledger {
     return this.#submit({ entity, key, type, source, seq, after, hint, resumes, dropped: false }, attrs, state);
   }
 
+  /** Whether a clock is known to have this client's latest event of its key. */
+  isLatest({ entity, key, latest }: Clock): boolean {
+    const state = this.#keys.peek(nameOf(entity, key));
+    return latest.some(({ source, seq }) => source === state?.source && seq === state.seq);
+  }
+
   /** Emits a join, under a source of its own so that it adds no order to the client's other events. */
   join({ entity, key, latest, hint }: Clock): Receipt {
     const source = `${this.settings.process}+${(++this.counts.joins).toString(36)}`;

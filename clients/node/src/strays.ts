@@ -1,11 +1,12 @@
 import { type Clock, forget, joinClocks, mayHaveHeard, nameOf } from "./clock.js";
 import { DropFilter, filterBits } from "./filter.js";
 import { Token } from "./token.js";
+import { MAX_EARLIER_KEYS, type Trail } from "./trail.js";
 
 /** Bounds the strays that a client keeps, and so what emitting has to look through. */
 const MAX_STRAYS = 128;
-/** Bounds what came before a flow's start and is added to its token, which has to fit a header. */
-const MAX_EARLIER_KEYS = 16;
+/** How many keys a filter holds before it claims over one stranger in three million. */
+const MAX_SURE_FILTER_KEYS = 100_000;
 
 /** How a unit of work began, and so which strays may be its own. */
 export interface Origin {
@@ -15,9 +16,27 @@ export interface Origin {
   readonly since: number;
   /** Work with no flow forked it, and may have heard earlier strays. */
   readonly forked: boolean;
+  /** What that work is known to have heard and emitted. */
+  readonly trail?: Trail | undefined;
 }
 
 export const NO_ORIGIN: Origin = { started: false, since: 0, forked: false };
+
+/** The keys that are no longer listed. */
+class PushedOut {
+  #filter: DropFilter | undefined;
+  #count = 0;
+
+  add({ entity, key }: Clock): void {
+    (this.#filter ??= new DropFilter()).add(filterBits(entity, key));
+    this.#count++;
+  }
+
+  /** Once it is too full to be sure, it answers only for work whose own trail has overrun. */
+  has({ entity, key }: Clock, overran = false): boolean {
+    return (overran || this.#count <= MAX_SURE_FILTER_KEYS) && !!this.#filter?.has(filterBits(entity, key));
+  }
+}
 
 /**
  * The tokens that came back outside any flow. The process did hear of them, but nothing says which unit of work.
@@ -31,17 +50,17 @@ export class Strays {
   readonly #all: { number: number; token: Token }[] = [];
   /** The keys that were emitted on outside any flow, oldest first, each with the number of its first event. */
   readonly #emitted = new Map<string, { number: number; clock: Clock }>();
-  /** The number of the oldest such key that is no longer listed. */
-  #firstForgottenEvent = Infinity;
-  /** The keys of the strays that are no longer listed. */
-  #pushedOut: DropFilter | undefined;
+  readonly #olderReplies = new PushedOut();
+  readonly #olderEvents = new PushedOut();
+
+  /** `isLatest` says whether a clock has this process's latest event of its key. */
+  constructor(private readonly isLatest: (clock: Clock) => boolean) {}
 
   add(token: Token): void {
     this.#all.push({ number: ++Strays.count, token });
     if (this.#all.length <= MAX_STRAYS) return;
-    for (const { entity, key } of this.#all.shift()!.token.join(this.#all[0]!.token).clocks.values()) {
-      (this.#pushedOut ??= new DropFilter()).add(filterBits(entity, key));
-    }
+    for (const clock of this.#all.shift()!.token.join(this.#all[0]!.token).clocks.values())
+      this.#olderReplies.add(clock);
     this.#all[0]!.token = Token.lost; // stands for itself and all before it
   }
 
@@ -49,9 +68,9 @@ export class Strays {
     const name = nameOf(clock.entity, clock.key);
     this.#emitted.set(name, { number: this.#emitted.get(name)?.number ?? ++Strays.count, clock });
     if (this.#emitted.size <= MAX_EARLIER_KEYS) return;
-    const [oldest, { number }] = this.#emitted.entries().next().value!;
-    this.#emitted.delete(oldest);
-    this.#firstForgottenEvent = Math.min(this.#firstForgottenEvent, number);
+    const [oldestName, oldest] = this.#emitted.entries().next().value!;
+    this.#emitted.delete(oldestName);
+    this.#olderEvents.add(oldest.clock);
   }
 
   get hasEvents(): boolean {
@@ -65,38 +84,50 @@ export class Strays {
         clock = (from.started ? mayHaveHeard : joinClocks)(clock, token.clock(clock.entity, clock.key));
       }
     }
-    return from.forked && this.#pushedOut?.has(filterBits(clock.entity, clock.key)) ? forget(clock) : clock;
+    if (from.trail) clock = mayHaveHeard(clock, from.trail.replies.token.clock(clock.entity, clock.key));
+    return from.forked && this.#olderReplies.has(clock, from.trail?.replies.overran) ? forget(clock) : clock;
   }
 
-  /** `addToClock` for all keys. If the marks for what came earlier do not fit, it marks every key that is not listed. */
-  addToToken(token: Token, from: Origin): { token: Token; fit: boolean } {
-    const earlier = from.forked ? this.#earlier(from.since) : [];
-    if (!earlier) {
-      const clocks = Array.from(token.clocks.values(), (clock) => this.#addEvents(this.addToClock(clock, from)));
-      return { token: Token.of(clocks, true), fit: false };
-    }
+  /** `addToClock` for all keys. If the marks for the work's own trail do not fit, it marks every key that is not listed. */
+  addToToken(given: Token, from: Origin): { token: Token; fit: boolean } {
     const heard = this.#all.filter(({ number }) => number > from.since).map((stray) => stray.token);
-    heard.push(...earlier.map((clock) => Token.of([clock])));
-    if (heard.length === 0) return { token, fit: true };
-    return { token: from.started ? token.mayHaveHeard(Token.empty.join(...heard)) : token.join(...heard), fit: true };
+    if (!from.started) return { token: this.#withEvents(given.join(...heard), from), fit: true };
+    let token = given;
+    if (from.forked && (this.#all.length > 0 || this.hasEvents || from.trail)) {
+      const clocks = Array.from(token.clocks.values(), (clock) => this.addToClock(clock, from));
+      token = this.#withEvents(Token.of(clocks, token.lossy), from);
+      const { replies, events } = from.trail ?? {};
+      if (replies?.overran || events?.overran) return { token: token.lossyElsewhere(), fit: false };
+      heard.push(...this.#latestBefore(from.since).map((clock) => Token.of([clock])));
+      if (replies && events) heard.push(replies.token, events.token);
+    }
+    return { token: heard.length > 0 ? token.mayHaveHeard(Token.empty.join(...heard)) : token, fit: true };
   }
 
-  #addEvents(clock: Clock): Clock {
-    const emitted = this.#emitted.get(nameOf(clock.entity, clock.key));
-    return emitted ? mayHaveHeard(clock, emitted.clock) : clock;
+  /** Marks the listed keys that may lack an event which was emitted outside any flow. */
+  #withEvents(token: Token, from: Origin): Token {
+    if (!this.hasEvents) return token;
+    const overran = !from.started || from.trail?.events.overran;
+    const clocks = Array.from(token.clocks, ([name, clock]) => {
+      const emitted = this.#emitted.get(name);
+      if (emitted) return mayHaveHeard(clock, emitted.clock);
+      return this.#olderEvents.has(clock, overran) && !this.isLatest(clock) ? forget(clock) : clock;
+    });
+    return Token.of(clocks, token.lossy);
   }
 
-  /** The clocks from before a flow's start, unless they are of too many keys. */
-  #earlier(count: number): Clock[] | undefined {
-    if (this.#pushedOut || this.#firstForgottenEvent <= count) return undefined;
-    const [clocks, keys] = [[] as Clock[], new Set<string>()];
-    for (const { number, token } of this.#all) {
+  /** The clocks of the keys that were named last before a flow's start. */
+  #latestBefore(count: number): Clock[] {
+    const clocks = Array.from(this.#emitted.values())
+      .filter(({ number }) => number <= count)
+      .map(({ clock }) => clock);
+    const keys = new Set<string>();
+    for (const { number, token } of this.#all.toReversed()) {
       for (const [name, clock] of number <= count ? token.clocks : []) {
-        if (keys.add(name).size > MAX_EARLIER_KEYS) return undefined;
+        if (keys.add(name).size > MAX_EARLIER_KEYS) return clocks;
         clocks.push(clock);
       }
     }
-    for (const { number, clock } of this.#emitted.values()) if (number <= count) clocks.push(clock);
     return clocks;
   }
 }

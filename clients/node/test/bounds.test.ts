@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
+import { EventEmitter, once } from "node:events";
 import { test } from "node:test";
-import { fork, Token } from "../src/index.js";
+import { setImmediate as turn } from "node:timers/promises";
+import { all, fork, Token } from "../src/index.js";
 import { Hops, plainGet } from "./hops.js";
 
 const isMarked = (token: Token, key: string): boolean =>
@@ -60,3 +62,57 @@ for (const body of ["label", undefined]) {
     assert.deepEqual({ ...answer.trailers }, { checksum: "abc" });
   });
 }
+
+for (const kind of ["replies", "events"] as const) {
+  test(`a background job's ${kind} outside any flow leave the forks of other work alone`, async (t) => {
+    const hops = await Hops.start(t);
+    const url = await hops.service(({ rove, response }) => [rove.emit("parcel", "other", "paid"), response.end()]);
+    await turn().then(() => hear(hops, kind, 200));
+    const token = await fork(() => hops.call(url).then(() => Token.parse(hops.caller.export())));
+    assert.ok(!token.lossy && !isMarked(token, "other"));
+  });
+}
+
+test("a fork is marked after calls outside any flow about many keys", async (t) => {
+  const hops = await Hops.start(t);
+  const url = await hops.service(({ rove, request, response }) => [
+    rove.emit("parcel", request.url!.slice(1), "paid"),
+    response.end(),
+  ]);
+  await Promise.all(Array.from({ length: 40 }, (_, i) => hops.call(`${url}/P${i}`)));
+  assert.ok(fork(() => hops.caller.past()).lossy);
+});
+
+for (const count of [1, 200]) {
+  for (const [name, start] of Object.entries({ fork, all: (work: () => Token) => all([work]).then(([one]) => one!) })) {
+    test(`${name} marks a key that it has met, after ${count} events outside any flow`, async (t) => {
+      const hops = await Hops.start(t);
+      const row = hops.process().emitAfter(Token.empty, "parcel", "P1", "cleared").token.toString();
+      hear(hops, "events", count);
+      const token = await start(() => {
+        hops.caller.absorb(row);
+        return hops.caller.past();
+      });
+      assert.ok(isMarked(token, "P1"));
+    });
+  }
+}
+
+test("a fork from no flow is marked while a stream is read in part", async (t) => {
+  const hops = await Hops.start(t);
+  const ending = new EventEmitter();
+  const url = await hops.service(async ({ response, pay }) => {
+    response.flushHeaders();
+    await turn();
+    pay();
+    response.write("paid");
+    await once(ending, "end");
+    response.end();
+  });
+  const reader = (await hops.call(url)).body!.getReader();
+  await reader.read();
+  assert.equal(await fork(() => hops.release()), "missing");
+  ending.emit("end");
+  await reader.read();
+  assert.ok(!fork(() => hops.caller.past()).lossy);
+});

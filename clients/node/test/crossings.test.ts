@@ -278,8 +278,14 @@ test("outsiders get tokens that only our services can read", async (t) => {
   assert.ok(connect(t, [await FakeNode.start(t)], { secret: "another" }).parse(tokens[1]).lossy);
 
   const { url } = await pair(t, (response, pay) => [pay(), response.end()]);
-  const forms = [{}, { "x-forwarded-for": "10.0.0.1, 192.0.2.1" }, { forwarded: 'for="[2001:db8::1]:80";proto=http' }];
-  const replies = await Promise.all(forms.map((headers) => fetch(url, { headers: { ...headers, "rove-stream": "call" } as Record<string, string> })));
+  const forms: Record<string, string>[] = [
+    {},
+    { "x-forwarded-for": "10.0.0.1, 192.0.2.1" },
+    { forwarded: 'for="[2001:db8::1]:80";proto=http' },
+  ];
+  const replies = await Promise.all(
+    forms.map((headers) => fetch(url, { headers: { ...headers, "rove-stream": "call" } })),
+  );
   assert.deepEqual(
     replies.map((reply) => reply.headers.get(HEADER)!.slice(0, 2)),
     ["r1", "s1", "s1"],
