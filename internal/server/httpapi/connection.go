@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"time"
 
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/sys/poll"
@@ -14,6 +15,8 @@ var errCrowded = refusal(schema.Busy, "this node has too many connections for an
 // connection is what the server keeps about one connection between its requests.
 type connection struct {
 	socket net.Conn
+	// express is set in place of that for a post that has come by the express lane.
+	express *poll.Conn
 	// brief means that it came when no more could stay open.
 	brief bool
 	// smallPosts counts those in a row, which earn it the express lane.
@@ -32,6 +35,17 @@ func connectionOf(r *http.Request) *connection {
 		return conn
 	}
 	return &connection{}
+}
+
+// quiet is how long ago the last byte of the request arrived, or 0 if that is not known.
+func (c *connection) quiet() time.Duration {
+	switch {
+	case c.express != nil:
+		return c.express.Quiet()
+	case c.socket != nil:
+		return poll.Quiet(c.socket)
+	}
+	return 0
 }
 
 // serveOnce answers a call on a connection that may not stay open. So probes, operators and posts get through a crowd.

@@ -19,8 +19,11 @@ import (
 const (
 	// quotaTimeout is how long a body that has been read waits for the quota, before it gets 429.
 	quotaTimeout = 800 * time.Millisecond
-	// answerTimeout runs from when a body has been read. With postTimeout it stays under 5 s.
+	// answerTimeout runs from when a body's last byte has arrived. The time that it then waits
+	// in its socket counts, since its sender can't tell that from any other: see timeLeft.
 	answerTimeout = limits.PostAnswer
+	// lastChance is the least time that a body gets once it has been read.
+	lastChance = 200 * time.Millisecond
 )
 
 var (
@@ -65,8 +68,8 @@ func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *ingest.Body)
 	}
 	var place ingest.Place
 	if err = s.readBody(w, r, p, &place); err == nil {
-		deadline = time.Now().Add(answerTimeout)
-		err = takeIn(r.Context(), p)
+		deadline = time.Now().Add(timeLeft(connectionOf(r).quiet()))
+		err = takeIn(r.Context(), p, min(quotaTimeout, time.Until(deadline)))
 	}
 	if errors.Is(err, errBusy) {
 		s.ingest.Keep(place)
@@ -84,9 +87,13 @@ func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *ingest.Body)
 	return standing, deadline, err
 }
 
+// timeLeft is how long a body may wait for its answer, if it arrived so long ago. It may have waited
+// for room, for the request before it, or for a process that was paused or starved.
+func timeLeft(waited time.Duration) time.Duration { return max(answerTimeout-waited, lastChance) }
+
 // takeIn waits for the quota, and parses a body.
-func takeIn(ctx context.Context, p *ingest.Body) error {
-	err := p.TakeIn(ctx, quotaTimeout)
+func takeIn(ctx context.Context, p *ingest.Body, timeout time.Duration) error {
+	err := p.TakeIn(ctx, timeout)
 	switch bad, isBad := errors.AsType[*ingest.LineError](err); {
 	case isBad && bad.TooLarge:
 		return lineRefusal(schema.TooLarge, bad.Number, bad.Cause)

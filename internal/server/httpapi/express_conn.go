@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -46,6 +47,7 @@ type expressConn struct {
 	request   *http.Request
 	body      *ingest.Buffer // while it is being received
 	filled    int
+	dated     bool // the deadline of its check counts from its arrival. Most are answered before that is worth asking the kernel
 	paused    bool // until the answer is sent
 	last      bool // the server is closing, so this request is the last
 	answer    recordedAnswer
@@ -118,7 +120,12 @@ func (c *expressConn) read(data []byte) (used int, body *ingest.Buffer, err erro
 	c.filled += n
 	if c.filled == len(c.body.Bytes) {
 		body, c.body = c.body, nil
-		c.enter(checking, answerTimeout)
+		c.dated = c.last // the server's last deadline is near anyway
+		if c.dated {
+			c.enter(checking, answerTimeout)
+		} else {
+			c.enter(checking, lastChance)
+		}
 	}
 	return used + n, body, nil
 }
@@ -160,7 +167,7 @@ func (c *expressConn) post(body []byte) {
 	if c.stage != checking {
 		return
 	}
-	r := c.request.WithContext(s.ctx)
+	r := c.request.WithContext(context.WithValue(s.ctx, connectionKey{}, &connection{express: c.conn}))
 	r.Body = io.NopCloser(bytes.NewReader(bytes.Clone(body)))
 	c.enter(detoured, bodyTimeout) // postEvents keeps to shorter deadlines itself
 	go func() {
@@ -254,6 +261,9 @@ func (c *expressConn) finishUp() {
 	if c.stage == idle {
 		c.close()
 	} else if c.stage != over {
+		if c.stage == checking && !c.dated {
+			c.date()
+		}
 		c.enter(c.stage, ingest.LingerTime)
 	}
 }
@@ -266,11 +276,21 @@ func (c *expressConn) expire() {
 	case c.stage == over || time.Now().Before(c.deadline):
 	case c.stage == idle:
 		c.close()
+	case c.stage == checking && !c.dated:
+		c.date()
 	case c.stage == receiving && !c.last:
 		c.refuseLast(unreadable(os.ErrDeadlineExceeded))
 	default:
 		c.refuseLast(errNotStored)
 	}
+}
+
+// date replaces the first deadline of a check with the one that counts from the body's arrival.
+func (c *expressConn) date() {
+	sinceRead := lastChance - time.Until(c.deadline)
+	left := max(answerTimeout-max(c.conn.Quiet(), sinceRead), lastChance-sinceRead)
+	c.dated, c.deadline = true, time.Now().Add(left)
+	c.timer.Reset(left)
 }
 
 // Owes implements poll.Answerer.

@@ -58,3 +58,20 @@ func Delivered(stream net.Conn, timeout time.Duration) (delivered bool) {
 func BoundUnsent(stream net.Conn, bytes int) {
 	control(stream, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) }) // every kernel since 3.12 has it
 }
+
+// Quiet returns for how long no data has arrived on a stream, whether or not it was read. It is 0 if that is not known.
+func Quiet(stream net.Conn) (quiet time.Duration) {
+	control(stream, func(fd int) { quiet = quietOn(fd) })
+	return quiet
+}
+
+// Quiet is as for a stream. It may be called from any goroutine, and means nothing once the connection is closed.
+func (c *Conn) Quiet() time.Duration { return quietOn(c.fd) }
+
+func quietOn(fd int) time.Duration {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(info.Last_data_recv) * time.Millisecond
+}

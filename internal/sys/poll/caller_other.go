@@ -15,3 +15,9 @@ func Delivered(net.Conn, time.Duration) bool { return false }
 
 // BoundUnsent does nothing on this system.
 func BoundUnsent(net.Conn, int) {}
+
+// Quiet can't tell on this system.
+func Quiet(net.Conn) time.Duration { return 0 }
+
+// Quiet can't tell on this system.
+func (*Conn) Quiet() time.Duration { return 0 }
