@@ -7,12 +7,9 @@ judged, and each then got `*` `expired`.
 
 **Cause.** The acknowledgement died with the relay, and the cluster no longer has the events to compare.
 
-**Fix.** It is open.
+**Why no system avoids it.** Take two runs in which a key has ended and expired, and a row of it is left. In one the row was acknowledged, and the relay died before it could write that down.
+In the other it died just before it sent the row. Whatever the relay writes first, the database is the same in both. The cluster differs only while it keeps the key's identities, and that time is
+what the retention is. In the second run an event was never judged, so silence could pass a violation. The mark is the only answer that is safe in both. Keeping identities for longer only moves the horizon,
+which `--retain` does already. So this is now a limit in [the promises](../docs/concepts/promises.md#what-is-not-promised). No code changed, and the tester's script still shows the marks.
 
-**Other ways.** The relay could note when it first sent a row, and give it up after half the retention. But neither it nor the cluster can then know whether the
-event was ever taken, so giving up in silence could pass a violation, and a notice of a drop gives the same mark. It was not built, since the mark is the honest
-answer.
-
-**Test.** `TestARowThatIsRepeatedAfterItsKeyExpired` (internal/tools/outbox) shows it, and is expected to fail.
-
-**Rerun.** The tester's script still fails.
+**Test.** `TestARowThatIsRepeatedAfterItsKeyExpired` (internal/tools/outbox) was expected to fail. It now has both runs, and wants the mark and no second verdict in each.
