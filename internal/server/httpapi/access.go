@@ -24,7 +24,7 @@ func rightsFor(r *http.Request) (access.Rights, string) {
 		return access.Emit, "emit"
 	case reads && path == clusterPath: // senders learn there for how long they may repeat an event
 		return access.Emit | access.Read, "emit or to read"
-	case path == verdictsPath, reads && (path == "/" || path == "/metrics" || strings.HasPrefix(path, "/v1/")):
+	case path == verdictsPath, path == holdPath, reads && (path == "/" || path == "/metrics" || strings.HasPrefix(path, "/v1/")):
 		return access.Read, "read"
 	}
 	return access.Administer, "administer"

@@ -20,7 +20,7 @@ func TestEachTokenAllowsOnlyItsOwnCalls(t *testing.T) {
 			sends, open := path == "/v1/events" || path == "/v1/stream", path == "/readyz" || path == "/v1/cluster"
 			profiles := handlers[method] == nil
 			for token, want := range map[string]bool{
-				testToken: true, "emitter": sends || open, "reader": path == verdictsPath || method == http.MethodGet && !sends && !profiles,
+				testToken: true, "emitter": sends || open, "reader": path == verdictsPath || path == holdPath || method == http.MethodGet && !sends && !profiles,
 			} {
 				req := h.request(method, path, nil)
 				req.Header.Set("Authorization", "Bearer "+token)

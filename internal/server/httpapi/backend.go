@@ -31,6 +31,8 @@ type Backend interface {
 	// Subscribe reads verdicts after a cursor ("" for the start, "now" for the end so far).
 	// It may return request.ErrBadCursor or a *request.Loss.
 	Subscribe(after string, wanted request.Selection) (Subscription, error)
+	// Hold keeps the verdicts after a cursor from expiring for some seconds. It may return request.ErrBadCursor.
+	Hold(ctx context.Context, after string, part cluster.Part) error
 	// Survey counts the verdicts that match a filter, and lists up to limit of the newest.
 	Survey(ctx context.Context, filter request.Filter, limit int) (request.Survey, error)
 

@@ -274,6 +274,13 @@ type fakeFeed struct {
 	follow   bool
 }
 
+func (f *fake) Hold(_ context.Context, after string, _ cluster.Part) error {
+	if _, err := strconv.Atoi(after); err != nil {
+		return request.ErrBadCursor
+	}
+	return nil
+}
+
 func (f *fake) Subscribe(after string, wanted request.Selection) (Subscription, error) {
 	next, err := strconv.Atoi("0" + strings.TrimPrefix(after, "now"))
 	if err != nil {

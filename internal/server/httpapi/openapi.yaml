@@ -109,6 +109,24 @@ paths:
           description: The cursor would skip verdicts, after expiry or a restore. The answer has a cursor that resumes past the loss.
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/verdicts/hold:
+    post:
+      operationId: holdVerdicts
+      summary: Keep the verdicts after a cursor from expiring for 10 s, for a reader that is behind what it was sent
+      requestBody:
+        required: true
+        content:
+          application/x-www-form-urlencoded:
+            schema:
+              type: object
+              required: [after]
+              properties: {part: {type: string}, after: {type: string}}
+      responses:
+        "204": {description: The node has passed the cursor on to the shards.}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/TryAgain"}
   /v1/verdicts/newest:
     get:
       operationId: getNewest

@@ -29,6 +29,7 @@ const (
 	readyPath    = "/readyz"
 	eventsPath   = "/v1/events"
 	verdictsPath = "/v1/verdicts"
+	holdPath     = "/v1/verdicts/hold"
 	clusterPath  = "/v1/cluster"
 )
 
@@ -126,6 +127,7 @@ func (s *Server) routes() map[string]methods {
 		eventsPath:                 {post: s.postEvents},
 		clientproto.Path:           {get: s.getStream},
 		verdictsPath:               {get: s.whileAuthorized(s.getVerdicts), post: s.whileAuthorized(s.getVerdicts)},
+		holdPath:                   {post: s.postHold},
 		"/v1/verdicts/newest":      {get: s.asJSON(s.getNewest)},
 		monitorsPath:               {get: s.asJSON(s.getMonitor)},
 		"/v1/rules":                {get: s.getRules, put: s.asChange(s.putRules)},

@@ -79,6 +79,23 @@ func (s *Server) getVerdicts(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// postHold hears how far a slow reader has got.
+func (s *Server) postHold(w http.ResponseWriter, r *http.Request) {
+	var wanted request.Selection
+	err := readForm(w, r)
+	if err == nil {
+		wanted, err = selection(r.Form)
+	}
+	if err == nil {
+		err = s.backend.Hold(r.Context(), r.Form.Get("after"), wanted.Part)
+	}
+	if err != nil {
+		s.refuse(w, r, err)
+		return
+	}
+	w.WriteHeader(http.StatusNoContent)
+}
+
 func readForm(w http.ResponseWriter, r *http.Request) error {
 	if r.Method != http.MethodPost {
 		r.Form = r.URL.Query()

@@ -103,6 +103,14 @@ func (n *node) Subscribe(after string, wanted request.Selection) (httpapi.Subscr
 	return s, nil
 }
 
+// Hold implements httpapi.Backend.
+func (n *node) Hold(ctx context.Context, after string, part cluster.Part) error {
+	if n.Standing().View == nil {
+		return request.ErrUnavailable
+	}
+	return n.command(ctx, func(done func(error)) { done(n.core.Enter().Calls().Hold(after, part)) })
+}
+
 // Offer implements query.Reader.
 func (s *subscription) Offer(shard int, through query.Place, items []byte) bool {
 	if s.node.store.Failed() {

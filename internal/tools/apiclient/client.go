@@ -221,7 +221,7 @@ func (c *Client) open(ctx context.Context, node int, method, path string, body [
 	if err != nil {
 		return nil, err
 	}
-	if path == verdictsPath && body != nil {
+	if (path == verdictsPath || path == holdPath) && body != nil {
 		req.Header.Set("Content-Type", schema.FormType)
 	}
 	if c.token != "" {

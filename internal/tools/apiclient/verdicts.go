@@ -46,6 +46,9 @@ type Query struct {
 	OnBreak func(cause error)
 	// OnWait is called from Next before it reads from the network, the moment to flush buffered output.
 	OnWait func()
+	// Stored, if set, returns the cursor from which the caller would start again, where that lags behind the stream's.
+	// It is called from another goroutine.
+	Stored func() string
 }
 
 // Verdicts reads the cluster's verdicts, for one goroutine. When a node fails it
@@ -54,6 +57,9 @@ type Verdicts struct {
 	ctx    context.Context
 	client *Client
 	query  Query // After is the latest cursor
+
+	holder      holder
+	stopHolding context.CancelFunc
 
 	node     int
 	response *http.Response // nil while not connected
@@ -97,6 +103,9 @@ func (c *Client) Verdicts(ctx context.Context, q Query) (*Verdicts, error) {
 	for range c.urls {
 		switch err := s.connect(); {
 		case err == nil:
+			s.holder.cursor = q.After
+			ctx, s.stopHolding = context.WithCancel(ctx)
+			go s.holder.run(ctx, c, q)
 			return s, nil
 		case s.isFinal(err):
 			return nil, err
@@ -161,6 +170,11 @@ func (s *Verdicts) Cursor() string { return s.query.After }
 
 // Close ends the stream. It must not run beside Next.
 func (s *Verdicts) Close() {
+	s.stopHolding()
+	s.disconnect()
+}
+
+func (s *Verdicts) disconnect() {
 	if s.response != nil {
 		s.hangUp(nil)
 		s.response.Body.Close()
@@ -168,22 +182,22 @@ func (s *Verdicts) Close() {
 	}
 }
 
-func (s *Verdicts) parameters() url.Values {
+func (q *Query) parameters() url.Values {
 	query := url.Values{}
-	if s.query.After != "" {
-		query.Set("after", s.query.After)
+	if q.After != "" {
+		query.Set("after", q.After)
 	}
-	if s.query.Outcomes != 0 {
-		query.Set("outcome", s.query.Outcomes.String())
+	if q.Outcomes != 0 {
+		query.Set("outcome", q.Outcomes.String())
 	}
-	if s.query.Part.Count() > 1 {
-		query.Set("part", s.query.Part.String())
+	if q.Part.Count() > 1 {
+		query.Set("part", q.Part.String())
 	}
 	return query
 }
 
 func (s *Verdicts) connect() error {
-	query := s.parameters()
+	query := s.query.parameters()
 	if s.query.Follow {
 		query.Set("follow", "true")
 	}
@@ -201,7 +215,7 @@ func (s *Verdicts) connect() error {
 		response.Body.Close()
 		return fmt.Errorf("%s is not a rove node: its /v1/verdicts has the content type %q, not %s", s.client.shown[s.node], kind, schema.VerdictsType)
 	}
-	s.response, s.lines = response, bufio.NewScanner(watchedReader{response.Body, s.watchdog, s.query.OnWait})
+	s.response, s.lines = response, bufio.NewScanner(watchedReader{response.Body, s.watchdog, &s.holder, s.query.OnWait})
 	s.readyAt = time.Now()
 	s.lines.Buffer(make([]byte, 64<<10), maxLineBytes)
 	return nil
@@ -218,6 +232,7 @@ func (s *Verdicts) request(ctx context.Context, query string) (*http.Response, e
 type watchedReader struct {
 	body     io.Reader
 	watchdog *time.Timer
+	holder   *holder
 	onWait   func()
 }
 
@@ -227,6 +242,8 @@ func (r watchedReader) Read(p []byte) (int, error) {
 	}
 	r.watchdog.Reset(silenceLimit)
 	defer r.watchdog.Stop()
+	r.holder.noteWaiting(true)
+	defer r.holder.noteWaiting(false)
 	return r.body.Read(p)
 }
 
@@ -283,6 +300,7 @@ func (s *Verdicts) takeCursor() {
 	}
 	clear(s.sinceCursor)
 	s.query.After, s.sinceCursor = s.line.Cursor, s.sinceCursor[:0]
+	s.holder.noteCursor(s.query.After)
 	if s.query.OnCursor != nil {
 		s.query.OnCursor(s.query.After)
 	}
@@ -302,7 +320,7 @@ func (s *Verdicts) checkReady() error {
 func (s *Verdicts) askForLoss() error {
 	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
 	defer cancel()
-	response, err := s.request(ctx, s.parameters().Encode())
+	response, err := s.request(ctx, s.query.parameters().Encode())
 	if err != nil {
 		return err
 	}
@@ -325,7 +343,7 @@ func (s *Verdicts) whyEnded() error {
 
 // prepareResume returns nil if the stream should go on at the next node.
 func (s *Verdicts) prepareResume(cause error) error {
-	s.Close()
+	s.disconnect()
 	if s.failures == 0 {
 		s.failedAt = time.Now()
 	}

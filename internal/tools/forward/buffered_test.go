@@ -1,23 +1,28 @@
 package forward_test
 
 import (
-	"fmt"
-	"net/http"
+	"context"
+	"log/slog"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/apiclient"
-	"rove.example/rove/internal/verify/known"
+	"rove.example/rove/internal/tools/forward"
 	"rove.example/rove/internal/verify/localtest"
+)
+
+const (
+	briefRules     = "entity: parcel\nends: [released]\nrules:\n  - {name: paid-first, when: released, require: paid}\n"
+	releaseLine    = `{"entity":"parcel","key":"P1","type":"released","source":"depot","seq":1}`
+	briefRetention = 4 * time.Second
 )
 
 // A follower is connected, but a verdict still waits in its socket when that verdict's retention ends. Then its stream breaks.
 func TestAVerdictThatWaitsInAReadersBufferIsKept(t *testing.T) {
 	t.Parallel()
-	const rules = "entity: parcel\nends: [released]\nrules:\n  - {name: paid-first, when: released, require: paid}\n"
-	const retain = 4 * time.Second
-	node := localtest.Start(t, rules, "--retain", retain.String(), "--shards", "4").Nodes[0].Client()
+	node := localtest.Start(t, briefRules, "--retain", briefRetention.String(), "--shards", "4").Nodes[0].Client()
 	cursor, err := node.EachVerdict(t.Context(), apiclient.Query{}, func(*verdict.Verdict) {})
 	if err != nil {
 		t.Fatal(err)
@@ -27,13 +32,50 @@ func TestAVerdictThatWaitsInAReadersBufferIsKept(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer stream.Close()
-	if _, err := node.Send(t.Context(), []byte(`{"entity":"parcel","key":"P1","type":"released","source":"depot","seq":1}`)); err != nil {
+	if _, err := node.Send(t.Context(), []byte(releaseLine)); err != nil {
 		t.Fatal(err)
 	}
-	time.Sleep(retain * 7 / 4)
-	var lost error
-	if _, err := node.EachVerdict(t.Context(), apiclient.Query{After: cursor}, func(*verdict.Verdict) {}); apiclient.StatusOf(err) == http.StatusGone {
-		lost = fmt.Errorf("the reader's last cursor is refused: %w", err)
+	time.Sleep(briefRetention * 7 / 4)
+	if _, err := node.EachVerdict(t.Context(), apiclient.Query{After: cursor}, func(*verdict.Verdict) {}); err != nil {
+		t.Errorf("the reader's last cursor is refused: %v", err)
 	}
-	known.Bug(t, lost)
+}
+
+// slowReceiver says what it was given, and accepts nothing.
+type slowReceiver chan string
+
+func (slowReceiver) BatchSize() int { return 1 }
+
+func (r slowReceiver) Deliver(ctx context.Context, verdicts []verdict.Verdict) error {
+	r <- verdicts[0].Key
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func (r slowReceiver) Notify(context.Context, forward.Notice) error {
+	r <- "a notice of a loss"
+	return nil
+}
+
+// The forwarder has read its stream to the end, but a restart takes it back to the cursor in its file.
+func TestAVerdictThatWaitsForItsReceiverIsKept(t *testing.T) {
+	t.Parallel()
+	const retention = 2 * briefRetention
+	node := localtest.Start(t, briefRules, "--retain", retention.String(), "--shards", "4").Nodes[0].Client()
+	got := make(slowReceiver, 1)
+	config := forward.Config{Cluster: node, Outcomes: verdict.AllOutcomes, CursorFile: filepath.Join(t.TempDir(), "cursor"), Receiver: got, Log: slog.New(slog.DiscardHandler)}
+	if _, err := node.Send(t.Context(), []byte(releaseLine)); err != nil {
+		t.Fatal(err)
+	}
+	for _, wait := range []time.Duration{retention * 3 / 2, 0} {
+		ctx, stop := context.WithCancel(t.Context())
+		ended := make(chan error)
+		go func() { ended <- forward.Run(ctx, config) }()
+		if first := <-got; first != "P1" {
+			t.Errorf("the receiver got %s", first)
+		}
+		time.Sleep(wait)
+		stop()
+		<-ended
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"sync/atomic"
 	"syscall"
 
 	"rove.example/rove/internal/model/verdict"
@@ -18,6 +19,8 @@ type cursorFile struct {
 	path  string
 	lock  *os.File
 	state cursorState
+	// onDisk is the cursor from which a restart would begin. Any goroutine may read it.
+	onDisk atomic.Value
 }
 
 type cursorState struct {
@@ -41,6 +44,7 @@ func openCursorFile(path string, outcomes verdict.Outcomes) (*cursorFile, error)
 		f.close()
 		return nil, fmt.Errorf("cursor file %s: %w", path, err)
 	}
+	f.onDisk.Store(f.state.Cursor)
 	return f, nil
 }
 
@@ -72,7 +76,13 @@ func (f *cursorFile) advance(cursor string) error {
 	if err != nil {
 		return fmt.Errorf("storing the cursor: %w", err)
 	}
+	f.onDisk.Store(cursor)
 	return nil
+}
+
+func (f *cursorFile) stored() string {
+	cursor, _ := f.onDisk.Load().(string)
+	return cursor
 }
 
 func (f *cursorFile) close() { f.lock.Close() }

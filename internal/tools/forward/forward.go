@@ -84,7 +84,7 @@ func Run(ctx context.Context, c Config) error {
 	var readErr error
 	after := file.state.Cursor
 	background.Go(func() {
-		readErr = c.read(ctx, after, items)
+		readErr = c.read(ctx, after, file.stored, items)
 		close(items)
 	})
 	if receiver, ok := c.Receiver.(forgetful); ok {
@@ -132,7 +132,7 @@ func takeRound(next item, items <-chan item) (verdicts []verdict.Verdict, cursor
 }
 
 // read follows the cluster's verdicts until it fails for good.
-func (c *Config) read(ctx context.Context, after string, items chan<- item) error {
+func (c *Config) read(ctx context.Context, after string, stored func() string, items chan<- item) error {
 	put := func(i item) {
 		select {
 		case items <- i:
@@ -140,7 +140,7 @@ func (c *Config) read(ctx context.Context, after string, items chan<- item) erro
 		}
 	}
 	broken := false
-	query := apiclient.Query{After: after, Outcomes: c.Outcomes, Follow: true}
+	query := apiclient.Query{After: after, Outcomes: c.Outcomes, Follow: true, Stored: stored}
 	query.OnCursor = func(cursor string) {
 		broken = false
 		if ctx.Err() == nil { // once ctx has ended, put may have skipped a verdict
