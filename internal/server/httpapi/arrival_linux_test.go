@@ -19,7 +19,7 @@ func TestTimeInTheSocketCountsTowardsAnAnswer(t *testing.T) {
 			if express { // a timeout would end its connection, so the first post is released before that
 				c.join()
 				wait = answerTimeout * 2 / 3
-				time.AfterFunc(wait, func() { c.fake.release() })
+				time.AfterFunc(wait, func() { c.release() })
 			}
 			c.write(first + rawPost(line))
 			c.answer()
@@ -30,7 +30,7 @@ func TestTimeInTheSocketCountsTowardsAnAnswer(t *testing.T) {
 			if took := time.Since(began); took >= answerTimeout {
 				t.Errorf("a post that had waited %v got %v more", wait, took)
 			}
-			c.fake.release()
+			c.release()
 		})
 	}
 }

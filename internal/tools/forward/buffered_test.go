@@ -69,8 +69,11 @@ func TestAVerdictThatWaitsForItsReceiverIsKept(t *testing.T) {
 	}
 	for _, wait := range []time.Duration{retention * 3 / 2, 0} {
 		ctx, stop := context.WithCancel(t.Context())
-		ended := make(chan error)
-		go func() { ended <- forward.Run(ctx, config) }()
+		ended := make(chan struct{})
+		go func() {
+			defer close(ended)
+			_ = forward.Run(ctx, config) // the receiver hears of a loss
+		}()
 		if first := <-got; first != "P1" {
 			t.Errorf("the receiver got %s", first)
 		}
