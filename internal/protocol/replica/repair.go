@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"iter"
+	"slices"
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/peerproto"
@@ -91,10 +92,29 @@ func (r *Replica) findStored(wanted []peerproto.State, limit int) (found []peerp
 	return found
 }
 
-// Fill puts states that Find returned on another disk in their places.
-func (r *Replica) Fill(states []peerproto.State) {
+// Fill puts states that Find returned on another disk in their places, and reports whether any was missing.
+func (r *Replica) Fill(states []peerproto.State) bool {
+	if !r.lacksAny(states) {
+		return false
+	}
 	r.logStates(states)
 	r.fill(states)
+	return true
+}
+
+func (r *Replica) lacksAny(states []peerproto.State) bool {
+	states = slices.DeleteFunc(slices.Clone(states), func(s peerproto.State) bool { return len(s.State) == 0 })
+	if len(states) == 0 {
+		return false
+	}
+	for s, value := range r.valuesOf(states) {
+		if rec := readRecord(value); rec.Version == s.Version && len(rec.State) == 0 {
+			return true
+		}
+	}
+	return slices.ContainsFunc(r.MissingInTail(), func(missing peerproto.State) bool {
+		return slices.ContainsFunc(states, func(s peerproto.State) bool { return s.Version == missing.Version && s.Key == missing.Key })
+	})
 }
 
 func (r *Replica) fill(states []peerproto.State) {

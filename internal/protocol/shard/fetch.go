@@ -44,7 +44,7 @@ func (q *fetchQueue) join(d *donor) {
 
 // advance asks as many questions as the node has room for.
 func (q *fetchQueue) advance() {
-	q.asking = slices.DeleteFunc(q.asking, func(d *donor) bool { return d.waiting || d.serial == 0 || d.repair.over() })
+	q.asking = slices.DeleteFunc(q.asking, func(d *donor) bool { return d.waiting || !d.busy || d.repair.over() })
 	asked := 0
 	for _, d := range q.asking {
 		asked += d.cost()
@@ -52,16 +52,8 @@ func (q *fetchQueue) advance() {
 	for ; len(q.waiting) > 0 && asked < maxAsked; q.waiting = q.waiting[1:] {
 		if d := q.waiting[0]; !d.repair.over() {
 			d.waiting, q.asking = false, append(q.asking, d)
-			d.repair.ask(d)
+			d.ask()
 			asked += d.cost()
 		}
 	}
-}
-
-// cost is that of the donor's last question.
-func (d *donor) cost() int {
-	if d.next != "" {
-		return fetchKeys
-	}
-	return askOverhead + len(d.asked)
 }

@@ -76,36 +76,6 @@ type survey struct {
 	startsAt time.Duration
 }
 
-// donor is one pass through the missing states, with one node that may have them.
-type donor struct {
-	repair       *repair
-	node         cluster.NodeID
-	incarnation  uint64
-	serial       uint64
-	asked        []peerproto.State
-	cursor, next string
-	askAt        time.Duration
-	lacked       bool // it has lacked a state in this pass
-	again        bool // another pass may bring more: states came during this one, or it began with another process
-	waiting      bool // for its turn in the node's fetchQueue
-	fruitless    bool // its process has been through a whole pass that brought none
-	idle         bool // the question is empty, and only shows whether this node is heard
-	away         bool // its node is not working
-}
-
-// hopeful reports whether the donor may yet bring states.
-func (d *donor) hopeful() bool {
-	now, q := d.repair.set.env.Now, d.repair.set.fetchQueue(d.node)
-	within := func(at, length time.Duration) bool { return at != 0 && now < at+length }
-	switch {
-	case d.fruitless:
-		return false
-	case within(q.answeredAt, answerTimeout), now < q.awaitedUntil:
-		return true
-	}
-	return within(q.workingAt, fetchGrace) && now < d.repair.giveUp+answerTimeout
-}
-
 // newRepair goes on with the last one's wait, and with its survey unless the log has changed since.
 func newRepair(st *seat, last *repair) *repair {
 	s := st.set
@@ -133,8 +103,8 @@ func (p *repair) tick() {
 		n := env.View.Node(d.node)
 		d.away = !n.Working()
 		if !d.away && n.Incarnation != d.incarnation { // it may have another disk
-			midway := d.cursor != "" || d.serial != 0 && !d.idle
-			d.incarnation, d.fruitless, d.again = n.Incarnation, false, d.again || midway && env.Now < p.giveUp
+			d.incarnation, d.fruitless, d.spent = n.Incarnation, false, false
+			d.partial = d.partial || d.midway() && env.Now < p.giveUp
 		}
 		q := p.set.fetchQueue(d.node)
 		if d.node != env.Self() {
@@ -179,27 +149,6 @@ func (p *repair) surveyFurther() {
 	v.done = v.cursor == ""
 }
 
-// ask sends the next chunk of the pass. The last one includes the tail.
-// An unanswered question is repeated as it was, so that a late answer counts.
-func (p *repair) ask(d *donor) {
-	env, r := p.set.env, &p.seat.replica
-	if d.serial == 0 {
-		d.idle = d.fruitless
-		if d.idle {
-			d.asked, d.next = nil, ""
-		} else {
-			d.asked, d.next = r.Missing(d.cursor, fetchKeys)
-			if d.next == "" {
-				d.asked = append(d.asked, r.MissingInTail()...)
-			}
-		}
-		d.serial = env.NewVersion()
-	}
-	d.askAt = env.Now + fetchResend
-	question := peerproto.States{Serial: d.serial, Items: d.asked}
-	env.Out.Send(d.node, question.Append(nil, p.seat.Route, peerproto.KindFetch))
-}
-
 // heardStates handles a donor's answer. It may be from an earlier epoch: where nodes stall, epochs can end sooner than answers come.
 func (st *seat) heardStates(from cluster.NodeID, r *codec.Reader) {
 	var m peerproto.States
@@ -211,15 +160,14 @@ func (st *seat) heardStates(from cluster.NodeID, r *codec.Reader) {
 
 // take stores the states of an answer. A version names one commit, so it does not matter which question it answers.
 func (p *repair) take(from cluster.NodeID, m *peerproto.States) {
-	if !slices.ContainsFunc(m.Items, func(s peerproto.State) bool { return len(s.State) > 0 }) {
+	if !p.seat.replica.Fill(m.Items) {
 		return
 	}
 	env := p.set.env
-	p.seat.replica.Fill(m.Items)
 	p.giveUp, p.set.fetchQueue(from).awaitedUntil = max(p.giveUp, env.Now+fetchGrace), env.Now+env.Pending
 	p.survey = survey{startsAt: env.Now + fetchGrace}
 	for _, d := range p.donors { // any of them may be the one to find that nothing is missing
-		d.again, d.fruitless = true, false
+		d.again, d.fruitless, d.spent = true, false, d.spent && d.node != from
 	}
 }
 
@@ -227,29 +175,9 @@ func (p *repair) heard(from cluster.NodeID, m *peerproto.States) {
 	env, q := p.set.env, p.set.fetchQueue(from)
 	q.answeredAt = env.Now
 	p.take(from, m)
-	i := slices.IndexFunc(p.donors, func(d *donor) bool { return d.node == from && d.serial == m.Serial })
-	if i < 0 {
-		return
-	}
-	d := p.donors[i]
-	defer q.advance()
-	if d.idle {
-		d.serial = 0
-		return
-	}
-	if m.Blank() && p.stillNeeds(d.asked, nil) {
-		d.next = "" // the rest of the pass would bring nothing either
-	}
-	d.lacked = d.lacked || p.stillNeeds(d.asked, m.Items)
-	d.cursor, d.serial = d.next, 0
-	switch {
-	case d.next != "":
-		q.join(d)
-	case d.lacked:
-		d.fruitless, d.askAt = !d.again, env.Now+fetchResend
-		d.lacked, d.again = false, false
-	default:
-		p.finish()
+	if i := slices.IndexFunc(p.donors, func(d *donor) bool { return d.node == from }); i >= 0 {
+		p.donors[i].heard(m)
+		q.advance()
 	}
 }
 

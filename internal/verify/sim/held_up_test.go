@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"testing"
@@ -10,7 +9,6 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
-	"rove.example/rove/internal/verify/known"
 )
 
 // The one holder that returns has an old disk, so half the states are lost for sure. It takes 8 s over each answer.
@@ -27,11 +25,9 @@ func TestASlowHolderDelaysNoMark(t *testing.T) {
 	s.home.Start()
 	r := s.follow(s.witness)
 	s.Run(due - s.Now)
-	var late error
-	if len(r.Verdicts) < 2000 {
-		late = fmt.Errorf("%d of 2000 lost monitors were marked in time", len(r.Verdicts))
+	if len(r.Verdicts) != 2000 {
+		t.Errorf("%d monitors were marked in time, and 2000 were lost", len(r.Verdicts))
 	}
-	known.Bug(t, late)
 }
 
 func TestAListingOfOnePartNeedsNoOtherPartsShard(t *testing.T) {
