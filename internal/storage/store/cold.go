@@ -48,6 +48,7 @@ type coldTables struct {
 	pausedScans
 
 	reads, writes atomic.Uint64
+	manifests     atomic.Uint64 // how many Pebble has begun
 }
 
 func openColdTables(dir directory, fresh bool, h *health, p *pacer, options Options) (*coldTables, error) {
@@ -55,6 +56,7 @@ func openColdTables(dir directory, fresh bool, h *health, p *pacer, options Opti
 	o.FS = pacedMerges{o.FS, p}
 	c := &coldTables{dir: dir, opts: o, health: h, pacer: p}
 	c.filtering, c.leastWords = options.Filtering, options.filterWords
+	o.EventListener.ManifestCreated = func(pebble.ManifestCreateInfo) { c.manifests.Add(1) }
 	err := h.guard(func() (err error) {
 		c.db, err = pebble.Open(dir.file(tablesName), o)
 		return err

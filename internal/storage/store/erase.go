@@ -104,7 +104,7 @@ func (c *coldTables) compact(ctx context.Context, erasable func(disk.Space) bool
 			return err
 		}
 	}
-	return nil
+	return c.renewManifests(ctx)
 }
 
 // erase clears the WAL of all records before an address. Reused segments have them ahead of the head too.

@@ -1,13 +1,8 @@
 package store
 
 import (
-	"fmt"
-	"path/filepath"
-	"strings"
 	"testing"
 	"time"
-
-	"rove.example/rove/internal/verify/known"
 )
 
 // Pebble's manifest records the first and last key of each file that it ever had.
@@ -26,12 +21,10 @@ func TestDeletedKeysLeaveTheManifest(t *testing.T) {
 	if err := s.Close(); err != nil {
 		t.Fatal(err)
 	}
-	var kept error
-	for _, path := range filesWith(dir, name) {
-		if !strings.HasPrefix(filepath.Base(path), "MANIFEST") {
-			t.Fatal("the erasure left the key in", path)
-		}
-		kept = fmt.Errorf("after an erasure, a deleted key is still in %s", filepath.Base(path))
+	if found := filesWith(dir, name); len(found) > 0 {
+		t.Errorf("after an erasure, a deleted key is still in %q", found)
 	}
-	known.Bug(t, kept)
+	if err := must(reopen(dir, Options{segmentBytes: 64 << 10})).Close(); err != nil {
+		t.Error(err)
+	}
 }
