@@ -85,8 +85,14 @@ func (d *memDisk) AppendWAL(record []byte) disk.Position {
 	return d.written
 }
 
+// maxLent bounds the values that are kept for spoilLent. A spare's disk may be read for long with no change.
+const maxLent = 1 << 13
+
 func (d *memDisk) Get(space disk.Space, key string) []byte {
 	value := bytes.Clone(d.live[space][key])
+	if len(d.lent) == maxLent {
+		d.lent = slices.Delete(d.lent, 0, maxLent/2)
+	}
 	d.lent, d.readBytes = append(d.lent, value), d.readBytes+len(value)
 	return value
 }
