@@ -45,10 +45,15 @@ func (f frame) encode(buf []byte, address int64, salt uint32) []byte {
 	return buf
 }
 
+// beginsFrame reports whether blocks have the header of a frame that was written at this address.
+func beginsFrame(blocks []byte, address int64) bool {
+	return binary.LittleEndian.Uint64(blocks[4:]) == uint64(address) && binary.LittleEndian.Uint32(blocks)|binary.LittleEndian.Uint32(blocks[12:]) != 0
+}
+
 // decodeFrame reads the frame at the start of blocks, if a whole one was written at this address.
 func decodeFrame(blocks []byte, address int64, salt uint32) (frame, bool) {
 	end := frameHeaderBytes + int(binary.LittleEndian.Uint32(blocks[12:]))
-	if binary.LittleEndian.Uint64(blocks[4:]) != uint64(address) || end > len(blocks) ||
+	if !beginsFrame(blocks, address) || end > len(blocks) ||
 		binary.LittleEndian.Uint32(blocks) != crc32.Update(salt, castagnoli, blocks[4:end]) {
 		return frame{}, false
 	}

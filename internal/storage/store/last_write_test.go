@@ -2,41 +2,64 @@ package store
 
 import (
 	"bytes"
-	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"rove.example/rove/internal/base/disk"
-	"rove.example/rove/internal/verify/known"
+	"rove.example/rove/internal/sys/blockio"
 )
 
-// The damage leaves the bytes of a write that a power cut tore.
-func TestDamageToTheLastSyncedWriteIsReported(t *testing.T) {
-	t.Parallel()
+// damagedAfterACrash returns a store whose one synced record has a flipped bit. It crashed at rest, or else just after the sync.
+func damagedAfterACrash(t *testing.T, o Options, atRest bool) (dir string) {
+	t.Helper()
 	dir, record := t.TempDir(), []byte("an acknowledged record")
-	o := Options{segmentBytes: 64 << 10}
 	s := must(reopen(dir, o))
 	s.AppendWAL(record)
 	s.Gather()
 	s.Sync(func(disk.Position) {})
-	segment := filepath.Join(walName, segmentName(0))
-	atCrash := must(os.ReadFile(filepath.Join(dir, segment)))
+	for deadline := time.Now().Add(time.Minute); atRest && s.wal.head.Load() == blockio.BlockBytes && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+	segment := filepath.Join(dir, walName, segmentName(0))
+	atCrash := must(os.ReadFile(segment))
 	if err := s.Close(); err != nil {
 		t.Fatal(err)
 	}
+	if !atRest {
+		clear(atCrash[blockio.BlockBytes:])
+	}
 	atCrash[bytes.Index(atCrash, record)] ^= 1
-	if err := os.WriteFile(filepath.Join(dir, segment), atCrash, 0o600); err != nil {
+	if err := os.WriteFile(segment, atCrash, 0o600); err != nil {
 		t.Fatal(err)
 	}
+	return dir
+}
 
-	var dropped error
-	if s, err := Open(dir, o); err == nil {
+func TestDamageToTheLastSyncedWriteIsReported(t *testing.T) {
+	t.Parallel()
+	o := Options{segmentBytes: 64 << 10}
+	s, err := reopen(damagedAfterACrash(t, o, true), o)
+	if err == nil {
 		defer s.Close()
-		replayed := 0
-		if err := s.Replay(func([]byte) error { replayed++; return nil }); err == nil && replayed == 0 {
-			dropped = errors.New("a synced record is gone, and there is no error")
-		}
 	}
-	known.Bug(t, dropped)
+	if err == nil || !strings.Contains(err.Error(), segmentName(0)+" is corrupt") {
+		t.Errorf("a synced record is gone, and the error is: %v", err)
+	}
+}
+
+// The damage leaves the bytes of a write that a power cut tore, so the store must open.
+func TestDamageToAWriteJustBeforeACrashIsLogged(t *testing.T) {
+	t.Parallel()
+	var log bytes.Buffer
+	o := Options{segmentBytes: 64 << 10, Log: slog.New(slog.NewTextHandler(&log, nil))}
+	if err := must(reopen(damagedAfterACrash(t, o, false), o)).Close(); err != nil {
+		t.Fatal(err)
+	}
+	if strings.Count(log.String(), "unfinished or damaged") != 1 {
+		t.Errorf("the log is: %s", &log)
+	}
 }

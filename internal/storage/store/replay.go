@@ -19,7 +19,7 @@ func (w *wal) replay(apply func(record []byte) error) error {
 	}
 	segs := w.segments
 	records := recordJoiner{skip: w.start.skip, apply: apply}
-	head := w.start.address
+	head, unreadable := w.start.address, false
 	data := make([]byte, segs.size)
 	for number := head / segs.size; number <= segs.last; number++ {
 		if err := segs.read(number, data); err != nil {
@@ -31,6 +31,7 @@ func (w *wal) replay(apply func(record []byte) error) error {
 			f, ok := decodeFrame(data[address-base:], address, w.salt)
 			switch {
 			case !ok:
+				unreadable = unreadable || address == head && beginsFrame(data[address-base:], address)
 				address += blockio.BlockBytes
 				continue
 			case address != head:
@@ -47,6 +48,9 @@ func (w *wal) replay(apply func(record []byte) error) error {
 	}
 	if records.skip > 0 {
 		return w.corruptAt(head)
+	}
+	if unreadable {
+		w.log.Warn("the last write before a crash is unfinished or damaged, and is dropped", "file", segs.path(head/segs.size), "byte", head%segs.size)
 	}
 	return w.run(head)
 }

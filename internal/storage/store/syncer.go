@@ -8,6 +8,9 @@ import (
 	"rove.example/rove/internal/base/disk"
 )
 
+// The WAL is at rest once it has had no write for minRest, and for restWrites times as long as the last one took.
+const minRest, restWrites = 50 * time.Millisecond, 10
+
 // syncer writes the WAL, for one goroutine at a time.
 type syncer struct {
 	*wal
@@ -19,6 +22,10 @@ type syncer struct {
 	last    batch
 	durable disk.Position
 	ended   bool // by the final batch, or a failure
+
+	rest      *time.Timer // calls vouch
+	unvouched bool        // the last frame has records
+	lastTook  time.Duration
 }
 
 // run syncs whenever the WAL's bell rings.
@@ -38,17 +45,34 @@ func (s *syncer) sync(synced func(disk.Position)) bool {
 	if s.ended {
 		return false
 	}
-	err := s.writeBatch(s.take(), synced)
+	s.endWrite(s.writeBatch(s.take(), synced))
+	if s.unvouched && !s.ended {
+		s.rest.Reset(max(minRest, restWrites*s.lastTook))
+	}
+	return !s.ended
+}
+
+// vouch puts an empty frame after the last real one, so that damage to that can't pass for a torn write.
+func (s *syncer) vouch() {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if s.unvouched && !s.ended {
+		_, err := s.write(frame{})
+		s.endWrite(err)
+	}
+}
+
+func (s *syncer) endWrite(err error) {
 	if err != nil {
 		s.health.fail(fmt.Errorf("write the WAL: %w", err))
 	}
 	s.ended = err != nil || s.last.final
 	if s.ended {
+		s.rest.Stop()
 		for _, f := range s.files {
 			_ = f.Close() // all that matters was synced
 		}
 	}
-	return !s.ended
 }
 
 func (s *syncer) take() *batch {
@@ -85,8 +109,7 @@ func (s *syncer) writeBatch(b *batch, synced func(disk.Position)) error {
 	if !b.final {
 		return nil
 	}
-	// With an empty frame after it, damage to the last real one can't pass for a torn write.
-	_, err := s.write(frame{})
+	_, err := s.write(frame{}) // as in vouch
 	return err
 }
 
@@ -113,7 +136,8 @@ func (s *syncer) write(f frame) (int, error) {
 	if err := file.sync(); err != nil {
 		return 0, err
 	}
-	s.syncTime.Add(int64(time.Since(began)))
+	s.lastTook, s.unvouched = time.Since(began), len(f.payload) > 0
+	s.syncTime.Add(int64(s.lastTook))
 	s.syncs.Add(1)
 	s.written.Add(uint64(len(blocks)))
 

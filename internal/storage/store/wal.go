@@ -4,9 +4,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"rove.example/rove/internal/base/disk"
 	"rove.example/rove/internal/sys/bell"
@@ -35,6 +37,7 @@ type wal struct {
 	start    point // where replay begins
 	synced   func(disk.Position)
 	health   *health
+	log      *slog.Logger
 
 	position disk.Position // of the last record appended
 	flushed  disk.Position
@@ -58,7 +61,7 @@ type wal struct {
 func openWAL(dir directory, m marker, o Options, h *health) (*wal, error) {
 	w := &wal{
 		segments: &segments{dir: dir, size: o.segmentBytes, spare: int(o.WALBytes/o.segmentBytes) + 4},
-		salt:     m.salt, start: m.replayFrom, synced: o.Synced, health: h,
+		salt:     m.salt, start: m.replayFrom, synced: o.Synced, health: h, log: o.Log,
 	}
 	return w, w.segments.check(m.replayFrom.address / o.segmentBytes)
 }
@@ -152,6 +155,7 @@ func (w *wal) run(head int64) (err error) {
 		}
 	})
 	w.syncer = &syncer{wal: w, ready: ready, buf: make([]byte, maxFrameBytes)}
+	w.syncer.rest = time.AfterFunc(time.Hour, w.syncer.vouch)
 	w.workers.Go(func() {
 		defer close(stop)
 		w.syncer.run()
