@@ -11,6 +11,8 @@ const (
 	lateTick = 3 * env.TickEvery
 	// fullShare is the number of steps between no background work and all that is allowed.
 	fullShare = 16
+	// maxMissed bounds the ticks whose work is made up for.
+	maxMissed = 50
 )
 
 // budgets is the background work that a tick may still spend, shared by all homes. What that work costs
@@ -18,6 +20,9 @@ const (
 type budgets struct {
 	copyBudget, sweepBudget, indexBudget, pruneBudget, settleBudget, markBudget int
 
+	lateMarkBudget int // see arrears
+
+	missed    int // ticks before this one
 	withheld  int // steps of the full share
 	renewedAt time.Duration
 
@@ -28,11 +33,15 @@ type budgets struct {
 
 func (b *budgets) renew(now time.Duration) {
 	share := min(fullShare, fullShare-b.withheld+1)
+	b.missed = 0
 	if b.renewedAt != 0 && now-b.renewedAt > lateTick {
-		share = max(1, (fullShare-b.withheld)/2)
+		share, b.missed = max(1, (fullShare-b.withheld)/2), min(int((now-b.renewedAt)/env.TickEvery)-1, maxMissed)
 	}
 	b.withheld, b.renewedAt = fullShare-share, now
 	b.copyBudget, b.settleBudget = copyBytesPerTick*share/fullShare, settlesPerTick*share/fullShare
 	b.markBudget, b.pruneBudget = marksPerTick*share/fullShare, prunePerTick*share/fullShare
 	b.sweepBudget, b.indexBudget = sweepPerTick*share/fullShare, sweepPerTick*share/fullShare
 }
+
+// arrears is what late ticks have taken from a budget. Marks are promised by a time, so the chores make up for it. Their slices keep the loop going.
+func (b *budgets) arrears(perTick int) int { return perTick*b.missed + perTick*b.withheld/fullShare }

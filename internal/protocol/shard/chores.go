@@ -29,6 +29,7 @@ type chore struct {
 // depends on the disk and the caches, so a slice ends by the clock. See journal/yielding-to-live-traffic.md.
 type chores struct {
 	deadlines chore
+	marks     chore
 	others    []chore
 	turn      int
 
@@ -41,6 +42,7 @@ type chores struct {
 
 func (s *Set) listChores() {
 	s.chores.deadlines = chore{budget: &s.indexBudget, step: (*home).reviewDeadlines}
+	s.chores.marks = chore{budget: &s.lateMarkBudget, step: (*home).markLate}
 	s.chores.others = []chore{
 		{budget: &s.indexBudget, step: (*home).checkPieces},
 		{budget: &s.indexBudget, step: (*home).reviewUnfinished},
@@ -62,7 +64,7 @@ func (s *Set) choresDue(later time.Duration) time.Duration {
 	return min(s.chores.restUntil, later)
 }
 
-// doChores runs a slice, if one is due. A new home's search for deadlines goes first, and the other chores take turns.
+// doChores runs a slice, if one is due. Overdue marks and a new home's search for deadlines go first, and the other chores take turns.
 func (s *Set) doChores() {
 	c, now := &s.chores, s.env.Now
 	if !c.pending || now < c.restUntil {
@@ -77,12 +79,13 @@ func (s *Set) doChores() {
 	}
 	began, unspent := s.env.Wall(), s.indexBudget
 	c.sliceEnd = began.Add(length)
-	over := s.runChore(&c.deadlines)
+	over := s.runChore(&c.marks) || s.runChore(&c.deadlines)
 	s.sweepBudget -= unspent - s.indexBudget
 	for i := 0; i < len(c.others) && !over; i++ {
 		c.turn++
 		over = s.runChore(&c.others[c.turn%len(c.others)])
 	}
+	over = over || s.runChore(&c.marks) // those that the review has just found
 	took := s.env.Wall().Sub(began)
 	c.pending, c.sliceEnd, c.restUntil = over, time.Time{}, now+took+min(rests*took, lateTick)
 }

@@ -82,10 +82,14 @@ func (h *home) keepingUp() bool {
 	return h.log.AppliedInherited() && h.env.Now-h.progressAt <= stalledAfter
 }
 
-func (h *home) tick() {
+// noteProgress is due at the start of a tick. Otherwise a node whose ticks are far apart would take all its shards for stalled.
+func (h *home) noteProgress() {
 	if applied := h.replica.Applied(); applied > h.applied || applied == h.replica.End() {
 		h.applied, h.progressAt = applied, h.env.Now
 	}
+}
+
+func (h *home) tick() {
 	h.tickLarge()
 	h.tickLeases()
 	h.closeFullBlock()

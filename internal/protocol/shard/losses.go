@@ -43,11 +43,7 @@ func (h *home) marking() bool { return !h.timers.losses.owed.Empty() || h.marksW
 
 // markLosses gives as many marks as the members keep up with, and reports whether more could be given.
 func (s *Set) markLosses() (more bool) {
-	room := marksUnderWay
-	for _, h := range s.homes {
-		room -= h.marksWaiting()
-	}
-	room = min(room, s.markBudget)
+	room := min(s.roomForMarks(), s.markBudget)
 	for _, h := range s.homes {
 		if h.timers.losses.owed.Empty() || !h.keepingUp() {
 			continue
@@ -58,6 +54,21 @@ func (s *Set) markLosses() (more bool) {
 		}
 	}
 	return more
+}
+
+func (s *Set) roomForMarks() int {
+	room := marksUnderWay
+	for _, h := range s.homes {
+		room -= h.marksWaiting()
+	}
+	return room
+}
+
+// markLate is the chore that gives the marks which late ticks have left.
+func (h *home) markLate() {
+	if s := h.set; !h.timers.losses.owed.Empty() && h.keepingUp() && h.marksWaiting() == 0 {
+		s.lateMarkBudget -= h.markRun(min(s.roomForMarks(), s.lateMarkBudget, marksPerRun))
+	}
 }
 
 // markRun marks up to so many monitors, and returns how many.

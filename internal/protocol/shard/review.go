@@ -40,6 +40,9 @@ func (h *home) mayOweMarks() bool {
 	return h.replica.Origin() != 0 || h.placement.Resets > 0 || len(h.env.View.Drops) > 0 || len(h.env.View.Gaps) > 0
 }
 
+// seeksMarks reports whether the home's review may yet find monitors that are owed one.
+func (h *home) seeksMarks() bool { return h.timers.reviewing != replica.Finished && h.mayOweMarks() }
+
 // walkIndex visits a chunk of the monitors whose standing in the index is wanted, as far as the
 // budget goes. It returns the key to go on from, or "" at the end. visit must not change the replica.
 func (s *Set) walkIndex(r *replica.Replica, from string, wanted func(replica.Standing) bool, visit func(string, *replica.Record)) (next string) {

@@ -7,6 +7,7 @@ package shard
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"rove.example/rove/internal/base/disk"
@@ -131,6 +132,9 @@ func (s *Set) Tick() {
 	s.Settle()
 	s.renew(s.env.Now)
 	s.env.Stats.Homes = uint64(len(s.homes))
+	for _, h := range s.homes {
+		h.noteProgress()
+	}
 	if s.markLosses() {
 		s.copyBudget, s.indexBudget = 0, 0
 	}
@@ -143,6 +147,10 @@ func (s *Set) Tick() {
 			st.tick()
 		}
 	}
+	if slices.ContainsFunc(s.homes, (*home).seeksMarks) {
+		s.indexBudget += s.arrears(sweepPerTick)
+	}
+	s.lateMarkBudget = s.arrears(marksPerTick)
 }
 
 // Synced gives the answers that waited for the write-ahead log to reach a position.

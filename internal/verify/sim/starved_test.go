@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
-	"rove.example/rove/internal/verify/known"
 )
 
 // A node that is short of CPU has late ticks, which cut its background work, and is now and then taken for dead.
@@ -49,9 +48,7 @@ func TestStarvedHomeMarksLostStatesInTime(t *testing.T) {
 		witness.Pause(false)
 		s.Run(5 * ms)
 	}
-	var late error
-	if len(reader.Verdicts) < keys {
-		late = fmt.Errorf("%d of %d lost monitors were marked in time", len(reader.Verdicts), keys)
+	if len(reader.Verdicts) != keys {
+		t.Errorf("%d of %d lost monitors were marked in time", len(reader.Verdicts), keys)
 	}
-	known.Bug(t, late)
 }
