@@ -44,6 +44,9 @@ func (l *Workload) settle() ([]verdict.Verdict, error) {
 	if !w.RunUntil(2*time.Minute, func() bool { return l.Done() && w.Healthy() }) {
 		w.Failf("the healed cluster is stuck: %d events or requests unanswered; %s", l.open, w.describe())
 	}
+	for _, n := range w.Nodes { // an overload lasts until its node has taken in the frames that had to wait
+		w.Run(max(0, n.workEnd-w.Now))
+	}
 	w.Run(max(w.Pending, within) + 5*time.Second)
 	return w.ReadAll()
 }
