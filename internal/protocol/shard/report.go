@@ -72,7 +72,7 @@ func (st *seat) reportMembers() {
 		case m.Answered && (m.Synced >= log.First() || m.Level < p.Member(m.Node).Has):
 			st.verify(m.Node, m.Level)
 		}
-		if m.Role != cluster.Nothing && m.Node != p.Home() && log.Applied() > max(m.Synced, log.Trimmed())+maxLag {
+		if m.Role != cluster.Nothing && m.Node != p.Home() && st.keepsTooMuch(m) {
 			st.report(cluster.Report{Kind: cluster.Lagging, Node: m.Node})
 		}
 	}

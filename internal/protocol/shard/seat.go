@@ -31,6 +31,7 @@ type seat struct {
 	outage    outage
 	owed      replica.Headers // the monitors that a repair has given up, for the next home to mark
 	compare   *comparison
+	kept      kept
 }
 
 // machine gives a seat the methods that replication needs.
@@ -62,6 +63,9 @@ func (m *machine) Apply(index uint64, encoded []byte) {
 	}
 	if e.Op == replica.Write && m.st.outage.giveUp != 0 && index > m.st.outage.after {
 		m.st.outage = outage{}
+	}
+	if e.Op == replica.Expire {
+		m.st.kept.expiry = index
 	}
 	if h := m.st.home; h != nil && len(e.Verdicts) > 0 {
 		h.publish(e.Batch(index))
@@ -171,6 +175,7 @@ func (st *seat) tick() {
 	if len(st.parked.messages) > 0 && now-st.parked.since >= parkFor {
 		st.set.env.Stats.Unserved += uint64(len(slices.DeleteFunc(st.takeParked(), func(p parkedMessage) bool { return p.message[0] == peerproto.KindAppeal })))
 	}
+	st.noteTrimmed()
 	if st.outage.giveUp != 0 {
 		st.reviewOutage()
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/request"
-	"rove.example/rove/internal/verify/known"
 )
 
 // stores reports whether a running node's tables have the text, once it has made a checkpoint.
@@ -47,9 +46,7 @@ func TestAnExpiredKeyLeavesTheLogWhileAMemberIsAway(t *testing.T) {
 	if lingers(false) {
 		t.Fatal("the key stays even with all members there")
 	}
-	var kept error
 	if lingers(true) {
-		kept = errors.New("an expired key is still in the home's log")
+		t.Error("an expired key is still in the home's log")
 	}
-	known.Bug(t, kept)
 }
