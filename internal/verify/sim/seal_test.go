@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -63,4 +64,38 @@ func TestOldDiskDuringAStateRecoveryIsNotTrusted(t *testing.T) {
 	s.backup.Start()
 	s.Run(5 * time.Second)
 	s.wantMonitor(s.witness, "k", request.Live, 1)
+}
+
+// The witness restarts before anybody has noticed the holders' loss. Its disk is whole, or lacks a published verdict, and nothing shows which.
+func TestThirdCrashBeforeAStateRecoveryWaitsForAHolder(t *testing.T) {
+	for _, whole := range []bool{true, false} {
+		t.Run(fmt.Sprint(whole), func(t *testing.T) {
+			t.Parallel()
+			s := stageApartFromVoters(t)
+			s.SyncTime = 0 // so that no spare stands in
+			s.ack(s.home, ev("before", "a", "s", 1))
+			s.Run(2 * time.Second)
+			old := s.witness.Snapshot()
+			s.ack(s.home, ev("k", "d", "s", 1))
+			given, err := s.ReadAll()
+			if err != nil || len(given) == 0 {
+				t.Fatalf("%d verdicts were published (%v)", len(given), err)
+			}
+			s.home.Kill()
+			s.backup.Kill()
+			s.witness.Kill()
+			if !whole {
+				s.witness.Disk = old
+			}
+			s.witness.Start()
+			s.wantWaiting(s.witness)
+
+			s.backup.Start()
+			s.Run(20 * time.Second)
+			s.wantMonitor(s.witness, "k", request.Live, 1)
+			if all, err := s.ReadAll(); err != nil || !slices.Equal(all, given) {
+				t.Errorf("the verdicts are %v (%v), and were %v", all, err, given)
+			}
+		})
+	}
 }

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
 )
@@ -66,5 +68,36 @@ func TestThreeOldSnapshotsAreNoticedByAHostWithNoSeat(t *testing.T) {
 			s.Run(5 * time.Second)
 		}
 		s.wantVerdicts("k * inconclusive state_lost")
+	}
+}
+
+// The last commits are on both holders and the witness, and the power fails. In one run the holders' disks go back to just before them, and in the other
+// they were never sent. The four machines that return have the same disks in both, so they answer alike until the witness is back.
+func TestTwoOldDisksAreNoticedOnceTheAbsentMemberReturns(t *testing.T) {
+	for lost, want := range map[bool]request.Status{true: request.Inconclusive, false: request.Live} {
+		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+			t.Parallel()
+			s := newStage(t, 5, 1)
+			s.ack(s.home, ev("k", "a", "s", 1))
+			s.Run(2 * time.Second)
+			old := s.backUp()
+			if lost {
+				s.drop(func(_, to *Node, _ peerproto.Kind) bool { return slices.Contains(s.spares, to) })
+				s.ack(s.home, ev("k", "b", "s", 2))
+				s.ack(s.home, ev("k", "c", "s", 3)) // which tells the witness that the first is committed
+			}
+			s.cutPower()
+			s.Net.Dropped = nil
+			putBack(old, s.home, s.backup, s.spares[0], s.spares[1])
+			s.startAllBut(s.witness)
+			s.Run(s.Pending + markWithin)
+			s.wantMonitor(s.home, "k", request.Live, 1)
+
+			s.witness.Start()
+			s.Run(markWithin)
+			if m, err := s.lookup(s.home, "k"); err != nil || m.Status != want {
+				t.Errorf("the monitor is %+v (%v), not %s", m, err, want)
+			}
+		})
 	}
 }
