@@ -7,7 +7,6 @@ import (
 
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
-	"rove.example/rove/internal/verify/known"
 )
 
 // hopAll sends an event of each of many keys at once, and requires that all are acknowledged in time.
@@ -80,9 +79,42 @@ func TestRestartBesideAHugeKeyCopiesOnlyThatKey(t *testing.T) {
 	s.Run(2 * time.Second)
 	s.backup.Start()
 	s.CheckCopies()
-	var broken error
 	if copied > 2*hugeBytes {
-		broken = fmt.Errorf("%d bytes were copied for a key of %d", copied, hugeBytes)
+		t.Errorf("%d bytes were copied for a key of %d", copied, hugeBytes)
 	}
-	known.Bug(t, broken)
+}
+
+// Whatever becomes of the shard while a successor has only the huge key, that key's last hop is kept and the shard becomes whole.
+func TestStandInForAHugeKeyLosesNothing(t *testing.T) {
+	faults := map[string]func(*stage){
+		"the holder never returns": func(s *stage) { destroy(s.backup) },
+		"it returns empty":         func(s *stage) { destroy(s.backup); s.backup.Start() },
+		"the home is lost":         func(s *stage) { destroy(s.home); s.Run(time.Second); s.backup.Start() },
+		"the stand-in is lost":     func(s *stage) { destroy(s.witness); s.Run(time.Second); s.backup.Start() },
+		"the home is lost after":   func(s *stage) { s.backup.Start(); s.Run(time.Second); destroy(s.home) },
+	}
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := watchedStage(t, 5)
+			host := s.spares[1]
+			s.ack(host, ev("small", "a", "s", 1))
+			for seq := range uint64(20) {
+				s.ack(host, sized("huge", seq+1, 60_000))
+			}
+			s.stopForRestart(s.backup)
+			s.ack(host, ev("huge", "x", "t", 1))
+			if !s.View().Shards[0].StandIn {
+				t.Fatal("nobody stands in", s.describe())
+			}
+			fault(s)
+			s.await(6*time.Minute, "the shard is whole", func() bool {
+				shard := &s.View().Shards[0]
+				return !shard.StandIn && s.View().FullyCopied(shard)
+			})
+			s.ack(host, ev("huge", "x", "t", 2))
+			s.wantMonitor(host, "huge", request.Live, 22)
+			s.wantMonitor(host, "small", request.Live, 1)
+		})
+	}
 }

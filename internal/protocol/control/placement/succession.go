@@ -51,6 +51,7 @@ func (s shard) replace(match func(cluster.Member) bool) {
 
 // replaceLagging drops a keeper if the shard is whole without it, and otherwise sets about making it so.
 func (s shard) replaceLagging(id cluster.NodeID) {
+	s.StandIn = false
 	lags := func(m cluster.Member) bool { return m.Node == id }
 	if len(s.Past) == 0 && s.outlives(lags) {
 		s.drop(lags)
@@ -58,4 +59,28 @@ func (s shard) replaceLagging(id cluster.NodeID) {
 	}
 	s.Member(id).Stale = true // or a move would keep it, and shed its successor
 	s.replace(func(m cluster.Member) bool { return lags(m) || m.Away })
+}
+
+func isFilling(m cluster.Member) bool { return m.Has < m.Wants }
+
+// reviewStandIn takes the successors' roles back once the shard is whole without them. If it can't become so, they are copied to in full.
+func (s shard) reviewStandIn(outgoing func(cluster.Member) bool) {
+	suffice := func(counts func(cluster.Member) bool) bool {
+		have := func(level cluster.Level) int {
+			return s.count(func(m cluster.Member) bool { return m.Has >= level && counts(m) })
+		}
+		return s.Mode == cluster.Normal && have(cluster.States) >= Holders && have(cluster.Keys) >= Keepers
+	}
+	switch {
+	case !s.StandIn:
+	case len(s.Past) == 0 && suffice(func(m cluster.Member) bool { return !m.Stale && !m.Away }):
+		for i := range s.Members {
+			if m := &s.Members[i]; isFilling(*m) {
+				m.Wants, m.Stale = m.Has, m.Stale && m.Has != cluster.Nothing
+			}
+		}
+		s.StandIn = false
+	default:
+		s.StandIn = suffice(func(m cluster.Member) bool { return !outgoing(m) })
+	}
 }
