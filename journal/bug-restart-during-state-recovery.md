@@ -13,7 +13,11 @@ A sealed epoch that comes to stand for a later one with the same acceptors is no
 **Rejected on paper.** The witness could lead without its states, and so clear the past epochs. That changes what it may commit, and which origin its followers get.
 
 **Cost.** A spare's announced restart waits for the recovery, and turns into a handover after a minute. The view has one more field for each shard, which `160ee38` would ignore.
-A witness that restarts waits a whole `--pending-timeout` again. A third failure in the moment before the seal is stored still needs a holder or an operator, since nothing then shows that the disk is not old.
+A witness that restarts waits a whole `--pending-timeout` again.
+
+**What no fix can do.** A third crash before the seal is stored needs a holder or an operator. The last commit may be on just the two silent disks and the restarted one.
+A run in which that disk went back leaves the same disks and processes in reach as one in which the commit never happened. To go on would, in the first, withdraw a published verdict, although the holders may only be cut off.
+`TestThirdCrashBeforeAStateRecoveryWaitsForAHolder` plays a whole disk and an old one, and both get the verdict back from a holder. We tried no fix in code.
 
 **Tests.** `TestAnAnnouncedRestartWaitsForAStateRecovery` could not read the verdicts without the first fix. `TestRestartsDuringAStateRecoveryNeedNoOperator` could not in 8 of its 10 cases when elections ignored the seal.
 `TestOldDiskDuringAStateRecoveryIsNotTrusted` got a 404 for an acknowledged key when they trusted it with any log. `TestSealCoversNoLaterCommit` checks the planner.

@@ -25,5 +25,8 @@ So we replaced it. It now runs three seeds. Each must keep the share and the lim
 **Tests.** `TestThreeOldSnapshotsAreNoticedByThoseWhoKeptRunning` and `TestThreeOldSnapshotsAreNoticedByAHostWithNoSeat`. Without the fix a lookup said `live` with one of two events, and there was no mark.
 A first version brought the right disk back at the end. The shard went on waiting, since a disk from before the last restart counts as replaced. The script now says that the shard waits.
 
-**Still open.** `TestTwoOldDisksBesideAnAbsentMemberLoseNothingSilently` shows the rest of R3, and is expected to fail. After a power cut both holders are back to just before a commit, and the witness stays away.
-The key is then `live` with one of its two events. No fix was tried for that case, for the reason above.
+**The rest of R3.** After a power cut both holders are back to just before a commit, and the witness stays away. `TestTwoOldDisksAreNoticedOnceTheAbsentMemberReturns` starts the four other machines from the same disks,
+once after such a commit and once with none. So whatever they do in one run they do in the other. To wait would stop the shard for good after any power cut that one machine does not return from, and to mark would make all its monitors inconclusive.
+The promises rule both out, so they now list this limit. The test shows the mark when the witness returns.
+
+A first version of that test had one commit, and got no mark even then. The witness had the entry, but had not heard that it was committed. That is what a power cut in the middle of a commit leaves too, so it can't be marked either.
