@@ -15,6 +15,6 @@ Only a state of over 1 MiB still has a successor seated, and the absent holder k
 **Tests.** In `TestHopsWithoutTheBackupOutliveTheHome` the events of 20 KB and 200 KB got no answer without the fix, since the test lets no copy through. `TestHolderThatReturnsDuringItsReplacementSavesTheShard` has the larger case, and `TestRestartBesideLargeKeysCopiesNothing` the restart.
 The first script now loses 0 of 300 monitors, and the second copies 0 MB.
 
-**Keys of over 1 MiB.** One event on such a key still had its whole shard copied. The view now marks that successor as a stand-in, and the leader sends it only the huge keys that hops wait for.
+**Keys of over 1 MiB.** One event on such a key still had its whole shard copied. The view now marks that successor as interim, and the leader sends it only the huge keys that hops wait for.
 The planner takes the role back once the shard is whole without it. It ends the mark, so that the copy goes on, when the grace is over or any other keeper has lost its tables.
-That costs a field in each shard of the view. `TestRestartBesideAHugeKeyCopiesOnlyThatKey` failed without it, and `TestStandInForAHugeKeyLosesNothing` has five faults during the stand-in.
+That costs a field in each shard of the view. `TestRestartBesideAHugeKeyCopiesOnlyThatKey` failed without it, and `TestInterimSuccessorForAHugeKeyLosesNothing` has five faults meanwhile.

@@ -1,15 +1,21 @@
-# Marks come late on a starved cluster
+# Marks came late on a starved cluster
 
-Recorded by the project (R23, with R24 and R39). In [the last audit](audit-of-the-finished-round.md#the-fault-that-stands), `state_lost` took 239 s where 27 are allowed. **This is still open.**
+**Recorded** by the project (R23, with R24 and R39). In [the last audit](audit-of-the-finished-round.md#the-fault-that-stands), `state_lost` took 239 s where 27 are allowed.
 
-**Rerun.** That audit's recorder and its five million parcels were not kept, so we could not rerun it as it was. A smaller case had five nodes with 435,000 keys on three cores, beside 40 busy loops. Two disks were emptied, and single nodes then stuttered or restarted for 45 s. All 128 watched keys were marked, the first after 16 s and the last after 31 s.
+**How it showed.** In the simulator, a witness that runs for 5 ms in every 155, and is taken for dead every few seconds, gave 957 of 10,000 marks in time. All of those came from other nodes, as the shards moved away.
 
-In the simulator, a witness that runs for 5 ms in every 155, and is taken for dead every few seconds, needed 98 s for 10,000 marks. With 20 ms in every 140, it needed between 26 and 31 s.
+**Cause.** There were two.
 
-**Cause, as far as we saw it.** One witness inherits all 205 shards. Its budget for reading indexes is by the tick, and a late tick cuts it to a sixteenth, which is one shard. It had listed the lost monitors of only 9 shards when the wait ended. The rest depend on a new home's review, which first goes through all shards for deadlines. Most marks came only as the shards moved to other nodes, about two a second.
+- A home gives marks only while its log has made progress in the last 200 ms. It noted that progress later in the same tick. So a node whose ticks were further apart than that never gave one.
+- A late tick cuts the budgets to a sixteenth. One witness inherits 205 shards, and its review then opened one index a tick.
 
-**Failed attempt.** We gave the review its full budget while a home may owe marks. The worse case still took 98 s, and the milder one ended at the same time as before, so that was taken out. Lifting the other budgets too would make the ticks later still, which gets the node declared down. Handing such shards to nodes that are well, sooner, is the next thing to try.
+**Fix.** Progress is noted first. What late ticks take from the marks, and from a review that may find some, is given to the chores. Those run in slices by the clock, so they make no tick much later.
 
-**Not tried.** [The other late marks](bug-slow-holder-delays-marks.md) (R24) and the late timeouts with millions of monitors (R39) were not worked on here.
+**Failed attempts.** Giving the review its full budget changed nothing, and neither did lifting the marks' too, because of the first cause. Mending that alone changed nothing either.
 
-**Test.** `TestStarvedHomeMarksLostStatesInTime` is expected to fail. It had 1,097 of 10,000 marks in time.
+**Cost.** A node that is behind spends up to a quarter of its time on marks that it owes, where it used to put them off.
+
+**Test.** `TestStarvedHomeMarksLostStatesInTime` has all 10,000 in time.
+
+**Rerun.** That audit's recorder and its five million parcels were not kept, so we could not rerun it as it was. Five real nodes had 100,000 keys on four cores. Two came back empty, and their witness was stopped for 250 ms in every 265.
+The last of 20,003 marks came after 18.7 s, and after 34.7 s with `160ee38`. Each is one run. A node with too little CPU for its marks will still be late, as the promises say.

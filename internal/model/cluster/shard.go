@@ -70,8 +70,8 @@ type Shard struct {
 	OneCopy bool `proto:"17"`
 	// Seal is what the election before a state recovery has found out about Past. It outlasts the process that won it.
 	Seal Seal `proto:"18"`
-	// StandIn means that a holder has a successor only for the huge keys that are written during its grace. Nothing else is copied.
-	StandIn bool `proto:"19"`
+	// Interim means that a holder has a successor only for the huge keys that are written during its grace. Nothing else is copied.
+	Interim bool `proto:"19"`
 }
 
 // Seal says that nothing more can commit in the first so many past epochs, and that a log which reaches End has all that did.

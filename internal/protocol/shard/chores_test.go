@@ -19,6 +19,7 @@ func runEndlessChores(busy bool) (share float64, longest time.Duration, steps []
 		s.homes = append(s.homes, &home{})
 	}
 	s.chores.deadlines = chore{budget: new(int)}
+	s.chores.marks = chore{budget: new(int)}
 	for kind, budget := range []*int{&s.sweepBudget, &s.copyBudget} {
 		s.chores.others = append(s.chores.others, chore{budget: budget, step: func(h *home) {
 			*budget--

@@ -101,7 +101,7 @@ func (h *home) sendChunk(m replication.Member) {
 	if i := slices.IndexFunc(h.large, func(w largeHop) bool { return h.isHuge(w.key) && !r.copiedKeys[w.key] }); i >= 0 && r.key == "" && m.Role == cluster.States {
 		r.key, r.keyCursor, r.bytes = h.large[i].key, "", 0
 	}
-	if r.key == "" && h.placement.StandIn {
+	if r.key == "" && h.placement.Interim {
 		return
 	}
 	transfer := env.TransferID{Kind: peerproto.KindChunk, Route: h.Route, ID: xxhash.Sum64String(r.cursor + r.key + r.keyCursor)}

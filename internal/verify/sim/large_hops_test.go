@@ -85,12 +85,12 @@ func TestRestartBesideAHugeKeyCopiesOnlyThatKey(t *testing.T) {
 }
 
 // Whatever becomes of the shard while a successor has only the huge key, that key's last hop is kept and the shard becomes whole.
-func TestStandInForAHugeKeyLosesNothing(t *testing.T) {
+func TestInterimSuccessorForAHugeKeyLosesNothing(t *testing.T) {
 	faults := map[string]func(*stage){
 		"the holder never returns": func(s *stage) { destroy(s.backup) },
 		"it returns empty":         func(s *stage) { destroy(s.backup); s.backup.Start() },
 		"the home is lost":         func(s *stage) { destroy(s.home); s.Run(time.Second); s.backup.Start() },
-		"the stand-in is lost":     func(s *stage) { destroy(s.witness); s.Run(time.Second); s.backup.Start() },
+		"the successor is lost":    func(s *stage) { destroy(s.witness); s.Run(time.Second); s.backup.Start() },
 		"the home is lost after":   func(s *stage) { s.backup.Start(); s.Run(time.Second); destroy(s.home) },
 	}
 	for name, fault := range faults {
@@ -104,13 +104,13 @@ func TestStandInForAHugeKeyLosesNothing(t *testing.T) {
 			}
 			s.stopForRestart(s.backup)
 			s.ack(host, ev("huge", "x", "t", 1))
-			if !s.View().Shards[0].StandIn {
-				t.Fatal("nobody stands in", s.describe())
+			if !s.View().Shards[0].Interim {
+				t.Fatal("there is no interim successor", s.describe())
 			}
 			fault(s)
 			s.await(6*time.Minute, "the shard is whole", func() bool {
 				shard := &s.View().Shards[0]
-				return !shard.StandIn && s.View().FullyCopied(shard)
+				return !shard.Interim && s.View().FullyCopied(shard)
 			})
 			s.ack(host, ev("huge", "x", "t", 2))
 			s.wantMonitor(host, "huge", request.Live, 22)

@@ -24,7 +24,7 @@ func (p *Planner) repair(s shard) {
 	outgoing := func(m cluster.Member) bool {
 		return !s.working(m) && (m.Has == cluster.Nothing || !p.absences.awaited[m.Node])
 	}
-	s.reviewStandIn(outgoing)
+	s.reviewInterim(outgoing)
 	s.without(outgoing, func(s shard) {
 		p.addSpares(s)
 		p.shedCrowded(s)

@@ -36,7 +36,7 @@ func Apply(v *cluster.View, r cluster.Report, now time.Duration) {
 		case r.Kind == cluster.Sealed && len(s.Past) > 0:
 			s.Seal = cluster.Seal{Epochs: len(s.Past), End: r.Log}
 		case r.Kind == cluster.Needed && m != nil && m.Away:
-			s.StandIn = s.StandIn || s.count(isFilling) == 0
+			s.Interim = s.Interim || s.count(isFilling) == 0
 			s.replace(func(m cluster.Member) bool { return m.Away && isHolder(m) })
 		case r.Kind == cluster.Lagging && m != nil && m.Node != s.Home() && isKeeper(*m):
 			s.replaceLagging(r.Node)

@@ -51,7 +51,7 @@ func (s shard) replace(match func(cluster.Member) bool) {
 
 // replaceLagging drops a keeper if the shard is whole without it, and otherwise sets about making it so.
 func (s shard) replaceLagging(id cluster.NodeID) {
-	s.StandIn = false
+	s.Interim = false
 	lags := func(m cluster.Member) bool { return m.Node == id }
 	if len(s.Past) == 0 && s.outlives(lags) {
 		s.drop(lags)
@@ -63,8 +63,8 @@ func (s shard) replaceLagging(id cluster.NodeID) {
 
 func isFilling(m cluster.Member) bool { return m.Has < m.Wants }
 
-// reviewStandIn takes the successors' roles back once the shard is whole without them. If it can't become so, they are copied to in full.
-func (s shard) reviewStandIn(outgoing func(cluster.Member) bool) {
+// reviewInterim takes the successors' roles back once the shard is whole without them. If it can't become so, they are copied to in full.
+func (s shard) reviewInterim(outgoing func(cluster.Member) bool) {
 	suffice := func(counts func(cluster.Member) bool) bool {
 		have := func(level cluster.Level) int {
 			return s.count(func(m cluster.Member) bool { return m.Has >= level && counts(m) })
@@ -72,15 +72,15 @@ func (s shard) reviewStandIn(outgoing func(cluster.Member) bool) {
 		return s.Mode == cluster.Normal && have(cluster.States) >= Holders && have(cluster.Keys) >= Keepers
 	}
 	switch {
-	case !s.StandIn:
+	case !s.Interim:
 	case len(s.Past) == 0 && suffice(func(m cluster.Member) bool { return !m.Stale && !m.Away }):
 		for i := range s.Members {
 			if m := &s.Members[i]; isFilling(*m) {
 				m.Wants, m.Stale = m.Has, m.Stale && m.Has != cluster.Nothing
 			}
 		}
-		s.StandIn = false
+		s.Interim = false
 	default:
-		s.StandIn = suffice(func(m cluster.Member) bool { return !outgoing(m) })
+		s.Interim = suffice(func(m cluster.Member) bool { return !outgoing(m) })
 	}
 }
