@@ -40,6 +40,9 @@ type Feed struct {
 	since     time.Duration
 	histories []cluster.History
 
+	// beginBy is until when a reading from the start may still count as just beginning, and so as not owed what has expired.
+	beginBy time.Duration
+
 	shards    []feedShard
 	behind    int // shards that wait for a turn
 	lastAsked int // the shard that was asked last
@@ -78,6 +81,9 @@ func (c *Calls) Subscribe(from *Opening, reader Reader) *Feed {
 	f := &Feed{
 		Selection: from.wanted, calls: c, id: from.id, reader: reader, since: from.Since, histories: from.Histories,
 		shards: make([]feedShard, len(from.Places)), giveUp: c.env.Now + giveUpAfter, holdAt: c.env.Now + holdEvery,
+	}
+	if from.fromStart {
+		f.beginBy = c.env.Now + giveUpAfter
 	}
 	f.lastAsked = int(f.id % uint64(len(f.shards))) // so that short visits don't all favour the same shards
 	for i, p := range from.Places {
@@ -147,6 +153,9 @@ func (f *Feed) page(p *peerproto.Page) {
 	switch checked := p.Answer && p.After == s.after; {
 	case p.History < s.history:
 		return
+	case checked && p.Gone && now < f.beginBy && (s.after == 0 || !f.Follow):
+		f.since, s.askAt = now, now
+		return
 	case checked && p.Gone:
 		f.end(request.ErrGone)
 		return
@@ -186,10 +195,12 @@ func (f *Feed) offer(p *peerproto.Page) bool {
 	if !f.reader.Offer(p.Shard, Place{p.History, p.Through}, items) {
 		return false
 	}
-	if s.after < s.target && p.Through >= s.target {
-		f.unread--
-	}
+	last := s.after < s.target && p.Through >= s.target
 	s.history, s.after, f.offered = p.History, p.Through, f.offered || len(items) > 0
+	if last {
+		f.unread--
+		f.release(p.Shard)
+	}
 	return true
 }
 

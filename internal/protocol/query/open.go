@@ -22,12 +22,14 @@ type Opening struct {
 	id      uint64 // of its barrier and then of its feed, so that a home keeps verdicts for both as for one reader
 	wanted  request.Selection
 	targets []uint64 // without Follow: each shard's newest verdicts
+	// fromStart means that the reading begins only once the homes keep their verdicts for it.
+	fromStart bool
 }
 
 // Open checks what a reader gave for "after": a cursor, "" for the start, or "now".
 // If the cursor would skip verdicts, the error is a *request.Loss.
 func (c *Calls) Open(after string, wanted request.Selection, done func(*Opening, error)) {
-	o := &Opening{Cursor: startCursor(c.env.View, c.env.Now), id: c.env.NewVersion(), wanted: wanted}
+	o := &Opening{Cursor: startCursor(c.env.View, c.env.Now), id: c.env.NewVersion(), wanted: wanted, fromStart: after == ""}
 	var loss request.Loss
 	var err error
 	switch {
@@ -72,6 +74,9 @@ func (c *Calls) check(o *Opening, loss request.Loss, timeout time.Duration, done
 			loss.Restored = loss.Restored || f.Shared < o.Places[i].After
 			loss.Expired, since = loss.Expired || f.ExpiredAt != 0, max(since, f.ExpiredAt)
 			o.Places[i], o.targets[i] = Place{f.History, f.Shared}, f.LastVerdict
+		}
+		if o.fromStart {
+			o.Since, loss = since, request.Loss{}
 		}
 		switch lost := loss.Restored || loss.Expired; {
 		case lost && !complete && timeout == followCheck:

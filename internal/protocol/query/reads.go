@@ -1,6 +1,7 @@
 package query
 
 import (
+	"math"
 	"time"
 
 	"rove.example/rove/internal/base/limits"
@@ -62,9 +63,14 @@ func (f *Feed) holdUnread() {
 	f.holdAt = f.calls.env.Now + holdEvery
 	for i := range f.shards {
 		if s := &f.shards[i]; f.Part.Has(i) && f.wants(s) && (f.paused || s.stage == behind) {
-			f.sendRead(i, 0)
+			f.sendRead(i, s.after, 0)
 		}
 	}
+}
+
+// release tells a home that it need keep nothing more for a listing.
+func (f *Feed) release(shard int) {
+	f.sendRead(shard, math.MaxUint64, 0)
 }
 
 // askForMore gives the shards that are behind their turns, as far as the window allows.
@@ -86,17 +92,17 @@ func (f *Feed) ask(shard, limit int) {
 	f.send(shard, limit)
 }
 
-func (f *Feed) sendRead(shard, limit int) {
+func (f *Feed) sendRead(shard int, after uint64, limit int) {
 	env, s := f.calls.env, &f.shards[shard]
 	home, route := env.Route(shard)
 	m := peerproto.Read{ID: f.id, Limit: limit, Follow: f.Follow}
-	m.Bookmark = peerproto.Bookmark{History: s.history, After: s.after, Outcomes: f.Outcomes, Since: f.since}
+	m.Bookmark = peerproto.Bookmark{History: s.history, After: after, Outcomes: f.Outcomes, Since: f.since}
 	env.Out.Send(home, m.Append(env.Out.Scratch(), route))
 }
 
 func (f *Feed) send(shard, limit int) {
 	env, s := f.calls.env, &f.shards[shard]
-	f.sendRead(shard, limit)
+	f.sendRead(shard, s.after, limit)
 	s.read.after, s.read.serial, s.known = s.after, env.Leaders()[shard].Serial, 0
 	s.askAt = env.Now + min(max(resendAfter, env.Now-s.read.began), longestResend)
 }

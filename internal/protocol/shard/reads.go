@@ -117,7 +117,7 @@ func (h *home) read(from cluster.NodeID, m *peerproto.Read) {
 	if !page.Gone && !upToDate {
 		h.fill(&page, m)
 	}
-	h.holdFor(m.ID, shared, page.More || page.Gone || m.Follow && len(page.Items) > 0) // a follower says when it has them
+	h.holdFor(m.ID, shared, page.More || page.Gone || len(page.Items) > 0) // the page may be lost or refused
 	if m.Follow && !page.More && !page.Gone {
 		h.shareWatcher(from)
 		h.watchers = append(h.watchers, watcher{from, m.ID, m.Outcomes, page.Through, h.env.Now + watchLease})
