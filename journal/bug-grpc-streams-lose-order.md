@@ -12,7 +12,7 @@ A caller that has news at `CloseSend` first sends it in a call to a method that 
 
 `grpc.SendHeader(ctx, ...)` goes round the interceptor, so the handler's context notices when that function asks it for the stream. A wrapper of the stream would break `grpc.SetSendCompressor`, which demands gRPC's own type.
 
-**The limit.** If a proxy never routes the call to the stream's server, that server gets the same bytes whether or not the caller has news. That is a stripped token, and the caller reports it. A later tester showed the same with a server in `GracefulStop` or at `MaxConcurrentStreams`, which takes no new call: 19 of 20 were violated, and still are. There the only channel left is one more message, which a server with no interceptor would take for data.
+**The limit.** If a proxy never routes the call to the stream's server, that server gets the same bytes whether or not the caller has news. That is a stripped token, and the caller reports it. A later tester showed the same with a server in `GracefulStop` or at `MaxConcurrentStreams`, which takes no new call: 19 of 20 were violated, and still are. **That is still open,** as `TestAHalfCloseCarriesOrderToAServerThatTakesNoMoreCalls`. The waves of calls can't help there. The only channel left is one more message, which a server with no interceptor would take for data. It would be safe once a stream's header has come, but an upload has none by then, so that was not built.
 
 **Other ways.** These were weighed on paper. An extra message would reach a handler with no interceptor as data, and the caller can't know of one before the header, which [must not be sent early](bug-grpc-stream-retries-disabled.md). Holding each message back changes the program's timing, and misses a slow emit. Marking at every half-close makes all correct client streams inconclusive. A handler of unknown services or a tap could answer the call, but a server has only one of each, and it may be the program's.
 

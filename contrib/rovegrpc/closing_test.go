@@ -19,6 +19,7 @@ import (
 
 	"rove.example/rove/client"
 	"rove.example/rove/contrib/rovegrpc"
+	"rove.example/rove/internal/verify/known"
 )
 
 // depot serves uploads of keys, and releases each once its upload has ended. It answers with the keys that it got.
@@ -163,6 +164,17 @@ func TestAHalfCloseSeeksNoStreamThatHasEnded(t *testing.T) {
 	if calls.Load() > 50 {
 		t.Errorf("there were %d calls", calls.Load())
 	}
+}
+
+// A server that is stopping refuses the call ahead of the half-close in the same way.
+func TestAHalfCloseCarriesOrderToAServerThatTakesNoMoreCalls(t *testing.T) {
+	c := converse(t, nil)
+	conn := c.dial(rovegrpc.DialOptions(c.caller), c.depot(append(rovegrpc.ServerOptions(c.callee), grpc.MaxConcurrentStreams(1))...))
+	var broken error
+	if c.upload(conn, "P1") == "" {
+		broken = errors.New("the release neither follows the payment nor is marked")
+	}
+	known.Bug(t, broken)
 }
 
 func counting(calls *atomic.Int32) grpc.DialOption {
