@@ -119,22 +119,24 @@ func TestAnUpgradesTokenIsSealedForOutsiders(t *testing.T) {
 
 func TestAForksTokenAfterManyRepliesToNoFlow(t *testing.T) {
 	for replies, want := range map[int][]string{16: nil, 17: {"missing"}, 200: {"missing"}} {
-		h := newHops(t)
-		bank, hub := h.process(client.Options{}), h.process(client.Options{})
-		for i := range replies {
-			text := bank.Export(bank.Emit(t.Context(), "parcel", fmt.Sprint("P", i), "paid"))
-			h.caller.Absorb(t.Context(), text)
-			h.caller.Absorb(t.Context(), text)
-		}
-		forked := hub.Import(t.Context(), h.caller.Export(h.caller.Emit(client.Fork(t.Context()), "parcel", "own", "paid")))
-		for _, key := range []string{"P0", "own", "other"} {
-			hub.Emit(forked, "parcel", key, "released")
-		}
-		hub.Emit(hub.Import(t.Context(), h.caller.Export(h.caller.Import(t.Context()))), "parcel", "imported", "released")
-		flush(h.clients...)
-		wantPast(t, h.node, "P0", "released", "missing")
-		wantPast(t, h.node, "own", "released", "paid")
-		wantPast(t, h.node, "other", "released", want...)
-		wantPast(t, h.node, "imported", "released")
+		t.Run(fmt.Sprint(replies), func(t *testing.T) { // each needs a goroutine that has heard nothing
+			h := newHops(t)
+			bank, hub := h.process(client.Options{}), h.process(client.Options{})
+			for i := range replies {
+				text := bank.Export(bank.Emit(t.Context(), "parcel", fmt.Sprint("P", i), "paid"))
+				h.caller.Absorb(t.Context(), text)
+				h.caller.Absorb(t.Context(), text)
+			}
+			forked := hub.Import(t.Context(), h.caller.Export(h.caller.Emit(client.Fork(t.Context()), "parcel", "own", "paid")))
+			for _, key := range []string{"P0", "own", "other"} {
+				hub.Emit(forked, "parcel", key, "released")
+			}
+			hub.Emit(hub.Import(t.Context(), h.caller.Export(h.caller.Import(t.Context()))), "parcel", "imported", "released")
+			flush(h.clients...)
+			wantPast(t, h.node, "P0", "released", "missing")
+			wantPast(t, h.node, "own", "released", "paid")
+			wantPast(t, h.node, "other", "released", want...)
+			wantPast(t, h.node, "imported", "released")
+		})
 	}
 }
