@@ -61,9 +61,13 @@ func (c *Control) becomeLeader() {
 		voterHeard: map[uint64]time.Duration{}, peers: map[cluster.NodeID]*peer{},
 	}
 	c.leader = l
+	starting := !c.admitted || f.leader == 0
+	if !starting {
+		l.spreadFirstPings()
+	}
 	l.tickPeers()
 	switch {
-	case !c.admitted || f.leader == 0:
+	case starting:
 		l.graceUntil = c.now + restartGrace
 		for _, p := range l.peers {
 			p.deadline = l.graceUntil
@@ -74,6 +78,16 @@ func (c *Control) becomeLeader() {
 		l.probe(f.leader, probeTimeout)
 	}
 	c.hearLeader(c.appointment().Node, c.cfg.Addr, l.term)
+}
+
+// spreadFirstPings gives them the pace of all later ones. A large cluster that answered all at once would hold
+// a new leader's heartbeats up until it was replaced, and the next leader would go the same way.
+func (l *leader) spreadFirstPings() {
+	for i := smallCluster; i < len(l.state.Nodes); i++ {
+		if n := &l.state.Nodes[i]; !n.Voter {
+			l.peer(n).pingAt = l.now + time.Duration(i-smallCluster)*beatPerNode
+		}
+	}
 }
 
 func (l *leader) tick() {

@@ -88,10 +88,28 @@ func TestWaitingHostsLetAShardRecover(t *testing.T) {
 	}
 }
 
+func TestHundredsOfSlowNodesKeepANewControlLeader(t *testing.T) {
+	t.Parallel()
+	c := newCrowdOn(t, 400, 20, 1)
+	c.Net.Delay, c.Net.Jitter, c.Costs, c.SyncTime = 2*ms, 4*ms, oneCore, 2*ms
+	c.Run(time.Second)
+	leader := c.writers[0].node.Core.Control().Leader()
+	c.Node(leader).PowerOff()
+	c.await(1500*ms, "the leader is declared down", func() bool { return !c.View().Node(leader).Working() })
+}
+
+// Both holders vote, and one leads the control group, so its successor must last for the shard to fail over.
 func TestHundredsOfClientsLetAShardRecover(t *testing.T) {
 	t.Parallel()
-	const limit = 5 * time.Second
 	c, recovered := stallUnderCrowd(t, 400, 400, 400, 4*time.Second)
+	c.await(5*time.Second, "every event is acknowledged", recovered)
+}
+
+// The failover is still under way when the holders return.
+func TestHundredsOfClientsLetAShardRecoverFromAShortStall(t *testing.T) {
+	t.Parallel()
+	const limit = 5 * time.Second
+	c, recovered := stallUnderCrowd(t, 400, 400, 400, time.Second)
 	var down error
 	if !c.RunUntil(limit, recovered) {
 		down = fmt.Errorf("events still wait %v after the stall", limit)
