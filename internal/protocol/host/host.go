@@ -189,7 +189,7 @@ func (h *Host) Tick() {
 	}
 	h.detachStalled()
 	if len(h.unfinished.bodies) > 0 {
-		h.unfinished.tick(now, h.env.View.SendersRetention())
+		h.unfinished.tick(now, h.env.View)
 	}
 	h.shareBackground()
 	h.residents.forgetAged(now)

@@ -2,7 +2,9 @@ package host
 
 import (
 	"hash/maphash"
+	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"rove.example/rove/internal/base/codec"
@@ -29,6 +31,8 @@ type progress struct {
 	view    uint64 // the index, as at its last try
 	awaited int    // the events of its tries that are not answered yet
 	listed  bool
+	// entities are those of its events. The shortest of their retentions bounds how long it is of use.
+	entities []string
 }
 
 // fingerprint tells a body from all others.
@@ -53,6 +57,25 @@ func fingerprintOf(events []event.Event) fingerprint {
 	return f
 }
 
+func entitiesOf(events []event.Event) (entities []string) {
+	for i := range events {
+		if entity := events[i].Entity; (i == 0 || entity != events[i-1].Entity) && !slices.Contains(entities, entity) {
+			entities = append(entities, strings.Clone(entity))
+		}
+	}
+	return entities
+}
+
+// retention is how long all of the body's monitors are kept, at least.
+func (p *progress) retention(view *cluster.View) time.Duration {
+	shortest := time.Duration(math.MaxInt64)
+	for _, entity := range p.entities {
+		timeouts := view.TimeoutsOf(entity)
+		shortest = min(shortest, timeouts.Retain, timeouts.RetainIdle)
+	}
+	return shortest
+}
+
 // unfinished has the bodies whose senders were told to try again, in the order of their last tries.
 type unfinished struct {
 	bodies []*progress
@@ -65,7 +88,7 @@ func (u *unfinished) resume(events []event.Event, view *cluster.View, now time.D
 	body := fingerprintOf(events)
 	i := slices.IndexFunc(u.bodies, func(p *progress) bool { return p.body == body })
 	if i < 0 {
-		return &progress{body: body, results: slices.Repeat([]request.Result{request.Retry}, len(events)), open: len(events), resets: u.resets, view: view.Index, triedAt: now}
+		return &progress{body: body, results: slices.Repeat([]request.Result{request.Retry}, len(events)), open: len(events), resets: u.resets, view: view.Index, triedAt: now, entities: entitiesOf(events)}
 	}
 	p := u.bodies[i]
 	p.triedAt, u.bodies = now, append(slices.Delete(u.bodies, i, i+1), p)
@@ -108,8 +131,13 @@ func (u *unfinished) forget(i int) {
 }
 
 // tick forgets a body within the retention, past which its events would no longer be repeats.
-func (u *unfinished) tick(now, retention time.Duration) {
-	for len(u.bodies) > 0 && (now-u.bodies[0].triedAt >= min(progressFor, retention) || len(u.bodies) > maxUnfinished || u.events > maxUnfinishedEvents) {
+func (u *unfinished) tick(now time.Duration, view *cluster.View) {
+	for i, p := range slices.Backward(u.bodies) {
+		if now-p.triedAt >= min(progressFor, p.retention(view)) {
+			u.forget(i)
+		}
+	}
+	for len(u.bodies) > maxUnfinished || u.events > maxUnfinishedEvents {
 		u.forget(0)
 	}
 }

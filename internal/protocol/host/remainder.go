@@ -60,7 +60,7 @@ func (h *Host) goOn() {
 		return
 	}
 	// A repeat must come well within the retention, or it could be taken for a new event.
-	if b.taken == len(b.Events) || now-b.progress.triedAt >= min(remainderFor, h.env.View.SendersRetention()/2) {
+	if b.taken == len(b.Events) || now-b.progress.triedAt >= min(remainderFor, b.progress.retention(h.env.View)/2) {
 		*r = remainder{}
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
@@ -171,6 +172,20 @@ func TestNodeFinishesABodyThatItHadNoTimeFor(t *testing.T) {
 				t.Errorf("the second try got to %d events", acked)
 			}
 		})
+	}
+}
+
+func TestAnotherEntitysShortRetentionLeavesABodyItsProgress(t *testing.T) {
+	t.Parallel()
+	const events = 5000
+	s, body := distantStage(t), scans(events, events)
+	s.putRules(Rules+"---\nentity: brief\nrules: []\n", cluster.Retention{Entity: "brief", Retain: time.Second})
+	if s.post(s.Nodes[0], 0, body).acked() == events {
+		t.Fatal("one try was enough")
+	}
+	s.Run(50 * time.Second)
+	if acked := s.post(s.Nodes[0], 0, body).acked(); acked != events {
+		t.Errorf("the second try got to %d events", acked)
 	}
 }
 
