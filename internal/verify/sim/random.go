@@ -337,6 +337,13 @@ func (l *Workload) outliveRetention(mix Mix) error {
 	if err := l.Check(); err != nil {
 		return err
 	}
+	// The sweep after the jump may have met a home's grace. The next is promised within a quarter of the retention.
+	if slices.ContainsFunc(due, func(k *key) bool { return k.status != "" }) {
+		w.Run(w.Retain/4 - max(w.Pending, within))
+		if err := l.Check(); err != nil {
+			return err
+		}
+	}
 	for _, k := range due {
 		if k.status != "" {
 			w.Failf("%s has outlived its retention", k.name)
