@@ -30,6 +30,8 @@ type clock struct {
 	doubtUntil time.Duration
 	guided     bool // it has heard a working node
 	askTimer   timer
+	// term is that of the last leader whose time this is. A clock that has missed a term may have run through an outage that the cluster did not count.
+	term uint64
 }
 
 // clockCheck is a question for a node's time, or the answer to one.
@@ -83,8 +85,9 @@ func (c *Control) hearTime(m *message) {
 		if m.Standing != starting {
 			k.doubtUntil = 0
 		}
+		k.term = max(k.term, m.Term)
 	case ahead > 0 && (c.defersTo(m) || c.resumesFrom(m, ahead)):
-		c.offset, k.doubtUntil = m.Time-c.now, 0
+		c.offset, k.term, k.doubtUntil = m.Time-c.now, m.Term, 0
 	case ahead < 0 && c.defersTo(m) && m.Kind != kindClock && k.askTimer.due(c.now, retry):
 		c.send(kindClock, clockCheck{Asker: c.incarnation, Stamp: c.now}, m.From)
 	}
@@ -93,13 +96,21 @@ func (c *Control) hearTime(m *message) {
 // defersTo reports whether the time of a message's sender counts for more than this node's.
 func (c *Control) defersTo(m *message) bool {
 	follows := c.leader == nil && c.led()
-	return m.Standing == working && (follows && m.From == c.follower.leaderAddr || c.DoubtsTime() || c.view == nil && !follows)
+	switch {
+	case follows && m.From == c.follower.leaderAddr:
+		return m.Standing == working
+	case m.Term < c.clock.term:
+		return false
+	case m.Term > c.clock.term && !c.led():
+		return m.Standing != doubtful
+	}
+	return m.Standing == working && (c.DoubtsTime() || c.view == nil && !follows)
 }
 
 // resumesFrom reports whether this process takes the later time of another that is starting too. One that has heard a working
 // node allows only for what a restart loses, since that node's word may have been old.
 func (c *Control) resumesFrom(m *message, ahead time.Duration) bool {
-	return c.view == nil && m.Standing == starting && (!c.clock.guided || ahead <= ClockLag+maxStep)
+	return c.view == nil && m.Standing == starting && m.Term >= c.clock.term && (!c.clock.guided || ahead <= ClockLag+maxStep)
 }
 
 // onClock goes back to another node's time. Only a round trip can tell a clock that is behind from a message that is late.
@@ -112,7 +123,7 @@ func (c *Control) onClock(m *message, check clockCheck) error {
 	switch lead := c.Now(check.Stamp) - m.Time; {
 	case check.Asker != c.incarnation || lead <= maxStep || c.now-check.Stamp > maxStep || !c.defersTo(m):
 	case c.view == nil:
-		c.offset = m.Time - c.now
+		c.offset, c.clock.term = m.Time-c.now, m.Term
 	default:
 		c.clock.doubtUntil = math.MaxInt64
 		c.fail(fmt.Errorf("this node's clock has run %v ahead of the cluster's: %w", lead.Round(ms), ErrStartAgain))

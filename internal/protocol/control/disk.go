@@ -93,5 +93,6 @@ func (c *Control) load(blob []byte) error {
 	}
 	c.missed, c.lineage, c.restore.savedRestore = saved.Missed, saved.Lineage, saved.Restore
 	c.voter.logID, c.cluster, c.offset = saved.LogID, c.state.Cluster, max(saved.Clock, c.cfg.NotBefore)-c.now
+	c.clock.term = c.state.Mark.Term
 	return nil
 }

@@ -171,6 +171,7 @@ func (l *leader) settle() {
 
 func (l *leader) propose(mark consensus.Mark) {
 	old, now := l.state, l.Now(l.now)
+	l.clock.term = l.term
 	next := old.Draft()
 	next.Mark = mark
 	if broken(old.Mark.Term, mark.Term) {

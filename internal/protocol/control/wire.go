@@ -81,6 +81,7 @@ type message struct {
 	// Standing says what Time is worth.
 	Standing standing `proto:"11"`
 	Stranded bool     `proto:"12"` // see Control.stranded
+	Term     uint64   `proto:"13"` // see clock.term
 }
 
 func openMessage(msg []byte) (message, error) {
@@ -101,7 +102,7 @@ func openMessage(msg []byte) (message, error) {
 // send takes the body that the kind's handler does, or nil.
 func (c *Control) send(k kind, body any, addrs ...string) {
 	m := message{Kind: k, Cluster: c.cluster, Index: c.state.Index, Time: c.Now(c.now), Standing: c.standing(), Stranded: c.stranded(), From: c.cfg.Addr}
-	m.Line, m.Led, m.Ruled, m.Keeps = c.line(), c.led(), len(c.state.Rules) > 0, c.cfg.Keeps
+	m.Line, m.Led, m.Ruled, m.Keeps, m.Term = c.line(), c.led(), len(c.state.Rules) > 0, c.cfg.Keeps, c.clock.term
 	if body != nil {
 		m.Body = protostruct.Append(nil, body)
 	}
