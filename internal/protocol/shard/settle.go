@@ -11,9 +11,13 @@ import (
 	"rove.example/rove/internal/protocol/replica"
 )
 
-// forgetful reports whether the record may be older than a commit that an operator gave up.
+// forgetful reports whether the record may be older than a commit that an operator gave up. Its time can be later than the reset's,
+// if cluster time has gone back. But while new keys are marked, a record that has no mark must be from before.
 func (h *home) forgetful(rec *replica.Record) bool {
-	return h.env.Leaders()[h.Shard].WasReset && rec.Touched <= h.placement.ResetAt && rec.Flags&peerproto.Reborn == 0
+	if !h.env.Leaders()[h.Shard].WasReset || rec.Flags&peerproto.Reborn != 0 {
+		return false
+	}
+	return rec.Touched <= h.placement.ResetAt || rec.Flags&peerproto.Marked == 0 && h.env.View.MarksNewKeys(h.placement, h.env.Now)
 }
 
 // overlooksReset reports whether a commit gives birth to a monitor that needs a mark, and has none. Its host folded it before it knew of the reset.
