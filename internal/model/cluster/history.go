@@ -71,6 +71,18 @@ func (v *View) MarksNewKeys(s *Shard, now time.Duration) bool {
 	return s.Resets > 0 && s.ResetAt > v.MarkingStoppedAt && now < s.ResetAt+v.LongestTimeouts().RetainIdle
 }
 
+// LapsedReset is the time of the last reset, once no key is marked for it any more, and otherwise 0.
+// The leader then ends the marking, or else a longer retention would begin it again.
+func (v *View) LapsedReset(now time.Duration) (last time.Duration) {
+	for i := range v.Shards {
+		last = max(last, v.Shards[i].ResetAt)
+	}
+	if t := v.LongestTimeouts(); now < last+max(t.Retain, t.RetainIdle) {
+		return 0
+	}
+	return last
+}
+
 // Marking counts the shards that mark new keys.
 func (v *View) Marking(now time.Duration) (shards int) {
 	for i := range v.Shards {

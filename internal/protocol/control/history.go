@@ -40,6 +40,7 @@ func endsComparison(r cluster.Report) bool {
 // updateHistories takes the declared restores into a draft, and moves the shards that have ended a comparison to a new history.
 func (l *leader) updateHistories(old, next *cluster.View, now time.Duration) {
 	next.Histories = slices.Clone(next.Histories)
+	next.MarkingStoppedAt = max(next.MarkingStoppedAt, old.LapsedReset(now))
 	for _, r := range l.reports {
 		if !endsComparison(r) || !placement.Current(old, r) {
 			continue

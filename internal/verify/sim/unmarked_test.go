@@ -115,5 +115,7 @@ func TestAResetMarksMonitorsThatAreAheadOfClusterTime(t *testing.T) {
 	if err := restoreAfterVotersWereDown(t, 0); err != nil {
 		t.Fatal("with no time between:", err)
 	}
-	known.Bug(t, restoreAfterVotersWereDown(t, 90*time.Second))
+	if err := restoreAfterVotersWereDown(t, 90*time.Second); err != nil {
+		t.Error(err)
+	}
 }
