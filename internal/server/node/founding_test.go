@@ -91,6 +91,22 @@ func TestClusterWithoutRulesGivesNoSureAnswerAndYields(t *testing.T) {
 		awaitAnswer(t, "GET", https[3], path, "", http.StatusServiceUnavailable, "no rules yet")
 	}
 
+	// The express lane takes a connection over after a few small posts.
+	sender := &http.Client{Transport: &http.Transport{}, Timeout: time.Minute}
+	defer sender.CloseIdleConnections()
+	post := func() (status int) {
+		resp, err := sender.Post("http://"+https[3]+"/v1/events", "application/x-ndjson", strings.NewReader(`{"entity":"p","key":"k","type":"a","source":"s","seq":1}`))
+		if err != nil {
+			return 0
+		}
+		defer resp.Body.Close()
+		_, _ = io.Copy(io.Discard, resp.Body) // or the connection would not be kept
+		return resp.StatusCode
+	}
+	for range 5 {
+		post()
+	}
+
 	// A member of the first cluster that has the others among its seeds ends their cut. It joins before it can hear them.
 	var first struct{ ID string }
 	if err := json.Unmarshal([]byte(awaitAnswer(t, "GET", https[0], "/v1/cluster", "", http.StatusOK, "")), &first); err != nil {
@@ -109,6 +125,11 @@ func TestClusterWithoutRulesGivesNoSureAnswerAndYields(t *testing.T) {
 		stop()
 		if err := <-ended; err != nil {
 			t.Error(err)
+		}
+	}
+	for end := time.Now().Add(time.Minute); post() != http.StatusOK; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatal("a connection from before the node started again takes no events")
 		}
 	}
 }

@@ -185,6 +185,7 @@ func run(ctx context.Context, cfg Config) error {
 	select {
 	case err := <-failed:
 		if startsAgain(err) {
+			handler.Close() // the process goes on, and so would the connections that the handler has taken over
 			return errors.Join(err, n.store.Close())
 		}
 		return err
