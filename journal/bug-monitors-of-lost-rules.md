@@ -9,9 +9,13 @@ Also, a node that does not vote saved a second put up to 2 s late, so a power cu
 **Fix.** A recover that founds the control group anew skips 1,000 versions, which count as freed, and stores the rules in force again after them. A monitor of a freed version gets `state_lost` and starts over under the newest rules.
 One whose entity those lack is marked under no rule. Every node saves each new version at once.
 
+That left out a node that has missed more than 1,000 puts, and a put between two rival recovers. So a monitor's record now also has a 32-bit digest of the text that it was born under.
+Its rules count as gone if their number has another digest, or is beyond all that any leader of the shard has had.
+
 **Rejected.** Telling such monitors by the time of their last commit fails, since the recovering node's clock may be from before the lost put.
 
-**Cost.** The version jumps by 1,001. A node that has missed more than 1,000 puts is not covered, nor is a put between two rival recovers.
+**Cost.** The version jumps by 1,001. A record takes five more bytes, and a birth under new rules waits until its home has them too. Monitors that were born under an earlier release have no digest, and rely on the jump.
 
 **Tests.** `TestMonitorsOfRulesThatARecoverLostAreMarked` got no mark without the fix, and `TestRulesAreSavedAtOnce` had three nodes whose disks lacked their rules. `TestWipedFoundersDoNotFoundAgainAndRecoverGoesOn` counted versions, and now compares their texts.
+`TestMonitorsOfRulesFarPastARecoverAreMarked` and `TestAMonitorIsNotReadByOtherRulesWithItsNumber` got no mark without the digest. Rival recovers have no test of their own.
 The tester's script now has every event acknowledged, every such key marked, and no verdict by the wrong file.

@@ -58,6 +58,7 @@ type Env struct {
 	leaders leaders
 
 	compiled map[uint64]*compiledRules
+	digests  []uint32 // of the versions of the rules, or 0 where none was needed yet
 	verdicts map[request.RuleOutcome]*uint64
 }
 

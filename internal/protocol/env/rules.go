@@ -4,6 +4,8 @@ import (
 	"maps"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/cluster"
 )
@@ -38,6 +40,20 @@ func (e *Env) Rules(version uint64) *rules.Set {
 		c.set, c.asOf = WithWithdrawals(c.set, e.View, version), e.NewestRules()
 	}
 	return c.set
+}
+
+// RulesDigest tells a version from any other text that has had its number. It is 0 if the view lacks the version.
+func (e *Env) RulesDigest(version uint64) uint32 {
+	if version == 0 || version > e.NewestRules() {
+		return 0
+	}
+	if lack := int(version) - len(e.digests); lack > 0 {
+		e.digests = append(e.digests, make([]uint32, lack)...)
+	}
+	if e.digests[version-1] == 0 {
+		e.digests[version-1] = max(1, uint32(xxhash.Sum64String(e.View.Rules[version-1])))
+	}
+	return e.digests[version-1]
 }
 
 // WithWithdrawals returns a version of the rules as a view has it.

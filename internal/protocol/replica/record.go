@@ -19,6 +19,8 @@ type Header struct {
 	Deadline    time.Duration
 	Touched     time.Duration // when its last event or verdict was committed
 	LastVerdict uint64        // log index of its newest verdicts, or 0
+	// RulesDigest tells which text the version Rules was, since a recover can give its number to another. It is 0 if an earlier release gave birth to the monitor.
+	RulesDigest uint32
 }
 
 // MaxHeaderBytes is room for any encoded header.
@@ -28,7 +30,11 @@ const MaxHeaderBytes = 80
 func (h *Header) Append(b []byte) []byte {
 	b = codec.Uint(codec.Uint(codec.Uint(codec.Fixed64(b, h.Version), h.Rules), h.Host), h.Hops)
 	b = peerproto.AppendTime(peerproto.AppendTime(append(b, byte(h.Flags)), h.Deadline), h.Touched)
-	return codec.Uint(b, h.LastVerdict)
+	b = codec.Uint(b, h.LastVerdict)
+	if h.RulesDigest != 0 {
+		b = codec.Uint(b, h.RulesDigest)
+	}
+	return b
 }
 
 // Record is a stored monitor. On a witness it has no State. On a holder that has
@@ -66,6 +72,9 @@ func readHeader(encoded []byte) (h Header) {
 	h.Version, h.Rules, h.Host, h.Hops = r.Fixed64(), r.Uint(), cluster.NodeID(r.Uint()), r.Uint()
 	h.Flags, h.Deadline, h.Touched = peerproto.Flags(r.Byte()), peerproto.ReadTime(&r), peerproto.ReadTime(&r)
 	h.LastVerdict = r.Uint()
+	if r.Len() > 0 {
+		h.RulesDigest = uint32(r.Uint())
+	}
 	return h
 }
 

@@ -79,6 +79,9 @@ func (h *home) restate(key string, rec *replica.Record) {
 // write proposes a monitor's next version.
 func (h *home) write(c *peerproto.Commit, old *replica.Record, header replica.Header) {
 	header.Version, header.Deadline = c.Version, c.Deadline
+	if old.Version == 0 {
+		header.RulesDigest = h.env.RulesDigest(header.Rules)
+	}
 	header.Flags = c.Flags | old.Flags&^peerproto.Open
 	e := replica.Entry{Op: replica.Write, Key: c.Key, Keep: c.Keep, Data: c.Data, Verdicts: c.Verdicts, Previous: old.LastVerdict}
 	if old.Flags&peerproto.Expired != 0 {

@@ -124,7 +124,7 @@ func (st *seat) request(from cluster.NodeID, message []byte, r *codec.Reader) {
 	}
 	if h := st.home; h != nil && !st.placement.OneCopy {
 		if !s.awaitsRules(from, message, *r) && !s.awaitsDisk(h, from, message, *r) {
-			h.serve(from, message[0], r)
+			h.serve(from, message, r)
 		}
 		return
 	}

@@ -9,12 +9,12 @@ import (
 )
 
 // serve handles a message from a host or a reader. What it cannot take now, the sender repeats.
-func (h *home) serve(from cluster.NodeID, kind peerproto.Kind, r *codec.Reader) {
+func (h *home) serve(from cluster.NodeID, message []byte, r *codec.Reader) {
 	if h.full() {
 		h.env.Stats.Unserved++
 		return
 	}
-	switch kind {
+	switch kind := message[0]; kind {
 	case peerproto.KindAcquire:
 		var m peerproto.Acquire
 		m.Read(r)
@@ -26,7 +26,9 @@ func (h *home) serve(from cluster.NodeID, kind peerproto.Kind, r *codec.Reader) 
 	case peerproto.KindCommit:
 		var m peerproto.Commit
 		m.Read(r)
-		if r.Err() == nil {
+		if r.Err() == nil && m.Rules > h.env.NewestRules() { // its record needs the digest of that version
+			h.set.keepForView(from, message)
+		} else if r.Err() == nil {
 			h.commit(from, &m)
 		}
 	case peerproto.KindAskPieces:

@@ -27,7 +27,16 @@ func (h *home) overlooksReset(c *peerproto.Commit) bool {
 
 // lost reports whether the record lacks the state of its latest commit, or may, or lacks the rules to read it by.
 func (h *home) lost(rec *replica.Record) bool {
-	return len(rec.State) == 0 || h.forgetful(rec) || h.env.View.RulesFreed(rec.Rules)
+	return len(rec.State) == 0 || h.forgetful(rec) || h.rulesGone(rec)
+}
+
+// rulesGone reports whether the cluster no longer has the rules that a monitor was born under. Their number may be free, or another text's,
+// or beyond all that any leader of this node's shards has had.
+func (h *home) rulesGone(rec *replica.Record) bool {
+	if rec.Rules > h.env.NewestRules() {
+		return rec.Rules > h.set.birthRules()
+	}
+	return h.env.View.RulesFreed(rec.Rules) || rec.RulesDigest != 0 && rec.RulesDigest != h.env.RulesDigest(rec.Rules)
 }
 
 // current returns a monitor's latest version. If that is not fit for a host to
@@ -72,7 +81,7 @@ func (h *home) resolveDoubt(key string) (ok bool) {
 func (h *home) load(name string, rec *replica.Record) bool {
 	entity, key := cluster.SplitKey(name)
 	rules := h.env.Rules(rec.Rules).Entity(entity)
-	if h.env.View.RulesFreed(rec.Rules) { // a recover lost them, or an old disk has brought an expired monitor back
+	if h.rulesGone(rec) { // a recover lost them, or an old disk has brought an expired monitor back
 		rules = h.startOver(entity, rec)
 	}
 	if rules == nil {
@@ -101,7 +110,7 @@ func (h *home) startOver(entity string, rec *replica.Record) *rules.Entity {
 	if newest.Entity(entity) == nil {
 		return &rules.Entity{Name: entity}
 	}
-	rec.Rules = h.env.NewestRules()
+	rec.Rules, rec.RulesDigest = h.env.NewestRules(), h.env.RulesDigest(h.env.NewestRules())
 	return newest.Entity(entity)
 }
 
@@ -117,7 +126,7 @@ func (h *home) settle(key string, rec *replica.Record, deadlines time.Duration) 
 
 // run is settle for a monitor that is not among the losses any more.
 func (h *home) run(key string, rec *replica.Record, deadlines time.Duration) bool {
-	freed := h.env.View.RulesFreed(rec.Rules)
+	freed := h.rulesGone(rec)
 	if !h.load(key, rec) {
 		return false
 	}
@@ -130,7 +139,7 @@ func (h *home) run(key string, rec *replica.Record, deadlines time.Duration) boo
 	case freed:
 		m.Mark(verdict.StateLost, "the cluster no longer has the version of the rules that this monitor was born under")
 		c.Flags = peerproto.Reborn
-		if h.env.View.RulesFreed(rec.Rules) { // nothing is left to do for it
+		if h.rulesGone(rec) { // nothing is left to do for it
 			c.Flags |= peerproto.Ended
 		}
 	case len(rec.State) == 0 && rec.Version != 0:

@@ -9,7 +9,6 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
-	"rove.example/rove/internal/verify/known"
 )
 
 // recoverFromBefore has a node that knows nothing of some work found the control group anew. The others then come back with their disks.
@@ -30,12 +29,13 @@ func (s *stage) recoverFromBefore(work func()) {
 	s.await(time.Minute, "the cluster is whole", s.Healthy)
 }
 
-// The two files differ only in the name of a type, so a state of one can be read by the other.
+// needs returns files that differ only in the name of a type, so a state of one can be read by another.
+func needs(entity, kind string) string {
+	return "entity: " + entity + "\nrules:\n  - {name: r, when: shipped, require: " + kind + "}\n"
+}
+
 func TestMonitorsOfRulesThatARecoverLostAreMarked(t *testing.T) {
 	t.Parallel()
-	needs := func(entity, kind string) string {
-		return "entity: " + entity + "\nrules:\n  - {name: r, when: shipped, require: " + kind + "}\n"
-	}
 	for name, before := range map[string]string{"known entity": needs(Entity, "packed"), "new entity": needs("other", "packed")} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -48,12 +48,7 @@ func TestMonitorsOfRulesThatARecoverLostAreMarked(t *testing.T) {
 			s.wantVerdicts("k * inconclusive state_lost")
 			s.wantMonitor(s.home, "k", request.Inconclusive, 0)
 			_ = s.PutRules(needs(Entity, "approved"))
-			s.ack(s.home, ev("k", "shipped", "s", 2))
-			s.Run(Timeouts.Pending + markWithin)
-			all, err := s.ReadAll()
-			if err != nil || len(all) != 2 || slices.ContainsFunc(all, func(v verdict.Verdict) bool { return v.Outcome != verdict.Inconclusive }) {
-				t.Errorf("the verdicts are %v (%v)", all, err)
-			}
+			s.wantNothingDecided()
 		})
 	}
 }
@@ -67,12 +62,36 @@ func TestMonitorsOfRulesFarPastARecoverAreMarked(t *testing.T) {
 		}
 		s.ack(s.home, ev("k", "opened", "s", 1))
 	})
+	s.wantVerdicts("k * inconclusive state_lost")
+}
+
+// The recover stores the rules in force under the very number that the monitor's lost rules had.
+func TestAMonitorIsNotReadByOtherRulesWithItsNumber(t *testing.T) {
+	t.Parallel()
+	s := stageOfNine(t)
+	_ = s.PutRules(needs(Entity, "approved"))
+	var lost int
+	s.recoverFromBefore(func() {
+		for n := range 1001 {
+			_ = s.PutRules(needs(Entity, "opened") + fmt.Sprintln("#", n))
+		}
+		lost = len(s.View().Rules)
+		s.ack(s.home, ev("k", "opened", "s", 1))
+	})
+	if now := len(s.View().Rules); now != lost {
+		t.Fatalf("the rules have version %d, and the lost ones had %d", now, lost)
+	}
+	s.wantVerdicts("k * inconclusive state_lost")
+	s.wantNothingDecided()
+}
+
+// wantNothingDecided sends the trigger of a key that has lost its past.
+func (s *stage) wantNothingDecided() {
+	s.t.Helper()
+	s.ack(s.home, ev("k", "shipped", "s", 2))
+	s.Run(Timeouts.Pending + markWithin)
 	all, err := s.ReadAll()
-	if err != nil {
-		t.Fatal(err)
+	if err != nil || len(all) != 2 || slices.ContainsFunc(all, func(v verdict.Verdict) bool { return v.Outcome != verdict.Inconclusive }) {
+		s.t.Errorf("the verdicts are %v (%v)", all, err)
 	}
-	if len(all) != 1 {
-		err = fmt.Errorf("a monitor whose rules are lost has the verdicts %v", all)
-	}
-	known.Bug(t, err)
 }
