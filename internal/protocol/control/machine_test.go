@@ -71,16 +71,30 @@ func (m *machine) start() {
 			return
 		}
 		if errors.Is(c.Fatal(), control.ErrStartAgain) { // as a node does
+			if !m.mayBeAhead() {
+				w.t.Fatalf("at %v, %s starts again with no need: %v", w.now, m.name, c.Fatal())
+			}
 			m.start()
 			return
 		}
 		if !m.paused {
 			m.serveShards()
 			m.do(c, func() { c.Tick(m.time()) })
+			if c.Self() != 0 && c.Leader() == c.Self() {
+				w.led = w.now
+			} else if w.now-w.led > time.Second {
+				w.unled = w.now
+			}
 		}
 		w.after(tick, beat)
 	}
 	w.after(w.upTo(tick), beat)
+}
+
+// mayBeAhead reports whether the group has had no leader for a second during this process's life, and a voter has started since this process did.
+// Nothing else can leave it with a time that the cluster lacks.
+func (m *machine) mayBeAhead() bool {
+	return m.w.unled > m.started && slices.ContainsFunc(m.seen.Nodes, func(n cluster.Node) bool { return n.Voter && m.w.byAddr[n.Addr].started > m.started })
 }
 
 // do gives an input to process c, if it still runs, and checks the outcome.

@@ -23,11 +23,14 @@ var trace = flag.Bool("trace", false, "print every node's log")
 type world struct {
 	copyEvery time.Duration // one more shard can finish its copies after each such period
 
-	t      *testing.T
-	rand   *rand.Rand
-	now    time.Duration
-	queue  queue
-	order  int
+	t     *testing.T
+	rand  *rand.Rand
+	now   time.Duration
+	queue queue
+	order int
+	// led is when a leader last ticked, and unled when none had for a second.
+	led, unled time.Duration
+
 	nodes  []*machine
 	byAddr map[string]*machine
 	seeds  []string
