@@ -1,6 +1,9 @@
 package cluster
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // minZones is how many zones it takes for a quorum to outlive any one. Fewer are ignored.
 const minZones = 3
@@ -25,6 +28,20 @@ func (v *View) Zones(counts func(*Node) bool) map[NodeID]int {
 		return nil
 	}
 	return zones
+}
+
+// HasZones reports whether the cluster is laid out to outlive a zone. Nodes that are down count, and those that have left don't.
+func (v *View) HasZones() bool {
+	return v.Zones(func(n *Node) bool { return n.State != Left }) != nil &&
+		slices.ContainsFunc(v.Nodes, func(n Node) bool { return n.Working() && n.Zone != "" })
+}
+
+// LacksZones reports whether so many zones are down that shards can't be spread over the others.
+func (v *View) LacksZones() bool { return v.HasZones() && v.Zones((*Node).Working) == nil }
+
+// ZoneIsDown reports whether a zone is named, and none of its holders works.
+func (v *View) ZoneIsDown(zone string) bool {
+	return zone != "" && !slices.ContainsFunc(v.Nodes, func(n Node) bool { return n.Zone == zone && n.Holds && n.Working() })
 }
 
 // Exposure tells which shards would not outlive a zone, although there are enough zones for that.

@@ -48,3 +48,55 @@ func TestTheGroupOutlivesAnyZone(t *testing.T) {
 		}
 	}
 }
+
+func (w *world) inZone(zone rune) []*machine {
+	return slices.DeleteFunc(w.alive(), func(m *machine) bool { return m.zone != string(zone) })
+}
+
+func TestAllSeemsWellOnlyIfAnyZoneMayGo(t *testing.T) {
+	for _, test := range []struct {
+		zones string
+		dead  []int
+		well  bool
+	}{
+		{"abcabc", []int{2, 5}, false},
+		{"abcabcabc", []int{2, 5, 8}, false},
+		{"abcabca", []int{1, 2}, false},
+		{"aaabc", nil, false},
+		{"abcabc", []int{4, 5}, true},
+		{"abcdabcd", []int{3, 7}, true},
+		{"abc", nil, true},
+	} {
+		for _, zone := range "abc" {
+			w := zoned(t, 1, test.zones)
+			for _, i := range test.dead {
+				kill(w.nodes[i])
+			}
+			w.run(200 * time.Second)
+			if well := w.newest.UnderReplicated() == 0 && !w.newest.HangsOnAZone; well != test.well {
+				t.Fatalf("%s without the nodes %v seems well: %v", test.zones, test.dead, well)
+			}
+			if !test.well {
+				break
+			}
+			kill(w.inZone(zone)...)
+			w.until("service without a zone", 10*time.Second, func() bool { w.run(time.Second); return w.serving() })
+		}
+	}
+}
+
+func TestAZoneIsMissedUntilAnotherTakesItsPlace(t *testing.T) {
+	w := zoned(t, 1, "abcabc")
+	kill(w.inZone('c')...)
+	w.run(65 * time.Minute)
+	if !w.newest.HangsOnAZone {
+		t.Fatal("the zone that is down was forgotten")
+	}
+	m := w.add()
+	m.zone = "d"
+	m.start()
+	w.run(time.Minute)
+	if v := w.newest; v.HangsOnAZone || v.UnderReplicated() > 0 || len(v.Nodes) != 5 {
+		t.Fatalf("with a new zone, the nodes are %+v", v.Nodes)
+	}
+}

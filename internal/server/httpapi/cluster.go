@@ -72,6 +72,9 @@ func describeCluster(standing *Standing) schema.Cluster {
 		Shards: len(view.Shards), UnderReplicated: view.UnderReplicated(), VotersBehind: view.VotersBehind,
 		RulesVersion: uint64(len(view.Rules)), Marking: standing.Marking,
 	}
+	if view.HangsOnAZone && view.VotersBehind == 0 {
+		state.UnderReplicated, state.VotersBehind = state.UnderReplicated+1, 1
+	}
 	homes, seats := map[cluster.NodeID]int{}, map[cluster.NodeID]int{}
 	for i := range view.Shards {
 		shard := &view.Shards[i]
@@ -127,7 +130,8 @@ func problem(standing *Standing, state *schema.Cluster) string {
 	add(!state.Ready, "This node is not ready: %s.", standing.unfit())
 	add(len(down) > 0, "Down: %s.", strings.Join(down, ", "))
 	add(state.ShardsBehind() > 0, "%d of %d shards are not fully copied.", state.ShardsBehind(), state.Shards)
-	add(state.VotersBehind > 0, "%d of %d voters are down, catching up or in the wrong zone.", state.VotersBehind, max(len(state.Voters), 3))
+	add(standing.View.VotersBehind > 0, "%d of %d voters are down, catching up or in the wrong zone.", state.VotersBehind, max(len(state.Voters), 3))
+	add(standing.View.HangsOnAZone, "The cluster would not outlive every zone: it needs nodes in three zones, and from five nodes on, two nodes in two of them.")
 	return strings.Join(sentences, " ")
 }
 

@@ -19,3 +19,11 @@ func TestAMachineThatHasBeenReplacedIsNoProblem(t *testing.T) {
 	h.change(func(s *Standing) { s.View.Node(9).Restarting = true })
 	h.contains(h.get("/v1/cluster", 200), "Down: old.")
 }
+
+func TestAClusterThatHangsOnAZoneIsUnderReplicated(t *testing.T) {
+	h := start(t)
+	h.change(func(s *Standing) { s.View.HangsOnAZone = true })
+	got := h.get("/v1/cluster", 200)
+	h.contains(got, `"under_replicated":1`)
+	h.contains(got, "would not outlive every zone")
+}

@@ -27,11 +27,15 @@ func (s *State) VotersWanted() int {
 // VotersPerZone is how many voters a group of the wanted size can lose.
 func (s *State) VotersPerZone() int { return s.VotersWanted() / 2 }
 
-// CountCrowdedZone follows CountVotersBehind. It counts a voter that must move for the group to outlive a zone.
+// CountCrowdedZone follows CountVotersBehind. It counts a voter that must move for the group to outlive a zone,
+// and notes if no move would do.
 func (s *State) CountCrowdedZone() {
-	if s.VotersBehind == 0 && s.hangsOnAZone() && s.canSpreadVoters() {
+	crowded := s.hangsOnAZone()
+	movable := crowded && s.canSpreadVoters()
+	if s.VotersBehind == 0 && movable {
 		s.VotersBehind = 1
 	}
+	s.HangsOnAZone = s.LacksZones() || crowded && !movable && s.HasZones()
 }
 
 // hangsOnAZone reports whether some zone has so many voters that the others, if they have the log, are no majority.
