@@ -1,12 +1,18 @@
-# A reset does not mark monitors that are ahead of cluster time
+# A reset did not mark monitors that were ahead of cluster time
 
-**Found** by reading the code, during [the fix for leaping time](bug-returning-node-makes-time-leap.md), and then reproduced in the simulator. **This is still open, and no fix was tried.**
+**Found** by reading the code, during [the fix for leaping time](bug-returning-node-makes-time-leap.md) that brought it in, and then by a tester of the control group on real nodes.
 
-**How it shows.** Among twelve nodes, all voters are down for 90 s, and a shard with no voter among its keepers commits on. All nodes then stop, and go back to a backup that lacks a key's last acknowledged event.
-The voters start 10 s before the others, and a restore is declared 10 s after those. The key is `live` with one of its two events, and has no mark.
+**How it showed.** All voters die, and the other nodes commit 40 s later. All then stop, a restore is declared, and the voters start first. None of 134 keys got a mark, so one that had lost events could pass in silence.
 
-**Cause.** The voters go on from the time on their disks, so the shard's monitors carry later times than the cluster's. A reset marks those that were last touched no later than itself (`protocol/shard/settle.go`), and takes these for newer.
+**Cause.** The voters go on from the time on their disks, so those monitors carry later times than the cluster's. A reset marked those that were last touched no later than itself, and took these for newer.
 
-**What to try.** Tell older monitors from newer ones by something other than time, such as the reset's epoch.
+**Fix** (`shard/settle.go`). While a shard marks new keys, every monitor that is born there has a mark. So one that has none is from before the reset, whatever its time.
 
-**Test.** `TestAResetMarksMonitorsThatAreAheadOfClusterTime` (verify/sim) is expected to fail. The same steps without the 90 s lose nothing silently.
+Two more faults showed on the way. An ended key that a reset had touched got no verdict at a lookup, although the manual says so; it now does.
+And a longer retention began the marking of a reset again after that had lapsed, which would now have marked live keys too. The leader therefore records that it has lapsed.
+
+**Still open.** Timeouts of those monitors are late by as long as time went back (`TestATimeoutThatBeganAfterTheVotersStoppedIsNotLate`, expected to fail). No fix was tried in code.
+A record has one time, and its state may have deadlines from before and during the outage, so moving them all would fire some early.
+
+**Tests.** `TestAResetMarksMonitorsThatAreAheadOfClusterTime`, `TestARestoreMarksMonitorsWithLaterTimesThanItsOwn` and `TestALongerRetentionMarksNothingForAResetThatHasLapsed` fail without these changes.
+On twelve real nodes, 139 of 139 keys had no mark before, and 0 of 125 after.
