@@ -88,8 +88,13 @@ func (c *Control) hearTime(m *message) {
 		k.term = max(k.term, m.Term)
 	case ahead > 0 && (c.defersTo(m) || c.resumesFrom(m, ahead)):
 		c.offset, k.term, k.doubtUntil = m.Time-c.now, m.Term, 0
-	case ahead < 0 && c.defersTo(m) && m.Kind != kindClock && k.askTimer.due(c.now, retry):
-		c.send(kindClock, clockCheck{Asker: c.incarnation, Stamp: c.now}, m.From)
+	case ahead < 0 && c.defersTo(m) && m.Kind != kindClock:
+		if m.Standing == working && (c.view == nil || m.Term > k.term) { // the answer may come after a commit, or after this process is admitted
+			k.doubtUntil = c.now + maxDoubt
+		}
+		if k.askTimer.due(c.now, retry) {
+			c.send(kindClock, clockCheck{Asker: c.incarnation, Stamp: c.now}, m.From)
+		}
 	}
 }
 
@@ -123,7 +128,7 @@ func (c *Control) onClock(m *message, check clockCheck) error {
 	switch lead := c.Now(check.Stamp) - m.Time; {
 	case check.Asker != c.incarnation || lead <= maxStep || c.now-check.Stamp > maxStep || !c.defersTo(m):
 	case c.view == nil:
-		c.offset, c.clock.term = m.Time-c.now, m.Term
+		c.offset, c.clock.term, c.clock.doubtUntil = m.Time-c.now, m.Term, 0
 	default:
 		c.clock.doubtUntil = math.MaxInt64
 		c.fail(fmt.Errorf("this node's clock has run %v ahead of the cluster's: %w", lead.Round(ms), ErrStartAgain))

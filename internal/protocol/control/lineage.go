@@ -32,7 +32,7 @@ func (l lineage) extend(incarnation uint64, known *cluster.Node) lineage {
 
 // offeredLineage is what this process shows in order to be admitted, or nil if it must not be yet.
 func (c *Control) offeredLineage() lineage {
-	if c.admitted || len(c.lineage) > 1 && c.disk.synced == 0 {
+	if c.admitted || c.DoubtsTime() || len(c.lineage) > 1 && c.disk.synced == 0 {
 		return nil
 	}
 	return c.lineage

@@ -138,7 +138,8 @@ type Commit struct {
 	Rules         uint64
 	Flags         Flags
 	Deadline      time.Duration
-	Keep          int // the new state is this much of the old one, then Data
+	HostTime      time.Duration // the host's cluster time, which is sent only with a deadline
+	Keep          int           // the new state is this much of the old one, then Data
 	Data          []byte
 	Verdicts      []byte
 	Ticket        uint32 // comes back in Done, and tells the host which monitor is meant
@@ -173,6 +174,9 @@ func bit(set bool, value byte) byte {
 func (m *Commit) Append(b []byte, to Route) []byte {
 	b = codec.Fixed64(codec.Fixed64(codec.Bytes(to.Append(b, KindCommit), m.Key), m.Base), m.Version)
 	b = AppendTime(append(codec.Uint(b, m.Rules), byte(m.Flags)), m.Deadline)
+	if m.Deadline != 0 {
+		b = AppendTime(b, m.HostTime)
+	}
 	b = codec.Bytes(codec.Bytes(codec.Uint(b, m.Keep), m.Data), m.Verdicts)
 	bits := bit(m.Deferrable, deferrableBit) | bit(len(m.Pieces) > 0, piecesBit) | bit(m.Guessed, guessedBit) | bit(m.Undelegable, undelegableBit)
 	b = append(codec.Uint(b, m.Ticket), bits, byte(m.LastType), byte(m.LastType>>8))
@@ -189,6 +193,9 @@ func (m *Commit) Append(b []byte, to Route) []byte {
 func (m *Commit) Read(r *codec.Reader) {
 	m.Key, m.Base, m.Version = r.View(), r.Fixed64(), r.Fixed64()
 	m.Rules, m.Flags, m.Deadline = r.Uint(), Flags(r.Byte()), ReadTime(r)
+	if m.Deadline != 0 {
+		m.HostTime = ReadTime(r)
+	}
 	m.Keep, m.Data, m.Verdicts = r.Below(maxLength), r.Bytes(), r.Bytes()
 	m.Ticket = uint32(r.Below(maxLength))
 	bits := r.Byte()

@@ -2,11 +2,15 @@ package shard
 
 import (
 	"strings"
+	"time"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/peerproto"
 )
+
+// maxHostLead is how far a host's time may be ahead. One that has run on through an outage would set deadlines that are late by all of it, and is about to start again.
+const maxHostLead = 2 * time.Second
 
 // serve handles a message from a host or a reader. What it cannot take now, the sender repeats.
 func (h *home) serve(from cluster.NodeID, message []byte, r *codec.Reader) {
@@ -26,9 +30,13 @@ func (h *home) serve(from cluster.NodeID, message []byte, r *codec.Reader) {
 	case peerproto.KindCommit:
 		var m peerproto.Commit
 		m.Read(r)
-		if r.Err() == nil && m.Rules > h.env.NewestRules() { // its record needs the digest of that version
+		switch {
+		case r.Err() != nil:
+		case m.HostTime > h.env.Now+maxHostLead:
+			h.env.Stats.Unserved++
+		case m.Rules > h.env.NewestRules(): // its record needs the digest of that version
 			h.set.keepForView(from, message)
-		} else if r.Err() == nil {
+		default:
 			h.commit(from, &m)
 		}
 	case peerproto.KindAskPieces:
