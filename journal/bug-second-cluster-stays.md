@@ -7,7 +7,12 @@
 **Fix.** A cluster that has never had rules has acknowledged no event. Its nodes empty their stores and start again once they hear a node that has a leader and rules.
 A node with rules gives seeds without any five seconds to do so, before it takes them for a mistake.
 
-**Still open.** A second cluster that is given rules during the cut may have data, and stays (`TestSecondClusterThatWasGivenRulesYields`, expected to fail). Only a one-time flag for founding would prevent it.
+**A second cluster with rules** may have data, and stays. Each of the two went on giving sure answers about keys whose events the other had, and nothing told the operator.
+Now the view records a digest of the seeds, and two clusters with the same digest, a leader and rules each declare a restore once they hear each other. So every key is marked, a node logs an error, and `rove status` exits 1.
 
-**Tests.** `TestSecondClusterYieldsOnceTheCutHeals`, where the restarted node stopped without the fix, and `TestClusterWithoutRulesGivesNoSureAnswerAndYields` on real nodes.
+Making the younger one yield was not chosen. It would give up acknowledged events by itself, and the older one may be a dead cluster whose disks were started by mistake.
+The digest is recorded only while all seeds are members, so one node with another cluster's seeds marks nothing. What either side answered during the cut stays, since neither could know of the other.
+
+**Tests.** `TestTwoClustersOfTheSameSeedsMarkTheirKeys` takes the place of a test that expected the second cluster to yield.
+`TestSecondClusterYieldsOnceTheCutHeals`, where the restarted node stopped without the fix, and `TestClusterWithoutRulesGivesNoSureAnswerAndYields` on real nodes.
 The tester's script now finds 0 of 3 founders in a second cluster.

@@ -19,6 +19,8 @@ type History struct {
 	Restored bool `proto:"4"`
 	// From is the index of the last view before that declaration, or 0 if an earlier release made it. Any later one that lacks this history was given up.
 	From uint64 `proto:"5"`
+	// Twin is a second cluster with the same seeds, if it was that and no operator that caused the declaration.
+	Twin uint64 `proto:"40"`
 }
 
 // LastRestore is the ID of the history that the last declared restore began, or 0.

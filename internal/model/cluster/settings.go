@@ -19,6 +19,8 @@ type Settings struct {
 	MarkingStoppedAt time.Duration `proto:"9"`
 	// ContextSecret is drawn at random. Clients seal their tokens for outsiders with it, unless they have one of their own.
 	ContextSecret string `proto:"30"`
+	// Seeds is a digest of the last list of seeds that were all members.
+	Seeds uint64 `proto:"40"`
 }
 
 // MaxTimeout stands for any longer timeout or retention, whose sum with a cluster time could overflow.

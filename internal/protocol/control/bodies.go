@@ -68,7 +68,8 @@ type diskAnswer struct {
 	Log   consensus.StoredLog `proto:"7"`
 	Name  string              `proto:"8"`
 
-	Lineage lineage `proto:"9"`
+	Lineage lineage  `proto:"9"`
+	Askers  []string `proto:"10"` // the others that compare, so that voters who have moved can meet at a seed
 }
 
 type suspicion struct {
@@ -91,6 +92,7 @@ type request struct {
 	From    string        `proto:"7"`
 	Entity  string        `proto:"8"` // of the filter or the rule
 	Missed  missed        `proto:"9"`
+	Twin    uint64        `proto:"40"` // the cluster for whose sake a restore is declared, or 0
 
 	Retentions []cluster.Retention `proto:"20"` // of the rules
 	After      outside.ChangeID    `proto:"21"` // the change of the rules that this one must directly follow

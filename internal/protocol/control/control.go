@@ -84,6 +84,7 @@ type Control struct {
 	disk      disk
 	restore   restore
 	founding  founding
+	twin      twin
 	follower  follower
 	departure departure
 	ring      ring

@@ -171,6 +171,9 @@ func (c *Control) checkCluster(m *message) (ours bool, err error) {
 	if m.Cluster != c.cluster && (c.cluster == 0 && m.Index > 0 || c.state.Index <= foundingIndex && m.Index > foundingIndex) {
 		c.join(m.Cluster, m.Time)
 	}
+	if m.Cluster != c.cluster {
+		c.noticeTwin(m)
+	}
 	switch {
 	case m.Cluster == c.cluster:
 		if m.Index > 0 {

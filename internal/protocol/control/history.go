@@ -58,9 +58,13 @@ func (l *leader) updateHistories(old, next *cluster.View, now time.Duration) {
 		in := codec.NewReader(r.Data)
 		return r.Op == opRestored && in.Uint() == old.LastRestore()
 	}
-	if l.restore.Pending || slices.ContainsFunc(l.requests, declares) {
-		l.log.Warn("an operator has declared a restore: every shard marks the monitors that may have lost events")
-		l.beginHistory(next, cluster.History{At: now, Restored: true, From: old.Index})
+	if i := slices.IndexFunc(l.requests, declares); l.restore.Pending || i >= 0 {
+		h, cause := cluster.History{At: now, Restored: true, From: old.Index}, "an operator has declared a restore"
+		if i >= 0 && l.requests[i].Twin != 0 {
+			h.Twin, cause = l.requests[i].Twin, "a second cluster has had the same seeds"
+		}
+		l.log.Warn(cause + ": every shard marks the monitors that may have lost events")
+		l.beginHistory(next, h)
 		placement.Restored(next)
 	}
 }

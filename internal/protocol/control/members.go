@@ -33,6 +33,7 @@ func admit(s *state.State, n cluster.Node) cluster.NodeID {
 
 // updateNodes puts what the leader has found out about nodes in a draft.
 func (l *leader) updateNodes(next *state.State) {
+	l.noteSeeds(next)
 	for i := range next.Nodes {
 		n := &next.Nodes[i]
 		p := l.peer(n)

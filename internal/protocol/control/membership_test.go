@@ -180,6 +180,26 @@ func TestAllNodesMoveToNewAddresses(t *testing.T) {
 	w.settle()
 }
 
+func TestVotersThatAreNoSeedsFindEachOtherAtNewAddresses(t *testing.T) {
+	for seedVoters := range 3 {
+		w := running(t, 10, 8, 16)
+		voters := w.voters()
+		others := slices.DeleteFunc(slices.Clone(w.nodes), func(m *machine) bool { return slices.Contains(voters, m) })
+		kill(w.nodes...)
+		for _, m := range w.nodes {
+			w.byAddr[m.addr] = &machine{}
+			m.addr += "0"
+			w.byAddr[m.addr] = m
+		}
+		w.seeds = nil
+		for _, m := range slices.Concat(voters[:seedVoters], others[seedVoters:]) {
+			w.seeds = append(w.seeds, m.addr)
+		}
+		start(w.nodes...)
+		w.settle()
+	}
+}
+
 func TestASeedReplaysTheSameHistory(t *testing.T) {
 	history := func() *world {
 		w := running(t, 11, 40, 64)

@@ -12,6 +12,9 @@ import (
 	"rove.example/rove/internal/protocol/control/state"
 )
 
+// maxAskers leaves room for a few nodes that only take themselves for voters.
+const maxAskers = 2 * maxVoters
+
 // rejoin is a restarted voter's comparison of disks. Its own may be old or
 // empty, so it neither votes nor counts until it has the newest log that the voters have.
 type rejoin struct {
@@ -42,13 +45,22 @@ func (c *Control) askDisks(addrs ...string) {
 	c.send(kindCompare, diskQuestion{c.incarnation}, addrs...)
 }
 
-func (c *Control) onCompare(m *message, q diskQuestion) error {
-	if j := c.voter.rejoin; j != nil && !slices.Contains(j.askers, m.From) {
-		j.askers = append(j.askers, m.From)
+// meet adds to the addresses that a comparison asks, if one is under way.
+func (j *rejoin) meet(addrs ...string) {
+	for _, addr := range addrs {
+		if j != nil && !slices.Contains(j.askers, addr) {
+			j.askers = append(j.askers, addr)
+		}
 	}
+}
+
+func (c *Control) onCompare(m *message, q diskQuestion) error {
+	c.voter.rejoin.meet(m.From)
+	askers := slices.DeleteFunc(c.voter.askers, func(addr string) bool { return addr == m.From })
+	c.voter.askers = append(askers[max(0, len(askers)+1-maxAskers):], m.From)
 	if c.state.Index > 0 {
 		d := c.ownDisk()
-		c.send(kindDisk, diskAnswer{q.Asker, c.appointment().ID, c.voter.logID, d.Live, d.Led, d.Leads, d.Log.Stored(), c.cfg.Name, c.lineage}, m.From)
+		c.send(kindDisk, diskAnswer{q.Asker, c.appointment().ID, c.voter.logID, d.Live, d.Led, d.Leads, d.Log.Stored(), c.cfg.Name, c.lineage, c.voter.askers}, m.From)
 	}
 	return nil
 }
@@ -61,6 +73,7 @@ func (c *Control) onDisk(m *message, a diskAnswer) error {
 	c.noteAnswer(a.Name, m.From, answeredDisk{consensus.Disk{Live: a.Live, Led: a.Led, Leads: a.Leads, Log: log, Lineage: a.Lineage}, m.Index, c.now, a.LogID})
 	if c.voter.rejoin != nil {
 		c.noteVoterAddr(a.Voter, m.From)
+		c.voter.rejoin.meet(a.Askers...)
 	}
 	return nil
 }

@@ -16,7 +16,8 @@ type voter struct {
 	log   consensus.Log
 	logID uint64
 
-	rejoin *rejoin // nil unless it is comparing disks
+	rejoin *rejoin  // nil unless it is comparing disks
+	askers []string // the addresses that last asked for this node's disk, whether or not it votes
 	// addrs has the voters' addresses, which the state cannot have if all moved while they were stopped.
 	addrs map[uint64]string
 

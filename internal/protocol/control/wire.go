@@ -82,6 +82,7 @@ type message struct {
 	Standing standing `proto:"11"`
 	Stranded bool     `proto:"12"` // see Control.stranded
 	Term     uint64   `proto:"13"` // see clock.term
+	Seeds    uint64   `proto:"40"` // see cluster.Settings
 }
 
 func openMessage(msg []byte) (message, error) {
@@ -103,6 +104,9 @@ func openMessage(msg []byte) (message, error) {
 func (c *Control) send(k kind, body any, addrs ...string) {
 	m := message{Kind: k, Cluster: c.cluster, Index: c.state.Index, Time: c.Now(c.now), Standing: c.standing(), Stranded: c.stranded(), From: c.cfg.Addr}
 	m.Line, m.Led, m.Ruled, m.Keeps, m.Term = c.line(), c.led(), len(c.state.Rules) > 0, c.cfg.Keeps, c.clock.term
+	if k == kindRefer || k == kindForeign { // no others pass between twins
+		m.Seeds = c.state.Seeds
+	}
 	if body != nil {
 		m.Body = protostruct.Append(nil, body)
 	}

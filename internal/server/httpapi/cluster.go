@@ -122,6 +122,8 @@ func problem(standing *Standing, state *schema.Cluster) string {
 	if len(down) > 10 {
 		down = append(down[:10], fmt.Sprintf("and %d more", len(down)-10))
 	}
+	add(standing.Twin != "", "A second cluster runs with the same seeds, at %s, so both mark their keys. "+
+		"Stop one, and start its nodes with empty data directories.", standing.Twin)
 	add(state.Lost > 0, "%d of %d shards have no complete copy on any running node. "+
 		"Bring the missing machines back, or run `rove recover` to go on without their data.", state.Lost, state.Shards)
 	add(state.Leader == "", "This node hears from no leader, so its picture may be old, and nodes, shards and rules can't change. "+

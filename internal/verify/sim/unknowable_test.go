@@ -12,19 +12,24 @@ import (
 	"rove.example/rove/internal/verify/known"
 )
 
-// The disks are, byte for byte, those of a power cut at the time of the backup.
-func TestRestoreThatNobodyDeclaresMarksItsKeys(t *testing.T) {
+// The disks of a restore are, byte for byte, those of a power cut at the time of the backup, after which no key may be marked.
+func TestARestoreIsAPowerCutUntilItIsDeclared(t *testing.T) {
 	t.Parallel()
-	s := newStage(t, 5, 1)
-	s.ack(s.home, ev("k", "a", "s", 1))
-	backup := s.snapshots()
-	s.ack(s.home, ev("k", "b", "s", 2))
-	s.restartAll(backup, false)
-	var broken error
-	if m, err := s.lookup(s.home, "k"); err == nil && m.Status == request.Live && m.Events == 1 {
-		broken = errors.New("a monitor has lost an acknowledged event, and is live")
+	for _, restored := range []bool{false, true} {
+		s := newStage(t, 5, 1)
+		s.ack(s.home, ev("k", "a", "s", 1))
+		backup := s.snapshots()
+		if restored {
+			s.ack(s.home, ev("k", "b", "s", 2))
+		}
+		s.restartAll(backup, false)
+		s.wantMonitor(s.home, "k", request.Live, 1)
+		if restored {
+			s.home.Do(func(c *core.Core) { c.Control().DeclareRestore(c.Control().LastRestore(), func(error) {}) })
+			s.Run(markWithin)
+			s.wantVerdicts("k * inconclusive state_lost")
+		}
 	}
-	known.Bug(t, broken)
 }
 
 // recoverAcrossACut has an operator recover two nodes of five, while the other three go on and judge the key "k".
@@ -71,21 +76,24 @@ func TestRecoverDuringACutKeepsTheOtherSidesVerdicts(t *testing.T) {
 	known.Bug(t, broken)
 }
 
-// Empty seeds that hear nobody see what they saw at the first start.
-func TestSecondClusterThatWasGivenRulesYields(t *testing.T) {
+// Empty seeds that hear nobody see what they saw at the first start. Once both clusters have events, neither can give way.
+func TestTwoClustersOfTheSameSeedsMarkTheirKeys(t *testing.T) {
 	t.Parallel()
 	s, seeds, rest := stageWithoutSeeds(t)
-	first := s.View().Cluster
 	s.Net.Blocked = func(from, to *Node, _ []byte) bool { return slices.Contains(rest, from) != slices.Contains(rest, to) }
 	s.startAllBut()
 	s.await(time.Minute, "the seeds have founded a cluster", seeds[0].Ready)
 	seeds[0].Do(func(c *core.Core) { c.PutRules(Rules, func(uint64, error) {}) })
 	s.Run(3 * time.Second)
+	s.ack(seeds[0], ev("theirs", "a", "s", 1))
 	s.Net.Blocked = nil
 	s.Run(time.Minute)
-	var broken error
-	if seeds[0].Core.View().Cluster != first {
-		broken = errors.New("there are two clusters after the cut has healed")
+	for n, keys := range map[*Node][2]string{rest[0]: {"k", "theirs"}, seeds[0]: {"theirs", "k"}} {
+		s.wantMonitor(n, keys[0], request.Inconclusive, 1)
+		s.ack(n, ev(keys[1], "b", "t", 1))
+		s.wantMonitor(n, keys[1], request.Inconclusive, 1)
+		if c := n.Core; c.Control().Twin() == "" || c.View().Shards[0].Resets != 1 {
+			t.Errorf("%s knows of the twin %q, after %d resets", n.Name, c.Control().Twin(), c.View().Shards[0].Resets)
+		}
 	}
-	known.Bug(t, broken)
 }

@@ -1,0 +1,57 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/control/state"
+)
+
+// twinSilence is how long a twin counts as running after it was heard.
+const twinSilence = 15 * time.Second
+
+// twin is another running cluster that has had the same seeds, and has rules too. Seeds found one if they all come back empty during a cut.
+// Each may have events that the other's keys need, and neither can give way without losing some. So both mark their keys, as after a restore.
+type twin struct {
+	addr   string
+	heard  time.Duration
+	asking bool
+}
+
+// noteSeeds records the leader's seeds in a draft once they are all members. So one node that is given another cluster's seeds makes no twin.
+func (l *leader) noteSeeds(next *state.State) {
+	if !slices.ContainsFunc(l.cfg.Seeds, func(addr string) bool { return !l.knowsAddr(addr) }) {
+		next.Seeds = xxhash.Sum64String(l.seedList())
+	}
+}
+
+// noticeTwin examines a message from another cluster.
+func (c *Control) noticeTwin(m *message) {
+	if m.Seeds == 0 || m.Seeds != c.state.Seeds || !m.Led || !m.Ruled || !c.led() || len(c.state.Rules) == 0 || c.view == nil {
+		return
+	}
+	t := &c.twin
+	if c.Twin() == "" {
+		c.log.Error("a second cluster runs with the same seeds, so both mark their keys: stop one, and start its nodes with empty data directories", "peer", m.From)
+	}
+	t.addr, t.heard = m.From, c.now
+	if m.Kind == kindRefer { // only one of the two has seeds to remind
+		c.send(kindForeign, nil, m.From)
+	}
+	if !t.asking && !slices.ContainsFunc(c.state.Histories, func(h cluster.History) bool { return h.Twin == m.Cluster }) {
+		t.asking = true
+		c.call(request{Op: opRestored, Data: codec.Uint(nil, c.LastRestore()), Twin: m.Cluster}, func(uint64, error) { t.asking = false })
+	}
+}
+
+// Twin is the address of a node of a second cluster with the same seeds, or "" if none has been heard lately.
+func (c *Control) Twin() string {
+	if c.now-c.twin.heard > twinSilence {
+		return ""
+	}
+	return c.twin.addr
+}
