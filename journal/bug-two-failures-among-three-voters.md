@@ -10,5 +10,6 @@
 
 The promises now give these limits with their reasons. `rove recover` is the operator's word that the other history is not the true one.
 
-**Tests.** This is open, and no fix was tried in code. `TestTwoOfThreeVotersAreLostWithNoOperator` has the first three parts on four simulated nodes, and `TestZonesOfThreeOneAndOneOutliveTheLargest` the last.
-Both are expected to fail: when the time for marks has passed, a lookup of the key is still unavailable.
+**Tests.** No fix was tried in code. `TestTwoEmptyVotersMayHavePassedTheirVotesOn` runs the second history of the part that looked most hopeful: the survivor sees two voters come back empty, while the group lives on among three nodes that it has never heard of.
+`TestTheLastOfThreeVotersWaitsForAnOperator` and `TestZonesOfThreeOneAndOneWaitForAnOperatorWithoutTheLargest` show what holds: no answer, the advice to recover, and a whole or marked key after that.
+`rove status` [now warns](bug-status-0-without-a-zone.md) of such zones beforehand.

@@ -1,16 +1,15 @@
 package sim
 
 import (
-	"errors"
+	"strings"
 	"testing"
 	"time"
-
-	"rove.example/rove/internal/verify/known"
 )
 
-func TestANodeJoinsAfterAllSeedsHaveLeft(t *testing.T) {
+// Nobody listens at any address that the new node knows, and no member knows its own.
+func TestANewNodeJoinsOnceAnyNodeRunsAtOneOfItsSeeds(t *testing.T) {
 	t.Parallel()
-	s, _, _ := stageWithoutSeeds(t)
+	s, seeds, rest := stageWithoutSeeds(t)
 	if guided := s.AddNode(true); !s.RunUntil(time.Minute, guided.Ready) {
 		t.Fatal("a node that was given the members' addresses did not join")
 	}
@@ -21,9 +20,13 @@ func TestANodeJoinsAfterAllSeedsHaveLeft(t *testing.T) {
 	usual.Disk, usual.seeds = Image{}, s.seeds
 	usual.Cut(false, false)
 	usual.Start()
-	var stranded error
-	if !s.RunUntil(time.Minute, usual.Ready) {
-		stranded = errors.New("a node with the cluster's usual seeds is not ready after a minute")
+	s.Run(time.Minute)
+	if why := usual.Core.Control().Why(); usual.Ready() || !strings.Contains(why, "waiting for a cluster at the seeds") {
+		t.Fatalf("a node whose seeds have left says %q", why)
 	}
-	known.Bug(t, stranded)
+	seeds[1].Start()
+	s.await(time.Minute, "the node has joined", usual.Ready)
+	if usual.Core.View().Cluster != rest[0].Core.View().Cluster {
+		t.Error("the node is in another cluster")
+	}
 }

@@ -1,28 +1,35 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
-	"rove.example/rove/internal/verify/known"
+	"rove.example/rove/internal/protocol/core"
 )
 
-// unanswered lets the time for marks pass, and says why the key "k" then has no status, if it has none.
-func (s *stage) unanswered(at *Node) error {
+// wantWaitForOperator checks that a node without most voters gives no answer about the key "k", and that a recover ends that.
+func (s *stage) wantWaitForOperator(at *Node) {
 	s.t.Helper()
 	s.Run(s.Pending + markWithin)
-	if _, err := s.lookup(at, "k"); err != nil {
-		return fmt.Errorf("the key is neither served nor marked: %w", err)
+	s.wantUnavailable(at, "k")
+	if why := at.Core.Control().Why(); !strings.Contains(why, "rove recover") {
+		s.t.Errorf("the node says %q", why)
 	}
-	return nil
+	for range 2 { // for the group, and then for the shard
+		at.Do(func(c *core.Core) { c.Control().Recover(func(error) {}) })
+		s.Run(s.Pending + markWithin)
+	}
+	if m, err := s.lookup(at, "k"); err != nil || m.Status != request.Inconclusive && m.Events != 1 {
+		s.t.Errorf("after a recover, the key is %+v (%v)", m, err)
+	}
 }
 
 // Four nodes have three voters. The one that is left can't tell a loss from a cut.
-func TestTwoOfThreeVotersAreLostWithNoOperator(t *testing.T) {
+func TestTheLastOfThreeVotersWaitsForAnOperator(t *testing.T) {
 	t.Parallel()
 	for name, fail := range map[string]func(a, b *Node){
 		"they stay away":                    func(a, b *Node) { destroy(a, b) },
@@ -44,12 +51,13 @@ func TestTwoOfThreeVotersAreLostWithNoOperator(t *testing.T) {
 			}
 			voters = slices.DeleteFunc(voters, func(n *Node) bool { return n == s.home })
 			fail(s.home, voters[0])
-			known.Bug(t, s.unanswered(voters[1]))
+			s.wantWaitForOperator(voters[1])
 		})
 	}
 }
 
-func TestZonesOfThreeOneAndOneOutliveTheLargest(t *testing.T) {
+// The three must go on without the two, so the two can't go on without the three.
+func TestZonesOfThreeOneAndOneWaitForAnOperatorWithoutTheLargest(t *testing.T) {
 	t.Parallel()
 	w := New(Options{Seed: 1, Nodes: 5, Shards: 1, Timeouts: Timeouts})
 	for i, n := range w.Nodes {
@@ -64,5 +72,5 @@ func TestZonesOfThreeOneAndOneOutliveTheLargest(t *testing.T) {
 	s.ack(s.home, ev("k", "a", "s", 1))
 	s.wantMonitor(s.Nodes[4], "k", request.Live, 1)
 	destroy(s.Nodes[:3]...)
-	known.Bug(t, s.unanswered(s.Nodes[4]))
+	s.wantWaitForOperator(s.Nodes[4])
 }
