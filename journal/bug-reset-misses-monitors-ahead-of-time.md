@@ -8,7 +8,7 @@
 
 **Fix** (`shard/settle.go`). While a shard marks new keys, every monitor that is born there has a mark. So one that has none is from before the reset, whatever its time.
 
-Two more faults showed on the way. An ended key that a reset had touched got no verdict at a lookup, although the manual says so; it now does.
+Two more faults showed on the way. An ended key that a reset had touched got no verdict at a lookup, although the manual says so; it now does, and the simulator's check allows for that one verdict.
 And a longer retention began the marking of a reset again after that had lapsed, which would now have marked live keys too. The leader therefore records that it has lapsed.
 
 **Still open.** Timeouts of those monitors are late by as long as time went back (`TestATimeoutThatBeganAfterTheVotersStoppedIsNotLate`, expected to fail). No fix was tried in code.
