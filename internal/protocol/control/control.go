@@ -241,7 +241,7 @@ func (c *Control) fail(err error) {
 	c.fatal, c.leader, c.voter.group = err, nil, nil
 }
 
-// Why says in plain words what this node waits for, or "" if all is well.
+// Why says in plain words what this node waits for or is troubled by, or "" if all is well.
 func (c *Control) Why() string {
 	switch {
 	case c.fatal != nil:
@@ -258,6 +258,8 @@ func (c *Control) Why() string {
 		return "waiting for two nodes that may hold shards"
 	case c.state.Node(c.self).State == cluster.Down:
 		return "the cluster took this node for dead, and has not yet taken it back"
+	case c.hearsTwin():
+		return fmt.Sprintf("a second cluster runs with the same seeds, at %s, so both mark their keys: %s", c.twin.addr, twinAdvice)
 	}
 	return ""
 }

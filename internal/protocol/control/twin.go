@@ -14,6 +14,8 @@ import (
 // twinSilence is how long a twin counts as running after it was heard.
 const twinSilence = 15 * time.Second
 
+const twinAdvice = "stop one of the two, and start its nodes with empty data directories"
+
 // twin is another running cluster that has had the same seeds, and has rules too. Seeds found one if they all come back empty during a cut.
 // Each may have events that the other's keys need, and neither can give way without losing some. So both mark their keys, as after a restore.
 type twin struct {
@@ -35,8 +37,8 @@ func (c *Control) noticeTwin(m *message) {
 		return
 	}
 	t := &c.twin
-	if c.Twin() == "" {
-		c.log.Error("a second cluster runs with the same seeds, so both mark their keys: stop one, and start its nodes with empty data directories", "peer", m.From)
+	if !c.hearsTwin() {
+		c.log.Error("a second cluster runs with the same seeds, so both mark their keys: "+twinAdvice, "peer", m.From)
 	}
 	t.addr, t.heard = m.From, c.now
 	if m.Kind == kindRefer { // only one of the two has seeds to remind
@@ -48,10 +50,4 @@ func (c *Control) noticeTwin(m *message) {
 	}
 }
 
-// Twin is the address of a node of a second cluster with the same seeds, or "" if none has been heard lately.
-func (c *Control) Twin() string {
-	if c.now-c.twin.heard > twinSilence {
-		return ""
-	}
-	return c.twin.addr
-}
+func (c *Control) hearsTwin() bool { return c.twin.addr != "" && c.now-c.twin.heard < twinSilence }

@@ -121,7 +121,7 @@ func (h *Host) commit(s *resident, m *monitor.Monitor, f *folding) {
 	c := &s.commit
 	s.folded = f.folded
 	*c = peerproto.Commit{
-		Base: s.version, Version: h.env.NewVersion(), Rules: s.rules, Verdicts: f.verdicts, HostTime: h.env.Now,
+		Base: s.version, Version: h.env.NewVersion(), Rules: s.rules, Verdicts: f.verdicts,
 		Ticket: uint32(s.id), Receipts: receipts(s.events[:f.folded]),
 	}
 	env.Describe(c, m)

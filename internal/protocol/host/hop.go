@@ -54,7 +54,7 @@ func (h *Host) sendHome(s *resident) {
 	switch s.phase {
 	case committing:
 		c := &s.commit
-		c.Undelegable = s.needsLease()
+		c.Undelegable, c.HostTime = s.needsLease(), h.env.Now
 		if len(c.Verdicts) > 0 {
 			h.env.Out.Rush(home)
 		}

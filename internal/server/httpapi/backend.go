@@ -78,8 +78,6 @@ type Standing struct {
 	Leader cluster.NodeID
 	// Marking is how many shards mark new keys after a reset.
 	Marking int
-	// Twin is the address of a node of a second cluster with the same seeds, or "".
-	Twin string
 }
 
 // unfit says why the node should get no events, or is "" if it should.

@@ -122,14 +122,13 @@ func problem(standing *Standing, state *schema.Cluster) string {
 	if len(down) > 10 {
 		down = append(down[:10], fmt.Sprintf("and %d more", len(down)-10))
 	}
-	add(standing.Twin != "", "A second cluster runs with the same seeds, at %s, so both mark their keys. "+
-		"Stop one, and start its nodes with empty data directories.", standing.Twin)
 	add(state.Lost > 0, "%d of %d shards have no complete copy on any running node. "+
 		"Bring the missing machines back, or run `rove recover` to go on without their data.", state.Lost, state.Shards)
 	add(state.Leader == "", "This node hears from no leader, so its picture may be old, and nodes, shards and rules can't change. "+
 		"If most of the voters (%s) are gone for good, run `rove recover`.", strings.Join(state.Voters, ", "))
 	add(state.Unavailable > state.Lost, "%d of %d shards are not serving, and their keys wait.", state.Unavailable-state.Lost, state.Shards)
 	add(!state.Ready, "This node is not ready: %s.", standing.unfit())
+	add(state.Ready && state.Leader != "" && standing.Why != "", "This node works, but %s.", standing.Why)
 	add(len(down) > 0, "Down: %s.", strings.Join(down, ", "))
 	add(state.ShardsBehind() > 0, "%d of %d shards are not fully copied.", state.ShardsBehind(), state.Shards)
 	add(standing.View.VotersBehind > 0, "%d of %d voters are down, catching up or in the wrong zone.", state.VotersBehind, max(len(state.Voters), 3))

@@ -27,3 +27,9 @@ func TestAClusterThatHangsOnAZoneIsUnderReplicated(t *testing.T) {
 	h.contains(got, `"under_replicated":1`)
 	h.contains(got, "would not outlive every zone")
 }
+
+func TestWhatTroublesAWorkingNodeIsAProblem(t *testing.T) {
+	h := start(t)
+	h.change(func(s *Standing) { s.Why = "a second cluster runs" })
+	h.contains(h.get("/v1/cluster", 200), "This node works, but a second cluster runs.")
+}

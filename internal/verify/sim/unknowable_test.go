@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -92,8 +93,8 @@ func TestTwoClustersOfTheSameSeedsMarkTheirKeys(t *testing.T) {
 		s.wantMonitor(n, keys[0], request.Inconclusive, 1)
 		s.ack(n, ev(keys[1], "b", "t", 1))
 		s.wantMonitor(n, keys[1], request.Inconclusive, 1)
-		if c := n.Core; c.Control().Twin() == "" || c.View().Shards[0].Resets != 1 {
-			t.Errorf("%s knows of the twin %q, after %d resets", n.Name, c.Control().Twin(), c.View().Shards[0].Resets)
+		if c := n.Core; !strings.Contains(c.Control().Why(), "second cluster") || c.View().Shards[0].Resets != 1 {
+			t.Errorf("%s says %q, after %d resets", n.Name, c.Control().Why(), c.View().Shards[0].Resets)
 		}
 	}
 }
