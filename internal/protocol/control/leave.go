@@ -75,11 +75,11 @@ func (c *Control) Handover() Handover {
 	}
 	switch {
 	case !h.Over:
-	case me.Holds && d.staying+d.down < minHolders:
+	case (me.Holds || me.Voter) && d.staying+d.down < minHolders:
 		h.LastNodes, h.Err = true, nil
 	case me.Holds && noTakers:
 		h.Err = errors.New("the nodes that could take its shards are down")
-	case d.shards == 0 && me.Voter && d.staying+d.down >= minHolders:
+	case d.shards == 0 && me.Voter:
 		h.Err = cmp.Or(h.Err, errors.New("it still has its vote in the control group"))
 	case d.shards == 0:
 		h.Err = nil

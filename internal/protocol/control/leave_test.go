@@ -119,3 +119,37 @@ func TestALeavingNodeWaitsForHoldersThatAreDownForAMoment(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestAClusterStartsWithoutTheDisksThatWereHandedOver(t *testing.T) {
+	for _, size := range [][2]int{{5, 3}, {3, 3}, {3, 2}, {5, 1}} {
+		w := newWorld(t, 1, size[0]+size[1], 16)
+		for _, m := range w.nodes[size[0]:] {
+			m.holds = false
+		}
+		start(w.nodes...)
+		w.settle()
+		var kept []*machine
+		for step := 0; len(w.alive()) > 0; step++ {
+			if step%50 == 0 && step/50 < len(w.nodes) {
+				w.nodes[step/50].Leave()
+			}
+			for _, m := range w.alive() {
+				if h := m.Handover(); h.Over {
+					if kill(m); h.LastNodes || h.Err != nil {
+						kept = append(kept, m)
+					}
+				}
+			}
+			if w.run(10 * ms); step > 10_000 {
+				t.Fatal("the nodes have not stopped")
+			}
+		}
+		for _, m := range w.nodes {
+			if !slices.Contains(kept, m) {
+				m.disk = nil
+			}
+		}
+		start(w.nodes...)
+		w.settle()
+	}
+}
