@@ -4,8 +4,8 @@
 
 **Cause.** Every node that was down counted as a problem until the cluster forgot it.
 
-**Fix.** It counts only while it has a seat or a vote, is expected back from a restart, or while anything lacks a copy. It is still listed as down, and the leader still pings it, which is why it is not forgotten sooner.
+**Fix.** It stops counting once a new node has joined since it went down, it has no seat or vote, is not expected back from a restart, and nothing lacks a copy. It is still listed as down, and the leader still pings it, which is why it is not forgotten sooner.
 
-**Cost.** The exit code no longer shows a dead machine that the cluster has made up for. `rove_cluster_nodes` does.
+**A first fix went too far.** It did not ask for a new node, so the status was 0 as soon as a dead node's seats had moved, and a rolling restart went on without it. An older fault test showed that.
 
-**Test.** `TestAMachineThatHasBeenReplacedIsNoProblem`, which got a problem in the answer without the fix. The lead had no script.
+**Test.** `TestAMachineThatHasBeenReplacedIsNoProblem`, which got a problem in the answer without the fix. It now also wants the problem until the new node is there, and `TestEachDeadNodeNeedsANewOneToBeReplaced` counts them.

@@ -43,6 +43,23 @@ type Node struct {
 	Avoided bool `proto:"14"`
 	// Displaced is the last incarnation that a process with another disk has followed, or 0. That disk may come back.
 	Displaced uint64 `proto:"15"`
+	// DownAfter is the highest id that had been given when the node last went down, or 0 if that is unknown.
+	DownAfter NodeID `proto:"40"`
+}
+
+// HasReplaced reports whether a working node has joined since this one went down, and one more for each that went down no earlier.
+func (v *View) HasReplaced(down *Node) bool {
+	spare := 0
+	for i := range v.Nodes {
+		switch n := &v.Nodes[i]; {
+		case n.Holds != down.Holds:
+		case n.Working() && n.ID > down.DownAfter:
+			spare++
+		case n.State == Down && n.DownAfter >= down.DownAfter:
+			spare--
+		}
+	}
+	return down.DownAfter != 0 && spare >= 0
 }
 
 // Working reports whether the node is believed to answer.

@@ -62,6 +62,9 @@ func (l *leader) setState(n *cluster.Node, s cluster.NodeState) {
 	if s == cluster.Down || n.State == cluster.Down { // a process that comes round may well stall again
 		l.lastDeath = l.now
 	}
+	if s == cluster.Down {
+		n.DownAfter = l.state.LastNode
+	}
 	n.State = s
 }
 

@@ -200,6 +200,21 @@ func TestVotersThatAreNoSeedsFindEachOtherAtNewAddresses(t *testing.T) {
 	}
 }
 
+func TestEachDeadNodeNeedsANewOneToBeReplaced(t *testing.T) {
+	w := running(t, 1, 7, 16)
+	dead := []cluster.NodeID{w.nodes[5].Self(), w.nodes[6].Self()}
+	kill(w.nodes[5:]...)
+	for added := range 3 {
+		w.run(10 * time.Second)
+		for _, id := range dead {
+			if replaced := w.newest.HasReplaced(w.newest.Node(id)); replaced != (added == 2) {
+				t.Fatalf("after %d new nodes, node %d is replaced: %v", added, id, replaced)
+			}
+		}
+		w.add().start()
+	}
+}
+
 func TestASeedReplaysTheSameHistory(t *testing.T) {
 	history := func() *world {
 		w := running(t, 11, 40, 64)

@@ -114,8 +114,9 @@ func problem(standing *Standing, state *schema.Cluster) string {
 		}
 	}
 	var down []string
-	for _, n := range state.Nodes {
-		if n.State == stateNames[cluster.Down] && (n.Seats > 0 || n.Voter || n.Restarting || state.UnderReplicated > 0) { // any other has been replaced
+	for i, n := range state.Nodes {
+		missed := n.Seats > 0 || n.Voter || n.Restarting || state.UnderReplicated > 0
+		if n.State == stateNames[cluster.Down] && (missed || !standing.View.HasReplaced(&standing.View.Nodes[i])) {
 			down = append(down, n.ID)
 		}
 	}

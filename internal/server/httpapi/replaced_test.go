@@ -10,8 +10,10 @@ import (
 func TestAMachineThatHasBeenReplacedIsNoProblem(t *testing.T) {
 	h := start(t)
 	h.change(func(s *Standing) {
-		s.View.Nodes = append(s.View.Nodes, cluster.Node{ID: 9, Name: "old", State: cluster.Down, Holds: true})
+		s.View.Nodes = append(s.View.Nodes, cluster.Node{ID: 9, Name: "old", State: cluster.Down, Holds: true, DownAfter: 9})
 	})
+	h.contains(h.get("/v1/cluster", 200), "Down: old.")
+	h.change(func(s *Standing) { s.View.Nodes = append(s.View.Nodes, cluster.Node{ID: 10, Name: "new", Holds: true}) })
 	got := h.get("/v1/cluster", 200)
 	if h.contains(got, `{"id":"old","state":"down"`); strings.Contains(got, "problem") {
 		t.Errorf("got %s", got)
