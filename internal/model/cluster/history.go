@@ -36,10 +36,20 @@ func (v *View) LastRestore() uint64 {
 // Continues reports whether the view has come from another, which lacks a restore that it has. If not, a restore gave the other up.
 func (v *View) Continues(old *View) bool {
 	n := len(old.Histories)
-	if v.Index <= old.Index || n > len(v.Histories) || n > 0 && old.Histories[n-1].ID != v.Histories[n-1].ID {
+	if v.Index <= old.Index || !v.hasHistoriesOf(old) {
 		return false
 	}
 	return !slices.ContainsFunc(v.Histories[n:], func(h History) bool { return h.From != 0 && h.From < old.Index })
+}
+
+func (v *View) hasHistoriesOf(old *View) bool {
+	n := len(old.Histories)
+	return n == 0 || n <= len(v.Histories) && old.Histories[n-1].ID == v.Histories[n-1].ID
+}
+
+// ForksFrom reports whether the view has not come from one with a lower index, although none of its gaps says so.
+func (v *View) ForksFrom(old *View) bool {
+	return !v.hasHistoriesOf(old) && !slices.ContainsFunc(v.Gaps, func(g Gap) bool { return g.After < old.Index && old.Index < g.Before })
 }
 
 // RestoredSince reports whether a restore was declared after the history with this number began.

@@ -242,6 +242,9 @@ func (c *Control) applyChange(change state.Change) error {
 		c.fail(err)
 		return err
 	}
+	if from == 0 && c.refuseGivenUp(next) {
+		return nil
+	}
 	if c.losesRules(next) {
 		c.fail(fmt.Errorf("the cluster has gone on without rules that this node has used: %w", ErrStartAgain))
 		return nil

@@ -52,6 +52,20 @@ func (c *Control) noticeDeclaration() {
 	}
 }
 
+// refuseGivenUp reports whether a state is from a history that this node's working group has given up with no word. Only a restore does that,
+// so the node declares one, unless the state is of a copy at other addresses.
+func (c *Control) refuseGivenUp(s *state.State) bool {
+	if !c.admitted || !c.led() || !s.ForksFrom(&c.state.View) {
+		return false
+	}
+	if me := s.Named(c.cfg.Name); me != nil && me.Addr == c.cfg.Addr && !c.restore.asking {
+		c.log.Error("another node has a view that this cluster has gone back from, so its disks are from a backup: declaring the restore")
+		c.restore.asking = true
+		c.DeclareRestore(c.LastRestore(), func(error) { c.restore.asking = false })
+	}
+	return true
+}
+
 // screen handles a message from another line.
 func (c *Control) screen(m *message) error {
 	switch m.Kind {
@@ -142,8 +156,9 @@ func (c *Control) examineFromBackup(m *message, s *state.State) {
 	}
 	me := s.Named(c.cfg.Name)
 	moved := me != nil && me.Addr != c.cfg.Addr
+	stranger := me == nil && !slices.ContainsFunc(s.Nodes, func(n cluster.Node) bool { return slices.Contains(c.cfg.Seeds, n.Addr) })
 	switch {
-	case m.Led && !declared && (me == nil || moved), moved && me.Working() && !slices.Contains(c.lineage, me.Incarnation):
+	case m.Led && !declared && (me == nil || moved), m.Led && stranger, moved && !slices.Contains(c.lineage, me.Incarnation):
 		c.fail(fmt.Errorf("this data directory is from a backup, but its cluster is still running, at %s. To try a backup out, give the copies another cluster key. "+
 			"To restore it, stop every node of that cluster first. To add this node to it, use an empty data directory", m.From))
 	case s.Index > c.state.Index:

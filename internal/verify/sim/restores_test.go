@@ -186,3 +186,45 @@ func TestTryingABackupOutLeavesTheLiveClusterAlone(t *testing.T) {
 		})
 	}
 }
+
+func TestACopyOfANodeThatHasLeftStaysOutOfTheLiveCluster(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 6, 4)
+	backup := s.backUpStopped()
+	s.putBackDeclared(backup)
+	s.await(time.Minute, "the cluster is whole", s.Healthy)
+	(&Workload{world: s.World}).stopMarking()
+	gone := s.Nodes[5]
+	gone.Leave()
+	s.await(time.Minute, "the node has left", func() bool { return gone.Core == nil })
+	s.ack(s.Nodes[0], ev("k", "a", "s", 1))
+	var causes []*string
+	for _, c := range s.startCopies(backup) {
+		causes = append(causes, exitOf(c))
+	}
+	s.Run(markWithin)
+	s.wantVerdicts()
+	if cause := *causes[5]; !strings.Contains(cause, "its cluster is still running") {
+		t.Errorf("the copy ends with %q", cause)
+	}
+}
+
+func TestANodeOutsideABackupShowsARestoreThatNobodyDeclared(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 4)
+	s.ack(s.home, ev("k", "a", "s", 1))
+	backup := s.backUpStopped()
+	outsider := s.AddNode(false)
+	s.Run(5 * time.Second)
+	s.ageView(200)
+	s.ack(outsider, ev("k", "b", "s", 2))
+	s.Run(3 * time.Second)
+	s.cutPower()
+	putBack(backup, s.Nodes[:5]...)
+	s.startAllBut(outsider)
+	s.Run(10 * time.Second)
+	outsider.Start()
+	s.Run(markWithin)
+	s.await(time.Minute, "the cluster is whole", s.Healthy)
+	s.wantVerdicts("k * inconclusive state_lost")
+}
