@@ -56,8 +56,8 @@ func (j *rejoin) meet(addrs ...string) {
 
 func (c *Control) onCompare(m *message, q diskQuestion) error {
 	c.voter.rejoin.meet(m.From)
-	askers := slices.DeleteFunc(c.voter.askers, func(addr string) bool { return addr == m.From })
-	c.voter.askers = append(askers[max(0, len(askers)+1-maxAskers):], m.From)
+	askers := append(slices.DeleteFunc(c.voter.askers, func(addr string) bool { return addr == m.From }), m.From)
+	c.voter.askers = askers[max(0, len(askers)-maxAskers):]
 	if c.state.Index > 0 {
 		d := c.ownDisk()
 		c.send(kindDisk, diskAnswer{q.Asker, c.appointment().ID, c.voter.logID, d.Live, d.Led, d.Leads, d.Log.Stored(), c.cfg.Name, c.lineage, c.voter.askers}, m.From)
