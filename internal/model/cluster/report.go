@@ -26,6 +26,8 @@ const (
 	Sealed
 	// Outpaced: Node, a learner, won't catch up unless commits wait for it. It becomes an acceptor, and is verified later.
 	Outpaced
+	// Whole: every keeper has all commits of earlier epochs, so no former member has a copy that counts.
+	Whole
 )
 
 // Report is repeated until the view shows its effect. It counts only in the epoch that it names.

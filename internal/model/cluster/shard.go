@@ -50,8 +50,8 @@ type Shard struct {
 	Mode  Mode   `proto:"2"`
 	// Members has the home first, then the other keepers, and then the spares.
 	Members []Member `proto:"3"`
-	// Former lists keepers that were removed since the shard was last fully
-	// copied. They keep their data, since it may hold the only copy of a state.
+	// Former lists members that were removed since a leader last found the shard
+	// Whole. They keep their data, since it may hold the only copy of a state.
 	Former []NodeID `proto:"4"`
 	// Lost means that the disks in reach may all lack a commit.
 	Lost bool `proto:"5"`

@@ -111,7 +111,7 @@ func (d *departure) count(c *Control, self cluster.NodeID) {
 	}
 }
 
-// countsOn reports whether a shard needs a node's disk: the node has a seat, or lost one before two others had the states.
+// countsOn reports whether a shard needs a node's disk: the node has a seat, or has lost one, and two others are not known to have the states.
 func countsOn(view *cluster.View, s *cluster.Shard, id cluster.NodeID) bool {
 	if s.Member(id) != nil {
 		return true
@@ -125,5 +125,5 @@ func countsOn(view *cluster.View, s *cluster.Shard, id cluster.NodeID) bool {
 			holders++
 		}
 	}
-	return holders < minHolders
+	return holders < minHolders || view.FullyCopied(s) // which its leader has yet to confirm
 }

@@ -191,6 +191,7 @@ func (m *machine) serveShards() {
 				report(cluster.Verified, m.Self(), cluster.States)
 				continue
 			}
+			whole := len(s.Former) > 0 && v.FullyCopied(s)
 			for _, seat := range s.Members {
 				peer := w.process(v, seat.Node)
 				inReach := peer != nil && !peer.paused && !w.cut[[2]*machine{m, peer}] && peer.seen.Shards[i].Epoch == s.Epoch
@@ -198,6 +199,10 @@ func (m *machine) serveShards() {
 				if inReach && copied && (seat.Has != seat.Wants || seat.Stale) {
 					report(cluster.Verified, seat.Node, seat.Wants)
 				}
+				whole = whole && (inReach || seat.Wants == cluster.Nothing)
+			}
+			if whole {
+				report(cluster.Whole, 0, 0)
 			}
 		}
 	}

@@ -52,9 +52,10 @@ func (g *Group) handleAppend(from cluster.NodeID, h Head, m *appendMessage) erro
 	}
 	if h.Kind == KindJoin {
 		g.node.RaiseWatermark(m.watermark)
-		g.join(m.role, m.origin)
+		g.takeRole(m.role, m.origin)
 	}
 	g.take(&m.batch, min(m.commit, end), m.trimTo)
+	g.reviewDemotion()
 	g.matched = max(g.matched, end)
 	g.node.acknowledge(g, from, g.matched, m.urgent)
 	if !g.following {

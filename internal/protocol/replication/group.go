@@ -73,10 +73,11 @@ type Group struct {
 
 	placement  *cluster.Shard
 	epochBegan time.Duration
-	unsealedAt time.Duration // since when there have been past epochs, and no further member has gone away
-	election   *election     // from Campaigning until Leading
-	former     *former       // while answers to it may still commit entries
-	appealedAt time.Duration // by the first appeal since the leader was last heard
+	unsealedAt time.Duration  // since when there have been past epochs, and no further member has gone away
+	election   *election      // from Campaigning until Leading
+	former     *former        // while answers to it may still commit entries
+	demotion   *cluster.Level // the role that this ballot's leader has given it, while it keeps its states
+	appealedAt time.Duration  // by the first appeal since the leader was last heard
 	inquiredAt time.Duration
 	testimony  Commit // the latest that other nodes have told it of
 	diverged   bool
@@ -130,7 +131,7 @@ func hasGoneAway(last, next *cluster.Shard) bool {
 // promise makes the member refuse earlier ballots. That needs no sync, since a new process begins a new epoch.
 func (g *Group) promise(ballot Ballot) {
 	g.stepDown()
-	g.promised, g.matched, g.following, g.appealedAt = ballot, 0, false, 0
+	g.promised, g.matched, g.following, g.appealedAt, g.demotion = ballot, 0, false, 0, nil
 }
 
 func (g *Group) stepDown() {

@@ -135,7 +135,7 @@ func (n *Node) Receive(from cluster.NodeID, h Head, r *codec.Reader) error {
 
 // acknowledge answers a leader, which may be this node, once all that was logged so far is synced.
 func (n *Node) acknowledge(g *Group, to cluster.NodeID, index uint64, urgent bool) {
-	a := unsyncedAck{n.written, g, g.log.shard, g.promised, to, urgent, ackMessage{index, g.machine.Level()}}
+	a := unsyncedAck{n.written, g, g.log.shard, g.promised, to, urgent, ackMessage{index, g.level()}}
 	if urgent {
 		n.urgentThrough = n.written
 	}

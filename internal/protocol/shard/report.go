@@ -63,6 +63,9 @@ func (st *seat) reportMembers() {
 		}
 		st.report(started)
 	}
+	if len(p.Former) > 0 && log.KeepersHaveFirst() && st.set.env.View.FullyCopied(p) {
+		st.report(cluster.Report{Kind: cluster.Whole})
+	}
 	for m := range log.Members() {
 		switch {
 		case m.Node == st.set.env.Self():

@@ -184,6 +184,9 @@ func (p *process) reports() (reports []cluster.Report) {
 			}
 			reports = append(reports, started)
 		}
+		if len(s.Former) > 0 && g.KeepersHaveFirst() && p.view.FullyCopied(s) {
+			reports = append(reports, cluster.Report{Kind: cluster.Whole, Epoch: s.Epoch})
+		}
 		for m := range g.Members() {
 			switch {
 			case m.Node == p.id:

@@ -53,6 +53,7 @@ func (f *fleet) step(rebalance bool, pass time.Duration) (copies int, changed bo
 				Apply(f.v, cluster.Report{Kind: cluster.Verified, Shard: i, Epoch: s.Epoch, Node: m.Node, Has: m.Wants}, 1)
 			}
 		}
+		Apply(f.v, cluster.Report{Kind: cluster.Whole, Shard: i, Epoch: s.Epoch}, 1)
 	}
 	return copies, changed
 }

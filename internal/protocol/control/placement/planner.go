@@ -110,6 +110,9 @@ func (p *Planner) move(s shard, want []cluster.Member, copying map[cluster.NodeI
 	if s.Mode != cluster.Normal || len(s.Past) > 0 || slices.ContainsFunc(s.Members, func(m cluster.Member) bool { return !complete(m) }) {
 		return
 	}
+	if len(s.Former) > 0 && s.view.FullyCopied(s.Shard) {
+		return // until the leader has confirmed the last step
+	}
 	missing := slices.DeleteFunc(slices.Clone(want), func(w cluster.Member) bool {
 		m := s.Member(w.Node)
 		return !isKeeper(w) || m != nil && m.Has >= w.Wants
@@ -166,11 +169,10 @@ func (p *Planner) shedSpares(s shard) {
 }
 
 // shedCrowded removes the spares of zones that have too many members, unless a quorum needs them.
-// They keep their logs until the shard is fully copied.
 func (p *Planner) shedCrowded(s shard) {
 	for i := len(s.Members) - 1; i > 0; i-- {
 		if m := s.Members[i]; !isKeeper(m) && p.zones.beside(s.Members, m.Node, cluster.Nothing) >= maxPerZone && s.count(isAcceptor) > cluster.FullQuorum {
-			s.Members, s.Former = slices.Delete(s.Members, i, i+1), append(slices.Clip(s.Former), m.Node)
+			s.Members = slices.Delete(s.Members, i, i+1)
 		}
 	}
 }

@@ -89,6 +89,8 @@ func play(t *testing.T, nodes int, script string) cluster.Shard {
 			Force(v)
 		case "started":
 			Apply(v, cluster.Report{Kind: cluster.Started, Epoch: v.Shards[0].Epoch}, 1)
+		case "whole":
+			Apply(v, cluster.Report{Kind: cluster.Whole, Epoch: v.Shards[0].Epoch}, 1)
 		case "wait":
 			now += MinGrace
 		}
@@ -120,13 +122,16 @@ func TestRepair(t *testing.T) {
 		{5, "started, started, down 1, started", "normal 2H2 1H2?- 3W1 5S0 4S0"},
 		{5, "started, started, down 1, started, wait", "normal 2H2 4H0 1H2?- 3W1 5S0 3/2345"},
 		{5, "started, started, down 1, started, wait, late 34", "normal 2H2 4H0 1H2?- 3W1 5S0 3/2345"},
-		{5, "started, started, down 1, started, wait, verified 4, started", "normal 2H2 4H2 3W1 5S0 3/2345"},
+		{5, "started, started, down 1, started, wait, verified 4, started", "normal 2H2 4H2 3W1 5S0 3/2345 [1]"},
+		{5, "started, started, down 1, started, wait, verified 4, started, started, whole", "normal 2H2 4H2 3W1 5S0"},
+		{5, "started, started, down 1, started, wait, verified 4, started, down 4, whole", "normal 2H2 4H2?- 3W1 5S0 3/2345 [1]"},
 		{5, "started, started, down 1, started, down 5, started", "normal 2H2 1H2?- 3W1 5S0- 4S0"},
-		{5, "started, started, down 5", "normal 1H2 2H2 3W1 4S0 3/12345"},
+		{5, "started, started, down 5", "normal 1H2 2H2 3W1 4S0 3/12345 [5]"},
 		{5, "started, started, down 1, started, restart 1", "normal 2H2 1H2? 3W1 5S0 4S0 3/2345"},
 		{5, "started, started, lagging 3", "normal 1H2 2H2 5W0 3W1? 4S0 3/12345"},
 		{5, "started, started, lagging 3, started, lagging 3", "normal 1H2 2H2 5W0 3W1? 4S0"},
-		{5, "started, started, lagging 3, started, verified 5, lagging 3", "normal 1H2 2H2 5W1 4S0 3S0 3/12345"},
+		{5, "started, started, lagging 3, started, verified 5, lagging 3", "normal 1H2 2H2 5W1 4S0 3/12345 [3]"},
+		{5, "started, started, lagging 3, started, verified 5, lagging 3, started, whole", "normal 1H2 2H2 5W1 4S0 3S0 3/1245"},
 		{5, "started, started, lagging 1", "normal 1H2 2H2 3W1 5S0 4S0"},
 		{5, "started, started, down 2, started, lagging 2", "normal 1H2 3H1 2H2?- 5W0 4S0 3/1345"},
 		{5, "started, started, down 12, wait, wait", "normal 3W1 1H2?- 2H2?- 5S0 4S0 3/12345"},

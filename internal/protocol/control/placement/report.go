@@ -40,6 +40,8 @@ func Apply(v *cluster.View, r cluster.Report, now time.Duration) {
 			s.replace(func(m cluster.Member) bool { return m.Away && isHolder(m) })
 		case r.Kind == cluster.Lagging && m != nil && m.Node != s.Home() && isKeeper(*m):
 			s.replaceLagging(r.Node)
+		case r.Kind == cluster.Whole && v.FullyCopied(s.Shard):
+			s.Former = nil
 		case r.Kind == cluster.Diverged:
 			s.Mode = cluster.Force
 		case r.Kind == cluster.Lost:

@@ -7,8 +7,8 @@ import (
 	"rove.example/rove/internal/model/cluster"
 )
 
-// maxFormer is how many removed keepers a shard remembers. It is twice that while only they may have the states.
-const maxFormer = 4
+// maxFormer is how many removed members a shard remembers. It is twice that while only they may have the states.
+const maxFormer = Acceptors + 1
 
 // shard is a private copy of one shard of a draft.
 type shard struct {
@@ -29,13 +29,27 @@ func edit(v *cluster.View, i int, change func(shard)) {
 	}
 	if !sameSeats(was.Members, s.Members) || was.Mode != s.Mode && was.Mode != cluster.Fresh || was.Resets != s.Resets {
 		beginEpoch(v, s, &was)
-	}
-	if len(s.Former) > 0 && v.FullyCopied(s) {
-		s.Former = nil
+		noteFormer(s, &was)
 	}
 	if slices.Equal(was.Members, s.Members) {
 		s.Members = was.Members
 	}
+}
+
+// noteFormer remembers the members that have lost their seats. A holder may have failed too lately for the view to show it, and then
+// any of them may have a commit's second copy. Only the new epoch's leader can tell that none has.
+func noteFormer(s, was *cluster.Shard) {
+	former := slices.DeleteFunc(slices.Clone(s.Former), func(id cluster.NodeID) bool { return s.Member(id) != nil })
+	for _, m := range was.Members {
+		if s.Member(m.Node) == nil && (isKeeper(m) || !m.Away) && was.Mode != cluster.Fresh && !slices.Contains(former, m.Node) {
+			former = append(former, m.Node)
+		}
+	}
+	keep := maxFormer
+	if len(s.Members) == 0 || s.Members[0].Has < cluster.States {
+		keep *= 2
+	}
+	s.Former = former[max(0, len(former)-keep):]
 }
 
 // beginEpoch ends the epoch that a shard was in. If anything can have been committed in that, it joins the past ones.
@@ -106,17 +120,4 @@ func (s shard) give(id cluster.NodeID, role cluster.Level) {
 	s.Former = slices.DeleteFunc(slices.Clone(s.Former), func(f cluster.NodeID) bool { return f == id })
 }
 
-// drop removes the matching members, and remembers the keepers among them as former ones.
-func (s shard) drop(match func(cluster.Member) bool) {
-	s.Members = slices.DeleteFunc(s.Members, func(m cluster.Member) bool {
-		if match(m) && isKeeper(m) {
-			s.Former = append(slices.Clip(s.Former), m.Node)
-		}
-		return match(m)
-	})
-	keep := maxFormer
-	if len(s.Members) == 0 || s.Members[0].Has < cluster.States {
-		keep *= 2
-	}
-	s.Former = s.Former[max(0, len(s.Former)-keep):]
-}
+func (s shard) drop(match func(cluster.Member) bool) { s.Members = slices.DeleteFunc(s.Members, match) }
