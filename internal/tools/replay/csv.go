@@ -35,6 +35,9 @@ var (
 	// timeName matches names such as start_time, createdAt and ts, and dateShape most dates that can't be read.
 	timeName  = regexp.MustCompile(`(?i:time|(^|[^a-z])(date|ts|at|when|start|end|epoch)$)|[a-z]At$`)
 	dateShape = regexp.MustCompile(`\d:\d\d(:\d\d|$| )|\d{4}\D{1,2}\d\d?\D{1,2}\d\d?(\D|$).*\d:\d\d|^\d\d?\.? \pL+\.? \d{4}$|^\d{4}年`)
+	// bareClock matches a time of day with no colons, and meridiemName the names of columns that say AM or PM.
+	bareClock    = regexp.MustCompile(`^(([01]\d|2[0-3])[0-5]\d|([01]?\d|2[0-3])[0-5]\d[0-5]\d)$`)
+	meridiemName = regexp.MustCompile(`ampm|amorpm|meridi[ae][mn]|^(day)?period$`)
 	// roundedID is what a spreadsheet makes of a long number.
 	roundedID = regexp.MustCompile(`^\d[.,]\d+E\+\d\d$`)
 )
@@ -122,6 +125,8 @@ type timeColumns struct {
 	// zone is joined behind the time, unless it is -1. The columns in zones may hold one, but were not named.
 	zone  int
 	zones zoneColumns
+	// meridiems are the columns that may say AM or PM, but were not named.
+	meridiems []int
 	// unsure counts down the rows in which to look for a time that has no usual name.
 	unsure int
 }
@@ -159,6 +164,11 @@ func (c CSV) timeColumns(h header) (t *timeColumns, err error) {
 		return t, err
 	}
 	t.name = h.names[t.column]
+	for i, name := range h.names {
+		if meridiemName.MatchString(columnKey(name)) && i != t.column && !slices.Contains(t.front, i) {
+			t.meridiems = append(t.meridiems, i)
+		}
+	}
 	if t.column == t.date {
 		t.unsure = timeSample
 	}
@@ -172,7 +182,9 @@ func (t *timeColumns) read(r row, others columns) (string, error) {
 		for _, other := range others {
 			// Beside a column that is just called date, other dates are common, but a finer time is a rival.
 			cell := r.cell(other.index)
-			if mayBeTime(other.name, cell) && (t.column < 0 || strings.Contains(cell, ":") || plainNumber.MatchString(cell) && isTime(cell)) {
+			finer := strings.Contains(cell, ":") || plainNumber.MatchString(cell) && isTime(cell) ||
+				bareClock.MatchString(cell) && strings.Contains(columnKey(other.name), "time")
+			if mayBeTime(other.name, cell) && (t.column < 0 || finer) {
 				names = append(names, other.name)
 			}
 		}
@@ -184,7 +196,20 @@ func (t *timeColumns) read(r row, others columns) (string, error) {
 	if t.column >= r.width {
 		return "", fmt.Errorf("line %d ends before the column %q: it has lost a value, or was cut short", r.line, t.name)
 	}
+	return t.join(r)
+}
+
+// join puts the time together from its columns. If a part after the first is missing, there is no time.
+func (t *timeColumns) join(r row) (string, error) {
 	text := r.cell(t.column)
+	if len(t.front) > 0 && (noValue.MatchString(text) || slices.ContainsFunc(t.front[1:], func(i int) bool { return noValue.MatchString(r.cell(i)) })) {
+		return "", nil
+	}
+	for _, i := range t.meridiems {
+		if half := columnKey(r.cell(i)); (half == "am" || half == "pm") && strings.Contains(text, ":") && !strings.HasSuffix(columnKey(text), half) {
+			return "", fmt.Errorf("line %d has %s in a column of its own: %s", r.line, r.cell(i), joinColumns)
+		}
+	}
 	if text != "" && t.zone >= 0 {
 		text = strings.TrimSpace(text + " " + r.cell(t.zone))
 	}

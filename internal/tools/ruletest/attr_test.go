@@ -2,6 +2,7 @@ package ruletest
 
 import (
 	"encoding/json"
+	"strings"
 	"testing"
 )
 
@@ -21,6 +22,14 @@ func TestAttributesReachTheRulesAsInAnEvent(t *testing.T) {
 		}
 		if got, err := json.Marshal(file.Tests[0].Events[0].Attrs); string(got) != want {
 			t.Errorf("%s became %s (%v)", written, got, err)
+		}
+	}
+}
+
+func TestAnAttributeThatYAMLWouldChangeIsRefused(t *testing.T) {
+	for _, written := range []string{`{a: 01234}`, `{a: [-010]}`, `{a: +0.1000000000000000000001}`, `{a: {b: .1000000000000000000001}}`, `{a: {1.10: x}}`, `{010: x}`} {
+		if file, err := Parse([]byte("tests: [{name: t, events: [{attrs: " + written + "}]}]")); err == nil || !strings.Contains(err.Error(), "quotes") {
+			t.Errorf("%s: got %v, %v", written, file, err)
 		}
 	}
 }

@@ -36,9 +36,9 @@ type Step struct {
 	Type   string `yaml:"type"`
 	Source string `yaml:"source"`
 	// As names the step. The default is its type.
-	As    string          `yaml:"as"`
-	After names           `yaml:"after"`
-	Attrs map[string]attr `yaml:"attrs"`
+	As    string `yaml:"as"`
+	After names  `yaml:"after"`
+	Attrs attrs  `yaml:"attrs"`
 	// Time counts for "within", as in a file of events.
 	Time string `yaml:"time"`
 	// Lost means that the event never arrives, and Dropped that a notice comes in its place.

@@ -1,0 +1,28 @@
+package replay
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func TestATimeInSeveralColumnsIsReadWholeOrRefused(t *testing.T) {
+	for _, c := range []struct{ header, row, time, want, unwanted string }{
+		{"date,time", "2026-01-05,", "date time", "", "2026-01-05T"},
+		{"date,time", "2026-01-05,NULL", "date time", "", "line 2"},
+		{"date,time", "2026-01-05,09:30", "date time", "T09:30", "line 2"},
+		{"date,entry_time", "2026-01-05,170000", "", "entry_time\"], and", "T00:00"},
+		{"date,entry_time", "2026-01-05,0930", "", "entry_time\"], and", "T00:00"},
+		{"date,lead_time", "2026-01-05,120", "", "T00:00", "line 2"},
+		{"date,amount", "2026-01-05,170000", "", "T00:00", "line 2"},
+		{"date,time,AM/PM", "2026-01-05,09:30,PM", "", "line 2", "T09:30"},
+		{"date,time,Meridiem", "2026-01-05,09:30,p.m.", "date time", "line 2", "T09:30"},
+		{"date,time,AM/PM", "2026-01-05,09:30,PM", "date time AM/PM", "T21:30", "line 2"},
+		{"date,time,role", "2026-01-05,09:30,PM", "", "T09:30", "line 2"},
+	} {
+		events, err := read(CSV{Time: strings.Fields(c.time)}, "case,activity,"+c.header+"\n1,a,"+c.row, "")
+		if got := fmt.Sprint(events, err); !strings.Contains(got, c.want) || strings.Contains(got, c.unwanted) {
+			t.Errorf("%v: got %s", c, got)
+		}
+	}
+}
