@@ -162,6 +162,10 @@ const (
 	wrongPassword    = "28P01"
 	missingPrivilege = "42501"
 	undefinedTable   = "42P01"
+	unknownDatabase  = "3D000"
+	unknownRole      = "28000"
+	// poolerRefusal is what PgBouncer gives for all of its own refusals, also those that pass.
+	poolerRefusal = "08P01"
 )
 
 // failure judges a statement's error. A missing role, database, table or privilege is a mistake in the setup only
@@ -179,10 +183,17 @@ func (t *table) failure(sql string, err error) databaseError {
 	return e
 }
 
-// state is the SQLSTATE, or empty if the server did not answer.
+// state is the SQLSTATE that PostgreSQL itself would give, or empty if the server did not answer.
 func (e databaseError) state() string {
-	if refusal, ok := errors.AsType[*pgconn.PgError](e.error); ok {
+	switch refusal, ok := errors.AsType[*pgconn.PgError](e.error); {
+	case !ok:
+		return ""
+	case refusal.Code != poolerRefusal:
 		return refusal.Code
+	case strings.HasPrefix(refusal.Message, "no such database"):
+		return unknownDatabase
+	case strings.HasPrefix(refusal.Message, "no such user"), strings.HasSuffix(refusal.Message, "authentication failed"):
+		return unknownRole // a pooler says the same of a wrong password and of a role that a restore has taken away
 	}
-	return ""
+	return poolerRefusal
 }
