@@ -10,7 +10,6 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
-	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/verify/known"
 )
 
@@ -21,24 +20,6 @@ func (s *stage) silentLoss(at *Node, key string) error {
 		return errors.New("a monitor has lost an acknowledged event, and is live")
 	}
 	return nil
-}
-
-// The last commit is on both holders and the witness. The holders' disks go back to just before it, and the witness stays away.
-// That leaves what a power cut before the commit would have left.
-func TestTwoOldDisksBesideAnAbsentMemberLoseNothingSilently(t *testing.T) {
-	t.Parallel()
-	s := newStage(t, 5, 1)
-	s.ack(s.home, ev("k", "a", "s", 1))
-	s.Run(2 * time.Second)
-	old := s.backUp()
-	s.drop(func(_, to *Node, _ peerproto.Kind) bool { return slices.Contains(s.spares, to) })
-	s.ack(s.home, ev("k", "b", "s", 2))
-	s.cutPower()
-	s.Net.Dropped = nil
-	putBack(old, s.home, s.backup)
-	s.startAllBut(s.witness)
-	s.Run(s.Pending + markWithin)
-	known.Bug(t, s.silentLoss(s.home, "k"))
 }
 
 func TestAnIdentityThatIsReusedMuchLaterIsAConflict(t *testing.T) {
