@@ -130,6 +130,23 @@ func (r *Replica) InTail(key KeyHash) bool {
 	return false
 }
 
+// Logged reports whether an entry of the tail, up to an index, writes a version of a key.
+func (r *Replica) Logged(key string, version, through uint64) bool {
+	hash := HashKey(key)
+	for i, t := range r.unapplied() {
+		if r.Applied()+uint64(i) >= through {
+			break
+		}
+		if t.key != hash {
+			continue
+		}
+		if e := r.Entry(i); e.Op == Write && e.Key == key && e.Version() == version {
+			return true
+		}
+	}
+	return false
+}
+
 // Large reports whether a state of this size, with these flags, is too large to put in the log whole with each change.
 // A second copy of it is then only on a holder.
 func Large(stateBytes int, flags peerproto.Flags) bool {

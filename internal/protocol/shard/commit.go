@@ -15,7 +15,7 @@ func (h *home) commit(host cluster.NodeID, c *peerproto.Commit) {
 	}
 	done := waiter{kind: peerproto.KindCommit, node: host, id: c.Version, ticket: c.Ticket, hash: replica.HashKey(c.Key)}
 	t := h.waitQueue(c.Key)
-	if old.Version == c.Version || t.hasServed(host, c.Version) { // sent again
+	if old.Version == c.Version || t.hasServed(host, c.Version) || h.inherits(c, &old) { // sent again
 		done.key = largeKey(c.Key, len(old.State), &old.Header)
 		if done.key == "" && !h.heldTwice(h.log.First(), "") {
 			h.restate(c.Key, &old)
@@ -44,6 +44,12 @@ func (h *home) commit(host cluster.NodeID, c *peerproto.Commit) {
 		h.endLease(t, host, c.Version)
 	}
 	h.wait(done)
+}
+
+// inherits reports whether an earlier leader accepted a commit that later ones build on, and it is not applied yet. Refusing it would
+// make its host fold again and ignore the answer, so leaders that change faster than the disks sync would answer none of a key's hosts.
+func (h *home) inherits(c *peerproto.Commit, latest *replica.Record) bool {
+	return latest.Flags&peerproto.Reborn == 0 && h.replica.Logged(c.Key, c.Version, h.log.Inherited())
 }
 
 // accept logs a commit that has passed the check. It returns the new header, and the host that the monitor has left.

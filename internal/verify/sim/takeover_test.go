@@ -42,6 +42,25 @@ func TestRoutineTakeoversStarveNoDeadlineAndNoFollower(t *testing.T) {
 	}
 }
 
+// Each leader inherits the hosts' commits, one on top of the other, and is gone before they are synced.
+func TestTakeoversThatOutpaceTheDisksStarveNoSharedKey(t *testing.T) {
+	t.Parallel()
+	s := watchedStage(t, 5)
+	s.ack(s.home, ev("k", "a", "s", 1))
+	s.SyncTime = 200 * ms
+	var answers []*answer
+	for _, host := range s.others {
+		answers = append(answers, s.submit(host, ev("k", "a", host.Name, 1)))
+		s.Run(ms)
+	}
+	answers = append(answers, s.submit(s.witness, ev("k", "a", "w", 1)))
+	s.Run(ms)
+	s.keepTakingOver(5 * ms)
+	for _, a := range answers {
+		s.expect(a, request.Acked)
+	}
+}
+
 // An election that takes a few ticks, long after its epoch began, is no news for the control group.
 func TestSlowTakeoverIsNotALostShard(t *testing.T) {
 	s := newStage(t, 5, 1)
