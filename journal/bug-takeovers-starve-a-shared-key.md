@@ -7,7 +7,7 @@
 **Cause.** A new leader knew a repeated commit only if it was the key's latest. It refused one that another host's commit had been built on. That host folded again under a new version, and so ignored the answer to the old one.
 Its new commit then did the same to the others. The memory was the simulator's own fault: a simulated disk kept every value that it had lent since its last change, and the checks read the long log of a spare again and again.
 
-**Fix.** A leader also looks for the version among the entries that it has inherited and not applied. It does not for a monitor that has lost a state, whose later versions need not build on that one. A simulated disk keeps a bounded number of values.
+**Fix.** A leader also looks for the version among the entries that it has inherited and not applied. It does not for a monitor that has lost a state, whose later versions need not build on that one. A simulated disk keeps at most 16 MiB of values.
 
 **Cost.** A new leader goes through its inherited entries for each commit, until it has applied them.
 

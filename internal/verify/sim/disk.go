@@ -36,7 +36,8 @@ type memDisk struct {
 	reading         []disk.Read
 	lastRead        disk.Read
 	lent            [][]byte // what Get has returned since the last change
-	readBytes       int      // and the size of all that it has
+	lentBytes       int
+	readBytes       int // and the size of all that it has
 
 	// onDurable, if set, is given each record once no power cut can lose it. Until then it is in volatile.
 	onDurable func(record []byte)
@@ -85,13 +86,13 @@ func (d *memDisk) AppendWAL(record []byte) disk.Position {
 	return d.written
 }
 
-// maxLent bounds the values that are kept for spoilLent. A spare's disk may be read for long with no change.
-const maxLent = 1 << 13
+// maxLentBytes bounds the values that are kept for spoilLent. A spare's disk may be read for long with no change.
+const maxLentBytes = 16 << 20
 
 func (d *memDisk) Get(space disk.Space, key string) []byte {
 	value := bytes.Clone(d.live[space][key])
-	if len(d.lent) == maxLent {
-		d.lent = slices.Delete(d.lent, 0, maxLent/2)
+	if d.lentBytes += len(value); d.lentBytes > maxLentBytes {
+		d.lent, d.lentBytes = nil, len(value)
 	}
 	d.lent, d.readBytes = append(d.lent, value), d.readBytes+len(value)
 	return value
@@ -104,7 +105,8 @@ func (d *memDisk) spoilLent() {
 			value[i] = 0xa5
 		}
 	}
-	d.lent = d.lent[:0]
+	clear(d.lent)
+	d.lent, d.lentBytes = d.lent[:0], 0
 }
 
 func (d *memDisk) Fetch(disk.Space, string) disk.Read {
