@@ -96,6 +96,9 @@ func (c *Client) open(t Token) Token {
 
 // followUnopened adds to an event's past the texts in the clock of unopenedKey.
 func (c *Client) followUnopened(past, unopened causal.Clock) causal.Clock {
+	if !slices.ContainsFunc(unopened.Latest, isUnopened) {
+		return past
+	}
 	unopened.Latest = slices.DeleteFunc(slices.Clone(unopened.Latest), func(id ID) bool { return !isUnopened(id) })
 	if idsSize(unopened.Latest) > 2*maxUnopenedBytes {
 		c.noteLoss(unopenable)
