@@ -56,6 +56,16 @@ func (k *key) addPast(id event.ID, past map[event.ID]bool) {
 	}
 }
 
+// noticeWithin is how long the control group may take to notice lost machines.
+const noticeWithin = 2 * time.Second
+
+func nodesOf(e cluster.Epoch) (ids []cluster.NodeID) {
+	for _, a := range e.Acceptors {
+		ids = append(ids, a.Node)
+	}
+	return ids
+}
+
 // expectLoss notes the fate of each key, just before these machines lose their disks.
 func (l *Workload) expectLoss(machines []*Node) {
 	w, view := l.world, l.world.View()
@@ -69,6 +79,13 @@ func (l *Workload) expectLoss(machines []*Node) {
 	mostOf := func(ids []cluster.NodeID) bool {
 		return 2*len(slices.DeleteFunc(slices.Clone(ids), lost)) <= len(ids)
 	}
+	w.After(noticeWithin, func() { // a move may seat one of them before its loss is known
+		for _, k := range l.keys {
+			if now := w.View(); now != nil && slices.ContainsFunc(now.Shards[w.ShardOf(k.name)].Past, func(e cluster.Epoch) bool { return mostOf(nodesOf(e)) }) {
+				k.fate = forsaken
+			}
+		}
+	})
 	for _, k := range l.keys {
 		s := view.Shards[w.ShardOf(k.name)]
 		held := slices.ContainsFunc(s.Members, func(m cluster.Member) bool { return m.Has == cluster.States && !lost(m.Node) })
