@@ -29,6 +29,11 @@ const (
 // callFields returns the lines of a request's streamHeader. The second names its host, for takeCallHost.
 func callFields(r *http.Request) []string { return []string{"call", "@" + cmp.Or(r.Host, r.URL.Host)} }
 
+// putsBack reports whether a caller completes a response's token with its request's. Those that name a host do.
+func putsBack(r *http.Request) bool {
+	return strings.Contains(strings.Join(r.Header.Values(streamHeader), ","), "@")
+}
+
 // takeCallHost reports whether a request was sent again by a gateway that does not say so, as a real proxy would.
 // That shows by another host or by joined lines, and such a gateway may copy lengthHeader too.
 // It blanks the host, since a handler that copies the request has the middleware to look after that field.

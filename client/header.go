@@ -95,7 +95,11 @@ func (c *Client) RequestHeader(t Token, to Audience) string {
 
 // ReplyHeader is RequestHeader for a reply, whose other headers take so many bytes. Proxies give replies less room.
 func (c *Client) ReplyHeader(t Token, to Audience, otherBytes int) string {
-	return c.text(t, to, c.headerBytes(max(replyHeaderBytes-otherBytes, minReplyTokenBytes)))
+	return c.text(t, to, c.replyBytes(otherBytes))
+}
+
+func (c *Client) replyBytes(otherBytes int) int {
+	return c.headerBytes(max(replyHeaderBytes-otherBytes, minReplyTokenBytes))
 }
 
 // Text returns a whole token as text for a message's body.
@@ -108,12 +112,15 @@ func (c *Client) headerBytes(usual int) int {
 	return cmp.Or(c.options.HeaderBytes, usual)
 }
 
-func (c *Client) text(t Token, to Audience, budget int) string {
-	fit := causal.Token.Fit
+func (c *Client) fit(t Token, to Audience, budget int) (text string, omitted int) {
 	if to == Anyone || c != nil && c.options.AlwaysSeal {
-		fit = c.sealer().Fit
+		return t.fit(c.sealer().Fit, budget)
 	}
-	text, omitted := t.fit(fit, budget)
+	return t.fit(causal.Token.Fit, budget)
+}
+
+func (c *Client) text(t Token, to Audience, budget int) string {
+	text, omitted := c.fit(t, to, budget)
 	if omitted > 0 {
 		c.forgot(fmt.Errorf("%d keys do not fit a header of %d bytes; raise HeaderBytes, or send the token in the body", omitted, budget))
 	}

@@ -76,8 +76,8 @@ func (r *reply) stampHeader(header http.Header, open bool, more Token) {
 	doubt = doubt || open && r.bypassed && header.Get(doubtHeader) != ""
 	r.open, r.sent = open, lostIf(past, doubt && !open)
 	token := r.client.withTokens(r.sent.Join(more), header.Values(HeaderName))
-	// A rove client keeps what it has sent, and a cache would give that to others. A lossy token may stand for more.
-	if r.request.Header.Get(streamHeader) != "" && !r.received.lossy() {
+	// A cache would give what the caller has sent to others. A lossy token may stand for more.
+	if putsBack(r.request) && !r.received.lossy() {
 		token = token.Since(r.received)
 	}
 	for _, name := range [...]string{HeaderName, streamHeader, doubtHeader, takenHeader, "Rove-Length", "Rove-Written"} { // two are of older clients

@@ -207,8 +207,53 @@ func TestAnOuterLayerMayAnswerOnTheMiddlewaresWriter(t *testing.T) {
 // A cache would give that past to other callers.
 func TestAResponseDoesNotEchoItsCallersPast(t *testing.T) {
 	h := newHops(t)
-	response := h.get(h.caller.Emit(t.Context(), "parcel", "P2", "cleared"), h.service(served.pay))
-	if text := response.Header.Get(client.HeaderName); shows(text, "P2") || !shows(text, "P1") {
+	var wire tokenTap
+	h.drain(fetch(h.caller.Emit(t.Context(), "parcel", "P2", "cleared"), h.caller.Transport(&wire), h.service(served.pay), nil))
+	if shows(wire.text, "P2") || !shows(wire.text, "P1") {
+		t.Errorf("the token is %q", wire.text)
+	}
+}
+
+// tokenTap notes a response's token as it comes off the wire.
+type tokenTap struct{ text string }
+
+func (t *tokenTap) RoundTrip(r *http.Request) (*http.Response, error) {
+	response, err := http.DefaultTransport.RoundTrip(r)
+	if err == nil {
+		t.text = response.Header.Get(client.HeaderName)
+	}
+	return response, err
+}
+
+func TestACallerFollowsTheStoredTokenThatItSent(t *testing.T) {
+	h, ctx := newHops(t), client.Fork(t.Context())
+	bank := h.process(client.Options{})
+	stored := http.Header{client.HeaderName: {bank.Export(bank.Emit(t.Context(), "parcel", "P1", "paid"))}}
+	h.drain(fetch(ctx, h.caller.Transport(nil), h.service(func(served) {}), stored))
+	h.release(ctx, "paid")
+}
+
+func TestACopiedHeaderHasWhatItsRequestBrought(t *testing.T) {
+	for _, forwardedFor := range []string{"10.0.0.1", "192.0.2.1"} {
+		h, ctx := newHops(t), client.Fork(t.Context())
+		origin, gateway := h.service(func(served) {}), h.process(client.Options{})
+		response := h.get(ctx, h.plain(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			paid := gateway.Emit(r.Context(), "parcel", "P1", "paid")
+			answer := fetch(paid, gateway.Transport(nil), origin, http.Header{"X-Forwarded-For": {forwardedFor}})
+			w.Header()[client.HeaderName] = answer.Header.Values(client.HeaderName)
+		})))
+		if text := response.Header.Get(client.HeaderName); shows(text, "P1") != (forwardedFor == "10.0.0.1") {
+			t.Errorf("the token for %s is %q", forwardedFor, text)
+		}
+		h.release(ctx, "paid")
+	}
+}
+
+// The second release names no host, and would not put back what was left out.
+func TestAnEarlierClientGetsItsPastBack(t *testing.T) {
+	h := newHops(t)
+	header := http.Header{"Rove-Stream": {"call"}, client.HeaderName: {h.caller.Header(h.caller.Emit(t.Context(), "parcel", "P2", "cleared"))}}
+	if text := fetch(t.Context(), http.DefaultTransport, h.service(served.pay), header).Header.Get(client.HeaderName); !shows(text, "P2") {
 		t.Errorf("the token is %q", text)
 	}
 }

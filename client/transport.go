@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptrace"
+	"strings"
 	"sync/atomic"
+
+	"rove.example/rove/internal/model/causal"
 )
 
 // Transport wraps base, or [http.DefaultTransport] if that is nil. Each request carries its context's past, and
@@ -34,7 +37,9 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if r.Header.Get("Te") == "" {
 		r.Header.Set("Te", "trailers")
 	}
-	if text := c.RequestHeader(c.withTokens(c.Past(ctx), r.Header.Values(HeaderName)), receiverOf(r)); text != "" {
+	given := c.withTokens(Token{}, r.Header.Values(HeaderName))
+	sent := given.Join(c.Past(ctx))
+	if text := c.RequestHeader(sent, receiverOf(r)); text != "" {
 		r.Header.Set(HeaderName, text)
 	}
 	response, err := t.base.RoundTrip(r)
@@ -45,6 +50,10 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	c.Absorb(ctx, response.Header.Values(HeaderName)...)
+	if response.Header.Get(streamHeader) != "" {
+		c.absorb(ctx, given)
+		c.putBack(response.Header, sent, r)
+	}
 	// An earlier answer had no token if the service has no middleware. A proxy's error does not show that.
 	if answers.Load() > 1 && (response.Header.Get(streamHeader) != "" || response.StatusCode >= http.StatusInternalServerError) {
 		c.Lose(ctx, errHiddenAnswers)
@@ -58,6 +67,27 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 		response.Body = body
 	}
 	return response, nil
+}
+
+// putBack returns to a response's token what the middleware left out because the request had it, since a gateway
+// may copy the header to a caller that lacks it. The token is sealed and bounded as that middleware would have done.
+func (c *Client) putBack(header http.Header, sent Token, r *http.Request) {
+	text := strings.Join(header.Values(HeaderName), ",")
+	added, err := c.sealer().Parse(text)
+	if err != nil || added.Lossy || sent.lossy() || sent.empty() {
+		return
+	}
+	whole := sent.expand().Clone()
+	for _, clock := range added.Clocks {
+		whole.Set(clock)
+	}
+	to := Anyone
+	if receiverOf(r) == Insiders && (text == "" || causal.IsPlain(text)) {
+		to = AudienceBehind("localhost", r.Header.Values)
+	}
+	header.Del(HeaderName)
+	text, _ = c.fit(tokenOf(whole), to, c.replyBytes(headerSize(header))) // the caller's own flow loses nothing
+	header.Set(HeaderName, text)
 }
 
 var errHiddenAnswers = errors.New("the transport below rove's has retried a request or followed a redirect, and kept an answer to itself; " +

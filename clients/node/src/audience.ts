@@ -36,7 +36,12 @@ export function audienceAt(...hosts: string[]): Audience {
  */
 export function audienceBehind({ socket, headers }: IncomingMessage): Audience {
   if (!headers[STREAM_HEADER] && (headers["sec-fetch-site"] || !isPlain(String(headers[HEADER])))) return "anyone";
-  const forwarded = [headers["x-forwarded-for"], headers["x-real-ip"], headers.forwarded].join().toLowerCase();
+  return audienceAt(socket.remoteAddress ?? "", ...forwardedHosts((name) => headers[name]));
+}
+
+/** The callers that proxies have named in a request's headers. */
+export function forwardedHosts(header: (name: string) => unknown): string[] {
+  const forwarded = ["x-forwarded-for", "x-real-ip", "forwarded"].map(header).join().toLowerCase();
   const hosts = forwarded.split(/[,; ]+/).map((field) => field.replace(/^for=/, "").replaceAll('"', ""));
-  return audienceAt(socket.remoteAddress ?? "", ...hosts.filter((host) => !host.includes("=")));
+  return hosts.filter((host) => !host.includes("="));
 }

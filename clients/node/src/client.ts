@@ -7,7 +7,7 @@ import { complete, type Options, RoveError, type Settings } from "./options.js";
 import { Sender } from "./sender.js";
 import { distinct, type Key, nameEachOther } from "./several.js";
 import { NO_ORIGIN, Strays } from "./strays.js";
-import { encode, KEY_BUDGET } from "./text.js";
+import { encode, type Fitted, isPlain, KEY_BUDGET } from "./text.js";
 import { Token } from "./token.js";
 import { noteEvent, openReplies } from "./trail.js";
 import { isUnopened, keepUnopened, MAX_UNOPENED_BYTES, UNOPENED_KEY, unopenedTexts } from "./unopened.js";
@@ -172,19 +172,35 @@ export class Client {
 
   /** `requestHeader` for a reply, whose other headers take so many bytes. Proxies give replies less room. */
   replyHeader(token: Token, to: Audience, otherBytes: number): string {
-    return this.#text(token, to, Math.max(REPLY_HEADER_BYTES - otherBytes, MIN_REPLY_TOKEN_BYTES));
+    return this.#text(token, to, replyBytes(otherBytes));
+  }
+
+  /**
+   * A reply's token with what its sender left out because the request had it, or undefined if nothing was. A gateway
+   * may copy it to a caller that lacks that. The caller's own flow loses nothing if it does not fit.
+   */
+  putBack(text: string, sent: Token, to: Audience, otherBytes: number): string | undefined {
+    const added = Token.parse(text, undefined, this.#settings.sealer);
+    if (added.lossy || sent.lossy || sent.isEmpty) return undefined;
+    const whole = Token.of([...sent.clocks.values(), ...added.clocks.values()]);
+    const budget = this.#settings.headerBytes ?? replyBytes(otherBytes);
+    return this.#fit(whole, text && !isPlain(text) ? "anyone" : to, budget).text;
   }
 
   /** `replyHeader` for a trailer, which Go's net/http reads within 4 KiB whatever `headerBytes` says. */
   replyTrailer(token: Token, to: Audience, otherBytes: number): string {
-    const room = Math.max(REPLY_HEADER_BYTES - otherBytes, MIN_REPLY_TOKEN_BYTES);
+    const room = replyBytes(otherBytes);
     return this.#text(token, to, room, room);
   }
 
-  #text(token: Token, to: Audience, usualBytes: number, mostBytes = Infinity): string {
+  #fit(token: Token, to: Audience, budget: number): Fitted {
     const { alwaysSeal, sealer } = this.#settings;
+    return token.fit(budget, alwaysSeal || to === "anyone" ? sealer : undefined);
+  }
+
+  #text(token: Token, to: Audience, usualBytes: number, mostBytes = Infinity): string {
     const headerBytes = Math.min(this.#settings.headerBytes ?? usualBytes, mostBytes);
-    const { text, omitted } = token.fit(headerBytes, alwaysSeal || to === "anyone" ? sealer : undefined);
+    const { text, omitted } = this.#fit(token, to, headerBytes);
     if (omitted > 0)
       this.#forgot(`${omitted} keys do not fit a header of ${headerBytes} bytes; send the token in the body`);
     return text;
@@ -293,4 +309,8 @@ export class Client {
 
 function joinText(text: TokenText): string {
   return [text ?? ""].flat().join();
+}
+
+function replyBytes(otherBytes: number): number {
+  return Math.max(REPLY_HEADER_BYTES - otherBytes, MIN_REPLY_TOKEN_BYTES);
 }

@@ -1,7 +1,8 @@
-import { type Audience, audienceAt } from "./audience.js";
+import { type Audience, audienceAt, forwardedHosts } from "./audience.js";
 import type { Client } from "./client.js";
 import { Exchange } from "./exchange.js";
 import { HEADER, STREAM_HEADER } from "./fields.js";
+import { sizeOf } from "./reply.js";
 
 const REDIRECTS = [301, 302, 303, 307, 308];
 const MAX_REDIRECTS = 20;
@@ -93,15 +94,34 @@ async function send(
   to: Audience,
 ): Promise<Response> {
   const headers = new Headers(init.headers);
-  const text = rove.requestHeader(rove.receive(headers.get(HEADER)).join(rove.past()), to);
+  const given = headers.get(HEADER);
+  const sent = rove.receive(given).join(rove.past());
+  const text = rove.requestHeader(sent, to);
   if (text) headers.set(HEADER, text);
   const exchange = new Exchange(rove, new URL(isRequest(input) ? input.url : String(input)).host);
   headers.set(STREAM_HEADER, exchange.name);
   if (!headers.has("te")) headers.set("te", "trailers");
   try {
-    return exchange.answered(await base(input, { ...init, headers }));
+    const response = exchange.answered(await base(input, { ...init, headers }));
+    if (!response.headers.has(STREAM_HEADER)) return response;
+    rove.absorb(given);
+    const copiedTo = to === "anyone" ? to : audienceAt(...forwardedHosts((name) => headers.get(name)));
+    const others = [...response.headers].filter(([name]) => name !== HEADER);
+    const whole = rove.putBack(response.headers.get(HEADER) ?? "", sent, copiedTo, sizeOf(others));
+    return whole ? withToken(response, whole) : response;
   } catch (error) {
     exchange.failed(error);
     throw error;
   }
+}
+
+/** Gives a response and its clones another token. The headers that fetch gives can't be changed. */
+function withToken(response: Response, text: string): Response {
+  const headers = new (response.headers.constructor as typeof Headers)(response.headers);
+  headers.set(HEADER, text);
+  const clone = response.clone.bind(response);
+  return Object.defineProperties(response, {
+    headers: { value: headers, configurable: true, writable: true },
+    clone: { value: () => withToken(clone(), text), configurable: true, writable: true },
+  });
 }

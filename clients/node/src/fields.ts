@@ -32,6 +32,11 @@ export function takeCallHost({ headers, headersDistinct }: IncomingMessage): boo
   return joined || host.toLowerCase() !== headers.host?.toLowerCase();
 }
 
+/** Whether a caller completes a response's token with its request's. Those that name a host do. */
+export function putsBack({ headers }: IncomingMessage): boolean {
+  return String(headers[STREAM_HEADER]).includes("@");
+}
+
 /** Gives 0 if a field is absent or is no length. */
 export function asLength(value: unknown): number {
   const length = Number(value);

@@ -4,6 +4,7 @@ import { type Audience, audienceBehind } from "./audience.js";
 import type { Client } from "./client.js";
 import {
   asLength,
+  putsBack,
   takeCallHost,
   DOUBT_HEADER,
   HEADER,
@@ -214,9 +215,9 @@ export class Reply {
       this.#moveLength();
     } else if (request.headers[STREAM_HEADER]) response.setHeader(STREAM_HEADER, "whole");
     const past = relayed.join(this.#sent);
-    // A rove client keeps what it has sent, and a cache would give that to others. A lossy token may stand for more.
+    // A cache would give what the caller has sent to others. A lossy token may stand for more.
     const text = rove.replyHeader(
-      request.headers[STREAM_HEADER] && !this.received.lossy ? past.since(this.received) : past,
+      putsBack(request) && !this.received.lossy ? past.since(this.received) : past,
       this.#caller,
       sizeOf(Object.entries(response.getHeaders())),
     );
@@ -263,7 +264,7 @@ export class Reply {
   }
 }
 
-function sizeOf(fields: [string, unknown][]): number {
+export function sizeOf(fields: [string, unknown][]): number {
   return fields.flatMap(([name, values]) => [values].flat().map((value) => `${name}: ${value}\r\n`)).join("").length;
 }
 

@@ -360,13 +360,48 @@ for (const [name, read] of Object.entries(partReaders)) {
 test("a response does not echo its caller's past, which a cache would give to others", async (t) => {
   const hops = await Hops.start(t);
   const url = await hops.service(({ response, pay }) => [pay(), response.end()]);
-  const response = await fork(() => {
-    hops.caller.emit("parcel", "P2", "cleared");
-    return hops.call(url);
+  let onTheWire = "";
+  const tapped = fetcher(hops.caller, async (input, init) => {
+    const response = await fetch(input, init);
+    onTheWire = response.headers.get(HEADER)!;
+    return response;
   });
-  const { clocks } = Token.parse(response.headers.get(HEADER)!);
+  await fork(() => {
+    hops.caller.emit("parcel", "P2", "cleared");
+    return tapped(url);
+  });
+  const { clocks } = Token.parse(onTheWire);
   assert.deepEqual(
     Array.from(clocks.values(), ({ key }) => key),
     ["P1"],
   );
+});
+
+test("a caller follows the stored token that it sent", async (t) => {
+  const hops = await Hops.start(t);
+  const [bank, url] = [hops.process(), await hops.service(({ response }) => response.end())];
+  const stored = fork(() => (bank.emit("parcel", "P1", "paid"), bank.export()));
+  assert.equal(await fork(() => hops.call(url, { headers: { [HEADER]: stored } }).then(() => hops.release())), "paid");
+});
+
+for (const [forwardedFor, prefix] of Object.entries({ "10.0.0.1": "r1.", "192.0.2.1": "s1." })) {
+  test(`a header that is copied for ${forwardedFor} has what its request brought`, async (t) => {
+    const hops = await Hops.start(t);
+    const [gateway, url] = [hops.process(), await hops.service(({ response }) => response.end())];
+    const response = await fork(() => {
+      gateway.emit("parcel", "P1", "paid");
+      return fetcher(gateway)(url, { headers: { "x-forwarded-for": forwardedFor } });
+    });
+    const text = response.clone().headers.get(HEADER);
+    assert.equal(text?.slice(0, 3), prefix);
+    assert.equal(await hops.caller.import(text, () => hops.release()), "paid");
+  });
+}
+
+test("an earlier client, which names no host, gets its past back", async (t) => {
+  const hops = await Hops.start(t);
+  const url = await hops.service(({ response }) => response.end());
+  const text = fork(() => (hops.caller.emit("parcel", "P2", "cleared"), hops.caller.header()));
+  const { headers } = await fetch(url, { headers: { [HEADER]: text, "rove-stream": "call" } });
+  assert.equal(Token.parse(headers.get(HEADER) ?? "").clocks.size, 1);
 });
