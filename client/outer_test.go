@@ -39,6 +39,7 @@ func TestATimeoutHandlersAnswerHasTheFlow(t *testing.T) {
 		"after a part":       {[]string{"paid"}, nil, func(s served) { write(s, 100); s.pay() }},
 		"after a flush":      {[]string{"missing"}, nil, func(s served) { s.flush(); s.pay() }},
 		"under a wrapper":    {[]string{"paid"}, func(_ *hops, inner http.Handler) http.Handler { return logged(inner) }, served.pay},
+		"around another":     {[]string{"paid"}, func(_ *hops, inner http.Handler) http.Handler { return http.TimeoutHandler(inner, 2*time.Hour, "") }, served.pay},
 		"in two middlewares": {[]string{"paid"}, func(h *hops, inner http.Handler) http.Handler { return h.process(client.Options{}).Middleware(inner) }, served.pay},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"net/http"
 	"reflect"
 	"sync"
@@ -15,6 +16,7 @@ const timeoutLead = 50 * time.Millisecond
 // start. Near the deadline the guard takes the lock that the answer needs, so that it can put the token there first.
 type timeoutGuard struct {
 	reply *reply
+	outer *timeoutGuard // of a TimeoutHandler further out, whose time ends no later
 	timer *time.Timer
 	yield func() // lets go of the lock for good, since a write needs it too
 
@@ -25,7 +27,11 @@ type timeoutGuard struct {
 }
 
 // guardTimeout returns nil unless w leads to the writer of a TimeoutHandler.
-func guardTimeout(w http.ResponseWriter, r *reply) *timeoutGuard {
+func guardTimeout(w http.ResponseWriter, r *reply) *timeoutGuard { return guardAround(w, r, nil) }
+
+// guardAround is guardTimeout outside the TimeoutHandler that made the inner context, unless that is nil.
+// It returns nil if the inner one's time ends first, since that one's answer is then passed on.
+func guardAround(w http.ResponseWriter, r *reply, inner context.Context) *timeoutGuard {
 	for reflect.TypeOf(w).String() != "*http.timeoutWriter" {
 		wrapper, ok := w.(interface{ Unwrap() http.ResponseWriter })
 		if !ok || wrapper.Unwrap() == nil {
@@ -39,11 +45,18 @@ func guardTimeout(w http.ResponseWriter, r *reply) *timeoutGuard {
 	if g.mu == nil || g.answer == nil || g.answered == nil || request == nil {
 		return nil
 	}
+	ctx, yielded := (*request).Context(), make(chan struct{})
+	deadline, _ := ctx.Deadline()
+	if inner != nil {
+		if first, _ := inner.Deadline(); first.Before(deadline) {
+			return nil
+		}
+	}
 	g.mu.Lock()
 	g.put(lostToken)
 	g.mu.Unlock()
+	g.outer = guardAround(*g.answer, r, ctx)
 
-	ctx, yielded := (*request).Context(), make(chan struct{})
 	g.yield = sync.OnceFunc(func() { close(yielded) })
 	hold := func() {
 		g.mu.Lock()
@@ -58,7 +71,7 @@ func guardTimeout(w http.ResponseWriter, r *reply) *timeoutGuard {
 			}
 		}()
 	}
-	if deadline, _ := ctx.Deadline(); time.Until(deadline) > timeoutLead {
+	if time.Until(deadline) > timeoutLead {
 		g.timer = time.AfterFunc(time.Until(deadline)-timeoutLead, hold)
 	} else {
 		hold()
@@ -89,7 +102,7 @@ func (g *timeoutGuard) put(t Token) {
 
 // beforeWrite must precede each write to the TimeoutHandler's writer. An answer after that keeps the mark.
 func (g *timeoutGuard) beforeWrite() {
-	if g != nil {
+	for ; g != nil; g = g.outer {
 		g.yield()
 	}
 }
@@ -103,6 +116,7 @@ func (g *timeoutGuard) end() {
 		g.timer.Stop()
 	}
 	g.yield()
+	g.outer.end()
 	past := g.reply.client.Past(g.reply.flow)
 	g.mu.Lock()
 	defer g.mu.Unlock()
