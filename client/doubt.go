@@ -36,6 +36,16 @@ type heldStream struct {
 	sure bool
 	// readers is the count of a [Stream]'s readers when the branch began, or 0 if no message had come.
 	readers uint64
+	// known is what a [Stream] had brought by then, which the branch's own past covers, or nil.
+	known *Token
+}
+
+// unknown returns the part of a stream's news that came after the branch began.
+func (s heldStream) unknown(news Token) Token {
+	if s.known == nil {
+		return news
+	}
+	return news.Since(*s.known)
 }
 
 // hearing says whether the running code follows what a stream has brought.
@@ -69,7 +79,10 @@ func branchOff(past Token, streams []heldStream) (_ Token, unsure []heldStream) 
 		if m := s.messages; m != nil {
 			m.shared.Store(true)
 			if m.begun.Load() {
-				begun, held.readers = append(begun, s), m.readers.Load()
+				begun, held.readers, held.known = append(begun, s), m.readers.Load(), m.heard.Load()
+				if s.hearing() == notHeard {
+					held.known = s.known
+				}
 			}
 		}
 		unsure = append(unsure, held)
@@ -94,6 +107,9 @@ func (s heldStream) addToClock(clock causal.Clock, entity, key string) causal.Cl
 	case surelyHeard:
 		return clock.Join(heard)
 	case maybeHeard:
+		if s.known != nil && slices.Equal(s.known.clock(entity, key, nil).Latest, heard.Latest) {
+			return clock
+		}
 		return mayHaveHeard(clock, heard)
 	default:
 		return clock
@@ -122,7 +138,7 @@ func withStreams(t Token, streams []heldStream) (_ Token, doubt bool) {
 		} else if hearing := s.hearing(); hearing == surelyHeard {
 			t = t.Join(*news)
 		} else if hearing == maybeHeard {
-			maybe = maybe.Join(*news)
+			maybe = maybe.Join(s.unknown(*news))
 		}
 	}
 	return t.mayHaveHeard(maybe), doubt

@@ -3,6 +3,7 @@ package rovegrpc_test
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"testing"
 
@@ -157,6 +158,33 @@ func TestAStreamCarriesOrderToALateBranch(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// A read with a timeout takes a new goroutine each time.
+func TestAWorkerIsNotMarkedForItsOwnMessage(t *testing.T) {
+	c := converse(t, func(c *conversation, stream grpc.ServerStream) error {
+		for _, key := range []string{"P0", "P1", "P2"} {
+			c.callee.Emit(stream.Context(), "parcel", key, "paid")
+			if err := stream.SendMsg(wrapperspb.String(key)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	stream := c.open()
+	var workers []context.Context
+	for range 3 {
+		aside(func() { c.receive(stream, 1) })
+		workers = append(workers, client.Fork(c.ctx))
+		if len(workers) == 2 {
+			c.caller.Emit(workers[1], "parcel", "P1", "picked")
+		}
+	}
+	c.caller.Emit(c.caller.Import(t.Context(), c.caller.Export(workers[1])), "parcel", "P1", "loaded")
+	c.caller.Emit(workers[1], "parcel", "P1", "released")
+	if past := c.pastOfRelease(); strings.Contains(past, "missing") || !strings.Contains(past, "paid") {
+		t.Errorf("the release follows %q", past)
 	}
 }
 
