@@ -213,9 +213,9 @@ export function inFlow<T>(flow: Flow | undefined, work: () => T): T {
   return flows.run(flow, work);
 }
 
-/** The causal past of the running code. */
+/** The causal past of the running code. Outside a flow it is a mark, once any event or reply has had no flow. */
 export function currentToken(): Token {
-  return flows.getStore()?.past ?? Token.empty;
+  return flows.getStore()?.past ?? (Strays.count > 0 ? Token.lost : Token.empty);
 }
 
 /** Runs `work`, and all that it awaits, in a new flow that follows the current one and `after`. */
