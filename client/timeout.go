@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"net/http"
 	"reflect"
 	"sync"
@@ -27,11 +26,11 @@ type timeoutGuard struct {
 }
 
 // guardTimeout returns nil unless w leads to the writer of a TimeoutHandler.
-func guardTimeout(w http.ResponseWriter, r *reply) *timeoutGuard { return guardAround(w, r, nil) }
+func guardTimeout(w http.ResponseWriter, r *reply) *timeoutGuard { return guardAround(nil, w, r) }
 
-// guardAround is guardTimeout outside the TimeoutHandler that made the inner context, unless that is nil.
+// guardAround is guardTimeout outside the TimeoutHandler that made the inner request, unless that is nil.
 // It returns nil if the inner one's time ends first, since that one's answer is then passed on.
-func guardAround(w http.ResponseWriter, r *reply, inner context.Context) *timeoutGuard {
+func guardAround(inner *http.Request, w http.ResponseWriter, r *reply) *timeoutGuard {
 	for reflect.TypeOf(w).String() != "*http.timeoutWriter" {
 		wrapper, ok := w.(interface{ Unwrap() http.ResponseWriter })
 		if !ok || wrapper.Unwrap() == nil {
@@ -48,14 +47,14 @@ func guardAround(w http.ResponseWriter, r *reply, inner context.Context) *timeou
 	ctx, yielded := (*request).Context(), make(chan struct{})
 	deadline, _ := ctx.Deadline()
 	if inner != nil {
-		if first, _ := inner.Deadline(); first.Before(deadline) {
+		if first, _ := inner.Context().Deadline(); first.Before(deadline) {
 			return nil
 		}
 	}
 	g.mu.Lock()
 	g.put(lostToken)
 	g.mu.Unlock()
-	g.outer = guardAround(*g.answer, r, ctx)
+	g.outer = guardAround(*request, *g.answer, r)
 
 	g.yield = sync.OnceFunc(func() { close(yielded) })
 	hold := func() {
