@@ -10,8 +10,10 @@ Found by a tester of the clients.
 
 The first version marked a gateway that emits at the last chunk, in `TestCrossingsBetweenLanguages`, since a body closes only at a further read. So a loop over a stream's body now reads one chunk ahead.
 
+A reviewer of the clients then showed that two `pipeThrough` calls, as for server-sent events, have room for the rest of a short body. 10 of 10 races were still satisfied. So the last of such pipes has to be drained too, and those 10 are now inconclusive. `Readable.fromWeb` and `pipeTo` fill a buffer that the client is not shown, so there the trailer counts once that buffer has everything.
+
 **Cost.** A loop holds one more chunk. Code that uses `getReader` is marked until it has read the end.
 
-**Test.** Three tests "... after a part marks its reader" in `clients/node/test/edges.test.ts` failed without the fix.
+**Test.** Four tests "... after a part marks its reader" in `clients/node/test/edges.test.ts` failed without the fix.
 
 **Rerun.** All 10 were inconclusive.

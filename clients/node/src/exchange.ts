@@ -142,18 +142,30 @@ function watched(response: Response, stream: Stream, headers: Headers): Response
   return response;
 }
 
-/** A body that is cancelled unread counts as used, but has told nothing. One that is cancelled later looks drained. */
+/** A body that is cancelled unread counts as used, but has told nothing. */
 function watchCancel(response: Response, stream: Stream): void {
   const { body } = response;
   if (!body?.cancel) return; // another fetch's body may be a stream of Node's own
+  watchReading(body, stream, () => {
+    if (!response.bodyUsed) stream.responses.delete(response);
+  });
+}
+
+/** A body looks drained once it is cancelled, or once the pipes behind it have room for the rest. */
+function watchReading(body: ReadableStream, stream: Stream, onCancel?: () => void): ReadableStream {
   const cuts = (end: () => object): object => {
     if (isReadable(body as unknown as Readable)) stream.cutShort.add(body);
     return end();
   };
   intercept(body, "cancel", (cancel) => {
     if (body.locked) return cancel(); // it fails
-    if (!response.bodyUsed) stream.responses.delete(response);
+    onCancel?.();
     return cuts(cancel);
+  });
+  intercept(body, "pipeThrough", (pipeThrough) => {
+    const outlet = watchReading(pipeThrough() as ReadableStream, stream);
+    stream.outlets.set(body, outlet);
+    return outlet;
   });
   intercept(body, "getReader", (getReader) => intercept(getReader(), "cancel", cuts));
   for (const name of ["values", Symbol.asyncIterator]) {
@@ -162,6 +174,7 @@ function watchCancel(response: Response, stream: Stream): void {
       return keepsOpen ? values() : readAhead(body, stream);
     });
   }
+  return body;
 }
 
 /** Iterates a body one chunk ahead, since only a further read shows that a chunk was the last. */

@@ -28,6 +28,8 @@ export class Stream {
   arrived: Token | undefined;
   /** The bodies that were cancelled after a part, or that a loop has yet to finish. */
   readonly cutShort = new WeakSet<object>();
+  /** Where each body that is piped through a transform comes out. */
+  readonly outlets = new WeakMap<object, ReadableStream>();
   /** It is known which flow reads it, so no other does. */
   claimed = false;
 
@@ -44,7 +46,9 @@ export class Stream {
 
   #isDrained(body: ReadableStream): boolean {
     const stream = body as unknown as Readable; // these calls take a web stream too
-    return !isReadable(stream) && !isErrored(stream) && !this.cutShort.has(body);
+    if (isReadable(stream) || isErrored(stream) || this.cutShort.has(body)) return false;
+    const outlet = this.outlets.get(body);
+    return !outlet || this.#isDrained(outlet);
   }
 
   /** Whether a flow may know what has been read. */

@@ -329,6 +329,11 @@ const partReaders: Record<string, (body: ReadableStream<Uint8Array>, pause: () =
     await reader.read().then(pause);
     await reader.cancel();
   },
+  async "waits in its pipes"(body, pause) {
+    const roomy = new TransformStream({}, {}, { highWaterMark: 8 });
+    await body.pipeThrough(new TextDecoderStream()).pipeThrough(roomy).getReader().read().then(pause);
+    await sleep(20); // the pipes take the rest
+  },
   async "is left by its loop"(body, pause) {
     for await (const _ of body) return await pause();
   },
@@ -404,4 +409,15 @@ test("an earlier client, which names no host, gets its past back", async (t) => 
   const text = fork(() => (hops.caller.emit("parcel", "P2", "cleared"), hops.caller.header()));
   const { headers } = await fetch(url, { headers: { [HEADER]: text, "rove-stream": "call" } });
   assert.equal(Token.parse(headers.get(HEADER) ?? "").clocks.size, 1);
+});
+
+test("a stream that is read to the end of its pipes carries order", async (t) => {
+  const hops = await Hops.start(t);
+  const url = await hops.service(({ response, pay }) => [response.flushHeaders(), pay(), response.end("paid")]);
+  const past = await fork(async () => {
+    const { body } = await hops.call(url);
+    for await (const _ of body!.pipeThrough(new TextDecoderStream()).pipeThrough(new TransformStream()));
+    return hops.release();
+  });
+  assert.equal(past, "paid");
 });
