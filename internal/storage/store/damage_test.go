@@ -40,6 +40,7 @@ func TestDamageIsRefusedByName(t *testing.T) {
 	w.store.awaitCheckpoint()
 	w.store.Checkpoint()
 	w.store.awaitCheckpoint()
+	w.store.wal.syncer.vouch() // or its empty frame might come at start, whose padding no checksum covers
 	last, start := w.store.last, w.store.wal.head.Load()
 	w.store.AppendWAL(change{serial: len(w.history) + 1, value: make([]byte, 100_000)}.encode())
 	if err := w.store.Close(); err != nil {

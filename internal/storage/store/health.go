@@ -9,7 +9,8 @@ type health struct {
 	cause     error
 	failed    chan struct{} // closed once cause is set
 	wedgeOnce sync.Once
-	wedged    chan struct{} // closed when Pebble has given up, and calls into it may never return
+	wedged    chan struct{}  // closed when Pebble has given up, and calls into it may never return
+	calls     sync.WaitGroup // into Pebble, abandoned ones included
 }
 
 func newHealth(report func(error)) *health {
@@ -41,7 +42,21 @@ func (h *health) err() error {
 // guard runs a call into Pebble, and abandons it if Pebble gives up.
 func (h *health) guard(call func() error) error {
 	done := make(chan error, 1)
-	go func() { done <- call() }()
+	h.calls.Go(func() { done <- call() })
+	return h.await(done)
+}
+
+// guardLast is guard for the call that closes Pebble. An abandoned call may go on, and would panic after that.
+func (h *health) guardLast(call func() error) error {
+	done := make(chan error, 1)
+	go func() {
+		h.calls.Wait()
+		done <- call()
+	}()
+	return h.await(done)
+}
+
+func (h *health) await(done <-chan error) error {
 	select {
 	case err := <-done:
 		return err

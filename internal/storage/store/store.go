@@ -269,7 +269,7 @@ func (s *Store) Close() error {
 	}
 	var err error
 	if s.cold != nil {
-		err = s.health.guard(func() error {
+		err = s.health.guardLast(func() error {
 			s.fetches.stop()
 			return s.cold.close()
 		})

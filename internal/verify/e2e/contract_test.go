@@ -1,9 +1,14 @@
 package e2e
 
 import (
+	"cmp"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"rove.example/rove/internal/tools/local"
 )
@@ -27,7 +32,9 @@ func TestSlowFoldEndsOnABusyKey(t *testing.T) {
 	const pairs = 3000
 	u := newUser(t)
 	c := u.cluster(local.Options{Nodes: 3, Args: []string{"--pending-timeout", "10m"}})
-	u.run(0, "entity: f\nrules:\n- {name: r, when: t as t, require: x as x, where: string(t.path + x.path) == x.path}\n", "rules", "put", "--remove-entities", "-")
+	rules := filepath.Join(t.TempDir(), "rules.yaml")
+	u.must(os.WriteFile(rules, []byte("entity: f\nrules:\n- {name: r, when: t as t, require: x as x, where: string(t.path + x.path) == x.path}\n"), 0o600))
+	u.run(0, "", "rules", "put", "--remove-entities", rules)
 	line := func(eventType, source string, seq int) string {
 		return fmt.Sprintf(`{"entity":"f","key":"k","type":%q,"source":%q,"seq":%d,"attrs":{"path":"/%d/"}}`+"\n", eventType, source, seq, seq)
 	}
@@ -37,13 +44,23 @@ func TestSlowFoldEndsOnABusyKey(t *testing.T) {
 	}
 	u.run(0, waiting.String(), "emit", "--url", c.Nodes[0].URL)
 
+	// The fold is seconds of sheer work. On a machine where that alone takes long, it may take three times as long as in a file.
+	check := u.command(t.Context(), "check", "--rules", rules, "-")
+	check.Stdin = strings.NewReader(line("x", "s", 1) + waiting.String())
+	began, inAFile := time.Now(), atomic.Int64{}
+	go func() {
+		_ = check.Run() // it exits 1, for the violations
+		inAFile.Store(int64(time.Since(began)))
+	}()
+	limit := func() time.Duration { return max(patience, 3*cmp.Or(time.Duration(inAFile.Load()), time.Since(began))) }
+
 	slow, other := make(chan error, 1), c.Nodes[1].Client()
 	go func() {
 		_, err := c.Nodes[0].Client().Send(t.Context(), []byte(line("x", "s", 1)))
 		slow <- err
 	}()
 	seq := 0
-	u.eventually("the slow event is acknowledged", func() bool {
+	u.within(limit, "the slow event is acknowledged", func() bool {
 		seq++
 		_, err := other.Send(t.Context(), []byte(line("chat", "c", seq)))
 		u.must(err)
