@@ -162,8 +162,9 @@ func (s *span) merge(other *span) {
 		s.parent = other.parent
 	}
 	s.attrs, s.links = joinValues(other.attrs, s.attrs), append(s.links, other.links...)
+	own := s.marks // two of the other's may differ only in their attributes
 	for _, m := range other.marks {
-		if !slices.ContainsFunc(s.marks, func(known mark) bool { return known.name == m.name && known.at.Equal(m.at) }) {
+		if !slices.ContainsFunc(own, func(known mark) bool { return known.name == m.name && known.at.Equal(m.at) }) {
 			s.marks = append(s.marks, m)
 		}
 	}

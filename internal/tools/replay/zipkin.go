@@ -41,7 +41,9 @@ func (z zipkinSpan) span() *span {
 		s.end = (z.Timestamp + *z.Duration).time(time.Microsecond)
 	}
 	for _, a := range z.Annotations {
-		s.marks = append(s.marks, mark{name: a.Value, at: a.Timestamp.time(time.Microsecond)})
+		name, attrs, lostParts := readAnnotation(a.Value)
+		s.marks = append(s.marks, mark{name, a.Timestamp.time(time.Microsecond), attrs})
+		s.lostParts = s.lostParts || lostParts
 	}
 	return s
 }
