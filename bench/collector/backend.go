@@ -48,6 +48,7 @@ func (b *backend) Subscribe(_ string, wanted request.Selection) (httpapi.Subscri
 }
 
 func (*backend) Confirm(context.Context) error                                { return nil }
+func (*backend) ConfirmForEvents(context.Context) error                       { return nil }
 func (*backend) Hold(context.Context, string, cluster.Part) error             { return nil }
 func (*backend) AddSeen(context.Context, []string) error                      { return nil }
 func (*backend) Handle(string, func(context.Context, []byte) ([]byte, error)) {}

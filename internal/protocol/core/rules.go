@@ -17,6 +17,8 @@ const putWaitsFor = time.Second
 type rulesWaiter struct {
 	until time.Duration
 	done  func()
+	// eventsSince is when the events arrived that wait for the call, or 0 if none do.
+	eventsSince time.Duration
 }
 
 // Rules returns the newest rules that this node has compiled, or nil.
@@ -56,15 +58,21 @@ func (c *Core) onceInForce(done func(version uint64, err error)) func(uint64, er
 			return
 		}
 		c.calls.Barrier(version, func(err error) {
-			c.afterRules = append(c.afterRules, rulesWaiter{c.now + putWaitsFor, func() { done(version, err) }})
+			c.afterRules = append(c.afterRules, rulesWaiter{until: c.now + putWaitsFor, done: func() { done(version, err) }})
 		})
 	}
 }
 
 // Confirm calls done once View and Rules are at least as new as all that was committed before this call.
-func (c *Core) Confirm(done func(error)) {
+func (c *Core) Confirm(done func(error)) { c.confirm(0, done) }
+
+// ConfirmForEvents is Confirm for events whose entity Rules lacks. Another node may have compiled it already,
+// so no deadline that they came in time for fires while this one does.
+func (c *Core) ConfirmForEvents(done func(error)) { c.confirm(c.env.Now, done) }
+
+func (c *Core) confirm(eventsSince time.Duration, done func(error)) {
 	c.control.Confirm(func(err error) {
-		c.afterRules = append(c.afterRules, rulesWaiter{math.MaxInt64, func() { done(err) }})
+		c.afterRules = append(c.afterRules, rulesWaiter{math.MaxInt64, func() { done(err) }, eventsSince})
 	})
 }
 
@@ -84,6 +92,9 @@ func (c *Core) noticeRules() {
 	for _, w := range waiters {
 		if compiling && c.now < w.until {
 			c.afterRules = append(c.afterRules, w)
+			if w.eventsSince != 0 && !c.halted() {
+				c.host.ReportUncompiled(w.eventsSince)
+			}
 		} else {
 			w.done()
 		}

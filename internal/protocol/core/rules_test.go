@@ -6,6 +6,7 @@ import (
 
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
 )
 
 // outcome is the Sink of one event.
@@ -44,5 +45,47 @@ func TestANodeWorksOnWhileRulesCompile(t *testing.T) {
 	c.run(time.Second, c.nodes)
 	if !birth.acked || !stored || !confirmed || node.Peek().Rules().Entity("parcel").Rules[0].Name != "r" {
 		t.Errorf("afterwards: new key %v, stored %v, confirmed %v", birth.acked, stored, confirmed)
+	}
+}
+
+func TestADeadlineWaitsForEventsWhoseEntityANodeStillCompiles(t *testing.T) {
+	c := newTrio(t)
+	fast, slow := c.nodes[0], c.nodes[1]
+	var compilations []func()
+	slow.Peek().env.Aside = func(work, done func()) { compilations = append(compilations, work, done) }
+	fast.Enter().PutRules("entity: order\nrules: [{name: r, when: held, expect: freed, within: 1s}]\n", func(_ uint64, err error) { c.must(err) })
+	c.run(time.Second, c.nodes)
+	submit := func(node *member, keys, eventType string, seq uint64) {
+		for _, key := range keys {
+			e := event.Event{Entity: "order", Key: string(key), Type: eventType, ID: event.ID{Source: "s", Seq: seq}}
+			node.Enter().Submit(request.Batch{Sink: &outcome{}, Events: []event.Event{e}})
+		}
+	}
+	const answered, unanswered = "abcdefghijkl", "z"
+	submit(fast, answered+unanswered, "held", 1)
+	c.run(500*time.Millisecond, c.nodes)
+
+	slow.Enter().ConfirmForEvents(func(err error) {
+		c.must(err)
+		submit(slow, answered, "freed", 2)
+	})
+	c.run(15*time.Second, c.nodes)
+	for _, step := range compilations {
+		step()
+	}
+	c.run(5*time.Second, c.nodes)
+
+	got := map[verdict.Outcome]int{}
+	for _, key := range answered + unanswered {
+		fast.Enter().Calls().Lookup("order", string(key), func(m request.Monitor, err error) {
+			c.must(err)
+			for _, v := range m.Verdicts {
+				got[v.Outcome]++
+			}
+		})
+	}
+	c.run(time.Second, c.nodes)
+	if got[verdict.Satisfied] != len(answered) || got[verdict.Inconclusive] != len(unanswered) {
+		t.Errorf("the verdicts are %v", got)
 	}
 }

@@ -21,6 +21,7 @@ const queuedFor = limits.DeadlineSlack - 2*limits.Tick
 type reports struct {
 	renewedAt time.Duration
 	queueAt   time.Duration                    // when the events that wait for a place were last reported
+	rulesAt   time.Duration                    // and those that wait for their entity's rules
 	named     int                              // since the last renewal
 	unnamed   map[cluster.NodeID]time.Duration // by home, when the oldest event arrived that no report has named
 }
@@ -54,6 +55,21 @@ func (h *Host) ReportHeld() {
 	if now-r.queueAt >= limits.HeldRenewal && h.coverQueue() || now-r.renewedAt >= limits.HeldRenewal {
 		h.reportUnnamed()
 		r.renewedAt, r.named, r.unnamed = now, 0, nil
+	}
+}
+
+// ReportUncompiled tells every home of events that can't be submitted until the newest rules are compiled. It is due again and again until then, for the oldest first.
+func (h *Host) ReportUncompiled(since time.Duration) {
+	r, now := &h.reminders.reports, h.env.Now
+	if now-since < queuedFor || now-r.rulesAt < limits.HeldRenewal {
+		return
+	}
+	r.rulesAt = now
+	m := peerproto.Held{Since: since}
+	for i := range h.env.View.Nodes {
+		if n := &h.env.View.Nodes[i]; n.Working() {
+			h.env.Out.Send(n.ID, m.Append(h.env.Out.Scratch(), peerproto.Route{}))
+		}
 	}
 }
 

@@ -19,6 +19,8 @@ type Backend interface {
 	Standing() *Standing
 	// Confirm returns once Standing reflects every change made before the call.
 	Confirm(ctx context.Context) error
+	// ConfirmForEvents also holds deadlines back for the events that wait for it.
+	ConfirmForEvents(ctx context.Context) error
 
 	// Submit hands events to the core, and returns at once. The caller bounds how many are unanswered.
 	Submit(batch request.Batch)

@@ -78,7 +78,7 @@ func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *ingest.Body)
 		p.Pass()
 		ctx, cancel := context.WithDeadline(r.Context(), deadline)
 		defer cancel()
-		if standing, err = s.confirmed(ctx); err == nil {
+		if standing, err = s.confirmed(ctx, s.backend.ConfirmForEvents); err == nil {
 			if i := firstUnknown(standing, p.Events); i >= 0 {
 				err = lineRefusal(schema.UnknownEntity, p.Lines[i], ingest.NoRules(p.Events[i].Entity))
 			}
@@ -106,8 +106,8 @@ func takeIn(ctx context.Context, p *ingest.Body, timeout time.Duration) error {
 }
 
 // confirmed returns a standing that is fit to say that an entity has no rules.
-func (s *Server) confirmed(ctx context.Context) (*Standing, error) {
-	if err := s.backend.Confirm(ctx); err != nil {
+func (s *Server) confirmed(ctx context.Context, confirm func(context.Context) error) (*Standing, error) {
+	if err := confirm(ctx); err != nil {
 		return nil, fmt.Errorf("this node can't confirm that it has the newest rules: %w", err)
 	}
 	standing := s.backend.Standing()

@@ -88,6 +88,8 @@ func (f *fake) Confirm(ctx context.Context) error {
 	return confirm()
 }
 
+func (f *fake) ConfirmForEvents(ctx context.Context) error { return f.Confirm(ctx) }
+
 // backedUp is the quota while the fake is behind.
 var backedUp = request.Quota{Own: 100, Fresh: 1}
 

@@ -81,7 +81,7 @@ func readRules(w http.ResponseWriter, r *http.Request) ([]byte, *rules.Set, erro
 }
 
 func (s *Server) getRules(w http.ResponseWriter, r *http.Request) {
-	standing, err := s.confirmed(r.Context())
+	standing, err := s.confirmed(r.Context(), s.backend.Confirm)
 	if err == nil && len(standing.View.Rules) == 0 {
 		err = refusal(schema.NotFound, "the cluster has no rules yet")
 	}
@@ -164,7 +164,7 @@ func (s *Server) postWithdraw(c *change) (any, error) {
 
 // findRule fails unless some version has the rule, so that a typing error does not pass for a withdrawal.
 func (s *Server) findRule(ctx context.Context, entity, name string) error {
-	standing, err := s.confirmed(ctx)
+	standing, err := s.confirmed(ctx, s.backend.Confirm)
 	if err != nil {
 		return err
 	}

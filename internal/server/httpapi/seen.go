@@ -60,48 +60,59 @@ type seenTypes struct {
 	unposted []string
 }
 
-// watchList holds the types that one standing had not seen: by entity, by type, whether one has come since.
+// watchList has a flag for each type of one standing's rules, which says that an event of it has come since.
+// It is made on the way of events that no home knows of yet, so it must take no work for each type: deadlines would fire meanwhile.
 type watchList struct {
 	rules *rules.Set
 	seen  int
-	types map[string]map[string]*atomic.Bool
+	first []int // by entity, where its types begin in came
+	came  []atomic.Bool
 }
 
 func newSeenTypes() *seenTypes { return &seenTypes{wake: make(chan struct{}, 1)} }
 
 func newWatchList(standing *Standing) *watchList {
-	list := &watchList{rules: standing.Rules, seen: len(standing.View.Seen), types: map[string]map[string]*atomic.Bool{}}
-	for _, rule := range describeRules(standing) {
-		for _, eventType := range rule.UnseenTypes {
-			if list.types[rule.Entity] == nil {
-				list.types[rule.Entity] = map[string]*atomic.Bool{}
-			}
-			list.types[rule.Entity][eventType] = new(atomic.Bool)
-		}
+	list := &watchList{rules: standing.Rules, seen: len(standing.View.Seen)}
+	types := 0
+	for _, entity := range standing.Rules.Entities() {
+		list.first, types = append(list.first, types), types+len(entity.Types)
 	}
+	list.came = make([]atomic.Bool, types)
 	return list
 }
 
-// notice costs one map lookup an event while some type is unseen, and nothing after that.
 func (s *seenTypes) notice(standing *Standing, events []event.Event) {
 	list := s.watch.Load()
 	if list == nil || list.rules != standing.Rules || list.seen != len(standing.View.Seen) {
 		list = newWatchList(standing)
 		s.watch.Store(list)
 	}
-	if len(list.types) == 0 {
-		return
-	}
-	var types map[string]*atomic.Bool
+	var entity *rules.Entity
 	for i := range events {
 		e := &events[i]
 		if i == 0 || e.Entity != events[i-1].Entity {
-			types = list.types[e.Entity]
+			entity = list.rules.Entity(e.Entity)
 		}
-		if came := types[e.Type]; came != nil && !e.Dropped && !came.Load() && !came.Swap(true) {
-			s.add(seenName(e.Entity, e.Type))
+		if entity == nil || e.Dropped {
+			continue
+		}
+		if t := entity.Type(e.Type); t != nil && list.isFirst(entity, t) && isNamed(t) {
+			if name := seenName(entity.Name, t.Name); !standing.View.HasSeen(name) {
+				s.add(name)
+			}
 		}
 	}
+}
+
+// isFirst reports true once for each type.
+func (l *watchList) isFirst(entity *rules.Entity, t *rules.Type) bool {
+	came := &l.came[l.first[entity.Index]+t.Index]
+	return !came.Load() && !came.Swap(true)
+}
+
+// isNamed reports whether some rule spells a type out.
+func isNamed(t *rules.Type) bool {
+	return slices.ContainsFunc(t.Roles, func(role *rules.Role) bool { return !role.Term.Any || slices.Contains(role.Term.Types, t.Name) })
 }
 
 func (s *seenTypes) add(names ...string) {

@@ -87,7 +87,7 @@ func (n streamNode) Rules() (*rules.Set, error) {
 
 // ConfirmedRules implements ingest.Node.
 func (n streamNode) ConfirmedRules(ctx context.Context) (*rules.Set, error) {
-	standing, err := n.server.confirmed(ctx)
+	standing, err := n.server.confirmed(ctx, n.ConfirmForEvents)
 	if err != nil {
 		return nil, err
 	}

@@ -50,6 +50,11 @@ func (n *node) Confirm(ctx context.Context) error {
 	return n.command(ctx, func(done func(error)) { n.core.Enter().Confirm(done) })
 }
 
+// ConfirmForEvents implements httpapi.Backend.
+func (n *node) ConfirmForEvents(ctx context.Context) error {
+	return n.command(ctx, func(done func(error)) { n.core.Enter().ConfirmForEvents(done) })
+}
+
 // Hurry implements httpapi.Backend.
 func (n *node) Hurry() { n.poller.Post(func() { n.core.Enter().Hurry() }) }
 
