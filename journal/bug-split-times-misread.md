@@ -15,3 +15,6 @@
 **Cost.** A duration of four to six digits in a column such as `lead_time`, beside `date`, needs `--time date`.
 
 **Test.** `TestATimeInSeveralColumnsIsReadWholeOrRefused` failed in six rows without the fix. The tester's script now holds, and so does its control.
+
+**The fix had two bugs,** which a reviewer found by comparing with `160ee38`. A correct time of 24 hours beside a column of AM and PM was refused, and no flag got past that. And a row with `21:30` and an empty AM or PM lost its time in silence.
+Now only an AM or PM that would change the hour is refused, and a row has no time only if it lacks the time of day. Four more rows of the test failed without that.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -38,6 +39,9 @@ var (
 	// bareClock matches a time of day with no colons, and meridiemName the names of columns that say AM or PM.
 	bareClock    = regexp.MustCompile(`^(([01]\d|2[0-3])[0-5]\d|([01]?\d|2[0-3])[0-5]\d[0-5]\d)$`)
 	meridiemName = regexp.MustCompile(`ampm|amorpm|meridi[ae][mn]|^(day)?period$`)
+	// hasClock finds a time of day, and clockHour its hour, unless a T shows that it counts to 24.
+	hasClock  = regexp.MustCompile(`(^|[^+-]\b|T)\d\d?:\d\d`)
+	clockHour = regexp.MustCompile(`^(?:[^:]*[^\d:T])?(\d\d?):\d\d`)
 	// roundedID is what a spreadsheet makes of a long number.
 	roundedID = regexp.MustCompile(`^\d[.,]\d+E\+\d\d$`)
 )
@@ -199,14 +203,14 @@ func (t *timeColumns) read(r row, others columns) (string, error) {
 	return t.join(r)
 }
 
-// join puts the time together from its columns. If a part after the first is missing, there is no time.
+// join puts the time together from its columns. If a part after the first is missing, and no other has the time of day, there is no time.
 func (t *timeColumns) join(r row) (string, error) {
 	text := r.cell(t.column)
-	if len(t.front) > 0 && (noValue.MatchString(text) || slices.ContainsFunc(t.front[1:], func(i int) bool { return noValue.MatchString(r.cell(i)) })) {
+	if len(t.front) > 0 && t.lacksClock(r) {
 		return "", nil
 	}
 	for _, i := range t.meridiems {
-		if half := columnKey(r.cell(i)); (half == "am" || half == "pm") && strings.Contains(text, ":") && !strings.HasSuffix(columnKey(text), half) {
+		if half := columnKey(r.cell(i)); changesHour(half, text) && !strings.HasSuffix(columnKey(text), half) {
 			return "", fmt.Errorf("line %d has %s in a column of its own: %s", r.line, r.cell(i), joinColumns)
 		}
 	}
@@ -220,6 +224,27 @@ func (t *timeColumns) join(r row) (string, error) {
 		text = strings.TrimSpace(r.cell(i) + " " + text)
 	}
 	return text, nil
+}
+
+func (t *timeColumns) lacksClock(r row) bool {
+	missing := false
+	for n, i := range append(slices.Clip(t.front), t.column) {
+		if hasClock.MatchString(r.cell(i)) {
+			return false
+		}
+		missing = missing || n > 0 && noValue.MatchString(r.cell(i))
+	}
+	return missing
+}
+
+// changesHour reports whether AM or PM makes a time another than it is on a clock of 24 hours.
+func changesHour(half, text string) bool {
+	m := clockHour.FindStringSubmatch(text)
+	if m == nil {
+		return false
+	}
+	hour, _ := strconv.Atoi(m[1])
+	return half == "am" && hour == 12 || half == "pm" && hour >= 1 && hour < 12
 }
 
 // columns lists the columns that become attributes, which are all but the taken ones.

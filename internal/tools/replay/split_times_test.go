@@ -18,6 +18,14 @@ func TestATimeInSeveralColumnsIsReadWholeOrRefused(t *testing.T) {
 		{"date,time,AM/PM", "2026-01-05,09:30,PM", "", "line 2", "T09:30"},
 		{"date,time,Meridiem", "2026-01-05,09:30,p.m.", "date time", "line 2", "T09:30"},
 		{"date,time,AM/PM", "2026-01-05,09:30,PM", "date time AM/PM", "T21:30", "line 2"},
+		{"date,time,AM/PM", "2026-01-05,12:30,AM", "", "line 2", "T12:30"},
+		{"timestamp,period", "2026-01-05 9:30:15,PM", "", "line 2", "T09:30"},
+		{"timestamp,period", "2026-01-05 09:30:00,AM", "", "T09:30", "line 2"},
+		{"timestamp,period", "2026-01-05 21:05:00,PM", "", "T21:05", "line 2"},
+		{"timestamp,period", "2026-01-05T09:30:00Z,PM", "", "T09:30", "line 2"},
+		{"date,time,AM/PM", "2026-01-05,21:30,", "date time AM/PM", "T21:30", "line 2"},
+		{"date,time,AM/PM", "2026-01-05,,PM", "date time AM/PM", "", "2026-01-05T"},
+		{"date,time,region", "2026-01-05,,+01:00", "date time region", "", "line 2"},
 		{"date,time,role", "2026-01-05,09:30,PM", "", "T09:30", "line 2"},
 	} {
 		events, err := read(CSV{Time: strings.Fields(c.time)}, "case,activity,"+c.header+"\n1,a,"+c.row, "")
