@@ -187,7 +187,7 @@ func (c *Core) Submit(b request.Batch) {
 	c.host.Submit(b)
 }
 
-// Refuse tells the sender of some events to try again.
+// Refuse tells the sender of some events to try again. It needs a view.
 func (c *Core) Refuse(b request.Batch) { c.host.Refuse(b) }
 
 // RefuseOld does that for the events that have waited too long, before the next tick would. It needs a view.

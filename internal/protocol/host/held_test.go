@@ -50,3 +50,14 @@ func TestEventsInTheQueueAreReported(t *testing.T) {
 		}
 	}
 }
+
+func TestEventsThatAreRefusedOnArrivalAreReported(t *testing.T) {
+	h := hostOfOneShard("entity: f\nrules: []\n")
+	h.env.Out.Self, h.env.Now = 1, time.Minute
+	h.env.View = &cluster.View{Index: 1, Nodes: h.env.View.Nodes, Shards: []cluster.Shard{{Epoch: 1, Members: []cluster.Member{{Node: 1, Wants: cluster.States}}}}}
+	h.Refuse(request.Batch{Events: []event.Event{{Entity: "f", Key: "k"}}, Sink: new(results)})
+	want := peerproto.Held{Key: string(cluster.AppendKey(nil, "f", "k")), Since: h.env.Now, Refused: []uint64{peerproto.EventDigest(event.ID{})}}
+	if got := sentReports(h); !reflect.DeepEqual(got, []peerproto.Held{want}) {
+		t.Errorf("the reports are %+v", got)
+	}
+}

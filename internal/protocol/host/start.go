@@ -8,11 +8,11 @@ import (
 
 // Submit puts events in the queue. Work on them begins in Start, so that all that arrive together share a commit.
 func (h *Host) Submit(r request.Batch) {
+	b := h.newBatch(r)
 	if h.env.View == nil {
-		h.Refuse(r)
+		h.refuse(b)
 		return
 	}
-	b := h.newBatch(r)
 	h.queue.add(b)
 	if b.isLarge() {
 		b.progress = h.unfinished.resume(b.Events, h.env.View, h.env.Now)
@@ -21,8 +21,12 @@ func (h *Host) Submit(r request.Batch) {
 	}
 }
 
-// Refuse tells the sender of some events to try again.
-func (h *Host) Refuse(r request.Batch) { h.refuse(h.newBatch(r)) }
+// Refuse tells the sender of some events to try again, and their homes to wait for that. It needs a view.
+func (h *Host) Refuse(r request.Batch) {
+	b := h.newBatch(r)
+	h.reportRefused(b)
+	h.refuse(b)
+}
 
 func (h *Host) newBatch(r request.Batch) *batch {
 	h.env.Stats.EventsWaiting += uint64(len(r.Events))

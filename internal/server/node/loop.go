@@ -63,15 +63,12 @@ func (n *node) deliver(frame []byte) {
 
 // submitWaiting gives the core the events that have come, unless they may be stale.
 func (n *node) submitWaiting(w *waking) {
-	var retention time.Duration
-	if view := n.core.Peek().View(); view != nil {
-		retention = view.SendersRetention()
-	}
-	if w.woke(time.Now(), retention) {
+	view := n.core.Peek().View()
+	if w.woke(time.Now()) && view != nil && w.outlasted(view.SendersRetention()) {
 		n.core.Enter().RefuseOld()
 	}
 	for _, b := range n.inbox.takeBatches() {
-		if w.stale() {
+		if view != nil && w.stale(b.Events, &view.Settings) {
 			n.core.Enter().Refuse(b)
 		} else {
 			n.core.Enter().Submit(b)

@@ -1,27 +1,60 @@
 package node
 
-import "time"
+import (
+	"slices"
+	"time"
 
-// staleFor is how long a node that has woken is taken to need for what waits in its sockets.
-const staleFor = 3 * time.Second
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
+)
 
-// waking notices a pause of the process that is long beside the retention. The requests that it reads next may be as old,
-// and their senders long served elsewhere. Their keys may have expired since, so that they would not pass for repeats.
+const (
+	// staleFor is how long a node that has woken is taken to need for what waits in its sockets.
+	staleFor = 3 * time.Second
+	// leastPause tells a pause from the gaps that ticks and a busy machine leave, however short a retention is.
+	leastPause = time.Second
+)
+
+// waking notices a pause of the process. The requests that it reads next may be as old, and their senders long served
+// elsewhere. If that is long beside an entity's retention, its keys may have expired since, so that they would not pass for repeats.
 type waking struct {
-	ranAt, staleUntil time.Time
+	ranAt  time.Time
+	pauses []pause // that ended within staleFor
 }
 
-// woke is due in each iteration. It reports whether such a pause has just ended.
-func (w *waking) woke(now time.Time, retention time.Duration) bool {
+type pause struct {
+	length time.Duration
+	ended  time.Time
+}
+
+// woke is due in each iteration. It reports whether a pause has just ended.
+func (w *waking) woke(now time.Time) bool {
 	last := w.ranAt
 	w.ranAt = now
+	w.pauses = slices.DeleteFunc(w.pauses, func(p pause) bool { return now.Sub(p.ended) >= staleFor })
 	// Only the wall clock runs while a machine is suspended.
-	if last.IsZero() || retention == 0 || max(now.Sub(last), now.Round(0).Sub(last.Round(0))) < retention/2 {
+	length := max(now.Sub(last), now.Round(0).Sub(last.Round(0)))
+	if last.IsZero() || length < leastPause {
 		return false
 	}
-	w.staleUntil = now.Add(staleFor)
+	w.pauses = append(w.pauses, pause{length, now})
 	return true
 }
 
+// outlasted reports whether a recent pause took half of a retention.
+func (w *waking) outlasted(retention time.Duration) bool {
+	return slices.ContainsFunc(w.pauses, func(p pause) bool { return p.length >= retention/2 })
+}
+
 // stale reports whether events that come in this iteration must be refused.
-func (w *waking) stale() bool { return w.ranAt.Before(w.staleUntil) }
+func (w *waking) stale(events []event.Event, settings *cluster.Settings) bool {
+	if len(w.pauses) == 0 {
+		return false
+	}
+	for i := range events {
+		if timeouts := settings.TimeoutsOf(events[i].Entity); w.outlasted(min(timeouts.Retain, timeouts.RetainIdle)) {
+			return true
+		}
+	}
+	return false
+}

@@ -3,18 +3,39 @@ package node
 import (
 	"testing"
 	"time"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
 )
 
-func TestEventsAreRefusedAfterAPauseOfHalfTheRetention(t *testing.T) {
+func TestEventsAreRefusedAfterAPauseOfHalfTheirRetention(t *testing.T) {
+	settings := &cluster.Settings{
+		Timeouts:   cluster.Timeouts{Retain: 10 * time.Minute, RetainIdle: time.Hour},
+		Retentions: []cluster.Retention{{Entity: "brief", Retain: time.Millisecond}},
+	}
 	var w waking
 	now := time.Now()
 	for _, step := range []struct {
-		gap         time.Duration
-		woke, stale bool
-	}{{0, false, false}, {4 * time.Minute, false, false}, {5 * time.Minute, true, true}, {staleFor - 1, false, true}, {1, false, false}} {
+		gap                time.Duration
+		woke, usual, brief bool
+	}{
+		{0, false, false, false},
+		{leastPause - 1, false, false, false},
+		{leastPause, true, false, true},
+		{4 * time.Minute, true, false, true},
+		{5 * time.Minute, true, true, true},
+		{staleFor - 1, true, true, true},
+		{1, false, false, true},
+		{staleFor / 4, false, false, true},
+		{staleFor / 4, false, false, true},
+		{staleFor / 4, false, false, true},
+		{staleFor / 4, false, false, false},
+	} {
 		now = now.Add(step.gap)
-		if woke := w.woke(now, 10*time.Minute); woke != step.woke || w.stale() != step.stale {
-			t.Errorf("after %v more, woke is %t and stale %t", step.gap, woke, w.stale())
+		woke, usual := w.woke(now), w.stale([]event.Event{{Entity: "usual"}}, settings)
+		brief := w.stale([]event.Event{{Entity: "usual"}, {Entity: "brief"}}, settings)
+		if woke != step.woke || usual != step.usual || brief != step.brief {
+			t.Errorf("after %v more, woke is %t, and stale is %t and %t", step.gap, woke, usual, brief)
 		}
 	}
 }
