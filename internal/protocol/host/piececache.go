@@ -64,7 +64,7 @@ func (h *Host) tidyPieceCaches() {
 	var aged []string
 	for key, s := range t {
 		bytes += s.Bytes()
-		if h.env.Now-s.usedAt >= hugeFor && !h.isSearching(key) {
+		if h.env.Now-s.usedAt >= h.keptFor(key, s) && !h.isSearching(key) {
 			aged = append(aged, key)
 		}
 	}
@@ -86,6 +86,15 @@ func (h *Host) tidyPieceCaches() {
 			bytes -= h.dropPieceCache(key)
 		}
 	}
+}
+
+// keptFor is how long a piece cache outlasts its use. What is on the disk must not outlast its monitor.
+func (h *Host) keptFor(key string, s *pieceCache) time.Duration {
+	if s.shelf == nil || s.awaited {
+		return hugeFor
+	}
+	timeouts := h.env.View.TimeoutsOfKey(key)
+	return min(hugeFor, timeouts.Retain, timeouts.RetainIdle)
 }
 
 // dropPieceCache returns the piece cache's size. A loaded monitor goes too, since it would keep the pieces alive.

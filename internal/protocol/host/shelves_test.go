@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"log/slog"
 	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
 )
 
 // countingShelf keeps nothing.
@@ -76,5 +79,19 @@ func TestALongSearchKeepsItsShelf(t *testing.T) {
 	h.env.Now += hugeFor
 	if h.tidyPieceCaches(); shelf.closed {
 		t.Error("the shelf was closed under a search")
+	}
+}
+
+func TestAShelfLastsNoLongerThanItsKeysRetention(t *testing.T) {
+	h := hostOfOneShard("")
+	h.env.View.Timeouts = cluster.Timeouts{Retain: time.Hour, RetainIdle: time.Hour}
+	h.env.View.Retentions = []cluster.Retention{{Entity: "brief", Retain: time.Second}}
+	shelves := map[string]*countingShelf{"brief": {}, "usual": {}}
+	for entity, shelf := range shelves {
+		h.pieceCaches.open(string(cluster.AppendKey(nil, entity, "k")), h.env.Now).shelf = shelf
+	}
+	h.env.Now += time.Second
+	if h.tidyPieceCaches(); !shelves["brief"].closed || shelves["usual"].closed {
+		t.Errorf("the brief key's is %+v, and the other's %+v", shelves["brief"], shelves["usual"])
 	}
 }

@@ -6,23 +6,32 @@ import (
 	"io"
 	"os"
 	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"rove.example/rove/internal/storage/room"
 )
+
+var errNoRoom = errors.New("the rest of the disk is kept for the store")
 
 // blockBytes is the unit in which regions share the file.
 const blockBytes = 1 << 20
 
 // File is one file with no name, so that any number of regions take one descriptor. It exists only while some region has blocks.
 type File struct {
-	dir string
+	dir     string
+	usage   func(dir string) (vfs.DiskUsage, error)
+	erasing sync.WaitGroup
 
 	mu     sync.RWMutex // also guards the regions
 	file   *os.File
 	blocks int64
-	free   []int64
+	taken  int     // the blocks that regions have
+	free   []int64 // those that are erased
 }
 
 // New returns a file that will be made in dir.
-func New(dir string) *File { return &File{dir: dir} }
+func New(dir string) *File { return &File{dir: dir, usage: vfs.Default.GetDiskUsage} }
 
 // Region is a part of a File that grows at its end. Any goroutine may use it.
 type Region struct {
@@ -36,6 +45,13 @@ type Region struct {
 func (f *File) Region() *Region { return &Region{of: f} }
 
 func (f *File) takeBlock() (int64, error) {
+	disk, err := f.usage(f.dir)
+	if err != nil {
+		return 0, err
+	}
+	if room.Spare(disk) < blockBytes {
+		return 0, errNoRoom
+	}
 	if f.file == nil {
 		file, err := os.CreateTemp(f.dir, ".spill-")
 		if err != nil {
@@ -46,6 +62,7 @@ func (f *File) takeBlock() (int64, error) {
 		}
 		f.file = file
 	}
+	f.taken++
 	if n := len(f.free); n > 0 {
 		block := f.free[n-1]
 		f.free = f.free[:n-1]
@@ -100,14 +117,33 @@ func (r *Region) inBlocks(b []byte, offset int64, transfer func([]byte, int64) (
 	return nil
 }
 
-// Close gives the region's blocks back.
+// Close gives the region's blocks back, and has them erased.
 func (r *Region) Close() {
 	f := r.of
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.free, r.blocks, r.size, r.closed = append(f.free, r.blocks...), nil, 0, true
-	if f.file != nil && int64(len(f.free)) == f.blocks {
-		go f.file.Close() // freeing a large file takes long, and nothing in it is needed
+	file, blocks := f.file, r.blocks
+	f.taken, r.blocks, r.size, r.closed = f.taken-len(blocks), nil, 0, true
+	switch {
+	case len(blocks) == 0:
+	case f.taken == 0:
+		go file.Close() // freeing a large file takes long, and nothing in it is needed
 		f.file, f.blocks, f.free = nil, 0, nil
+	default:
+		f.erasing.Go(func() { f.erase(file, blocks) })
+	}
+}
+
+// erase empties blocks and then frees them, since other regions may keep the file for good.
+func (f *File) erase(file *os.File, blocks []int64) {
+	for _, block := range blocks {
+		if !punch(file, block) {
+			_, _ = file.WriteAt(make([]byte, blockBytes), block*blockBytes) // it is closed, or the disk fails and will end the node
+		}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.file == file {
+		f.free = append(f.free, blocks...)
 	}
 }

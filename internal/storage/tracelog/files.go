@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/storage/room"
 	"rove.example/rove/internal/sys/blockio"
 )
 
@@ -25,8 +26,6 @@ const (
 	// The log is cut into at least this many segments, by size and by age.
 	minSegments = 16
 	warnEvery   = time.Minute
-	// storeRoom is how much of its disk the log leaves free for the store, or half of a small disk.
-	storeRoom = 1 << 30
 )
 
 type segment struct {
@@ -163,7 +162,7 @@ func (f *files) makeRoom(bytes int64) error {
 	if err != nil {
 		return err
 	}
-	most := f.bytes.Load() + int64(disk.AvailBytes) - min(storeRoom, int64(disk.TotalBytes/2)) - bytes
+	most := f.bytes.Load() + room.Spare(disk) - bytes
 	for f.bytes.Load() > most && len(f.sealed) > 0 {
 		f.removeOldest()
 	}
