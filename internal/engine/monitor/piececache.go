@@ -31,6 +31,7 @@ type cachedPiece struct {
 	// shelved says that the shelf has it at offset. Then bytes may be nil.
 	shelved bool
 	offset  int64
+	reads   reads
 	bytes   []byte
 	values  []rules.Value // once they were asked for. They outlast a Load, with all that searches have learnt of them
 }

@@ -43,6 +43,7 @@ func (m *Monitor) PieceCount() int { return len(m.pieces.list) }
 // Use makes m look for its pieces in a cache, and put new ones there. It holds until the next Load.
 func (m *Monitor) Use(s *PieceCache) {
 	m.pieces.cache = s
+	s.uses++
 	if s.rules != m.rules {
 		s.rules = m.rules
 		s.forgetValues()

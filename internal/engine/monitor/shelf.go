@@ -9,9 +9,17 @@ type Shelf interface {
 // borrowedBytes is how many bytes of shelved pieces a cache has in memory at once, besides the last that it has read.
 const borrowedBytes = 2 << 20
 
+// maxReads is how often one use of a cache reads a piece from the shelf. The piece then stays in memory until
+// the next Shelve, since a search of pairs would read it for each pair, and take a thousand times as long.
+const maxReads = 4
+
+// reads counts how often a piece was borrowed in a use of its cache.
+type reads struct{ use, count uint32 }
+
 // shelving is a cache's use of a Shelf.
 type shelving struct {
 	shelf Shelf
+	uses  uint32
 	// borrowed lists the shelved pieces that are in memory too. They take borrowedSize.
 	borrowed     []int
 	borrowedSize int
@@ -24,14 +32,15 @@ func (s *PieceCache) Shelve(shelf Shelf, n int) error {
 	s.shelf = shelf
 	s.returnBorrowed()
 	for number := 0; number < len(s.pieces) && s.inMemory > goal; number++ {
-		if p := &s.pieces[number]; p.bytes != nil {
+		p := &s.pieces[number]
+		if p.bytes != nil && !p.shelved {
 			offset, err := shelf.Append(p.bytes)
 			if err != nil {
 				return err
 			}
 			p.shelved, p.offset = true, offset
-			s.release(p)
 		}
+		s.release(p)
 	}
 	return nil
 }
@@ -57,5 +66,10 @@ func (s *PieceCache) borrow(number int) {
 		return
 	}
 	p.bytes, s.inMemory = b, s.inMemory+p.size
-	s.borrowed, s.borrowedSize = append(s.borrowed, number), s.borrowedSize+p.size
+	if p.reads.use != s.uses {
+		p.reads = reads{use: s.uses}
+	}
+	if p.reads.count++; p.reads.count < maxReads {
+		s.borrowed, s.borrowedSize = append(s.borrowed, number), s.borrowedSize+p.size
+	}
 }

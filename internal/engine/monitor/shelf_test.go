@@ -4,11 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+
+	"rove.example/rove/internal/verify/known"
 )
 
 type testShelf struct {
 	bytes []byte
 	err   error
+	read  int
 }
 
 func (s *testShelf) Append(b []byte) (int64, error) {
@@ -17,7 +20,7 @@ func (s *testShelf) Append(b []byte) (int64, error) {
 }
 
 func (s *testShelf) Fill(b []byte, offset int64) error {
-	copy(b, s.bytes[offset:])
+	s.read += copy(b, s.bytes[offset:])
 	return s.err
 }
 
@@ -60,5 +63,54 @@ func TestAPieceThatItsShelfLosesIsFetchedAgain(t *testing.T) {
 		if got := m.Fold(new(newEvent("s", shelvedEvents+1, "t", `{"v":"x"}`)), 0, timeout); got != Abandoned || len(m.Wanted()) != 1 {
 			t.Errorf("after %s, the result is %d, and %d pieces are wanted", name, got, len(m.Wanted()))
 		}
+	}
+}
+
+// searchShelvedPairs tries every pair of two sets of 4 MB of values, which are all on a shelf.
+func searchShelvedPairs(t *testing.T) (*Monitor, *testShelf) {
+	t.Helper()
+	const each = 100
+	m, text := load(t, compile(t, "when: t as t; require: a as x -> b as y; where: y.v.startsWith(x.v) || x.v.startsWith(t.v)"), nil), noise(40_000)
+	for i := range 2 * each {
+		m.Fold(new(newEvent("s", i+1, []string{"a", "b"}[i/each], fmt.Sprintf(`{"v":"%d-%s"}`, i, text))), 0, timeout)
+	}
+	m.NewPieces()
+	shelf := new(testShelf)
+	if err := m.PieceCache().Shelve(shelf, m.pieces.bytes); err != nil {
+		t.Fatal(err)
+	}
+	m.Fold(new(newEvent("s", 2*each+1, "t", `{"v":"x"}`)), 0, timeout)
+	wantVerdicts(t, m, "r0 s:201 violated")
+	return m, shelf
+}
+
+func TestASearchOfPairsReadsEachValueOnlyAFewTimes(t *testing.T) {
+	m, shelf := searchShelvedPairs(t)
+	size := len(shelf.bytes)
+	if shelf.read > maxReads*size {
+		t.Errorf("the search read %d bytes from a shelf of %d", shelf.read, size)
+	}
+	if err := m.PieceCache().Shelve(shelf, size); err != nil || m.PieceCache().InMemory() > 0 || len(shelf.bytes) != size {
+		t.Errorf("afterwards %d bytes stay in memory, and the shelf grew by %d: %v", m.PieceCache().InMemory(), len(shelf.bytes)-size, err)
+	}
+}
+
+func TestASearchOfPairsHoldsOnlySomeOfItsKeysValues(t *testing.T) {
+	m, _ := searchShelvedPairs(t)
+	var broken error
+	if held := m.PieceCache().InMemory(); held > borrowedBytes+100_000 {
+		broken = fmt.Errorf("the search holds %d of the key's %d bytes of values", held, m.pieces.bytes)
+	}
+	known.Bug(t, broken)
+}
+
+func TestSearchesInSeparateFoldsKeepNoValuesInMemory(t *testing.T) {
+	m, _, _ := shelvedMonitor(t)
+	for i := range 2 * maxReads {
+		m.Use(m.PieceCache())
+		m.Fold(new(newEvent("s", shelvedEvents+1+i, "t", fmt.Sprintf(`{"v":"x%d"}`, i))), 0, timeout)
+	}
+	if held := m.PieceCache().InMemory(); held > m.pieces.bytes/2 {
+		t.Errorf("the searches hold %d of the key's %d bytes of values", held, m.pieces.bytes)
 	}
 }
