@@ -6,7 +6,10 @@
 
 **Fix.** In a monitor that `fd5eef8` began and that has abridged values, such a value equals whatever it may have been rounded from (`rules/rounded.go`). A stored fraction equals another operand within a few roundings of it. A new value that rounding would change is kept whole there, so that it can be compared with those of both releases.
 
-Rounding everything in such monitors was weighed and dropped, since `160ee38` has added exact fingerprints to them and nothing tells the two apart. For the same reason, one case can't be mended: a value that `fd5eef8` abridged and an equal one that `160ee38` abridged still differ, as the digits of both are gone. `TestValuesThatTwoReleasesAbridgedMatch` shows that, and is marked as expected to fail.
+Rounding everything in such monitors was weighed and dropped, since `160ee38` has added exact fingerprints to them and nothing tells the two apart. For the same reason, nothing can tell whether a value that `fd5eef8` abridged equals one that `160ee38` abridged, as the digits of both are gone. On real nodes, 24 of 40 such triggers were falsely `violated`.
+So the view now remembers whether `160ee38` has led the cluster. If it has, the comparison of two abridged lists or objects with different fingerprints is unknown in these monitors, and new ones are kept whole.
+Pairs that really differ then give `rule_error` too. A cluster that comes straight from `fd5eef8` is judged as before. What `160ee38` has already concluded from such a pair, in a verdict or a fact's marks, stays.
+`TestValuesThatTwoReleasesAbridgedAreNotTakenToDiffer` checks this.
 
 **Cost.** Those monitors use no index for objects or for expressions of one attribute. Their abridged values stay as coarse as `fd5eef8` made them.
 

@@ -56,7 +56,8 @@ type Monitor struct {
 	rules    *rules.Entity
 	key      string
 	encoding Encoding
-	portion  int // 0 for no bound
+	portion  int  // 0 for no bound
+	mixed    bool // see AllowForBothReleases
 
 	log     []byte // the state
 	decoded int    // how much of log the fields below reflect
@@ -87,7 +88,7 @@ func (m *Monitor) Load(r *rules.Entity, key string, state []byte) error {
 	if len(state) < smallState && (cap(m.log) > largeMemory || 8*m.history.area > largeMemory) {
 		*m = Monitor{}
 	}
-	m.rules, m.key, m.encoding, m.portion = r, key, Pieces, 0
+	m.rules, m.key, m.encoding, m.portion, m.mixed = r, key, Pieces, 0, false
 	m.pieces.cache, m.pieces.lacked, m.pieces.readBytes = nil, 0, 0
 	m.search.goOn, m.search.abandoned = nil, false // not in reset, which a compaction also calls
 	m.reset()
@@ -132,6 +133,7 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 	c := &m.current
 	c.now, c.timeout, c.putOff = now, pendingTimeout, false
 	m.search.evaluator.Rounded = m.format == untrackedFormat && m.flags&abridged != 0
+	m.search.evaluator.Mixed = m.format == untrackedFormat && m.mixed
 	at, result := place{m.history.find(e.Source), e.Seq}, Taken
 	switch {
 	case m.arrived(at):

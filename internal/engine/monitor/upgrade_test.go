@@ -2,15 +2,14 @@ package monitor
 
 import (
 	"compress/gzip"
-	"errors"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
 	"rove.example/rove/internal/model/event"
-	"rove.example/rove/internal/verify/known"
 )
 
 var offerRules = []string{
@@ -61,18 +60,25 @@ func TestValuesThatWereAbridgedRoundedStillMatch(t *testing.T) {
 }
 
 // Release 160ee38 added a trigger with offer 1, which waits for event s:101. Neither release kept the offer's digits.
-func TestValuesThatTwoReleasesAbridgedMatch(t *testing.T) {
+func TestValuesThatTwoReleasesAbridgedAreNotTakenToDiffer(t *testing.T) {
 	suffix, err := os.ReadFile("testdata/offer-160ee38.suffix")
 	if err != nil {
 		t.Fatal(err)
 	}
 	m := load(t, compile(t, offerRules...), append(oldOffers(t), suffix...))
+	m.AllowForBothReleases(true)
 	foldAll(m, script("s:101 b"))
-	var broken error
-	if got := outcomes(m.Verdicts())[0]; got != "r0 x:1 satisfied" {
-		broken = errors.New(got)
+	wantVerdicts(t, m, "r0 x:1 rule_error", "r1 x:1 rule_error", "r2 x:1 satisfied", "r3 x:1 satisfied")
+
+	// A new value can be compared with those of either, also after it has waited.
+	for i, offer := range []string{offer(1), offer(200), strings.Replace(offer(200), "200.09999999999999", "200", 1)} {
+		m.Fold(new(newEvent("y", i+1, "t", offer, event.ID{Source: "s", Seq: 102})), 0, timeout)
 	}
-	known.Bug(t, broken)
+	foldAll(m, script("s:102 b"))
+	got := slices.DeleteFunc(outcomes(m.Verdicts()), func(v string) bool { return !strings.HasPrefix(v, "r0") })
+	if want := []string{"r0 y:1 satisfied", "r0 y:2 violated", "r0 y:3 violated"}; !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
 }
 
 func TestARepeatedMemberCountsAsRulesReadIt(t *testing.T) {

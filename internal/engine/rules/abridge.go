@@ -34,7 +34,7 @@ func (ev *Evaluator) Abridge(t *Type, slot int, raw []byte) []byte {
 		return nil
 	}
 	// Only the whole value can be compared both with those that were abridged rounded and with exact ones.
-	if ev.Rounded && v.kind == kindJSON && v.roundedFingerprint() != v.fingerprint() {
+	if v.kind == kindJSON && (ev.Mixed || ev.Rounded && v.roundedFingerprint() != v.fingerprint()) {
 		return nil
 	}
 	b := v.appendIdentity([]byte{abridgedTag})

@@ -70,6 +70,8 @@ type Evaluator struct {
 	Stopped func() bool
 	// Rounded says that abridged values may come from a release that rounded numbers.
 	Rounded bool
+	// Mixed says that they may also come from one that did not, and gave no sign of that.
+	Mixed bool
 
 	values, projected []Value
 	seen              []*Value

@@ -3,6 +3,7 @@ package rules
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"reflect"
 	"slices"
@@ -27,6 +28,8 @@ func (v *Value) fingerprint() fingerprint {
 	}
 	return *more.fingerprint
 }
+
+func (f fingerprint) hash() uint64 { return binary.LittleEndian.Uint64(f[:]) }
 
 func fingerprintOf(v ref.Val) fingerprint {
 	if sum, ok := v.(*fingerprint); ok {

@@ -9,6 +9,7 @@ import (
 
 // Release fd5eef8 rounded every number to a double, also in the fingerprints and results of the values that it
 // abridged. The digits can't be had back, so such a value counts as equal to whatever it may have been rounded from.
+// Release 160ee38 then added exact fingerprints to the same states. Two that differ may thus stand for one value.
 
 // roundedFingerprint is the fingerprint that fd5eef8 gave a list or an object.
 func (v *Value) roundedFingerprint() fingerprint {
@@ -18,6 +19,11 @@ func (v *Value) roundedFingerprint() fingerprint {
 		v.unbox()
 	}
 	return *more.rounded
+}
+
+// isAbridgedJSON tells an abridged list or object from a string, whose hash is no part of its fingerprint.
+func (v *Value) isAbridgedJSON() bool {
+	return v.kind == kindAbridged && v.bits == v.fingerprint().hash()
 }
 
 // unround replaces each of the operands that comes from an abridged value with another that it may stand for.
@@ -33,8 +39,12 @@ func (ev *Evaluator) unround(c *Condition, operands []*Value) {
 				operands[i] = fraction
 			}
 		case in.equated:
-			if other := operands[in.partner]; other != nil && other.kind == kindJSON && other.roundedFingerprint() == arg.fingerprint() {
+			switch other := operands[in.partner]; {
+			case other == nil:
+			case other.kind == kindJSON && other.roundedFingerprint() == arg.fingerprint():
 				operands[i] = other
+			case ev.Mixed && arg.isAbridgedJSON() && other.isAbridgedJSON() && other.fingerprint() != arg.fingerprint():
+				operands[i] = new(Value) // which makes the comparison unknown
 			}
 		}
 	}

@@ -2,7 +2,6 @@ package rules
 
 import (
 	"cmp"
-	"encoding/binary"
 	"strings"
 
 	"cel.dev/cel-go/common/types"
@@ -168,8 +167,7 @@ func (v *Value) Hash() uint64 {
 	case kindString:
 		return xxhash.Sum64String(v.text)
 	case kindJSON:
-		sum := v.fingerprint()
-		return binary.LittleEndian.Uint64(sum[:])
+		return v.fingerprint().hash()
 	default:
 		return v.bits
 	}

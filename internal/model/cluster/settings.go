@@ -21,7 +21,12 @@ type Settings struct {
 	ContextSecret string `proto:"30"`
 	// Seeds is a digest of the last list of seeds that were all members.
 	Seeds uint64 `proto:"40"`
+	// RanFormat2 says that Format has been 2.
+	RanFormat2 bool `proto:"60"`
 }
+
+// HasRunFormat2 reports whether release 160ee38 has led the cluster.
+func (s *Settings) HasRunFormat2() bool { return s.RanFormat2 || s.Format == 2 }
 
 // MaxTimeout stands for any longer timeout or retention, whose sum with a cluster time could overflow.
 const MaxTimeout = 100 * 365 * 24 * time.Hour

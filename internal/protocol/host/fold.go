@@ -51,6 +51,7 @@ type folding struct {
 	events       []waiting // each that is folded gets its result
 	now, pending time.Duration
 	forgotten    bool
+	ranFormat2   bool
 	encoding     monitor.Encoding
 	portion      int
 
@@ -70,7 +71,7 @@ func (h *Host) encoding(s *resident) monitor.Encoding {
 func (h *Host) folding(s *resident, events []waiting) folding {
 	return folding{
 		events: events[:min(len(events), maxFold)], now: h.env.Now, pending: h.env.Pending, forgotten: h.mayHaveForgotten(s),
-		encoding: h.encoding(s), portion: cmp.Or(h.env.Portion, env.PortionBytes),
+		encoding: h.encoding(s), portion: cmp.Or(h.env.Portion, env.PortionBytes), ranFormat2: h.env.View.HasRunFormat2(),
 	}
 }
 
@@ -78,6 +79,7 @@ func (h *Host) folding(s *resident, events []waiting) folding {
 func (f *folding) run(m *monitor.Monitor, more func() bool) bool {
 	m.WriteAtMost(f.encoding)
 	m.Portion(f.portion)
+	m.AllowForBothReleases(f.ranFormat2)
 	if f.forgotten {
 		m.Mark(verdict.StateLost, forgottenMessage)
 	}

@@ -82,6 +82,7 @@ func (h *home) foldDelegations(t *waitQueue, rec *replica.Record) {
 	m.Supervise(func() bool { pauses++; return pauses < mostPauses })
 	m.WriteAtMost(cmp.Or(h.env.Encoding, monitor.Pieces))
 	m.Portion(cmp.Or(h.env.Portion, env.PortionBytes))
+	m.AllowForBothReleases(h.env.View.HasRunFormat2())
 	c := peerproto.Commit{Key: t.key, Base: rec.Version, Version: h.env.NewVersion(), Rules: rec.Rules}
 	var lastHost cluster.NodeID
 	for _, p := range t.contenders {
