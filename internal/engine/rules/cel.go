@@ -23,7 +23,7 @@ const inputPrefix = "@in"
 
 // environment is CEL's standard library with arithmetic by value. It never changes once built.
 var environment = sync.OnceValues(func() (*cel.Env, error) {
-	return cel.NewEnv(slices.Concat(valueFunctions(), equalityFunctions(), holdFunctions(), mapFunctions(), []cel.EnvOption{matchFunction(), cel.EnableMacroCallTracking()})...)
+	return cel.NewEnv(slices.Concat(valueFunctions(), comparisonFunctions(), holdFunctions(), mapFunctions(), []cel.EnvOption{matchFunction(), readFunction(), cel.EnableMacroCallTracking()})...)
 })
 
 var (
@@ -139,6 +139,7 @@ func (c *celCompiler) compile(e ast.Expr) *Condition {
 		return nil
 	}
 	condition.shortcut = asShortcut(e)
+	superviseOperands(e)
 	accountForMemory(e, false)
 	superviseLoops(e, false)
 	program, err := c.env.PlanProgram(ast.NewAST(e, c.info))

@@ -8,8 +8,6 @@ import (
 	"reflect"
 	"slices"
 
-	"cel.dev/cel-go/cel"
-	"cel.dev/cel-go/common/operators"
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
 	"cel.dev/cel-go/common/types/traits"
@@ -79,18 +77,4 @@ func (f *fingerprint) Equal(v ref.Val) ref.Val        { return types.Bool(*f == 
 func (f *fingerprint) ConvertToType(ref.Type) ref.Val { return types.NoSuchOverloadErr() }
 func (f *fingerprint) ConvertToNative(reflect.Type) (any, error) {
 	return nil, errors.ErrUnsupported
-}
-
-// equalityFunctions declares "==" and "!=" for two attributes, either of which may be abridged.
-func equalityFunctions() (options []cel.EnvOption) {
-	for _, op := range []string{operators.Equals, operators.NotEquals} {
-		binding := cel.BinaryBinding(func(a, b ref.Val) ref.Val {
-			if _, ok := b.(*fingerprint); ok {
-				a, b = b, a
-			}
-			return types.Bool((types.Equal(a, b) == types.True) == (op == operators.Equals))
-		})
-		options = append(options, declare(op, binding, cel.DynType, cel.DynType))
-	}
-	return options
 }

@@ -27,6 +27,10 @@ const (
 	memberBytes  = 64
 )
 
+var errTooLarge = errors.New("the values are too large")
+
+func (r rational) bytes() int64 { return memberBytes + int64(r.Num().BitLen()+r.Denom().BitLen())/8 }
+
 // opaque is the base of values that pass through CEL, and that no rule can see.
 type opaque struct{}
 
@@ -64,12 +68,10 @@ func (a account) hold(v ref.Val, function string) ref.Val {
 	var bytes int64
 	held := a.before
 	switch v := v.(type) {
-	case types.String:
-		bytes = int64(len(v))
-	case types.Bytes:
-		bytes = int64(len(v))
+	case types.String, types.Bytes:
+		bytes = textLength(v)
 	case rational:
-		bytes = memberBytes + int64(v.Num().BitLen()+v.Denom().BitLen())/8
+		bytes = v.bytes()
 	case traits.Lister:
 		bytes, held = itemBytes*int64(length(v)), a.held
 	case traits.Mapper:
@@ -85,7 +87,7 @@ func (a account) hold(v ref.Val, function string) ref.Val {
 		held = min(held+bytes, a.held)
 	}
 	if held > maxHeldBytes {
-		return types.NewErrFromString("the values are too large")
+		return types.WrapErr(errTooLarge)
 	}
 	a.held = held
 	return v

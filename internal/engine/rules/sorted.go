@@ -32,7 +32,14 @@ func (m sortedMap) own(key ref.Val) ref.Val {
 
 func (m sortedMap) Find(key ref.Val) (ref.Val, bool) { return m.Mapper.Find(m.own(key)) }
 func (m sortedMap) Contains(key ref.Val) ref.Val     { return m.Mapper.Contains(m.own(key)) }
-func (m sortedMap) Get(key ref.Val) ref.Val          { return m.Mapper.Get(m.own(key)) }
+
+// Get leaves a missing key out of its error. CEL's would spell out all the parts of a list.
+func (m sortedMap) Get(key ref.Val) ref.Val {
+	if v, found := m.Find(key); found {
+		return v
+	}
+	return types.NewErrFromString("no such key")
+}
 
 func newSortedMap(m traits.Mapper) ref.Val {
 	var keys []ref.Val
