@@ -9,7 +9,8 @@
 Rounding everything in such monitors was weighed and dropped, since `160ee38` has added exact fingerprints to them and nothing tells the two apart. For the same reason, nothing can tell whether a value that `fd5eef8` abridged equals one that `160ee38` abridged, as the digits of both are gone. On real nodes, 24 of 40 such triggers were falsely `violated`.
 So the view now remembers whether `160ee38` has led the cluster. If it has, the comparison of two abridged lists or objects with different fingerprints is unknown in these monitors, and new ones are kept whole.
 Pairs that really differ then give `rule_error` too. A cluster that comes straight from `fd5eef8` is judged as before. What `160ee38` has already concluded from such a pair, in a verdict or a fact's marks, stays.
-`TestValuesThatTwoReleasesAbridgedAreNotTakenToDiffer` checks this.
+`TestValuesThatTwoReleasesAbridgedAreNotTakenToDiffer` checks this. On real nodes, the 24 false violations and 10 true ones became `rule_error`. New triggers got their right verdicts, as did all after a direct upgrade.
+A first form took the flag from the view of the node that ran `rove recover`, which may be empty. `TestTheViewRemembersWhetherFormat2HasRun` failed with that.
 
 **Cost.** Those monitors use no index for objects or for expressions of one attribute. Their abridged values stay as coarse as `fd5eef8` made them.
 

@@ -12,7 +12,7 @@ import (
 // with the same new value, so one node's flags never change it. While a working node's flags are unknown,
 // as at founding and after an upgrade, the longest value holds, since that forgets nothing.
 func updateSettings(old, next *cluster.View) {
-	next.Format, next.RanFormat2 = cluster.Format, old.HasRunFormat2()
+	next.Format, next.RanFormat2 = cluster.Format, next.HasRunFormat2()
 	unsettled := len(old.Nodes) == 0 || slices.ContainsFunc(old.Nodes, func(n cluster.Node) bool {
 		return n.Working() && n.Timeouts == cluster.Timeouts{}
 	})
