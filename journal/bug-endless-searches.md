@@ -6,10 +6,12 @@
 The trigger is not acknowledged until then, so its key's senders get 503. Other keys go on, and withdrawing the rule ends the search.
 
 No bound on the search can keep the contract. It allows no `limit` within 10,000 events, and a `where` that adds up 64 terms asks for a subset with a given sum, for which no quick method is known.
-An index for products would only move the problem to the next expression.
+An index for products would only move the problem to the next expression. [The promises](../docs/concepts/promises.md#what-is-not-promised) say so.
 
-What could be mended is the wait for the acknowledgement. The trigger would be stored unjudged, and some node would search later with no sender to prompt it. That was not built:
-a fold works out an event's marks and precedents together with its verdicts, and a stored event that is not ready ends as `missing_event`.
+What could be mended is the wait for the acknowledgement. The trigger would be stored unjudged, and some node would search later with no sender to prompt it.
+**Failed attempt.** We stored the trigger among the waiting events, with no search. It was taken in with no pause, but nothing good followed.
+If no event came, it ended as a false `missing_event`, since a home fires deadlines and can't search. If one came, that event paid for the whole search: 19 pauses behind 40 events, and 162 behind 80.
+A fold works out an event's marks and precedents together with its verdicts, so the next event can't go first.
 
 The key's later events would also have to be committed while the search runs on an older state, which the lease of a monitor rules out.
 

@@ -10,7 +10,7 @@ That alone was not enough. The script goes round three nodes, and held with seve
 
 **What stays.** Progress is each node's own, since a body carries nothing from one try to the next. A sender gets 200 when it comes back to a node that it has tried.
 
-The project had also recorded that large keys get 503 for minutes (R37). A body for such a key now gets further in the same way, and a long fetch or search already outlasted its sender. The time that it takes to fetch hundreds of megabytes is unchanged.
+The project had also recorded that large keys get 503 for minutes (R37). A body for such a key now gets further in the same way, and a long fetch or search already outlasted its sender. [The fetch itself](bug-large-keys-fetch-for-minutes.md) takes as long as before.
 
 **Cost.** Each event of such a body is hashed once more. We did not measure that.
 
