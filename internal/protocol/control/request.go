@@ -45,6 +45,7 @@ type caller struct {
 	calls       []*call
 	reports     []cluster.Report
 	reportTimer timer
+	unledAt     time.Duration // when the node last heard no leader
 }
 
 // hurry sends every call again at the next tick.
@@ -187,8 +188,12 @@ func (c *Control) finishCalls() {
 	}
 }
 
-// Report passes a shard's report to the leader soon, once.
+// Report passes a shard's report to the leader soon, once. That a shard is lost must have outlasted
+// a time without a leader, since the machines that bring one back may be those that the shard lacked.
 func (c *Control) Report(r cluster.Report) {
+	if r.Kind == cluster.Lost && c.now-c.caller.unledAt < lostAfterOutage {
+		return
+	}
 	if placement.Current(&c.state.View, r) && r.Has <= cluster.States {
 		c.caller.reports = append(c.caller.reports, r)
 	}
@@ -197,6 +202,9 @@ func (c *Control) Report(r cluster.Report) {
 func (c *Control) tickCaller() {
 	c.reportMissed()
 	k := &c.caller
+	if !c.led() {
+		k.unledAt = c.now
+	}
 	for _, call := range k.calls {
 		c.sendCall(call)
 	}

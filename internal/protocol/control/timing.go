@@ -57,6 +57,7 @@ const (
 	restartTimeout  = time.Minute      // a node that wants to restart waits until the cluster can do without it
 	forgetAfter     = time.Hour
 	groupLost       = 5 * time.Second // without a leader, before Why mentions recovery
+	lostAfterOutage = 2 * time.Second // with a leader again, so that every candidate has asked its acceptors once more
 	recoverListen   = 1500 * ms
 )
 

@@ -88,6 +88,26 @@ func TestRivalCandidatesStillReportALostShard(t *testing.T) {
 	s.await(30*time.Second, "the shard counts as lost", func() bool { return s.View().Shards[0].Lost })
 }
 
+// The one node that kept running has campaigned in vain, and had no leader to tell.
+func TestAnOutageThatIsOverIsNotALostShard(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 1)
+	s.ack(s.home, ev("k", "a", "s", 1))
+	others := s.members()[1:]
+	for _, n := range others {
+		n.Pause(true)
+	}
+	s.home.Campaign(0)
+	s.Run(5 * time.Second)
+	for _, n := range others {
+		n.Pause(false)
+	}
+	if s.RunUntil(10*time.Second, func() bool { return s.View().Shards[0].Lost }) {
+		t.Errorf("the shard counts as lost%s", s.describe())
+	}
+	s.ack(s.home, ev("k", "a", "s", 2))
+}
+
 func TestBackupWithAnOldViewAllowsNoBirthUnderOldRules(t *testing.T) {
 	s := watchedStage(t, 6)
 	if s.backup.Core.Control().Leader() == s.backup.Core.Control().Self() {
