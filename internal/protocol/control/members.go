@@ -180,8 +180,10 @@ func (l *leader) updateVoters(next *state.State) (add, remove uint64) {
 	case allWell && len(voters) == wanted: // a voter that is outranked goes once its successor has come
 		candidate = l.successor(next, spare.Node)
 	}
+	// One that is leaving still votes, so its successor comes first. Four voters would not outlive two failures.
+	succeeded := candidate != nil && len(voters) <= wanted && l.leavesInOrder(next, unfit)
 	switch {
-	case unfit.ID != 0 && len(voters) > minVoters:
+	case unfit.ID != 0 && len(voters) > minVoters && !succeeded:
 		remove = unfit.ID
 	case candidate != nil:
 		add = next.Index
@@ -200,6 +202,11 @@ func (l *leader) updateVoters(next *state.State) (add, remove uint64) {
 	}
 	next.SetVoters(voters)
 	return add, remove
+}
+
+// leavesInOrder reports whether a voter's node is leaving, and still answers.
+func (l *leader) leavesInOrder(s *state.State, v state.Voter) bool {
+	return v.ID != 0 && s.Node(v.Node).State == cluster.Leaving && l.voterAnswers(v, 2*beat)
 }
 
 // isGoing reports whether a voter's node has handed its shards over, or has been down or left for voterGrace.

@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -59,6 +60,23 @@ func TestANodeThatHasHandedEverythingOverHasNoVote(t *testing.T) {
 			w.alive()[0].start()
 			w.until("leader", 5*time.Second, w.allLed)
 		}
+	}
+}
+
+func TestTwoVotersMayFailWhileAThirdLeaves(t *testing.T) {
+	for gap := time.Duration(0); gap < 80*ms; gap += ms {
+		t.Run(fmt.Sprint(gap), func(t *testing.T) {
+			w := running(t, uint64(gap), 7, 8)
+			voters := w.voters()
+			w.rand.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+			voters[0].Leave()
+			w.run(gap)
+			kill(voters[1], voters[2])
+			w.run(time.Second)
+			if _, err := w.putRules(voters[3], "new"); err != nil {
+				t.Fatal(err)
+			}
+		})
 	}
 }
 
