@@ -1,7 +1,7 @@
 import { AsyncLocalStorage } from "node:async_hooks";
 import { randomUUID } from "node:crypto";
 import { subscribe } from "node:diagnostics_channel";
-import { isReadable, type Readable } from "node:stream";
+import { isReadable, Readable } from "node:stream";
 import type { Client } from "./client.js";
 import { asLength, DOUBT_HEADER, HEADER, LENGTH_HEADER, LENGTH_PREFIX, STREAM_HEADER, TAKEN_HEADER } from "./fields.js";
 import { flows } from "./flow.js";
@@ -153,6 +153,7 @@ function watchCancel(response: Response, stream: Stream): void {
 
 /** A body looks drained once it is cancelled, or once the pipes behind it have room for the rest. */
 function watchReading(body: ReadableStream, stream: Stream, onCancel?: () => void): ReadableStream {
+  watchAdapters().set(body, stream);
   const cuts = (end: () => object): object => {
     if (isReadable(body as unknown as Readable)) stream.cutShort.add(body);
     return end();
@@ -175,6 +176,22 @@ function watchReading(body: ReadableStream, stream: Stream, onCancel?: () => voi
     });
   }
   return body;
+}
+
+let bodies: WeakMap<object, Stream> | undefined;
+
+/** Node's adapters fill a buffer that a body is not shown, so they are wrapped. Returns the bodies to look out for. */
+function watchAdapters(): WeakMap<object, Stream> {
+  if (bodies) return bodies;
+  const known = (bodies = new WeakMap<object, Stream>());
+  for (const name of ["from", "fromWeb"]) {
+    intercept(Readable, name, (adapt, [source]) => {
+      const outlet = adapt() as Readable;
+      known.get(source as object)?.outlets.set(source as object, outlet);
+      return outlet;
+    });
+  }
+  return known;
 }
 
 /** Iterates a body one chunk ahead, since only a further read shows that a chunk was the last. */

@@ -5,8 +5,9 @@ import { createReadStream, mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import type { ServerResponse } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { createInterface } from "node:readline";
 import { Readable } from "node:stream";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { gzipSync } from "node:zlib";
 import { all, currentToken, fetcher, fork, handler, HEADER, Token } from "../src/index.js";
@@ -322,6 +323,11 @@ test("a gateway that copies every field gets a response's length", async (t) => 
   assert.equal(await fork(async () => (await hops.call(url)).text()), "2");
 });
 
+async function readOnce(readable: Readable, pause: () => Promise<void>): Promise<void> {
+  await readable[Symbol.asyncIterator]().next().then(pause);
+  await sleep(20); // its buffer takes the rest
+}
+
 const partReaders: Record<string, (body: ReadableStream<Uint8Array>, pause: () => Promise<void>) => Promise<void>> = {
   "is left open": (body, pause) => body.getReader().read().then(pause),
   async "is cancelled"(body, pause) {
@@ -334,33 +340,49 @@ const partReaders: Record<string, (body: ReadableStream<Uint8Array>, pause: () =
     await body.pipeThrough(new TextDecoderStream()).pipeThrough(roomy).getReader().read().then(pause);
     await sleep(20); // the pipes take the rest
   },
+  "waits in Readable.fromWeb": (body, pause) => readOnce(Readable.fromWeb(body), pause),
+  "waits in Readable.from": (body, pause) => readOnce(Readable.from(body), pause),
   async "is left by its loop"(body, pause) {
     for await (const _ of body) return await pause();
   },
 };
-for (const [name, read] of Object.entries(partReaders)) {
-  test(`a stream that ${name} after a part marks its reader, although its trailer has come`, async (t) => {
-    const hops = await Hops.start(t);
-    const signals = new EventEmitter();
-    const url = await hops.service(async ({ response, pay }) => {
-      response.write("accepted");
-      await once(signals, "read");
-      pay();
-      response.end("paid");
+/** The past of a release by a reader of a stream's first part, once the trailer has come. */
+async function pastAfterAPart(t: TestContext, read: (typeof partReaders)[string]): Promise<string> {
+  const hops = await Hops.start(t);
+  const signals = new EventEmitter();
+  const url = await hops.service(async ({ response, pay }) => {
+    response.write("accepted\n");
+    await once(signals, "read");
+    pay();
+    response.end("paid");
+  });
+  const onTrailer = (): boolean => signals.emit("trailer");
+  subscribe("undici:request:trailers", onTrailer);
+  t.after(() => unsubscribe("undici:request:trailers", onTrailer));
+  return fork(async () => {
+    await read((await hops.call(url)).body!, async () => {
+      signals.emit("read");
+      await once(signals, "trailer");
     });
-    const onTrailer = (): boolean => signals.emit("trailer");
-    subscribe("undici:request:trailers", onTrailer);
-    t.after(() => unsubscribe("undici:request:trailers", onTrailer));
-    const past = await fork(async () => {
-      await read((await hops.call(url)).body!, async () => {
-        signals.emit("read");
-        await once(signals, "trailer");
-      });
-      return hops.release();
-    });
-    assert.equal(past, "missing");
+    return hops.release();
   });
 }
+
+for (const [name, read] of Object.entries(partReaders)) {
+  test(`a stream that ${name} after a part marks its reader, although its trailer has come`, async (t) => {
+    assert.equal(await pastAfterAPart(t, read), "missing");
+  });
+}
+
+test("known bug: a reader of a stream's first line follows the trailer once readline has the rest", async (t) => {
+  const past = await pastAfterAPart(t, async (body, pause) => {
+    const lines = createInterface(Readable.fromWeb(body));
+    const closed = once(lines, "close");
+    await lines[Symbol.asyncIterator]().next().then(pause);
+    await closed;
+  });
+  assert.equal(past, "paid", "the bug is gone, so expect a mark and update the README");
+});
 
 test("a response does not echo its caller's past, which a cache would give to others", async (t) => {
   const hops = await Hops.start(t);
@@ -421,3 +443,18 @@ test("a stream that is read to the end of its pipes carries order", async (t) =>
   });
   assert.equal(past, "paid");
 });
+
+for (const name of ["from", "fromWeb"] as const) {
+  test(`a stream that is read to its end through Readable.${name} carries order, also over a gateway`, async (t) => {
+    const hops = await Hops.start(t);
+    const origin = await hops.service(({ response, pay }) => [response.flushHeaders(), pay(), response.end("paid")]);
+    const readable = ({ body }: Response): Readable =>
+      name === "from" ? Readable.from(body!) : Readable.fromWeb(body!);
+    const url = await hops.service(async ({ rove, response }) => readable(await fetcher(rove)(origin)).pipe(response));
+    const past = await fork(async () => {
+      assert.equal(Buffer.concat(await readable(await hops.call(url)).toArray()).toString(), "paid");
+      return hops.release();
+    });
+    assert.equal(past, "paid");
+  });
+}
