@@ -6,6 +6,7 @@ import (
 	"compress/gzip"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"rove.example/rove/client"
+	"rove.example/rove/internal/verify/known"
 )
 
 func TestAStreamReachesTheFlowThatReadsIt(t *testing.T) {
@@ -144,6 +146,25 @@ func TestWorkWithNoFlowLeavesOtherGoroutinesForksAlone(t *testing.T) {
 	ctx := client.Fork(t.Context())
 	h.drain(h.get(ctx, h.service(served.pay)))
 	h.release(ctx, "paid")
+}
+
+func TestAForkAfterWaitingForWorkWithNoFlow(t *testing.T) {
+	h := newHops(t)
+	bank := h.process(client.Options{})
+	aside(func() {
+		for i := range 20 {
+			h.caller.Absorb(t.Context(), bank.Export(bank.Emit(t.Context(), "parcel", fmt.Sprint("P", i), "paid")))
+		}
+	})
+	past := bank.Past(bank.Import(t.Context(), h.caller.Export(client.Fork(t.Context()))))
+	if len(past.Latest("parcel", "P19")) == 0 {
+		t.Fatal("the latest key is not marked")
+	}
+	var broken error
+	if len(past.Latest("parcel", "P0")) == 0 {
+		broken = errors.New("the fork's token neither has the first payment nor marks its key")
+	}
+	known.Bug(t, broken)
 }
 
 // aside runs work on a goroutine of its own, and waits for it.

@@ -10,6 +10,8 @@ Found by a tester of the clients (clients-13).
 
 **Other ways.** Following those replies would pass real races. The first fix kept just the last 128 replies and 16 keys, and lost the edge past those. Marking every event of a fork once a reply is pushed out would let a few careless calls end all judging in the process. The second fix did much the same: after 17 keys from any background job, every fork's token was lossy for good. A time limit would not have helped a job that keeps running. The price of the trails is that news which one goroutine hands to another, with no flow, is marked only for the latest 16 keys and those that the fork meets.
 
+**Still open.** That price is a false violation, when a goroutine waits for work with no flow and then forks. We tried to let a fork take over the trails of all goroutines. That marked the case, but also the correct flow beside a background job in `TestWorkWithNoFlowLeavesOtherGoroutinesForksAlone`. The two differ only in whether one goroutine waited for the other, which Go does not show to a library. `TestAForkAfterWaitingForWorkWithNoFlow` is expected to fail. Node.js has [the same gap](bug-node-token-outside-flow.md).
+
 **Cost.** After a careless call, forked work is inconclusive for its keys, and its headers are up to 16 keys longer. After careless calls about more keys, its callees are inconclusive for keys that it has not met, and so is the work itself after their replies. Handlers, imported flows and other work are spared. A filter takes up to 2 MiB. After the first such call, each `Fork` from no flow reads a stack trace. In Node.js 20, an event outside a flow turns async hooks on, as any flow does.
 
 **Test.** `TestAForkFromNoFlowMayHaveHeardAReply` had empty pasts without the fix, and four tests in `clients/node/test/edges.test.ts` failed. `TestAForkFromNoFlowAfterManyReplies`, `TestAForksTokenAfterManyRepliesToNoFlow` and five tests in `bounds.test.ts` failed with the first fix alone. `TestAForkFromNoFlowAfterAPartOfAStream`, `TestAForkFromNoFlowAfterADamagedToken`, `TestWorkWithNoFlowLeavesOtherGoroutinesForksAlone` and their like in `bounds.test.ts` failed with the second. Two older Node.js tests demanded an empty token from such a fork. They now demand it of an imported flow.

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"rove.example/rove/client"
+	"rove.example/rove/internal/verify/known"
 )
 
 func paysInSecondMessage(c *conversation, stream grpc.ServerStream) error {
@@ -159,6 +160,31 @@ func TestAStreamCarriesOrderToALateBranch(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnOlderWorkerFollowsAMessageThatItIsHanded(t *testing.T) {
+	c := converse(t, paysInSecondMessage)
+	stream := c.open()
+	c.receive(stream, 1)
+	branch, inbox := client.Fork(c.ctx), make(chan string)
+	var worker sync.WaitGroup
+	worker.Go(func() {
+		if <-inbox == "paid" {
+			c.caller.Emit(branch, "parcel", "P1", "released")
+		}
+	})
+	var message wrapperspb.StringValue
+	err := stream.RecvMsg(&message)
+	inbox <- message.GetValue()
+	worker.Wait()
+	if err != nil || message.GetValue() != "paid" {
+		t.Fatalf("got %q and %v", message.GetValue(), err)
+	}
+	var broken error
+	if c.pastOfRelease() == "" {
+		broken = errors.New("the release neither follows the payment nor is marked")
+	}
+	known.Bug(t, broken)
 }
 
 // A read with a timeout takes a new goroutine each time.

@@ -1,9 +1,12 @@
 package roveotel_test
 
 import (
+	"context"
 	"encoding/base64"
+	"errors"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,7 +14,9 @@ import (
 
 	"rove.example/rove/client"
 	"rove.example/rove/contrib/roveotel"
+	"rove.example/rove/internal/model/causal"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/localtest"
 	"rove.example/rove/internal/verify/streamtest"
 )
@@ -59,11 +64,7 @@ func TestInsideTheMiddleware(t *testing.T) {
 }
 
 func TestCarriersShowNoNames(t *testing.T) {
-	rove, err := client.New(client.Options{Name: "depot", Nodes: []string{streamtest.Start(t, 1).URL}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer rove.Close(t.Context())
+	rove := newClient(t)
 	ctx := rove.Emit(t.Context(), "parcel", "KP1000", "cleared")
 	shown := func(p propagation.TextMapPropagator) string {
 		carrier := propagation.MapCarrier{}
@@ -85,4 +86,53 @@ func TestAnEmptyCarrierChangesNothing(t *testing.T) {
 			t.Errorf("an empty %T gave a new context", carrier)
 		}
 	}
+}
+
+func newClient(t *testing.T) *client.Client {
+	t.Helper()
+	rove, err := client.New(client.Options{Name: "depot", Nodes: []string{streamtest.Start(t, 1).URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = rove.Close(context.Background()) })
+	return rove
+}
+
+// injected puts ctx's past in a carrier, and returns what a receiver then follows.
+func injected(ctx context.Context, rove *client.Client, carrier propagation.MapCarrier) client.Token {
+	p := roveotel.PlainPropagator(rove)
+	p.Inject(ctx, carrier)
+	return rove.Past(p.Extract(context.Background(), carrier))
+}
+
+func TestACarrierThatIsUsedAgainOrdersNothing(t *testing.T) {
+	rove, carrier := newClient(t), propagation.MapCarrier{}
+	injected(rove.Emit(t.Context(), "parcel", "P1", "cleared"), rove, carrier)
+	if latest := injected(rove.Emit(t.Context(), "parcel", "P2", "cleared"), rove, carrier).Latest("parcel", "P1"); len(latest) > 0 {
+		t.Errorf("the second message follows %v", latest)
+	}
+}
+
+func TestARelayThatExtractsIsNotMarked(t *testing.T) {
+	producer, relay, carrier := newClient(t), newClient(t), propagation.MapCarrier{}
+	injected(producer.Emit(t.Context(), "parcel", "P1", "cleared"), producer, carrier)
+	ctx := relay.Emit(roveotel.PlainPropagator(relay).Extract(t.Context(), carrier), "parcel", "P1", "relayed")
+	got, relayed := injected(ctx, relay, carrier).Latest("parcel", "P1"), relay.Past(ctx).Latest("parcel", "P1")[0]
+	if !slices.Contains(got, relayed) || slices.Contains(got, causal.Lost) {
+		t.Errorf("the message follows %v, want %v and no mark", got, relayed)
+	}
+}
+
+func TestInjectKeepsAStoredToken(t *testing.T) {
+	producer, relay := newClient(t), newClient(t)
+	carrier := propagation.MapCarrier{"rove-context": producer.Export(producer.Emit(t.Context(), "parcel", "P1", "cleared"))}
+	past := injected(relay.Emit(t.Context(), "parcel", "P2", "relayed"), relay, carrier)
+	if len(past.Latest("parcel", "P2")) == 0 {
+		t.Fatal("the relay's own event was not carried")
+	}
+	var broken error
+	if len(past.Latest("parcel", "P1")) == 0 {
+		broken = errors.New("the stored token's event is neither followed nor marked")
+	}
+	known.Bug(t, broken)
 }
