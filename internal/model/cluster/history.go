@@ -89,7 +89,7 @@ func (v *View) LapsedReset(now time.Duration) (last time.Duration) {
 	for i := range v.Shards {
 		last = max(last, v.Shards[i].ResetAt)
 	}
-	if t := v.LongestTimeouts(); now < last+max(t.Retain, t.RetainIdle) {
+	if t := v.LongestTimeouts(); v.Timeouts.RetainIdle == 0 || now < last+max(t.Retain, t.RetainIdle) { // a view of format 1 has no retentions
 		return 0
 	}
 	return last
