@@ -9,3 +9,5 @@
 **A first fix went too far.** It did not ask for a new node, so the status was 0 as soon as a dead node's seats had moved, and a rolling restart went on without it. An older fault test showed that.
 
 **Test.** `TestAMachineThatHasBeenReplacedIsNoProblem`, which got a problem in the answer without the fix. It now also wants the problem until the new node is there, and `TestEachDeadNodeNeedsANewOneToBeReplaced` counts them.
+
+**After a recover.** A tester of that fix found that the nodes which `rove recover` gave up never counted as replaced, so the status stayed 1 for an hour. The recover now notes when they went down (`TestANodeThatARecoverGaveUpCanBeReplaced`, which fails without that).

@@ -265,3 +265,21 @@ func TestAThousandNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatARecoverGaveUpCanBeReplaced(t *testing.T) {
+	w := running(t, 1, 3, 16)
+	survivor, lost := w.nodes[0], []cluster.NodeID{w.nodes[1].Self(), w.nodes[2].Self()}
+	kill(w.nodes[1:]...)
+	w.run(5 * time.Second)
+	survivor.Recover(func(error) {})
+	w.run(10 * time.Second)
+	for range lost {
+		w.add().start()
+	}
+	w.run(10 * time.Second)
+	for _, id := range lost {
+		if v := survivor.View(); !v.HasReplaced(v.Node(id)) {
+			t.Errorf("node %d is not replaced", id)
+		}
+	}
+}

@@ -100,7 +100,7 @@ func (c *Control) refound(r *recovery) {
 	s.SkipVersions()
 	for i, n := range s.Nodes {
 		if _, answered := r.disks[n.Addr]; !answered && n.Working() {
-			s.Nodes[i].State = cluster.Down
+			s.Nodes[i].State, s.Nodes[i].DownAfter = cluster.Down, last.LastNode
 		}
 	}
 	me := admit(s, c.node())
