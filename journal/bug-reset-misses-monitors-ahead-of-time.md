@@ -11,8 +11,7 @@
 Two more faults showed on the way. An ended key that a reset had touched got no verdict at a lookup, although the manual says so; it now does, and the simulator's check allows for that one verdict.
 And a longer retention began the marking of a reset again after that had lapsed, which would now have marked live keys too. The leader therefore records that it has lapsed.
 
-**Still open.** Timeouts of those monitors are late by as long as time went back (`TestATimeoutThatBeganAfterTheVotersStoppedIsNotLate`, expected to fail). No fix was tried in code.
-A record has one time, and its state may have deadlines from before and during the outage, so moving them all would fire some early.
+Timeouts of those monitors [were late](bug-timeouts-late-after-time-went-back.md), and this fix [marked too much after an upgrade](bug-upgrade-after-a-recover.md).
 
 **Tests.** `TestAResetMarksMonitorsThatAreAheadOfClusterTime`, `TestARestoreMarksMonitorsWithLaterTimesThanItsOwn` and `TestALongerRetentionMarksNothingForAResetThatHasLapsed` fail without these changes.
 On twelve real nodes, 139 of 139 keys had no mark before, and 0 of 125 after.

@@ -17,7 +17,7 @@ in the other cases: a node that ran on alone has an old log, and has to hear the
 
 **Cost.** A node that was cut off while all the others restarted starts again once. A timeout can still be up to a second early.
 If a shard committed while the voters were down, and all its members then stay away until the voters have started again, its monitors carry later times than the cluster's.
-Their timeouts are late by that much. A reset within that time [at first did not mark them](bug-reset-misses-monitors-ahead-of-time.md).
+Their timeouts [were late](bug-timeouts-late-after-time-went-back.md) by that much. A reset within that time [at first did not mark them](bug-reset-misses-monitors-ahead-of-time.md).
 
 **Test.** `TestANodeThatOutlivedTheOthersTakesTheirTime` has each of five nodes killed, frozen and cut off. All 15 cases gave early verdicts without the fix.
 `TestRestartedVotersTakeTheTimeOfNodesThatWorkedOn` guards the opposite case. The tester's script now holds for a killed node, a frozen one, and a frozen one with the short retention.

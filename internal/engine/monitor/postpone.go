@@ -2,6 +2,20 @@ package monitor
 
 import "time"
 
+// Rewind moves every deadline back by so much, for a clock that has gone back. It rewrites the whole state.
+func (m *Monitor) Rewind(by time.Duration) {
+	for i := range m.waiting.waiters {
+		if w := &m.waiting.waiters[i]; w.deadline != 0 {
+			w.deadline = later(w.deadline, -by)
+		}
+	}
+	for i := range m.instances.groups {
+		g := &m.instances.groups[i]
+		g.start = later(g.start, -by)
+	}
+	m.compact()
+}
+
 // Postpone has the deadlines that were set by a Fold at one time count from a later one, so that the time which
 // the fold took is not held against senders. It rewrites the whole state if there are any.
 func (m *Monitor) Postpone(from, to, pendingTimeout time.Duration) {

@@ -89,7 +89,7 @@ func (h *home) sweepSoon() {
 // schedule sets or clears a monitor's timer, as of its committed header. Distant ones are left to a later sweep.
 func (st *seat) schedule(key string, header *replica.Header) {
 	at := header.Deadline
-	if header.Flags&peerproto.Marked == 0 && st.set.env.View.Suspects(key) {
+	if header.Flags&peerproto.Marked == 0 && st.set.env.View.Suspects(key) || isAhead(header, st.set.env.Now) {
 		at = st.set.env.Now
 	}
 	st.scheduleAt(key, at)

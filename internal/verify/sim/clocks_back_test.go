@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
-	"rove.example/rove/internal/verify/known"
 )
 
 // afterTheVoters kills the voters, and a minute later has events acknowledged on a key whose shard needs none of them. Then the power fails.
@@ -65,21 +63,21 @@ func TestARestoreMarksMonitorsWithLaterTimesThanItsOwn(t *testing.T) {
 	}
 }
 
+// A timeout that began a moment before the power failed has nearly all its time left, whether or not its key gets another event.
 func TestATimeoutThatBeganAfterTheVotersStoppedIsNotLate(t *testing.T) {
-	s, key, start := afterTheVoters(t, 2, "d")
-	start()
-	s.Run(s.Pending + 5*time.Second)
-	m, err := s.lookup(s.AnyReady(), key)
-	if err != nil {
-		t.Fatal(err)
+	for _, busy := range []bool{false, true} {
+		s, key, start := afterTheVoters(t, 2, "d")
+		start()
+		events := uint64(1)
+		if busy {
+			s.ack(s.AnyReady(), ev(key, "a", "t", 1))
+			events++
+		}
+		s.Run(s.Pending - 5*time.Second)
+		s.wantMonitor(s.AnyReady(), key, request.Pending, events)
+		s.Run(10 * time.Second)
+		s.wantMonitor(s.AnyReady(), key, request.Inconclusive, events)
 	}
-	var broken error
-	if m.Status == request.Pending {
-		broken = errors.New("the trigger is still pending after its timeout")
-	}
-	known.Bug(t, broken)
-	s.Run(time.Minute)
-	s.wantMonitor(s.AnyReady(), key, request.Inconclusive, 1)
 }
 
 func TestALongerRetentionMarksNothingForAResetThatHasLapsed(t *testing.T) {
