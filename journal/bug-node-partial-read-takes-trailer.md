@@ -20,4 +20,4 @@ A reviewer of the clients then showed that two `pipeThrough` calls, as for serve
 
 **Test.** Six tests "... after a part marks its reader" in `clients/node/test/edges.test.ts` failed without the fix. The test "known bug: a reader of a stream's first line ..." shows the open case.
 
-**Rerun.** All 10 were inconclusive.
+**Rerun.** All 10 were inconclusive. So were 10 that read a part through `Readable.fromWeb`, and all 110 that read a whole body, in 11 ways, were satisfied.
