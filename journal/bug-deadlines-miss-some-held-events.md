@@ -14,5 +14,4 @@ A first form also took any gap between two ticks for an outage, which put expiry
 **A node that is cut off.** No system can wait for it. It can't say what it holds, and the others can't tell it from a dead node, so they would have to fire no deadline for as long as any node is gone.
 A bounded wait only moves the time at which the same happens. The event is not acknowledged, so the promises allow this, and now say so. `TestAnEventThatACutOffNodeHoldsComesTooLateButIsTaken` checks what does hold.
 
-**Versions that monitors use: still open.** They can't be freed, and they all travel in the view, which must fit one frame. Past 8 MiB of them a large change gets 413 (`TestNewRulesFitBesideAllThatMonitorsUse`).
-No fix was tried. A higher limit would only use up the room that is kept for small changes, and a real one must store the rules outside the view.
+**Versions that monitors use** can't be freed, so their room has [a bound](bug-rules-history-full-for-good.md#the-bound-that-stays).

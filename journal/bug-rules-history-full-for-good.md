@@ -20,3 +20,20 @@ An old disk can bring back a monitor that had expired and whose version is freed
 `TestFullHistoryOfRulesRefusesOnlyNewText` now offers 64 KiB of random text in place of five bytes, which are a small change.
 
 **Rerun.** All 20 large files were taken, and the small one got 200, before and after the restart.
+
+## The bound that stays
+
+A monitor keeps its version, so any system must refuse new rules once the versions in use fill its room. Neither the brief nor the contract names a size, and the promises now give ours.
+That it is as low as 8 MiB is our choice: the versions are in the view, which each node saves whole.
+
+**Failed attempt.** We raised it to 40 MiB, and put files of 1 MiB of random text on five real nodes with three cores, each with a monitor. Then we killed a node and started it again. Each row is one run on a busy machine.
+
+| limit | files taken | then | healthy again after | written by the other four |
+|---|---|---|---|---|
+| 8 MiB | 10, and 10 | 413 | 4.1 and 4.6 s | 0.5 and 0.6 GiB |
+| 40 MiB | 14 | no 200 for 20 s | 18.6 s | 2.6 GiB |
+| 40 MiB | 28 | no 200 for 20 s | not before the run's limit of 100 s in all | not measured |
+
+So a higher limit trades a clear refusal for a struggling cluster. Small changes can also take the view to such sizes, after hundreds of them, which we did not run. Storing the rules outside the view would allow more, and was not tried.
+
+`TestVersionsThatMonitorsUseKeepTheirRoomUntilTheyExpire` checks what holds. It replaces `TestNewRulesFitBesideAllThatMonitorsUse`, which asked for 20 MiB and was expected to fail.

@@ -1,12 +1,11 @@
 package cluster
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"strings"
 	"testing"
-
-	"rove.example/rove/internal/verify/known"
 )
 
 // Most versions are packed against one before the newest, or against nothing.
@@ -33,15 +32,31 @@ func TestASmallChangeDoesNotPassTheLimitOfAllVersions(t *testing.T) {
 	}
 }
 
-func TestNewRulesFitBesideAllThatMonitorsUse(t *testing.T) {
+func TestVersionsThatMonitorsUseKeepTheirRoomUntilTheyExpire(t *testing.T) {
 	v := &View{}
-	var refused error
-	for version := 0; version < 20 && refused == nil; version++ {
-		text := randomText(byte(version), 1<<20-10)
-		v.FreeRules(v.UnusedRules(func(uint64) bool { return true }))
-		if refused = v.RoomForRules(text); refused == nil {
+	textOf := func(version int) []byte { return randomText(byte(version), 1<<20-10) }
+	put := func(used bool) error {
+		text := textOf(len(v.Rules) + 1)
+		v.FreeRules(v.UnusedRules(func(uint64) bool { return used }))
+		err := v.RoomForRules(text)
+		if err == nil {
 			v.AddRules(text)
 		}
+		return err
 	}
-	known.Bug(t, refused)
+	var refused error
+	for refused == nil && len(v.Rules) < 100 {
+		refused = put(true)
+	}
+	if _, packed := v.rulesBytes(); !errors.Is(refused, ErrRulesFull) || packed < 8<<20 {
+		t.Fatalf("with %d bytes in use, got %v", packed, refused)
+	}
+	for i := range v.Rules {
+		if got, err := v.RulesText(uint64(i + 1)); err != nil || !bytes.Equal(got, textOf(i+1)) {
+			t.Errorf("version %d has changed: %v", i+1, err)
+		}
+	}
+	if err := put(false); err != nil {
+		t.Errorf("with no monitors left, got %v", err)
+	}
 }
