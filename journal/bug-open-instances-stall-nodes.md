@@ -1,6 +1,6 @@
 # Two million open instances stalled the nodes
 
-**Found by** the fixer of the engine, while trying the fix for engine-23 on a real cluster. One key had 10,000 triggers under 200 `expect` rules, which is within the promised sizes.
+**Found** while trying the fix for engine-23 on a real cluster. One key had 10,000 triggers under 200 `expect` rules, which is within the promised sizes.
 When one event answered them all, other keys waited up to 6.6 s and a node reached 1.2 GB. When they became overdue, other keys waited up to 2.1 s.
 
 **Cause.** A node decodes a monitor on its loop, and a home does so again for each portion of verdicts. Each instance took 64 bytes with pointers, and a timer in a heap.

@@ -132,6 +132,14 @@ func (v *Volume) PowerOn() error {
 	if err := v.detach(); err != nil {
 		return err
 	}
+	// Another mount namespace may still have the dead file system, and mounting the same file would bring that back.
+	fresh := v.image + ".new"
+	if err := run("cp", "--sparse=always", v.image, fresh); err != nil {
+		return err
+	}
+	if err := os.Rename(fresh, v.image); err != nil {
+		return err
+	}
 	return v.attach()
 }
 
