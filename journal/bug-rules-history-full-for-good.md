@@ -36,4 +36,5 @@ That it is as low as 8 MiB is our choice: the versions are in the view, which ea
 
 So a higher limit trades a clear refusal for a struggling cluster. Small changes can also take the view to such sizes, after hundreds of them, which we did not run. Storing the rules outside the view would allow more, and was not tried.
 
-`TestVersionsThatMonitorsUseKeepTheirRoomUntilTheyExpire` checks what holds. It replaces `TestNewRulesFitBesideAllThatMonitorsUse`, which asked for 20 MiB and was expected to fail.
+`TestVersionsThatMonitorsUseKeepTheirRoomUntilTheyExpire` checks what holds. We first let it replace `TestNewRulesFitBesideAllThatMonitorsUse`, which asks for 20 MiB, and called the bound a limit.
+A reviewer objected that a bound of our own choosing is not one that no system could avoid. So it is a known issue again, and that test is expected to fail.

@@ -20,7 +20,7 @@ The error names no key. A value that would take over 64 MiB when written out get
 Bounding the full size of every list was weighed and dropped. It would make rules unknown that work today, such as one that takes the size of a list of 3,000 references to one long text.
 No rule is refused, and the work that counts toward `limit` is unchanged.
 
-**Cost.** A comparison of two computed values, and a function of a loop's variable, take one more call in CEL. On a busy machine, the difference for loops over 1,000 items was within the noise.
+**Cost.** A comparison of two computed values, and a function of a loop's variable, take one more call in CEL. On a busy machine, the difference for loops over 1,000 items was within the noise. But a tester later measured twice the CPU for nested loops that compare their variables, such as `x.ids.all(a, y.ids.exists(b, a == b))`.
 
 **Tests.** Without the fix, `TestWorkOnSharedPartsCanBeStopped` could not stop the comparisons or the lookups, and `TestAnAbridgedValueIsComparedWithSharedPartsInBoundedMemory` ran out of memory.
 `TestComparisonsAgreeWithPlainCEL` checks that results are as before.

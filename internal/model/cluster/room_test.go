@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"rove.example/rove/internal/verify/known"
 )
 
 // Most versions are packed against one before the newest, or against nothing.
@@ -59,4 +61,17 @@ func TestVersionsThatMonitorsUseKeepTheirRoomUntilTheyExpire(t *testing.T) {
 	if err := put(false); err != nil {
 		t.Errorf("with no monitors left, got %v", err)
 	}
+}
+
+func TestNewRulesFitBesideAllThatMonitorsUse(t *testing.T) {
+	v := &View{}
+	var refused error
+	for version := 0; version < 20 && refused == nil; version++ {
+		text := randomText(byte(version), 1<<20-10)
+		v.FreeRules(v.UnusedRules(func(uint64) bool { return true }))
+		if refused = v.RoomForRules(text); refused == nil {
+			v.AddRules(text)
+		}
+	}
+	known.Bug(t, refused)
 }
