@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -42,7 +43,7 @@ func TestSecondNodeTakesWhatIsLate(t *testing.T) {
 			flush(c)
 			c.Emit(t.Context(), "parcel", "P1", eventType)
 			eventually(t, "the second node has the event", func() bool { return count(second, eventType) == 1 })
-			c.Emit(t.Context(), "parcel", "P2", "huge", client.String("text", string(make([]byte, 300_000))))
+			c.Emit(t.Context(), "parcel", "P2", "huge", client.String("text", strings.Repeat("x", 300_000)))
 			flush(c)
 			thaw()
 			eventually(t, "the client is back", func() bool {

@@ -63,11 +63,11 @@ func (n *node) deliver(frame []byte) {
 
 // submitWaiting gives the core the events that have come, unless they may be stale.
 func (n *node) submitWaiting(w *waking) {
-	view := n.core.Peek().View()
+	view, batches := n.core.Peek().View(), n.inbox.takeBatches() // first, so that none comes after a pause that woke has missed
 	if w.woke(time.Now()) && view != nil && w.outlasted(view.SendersRetention()) {
 		n.core.Enter().RefuseOld()
 	}
-	for _, b := range n.inbox.takeBatches() {
+	for _, b := range batches {
 		if view != nil && w.stale(b.Events, &view.Settings) {
 			n.core.Enter().Refuse(b)
 		} else {

@@ -85,7 +85,11 @@ func (f *cursorFile) stored() string {
 	return cursor
 }
 
-func (f *cursorFile) close() { f.lock.Close() }
+// close unlocks the file first, since a process that is being started shares its lock for a moment.
+func (f *cursorFile) close() {
+	_ = syscall.Flock(int(f.lock.Fd()), syscall.LOCK_UN) // if that fails, closing does it soon enough
+	f.lock.Close()
+}
 
 // replaceFile leaves the old file or the new one after a crash.
 func replaceFile(path string, text []byte) error {

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
+	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/tools/apiclient"
 	"rove.example/rove/internal/tools/local"
 )
@@ -34,6 +36,10 @@ func TestANodeThatWakesLateMarksNoKeyThatWasJudged(t *testing.T) {
 	}
 	u.eventually("the node has the rules", posted(frozen, "before"))
 	u.must(frozen.Signal(syscall.SIGSTOP))
+	u.eventually("the node stands still", func() bool { // its threads run on for a moment after the signal
+		state, err := awake.Cluster(t.Context())
+		return err == nil && slices.ContainsFunc(state.Nodes, func(n schema.Node) bool { return n.Addr == frozen.PeerAddr && n.State == "down" })
+	})
 	conn, err := net.Dial("tcp", frozen.HTTPAddr)
 	u.must(err)
 	defer conn.Close()
