@@ -10,11 +10,13 @@ package roveotel
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"go.opentelemetry.io/otel/propagation"
 
 	"rove.example/rove/client"
+	"rove.example/rove/internal/model/causal"
 )
 
 const field = "rove-context"
@@ -36,21 +38,73 @@ type propagator struct {
 	to   client.Audience
 }
 
-func (p propagator) Inject(ctx context.Context, carrier propagation.TextMapCarrier) {
-	if text := p.rove.RequestHeader(p.rove.Past(ctx), p.to); text != "" {
-		carrier.Set(field, text)
+// extractedKey gives the text that a context was extracted from, and so follows already.
+type extractedKey struct{}
+
+func textOf(carrier propagation.TextMapCarrier) string {
+	if many, ok := carrier.(propagation.ValuesGetter); ok {
+		return strings.Join(many.Values(field), ",")
 	}
+	return carrier.Get(field)
+}
+
+func (p propagator) Inject(ctx context.Context, carrier propagation.TextMapCarrier) {
+	past := p.rove.Past(ctx)
+	if past == (client.Token{}) {
+		return
+	}
+	past, what := p.withStored(ctx, past, carrier)
+	text := p.rove.RequestHeader(past, p.to)
+	written.add(text, what)
+	carrier.Set(field, text)
+}
+
+// withStored adds the token that a carrier has already. One that Inject wrote in this process may be a stored message's,
+// or be left over from a carrier that is used again. In the same carrier it counts as left over. In another its keys are marked.
+func (p propagator) withStored(ctx context.Context, past client.Token, carrier propagation.TextMapCarrier) (client.Token, writing) {
+	text, now := textOf(carrier), writing{carrier: identityOf(carrier)}
+	if text == "" || ctx.Value(extractedKey{}) == text {
+		return past, now
+	}
+	earlier, own := written.find(text)
+	if now.foreign = text; own {
+		now.foreign = earlier.foreign
+	}
+	past = p.read(now.foreign).Join(past)
+	switch {
+	case !own:
+	case now.carrier.Value() != nil && now.carrier == earlier.carrier:
+		now.marks = marksFor(p.read(earlier.marks), past, false)
+	default:
+		now.marks = marksFor(p.read(text), past, earlier.marks != "")
+	}
+	return p.rove.Narrow(past.Join(p.read(now.marks))), now
+}
+
+func (p propagator) read(text string) client.Token {
+	return client.TokenOf(p.rove.Import(context.Background(), text))
+}
+
+// marksFor returns a text that marks the keys that only the stored token lists. If that has such marks
+// itself, they are dropped, or else they would pile up in a carrier that is used again and again.
+func marksFor(stored, past client.Token, hasMarks bool) string {
+	all, _ := causal.Parse(stored.String()) // with an error it is lossy
+	listed, _ := causal.Parse(past.String())
+	marks, onlyMark := causal.Token{Lossy: all.Lossy && !hasMarks}, causal.Clock{}.Forget().Latest
+	for _, clock := range all.Clocks {
+		if !listed.Has(clock.Entity, clock.Key) && (!hasMarks || !slices.Equal(clock.Latest, onlyMark)) {
+			marks.Clocks = append(marks.Clocks, causal.Clock{Entity: clock.Entity, Key: clock.Key, Latest: onlyMark})
+		}
+	}
+	return marks.String()
 }
 
 func (p propagator) Extract(ctx context.Context, carrier propagation.TextMapCarrier) context.Context {
-	text := carrier.Get(field)
-	if many, ok := carrier.(propagation.ValuesGetter); ok {
-		text = strings.Join(many.Values(field), ",")
-	}
+	text := textOf(carrier)
 	if text == "" {
 		return ctx
 	}
-	return p.rove.Import(ctx, text)
+	return p.rove.Import(context.WithValue(ctx, extractedKey{}, text), text)
 }
 
 func (propagator) Fields() []string { return []string{field} }

@@ -3,7 +3,8 @@ package roveotel_test
 import (
 	"context"
 	"encoding/base64"
-	"errors"
+	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -16,7 +17,6 @@ import (
 	"rove.example/rove/contrib/roveotel"
 	"rove.example/rove/internal/model/causal"
 	"rove.example/rove/internal/model/verdict"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/localtest"
 	"rove.example/rove/internal/verify/streamtest"
 )
@@ -125,14 +125,50 @@ func TestARelayThatExtractsIsNotMarked(t *testing.T) {
 
 func TestInjectKeepsAStoredToken(t *testing.T) {
 	producer, relay := newClient(t), newClient(t)
-	carrier := propagation.MapCarrier{"rove-context": producer.Export(producer.Emit(t.Context(), "parcel", "P1", "cleared"))}
-	past := injected(relay.Emit(t.Context(), "parcel", "P2", "relayed"), relay, carrier)
-	if len(past.Latest("parcel", "P2")) == 0 {
-		t.Fatal("the relay's own event was not carried")
+	stored := producer.Past(producer.Emit(t.Context(), "parcel", "P1", "cleared"))
+	carrier := propagation.MapCarrier{"rove-context": stored.String()}
+	ctx := relay.Emit(t.Context(), "parcel", "P2", "relayed")
+	for attempt := range 4 {
+		if attempt > 1 {
+			carrier = maps.Clone(carrier)
+		}
+		past := injected(ctx, relay, carrier)
+		if len(past.Latest("parcel", "P2")) != 1 {
+			t.Fatal("the relay's own event was not carried")
+		}
+		if got, want := past.Latest("parcel", "P1"), stored.Latest("parcel", "P1"); !slices.Equal(got, want) {
+			t.Errorf("attempt %d follows %v, want %v", attempt, got, want)
+		}
 	}
-	var broken error
-	if len(past.Latest("parcel", "P1")) == 0 {
-		broken = errors.New("the stored token's event is neither followed nor marked")
+}
+
+// An outbox's poller publishes the fields that a handler of the same process has stored.
+func TestInjectMarksTheKeysOfItsOwnStoredToken(t *testing.T) {
+	rove, row := newClient(t), propagation.MapCarrier{}
+	injected(rove.Emit(t.Context(), "parcel", "P1", "cleared"), rove, row)
+	ctx, message := rove.Emit(t.Context(), "parcel", "P2", "relayed"), maps.Clone(row)
+	injected(ctx, rove, message)
+	past := injected(ctx, rove, message) // a retry
+	for key, want := range map[string]bool{"P1": true, "P2": false, "P3": false} {
+		if got := past.Latest("parcel", key); slices.Contains(got, causal.Lost) != want {
+			t.Errorf("%s follows %v", key, got)
+		}
 	}
-	known.Bug(t, broken)
+}
+
+func TestMarksDoNotPileUpInFieldsThatAreUsedAgain(t *testing.T) {
+	rove, fields := newClient(t), propagation.MapCarrier{}
+	var past client.Token
+	for i := range 10 {
+		fields = maps.Clone(fields)
+		past = injected(rove.Emit(t.Context(), "parcel", fmt.Sprint("P", i), "cleared"), rove, fields)
+	}
+	for i := range 8 {
+		if got := past.Latest("parcel", fmt.Sprint("P", i)); len(got) > 0 {
+			t.Errorf("P%d follows %v", i, got)
+		}
+	}
+	if got := past.Latest("parcel", "P9"); len(got) != 1 || got[0] == causal.Lost {
+		t.Errorf("the message's own key follows %v", got)
+	}
 }

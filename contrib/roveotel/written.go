@@ -1,0 +1,62 @@
+package roveotel
+
+import (
+	"hash/maphash"
+	"reflect"
+	"sync"
+	"weak"
+
+	"go.opentelemetry.io/otel/propagation"
+)
+
+const (
+	// maxWrittenBytes bounds each half of the table. A text that has left it counts as another process's.
+	maxWrittenBytes = 1 << 20
+	// writingBytes is about what an entry takes beside its strings.
+	writingBytes = 64
+)
+
+// written has the texts that Inject wrote in this process, whichever propagator it was.
+var written = writtenTexts{seed: maphash.MakeSeed()}
+
+type writtenTexts struct {
+	seed          maphash.Seed
+	mu            sync.Mutex
+	latest, older map[uint64]writing
+	latestBytes   int
+}
+
+type writing struct {
+	carrier weak.Pointer[byte] // the last one that got the text
+	marks   string             // for the keys of this process's text, which that carrier held
+	foreign string             // another process's text, which that carrier held and the text includes
+}
+
+// identityOf returns the zero pointer for a carrier that has no identity.
+func identityOf(carrier propagation.TextMapCarrier) weak.Pointer[byte] {
+	if value := reflect.ValueOf(carrier); value.Kind() == reflect.Map || value.Kind() == reflect.Pointer {
+		return weak.Make((*byte)(value.UnsafePointer()))
+	}
+	return weak.Pointer[byte]{}
+}
+
+func (w *writtenTexts) add(text string, what writing) {
+	hash := maphash.String(w.seed, text)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.latest == nil || w.latestBytes > maxWrittenBytes {
+		w.older, w.latest, w.latestBytes = w.latest, map[uint64]writing{}, 0
+	}
+	w.latest[hash] = what
+	w.latestBytes += writingBytes + len(what.foreign) + len(what.marks)
+}
+
+func (w *writtenTexts) find(text string) (what writing, found bool) {
+	hash := maphash.String(w.seed, text)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if what, found = w.latest[hash]; !found {
+		what, found = w.older[hash]
+	}
+	return what, found
+}
