@@ -28,6 +28,7 @@ type responseBody struct {
 	left   int64         // of an open response's stated length
 	ahead  bytes.Buffer
 	whole  bool      // that length has been read, and nothing follows
+	last   []byte    // a stream's last line, which a line reader has yet to ask for
 	ending sync.Once // Close may run beside Read
 }
 
@@ -52,6 +53,9 @@ func (b *responseBody) openStream() {
 }
 
 func (b *responseBody) Read(p []byte) (int, error) {
+	if b.last != nil {
+		return b.readLast(p)
+	}
 	if b.ahead.Len() > 0 || b.whole {
 		return b.ahead.Read(p)
 	}
@@ -69,12 +73,27 @@ func (b *responseBody) Read(p []byte) (int, error) {
 			err = io.ErrUnexpectedEOF
 		}
 	}
+	if errors.Is(err, io.EOF) && b.stream != nil && b.response.Header.Get("Content-Encoding") == "" {
+		if earlier, last := splitLastLine(p[:n]); last != nil {
+			b.last = last
+			return len(earlier), nil
+		}
+	}
 	if errors.Is(err, io.EOF) {
 		b.end(b.response.Trailer)
 	} else if err != nil {
 		b.end(nil)
 	}
 	return n, err
+}
+
+func (b *responseBody) readLast(p []byte) (int, error) {
+	n := copy(p, b.last)
+	if b.last = b.last[n:]; len(b.last) > 0 {
+		return n, nil
+	}
+	b.end(b.response.Trailer)
+	return n, io.EOF
 }
 
 // readAhead fetches the trailer after a stated length, since a decoder asks for no more. It keeps any byte that it finds.

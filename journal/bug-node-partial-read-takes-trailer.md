@@ -14,10 +14,16 @@ A reviewer of the clients then showed that two `pipeThrough` calls, as for serve
 
 `Readable.fromWeb` and `Readable.from` fill a buffer that a body is not shown. So from its first stream on, the client wraps those two functions for the whole process, and the trailer counts only once that buffer is empty. They return what they did before. Code that took either function off `Readable` sooner is not seen.
 
-**Still open.** A buffer further on, such as `readline`'s, hides the same race. We tried to withhold the trailer from any `Readable` that passes its data on by itself. That marked a gateway which pipes a whole body to its response, and the `readline` case stayed as it was. Past that point the client can't see what the program has taken.
+A buffer further on, such as `readline`'s, hid the same race: 10 of 10 were satisfied with that, and 10 of 10 behind a `Transform`. So the client follows a `Readable` through `pipe`, and counts the characters that `readline` has read but not handed to its listener or loop. It learns of a new interface from `setPrompt`, which the constructor calls. A `Transform` that nobody reads, such as a hash, is the end of the way.
 
-**Cost.** A loop holds one more chunk. Code that uses `getReader` is marked until it has read the end.
+Go had the same mistake when a body's last lines and its end came in one read. `bufio` and `json.Decoder` ask for more only when they have no whole line left. So if one of them is on the stack, the body gives its last line in a read of its own, and the trailer counts from that one. A program that stops at the last line is still not marked.
 
-**Test.** Six tests "... after a part marks its reader" in `clients/node/test/edges.test.ts` failed without the fix. The test "known bug: a reader of a stream's first line ..." shows the open case.
+**A failed attempt.** We first withheld the trailer from any `Readable` that passes its data on by itself. That marked a gateway which pipes a whole body to its response, and the `readline` case stayed as it was.
 
-**Rerun.** All 10 were inconclusive. So were 10 that read a part through `Readable.fromWeb`, and all 110 that read a whole body, in 11 ways, were satisfied.
+**What no library can know.** Two programs read a whole body into an array, and emit. One looks at the first element, and the other at the last. Their calls to the body and to the client are the same, so both get the edge, or else every correct reader is marked. [The promises](../docs/concepts/promises.md#what-is-not-promised) say so.
+
+**Cost.** A loop holds one more chunk. Code that uses `getReader` is marked until it has read the end. `readline`'s text is decoded twice. A Go stream that ends in several lines reads a stack trace once.
+
+**Test.** Eight tests "... after a part marks its reader" in `clients/node/test/edges.test.ts` failed without the fix, as did "a listener of readline is marked ..." and `TestALineReaderFollowsATrailerOnlyAtTheLastLine`. The tests "a stream carries order to ..." guard the correct readers.
+
+**Rerun.** All 10 were inconclusive. So were 10 that read a part through `Readable.fromWeb`, and all 110 that read a whole body, in 11 ways, were satisfied. With `readline` and a `Transform`, all 20 were inconclusive on Node.js 20 and 26, and 20 that read everything were satisfied. In one run on busy cores 17 part readers were satisfied, whose origin paused for only 40 ms, so that one chunk could hold both lines. With 600 ms none was.

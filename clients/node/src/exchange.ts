@@ -2,9 +2,11 @@ import { AsyncLocalStorage } from "node:async_hooks";
 import { randomUUID } from "node:crypto";
 import { subscribe } from "node:diagnostics_channel";
 import { isReadable, Readable } from "node:stream";
+import { Pipe } from "./buffers.js";
 import type { Client } from "./client.js";
 import { asLength, DOUBT_HEADER, HEADER, LENGTH_HEADER, LENGTH_PREFIX, STREAM_HEADER, TAKEN_HEADER } from "./fields.js";
 import { flows } from "./flow.js";
+import { intercept } from "./intercept.js";
 import { Stream } from "./stream.js";
 import { Token } from "./token.js";
 import { offTrail, openReplies } from "./trail.js";
@@ -187,7 +189,7 @@ function watchAdapters(): WeakMap<object, Stream> {
   for (const name of ["from", "fromWeb"]) {
     intercept(Readable, name, (adapt, [source]) => {
       const outlet = adapt() as Readable;
-      known.get(source as object)?.outlets.set(source as object, outlet);
+      known.get(source as object)?.outlets.set(source as object, Pipe.of(outlet));
       return outlet;
     });
   }
@@ -230,17 +232,6 @@ function readAhead(body: ReadableStream, stream: Stream): AsyncIterableIterator<
       return this;
     },
   };
-}
-
-/** Has `wrapper` run in place of one object's method, which it gets with the arguments bound. */
-function intercept(
-  target: object,
-  name: PropertyKey,
-  wrapper: (inner: () => object, args: unknown[]) => object,
-): object {
-  const inner = Reflect.get(target, name) as (...args: unknown[]) => object;
-  const value = (...args: unknown[]): object => wrapper(() => inner.apply(target, args), args);
-  return Object.defineProperty(target, name, { value, configurable: true, writable: true });
 }
 
 /** Gives back the length that made room for a trailer, unless an outer layer has encoded the body since. */

@@ -1,5 +1,6 @@
 import { randomUUID } from "node:crypto";
-import { isErrored, isReadable, Readable } from "node:stream";
+import { isErrored, isReadable, type Readable } from "node:stream";
+import { Pipe } from "./buffers.js";
 import { type Clock, forget, joinClocks, mayHaveHeard } from "./clock.js";
 import type { Token } from "./token.js";
 
@@ -29,7 +30,7 @@ export class Stream {
   /** The bodies that were cancelled after a part, or that a loop has yet to finish. */
   readonly cutShort = new WeakSet<object>();
   /** Where each body that is piped through a transform, or made into a `Readable`, comes out. */
-  readonly outlets = new WeakMap<object, ReadableStream | Readable>();
+  readonly outlets = new WeakMap<object, ReadableStream | Pipe>();
   /** It is known which flow reads it, so no other does. */
   claimed = false;
 
@@ -48,7 +49,7 @@ export class Stream {
     const stream = body as unknown as Readable; // these calls take a web stream too
     if (isReadable(stream) || isErrored(stream) || this.cutShort.has(body)) return false;
     const outlet = this.outlets.get(body);
-    if (outlet instanceof Readable) return outlet.readableLength === 0;
+    if (outlet instanceof Pipe) return outlet.empty;
     return !outlet || this.#isDrained(outlet);
   }
 

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { subscribe, unsubscribe } from "node:diagnostics_channel";
 import { EventEmitter, once } from "node:events";
 import { createReadStream, mkdtempSync, rmSync, writeFileSync } from "node:fs";
@@ -6,9 +7,9 @@ import type { ServerResponse } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
-import { Readable } from "node:stream";
+import { PassThrough, Readable } from "node:stream";
 import { test, type TestContext } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
+import { setImmediate as turn, setTimeout as sleep } from "node:timers/promises";
 import { gzipSync } from "node:zlib";
 import { all, currentToken, fetcher, fork, handler, HEADER, Token } from "../src/index.js";
 import { connect, FakeNode, serve } from "./fake.js";
@@ -342,6 +343,13 @@ const partReaders: Record<string, (body: ReadableStream<Uint8Array>, pause: () =
   },
   "waits in Readable.fromWeb": (body, pause) => readOnce(Readable.fromWeb(body), pause),
   "waits in Readable.from": (body, pause) => readOnce(Readable.from(body), pause),
+  "waits in a transform": (body, pause) => readOnce(Readable.fromWeb(body).pipe(new PassThrough()), pause),
+  async "waits in readline"(body, pause) {
+    const lines = createInterface(Readable.fromWeb(body));
+    const closed = once(lines, "close");
+    await lines[Symbol.asyncIterator]().next().then(pause);
+    await closed;
+  },
   async "is left by its loop"(body, pause) {
     for await (const _ of body) return await pause();
   },
@@ -374,14 +382,42 @@ for (const [name, read] of Object.entries(partReaders)) {
   });
 }
 
-test("known bug: a reader of a stream's first line follows the trailer once readline has the rest", async (t) => {
-  const past = await pastAfterAPart(t, async (body, pause) => {
-    const lines = createInterface(Readable.fromWeb(body));
-    const closed = once(lines, "close");
-    await lines[Symbol.asyncIterator]().next().then(pause);
-    await closed;
+const wholeReaders: typeof partReaders = {
+  async "a loop of readline, up to the last line"(body, pause) {
+    for await (const line of createInterface(Readable.fromWeb(body))) {
+      if (line === "paid") break;
+      await pause();
+    }
+  },
+  async "a listener of readline"(body, pause) {
+    await once(createInterface(Readable.fromWeb(body).pipe(new PassThrough())).once("line", pause), "close");
+  },
+  async "a pipe that ends in a hash"(body, pause) {
+    await once(Readable.fromWeb(body).once("data", pause).pipe(createHash("sha256")), "finish");
+    await turn();
+  },
+  async "a buffer of the program's own, which has then heard it all"(body, pause) {
+    await once(Readable.fromWeb(body).once("data", pause), "end");
+  },
+};
+for (const [name, read] of Object.entries(wholeReaders)) {
+  test(`a stream carries order to ${name}`, async (t) => {
+    assert.equal(await pastAfterAPart(t, read), "paid");
   });
-  assert.equal(past, "paid", "the bug is gone, so expect a mark and update the README");
+}
+
+test("a listener of readline is marked while its chunk has more lines", async (t) => {
+  const hops = await Hops.start(t);
+  const url = await hops.service(({ response, pay }) => [response.flushHeaders(), pay(), response.end("a\npaid\n")]);
+  const marked = await fork(async () => {
+    const whole = Readable.fromWeb((await hops.call(url)).body!).pipe(new PassThrough());
+    await once(whole, "finish");
+    const seen: boolean[] = [];
+    const lines = createInterface(whole).on("line", () => seen.push(currentToken().lossy));
+    await once(lines, "close");
+    return seen;
+  });
+  assert.deepEqual(marked, [true, false]);
 });
 
 test("a response does not echo its caller's past, which a cache would give to others", async (t) => {
