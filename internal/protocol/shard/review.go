@@ -30,9 +30,15 @@ func (h *home) review(standing replica.Standing) {
 	case t.reviewing == replica.Timed && h.mayOweMarks():
 		t.reviewing = replica.Unfinished
 	default:
-		// Only a drop filter can owe a finished monitor a verdict.
-		t.reviewing, t.urgent = replica.Finished, t.urgent && len(h.env.View.Drops) > 0
+		t.reviewing, t.urgent = replica.Finished, t.urgent && h.mayOweFinished()
 	}
+}
+
+// mayOweFinished reports whether a finished monitor can be owed a mark, which only a sweep finds.
+// A retention after a reset, those from before it have been marked or have expired.
+func (h *home) mayOweFinished() bool {
+	view := h.env.View
+	return len(view.Drops) > 0 || h.placement.Resets > 0 && h.env.Now < h.placement.ResetAt+view.LongestTimeouts().Retain
 }
 
 // mayOweMarks reports whether a monitor without a deadline can be in doubt. Reading them all would take most of a sweep.

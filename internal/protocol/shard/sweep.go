@@ -119,7 +119,7 @@ func (h *home) attend(key string, rec *replica.Record, budget *int, expired []ex
 
 // inDoubt reports whether a monitor is owed its "*" verdict now.
 func (h *home) inDoubt(key string, rec *replica.Record) bool {
-	if h.lost(rec) && rec.Standing() != replica.Finished {
+	if h.forgetful(rec) || h.lost(rec) && rec.Standing() != replica.Finished {
 		return true
 	}
 	return rec.Flags&peerproto.Marked == 0 && h.env.View.Suspects(key)

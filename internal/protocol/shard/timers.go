@@ -76,12 +76,12 @@ func (t *timers) pause() {
 }
 
 // sweepSoon starts the review and the sweep again, for every monitor that the log has now.
-// Unless there is a drop filter, the review finds all that is owed a verdict, so the sweep can wait.
+// Unless there is a drop filter or a reset, the review finds all that is owed a verdict, so the sweep can wait.
 func (h *home) sweepSoon() {
 	t := h.timers
 	t.sweepAt, t.sweeping, t.sweepAfter, t.urgent = 0, false, h.replica.End(), true
 	t.reviewing, t.reviewCursor = replica.Timed, ""
-	if len(h.env.View.Drops) == 0 {
+	if !h.mayOweFinished() {
 		t.sweepAt = h.env.Now + min(h.set.sweepPeriod()/4, firstSweepAfter)
 	}
 }

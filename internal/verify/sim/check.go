@@ -97,23 +97,13 @@ func (l *Workload) checkKey(k *key, m request.Monitor, err error, got []verdict.
 		w.Failf("%s was born under rules %d, after version %d was stored", k.name, m.RulesVersion, k.minRules)
 	case m.Status == request.Pending:
 		w.Failf("%s is still pending", k.name)
-	case len(m.Verdicts) != len(got) && !l.markedByLookup(k, m, got):
+	case len(m.Verdicts) != len(got):
 		w.Failf("%s lists %d verdicts, and the stream has %d", k.name, len(m.Verdicts), len(got))
 	case m.Events != uint64(len(k.acked)) && k.fate != forsaken && (k.fate == intact || m.Status != request.Inconclusive):
 		w.Failf("%s has taken in %d of %d acknowledged events", k.name, m.Events, len(k.acked))
 	default:
 		l.checkVerdicts(k, l.truth(k, m.RulesVersion), got)
 	}
-}
-
-// markedByLookup reports whether a lookup lists just one verdict more than the stream had: the mark that it gives an ended key after a reset.
-func (l *Workload) markedByLookup(k *key, m request.Monitor, got []verdict.Verdict) bool {
-	ended := slices.ContainsFunc(k.events, func(e event.Event) bool { return e.Type == "end" })
-	if !ended || len(m.Verdicts) != len(got)+1 || slices.ContainsFunc(got, isMark) || l.world.View().Shards[l.world.ShardOf(k.name)].Resets == 0 {
-		return false
-	}
-	last := m.Verdicts[len(got)]
-	return isMark(last) && last.Reason == verdict.StateLost
 }
 
 // truth is what the oracle makes of the events that were acknowledged.
