@@ -17,18 +17,33 @@ func (c *Client) Middleware(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		received := c.receive(r.Header.Values(HeaderName)...)
 		ctx := importToken(context.WithValue(r.Context(), servedKey{}, true), received)
-		stamped := newResponseWriter(w, &reply{client: c, flow: flowOf(ctx), request: r, received: received, copiedBlindly: takeCallHost(r)})
+		stamped := newResponseWriter(w, &reply{client: c, flow: flowOf(ctx), request: r, received: received,
+			copiedBlindly: takeCallHost(r), encodedOutside: w.Header().Get("Content-Encoding") != ""})
 		if r.Context().Value(servedKey{}) == nil { // or else the outer middleware's flow follows this one
 			stamped.timeout = guardTimeout(w, stamped.reply)
 		}
-		returned := false
+		inner, returned := r.WithContext(ctx), false
 		defer func() { // also after a panic, which an outer layer may answer
+			copyBack(r, inner)
 			stamped.timeout.end()
 			stamped.finish(returned)
 		}()
-		next.ServeHTTP(stamped, r.WithContext(ctx))
+		next.ServeHTTP(stamped, inner)
 		returned = true
 	})
+}
+
+// copyBack shows outer layers what the handler has put in its copy of a request. net/http deletes an upload's files by that.
+func copyBack(outer, inner *http.Request) {
+	if outer.MultipartForm != inner.MultipartForm {
+		outer.MultipartForm = inner.MultipartForm
+	}
+	if outer.Form == nil && inner.Form != nil {
+		outer.Form, outer.PostForm = inner.Form, inner.PostForm
+	}
+	if outer.Pattern != inner.Pattern {
+		outer.Pattern = inner.Pattern
+	}
 }
 
 // withTokens joins the tokens that a proxy or another layer has put in a header, so that one bounded text stands for all.
@@ -46,7 +61,8 @@ type reply struct {
 	request  *http.Request
 	received Token
 
-	copiedBlindly bool // the request came through a gateway that may copy any field
+	copiedBlindly  bool // the request came through a gateway that may copy any field
+	encodedOutside bool // an outer layer has named an encoding, so the handler's length may not be the body's
 
 	open bool  // the header told the caller to wait for the trailer
 	sent Token // what it carried
@@ -62,7 +78,8 @@ func (r *reply) caller() Audience {
 func (r *reply) takesLength() bool {
 	q := r.request
 	return q.Proto == "HTTP/1.1" && strings.HasPrefix(q.Header.Get(streamHeader), "call") &&
-		strings.Contains(q.Header.Get("Te"), "trailers") && q.Context().Value(servedKey{}) == nil && !r.copiedBlindly
+		strings.Contains(q.Header.Get("Te"), "trailers") && q.Context().Value(servedKey{}) == nil &&
+		!r.copiedBlindly && !r.encodedOutside
 }
 
 // begin notes what the handler relays, once its header is fixed.

@@ -42,6 +42,7 @@ type responseWriter struct {
 
 	mu        sync.Mutex
 	status    int   // 0 until the handler has begun its answer
+	stated    bool  // the handler has called WriteHeader, which an outer layer may tell from a first write
 	length    int64 // as stated; -1 if it is not
 	relaysAll bool  // it relays a response that its origin had finished
 	written   int64
@@ -107,6 +108,7 @@ func (w *responseWriter) WriteHeader(status int) {
 		w.timeout.beforeWrite()
 		w.inner.WriteHeader(status)
 	default:
+		w.stated = w.stated || w.status == 0
 		w.begin(status)
 	}
 }
@@ -253,7 +255,7 @@ func (w *responseWriter) leave() error {
 	if w.timer != nil {
 		w.timer.Stop()
 	}
-	if w.status != 0 {
+	if w.stated || w.status != 0 && w.written == 0 {
 		w.inner.WriteHeader(w.status)
 	}
 	if len(w.body) > 0 {

@@ -48,6 +48,8 @@ export class Reply {
   readonly #outermost: boolean;
   /** The request came through a gateway that may copy any field. */
   readonly #copiedBlindly: boolean;
+  /** An outer layer has named an encoding, so the handler's length may not be the body's. */
+  readonly #encodedOutside: boolean;
   /** The length that was moved to make room for a trailer, or 0. */
   #moved = 0;
   /** The handler has called end. */
@@ -67,6 +69,7 @@ export class Reply {
   ) {
     this.#caller = audienceBehind(request);
     this.#copiedBlindly = takeCallHost(request);
+    this.#encodedOutside = response.hasHeader("content-encoding");
     this.#outermost = !served.has(response);
     served.add(response);
   }
@@ -230,7 +233,7 @@ export class Reply {
     const asked =
       String(request.headers[STREAM_HEADER]).startsWith("call") && request.headers["te"]?.includes("trailers");
     if (!asked || !this.#outermost || request.httpVersion !== "1.1" || this.#length() === 0 || this.#isWhole()) return;
-    if (this.#copiedBlindly) return;
+    if (this.#copiedBlindly || this.#encodedOutside) return;
     this.#moved = this.#length();
     response.setHeader(LENGTH_HEADER, `${LENGTH_PREFIX}${this.#moved};${response.getHeader("content-encoding") ?? ""}`);
     response.removeHeader("content-length");

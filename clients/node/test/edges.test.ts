@@ -494,3 +494,27 @@ for (const name of ["from", "fromWeb"] as const) {
     assert.equal(past, "paid");
   });
 }
+
+test("a layer that names its encoding first may compress a download", async (t) => {
+  const hops = await Hops.start(t);
+  const download = handler(hops.process(), (_request, response) => {
+    response.writeHead(200, { "content-length": 2 * HUGE }).write(Buffer.alloc(HUGE));
+    setImmediate(() => response.end(Buffer.alloc(HUGE)));
+  });
+  const url = await serve(t, (request, response) => {
+    const [writeHead, write, end] = [response.writeHead, response.write, response.end].map((f) => f.bind(response)) as [
+      (status: number) => ServerResponse,
+      (chunk: Buffer) => boolean,
+      (chunk: Buffer) => ServerResponse,
+    ];
+    Object.assign(response.setHeader("content-encoding", "gzip"), {
+      writeHead: (status: number) => [response.removeHeader("content-length"), writeHead(status)],
+      write: (chunk: Buffer) => write(gzipSync(chunk)),
+      end: (chunk: Buffer) => end(gzipSync(chunk)),
+    });
+    download(request, response);
+  });
+  const response = await fork(() => hops.call(url));
+  assert.equal(response.headers.get("content-length"), null);
+  assert.equal((await response.arrayBuffer()).byteLength, 2 * HUGE);
+});

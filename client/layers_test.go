@@ -1,0 +1,128 @@
+package client_test
+
+import (
+	"bytes"
+	"compress/gzip"
+	"io"
+	"mime/multipart"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+
+	"rove.example/rove/client"
+	"rove.example/rove/internal/verify/known"
+)
+
+// rewriter is a layer that changes a body. Like gorilla's, it names the type at the first write, and deletes the length.
+type rewriter struct {
+	http.ResponseWriter
+	to io.Writer
+}
+
+func (w rewriter) WriteHeader(status int) {
+	w.Header().Del("Content-Length")
+	w.ResponseWriter.WriteHeader(status)
+}
+
+func (w rewriter) Write(b []byte) (int, error) {
+	if w.Header().Get("Content-Type") == "" {
+		w.Header().Set("Content-Type", http.DetectContentType(b))
+	}
+	w.Header().Del("Content-Length")
+	return w.to.Write(b)
+}
+
+func compressedEarly(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Encoding", "gzip")
+		zipped := gzip.NewWriter(w)
+		defer zipped.Close()
+		next.ServeHTTP(rewriter{w, zipped}, r)
+	})
+}
+
+type halving struct{ io.Writer }
+
+func (w halving) Write(b []byte) (int, error) {
+	_, err := w.Writer.Write(b[:len(b)/2])
+	return len(b), err
+}
+
+func longDownload(s served) {
+	s.Header().Set("Content-Length", strconv.Itoa(2*huge))
+	write(s, huge)
+	s.pay()
+	write(s, huge)
+}
+
+func TestALayerThatNamesItsEncodingFirstMayCompressADownload(t *testing.T) {
+	h, ctx := newHops(t), client.Fork(t.Context())
+	response := fetch(ctx, h.caller.Transport(nil), h.plain(compressedEarly(h.handler(longDownload))), http.Header{"Accept-Encoding": {"gzip"}})
+	defer response.Body.Close()
+	if response.ContentLength >= 0 {
+		t.Errorf("the compressed body has the length %d", response.ContentLength)
+	}
+	h.drain(response)
+	h.release(ctx, "paid")
+}
+
+func TestALayerMayShortenADownload(t *testing.T) {
+	h, ctx := newHops(t), client.Fork(t.Context())
+	origin := h.handler(longDownload)
+	response := h.get(ctx, h.plain(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { origin.ServeHTTP(rewriter{w, halving{w}}, r) })))
+	defer response.Body.Close()
+	_, err := io.Copy(io.Discard, response.Body)
+	known.Bug(t, err)
+}
+
+func TestALayerNamesTheTypeOfAPage(t *testing.T) {
+	for _, size := range []int{0, 2 * huge} {
+		h := newHops(t)
+		response := h.get(client.Fork(t.Context()), h.plain(compressedEarly(h.handler(func(s served) {
+			_, _ = io.WriteString(s, "<html>")
+			write(s, size)
+		}))))
+		response.Body.Close()
+		if kind := response.Header.Get("Content-Type"); !strings.HasPrefix(kind, "text/html") {
+			t.Errorf("with %d more bytes, the type is %q", size, kind)
+		}
+	}
+}
+
+func TestAnUploadLeavesNoFileAndShowsItsRoute(t *testing.T) {
+	h, folder := newHops(t), t.TempDir()
+	t.Setenv("TMPDIR", folder)
+	files := func() int { all, _ := os.ReadDir(folder); return len(all) }
+	routes := http.NewServeMux()
+	routes.HandleFunc("POST /labels", func(_ http.ResponseWriter, r *http.Request) {
+		if err := r.ParseMultipartForm(1); err != nil || files() != 1 {
+			t.Errorf("the upload made %d files: %v", files(), err)
+		}
+	})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		h.caller.Middleware(routes).ServeHTTP(w, r)
+		if r.Pattern != "POST /labels" || r.Form.Get("parcel") != "P1" {
+			t.Errorf("an outer layer sees the route %q and the form %v", r.Pattern, r.Form)
+		}
+	}))
+	var body bytes.Buffer
+	form := multipart.NewWriter(&body)
+	file, _ := form.CreateFormFile("label", "label")
+	_, _ = io.WriteString(file, "a label")
+	_ = form.WriteField("parcel", "P1")
+	form.Close()
+	request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, server.URL+"/labels", &body)
+	request.Header.Set("Content-Type", form.FormDataContentType())
+	response, err := server.Client().Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	response.Body.Close()
+	server.Close() // it waits for the request's end
+	if files() > 0 {
+		t.Error("the upload's file is left")
+	}
+}
