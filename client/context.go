@@ -9,7 +9,7 @@ import (
 
 // TokenOf returns the causal past that ctx holds now.
 func TokenOf(ctx context.Context) Token {
-	return lostIf(withStreams(flowOf(ctx).known(unchanged)))
+	return lostIf(withHanded(flowOf(ctx).known(unchanged)))
 }
 
 func unchanged(t Token) Token { return t }
@@ -17,7 +17,7 @@ func unchanged(t Token) Token { return t }
 // WithToken returns a context with a new flow, which follows both ctx and the token.
 func WithToken(ctx context.Context, t Token) context.Context {
 	outer := flowOf(ctx)
-	past, streams := branchOff(outer.known(unchanged))
+	past, streams := outer.branchOff(outer.known(unchanged))
 	f := newFlow(ctx, past.Join(t))
 	f.streams = streams
 	if outer == nil {
@@ -61,7 +61,7 @@ func (c *Client) Past(ctx context.Context) Token {
 
 // knownPast gives the doubt about streams that are still being read apart, since it may pass.
 func (c *Client) knownPast(f *flow) (t Token, doubt bool) {
-	t, doubt = withStreams(f.known(c.Narrow))
+	t, doubt = withHanded(f.known(c.Narrow))
 	if c == nil {
 		return t, doubt
 	}
@@ -94,7 +94,7 @@ func (c *Client) Import(ctx context.Context, texts ...string) context.Context {
 func importToken(ctx context.Context, message Token) context.Context {
 	outer := flowOf(ctx)
 	streams := outer.settle()
-	past, streams := branchOff(outer.own(), streams)
+	past, streams := outer.branchOff(outer.own(), streams)
 	f := newFlow(ctx, past.Join(message))
 	f.streams, f.gathers = streams, true
 	if outer != nil && outer.gathers {
@@ -131,7 +131,7 @@ func (c *Client) absorb(ctx context.Context, t Token) {
 	switch f := flowOf(ctx); {
 	case t.empty():
 	case f != nil:
-		f.join(t)
+		f.join(f.withoutEcho(t))
 	case c != nil:
 		trails.add(t)
 		c.strays.add(t)

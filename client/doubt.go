@@ -72,7 +72,10 @@ func (s heldStream) hearing() hearing {
 }
 
 // branchOff returns the past of a new branch, and the streams that it may read.
-func branchOff(past Token, streams []heldStream) (_ Token, unsure []heldStream) {
+func (f *flow) branchOff(past Token, streams []heldStream) (_ Token, unsure []heldStream) {
+	if f != nil && f.closed.Load() != nil {
+		f.closed.Load().claim()
+	}
 	var begun []heldStream
 	for _, s := range streams {
 		held := heldStream{openResponse: s.openResponse}
@@ -80,8 +83,10 @@ func branchOff(past Token, streams []heldStream) (_ Token, unsure []heldStream) 
 			m.shared.Store(true)
 			if m.begun.Load() {
 				begun, held.readers, held.known = append(begun, s), m.readers.Load(), m.heard.Load()
-				if s.hearing() == notHeard {
+				if hearing := s.hearing(); hearing == notHeard {
 					held.known = s.known
+				} else if hearing == surelyHeard {
+					m.claim()
 				}
 			}
 		}
@@ -112,7 +117,7 @@ func (s heldStream) addToClock(clock causal.Clock, entity, key string) causal.Cl
 		}
 		return mayHaveHeard(clock, heard)
 	default:
-		return clock
+		return s.mayBeHanded(clock, entity, key)
 	}
 }
 
@@ -186,6 +191,7 @@ func (f *flow) hold(streams []heldStream, names []string) {
 	defer f.mu.Unlock()
 	all := slices.Clone(f.streams)
 	for _, s := range streams {
+		s.sure = s.sure || s.messages != nil && s.messages.opener == f // it may have let go of a closed stream
 		if i := slices.IndexFunc(all, func(held heldStream) bool { return held.openResponse == s.openResponse }); i >= 0 {
 			all[i].sure, all[i].readers = all[i].sure || s.sure, min(all[i].readers, s.readers)
 		} else {
@@ -212,6 +218,9 @@ func (f *flow) settle() []heldStream {
 		trailer := s.news()
 		if s.sure {
 			f.update(func(t Token) Token { return t.Join(*trailer) })
+			if s.messages != nil && s.messages.unclaimed.Load() != nil {
+				f.closed.Store(s.messages)
+			}
 		}
 		if own := f.own(); s.sure || !trailer.lossy() && !hasNews(own.mayHaveHeard(*trailer), own) {
 			settled = append(settled, s)

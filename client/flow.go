@@ -29,6 +29,8 @@ type flow struct {
 	importers []*flow              // those of them that it was imported under, which follow what it does
 	gathered  atomic.Pointer[flow] // what the flows that were imported under it have done
 
+	closed atomic.Pointer[messageNews] // the latest stream that it has let go of, whose workers may still be beginning
+
 	updating sync.Mutex // held for a whole update; Emit never takes it
 
 	mu      sync.Mutex // held only for work on one key

@@ -11,8 +11,8 @@ import (
 // Stream ties a stream of messages that carry tokens to the flows that may use it. It is for adapters to other transports.
 //
 // The flow that opened it, and any that joins that one, send and receive its messages. A branch follows them
-// on the goroutine that reads them. Elsewhere it is marked for their keys, unless it began beside a reader that has
-// gone on reading, as the worker for one message does. So call Receive and Absorb on the reader's goroutine.
+// on the goroutine that reads them. Elsewhere it is marked for their keys, except those of a message for which
+// the reader has begun a worker of its own. So call Receive and Absorb on the reader's goroutine.
 type Stream struct {
 	client *Client
 	ctx    context.Context
@@ -21,9 +21,12 @@ type Stream struct {
 
 // messageNews is what a stream of messages has brought, for the flows other than its opener's.
 type messageNews struct {
+	opener *flow
 	begun  atomic.Bool // a message has come
 	shared atomic.Bool // another flow holds the stream
 	heard  atomic.Pointer[Token]
+
+	unclaimed atomic.Pointer[unclaimed] // written under mu
 
 	reader  atomic.Uint64 // the goroutine that got the first message, or the latest token
 	readers atomic.Uint64 // how often that has changed
@@ -34,7 +37,7 @@ type messageNews struct {
 
 // OpenStream returns a stream of ctx's flow. Call Close when no more messages can come.
 func (c *Client) OpenStream(ctx context.Context) *Stream {
-	s := &Stream{c, ctx, &openResponse{messages: &messageNews{}}}
+	s := &Stream{c, ctx, &openResponse{messages: &messageNews{opener: flowOf(ctx)}}}
 	if f := flowOf(ctx); f != nil {
 		f.hold([]heldStream{{openResponse: s.state, sure: true}}, nil)
 	}
@@ -60,12 +63,17 @@ func (s *Stream) Receive(texts ...string) Token {
 		m.noteReader()
 		m.begun.Store(true)
 	}
-	return s.Absorb(texts...)
+	t := s.client.parse(strings.Join(texts, ","))
+	s.state.messages.noteMessage(t)
+	return s.take(t)
 }
 
 // Absorb is [Client.Absorb] for the tokens of the stream's header or trailer. It returns what the other side is sure to know.
 func (s *Stream) Absorb(texts ...string) Token {
-	t := s.client.parse(strings.Join(texts, ","))
+	return s.take(s.client.parse(strings.Join(texts, ",")))
+}
+
+func (s *Stream) take(t Token) Token {
 	s.absorb(t)
 	if t.lossy() { // it may have been cut or damaged on the way
 		return Token{}

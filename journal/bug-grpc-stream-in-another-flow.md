@@ -10,10 +10,14 @@ Found by a second tester of the clients, who asked whether [the fix for HTTP's s
 
 **Other ways.** The first fix ignored branches that began after the first message, so a late reader lost the edge. Such a reader and a worker for each message make the same calls in the same order, and differ only in their goroutines. Marking both would put marks for all later keys in each worker's token, and so make an ordinary upload with parallel workers inconclusive.
 
-**Still open.** A reader that hands later messages to an older branch on another goroutine loses their edges. We tried to mark every branch that is not on the reader's goroutine. That marked this case, but also the correct worker in `TestAStreamCarriesOrderToALateBranch`. The two differ only in a channel of the program's own, which the client can't see. `TestAnOlderWorkerFollowsAMessageThatItIsHanded` is expected to fail.
+**An older worker.** A reviewer then showed that a reader which hands later messages to an older branch lost their edges: with a pool that began after a greeting, 20 of 20 were violated. We first tried to mark every branch that is not on the reader's goroutine. That marked the workers for each message too, and we wrongly took the two for alike. They differ in whether a branch begins for the later message. So the stream keeps the tokens of the messages that no fork has claimed, and an older branch is marked for their keys. A fork in a goroutine of its own may come late, even after the stream's end, and claims any of the latest 64.
 
-**Cost.** A message with a token reads its goroutine's number from a stack trace, which takes microseconds. So does an event of a branch on a key that the stream has named.
+A token's marks can come back in a reply, and reach the parent at `Join`. So a branch takes the echo of such marks out of a reply. And its token leaves out the latest message while no other is unclaimed, since a reader that waits for room among its workers is always in that state.
 
-**Test.** `TestAStreamReachesTheFlowThatReadsIt`, `TestAStreamSendsTheFlowThatJoinedIt`, `TestAHandlersBranchMayReadItsStream` and `TestAStreamCarriesOrderToALateBranch` in `contrib/rovegrpc` had empty pasts without the fix. The last has the worker's case too.
+**What no library can know.** Until the reader's next call, a message that it has handed on looks like one whose worker is about to begin. A message that gets a worker and is also handed to an older one looks like one that is not. Only the program's own channel differs, and the promises and crossings say so.
 
-**Rerun.** 10 of 10 late readers were satisfied, on real processes behind nginx.
+**Cost.** A message with a token reads its goroutine's number from a stack trace, which takes microseconds. So does an event of a branch on a key that the stream has named. A worker is marked if it emits on a key of a later message before that one's worker has begun. Workers that take a batch of messages each pass on marks for the keys of later batches.
+
+**Test.** `TestAStreamReachesTheFlowThatReadsIt`, `TestAStreamSendsTheFlowThatJoinedIt`, `TestAHandlersBranchMayReadItsStream` and `TestAStreamCarriesOrderToALateBranch` in `contrib/rovegrpc` had empty pasts without the fix. The last has the worker's case too. `TestAnOlderWorkerFollowsAMessageThatItIsHanded` and `TestAPoolThatBeganAfterAGreetingMarksItsCallees` had no mark without the second fix. `TestWorkersThatBeginLateLeaveTheirParentUnmarked` fails if the echo is kept. The worker's case used to fork nothing for the later message, which is the very calls of the bug, so it now does.
+
+**Rerun.** 10 of 10 late readers were satisfied, on real processes behind nginx. The pool's 20 were inconclusive, and 30 with a worker for each message stayed satisfied, whether it began at once, late or when there was room.

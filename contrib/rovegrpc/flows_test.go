@@ -3,6 +3,7 @@ package rovegrpc_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -14,7 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/verify/known"
+	"rove.example/rove/internal/model/causal"
 )
 
 func paysInSecondMessage(c *conversation, stream grpc.ServerStream) error {
@@ -132,12 +133,12 @@ func TestAStreamCarriesOrderToALateBranch(t *testing.T) {
 	here := func(work func()) { work() }
 	for name, test := range map[string]struct {
 		past string
-		work func(read, release func())
+		work func(read, fork, release func())
 	}{
-		"that reads on":                         {"paid", func(read, release func()) { here(read); here(release) }},
-		"that reads on in a goroutine":          {"paid", func(read, release func()) { aside(func() { read(); release() }) }},
-		"whose reader is another goroutine":     {"missing", func(read, release func()) { aside(read); aside(release) }},
-		"unless it works beside the old reader": {"", func(read, release func()) { here(read); aside(release) }},
+		"that reads on":                           {"paid", func(read, _, release func()) { here(read); here(release) }},
+		"that reads on in a goroutine":            {"paid", func(read, _, release func()) { aside(func() { read(); release() }) }},
+		"whose reader is another goroutine":       {"missing", func(read, _, release func()) { aside(read); aside(release) }},
+		"unless the reader begins another worker": {"", func(read, fork, release func()) { here(read); fork(); aside(release) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for _, messages := range []int{1, 2} {
@@ -146,7 +147,7 @@ func TestAStreamCarriesOrderToALateBranch(t *testing.T) {
 					stream := c.open()
 					c.receive(stream, 1)
 					branch := client.Fork(c.ctx)
-					test.work(func() { c.receive(stream, messages) }, func() {
+					test.work(func() { c.receive(stream, messages) }, func() { client.Fork(c.ctx) }, func() {
 						if onward {
 							c.caller.Emit(c.caller.Import(t.Context(), c.caller.Export(client.Fork(branch))), "parcel", "P1", "released")
 						} else {
@@ -180,24 +181,76 @@ func TestAnOlderWorkerFollowsAMessageThatItIsHanded(t *testing.T) {
 	if err != nil || message.GetValue() != "paid" {
 		t.Fatalf("got %q and %v", message.GetValue(), err)
 	}
-	var broken error
-	if c.pastOfRelease() == "" {
-		broken = errors.New("the release neither follows the payment nor is marked")
+	if past := c.pastOfRelease(); past != "missing" {
+		t.Errorf("the release follows %q", past)
 	}
-	known.Bug(t, broken)
 }
 
-// A read with a timeout takes a new goroutine each time.
-func TestAWorkerIsNotMarkedForItsOwnMessage(t *testing.T) {
-	c := converse(t, func(c *conversation, stream grpc.ServerStream) error {
-		for _, key := range []string{"P0", "P1", "P2"} {
+func paysFor(keys ...string) func(*conversation, grpc.ServerStream) error {
+	return func(c *conversation, stream grpc.ServerStream) error {
+		for _, key := range keys {
 			c.callee.Emit(stream.Context(), "parcel", key, "paid")
 			if err := stream.SendMsg(wrapperspb.String(key)); err != nil {
 				return err
 			}
 		}
 		return nil
+	}
+}
+
+func TestAPoolThatBeganAfterAGreetingMarksItsCallees(t *testing.T) {
+	c := converse(t, paysFor("hello", "P0", "P1"))
+	stream := c.open()
+	c.receive(stream, 1)
+	worker := client.Fork(c.ctx)
+	c.receive(stream, 2)
+	aside(func() {
+		past := c.caller.Past(client.Fork(worker))
+		for key, want := range map[string]bool{"hello": false, "P0": true, "P1": true, "other": false} {
+			if got := past.Latest("parcel", key); slices.Contains(got, causal.Lost) != want {
+				t.Errorf("%s follows %v", key, got)
+			}
+		}
 	})
+}
+
+// The first worker calls a service, whose reply repeats its token, while the later workers have yet to begin.
+func TestWorkersThatBeginLateLeaveTheirParentUnmarked(t *testing.T) {
+	c := converse(t, paysFor("P0", "P1", "P2"))
+	stream := c.open()
+	c.receive(stream, 1)
+	workers := []context.Context{client.Fork(c.ctx)}
+	c.receive(stream, 3)
+	aside(func() {
+		c.caller.Absorb(workers[0], c.caller.Export(workers[0]))
+		workers = append(workers, client.Fork(c.ctx), client.Fork(c.ctx))
+		past := c.caller.Past(workers[0])
+		if got := past.Latest("parcel", "P1"); len(got) > 0 {
+			t.Errorf("the first worker follows %v", got)
+		}
+		c.caller.Emit(client.Join(c.ctx, workers...), "parcel", "P1", "released")
+	})
+	if past := c.pastOfRelease(); past != "paid" {
+		t.Errorf("the release follows %q", past)
+	}
+}
+
+func TestAWorkersTokenIsNotMarkedWhileTheNextWaitsToBegin(t *testing.T) {
+	c := converse(t, paysFor("P0", "P1"))
+	stream := c.open()
+	c.receive(stream, 1)
+	worker := client.Fork(c.ctx)
+	c.receive(stream, 1)
+	aside(func() {
+		if got := c.caller.Past(worker).Latest("parcel", "P1"); len(got) > 0 {
+			t.Errorf("the worker follows %v", got)
+		}
+	})
+}
+
+// A read with a timeout takes a new goroutine each time.
+func TestAWorkerIsNotMarkedForItsOwnMessage(t *testing.T) {
+	c := converse(t, paysFor("P0", "P1", "P2"))
 	stream := c.open()
 	var workers []context.Context
 	for range 3 {
