@@ -178,6 +178,7 @@ There are two releases, `fd5eef8` and `160ee38`. The first to fourth "releases" 
 | [figures-after-quorum](figures-after-quorum.md) | Five nodes beside `fd5eef8`. | history |
 | [figures-of-the-second-release](figures-of-the-second-release.md) | Five nodes beside `fd5eef8`, `baseline`, Flink, JetStream and the collector. | current |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | Five nodes beside `160ee38`, after the fixes. | current |
+| [weaker-promises](weaker-promises.md) | The 35 places where the manual promised less than the brief, and their state. | history |
 | [thousand-nodes](thousand-nodes.md) | What breaks first at 1,000 simulated nodes. | its relays superseded by [relays](relays.md) |
 | [bugs-the-checkers-found](bugs-the-checkers-found.md) | What the simulator and the audit found in the first protocol. | history |
 | [first-use](first-use.md) | What went wrong when only the manual was followed. | history |
