@@ -11,8 +11,23 @@ export interface Connection extends Queryable {
 /** What `transaction` needs of a `pg.Pool`. */
 export interface Pool<C extends Connection> extends Queryable {
   connect(): Promise<C>;
-  /** Never called. TypeScript infers `C` from the package's overloads only if this has as many. */
+  /** A pool may ignore the callback, and return the promise. */
   connect(callback: never): void;
+}
+
+/**
+ * Takes a connection and ignores its errors: the next query fails too, and with no listener the process would end.
+ * An error can follow the handover in the same turn, so only a callback listens in time.
+ */
+function connect<C extends Connection>(pool: Pool<C>): Promise<C> {
+  return new Promise((resolve, reject) => {
+    const take = (db: C | undefined): void => {
+      db?.on("error", ignore);
+      if (db) resolve(db);
+    };
+    const callback = (error: unknown, db?: C): void => (error ? reject(error) : take(db));
+    Promise.resolve(pool.connect(callback as never) as Promise<C> | undefined).then(take, reject);
+  });
 }
 
 /** The connection, but each of its queries includes the caller's flow in the transaction. */
@@ -33,8 +48,7 @@ export async function transaction<C extends Connection, T>(
   pool: Pool<C>,
   work: (db: C, events: TxEvents) => Promise<T>,
 ): Promise<T> {
-  const db = await pool.connect();
-  db.on("error", ignore); // the next query fails too, and with no listener the process would end
+  const db = await connect(pool);
   const events = new TxEvents(rove, db, pool);
   let open = true;
   const finish = async (statement: string): Promise<void> => {
