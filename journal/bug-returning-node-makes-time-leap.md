@@ -15,7 +15,7 @@ left the new leader 1.3 s behind, and three nodes started again. Such a process 
 **Not chosen.** The advice was to follow what most voters' clocks have reached. With one of three voters dead, the other two then have no way to agree. The leader gives the same answer
 in the other cases: a node that ran on alone has an old log, and has to hear the others before it can be elected. Slowing a clock that is ahead would keep the node from serving for as long as the leap.
 
-**Cost.** A node that was cut off while all the others restarted starts again once. A timeout can still be up to a second early.
+**Cost.** A node that was cut off while all the others restarted starts again once. A timeout could [still be up to a second early](bug-late-starter-makes-timeouts-early.md).
 If a shard committed while the voters were down, and all its members then stay away until the voters have started again, its monitors carry later times than the cluster's.
 Their timeouts [were late](bug-timeouts-late-after-time-went-back.md) by that much. A reset within that time [at first did not mark them](bug-reset-misses-monitors-ahead-of-time.md).
 

@@ -11,6 +11,6 @@
 That is right, since nobody who is left can know whether those voters gave the shard other members in the end. Such keys may now be marked, but must keep their verdicts.
 
 Seed 9003007, one in 12,000, showed another: a routine move seated the third lost machine as a spare before its loss was known. That shard has then lost most members of an epoch too, so the check now looks again after 2 s.
-A reviewer noted that this also excuses an epoch that was sealed, and a lost machine that is back and seated by then. In the default runs of `TestRandomDisasters` it excused none of 500 keys.
+A reviewer noted that this also excused an epoch that was sealed, and a lost machine that was back and seated by then. It no longer does.
 
 **Result.** The narrower checks found no fault in rove. A declared restore still excuses every key that came before it, except that each which lacks an event must be marked, as the contract says.

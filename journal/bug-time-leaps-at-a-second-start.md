@@ -9,7 +9,7 @@
 **Fix** (`control/clock.go`). Each message names the term of the last leader whose time it carries. A clock from an earlier term counts for nothing, and one from a later term wins.
 
 **Cost.** A node can start again twice in a row, if it takes the time of a second survivor in between (seed 234 of `TestRandomFaults`).
-One that only missed an election can [start again with no need](bug-needless-start-after-a-missed-election.md).
+One that only missed an election could [start again with no need](bug-needless-start-after-a-missed-election.md).
 
 **Tests.** `TestANodeThatOutlivedTheOthersMovesNoTimeAtTheirNextStart`. On five real nodes, 100 of 100 triggers timed out early before, and none after.
 The control group's tests now fail if a process starts again although no voter has restarted during an outage of the group. They used to restart it without a word.

@@ -5,16 +5,25 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"rove.example/rove/internal/base/limits"
 )
 
 // Every message carries its sender's cluster time, and a node that is a little behind moves forward. A larger difference means that a clock
 // has leapt, or has run on while the cluster was down. Deadlines have been set by the leader's time meanwhile, so that is the one to keep.
 const (
-	// maxStep is the largest difference that any node's word settles.
+	// maxDrift is the largest difference that any node's word settles. A step brings every deadline forward, so it must fit in their slack.
+	maxDrift = limits.DeadlineSlack / 2
+	// maxStep is the largest lead that a working node gives up by slowing its clock.
 	maxStep = time.Second
+	// checkLateEvery spaces the questions about messages that are probably only late, since their sender is then busy enough.
+	checkLateEvery = 10 * time.Second
 	// maxDoubt is how long a process holds its work back after a gap in its own clock, if it hears nobody.
 	maxDoubt = 2 * time.Second
 )
+
+// ErrClockAhead is an ErrStartAgain for a process that may have worked at a much later time than the cluster's.
+var ErrClockAhead = fmt.Errorf("its time can't go back, so %w", ErrStartAgain)
 
 // standing is what a process's cluster time is worth to others.
 type standing uint8
@@ -30,8 +39,13 @@ type clock struct {
 	doubtUntil time.Duration
 	guided     bool // it has heard a working node
 	askTimer   timer
+	lateTimer  timer
 	// term is that of the last leader whose time this is. A clock that has missed a term may have run through an outage that the cluster did not count.
 	term uint64
+	// disputedIn is the latest term that has shown a working process a much earlier time. Its own is in question until it agrees with a clock of that term.
+	disputedIn uint64
+	// From slowedAt, when it showed slowedFrom, the clock runs at half speed until the agreed time has caught up.
+	slowedAt, slowedFrom time.Duration
 }
 
 // clockCheck is a question for a node's time, or the answer to one.
@@ -43,6 +57,14 @@ type clockCheck struct {
 
 // Now returns cluster time. It never goes back once the process has a view.
 func (c *Control) Now(now time.Duration) time.Duration {
+	if k := &c.clock; k.slowedFrom != 0 {
+		return max(c.agreedTime(now), k.slowedFrom+(now-k.slowedAt)/2)
+	}
+	return c.agreedTime(now)
+}
+
+// agreedTime is the time that nodes tell each other. It is less than Now while the clock gives up a lead.
+func (c *Control) agreedTime(now time.Duration) time.Duration {
 	if c.cluster == 0 {
 		return 1
 	}
@@ -77,22 +99,26 @@ func (c *Control) standing() standing {
 
 // hearTime takes the time of a message, which is its sender's or, after a delay, less.
 func (c *Control) hearTime(m *message) {
-	k, ahead := &c.clock, m.Time-c.Now(c.now)
+	k, ahead := &c.clock, m.Time-c.agreedTime(c.now)
 	k.guided = k.guided || m.Standing == working
+	defers, near := c.defersTo(m), ahead.Abs() <= maxStep
+	if near && m.Standing != starting {
+		k.doubtUntil = 0
+	}
 	switch {
-	case ahead.Abs() <= maxStep:
-		c.offset = max(c.offset, m.Time-c.now)
-		if m.Standing != starting {
-			k.doubtUntil = 0
-		}
-		k.term = max(k.term, m.Term)
-	case ahead > 0 && (c.defersTo(m) || c.resumesFrom(m, ahead)):
+	case ahead.Abs() <= maxDrift:
+		c.offset, k.term = max(c.offset, m.Time-c.now), max(k.term, m.Term)
+	case ahead > 0 && (defers || c.resumesFrom(m, ahead)):
 		c.offset, k.term, k.doubtUntil = m.Time-c.now, m.Term, 0
-	case ahead < 0 && c.defersTo(m) && m.Kind != kindClock:
-		if m.Standing == working && (c.view == nil || m.Term > k.term) { // the answer may come after a commit, or after this process is admitted
+	case ahead < 0 && defers && m.Kind != kindClock:
+		switch { // the answer may come after a commit, or after this process is admitted or elected
+		case near:
+		case c.view != nil && m.Term > k.term:
+			k.doubtUntil, k.disputedIn = c.now+maxDoubt, max(k.disputedIn, m.Term)
+		case c.view == nil && m.Standing == working:
 			k.doubtUntil = c.now + maxDoubt
 		}
-		if k.askTimer.due(c.now, retry) {
+		if (!near || m.Term > k.term || k.lateTimer.due(c.now, checkLateEvery)) && k.askTimer.due(c.now, retry) {
 			c.send(kindClock, clockCheck{Asker: c.incarnation, Stamp: c.now}, m.From)
 		}
 	}
@@ -125,15 +151,27 @@ func (c *Control) onClock(m *message, check clockCheck) error {
 		c.send(kindClock, check, m.From)
 		return nil
 	}
-	switch lead := c.Now(check.Stamp) - m.Time; {
-	case check.Asker != c.incarnation || lead <= maxStep || c.now-check.Stamp > maxStep || !c.defersTo(m):
+	switch lead := c.agreedTime(check.Stamp) - m.Time; {
+	case check.Asker != c.incarnation || c.now-check.Stamp > maxStep || !c.defersTo(m):
+	case lead <= maxDrift:
+		c.clock.term = max(c.clock.term, m.Term)
 	case c.view == nil:
 		c.offset, c.clock.term, c.clock.doubtUntil = m.Time-c.now, m.Term, 0
-	default:
-		c.clock.doubtUntil = math.MaxInt64
-		c.fail(fmt.Errorf("this node's clock has run %v ahead of the cluster's: %w", lead.Round(ms), ErrStartAgain))
+	case lead <= maxStep:
+		c.clock.slowedAt, c.clock.slowedFrom = c.now, c.Now(c.now)
+		c.offset, c.clock.term = c.offset-lead, max(c.clock.term, m.Term)
+	case m.Standing == working: // a time from a disk may only have stood still while the cluster went on
+		c.giveUpTime(fmt.Sprintf("this node's clock has run %v ahead of the cluster's", lead.Round(ms)))
 	}
 	return nil
+}
+
+// timeInDispute reports whether this process may have run through an outage, so that it must not give the cluster its time.
+func (c *Control) timeInDispute() bool { return c.clock.disputedIn > c.clock.term }
+
+func (c *Control) giveUpTime(cause string) {
+	c.clock.doubtUntil = math.MaxInt64
+	c.fail(fmt.Errorf("%s: %w", cause, ErrClockAhead))
 }
 
 // awaitsClocks reports whether the leader's time is still unfit for the state. One that has just started

@@ -1,11 +1,8 @@
 package control_test
 
 import (
-	"errors"
 	"testing"
 	"time"
-
-	"rove.example/rove/internal/verify/known"
 )
 
 // The node that returns has seen a later term, but its time stood still while it was down.
@@ -25,9 +22,41 @@ func TestANodeThatMissedAnElectionTakesNoTimeFromADisk(t *testing.T) {
 	returning.start()
 	w.run(time.Second)
 	w.heal()
-	var broken error
 	if w.settle(); cut.Control != process {
-		broken = errors.New("the node that was cut off has started again")
+		t.Error("the node that was cut off has started again")
 	}
-	known.Bug(t, broken)
+}
+
+// The survivor has not started again on the word of a disk, and soon has the newest state, so it can win the election.
+func TestASurvivorThatIsElectedGivesTheClusterNoTime(t *testing.T) {
+	for seed := range uint64(4) {
+		w := running(t, seed, 5, 16)
+		w.lenient = true
+		survivor, others := w.nodes[0], w.nodes[1:]
+		w.isolate(survivor, true, true)
+		kill(others...)
+		w.run(time.Minute)
+		start(others...)
+		w.until("leader", 10*time.Second, func() bool { return others[0].Why() == "" })
+		w.run(500 * ms)
+		if _, err := w.putRules(others[0], "saved at once"); err != nil { // so the state that it fetches is as new as any log
+			t.Fatal(err)
+		}
+		w.run(20 * ms)
+		before, since := others[0].clock, w.now
+		kill(others...)
+		w.isolate(survivor, false, false)
+		start(others...)
+		for _, m := range others {
+			m.SetDiskStalled(true) // so it votes, and does not stand
+		}
+		w.run(3 * time.Second)
+		for _, m := range others {
+			m.SetDiskStalled(false)
+		}
+		w.settle()
+		if gain := w.leader().clock - before - (w.now - since); gain > 100*ms {
+			t.Errorf("seed %d: cluster time has gained %v", seed, gain)
+		}
+	}
 }

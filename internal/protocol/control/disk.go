@@ -14,8 +14,9 @@ type disk struct {
 	begun, synced           uint64
 	begunIndex, syncedIndex uint64 // the state's index in those saves
 	begunAt                 time.Duration
-	begunRules              int  // the newest version in the last save
-	wanted                  bool // something waits for the next save
+	begunRules              int    // the newest version in the last save
+	clockTerm               uint64 // the clock's term in the last save
+	wanted                  bool   // something waits for the next save
 }
 
 // Saved says that the oldest unanswered Save is synced.
@@ -46,12 +47,17 @@ func (c *Control) persist(changed bool) uint64 {
 // brings rules: a disk needs them to read its monitors, and one that has none is taken to hold no event.
 func (c *Control) flushDisk() {
 	d, rules := &c.disk, len(c.state.Rules)
-	due := d.wanted || d.begunIndex != c.state.Index && (c.now-d.begunAt >= lazySave || d.begun == 0 || rules != d.begunRules)
+	term := d.clockTerm
+	if c.view != nil { // until then, Config.NotBefore may hold a time that this process has gone back from
+		term = c.clock.term
+	}
+	due := d.wanted || (d.begunIndex != c.state.Index || term != d.clockTerm) && (c.now-d.begunAt >= lazySave || d.begun == 0 || rules != d.begunRules)
 	if !due || d.synced < d.begun || c.state.Index == 0 {
 		return
 	}
 	d.begun, d.begunIndex, d.begunAt, d.begunRules, d.wanted = d.begun+1, c.state.Index, c.now, rules, false
-	c.env.Save(seal(savedState{c.cfg.Name, c.Now(c.now), c.voter.logID, c.ownLog().Stored(), c.state.Whole(), c.missed, c.lineage, c.restore.savedRestore}))
+	d.clockTerm = term
+	c.env.Save(seal(savedState{c.cfg.Name, c.Now(c.now), c.voter.logID, c.ownLog().Stored(), c.state.Whole(), c.missed, c.lineage, c.restore.savedRestore, term + 1}))
 }
 
 // savedState is all that a node keeps of the control group.
@@ -64,6 +70,8 @@ type savedState struct {
 	Missed  missed              `proto:"6"`
 	Lineage []uint64            `proto:"7"`
 	Restore savedRestore        `proto:"8"`
+	// ClockTerm is one more than the clock's term, or 0 if an earlier release wrote it. A node can have a leader's state before it has its time.
+	ClockTerm uint64 `proto:"20"`
 }
 
 func readSaved(blob []byte) (savedState, error) {
@@ -93,6 +101,9 @@ func (c *Control) load(blob []byte) error {
 	}
 	c.missed, c.lineage, c.restore.savedRestore = saved.Missed, saved.Lineage, saved.Restore
 	c.voter.logID, c.cluster, c.offset = saved.LogID, c.state.Cluster, max(saved.Clock, c.cfg.NotBefore)-c.now
-	c.clock.term = c.state.Mark.Term
+	if c.clock.term = c.state.Mark.Term; saved.ClockTerm != 0 {
+		c.clock.term = saved.ClockTerm - 1
+	}
+	c.disk.clockTerm = c.clock.term
 	return nil
 }

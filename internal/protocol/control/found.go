@@ -161,7 +161,8 @@ func (c *Control) found() {
 func (c *Control) join(id uint64, clock time.Duration) {
 	c.cluster, c.offset, c.state, c.admitted, c.self = id, clock-c.now, &state.State{}, false, 0
 	c.founding, c.voter, c.leader = founding{}, voter{}, nil
-	c.follower, c.clock.term = follower{heard: c.now}, 0
+	c.follower = follower{heard: c.now}
+	c.clock.term, c.clock.disputedIn, c.clock.slowedFrom, c.disk.clockTerm = 0, 0, 0, 0
 }
 
 // checkCluster reports whether a message is for this node's cluster. A node

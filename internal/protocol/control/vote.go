@@ -132,6 +132,8 @@ func (c *Control) settleVoter() {
 		c.settleRejoin(mine.ID)
 	}
 	switch leads := v.group != nil && v.group.Leads(); {
+	case leads && c.leader == nil && c.timeInDispute():
+		c.giveUpTime("this node's clock may have run ahead of the cluster's")
 	case leads && (c.leader == nil || c.leader.term != v.group.Term()):
 		c.becomeLeader()
 	case !leads && c.leader != nil && !c.leader.handsOver:

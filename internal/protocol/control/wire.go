@@ -102,7 +102,7 @@ func openMessage(msg []byte) (message, error) {
 
 // send takes the body that the kind's handler does, or nil.
 func (c *Control) send(k kind, body any, addrs ...string) {
-	m := message{Kind: k, Cluster: c.cluster, Index: c.state.Index, Time: c.Now(c.now), Standing: c.standing(), Stranded: c.stranded(), From: c.cfg.Addr}
+	m := message{Kind: k, Cluster: c.cluster, Index: c.state.Index, Time: c.agreedTime(c.now), Standing: c.standing(), Stranded: c.stranded(), From: c.cfg.Addr}
 	m.Line, m.Led, m.Ruled, m.Keeps, m.Term = c.line(), c.led(), len(c.state.Rules) > 0, c.cfg.Keeps, c.clock.term
 	if k == kindRefer || k == kindForeign { // no others pass between twins
 		m.Seeds = c.state.Seeds

@@ -8,3 +8,6 @@ func (w *World) JumpClocks(by time.Duration) {
 		n.JumpClock(by)
 	}
 }
+
+// clusterTime is what the running process would now take it to be.
+func (n *Node) clusterTime() time.Duration { return n.Core.Control().Now(n.world.Now - n.boot) }

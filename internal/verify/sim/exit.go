@@ -2,6 +2,8 @@ package sim
 
 import (
 	"errors"
+	"slices"
+	"time"
 
 	"rove.example/rove/internal/protocol/control"
 )
@@ -13,6 +15,8 @@ func (n *Node) exit(cause error) {
 		n.Kill()
 		n.Disk = Image{}
 		n.Start()
+	case errors.Is(cause, control.ErrClockAhead) && n.hasLeadersTime():
+		n.world.Failf("%s starts again with no need: %v", n.Name, cause)
 	case errors.Is(cause, control.ErrStartAgain):
 		n.Kill()
 		n.Start()
@@ -23,4 +27,16 @@ func (n *Node) exit(cause error) {
 	default:
 		n.world.Failf("%s stopped: %v", n.Name, cause)
 	}
+}
+
+// hasLeadersTime reports whether the node is too little ahead of the newest view's leader to have to start again.
+func (n *Node) hasLeadersTime() bool {
+	const small = 900 * time.Millisecond
+	w := n.world
+	return slices.ContainsFunc(w.Nodes, func(other *Node) bool {
+		if other == n || !other.Ready() || other.Core.View().Index != w.View().Index {
+			return false
+		}
+		return other.Core.Control().Leader() == other.Core.Control().Self() && n.clusterTime()-other.clusterTime() < small
+	})
 }

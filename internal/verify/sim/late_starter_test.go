@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"rove.example/rove/internal/verify/known"
 )
 
 // The others outlive the voters, so their disks have later times. They start one by one while the cluster's time passes those.
@@ -31,15 +29,49 @@ func TestALateStarterMovesNoTimeForward(t *testing.T) {
 	}
 	s.Run(3 * time.Second)
 	s.await(time.Second, "the voters work", voters[0].Ready)
-	offset := func() time.Duration { return voters[0].Core.Control().Now(s.Now-voters[0].boot) - s.Now }
+	offset := func() time.Duration { return voters[0].clusterTime() - s.Now }
 	before := offset()
 	for _, n := range others {
 		n.Start()
 		s.Run(500 * ms)
 	}
-	var broken error
 	if step := offset() - before; step > 100*ms { // timeouts have that much slack
-		broken = fmt.Errorf("cluster time has gained %v, so timeouts fire that much early", step)
+		t.Errorf("cluster time has gained %v, so timeouts fire that much early", step)
 	}
-	known.Bug(t, broken)
+}
+
+// The others restart so quickly that its clock is under a second ahead of theirs when it is back.
+func TestASurvivorOfAShortOutageMovesNoTimeForward(t *testing.T) {
+	for i := range 5 {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			t.Parallel()
+			s := newStage(t, 5, 8)
+			survivor, other := s.Nodes[i], s.Nodes[(i+1)%5]
+			offset := func(n *Node) time.Duration { return n.clusterTime() - s.Now }
+			survivor.Cut(true, true)
+			s.ack(other, ev("k", "a", "s", 1))
+			s.Run(600 * ms) // the time is saved
+			for _, n := range s.Nodes {
+				if n != survivor {
+					n.Kill()
+					s.After(200*ms, n.Start)
+				}
+			}
+			s.Run(15 * time.Second)
+			before, process := offset(other), survivor.Core
+			if lead := offset(survivor) - before; lead < 200*ms || lead > 900*ms {
+				t.Fatalf("the survivor is %v ahead", lead)
+			}
+			survivor.Cut(false, false)
+			s.Run(5 * time.Second)
+			for _, n := range s.Nodes {
+				if step := offset(n) - before; step.Abs() > 100*ms {
+					t.Errorf("cluster time on %s is off by %v", n.Name, step)
+				}
+			}
+			if survivor.Core != process {
+				t.Error("the survivor has started again")
+			}
+		})
+	}
 }
