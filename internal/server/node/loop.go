@@ -63,8 +63,9 @@ func (n *node) deliver(frame []byte) {
 
 // submitWaiting gives the core the events that have come, unless they may be stale.
 func (n *node) submitWaiting(w *waking) {
-	view, batches := n.core.Peek().View(), n.inbox.takeBatches() // first, so that none comes after a pause that woke has missed
-	if w.woke(time.Now()) && view != nil && w.outlasted(view.SendersRetention()) {
+	view := n.core.Peek().View()
+	batches, woke := w.take(&n.inbox, time.Now)
+	if woke && view != nil && w.outlasted(view.SendersRetention()) {
 		n.core.Enter().RefuseOld()
 	}
 	for _, b := range batches {

@@ -6,6 +6,7 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
 )
 
 const (
@@ -27,7 +28,13 @@ type pause struct {
 	ended  time.Time
 }
 
-// woke is due in each iteration. It reports whether a pause has just ended.
+// take is due in each iteration. It empties the inbox before it reads the clock, so that no batch comes after a pause that it has missed.
+func (w *waking) take(in *inbox, clock func() time.Time) (_ []request.Batch, woke bool) {
+	batches := in.takeBatches()
+	return batches, w.woke(clock())
+}
+
+// woke reports whether a pause has just ended.
 func (w *waking) woke(now time.Time) bool {
 	last := w.ranAt
 	w.ranAt = now
