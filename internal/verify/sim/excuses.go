@@ -59,13 +59,6 @@ func (k *key) addPast(id event.ID, past map[event.ID]bool) {
 // noticeWithin is how long the control group may take to notice lost machines.
 const noticeWithin = 2 * time.Second
 
-func nodesOf(e cluster.Epoch) (ids []cluster.NodeID) {
-	for _, a := range e.Acceptors {
-		ids = append(ids, a.Node)
-	}
-	return ids
-}
-
 // expectLoss notes the fate of each key, just before these machines lose their disks.
 func (l *Workload) expectLoss(machines []*Node) {
 	w, view := l.world, l.world.View()
@@ -80,8 +73,18 @@ func (l *Workload) expectLoss(machines []*Node) {
 		return 2*len(slices.DeleteFunc(slices.Clone(ids), lost)) <= len(ids)
 	}
 	w.After(noticeWithin, func() { // a move may seat one of them before its loss is known
+		now := w.View()
+		if now == nil {
+			return
+		}
+		hasLostMost := func(e cluster.Epoch) bool {
+			left := slices.DeleteFunc(slices.Clone(e.Acceptors), func(a cluster.Acceptor) bool { // one that was seated after its return has lost nothing
+				return lost(a.Node) && (a.Restarted || now.Node(a.Node).Incarnation == view.Node(a.Node).Incarnation)
+			})
+			return 2*len(left) <= len(e.Acceptors)
+		}
 		for _, k := range l.keys {
-			if now := w.View(); now != nil && slices.ContainsFunc(now.Shards[w.ShardOf(k.name)].Past, func(e cluster.Epoch) bool { return mostOf(nodesOf(e)) }) {
+			if s := &now.Shards[w.ShardOf(k.name)]; slices.ContainsFunc(s.Past[s.Seal.Epochs:], hasLostMost) {
 				k.fate = forsaken
 			}
 		}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -8,6 +9,28 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 )
+
+// expiryDelay is how much later a monitor may expire after outages and changes of its home.
+const expiryDelay = 24 * time.Second
+
+// checkExpired requires that keys whose retention had run out at a cluster time are gone a sweep's period after that.
+func (l *Workload) checkExpired(due []*key, dueAt time.Duration) error {
+	w := l.world
+	if !slices.ContainsFunc(due, func(k *key) bool { return k.status != "" }) {
+		return nil
+	}
+	w.Run(max(0, dueAt+w.Retain/4+expiryDelay-w.AnyReady().clusterTime()))
+	l.open = len(due)
+	for _, k := range due {
+		w.AnyReady().Lookup(Entity, k.name, func(_ request.Monitor, err error) {
+			if l.open--; !errors.Is(err, request.ErrNotFound) {
+				w.Failf("%s has outlived its retention (%v)", k.name, err)
+			}
+		})
+	}
+	w.RunUntil(clientTimeout, l.Done)
+	return l.Check()
+}
 
 // sendLate sends each expired key one of its events again and a new trigger, through a storm. Each
 // key must get "*" expired and nothing else, or nothing at all if it had a "*" before.

@@ -331,23 +331,15 @@ func (l *Workload) outliveRetention(mix Mix) error {
 		w.Run(max(0, n.workEnd-w.Now))
 	}
 	w.JumpClocks(age)
+	dueAt := w.AnyReady().clusterTime()
 	w.Run(time.Second)
 	l.Add(mix, faultSpan)
 	(&storm{world: w}).blow()
 	if err := l.Check(); err != nil {
 		return err
 	}
-	// The sweep after the jump may have met a home's grace. The next is promised within a quarter of the retention.
-	if slices.ContainsFunc(due, func(k *key) bool { return k.status != "" }) {
-		w.Run(w.Retain/4 - max(w.Pending, within))
-		if err := l.Check(); err != nil {
-			return err
-		}
-	}
-	for _, k := range due {
-		if k.status != "" {
-			w.Failf("%s has outlived its retention", k.name)
-		}
+	if err := l.checkExpired(due, dueAt); err != nil {
+		return err
 	}
 	behind.Connect(w.AnyReady())
 	w.RunUntil(10*time.Second, func() bool { return behind.Ended != nil })
