@@ -5,7 +5,7 @@ import "time"
 // Timed is a Core in a process that may be frozen at any instruction.
 //
 // The core must never take an input at a time from before the input came. A deadline would count from
-// too early, and a peer's clock would seem ahead, which moves the whole cluster's time forward for good.
+// too early, and a peer's clock would seem ahead, which moves this node's time forward.
 // So the clock is read for each input, once it is in hand, and never for a whole iteration.
 type Timed struct {
 	core  *Core

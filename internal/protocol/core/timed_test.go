@@ -120,9 +120,12 @@ func TestFreezeInAnIterationDoesNotMoveClusterTimeAhead(t *testing.T) {
 			offset := frozen.Enter().Now() - c.now
 			c.run(shortFreeze, others)
 			c.receive(frozen, func() *Core { return way.core(frozen.Timed) })
+			if ahead := frozen.Enter().Now() - c.now - offset; (ahead > 0) != way.harmful {
+				t.Errorf("the node's time is %v ahead", ahead)
+			}
 			c.run(time.Second, c.nodes)
-			for _, m := range c.nodes {
-				if ahead := m.Enter().Now() - c.now - offset; (ahead > 0) != way.harmful {
+			for _, m := range c.nodes { // the others follow no such step
+				if ahead := m.Enter().Now() - c.now - offset; ahead > 0 {
 					t.Errorf("cluster time is %v ahead", ahead)
 				}
 			}
