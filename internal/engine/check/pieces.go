@@ -13,7 +13,7 @@ const withPieces = 0
 // pack returns all that the archive needs of a monitor that has been in memory since before its first piece.
 func pack(m *monitor.Monitor) []byte {
 	state, _ := m.State()
-	if !m.HasPieces() {
+	if m.PieceCount() == 0 {
 		return state
 	}
 	b := codec.Bytes([]byte{withPieces}, state)

@@ -12,7 +12,8 @@ const minGarbage = 256
 // tidy compacts the log once enough of it is garbage. The cost is linear in what was
 // appended since the last time.
 func (m *Monitor) tidy() {
-	if m.garbage > minGarbage && (m.garbage > len(m.log)/2 || len(m.log) > maxBytes && m.garbage > len(m.log)/16) {
+	allowed := len(m.log)/2 - m.pieces.filed*filedBytes // so filing digests does not raise a state's largest size
+	if m.garbage > minGarbage && (m.garbage > allowed || len(m.log) > maxBytes && m.garbage > len(m.log)/16) {
 		m.compact()
 	}
 }
@@ -22,9 +23,7 @@ func (m *Monitor) compact() {
 	old := m.log
 	m.log = make([]byte, 0, cap(old)/2+len(old)/2)
 	m.log = codec.Uint(m.begin(tagFlags), m.flags)
-	for _, p := range m.pieces.list {
-		m.log = m.appendPiece(p)
-	}
+	m.compactPieces()
 	m.compactSources()
 	m.compactSteps(old)
 	for _, w := range m.waiting.waiters {
@@ -51,6 +50,17 @@ func (m *Monitor) compact() {
 	compacted := m.log
 	m.reset()
 	m.commit(compacted)
+}
+
+func (m *Monitor) compactPieces() {
+	filed := m.history.filed
+	for _, p := range m.pieces.list {
+		if p.digests {
+			m.log, filed = m.appendFiled(p, filed), 0
+		} else {
+			m.log = m.appendPiece(p)
+		}
+	}
 }
 
 func (m *Monitor) compactSources() {
@@ -97,7 +107,7 @@ func (m *Monitor) compactSteps(old []byte) {
 }
 
 func (m *Monitor) compactDigests() {
-	digests := m.history.latestDigests()
+	digests := m.latestDigests()
 	b := codec.Uint(m.begin(tagRecent), len(digests))
 	for i, d := range digests {
 		if i > 0 && digests[i-1].source == d.source && digests[i-1].seq+1 == d.seq {

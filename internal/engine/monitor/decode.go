@@ -208,8 +208,9 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 			h.sources[i].first = m.format.readDigest(r)
 		}
 	case tagPiece:
-		p := piece{r.Below(maxLog), r.Fixed64()}
-		m.pieces.list, m.pieces.bytes = append(m.pieces.list, p), m.pieces.bytes+p.size
+		m.pieces.add(piece{size: r.Below(maxLog), hash: r.Fixed64()})
+	case tagFiled:
+		m.decodeFiled(r)
 	case tagNameApart:
 		m.decodeNameApart(r)
 	case tagWait, tagWaitApart:

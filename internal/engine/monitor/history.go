@@ -1,7 +1,6 @@
 package monitor
 
 import (
-	"slices"
 	"sort"
 
 	"rove.example/rove/internal/model/event"
@@ -32,6 +31,7 @@ type history struct {
 	parents []int32       // the links of most steps
 	words   []uint64      // those of steps whose past is spelled out
 	recent  []digest      // in order of arrival
+	filed   uint64        // how many events had arrived when the last one did whose digest is in a piece
 	strands []strandPlace // for each step, as far as they have been asked for
 	blind   bool          // some step is
 
@@ -95,12 +95,6 @@ type fact struct {
 	parsed int32
 }
 
-type digest struct {
-	seq    uint64
-	source int32
-	value  uint64
-}
-
 // A map finds a name faster than a scan of manySources, and costs about manyScans to build.
 const (
 	manySources = 32
@@ -110,7 +104,7 @@ const (
 func (h *history) reset() {
 	h.sources, h.facts, h.words, h.recent = h.sources[:0], h.facts[:0], h.words[:0], h.recent[:0]
 	h.parents, h.strands, h.area = h.parents[:0], h.strands[:0], 0
-	h.apartNames, h.named = h.apartNames[:0], 0
+	h.apartNames, h.named, h.filed = h.apartNames[:0], 0, 0
 	h.stepsOf, h.listed, h.blind = h.stepsOf[:0], 1, false
 	h.reach.empty()
 	h.rows.reset()
@@ -258,37 +252,8 @@ func (h *history) remember(at place, value uint64) {
 	h.recent = append(h.recent, digest{at.seq, int32(at.source), value})
 }
 
-func (h *history) latestDigests() []digest { return h.recent[max(0, len(h.recent)-recentDigests):] }
-
 // arrived reports whether the monitor has taken in the event, ready or not.
 func (m *Monitor) arrived(at place) bool { return m.history.isReady(at) || m.waiting.find(at) != none }
-
-// digest returns the digest of an event that has arrived, if it is still known.
-func (m *Monitor) digest(at place) (value uint64, known bool) {
-	if w := m.waiting.find(at); w != none {
-		return m.waiting.waiters[w].digest, true
-	}
-	if at.seq == 1 {
-		return m.history.sources[at.source].first, true
-	}
-	for _, d := range slices.Backward(m.history.latestDigests()) {
-		if d.seq == at.seq && int(d.source) == at.source {
-			return d.value, true
-		}
-	}
-	return 0, false
-}
-
-// conflicts reports whether e differs from the event that has arrived at its place, as far as that is known.
-func (m *Monitor) conflicts(e *event.Event, at place) bool {
-	first, known := m.digest(at)
-	if !known || e.Dropped || first == m.format.digestOf(e.Digest) {
-		return false
-	}
-	former := e.FormerDigests()
-	m.search.visits += int64(len(e.Attrs)) * digestWork
-	return first != m.format.digestOf(former.Summed) && (m.format != untrackedFormat || first != m.format.digestOf(former.Rounded))
-}
 
 // intern returns the index of the named source, which it adds if need be.
 func (m *Monitor) intern(name string) int {

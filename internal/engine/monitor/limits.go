@@ -32,7 +32,7 @@ const (
 	// expandedBytes is how many bytes of a cache's lists and objects stay converted for CEL, which takes several times as much.
 	expandedBytes = 32 << 20
 
-	// recentDigests is how many of the latest events are remembered well enough to see a conflict.
+	// recentDigests is how many of the latest events have their digests in the state.
 	recentDigests = 256
 )
 

@@ -116,7 +116,7 @@ func (m *Monitor) Extend(suffix []byte) error {
 func (m *Monitor) reset() {
 	m.log, m.decoded, m.kept, m.garbage, m.flags, m.events = m.log[:0], 0, 0, 0, 0, 0
 	m.format, m.nextTime = newestFormat, time.Time{}
-	m.pieces.list, m.pieces.bytes = m.pieces.list[:0], 0
+	m.pieces.list, m.pieces.bytes, m.pieces.filed = m.pieces.list[:0], 0, 0
 	m.history.reset()
 	m.waiting.reset()
 	m.instances.reset()
@@ -159,6 +159,7 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 		m.raise(portioned)
 		return Unfinished
 	case result == Taken:
+		m.fileDigests()
 		m.tidy()
 	}
 	return result

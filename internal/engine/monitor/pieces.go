@@ -16,6 +16,7 @@ import (
 type pieces struct {
 	list  []piece
 	bytes int
+	filed int // how many have digests
 	// The caller has those before saved. The others take unsavedBytes.
 	saved, unsavedBytes int
 	cache               *PieceCache // nil until it is needed
@@ -24,8 +25,13 @@ type pieces struct {
 }
 
 type piece struct {
-	size int
-	hash uint64
+	size    int
+	hash    uint64
+	digests bool // see digests.go
+}
+
+func (p *pieces) add(next piece) {
+	p.list, p.bytes = append(p.list, next), p.bytes+next.size
 }
 
 // PieceID names a piece of a monitor.
@@ -34,11 +40,16 @@ type PieceID struct {
 	Hash         uint64
 }
 
-// HasPieces reports whether the state has set anything apart.
-func (m *Monitor) HasPieces() bool { return len(m.pieces.list) > 0 }
+// HasPieces reports whether the state has set anything apart that a new event may need.
+func (m *Monitor) HasPieces() bool { return len(m.pieces.list) > m.pieces.filed }
 
-// PieceCount is how many pieces the state names.
+// PieceCount is how many pieces the state names, with those of digests.
 func (m *Monitor) PieceCount() int { return len(m.pieces.list) }
+
+// Piece names one of them.
+func (m *Monitor) Piece(number int) PieceID {
+	return PieceID{number, m.pieces.list[number].size, m.pieces.list[number].hash}
+}
 
 // Use makes m look for its pieces in a cache, and put new ones there. It holds until the next Load.
 func (m *Monitor) Use(s *PieceCache) {
@@ -76,7 +87,7 @@ func (m *Monitor) Unsaved() int { return len(m.log) - m.kept + m.pieces.unsavedB
 func (m *Monitor) Lacks() bool { return m.pieces.lacked != 0 }
 
 // Wanted lists the pieces to fetch when the monitor Lacks one: that one, and then its older and
-// newer neighbours. They about double the cache, so that even a search of all is begun only a few times.
+// newer neighbours of the same kind. They about double the cache, so that even a search of all is begun only a few times.
 func (m *Monitor) Wanted() (wanted []PieceID) {
 	list, cache, room := m.pieces.list, m.PieceCache(), leastWanted
 	for number, p := range list {
@@ -85,13 +96,14 @@ func (m *Monitor) Wanted() (wanted []PieceID) {
 		}
 	}
 	lacked := min(m.pieces.lacked, len(list))
+	digests := m.Lacks() && m.pieces.lacked == lacked && list[lacked-1].digests
 	for i := 0; i < len(list) && room > 0; i++ {
 		number := i
 		if i < lacked {
 			number = lacked - 1 - i
 		}
-		if p := list[number]; !cache.has(number, p.hash) {
-			wanted, room = append(wanted, PieceID{number, p.size, p.hash}), room-p.size
+		if p := list[number]; p.digests == digests && !cache.has(number, p.hash) {
+			wanted, room = append(wanted, m.Piece(number)), room-p.size
 		}
 	}
 	return wanted
@@ -107,7 +119,9 @@ func (m *Monitor) piece(number int) *cachedPiece {
 		}
 		if !cache.has(number, hash) && cache.Read != nil && !m.Lacks() {
 			cache.Put(number, cache.Read(number))
-			m.pieces.readBytes += readOverhead + m.pieces.list[number].size
+			if p := m.pieces.list[number]; !p.digests { // those are few, and must leave a portion room for its verdicts
+				m.pieces.readBytes += readOverhead + p.size
+			}
 		}
 		if cache.has(number, hash) {
 			return &cache.pieces[number]
@@ -137,11 +151,16 @@ func (m *Monitor) goesApart(size int) bool {
 
 // setApart makes b a piece, and returns its number.
 func (m *Monitor) setApart(b []byte) int {
-	p, cache, number := &m.pieces, m.PieceCache(), len(m.pieces.list)
+	m.commit(m.appendPiece(piece{size: len(b), hash: m.hold(b)}))
+	return len(m.pieces.list) - 1
+}
+
+// hold keeps the bytes of the next piece for NewPieces, and returns their hash.
+func (m *Monitor) hold(b []byte) uint64 {
+	cache, number := m.PieceCache(), len(m.pieces.list)
 	cache.Put(number, b)
-	p.unsavedBytes += len(b)
-	m.commit(m.appendPiece(piece{len(b), cache.pieces[number].hash}))
-	return number
+	m.pieces.unsavedBytes += len(b)
+	return cache.pieces[number].hash
 }
 
 func (m *Monitor) appendPiece(p piece) []byte {

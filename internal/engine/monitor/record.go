@@ -102,6 +102,7 @@ const (
 	tagOwed                    // rule, source, seq, outcome, reason, message: a verdict that waits for a portion
 	tagPaid                    // nothing: the first such has been given
 	tagAnswers                 // message, count, and for each instance how much further on it is: they are satisfied
+	tagFiled                   // hash, and history.filed or 0: the next piece, which has digests
 )
 
 type flags uint16

@@ -31,7 +31,7 @@ func (h *Host) fold(s *resident) {
 func (h *Host) foldLoaded(s *resident, m *monitor.Monitor) {
 	m.Supervise(h.slow.inTime)
 	h.slow.pauses = 0
-	if m.HasPieces() {
+	if h.pieceCaches.serves(s.key(), m) {
 		m.Use(h.pieceCaches.open(s.key(), h.env.Now).PieceCache)
 	}
 	f := h.folding(s, s.events)
@@ -127,7 +127,7 @@ func (h *Host) commit(s *resident, m *monitor.Monitor, f *folding) {
 		Ticket: uint32(s.id), Receipts: receipts(s.events[:f.folded]),
 	}
 	env.Describe(c, m)
-	if m.HasPieces() {
+	if h.pieceCaches.serves(s.key(), m) {
 		h.pieceCaches.keep(s.key(), m, h.env.Now)
 	}
 	s.setState(c.Keep, c.Data)

@@ -30,6 +30,11 @@ type pieceCache struct {
 	stuck   bool  // the shelf has failed
 }
 
+// serves reports whether a monitor's pieces are kept here. If it has only digests, they are once some have been fetched.
+func (t pieceCaches) serves(key string, m *monitor.Monitor) bool {
+	return m.HasPieces() || m.PieceCount() > 0 && t[key] != nil
+}
+
 // open returns the key's piece cache, which it makes if there is none.
 func (t *pieceCaches) open(key string, now time.Duration) *pieceCache {
 	s := (*t)[key]

@@ -152,7 +152,8 @@ func (h *home) loadCrowded(t *waitQueue, rec *replica.Record) *monitor.Monitor {
 	if rules == nil || m.Load(rules, key, rec.State) != nil {
 		return nil
 	}
-	if m != &h.set.monitor {
+	if m != &h.set.monitor { // a state with pieces of digests is large enough for that
+		m.Use(h.pieceCache(t.key))
 		t.loaded = m
 	}
 	return m

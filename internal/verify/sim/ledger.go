@@ -153,6 +153,13 @@ func (l *ledger) disksWith(e *event.Event, name string, s *storedState) []*shado
 			disks = slices.DeleteFunc(disks, func(d *shadow) bool { return !slices.Contains(piece.disks, d) })
 		}
 	}
+	// The digests of old events are no part of what a monitor needs to go on, so any disk may have them.
+	m.PieceCache().Read = func(number int) []byte {
+		if piece := l.state(keys.Key(number), m.Piece(number).Hash); piece != nil {
+			return piece.State
+		}
+		return nil
+	}
 	if m.Fold(e, 0, l.world.Pending) != monitor.Repeat {
 		return nil
 	}

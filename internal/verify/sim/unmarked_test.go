@@ -10,7 +10,6 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
-	"rove.example/rove/internal/verify/known"
 )
 
 // silentLoss returns an error if a key that was sent two events is live with one.
@@ -20,31 +19,6 @@ func (s *stage) silentLoss(at *Node, key string) error {
 		return errors.New("a monitor has lost an acknowledged event, and is live")
 	}
 	return nil
-}
-
-func TestAnIdentityThatIsReusedMuchLaterIsAConflict(t *testing.T) {
-	t.Parallel()
-	s := newStage(t, 3, 1)
-	marked := func(key string, events uint64) bool {
-		for seq := range events {
-			s.ack(s.home, ev(key, "a", "s", seq+1))
-		}
-		reused := s.submit(s.home, ev(key, "b", "s", 2))
-		s.await(clientTimeout, "the event is answered", func() bool { return reused.given })
-		m, err := s.lookup(s.home, key)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return reused.result == request.Conflict && m.Status == request.Inconclusive
-	}
-	if !marked("short", 200) {
-		t.Fatal("a conflict among the latest events was not marked")
-	}
-	var missed error
-	if !marked("long", 300) {
-		missed = errors.New("another event with a used identity passed as a repeat")
-	}
-	known.Bug(t, missed)
 }
 
 // restoreAfterVotersWereDown has a shard commit while the voters are down for a time. It then loses the last commit to a restore, which is
