@@ -1,5 +1,7 @@
 package monitor
 
+import "sync/atomic"
+
 // Shelf keeps pieces outside memory. The copies of a cache use it from several goroutines.
 type Shelf interface {
 	Append(b []byte) (offset int64, err error)
@@ -9,9 +11,27 @@ type Shelf interface {
 // borrowedBytes is how many bytes of shelved pieces a cache has in memory at once, besides the last that it has read.
 const borrowedBytes = 2 << 20
 
-// maxReads is how often one use of a cache reads a piece from the shelf. The piece then stays in memory until
-// the next Shelve, since a search of pairs would read it for each pair, and take a thousand times as long.
+// maxReads is how often one use of a cache reads a piece from the shelf. The piece then stays in memory until the next Shelve,
+// if its Room has space, since a search of pairs would read it for each pair, and take a thousand times as long.
 const maxReads = 4
+
+// Room bounds the shelved pieces that several searches keep in memory. They may run on different goroutines.
+type Room struct{ free atomic.Int64 }
+
+// NewRoom returns one with space for so many bytes.
+func NewRoom(bytes int) *Room {
+	r := new(Room)
+	r.free.Store(int64(bytes))
+	return r
+}
+
+func (r *Room) take(bytes int64) bool {
+	if r.free.Add(-bytes) < 0 {
+		r.free.Add(bytes)
+		return false
+	}
+	return true
+}
 
 // reads counts how often a piece was borrowed in a use of its cache.
 type reads struct{ use, count uint32 }
@@ -23,6 +43,29 @@ type shelving struct {
 	// borrowed lists the shelved pieces that are in memory too. They take borrowedSize.
 	borrowed     []int
 	borrowedSize int
+	room         *Room // nil for no bound
+	taken        int64 // of the room
+}
+
+// Enter makes the cache keep no more of its shelved pieces than r has space for. It reads the others each time.
+// The space is given back by leave, after which the caller must soon Shelve.
+func (s *PieceCache) Enter(r *Room) (leave func()) {
+	s.room = r
+	return func() {
+		r.free.Add(s.taken)
+		s.room, s.taken = nil, 0
+	}
+}
+
+func (s *shelving) mayKeep(bytes int64) bool {
+	if s.room == nil {
+		return true
+	}
+	if !s.room.take(bytes) {
+		return false
+	}
+	s.taken += bytes
+	return true
 }
 
 // Shelve moves pieces to a shelf until about n bytes have left memory, or all have. A cache must always get the same shelf.
@@ -69,7 +112,7 @@ func (s *PieceCache) borrow(number int) {
 	if p.reads.use != s.uses {
 		p.reads = reads{use: s.uses}
 	}
-	if p.reads.count++; p.reads.count < maxReads {
+	if p.reads.count++; p.reads.count < maxReads || !s.mayKeep(int64(p.size)) {
 		s.borrowed, s.borrowedSize = append(s.borrowed, number), s.borrowedSize+p.size
 	}
 }

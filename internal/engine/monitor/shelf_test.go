@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-
-	"rove.example/rove/internal/verify/known"
 )
 
 type testShelf struct {
@@ -67,7 +65,7 @@ func TestAPieceThatItsShelfLosesIsFetchedAgain(t *testing.T) {
 }
 
 // searchShelvedPairs tries every pair of two sets of 4 MB of values, which are all on a shelf.
-func searchShelvedPairs(t *testing.T) (*Monitor, *testShelf) {
+func searchShelvedPairs(t *testing.T, room *Room) (_ *Monitor, _ *testShelf, leave func()) {
 	t.Helper()
 	const each = 100
 	m, text := load(t, compile(t, "when: t as t; require: a as x -> b as y; where: y.v.startsWith(x.v) || x.v.startsWith(t.v)"), nil), noise(40_000)
@@ -79,13 +77,14 @@ func searchShelvedPairs(t *testing.T) (*Monitor, *testShelf) {
 	if err := m.PieceCache().Shelve(shelf, m.pieces.bytes); err != nil {
 		t.Fatal(err)
 	}
+	leave = m.PieceCache().Enter(room)
 	m.Fold(new(newEvent("s", 2*each+1, "t", `{"v":"x"}`)), 0, timeout)
 	wantVerdicts(t, m, "r0 s:201 violated")
-	return m, shelf
+	return m, shelf, leave
 }
 
 func TestASearchOfPairsReadsEachValueOnlyAFewTimes(t *testing.T) {
-	m, shelf := searchShelvedPairs(t)
+	m, shelf, _ := searchShelvedPairs(t, NewRoom(5<<20))
 	size := len(shelf.bytes)
 	if shelf.read > maxReads*size {
 		t.Errorf("the search read %d bytes from a shelf of %d", shelf.read, size)
@@ -96,12 +95,22 @@ func TestASearchOfPairsReadsEachValueOnlyAFewTimes(t *testing.T) {
 }
 
 func TestASearchOfPairsHoldsOnlySomeOfItsKeysValues(t *testing.T) {
-	m, _ := searchShelvedPairs(t)
-	var broken error
+	m, _, _ := searchShelvedPairs(t, NewRoom(0))
 	if held := m.PieceCache().InMemory(); held > borrowedBytes+100_000 {
-		broken = fmt.Errorf("the search holds %d of the key's %d bytes of values", held, m.pieces.bytes)
+		t.Errorf("the search holds %d of the key's %d bytes of values", held, m.pieces.bytes)
 	}
-	known.Bug(t, broken)
+}
+
+func TestSearchesOfPairsShareTheirRoom(t *testing.T) {
+	room := NewRoom(4 << 20)
+	_, _, leave := searchShelvedPairs(t, room)
+	if second, _, _ := searchShelvedPairs(t, room); second.PieceCache().InMemory() > borrowedBytes+300_000 {
+		t.Errorf("beside a search that has the room, another holds %d bytes", second.PieceCache().InMemory())
+	}
+	leave()
+	if _, shelf, _ := searchShelvedPairs(t, room); shelf.read > 2*maxReads*len(shelf.bytes) {
+		t.Errorf("after the first had left, a search read %d bytes from a shelf of %d", shelf.read, len(shelf.bytes))
+	}
 }
 
 func TestSearchesInSeparateFoldsKeepNoValuesInMemory(t *testing.T) {

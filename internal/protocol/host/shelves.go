@@ -8,8 +8,12 @@ import (
 	"rove.example/rove/internal/engine/monitor"
 )
 
-// pieceMemory bounds the pieces that a host has in memory. The rest are on shelves, if it has any.
-const pieceMemory = 128 << 20
+const (
+	// pieceMemory bounds the pieces that a host has in memory. The rest are on shelves, if it has any.
+	pieceMemory = 128 << 20
+	// searchMemory bounds those of the rest that all its running searches keep in memory too.
+	searchMemory = 256 << 20
+)
 
 // Shelf keeps one key's pieces on this node's disk until it is closed.
 type Shelf interface {

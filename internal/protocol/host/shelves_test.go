@@ -4,10 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/peerproto"
 )
 
 // countingShelf keeps nothing.
@@ -93,5 +98,52 @@ func TestAShelfLastsNoLongerThanItsKeysRetention(t *testing.T) {
 	h.env.Now += time.Second
 	if h.tidyPieceCaches(); !shelves["brief"].closed || shelves["usual"].closed {
 		t.Errorf("the brief key's is %+v, and the other's %+v", shelves["brief"], shelves["usual"])
+	}
+}
+
+// memoryShelf gives back what it has taken.
+type memoryShelf []byte
+
+func (s *memoryShelf) Append(b []byte) (int64, error) {
+	*s = append(*s, b...)
+	return int64(len(*s) - len(b)), nil
+}
+
+func (s *memoryShelf) Fill(b []byte, offset int64) error {
+	copy(b, (*s)[offset:])
+	return nil
+}
+
+func TestASlowFoldKeepsToTheRoomOfItsHost(t *testing.T) {
+	const values, triggers, room = 150, 8, 1 << 20
+	h, b := hostOfOneShard("entity: f\nrules:\n- {name: r, when: t as t, require: x as x, where: t.text.startsWith(x.text)}\n"), new(heldBackground)
+	seq := uint64(0)
+	submit := func(typ string, count, size int) {
+		var events []event.Event
+		for range count {
+			seq++
+			attrs := fmt.Appendf(nil, `{"text":"%d-%s"}`, seq, strings.Repeat("x", size))
+			events = append(events, event.Event{Entity: "f", Key: "k", Type: typ, ID: event.ID{Source: "s", Seq: seq}, Attrs: attrs})
+		}
+		h.Submit(request.Batch{Events: events, Sink: new(results)})
+		h.admit()
+	}
+	submit("x", values, 60_000)
+	s := h.residents.busy[0].resident
+	s.version, s.rules = 1, 1 // a birth has no pieces
+	for h.Start(); !s.idle(); h.Start() {
+		h.done(&peerproto.Done{Ticket: s.commit.Ticket, Version: s.commit.Version})
+	}
+	cache := h.pieceCaches[s.key()]
+	if err := cache.Shelve(new(memoryShelf), cache.Bytes()); err != nil {
+		t.Fatal(err)
+	}
+	h.UseBackground(b)
+	h.slow.room = monitor.NewRoom(room)
+	submit("t", triggers, 1)
+	h.Start()
+	b.jobs[0]()
+	if held := piecesInMemory(h); s.folded != triggers || held > room+3<<20 {
+		t.Errorf("%d triggers were folded, and left %d of %d bytes in memory", s.folded, held, cache.Bytes())
 	}
 }

@@ -43,21 +43,26 @@ type slowFolds struct {
 	inTime     func() bool
 	pauses     int // of the fold on the node's loop
 	running    []*slowFold
+	room       *monitor.Room // which those share
 }
 
 // UseBackground makes the host move folds to b once they make an iteration late.
 func (h *Host) UseBackground(b Background) {
-	h.slow = slowFolds{background: b, inTime: func() bool { h.slow.pauses++; return h.slow.pauses < loopPauses && !b.Late() }}
+	h.slow = slowFolds{
+		background: b, room: monitor.NewRoom(searchMemory),
+		inTime: func() bool { h.slow.pauses++; return h.slow.pauses < loopPauses && !b.Late() },
+	}
 }
 
-// slowFold is a fold in the background. Its work shares only pauses, clock and stopped with the host.
+// slowFold is a fold in the background. Its work shares only its room, pauses, clock and stopped with the host.
 type slowFold struct {
 	folding
 	rules      *rules.Entity
 	key        string
 	state      []byte
 	pieceCache *monitor.PieceCache // nil if the key has none here
-	copies     []event.Event       // of the resident's first events
+	room       *monitor.Room
+	copies     []event.Event // of the resident's first events
 
 	monitor monitor.Monitor
 	failed  bool
@@ -76,6 +81,7 @@ func (f *slowFold) work(goOn func() bool) {
 	}
 	if f.pieceCache != nil {
 		m.Use(f.pieceCache)
+		defer f.pieceCache.Enter(f.room)()
 	}
 	m.Supervise(func() bool { f.pauses.Add(1); return goOn() && !f.stopped.Load() })
 	f.failed = !f.run(m, func() bool { return f.pauses.Load() < slowPauses })
@@ -107,7 +113,7 @@ func (h *Host) startSlowFold(s *resident) {
 		return
 	}
 	f := &slowFold{resident: s, rules: entity, key: strings.Clone(key), state: slices.Clone(s.state()), copies: s.copyEvents()}
-	s.phase, s.slow, f.pieceCache = searching, f, h.pieceCaches.lend(s.key())
+	s.phase, s.slow, f.pieceCache, f.room = searching, f, h.pieceCaches.lend(s.key()), h.slow.room
 	f.folding = h.folding(s, h.waitingCopies(f.copies))
 	h.slow.running = append(h.slow.running, f)
 	h.slow.background.Run(f.work, func() { h.endSlowFold(f) })
