@@ -1,12 +1,9 @@
 package e2e
 
 import (
-	"cmp"
+	"context"
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,15 +23,14 @@ func TestRepeatElsewhereIsNoHop(t *testing.T) {
 }
 
 // One event releases a search of seconds. It must end although another node keeps
-// committing to the same key, which makes the search's result stale.
+// committing to the same key, which makes the search's result stale. Those commits are counted, since the search's
+// time is the machine's. The simulator's test of this name bounds the time.
 func TestSlowFoldEndsOnABusyKey(t *testing.T) {
 	t.Parallel()
-	const pairs = 3000
+	const pairs, mostOvertaking = 3000, 1000
 	u := newUser(t)
 	c := u.cluster(local.Options{Nodes: 3, Args: []string{"--pending-timeout", "10m"}})
-	rules := filepath.Join(t.TempDir(), "rules.yaml")
-	u.must(os.WriteFile(rules, []byte("entity: f\nrules:\n- {name: r, when: t as t, require: x as x, where: string(t.path + x.path) == x.path}\n"), 0o600))
-	u.run(0, "", "rules", "put", "--remove-entities", rules)
+	u.run(0, "entity: f\nrules:\n- {name: r, when: t as t, require: x as x, where: string(t.path + x.path) == x.path}\n", "rules", "put", "--remove-entities", "-")
 	line := func(eventType, source string, seq int) string {
 		return fmt.Sprintf(`{"entity":"f","key":"k","type":%q,"source":%q,"seq":%d,"attrs":{"path":"/%d/"}}`+"\n", eventType, source, seq, seq)
 	}
@@ -44,28 +40,21 @@ func TestSlowFoldEndsOnABusyKey(t *testing.T) {
 	}
 	u.run(0, waiting.String(), "emit", "--url", c.Nodes[0].URL)
 
-	// The fold is seconds of sheer work. On a machine where that alone takes long, it may take three times as long as in a file.
-	check := u.command(t.Context(), "check", "--rules", rules, "-")
-	check.Stdin = strings.NewReader(line("x", "s", 1) + waiting.String())
-	began, inAFile := time.Now(), atomic.Int64{}
-	go func() {
-		_ = check.Run() // it exits 1, for the violations
-		inAFile.Store(int64(time.Since(began)))
-	}()
-	limit := func() time.Duration { return max(patience, 3*cmp.Or(time.Duration(inAFile.Load()), time.Since(began))) }
-
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+	defer cancel()
 	slow, other := make(chan error, 1), c.Nodes[1].Client()
 	go func() {
-		_, err := c.Nodes[0].Client().Send(t.Context(), []byte(line("x", "s", 1)))
+		_, err := c.Nodes[0].Client().Send(ctx, []byte(line("x", "s", 1)))
 		slow <- err
 	}()
-	seq := 0
-	u.within(limit, "the slow event is acknowledged", func() bool {
-		seq++
-		_, err := other.Send(t.Context(), []byte(line("chat", "c", seq)))
+	for seq := 1; len(slow) == 0; seq++ {
+		if seq > mostOvertaking {
+			t.Fatalf("%d events have overtaken the slow one", mostOvertaking)
+		}
+		_, err := other.Send(ctx, []byte(line("chat", "c", seq)))
 		u.must(err)
-		return len(slow) > 0
-	})
+		time.Sleep(20 * time.Millisecond)
+	}
 	u.must(<-slow)
 	verdicts := u.run(0, "", "verdicts")
 	if all, violated := strings.Count(verdicts, "\n"), strings.Count(verdicts, `"violated"`); all != pairs || violated != pairs {

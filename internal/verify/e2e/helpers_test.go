@@ -128,16 +128,8 @@ func (u *user) contains(text string, parts ...string) {
 
 func (u *user) eventually(what string, holds func() bool) {
 	u.Helper()
-	u.within(func() time.Duration { return patience }, what, holds)
-}
-
-const patience = 45 * time.Second
-
-// within is eventually, with a limit that may change meanwhile.
-func (u *user) within(limit func() time.Duration, what string, holds func() bool) {
-	u.Helper()
-	for began := time.Now(); !holds(); time.Sleep(20 * time.Millisecond) {
-		if time.Since(began) > limit() {
+	for deadline := time.Now().Add(45 * time.Second); !holds(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
 			u.Fatalf("timed out waiting until %s", what)
 		}
 	}
