@@ -1,6 +1,6 @@
 # A search can take hours
 
-**Recorded by the project** (R26), and **still open**. The memory of [one expression](bug-rule-exhausts-memory.md) and of [most searches](bug-searches-exhaust-memory.md) is bounded.
+**Recorded by the project** (R26), and **still open**. The memory of [one expression](bug-rule-exhausts-memory.md) and of [searches](bug-searches-exhaust-memory.md) is bounded.
 
 **Time.** `x.n * y.n * z.n == t.n` with no match took 0.2, 1.2 and 6.2 s of CPU in `rove check` behind 100, 200 and 400 events. That would be about a day behind 10,000.
 The trigger is not acknowledged until then, so its key's senders get 503. Other keys go on, and withdrawing the rule ends the search.

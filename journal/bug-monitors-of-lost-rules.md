@@ -19,3 +19,6 @@ Its rules count as gone if their number has another digest, or is beyond all tha
 **Tests.** `TestMonitorsOfRulesThatARecoverLostAreMarked` got no mark without the fix, and `TestRulesAreSavedAtOnce` had three nodes whose disks lacked their rules. `TestWipedFoundersDoNotFoundAgainAndRecoverGoesOn` counted versions, and now compares their texts.
 `TestMonitorsOfRulesFarPastARecoverAreMarked` got no mark without the digest, and `TestAMonitorIsNotReadByOtherRulesWithItsNumber` a verdict by the wrong file. Rival recovers have no test of their own.
 The tester's script now has every event acknowledged, every such key marked, and no verdict by the wrong file.
+
+**Rerun of the digest.** One of six real nodes missed 1,001 puts and then recovered the cluster, so that its rules got the very number under which 100 monitors had been born.
+The build before the digest gave 100 `satisfied` by the wrong file. With it, all 100 keys got `state_lost`, and their triggers `missing_event`.

@@ -15,3 +15,6 @@ Timeouts of those monitors [were late](bug-timeouts-late-after-time-went-back.md
 
 **Tests.** `TestAResetMarksMonitorsThatAreAheadOfClusterTime`, `TestARestoreMarksMonitorsWithLaterTimesThanItsOwn` and `TestALongerRetentionMarksNothingForAResetThatHasLapsed` fail without these changes.
 On twelve real nodes, 139 of 139 keys had no mark before, and 0 of 125 after.
+
+**Rerun of the mark at a lookup.** Three real nodes had 100 ended keys when a restore was declared, and 50 of those were looked up twice. The build before gave no verdict.
+Now each of the 50 had its one `state_lost` in the first answer and in the listing, and the other 50 had none.

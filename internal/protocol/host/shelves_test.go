@@ -147,3 +147,17 @@ func TestASlowFoldKeepsToTheRoomOfItsHost(t *testing.T) {
 		t.Errorf("%d triggers were folded, and left %d of %d bytes in memory", s.folded, held, cache.Bytes())
 	}
 }
+
+// The search has a copy of the cache, so shelving would free nothing, and the copy would not know of it.
+func TestThePiecesOfARunningSearchAreNotShelved(t *testing.T) {
+	h, s, _ := hostWithPieces()
+	h.UseShelves(func() Shelf { return new(countingShelf) })
+	submitTrigger(h)
+	s.phase = searching
+	searched, other := h.pieceCaches[s.key()], h.pieceCaches.open("other", h.env.Now)
+	searched.Put(100, make([]byte, pieceMemory))
+	other.Put(0, make([]byte, 1000))
+	if h.shelvePieces(); searched.InMemory() != searched.Bytes() || other.InMemory() > 0 {
+		t.Errorf("the search has %d bytes in memory, and another key %d", searched.InMemory(), other.InMemory())
+	}
+}
