@@ -44,7 +44,7 @@ type ReplayCmd struct {
 	Runs    string   `group:"Vector-clock logs" placeholder:"REGEXP" help:"Matches the line between two runs."`
 	Partial bool     `group:"Vector-clock logs" help:"Judge a log that lacks some events as if no rule could match them. Also for traces that lack spans, or names of services."`
 
-	Calls   string `group:"Traces" enum:",sync,async" default:"" placeholder:"HOW" help:"Whether spans wait for their children in other processes, sync or async, where they record no kind."`
+	Calls   string `group:"Traces" enum:",sync,async" default:"" placeholder:"HOW" help:"Whether spans wait for their children in other processes, sync or async, where their kinds do not show it."`
 	Awaited bool   `group:"Traces" help:"Take spans that are too close for their clock to order to have followed each other, where only one order is possible."`
 
 	Connection

@@ -155,7 +155,7 @@ func (s *spanEvents) note(points int) {
 		if s.Awaited {
 			advice = ", and either may have come first"
 		}
-		s.to.Note("%d keys are inconclusive from where two spans are too close for their clock to order them, or a server outlasts its call, first on line %d%s", s.unsure.count, s.unsure.line, advice)
+		s.to.Note("%d keys are inconclusive from where two spans are too close for their clock to order them, or a server outlasts its call or may not have answered it, first on line %d%s", s.unsure.count, s.unsure.line, advice)
 	}
 	if s.oversized.count > 0 {
 		s.to.Note("%d events have too many attributes or causes for the limit of %d bytes, first on line %d; their keys are inconclusive", s.oversized.count, event.MaxBytes, s.oversized.line)

@@ -157,7 +157,7 @@ func (s *span) merge(other *span) {
 		s.process, s.instance = other.process, other.instance
 	}
 	s.failed, s.shared, s.lostParts = s.failed || other.failed, s.shared || other.shared, s.lostParts || other.lostParts
-	s.start, s.end = cmp.Or(s.start, other.start), cmp.Or(s.end, other.end)
+	s.start, s.end, s.statusColumn = cmp.Or(s.start, other.start), cmp.Or(s.end, other.end), cmp.Or(s.statusColumn, other.statusColumn)
 	if s.parent.span == "" {
 		s.parent = other.parent
 	}

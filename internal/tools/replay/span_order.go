@@ -46,8 +46,10 @@ type spanGraph struct {
 	byID   map[spanID][]*spanNode
 	points []*point
 	flaws  map[string]*flaw // by trace
-	// crossTrace counts references to other traces, and unknownCalls the remote children that may or may not be waited for.
-	crossTrace, unknownCalls int
+	// crossTrace counts references to other traces.
+	crossTrace int
+	// unknownCalls has the remote children that may or may not be waited for, in traces with no flaw.
+	unknownCalls []*spanNode
 }
 
 func newSpanGraph(spans []*span, o Spans, keyAttr string) (*spanGraph, error) {
@@ -86,6 +88,7 @@ func newSpanGraph(spans []*span, o Spans, keyAttr string) (*spanGraph, error) {
 			g.weighEarlyWork(n)
 		}
 	}
+	g.unknownCalls = slices.DeleteFunc(g.unknownCalls, func(n *spanNode) bool { return g.flaws[n.id.trace] != nil })
 	return g, nil
 }
 
@@ -245,22 +248,37 @@ func (g *spanGraph) orderWithin(n *spanNode) {
 
 // orderCall puts the end of a call after the work of its server, if it got an answer.
 func (g *spanGraph) orderCall(caller, callee *spanNode) {
-	unknown := callee.kind == "" && (caller.kind == "" || caller.kind == kindClient) || callee.kind == kindServer && caller.kind == ""
-	isCall := caller.kind == kindClient && callee.kind == kindServer || unknown && g.Calls == "sync"
-	if unknown && !isCall && caller.process != "" {
-		g.unknownCalls++
+	isCall := caller.kind == kindClient && callee.kind == kindServer
+	if !isCall && caller.kind != kindProducer && callee.kind != kindConsumer { // as between a proxy's spans, or those made by hand
+		isCall = g.Calls == "sync"
+		if !isCall && caller.process != "" {
+			g.unknownCalls = append(g.unknownCalls, callee)
+		}
 	}
-	// A call that failed may have given up. So may all but one of several attempts.
-	if !isCall || caller.last == nil || caller.failed || caller.kind == kindClient && len(caller.servers()) > 1 {
+	if !isCall || caller.last == nil {
 		return
 	}
 	// Durations need no common clock. A server that took longer than its caller went on after the answer.
+	longer, tick := callee.end.Sub(callee.start)-caller.end.Sub(caller.start), caller.tick()+callee.tick()
+	switch answerTo(caller, callee) {
+	case gaveUp:
+		return
+	case otherwiseAnswered:
+		caller.last.unsure = caller.last.unsure || callee.last == nil || longer <= tick
+		return
+	case perhapsAnswered:
+		if !g.Awaited {
+			caller.last.unsure = true
+			return
+		}
+	case answered:
+	}
 	caller.last.follow(callee.first)
-	switch longer := callee.end.Sub(callee.start) - caller.end.Sub(caller.start); {
+	switch {
 	case callee.last == nil:
 	case longer <= 0:
 		caller.last.follow(callee.last)
-	case longer < caller.tick()+callee.tick():
+	case longer < tick:
 		g.followIfAwaited(caller.last, callee.last)
 	default:
 		callee.outlasts = caller

@@ -16,7 +16,7 @@ type Spans struct {
 	// Partial judges a trace that lacks spans or parts of them, and takes a span whose parent is missing for a root. Otherwise its key is inconclusive.
 	// It also accepts spans that name no process.
 	Partial bool
-	// Calls says whether a parent waited ("sync") or not ("async") for a child of no kind that ran in another process.
+	// Calls says whether a parent waited ("sync") or not ("async") for a child in another process, where their kinds don't show it.
 	Calls string
 	// Awaited takes spans that are closer than their clock can tell apart to have followed each other, where only one order is possible.
 	Awaited bool
@@ -33,6 +33,8 @@ type span struct {
 	name       string
 	kind       spanKind
 	failed     bool
+	// statusColumn is the HTTP status in a table's column of statuses, or 0.
+	statusColumn int
 	// shared says that a client's span has the same id, and lostParts that the SDK threw some of the span away.
 	shared, lostParts bool
 	service           string
@@ -89,9 +91,9 @@ func joinValues(all ...values) values {
 // checkSettled refuses spans that leave open an order which may have held, since its lack could give a false violation.
 func (o Spans) checkSettled(g *spanGraph, timed bool) error {
 	switch {
-	case g.unknownCalls > 0 && o.Calls == "":
+	case len(g.unknownCalls) > 0 && o.Calls == "":
 		return fmt.Errorf("%d spans have a parent in another process, and no kinds that show whether it waited for them: "+
-			"pass --calls sync if it did, as with RPCs, or else --calls async", g.unknownCalls)
+			"pass --calls sync if it did, as with RPCs, or else --calls async", len(g.unknownCalls))
 	case timed && !o.Partial && g.hasUnplacedSiblings():
 		return errors.New("some spans name no service or host, so nothing shows which times come from one clock: " +
 			"name their service, or pass --partial to leave their children unordered")

@@ -1,0 +1,65 @@
+package replay
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// answer says whether a call ended with the answer of one of its servers.
+type answer uint8
+
+const (
+	answered answer = iota
+	// perhapsAnswered is for a call that got some answer, when this server records none to compare it with.
+	perhapsAnswered
+	// otherwiseAnswered is for one whose answer may as well have come from a proxy or another attempt.
+	otherwiseAnswered
+	// gaveUp is for one that failed with no sign of an answer.
+	gaveUp
+)
+
+// answerTo compares what both ends of a call recorded. By OpenTelemetry's conventions a call has failed also if it got a refusal, such as 404.
+func answerTo(caller, callee *spanNode) answer {
+	got, given := caller.response(), callee.response()
+	switch {
+	case caller.failed && !isRefusal(got):
+		return gaveUp
+	case caller.kind == kindClient && len(caller.servers()) > 1:
+		return otherwiseAnswered
+	case !caller.failed, got == given:
+		return answered
+	case given == "":
+		return perhapsAnswered
+	}
+	return otherwiseAnswered
+}
+
+// grpcCodes are gRPC's statuses, by their numbers.
+var grpcCodes = strings.Fields(`OK CANCELLED UNKNOWN INVALID_ARGUMENT DEADLINE_EXCEEDED NOT_FOUND ALREADY_EXISTS PERMISSION_DENIED RESOURCE_EXHAUSTED
+	FAILED_PRECONDITION ABORTED OUT_OF_RANGE UNIMPLEMENTED INTERNAL UNAVAILABLE DATA_LOSS UNAUTHENTICATED`)
+
+// response returns the name of the span's gRPC status, or the number of its HTTP status, or "".
+func (s *span) response() string {
+	grpc := cmp.Or(s.attrs.text("rpc.grpc.status_code"), s.attrs.text("rpc.response.status_code"))
+	if code, err := strconv.Atoi(grpc); err == nil && code >= 0 && code < len(grpcCodes) {
+		return grpcCodes[code]
+	}
+	if slices.Contains(grpcCodes, grpc) {
+		return grpc
+	}
+	if code := cmp.Or(httpStatus(s.attrs.text("http.response.status_code")), httpStatus(s.attrs.text("http.status_code")), s.statusColumn); code > 0 {
+		return strconv.Itoa(code)
+	}
+	return ""
+}
+
+// isRefusal reports whether a response explains why a call failed. A call with any other may have stopped waiting:
+// gRPC's clients make up three statuses themselves, and a proxy writes 499 for a caller that has gone.
+func isRefusal(response string) bool {
+	if code := httpStatus(response); code > 0 {
+		return code >= 400 && code != 499
+	}
+	return !slices.Contains([]string{"", "OK", "CANCELLED", "DEADLINE_EXCEEDED", "UNAVAILABLE"}, response)
+}

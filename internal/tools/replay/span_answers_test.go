@@ -1,0 +1,100 @@
+package replay
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+const shipsAfterPaying = "pay.end < ship"
+
+// checkClaim requires a claim to hold in a trace that is judged whole. With no claim, "ship" must be left unjudged.
+func checkClaim(t *testing.T, format Format, log, claim string) {
+	t.Helper()
+	events, _, err := readEvents(format, log, "")
+	ready, marked := judged(events, "T")
+	if err != nil || marked != (claim == "") || hasType(ready, "ship") == marked {
+		t.Fatalf("the key is marked: %v, and %d of %d events are judged (%v)", marked, len(ready), len(events), err)
+	}
+	if claim != "" {
+		checkOrder(t, events, claim)
+	}
+}
+
+// tagged is a span in Zipkin's format, whose tags are pairs of a name and a text.
+func tagged(s testSpan, tags string) string {
+	var list []string
+	for tag := range strings.FieldsSeq(tags) {
+		name, text, _ := strings.Cut(tag, "=")
+		list = append(list, fmt.Sprintf("%q:%q", name, text))
+	}
+	return strings.Replace(writers["zipkin"](s), `"tags":{`, `"tags":{`+strings.Join(list, ","), 1)
+}
+
+// checkout makes a call, and then ships.
+func checkout(kind, tags string) string {
+	return tagged(testSpan{"root", "", "shop", "SERVER", 1001, 2001, false}, "") +
+		tagged(testSpan{"call", "root", "shop", kind, 1101, 1201, false}, tags) +
+		tagged(testSpan{"ship", "root", "shop", "INTERNAL", 1301, 1401, false}, "")
+}
+
+func TestACallThatIsRefusedFollowsItsServer(t *testing.T) {
+	const http, grpc, unordered = "http.response.status_code=", "rpc.grpc.status_code=", "pay.end || ship"
+	for _, c := range []struct {
+		got, given string
+		takes      int
+		awaited    bool
+		claim      string
+	}{
+		{http + "409", http + "409", 50, false, shipsAfterPaying},
+		{"http.status_code=500", http + "500", 50, false, shipsAfterPaying},
+		{grpc + "5", "rpc.response.status_code=NOT_FOUND", 50, false, shipsAfterPaying},
+		{http + "404", "", 50, false, ""},
+		{http + "404", "", 50, true, shipsAfterPaying},
+		{http + "502", http + "200", 50, true, ""},
+		{http + "504", http + "200", 500, false, unordered},
+		{http + "200", http + "200", 50, true, unordered}, // it stopped reading the body
+		{grpc + "4", grpc + "4", 50, true, unordered},
+		{"", http + "409", 50, true, unordered},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			log := checkout("CLIENT", "error=true "+c.got) + tagged(testSpan{"pay", "call", "bank", "SERVER", 9001, 9001 + c.takes, false}, c.given)
+			checkClaim(t, Traces{Spans: Spans{Awaited: c.awaited}}, log, c.claim)
+		})
+	}
+}
+
+func TestATablesRefusedCallFollowsItsServer(t *testing.T) {
+	const log = "trace_id,span_id,parent_id,service_name,name,kind,start_time,end_time,status_code\n" +
+		"T,a,,shop,root,server,1001,2001,200\nT,b,a,shop,call,client,1101,1201,404\nT,c,b,bank,pay,server,9001,9051,404\nT,d,a,shop,ship,internal,1301,1401,200\n"
+	checkClaim(t, CSV{Times: Times{Format: "unix-us"}}, log, shipsAfterPaying)
+}
+
+func TestACallWithTwoServersMayFollowEither(t *testing.T) {
+	log := checkout("CLIENT", "") + tagged(testSpan{"moved", "call", "bank", "SERVER", 9001, 9011, false}, "") +
+		tagged(testSpan{"pay", "call", "bank", "SERVER", 9021, 9051, false}, "")
+	checkClaim(t, Traces{}, log, "")
+}
+
+func TestACallThroughSpansOfOtherKindsNeedsToBeTold(t *testing.T) {
+	for _, kinds := range []string{"CLIENT SERVER SERVER", "CLIENT CLIENT SERVER SERVER", "INTERNAL SERVER", "CLIENT INTERNAL", "CONSUMER SERVER"} {
+		t.Run(kinds, func(t *testing.T) {
+			chain := strings.Fields(kinds)
+			log, parent := checkout(chain[0], ""), "call"
+			if chain[0] == "CONSUMER" { // which never shares its parent's clock, so it is the one that waits
+				log, parent = tagged(testSpan{"root", "", "shop", chain[0], 1001, 1201, false}, ""), "root"
+			}
+			for i, kind := range chain[1:] {
+				id := map[bool]string{true: "pay", false: fmt.Sprint("proxy", i)}[i == len(chain)-2]
+				log, parent = log+tagged(testSpan{id, parent, id, kind, 9001 + i, 9051 - i, false}, ""), id
+			}
+			if _, err := read(Traces{}, log, ""); err == nil || !strings.Contains(err.Error(), "--calls sync") {
+				t.Errorf("got %v", err)
+			}
+			for calls, claim := range map[string]string{"sync": "pay.end < root.end", "async": "pay.end || root.end"} {
+				events, _, _ := readEvents(Traces{Spans: Spans{Calls: calls}}, log, "")
+				checkOrder(t, events, claim)
+			}
+		})
+	}
+}
