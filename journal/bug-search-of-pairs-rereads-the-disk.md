@@ -7,10 +7,13 @@
 **Cause.** A search had 2 MiB of shelved pieces in memory at once. Its inner loop went over more than that, so each comparison read, hashed and parsed 60 kB.
 
 **Fix.** A piece that one fold reads for the fourth time stays in memory. The host shelves it again once the search has ended.
+At first that had no bound, so eight searches could hold eight whole keys and end the node (R26). Now all of a node's searches share 256 MiB for it, in the order in which they ask. What finds no room is read each time.
 
-**Cost, and what is still open.** Such a search takes as much memory as the values of its inner loops, as it did in both releases. So does a fold with many triggers or rules that try the same values.
-A larger fixed allowance would only move the stall to larger keys. To bound both, a search would have to try its pairs in blocks, which was not tried. `TestASearchOfPairsHoldsOnlySomeOfItsKeysValues` is expected to fail.
+**Cost.** Searches past that room are much slower. Trying pairs in blocks would spare most reads. It was not tried, since it would not help a fold in which many triggers or rules try the same values.
 
-**Tests.** `TestASearchOfPairsReadsEachValueOnlyAFewTimes` failed without the fix. `TestSearchesInSeparateFoldsKeepNoValuesInMemory` checks that plain searches keep their bound.
+**Tests.** `TestASearchOfPairsReadsEachValueOnlyAFewTimes` failed without the first fix, and `TestSearchesInSeparateFoldsKeepNoValuesInMemory` checks that plain searches keep their bound.
+`TestASearchOfPairsHoldsOnlySomeOfItsKeysValues`, `TestSearchesOfPairsShareTheirRoom` and `TestASlowFoldKeepsToTheRoomOfItsHost` failed without the room.
+The first of those was expected to fail before, and now gives its search a room with no space. The test of reads gives it enough. No search meets both demands at once.
 
-**Rerun.** The trigger was acknowledged after 0.8 s, and the node's peak was 334 MB, against 406 MB with `160ee38`.
+**Rerun.** The first trigger was acknowledged after 0.5 s.
+Eight keys with 156 MB of values each then got a trigger at once, on a node that had peaked at about 350 MiB. With no room it reached 1,408 MiB and took 6.5 s. Now it reached 675 MiB and took 62 s, on busy cores, with the same verdicts.
