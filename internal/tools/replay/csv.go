@@ -42,9 +42,15 @@ var (
 	// hasClock finds a time of day, and clockHour its hour, unless a T shows that it counts to 24.
 	hasClock  = regexp.MustCompile(`(^|[^+-]\b|T)\d\d?:\d\d`)
 	clockHour = regexp.MustCompile(`^(?:[^:]*[^\d:T])?(\d\d?):\d\d`)
+	// placeholderDate matches a time of day behind the date that a tool gives one which has none, and dateName the names of columns of dates.
+	placeholderDate = regexp.MustCompile(`^(1899\D12\D3[01]|(12\D3[01]|3[01]\D12)\D1899|` + newYears + `\D0?1\D0?1|0?1\D0?1\D` + newYears + `)[T ]+\d\d?:\d\d`)
+	dateName        = regexp.MustCompile(`date|day$`)
 	// roundedID is what a spreadsheet makes of a long number.
 	roundedID = regexp.MustCompile(`^\d[.,]\d+E\+\d\d$`)
 )
+
+// newYears are the years on whose first day tools put such a time.
+const newYears = `(0001|1900|1904|1970|2000)`
 
 func checkNotRounded(line int, id string) error {
 	if strings.Contains(id, "E+") && roundedID.MatchString(id) {
@@ -131,6 +137,8 @@ type timeColumns struct {
 	zones zoneColumns
 	// meridiems are the columns that may say AM or PM, but were not named.
 	meridiems []int
+	// otherDates are the columns that may have the date, if the time's own is only a placeholder.
+	otherDates []int
 	// unsure counts down the rows in which to look for a time that has no usual name.
 	unsure int
 }
@@ -173,18 +181,31 @@ func (c CSV) timeColumns(h header) (t *timeColumns, err error) {
 			t.meridiems = append(t.meridiems, i)
 		}
 	}
-	if t.column == t.date {
+	if len(c.Time) == 0 {
 		t.unsure = timeSample
+		for i, name := range h.names {
+			if i != t.column && dateName.MatchString(columnKey(name)) {
+				t.otherDates = append(t.otherDates, i)
+			}
+		}
 	}
 	return t, nil
 }
 
 func (t *timeColumns) read(r row, others columns) (string, error) {
+	own := r.cell(t.column)
+	if len(t.otherDates) > 0 && placeholderDate.MatchString(own) && slices.ContainsFunc(t.otherDates, func(i int) bool { return isOtherDay(r.cell(i), own) }) {
+		return "", fmt.Errorf("line %d has the time %.40q, whose date may only stand in for that of another column: "+
+			"export the time of day with no date, or name this column with --time if its date is right", r.line, own)
+	}
+	if t.unsure > 0 && t.column >= 0 && t.column != t.date && !isBareDate(own) {
+		t.unsure = 0
+	}
 	if t.unsure > 0 {
 		t.unsure--
 		var names []string
 		for _, other := range others {
-			// Beside a column that is just called date, other dates are common, but a finer time is a rival.
+			// Beside a column that is just called date or holds only dates, other dates are common, but a finer time is a rival.
 			cell := r.cell(other.index)
 			finer := strings.Contains(cell, ":") || plainNumber.MatchString(cell) && isTime(cell) ||
 				bareClock.MatchString(cell) && strings.Contains(columnKey(other.name), "time")
@@ -201,6 +222,18 @@ func (t *timeColumns) read(r row, others columns) (string, error) {
 		return "", fmt.Errorf("line %d ends before the column %q: it has lost a value, or was cut short", r.line, t.name)
 	}
 	return t.join(r)
+}
+
+func isBareDate(text string) bool {
+	f, ok := splitTime(text)
+	return ok && f.hour == ""
+}
+
+// isOtherDay reports whether a cell has a date that is not written as a time's own is.
+func isOtherDay(cell, own string) bool {
+	other, isDate := splitTime(cell)
+	f, _ := splitTime(own)
+	return isDate && other.date != f.date
 }
 
 // join puts the time together from its columns. If a part after the first is missing, and no other has the time of day, there is no time.

@@ -184,4 +184,7 @@ func (t timeFormat) readNumber(text string) (r reading, ok bool) {
 
 // isRecent says whether a number may be taken for this time with no format named.
 // The span is short enough that a number fits it in one unit at most.
-func isRecent(at time.Time) bool { return at.Year() >= 1990 && at.Year() < 2100 }
+// As nanoseconds, the ticks of .NET would fit its start, and run a hundred times too slowly.
+func (t timeFormat) isRecent(at time.Time) bool {
+	return at.Year() >= 1990 && at.Year() < 2100 && (t.unit != time.Nanosecond || at.Year() > 1990)
+}

@@ -34,3 +34,25 @@ func TestATimeInSeveralColumnsIsReadWholeOrRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestATimeThatLacksItsRealDateOrClockIsRefused(t *testing.T) {
+	for _, c := range []struct{ header, row, time, want string }{
+		{"Date,Time", "1/31/2026,12/30/1899 10:05:00", "", "line 2"},
+		{"date,time", "2026-01-31,1899-12-31T10:05:00Z", "", "line 2"},
+		{"date,time", "2026-01-31,1900-01-01 10:05:00", "", "line 2"},
+		{"event_date,event_time", "2026-01-31,1970-01-01T10:05:00.000Z", "", "line 2"},
+		{"timestamp,time", "2026-01-31,10:05:00", "", "line 2"},
+		{"timestamp", "639054651000000000", "", "line 2"},
+		{"due_date,time", "2026-01-31,1970-01-01T10:05:00Z", "time", "1970-01-01T10:05"},
+		{"date,time", "2000-01-01,2000-01-01 10:05:00", "", "2000-01-01T10:05"},
+		{"date,timestamp", "1985-03-04,2026-01-31 10:05:00", "", "2026-01-31T10:05"},
+		{"timestamp,due_date", "2026-01-31,2026-02-07", "", "2026-01-31T00:00"},
+		{"timestamp,time", "2026-01-31,10:05:00", "timestamp time", "2026-01-31T10:05"},
+		{"timestamp", "1769853900000000000", "", "2026-01-31T10:05"},
+	} {
+		events, err := read(CSV{Time: strings.Fields(c.time)}, "case,activity,"+c.header+"\n1,a,"+c.row, "")
+		if got := fmt.Sprint(events, err); !strings.Contains(got, c.want) || (err != nil) != (c.want == "line 2") {
+			t.Errorf("%v: got %s", c, got)
+		}
+	}
+}

@@ -148,7 +148,7 @@ func (r *timeReader) readings(text string) (fits []timeFormat, readings []readin
 		ok := false
 		if isNumber && format.unit != 0 {
 			found, ok = format.readNumber(text)
-			ok = ok && (r.named || isRecent(found.at) && !packedDate.MatchString(text))
+			ok = ok && (r.named || format.isRecent(found.at) && !packedDate.MatchString(text))
 		} else if isDate {
 			found, ok = format.readDate(fields)
 		}
