@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"weak"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -163,7 +164,12 @@ func StreamClient(rove *client.Client) grpc.StreamClientInterceptor {
 		s.replies.take, s.replies.lose = func(text string) { s.messages.heard(flows.Absorb(text)) }, flows.Lose
 		ctx = metadata.AppendToOutgoingContext(outgoing(context.WithValue(ctx, repliesKey{}, &s.replies), rove, past, to), messagesKey, "1")
 		if desc.ClientStreams {
-			ctx = metadata.AppendToOutgoingContext(ctx, streamKey, rand.Text())
+			name := rand.Text()
+			ctx = metadata.AppendToOutgoingContext(ctx, streamKey, name)
+			s.habit = habit{weak.Make(rove), conn.Target(), method}
+			if s.promised = s.protobuf && habits.has(s.habit); s.promised {
+				ctx = metadata.AppendToOutgoingContext(ctx, promiseKey, name)
+			}
 		}
 		var err error
 		s.ClientStream, err = open(ctx, desc, conn, method, options...)
@@ -184,6 +190,8 @@ type clientStream struct {
 	messages messages
 
 	closer       closer
+	habit        habit
+	promised     bool        // the server expects a call ahead of the half-close
 	closed       atomic.Bool // it can send no more
 	owesNews     atomic.Bool // news went ahead of its half-close, and the trailer has yet to confirm that
 	stopWatching func() bool
@@ -205,6 +213,8 @@ func (s *clientStream) CloseSend() error {
 		if text := s.messages.rove.RequestHeader(s.messages.news(), s.messages.to); text != "" {
 			s.owesNews.Store(true)
 			s.closer.send(text, &s.replies)
+		} else if s.promised {
+			s.closer.send(noNews, &s.replies)
 		}
 	}
 	return s.ClientStream.CloseSend()
@@ -215,7 +225,12 @@ func (s *clientStream) end(err error) {
 	s.closed.Store(true)
 	s.stopWatching()
 	s.messages.flows.Close()
-	if s.owesNews.Swap(false) && (err == nil || errors.Is(err, io.EOF)) && len(s.Trailer()[closedKey]) == 0 {
+	if !s.owesNews.Swap(false) || err != nil && !errors.Is(err, io.EOF) {
+		return
+	}
+	if len(s.Trailer()[closedKey]) > 0 {
+		habits.add(s.habit)
+	} else {
 		s.messages.rove.Lose(client.Fork(context.Background()), errHalfClose) // only reports it, since the caller has lost nothing
 	}
 }

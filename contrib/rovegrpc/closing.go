@@ -18,6 +18,10 @@ const (
 	closingMethod = "/rove.Streams/Closing"
 	// streamKey names a stream, in its request and in that call.
 	streamKey = "rove-stream-id"
+	// promiseKey has a stream's name if its caller will make that call, with news or without.
+	promiseKey = "rove-closing"
+	// noNews is a text that is not empty, for a token that is.
+	noNews = ","
 	// closedKey, in a stream's trailer, says that the news came.
 	closedKey = "rove-closed"
 
@@ -30,6 +34,8 @@ const (
 )
 
 var errHalfClose = errors.New("a stream's handler did not get the events that its caller emitted between its last message and CloseSend")
+
+var errNoClosing = errors.New("the call that a stream's caller makes ahead of CloseSend did not come, so the handler may lack its last events")
 
 // closer sends a stream's last news.
 type closer struct {

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/resolver"
@@ -24,6 +25,11 @@ import (
 
 // depot serves uploads of keys, and releases each once its upload has ended. It answers with the keys that it got.
 func (c *conversation) depot(options ...grpc.ServerOption) string {
+	_, address := c.depotServer(options...)
+	return address
+}
+
+func (c *conversation) depotServer(options ...grpc.ServerOption) (_ *grpc.Server, address string) {
 	server := grpc.NewServer(options...)
 	server.RegisterService(&grpc.ServiceDesc{ServiceName: "Parcels", Streams: []grpc.StreamDesc{{
 		StreamName: "Upload", ClientStreams: true,
@@ -41,7 +47,7 @@ func (c *conversation) depot(options ...grpc.ServerOption) string {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	go func() { _ = server.Serve(listener) }()
 	c.t.Cleanup(server.Stop)
-	return listener.Addr().String()
+	return server, listener.Addr().String()
 }
 
 // dial takes turns among the servers.
@@ -60,10 +66,14 @@ func (c *conversation) dial(options []grpc.DialOption, addresses ...string) *grp
 
 // upload pays after its last message, and returns the past of the release.
 func (c *conversation) upload(conn *grpc.ClientConn, key string) string {
+	return c.uploadAnd(conn, key, func(ctx context.Context, key string) { c.caller.Emit(ctx, "parcel", key, "paid") })
+}
+
+func (c *conversation) uploadAnd(conn *grpc.ClientConn, key string, beforeClosing func(ctx context.Context, key string)) string {
 	ctx, got := client.Fork(c.ctx), new(wrapperspb.StringValue)
 	stream := must(conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, "/Parcels/Upload"))
 	must(0, stream.SendMsg(wrapperspb.String(key)))
-	c.caller.Emit(ctx, "parcel", key, "paid")
+	beforeClosing(ctx, key)
 	if err := errors.Join(stream.CloseSend(), stream.RecvMsg(got), c.caller.Flush(ctx), c.callee.Flush(ctx)); err != nil || got.GetValue() != key {
 		c.t.Fatalf("the handler got %q: %v", got.GetValue(), err)
 	}
@@ -163,6 +173,34 @@ func TestAHalfCloseSeeksNoStreamThatHasEnded(t *testing.T) {
 	must(0, stream.CloseSend())
 	if calls.Load() > 50 {
 		t.Errorf("there were %d calls", calls.Load())
+	}
+}
+
+func TestAServerThatTakesNoMoreCallsMarksItsHandler(t *testing.T) {
+	for name, shut := range map[string]func(*conversation, *grpc.Server, *grpc.ClientConn){
+		"it is full": func(c *conversation, _ *grpc.Server, conn *grpc.ClientConn) {
+			must(conn.NewStream(c.ctx, &grpc.StreamDesc{ClientStreams: true}, "/Parcels/Upload"))
+		},
+		"it is stopping": func(c *conversation, server *grpc.Server, conn *grpc.ClientConn) {
+			go server.GracefulStop()
+			conn.WaitForStateChange(c.ctx, connectivity.Ready)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := converse(t, nil)
+			server, address := c.depotServer(append(rovegrpc.ServerOptions(c.callee), grpc.MaxConcurrentStreams(2))...)
+			conn := c.dial(rovegrpc.DialOptions(c.caller), address)
+			pay := func(ctx context.Context, key string) { c.caller.Emit(ctx, "parcel", key, "paid") }
+			if past := c.upload(conn, "P1"); past != "paid" {
+				t.Fatalf("the first release follows %q", past)
+			}
+			if past := c.uploadAnd(conn, "P2", func(context.Context, string) {}); past != "" {
+				t.Errorf("with no news, the release follows %q", past)
+			}
+			if past := c.uploadAnd(conn, "P3", func(ctx context.Context, key string) { shut(c, server, conn); pay(ctx, key) }); past != "missing" {
+				t.Errorf("the release follows %q", past)
+			}
+		})
 	}
 }
 

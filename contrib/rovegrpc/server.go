@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 
 	"google.golang.org/grpc"
@@ -64,6 +65,7 @@ func StreamServer(rove *client.Client) grpc.StreamServerInterceptor {
 			var release func()
 			s.closing, release = claimClosing(s.ctx)
 			defer release()
+			s.promised = slices.Contains(metadata.ValueFromIncomingContext(s.ctx, promiseKey), streamName(s.ctx))
 		}
 		s.inMessages, s.protobuf = len(request[messagesKey]) > 0, isProtobuf(request)
 		s.watched = &headerWatch{s.ctx, s.stamp}
@@ -84,6 +86,7 @@ type serverStream struct {
 	stamping   sync.Once
 	watched    context.Context
 	closing    *closing // nil unless the caller may send news with its half-close
+	promised   bool     // the caller is sure to, and the half-close has not come
 }
 
 // lastNews returns nil unless a token has come ahead of the half-close.
@@ -135,6 +138,9 @@ func (s *serverStream) RecvMsg(message any) error {
 		s.messages.take(message, s.protobuf, true)
 	} else if text := s.lastNews(); text != nil && errors.Is(err, io.EOF) {
 		s.messages.flows.Absorb(*text)
+	} else if s.promised && errors.Is(err, io.EOF) {
+		s.promised = false
+		s.messages.flows.Lose(errNoClosing)
 	}
 	return err
 }
