@@ -20,18 +20,15 @@ const (
 	expiriesPerWalk = 16
 	// overdraft is how far a walk may take its budget below zero, so that it gets somewhere for having opened a table.
 	overdraft = -2 * sweepOverhead
+
+	longestSweepPeriod = time.Hour
+	// timerReach is how far ahead a home keeps timers. A short retention leaves it alone, since sweeps may not keep that pace.
+	timerReach = 2 * longestSweepPeriod
 )
 
 // sweepPeriod is the time between two sweeps of a shard.
 func (s *Set) sweepPeriod() time.Duration {
-	return periodFor(s.env.View.ShortestRetention())
-}
-
-// timerReach is how far ahead a home keeps timers. An entity's short retention leaves it alone, since sweeps may not keep that pace.
-func (s *Set) timerReach() time.Duration { return 2 * periodFor(min(s.env.Retain, s.env.RetainIdle)) }
-
-func periodFor(retention time.Duration) time.Duration {
-	return max(time.Second, min(retention/4, time.Hour))
+	return max(time.Second, min(s.env.View.ShortestRetention()/4, longestSweepPeriod))
 }
 
 // followRetention brings the next sweeps forward if the shortest retention has fallen.

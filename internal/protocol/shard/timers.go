@@ -28,7 +28,7 @@ type timers struct {
 	grace, expiryGrace grace
 	held               held
 
-	sweepAt     time.Duration // when the next sweep begins
+	sweepAt     time.Duration // when the next sweep begins, or the present one was due
 	sweepCursor string
 	sweeping    bool
 	// A sweep sees only the tables, so it waits until they hold the log through this index.
@@ -60,7 +60,11 @@ func (h *home) resumeTimers() {
 		h.sweepSoon()
 	}
 	t := h.timers
-	if t.interrupted || t.resets != h.placement.Resets || !t.urgent && !t.sweeping && now > t.sweepAt+h.set.sweepPeriod()/2 {
+	slack := h.set.sweepPeriod() / 2
+	if t.urgent || t.sweeping { // it goes on, unless what it has passed may have come within reach since
+		slack = longestSweepPeriod / 2
+	}
+	if t.interrupted || t.resets != h.placement.Resets || now > t.sweepAt+slack {
 		t.interrupted, t.resets = false, h.placement.Resets
 		h.sweepSoon()
 	}
@@ -79,7 +83,7 @@ func (t *timers) pause() {
 // Unless there is a drop filter or a reset, the review finds all that is owed a verdict, so the sweep can wait.
 func (h *home) sweepSoon() {
 	t := h.timers
-	t.sweepAt, t.sweeping, t.sweepAfter, t.urgent = 0, false, h.replica.End(), true
+	t.sweepAt, t.sweeping, t.sweepAfter, t.urgent = h.env.Now, false, h.replica.End(), true
 	t.reviewing, t.reviewCursor = replica.Timed, ""
 	if !h.mayOweFinished() {
 		t.sweepAt = h.env.Now + min(h.set.sweepPeriod()/4, firstSweepAfter)
@@ -97,7 +101,7 @@ func (st *seat) schedule(key string, header *replica.Header) {
 
 func (st *seat) scheduleAt(key string, at time.Duration) {
 	t := st.timers
-	if at == 0 || at > st.set.env.Now+st.set.timerReach() {
+	if at == 0 || at > st.set.env.Now+timerReach {
 		delete(t.due, key)
 		if len(t.due) == 0 {
 			t.due = nil // every commit comes here, and an empty map would cost it a read of memory

@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+)
+
+// The backup leads for a moment, in which its sweep passes a deadline that is still far off. It leads again just before that is due.
+func TestASweepThatWasLeftHalfDoneDelaysNoTimeout(t *testing.T) {
+	for name, c := range map[string]struct{ retain, timeout, firstSweep time.Duration }{
+		"short retention": {80 * time.Second, 75 * time.Second, 5 * time.Second},
+		"long timeout":    {24 * time.Hour, 3 * time.Hour, time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			timeouts := cluster.Timeouts{Pending: c.timeout, Retain: c.retain, RetainIdle: 720 * time.Hour}
+			s := stageOn(t, New(Options{Seed: 1, Nodes: 5, Shards: 1, Timeouts: timeouts}))
+			s.ackAll("z", 10_000, "a", 1)
+			s.ack(s.home, ev("k", "x", "s", 2))
+			due := s.home.clusterTime() + c.timeout
+			lead := func(d time.Duration) {
+				for end := s.Now + d; s.Now < end; s.Run(10 * ms) {
+					s.backup.Campaign(0)
+				}
+			}
+			lead(300 * ms)
+			s.Run(c.firstSweep + time.Second)
+			lead(100 * ms)
+			s.Run(2 * time.Second)
+			s.JumpClocks(due - 4*time.Second - s.home.clusterTime())
+			s.Run(time.Second)
+			s.home.Kill()
+			s.Run(4 * time.Second)
+			s.wantVerdicts("k * inconclusive missing_event")
+		})
+	}
+}
