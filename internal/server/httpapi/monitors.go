@@ -10,6 +10,7 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/model/verdict"
 )
 
 const monitorsPath = "/v1/monitors/"
@@ -39,7 +40,24 @@ func (s *Server) monitor(ctx context.Context, entity, key string) (schema.Monito
 	if err != nil {
 		return schema.Monitor{}, err
 	}
-	return s.describeMonitor(entity, key, &m), nil
+	described := s.describeMonitor(entity, key, &m)
+	keepNewestVerdicts(&described)
+	return described, nil
+}
+
+// maxLookupBytes bounds the JSON of a lookup's verdicts, which with a long key is thousands of times what they take to store.
+const maxLookupBytes = 64 << 20
+
+func keepNewestVerdicts(m *schema.Monitor) {
+	var text []byte
+	bytes := 0
+	for i := len(m.Verdicts) - 1; i >= 0; i-- {
+		text = verdict.AppendJSON(text[:0], &m.Verdicts[i])
+		if bytes += len(text) + len(","); bytes > maxLookupBytes {
+			m.Verdicts, m.VerdictsTruncated = m.Verdicts[i+1:], true
+			return
+		}
+	}
 }
 
 func (s *Server) describeMonitor(entity, key string, m *request.Monitor) schema.Monitor {

@@ -23,6 +23,8 @@ const (
 	cursorInterval = 400 * time.Millisecond
 	// cursorBytes of verdicts bring a cursor sooner. Sockets swallow megabytes in one interval, which take a slow reader seconds.
 	cursorBytes = 256 << 10
+	// heldBytes of lines are sent even in the middle of a batch, where no cursor can stand.
+	heldBytes = 2 * cursorBytes
 	// maxFormBytes is room for any cursor.
 	maxFormBytes    = 256 << 10
 	listingAttempts = 3
@@ -170,11 +172,9 @@ func (o *verdictWriter) run(ctx context.Context) error {
 		if err != nil && !complete {
 			return err
 		}
-		before := len(o.lines)
-		for i := range verdicts {
-			o.lines = append(verdict.AppendJSON(o.lines, &verdicts[i]), '\n')
+		if err := o.add(verdicts); err != nil {
+			return err
 		}
-		o.sinceCursor += len(o.lines) - before
 		cursorDue := complete || o.sinceCursor >= cursorBytes || time.Since(o.cursorAt) >= cursorInterval
 		if cursorDue {
 			o.appendCursor(complete)
@@ -186,6 +186,21 @@ func (o *verdictWriter) run(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+func (o *verdictWriter) add(verdicts []verdict.Verdict) error {
+	for i := range verdicts {
+		if len(o.lines) >= heldBytes {
+			o.server.awaitReader(o.w)
+			if err := o.send(); err != nil {
+				return err
+			}
+		}
+		before := len(o.lines)
+		o.lines = append(verdict.AppendJSON(o.lines, &verdicts[i]), '\n')
+		o.sinceCursor += len(o.lines) - before
+	}
+	return nil
 }
 
 func (o *verdictWriter) appendCursor(complete bool) {

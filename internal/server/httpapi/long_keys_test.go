@@ -1,0 +1,61 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// A long key is stored once for many verdicts, and spelt out in each one's JSON.
+var longKey = strings.Repeat("k", 20_000)
+
+// crowded has a monitor whose verdicts take 80 MB as JSON.
+type crowded struct{ *fake }
+
+func (crowded) Monitor(context.Context, string, string) (m request.Monitor, _ error) {
+	for seq := range uint64(4000) {
+		m.Verdicts = append(m.Verdicts, verdict.Verdict{Key: longKey, Instance: verdict.Instance{Trigger: event.ID{Seq: seq + 1}}})
+	}
+	return m, nil
+}
+
+func TestALookupListsNoMoreThanItsBoundOfJSON(t *testing.T) {
+	m, err := (&Server{backend: crowded{newFake()}}).monitor(t.Context(), "parcel", "k")
+	text, _ := marshal(m)
+	body := string(text)
+	if slack := 2 * len(longKey); err != nil || len(body) > maxLookupBytes+slack || len(body) < maxLookupBytes-slack {
+		t.Fatalf("the answer has %d bytes: %v", len(body), err)
+	}
+	if end := body[len(body)-500:]; !strings.Contains(end, `"seq":4000}`) || !strings.Contains(end, `"verdicts_truncated":true`) {
+		t.Errorf("it ends with %s", end)
+	}
+}
+
+// writeMeter notes the size of the largest write.
+type writeMeter struct {
+	*httptest.ResponseRecorder
+	largest int
+}
+
+func (w *writeMeter) Write(b []byte) (int, error) {
+	w.largest = max(w.largest, len(b))
+	return w.ResponseRecorder.Write(b)
+}
+
+func TestAListingHoldsLittleOfOneBatchAtOnce(t *testing.T) {
+	const count = 500
+	h, w := start(t), &writeMeter{ResponseRecorder: httptest.NewRecorder()}
+	for range count {
+		h.publish(longKey, verdict.Violated, "")
+	}
+	h.server.ServeHTTP(w, h.request(http.MethodGet, "/v1/verdicts", nil))
+	if body := w.Body.String(); strings.Count(body, `"id"`) != count || !strings.HasSuffix(body, `"complete":true}`+"\n") || w.largest > 2*heldBytes {
+		t.Errorf("%d bytes came in writes of up to %d, and end with %s", len(body), w.largest, body[max(0, len(body)-100):])
+	}
+}
