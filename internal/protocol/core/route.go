@@ -14,7 +14,7 @@ func (c *Core) receiveMessage(from cluster.NodeID, message []byte) error {
 	case peerproto.KindAcquire, peerproto.KindCommit, peerproto.KindAskPieces, peerproto.KindHeld,
 		peerproto.KindLookup, peerproto.KindBarrier, peerproto.KindRead, peerproto.KindSurvey,
 		peerproto.KindReplication, peerproto.KindAppeal, peerproto.KindWatching, peerproto.KindChunk, peerproto.KindCopied,
-		peerproto.KindProbe, peerproto.KindPosition, peerproto.KindFetch, peerproto.KindStates:
+		peerproto.KindProbe, peerproto.KindPosition, peerproto.KindFetch, peerproto.KindStates, peerproto.KindStrays, peerproto.KindAdopted:
 		return c.shards.Receive(from, message)
 	case peerproto.KindRedirect:
 		var m peerproto.Redirect

@@ -43,6 +43,8 @@ const (
 	KindFetch
 	KindStates
 	KindHeld
+	KindStrays
+	KindAdopted // has the ID of the Strays
 )
 
 // The kinds that go to a host, to a reader, and to all of a node's shards.

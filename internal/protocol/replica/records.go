@@ -14,6 +14,7 @@ const (
 	recordChunk byte = 1 + iota
 	recordStates
 	recordAssume
+	recordAside
 )
 
 // beginRecord first has the log say how far it is applied, so that a replay makes the change at the same index.
@@ -41,6 +42,8 @@ func (r *Replica) Redo(tag byte, in *codec.Reader) error {
 		r.fill(readStates(in))
 	case recordAssume:
 		r.assume(in.Uint())
+	case recordAside:
+		r.setAside()
 	default:
 		in.Fail()
 	}

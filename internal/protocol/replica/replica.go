@@ -39,11 +39,9 @@ type Replica struct {
 
 // New returns the shard's replica on a disk that has none.
 func New(d *Disk, shard int) *Replica {
-	first := monitorsOf(shard)
-	return &Replica{
-		disk: d, shard: shard, monitors: first, batches: first + 1,
-		index: index{table: firstIndexSpace + disk.Space(shard)},
-	}
+	r := &Replica{disk: d, shard: shard, index: index{table: firstIndexSpace + disk.Space(shard)}}
+	r.findTables()
+	return r
 }
 
 // Applied is the index through which the tables hold the log.

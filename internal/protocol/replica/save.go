@@ -23,9 +23,11 @@ const (
 	LogSpace = savedSpace + 1
 	// PageSpace is where it keeps their older entries.
 	PageSpace = savedSpace + 2
-)
 
-func monitorsOf(shard int) disk.Space { return firstShardSpace + 2*disk.Space(shard) }
+	placesSpace      = PageSpace + 1   // which of its two places each shard uses
+	secondShardSpace = placesSpace + 1 // as firstShardSpace
+	endOfSpaces      = secondShardSpace + 2*cluster.MaxShards
+)
 
 // Save writes the replica's fields to their table, ahead of a checkpoint.
 func (r *Replica) Save() {

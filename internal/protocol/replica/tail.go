@@ -19,10 +19,12 @@ const (
 // Disk is a disk with the memory that its replicas share.
 type Disk struct {
 	disk.Disk
-	spare       [][]byte
-	scratch     []byte
-	batchKey    [8]byte
-	fingerprint Fingerprint
+	spare        [][]byte
+	scratch      []byte
+	batchKey     [8]byte
+	fingerprint  Fingerprint
+	places       map[int]places // by shard; nil until it is read
+	asideChanged bool
 	expected
 	compaction
 }

@@ -21,6 +21,8 @@ type Machine interface {
 	Truncated()
 	// Clear deletes the tables, since the log does not go on from where they are.
 	Clear()
+	// SetAside comes before Clear if a reset may have given up what the tables hold. It may log a record.
+	SetAside()
 	// Join says what the tables are to hold from now on, and the origin of the leader's.
 	// With fromStart, they will be given every entry that the log ever had.
 	Join(role cluster.Level, origin uint64, fromStart bool)
@@ -345,6 +347,7 @@ func (g *Group) redoJoin(role cluster.Level, origin uint64) {
 // restart drops the log and the tables, and goes on after an entry of the leader's.
 func (g *Group) restart(index uint64, ballot Ballot) {
 	g.apply()
+	g.spareTables()
 	g.write(ballot.Append(codec.Uint(g.beginRecord(recordRestart), index)))
 	g.redoRestart(index, ballot)
 }
@@ -366,6 +369,7 @@ func (g *Group) Drop() {
 	g.stepDown()
 	g.former = nil
 	if g.joined || g.log.end() > 0 {
+		g.spareTables()
 		g.write(g.beginRecord(recordDrop))
 		g.redoDrop()
 	}

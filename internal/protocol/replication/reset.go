@@ -11,6 +11,13 @@ const resetShift = 48
 // predatesReset reports whether the shard has been reset since a ballot, so that its commits may have been given up.
 func (g *Group) predatesReset(b Ballot) bool { return b.Epoch < g.placement.ResetEpoch }
 
+// spareTables is due before the tables are deleted. If they have nothing from after the last reset, they may have commits that it gave up.
+func (g *Group) spareTables() {
+	if g.placement != nil && g.commit > 0 && g.predatesReset(g.log.ballotAt(g.commit)) {
+		g.machine.SetAside()
+	}
+}
+
 // EndReset is for a member that has won an election. If a Force round has just chosen its disk, it goes on from
 // its own log even where another reaches further. It reports whether the member has no tables, and so begins with empty ones.
 func (g *Group) EndReset() (blank bool) {

@@ -110,7 +110,7 @@ func (h *home) write(c *peerproto.Commit, old *replica.Record, header replica.He
 
 // withoutRepeats drops the verdicts of instances that already have one, which a
 // monitor that lost its state cannot know.
-func (h *home) withoutRepeats(key string, verdicts []byte, old *replica.Record) (kept []byte) {
+func (h *home) withoutRepeats(key string, verdicts []byte, old *replica.Record) []byte {
 	firstMark := old.Flags&peerproto.Marked == 0
 	for v := range peerproto.Verdicts(key, verdicts) {
 		firstMark = firstMark && v.Rule == verdict.Monitor
@@ -118,12 +118,21 @@ func (h *home) withoutRepeats(key string, verdicts []byte, old *replica.Record) 
 	if firstMark { // the header shows that it is no repeat, which spares the disk
 		return verdicts
 	}
+	return without(h.givenInstances(key, old.LastVerdict), key, verdicts)
+}
+
+// givenInstances returns those that have a verdict in a monitor's batches, of which the newest is at an index.
+func (h *home) givenInstances(key string, last uint64) map[verdict.Instance]bool {
 	given := map[verdict.Instance]bool{}
-	for b := range h.replica.Chain(old.LastVerdict) {
+	for b := range h.replica.Chain(last) {
 		for v := range peerproto.Verdicts(key, b.Verdicts) {
 			given[v.Instance] = true
 		}
 	}
+	return given
+}
+
+func without(given map[verdict.Instance]bool, key string, verdicts []byte) (kept []byte) {
 	for v := range peerproto.Verdicts(key, verdicts) {
 		if !given[v.Instance] {
 			kept = verdict.AppendBinary(kept, &v)

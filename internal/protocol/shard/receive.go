@@ -76,6 +76,10 @@ func (s *Set) Receive(from cluster.NodeID, message []byte) error {
 		s.keepForView(from, message)
 		return nil
 	}
+	if kind == peerproto.KindAdopted { // it may have no seat any more
+		s.heardAdopted(route.Shard, &r)
+		return r.Err()
+	}
 	if route.Shard >= len(s.seats) || s.seats[route.Shard] == nil {
 		return nil
 	}

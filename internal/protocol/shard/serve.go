@@ -67,6 +67,12 @@ func (h *home) serve(from cluster.NodeID, message []byte, r *codec.Reader) {
 			m.Filter.Entity, m.Filter.Rule = own(m.Filter.Entity), own(m.Filter.Rule)
 			h.afterBarrier(waiter{kind: kind, node: from, survey: &m})
 		}
+	case peerproto.KindStrays:
+		var m peerproto.Strays
+		m.Read(r)
+		if r.Err() == nil {
+			h.adoptAll(from, &m)
+		}
 	case peerproto.KindRead:
 		var m peerproto.Read
 		m.Read(r)

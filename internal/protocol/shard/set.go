@@ -27,17 +27,18 @@ type Set struct {
 	batcher replication.Batcher
 	report  func(cluster.Report)
 
-	seats    []*seat // by shard; nil where this node has neither a seat nor data
-	homes    []*home
-	changed  []*seat // their groups' states have
-	crowds   []dueCrowd
-	early    parking // messages that wait for a newer view
-	cold     coldMessages
-	dropsID  uint64
-	ticks    int
-	fetches  map[cluster.NodeID]*fetchQueue
-	copies   copies
-	watching watching
+	seats     []*seat // by shard; nil where this node has neither a seat nor data
+	homes     []*home
+	changed   []*seat // their groups' states have
+	crowds    []dueCrowd
+	early     parking // messages that wait for a newer view
+	cold      coldMessages
+	dropsID   uint64
+	ticks     int
+	fetches   map[cluster.NodeID]*fetchQueue
+	copies    copies
+	handovers []*handover
+	watching  watching
 	// parkedBytes is the size of the requests that wait in all seats.
 	parkedBytes int
 
@@ -147,6 +148,7 @@ func (s *Set) Tick() {
 			st.tick()
 		}
 	}
+	s.offerStrays()
 	if slices.ContainsFunc(s.homes, (*home).seeksMarks) {
 		s.indexBudget += s.arrears(sweepPerTick)
 	}

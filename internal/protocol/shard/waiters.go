@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
@@ -60,6 +61,10 @@ func (h *home) answerWaiters() {
 		case peerproto.KindBarrier:
 			reply := h.answerBarrier(w.id, w.bookmark)
 			out.Send(w.node, reply.Append(out.Scratch()))
+		case peerproto.KindStrays:
+			if h.mayShow(h.replica.LastVerdict) {
+				out.Send(w.node, codec.Fixed64(h.Append(out.Scratch(), peerproto.KindAdopted), w.id))
+			}
 		case peerproto.KindSurvey:
 			surveys = append(surveys, *w)
 		}

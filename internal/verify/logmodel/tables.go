@@ -78,6 +78,7 @@ func (p *process) AppendWhole(b []byte, index uint64) []byte {
 	return append(append(b, wholeMark...), bytes.TrimPrefix(entry, wholeMark)...)
 }
 
+func (p *process) SetAside()     {}
 func (p *process) Truncated()    {}
 func (p *process) StateChanged() {}
 func (p *process) Progressed()   {}

@@ -1,0 +1,40 @@
+package peerproto
+
+import (
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+)
+
+// Stray is a monitor in tables that a reset has given up, with some of its verdicts.
+type Stray struct {
+	Key            string
+	Version, Rules uint64
+	RulesDigest    uint32
+	Flags          Flags
+	Touched        time.Duration
+	Batches        [][]byte // as they were stored, the oldest first
+}
+
+// Strays offers them to a shard's leader. It answers with a KindAdopted and the ID, once it has committed what it lacked.
+type Strays struct {
+	ID       uint64
+	Monitors []Stray
+}
+
+// Append encodes the message.
+func (m *Strays) Append(b []byte, to Route) []byte {
+	return codec.AppendList(codec.Fixed64(to.Append(b, KindStrays), m.ID), m.Monitors, func(b []byte, s Stray) []byte {
+		b = codec.Fixed64(codec.Bytes(b, s.Key), s.Version)
+		b = AppendTime(append(codec.Uint(codec.Uint(b, s.Rules), s.RulesDigest), byte(s.Flags)), s.Touched)
+		return codec.AppendList(b, s.Batches, codec.Bytes)
+	})
+}
+
+// Read decodes the fields.
+func (m *Strays) Read(r *codec.Reader) {
+	m.ID = r.Fixed64()
+	m.Monitors = codec.ReadList(r, func(r *codec.Reader) Stray {
+		return Stray{r.View(), r.Fixed64(), r.Uint(), uint32(r.Uint()), Flags(r.Byte()), ReadTime(r), codec.ReadList(r, (*codec.Reader).Bytes)}
+	})
+}

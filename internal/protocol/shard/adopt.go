@@ -1,0 +1,86 @@
+package shard
+
+import (
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replica"
+)
+
+// Two histories of one monitor can't be merged, since a state does not have its events. So a monitor that a
+// returning disk has in another version is marked, and gets that disk's verdicts for the instances that have none.
+
+// adoptAll takes what the shard lacks of an offer. If it can't take all now, it gives no answer, and the offer comes again.
+func (h *home) adoptAll(from cluster.NodeID, m *peerproto.Strays) {
+	for i := range m.Monitors {
+		if h.full() || h.set.lacksRules() || !h.adopt(&m.Monitors[i]) {
+			return
+		}
+	}
+	h.afterBarrier(waiter{kind: peerproto.KindStrays, node: from, id: m.ID})
+}
+
+func (h *home) adopt(s *peerproto.Stray) (ok bool) {
+	stray := replica.Record{Header: replica.Header{
+		Version: s.Version, Rules: s.Rules, RulesDigest: s.RulesDigest, Flags: s.Flags & peerproto.Ended, Touched: s.Touched,
+	}}
+	if h.replica.Latest(s.Key).Version == s.Version || h.hasExpired(s.Key, &stray) {
+		return true
+	}
+	rec, ok := h.current(s.Key)
+	if !ok || rec.Flags&peerproto.Expired != 0 {
+		return ok
+	}
+	if rec.Version == 0 {
+		rec = stray
+	}
+	if rec.Flags&peerproto.Reborn == 0 && !h.markStray(s.Key, &rec) {
+		return false
+	}
+	return h.adoptVerdicts(s.Key, s.Batches)
+}
+
+// hasExpired reports whether a stray is past its retention, or may be an earlier version of a monitor that has ended and expired here.
+func (h *home) hasExpired(key string, stray *replica.Record) bool {
+	return h.pastRetention(key, stray) ||
+		h.env.Now-stray.Touched > h.env.View.TimeoutsOfKey(key).Retain && h.replica.Latest(key).Version == 0 && h.replica.Tombstone(key).Until > h.env.Now
+}
+
+// markStray marks a monitor whose key has had events that it lacks. It fails while the rules are still on their way.
+func (h *home) markStray(key string, rec *replica.Record) (ok bool) {
+	if h.rulesGone(rec) {
+		return h.settle(key, rec, 0)
+	}
+	if !h.load(key, rec) {
+		return false
+	}
+	m, c := &h.set.monitor, peerproto.Commit{Key: key, Version: h.env.NewVersion(), Flags: peerproto.Reborn}
+	m.Mark(verdict.StateLost, "this monitor's shard went on without machines that had taken events of this key")
+	c.Verdicts, rec.Touched = env.AppendVerdicts(nil, m), h.env.Now
+	env.Describe(&c, m)
+	h.write(&c, rec, rec.Header)
+	return true
+}
+
+// adoptVerdicts logs the verdicts whose instances have none. They are listed as new, and show their own time and version of the rules.
+func (h *home) adoptVerdicts(key string, batches [][]byte) (ok bool) {
+	rec := h.replica.Latest(key)
+	given, keep := h.givenInstances(key, rec.LastVerdict), len(rec.State)
+	for _, batch := range batches {
+		stamp, _ := peerproto.StampOf(batch)
+		lacked := h.withoutWithdrawn(key, stamp.Rules, without(given, key, batch))
+		if len(lacked) == 0 {
+			continue
+		}
+		if h.full() {
+			return false
+		}
+		stamp.At = h.env.Now
+		e := replica.Entry{Op: replica.Write, Key: key, Keep: keep, Verdicts: append(stamp.Append(nil), lacked...), Previous: rec.LastVerdict}
+		rec.Version, rec.Touched, rec.LastVerdict = h.env.NewVersion(), h.env.Now, h.replica.End()+1
+		e.Header = rec.Append(nil)
+		h.propose(&e)
+	}
+	return true
+}

@@ -1,0 +1,110 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replica"
+)
+
+const (
+	// straysPerTick is how many monitors and batches of verdicts a node offers in one tick. Each may be a read of the disk, here and at the leader.
+	straysPerTick = 512
+	// An offer has up to straysPerOffer monitors and batchesPerOffer batches, or about offerBytes. It costs offerOverhead more.
+	straysPerOffer, batchesPerOffer, offerBytes, offerOverhead = 64, 256, 64 << 10, 8
+	offerResend                                                = time.Second
+)
+
+// handover offers the tables that this node has aside to their shard's leader. They may have
+// monitors and verdicts that no other disk knows, such as those of the far side of a cut.
+type handover struct {
+	shard    int
+	tables   *replica.Aside
+	id       uint64 // of the offer that begins at `at`
+	at, next strayCursor
+	sendAt   time.Duration
+}
+
+// strayCursor is a monitor, and the newest of its batches that is left, or 0 for all.
+type strayCursor struct {
+	key   string
+	batch uint64
+	done  bool
+}
+
+// offerStrays sends the offers that are due, as far as the budget goes.
+func (s *Set) offerStrays() {
+	for _, shard := range s.disk.NewAsides() {
+		if s.handoverOf(shard) < 0 {
+			s.handovers = append(s.handovers, &handover{shard: shard, tables: s.disk.Aside(shard), id: s.env.NewVersion()})
+		}
+	}
+	for i := 0; i < len(s.handovers) && s.strayBudget > 0; i++ {
+		if o := s.handovers[(i+s.ticks*31)%len(s.handovers)]; s.env.Now >= o.sendAt && s.env.Leaders()[o.shard].Normal {
+			s.offer(o)
+		}
+	}
+}
+
+func (s *Set) handoverOf(shard int) int {
+	return slices.IndexFunc(s.handovers, func(o *handover) bool { return o.shard == shard })
+}
+
+func (s *Set) offer(o *handover) {
+	leader, route := s.env.Route(o.shard)
+	m, batches, size := o.read()
+	s.strayBudget -= offerOverhead + len(m.Monitors) + batches
+	if transfer := (env.TransferID{Kind: peerproto.KindStrays, Route: route, ID: o.id}); s.env.Admits(leader, transfer, size) {
+		s.env.SendLarge(leader, transfer, size, func(b []byte) []byte { return m.Append(b, route) })
+		o.sendAt = s.env.Now + offerResend
+	}
+}
+
+// read returns the offer at the cursor, which is the same each time, and notes where the next begins.
+func (o *handover) read() (m peerproto.Strays, batches, size int) {
+	m.ID = o.id
+	monitors, more := o.tables.Monitors(o.at.key, straysPerOffer)
+	for !monitors.Empty() {
+		key, rec := monitors.Pop()
+		stray := peerproto.Stray{Key: key, Version: rec.Version, Rules: rec.Rules, RulesDigest: rec.RulesDigest, Flags: rec.Flags, Touched: rec.Touched}
+		index := rec.LastVerdict
+		if key == o.at.key && o.at.batch != 0 {
+			index = o.at.batch
+		}
+		for index != 0 && batches < batchesPerOffer && size < offerBytes {
+			b := o.tables.Batch(index)
+			stray.Batches = append(stray.Batches, bytes.Clone(b.Verdicts))
+			index, batches, size = b.Previous, batches+1, size+len(b.Verdicts)
+		}
+		slices.Reverse(stray.Batches)
+		m.Monitors, size = append(m.Monitors, stray), size+len(key)
+		if index != 0 {
+			o.next = strayCursor{key: own(key), batch: index}
+			return m, batches, size
+		}
+		o.next = strayCursor{key: key + "\x00"}
+	}
+	o.next.done = !more
+	return m, batches, size
+}
+
+// heardAdopted goes on with the next offer, or deletes the tables after the last.
+func (s *Set) heardAdopted(shard int, r *codec.Reader) {
+	i := s.handoverOf(shard)
+	if id := r.Fixed64(); i < 0 || r.Err() != nil || s.handovers[i].id != id {
+		return
+	}
+	o := s.handovers[i]
+	o.at, o.id, o.sendAt = o.next, s.env.NewVersion(), 0
+	if !o.at.done {
+		return
+	}
+	o.tables.Delete()
+	if s.handovers = slices.Delete(s.handovers, i, i+1); len(s.handovers) == 0 {
+		s.env.Log.Info("this node has handed over all monitors and verdicts that its shards had gone on without")
+	}
+}

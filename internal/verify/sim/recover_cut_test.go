@@ -1,0 +1,188 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/core"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+// cutOff parts some nodes from the others.
+func (s *stage) cutOff(few ...*Node) {
+	s.Net.Blocked = func(from, to *Node, _ []byte) bool { return slices.Contains(few, from) != slices.Contains(few, to) }
+	s.Run(3 * time.Second)
+}
+
+func (s *stage) recoverAt(n *Node) {
+	for range 3 {
+		n.Do(func(c *core.Core) { c.Control().Recover(func(error) {}) })
+		s.Run(s.Pending)
+	}
+}
+
+// rejoin ends the cut. Nodes that end themselves are started again.
+func (s *stage) rejoin(blocked func(from, to *Node, frame []byte) bool) {
+	s.t.Helper()
+	s.Net.Blocked = blocked
+	for _, n := range s.Nodes {
+		n.Exited = func(error) { n.Start() }
+	}
+	s.Run(10 * time.Second)
+	s.await(time.Minute, "the cluster is whole", s.Healthy)
+}
+
+func withoutOffers(_, _ *Node, frame []byte) bool { return carries(frame, peerproto.KindStrays) }
+
+// verdictsAt is what one side of a cut has published.
+func (s *stage) verdictsAt(n *Node) []verdict.Verdict {
+	s.t.Helper()
+	r := s.NewReader(verdict.AllOutcomes, false)
+	r.Connect(n)
+	if s.Run(clientTimeout); len(r.Verdicts) == 0 {
+		s.t.Fatalf("%s has no verdicts (%v)", n.Name, r.Ended)
+	}
+	return r.Verdicts
+}
+
+// wantHandedOver requires that the cluster has these verdicts as they were given, a mark on each of their keys, and no instance twice.
+func (s *stage) wantHandedOver(given []verdict.Verdict) {
+	s.t.Helper()
+	all, err := s.ReadAll()
+	now := map[instance]verdict.Verdict{}
+	for _, v := range all {
+		now[instanceOf(v)] = v
+	}
+	if err != nil || len(now) != len(all) {
+		s.t.Fatalf("%d instances have %d verdicts (%v)", len(now), len(all), err)
+	}
+	for _, v := range given {
+		if now[instanceOf(v)] != v {
+			s.t.Fatalf("%+v was given, and now there is %+v", v, now[instanceOf(v)])
+		}
+		if _, marked := now[instance{v.Key, verdict.Instance{Rule: verdict.Monitor}}]; !marked {
+			s.t.Fatalf("%s is not marked", v.Key)
+		}
+	}
+}
+
+// recoverAcrossACut has an operator recover two nodes of five, while the other three go on and judge the key "k".
+func recoverAcrossACut(t *testing.T) *stage {
+	t.Helper()
+	s := newStage(t, 5, 1)
+	s.cutOff(s.witness, s.spares[0])
+	s.ack(s.home, ev("k", "c", "s", 1))
+	s.recoverAt(s.witness)
+	s.ack(s.witness, ev("other", "a", "s", 1))
+	return s
+}
+
+func TestKeyThatARecoverLostIsMarkedBeforeItsSecondVerdict(t *testing.T) {
+	t.Parallel()
+	s := recoverAcrossACut(t)
+	s.rejoin(withoutOffers)
+	s.ack(s.home, ev("k", "c", "s", 1))
+	all, _ := s.ReadAll()
+	if i := slices.IndexFunc(all, func(v verdict.Verdict) bool { return v.Key == "k" }); i < 0 || !isMark(all[i]) {
+		t.Errorf("the verdicts are %+v", all)
+	}
+}
+
+func TestRecoverDuringACutKeepsTheOtherSidesVerdicts(t *testing.T) {
+	t.Parallel()
+	s := recoverAcrossACut(t)
+	given := s.verdictsAt(s.home)
+	s.rejoin(nil)
+	s.wantHandedOver(given)
+	s.ack(s.home, ev("k", "c", "s", 1))
+	s.wantHandedOver(given)
+}
+
+// Among nine nodes, some that have the verdicts get no seat in their shard again. A key with many takes several offers.
+func TestRecoverDuringACutKeepsTheVerdictsOfAllShards(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range []int{3, 5, 9} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			t.Parallel()
+			s := newStage(t, nodes, 4)
+			far, few := s.Nodes[0], s.Nodes[nodes-min(2, nodes/2):]
+			s.violate("before", 20)
+			s.cutOff(few...)
+			s.Run(time.Minute)
+			for i := range 300 {
+				s.ack(far, ev(fmt.Sprint("far", i), "c", "s", 1), ev("busy", "c", "s", uint64(i+1)))
+			}
+			given := s.verdictsAt(far)
+			s.recoverAt(few[0])
+			s.rejoin(nil)
+			s.Run(markWithin)
+			s.wantHandedOver(given)
+			offers := s.count(peerproto.KindStrays)
+			if s.Run(5 * time.Second); *offers > 0 {
+				t.Errorf("there were %d more offers", *offers)
+			}
+		})
+	}
+}
+
+func TestAnInstanceThatBothSidesJudgedKeepsOneVerdict(t *testing.T) {
+	t.Parallel()
+	s := recoverAcrossACut(t)
+	s.ack(s.home, ev("k", "c", "s", 2))
+	s.ack(s.witness, ev("k", "c", "s", 1))
+	ofSecond := func(v verdict.Verdict) bool { return v.Trigger.Seq == 2 }
+	far := slices.DeleteFunc(s.verdictsAt(s.home), func(v verdict.Verdict) bool { return !ofSecond(v) })
+	near := s.verdictsAt(s.witness)
+	s.rejoin(nil)
+	s.wantHandedOver(append(near, far...))
+}
+
+// The operator has said that no lost key will get an event, so only the other side's word marks these.
+func TestKeysWithEventsOnTheOtherSideAreMarkedOnceTheCutHeals(t *testing.T) {
+	t.Parallel()
+	s := recoverAcrossACut(t)
+	s.witness.Do(func(c *core.Core) { c.Control().StopMarking(func(error) {}) })
+	s.Run(time.Second)
+	s.ack(s.home, ev("far", "a", "s", 1), ev("both", "a", "s", 1))
+	s.ack(s.witness, ev("near", "a", "t", 1), ev("both", "b", "t", 1))
+	s.wantMonitor(s.witness, "both", request.Live, 1)
+	s.rejoin(nil)
+	s.wantMonitor(s.home, "far", request.Inconclusive, 0)
+	s.wantMonitor(s.home, "both", request.Inconclusive, 1)
+	s.wantMonitor(s.home, "near", request.Live, 1)
+}
+
+func TestVerdictsThatAreYetToBeHandedOverOutliveAPowerCut(t *testing.T) {
+	t.Parallel()
+	for _, checkpoint := range []bool{false, true} {
+		s := recoverAcrossACut(t)
+		given := s.verdictsAt(s.home)
+		s.rejoin(withoutOffers)
+		for _, n := range s.Nodes {
+			if checkpoint {
+				n.Core.PrepareCheckpoint()
+				n.disk.takeCheckpoint()
+			}
+		}
+		s.Run(time.Second)
+		s.cutPower()
+		s.startAllBut()
+		s.rejoin(nil)
+		s.Run(markWithin)
+		s.wantHandedOver(given)
+	}
+}
+
+func TestNodesThatReturnLongAfterARecoverBringNoExpiredVerdictBack(t *testing.T) {
+	t.Parallel()
+	s := recoverAcrossACut(t)
+	s.rejoin(withoutOffers)
+	s.JumpClocks(s.RetainIdle + time.Minute)
+	s.Run(time.Minute)
+	s.rejoin(nil)
+	s.wantVerdicts()
+}
