@@ -1,11 +1,28 @@
-# `rove recover` during a cut gives up the other side (open)
+# `rove recover` during a cut gave up the other side's verdicts
 
-**Recorded** by the project (R11). Monitors that no disk knows vanish with their verdicts, and a repeated event is judged again. Run during a cut, the command makes a second cluster until that heals.
+**Recorded** by the project (R11). The command was run on two nodes of five while the other three were only cut off, and went on judging.
+On real processes behind a real cut, 5,392 of 7,300 published verdicts were gone once it healed, and none of the 3,000 keys that only the three knew had a mark.
 
-**What holds now.** Such a key is marked before its second verdict (`TestKeyThatARecoverLostIsMarkedBeforeItsSecondVerdict`). One way around that mark [is closed](bug-birth-across-reset.md),
-and nodes that return [forget lost rules](bug-thawed-nodes-keep-lost-rules.md).
+**Cause.** A member whose commits a reset had given up deleted its tables when it met the new leader. So did a node that had no seat in the recovered view.
 
-**Why the rest is open.** Nodes that hear no majority get the same messages whether it is dead or cut off, and the command is the operator's word that it is dead.
-After the cut both sides may have given verdicts for one instance, so their logs can't be merged. No fix was attempted in code.
+**Fix.** Such a node sets its monitors and verdicts aside, which takes one record of the log: each shard has two places on a disk, and the replica goes on in the other.
+In the background the node offers them to the shard's leader, and it deletes them once that has committed what it lacked. A monitor that the leader has in another version, or not at all, gets `state_lost`.
+A verdict is logged again with its id, time and version of the rules, unless its instance has one, its rule is withdrawn or its monitor is past its retention. The same holds for machines that were really down and return late.
 
-**Test.** `TestRecoverDuringACutKeepsTheOtherSidesVerdicts` is expected to fail.
+**Rejected on paper.** Keeping the member out of its shard until the handover is done needs no second place. But a shard that was recovered on one node needs that member in order to commit anything.
+Copying the verdicts elsewhere before the tables go would stop the node for as long as its whole store takes to read. The states can't be merged, since a state does not have its events.
+
+**What no system can do.** Nodes that hear no majority get the same messages whether it is dead or cut off, and the command is the operator's word that it is dead. So there are two clusters until the cut heals.
+If both judge one instance, one of two published verdicts has to go. The recovered side's stays, and the key is marked. The promises say so.
+
+**Not covered.** A node has room for one set of tables aside for each shard, so a second reset before the first handover has ended gives up the second set as before.
+A verdict is handed over only if some disk knows it to be committed, which the very last ones before a power cut of the whole other side may not be.
+
+**Cost.** Format 3 has one more record, two more messages and a second range of tables. A returning node keeps its old tables beside the new ones until it has offered them, at up to 25,000 monitors and verdicts a second.
+A reader that had those verdicts from the other side gets 410 as before, and then gets them again.
+
+**Tests.** `internal/verify/sim/recover_cut_test.go`. Five of its tests fail without the tables aside, among them `TestRecoverDuringACutKeepsTheOtherSidesVerdicts`, which was the known bug.
+`TestNodesThatReturnLongAfterARecoverBringNoExpiredVerdictBack` fails without the look at the retention. `TestKeyThatARecoverLostIsMarkedBeforeItsSecondVerdict` now holds the offers back, so that it still tests the mark at a birth.
+In 210 seeded runs on 3 to 12 nodes, with cuts that healed in the middle of the recover and with power cuts during the handover, 208 kept every verdict. In two the only voter lost power before it had appointed others, and the cluster asked for another `rove recover`.
+
+**Rerun.** On five and on nine real nodes, and on five with the three killed during the handover: 0 of 7,300 verdicts gone or changed, none twice, and all 3,000 keys marked, within 4 s of the cut's end.
