@@ -43,6 +43,7 @@ type Options struct {
 	Log    *slog.Logger
 
 	usage func(dir string) (vfs.DiskUsage, error) // of the real disk unless set
+	wrote func(bytes int64)                       // is told the size of the files after each write
 }
 
 // Entry is one event, and when this node took it in.
@@ -116,11 +117,28 @@ func (l *Log) Append(events []event.Event) {
 		l.filling = appendRecord(l.filling, &events[i], now)
 		if len(l.filling) >= fullBytes {
 			l.handOver()
-			select {
-			case l.wake <- struct{}{}:
-			default:
-			}
+			l.wakeWriter()
 		}
+	}
+}
+
+func (l *Log) wakeWriter() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// reserve leaves so many of MaxBytes to another log.
+func (l *Log) reserve(bytes int64) {
+	if l.files.reserved.Swap(bytes) < bytes {
+		l.wakeWriter()
+	}
+}
+
+func (l *Log) tellSize() {
+	if wrote := l.files.opts.wrote; wrote != nil {
+		wrote(l.files.bytes.Load())
 	}
 }
 
@@ -150,9 +168,11 @@ func (l *Log) run() {
 		select {
 		case <-l.wake:
 			l.write(false)
+			l.files.expire()
 		case <-tick.C:
 			l.write(true)
 			l.files.tidy()
+			l.tellSize()
 		case done := <-l.flushes:
 			l.write(true)
 			close(done)
@@ -175,6 +195,7 @@ func (l *Log) write(all bool) {
 	l.mu.Unlock()
 	for _, buf := range full {
 		l.dropped.Add(uint64(l.files.write(buf)))
+		l.tellSize()
 		l.mu.Lock()
 		l.waitingBytes -= cap(buf)
 		if cap(buf) == bufferBytes && len(l.spare) < spareBuffers {

@@ -41,7 +41,7 @@ func OpenSplit(dir string, o Options) (*Split, error) {
 	if err != nil {
 		return nil, err
 	}
-	o.MaxBytes /= 2
+	o.MaxBytes, o.wrote = o.MaxBytes/2, usual.reserve
 	brief, err := Open(filepath.Join(dir, "brief"), o)
 	if err != nil {
 		return nil, errors.Join(err, usual.Close())
@@ -64,7 +64,6 @@ func (s *Split) SetRetention(r Retention) {
 	s.brief.SetRetain(r.Brief)
 	s.usual.SetRetain(r.Usual)
 	s.saveAbsent(s.blankStrays(r))
-	s.usual.files.reserved.Store(s.brief.Stats().Bytes)
 }
 
 // blankStrays takes the brief entities' expired events out of the usual part, and returns the entities of which it has none left.

@@ -119,6 +119,24 @@ func TestThePartsShareOneSize(t *testing.T) {
 	})
 }
 
+func TestABurstInOnePartMakesRoomInTheOtherAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 4 << 20
+		s := openSplit(t, t.TempDir(), Options{MaxBytes: size})
+		s.SetRetention(briefSessions)
+		for seq := range 70 {
+			e := scan("P", seq, 100<<10)
+			if seq >= 50 {
+				e = session("S", 100<<10)
+			}
+			s.Append([]event.Event{e})
+			if synctest.Wait(); s.Stats().Bytes > size {
+				t.Fatalf("the log has %d bytes, and may have %d", s.Stats().Bytes, size)
+			}
+		}
+	})
+}
+
 func TestAnEntityThatBecomesBriefTakesNoOtherEventsWithIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dir := t.TempDir()
