@@ -3,10 +3,11 @@ package replication
 import "rove.example/rove/internal/model/cluster"
 
 // takeRole follows the leader's word, except that a holder keeps its states for now. They may be a commit's
-// second copy, if its successor has failed too lately for the view to show it.
+// second copy, if its successor has failed too lately for the view to show it. That goes for a holder that
+// is being copied to as well, since a huge key is copied ahead. But one that needs a copy for its new role takes that at once.
 func (g *Group) takeRole(role cluster.Level, origin uint64) {
 	g.demotion = nil
-	if role < cluster.States && g.machine.Level() == cluster.States && origin == g.machine.Origin() && g.log.end() > 0 {
+	if role < cluster.States && g.machine.Role() == cluster.States && role <= g.machine.Level() && origin == g.machine.Origin() && g.log.end() > 0 {
 		demotion := role
 		g.demotion = &demotion
 		return

@@ -118,3 +118,43 @@ func TestInterimSuccessorForAHugeKeyLosesNothing(t *testing.T) {
 		})
 	}
 }
+
+// The holder fails just as the view takes its successor's role back, so the successor has the only second copy of the last hop.
+func TestSuccessorKeepsAHugeKeyWhileItsRoleIsTakenBack(t *testing.T) {
+	for _, successor := range []string{"the witness", "a spare"} {
+		t.Run(successor, func(t *testing.T) {
+			t.Parallel()
+			s := watchedStage(t, 7)
+			for seq := range uint64(20) {
+				s.ack(s.home, sized("huge", seq+1, 60_000))
+			}
+			s.stopForRestart(s.backup)
+			if successor == "a spare" {
+				s.witness.Kill()
+				s.Run(time.Second)
+			}
+			s.ack(s.home, ev("huge", "x", "t", 1))
+			verify := s.hold(func(from, _ *Node, frame []byte) bool { return from == s.backup && carries(frame, kindAck) })
+			s.startAllBut()
+			s.Run(time.Second)
+			s.ack(s.home, ev("huge", "x", "t", 2))
+			if !s.View().Shards[0].Interim {
+				t.Fatal("there is no interim successor", s.describe())
+			}
+			release := s.hold(func(_, to *Node, frame []byte) bool { return to == s.home && frame[0] == peerproto.Control })
+			verify()
+			s.await(time.Second, "the role is taken back", func() bool { return !s.View().Shards[0].Interim })
+			destroy(s.backup)
+			s.ack(s.home, ev("huge", "x", "t", 3))
+			release()
+			s.Run(20 * ms)
+			s.submit(s.home, ev("huge", "x", "t", 4))
+			s.Run(20 * ms)
+			destroy(s.home)
+			s.Run(2 * s.Pending)
+			if m, err := s.lookup(s.witness, "huge"); err != nil || m.Status != request.Live || m.Events < 23 {
+				t.Errorf("the key is %s with %d events (%v)", m.Status, m.Events, err)
+			}
+		})
+	}
+}
