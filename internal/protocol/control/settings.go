@@ -26,12 +26,24 @@ func updateSettings(old, next *cluster.View) {
 		switch {
 		case unsettled || *inForce == 0:
 			*inForce = slices.Max(append(asked, *inForce))
-		case len(slices.Compact(asked)) == 1:
+		case len(slices.Compact(slices.Clone(asked))) == 1 && outnumberStopped(next, len(asked), i, *inForce):
 			*inForce = asked[0]
 		}
 		*inForce = min(*inForce, cluster.MaxTimeout)
 	}
 	next.BoundRetentions()
+}
+
+// outnumberStopped reports whether so many working nodes may change a timeout that stopped ones had asked for.
+// Otherwise a node with a wrong flag would be unanimous whenever it was the last to stop, or the first to start.
+func outnumberStopped(v *cluster.View, working, timeout int, inForce time.Duration) bool {
+	stopped := 0
+	for _, n := range v.Nodes {
+		if !n.Working() && *timeoutsOf(&n.Timeouts)[timeout] == inForce {
+			stopped++
+		}
+	}
+	return stopped == 0 || working >= max(2, stopped)
 }
 
 func timeoutsOf(t *cluster.Timeouts) [3]*time.Duration {

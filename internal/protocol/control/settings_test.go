@@ -39,3 +39,40 @@ func TestATimeoutChangesOnlyOnceEveryNodeAsksForIt(t *testing.T) {
 	start(w.nodes...)
 	want(first)
 }
+
+func TestTheLastNodeToStopDoesNotImposeItsFlags(t *testing.T) {
+	usual := cluster.Timeouts{Pending: time.Minute, Retain: time.Hour, RetainIdle: 2 * time.Hour}
+	for _, nodes := range []int{3, 5} {
+		w := newWorld(t, 3, nodes, 16)
+		for _, m := range w.nodes {
+			m.timeouts = usual
+		}
+		w.nodes[0].timeouts.Retain = time.Second
+		start(w.nodes...)
+		w.settle()
+		for _, m := range w.nodes[1:] {
+			m.Leave()
+			w.run(time.Minute)
+		}
+		if got := w.newest.Timeouts; got != usual {
+			t.Errorf("%d nodes have stopped but for one, and the timeouts are %+v", nodes, got)
+		}
+	}
+}
+
+func TestATimeoutChangesWhenAllMachinesAreReplaced(t *testing.T) {
+	w := running(t, 3, 5, 16)
+	next := w.newest.Timeouts
+	next.Retain += time.Hour
+	for _, old := range w.nodes[:5] {
+		m := w.add()
+		m.timeouts = next
+		m.start()
+		w.run(10 * time.Second)
+		old.Leave()
+		w.run(time.Minute)
+	}
+	if got := w.newest.Timeouts; got != next {
+		t.Errorf("the timeouts are %+v", got)
+	}
+}
