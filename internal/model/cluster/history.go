@@ -62,6 +62,11 @@ func (v *View) RestoredSince(number uint64) bool {
 	return false
 }
 
+// AwaitsReset reports whether a shard is yet to be reset for a restore that was declared, or a loss that was accepted.
+func (v *View) AwaitsReset() bool {
+	return slices.ContainsFunc(v.Shards, func(s Shard) bool { return s.Mode == Force || s.Comparing() && v.RestoredSince(s.History) })
+}
+
 // Comparing reports whether the shard has yet to go on from disks that may be old: a quorum has restarted, or an operator has accepted a loss.
 func (s *Shard) Comparing() bool {
 	for _, e := range s.Past {

@@ -140,6 +140,7 @@ func (l *leader) onRequest(r request) {
 	same := func(o request) bool { return o.ID == r.ID }
 	switch {
 	case len(l.requests)+len(l.reads) >= maxRequests, r.Expires < l.Now(l.now):
+	case r.Op == opStopMarking && (l.restore.Pending || l.state.AwaitsReset()): // that would begin the marking again, so the request has to come again
 	case r.Op == opConfirm:
 		l.round++
 		l.reads = append(l.reads, read{r, l.round})

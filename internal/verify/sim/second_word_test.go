@@ -110,3 +110,15 @@ func TestDeclaredRestoreOfSomeDisksKeepsTheOthers(t *testing.T) {
 		}
 	}
 }
+
+// The nodes are up some seconds before their shards are reset.
+func TestStopMarkingJustAfterARestoreHolds(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 4)
+	s.putBackDeclared(s.backUpStopped())
+	s.await(time.Minute, "a node is up", s.home.Ready)
+	(&Workload{world: s.World}).stopMarking()
+	s.await(time.Minute, "the cluster is whole", s.Healthy)
+	s.ack(s.home, ev("k", "a", "s", 1))
+	s.wantMonitor(s.home, "k", request.Live, 1)
+}
