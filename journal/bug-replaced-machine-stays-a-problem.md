@@ -11,3 +11,7 @@
 **Test.** `TestAMachineThatHasBeenReplacedIsNoProblem`, which got a problem in the answer without the fix. It now also wants the problem until the new node is there, and `TestEachDeadNodeNeedsANewOneToBeReplaced` counts them.
 
 **After a recover.** A tester of that fix found that the nodes which `rove recover` gave up never counted as replaced, so the status stayed 1 for an hour. The recover now notes when they went down (`TestANodeThatARecoverGaveUpCanBeReplaced`, which fails without that).
+On real processes, three of five nodes were destroyed and three new ones joined after the recover. The status was 1 after each without the fix, and is now 1, 1 and 0.
+
+**A replacement that was replaced.** Another tester of the operator's tools found the first dead node named again once its replacement had died and been replaced too. That one was counted as a loss, and not as a newcomer.
+It now counts as neither (`TestANodeStaysReplacedOnceItsReplacementHasBeen`, which fails without that). The tester's script now gets 0.

@@ -47,7 +47,7 @@ type Node struct {
 	DownAfter NodeID `proto:"40"`
 }
 
-// HasReplaced reports whether a working node has joined since this one went down, and one more for each that went down no earlier.
+// HasReplaced reports whether a working node has joined since this one went down, and one more for each that was there then and went down no earlier.
 func (v *View) HasReplaced(down *Node) bool {
 	spare := 0
 	for i := range v.Nodes {
@@ -55,7 +55,7 @@ func (v *View) HasReplaced(down *Node) bool {
 		case n.Holds != down.Holds:
 		case n.Working() && n.ID > down.DownAfter:
 			spare++
-		case n.State == Down && n.DownAfter >= down.DownAfter:
+		case n.State == Down && n.DownAfter >= down.DownAfter && n.ID <= down.DownAfter:
 			spare--
 		}
 	}

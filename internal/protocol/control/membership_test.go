@@ -283,3 +283,24 @@ func TestANodeThatARecoverGaveUpCanBeReplaced(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeStaysReplacedOnceItsReplacementHasBeen(t *testing.T) {
+	w := running(t, 1, 5, 16)
+	var dead []cluster.NodeID
+	for range 2 {
+		last := w.nodes[len(w.nodes)-1]
+		dead = append(dead, last.Self())
+		kill(last)
+		w.run(10 * time.Second)
+		if w.newest.HasReplaced(w.newest.Node(dead[0])) {
+			t.Errorf("four nodes are up, and node %d is replaced", dead[0])
+		}
+		w.add().start()
+		w.run(10 * time.Second)
+	}
+	for _, id := range dead {
+		if !w.newest.HasReplaced(w.newest.Node(id)) {
+			t.Errorf("node %d is not replaced", id)
+		}
+	}
+}
