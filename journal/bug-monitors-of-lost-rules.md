@@ -17,7 +17,7 @@ Its rules count as gone if their number has another digest, or is beyond all tha
 **Cost.** The version jumps by 1,001. A record takes five more bytes, and a birth under new rules waits until its home has them too. Monitors that were born under an earlier release have no digest, and rely on the jump.
 
 **Tests.** `TestMonitorsOfRulesThatARecoverLostAreMarked` got no mark without the fix, and `TestRulesAreSavedAtOnce` had three nodes whose disks lacked their rules. `TestWipedFoundersDoNotFoundAgainAndRecoverGoesOn` counted versions, and now compares their texts.
-`TestMonitorsOfRulesFarPastARecoverAreMarked` got no mark without the digest, and `TestAMonitorIsNotReadByOtherRulesWithItsNumber` a verdict by the wrong file. Rival recovers have no test of their own.
+`TestMonitorsOfRulesFarPastARecoverAreMarked` got no mark without the digest, and `TestAMonitorIsNotReadByOtherRulesWithItsNumber` a verdict by the wrong file. So did `TestAMonitorIsNotReadByTheRulesOfARivalRecover`.
 The tester's script now has every event acknowledged, every such key marked, and no verdict by the wrong file.
 
 **Rerun of the digest.** One of six real nodes missed 1,001 puts and then recovered the cluster, so that its rules got the very number under which 100 monitors had been born.

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
@@ -81,6 +83,42 @@ func TestAMonitorIsNotReadByOtherRulesWithItsNumber(t *testing.T) {
 	if now := len(s.View().Rules); now != lost {
 		t.Fatalf("the rules have version %d, and the lost ones had %d", now, lost)
 	}
+	s.wantVerdicts("k * inconclusive state_lost")
+	s.wantNothingDecided()
+}
+
+// Two nodes that can't hear each other are both recovered. Each gives the same number to the next rules, and the one with the higher id wins.
+func TestAMonitorIsNotReadByTheRulesOfARivalRecover(t *testing.T) {
+	t.Parallel()
+	s := stageOfNine(t)
+	id := func(n *Node) cluster.NodeID { return n.Core.Control().Self() }
+	outsiders := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { return slices.Contains(s.members(), n) })
+	byID := func(a, b *Node) int { return cmp.Compare(id(a), id(b)) }
+	loser, winner := slices.MinFunc(s.members(), byID), slices.MaxFunc(outsiders, byID)
+	s.cutPower()
+	s.cutOff(winner)
+	versions := map[uint64]bool{}
+	for _, side := range []struct {
+		at    *Node
+		needs string
+	}{{winner, "approved"}, {loser, "opened"}} {
+		side.at.Start()
+		s.Run(10 * time.Second)
+		side.at.Do(func(c *core.Core) { c.Control().Recover(func(error) {}) })
+		s.Run(5 * time.Second)
+		side.at.Do(func(c *core.Core) {
+			c.PutRules(needs(Entity, side.needs), func(version uint64, _ error) { versions[version] = true })
+		})
+		s.Run(time.Second)
+	}
+	if len(versions) != 1 || versions[0] {
+		t.Fatalf("the two puts got the versions %v", versions)
+	}
+	s.startAllBut()
+	s.Run(markWithin)
+	s.ack(s.home, ev("k", "opened", "s", 1))
+	s.rejoin(nil)
+	s.Run(markWithin)
 	s.wantVerdicts("k * inconclusive state_lost")
 	s.wantNothingDecided()
 }
