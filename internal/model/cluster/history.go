@@ -49,7 +49,12 @@ func (v *View) hasHistoriesOf(old *View) bool {
 
 // ForksFrom reports whether the view has not come from one with a lower index, although none of its gaps says so.
 func (v *View) ForksFrom(old *View) bool {
-	return !v.hasHistoriesOf(old) && !slices.ContainsFunc(v.Gaps, func(g Gap) bool { return g.After < old.Index && old.Index < g.Before })
+	return !v.hasHistoriesOf(old) && !v.GaveUp(old.Index)
+}
+
+// GaveUp reports whether the control group has gone on without the view that had an index.
+func (v *View) GaveUp(index uint64) bool {
+	return slices.ContainsFunc(v.Gaps, func(g Gap) bool { return g.After < index && index < g.Before })
 }
 
 // RestoredSince reports whether a restore was declared after the history with this number began.

@@ -114,6 +114,9 @@ func (s *Set) ViewChanged() {
 			s.env.Stats.Seats++
 		}
 		if !involved && st.canDrop() {
+			if view.GaveUp(st.log.Position().Last.Epoch) { // the reset that this calls for may come too late
+				st.replica.SetAside()
+			}
 			st.drop()
 		}
 	}

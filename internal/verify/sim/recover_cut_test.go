@@ -186,3 +186,22 @@ func TestNodesThatReturnLongAfterARecoverBringNoExpiredVerdictBack(t *testing.T)
 	s.rejoin(nil)
 	s.wantVerdicts()
 }
+
+// Three voters go on from empty tables in the shards that the nine others have. Those nine are recovered too, and reset none of them.
+func TestVerdictsOutliveARecoverOnBothSidesOfACut(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 12, 12)
+	votes := func(n *Node) bool { return s.View().Node(n.Core.Control().Self()).Voter }
+	three := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { return !votes(n) })[:3]
+	nine := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { return slices.Contains(three, n) })
+	s.cutOff(nine...)
+	s.recoverAt(three[0])
+	for i := range 60 {
+		s.ack(three[0], ev(fmt.Sprint("k", i), "c", "s", 1))
+	}
+	given := slices.DeleteFunc(s.verdictsAt(three[0]), isMark)
+	s.recoverAt(nine[0])
+	s.rejoin(nil)
+	s.Run(markWithin)
+	s.wantHandedOver(given)
+}
