@@ -37,25 +37,24 @@ func TestALookupListsNoMoreThanItsBoundOfJSON(t *testing.T) {
 	}
 }
 
-// writeMeter notes the size of the largest write.
-type writeMeter struct {
+// flushMeter notes the most that was written between two flushes.
+type flushMeter struct {
 	*httptest.ResponseRecorder
-	largest int
+	flushed, largest int
 }
 
-func (w *writeMeter) Write(b []byte) (int, error) {
-	w.largest = max(w.largest, len(b))
-	return w.ResponseRecorder.Write(b)
+func (w *flushMeter) Flush() {
+	w.flushed, w.largest = w.Body.Len(), max(w.largest, w.Body.Len()-w.flushed)
 }
 
 func TestAListingHoldsLittleOfOneBatchAtOnce(t *testing.T) {
 	const count = 500
-	h, w := start(t), &writeMeter{ResponseRecorder: httptest.NewRecorder()}
+	h, w := start(t), &flushMeter{ResponseRecorder: httptest.NewRecorder()}
 	for range count {
 		h.publish(longKey, verdict.Violated, "")
 	}
 	h.server.ServeHTTP(w, h.request(http.MethodGet, "/v1/verdicts", nil))
-	if body := w.Body.String(); strings.Count(body, `"id"`) != count || !strings.HasSuffix(body, `"complete":true}`+"\n") || w.largest > 2*heldBytes {
-		t.Errorf("%d bytes came in writes of up to %d, and end with %s", len(body), w.largest, body[max(0, len(body)-100):])
+	if body := w.Body.String(); strings.Count(body, `"id"`) != count || !strings.HasSuffix(body, `"complete":true}`+"\n") || w.largest == 0 || w.largest > 2*heldBytes {
+		t.Errorf("%d bytes came in parts of up to %d, and end with %s", len(body), w.largest, body[max(0, len(body)-100):])
 	}
 }
