@@ -6,7 +6,6 @@ import (
 	"compress/gzip"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -19,7 +18,7 @@ import (
 	"time"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/verify/known"
+	"rove.example/rove/internal/model/causal"
 )
 
 func TestAStreamReachesTheFlowThatReadsIt(t *testing.T) {
@@ -148,23 +147,50 @@ func TestWorkWithNoFlowLeavesOtherGoroutinesForksAlone(t *testing.T) {
 	h.release(ctx, "paid")
 }
 
-func TestAForkAfterWaitingForWorkWithNoFlow(t *testing.T) {
-	h := newHops(t)
+// forkAfterWaiting returns the token of a flow that is forked after another goroutine has had replies for so many parcels.
+func forkAfterWaiting(h *hops, parcels int) string {
 	bank := h.process(client.Options{})
 	aside(func() {
-		for i := range 20 {
-			h.caller.Absorb(t.Context(), bank.Export(bank.Emit(t.Context(), "parcel", fmt.Sprint("P", i), "paid")))
+		for i := range parcels {
+			h.caller.Absorb(h.t.Context(), bank.Export(bank.Emit(h.t.Context(), "parcel", fmt.Sprint("P", i), "paid")))
 		}
 	})
-	past := bank.Past(bank.Import(t.Context(), h.caller.Export(client.Fork(t.Context()))))
-	if len(past.Latest("parcel", "P19")) == 0 {
-		t.Fatal("the latest key is not marked")
+	return h.caller.Header(h.caller.Emit(client.Fork(h.t.Context()), "parcel", "own", "paid"))
+}
+
+func TestAForkAfterWaitingForWorkWithNoFlow(t *testing.T) {
+	for _, parcels := range []int{20, 256} {
+		h := newHops(t)
+		text, hub, depot := forkAfterWaiting(h, parcels), h.process(client.Options{}), h.process(client.Options{})
+		handler := hub.Import(t.Context())
+		hub.Import(handler, text)
+		onward := depot.Import(t.Context(), hub.Header(handler))
+		for key, past := range map[string][]string{"P0": {"missing"}, "P19": {"missing"}, "own": {"paid"}, "other": nil} {
+			hub.Emit(handler, "parcel", key, "loaded")
+			depot.Emit(onward, "parcel", key, "released")
+			flush(h.clients...)
+			wantPast(t, h.node, key, "loaded", past...)
+			wantPast(t, h.node, key, "released", past...)
+		}
 	}
-	var broken error
-	if len(past.Latest("parcel", "P0")) == 0 {
-		broken = errors.New("the fork's token neither has the first payment nor marks its key")
+}
+
+func TestAForkAfterWorkOnMoreKeysThanAHeaderHolds(t *testing.T) {
+	h := newHops(t)
+	text := forkAfterWaiting(h, 3000)
+	past, _ := client.ParseToken(text)
+	if len(past.Latest("parcel", "P2999")) == 0 || len(past.Latest("parcel", "other")) > 0 || len(text) > 400 {
+		t.Errorf("the token %s should be short, and mark just the latest keys", text)
 	}
-	known.Bug(t, broken)
+}
+
+func TestASummaryGivesWayToTheKeysOfItsToken(t *testing.T) {
+	h := newHops(t)
+	hub := h.process(client.Options{HeaderBytes: 1000})
+	past, _ := client.ParseToken(hub.Header(hub.Import(t.Context(), forkAfterWaiting(h, 256))))
+	if own := past.Latest("parcel", "own"); len(own) != 1 || own[0] == causal.Lost || len(past.Latest("parcel", "other")) > 0 {
+		t.Errorf("the token was cut: its own key follows %v", own)
+	}
 }
 
 // aside runs work on a goroutine of its own, and waits for it.

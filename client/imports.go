@@ -36,7 +36,7 @@ func (f *flow) gather(t Token) {
 	for _, clock := range t.expand().Clocks {
 		f.gatherClock(clock)
 	}
-	if t.lossy() {
+	if t.lossy() || t.many != nil && t.many.HasSummary() {
 		f.gathering().update(func(gathered Token) Token { return gathered.Join(t) })
 	}
 }

@@ -14,6 +14,8 @@ const (
 	maxStrays = 128
 	// maxEarlierKeys bounds the marks that the strays from before a flow's start add to its token, which has to fit a header.
 	maxEarlierKeys = 16
+	// maxSummaryKeys bounds the older keys that such a token marks by their digests, which take 1,700 bytes at most.
+	maxSummaryKeys = 256
 	// maxSureFilterKeys is how many keys a filter holds before it claims over one stranger in three million.
 	maxSureFilterKeys = 100_000
 )
@@ -40,6 +42,13 @@ type strays struct {
 	// pushedOut has the keys of the strays that are no longer listed, or is nil.
 	pushedOut  atomic.Pointer[dropfilter.Shared]
 	pushedKeys atomic.Uint64
+	// keys has each key that a stray has named, until there are more than maxSummaryKeys. It is never changed in place.
+	keys atomic.Pointer[[]strayKey]
+}
+
+type strayKey struct {
+	number uint64 // of its first stray
+	digest string
 }
 
 type stray struct {
@@ -51,12 +60,51 @@ func (s *strays) add(t Token) {
 	s.adding.Lock()
 	defer s.adding.Unlock()
 	all := append(slices.Clone(s.after(0)), stray{strayCount.Add(1), t})
+	s.noteKeys(all[len(all)-1])
 	if len(all) > maxStrays {
 		s.remember(all[0].token.Join(all[1].token))
 		all = all[1:]
 		all[0].token = lostToken // stands for itself and all before it
 	}
 	s.latest.Store(&all)
+}
+
+func (s *strays) noteKeys(latest stray) {
+	var keys []strayKey
+	if known := s.keys.Load(); known != nil {
+		keys = slices.Clip(*known)
+	}
+	for _, clock := range latest.token.expand().Clocks {
+		if len(keys) > maxSummaryKeys {
+			break
+		}
+		digest := causal.Digest(clock.Entity, clock.Key)
+		if clock.Entity != "" && !slices.ContainsFunc(keys, func(k strayKey) bool { return k.digest == digest }) {
+			keys = append(keys, strayKey{latest.number, digest})
+		}
+	}
+	s.keys.Store(&keys)
+}
+
+// withSummary marks the keys of all strays from before a fork, unless the token lists them or they are too many.
+// A job that goes on making calls with no flow soon has too many, and then lengthens no token.
+func (s *strays) withSummary(t Token, from origin) Token {
+	keys := s.keys.Load()
+	if !from.forked || keys == nil || len(*keys) > maxSummaryKeys || t.lossy() {
+		return t
+	}
+	var digests []string
+	for _, key := range *keys {
+		if key.number <= from.since {
+			digests = append(digests, key.digest)
+		}
+	}
+	if len(digests) == 0 || len(digests) <= maxEarlierKeys && s.pushedOut.Load() == nil {
+		return t
+	}
+	marked := t.expand().Clone()
+	marked.Set(causal.Summary(digests))
+	return tokenOf(marked)
 }
 
 func (s *strays) remember(t Token) {
@@ -144,10 +192,7 @@ func (s *strays) addToToken(t Token, from origin) (_ Token, fit bool) {
 			heard = append(heard, from.trail.heard)
 		}
 	}
-	if heard == nil {
-		return t, true
-	}
-	return t.mayHaveHeard(Token{}.Join(heard...)), true
+	return s.withSummary(t.mayHaveHeard(Token{}.Join(heard...)), from), true
 }
 
 // latestClocks returns the clocks of the keys that the strays named last, up to maxEarlierKeys of them.

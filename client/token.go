@@ -26,7 +26,7 @@ func tokenOf(t causal.Token) Token {
 	switch {
 	case t.Empty():
 		return Token{}
-	case len(t.Clocks) == 1 && len(t.Clocks[0].Latest) == 1 && !t.Lossy:
+	case len(t.Clocks) == 1 && len(t.Clocks[0].Latest) == 1 && !t.Lossy && !t.HasSummary():
 		c := &t.Clocks[0]
 		return Token{entity: c.Entity, key: c.Key, latest: c.Latest[0], hint: c.Hint}
 	}

@@ -10,10 +10,12 @@ Found by a tester of the clients (clients-13).
 
 **Other ways.** Following those replies would pass real races. The first fix kept just the last 128 replies and 16 keys, and lost the edge past those. Marking every event of a fork once a reply is pushed out would let a few careless calls end all judging in the process. The second fix did much the same: after 17 keys from any background job, every fork's token was lossy for good. A time limit would not have helped a job that keeps running. The price of the trails is that news which one goroutine hands to another, with no flow, is marked only for the latest 16 keys and those that the fork meets.
 
-**Still open.** That price is a false violation, when a goroutine waits for work with no flow and then forks. We tried to let a fork take over the trails of all goroutines. That marked the case, but also the correct flow beside a background job in `TestWorkWithNoFlowLeavesOtherGoroutinesForksAlone`. The two differ only in whether one goroutine waited for the other, which Go does not show to a library. `TestAForkAfterWaitingForWorkWithNoFlow` is expected to fail. Node.js has [the same gap](bug-node-token-outside-flow.md).
+**Work that was waited for.** That price was a false violation, when a goroutine waits for work with no flow and then forks: 20 of 20 after 50 keys. We tried to let a fork take over the trails of all goroutines. That marked the case, but also the correct flow beside a background job in `TestWorkWithNoFlowLeavesOtherGoroutinesForksAlone`. So a fork's token now has a summary, with a digest of 30 bits for each key that the process has heard of with no flow. It is an ordinary clock to older clients, which pass it on. It gives way where a header lacks room, since it must not make a correct flow lossy. Node.js had [the same gap](bug-node-token-outside-flow.md).
 
-**Cost.** After a careless call, forked work is inconclusive for its keys, and its headers are up to 16 keys longer. After careless calls about more keys, its callees are inconclusive for keys that it has not met, and so is the work itself after their replies. Handlers, imported flows and other work are spared. A filter takes up to 2 MiB. After the first such call, each `Fork` from no flow reads a stack trace. In Node.js 20, an event outside a flow turns async hooks on, as any flow does.
+**What no library can do.** The fork that waited and the one beside a job differ only in a wait, which neither runtime shows. Both get one token, which must mark each of the work's keys and almost no other. At one stranger in a million that takes 20 bits a key, so no header of 7,000 bytes holds more than about 2,100. We stop at 256, which take half of the room that a reply has behind nginx. Past that the summary is left out, so that a job which keeps running lengthens no token. The promises state the limit.
 
-**Test.** `TestAForkFromNoFlowMayHaveHeardAReply` had empty pasts without the fix, and four tests in `clients/node/test/edges.test.ts` failed. `TestAForkFromNoFlowAfterManyReplies`, `TestAForksTokenAfterManyRepliesToNoFlow` and five tests in `bounds.test.ts` failed with the first fix alone. `TestAForkFromNoFlowAfterAPartOfAStream`, `TestAForkFromNoFlowAfterADamagedToken`, `TestWorkWithNoFlowLeavesOtherGoroutinesForksAlone` and their like in `bounds.test.ts` failed with the second. Two older Node.js tests demanded an empty token from such a fork. They now demand it of an imported flow.
+**Cost.** After a careless call, forked work is inconclusive for its keys, and its headers are up to 16 keys longer. After careless calls about more keys, its callees are inconclusive for keys that it has not met, and so is the work itself after their replies. Handlers, imported flows and other work are spared. A filter takes up to 2 MiB. After the first such call, each `Fork` from no flow reads a stack trace. In Node.js 20, an event outside a flow turns async hooks on, as any flow does. With 17 to 256 such keys, each fork's token is up to 1,700 bytes longer, and marks up to one stranger in four million.
 
-**Rerun.** 0 of 40 were violated.
+**Test.** `TestAForkFromNoFlowMayHaveHeardAReply` had empty pasts without the fix, and four tests in `clients/node/test/edges.test.ts` failed. `TestAForkFromNoFlowAfterManyReplies`, `TestAForksTokenAfterManyRepliesToNoFlow` and five tests in `bounds.test.ts` failed with the first fix alone. `TestAForkFromNoFlowAfterAPartOfAStream`, `TestAForkFromNoFlowAfterADamagedToken`, `TestWorkWithNoFlowLeavesOtherGoroutinesForksAlone` and their like in `bounds.test.ts` failed with the second. Two older Node.js tests demanded an empty token from such a fork. They now demand it of an imported flow. `TestAForkAfterWaitingForWorkWithNoFlow` had no mark without the summary. `TestAForkAfterWorkOnMoreKeysThanAHeaderHolds` and `TestASummaryGivesWayToTheKeysOfItsToken` hold its bounds.
+
+**Rerun.** 0 of 40 were violated. With the summary, 39 of 40 violated parcels became 40 inconclusive ones, in each pairing of Go and Node.js, and 20 other parcels stayed satisfied.

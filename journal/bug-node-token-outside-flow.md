@@ -8,7 +8,7 @@ Found by a reviewer of the clients, from a tester's lead.
 
 **Fix.** Outside a flow, `currentToken()` is a mark once any event or reply has had no flow, as `export` is after an event.
 
-**Still open.** The second case. Marking every fork of the process was the earlier way, and one background job then ended all judging in it.
+For the second case, the fork's token has [a summary](bug-new-flow-loses-edge.md) of up to 256 such keys. That page shows why there must be a bound. Marking every fork of the process was the earlier way, and one background job then ended all judging in it.
 
 **A failed attempt.** We passed a trail from each promise that settles to the code that awaits it, with `v8.promiseHooks`. Node.js 20 needed an `async_hooks` hook as well. The outcomes were the same on 20 and 26:
 
@@ -24,6 +24,6 @@ Late hooks miss the `await` that is already waiting. Hooks from the start still 
 
 **Cost.** `currentToken` belongs to no client, so `onError` does not hear of this mark.
 
-**Test.** The first test of `clients/node/test/no-flow.test.ts` had an empty past without the fix. The second shows the open case.
+**Test.** The first test of `clients/node/test/no-flow.test.ts` had an empty past without the fix. So did the second, for 20 keys, without the summary.
 
-**Rerun.** The first 10 were inconclusive. The second case is unchanged.
+**Rerun.** The first 10 were inconclusive. So were 20 of the second case, after 50 keys.

@@ -132,7 +132,7 @@ export class Flow {
         token.clocks.has(UNOPENED_NAME) && gatherer.#ownClock("", UNOPENED_KEY).latest.length >= MAX_GATHERED_UNOPENED;
       const kept = full ? token.split().rest.join(Token.lost) : token;
       for (const clock of kept.clocks.values()) gatherer.#gather(clock); // so a batch of messages takes linear time
-      if (kept.lossy) gatherer.absorb(kept);
+      if (kept.lossy || kept.summaries.length > 0) gatherer.absorb(kept);
     }
   }
 

@@ -1,10 +1,13 @@
 import { type Clock, forget, joinClocks, mayHaveHeard, nameOf } from "./clock.js";
 import { DropFilter, filterBits } from "./filter.js";
+import { digestOf, summaryOf } from "./summary.js";
 import { Token } from "./token.js";
 import { MAX_EARLIER_KEYS, type Trail } from "./trail.js";
 
 /** Bounds the strays that a client keeps, and so what emitting has to look through. */
 const MAX_STRAYS = 128;
+/** Bounds the older keys that a fork's token marks by their digests, which take 1,700 bytes at most. */
+const MAX_SUMMARY_KEYS = 256;
 /** How many keys a filter holds before it claims over one stranger in three million. */
 const MAX_SURE_FILTER_KEYS = 100_000;
 
@@ -32,6 +35,10 @@ class PushedOut {
     this.#count++;
   }
 
+  get isEmpty(): boolean {
+    return this.#count === 0;
+  }
+
   /** Once it is too full to be sure, it answers only for work whose own trail has overrun. */
   has({ entity, key }: Clock, overran = false): boolean {
     return (overran || this.#count <= MAX_SURE_FILTER_KEYS) && !!this.#filter?.has(filterBits(entity, key));
@@ -52,12 +59,15 @@ export class Strays {
   readonly #emitted = new Map<string, { number: number; clock: Clock }>();
   readonly #olderReplies = new PushedOut();
   readonly #olderEvents = new PushedOut();
+  /** The digest of each key of a stray or an event, with the number of its first, until they are too many. */
+  readonly #digests = new Map<string, number>();
 
   /** `isLatest` says whether a clock has this process's latest event of its key. */
   constructor(private readonly isLatest: (clock: Clock) => boolean) {}
 
   add(token: Token): void {
     this.#all.push({ number: ++Strays.count, token });
+    for (const clock of token.clocks.values()) this.#noteKey(clock);
     if (this.#all.length <= MAX_STRAYS) return;
     for (const clock of this.#all.shift()!.token.join(this.#all[0]!.token).clocks.values())
       this.#olderReplies.add(clock);
@@ -67,10 +77,28 @@ export class Strays {
   addEvent(clock: Clock): void {
     const name = nameOf(clock.entity, clock.key);
     this.#emitted.set(name, { number: this.#emitted.get(name)?.number ?? ++Strays.count, clock });
+    this.#noteKey(clock);
     if (this.#emitted.size <= MAX_EARLIER_KEYS) return;
     const [oldestName, oldest] = this.#emitted.entries().next().value!;
     this.#emitted.delete(oldestName);
     this.#olderEvents.add(oldest.clock);
+  }
+
+  #noteKey({ entity, key }: Clock): void {
+    if (entity === "" || this.#digests.size > MAX_SUMMARY_KEYS) return;
+    const digest = digestOf(entity, key);
+    if (!this.#digests.has(digest)) this.#digests.set(digest, Strays.count);
+  }
+
+  /**
+   * Marks the keys of all strays and events from before a fork, unless the token lists them or they are too many.
+   * A job that goes on working with no flow soon has too many, and then lengthens no token.
+   */
+  #withSummary(token: Token, from: Origin): Token {
+    if (!from.forked || this.#digests.size > MAX_SUMMARY_KEYS || token.lossy) return token;
+    const digests = Array.from(this.#digests).flatMap(([digest, number]) => (number <= from.since ? [digest] : []));
+    const listed = digests.length <= MAX_EARLIER_KEYS && this.#olderReplies.isEmpty && this.#olderEvents.isEmpty;
+    return listed || digests.length === 0 ? token : Token.of([...token.clocks.values(), summaryOf(digests)]);
   }
 
   get hasEvents(): boolean {
@@ -101,7 +129,8 @@ export class Strays {
       heard.push(...this.#latestBefore(from.since).map((clock) => Token.of([clock])));
       if (replies && events) heard.push(replies.token, events.token);
     }
-    return { token: heard.length > 0 ? token.mayHaveHeard(Token.empty.join(...heard)) : token, fit: true };
+    if (heard.length > 0) token = token.mayHaveHeard(Token.empty.join(...heard));
+    return { token: this.#withSummary(token, from), fit: true };
   }
 
   /** Marks the listed keys that may lack an event which was emitted outside any flow. */

@@ -2,6 +2,7 @@ import { crc32 } from "node:zlib";
 import { compareText, malformed, Reader, Writer } from "./bytes.js";
 import { type Clock, compareClocks, type EventID } from "./clock.js";
 import { SEAL_BYTES, type Sealer } from "./seal.js";
+import { isSummary } from "./summary.js";
 
 /** The length that one key's token should not pass. */
 export const KEY_BUDGET = 128;
@@ -33,6 +34,14 @@ export function encode(clocks: Iterable<Clock>, lossy: boolean, budget = Infinit
     name(clock.entity).text(clock.key).uint(clock.hint).uint(clock.latest.length);
     for (const id of clock.latest) name(id.source).uint(id.seq);
     if (PREFIX.length + Math.ceil(((body.length + CHECKSUM_BYTES + (sealer ? SEAL_BYTES : 0)) * 4) / 3) > budget) {
+      // A summary must not push out a key that the work has met.
+      if (sorted.some(isSummary))
+        return encode(
+          sorted.filter((other) => !isSummary(other)),
+          lossy,
+          budget,
+          sealer,
+        );
       body.length = before;
       break;
     }

@@ -1,5 +1,6 @@
 import { type Clock, forget, joinClocks, mayHaveHeard, nameOf } from "./clock.js";
 import type { Sealer } from "./seal.js";
+import { isSummary, summarizes } from "./summary.js";
 import { decode, encode, type Fitted } from "./text.js";
 import { UNOPENED_NAME, unopenedTexts } from "./unopened.js";
 
@@ -10,6 +11,8 @@ export class Token {
   static readonly empty = Token.of([]);
   /** Makes whatever follows it inconclusive. */
   static readonly lost = Token.of([], true);
+
+  #summaries: readonly Clock[] | undefined;
 
   constructor(
     readonly clocks: ReadonlyMap<string, Clock>,
@@ -47,8 +50,15 @@ export class Token {
 
   /** What the token knows of a key. */
   clock(entity: string, key: string): Clock {
+    const listed = this.clocks.get(nameOf(entity, key));
+    if (listed) return listed;
     const unlisted = { entity, key, latest: [], hint: 0 };
-    return this.clocks.get(nameOf(entity, key)) ?? (this.lossy ? forget(unlisted) : unlisted);
+    return this.lossy || summarizes(this.summaries, entity, key) ? forget(unlisted) : unlisted;
+  }
+
+  /** The clocks that mark keys by their digests. */
+  get summaries(): readonly Clock[] {
+    return (this.#summaries ??= Array.from(this.clocks.values()).filter(isSummary));
   }
 
   /** The token that follows this one and all the others. Giving the most recent last makes for the best hint. */
@@ -127,7 +137,10 @@ function joinAll(tokens: Token[]): Token {
   const [a, b] = [joinAll(tokens.slice(0, half)), joinAll(tokens.slice(half))];
   if (a.isEmpty || b.isEmpty) return a.isEmpty ? b : a;
   const clocks = new Map<string, Clock>();
-  for (const [name, clock] of b.clocks) clocks.set(name, a.lossy ? forget(clock) : clock);
+  for (const [name, clock] of b.clocks) {
+    if (!a.clocks.has(name))
+      clocks.set(name, a.clock(clock.entity, clock.key).latest.length > 0 ? forget(clock) : clock);
+  }
   for (const [name, clock] of a.clocks) clocks.set(name, joinClocks(clock, b.clock(clock.entity, clock.key)));
   return new Token(clocks, a.lossy || b.lossy);
 }

@@ -58,6 +58,9 @@ func (t Token) encode(budget, more int) (data []byte, omitted int) {
 			longer = codec.Uint(seen.append(longer, id.Source), id.Seq)
 		}
 		if len(prefix)+encoding.EncodedLen(len(longer)+crc32.Size+more) > budget {
+			if t.HasSummary() { // it must not push out a key that the work has met
+				return t.WithoutSummaries().encode(budget, more)
+			}
 			omitted = len(t.Clocks) - i
 			break
 		}

@@ -89,7 +89,7 @@ func (t Token) Clock(entity, key string) Clock {
 
 // unlisted joins c with what t says of keys that it does not list.
 func (t Token) unlisted(c Clock) Clock {
-	if t.Lossy {
+	if t.Lossy || t.summarizes(c.Entity, c.Key) {
 		return c.Forget()
 	}
 	return c
