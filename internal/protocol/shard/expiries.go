@@ -95,14 +95,33 @@ func (h *home) recordExpiry(newest newestByOutcome) {
 			changed = true
 		}
 	}
-	if !changed {
-		return
+	if changed {
+		h.writeExpiries(&c.expiries)
 	}
+}
+
+func (h *home) writeExpiries(x *expiries) {
 	var record []byte
-	for _, steps := range c.expiries {
+	for _, steps := range x {
 		record = codec.AppendList(record, steps, func(b []byte, s step) []byte { return codec.Uint(codec.Uint(b, s.index), s.at) })
 	}
 	h.editCatalog(replica.Edits{}.Set(expiriesKey, record))
+}
+
+// rewindExpiries is for a shard that enters a history, where cluster time may have gone back. A new reading
+// would begin at the time of an expiry that lies ahead, and miss every loss until then.
+func (h *home) rewindExpiries() {
+	x, changed := h.readExpiries(), false
+	for _, steps := range x {
+		for i := range steps {
+			if steps[i].at > h.env.Now {
+				steps[i].at, changed = h.env.Now, true
+			}
+		}
+	}
+	if changed {
+		h.writeExpiries(&x)
+	}
 }
 
 // hold keeps the verdicts beyond a reader's place from expiring. In a busy cluster some

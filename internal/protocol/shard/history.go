@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/protocol/replica"
@@ -9,7 +10,10 @@ import (
 
 // branch says that the shard's log entered one of the view's histories after an index. A reader
 // that came further in an earlier history has read a log that was lost.
-type branch struct{ history, after uint64 }
+type branch struct {
+	history, after uint64
+	at             time.Duration // when it did, or 0 if an earlier release logged it
+}
 
 // enterHistory logs the shard's present history, unless an earlier home has.
 func (h *home) enterHistory() {
@@ -21,7 +25,7 @@ func (h *home) enterHistory() {
 	if h.history() == placement.History {
 		return
 	}
-	next := branch{placement.History, h.replica.End()}
+	next := branch{placement.History, h.replica.End(), h.env.Now}
 	if h.log.JustJumped() {
 		next.after = h.replica.LastVerdict
 	}
@@ -30,14 +34,31 @@ func (h *home) enterHistory() {
 		c.branches, next.after = c.branches[:i], min(next.after, c.branches[i].after)
 	}
 	c.branches = append(c.branches, next)
-	h.editCatalog(replica.Edits{}.Set(branchesKey, codec.AppendList(nil, c.branches, func(b []byte, br branch) []byte {
-		return codec.Uint(codec.Uint(b, br.history), br.after)
-	})))
+	h.rewindExpiries()
+	record := codec.AppendList(nil, c.branches, func(b []byte, br branch) []byte { return codec.Uint(codec.Uint(b, br.history), br.after) })
+	for _, br := range c.branches {
+		record = codec.Uint(record, br.at)
+	}
+	h.editCatalog(replica.Edits{}.Set(branchesKey, record))
 }
 
 func (st *seat) loggedBranches() []branch {
 	in := codec.NewReader(st.replica.CatalogRecord(branchesKey))
-	return codec.ReadList(&in, func(in *codec.Reader) branch { return branch{in.Uint(), in.Uint()} })
+	branches := codec.ReadList(&in, func(in *codec.Reader) branch { return branch{history: in.Uint(), after: in.Uint()} })
+	for i := 0; i < len(branches) && in.Len() > 0; i++ {
+		branches[i].at = time.Duration(in.Uint())
+	}
+	return branches
+}
+
+// notAfterRestarts bounds the time of a log entry by the restarts that followed it, since cluster time may have gone back in one.
+func (h *home) notAfterRestarts(index uint64, at time.Duration) time.Duration {
+	for _, b := range h.catalog.branches {
+		if index <= b.after && b.at != 0 {
+			at = min(at, b.at)
+		}
+	}
+	return at
 }
 
 // hasLoggedHistory reports whether the tables show the shard's present history.

@@ -58,7 +58,7 @@ func (h *home) listNewest(answer *peerproto.Surveyed, m *peerproto.Survey) {
 			return
 		}
 		for _, b := range slices.Backward(h.matchesIn(s, m.Filter)) {
-			b.At = min(answer.Newest, h.timeOf(b.Key, b.Verdicts))
+			b.At = min(answer.Newest, h.notAfterRestarts(b.index, h.timeOf(b.Key, b.Verdicts)))
 			answer.Newest = b.At
 			if b.At < m.Since || found >= m.Limit || bytes >= surveyBytes {
 				return

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,11 +9,11 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/verify/known"
 )
 
-// afterTheVoters kills the voters, and a minute later has events acknowledged on a key whose shard needs none of them. Then the power fails.
-// The function that it returns starts the voters before the others, so that cluster time goes on from before those events.
-func afterTheVoters(t *testing.T, firstSeq uint64, types ...string) (s *stage, key string, start func()) {
+// apartFromTheVoters returns the voters, and a key whose shard needs none of them.
+func apartFromTheVoters(t *testing.T) (s *stage, key string, voters []*Node) {
 	t.Helper()
 	s = newStage(t, 16, 32)
 	s.Run(15 * time.Second) // the shards spread
@@ -26,19 +27,23 @@ func afterTheVoters(t *testing.T, firstSeq uint64, types ...string) (s *stage, k
 			t.Fatal("every shard needs a voter")
 		}
 	}
-	var voters []*Node
 	for _, n := range view.Nodes {
 		if n.Voter {
 			voters = append(voters, s.Node(n.ID))
-			s.Node(n.ID).Kill()
 		}
 	}
-	s.Run(time.Minute)
-	for i, typ := range types {
-		s.ack(s.Node(view.Shards[s.ShardOf(key)].Home()), ev(key, typ, "s", firstSeq+uint64(i)))
+	return s, key, voters
+}
+
+// stopVoters kills them, and lets the others work on for a while. The function that it returns cuts
+// the power and starts the voters before the others, so that cluster time goes on from when they stopped.
+func (s *stage) stopVoters(voters []*Node, while time.Duration) (start func()) {
+	for _, n := range voters {
+		n.Kill()
 	}
-	s.cutPower()
-	return s, key, func() {
+	s.Run(while)
+	return func() {
+		s.cutPower()
 		for _, n := range voters {
 			n.Start()
 		}
@@ -48,10 +53,24 @@ func afterTheVoters(t *testing.T, firstSeq uint64, types ...string) (s *stage, k
 	}
 }
 
+func (s *stage) homeOf(key string) *Node { return s.Node(s.View().Shards[s.ShardOf(key)].Home()) }
+
+// afterTheVoters is stopVoters, and then has events acknowledged on a key whose shard needs no voter.
+func afterTheVoters(t *testing.T, while time.Duration, firstSeq uint64, types ...string) (s *stage, key string, start func()) {
+	t.Helper()
+	s, key, voters := apartFromTheVoters(t)
+	start = s.stopVoters(voters, while)
+	for i, typ := range types {
+		s.ack(s.homeOf(key), ev(key, typ, "s", firstSeq+uint64(i)))
+	}
+	return s, key, start
+}
+
 func TestARestoreMarksMonitorsWithLaterTimesThanItsOwn(t *testing.T) {
 	for _, last := range []string{"b", "end"} {
 		t.Run(last, func(t *testing.T) {
-			s, key, start := afterTheVoters(t, 1, "a", last)
+			s, key, start := afterTheVoters(t, time.Minute, 1, "a", last)
+			s.cutPower()
 			for _, n := range s.Nodes {
 				n.MarkRestored()
 			}
@@ -66,7 +85,7 @@ func TestARestoreMarksMonitorsWithLaterTimesThanItsOwn(t *testing.T) {
 // A timeout that began a moment before the power failed has nearly all its time left, whether or not its key gets another event.
 func TestATimeoutThatBeganAfterTheVotersStoppedIsNotLate(t *testing.T) {
 	for _, busy := range []bool{false, true} {
-		s, key, start := afterTheVoters(t, 2, "d")
+		s, key, start := afterTheVoters(t, time.Minute, 2, "d")
 		start()
 		events := uint64(1)
 		if busy {
@@ -78,6 +97,24 @@ func TestATimeoutThatBeganAfterTheVotersStoppedIsNotLate(t *testing.T) {
 		s.Run(10 * time.Second)
 		s.wantMonitor(s.AnyReady(), key, request.Inconclusive, events)
 	}
+}
+
+func TestATimeoutCountsTheTimeThatItsShardWorkedWithoutTheVoters(t *testing.T) {
+	t.Parallel()
+	const worked = 20 * time.Second
+	s, key, start := afterTheVoters(t, time.Second, 2, "d")
+	s.Run(worked)
+	start()
+	s.Run(s.Pending - worked + 5*time.Second)
+	m, err := s.lookup(s.AnyReady(), key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var broken error
+	if m.Status == request.Pending {
+		broken = errors.New("the monitor is still pending, 5 s after its shard has served for the whole timeout")
+	}
+	known.Bug(t, broken)
 }
 
 func TestALongerRetentionMarksNothingForAResetThatHasLapsed(t *testing.T) {
