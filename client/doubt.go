@@ -16,12 +16,12 @@ type openResponse struct {
 	told    atomic.Bool           // some of it has been read
 	trailer atomic.Pointer[Token] // once it has ended; lossy if no trailer came
 
-	messages *messageNews // set for a [Stream], which leaves no doubt, since each message has its own token
+	messages *messageNews // set for a [Stream], whose messages have their own tokens unless told is set
 }
 
 // news returns what the stream has brought, or nil if that is not known yet.
 func (s *openResponse) news() *Token {
-	if s.messages != nil {
+	if s.messages != nil && !s.told.Load() {
 		if heard := s.messages.heard.Load(); heard != nil {
 			return heard
 		}

@@ -111,7 +111,27 @@ func (m *messageNews) noteReader() {
 }
 
 // Close lets the flows forget the stream.
-func (s *Stream) Close() { s.state.trailer.Store(&Token{}) }
+func (s *Stream) Close() {
+	if s.state.told.Load() {
+		s.Lose(errNoTrailer)
+		s.EndDoubt()
+	}
+	s.state.trailer.Store(&Token{})
+}
+
+// Doubt takes the place of Receive for a sender that keeps its token for the trailer, as [Client.Middleware] does.
+// The stream's flows are marked until EndDoubt, and for good if Close comes first.
+func (s *Stream) Doubt() {
+	if !s.state.told.Swap(true) && flowOf(s.ctx) == nil {
+		s.client.readWithNoFlow(s.state)
+	}
+	if s.state.trailer.Load() != nil { // it was cancelled meanwhile
+		s.Close()
+	}
+}
+
+// EndDoubt says that Absorb has had that trailer.
+func (s *Stream) EndDoubt() { s.state.told.Store(false) }
 
 // passTo notes that a flow has joined one that holds the stream.
 func (s heldStream) passTo(f *flow) {

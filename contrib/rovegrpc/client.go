@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -121,10 +122,23 @@ func UnaryClient(rove *client.Client) grpc.UnaryClientInterceptor {
 		sent := outgoing(context.WithValue(ctx, repliesKey{}, call), rove, rove.Past(ctx), serverOf(conn))
 		var header, trailer metadata.MD
 		err := invoke(sent, method, request, response, conn, append([]grpc.CallOption{grpc.Header(&header), grpc.Trailer(&trailer)}, options...)...)
+		if !abandoned(ctx, err) {
+			call.absorb(header) // a server under the HTTP middleware has its token there
+			if isOpen(header) && !isEnd(trailer) {
+				call.lose(errNoTrailer)
+			}
+		}
 		call.end(header, trailer, err)
 		return err
 	}
 }
+
+var errNoTrailer = errors.New("a reply ended without the trailer that its header had announced")
+
+func isOpen(header metadata.MD) bool {
+	return slices.Contains(header[callKey], "open") && len(header[messagesKey]) == 0
+}
+func isEnd(trailer metadata.MD) bool { return slices.Contains(trailer[callKey], "end") }
 
 // end takes the trailer of a call with one reply. If gRPC can't read that reply, it does not wait for the trailer.
 func (r *replies) end(header, trailer metadata.MD, err error) {
@@ -193,6 +207,7 @@ type clientStream struct {
 	habit        habit
 	promised     bool        // the server expects a call ahead of the half-close
 	closed       atomic.Bool // it can send no more
+	ended        atomic.Bool // it can receive no more
 	owesNews     atomic.Bool // news went ahead of its half-close, and the trailer has yet to confirm that
 	stopWatching func() bool
 
@@ -223,6 +238,7 @@ func (s *clientStream) CloseSend() error {
 // end runs once no more messages can come.
 func (s *clientStream) end(err error) {
 	s.closed.Store(true)
+	s.ended.Store(true)
 	s.stopWatching()
 	s.messages.flows.Close()
 	if !s.owesNews.Swap(false) || err != nil && !errors.Is(err, io.EOF) {
@@ -249,21 +265,33 @@ func (s *clientStream) takeHeader(withMessage bool) {
 		if !withMessage || !s.inMessages || !s.protobuf {
 			s.replies.absorb(s.header)
 		}
+		if isOpen(s.header) && len(s.header[doubtKey]) > 0 {
+			s.messages.flows.Doubt()
+		}
 	})
 }
 
 func (s *clientStream) RecvMsg(message any) error {
 	err := s.ClientStream.RecvMsg(message)
 	s.takeHeader(err == nil && s.desc.ServerStreams)
+	left := abandoned(s.closer.ctx, err)
+	if isOpen(s.header) && !left && !s.ended.Load() {
+		s.messages.flows.Doubt()
+	}
 	switch {
-	case abandoned(s.closer.ctx, err):
+	case left:
 	case !s.desc.ServerStreams:
 		s.replies.end(s.header, s.Trailer(), err)
 	case err != nil:
 		s.replies.absorb(s.Trailer())
+	case isOpen(s.header):
+		return nil
 	default:
 		s.messages.heard(s.messages.take(message, s.protobuf, s.inMessages))
 		return nil
+	}
+	if !left && isEnd(s.Trailer()) {
+		s.messages.flows.EndDoubt()
 	}
 	s.end(err)
 	return err

@@ -17,8 +17,11 @@ import (
 const (
 	// MetadataKey is the metadata entry that carries a token.
 	MetadataKey = "rove-context"
-	// callKey says that the caller is a rove client, which may get plain tokens.
+	// callKey says that the caller is a rove client, which may get plain tokens. In a reply it is "open" in
+	// the header if later tokens wait for the trailer, and "end" in that trailer. The HTTP wrappers have it so.
 	callKey = "rove-stream"
+	// doubtKey says that even an open header may tell of events that only the trailer names.
+	doubtKey = "rove-doubt"
 	// messagesKey says that its sender puts tokens in a stream's messages, and takes them out.
 	messagesKey = "rove-messages"
 )

@@ -97,8 +97,16 @@ func (s *serverStream) lastNews() *string {
 	return s.closing.text.Load()
 }
 
+// waitsForTrailer reports whether the caller is a rove client that takes no tokens from messages, as one over HTTP is.
+func (s *serverStream) waitsForTrailer() bool {
+	return !s.inMessages && len(metadata.ValueFromIncomingContext(s.ctx, callKey)) > 0
+}
+
 func (s *serverStream) trailer() metadata.MD {
 	trailer := s.reply(s.messages.news())
+	if s.waitsForTrailer() {
+		trailer = metadata.Join(trailer, metadata.Pairs(callKey, "end"))
+	}
 	if s.lastNews() != nil {
 		return metadata.Join(trailer, metadata.Pairs(closedKey, "1"))
 	}
@@ -114,6 +122,8 @@ func (s *serverStream) stamp() {
 		header := s.reply(s.messages.flows.Past().Since(s.received))
 		if s.inMessages {
 			header = metadata.Join(header, metadata.Pairs(messagesKey, "1"))
+		} else if s.waitsForTrailer() {
+			header = metadata.Join(header, metadata.Pairs(callKey, "open"))
 		}
 		_ = s.SetHeader(header) // if the header has left, the messages and the trailer have it all
 	})
