@@ -50,7 +50,7 @@ func (s *Store) resetAge() {
 }
 
 // WantsCheckpoint reports whether a checkpoint is due: the cache is full, the
-// WAL is long, changes are old, or deleted entries are. It is cheap, and should be called often,
+// WAL is long, changes are old, or an erasure is due. It is cheap, and should be called often,
 // since it also does a small step of tidying up after the last one.
 func (s *Store) WantsCheckpoint() bool {
 	s.tidy()
@@ -77,7 +77,6 @@ func (s *Store) Checkpoint() {
 	s.resetAge()
 	erase := s.eraseDue()
 	if erase {
-		s.deleted = false
 		s.erasing.Store(true)
 	}
 	snap, mark, previous := s.cache.freeze(), s.wal.mark(), s.last

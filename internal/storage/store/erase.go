@@ -25,11 +25,10 @@ const (
 	zeroBytes, zeroPause = 64 << 10, 100 * time.Microsecond
 )
 
-// erasures is the part of a Store that rids its files of deleted entries. An erasure follows
+// erasures is the part of a Store that rids its files of deleted entries and old records. An erasure follows
 // a checkpoint, in the background. It clears the WAL's unneeded blocks, and has Pebble merge its files.
 type erasures struct {
 	eraseEvery atomic.Int64
-	deleted    bool // there may be deleted entries that no erasure has covered
 	// When the last one began, and when the rest after it ends, in Unix nanoseconds.
 	lastErase, restUntil atomic.Int64
 	erasing              atomic.Bool
@@ -42,8 +41,7 @@ type erasures struct {
 // Any goroutine may call it.
 func (s *Store) EraseEvery(period time.Duration) { s.eraseEvery.Store(int64(period)) }
 
-func (s *Store) openErasures(fresh bool) error {
-	s.deleted = !fresh
+func (s *Store) openErasures() error {
 	info, err := s.dir.fs.Stat(s.dir.file(erasedName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return s.noteErased(time.Now())
@@ -65,7 +63,7 @@ func (s *Store) noteErased(began time.Time) error {
 
 func (s *Store) eraseDue() bool {
 	period := s.eraseEvery.Load()
-	if !s.deleted || period == 0 || s.erasing.Load() {
+	if period == 0 || s.erasing.Load() {
 		return false
 	}
 	return time.Now().UnixNano() >= max(s.lastErase.Load()+period, s.restUntil.Load())

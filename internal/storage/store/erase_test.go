@@ -22,6 +22,19 @@ func filesWith(dir, text string) (names []string) {
 	return names
 }
 
+func (s *Store) awaitErasureOf(t *testing.T, dir, secret string) {
+	t.Helper()
+	s.EraseEvery(time.Millisecond)
+	for deadline := time.Now().Add(20 * time.Second); len(filesWith(dir, secret)) > 0; time.Sleep(10 * time.Millisecond) {
+		if s.WantsCheckpoint() {
+			s.Checkpoint()
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("deleted values are still in %q", filesWith(dir, secret))
+		}
+	}
+}
+
 func TestDeletedEntriesLeaveEveryFile(t *testing.T) {
 	const secret = "q7Zx-4Kp9-mW2v" // it stays literal in a compressed block
 	dir, o := t.TempDir(), Options{segmentBytes: 64 << 10, CacheBytes: 64 << 10}
@@ -48,15 +61,7 @@ func TestDeletedEntriesLeaveEveryFile(t *testing.T) {
 	}
 
 	s = must(reopen(dir, o)) // which must not forget that an erasure is owed
-	s.EraseEvery(time.Millisecond)
-	for deadline := time.Now().Add(20 * time.Second); len(filesWith(dir, secret)) > 0; time.Sleep(10 * time.Millisecond) {
-		if s.WantsCheckpoint() {
-			s.Checkpoint()
-		}
-		if time.Now().After(deadline) {
-			t.Fatalf("deleted values are still in %q", filesWith(dir, secret))
-		}
-	}
+	s.awaitErasureOf(t, dir, secret)
 	if err := s.Close(); err != nil {
 		t.Fatal(err)
 	}
@@ -65,4 +70,19 @@ func TestDeletedEntriesLeaveEveryFile(t *testing.T) {
 	if string(s.Get(2, "kept")) != "value" || s.Stats().DiskBytes == 0 {
 		t.Errorf("an entry is lost, or the files are not counted: %+v", s.Stats())
 	}
+}
+
+// A spare has entries only in its WAL, and deletes nothing.
+func TestOldRecordsLeaveTheWALOfAStoreThatDeletesNothing(t *testing.T) {
+	const secret = "q7Zx-4Kp9-mW2v"
+	dir := t.TempDir()
+	s := must(reopen(dir, Options{segmentBytes: 64 << 10}))
+	defer s.Close()
+	s.AppendWAL([]byte(secret))
+	s.Checkpoint()
+	s.awaitCheckpoint()
+	if len(filesWith(dir, secret)) == 0 {
+		t.Fatal("the record has reached no file")
+	}
+	s.awaitErasureOf(t, dir, secret)
 }

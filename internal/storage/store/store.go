@@ -168,7 +168,7 @@ func (s *Store) open() (err error) {
 	s.pacer.wal.Store(s.wal)
 	s.cold.beginFilters(s.last.filterKeys)
 	s.resetAge()
-	return errors.Join(s.openErasures(fresh), s.measure())
+	return errors.Join(s.openErasures(), s.measure())
 }
 
 // create fills a new directory with an empty WAL and a first checkpoint.

@@ -56,9 +56,6 @@ func (s *Store) write(space disk.Space, key string, keep int, rest []byte, hint 
 		c.add(space, key, hash, rest).usage = hint
 	}
 	s.changed = true
-	if keep+len(rest) == 0 {
-		s.deleted = true
-	}
 	c.writes++
 	if c.writes%writesPerTidy == 0 {
 		s.tidy()
@@ -98,7 +95,7 @@ func (s *Store) Delete(space disk.Space, key string) { s.Put(space, key, nil) }
 
 // Clear implements disk.Disk. Its time follows the table's cached entries only.
 func (s *Store) Clear(space disk.Space) {
-	s.changed, s.deleted = true, true
+	s.changed = true
 	s.cache.clear(space)
 }
 
