@@ -44,6 +44,11 @@ export class Pipe implements Outlet {
     };
   }
 
+  /** It was given up before its end. */
+  get destroyed(): boolean {
+    return this.readable.destroyed && !this.readable.readableEnded;
+  }
+
   get empty(): boolean {
     const { readable } = this;
     if (readable instanceof Transform) {

@@ -73,6 +73,7 @@ export class Exchange {
       const texts = valuesOf(trailers, HEADER);
       if (valuesOf(trailers, STREAM_HEADER).includes("end")) stream.arrived = rove.parse(texts);
       else exchange.#asCaller(() => rove.absorb(texts));
+      stream.bare = !stream.arrived;
     });
   }
 
@@ -158,6 +159,7 @@ function watchReading(body: ReadableStream, stream: Stream, onCancel?: () => voi
   watchAdapters().set(body, stream);
   const cuts = (end: () => object): object => {
     if (isReadable(body as unknown as Readable)) stream.cutShort.add(body);
+    if (stream.cutShort.has(body)) stream.cancelled.add(body);
     return end();
   };
   intercept(body, "cancel", (cancel) => {

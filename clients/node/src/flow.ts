@@ -88,6 +88,9 @@ export class Flow {
     for (const [stream, hold] of this.#streams ?? []) {
       const [{ trailer }, sure] = [stream, hold === Hold.sure];
       if (sure && trailer && (stream.told || this.#streams!.size > MAX_STREAMS)) this.#base = this.#base.join(trailer);
+      // The last one stays, so that an event can report why it is marked.
+      else if (sure && this.#streams!.size > 1 && stream.hopeless)
+        this.#base = this.#base.join(stream.told ? Token.lost : Token.empty);
       else if (!trailer?.isEmpty && stream.reaches(hold)) continue;
       this.#streams!.delete(stream);
     }

@@ -29,6 +29,10 @@ export class Stream {
   arrived: Token | undefined;
   /** The bodies that were cancelled after a part, or that a loop has yet to finish. */
   readonly cutShort = new WeakSet<object>();
+  /** Those of them that were cancelled. */
+  readonly cancelled = new WeakSet<object>();
+  /** The response has ended with no trailer. */
+  bare = false;
   /** Where each body that is piped through a transform, or made into a `Readable`, comes out. */
   readonly outlets = new WeakMap<object, ReadableStream | Pipe>();
   /** It is known which flow reads it, so no other does. */
@@ -43,6 +47,18 @@ export class Stream {
     if (!this.arrived) return undefined;
     const begun = [...this.responses].filter((response) => response.bodyUsed);
     return begun.length === 0 || begun.some(({ body }) => this.#isDrained(body!)) ? this.arrived : undefined;
+  }
+
+  /** No trailer can count any more. */
+  get hopeless(): boolean {
+    return !this.trailer && ((this.bare && this.told) || [...this.responses].every(({ body }) => this.#isLeft(body)));
+  }
+
+  #isLeft(body: ReadableStream | null): boolean {
+    if (!body) return false;
+    if (this.cancelled.has(body) || isErrored(body as unknown as Readable)) return true;
+    const outlet = this.outlets.get(body);
+    return outlet instanceof Pipe ? outlet.destroyed : !!outlet && this.#isLeft(outlet);
   }
 
   #isDrained(body: ReadableStream): boolean {
