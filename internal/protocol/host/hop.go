@@ -54,7 +54,7 @@ func (h *Host) sendHome(s *resident) {
 	switch s.phase {
 	case committing:
 		c := &s.commit
-		c.Undelegable, c.HostTime = s.needsLease(), h.env.Now
+		c.Undelegable, c.Since, c.HostTime = s.needsLease(), s.events[0].since, h.env.Now
 		if len(c.Verdicts) > 0 {
 			h.env.Out.Rush(home)
 		}
@@ -76,6 +76,7 @@ func (h *Host) sendHome(s *resident) {
 
 func (h *Host) acquireFromHome(s *resident, m peerproto.Acquire) {
 	home, route := h.env.Route(s.shard)
+	m.Since = s.events[0].since
 	if m.Urgent {
 		h.env.Out.Rush(home)
 	}

@@ -37,9 +37,10 @@ func readPrefix(r *codec.Reader) (p Prefix) {
 
 // Acquire asks a home for a monitor.
 type Acquire struct {
-	Key  string
-	Have Prefix
-	Hold bool // the host has the monitor, and only asks that its lease last until it commits
+	Key   string
+	Since time.Duration // as in Commit
+	Have  Prefix
+	Hold  bool // the host has the monitor, and only asks that its lease last until it commits
 	// Unreadable says that the host could not decode the state that it was given.
 	Unreadable bool
 	Urgent     bool // a verdict may be waiting for the grant
@@ -53,7 +54,7 @@ type Acquire struct {
 // Append encodes the message.
 func (m *Acquire) Append(b []byte, to Route) []byte {
 	b = codec.Bool(m.Have.append(codec.Bytes(to.Append(b, KindAcquire), m.Key)), m.Hold)
-	b = codec.Bool(codec.Bool(b, m.Unreadable), m.Urgent)
+	b = AppendTime(codec.Bool(codec.Bool(b, m.Unreadable), m.Urgent), m.Since)
 	if m.WantsLease || m.Undelegable || m.Delegation != nil {
 		b = codec.Bool(codec.Bool(b, m.WantsLease), m.Undelegable)
 	}
@@ -66,6 +67,7 @@ func (m *Acquire) Append(b []byte, to Route) []byte {
 // Read decodes the fields.
 func (m *Acquire) Read(r *codec.Reader) {
 	m.Key, m.Have, m.Hold, m.Unreadable, m.Urgent = r.View(), readPrefix(r), r.Bool(), r.Bool(), r.Bool()
+	m.Since = ReadTime(r)
 	if r.Len() > 0 {
 		m.WantsLease, m.Undelegable = r.Bool(), r.Bool()
 	}
@@ -138,6 +140,7 @@ type Commit struct {
 	Rules         uint64
 	Flags         Flags
 	Deadline      time.Duration
+	Since         time.Duration // when its first event came to the host, or its long work last went on
 	HostTime      time.Duration // the host's cluster time, which is sent only with a deadline
 	Keep          int           // the new state is this much of the old one, then Data
 	Data          []byte
@@ -173,7 +176,7 @@ func bit(set bool, value byte) byte {
 // Append encodes the message.
 func (m *Commit) Append(b []byte, to Route) []byte {
 	b = codec.Fixed64(codec.Fixed64(codec.Bytes(to.Append(b, KindCommit), m.Key), m.Base), m.Version)
-	b = AppendTime(append(codec.Uint(b, m.Rules), byte(m.Flags)), m.Deadline)
+	b = AppendTime(AppendTime(append(codec.Uint(b, m.Rules), byte(m.Flags)), m.Since), m.Deadline)
 	if m.Deadline != 0 {
 		b = AppendTime(b, m.HostTime)
 	}
@@ -192,7 +195,7 @@ func (m *Commit) Append(b []byte, to Route) []byte {
 // Read decodes the fields.
 func (m *Commit) Read(r *codec.Reader) {
 	m.Key, m.Base, m.Version = r.View(), r.Fixed64(), r.Fixed64()
-	m.Rules, m.Flags, m.Deadline = r.Uint(), Flags(r.Byte()), ReadTime(r)
+	m.Rules, m.Flags, m.Since, m.Deadline = r.Uint(), Flags(r.Byte()), ReadTime(r), ReadTime(r)
 	if m.Deadline != 0 {
 		m.HostTime = ReadTime(r)
 	}

@@ -27,7 +27,9 @@ func (h *home) sendPieces(host cluster.NodeID, ask *peerproto.AskPieces) {
 	for _, w := range ask.Wanted {
 		piece := h.replica.Latest(keys.Key(w.Number))
 		if piece.Version != w.Hash || len(piece.State) == 0 {
-			if rec := h.replica.Latest(ask.Key); rec.Version != ask.Version || h.giveUpState(ask.Key, &rec) {
+			if rec := h.replica.Latest(ask.Key); rec.Version == 0 { // only the commit that follows can show that an event has come late
+				h.grant(ask.Key, &rec, leaseRequest{host: host}, nil)
+			} else if rec.Version != ask.Version || h.giveUpState(ask.Key, &rec) {
 				h.acquire(host, &peerproto.Acquire{Key: ask.Key})
 			}
 			return

@@ -24,7 +24,7 @@ func (h *home) serve(from cluster.NodeID, message []byte, r *codec.Reader) {
 		m.Read(r)
 		if r.Err() == nil && m.Hold {
 			h.renewLease(m.Key, from)
-		} else if r.Err() == nil {
+		} else if r.Err() == nil && !h.mayHaveOutwaited(m.Key, m.Since) {
 			h.acquire(from, &m)
 		}
 	case peerproto.KindCommit:
@@ -32,7 +32,7 @@ func (h *home) serve(from cluster.NodeID, message []byte, r *codec.Reader) {
 		m.Read(r)
 		switch {
 		case r.Err() != nil:
-		case m.HostTime > h.env.Now+maxHostLead:
+		case m.HostTime > h.env.Now+maxHostLead, h.mayHaveOutwaited(m.Key, m.Since):
 			h.env.Stats.Unserved++
 		case m.Rules > h.env.NewestRules(): // its record needs the digest of that version
 			h.set.keepForView(from, message)

@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
@@ -30,6 +31,16 @@ func (h *home) tombstoneFor(key string, header *replica.Header) replica.Tombston
 	step := max(time.Second, (keep / tombstoneSteps).Truncate(time.Second))
 	until := (h.env.Now + keep + time.Second).Truncate(step) + step
 	return replica.Tombstone{Until: until, Marked: header.Flags&peerproto.Marked != 0}
+}
+
+// mayHaveOutwaited reports whether a request for a key with no monitor is so old that another node may have taken its events
+// while there was one. They would pass for late or new ones. If no node has taken them, their sender tries again.
+func (h *home) mayHaveOutwaited(key string, since time.Duration) bool {
+	timeouts, age := h.env.View.TimeoutsOfKey(key), h.env.Now-since
+	if age < max(min(timeouts.Retain, timeouts.RetainIdle), time.Second)/2 || h.replica.Latest(key).Version != 0 {
+		return false
+	}
+	return age > max(timeouts.RetainIdle, limits.HostGiveUp) || h.replica.Tombstone(key).Until > h.env.Now
 }
 
 // revive gives a key with no monitor an Expired one, if a tombstone shows that it has had events before.

@@ -2,35 +2,43 @@ package sim
 
 import (
 	"bytes"
-	"fmt"
 	"testing"
 	"time"
 
-	"rove.example/rove/internal/verify/known"
+	"rove.example/rove/internal/model/event"
 )
 
-// The sender gives one node up, and is acknowledged by another. The first one's commit waits in a connection until the key has expired.
+// The sender gives one node up, and is acknowledged by another. The first one's request waits in a connection until the key has expired.
 func TestACommitThatOutwaitsItsKeyMarksNothing(t *testing.T) {
-	t.Parallel()
-	timeouts := Timeouts
-	timeouts.Retain = 10 * time.Second
-	s := stageOn(t, New(Options{Seed: 1, Nodes: 5, Shards: 1, Timeouts: timeouts}))
-	first, end := s.others[0], ev("the key", "end", "s", 1)
-	release := s.hold(func(from, _ *Node, frame []byte) bool { return from == first && bytes.Contains(frame, []byte(end.Key)) })
-	s.submit(first, end)
-	s.Run(time.Second)
-	s.ack(s.home, end)
-	s.Run(4 * s.Retain)
-	s.wantVerdicts()
-	release()
-	s.Run(10 * time.Second)
-	marks, err := s.ReadAll()
-	if err != nil {
-		t.Fatal(err)
+	const key, retain = "the key", 10 * time.Second
+	end, trigger := ev(key, "end", "s", 1), ev(key, "c", "t", 1)
+	for name, c := range map[string]struct {
+		held       event.Event
+		retainIdle time.Duration
+	}{
+		"a commit":                         {end, time.Hour},
+		"a request for the monitor":        {ev(key, "end", "t", 2), time.Hour},
+		"after the key has been forgotten": {trigger, retain},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			timeouts := Timeouts
+			timeouts.Retain, timeouts.RetainIdle = retain, c.retainIdle
+			s := stageOn(t, New(Options{Seed: 1, Nodes: 5, Shards: 1, Timeouts: timeouts}))
+			first := s.others[0]
+			release := s.hold(func(from, _ *Node, frame []byte) bool { return from == first && bytes.Contains(frame, []byte(key)) })
+			s.submit(first, c.held)
+			s.Run(time.Second)
+			s.ack(s.home, trigger, c.held, end)
+			s.Run(4 * retain)
+			s.wantVerdicts()
+			release()
+			s.Run(time.Second)
+			s.wantVerdicts()
+			if s.RetainIdle > retain {
+				s.ack(first, c.held)
+				s.wantVerdicts(key + " * inconclusive expired")
+			}
+		})
 	}
-	var broken error
-	if len(marks) > 0 {
-		broken = fmt.Errorf("a key that was judged in full has %s %s", marks[0].Rule, marks[0].Reason)
-	}
-	known.Bug(t, broken)
 }

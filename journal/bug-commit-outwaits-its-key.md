@@ -1,0 +1,13 @@
+# A commit that waited in a connection marked its key `expired`
+
+**Found** by a tester who checked a record of clients' requests, with a cut of 5.5 s and a retention of 2 s, and again through [a test that failed under load](bug-three-more-tests-failed-under-load.md).
+
+**Cause.** The sender gave one node up and was acknowledged by another. The first node's commit, or its request for the monitor, reached the home only after the key had expired, and passed for a late event.
+If the key had been forgotten too, the commit gave its verdicts a second time.
+
+**Fix** (`shard/tombstones.go`). Both messages say when their first event came to the host. A home ignores one for an expired key if that was half a retention ago, and one for an unknown key after `--retain-idle`.
+Nothing is acknowledged then, so an event that really is late gets its mark at the next try. A request for pieces no longer marks a key at all.
+
+**Cost.** About five bytes in each commit and each request for a monitor.
+
+**Test.** `TestACommitThatOutwaitsItsKeyMarksNothing` failed without the fix for a commit, a request and a forgotten key.
