@@ -7,4 +7,5 @@
 **Fix.** If a key remains, the check waits for that quarter, and then requires that it is gone. Both seeds pass.
 At first it waited about 40 s too long. It now looks a quarter of the retention and 24 s after the keys were due, by cluster time.
 
-**Failed attempt.** We had a home sweep again when its grace ended. That mended one seed. In the other the shard had a new home by then, so we took it out.
+**What the exact bound found.** In seed 9201557, one of 3,000, a sweep fell in a grace, so a monitor stayed for a whole period more, where 24 s are promised.
+A home now sweeps again when its grace ends, if it has passed an old monitor during that (`shard/sweep.go`). That can cost one more sweep after a failover. `TestASweepThatFallsInAGraceIsRepeatedAfterIt` failed without it.

@@ -62,6 +62,9 @@ func (h *home) sweep() {
 	if t.sweepCursor == "" {
 		t.sweeping, t.urgent, t.sweepAt = false, false, h.env.Now+h.set.sweepPeriod()
 		t.reviewing = replica.Finished
+		if t.spared {
+			t.spared, t.sweepAt = false, min(t.sweepAt, t.expiryGrace.until)
+		}
 	}
 }
 
@@ -104,6 +107,7 @@ func (h *home) attend(key string, rec *replica.Record, budget *int, expired []ex
 		*budget -= timerCost
 		h.scheduleAt(key, h.env.Now)
 	case old && (h.isHeld(key, rec) || h.awaitsEvents(key, rec)):
+		h.timers.spared = h.timers.spared || h.env.Now < h.timers.expiryGrace.until
 	case old:
 		*budget -= expiryCost
 		return append(expired, expiry{key: own(key), header: rec.Header, next: rec.LastVerdict})

@@ -35,6 +35,8 @@ type timers struct {
 	sweepAfter uint64
 	// urgent says that verdicts may be waiting for this sweep.
 	urgent bool
+	// spared says that this sweep has passed an old monitor during a grace, so the next follows when that ends.
+	spared bool
 	// interrupted says that a home ended while it was marking lost states.
 	interrupted bool
 	resets      uint64 // of the shard, when the sweep began

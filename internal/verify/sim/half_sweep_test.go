@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/peerproto"
 )
 
 // The backup leads for a moment, in which its sweep passes a deadline that is still far off. It leads again just before that is due.
@@ -35,5 +38,21 @@ func TestASweepThatWasLeftHalfDoneDelaysNoTimeout(t *testing.T) {
 			s.Run(4 * time.Second)
 			s.wantVerdicts("k * inconclusive missing_event")
 		})
+	}
+}
+
+func TestASweepThatFallsInAGraceIsRepeatedAfterIt(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 1)
+	s.ack(s.home, ev("k", "end", "s", 1))
+	s.drop(func(_, _ *Node, kind peerproto.Kind) bool { return kind == kindAck || kind == peerproto.KindAppeal })
+	s.submit(s.home, ev("other", "a", "s", 1))
+	s.Run(50 * ms)
+	s.JumpClocks(s.Retain + time.Second) // the sweep is due, and the home's commit has stalled
+	s.Run(150 * ms)
+	s.Net.Dropped = nil
+	s.Run(expiryDelay)
+	if m, err := s.lookup(s.home, "k"); !errors.Is(err, request.ErrNotFound) {
+		t.Errorf("the monitor is %q (%v)", m.Status, err)
 	}
 }
