@@ -9,8 +9,10 @@ On real processes behind a real cut, 5,392 of 7,300 published verdicts were gone
 In the background the node offers them to the shard's leader, and it deletes them once that has committed what it lacked. A monitor that the leader has in another version, or not at all, gets `state_lost`.
 A verdict is logged again with its id, time and version of the rules, unless its instance has one, its rule is withdrawn or its monitor is past its retention. The same holds for machines that were really down and return late.
 
-**A first version missed a case.** It looked only at resets. If both sides of a cut were recovered, a node dropped the tables of a shard that the winning side had kept whole, before its own report had that shard reset.
+**A first version missed two cases.** It looked only at resets. If both sides of a cut were recovered, a node dropped the tables of a shard that the winning side had kept whole, before its own report had that shard reset.
 Tables from an epoch that the view gave up are now set aside too (`TestVerdictsOutliveARecoverOnBothSidesOfACut`). Four of 70 seeded runs had shown it, and 210 then held.
+It also left out the entries that were not applied yet, and a leader that is deposed answers its commits in flight without applying them. With senders on both sides through the healing, four of eight real runs lost 4 to 7 of about 27,000 acknowledged keys.
+The rest of the log is now applied first (`TestTheOtherSidesLastCommitIsHandedOver`), and six of six runs held. So the verdict of an event that was never acknowledged may be handed over too, and its key is marked like the others.
 
 **Rejected on paper.** Keeping the member out of its shard until the handover is done needs no second place. But a shard that was recovered on one node needs that member in order to commit anything.
 Copying the verdicts elsewhere before the tables go would stop the node for as long as its whole store takes to read. The states can't be merged, since a state does not have its events.
@@ -19,7 +21,6 @@ Copying the verdicts elsewhere before the tables go would stop the node for as l
 If both judge one instance, one of two published verdicts has to go. The recovered side's stays, and the key is marked. The promises say so.
 
 **Not covered.** A node has room for one set of tables aside for each shard, so a second reset before the first handover has ended gives up the second set as before.
-A verdict is handed over only if some disk knows it to be committed, which the very last ones before a power cut of the whole other side may not be.
 
 **Cost.** Format 3 has one more record, two more messages and a second range of tables. A returning node keeps its old tables beside the new ones until it has offered them, at up to 25,000 monitors and verdicts a second.
 A reader that had those verdicts from the other side gets 410 as before, and then gets them again.
@@ -28,4 +29,4 @@ A reader that had those verdicts from the other side gets 410 as before, and the
 `TestNodesThatReturnLongAfterARecoverBringNoExpiredVerdictBack` fails without the look at the retention. `TestKeyThatARecoverLostIsMarkedBeforeItsSecondVerdict` now holds the offers back, so that it still tests the mark at a birth.
 In 210 seeded runs on 3 to 12 nodes, with cuts that healed in the middle of the recover and with power cuts during the handover, 208 kept every verdict. In two the only voter lost power before it had appointed others, and the cluster asked for another `rove recover`.
 
-**Rerun.** On five and on nine real nodes, and on five with the three killed during the handover: 0 of 7,300 verdicts gone or changed, none twice, and all 3,000 keys marked, within 4 s of the cut's end.
+**Rerun.** On five and on nine real nodes, and on five with the three killed during the handover: 0 of 7,300 verdicts gone or changed, none twice, and all 3,000 keys marked, within 4 s of the cut's end. With 200,000 more keys the handover took 20 s.

@@ -59,7 +59,12 @@ func (r *Replica) SetAside() {
 	}
 }
 
+// setAside first applies the rest of the log, since an entry can be acknowledged before any member has applied it.
 func (r *Replica) setAside() {
+	for i, encoded := range r.Log.Unapplied() {
+		r.ApplyEntry(r.Applied()+uint64(i)+1, encoded, new(Entry), new(Header))
+	}
+	r.Truncated()
 	r.disk.setPlaces(r.shard, r.disk.placesOf(r.shard)^usesSecond|hasAside)
 	r.disk.asideChanged = true
 	r.findTables()

@@ -13,7 +13,7 @@ func (g *Group) predatesReset(b Ballot) bool { return b.Epoch < g.placement.Rese
 
 // spareTables is due before the tables are deleted. If they have nothing from after the last reset, they may have commits that it gave up.
 func (g *Group) spareTables() {
-	if g.placement != nil && g.commit > 0 && g.predatesReset(g.log.ballotAt(g.commit)) {
+	if g.placement != nil && g.log.end() > 0 && g.predatesReset(g.Position().Last) {
 		g.machine.SetAside()
 	}
 }

@@ -205,3 +205,19 @@ func TestVerdictsOutliveARecoverOnBothSidesOfACut(t *testing.T) {
 	s.Run(markWithin)
 	s.wantHandedOver(given)
 }
+
+// No disk has heard that the last entry was committed. It is the same when a leader is deposed with commits in flight.
+func TestTheOtherSidesLastCommitIsHandedOver(t *testing.T) {
+	t.Parallel()
+	s := recoverAcrossACut(t)
+	s.ack(s.home, ev("last", "c", "s", 1))
+	for _, n := range []*Node{s.home, s.backup, s.spares[1]} {
+		n.PowerOff()
+	}
+	s.Net.Blocked = nil
+	s.startAllBut()
+	s.rejoin(nil)
+	if m, err := s.lookup(s.home, "last"); err != nil || m.Status != request.Inconclusive || len(m.Verdicts) != 3 {
+		t.Errorf("the key is %+v (%v)", m, err)
+	}
+}
