@@ -32,6 +32,10 @@ func (h *home) commit(host cluster.NodeID, c *peerproto.Commit) {
 		return
 	}
 
+	if !h.mayWrite(c, &old) {
+		return // the host sends it again
+	}
+
 	c.Deferrable = c.Deferrable && t == nil // other hosts wait for a lease
 	var header replica.Header
 	header, done.lastHost = h.accept(host, c, &old)
@@ -92,8 +96,8 @@ func (h *home) write(c *peerproto.Commit, old *replica.Record, header replica.He
 	e := replica.Entry{Op: replica.Write, Key: c.Key, Keep: c.Keep, Data: c.Data, Verdicts: c.Verdicts, Previous: old.LastVerdict}
 	if old.Flags&peerproto.Expired != 0 {
 		e.Verdicts = nil
-	} else if header.Flags&peerproto.Reborn != 0 && len(c.Verdicts) > 0 {
-		e.Verdicts = h.withoutRepeats(c.Key, c.Verdicts, old)
+	} else {
+		e.Verdicts = h.withoutRepeats(c, old)
 	}
 	e.Verdicts = h.withoutWithdrawn(c.Key, header.Rules, e.Verdicts)
 	if len(e.Verdicts) > 0 {
@@ -106,19 +110,6 @@ func (h *home) write(c *peerproto.Commit, old *replica.Record, header replica.He
 	if len(e.Verdicts) > 0 {
 		h.log.Rush()
 	}
-}
-
-// withoutRepeats drops the verdicts of instances that already have one, which a
-// monitor that lost its state cannot know.
-func (h *home) withoutRepeats(key string, verdicts []byte, old *replica.Record) []byte {
-	firstMark := old.Flags&peerproto.Marked == 0
-	for v := range peerproto.Verdicts(key, verdicts) {
-		firstMark = firstMark && v.Rule == verdict.Monitor
-	}
-	if firstMark { // the header shows that it is no repeat, which spares the disk
-		return verdicts
-	}
-	return without(h.givenInstances(key, old.LastVerdict), key, verdicts)
 }
 
 // givenInstances returns those that have a verdict in a monitor's batches, of which the newest is at an index.

@@ -103,6 +103,10 @@ func (h *home) foldDelegations(t *waitQueue, rec *replica.Record) {
 		return
 	}
 	env.Describe(&c, m)
+	if !h.mayWrite(&c, rec) {
+		t.loaded = nil
+		return
+	}
 	_, from := h.accept(lastHost, &c, rec)
 	h.answerDelegations(t, c.Receipts, hop{from, lastHost})
 }

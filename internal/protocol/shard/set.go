@@ -45,6 +45,7 @@ type Set struct {
 	budgets
 	chores      chores
 	prefetching prefetching
+	given       givenSets
 
 	monitor monitor.Monitor              // for the home's own look at a state
 	header  [replica.MaxHeaderBytes]byte // holds an entry's
@@ -142,6 +143,7 @@ func (s *Set) Tick() {
 	if s.markLosses() {
 		s.copyBudget, s.indexBudget = 0, 0
 	}
+	s.readGiven()
 	s.chores.pending = true
 	for i := range s.homes { // from a moving start, so that all get a share of the budgets
 		s.homes[(i+s.ticks*31)%len(s.homes)].tick()

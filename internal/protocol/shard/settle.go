@@ -180,6 +180,9 @@ func (h *home) run(key string, rec *replica.Record, deadlines time.Duration) boo
 		rec.Touched = h.env.Now // or a verdict that comes long after the last event would expire at once
 	}
 	env.Describe(&c, m)
+	if !h.mayWrite(&c, rec) {
+		return false
+	}
 	h.write(&c, rec, rec.Header)
 	return true
 }
