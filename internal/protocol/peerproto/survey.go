@@ -34,14 +34,18 @@ func (m *Survey) Read(r *codec.Reader) {
 	m.Limit, m.Before, m.Since, m.Census, m.Newest = r.Below(maxLength), r.Uint(), ReadTime(r), r.Bool(), r.Uint()
 }
 
-// Surveyed answers a Survey.
+// Surveyed answers a Survey, for one shard or with the sum of the counts of several.
 type Surveyed struct {
 	ID       uint64
-	Shard    int
+	Shards   []Rest
 	Counts   []Count
 	Monitors []MonitorCount
 	Batches  []Listed // newest first
-	// The matching verdicts that remain lie below the log index Before, and are no newer than Newest. If Before is 0, none remain.
+}
+
+// Rest says that a shard's remaining matches lie below the log index Before, and are no newer than Newest. If Before is 0, none remain.
+type Rest struct {
+	Shard  int
 	Before uint64
 	Newest time.Duration
 }
@@ -83,23 +87,25 @@ func ReadRuleOutcome(r *codec.Reader) request.RuleOutcome {
 
 // Append encodes the message.
 func (m *Surveyed) Append(b []byte) []byte {
-	b = codec.Uint(codec.Uint(append(b, KindSurveyed), m.ID), m.Shard)
+	b = codec.AppendList(codec.Uint(append(b, KindSurveyed), m.ID), m.Shards, func(b []byte, r Rest) []byte {
+		return AppendTime(codec.Uint(codec.Uint(b, r.Shard), r.Before), r.Newest)
+	})
 	b = codec.AppendList(b, m.Counts, func(b []byte, c Count) []byte { return c.Append(b) })
 	b = codec.AppendList(b, m.Batches, func(b []byte, l Listed) []byte {
 		return codec.Bytes(codec.Bytes(AppendTime(b, l.At), l.Key), l.Verdicts)
 	})
-	b = codec.AppendList(b, m.Monitors, func(b []byte, c MonitorCount) []byte {
+	return codec.AppendList(b, m.Monitors, func(b []byte, c MonitorCount) []byte {
 		return codec.Uint(codec.Uint(codec.Bytes(b, c.Entity), c.Version), c.N)
 	})
-	return AppendTime(codec.Uint(b, m.Before), m.Newest)
 }
 
 // Read decodes the fields.
 func (m *Surveyed) Read(r *codec.Reader) {
-	m.ID, m.Shard, m.Counts = r.Uint(), r.Below(cluster.MaxShards), codec.ReadList(r, ReadCount)
+	m.ID = r.Uint()
+	m.Shards = codec.ReadList(r, func(r *codec.Reader) Rest { return Rest{r.Below(cluster.MaxShards), r.Uint(), ReadTime(r)} })
+	m.Counts = codec.ReadList(r, ReadCount)
 	m.Batches = codec.ReadList(r, func(r *codec.Reader) Listed { return Listed{ReadTime(r), r.View(), r.Bytes()} })
 	m.Monitors = codec.ReadList(r, func(r *codec.Reader) MonitorCount {
 		return MonitorCount{request.EntityVersion{Entity: r.Text(), Version: r.Uint()}, r.Uint()}
 	})
-	m.Before, m.Newest = r.Uint(), ReadTime(r)
 }

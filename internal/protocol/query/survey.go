@@ -36,7 +36,7 @@ type survey struct {
 
 type surveyShard struct {
 	question *peerproto.Survey // nil unless it is open
-	// What remains, as in peerproto.Surveyed.
+	// What remains, as in peerproto.Rest.
 	before uint64
 	newest time.Duration
 }
@@ -91,7 +91,7 @@ func (c *Calls) sendSurvey(s *survey) {
 
 func (c *Calls) surveyed(m *peerproto.Surveyed) {
 	i := slices.IndexFunc(c.surveys, func(s *survey) bool { return s.id == m.ID })
-	if i < 0 || m.Shard >= len(c.surveys[i].shards) || c.surveys[i].shards[m.Shard].question == nil {
+	if i < 0 || !c.surveys[i].awaits(m.Shards) {
 		return
 	}
 	s := c.surveys[i]
@@ -103,14 +103,23 @@ func (c *Calls) surveyed(m *peerproto.Surveyed) {
 	}
 	for _, b := range m.Batches {
 		for v := range peerproto.Verdicts(strings.Clone(b.Key), bytes.Clone(b.Verdicts)) {
-			s.found = append(s.found, dated{v, b.At, m.Shard})
+			s.found = append(s.found, dated{v, b.At, m.Shards[0].Shard})
 		}
 	}
-	s.shards[m.Shard] = surveyShard{before: m.Before, newest: m.Newest}
-	s.open--
+	for _, rest := range m.Shards {
+		s.shards[rest.Shard] = surveyShard{before: rest.Before, newest: rest.Newest}
+	}
+	s.open -= len(m.Shards)
 	if s.open == 0 && !c.nextRound(s) {
 		c.surveys = slices.Delete(c.surveys, i, i+1)
 	}
+}
+
+// awaits reports whether none of some shards has answered. A sum that has one which has is of no use, and the others are asked again.
+func (s *survey) awaits(shards []peerproto.Rest) bool {
+	return len(shards) > 0 && !slices.ContainsFunc(shards, func(r peerproto.Rest) bool {
+		return r.Shard >= len(s.shards) || s.shards[r.Shard].question == nil
+	})
 }
 
 // tickSurvey reports whether the survey has ended.

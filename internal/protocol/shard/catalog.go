@@ -39,7 +39,7 @@ type catalog struct {
 
 	loaded   bool // the fields below are read from the replica
 	expiries expiries
-	totals   []tally // of the blocks in the log
+	totals   tallies // of the blocks in the log
 	closed   uint64  // those blocks reach this index
 	spanned  uint64  // and those that are committed, this one
 	closedAt uint64  // the index of the last block's entry
@@ -51,46 +51,20 @@ type catalog struct {
 	walk  spanWalk
 }
 
-// tally sums up one rule's verdicts of one outcome.
-type tally struct {
-	peerproto.Count
-	span
-	newest time.Duration
-}
-
 // block is a run of batches.
 type block struct {
-	tallies []tally
+	tallies tallies
 	places  [verdict.NumOutcomes]places // of outcomes besides satisfied
 	batches int
 	through uint64
-	next    int // the tally after the last one used: a monitor gives its verdicts in the order of its rules
 }
 
 func (b *block) add(index uint64, at time.Duration, v *verdict.Verdict) {
-	key := request.RuleOutcome{Entity: v.Entity, Rule: v.Rule, Outcome: v.Outcome}
-	i := b.next
-	if i >= len(b.tallies) || b.tallies[i].RuleOutcome != key {
-		i = indexOfTally(b.tallies, key)
-	}
-	if i < 0 {
-		i, key.Entity, key.Rule = len(b.tallies), own(key.Entity), own(key.Rule)
-		b.tallies = append(b.tallies, tally{Count: peerproto.Count{RuleOutcome: key}, span: span{first: index}})
-	}
-	t := &b.tallies[i]
-	t.N, t.last, t.newest, b.next = t.N+1, index, max(t.newest, at), i+1
+	t := b.tallies.of(request.RuleOutcome{Entity: v.Entity, Rule: v.Rule, Outcome: v.Outcome}, index)
+	t.N, t.last, t.newest = t.N+1, index, max(t.newest, at)
 	if v.Outcome != verdict.Satisfied {
 		b.places[v.Outcome] = b.places[v.Outcome].add(index)
 	}
-}
-
-func indexOfTally(tallies []tally, key request.RuleOutcome) int {
-	for i := range tallies {
-		if tallies[i].RuleOutcome == key {
-			return i
-		}
-	}
-	return -1
 }
 
 // openCatalog is due before a new home proposes anything else.
@@ -111,6 +85,7 @@ func (h *home) loadCatalog() *catalog {
 		c.totals = codec.ReadList(&in, func(in *codec.Reader) tally {
 			return tally{Count: peerproto.ReadCount(in), newest: peerproto.ReadTime(in)}
 		})
+		c.totals.sort() // the releases stored them in any order
 	}
 	c.loaded, c.closedAt, c.open.through, c.expiries = true, c.inherited, c.closed, h.readExpiries()
 	return c
@@ -139,6 +114,7 @@ func (h *home) catalogIsCurrent() bool {
 	if !h.catalog.current && h.env.Now >= h.set.promptAfter {
 		budget := promptCatchUp
 		h.catchUp(&budget)
+		h.set.surveys.spent += h.catalog.open.tallies.verdicts()
 		if !h.catalog.current && budget < promptCatchUp {
 			h.set.promptAfter = h.env.Now + promptPause
 		}
@@ -196,7 +172,7 @@ func (h *home) timeOf(key string, verdicts []byte) time.Duration {
 // closeBlock logs the open block.
 func (h *home) closeBlock() {
 	c := &h.catalog
-	c.totals = addTallies(c.totals, c.open.tallies)
+	c.totals = c.totals.plus(c.open.tallies)
 	totals := codec.AppendList(codec.Uint(nil, c.open.through), c.totals, func(b []byte, t tally) []byte {
 		return peerproto.AppendTime(t.Append(b), t.newest)
 	})
@@ -206,21 +182,11 @@ func (h *home) closeBlock() {
 	c.open = block{tallies: c.open.tallies[:0], through: c.closed}
 }
 
-func addTallies(totals, more []tally) []tally {
-	for _, t := range more {
-		if i := indexOfTally(totals, t.RuleOutcome); i < 0 {
-			totals = append(totals, t)
-		} else {
-			totals[i].N, totals[i].newest = totals[i].N+t.N, max(totals[i].newest, t.newest)
-		}
-	}
-	return totals
-}
-
 // tallies returns the sums of all committed verdicts that match a filter. The catalog must be current.
-func (h *home) tallies(f request.Filter) []tally {
-	all := addTallies(slices.Clone(h.catalog.totals), h.catalog.open.tallies)
-	return slices.DeleteFunc(all, func(t tally) bool { return !f.Has(t.RuleOutcome) })
+func (h *home) tallies(f request.Filter) tallies {
+	c := &h.catalog
+	h.set.surveys.spent += len(c.totals) + len(c.open.tallies)
+	return slices.DeleteFunc(c.totals.plus(c.open.tallies), func(t tally) bool { return !f.Has(t.RuleOutcome) })
 }
 
 // spanned returns the index through which the stored spans cover the batches.

@@ -67,7 +67,7 @@ func (h *home) takeCensus() {
 }
 
 func (h *home) answerCensus(a asker) {
-	answer := peerproto.Surveyed{ID: a.id, Shard: h.Shard}
+	answer := peerproto.Surveyed{ID: a.id, Shards: []peerproto.Rest{{Shard: h.Shard}}}
 	for _, v := range slices.SortedFunc(maps.Keys(h.census.counts), request.EntityVersion.Compare) {
 		answer.Monitors = append(answer.Monitors, peerproto.MonitorCount{EntityVersion: v, N: h.census.counts[v]})
 	}

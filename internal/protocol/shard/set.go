@@ -39,6 +39,7 @@ type Set struct {
 	copies    copies
 	handovers []*handover
 	watching  watching
+	surveys   surveys
 	// parkedBytes is the size of the requests that wait in all seats.
 	parkedBytes int
 
@@ -136,6 +137,7 @@ func (s *Set) Tick() {
 	s.env.SetLateAfter(s.logs.LateAfter())
 	s.Settle()
 	s.renew(s.env.Now)
+	s.tickSurveys()
 	s.env.Stats.Homes = uint64(len(s.homes))
 	for _, h := range s.homes {
 		h.noteProgress()

@@ -138,21 +138,21 @@ func (h *home) spansAfter(index uint64, outcomes verdict.Outcomes, n int) []span
 	return spans[:min(n, len(spans))]
 }
 
-// spanBefore returns a span that ends no earlier than the last batch before an index with one of these kinds of verdict.
+// spanBefore returns a span that ends no earlier than the last batch before an index with a verdict that a filter picks, which are of these kinds.
 // If there is no such batch, it may be empty. The catalog must be current.
-func (h *home) spanBefore(index uint64, kinds []request.RuleOutcome) (previous span) {
+func (h *home) spanBefore(index uint64, f request.Filter, kinds []request.RuleOutcome) (previous span) {
 	if s := h.unspanned(); s.first < index && h.catalog.spanned != h.catalog.closed {
 		return span{s.first, index - 1}
 	}
 	for _, t := range h.catalog.open.tallies {
-		wanted := slices.ContainsFunc(kinds, func(k request.RuleOutcome) bool { return k.Filter().Has(t.RuleOutcome) })
-		if wanted && t.first < index && t.last > previous.last {
+		if f.Has(t.RuleOutcome) && t.first < index && t.last > previous.last {
 			previous = t.span
 		}
 	}
 	if previous.first != 0 {
 		return span{previous.first, min(previous.last, index-1)}
 	}
+	h.set.surveys.spent += len(kinds) * sweepOverhead
 	for _, kind := range kinds {
 		for _, value := range h.replica.CatalogRecords(listOf(backward, kind), sortable(^(index - 1))) {
 			if s := readSpan(value); s.last > previous.last {

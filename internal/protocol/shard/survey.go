@@ -22,52 +22,67 @@ func (h *home) survey(from cluster.NodeID, m *peerproto.Survey) {
 		h.askCensus(asker{from, m.ID})
 		return
 	}
-	if !h.catalogIsCurrent() {
-		return
-	}
-	answer := peerproto.Surveyed{ID: m.ID, Shard: h.Shard}
-	if m.Limit > 0 {
-		h.listNewest(&answer, m)
-	} else {
-		for _, t := range h.tallies(m.Filter) {
-			answer.Counts = append(answer.Counts, t.Count)
-			answer.Before, answer.Newest = h.replica.LastVerdict+1, max(answer.Newest, t.newest)
-		}
-	}
-	h.env.Out.Send(from, answer.Append(h.env.Out.Scratch()))
+	h.set.surveys.ask(question{asker{from, m.ID}, h, m, h.env.Now + surveyPatience})
 }
 
-// listNewest goes back through the spans that match.
-func (h *home) listNewest(answer *peerproto.Surveyed, m *peerproto.Survey) {
-	var kinds []request.RuleOutcome
-	for _, t := range h.tallies(m.Filter) {
-		answer.Newest = max(answer.Newest, t.newest)
-		if m.Filter.Entity == "" && m.Filter.Rule == "" {
-			t.Entity, t.Rule = "", ""
-		}
-		if !slices.Contains(kinds, t.RuleOutcome) {
+func (h *home) answerSurvey(a asker, m *peerproto.Survey) {
+	if !h.mayShow(h.replica.LastVerdict) || !h.catalogIsCurrent() {
+		return
+	}
+	counts, rest := h.tallies(m.Filter), peerproto.Rest{Shard: h.Shard}
+	for i := range counts {
+		rest.Before, rest.Newest = h.replica.LastVerdict+1, max(rest.Newest, counts[i].newest)
+	}
+	answer := peerproto.Surveyed{ID: m.ID}
+	switch {
+	case m.Limit > 0:
+		answer.Batches = h.listNewest(&rest, kindsOf(counts, m.Filter), m)
+	case len(counts) > fewCounts:
+		h.set.surveys.addToSum(a, rest, counts)
+		return
+	default:
+		answer.Counts = counts.counts()
+	}
+	answer.Shards = []peerproto.Rest{rest}
+	h.env.Out.Send(a.node, answer.Append(h.env.Out.Scratch()))
+}
+
+// kindsOf names the lists of spans that have the verdicts of some counts.
+func kindsOf(counts tallies, f request.Filter) (kinds []request.RuleOutcome) {
+	var seen verdict.Outcomes
+	for _, t := range counts {
+		switch {
+		case f.Entity != "" || f.Rule != "":
 			kinds = append(kinds, t.RuleOutcome)
+		case !seen.Has(t.Outcome):
+			kinds, seen = append(kinds, request.RuleOutcome{Outcome: t.Outcome}), seen|1<<t.Outcome
 		}
 	}
-	answer.Before = m.Before
+	return kinds
+}
+
+// listNewest goes back through the spans that match, and leaves in rest what remains.
+func (h *home) listNewest(rest *peerproto.Rest, kinds []request.RuleOutcome, m *peerproto.Survey) (batches []peerproto.Listed) {
+	rest.Before = m.Before
 	found, bytes := 0, 0
 	for range surveySpans {
-		s := h.spanBefore(max(answer.Before, 1), kinds)
+		s := h.spanBefore(max(rest.Before, 1), m.Filter, kinds)
 		if s.first == 0 {
-			answer.Before = 0
-			return
+			rest.Before = 0
+			return batches
 		}
 		for _, b := range slices.Backward(h.matchesIn(s, m.Filter)) {
-			b.At = min(answer.Newest, h.notAfterRestarts(b.index, h.timeOf(b.Key, b.Verdicts)))
-			answer.Newest = b.At
+			b.At = min(rest.Newest, h.notAfterRestarts(b.index, h.timeOf(b.Key, b.Verdicts)))
+			rest.Newest = b.At
 			if b.At < m.Since || found >= m.Limit || bytes >= surveyBytes {
-				return
+				return batches
 			}
-			answer.Batches, answer.Before = append(answer.Batches, b.Listed), b.index
+			batches, rest.Before = append(batches, b.Listed), b.index
 			found, bytes = found+b.count, bytes+len(b.Verdicts)
 		}
-		answer.Before = s.first
+		rest.Before = s.first
 	}
+	return batches
 }
 
 // match is the verdicts of one batch that a filter lets through.

@@ -66,7 +66,7 @@ func (h *home) findUsage() {
 }
 
 func (h *home) answerUsage(a asker) {
-	answer, monitors := peerproto.Surveyed{ID: a.id, Shard: h.Shard}, h.timers.usage.monitors
+	answer, monitors := peerproto.Surveyed{ID: a.id, Shards: []peerproto.Rest{{Shard: h.Shard}}}, h.timers.usage.monitors
 	for _, v := range slices.Sorted(maps.Keys(monitors)) {
 		answer.Monitors = append(answer.Monitors, peerproto.MonitorCount{EntityVersion: request.EntityVersion{Version: v}, N: monitors[v]})
 	}

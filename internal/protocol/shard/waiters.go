@@ -74,9 +74,7 @@ func (h *home) answerWaiters() {
 	}
 	h.answerLarge()
 	for _, w := range surveys {
-		if w.survey.Census || h.mayShow(h.replica.LastVerdict) {
-			h.survey(w.node, w.survey)
-		}
+		h.survey(w.node, w.survey)
 	}
 }
 

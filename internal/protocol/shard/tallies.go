@@ -1,0 +1,75 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+// tally sums up one rule's verdicts of one outcome.
+type tally struct {
+	peerproto.Count
+	span
+	newest time.Duration
+}
+
+// tallies are sorted by their kind, since there can be thousands.
+type tallies []tally
+
+func compareKinds(a, b request.RuleOutcome) int {
+	if c := strings.Compare(a.Entity, b.Entity); c != 0 {
+		return c
+	}
+	return cmp.Or(strings.Compare(a.Rule, b.Rule), cmp.Compare(a.Outcome, b.Outcome))
+}
+
+func (ts tallies) sort() {
+	slices.SortFunc(ts, func(a, b tally) int { return compareKinds(a.RuleOutcome, b.RuleOutcome) })
+}
+
+// of returns the tally of a kind. If there is none, it adds one that begins at an index.
+func (ts *tallies) of(kind request.RuleOutcome, index uint64) *tally {
+	i, found := slices.BinarySearchFunc(*ts, kind, func(t tally, k request.RuleOutcome) int { return compareKinds(t.RuleOutcome, k) })
+	if !found {
+		kind.Entity, kind.Rule = own(kind.Entity), own(kind.Rule)
+		*ts = slices.Insert(*ts, i, tally{Count: peerproto.Count{RuleOutcome: kind}, span: span{first: index}})
+	}
+	return &(*ts)[i]
+}
+
+// plus returns the sums of both, in new memory.
+func (ts tallies) plus(more tallies) tallies {
+	sums := make(tallies, 0, max(len(ts), len(more)))
+	for len(ts) > 0 && len(more) > 0 {
+		switch order := compareKinds(ts[0].RuleOutcome, more[0].RuleOutcome); {
+		case order < 0:
+			sums, ts = append(sums, ts[0]), ts[1:]
+		case order > 0:
+			sums, more = append(sums, more[0]), more[1:]
+		default:
+			t := ts[0]
+			t.N, t.newest = t.N+more[0].N, max(t.newest, more[0].newest)
+			sums, ts, more = append(sums, t), ts[1:], more[1:]
+		}
+	}
+	return append(append(sums, ts...), more...)
+}
+
+func (ts tallies) verdicts() (n int) {
+	for i := range ts {
+		n += int(ts[i].N)
+	}
+	return n
+}
+
+func (ts tallies) counts() []peerproto.Count {
+	counts := make([]peerproto.Count, len(ts))
+	for i := range ts {
+		counts[i] = ts[i].Count
+	}
+	return counts
+}
