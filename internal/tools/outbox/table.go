@@ -43,7 +43,7 @@ type row struct {
 	digest [sha256.Size]byte
 }
 
-// table is the outbox of one database. Each call is a single statement, so that a relay
+// table is the outbox of one database. Each call is a transaction that is sent whole, so that a relay
 // that freezes holds no lock, and a pooler may give each to another session.
 type table struct {
 	config *pgx.ConnConfig
@@ -123,9 +123,16 @@ func (t *table) query(ctx context.Context, sql string, args ...any) ([]row, erro
 		}
 		t.conn = conn
 	}
-	result, _ := t.conn.Query(ctx, sql, args...) // CollectRows returns the error
-	rows, err := pgx.CollectRows(result, pgx.RowToStructByPos[row])
-	if err != nil {
+	// Where serializable is the default, a read of the whole outbox would abort the services' transactions.
+	var rows []row
+	var batch pgx.Batch
+	batch.Queue("BEGIN ISOLATION LEVEL READ COMMITTED")
+	batch.Queue(sql, args...).Query(func(result pgx.Rows) (err error) {
+		rows, err = pgx.CollectRows(result, pgx.RowToStructByPos[row])
+		return err
+	})
+	batch.Queue("COMMIT")
+	if err := t.conn.SendBatch(ctx, &batch).Close(); err != nil {
 		defer t.close(ctx) // after a failover, the name may lead to another server
 		return nil, t.failure(sql, err)
 	}
