@@ -1,7 +1,7 @@
 # Hundreds of clients can keep a shard down
 
 Recorded by the project, as the likely cause of acknowledgements that stalled for 20 s on 400 machines (R21, and perhaps R42). [Crowds of waiting hosts](crowds-of-waiting-hosts.md) has the history.
-There are two causes. **One is fixed, and one is open.** All figures are from the simulator, with 420 slow nodes and 400 clients. No real cluster of that size was run.
+There were two causes. All figures are from the simulator, with 420 slow nodes and 400 clients. No real cluster of that size was run.
 
 ## The control group never kept a leader
 
@@ -22,7 +22,7 @@ Now both holders are declared down, as they are in a small cluster, and it takes
 
 ## The crowd alone fills a leader
 
-After a stall of 1 s, events can still be waiting 12 s later. A slow leader manages about 830 exchanges a second. Each client goes to a new node each second, which makes 400 new requests,
+After a stall of 1 s, events could still be waiting 12 s later. A slow leader manages about 830 exchanges a second. Each client goes to a new node each second, which makes 400 new requests,
 most of two exchanges, before any repeat or ping. Once answers take over a second, they go to nodes that their clients have left. The real client libraries double their patience, which the simulated one never does.
 
 We built these, each on top of the last, and took them all out again. The cells are the seconds to recover for seeds 1 to 3, with a key for each client, and "never" is 12 s.
@@ -36,6 +36,14 @@ We built these, each on top of the last, and took them all out again. The cells 
 | the same leniency for a new control leader; repeats two gaps apart after a late answer | 8.7, never, 0.9 |
 
 So telling a leader that is behind from one that is gone stops most changes of leader, but is not enough. Reports of held events are a further load that the reminder gap does not cover: up to 4,000 frames a second at the two holders.
-What is left to try is for a host to keep its clients while their shard is known to be behind, as it does in an overload.
 
-**Test.** `TestHundredsOfClientsLetAShardRecoverFromAShortStall` is expected to fail.
+**Fix.** A host keeps its clients while their shard fails over. For 5 s after a shard's epoch has changed, each stream whose events wait for it gets the empty frame of answers that an overloaded node sends.
+Both libraries of `160ee38` already stay for that. It is sent only among more than 32 nodes, and only while the host hears its neighbour in the ring, so a host that is cut off still falls silent.
+Seeds 1 to 9 now recover in 0.4 to 2.2 s. A simulated client that never leaves its node took 0.4 to 2.2 s too, so no more is to be had this way.
+
+**Cost.** If a host loses only its link to such a shard's leader, its clients wait for the detour or for the 3.5 s of a try, where they used to leave after 1 s.
+
+**What stays.** Senders that post, and leave a node before its 5 s are over, hear no sign of life. A leader that is behind for 5 s with no change of members loses the protection until it is declared down.
+
+**Tests.** `TestHundredsOfClientsLetAShardRecoverFromAShortStall` took 10.5 s without the fix, against its limit of 5. Its simulated client now stays for a sign of life and leaves at a `Retry`, as the libraries do.
+All of `TestHundredsOf*` and `TestWaitingHosts*` pass on seeds 1 to 6, where seed 4 used to miss. `TestANodeThatIsCutOffLetsItsClientsGo` and `TestAStreamThatIsReassuredGetsAFrameWithNoAnswers` have the rest.

@@ -45,6 +45,12 @@ type Sink interface {
 	Flush()
 }
 
+// A Reassurer is a Sink whose sender leaves a node that is silent.
+type Reassurer interface {
+	// Reassure tells the sender that it would wait as long at any other node. It is called only while an event of the batch has no result.
+	Reassure()
+}
+
 // Sender tells the sources of batches at one node apart. Each keeps to its Quota.
 // 0 stands for all that post bodies. They share one quota, which does not count batches of up to SmallBatch events.
 type Sender uint64

@@ -41,6 +41,12 @@ func (c *Control) tickRing() {
 	}
 }
 
+// InRing reports whether this node works in a large cluster, and has just heard from its neighbour there.
+func (c *Control) InRing() bool {
+	r := &c.ring
+	return c.admitted && len(c.state.Nodes) > smallCluster && r.prev != nil && c.now-r.heard <= ringSilence
+}
+
 func (c *Control) findNeighbours() {
 	r, nodes := &c.ring, c.state.Nodes
 	was := r.prev

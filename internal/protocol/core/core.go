@@ -159,6 +159,9 @@ func (c *Core) Tick() {
 		c.shards.Tick()
 		c.host.Tick()
 		c.host.ReportHeld()
+		if c.control.InRing() {
+			c.host.Reassure()
+		}
 		c.calls.Tick()
 		c.disk.saveClock(c.env.Now, c.shards.AwaitsSeats())
 	}

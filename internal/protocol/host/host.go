@@ -46,6 +46,7 @@ type Host struct {
 	deferredAt time.Duration // of the last deferrable commit
 	reminders  reminders
 	stalls     stalls
+	unsettled  unsettled
 	unfinished unfinished
 	remainder  remainder
 
@@ -214,6 +215,7 @@ func (h *Host) ViewChanged() {
 	h.limiter.fit(h.env.View, h.env.Now)
 	maps.DeleteFunc(h.env.Stats.HopsFrom, func(id cluster.NodeID, _ uint64) bool { return h.env.View.Node(id) == nil })
 	h.forgetLostProgress()
+	h.unsettled.viewChanged(h.env.Leaders(), h.env.Now)
 	h.LeadersChanged()
 }
 

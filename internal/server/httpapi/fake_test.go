@@ -20,7 +20,7 @@ import (
 )
 
 // fake is a Backend that answers an event by its type: "conflict", "retry",
-// "stall" (not before release), "detach" (likewise, out of its batch), and otherwise with an acknowledgement.
+// "stall" (not before release), "detach" (likewise, out of its batch), "reassure" (likewise, with a sign of life), and otherwise with an acknowledgement.
 // Of its three nodes, n2 answers as n1 does, and n3 never answers.
 type fake struct {
 	standing atomic.Pointer[Standing]
@@ -117,6 +117,9 @@ func (f *fake) Submit(batch request.Batch) {
 			f.stall(batch, i)
 		case "detach":
 			f.stall(batch.Sink.(request.Detacher).Detach(batch, i), 0)
+		case "reassure":
+			batch.Sink.(request.Reassurer).Reassure()
+			f.stall(batch, i)
 		case "conflict":
 			done(request.Conflict)
 		case "panic":

@@ -255,6 +255,17 @@ func TestDeferrableStreamGetsEveryAnswer(t *testing.T) {
 	s.expect(3, clientproto.Acked) // the frames of patience took no number
 }
 
+func TestAStreamThatIsReassuredGetsAFrameWithNoAnswers(t *testing.T) {
+	t.Parallel()
+	s := start(t).dial()
+	s.write(eventsFrame(parcel("reassure")))
+	kind, payload, err := clientproto.ReadFrame(s.conn.Reader, nil)
+	s.must(err)
+	if kind != clientproto.Answers || len(payload) > 0 {
+		t.Errorf("got a frame of kind %d with %d bytes", kind, len(payload))
+	}
+}
+
 func TestEndOfPatienceHurriesTheCore(t *testing.T) {
 	t.Parallel()
 	s := start(t).dial()

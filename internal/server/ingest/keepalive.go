@@ -39,11 +39,15 @@ func (s *Server) showLife() {
 	}
 }
 
-// showLife writes an empty frame of answers, if the client is owed some.
+// Reassure implements request.Reassurer.
+func (s frameSink) Reassure() { s.stream.showLife() }
+
+// showLife writes an empty frame of answers, if the client is owed some and has not just had one.
 func (st *Stream) showLife() {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	if st.held > 0 && st.conn.Unsent() == 0 {
+	if now := time.Now(); now.Sub(st.lifeShownAt) >= keepAliveEvery/2 && st.held > 0 && st.conn.Unsent() == 0 {
+		st.lifeShownAt = now
 		st.conn.Write(nil, clientproto.AppendFrame(nil, clientproto.Answers, nil))
 	}
 }

@@ -57,6 +57,7 @@ type Stream struct {
 	usesGaps      bool
 	gap           time.Duration // what the client was last told
 	took          time.Duration // about the longest of its latest timed frames
+	lifeShownAt   time.Time
 }
 
 func newStream(s *Server, conn *poll.Conn) *Stream {

@@ -44,8 +44,15 @@ type eventSink struct {
 	request.Unpaced
 	answer func(request.Result)
 	// With a node, its sender does not wait for the answer until that node's next Hurry.
-	node    *Node
-	hurries int
+	node     *Node
+	hurries  int
+	reassure func() // or nil
+}
+
+func (s eventSink) Reassure() {
+	if s.reassure != nil {
+		s.reassure()
+	}
 }
 
 func (s eventSink) Done(_ int, r request.Result) { s.answer(r) }
@@ -58,7 +65,10 @@ func (n *Node) Hurry() {
 }
 
 // Submit gives a node one event, once. The result is Retry if no other comes.
-func (n *Node) Submit(e event.Event, done func(request.Result)) {
+func (n *Node) Submit(e event.Event, done func(request.Result)) { n.submit(e, done, nil) }
+
+// submit is Submit for a sender that hears signs of life.
+func (n *Node) submit(e event.Event, done func(request.Result), reassure func()) {
 	w, answered := n.world, false
 	answer := func(r request.Result) {
 		if r == request.Acked && w.ledger != nil {
@@ -74,7 +84,7 @@ func (n *Node) Submit(e event.Event, done func(request.Result)) {
 	}
 	n.Events++
 	w.After(clientTimeout, func() { answer(request.Retry) })
-	sink := eventSink{answer: answer}
+	sink := eventSink{answer: answer, reassure: reassure}
 	if w.chance(w.Deferrable) {
 		sink.node, sink.hurries = n, n.hurries
 	}

@@ -9,13 +9,12 @@ import (
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
-	"rove.example/rove/internal/verify/known"
 )
 
 // oneCore is about what the work costs on a slow virtual machine with a tunnelled network.
 var oneCore = Costs{Frame: 300 * time.Microsecond, Iteration: 40 * time.Microsecond, Sync: 200 * time.Microsecond, Event: 50 * time.Microsecond}
 
-// impatient is a client that leaves a node which acknowledges nothing for a while, and hears no more from it.
+// impatient is a client that leaves a node which is silent for a while or tells it to try again, and hears no more from it.
 type impatient struct {
 	world   *World
 	nodes   []*Node
@@ -23,6 +22,7 @@ type impatient struct {
 	order   []event.ID
 	link    int
 	heardAt time.Duration
+	refused bool
 }
 
 func (c *impatient) send(e event.Event) {
@@ -36,9 +36,18 @@ func (c *impatient) send(e event.Event) {
 func (c *impatient) submit(e event.Event) {
 	link, n := c.link, c.nodes[c.link%len(c.nodes)]
 	n.chargeEvent()
-	n.Submit(e, func(r request.Result) {
-		if link == c.link && r != request.Retry {
+	n.submit(e, func(r request.Result) {
+		switch {
+		case link != c.link:
+		case r == request.Retry:
+			c.refused = true
+		default:
 			delete(c.waiting, e.ID)
+			c.heardAt = c.world.Now
+		}
+	}, func() {
+		if link == c.link && c.world.Now > c.heardAt {
+			n.charge(c.world.Costs.Frame)
 			c.heardAt = c.world.Now
 		}
 	})
@@ -46,10 +55,10 @@ func (c *impatient) submit(e event.Event) {
 
 func (c *impatient) watch() {
 	c.world.After(250*ms, c.watch)
-	if len(c.waiting) == 0 || c.world.Now-c.heardAt < limits.ClientSilence {
+	if len(c.waiting) == 0 || !c.refused && c.world.Now-c.heardAt < limits.ClientSilence {
 		return
 	}
-	c.link, c.heardAt = c.link+1, c.world.Now
+	c.link, c.heardAt, c.refused = c.link+1, c.world.Now, false
 	for _, id := range c.order {
 		if e, ok := c.waiting[id]; ok {
 			c.submit(e)
@@ -108,13 +117,26 @@ func TestHundredsOfClientsLetAShardRecover(t *testing.T) {
 // The failover is still under way when the holders return.
 func TestHundredsOfClientsLetAShardRecoverFromAShortStall(t *testing.T) {
 	t.Parallel()
-	const limit = 5 * time.Second
 	c, recovered := stallUnderCrowd(t, 400, 400, 400, time.Second)
-	var down error
-	if !c.RunUntil(limit, recovered) {
-		down = fmt.Errorf("events still wait %v after the stall", limit)
+	c.await(5*time.Second, "every event is acknowledged", recovered)
+}
+
+// The node has learnt of the failover, but can't tell when it ends.
+func TestANodeThatIsCutOffLetsItsClientsGo(t *testing.T) {
+	t.Parallel()
+	c := newCrowdOn(t, 40, 5, 1)
+	host := c.writers[0].node
+	c.home.Pause(true)
+	c.backup.Pause(true)
+	var heardAt time.Duration
+	host.submit(ev("key", "e", "scanner", 1), func(request.Result) {}, func() { heardAt = c.Now })
+	c.await(2*time.Second, "the client is told to stay", func() bool { return heardAt != 0 })
+	cutAt := c.Now
+	c.Net.Blocked = func(from, to *Node, _ []byte) bool { return from == host || to == host }
+	c.Run(2 * time.Second)
+	if heardAt-cutAt > limits.ClientSilence/2 {
+		t.Errorf("the client was told to stay %v after the cut", heardAt-cutAt)
 	}
-	known.Bug(t, down)
 }
 
 // stallUnderCrowd pauses both holders of the only shard while clients begin to send. recovered reports whether all is acknowledged.
