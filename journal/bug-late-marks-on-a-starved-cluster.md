@@ -17,5 +17,30 @@
 
 **Test.** `TestStarvedHomeMarksLostStatesInTime` has all 10,000 in time.
 
-**Rerun.** That audit's recorder and its five million parcels were not kept, so we could not rerun it as it was. Five real nodes had 100,000 keys on four cores. Two came back empty, and their witness was stopped for 250 ms in every 265.
-The last of 20,003 marks came after 18.7 s, and after 34.7 s with `160ee38`. Each is one run. A node with too little CPU for its marks will still be late, as the promises say.
+## The rerun, and four more causes
+
+The audit's recorder was not kept, so a script took its place. `fd5eef8` wrote 5.4 million parcels on five nodes, of which about 130,000 stayed live. With a timeout of 12 s, `rove load` sent 1,000 events a second,
+one reader read all old verdicts again and again, and another asked for the newest. Both holders of 205 shards came back empty, and single nodes were restarted, cut off or made to stutter for 45 s.
+The nodes shared three cores with 4 or 14 busy loops on each. The audit's load of 150 was 5 to 19 a core, depending on how many it had. The seed 61012 draws other faults here than it did there.
+
+It failed as before, with the two causes above mended. Profiles of the witness and the nodes' logs showed why.
+
+- **The witness asked itself about every monitor, within one iteration.** A node's messages to itself are handled before the iteration ends, and each answer led to the next question.
+  A million ended monitors took 30 s with 4 loops, and over a minute with 14. It also asked the four others about all of them, and gave no state up until they had answered.
+- **Late nodes were declared down,** 23 to 46 times a run. Each death and return gave 600 shards or more a new epoch, and that work made the next node late. The control group's leader went the same way.
+- **The search for lost monitors came last,** after the deadlines of 400 other shards, and in turn with eight other chores.
+- **It had 1 ms in each iteration,** and those took 100 ms. It got 8% of the node's time, and found 400 monitors a second.
+
+**Fix.** A member with no tables answers with the keys of its log, and is asked only about those. The witness does the same for itself, and asks itself for at most 10 ms a tick.
+A process that has stalled three times in 20 s asks the control group for up to 3 s of patience. The search for lost monitors goes first, also during the timeout, with slices that grow with the iterations.
+
+**Failed attempt.** We first gave patience to any process that had twice come back from the dead. That also slowed the failover of real faults that follow each other, and `TestAnyOneNodeIsReplacedWithinASecondAndComesBack` failed.
+
+**Cost.** A strained node that then freezes, or is cut off, is declared down up to 3 s later. Its shards' other holders take over without that. One that is killed is noticed as soon as ever.
+Answers with states have a new kind of item, within format 3.
+
+**Tests.** Without the fixes, `TestMarksDoNotWaitForAPassOverEndedMonitors` read 18,585 entries for one live monitor, and `TestANodeThatIsOnlyLateIsNotDeclaredDownAgainAndAgain` had 45 deaths.
+`TestLateLeadersAreNotReplacedAgainAndAgain` and `TestTheSearchForLostStatesKeepsItsShareOfLongIterations` have the rest. `TestAStateInALogIsFoundBehindManyLostOnes` shows that the shorter passes miss nothing.
+
+**Rerun.** With 4 loops a core, 2,559 of about 26,500 marks had come after 107 s before the fixes, and the longest acknowledgement took 76 s. After them all had come by 64 s, which is 20 s after the last fault.
+That is still more than 27 s. A node with too little CPU for its marks is late in proportion, as the promises say.

@@ -15,6 +15,8 @@ type ping struct {
 	Leader cluster.NodeID `proto:"1"`
 	Term   uint64         `proto:"2"`
 	Stamp  time.Duration  `proto:"3"`
+	// Patience is as in status.
+	Patience time.Duration `proto:"4"`
 }
 
 // status is what a process says of itself.
@@ -30,6 +32,8 @@ type status struct {
 	Waits      waits `proto:"8"` // of the last round
 	// Lineage is set by a process that asks to be admitted.
 	Lineage []uint64 `proto:"9"`
+	// Patience is how much longer than others it may be silent: see strain.
+	Patience time.Duration `proto:"30"`
 }
 
 type referral struct {

@@ -75,7 +75,7 @@ type Control struct {
 	// admitted means that the state names this very process.
 	admitted                         bool
 	leaving, restarting, diskStalled bool
-	copyTime                         time.Duration
+	copyTime, diskWorkedAt           time.Duration
 	stopwatch                        stopwatch
 
 	missed      missed
@@ -88,6 +88,7 @@ type Control struct {
 	follower  follower
 	departure departure
 	ring      ring
+	strain    strain
 	caller    caller
 	voter     voter
 	leader    *leader   // nil unless this node leads
@@ -128,6 +129,7 @@ func New(cfg Config, env Env, saved []byte, now time.Duration) (*Control, error)
 func (c *Control) Tick(now time.Duration) {
 	c.advance(now)
 	c.stopwatch.tick(now)
+	c.strain.tick(now)
 	if c.fatal == nil {
 		c.tickRestart()
 		c.tickFounding()
@@ -204,6 +206,10 @@ func (c *Control) Unreachable(addr string) {
 
 // SetDiskStalled says whether this node's syncs hang. While they do, it gives up its seats and its leadership.
 func (c *Control) SetDiskStalled(stalled bool) {
+	if !stalled {
+		c.diskWorkedAt = c.now
+	}
+	stalled = stalled && (c.diskStalled || c.now-c.diskWorkedAt >= c.strain.patience()) // a sync waits for a processor too
 	if c.diskStalled != stalled {
 		c.diskStalled, c.follower.news = stalled, true
 	}

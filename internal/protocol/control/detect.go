@@ -23,6 +23,7 @@ type peer struct {
 	wellFrom      time.Duration // start of the present run of good answers, or 0
 	stuckAt       time.Duration // when it began to say that its disk hangs, or 0
 	silent, stuck bool          // the leader has given up on it, for either cause
+	patience      time.Duration // that it has asked for, unless a connection to it has broken since
 
 	waits     waits
 	roundTrip time.Duration // the longest of a ping in this round
@@ -58,7 +59,7 @@ func (p *peer) wants(now time.Duration) cluster.NodeState {
 func (l *leader) peer(n *cluster.Node) *peer {
 	p := l.peers[n.ID]
 	if p == nil || p.incarnation != n.Incarnation {
-		p = &peer{incarnation: n.Incarnation, state: n.State, since: l.now, pingAt: l.now}
+		p = &peer{incarnation: n.Incarnation, state: n.State, since: l.now, pingAt: l.now, patience: l.strain.patience()}
 		l.peers[n.ID] = p
 	}
 	if p.state != n.State {
@@ -68,7 +69,7 @@ func (l *leader) peer(n *cluster.Node) *peer {
 }
 
 func (l *leader) ping(addr string) {
-	l.send(kindPing, ping{l.appointment().Node, l.term, l.stamp()}, addr)
+	l.send(kindPing, ping{l.appointment().Node, l.term, l.stamp(), l.strain.patience()}, addr)
 }
 
 // stamp is the time that a ping carries, and is never 0.
@@ -99,6 +100,7 @@ func (l *leader) tickPeers() {
 	hears := l.hasMajority(l.state.Voters, 2*beat)
 	for i := range l.state.Nodes {
 		p := l.peers[l.state.Nodes[i].ID]
+		extra := max(extra, p.patience)
 		if hears && p.deadline != 0 && l.now >= p.deadline+extra {
 			p.silent, p.wellFrom = true, 0
 		}
@@ -133,6 +135,9 @@ func (l *leader) probe(id cluster.NodeID, timeout time.Duration) {
 		l.pingPeer(n, p)
 	}
 	p.deadline = min(p.deadline, l.now+timeout)
+	if timeout == refusedTimeout {
+		p.patience = 0
+	}
 }
 
 // excuse extends every deadline by a time in which this process did not run.
@@ -175,7 +180,7 @@ func (l *leader) onStatus(s status) {
 	}
 	p.answered, p.deadline, p.silent, p.leaving = sent, 0, false, s.Leaving
 	l.changed = l.changed || p.restarting != s.Restarting
-	p.restarting, p.waits, p.copyTime = s.Restarting, s.Waits, s.Node.CopyTime
+	p.restarting, p.waits, p.copyTime, p.patience = s.Restarting, s.Waits, s.Node.CopyTime, min(s.Patience, mostPatience)
 	p.pingAt = sent + beat
 	if !n.Voter && n.Prompt() && len(l.state.Nodes) > smallCluster {
 		every := beatFor(len(l.state.Nodes))

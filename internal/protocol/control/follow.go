@@ -28,6 +28,7 @@ type follower struct {
 	leaderAddr    string
 	term          uint64
 	heard         time.Duration // from the leader; or when the wait for one began
+	patience      time.Duration // that the leader has asked for
 	doubted       time.Duration // when the leader's connection broke, or 0
 	lost          bool          // the leader is known to be gone
 	news          bool          // the leader should hear this node's status now
@@ -56,7 +57,7 @@ func (c *Control) node() cluster.Node {
 }
 
 func (c *Control) status(term uint64, stamp time.Duration) status {
-	return status{c.node(), c.leaving, c.diskStalled, term, stamp, c.restarting, c.stopwatch.last, c.offeredLineage()}
+	return status{c.node(), c.leaving, c.diskStalled, term, stamp, c.restarting, c.stopwatch.last, c.offeredLineage(), c.strain.patience()}
 }
 
 func (c *Control) sendStatus(term uint64, stamp time.Duration, addrs ...string) {
@@ -101,6 +102,7 @@ func (c *Control) onRefer(_ *message, r referral) error {
 func (c *Control) onPing(m *message, p ping) error {
 	if p.Term >= c.state.Mark.Term && (p.Term >= c.follower.term || !c.led()) {
 		c.hearLeader(p.Leader, m.From, p.Term)
+		c.follower.patience = min(p.Patience, mostPatience)
 	}
 	c.sendStatus(p.Term, p.Stamp, m.From)
 	return nil
@@ -119,15 +121,17 @@ func (c *Control) hearLeader(id cluster.NodeID, addr string, term uint64) {
 	f.leader, f.leaderAddr, f.term, f.heard, f.doubted, f.lost = id, addr, term, c.now, 0, false
 	if changed {
 		c.log.Info("the control group has a new leader", "leader", addr, "term", term)
+		f.patience = 0
 		c.caller.hurry()
 	}
 }
 
 func (c *Control) leaderTimeout() time.Duration {
+	timeout := electionTimeout + c.follower.patience
 	if c.voter.group != nil || !c.admitted {
-		return electionTimeout
+		return timeout
 	}
-	return electionTimeout + 2*(beatFor(len(c.state.Nodes))-beat)
+	return timeout + 2*(beatFor(len(c.state.Nodes))-beat)
 }
 
 // led reports whether this node hears a leader.

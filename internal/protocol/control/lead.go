@@ -96,7 +96,7 @@ func (l *leader) tick() {
 	case l.diskStalled:
 		l.stepDown("its disk has stalled")
 		return
-	case !l.hasMajority(l.state.Voters, electionTimeout):
+	case !l.hasMajority(l.state.Voters, electionTimeout+l.votersPatience()):
 		l.stepDown("it does not hear a majority of the voters")
 		return
 	}

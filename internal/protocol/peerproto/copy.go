@@ -1,6 +1,8 @@
 package peerproto
 
 import (
+	"slices"
+
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/replication"
@@ -77,11 +79,27 @@ type State struct {
 	State   []byte
 }
 
-// BlankDisk is the answer of a disk that has nothing of the shard. No commit has its version.
-func BlankDisk() []State { return []State{{}} }
+// AppendInventory ends an answer with all the keys of which its disk may have a state. No commit has the version of those items.
+func AppendInventory(found []State, keys []string) []State {
+	found = append(found, State{})
+	for _, key := range keys {
+		found = append(found, State{Key: key})
+	}
+	return found
+}
 
-// Blank reports whether the answer is BlankDisk.
-func (m *States) Blank() bool { return len(m.Items) == 1 && m.Items[0].Version == 0 }
+// TakeInventory removes that from an answer, and reports whether it had one.
+func (m *States) TakeInventory() (keys []string, ok bool) {
+	at := slices.IndexFunc(m.Items, func(s State) bool { return s.Version == 0 })
+	if at < 0 {
+		return nil, false
+	}
+	for _, s := range m.Items[at+1:] {
+		keys = append(keys, s.Key)
+	}
+	m.Items = m.Items[:at]
+	return keys, true
+}
 
 // Bytes is the size of the states.
 func (m *States) Bytes() (n int) {

@@ -36,6 +36,16 @@ func (r *Replica) MissingInTail() (wanted []peerproto.State) {
 	return wanted
 }
 
+// MissingAmong lists the committed versions of some keys that have no state.
+func (r *Replica) MissingAmong(keys []string) (wanted []peerproto.State) {
+	for key, rec := range r.Selected(keys, new(int)) {
+		if rec.Version != 0 && len(rec.State) == 0 {
+			wanted = append(wanted, peerproto.State{Key: own(key), Version: rec.Version})
+		}
+	}
+	return wanted
+}
+
 // valuesOf yields each state with its monitor's committed value, or nil, under the terms of Monitors.
 func (r *Replica) valuesOf(states []peerproto.State) iter.Seq2[peerproto.State, []byte] {
 	return func(yield func(peerproto.State, []byte) bool) {
@@ -48,9 +58,10 @@ func (r *Replica) valuesOf(states []peerproto.State) iter.Seq2[peerproto.State, 
 // Find returns the states of the wanted versions that this disk has, in its tables or in its log, however
 // old it is: a version names one commit. An empty state says that this holder
 // already knew the version to be lost. It stops after about limit bytes.
+// A disk with few keys answers a long question with its inventory too, so that it need not be asked about all the others.
 func (r *Replica) Find(wanted []peerproto.State, limit int) (found []peerproto.State) {
 	if r.Wants == cluster.Nothing && r.End() == r.Log.Base() {
-		return peerproto.BlankDisk()
+		return peerproto.AppendInventory(nil, nil)
 	}
 	stored := r.findStored(wanted, limit)
 	if r.Has == cluster.States {
@@ -65,7 +76,12 @@ func (r *Replica) Find(wanted []peerproto.State, limit int) (found []peerproto.S
 		found = append(found, w)
 		limit -= len(w.State)
 		if limit < 0 {
-			break
+			return found
+		}
+	}
+	if len(wanted) >= fewRecords {
+		if keys, ok := r.inventory(); ok {
+			return peerproto.AppendInventory(found, keys)
 		}
 	}
 	return found

@@ -9,7 +9,9 @@ type retained struct {
 }
 
 // chain returns the indexes of the applied entries that lead to a key's state, if the log has them all.
-func (r *Replica) chain(key string) []uint64 {
+func (r *Replica) chain(key string) []uint64 { return r.chains()[key] }
+
+func (r *Replica) chains() map[string][]uint64 {
 	if r.retained == nil || r.retained.base != r.Log.Base() {
 		r.retained = &retained{base: r.Log.Base(), through: r.Log.Base(), chains: map[string][]uint64{}}
 	}
@@ -27,7 +29,7 @@ func (r *Replica) chain(key string) []uint64 {
 		}
 	}
 	x.through = r.Applied()
-	return x.chains[key]
+	return x.chains
 }
 
 // releaseRetained frees what chain has made, once the log has been trimmed.

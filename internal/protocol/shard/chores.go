@@ -1,6 +1,10 @@
 package shard
 
-import "time"
+import (
+	"time"
+
+	"rove.example/rove/internal/protocol/replication"
+)
 
 const (
 	// sliceLength is about how long chores hold the loop at a time, and so how long they hold up an event at one node.
@@ -30,8 +34,12 @@ type chore struct {
 type chores struct {
 	deadlines chore
 	marks     chore
+	losses    chore
 	others    []chore
 	turn      int
+	// surveys are the repairs that late ticks have left behind with theirs, and surveyBudget is what those have taken.
+	surveys      []*repair
+	surveyBudget int
 
 	pending   bool // there may be work, and budget for it
 	restUntil time.Duration
@@ -43,6 +51,7 @@ type chores struct {
 func (s *Set) listChores() {
 	s.chores.deadlines = chore{budget: &s.indexBudget, step: (*home).reviewDeadlines}
 	s.chores.marks = chore{budget: &s.lateMarkBudget, step: (*home).markLate}
+	s.chores.losses = chore{budget: &s.indexBudget, step: (*home).reviewLosses, inOrder: true}
 	s.chores.others = []chore{
 		{budget: &s.indexBudget, step: (*home).checkPieces},
 		{budget: &s.indexBudget, step: (*home).reviewUnfinished},
@@ -64,7 +73,7 @@ func (s *Set) choresDue(later time.Duration) time.Duration {
 	return min(s.chores.restUntil, later)
 }
 
-// doChores runs a slice, if one is due. Overdue marks and a new home's search for deadlines go first, and the other chores take turns.
+// doChores runs a slice, if one is due. Overdue marks, the search for lost states and a new home's search for deadlines go first, and the other chores take turns.
 func (s *Set) doChores() {
 	c, now := &s.chores, s.env.Now
 	if !c.pending || now < c.restUntil {
@@ -78,8 +87,14 @@ func (s *Set) doChores() {
 		length, rests = quietFactor*sliceLength, 0
 	}
 	began, unspent := s.env.Wall(), s.indexBudget
+	// Marks are promised by a time. Where iterations are long, a slice of the usual length would leave them a tiny share.
+	c.sliceEnd = began.Add(max(length, min(now-c.restUntil, lateTick)))
+	over := s.runChore(&c.marks) || s.runChore(&c.losses) || s.surveyLate()
+	if over {
+		rests = min(rests, 1)
+	}
 	c.sliceEnd = began.Add(length)
-	over := s.runChore(&c.marks) || s.runChore(&c.deadlines)
+	over = over || s.sliceOver() || s.runChore(&c.deadlines)
 	s.sweepBudget -= unspent - s.indexBudget
 	for i := 0; i < len(c.others) && !over; i++ {
 		c.turn++
@@ -88,6 +103,20 @@ func (s *Set) doChores() {
 	over = over || s.runChore(&c.marks) // those that the review has just found
 	took := s.env.Wall().Sub(began)
 	c.pending, c.sliceEnd, c.restUntil = over, time.Time{}, now+took+min(rests*took, lateTick)
+}
+
+// surveyLate makes up for what late ticks have taken from the repairs' surveys, and reports whether the slice is over.
+func (s *Set) surveyLate() (over bool) {
+	c, kept := &s.chores, s.indexBudget
+	s.indexBudget = c.surveyBudget
+	for len(c.surveys) > 0 && s.indexBudget > 0 && !over {
+		if p := c.surveys[0]; p.over() || p.seat.log.State() != replication.Elected || !p.surveyFurther() {
+			c.surveys, p.late = c.surveys[1:], false
+		}
+		over = s.sliceOver()
+	}
+	c.surveyBudget, s.indexBudget = s.indexBudget, kept
+	return over
 }
 
 // runChore goes round the homes until none has work or the budget is spent, or else reports that the slice is over.

@@ -19,6 +19,7 @@ func runEndlessChores(busy bool) (share float64, longest time.Duration, steps []
 		s.homes = append(s.homes, &home{})
 	}
 	s.chores.deadlines = chore{budget: new(int)}
+	s.chores.losses = chore{budget: new(int)}
 	s.chores.marks = chore{budget: new(int)}
 	for kind, budget := range []*int{&s.sweepBudget, &s.copyBudget} {
 		s.chores.others = append(s.chores.others, chore{budget: budget, step: func(h *home) {
@@ -51,5 +52,25 @@ func TestChoresYieldToLiveTrafficAndStarveNone(t *testing.T) {
 func TestChoresTakeAQuietNode(t *testing.T) {
 	if share, _, _ := runEndlessChores(false); share < 0.9 {
 		t.Errorf("chores took %.2f of the time", share)
+	}
+}
+
+// A starved node has few iterations, and each may run only one slice.
+func TestTheSearchForLostStatesKeepsItsShareOfLongIterations(t *testing.T) {
+	const stepTakes, others, length = 300 * time.Microsecond, 100 * time.Millisecond, 10 * time.Second
+	var clock, searched time.Duration
+	s := &Set{env: &env.Env{Wall: func() time.Time { return time.Unix(1, 0).Add(clock) }}, homes: []*home{{}}}
+	s.chores.deadlines, s.chores.marks = chore{budget: new(int)}, chore{budget: new(int)}
+	s.chores.losses = chore{budget: &s.indexBudget, step: func(*home) {
+		s.indexBudget--
+		clock, searched = clock+stepTakes, searched+stepTakes
+	}}
+	for ; clock < length; clock += others {
+		s.env.Stats.Commits++
+		s.env.Now, s.indexBudget, s.chores.pending = clock, sweepPerTick, true
+		s.doChores()
+	}
+	if searched < length/4 || searched > length/2 {
+		t.Errorf("it had %v of %v", searched, length)
 	}
 }

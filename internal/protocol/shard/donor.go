@@ -6,6 +6,7 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replica"
 )
 
 // maxOpen is how many different questions of one shard a node may owe an answer to.
@@ -28,12 +29,16 @@ type donor struct {
 
 // pass goes once through the missing states.
 type pass struct {
-	open    []peerproto.States // the unanswered questions, in the order in which they were last sent
-	cursor  string
-	listed  bool // every question has been sent
-	idle    bool // the one question is empty, and only shows whether this node is heard
-	lacked  bool // an answer has lacked a state
-	partial bool // an answer was cut short, or came from an earlier process
+	open   []peerproto.States // the unanswered questions, in the order in which they were last sent
+	cursor string
+	steps  int // how many questions have moved the cursor
+	// A narrowed pass has one question left, about the few keys of which the donor may have a state.
+	narrowed bool
+	few      []peerproto.State
+	listed   bool // every question has been sent
+	idle     bool // the one question is empty, and only shows whether this node is heard
+	lacked   bool // an answer has lacked a state
+	partial  bool // an answer was cut short, or came from an earlier process
 }
 
 func (p *pass) midway() bool { return !p.idle && (p.cursor != "" || p.listed) }
@@ -61,9 +66,15 @@ func (d *donor) ask() {
 		question, d.open = d.open[0], d.open[1:]
 	case d.fruitless:
 		question.Serial, d.idle, d.listed = env.NewVersion(), true, true
+	case d.narrowed:
+		question.Serial, question.Items, d.listed = env.NewVersion(), d.few, true
 	default:
-		question.Serial = env.NewVersion()
-		question.Items, d.cursor = st.replica.Missing(d.cursor, fetchKeys)
+		question.Serial, d.steps = env.NewVersion(), d.steps+1
+		if d.steps == 1 {
+			question.Items, d.cursor = d.repair.first.read(&st.replica)
+		} else {
+			question.Items, d.cursor = st.replica.Missing(d.cursor, fetchKeys)
+		}
 		if d.listed = d.cursor == ""; d.listed {
 			question.Items = append(question.Items, st.replica.MissingInTail()...)
 		}
@@ -72,16 +83,32 @@ func (d *donor) ask() {
 	env.Out.Send(d.node, question.Append(nil, st.Route, peerproto.KindFetch))
 }
 
+// firstStretch is the first question of every pass. It is short, since most donors have next to nothing, and is read once for all of them.
+type firstStretch struct {
+	known   bool
+	applied uint64
+	missing []peerproto.State
+	next    string
+}
+
+func (f *firstStretch) read(r *replica.Replica) (missing []peerproto.State, next string) {
+	if !f.known || f.applied != r.Applied() {
+		f.known, f.applied = true, r.Applied()
+		f.missing, f.next = r.Missing("", firstFetchKeys)
+	}
+	return slices.Clip(f.missing), f.next
+}
+
 // cost is that of the last question of a busy donor.
 func (d *donor) cost() int {
-	if !d.listed {
+	if !d.listed && d.steps > 1 {
 		return fetchKeys
 	}
 	return askOverhead + len(d.open[len(d.open)-1].Items)
 }
 
 // heard goes on with the pass after an answer, whose states have been taken.
-func (d *donor) heard(m *peerproto.States) {
+func (d *donor) heard(m *peerproto.States, inventory []string, hasInventory bool) {
 	p := d.repair
 	i := slices.IndexFunc(d.open, func(question peerproto.States) bool { return question.Serial == m.Serial })
 	if i < 0 {
@@ -90,10 +117,19 @@ func (d *donor) heard(m *peerproto.States) {
 	asked := d.open[i].Items
 	d.busy = d.busy && i < len(d.open)-1
 	d.open = slices.Delete(d.open, i, i+1)
-	if m.Blank() && p.stillNeeds(asked, nil) { // the rest of the pass would bring nothing either
-		d.open, d.listed, d.busy = nil, true, false
+	lacks := p.stillNeeds(asked, m.Items)
+	d.lacked, d.partial = d.lacked || lacks, d.partial || m.Bytes() > maxFetchBytes
+	if lacks && !d.listed && !d.narrowed && d.node == p.set.env.Self() {
+		inventory, hasInventory = p.seat.replica.LoggedKeys()
 	}
-	d.lacked, d.partial = d.lacked || p.stillNeeds(asked, m.Items), d.partial || m.Bytes() > maxFetchBytes
+	switch {
+	case !lacks || !hasInventory:
+	case len(inventory) == 0: // the rest of the pass would bring nothing either
+		d.open, d.listed, d.busy = nil, true, false
+	case !d.listed && !d.narrowed:
+		r := &p.seat.replica
+		d.open, d.busy, d.narrowed, d.few = nil, false, true, append(r.MissingAmong(inventory), r.MissingInTail()...)
+	}
 	switch {
 	case d.idle:
 		d.pass = pass{}

@@ -13,6 +13,8 @@ const (
 	maxAsked = 4 * fetchKeys
 	// askOverhead is what a question costs, in the same unit.
 	askOverhead = 16
+	// ownTurn is how long a node goes on asking itself in one tick. Its answers come within the same iteration, which would otherwise last for a whole pass.
+	ownTurn = 10 * time.Millisecond
 )
 
 // fetchQueue gives the repairs that ask one node a turn each, and has what they know of that node.
@@ -23,6 +25,7 @@ type fetchQueue struct {
 	answeredAt, workingAt time.Duration
 	// awaitedUntil is a pending timeout after it last brought a state.
 	awaitedUntil time.Duration
+	ownTurnEnds  time.Time
 }
 
 func (s *Set) fetchQueue(node cluster.NodeID) *fetchQueue {

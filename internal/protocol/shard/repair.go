@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	fetchKeys     = 512
-	maxFetchBytes = 4 << 20
-	fetchResend   = 500 * time.Millisecond
+	firstFetchKeys, fetchKeys = 64, 512
+	maxFetchBytes             = 4 << 20
+	fetchResend               = 500 * time.Millisecond
 	// fetchGrace puts off giving up while states are still arriving.
 	fetchGrace = 2 * time.Second
 	// answerTimeout is how long a working donor may be silent once the pending timeout has
@@ -38,6 +38,8 @@ type repair struct {
 	giveUp time.Duration
 	donors []*donor
 	survey survey
+	first  firstStretch
+	late   bool // it is among the chores' surveys
 }
 
 // outage keeps a repair's deadline while a holder that has returned leads. One that fails again before
@@ -87,7 +89,7 @@ func newRepair(st *seat, last *repair) *repair {
 	case last.ballot == p.ballot:
 		return last
 	case last.end.Compare(p.end) == 0:
-		p.giveUp, p.survey = last.giveUp, last.survey
+		p.giveUp, p.survey, p.first = last.giveUp, last.survey, last.first
 	default:
 		p.giveUp = last.giveUp
 	}
@@ -123,6 +125,13 @@ func (p *repair) tick() {
 		return
 	}
 	p.surveyFurther()
+	if c := &p.set.chores; !p.survey.done && !p.late {
+		c.surveys, p.late = append(c.surveys, p), true
+	}
+	p.set.chores.surveyBudget = p.set.arrears(sweepPerTick)
+	own := p.set.fetchQueue(env.Self())
+	own.ownTurnEnds = env.Wall().Add(ownTurn)
+	own.advance()
 	for _, d := range p.donors {
 		if env.Now >= d.askAt && !d.away {
 			q := p.set.fetchQueue(d.node)
@@ -135,10 +144,11 @@ func (p *repair) tick() {
 // over reports whether the repair has ended, or a new epoch has replaced it.
 func (p *repair) over() bool { return p.seat.repair != p }
 
-func (p *repair) surveyFurther() {
+// surveyFurther reports whether it got on.
+func (p *repair) surveyFurther() bool {
 	r, v := &p.seat.replica, &p.survey
 	if v.done || p.set.indexBudget <= 0 || p.set.env.Now < v.startsAt {
-		return
+		return false
 	}
 	wanted := func(s replica.Standing) bool { return s != replica.Finished }
 	v.cursor = p.set.walkIndex(r, v.cursor, wanted, func(key string, rec *replica.Record) {
@@ -147,6 +157,7 @@ func (p *repair) surveyFurther() {
 		}
 	})
 	v.done = v.cursor == ""
+	return true
 }
 
 // heardStates handles a donor's answer. It may be from an earlier epoch: where nodes stall, epochs can end sooner than answers come.
@@ -165,7 +176,7 @@ func (p *repair) take(from cluster.NodeID, m *peerproto.States) {
 	}
 	env := p.set.env
 	p.giveUp, p.set.fetchQueue(from).awaitedUntil = max(p.giveUp, env.Now+fetchGrace), env.Now+env.Pending
-	p.survey = survey{startsAt: env.Now + fetchGrace}
+	p.survey, p.first = survey{startsAt: env.Now + fetchGrace}, firstStretch{}
 	for _, d := range p.donors { // any of them may be the one to find that nothing is missing
 		d.again, d.fruitless, d.spent = true, false, d.spent && d.node != from
 	}
@@ -174,10 +185,13 @@ func (p *repair) take(from cluster.NodeID, m *peerproto.States) {
 func (p *repair) heard(from cluster.NodeID, m *peerproto.States) {
 	env, q := p.set.env, p.set.fetchQueue(from)
 	q.answeredAt = env.Now
+	inventory, hasInventory := m.TakeInventory()
 	p.take(from, m)
 	if i := slices.IndexFunc(p.donors, func(d *donor) bool { return d.node == from }); i >= 0 {
-		p.donors[i].heard(m)
-		q.advance()
+		p.donors[i].heard(m, inventory, hasInventory)
+		if from != env.Self() || env.Wall().Before(q.ownTurnEnds) {
+			q.advance()
+		}
 	}
 }
 

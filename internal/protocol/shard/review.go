@@ -13,6 +13,13 @@ const (
 func (h *home) reviewDeadlines()  { h.review(replica.Timed) }
 func (h *home) reviewUnfinished() { h.review(replica.Unfinished) }
 
+// reviewLosses is both, for a shard that has given states up.
+func (h *home) reviewLosses() {
+	if h.timers.reviewing != replica.Finished && h.replica.Origin() != 0 {
+		h.review(h.timers.reviewing)
+	}
+}
+
 func (h *home) review(standing replica.Standing) {
 	t, r := h.timers, &h.replica
 	if t.reviewing != standing || r.Applied() < t.sweepAfter || !h.mayWalk() {

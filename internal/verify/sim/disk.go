@@ -38,6 +38,7 @@ type memDisk struct {
 	lent            [][]byte // what Get has returned since the last change
 	lentBytes       int
 	readBytes       int // and the size of all that it has
+	scanned         int // entries that Scan has visited
 
 	// onDurable, if set, is given each record once no power cut can lose it. Until then it is in volatile.
 	onDurable func(record []byte)
@@ -159,6 +160,7 @@ func (d *memDisk) Scan(space disk.Space, from string, visit func(string, []byte)
 	keys := slices.DeleteFunc(slices.Collect(maps.Keys(d.live[space])), func(key string) bool { return key < from })
 	slices.Sort(keys)
 	for _, key := range keys {
+		d.scanned++
 		if !visit(key, d.live[space][key]) {
 			return
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/request"
 )
 
 // A node that is short of CPU has late ticks, which cut its background work, and is now and then taken for dead.
@@ -50,5 +51,104 @@ func TestStarvedHomeMarksLostStatesInTime(t *testing.T) {
 	}
 	if len(reader.Verdicts) != keys {
 		t.Errorf("%d of %d lost monitors were marked in time", len(reader.Verdicts), keys)
+	}
+}
+
+// The witness used to ask every member about every monitor, and itself within one iteration.
+func TestMarksDoNotWaitForAPassOverEndedMonitors(t *testing.T) {
+	t.Parallel()
+	const ended = 8000
+	s := newStage(t, 5, 1)
+	s.retain(ended / 1000)
+	s.ack(s.home, ev("live", "a", "s", 1))
+	s.Run(5 * time.Second)
+	destroy(s.home, s.backup)
+	s.home.Start()
+	s.backup.Start()
+	due, before := s.Now+s.Pending+15*time.Second, s.witness.disk.scanned
+	s.Run(s.Pending - time.Second)
+	if read := s.witness.disk.scanned - before; read > ended/4 {
+		t.Errorf("the witness read %d entries, with %d monitors ended and one live", read, ended)
+	}
+	s.wantMarksBy(due, 1)
+}
+
+// The only copy of a state is in the log of the witness or a spare, and its key comes after many whose states are lost.
+func TestAStateInALogIsFoundBehindManyLostOnes(t *testing.T) {
+	t.Parallel()
+	for _, witnessAway := range []bool{false, true} {
+		s := newStage(t, 5, 1)
+		s.retain(2)
+		s.Run(5 * time.Second)
+		s.stallCopies()
+		destroy(s.backup)
+		s.Run(time.Second)
+		s.witness.Pause(witnessAway)
+		s.ack(s.home, ev("young", "a", "s", 1), ev("young", "a", "s", 2))
+		s.witness.Pause(false)
+		s.Run(500 * ms)
+		destroy(s.home)
+		s.wantMarksBy(s.Now+s.Pending+15*time.Second, 0)
+		s.wantMonitor(s.witness, "young", request.Live, 2)
+	}
+}
+
+// deaths runs for a time, and counts how often a node is declared down.
+func (s *stage) deaths(n *Node, during time.Duration) (count int) {
+	working, id := true, n.Core.Control().Self()
+	for end := s.Now + during; s.Now < end; s.Run(20 * ms) {
+		was := working
+		if working = s.View().Node(id).Working(); was && !working {
+			count++
+		}
+	}
+	return count
+}
+
+// Each death and return gives its shards a new epoch, and the work of that makes a starved node late again.
+func TestANodeThatIsOnlyLateIsNotDeclaredDownAgainAndAgain(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 8)
+	n := s.Nodes[4]
+	id := n.Core.Control().Self()
+	stop := n.Stutter(800*ms, 2*time.Second)
+	if count := s.deaths(n, 90*time.Second); count > 3 {
+		t.Errorf("it was declared down %d times", count)
+	}
+	stop()
+	s.Run(2 * time.Second)
+	n.Kill()
+	s.await(300*ms, "a process that has ended is declared down", func() bool { return !s.View().Node(id).Working() })
+}
+
+func TestPatienceWithALateNodeEnds(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 8)
+	n := s.Nodes[4]
+	id := n.Core.Control().Self()
+	stop := n.Stutter(2*time.Second, 4*time.Second)
+	s.Run(30 * time.Second)
+	stop()
+	s.Run(25 * time.Second)
+	n.PowerOff()
+	s.await(700*ms, "it is declared down", func() bool { return !s.View().Node(id).Working() })
+}
+
+// Every node falls behind now and then, each at its own times.
+func TestLateLeadersAreNotReplacedAgainAndAgain(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 8)
+	for i, n := range s.Nodes {
+		s.After(time.Duration(i)*time.Second, func() { n.Stutter(800*ms, 5*time.Second) })
+	}
+	s.Run(20 * time.Second)
+	before := s.View().Index
+	leaders := map[cluster.NodeID]bool{}
+	for range 300 {
+		s.Run(100 * ms)
+		leaders[s.Nodes[0].Core.Control().Leader()] = true
+	}
+	if delete(leaders, 0); len(leaders) > 1 {
+		t.Errorf("%d nodes led, and the view changed %d times", len(leaders), s.View().Index-before)
 	}
 }

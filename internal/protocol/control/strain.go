@@ -1,0 +1,51 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// A process is strained while it has had strainedStalls stalls in the last strainMemory. One or two may be pauses.
+	strainedStalls, strainMemory = 3, 20 * time.Second
+	// It then asks to be waited for patienceFactor times the least of those longest stalls, up to mostPatience.
+	patienceFactor, mostPatience = 4, 3 * time.Second
+)
+
+// strain knows whether this process is short of CPU. Its death and return would give most shards a new epoch,
+// and the work of that would get it, or the next node, declared down again.
+type strain struct {
+	tickedAt time.Duration
+	stalls   []stall // the longest first
+}
+
+type stall struct{ at, length time.Duration }
+
+func (s *strain) tick(now time.Duration) {
+	gap := now - cmp.Or(s.tickedAt, now)
+	s.tickedAt = now
+	s.stalls = slices.DeleteFunc(s.stalls, func(old stall) bool { return now-old.at >= strainMemory })
+	if gap > ownStall {
+		s.stalls = append(s.stalls, stall{now, gap})
+		slices.SortStableFunc(s.stalls, func(a, b stall) int { return cmp.Compare(b.length, a.length) })
+	}
+}
+
+// patience is how much longer than a well process this one may be silent.
+func (s *strain) patience() time.Duration {
+	if len(s.stalls) < strainedStalls {
+		return 0
+	}
+	return min(patienceFactor*s.stalls[strainedStalls-1].length, mostPatience)
+}
+
+// votersPatience is the most that any voter has asked for.
+func (l *leader) votersPatience() (most time.Duration) {
+	for _, v := range l.state.Voters {
+		if p := l.peers[v.Node]; p != nil {
+			most = max(most, p.patience)
+		}
+	}
+	return most
+}
