@@ -58,10 +58,10 @@ func (v *View) AddDrops(d Drops, now time.Duration) {
 	v.absorb(&d, func(old Drops) bool {
 		return old.Latest == d.Latest && len(old.Filter) < max(alwaysMergeBytes, mergeFactor*len(d.Filter))
 	})
-	if len(v.Drops) >= maxDrops || v.dropBytes()+len(d.Filter) > maxDropBytes {
+	if len(v.Drops) >= maxDrops || v.DropBytes()+len(d.Filter) > maxDropBytes {
 		v.absorb(&d, func(Drops) bool { return true })
 	}
-	if d.Entity != "" && v.dropBytes()+len(d.Filter) > maxDropBytes {
+	if d.Entity != "" && v.DropBytes()+len(d.Filter) > maxDropBytes {
 		d.Filter = dropfilter.Everything
 	}
 	v.Drops = append(v.Drops, d)
@@ -81,7 +81,8 @@ func (v *View) absorb(d *Drops, wanted func(old Drops) bool) {
 	}
 }
 
-func (v *View) dropBytes() (n int) {
+// DropBytes is the size of the filters.
+func (v *View) DropBytes() (n int) {
 	for _, d := range v.Drops {
 		n += len(d.Entity) + len(d.Filter)
 	}

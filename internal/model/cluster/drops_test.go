@@ -20,8 +20,8 @@ func TestFullFilterStaysWithItsEntity(t *testing.T) {
 		v.AddDrops(Drops{Entity: fmt.Sprint("flood", i), Filter: full}, 0)
 	}
 	v.AddDrops(Drops{Entity: "parcel", Filter: dropfilter.Of("parcel", "P1")}, 0)
-	if !v.suspects("flood0", "k") || !v.suspects("flood19", "k") || !v.suspects("parcel", "P1") || v.dropBytes() > maxDropBytes {
-		t.Errorf("a drop is lost, or the filters' %d bytes are too many", v.dropBytes())
+	if !v.suspects("flood0", "k") || !v.suspects("flood19", "k") || !v.suspects("parcel", "P1") || v.DropBytes() > maxDropBytes {
+		t.Errorf("a drop is lost, or the filters' %d bytes are too many", v.DropBytes())
 	}
 	if v.suspects("parcel", "P2") || v.suspects("order", "P1") {
 		t.Error("a key that was not dropped is suspected")

@@ -89,6 +89,8 @@ type Control struct {
 	departure departure
 	ring      ring
 	strain    strain
+	bulk      bulk
+	filters   heldFilters
 	caller    caller
 	voter     voter
 	leader    *leader   // nil unless this node leads

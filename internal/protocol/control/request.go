@@ -117,12 +117,12 @@ func (c *Control) call(r request, done func(uint64, error)) {
 }
 
 func (c *Control) sendCall(k *call) {
-	if k.index != 0 || !c.led() || c.fatal != nil || !k.timer.due(c.now, callRetry) {
+	if k.index != 0 || !c.led() || c.fatal != nil || !k.timer.due(c.now, c.retryAfter(&k.request)) {
 		return
 	}
 	k.Expires = c.Now(k.deadline)
 	if c.leader != nil {
-		c.leader.onRequest(k.request)
+		c.takeRequest(k.request)
 		return
 	}
 	c.send(kindRequest, k.request, c.follower.leaderAddr)
@@ -133,7 +133,7 @@ func (c *Control) onRequest(_ *message, r request) error {
 		return codec.ErrMalformed
 	}
 	if c.leader != nil {
-		c.leader.onRequest(r)
+		c.takeRequest(r)
 	}
 	return nil
 }
@@ -208,6 +208,7 @@ func (c *Control) tickCaller() {
 	for _, call := range k.calls {
 		c.sendCall(call)
 	}
+	c.releaseFilters()
 	switch {
 	case len(k.reports) == 0:
 	case c.leader != nil:

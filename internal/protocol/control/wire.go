@@ -110,6 +110,9 @@ func (c *Control) send(k kind, body any, addrs ...string) {
 	if body != nil {
 		m.Body = protostruct.Append(nil, body)
 	}
+	if addrs = c.bulk.admit(m.Body, addrs, c.now); len(addrs) == 0 {
+		return
+	}
 	msg := seal(&m)
 	for _, addr := range addrs {
 		if addr != c.cfg.Addr && addr != "" {

@@ -2,15 +2,24 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"rove.example/rove/internal/model/cluster"
 )
+
+// Clients that overflow bring new filters all the time, and endless walks would take from an overloaded node the time that it
+// needs to end the overflow. So a node rests firstWalkRests times as long as its walks took, and that doubles while more are wanted.
+const firstWalkRests, mostWalkRests, longestWalkRest = 4, 32, time.Minute
 
 // suspects is a home's walks over the entities that have a new drop filter, to mark the monitors in it.
 type suspects struct {
 	entities []string // the first is being walked; "" stands for all
 	cursor   string
 	after    uint64 // a walk sees only the tables, so it waits until they hold the log through this index
+
+	took      time.Duration // by the present walk
+	rests     time.Duration // after the last
+	restUntil time.Duration
 }
 
 // noticeDrops starts those walks in every shard. A walk under way is finished first, or a steady overflow would starve its end.
@@ -40,15 +49,27 @@ func (s *Set) noticeDrops() {
 // walkSuspects takes the first walk a little further.
 func (h *home) walkSuspects() {
 	w := &h.timers.suspects
-	if len(w.entities) == 0 || w.cursor == "" && h.replica.Applied() < w.after || !h.mayWalk() {
+	if len(w.entities) == 0 || w.cursor == "" && h.replica.Applied() < w.after || h.env.Now < w.restUntil || !h.mayWalk() {
 		return
 	}
 	prefix := ""
 	if w.entities[0] != "" {
 		prefix = string(cluster.AppendKey(nil, w.entities[0], ""))
 	}
+	began := h.env.Wall()
 	w.cursor = h.walk(max(prefix, w.cursor), prefix, 1)
+	w.took += max(0, h.env.Wall().Sub(began))
 	if w.cursor == "" {
 		w.entities = slices.Delete(w.entities, 0, 1)
+		w.rest(len(h.set.homes), h.env.Now)
 	}
+}
+
+// rest follows a walk. All of a node's homes walk for the same filters.
+func (w *suspects) rest(homes int, now time.Duration) {
+	if now-w.restUntil > longestWalkRest {
+		w.rests = 0
+	}
+	w.rests = min(max(firstWalkRests, 2*w.rests), mostWalkRests)
+	w.took, w.restUntil = 0, now+min(w.rests*w.took*time.Duration(homes), longestWalkRest)
 }

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -75,4 +77,70 @@ func TestALookupMarksAnExpiredKeyThatHasADrop(t *testing.T) {
 	s.Run(time.Second)
 	s.wantMonitor(s.home, "k", request.Inconclusive, 0)
 	s.wantVerdicts("k * inconclusive expired")
+}
+
+// overflowEverywhere has a client at each node report a filter of new keys whenever its last has been answered. It counts the failures.
+func (s *stage) overflowEverywhere() (stored, failed *int) {
+	stored, failed = new(int), new(int)
+	keys := 0
+	var report func(n *Node)
+	report = func(n *Node) {
+		var dropped []string
+		for range 5000 {
+			keys++
+			dropped = append(dropped, fmt.Sprint("dropped-", keys))
+		}
+		n.Do(func(c *core.Core) {
+			c.Control().AddDropFilter(Entity, dropfilter.Of(Entity, dropped...), func(err error) {
+				if err != nil {
+					*failed++
+				} else {
+					*stored++
+				}
+				s.After(s.Between(0, 250*ms), func() { report(n) })
+			})
+		})
+	}
+	for _, n := range s.Nodes {
+		report(n)
+	}
+	return stored, failed
+}
+
+// Each change makes every voter save megabytes of filters.
+func TestClientsThatOverflowShareChangesOfTheView(t *testing.T) {
+	t.Parallel()
+	const seconds = 5
+	s := newStage(t, 5, 1)
+	stored, failed := s.overflowEverywhere()
+	s.await(time.Minute, "the filters are large", func() bool { return s.View().DropBytes() > 1<<20 })
+	index, before := s.View().Index, *stored
+	s.Run(seconds * time.Second)
+	if changes := s.View().Index - index; changes > seconds+1 || *stored-before < (seconds-1)*len(s.Nodes) || *failed > 0 {
+		t.Errorf("in %d s, %d changes stored %d filters, and %d failed", seconds, changes, *stored-before, *failed)
+	}
+}
+
+// A node that is late with a large change must not be sent it again each time that it says so.
+func TestALargeChangeIsNotRepeatedToALateNode(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 1)
+	leader := s.Node(s.home.Core.Control().Leader())
+	late, copies := s.Nodes[(slices.Index(s.Nodes, leader)+1)%len(s.Nodes)], 0
+	s.Net.Blocked = func(from, to *Node, frame []byte) bool {
+		held := from == leader && to == late && len(frame) > dropfilter.Size
+		if held {
+			copies++
+		}
+		return held
+	}
+	leader.Do(func(c *core.Core) {
+		c.Control().AddDropFilter(Entity, bytes.Repeat([]byte{1}, dropfilter.Size), func(error) {})
+	})
+	s.Run(900 * ms)
+	if copies > 3 {
+		t.Errorf("it was sent %d times", copies)
+	}
+	s.Net.Blocked = nil
+	s.await(3*time.Second, "the late node has the filter", func() bool { return len(late.Core.View().Drops) > 0 })
 }
