@@ -60,6 +60,9 @@ func (h *home) inherits(c *peerproto.Commit, latest *replica.Record) bool {
 func (h *home) accept(host cluster.NodeID, c *peerproto.Commit, old *replica.Record) (header replica.Header, lastHost cluster.NodeID) {
 	header = old.Header
 	header.Rules, header.Host, header.Touched = c.Rules, host, h.env.Now
+	if c.HostTime != 0 { // if this home's time is ahead, deadlines that were set by the host's must not be rewound
+		header.Touched = min(header.Touched, c.HostTime+maxRecordLead/2)
+	}
 	lastHost = old.Host
 	if old.Host != 0 && old.Host != host {
 		if c.Keep == len(old.State) && len(c.Data) == 0 { // only repeats, which change nothing

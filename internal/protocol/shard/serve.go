@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/peerproto"
 )
@@ -32,7 +33,7 @@ func (h *home) serve(from cluster.NodeID, message []byte, r *codec.Reader) {
 		m.Read(r)
 		switch {
 		case r.Err() != nil:
-		case m.HostTime > h.env.Now+maxHostLead, h.mayHaveOutwaited(m.Key, m.Since):
+		case m.HostTime > h.env.Now+maxHostLead, h.mayBeAheadOf(&m), h.mayHaveOutwaited(m.Key, m.Since):
 			h.env.Stats.Unserved++
 		case m.Rules > h.env.NewestRules(): // its record needs the digest of that version
 			h.set.keepForView(from, message)
@@ -80,6 +81,12 @@ func (h *home) serve(from cluster.NodeID, message []byte, r *codec.Reader) {
 			h.read(from, &m)
 		}
 	}
+}
+
+// mayBeAheadOf reports whether this home would at once fire a deadline by a time that is far past the host's. Either it has run
+// on through an outage, or the commit is so late that its host has given up. Bulk can take that long, and would never get through.
+func (h *home) mayBeAheadOf(c *peerproto.Commit) bool {
+	return c.HostTime < c.Deadline && c.Deadline <= h.env.Now && h.env.Now-c.HostTime > limits.HostGiveUp && c.Bytes() < limits.BulkBytes
 }
 
 // own copies a string that aliases a message or a table.

@@ -11,8 +11,8 @@ import (
 	"rove.example/rove/internal/protocol/replica"
 )
 
-// maxRecordLead is how far a record's time may be ahead of cluster time. It is more than a power cut takes back.
-const maxRecordLead = 5 * time.Second
+// maxRecordLead is how far a record's time may be ahead of cluster time. It is more than a power cut takes back from a busy cluster.
+const maxRecordLead = time.Second
 
 // isAhead reports whether a monitor has deadlines by a time that the cluster has since gone back from.
 // Its shard worked on while the voters were down, and they started again without it.

@@ -9,6 +9,7 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/verify/known"
 )
 
@@ -99,6 +100,16 @@ func TestATimeoutThatBeganAfterTheVotersStoppedIsNotLate(t *testing.T) {
 	}
 }
 
+func TestATimeoutIsNotLateAfterAShortStopOfTheVoters(t *testing.T) {
+	t.Parallel()
+	s, key, start := afterTheVoters(t, 8*time.Second, 2, "d")
+	start()
+	s.Run(s.Pending - 3*time.Second)
+	s.wantMonitor(s.AnyReady(), key, request.Pending, 1)
+	s.Run(5 * time.Second)
+	s.wantMonitor(s.AnyReady(), key, request.Inconclusive, 1)
+}
+
 func TestATimeoutCountsTheTimeThatItsShardWorkedWithoutTheVoters(t *testing.T) {
 	t.Parallel()
 	const worked = 20 * time.Second
@@ -115,6 +126,36 @@ func TestATimeoutCountsTheTimeThatItsShardWorkedWithoutTheVoters(t *testing.T) {
 		broken = errors.New("the monitor is still pending, 5 s after its shard has served for the whole timeout")
 	}
 	known.Bug(t, broken)
+}
+
+// The shard's members work on behind a cut while all others are down. When it heals, a commit reaches them before any word of the time.
+func TestAHomeThatIsAheadMakesNoTimeoutEarly(t *testing.T) {
+	for _, outage := range []time.Duration{3 * time.Second, 30 * time.Second, time.Minute} {
+		t.Run(outage.String(), func(t *testing.T) {
+			t.Parallel()
+			s, key, voters := apartFromTheVoters(t)
+			survives := map[*Node]bool{}
+			for _, m := range s.View().Shards[s.ShardOf(key)].Members {
+				survives[s.Node(m.Node)] = !slices.Contains(voters, s.Node(m.Node))
+			}
+			s.Net.Blocked = func(from, to *Node, frame []byte) bool {
+				return survives[from] != survives[to] && frame[0] == peerproto.Control
+			}
+			for _, n := range s.Nodes {
+				if !survives[n] {
+					n.Kill()
+					s.After(outage, n.Start)
+				}
+			}
+			s.Run(outage)
+			s.await(5*time.Second, "a voter works", voters[0].Ready)
+			s.submit(voters[0], ev(key, "d", "s", 2))
+			s.Run(200 * ms)
+			s.Net.Blocked = nil
+			s.Run(s.Pending - time.Second)
+			s.wantVerdicts()
+		})
+	}
 }
 
 func TestALongerRetentionMarksNothingForAResetThatHasLapsed(t *testing.T) {
