@@ -17,4 +17,4 @@ Timeouts of those monitors [were late](bug-timeouts-late-after-time-went-back.md
 On twelve real nodes, 139 of 139 keys had no mark before, and 0 of 125 after.
 
 **Rerun of the mark at a lookup.** Three real nodes had 100 ended keys when a restore was declared, and 50 of those were looked up twice. The build before gave no verdict.
-Now each of the 50 had its one `state_lost` in the first answer and in the listing, and the other 50 had none.
+With the fix, each of the 50 had its one `state_lost` in the first answer and in the listing, and the other 50 had none. Since [ended keys are marked at once](bug-reset-leaves-ended-keys-unmarked.md), all 100 have it before any lookup.

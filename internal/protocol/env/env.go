@@ -57,9 +57,10 @@ type Env struct {
 
 	leaders leaders
 
-	compiled map[uint64]*compiledRules
-	digests  []uint32 // of the versions of the rules, or 0 where none was needed yet
-	verdicts map[request.RuleOutcome]*uint64
+	compiled    map[uint64]*compiledRules
+	oldCompiles oldCompiles
+	digests     []uint32 // of the versions of the rules, or 0 where none was needed yet
+	verdicts    map[request.RuleOutcome]*uint64
 }
 
 // Self is this node.

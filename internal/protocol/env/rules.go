@@ -2,6 +2,7 @@ package env
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -10,8 +11,21 @@ import (
 	"rove.example/rove/internal/model/cluster"
 )
 
-// keepCompiled is how long an old version of the rules stays compiled, at least, after its last use.
-const keepCompiled = 10 * time.Minute
+const (
+	// keepCompiled is how long an old version of the rules stays compiled, at least, after its last use.
+	keepCompiled = 10 * time.Minute
+	// maxOldCompiles is how many old versions compile at once. A node that has just started may need dozens, which would crowd out its loop.
+	maxOldCompiles = 2
+)
+
+// compileJob is the work of compiling one version, and what follows it on the loop.
+type compileJob struct{ work, done func() }
+
+// oldCompiles has the jobs for old versions take turns.
+type oldCompiles struct {
+	running int
+	waiting []compileJob
+}
 
 // compiledRules is one version of the rules. set is nil until it is compiled, and if it does not compile.
 type compiledRules struct {
@@ -98,11 +112,29 @@ func (e *Env) compile(version uint64) *compiledRules {
 			e.Log.Warn("stored rules are not read as they were written: put a corrected file", "version", version, "error", set.Lapses)
 		}
 	}
-	if e.Aside != nil {
-		e.Aside(work, done)
-	} else {
+	switch {
+	case e.Aside == nil:
 		work()
 		done()
+	case version == e.NewestRules(): // every new key waits for it
+		e.Aside(work, done)
+	default:
+		e.oldCompiles.waiting = append(e.oldCompiles.waiting, compileJob{work, done})
+		e.startOldCompile()
 	}
 	return c
+}
+
+func (e *Env) startOldCompile() {
+	q := &e.oldCompiles
+	if len(q.waiting) == 0 || q.running == maxOldCompiles {
+		return
+	}
+	job := q.waiting[0]
+	q.running, q.waiting = q.running+1, slices.Delete(q.waiting, 0, 1)
+	e.Aside(job.work, func() {
+		job.done()
+		q.running--
+		e.startOldCompile()
+	})
 }

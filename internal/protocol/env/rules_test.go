@@ -23,3 +23,30 @@ func TestOnlyRulesInUseStayCompiled(t *testing.T) {
 		t.Error("a forgotten version does not come back")
 	}
 }
+
+func TestOldVersionsCompileInTurnAndTheNewestAtOnce(t *testing.T) {
+	const versions = 30
+	var running []func()
+	e := &Env{View: &cluster.View{}, Compile: rules.Parse}
+	e.Aside = func(work, done func()) { running = append(running, func() { work(); done() }) }
+	for i := range versions {
+		e.View.AddRules(fmt.Appendf(nil, "entity: e%d\nrules: [{name: r, never: a}]\n", i+1))
+	}
+	for version := uint64(1); version <= versions; version++ {
+		if e.Rules(version) != nil || !e.Compiling(version) {
+			t.Fatalf("version %d is not on its way", version)
+		}
+	}
+	for ended := 0; len(running) > 0; ended++ {
+		if len(running) > maxOldCompiles+1 || ended > maxOldCompiles && e.Rules(versions) == nil {
+			t.Fatalf("after %d compiles, %d are running, and the newest is compiling: %v", ended, len(running), e.Compiling(versions))
+		}
+		running[0]()
+		running = running[1:]
+	}
+	for version := uint64(1); version <= versions; version++ {
+		if e.Rules(version).Entity(fmt.Sprint("e", version)) == nil {
+			t.Errorf("version %d was not compiled", version)
+		}
+	}
+}
