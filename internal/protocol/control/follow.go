@@ -266,6 +266,9 @@ func (c *Control) adopt(next *state.State, change state.Change) {
 	next.CountVotersBehind()
 	next.CountCrowdedZone()
 	c.noteMissed(old, next)
+	if len(next.Voters) < len(old.Voters) { // a restart would wait for the one that has gone
+		c.persist(true)
+	}
 	c.state, f.fetchWait = next, 0
 	f.remember(change)
 	c.noticeDeclaration()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/control"
 )
 
 func TestFoundingNeedsEverySeed(t *testing.T) {
@@ -302,5 +303,22 @@ func TestANodeStaysReplacedOnceItsReplacementHasBeen(t *testing.T) {
 		if !w.newest.HasReplaced(w.newest.Node(id)) {
 			t.Errorf("node %d is not replaced", id)
 		}
+	}
+}
+
+func TestTwoThatStayRestartAsSoonAsTheThirdHasLeft(t *testing.T) {
+	for seed := range uint64(12) {
+		w := running(t, seed, 3, 16)
+		w.run(5 * time.Second)
+		leaver := w.nodes[seed%3]
+		leaver.Leave()
+		var h control.Handover
+		w.until("the node has left", time.Minute, func() bool { h = leaver.Handover(); return h.Over })
+		if h.Err != nil || h.LastNodes {
+			t.Fatalf("seed %d: the handover is %+v", seed, h)
+		}
+		kill(w.nodes...)
+		start(slices.DeleteFunc(slices.Clone(w.nodes), func(m *machine) bool { return m == leaver })...)
+		w.until("the two have a leader", time.Minute, func() bool { return w.leader() != nil })
 	}
 }
