@@ -9,10 +9,12 @@ On real processes behind a real cut, 5,392 of 7,300 published verdicts were gone
 In the background the node offers them to the shard's leader, and it deletes them once that has committed what it lacked. A monitor that the leader has in another version, or not at all, gets `state_lost`.
 A verdict is logged again with its id, time and version of the rules, unless its instance has one, its rule is withdrawn or its monitor is past its retention. The same holds for machines that were really down and return late.
 
-**A first version missed two cases.** It looked only at resets. If both sides of a cut were recovered, a node dropped the tables of a shard that the winning side had kept whole, before its own report had that shard reset.
+**A first version had three faults.** It looked only at resets. If both sides of a cut were recovered, a node dropped the tables of a shard that the winning side had kept whole, before its own report had that shard reset.
 Tables from an epoch that the view gave up are now set aside too (`TestVerdictsOutliveARecoverOnBothSidesOfACut`). Four of 70 seeded runs had shown it, and 210 then held.
 It also left out the entries that were not applied yet, and a leader that is deposed answers its commits in flight without applying them. With senders on both sides through the healing, four of eight real runs lost 4 to 7 of about 27,000 acknowledged keys.
 The rest of the log is now applied first (`TestTheOtherSidesLastCommitIsHandedOver`), and six of six runs held. So the verdict of an event that was never acknowledged may be handed over too, and its key is marked like the others.
+And the leader read all of a key's verdicts for each offer. With 5,000 triggers under 100 rules, nodes were declared down 121 times, and the handover had not ended after two minutes.
+It now uses [what a home remembers](bug-reborn-key-freezes-home.md) of them, and takes 4.5 s with nobody down (`TestALongKeyIsHandedOverWithoutReadingItsVerdictsForEachOffer`).
 
 **Rejected on paper.** Keeping the member out of its shard until the handover is done needs no second place. But a shard that was recovered on one node needs that member in order to commit anything.
 Copying the verdicts elsewhere before the tables go would stop the node for as long as its whole store takes to read. The states can't be merged, since a state does not have its events.

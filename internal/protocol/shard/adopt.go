@@ -38,7 +38,7 @@ func (h *home) adopt(s *peerproto.Stray) (ok bool) {
 	if rec.Flags&peerproto.Reborn == 0 && !h.markStray(s.Key, &rec) {
 		return false
 	}
-	return h.adoptVerdicts(s.Key, s.Batches)
+	return len(s.Batches) == 0 || h.adoptVerdicts(s.Key, s.Batches)
 }
 
 // hasExpired reports whether a stray is past its retention, or may be an earlier version of a monitor that has ended and expired here.
@@ -66,10 +66,13 @@ func (h *home) markStray(key string, rec *replica.Record) (ok bool) {
 // adoptVerdicts logs the verdicts whose instances have none. They are listed as new, and show their own time and version of the rules.
 func (h *home) adoptVerdicts(key string, batches [][]byte) (ok bool) {
 	rec := h.replica.Latest(key)
-	given, keep := h.givenInstances(key, rec.LastVerdict), len(rec.State)
+	keep, given := len(rec.State), h.givenOf(key, rec.LastVerdict)
+	if given.unread != 0 {
+		return false
+	}
 	for _, batch := range batches {
 		stamp, _ := peerproto.StampOf(batch)
-		lacked := h.withoutWithdrawn(key, stamp.Rules, without(given, key, batch))
+		lacked := h.withoutWithdrawn(key, stamp.Rules, given.without(batch))
 		if len(lacked) == 0 {
 			continue
 		}
@@ -81,6 +84,7 @@ func (h *home) adoptVerdicts(key string, batches [][]byte) (ok bool) {
 		rec.Version, rec.Touched, rec.LastVerdict = h.env.NewVersion(), h.env.Now, h.replica.End()+1
 		e.Header = rec.Append(nil)
 		h.propose(&e)
+		given.catchUp(&h.replica, rec.LastVerdict)
 	}
 	return true
 }

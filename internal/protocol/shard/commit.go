@@ -2,7 +2,6 @@ package shard
 
 import (
 	"rove.example/rove/internal/model/cluster"
-	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
 )
@@ -113,24 +112,4 @@ func (h *home) write(c *peerproto.Commit, old *replica.Record, header replica.He
 	if len(e.Verdicts) > 0 {
 		h.log.Rush()
 	}
-}
-
-// givenInstances returns those that have a verdict in a monitor's batches, of which the newest is at an index.
-func (h *home) givenInstances(key string, last uint64) map[verdict.Instance]bool {
-	given := map[verdict.Instance]bool{}
-	for b := range h.replica.Chain(last) {
-		for v := range peerproto.Verdicts(key, b.Verdicts) {
-			given[v.Instance] = true
-		}
-	}
-	return given
-}
-
-func without(given map[verdict.Instance]bool, key string, verdicts []byte) (kept []byte) {
-	for v := range peerproto.Verdicts(key, verdicts) {
-		if !given[v.Instance] {
-			kept = verdict.AppendBinary(kept, &v)
-		}
-	}
-	return kept
 }

@@ -199,13 +199,18 @@ func (h *home) mayWrite(c *peerproto.Commit, old *replica.Record) bool {
 }
 
 // withoutRepeats returns a commit's verdicts but for those whose instances have one. Unless mayWrite has agreed, it may hold the node up.
-func (h *home) withoutRepeats(c *peerproto.Commit, old *replica.Record) (kept []byte) {
+func (h *home) withoutRepeats(c *peerproto.Commit, old *replica.Record) []byte {
 	if !mayRepeat(c, old) {
 		return c.Verdicts
 	}
 	g := h.givenOf(c.Key, old.LastVerdict)
 	g.read(&h.replica, math.MaxInt)
-	for v := range peerproto.Verdicts(c.Key, c.Verdicts) {
+	return g.without(c.Verdicts)
+}
+
+// without returns the verdicts whose instances have none.
+func (g *given) without(verdicts []byte) (kept []byte) {
+	for v := range peerproto.Verdicts(g.key, verdicts) {
 		if !g.has(&v.Instance) {
 			kept = verdict.AppendBinary(kept, &v)
 		}

@@ -221,3 +221,26 @@ func TestTheOtherSidesLastCommitIsHandedOver(t *testing.T) {
 		t.Errorf("the key is %+v (%v)", m, err)
 	}
 }
+
+func TestALongKeyIsHandedOverWithoutReadingItsVerdictsForEachOffer(t *testing.T) {
+	t.Parallel()
+	s := recoverAcrossACut(t)
+	for seq := range uint64(5000) {
+		s.ack(s.home, ev("k", "c", "s", seq+2))
+	}
+	given := s.verdictsAt(s.home)
+	s.rejoin(withoutOffers)
+	home, offered := s.homeNow(), 0
+	s.Net.Blocked, s.Net.Dropped = nil, func(_, _ *Node, message []byte) bool {
+		if message[0] == peerproto.KindStrays {
+			offered += len(message)
+		}
+		return false
+	}
+	before := home.disk.readBytes
+	s.Run(markWithin)
+	if read := home.disk.readBytes - before; read > 3*offered {
+		t.Errorf("the home read %d bytes for offers of %d", read, offered)
+	}
+	s.wantHandedOver(given)
+}
