@@ -39,7 +39,7 @@ type View struct {
 	// VotersBehind counts the voters that are not working, or are not known to have the group's log on their disks.
 	// It also counts those that the group lacks to make three.
 	VotersBehind int
-	// HangsOnAZone means that the cluster HasZones, and that the nodes that work are in too few of them, or too unevenly, to outlive each.
+	// HangsOnAZone means that the cluster has three zones, and that the nodes that work are in too few of them, or too unevenly, to outlive each.
 	HangsOnAZone bool
 }
 

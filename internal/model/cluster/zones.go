@@ -36,8 +36,16 @@ func (v *View) HasZones() bool {
 		slices.ContainsFunc(v.Nodes, func(n Node) bool { return n.Working() && n.Zone != "" })
 }
 
-// LacksZones reports whether so many zones are down that shards can't be spread over the others.
-func (v *View) LacksZones() bool { return v.HasZones() && v.Zones((*Node).Working) == nil }
+// LacksZones reports whether so many zones are down, or store nothing, that shards can't be spread over the others.
+func (v *View) LacksZones() bool {
+	named, holderNamesOne := map[string]bool{}, false
+	for i := range v.Nodes {
+		if n := &v.Nodes[i]; n.Working() && n.Zone != "" {
+			named[n.Zone], holderNamesOne = true, holderNamesOne || n.Holds
+		}
+	}
+	return (v.HasZones() || holderNamesOne && len(named) >= minZones) && v.Zones((*Node).Working) == nil
+}
 
 // ZoneIsDown reports whether a zone is named, and none of its holders works.
 func (v *View) ZoneIsDown(zone string) bool {

@@ -97,7 +97,7 @@ func (l *leader) retireNodes(next *state.State) {
 		if n.Working() || n.Voter || seats[n.ID] > 0 || former[n.ID] || l.now-l.peer(&n).since < forgetAfter {
 			return false
 		}
-		if n.State == cluster.Down && l.state.ZoneIsDown(n.Zone) && l.state.LacksZones() { // or else all would seem well
+		if n.State == cluster.Down && n.Holds && l.state.ZoneIsDown(n.Zone) && l.state.LacksZones() { // or else all would seem well
 			return false
 		}
 		delete(l.peers, n.ID)

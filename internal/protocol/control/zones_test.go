@@ -100,3 +100,18 @@ func TestAZoneIsMissedUntilAnotherTakesItsPlace(t *testing.T) {
 		t.Fatalf("with a new zone, the nodes are %+v", v.Nodes)
 	}
 }
+
+// A third zone that stores nothing keeps the control group alive, but each shard has most of its members in one of the others.
+func TestAThirdZoneWithoutShardsDoesNotSeemSafe(t *testing.T) {
+	w := zoned(t, 1, "ababab")
+	if w.newest.HangsOnAZone {
+		t.Fatal("two zones promise nothing, so nothing is wrong")
+	}
+	m := w.add()
+	m.zone, m.holds = "c", false
+	m.start()
+	w.run(time.Minute)
+	if !w.newest.HangsOnAZone {
+		t.Fatal("it seems that any zone may go")
+	}
+}

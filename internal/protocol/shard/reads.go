@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,6 +31,15 @@ type watcher struct {
 	until    time.Duration
 }
 
+// compare is the order of a home's watchers.
+func (w watcher) compare(other watcher) int {
+	return cmp.Or(cmp.Compare(w.node, other.node), cmp.Compare(w.id, other.id))
+}
+
+func (h *home) dropLapsedWatchers() {
+	h.watchers = slices.DeleteFunc(h.watchers, func(w watcher) bool { return w.until < h.env.Now })
+}
+
 // publish counts a commit's verdicts and sends them to the followers.
 func (h *home) publish(b replica.Batch) {
 	var outcomes verdict.Outcomes
@@ -53,7 +63,7 @@ func (h *home) publish(b replica.Batch) {
 	}
 	var room [512]byte
 	items := peerproto.AppendItem(room[:0], b.Index, b.Key, b.Verdicts)
-	h.watchers = slices.DeleteFunc(h.watchers, func(w watcher) bool { return w.until < h.env.Now })
+	h.dropLapsedWatchers()
 	for i := range h.watchers {
 		if w := &h.watchers[i]; w.outcomes&outcomes != 0 {
 			h.push(w, b.Index, items)
@@ -103,12 +113,8 @@ func (h *home) read(from cluster.NodeID, m *peerproto.Read) {
 		return
 	}
 	page := peerproto.Page{ID: m.ID, Shard: h.Shard, After: m.After, Through: m.After, History: h.history(), Answer: true}
-	upToDate := false
-	h.watchers = slices.DeleteFunc(h.watchers, func(w watcher) bool {
-		same := w.node == from && w.id == m.ID
-		upToDate = upToDate || same && w.sent <= m.After
-		return same || w.until < h.env.Now
-	})
+	place, watches := slices.BinarySearchFunc(h.watchers, watcher{node: from, id: m.ID}, watcher.compare)
+	upToDate := watches && h.watchers[place].sent <= m.After
 	shared, expiredAt := h.check(&m.Bookmark)
 	page.Gone = shared < m.After || expiredAt != 0
 	if !page.Gone {
@@ -118,9 +124,18 @@ func (h *home) read(from cluster.NodeID, m *peerproto.Read) {
 		h.fill(&page, m)
 	}
 	h.holdFor(m.ID, shared, page.More || page.Gone || len(page.Items) > 0) // the page may be lost or refused
-	if m.Follow && !page.More && !page.Gone {
+	renewed, follows := watcher{from, m.ID, m.Outcomes, page.Through, h.env.Now + watchLease}, m.Follow && !page.More && !page.Gone
+	switch {
+	case follows && watches:
+		h.watchers[place] = renewed
+	case follows:
+		h.watchers = slices.Insert(h.watchers, place, renewed)
+		h.dropLapsedWatchers()
+	case watches:
+		h.watchers = slices.Delete(h.watchers, place, place+1)
+	}
+	if follows {
 		h.shareWatcher(from)
-		h.watchers = append(h.watchers, watcher{from, m.ID, m.Outcomes, page.Through, h.env.Now + watchLease})
 	}
 	h.env.Out.Send(from, page.Append(h.env.Out.Scratch()))
 }

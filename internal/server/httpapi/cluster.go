@@ -133,7 +133,7 @@ func problem(standing *Standing, state *schema.Cluster) string {
 	add(len(down) > 0, "Down: %s.", strings.Join(down, ", "))
 	add(state.ShardsBehind() > 0, "%d of %d shards are not fully copied.", state.ShardsBehind(), state.Shards)
 	add(standing.View.VotersBehind > 0, "%d of %d voters are down, catching up or in the wrong zone.", state.VotersBehind, max(len(state.Voters), 3))
-	add(standing.View.HangsOnAZone, "The cluster would not outlive every zone: it needs nodes in three zones, and from five nodes on, two nodes in two of them.")
+	add(standing.View.HangsOnAZone, "The cluster would not outlive every zone: it needs nodes with shards in three zones, and from five nodes on, two nodes in two of them.")
 	return strings.Join(sentences, " ")
 }
 

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rove.example/rove/internal/model/clientproto"
@@ -66,6 +67,8 @@ type Server struct {
 	cancel  context.CancelFunc
 	closing sync.Mutex // orders spawn and Close
 	running sync.WaitGroup
+
+	followers atomic.Int64
 
 	ingest   *ingest.Server
 	seen     *seenTypes

@@ -28,7 +28,11 @@ const (
 	// maxFormBytes is room for any cursor.
 	maxFormBytes    = 256 << 10
 	listingAttempts = 3
+	// maxFollowers bounds a node's idle work, since each follower renews its place in every shard.
+	maxFollowers = 128
 )
+
+var errFollowers = refusal(schema.Busy, "this node already has %d followers of verdicts: use another node", maxFollowers)
 
 // verdictWriter is one answer to GET /v1/verdicts.
 type verdictWriter struct {
@@ -52,6 +56,12 @@ func (s *Server) getVerdicts(w http.ResponseWriter, r *http.Request) {
 	wanted, err := selection(r.Form)
 	if err == nil && wanted.Follow && !mayLast(r) {
 		err = errCrowded
+	}
+	if err == nil && wanted.Follow {
+		defer s.followers.Add(-1)
+		if s.followers.Add(1) > maxFollowers {
+			err = errFollowers
+		}
 	}
 	if err != nil {
 		s.refuse(w, r, err)
