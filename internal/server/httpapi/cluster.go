@@ -38,7 +38,6 @@ func (s *Server) getReady(*http.Request) (any, error) {
 	return map[string]bool{"ready": true}, nil
 }
 
-// getCluster says that no shard is under-replicated only if it can know: with a view, and a leader to keep that fresh.
 func (s *Server) getCluster(*http.Request) (any, error) {
 	standing := s.backend.Standing()
 	if standing.View == nil {
@@ -46,9 +45,6 @@ func (s *Server) getCluster(*http.Request) (any, error) {
 	}
 	state := describeCluster(standing)
 	state.Version, state.RetainMS = s.options.Version, s.retention(standing.View).Milliseconds()
-	if standing.Leader == 0 {
-		state.UnderReplicated = state.Shards + state.VotersBehind
-	}
 	return state, nil
 }
 
@@ -64,6 +60,7 @@ func (s *Server) postStopMarking(c *change) (any, error) {
 	return c.command("an operator stopped the marking of new keys", s.backend.StopMarking)
 }
 
+// describeCluster says that no shard is under-replicated only if it can know, which takes a leader to keep the view fresh.
 func describeCluster(standing *Standing) schema.Cluster {
 	view := standing.View
 	state := schema.Cluster{
@@ -102,6 +99,9 @@ func describeCluster(standing *Standing) schema.Cluster {
 		}
 	}
 	state.Problem = problem(standing, &state)
+	if standing.Leader == 0 {
+		state.UnderReplicated = state.Shards + state.VotersBehind
+	}
 	return state
 }
 

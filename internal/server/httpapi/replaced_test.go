@@ -35,3 +35,9 @@ func TestWhatTroublesAWorkingNodeIsAProblem(t *testing.T) {
 	h.change(func(s *Standing) { s.Why = "a second cluster runs" })
 	h.contains(h.get("/v1/cluster", 200), "This node works, but a second cluster runs.")
 }
+
+func TestWithNoLeaderTheMetricCountsAllShardsAsUnderReplicated(t *testing.T) {
+	h := start(t)
+	h.change(func(s *Standing) { s.Leader = 0 })
+	h.contains(h.get("/metrics", 200), "\nrove_shards_under_replicated 1\n")
+}
