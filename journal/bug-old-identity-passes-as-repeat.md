@@ -23,3 +23,4 @@ and `TestAnOldRepeatFetchesDigestsAndNoValues` each failed without their part.
 
 **Rerun.** Five real nodes took 10,000 events for each of 20 keys. Two lost their disks in turn, and all were then killed and started. All 200,000 repeats were acknowledged with no mark, in 5.1 s against 4.0 s before.
 A reused identity on each key then got 409 and the mark in 20 of 20, against none before.
+In two more runs, upgraded from each release, ten writers sent 680,000 events and many old repeats through 93 single faults, 47 of them lost disks. No key was marked, and all 102 reused identities then got 409.
