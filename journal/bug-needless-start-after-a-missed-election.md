@@ -8,6 +8,8 @@
 
 The node now has time to save the newer state, and a new process took its clock's term from that state. So a time that had leapt could have passed for the leader's. The clock's own term is now saved too.
 
+Seed 2298 then showed another cause. A leader was paused as it started, did not count that time, and gave the cluster its own before it had heard anyone. It now listens for 200 ms after such a gap (`TestALeaderThatIsPausedAsItStartsTakesTheOthersTime`).
+
 **Failed attempts.** A working node that simply ignores starting ones fetches their state, so it can be elected with a time that has leapt. Ignoring them only while its log is too old to be elected did not mend the plain case.
 
 **Cost.** A survivor that wins an election makes the others hold a second one. The saved state has one more field.

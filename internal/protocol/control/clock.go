@@ -35,11 +35,12 @@ const (
 )
 
 type clock struct {
-	read       time.Duration // the latest process time
-	doubtUntil time.Duration
-	guided     bool // it has heard a working node
-	askTimer   timer
-	lateTimer  timer
+	read        time.Duration // the latest process time
+	doubtUntil  time.Duration
+	listenUntil time.Duration // for their word, after a gap in a process that is starting
+	guided      bool          // it has heard a working node
+	askTimer    timer
+	lateTimer   timer
 	// term is that of the last leader whose time this is. A clock that has missed a term may have run through an outage that the cluster did not count.
 	term uint64
 	// disputedIn is the latest term that has shown a working process a much earlier time. Its own is in question until it agrees with a clock of that term.
@@ -78,6 +79,7 @@ func (c *Control) ReadClock(now time.Duration) {
 	case gap <= maxStep:
 	case c.view == nil:
 		c.offset -= gap // if that time has passed, the others will say so
+		k.listenUntil = now + 2*beat
 	default:
 		k.doubtUntil = now + maxDoubt
 	}
@@ -184,5 +186,5 @@ func (l *leader) awaitsClocks() bool {
 			}
 		}
 	}
-	return l.DoubtsTime()
+	return l.DoubtsTime() || l.now < l.clock.listenUntil
 }

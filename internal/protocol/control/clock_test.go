@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -57,6 +58,35 @@ func TestASurvivorThatIsElectedGivesTheClusterNoTime(t *testing.T) {
 		w.settle()
 		if gain := w.leader().clock - before - (w.now - since); gain > 100*ms {
 			t.Errorf("seed %d: cluster time has gained %v", seed, gain)
+		}
+	}
+}
+
+// It does not count its pause. If it gave the cluster its time before the others had spoken, they would be ahead of it.
+func TestALeaderThatIsPausedAsItStartsTakesTheOthersTime(t *testing.T) {
+	for seed := range uint64(8) {
+		w := running(t, seed, 3, 16)
+		w.delay = 20 * ms
+		before, since := w.leader().clock, w.now
+		start(w.nodes...)
+		var elected *machine
+		for elected == nil && w.now < since+5*time.Second {
+			w.run(ms / 10)
+			if i := slices.IndexFunc(w.nodes, func(m *machine) bool { return m.Leader() != 0 }); i >= 0 {
+				elected = w.nodes[i]
+			}
+		}
+		for _, m := range w.nodes {
+			m.SetDiskStalled(m != elected) // so none stands in its place
+		}
+		elected.paused = true
+		w.run(1500 * ms)
+		for _, m := range w.nodes {
+			m.resume()
+		}
+		w.settle()
+		if lost := w.now - since - (w.leader().clock - before); lost > 500*ms {
+			t.Errorf("seed %d: cluster time has lost %v", seed, lost)
 		}
 	}
 }
