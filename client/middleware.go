@@ -16,15 +16,21 @@ type servedKey struct{}
 func (c *Client) Middleware(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		received := c.receive(r.Header.Values(HeaderName)...)
-		ctx := importToken(context.WithValue(r.Context(), servedKey{}, true), received)
-		stamped := newResponseWriter(w, &reply{client: c, flow: flowOf(ctx), request: r, received: received,
-			copiedBlindly: takeCallHost(r), encodedOutside: w.Header().Get("Content-Encoding") != ""})
+		answer := &reply{client: c, request: r, received: received,
+			copiedBlindly: takeCallHost(r), encodedOutside: w.Header().Get("Content-Encoding") != ""}
+		ctx, stamped := r.Context(), newResponseWriter(w, answer)
+		if answer.takesLength() {
+			ctx, stamped.afterwork = newAfterwork(ctx)
+		}
+		ctx = importToken(context.WithValue(ctx, servedKey{}, true), received)
+		answer.flow = flowOf(ctx)
 		if r.Context().Value(servedKey{}) == nil { // or else the outer middleware's flow follows this one
 			stamped.timeout = guardTimeout(w, stamped.reply)
 		}
 		inner, returned := r.WithContext(ctx), false
 		defer func() { // also after a panic, which an outer layer may answer
 			copyBack(r, inner)
+			stamped.afterwork.end()
 			stamped.timeout.end()
 			stamped.finish(returned)
 		}()

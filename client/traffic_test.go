@@ -107,7 +107,7 @@ func TestAnAnswerArrivesWhileItsHandlerGoesOn(t *testing.T) {
 			ctx, cancel := context.WithTimeout(client.Fork(t.Context()), patience)
 			defer cancel()
 			origin := h.service(func(s served) { write(s, 1) })
-			response := h.get(ctx, h.service(func(s served) { c.answer(s, origin); s.wait() }))
+			response := h.get(ctx, h.service(func(s served) { c.answer(s, origin); <-t.Context().Done() }))
 			if _, err := io.ReadFull(response.Body, make([]byte, c.size)); err != nil || ctx.Err() != nil {
 				t.Error(err, ctx.Err())
 			}

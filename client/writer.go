@@ -29,9 +29,10 @@ const (
 
 // responseWriter holds the start of a response back, and has the token added just before the header leaves.
 type responseWriter struct {
-	inner   http.ResponseWriter
-	reply   *reply
-	timeout *timeoutGuard
+	inner     http.ResponseWriter
+	reply     *reply
+	timeout   *timeoutGuard
+	afterwork *afterwork
 
 	finished atomic.Bool // the handler has ended, and an outer layer may go on with this writer
 	hijacked atomic.Bool // before the header left
@@ -153,6 +154,9 @@ func (w *responseWriter) Write(b []byte) (int, error) {
 		return 0, http.ErrContentLength
 	}
 	n, err := w.inner.Write(b)
+	if err == nil && w.moved && w.whole() {
+		w.afterwork.begin()
+	}
 	if err == nil && w.flushOwed {
 		err = w.payFlush()
 	}

@@ -52,6 +52,8 @@ export class Reply {
   readonly #encodedOutside: boolean;
   /** The length that was moved to make room for a trailer, or 0. */
   #moved = 0;
+  /** The encoding that it counts, and what the socket had taken before the response. */
+  #movedFrom = { encoding: "", bytes: 0 };
   /** The handler has called end. */
   #ending = false;
   /** The writes that wait for the header. */
@@ -176,8 +178,24 @@ export class Reply {
   #endLater(): void {
     if (this.#moved && this.#written >= this.#moved && !this.#ending) {
       clearTimeout(this.#timer);
-      this.#timer = setTimeout(() => this.response.end(), HELD_DOCUMENT_MS);
+      this.#timer = setTimeout(() => this.#endOnTheWire(), HELD_DOCUMENT_MS);
     }
+  }
+
+  /** Writes the last chunk, unless an outer layer may hold more. The response stays open for the handler to end. */
+  #endOnTheWire(): void {
+    const { response } = this;
+    const { socket, chunkedEncoding, writableCorked } = response;
+    if (!socket?.writable || !chunkedEncoding || writableCorked || this.#written !== this.#moved) return;
+    if (this.#encoding !== this.#movedFrom.encoding || socket.bytesWritten - this.#movedFrom.bytes < this.#moved)
+      return;
+    response.chunkedEncoding = false;
+    const fields = this.#ownTrailers([]).map(([name, value]) => `${name}: ${value}\r\n`);
+    socket.write(`0\r\n${fields.join("")}\r\n`);
+  }
+
+  get #encoding(): string {
+    return String(this.response.getHeader("content-encoding") ?? "");
   }
 
   /** A stream waits for this turn of the event loop, as it would in Node. So does a write whose callback is awaited. */
@@ -235,7 +253,8 @@ export class Reply {
     if (!asked || !this.#outermost || request.httpVersion !== "1.1" || this.#length() === 0 || this.#isWhole()) return;
     if (this.#copiedBlindly || this.#encodedOutside) return;
     this.#moved = this.#length();
-    response.setHeader(LENGTH_HEADER, `${LENGTH_PREFIX}${this.#moved};${response.getHeader("content-encoding") ?? ""}`);
+    this.#movedFrom = { encoding: this.#encoding, bytes: request.socket.bytesWritten };
+    response.setHeader(LENGTH_HEADER, `${LENGTH_PREFIX}${this.#moved};${this.#encoding}`);
     response.removeHeader("content-length");
   }
 
@@ -251,16 +270,19 @@ export class Reply {
     return this.#bypassed && !values(STREAM_HEADER).includes("end") ? token.join(Token.lost) : token;
   }
 
-  /** Keeps the handler's own trailers, and adds what the header lacked. */
-  #addTrailer(): void {
+  /** The fields that bring what the header lacked. */
+  #ownTrailers(others: [string, string][]): [string, string][] {
     const { rove } = this;
+    const late = flows.run(this.flow, () => rove.past()).since(this.#sent!);
+    const text = rove.replyTrailer(this.#copiedTrailer().join(late), this.#caller, sizeOf(others));
+    const end: [string, string] = [STREAM_HEADER, "end"];
+    return text ? [[HEADER, text], end] : [end];
+  }
+
+  /** Keeps the handler's own trailers, and adds rove's. */
+  #addTrailer(): void {
     const trailers = this.#givenTrailers.filter(([name]) => !OWN_FIELDS.includes(name.toLowerCase()));
-    if (this.#open) {
-      const late = flows.run(this.flow, () => rove.past()).since(this.#sent!);
-      const text = rove.replyTrailer(this.#copiedTrailer().join(late), this.#caller, sizeOf(trailers));
-      if (text) trailers.push([HEADER, text]);
-      trailers.push([STREAM_HEADER, "end"]);
-    }
+    if (this.#open) trailers.push(...this.#ownTrailers(trailers));
     const given = this.#trailers;
     this.response.addTrailers(Array.isArray(given) ? trailers : Object.fromEntries(trailers));
     this.#trailers = given; // the header may still need its token

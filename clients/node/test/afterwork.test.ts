@@ -1,0 +1,50 @@
+import assert from "node:assert/strict";
+import { EventEmitter, once } from "node:events";
+import { Readable } from "node:stream";
+import { pipeline } from "node:stream/promises";
+import { test } from "node:test";
+import { setImmediate as turn } from "node:timers/promises";
+import { fork } from "../src/index.js";
+import { serve } from "./fake.js";
+import { Hops } from "./hops.js";
+
+const HUGE = 2 << 20;
+
+test("a pipeline ends well although its caller had the whole body sooner", { timeout: 30_000 }, async (t) => {
+  const hops = await Hops.start(t);
+  const signals = new EventEmitter();
+  const url = await hops.service(({ response, pay }) => {
+    async function* source(): AsyncGenerator<Buffer> {
+      yield Buffer.alloc(HUGE);
+      await turn();
+      pay();
+      yield Buffer.alloc(HUGE);
+      await once(signals, "read");
+    }
+    response.setHeader("content-length", 2 * HUGE);
+    pipeline(Readable.from(source()), response).then(
+      () => signals.emit("piped"),
+      (error: Error) => signals.emit("piped", error),
+    );
+  });
+  const piped = once(signals, "piped");
+  await fork(async () => {
+    assert.equal((await (await hops.call(url)).arrayBuffer()).byteLength, 2 * HUGE);
+    assert.equal(await hops.release(), "paid");
+  });
+  signals.emit("read");
+  assert.deepEqual(await piped, []);
+});
+
+test("a caller stops waiting for the trailer after a moved length", { timeout: 30_000 }, async (t) => {
+  const hops = await Hops.start(t);
+  const url = await serve(t, (_request, response) => {
+    response.writeHead(200, { "rove-stream": "open", "keep-alive": "rove-length=4;" }).write("paid");
+  });
+  await fork(async () => {
+    const response = await hops.call(`${url}/label`);
+    assert.equal(response.clone().url, `${url}/label`);
+    assert.equal(await response.text(), "paid");
+    assert.equal(await hops.release(), "missing");
+  });
+});
