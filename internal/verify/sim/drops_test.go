@@ -10,6 +10,7 @@ import (
 	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
+	"rove.example/rove/internal/verify/known"
 )
 
 func TestSuspicionBlocksNoJudging(t *testing.T) {
@@ -79,6 +80,8 @@ func TestALookupMarksAnExpiredKeyThatHasADrop(t *testing.T) {
 	s.wantVerdicts("k * inconclusive expired")
 }
 
+const keysInAReport = 5000
+
 // overflowEverywhere has a client at each node report a filter of new keys whenever its last has been answered. It counts the failures.
 func (s *stage) overflowEverywhere() (stored, failed *int) {
 	stored, failed = new(int), new(int)
@@ -86,7 +89,7 @@ func (s *stage) overflowEverywhere() (stored, failed *int) {
 	var report func(n *Node)
 	report = func(n *Node) {
 		var dropped []string
-		for range 5000 {
+		for range keysInAReport {
 			keys++
 			dropped = append(dropped, fmt.Sprint("dropped-", keys))
 		}
@@ -143,4 +146,22 @@ func TestALargeChangeIsNotRepeatedToALateNode(t *testing.T) {
 	}
 	s.Net.Blocked = nil
 	s.await(3*time.Second, "the late node has the filter", func() bool { return len(late.Core.View().Drops) > 0 })
+}
+
+// A report is merged with the earlier ones, and the whole result is sent twice to each voter.
+func TestALastingOverflowCostsLittleMoreThanItsReports(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 1)
+	stored, _ := s.overflowEverywhere()
+	s.await(time.Minute, "the filters are large", func() bool { return s.View().DropBytes() > dropfilter.Size })
+	leader := s.Node(s.home.Core.Control().Leader())
+	sentBefore, storedBefore := leader.ControlBytes, *stored
+	s.Run(5 * time.Second)
+	const bytesForAKey = 12
+	reported := uint64((*stored - storedBefore) * keysInAReport * bytesForAKey)
+	var waste error
+	if each := (leader.ControlBytes - sentBefore) / uint64(len(s.Nodes)-1); each > 4*reported {
+		waste = fmt.Errorf("each node was sent %d bytes for reports of %d", each, reported)
+	}
+	known.Bug(t, waste)
 }

@@ -2,11 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/verify/known"
 )
 
 // hopAll sends an event of each of many keys at once, and requires that all are acknowledged in time.
@@ -157,4 +159,33 @@ func TestSuccessorKeepsAHugeKeyWhileItsRoleIsTakenBack(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Each key's first hop after the crash sends its whole state to every acceptor, though one would do. The times here are simulated.
+func TestACrashLeavesRoomForTheHopsOfLargeKeys(t *testing.T) {
+	t.Parallel()
+	const keys, each, gap = 2000, 1000, 7 * ms
+	s := slowStage(t, 5, 5)
+	s.hopAll(keys, 1, 10_000, time.Minute)
+	hosts := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { return n == s.witness })
+	s.ByteTime = time.Microsecond
+	longestWait := func(first int, gap time.Duration) (longest time.Duration) {
+		acked := 0
+		for i := range each {
+			began := s.Now
+			s.Send(hosts[i%3], sized(fmt.Sprint("k", first+i), 2, 10), func(request.Result) { acked, longest = acked+1, max(longest, s.Now-began) })
+			s.Run(gap)
+		}
+		s.await(time.Minute, "every hop is done", func() bool { return acked == each })
+		return longest
+	}
+	if calm := longestWait(0, gap*3/4); calm > time.Second {
+		t.Fatalf("with no crash, a third more load than this waited %v", calm)
+	}
+	hosts[3].Kill()
+	var late error
+	if longest := longestWait(each, gap); longest > time.Second {
+		late = fmt.Errorf("after the crash a hop waited %v", longest)
+	}
+	known.Bug(t, late)
 }
