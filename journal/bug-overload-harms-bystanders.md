@@ -1,6 +1,6 @@
 # Overload's bystanders
 
-Recorded by the project (R22, R41 and R52). Nothing was changed for them.
+Recorded by the project (R22, R41 and R52).
 
 ## A light sender gets no `inconclusive`
 
@@ -15,18 +15,47 @@ A light client sent 320 pairs under `within: 5s`, and a small post went out ever
 
 The wait covers both events of a pair, and that client shared two cores with the flood's. `TestCrowdedKeyMovesInAnOverloadedCluster` passes.
 
-**The last column is not explained.** The first two floods used the keys of the measurement again, and a profile had a quarter of its time in reads of cold monitors. The third had new keys, and still ran at 37% of a capacity
-that was measured on an empty store. We did not separate the store's growth from the work that drop filters cause.
+## Throughput falls in a long overflow
 
-## A steady sender waits over 150 ms
+We ran that flood again, and read the rate every 5 s. It holds until the clients' notices are full and they begin to send drop filters, and falls from then on. Profiles and logs showed four causes.
 
-**This is still open.** In `TestSteadySendersGoAheadOfAFlood` it goes ahead of the queue, but its commit takes as long as any other, and the limiter lets commits take about 200 ms. We shortened that target.
+- Every filter was a change of the control group's state, and each voter saves all filters with each change.
+- Such a change has 2 MiB. Raft and fetches sent it again every 50 to 100 ms to a node that was late with it, ahead of all other frames. Leaders of the control group were replaced, and nodes declared down.
+- Every filter began another walk over all monitors.
+- The flood's keys never end, and the store gets slower as it grows. With no drops at all, a closed loop went from 180,000 events/s to 110,000 at a million monitors, and to 15,000 in a compaction at 1.8 million.
+  So a capacity that is measured on an empty store is the wrong yardstick.
+
+**Fix.** The leader takes filters in at most once a second, once they have a megabyte. No message of over 256 KiB is repeated to a node sooner than its size warrants. Walks rest up to 32 times as long as they took.
+A node that is short of CPU [is given time](bug-late-marks-on-a-starved-cluster.md).
+
+**Failed attempt.** A rest in proportion to one shard's walk did nothing, since each of those is short, and a node has hundreds.
+
+**Cost.** A filter is stored up to a second later. While filters keep coming, an idle key's mark comes up to a minute later. An event or a lookup still gets it at once.
+
+**Tests.** Without the fixes, `TestClientsThatOverflowShareChangesOfTheView` had 190 changes in 5 s, and `TestALargeChangeIsNotRepeatedToALateNode` 17 sendings in 0.9 s. `TestWalksForEndlessFiltersTakeLittleOfANode` has the rests.
+
+**Rerun.** Five nodes on two cores were offered 450,000 events/s for 60 s, one run each on a busy machine. In the last 35 s they acknowledged 19,000 a second before the fixes, and 34,000 after, with no change of leader and no node down.
+
+**The rest is open.** A store of that size carries over 100,000 with no drops. The last profile has no one cause: walks, timers of suspected keys, the control group and the collector take 8 to 12% each.
+One part that can be counted is that the merged filter travels, twice, and not the report. `TestALastingOverflowCostsLittleMoreThanItsReports` is expected to fail.
+
+## A steady sender waited over 150 ms
+
+**Cause.** In `TestSteadySendersGoAheadOfAFlood` it goes ahead of the queue, but its commit takes as long as any other, and the limiter let commits take about 200 ms.
+
+**Failed attempt.** We first shortened that target for all.
 
 | `targetScale`, `longTarget` | median and longest wait | a flood at a round trip of 150 ms |
 |---|---|---|
-| 6 s, 200 ms, as now | 140, 296 ms | 713 events/s |
+| 6 s, 200 ms | 140, 296 ms | 713 events/s |
 | 3 s, 100 ms | 85, 161 ms | not run |
 | 2 s, 70 ms | 63, 108 ms | 148 events/s |
 
 These are simulated, with one seed. The last row meets the aim, and the other tests of overload pass with it. But a host takes distance for a queue, so a distant cluster would carry a fifth as much, and we left it out.
-A target that follows the commit time of a calm cluster might do both.
+
+**Fix.** The target follows the slowest commit of a host's recent calm rounds. Where three times that is under 200 ms it shrinks in proportion, to a third at most.
+A host that has seen no calm, or has any distant or slow shard, keeps the old target. Following the quickest commit met the aim too, but would have cut the limit of a host with both near and distant shards.
+
+**Cost.** Five real nodes on one core, at full speed after a calm start, acknowledged 5% and 13% less in two pairs of runs of 20 s side by side.
+
+**Test.** The test's longest wait is now 107 to 109 ms on three seeds, and its limit is 150 ms again. It was over 200 ms without the fix.
