@@ -1,7 +1,7 @@
 # Hundreds of clients can keep a shard down
 
 Recorded by the project, as the likely cause of acknowledgements that stalled for 20 s on 400 machines (R21, and perhaps R42). [Crowds of waiting hosts](crowds-of-waiting-hosts.md) has the history.
-There were two causes. All figures are from the simulator, with 420 slow nodes and 400 clients. No real cluster of that size was run.
+There were two causes. But for one rerun, all figures are from the simulator, with 420 slow nodes and 400 clients. No real cluster of that size was run.
 
 ## The control group never kept a leader
 
@@ -40,6 +40,8 @@ So telling a leader that is behind from one that is gone stops most changes of l
 **Fix.** A host keeps its clients while their shard fails over. For 5 s after a shard's epoch has changed, each stream whose events wait for it gets the empty frame of answers that an overloaded node sends.
 Both libraries of `160ee38` already stay for that. It is sent only among more than 32 nodes, and only while the host hears its neighbour in the ring, so a host that is cut off still falls silent.
 Seeds 1 to 9 now recover in 0.4 to 2.2 s. A simulated client that never leaves its node took 0.4 to 2.2 s too, so no more is to be had this way.
+
+**Rerun.** Among 36 real nodes, both holders of the only shard were paused for 3 s. Twenty Go clients opened 139 new streams before the fix, and 20 after it.
 
 **Cost.** If a host loses only its link to such a shard's leader, its clients wait for the detour or for the 3.5 s of a try, where they used to leave after 1 s.
 

@@ -42,5 +42,13 @@ Answers with states have a new kind of item, within format 3.
 **Tests.** Without the fixes, `TestMarksDoNotWaitForAPassOverEndedMonitors` read 18,585 entries for one live monitor, and `TestANodeThatIsOnlyLateIsNotDeclaredDownAgainAndAgain` had 45 deaths.
 `TestLateLeadersAreNotReplacedAgainAndAgain` and `TestTheSearchForLostStatesKeepsItsShareOfLongIterations` have the rest. `TestAStateInALogIsFoundBehindManyLostOnes` shows that the shorter passes miss nothing.
 
-**Rerun.** With 4 loops a core, 2,559 of about 26,500 marks had come after 107 s before the fixes, and the longest acknowledgement took 76 s. After them all had come by 64 s, which is 20 s after the last fault.
-That is still more than 27 s. A node with too little CPU for its marks is late in proportion, as the promises say.
+**Rerun.** About 26,500 marks were owed. Each row is one run on a busy machine. In these, a restart that fell on the witness went to an emptied holder.
+
+| loops a core | | marks by 27 s | the last mark | longest acknowledgement |
+|---|---|---|---|---|
+| 4 | before | none | a tenth had come after 107 s | 76 s |
+| 4 | after | 24,674 | 28.6 s | 20 s |
+| 14 | after | 1,353 | 102 s, and all but one by 87 s | 75 s |
+
+**So 27 s are still missed.** A node with too little CPU for its marks is late in proportion, as the promises say. With 14 loops, and the witness restarted too, the code before gave no mark in 145 s.
+That case was not run with the final code. A start checks all tables, which takes 2 s of CPU here, and so 30 to 40 s at that load. In the last row the reader of old verdicts later took a third of the witness's time, and posts waited again.

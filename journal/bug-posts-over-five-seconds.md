@@ -17,3 +17,18 @@ The first runs can't be repeated, so it is an inference that this was their caus
 **Test.** In `TestTimeInTheSocketCountsTowardsAnAnswer` a post that had waited got all 4.4 s again without the fix.
 
 **Rerun.** Five real nodes were paused, a post was sent, and only its node was woken 2.5 or 4 s later. The 503 came after 6.0 and 7.5 s, in the express lane and outside it. All four now come after 4.4 s.
+
+## Retry storms on saturated cores
+
+A tester's recorder saw late answers in 4 of 90 runs, at a load of about 100. We ran two of those plans again with ten busy loops on each core, and had the recorder ask the kernel when each post left and its answer came.
+
+| plan | the recorder | late by its own clock | longest on the wire |
+|---|---|---|---|
+| power cuts | starved with the nodes | 892 | 4.1 s |
+| pauses of all nodes | starved with the nodes | 12,367, of which it gave 7,980 up unread | 4.5 s |
+| power cuts | on cores of its own | 13 | 4.5 s |
+| pauses of all nodes | on cores of its own | 5,736 | **7.7 s** |
+
+So most of what was seen was the recorder, which read its answers up to 4 s late. The last row is real, and **it is open.** All 5,709 posts that were late on the wire were sent within 7 s after a pause of their node, nearly all on new connections.
+We infer that they stood behind the thousands that had come during the pause, each of which the node still accepts, parses and takes in. It could refuse those unparsed, and queue fewer connections. There was no time to try either.
+`TestAPostWhoseTimeIsOverCostsTheCoreNothing` is expected to fail. It shows that wasted work, and not the lateness itself.
