@@ -8,6 +8,10 @@
 
 **Fix.** Only a consumer, or a producer's child, is surely not awaited. Any other child in another process needs `--calls`. A trace that has a flaw does not ask for it, since nothing of it is judged.
 
-**Cost.** Files with such spans are refused until they get `--calls`.
+**A first version refused too much.** A tester of the fix found that Zipkin's sample from Yelp, which both releases read, now needed the flag. It names one process's spans after two services.
+So a file is refused only if the parent is a client, the child is a server, or neither has a kind. Otherwise it is read, and what follows the parent's end is `inconclusive` (`TestAChildElsewhereThatNoKindCallsLeavesOnlyItsParentsEndOpen`).
+Leaving that end unordered, as the releases did, would bring the false violation back.
+
+**Cost.** Files with such spans are refused, or have such marks, until they get `--calls`.
 
 **Test.** `TestACallThroughSpansOfOtherKindsNeedsToBeTold` failed without the fix. In the tester's script all three shapes are refused with no flag, and satisfied with `--calls sync`.

@@ -9,6 +9,9 @@
 **Fix** (`replay/span_answers.go`). A failed client follows its server if both record the same refusal, in HTTP or gRPC. If the server records no status or another, or there are several servers,
 what follows the client's end is `inconclusive`. A client that failed with no refusal still follows nothing.
 
+A tester of the fix got the same false violation where both ends recorded `UNAVAILABLE`, and with the tags of Brave, Envoy, Connect and Micrometer. Those tags are now read.
+`UNAVAILABLE` at both ends may also be a broken connection, so it is `inconclusive` unless `--awaited` is given. A refusal under any other tag still counts as none.
+
 **Cost.** Such a file gives other events than before, so sending it again to the same entity gives conflicts.
 
 **Tests.** `TestACallThatIsRefusedFollowsItsServer`, `TestATablesRefusedCallFollowsItsServer` and `TestACallWithTwoServersMayFollowEither` failed without the fix. The tester's script now holds.

@@ -12,7 +12,7 @@ type answer uint8
 
 const (
 	answered answer = iota
-	// perhapsAnswered is for a call that got some answer, when this server records none to compare it with.
+	// perhapsAnswered is for a call that got some answer, when this server's record can't show that it was its own.
 	perhapsAnswered
 	// otherwiseAnswered is for one whose answer may as well have come from a proxy or another attempt.
 	otherwiseAnswered
@@ -24,6 +24,8 @@ const (
 func answerTo(caller, callee *spanNode) answer {
 	got, given := caller.response(), callee.response()
 	switch {
+	case caller.failed && got == "UNAVAILABLE" && given == got: // the server's own refusal, or else a broken connection
+		return perhapsAnswered
 	case caller.failed && !isRefusal(got):
 		return gaveUp
 	case caller.kind == kindClient && len(caller.servers()) > 1:
@@ -42,14 +44,19 @@ var grpcCodes = strings.Fields(`OK CANCELLED UNKNOWN INVALID_ARGUMENT DEADLINE_E
 
 // response returns the name of the span's gRPC status, or the number of its HTTP status, or "".
 func (s *span) response() string {
-	grpc := cmp.Or(s.attrs.text("rpc.grpc.status_code"), s.attrs.text("rpc.response.status_code"))
+	a := s.attrs
+	grpc := strings.ToUpper(cmp.Or(a.text("rpc.grpc.status_code"), a.text("rpc.response.status_code"), a.text("grpc.status_code"), a.text("rpc.connect_rpc.error_code")))
 	if code, err := strconv.Atoi(grpc); err == nil && code >= 0 && code < len(grpcCodes) {
 		return grpcCodes[code]
 	}
 	if slices.Contains(grpcCodes, grpc) {
 		return grpc
 	}
-	if code := cmp.Or(httpStatus(s.attrs.text("http.response.status_code")), httpStatus(s.attrs.text("http.status_code")), s.statusColumn); code > 0 {
+	code := cmp.Or(httpStatus(a.text("http.response.status_code")), httpStatus(a.text("http.status_code")), s.statusColumn)
+	if code == 0 && a.text("outcome") != "" { // as Micrometer writes them
+		code = httpStatus(a.text("status"))
+	}
+	if code > 0 {
 		return strconv.Itoa(code)
 	}
 	return ""

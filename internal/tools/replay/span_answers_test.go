@@ -49,6 +49,13 @@ func TestACallThatIsRefusedFollowsItsServer(t *testing.T) {
 		{http + "409", http + "409", 50, false, shipsAfterPaying},
 		{"http.status_code=500", http + "500", 50, false, shipsAfterPaying},
 		{grpc + "5", "rpc.response.status_code=NOT_FOUND", 50, false, shipsAfterPaying},
+		{grpc + "14", grpc + "14", 50, false, ""},
+		{grpc + "14", grpc + "14", 50, true, shipsAfterPaying},
+		{"grpc.status_code=NOT_FOUND", "grpc.status_code=5", 50, false, shipsAfterPaying},
+		{"rpc.connect_rpc.error_code=not_found", "rpc.connect_rpc.error_code=not_found", 50, false, shipsAfterPaying},
+		{"outcome=CLIENT_ERROR status=409", "outcome=CLIENT_ERROR status=409", 50, false, shipsAfterPaying},
+		{"status=409", "status=409", 50, false, unordered},
+		{grpc + "14", grpc + "0", 50, false, unordered},
 		{http + "404", "", 50, false, ""},
 		{http + "404", "", 50, true, shipsAfterPaying},
 		{http + "502", http + "200", 50, true, ""},
@@ -96,5 +103,19 @@ func TestACallThroughSpansOfOtherKindsNeedsToBeTold(t *testing.T) {
 				checkOrder(t, events, claim)
 			}
 		})
+	}
+}
+
+// Some programs name one process's spans after several services, as in Zipkin's sample from Yelp.
+func TestAChildElsewhereThatNoKindCallsLeavesOnlyItsParentsEndOpen(t *testing.T) {
+	for _, kind := range []string{"CLIENT", "INTERNAL"} {
+		log := checkout("INTERNAL", "") + tagged(testSpan{"pay", "call", "shop-db", kind, 9001, 9051, false}, "")
+		checkClaim(t, Traces{}, log, "")
+		checkClaim(t, Traces{Spans: Spans{Calls: "sync"}}, log, shipsAfterPaying)
+		checkClaim(t, Traces{Spans: Spans{Calls: "async"}}, log, "pay.end || ship")
+		events, notes, _ := readEvents(Traces{}, log, "")
+		if ready, _ := judged(events, "T"); !hasType(ready, "pay.end") || !strings.Contains(fmt.Sprint(notes), "--calls sync") {
+			t.Errorf("%s: %d events are judged, with the notes %v", kind, len(ready), notes)
+		}
 	}
 }

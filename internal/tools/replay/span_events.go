@@ -155,6 +155,9 @@ func (s *spanEvents) note(points int) {
 		if s.Awaited {
 			advice = ", and either may have come first"
 		}
+		if s.doubtedCalls {
+			advice += ". It may also be a span with a child in another process: pass --calls sync if it waited for that, or else --calls async"
+		}
 		s.to.Note("%d keys are inconclusive from where two spans are too close for their clock to order them, or a server outlasts its call or may not have answered it, first on line %d%s", s.unsure.count, s.unsure.line, advice)
 	}
 	if s.oversized.count > 0 {

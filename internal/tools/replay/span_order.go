@@ -50,6 +50,8 @@ type spanGraph struct {
 	crossTrace int
 	// unknownCalls has the remote children that may or may not be waited for, in traces with no flaw.
 	unknownCalls []*spanNode
+	// doubtedCalls says that some span's end is unsure for lack of --calls.
+	doubtedCalls bool
 }
 
 func newSpanGraph(spans []*span, o Spans, keyAttr string) (*spanGraph, error) {
@@ -251,8 +253,8 @@ func (g *spanGraph) orderCall(caller, callee *spanNode) {
 	isCall := caller.kind == kindClient && callee.kind == kindServer
 	if !isCall && caller.kind != kindProducer && callee.kind != kindConsumer { // as between a proxy's spans, or those made by hand
 		isCall = g.Calls == "sync"
-		if !isCall && caller.process != "" {
-			g.unknownCalls = append(g.unknownCalls, callee)
+		if g.Calls == "" && caller.process != "" {
+			g.doubtCall(caller, callee)
 		}
 	}
 	if !isCall || caller.last == nil {
@@ -282,6 +284,17 @@ func (g *spanGraph) orderCall(caller, callee *spanNode) {
 		g.followIfAwaited(caller.last, callee.last)
 	default:
 		callee.outlasts = caller
+	}
+}
+
+// doubtCall is for a child in another process that may have been waited for. If their kinds suggest no call,
+// it is more likely the parent's own work under another service's name, and the file is still read.
+func (g *spanGraph) doubtCall(caller, callee *spanNode) {
+	switch {
+	case caller.kind == kindClient, callee.kind == kindServer, caller.kind == "" && callee.kind == "":
+		g.unknownCalls = append(g.unknownCalls, callee)
+	case caller.last != nil:
+		caller.last.unsure, g.doubtedCalls = true, true
 	}
 }
 
