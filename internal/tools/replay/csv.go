@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 )
 
@@ -39,12 +38,16 @@ var (
 	// bareClock matches a time of day with no colons, and meridiemName the names of columns that say AM or PM.
 	bareClock    = regexp.MustCompile(`^(([01]\d|2[0-3])[0-5]\d|([01]?\d|2[0-3])[0-5]\d[0-5]\d)$`)
 	meridiemName = regexp.MustCompile(`ampm|amorpm|meridi[ae][mn]|^(day)?period$`)
-	// hasClock finds a time of day, and clockHour its hour, unless a T shows that it counts to 24.
-	hasClock  = regexp.MustCompile(`(^|[^+-]\b|T)\d\d?:\d\d`)
-	clockHour = regexp.MustCompile(`^(?:[^:]*[^\d:T])?(\d\d?):\d\d`)
+	// clockName matches the names of columns that can only be a time of day, as columnKey spells them, and looseClock what those may hold.
+	clockName  = regexp.MustCompile(`^((event|start|local)?(hour|hr)(ofday)?|hh(mm(ss)?)?|timeofday|(start|local|clock)time)$`)
+	looseClock = regexp.MustCompile(`^([01]?\d|2[0-4])([0-5]\d){0,2}(\D|$)`)
+	// hasClock finds a time of day, and isoClock one whose T shows that it counts to 24.
+	hasClock = regexp.MustCompile(`(^|[^+-]\b|T)\d\d?:\d\d`)
+	isoClock = regexp.MustCompile(`\dT\d`)
 	// placeholderDate matches a time of day behind the date that a tool gives one which has none, and dateName the names of columns of dates.
-	placeholderDate = regexp.MustCompile(`^(1899\D12\D3[01]|(12\D3[01]|3[01]\D12)\D1899|` + newYears + `\D0?1\D0?1|0?1\D0?1\D` + newYears + `)[T ]+\d\d?:\d\d`)
-	dateName        = regexp.MustCompile(`date|day$`)
+	placeholderDate = regexp.MustCompile(`(?i)^(1899\D12\D3[01]|((12|dec)\D3[01]|3[01]\D(12|dec))\D+1899|` +
+		newYears + `\D0?1\D0?1|(0?1|jan)\W+(0?1|jan)\D+` + newYears + `)[T ]+\d\d?:\d\d`)
+	dateName = regexp.MustCompile(`date|day$`)
 	// roundedID is what a spreadsheet makes of a long number.
 	roundedID = regexp.MustCompile(`^\d[.,]\d+E\+\d\d$`)
 )
@@ -198,18 +201,14 @@ func (t *timeColumns) read(r row, others columns) (string, error) {
 		return "", fmt.Errorf("line %d has the time %.40q, whose date may only stand in for that of another column: "+
 			"export the time of day with no date, or name this column with --time if its date is right", r.line, own)
 	}
-	if t.unsure > 0 && t.column >= 0 && t.column != t.date && !isBareDate(own) {
+	if t.unsure > 0 && t.column >= 0 && t.column != t.date && !isBareDate(own) && !noValue.MatchString(own) {
 		t.unsure = 0
 	}
-	if t.unsure > 0 {
+	if t.unsure > 0 && (t.column < 0 || t.column == t.date || isBareDate(own)) {
 		t.unsure--
 		var names []string
 		for _, other := range others {
-			// Beside a column that is just called date or holds only dates, other dates are common, but a finer time is a rival.
-			cell := r.cell(other.index)
-			finer := strings.Contains(cell, ":") || plainNumber.MatchString(cell) && isTime(cell) ||
-				bareClock.MatchString(cell) && strings.Contains(columnKey(other.name), "time")
-			if mayBeTime(other.name, cell) && (t.column < 0 || finer) {
+			if t.isRival(other.name, r.cell(other.index)) {
 				names = append(names, other.name)
 			}
 		}
@@ -221,7 +220,25 @@ func (t *timeColumns) read(r row, others columns) (string, error) {
 	if t.column >= r.width {
 		return "", fmt.Errorf("line %d ends before the column %q: it has lost a value, or was cut short", r.line, t.name)
 	}
-	return t.join(r)
+	text := t.join(r)
+	for _, i := range t.meridiems {
+		if changesHour(columnKey(r.cell(i)), text) {
+			return "", fmt.Errorf("line %d has %s in a column of its own: %s", r.line, r.cell(i), joinColumns)
+		}
+	}
+	return text, nil
+}
+
+// isRival reports whether another column's cell may be the event's time, or a part of it.
+// Beside a column that is just called date or holds only dates, other dates are common, but a finer time is a rival.
+func (t *timeColumns) isRival(name, cell string) bool {
+	key := columnKey(name)
+	if clockName.MatchString(key) && looseClock.MatchString(cell) {
+		return true
+	}
+	isUnix := plainNumber.MatchString(cell) && isTime(cell) && (t.column == t.date || timeName.MatchString(name))
+	finer := hasClock.MatchString(cell) || isUnix || bareClock.MatchString(cell) && strings.Contains(key, "time")
+	return mayBeTime(name, cell) && (t.column < 0 || finer)
 }
 
 func isBareDate(text string) bool {
@@ -237,26 +254,21 @@ func isOtherDay(cell, own string) bool {
 }
 
 // join puts the time together from its columns. If a part after the first is missing, and no other has the time of day, there is no time.
-func (t *timeColumns) join(r row) (string, error) {
+func (t *timeColumns) join(r row) string {
 	text := r.cell(t.column)
 	if len(t.front) > 0 && t.lacksClock(r) {
-		return "", nil
-	}
-	for _, i := range t.meridiems {
-		if half := columnKey(r.cell(i)); changesHour(half, text) && !strings.HasSuffix(columnKey(text), half) {
-			return "", fmt.Errorf("line %d has %s in a column of its own: %s", r.line, r.cell(i), joinColumns)
-		}
+		return ""
 	}
 	if text != "" && t.zone >= 0 {
 		text = strings.TrimSpace(text + " " + r.cell(t.zone))
 	}
 	if len(t.front) == 0 && t.date >= 0 && timeOfDay.MatchString(text) {
-		return r.cell(t.date) + " " + text, nil
+		return r.cell(t.date) + " " + text
 	}
 	for _, i := range slices.Backward(t.front) {
 		text = strings.TrimSpace(r.cell(i) + " " + text)
 	}
-	return text, nil
+	return text
 }
 
 func (t *timeColumns) lacksClock(r row) bool {
@@ -270,14 +282,17 @@ func (t *timeColumns) lacksClock(r row) bool {
 	return missing
 }
 
-// changesHour reports whether AM or PM makes a time another than it is on a clock of 24 hours.
+// changesHour reports whether AM or PM makes a time that does not say so itself another than it is on a clock of 24 hours.
 func changesHour(half, text string) bool {
-	m := clockHour.FindStringSubmatch(text)
-	if m == nil {
+	if half == "p" {
+		half = "pm"
+	}
+	if half != "am" && half != "pm" || isoClock.MatchString(text) {
 		return false
 	}
-	hour, _ := strconv.Atoi(m[1])
-	return half == "am" && hour == 12 || half == "pm" && hour >= 1 && hour < 12
+	f, _ := splitTime(text)
+	hour := digits(f.hour)
+	return f.half != half && (half == "am" && hour == 12 || half == "pm" && hour >= 1 && hour < 12)
 }
 
 // columns lists the columns that become attributes, which are all but the taken ones.

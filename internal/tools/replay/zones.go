@@ -12,7 +12,7 @@ var (
 	zoneName = regexp.MustCompile(`(?i:time.?zone|(utc|gmt).?offset|^tz|[^\pL]tz($|[^\pL]))|\p{Ll}T[Zz]($|\P{Ll})`)
 	// Those that match looseZoneName, as columnKey spells them, hold one if their value has zoneShape.
 	looseZoneName = regexp.MustCompile(`(zone|offset|tz)(name|id)?$`)
-	zoneShape     = regexp.MustCompile(`^([-+]\d\d:?\d\d|(UTC|GMT) ?[-+]\d[\d:]*|([A-Z][a-z]+|US)(/[A-Z][\w+-]+)+|` +
+	zoneShape     = regexp.MustCompile(`^([-+]\d\d:?\d\d|\+\d\d?|-0\d|(UTC|GMT) ?[-+]\d[\d:]*|([A-Z][a-z]+|US)(/[A-Z][\w+-]+)+|` +
 		`([AECMPH]|AK|NZ|A[ECW])[SD]T|[CEM]ES?T|[BIJK]ST|WET|MSK|SGT|HKT|SAST|BRT)$`)
 )
 

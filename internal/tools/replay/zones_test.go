@@ -13,6 +13,7 @@ func TestEveryTableAndXESAskAboutAZoneBesideTheTime(t *testing.T) {
 	}{
 		{"timezone", "Europe/Paris", true}, {"timezone_offset_minutes", "-300", true}, {"user_tz", "CET", true}, {"eventTZ", "-5", true},
 		{"zone", "EST", true}, {"zone", "US/Eastern", true}, {"local_offset", "UTC+1", true}, {"usertz", "Asia/Tokyo", true},
+		{"offset", "+2", true}, {"offset", "-05", true}, {"offset", "-1", false},
 		{"timezone", "UTC", false}, {"zone", "WEST", false}, {"offset", "1200", false}, {"Lagerplatz", "A7", false}, {"Umsatz", "12", false},
 	} {
 		for _, zone := range []string{"", "Z"} {

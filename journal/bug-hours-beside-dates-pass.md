@@ -1,0 +1,18 @@
+# A column of hours beside bare dates let late answers pass
+
+**Found by** a tester of the fixes for [placeholders' dates](bug-placeholder-dates-pass.md) and for times in several columns.
+
+**How it showed.** With `date` beside an `hour` of 9 and then 17, the answer satisfied `within: 1h`. So did late answers with `Jan 1 1900 9:00AM` beside a `date`, with PM beside `9.30` or written as `P`,
+with an `offset` of `+02` and `-05`, and with bare dates in `timestamp` beside a `time` if the first row had neither.
+The other way round, bare dates in `timestamp` were newly refused beside a telephone number of ten digits, or a `runtime` of `python:3.12`.
+
+**Cause.** A finer time was known by a colon or by four digits, a placeholder's month only as a number, and an offset only with its minutes. An empty first time ended the search.
+Any number that could be a Unix time, and any colon under a name with `time` in it, counted as a finer time.
+
+**Fix.** Those files are refused, and the message names the column. Beside a column other than `date`, a number is a rival only if its name suggests a time. A colon must be part of a time of day.
+
+**What stays.** A plain number in a column that is only called `offset` is not taken for a zone, since Kafka's offsets look the same. Nor is a placeholder known that is the day of the export.
+
+**Cost.** A log with bare dates and a column of hours needs `--time date` to keep its midnights. To use the hours, it must write them as in `09:00`.
+
+**Tests.** The new rows of `TestATimeInSeveralColumnsIsReadWholeOrRefused`, `TestATimeThatLacksItsRealDateOrClockIsRefused` and `TestEveryTableAndXESAskAboutAZoneBesideTheTime` failed without the fix, but for those of files that must still be read.
