@@ -51,4 +51,4 @@ Answers with states have a new kind of item, within format 3.
 | 14 | after | 1,353 | 102 s, and all but one by 87 s | 75 s |
 
 **So 27 s are still missed.** A node with too little CPU for its marks is late in proportion, as the promises say. With 14 loops, and the witness restarted too, the code before gave no mark in 145 s.
-That case was not run with the final code. A start checks all tables, which takes 2 s of CPU here, and so 30 to 40 s at that load. In the last row the reader of old verdicts later took a third of the witness's time, and posts waited again.
+The final code gave all by 137 s. Those were twice as many, as the witness was away for about 55 s, and held other shards beside an emptied node. A start checks all tables, which takes 2 s of CPU here, and so 30 to 40 s at that load. In the last row the reader of old verdicts later took a third of the witness's time, and posts waited again.
