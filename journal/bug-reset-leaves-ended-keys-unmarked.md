@@ -11,6 +11,6 @@ A second delivery that was acknowledged after the backup is gone with its violat
 The simulator's allowance for a mark that only a lookup gives is gone.
 
 **Cost.** A restore gives one `*` verdict for each ended key that is still kept, and keeps those keys for one more retention. Five nodes on 12 shared cores marked 200,000 in 5 s, and the slowest post meanwhile took 0.4 s.
-With `--shards 4` that took 24 s, since one shard fires about 2,500 timers a second.
+With `--shards 4` that took 24 s, since one shard fires about 2,500 timers a second. Other timers [waited behind them](bug-ended-marks-delay-timeouts.md).
 
 **Test.** `TestAResetMarksEndedMonitorsUnprompted` saw no verdict without the fix.

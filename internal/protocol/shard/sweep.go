@@ -18,6 +18,8 @@ const (
 	expiryCost    = replica.LookupCost
 	// expiriesPerWalk keeps a walk within a slice or two, since each of them reads verdicts from the disk.
 	expiriesPerWalk = 16
+	// marksPerWalk does the same for the ended monitors of a shard that was reset.
+	marksPerWalk = 32
 	// overdraft is how far a walk may take its budget below zero, so that it gets somewhere for having opened a table.
 	overdraft = -2 * sweepOverhead
 
@@ -51,7 +53,7 @@ func (h *home) sweep() {
 	if !t.sweeping && h.env.Now >= t.sweepAt && h.replica.Applied() >= t.sweepAfter {
 		t.sweeping, t.sweepCursor = true, ""
 	}
-	if !t.sweeping {
+	if !t.sweeping || h.replica.Applied() < t.endedThrough {
 		return
 	}
 	look := routineLook
@@ -75,6 +77,7 @@ func (h *home) mayWalk() bool { return h.log.AppliedInherited() && !h.full() && 
 // for a look. It returns the key to go on from, or "" at the end.
 func (h *home) walk(from, prefix string, look int) (next string) {
 	var expired []expiry
+	var ended []string
 	budget, steps := &h.set.sweepBudget, 0
 	*budget -= sweepOverhead
 	for key, rec := range h.replica.Monitors(from) {
@@ -83,14 +86,29 @@ func (h *home) walk(from, prefix string, look int) (next string) {
 		}
 		*budget -= look
 		steps++
-		if *budget < overdraft || len(expired) == expiriesPerWalk || steps%stepsPerCheck == 0 && h.set.sliceOver() {
+		if *budget < overdraft || len(expired) == expiriesPerWalk || len(ended) == marksPerWalk || steps%stepsPerCheck == 0 && h.set.sliceOver() {
 			next = own(key)
 			break
 		}
 		expired = h.attend(key, &rec, budget, expired)
+		if rec.Version != 0 && rec.Standing() == replica.Finished && h.forgetful(&rec) {
+			ended = append(ended, own(key))
+		}
 	}
 	h.expireAll(expired)
+	h.markEnded(ended)
 	return next
+}
+
+// markEnded marks monitors ahead of their timers, so that a sweep finds no more than the shard can commit.
+// A reset owes one to a whole retention of keys, and the timers of live monitors would wait behind them all.
+func (h *home) markEnded(keys []string) {
+	for _, key := range keys {
+		if !h.full() {
+			h.resolveDoubt(key)
+			h.timers.endedThrough = h.replica.End()
+		}
+	}
 }
 
 // attend is what a walk does with a committed monitor: it sets its timer, lists it as lost, or adds it to

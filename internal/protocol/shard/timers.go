@@ -33,6 +33,8 @@ type timers struct {
 	sweeping    bool
 	// A sweep sees only the tables, so it waits until they hold the log through this index.
 	sweepAfter uint64
+	// endedThrough is the index of the last mark that a walk gave an ended monitor. The sweep waits for it.
+	endedThrough uint64
 	// urgent says that verdicts may be waiting for this sweep.
 	urgent bool
 	// spared says that this sweep has passed an old monitor during a grace, so the next follows when that ends.
@@ -78,7 +80,7 @@ func (h *home) resumeTimers() {
 // pause forgets the work whose premises another leader may change.
 func (t *timers) pause() {
 	t.interrupted = t.interrupted || !t.losses.owed.Empty() || t.losses.through > 0
-	t.losses, t.usage = losses{}, usage{}
+	t.losses, t.usage, t.endedThrough = losses{}, usage{}, 0
 }
 
 // sweepSoon starts the review and the sweep again, for every monitor that the log has now.
