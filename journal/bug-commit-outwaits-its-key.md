@@ -8,6 +8,9 @@ If the key had been forgotten too, the commit gave its verdicts a second time.
 **Fix** (`shard/tombstones.go`). Both messages say when their first event came to the host. A home ignores one for an expired key if that was half a retention ago, and one for an unknown key after `--retain-idle`.
 Nothing is acknowledged then, so an event that really is late gets its mark at the next try. A request for pieces no longer marks a key at all.
 
-**Cost.** About five bytes in each commit and each request for a monitor.
+A tester of this fix found that it also ignored events for keys that had expired long before. With `--retain 1s`, 120,000 late events got 503 up to four times and took 17 s, against 2 s in `160ee38`.
+A home now counts that half only up to its own start or its latest expiry, and they take 2 s again. `TestALateEventMayWaitLongerThanAShortRetention` failed without that.
+
+**Cost.** About five bytes in each commit and each request for a monitor. With a retention of under 7 s, a late event that has waited can still get a needless 503, if its shard has just expired another key or has a new home.
 
 **Test.** `TestACommitThatOutwaitsItsKeyMarksNothing` failed without the fix for a commit, a request and a forgotten key. On nine real nodes with that cut and retention, 35 of 80 keys were marked before, and none after.

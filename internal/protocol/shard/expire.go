@@ -64,6 +64,6 @@ func (h *home) expire(x *expiry) bool {
 	h.recordExpiry(x.newest)
 	tombstone := h.tombstoneFor(x.key, &x.header).Append(nil)
 	h.propose(&replica.Entry{Op: replica.Expire, Key: x.key, Header: tombstone, Keep: h.replica.CountPieces(x.key), Data: x.listed})
-	h.timers.expired = true
+	h.timers.expired, h.timers.expiredAt = true, h.env.Now
 	return true
 }

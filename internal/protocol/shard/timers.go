@@ -54,6 +54,8 @@ type timers struct {
 	// expiring has the expiries that are not done yet.
 	expiring []expiry
 	expired  bool // since the last empty Prune entry
+	// No monitor has expired after expiredAt.
+	expiredAt time.Duration
 }
 
 // resumeTimers readies the timers for a new home. Without a recent sweep, distant deadlines may be missing from them.
@@ -72,6 +74,7 @@ func (h *home) resumeTimers() {
 		t.interrupted, t.resets = false, h.placement.Resets
 		h.sweepSoon()
 	}
+	t.expiredAt = now
 	t.grace.begin(h.Epoch, now)
 	t.expiryGrace.begin(h.Epoch, now)
 	t.sweepAfter, t.suspects.after = min(t.sweepAfter, h.replica.End()), min(t.suspects.after, h.replica.End())

@@ -37,10 +37,11 @@ func (h *home) tombstoneFor(key string, header *replica.Header) replica.Tombston
 // while there was one. They would pass for late or new ones. If no node has taken them, their sender tries again.
 func (h *home) mayHaveOutwaited(key string, since time.Duration) bool {
 	timeouts, age := h.env.View.TimeoutsOfKey(key), h.env.Now-since
-	if age < max(min(timeouts.Retain, timeouts.RetainIdle), time.Second)/2 || h.replica.Latest(key).Version != 0 {
+	soonest := max(min(timeouts.Retain, timeouts.RetainIdle), time.Second) / 2 // at which the key can have expired since
+	if age < soonest || h.replica.Latest(key).Version != 0 {
 		return false
 	}
-	return age > max(timeouts.RetainIdle, limits.HostGiveUp) || h.replica.Tombstone(key).Until > h.env.Now
+	return age > max(timeouts.RetainIdle, limits.HostGiveUp) || h.timers.expiredAt-since >= soonest && h.replica.Tombstone(key).Until > h.env.Now
 }
 
 // revive gives a key with no monitor an Expired one, if a tombstone shows that it has had events before.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
 )
 
 // The sender gives one node up, and is acknowledged by another. The first one's request waits in a connection until the key has expired.
@@ -41,4 +42,22 @@ func TestACommitThatOutwaitsItsKeyMarksNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+// No other node can have taken the event, since the key had expired before it came.
+func TestALateEventMayWaitLongerThanAShortRetention(t *testing.T) {
+	t.Parallel()
+	const key = "the key"
+	timeouts := Timeouts
+	timeouts.Retain = time.Second
+	s := stageOn(t, New(Options{Seed: 1, Nodes: 5, Shards: 1, Timeouts: timeouts}))
+	s.ack(s.home, ev(key, "end", "s", 1))
+	s.Run(expiryDelay)
+	host := s.others[0]
+	release := s.hold(func(from, _ *Node, frame []byte) bool { return from == host && bytes.Contains(frame, []byte(key)) })
+	late := s.submit(host, ev(key, "a", "s", 2))
+	s.Run(time.Second)
+	release()
+	s.expect(late, request.Acked)
+	s.wantVerdicts(key + " * inconclusive expired")
 }
