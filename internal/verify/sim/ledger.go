@@ -20,7 +20,7 @@ type ledger struct {
 	world    *World
 	states   map[string][]*storedState // by the name of a monitor or a piece, oldest first
 	verdicts map[verdict.Verdict]*storedVerdict
-	// pairAt is when a node last worked under a view in which at most two machines could store anything.
+	// pairAt is when a node last worked under a view in which at most two machines could store anything, or when one of three was told to leave.
 	pairAt time.Duration
 	// resetAt is, by shard, when a node last worked under a view in which it had one copy after a reset.
 	resetAt map[int]time.Duration
@@ -102,17 +102,22 @@ func (l *ledger) enterVerdicts(machine *Node, name string, encoded []byte) {
 	}
 }
 
-// noteView is due before each input of a node.
-func (l *ledger) noteView(view *cluster.View) {
+// notePair notes if a view has at most two machines that can store anything, besides one that an operator has told to leave.
+func (l *ledger) notePair(view *cluster.View, leaving string) {
 	up := 0
 	for i := range view.Nodes {
-		if n := &view.Nodes[i]; n.Holds && n.State == cluster.Up {
+		if n := &view.Nodes[i]; n.Holds && n.State == cluster.Up && n.Name != leaving {
 			up++
 		}
 	}
 	if up < cluster.FullQuorum {
 		l.pairAt = l.world.Now
 	}
+}
+
+// noteView is due before each input of a node.
+func (l *ledger) noteView(view *cluster.View) {
+	l.notePair(view, "")
 	for i := range view.Shards {
 		if view.Shards[i].OneCopy {
 			l.resetAt[i] = l.world.Now

@@ -1,0 +1,13 @@
+# The simulator's ledger missed that a cluster had shrunk to two
+
+**Found** by new seeds of the simulator: 9402733, one of 4,500. "n2 has cleared a verdict, and under 3 disks have it."
+
+**How it showed.** One of three nodes was told to leave, and the power failed at the other two 30 ms later. All three then started again. The leaver got its seat back as a new member, cleared its tables and was sent a copy. Meanwhile two disks had the verdicts.
+
+**Cause.** The check was wrong. An operator had shrunk the cluster to two, where a verdict need outlive only one machine, and the shard's past did have an epoch with two acceptors.
+But the ledger learned of such times only from the views that nodes worked under, and the leaver was admitted again before any node had that one.
+
+**Fix.** The ledger also notes when one of three is told to leave. That excuses only the verdicts from before that moment, as the view would have.
+Keeping the tables of a node that has left would avoid the copy. We left that alone, since the shard shows as under-replicated throughout.
+
+**Test.** That seed of `TestRandomFaults` fails without the change, and passes with it.
