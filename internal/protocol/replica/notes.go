@@ -45,6 +45,12 @@ func (r *Replica) noteWrite(e *Entry, h *Header) {
 	}
 }
 
+// noteExpiry deletes the key's entry at once, since a note would cancel out against a birth that was none.
+func (r *Replica) noteExpiry(key string) {
+	r.enter(key, Finished)
+	r.note(note{key, Finished, true})
+}
+
 func (r *Replica) note(n note) {
 	x := &r.index
 	x.open = n.append(x.open)

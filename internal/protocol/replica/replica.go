@@ -116,7 +116,7 @@ func (r *Replica) ApplyEntry(index uint64, encoded []byte, e *Entry, h *Header) 
 		d.Delete(r.monitors, e.Key)
 		r.bury(e)
 		r.deletePieces(e.Key, e.Keep)
-		r.note(note{key: e.Key, standing: Finished})
+		r.noteExpiry(e.Key)
 		for in := codec.NewReader(e.Data); in.Len() > 0; {
 			index := in.Uint()
 			d.Delete(r.batches, batchKey(&d.batchKey, index))

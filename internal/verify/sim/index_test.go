@@ -117,3 +117,26 @@ func TestReturningHoldersAreNotFloodedWithQuestions(t *testing.T) {
 	}
 	s.wantVerdicts()
 }
+
+// The witness has noted the births, and the copy that makes it a holder gives each monitor an entry too.
+func TestExpiredKeysLeaveTheIndex(t *testing.T) {
+	t.Parallel()
+	s := threeStoringOfFive(t)
+	s.ackAll("k", 20, "a", 1)
+	destroy(s.backup)
+	s.Run(10 * time.Second)
+	s.JumpClocks(s.RetainIdle + time.Minute)
+	s.Run(time.Minute)
+	s.wantVerdicts()
+	for _, n := range s.Nodes {
+		if n.Core == nil {
+			continue
+		}
+		replicas, _ := n.replicas()
+		for _, r := range replicas {
+			for key := range r.Standings("") {
+				t.Fatalf("the index of %s still has %q", n.Name, key)
+			}
+		}
+	}
+}
