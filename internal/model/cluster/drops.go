@@ -42,7 +42,12 @@ func (v *View) dropRetention(entity string) time.Duration {
 
 // ExpireDrops takes old filters out of a draft. Like monitors, they go by the retention that holds now.
 func (v *View) ExpireDrops(now time.Duration) {
-	v.Drops = slices.DeleteFunc(v.Drops, func(d Drops) bool { return now-d.Latest > v.dropRetention(d.Entity) })
+	v.Drops = slices.DeleteFunc(v.Drops, func(d Drops) bool { return v.HasOutlived(d, now) })
+}
+
+// HasOutlived reports whether the time for which a filter is kept is over.
+func (v *View) HasOutlived(d Drops, now time.Duration) bool {
+	return now-d.Latest > v.dropRetention(d.Entity)
 }
 
 // AddDrops adds a filter to a draft. Its ID is at least the one given.

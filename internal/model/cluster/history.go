@@ -54,7 +54,18 @@ func (v *View) ForksFrom(old *View) bool {
 
 // GaveUp reports whether the control group has gone on without the view that had an index.
 func (v *View) GaveUp(index uint64) bool {
-	return slices.ContainsFunc(v.Gaps, func(g Gap) bool { return g.After < index && index < g.Before })
+	_, found := v.GapAt(index)
+	return found
+}
+
+// GapAt returns the gap in which it did so.
+func (v *View) GapAt(index uint64) (gap Gap, found bool) {
+	for _, g := range v.Gaps {
+		if g.After < index && index < g.Before {
+			return g, true
+		}
+	}
+	return Gap{}, false
 }
 
 // RestoredSince reports whether a restore was declared after the history with this number began.

@@ -80,6 +80,8 @@ type Control struct {
 
 	missed      missed
 	missedTimer timer
+	// addsMissedFilter is set while a call with one of missed.Drops is under way.
+	addsMissedFilter bool
 
 	disk      disk
 	restore   restore

@@ -22,11 +22,11 @@ func (c *Control) losesRules(next *state.State) bool {
 // noteMissed looks whether the group has gone on without the state that this node had. That takes
 // several old disks, or an operator's word. The shards that changed since may have commits that no member knows of.
 func (c *Control) noteMissed(old, next *state.State) {
-	i := slices.IndexFunc(next.Gaps, func(g cluster.Gap) bool { return g.After < old.Index && old.Index < g.Before })
-	if i < 0 {
+	c.noteMissedFilters(old, next)
+	gap, missed := next.GapAt(old.Index)
+	if !missed {
 		return
 	}
-	gap := next.Gaps[i]
 	c.missed.Since = max(c.missed.Since, gap.At)
 	for shard, s := range old.Shards {
 		if s.Epoch > gap.After && !slices.Contains(c.missed.Shards, uint16(shard)) {
@@ -37,19 +37,63 @@ func (c *Control) noteMissed(old, next *state.State) {
 		"shards", len(c.missed.Shards), "rules_version_here", len(old.Rules), "rules_version", len(next.Rules))
 }
 
-// reportMissed tells the leader until the view shows that each of those shards has been reset.
-func (c *Control) reportMissed() {
-	m := &c.missed
-	m.Shards = slices.DeleteFunc(m.Shards, func(i uint16) bool { return !m.concerns(&c.state.View, i) })
-	if len(m.Shards) > 0 && c.led() && c.missedTimer.due(c.now, callRetry) {
-		c.call(request{Op: opMissed, Missed: missed{m.Since, slices.Clone(m.Shards)}}, func(uint64, error) {})
+// noteMissedFilters keeps the drop filters that came in a gap. Their keys may be in any shard.
+// A voter that has restarted may have an acknowledged one only in its log.
+func (c *Control) noteMissedFilters(old, next *state.State) {
+	if !slices.ContainsFunc(next.Gaps, func(g cluster.Gap) bool { return old.Index < g.Before }) {
+		return
+	}
+	states := statesAlong(old, c.ownLog())
+	last := states[len(states)-1]
+	gap, missed := next.GapAt(last.Index)
+	for _, d := range last.Drops {
+		if missed && d.ID >= firstDropsID(gap.After+1) {
+			c.missed.Drops = append(c.missed.Drops, d)
+		}
 	}
 }
 
-// missed lists the shards that had epochs in views that the group went on without, at cluster time Since.
+// firstDropsID is the least ID of a filter that the state with this index has added or changed.
+func firstDropsID(index uint64) uint64 { return index * maxRequests }
+
+// reportMissedFilters adds those filters again, one at a time.
+func (c *Control) reportMissedFilters() {
+	m := &c.missed
+	if len(m.Drops) == 0 || c.addsMissedFilter || !c.led() || !c.admitted {
+		return
+	}
+	d := m.Drops[0]
+	forget := func() {
+		m.Drops = slices.DeleteFunc(m.Drops, func(other cluster.Drops) bool { return other.ID == d.ID })
+		c.persist(true)
+	}
+	if c.state.HasOutlived(d, c.Now(c.now)) {
+		forget()
+		return
+	}
+	c.addsMissedFilter = true
+	c.AddDropFilter(d.Entity, d.Filter, func(err error) {
+		if c.addsMissedFilter = false; err == nil {
+			forget()
+		}
+	})
+}
+
+// reportMissed tells the leader until the view shows that each of those shards has been reset.
+func (c *Control) reportMissed() {
+	c.reportMissedFilters()
+	m := &c.missed
+	m.Shards = slices.DeleteFunc(m.Shards, func(i uint16) bool { return !m.concerns(&c.state.View, i) })
+	if len(m.Shards) > 0 && c.led() && c.missedTimer.due(c.now, callRetry) {
+		c.call(request{Op: opMissed, Missed: missed{Since: m.Since, Shards: slices.Clone(m.Shards)}}, func(uint64, error) {})
+	}
+}
+
+// missed lists the shards that had epochs in views that the group went on without, at cluster time Since, and the filters that those views added.
 type missed struct {
-	Since  time.Duration `proto:"1"`
-	Shards []uint16      `proto:"2"`
+	Since  time.Duration   `proto:"1"`
+	Shards []uint16        `proto:"2"`
+	Drops  []cluster.Drops `proto:"3"`
 }
 
 func (m missed) concerns(v *cluster.View, shard uint16) bool {

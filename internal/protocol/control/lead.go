@@ -220,7 +220,7 @@ func serve(s *state.State, r request, now time.Duration) {
 	case opFreeRules:
 		s.FreeRules(r.Unused)
 	case opDrops:
-		s.AddDrops(cluster.Drops{ID: s.Index * maxRequests, Entity: r.Entity, Filter: r.Data}, now)
+		s.AddDrops(cluster.Drops{ID: firstDropsID(s.Index), Entity: r.Entity, Filter: r.Data}, now)
 	case opSeen:
 		s.AddSeen(s.Unseen(r.Names))
 	case opStopMarking:

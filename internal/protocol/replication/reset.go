@@ -11,9 +11,14 @@ const resetShift = 48
 // predatesReset reports whether the shard has been reset since a ballot, so that its commits may have been given up.
 func (g *Group) predatesReset(b Ballot) bool { return b.Epoch < g.placement.ResetEpoch }
 
-// spareTables is due before the tables are deleted. If they have nothing from after the last reset, they may have commits that it gave up.
+// PredatesReset reports whether the log has entries, and none from after the last reset. It may then have commits that the reset gave up.
+func (g *Group) PredatesReset() bool {
+	return g.placement != nil && g.log.end() > 0 && g.predatesReset(g.Position().Last)
+}
+
+// spareTables is due before the tables are deleted.
 func (g *Group) spareTables() {
-	if g.placement != nil && g.log.end() > 0 && g.predatesReset(g.Position().Last) {
+	if g.PredatesReset() {
 		g.machine.SetAside()
 	}
 }

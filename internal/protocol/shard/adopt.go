@@ -34,6 +34,11 @@ func (h *home) adopt(s *peerproto.Stray) (ok bool) {
 	}
 	if rec.Version == 0 {
 		rec = stray
+		if h.adoptMark(s, &rec) { // it now lacks its state, so it starts over
+			if rec, ok = h.current(s.Key); !ok {
+				return false
+			}
+		}
 	}
 	if rec.Flags&peerproto.Reborn == 0 && !h.markStray(s.Key, &rec) {
 		return false
@@ -45,6 +50,21 @@ func (h *home) adopt(s *peerproto.Stray) (ok bool) {
 func (h *home) hasExpired(key string, stray *replica.Record) bool {
 	return h.pastRetention(key, stray) ||
 		h.env.Now-stray.Touched > h.env.View.TimeoutsOfKey(key).Retain && h.replica.Latest(key).Version == 0 && h.replica.Tombstone(key).Until > h.env.Now
+}
+
+// adoptMark logs a monitor that the shard lacks with the "*" verdict that it has had, if the offer has that. A new one would take its place.
+func (h *home) adoptMark(s *peerproto.Stray, rec *replica.Record) (found bool) {
+	for _, batch := range s.Batches {
+		for v := range peerproto.Verdicts(s.Key, batch) {
+			if v.Rule == verdict.Monitor {
+				stamp, _ := peerproto.StampOf(batch)
+				rec.Flags |= peerproto.Marked
+				h.logAgain(s.Key, rec, stamp, verdict.AppendBinary(nil, &v))
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // markStray marks a monitor whose key has had events that it lacks. It fails while the rules are still on their way.
@@ -63,10 +83,10 @@ func (h *home) markStray(key string, rec *replica.Record) (ok bool) {
 	return true
 }
 
-// adoptVerdicts logs the verdicts whose instances have none. They are listed as new, and show their own time and version of the rules.
+// adoptVerdicts logs the verdicts whose instances have none.
 func (h *home) adoptVerdicts(key string, batches [][]byte) (ok bool) {
 	rec := h.replica.Latest(key)
-	keep, given := len(rec.State), h.givenOf(key, rec.LastVerdict)
+	given := h.givenOf(key, rec.LastVerdict)
 	if given.unread != 0 {
 		return false
 	}
@@ -79,12 +99,17 @@ func (h *home) adoptVerdicts(key string, batches [][]byte) (ok bool) {
 		if h.full() {
 			return false
 		}
-		stamp.At = h.env.Now
-		e := replica.Entry{Op: replica.Write, Key: key, Keep: keep, Verdicts: append(stamp.Append(nil), lacked...), Previous: rec.LastVerdict}
-		rec.Version, rec.Touched, rec.LastVerdict = h.env.NewVersion(), h.env.Now, h.replica.End()+1
-		e.Header = rec.Append(nil)
-		h.propose(&e)
+		h.logAgain(key, &rec, stamp, lacked)
 		given.catchUp(&h.replica, rec.LastVerdict)
 	}
 	return true
+}
+
+// logAgain adds verdicts to a monitor. They are listed as new, and show their own time and version of the rules.
+func (h *home) logAgain(key string, rec *replica.Record, stamp peerproto.Stamp, verdicts []byte) {
+	stamp.At = h.env.Now
+	e := replica.Entry{Op: replica.Write, Key: key, Keep: len(rec.State), Verdicts: append(stamp.Append(nil), verdicts...), Previous: rec.LastVerdict}
+	rec.Version, rec.Touched, rec.LastVerdict = h.env.NewVersion(), h.env.Now, h.replica.End()+1
+	e.Header = rec.Append(nil)
+	h.propose(&e)
 }

@@ -43,6 +43,8 @@ type Set struct {
 	// parkedBytes is the size of the requests that wait in all seats.
 	parkedBytes int
 
+	strayProgress strayProgress
+
 	budgets
 	chores      chores
 	prefetching prefetching

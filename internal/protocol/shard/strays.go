@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
@@ -17,6 +18,8 @@ const (
 	// An offer has up to straysPerOffer monitors and batchesPerOffer batches, or about offerBytes. It costs offerOverhead more.
 	straysPerOffer, batchesPerOffer, offerBytes, offerOverhead = 64, 256, 64 << 10, 8
 	offerResend                                                = time.Second
+	// strayPatience is how long a node that is leaving waits for the next offer to be taken.
+	strayPatience = 30 * time.Second
 )
 
 // handover offers the tables that this node has aside to their shard's leader. They may have
@@ -29,6 +32,13 @@ type handover struct {
 	sendAt   time.Duration
 }
 
+// strayProgress is how a node's handovers are going.
+type strayProgress struct {
+	shards   int // at the last count
+	newsAt   time.Duration
+	unlogged bool // one has ended since the node last said that all had
+}
+
 // strayCursor is a monitor, and the newest of its batches that is left, or 0 for all.
 type strayCursor struct {
 	key   string
@@ -36,11 +46,42 @@ type strayCursor struct {
 	done  bool
 }
 
-// offerStrays sends the offers that are due, as far as the budget goes.
-func (s *Set) offerStrays() {
+// Strays counts the shards of which this disk may have monitors and verdicts that the cluster went on without.
+// It reports whether their handover has stood still for too long to be waited for.
+func (s *Set) Strays() (shards int, stalled bool) {
+	if s.env.View == nil {
+		return 0, false
+	}
+	s.beginHandovers()
+	shards = len(s.handovers)
+	for _, st := range s.seats {
+		if st != nil && st.replica.Wants != cluster.Nothing && s.handoverOf(st.Shard) < 0 &&
+			(st.log.PredatesReset() || s.env.View.GaveUp(st.log.Position().Last.Epoch)) {
+			shards++
+		}
+	}
+	p := &s.strayProgress
+	if shards != p.shards {
+		p.shards, p.newsAt = shards, s.env.Now
+	}
+	return shards, s.env.Now-p.newsAt > strayPatience
+}
+
+func (s *Set) beginHandovers() {
 	for _, shard := range s.disk.NewAsides() {
 		if s.handoverOf(shard) < 0 {
 			s.handovers = append(s.handovers, &handover{shard: shard, tables: s.disk.Aside(shard), id: s.env.NewVersion()})
+		}
+	}
+}
+
+// offerStrays sends the offers that are due, as far as the budget goes.
+func (s *Set) offerStrays() {
+	s.beginHandovers()
+	if s.strayProgress.unlogged && len(s.handovers) == 0 {
+		if left, _ := s.Strays(); left == 0 {
+			s.strayProgress.unlogged = false
+			s.env.Log.Info("this node has handed over all monitors and verdicts that its shards had gone on without")
 		}
 	}
 	for i := 0; i < len(s.handovers) && s.strayBudget > 0; i++ {
@@ -80,6 +121,9 @@ func (o *handover) read() (m peerproto.Strays, batches, size int) {
 			stray.Batches = append(stray.Batches, bytes.Clone(b.Verdicts))
 			index, batches, size = b.Previous, batches+1, size+len(b.Verdicts)
 		}
+		if index != 0 && len(m.Monitors) > 0 { // a monitor should come in one offer with its mark
+			return m, batches, size
+		}
 		slices.Reverse(stray.Batches)
 		m.Monitors, size = append(m.Monitors, stray), size+len(key)
 		if index != 0 {
@@ -100,11 +144,10 @@ func (s *Set) heardAdopted(shard int, r *codec.Reader) {
 	}
 	o := s.handovers[i]
 	o.at, o.id, o.sendAt = o.next, s.env.NewVersion(), 0
+	s.strayProgress.newsAt = s.env.Now
 	if !o.at.done {
 		return
 	}
 	o.tables.Delete()
-	if s.handovers = slices.Delete(s.handovers, i, i+1); len(s.handovers) == 0 {
-		s.env.Log.Info("this node has handed over all monitors and verdicts that its shards had gone on without")
-	}
+	s.handovers, s.strayProgress.unlogged = slices.Delete(s.handovers, i, i+1), true
 }

@@ -32,7 +32,7 @@ func (n *node) handOver(ctx context.Context, begin func(*control.Control)) error
 	n.poller.Post(func() { begin(n.core.Enter().Control()) })
 	report := rate.Sometimes{Interval: reportEvery}
 	for unanswered := 0; unanswered < stuckCalls && ctx.Err() == nil; time.Sleep(pollEvery) {
-		h, err := call(ctx, n, func(done func(control.Handover, error)) { done(n.core.Enter().Control().Handover(), nil) })
+		h, err := call(ctx, n, func(done func(control.Handover, error)) { done(n.core.Enter().Handover(), nil) })
 		switch {
 		case err != nil:
 			unanswered++

@@ -103,7 +103,7 @@ func (n *Node) Start() {
 		n.input(c.Tick)
 		if err := c.Control().Fatal(); err != nil {
 			n.exit(err)
-		} else if n.leaving && c.Control().Left() {
+		} else if n.leaving && c.Handover().Over {
 			n.Kill()
 		}
 	}

@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/dropfilter"
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
@@ -243,4 +246,93 @@ func TestALongKeyIsHandedOverWithoutReadingItsVerdictsForEachOffer(t *testing.T)
 		t.Errorf("the home read %d bytes for offers of %d", read, offered)
 	}
 	s.wantHandedOver(given)
+}
+
+// The voters may stop before their saved states have the filter, which is then only in their logs.
+func TestADropFilterThatARecoverLostIsHandedOver(t *testing.T) {
+	t.Parallel()
+	for _, saved := range []time.Duration{0, 3 * time.Second} {
+		s := newStage(t, 12, 32)
+		votes := func(n *Node) bool { return s.View().Node(n.Core.Control().Self()).Voter }
+		leader := s.Node(s.home.Core.Control().Leader())
+		three := append(slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { return n == leader || !votes(n) })[:2], leader)
+		near := s.Nodes[slices.IndexFunc(s.Nodes, func(n *Node) bool { return !slices.Contains(three, n) })]
+		var keys []string
+		for i := range 200 {
+			keys = append(keys, fmt.Sprint("k", i))
+			s.ack(near, ev(keys[i], "a", "s", 1))
+		}
+		s.Net.Blocked = func(from, to *Node, _ []byte) bool { return slices.Contains(three, from) != slices.Contains(three, to) }
+		stored := false
+		leader.Do(func(c *core.Core) {
+			c.Control().AddDropFilter(Entity, dropfilter.Of(Entity, keys...), func(err error) { stored = err == nil })
+		})
+		s.await(time.Second, "the filter is stored", func() bool { return stored })
+		s.Run(saved)
+		for _, n := range three {
+			n.PowerOff()
+		}
+		s.Run(3 * time.Second)
+		s.recoverAt(near)
+		for _, n := range three {
+			n.Start()
+		}
+		s.rejoin(nil)
+		s.Run(markWithin)
+		if all, err := s.ReadAll(); len(all) != len(keys) || !near.Core.Control().View().Suspects(string(cluster.AppendKey(nil, Entity, "k0"))) {
+			t.Errorf("after %v the filter is lost, and %d of its %d keys are marked (%v)", saved, len(all), len(keys), err)
+		}
+	}
+}
+
+func TestAMarkThatOnlyTheOtherSideGaveStaysAsItIs(t *testing.T) {
+	t.Parallel()
+	s := recoverAcrossACut(t)
+	for i := range 100 {
+		key := fmt.Sprint("dropped", i)
+		s.ack(s.home, event.Event{Entity: Entity, Key: key, ID: event.ID{Source: "t", Seq: 1}, Dropped: true})
+		for seq := range uint64(6) { // so that an offer is full in the middle of a key
+			s.ack(s.home, ev(key, "c", "s", seq+1))
+		}
+	}
+	given := s.verdictsAt(s.home)
+	s.rejoin(nil)
+	s.ack(s.home, ev("dropped0", "c", "s", 1))
+	s.wantHandedOver(given)
+}
+
+// returnAndLeave has a node of the other side come back alone, and leave before it has offered anything.
+func returnAndLeave(t *testing.T) (s *stage, given []verdict.Verdict) {
+	t.Helper()
+	s = recoverAcrossACut(t)
+	given = s.verdictsAt(s.home)
+	destroy(s.backup)
+	destroy(s.spares[1])
+	s.AddNode(true)
+	s.Net.Blocked = withoutOffers
+	s.Run(10 * time.Second)
+	s.home.Leave()
+	s.Run(10 * time.Second)
+	if s.home.Core == nil {
+		t.Fatal("the node has left with verdicts that no other has")
+	}
+	return s, given
+}
+
+func TestALeavingNodeFirstHandsOverWhatARecoverGaveUp(t *testing.T) {
+	t.Parallel()
+	s, given := returnAndLeave(t)
+	s.Net.Blocked = nil
+	s.await(10*time.Second, "the node has left", func() bool { return s.home.Core == nil })
+	s.wantHandedOver(given)
+}
+
+func TestALeavingNodeWhoseOffersAreNotTakenSaysSo(t *testing.T) {
+	t.Parallel()
+	s, _ := returnAndLeave(t)
+	c := s.home.Core
+	s.await(time.Minute, "the node has given up", func() bool { return s.home.Core == nil })
+	if h := c.Handover(); h.Err == nil || h.Shards != 1 {
+		t.Errorf("its handover is %+v", h)
+	}
 }
