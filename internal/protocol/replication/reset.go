@@ -23,11 +23,16 @@ func (g *Group) spareTables() {
 	}
 }
 
-// EndReset is for a member that has won an election. If a Force round has just chosen its disk, it goes on from
+// EndsReset is for a member that has won an election. It reports whether a Force round has just chosen its disk.
+func (g *Group) EndsReset() bool {
+	return g.placement.Resetting() && g.placement.Home() == g.node.self && g.predatesReset(g.election.best.Last)
+}
+
+// EndReset is for a member that has won an election. If that ends a reset, it goes on from
 // its own log even where another reaches further. It reports whether the member has no tables, and so begins with empty ones.
 func (g *Group) EndReset() (blank bool) {
 	p, e := g.placement, g.election
-	if !p.Resetting() || p.Home() != g.node.self || !g.predatesReset(e.best.Last) {
+	if !g.EndsReset() {
 		return false
 	}
 	e.state, g.behind = Elected, false

@@ -17,7 +17,8 @@ type branch struct {
 
 // enterHistory logs the shard's present history, unless an earlier home has.
 func (h *home) enterHistory() {
-	c, placement := &h.catalog, h.placement
+	c, placement, unsureFrom := &h.catalog, h.placement, h.unsureFrom
+	h.unsureFrom = 0
 	if placement.History == 0 {
 		return
 	}
@@ -28,6 +29,8 @@ func (h *home) enterHistory() {
 	next := branch{placement.History, h.replica.End(), h.env.Now}
 	if h.log.JustJumped() {
 		next.after = h.replica.LastVerdict
+	} else if unsureFrom != 0 {
+		next.after = unsureFrom - 1
 	}
 	// A control group that has lost changes gives a number again.
 	if i := slices.IndexFunc(c.branches, func(b branch) bool { return b.history >= next.history }); i >= 0 {

@@ -32,6 +32,8 @@ type seat struct {
 	owed      replica.Headers // the monitors that a repair has given up, for the next home to mark
 	compare   *comparison
 	kept      kept
+	// unsureFrom is the first entry that only a reset has committed, or 0. The machines that it gave up may have had others from there on.
+	unsureFrom uint64
 }
 
 // machine gives a seat the methods that replication needs.
@@ -128,7 +130,7 @@ func (st *seat) takeUpRole() {
 		st.timers = nil
 	}
 	if st.log.Follows() {
-		st.owed = replica.Headers{}
+		st.owed, st.unsureFrom = replica.Headers{}, 0
 	}
 	if st.replica.Has != cluster.Keys || st.log.Follows() || st.placement.Home() != st.set.env.Self() {
 		st.suspendRepair()
@@ -150,6 +152,9 @@ func (st *seat) takeUpRole() {
 // won goes on from an election: it leads with every state, and otherwise first recovers those.
 func (st *seat) won() {
 	r, self := &st.replica, st.placement.Member(st.set.env.Self())
+	if st.log.EndsReset() && st.unsureFrom == 0 {
+		st.unsureFrom = r.Applied() + 1
+	}
 	if blank := st.log.EndReset(); blank {
 		r.Clear()
 		r.Assume(st.set.env.NewVersion())

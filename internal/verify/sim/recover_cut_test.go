@@ -336,3 +336,30 @@ func TestALeavingNodeWhoseOffersAreNotTakenSaysSo(t *testing.T) {
 		t.Errorf("its handover is %+v", h)
 	}
 }
+
+// The home logs the verdicts of a timeout while it is cut off, and the recover commits them. The other side has other entries at those indexes.
+func TestACursorFromTheOtherSideSkipsNothingThatTheRecoverCommitted(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 1)
+	r := s.NewReader(verdict.AllOutcomes, false)
+	s.ack(s.home, ev("gap", "c", "s", 2))
+	s.Run(s.Pending - 100*ms)
+	s.cutOff(s.home, s.backup)
+	s.Run(s.Pending + markWithin)
+	for i := range 20 {
+		s.ack(s.witness, ev(fmt.Sprint("far", i), "c", "s", 1))
+	}
+	r.Connect(s.witness)
+	s.Run(clientTimeout)
+	seen := r.Verdicts
+	s.recoverAt(s.home)
+	s.rejoin(nil)
+	s.readOn(r)
+	seen = append(seen, r.Verdicts...)
+	all, _ := s.ReadAll()
+	for _, v := range all {
+		if !slices.ContainsFunc(seen, func(other verdict.Verdict) bool { return instanceOf(other) == instanceOf(v) }) {
+			t.Errorf("the reader has skipped %+v", v)
+		}
+	}
+}

@@ -1,0 +1,14 @@
+# A cursor skipped verdicts that only a recover had committed
+
+**Found** by a tester of the handover after a recover. Two nodes of five were cut off and recovered, while a reader followed the other three. It got 410, went on with the cursor in that answer, and never got 10 to 16 of 6,260 verdicts, in three of six runs.
+
+**Cause.** A home that had just been cut off logged the verdicts of timeouts, which it could not commit. The other side put other entries at those indexes, and the reader read past them.
+The recover then committed the home's whole log, and noted its end as the place where the histories part.
+
+**Fix.** They now part after the last entry that some disk at hand knew to be committed (`shard/history.go`).
+
+**Left.** The home has that place in memory until the shard serves again. If it restarts or is replaced in between, the log's end counts as before.
+
+**Cost.** A reader that had read a shard's very last commits can get 410 after a recover that kept them, and then gets them again. Declared restores are as before.
+
+**Test.** `TestACursorFromTheOtherSideSkipsNothingThatTheRecoverCommitted` found two verdicts skipped without the fix.
