@@ -255,7 +255,8 @@ func TestADropFilterThatARecoverLostIsHandedOver(t *testing.T) {
 		s := newStage(t, 12, 32)
 		votes := func(n *Node) bool { return s.View().Node(n.Core.Control().Self()).Voter }
 		leader := s.Node(s.home.Core.Control().Leader())
-		three := append(slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { return n == leader || !votes(n) })[:2], leader)
+		followers := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { return n == leader || !votes(n) })
+		three := []*Node{leader, followers[0], followers[1]}
 		near := s.Nodes[slices.IndexFunc(s.Nodes, func(n *Node) bool { return !slices.Contains(three, n) })]
 		var keys []string
 		for i := range 200 {
