@@ -27,6 +27,8 @@ type allowance struct {
 	bytes  int
 	// patterns holds the regular expressions so far, by their text.
 	patterns map[string]*matcher
+	// loading is set while a Loader compiles a document.
+	loading *sharedDocument
 }
 
 var tooLargeCompiled = fmt.Sprintf("the compiled rules would take over %d MiB", maxCompiledBytes>>20)

@@ -37,7 +37,6 @@ func Load(text []byte) (*Set, error) {
 func (r *reader) read(text []byte) (*Set, error) {
 	set := &Set{byName: map[string]*Entity{}}
 	for _, document := range r.documents(text) {
-		r.anchors = map[string]ast.Node{}
 		r.entity(document, set)
 	}
 	if len(set.entities) == 0 && len(r.errors) == 0 {
@@ -63,6 +62,7 @@ func (r *reader) read(text []byte) (*Set, error) {
 
 // entity reads one document into set.
 func (r *reader) entity(document ast.Node, set *Set) {
+	r.anchors = map[string]ast.Node{}
 	entries, ok := r.entries(document)
 	if !ok {
 		r.report(startOf(document), "a document must be a mapping", `start with "entity: NAME" and a list of rules`)
@@ -75,8 +75,7 @@ func (r *reader) entity(document ast.Node, set *Set) {
 	} else if e.Name, ok = r.text(f); ok && set.byName[e.Name] != nil {
 		r.report(f.at, fmt.Sprintf("entity %q appears twice", e.Name), "put all its rules in one document")
 	}
-	e.Index = len(set.entities)
-	set.entities, set.byName[e.Name] = append(set.entities, e), e
+	set.add(e)
 
 	if f, ok := fields["ends"]; ok {
 		for _, item := range r.list(f, "write ends: [delivered, returned]") {
@@ -223,7 +222,7 @@ var noNames = bindings{complete: true}
 // compile compiles an expression that may read the names, besides those of s.
 func (b *bindings) compile(text string, s scope) ([]*Condition, []mistake) {
 	s.names = slices.Concat(s.names, b.names)
-	conditions, mistakes := compileCEL(text, s)
+	conditions, mistakes := s.allowance.loading.compile(text, s)
 	if !b.complete {
 		mistakes = slices.DeleteFunc(mistakes, isUnknownName)
 	}

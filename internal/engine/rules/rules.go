@@ -21,6 +21,11 @@ type Set struct {
 	byName   map[string]*Entity
 }
 
+func (s *Set) add(e *Entity) {
+	e.Index = len(s.entities)
+	s.entities, s.byName[e.Name] = append(s.entities, e), e
+}
+
 // Entity returns the rules for the named entity, or nil. s may be nil.
 func (s *Set) Entity(name string) *Entity {
 	if s == nil {
@@ -61,6 +66,8 @@ type Entity struct {
 	withdrawn []bool
 	// copies is by Type.Index, and leaves the withdrawn rules out. It is nil if there are none.
 	copies []int
+	// origin keeps the entity's document known to the Loader that compiled it, if one did.
+	origin *sharedDocument
 }
 
 // Type returns what the rules do with events of the named type, or nil if no term can match them.
@@ -109,7 +116,7 @@ func (k Kind) String() string {
 // Rule is one compiled rule.
 type Rule struct {
 	Name string
-	// Index is the rule's place in Entity.Rules, and Line its place in the file.
+	// Index is the rule's place in Entity.Rules, and Line its place in the file, or in its document if a Loader compiled it.
 	Index, Line int
 	Kind        Kind
 	// When is the trigger's term. It is nil for Never.

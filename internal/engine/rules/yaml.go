@@ -72,6 +72,17 @@ func (r *reader) givenUp() bool { return r.allowance.spent() || len(r.errors) >=
 
 // documents returns the file's non-empty documents.
 func (r *reader) documents(text []byte) (bodies []ast.Node) {
+	for _, s := range r.split(text) {
+		bodies = append(bodies, r.document(s.start, s.end)...)
+	}
+	return bodies
+}
+
+// span is the lines of one document.
+type span struct{ start, end int }
+
+// split sets r.lines, and finds the documents in them.
+func (r *reader) split(text []byte) (spans []span) {
 	source := strings.ReplaceAll(string(bytes.TrimPrefix(text, []byte("\ufeff"))), "\r\n", "\n")
 	r.lines = strings.Split(source, "\n")
 	if bad := slices.IndexFunc(r.lines, func(s string) bool { return !utf8.ValidString(s) }); bad >= 0 {
@@ -82,11 +93,11 @@ func (r *reader) documents(text []byte) (bodies []ast.Node) {
 	start := 0
 	for i, line := range r.lines {
 		if documentMarker.MatchString(line) {
-			bodies = append(bodies, r.document(start, i)...)
+			spans = append(spans, span{start, i})
 			start, r.lines[i] = i, "   "+line[3:]
 		}
 	}
-	return append(bodies, r.document(start, len(r.lines))...)
+	return append(spans, span{start, len(r.lines)})
 }
 
 // document parses lines[start:end].

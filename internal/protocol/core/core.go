@@ -48,7 +48,7 @@ type Config struct {
 	SendingBulk func(addr string) bool
 	Rand        *rand.Rand
 	Log         *slog.Logger
-	// Compile is rules.Load unless set.
+	// Compile is the Load of a rules.Loader unless set.
 	Compile func(text []byte) (*rules.Set, error)
 	// Aside calls work on another goroutine, and then done in a later iteration. Unless it is set, rules compile in place.
 	Aside func(work, done func())
@@ -91,7 +91,7 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 	c := &Core{storedBytes: cfg.StoredBytes, send: cfg.Send, asked: cfg.Asked, now: now}
 	c.env.Rand, c.env.Log, c.env.Compile, c.env.Sizes = cfg.Rand, cfg.Log, cfg.Compile, cfg.Sizes
 	if cfg.Compile == nil {
-		c.env.Compile = rules.Load
+		c.env.Compile = new(rules.Loader).Load
 	}
 	if cfg.Aside != nil {
 		c.env.Aside = func(work, done func()) {

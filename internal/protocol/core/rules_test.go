@@ -1,12 +1,14 @@
 package core
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/verify/known"
 )
 
 // outcome is the Sink of one event.
@@ -46,6 +48,58 @@ func TestANodeWorksOnWhileRulesCompile(t *testing.T) {
 	if !birth.acked || !stored || !confirmed || node.Peek().Rules().Entity("parcel").Rules[0].Name != "r" {
 		t.Errorf("afterwards: new key %v, stored %v, confirmed %v", birth.acked, stored, confirmed)
 	}
+}
+
+func TestVersionsOnANodeShareTheEntitiesThatDidNotChange(t *testing.T) {
+	c := newTrio(t)
+	node := c.nodes[0]
+	before := node.Peek().Rules().Entity("parcel")
+	text := "entity: order\nrules: []\n---\nentity: parcel\nrules: [{name: r, never: lost}]\n"
+	put := func(text string) {
+		node.Enter().PutRules(text, func(_ uint64, err error) { c.must(err) })
+		c.run(time.Second, c.nodes)
+	}
+	put(text)
+	changed := node.Peek().Rules().Entity("parcel")
+	put("entity: meter\nrules: []\n---\n" + text)
+	if kept := node.Peek().Rules().Entity("parcel"); changed.Rules[0] == before.Rules[0] || kept.Rules[0] != changed.Rules[0] || kept.Index != 2 {
+		t.Errorf("the rule was %p, then %p, then %p in entity %d", before.Rules[0], changed.Rules[0], kept.Rules[0], kept.Index)
+	}
+}
+
+// The node is away while a key's version is the newest, and so lacks it as after a restart.
+func TestAnOldKeyWaitsForNoCompile(t *testing.T) {
+	c := newTrio(t)
+	node, others := c.split()
+	submit := func(at *member, seq uint64, running []*member) bool {
+		o := &outcome{}
+		at.Enter().Submit(request.Batch{Sink: o, Events: []event.Event{{Entity: "parcel", Key: "old", Type: "paid", ID: event.ID{Source: "s", Seq: seq}}}})
+		c.run(time.Second, running)
+		return o.acked
+	}
+	put := func(rule string) {
+		others[0].Enter().PutRules("entity: parcel\nrules: [{name: "+rule+", never: lost}]\n", func(uint64, error) {})
+		c.run(5*time.Second, others)
+	}
+	put("second")
+	born := submit(others[0], 1, others)
+	put("third")
+	node.inbox = nil
+	c.run(20*time.Second, c.nodes)
+	if !born || node.Peek().Rules().Entity("parcel").Rules[0].Name != "third" {
+		t.Fatal("the key was not born, or the node is not back")
+	}
+
+	compiles := 0
+	node.Peek().env.Aside = func(_, _ func()) { compiles++ }
+	var broken error
+	if !submit(node, 2, c.nodes) {
+		if compiles == 0 {
+			t.Fatal("the event waits for something else")
+		}
+		broken = errors.New("the key's event waits while the node compiles its version")
+	}
+	known.Bug(t, broken)
 }
 
 func TestADeadlineWaitsForEventsWhoseEntityANodeStillCompiles(t *testing.T) {
