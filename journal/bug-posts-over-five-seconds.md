@@ -30,5 +30,27 @@ A tester's recorder saw late answers in 4 of 90 runs, at a load of about 100. We
 | pauses of all nodes | on cores of its own | 5,736 | **7.7 s** |
 
 So most of what was seen was the recorder, which read its answers up to 4 s late. The last row is real, and **it is open.** All 5,709 posts that were late on the wire were sent within 7 s after a pause of their node, nearly all on new connections.
-We infer that they stood behind the thousands that had come during the pause, each of which the node still accepts, parses and takes in. It could refuse those unparsed, and queue fewer connections. There was no time to try either.
-`TestAPostWhoseTimeIsOverCostsTheCoreNothing` is expected to fail. It shows that wasted work, and not the lateness itself.
+We infer that they stood behind the thousands that had come during the pause, each of which the node still accepts, parses and takes in.
+
+## Four attempts that failed
+
+Three real nodes shared one core with 15 busy loops. A sender on another core opened 1,000 connections a second to one node, each with a post of 8 events, during a pause of 6 s and for 4 s after it.
+The table counts the posts that were sent after the pause, about 5,900 in a run. Each figure is one run on a busy machine.
+
+| change | late posts | longest |
+|---|---|---|
+| none | 220 | 9.7 s |
+| a post that has waited 4.4 s gets 503 with its body unread | 46 and 684 | 5.4 and 6.1 s |
+| a small post that has waited 1 s must wait for the quota, as a large one does | 292 and 438 | 7.7 and 7.4 s |
+| that, and 429 with the body unread after 3.6 s while others wait for the quota | 1,233 | 8.8 s |
+| both of those, and a queue of 512 connections in place of 4,096 | 662 of 9,472 | 9.1 s |
+
+None kept the bound, so none was kept. We infer that such a node can't even accept and refuse connections as fast as they come. A shorter queue moved waiting into the connect: the longest post took 14.2 s with it counted.
+
+The first came closest, and has two faults. No post after the pause got 200, where 86 had. And a timeout waits for a refused event only if the core has seen its key,
+so refusing unread could give a false `overdue` for an event that reached its node in time. We saw that in the code, and did not run it.
+
+With posts of 50 events, which always wait for the quota, 600 a second and 10 busy loops, the unchanged node answered all within 4.7 s.
+
+**Test.** `TestANewPostIsAnsweredInTimeAfterAPause` is expected to fail: a new post is answered after 6.1 s. A sleep stands for the cost of taking a post in.
+Accepting and refusing cost nothing there, so the first attempt passes it. A fix must also be tried on starved processes.

@@ -1,9 +1,14 @@
 package httpapi
 
 import (
-	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -38,20 +43,57 @@ func TestTimeInTheSocketCountsTowardsAnAnswer(t *testing.T) {
 	}
 }
 
-// After a pause, thousands of such posts stand before the new ones, and a starved node works through them for seconds.
-func TestAPostWhoseTimeIsOverCostsTheCoreNothing(t *testing.T) {
+// A sleep stands for the processor's time, and 60 dear posts for the thousands that a starved node finds after a pause.
+func TestANewPostIsAnsweredInTimeAfterAPause(t *testing.T) {
 	t.Parallel()
-	const line = `{"entity":"parcel","key":"P1","type":"stall","source":"depot","seq":1}`
-	c := startExpress(t, (*httptest.Server).Start, time.Minute)
-	c.write(rawPost(line) + rawPost(line))
-	for range 2 {
-		if answer := c.answer(); !strings.Contains(answer, "503") {
-			t.Fatalf("a post got %s", answer)
+	const old, cost, promised = 60, 100 * time.Millisecond, 5 * time.Second
+	var seen atomic.Int32
+	var mu sync.Mutex
+	newPostSent := make(chan struct{})
+	last := newPostSent // is closed when the processor has done all that it was given
+	work := func() {
+		done := make(chan struct{})
+		mu.Lock()
+		before := last
+		last = done
+		mu.Unlock()
+		seen.Add(1)
+		<-before
+		time.Sleep(cost)
+		close(done)
+	}
+	h := startWith(t, Options{}, func(s *httptest.Server) {
+		server := s.Config.Handler.(*Server)
+		server.backend.(*fake).work = work
+		s.Config.ConnContext = server.withConnection
+		s.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+			if state == http.StateIdle { // a post that was refused
+				seen.Add(1)
+			}
 		}
+		for range old {
+			conn, err := net.Dial("tcp", s.Listener.Addr().String())
+			if err == nil {
+				t.Cleanup(func() { conn.Close() })
+				_, err = io.WriteString(conn, rawPost(line("old", "paid")))
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		time.Sleep(promised) // the pause
+		s.Start()
+	})
+	h.eventually("the node has come to every old post", func() bool { return seen.Load() >= old })
+	var c caller
+	c.connect(h)
+	c.write(rawPost(line("new", "paid")))
+	began := time.Now()
+	close(newPostSent)
+	c.answer()
+	var late error
+	if took := time.Since(began); took > promised {
+		late = fmt.Errorf("a post that came after the pause was answered after %v", took)
 	}
-	var wasted error
-	if c.release() > 1 {
-		wasted = errors.New("the post that had waited out its time was taken in")
-	}
-	known.Bug(t, wasted)
+	known.Bug(t, late)
 }

@@ -24,6 +24,7 @@ import (
 // Of its three nodes, n2 answers as n1 does, and n3 never answers.
 type fake struct {
 	standing atomic.Pointer[Standing]
+	work     func() // if set, it is what submitting a batch costs
 
 	mu          sync.Mutex
 	quiet       bool // keep no record of events
@@ -94,6 +95,9 @@ func (f *fake) ConfirmForEvents(ctx context.Context) error { return f.Confirm(ct
 var backedUp = request.Quota{Own: 100, Fresh: 1}
 
 func (f *fake) Submit(batch request.Batch) {
+	if f.work != nil {
+		f.work()
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	switch {
