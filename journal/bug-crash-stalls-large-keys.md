@@ -21,5 +21,25 @@ No node but the dead one was declared down, no shard was copied for the first 12
 The cores were full before the kill, at 3,300 events/s. After it the nodes sent each other about three times the bytes for an event, and managed 2,100.
 With a third of the load on the same cores, the longest wait was 0.9 s, while the nodes' CPU went from 1.4 cores to between 2.3 and 3.7.
 
-**This is open.** Each hop must be on two machines, so a key whose holder has died must be sent whole to one more. It is sent to three, since it goes through the log. We made no attempt to change that.
-`TestACrashLeavesRoomForTheHopsOfLargeKeys` is expected to fail: a hop waits 4.3 s after a crash, at three quarters of a load that the cluster carried before it.
+**This is open.** Each hop must be on two machines, so a key whose holder has died must be sent whole to one more. It is sent to three, since it goes through the log.
+`TestACrashLeavesRoomForTheHopsOfLargeKeys` is expected to fail: a hop waits 6.1 s after a crash, at three quarters of a load that the cluster carried before it.
+
+## Four attempts that failed
+
+The test's stall has a second cause. Its hops wait under 0.8 s until the shards begin to be copied, about 3.5 s after the crash, and then share the links with the copies.
+
+| change | longest wait in the test | in the script, on four shared cores |
+|---|---|---|
+| none | 6.1 s | 10.4, 8.6 and 6.4 s |
+| a witness that counts as no copy is sent only the header of a state that is logged again | 4.0 s | 3.8 and 6.0 s |
+| that, and no entries for the extra spare | 6.4 s | 7.9 s |
+| the first, and copies send one chunk at a time and rest after a slow answer while states are logged whole | 1.0 to 2.4 s on eight seeds | 6.4 and 11.7 s |
+| the first, and copies stop while states are logged whole | 0.3 to 0.6 s on five seeds, and 2.3 s on a sixth | not run |
+
+The runs of 7.9 and 11.7 s overlapped for part of their time. The script's other figures also vary more than the changes explain.
+
+The first change cut the bytes between real nodes from about 27 to 22 MB/s, against 10 before the crash, at a third of the script's load. That is not enough where the cores are nearly full.
+A profile of one node after the crash, with the third change, showed no single cause: its loop took a third, and compaction and garbage collection about a seventh each.
+
+Only the last change passes the test, and it is not safe. A key that has not hopped since the crash has its state on one machine until the copy reaches it, and a steady flow of new large keys would stop the copy for good.
+The third also prolongs that time. The first leaves as many whole copies as a small state has, but it changes replication without keeping the bound. So none was kept.
