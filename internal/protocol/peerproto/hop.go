@@ -130,6 +130,7 @@ const (
 	Reborn        // it lost a state, so it may not know all of its own verdicts
 	Expired       // an earlier monitor of its key has expired, so its home publishes none of its verdicts
 	Pieced        // its state names pieces
+	Intact        // it is Reborn only by a reset that left it its state, so it does know them
 )
 
 // Commit asks the home to replace version Base of a monitor with Version. A

@@ -13,12 +13,16 @@ import (
 
 // adoptAll takes what the shard lacks of an offer. If it can't take all now, it gives no answer, and the offer comes again.
 func (h *home) adoptAll(from cluster.NodeID, m *peerproto.Strays) {
+	all := true
 	for i := range m.Monitors {
-		if h.full() || h.set.lacksRules() || !h.adopt(&m.Monitors[i]) {
+		if h.full() || h.set.lacksRules() {
 			return
 		}
+		all = h.adopt(&m.Monitors[i]) && all // so that what the later ones need is read meanwhile too
 	}
-	h.afterBarrier(waiter{kind: peerproto.KindStrays, node: from, id: m.ID})
+	if all {
+		h.afterBarrier(waiter{kind: peerproto.KindStrays, node: from, id: m.ID})
+	}
 }
 
 func (h *home) adopt(s *peerproto.Stray) (ok bool) {
@@ -108,6 +112,7 @@ func (h *home) adoptVerdicts(key string, batches [][]byte) (ok bool) {
 // logAgain adds verdicts to a monitor. They are listed as new, and show their own time and version of the rules.
 func (h *home) logAgain(key string, rec *replica.Record, stamp peerproto.Stamp, verdicts []byte) {
 	stamp.At = h.env.Now
+	rec.Flags &^= peerproto.Intact // its state does not know them
 	e := replica.Entry{Op: replica.Write, Key: key, Keep: len(rec.State), Verdicts: append(stamp.Append(nil), verdicts...), Previous: rec.LastVerdict}
 	rec.Version, rec.Touched, rec.LastVerdict = h.env.NewVersion(), h.env.Now, h.replica.End()+1
 	e.Header = rec.Append(nil)

@@ -88,13 +88,22 @@ func (h *home) restate(key string, rec *replica.Record) {
 	h.write(&peerproto.Commit{Key: key, Version: rec.Version, Flags: rec.Flags, Deadline: rec.Deadline, Keep: len(rec.State)}, rec, rec.Header)
 }
 
+// flagsAfter returns a monitor's flags once a commit is written.
+func flagsAfter(c *peerproto.Commit, old *replica.Record) peerproto.Flags {
+	kept := old.Flags &^ peerproto.Open
+	if c.Flags&peerproto.Reborn != 0 {
+		kept &^= peerproto.Intact
+	}
+	return c.Flags | kept
+}
+
 // write proposes a monitor's next version.
 func (h *home) write(c *peerproto.Commit, old *replica.Record, header replica.Header) {
 	header.Version, header.Deadline = c.Version, c.Deadline
 	if old.Version == 0 {
 		header.RulesDigest = h.env.RulesDigest(header.Rules)
 	}
-	header.Flags = c.Flags | old.Flags&^peerproto.Open
+	header.Flags = flagsAfter(c, old)
 	e := replica.Entry{Op: replica.Write, Key: c.Key, Keep: c.Keep, Data: c.Data, Verdicts: c.Verdicts, Previous: old.LastVerdict}
 	if old.Flags&peerproto.Expired != 0 {
 		e.Verdicts = nil

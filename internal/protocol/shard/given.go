@@ -15,11 +15,11 @@ import (
 // The home reads the earlier verdicts once, in portions, and remembers their instances.
 
 const (
-	// givenAtOnce is how much of a monitor's verdicts is read at a time. A commit that needs more is left unanswered while each tick reads on.
-	givenAtOnce = env.PortionBytes
+	// givenPerTick is how much of its monitors' verdicts a node reads in a tick. A commit that needs more is left unanswered while each tick reads on.
+	givenPerTick = env.PortionBytes
 	// batchBytes is what reading a batch costs besides its bytes.
 	batchBytes = 2 << 10
-	// keptFrom is the cost of reading from which the result is remembered.
+	// keptFrom is the cost of reading from which the result is remembered. So much is read at once whatever the budget.
 	keptFrom = 16 * batchBytes
 	// maxGivenEntries bounds what a node remembers, to about 30 MiB. An entry is a name, or up to 64 rules of one trigger.
 	maxGivenEntries = 500_000
@@ -149,7 +149,8 @@ func (h *home) givenOf(key string, newest uint64) *given {
 	}
 	g := &given{key: own(key), shard: h.Shard, ballot: h.ballot, newest: newest, unread: newest}
 	g.instanceSet = instanceSet{map[string]int32{}, map[string]int32{}, map[instanceWord]uint64{}}
-	if g.read(&h.replica, givenAtOnce) < keptFrom {
+	cost := g.read(&h.replica, max(keptFrom, h.set.givenBudget))
+	if h.set.givenBudget -= cost; cost < keptFrom {
 		s.brief = g
 	} else {
 		s.keep(g)
@@ -157,32 +158,31 @@ func (h *home) givenOf(key string, newest uint64) *given {
 	return g
 }
 
-// readGiven is due in each tick. It goes on with the monitor that has waited longest.
+// readGiven is due in each tick. It goes on with the monitors that have waited longest.
 func (s *Set) readGiven() {
 	sets := &s.given
 	if s.ticks%trimTicks == 0 {
 		sets.trim()
 	}
-	if len(sets.reading) == 0 {
-		return
-	}
-	g := sets.reading[0]
-	switch st := s.seats[g.shard]; {
-	case sets.byKey[g.key] != g:
-	case st == nil || st.home == nil || st.home.ballot != g.ballot:
-		delete(sets.byKey, g.key)
-	default:
-		if g.read(&st.replica, givenAtOnce); g.unread != 0 {
-			return
+	for len(sets.reading) > 0 && s.givenBudget > 0 {
+		g := sets.reading[0]
+		switch st := s.seats[g.shard]; {
+		case sets.byKey[g.key] != g:
+		case st == nil || st.home == nil || st.home.ballot != g.ballot:
+			delete(sets.byKey, g.key)
+		default:
+			if s.givenBudget -= g.read(&st.replica, s.givenBudget); g.unread != 0 {
+				return
+			}
+			sets.kept = append(slices.DeleteFunc(sets.kept, func(other *given) bool { return other == g }), g) // so it lasts until its commit comes again
 		}
-		sets.kept = append(slices.DeleteFunc(sets.kept, func(other *given) bool { return other == g }), g) // so it lasts until its commit comes again
+		sets.reading = slices.Delete(sets.reading, 0, 1)
 	}
-	sets.reading = slices.Delete(sets.reading, 0, 1)
 }
 
 // mayRepeat reports whether a commit may have verdicts that were given before.
 func mayRepeat(c *peerproto.Commit, old *replica.Record) bool {
-	if (c.Flags|old.Flags)&peerproto.Reborn == 0 || old.Flags&peerproto.Expired != 0 {
+	if flagsAfter(c, old)&(peerproto.Reborn|peerproto.Intact|peerproto.Expired) != peerproto.Reborn {
 		return false
 	}
 	for v := range peerproto.Verdicts(c.Key, c.Verdicts) {

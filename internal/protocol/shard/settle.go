@@ -158,7 +158,7 @@ func (h *home) run(key string, rec *replica.Record, deadlines time.Duration) boo
 		c.Flags = peerproto.Reborn
 	case rec.Version != 0 && h.forgetful(rec):
 		m.Mark(verdict.StateLost, "an operator restarted this monitor's shard from a disk that may be out of date")
-		c.Flags = peerproto.Reborn
+		c.Flags = peerproto.Reborn | peerproto.Intact
 	case rec.Flags&peerproto.Marked == 0 && h.env.View.Suspects(key):
 		m.Mark(verdict.Dropped, "a client's buffer overflowed, and may have dropped an event of this key")
 	case !withdrawn && !ahead && (rec.Deadline == 0 || rec.Deadline > deadlines):

@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/peerproto"
 )
 
 // A monitor that has lost its state must get no verdict twice. Its home must not read all the earlier ones for each commit, nor all at once.
@@ -61,5 +64,118 @@ func TestALongKeyThatLostItsStateCostsItsHomeLittle(t *testing.T) {
 	}
 	if want := 2*(triggers+10) + 1; err != nil || len(verdicts) != want || len(instances) != want {
 		t.Errorf("%d instances have %d verdicts, and there should be %d of each (%v)", len(instances), len(verdicts), want, err)
+	}
+}
+
+const longKeyCount = 60
+
+// longKeys gives each of many keys so many commits with verdicts that a home remembers them, and returns a further trigger for each.
+func (s *stage) longKeys() (next []event.Event) {
+	const triggers = 100
+	for seq := range uint64(triggers + 1) {
+		s.ackAll("k", longKeyCount, "c", seq+1)
+	}
+	for i := range longKeyCount {
+		next = append(next, ev(fmt.Sprint("k", i), "c", "new", 1))
+	}
+	s.Run(time.Minute)
+	return next
+}
+
+// readsFor returns how much the home reads until events that come together are acknowledged, and the most at one time.
+func (s *stage) readsFor(events []event.Event) (all, mostAtOnce int) {
+	s.t.Helper()
+	s.Run(s.Pending + markWithin)
+	s.await(time.Minute, "the cluster is whole", s.Healthy)
+	home := s.homeNow()
+	var answers []*answer
+	count := func(work func()) {
+		before := home.disk.readBytes
+		work()
+		all, mostAtOnce = all+home.disk.readBytes-before, max(mostAtOnce, home.disk.readBytes-before)
+	}
+	count(func() {
+		for _, e := range events {
+			answers = append(answers, s.submit(home, e))
+		}
+	})
+	for _, a := range answers {
+		for began := s.Now; !a.given && s.Now-began < clientTimeout; {
+			count(func() { s.Run(ms) })
+		}
+		s.expect(a, request.Acked)
+	}
+	return all, mostAtOnce
+}
+
+func TestManyLongKeysThatLostTheirStatesAreReadInTurn(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 1)
+	next := s.longKeys()
+	destroy(s.home, s.backup)
+	s.startAllBut()
+	if all, mostAtOnce := s.readsFor(next); mostAtOnce > all/3 {
+		t.Errorf("the home read %d of %d bytes at once", mostAtOnce, all)
+	}
+}
+
+func TestARestoredKeyNeedsNoReadingOfItsVerdicts(t *testing.T) {
+	t.Parallel()
+	var read [2]int
+	for i, declared := range []bool{false, true} {
+		s := newStage(t, 5, 1)
+		next := s.longKeys()
+		s.restartAll(s.snapshots(), declared)
+		read[i], _ = s.readsFor(next)
+	}
+	if read[1] > read[0]*3/2 {
+		t.Errorf("the home read %d bytes after a restore, and %d after a restart", read[1], read[0])
+	}
+}
+
+func TestARestoredKeyThatThenLosesItsStateGetsNoVerdictTwice(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 1)
+	s.ack(s.home, ev("k", "c", "s", 1))
+	s.restartAll(s.snapshots(), true)
+	s.readsFor([]event.Event{ev("k", "c", "s", 2)})
+	given, _ := s.ReadAll()
+	members := s.View().Shards[0].Members
+	destroy(s.Node(members[0].Node), s.Node(members[1].Node))
+	s.startAllBut()
+	s.readsFor([]event.Event{ev("k", "c", "s", 1), ev("k", "c", "s", 2)})
+	s.wantHandedOver(given)
+}
+
+func TestAKeyThatKeptItsStateRepeatsNoVerdictThatWasHandedOver(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 1)
+	s.ack(s.home, ev("k", "c", "s", 1))
+	s.Run(time.Second)
+	s.cutOff(s.backup, s.spares[0])
+	s.ack(s.home, ev("k", "c", "s", 2))
+	given := s.verdictsAt(s.home)
+	s.recoverAt(s.backup)
+	s.rejoin(nil)
+	s.ack(s.home, ev("k", "c", "s", 2))
+	s.wantHandedOver(given)
+}
+
+func TestManyLongKeysAreHandedOverInFewOffers(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 1)
+	s.cutOff(s.witness, s.spares[0])
+	for i := range longKeyCount {
+		s.ack(s.home, ev(fmt.Sprint("k", i), "c", "far", 1))
+	}
+	given := s.verdictsAt(s.home)
+	s.recoverAt(s.witness)
+	s.rejoin(withoutOffers)
+	s.longKeys()
+	offers := s.count(peerproto.KindStrays)
+	s.Net.Blocked = nil
+	s.Run(time.Minute)
+	if s.wantHandedOver(given); *offers > 6 {
+		t.Errorf("there were %d offers", *offers)
 	}
 }
