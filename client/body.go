@@ -26,6 +26,7 @@ type responseBody struct {
 
 	stream *openResponse // nil unless the response is open
 	left   int64         // of an open response's stated length
+	plain  bool          // it has no encoding; the program may change the header while it reads
 	ahead  bytes.Buffer
 	whole  bool      // that length has been read, and nothing follows
 	last   []byte    // a stream's last line, which a line reader has yet to ask for
@@ -42,7 +43,7 @@ func (b *responseBody) openStream() {
 	if r.Body != http.NoBody {
 		b.left = max(0, r.ContentLength)
 	}
-	b.stream = &openResponse{}
+	b.stream, b.plain = &openResponse{}, r.Header.Get("Content-Encoding") == ""
 	b.stream.told.Store(r.Header.Get(doubtHeader) != "")
 	if f := flowOf(b.ctx); f != nil {
 		r.Header.Set(takenHeader, rand.Text())
@@ -73,7 +74,7 @@ func (b *responseBody) Read(p []byte) (int, error) {
 			err = io.ErrUnexpectedEOF
 		}
 	}
-	if errors.Is(err, io.EOF) && b.stream != nil && b.response.Header.Get("Content-Encoding") == "" {
+	if errors.Is(err, io.EOF) && b.plain {
 		if earlier, last := splitLastLine(p[:n]); last != nil {
 			b.last = last
 			return len(earlier), nil

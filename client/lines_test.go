@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"testing/iotest"
 
@@ -60,4 +61,16 @@ func TestALineReaderFollowsATrailerOnlyAtTheLastLine(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A gateway may edit the header while another goroutine reads the body.
+func TestReadingAStreamDoesNotLookAtItsHeader(t *testing.T) {
+	h, ctx := newHops(t), client.Fork(t.Context())
+	response := h.get(ctx, h.service(paysMidStream))
+	defer response.Body.Close()
+	var reading sync.WaitGroup
+	reading.Go(func() { h.drain(response) })
+	response.Header.Set("Content-Encoding", "gzip")
+	reading.Wait()
+	h.release(ctx, "paid")
 }
