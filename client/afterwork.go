@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"io"
+	"reflect"
 	"sync/atomic"
 	"time"
 )
@@ -31,7 +33,49 @@ func newAfterwork(outer context.Context) (context.Context, *afterwork) {
 		}
 		a.cancel()
 	})
-	return ctx, a
+	return promptContext{ctx, a}, a
+}
+
+// catchUp passes on at once a cancellation that would come by a goroutine. net/http cancels
+// a request before a read or a write fails, and handlers tell by that whether their caller has left.
+func (a *afterwork) catchUp() {
+	if a != nil && !a.shielded.Load() && a.outer.Err() != nil {
+		a.cancel()
+	}
+}
+
+type promptContext struct {
+	context.Context
+	work *afterwork
+}
+
+func (c promptContext) Done() <-chan struct{} {
+	c.work.catchUp()
+	return c.Context.Done()
+}
+
+func (c promptContext) Err() error {
+	c.work.catchUp()
+	return c.Context.Err()
+}
+
+// promptBody catches up for the contexts that a handler has derived.
+type promptBody struct {
+	io.ReadCloser
+	work *afterwork
+}
+
+func (b promptBody) Read(p []byte) (int, error) {
+	defer b.work.catchUp()
+	return b.ReadCloser.Read(p)
+}
+
+// watch wraps only a body of net/http's own, since a handler may ask for the type of any other.
+func (a *afterwork) watch(body io.ReadCloser) io.ReadCloser {
+	if kind := reflect.TypeOf(body); a == nil || kind == nil || kind.Kind() != reflect.Pointer || kind.Elem().PkgPath() != "net/http" {
+		return body
+	}
+	return promptBody{body, a}
 }
 
 func (a *afterwork) begin() {
@@ -41,7 +85,8 @@ func (a *afterwork) begin() {
 }
 
 func (a *afterwork) end() {
-	if a != nil && a.shielded.Swap(false) && a.outer.Err() != nil {
-		a.cancel()
+	if a != nil {
+		a.shielded.Store(false)
+		a.catchUp()
 	}
 }

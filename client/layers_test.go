@@ -126,3 +126,61 @@ func TestAnUploadLeavesNoFileAndShowsItsRoute(t *testing.T) {
 		t.Error("the upload's file is left")
 	}
 }
+
+// lazyHeader is a layer that sends the header only with the body, as gin does.
+type lazyHeader struct {
+	http.ResponseWriter
+	status int
+}
+
+func (w *lazyHeader) WriteHeader(status int) { w.status = status }
+
+func (w *lazyHeader) Write(b []byte) (int, error) {
+	if w.status != 0 {
+		w.ResponseWriter.WriteHeader(w.status)
+		w.status = 0
+	}
+	return w.ResponseWriter.Write(b)
+}
+
+func TestALayerDecidesWhetherAFieldMayFollowTheStatus(t *testing.T) {
+	for _, size := range []int{1, 2 * huge} {
+		for lazy, want := range map[bool]string{true: "/P1", false: ""} {
+			h, ctx := newHops(t), client.Fork(t.Context())
+			origin := h.handler(func(s served) {
+				s.WriteHeader(http.StatusCreated)
+				s.Header().Set("Location", "/P1")
+				s.pay()
+				write(s, size)
+				s.Header().Set("Location", "/too-late")
+				write(s, 1)
+			})
+			response := h.get(ctx, h.plain(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if lazy {
+					w = &lazyHeader{ResponseWriter: w}
+				}
+				origin.ServeHTTP(w, r)
+			})))
+			if got := response.Header.Get("Location"); got != want || response.StatusCode != http.StatusCreated {
+				t.Errorf("with %d bytes, got %d and the location %q, want %q", size, response.StatusCode, got, want)
+			}
+			h.drain(response)
+			response.Body.Close()
+			h.release(ctx, "paid")
+		}
+	}
+}
+
+// node-fetch 3 takes a trailer before a connection's end for a body that was cut short.
+func TestACallerThatClosesGetsATrailerOnlyIfItAsks(t *testing.T) {
+	for te, want := range map[string]string{"": "", "trailers": "end"} {
+		h := newHops(t)
+		inner := h.handler(paysMidStream)
+		response := fetch(t.Context(), http.DefaultTransport, h.plain(h.caller.Middleware(inner)), http.Header{"Connection": {"close"}, "Te": {te}})
+		h.drain(response)
+		response.Body.Close()
+		if got := response.Trailer.Get("Rove-Stream"); got != want || want == "" && len(response.Trailer) > 0 {
+			t.Errorf("with TE %q, the trailer is %v", te, response.Trailer)
+		}
+	}
+}

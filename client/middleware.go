@@ -28,6 +28,7 @@ func (c *Client) Middleware(next http.Handler) http.Handler {
 			stamped.timeout = guardTimeout(w, stamped.reply)
 		}
 		inner, returned := r.WithContext(ctx), false
+		inner.Body = stamped.afterwork.watch(r.Body)
 		defer func() { // also after a panic, which an outer layer may answer
 			copyBack(r, inner)
 			stamped.afterwork.end()
@@ -136,8 +137,18 @@ func (r *reply) takeTrailer(changes http.Header) Token {
 	return lostIf(r.client.withTokens(Token{}, take(HeaderName)), r.bypassed && !ended)
 }
 
+// refusesTrailer reports whether the caller closes the connection and has asked for no trailer.
+// node-fetch 3 would then take one for a body that was cut short.
+func (r *reply) refusesTrailer() bool {
+	q := r.request
+	return q.Close && q.ProtoMajor == 1 && q.Header.Get("Te")+q.Header.Get(streamHeader) == "" && q.Context().Value(servedKey{}) == nil
+}
+
 // stampTrailer adds what the header lacked.
 func (r *reply) stampTrailer(trailer http.Header, more Token) {
+	if r.refusesTrailer() {
+		return
+	}
 	if r.open {
 		trailer[http.TrailerPrefix+streamHeader] = []string{"end"}
 	}

@@ -40,6 +40,7 @@ type responseWriter struct {
 
 	header  http.Header // the handler's own, so that the timer never reads what the handler may be changing
 	applied http.Header // as it was when its changes last went to the inner one
+	late    http.Header // its changes between WriteHeader and the body, which count under some layers; nil until the body begins
 
 	mu        sync.Mutex
 	status    int   // 0 until the handler has begun its answer
@@ -83,18 +84,23 @@ func (w *responseWriter) stampHijacked() {
 
 // changes returns the fields that the handler has set since the last call. It passes on those that were deleted.
 func (w *responseWriter) changes() http.Header {
-	now, changed := w.header.Clone(), http.Header{}
+	now, changed := w.header.Clone(), w.unapplied()
 	for name := range w.applied {
 		if _, kept := now[name]; !kept && w.status == 0 {
 			delete(w.inner.Header(), name)
 		}
 	}
-	for name, values := range now {
+	w.applied = now
+	return changed
+}
+
+func (w *responseWriter) unapplied() http.Header {
+	changed := http.Header{}
+	for name, values := range w.header {
 		if before, had := w.applied[name]; !had || !slices.Equal(before, values) {
 			changed[name] = slices.Clone(values)
 		}
 	}
-	w.applied = now
 	return changed
 }
 
@@ -128,6 +134,17 @@ func (w *responseWriter) begin(status int) {
 	}
 }
 
+// beginBody leaves out of the late fields those that frame the response or are rove's, since those are fixed.
+func (w *responseWriter) beginBody() {
+	if w.stated && !w.left && w.late == nil {
+		w.late = w.unapplied()
+		maps.DeleteFunc(w.late, func(name string, _ []string) bool {
+			return name == "Content-Length" || name == lengthHeader || strings.HasPrefix(name, "Rove-") || strings.HasPrefix(name, http.TrailerPrefix)
+		})
+	}
+	w.begin(http.StatusOK)
+}
+
 // whole reports whether the response can have no more bytes.
 func (w *responseWriter) whole() bool {
 	return w.length >= 0 && w.written >= w.length || w.reply.request.Method == http.MethodHead ||
@@ -135,9 +152,10 @@ func (w *responseWriter) whole() bool {
 }
 
 func (w *responseWriter) Write(b []byte) (int, error) {
+	defer w.afterwork.catchUp()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.begin(http.StatusOK)
+	w.beginBody()
 	w.written += int64(len(b))
 	excess := w.length >= 0 && w.written > w.length
 	if !w.left && !excess && w.holds() {
@@ -191,7 +209,7 @@ func (w *responseWriter) endsWith(size int64) bool {
 	if size <= shortBytes || w.left {
 		return false
 	}
-	w.begin(http.StatusOK)
+	w.beginBody()
 	if w.written+size != w.length {
 		return false
 	}
@@ -262,6 +280,9 @@ func (w *responseWriter) leave() error {
 	if w.stated || w.status != 0 && w.written == 0 {
 		w.inner.WriteHeader(w.status)
 	}
+	if len(w.late) > 0 {
+		maps.Copy(w.inner.Header(), w.late)
+	}
 	if len(w.body) > 0 {
 		_, w.err = w.inner.Write(w.body)
 	}
@@ -306,9 +327,10 @@ func (w *responseWriter) finish(returned bool) {
 func (w *responseWriter) Flush() { _ = w.FlushError() }
 
 func (w *responseWriter) FlushError() error {
+	defer w.afterwork.catchUp()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.begin(http.StatusOK)
+	w.beginBody()
 	if !w.left && w.relaysAll && !w.whole() && w.length <= heldBytes { // a proxy flushes whatever it copies
 		w.flushOwed = true
 		w.releaseLater()

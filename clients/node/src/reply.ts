@@ -279,10 +279,16 @@ export class Reply {
     return text ? [[HEADER, text], end] : [end];
   }
 
+  /** The caller closes the connection and has asked for no trailer. node-fetch 3 would take one for a body cut short. */
+  get #refusesTrailer(): boolean {
+    const { connection, te, [STREAM_HEADER]: call } = this.request.headers;
+    return this.#outermost && connection?.toLowerCase() === "close" && !te && !call;
+  }
+
   /** Keeps the handler's own trailers, and adds rove's. */
   #addTrailer(): void {
     const trailers = this.#givenTrailers.filter(([name]) => !OWN_FIELDS.includes(name.toLowerCase()));
-    if (this.#open) trailers.push(...this.#ownTrailers(trailers));
+    if (this.#open && !this.#refusesTrailer) trailers.push(...this.#ownTrailers(trailers));
     const given = this.#trailers;
     this.response.addTrailers(Array.isArray(given) ? trailers : Object.fromEntries(trailers));
     this.#trailers = given; // the header may still need its token
