@@ -24,13 +24,21 @@ export function bounded(response: Response, length: number): Response {
     pull,
     cancel: (reason) => (reader ?? response.body!).cancel(reason),
   });
-  return standingFor(response, new (response.constructor as typeof Response)(body, response));
+  // A server that is handed the response may read its inner status, so that is kept where the constructor takes it.
+  const { headers, status, statusText } = response;
+  const init = {
+    headers,
+    status: status < 600 ? status : 500,
+    statusText: /^[ -~]*$/.test(statusText) ? statusText : "",
+  };
+  return standingFor(response, new (response.constructor as typeof Response)(body, init));
 }
 
 /** Gives a response and its clones what the constructor can't. */
-function standingFor({ url, type, redirected }: Response, copy: Response): Response {
+function standingFor({ url, type, redirected, status, statusText, ok }: Response, copy: Response): Response {
   const clone = copy.clone.bind(copy);
-  for (const [name, value] of Object.entries({ url, type, redirected, clone: () => standingFor(copy, clone()) })) {
+  const members = { url, type, redirected, status, statusText, ok, clone: () => standingFor(copy, clone()) };
+  for (const [name, value] of Object.entries(members)) {
     Object.defineProperty(copy, name, { value, configurable: true, writable: true });
   }
   return copy;

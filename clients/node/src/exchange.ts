@@ -85,7 +85,10 @@ export class Exchange {
       exchange.#stream.responses.clear();
       if (!exchange.#stream.doubtful) exchange.#stream.arrived = Token.empty;
     }
-    void response.body?.cancel().catch(() => {});
+    const body: unknown = response.body;
+    if (body instanceof Readable)
+      body.destroy(); // as another fetch has it
+    else void response.body?.cancel().catch(() => {});
   }
 
   /** Also sees the header of a response that fetch turns into an error, as with `redirect: "error"`. */

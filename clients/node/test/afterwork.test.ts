@@ -48,3 +48,18 @@ test("a caller stops waiting for the trailer after a moved length", { timeout: 3
     assert.equal(await hops.release(), "missing");
   });
 });
+
+test("a response with a moved length keeps a status that no new Response may have", async (t) => {
+  const hops = await Hops.start(t);
+  const url = await serve(t, (_request, response) => {
+    response.writeHead(799, "Très bien", { "rove-stream": "open", "keep-alive": "rove-length=4;" }).end("paid");
+  });
+  const seen = async (response: Response): Promise<unknown> => {
+    const { status, statusText, ok } = response;
+    return [status, statusText, ok, await response.text()];
+  };
+  await fork(async () => {
+    const [response, want] = [await hops.call(url), await seen(await fetch(url))];
+    assert.deepEqual(await Promise.all([response.clone(), response].map(seen)), [want, want]);
+  });
+});

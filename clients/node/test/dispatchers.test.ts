@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { Readable } from "node:stream";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import * as undici from "undici";
@@ -54,4 +55,13 @@ test("another fetch takes its own Request", async (t) => {
   const call = fetcher(hops.caller, undici.fetch as unknown as typeof fetch);
   const request = new undici.Request(url, { method: "POST", body: "b", headers: { x: "a" } });
   assert.equal(await fork(async () => (await call(request as unknown as Request)).text()), "a b");
+});
+
+test("a fetch whose bodies are streams of Node's own follows a redirect", async (t) => {
+  const hops = await Hops.start(t);
+  const body = Readable.from(["moved"]);
+  const answers = [{ status: 302, headers: new Headers({ location: "/again" }), body }, new Response("ok")];
+  const call = fetcher(hops.caller, async () => answers.shift() as Response);
+  assert.equal(await fork(async () => (await call("http://127.0.0.1/")).text()), "ok");
+  assert.ok(body.destroyed);
 });
