@@ -6,12 +6,14 @@ import (
 	"compress/gzip"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -19,6 +21,7 @@ import (
 
 	"rove.example/rove/client"
 	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/verify/known"
 )
 
 func TestAStreamReachesTheFlowThatReadsIt(t *testing.T) {
@@ -395,4 +398,38 @@ func TestAResponseHasTheEventsThatAJoinedBranchImported(t *testing.T) {
 		client.Join(s.request.Context(), branch)
 	})))
 	h.release(ctx, "paid")
+}
+
+func TestTheSummariesOfOneProcessDoNotPileUp(t *testing.T) {
+	h := newHops(t)
+	bank, hub := h.process(client.Options{}), h.process(client.Options{})
+	batch := hub.Import(t.Context())
+	for i := range 256 {
+		aside(func() {
+			h.caller.Absorb(t.Context(), bank.Export(bank.Emit(t.Context(), "parcel", fmt.Sprint("P", i), "paid")))
+		})
+		if i%32 == 31 {
+			hub.Import(batch, h.caller.Export(client.Fork(t.Context())))
+		}
+	}
+	past, _ := causal.Parse(hub.Export(batch))
+	summaries := slices.DeleteFunc(slices.Clone(past.Clocks), func(c causal.Clock) bool { return c.Entity != "" })
+	if len(summaries) != 1 {
+		t.Errorf("the token has %d summaries", len(summaries))
+	}
+	for i := range 256 {
+		if !slices.Contains(past.Clock("parcel", fmt.Sprint("P", i)).Latest, causal.Lost) {
+			t.Fatalf("P%d is not marked", i)
+		}
+	}
+}
+
+// A header would have room for these keys, and a message for any number.
+func TestAForkAfterWaitingForWorkOnHundredsOfKeys(t *testing.T) {
+	past, _ := client.ParseToken(forkAfterWaiting(newHops(t), 300))
+	var broken error
+	if len(past.Latest("parcel", "P0")) == 0 {
+		broken = errors.New("the fork's token neither has the first payment nor marks its key")
+	}
+	known.Bug(t, broken)
 }

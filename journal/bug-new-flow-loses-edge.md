@@ -12,7 +12,9 @@ Found by a tester of the clients (clients-13).
 
 **Work that was waited for.** That price was a false violation, when a goroutine waits for work with no flow and then forks: 20 of 20 after 50 keys. We tried to let a fork take over the trails of all goroutines. That marked the case, but also the correct flow beside a background job in `TestWorkWithNoFlowLeavesOtherGoroutinesForksAlone`. So a fork's token now has a summary, with a digest of 30 bits for each key that the process has heard of with no flow. It is an ordinary clock to older clients, which pass it on. It gives way where a header lacks room, since it must not make a correct flow lossy. Node.js had [the same gap](bug-node-token-outside-flow.md).
 
-**What no library can do.** The fork that waited and the one beside a job differ only in a wait, which neither runtime shows. Both get one token, which must mark each of the work's keys and almost no other. At one stranger in a million that takes 20 bits a key, so no header of 7,000 bytes holds more than about 2,100. We stop at 256, which take half of the room that a reply has behind nginx. Past that the summary is left out, so that a job which keeps running lengthens no token. The promises state the limit.
+**What no library can do.** The fork that waited and the one beside a job differ only in a wait, which neither runtime shows. Both get one token, which must mark each of the work's keys and almost no other. At one stranger in a million that takes 20 bits a key, so no header of 7,000 bytes holds more than about 2,100. We stop at 256, which take half of the room that a reply has behind nginx. Past that the summary is left out, so that a job which keeps running lengthens no token. The promises state the limit that no header could pass.
+
+**Still open.** A tester of that fix pointed out that 256 is our choice: a request's header has room for about 1,000, and `Export` for any number. `TestAForkAfterWaitingForWorkOnHundredsOfKeys` is expected to fail. We did not try a higher bound, since each fork beside a job that keeps running would carry it.
 
 **Cost.** After a careless call, forked work is inconclusive for its keys, and its headers are up to 16 keys longer. After careless calls about more keys, its callees are inconclusive for keys that it has not met, and so is the work itself after their replies. Handlers, imported flows and other work are spared. A filter takes up to 2 MiB. After the first such call, each `Fork` from no flow reads a stack trace. In Node.js 20, an event outside a flow turns async hooks on, as any flow does. With 17 to 256 such keys, each fork's token is up to 1,700 bytes longer, and marks up to one stranger in four million.
 

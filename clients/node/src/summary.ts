@@ -23,6 +23,11 @@ export function isSummary({ entity, key }: Clock): boolean {
   return entity === "" && key.startsWith(PREFIX);
 }
 
+/** The summaries with which a longer one begins. A process's summary only grows at its end, so one of them is enough. */
+export function covered(summaries: readonly Clock[]): Clock[] {
+  return summaries.filter(({ key }) => summaries.some((other) => other.key !== key && other.key.startsWith(key)));
+}
+
 export function summarizes(summaries: readonly Clock[], entity: string, key: string): boolean {
   if (entity === "" || summaries.length === 0) return false;
   const digest = digestOf(entity, key);

@@ -1,6 +1,6 @@
 import { type Clock, forget, joinClocks, mayHaveHeard, nameOf } from "./clock.js";
 import type { Sealer } from "./seal.js";
-import { isSummary, summarizes } from "./summary.js";
+import { covered, isSummary, summarizes } from "./summary.js";
 import { decode, encode, type Fitted } from "./text.js";
 import { UNOPENED_NAME, unopenedTexts } from "./unopened.js";
 
@@ -142,5 +142,6 @@ function joinAll(tokens: Token[]): Token {
       clocks.set(name, a.clock(clock.entity, clock.key).latest.length > 0 ? forget(clock) : clock);
   }
   for (const [name, clock] of a.clocks) clocks.set(name, joinClocks(clock, b.clock(clock.entity, clock.key)));
+  for (const { entity, key } of covered([...a.summaries, ...b.summaries])) clocks.delete(nameOf(entity, key));
   return new Token(clocks, a.lossy || b.lossy);
 }

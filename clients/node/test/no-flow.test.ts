@@ -37,3 +37,19 @@ for (const count of [20, 256, 3000]) {
     assert.equal(await hops.pastOf("released"), "missing");
   });
 }
+
+test("the summaries of one process do not pile up", async (t) => {
+  const hops = await Hops.start(t);
+  const texts: string[] = [];
+  for (let i = 0; i < 256; i++) {
+    await turn().then(() => hops.caller.emit("parcel", `P${i}`, "paid"));
+    if (i % 32 === 31) texts.push(fork(() => hops.caller.export()));
+  }
+  const depot = hops.process();
+  const past = depot.import("", () => {
+    for (const text of texts) depot.import(text, () => {});
+    return Token.parse(depot.export());
+  });
+  assert.equal(past.summaries.length, 1);
+  for (let i = 0; i < 256; i++) assert.deepEqual(past.clock("parcel", `P${i}`).latest, [LOST]);
+});

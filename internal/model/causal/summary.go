@@ -44,6 +44,17 @@ func (t Token) WithoutSummaries() Token {
 	return Token{slices.DeleteFunc(slices.Clone(t.Clocks), Clock.isSummary), t.Lossy}
 }
 
+// withoutCoveredSummaries deletes, in place, each summary with which a longer one begins. A process's summary only grows
+// at its end, so a flow that hears many of them keeps one. The longer one sorts next.
+func withoutCoveredSummaries(clocks []Clock) []Clock {
+	for i := len(Token{Clocks: clocks}.nameless()) - 2; i >= 0; i-- {
+		if next := clocks[i+1]; clocks[i].isSummary() && next.isSummary() && strings.HasPrefix(next.Key, clocks[i].Key) {
+			clocks = slices.Delete(clocks, i, i+1)
+		}
+	}
+	return clocks
+}
+
 func (t Token) summarizes(entity, key string) bool {
 	if entity == "" || !t.HasSummary() {
 		return false

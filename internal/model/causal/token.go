@@ -185,7 +185,7 @@ func join(a, b Token) Token {
 			clocks, x, y = append(clocks, x[0].Join(y[0])), x[1:], y[1:]
 		}
 	}
-	return Token{clocks, a.Lossy || b.Lossy}
+	return Token{withoutCoveredSummaries(clocks), a.Lossy || b.Lossy}
 }
 
 // Empty reports whether the token says nothing.
