@@ -16,9 +16,11 @@ type unclaimed struct {
 	older   Token
 	waiting []Token // oldest first
 	fresh   bool    // the last of them is the stream's latest message
+	first   bool    // that is its first message, which a pool's workers may wait for too
+	forks   bool    // a later message has got a worker of its own
 }
 
-func (m *messageNews) noteMessage(t Token) {
+func (m *messageNews) noteMessage(t Token, first bool) {
 	if !m.shared.Load() {
 		return
 	}
@@ -28,7 +30,7 @@ func (m *messageNews) noteMessage(t Token) {
 	if len(next.waiting) == maxWaiting {
 		next.older, next.waiting = next.older.Join(next.waiting[0]), next.waiting[1:]
 	}
-	next.waiting, next.fresh = append(slices.Clip(next.waiting), t), true
+	next.waiting, next.fresh, next.first = append(slices.Clip(next.waiting), t), true, first
 	m.unclaimed.Store(&next)
 }
 
@@ -37,7 +39,7 @@ func (m *messageNews) claim() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if next := m.unclaimedNow(); len(next.waiting) > 0 && (next.fresh || m.reader.Load() != uint64(thisGoroutine())) {
-		next.waiting, next.fresh = next.waiting[:len(next.waiting)-1], false
+		next.waiting, next.fresh, next.forks = next.waiting[:len(next.waiting)-1], false, !next.first
 		m.unclaimed.Store(&next)
 	}
 }
@@ -69,11 +71,11 @@ func (s heldStream) mayBeHanded(clock causal.Clock, entity, key string) causal.C
 	return clock
 }
 
-// handed is the news of the unclaimed messages, for a token. A token's marks can reach other work, so it leaves
-// out the latest message if no other is unclaimed: that one's worker may be about to begin.
+// handed is the news of the unclaimed messages, for a token. A token's marks can reach other work. So once the reader has
+// forked for a message, it leaves out the latest if no other is unclaimed: that one's worker may be about to begin.
 func (s heldStream) handed() Token {
 	all := s.messages.unclaimedNow()
-	if all.fresh && all.older.empty() && !slices.ContainsFunc(all.waiting[:len(all.waiting)-1], func(t Token) bool { return !t.empty() }) {
+	if all.forks && all.fresh && all.older.empty() && !slices.ContainsFunc(all.waiting[:len(all.waiting)-1], func(t Token) bool { return !t.empty() }) {
 		return Token{}
 	}
 	joined := all.older.Join(all.waiting...)

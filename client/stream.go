@@ -59,12 +59,14 @@ func (s *Stream) Past() Token {
 
 // Receive is Absorb for the tokens of a message. It must hear of every message, also one with no token.
 func (s *Stream) Receive(texts ...string) Token {
-	if m := s.state.messages; !m.begun.Load() {
+	m := s.state.messages
+	first := !m.begun.Load()
+	if first {
 		m.noteReader()
 		m.begun.Store(true)
 	}
 	t := s.client.parse(strings.Join(texts, ","))
-	s.state.messages.noteMessage(t)
+	m.noteMessage(t, first)
 	return s.take(t)
 }
 

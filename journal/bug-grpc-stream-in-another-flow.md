@@ -14,6 +14,8 @@ Found by a second tester of the clients, who asked whether [the fix for HTTP's s
 
 A token's marks can come back in a reply, and reach the parent at `Join`. So a branch takes the echo of such marks out of a reply. And its token leaves out the latest message while no other is unclaimed, since a reader that waits for room among its workers is always in that state.
 
+A tester of that fix showed that the exception was too wide. One worker that began after a greeting was handed a message and called a service, and 10 of 10 releases there were violated. So the exception now holds only once the reader has forked for a message other than the first. All 10 were then inconclusive, and `TestAWorkerThatIsHandedOneMessageMarksItsCallees` had no mark without that. The price is that the first message's worker passes on marks for the second's keys until that one's worker begins. `TestAWorkersTokenIsNotMarkedWhileTheNextWaitsToBegin` made the very calls of this bug, so it now has two workers.
+
 **What no library can know.** Until the reader's next call, a message that it has handed on looks like one whose worker is about to begin. A message that gets a worker and is also handed to an older one looks like one that is not. Only the program's own channel differs, and the promises and crossings say so.
 
 **Cost.** A message with a token reads its goroutine's number from a stack trace, which takes microseconds. So does an event of a branch on a key that the stream has named. A worker is marked if it emits on a key of a later message before that one's worker has begun. Workers that take a batch of messages each pass on marks for the keys of later batches.

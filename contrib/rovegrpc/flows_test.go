@@ -236,16 +236,40 @@ func TestWorkersThatBeginLateLeaveTheirParentUnmarked(t *testing.T) {
 }
 
 func TestAWorkersTokenIsNotMarkedWhileTheNextWaitsToBegin(t *testing.T) {
-	c := converse(t, paysFor("P0", "P1"))
+	c := converse(t, paysFor("P0", "P1", "P2"))
 	stream := c.open()
-	c.receive(stream, 1)
-	worker := client.Fork(c.ctx)
+	var workers []context.Context
+	for range 2 {
+		c.receive(stream, 1)
+		workers = append(workers, client.Fork(c.ctx))
+	}
 	c.receive(stream, 1)
 	aside(func() {
-		if got := c.caller.Past(worker).Latest("parcel", "P1"); len(got) > 0 {
-			t.Errorf("the worker follows %v", got)
+		for i, worker := range workers {
+			if got := c.caller.Past(worker).Latest("parcel", "P2"); len(got) > 0 {
+				t.Errorf("worker %d follows %v", i, got)
+			}
 		}
 	})
+}
+
+func TestAWorkerThatIsHandedOneMessageMarksItsCallees(t *testing.T) {
+	for _, earlierBranch := range []bool{false, true} {
+		c := converse(t, paysFor("hello", "P1"))
+		stream := c.open()
+		if earlierBranch {
+			client.Fork(c.ctx)
+		}
+		c.receive(stream, 1)
+		worker := client.Fork(c.ctx)
+		c.receive(stream, 1)
+		aside(func() {
+			c.caller.Emit(c.caller.Import(t.Context(), c.caller.Export(worker)), "parcel", "P1", "released")
+		})
+		if past := c.pastOfRelease(); past != "missing" {
+			t.Errorf("the release follows %q", past)
+		}
+	}
 }
 
 // A read with a timeout takes a new goroutine each time.
