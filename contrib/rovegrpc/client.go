@@ -62,6 +62,8 @@ type replies struct {
 	server  atomic.Value // the address of the latest attempt's
 	trailed atomic.Bool  // that attempt's trailer has arrived
 
+	closedWith atomic.Pointer[string] // the value of retriedKey, from the half-close on
+
 	mu   sync.Mutex
 	last string
 }
@@ -88,6 +90,16 @@ func (quiet) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context   
 func (quiet) HandleRPC(context.Context, stats.RPCStats)                         {}
 func (quiet) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context { return ctx }
 func (quiet) HandleConn(context.Context, stats.ConnStats)                       {}
+
+// TagRPC gives a retry the token of the half-close, since gRPC does not repeat the call that brought it.
+func (attempts) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context {
+	if call, ours := ctx.Value(repliesKey{}).(*replies); ours {
+		if value := call.closedWith.Load(); value != nil {
+			return metadata.AppendToOutgoingContext(ctx, retriedKey, *value)
+		}
+	}
+	return ctx
+}
 
 // HandleRPC waits for an attempt's end, since a trailer can arrive long before the messages ahead of it are read.
 func (attempts) HandleRPC(ctx context.Context, event stats.RPCStats) {

@@ -3,6 +3,7 @@ package rovegrpc
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,8 @@ const (
 	streamKey = "rove-stream-id"
 	// promiseKey has a stream's name if its caller will make that call, with news or without.
 	promiseKey = "rove-closing"
+	// retriedKey has a stream's name, a space and that call's token, in an attempt that begins after the half-close.
+	retriedKey = "rove-closed-with"
 	// noNews is a text that is not empty, for a token that is.
 	noNews = ","
 	// closedKey, in a stream's trailer, says that the news came.
@@ -49,6 +52,8 @@ type closer struct {
 func (c closer) send(text string, stream *replies) {
 	request, _ := metadata.FromOutgoingContext(c.ctx)
 	request.Set(MetadataKey, text)
+	names := request[streamKey]
+	stream.closedWith.Store(new(names[len(names)-1] + " " + text))
 	search, end := context.WithTimeout(metadata.NewOutgoingContext(c.ctx, request), closingTime)
 	defer end()
 	call := func(ctx context.Context) {
@@ -108,6 +113,16 @@ func streamName(ctx context.Context) string {
 		return ""
 	}
 	return names[len(names)-1]
+}
+
+// retriedNews returns the token of the half-close that a retried stream repeats, or nil.
+func retriedNews(ctx context.Context) *string {
+	for _, value := range metadata.ValueFromIncomingContext(ctx, retriedKey) {
+		if text, ours := strings.CutPrefix(value, streamName(ctx)+" "); ours {
+			return &text
+		}
+	}
+	return nil
 }
 
 // use returns the place where a stream's news arrives, until release is called.

@@ -11,11 +11,13 @@ import (
 	"testing"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/resolver"
 	"google.golang.org/grpc/resolver/manual"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"rove.example/rove/client"
@@ -93,6 +95,31 @@ func TestAHalfCloseFindsItsServer(t *testing.T) {
 			t.Fatalf("upload %d follows %q, after %d reports", i, past, reports)
 		}
 		_ = conn.Invoke(c.ctx, "/Parcels/Turn", wrapperspb.String(""), nil) // so that the next server has its turn
+	}
+}
+
+// gRPC sends a stream's messages and its half-close again, but not the call that went ahead of that.
+func TestARetryRepeatsAHalfClosesToken(t *testing.T) {
+	c := converse(t, nil)
+	var attempts atomic.Int32
+	failsFirst := grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+		if attempts.Add(1)%2 == 0 {
+			return handler(service, stream)
+		}
+		for stream.RecvMsg(new(wrapperspb.StringValue)) == nil {
+		}
+		return status.Error(codes.Unavailable, "try again")
+	})
+	conn := must(grpc.NewClient(c.depot(append(rovegrpc.ServerOptions(c.callee), failsFirst)...), append(rovegrpc.DialOptions(c.caller),
+		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDefaultServiceConfig(retries))...))
+	defer conn.Close()
+	for _, key := range []string{"P1", "P2"} {
+		if past := c.upload(conn, key); past != "paid" {
+			t.Errorf("the release of %s follows %q", key, past)
+		}
+	}
+	if past := c.uploadAnd(conn, "P3", func(context.Context, string) {}); past != "" {
+		t.Errorf("with no news, the release follows %q", past)
 	}
 }
 

@@ -65,6 +65,7 @@ func StreamServer(rove *client.Client) grpc.StreamServerInterceptor {
 			var release func()
 			s.closing, release = claimClosing(s.ctx)
 			defer release()
+			s.retried = retriedNews(s.ctx)
 			s.promised = slices.Contains(metadata.ValueFromIncomingContext(s.ctx, promiseKey), streamName(s.ctx))
 		}
 		s.inMessages, s.protobuf = len(request[messagesKey]) > 0, isProtobuf(request)
@@ -86,13 +87,14 @@ type serverStream struct {
 	stamping   sync.Once
 	watched    context.Context
 	closing    *closing // nil unless the caller may send news with its half-close
+	retried    *string  // that news, if it came with the request
 	promised   bool     // the caller is sure to, and the half-close has not come
 }
 
 // lastNews returns nil unless a token has come ahead of the half-close.
 func (s *serverStream) lastNews() *string {
-	if s.closing == nil {
-		return nil
+	if s.retried != nil || s.closing == nil {
+		return s.retried
 	}
 	return s.closing.text.Load()
 }
