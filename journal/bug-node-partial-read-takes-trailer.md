@@ -18,6 +18,10 @@ A buffer further on, such as `readline`'s, hid the same race: 10 of 10 were sati
 
 Go had the same mistake when a body's last lines and its end came in one read. `bufio` and `json.Decoder` ask for more only when they have no whole line left. So if one of them is on the stack, the body gives its last line in a read of its own, and the trailer counts from that one. A program that stops at the last line is still not marked.
 
+A tester of that fix tried 40 ways to read, on 7 kinds of body. None that read everything was marked, but nine hid the race. Two ended in a `Writable` that was still at its first chunk, so the queue of such a writer now counts, unless it is a file, a socket or a response. "A stream that waits for a writer of records ..." failed without that, and those two were then inconclusive on Node.js 20 and 26.
+
+**Still open.** The other seven are a `pipeline` that is given the body itself, `compose`, `map` and its like, `Duplex.from`, `Readable.toWeb`, and `events.on` or `once` on `readline`. Their buffers are Node's own, so a client could wrap them too, and we have not tried. A test in `clients/node/test/edges.test.ts` shows the first.
+
 **A failed attempt.** We first withheld the trailer from any `Readable` that passes its data on by itself. That marked a gateway which pipes a whole body to its response, and the `readline` case stayed as it was.
 
 **What no library can know.** Two programs read a whole body into an array, and emit. One looks at the first element, and the other at the last. Their calls to the body and to the client are the same, so both get the edge, or else every correct reader is marked. [The promises](../docs/concepts/promises.md#what-is-not-promised) say so.

@@ -1,5 +1,6 @@
+import { WriteStream } from "node:fs";
 import { Interface } from "node:readline";
-import { type Readable, Transform } from "node:stream";
+import { Duplex, type Readable, Transform, Writable } from "node:stream";
 import { StringDecoder } from "node:string_decoder";
 import { intercept } from "./intercept.js";
 
@@ -24,7 +25,7 @@ export class Pipe implements Outlet {
     Pipe.#of.set(readable, this);
     Pipe.#watchLines();
     intercept(readable, "pipe", (pipe, [next]) => {
-      this.#outlets.push(next instanceof Transform ? Pipe.of(next) : { empty: true });
+      this.#outlets.push(next instanceof Transform ? Pipe.of(next) : sink(next));
       return pipe();
     });
   }
@@ -57,6 +58,18 @@ export class Pipe implements Outlet {
     }
     return readable.readableLength === 0 && (this.#outlets.length === 0 || this.#outlets.some(({ empty }) => empty));
   }
+}
+
+/** A `Writable` of the program's own takes one chunk at a time. A file, a socket or a response is the end of the way. */
+function sink(target: unknown): Outlet {
+  if (!(target instanceof Writable) || target instanceof Duplex || target instanceof WriteStream)
+    return { empty: true };
+  return {
+    get empty() {
+      const { writableBuffer, destroyed, writableFinished } = target as Writable & { writableBuffer?: unknown[] };
+      return !writableBuffer?.length && (!destroyed || writableFinished);
+    },
+  };
 }
 
 /** What `readline` has read, but has yet to give to a listener or, once there is a loop, to that. */

@@ -7,7 +7,8 @@ import type { ServerResponse } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
-import { PassThrough, Readable } from "node:stream";
+import { PassThrough, Readable, Writable } from "node:stream";
+import { pipeline } from "node:stream/promises";
 import { test, type TestContext } from "node:test";
 import { setImmediate as turn, setTimeout as sleep } from "node:timers/promises";
 import { gzipSync } from "node:zlib";
@@ -350,6 +351,12 @@ const partReaders: Record<string, (body: ReadableStream<Uint8Array>, pause: () =
     await lines[Symbol.asyncIterator]().next().then(pause);
     await closed;
   },
+  async "waits for a writer of records"(body, pause) {
+    const stuck = new Writable({ objectMode: true, write: () => void pause() });
+    const source = Readable.fromWeb(body);
+    source.pipe(stuck);
+    await once(source, "end");
+  },
   async "is left by its loop"(body, pause) {
     for await (const _ of body) return await pause();
   },
@@ -382,7 +389,24 @@ for (const [name, read] of Object.entries(partReaders)) {
   });
 }
 
+test("known bug: a pipeline that is given the body itself hides that only a part was taken", async (t) => {
+  const past = await pastAfterAPart(t, async (body, pause) => {
+    const outlet = new PassThrough({ objectMode: true });
+    void pipeline(body, outlet).catch(() => {});
+    const finished = once(outlet, "finish");
+    await outlet[Symbol.asyncIterator]().next().then(pause);
+    await finished;
+  });
+  assert.equal(past, "paid", "the bug is gone, so expect a mark and update the README");
+});
+
 const wholeReaders: typeof partReaders = {
+  async "a writer of records"(body, pause) {
+    const first = [pause];
+    const write = (_chunk: unknown, _encoding: unknown, done: () => void): void =>
+      void Promise.resolve(first.pop()?.()).then(() => done());
+    await pipeline(Readable.fromWeb(body), new Writable({ objectMode: true, write }));
+  },
   async "a loop of readline, up to the last line"(body, pause) {
     for await (const line of createInterface(Readable.fromWeb(body))) {
       if (line === "paid") break;
@@ -517,4 +541,18 @@ test("a layer that names its encoding first may compress a download", async (t) 
   const response = await fork(() => hops.call(url));
   assert.equal(response.headers.get("content-length"), null);
   assert.equal((await response.arrayBuffer()).byteLength, 2 * HUGE);
+});
+
+// node-fetch 3 takes a trailer before a connection's end for a body that was cut short.
+test("a caller that closes gets a trailer only if it asks", async (t) => {
+  const hops = await Hops.start(t);
+  const url = await hops.service(paysMidStream);
+  for (const [asks, want] of [
+    [{}, undefined],
+    [{ te: "trailers" }, "end"],
+  ] as const) {
+    const answer = await plainGet(url, { connection: "close", ...asks });
+    await answer.toArray();
+    assert.deepEqual([answer.trailers["rove-stream"], HEADER in answer.trailers], [want, !!want]);
+  }
 });
