@@ -13,3 +13,5 @@ Found by a tester of the clients.
 **Test.** The three tests of `contrib/rovegrpc/http_test.go` had empty pasts without the fix.
 
 **Rerun.** The first 10 were satisfied, and the second 10 inconclusive.
+
+**Still open.** A tester of the fix showed that a handler under the middleware alone does not follow the tokens in an upload's messages: 10 of 10 releases were violated. The middleware would have to parse gRPC's frames, or mark every such upload, and we have tried neither. `TestAnUploadCarriesOrderToAHandlerUnderTheMiddleware` is expected to fail.

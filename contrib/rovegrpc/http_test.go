@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 
 	"rove.example/rove/client"
 	"rove.example/rove/contrib/rovegrpc"
+	"rove.example/rove/internal/verify/known"
 )
 
 // emptyMessage is gRPC's frame for a message with no fields.
@@ -30,6 +32,9 @@ func plainHTTP2() *http.Protocols {
 func (c *conversation) overHTTP(handle func(ctx context.Context, send func())) {
 	server := &http.Server{Protocols: plainHTTP2(), Handler: c.callee.Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "application/grpc")
+		if r.URL.Path == "/Parcels/Upload" {
+			must(io.Copy(io.Discard, r.Body))
+		}
 		handle(r.Context(), func() {
 			must(w.Write(emptyMessage))
 			if r.URL.Path != "/Parcels/Whole" {
@@ -54,6 +59,19 @@ func TestAReplyFromUnderTheMiddlewareCarriesOrder(t *testing.T) {
 			t.Errorf("after %s, the release follows %q", method, past)
 		}
 	}
+}
+
+func TestAnUploadCarriesOrderToAHandlerUnderTheMiddleware(t *testing.T) {
+	c := converse(t, nil)
+	c.overHTTP(func(ctx context.Context, send func()) { c.callee.Emit(ctx, "parcel", "P1", "released"); send() })
+	stream := must(c.conn.NewStream(c.ctx, &grpc.StreamDesc{ClientStreams: true}, "/Parcels/Upload"))
+	c.caller.Emit(c.ctx, "parcel", "P1", "paid")
+	must(0, errors.Join(stream.SendMsg(wrapperspb.String("P1")), stream.CloseSend(), stream.RecvMsg(&wrapperspb.StringValue{})))
+	var broken error
+	if c.pastOfRelease() == "" {
+		broken = errors.New("the release neither follows the payment nor is marked")
+	}
+	known.Bug(t, broken)
 }
 
 func TestAStreamFromUnderTheMiddlewareIsInDoubtUntilItsEnd(t *testing.T) {
