@@ -106,7 +106,8 @@ func TestARetryRepeatsAHalfClosesToken(t *testing.T) {
 		if attempts.Add(1)%2 == 0 {
 			return handler(service, stream)
 		}
-		for stream.RecvMsg(new(wrapperspb.StringValue)) == nil {
+		for err := error(nil); err == nil; {
+			err = stream.RecvMsg(new(wrapperspb.StringValue))
 		}
 		return status.Error(codes.Unavailable, "try again")
 	})
