@@ -1,5 +1,7 @@
 package cluster
 
+import "slices"
+
 // UnderReplicated counts the shards that are not fully copied or would not outlive a zone, and the missing copies of the control group's log.
 func (v *View) UnderReplicated() int {
 	n, exposure := v.VotersBehind, v.Exposure()
@@ -24,6 +26,13 @@ func (v *View) FullyCopied(s *Shard) bool {
 		}
 	}
 	return s.Mode == Normal && !s.Comparing() && trusted >= 3 && holders >= 2
+}
+
+// LacksKeepers reports whether every member that has a shard's tables is down. None is then left to report it lost.
+func (v *View) LacksKeepers(s *Shard) bool {
+	hasTables := func(m Member) bool { return m.Has != Nothing }
+	return s.Mode == Normal && slices.ContainsFunc(s.Members, hasTables) &&
+		!slices.ContainsFunc(s.Members, func(m Member) bool { return hasTables(m) && v.Node(m.Node).Working() })
 }
 
 // Serves reports whether a shard can commit, as far as the view tells.

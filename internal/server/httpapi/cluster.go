@@ -82,7 +82,7 @@ func describeCluster(standing *Standing) schema.Cluster {
 				seats[m.Node]++
 			}
 		}
-		if shard.Lost {
+		if shard.Lost || standing.Leader != 0 && view.LacksKeepers(shard) {
 			state.Lost++
 		}
 		if !view.Serves(shard) {

@@ -189,3 +189,12 @@ func TestClusterSaysWhatIsWrong(t *testing.T) {
 	h.change(func(s *Standing) { s.View.VotersBehind, s.Leader = 1, 1 })
 	h.contains(h.get("/v1/cluster", 200), `"under_replicated":2`, "1 of 1 shards are not fully", "1 of 3 voters")
 }
+
+// No node campaigns in such a shard, so none reports it. `rove recover` repeats its word only while shards are lost.
+func TestAShardWithNoRunningKeeperIsLost(t *testing.T) {
+	h := start(t)
+	h.change(func(s *Standing) { s.View.Nodes[0].State, s.View.Nodes[1].State = cluster.Down, cluster.Down })
+	h.contains(h.get("/v1/cluster", 200), `"shards_lost":0`)
+	h.change(func(s *Standing) { s.View.Nodes[2].State = cluster.Down })
+	h.contains(h.get("/v1/cluster", 200), `"shards_lost":1`, "rove recover")
+}
