@@ -16,3 +16,5 @@ Any number that could be a Unix time, and any colon under a name with `time` in 
 **Cost.** A log with bare dates and a column of hours needs `--time date` to keep its midnights. To use the hours, it must write them as in `09:00`.
 
 **Tests.** The new rows of `TestATimeInSeveralColumnsIsReadWholeOrRefused`, `TestATimeThatLacksItsRealDateOrClockIsRefused` and `TestEveryTableAndXESAskAboutAZoneBesideTheTime` failed without the fix, but for those of files that must still be read.
+
+**Still open.** `TestAPlainNumberOfMinutesCalledOffsetIsNotIgnored` is expected to fail. Judging the column by all its values was not tried.

@@ -18,3 +18,5 @@ Past the 500,000 triggers that a node remembers, some are read again, and later 
 `TestARestoredKeyThatThenLosesItsStateGetsNoVerdictTwice` and `TestAKeyThatKeptItsStateRepeatsNoVerdictThatWasHandedOver` each failed without their part.
 
 **Rerun.** The body took 0.2 s, other keys waited up to 0.07 s, and no node was declared down.
+
+**Still open.** `TestHundredsOfLongKeysThatLostTheirStatesWaitUnderASecond` is expected to fail for that wait.

@@ -15,3 +15,5 @@ A tester of the fix got the same false violation where both ends recorded `UNAVA
 **Cost.** Such a file gives other events than before, so sending it again to the same entity gives conflicts.
 
 **Tests.** `TestACallThatIsRefusedFollowsItsServer`, `TestATablesRefusedCallFollowsItsServer` and `TestACallWithTwoServersMayFollowEither` failed without the fix. The tester's script now holds.
+
+**Still open.** `TestARefusalUnderAnUnknownTagGivesNoSureOrder` is expected to fail. Marking every failed call whose server ended in time was not tried.

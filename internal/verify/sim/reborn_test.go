@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/verify/known"
 )
 
 // A monitor that has lost its state must get no verdict twice. Its home must not read all the earlier ones for each commit, nor all at once.
@@ -70,12 +72,12 @@ func TestALongKeyThatLostItsStateCostsItsHomeLittle(t *testing.T) {
 const longKeyCount = 60
 
 // longKeys gives each of many keys so many commits with verdicts that a home remembers them, and returns a further trigger for each.
-func (s *stage) longKeys() (next []event.Event) {
+func (s *stage) longKeys(count int) (next []event.Event) {
 	const triggers = 100
 	for seq := range uint64(triggers + 1) {
-		s.ackAll("k", longKeyCount, "c", seq+1)
+		s.ackAll("k", count, "c", seq+1)
 	}
-	for i := range longKeyCount {
+	for i := range count {
 		next = append(next, ev(fmt.Sprint("k", i), "c", "new", 1))
 	}
 	s.Run(time.Minute)
@@ -111,7 +113,7 @@ func (s *stage) readsFor(events []event.Event) (all, mostAtOnce int) {
 func TestManyLongKeysThatLostTheirStatesAreReadInTurn(t *testing.T) {
 	t.Parallel()
 	s := newStage(t, 5, 1)
-	next := s.longKeys()
+	next := s.longKeys(longKeyCount)
 	destroy(s.home, s.backup)
 	s.startAllBut()
 	if all, mostAtOnce := s.readsFor(next); mostAtOnce > all/3 {
@@ -119,12 +121,32 @@ func TestManyLongKeysThatLostTheirStatesAreReadInTurn(t *testing.T) {
 	}
 }
 
+func TestHundredsOfLongKeysThatLostTheirStatesWaitUnderASecond(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 1)
+	next := s.longKeys(500)
+	destroy(s.home, s.backup)
+	s.startAllBut()
+	s.readsFor(nil)
+	began := s.Now
+	var answers []*answer
+	for _, e := range next {
+		answers = append(answers, s.submit(s.homeNow(), e))
+	}
+	s.await(time.Minute, "all are answered", func() bool { return !slices.ContainsFunc(answers, func(a *answer) bool { return !a.given }) })
+	var broken error
+	if took := s.Now - began; took > time.Second {
+		broken = fmt.Errorf("their next events took %v", took)
+	}
+	known.Bug(t, broken)
+}
+
 func TestARestoredKeyNeedsNoReadingOfItsVerdicts(t *testing.T) {
 	t.Parallel()
 	var read [2]int
 	for i, declared := range []bool{false, true} {
 		s := newStage(t, 5, 1)
-		next := s.longKeys()
+		next := s.longKeys(longKeyCount)
 		s.restartAll(s.snapshots(), declared)
 		read[i], _ = s.readsFor(next)
 	}
@@ -171,7 +193,7 @@ func TestManyLongKeysAreHandedOverInFewOffers(t *testing.T) {
 	given := s.verdictsAt(s.home)
 	s.recoverAt(s.witness)
 	s.rejoin(withoutOffers)
-	s.longKeys()
+	s.longKeys(longKeyCount)
 	offers := s.count(peerproto.KindStrays)
 	s.Net.Blocked = nil
 	s.Run(time.Minute)
