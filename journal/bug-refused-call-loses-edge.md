@@ -16,4 +16,5 @@ A tester of the fix got the same false violation where both ends recorded `UNAVA
 
 **Tests.** `TestACallThatIsRefusedFollowsItsServer`, `TestATablesRefusedCallFollowsItsServer` and `TestACallWithTwoServersMayFollowEither` failed without the fix. The tester's script now holds.
 
-**Still open.** `TestARefusalUnderAnUnknownTagGivesNoSureOrder` is expected to fail. Marking every failed call whose server ended in time was not tried.
+**Still open.** `TestARefusalUnderAnUnknownTagGivesNoSureOrder` is expected to fail. We tried marking every failed call with no status whose server ended in time. That mends this case, but a plain timeout or a broken connection then leaves all the rest of its trace unjudged, under every rule.
+`TestSpansGiveOnlyTheOrderThatTheyRecord` failed in all four formats, so we took it back.
