@@ -18,9 +18,9 @@ It now uses [what a home remembers](bug-reborn-key-freezes-home.md) of them, and
 
 **A tester of the handover found three more.** A returning node that got SIGTERM exited with `handed everything over` before it had offered its tables, and 39,136 of 60,000 verdicts went with the three disks.
 It now stays until they are taken, and exits with 1 if none is for 30 s (`TestALeavingNodeFirstHandsOverWhatARecoverGaveUp`, `TestALeavingNodeWhoseOffersAreNotTakenSaysSo`). The real run then lost none.
-The log said two or three times that all was handed over, the first time while other shards had yet to be set aside. It now counts those too, and the real runs log it once.
+The log said two or three times that all was handed over, the first time while other shards had yet to be set aside. It now counts those too. No test covers that line, but the real runs log it once, and again only after a restart or another reset.
 And a `*` verdict that only the other side had given came back as `state_lost` under the same id, for 200 of 200 keys, since the new mark was logged first. A key that the shard lacks now keeps its own (`TestAMarkThatOnlyTheOtherSideGaveStaysAsItIs`).
-That still fails for a key with more than one offer of verdicts after its mark, which is 256 commits or 64 KiB. The three tests failed without their fixes.
+That still fails for a key with more than one offer of verdicts after its mark, which is 256 commits or 64 KiB (`TestTheMarkOfALongKeyIsHandedOverAsItIs`, a known issue). The three other tests failed without their fixes.
 
 **Rejected on paper.** Keeping the member out of its shard until the handover is done needs no second place. But a shard that was recovered on one node needs that member in order to commit anything.
 Copying the verdicts elsewhere before the tables go would stop the node for as long as its whole store takes to read. The states can't be merged, since a state does not have its events.

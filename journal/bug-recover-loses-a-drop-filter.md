@@ -9,7 +9,7 @@ A longer cut hid this, since the three had then given every shard a new epoch.
 **Fix.** A node that returns from a gap keeps the filters that came in it, on its disk, and adds them again unless their time is over (`control/gaps.go`). It looks in its log too, since a committed state is saved up to 2 s late.
 
 **Left.** If none of the machines that knew the filter returns, its keys in the other shards stay unmarked. The survivors have seen exactly what they see in a plain loss of three voters.
-Only marking every key of every shard would cover that, and on a fleet of hundreds that is over twenty times the keys that are marked today. That was weighed on paper, and the manual names the loss.
+Only marking every key of every shard would cover that, and on a fleet of hundreds that is over twenty times the keys that are marked today. That was weighed on paper, and not tried. It is a known issue (`TestADropFilterThatOnlyLostVotersHadStillMarksItsKeys`).
 
 **Cost.** The saved state has one more field. Such a filter is kept for a whole retention from its return.
 

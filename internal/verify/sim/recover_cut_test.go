@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/verify/known"
 )
 
 // cutOff parts some nodes from the others.
@@ -248,42 +250,62 @@ func TestALongKeyIsHandedOverWithoutReadingItsVerdictsForEachOffer(t *testing.T)
 	s.wantHandedOver(given)
 }
 
+// loseAFilter has three voters of twelve nodes store a filter of so many keys behind a cut, and stop a while later. The others are recovered.
+func loseAFilter(t *testing.T, keys int, while time.Duration) (s *stage, near *Node, three []*Node) {
+	t.Helper()
+	s = newStage(t, 12, 32)
+	votes := func(n *Node) bool { return s.View().Node(n.Core.Control().Self()).Voter }
+	leader := s.Node(s.home.Core.Control().Leader())
+	followers := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { return n == leader || !votes(n) })
+	three = []*Node{leader, followers[0], followers[1]}
+	near = s.Nodes[slices.IndexFunc(s.Nodes, func(n *Node) bool { return !slices.Contains(three, n) })]
+	var names []string
+	for i := range keys {
+		names = append(names, fmt.Sprint("k", i))
+		s.ack(near, ev(names[i], "a", "s", 1))
+	}
+	s.Net.Blocked = func(from, to *Node, _ []byte) bool { return slices.Contains(three, from) != slices.Contains(three, to) }
+	stored := false
+	leader.Do(func(c *core.Core) {
+		c.Control().AddDropFilter(Entity, dropfilter.Of(Entity, names...), func(err error) { stored = err == nil })
+	})
+	s.await(time.Second, "the filter is stored", func() bool { return stored })
+	s.Run(while)
+	for _, n := range three {
+		n.PowerOff()
+	}
+	s.Run(3 * time.Second)
+	s.recoverAt(near)
+	return s, near, three
+}
+
 // The voters may stop before their saved states have the filter, which is then only in their logs.
 func TestADropFilterThatARecoverLostIsHandedOver(t *testing.T) {
 	t.Parallel()
+	const keys = 200
 	for _, saved := range []time.Duration{0, 3 * time.Second} {
-		s := newStage(t, 12, 32)
-		votes := func(n *Node) bool { return s.View().Node(n.Core.Control().Self()).Voter }
-		leader := s.Node(s.home.Core.Control().Leader())
-		followers := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { return n == leader || !votes(n) })
-		three := []*Node{leader, followers[0], followers[1]}
-		near := s.Nodes[slices.IndexFunc(s.Nodes, func(n *Node) bool { return !slices.Contains(three, n) })]
-		var keys []string
-		for i := range 200 {
-			keys = append(keys, fmt.Sprint("k", i))
-			s.ack(near, ev(keys[i], "a", "s", 1))
-		}
-		s.Net.Blocked = func(from, to *Node, _ []byte) bool { return slices.Contains(three, from) != slices.Contains(three, to) }
-		stored := false
-		leader.Do(func(c *core.Core) {
-			c.Control().AddDropFilter(Entity, dropfilter.Of(Entity, keys...), func(err error) { stored = err == nil })
-		})
-		s.await(time.Second, "the filter is stored", func() bool { return stored })
-		s.Run(saved)
-		for _, n := range three {
-			n.PowerOff()
-		}
-		s.Run(3 * time.Second)
-		s.recoverAt(near)
+		s, near, three := loseAFilter(t, keys, saved)
 		for _, n := range three {
 			n.Start()
 		}
 		s.rejoin(nil)
 		s.Run(markWithin)
-		if all, err := s.ReadAll(); len(all) != len(keys) || !near.Core.Control().View().Suspects(string(cluster.AppendKey(nil, Entity, "k0"))) {
-			t.Errorf("after %v the filter is lost, and %d of its %d keys are marked (%v)", saved, len(all), len(keys), err)
+		if all, err := s.ReadAll(); len(all) != keys || !near.Core.Control().View().Suspects(string(cluster.AppendKey(nil, Entity, "k0"))) {
+			t.Errorf("after %v the filter is lost, and %d of its %d keys are marked (%v)", saved, len(all), keys, err)
 		}
 	}
+}
+
+func TestADropFilterThatOnlyLostVotersHadStillMarksItsKeys(t *testing.T) {
+	t.Parallel()
+	const keys = 200
+	s, near, _ := loseAFilter(t, keys, 0)
+	s.Run(markWithin)
+	var broken error
+	if marks := len(s.verdictsAt(near)); marks < keys {
+		broken = fmt.Errorf("%d of %d keys are marked", marks, keys)
+	}
+	known.Bug(t, broken)
 }
 
 func TestAMarkThatOnlyTheOtherSideGaveStaysAsItIs(t *testing.T) {
@@ -338,9 +360,10 @@ func TestALeavingNodeWhoseOffersAreNotTakenSaysSo(t *testing.T) {
 	}
 }
 
-// The home logs the verdicts of a timeout while it is cut off, and the recover commits them. The other side has other entries at those indexes.
-func TestACursorFromTheOtherSideSkipsNothingThatTheRecoverCommitted(t *testing.T) {
-	t.Parallel()
+// skippedAfterARecover returns the verdicts that a reader from the other side of a cut never gets. The home logs those
+// of a timeout while it is cut off, and the recover commits them. The other side has other entries at those indexes.
+func skippedAfterARecover(t *testing.T, recoverHome func(*stage)) []verdict.Verdict {
+	t.Helper()
 	s := newStage(t, 5, 1)
 	r := s.NewReader(verdict.AllOutcomes, false)
 	s.ack(s.home, ev("gap", "c", "s", 2))
@@ -353,14 +376,58 @@ func TestACursorFromTheOtherSideSkipsNothingThatTheRecoverCommitted(t *testing.T
 	r.Connect(s.witness)
 	s.Run(clientTimeout)
 	seen := r.Verdicts
-	s.recoverAt(s.home)
+	recoverHome(s)
 	s.rejoin(nil)
 	s.readOn(r)
 	seen = append(seen, r.Verdicts...)
-	all, _ := s.ReadAll()
-	for _, v := range all {
-		if !slices.ContainsFunc(seen, func(other verdict.Verdict) bool { return instanceOf(other) == instanceOf(v) }) {
-			t.Errorf("the reader has skipped %+v", v)
-		}
+	all, err := s.ReadAll()
+	if err != nil {
+		t.Fatal(err)
 	}
+	return slices.DeleteFunc(all, func(v verdict.Verdict) bool {
+		return slices.ContainsFunc(seen, func(other verdict.Verdict) bool { return instanceOf(other) == instanceOf(v) })
+	})
+}
+
+func TestACursorFromTheOtherSideSkipsNothingThatTheRecoverCommitted(t *testing.T) {
+	t.Parallel()
+	if skipped := skippedAfterARecover(t, func(s *stage) { s.recoverAt(s.home) }); len(skipped) > 0 {
+		t.Errorf("the reader has skipped %+v", skipped)
+	}
+}
+
+func TestACursorSkipsNothingIfAHomeRestartsInTheMiddleOfARecover(t *testing.T) {
+	t.Parallel()
+	skipped := skippedAfterARecover(t, func(s *stage) {
+		shard := func() *cluster.Shard { return &s.home.Core.Control().View().Shards[0] }
+		word := func() { s.home.Do(func(c *core.Core) { c.Control().Recover(func(error) {}) }) }
+		word()
+		s.await(time.Minute, "the shard is lost", func() bool { return shard().Lost })
+		word()
+		s.await(time.Minute, "the shard is reset", func() bool { return shard().Resets > 0 })
+		s.home.Kill()
+		s.backup.Kill()
+		s.home.Start()
+		s.backup.Start()
+		s.Run(3 * time.Second)
+		s.recoverAt(s.home)
+	})
+	if len(skipped) > 0 {
+		t.Errorf("the reader has skipped %+v", skipped)
+	}
+}
+
+func TestTheMarkOfALongKeyIsHandedOverAsItIs(t *testing.T) {
+	t.Parallel()
+	s := recoverAcrossACut(t)
+	s.ack(s.home, event.Event{Entity: Entity, Key: "k", ID: event.ID{Source: "t", Seq: 1}, Dropped: true})
+	for seq := range uint64(300) {
+		s.ack(s.home, ev("k", "c", "s", seq+2))
+	}
+	s.rejoin(nil)
+	var broken error
+	if all := s.verdictsAt(s.home); !slices.ContainsFunc(all, func(v verdict.Verdict) bool { return isMark(v) && v.Reason == verdict.Dropped }) {
+		broken = errors.New("the key's mark has another reason now")
+	}
+	known.Bug(t, broken)
 }
