@@ -36,7 +36,8 @@ A process that has stalled three times in 20 s asks the control group for up to 
 
 **Failed attempt.** We first gave patience to any process that had twice come back from the dead. That also slowed the failover of real faults that follow each other, and `TestAnyOneNodeIsReplacedWithinASecondAndComesBack` failed.
 
-**Cost.** A strained node that then freezes, or is cut off, is declared down up to 3 s later. Its shards' other holders take over without that. One that is killed is noticed as soon as ever.
+**Cost.** A strained node that then freezes, or is cut off, is declared down up to 3 s later. Lookups and listings can wait that long, and so do all keys among three nodes.
+[That takes a second strained node](bug-patience-with-one-node.md). One that is killed is noticed as soon as ever.
 Answers with states have a new kind of item, within format 3.
 
 **Tests.** Without the fixes, `TestMarksDoNotWaitForAPassOverEndedMonitors` read 18,585 entries for one live monitor, and `TestANodeThatIsOnlyLateIsNotDeclaredDownAgainAndAgain` had 45 deaths.

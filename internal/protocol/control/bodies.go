@@ -15,8 +15,9 @@ type ping struct {
 	Leader cluster.NodeID `proto:"1"`
 	Term   uint64         `proto:"2"`
 	Stamp  time.Duration  `proto:"3"`
-	// Patience is as in status.
+	// Patience is what the leader gets, and Allowed is the most that any process does: see strain.
 	Patience time.Duration `proto:"4"`
+	Allowed  time.Duration `proto:"5"`
 }
 
 // status is what a process says of itself.
@@ -32,7 +33,7 @@ type status struct {
 	Waits      waits `proto:"8"` // of the last round
 	// Lineage is set by a process that asks to be admitted.
 	Lineage []uint64 `proto:"9"`
-	// Patience is how much longer than others it may be silent: see strain.
+	// Patience is how much longer than others it asks to be waited for: see strain.
 	Patience time.Duration `proto:"30"`
 }
 

@@ -59,7 +59,7 @@ func (p *peer) wants(now time.Duration) cluster.NodeState {
 func (l *leader) peer(n *cluster.Node) *peer {
 	p := l.peers[n.ID]
 	if p == nil || p.incarnation != n.Incarnation {
-		p = &peer{incarnation: n.Incarnation, state: n.State, since: l.now, pingAt: l.now, patience: l.strain.patience()}
+		p = &peer{incarnation: n.Incarnation, state: n.State, since: l.now, pingAt: l.now, patience: l.strain.asks()}
 		l.peers[n.ID] = p
 	}
 	if p.state != n.State {
@@ -69,7 +69,7 @@ func (l *leader) peer(n *cluster.Node) *peer {
 }
 
 func (l *leader) ping(addr string) {
-	l.send(kindPing, ping{l.appointment().Node, l.term, l.stamp(), l.strain.patience()}, addr)
+	l.send(kindPing, ping{l.appointment().Node, l.term, l.stamp(), l.strain.patience(), l.strain.allowed}, addr)
 }
 
 // stamp is the time that a ping carries, and is never 0.
@@ -77,6 +77,7 @@ func (l *leader) stamp() time.Duration { return l.now - l.elected + 1 }
 
 func (l *leader) tickPeers() {
 	l.onStatus(l.status(l.term, l.stamp()))
+	l.allowPatience()
 	late, working := 0, 0
 	for i := range l.state.Nodes {
 		n := &l.state.Nodes[i]
@@ -100,11 +101,10 @@ func (l *leader) tickPeers() {
 	hears := l.hasMajority(l.state.Voters, 2*beat)
 	for i := range l.state.Nodes {
 		p := l.peers[l.state.Nodes[i].ID]
-		extra := max(extra, p.patience)
-		if hears && p.deadline != 0 && l.now >= p.deadline+extra {
+		if hears && p.deadline != 0 && l.now >= p.deadline+max(extra, min(p.patience, l.strain.allowed)) {
 			p.silent, p.wellFrom = true, 0
 		}
-		p.stuck = p.stuckAt != 0 && l.now >= p.stuckAt+stalledWait+extra
+		p.stuck = p.stuckAt != 0 && l.now >= p.stuckAt+stalledWait+extra // it has had its patience before saying so
 		l.urgent = l.urgent || p.wants(l.now) != p.state
 	}
 	l.joiners = slices.DeleteFunc(l.joiners, func(j joiner) bool { return j.drafted && l.now-j.at > restartGrace })

@@ -28,7 +28,7 @@ type follower struct {
 	leaderAddr    string
 	term          uint64
 	heard         time.Duration // from the leader; or when the wait for one began
-	patience      time.Duration // that the leader has asked for
+	patience      time.Duration // that the leader gets
 	doubted       time.Duration // when the leader's connection broke, or 0
 	lost          bool          // the leader is known to be gone
 	news          bool          // the leader should hear this node's status now
@@ -57,7 +57,7 @@ func (c *Control) node() cluster.Node {
 }
 
 func (c *Control) status(term uint64, stamp time.Duration) status {
-	return status{c.node(), c.leaving, c.diskStalled, term, stamp, c.restarting, c.stopwatch.last, c.offeredLineage(), c.strain.patience()}
+	return status{c.node(), c.leaving, c.diskStalled, term, stamp, c.restarting, c.stopwatch.last, c.offeredLineage(), c.strain.asks()}
 }
 
 func (c *Control) sendStatus(term uint64, stamp time.Duration, addrs ...string) {
@@ -102,7 +102,7 @@ func (c *Control) onRefer(_ *message, r referral) error {
 func (c *Control) onPing(m *message, p ping) error {
 	if p.Term >= c.state.Mark.Term && (p.Term >= c.follower.term || !c.led()) {
 		c.hearLeader(p.Leader, m.From, p.Term)
-		c.follower.patience = min(p.Patience, mostPatience)
+		c.follower.patience, c.strain.allowed = min(p.Patience, mostPatience), min(p.Allowed, mostPatience)
 	}
 	c.sendStatus(p.Term, p.Stamp, m.From)
 	return nil

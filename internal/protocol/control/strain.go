@@ -17,7 +17,8 @@ const (
 // and the work of that would get it, or the next node, declared down again.
 type strain struct {
 	tickedAt time.Duration
-	stalls   []stall // the longest first
+	stalls   []stall       // the longest first
+	allowed  time.Duration // the most patience that any process gets, as the last leader had it
 }
 
 type stall struct{ at, length time.Duration }
@@ -33,19 +34,36 @@ func (s *strain) tick(now time.Duration) {
 }
 
 // patience is how much longer than a well process this one may be silent.
-func (s *strain) patience() time.Duration {
+func (s *strain) patience() time.Duration { return min(s.asks(), s.allowed) }
+
+func (s *strain) asks() time.Duration {
 	if len(s.stalls) < strainedStalls {
 		return 0
 	}
 	return min(patienceFactor*s.stalls[strainedStalls-1].length, mostPatience)
 }
 
-// votersPatience is the most that any voter has asked for.
+// allowPatience grants no more than two processes ask for. One that is late alone is a single failure,
+// which may hold keys up for only a second, and the others can afford the work of its death.
+func (l *leader) allowPatience() {
+	var most, second time.Duration
+	for _, p := range l.peers {
+		if p.answered != 0 && l.now-p.answered < strainMemory {
+			most, second = max(most, p.patience), max(second, min(most, p.patience))
+		}
+	}
+	if l.now-l.elected < mostPatience { // it may not have heard them yet
+		second = max(second, l.strain.allowed)
+	}
+	l.strain.allowed = second
+}
+
+// votersPatience is the most that any voter gets.
 func (l *leader) votersPatience() (most time.Duration) {
 	for _, v := range l.state.Voters {
 		if p := l.peers[v.Node]; p != nil {
 			most = max(most, p.patience)
 		}
 	}
-	return most
+	return min(most, l.strain.allowed)
 }

@@ -111,6 +111,7 @@ func TestANodeThatIsOnlyLateIsNotDeclaredDownAgainAndAgain(t *testing.T) {
 	s := newStage(t, 5, 8)
 	n := s.Nodes[4]
 	id := n.Core.Control().Self()
+	s.Nodes[3].Stutter(300*ms, 3*time.Second) // one that is late alone gets no patience
 	stop := n.Stutter(800*ms, 2*time.Second)
 	if count := s.deaths(n, 90*time.Second); count > 3 {
 		t.Errorf("it was declared down %d times", count)
@@ -126,6 +127,7 @@ func TestPatienceWithALateNodeEnds(t *testing.T) {
 	s := newStage(t, 5, 8)
 	n := s.Nodes[4]
 	id := n.Core.Control().Self()
+	s.Nodes[3].Stutter(300*ms, 3*time.Second)
 	stop := n.Stutter(2*time.Second, 4*time.Second)
 	s.Run(30 * time.Second)
 	stop()
@@ -150,5 +152,30 @@ func TestLateLeadersAreNotReplacedAgainAndAgain(t *testing.T) {
 	}
 	if delete(leaders, 0); len(leaders) > 1 {
 		t.Errorf("%d nodes led, and the view changed %d times", len(leaders), s.View().Index-before)
+	}
+}
+
+// Among three nodes, a shard waits until the control group has declared the node down.
+func TestANodeThatWasPausedBeforeIsReplacedWithinASecond(t *testing.T) {
+	t.Parallel()
+	faults := map[string]func(*Node){
+		"frozen":  func(n *Node) { n.Pause(true) },
+		"cut off": func(n *Node) { n.Cut(true, true) },
+		"disk":    func(n *Node) { n.StickDisk(true) },
+	}
+	for name, fail := range faults {
+		for i := range 3 {
+			t.Run(fmt.Sprint(name, i), func(t *testing.T) {
+				s := newStage(t, 3, 1)
+				stop := s.Nodes[i].Stutter(800*ms, 2*time.Second)
+				s.Run(5 * time.Second)
+				stop()
+				s.Run(4 * time.Second)
+				fail(s.Nodes[i])
+				a := s.submit(s.Nodes[(i+1)%3], ev("k", "a", "s", 1))
+				s.await(time.Second, "the event is answered", func() bool { return a.given })
+				s.expect(a, request.Acked)
+			})
+		}
 	}
 }

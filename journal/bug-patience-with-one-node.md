@@ -1,0 +1,18 @@
+# Patience with one node held all keys up
+
+Found by a tester of the fixes for stalls. The fix for [late marks](bug-late-marks-on-a-starved-cluster.md) caused it, and no release had it.
+
+**How it showed.** One real node was paused three times for 0.8 s, was well for 4 s, and then froze. Among three nodes all keys waited 3.7 s, where they had waited 0.5 s before that fix.
+Among five, events went on, but lookups and listings waited over 3 s.
+
+**Cause.** Three stalls in 20 s earned a process 3 s of patience. Among three nodes no spare stands in, so its shards wait until the control group declares it down.
+A hung disk got that patience twice, from its own node and from the leader.
+
+**Fix.** The leader allows no more patience than the second largest request, and tells all nodes so in its pings. One late node is one failure, and the others can afford the work of its death.
+A hung disk gets patience once.
+
+**Cost.** A node that is late alone is declared down at each long stall, as in `160ee38`. If two nodes have each stalled three times in the last 20 s, the failure of one is still noticed up to 3 s late.
+Pings have a new field, within format 3.
+
+**Test.** All nine cases of `TestANodeThatWasPausedBeforeIsReplacedWithinASecond` failed without the fix. `TestANodeThatIsOnlyLateIsNotDeclaredDownAgainAndAgain` asked for patience with a lone node,
+which is what broke the promise. It and `TestPatienceWithALateNodeEnds` now have a second late node, and the same limits.
