@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,7 +18,9 @@ type suspects struct {
 	cursor   string
 	after    uint64 // a walk sees only the tables, so it waits until they hold the log through this index
 
-	took      time.Duration // by the present walk
+	// A round has a walk for each entity that waits as its first walk ends. Only a round is followed by a rest.
+	left      int           // walks in the present round
+	took      time.Duration // by that round
 	rests     time.Duration // after the last
 	restUntil time.Duration
 }
@@ -60,12 +63,19 @@ func (h *home) walkSuspects() {
 	w.cursor = h.walk(max(prefix, w.cursor), prefix, 1)
 	w.took += max(0, h.env.Wall().Sub(began))
 	if w.cursor == "" {
-		w.entities = slices.Delete(w.entities, 0, 1)
-		w.rest(len(h.set.homes), h.env.Now)
+		w.endWalk(len(h.set.homes), h.env.Now)
 	}
 }
 
-// rest follows a walk. All of a node's homes walk for the same filters.
+func (w *suspects) endWalk(homes int, now time.Duration) {
+	w.left = cmp.Or(w.left, len(w.entities)) - 1
+	w.entities = slices.Delete(w.entities, 0, 1)
+	if w.left == 0 {
+		w.rest(homes, now)
+	}
+}
+
+// rest follows a round. All of a node's homes walk for the same filters.
 func (w *suspects) rest(homes int, now time.Duration) {
 	if now-w.restUntil > longestWalkRest {
 		w.rests = 0

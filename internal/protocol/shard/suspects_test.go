@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"strconv"
 	"testing"
 	"time"
 )
@@ -20,5 +21,29 @@ func TestWalksForEndlessFiltersTakeLittleOfANode(t *testing.T) {
 	w.took = each
 	if w.rest(homes, now); w.restUntil-now > firstWalkRests*homes*each {
 		t.Errorf("after a calm, the rest is still %v", w.restUntil-now)
+	}
+}
+
+// Each entity's filter is renewed as soon as its walk has ended.
+func TestAFilterWaitsForOneRestHoweverManyEntitiesHaveOne(t *testing.T) {
+	const homes, each, entities = 200, 10 * time.Millisecond, 24
+	var w suspects
+	var now time.Duration
+	var filteredAt [entities]time.Duration
+	for i := range entities {
+		w.entities = append(w.entities, strconv.Itoa(i))
+	}
+	for walk := range 10 * entities {
+		now = max(now, w.restUntil) + each
+		if waited := now - filteredAt[walk%entities]; waited > longestWalkRest+entities*each {
+			t.Fatalf("the filter of walk %d waited %v", walk, waited)
+		}
+		entity := w.entities[0]
+		w.took += each
+		w.endWalk(homes, now)
+		w.entities, filteredAt[walk%entities] = append(w.entities, entity), now
+	}
+	if now < 9*longestWalkRest {
+		t.Errorf("ten rounds took only %v", now)
 	}
 }
