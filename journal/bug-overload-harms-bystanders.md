@@ -39,9 +39,9 @@ A node that is short of CPU [is given time](bug-late-marks-on-a-starved-cluster.
 **The rest is open.** A store of that size carries over 100,000 with no drops. The last profile has no one cause: walks, timers of suspected keys, the control group and the collector take 8 to 12% each.
 One part that can be counted is that the merged filter travels, twice, and not the report. `TestALastingOverflowCostsLittleMoreThanItsReports` is expected to fail.
 
-## A steady sender waited over 150 ms
+## A steady sender waits over 150 ms
 
-**Cause.** In `TestSteadySendersGoAheadOfAFlood` it goes ahead of the queue, but its commit takes as long as any other, and the limiter let commits take about 200 ms.
+**This is open.** In `TestSteadySendersGoAheadOfAFlood` it goes ahead of the queue, but its commit takes as long as any other, and the limiter lets commits take about 200 ms.
 
 **Failed attempt.** We first shortened that target for all.
 
@@ -53,9 +53,17 @@ One part that can be counted is that the merged filter travels, twice, and not t
 
 These are simulated, with one seed. The last row meets the aim, and the other tests of overload pass with it. But a host takes distance for a queue, so a distant cluster would carry a fifth as much, and we left it out.
 
-**Fix.** The target follows the slowest commit of a host's recent calm rounds. Where three times that is under 200 ms it shrinks in proportion, to a third at most.
-A host that has seen no calm, or has any distant or slow shard, keeps the old target. Following the quickest commit met the aim too, but would have cut the limit of a host with both near and distant shards.
+**Second failed attempt.** We let the target follow the slowest commit of a host's recent calm rounds, down to a third. The test's longest wait was then 107 to 109 ms, and five real nodes on one core acknowledged 5% and 13% less.
+A tester of that change then made all disks of five real nodes stall for 0 to 120 ms at a time, under a steady 6,000 events/s. The clients fell 7.8 s behind in 24 s, against 0.2 s without it.
+The hosts took slow disks for a queue and shrank their limits below the load, so no calm came in which they could have learnt better.
 
-**Cost.** Five real nodes on one core, at full speed after a calm start, acknowledged 5% and 13% less in two pairs of runs of 20 s side by side.
+**Third failed attempt.** A host went back to the old target once its cuts had cost it throughput. These are the longest waits in the simulator, on seeds 1 and 2.
 
-**Test.** The test's longest wait is now 107 to 109 ms on three seeds, and its limit is 150 ms again. It was over 200 ms without the fix.
+| it goes back at | a steady load on slow disks | a steady sender beside a flood |
+|---|---|---|
+| never | 6.5 s, 0.6 s | 108, 107 ms |
+| 60% of its best rate | 1.7 s, 0.6 s | 109, 252 ms |
+| 80% | 0.8 s, 0.6 s | 222, 236 ms |
+
+A cluster that stays behind ends in drops, which is worse than a wait of 300 ms, so we took both out. `TestASteadyLoadGoesOnWhenAllDisksSlowDown` was 4.8 s behind with the second attempt.
+`TestSteadySendersGoAheadOfAFlood` is expected to fail.

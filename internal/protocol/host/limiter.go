@@ -22,9 +22,6 @@ const (
 	// A commit is late after a time between these. It is targetScale over the root of the limit, but grows more slowly past longTarget.
 	minTarget, maxTarget    = 60 * time.Millisecond, time.Second
 	targetScale, longTarget = 6 * time.Second, 200 * time.Millisecond
-	// Those two suit a distant cluster. They shrink, to nearest of them at most, where nearTimes the slowest calm commit is under longTarget.
-	// Every sender waits for a whole commit, however far ahead of a flood it goes.
-	nearest, nearTimes = 1.0 / 3, 3
 	// A large limit fills its batches anyway, and more would only queue. Its target is queueScale over the limit, at least minQueue,
 	// and quickestTimes the last round's quickest commit more, which no limit can shorten.
 	queueScale, minQueue = time.Minute, 30 * time.Millisecond
@@ -51,7 +48,6 @@ type limiter struct {
 	target   time.Duration
 	weight   float64
 	quickest time.Duration
-	slowest  time.Duration // of the commits in recent rounds with no queue
 	calmAt   time.Duration
 	heardAt  time.Duration // of the last answer
 	cutAt    time.Duration
@@ -64,11 +60,11 @@ type limiter struct {
 
 // round is what a limiter has seen since it last took stock.
 type round struct {
-	ends              time.Duration
-	all, late         timings
-	quickest, slowest time.Duration
-	afterCut          int  // late commits that were sent since the limit last shrank
-	filled            bool // an operation had to wait
+	ends      time.Duration
+	all, late timings
+	quickest  time.Duration
+	afterCut  int  // late commits that were sent since the limit last shrank
+	filled    bool // an operation had to wait
 }
 
 type timings struct {
@@ -87,7 +83,7 @@ func (t *timings) mean() time.Duration {
 }
 
 func newLimiter() limiter {
-	return limiter{size: minLimit, idle: minLimit, target: longTarget, weight: 1, quickest: maxTarget, slowest: longTarget, stallSeenAt: -overtakenAfter}
+	return limiter{size: minLimit, idle: minLimit, target: longTarget, weight: 1, quickest: maxTarget, stallSeenAt: -overtakenAfter}
 }
 
 // fit sets the idle size by the share of nodes that hold shards.
@@ -136,7 +132,6 @@ func (l *limiter) answered(sentAt, now time.Duration, waiting int) {
 		r.quickest = took
 	}
 	r.all.add(took)
-	r.slowest = max(r.slowest, took)
 	switch {
 	case took > l.target:
 		r.late.add(took)
@@ -194,16 +189,12 @@ func (l *limiter) endRound(now time.Duration) {
 	if r.all.count > 0 {
 		l.quickest = r.quickest
 	}
-	if r.all.count >= lateCommits && !r.filled && !l.crowded(now) {
-		l.slowest = max(r.slowest, min(l.slowest, longTarget)*2/3)
-	}
 }
 
 // targetForSize is longer for a smaller limit. So among hosts that meet the same delay, none is squeezed out.
 // And a delay that no limit can shorten, such as a slow disk's, stops the shrinking early.
 func (l *limiter) targetForSize() time.Duration {
-	near := min(max(nearest, float64(max(nearTimes*l.slowest, quickestTimes*l.quickest))/float64(longTarget)), 1)
-	target := max(near*float64(targetScale)/math.Sqrt(float64(l.size)), float64(minTarget))
-	target = min(target, math.Sqrt(target*near*float64(longTarget)))
+	target := max(float64(targetScale)/math.Sqrt(float64(l.size)), float64(minTarget))
+	target = min(target, math.Sqrt(target*float64(longTarget)))
 	return min(time.Duration(target), max(queueScale/time.Duration(l.size), minQueue)+quickestTimes*l.quickest)
 }
