@@ -51,5 +51,8 @@ Answers with states have a new kind of item, within format 3.
 | 4 | after | 24,674 | 28.6 s | 20 s |
 | 14 | after | 1,353 | 102 s, and all but one by 87 s | 75 s |
 
-**So 27 s are still missed.** A node with too little CPU for its marks is late in proportion, as the promises say. With 14 loops, and the witness restarted too, the code before gave no mark in 145 s.
+**So 27 s are still missed, and this is open.** With 14 loops, and the witness restarted too, the code before gave no mark in 145 s.
 The final code gave all by 137 s. Those were twice as many, as the witness was away for about 55 s, and held other shards beside an emptied node. A start checks all tables, which takes 2 s of CPU here, and so 30 to 40 s at that load. In the last row the reader of old verdicts later took a third of the witness's time, and posts waited again.
+
+`TestAStarvedClusterMarksLostStatesInTime` is expected to fail. Five simulated nodes each run for 70 ms in every 1,050, and the last of 10,000 marks comes after 40 to 42 s on three seeds.
+The simulator charges nothing for reading tables, so the test shows the starvation and not the age. With turns of 50 ms the marks are in time. With 80 ms in every 1,200, none came in 150 s, and we have not looked into why.

@@ -8,15 +8,15 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/verify/known"
 )
 
-// A node that is short of CPU has late ticks, which cut its background work, and is now and then taken for dead.
-func TestStarvedHomeMarksLostStatesInTime(t *testing.T) {
-	t.Parallel()
-	const keys = 10_000
+// manyOnTwoHolders is a cluster in which so many live monitors have the holders of shard 0. Its timeout is 12 s.
+func manyOnTwoHolders(t *testing.T, shardCount, keys int) (s *stage, emptyHolders func()) {
+	t.Helper()
 	timeouts := Timeouts
 	timeouts.Pending = 12 * time.Second
-	s := stageOn(t, New(Options{Seed: 1, Nodes: 5, Shards: 1024, Timeouts: timeouts}))
+	s = stageOn(t, New(Options{Seed: 1, Nodes: 5, Shards: shardCount, Timeouts: timeouts}))
 	for index := uint64(0); index != s.View().Index; s.Run(3 * time.Second) {
 		index = s.View().Index
 	}
@@ -33,14 +33,45 @@ func TestStarvedHomeMarksLostStatesInTime(t *testing.T) {
 		}
 	}
 	s.Run(5 * time.Second)
-	witness, reader := s.Node(shards[0].WithRole(cluster.Keys)[0]), s.follow(s.Node(shards[0].WithRole(cluster.Nothing)[0]))
-	for _, id := range holders(0) {
-		n := s.Node(id)
-		n.PowerOff()
-		n.Disk = Image{}
-		n.Start()
+	return s, func() {
+		for _, id := range holders(0) {
+			n := s.Node(id)
+			n.PowerOff()
+			n.Disk = Image{}
+			n.Start()
+		}
 	}
-	for turn, due := 1, s.Now+timeouts.Pending+15*time.Second; s.Now < due; turn++ {
+}
+
+// Each node has a fifteenth of a core, in turns of 70 ms. Reading tables takes no time here, so a real cluster that is aged does worse.
+func TestAStarvedClusterMarksLostStatesInTime(t *testing.T) {
+	t.Parallel()
+	const keys, turn, period = 10_000, 70 * ms, 15 * 70 * ms
+	s, emptyHolders := manyOnTwoHolders(t, 256, keys)
+	reader := s.follow(s.Node(s.View().Shards[0].WithRole(cluster.Nothing)[0]))
+	for i, n := range s.Nodes {
+		s.After(time.Duration(i)*period/5, func() { n.Stutter(period-turn, period) })
+	}
+	s.Run(20 * time.Second)
+	emptyHolders()
+	s.Run(s.Pending + 15*time.Second)
+	var late error
+	if len(reader.Verdicts) < keys {
+		late = fmt.Errorf("%d of %d lost monitors were marked in time", len(reader.Verdicts), keys)
+	}
+	known.Bug(t, late)
+	s.await(3*time.Minute, "all lost monitors are marked", func() bool { return len(reader.Verdicts) == keys })
+}
+
+// A node that is short of CPU has late ticks, which cut its background work, and is now and then taken for dead.
+func TestStarvedHomeMarksLostStatesInTime(t *testing.T) {
+	t.Parallel()
+	const keys = 10_000
+	s, emptyHolders := manyOnTwoHolders(t, 1024, keys)
+	shard := s.View().Shards[0]
+	witness, reader := s.Node(shard.WithRole(cluster.Keys)[0]), s.follow(s.Node(shard.WithRole(cluster.Nothing)[0]))
+	emptyHolders()
+	for turn, due := 1, s.Now+s.Pending+15*time.Second; s.Now < due; turn++ {
 		witness.Pause(true)
 		s.Run(150 * ms)
 		if turn%12 == 0 {
