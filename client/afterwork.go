@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io"
 	"reflect"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -16,22 +18,28 @@ const idleConnectionTime = 90 * time.Second
 type afterwork struct {
 	shielded atomic.Bool
 	outer    context.Context
-	cancel   func()
+	gate     *gate
 }
 
-// newAfterwork returns the handler's context. With a deadline it is left alone, so that its error stays the same.
+// newAfterwork returns the handler's context, which has the outer one's deadline, error and cause.
 func newAfterwork(outer context.Context) (context.Context, *afterwork) {
-	if _, bounded := outer.Deadline(); bounded || outer.Err() != nil {
+	if outer.Err() != nil {
 		return outer, nil
 	}
-	ctx, cancel := context.WithCancelCause(context.WithoutCancel(outer))
-	a := &afterwork{outer: outer, cancel: func() { cancel(context.Cause(outer)) }}
+	a := &afterwork{outer: outer, gate: &gate{Context: outer, done: make(chan struct{})}}
+	ctx, release := context.WithCancel(a.gate)
 	context.AfterFunc(outer, func() {
-		if a.shielded.Load() {
-			defer time.AfterFunc(idleConnectionTime, a.cancel).Stop()
-			<-ctx.Done()
+		defer release()
+		a.catchUp()
+		wait, err := idleConnectionTime, outer.Err()
+		if deadline, bounded := outer.Deadline(); bounded && time.Until(deadline) < wait {
+			wait, err = time.Until(deadline), context.DeadlineExceeded
 		}
-		a.cancel()
+		select {
+		case <-ctx.Done():
+		case <-time.After(wait):
+			a.gate.end(err)
+		}
 	})
 	return promptContext{ctx, a}, a
 }
@@ -39,9 +47,46 @@ func newAfterwork(outer context.Context) (context.Context, *afterwork) {
 // catchUp passes on at once a cancellation that would come by a goroutine. net/http cancels
 // a request before a read or a write fails, and handlers tell by that whether their caller has left.
 func (a *afterwork) catchUp() {
-	if a != nil && !a.shielded.Load() && a.outer.Err() != nil {
-		a.cancel()
+	if a == nil {
+		return
 	}
+	if err := a.outer.Err(); err != nil && (!a.shielded.Load() || errors.Is(err, context.DeadlineExceeded)) {
+		a.gate.end(err)
+	}
+}
+
+// gate is a context that ends only when it is told to, with any error. It has one child, which has ended when end returns.
+type gate struct {
+	context.Context
+	done     chan struct{}
+	ending   sync.Once
+	err      error
+	endChild func()
+}
+
+func (g *gate) end(err error) {
+	g.ending.Do(func() {
+		g.err = err
+		close(g.done)
+		g.endChild()
+	})
+}
+
+func (g *gate) Done() <-chan struct{} { return g.done }
+
+func (g *gate) Err() error {
+	select {
+	case <-g.done:
+		return g.err
+	default:
+		return nil
+	}
+}
+
+// AfterFunc is how package context ties the child to it.
+func (g *gate) AfterFunc(endChild func()) (stop func() bool) {
+	g.endChild = endChild
+	return func() bool { return false }
 }
 
 type promptContext struct {

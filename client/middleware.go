@@ -19,7 +19,7 @@ func (c *Client) Middleware(next http.Handler) http.Handler {
 		answer := &reply{client: c, request: r, received: received,
 			copiedBlindly: takeCallHost(r), encodedOutside: w.Header().Get("Content-Encoding") != ""}
 		ctx, stamped := r.Context(), newResponseWriter(w, answer)
-		if answer.takesLength() {
+		if answer.takesLength() && timeoutWriter(w) == nil { // a TimeoutHandler sends nothing until the handler has ended
 			ctx, stamped.afterwork = newAfterwork(ctx)
 		}
 		ctx = importToken(context.WithValue(ctx, servedKey{}, true), received)

@@ -31,12 +31,8 @@ func guardTimeout(w http.ResponseWriter, r *reply) *timeoutGuard { return guardA
 // guardAround is guardTimeout outside the TimeoutHandler that made the inner request, unless that is nil.
 // It returns nil if the inner one's time ends first, since that one's answer is then passed on.
 func guardAround(inner *http.Request, w http.ResponseWriter, r *reply) *timeoutGuard {
-	for reflect.TypeOf(w).String() != "*http.timeoutWriter" {
-		wrapper, ok := w.(interface{ Unwrap() http.ResponseWriter })
-		if !ok || wrapper.Unwrap() == nil {
-			return nil
-		}
-		w = wrapper.Unwrap()
+	if w = timeoutWriter(w); w == nil {
+		return nil
 	}
 	//nolint:bodyclose // a ResponseWriter has no body
 	g := &timeoutGuard{reply: r, mu: fieldOf[sync.Mutex](w, "mu"), answer: fieldOf[http.ResponseWriter](w, "w"), answered: fieldOf[error](w, "err")}
@@ -76,6 +72,18 @@ func guardAround(inner *http.Request, w http.ResponseWriter, r *reply) *timeoutG
 		hold()
 	}
 	return g
+}
+
+// timeoutWriter returns the writer of the nearest TimeoutHandler that w leads to, or nil.
+func timeoutWriter(w http.ResponseWriter) http.ResponseWriter {
+	for reflect.TypeOf(w).String() != "*http.timeoutWriter" {
+		wrapper, ok := w.(interface{ Unwrap() http.ResponseWriter })
+		if !ok || wrapper.Unwrap() == nil {
+			return nil
+		}
+		w = wrapper.Unwrap()
+	}
+	return w
 }
 
 // fieldOf returns nil unless the struct that of points at has such a field.
