@@ -10,8 +10,10 @@ Found by a tester of the clients, as three bugs with one root. No release has th
 
 **Other ways.** These were weighed on paper. Never moving a length would mark every long download that is written in parts. Draining the body in the background fails once the caller's context ends, as an `http.Client` with a timeout has it do.
 
-**Cost.** Such a Go handler hears late of a caller that has really left, and of a cancelled `BaseContext`. One whose context has a deadline is not shielded. Each HTTP/1.1 call from a client library takes one more context, and a goroutine at its end. Node.js copies each chunk of such a body, and does not bound the wait for a compressed one.
+**Cost.** Such a Go handler hears late of a caller that has really left, and of a cancelled `BaseContext`. Each HTTP/1.1 call from a client library takes one more context, and a goroutine at its end. Node.js copies each chunk of such a body, and does not bound the wait for a compressed one.
 
 **Test.** `TestACallerThatHasItAllDoesNotCancelItsHandler` and both tests of `clients/node/test/afterwork.test.ts` failed without the fix. The handlers of `TestAnAnswerArrivesWhileItsHandlerGoesOn` now go on until the test ends, since the end of their request takes those 90 s.
 
 **Rerun.** The work finished, the download took 1.6 s, and both pipelines resolved, on Node.js 20 and 26.
+
+**Still open.** Two of those costs are known issues, with tests that are expected to fail. No fix was run for either. `fetch` shows only decompressed bytes, so a caller can't count a compressed length, and leaving that length in place would mark every such download. A closed connection does not say whether its caller has left or has only given up on the trailer. A handler with a deadline was [fixed later](bug-handler-with-a-deadline-cancelled.md).

@@ -3,7 +3,8 @@ import { EventEmitter, once } from "node:events";
 import { Readable } from "node:stream";
 import { pipeline } from "node:stream/promises";
 import { test } from "node:test";
-import { setImmediate as turn } from "node:timers/promises";
+import { setImmediate as turn, setTimeout as sleep } from "node:timers/promises";
+import { gzipSync } from "node:zlib";
 import { fork } from "../src/index.js";
 import { serve } from "./fake.js";
 import { Hops } from "./hops.js";
@@ -46,6 +47,23 @@ test("a caller stops waiting for the trailer after a moved length", { timeout: 3
     assert.equal(response.clone().url, `${url}/label`);
     assert.equal(await response.text(), "paid");
     assert.equal(await hops.release(), "missing");
+  });
+});
+
+test("known bug: a caller waits for the handler's end after a moved length that is compressed", async (t) => {
+  const hops = await Hops.start(t);
+  const [signals, body] = [new EventEmitter(), gzipSync("paid")];
+  const url = await serve(t, (_request, response) => {
+    const moved = { "rove-stream": "open", "keep-alive": `rove-length=${body.length};gzip` };
+    response.writeHead(200, { ...moved, "content-encoding": "gzip" }).write(body);
+    signals.once("end", () => response.end());
+  });
+  await fork(async () => {
+    const text = (await hops.call(url)).text();
+    const first = await Promise.race([text, sleep(3000, "still waiting")]);
+    signals.emit("end");
+    assert.equal(await text, "paid");
+    assert.equal(first, "still waiting", "the bug is gone, so expect the text and update the README");
   });
 });
 
