@@ -9,6 +9,6 @@
 **Fix** (`storage/store/erase.go`). The store erases every half of the retention, whatever has happened.
 The tester suggested noting each append instead. That would miss a log that is saved by one erasure and trimmed afterwards, which need not write anything.
 
-**Cost.** An idle node also erases, which is twice a day by default.
+**Cost.** An idle node also erases, which is twice a day by default. With `--retain 2s`, a tester saw an idle node write 4 MB/s.
 
 **Test.** `TestOldRecordsLeaveTheWALOfAStoreThatDeletesNothing` found the record in the log without the fix. The tester's script now holds in 4 of 4 runs.

@@ -134,7 +134,8 @@ func (h *home) fireTimers() {
 		return
 	}
 	t.expiryGrace.count(now)
-	through := min(t.grace.serve(now), now-limits.DeadlineSlack)
+	slack := max(limits.DeadlineSlack, h.env.LateAfter()) // a timeout is owed from the acknowledgement, a commit after the fold
+	through := min(t.grace.serve(now), now-slack)
 	if len(t.due) == 0 || now < t.next || h.set.settleBudget <= 0 || through <= 0 {
 		return
 	}
@@ -146,7 +147,7 @@ func (h *home) fireTimers() {
 		}
 		t.next = min(t.next, at)
 	}
-	t.next = max(t.next+limits.DeadlineSlack, now+timerSpacing)
+	t.next = max(t.next+slack, now+timerSpacing)
 	slices.Sort(keys)
 	keys = keys[:min(len(keys), settlesPerLook)]
 	h.set.settleBudget -= len(keys)
