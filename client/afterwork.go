@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
+	"net/http"
 	"reflect"
 	"sync"
 	"sync/atomic"
@@ -115,10 +117,15 @@ func (b promptBody) Read(p []byte) (int, error) {
 	return b.ReadCloser.Read(p)
 }
 
+var limitedBody = reflect.TypeOf(http.MaxBytesReader(nil, nil, 0))
+
 // watch wraps only a body of net/http's own, since a handler may ask for the type of any other.
 func (a *afterwork) watch(body io.ReadCloser) io.ReadCloser {
 	if kind := reflect.TypeOf(body); a == nil || kind == nil || kind.Kind() != reflect.Pointer || kind.Elem().PkgPath() != "net/http" {
 		return body
+	}
+	if reflect.TypeOf(body) == limitedBody { // ParseForm takes over 10 MiB only from this type
+		return http.MaxBytesReader(nil, promptBody{body, a}, math.MaxInt64)
 	}
 	return promptBody{body, a}
 }

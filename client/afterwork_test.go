@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strconv"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -136,5 +137,20 @@ func TestAHandlerIsCancelledAsSoonAsItsRequest(t *testing.T) {
 				}
 			})).ServeHTTP(httptest.NewRecorder(), request)
 		}
+	}
+}
+
+// ParseForm takes at most 10 MiB, unless the body is a MaxBytesReader.
+func TestAnOuterLimitDecidesHowLargeAFormMayBe(t *testing.T) {
+	h, form := newHops(t), "label="+strings.Repeat("x", 11<<20)
+	for limit, fits := range map[int64]bool{12 << 20: true, 11 << 20: false} {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", strings.NewReader(form))
+		request.Header = http.Header{"Rove-Stream": {"call"}, "Te": {"trailers"}, "Content-Type": {"application/x-www-form-urlencoded"}}
+		http.MaxBytesHandler(h.caller.Middleware(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			err := r.ParseForm()
+			if over, ok := errors.AsType[*http.MaxBytesError](err); fits && err != nil || !fits && (!ok || over.Limit != limit) {
+				t.Errorf("with a limit of %d, the form gives the error %v", limit, err)
+			}
+		})), limit).ServeHTTP(httptest.NewRecorder(), request)
 	}
 }
