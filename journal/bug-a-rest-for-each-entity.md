@@ -11,3 +11,5 @@ Found by a tester of the fixes for stalls. The fix for [a lasting overflow](bug-
 **Cost.** With many entities in a lasting overflow, walks take more of a node, since one rest is still at most a minute.
 
 **Test.** In `TestAFilterWaitsForOneRestHoweverManyEntitiesHaveOne`, the fifth entity waited 116 s without the fix.
+
+**Rerun.** The same overflow had its last mark after 11 s.

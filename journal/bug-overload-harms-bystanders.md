@@ -65,5 +65,5 @@ The hosts took slow disks for a queue and shrank their limits below the load, so
 | 60% of its best rate | 1.7 s, 0.6 s | 109, 252 ms |
 | 80% | 0.8 s, 0.6 s | 222, 236 ms |
 
-A cluster that stays behind ends in drops, which is worse than a wait of 300 ms, so we took both out. `TestASteadyLoadGoesOnWhenAllDisksSlowDown` was 4.8 s behind with the second attempt.
+A cluster that stays behind ends in drops, which is worse than a wait of 300 ms, so we took both out. The real clients were then 0.2 s behind again. `TestASteadyLoadGoesOnWhenAllDisksSlowDown` was 4.8 s behind with the second attempt.
 `TestSteadySendersGoAheadOfAFlood` is expected to fail.

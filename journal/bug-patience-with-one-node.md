@@ -16,3 +16,5 @@ Pings have a new field, within format 3.
 
 **Test.** All nine cases of `TestANodeThatWasPausedBeforeIsReplacedWithinASecond` failed without the fix. `TestANodeThatIsOnlyLateIsNotDeclaredDownAgainAndAgain` asked for patience with a lone node,
 which is what broke the promise. It and `TestPatienceWithALateNodeEnds` now have a second late node, and the same limits.
+
+**Rerun.** On real nodes, keys waited 0.5 s for a frozen node of three, and 0.6 s for a hung disk. Among five, with the leader frozen, a listing waited 0.6 s.
