@@ -62,7 +62,7 @@ type replies struct {
 	server  atomic.Value // the address of the latest attempt's
 	trailed atomic.Bool  // that attempt's trailer has arrived
 
-	closedWith atomic.Pointer[string] // the value of retriedKey, from the half-close on
+	closedWith atomic.Pointer[func() string] // gives the value of retriedKey, from the half-close on
 
 	mu   sync.Mutex
 	last string
@@ -95,7 +95,7 @@ func (quiet) HandleConn(context.Context, stats.ConnStats)                       
 func (attempts) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context {
 	if call, ours := ctx.Value(repliesKey{}).(*replies); ours {
 		if value := call.closedWith.Load(); value != nil {
-			return metadata.AppendToOutgoingContext(ctx, retriedKey, *value)
+			return metadata.AppendToOutgoingContext(ctx, retriedKey, (*value)())
 		}
 	}
 	return ctx
@@ -237,14 +237,22 @@ func (s *clientStream) SendMsg(message any) error {
 
 func (s *clientStream) CloseSend() error {
 	if s.desc.ClientStreams && s.protobuf && !s.closed.Swap(true) {
-		if text := s.messages.rove.RequestHeader(s.messages.news(), s.messages.to); text != "" {
-			s.owesNews.Store(true)
-			s.closer.send(text, &s.replies)
-		} else if s.promised {
-			s.closer.send(noNews, &s.replies)
+		news := s.messages.news()
+		if text := s.messages.rove.RequestHeader(news, s.messages.to); text != "" || s.promised {
+			s.owesNews.Store(text != "")
+			s.replies.closedWith.Store(new(func() string { return s.forRetry(news) }))
+			s.closer.send(cmp.Or(text, noNews), &s.replies)
 		}
 	}
 	return s.ClientStream.CloseSend()
+}
+
+// forRetry returns the value of retriedKey. It shares a header with the request's own token, so it gets only a reply's room.
+func (s *clientStream) forRetry(news client.Token) string {
+	request, _ := metadata.FromOutgoingContext(s.closer.ctx)
+	text := s.messages.rove.ReplyHeader(news, s.messages.to, len(strings.Join(request[MetadataKey], "")))
+	names := request[streamKey]
+	return names[len(names)-1] + " " + cmp.Or(text, noNews)
 }
 
 // end runs once no more messages can come.

@@ -52,8 +52,6 @@ type closer struct {
 func (c closer) send(text string, stream *replies) {
 	request, _ := metadata.FromOutgoingContext(c.ctx)
 	request.Set(MetadataKey, text)
-	names := request[streamKey]
-	stream.closedWith.Store(new(names[len(names)-1] + " " + text))
 	search, end := context.WithTimeout(metadata.NewOutgoingContext(c.ctx, request), closingTime)
 	defer end()
 	call := func(ctx context.Context) {

@@ -2,6 +2,7 @@ package rovegrpc_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -98,9 +99,8 @@ func TestAHalfCloseFindsItsServer(t *testing.T) {
 	}
 }
 
-// gRPC sends a stream's messages and its half-close again, but not the call that went ahead of that.
-func TestARetryRepeatsAHalfClosesToken(t *testing.T) {
-	c := converse(t, nil)
+// retriedDepot fails the first attempt of each upload at its half-close.
+func (c *conversation) retriedDepot(options ...grpc.ServerOption) *grpc.ClientConn {
 	var attempts atomic.Int32
 	failsFirst := grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 		if attempts.Add(1)%2 == 0 {
@@ -111,9 +111,16 @@ func TestARetryRepeatsAHalfClosesToken(t *testing.T) {
 		}
 		return status.Error(codes.Unavailable, "try again")
 	})
-	conn := must(grpc.NewClient(c.depot(append(rovegrpc.ServerOptions(c.callee), failsFirst)...), append(rovegrpc.DialOptions(c.caller),
+	conn := must(grpc.NewClient(c.depot(append(rovegrpc.ServerOptions(c.callee), append(options, failsFirst)...)...), append(rovegrpc.DialOptions(c.caller),
 		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDefaultServiceConfig(retries))...))
-	defer conn.Close()
+	c.t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+// gRPC sends a stream's messages and its half-close again, but not the call that went ahead of that.
+func TestARetryRepeatsAHalfClosesToken(t *testing.T) {
+	c := converse(t, nil)
+	conn := c.retriedDepot()
 	for _, key := range []string{"P1", "P2"} {
 		if past := c.upload(conn, key); past != "paid" {
 			t.Errorf("the release of %s follows %q", key, past)
@@ -121,6 +128,25 @@ func TestARetryRepeatsAHalfClosesToken(t *testing.T) {
 	}
 	if past := c.uploadAnd(conn, "P3", func(context.Context, string) {}); past != "" {
 		t.Errorf("with no news, the release follows %q", past)
+	}
+}
+
+func TestARetrysTwoTokensFitWhereOneDoes(t *testing.T) {
+	c := converse(t, nil)
+	conn := c.retriedDepot(grpc.MaxHeaderListSize(8 << 10))
+	fill := func(ctx context.Context) {
+		for range 500 {
+			c.caller.Emit(ctx, "parcel", rand.Text(), "seen")
+		}
+	}
+	c.ctx = client.Fork(c.ctx)
+	fill(c.ctx)
+	past := c.uploadAnd(conn, "P1", func(ctx context.Context, key string) {
+		fill(ctx)
+		c.caller.Emit(ctx, "parcel", key, "paid")
+	})
+	if !strings.Contains(past, "paid") && !strings.Contains(past, "missing") {
+		t.Errorf("the release follows %q", past)
 	}
 }
 
