@@ -29,6 +29,9 @@ Copying the verdicts elsewhere before the tables go would stop the node for as l
 If both judge one instance, one of two published verdicts has to go. The recovered side's stays, and the key is marked. The promises say so.
 
 **Not covered.** A node has room for one set of tables aside for each shard, so a second reset before the first handover has ended gives up the second set as before.
+This is open, and `TestVerdictsOutliveASecondRecoverBeforeTheFirstHandover` shows it in the simulator. It holds back all offers from one recover to the next, and the same steps lose nothing if the offers pass.
+Its first versions lost nothing either, since a node that becomes the home takes its own offers and has room again. So that node's disk is lost too.
+No fix was tried. More places would change the disk format and only move the limit, since the tables' numbers have room for six.
 
 **Cost.** Format 3 has one more record, two more messages and a second range of tables. A returning node keeps its old tables beside the new ones until it has offered them, at up to 25,000 monitors and verdicts a second.
 A reader that had those verdicts from the other side gets 410 as before, and then gets them again.

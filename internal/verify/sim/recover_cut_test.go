@@ -431,3 +431,46 @@ func TestTheMarkOfALongKeyIsHandedOverAsItIs(t *testing.T) {
 	}
 	known.Bug(t, broken)
 }
+
+// The three nodes of the other side get the shard's seats again, and are cut off and given up once more, before any offer has crossed the network.
+// A home takes its own offers, and has room again. So it loses its disk when the three stop, which leaves the two others.
+func TestVerdictsOutliveASecondRecoverBeforeTheFirstHandover(t *testing.T) {
+	t.Parallel()
+	for _, handedOver := range []bool{true, false} {
+		s := recoverAcrossACut(t)
+		s.Run(time.Minute) // until all three keep the shard
+		first := s.verdictsAt(s.home)
+		s.drop(func(_, _ *Node, kind peerproto.Kind) bool { return !handedOver && kind == peerproto.KindStrays })
+		s.rejoin(nil)
+		s.cutOff(s.witness)
+		s.Run(time.Minute)
+		s.cutOff(s.witness, s.spares[0])
+		s.Run(time.Minute)
+		s.ack(s.home, ev("second", "c", "s", 1))
+		second := slices.DeleteFunc(s.verdictsAt(s.home), func(v verdict.Verdict) bool { return v.Key != "second" || isMark(v) })
+		if len(second) == 0 {
+			t.Fatal("the second key has no verdicts")
+		}
+		home := s.Node(s.home.Core.View().Shards[0].Home())
+		for _, n := range []*Node{s.home, s.backup, s.spares[1]} {
+			n.PowerOff()
+		}
+		destroy(home)
+		s.recoverAt(s.witness)
+		s.Net.Blocked = nil
+		s.startAllBut()
+		s.rejoin(nil)
+		s.Net.Dropped = nil
+		s.Run(markWithin)
+		s.wantHandedOver(first)
+		if handedOver {
+			s.wantHandedOver(second)
+			continue
+		}
+		var broken error
+		if all := s.verdictsAt(s.home); !slices.Contains(all, second[0]) {
+			broken = fmt.Errorf("%+v was given, and is gone", second[0])
+		}
+		known.Bug(t, broken)
+	}
+}
