@@ -270,3 +270,6 @@ func (n *Node) Tick() {
 	}
 	n.peers.tick(n.self, now)
 }
+
+// UsualWait is LateAfter without the peaks, which outlast a hiccup for hundreds of answers.
+func (n *Node) UsualWait() time.Duration { return min(lateFactor*n.peers.usual, maxLate) }

@@ -134,7 +134,7 @@ func (h *home) fireTimers() {
 		return
 	}
 	t.expiryGrace.count(now)
-	slack := max(limits.DeadlineSlack, h.env.LateAfter()) // a timeout is owed from the acknowledgement, a commit after the fold
+	slack := max(limits.DeadlineSlack, h.set.logs.UsualWait()) // a timeout is owed from the acknowledgement, a commit after the fold
 	through := min(t.grace.serve(now), now-slack)
 	if len(t.due) == 0 || now < t.next || h.set.settleBudget <= 0 || through <= 0 {
 		return

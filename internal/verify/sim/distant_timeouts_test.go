@@ -25,3 +25,29 @@ func TestAPendingTimeoutBetweenDistantNodesIsNotEarly(t *testing.T) {
 		})
 	}
 }
+
+// A timeout that is late lets a late answer pass, so the slack must not outlast its cause.
+func TestATimeoutIsPromptLongAfterAHiccup(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 1)
+	reader := s.follow(s.home)
+	for seq := range uint64(300) {
+		if seq == 290 {
+			for _, n := range []*Node{s.backup, s.witness} {
+				n.Pause(true)
+				s.After(400*ms, func() { n.Pause(false) })
+			}
+		}
+		s.ack(s.home, ev("busy", "a", "s", seq+1))
+	}
+	s.ack(s.home, ev("k", "c", "s", 2))
+	acknowledged := s.Now
+	for seq := uint64(1); s.Now < acknowledged+s.Pending-time.Second; seq++ {
+		s.ack(s.home, ev("quiet", "a", "s", seq))
+		s.Run(time.Second)
+	}
+	s.await(2*s.Pending, "the trigger is given up", func() bool { return len(reader.Verdicts) > 0 })
+	if late := s.Now - acknowledged - s.Pending; late > 300*ms {
+		t.Errorf("the verdict came %v late", late)
+	}
+}
