@@ -41,3 +41,4 @@ A reader that had those verdicts from the other side gets 410 as before, and the
 In 210 seeded runs on 3 to 12 nodes, with cuts that healed in the middle of the recover and with power cuts during the handover, 208 kept every verdict. In two the only voter lost power before it had appointed others, and the cluster asked for another `rove recover`.
 
 **Rerun.** On five and on nine real nodes, and on five with the three killed during the handover: 0 of 7,300 verdicts gone or changed, none twice, and all 3,000 keys marked, within 4 s of the cut's end. With 200,000 more keys the handover took 20 s.
+A backup of eight real nodes was also taken in the middle of a handover, twice while two returning nodes had no seat, and restored. In three runs the handover began again, and none of 60,000 verdicts was gone, changed or there twice.
