@@ -7,7 +7,8 @@
 **Cause.** The check was wrong. An operator had shrunk the cluster to two, where a verdict need outlive only one machine, and the shard's past did have an epoch with two acceptors.
 But the ledger learned of such times only from the views that nodes worked under, and the leaver was admitted again before any node had that one.
 
-**Fix.** The ledger also notes when one of three is told to leave. That excuses only the verdicts from before that moment, as the view would have.
+**Fix.** The ledger also notes when one of three is told to leave. Once a shard's past has an epoch with two acceptors, that excuses the verdicts from before that moment, as the view would have.
+A first version excused them at once, and a reviewer found it less strict than the old check: in 400 seeds, 2 of 37 such leaves led to no view of two within 15 s.
 Keeping the tables of a node that has left would avoid the copy. We left that alone, since the shard shows as under-replicated throughout.
 
-**Test.** That seed of `TestRandomFaults` fails without the change, and passes with it.
+**Test.** That seed of `TestRandomFaults` fails without the change, and passes with it. That holds at commit f500719, for both versions. Later changes gave the seed another course, on which it passes either way.

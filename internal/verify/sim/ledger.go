@@ -20,8 +20,9 @@ type ledger struct {
 	world    *World
 	states   map[string][]*storedState // by the name of a monitor or a piece, oldest first
 	verdicts map[verdict.Verdict]*storedVerdict
-	// pairAt is when a node last worked under a view in which at most two machines could store anything, or when one of three was told to leave.
-	pairAt time.Duration
+	// pairAt is when a node last worked under a view in which at most two machines could store anything.
+	// It is moved up to leaveAt, when one of three was last told to leave, if a shard's past shows that this took effect.
+	pairAt, leaveAt time.Duration
 	// resetAt is, by shard, when a node last worked under a view in which it had one copy after a reset.
 	resetAt map[int]time.Duration
 
@@ -102,23 +103,28 @@ func (l *ledger) enterVerdicts(machine *Node, name string, encoded []byte) {
 	}
 }
 
-// notePair notes if a view has at most two machines that can store anything, besides one that an operator has told to leave.
-func (l *ledger) notePair(view *cluster.View, leaving string) {
+// isPair reports whether a view has at most two machines that can store anything, besides one that is named.
+func isPair(view *cluster.View, besides string) bool {
 	up := 0
 	for i := range view.Nodes {
-		if n := &view.Nodes[i]; n.Holds && n.State == cluster.Up && n.Name != leaving {
+		if n := &view.Nodes[i]; n.Holds && n.State == cluster.Up && n.Name != besides {
 			up++
 		}
 	}
-	if up < cluster.FullQuorum {
-		l.pairAt = l.world.Now
-	}
+	return up < cluster.FullQuorum
 }
 
 // noteView is due before each input of a node.
 func (l *ledger) noteView(view *cluster.View) {
-	l.notePair(view, "")
+	if isPair(view, "") {
+		l.pairAt = l.world.Now
+	}
 	for i := range view.Shards {
+		for _, past := range view.Shards[i].Past {
+			if len(past.Acceptors) < cluster.FullQuorum {
+				l.pairAt = max(l.pairAt, l.leaveAt)
+			}
+		}
 		if view.Shards[i].OneCopy {
 			l.resetAt[i] = l.world.Now
 		}

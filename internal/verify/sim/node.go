@@ -222,8 +222,8 @@ func (n *Node) stop(how string, refuses bool) {
 func (n *Node) Leave() {
 	n.world.Notef("%s leaves", n.Name)
 	n.leaving = true
-	if view := n.world.View(); view != nil { // the control group may drop its seats in a state that no node ever works under
-		n.world.ledger.notePair(view, n.Name)
+	if view := n.world.View(); view != nil && n.world.ledger != nil && isPair(view, n.Name) { // the control group may drop its seats in a state that no node ever works under
+		n.world.ledger.leaveAt = n.world.Now
 	}
 	n.Do(func(c *core.Core) { c.Control().Leave() })
 }
