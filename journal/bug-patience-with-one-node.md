@@ -11,7 +11,17 @@ A hung disk got that patience twice, from its own node and from the leader.
 **Fix.** The leader allows no more patience than the second largest request, and tells all nodes so in its pings. One late node is one failure, and the others can afford the work of its death.
 A hung disk gets patience once.
 
-**Cost.** A node that is late alone is declared down at each long stall, as in `160ee38`. If two nodes have each stalled three times in the last 20 s, the failure of one is still noticed up to 3 s late.
+**Cost.** A node that is late alone is declared down at each long stall, as in `160ee38`.
+
+## After pauses that all nodes share
+
+A tester of this fix paused all three nodes three times for 0.8 s, left them well for 5.5 s, and froze one. All keys waited 3.7 s, against 0.6 s at `160ee38`.
+
+Patience now ends after 5 s with no stall. I first tried 3 s, but nodes that stall every 5 s then changed their leader again and again (`TestLateLeadersAreNotReplacedAgainAndAgain`).
+`TestANodeIsReplacedWithinASecondLongAfterPausesOfAll` fails without this, and the tester's script now holds.
+
+**Still open.** Within those 5 s, the failure of one node is noticed up to 3 s late. `TestANodeIsReplacedWithinASecondSoonAfterPausesOfAll` is expected to fail.
+We keep patience, since without it a starved cluster gave its marks minutes late.
 Pings have a new field, within format 3.
 
 **Test.** All nine cases of `TestANodeThatWasPausedBeforeIsReplacedWithinASecond` failed without the fix. `TestANodeThatIsOnlyLateIsNotDeclaredDownAgainAndAgain` asked for patience with a lone node,

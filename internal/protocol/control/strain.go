@@ -9,7 +9,9 @@ import (
 const (
 	// A process is strained while it has had strainedStalls stalls in the last strainMemory. One or two may be pauses.
 	strainedStalls, strainMemory = 3, 20 * time.Second
-	// It then asks to be waited for patienceFactor times the least of those longest stalls, up to mostPatience.
+	// The strain ends once it has run for wellAfter with none.
+	wellAfter = 5 * time.Second
+	// Until then it asks to be waited for patienceFactor times the least of those longest stalls, up to mostPatience.
 	patienceFactor, mostPatience = 4, 3 * time.Second
 )
 
@@ -37,7 +39,8 @@ func (s *strain) tick(now time.Duration) {
 func (s *strain) patience() time.Duration { return min(s.asks(), s.allowed) }
 
 func (s *strain) asks() time.Duration {
-	if len(s.stalls) < strainedStalls {
+	recent := func(st stall) bool { return s.tickedAt-st.at < wellAfter }
+	if len(s.stalls) < strainedStalls || !slices.ContainsFunc(s.stalls, recent) {
 		return 0
 	}
 	return min(patienceFactor*s.stalls[strainedStalls-1].length, mostPatience)

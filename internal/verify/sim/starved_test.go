@@ -210,3 +210,39 @@ func TestANodeThatWasPausedBeforeIsReplacedWithinASecond(t *testing.T) {
 		}
 	}
 }
+
+// failAfterPausesOfAll pauses three nodes together three times, as on one host, and freezes one when all have been well for a time.
+func failAfterPausesOfAll(t *testing.T, well time.Duration) error {
+	t.Helper()
+	for i := range 3 {
+		s := newStage(t, 3, 1)
+		for range 3 {
+			s.Run(1500 * ms)
+			for _, n := range s.Nodes {
+				n.Pause(true)
+				s.After(800*ms, func() { n.Pause(false) })
+			}
+			s.Run(800 * ms)
+		}
+		s.Run(well)
+		s.Nodes[i].Pause(true)
+		a := s.submit(s.Nodes[(i+1)%3], ev("k", "a", "s", 1))
+		if !s.RunUntil(time.Second, func() bool { return a.given }) {
+			return fmt.Errorf("an event waited over a second for %s", s.Nodes[i].Name)
+		}
+		s.expect(a, request.Acked)
+	}
+	return nil
+}
+
+func TestANodeIsReplacedWithinASecondLongAfterPausesOfAll(t *testing.T) {
+	t.Parallel()
+	if err := failAfterPausesOfAll(t, 5500*ms); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestANodeIsReplacedWithinASecondSoonAfterPausesOfAll(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, failAfterPausesOfAll(t, 2*time.Second))
+}
