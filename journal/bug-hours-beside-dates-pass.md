@@ -18,3 +18,6 @@ Any number that could be a Unix time, and any colon under a name with `time` in 
 **Tests.** The new rows of `TestATimeInSeveralColumnsIsReadWholeOrRefused`, `TestATimeThatLacksItsRealDateOrClockIsRefused` and `TestEveryTableAndXESAskAboutAZoneBesideTheTime` failed without the fix, but for those of files that must still be read.
 
 **Still open.** `TestAPlainNumberOfMinutesCalledOffsetIsNotIgnored` is expected to fail. Judging the column by all its values was not tried.
+
+**A regression.** A tester of this fix saw that `9:5`, or a time with a small `t`, was no longer a rival beside `date`, so late answers passed in files that `160ee38` refused. Both count again.
+Two rows of `TestATimeThatLacksItsRealDateOrClockIsRefused` failed before, and the program refuses both files now.

@@ -42,7 +42,7 @@ var (
 	clockName  = regexp.MustCompile(`^((event|start|local)?(hour|hr)(ofday)?|hh(mm(ss)?)?|timeofday|(start|local|clock)time)$`)
 	looseClock = regexp.MustCompile(`^([01]?\d|2[0-4])([0-5]\d){0,2}(\D|$)`)
 	// hasClock finds a time of day, and isoClock one whose T shows that it counts to 24.
-	hasClock = regexp.MustCompile(`(^|[^+-]\b|T)\d\d?:\d\d`)
+	hasClock = regexp.MustCompile(`(^|[^+-]\b|T|\dt)\d\d?:\d`)
 	isoClock = regexp.MustCompile(`\dT\d`)
 	// placeholderDate matches a time of day behind the date that a tool gives one which has none, and dateName the names of columns of dates.
 	placeholderDate = regexp.MustCompile(`(?i)^(1899\D12\D3[01]|((12|dec)\D3[01]|3[01]\D(12|dec))\D+1899|` +

@@ -57,6 +57,8 @@ func TestATimeThatLacksItsRealDateOrClockIsRefused(t *testing.T) {
 		{"date,time", "2026-01-31,30-Dec-1899 10:05", "", "line 2"},
 		{"timestamp,time", "2026-01-31,10:05:00", "", "line 2"},
 		{"timestamp,ts", "2026-01-31,1769853900", "", "line 2"},
+		{"date,created_at", "2026-01-31,9:5", "", "line 2"},
+		{"date,created_at", "2026-01-31,2026-01-31t09:00", "", "line 2"},
 		{"timestamp,phone,runtime,timezone", "2026-01-31,2125551234,python:3.12,+00:00", "", "2026-01-31T00:00"},
 		{"timestamp", "639054651000000000", "", "line 2"},
 		{"due_date,time", "2026-01-31,1970-01-01T10:05:00Z", "time", "1970-01-01T10:05"},
