@@ -12,3 +12,8 @@ A first version excused them at once, and a reviewer found it less strict than t
 Keeping the tables of a node that has left would avoid the copy. We left that alone, since the shard shows as under-replicated throughout.
 
 **Test.** That seed of `TestRandomFaults` fails without the change, and passes with it. That holds at commit f500719, for both versions. Later changes gave the seed another course, on which it passes either way.
+
+## Another seed, not mended
+
+Seed 9426810 fails with "a verdict was published when 2 machines had it". The third of three nodes had been declared down 38 ms before, and the newest view showed it as away, so two copies were enough.
+The ledger notes a view before each input, and the home probably published within the input that brought it. That is from reading only, and the check is unchanged.
