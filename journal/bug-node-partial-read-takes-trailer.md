@@ -20,13 +20,15 @@ Go had the same mistake when a body's last lines and its end came in one read. `
 
 A tester of that fix tried 40 ways to read, on 7 kinds of body. None that read everything was marked, but nine hid the race. Two ended in a `Writable` that was still at its first chunk, so the queue of such a writer now counts, unless it is a file, a socket or a response. "A stream that waits for a writer of records ..." failed without that, and those two were then inconclusive on Node.js 20 and 26.
 
-**Still open.** The other seven are a `pipeline` that is given the body itself, `compose`, `map` and its like, `Duplex.from`, `Readable.toWeb`, and `events.on` or `once` on `readline`. Their buffers are Node's own, so a client could wrap them too, and we have not tried. A test in `clients/node/test/edges.test.ts` shows the first.
+Five more were a `pipeline` that is given the body itself, `compose`, `map` and its like, `Duplex.from` and `Readable.toWeb`. The client now wraps `toWeb` and the operators, whose hidden queue counts as empty at their stream's end. Wrapping `pipeline` would miss every program that has destructured it. So the client traces a source's first chunk to the `write` or `push` that Node's own code gives it to (`handover.ts`). A first version also traced a chunk that the program's own generator had passed on, which would have marked a generator that emits after its loop. All 15 tests "a stream through ..." failed without the fix. On real processes, with Node.js 20 and 26, those five ways were inconclusive after a part, and all 560 readers of a whole body were satisfied.
+
+**Still open.** `events.on` keeps its queue in a closure and shows the emitter nothing when it is read, and `once` drops the later lines. A web stream's writer does not show the transform's other end, so a further buffer behind one that `pipeTo` or `pipeline` writes to is not seen. Three tests "known bug: ..." in `clients/node/test/edges.test.ts` show these. Marking them all would mark their correct readers for good.
 
 **A failed attempt.** We first withheld the trailer from any `Readable` that passes its data on by itself. That marked a gateway which pipes a whole body to its response, and the `readline` case stayed as it was.
 
 **What no library can know.** Two programs read a whole body into an array, and emit. One looks at the first element, and the other at the last. Their calls to the body and to the client are the same, so both get the edge, or else every correct reader is marked. [The promises](../docs/concepts/promises.md#what-is-not-promised) say so.
 
-**Cost.** A loop holds one more chunk. Code that uses `getReader` is marked until it has read the end. `readline`'s text is decoded twice. A Go stream that ends in several lines reads a stack trace once.
+**Cost.** A loop holds one more chunk. Code that uses `getReader` is marked until it has read the end. So is code behind `map` or in its callback. `readline`'s text is decoded twice. Once a process has traced a chunk, each stream's `write` and `push` go through a wrapper. A Go stream that ends in several lines reads a stack trace once.
 
 **Test.** Eight tests "... after a part marks its reader" in `clients/node/test/edges.test.ts` failed without the fix, as did "a listener of readline is marked ..." and `TestALineReaderFollowsATrailerOnlyAtTheLastLine`. The tests "a stream carries order to ..." guard the correct readers.
 

@@ -1,21 +1,30 @@
 import { WriteStream } from "node:fs";
 import { Interface } from "node:readline";
-import { Duplex, type Readable, Transform, Writable } from "node:stream";
-import { StringDecoder } from "node:string_decoder";
+import { Duplex, Readable, Transform, Writable } from "node:stream";
+import { type Method, traceData } from "./handover.js";
 import { intercept } from "./intercept.js";
+import { Lines } from "./lines.js";
+import { WebPipe } from "./webpipe.js";
+
+/** The methods of a `Readable` that return another, behind a queue that nobody is shown. */
+const OPERATORS = ["map", "filter", "flatMap", "drop", "take"];
 
 /** Something of Node's that reads a body ahead of the program. */
-interface Outlet {
+export interface Outlet {
   /** The program has taken all that has come in. */
   readonly empty: boolean;
+  /** It was given up before its end. */
+  readonly left?: boolean;
 }
 
 /** A `Readable` that a body flows into, with those behind it. */
 export class Pipe implements Outlet {
   static readonly #of = new WeakMap<object, Pipe>();
-  static #watchingLines = false;
+  /** The outlets of the streams that no body is known to flow into yet. */
+  static readonly #waiting = new WeakMap<object, (() => Outlet)[]>();
+  static #watching = false;
 
-  readonly #outlets: Outlet[] = [];
+  readonly #outlets: Outlet[];
 
   static of(readable: Readable): Pipe {
     return Pipe.#of.get(readable) ?? new Pipe(readable);
@@ -23,30 +32,78 @@ export class Pipe implements Outlet {
 
   private constructor(private readonly readable: Readable) {
     Pipe.#of.set(readable, this);
-    Pipe.#watchLines();
+    this.#outlets = Pipe.#waiting.get(readable)?.map((make) => make()) ?? [];
+    for (const next of (readable as { _readableState?: { pipes?: object[] } })["_readableState"]?.pipes ?? []) {
+      this.#lead(next, "write");
+    }
     intercept(readable, "pipe", (pipe, [next]) => {
-      this.#outlets.push(next instanceof Transform ? Pipe.of(next) : sink(next));
+      this.#lead(next as object, "write");
       return pipe();
     });
+    let begun = false;
+    intercept(readable, "emit", (emit, [name, chunk]) => {
+      if (name === "data" && !begun) traceData(chunk, (next, by) => this.#lead(next, by));
+      begun ||= name === "data";
+      return emit();
+    });
+  }
+
+  #lead(next: object, by: Method): boolean {
+    const outlet = outletAt(next, by);
+    if (outlet) this.#outlets.push(outlet);
+    return !!outlet;
+  }
+
+  static #attach(source: object, make: () => Outlet): void {
+    const pipe = Pipe.#of.get(source);
+    if (pipe) pipe.#outlets.push(make());
+    else if (source instanceof Duplex) Pipe.#waiting.set(source, [...(Pipe.#waiting.get(source) ?? []), make]);
+  }
+
+  /** Wraps, for the whole process, what puts a buffer behind a stream and does not show it to that stream. */
+  static watch(): void {
+    if (Pipe.#watching) return;
+    Pipe.#watching = true;
+    for (const name of ["from", "fromWeb"]) {
+      intercept(Readable, name, (adapt, [source]) => {
+        const outlet = adapt() as Readable;
+        WebPipe.at(source)?.leadTo(Pipe.of(outlet));
+        Pipe.#attach(source as object, () => Pipe.of(outlet));
+        return outlet;
+      });
+    }
+    intercept(Readable, "toWeb", (adapt, [source]) => {
+      const outlet = adapt() as ReadableStream;
+      Pipe.#attach(source as object, () => WebPipe.of(outlet));
+      return outlet;
+    });
+    for (const name of OPERATORS) {
+      const operate = Reflect.get(Readable.prototype, name) as (...args: unknown[]) => Readable;
+      Reflect.set(Readable.prototype, name, function (this: Readable, ...args: unknown[]) {
+        const outlet = operate.apply(this, args);
+        Pipe.#attach(this, () => behindQueue(outlet));
+        return outlet;
+      });
+    }
+    Pipe.#watchLines();
   }
 
   /** A new interface shows itself only by setting its prompt, just before it listens to its input. */
   static #watchLines(): void {
-    if (Pipe.#watchingLines) return;
-    Pipe.#watchingLines = true;
     const shared = Object.getPrototypeOf(Interface.prototype) as Interface;
     const { setPrompt } = shared;
     const seen = new WeakSet<Interface>();
     shared.setPrompt = function (this: Interface & { input: Readable }, prompt) {
-      const pipe = Pipe.#of.get(this.input);
-      if (pipe && !seen.has(this)) pipe.#outlets.push(new Lines(this, this.input));
+      if (!seen.has(this) && (Pipe.#of.has(this.input) || passesOn(this.input))) {
+        const lines = new Lines(this, this.input);
+        Pipe.#attach(this.input, () => lines.start());
+      }
       seen.add(this);
       return setPrompt.call(this, prompt);
     };
   }
 
-  /** It was given up before its end. */
-  get destroyed(): boolean {
+  get left(): boolean {
     return this.readable.destroyed && !this.readable.readableEnded;
   }
 
@@ -60,45 +117,55 @@ export class Pipe implements Outlet {
   }
 }
 
-/** A `Writable` of the program's own takes one chunk at a time. A file, a socket or a response is the end of the way. */
-function sink(target: unknown): Outlet {
-  if (!(target instanceof Writable) || target instanceof Duplex || target instanceof WriteStream)
-    return { empty: true };
+/** Whether a stream may give out what it is given. `compose` returns a plain `Duplex`, and `Duplex.from` a `Duplexify`. */
+function passesOn(stream: object | undefined): boolean {
+  return stream instanceof Transform || stream?.constructor === Duplex || isDuplexify(stream);
+}
+
+function isDuplexify(stream: object | undefined): stream is Duplex {
+  return stream instanceof Duplex && stream.constructor.name === "Duplexify";
+}
+
+/** The outlet that a stream is for the chunks that it is given. There is none if they may yet go on to another. */
+export function outletAt(target: object, by: Method): Outlet | undefined {
+  if (by === "push" || target instanceof Transform) return Pipe.of(target as Readable);
+  if (target instanceof WritableStreamDefaultWriter) return webWriter(target);
+  if (isDuplexify(target)) return target.readable ? behindQueue(target) : writer(target);
+  if (target.constructor === Duplex) return undefined;
+  // A file, a socket or a response is the end of the way.
+  const own = target instanceof Writable && !(target instanceof Duplex || target instanceof WriteStream);
+  return own ? writer(target) : { empty: true };
+}
+
+/** A `Writable` of the program's own takes one chunk at a time. */
+function writer(target: Writable & { writableBuffer?: unknown[] }): Outlet {
   return {
     get empty() {
-      const { writableBuffer, destroyed, writableFinished } = target as Writable & { writableBuffer?: unknown[] };
-      return !writableBuffer?.length && (!destroyed || writableFinished);
+      return !target.writableBuffer?.length && (!target.destroyed || target.writableFinished);
     },
   };
 }
 
-/** What `readline` has read, but has yet to give to a listener or, once there is a loop, to that. */
-class Lines implements Outlet {
-  /** Counts characters other than white space, so that it need not know how lines end. */
-  #held = 0;
-
-  constructor(lines: Interface, input: Readable) {
-    const decoder = new StringDecoder();
-    const add = (chunk: Buffer | string): void => void (this.#held += weight(decoder.write(chunk)));
-    const take = (line: string): void => void (this.#held -= weight(line));
-    input.on("data", add);
-    lines.on("line", take).once("close", () => input.off("data", add));
-    let loop: object | undefined;
-    intercept(lines, Symbol.asyncIterator, (iterate) => {
-      lines.off("line", take);
-      return (loop ??= intercept(iterate(), "next", async (next) => {
-        const result = (await next()) as IteratorResult<string>;
-        if (!result.done) take(result.value);
-        return result;
-      }));
-    });
-  }
-
-  get empty(): boolean {
-    return this.#held <= 0;
-  }
+/** A web transform ends a write only once its reader has asked for more. */
+function webWriter(target: WritableStreamDefaultWriter): Outlet {
+  let unfinished = 0;
+  intercept(target, "write", (write) => {
+    unfinished++;
+    return (write() as Promise<void>).then(() => void unfinished--);
+  });
+  return {
+    get empty() {
+      return unfinished === 0;
+    },
+  };
 }
 
-function weight(text: string): number {
-  return text.replace(/\s+/g, "").length;
+/** Only a stream's end shows that a hidden queue before it is empty. One that nobody reads is the end of the way. */
+function behindQueue(readable: Readable): Outlet {
+  const pipe = Pipe.of(readable);
+  return {
+    get empty() {
+      return readable.readableEnded ? pipe.empty : readable instanceof Duplex && !readable.readableDidRead;
+    },
+  };
 }

@@ -1,16 +1,15 @@
 import { AsyncLocalStorage } from "node:async_hooks";
 import { randomUUID } from "node:crypto";
 import { subscribe } from "node:diagnostics_channel";
-import { isReadable, Readable } from "node:stream";
+import { Readable } from "node:stream";
 import { bounded } from "./bounded.js";
-import { Pipe } from "./buffers.js";
 import type { Client } from "./client.js";
 import { asLength, DOUBT_HEADER, HEADER, LENGTH_HEADER, LENGTH_PREFIX, STREAM_HEADER, TAKEN_HEADER } from "./fields.js";
 import { flows } from "./flow.js";
-import { intercept } from "./intercept.js";
 import { Stream } from "./stream.js";
 import { Token } from "./token.js";
 import { offTrail, openReplies } from "./trail.js";
+import { WebPipe } from "./webpipe.js";
 
 /** The methods that read a whole body. */
 const READERS = ["arrayBuffer", "blob", "bytes", "formData", "json", "text"];
@@ -158,91 +157,9 @@ function watched(response: Response, stream: Stream, headers: Headers): Response
 function watchCancel(response: Response, stream: Stream): void {
   const { body } = response;
   if (!body?.cancel) return; // another fetch's body may be a stream of Node's own
-  watchReading(body, stream, () => {
+  WebPipe.of(body, () => {
     if (!response.bodyUsed) stream.responses.delete(response);
   });
-}
-
-/** A body looks drained once it is cancelled, or once the pipes behind it have room for the rest. */
-function watchReading(body: ReadableStream, stream: Stream, onCancel?: () => void): ReadableStream {
-  watchAdapters().set(body, stream);
-  const cuts = (end: () => object): object => {
-    if (isReadable(body as unknown as Readable)) stream.cutShort.add(body);
-    if (stream.cutShort.has(body)) stream.cancelled.add(body);
-    return end();
-  };
-  intercept(body, "cancel", (cancel) => {
-    if (body.locked) return cancel(); // it fails
-    onCancel?.();
-    return cuts(cancel);
-  });
-  intercept(body, "pipeThrough", (pipeThrough) => {
-    const outlet = watchReading(pipeThrough() as ReadableStream, stream);
-    stream.outlets.set(body, outlet);
-    return outlet;
-  });
-  intercept(body, "getReader", (getReader) => intercept(getReader(), "cancel", cuts));
-  for (const name of ["values", Symbol.asyncIterator]) {
-    intercept(body, name, (values, [options]) => {
-      const keepsOpen = (options as { preventCancel?: boolean } | undefined)?.preventCancel;
-      return keepsOpen ? values() : readAhead(body, stream);
-    });
-  }
-  return body;
-}
-
-let bodies: WeakMap<object, Stream> | undefined;
-
-/** Node's adapters fill a buffer that a body is not shown, so they are wrapped. Returns the bodies to look out for. */
-function watchAdapters(): WeakMap<object, Stream> {
-  if (bodies) return bodies;
-  const known = (bodies = new WeakMap<object, Stream>());
-  for (const name of ["from", "fromWeb"]) {
-    intercept(Readable, name, (adapt, [source]) => {
-      const outlet = adapt() as Readable;
-      known.get(source as object)?.outlets.set(source as object, Pipe.of(outlet));
-      return outlet;
-    });
-  }
-  return known;
-}
-
-/** Iterates a body one chunk ahead, since only a further read shows that a chunk was the last. */
-function readAhead(body: ReadableStream, stream: Stream): AsyncIterableIterator<unknown> {
-  const reader = body.getReader();
-  let ahead: Promise<IteratorResult<unknown>> | undefined;
-  let ended = false;
-  const read = async (): Promise<IteratorResult<unknown>> => {
-    const result = await reader.read();
-    if (!result.done) return result;
-    if (!ended) stream.cutShort.delete(body);
-    return { done: true, value: undefined };
-  };
-  const end = (): IteratorResult<unknown> => {
-    ended = true;
-    reader.releaseLock();
-    return { done: true, value: undefined };
-  };
-  stream.cutShort.add(body);
-  return {
-    async next() {
-      if (ended) return end();
-      const due = ahead ?? read();
-      ahead = due.then(read);
-      ahead.catch(() => {}); // the next call gives the error
-      const result = await due;
-      return result.done ? end() : result;
-    },
-    async return(reason) {
-      if (ended) return end();
-      ended = true;
-      await reader.cancel(reason);
-      return end();
-    },
-    [Symbol.asyncIterator]() {
-      return this;
-    },
-  };
 }
 
 /** Gives back the length that made room for a trailer, unless an outer layer has encoded the body since. */

@@ -1,8 +1,8 @@
 import { randomUUID } from "node:crypto";
 import { isErrored, isReadable, type Readable } from "node:stream";
-import { Pipe } from "./buffers.js";
 import { type Clock, forget, joinClocks, mayHaveHeard } from "./clock.js";
 import type { Token } from "./token.js";
+import { WebPipe } from "./webpipe.js";
 
 /** How a flow stands to a stream, from the weakest. */
 export const Hold = {
@@ -27,14 +27,8 @@ export class Stream {
   doubtful = false;
   /** The trailer, from when it is off the wire. */
   arrived: Token | undefined;
-  /** The bodies that were cancelled after a part, or that a loop has yet to finish. */
-  readonly cutShort = new WeakSet<object>();
-  /** Those of them that were cancelled. */
-  readonly cancelled = new WeakSet<object>();
   /** The response has ended with no trailer. */
   bare = false;
-  /** Where each body that is piped through a transform, or made into a `Readable`, comes out. */
-  readonly outlets = new WeakMap<object, ReadableStream | Pipe>();
   /** It is known which flow reads it, so no other does. */
   claimed = false;
 
@@ -46,27 +40,12 @@ export class Stream {
   get trailer(): Token | undefined {
     if (!this.arrived) return undefined;
     const begun = [...this.responses].filter((response) => response.bodyUsed);
-    return begun.length === 0 || begun.some(({ body }) => this.#isDrained(body!)) ? this.arrived : undefined;
+    return begun.length === 0 || begun.some(({ body }) => isDrained(body)) ? this.arrived : undefined;
   }
 
   /** No trailer can count any more. */
   get hopeless(): boolean {
-    return !this.trailer && ((this.bare && this.told) || [...this.responses].every(({ body }) => this.#isLeft(body)));
-  }
-
-  #isLeft(body: ReadableStream | null): boolean {
-    if (!body) return false;
-    if (this.cancelled.has(body) || isErrored(body as unknown as Readable)) return true;
-    const outlet = this.outlets.get(body);
-    return outlet instanceof Pipe ? outlet.destroyed : !!outlet && this.#isLeft(outlet);
-  }
-
-  #isDrained(body: ReadableStream): boolean {
-    const stream = body as unknown as Readable; // these calls take a web stream too
-    if (isReadable(stream) || isErrored(stream) || this.cutShort.has(body)) return false;
-    const outlet = this.outlets.get(body);
-    if (outlet instanceof Pipe) return outlet.empty;
-    return !outlet || this.#isDrained(outlet);
+    return !this.trailer && ((this.bare && this.told) || [...this.responses].every(({ body }) => isLeft(body)));
   }
 
   /** Whether a flow may know what has been read. */
@@ -80,4 +59,13 @@ export class Stream {
     if (!this.trailer) return forget(clock);
     return (hold === Hold.sure ? joinClocks : mayHaveHeard)(clock, this.trailer.clock(clock.entity, clock.key));
   }
+}
+
+/** Another fetch's body may be a stream of Node's own, which is not watched. */
+function isDrained(body: unknown): boolean {
+  return WebPipe.at(body)?.empty ?? !(isReadable(body as Readable) || isErrored(body as Readable));
+}
+
+function isLeft(body: unknown): boolean {
+  return WebPipe.at(body)?.left ?? isErrored(body as Readable);
 }

@@ -1,13 +1,13 @@
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import { subscribe, unsubscribe } from "node:diagnostics_channel";
-import { EventEmitter, once } from "node:events";
+import { EventEmitter, on, once } from "node:events";
 import { createReadStream, mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import type { ServerResponse } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
-import { PassThrough, Readable, Writable } from "node:stream";
+import streams, { Duplex, isReadable, PassThrough, Readable, Writable } from "node:stream";
 import { pipeline } from "node:stream/promises";
 import { test, type TestContext } from "node:test";
 import { setImmediate as turn, setTimeout as sleep } from "node:timers/promises";
@@ -389,16 +389,93 @@ for (const [name, read] of Object.entries(partReaders)) {
   });
 }
 
-test("known bug: a pipeline that is given the body itself hides that only a part was taken", async (t) => {
-  const past = await pastAfterAPart(t, async (body, pause) => {
-    const outlet = new PassThrough({ objectMode: true });
-    void pipeline(body, outlet).catch(() => {});
-    const finished = once(outlet, "finish");
-    await outlet[Symbol.asyncIterator]().next().then(pause);
-    await finished;
+type Way = (body: ReadableStream<Uint8Array>) => AsyncIterable<unknown>;
+
+/** The stream at which a pipeline's last stage reads. */
+function piped(...stages: unknown[]): AsyncIterable<unknown> {
+  let outlet: AsyncIterable<unknown>;
+  const last = (source: AsyncIterable<unknown>): Promise<never> => ((outlet = source), new Promise(() => {}));
+  (pipeline as (...all: unknown[]) => Promise<void>)(...stages, last).catch(() => {});
+  return outlet!;
+}
+
+const { compose } = streams as unknown as { compose: (...stages: unknown[]) => Duplex };
+const records = (): PassThrough => new PassThrough({ objectMode: true });
+const ways: Record<string, Way> = {
+  "a pipeline": (body) => piped(body, records()),
+  "a pipeline of two transforms": (body) => piped(body, records(), records()),
+  "a pipeline of text": (body) => piped(body.pipeThrough(new TextDecoderStream()), records()),
+  "a pipeline with a web transform": (body) => piped(body, new TextDecoderStream()),
+  "a pipeline with a composed stream": (body) => piped(body, compose(records(), records())),
+  "readline behind a pipeline"(body) {
+    const input = records();
+    pipeline(body, input).catch(() => {});
+    return createInterface(input);
+  },
+  "map behind a pipeline"(body) {
+    const input = records();
+    pipeline(body, input).catch(() => {});
+    return input.map((chunk) => chunk);
+  },
+  compose: (body) => compose(body, records()),
+  "a Readable's compose": (body) => Readable.fromWeb(body).compose(records()),
+  "a composed generator": (body) =>
+    compose(Readable.fromWeb(body), async function* (source: AsyncIterable<unknown>) {
+      yield* source;
+    }),
+  map: (body) => Readable.fromWeb(body).map((chunk) => chunk),
+  filter: (body) => Readable.fromWeb(body).filter(() => true),
+  "Duplex.from": (body) => Duplex.from(body),
+  "Readable.from of a Readable": (body) => Readable.from(Readable.fromWeb(body)),
+  "Readable.toWeb": (body) => Readable.toWeb(Readable.fromWeb(body)),
+};
+
+function firstOf(way: Way): (typeof partReaders)[string] {
+  return async (body, pause) => {
+    await way(body)[Symbol.asyncIterator]().next().then(pause);
+    await sleep(20); // the buffers take the rest
+  };
+}
+
+for (const [name, way] of Object.entries(ways)) {
+  test(`a stream through ${name} marks the reader of a part, and carries order to the reader of all`, async (t) => {
+    assert.equal(await pastAfterAPart(t, firstOf(way)), "missing");
+    const past = await pastAfterAPart(t, async (body, pause) => {
+      const first = [pause];
+      for await (const _ of way(body)) await first.pop()?.();
+    });
+    assert.equal(past, "paid");
   });
-  assert.equal(past, "paid", "the bug is gone, so expect a mark and update the README");
-});
+}
+
+const unseenWays: Record<string, Way> = {
+  "events.on of readline": (body) => on(createInterface(Readable.fromWeb(body)), "line"),
+  "a buffer behind a pipeline's web transform": (body) => piped(body, new TextDecoderStream(), records()),
+  "pipeTo a stream with room"(body) {
+    const { readable, writable } = new TransformStream({}, {}, { highWaterMark: 8 });
+    void body.pipeTo(writable);
+    return readable;
+  },
+};
+for (const [name, way] of Object.entries(unseenWays)) {
+  test(`known bug: ${name} hides that only a part of a stream was taken`, async (t) => {
+    const past = await pastAfterAPart(t, async (body, pause) => {
+      await firstOf(way)(body, pause);
+      while (isReadable(body as unknown as Readable)) await turn();
+      await sleep(20);
+    });
+    assert.equal(past, "paid", "the bug is gone, so expect a mark and update the README");
+  });
+}
+
+/** Passes each chunk on to a reader that takes only the first. */
+async function relayAll(source: AsyncIterable<unknown>, pause: () => Promise<void>): Promise<void> {
+  const buffer = records().once("data", () => void (buffer.pause(), pause()));
+  const relay = async function* (): AsyncIterable<unknown> {
+    for await (const chunk of source) yield chunk;
+  };
+  await pipeline(relay, buffer);
+}
 
 const wholeReaders: typeof partReaders = {
   async "a writer of records"(body, pause) {
@@ -407,6 +484,12 @@ const wholeReaders: typeof partReaders = {
       void Promise.resolve(first.pop()?.()).then(() => done());
     await pipeline(Readable.fromWeb(body), new Writable({ objectMode: true, write }));
   },
+  async "a pipeline that ends in a hash"(body, pause) {
+    const counted = new PassThrough().once("data", pause);
+    await pipeline(body, counted, createHash("sha256"));
+  },
+  "a generator that fills a buffer for another reader": (body, pause) => relayAll(body, pause),
+  "a generator that does so from a Readable": (body, pause) => relayAll(Readable.fromWeb(body), pause),
   async "a loop of readline, up to the last line"(body, pause) {
     for await (const line of createInterface(Readable.fromWeb(body))) {
       if (line === "paid") break;
