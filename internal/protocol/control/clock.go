@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/model/cluster"
 )
 
 // Every message carries its sender's cluster time, and a node that is a little behind moves forward. A larger difference means that a clock
@@ -62,6 +63,11 @@ func (c *Control) Now(now time.Duration) time.Duration {
 		return max(c.agreedTime(now), k.slowedFrom+(now-k.slowedAt)/2)
 	}
 	return c.agreedTime(now)
+}
+
+// Clock says what Now is worth.
+func (c *Control) Clock(now time.Duration) cluster.Clock {
+	return cluster.Clock{ViewTerm: c.state.Mark.Term, CheckedTerm: c.clock.term, Lead: c.Now(now) - c.agreedTime(now)}
 }
 
 // agreedTime is the time that nodes tell each other. It is less than Now while the clock gives up a lead.

@@ -134,7 +134,7 @@ func (c *Core) Advance(now time.Duration) {
 	if c.env.View == nil { // until then, cluster time may still go back
 		c.env.Now = c.control.Now(now)
 	}
-	c.env.Now = max(c.env.Now, c.control.Now(now))
+	c.env.Now, c.env.Clock = max(c.env.Now, c.control.Now(now)), c.control.Clock(now)
 }
 
 // Tick is due every env.TickEvery.

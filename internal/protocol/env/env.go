@@ -33,6 +33,7 @@ type Sizes struct {
 type Env struct {
 	cluster.Timeouts                  // those of the view
 	Now              time.Duration    // cluster time
+	Clock            cluster.Clock    // what Now is worth
 	View             *cluster.View    // nil until this process is admitted
 	Wall             func() time.Time // for display, and for timing chores
 	Out              peerproto.Outbox

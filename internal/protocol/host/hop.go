@@ -54,7 +54,7 @@ func (h *Host) sendHome(s *resident) {
 	switch s.phase {
 	case committing:
 		c := &s.commit
-		c.Undelegable, c.Since, c.HostTime = s.needsLease(), s.events[0].since, h.env.Now
+		c.Undelegable, c.Since, c.HostTime, c.HostTerm = s.needsLease(), s.events[0].since, h.env.Now, h.env.Clock.ViewTerm
 		if len(c.Verdicts) > 0 {
 			h.env.Out.Rush(home)
 		}

@@ -143,6 +143,7 @@ type Commit struct {
 	Deadline      time.Duration
 	Since         time.Duration // when its first event came to the host, or its long work last went on
 	HostTime      time.Duration // the host's cluster time, which is sent only with a deadline
+	HostTerm      uint64        // and with it, the control group's term in the host's view
 	Keep          int           // the new state is this much of the old one, then Data
 	Data          []byte
 	Verdicts      []byte
@@ -179,7 +180,7 @@ func (m *Commit) Append(b []byte, to Route) []byte {
 	b = codec.Fixed64(codec.Fixed64(codec.Bytes(to.Append(b, KindCommit), m.Key), m.Base), m.Version)
 	b = AppendTime(AppendTime(append(codec.Uint(b, m.Rules), byte(m.Flags)), m.Since), m.Deadline)
 	if m.Deadline != 0 {
-		b = AppendTime(b, m.HostTime)
+		b = codec.Uint(AppendTime(b, m.HostTime), m.HostTerm)
 	}
 	b = codec.Bytes(codec.Bytes(codec.Uint(b, m.Keep), m.Data), m.Verdicts)
 	bits := bit(m.Deferrable, deferrableBit) | bit(len(m.Pieces) > 0, piecesBit) | bit(m.Guessed, guessedBit) | bit(m.Undelegable, undelegableBit)
@@ -198,7 +199,7 @@ func (m *Commit) Read(r *codec.Reader) {
 	m.Key, m.Base, m.Version = r.View(), r.Fixed64(), r.Fixed64()
 	m.Rules, m.Flags, m.Since, m.Deadline = r.Uint(), Flags(r.Byte()), ReadTime(r), ReadTime(r)
 	if m.Deadline != 0 {
-		m.HostTime = ReadTime(r)
+		m.HostTime, m.HostTerm = ReadTime(r), r.Uint()
 	}
 	m.Keep, m.Data, m.Verdicts = r.Below(maxLength), r.Bytes(), r.Bytes()
 	m.Ticket = uint32(r.Below(maxLength))

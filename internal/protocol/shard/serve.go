@@ -83,10 +83,10 @@ func (h *home) serve(from cluster.NodeID, message []byte, r *codec.Reader) {
 	}
 }
 
-// mayBeAheadOf reports whether this home would at once fire a deadline by a time that is far past the host's. Either it has run
-// on through an outage, or the commit is so late that its host has given up. Bulk can take that long, and would never get through.
+// mayBeAheadOf reports whether this home may have run on through an outage that the host's time leaves out, and so would fire the
+// commit's deadline early. A commit that is only late looks the same, until this node has checked its time in the host's term.
 func (h *home) mayBeAheadOf(c *peerproto.Commit) bool {
-	return c.HostTime < c.Deadline && c.Deadline <= h.env.Now && h.env.Now-c.HostTime > limits.HostGiveUp && c.Bytes() < limits.BulkBytes
+	return c.HostTerm > h.env.Clock.CheckedTerm && h.env.Now-c.HostTime > limits.DeadlineSlack/2
 }
 
 // own copies a string that aliases a message or a table.

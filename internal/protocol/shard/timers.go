@@ -135,7 +135,7 @@ func (h *home) fireTimers() {
 	}
 	t.expiryGrace.count(now)
 	slack := max(limits.DeadlineSlack, h.set.logs.UsualWait()) // a timeout is owed from the acknowledgement, a commit after the fold
-	through := min(t.grace.serve(now), now-slack)
+	through := min(t.grace.serve(now), now-h.env.Clock.Lead-slack)
 	if len(t.due) == 0 || now < t.next || h.set.settleBudget <= 0 || through <= 0 {
 		return
 	}

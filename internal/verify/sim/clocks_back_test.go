@@ -4,9 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
@@ -128,33 +131,90 @@ func TestATimeoutCountsTheTimeThatItsShardWorkedWithoutTheVoters(t *testing.T) {
 	known.Bug(t, broken)
 }
 
-// The shard's members work on behind a cut while all others are down. When it heals, a commit reaches them before any word of the time.
+// homeAhead lets a key's members work on behind a cut while all others are down for a while. It returns
+// a node that has just started again, whose commits reach those members for 200 ms before any word of the time.
+func homeAhead(t *testing.T, rules string, outage time.Duration) (s *stage, key string, host *Node) {
+	t.Helper()
+	s, key, voters := apartFromTheVoters(t)
+	if rules != Rules {
+		s.putRules(rules)
+	}
+	survives := map[*Node]bool{}
+	for _, m := range s.View().Shards[s.ShardOf(key)].Members {
+		survives[s.Node(m.Node)] = !slices.Contains(voters, s.Node(m.Node))
+	}
+	s.Net.Blocked = func(from, to *Node, frame []byte) bool {
+		return survives[from] != survives[to] && frame[0] == peerproto.Control
+	}
+	for _, n := range s.Nodes {
+		if !survives[n] {
+			n.Kill()
+			s.After(outage, n.Start)
+		}
+	}
+	s.Run(outage)
+	s.await(5*time.Second, "a voter works", voters[0].Ready)
+	s.After(200*ms, func() { s.Net.Blocked = nil })
+	return s, key, voters[0]
+}
+
 func TestAHomeThatIsAheadMakesNoTimeoutEarly(t *testing.T) {
 	for _, outage := range []time.Duration{3 * time.Second, 30 * time.Second, time.Minute} {
 		t.Run(outage.String(), func(t *testing.T) {
 			t.Parallel()
-			s, key, voters := apartFromTheVoters(t)
-			survives := map[*Node]bool{}
-			for _, m := range s.View().Shards[s.ShardOf(key)].Members {
-				survives[s.Node(m.Node)] = !slices.Contains(voters, s.Node(m.Node))
-			}
-			s.Net.Blocked = func(from, to *Node, frame []byte) bool {
-				return survives[from] != survives[to] && frame[0] == peerproto.Control
-			}
-			for _, n := range s.Nodes {
-				if !survives[n] {
-					n.Kill()
-					s.After(outage, n.Start)
-				}
-			}
-			s.Run(outage)
-			s.await(5*time.Second, "a voter works", voters[0].Ready)
-			s.submit(voters[0], ev(key, "d", "s", 2))
+			s, key, host := homeAhead(t, Rules, outage)
+			s.submit(host, ev(key, "d", "s", 2))
 			s.Run(200 * ms)
-			s.Net.Blocked = nil
 			s.Run(s.Pending - time.Second)
 			s.wantVerdicts()
 		})
+	}
+}
+
+// The network adds a piece that makes each commit bulk.
+func TestAHomeThatIsAheadMakesNoTimeoutOfALargeCommitEarly(t *testing.T) {
+	t.Parallel()
+	s, key, host := homeAhead(t, Rules, time.Minute)
+	s.Net.Dropped = func(from, to *Node, message []byte) bool {
+		if message[0] != peerproto.KindCommit {
+			return false
+		}
+		var c peerproto.Commit
+		r := codec.NewReader(message[1:])
+		route := peerproto.ReadRoute(&r)
+		c.Read(&r)
+		c.Pieces = []peerproto.Piece{{Bytes: make([]byte, peerproto.BulkBytes)}}
+		header := peerproto.Header{Cluster: s.View().Cluster, From: from.Core.Control().Self(), To: to.Core.Control().Self()}
+		frame := codec.Bytes(header.Append(nil, peerproto.Data), c.Append(nil, route))
+		s.After(ms, func() { to.input(func() { _ = to.Core.Receive(frame) }) })
+		return true
+	}
+	s.submit(host, ev(key, "d", "s", 2))
+	s.Run(200 * ms)
+	s.Net.Dropped = nil
+	s.Run(s.Pending - time.Second)
+	s.wantVerdicts()
+}
+
+// A home gives up a lead of under a second by running slowly, so it is still ahead once it has heard the time.
+func TestAHomeThatIsALittleAheadMakesNoShortTimeoutEarly(t *testing.T) {
+	const within = 300 * ms
+	rules := strings.Replace(heldRules, "within: 3s", "within: "+within.String(), 1)
+	for _, outage := range []time.Duration{500 * ms, 900 * ms, 2500 * ms} {
+		for _, wait := range []time.Duration{0, 400 * ms} {
+			t.Run(fmt.Sprint(outage, wait), func(t *testing.T) {
+				t.Parallel()
+				s, key, host := homeAhead(t, rules, outage)
+				s.Run(wait)
+				s.submit(host, ev(key, "ask", "s", 1))
+				s.Run(within)
+				s.wantVerdicts()
+				s.Run(clientTimeout)
+				s.ack(host, ev(key, "ask", "s", 1))
+				s.Run(within + 2*limits.DeadlineGrace)
+				s.wantVerdicts(key + " answered inconclusive overdue")
+			})
+		}
 	}
 }
 

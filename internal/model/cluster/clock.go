@@ -1,0 +1,11 @@
+package cluster
+
+import "time"
+
+// Clock says how a node's cluster time stands to that of the others. Time goes back only when the control group begins a new term.
+type Clock struct {
+	// ViewTerm is the term of the node's view, and CheckedTerm the latest in which its time has been found to agree with the others'.
+	ViewTerm, CheckedTerm uint64
+	// Lead is how far it is known to be ahead. It gives that up by running slowly.
+	Lead time.Duration
+}
