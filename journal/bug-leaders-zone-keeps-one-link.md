@@ -1,10 +1,19 @@
-# Shards stall when the leader's zone keeps one link
+# Shards stalled when the leader's zone kept one link
 
-**Found** by a tester with recorded runs, and **still open**. `160ee38` has it too.
+**Found** by a tester with recorded runs. `160ee38` has it too.
 
 **How it showed.** Among nine nodes in three zones, the leader's zone was cut off, but for one link from the leader. Between 7 and 14 of 64 shards showed as lost, and a post waited over 40 s, until the cut healed.
 `rove status` advised `rove recover`, which is wrong during a cut. Nothing was lost. It showed in 4 of 5 runs, and not with that link cut too.
 
-**Likely cause,** from the logs alone. The leader reaches everyone by a detour, so it stays leader, and it hears its own zone, so those nodes stay up. The others would need two detours to reach them, and their shards are never moved. No fix was tried.
+**Cause.** A node is up while the leader reaches it, even by a detour. A detour passed only one node, so two nodes could both be up and have no way to each other. Their shards neither worked nor moved.
+The leader's zone is only one case. Of 120 random partial cuts among 5 to 12 simulated nodes, about a third stalled some keys for good.
 
-**Test.** `TestShardsGoOnWhenTheLeadersZoneKeepsOneLink` is expected to fail: 79 of 300 keys wait on one of its four seeds. A first version, with one seed, one sender and no events during the cut, did not show it.
+**Fix** (`routing/leader.go`). From its fourth round on, a probe also tries the leader as its third node, and the ways to and from the leader may be detours themselves. So any two nodes that are up have a way.
+
+**Rejected.** A leader that steps down when it needs detours does not help, since the node at the link's other end has the same trouble as leader.
+To declare down the nodes that peers can't reach would mean choosing a side, and would hit nodes that are only starved.
+
+**Cost.** One more kind of record, within format 3. During such a cut the leader passes the frames on, and the last link carries all that cross it.
+
+**Tests.** `TestShardsGoOnWhenTheLeadersZoneKeepsOneLink` and `TestNodesThatAreUpServeAllKeysBesideAPartialCut` fail without the fix.
+With it, one of the 120 cuts still stalls. There ten of the twenty directions among five nodes are cut, and no three nodes are joined by links that work both ways, so there is no majority.

@@ -155,6 +155,7 @@ func (c *Core) Tick() {
 		for node := range c.control.Owing() {
 			c.router.Missed(node)
 		}
+		c.router.SetLeader(c.control.Leader())
 		c.router.Tick()
 		c.shards.Tick()
 		c.host.Tick()

@@ -103,6 +103,9 @@ func (r *Router) pingRound(l *link) {
 		if p.third != 0 {
 			r.post(p.third, kindPing, l.id, m.append(r.scratch[:0]))
 		}
+		if r.triesLeader(l) {
+			r.post(r.leader, kindPing, l.id, m.append(r.scratch[:0]))
+		}
 	}
 	gap := min(max(firstRound, (now-p.began)/2), slowestRound)
 	if !p.reached && l.detour == 0 && now-l.missedAt >= missedFor { // so far the peer seems only slow

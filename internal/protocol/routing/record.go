@@ -19,7 +19,8 @@ const (
 	kindPoll
 	kindReceipt
 	kindAdvice
-	kindBypass // has no fields: the two nodes should leave relays out for a while
+	kindBypass  // has no fields: the two nodes should leave relays out for a while
+	kindWrapped // another record, on a detour to or from the control group's leader
 )
 
 // record is one item of a bundle, which is a frame of the channel peerproto.Routed.

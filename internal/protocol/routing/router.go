@@ -32,6 +32,8 @@ type Router struct {
 	node Node
 	view *cluster.View // at the last tick
 
+	leader cluster.NodeID // of the control group
+
 	links   map[cluster.NodeID]*link
 	loaded  []*link // have a bundle
 	watched []*link // owe an answer, or are being probed
@@ -72,6 +74,14 @@ func (r *Router) link(id cluster.NodeID) *link {
 
 // NextHop is the node to which a large frame for a peer goes first.
 func (r *Router) NextHop(to cluster.NodeID) cluster.NodeID {
+	if via := r.thirdFor(to); via != to {
+		return r.firstHop(via)
+	}
+	return to
+}
+
+// thirdFor is the node that a peer's detour passes, or else the peer.
+func (r *Router) thirdFor(to cluster.NodeID) cluster.NodeID {
 	if l := r.links[to]; l != nil {
 		return cmp.Or(l.detour, to)
 	}
@@ -113,7 +123,7 @@ func (r *Router) SendControl(addr string, frame []byte) {
 
 // SendByDetour copies and sends a Control or Ask frame if the peer has a detour, and reports whether it has.
 func (r *Router) SendByDetour(to cluster.NodeID, frame []byte) bool {
-	via := r.NextHop(to)
+	via := r.thirdFor(to)
 	if via != to {
 		r.post(via, kindFrame, to, frame)
 	}
@@ -136,9 +146,14 @@ func (r *Router) emit(to cluster.NodeID, frame []byte) {
 	}
 }
 
-// post adds a record of this node's to the bundle for a neighbour.
+// post adds a record of this node's to the bundle for its receiver, or for a node that passes it on.
 func (r *Router) post(via cluster.NodeID, kind kind, to cluster.NodeID, body []byte) {
-	r.load(r.link(via), &record{kind, r.env.Self(), to, body})
+	m := record{kind, r.env.Self(), to, body}
+	if via == to {
+		r.load(r.link(via), &m)
+	} else {
+		r.loadFor(via, r.firstHop(via), &m)
+	}
 }
 
 func (r *Router) load(l *link, m *record) {
@@ -251,7 +266,7 @@ func (r *Router) receiveRecord(via *link, m *record) error {
 		if m.kind == kindMessages {
 			r.env.Stats.Forwarded++
 		}
-		r.load(r.link(m.to), m)
+		r.passOn(m)
 		return nil
 	}
 	l, body := r.link(m.from), codec.NewReader(m.body)
@@ -271,6 +286,8 @@ func (r *Router) receiveRecord(via *link, m *record) error {
 		r.receiveReceipt(l, readReceipt(&body))
 	case kindBypass:
 		l.bypass(r.env.Now)
+	case kindWrapped:
+		return r.receiveWrapped(l, &body)
 	case kindAdvice:
 		r.receiveAdvice(l, readAdvice(&body))
 	default:

@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"rove.example/rove/internal/model/request"
-	"rove.example/rove/internal/verify/known"
 )
 
 // cutOffLeadersZone does that to one of three zones, perhaps but for one link of the leader, and then sends events outside it.
@@ -39,12 +37,12 @@ func cutOffLeadersZone(t *testing.T, seed uint64, keepsLink bool) error {
 
 func TestShardsGoOnWhenTheLeadersZoneKeepsOneLink(t *testing.T) {
 	t.Parallel()
-	var stalls []error
 	for seed := range uint64(4) {
 		if err := cutOffLeadersZone(t, seed+1, false); err != nil {
 			t.Fatal("with a whole cut:", err)
 		}
-		stalls = append(stalls, cutOffLeadersZone(t, seed+1, true))
+		if err := cutOffLeadersZone(t, seed+1, true); err != nil {
+			t.Fatal("with one link left:", err)
+		}
 	}
-	known.Bug(t, errors.Join(stalls...))
 }

@@ -1,0 +1,59 @@
+package routing
+
+import (
+	"cmp"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/cluster"
+)
+
+// A node is up for as long as the control group's leader reaches it, even by a detour. Two such nodes may have no
+// third that both reach directly. So the leader is a third node like no other: the ways to it and from it may be detours.
+// Those are never such ways themselves, so no frame passes more than three nodes, or goes round in a circle.
+
+// leaderRound is the first round of a probe that also tries the leader, which would be swamped if all rounds did.
+const leaderRound = 3
+
+// SetLeader names the control group's leader. With 0 the last one stays, since ways through it may be all that can elect the next.
+func (r *Router) SetLeader(id cluster.NodeID) { r.leader = cmp.Or(id, r.leader) }
+
+// triesLeader reports whether a round of a probe pings through the leader too.
+func (r *Router) triesLeader(l *link) bool {
+	p := &l.probe
+	return p.rounds >= leaderRound && !p.reached && r.env.View.Node(r.leader).Working() &&
+		r.leader != p.third && r.leader != l.id && r.leader != r.env.Self()
+}
+
+// firstHop is the neighbour that gets what is for a third node to pass on.
+func (r *Router) firstHop(third cluster.NodeID) cluster.NodeID {
+	if third == r.leader {
+		return r.thirdFor(third)
+	}
+	return third
+}
+
+// passOn sends a record of another node's to its receiver.
+func (r *Router) passOn(m *record) {
+	if r.leader == r.env.Self() && m.kind != kindWrapped {
+		r.loadFor(m.to, r.thirdFor(m.to), m)
+	} else {
+		r.load(r.link(m.to), m)
+	}
+}
+
+// loadFor sends a record to a node by way of a neighbour, which may be that node.
+func (r *Router) loadFor(to, neighbour cluster.NodeID, m *record) {
+	if neighbour != to {
+		m = &record{kindWrapped, r.env.Self(), to, m.append(nil)}
+	}
+	r.load(r.link(neighbour), m)
+}
+
+// receiveWrapped handles a record as if its wrapper's sender were a neighbour.
+func (r *Router) receiveWrapped(from *link, body *codec.Reader) error {
+	m := readRecord(body)
+	if body.Err() != nil || m.kind == kindWrapped {
+		return codec.ErrMalformed
+	}
+	return r.receiveRecord(from, &m)
+}
