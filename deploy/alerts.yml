@@ -35,6 +35,14 @@ groups:
           summary: "{{ $value }} shards are not fully copied"
           description: Another failure could lose state. Full copies need three working nodes that hold shards.
 
+      - alert: RoveVotersBehind
+        expr: max by (job) (rove_voters_behind) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster may not outlive the loss of one more voter, or of a zone
+          description: A voter is down or catching up, or too many nodes are in one zone. `rove status` says which.
+
       - alert: RoveNodeSlow
         expr: rove_node_slow > 0
         for: 2m

@@ -8,6 +8,7 @@ tests:
       - {series: 'rove_has_leader{job="rove",instance="a"}', values: 1x30}
       - {series: 'rove_has_leader{job="rove",instance="b"}', values: 0x30}
       - {series: 'rove_shards_under_replicated{job="rove",instance="a"}', values: 0x26 600x3}
+      - {series: 'rove_voters_behind{job="rove",instance="a"}', values: 0x26 1x3}
       - {series: 'rove_events_dropped_total{job="rove",instance="a"}', values: 7x30}
       - {series: 'rove_syncs_total{job="rove",instance="a"}', values: 0+6000x30}
       - {series: 'rove_sync_seconds_total{job="rove",instance="a"}', values: 0+6x30}
@@ -25,6 +26,7 @@ tests:
       - {series: 'rove_shards_lost{job="rove",instance="a"}', values: 3x1500}
       - {series: 'rove_shards_unavailable{job="rove",instance="a"}', values: 3x1500}
       - {series: 'rove_shards_under_replicated{job="rove",instance="a"}', values: 3x1500}
+      - {series: 'rove_voters_behind{job="rove",instance="a"}', values: 1x1500}
       - {series: 'rove_events_dropped_total{job="rove",instance="a"}', values: 0+1x1500}
       - {series: 'rove_http_crowded_total{job="rove",instance="a"}', values: 0+1x1500}
       - {series: 'rove_secrets_refused{job="rove",instance="a"}', values: 1x1500}
@@ -37,4 +39,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 25h
-        exp_samples: [{labels: "{}", value: 16}]
+        exp_samples: [{labels: "{}", value: 17}]
