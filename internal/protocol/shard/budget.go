@@ -46,3 +46,9 @@ func (b *budgets) renew(now time.Duration) {
 
 // arrears is what late ticks have taken from a budget. Marks are promised by a time, so the chores make up for it. Their slices keep the loop going.
 func (b *budgets) arrears(perTick int) int { return perTick*b.missed + perTick*b.withheld/fullShare }
+
+// inTurn returns which of n shards comes at a place in a tick's order. The start moves, so that all get a share of the budgets.
+func inTurn(place, tick, n int) int {
+	const stride = 7919 // a prime above cluster.MaxShards, so each comes first once in n ticks
+	return (place + tick%n*stride) % n
+}

@@ -1,9 +1,11 @@
 package shard
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/env"
 )
 
@@ -25,5 +27,17 @@ func TestSlowBackgroundWorkShrinksUntilTicksArePunctual(t *testing.T) {
 	}
 	if b.settleBudget != settlesPerTick || b.sweepBudget != sweepPerTick || b.copyBudget != copyBytesPerTick {
 		t.Errorf("with punctual ticks the budgets are %+v", b)
+	}
+}
+
+func TestEveryHomeGetsTheBudgetsFirstInItsTurn(t *testing.T) {
+	for n := 1; n <= cluster.MaxShards; n++ {
+		wasFirst := make([]bool, n)
+		for tick := range n {
+			wasFirst[inTurn(0, tick, n)] = true
+		}
+		if i := slices.Index(wasFirst, false); i >= 0 {
+			t.Fatalf("home %d of %d never comes first", i, n)
+		}
 	}
 }

@@ -149,8 +149,8 @@ func (s *Set) Tick() {
 	}
 	s.readGiven()
 	s.chores.pending = true
-	for i := range s.homes { // from a moving start, so that all get a share of the budgets
-		s.homes[(i+s.ticks*31)%len(s.homes)].tick()
+	for i := range s.homes {
+		s.homes[inTurn(i, s.ticks, len(s.homes))].tick()
 	}
 	for _, st := range s.seats {
 		if st != nil {

@@ -85,7 +85,7 @@ func (s *Set) offerStrays() {
 		}
 	}
 	for i := 0; i < len(s.handovers) && s.strayBudget > 0; i++ {
-		if o := s.handovers[(i+s.ticks*31)%len(s.handovers)]; s.env.Now >= o.sendAt && s.env.Leaders()[o.shard].Normal {
+		if o := s.handovers[inTurn(i, s.ticks, len(s.handovers))]; s.env.Now >= o.sendAt && s.env.Leaders()[o.shard].Normal {
 			s.offer(o)
 		}
 	}
