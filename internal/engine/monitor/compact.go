@@ -12,7 +12,7 @@ const minGarbage = 256
 // tidy compacts the log once enough of it is garbage. The cost is linear in what was
 // appended since the last time.
 func (m *Monitor) tidy() {
-	allowed := len(m.log)/2 - m.pieces.filed*filedBytes // so filing digests does not raise a state's largest size
+	allowed := len(m.log)/2 - len(m.pieces.filed)*filedBytes // so filing digests does not raise a state's largest size
 	if m.garbage > minGarbage && (m.garbage > allowed || len(m.log) > maxBytes && m.garbage > len(m.log)/16) {
 		m.compact()
 	}
@@ -52,13 +52,26 @@ func (m *Monitor) compact() {
 	m.commit(compacted)
 }
 
+// compactPieces names them in the order of their numbers. The last is never in a folder.
 func (m *Monitor) compactPieces() {
-	filed := m.history.filed
-	for _, p := range m.pieces.list {
-		if p.digests {
-			m.log, filed = m.appendFiled(p, filed), 0
-		} else {
-			m.log = m.appendPiece(p)
+	list, filed, events := m.pieces.list, m.pieces.filed, m.history.filed
+	next := 0
+	take := func(from *[]piece) piece {
+		p := (*from)[0]
+		if p.number > next {
+			m.log = codec.Uint(m.begin(tagInFolders), p.number-next)
+		}
+		*from, next = (*from)[1:], p.number+1
+		return p
+	}
+	for len(list)+len(filed) > 0 {
+		switch {
+		case len(filed) == 0 || len(list) > 0 && list[0].number < filed[0].number:
+			m.log = m.appendPiece(take(&list))
+		case filed[0].level > 0:
+			m.log, events = m.appendFolder(take(&filed), events), 0
+		default:
+			m.log, events = m.appendFiled(take(&filed), events), 0
 		}
 	}
 }

@@ -64,7 +64,7 @@ func (m *Monitor) decodeSource(r *codec.Reader) int {
 }
 
 func (m *Monitor) decodeNameApart(r *codec.Reader) {
-	h, number := &m.history, index(r, len(m.pieces.list))
+	h, number := &m.history, m.pieces.readNumber(r)
 	if number == none || len(h.sources) >= maxSources {
 		r.Fail()
 		return
@@ -211,6 +211,10 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 		m.pieces.add(piece{size: r.Below(maxLog), hash: r.Fixed64()})
 	case tagFiled:
 		m.decodeFiled(r)
+	case tagFolder:
+		m.decodeFolder(r)
+	case tagInFolders:
+		m.pieces.count += r.Below(maxPieces - m.pieces.count)
 	case tagNameApart:
 		m.decodeNameApart(r)
 	case tagWait, tagWaitApart:
@@ -321,7 +325,7 @@ func (m *Monitor) decodeWait(r *codec.Reader, tag byte) {
 
 func (m *Monitor) decodeEdges(r *codec.Reader, tag byte) edgeReader {
 	if tag == tagWaitApart {
-		return edgeReader{left: r.Below(maxLog), piece: index(r, len(m.pieces.list))}
+		return edgeReader{left: r.Below(maxLog), piece: m.pieces.readNumber(r)}
 	}
 	e := edgeReader{piece: none, left: r.Count()}
 	e.offset = int(m.offset(r))

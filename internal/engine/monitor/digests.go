@@ -11,7 +11,7 @@ import (
 )
 
 // Digests tell a repeat from a conflict. A state has those of each source's first event and of the key's latest.
-// Those of its first promisedEvents are also filed in pieces, which only the repeat of an old event reads.
+// All are also filed in pieces, which only the repeat of an old event reads.
 // So a state with no other pieces is whole by itself. See journal/bug-old-identity-passes-as-repeat.md.
 
 // A filed piece has recentDigests entries in ascending order. Each is a place and a digest, of these widths.
@@ -31,9 +31,6 @@ type digest struct {
 
 // unfiled is how many of the latest digests are yet to be filed.
 func (m *Monitor) unfiled() int {
-	if m.history.filed >= promisedEvents {
-		return 0
-	}
 	return int(min(m.events-m.history.filed, uint64(len(m.history.recent))))
 }
 
@@ -52,8 +49,9 @@ func (m *Monitor) fileDigests() {
 			entries = append(entries, newestFormat.appendDigest(sortable(place{int(d.source), d.seq}), d.value))
 		}
 		slices.SortFunc(entries, bytes.Compare)
-		filed := piece{hash: m.hold(slices.Concat(entries...)), digests: true}
+		filed := piece{hash: m.hold(slices.Concat(entries...))}
 		m.commit(m.appendFiled(filed, m.events-uint64(len(unfiled)-recentDigests)))
+		m.closeFolders()
 	}
 }
 
@@ -67,8 +65,7 @@ func (m *Monitor) appendFiled(p piece, events uint64) []byte {
 }
 
 func (m *Monitor) decodeFiled(r *codec.Reader) {
-	m.pieces.add(piece{size: recentDigests * entryBytes, hash: r.Fixed64(), digests: true})
-	m.pieces.filed++
+	m.pieces.filed = append(m.pieces.filed, m.pieces.next(piece{size: recentDigests * entryBytes, hash: r.Fixed64()}))
 	m.history.filed = max(m.history.filed, r.Uint())
 }
 
@@ -85,23 +82,25 @@ func (m *Monitor) digest(at place) (value uint64, known bool) {
 			return d.value, true
 		}
 	}
-	return m.filedDigest(at)
+	return m.filedDigest(m.pieces.filed, at)
 }
 
-func (m *Monitor) filedDigest(at place) (value uint64, known bool) {
-	wanted := sortable(at)
-	m.search.visits += int64(len(m.pieces.list))
-	for number, p := range slices.Backward(m.pieces.list) {
-		if !p.digests {
-			continue
-		}
-		b := m.pieceBytes(number)
-		i, found := sort.Find(len(b)/entryBytes, func(i int) int { return bytes.Compare(wanted, b[i*entryBytes:][:placeBytes]) })
-		if found {
-			return newestFormat.readDigest(new(codec.NewReader(b[i*entryBytes+placeBytes:]))), true
-		}
+// readFiled returns one of some filed pieces, or nil if it is not to be had.
+// Its reads are few, and are not counted, since they must leave a portion room for its verdicts.
+func (m *Monitor) readFiled(among []piece, i int) []byte {
+	if p, _ := m.fetch(among, i); p != nil {
+		return p.bytes
 	}
-	return 0, false
+	return nil
+}
+
+func findDigest(filed []byte, at place) (value uint64, found bool) {
+	wanted := sortable(at)
+	i, found := sort.Find(len(filed)/entryBytes, func(i int) int { return bytes.Compare(wanted, filed[i*entryBytes:][:placeBytes]) })
+	if !found {
+		return 0, false
+	}
+	return newestFormat.readDigest(new(codec.NewReader(filed[i*entryBytes+placeBytes:]))), true
 }
 
 // conflicts reports whether e differs from the event that has arrived at its place, as far as that is known.

@@ -1,13 +1,11 @@
 package monitor
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
 
 	"rove.example/rove/internal/model/event"
-	"rove.example/rove/internal/verify/known"
 )
 
 // scan is the i-th event of a key that has three sources.
@@ -65,7 +63,7 @@ func TestAnOldRepeatFetchesDigestsAndNoValues(t *testing.T) {
 	}
 	again := load(t, m.rules, stateOf(m))
 	for _, id := range bare.Wanted() {
-		again.PieceCache().Put(id.Number, m.pieceBytes(id.Number))
+		again.PieceCache().Put(id.Number, m.PieceCache().at(id.Number).bytes)
 	}
 	if got := again.Fold(nth(2), 0, timeout); got != Repeat {
 		t.Errorf("with those, the result is %d", got)
@@ -73,16 +71,76 @@ func TestAnOldRepeatFetchesDigestsAndNoValues(t *testing.T) {
 }
 
 func TestAConflictPastThePromisedEventsIsSeen(t *testing.T) {
-	m := load(t, compile(t, "never: a"), nil)
-	for i := range promisedEvents + 1000 {
+	const events = 10 * promisedEvents // enough for a folder of folders
+	for name, span := range map[string]int{"in order": 1, "a little shuffled": 50, "far out of order": 25_000} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m, home := load(t, compile(t, "never: a"), nil), new(pieceStore)
+			order := rand.New(rand.NewPCG(1, 2)).Perm(span)
+			for i := range events {
+				m.Fold(scan(i-i%span+order[i%span], "scan"), 0, timeout)
+				if i%3001 == 3000 { // a host that has no pieces goes on
+					home.save(m)
+					m = load(t, m.rules, stateOf(m))
+				}
+			}
+			home.save(m)
+			m.compact()
+			m = load(t, m.rules, stateOf(m))
+			home.serve(m)
+			for i := range events {
+				if same, other := m.Fold(scan(i, "scan"), 0, timeout), m.Fold(scan(i, "a"), 0, timeout); same != Repeat || other != Conflict {
+					t.Fatalf("the repeat of event %d got %d, and a conflict with it %d", i, same, other)
+				}
+			}
+			wantVerdicts(t, m, "* conflict")
+		})
+	}
+}
+
+func TestOldDigestsCostAKeyLittleHoweverLongItLives(t *testing.T) {
+	t.Parallel()
+	const events = 100 * promisedEvents
+	m, home := load(t, compile(t, "never: a"), nil), new(pieceStore)
+	state, memory := 0, 0
+	for i := range events {
 		m.Fold(scan(i, "scan"), 0, timeout)
+		home.save(m)
+		state, memory = max(state, len(m.log)), max(memory, m.PieceCache().InMemory())
 	}
-	if got := m.Fold(scan(promisedEvents-1, "a"), 0, timeout); got != Conflict {
-		t.Fatalf("a conflict within them got %d", got)
+	if state > 8<<10 || memory > 200<<10 || m.HasPieces() {
+		t.Errorf("the state has had %d bytes, and the cache %d", state, memory)
 	}
-	var missed error
-	if m.Fold(scan(promisedEvents+500, "a"), 0, timeout) != Conflict {
-		missed = errors.New("another event with a used identity passed as a repeat")
+	for i := 3; i < events; i += 9973 {
+		elsewhere := load(t, m.rules, stateOf(m))
+		if fetches := home.foldElsewhere(t, elsewhere, scan(i, "a"), false); fetches > 4 || elsewhere.PieceCache().Bytes() > 2*leastWanted {
+			t.Errorf("event %d took %d fetches, and %d bytes", i, fetches, elsewhere.PieceCache().Bytes())
+		}
+		wantVerdicts(t, elsewhere, "* conflict")
 	}
-	known.Bug(t, missed)
+}
+
+func TestValuesAndNamesKeepTheirPiecesAmongFolders(t *testing.T) {
+	t.Parallel()
+	const events = 3 * promisedEvents
+	m, home := load(t, compile(t, "when: t as t; require: a as x; where: t.v.startsWith(x.v)"), nil), new(pieceStore)
+	value := func(i int) string { return fmt.Sprintf(`{"v":"%d;"}`, i) }
+	for i := range events {
+		m.WriteAtMost(Pieces)
+		if m.Fold(scan(i, "scan"), 0, timeout); i%1000 == 999 {
+			home.foldElsewhere(t, m, new(newEvent(fmt.Sprint("other", i%3), 1+i/3000, "a", value(i))), true)
+		}
+	}
+	home.save(m)
+	m.compact()
+	for i := 999; i < events; i += 1000 {
+		trigger := newEvent(fmt.Sprint("other", i%3), 11+i/3000, "t", value(i))
+		home.foldElsewhere(t, m, &trigger, true)
+		wantVerdicts(t, m, fmt.Sprintf("r0 %s:%d satisfied", trigger.Source, trigger.Seq))
+		if home.foldElsewhere(t, m, scan(i, "scan"), true); m.Summary().Marked {
+			t.Fatalf("the repeat of event %d is a conflict", i)
+		}
+	}
+	home.foldElsewhere(t, m, scan(events/2, "a"), true)
+	wantVerdicts(t, m, "* conflict")
 }

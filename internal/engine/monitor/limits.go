@@ -20,6 +20,8 @@ const (
 	maxBytes       = 7 << 20
 	// maxPieceBytes bounds the pieces after the first promisedEvents.
 	maxPieceBytes = 640 << 20
+	// maxPieces bounds their numbers. It is enough for the digests of 500 billion events.
+	maxPieces = 1<<31 - 1
 
 	// Once a state has largeState bytes, it keeps of each new value only what the rules need,
 	// and a part of an event that has more than inlineBytes becomes a piece.

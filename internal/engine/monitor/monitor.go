@@ -108,7 +108,7 @@ func (m *Monitor) Extend(suffix []byte) error {
 		m.reset()
 		err = fmt.Errorf("monitor state of key %.80q: %w", m.key, err)
 	}
-	m.pieces.saved, m.pieces.unsavedBytes = len(m.pieces.list), 0
+	m.pieces.saved, m.pieces.unsavedBytes = m.pieces.count, 0
 	return err
 }
 
@@ -116,7 +116,7 @@ func (m *Monitor) Extend(suffix []byte) error {
 func (m *Monitor) reset() {
 	m.log, m.decoded, m.kept, m.garbage, m.flags, m.events = m.log[:0], 0, 0, 0, 0, 0
 	m.format, m.nextTime = newestFormat, time.Time{}
-	m.pieces.list, m.pieces.bytes, m.pieces.filed = m.pieces.list[:0], 0, 0
+	m.pieces.count, m.pieces.list, m.pieces.bytes, m.pieces.filed = 0, m.pieces.list[:0], 0, m.pieces.filed[:0]
 	m.history.reset()
 	m.waiting.reset()
 	m.instances.reset()

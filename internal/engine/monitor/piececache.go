@@ -15,15 +15,17 @@ func PieceHash(piece []byte) uint64 { return xxhash.Sum64(piece) | 1 }
 // takes a piece from it if the hash is the one that its state names.
 type PieceCache struct {
 	// Read, if set, is asked for a piece that is not here. The cache keeps the result, which may be nil.
-	Read func(number int) []byte
+	Read func(PieceID) []byte
 
-	pieces          []cachedPiece
+	pages           [][]cachedPiece // of up to pagePieces each, so that a high number takes little room
 	bytes, inMemory int
 	shelving
 	// The values that were parsed hold results that depend on the rules.
 	rules       *rules.Entity
 	parsedBytes int
 }
+
+const pagePieces = 256
 
 type cachedPiece struct {
 	hash uint64
@@ -38,8 +40,10 @@ type cachedPiece struct {
 
 // Put keeps a piece, which must not change afterwards.
 func (s *PieceCache) Put(number int, piece []byte) {
-	s.pieces = append(s.pieces, make([]cachedPiece, max(0, number+1-len(s.pieces)))...)
-	p := &s.pieces[number]
+	s.pages = append(s.pages, make([][]cachedPiece, max(0, number/pagePieces+1-len(s.pages)))...)
+	page := &s.pages[number/pagePieces]
+	*page = append(*page, make([]cachedPiece, max(0, number%pagePieces+1-len(*page)))...)
+	p := s.at(number)
 	s.release(p)
 	s.bytes, s.inMemory = s.bytes+len(piece)-p.size, s.inMemory+len(piece)
 	*p = cachedPiece{hash: PieceHash(piece), size: len(piece), bytes: piece}
@@ -60,21 +64,63 @@ func (s *PieceCache) Bytes() int { return s.bytes }
 // InMemory is how much of that is in memory.
 func (s *PieceCache) InMemory() int { return s.inMemory }
 
-func (s *PieceCache) has(number int, hash uint64) bool {
-	return number < len(s.pieces) && s.pieces[number].hash == hash
+// at returns a piece that has been Put.
+func (s *PieceCache) at(number int) *cachedPiece {
+	return &s.pages[number/pagePieces][number%pagePieces]
+}
+
+// find returns a piece, or nil if it is not here.
+func (s *PieceCache) find(number int, hash uint64) *cachedPiece {
+	if page := number / pagePieces; page < len(s.pages) && number%pagePieces < len(s.pages[page]) && s.at(number).hash == hash {
+		return s.at(number)
+	}
+	return nil
+}
+
+func (s *PieceCache) has(number int, hash uint64) bool { return s.find(number, hash) != nil }
+
+// all yields the pieces by number, with some empty ones between them.
+func (s *PieceCache) all(yield func(int, *cachedPiece) bool) {
+	for i, page := range s.pages {
+		for j := range page {
+			if !yield(i*pagePieces+j, &page[j]) {
+				return
+			}
+		}
+	}
+}
+
+// keepOnly drops the other pieces.
+func (s *PieceCache) keepOnly(wanted func(number int) bool) {
+	s.returnBorrowed()
+	for number, p := range s.all {
+		if p.hash != 0 && !wanted(number) {
+			s.release(p)
+			s.bytes -= p.size
+			*p = cachedPiece{}
+		}
+	}
+	for i, page := range s.pages {
+		if !slices.ContainsFunc(page, func(p cachedPiece) bool { return p.hash != 0 }) {
+			s.pages[i] = nil
+		}
+	}
 }
 
 // Copy returns a cache with the same pieces, which another goroutine may use.
 func (s *PieceCache) Copy() *PieceCache {
-	c := &PieceCache{pieces: slices.Clone(s.pieces), bytes: s.bytes, inMemory: s.inMemory, shelving: s.shelving}
+	c := &PieceCache{pages: slices.Clone(s.pages), bytes: s.bytes, inMemory: s.inMemory, shelving: s.shelving}
+	for i, page := range s.pages {
+		c.pages[i] = slices.Clone(page)
+	}
 	c.borrowed = slices.Clone(s.borrowed)
 	c.forgetValues()
 	return c
 }
 
 func (s *PieceCache) forgetValues() {
-	for i := range s.pieces {
-		s.pieces[i].values = nil
+	for _, p := range s.all {
+		p.values = nil
 	}
 	s.parsedBytes = 0
 }

@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"slices"
+	"sort"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/rules"
@@ -14,24 +15,55 @@ import (
 
 // pieces is a monitor's knowledge of its pieces, which are numbered from 0.
 type pieces struct {
-	list  []piece
-	bytes int
-	filed int // how many have digests
+	count int
+	list  []piece // those that a new event may need
+	bytes int     // their size
+	filed []piece // those that have digests or are folders, and are in no folder. See digests.go
 	// The caller has those before saved. The others take unsavedBytes.
 	saved, unsavedBytes int
 	cache               *PieceCache // nil until it is needed
-	lacked              int         // the first that was not to be had, counting from 1
-	readBytes           int         // what the cache's reads have cost
+	// The first that was not to be had is among[lacked-1], unless lacked is 0.
+	among     []piece
+	lacked    int
+	readBytes int // what the cache's reads have cost
 }
 
 type piece struct {
-	size    int
-	hash    uint64
-	digests bool // see digests.go
+	number, size int
+	hash         uint64
+	level        uint8 // above 0 for a folder
 }
 
-func (p *pieces) add(next piece) {
-	p.list, p.bytes = append(p.list, next), p.bytes+next.size
+func (p piece) id() PieceID { return PieceID{p.number, p.size, p.hash} }
+
+// next gives a piece the next number.
+func (p *pieces) next(made piece) piece {
+	made.number = p.count
+	p.count++
+	return made
+}
+
+func (p *pieces) add(made piece) {
+	p.list, p.bytes = append(p.list, p.next(made)), p.bytes+made.size
+}
+
+// find returns the place in the list of the piece with a number, or none.
+func (p *pieces) find(number int) int {
+	end := min(number+1, len(p.list))
+	first := min(max(0, number-(p.count-len(p.list))), end)
+	if i, found := sort.Find(end-first, func(i int) int { return number - p.list[first+i].number }); found {
+		return first + i
+	}
+	return none
+}
+
+// readNumber reads that of a piece in the list. It fails, or has failed before, if it returns none.
+func (p *pieces) readNumber(r *codec.Reader) int {
+	if number := index(r, p.count); number != none && p.find(number) != none {
+		return number
+	}
+	r.Fail()
+	return none
 }
 
 // PieceID names a piece of a monitor.
@@ -41,15 +73,10 @@ type PieceID struct {
 }
 
 // HasPieces reports whether the state has set anything apart that a new event may need.
-func (m *Monitor) HasPieces() bool { return len(m.pieces.list) > m.pieces.filed }
+func (m *Monitor) HasPieces() bool { return len(m.pieces.list) > 0 }
 
-// PieceCount is how many pieces the state names, with those of digests.
-func (m *Monitor) PieceCount() int { return len(m.pieces.list) }
-
-// Piece names one of them.
-func (m *Monitor) Piece(number int) PieceID {
-	return PieceID{number, m.pieces.list[number].size, m.pieces.list[number].hash}
-}
+// PieceCount is how many pieces the monitor has, with those of digests.
+func (m *Monitor) PieceCount() int { return m.pieces.count }
 
 // Use makes m look for its pieces in a cache, and put new ones there. It holds until the next Load.
 func (m *Monitor) Use(s *PieceCache) {
@@ -73,10 +100,14 @@ func (m *Monitor) PieceCache() *PieceCache {
 // They must be stored no later than the state.
 func (m *Monitor) NewPieces() (first int, made [][]byte) {
 	p := &m.pieces
-	for number := p.saved; number < len(p.list); number++ {
-		made = append(made, p.cache.pieces[number].bytes)
+	for number := p.saved; number < p.count; number++ {
+		made = append(made, p.cache.at(number).bytes)
 	}
-	first, p.saved, p.unsavedBytes = p.saved, len(p.list), 0
+	if n := len(p.filed) - len(p.latestFiled(0)); n > 0 && p.filed[n-1].number >= p.saved {
+		// A new folder has been made. A key that stays here would otherwise keep all its digests in memory.
+		p.cache.keepOnly(func(number int) bool { return p.find(number) != none })
+	}
+	first, p.saved, p.unsavedBytes = p.saved, p.count, 0
 	return first, made
 }
 
@@ -89,49 +120,66 @@ func (m *Monitor) Lacks() bool { return m.pieces.lacked != 0 }
 // Wanted lists the pieces to fetch when the monitor Lacks one: that one, and then its older and
 // newer neighbours of the same kind. They about double the cache, so that even a search of all is begun only a few times.
 func (m *Monitor) Wanted() (wanted []PieceID) {
-	list, cache, room := m.pieces.list, m.PieceCache(), leastWanted
-	for number, p := range list {
-		if cache.has(number, p.hash) {
+	list, lacked, cache, room := m.pieces.list, m.pieces.lacked, m.PieceCache(), leastWanted
+	if m.Lacks() {
+		list = m.pieces.among
+	}
+	for _, p := range list {
+		if cache.has(p.number, p.hash) {
 			room += p.size
 		}
 	}
-	lacked := min(m.pieces.lacked, len(list))
-	digests := m.Lacks() && m.pieces.lacked == lacked && list[lacked-1].digests
 	for i := 0; i < len(list) && room > 0; i++ {
-		number := i
+		p := list[i]
 		if i < lacked {
-			number = lacked - 1 - i
+			p = list[lacked-1-i]
 		}
-		if p := list[number]; p.digests == digests && !cache.has(number, p.hash) {
-			wanted, room = append(wanted, m.Piece(number)), room-p.size
+		if !cache.has(p.number, p.hash) {
+			wanted, room = append(wanted, p.id()), room-p.size
 		}
 	}
 	return wanted
 }
 
-// piece returns a piece. If it is not to be had, the result is nil and the work in hand is abandoned.
+// piece returns a piece of the list. If it is not to be had, the result is nil and the work in hand is abandoned.
 func (m *Monitor) piece(number int) *cachedPiece {
-	if cache := m.PieceCache(); number < len(m.pieces.list) {
-		hash := m.pieces.list[number].hash
-		if cache.has(number, hash) && cache.pieces[number].shelved && cache.pieces[number].bytes == nil {
-			cache.borrow(number)
-			m.search.visits += int64(readOverhead+m.pieces.list[number].size) / shelvedBytesPerWork
-		}
-		if !cache.has(number, hash) && cache.Read != nil && !m.Lacks() {
-			cache.Put(number, cache.Read(number))
-			if p := m.pieces.list[number]; !p.digests { // those are few, and must leave a portion room for its verdicts
-				m.pieces.readBytes += readOverhead + p.size
-			}
-		}
-		if cache.has(number, hash) {
-			return &cache.pieces[number]
-		}
+	i := m.pieces.find(number)
+	if i == none {
+		m.lack(nil, 0)
+		return nil
 	}
+	p, read := m.fetch(m.pieces.list, i)
+	if read {
+		m.pieces.readBytes += readOverhead + m.pieces.list[i].size
+	}
+	return p
+}
+
+// fetch is piece for one of any list. It reports whether it has called the cache's Read.
+func (m *Monitor) fetch(among []piece, i int) (_ *cachedPiece, read bool) {
+	cache, p := m.PieceCache(), among[i]
+	if cached := cache.find(p.number, p.hash); cached != nil {
+		if !cached.shelved || cached.bytes != nil {
+			return cached, false
+		}
+		cache.borrow(p.number)
+		m.search.visits += int64(readOverhead+p.size) / shelvedBytesPerWork
+	}
+	if read = !cache.has(p.number, p.hash) && cache.Read != nil && !m.Lacks(); read {
+		cache.Put(p.number, cache.Read(p.id()))
+	}
+	cached := cache.find(p.number, p.hash)
+	if cached == nil {
+		m.lack(among, i)
+	}
+	return cached, read
+}
+
+func (m *Monitor) lack(among []piece, i int) {
 	if !m.Lacks() {
-		m.pieces.lacked = number + 1
+		m.pieces.among, m.pieces.lacked = slices.Clone(among), i+1
 	}
 	m.search.abandon()
-	return nil
 }
 
 func (m *Monitor) pieceBytes(number int) []byte {
@@ -152,15 +200,15 @@ func (m *Monitor) goesApart(size int) bool {
 // setApart makes b a piece, and returns its number.
 func (m *Monitor) setApart(b []byte) int {
 	m.commit(m.appendPiece(piece{size: len(b), hash: m.hold(b)}))
-	return len(m.pieces.list) - 1
+	return m.pieces.count - 1
 }
 
 // hold keeps the bytes of the next piece for NewPieces, and returns their hash.
 func (m *Monitor) hold(b []byte) uint64 {
-	cache, number := m.PieceCache(), len(m.pieces.list)
+	cache, number := m.PieceCache(), m.pieces.count
 	cache.Put(number, b)
 	m.pieces.unsavedBytes += len(b)
-	return cache.pieces[number].hash
+	return cache.at(number).hash
 }
 
 func (m *Monitor) appendPiece(p piece) []byte {
@@ -196,7 +244,7 @@ func (m *Monitor) pieceAt(offset uint32, typ *rules.Type) int {
 	if r.Byte() != apartTag {
 		return none
 	}
-	return r.Below(maxLog)
+	return r.Below(maxPieces)
 }
 
 // readValues returns a reader of the values for which an offset in the log stands.

@@ -20,7 +20,7 @@ func (s *pieceStore) save(m *Monitor) {
 }
 
 func (s *pieceStore) serve(m *Monitor) {
-	m.Use(&PieceCache{Read: func(number int) []byte { return (*s)[number] }})
+	m.Use(&PieceCache{Read: func(id PieceID) []byte { return (*s)[id.Number] }})
 }
 
 // fill gives m every piece, so that no reads count against its portion.
@@ -46,7 +46,7 @@ func (s *pieceStore) foldElsewhere(t *testing.T, m *Monitor, e *event.Event, eve
 		if result := m.Fold(e, 0, timeout); (result == Abandoned) != m.Lacks() {
 			t.Fatalf("result %d, and lacking a piece: %t", result, m.Lacks())
 		} else if result != Abandoned {
-			cache.Read = func(number int) []byte { return (*s)[number] }
+			cache.Read = func(id PieceID) []byte { return (*s)[id.Number] }
 			return fetches
 		}
 		for _, id := range m.Wanted() {

@@ -103,6 +103,8 @@ const (
 	tagPaid                    // nothing: the first such has been given
 	tagAnswers                 // message, count, and for each instance how much further on it is: they are satisfied
 	tagFiled                   // hash, and history.filed or 0: the next piece, which has digests
+	tagFolder                  // level, size, hash, and history.filed or 0: the next piece, which names the latest filed ones of the level below
+	tagInFolders               // count: the next pieces, which only folders name
 )
 
 type flags uint16

@@ -40,8 +40,8 @@ func (m *Monitor) readResults(r *codec.Reader, n int) results {
 		return results{inline: r.Take(n), piece: none}
 	}
 	tag := r.Byte()
-	number := index(r, len(m.pieces.list))
-	if number != none && m.pieces.list[number].size != n {
+	number := m.pieces.readNumber(r)
+	if number != none && m.pieces.list[m.pieces.find(number)].size != n {
 		r.Fail()
 	}
 	return results{piece: number, trigger: tag == triggerResultsApart}

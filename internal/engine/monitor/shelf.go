@@ -74,8 +74,10 @@ func (s *PieceCache) Shelve(shelf Shelf, n int) error {
 	goal := s.inMemory - n
 	s.shelf = shelf
 	s.returnBorrowed()
-	for number := 0; number < len(s.pieces) && s.inMemory > goal; number++ {
-		p := &s.pieces[number]
+	for _, p := range s.all {
+		if s.inMemory <= goal {
+			break
+		}
 		if p.bytes != nil && !p.shelved {
 			offset, err := shelf.Append(p.bytes)
 			if err != nil {
@@ -90,7 +92,7 @@ func (s *PieceCache) Shelve(shelf Shelf, n int) error {
 
 func (s *PieceCache) returnBorrowed() {
 	for _, number := range s.borrowed {
-		if p := &s.pieces[number]; p.shelved {
+		if p := s.at(number); p.shelved {
 			s.release(p)
 		}
 	}
@@ -102,7 +104,7 @@ func (s *PieceCache) borrow(number int) {
 	if s.borrowedSize >= borrowedBytes {
 		s.returnBorrowed()
 	}
-	p := &s.pieces[number]
+	p := s.at(number)
 	b := make([]byte, p.size)
 	if s.shelf.Fill(b, p.offset) != nil || PieceHash(b) != p.hash {
 		s.Put(number, nil)

@@ -33,7 +33,7 @@ func shelvedMonitor(t *testing.T) (m *Monitor, shelf *testShelf, oldest string) 
 	}
 	m.NewPieces()
 	shelf = new(testShelf)
-	if err := m.PieceCache().Shelve(shelf, m.pieces.bytes); err != nil || m.PieceCache().InMemory() != 0 {
+	if err := m.PieceCache().Shelve(shelf, m.PieceCache().Bytes()); err != nil || m.PieceCache().InMemory() != 0 {
 		t.Fatalf("%d bytes are left in memory: %v", m.PieceCache().InMemory(), err)
 	}
 	return m, shelf, "100-" + text
@@ -74,7 +74,7 @@ func searchShelvedPairs(t *testing.T, room *Room) (_ *Monitor, _ *testShelf, lea
 	}
 	m.NewPieces()
 	shelf := new(testShelf)
-	if err := m.PieceCache().Shelve(shelf, m.pieces.bytes); err != nil {
+	if err := m.PieceCache().Shelve(shelf, m.PieceCache().Bytes()); err != nil {
 		t.Fatal(err)
 	}
 	leave = m.PieceCache().Enter(room)

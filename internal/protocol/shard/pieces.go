@@ -49,5 +49,5 @@ func (h *home) giveUpState(key string, rec *replica.Record) bool {
 // pieceCache gives a monitor that runs at its home the pieces on this disk. Deadlines and lookups need no values.
 func (h *home) pieceCache(key string) *monitor.PieceCache {
 	keys := replica.PiecesOf(key)
-	return &monitor.PieceCache{Read: func(number int) []byte { return bytes.Clone(h.replica.Latest(keys.Key(number)).State) }}
+	return &monitor.PieceCache{Read: func(id monitor.PieceID) []byte { return bytes.Clone(h.replica.Latest(keys.Key(id.Number)).State) }}
 }

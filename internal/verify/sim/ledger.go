@@ -39,6 +39,10 @@ type storedState struct {
 	disks []*shadow
 }
 
+func (s *storedState) onTwoMachines() bool {
+	return slices.ContainsFunc(s.disks, func(d *shadow) bool { return d.node != s.disks[0].node })
+}
+
 type storedVerdict struct {
 	since    time.Duration
 	machines []*Node
@@ -164,9 +168,9 @@ func (l *ledger) disksWith(e *event.Event, name string, s *storedState) []*shado
 			disks = slices.DeleteFunc(disks, func(d *shadow) bool { return !slices.Contains(piece.disks, d) })
 		}
 	}
-	// The digests of old events are no part of what a monitor needs to go on, so any disk may have them.
-	m.PieceCache().Read = func(number int) []byte {
-		if piece := l.state(keys.Key(number), m.Piece(number).Hash); piece != nil {
+	// The digests of old events are no part of what a monitor needs to go on, so any two machines may have them.
+	m.PieceCache().Read = func(id monitor.PieceID) []byte {
+		if piece := l.state(keys.Key(id.Number), id.Hash); piece != nil && piece.onTwoMachines() {
 			return piece.State
 		}
 		return nil

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
 )
@@ -33,6 +34,25 @@ func TestAnIdentityThatIsReusedMuchLaterIsAConflict(t *testing.T) {
 		s.ackLongRun(s.home, at.Name)
 		s.wantReuseRefused(at, at.Name)
 	}
+}
+
+func TestAnIdentityThatIsReusedPastThePromisedEventsIsAConflict(t *testing.T) {
+	t.Parallel()
+	const events = 21_000 // two folders
+	s := newStage(t, 5, 1)
+	for first := uint64(1); first < events; first += 500 {
+		var run []event.Event
+		for seq := first; seq < first+500; seq++ {
+			run = append(run, ev("k", "a", "s", seq))
+		}
+		s.ack(s.Nodes[first/500%5], run...)
+	}
+	destroy(s.home)
+	s.awaitReplacement(s.home)
+	s.ack(s.witness, ev("k", "a", "s", 2), ev("k", "a", "s", 15_000), ev("k", "a", "s", 20_600))
+	s.wantMonitor(s.witness, "k", request.Live, events)
+	s.expect(s.submit(s.spares[0], ev("k", "b", "s", 15_000)), request.Conflict)
+	s.wantMonitor(s.witness, "k", request.Inconclusive, events)
 }
 
 func TestOldDigestsOutliveTheOnlyHolderThatGotThem(t *testing.T) {
