@@ -95,9 +95,14 @@ func TestASearchOfPairsReadsEachValueOnlyAFewTimes(t *testing.T) {
 }
 
 func TestASearchOfPairsHoldsOnlySomeOfItsKeysValues(t *testing.T) {
-	m, _, _ := searchShelvedPairs(t, NewRoom(0))
-	if held := m.PieceCache().InMemory(); held > borrowedBytes+100_000 {
-		t.Errorf("the search holds %d of the key's %d bytes of values", held, m.pieces.bytes)
+	for _, room := range []int{0, 1 << 20, 3 << 20} { // it would keep 4 MB
+		m, _, _ := searchShelvedPairs(t, NewRoom(room))
+		if held := m.PieceCache().InMemory(); held > room+borrowedBytes+100_000 {
+			t.Errorf("with a room of %d, the search holds %d of the key's %d bytes of values", room, held, m.pieces.bytes)
+		}
+		if kept := m.PieceCache().InMemory() - m.PieceCache().borrowedSize; kept > room+100 {
+			t.Errorf("the search keeps %d bytes in a room of %d", kept, room)
+		}
 	}
 }
 
