@@ -11,6 +11,9 @@ Nothing is acknowledged then, so an event that really is late gets its mark at t
 A tester of this fix found that it also ignored events for keys that had expired long before. With `--retain 1s`, 120,000 late events got 503 up to four times and took 17 s, against 2 s in `160ee38`.
 A home now counts that half only up to its own start or its latest expiry, and they take 2 s again. `TestALateEventMayWaitLongerThanAShortRetention` failed without that.
 
-**Cost.** About five bytes in each commit and each request for a monitor. With a retention of under 7 s, a late event that has waited can still get a needless 503, if its shard has just expired another key or has a new home.
+That still gave a needless 503 with a retention of under 7 s, if the shard had just expired another key or had a new home. With such a retention, a tombstone now says when its own key expired.
+`TestALateEventIsTakenWhateverItsShardHasDoneSince` failed both ways without that, and `TestACommitThatOutwaitsAShortRetentionMarksNothing` checks that the first fix still holds.
+
+**Cost.** About five bytes in each commit and each request for a monitor, and as many in a tombstone if the retention is under 7 s. That field is new within format 3.
 
 **Test.** `TestACommitThatOutwaitsItsKeyMarksNothing` failed without the fix for a commit, a request and a forgotten key. On nine real nodes with that cut and retention, 35 of 80 keys were marked before, and none after.

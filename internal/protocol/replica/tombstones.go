@@ -25,16 +25,26 @@ func FingerprintOf(name string) Fingerprint {
 type Tombstone struct {
 	Until  time.Duration // in whole seconds of cluster time
 	Marked bool          // the monitor had its "*" verdict
+	// At is when it expired, in whole milliseconds. It is 0 unless the retention was of a few seconds, since it compresses badly.
+	At time.Duration
 }
 
 // Append encodes the tombstone, as its table and the Header of an Expire entry hold it.
 func (t Tombstone) Append(b []byte) []byte {
-	return codec.Bool(codec.Uint(b, uint64(t.Until/time.Second)), t.Marked)
+	b = codec.Bool(codec.Uint(b, uint64(t.Until/time.Second)), t.Marked)
+	if t.At != 0 {
+		b = codec.Uint(b, uint64(t.At/time.Millisecond))
+	}
+	return b
 }
 
 func readTombstone(value []byte) Tombstone {
 	in := codec.NewReader(value)
-	return Tombstone{time.Duration(in.Uint()) * time.Second, in.Bool()}
+	t := Tombstone{Until: time.Duration(in.Uint()) * time.Second, Marked: in.Bool()}
+	if in.Len() > 0 {
+		t.At = time.Duration(in.Uint()) * time.Millisecond
+	}
+	return t
 }
 
 func (r *Replica) tombstones() disk.Space { return firstTombstoneSpace + disk.Space(r.shard) }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
@@ -27,21 +28,40 @@ type pruning struct {
 
 // tombstoneFor returns the tombstone of a monitor that expires now. It lasts at least RetainIdle from its commit.
 func (h *home) tombstoneFor(key string, header *replica.Header) replica.Tombstone {
-	keep := h.env.View.TimeoutsOfKey(key).RetainIdle
+	timeouts := h.env.View.TimeoutsOfKey(key)
+	keep := timeouts.RetainIdle
 	step := max(time.Second, (keep / tombstoneSteps).Truncate(time.Second))
 	until := (h.env.Now + keep + time.Second).Truncate(step) + step
-	return replica.Tombstone{Until: until, Marked: header.Flags&peerproto.Marked != 0}
+	tombstone := replica.Tombstone{Until: until, Marked: header.Flags&peerproto.Marked != 0}
+	if soonestExpiry(timeouts) < limits.HostGiveUp {
+		tombstone.At = h.env.Now
+	}
+	return tombstone
+}
+
+// soonestExpiry is how long after an event has come to one node its key can have expired, if another has taken it.
+func soonestExpiry(t cluster.Timeouts) time.Duration {
+	return max(min(t.Retain, t.RetainIdle), time.Second) / 2
 }
 
 // mayHaveOutwaited reports whether a request for a key with no monitor is so old that another node may have taken its events
 // while there was one. They would pass for late or new ones. If no node has taken them, their sender tries again.
 func (h *home) mayHaveOutwaited(key string, since time.Duration) bool {
 	timeouts, age := h.env.View.TimeoutsOfKey(key), h.env.Now-since
-	soonest := max(min(timeouts.Retain, timeouts.RetainIdle), time.Second) / 2 // at which the key can have expired since
+	soonest := soonestExpiry(timeouts)
 	if age < soonest || h.replica.Latest(key).Version != 0 {
 		return false
 	}
-	return age > max(timeouts.RetainIdle, limits.HostGiveUp) || h.timers.expiredAt-since >= soonest && h.replica.Tombstone(key).Until > h.env.Now
+	if age > max(timeouts.RetainIdle, limits.HostGiveUp) {
+		return true
+	}
+	tombstone, expiredBy := h.replica.Tombstone(key), h.timers.expiredAt
+	if tombstone.At != 0 {
+		expiredBy = min(expiredBy, tombstone.At)
+	} else { // the retention was longer then
+		soonest = max(soonest, limits.HostGiveUp)
+	}
+	return tombstone.Until > h.env.Now && expiredBy-since >= soonest
 }
 
 // revive gives a key with no monitor an Expired one, if a tombstone shows that it has had events before.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 	"time"
 
@@ -60,4 +61,51 @@ func TestALateEventMayWaitLongerThanAShortRetention(t *testing.T) {
 	release()
 	s.expect(late, request.Acked)
 	s.wantVerdicts(key + " * inconclusive expired")
+}
+
+// Only the expiry of its own key could show that another node may have taken the event.
+func TestALateEventIsTakenWhateverItsShardHasDoneSince(t *testing.T) {
+	const key = "the key"
+	for name, meanwhile := range map[string]func(*stage){
+		"other keys expire": func(*stage) {},
+		"the home changes":  func(s *stage) { s.Run(time.Second); destroy(s.home) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			timeouts := Timeouts
+			timeouts.Retain = time.Second
+			s := stageOn(t, New(Options{Seed: 1, Nodes: 7, Shards: 1, Timeouts: timeouts}))
+			s.ack(s.home, ev(key, "end", "s", 1))
+			s.Run(expiryDelay)
+			host := s.outsider()
+			s.ack(s.home, ev("another", "end", "s", 1))
+			release := s.hold(func(from, _ *Node, frame []byte) bool { return from == host && bytes.Contains(frame, []byte(key)) })
+			late, releaseAt := s.submit(host, ev(key, "a", "s", 2)), s.Now+2500*ms
+			meanwhile(s)
+			s.Run(releaseAt - s.Now)
+			release()
+			s.expect(late, request.Acked)
+			s.wantVerdicts(key + " * inconclusive expired")
+		})
+	}
+}
+
+func TestACommitThatOutwaitsAShortRetentionMarksNothing(t *testing.T) {
+	t.Parallel()
+	const key = "the key"
+	timeouts := Timeouts
+	timeouts.Retain = time.Second
+	s := stageOn(t, New(Options{Seed: 1, Nodes: 7, Shards: 1, Timeouts: timeouts}))
+	s.Run(expiryDelay)
+	first, end := s.outsider(), ev(key, "end", "s", 1)
+	release := s.hold(func(from, _ *Node, frame []byte) bool { return from == first && bytes.Contains(frame, []byte(key)) })
+	s.submit(first, end)
+	s.ack(s.home, end)
+	s.Run(2500 * ms)
+	if _, err := s.lookup(s.home, key); !errors.Is(err, request.ErrNotFound) {
+		t.Fatalf("the key has not expired: %v", err)
+	}
+	release()
+	s.Run(2 * time.Second)
+	s.wantVerdicts()
 }
