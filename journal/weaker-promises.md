@@ -21,7 +21,7 @@ It is a reading. Only K9 was run for it, and the others rest on the tests that t
 | K16 | edges that no client sees | Gateways and sized responses are fixed. A proxy that strips context leaves no evidence. |
 | K17 | arrival order | A mark [can't wait for ever](bug-answers-depend-on-arrival.md), and a message names any one match. Outcomes don't depend on it. |
 | K18, K19 | expired keys, the window for conflicts | The contract says the same. See [the window](bug-old-identity-passes-as-repeat.md). |
-| K20 | attributes that travel | Unchanged. Only what a rule reads travels, but a waiting node's events may be folded at another host, where the contract names the home. |
+| K20 | attributes that travel | No promise is broken: [see below](#k20). |
 | K21 | replay against `check` | `rove replay` writes a large log key by key. An outage of over `--pending-timeout` within one key still gives `inconclusive`. |
 | K22 | SIGTERM | [Fixed](bug-handover-ends-too-soon.md). Kubernetes gives a pod no way to tell a rollout from scaling down. |
 | K23 | readiness | [By design](bug-ready-while-keys-wait.md): such a node does get events acknowledged. |
@@ -33,3 +33,16 @@ It is a reading. Only K9 was run for it, and the others rest on the tests that t
 | K29 | a start beside a cut link | [Fixed](bug-cut-link-keeps-a-starting-node-out.md). |
 | K30 to K33 | three members, power cuts, `state_lost`, overload | The pages now agree. |
 | K34, K35 | the window for repeats, lingering | One sentence each was still wrong, and is mended. |
+
+## K20
+
+While several nodes have events for one key, the node with the lease may fold the others' events with its own. The contract mentions only folds at the home, so this looked like a weaker promise. It is none.
+
+- The contract says that events may be folded at the home *only while* another node's events wait too. That limits when the home may fold, and does not say that no host may.
+- It promises that `host` is the node that took the events only once no other node has any waiting. A node with a lease has events of its own waiting, so that condition does not hold, and it is the last to be answered.
+- Attributes that no rule compares never leave their node. A node trims its events once, before it knows who will fold them, so a host gets exactly what the home would.
+- Nobody is harmed by where those values go. The nodes share one key, and any of them can be sent a monitor's state, with the values that it keeps, by its next event.
+- The brief rules out a collector of raw events. These are trimmed, are dropped once folded, and go to a node where the key's events are happening.
+
+`p == q` and `p[q.field]` move all of an event's attributes because the rule may compare any of them.
+`TestDelegationsKeepThePromisesOfAHop` watches every frame of a crowded key for an attribute that no rule compares, and then checks `host`.
