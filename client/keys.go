@@ -55,6 +55,7 @@ type keyTable struct {
 	generation uint64
 	source     string // PROCESS#GENERATION
 	evicted    uint64
+	retired    retiredKeys
 	greeting   clientproto.Greeting // says how long the cluster keeps a key, at least
 }
 
@@ -78,7 +79,7 @@ func (t *keyTable) next(entity string, key keyHash, past []ID, now time.Duration
 		t.states[key] = k
 	} else if retain := t.greeting.RetainOf(entity); retain > 0 && now-k.at > retain && k.holds == 0 {
 		// The cluster may have forgotten the key, and would then wait for this source's earlier events.
-		t.retire(k.source)
+		t.retire(k)
 		k.source, k.seq = t.source, 0
 	}
 	k.at = now
@@ -94,7 +95,7 @@ func (t *keyTable) next(entity string, key keyHash, past []ID, now time.Duration
 	if !stale {
 		k.followed = followed
 	}
-	return place{ID{Source: k.source, Seq: k.seq}, k, k.seq == 1 && t.generation > 0, stale}
+	return place{ID{Source: k.source, Seq: k.seq}, k, k.seq == 1 && t.retired.mayHave(key), stale}
 }
 
 func (t *keyTable) newState(key keyHash) *keyState {
@@ -145,12 +146,13 @@ func (t *keyTable) evict(k *keyState) {
 	if len(t.spare) < maxSpare {
 		t.spare = append(t.spare, k)
 	}
-	t.retire(k.source)
+	t.retire(k)
 }
 
-// retire sees to it that no key starts under a source again.
-func (t *keyTable) retire(source string) {
-	if source == t.source {
+// retire sees to it that no key starts under a key's source again, and that its next source resumes it.
+func (t *keyTable) retire(k *keyState) {
+	t.retired.add(k.key)
+	if k.source == t.source {
 		t.generation++
 		t.source = t.process + "#" + strconv.FormatUint(t.generation, 10)
 	}

@@ -1,3 +1,5 @@
+import { RetiredKeys } from "./retired.js";
+
 /** This process's place in one key's order. */
 export interface KeyState {
   readonly name: string;
@@ -18,7 +20,8 @@ export interface KeyState {
 export class KeyTable {
   readonly #held = new Map<string, KeyState>();
   readonly #idle = new Map<string, KeyState>();
-  generation = 0;
+  readonly #retired = new RetiredKeys();
+  #generation = 0;
   evicted = 0;
   #source: string;
 
@@ -43,6 +46,11 @@ export class KeyTable {
     return state;
   }
 
+  /** Whether a key may have had an earlier source. */
+  mayResume(state: KeyState): boolean {
+    return this.#retired.mayHave(state.name);
+  }
+
   peek(name: string): KeyState | undefined {
     return this.#held.get(name) ?? this.#idle.get(name);
   }
@@ -64,6 +72,7 @@ export class KeyTable {
   #evict(state: KeyState): void {
     this.#idle.delete(state.name);
     this.evicted++;
-    if (state.source === this.#source) this.#source = `${this.process}#${++this.generation}`;
+    this.#retired.add(state.name);
+    if (state.source === this.#source) this.#source = `${this.process}#${++this.#generation}`;
   }
 }

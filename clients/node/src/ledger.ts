@@ -147,7 +147,7 @@ export class Ledger {
     const { entity, key } = past;
     const state = this.#keys.hold(nameOf(entity, key), retainOf(this.#hello, entity));
     const [source, seq] = [state.source, ++state.seq];
-    const resumes = seq === 1 && this.#keys.generation > 0;
+    const resumes = seq === 1 && this.#keys.mayResume(state);
     if (resumes && this.#unnamed.has(entity, key)) past = forget(past);
     const after = past.latest.filter((id) => id.source !== source);
     const followed = after.map((id) => `${id.source} ${id.seq}`).join();

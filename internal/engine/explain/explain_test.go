@@ -8,9 +8,11 @@ import (
 	"strings"
 	"testing"
 
+	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/model/verdict"
 )
 
 // input checks a history against one rule, given as YAML fields with "; " between. Events have "; " between
@@ -225,5 +227,14 @@ func TestTotalsTiesAndUnlinkedEvents(t *testing.T) {
 		{"when: t; require: packed -> not *", "packed a:1; rove.join a:2; weighed a:3; t a:4", "[intervened] weighed (a:3) came between"},
 	} {
 		wantParts(t, summary(Explain(input(t, c[0], c[1]))), c[2])
+	}
+}
+
+func TestATriggerThatMayFollowLostEventsIsNotCalledLate(t *testing.T) {
+	in := input(t, "when: released; require: paid", "released d#1:1 resumes")
+	v := &in.Monitor.Verdicts[0]
+	v.Outcome, v.Reason, v.Message = verdict.Inconclusive, verdict.MissingEvent, "event d#1:1"+monitor.MayFollowLost
+	if got := summary(Explain(in)); !strings.Contains(got, "can never be checked") || strings.Contains(got, "[late]") {
+		t.Errorf("the explanation is %s", got)
 	}
 }

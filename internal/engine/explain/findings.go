@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/schema"
@@ -214,6 +215,8 @@ func (q *inquiry) showWait() {
 		q.blame(schema.Awaiting, "%v can't be checked without %s.", q.trigger, strings.Join(names, ", "))
 	case q.trigger.stuck:
 		q.blame(schema.Awaiting, "%v can never be checked: the after entries in its past form a cycle.", q.trigger)
+	case strings.HasSuffix(q.finding.Message, monitor.MayFollowLost):
+		q.blame(schema.Awaiting, "%v can never be checked: its past may hold events that a client sent before it forgot this key, and the monitor may have lost those.", q.trigger)
 	case !q.trigger.hazy:
 		q.blame(schema.Late, "The past of %v has all arrived by now, but the verdict was given before that, and stands.", q.trigger)
 	}

@@ -11,6 +11,9 @@ import (
 	"rove.example/rove/internal/model/verdict"
 )
 
+// MayFollowLost ends the message of an event that resumes an earlier source, or follows one that does, in a monitor that may have lost events.
+const MayFollowLost = " may follow events that were lost or dropped"
+
 // Messages name types, sources and parts of rules, and never an attribute's value.
 
 const unknownCause = " could not be evaluated (for example, an attribute is missing, or the result is not a boolean)"
@@ -291,7 +294,7 @@ func (m *Monitor) describeGap(i int, g *gaps) string {
 			return prefix + " was not checked in time: the event that completed its past was never acknowledged"
 		}
 		if blocker == m.waiting.waiters[i].at {
-			return prefix + " may follow events that were lost or dropped"
+			return prefix + MayFollowLost
 		}
 		blocker.seq = h.readyCount(blocker.source) + 1
 		if blocker == start {
