@@ -11,13 +11,17 @@ Any number that could be a Unix time, and any colon under a name with `time` in 
 
 **Fix.** Those files are refused, and the message names the column. Beside a column other than `date`, a number is a rival only if its name suggests a time. A colon must be part of a time of day.
 
-**What stays.** A plain number in a column that is only called `offset` is not taken for a zone, since Kafka's offsets look the same. Nor is a placeholder known that is the day of the export.
-
 **Cost.** A log with bare dates and a column of hours needs `--time date` to keep its midnights. To use the hours, it must write them as in `09:00`.
 
 **Tests.** The new rows of `TestATimeInSeveralColumnsIsReadWholeOrRefused`, `TestATimeThatLacksItsRealDateOrClockIsRefused` and `TestEveryTableAndXESAskAboutAZoneBesideTheTime` failed without the fix, but for those of files that must still be read.
 
-**Still open.** `TestAPlainNumberOfMinutesCalledOffsetIsNotIgnored` is expected to fail. Judging the column by all its values was not tried.
-
 **A regression.** A tester of this fix saw that `9:5`, or a time with a small `t`, was no longer a rival beside `date`, so late answers passed in files that `160ee38` refused. Both count again.
 Two rows of `TestATimeThatLacksItsRealDateOrClockIsRefused` failed before, and the program refuses both files now.
+
+**Whole columns.** Three faults were left, which one cell could not settle. An `offset` of 120 and then 0 was ignored, since Kafka's offsets look the same. Full times in `date` were refused beside an `hour`. Bare dates passed beside Unix seconds in `created`, and so did times of `00:00:00` beside a `time`.
+Now the values decide. A column `offset` holds zones if all its values could be offsets, and they differ but don't count up (`offsets.go`). An hour is a rival only in a log with no true time of day, and a Unix time under any name if it falls on the row's date (`rivals.go`).
+`TestAPlainNumberCalledOffsetIsJudgedByItsWholeColumn` and new rows of `TestATimeInSeveralColumnsIsReadWholeOrRefused` failed without that. Of 90 small files that were run through the old and the new program, only these changed.
+A few rows of Kafka's offsets under 15 that don't count up now need `--time-zone`.
+
+**Still open.** An hour under a name such as `stunde` looks like any small number, as `TestAnHourUnderAnUnknownNameIsNotIgnored` shows. PM and a real date are also missed under unknown names, as is a placeholder that is the day of the export.
+Two rules with no guess were weighed, and not tried. Refusing every log of bare dates breaks logs that both releases read rightly. Giving a time its precision changes the events, so a log that is sent again gives conflicts, and it does not reach a `where` that compares times.

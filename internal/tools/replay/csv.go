@@ -121,7 +121,7 @@ func (c CSV) readCases(t *table, to *Sink) error {
 		s.attrs = buffer
 		return log.add(s)
 	})
-	if err != nil {
+	if err := cmp.Or(err, clock.rival, log.times.checkOffsets(clock.zones)); err != nil {
 		return err
 	}
 	return cmp.Or(log.finish(), columns.finish(to))
@@ -144,6 +144,9 @@ type timeColumns struct {
 	otherDates []int
 	// unsure counts down the rows in which to look for a time that has no usual name.
 	unsure int
+	// timed says that some time has a true time of day. Until then, rival is the error for the first finer time beside one.
+	timed bool
+	rival error
 }
 
 // timeSample is how many rows are searched for such a time.
@@ -201,21 +204,8 @@ func (t *timeColumns) read(r row, others columns) (string, error) {
 		return "", fmt.Errorf("line %d has the time %.40q, whose date may only stand in for that of another column: "+
 			"export the time of day with no date, or name this column with --time if its date is right", r.line, own)
 	}
-	if t.unsure > 0 && t.column >= 0 && t.column != t.date && !isBareDate(own) && !noValue.MatchString(own) {
-		t.unsure = 0
-	}
-	if t.unsure > 0 && (t.column < 0 || t.column == t.date || isBareDate(own)) {
-		t.unsure--
-		var names []string
-		for _, other := range others {
-			if t.isRival(other.name, r.cell(other.index)) {
-				names = append(names, other.name)
-			}
-		}
-		if len(names) > 0 {
-			return "", fmt.Errorf("line %d may have its time in %q, and the order of the rows and every deadline hang on it: "+
-				"name the events' time with --time, once for each column that it takes, or pass --no-time if they have none", r.line, names)
-		}
+	if err := t.checkRivals(r, own, others); err != nil {
+		return "", err
 	}
 	if t.column >= r.width {
 		return "", fmt.Errorf("line %d ends before the column %q: it has lost a value, or was cut short", r.line, t.name)
@@ -227,23 +217,6 @@ func (t *timeColumns) read(r row, others columns) (string, error) {
 		}
 	}
 	return text, nil
-}
-
-// isRival reports whether another column's cell may be the event's time, or a part of it.
-// Beside a column that is just called date or holds only dates, other dates are common, but a finer time is a rival.
-func (t *timeColumns) isRival(name, cell string) bool {
-	key := columnKey(name)
-	if clockName.MatchString(key) && looseClock.MatchString(cell) {
-		return true
-	}
-	isUnix := plainNumber.MatchString(cell) && isTime(cell) && (t.column == t.date || timeName.MatchString(name))
-	finer := hasClock.MatchString(cell) || isUnix || bareClock.MatchString(cell) && strings.Contains(key, "time")
-	return mayBeTime(name, cell) && (t.column < 0 || finer)
-}
-
-func isBareDate(text string) bool {
-	f, ok := splitTime(text)
-	return ok && f.hour == ""
 }
 
 // isOtherDay reports whether a cell has a date that is not written as a time's own is.

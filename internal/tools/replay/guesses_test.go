@@ -34,11 +34,11 @@ func TestARefusalUnderAnUnknownTagGivesNoSureOrder(t *testing.T) {
 	known.Bug(t, broken)
 }
 
-func TestAPlainNumberOfMinutesCalledOffsetIsNotIgnored(t *testing.T) {
-	got, err := read(CSV{}, "case,activity,time,offset\n1,a,2026-01-31 14:00:00,120\n1,b,2026-01-31 14:30:00,0", "")
+func TestAnHourUnderAnUnknownNameIsNotIgnored(t *testing.T) {
+	got, err := read(CSV{}, "case,activity,date,stunde\n1,a,2026-01-31,9\n1,b,2026-01-31,17", "")
 	var broken error
-	if err == nil && strings.Contains(got, "T14:00") {
-		broken = errors.New("two and a half hours are read as half an hour")
+	if err == nil && strings.Contains(got, "T00:00") {
+		broken = errors.New("eight hours are read as none")
 	}
 	known.Bug(t, broken)
 }

@@ -192,13 +192,14 @@ func (r *logReader) checkZones(events []*logged) error {
 	if r.timeGroup == "" {
 		return nil
 	}
-	for _, z := range zoneColumnsOf(header{names: r.pattern.SubexpNames()}) {
+	zones := zoneColumnsOf(header{names: r.pattern.SubexpNames()})
+	for _, z := range zones {
 		i := slices.IndexFunc(events, func(e *logged) bool { return z.namesZone(e.group(z.name)) })
 		if i >= 0 && z.name != r.timeGroup {
 			return r.times.checkZone(events[i].line, z.name, widenGroup)
 		}
 	}
-	return nil
+	return r.times.checkOffsets(zones)
 }
 
 // emit gives each key of one run exactly the order that the clocks give its events.

@@ -120,7 +120,7 @@ func (c CSV) readSpans(t *table, to *Sink) error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(times.readAll(stamps), times.checkZone(zoned.line, zoned.zoneColumn, writeOffsets), columns.finish(to)); err != nil {
+	if err := cmp.Or(times.readAll(stamps), times.checkZone(zoned.line, zoned.zoneColumn, writeOffsets), times.checkOffsets(zones), columns.finish(to)); err != nil {
 		return err
 	}
 	clearRootMarks(spans)

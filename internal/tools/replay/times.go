@@ -175,10 +175,13 @@ func (r *timeReader) unreadable(line int, text string) error {
 }
 
 // isTime reports whether a value fits any format that needs no naming.
-func isTime(text string) bool {
+func isTime(text string) bool { return len(readingsOf(text)) > 0 }
+
+// readingsOf reads a value in each such format that it fits.
+func readingsOf(text string) []reading {
 	r, _ := Times{}.reader()
-	fits, _ := r.readings(text)
-	return len(fits) > 0
+	_, readings := r.readings(text)
+	return readings
 }
 
 // inZone finds the one instant at which a zone's clocks showed a wall time, which is given in UTC.

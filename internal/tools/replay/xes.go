@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -170,6 +172,9 @@ func (r *xesReader) finish(to *Sink) error {
 	}
 	if r.empty.count > 0 {
 		to.Note("%d traces have no events, first on line %d; they were left out", r.empty.count, r.empty.line)
+	}
+	if err := r.log.times.checkOffsets(slices.Collect(maps.Values(r.zones))); err != nil {
+		return err
 	}
 	return r.log.finish()
 }

@@ -21,18 +21,27 @@ type zoneColumn struct {
 	index int
 	name  string
 	sure  bool // its name says so
+	// numbers is nil unless its name leaves open whether plain numbers are offsets of zones.
+	numbers *offsets
 }
 
 // asZoneColumn returns nil for a name that has nothing to do with zones.
 func asZoneColumn(index int, name string) *zoneColumn {
 	if sure := zoneName.MatchString(name); sure || looseZoneName.MatchString(columnKey(name)) {
-		return &zoneColumn{index, name, sure}
+		z := &zoneColumn{index: index, name: name, sure: sure}
+		if offsetName.MatchString(columnKey(name)) {
+			z.numbers = new(offsets)
+		}
+		return z
 	}
 	return nil
 }
 
-// namesZone reports whether a value of the column is a zone other than UTC.
+// namesZone reports whether a value of the column is a zone other than UTC. It must be given each value until one is.
 func (z *zoneColumn) namesZone(value string) bool {
+	if z.numbers != nil && !noValue.MatchString(value) {
+		z.numbers.add(value)
+	}
 	return (z.sure || zoneShape.MatchString(value)) && !noValue.MatchString(value) &&
 		!slices.Contains([]string{"z", "utc", "gmt", "etcutc", ""}, strings.Trim(columnKey(value), "0"))
 }

@@ -52,3 +52,28 @@ func TestAClockLogAsksAboutAZoneBesideTheTime(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlainNumberCalledOffsetIsJudgedByItsWholeColumn(t *testing.T) {
+	for values, asks := range map[string]bool{
+		"120 0": true, "1 2": true, "1 1 2": true, "5.5 -5": true, "7200 -18000": true, "530 0": true, "-300 NULL -240": true,
+		"120 120": false, "120 121": false, "0 1 2 3": false, "0 15 30 31": false, "0 4096": false, "1 left": false,
+	} {
+		for _, f := range []struct {
+			format          Format
+			head, row, tail string
+		}{
+			{CSV{}, "case,activity,time,offset\n", "%d,a,2026-01-31 14:00,%s\n", ""},
+			{CSV{}, "trace_id,span_id,parent_id,name,start,end,offset\n", "T%d,a,,x,2026-01-31 14:00,2026-01-31 14:00,%s\n", ""},
+			{XES{}, "<log><trace>", `<event><string key="concept:name" value="a%d"/><string key="offset" value=%q/><date key="time:timestamp" value="2026-01-31T14:00:00"/></event>`, "</trace></log>"},
+			{ShiViz{Pattern: `(?<time>\S+) (?<host>\w+) (?<clock>\{.*\}) (?<offset>\S+) (?<event>.*)`}, "", "2026-01-31T14:00:00 a {\"a\":%d} %s sent\n", ""},
+		} {
+			log := f.head
+			for i, value := range strings.Fields(values) {
+				log += fmt.Sprintf(f.row, i+1, value)
+			}
+			if _, err := read(f.format, log+f.tail, ""); (err != nil) != asks || asks && !strings.Contains(err.Error(), "--time-zone") {
+				t.Errorf("%q: got %v", log, err)
+			}
+		}
+	}
+}
