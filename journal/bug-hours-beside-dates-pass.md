@@ -20,7 +20,7 @@ Two rows of `TestATimeThatLacksItsRealDateOrClockIsRefused` failed before, and t
 
 **Whole columns.** Three faults were left, which one cell could not settle. An `offset` of 120 and then 0 was ignored, since Kafka's offsets look the same. Full times in `date` were refused beside an `hour`. Bare dates passed beside Unix seconds in `created`, and so did times of `00:00:00` beside a `time`.
 Now the values decide. A column `offset` holds zones if all its values could be offsets, and they differ but don't count up (`offsets.go`). An hour is a rival only in a log with no true time of day, and a Unix time under any name if it falls on the row's date (`rivals.go`).
-`TestAPlainNumberCalledOffsetIsJudgedByItsWholeColumn` and new rows of `TestATimeInSeveralColumnsIsReadWholeOrRefused` failed without that. Of 90 small files that were run through the old and the new program, only these changed.
+`TestAPlainNumberCalledOffsetIsJudgedByItsWholeColumn` and new rows of `TestATimeInSeveralColumnsIsReadWholeOrRefused` failed without that. Of 91 small files that were run through the old and the new program, only these changed.
 A few rows of Kafka's offsets under 15 that don't count up now need `--time-zone`.
 
 **Still open.** An hour under a name such as `stunde` looks like any small number, as `TestAnHourUnderAnUnknownNameIsNotIgnored` shows. PM and a real date are also missed under unknown names, as is a placeholder that is the day of the export.

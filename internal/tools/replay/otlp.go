@@ -32,7 +32,7 @@ type otlpSpan struct {
 	Kind                                  json.RawMessage
 	StartTimeUnixNano, EndTimeUnixNano    count
 	DroppedEventsCount, DroppedLinksCount count
-	Status                                struct{ Code json.RawMessage }
+	Status                                struct{ Code, Message json.RawMessage }
 	Links                                 []struct{ TraceID, SpanID string }
 	Events                                []struct {
 		Name         string
@@ -74,6 +74,7 @@ func (o otlpSpan) span() *span {
 		name: o.Name, kind: parseKind(string(o.Kind)), lostParts: o.DroppedAttributesCount+o.DroppedEventsCount+o.DroppedLinksCount > 0,
 		start: o.StartTimeUnixNano.time(time.Nanosecond), end: o.EndTimeUnixNano.time(time.Nanosecond), attrs: o.Attributes.values(),
 	}
+	s.statusMessage = string(o.Status.Message)
 	s.failed, _ = parseStatus(string(o.Status.Code), s.kind)
 	for _, link := range o.Links {
 		s.links = append(s.links, newSpanID(cmp.Or(link.TraceID, o.TraceID), link.SpanID))

@@ -59,7 +59,9 @@ func (t *timeColumns) isFiner(name, cell string) bool {
 // isPartOf reports whether a cell may hold the time of day that a date lacks: as an hour, or under any name as a Unix time on that date.
 func isPartOf(date, name, cell string) bool {
 	if clockName.MatchString(columnKey(name)) && looseClock.MatchString(cell) {
-		return !slices.ContainsFunc(readingsOf(date), func(own reading) bool { return own.at.Hour() > 0 && strconv.Itoa(own.at.Hour()) == strings.TrimPrefix(cell, "0") })
+		return !slices.ContainsFunc(readingsOf(date), func(own reading) bool {
+			return own.at.Hour() > 0 && strconv.Itoa(own.at.Hour()) == strings.TrimPrefix(cell, "0")
+		})
 	}
 	if !plainNumber.MatchString(cell) || isBareDate(cell) {
 		return false

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,9 +15,9 @@ const (
 	answered answer = iota
 	// perhapsAnswered is for a call that got some answer, when this server's record can't show that it was its own.
 	perhapsAnswered
-	// otherwiseAnswered is for one whose answer may as well have come from a proxy or another attempt.
+	// otherwiseAnswered is for one whose answer may as well have come from a proxy or another attempt, or not at all.
 	otherwiseAnswered
-	// gaveUp is for one that failed with no sign of an answer.
+	// gaveUp is for one whose failure shows that it stopped waiting.
 	gaveUp
 )
 
@@ -26,6 +27,8 @@ func answerTo(caller, callee *spanNode) answer {
 	switch {
 	case caller.failed && got == "UNAVAILABLE" && given == got: // the server's own refusal, or else a broken connection
 		return perhapsAnswered
+	case caller.failed && got == "" && !caller.saysItGaveUp(): // a refusal may be under any tag, or none
+		return otherwiseAnswered
 	case caller.failed && !isRefusal(got):
 		return gaveUp
 	case caller.kind == kindClient && len(caller.servers()) > 1:
@@ -36,6 +39,26 @@ func answerTo(caller, callee *spanNode) answer {
 		return perhapsAnswered
 	}
 	return otherwiseAnswered
+}
+
+var (
+	// errorName matches the names of attributes that describe a failure, and noAnswer what runtimes say of a call that got no answer.
+	errorName = regexp.MustCompile(`(?i)error|exception|message|status.?description`)
+	noAnswer  = regexp.MustCompile(`(?i)time.?out|timed.?out|deadline.?exceeded|context cancel|abort.?error|` +
+		`connection (reset|refused|closed)|broken pipe|socket hang up|\bECONN|\bEOF\b`)
+)
+
+// saysItGaveUp reports whether a span's error is a timeout, a cancellation or a broken connection.
+func (s *span) saysItGaveUp() bool {
+	says := func(attrs values) bool {
+		for name := range attrs {
+			if errorName.MatchString(name) && !strings.Contains(name, "stack") && noAnswer.MatchString(attrs.text(name)) {
+				return true
+			}
+		}
+		return false
+	}
+	return noAnswer.MatchString(s.statusMessage) || says(s.attrs) || slices.ContainsFunc(s.marks, func(m mark) bool { return says(m.attrs) })
 }
 
 // grpcCodes are gRPC's statuses, by their numbers.
@@ -66,7 +89,7 @@ func (s *span) response() string {
 // gRPC's clients make up three statuses themselves, and a proxy writes 499 for a caller that has gone.
 func isRefusal(response string) bool {
 	if code := httpStatus(response); code > 0 {
-		return code >= 400 && code != 499
+		return code >= 300 && code != 499
 	}
 	return !slices.Contains([]string{"", "OK", "CANCELLED", "DEADLINE_EXCEEDED", "UNAVAILABLE"}, response)
 }

@@ -47,6 +47,7 @@ func TestACallThatIsRefusedFollowsItsServer(t *testing.T) {
 		claim      string
 	}{
 		{http + "409", http + "409", 50, false, shipsAfterPaying},
+		{http + "304", http + "304", 50, false, shipsAfterPaying},
 		{"http.status_code=500", http + "500", 50, false, shipsAfterPaying},
 		{grpc + "5", "rpc.response.status_code=NOT_FOUND", 50, false, shipsAfterPaying},
 		{grpc + "14", grpc + "14", 50, false, ""},
@@ -54,7 +55,12 @@ func TestACallThatIsRefusedFollowsItsServer(t *testing.T) {
 		{"grpc.status_code=NOT_FOUND", "grpc.status_code=5", 50, false, shipsAfterPaying},
 		{"rpc.connect_rpc.error_code=not_found", "rpc.connect_rpc.error_code=not_found", 50, false, shipsAfterPaying},
 		{"outcome=CLIENT_ERROR status=409", "outcome=CLIENT_ERROR status=409", 50, false, shipsAfterPaying},
-		{"status=409", "status=409", 50, false, unordered},
+		{"status=409", "status=409", 50, false, ""},
+		{"thrift.reply=DECLINED", "thrift.reply=DECLINED", 50, false, ""},
+		{"timeout=5s exception.stacktrace=listOnTimeout", "", 50, false, ""},
+		{"", "", 500, false, unordered},
+		{"error.type=java.net.SocketTimeoutException", "", 50, false, unordered},
+		{"error.type=ECONNRESET", "error=true", 50, false, unordered},
 		{grpc + "14", grpc + "0", 50, false, unordered},
 		{http + "404", "", 50, false, ""},
 		{http + "404", "", 50, true, shipsAfterPaying},
@@ -62,7 +68,8 @@ func TestACallThatIsRefusedFollowsItsServer(t *testing.T) {
 		{http + "504", http + "200", 500, false, unordered},
 		{http + "200", http + "200", 50, true, unordered}, // it stopped reading the body
 		{grpc + "4", grpc + "4", 50, true, unordered},
-		{"", http + "409", 50, true, unordered},
+		{"", http + "409", 50, true, ""},
+		{"error.type=timeout", http + "409", 50, true, unordered},
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			log := checkout("CLIENT", "error=true "+c.got) + tagged(testSpan{"pay", "call", "bank", "SERVER", 9001, 9001 + c.takes, false}, c.given)

@@ -33,6 +33,8 @@ type span struct {
 	name       string
 	kind       spanKind
 	failed     bool
+	// statusMessage is OTLP's. Other formats have it among the attributes.
+	statusMessage string
 	// statusColumn is the HTTP status in a table's column of statuses, or 0.
 	statusColumn int
 	// shared says that a client's span has the same id, and lostParts that the SDK threw some of the span away.

@@ -17,26 +17,27 @@ type testSpan struct {
 	failed                    bool
 }
 
-// writers spell one span in each format.
+// writers spell one span in each format. One that has failed has timed out.
 var writers = map[string]func(testSpan) string{
 	"otlp": func(s testSpan) string {
 		return fmt.Sprintf(`{"resourceSpans":[{"resource":{"attributes":[{"key":"service.name","value":{"stringValue":%q}}]},"scopeSpans":[{"spans":[`+
-			`{"traceId":"T","spanId":%q,"name":%[2]q,"parentSpanId":%q,"kind":"SPAN_KIND_%s","startTimeUnixNano":"%d000","endTimeUnixNano":%d000,"status":{"code":%d}}]}]}]}`,
-			s.service, s.id, s.parent, s.kind, s.start, s.end, map[bool]int{true: 2}[s.failed])
+			`{"traceId":"T","spanId":%q,"name":%[2]q,"parentSpanId":%q,"kind":"SPAN_KIND_%s","startTimeUnixNano":"%d000","endTimeUnixNano":%d000,"status":{%s}}]}]}]}`,
+			s.service, s.id, s.parent, s.kind, s.start, s.end, map[bool]string{true: `"code":2,"message":"timeout"`, false: `"code":0`}[s.failed])
 	},
 	"jaeger": func(s testSpan) string {
 		return fmt.Sprintf(`{"data":[{"processes":{"p":{"serviceName":%q}},"spans":[{"traceID":"T","spanID":%q,"operationName":%[2]q,"processID":"p",`+
 			`"references":[{"refType":"CHILD_OF","traceID":"T","spanID":%q}],"startTime":%[5]d,"duration":%d,`+
-			`"tags":[{"key":"span.kind","value":%[4]q},{"key":"error","type":"bool","value":%[7]t}]}]}],"errors":null}`,
-			s.service, s.id, s.parent, strings.ToLower(s.kind), s.start, s.end-s.start, s.failed)
+			`"tags":[{"key":"span.kind","value":%[4]q},{"key":"error","type":"bool","value":%[7]t}%[8]s]}]}],"errors":null}`,
+			s.service, s.id, s.parent, strings.ToLower(s.kind), s.start, s.end-s.start, s.failed,
+			map[bool]string{true: `,{"key":"otel.status_description","value":"timeout"}`}[s.failed])
 	},
 	"zipkin": func(s testSpan) string {
 		return fmt.Sprintf(`[[{"localEndpoint":{"serviceName":%q},"traceId":"T","id":%q,"name":%[2]q,"parentId":%q,"kind":%q,"timestamp":%d,"duration":%d,"tags":{%s}}]]`,
-			s.service, s.id, s.parent, s.kind, s.start, s.end-s.start, map[bool]string{true: `"error":""`}[s.failed])
+			s.service, s.id, s.parent, s.kind, s.start, s.end-s.start, map[bool]string{true: `"error":"timeout"`}[s.failed])
 	},
 	"table": func(s testSpan) string {
-		return fmt.Sprintf("TraceID,Service,SpanID,Name,ParentID,Kind,StartTime,EndTime,Error\nT,%s,%s,%[2]s,%s,%s,%d,%d,%t",
-			s.service, s.id, s.parent, s.kind, s.start, s.end, s.failed)
+		return fmt.Sprintf("TraceID,Service,SpanID,Name,ParentID,Kind,StartTime,EndTime,Error\nT,%s,%s,%[2]s,%s,%s,%d,%d,%s",
+			s.service, s.id, s.parent, s.kind, s.start, s.end, map[bool]string{true: "timeout", false: "false"}[s.failed])
 	},
 }
 
