@@ -22,6 +22,7 @@ Two rows of `TestATimeThatLacksItsRealDateOrClockIsRefused` failed before, and t
 Now the values decide. A column `offset` holds zones if all its values could be offsets, and they differ but don't count up (`offsets.go`). An hour is a rival only in a log with no true time of day, and a Unix time under any name if it falls on the row's date (`rivals.go`).
 `TestAPlainNumberCalledOffsetIsJudgedByItsWholeColumn` and new rows of `TestATimeInSeveralColumnsIsReadWholeOrRefused` failed without that. Of 91 small files that were run through the old and the new program, only these changed.
 A few rows of Kafka's offsets under 15 that don't count up now need `--time-zone`.
+A tester of the clients then showed that a finer time with no colon, such as `20260131T023000Z`, was no rival. Now any time that replay can read is one, and that tester's five files are refused.
 
 **Still open.** An hour under a name such as `stunde` looks like any small number, as `TestAnHourUnderAnUnknownNameIsNotIgnored` shows. PM and a real date are also missed under unknown names, as is a placeholder that is the day of the export.
 Two rules with no guess were weighed, and not tried. Refusing every log of bare dates breaks logs that both releases read rightly. Giving a time its precision changes the events, so a log that is sent again gives conflicts, and it does not reach a `where` that compares times.

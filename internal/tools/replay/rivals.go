@@ -52,7 +52,8 @@ func rivalError(r row, names []string) error {
 // isFiner reports whether another column's cell may be the event's time. Beside a date, other dates are common, and don't count.
 func (t *timeColumns) isFiner(name, cell string) bool {
 	isUnix := plainNumber.MatchString(cell) && isTime(cell) && (t.column == t.date || timeName.MatchString(name))
-	finer := hasClock.MatchString(cell) || isUnix || bareClock.MatchString(cell) && strings.Contains(columnKey(name), "time")
+	written, _ := splitTime(cell)
+	finer := hasClock.MatchString(cell) || written.hour != "" && !plainNumber.MatchString(cell) || isUnix || bareClock.MatchString(cell) && strings.Contains(columnKey(name), "time")
 	return mayBeTime(name, cell) && (t.column < 0 || finer)
 }
 
@@ -63,7 +64,7 @@ func isPartOf(date, name, cell string) bool {
 			return own.at.Hour() > 0 && strconv.Itoa(own.at.Hour()) == strings.TrimPrefix(cell, "0")
 		})
 	}
-	if !plainNumber.MatchString(cell) || isBareDate(cell) {
+	if _, isWritten := splitTime(cell); isWritten || !plainNumber.MatchString(cell) { // an order's number may begin with its date
 		return false
 	}
 	const widestZone = 14 * time.Hour
