@@ -1,12 +1,14 @@
 package outbox_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"testing"
 
 	"rove.example/rove/internal/tools/outbox"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/pgtest"
 	"rove.example/rove/internal/verify/streamtest"
 )
@@ -65,4 +67,43 @@ func TestTheEarlierPrivilegesSufficeAfterTheMigration(t *testing.T) {
 	db.Exec(outbox.Schema)
 	db.Exec(`SET LOCAL ROLE "a service"; SELECT rove.emit('parcel', 'P1', 'paid');` + linkLast)
 	db.Await("rove.outbox WHERE event::json -> 'after' ->> 'bank' = '1'", 1)
+}
+
+// withCallsUnderWay migrates a database, and keeps the earlier functions, as the calls do that had begun by then.
+func withCallsUnderWay(t *testing.T, key string) *pgtest.Server {
+	t.Helper()
+	db := pgtest.StartBare(t)
+	db.Exec(firstSchema(t))
+	db.Exec(`SELECT rove.emit('parcel', $1, 'created')`, key)
+	db.Exec(`CREATE SCHEMA earlier; ALTER FUNCTION rove.emit SET SCHEMA earlier; ALTER FUNCTION rove.latest SET SCHEMA earlier`)
+	db.Exec(outbox.Schema)
+	return db
+}
+
+func TestAnEmitThatBeganBeforeTheMigrationKeepsALongKeysOrder(t *testing.T) {
+	t.Parallel()
+	key := strings.Repeat("x", 1200)
+	db, node := withCallsUnderWay(t, key), streamtest.Start(t, 1)
+	db.Exec(`SELECT earlier.emit('parcel', $1, 'paid')`, key)
+	db.Exec(`SELECT rove.emit('parcel', $1, 'released')`, key)
+	startRelay(t, db.URL, node.URL)
+	db.Await("rove.outbox", 0)
+	if past := fmt.Sprint(node.Past(key, "released")); past != "[created paid]" {
+		t.Errorf("the past is %s", past)
+	}
+	// A restore of the data alone inserts such rows too, under their digests.
+	db.Exec(`WITH gone AS (DELETE FROM rove.keys RETURNING entity, key) SELECT * INTO dump FROM gone; INSERT INTO rove.keys (entity, key) TABLE dump`)
+	if db.Count("rove.keys") != 1 || db.Count("rove.keys WHERE key = rove.indexed('"+key+"')") != 1 {
+		t.Error("the key has another row than its own")
+	}
+}
+
+func TestAReadThatBeganBeforeTheMigrationFindsALongKey(t *testing.T) {
+	t.Parallel()
+	key := strings.Repeat("x", 1200)
+	var broken error
+	if withCallsUnderWay(t, key).Count(fmt.Sprintf(`json_array_elements(earlier.latest('[{"entity": "parcel", "key": %q}]')::json)`, key)) == 0 {
+		broken = errors.New("the key seems to have no events")
+	}
+	known.Bug(t, broken)
 }

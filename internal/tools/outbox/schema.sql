@@ -40,6 +40,18 @@ BEGIN
     RETURN NULL;
 END $$;
 
+-- The first release's rove.emit gives a name as it is, and no writer. Its calls may be under way while this is run.
+CREATE OR REPLACE FUNCTION rove.index_names() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    IF NEW.entity !~ '^#+[0-9a-f]{64}$' THEN -- a restored row has its digest already
+        NEW.entity := rove.indexed(NEW.entity);
+    END IF;
+    IF NEW.key !~ '^#+[0-9a-f]{64}$' THEN
+        NEW.key := rove.indexed(NEW.key);
+    END IF;
+    RETURN NEW;
+END $$;
+
 -- What the tables have gained since the first release.
 DO $$
 DECLARE
@@ -53,6 +65,7 @@ BEGIN
         ADD writer xid,  -- the xmin that it had then
         ADD ended jsonb NOT NULL DEFAULT '[]'; -- the last event of each of the key's earlier sources
     CREATE TRIGGER note_deletion AFTER DELETE ON rove.keys EXECUTE FUNCTION rove.note_deletion();
+    CREATE TRIGGER index_names BEFORE INSERT ON rove.keys FOR EACH ROW WHEN (NEW.writer IS NULL) EXECUTE FUNCTION rove.index_names();
 
     -- To link a trigger's event to its flow, a service changes the row that it has written.
     FOR old IN SELECT DISTINCT grantee FROM pg_class, aclexplode(relacl) WHERE oid = 'rove.outbox'::regclass AND privilege_type = 'INSERT' AND grantee <> relowner LOOP
