@@ -5,9 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
-	"maps"
 	"net/url"
-	"slices"
 	"time"
 
 	"rove.example/rove/internal/model/clientproto"
@@ -37,13 +35,14 @@ type relay struct {
 	nodes  []*url.URL
 	secure *tls.Config
 	dials  int
+	steps  int
 	// refusals counts the latest failures in a row that waiting won't mend.
 	refusals int
 	link     *link // nil between two nodes
 
-	stalled         stalls
-	restingEntities map[string]time.Time // when a node refused each
-	warned          map[string]time.Time
+	stalled  stalls
+	ruleless stalls // the entities that a node has refused
+	warned   map[string]time.Time
 }
 
 // Relay sends the outbox's events to the cluster, oldest first, and deletes each once it is acknowledged.
@@ -78,7 +77,7 @@ func Relay(ctx context.Context, config Config) error {
 }
 
 func newRelay(config Config) (*relay, error) {
-	r := &relay{Config: config, stalled: stalls{}, restingEntities: map[string]time.Time{}, warned: map[string]time.Time{}}
+	r := &relay{Config: config, stalled: newStalls(bySource), ruleless: newStalls(byEntity), warned: map[string]time.Time{}}
 	var errs [3]error
 	r.table, errs[0] = openTable(config.Database)
 	r.nodes, errs[1] = config.Cluster.ParseURLs()
@@ -100,7 +99,7 @@ func (r *relay) step(ctx context.Context) error {
 	return errors.Join(unsettled, err)
 }
 
-// nextBatch returns the oldest rows that are neither under way, stalled nor resting, and the probes that are due.
+// nextBatch returns the oldest rows that are neither under way, stalled nor refused, and the probes that are due.
 func (r *relay) nextBatch(ctx context.Context) (rows []row, err error) {
 	if r.link == nil || r.link.hasRoom() {
 		var ids []int64
@@ -109,13 +108,14 @@ func (r *relay) nextBatch(ctx context.Context) (rows []row, err error) {
 				ids = append(ids, open.ID)
 			}
 		}
-		maps.DeleteFunc(r.restingEntities, func(_ string, at time.Time) bool { return time.Since(at) > retryInterval })
-		rows, err = r.table.oldest(ctx, ids, slices.Collect(maps.Keys(r.stalled)), slices.Collect(maps.Keys(r.restingEntities)))
+		rows, err = r.table.oldest(ctx, ids, r.stalled.names(), r.ruleless.names())
 	}
 	if err != nil || r.link == nil || !r.link.hasRoomToProbe() {
 		return rows, err
 	}
-	probes, err := r.stalled.probes(ctx, r.table)
+	// A failed query must not keep probes back that count as sent, so each step asks for one kind.
+	r.steps++
+	probes, err := [...]stalls{r.stalled, r.ruleless}[r.steps%2].probes(ctx, r.table)
 	return append(rows, probes...), err
 }
 
@@ -141,6 +141,9 @@ func (r *relay) leaveNode() {
 	if r.link != nil {
 		for _, unanswered := range r.link.open {
 			r.stalled.add(unanswered)
+			if r.ruleless.has(unanswered) {
+				r.ruleless.add(unanswered)
+			}
 		}
 		r.link.close()
 		r.link = nil
@@ -153,7 +156,12 @@ func (r *relay) settle(ctx context.Context, answers []answer) error {
 		if a.result == clientproto.Retry {
 			r.stalled.add(a.row)
 		} else {
-			delete(r.stalled, a.Source)
+			r.stalled.remove(a.row)
+		}
+		if a.result == clientproto.Refused {
+			r.ruleless.add(a.row)
+		} else if a.Probe {
+			r.ruleless.remove(a.row)
 		}
 	}
 	var acknowledged []row
@@ -162,7 +170,6 @@ func (r *relay) settle(ctx context.Context, answers []answer) error {
 		switch {
 		case a.result == clientproto.Retry:
 		case a.result == clientproto.Refused: // the event itself is valid, so its entity has no rules yet
-			r.restingEntities[a.Entity] = time.Now()
 			r.warn("an entity's events wait in the outbox", "entity", a.Entity, "cause", a.cause)
 		case a.result == clientproto.Conflict:
 			err = r.setAside(ctx, a.row, "its identity was used with other content")

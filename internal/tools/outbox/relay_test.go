@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -138,4 +139,32 @@ func TestTheRelayReadsADatabaseInAnotherEncoding(t *testing.T) {
 	if events := node.Events(); len(events) != 1 || events[0].Key != "Zürich" || events[0].Type != "payé" || string(events[0].Attrs) != `{"to":"Málaga"}` {
 		t.Errorf("got %+v", events)
 	}
+}
+
+// A relay that went back to each entity's backlog after a rest could go round in them for good.
+func TestAnEntityWithNoRulesIsSentOneRowAtATime(t *testing.T) {
+	t.Parallel()
+	db, node := pgtest.Start(t, ""), streamtest.Start(t, 1)
+	var firsts, others atomic.Int64
+	node.SetPolicy(func(e *event.Event) clientproto.Result {
+		switch {
+		case e.Entity == "parcel":
+			return clientproto.Acked
+		case e.Key == "1":
+			firsts.Add(1)
+		default:
+			others.Add(1)
+		}
+		return clientproto.Refused
+	})
+	db.Exec(`SELECT rove.emit('crate', n::text, 'packed') FROM generate_series(1, 100) n`)
+	db.Exec(`SELECT rove.emit('parcel', 'P1', 'paid')`)
+	startRelay(t, db.URL, node.URL)
+	db.Await("rove.outbox", 100)
+	await(t, "three tries", func() bool { return firsts.Load() >= 3 })
+	if others.Load() != 99 {
+		t.Errorf("the 99 other rows were sent %d times", others.Load())
+	}
+	node.SetPolicy(nil)
+	db.Await("rove.outbox", 0)
 }

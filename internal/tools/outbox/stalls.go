@@ -3,13 +3,43 @@ package outbox
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 )
 
-// stalls holds the keys, by their sources, for which a node last took no event. Each has one row at a time sent as
-// a probe, until that is taken. So however much waits for them, it takes no room from other keys.
-type stalls map[string]stall
+// stalls holds the keys or the entities for which a node last took no event. Each has one row at a time sent as
+// a probe, until that is taken. So however much waits for them, it takes no room from others.
+type stalls struct {
+	by  column
+	all map[string]stall
+}
+
+// column is one of the outbox's that names a key or an entity.
+type column string
+
+const (
+	bySource column = "source"
+	byEntity column = "entity"
+)
+
+func (c column) of(r row) string {
+	if c == byEntity {
+		return r.Entity
+	}
+	return r.Source
+}
+
+func newStalls(by column) stalls { return stalls{by, map[string]stall{}} }
+
+func (s stalls) names() []string { return slices.Collect(maps.Keys(s.all)) }
+
+func (s stalls) has(r row) bool {
+	_, ok := s.all[s.by.of(r)]
+	return ok
+}
+
+func (s stalls) remove(r row) { delete(s.all, s.by.of(r)) }
 
 type stall struct {
 	since    time.Time
@@ -22,44 +52,46 @@ const manyFailures = 3
 
 // add notes that a row was not taken.
 func (s stalls) add(r row) {
-	known, ok := s[r.Source]
+	known, ok := s.all[s.by.of(r)]
 	switch {
 	case ok && r.Probe:
-		s[r.Source] = stall{since: time.Now(), failures: min(known.failures+1, manyFailures)}
-	case !ok && len(s) < window: // every query names them all
-		s[r.Source] = stall{since: time.Now()}
+		s.all[s.by.of(r)] = stall{since: time.Now(), failures: min(known.failures+1, manyFailures)}
+	case !ok && len(s.all) < window: // every query names them all
+		s.all[s.by.of(r)] = stall{since: time.Now()}
 	}
 }
 
 // probes returns a batch of the rows that are due, which the caller must send.
 func (s stalls) probes(ctx context.Context, t *table) ([]row, error) {
 	var due []string
-	for source, stall := range s {
+	for name, stall := range s.all {
 		if !stall.probing && time.Since(stall.since) > retryInterval {
-			due = append(due, source)
+			due = append(due, name)
 		}
 	}
 	if len(due) == 0 {
 		return nil, nil
 	}
-	slices.SortFunc(due, func(a, b string) int { return cmp.Or(s[a].failures-s[b].failures, s[a].since.Compare(s[b].since)) })
+	slices.SortFunc(due, func(a, b string) int {
+		return cmp.Or(s.all[a].failures-s.all[b].failures, s.all[a].since.Compare(s.all[b].since))
+	})
 	due = due[:min(len(due), batchRows)]
-	rows, err := t.firstOfEach(ctx, due)
+	rows, err := t.firstOfEach(ctx, s.by, due)
 	if err != nil {
 		return nil, err
 	}
 	size := 0
 	for i, r := range rows {
 		rows[i].Probe = true
-		s[r.Source] = stall{failures: s[r.Source].failures, probing: true}
+		s.all[s.by.of(r)] = stall{failures: s.all[s.by.of(r)].failures, probing: true}
 		size += r.size
 	}
 	if size >= batchBytes {
-		due = due[:slices.Index(due, rows[len(rows)-1].Source)]
+		due = due[:slices.Index(due, s.by.of(rows[len(rows)-1]))]
 	}
-	for _, source := range due {
-		if !s[source].probing { // another relay has sent its rows
-			delete(s, source)
+	for _, name := range due {
+		if !s.all[name].probing { // another relay has sent its rows
+			delete(s.all, name)
 		}
 	}
 	return rows, nil

@@ -36,7 +36,7 @@ type row struct {
 	Seq                 uint64
 	Line                []byte
 	Flaw                string `db:"-"` // why Line is no event; a drop notice is sent in its place
-	Probe               bool   `db:"-"` // its key is stalled
+	Probe               bool   `db:"-"` // its key is stalled, or its entity has no rules
 
 	// These stand for Line, which is not kept once it is sent. After a failover or a restore, ID alone may name another event.
 	size   int
@@ -76,16 +76,16 @@ func (t *table) oldest(ctx context.Context, ids []int64, sources, entities []str
 		) batch WHERE before < $5 ORDER BY id`, ids, sources, entities, batchRows, batchBytes)
 }
 
-// firstOfEach returns a batch with the oldest row of each source, in the order of the sources.
-func (t *table) firstOfEach(ctx context.Context, sources []string) ([]row, error) {
-	return t.query(ctx, `
+// firstOfEach returns a batch with the oldest row for each of a column's values, in their order.
+func (t *table) firstOfEach(ctx context.Context, by column, values []string) ([]row, error) {
+	return t.query(ctx, fmt.Sprintf(`
 		SELECT id, entity, key, source, seq, event FROM (
 			SELECT o.*, place, sum(octet_length(event)) OVER (ORDER BY place) - octet_length(event) AS before
 			FROM (
-				SELECT min(id) AS id, array_position($1::text[], source) AS place FROM rove.outbox
-				WHERE refused IS NULL AND source IN (SELECT unnest($1::text[])) GROUP BY source
+				SELECT min(id) AS id, array_position($1::text[], %[1]s) AS place FROM rove.outbox
+				WHERE refused IS NULL AND %[1]s IN (SELECT unnest($1::text[])) GROUP BY %[1]s
 			) first JOIN rove.outbox o USING (id)
-		) batch WHERE before < $2 ORDER BY place`, sources, batchBytes)
+		) batch WHERE before < $2 ORDER BY place`, by), values, batchBytes)
 }
 
 // remove deletes rows, but for those that another relay is deleting.
