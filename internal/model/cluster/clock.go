@@ -8,4 +8,6 @@ type Clock struct {
 	ViewTerm, CheckedTerm uint64
 	// Lead is how far it is known to be ahead. It gives that up by running slowly.
 	Lead time.Duration
+	// Led says that the node hears a leader, so that the voters' disks keep up with its time.
+	Led bool
 }

@@ -21,6 +21,8 @@ type Header struct {
 	LastVerdict uint64        // log index of its newest verdicts, or 0
 	// RulesDigest tells which text the version Rules was, since a recover can give its number to another. It is 0 if an earlier release gave birth to the monitor.
 	RulesDigest uint32
+	// Term is the control group's, and none of the monitor's deadlines is by the time of a later one. It is stored only with a Deadline.
+	Term uint64
 }
 
 // MaxHeaderBytes is room for any encoded header.
@@ -31,8 +33,11 @@ func (h *Header) Append(b []byte) []byte {
 	b = codec.Uint(codec.Uint(codec.Uint(codec.Fixed64(b, h.Version), h.Rules), h.Host), h.Hops)
 	b = peerproto.AppendTime(peerproto.AppendTime(append(b, byte(h.Flags)), h.Deadline), h.Touched)
 	b = codec.Uint(b, h.LastVerdict)
-	if h.RulesDigest != 0 {
+	if h.RulesDigest != 0 || h.Deadline != 0 {
 		b = codec.Uint(b, h.RulesDigest)
+	}
+	if h.Deadline != 0 {
+		b = codec.Uint(b, h.Term)
 	}
 	return b
 }
@@ -74,6 +79,9 @@ func readHeader(encoded []byte) (h Header) {
 	h.LastVerdict = r.Uint()
 	if r.Len() > 0 {
 		h.RulesDigest = uint32(r.Uint())
+	}
+	if r.Len() > 0 {
+		h.Term = r.Uint()
 	}
 	return h
 }

@@ -19,6 +19,8 @@ const (
 	expiriesKey = "E"
 	// checkedOriginKey has the last origin for which a pieceCheck has ended.
 	checkedOriginKey = "O"
+	// serviceKey has the last service while no leader was heard.
+	serviceKey = "L"
 )
 
 const (

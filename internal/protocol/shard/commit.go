@@ -100,6 +100,7 @@ func flagsAfter(c *peerproto.Commit, old *replica.Record) peerproto.Flags {
 // write proposes a monitor's next version.
 func (h *home) write(c *peerproto.Commit, old *replica.Record, header replica.Header) {
 	header.Version, header.Deadline = c.Version, c.Deadline
+	header.Term = max(header.Term, c.HostTerm, h.env.Clock.ViewTerm, h.env.Clock.CheckedTerm)
 	if old.Version == 0 {
 		header.RulesDigest = h.env.RulesDigest(header.Rules)
 	}

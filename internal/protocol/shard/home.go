@@ -41,6 +41,8 @@ type home struct {
 	catalog    catalog
 	census     census
 	pieceCheck *pieceCheck // from a state recovery until it has ended
+
+	serviceProbe serviceProbe
 }
 
 func (st *seat) openHome() {
@@ -95,4 +97,5 @@ func (h *home) tick() {
 	h.closeFullBlock()
 	h.goOnExpiring()
 	h.fireTimers()
+	h.logService()
 }

@@ -11,15 +11,6 @@ import (
 	"rove.example/rove/internal/protocol/replica"
 )
 
-// maxRecordLead is how far a record's time may be ahead of cluster time. It is more than a power cut takes back from a busy cluster.
-const maxRecordLead = time.Second
-
-// isAhead reports whether a monitor has deadlines by a time that the cluster has since gone back from.
-// Its shard worked on while the voters were down, and they started again without it.
-func isAhead(header *replica.Header, now time.Duration) bool {
-	return header.Deadline != 0 && header.Touched > now+maxRecordLead
-}
-
 // forgetful reports whether the record may be older than a commit that an operator gave up. Its time can be later than the reset's,
 // if cluster time has gone back. But while new keys are marked, a record that has no mark must be from before.
 // That does not hold for a reset by an earlier release, which has no epoch: it may have let keys be born with no mark.
@@ -58,7 +49,7 @@ func (h *home) current(key string) (rec replica.Record, ok bool) {
 	switch {
 	case rec.Version == 0:
 		ok = h.revive(key)
-	case h.lost(&rec), isAhead(&rec.Header, h.env.Now):
+	case h.lost(&rec), h.leadOf(&rec.Header) > 0:
 		ok = h.settle(key, &rec, 0)
 	case h.mayLackPiece(&rec):
 	default:
@@ -145,7 +136,7 @@ func (h *home) run(key string, rec *replica.Record, deadlines time.Duration) boo
 	if h.set.lacksRules() && rec.Deadline != 0 && rec.Deadline <= deadlines {
 		return false
 	}
-	withdrawn, ahead := m.EndWithdrawn(), isAhead(&rec.Header, h.env.Now)
+	withdrawn, lead := m.EndWithdrawn(), h.leadOf(&rec.Header)
 	switch {
 	case freed:
 		m.Mark(verdict.StateLost, "the cluster no longer has the version of the rules that this monitor was born under")
@@ -161,15 +152,15 @@ func (h *home) run(key string, rec *replica.Record, deadlines time.Duration) boo
 		c.Flags = peerproto.Reborn | peerproto.Intact
 	case rec.Flags&peerproto.Marked == 0 && h.env.View.Suspects(key):
 		m.Mark(verdict.Dropped, "a client's buffer overflowed, and may have dropped an event of this key")
-	case !withdrawn && !ahead && (rec.Deadline == 0 || rec.Deadline > deadlines):
+	case !withdrawn && lead == 0 && (rec.Deadline == 0 || rec.Deadline > deadlines):
 		if !h.replica.InTail(replica.HashKey(key)) {
 			h.schedule(key, &rec.Header)
 		}
 		return true
 	}
-	if ahead { // each timeout keeps what it had left at the last commit
-		m.Rewind(rec.Touched - h.env.Now)
-		rec.Touched = h.env.Now
+	if lead > 0 {
+		m.Rewind(lead)
+		rec.Touched = min(rec.Touched, h.env.Now)
 	}
 	m.Expire(deadlines)
 	if m.Lacks() {

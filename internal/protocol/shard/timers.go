@@ -27,6 +27,7 @@ type timers struct {
 
 	grace, expiryGrace grace
 	held               held
+	lead               shardLead
 
 	sweepAt     time.Duration // when the next sweep begins, or the present one was due
 	sweepCursor string
@@ -70,7 +71,8 @@ func (h *home) resumeTimers() {
 	if t.urgent || t.sweeping { // it goes on, unless what it has passed may have come within reach since
 		slack = longestSweepPeriod / 2
 	}
-	if t.interrupted || t.resets != h.placement.Resets || now > t.sweepAt+slack {
+	t.lead = h.findLead()
+	if t.lead.by > 0 || t.interrupted || t.resets != h.placement.Resets || now > t.sweepAt+slack {
 		t.interrupted, t.resets = false, h.placement.Resets
 		h.sweepSoon()
 	}
@@ -100,7 +102,7 @@ func (h *home) sweepSoon() {
 // schedule sets or clears a monitor's timer, as of its committed header. Distant ones are left to a later sweep.
 func (st *seat) schedule(key string, header *replica.Header) {
 	at := header.Deadline
-	if header.Flags&peerproto.Marked == 0 && st.set.env.View.Suspects(key) || isAhead(header, st.set.env.Now) {
+	if header.Flags&peerproto.Marked == 0 && st.set.env.View.Suspects(key) || st.leadOf(header) > 0 {
 		at = st.set.env.Now
 	}
 	st.scheduleAt(key, at)

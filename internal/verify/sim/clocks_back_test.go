@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
-	"rove.example/rove/internal/verify/known"
 )
 
 // apartFromTheVoters returns the voters, and a key whose shard needs none of them.
@@ -114,21 +112,74 @@ func TestATimeoutIsNotLateAfterAShortStopOfTheVoters(t *testing.T) {
 }
 
 func TestATimeoutCountsTheTimeThatItsShardWorkedWithoutTheVoters(t *testing.T) {
+	const worked = 20 * time.Second
+	tests := map[string]func(t *testing.T) (s *stage, key string, start func()){
+		"begun after they stopped": func(t *testing.T) (*stage, string, func()) {
+			s, key, start := afterTheVoters(t, time.Second, 2, "d")
+			s.Run(worked)
+			return s, key, start
+		},
+		"begun before": func(t *testing.T) (*stage, string, func()) {
+			s, key, voters := apartFromTheVoters(t)
+			s.ack(s.homeOf(key), ev(key, "d", "s", 2))
+			return s, key, s.stopVoters(voters, worked)
+		},
+	}
+	for name, begin := range tests {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, key, start := begin(t)
+			start()
+			s.Run(s.Pending - worked - 2*time.Second)
+			s.wantMonitor(s.AnyReady(), key, request.Pending, 1)
+			s.Run(7 * time.Second)
+			s.wantMonitor(s.AnyReady(), key, request.Inconclusive, 1)
+		})
+	}
+}
+
+// The next home finds the same lead in the log, or what is left of it.
+func TestTheTimeWithoutTheVotersCountsOnceAndNotForLaterTimeouts(t *testing.T) {
 	t.Parallel()
 	const worked = 20 * time.Second
 	s, key, start := afterTheVoters(t, time.Second, 2, "d")
 	s.Run(worked)
 	start()
-	s.Run(s.Pending - worked + 5*time.Second)
-	m, err := s.lookup(s.AnyReady(), key)
-	if err != nil {
-		t.Fatal(err)
+	later := key + "x"
+	for s.ShardOf(later) != s.ShardOf(key) {
+		later += "x"
 	}
-	var broken error
-	if m.Status == request.Pending {
-		broken = errors.New("the monitor is still pending, 5 s after its shard has served for the whole timeout")
+	began := s.Now
+	s.ack(s.AnyReady(), ev(key, "a", "t", 1), ev(later, "d", "s", 2))
+	s.homeOf(key).Kill()
+	s.Run(began + s.Pending - worked - 2*time.Second - s.Now)
+	s.wantMonitor(s.AnyReady(), key, request.Pending, 2)
+	s.Run(began + s.Pending - time.Second - s.Now)
+	s.wantMonitor(s.AnyReady(), key, request.Inconclusive, 2)
+	s.wantMonitor(s.AnyReady(), later, request.Pending, 1)
+}
+
+// A home with no quorum takes no events, so the time that it outlives the others is part of the outage. So is a pause of its process.
+func TestATimeoutDoesNotCountTheTimeThatItsHomeWasAlone(t *testing.T) {
+	for _, paused := range []bool{false, true} {
+		t.Run(fmt.Sprint("paused ", paused), func(t *testing.T) {
+			t.Parallel()
+			s, key, start := afterTheVoters(t, 3*time.Second, 2, "d")
+			home := s.homeOf(key)
+			for _, n := range s.Nodes {
+				if n != home && n.Core != nil {
+					n.Kill()
+				}
+			}
+			home.Pause(paused)
+			s.Run(15 * time.Second)
+			home.Pause(false)
+			s.Run(5 * time.Second)
+			start()
+			s.Run(s.Pending - 3*time.Second)
+			s.wantMonitor(s.AnyReady(), key, request.Pending, 1)
+		})
 	}
-	known.Bug(t, broken)
 }
 
 // homeAhead lets a key's members work on behind a cut while all others are down for a while. It returns
