@@ -55,4 +55,4 @@ Answers with states have a new kind of item, within format 3.
 The final code gave all by 137 s. Those were twice as many, as the witness was away for about 55 s, and held other shards beside an emptied node. A start checks all tables, which takes 2 s of CPU here, and so 30 to 40 s at that load. In the last row the reader of old verdicts later took a third of the witness's time, and posts waited again.
 
 `TestAStarvedClusterMarksLostStatesInTime` is expected to fail. Five simulated nodes each run for 70 ms in every 1,050, and the last of 10,000 marks comes after 40 to 42 s on three seeds.
-The simulator charges nothing for reading tables, so the test shows the starvation and not the age. With turns of 50 ms the marks are in time. With 80 ms in every 1,200, none came in 150 s, and we have not looked into why.
+The simulator charges nothing for reading tables, so the test shows the starvation and not the age. With turns of 50 ms the marks are in time. With 80 ms in every 1,200, none came in 150 s, which had [a cause of its own](bug-stalls-lose-the-same-frames.md).

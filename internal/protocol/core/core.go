@@ -77,6 +77,7 @@ type Core struct {
 	router  *routing.Router
 
 	gathering   gathering
+	halt        halt
 	storedBytes func() uint64
 
 	rules        *rules.Set // the newest that are compiled
@@ -150,6 +151,7 @@ func (c *Core) Tick() {
 		c.control.NoteOwed(peer.Node, peer.Owed)
 	}
 	c.noticeView()
+	c.endHalt()
 	if c.env.View != nil && !c.halted() {
 		c.env.WatchBulk()
 		for node := range c.control.Owing() {
@@ -209,6 +211,7 @@ func (c *Core) transmit(addr string, frame []byte) {
 func (c *Core) Receive(frame []byte) error {
 	c.env.Stats.FramesReceived++
 	c.gathering.inputs++
+	c.endHalt()
 	return c.receive(frame)
 }
 
@@ -219,6 +222,10 @@ func (c *Core) receive(frame []byte) error {
 	case peerproto.Control:
 		err = c.receiveControl(r.Rest())
 	case peerproto.Data, peerproto.Routed:
+		if c.env.View != nil && c.halted() {
+			c.halt.keep(frame)
+			return nil
+		}
 		err = c.receiveData(channel, &r)
 	default:
 		err = codec.ErrMalformed
@@ -249,7 +256,7 @@ func (c *Core) receiveDetoured(frame []byte) error {
 func (c *Core) receiveData(channel peerproto.Channel, r *codec.Reader) error {
 	header := peerproto.ReadHeader(r)
 	switch {
-	case r.Err() != nil || c.env.View == nil || c.halted():
+	case r.Err() != nil || c.env.View == nil:
 		return r.Err()
 	case header.Cluster != c.env.View.Cluster || header.To != c.env.Self():
 		return ErrStranger
@@ -285,6 +292,7 @@ func (c *Core) receiveMessages(from cluster.NodeID, all []byte) error {
 // Before any of that it calls startSync, since the iteration's WAL is then complete.
 func (c *Core) Flush(startSync func()) {
 	c.noticeView()
+	c.endHalt()
 	if c.halted() {
 		startSync()
 		c.router.Flush()
@@ -314,9 +322,6 @@ func (c *Core) Flush(startSync func()) {
 	c.shards.CatchUp()
 	c.noticeRules()
 }
-
-// halted reports whether all but the control group stands still, as if a pause of the process went on, since its time may be wrong.
-func (c *Core) halted() bool { return c.control.DoubtsTime() }
 
 // receiveOwn handles the messages that the node has sent to itself, and reports whether there were any.
 func (c *Core) receiveOwn() bool {

@@ -63,6 +63,24 @@ func TestAStarvedClusterMarksLostStatesInTime(t *testing.T) {
 	s.await(3*time.Minute, "all lost monitors are marked", func() bool { return len(reader.Verdicts) == keys })
 }
 
+// After each stall of over a second a node doubts its clock, just as it reads the frames that have waited longest.
+func TestNodesThatAlwaysStallForOverASecondStillGetOn(t *testing.T) {
+	for _, turn := range []time.Duration{80 * ms, 500 * ms} {
+		t.Run(turn.String(), func(t *testing.T) {
+			t.Parallel()
+			const keys, stall = 1000, 1200 * ms
+			s, emptyHolders := manyOnTwoHolders(t, 64, keys)
+			reader := s.follow(s.Node(s.View().Shards[0].WithRole(cluster.Nothing)[0]))
+			for i, n := range s.Nodes {
+				s.After(time.Duration(i)*(stall+turn)/5, func() { n.Stutter(stall, stall+turn) })
+			}
+			s.Run(20 * time.Second)
+			emptyHolders()
+			s.await(90*time.Second, "all lost monitors are marked", func() bool { return len(reader.Verdicts) == keys })
+		})
+	}
+}
+
 // A node that is short of CPU has late ticks, which cut its background work, and is now and then taken for dead.
 func TestStarvedHomeMarksLostStatesInTime(t *testing.T) {
 	t.Parallel()
