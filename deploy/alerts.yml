@@ -75,6 +75,14 @@ groups:
           summary: "{{ $labels.instance }} can't get events acknowledged"
           description: It may be cut off, or its disk may hang. Its /readyz and its log say why.
 
+      - alert: RoveNodeTroubled
+        expr: rove_troubled > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} works, but reports a fault"
+          description: A second cluster may run with the same seeds. `rove status` on that node names the fault.
+
       - alert: RoveEventsDropped
         expr: sum by (job) (increase(rove_events_dropped_total[10m])) > 0
         labels: {severity: warning}

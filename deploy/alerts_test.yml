@@ -28,6 +28,7 @@ tests:
       - {series: 'rove_shards_under_replicated{job="rove",instance="a"}', values: 3x1500}
       - {series: 'rove_voters_behind{job="rove",instance="a"}', values: 1x1500}
       - {series: 'rove_events_dropped_total{job="rove",instance="a"}', values: 0+1x1500}
+      - {series: 'rove_troubled{job="rove",instance="a"}', values: 1x1500}
       - {series: 'rove_http_crowded_total{job="rove",instance="a"}', values: 0+1x1500}
       - {series: 'rove_secrets_refused{job="rove",instance="a"}', values: 1x1500}
       - {series: 'rove_certificate_end_timestamp_seconds{job="rove",instance="a"}', values: 200000x1500}
@@ -39,4 +40,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 25h
-        exp_samples: [{labels: "{}", value: 17}]
+        exp_samples: [{labels: "{}", value: 18}]

@@ -90,6 +90,9 @@ func (s *Standing) unfit() string {
 	return s.Trouble
 }
 
+// troubled reports whether the node works, and yet has something in Why.
+func (s *Standing) troubled() bool { return s.unfit() == "" && s.Leader != 0 && s.Why != "" }
+
 // Subscription is one reader's place in the cluster's verdicts, for one goroutine.
 type Subscription interface {
 	// Next waits for verdicts, but at most half a second, so it may return none.

@@ -129,7 +129,7 @@ func problem(standing *Standing, state *schema.Cluster) string {
 		"If most of the voters (%s) are gone for good, run `rove recover`.", strings.Join(state.Voters, ", "))
 	add(state.Unavailable > state.Lost, "%d of %d shards are not serving, and their keys wait.", state.Unavailable-state.Lost, state.Shards)
 	add(!state.Ready, "This node is not ready: %s.", standing.unfit())
-	add(state.Ready && state.Leader != "" && standing.Why != "", "This node works, but %s.", standing.Why)
+	add(standing.troubled(), "This node works, but %s.", standing.Why)
 	add(len(down) > 0, "Down: %s.", strings.Join(down, ", "))
 	add(state.ShardsBehind() > 0, "%d of %d shards are not fully copied.", state.ShardsBehind(), state.Shards)
 	add(standing.View.VotersBehind > 0, "%d of %d voters are down, catching up or in the wrong zone.", state.VotersBehind, max(len(state.Voters), 3))

@@ -48,6 +48,7 @@ func (c scraper) Collect(out chan<- prometheus.Metric) {
 	page.gauge("rove_build_info", "The node's version.", 1, "version", s.options.Version)
 	page.gauge("rove_ready", "1 if this node can get events acknowledged, as in /readyz.", oneIf(standing.unfit() == ""))
 	page.gauge("rove_has_leader", "1 if this node hears from the control group's leader.", oneIf(standing.Leader != 0))
+	page.gauge("rove_troubled", "1 if this node works but reports a fault, such as a second cluster with its seeds.", oneIf(standing.troubled()))
 	page.gauge("rove_ingest_bytes", "Memory held by events that are not yet answered.", float64(s.ingest.Load().Bytes))
 	page.counter("rove_events_dropped_total", "Events that this node's senders say they dropped.", s.drops.total.Load())
 	if s.options.Store != nil {

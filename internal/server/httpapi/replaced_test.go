@@ -32,7 +32,9 @@ func TestAClusterThatHangsOnAZoneIsUnderReplicated(t *testing.T) {
 
 func TestWhatTroublesAWorkingNodeIsAProblem(t *testing.T) {
 	h := start(t)
+	h.contains(h.get("/metrics", 200), "\nrove_troubled 0\n")
 	h.change(func(s *Standing) { s.Why = "a second cluster runs" })
+	h.contains(h.get("/metrics", 200), "\nrove_troubled 1\n")
 	h.contains(h.get("/v1/cluster", 200), "This node works, but a second cluster runs.")
 }
 
