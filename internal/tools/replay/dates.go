@@ -46,8 +46,8 @@ var (
 		`(?:(?:t|:|,? | at )(\d{1,2})[:.](\d\d)(?:[:.](\d\d)([.,]\d+)?)? ?(am|pm)?)?` +
 		` ?(?:(z|utc|gmt)?([-+]\d\d?(?::?\d\d)?)?)(?: utc)?$`)
 	zoneSuffix = regexp.MustCompile(`\[([\w/+-]+)\]$| ((?:[A-Z][a-z]+|US)/[\w/+-]+)$`)
-	// packedDate matches YYYYMMDDhh and YYMMDDhhmm, where they would be a Unix time from 2033 on.
-	packedDate = regexp.MustCompile(`^(20\d\d(0[1-9]|1[0-2])[0-3]\d[0-2]\d|[23]\d(0[1-9]|1[0-2])[0-3]\d[0-2]\d[0-5]\d)$`)
+	// packedDate matches what begins with YYYYMMDDhh, YYMMDDhhmm or YYYYDDDhhmmss, where that would be a Unix time from 2033 on.
+	packedDate = regexp.MustCompile(`^((199|20\d)\d(0[1-9]|1[0-2])[0-3]\d[0-2]\d|[23]\d(0[1-9]|1[0-2])[0-3]\d[0-2]\d[0-5]\d|20\d\d[0-3]\d\d[0-2]\d[0-5]\d[0-5]\d)`)
 	timeOfDay  = regexp.MustCompile(`^\d{1,2}:\d\d`)
 )
 

@@ -74,6 +74,12 @@ func TestAZoneIsUsedOrAskedAbout(t *testing.T) {
 		{CSV{}, "time,timezone\n1,a,2026-01-31T19:30:00Z,-05:00", inNewYork},
 		{CSV{}, "time,timezone,zone,offset\n1,a,2026-01-31 19:30,UTC,north,12", inNewYork},
 		{CSV{}, "time\n1,a,2026013114", "--time-format unix"},
+		{CSV{}, "time\n1,a,2026013102300000", "--time-format unix"},
+		{CSV{}, "time\n1,a,2026013102300000000", "--time-format unix"},
+		{CSV{}, "time\n1,a,2026013114.5", "--time-format unix"},
+		{CSV{}, "time\n1,a,2601310230000", "--time-format unix"},
+		{CSV{}, "time\n1,a,1998013114", "--time-format unix"},
+		{CSV{}, "time\n1,a,2026131023000", "--time-format unix"},
 		{CSV{}, "time\n1,a,2601311405", "--time-format unix"},
 	} {
 		if got, err := read(c.format, "case,activity,"+c.log, ""); !strings.Contains(fmt.Sprint(got, err), c.want) {
