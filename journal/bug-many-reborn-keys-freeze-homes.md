@@ -19,4 +19,7 @@ Past the 500,000 triggers that a node remembers, some are read again, and later 
 
 **Rerun.** The body took 0.2 s, other keys waited up to 0.07 s, and no node was declared down.
 
+**Failed attempt.** We had a home begin to read a monitor's verdicts when it gives the state up, and not at the next trigger. In the simulator, 500 keys waited 3.4 to 3.5 s with and without that, and we did not find out why.
+It could not have helped much: a busy key's trigger comes at once, and what a home has read goes with it. It would also have slowed the marks, which are promised by a time.
+
 **Still open.** `TestHundredsOfLongKeysThatLostTheirStatesWaitUnderASecond` is expected to fail for that wait.

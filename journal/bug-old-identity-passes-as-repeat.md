@@ -16,7 +16,7 @@ On a key of a million events the state stays under 8 KiB, and an old repeat at a
 **Failed attempt.** A build that kept the latest 10,000 digests in the state had states of 70 to 140 kB. Any key of over about 1,100 events would have waited for both holders in each commit.
 We then guessed that digests in pieces would cost the same. That holds only for pieces that a new event may need.
 
-**Cost.** A key of over 256 events takes 16 bytes of disk for each on both holders until it expires, and as much memory in `rove check`. Its state has up to 400 bytes more, and 100 more each time that the key grows eightfold. An old repeat at a node that is new to the key takes one more round trip.
+**Cost.** A key of over 256 events takes 16 bytes of disk for each on both holders until it expires. `rove check` keeps them in memory: one key of five million events took 188 MiB and 2.0 s, against 66 MiB and 1.5 s. Its state has up to 400 bytes more, and 100 more each time that the key grows eightfold. An old repeat at a node that is new to the key takes one more round trip.
 If both holders are lost while another disk has the state, an old repeat now gets the monitor `state_lost`, since nothing shows that it is a repeat. The state has three new records, within format 3.
 The repeat of an event that once waited for its past reads back through the folders of that wait. A large state's digests count toward the 1 MiB that its home logs whole for a missing holder, so past 60,000 events its hop waits for a copy.
 
@@ -30,3 +30,4 @@ and `TestAnOldRepeatFetchesDigestsAndNoValues` each failed without their part.
 A reused identity on each key then got 409 and the mark in 20 of 20, against none before.
 In two more runs, upgraded from each release, ten writers sent 680,000 events and many old repeats through 93 single faults, 47 of them lost disks. No key was marked, and all 102 reused identities then got 409.
 With 100,000 events on each of 6 keys and the faults of the first run, reused identities past the first 10,000 got 409 in 6 of 6 with folders, and in none without. The 600,000 repeats took 13.4 s against 10.7 s.
+Upgraded from `fd5eef8`, four keys then took 2.5 million events through 38 single faults, 18 of them lost disks. No key was marked, all repeats were acknowledged, and 40 of 40 reused identities got 409.
