@@ -10,6 +10,9 @@ import (
 // PortionBytes is about the most verdicts that go in one commit, so that one key cannot hold up a node or overflow a frame.
 const PortionBytes = limits.VerdictBytes
 
+// ForgottenMessage is that of the mark on a key that a reset may have lost.
+const ForgottenMessage = "an operator gave up data in this monitor's shard, which may have held its earlier events"
+
 // AppendVerdicts drains the monitor's new verdicts onto b.
 func AppendVerdicts(b []byte, m *monitor.Monitor) []byte {
 	verdicts := m.Verdicts()

@@ -81,7 +81,7 @@ func (f *folding) run(m *monitor.Monitor, more func() bool) bool {
 	m.Portion(f.portion)
 	m.AllowForBothReleases(f.ranFormat2)
 	if f.forgotten {
-		m.Mark(verdict.StateLost, forgottenMessage)
+		m.Mark(verdict.StateLost, env.ForgottenMessage)
 	}
 	for ; f.folded < len(f.events) && len(f.verdicts) < env.PortionBytes && m.Unsaved() < maxFoldBytes && more(); f.folded++ {
 		w, waited := &f.events[f.folded], m.Waiting()
@@ -97,8 +97,6 @@ func (f *folding) run(m *monitor.Monitor, more func() bool) bool {
 	}
 	return true
 }
-
-const forgottenMessage = "an operator gave up data in this monitor's shard, which may have held its earlier events"
 
 // mayHaveForgotten reports whether a key's earlier events may be gone without trace. A key that
 // was lost looks like a new one, unless an event says that it follows others without naming them.

@@ -24,7 +24,12 @@ func (h *home) forgetful(rec *replica.Record) bool {
 
 // overlooksReset reports whether a commit gives birth to a monitor that needs a mark, and has none. Its host folded it before it knew of the reset.
 func (h *home) overlooksReset(c *peerproto.Commit) bool {
-	return c.Base == 0 && c.Flags&peerproto.Marked == 0 && h.env.Leaders()[h.Shard].WasReset && h.env.View.MarksNewKeys(h.placement, h.env.Now)
+	return c.Base == 0 && c.Flags&peerproto.Marked == 0 && h.marksNewKeys()
+}
+
+// marksNewKeys reports whether a key with no monitor may be one that the shard has lost.
+func (h *home) marksNewKeys() bool {
+	return h.env.Leaders()[h.Shard].WasReset && h.env.View.MarksNewKeys(h.placement, h.env.Now)
 }
 
 // lost reports whether the record lacks the state of its latest commit, or may, or lacks the rules to read it by.
@@ -150,6 +155,8 @@ func (h *home) run(key string, rec *replica.Record, deadlines time.Duration) boo
 	case rec.Version != 0 && h.forgetful(rec):
 		m.Mark(verdict.StateLost, "an operator restarted this monitor's shard from a disk that may be out of date")
 		c.Flags = peerproto.Reborn | peerproto.Intact
+	case rec.Version == 0 && h.marksNewKeys():
+		m.Mark(verdict.StateLost, env.ForgottenMessage)
 	case rec.Flags&peerproto.Marked == 0 && h.env.View.Suspects(key):
 		m.Mark(verdict.Dropped, "a client's buffer overflowed, and may have dropped an event of this key")
 	case !withdrawn && lead == 0 && (rec.Deadline == 0 || rec.Deadline > deadlines):

@@ -165,3 +165,21 @@ func TestALastingOverflowCostsLittleMoreThanItsReports(t *testing.T) {
 	}
 	known.Bug(t, waste)
 }
+
+// The lookup gives birth to the monitor at its home. The key may be one that the restore has lost.
+func TestALookupOfADroppedKeyAfterARestoreLeavesItsPastInDoubt(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 1)
+	s.restoreInPlace()
+	s.await(time.Minute, "the cluster is whole", s.Healthy)
+	s.addDrops("k")
+	s.Run(3 * time.Second)
+	s.wantMonitor(s.home, "k", request.Inconclusive, 0)
+	s.JumpClocks(s.Retain + time.Minute)
+	s.Run(5 * time.Second)
+	resumed := ev("k", "c", "process#1", 1)
+	resumed.Resumes = true
+	s.ack(s.home, resumed)
+	s.Run(s.Pending + markWithin)
+	s.wantVerdicts("k * inconclusive state_lost", "k in-order inconclusive missing_event", "k enough inconclusive missing_event")
+}
