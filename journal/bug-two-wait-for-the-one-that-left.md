@@ -6,8 +6,10 @@
 
 **Fix.** A state with fewer voters is saved at once. The leaving node exits only after a sync of its own, which begins no sooner than the leader's.
 
-**Left as it is.** If both others lose power before either has finished that sync, they still wait, until an empty node of that name starts or an operator recovers.
+**That left a window of one sync.** If both others lost power before either had finished it, they still waited. The change that took the node's vote also let it go.
+It now goes one change later, and no voter acknowledges that one without saving its state. That was not enough by itself: a node with no seat and no vote also left once it had heard no leader for a second.
+So while only two voters remain, it takes itself for the third until it is let go. If the two stay away, it exits with an error after 30 s, and its disk is still needed.
 
-**Cost.** One more sync on each node when a voter goes.
+**Cost.** One more sync on each node when a voter goes, and one more change of the view.
 
-**Test.** `TestTwoThatStayRestartAsSoonAsTheThirdHasLeft` got no leader without the fix. The tester's script now goes on in four tries of four.
+**Tests.** `TestTwoThatStayRestartAsSoonAsTheThirdHasLeft` got no leader without the first fix, and `TestTheThirdStaysUntilTheTwoCanRestartWithoutIt` without the second. The tester's script goes on in four tries of four.

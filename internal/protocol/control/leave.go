@@ -61,6 +61,8 @@ func (c *Control) Handover() Handover {
 		leaderless = c.now - max(c.follower.heard, c.follower.leaveAt) - c.leaderTimeout()
 	}
 	noTakers := d.staying < minHolders
+	// Until two voters have let it go, their disks may still list it as the third.
+	votes := me.Voter || me.State == cluster.Leaving && len(c.state.Voters) < minVoters
 	switch {
 	case !c.admitted || c.fatal != nil:
 		h.Over, h.Err = true, errors.New("the cluster has not admitted this process")
@@ -68,7 +70,7 @@ func (c *Control) Handover() Handover {
 		// When all stop together, one that has missed a change must still find a node to fetch it from.
 		lingers := noTakers && c.now-d.countedAt < beat
 		h.Over = c.diskStalled || c.disk.syncedIndex >= c.follower.stoppedAt && !lingers
-	case leaderless > leaveAlone && (noTakers || d.shards == 0 && !me.Voter):
+	case leaderless > leaveAlone && (noTakers || d.shards == 0 && !votes):
 		h.Over = true
 	case leaderless > leaveLeaderless && c.now-d.company > leaveLeaderless:
 		h.Over, h.Err = true, fmt.Errorf("it has heard from no leader, and from no node that stays, for %v", leaveLeaderless)
@@ -79,7 +81,7 @@ func (c *Control) Handover() Handover {
 		h.LastNodes, h.Err = true, nil
 	case me.Holds && noTakers:
 		h.Err = errors.New("the nodes that could take its shards are down")
-	case d.shards == 0 && me.Voter:
+	case d.shards == 0 && votes:
 		h.Err = cmp.Or(h.Err, errors.New("it still has its vote in the control group"))
 	case d.shards == 0:
 		h.Err = nil

@@ -114,7 +114,8 @@ func (l *leader) handedOver(n *cluster.Node, seats int) bool {
 	}
 	p.drainedAt = cmp.Or(p.drainedAt, l.now)
 	canPassOn := l.heir().ID != 0
-	voteCanMove := n.Voter && l.planner.CanDrain()
+	// It goes one change after its vote. The voters that commit that change have saved the one before, and restart without it.
+	voteCanMove := (n.Voter || l.state.Node(n.ID).Voter) && l.planner.CanDrain()
 	keeps := voteCanMove || n.Incarnation == l.incarnation && canPassOn
 	return !keeps || l.now-p.drainedAt >= leaveTimeout
 }

@@ -322,3 +322,29 @@ func TestTwoThatStayRestartAsSoonAsTheThirdHasLeft(t *testing.T) {
 		w.until("the two have a leader", time.Minute, func() bool { return w.leader() != nil })
 	}
 }
+
+// The disks of the two hang as soon as the third has lost its vote, so that neither saves that.
+func TestTheThirdStaysUntilTheTwoCanRestartWithoutIt(t *testing.T) {
+	for seed := range uint64(12) {
+		w := running(t, seed, 3, 16)
+		w.run(5 * time.Second)
+		leaver := w.nodes[seed%3]
+		two := slices.DeleteFunc(slices.Clone(w.nodes), func(m *machine) bool { return m == leaver })
+		w.syncTime = 100 * ms
+		leaver.Leave()
+		w.until("the node has lost its vote", time.Minute, func() bool {
+			return slices.ContainsFunc(two, func(m *machine) bool { return !m.View().Node(leaver.Self()).Voter })
+		})
+		two[0].stuck, two[1].stuck = true, true
+		w.run(300 * ms)
+		kill(two...)
+		var h control.Handover
+		w.until("the node has stopped", time.Minute, func() bool { h = leaver.Handover(); return h.Over })
+		kill(leaver)
+		if h.Err != nil {
+			start(leaver) // it has said that its disk is needed
+		}
+		start(two...)
+		w.until("there is a leader", time.Minute, func() bool { return w.leader() != nil })
+	}
+}
