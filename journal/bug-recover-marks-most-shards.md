@@ -10,3 +10,4 @@ But a reset needs no election. If the missing machines were first cut off, and a
 Sparing the shard would then be a silent pass, which is worse than a mark. The same is true of a shard with no member among the missing, which is not marked unless they return.
 
 **What changed.** The manual had said that only shards with three missing members are marked. It now says what happens.
+Since then, [those other shards are marked too](bug-recover-loses-a-drop-filter.md).

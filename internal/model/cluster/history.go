@@ -78,9 +78,14 @@ func (v *View) RestoredSince(number uint64) bool {
 	return false
 }
 
+// OwesReset reports whether an operator's word calls for a reset of the shard, even if it can end its comparison with an election.
+func (v *View) OwesReset(s *Shard) bool {
+	return v.RestoredSince(s.History) || s.ResetEpoch < v.RefoundedIn
+}
+
 // AwaitsReset reports whether a shard is yet to be reset for a restore that was declared, or a loss that was accepted.
 func (v *View) AwaitsReset() bool {
-	return slices.ContainsFunc(v.Shards, func(s Shard) bool { return s.Mode == Force || s.Comparing() && v.RestoredSince(s.History) })
+	return slices.ContainsFunc(v.Shards, func(s Shard) bool { return s.Mode == Force || s.Comparing() && v.OwesReset(&s) })
 }
 
 // Comparing reports whether the shard has yet to go on from disks that may be old: a quorum has restarted, or an operator has accepted a loss.

@@ -30,7 +30,7 @@ const ClockLag = 2500 * ms
 // cut. Their monitors would pass for ones that were written since, and get no mark. The report comes again.
 func (l *leader) resetsTooSoon(r cluster.Report) bool {
 	s := &l.state.Shards[r.Shard]
-	return l.now-l.elected < ClockLag && endsComparison(r) && (s.Mode == cluster.Force || l.state.RestoredSince(s.History))
+	return l.now-l.elected < ClockLag && endsComparison(r) && (s.Mode == cluster.Force || l.state.OwesReset(s))
 }
 
 func endsComparison(r cluster.Report) bool {
@@ -49,7 +49,7 @@ func (l *leader) updateHistories(old, next *cluster.View, now time.Duration) {
 		if !was.Comparing() || s.Comparing() || s.History != was.History {
 			continue
 		}
-		if s.Resets == was.Resets && next.RestoredSince(s.History) {
+		if s.Resets == was.Resets && next.OwesReset(s) {
 			placement.NoteReset(s, r.Epoch, now)
 		}
 		l.enterHistory(next, s, r.End, now)

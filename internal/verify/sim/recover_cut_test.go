@@ -299,13 +299,24 @@ func TestADropFilterThatARecoverLostIsHandedOver(t *testing.T) {
 func TestADropFilterThatOnlyLostVotersHadStillMarksItsKeys(t *testing.T) {
 	t.Parallel()
 	const keys = 200
-	s, near, _ := loseAFilter(t, keys, 0)
+	s, near, three := loseAFilter(t, keys, 0)
 	s.Run(markWithin)
-	var broken error
 	if marks := len(s.verdictsAt(near)); marks < keys {
-		broken = fmt.Errorf("%d of %d keys are marked", marks, keys)
+		t.Errorf("%d of %d keys are marked", marks, keys)
 	}
-	known.Bug(t, broken)
+	for i := range keys { // the dropped event may have been a key's first
+		s.ack(near, ev(fmt.Sprint("new", i), "a", "s", 1))
+		s.wantMonitor(near, fmt.Sprint("new", i), request.Inconclusive, 1)
+	}
+	near.Do(func(c *core.Core) { c.Control().StopMarking(func(error) {}) })
+	s.Run(time.Second)
+	s.cutPower()
+	s.startAllBut(three...)
+	s.rejoin(nil)
+	for i := range keys {
+		s.ack(near, ev(fmt.Sprint("later", i), "a", "s", 1))
+		s.wantMonitor(near, fmt.Sprint("later", i), request.Live, 1)
+	}
 }
 
 func TestAMarkThatOnlyTheOtherSideGaveStaysAsItIs(t *testing.T) {
