@@ -1,3 +1,4 @@
+//nolint:bodyclose // the servers close every connection at the end of a test
 package client_test
 
 import (
@@ -6,108 +7,116 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
 	"strconv"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/verify/known"
 )
 
-// afterACallerCloses returns the context of a handler that has written so much of 2*huge bytes, and whose caller has closed
-// the connection after reading so much. The layer outside the middleware sets a timeout, unless that is 0.
-func afterACallerCloses(t *testing.T, written, read int, timeout time.Duration) context.Context {
-	h, wrote, result := newHops(t), make(chan struct{}), make(chan context.Context, 1)
-	var closed context.Context
-	inner := h.handler(func(s served) {
-		s.Header().Set("Content-Length", strconv.Itoa(2*huge))
-		write(s, written/2)
-		write(s, written/2)
+// worksOn is a service that writes a long download, hands its context over, and goes on until it is told to end.
+type worksOn struct {
+	flushes bool
+	started chan context.Context
+	end     chan struct{}
+}
+
+func newWorksOn(flushes bool) worksOn {
+	return worksOn{flushes, make(chan context.Context, 2), make(chan struct{})}
+}
+
+func (w worksOn) handle(s served) {
+	if longDownload(s); w.flushes {
 		s.flush()
-		close(wrote)
-		<-closed.Done()
-		result <- s.request.Context()
-		<-t.Context().Done()
-	})
-	response := h.get(client.Fork(t.Context()), h.plain(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if timeout > 0 {
-			ctx, cancel := context.WithTimeout(r.Context(), timeout)
-			defer cancel()
-			r = r.WithContext(ctx)
-		}
-		closed = r.Context()
-		inner.ServeHTTP(w, r)
-	})))
-	if _, err := io.CopyN(io.Discard, response.Body, int64(read)); err != nil { // after the last byte it gives up on the trailer
-		t.Fatal(err)
 	}
-	<-wrote
-	response.Body.Close()
-	return <-result
+	w.started <- s.request.Context()
+	<-w.end
 }
 
 func TestACallerThatHasItAllDoesNotCancelItsHandler(t *testing.T) {
-	for _, timeout := range []time.Duration{0, time.Hour} {
-		for written, want := range map[int]error{2 * huge: nil, huge: context.Canceled} {
-			ctx := afterACallerCloses(t, written, written, timeout)
-			grace, stop := context.WithTimeout(ctx, 100*time.Millisecond)
-			<-grace.Done()
-			stop()
-			if !errors.Is(ctx.Err(), want) {
-				t.Errorf("after %d bytes with a timeout of %v, the handler's context has the error %v", written, timeout, ctx.Err())
-			}
+	for _, way := range []string{"HTTP/1.1", "TLS", "HTTP/2"} {
+		for _, flushes := range []bool{false, true} {
+			t.Run(way+" "+strconv.FormatBool(flushes), func(t *testing.T) {
+				t.Parallel()
+				h, service, ctx := newHops(t), newWorksOn(flushes), client.Fork(t.Context())
+				server := httptest.NewUnstartedServer(logged(h.handler(service.handle)))
+				if server.EnableHTTP2 = way == "HTTP/2"; way == "HTTP/1.1" {
+					server.Start()
+				} else {
+					server.StartTLS()
+				}
+				defer server.Close()
+				response := fetch(ctx, h.caller.Transport(server.Client().Transport), server.URL, nil)
+				_, err := io.ReadFull(response.Body, make([]byte, 2*huge))
+				if way != "HTTP/2" { // there a body ends only with its handler, with or without the middleware
+					h.drain(response)
+				}
+				handler := <-service.started
+				select {
+				case <-handler.Done():
+					t.Error("the handler was cancelled")
+				case <-time.After(100 * time.Millisecond):
+				}
+				close(service.end)
+				if h.drain(response); err != nil {
+					t.Error(err)
+				}
+				h.release(ctx, "paid")
+			})
 		}
 	}
 }
 
 func TestAHandlerThatHasWrittenItAllHearsThatItsCallerLeft(t *testing.T) {
-	var broken error
-	if afterACallerCloses(t, 2*huge, 2*huge-1, 0).Err() == nil {
-		broken = errors.New("the caller left before the last byte, and the handler's context is live")
+	h, service := newHops(t), newWorksOn(false)
+	defer close(service.end)
+	response := h.get(client.Fork(t.Context()), h.service(service.handle))
+	if _, err := io.CopyN(io.Discard, response.Body, 2*huge-1); err != nil {
+		t.Fatal(err)
 	}
-	known.Bug(t, broken)
+	handler := <-service.started
+	response.Body.Close()
+	select {
+	case <-handler.Done():
+	case <-time.After(patience):
+		t.Error("the caller left before the last byte, and the handler's context is live")
+	}
 }
 
-func TestAHandlerKeepsItsDeadlineAfterAMovedLength(t *testing.T) {
-	h, tooSlow := newHops(t), errors.New("too slow")
-	for name, c := range map[string]struct {
-		written        int
-		timeout, after time.Duration
-		closes         bool
-		err, cause     error
-	}{
-		"it has written a part":    {huge, time.Minute, time.Minute, false, context.DeadlineExceeded, tooSlow},
-		"it has written it all":    {2 * huge, time.Minute, time.Minute, false, context.DeadlineExceeded, tooSlow},
-		"its caller has it all":    {2 * huge, time.Minute, time.Minute, true, context.DeadlineExceeded, context.Canceled},
-		"its caller leaves sooner": {huge, time.Minute, 0, true, context.Canceled, context.Canceled},
-		"the deadline is far":      {2 * huge, time.Hour, 90 * time.Second, true, context.Canceled, context.Canceled},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			start := time.Now()
-			ctx, cancel := context.WithTimeoutCause(t.Context(), c.timeout, tooSlow)
-			defer cancel()
-			request := httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil)
-			request.Header = http.Header{"Rove-Stream": {"call"}, "Te": {"trailers"}}
-			h.caller.Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				child, stop := context.WithCancel(r.Context())
-				defer stop()
-				w.Header().Set("Content-Length", strconv.Itoa(2*huge))
-				write(w, c.written/2)
-				write(w, c.written/2)
-				if c.closes {
-					cancel()
-				}
-				<-child.Done()
-				deadline, _ := child.Deadline()
-				if deadline.Sub(start) != c.timeout || time.Since(start) != c.after || !errors.Is(child.Err(), c.err) || !errors.Is(context.Cause(child), c.cause) {
-					t.Errorf("if %s, the context ends after %v of %v with %v, because of %v", name, time.Since(start), deadline.Sub(start), child.Err(), context.Cause(child))
-				}
-				write(w, 2*huge-c.written)
-			})).ServeHTTP(httptest.NewRecorder(), request)
-		})
+func TestAConnectionOutlivesADownloadThatEndedBeforeItsHandler(t *testing.T) {
+	h, service, reused := newHops(t), newWorksOn(true), false
+	inner := h.handler(service.handle)
+	url := h.plain(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if inner.ServeHTTP(w, r); r.URL.Path == "/" {
+			return
+		}
+		if _, err := io.WriteString(w, "more"); !errors.Is(err, http.ErrContentLength) {
+			t.Errorf("a write past the length gives %v", err)
+		}
+	}))
+	transport := &http.Transport{MaxConnsPerHost: 1}
+	defer transport.CloseIdleConnections()
+	ctx := httptrace.WithClientTrace(client.Fork(t.Context()), &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) { reused = c.Reused }})
+	for _, path := range []string{"/", "/with-more"} {
+		h.drain(fetch(ctx, h.caller.Transport(transport), url+path, nil))
+		service.end <- struct{}{}
 	}
+	if !reused {
+		t.Error("the second call took a new connection")
+	}
+}
+
+// With no middleware the caller has it all at that flush, so it would race with the payment.
+func TestACallerDoesNotFollowWhatCameAfterAFlushedDownload(t *testing.T) {
+	h, ctx := newHops(t), client.Fork(t.Context())
+	h.drain(h.get(ctx, h.service(func(s served) {
+		payMidDocument(huge, true)(s, s.request, func() {})
+		s.flush()
+		s.pay()
+	})))
+	h.release(ctx)
 }
 
 // net/http cancels a request before its read fails, so a handler can tell that its caller has left.

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -14,8 +13,9 @@ import (
 	"time"
 )
 
-// trailerWait bounds how long the last bytes of a stated length wait for a handler that goes on working.
-const trailerWait = time.Second
+// trailerWait bounds how long the last bytes of a stated length wait for the trailer. After a moved length
+// the origin sends that within heldTime, but over HTTP/2 it comes only with the handler's end.
+const trailerWait = heldTime * 3 / 2
 
 // responseBody takes the token in a response's trailer.
 type responseBody struct {
@@ -27,10 +27,11 @@ type responseBody struct {
 	stream *openResponse // nil unless the response is open
 	left   int64         // of an open response's stated length
 	plain  bool          // it has no encoding; the program may change the header while it reads
-	ahead  bytes.Buffer
-	whole  bool      // that length has been read, and nothing follows
-	last   []byte    // a stream's last line, which a line reader has yet to ask for
-	ending sync.Once // Close may run beside Read
+	ahead  chan peeked   // the read past that length, if the trailer was late
+	extra  []byte        // what that has found
+	whole  bool          // it has found the end
+	last   []byte        // a stream's last line, which a line reader has yet to ask for
+	ending sync.Once     // Close may run beside Read
 }
 
 // openStream ties an open response to the caller's flow, and gives it back its Content-Length.
@@ -57,10 +58,7 @@ func (b *responseBody) Read(p []byte) (int, error) {
 	if b.last != nil {
 		return b.readLast(p)
 	}
-	if b.ahead.Len() > 0 || b.whole {
-		return b.ahead.Read(p)
-	}
-	n, err := b.ReadCloser.Read(p)
+	n, err := b.read(p)
 	if b.stream != nil && (n > 0 || errors.Is(err, io.EOF)) { // a stream's end is news too
 		if !b.stream.told.Swap(true) && flowOf(b.ctx) == nil {
 			b.client.readWithNoFlow(b.stream)
@@ -97,16 +95,53 @@ func (b *responseBody) readLast(p []byte) (int, error) {
 	return n, io.EOF
 }
 
-// readAhead fetches the trailer after a stated length, since a decoder asks for no more. It keeps any byte that it finds.
+// peeked is the result of a read past a stated length.
+type peeked struct {
+	data []byte
+	err  error
+}
+
+// readAhead fetches the trailer after a stated length, since a decoder asks for no more. If that is late, the read goes on
+// beside the program, since to close the body would cancel the handler. An error is none to one who has all the bytes.
 func (b *responseBody) readAhead() error {
-	defer time.AfterFunc(trailerWait, func() { b.Close() }).Stop()
-	if _, err := io.CopyN(&b.ahead, b.ReadCloser, 1); err == nil {
-		return nil
-	} else if !errors.Is(err, io.EOF) {
+	ahead := make(chan peeked, 1)
+	go func() {
+		data := make([]byte, 1)
+		n, err := io.ReadFull(b.ReadCloser, data)
+		ahead <- peeked{data[:n], err}
+	}()
+	b.ahead = ahead
+	select {
+	case result := <-ahead:
+		if b.takeAhead(result); len(result.data) == 0 {
+			return io.EOF
+		}
+	case <-time.After(trailerWait):
+	}
+	return nil
+}
+
+func (b *responseBody) takeAhead(result peeked) {
+	b.ahead, b.extra, b.whole = nil, result.data, result.err != nil
+	if b.whole && !errors.Is(result.err, io.EOF) {
 		b.end(nil)
 	}
-	b.whole = true
-	return io.EOF
+}
+
+// read gives what was read ahead first.
+func (b *responseBody) read(p []byte) (int, error) {
+	if b.ahead != nil {
+		b.takeAhead(<-b.ahead)
+	}
+	if b.whole {
+		return 0, io.EOF
+	}
+	if len(b.extra) > 0 {
+		n := copy(p, b.extra)
+		b.extra = b.extra[n:]
+		return n, nil
+	}
+	return b.ReadCloser.Read(p)
 }
 
 func (b *responseBody) Close() error {

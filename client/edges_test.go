@@ -3,7 +3,6 @@ package client_test
 
 import (
 	"bytes"
-	"compress/gzip"
 	"context"
 	"encoding/json"
 	"errors"
@@ -220,22 +219,6 @@ func TestAnOuterLayerAnswersInTheHandlersPlace(t *testing.T) {
 	}
 }
 
-func gzipped(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Content-Encoding", "gzip")
-		packer := gzip.NewWriter(w)
-		defer packer.Close()
-		next.ServeHTTP(gzipWriter{w, packer}, r)
-	})
-}
-
-type gzipWriter struct {
-	http.ResponseWriter
-	packer io.Writer
-}
-
-func (w gzipWriter) Write(b []byte) (int, error) { return w.packer.Write(b) }
-
 func inRows(size int) func(served) {
 	return func(s served) {
 		s.pay()
@@ -255,8 +238,8 @@ func TestWholeAnswersAreCarriedOrMarked(t *testing.T) {
 		past string
 		way  func(h *hops) string
 	}{
-		"a page in rows, under gzip":        {"paid", func(h *hops) string { return h.plain(gzipped(h.handler(inRows(medium)))) }},
-		"a long page in rows, under gzip":   {"paid", func(h *hops) string { return h.plain(gzipped(h.handler(inRows(1_200_000)))) }},
+		"a page in rows, under gzip":        {"paid", func(h *hops) string { return h.plain(compressedEarly(h.handler(inRows(medium)))) }},
+		"a long page in rows, under gzip":   {"paid", func(h *hops) string { return h.plain(compressedEarly(h.handler(inRows(1_200_000)))) }},
 		"a page in rows, behind a proxy":    {"paid", func(h *hops) string { return h.proxy(h.service(inRows(medium)), nil) }},
 		"a huge write, behind a proxy":      {"paid", func(h *hops) string { return h.proxy(h.service(func(s served) { write(s, huge); s.pay() }), nil) }},
 		"an empty stream, behind a proxy":   {"missing", func(h *hops) string { return h.proxy(h.service(func(s served) { s.flush(); s.pay() }), nil) }},

@@ -3,7 +3,9 @@ package client_test
 import (
 	"bytes"
 	"compress/gzip"
+	"fmt"
 	"io"
+	"maps"
 	"mime/multipart"
 	"net/http"
 	"net/http/httptest"
@@ -11,9 +13,9 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/verify/known"
 )
 
 // rewriter is a layer that changes a body. Like gorilla's, it names the type at the first write, and deletes the length.
@@ -69,13 +71,67 @@ func TestALayerThatNamesItsEncodingFirstMayCompressADownload(t *testing.T) {
 	h.release(ctx, "paid")
 }
 
+// layered puts a layer with a writer of its own outside a handler.
+func layered(next http.Handler, wrap func(http.ResponseWriter) http.ResponseWriter) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { next.ServeHTTP(wrap(w), r) })
+}
+
 func TestALayerMayShortenADownload(t *testing.T) {
 	h, ctx := newHops(t), client.Fork(t.Context())
-	origin := h.handler(longDownload)
-	response := h.get(ctx, h.plain(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { origin.ServeHTTP(rewriter{w, halving{w}}, r) })))
+	response := h.get(ctx, h.plain(layered(h.handler(longDownload), func(w http.ResponseWriter) http.ResponseWriter { return rewriter{w, halving{w}} })))
 	defer response.Body.Close()
-	_, err := io.Copy(io.Discard, response.Body)
-	known.Bug(t, err)
+	if n, err := io.Copy(io.Discard, response.Body); err != nil || n != huge || response.ContentLength >= 0 {
+		t.Errorf("read %d bytes of a stated %d: %v", n, response.ContentLength, err)
+	}
+	h.release(ctx, "paid")
+}
+
+// hidden is a layer with no Unwrap, no Flush and no exported field.
+type hidden struct{ next http.ResponseWriter }
+
+func (w *hidden) Header() http.Header         { return w.next.Header() }
+func (w *hidden) WriteHeader(status int)      { w.next.WriteHeader(status) }
+func (w *hidden) Write(b []byte) (int, error) { return w.next.Write(b) }
+
+// buffering is a layer that sends all at the end, as one that computes an ETag does.
+func buffering(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		recorder := httptest.NewRecorder()
+		next.ServeHTTP(recorder, r)
+		maps.Copy(w.Header(), recorder.Header())
+		_, _ = recorder.Body.WriteTo(w)
+	})
+}
+
+func TestADownloadKeepsItsLengthAndOrderUnderALayer(t *testing.T) {
+	for name, layer := range map[string]func(http.Handler) http.Handler{
+		"that logs":    logged,
+		"that buffers": buffering,
+		"for timeouts": func(next http.Handler) http.Handler { return http.TimeoutHandler(next, time.Hour, "") },
+		"that is hidden": func(next http.Handler) http.Handler {
+			return layered(next, func(w http.ResponseWriter) http.ResponseWriter { return &hidden{w} })
+		},
+		"that is lazy": func(next http.Handler) http.Handler {
+			return layered(next, func(w http.ResponseWriter) http.ResponseWriter { return &lazyHeader{ResponseWriter: w} })
+		},
+	} {
+		for _, flushes := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " ", flushes), func(t *testing.T) {
+				h, ctx := newHops(t), client.Fork(t.Context())
+				response := h.get(ctx, h.plain(layer(h.handler(func(s served) {
+					if s.Header().Set("Content-Length", strconv.Itoa(2*huge)); flushes {
+						s.flush()
+					}
+					longDownload(s)
+				}))))
+				defer response.Body.Close()
+				if n, err := io.Copy(io.Discard, response.Body); err != nil || n != 2*huge || response.ContentLength != n {
+					t.Errorf("read %d bytes of a stated %d: %v", n, response.ContentLength, err)
+				}
+				h.release(ctx, "paid")
+			})
+		}
+	}
 }
 
 func TestALayerNamesTheTypeOfAPage(t *testing.T) {
@@ -141,6 +197,11 @@ func (w *lazyHeader) Write(b []byte) (int, error) {
 		w.status = 0
 	}
 	return w.ResponseWriter.Write(b)
+}
+
+func (w *lazyHeader) Flush() {
+	_, _ = w.Write(nil)
+	w.ResponseWriter.(http.Flusher).Flush()
 }
 
 func TestALayerDecidesWhetherAFieldMayFollowTheStatus(t *testing.T) {

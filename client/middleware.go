@@ -16,22 +16,16 @@ type servedKey struct{}
 func (c *Client) Middleware(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		received := c.receive(r.Header.Values(HeaderName)...)
-		answer := &reply{client: c, request: r, received: received,
-			copiedBlindly: takeCallHost(r), encodedOutside: w.Header().Get("Content-Encoding") != ""}
-		ctx, stamped := r.Context(), newResponseWriter(w, answer)
-		if answer.takesLength() && timeoutWriter(w) == nil { // a TimeoutHandler sends nothing until the handler has ended
-			ctx, stamped.afterwork = newAfterwork(ctx)
-		}
-		ctx = importToken(context.WithValue(ctx, servedKey{}, true), received)
+		answer := &reply{client: c, request: r, received: received, copiedBlindly: takeCallHost(r)}
+		stamped := newResponseWriter(w, answer)
+		ctx := importToken(context.WithValue(r.Context(), servedKey{}, true), received)
 		answer.flow = flowOf(ctx)
 		if r.Context().Value(servedKey{}) == nil { // or else the outer middleware's flow follows this one
 			stamped.timeout = guardTimeout(w, stamped.reply)
 		}
 		inner, returned := r.WithContext(ctx), false
-		inner.Body = stamped.afterwork.watch(r.Body)
 		defer func() { // also after a panic, which an outer layer may answer
 			copyBack(r, inner)
-			stamped.afterwork.end()
 			stamped.timeout.end()
 			stamped.finish(returned)
 		}()
@@ -68,8 +62,7 @@ type reply struct {
 	request  *http.Request
 	received Token
 
-	copiedBlindly  bool // the request came through a gateway that may copy any field
-	encodedOutside bool // an outer layer has named an encoding, so the handler's length may not be the body's
+	copiedBlindly bool // the request came through a gateway that may copy any field
 
 	open bool  // the header told the caller to wait for the trailer
 	sent Token // what it carried
@@ -85,8 +78,7 @@ func (r *reply) caller() Audience {
 func (r *reply) takesLength() bool {
 	q := r.request
 	return q.Proto == "HTTP/1.1" && strings.HasPrefix(q.Header.Get(streamHeader), "call") &&
-		strings.Contains(q.Header.Get("Te"), "trailers") && q.Context().Value(servedKey{}) == nil &&
-		!r.copiedBlindly && !r.encodedOutside
+		strings.Contains(q.Header.Get("Te"), "trailers") && q.Context().Value(servedKey{}) == nil && !r.copiedBlindly
 }
 
 // begin notes what the handler relays, once its header is fixed.
@@ -135,6 +127,12 @@ func (r *reply) takeTrailer(changes http.Header) Token {
 		r.client.forgot(errNoTrailer)
 	}
 	return lostIf(r.client.withTokens(Token{}, take(HeaderName)), r.bypassed && !ended)
+}
+
+// awaitsTrailer reports whether the handler may yet get the trailer of a stream that it has read or relayed.
+func (r *reply) awaitsTrailer() bool {
+	_, doubt := r.client.knownPast(r.flow)
+	return doubt || r.bypassed
 }
 
 // refusesTrailer reports whether the caller closes the connection and has asked for no trailer.

@@ -86,15 +86,6 @@ func timeoutWriter(w http.ResponseWriter) http.ResponseWriter {
 	return w
 }
 
-// fieldOf returns nil unless the struct that of points at has such a field.
-func fieldOf[T any](of any, name string) *T {
-	field := reflect.ValueOf(of).Elem().FieldByName(name)
-	if !field.IsValid() || field.Type() != reflect.TypeFor[T]() {
-		return nil
-	}
-	return (*T)(field.Addr().UnsafePointer())
-}
-
 // put sets the answer's token, unless it is too late. The caller holds mu.
 func (g *timeoutGuard) put(t Token) {
 	if g.ended || *g.answered != nil {

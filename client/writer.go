@@ -29,10 +29,9 @@ const (
 
 // responseWriter holds the start of a response back, and has the token added just before the header leaves.
 type responseWriter struct {
-	inner     http.ResponseWriter
-	reply     *reply
-	timeout   *timeoutGuard
-	afterwork *afterwork
+	inner   http.ResponseWriter
+	reply   *reply
+	timeout *timeoutGuard
 
 	finished atomic.Bool // the handler has ended, and an outer layer may go on with this writer
 	hijacked atomic.Bool // before the header left
@@ -51,8 +50,8 @@ type responseWriter struct {
 	body      []byte
 	timer     *time.Timer
 	flushOwed bool
-	left      bool // the header has left
-	moved     bool // without its Content-Length
+	left      bool  // the header has left
+	wire      *wire // nil unless its Content-Length is to move
 	err       error
 }
 
@@ -152,7 +151,6 @@ func (w *responseWriter) whole() bool {
 }
 
 func (w *responseWriter) Write(b []byte) (int, error) {
-	defer w.afterwork.catchUp()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.beginBody()
@@ -168,12 +166,12 @@ func (w *responseWriter) Write(b []byte) (int, error) {
 	if err := w.release(!w.whole(), true); err != nil {
 		return 0, err
 	}
-	if w.moved && excess {
+	if excess && w.wire.hasMoved() {
 		return 0, http.ErrContentLength
 	}
 	n, err := w.inner.Write(b)
-	if err == nil && w.moved && w.whole() {
-		w.afterwork.begin()
+	if err == nil && w.wire != nil && w.whole() {
+		w.later(w.endBody)
 	}
 	if err == nil && w.flushOwed {
 		err = w.payFlush()
@@ -241,6 +239,15 @@ func storedSize(from io.Reader) int64 {
 
 // releaseLater bounds the wait, since the handler may be waiting for its caller to act on what it has written.
 func (w *responseWriter) releaseLater() {
+	w.later(func() {
+		if !w.left && w.release(!w.whole(), true) == nil && w.flushOwed {
+			w.err = w.payFlush()
+		}
+	})
+}
+
+// later acts after heldTime, unless something else is waiting for that.
+func (w *responseWriter) later(act func()) {
 	if w.timer != nil {
 		return
 	}
@@ -252,10 +259,25 @@ func (w *responseWriter) releaseLater() {
 				w.err = fmt.Errorf("writing the response panicked: %v", cause)
 			}
 		}()
-		if !w.left && w.release(!w.whole(), true) == nil && w.flushOwed {
-			w.err = w.payFlush()
-		}
+		act()
 	})
+}
+
+func (w *responseWriter) stopTimer() {
+	if w.timer != nil {
+		w.timer.Stop()
+		w.timer = nil
+	}
+}
+
+// endBody sends the trailer after a moved length, since the caller must not wait for a handler that goes on working.
+func (w *responseWriter) endBody() {
+	if w.finished.Load() || !w.wire.hasMoved() || w.payFlush() != nil || !w.wire.filled() {
+		return
+	}
+	trailer := http.Header{}
+	w.reply.stampTrailer(trailer, w.reply.takeTrailer(http.Header{}))
+	w.wire.end(trailer)
 }
 
 // release lets the header and what is held leave, unless they have left.
@@ -265,18 +287,21 @@ func (w *responseWriter) release(open, mayMoveLength bool) error {
 	}
 	// The trailer of a stream that passes by the flow is still to come, even after its last byte.
 	w.reply.stampHeader(w.inner.Header(), open || w.reply.bypassed, Token{})
-	if w.moved = w.reply.open && mayMoveLength && w.length > 0 && !w.whole() && w.reply.takesLength(); w.moved {
-		moveLength(w.inner.Header())
+	if mayMoveLength && !w.whole() && w.wantsRoom() {
+		w.wire = tapWire(w.inner)
 	}
 	return w.leave()
+}
+
+// wantsRoom reports whether a stated length keeps out a trailer that the caller could take.
+func (w *responseWriter) wantsRoom() bool {
+	return w.reply.open && w.length > 0 && w.reply.takesLength()
 }
 
 func (w *responseWriter) leave() error {
 	w.left = true
 	w.timeout.beforeWrite()
-	if w.timer != nil {
-		w.timer.Stop()
-	}
+	w.stopTimer()
 	if w.stated || w.status != 0 && w.written == 0 {
 		w.inner.WriteHeader(w.status)
 	}
@@ -308,7 +333,11 @@ func (w *responseWriter) finish(returned bool) {
 	delete(header, http.TrailerPrefix+HeaderName)
 	copied := w.reply.takeTrailer(trailer)
 	if w.left {
+		w.stopTimer()
 		w.reply.stampTrailer(trailer, copied)
+		if w.wire == nil && w.wantsRoom() { // a layer that buffers all, as a TimeoutHandler does, still has the header
+			w.reply.stampHeader(header, false, copied)
+		}
 	} else {
 		delete(header, http.TrailerPrefix+streamHeader)
 		w.reply.stampHeader(header, false, copied)
@@ -318,7 +347,7 @@ func (w *responseWriter) finish(returned bool) {
 	}
 	maps.Copy(header, trailer)
 	w.finished.Store(true)
-	if w.moved && returned && w.written < w.length { // net/http would have cut the connection
+	if w.wire.hasMoved() && returned && w.written < w.length { // net/http would have cut the connection
 		_ = w.flush()
 		panic(http.ErrAbortHandler)
 	}
@@ -327,7 +356,6 @@ func (w *responseWriter) finish(returned bool) {
 func (w *responseWriter) Flush() { _ = w.FlushError() }
 
 func (w *responseWriter) FlushError() error {
-	defer w.afterwork.catchUp()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.beginBody()
@@ -336,12 +364,28 @@ func (w *responseWriter) FlushError() error {
 		w.releaseLater()
 		return nil
 	}
-	// With its length moved, the caller waits for the handler's end. One that flushes a short response may mean to go on working.
+	// A short response of the handler's own keeps its length, since one that is flushed often is followed by more work.
 	relayed := w.inner.Header().Get(streamHeader) != ""
 	if err := w.release(!w.whole(), relayed || w.length > heldBytes); err != nil {
 		return err
 	}
-	return w.flush()
+	w.moveBeforeFlush()
+	err := w.flush()
+	if err == nil && w.wire != nil && w.whole() && !w.reply.awaitsTrailer() {
+		w.endBody()
+	}
+	return err
+}
+
+// moveBeforeFlush is for a header that leaves with no bytes, which the wire would not notice.
+func (w *responseWriter) moveBeforeFlush() {
+	if w.wire == nil || w.written > 0 || w.inner.Header().Get("Content-Length") == "" {
+		return
+	}
+	if *w.wire.header == nil { // a layer may keep the status until a write, as gin does
+		_, _ = w.inner.Write(nil)
+	}
+	w.wire.move()
 }
 
 func (w *responseWriter) flush() error {
@@ -366,6 +410,9 @@ func (w *responseWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 		}
 	}
 	conn, buffered, err := http.NewResponseController(w.inner).Hijack()
+	if err == nil {
+		w.wire = nil
+	}
 	if err == nil && !w.left {
 		w.left = true
 		w.stampHijacked() // the handler may write these fields itself

@@ -1,6 +1,8 @@
 package clients_test
 
 import (
+	"bytes"
+	"compress/gzip"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"rove.example/rove/client"
 	"rove.example/rove/internal/model/verdict"
@@ -193,4 +196,35 @@ func paths() (all [][]string) {
 		}
 	}
 	return all
+}
+
+// fetch shows only unpacked bytes, so a Node.js caller can't tell by itself that such a body is complete.
+func TestANodeCallerDoesNotWaitForAHandlerThatWorksOn(t *testing.T) {
+	const size = 2 << 20
+	var packed bytes.Buffer
+	packer, _ := gzip.NewWriterLevel(&packed, gzip.NoCompression)
+	_, _ = packer.Write(make([]byte, size))
+	packer.Close()
+
+	fleet := localtest.NewFleet(t, paidFirst, "--pending-timeout=5s")
+	rove := fleet.Client()
+	server := httptest.NewServer(rove.Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Encoding", "gzip")
+		w.Header().Set("Content-Length", strconv.Itoa(packed.Len()))
+		_, _ = w.Write(packed.Next(size / 2))
+		rove.Emit(r.Context(), "parcel", "P1", "paid")
+		_, _ = w.Write(packed.Bytes())
+		<-t.Context().Done()
+	})))
+	t.Cleanup(server.Close)
+	response, err := (&http.Client{Timeout: 30 * time.Second}).Get(startRoles(t, fleet)["node/caller"] + "?key=P1&via=" + server.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	var read int
+	if _, err := fmt.Fscan(response.Body, &read); err != nil || read != size {
+		t.Errorf("read %d bytes: %v", read, err)
+	}
+	fleet.Want("P1", verdict.Satisfied, "paid-first")
 }

@@ -1,5 +1,11 @@
 import { ReadStream, statSync } from "node:fs";
-import type { IncomingMessage, OutgoingHttpHeader, OutgoingHttpHeaders, ServerResponse } from "node:http";
+import type {
+  ClientRequest,
+  IncomingMessage,
+  OutgoingHttpHeader,
+  OutgoingHttpHeaders,
+  ServerResponse,
+} from "node:http";
 import { type Audience, audienceBehind } from "./audience.js";
 import type { Client } from "./client.js";
 import {
@@ -48,12 +54,12 @@ export class Reply {
   readonly #outermost: boolean;
   /** The request came through a gateway that may copy any field. */
   readonly #copiedBlindly: boolean;
-  /** An outer layer has named an encoding, so the handler's length may not be the body's. */
-  readonly #encodedOutside: boolean;
+  /** The handler's own Content-Length, before any outer layer has seen a write. */
+  #stated: number | undefined;
   /** The length that was moved to make room for a trailer, or 0. */
   #moved = 0;
-  /** The encoding that it counts, and what the socket had taken before the response. */
-  #movedFrom = { encoding: "", bytes: 0 };
+  /** What the socket had taken before the response. */
+  #socketBytes = 0;
   /** The handler has called end. */
   #ending = false;
   /** The writes that wait for the header. */
@@ -71,7 +77,6 @@ export class Reply {
   ) {
     this.#caller = audienceBehind(request);
     this.#copiedBlindly = takeCallHost(request);
-    this.#encodedOutside = response.hasHeader("content-encoding");
     this.#outermost = !served.has(response);
     served.add(response);
   }
@@ -182,20 +187,15 @@ export class Reply {
     }
   }
 
-  /** Writes the last chunk, unless an outer layer may hold more. The response stays open for the handler to end. */
+  /** Writes the last chunk, once no outer layer holds more. The response stays open for the handler to end. */
   #endOnTheWire(): void {
-    const { response } = this;
+    const { request, response } = this;
     const { socket, chunkedEncoding, writableCorked } = response;
-    if (!socket?.writable || !chunkedEncoding || writableCorked || this.#written !== this.#moved) return;
-    if (this.#encoding !== this.#movedFrom.encoding || socket.bytesWritten - this.#movedFrom.bytes < this.#moved)
-      return;
+    if (!request.socket.writable || !chunkedEncoding || this.#written !== this.#moved) return;
+    if (!socket || writableCorked || socket.bytesWritten - this.#socketBytes < this.#moved) return this.#endLater();
     response.chunkedEncoding = false;
     const fields = this.#ownTrailers([]).map(([name, value]) => `${name}: ${value}\r\n`);
     socket.write(`0\r\n${fields.join("")}\r\n`);
-  }
-
-  get #encoding(): string {
-    return String(this.response.getHeader("content-encoding") ?? "");
   }
 
   /** A stream waits for this turn of the event loop, as it would in Node. So does a write whose callback is awaited. */
@@ -215,6 +215,7 @@ export class Reply {
   #release(streaming: boolean): void {
     clearTimeout(this.#timer);
     this.#streaming ??= streaming;
+    this.#stated ??= this.#length();
     for (const write of this.#held.splice(0)) write();
   }
 
@@ -245,17 +246,24 @@ export class Reply {
     if (text) response.setHeader(HEADER, text);
   }
 
-  /** Makes room for a trailer, if the next hop can give the length back, or at least pass the trailer on. */
+  /**
+   * Makes room for a trailer, if the next hop can give the length back, or at least pass the trailer on. That happens
+   * where Node fixes the header's text, since an outer layer that changes the body removes the length before then.
+   */
   #moveLength(): void {
     const { request, response } = this;
     const asked =
       String(request.headers[STREAM_HEADER]).startsWith("call") && request.headers["te"]?.includes("trailers");
     if (!asked || !this.#outermost || request.httpVersion !== "1.1" || this.#length() === 0 || this.#isWhole()) return;
-    if (this.#copiedBlindly || this.#encodedOutside) return;
-    this.#moved = this.#length();
-    this.#movedFrom = { encoding: this.#encoding, bytes: request.socket.bytesWritten };
-    response.setHeader(LENGTH_HEADER, `${LENGTH_PREFIX}${this.#moved};${this.#encoding}`);
-    response.removeHeader("content-length");
+    if (this.#copiedBlindly || !("_storeHeader" in response)) return;
+    this.#wrap("_storeHeader", (store, [statusLine, given]) => {
+      if (this.#length() !== this.#stated) return store(statusLine, given);
+      [this.#moved, this.#socketBytes] = [this.#length(), request.socket.bytesWritten];
+      const moved = `${LENGTH_PREFIX}${this.#moved};${response.getHeader("content-encoding") ?? ""}`;
+      const all = (response as unknown as ClientRequest).getRawHeaderNames(); // a response has it too
+      const names = all.filter((name) => !/^(content-length|keep-alive)$/i.test(name));
+      return store(statusLine, [...names.map((name) => [name, response.getHeader(name)]), [LENGTH_HEADER, moved]]);
+    });
   }
 
   get #givenTrailers(): [string, string][] {

@@ -5,7 +5,7 @@ import { pipeline } from "node:stream/promises";
 import { test } from "node:test";
 import { setImmediate as turn, setTimeout as sleep } from "node:timers/promises";
 import { gzipSync } from "node:zlib";
-import { fork } from "../src/index.js";
+import { fork, handler } from "../src/index.js";
 import { serve } from "./fake.js";
 import { Hops } from "./hops.js";
 
@@ -50,21 +50,55 @@ test("a caller stops waiting for the trailer after a moved length", { timeout: 3
   });
 });
 
-test("known bug: a caller waits for the handler's end after a moved length that is compressed", async (t) => {
+test("a layer may shorten a download", async (t) => {
   const hops = await Hops.start(t);
-  const [signals, body] = [new EventEmitter(), gzipSync("paid")];
-  const url = await serve(t, (_request, response) => {
-    const moved = { "rove-stream": "open", "keep-alive": `rove-length=${body.length};gzip` };
-    response.writeHead(200, { ...moved, "content-encoding": "gzip" }).write(body);
-    signals.once("end", () => response.end());
+  const rove = hops.process();
+  const download = handler(rove, (_request, response) => {
+    response.writeHead(200, { "content-length": 2 * HUGE }).write(Buffer.alloc(HUGE));
+    setImmediate(() => [rove.emit("parcel", "P1", "paid"), response.end(Buffer.alloc(HUGE))]);
+  });
+  const url = await serve(t, (request, response) => {
+    const { writeHead, write, end } = response as unknown as Record<string, (given: unknown) => unknown>;
+    Object.assign(response, {
+      writeHead: (status: number) => [response.removeHeader("content-length"), writeHead!.call(response, status)],
+      write: (chunk: Buffer) => write!.call(response, chunk.subarray(HUGE / 2)),
+      end: (chunk: Buffer) => end!.call(response, chunk.subarray(HUGE / 2)),
+    });
+    download(request, response);
   });
   await fork(async () => {
-    const text = (await hops.call(url)).text();
-    const first = await Promise.race([text, sleep(3000, "still waiting")]);
-    signals.emit("end");
-    assert.equal(await text, "paid");
-    assert.equal(first, "still waiting", "the bug is gone, so expect the text and update the README");
+    const response = await hops.call(url);
+    assert.equal(response.headers.get("content-length"), null);
+    assert.equal((await response.arrayBuffer()).byteLength, HUGE);
+    assert.equal(await hops.release(), "paid");
   });
+});
+
+test("a response whose length has moved still shows it to its server", async (t) => {
+  const hops = await Hops.start(t);
+  const url = await hops.service(({ response }) => {
+    response.writeHead(200, { "content-length": 1, "set-cookie": ["a=1", "b=2"] }).flushHeaders();
+    response.end(String(response.getHeader("content-length") ?? "?"));
+  });
+  const response = await fork(() => hops.call(url));
+  assert.deepEqual([await response.text(), response.headers.getSetCookie()], ["1", ["a=1", "b=2"]]);
+});
+
+test("a body that fills its length while it is corked arrives once it is not", { timeout: 30_000 }, async (t) => {
+  const hops = await Hops.start(t);
+  const body = gzipSync("paid");
+  const url = await hops.service(async ({ response, pay }) => {
+    response.writeHead(200, { "content-length": body.length, "content-encoding": "gzip" }).flushHeaders();
+    pay();
+    response.cork();
+    response.write(body);
+    await sleep(1200);
+    response.uncork();
+  });
+  assert.deepEqual(await fork(async () => [await (await hops.call(url)).text(), await hops.release()]), [
+    "paid",
+    "paid",
+  ]);
 });
 
 test("a response with a moved length keeps a status that no new Response may have", async (t) => {

@@ -1,0 +1,120 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"net"
+	"net/http"
+	"reflect"
+	"strings"
+	"sync/atomic"
+)
+
+// wire is net/http's own side of a response over HTTP/1.1, below every outer layer. It moves a stated length there, so
+// that those layers still see it, and it ends the body while the handler goes on, as that length would have done.
+// Only unexported fields lead to either.
+type wire struct {
+	response http.Flusher
+	conn     net.Conn
+	chunks   io.Writer // sends the header with its first bytes
+
+	header            *http.Header // as it is to leave; nil until it is fixed
+	left, chunking    *bool
+	written, expected *int64
+
+	moved atomic.Int64 // the length, once it has moved
+}
+
+// tapWire has the length moved as the header leaves. It returns nil unless w leads to net/http's
+// writer and shares its header, as no layer does that runs its handler on another goroutine.
+func tapWire(w http.ResponseWriter) *wire {
+	response := netResponse(w)
+	shared, done := fieldOf[http.Header](response, "handlerHeader"), fieldOf[atomic.Bool](response, "handlerDone")
+	if shared == nil || done == nil || done.Load() || reflect.ValueOf(*shared).Pointer() != reflect.ValueOf(w.Header()).Pointer() {
+		return nil
+	}
+	chunks := partOf(response, "cw")
+	t := &wire{
+		header: fieldOf[http.Header](chunks, "header"), left: fieldOf[bool](chunks, "wroteHeader"), chunking: fieldOf[bool](chunks, "chunking"),
+		written: fieldOf[int64](response, "written"), expected: fieldOf[int64](response, "contentLength"),
+	}
+	t.response, _ = response.(http.Flusher)
+	t.chunks, _ = chunks.(io.Writer)
+	buffer, conn := fieldOf[*bufio.Writer](response, "w"), fieldOf[net.Conn](partOf(response, "conn"), "rwc")
+	if t.response == nil || t.chunks == nil || t.header == nil || t.left == nil || t.chunking == nil || t.written == nil || t.expected == nil ||
+		buffer == nil || conn == nil || *buffer == nil || (*buffer).Buffered() > 0 {
+		return nil
+	}
+	t.conn = *conn
+	(*buffer).Reset(t)
+	return t
+}
+
+// maxLayers bounds the search for net/http's writer, since layers may point at each other.
+const maxLayers = 32
+
+// netResponse follows the fields that hold a writer, since many layers have no Unwrap. It returns nil if it finds none of net/http's.
+func netResponse(w http.ResponseWriter) any {
+	layer, writer := reflect.ValueOf(w), reflect.TypeFor[http.ResponseWriter]()
+	for range maxLayers {
+		for layer.Kind() == reflect.Interface || layer.Kind() == reflect.Pointer {
+			layer = layer.Elem()
+		}
+		if layer.Kind() != reflect.Struct {
+			return nil
+		}
+		if kind := layer.Type(); kind.PkgPath() == "net/http" && kind.Name() == "response" {
+			return pointerTo(layer)
+		}
+		var inner reflect.Value
+		for field, value := range layer.Fields() {
+			if (field.Type.Implements(writer) || reflect.PointerTo(field.Type).Implements(writer)) && !value.IsZero() {
+				inner = value
+				break
+			}
+		}
+		layer = inner
+	}
+	return nil
+}
+
+// Write takes what net/http has buffered of the body.
+func (t *wire) Write(b []byte) (int, error) {
+	t.move()
+	n, err := t.chunks.Write(b)
+	if length := t.moved.Load(); length > 0 {
+		*t.expected = length // with the header gone, net/http can hold the body to it again
+	}
+	return n, err
+}
+
+// move makes room for a trailer in a header that is fixed and has yet to leave.
+func (t *wire) move() {
+	if !*t.left && *t.expected > 0 && t.header.Get(streamHeader) == "open" {
+		moveLength(*t.header)
+		t.moved.Store(*t.expected)
+		*t.expected = -1
+	}
+}
+
+func (t *wire) hasMoved() bool { return t != nil && t.moved.Load() > 0 }
+
+// filled reports whether all of a moved length has come, and the body has yet to end.
+func (t *wire) filled() bool { return t.hasMoved() && *t.chunking && *t.written == t.moved.Load() }
+
+// end sends the last chunk of a body that is filled. The trailer's names have [http.TrailerPrefix].
+func (t *wire) end(trailer http.Header) {
+	fields := http.Header{}
+	for name, values := range trailer {
+		fields[strings.TrimPrefix(name, http.TrailerPrefix)] = values
+	}
+	last := bytes.NewBufferString("0\r\n")
+	_ = fields.Write(last)
+	last.WriteString("\r\n")
+	t.response.Flush()
+	*t.chunking = false
+	if _, err := last.WriteTo(t.conn); err != nil { // net/http does the same when a write fails
+		t.conn.Close()
+	}
+}
