@@ -13,3 +13,5 @@ Found by the author of [the shield for later work](bug-moved-length-and-later-wo
 **Test.** `TestACallerThatHasItAllDoesNotCancelItsHandler`, which now also runs with a timeout, and `TestAHandlerKeepsItsDeadlineAfterAMovedLength` failed without the fix.
 
 **Rerun.** The work finished.
+
+The shield and its test of deadlines have [since been removed](bug-moved-length-and-later-work.md), and with them that cost. A handler has its request's own context again.

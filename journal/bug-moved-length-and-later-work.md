@@ -1,19 +1,19 @@
-# A moved length harmed handlers that work on after their last byte
+# A moved length harmed handlers that work on, and layers that change a body
 
-Found by a tester of the clients, as three bugs with one root. No release has them.
+Found by testers of the clients, and by the authors of the earlier fixes.
 
-**How it showed.** A handler wrote all 2 MB of a stated length, and went on working. A Go caller cancelled its context after 1 s. A Node.js caller waited the whole 6 s for a Go handler. In a Node.js handler, `pipeline` rejected or never settled.
+**How it showed.** A handler wrote all 2 MB of a stated length, and went on working. A Go caller cancelled its context after 1 s. A Node.js caller waited the whole 6 s for a Go handler. In a Node.js handler, `pipeline` rejected or never settled. Under a layer that shortened the body, a Go caller got an unexpected end.
 
-**Cause.** With its length moved, a response is not complete until its trailer. Go bounded that wait in the caller, by closing the connection. Node.js bounded it in the origin, by calling `end` behind the program's back.
+**Cause.** The length was moved to make room for a trailer, but nothing took over its two jobs. It shows outer layers what they must remove if they change the body, and it ends the body while the handler goes on.
 
-**Fix.** A Node.js origin writes the last chunk and the trailer to the socket, and leaves the response for the handler to end. A Node.js caller gives up on the trailer too, half a second after such an origin would have sent it. Once a Go handler has filled a moved length, a closed connection cancels its context only after 90 s, which is how long Go's transport would have kept that connection.
+**A first fix that failed.** The callers gave up on the trailer by closing the connection, and a Go handler's context was shielded from that for 90 s. The shield caused three more bugs, and made a handler hear late of a caller that had really left. A Node.js caller could not count a compressed body, and still waited.
 
-**Other ways.** These were weighed on paper. Never moving a length would mark every long download that is written in parts. Draining the body in the background fails once the caller's context ends, as an `http.Client` with a timeout has it do.
+**Fix.** The origin now does both jobs, in both languages. The length moves below all layers, as the server is about to send the header, and only if it is still there. The origin writes the last chunk and the trailer itself, 1 s after the last byte. Go does so at once at a flush, where the caller's wait had also hidden a race with the handler's later events. The shield is gone. A Go caller never closes a body to stop waiting, which over HTTP/2 had still cancelled the handler. If a layer buffers the whole response, its header gets the whole flow.
 
-**Cost.** Such a Go handler hears late of a caller that has really left, and of a cancelled `BaseContext`. Each HTTP/1.1 call from a client library takes one more context, and a goroutine at its end. Node.js copies each chunk of such a body, and does not bound the wait for a compressed one.
+**Other ways.** These were weighed on paper. Never moving a length would mark every long download that is written in parts, which `160ee38` carried between Go clients. `Hijack` could end the body, but `Shutdown` would then not wait for the handler. A second request for the token would pass through the program's own layers, and might reach another server.
 
-**Test.** `TestACallerThatHasItAllDoesNotCancelItsHandler` and both tests of `clients/node/test/afterwork.test.ts` failed without the fix. The handlers of `TestAnAnswerArrivesWhileItsHandlerGoesOn` now go on until the test ends, since the end of their request takes those 90 s.
+**Cost.** This needs unexported fields of net/http, and `_storeHeader` in Node.js. If a later version lacks one, the length stays and the caller is marked. So it is under a Go layer that streams with a header map of its own, or that keeps the next writer in no field. A caller's last read still waits up to 1 s for a handler that works on without a flush.
 
-**Rerun.** The work finished, the download took 1.6 s, and both pipelines resolved, on Node.js 20 and 26.
+**Test.** These failed without the fix: `TestALayerMayShortenADownload`, `TestANodeCallerDoesNotWaitForAHandlerThatWorksOn`, the first four tests of `client/afterwork_test.go`, and the three of `clients/node/test/afterwork.test.ts` on a layer, a server's view and a corked body. `TestADownloadKeepsItsLengthAndOrderUnderALayer` checks that five kinds of layer lose nothing.
 
-**Still open.** Two of those costs are known issues, with tests that are expected to fail. No fix was run for either. `fetch` shows only decompressed bytes, so a caller can't count a compressed length, and leaving that length in place would mark every such download. A closed connection does not say whether its caller has left or has only given up on the trailer. A handler with a deadline was [fixed later](bug-handler-with-a-deadline-cancelled.md).
+**Rerun.** On real processes the work finished, and the download took under a second.

@@ -8,9 +8,7 @@ Found by a tester of the clients. It came with the move of a stated length to `K
 
 **Fix.** In both languages, the length is not moved if the response had an encoding when the middleware was entered. The outer layer deletes it, which makes room for the trailer.
 
-**Still open.** A layer that shortens the body and names no encoding does the same harm (`TestALayerMayShortenADownload`). The middleware can't tell it from one that only logs, until the header has left. We tried to have the caller accept a short body whose trailer has come. That also accepted a download that its handler had cut short, in `TestHugeDocumentsKeepTheirLength`, which is worse than an error. Such a layer works inside the middleware.
-
-**Cost.** If an outer layer names an encoding and keeps the length, a long response that is written in parts marks its caller.
+A layer that shortens the body and names no encoding did the same harm. We tried to have the caller accept a short body whose trailer has come. That also accepted a download that its handler had cut short, in `TestHugeDocumentsKeepTheirLength`, which is worse than an error. So the length now [moves below all layers](bug-moved-length-and-later-work.md), which replaces this fix.
 
 **Test.** `TestALayerThatNamesItsEncodingFirstMayCompressADownload` and its twin in `clients/node/test/edges.test.ts` had the wrong length without the fix.
 
