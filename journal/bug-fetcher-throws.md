@@ -6,7 +6,7 @@ Found by a tester of the fixes to the clients, who compared the two.
 
 **Cause.** The copy that [bounds the wait for a trailer](bug-moved-length-and-later-work.md) gave both to the constructor of `Response`, which takes less than the wire does. A redirect's body was cancelled as a web stream, and node-fetch's is a `Readable`.
 
-**Fix.** The copy gets its status as it gets its URL, and a `Readable` is destroyed. That costs nothing.
+**Fix.** The copy gets its status as it gets its URL, and a `Readable` is destroyed. That costs nothing. The copy has since been removed, as the origin now ends such a body.
 
 **Test.** The last tests of `clients/node/test/afterwork.test.ts` and `dispatchers.test.ts` threw without the fix.
 

@@ -8,7 +8,7 @@ Found by testers of the clients, and by the authors of the earlier fixes.
 
 **A first fix that failed.** The callers gave up on the trailer by closing the connection, and a Go handler's context was shielded from that for 90 s. The shield caused three more bugs, and made a handler hear late of a caller that had really left. A Node.js caller could not count a compressed body, and still waited.
 
-**Fix.** The origin now does both jobs, in both languages. The length moves below all layers, as the server is about to send the header, and only if it is still there. The origin writes the last chunk and the trailer itself, 1 s after the last byte. Go does so at once at a flush, where the caller's wait had also hidden a race with the handler's later events. The shield is gone. A Go caller never closes a body to stop waiting, which over HTTP/2 had still cancelled the handler. If a layer buffers the whole response, its header gets the whole flow.
+**Fix.** The origin now does both jobs, in both languages. The length moves below all layers, as the server is about to send the header, and only if it is still there. The origin writes the last chunk and the trailer itself, 1 s after the last byte. Go does so at once at a flush, where the caller's wait had also hidden a race with the handler's later events. The shield is gone, and so is the Node.js caller's copy of the response. A Go caller never closes a body to stop waiting, which over HTTP/2 had still cancelled the handler. If a layer buffers the whole response, its header gets the whole flow.
 
 **Other ways.** These were weighed on paper. Never moving a length would mark every long download that is written in parts, which `160ee38` carried between Go clients. `Hijack` could end the body, but `Shutdown` would then not wait for the handler. A second request for the token would pass through the program's own layers, and might reach another server.
 

@@ -2,7 +2,6 @@ import { AsyncLocalStorage } from "node:async_hooks";
 import { randomUUID } from "node:crypto";
 import { subscribe } from "node:diagnostics_channel";
 import { Readable } from "node:stream";
-import { bounded } from "./bounded.js";
 import type { Client } from "./client.js";
 import { asLength, DOUBT_HEADER, HEADER, LENGTH_HEADER, LENGTH_PREFIX, STREAM_HEADER, TAKEN_HEADER } from "./fields.js";
 import { flows } from "./flow.js";
@@ -111,12 +110,7 @@ export class Exchange {
     }
     const headers = withLength(response.headers);
     headers.set(TAKEN_HEADER, stream.name);
-    const moved =
-      !response.headers.has("content-length") && !headers.has("content-encoding") && !!response.body?.getReader;
-    const length = moved ? asLength(headers.get("content-length")) : 0;
-    const given = length > 0 ? bounded(response, length) : response;
-    Exchange.#ofResponse.set(given, this);
-    return watched(given, stream, headers);
+    return watched(response, stream, headers);
   }
 
   failed(error: unknown): void {

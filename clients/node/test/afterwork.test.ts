@@ -37,19 +37,6 @@ test("a pipeline ends well although its caller had the whole body sooner", { tim
   assert.deepEqual(await piped, []);
 });
 
-test("a caller stops waiting for the trailer after a moved length", { timeout: 30_000 }, async (t) => {
-  const hops = await Hops.start(t);
-  const url = await serve(t, (_request, response) => {
-    response.writeHead(200, { "rove-stream": "open", "keep-alive": "rove-length=4;" }).write("paid");
-  });
-  await fork(async () => {
-    const response = await hops.call(`${url}/label`);
-    assert.equal(response.clone().url, `${url}/label`);
-    assert.equal(await response.text(), "paid");
-    assert.equal(await hops.release(), "missing");
-  });
-});
-
 test("a layer may shorten a download", async (t) => {
   const hops = await Hops.start(t);
   const rove = hops.process();
