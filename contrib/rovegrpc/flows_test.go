@@ -86,9 +86,7 @@ func TestAStreamSendsTheFlowThatJoinedIt(t *testing.T) {
 	c.caller.Emit(client.Join(parent, c.ctx), "parcel", "P1", "paid")
 	must(0, stream.SendMsg(wrapperspb.String("paid")))
 	c.receive(stream, 1)
-	if past := c.pastOfRelease(); past != "paid" {
-		t.Errorf("the release follows %q", past)
-	}
+	c.wantReleaseAfter("paid")
 }
 
 func TestAHandlersBranchMayReadItsStream(t *testing.T) {
@@ -102,9 +100,7 @@ func TestAHandlersBranchMayReadItsStream(t *testing.T) {
 	c.caller.Emit(c.ctx, "parcel", "P1", "paid")
 	must(0, stream.SendMsg(wrapperspb.String("paid")))
 	c.receive(stream, 1)
-	if past := c.pastOfRelease(); past != "paid" {
-		t.Errorf("the release follows %q", past)
-	}
+	c.wantReleaseAfter("paid")
 }
 
 func TestAHandlersOwnErrorMarksNobody(t *testing.T) {
@@ -181,9 +177,7 @@ func TestAnOlderWorkerFollowsAMessageThatItIsHanded(t *testing.T) {
 	if err != nil || message.GetValue() != "paid" {
 		t.Fatalf("got %q and %v", message.GetValue(), err)
 	}
-	if past := c.pastOfRelease(); past != "missing" {
-		t.Errorf("the release follows %q", past)
-	}
+	c.wantReleaseAfter("missing")
 }
 
 func paysFor(keys ...string) func(*conversation, grpc.ServerStream) error {
@@ -230,9 +224,7 @@ func TestWorkersThatBeginLateLeaveTheirParentUnmarked(t *testing.T) {
 		}
 		c.caller.Emit(client.Join(c.ctx, workers...), "parcel", "P1", "released")
 	})
-	if past := c.pastOfRelease(); past != "paid" {
-		t.Errorf("the release follows %q", past)
-	}
+	c.wantReleaseAfter("paid")
 }
 
 func TestAWorkersTokenIsNotMarkedWhileTheNextWaitsToBegin(t *testing.T) {
@@ -266,9 +258,7 @@ func TestAWorkerThatIsHandedOneMessageMarksItsCallees(t *testing.T) {
 		aside(func() {
 			c.caller.Emit(c.caller.Import(t.Context(), c.caller.Export(worker)), "parcel", "P1", "released")
 		})
-		if past := c.pastOfRelease(); past != "missing" {
-			t.Errorf("the release follows %q", past)
-		}
+		c.wantReleaseAfter("missing")
 	}
 }
 
@@ -296,9 +286,7 @@ func TestABranchThatMayHaveBeenHandedAMessageIsMarked(t *testing.T) {
 	stream, branch := c.open(), client.Fork(c.ctx)
 	c.receive(stream, 2)
 	aside(func() { c.caller.Emit(branch, "parcel", "P1", "released") })
-	if past := c.pastOfRelease(); past != "missing" {
-		t.Errorf("the release follows %q", past)
-	}
+	c.wantReleaseAfter("missing")
 }
 
 func TestAHeaderThatIsSentByItsContextCarriesOrder(t *testing.T) {
@@ -313,7 +301,5 @@ func TestAHeaderThatIsSentByItsContextCarriesOrder(t *testing.T) {
 	})
 	must(c.open().Header())
 	c.caller.Emit(c.ctx, "parcel", "P1", "released")
-	if past := c.pastOfRelease(); past != "paid" {
-		t.Errorf("the release follows %q", past)
-	}
+	c.wantReleaseAfter("paid")
 }

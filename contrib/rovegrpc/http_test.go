@@ -115,9 +115,7 @@ func TestAStreamFromUnderTheMiddlewareIsInDoubtUntilItsEnd(t *testing.T) {
 			stream := must(c.conn.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, "/Parcels/Watch"))
 			must(0, stream.SendMsg(wrapperspb.String("")))
 			c.caller.Emit(test.work(c, stream, cancel), "parcel", "P1", "released")
-			if past := c.pastOfRelease(); past != test.past {
-				t.Errorf("the release follows %q", past)
-			}
+			c.wantReleaseAfter(test.past)
 		})
 	}
 }

@@ -57,6 +57,13 @@ func (c *conversation) pastOfRelease() string {
 	return strings.Join(c.node.Past("P1", "released"), " ")
 }
 
+func (c *conversation) wantReleaseAfter(want string) {
+	c.t.Helper()
+	if past := c.pastOfRelease(); past != want {
+		c.t.Errorf("the release follows %q, and not %q", past, want)
+	}
+}
+
 // gogoMessage has a field that protobuf's own reflection panics on, and encodes itself.
 type gogoMessage struct {
 	Inner            uint16 `protobuf:"varint,1,opt,name=inner,casttype=uint16"`
@@ -135,9 +142,7 @@ func TestAHeaderCarriesOrder(t *testing.T) {
 	})
 	must(c.open().Header())
 	c.caller.Emit(c.ctx, "parcel", "P1", "released")
-	if past := c.pastOfRelease(); past != "paid" {
-		t.Errorf("the release follows %q", past)
-	}
+	c.wantReleaseAfter("paid")
 }
 
 func TestStreamsAreRetried(t *testing.T) {
@@ -152,9 +157,7 @@ func TestStreamsAreRetried(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.caller.Emit(c.ctx, "parcel", "P1", "released")
-	if past := c.pastOfRelease(); past != "paid" {
-		t.Errorf("the release follows %q", past)
-	}
+	c.wantReleaseAfter("paid")
 }
 
 func TestAReplyThatCannotBeReadMarksItsCaller(t *testing.T) {
@@ -182,9 +185,7 @@ func TestAHalfCloseCarriesOrder(t *testing.T) {
 	if err := errors.Join(stream.CloseSend(), stream.RecvMsg(&wrapperspb.StringValue{})); err != nil {
 		t.Fatal(err)
 	}
-	if past := c.pastOfRelease(); past != "paid" {
-		t.Errorf("the release follows %q", past)
-	}
+	c.wantReleaseAfter("paid")
 }
 
 func TestACancelledStreamLeavesItsUnreadTrailer(t *testing.T) {
@@ -200,9 +201,7 @@ func TestACancelledStreamLeavesItsUnreadTrailer(t *testing.T) {
 	cancel()
 	<-ended.seen
 	c.caller.Emit(c.ctx, "parcel", "P1", "released")
-	if past := c.pastOfRelease(); past != "" {
-		t.Errorf("the release follows %q", past)
-	}
+	c.wantReleaseAfter("")
 }
 
 // watch is a stats handler that tells of one event of a kind.
