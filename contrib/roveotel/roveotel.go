@@ -66,7 +66,7 @@ func (p propagator) withStored(ctx context.Context, past client.Token, carrier p
 	if text == "" || ctx.Value(extractedKey{}) == text {
 		return past, now
 	}
-	earlier, own := written.find(text)
+	earlier, own := written.find(text, now.carrier)
 	if now.foreign = text; own {
 		now.foreign = earlier.foreign
 	}

@@ -172,3 +172,15 @@ func TestMarksDoNotPileUpInFieldsThatAreUsedAgain(t *testing.T) {
 		t.Errorf("the message's own key follows %v", got)
 	}
 }
+
+func TestACarrierThatHasLongBeenIdleOrdersNothing(t *testing.T) {
+	rove, carrier := newClient(t), propagation.MapCarrier{}
+	injected(rove.Emit(t.Context(), "parcel", "P1", "cleared"), rove, carrier)
+	ctx := rove.Emit(t.Context(), "parcel", "P2", "cleared")
+	for range 40_000 {
+		roveotel.PlainPropagator(rove).Inject(ctx, propagation.MapCarrier{})
+	}
+	if latest := injected(ctx, rove, carrier).Latest("parcel", "P1"); len(latest) > 0 {
+		t.Errorf("the second message follows %v", latest)
+	}
+}
