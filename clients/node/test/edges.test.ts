@@ -11,7 +11,7 @@ import streams, { Duplex, isReadable, PassThrough, Readable, Writable } from "no
 import { pipeline } from "node:stream/promises";
 import { test, type TestContext } from "node:test";
 import { setImmediate as turn, setTimeout as sleep } from "node:timers/promises";
-import { gzipSync } from "node:zlib";
+import { createGzip, gzipSync } from "node:zlib";
 import { all, currentToken, fetcher, fork, handler, HEADER, Token } from "../src/index.js";
 import { connect, FakeNode, serve } from "./fake.js";
 import { Hops, plainGet, type Served } from "./hops.js";
@@ -83,6 +83,17 @@ const gateways: Record<string, [string, (served: Served, origin: string) => Prom
         response.writeHead(200, Object.fromEntries(answer.headers)).flushHeaders();
         response.end(await answer.text());
       }),
+  ],
+  "compresses it in a pipeline": [
+    "paid",
+    async ({ rove, response }, origin) => pipeline((await fetcher(rove)(origin)).body!, createGzip(), response),
+  ],
+  "maps it into a web stream": [
+    "paid",
+    async ({ rove, response }, origin) => {
+      const mapped = Readable.fromWeb((await fetcher(rove)(origin)).body!).map((chunk) => chunk);
+      await pipeline(Readable.toWeb(mapped), response);
+    },
   ],
   "copies the trailer, and emits": [
     "paid",
