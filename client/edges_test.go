@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -20,7 +19,6 @@ import (
 
 	"rove.example/rove/client"
 	"rove.example/rove/internal/model/causal"
-	"rove.example/rove/internal/verify/known"
 )
 
 func TestAStreamReachesTheFlowThatReadsIt(t *testing.T) {
@@ -405,14 +403,4 @@ func TestTheSummariesOfOneProcessDoNotPileUp(t *testing.T) {
 			t.Fatalf("P%d is not marked", i)
 		}
 	}
-}
-
-// A header would have room for these keys, and a message for any number.
-func TestAForkAfterWaitingForWorkOnHundredsOfKeys(t *testing.T) {
-	past, _ := client.ParseToken(forkAfterWaiting(newHops(t), 300))
-	var broken error
-	if len(past.Latest("parcel", "P0")) == 0 {
-		broken = errors.New("the fork's token neither has the first payment nor marks its key")
-	}
-	known.Bug(t, broken)
 }

@@ -14,8 +14,9 @@ const (
 	maxStrays = 128
 	// maxEarlierKeys bounds the marks that the strays from before a flow's start add to its token, which has to fit a header.
 	maxEarlierKeys = 16
-	// maxSummaryKeys bounds the older keys that such a token marks by their digests, which take 1,700 bytes at most.
-	maxSummaryKeys = 256
+	// maxSummaryKeys bounds the older keys that such a token marks by their digests to what a request's header has room for.
+	// They then claim one stranger in a million.
+	maxSummaryKeys = 1000
 	// maxSureFilterKeys is how many keys a filter holds before it claims over one stranger in three million.
 	maxSureFilterKeys = 100_000
 )

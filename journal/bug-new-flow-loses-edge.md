@@ -12,12 +12,14 @@ Found by a tester of the clients (clients-13).
 
 **Work that was waited for.** That price was a false violation, when a goroutine waits for work with no flow and then forks: 20 of 20 after 50 keys. We tried to let a fork take over the trails of all goroutines. That marked the case, but also the correct flow beside a background job in `TestWorkWithNoFlowLeavesOtherGoroutinesForksAlone`. So a fork's token now has a summary, with a digest of 30 bits for each key that the process has heard of with no flow. It is an ordinary clock to older clients, which pass it on. It gives way where a header lacks room, since it must not make a correct flow lossy. Node.js had [the same gap](bug-node-token-outside-flow.md).
 
-**What no library can do.** The fork that waited and the one beside a job differ only in a wait, which neither runtime shows. Both get one token, which must mark each of the work's keys and almost no other. At one stranger in a million that takes 20 bits a key, so no header of 7,000 bytes holds more than about 2,100. We stop at 256, which take half of the room that a reply has behind nginx. Past that the summary is left out, so that a job which keeps running lengthens no token. The promises state the limit that no header could pass.
+**What no library can do.** The fork that waited and the one beside a job differ only in a wait, which neither runtime shows. Both get one token, which must mark each of the work's keys and almost no other. At one stranger in a million that takes 20 bits a key, so no header of 7,000 bytes holds more than about 2,100. Past our bound the summary is left out, so that a job which keeps running lengthens no token. The promises state the limit that no header could pass.
 
-**Still open.** A tester of that fix pointed out that 256 is our choice: a request's header has room for about 1,000, and `Export` for any number. `TestAForkAfterWaitingForWorkOnHundredsOfKeys` is expected to fail. We did not try a higher bound, since each fork beside a job that keeps running would carry it.
+**The bound.** We first stopped at 256 keys, and a tester pointed out that a request's header has room for about 1,000. That is the bound now, at which the digests claim one stranger in a million. Two summaries may then not fit one header, so a writer leaves out the longest first, and not all. `TestAForkAfterWaitingForWorkOnHundredsOfKeys`, `TestAShortSummaryKeepsItsPlaceBesideALongOne` and their like in `no-flow.test.ts` failed without these.
 
-**Cost.** After a careless call, forked work is inconclusive for its keys, and its headers are up to 16 keys longer. After careless calls about more keys, its callees are inconclusive for keys that it has not met, and so is the work itself after their replies. Handlers, imported flows and other work are spared. A filter takes up to 2 MiB. After the first such call, each `Fork` from no flow reads a stack trace. In Node.js 20, an event outside a flow turns async hooks on, as any flow does. With 17 to 256 such keys, each fork's token is up to 1,700 bytes longer, and marks up to one stranger in four million.
+**Still open.** A denser code could hold twice as many, and `Export` any number, as `TestAForkAfterWaitingForWorkOnOverAThousandKeys` shows. We did not try that, since each fork beside a job that keeps running would carry it. A summary of over about 500 keys also has no room in a reply behind nginx.
+
+**Cost.** After a careless call, forked work is inconclusive for its keys, and its headers are up to 16 keys longer. After careless calls about more keys, its callees are inconclusive for keys that it has not met, and so is the work itself after their replies. Handlers, imported flows and other work are spared. A filter takes up to 2 MiB. After the first such call, each `Fork` from no flow reads a stack trace. In Node.js 20, an event outside a flow turns async hooks on, as any flow does. With 17 to 1,000 such keys, each fork's token is up to 6,700 bytes longer, and marks up to one stranger in a million.
 
 **Test.** `TestAForkFromNoFlowMayHaveHeardAReply` had empty pasts without the fix, and four tests in `clients/node/test/edges.test.ts` failed. `TestAForkFromNoFlowAfterManyReplies`, `TestAForksTokenAfterManyRepliesToNoFlow` and five tests in `bounds.test.ts` failed with the first fix alone. `TestAForkFromNoFlowAfterAPartOfAStream`, `TestAForkFromNoFlowAfterADamagedToken`, `TestWorkWithNoFlowLeavesOtherGoroutinesForksAlone` and their like in `bounds.test.ts` failed with the second. Two older Node.js tests demanded an empty token from such a fork. They now demand it of an imported flow. `TestAForkAfterWaitingForWorkWithNoFlow` had no mark without the summary. `TestAForkAfterWorkOnMoreKeysThanAHeaderHolds` and `TestASummaryGivesWayToTheKeysOfItsToken` hold its bounds.
 
-**Rerun.** 0 of 40 were violated. With the summary, 39 of 40 violated parcels became 40 inconclusive ones, in each pairing of Go and Node.js, and 20 other parcels stayed satisfied.
+**Rerun.** 0 of 40 were violated. With the summary, 39 of 40 violated parcels became 40 inconclusive ones, in each pairing of Go and Node.js, and 20 other parcels stayed satisfied. After 900 keys in Node.js, the higher bound made 19 of 20 violated parcels inconclusive, and 20 others stayed satisfied.

@@ -34,10 +34,11 @@ export function encode(clocks: Iterable<Clock>, lossy: boolean, budget = Infinit
     name(clock.entity).text(clock.key).uint(clock.hint).uint(clock.latest.length);
     for (const id of clock.latest) name(id.source).uint(id.seq);
     if (PREFIX.length + Math.ceil(((body.length + CHECKSUM_BYTES + (sealer ? SEAL_BYTES : 0)) * 4) / 3) > budget) {
-      // A summary must not push out a key that the work has met.
-      if (sorted.some(isSummary))
+      // A summary must not push out a key that the work has met, nor a shorter summary.
+      const [longest] = sorted.filter(isSummary).toSorted((a, b) => b.key.length - a.key.length);
+      if (longest)
         return encode(
-          sorted.filter((other) => !isSummary(other)),
+          sorted.filter((other) => other !== longest),
           lossy,
           budget,
           sealer,

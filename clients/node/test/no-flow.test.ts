@@ -1,8 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate as turn } from "node:timers/promises";
-import { LOST } from "../src/clock.js";
+import { type Clock, LOST } from "../src/clock.js";
 import { currentToken, fork, Token } from "../src/index.js";
+import { digestOf, summaryOf } from "../src/summary.js";
 import { Hops } from "./hops.js";
 
 // This goes first, since it starts from a process in which all work has had a flow.
@@ -15,7 +16,7 @@ test("the current token outside a flow is marked once an event has had none", as
   assert.equal(await hops.pastOf("released"), "missing");
 });
 
-for (const count of [20, 256, 3000]) {
+for (const count of [20, 256, 1000, 3000]) {
   test(`a fork's token after an awaited function has emitted on ${count} keys with no flow`, async (t) => {
     const hops = await Hops.start(t);
     const pay = async (key: string): Promise<void> => {
@@ -29,7 +30,7 @@ for (const count of [20, 256, 3000]) {
       [`P${count}`, "other"].map((key) => Token.parse(text).clock("parcel", key).latest),
       [[LOST], []],
     );
-    if (count > 256) return assert.ok(text.length < 400);
+    if (count > 1000) return assert.ok(text.length < 400);
     depot.import("", () => {
       depot.import(text, () => {});
       depot.emit("parcel", "P1", "released");
@@ -52,4 +53,15 @@ test("the summaries of one process do not pile up", async (t) => {
   });
   assert.equal(past.summaries.length, 1);
   for (let i = 0; i < 256; i++) assert.deepEqual(past.clock("parcel", `P${i}`).latest, [LOST]);
+});
+
+test("a short summary keeps its place in a header beside a long one", async (t) => {
+  const hops = await Hops.start(t);
+  const summary = (entity: string, length: number): Clock =>
+    summaryOf(Array.from({ length }, (_, i) => digestOf(entity, `${i}`)));
+  const text = hops.caller.requestHeader(Token.of([summary("order", 1000), summary("parcel", 200)]), "insiders");
+  assert.deepEqual(
+    ["0", "other"].map((key) => Token.parse(text).clock("parcel", key).latest),
+    [[LOST], []],
+  );
 });

@@ -39,9 +39,15 @@ func (t Token) nameless() []Clock {
 // HasSummary reports whether the token has a summary.
 func (t Token) HasSummary() bool { return slices.ContainsFunc(t.nameless(), Clock.isSummary) }
 
-// WithoutSummaries returns a copy that marks no keys by their digests.
-func (t Token) WithoutSummaries() Token {
-	return Token{slices.DeleteFunc(slices.Clone(t.Clocks), Clock.isSummary), t.Lossy}
+// withoutLongestSummary returns a copy of a token that has one, so that a short one keeps its place beside a long one.
+func (t Token) withoutLongestSummary() Token {
+	longest := -1
+	for i, c := range t.nameless() {
+		if c.isSummary() && (longest < 0 || len(c.Key) > len(t.Clocks[longest].Key)) {
+			longest = i
+		}
+	}
+	return Token{slices.Delete(slices.Clone(t.Clocks), longest, longest+1), t.Lossy}
 }
 
 // withoutCoveredSummaries deletes, in place, each summary with which a longer one begins. A process's summary only grows

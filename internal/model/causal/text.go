@@ -59,7 +59,7 @@ func (t Token) encode(budget, more int) (data []byte, omitted int) {
 		}
 		if len(prefix)+encoding.EncodedLen(len(longer)+crc32.Size+more) > budget {
 			if t.HasSummary() { // it must not push out a key that the work has met
-				return t.WithoutSummaries().encode(budget, more)
+				return t.withoutLongestSummary().encode(budget, more)
 			}
 			omitted = len(t.Clocks) - i
 			break
