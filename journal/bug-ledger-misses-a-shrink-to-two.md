@@ -13,7 +13,8 @@ Keeping the tables of a node that has left would avoid the copy. We left that al
 
 **Test.** That seed of `TestRandomFaults` fails without the change, and passes with it. That holds at commit f500719, for both versions. Later changes gave the seed another course, on which it passes either way.
 
-## Another seed, not mended
+## Another seed
 
-Seed 9426810 fails with "a verdict was published when 2 machines had it". The third of three nodes had been declared down 38 ms before, and the newest view showed it as away, so two copies were enough.
-The ledger notes a view before each input, and the home probably published within the input that brought it. That is from reading only, and the check is unchanged.
+Seed 9426810 failed with "a verdict was published when 2 machines had it". The check was wrong here too. The third of three nodes had just been declared down, so two copies were enough.
+A dump at the failure showed that the home had that view and the others did not. It had published in the very input that brought the view, and the ledger noted views only before each input.
+The ledger now also notes the view as an iteration ends. At commit 536b9b9 the seed fails without that, and passes with it.

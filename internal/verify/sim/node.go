@@ -149,6 +149,9 @@ func (n *Node) input(do func()) {
 func (n *Node) endIteration() {
 	w, d := n.world, n.disk
 	n.Iterations++
+	if view := n.Core.View(); w.ledger != nil && view != nil { // the iteration may publish under a view that it has just brought
+		w.ledger.noteView(view)
+	}
 	n.gathering, n.iterationEnd = false, w.Now+w.Pace.Every
 	n.Core.Flush(func() {
 		n.syncDue = d.written
