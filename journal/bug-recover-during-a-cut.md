@@ -18,9 +18,10 @@ It now uses [what a home remembers](bug-reborn-key-freezes-home.md) of them, and
 
 **A tester of the handover found three more.** A returning node that got SIGTERM exited with `handed everything over` before it had offered its tables, and 39,136 of 60,000 verdicts went with the three disks.
 It now stays until they are taken, and exits with 1 if none is for 30 s (`TestALeavingNodeFirstHandsOverWhatARecoverGaveUp`, `TestALeavingNodeWhoseOffersAreNotTakenSaysSo`). The real run then lost none.
-The log said two or three times that all was handed over, the first time while other shards had yet to be set aside. It now counts those too. No test covers that line, but the real runs log it once, and again only after a restart or another reset.
+The log said two or three times that all was handed over, the first time while other shards had yet to be set aside. It now counts those too. The real runs log it once, and again only after a restart or another reset (`TestANodeLogsTheEndOfItsHandoverOnlyWhenNothingIsLeft`).
 And a `*` verdict that only the other side had given came back as `state_lost` under the same id, for 200 of 200 keys, since the new mark was logged first. A key that the shard lacks now keeps its own (`TestAMarkThatOnlyTheOtherSideGaveStaysAsItIs`).
-That still fails for a key with more than one offer of verdicts after its mark, which is 256 commits or 64 KiB (`TestTheMarkOfALongKeyIsHandedOverAsItIs`, a known issue). The three other tests failed without their fixes.
+That still failed for a key with more than one offer of verdicts after its mark, which is 256 commits or 64 KiB. The node now looks for the mark first, and offers it ahead of the rest (`TestTheMarkOfALongKeyIsHandedOverAsItIs`).
+That reads such a key's verdicts up to twice. The four tests failed without their fixes.
 
 **Rejected on paper.** Keeping the member out of its shard until the handover is done needs no second place. But a shard that was recovered on one node needs that member in order to commit anything.
 Copying the verdicts elsewhere before the tables go would stop the node for as long as its whole store takes to read. The states can't be merged, since a state does not have its events.
@@ -28,12 +29,12 @@ Copying the verdicts elsewhere before the tables go would stop the node for as l
 **What no system can do.** Nodes that hear no majority get the same messages whether it is dead or cut off, and the command is the operator's word that it is dead. So there are two clusters until the cut heals.
 If both judge one instance, one of two published verdicts has to go. The recovered side's stays, and the key is marked. The promises say so.
 
-**Not covered.** A node has room for one set of tables aside for each shard, so a second reset before the first handover has ended gives up the second set as before.
-This is open, and `TestVerdictsOutliveASecondRecoverBeforeTheFirstHandover` shows it in the simulator. It holds back all offers from one recover to the next, and the same steps lose nothing if the offers pass.
-Its first versions lost nothing either, since a node that becomes the home takes its own offers and has room again. So that node's disk is lost too.
-No fix was tried. More places would change the disk format and only move the limit, since the tables' numbers have room for six.
+**A second recover lost verdicts.** A node had room for one set of tables aside for each shard, so a second reset before the first handover had ended gave up the second set as before.
+`TestVerdictsOutliveASecondRecoverBeforeTheFirstHandover` showed it in the simulator, by holding back all offers from one recover to the next. It has not been shown on real nodes.
+A shard now has a ring of six places, which is all that the tables' numbers have room for, and offers the oldest first. When five sets are aside, a further one is copied into the newest (`TestMoreResetsThanPlacesLoseNoVerdictThatIsAside`).
+That copy holds the node up, and is in memory until the next checkpoint, which is why it is not the only way. To refuse to start over until there is room was rejected on paper, since the shard may need that member to take any offer.
 
-**Cost.** Format 3 has one more record, two more messages and a second range of tables. A returning node keeps its old tables beside the new ones until it has offered them, at up to 25,000 monitors and verdicts a second.
+**Cost.** Format 3 has two more records, two more messages and five more ranges of tables. A returning node keeps its old tables beside the new ones until it has offered them, at up to 25,000 monitors and verdicts a second.
 A reader that had those verdicts from the other side gets 410 as before, and then gets them again.
 
 **Tests.** `internal/verify/sim/recover_cut_test.go`. Five of its tests fail without the tables aside, among them `TestRecoverDuringACutKeepsTheOtherSidesVerdicts`, which was the known bug.

@@ -15,6 +15,7 @@ const (
 	recordStates
 	recordAssume
 	recordAside
+	recordMergeAside
 )
 
 // beginRecord first has the log say how far it is applied, so that a replay makes the change at the same index.
@@ -34,7 +35,7 @@ func (r *Replica) Redo(tag byte, in *codec.Reader) error {
 	if tag != RecordTag {
 		return r.redoFormat1(tag, in)
 	}
-	switch in.Byte() {
+	switch kind := in.Byte(); kind {
 	case recordChunk:
 		c := peerproto.Chunk{Key: in.View(), Next: in.View(), LastVerdict: in.Uint(), Purged: in.Uint(), Items: in.Bytes()}
 		r.store(&c)
@@ -42,8 +43,8 @@ func (r *Replica) Redo(tag byte, in *codec.Reader) error {
 		r.fill(readStates(in))
 	case recordAssume:
 		r.assume(in.Uint())
-	case recordAside:
-		r.setAside()
+	case recordAside, recordMergeAside:
+		r.setAside(kind)
 	default:
 		in.Fail()
 	}

@@ -24,9 +24,9 @@ const (
 	// PageSpace is where it keeps their older entries.
 	PageSpace = savedSpace + 2
 
-	placesSpace      = PageSpace + 1   // which of its two places each shard uses
-	secondShardSpace = placesSpace + 1 // as firstShardSpace
-	endOfSpaces      = secondShardSpace + 2*cluster.MaxShards
+	placesSpace      = PageSpace + 1   // which of its places each shard uses
+	secondShardSpace = placesSpace + 1 // as firstShardSpace, for each further place
+	endOfSpaces      = secondShardSpace + 2*cluster.MaxShards*(placeCount-1)
 )
 
 // Save writes the replica's fields to their table, ahead of a checkpoint.

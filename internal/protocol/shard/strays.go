@@ -7,6 +7,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
@@ -43,6 +44,7 @@ type strayProgress struct {
 type strayCursor struct {
 	key   string
 	batch uint64
+	seeks bool // only the monitor's "*" verdict is wanted so far
 	done  bool
 }
 
@@ -116,12 +118,17 @@ func (o *handover) read() (m peerproto.Strays, batches, size int) {
 		if key == o.at.key && o.at.batch != 0 {
 			index = o.at.batch
 		}
+		seeks := key == o.at.key && o.at.seeks
 		for index != 0 && batches < batchesPerOffer && size < offerBytes {
 			b := o.tables.Batch(index)
 			stray.Batches = append(stray.Batches, bytes.Clone(b.Verdicts))
 			index, batches, size = b.Previous, batches+1, size+len(b.Verdicts)
 		}
 		if index != 0 && len(m.Monitors) > 0 { // a monitor should come in one offer with its mark
+			return m, batches, size
+		}
+		if first := key != o.at.key || o.at.batch == 0; seeks || first && index != 0 && rec.Flags&peerproto.Marked != 0 {
+			m.Monitors = o.seekMark(stray, index, rec.LastVerdict)
 			return m, batches, size
 		}
 		slices.Reverse(stray.Batches)
@@ -134,6 +141,24 @@ func (o *handover) read() (m peerproto.Strays, batches, size int) {
 	}
 	o.next.done = !more
 	return m, batches, size
+}
+
+// seekMark is for a marked monitor that takes several offers. Its mark has to come first, or the leader would give it another.
+// So the offers are empty until the mark is found, and the batches then begin again. older is the newest that is yet to be looked at.
+func (o *handover) seekMark(s peerproto.Stray, older, newest uint64) []peerproto.Stray {
+	o.next = strayCursor{key: own(s.Key), batch: newest}
+	for i, batch := range s.Batches {
+		for v := range peerproto.Verdicts(s.Key, batch) {
+			if v.Rule == verdict.Monitor {
+				s.Batches = s.Batches[i : i+1]
+				return []peerproto.Stray{s}
+			}
+		}
+	}
+	if older != 0 {
+		o.next.batch, o.next.seeks = older, true
+	}
+	return nil
 }
 
 // heardAdopted goes on with the next offer, or deletes the tables after the last.

@@ -1,9 +1,9 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,7 +14,6 @@ import (
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
-	"rove.example/rove/internal/verify/known"
 )
 
 // cutOff parts some nodes from the others.
@@ -430,17 +429,41 @@ func TestACursorSkipsNothingIfAHomeRestartsInTheMiddleOfARecover(t *testing.T) {
 
 func TestTheMarkOfALongKeyIsHandedOverAsItIs(t *testing.T) {
 	t.Parallel()
-	s := recoverAcrossACut(t)
-	s.ack(s.home, event.Event{Entity: Entity, Key: "k", ID: event.ID{Source: "t", Seq: 1}, Dropped: true})
-	for seq := range uint64(300) {
-		s.ack(s.home, ev("k", "c", "s", seq+2))
+	for _, before := range []uint64{0, 300, 690} {
+		s := recoverAcrossACut(t)
+		for seq := range uint64(700) {
+			if seq == before {
+				s.ack(s.home, event.Event{Entity: Entity, Key: "k", ID: event.ID{Source: "t", Seq: 1}, Dropped: true})
+			}
+			s.ack(s.home, ev("k", "c", "s", seq+2))
+		}
+		given := s.verdictsAt(s.home)
+		s.rejoin(nil)
+		s.wantHandedOver(given)
 	}
+}
+
+// A node sets its shards aside one by one, as their leaders reach it.
+func TestANodeLogsTheEndOfItsHandoverOnlyWhenNothingIsLeft(t *testing.T) {
+	t.Parallel()
+	var log strings.Builder
+	s := stageOn(t, New(Options{Seed: 1, Nodes: 5, Shards: 12, Timeouts: Timeouts, Log: &log}))
+	far, few := s.Nodes[:3], s.Nodes[3:]
+	s.cutOff(few...)
+	s.Run(time.Minute)
+	for i := range 100 {
+		s.ack(far[0], ev(fmt.Sprint("far", i), "c", "s", 1))
+	}
+	given := s.verdictsAt(far[0])
+	s.recoverAt(few[0])
 	s.rejoin(nil)
-	var broken error
-	if all := s.verdictsAt(s.home); !slices.ContainsFunc(all, func(v verdict.Verdict) bool { return isMark(v) && v.Reason == verdict.Dropped }) {
-		broken = errors.New("the key's mark has another reason now")
+	s.Run(markWithin)
+	s.wantHandedOver(given)
+	for _, n := range far {
+		if lines := strings.Count(log.String(), `gone on without" at=`+n.Name); lines != 1 {
+			t.Errorf("%s has logged the end of its handover %d times", n.Name, lines)
+		}
 	}
-	known.Bug(t, broken)
 }
 
 // The three nodes of the other side get the shard's seats again, and are cut off and given up once more, before any offer has crossed the network.
@@ -474,14 +497,6 @@ func TestVerdictsOutliveASecondRecoverBeforeTheFirstHandover(t *testing.T) {
 		s.Net.Dropped = nil
 		s.Run(markWithin)
 		s.wantHandedOver(first)
-		if handedOver {
-			s.wantHandedOver(second)
-			continue
-		}
-		var broken error
-		if all := s.verdictsAt(s.home); !slices.Contains(all, second[0]) {
-			broken = fmt.Errorf("%+v was given, and is gone", second[0])
-		}
-		known.Bug(t, broken)
+		s.wantHandedOver(second)
 	}
 }
