@@ -15,19 +15,20 @@ var lineReaders = []string{"bufio.(*Scanner).Scan", "bufio.(*Reader).ReadSlice",
 // The next read then shows that the program has come to that line.
 func splitLastLine(data []byte) (earlier, last []byte) {
 	start := bytes.LastIndexByte(bytes.TrimRight(data, " \t\r\n"), '\n') + 1
-	if start == 0 || !utf8.Valid(data[start:]) || !calledByLineReader() {
+	if start == 0 || !utf8.Valid(data[start:]) || !calledBy(lineReaders) {
 		return data, nil
 	}
 	return data[:start], slices.Clone(data[start:])
 }
 
-func calledByLineReader() bool {
+// calledBy reports whether the name of a nearby caller starts with one of these.
+func calledBy(names []string) bool {
 	var callers [16]uintptr
 	frames := runtime.CallersFrames(callers[:runtime.Callers(2, callers[:])])
 	for more := true; more; {
 		var frame runtime.Frame
 		frame, more = frames.Next()
-		if slices.ContainsFunc(lineReaders, func(name string) bool { return strings.HasPrefix(frame.Function, name) }) {
+		if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(frame.Function, name) }) {
 			return true
 		}
 	}

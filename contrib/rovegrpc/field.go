@@ -12,10 +12,11 @@ import (
 	"google.golang.org/protobuf/protoadapt"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/known/emptypb"
+
+	"rove.example/rove/internal/model/causal"
 )
 
-// tokenField is the number of the field that carries a token. It is near the largest that protobuf allows.
-const tokenField = protowire.MaxValidNumber - 7701
+const tokenField = causal.MessageField
 
 var errUnknownKind = errors.New("the message is of no kind that can carry a token")
 

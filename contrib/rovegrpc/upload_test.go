@@ -1,0 +1,126 @@
+package rovegrpc_test
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/gzip"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"rove.example/rove/contrib/rovegrpc"
+	"rove.example/rove/internal/verify/known"
+)
+
+// foreign is a compressor that the middleware does not know.
+type foreign struct{ encoding.Compressor }
+
+func (foreign) Name() string { return "foreign" }
+
+func init() { encoding.RegisterCompressor(foreign{encoding.GetCompressor(gzip.Name)}) }
+
+// underMiddleware has the caller reach a handler that has only the HTTP middleware.
+func (c *conversation) underMiddleware(handler http.Handler) {
+	server := &http.Server{Protocols: plainHTTP2(), Handler: c.callee.Middleware(handler)}
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	go func() { _ = server.Serve(listener) }()
+	c.t.Cleanup(func() { server.Close() })
+	c.conn = c.dial(rovegrpc.DialOptions(c.caller), listener.Addr().String())
+}
+
+// releasesAfter reads so many messages as connect-go does, or all if that is 0, and then releases the parcel.
+func (c *conversation) releasesAfter(messages int) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/Parcels/Upload" {
+			http.NotFound(w, r)
+			return
+		}
+		for head, read := make([]byte, 5), 0; messages == 0 || read < messages; read++ {
+			if _, err := io.ReadFull(r.Body, head); err != nil {
+				break
+			}
+			must(io.CopyN(io.Discard, r.Body, int64(binary.BigEndian.Uint32(head[1:]))))
+		}
+		c.callee.Emit(r.Context(), "parcel", "P1", "released")
+		must(io.Copy(io.Discard, r.Body))
+		w.Header().Set("Content-Type", "application/grpc")
+		must(w.Write(emptyMessage))
+		w.Header().Set(http.TrailerPrefix+"Grpc-Status", "0")
+	}
+}
+
+// sendTwo sends two messages, and pays after so many of them.
+func (c *conversation) sendTwo(paysAfter int, options ...grpc.CallOption) {
+	stream := must(c.conn.NewStream(c.ctx, &grpc.StreamDesc{ClientStreams: true}, "/Parcels/Upload", options...))
+	for sent := 1; sent <= 2; sent++ {
+		must(0, stream.SendMsg(wrapperspb.String(strings.Repeat("P1", 50_000))))
+		if sent == paysAfter {
+			c.caller.Emit(c.ctx, "parcel", "P1", "paid")
+		}
+	}
+	must(0, errors.Join(stream.CloseSend(), stream.RecvMsg(&wrapperspb.StringValue{})))
+}
+
+func TestAHandlerUnderTheMiddlewareFollowsTheMessagesThatItHasRead(t *testing.T) {
+	for _, test := range []struct {
+		messages         int
+		compressor, past string
+	}{{2, "", "paid"}, {1, "", ""}, {2, gzip.Name, "paid"}, {1, gzip.Name, ""}, {2, "foreign", "missing"}} {
+		c := converse(t, nil)
+		c.underMiddleware(c.releasesAfter(test.messages))
+		c.sendTwo(1, grpc.UseCompressor(test.compressor))
+		if past := c.pastOfRelease(); past != test.past {
+			t.Errorf("with %+v, the release follows %q", test, past)
+		}
+	}
+}
+
+func TestAProxyUnderTheMiddlewareIsNotMarkedByAnUpload(t *testing.T) {
+	c := converse(t, func(_ *conversation, stream grpc.ServerStream) error {
+		for stream.RecvMsg(&wrapperspb.StringValue{}) == nil { //nolint:revive // it only drains
+		}
+		return stream.SendMsg(wrapperspb.String(""))
+	})
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: c.conn.Target()})
+	proxy.Transport = &http.Transport{Protocols: plainHTTP2()}
+	c.underMiddleware(proxy)
+	c.sendTwo(1, grpc.UseCompressor("foreign"))
+	c.caller.Emit(c.ctx, "parcel", "P1", "released")
+	if past := c.pastOfRelease(); past != "paid" {
+		t.Errorf("the release follows %q", past)
+	}
+}
+
+func TestAHalfCloseCarriesOrderToAHandlerUnderTheMiddleware(t *testing.T) {
+	c := converse(t, nil)
+	c.underMiddleware(c.releasesAfter(0))
+	c.sendTwo(2)
+	var broken error
+	if c.pastOfRelease() == "" {
+		broken = errors.New("the release neither follows the payment nor is marked")
+	}
+	known.Bug(t, broken)
+}
+
+func TestAnUploadCarriesOrderToAServerWithNoInterceptors(t *testing.T) {
+	c := converse(t, nil)
+	c.underMiddleware(grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+		must(0, errors.Join(stream.RecvMsg(&wrapperspb.StringValue{}), stream.RecvMsg(&wrapperspb.StringValue{})))
+		c.callee.Emit(stream.Context(), "parcel", "P1", "released")
+		return stream.SendMsg(wrapperspb.String(""))
+	})))
+	c.sendTwo(1)
+	var broken error
+	if c.pastOfRelease() == "" {
+		broken = errors.New("the release neither follows the payment nor is marked")
+	}
+	known.Bug(t, broken)
+}
