@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"net"
 	"net/http"
 	"slices"
 	"testing"
@@ -15,8 +14,6 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"rove.example/rove/client"
-	"rove.example/rove/contrib/rovegrpc"
-	"rove.example/rove/internal/verify/known"
 )
 
 // emptyMessage is gRPC's frame for a message with no fields.
@@ -30,7 +27,7 @@ func plainHTTP2() *http.Protocols {
 
 // overHTTP has the caller reach a handler that speaks gRPC under the HTTP middleware, as connect-go's do.
 func (c *conversation) overHTTP(handle func(ctx context.Context, send func())) {
-	server := &http.Server{Protocols: plainHTTP2(), Handler: c.callee.Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	c.underMiddleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "application/grpc")
 		if r.URL.Path == "/Parcels/Upload" {
 			must(io.Copy(io.Discard, r.Body))
@@ -42,11 +39,7 @@ func (c *conversation) overHTTP(handle func(ctx context.Context, send func())) {
 			}
 		})
 		w.Header().Set(http.TrailerPrefix+"Grpc-Status", "0")
-	}))}
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	go func() { _ = server.Serve(listener) }()
-	c.t.Cleanup(func() { server.Close() })
-	c.conn = c.dial(rovegrpc.DialOptions(c.caller), listener.Addr().String())
+	}))
 }
 
 func TestAReplyFromUnderTheMiddlewareCarriesOrder(t *testing.T) {
@@ -67,11 +60,9 @@ func TestAnUploadCarriesOrderToAHandlerUnderTheMiddleware(t *testing.T) {
 	stream := must(c.conn.NewStream(c.ctx, &grpc.StreamDesc{ClientStreams: true}, "/Parcels/Upload"))
 	c.caller.Emit(c.ctx, "parcel", "P1", "paid")
 	must(0, errors.Join(stream.SendMsg(wrapperspb.String("P1")), stream.CloseSend(), stream.RecvMsg(&wrapperspb.StringValue{})))
-	var broken error
-	if c.pastOfRelease() == "" {
-		broken = errors.New("the release neither follows the payment nor is marked")
+	if past := c.pastOfRelease(); past != "paid" {
+		t.Errorf("the release follows %q", past)
 	}
-	known.Bug(t, broken)
 }
 
 func TestAStreamFromUnderTheMiddlewareIsInDoubtUntilItsEnd(t *testing.T) {
