@@ -106,7 +106,13 @@ func (s *Shard) Comparing() bool {
 
 // MarksNewKeys reports whether a key that the shard doesn't know may be one that it lost in a reset.
 func (v *View) MarksNewKeys(s *Shard, now time.Duration) bool {
-	return s.Resets > 0 && s.ResetAt > v.MarkingStoppedAt && now < s.ResetAt+v.LongestTimeouts().RetainIdle
+	return s.Resets > 0 && s.ResetAt > v.MarkingStoppedAt && v.mayRemember(s.ResetAt, now)
+}
+
+// mayRemember reports whether a key whose last event came at some time can still have its monitor, or the tombstone that follows it.
+func (v *View) mayRemember(last, now time.Duration) bool {
+	t := v.LongestTimeouts()
+	return max(0, now-last)-max(t.Retain, t.RetainIdle) < t.RetainIdle // a sum could overflow
 }
 
 // LapsedReset is the time of the last reset, once no key is marked for it any more, and otherwise 0.
@@ -115,7 +121,7 @@ func (v *View) LapsedReset(now time.Duration) (last time.Duration) {
 	for i := range v.Shards {
 		last = max(last, v.Shards[i].ResetAt)
 	}
-	if t := v.LongestTimeouts(); v.Timeouts.RetainIdle == 0 || now < last+max(t.Retain, t.RetainIdle) { // a view of format 1 has no retentions
+	if v.Timeouts.RetainIdle == 0 || v.mayRemember(last, now) { // a view of format 1 has no retentions
 		return 0
 	}
 	return last

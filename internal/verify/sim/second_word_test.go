@@ -122,3 +122,19 @@ func TestStopMarkingJustAfterARestoreHolds(t *testing.T) {
 	s.ack(s.home, ev("k", "a", "s", 1))
 	s.wantMonitor(s.home, "k", request.Live, 1)
 }
+
+// A lost key's monitor would have expired by then, but its tombstone would have marked the event.
+func TestNewKeysAreMarkedAsLongAsALostOneWouldBeRemembered(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 1)
+	s.restoreInPlace()
+	s.await(time.Minute, "the cluster is whole", s.Healthy)
+	s.JumpClocks(2*s.RetainIdle - time.Minute)
+	s.Run(5 * time.Second)
+	s.ack(s.home, ev("k", "a", "s", 1))
+	s.wantMonitor(s.home, "k", request.Inconclusive, 1)
+	s.JumpClocks(time.Minute)
+	s.Run(5 * time.Second)
+	s.ack(s.home, ev("afresh", "a", "s", 1))
+	s.wantMonitor(s.home, "afresh", request.Live, 1)
+}
