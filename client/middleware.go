@@ -20,12 +20,13 @@ func (c *Client) Middleware(next http.Handler) http.Handler {
 		stamped := newResponseWriter(w, answer)
 		ctx := importToken(context.WithValue(r.Context(), servedKey{}, true), received)
 		answer.flow = flowOf(ctx)
-		inner, returned := r.WithContext(ctx), false
+		inner, returned, endUpload := r.WithContext(ctx), false, func() {}
 		if r.Context().Value(servedKey{}) == nil { // or else the outer middleware's flow follows this one
 			stamped.timeout = guardTimeout(w, stamped.reply)
-			defer c.watchUpload(ctx, inner)()
+			endUpload = c.watchUpload(inner, stamped)
 		}
 		defer func() { // also after a panic, which an outer layer may answer
+			endUpload()
 			copyBack(r, inner)
 			stamped.timeout.end()
 			stamped.finish(returned)

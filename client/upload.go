@@ -3,13 +3,15 @@ package client
 import (
 	"bytes"
 	"compress/gzip"
-	"context"
 	"encoding/binary"
 	"errors"
 	"io"
 	"net/http"
+	"slices"
+	"sync/atomic"
 
 	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/model/halfclose"
 )
 
 const (
@@ -28,31 +30,68 @@ var relays = []string{
 var errUnreadableMessage = errors.New("a message of a gRPC upload is not protobuf, is compressed with other than gzip, or is over 64 MiB, " +
 	"so the middleware cannot read its token")
 
+var errNoHalfClose = errors.New("the call that a gRPC upload's caller makes ahead of CloseSend did not come, so the handler may lack its last events")
+
+// halfCloses serves every Middleware of the process, since a stream's name is random.
+var halfCloses halfclose.Table
+
 // upload is the body of a gRPC stream from a client library. It takes each message's token as the handler reads that message's end.
 type upload struct {
 	io.ReadCloser
 	stream            *Stream
 	protobuf, gzipped bool
 
+	last     *halfclose.News
+	promised bool // its caller is sure to send that
+
 	begun, ignored bool
-	frame          []byte // what has been read of the current one
+	direct         atomic.Bool // the handler itself reads it
+	frame          []byte      // what has been read of the current one
 }
 
 // watchUpload gives such a request that body, and returns what to call when its handler has ended.
-func (c *Client) watchUpload(ctx context.Context, r *http.Request) (end func()) {
-	if r.Header.Get("Rove-Messages") == "" || r.Header.Get("Rove-Stream-Id") == "" || r.Body == nil {
+// It also takes the token of the call that goes ahead of a half-close.
+func (c *Client) watchUpload(r *http.Request, w *responseWriter) (end func()) {
+	name := halfclose.Name(r.Header.Values(halfclose.StreamKey))
+	if name == "" || r.Header.Get("Rove-Messages") == "" || r.Body == nil {
 		return func() {}
 	}
+	if r.URL.Path == halfclose.Method {
+		return takeHalfClose(name, r, w)
+	}
+	last, release := halfCloses.Claim(name)
+	if text := halfclose.Retried(name, r.Header.Values(halfclose.RetriedKey)); text != nil {
+		last.Text.Store(text)
+	}
 	kind := r.Header.Get("Content-Type")
-	u := &upload{ReadCloser: r.Body, stream: c.OpenStream(ctx),
+	u := &upload{ReadCloser: r.Body, stream: c.OpenStream(r.Context()), last: last, promised: slices.Contains(r.Header.Values(halfclose.PromiseKey), name),
 		protobuf: kind == "application/grpc" || kind == "application/grpc+proto", gzipped: r.Header.Get("Grpc-Encoding") == "gzip"}
 	r.Body = u
-	return u.stream.Close
+	return func() {
+		defer release()
+		u.stream.Close()
+		if _, written := w.progress(); written > 0 && u.direct.Load() && last.Text.Load() != nil { // an answer with no message may have no trailer
+			w.Header().Set(http.TrailerPrefix+halfclose.ClosedKey, "1")
+		}
+	}
+}
+
+// takeHalfClose lets the handler answer the call. It holds a refusal unless the stream is here.
+func takeHalfClose(name string, r *http.Request, w *responseWriter) (end func()) {
+	last, release := halfCloses.Use(name)
+	last.Text.Store(new(r.Header.Get(HeaderName)))
+	return func() {
+		defer release()
+		if status, _ := w.progress(); status != http.StatusOK { // a gRPC server, here or behind a proxy, has done that itself
+			last.AwaitStream(r.Context())
+		}
+	}
 }
 
 func (u *upload) Read(p []byte) (int, error) {
 	if !u.begun {
 		u.begun, u.ignored = true, calledBy(relays)
+		u.direct.Store(!u.ignored)
 	}
 	n, err := u.ReadCloser.Read(p)
 	for data := p[:n]; len(data) > 0 && !u.ignored; {
@@ -62,6 +101,14 @@ func (u *upload) Read(p []byte) (int, error) {
 			u.giveUp()
 		} else if u.lacks() == 0 {
 			u.take()
+		}
+	}
+	if errors.Is(err, io.EOF) && !u.ignored {
+		u.ignored = true
+		if text := u.last.Text.Load(); text != nil {
+			u.stream.Absorb(*text)
+		} else if u.promised {
+			u.stream.Lose(errNoHalfClose)
 		}
 	}
 	return n, err

@@ -144,6 +144,13 @@ func (w *responseWriter) beginBody() {
 	w.begin(http.StatusOK)
 }
 
+// progress returns the status, or 0 if there is none yet, and the bytes that the handler has written.
+func (w *responseWriter) progress() (status int, written int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.status, w.written
+}
+
 // whole reports whether the response can have no more bytes.
 func (w *responseWriter) whole() bool {
 	return w.length >= 0 && w.written >= w.length || w.reply.request.Method == http.MethodHead ||

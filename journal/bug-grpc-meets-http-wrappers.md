@@ -18,12 +18,12 @@ Found by a tester of the clients.
 
 A tester of the fix showed that a handler under the middleware alone does not follow the tokens in an upload's messages: 10 of 10 releases were violated.
 
-**Fix.** For a `rovegrpc` caller's upload, the middleware reads along with the handler, and takes each message's token when that message's last byte is handed over. It leaves the body alone if grpc-go's server or a proxy's transport reads it. Those read ahead for somebody who takes the tokens, so the middleware would only add marks.
+**Fix.** For a `rovegrpc` caller's upload, the middleware reads along with the handler, and takes each message's token when that message's last byte is handed over. It leaves the body alone if grpc-go's server or a proxy's transport reads it. Those read ahead for somebody who takes the tokens, so the middleware would only add marks. It also takes the call that goes ahead of a half-close, with the table that `rovegrpc` has for that.
 
-**Cost.** Each such message is copied, and a compressed one is unpacked twice. A message that the middleware can't read marks its handler.
+**Cost.** Each such message is copied, and a compressed one is unpacked twice. A message that the middleware can't read marks its handler. A server that lacks the stream holds its refusal of that call for up to 1 s.
 
-**Test.** `TestAnUploadCarriesOrderToAHandlerUnderTheMiddleware` had an empty past without the fix. `contrib/rovegrpc/upload_test.go` checks compression, a proxy, and that an unread message adds nothing.
+**Test.** `TestAnUploadCarriesOrderToAHandlerUnderTheMiddleware` and `TestAHalfCloseCarriesOrderToAHandlerUnderTheMiddleware` had empty pasts without the fix. `contrib/rovegrpc/upload_test.go` checks compression, a proxy, and that an unread message adds nothing.
 
-**Rerun.** With connect-go on real processes, 20 of 20 releases were violated before, and 20 of 20 are satisfied now.
+**Rerun.** With connect-go on real processes, 20 of 20 releases were violated before, and 20 of 20 are satisfied now, whether the payment came between messages or after the last.
 
-**Still open.** The middleware does not take the call that goes ahead of a half-close. A grpc-go server under it needs `ServerOptions`, since it reads ahead of its handler. No fix was run for either, and each has a test that is expected to fail.
+**Still open.** A grpc-go server under the middleware needs `ServerOptions`, since it reads ahead of its handler, and the middleware can't see whether it has them. No fix was run. `TestAnUploadCarriesOrderToAServerWithNoInterceptors` is expected to fail.

@@ -3,33 +3,26 @@ package rovegrpc
 import (
 	"context"
 	"errors"
-	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/stats"
+
+	"rove.example/rove/internal/model/halfclose"
 )
 
-// A half-close has no room for a token, and a server with no interceptor would take one more message for data.
-// So a caller that has news sends it just before, in a call to a method that no server has.
+// Package halfclose describes the call that brings a stream's last token.
 const (
-	closingMethod = "/rove.Streams/Closing"
-	// streamKey names a stream, in its request and in that call.
-	streamKey = "rove-stream-id"
-	// promiseKey has a stream's name if its caller will make that call, with news or without.
-	promiseKey = "rove-closing"
-	// retriedKey has a stream's name, a space and that call's token, in an attempt that begins after the half-close.
-	retriedKey = "rove-closed-with"
+	closingMethod = halfclose.Method
+	streamKey     = halfclose.StreamKey
+	promiseKey    = halfclose.PromiseKey
+	retriedKey    = halfclose.RetriedKey
+	closedKey     = halfclose.ClosedKey
+	closingTime   = halfclose.SearchTime
+
 	// noNews is a text that is not empty, for a token that is.
 	noNews = ","
-	// closedKey, in a stream's trailer, says that the news came.
-	closedKey = "rove-closed"
-
-	// closingTime bounds the search for the stream's server.
-	closingTime = time.Second
 	// firstWave is how long the first call goes alone. Each later wave of calls lasts twice as long, and is up to four times as wide.
 	firstWave = 20 * time.Millisecond
 	// widestWave leaves most of a connection's streams to the program.
@@ -90,68 +83,28 @@ func (c closer) call(ctx context.Context, stream *replies) bool {
 // handler that sees the calls to closingMethod. Interceptors don't, since gRPC refuses an unknown method first.
 type closings struct {
 	quiet
-	mu      sync.Mutex
-	streams map[string]*closing
+	table halfclose.Table
 }
 
 type closingsKey struct{}
 
-type closing struct {
-	users int // guarded by the table
-	text  atomic.Pointer[string]
-
-	claiming sync.Once
-	claimed  chan struct{} // closed once the stream has begun here
-}
-
-// streamName takes the last value, since a gateway may have copied its caller's.
 func streamName(ctx context.Context) string {
-	names := metadata.ValueFromIncomingContext(ctx, streamKey)
-	if len(names) == 0 {
-		return ""
-	}
-	return names[len(names)-1]
+	return halfclose.Name(metadata.ValueFromIncomingContext(ctx, streamKey))
 }
 
 // retriedNews returns the token of the half-close that a retried stream repeats, or nil.
 func retriedNews(ctx context.Context) *string {
-	for _, value := range metadata.ValueFromIncomingContext(ctx, retriedKey) {
-		if text, ours := strings.CutPrefix(value, streamName(ctx)+" "); ours {
-			return &text
-		}
-	}
-	return nil
+	return halfclose.Retried(streamName(ctx), metadata.ValueFromIncomingContext(ctx, retriedKey))
 }
 
-// use returns the place where a stream's news arrives, until release is called.
-func (t *closings) use(name string) (_ *closing, release func()) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	c := t.streams[name]
-	if c == nil {
-		c = &closing{claimed: make(chan struct{})}
-		t.streams[name] = c
-	}
-	c.users++
-	return c, func() {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		if c.users--; c.users == 0 {
-			delete(t.streams, name)
-		}
-	}
-}
-
-// claimClosing is use for the stream itself. It returns nil if no news can come.
-func claimClosing(ctx context.Context) (_ *closing, release func()) {
+// claimClosing returns nil if no news can come.
+func claimClosing(ctx context.Context) (_ *halfclose.News, release func()) {
 	t, _ := ctx.Value(closingsKey{}).(*closings)
 	name := streamName(ctx)
 	if t == nil || name == "" {
 		return nil, func() {}
 	}
-	c, release := t.use(name)
-	c.claiming.Do(func() { close(c.claimed) })
-	return c, release
+	return t.table.Claim(name)
 }
 
 // TagRPC holds a call to closingMethod unless its stream is here. A stats handler has no other way to say no.
@@ -160,14 +113,10 @@ func (t *closings) TagRPC(ctx context.Context, info *stats.RPCTagInfo) context.C
 		return context.WithValue(ctx, closingsKey{}, t)
 	}
 	if texts := metadata.ValueFromIncomingContext(ctx, MetadataKey); len(texts) > 0 {
-		c, release := t.use(streamName(ctx))
+		news, release := t.table.Use(streamName(ctx))
 		defer release()
-		c.text.Store(&texts[0])
-		select {
-		case <-c.claimed:
-		case <-ctx.Done():
-		case <-time.After(closingTime):
-		}
+		news.Text.Store(&texts[0])
+		news.AwaitStream(ctx)
 	}
 	return ctx
 }

@@ -31,7 +31,7 @@ func ServerOptions(rove *client.Client) []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.ChainUnaryInterceptor(UnaryServer(rove)),
 		grpc.ChainStreamInterceptor(StreamServer(rove)),
-		grpc.StatsHandler(&closings{streams: map[string]*closing{}}),
+		grpc.StatsHandler(&closings{}),
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"rove.example/rove/client"
+	"rove.example/rove/internal/model/halfclose"
 )
 
 // otherMetadataBytes is a guess at the metadata that a reply has beside the token, since an interceptor cannot read it.
@@ -86,9 +87,9 @@ type serverStream struct {
 	received   client.Token // what the caller knew
 	stamping   sync.Once
 	watched    context.Context
-	closing    *closing // nil unless the caller may send news with its half-close
-	retried    *string  // that news, if it came with the request
-	promised   bool     // the caller is sure to, and the half-close has not come
+	closing    *halfclose.News // nil unless the caller may send news with its half-close
+	retried    *string         // that news, if it came with the request
+	promised   bool            // the caller is sure to, and the half-close has not come
 }
 
 // lastNews returns nil unless a token has come ahead of the half-close.
@@ -96,7 +97,7 @@ func (s *serverStream) lastNews() *string {
 	if s.retried != nil || s.closing == nil {
 		return s.retried
 	}
-	return s.closing.text.Load()
+	return s.closing.Text.Load()
 }
 
 // waitsForTrailer reports whether the caller is a rove client that takes no tokens from messages, as one over HTTP is.

@@ -6,9 +6,12 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -27,9 +30,15 @@ func (foreign) Name() string { return "foreign" }
 
 func init() { encoding.RegisterCompressor(foreign{encoding.GetCompressor(gzip.Name)}) }
 
-// underMiddleware has the caller reach a handler that has only the HTTP middleware.
-func (c *conversation) underMiddleware(handler http.Handler) {
-	server := &http.Server{Protocols: plainHTTP2(), Handler: c.callee.Middleware(handler)}
+// underMiddleware has the caller reach a handler that has only the HTTP middleware. Refused calls do not get that far.
+func (c *conversation) underMiddleware(handler http.Handler, refusals ...func(*http.Request) bool) {
+	server := &http.Server{Protocols: plainHTTP2(), Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if slices.ContainsFunc(refusals, func(refuses func(*http.Request) bool) bool { return refuses(r) }) {
+			http.NotFound(w, r)
+		} else {
+			c.callee.Middleware(handler).ServeHTTP(w, r)
+		}
+	})}
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	go func() { _ = server.Serve(listener) }()
 	c.t.Cleanup(func() { server.Close() })
@@ -50,11 +59,15 @@ func (c *conversation) releasesAfter(messages int) http.HandlerFunc {
 			must(io.CopyN(io.Discard, r.Body, int64(binary.BigEndian.Uint32(head[1:]))))
 		}
 		c.callee.Emit(r.Context(), "parcel", "P1", "released")
-		must(io.Copy(io.Discard, r.Body))
-		w.Header().Set("Content-Type", "application/grpc")
-		must(w.Write(emptyMessage))
-		w.Header().Set(http.TrailerPrefix+"Grpc-Status", "0")
+		c.answersUpload(w, r)
 	}
+}
+
+func (c *conversation) answersUpload(w http.ResponseWriter, r *http.Request) {
+	_, _ = io.Copy(io.Discard, r.Body)
+	w.Header().Set("Content-Type", "application/grpc")
+	_, _ = w.Write(emptyMessage)
+	w.Header().Set(http.TrailerPrefix+"Grpc-Status", "0")
 }
 
 // sendTwo sends two messages, and pays after so many of them.
@@ -100,14 +113,43 @@ func TestAProxyUnderTheMiddlewareIsNotMarkedByAnUpload(t *testing.T) {
 }
 
 func TestAHalfCloseCarriesOrderToAHandlerUnderTheMiddleware(t *testing.T) {
-	c := converse(t, nil)
-	c.underMiddleware(c.releasesAfter(0))
-	c.sendTwo(2)
-	var broken error
-	if c.pastOfRelease() == "" {
-		broken = errors.New("the release neither follows the payment nor is marked")
+	for messages, want := range map[int]string{0: "paid", 2: ""} {
+		c := converse(t, nil)
+		c.underMiddleware(c.releasesAfter(messages))
+		c.sendTwo(2)
+		if past := c.pastOfRelease(); past != want {
+			t.Errorf("after %d messages, the release follows %q", messages, past)
+		}
 	}
-	known.Bug(t, broken)
+}
+
+func TestAHandlerUnderTheMiddlewareIsMarkedIfAPromisedCallDoesNotCome(t *testing.T) {
+	c := converse(t, nil)
+	var refusing atomic.Bool
+	c.underMiddleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if refusing.Load() {
+			c.releasesAfter(0)(w, r)
+		} else {
+			c.answersUpload(w, r)
+		}
+	}), func(r *http.Request) bool { return refusing.Load() && r.URL.Path != "/Parcels/Upload" })
+	c.sendTwo(2)
+	refusing.Store(true)
+	c.sendTwo(2)
+	if past := c.pastOfRelease(); !strings.Contains(past, "missing") {
+		t.Errorf("the release follows %q", past)
+	}
+}
+
+func TestAHandlerUnderTheMiddlewareFollowsTheHalfCloseThatARetryRepeats(t *testing.T) {
+	c := converse(t, nil)
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/Parcels/Upload", strings.NewReader(""))
+	request.Header = http.Header{"Rove-Messages": {"1"}, "Rove-Stream-Id": {"first"},
+		"Rove-Closed-With": {"first " + c.caller.Export(c.caller.Emit(c.ctx, "parcel", "P1", "paid"))}}
+	c.callee.Middleware(c.releasesAfter(0)).ServeHTTP(httptest.NewRecorder(), request)
+	if past := c.pastOfRelease(); past != "paid" {
+		t.Errorf("the release follows %q", past)
+	}
 }
 
 func TestAnUploadCarriesOrderToAServerWithNoInterceptors(t *testing.T) {
