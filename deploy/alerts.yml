@@ -84,7 +84,9 @@ groups:
           description: A second cluster may run with the same seeds. `rove status` on that node names the fault.
 
       - alert: RoveEventsDropped
-        expr: sum by (job) (increase(rove_events_dropped_total[10m])) > 0
+        expr: >-
+          sum by (job) (increase(rove_events_dropped_total[10m]) > 0
+          or rove_events_dropped_total unless rove_events_dropped_total offset 10m) > 0
         labels: {severity: warning}
         annotations:
           summary: Services dropped events
@@ -109,7 +111,9 @@ groups:
           description: Half of its file descriptors are in use. Raise its limit on open files, or spread the senders.
 
       - alert: RoveConflicts
-        expr: sum by (job) (increase(rove_conflicts_total[10m])) > 0
+        expr: >-
+          sum by (job) (increase(rove_conflicts_total[10m]) > 0
+          or rove_conflicts_total unless rove_conflicts_total offset 10m) > 0
         labels: {severity: warning}
         annotations:
           summary: A sender reuses event identities

@@ -41,3 +41,12 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 25h
         exp_samples: [{labels: "{}", value: 18}]
+
+  - name: counts that have risen before the first scrape after a long outage raise their alerts
+    interval: 1m
+    input_series:
+      - {series: 'rove_events_dropped_total{job="rove",instance="a"}', values: 0x10 stale _x14 4545x30}
+      - {series: 'rove_conflicts_total{job="rove",instance="a"}', values: 0x10 stale _x14 3x30}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 30m, exp_samples: [{labels: "{}", value: 2}]}
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 45m, exp_samples: []}
