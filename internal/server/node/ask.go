@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
@@ -22,7 +23,7 @@ const (
 	question byte = iota
 	answer
 	failure
-	ping // answered on the core's goroutine: see health
+	ping // answered on the core's goroutine: see health. Its id is the time since its sender was admitted
 	pong
 )
 
@@ -104,7 +105,7 @@ func (n *node) receiveAsk(frame []byte) {
 	case ping:
 		n.sendAsk(header.From, pong, id, "", nil)
 	case pong:
-		n.health.answered(header.From)
+		n.health.answered(header.From, time.Since(n.admitted)-time.Duration(id))
 	case answer:
 		n.asks.settle(id, reply{body: r.Rest()})
 	case failure:

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 )
 
@@ -18,13 +19,17 @@ const (
 	pingedPeers = 8
 	// hungAfter is how long a sync may take before the node reports its disk.
 	hungAfter = 2 * time.Second
+	// A hop takes two round trips. So a peer is too far once distantPings answers in a row have taken distantAfter.
+	distantAfter, distantPings = limits.HostGiveUp / 2, 2
 )
 
 // health decides whether this node can get events acknowledged. It does no I/O.
 // A fault that all nodes see alike, such as a lost shard or a missing leader, counts only if no shard is left.
 type health struct {
 	unanswered map[cluster.NodeID]int // pings since the last answer, for each peer that is pinged
+	slow       map[cluster.NodeID]int // answers in a row that took distantAfter
 	acked      uint64
+	idle       int // rounds in a row with no event acknowledged
 	barren     int // rounds in a row with no shard in reach and no event acknowledged
 
 	// trouble says in plain words what is wrong, or is "".
@@ -42,19 +47,25 @@ type symptoms struct {
 }
 
 // answered notes a peer's answer to a ping.
-func (h *health) answered(peer cluster.NodeID) {
-	if _, pinged := h.unanswered[peer]; pinged {
-		h.unanswered[peer] = 0
+func (h *health) answered(peer cluster.NodeID, took time.Duration) {
+	if _, pinged := h.unanswered[peer]; !pinged {
+		return
+	}
+	h.unanswered[peer] = 0
+	if h.slow[peer]++; took < distantAfter {
+		h.slow[peer] = 0
 	}
 }
 
 // round judges the node by the earlier rounds' answers, and returns the peers to ping now.
 func (h *health) round(s symptoms) []cluster.NodeID {
 	peers, selfHolds := samplePeers(s.view, s.self)
-	silent := 0
+	silent, distant := 0, 0
 	for _, peer := range peers {
 		if h.silent(peer) {
 			silent++
+		} else if h.slow[peer] >= distantPings {
+			distant++
 		}
 	}
 	holders := len(peers)
@@ -65,11 +76,16 @@ func (h *health) round(s symptoms) []cluster.NodeID {
 	if s.acked > h.acked || slices.ContainsFunc(s.view.Shards, func(shard cluster.Shard) bool { return h.reaches(s.view, &shard) }) {
 		h.barren = 0
 	}
+	if h.idle++; s.acked > h.acked {
+		h.idle = 0
+	}
 	h.acked, h.alone = s.acked, silent > 0 && silent == len(peers)
 
 	switch {
 	case silent > 0 && 2*silent >= holders:
 		h.trouble = fmt.Sprintf("it gets no answer from %d of the %d nodes that it asks", silent, len(peers))
+	case distant > 0 && 2*(silent+distant) >= holders && h.idle >= distantPings:
+		h.trouble = fmt.Sprintf("the answers of %d of the %d nodes that it asks take over %v", distant, len(peers), distantAfter)
 	case s.syncWait >= hungAfter:
 		h.trouble = "its disk is not finishing its writes"
 	case h.barren > silentRounds || h.barren > 0 && silent > 0:
@@ -78,11 +94,11 @@ func (h *health) round(s symptoms) []cluster.NodeID {
 		h.trouble = ""
 	}
 
-	unanswered := make(map[cluster.NodeID]int, len(peers))
+	unanswered, slow := make(map[cluster.NodeID]int, len(peers)), make(map[cluster.NodeID]int, len(peers))
 	for _, peer := range peers {
-		unanswered[peer] = h.unanswered[peer] + 1
+		unanswered[peer], slow[peer] = h.unanswered[peer]+1, h.slow[peer]
 	}
-	h.unanswered = unanswered
+	h.unanswered, h.slow = unanswered, slow
 	return peers
 }
 

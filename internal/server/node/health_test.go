@@ -61,7 +61,7 @@ func TestHealthTellsOwnTroubleFromTheClusters(t *testing.T) {
 					s.acked++
 				}
 				for _, peer := range slices.DeleteFunc(h.round(s), silent) {
-					h.answered(peer)
+					h.answered(peer, 0)
 				}
 			}
 			// The fault may have begun a whole round before the first of these.
@@ -91,8 +91,44 @@ func TestHealthOutlastsLostPings(t *testing.T) {
 		}
 		if round%3 == 0 {
 			for _, peer := range peers {
-				h.answered(peer)
+				h.answered(peer, 0)
 			}
 		}
+	}
+}
+
+func TestANodeWhoseHopsCannotEndInTimeIsNotReady(t *testing.T) {
+	const far = 1800 * time.Millisecond
+	for name, c := range map[string]struct {
+		took           func(peer cluster.NodeID, round int) time.Duration
+		acking, unwell bool
+	}{
+		"all peers far":          {took: func(cluster.NodeID, int) time.Duration { return far }, unwell: true},
+		"but events get through": {took: func(cluster.NodeID, int) time.Duration { return far }, acking: true},
+		"near enough":            {took: func(cluster.NodeID, int) time.Duration { return far / 2 }},
+		"one peer far":           {took: func(peer cluster.NodeID, _ int) time.Duration { return far * time.Duration(peer/5) }},
+		"its own pauses":         {took: func(_ cluster.NodeID, round int) time.Duration { return far * time.Duration(round%2) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var h health
+			s := symptoms{view: ringView(5), self: 1}
+			for round := range 10 {
+				if c.acking {
+					s.acked++
+				}
+				for _, peer := range h.round(s) {
+					h.answered(peer, c.took(peer, round))
+				}
+				if (h.trouble != "") != (c.unwell && round >= 2) || h.alone {
+					t.Fatalf("round %d: trouble %q, alone %v", round, h.trouble, h.alone)
+				}
+			}
+			for _, peer := range h.round(s) {
+				h.answered(peer, 0)
+			}
+			if h.round(s); h.trouble != "" {
+				t.Errorf("after the fault: %s", h.trouble)
+			}
+		})
 	}
 }

@@ -58,7 +58,7 @@ func (n *node) checkHealth() {
 		if n.health.unanswered[peer] > 1 { // an idle node has no other cause to look for a detour
 			n.core.Enter().Router().Missed(peer)
 		}
-		n.sendAsk(peer, ping, 0, "", nil)
+		n.sendAsk(peer, ping, uint64(time.Since(n.admitted)), "", nil)
 	}
 	switch trouble := n.health.trouble; trouble {
 	case before:
