@@ -18,6 +18,8 @@ type ping struct {
 	// Patience is what the leader gets, and Allowed is the most that any process does: see strain.
 	Patience time.Duration `proto:"4"`
 	Allowed  time.Duration `proto:"5"`
+
+	Distances distances `proto:"6"`
 }
 
 // status is what a process says of itself.

@@ -91,6 +91,7 @@ type Control struct {
 	departure departure
 	ring      ring
 	strain    strain
+	distances distances
 	bulk      bulk
 	filters   heldFilters
 	caller    caller

@@ -27,6 +27,7 @@ type peer struct {
 
 	waits     waits
 	roundTrip time.Duration // the longest of a ping in this round
+	trips     trips
 	record
 
 	copyTime            time.Duration
@@ -69,7 +70,7 @@ func (l *leader) peer(n *cluster.Node) *peer {
 }
 
 func (l *leader) ping(addr string) {
-	l.send(kindPing, ping{l.appointment().Node, l.term, l.stamp(), l.strain.patience(), l.strain.allowed}, addr)
+	l.send(kindPing, ping{l.appointment().Node, l.term, l.stamp(), l.strain.patience(), l.strain.allowed, l.distances}, addr)
 }
 
 // stamp is the time that a ping carries, and is never 0.
@@ -78,6 +79,7 @@ func (l *leader) stamp() time.Duration { return l.now - l.elected + 1 }
 func (l *leader) tickPeers() {
 	l.onStatus(l.status(l.term, l.stamp()))
 	l.allowPatience()
+	l.measureDistances()
 	late, working := 0, 0
 	for i := range l.state.Nodes {
 		n := &l.state.Nodes[i]
@@ -175,6 +177,7 @@ func (l *leader) onStatus(s status) {
 	if sent < p.answered {
 		return
 	}
+	p.trips.add(l.now - sent)
 	if p.deadline != 0 { // a ping that was lost counts too
 		p.roundTrip = max(p.roundTrip, l.now-p.askedAt)
 	}

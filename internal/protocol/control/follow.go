@@ -103,6 +103,7 @@ func (c *Control) onPing(m *message, p ping) error {
 	if p.Term >= c.state.Mark.Term && (p.Term >= c.follower.term || !c.led()) {
 		c.hearLeader(p.Leader, m.From, p.Term)
 		c.follower.patience, c.strain.allowed = min(p.Patience, mostPatience), min(p.Allowed, mostPatience)
+		c.distances = p.Distances
 	}
 	c.sendStatus(p.Term, p.Stamp, m.From)
 	return nil

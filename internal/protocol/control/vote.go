@@ -165,12 +165,13 @@ func (c *Control) tickVoter() {
 		return
 	}
 	if v.campaignAt == 0 {
-		v.campaignAt = c.now + time.Duration(c.campaignRank())*electionStagger
+		rank := time.Duration(c.campaignRank())
+		v.campaignAt = c.now + max(rank*electionStagger, min(rank, 2)*c.electionTime()) // the last leader may be the only one that can win
 	}
 	// A slow disk delays votes, and a new campaign would waste those under way.
 	if c.now >= v.campaignAt && c.disk.synced == c.disk.begun {
 		// An election takes two round trips, so the wait grows until one has time to end.
-		wait := beat << min(v.campaigns/4, 2)
+		wait := max(beat<<min(v.campaigns/4, 2), c.electionTime())
 		v.campaignAt, v.campaigns = c.now+wait+time.Duration(c.cfg.Rand.Int64N(int64(2*wait))), v.campaigns+1
 		v.group.Campaign()
 	}
@@ -200,7 +201,7 @@ func (c *Control) onRaft(m *message, r raftMessage) error {
 	term := g.Term()
 	heard, err := g.Step(r.Data, loyal)
 	if g.Term() > term && c.voter.campaignAt != 0 {
-		c.voter.campaignAt = max(c.voter.campaignAt, c.now+2*beat) // let the election that has begun end
+		c.voter.campaignAt = max(c.voter.campaignAt, c.now+max(2*beat, c.electionTime())) // let the election that has begun end
 	}
 	n := c.voterNode(heard.From)
 	if n == nil {

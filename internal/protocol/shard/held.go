@@ -47,19 +47,50 @@ func (s *Set) heardHeld(r *codec.Reader) error {
 	return r.Err()
 }
 
-func (h *held) note(m peerproto.Held, now time.Duration) {
+// awaitHop holds a key's near deadlines back for a request that was slow to come. Its host's next message, with the commit
+// or with events that have come since, takes about as long again. A quick host's comes within a deadline's slack.
+func (h *home) awaitHop(key string, since, newDeadline time.Duration) {
+	now := h.env.Now
+	if now-since < limits.DeadlineSlack/4 {
+		return
+	}
+	const step = limits.DeadlineSlack // so that a busy key has few reports
+	r := heldReport{since.Truncate(step), now.Truncate(step) + min(2*(now-since).Truncate(step)+3*step, limits.HeldLease)}
+	near := func(deadline time.Duration) bool { return deadline != 0 && deadline < r.until }
+	if near(newDeadline) || near(h.replica.Latest(key).Deadline) {
+		h.timers.held.of(key, now).add(r, now)
+	}
+}
+
+func (h *held) of(key string, now time.Duration) *heldKey {
 	h.prune(now)
-	k := h.keys[m.Key]
+	k := h.keys[key]
 	if k == nil {
 		if h.keys == nil {
 			h.keys = map[string]*heldKey{}
 		}
 		k = &heldKey{}
-		h.keys[own(m.Key)] = k
+		h.keys[own(key)] = k
 	}
+	return k
+}
+
+// add keeps only the reports that no other covers.
+func (k *heldKey) add(r heldReport, now time.Duration) {
+	k.reports = slices.DeleteFunc(k.reports, func(old heldReport) bool { return r.covers(old) || old.until <= now })
+	if !slices.ContainsFunc(k.reports, func(old heldReport) bool { return old.covers(r) }) {
+		k.reports = append(k.reports, r)
+	}
+}
+
+func (r heldReport) covers(other heldReport) bool {
+	return r.since <= other.since && r.until >= other.until
+}
+
+func (h *held) note(m peerproto.Held, now time.Duration) {
+	k := h.of(m.Key, now)
 	if len(m.Refused)+len(m.Committed) == 0 {
-		k.reports = slices.DeleteFunc(k.reports, func(r heldReport) bool { return r.since >= m.Since || r.until <= now })
-		k.reports = append(k.reports, heldReport{m.Since, now + limits.HeldLease})
+		k.add(heldReport{m.Since, now + limits.HeldLease}, now)
 		return
 	}
 	if k.refused == nil {
@@ -106,7 +137,7 @@ func (h *held) prune(now time.Duration) {
 	h.prunedAt = now
 	maps.DeleteFunc(h.keys, func(_ string, k *heldKey) bool {
 		maps.DeleteFunc(k.refused, func(_ uint64, r heldReport) bool { return now >= r.until })
-		return len(k.refused) == 0 && (len(k.reports) == 0 || now >= k.reports[len(k.reports)-1].until)
+		return len(k.refused) == 0 && !slices.ContainsFunc(k.reports, func(r heldReport) bool { return now < r.until })
 	})
 	if len(h.keys) == 0 {
 		h.keys = nil

@@ -15,6 +15,8 @@ const (
 	firstSweepAfter = time.Minute
 	// timerSpacing is the least time between two looks through a shard's timers.
 	timerSpacing = 100 * time.Millisecond
+	// maxDistantSlack is the longest that deadlines wait for word from a distant node.
+	maxDistantSlack = time.Second
 	// settlesPerLook bounds the work of one look, and settlesPerTick that of all a node's looks.
 	settlesPerLook, settlesPerTick = 256, 1024
 )
@@ -137,6 +139,7 @@ func (h *home) fireTimers() {
 	}
 	t.expiryGrace.count(now)
 	slack := max(limits.DeadlineSlack, h.set.logs.UsualWait()) // a timeout is owed from the acknowledgement, a commit after the fold
+	slack = max(slack, min(h.env.Clock.Farthest+limits.Tick, maxDistantSlack))
 	through := min(t.grace.serve(now), now-h.env.Clock.Lead-slack)
 	if len(t.due) == 0 || now < t.next || h.set.settleBudget <= 0 || through <= 0 {
 		return

@@ -1,8 +1,14 @@
 package sim
 
 import (
+	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/verify/known"
 )
 
 // The pending timeout runs from the acknowledgement, which between distant nodes comes well after the fold.
@@ -50,4 +56,69 @@ func TestATimeoutIsPromptLongAfterAHiccup(t *testing.T) {
 	if late := s.Now - acknowledged - s.Pending; late > 300*ms {
 		t.Errorf("the verdict came %v late", late)
 	}
+}
+
+// answerFromAfar sends an answer, a little before its deadline, to a node whose frames are late. If busy, another commit is then on its way.
+func answerFromAfar(t *testing.T, delay, early time.Duration, busy, onlyToHome bool) error {
+	t.Helper()
+	const within = 3 * time.Second
+	s := heldStage(t, 0)
+	leader := s.Node(s.home.Core.Control().Leader())
+	if onlyToHome && leader == s.home {
+		t.Fatal("the home leads the control group")
+	}
+	far := s.spares[slices.IndexFunc(s.spares, func(n *Node) bool { return n != leader })]
+	var late time.Duration
+	s.Net.Blocked = func(from, to *Node, frame []byte) bool {
+		slow := from == far && (to == s.home || !onlyToHome)
+		if slow {
+			frame := slices.Clone(frame)
+			s.After(late, func() { to.input(func() { _ = to.Core.Receive(frame) }) })
+		}
+		return slow
+	}
+	for ; late < delay; late += 20 * ms { // at once, it would be taken for dead
+		s.Run(100 * ms)
+	}
+	s.Run(2 * time.Second)
+	due := s.Now + within
+	s.ack(s.home, askEvent)
+	if busy {
+		s.After(due-early-delay-5*ms-s.Now, func() { s.submit(far, ev("k", "x", "far", 2)) })
+	}
+	s.Run(due - early - s.Now)
+	s.ack(far, answerEvent)
+	all, err := s.ReadAll()
+	if err != nil || len(all) == 0 {
+		t.Fatalf("there is no verdict: %v", err)
+	}
+	if slices.ContainsFunc(all, func(v verdict.Verdict) bool { return v.Reason == verdict.Overdue }) {
+		return errors.New("an answer that reached its node in time is overdue")
+	}
+	return nil
+}
+
+// A hop takes three trips over the link, and the first alone can outlast a deadline's usual slack.
+func TestADeadlineWaitsForAnEventThatReachedADistantNodeInTime(t *testing.T) {
+	for _, delay := range []time.Duration{60 * ms, 200 * ms, 800 * ms} {
+		for _, early := range []time.Duration{10 * ms, 250 * ms, 900 * ms} {
+			for _, busy := range []bool{false, true} {
+				t.Run(fmt.Sprint(delay, " ", early, " ", busy), func(t *testing.T) {
+					if err := answerFromAfar(t, delay, early, busy, false); err != nil {
+						t.Error(err)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestADeadlineWaitsForAHopThatBeganInTimeOverOneSlowLink(t *testing.T) {
+	if err := answerFromAfar(t, 300*ms, 300*ms, false, true); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestADeadlineWaitsForTheFirstWordOverOneSlowLink(t *testing.T) {
+	known.Bug(t, answerFromAfar(t, 300*ms, 50*ms, false, true))
 }

@@ -1,9 +1,13 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/verify/known"
 )
 
 // If voters stood again before an election had time to end, none ever would.
@@ -20,4 +24,44 @@ func TestLeaderIsReplacedOnASlowNetwork(t *testing.T) {
 		}
 		s.await(10*time.Second, "all follow a new leader, "+delay.String()+" away", func() bool { return !slices.ContainsFunc(s.Nodes, leaderless) })
 	}
+}
+
+// killDistantLeader returns the longest wait of events that are sent meanwhile, among nodes whose round trips take 200 ms. An event usually takes two.
+func killDistantLeader(t *testing.T, seed uint64) (longest time.Duration) {
+	t.Helper()
+	s := stageOn(t, New(Options{Seed: seed, Nodes: 5, Shards: 32, Timeouts: Timeouts}))
+	s.Net.Delay = 100 * ms
+	s.Run(15 * time.Second)
+	lost := s.Node(s.Nodes[0].Core.Control().Leader())
+	well := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { return n == lost })
+	s.After(3*time.Second, lost.Kill)
+	for i := range 400 {
+		sent := s.Now
+		well[i%len(well)].Submit(ev(fmt.Sprint("k", i), "a", "s", 1), func(r request.Result) {
+			if longest = max(longest, s.Now-sent); r != request.Acked {
+				t.Errorf("an event got result %d after %v", r, s.Now-sent)
+			}
+		})
+		s.Run(15 * ms)
+	}
+	s.Run(clientTimeout)
+	return longest
+}
+
+func TestDistantVotersLetEachOthersElectionsEnd(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		if longest := killDistantLeader(t, seed+1); longest > 2200*ms {
+			t.Errorf("an event waited %v", longest)
+		}
+	}
+}
+
+func TestKeysWaitUnderASecondMoreForADistantLeader(t *testing.T) {
+	t.Parallel()
+	var late error
+	if longest := killDistantLeader(t, 1); longest > 1400*ms {
+		late = fmt.Errorf("an event waited %v", longest)
+	}
+	known.Bug(t, late)
 }

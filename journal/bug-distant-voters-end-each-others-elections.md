@@ -1,0 +1,16 @@
+# Distant voters kept ending each other's elections
+
+**Found** by a tester with recorded runs. Five nodes had round trips of 200 ms, and the control group's leader was killed. A new one came after 2.2 to 4 s, posts waited 3.5 s, and some got 503.
+
+**Cause.** Voters stood 40 ms apart and again after 100 to 300 ms, while an election takes two round trips.
+
+**Fix** (`control/vote.go`, `control/distance.go`). The leader tells all nodes its round trip to a majority of the voters. They leave an election alone for two and a half of those, up to a second.
+In the simulator the new leader then came after 0.7 s, and the longest wait fell from 3.5 to 1.9 s.
+
+**Cost.** Between distant voters, an election is up to 2 s later if the first in line can't win it.
+
+**Still open.** An event usually takes 0.4 s there, so the failure still adds over a second. `TestKeysWaitUnderASecondMoreForADistantLeader` is expected to fail.
+The steps that remain follow each other: the probe of the dead node, the change of the view, the shard's election and the commit.
+The tester also saw that distance makes a host count as overloaded, which puts takeovers off. We left that, since a takeover waits for three usual commits and a probe, and would come no sooner.
+
+**Test.** `TestDistantVotersLetEachOthersElectionsEnd` fails without the fix.

@@ -1,0 +1,18 @@
+# An answer that reached a distant node in time was overdue
+
+**Found** by a tester with recorded runs. One node's links had 300 ms of delay each way, and it got answers half a second before their deadlines. All 40 were `overdue`.
+
+**Cause.** A hop takes three trips: the request, the grant and the commit. The host reported no waiting event, since the home had its request, and the home took no note of that request.
+The slack of a deadline followed only the home's own commits, so it did not cover even the first trip.
+
+**Fix.** A request or a commit that took 25 ms or more to come holds its key's near deadlines back, for about twice as long and 0.3 s more (`shard/held.go`).
+For the first trip, the control group's leader tells all nodes the longest round trip to a working node (`control/distance.go`). Deadlines wait that long, up to a second.
+
+**Rejected.** The usual hold of 2 s for every request would have made ordinary timeouts that much late.
+
+**Cost.** While one node is distant, all timeouts come up to its round trip late. Pings have a new field, within format 3.
+
+**Still open.** The leader does not see a slow link between two other nodes, and the wait ends after a second. So an event can still be missed if it comes within that link's delay of its deadline.
+`TestADeadlineWaitsForTheFirstWordOverOneSlowLink` is expected to fail. A fix needs every node to time its link to every home, and was not tried.
+
+**Tests.** `TestADeadlineWaitsForAnEventThatReachedADistantNodeInTime` and `TestADeadlineWaitsForAHopThatBeganInTimeOverOneSlowLink` fail without the fix.
