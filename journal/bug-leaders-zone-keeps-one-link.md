@@ -10,6 +10,8 @@ The leader's zone is only one case. Of 120 random partial cuts among 5 to 12 sim
 
 **Fix** (`routing/leader.go`). From its fourth round on, a probe also tries the leader as its third node, and the ways to and from the leader may be detours themselves. So any two nodes that are up have a way.
 
+At first every probe did so, also of a peer that was only overloaded. `TestCrowdedKeyMovesInAnOverloadedCluster` then failed on its seed, though not on four others. A peer whose frames keep coming is now spared those pings.
+
 **Rejected.** A leader that steps down when it needs detours does not help, since the node at the link's other end has the same trouble as leader.
 To declare down the nodes that peers can't reach would mean choosing a side, and would hit nodes that are only starved.
 

@@ -42,6 +42,8 @@ type probe struct {
 	third   cluster.NodeID // of the last round
 	reached bool           // the peer has answered that way
 	cutAt   time.Duration  // when the link counts as cut, or 0 without evidence
+	// The last answer through a third node came at indirectAt, and took so long.
+	indirectAt, indirectTook time.Duration
 }
 
 func (r *Router) noteAsked(l *link) {
@@ -156,6 +158,7 @@ func (r *Router) receivePong(l *link, via cluster.NodeID, m pong) {
 	took := now - m.pingedAt
 	switch {
 	case p.began == 0 || m.pingedAt < p.began || took < 0:
+	case via == l.id && l.detour != 0 && p.beats(took, now):
 	case via == l.id:
 		if l.detour != 0 {
 			r.env.Log.Info("a node answers directly again", "node", r.env.View.Node(l.id).Name)
@@ -167,15 +170,20 @@ func (r *Router) receivePong(l *link, via cluster.NodeID, m pong) {
 		}
 		l.askedAt, l.detour, l.probe, l.restUntil = 0, 0, probe{}, now+restFactor*min(took, slowestRound)
 	case l.detour != 0:
-		l.detour, p.third, p.reached = via, via, true
+		l.detour, p.third, p.reached, p.indirectAt, p.indirectTook = via, via, true, now, took
 	default:
-		p.third, p.reached = via, true
+		p.third, p.reached, p.indirectAt, p.indirectTook = via, true, now, took
 		if !r.seemsCut(l, m) {
 			p.cutAt = 0
 		} else if p.cutAt == 0 {
 			p.cutAt = now + max(minCut, cutFactor*took)
 		}
 	}
+}
+
+// beats reports whether the way through a third node works, and is so much quicker than a direct answer that the link still counts as cut.
+func (p *probe) beats(direct, now time.Duration) bool {
+	return p.indirectAt != 0 && now-p.indirectAt < 2*slowestRound && direct > max(minCut, cutFactor*p.indirectTook)
 }
 
 // seemsCut reports whether, during the probe, one of the two nodes has had no direct frame from the other.

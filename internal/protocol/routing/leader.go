@@ -17,10 +17,11 @@ const leaderRound = 3
 // SetLeader names the control group's leader. With 0 the last one stays, since ways through it may be all that can elect the next.
 func (r *Router) SetLeader(id cluster.NodeID) { r.leader = cmp.Or(id, r.leader) }
 
-// triesLeader reports whether a round of a probe pings through the leader too.
+// triesLeader reports whether a round of a probe pings through the leader too. It spares an overloaded peer that, whose frames keep coming.
 func (r *Router) triesLeader(l *link) bool {
 	p := &l.probe
-	return p.rounds >= leaderRound && !p.reached && r.env.View.Node(r.leader).Working() &&
+	silent := l.detour != 0 || 2*(r.env.Now-l.heardAt) >= r.env.Now-p.began
+	return p.rounds >= leaderRound && !p.reached && silent && r.env.View.Node(r.leader).Working() &&
 		r.leader != p.third && r.leader != l.id && r.leader != r.env.Self()
 }
 

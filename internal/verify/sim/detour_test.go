@@ -2,9 +2,11 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
 )
@@ -157,4 +159,30 @@ func TestNodeCutOffFromTheControlLeaderStaysUp(t *testing.T) {
 			t.Errorf("with the cut %v, events took %v", ways, took)
 		}
 	}
+}
+
+func TestADetourStaysWhileTheDirectLinkIsMuchSlower(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 8)
+	s.Run(15 * time.Second) // the shards spread
+	leader := s.Node(s.Nodes[0].Core.Control().Leader())
+	far := s.Nodes[slices.IndexFunc(s.Nodes, func(n *Node) bool { return n != leader })]
+	s.Net.Blocked = func(from, to *Node, frame []byte) bool {
+		slow := from == leader && to == far || from == far && to == leader
+		if slow {
+			frame := slices.Clone(frame)
+			s.After(time.Second, func() { to.input(func() { _ = to.Core.Receive(frame) }) })
+		}
+		return slow
+	}
+	s.Run(2 * time.Second)
+	for i := range 200 {
+		a := s.submit([]*Node{leader, far}[i%2], ev(fmt.Sprint("k", i), "a", "s", 1))
+		s.Run(100 * ms)
+		if !a.given || s.View().Node(far.Core.Control().Self()).State != cluster.Up {
+			t.Fatalf("event %d waits, or its node is down", i)
+		}
+	}
+	s.Net.Blocked = nil
+	s.await(3*time.Second, "both go direct", func() bool { return leader.Core.Router().Detours()+far.Core.Router().Detours() == 0 })
 }
