@@ -13,6 +13,6 @@ For the first trip, the control group's leader tells all nodes the longest round
 **Cost.** While one node is distant, all timeouts come up to its round trip late. Pings have a new field, within format 3.
 
 **Still open.** The leader does not see a slow link between two other nodes, and the wait ends after a second. So an event can still be missed if it comes within that link's delay of its deadline.
-`TestADeadlineWaitsForTheFirstWordOverOneSlowLink` is expected to fail. A fix needs every node to time its link to every home, and was not tried.
+`TestADeadlineWaitsForTheFirstWordOverAVerySlowLink` is expected to fail. A fix needs every node to time its link to every home, and was not tried.
 
 **Tests.** `TestADeadlineWaitsForAnEventThatReachedADistantNodeInTime` and `TestADeadlineWaitsForAHopThatBeganInTimeOverOneSlowLink` fail without the fix.

@@ -119,6 +119,6 @@ func TestADeadlineWaitsForAHopThatBeganInTimeOverOneSlowLink(t *testing.T) {
 	}
 }
 
-func TestADeadlineWaitsForTheFirstWordOverOneSlowLink(t *testing.T) {
-	known.Bug(t, answerFromAfar(t, 300*ms, 50*ms, false, true))
+func TestADeadlineWaitsForTheFirstWordOverAVerySlowLink(t *testing.T) {
+	known.Bug(t, answerFromAfar(t, 1400*ms, 10*ms, false, false))
 }
