@@ -14,3 +14,5 @@ The steps that remain follow each other: the probe of the dead node, the change 
 The tester also saw that distance makes a host count as overloaded, which puts takeovers off. We left that, since a takeover waits for three usual commits and a probe, and would come no sooner.
 
 **Test.** `TestDistantVotersLetEachOthersElectionsEnd` fails without the fix.
+
+**Rerun.** On real nodes the new leader came after about a second, no post got 503, and the longest waited 2.1 to 2.3 s.

@@ -19,3 +19,5 @@ To declare down the nodes that peers can't reach would mean choosing a side, and
 
 **Tests.** `TestShardsGoOnWhenTheLeadersZoneKeepsOneLink` and `TestNodesThatAreUpServeAllKeysBesideAPartialCut` fail without the fix.
 With it, one of the 120 cuts still stalls. There ten of the twenty directions among five nodes are cut, and no three nodes are joined by links that work both ways, so there is no majority.
+
+**Rerun.** On real nodes, the case that showed it held in 5 of 5 runs, with no wait and no shard lost.

@@ -16,3 +16,6 @@ For the first trip, the control group's leader tells all nodes the longest round
 `TestADeadlineWaitsForTheFirstWordOverAVerySlowLink` is expected to fail. A fix needs every node to time its link to every home, and was not tried.
 
 **Tests.** `TestADeadlineWaitsForAnEventThatReachedADistantNodeInTime` and `TestADeadlineWaitsForAHopThatBeganInTimeOverOneSlowLink` fail without the fix.
+
+**Rerun.** On real nodes, none of 40 was overdue at 300 ms. At 100 ms, with answers 0.05 s before their deadlines, four runs had none, and two on shared cores had one each, where all 40 had been. We did not find out why.
+At 800 ms, 31 posts got 503 and were not sent again, and 9 to 12 answers were overdue, where 33 had been.

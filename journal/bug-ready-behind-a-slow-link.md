@@ -8,3 +8,5 @@
 One that does acknowledge events stays ready, so that a starved cluster is not taken out of service whole.
 
 **Test.** `TestANodeWhoseHopsCannotEndInTimeIsNotReady` has the rule, and the cases that must not meet it.
+
+**Rerun.** The real node now gave 503 to all 60 checks.

@@ -7,3 +7,5 @@
 **Fix** (`routing/detour.go`). A detour that works stays while direct answers take over 80 ms, and four times as long as it does.
 
 **Test.** `TestADetourStaysWhileTheDirectLinkIsMuchSlower` fails without the fix.
+
+**Rerun.** On real nodes, the node was never declared down, and none of 561 posts waited.
