@@ -8,6 +8,7 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/replication"
 )
 
 // Lookup asks a home about one monitor.
@@ -76,17 +77,19 @@ func (m *Found) Read(r *codec.Reader) {
 
 // Bookmark is a reader's place in one shard, with what decides whether it has missed verdicts.
 type Bookmark struct {
-	History, After uint64 // it has read the log of this history through this index
+	History, After uint64             // it has read the log of this history through this index
+	Ballot         replication.Ballot // of a home that knew all that to be committed, or zero if the cursor names none
 	Outcomes       verdict.Outcomes
 	Since          time.Duration // verdicts that had expired by then are not owed to it
 }
 
 func (m *Bookmark) append(b []byte) []byte {
-	return AppendTime(append(codec.Uint(codec.Uint(b, m.History), m.After), byte(m.Outcomes)), m.Since)
+	return AppendTime(append(m.Ballot.Append(codec.Uint(codec.Uint(b, m.History), m.After)), byte(m.Outcomes)), m.Since)
 }
 
 func (m *Bookmark) read(r *codec.Reader) {
-	m.History, m.After, m.Outcomes, m.Since = r.Uint(), r.Uint(), verdict.Outcomes(r.Byte()), ReadTime(r)
+	m.History, m.After, m.Ballot = r.Uint(), r.Uint(), replication.ReadBallot(r)
+	m.Outcomes, m.Since = verdict.Outcomes(r.Byte()), ReadTime(r)
 }
 
 // Barrier asks a home to prove that it still is the home, and that it knows version Rules.
@@ -111,6 +114,7 @@ type BarrierReply struct {
 	ID                   uint64
 	Shard                int
 	History, LastVerdict uint64
+	Ballot               replication.Ballot // the home's
 	// Shared is the bookmark's After, or less if the log that it has read was lost from there on.
 	Shared uint64
 	// ExpiredAt is when a verdict that the bookmark is owed last expired, or 0.
@@ -119,14 +123,14 @@ type BarrierReply struct {
 
 // Append encodes the message.
 func (m *BarrierReply) Append(b []byte) []byte {
-	b = codec.Uint(codec.Uint(append(b, KindBarrierReply), m.ID), m.Shard)
+	b = m.Ballot.Append(codec.Uint(codec.Uint(append(b, KindBarrierReply), m.ID), m.Shard))
 	return AppendTime(codec.Uint(codec.Uint(codec.Uint(b, m.History), m.LastVerdict), m.Shared), m.ExpiredAt)
 }
 
 // Read decodes the fields.
 func (m *BarrierReply) Read(r *codec.Reader) {
-	m.ID, m.Shard, m.History, m.LastVerdict = r.Uint(), r.Below(cluster.MaxShards), r.Uint(), r.Uint()
-	m.Shared, m.ExpiredAt = r.Uint(), ReadTime(r)
+	m.ID, m.Shard, m.Ballot = r.Uint(), r.Below(cluster.MaxShards), replication.ReadBallot(r)
+	m.History, m.LastVerdict, m.Shared, m.ExpiredAt = r.Uint(), r.Uint(), r.Uint(), ReadTime(r)
 }
 
 // SmallPage is the Limit of a first Read. Only with a larger one must the home's Page make progress.
@@ -159,8 +163,9 @@ type Page struct {
 	ID             uint64
 	Shard          int
 	After, Through uint64
-	History        uint64 // that the log is in
-	Answer         bool   // it answers a Read
+	History        uint64             // that the log is in
+	Ballot         replication.Ballot // the home's
+	Answer         bool               // it answers a Read
 	More           bool
 	Gone           bool   // the bookmark would skip verdicts, and the page is empty
 	Items          []byte // see AppendItem
@@ -169,13 +174,14 @@ type Page struct {
 // Append encodes the message.
 func (m *Page) Append(b []byte) []byte {
 	b = codec.Uint(codec.Uint(append(b, KindPage), m.ID), m.Shard)
-	b = codec.Uint(codec.Uint(codec.Uint(b, m.After), m.Through), m.History)
+	b = m.Ballot.Append(codec.Uint(codec.Uint(codec.Uint(b, m.After), m.Through), m.History))
 	return append(codec.Bool(codec.Bool(codec.Bool(b, m.Answer), m.More), m.Gone), m.Items...)
 }
 
 // Read decodes the fields.
 func (m *Page) Read(r *codec.Reader) {
 	m.ID, m.Shard, m.After, m.Through, m.History = r.Uint(), r.Below(cluster.MaxShards), r.Uint(), r.Uint(), r.Uint()
+	m.Ballot = replication.ReadBallot(r)
 	m.Answer, m.More, m.Gone, m.Items = r.Bool(), r.Bool(), r.Bool(), r.Take(r.Len())
 }
 

@@ -11,11 +11,13 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replication"
 )
 
 const (
 	// A cursor of format 1 names no history. It was given in history 0, since the upgrade restarts every node.
-	cursorFormat1, cursorFormat2 = 1, 2
+	// One of format 2 names no ballots.
+	cursorFormat1, cursorFormat2, cursorFormat3 = 1, 2, 3
 	// ancestors is how many of the newest histories a cursor names, so that a restored cluster finds one that it shares.
 	ancestors = 8
 )
@@ -31,7 +33,11 @@ type Cursor struct {
 }
 
 // Place is how far a reader has come in one shard: through a log index, in a history.
-type Place struct{ History, After uint64 }
+type Place struct {
+	History, After uint64
+	// Ballot is that of a home that knew the log to be committed so far, or zero. It tells a reset whose entries the reader has had.
+	Ballot replication.Ballot
+}
 
 // startCursor is before all verdicts that are kept now.
 func startCursor(view *cluster.View, now time.Duration) Cursor {
@@ -51,7 +57,8 @@ func (c *Cursor) String() string {
 		}
 		body = codec.Uint(codec.Fixed64(body, h.ID), h.Extent)
 	}
-	usual := Place{c.median(func(p Place) uint64 { return p.History }), c.median(func(p Place) uint64 { return p.After })}
+	body = appendBallots(body, c.Places)
+	usual := Place{History: c.median(func(p Place) uint64 { return p.History }), After: c.median(func(p Place) uint64 { return p.After })}
 	body = codec.Uint(codec.Uint(body, usual.History), usual.After)
 	for _, p := range c.Places {
 		body = binary.AppendVarint(body, int64(p.After-usual.After))
@@ -62,7 +69,7 @@ func (c *Cursor) String() string {
 			body, last = codec.Uint(codec.Uint(body, shard-last), p.History), shard
 		}
 	}
-	head := codec.Fixed32([]byte{cursorFormat2}, crc32.ChecksumIEEE(body))
+	head := codec.Fixed32([]byte{cursorFormat3}, crc32.ChecksumIEEE(body))
 	return base64.RawURLEncoding.EncodeToString(append(head, body...))
 }
 
@@ -104,10 +111,13 @@ func decodeCursor(text string, view *cluster.View) (Cursor, lineage, error) {
 		for i := range c.Places {
 			c.Places[i].After = r.Uint()
 		}
-	case cursorFormat2:
+	case cursorFormat2, cursorFormat3:
 		l.newest = r.Uint()
 		for range min(l.newest, ancestors) {
 			l.named = append(l.named, cluster.History{ID: r.Fixed64(), Extent: r.Uint()})
+		}
+		if format == cursorFormat3 {
+			readBallots(&r, c.Places)
 		}
 		readPlaces(&r, c.Places)
 	default:
@@ -120,7 +130,7 @@ func decodeCursor(text string, view *cluster.View) (Cursor, lineage, error) {
 }
 
 func readPlaces(r *codec.Reader, places []Place) {
-	usual := Place{r.Uint(), r.Uint()}
+	usual := Place{History: r.Uint(), After: r.Uint()}
 	for i := range places {
 		difference, n := binary.Varint(r.Rest())
 		if n <= 0 {
@@ -128,7 +138,7 @@ func readPlaces(r *codec.Reader, places []Place) {
 			return
 		}
 		r.Take(n)
-		places[i] = Place{usual.History, usual.After + uint64(difference)}
+		places[i].History, places[i].After = usual.History, usual.After+uint64(difference)
 	}
 	for shard := 0; r.Len() > 0; {
 		shard += r.Below(len(places) - shard)
@@ -173,7 +183,7 @@ func parseCursor(text string, view *cluster.View) (c Cursor, rewound bool, err e
 		switch p := &c.Places[i]; {
 		case p.History <= shared:
 		case safe:
-			p.History = shared
+			*p = Place{History: shared, After: p.After} // the lost history may have used a ballot of this one
 		default:
 			rewound = rewound || p.After > 0
 			*p = Place{}

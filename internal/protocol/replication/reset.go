@@ -28,6 +28,24 @@ func (g *Group) EndsReset() bool {
 	return g.placement.Resetting() && g.placement.Home() == g.node.self && g.predatesReset(g.election.best.Last)
 }
 
+// Undecided is the end of a log that a reset commits. The machines that it gave up may have committed other entries there,
+// but only in a ballot after this one: its leader had every commit of its own and of earlier ballots.
+type Undecided struct {
+	After, Through uint64
+	Ballot         Ballot // of the entry at Through
+}
+
+// Undecided returns the entries that are not known to be committed. It leaves out the empty ones at the end, since a leader
+// may have added those after an earlier reset, and so without having every commit.
+func (g *Group) Undecided() *Undecided {
+	l := &g.log
+	through := l.end()
+	for through > l.applied && len(l.entry(through)) == 0 {
+		through--
+	}
+	return &Undecided{l.applied, through, l.ballotAt(through)}
+}
+
 // EndReset is for a member that has won an election. If that ends a reset, it goes on from
 // its own log even where another reaches further. It reports whether the member has no tables, and so begins with empty ones.
 func (g *Group) EndReset() (blank bool) {

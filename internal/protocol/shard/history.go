@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
+	"rove.example/rove/internal/protocol/replication"
 )
 
 // branch says that the shard's log entered one of the view's histories after an index. A reader
@@ -13,12 +15,15 @@ import (
 type branch struct {
 	history, after uint64
 	at             time.Duration // when it did, or 0 if an earlier release logged it
+	// A reset has committed so many more entries. A reader shares those too if its home's ballot was no later than theirs.
+	unsure uint64
+	ballot replication.Ballot
 }
 
 // enterHistory logs the shard's present history, unless an earlier home has.
 func (h *home) enterHistory() {
-	c, placement, unsureFrom := &h.catalog, h.placement, h.unsureFrom
-	h.unsureFrom = 0
+	c, placement, unsure := &h.catalog, h.placement, h.unsure
+	h.unsure = nil
 	if placement.History == 0 {
 		return
 	}
@@ -26,21 +31,26 @@ func (h *home) enterHistory() {
 	if h.history() == placement.History {
 		return
 	}
-	next := branch{placement.History, h.replica.End(), h.env.Now}
+	next := branch{history: placement.History, after: h.replica.End(), at: h.env.Now}
 	if h.log.JustJumped() {
 		next.after = h.replica.LastVerdict
-	} else if unsureFrom != 0 {
-		next.after = unsureFrom - 1
+	} else if unsure != nil {
+		next.after, next.unsure, next.ballot = unsure.After, min(unsure.Through, h.replica.End())-unsure.After, unsure.Ballot
 	}
 	// A control group that has lost changes gives a number again.
 	if i := slices.IndexFunc(c.branches, func(b branch) bool { return b.history >= next.history }); i >= 0 {
-		c.branches, next.after = c.branches[:i], min(next.after, c.branches[i].after)
+		end := min(next.after+next.unsure, c.branches[i].after)
+		c.branches, next.after = c.branches[:i], min(next.after, end)
+		next.unsure = end - next.after
 	}
 	c.branches = append(c.branches, next)
 	h.rewindExpiries()
 	record := codec.AppendList(nil, c.branches, func(b []byte, br branch) []byte { return codec.Uint(codec.Uint(b, br.history), br.after) })
 	for _, br := range c.branches {
 		record = codec.Uint(record, br.at)
+	}
+	for _, br := range c.branches {
+		record = br.ballot.Append(codec.Uint(record, br.unsure))
 	}
 	h.editCatalog(replica.Edits{}.Set(branchesKey, record))
 }
@@ -50,6 +60,9 @@ func (st *seat) loggedBranches() []branch {
 	branches := codec.ReadList(&in, func(in *codec.Reader) branch { return branch{history: in.Uint(), after: in.Uint()} })
 	for i := 0; i < len(branches) && in.Len() > 0; i++ {
 		branches[i].at = time.Duration(in.Uint())
+	}
+	for i := 0; i < len(branches) && in.Len() > 0; i++ {
+		branches[i].unsure, branches[i].ballot = in.Uint(), replication.ReadBallot(&in)
 	}
 	return branches
 }
@@ -81,10 +94,15 @@ func (h *home) history() uint64 {
 	return 0
 }
 
-// shared returns how far this log agrees with the one that a reader has read through an index, in some history.
-func (h *home) shared(history, index uint64) uint64 {
+// shared returns how far this log agrees with the one that a reader has read.
+func (h *home) shared(mark *peerproto.Bookmark) uint64 {
+	index := mark.After
 	for _, b := range h.catalog.branches {
-		if b.history > history {
+		switch {
+		case b.history <= mark.History:
+		case mark.Ballot != replication.Ballot{} && !mark.Ballot.After(b.ballot):
+			index = min(index, b.after+b.unsure)
+		default:
 			index = min(index, b.after)
 		}
 	}

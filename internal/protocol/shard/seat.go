@@ -32,8 +32,7 @@ type seat struct {
 	owed      replica.Headers // the monitors that a repair has given up, for the next home to mark
 	compare   *comparison
 	kept      kept
-	// unsureFrom is the first entry that only a reset has committed, or 0. The machines that it gave up may have had others from there on.
-	unsureFrom uint64
+	unsure    *replication.Undecided // from a reset until the home logs its history
 }
 
 // machine gives a seat the methods that replication needs.
@@ -130,7 +129,7 @@ func (st *seat) takeUpRole() {
 		st.timers = nil
 	}
 	if st.log.Follows() {
-		st.owed, st.unsureFrom = replica.Headers{}, 0
+		st.owed, st.unsure = replica.Headers{}, nil
 	}
 	if st.replica.Has != cluster.Keys || st.log.Follows() || st.placement.Home() != st.set.env.Self() {
 		st.suspendRepair()
@@ -152,10 +151,11 @@ func (st *seat) takeUpRole() {
 // won goes on from an election: it leads with every state, and otherwise first recovers those.
 func (st *seat) won() {
 	r, self := &st.replica, st.placement.Member(st.set.env.Self())
-	if st.log.EndsReset() && st.unsureFrom == 0 {
-		st.unsureFrom = r.Applied() + 1
+	if st.log.EndsReset() && st.unsure == nil {
+		st.unsure = st.log.Undecided()
 	}
 	if blank := st.log.EndReset(); blank {
+		st.unsure.Through = st.unsure.After // its verdicts go with the tables
 		r.Clear()
 		r.Assume(st.set.env.NewVersion())
 	}

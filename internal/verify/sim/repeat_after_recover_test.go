@@ -6,27 +6,98 @@ import (
 	"testing"
 
 	"rove.example/rove/internal/model/verdict"
-	"rove.example/rove/internal/verify/known"
 )
 
-// The home stops just after it has published a commit. The witness has that entry, and has not heard that it is committed.
-func TestAFollowerGetsNoVerdictAgainAfterARecover(t *testing.T) {
-	t.Parallel()
-	s := newStage(t, 5, 1)
+// followFirstCommit returns a follower at the moment when the home has published a commit to it.
+// The witness has that entry, and has not heard that it is committed.
+func (s *stage) followFirstCommit() *Reader {
+	s.t.Helper()
 	r := s.NewReader(verdict.AllOutcomes, true)
 	r.Connect(s.home)
 	s.Run(clientTimeout)
 	s.ack(s.home, ev("k", "c", "s", 1))
 	s.await(clientTimeout, "the follower has a verdict", func() bool { return len(r.Verdicts) > 0 })
+	return r
+}
+
+// recoverAndResume recovers at the witness, and adds verdicts. It requires that the reader then misses none, and returns those
+// that it has got twice, and how often it was refused.
+func (s *stage) recoverAndResume(r *Reader, restart bool) (repeats []verdict.Verdict, refusals int) {
+	s.t.Helper()
+	r.Disconnect()
 	seen := r.Verdicts
-	destroy(s.home, s.backup, s.spares[1])
 	s.Run(clientTimeout)
 	s.recoverAt(s.witness)
-	r.wanted.Follow = false
-	s.readOn(r)
-	var broken error
-	if i := slices.IndexFunc(r.Verdicts, func(v verdict.Verdict) bool { return slices.Contains(seen, v) }); i >= 0 {
-		broken = fmt.Errorf("the follower has got %+v twice", r.Verdicts[i])
+	s.violate("new", 20)
+	if restart {
+		for _, n := range s.running() {
+			n.Kill()
+			n.Start()
+		}
+		s.Run(s.Pending)
 	}
-	known.Bug(t, broken)
+	r.wanted.Follow = false
+	_, losses := s.readOn(r)
+	all, _ := s.ReadAll()
+	for _, v := range all {
+		switch before, after := slices.Contains(seen, v), slices.Contains(r.Verdicts, v); {
+		case before && after:
+			repeats = append(repeats, v)
+		case !before && !after:
+			s.t.Errorf("the reader has skipped %+v", v)
+		}
+	}
+	return repeats, len(losses)
+}
+
+func TestAFollowerGetsNoVerdictAgainAfterARecover(t *testing.T) {
+	t.Parallel()
+	for _, restart := range []bool{false, true} {
+		t.Run(fmt.Sprint("restart=", restart), func(t *testing.T) {
+			t.Parallel()
+			s := newStage(t, 5, 1)
+			r := s.followFirstCommit()
+			destroy(s.home, s.backup, s.spares[1])
+			if repeats, refusals := s.recoverAndResume(r, restart); len(repeats) > 0 || refusals > 0 {
+				t.Errorf("the follower is refused %d times, and gets these twice: %+v", refusals, repeats)
+			}
+		})
+	}
+}
+
+// The home goes on without the witness, so the follower has read further than the log that is recovered.
+func TestACursorBeyondARecoveredLogResumesAtItsEnd(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 1)
+	r := s.followFirstCommit()
+	s.Net.Blocked = func(from, to *Node, _ []byte) bool { return from == s.home && (to == s.witness || to == s.spares[0]) }
+	had := len(r.Verdicts)
+	s.ack(s.home, ev("lost", "c", "s", 1))
+	s.await(clientTimeout, "the follower has more verdicts", func() bool { return len(r.Verdicts) > had })
+	destroy(s.home, s.backup, s.spares[1])
+	if repeats, refusals := s.recoverAndResume(r, false); len(repeats) > 0 || refusals != 1 {
+		t.Errorf("the follower is refused %d times, and gets these twice: %+v", refusals, repeats)
+	}
+}
+
+// The follower has gone on with a later home, which may or may not have kept the witness's last entry. Nothing tells which.
+func TestACursorFromAnUnknownHomeRepeatsOnlyTheUndecidedCommits(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 1)
+	s.ack(s.home, ev("decided", "c", "s", 1))
+	s.Run(clientTimeout)
+	r := s.NewReader(verdict.AllOutcomes, true)
+	s.ack(s.home, ev("k", "c", "s", 1))
+	destroy(s.home)
+	s.cutOff(s.witness)
+	s.ack(s.backup, ev("lost", "c", "s", 1))
+	r.Connect(s.backup)
+	s.Run(clientTimeout)
+	destroy(s.backup, s.spares[0], s.spares[1])
+	s.Net.Blocked = nil
+	s.home.Start()
+	repeats, refusals := s.recoverAndResume(r, false)
+	if refusals != 1 || len(repeats) == 0 || slices.ContainsFunc(repeats, func(v verdict.Verdict) bool { return v.Key != "k" }) {
+		t.Errorf("the follower is refused %d times, and gets these twice: %+v", refusals, repeats)
+	}
 }

@@ -1,0 +1,37 @@
+package query
+
+import (
+	"slices"
+	"testing"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/replication"
+)
+
+func TestACursorKeepsItsBallotsInFewBits(t *testing.T) {
+	view := &cluster.View{Cluster: 7, Shards: make([]cluster.Shard, 1001)}
+	for ballots, perShard := range map[int]float64{1: 1.4, 2: 1.6, 13: 2.1, 100: 2.9, 1001: 5.8} {
+		c := startCursor(view, 0)
+		for i := range c.Places {
+			n := uint64(i * 17 % ballots)
+			c.Places[i] = Place{After: 5000 + uint64(i%50), Ballot: replication.Ballot{Epoch: n / 2 * 9, Round: n % 2 * 33}}
+		}
+		text := c.String()
+		if got, _, err := parseCursor(text, view); err != nil || !slices.Equal(got.Places, c.Places) {
+			t.Errorf("a cursor with %d ballots comes back changed (%v)", ballots, err)
+		}
+		if got := float64(len(text)) / float64(len(c.Places)); got > perShard {
+			t.Errorf("a cursor with %d ballots takes %.2f characters for each shard", ballots, got)
+		}
+	}
+}
+
+// A cluster that goes on from older disks can use a ballot again.
+func TestAPlaceInALostHistoryLosesItsBallot(t *testing.T) {
+	view := &cluster.View{Cluster: 7, Shards: make([]cluster.Shard, 1)}
+	view.Histories = []cluster.History{{ID: 1}}
+	c := Cursor{Cluster: 7, Histories: []cluster.History{{ID: 2}}, Places: []Place{{1, 40, replication.Ballot{Epoch: 3, Round: 16}}}}
+	if got, _, err := parseCursor(c.String(), view); err != nil || got.Places[0] != (Place{After: 40}) {
+		t.Errorf("the places are %+v (%v)", got.Places, err)
+	}
+}
