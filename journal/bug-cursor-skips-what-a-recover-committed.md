@@ -9,6 +9,6 @@ The recover then committed the home's whole log, and noted its end as the place 
 
 **A worry that did not show.** The home has that place only in memory until it logs it, right behind its first entry. Restarts of both nodes at ten moments after the reset skipped nothing, and one of them is now a test.
 
-**Cost.** A reader that had read a shard's very last commits can get 410 after a recover that kept them, and then gets them again. Declared restores are as before.
+**Cost.** A reader that had read a shard's very last commits can get 410 after a recover that kept them, and then gets them again. That was [fixed later](bug-verdict-repeats-after-a-recover.md). Declared restores are as before.
 
 **Test.** `TestACursorFromTheOtherSideSkipsNothingThatTheRecoverCommitted` found two verdicts skipped without the fix. Ten real runs then skipped none.
