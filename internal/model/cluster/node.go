@@ -45,6 +45,8 @@ type Node struct {
 	Displaced uint64 `proto:"15"`
 	// DownAfter is the highest id that had been given when the node last went down, or 0 if that is unknown.
 	DownAfter NodeID `proto:"40"`
+	// GoneAt is the cluster time since which the node has been Down, or Left. It is 0 for one that works.
+	GoneAt time.Duration `proto:"41"`
 }
 
 // HasReplaced reports whether a working node has joined since this one went down, and one more for each that was there then and went down no earlier.

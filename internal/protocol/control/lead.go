@@ -196,7 +196,7 @@ func (l *leader) propose(mark consensus.Mark) {
 	l.updateHistories(&old.View, &next.View, now)
 	l.planner.Plan(&next.View, now, l.now-l.lastDeath >= rebalanceHold)
 	add, remove := l.updateVoters(next)
-	l.retireNodes(next)
+	l.retireNodes(next, now)
 	l.reports, l.proposed, l.requests = l.reports[:0], l.requests, nil
 	// A request is answered only after a commit, which proves that this node still leads.
 	if len(l.proposed) > 0 || old.Mark.Term != mark.Term || !old.Same(next) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/control/placement"
@@ -65,11 +66,11 @@ func (l *leader) setState(n *cluster.Node, s cluster.NodeState) {
 	if s == cluster.Down {
 		n.DownAfter = l.state.LastNode
 	}
-	n.State = s
+	n.State, n.GoneAt = s, 0
 }
 
 // retireNodes lets leaving nodes go, and forgets nodes that have long been gone.
-func (l *leader) retireNodes(next *state.State) {
+func (l *leader) retireNodes(next *state.State, now time.Duration) {
 	if !slices.ContainsFunc(next.Nodes, func(n cluster.Node) bool { return n.State != cluster.Up }) {
 		return
 	}
@@ -89,12 +90,16 @@ func (l *leader) retireNodes(next *state.State) {
 		}
 	}
 	for i := range next.Nodes {
-		if n := &next.Nodes[i]; n.State == cluster.Leaving && l.handedOver(n, seats[n.ID]) {
+		n := &next.Nodes[i]
+		if n.State == cluster.Leaving && l.handedOver(n, seats[n.ID]) {
 			l.setState(n, cluster.Left)
+		}
+		if !n.Working() {
+			n.GoneAt = cmp.Or(n.GoneAt, now)
 		}
 	}
 	next.Nodes = slices.DeleteFunc(next.Nodes, func(n cluster.Node) bool {
-		if n.Working() || n.Voter || seats[n.ID] > 0 || former[n.ID] || l.now-l.peer(&n).since < forgetAfter {
+		if n.Working() || n.Voter || seats[n.ID] > 0 || former[n.ID] || now-n.GoneAt < forgetAfter {
 			return false
 		}
 		if n.State == cluster.Down && n.Holds && l.state.ZoneIsDown(n.Zone) && l.state.LacksZones() { // or else all would seem well
