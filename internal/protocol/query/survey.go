@@ -17,6 +17,8 @@ const (
 	surveyTimeout = time.Second
 	// shardsPerRound keeps short the iterations in which homes read for an ordinary list.
 	shardsPerRound = 16
+	// usualRounds is how many such rounds a list may take. With no time for as many, as among distant nodes, a round asks for more.
+	usualRounds = 16
 )
 
 // survey merges the shards' newest verdicts. It first asks every shard for its counts, which come with the
@@ -27,7 +29,8 @@ type survey struct {
 	limit  int
 	done   func(request.Survey)
 
-	endAt  time.Duration
+	roundAt, endAt time.Duration
+
 	shards []surveyShard
 	open   int // questions of this round
 	found  []dated
@@ -66,7 +69,7 @@ func (c *Calls) Usage(newest uint64, done func(request.Survey)) {
 
 func (c *Calls) beginSurvey(question *peerproto.Survey, limit int, timeout time.Duration, done func(request.Survey)) {
 	s := &survey{
-		call: c.newCall(timeout), filter: question.Filter, limit: limit, done: done, endAt: c.env.Now + giveUpAfter,
+		call: c.newCall(timeout), filter: question.Filter, limit: limit, done: done, roundAt: c.env.Now, endAt: c.env.Now + giveUpAfter,
 		shards: make([]surveyShard, len(c.env.View.Shards)),
 		result: request.Survey{Counts: map[request.RuleOutcome]uint64{}, Monitors: map[request.EntityVersion]uint64{}},
 	}
@@ -157,12 +160,19 @@ func (c *Calls) nextRound(s *survey) bool {
 		since = s.found[s.limit-1].at
 	}
 	s.call = c.newCall(min(surveyTimeout, s.endAt-c.env.Now))
-	share := max(1, s.limit/len(wanted))
-	wanted = wanted[:min(len(wanted), s.limit, max(shardsPerRound, s.limit/8))]
-	for _, i := range wanted {
+	hurried := s.endAt-c.env.Now < usualRounds*(c.env.Now-s.roundAt)
+	share, width := max(1, s.limit/len(wanted)), max(shardsPerRound, s.limit/8)
+	if hurried {
+		width = s.limit
+	}
+	wanted = wanted[:min(len(wanted), s.limit, width)]
+	for rank, i := range wanted {
+		if hurried {
+			share = min(s.limit, 2*s.limit/(rank+1))
+		}
 		s.shards[i].question = &peerproto.Survey{ID: s.id, Filter: s.filter, Limit: share, Before: s.shards[i].before, Since: since}
 	}
-	s.open = len(wanted)
+	s.open, s.roundAt = len(wanted), c.env.Now
 	c.sendSurvey(s)
 	return true
 }
