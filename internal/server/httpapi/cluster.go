@@ -114,7 +114,11 @@ func problem(standing *Standing, state *schema.Cluster) string {
 		}
 	}
 	var down []string
+	holders := 0
 	for i, n := range state.Nodes {
+		if n.HoldsShards && standing.View.Nodes[i].Working() {
+			holders++
+		}
 		missed := n.Seats > 0 || n.Voter || n.Restarting || state.UnderReplicated > 0
 		if n.State == stateNames[cluster.Down] && (missed || !standing.View.HasReplaced(&standing.View.Nodes[i])) {
 			down = append(down, n.ID)
@@ -128,6 +132,8 @@ func problem(standing *Standing, state *schema.Cluster) string {
 	add(state.Leader == "", "This node hears from no leader, so its picture may be old, and nodes, shards and rules can't change. "+
 		"If most of the voters (%s) are gone for good, run `rove recover`.", strings.Join(state.Voters, ", "))
 	add(state.Unavailable > state.Lost, "%d of %d shards are not serving, and their keys wait.", state.Unavailable-state.Lost, state.Shards)
+	add(holders == 1 && state.Leader != "" && state.Unavailable > 0, "Only one running node holds shards, and a commit needs two. "+
+		"Bring another back, or start a new node without --no-shards.")
 	add(!state.Ready, "This node is not ready: %s.", standing.unfit())
 	add(standing.troubled(), "This node works, but %s.", standing.Why)
 	add(len(down) > 0, "Down: %s.", strings.Join(down, ", "))

@@ -43,3 +43,21 @@ func TestWithNoLeaderTheMetricCountsAllShardsAsUnderReplicated(t *testing.T) {
 	h.change(func(s *Standing) { s.Leader = 0 })
 	h.contains(h.get("/metrics", 200), "\nrove_shards_under_replicated 1\n")
 }
+
+func TestAClusterWithOneRunningHolderAsksForASecond(t *testing.T) {
+	const advice = "start a new node without --no-shards"
+	h := start(t)
+	h.change(func(s *Standing) {
+		s.View.Nodes = append(s.View.Nodes, cluster.Node{ID: 9, Name: "host"})
+		s.View.Nodes[0].State = cluster.Down
+	})
+	if got := h.get("/v1/cluster", 200); strings.Contains(got, advice) {
+		t.Errorf("with two, got %s", got)
+	}
+	h.change(func(s *Standing) { s.View.Nodes[2].State = cluster.Down })
+	h.contains(h.get("/v1/cluster", 200), advice)
+	h.change(func(s *Standing) { s.Leader = 0 })
+	if got := h.get("/v1/cluster", 200); strings.Contains(got, advice) {
+		t.Errorf("with no leader to admit a node, got %s", got)
+	}
+}
