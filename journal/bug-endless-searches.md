@@ -15,4 +15,8 @@ A fold works out an event's marks and precedents together with its verdicts, so 
 
 The key's later events would also have to be committed while the search runs on an older state, which the lease of a monitor rules out.
 
+**Second failed attempt.** We solved a product for its last factor, as the search already does for a sum, so that an index finds the third event. The search behind 160 events took 17 pauses, and `TestAnEventIsTakenInBeforeItsLongSearchEnds` passed.
+But the bug was still there. Behind 1,000 events it took 1.4 s and grew with the square, which would be minutes behind 10,000. With `% 1000000` around the product it was cubic again: 24, 202 and 1,628 pauses behind 40, 80 and 160 events.
+We took it out, since it only mends the test's own expression, and a mistake in its rounding would miss a match.
+
 **Test.** `TestAnEventIsTakenInBeforeItsLongSearchEnds` is expected to fail.

@@ -19,4 +19,15 @@ Linking writes to projections and totals, so each rule gets its own copy of thos
 
 **What stays.** An old key still waits for what its version does not share (`TestAnOldKeyWaitsForNoCompile`). A changed document is parsed and linked again, at about a quarter of the cost of compiling it.
 With all 1,000 rules in one entity, the 60 keys took 7 s. Versions with nothing in common gain nothing, and neither does a node's first compile.
-Compiling the versions in use before a node takes events would end the wait. It was not tried, and a node does not know the versions of the keys that will come to it.
+
+**Failed attempt.** A node does not know the versions of the keys that will come to it, so we had it compile all that are not freed, one at a time and newest first, whenever nothing else compiled.
+Three real nodes had 30 versions of one entity with 1,000 rules, and one node was restarted. Each figure is one run on a busy machine.
+
+| case | as it is | compiling ahead |
+|---|---|---|
+| The old keys come as soon as the node is ready. | 10.1 s | 10.9 s |
+| They come 25 s later. | 5.6 s | 0.1 s |
+| No monitor has the old versions, and they share no expression. | 80 MiB | 358 MiB |
+
+So the wait stays just when clients come back to a restarted node, and every node pays for versions that nothing uses, which are freed only when the history is full. To find those in use takes a walk over all of the cluster's monitors.
+Holding back readiness would make all keys wait after a restart of the whole cluster. We did not build either.

@@ -34,7 +34,17 @@ That it is as low as 8 MiB is our choice: the versions are in the view, which ea
 | 40 MiB | 14 | no 200 for 20 s | 18.6 s | 2.6 GiB |
 | 40 MiB | 28 | no 200 for 20 s | not before the run's limit of 100 s in all | not measured |
 
-So a higher limit trades a clear refusal for a struggling cluster. Small changes can also take the view to such sizes, after hundreds of them, which we did not run. Storing the rules outside the view would allow more, and was not tried.
+So a higher limit trades a clear refusal for a struggling cluster. Small changes can also take the view to such sizes, after hundreds of them, which we did not run.
+
+**Second failed attempt.** We kept the limit of 40 MiB, but had a node write each version once, in a record of its own, and save the view without the texts. That mended the disk: five real nodes on four cores took 28 files, and a restarted one was healthy after 0.5 s.
+Four of them had written 0.6 GiB, against 1.4 GiB for 10 files as it is. But an empty node still gets the whole view in one message. We filled the history, and replaced a node's disk five times under a light load.
+
+| | files taken | replacements in which a healthy node was declared down | longest wait of a post | largest node |
+|---|---|---|---|---|
+| as it is | 10 | 0 of 5 | 1.2 s | 218 MiB |
+| versions saved apart | 43 | 2 of 5 | 1.5 s | 556 MiB |
+
+So the versions must also travel in pieces, which we did not build. The prototype also overwrote a version's record before the view that named it was synced, which is unsafe after a recover. We took it out.
 
 `TestVersionsThatMonitorsUseKeepTheirRoomUntilTheyExpire` checks what holds. We first let it replace `TestNewRulesFitBesideAllThatMonitorsUse`, which asks for 20 MiB, and called the bound a limit.
 A reviewer objected that a bound of our own choosing is not one that no system could avoid. So it is a known issue again, and that test is expected to fail.
