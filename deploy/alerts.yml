@@ -86,7 +86,7 @@ groups:
       - alert: RoveEventsDropped
         expr: >-
           sum by (job) (increase(rove_events_dropped_total[10m]) > 0
-          or rove_events_dropped_total unless rove_events_dropped_total offset 10m) > 0
+          or rove_events_dropped_total unless rove_events_dropped_total == last_over_time(rove_events_dropped_total[1d] offset 10m)) > 0
         labels: {severity: warning}
         annotations:
           summary: Services dropped events
@@ -113,7 +113,7 @@ groups:
       - alert: RoveConflicts
         expr: >-
           sum by (job) (increase(rove_conflicts_total[10m]) > 0
-          or rove_conflicts_total unless rove_conflicts_total offset 10m) > 0
+          or rove_conflicts_total unless rove_conflicts_total == last_over_time(rove_conflicts_total[1d] offset 10m)) > 0
         labels: {severity: warning}
         annotations:
           summary: A sender reuses event identities

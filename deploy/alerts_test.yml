@@ -50,3 +50,11 @@ tests:
     promql_expr_test:
       - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 30m, exp_samples: [{labels: "{}", value: 2}]}
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 45m, exp_samples: []}
+
+  - name: old counts raise nothing after a missed scrape, a long gap or a restart
+    interval: 1m
+    input_series:
+      - {series: 'rove_events_dropped_total{job="rove",instance="a"}', values: 7x30 stale 7x10 stale _x14 7x20 0x20}
+      - {series: 'rove_conflicts_total{job="rove",instance="a"}', values: 3x30 stale 3x10 stale _x14 3x20 0x20}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS[80m])', eval_time: 95m, exp_samples: []}
