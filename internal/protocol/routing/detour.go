@@ -41,6 +41,7 @@ type probe struct {
 	rounds  int
 	third   cluster.NodeID // of the last round
 	reached bool           // the peer has answered that way
+	told    bool           // it began with the peer's word of a detour
 	cutAt   time.Duration  // when the link counts as cut, or 0 without evidence
 	// The last answer through a third node came at indirectAt, and took so long.
 	indirectAt, indirectTook time.Duration
@@ -101,7 +102,7 @@ func (r *Router) pingRound(l *link) {
 		if !p.reached || !r.env.View.Node(p.third).Prompt() {
 			p.third, p.cutAt = r.nextThird(l), 0
 		}
-		m.cut = l.detour != 0
+		m.cut = l.detour != 0 && p.hasEvidence(now)
 		if p.third != 0 {
 			r.post(p.third, kindPing, l.id, m.append(r.scratch[:0]))
 		}
@@ -148,7 +149,7 @@ func (r *Router) receivePing(l *link, via cluster.NodeID, m ping) {
 	// The peer finds that the link has healed up to a round later.
 	if m.cut && via != l.id && l.detour == 0 && now-l.healedAt > 2*slowestRound {
 		r.takeDetour(l, via)
-		l.probe = probe{began: now, roundAt: now + slowestRound, rounds: 1, third: via, reached: true}
+		l.probe = probe{began: now, roundAt: now + slowestRound, rounds: 1, third: via, reached: true, told: true}
 		r.list(l)
 	}
 }
@@ -184,6 +185,12 @@ func (r *Router) receivePong(l *link, via cluster.NodeID, m pong) {
 // beats reports whether the way through a third node works, and is so much quicker than a direct answer that the link still counts as cut.
 func (p *probe) beats(direct, now time.Duration) bool {
 	return p.indirectAt != 0 && now-p.indirectAt < 2*slowestRound && direct > max(minCut, cutFactor*p.indirectTook)
+}
+
+// hasEvidence reports whether a detour rests on this node's own pings. The peer's word may be
+// out of date, and two distant nodes that passed it back and forth would never stay direct.
+func (p *probe) hasEvidence(now time.Duration) bool {
+	return !p.told || p.indirectAt != 0 && now-p.began >= slowestRound+max(minCut, cutFactor*p.indirectTook)
 }
 
 // seemsCut reports whether, during the probe, one of the two nodes has had no direct frame from the other.

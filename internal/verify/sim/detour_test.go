@@ -186,3 +186,51 @@ func TestADetourStaysWhileTheDirectLinkIsMuchSlower(t *testing.T) {
 	s.Net.Blocked = nil
 	s.await(3*time.Second, "both go direct", func() bool { return leader.Core.Router().Detours()+far.Core.Router().Detours() == 0 })
 }
+
+// Word of a detour comes after its sender has gone direct again. If it were passed back, the two would take turns for ever.
+func TestADetourToADistantNodeEndsWithItsCause(t *testing.T) {
+	for _, delay := range []time.Duration{150 * ms, 200 * ms} {
+		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
+			s := newStage(t, 5, 1)
+			leader := s.Node(s.Nodes[0].Core.Control().Leader())
+			others := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { return n == leader })
+			near, far := others[0], others[1]
+			var late time.Duration
+			var stuck []func()
+			jammed := false
+			s.Net.Blocked = func(from, to *Node, frame []byte) bool {
+				if from != far && to != far {
+					return false
+				}
+				frame = slices.Clone(frame)
+				deliver := func() { to.input(func() { _ = to.Core.Receive(frame) }) }
+				if jammed && from == far && to == near {
+					stuck = append(stuck, deliver)
+				} else {
+					s.After(late, deliver)
+				}
+				return true
+			}
+			for ; late < delay; late += 10 * ms { // at once, it would be taken for dead
+				s.Run(100 * ms)
+			}
+			s.Run(5 * time.Second)
+			jammed = true
+			s.await(20*time.Second, "a detour begins", func() bool {
+				near.Core.Router().Missed(far.Core.Control().Self())
+				return near.Core.Router().Detours() > 0
+			})
+			jammed = false
+			for _, deliver := range stuck {
+				s.After(40*ms, deliver)
+			}
+			s.Run(3 * time.Second)
+			for range 50 {
+				if s.Run(100 * ms); near.Core.Router().Detours()+far.Core.Router().Detours() > 0 {
+					t.Fatal("a link that works takes a detour again")
+				}
+			}
+		})
+	}
+}
