@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// farthestOutlasts is how long a node that is down still counts as distant. It may only have missed a ping, and goes on taking events.
+const farthestOutlasts = 2 * time.Second
+
 // distances are round trips that the leader measures, and tells all nodes in its pings.
 type distances struct {
 	// Farthest is the longest to a working node, and Voters the one that reaches a majority of the voters.
@@ -23,12 +26,13 @@ func (l *leader) measureDistances() {
 	var d distances
 	var voters []time.Duration
 	for i := range l.state.Nodes {
-		if n := &l.state.Nodes[i]; n.Working() {
-			trip := l.peer(n).trips.distance()
-			d.Farthest = max(d.Farthest, trip)
-			if n.Voter {
-				voters = append(voters, trip)
-			}
+		n := &l.state.Nodes[i]
+		p := l.peer(n)
+		if n.Working() || l.now-p.since < farthestOutlasts {
+			d.Farthest = max(d.Farthest, p.trips.distance())
+		}
+		if n.Working() && n.Voter {
+			voters = append(voters, p.trips.distance())
 		}
 	}
 	if slices.Sort(voters); len(voters) > 0 {
@@ -39,6 +43,9 @@ func (l *leader) measureDistances() {
 	}
 	l.distances = d
 }
+
+// candidacyTime is how long a voter waits to hear that one ahead of it stands. That one may be gone too.
+func (c *Control) candidacyTime() time.Duration { return 2 * c.electionTime() / 5 }
 
 // electionTime is how long a voter should leave an election alone: its two round trips, and the winner's first word.
 func (c *Control) electionTime() time.Duration { return min(5*c.distances.Voters/2, time.Second) }

@@ -48,14 +48,14 @@ func (s *Set) heardHeld(r *codec.Reader) error {
 }
 
 // awaitHop holds a key's near deadlines back for a request that was slow to come. Its host's next message, with the commit
-// or with events that have come since, takes about as long again. A quick host's comes within a deadline's slack.
+// or with events that have come since, takes a round trip, or two if TCP's window is full. A quick host's comes within a deadline's slack.
 func (h *home) awaitHop(key string, since, newDeadline time.Duration) {
 	now := h.env.Now
 	if now-since < limits.DeadlineSlack/4 {
 		return
 	}
 	const step = limits.DeadlineSlack // so that a busy key has few reports
-	r := heldReport{since.Truncate(step), now.Truncate(step) + min(2*(now-since).Truncate(step)+3*step, limits.HeldLease)}
+	r := heldReport{since.Truncate(step), (now + min(4*(now-since)+3*step, limits.HeldLease)).Truncate(step)}
 	near := func(deadline time.Duration) bool { return deadline != 0 && deadline < r.until }
 	if near(newDeadline) || near(h.replica.Latest(key).Deadline) {
 		h.timers.held.of(key, now).add(r, now)

@@ -139,7 +139,7 @@ func (h *home) fireTimers() {
 	}
 	t.expiryGrace.count(now)
 	slack := max(limits.DeadlineSlack, h.set.logs.UsualWait()) // a timeout is owed from the acknowledgement, a commit after the fold
-	slack = max(slack, min(h.env.Clock.Farthest+limits.Tick, maxDistantSlack))
+	slack = max(slack, min(3*h.env.Clock.Farthest/2+limits.Tick, maxDistantSlack)) // one way, after a round trip's wait for TCP's window
 	through := min(t.grace.serve(now), now-h.env.Clock.Lead-slack)
 	if len(t.due) == 0 || now < t.next || h.set.settleBudget <= 0 || through <= 0 {
 		return

@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/verify/known"
 )
 
@@ -58,29 +60,44 @@ func TestATimeoutIsPromptLongAfterAHiccup(t *testing.T) {
 	}
 }
 
-// answerFromAfar sends an answer, a little before its deadline, to a node whose frames are late. If busy, another commit is then on its way.
-func answerFromAfar(t *testing.T, delay, early time.Duration, busy, onlyToHome bool) error {
-	t.Helper()
-	const within = 3 * time.Second
-	s := heldStage(t, 0)
-	leader := s.Node(s.home.Core.Control().Leader())
-	if onlyToHome && leader == s.home {
-		t.Fatal("the home leads the control group")
-	}
-	far := s.spares[slices.IndexFunc(s.spares, func(n *Node) bool { return n != leader })]
+// distance makes a node's frames late by a delay, and each by some more. If that is negative, the frame is not late at all.
+func (s *stage) distance(far *Node, delay time.Duration, more func(to *Node, frame []byte) time.Duration) {
 	var late time.Duration
 	s.Net.Blocked = func(from, to *Node, frame []byte) bool {
-		slow := from == far && (to == s.home || !onlyToHome)
-		if slow {
-			frame := slices.Clone(frame)
-			s.After(late, func() { to.input(func() { _ = to.Core.Receive(frame) }) })
+		if from != far || more(to, frame) < 0 {
+			return false
 		}
-		return slow
+		frame = slices.Clone(frame)
+		s.After(late+more(to, frame), func() { to.input(func() { _ = to.Core.Receive(frame) }) })
+		return true
 	}
 	for ; late < delay; late += 20 * ms { // at once, it would be taken for dead
 		s.Run(100 * ms)
 	}
 	s.Run(2 * time.Second)
+}
+
+// followingSpare returns a spare that does not lead the control group.
+func (s *stage) followingSpare() *Node {
+	leader := s.Node(s.home.Core.Control().Leader())
+	return s.spares[slices.IndexFunc(s.spares, func(n *Node) bool { return n != leader })]
+}
+
+// answerFromAfar sends an answer, a little before its deadline, to a node whose frames are late. If busy, another commit is then on its way.
+func answerFromAfar(t *testing.T, delay, early time.Duration, busy, onlyToHome bool) error {
+	t.Helper()
+	const within = 3 * time.Second
+	s := heldStage(t, 0)
+	if onlyToHome && s.Node(s.home.Core.Control().Leader()) == s.home {
+		t.Fatal("the home leads the control group")
+	}
+	far := s.followingSpare()
+	s.distance(far, delay, func(to *Node, _ []byte) time.Duration {
+		if onlyToHome && to != s.home {
+			return -1
+		}
+		return 0
+	})
 	due := s.Now + within
 	s.ack(s.home, askEvent)
 	if busy {
@@ -88,6 +105,11 @@ func answerFromAfar(t *testing.T, delay, early time.Duration, busy, onlyToHome b
 	}
 	s.Run(due - early - s.Now)
 	s.ack(far, answerEvent)
+	return s.noneOverdue(t)
+}
+
+func (s *stage) noneOverdue(t *testing.T) error {
+	t.Helper()
 	all, err := s.ReadAll()
 	if err != nil || len(all) == 0 {
 		t.Fatalf("there is no verdict: %v", err)
@@ -110,6 +132,57 @@ func TestADeadlineWaitsForAnEventThatReachedADistantNodeInTime(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+// TCP holds a frame back for a round trip whenever its window is full.
+func TestADeadlineWaitsForAFrameThatIsHeldBack(t *testing.T) {
+	for name, held := range map[string]struct{ delay, from, until, by time.Duration }{
+		"the request": {400 * ms, 0, 10 * ms, 180 * ms},
+		"the commit":  {80 * ms, 40 * ms, 160 * ms, 320 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := heldStage(t, 0)
+			far := s.followingSpare()
+			var more time.Duration
+			s.distance(far, held.delay, func(*Node, []byte) time.Duration { return more })
+			due := s.Now + 3*time.Second
+			s.ack(s.home, askEvent)
+			s.Run(due - 5*ms - s.Now)
+			s.After(held.from, func() { more = held.by })
+			s.After(held.until, func() { more = 0 })
+			s.Run(ms)
+			s.ack(far, answerEvent)
+			if err := s.noneOverdue(t); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+// A distant node is easily taken for dead, and goes on taking events meanwhile.
+func TestADeadlineWaitsForADistantNodeThatHasJustBeenDeclaredDown(t *testing.T) {
+	s := heldStage(t, 0)
+	far := s.AddNode(false) // its fall gives no shard a grace
+	s.Run(5 * time.Second)
+	var more time.Duration
+	s.distance(far, 300*ms, func(_ *Node, frame []byte) time.Duration {
+		if frame[0] == peerproto.Data {
+			return 0
+		}
+		return more
+	})
+	due := s.Now + 3*time.Second
+	s.ack(s.home, askEvent)
+	s.Run(due - 1200*ms - s.Now)
+	more = 2 * time.Second
+	s.Run(due - 30*ms - s.Now)
+	if s.View().Node(far.Core.Control().Self()).State != cluster.Down {
+		t.Fatal("the node is not down")
+	}
+	s.ack(far, answerEvent)
+	if err := s.noneOverdue(t); err != nil {
+		t.Error(err)
 	}
 }
 
