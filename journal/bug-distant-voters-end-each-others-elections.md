@@ -7,12 +7,15 @@
 **Fix** (`control/vote.go`, `control/distance.go`). The leader tells all nodes its round trip to a majority of the voters. They leave an election alone for two and a half of those, up to a second.
 In the simulator the new leader then came after 0.7 s, and the longest wait fell from 3.5 to 1.9 s.
 
-**Cost.** Between distant voters, an election is up to 2 s later if the first in line can't win it.
+**A slower failover that it caused.** A tester of the fix gave only the leader slow links, and killed it with the first in line. The other voters were near each other, but had a leader after 1.6 s, where it had been 0.7.
+A voter now waits one round trip for each that is ahead of it, and for a whole election only if it hears one stand. That case takes 1.0 s, and the loss of the leader alone takes as long as before.
+
+**Cost.** Between distant voters, an election is up to 2 s later if the first in line can't win it, and up to 0.8 s if that one is gone.
 
 **Still open.** An event usually takes 0.4 s there, so the failure still adds over a second. `TestKeysWaitUnderASecondMoreForADistantLeader` is expected to fail.
 The steps that remain follow each other: the probe of the dead node, the change of the view, the shard's election and the commit.
 The tester also saw that distance makes a host count as overloaded, which puts takeovers off. We left that, since a takeover waits for three usual commits and a probe, and would come no sooner.
 
-**Test.** `TestDistantVotersLetEachOthersElectionsEnd` fails without the fix.
+**Test.** `TestDistantVotersLetEachOthersElectionsEnd` fails without the fix, and `TestNearVotersDoNotWaitLongForOneThatIsGoneWithADistantLeader` with its first form.
 
 **Rerun.** On real nodes the new leader came after about a second, no post got 503, and the longest waited 2.1 to 2.3 s.

@@ -23,6 +23,8 @@ type voter struct {
 
 	campaignAt         time.Duration // 0 while a leader is heard
 	campaigns          int           // since one was last heard
+	rivalAt            time.Duration // when another voter was last heard to stand
+	yieldUntil         time.Duration // for so long, it leaves the election to such a one
 	lagging            time.Duration // since when the state has been ahead of the group, or 0
 	abdicated, refused uint64        // the last terms whose leader gave up, and refused a connection
 }
@@ -166,10 +168,13 @@ func (c *Control) tickVoter() {
 	}
 	if v.campaignAt == 0 {
 		rank := time.Duration(c.campaignRank())
-		v.campaignAt = c.now + max(rank*electionStagger, min(rank, 2)*c.electionTime()) // the last leader may be the only one that can win
+		ahead := min(rank, 2) // the last leader may be the only one that can win
+		v.campaignAt = c.now + max(rank*electionStagger, ahead*c.candidacyTime())
+		v.yieldUntil = c.now + ahead*c.electionTime()
 	}
+	yields := c.now < min(v.yieldUntil, v.rivalAt+c.electionTime())
 	// A slow disk delays votes, and a new campaign would waste those under way.
-	if c.now >= v.campaignAt && c.disk.synced == c.disk.begun {
+	if c.now >= v.campaignAt && !yields && c.disk.synced == c.disk.begun {
 		// An election takes two round trips, so the wait grows until one has time to end.
 		wait := max(beat<<min(v.campaigns/4, 2), c.electionTime())
 		v.campaignAt, v.campaigns = c.now+wait+time.Duration(c.cfg.Rand.Int64N(int64(2*wait))), v.campaigns+1
@@ -212,6 +217,8 @@ func (c *Control) onRaft(m *message, r raftMessage) error {
 		c.hearLeader(n.ID, m.From, g.Term())
 	} else if heard.InTerm && c.leader != nil {
 		c.leader.voterHeard[heard.From] = c.now
+	} else {
+		c.voter.rivalAt = c.now
 	}
 	return err
 }

@@ -57,6 +57,28 @@ func TestDistantVotersLetEachOthersElectionsEnd(t *testing.T) {
 	}
 }
 
+// The leader's distance says nothing of that between the others, and the first in line may go with it.
+func TestNearVotersDoNotWaitLongForOneThatIsGoneWithADistantLeader(t *testing.T) {
+	t.Parallel()
+	for second := range 4 {
+		s := newStage(t, 5, 2)
+		id := s.home.Core.Control().Leader()
+		lost := s.Node(id)
+		s.distance(lost, 300*ms, func(*Node, []byte) time.Duration { return 0 })
+		if s.home.Core.Control().Leader() != id {
+			t.Fatal("the leader has changed")
+		}
+		well := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { return n == lost })
+		lost.PowerOff()
+		well[second].PowerOff()
+		witness, began := well[(second+1)%len(well)].Core.Control(), s.Now
+		s.await(5*time.Second, "there is a new leader", func() bool { return witness.Leader() != 0 && witness.Leader() != id })
+		if took := s.Now - began; took > 1200*ms {
+			t.Errorf("the election ended after %v", took)
+		}
+	}
+}
+
 func TestKeysWaitUnderASecondMoreForADistantLeader(t *testing.T) {
 	t.Parallel()
 	var late error
