@@ -213,11 +213,12 @@ func (c *Control) onRaft(m *message, r raftMessage) error {
 		return err
 	}
 	c.noteVoterAddr(heard.From, m.From)
-	if heard.FromLeader {
+	switch {
+	case heard.FromLeader:
 		c.hearLeader(n.ID, m.From, g.Term())
-	} else if heard.InTerm && c.leader != nil {
+	case heard.InTerm && c.leader != nil:
 		c.leader.voterHeard[heard.From] = c.now
-	} else {
+	default:
 		c.voter.rivalAt = c.now
 	}
 	return err

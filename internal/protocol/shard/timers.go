@@ -139,7 +139,8 @@ func (h *home) fireTimers() {
 	}
 	t.expiryGrace.count(now)
 	slack := max(limits.DeadlineSlack, h.set.logs.UsualWait()) // a timeout is owed from the acknowledgement, a commit after the fold
-	slack = max(slack, min(3*h.env.Clock.Farthest/2+limits.Tick, maxDistantSlack)) // one way, after a round trip's wait for TCP's window
+	// Word from afar may wait a round trip for TCP's window before it sets out.
+	slack = max(slack, min(3*h.env.Clock.Farthest/2+limits.Tick, maxDistantSlack))
 	through := min(t.grace.serve(now), now-h.env.Clock.Lead-slack)
 	if len(t.due) == 0 || now < t.next || h.set.settleBudget <= 0 || through <= 0 {
 		return
