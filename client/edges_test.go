@@ -149,13 +149,17 @@ func TestWorkWithNoFlowLeavesOtherGoroutinesForksAlone(t *testing.T) {
 
 // forkAfterWaiting returns the token of a flow that is forked after another goroutine has had replies for so many parcels.
 func forkAfterWaiting(h *hops, parcels int) string {
+	return h.caller.Header(flowAfterWaiting(h, parcels))
+}
+
+func flowAfterWaiting(h *hops, parcels int) context.Context {
 	bank := h.process(client.Options{})
 	aside(func() {
 		for i := range parcels {
 			h.caller.Absorb(h.t.Context(), bank.Export(bank.Emit(h.t.Context(), "parcel", fmt.Sprint("P", i), "paid")))
 		}
 	})
-	return h.caller.Header(h.caller.Emit(client.Fork(h.t.Context()), "parcel", "own", "paid"))
+	return h.caller.Emit(client.Fork(h.t.Context()), "parcel", "own", "paid")
 }
 
 func TestAForkAfterWaitingForWorkWithNoFlow(t *testing.T) {

@@ -20,6 +20,9 @@ import (
 const (
 	// requestHeaderBytes fits the 8 KiB that common proxies allow a line of a request.
 	requestHeaderBytes = 7000
+	// headerSummaryKeys take half of that. Many servers allow 8 KiB for all of a request's headers,
+	// and a call must not be refused for keys that only other work has met.
+	headerSummaryKeys = 500
 	// replyHeaderBytes is for all of a reply's headers. With its defaults nginx reads them into 4 KiB, or
 	// answers 502. The rest of that is left for the headers that the server and outer layers add.
 	replyHeaderBytes = 3500
@@ -90,6 +93,9 @@ func (c *Client) Header(ctx context.Context) string { return c.RequestHeader(c.P
 
 // RequestHeader returns a token as text for a request's header. It is for adapters to other transports.
 func (c *Client) RequestHeader(t Token, to Audience) string {
+	if t.many != nil && t.many.HasSummary() && c.headerBytes(0) == 0 {
+		t = tokenOf(t.many.WithSummariesOf(headerSummaryKeys))
+	}
 	return c.text(t, to, c.headerBytes(requestHeaderBytes))
 }
 

@@ -14,7 +14,7 @@ const (
 	maxStrays = 128
 	// maxEarlierKeys bounds the marks that the strays from before a flow's start add to its token, which has to fit a header.
 	maxEarlierKeys = 16
-	// maxSummaryKeys bounds the older keys that such a token marks by their digests to what a request's header has room for.
+	// maxSummaryKeys bounds the older keys that such a token marks by their digests to what 7,000 bytes have room for.
 	// They then claim one stranger in a million.
 	maxSummaryKeys = 1000
 	// maxSureFilterKeys is how many keys a filter holds before it claims over one stranger in three million.

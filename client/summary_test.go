@@ -10,8 +10,13 @@ import (
 )
 
 func TestAForkAfterWaitingForWorkOnHundredsOfKeys(t *testing.T) {
-	for _, parcels := range []int{300, 1000} {
-		past, _ := client.ParseToken(forkAfterWaiting(newHops(t), parcels))
+	inBody := func(h *hops, parcels int) string { return h.caller.Export(flowAfterWaiting(h, parcels)) }
+	inLargeHeader := func(h *hops, parcels int) string {
+		hub := h.process(client.Options{HeaderBytes: 7000})
+		return hub.Header(hub.Import(t.Context(), inBody(h, parcels)))
+	}
+	for parcels, send := range map[int]func(*hops, int) string{300: forkAfterWaiting, 500: forkAfterWaiting, 999: inLargeHeader, 1000: inBody} {
+		past, _ := client.ParseToken(send(newHops(t), parcels))
 		for i := range parcels {
 			if len(past.Latest("parcel", fmt.Sprint("P", i))) == 0 {
 				t.Fatalf("after %d parcels, P%d is not marked", parcels, i)
@@ -23,9 +28,17 @@ func TestAForkAfterWaitingForWorkOnHundredsOfKeys(t *testing.T) {
 	}
 }
 
+func TestASummaryLeavesHalfOf8KiBToOtherHeaders(t *testing.T) {
+	for _, parcels := range []int{500, 1000} {
+		if text := forkAfterWaiting(newHops(t), parcels); len(text) > 4096 {
+			t.Errorf("after %d parcels, the header has %d bytes", parcels, len(text))
+		}
+	}
+}
+
 // A denser summary would fit a header, and a message has room for any.
-func TestAForkAfterWaitingForWorkOnOverAThousandKeys(t *testing.T) {
-	past, _ := client.ParseToken(forkAfterWaiting(newHops(t), 1500))
+func TestAForkAfterWaitingForWorkOnTooManyKeys(t *testing.T) {
+	past, _ := client.ParseToken(forkAfterWaiting(newHops(t), 600))
 	var broken error
 	if len(past.Latest("parcel", "P0")) == 0 {
 		broken = errors.New("the fork's token neither has the first payment nor marks its key")

@@ -16,9 +16,12 @@ Found by a tester of the clients (clients-13).
 
 **The bound.** We first stopped at 256 keys, and a tester pointed out that a request's header has room for about 1,000. That is the bound now, at which the digests claim one stranger in a million. Two summaries may then not fit one header, so a writer leaves out the longest first, and not all. `TestAForkAfterWaitingForWorkOnHundredsOfKeys`, `TestAShortSummaryKeepsItsPlaceBesideALongOne` and their like in `no-flow.test.ts` failed without these.
 
-**Still open.** A denser code could hold twice as many, and `Export` any number, as `TestAForkAfterWaitingForWorkOnOverAThousandKeys` shows. We did not try that, since each fork beside a job that keeps running would carry it. A summary of over about 500 keys also has no room in a reply behind nginx.
+**Refused calls.** A tester of that bound had a correct flow call a server that allows 8 KiB for all headers, with a bearer token of 2,000 bytes. Beside a job with 950 keys it got 431, where it used to get 200.
+So a request's header now has summaries of at most 500 keys, unless the program sets `HeaderBytes`. Counting the other headers would not do, since credentials are often added below the client library. `TestASummaryLeavesHalfOf8KiBToOtherHeaders` and its like in `no-flow.test.ts` failed without that, and the call then got 200. The price is the false violation for 501 to 1,000 keys in a header.
 
-**Cost.** After a careless call, forked work is inconclusive for its keys, and its headers are up to 16 keys longer. After careless calls about more keys, its callees are inconclusive for keys that it has not met, and so is the work itself after their replies. Handlers, imported flows and other work are spared. A filter takes up to 2 MiB. After the first such call, each `Fork` from no flow reads a stack trace. In Node.js 20, an event outside a flow turns async hooks on, as any flow does. With 17 to 1,000 such keys, each fork's token is up to 6,700 bytes longer, and marks up to one stranger in a million.
+**Still open.** A denser code could hold twice as many, and `Export` any number, as `TestAForkAfterWaitingForWorkOnTooManyKeys` shows. We did not try that, since each fork beside a job that keeps running would carry it. A summary of over about 500 keys also has no room in a reply behind nginx.
+
+**Cost.** After a careless call, forked work is inconclusive for its keys, and its headers are up to 16 keys longer. After careless calls about more keys, its callees are inconclusive for keys that it has not met, and so is the work itself after their replies. Handlers, imported flows and other work are spared. A filter takes up to 2 MiB. After the first such call, each `Fork` from no flow reads a stack trace. In Node.js 20, an event outside a flow turns async hooks on, as any flow does. With 17 to 1,000 such keys, each fork's token is up to 6,700 bytes longer, or 3,400 in a header, and marks up to one stranger in a million.
 
 **Test.** `TestAForkFromNoFlowMayHaveHeardAReply` had empty pasts without the fix, and four tests in `clients/node/test/edges.test.ts` failed. `TestAForkFromNoFlowAfterManyReplies`, `TestAForksTokenAfterManyRepliesToNoFlow` and five tests in `bounds.test.ts` failed with the first fix alone. `TestAForkFromNoFlowAfterAPartOfAStream`, `TestAForkFromNoFlowAfterADamagedToken`, `TestWorkWithNoFlowLeavesOtherGoroutinesForksAlone` and their like in `bounds.test.ts` failed with the second. Two older Node.js tests demanded an empty token from such a fork. They now demand it of an imported flow. `TestAForkAfterWaitingForWorkWithNoFlow` had no mark without the summary. `TestAForkAfterWorkOnMoreKeysThanAHeaderHolds` and `TestASummaryGivesWayToTheKeysOfItsToken` hold its bounds.
 

@@ -19,6 +19,8 @@ const NO_FLOW = "there is no flow to hold it; run the work inside fork(), import
 
 /** Fits the 8 KiB that common proxies allow a line of a request. */
 const REQUEST_HEADER_BYTES = 7000;
+/** Take half of that. Many servers allow 8 KiB for all headers, and no call may be refused for other work's keys. */
+const HEADER_SUMMARY_KEYS = 500;
 /** For all of a reply's headers. With its defaults nginx reads them into 4 KiB, or answers 502. */
 const REPLY_HEADER_BYTES = 3500;
 /** Holds one key's sealed token, however long the other headers are. */
@@ -167,7 +169,8 @@ export class Client {
 
   /** A token as text for a request's header. It is for adapters to other transports. */
   requestHeader(token: Token, to: Audience): string {
-    return this.#text(token, to, REQUEST_HEADER_BYTES);
+    const sent = this.#settings.headerBytes ? token : token.withSummariesOf(HEADER_SUMMARY_KEYS);
+    return this.#text(sent, to, REQUEST_HEADER_BYTES);
   }
 
   /** `requestHeader` for a reply, whose other headers take so many bytes. Proxies give replies less room. */

@@ -6,7 +6,7 @@ import { MAX_EARLIER_KEYS, type Trail } from "./trail.js";
 
 /** Bounds the strays that a client keeps, and so what emitting has to look through. */
 const MAX_STRAYS = 128;
-/** Bounds the older keys that a fork's token marks by their digests to what a request's header has room for. */
+/** Bounds the older keys that a fork's token marks by their digests to what 7,000 bytes have room for. */
 const MAX_SUMMARY_KEYS = 1000;
 /** How many keys a filter holds before it claims over one stranger in three million. */
 const MAX_SURE_FILTER_KEYS = 100_000;

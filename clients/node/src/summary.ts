@@ -28,6 +28,14 @@ export function covered(summaries: readonly Clock[]): Clock[] {
   return summaries.filter(({ key }) => summaries.some((other) => other.key !== key && other.key.startsWith(key)));
 }
 
+/** The summaries to leave out, from the longest, so that the others have at most so many digests in all. */
+export function surplus(summaries: readonly Clock[], most: number): Clock[] {
+  let digests = 0;
+  return summaries
+    .toSorted((a, b) => a.key.length - b.key.length)
+    .filter(({ key }) => (digests += (key.length - PREFIX.length) / DIGEST_LENGTH) > most);
+}
+
 export function summarizes(summaries: readonly Clock[], entity: string, key: string): boolean {
   if (entity === "" || summaries.length === 0) return false;
   const digest = digestOf(entity, key);

@@ -1,6 +1,6 @@
 import { type Clock, forget, joinClocks, mayHaveHeard, nameOf } from "./clock.js";
 import type { Sealer } from "./seal.js";
-import { covered, isSummary, summarizes } from "./summary.js";
+import { covered, isSummary, summarizes, surplus } from "./summary.js";
 import { decode, encode, type Fitted } from "./text.js";
 import { UNOPENED_NAME, unopenedTexts } from "./unopened.js";
 
@@ -59,6 +59,16 @@ export class Token {
   /** The clocks that mark keys by their digests. */
   get summaries(): readonly Clock[] {
     return (this.#summaries ??= Array.from(this.clocks.values()).filter(isSummary));
+  }
+
+  /** This token, with summaries of at most so many keys in all. */
+  withSummariesOf(most: number): Token {
+    const dropped = surplus(this.summaries, most);
+    if (dropped.length === 0) return this;
+    return Token.of(
+      Array.from(this.clocks.values()).filter((clock) => !dropped.includes(clock)),
+      this.lossy,
+    );
   }
 
   /** The token that follows this one and all the others. Giving the most recent last makes for the best hint. */

@@ -16,7 +16,7 @@ test("the current token outside a flow is marked once an event has had none", as
   assert.equal(await hops.pastOf("released"), "missing");
 });
 
-for (const count of [20, 256, 1000, 3000]) {
+for (const count of [20, 256, 500, 1000, 3000]) {
   test(`a fork's token after an awaited function has emitted on ${count} keys with no flow`, async (t) => {
     const hops = await Hops.start(t);
     const pay = async (key: string): Promise<void> => {
@@ -25,7 +25,9 @@ for (const count of [20, 256, 1000, 3000]) {
     };
     for (let i = 1; i <= count; i++) await pay(`P${i}`);
     const depot = hops.process();
-    const text = fork(() => hops.caller.header());
+    const header = fork(() => hops.caller.header());
+    assert.ok(header.length <= 4096, "half of 8 KiB is left to other headers");
+    const text = count > 500 ? fork(() => hops.caller.export()) : header;
     assert.deepEqual(
       [`P${count}`, "other"].map((key) => Token.parse(text).clock("parcel", key).latest),
       [[LOST], []],
