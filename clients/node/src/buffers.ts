@@ -21,10 +21,14 @@ export interface Outlet {
 export class Pipe implements Outlet {
   static readonly #of = new WeakMap<object, Pipe>();
   /** The outlets of the streams that no body is known to flow into yet. */
-  static readonly #waiting = new WeakMap<object, (() => Outlet)[]>();
+  static readonly #waiting = new WeakMap<object, Set<() => Outlet>>();
   static #watching = false;
 
   readonly #outlets: Outlet[];
+  /** The outlets of the streams that `pipe` was given. */
+  readonly #piped = new Map<object, Outlet | undefined>();
+  /** `empty` is being worked out, which pipes that form a ring ask for again. */
+  #asked = false;
 
   static of(readable: Readable): Pipe {
     return Pipe.#of.get(readable) ?? new Pipe(readable);
@@ -32,23 +36,32 @@ export class Pipe implements Outlet {
 
   private constructor(private readonly readable: Readable) {
     Pipe.#of.set(readable, this);
-    this.#outlets = Pipe.#waiting.get(readable)?.map((make) => make()) ?? [];
-    for (const next of (readable as { _readableState?: { pipes?: object[] } })["_readableState"]?.pipes ?? []) {
-      this.#lead(next, "write");
-    }
+    this.#outlets = Array.from(Pipe.#waiting.get(readable) ?? [], (make) => make());
+    for (const next of pipesOf(readable)) this.#notePipe(next);
     intercept(readable, "pipe", (pipe, [next]) => {
-      this.#lead(next as object, "write");
+      this.#notePipe(next as object);
       return pipe();
     });
     let begun = false;
     intercept(readable, "emit", (emit, [name, chunk]) => {
-      if (name === "data" && !begun) traceData(chunk, (next, by) => this.#lead(next, by));
+      if (name === "data" && !begun) traceData(chunk, (next, by) => this.#lead(chunk, next, by));
       begun ||= name === "data";
       return emit();
     });
   }
 
-  #lead(next: object, by: Method): boolean {
+  /** Also lets go of the streams that have been unpiped, as a feed's subscribers are. */
+  #notePipe(next: object): void {
+    if (this.#piped.size > pipesOf(this.readable).length) {
+      const live = new Set(pipesOf(this.readable));
+      for (const old of this.#piped.keys()) if (!live.has(old)) this.#piped.delete(old);
+    }
+    this.#piped.set(next, outletAt(next, "write"));
+  }
+
+  #lead(chunk: unknown, next: object, by: Method): boolean {
+    // A stream that has its source already was given an equal text by that one.
+    if (typeof chunk !== "object" && Pipe.#of.has(next)) return false;
     const outlet = outletAt(next, by);
     if (outlet) this.#outlets.push(outlet);
     return !!outlet;
@@ -57,7 +70,7 @@ export class Pipe implements Outlet {
   static #attach(source: object, make: () => Outlet): void {
     const pipe = Pipe.#of.get(source);
     if (pipe) pipe.#outlets.push(make());
-    else if (source instanceof Duplex) Pipe.#waiting.set(source, [...(Pipe.#waiting.get(source) ?? []), make]);
+    else if (source instanceof Duplex) Pipe.#waiting.set(source, (Pipe.#waiting.get(source) ?? new Set()).add(make));
   }
 
   /** Wraps, for the whole process, what puts a buffer behind a stream and does not show it to that stream. */
@@ -95,8 +108,11 @@ export class Pipe implements Outlet {
     const seen = new WeakSet<Interface>();
     shared.setPrompt = function (this: Interface & { input: Readable }, prompt) {
       if (!seen.has(this) && (Pipe.#of.has(this.input) || passesOn(this.input))) {
-        const lines = new Lines(this, this.input);
-        Pipe.#attach(this.input, () => lines.start());
+        const { input } = this;
+        const lines = new Lines(this, input);
+        const start = (): Outlet => lines.start();
+        Pipe.#attach(input, start);
+        this.once("close", () => Pipe.#waiting.get(input)?.delete(start));
       }
       seen.add(this);
       return setPrompt.call(this, prompt);
@@ -113,8 +129,18 @@ export class Pipe implements Outlet {
       if (!readable.readableDidRead) return true; // it is the end of the way, as a hash is
       if (readable.writableLength > 0) return false;
     }
-    return readable.readableLength === 0 && (this.#outlets.length === 0 || this.#outlets.some(({ empty }) => empty));
+    if (readable.readableLength > 0) return false;
+    const outlets = [...this.#outlets, ...this.#piped.values()].filter((outlet) => !!outlet);
+    if (outlets.length === 0 || this.#asked) return true;
+    this.#asked = true;
+    const empty = outlets.some((outlet) => outlet.empty);
+    this.#asked = false;
+    return empty;
   }
+}
+
+function pipesOf(readable: Readable): object[] {
+  return (readable as { _readableState?: { pipes?: object[] } })["_readableState"]?.pipes ?? [];
 }
 
 /** Whether a stream may give out what it is given. `compose` returns a plain `Duplex`, and `Duplex.from` a `Duplexify`. */

@@ -57,8 +57,12 @@ function watch(): void {
 function watchMethod(prototype: object, name: Method): void {
   const inner = Reflect.get(prototype, name) as (...args: unknown[]) => unknown;
   Reflect.set(prototype, name, function outer(this: object, ...args: unknown[]) {
-    const entry = traced.length > 0 && traced.find(({ chunk }) => chunk === args[0]);
-    if (entry && entry.passedOnBy.test(callerOf(outer)) && entry.found(this, name)) forget(entry);
+    if (traced.length > 0) {
+      const chunk = args[0];
+      let caller: string | undefined;
+      const entry = traced.find((one) => one.chunk === chunk && one.passedOnBy.test((caller ??= callerOf(outer))));
+      if (entry?.found(this, name)) forget(entry);
+    }
     return inner.apply(this, args);
   });
 }

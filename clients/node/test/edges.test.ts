@@ -7,12 +7,13 @@ import type { ServerResponse } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
-import streams, { Duplex, isReadable, PassThrough, Readable, Writable } from "node:stream";
+import streams, { Duplex, isReadable, PassThrough, Readable, Transform, Writable } from "node:stream";
 import { pipeline } from "node:stream/promises";
 import { test, type TestContext } from "node:test";
 import { setImmediate as turn, setTimeout as sleep } from "node:timers/promises";
 import { createGzip, gzipSync } from "node:zlib";
 import { all, currentToken, fetcher, fork, handler, HEADER, Token } from "../src/index.js";
+import { WebPipe } from "../src/webpipe.js";
 import { connect, FakeNode, serve } from "./fake.js";
 import { Hops, plainGet, type Served } from "./hops.js";
 
@@ -423,6 +424,17 @@ const ways: Record<string, Way> = {
     pipeline(body, input).catch(() => {});
     return createInterface(input);
   },
+  "readline after one that was closed"(body) {
+    const input = records();
+    createInterface(input).close();
+    pipeline(body, input).catch(() => {});
+    return createInterface(input);
+  },
+  "a pipe after one that was unpiped"(body) {
+    const feed = Readable.fromWeb(body);
+    feed.unpipe(feed.pipe(records()));
+    return feed.pipe(records());
+  },
   "map behind a pipeline"(body) {
     const input = records();
     pipeline(body, input).catch(() => {});
@@ -499,6 +511,17 @@ const wholeReaders: typeof partReaders = {
     const counted = new PassThrough().once("data", pause);
     await pipeline(body, counted, createHash("sha256"));
   },
+  async "a composed stream of equal texts"(body, pause) {
+    const pings = new Transform({ objectMode: true, transform: (_chunk, _encoding, done) => done(null, "ping") });
+    const composed = compose(body, pings).once("data", () => void (pings.push("ping"), pause()));
+    await once(composed, "end");
+  },
+  async "a ring of pipes"(body, pause) {
+    const [there, back] = [records(), new Transform({ transform: (_chunk, _encoding, done) => done() })];
+    back.pipe(there, { end: false });
+    back.push("hello");
+    await once(Readable.fromWeb(body).once("data", pause).pipe(there).pipe(back), "finish");
+  },
   "a generator that fills a buffer for another reader": (body, pause) => relayAll(body, pause),
   "a generator that does so from a Readable": (body, pause) => relayAll(Readable.fromWeb(body), pause),
   async "a loop of readline, up to the last line"(body, pause) {
@@ -523,6 +546,35 @@ for (const [name, read] of Object.entries(wholeReaders)) {
     assert.equal(await pastAfterAPart(t, read), "paid");
   });
 }
+
+test("a pipeline's first text is traced although another stream has just given an equal one", async () => {
+  const [first, second] = [textsOf("ping"), textsOf("ping")];
+  const [read, held] = [records(), records()];
+  void pipeline(first, read);
+  await once(read, "data");
+  await pipeline(second, held, { end: false });
+  held.unshift(held.read());
+  assert.equal(WebPipe.of(second).empty, false);
+});
+
+function textsOf(...texts: string[]): ReadableStream<string> {
+  const body = Readable.toWeb(Readable.from(texts)) as ReadableStream<string>;
+  WebPipe.of(body);
+  return body;
+}
+
+test("known bug: a stage that has read a whole stream is marked while later buffers hold some of it", async (t) => {
+  const hops = await Hops.start(t);
+  const url = await hops.service(({ response, pay }) => [response.flushHeaders(), pay(), response.end("paid")]);
+  await fork(async () => {
+    const stage = async function* (source: AsyncIterable<unknown>): AsyncIterable<unknown> {
+      yield* source;
+      hops.caller.emit("parcel", "P1", "released");
+    };
+    await compose((await hops.call(url)).body, stage).toArray();
+  });
+  assert.equal(await hops.pastOf("released"), "missing", "the bug is gone, so expect order and update the README");
+});
 
 test("a listener of readline is marked while its chunk has more lines", async (t) => {
   const hops = await Hops.start(t);
