@@ -27,7 +27,7 @@ for (const count of [20, 256, 500, 1000, 3000]) {
     const depot = hops.process();
     const header = fork(() => hops.caller.header());
     assert.ok(header.length <= 4096, "half of 8 KiB is left to other headers");
-    const text = count > 500 ? fork(() => hops.caller.export()) : header;
+    const text = count === 1000 ? fork(() => hops.caller.export()) : header;
     assert.deepEqual(
       [`P${count}`, "other"].map((key) => Token.parse(text).clock("parcel", key).latest),
       [[LOST], []],
