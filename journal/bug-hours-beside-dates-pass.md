@@ -24,5 +24,8 @@ Now the values decide. A column `offset` holds zones if all its values could be 
 A few rows of Kafka's offsets under 15 that don't count up now need `--time-zone`.
 A tester of the clients then showed that a finer time with no colon, such as `20260131T023000Z`, was no rival. Now any time that replay can read is one, and that tester's five files are refused.
 
+A tester of that fix saw that hourly times in `date` were still refused beside their `hour` if they began at midnight, which `160ee38` read rightly. An hour of 0 now agrees with a time of 0:00, and such rows don't count among the first 1,000.
+A row of `TestATimeInSeveralColumnsIsReadWholeOrRefused` failed without that. The same tester found that an `offset` of pages, such as 0, 100 and 200, needs `--time-zone`. That stays, since those are also the offsets of zones.
+
 **Still open.** An hour under a name such as `stunde` looks like any small number, as `TestAnHourUnderAnUnknownNameIsNotIgnored` shows. PM and a real date are also missed under unknown names, as is a placeholder that is the day of the export.
 Two rules with no guess were weighed, and not tried. Refusing every log of bare dates breaks logs that both releases read rightly. Giving a time its precision changes the events, so a log that is sent again gives conflicts, and it does not reach a `where` that compares times.

@@ -25,7 +25,9 @@ func (t *timeColumns) checkRivals(r row, own string, others columns) error {
 	if t.unsure == 0 {
 		return nil
 	}
-	t.unsure--
+	if bare || !slices.ContainsFunc(others, func(c *column) bool { return isHourZero(c.name, r.cell(c.index)) }) {
+		t.unsure-- // or else only a later hour can show whether the times have it
+	}
 	var sure, perhaps []string
 	for _, other := range others {
 		cell := r.cell(other.index)
@@ -61,7 +63,7 @@ func (t *timeColumns) isFiner(name, cell string) bool {
 func isPartOf(date, name, cell string) bool {
 	if clockName.MatchString(columnKey(name)) && looseClock.MatchString(cell) {
 		return !slices.ContainsFunc(readingsOf(date), func(own reading) bool {
-			return own.at.Hour() > 0 && strconv.Itoa(own.at.Hour()) == strings.TrimPrefix(cell, "0")
+			return !isBareDate(date) && (own.at.Hour() == 0 && isHourZero(name, cell) || strconv.Itoa(own.at.Hour()) == strings.TrimPrefix(cell, "0"))
 		})
 	}
 	if _, isWritten := splitTime(cell); isWritten || !plainNumber.MatchString(cell) { // an order's number may begin with its date
@@ -74,6 +76,10 @@ func isPartOf(date, name, cell string) bool {
 			return since != 0 && since >= -widestZone && since < 24*time.Hour+widestZone
 		})
 	})
+}
+
+func isHourZero(name, cell string) bool {
+	return (cell == "0" || cell == "00") && clockName.MatchString(columnKey(name))
 }
 
 // mayBeDate reports whether a time may stand for a whole day. In the column date, so may a count of days, or the midnight of another zone.

@@ -43,6 +43,8 @@ func TestATimeInSeveralColumnsIsReadWholeOrRefused(t *testing.T) {
 		{"date,hour", "2026-01-05T08:00:00Z,9\n1,b,2026-01-05T08:30:00Z,9", "", "T08:30", "line 2"},
 		{"date,hour", "2026-01-05 09:30,9", "", "T09:30", "line 2"},
 		{"date,hour", "2026-01-05 00:00,0\n1,b,2026-01-05 09:30,9", "", "T09:30", "line 2"},
+		{"date,hour", "2026-01-05 00:00,0\n1,b,2026-01-05 01:00,1", "", "T01:00", "line 2"},
+		{"date,hour", strings.Repeat("2026-01-05 00:00,0\n1,b,", timeSample) + "2026-01-05 00:00,1", "", "hour\"], and", "line 2"},
 		{"date,hour", "2026-01-05 00:00,9\n1,b,2026-01-05 00:00,17", "", "hour\"], and", "line 3"},
 		{"timestamp,time", "2026-01-05 00:00:00,09:30", "", "time\"], and", "line 3"},
 		{"timestamp,time", "1/25/2026 12:00 AM,09:30", "", "time\"], and", "line 3"},
