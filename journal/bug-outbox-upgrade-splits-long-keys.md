@@ -14,5 +14,9 @@
 
 **Rerun.** The tester's script held, also with the SQL as one transaction.
 
-**Still open.** A call of the old `rove.latest` that is under way finds no row for such a key, and no trigger sees a read. `TestAReadThatBeganBeforeTheMigrationFindsALongKey` shows it.
+**Reads.** A call of the old `rove.latest` that had waited for the migration found no row for such a key, and no trigger sees a read. So the migration now copies the row, and leaves the old one as it was, at the cost of that spare row.
+`TestAReadThatBeganBeforeTheMigrationFindsALongKey` failed without that. A real call that waited for the migration's lock then found its key.
+
+**Still open.** The old `rove.emit` tells its caller the row's name, which is now the digest, and an old read does not see what it adds. `TestALongKeysEventFromDuringTheMigrationCanBeFollowed` shows both.
+Using the old row wherever one exists was weighed, and not tried. The look for it takes predicate locks, and races with a deletion.
 Keeping each name that the index can hold was weighed, and not tried. Which names those are depends on the server's compression, so a change of that setting would split keys for good.

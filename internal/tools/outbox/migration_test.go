@@ -92,18 +92,34 @@ func TestAnEmitThatBeganBeforeTheMigrationKeepsALongKeysOrder(t *testing.T) {
 		t.Errorf("the past is %s", past)
 	}
 	// A restore of the data alone inserts such rows too, under their digests.
-	db.Exec(`WITH gone AS (DELETE FROM rove.keys RETURNING entity, key) SELECT * INTO dump FROM gone; INSERT INTO rove.keys (entity, key) TABLE dump`)
-	if db.Count("rove.keys") != 1 || db.Count("rove.keys WHERE key = rove.indexed('"+key+"')") != 1 {
-		t.Error("the key has another row than its own")
+	db.Exec(`WITH gone AS (DELETE FROM rove.keys RETURNING entity, key, writer) SELECT * INTO dump FROM gone`)
+	db.Exec(`INSERT INTO rove.keys (entity, key, writer) SELECT entity, key, CASE WHEN key = $1 THEN writer END FROM dump`, key)
+	if db.Count("rove.keys") != 2 || db.Count("rove.keys WHERE key IN (rove.indexed('"+key+"'), '"+key+"')") != 2 {
+		t.Error("the key has another row than its own and the one that was left for earlier reads")
 	}
+}
+
+// earlierReads reports whether the first release's rove.latest gives that number for a key.
+func earlierReads(db *pgtest.Server, key string, seq int) bool {
+	return db.Count(fmt.Sprintf(`json_array_elements(earlier.latest('[{"entity": "parcel", "key": %q}]')::json) e WHERE e ->> 'seq' = '%d'`, key, seq)) == 1
 }
 
 func TestAReadThatBeganBeforeTheMigrationFindsALongKey(t *testing.T) {
 	t.Parallel()
 	key := strings.Repeat("x", 1200)
+	if !earlierReads(withCallsUnderWay(t, key), key, 1) {
+		t.Error("the key seems to have no events")
+	}
+}
+
+func TestALongKeysEventFromDuringTheMigrationCanBeFollowed(t *testing.T) {
+	t.Parallel()
+	key := strings.Repeat("x", 1200)
+	db := withCallsUnderWay(t, key)
+	db.Exec(fmt.Sprintf(`SELECT earlier.emit('parcel', '%s', 'paid'); SELECT e ->> 'key' AS key INTO told FROM json_array_elements(rove.uncommitted()) e`, key))
 	var broken error
-	if withCallsUnderWay(t, key).Count(fmt.Sprintf(`json_array_elements(earlier.latest('[{"entity": "parcel", "key": %q}]')::json)`, key)) == 0 {
-		broken = errors.New("the key seems to have no events")
+	if db.Count("told WHERE key = '"+key+"'") == 0 || !earlierReads(db, key, 2) {
+		broken = errors.New("its writer hears of it under a digest, or an earlier read misses it")
 	}
 	known.Bug(t, broken)
 }

@@ -72,9 +72,12 @@ BEGIN
         EXECUTE 'GRANT SELECT, UPDATE ON rove.outbox TO ' || CASE old.grantee WHEN 0 THEN 'PUBLIC' ELSE old.grantee::regrole::text END;
     END LOOP;
 
-    FOR old IN SELECT ctid FROM rove.keys WHERE greatest(octet_length(entity), octet_length(key)) > 250 LOOP
+    -- A long name's row stays for the calls of the first release's rove.latest that wait for this. With a writer, a restore leaves its name alone.
+    FOR old IN SELECT ctid, * FROM rove.keys WHERE greatest(octet_length(entity), octet_length(key)) > 250 LOOP
         BEGIN
-            UPDATE rove.keys SET entity = rove.indexed(entity), key = rove.indexed(key) WHERE ctid = old.ctid;
+            CONTINUE WHEN (old.entity, old.key) = (rove.indexed(old.entity), rove.indexed(old.key));
+            INSERT INTO rove.keys (entity, key, source, seq) VALUES (rove.indexed(old.entity), rove.indexed(old.key), old.source, old.seq);
+            UPDATE rove.keys SET writer = '0' WHERE ctid = old.ctid;
         EXCEPTION WHEN character_not_in_repertoire OR untranslatable_character THEN -- such a key gets no more events
         END;
     END LOOP;
