@@ -51,12 +51,30 @@ func textOf(carrier propagation.TextMapCarrier) string {
 func (p propagator) Inject(ctx context.Context, carrier propagation.TextMapCarrier) {
 	past := p.rove.Past(ctx)
 	if past == (client.Token{}) {
+		p.markLeftOver(carrier)
 		return
 	}
 	past, what := p.withStored(ctx, past, carrier)
+	p.write(past, what, carrier)
+}
+
+func (p propagator) write(past client.Token, what writing, carrier propagation.TextMapCarrier) {
 	text := p.rove.RequestHeader(past, p.to)
 	written.add(text, what)
 	carrier.Set(field, text)
+}
+
+// markLeftOver is Inject for work with no past. What Inject last wrote in this very carrier may be an earlier message's.
+func (p propagator) markLeftOver(carrier propagation.TextMapCarrier) {
+	text := textOf(carrier)
+	if text == "" {
+		return
+	}
+	identity := identityOf(carrier)
+	if earlier, own := written.find(text, identity); own && identity.Value() != nil && identity == earlier.carrier {
+		stored := p.read(earlier.foreign)
+		p.write(stored.Join(p.read(marksFor(p.read(text), stored, false))), writing{carrier: identity, foreign: earlier.foreign}, carrier)
+	}
 }
 
 // withStored adds the token that a carrier has already. One that Inject wrote in this process may be a stored message's,

@@ -184,3 +184,19 @@ func TestACarrierThatHasLongBeenIdleOrdersNothing(t *testing.T) {
 		t.Errorf("the second message follows %v", latest)
 	}
 }
+
+func TestAFlowWithNoPastMarksWhatItsCarrierHadLast(t *testing.T) {
+	rove, carrier := newClient(t), propagation.MapCarrier{}
+	paid := injected(rove.Emit(t.Context(), "parcel", "P1", "paid"), rove, carrier).Latest("parcel", "P1")
+	if got := injected(t.Context(), rove, maps.Clone(carrier)).Latest("parcel", "P1"); !slices.Equal(got, paid) {
+		t.Errorf("a stored copy follows %v, want %v", got, paid)
+	}
+	for range 2 {
+		if got := injected(t.Context(), rove, carrier).Latest("parcel", "P1"); !slices.Equal(got, []client.ID{causal.Lost}) {
+			t.Errorf("the second message follows %v, want a mark", got)
+		}
+	}
+	if got := injected(rove.Emit(t.Context(), "parcel", "P2", "paid"), rove, carrier).Latest("parcel", "P1"); len(got) > 0 {
+		t.Errorf("the third message follows %v", got)
+	}
+}
