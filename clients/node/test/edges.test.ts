@@ -547,6 +547,26 @@ for (const [name, read] of Object.entries(wholeReaders)) {
   });
 }
 
+const markedWholeReaders: typeof partReaders = {
+  async "leaves map's stream at its last item"(body, pause) {
+    for await (const text of Readable.fromWeb(body).map(String)) {
+      if (text === "paid") break;
+      await pause();
+    }
+  },
+  async "destroys the writer that has taken it all"(body, pause) {
+    const first = [pause];
+    const writer = new Writable({ write: (_chunk, _encoding, done) => void (first.pop()?.(), done()) });
+    await pipeline(body, writer, { end: false });
+    writer.destroy();
+  },
+};
+for (const [name, read] of Object.entries(markedWholeReaders)) {
+  test(`known bug: the reader of a whole stream is marked if it ${name}`, async (t) => {
+    assert.equal(await pastAfterAPart(t, read), "missing", "the bug is gone, so expect order and update the README");
+  });
+}
+
 test("a pipeline's first text is traced although another stream has just given an equal one", async () => {
   const [first, second] = [textsOf("ping"), textsOf("ping")];
   const [read, held] = [records(), records()];
