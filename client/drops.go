@@ -42,7 +42,7 @@ func (c *Client) dropUnnamed(e *event.Event) {
 // filter puts the key of a dropped event in the filters, unless no monitor can have such a name.
 func (c *Client) filter(e *event.Event) {
 	if e.Entity != "" && e.Key != "" && len(e.Entity)+len(e.Key)+len(e.Source) <= event.MaxBytes {
-		c.unnamed.add(e.Entity, e.Key, c.now())
+		c.unnamed.add(e.Entity, e.Key)
 		c.intake.filtered.Add(1)
 	}
 }

@@ -4,15 +4,12 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/dropfilter"
 )
 
 const (
-	// unnamedFor is how long the client remembers an entity's unnamed drops, after the last of them.
-	unnamedFor = 30 * 24 * time.Hour
 	// So many entities have filters of their own. Later ones share one pair, and those past maxUnnamedEntities also lose their names.
 	ownFilters, maxUnnamedEntities = 8, 256
 	// maxSharedReport bounds the bytes that the copies of a shared filter take in one report.
@@ -32,8 +29,8 @@ type entityFilters struct {
 
 type filterPair struct {
 	// all keeps the client's later generations from skipping a dropped event, which the monitor would allow.
-	all   dropfilter.Shared
-	until atomic.Int64
+	// It never ends, since other clients can keep a monitor alive for any time.
+	all dropfilter.Shared
 	// unreported has what the sender has not taken yet, or is nil.
 	unreported atomic.Pointer[dropfilter.Shared]
 }
@@ -72,11 +69,8 @@ func (u *unnamedKeys) open(entity string) *filterPair {
 	}
 }
 
-func (u *unnamedKeys) add(entity, key string, now time.Duration) {
+func (u *unnamedKeys) add(entity, key string) {
 	pair, mark := u.open(entity), dropfilter.MarkOf(entity, key)
-	if until := int64(now + unnamedFor); pair.until.Load() < until {
-		pair.until.Store(until + int64(time.Minute))
-	}
 	pair.all.Add(&mark)
 	for {
 		filter := pair.unreported.Load()
@@ -116,7 +110,7 @@ func (u *unnamedKeys) takeFrames() (frames [][]byte) {
 // hasUnnamedDrop reports whether the key may have a drop that its monitor cannot name.
 func (c *Client) hasUnnamedDrop(entity, key string) bool {
 	pair := filtersOf(c.unnamed.entities(), entity)
-	if pair == nil || int64(c.now()) > pair.until.Load() {
+	if pair == nil {
 		return false
 	}
 	mark := dropfilter.MarkOf(entity, key)

@@ -13,6 +13,7 @@ A home now counts that half only up to its own start or its latest expiry, and t
 
 That still gave a needless 503 with a retention of under 7 s, if the shard had just expired another key or had a new home. With such a retention, a tombstone now says when its own key expired.
 `TestALateEventIsTakenWhateverItsShardHasDoneSince` failed both ways without that, and `TestACommitThatOutwaitsAShortRetentionMarksNothing` checks that the first fix still holds.
+On five real nodes with `--retain 1s` and cuts of 0.8 to 2.9 s, 49 of 180 late events were taken at the first try before that, and all after. No repeat marked its key.
 
 **Cost.** About five bytes in each commit and each request for a monitor, and as many in a tombstone if the retention is under 7 s. That field is new within format 3.
 

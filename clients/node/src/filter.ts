@@ -57,8 +57,6 @@ export function filterBits(entity: string, key: string): number[] {
   return bits;
 }
 
-/** How long an entity's unnamed drops are remembered, after the last of them. */
-const UNNAMED_MS = 30 * 24 * 3600 * 1000;
 /** So many entities have filters of their own. Later ones share one pair, and those past the limit also lose their names. */
 const OWN_FILTERS = 8;
 const MAX_ENTITIES = 256;
@@ -66,9 +64,11 @@ const MAX_ENTITIES = 256;
 const MAX_SHARED_REPORT = 4 << 20;
 
 interface FilterPair {
-  /** Keeps the client's later generations from skipping a dropped event, which the monitor would allow. */
+  /**
+   * Keeps the client's later generations from skipping a dropped event, which the monitor would allow.
+   * It never ends, since other clients can keep a monitor alive for any time.
+   */
   readonly all: DropFilter;
-  until: number;
   unreported?: DropFilter | undefined;
 }
 
@@ -83,7 +83,7 @@ export class UnnamedDrops {
 
   #open(entity: string): FilterPair {
     const { size } = this.#pairs;
-    const pair = (size < MAX_ENTITIES && this.#shared) || { all: new DropFilter(), until: 0 };
+    const pair = (size < MAX_ENTITIES && this.#shared) || { all: new DropFilter() };
     if (size === OWN_FILTERS) this.#shared = pair;
     this.#pairs.set(size < MAX_ENTITIES ? entity : "", pair);
     return pair;
@@ -92,14 +92,13 @@ export class UnnamedDrops {
   add(entity: string, key: string): void {
     const [pair, bits] = [this.#find(entity) ?? this.#open(entity), filterBits(entity, key)];
     pair.all.add(bits);
-    pair.until = performance.now() + UNNAMED_MS;
     pair.unreported ??= new DropFilter();
     pair.unreported.add(bits);
   }
 
   has(entity: string, key: string): boolean {
     const pair = this.#find(entity);
-    return pair !== undefined && performance.now() <= pair.until && pair.all.has(filterBits(entity, key));
+    return pair !== undefined && pair.all.has(filterBits(entity, key));
   }
 
   /** The payloads of filter frames, with all keys that were added since the last call. */

@@ -88,6 +88,22 @@ test("overflow is counted exactly and marks every key", async (t) => {
   assert.deepEqual([node.past("P400", "released"), node.past("new", "released")], [["missing"], []]);
 });
 
+test("a drop with no notice is remembered for good, since a monitor can live for any time", async (t) => {
+  const node = await FakeNode.start(t);
+  const rove = connect(t, [node], { bufferBytes: 10_000, dropBytes: 1, keys: 1 });
+  rove.emit("parcel", "dropped", "paid", { note: "x".repeat(10_000) });
+  for (const key of ["whole", "another"]) rove.emit("parcel", key, "paid");
+  await rove.flush();
+
+  const now = performance.now.bind(performance);
+  const later = t.mock.method(performance, "now", () => now() + 10 * 365 * 24 * 3600 * 1000);
+  for (const key of ["dropped", "whole"]) rove.emit("parcel", key, "released");
+  later.mock.restore();
+  await rove.flush();
+  assert.deepEqual(node.past("dropped", "released"), ["missing"]);
+  assert.ok(!node.past("whole", "released").includes("missing"));
+});
+
 test("a refused notice goes into its entity's filter, and close tells of the loss", async (t) => {
   const node = await FakeNode.start(t);
   node.policy = () => Result.refused;
