@@ -21,7 +21,8 @@ None of 2,400 was overdue afterwards.
 **Cost.** While one node is distant, all timeouts come up to one and a half of its round trips late. Pings have a new field, within format 3.
 
 **Still open.** The leader does not see a slow link between two other nodes, and the wait ends after a second. So an event can still be missed if it comes within that link's delay of its deadline.
-`TestADeadlineWaitsForTheFirstWordOverAVerySlowLink` is expected to fail. A fix needs every node to time its link to every home, and was not tried.
+In the simulator, one link showed it at delays of 140 to 200 ms. From 240 ms on it got a detour.
+`TestADeadlineWaitsForTheFirstWordOverOneSlowLink` and `TestADeadlineWaitsForTheFirstWordOverAVerySlowLink` are expected to fail. A fix needs every node to time its link to every home, and was not tried.
 
 **Tests.** `TestADeadlineWaitsForAnEventThatReachedADistantNodeInTime` and `TestADeadlineWaitsForAHopThatBeganInTimeOverOneSlowLink` fail without the fix.
 `TestADeadlineWaitsForAFrameThatIsHeldBack` and `TestADeadlineWaitsForADistantNodeThatHasJustBeenDeclaredDown` fail with the first one.

@@ -195,3 +195,8 @@ func TestADeadlineWaitsForAHopThatBeganInTimeOverOneSlowLink(t *testing.T) {
 func TestADeadlineWaitsForTheFirstWordOverAVerySlowLink(t *testing.T) {
 	known.Bug(t, answerFromAfar(t, 1400*ms, 10*ms, false, false))
 }
+
+// The link is too slow for a deadline's usual slack, and too quick to get a detour.
+func TestADeadlineWaitsForTheFirstWordOverOneSlowLink(t *testing.T) {
+	known.Bug(t, answerFromAfar(t, 160*ms, 10*ms, false, true))
+}
