@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"compress/gzip"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -243,5 +245,105 @@ func TestACallerThatClosesGetsATrailerOnlyIfItAsks(t *testing.T) {
 		if got := response.Trailer.Get("Rove-Stream"); got != want || want == "" && len(response.Trailer) > 0 {
 			t.Errorf("with TE %q, the trailer is %v", te, response.Trailer)
 		}
+	}
+}
+
+// writeCounter is a layer that takes any write for the body's start, as klauspost's gzhttp does.
+type writeCounter struct {
+	loggingWriter
+	writes *atomic.Int32
+}
+
+func (w writeCounter) Write(b []byte) (int, error) {
+	w.writes.Add(1)
+	return w.loggingWriter.Write(b)
+}
+
+func (w writeCounter) WriteHeader(int) {}
+
+func TestALayerSeesOnlyTheHandlersWrites(t *testing.T) {
+	h, ctx := newHops(t), client.Fork(t.Context())
+	var writes atomic.Int32
+	h.drain(h.get(ctx, h.plain(layered(h.handler(func(s served) {
+		s.Header().Set("Content-Length", strconv.Itoa(2*huge))
+		s.flush()
+		longDownload(s)
+	}), func(w http.ResponseWriter) http.ResponseWriter { return writeCounter{loggingWriter{w}, &writes} }))))
+	if writes.Load() != 2 {
+		t.Errorf("the layer saw %d writes of 2", writes.Load())
+	}
+	h.release(ctx, "paid")
+}
+
+// withheld is a layer that shares its header, and keeps the status and the body until the handler has ended.
+type withheld struct {
+	http.ResponseWriter
+	body *bytes.Buffer
+}
+
+func (w withheld) WriteHeader(int)             {}
+func (w withheld) Write(b []byte) (int, error) { return w.body.Write(b) }
+
+func TestALayerMayFindThatADownloadIsNotModified(t *testing.T) {
+	h, ctx := newHops(t), client.Fork(t.Context())
+	inner := h.handler(longDownload)
+	h.get(ctx, h.plain(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		inner.ServeHTTP(withheld{w, new(bytes.Buffer)}, r)
+		w.WriteHeader(http.StatusNotModified)
+	}))).Body.Close()
+	h.release(ctx, "paid")
+}
+
+// A proxy drops the moved length, and Node.js does not count a body against it, so only the chunks can tell.
+func TestADownloadThatIsCutShortNeverEndsWell(t *testing.T) {
+	recovering := func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			defer func() {
+				if recover() != nil {
+					http.Error(w, "it failed", http.StatusInternalServerError)
+				}
+			}()
+			next.ServeHTTP(w, r)
+		})
+	}
+	for name, cut := range map[string]func(served){
+		"after a flush":              served.flush,
+		"after a few bytes":          func(s served) { write(s, 100) },
+		"half way":                   func(s served) { write(s, huge) },
+		"by a panic":                 func(s served) { write(s, huge); panic("the store failed") },
+		"by a write that is too big": func(s served) { write(s, huge); write(s, huge+1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHops(t)
+			response := fetch(t.Context(), http.DefaultTransport, h.plain(recovering(h.handler(func(s served) {
+				s.Header().Set("Content-Length", strconv.Itoa(2*huge))
+				cut(s)
+			}))), http.Header{"Rove-Stream": {"call"}, "Te": {"trailers"}})
+			defer response.Body.Close()
+			if n, err := io.Copy(io.Discard, response.Body); response.StatusCode != http.StatusOK || !errors.Is(err, io.ErrUnexpectedEOF) {
+				t.Errorf("the status is %d, and after %d bytes the error is %v", response.StatusCode, n, err)
+			}
+		})
+	}
+}
+
+func TestAHandlerMayHijackADownload(t *testing.T) {
+	for _, before := range []int{0, huge, 2 * huge} {
+		h := newHops(t)
+		response := fetch(t.Context(), http.DefaultTransport, h.service(func(s served) {
+			s.Header().Set("Content-Length", strconv.Itoa(2*huge))
+			s.flush()
+			write(s, before)
+			conn, buffered, _ := http.NewResponseController(s.ResponseWriter).Hijack()
+			defer conn.Close()
+			rest := make([]byte, (2*huge-before)/2)
+			_, _ = conn.Write(rest)
+			_, _ = buffered.Write(rest)
+			buffered.Flush()
+		}), http.Header{"Rove-Stream": {"call"}, "Te": {"trailers"}})
+		if n, err := io.Copy(io.Discard, response.Body); n != 2*huge || err != nil {
+			t.Errorf("with %d bytes before the hijack, read %d: %v", before, n, err)
+		}
+		response.Body.Close()
 	}
 }

@@ -20,7 +20,7 @@ func (c *Client) Middleware(next http.Handler) http.Handler {
 		stamped := newResponseWriter(w, answer)
 		ctx := importToken(context.WithValue(r.Context(), servedKey{}, true), received)
 		answer.flow = flowOf(ctx)
-		inner, returned, endUpload := r.WithContext(ctx), false, func() {}
+		inner, endUpload := r.WithContext(ctx), func() {}
 		if r.Context().Value(servedKey{}) == nil { // or else the outer middleware's flow follows this one
 			stamped.timeout = guardTimeout(w, stamped.reply)
 			endUpload = c.watchUpload(inner, stamped)
@@ -29,10 +29,9 @@ func (c *Client) Middleware(next http.Handler) http.Handler {
 			endUpload()
 			copyBack(r, inner)
 			stamped.timeout.end()
-			stamped.finish(returned)
+			stamped.finish()
 		}()
 		next.ServeHTTP(stamped, inner)
-		returned = true
 	})
 }
 

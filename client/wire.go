@@ -3,7 +3,9 @@ package client
 import (
 	"bufio"
 	"bytes"
+	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"reflect"
@@ -23,7 +25,10 @@ type wire struct {
 	left, chunking    *bool
 	written, expected *int64
 
-	moved atomic.Int64 // the length, once it has moved
+	moved  atomic.Int64 // the length, once it has moved
+	sent   int64        // the bytes that have become chunks
+	primed bool         // the buffer starts with a byte that is not the body's
+	short  bool         // the handler has ended without filling the length
 }
 
 // tapWire has the length moved as the header leaves. It returns nil unless w leads to net/http's
@@ -48,6 +53,7 @@ func tapWire(w http.ResponseWriter) *wire {
 	}
 	t.conn = *conn
 	(*buffer).Reset(t)
+	t.primed = (*buffer).WriteByte(0) == nil // a flush passes an empty buffer by, and would send the header unseen
 	return t
 }
 
@@ -82,16 +88,24 @@ func netResponse(w http.ResponseWriter) any {
 // Write takes what net/http has buffered of the body.
 func (t *wire) Write(b []byte) (int, error) {
 	t.move()
-	n, err := t.chunks.Write(b)
+	body := b
+	if t.primed {
+		body, t.primed = b[1:], false
+	}
+	if len(body) == 0 || t.short && t.hasMoved() {
+		return len(b), nil
+	}
+	n, err := t.chunks.Write(body)
+	t.sent += int64(n)
 	if length := t.moved.Load(); length > 0 {
 		*t.expected = length // with the header gone, net/http can hold the body to it again
 	}
-	return n, err
+	return len(b) - len(body) + n, err
 }
 
 // move makes room for a trailer in a header that is fixed and has yet to leave.
 func (t *wire) move() {
-	if !*t.left && *t.expected > 0 && t.header.Get(streamHeader) == "open" {
+	if !*t.left && !t.short && *t.expected > 0 && t.header.Get(streamHeader) == "open" {
 		moveLength(*t.header)
 		t.moved.Store(*t.expected)
 		*t.expected = -1
@@ -99,6 +113,18 @@ func (t *wire) move() {
 }
 
 func (t *wire) hasMoved() bool { return t != nil && t.moved.Load() > 0 }
+
+// hasHeader reports whether the layers have handed the header over.
+func (t *wire) hasHeader() bool { return t != nil && *t.header != nil }
+
+// cut has net/http close the connection in place of ending the body, as it does when a stated length is not filled.
+func (t *wire) cut() {
+	if t.hasMoved() {
+		t.response.Flush()
+		*t.chunking, *t.expected = false, math.MaxInt64
+	}
+	t.short = true
+}
 
 // filled reports whether all of a moved length has come, and the body has yet to end.
 func (t *wire) filled() bool { return t.hasMoved() && *t.chunking && *t.written == t.moved.Load() }
@@ -117,4 +143,35 @@ func (t *wire) end(trailer http.Header) {
 	if _, err := last.WriteTo(t.conn); err != nil { // net/http does the same when a write fails
 		t.conn.Close()
 	}
+}
+
+// hijack lets a handler that takes the connection over write the rest of a body whose length has moved.
+func (t *wire) hijack(conn net.Conn, buffered *bufio.ReadWriter) net.Conn {
+	if t.hasMoved() && *t.chunking {
+		conn = &chunkedConn{conn, t.moved.Load() - t.sent}
+		buffered.Writer.Reset(conn)
+	}
+	return conn
+}
+
+// chunkedConn sends so many bytes as chunks, and then ends the body with no trailer.
+type chunkedConn struct {
+	net.Conn
+	left int64
+}
+
+func (c *chunkedConn) Write(b []byte) (int, error) {
+	size := min(c.left, int64(len(b)))
+	if size == 0 {
+		return c.Conn.Write(b)
+	}
+	end := "\r\n"
+	if c.left -= size; c.left == 0 {
+		end += "0\r\n\r\n"
+	}
+	parts := net.Buffers{fmt.Appendf(nil, "%x\r\n", size), b[:size], []byte(end), b[size:]}
+	if _, err := parts.WriteTo(c.Conn); err != nil {
+		return 0, err
+	}
+	return len(b), nil
 }

@@ -52,6 +52,7 @@ type responseWriter struct {
 	flushOwed bool
 	left      bool  // the header has left
 	wire      *wire // nil unless its Content-Length is to move
+	filled    bool  // the inner writer has taken all of that length
 	err       error
 }
 
@@ -177,7 +178,8 @@ func (w *responseWriter) Write(b []byte) (int, error) {
 		return 0, http.ErrContentLength
 	}
 	n, err := w.inner.Write(b)
-	if err == nil && w.wire != nil && w.whole() {
+	if err == nil && w.wire != nil && w.written == w.length {
+		w.filled = true
 		w.later(w.endBody)
 	}
 	if err == nil && w.flushOwed {
@@ -323,7 +325,7 @@ func (w *responseWriter) leave() error {
 }
 
 // finish runs when the handler has ended.
-func (w *responseWriter) finish(returned bool) {
+func (w *responseWriter) finish() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	header := w.inner.Header()
@@ -342,7 +344,7 @@ func (w *responseWriter) finish(returned bool) {
 	if w.left {
 		w.stopTimer()
 		w.reply.stampTrailer(trailer, copied)
-		if w.wire == nil && w.wantsRoom() { // a layer that buffers all, as a TimeoutHandler does, still has the header
+		if !w.wire.hasHeader() && w.wantsRoom() { // a layer that buffers all, as a TimeoutHandler does, still has the header
 			w.reply.stampHeader(header, false, copied)
 		}
 	} else {
@@ -354,9 +356,8 @@ func (w *responseWriter) finish(returned bool) {
 	}
 	maps.Copy(header, trailer)
 	w.finished.Store(true)
-	if w.wire.hasMoved() && returned && w.written < w.length { // net/http would have cut the connection
-		_ = w.flush()
-		panic(http.ErrAbortHandler)
+	if w.wire != nil && !w.filled {
+		w.wire.cut()
 	}
 }
 
@@ -376,23 +377,11 @@ func (w *responseWriter) FlushError() error {
 	if err := w.release(!w.whole(), relayed || w.length > heldBytes); err != nil {
 		return err
 	}
-	w.moveBeforeFlush()
 	err := w.flush()
 	if err == nil && w.wire != nil && w.whole() && !w.reply.awaitsTrailer() {
 		w.endBody()
 	}
 	return err
-}
-
-// moveBeforeFlush is for a header that leaves with no bytes, which the wire would not notice.
-func (w *responseWriter) moveBeforeFlush() {
-	if w.wire == nil || w.written > 0 || w.inner.Header().Get("Content-Length") == "" {
-		return
-	}
-	if *w.wire.header == nil { // a layer may keep the status until a write, as gin does
-		_, _ = w.inner.Write(nil)
-	}
-	w.wire.move()
 }
 
 func (w *responseWriter) flush() error {
@@ -416,9 +405,12 @@ func (w *responseWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 			return nil, nil, err
 		}
 	}
+	if w.filled {
+		w.endBody()
+	}
 	conn, buffered, err := http.NewResponseController(w.inner).Hijack()
 	if err == nil {
-		w.wire = nil
+		conn, w.wire = w.wire.hijack(conn, buffered), nil
 	}
 	if err == nil && !w.left {
 		w.left = true
