@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"rove.example/rove/client"
+	"rove.example/rove/internal/verify/known"
 )
 
 // worksOn is a service that writes a long download, hands its context over, and goes on until it is told to end.
@@ -161,5 +162,32 @@ func TestAnOuterLimitDecidesHowLargeAFormMayBe(t *testing.T) {
 				t.Errorf("with a limit of %d, the form gives the error %v", limit, err)
 			}
 		})), limit).ServeHTTP(httptest.NewRecorder(), request)
+	}
+}
+
+// With no middleware, neither answer is complete before its handler has ended.
+func TestACallerFollowsAHandlerWhoseAnswerNetHTTPKeepsBack(t *testing.T) {
+	for _, method := range []string{http.MethodHead, http.MethodGet} {
+		t.Run(method, func(t *testing.T) {
+			h, ctx := newHops(t), client.Fork(t.Context())
+			request, _ := http.NewRequestWithContext(ctx, method, h.service(func(s served) {
+				s.Header().Set("Content-Length", strconv.Itoa(medium+100))
+				write(s, medium)
+				write(s, 100)
+				s.pay()
+			}), nil)
+			response, err := h.caller.Transport(nil).RoundTrip(request)
+			if err != nil {
+				t.Fatal(err)
+			}
+			h.drain(response)
+			h.caller.Emit(ctx, "parcel", "P1", "released")
+			flush(h.clients...)
+			var broken error
+			if len(h.node.Past("P1", "released")) == 0 {
+				broken = errors.New("the release neither follows the payment nor is marked")
+			}
+			known.Bug(t, broken)
+		})
 	}
 }

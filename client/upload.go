@@ -1,25 +1,20 @@
 package client
 
 import (
-	"bytes"
-	"compress/gzip"
+	"context"
 	"encoding/binary"
 	"errors"
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 
-	"rove.example/rove/internal/model/causal"
 	"rove.example/rove/internal/model/halfclose"
 )
 
-const (
-	// frameHeadBytes is the flag for compression and the length that come before each message of gRPC.
-	frameHeadBytes = 5
-	// maxMessageBytes bounds the copy of a message that is searched for a token.
-	maxMessageBytes = 64 << 20
-)
+// frameHeadBytes is the flag for compression and the length that come before each message of gRPC.
+const frameHeadBytes = 5
 
 // relays read a request's body for somebody else, who takes its tokens: grpc-go's server, or a proxy's transport.
 var relays = []string{
@@ -46,7 +41,11 @@ type upload struct {
 
 	begun, ignored bool
 	direct         atomic.Bool // the handler itself reads it
-	frame          []byte      // what has been read of the current one
+
+	serving context.Context // ends with the handler
+	head    []byte          // what has been read of the next message's
+	search  *tokenSearch    // nil between messages
+	left    int64           // of that message
 }
 
 // watchUpload gives such a request that body, and returns what to call when its handler has ended.
@@ -66,9 +65,11 @@ func (c *Client) watchUpload(r *http.Request, w *responseWriter) (end func()) {
 	kind := r.Header.Get("Content-Type")
 	u := &upload{ReadCloser: r.Body, stream: c.OpenStream(r.Context()), last: last, promised: slices.Contains(r.Header.Values(halfclose.PromiseKey), name),
 		protobuf: kind == "application/grpc" || kind == "application/grpc+proto", gzipped: r.Header.Get("Grpc-Encoding") == "gzip"}
-	r.Body = u
+	serving, stop := context.WithCancel(context.Background())
+	r.Body, u.serving = u, serving
 	return func() {
 		defer release()
+		stop()
 		u.stream.Close()
 		if _, written := w.progress(); written > 0 && u.direct.Load() && last.Text.Load() != nil { // an answer with no message may have no trailer
 			w.Header().Set(http.TrailerPrefix+halfclose.ClosedKey, "1")
@@ -82,7 +83,8 @@ func takeHalfClose(name string, r *http.Request, w *responseWriter) (end func())
 	last.Text.Store(new(r.Header.Get(HeaderName)))
 	return func() {
 		defer release()
-		if status, _ := w.progress(); status != http.StatusOK { // a gRPC server, here or behind a proxy, has done that itself
+		// A gRPC server, here or behind a proxy, has done that itself.
+		if status, _ := w.progress(); status != http.StatusOK || !strings.HasPrefix(w.Header().Get("Content-Type"), "application/grpc") {
 			last.AwaitStream(r.Context())
 		}
 	}
@@ -95,13 +97,7 @@ func (u *upload) Read(p []byte) (int, error) {
 	}
 	n, err := u.ReadCloser.Read(p)
 	for data := p[:n]; len(data) > 0 && !u.ignored; {
-		size := int(min(u.lacks(), int64(len(data))))
-		u.frame, data = append(u.frame, data[:size]...), data[size:]
-		if len(u.frame) > maxMessageBytes {
-			u.giveUp()
-		} else if u.lacks() == 0 {
-			u.take()
-		}
+		data = u.take(data)
 	}
 	if errors.Is(err, io.EOF) && !u.ignored {
 		u.ignored = true
@@ -114,88 +110,36 @@ func (u *upload) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// lacks counts the bytes up to the end of the frame's head, and after that up to the frame's end.
-func (u *upload) lacks() int64 {
-	left := int64(frameHeadBytes - len(u.frame))
-	if left <= 0 {
-		left += int64(binary.BigEndian.Uint32(u.frame[1:]))
+// take passes the bytes of a head or of a message on, and returns those that follow it.
+func (u *upload) take(data []byte) (rest []byte) {
+	if u.search == nil {
+		size := min(frameHeadBytes-len(u.head), len(data))
+		if u.head, data = append(u.head, data[:size]...), data[size:]; len(u.head) < frameHeadBytes {
+			return nil
+		}
+		compressed := u.head[0] != 0
+		if !u.protobuf || compressed && !u.gzipped {
+			u.giveUp()
+			return nil
+		}
+		u.left, u.head = int64(binary.BigEndian.Uint32(u.head[1:])), u.head[:0]
+		u.search = newTokenSearch(u.serving, u.left, compressed)
 	}
-	return left
-}
-
-func (u *upload) take() {
-	message, readable := u.frame[frameHeadBytes:], u.protobuf
-	if compressed := u.frame[0] != 0; compressed && readable {
-		message, readable = gunzip(message)
-		readable = readable && u.gzipped
+	size := min(u.left, int64(len(data)))
+	u.search.write(data[:size])
+	if u.left -= size; u.left == 0 {
+		if texts, err := u.search.end(); err == nil {
+			u.stream.Receive(texts...)
+		} else {
+			u.giveUp()
+		}
+		u.search = nil
 	}
-	if !readable {
-		u.giveUp()
-		return
-	}
-	texts, readable := tokenFields(message)
-	if u.frame = u.frame[:0]; readable {
-		u.stream.Receive(texts...)
-	} else {
-		u.giveUp()
-	}
+	return data[size:]
 }
 
 func (u *upload) giveUp() {
-	u.ignored, u.frame = true, nil
+	u.ignored = true
 	u.stream.Lose(errUnreadableMessage)
 	u.stream.Receive()
-}
-
-func gunzip(packed []byte) (_ []byte, ok bool) {
-	reader, err := gzip.NewReader(bytes.NewReader(packed))
-	if err != nil {
-		return nil, false
-	}
-	message, err := io.ReadAll(io.LimitReader(reader, maxMessageBytes+1))
-	return message, err == nil && len(message) <= maxMessageBytes
-}
-
-// Protobuf's wire types. A group's start and end have no value.
-const (
-	wireVarint = iota
-	wireFixed64
-	wireBytes
-	wireGroupStart
-	wireGroupEnd
-	wireFixed32
-)
-
-// tokenFields returns the tokens in a protobuf message. It walks the fields itself, since this module has no dependencies.
-func tokenFields(message []byte) (texts []string, ok bool) {
-	varint := func() uint64 {
-		value, size := binary.Uvarint(message)
-		ok = ok && size > 0
-		message = message[max(size, 0):]
-		return value
-	}
-	for ok = true; ok && len(message) > 0; {
-		tag, size := varint(), uint64(0)
-		switch tag & 7 {
-		case wireVarint:
-			varint()
-		case wireFixed64:
-			size = 8
-		case wireBytes:
-			size = varint()
-		case wireFixed32:
-			size = 4
-		case wireGroupStart, wireGroupEnd:
-		default:
-			return nil, false
-		}
-		if size > uint64(len(message)) {
-			return nil, false
-		}
-		if tag == causal.MessageField<<3|wireBytes {
-			texts = append(texts, string(message[:size]))
-		}
-		message = message[size:]
-	}
-	return texts, ok
 }

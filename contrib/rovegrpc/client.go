@@ -230,7 +230,11 @@ type clientStream struct {
 
 func (s *clientStream) SendMsg(message any) error {
 	if s.desc.ClientStreams && s.protobuf {
-		return s.messages.send(s.ClientStream, message)
+		err := s.messages.send(s.ClientStream, message)
+		if errors.Is(err, io.EOF) { // the stream has ended, so no server waits for its half-close
+			s.closed.Store(true)
+		}
+		return err
 	}
 	return s.ClientStream.SendMsg(message)
 }

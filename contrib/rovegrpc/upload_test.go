@@ -1,6 +1,7 @@
 package rovegrpc_test
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
@@ -127,7 +129,7 @@ func TestAHandlerUnderTheMiddlewareIsMarkedIfAPromisedCallDoesNotCome(t *testing
 	c := converse(t, nil)
 	var refusing atomic.Bool
 	c.underMiddleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if refusing.Load() {
+		if refusing.Load() || r.URL.Path != "/Parcels/Upload" {
 			c.releasesAfter(0)(w, r)
 		} else {
 			c.answersUpload(w, r)
@@ -163,6 +165,45 @@ func TestAnUploadCarriesOrderToAServerWithNoInterceptors(t *testing.T) {
 	var broken error
 	if c.pastOfRelease() == "" {
 		broken = errors.New("the release neither follows the payment nor is marked")
+	}
+	known.Bug(t, broken)
+}
+
+// refusedUpload returns a stream that its server has refused with no gRPC status, and a count of the other calls that reach that server.
+func (c *conversation) refusedUpload() (grpc.ClientStream, *atomic.Int32) {
+	calls, ended := new(atomic.Int32), make(chan struct{})
+	c.underMiddleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/Parcels/Upload" {
+			context.AfterFunc(r.Context(), func() { close(ended) })
+		} else {
+			calls.Add(1)
+		}
+		w.WriteHeader(http.StatusUnauthorized)
+	}))
+	stream := must(c.conn.NewStream(c.ctx, &grpc.StreamDesc{ClientStreams: true}, "/Parcels/Upload"))
+	<-ended
+	return stream, calls
+}
+
+func TestAnUploadWhoseSendHasFailedClosesAtOnce(t *testing.T) {
+	c := converse(t, nil)
+	stream, calls := c.refusedUpload()
+	for stream.SendMsg(wrapperspb.String("P1")) == nil { //nolint:revive // it waits for the refusal
+	}
+	c.caller.Emit(c.ctx, "parcel", "P1", "paid")
+	if must(0, stream.CloseSend()); calls.Load() > 0 {
+		t.Errorf("CloseSend made %d calls", calls.Load())
+	}
+}
+
+func TestAnUploadThatWasRefusedUnnoticedClosesAtOnce(t *testing.T) {
+	c := converse(t, nil)
+	stream, _ := c.refusedUpload()
+	c.caller.Emit(c.ctx, "parcel", "P1", "paid")
+	start := time.Now()
+	var broken error
+	if must(0, stream.CloseSend()); time.Since(start) >= time.Second {
+		broken = errors.New("CloseSend searched for a stream that had ended")
 	}
 	known.Bug(t, broken)
 }
