@@ -264,11 +264,13 @@ func (w writeCounter) WriteHeader(int) {}
 func TestALayerSeesOnlyTheHandlersWrites(t *testing.T) {
 	h, ctx := newHops(t), client.Fork(t.Context())
 	var writes atomic.Int32
-	h.drain(h.get(ctx, h.plain(layered(h.handler(func(s served) {
+	response := h.get(ctx, h.plain(layered(h.handler(func(s served) {
 		s.Header().Set("Content-Length", strconv.Itoa(2*huge))
 		s.flush()
 		longDownload(s)
-	}), func(w http.ResponseWriter) http.ResponseWriter { return writeCounter{loggingWriter{w}, &writes} }))))
+	}), func(w http.ResponseWriter) http.ResponseWriter { return writeCounter{loggingWriter{w}, &writes} })))
+	defer response.Body.Close()
+	h.drain(response)
 	if writes.Load() != 2 {
 		t.Errorf("the layer saw %d writes of 2", writes.Load())
 	}
