@@ -1,14 +1,12 @@
 package outbox_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"testing"
 
 	"rove.example/rove/internal/tools/outbox"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/pgtest"
 	"rove.example/rove/internal/verify/streamtest"
 )
@@ -114,12 +112,22 @@ func TestAReadThatBeganBeforeTheMigrationFindsALongKey(t *testing.T) {
 
 func TestALongKeysEventFromDuringTheMigrationCanBeFollowed(t *testing.T) {
 	t.Parallel()
-	key := strings.Repeat("x", 1200)
-	db := withCallsUnderWay(t, key)
-	db.Exec(fmt.Sprintf(`SELECT earlier.emit('parcel', '%s', 'paid'); SELECT e ->> 'key' AS key INTO told FROM json_array_elements(rove.uncommitted()) e`, key))
-	var broken error
-	if db.Count("told WHERE key = '"+key+"'") == 0 || !earlierReads(db, key, 2) {
-		broken = errors.New("its writer hears of it under a digest, or an earlier read misses it")
+	old, fresh := strings.Repeat("x", 1200), strings.Repeat("y", 1200)
+	db, node := withCallsUnderWay(t, old), streamtest.Start(t, 1)
+	for key, seq := range map[string]int{old: 2, fresh: 1} {
+		db.Exec(fmt.Sprintf(`DROP TABLE IF EXISTS told; SELECT earlier.emit('parcel', '%s', 'paid');
+			SELECT e ->> 'key' AS key INTO told FROM json_array_elements(rove.uncommitted()) e`, key))
+		if db.Count("told WHERE key = '"+key+"'") != 1 || !earlierReads(db, key, seq) {
+			t.Errorf("the writer of event %d hears of it under a digest, or an earlier read misses it", seq)
+		}
 	}
-	known.Bug(t, broken)
+	// A call that had begun may get its turn after one of the new function.
+	db.Exec(`SELECT rove.emit('parcel', $1, 'cleared')`, fresh)
+	db.Exec(`SELECT earlier.emit('parcel', $1, 'loaded')`, fresh)
+	db.Exec(`SELECT rove.emit('parcel', $1, 'released')`, fresh)
+	startRelay(t, db.URL, node.URL)
+	db.Await("rove.outbox", 0)
+	if past := fmt.Sprint(node.Past(fresh, "released")); past != "[cleared loaded paid]" {
+		t.Errorf("the past is %s", past)
+	}
 }

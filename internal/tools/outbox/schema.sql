@@ -41,14 +41,20 @@ BEGIN
 END $$;
 
 -- The first release's rove.emit gives a name as it is, and no writer. Its calls may be under way while this is run.
+-- It tells its caller the name in the row, so a long name keeps a spare row, which takes its numbers from the digest's.
 CREATE OR REPLACE FUNCTION rove.index_names() RETURNS trigger LANGUAGE plpgsql AS $$
+DECLARE
+    digest      text := '^#+[0-9a-f]{64}$'; -- a restored row has its digest already
+    held_entity text := CASE WHEN NEW.entity ~ digest THEN NEW.entity ELSE rove.indexed(NEW.entity) END;
+    held_key    text := CASE WHEN NEW.key ~ digest THEN NEW.key ELSE rove.indexed(NEW.key) END;
 BEGIN
-    IF NEW.entity !~ '^#+[0-9a-f]{64}$' THEN -- a restored row has its digest already
-        NEW.entity := rove.indexed(NEW.entity);
+    IF (held_entity, held_key) = (NEW.entity, NEW.key) THEN
+        RETURN NEW;
+    ELSIF TG_OP = 'INSERT' THEN
+        INSERT INTO rove.keys AS k (entity, key, source, seq) VALUES (held_entity, held_key, NEW.source, NEW.seq)
+        ON CONFLICT ON CONSTRAINT keys_pkey DO UPDATE SET seq = k.seq + 1;
     END IF;
-    IF NEW.key !~ '^#+[0-9a-f]{64}$' THEN
-        NEW.key := rove.indexed(NEW.key);
-    END IF;
+    SELECT source, seq, '0' INTO NEW.source, NEW.seq, NEW.writer FROM rove.keys WHERE entity = held_entity AND key = held_key;
     RETURN NEW;
 END $$;
 
@@ -66,6 +72,7 @@ BEGIN
         ADD ended jsonb NOT NULL DEFAULT '[]'; -- the last event of each of the key's earlier sources
     CREATE TRIGGER note_deletion AFTER DELETE ON rove.keys EXECUTE FUNCTION rove.note_deletion();
     CREATE TRIGGER index_names BEFORE INSERT ON rove.keys FOR EACH ROW WHEN (NEW.writer IS NULL) EXECUTE FUNCTION rove.index_names();
+    CREATE TRIGGER number_spare BEFORE UPDATE OF seq ON rove.keys FOR EACH ROW WHEN (OLD.writer = '0') EXECUTE FUNCTION rove.index_names();
 
     -- To link a trigger's event to its flow, a service changes the row that it has written.
     FOR old IN SELECT DISTINCT grantee FROM pg_class, aclexplode(relacl) WHERE oid = 'rove.outbox'::regclass AND privilege_type = 'INSERT' AND grantee <> relowner LOOP
