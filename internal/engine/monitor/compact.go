@@ -13,7 +13,9 @@ const minGarbage = 256
 // appended since the last time.
 func (m *Monitor) tidy() {
 	allowed := len(m.log)/2 - len(m.pieces.filed)*filedBytes // so filing digests does not raise a state's largest size
-	if m.garbage > minGarbage && (m.garbage > allowed || len(m.log) > maxBytes && m.garbage > len(m.log)/16) {
+	// An event keeps its digest while it waits.
+	garbage := m.garbage - max(0, m.waiting.count-recentDigests)*digestGarbage
+	if garbage > minGarbage && (garbage > allowed || len(m.log) > maxBytes && garbage > len(m.log)/16) {
 		m.compact()
 	}
 }
