@@ -102,3 +102,15 @@ test("a response with a moved length keeps a status that no new Response may hav
     assert.deepEqual(await Promise.all([response.clone(), response].map(seen)), [want, want]);
   });
 });
+
+// Node sends the answer to a HEAD only at end.
+test("known bug: a HEAD's caller does not follow what its handler emits after a write", async (t) => {
+  const hops = await Hops.start(t);
+  const url = await hops.service(({ response, pay }) => {
+    response.write("label");
+    pay();
+    response.end();
+  });
+  const past = await fork(() => hops.call(url, { method: "HEAD" }).then(() => hops.release()));
+  assert.equal(past, "", "the bug is gone, so expect the payment and update the README");
+});
