@@ -19,6 +19,10 @@ Found by a tester of the clients (clients-13).
 **Refused calls.** A tester of that bound had a correct flow call a server that allows 8 KiB for all headers, with a bearer token of 2,000 bytes. Beside a job with 950 keys it got 431, where it used to get 200.
 So a request's header now has summaries of at most 500 keys, unless the program sets `HeaderBytes`. Counting the other headers would not do, since credentials are often added below the client library. `TestASummaryLeavesHalfOf8KiBToOtherHeaders` and its like in `no-flow.test.ts` failed without that, and the call then got 200. The price is the false violation for 501 to 1,000 keys in a header.
 
+**Two failed attempts past the bound.** Both made the fork's token mark all keys, and both marked the case of 600 keys.
+The first did so unless the job had made another call since the fork. A correct flow beside a job that was between two rounds was then inconclusive, as every short one would be for good.
+The second did so only if the forking goroutine had started that work, and the work's goroutines had ended. That spared the correct flow. But only a dump of all stacks shows that a goroutine has ended, so beside a live job each `Fork` stopped the program, for 115 ms among 10,000 goroutines. It also misses a pool of workers, and Node.js has nothing like it.
+
 **Still open.** A denser code could hold twice as many, and `Export` any number, as `TestAForkAfterWaitingForWorkOnTooManyKeys` shows. We did not try that, since each fork beside a job that keeps running would carry it. A summary of over about 500 keys also has no room in a reply behind nginx.
 
 **Cost.** After a careless call, forked work is inconclusive for its keys, and its headers are up to 16 keys longer. After careless calls about more keys, its callees are inconclusive for keys that it has not met, and so is the work itself after their replies. Handlers, imported flows and other work are spared. A filter takes up to 2 MiB. After the first such call, each `Fork` from no flow reads a stack trace. In Node.js 20, an event outside a flow turns async hooks on, as any flow does. With 17 to 1,000 such keys, each fork's token is up to 6,700 bytes longer, or 3,400 in a header, and marks up to one stranger in a million.
