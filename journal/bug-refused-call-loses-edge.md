@@ -20,3 +20,6 @@ A tester of the fix got the same false violation where both ends recorded `UNAVA
 Now the burden is the other way round. Such a call is marked unless its error says that it timed out, was cancelled or lost its connection, so an unknown wording costs a mark and gives no wrong verdict. A span that says so is taken at its word, as is gRPC's `DEADLINE_EXCEEDED`.
 
 A client that takes a 304 for a failure also follows its server now. Five rows of `TestACallThatIsRefusedFollowsItsServer` failed without that. Two of them had demanded no order for a server's 409 that the client had under an unknown tag or not at all, which was this bug. The failed span in `TestSpansGiveOnlyTheOrderThatTheyRecord` now says that it timed out.
+
+**A refusal that speaks of a timeout.** A tester of that fix had a server refuse with a `LockTimeoutException`, which its client repeated, and another with a 409 that the client's error named beside a URL with `timeout=5s`. Both calls were taken to have given up, with no mark.
+A client's words now count only if its server's error has none like them, and they don't name the server's status. Two more rows of that test failed without this, and `rove replay` then marked the tester's three files. A cancellation that both ends record is now marked too, unless the server took longer.

@@ -27,7 +27,7 @@ func answerTo(caller, callee *spanNode) answer {
 	switch {
 	case caller.failed && got == "UNAVAILABLE" && given == got: // the server's own refusal, or else a broken connection
 		return perhapsAnswered
-	case caller.failed && got == "" && !caller.saysItGaveUp(): // a refusal may be under any tag, or none
+	case caller.failed && got == "" && !showsNoAnswer(caller.span, callee.span): // a refusal may be under any tag, or none
 		return otherwiseAnswered
 	case caller.failed && !isRefusal(got):
 		return gaveUp
@@ -48,17 +48,25 @@ var (
 		`connection (reset|refused|closed)|broken pipe|socket hang up|\bECONN|\bEOF\b`)
 )
 
-// saysItGaveUp reports whether a span's error is a timeout, a cancellation or a broken connection.
-func (s *span) saysItGaveUp() bool {
+// showsNoAnswer reports whether a caller's error is a timeout, a cancellation or a broken connection of its own.
+// It may only repeat its server's if that has such an error too, or if it names the server's status.
+func showsNoAnswer(caller, callee *span) bool {
+	given := callee.response()
+	namesStatus := func(text string) bool { return isRefusal(given) && strings.Contains(text, given) }
+	return caller.errorSays(noAnswer.MatchString) && !callee.errorSays(noAnswer.MatchString) && !caller.errorSays(namesStatus)
+}
+
+// errorSays reports whether any description of a span's failure matches.
+func (s *span) errorSays(matches func(string) bool) bool {
 	says := func(attrs values) bool {
 		for name := range attrs {
-			if errorName.MatchString(name) && !strings.Contains(name, "stack") && noAnswer.MatchString(attrs.text(name)) {
+			if errorName.MatchString(name) && !strings.Contains(name, "stack") && matches(attrs.text(name)) {
 				return true
 			}
 		}
 		return false
 	}
-	return noAnswer.MatchString(s.statusMessage) || says(s.attrs) || slices.ContainsFunc(s.marks, func(m mark) bool { return says(m.attrs) })
+	return matches(s.statusMessage) || says(s.attrs) || slices.ContainsFunc(s.marks, func(m mark) bool { return says(m.attrs) })
 }
 
 // grpcCodes are gRPC's statuses, by their numbers.
