@@ -1,28 +1,45 @@
 package monitor
 
 import (
+	"errors"
 	"fmt"
+	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"rove.example/rove/internal/verify/known"
 )
 
-// An event is acknowledged once its fold is committed. The work of that should not grow with the cube of the key's events.
+// An event is acknowledged once its fold is committed, so that should not wait for a search.
+// An index could shorten the search for a product. None is known for a subset with a given sum.
 func TestAnEventIsTakenInBeforeItsLongSearchEnds(t *testing.T) {
-	pausesFor := func(events int) (pauses int) {
-		m := load(t, compile(t, "when: t as t; require: a as x, a as y, a as z; where: x.n * y.n * z.n == t.n"), nil)
-		for seq := 1; seq <= events; seq++ {
-			m.Fold(new(newEvent("s", seq, "a", fmt.Sprintf(`{"n":%d}`, 2*seq))), 0, timeout)
+	const patience = 100 // in pauses
+	var broken []error
+	for _, c := range []struct {
+		name, operator, then string
+		terms, events, bits  int
+	}{
+		{"a product", " * ", "", 3, 1000, 20},
+		{"a product's remainder", " * ", " % 1000000000000037", 3, 1000, 20},
+		{"a subset's sum", " + ", "", 32, 64, 57},
+	} {
+		var steps, terms []string
+		for i := range c.terms {
+			steps, terms = append(steps, fmt.Sprint("a as x", i)), append(terms, fmt.Sprintf("x%d.n", i))
 		}
-		m.Supervise(func() bool { pauses++; return true })
-		if result := m.Fold(new(newEvent("s", events+1, "t", `{"n":30001}`)), 0, timeout); result == Abandoned {
-			t.Fatal("the fold was abandoned")
+		rule := fmt.Sprintf("when: t as t; require: %s; where: (%s)%s == t.n", strings.Join(steps, ", "), strings.Join(terms, c.operator), c.then)
+		m, random, sum := load(t, compile(t, rule), nil), rand.New(rand.NewPCG(1, 2)), int64(0)
+		for seq := 1; seq <= c.events; seq++ {
+			n := random.Int64N(1 << c.bits)
+			m.Fold(new(newEvent("s", seq, "a", fmt.Sprintf(`{"n":%d}`, n))), 0, timeout)
+			sum += n
 		}
-		return pauses
+		pauses := 0
+		m.Supervise(func() bool { pauses++; return pauses < patience })
+		// Half of the total is where most subsets' sums lie, so no bound rules it out.
+		if m.Fold(new(newEvent("s", c.events+1, "t", fmt.Sprintf(`{"n":%d}`, sum/2))), 0, timeout) == Abandoned {
+			broken = append(broken, fmt.Errorf("a trigger that searches for %s is not taken in after %d pauses", c.name, pauses))
+		}
 	}
-	var broken error
-	if few, many := pausesFor(40), pausesFor(80); many > 5*few+5 {
-		broken = fmt.Errorf("a trigger is taken in after %d pauses behind 40 events, and after %d behind 80", few, many)
-	}
-	known.Bug(t, broken)
+	known.Bug(t, errors.Join(broken...))
 }
