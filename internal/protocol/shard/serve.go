@@ -68,7 +68,7 @@ func (h *home) serve(from cluster.NodeID, message []byte, r *codec.Reader) {
 		m.Read(r)
 		if r.Err() == nil {
 			m.Filter.Entity, m.Filter.Rule = own(m.Filter.Entity), own(m.Filter.Rule)
-			h.afterBarrier(waiter{kind: kind, node: from, survey: &m})
+			h.takeSurvey(from, &m)
 		}
 	case peerproto.KindStrays:
 		var m peerproto.Strays

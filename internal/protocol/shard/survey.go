@@ -12,7 +12,16 @@ import (
 // One answer to a survey reads at most surveySpans spans, and ends once it has surveyBytes.
 const surveySpans, surveyBytes = 8, 256 << 10
 
-// survey answers with the shard's counts, or with its newest verdicts. It is due after a barrier.
+// takeSurvey spares a list's later rounds the barrier. They ask only for what was committed at the first, and any home that has that will do.
+func (h *home) takeSurvey(from cluster.NodeID, m *peerproto.Survey) {
+	if m.Limit > 0 && m.Before <= h.replica.LastVerdict+1 {
+		h.survey(from, m)
+		return
+	}
+	h.afterBarrier(waiter{kind: peerproto.KindSurvey, node: from, survey: m})
+}
+
+// survey answers with the shard's counts, or with its newest verdicts.
 func (h *home) survey(from cluster.NodeID, m *peerproto.Survey) {
 	if m.Census && m.Newest != 0 {
 		h.askUsage(asker{from, m.ID}, m.Newest)

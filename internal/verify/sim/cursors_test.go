@@ -183,10 +183,15 @@ func TestExpiryRefusesOnlyTheCursorsThatItHarms(t *testing.T) {
 	})
 }
 
-func (s *stage) survey(f request.Filter, limit int) (got request.Survey) {
+func (s *stage) survey(f request.Filter, limit int) request.Survey {
+	s.t.Helper()
+	return s.surveyAt(s.AnyReady(), f, limit)
+}
+
+func (s *stage) surveyAt(n *Node, f request.Filter, limit int) (got request.Survey) {
 	s.t.Helper()
 	done := false
-	s.AnyReady().Do(func(c *core.Core) {
+	n.Do(func(c *core.Core) {
 		c.Calls().Survey(f, limit, func(answer request.Survey) { got, done = answer, true })
 	})
 	s.await(clientTimeout, "a survey ends", func() bool { return done })

@@ -8,6 +8,7 @@ import (
 
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/verify/known"
 )
 
 func TestTheNewestVerdictsAreAllListedAmongDistantNodes(t *testing.T) {
@@ -33,4 +34,38 @@ func TestTheNewestVerdictsAreAllListedAmongDistantNodes(t *testing.T) {
 			t.Errorf("%d of %d verdicts are listed, and %d shards are missing", len(got.Newest), limit, got.Missing)
 		}
 	}
+}
+
+// listRareFromAfar lists verdicts that lie far apart in one shard, so that a round finds only a few. A round trip takes 400 ms.
+// The error says how the list falls short.
+func listRareFromAfar(t *testing.T, limit int) error {
+	t.Helper()
+	s := newStage(t, 5, 1)
+	for rare := range limit {
+		s.ack(s.home, ev(fmt.Sprint(rare), "c", "s", 1))
+		var last *answer
+		for i := range 260 {
+			last = s.submit(s.home, ev(fmt.Sprint(rare, "-", i), "d", "s", 1))
+		}
+		s.expect(last, request.Acked)
+	}
+	s.Net.Delay = 200 * ms
+	s.Run(5 * time.Second)
+	got := s.surveyAt(s.spares[0], request.Filter{Rule: "in-order", Outcomes: violations}, limit)
+	if len(got.Newest) != limit || got.Missing != 0 {
+		return fmt.Errorf("%d of %d verdicts are listed, and %d shards are missing", len(got.Newest), limit, got.Missing)
+	}
+	return nil
+}
+
+func TestAListsLaterRoundsTakeOneRoundTripEach(t *testing.T) {
+	t.Parallel()
+	if err := listRareFromAfar(t, 28); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAShardThatAnswersEveryRoundIsNotMissing(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, listRareFromAfar(t, 100))
 }
