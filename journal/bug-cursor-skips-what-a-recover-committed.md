@@ -11,4 +11,7 @@ The recover then committed the home's whole log, and noted its end as the place 
 
 **Cost.** A reader that had read a shard's very last commits can get 410 after a recover that kept them, and then gets them again. That was [fixed later](bug-verdict-repeats-after-a-recover.md). Declared restores are as before.
 
+**Under `160ee38`.** A later tester ran the cut and the recover on that release. Readers skipped 28 to 39 verdicts, also those that resumed only after the upgrade,
+since the old home had logged its log's end as the place where the histories part. The changelog says to read once from the start. With the upgrade first, none skipped any.
+
 **Test.** `TestACursorFromTheOtherSideSkipsNothingThatTheRecoverCommitted` found two verdicts skipped without the fix. Ten real runs then skipped none.
