@@ -22,7 +22,12 @@ A tester of that fix tried 40 ways to read, on 7 kinds of body. None that read e
 
 Five more were a `pipeline` that is given the body itself, `compose`, `map` and its like, `Duplex.from` and `Readable.toWeb`. The client now wraps `toWeb` and the operators, whose hidden queue counts as empty at their stream's end. Wrapping `pipeline` would miss every program that has destructured it. So the client traces a source's first chunk to the `write` or `push` that Node's own code gives it to (`handover.ts`). A first version also traced a chunk that the program's own generator had passed on, which would have marked a generator that emits after its loop. All 15 tests "a stream through ..." failed without the fix. On real processes, with Node.js 20 and 26, those five ways were inconclusive after a part, and all 560 readers of a whole body were satisfied.
 
-**Still open.** `events.on` keeps its queue in a closure and shows the emitter nothing when it is read, and `once` drops the later lines. A web stream's writer does not show the transform's other end, so a further buffer behind one that `pipeTo` or `pipeline` writes to is not seen. Three tests "known bug: ..." in `clients/node/test/edges.test.ts` show these. Marking them all would mark their correct readers for good.
+A web transform's writable end does not show its readable one, so a buffer behind `pipeTo` hid the race too. The client now pairs the two as the writable end is handed out (`transforms.ts`), and `pipeTo` then counts as `pipeThrough` does. Two tests "a stream through pipeTo ..." failed without that. The price is that code which has awaited `pipeTo` is marked while the transform holds some of the body.
+
+**Still open.** `events.on` keeps its queue in a closure and shows the emitter nothing when it is read, and `once` drops the later lines. A buffer behind a web transform is not seen if `pipeline` writes to it, or `pipeTo` leaves it open. Neither is a transform whose end was taken before the process's first stream, nor a `DecompressionStream`, which is no `TransformStream`. Three tests "known bug: ..." in `clients/node/test/edges.test.ts` show the first three. Marking them all would mark their correct readers for good.
+
+We tried wrapping `events.on` to count the lines that its loop takes. A program that imports `on` by name did not get the wrapper. `syncBuiltinESMExports` mended that, and the test was marked, but it also gave the program another library's patch of `fs`, so we took it back.
+For `pipeline` we took the transform whose end had been handed out last in that turn. That marked the test too, but it is a guess: a stage that is no `TransformStream` would get an earlier stage's transform, and change how the program iterates that. So we took it back.
 
 **A failed attempt.** We first withheld the trailer from any `Readable` that passes its data on by itself. That marked a gateway which pipes a whole body to its response, and the `readline` case stayed as it was.
 

@@ -2,6 +2,7 @@ import { isErrored, isReadable, type Readable } from "node:stream";
 import { type Outlet, outletAt, Pipe } from "./buffers.js";
 import { traceResult } from "./handover.js";
 import { intercept } from "./intercept.js";
+import { readableBehind, watchTransforms } from "./transforms.js";
 
 /**
  * A body, or a web stream that one flows into, with those behind it. It looks drained once it is cancelled, or once
@@ -31,6 +32,7 @@ export class WebPipe implements Outlet {
   ) {
     WebPipe.#of.set(body, this);
     Pipe.watch();
+    watchTransforms();
     this.#state = body as unknown as Readable;
     const cuts = (end: () => object): object => {
       if (isReadable(this.#state)) this.#cutShort = true;
@@ -46,6 +48,13 @@ export class WebPipe implements Outlet {
       const outlet = pipeThrough() as ReadableStream;
       this.leadTo(WebPipe.of(outlet));
       return outlet;
+    });
+    intercept(body, "pipeTo", (pipeTo, [writable, options]) => {
+      const outlet = readableBehind(writable);
+      // Only its end shows that a web stream is empty.
+      const keepsOpen = (options as { preventClose?: boolean } | undefined)?.preventClose;
+      if (outlet && !keepsOpen && !body.locked && !(writable as WritableStream).locked) this.leadTo(WebPipe.of(outlet));
+      return pipeTo();
     });
     intercept(body, "getReader", (getReader) => intercept(getReader(), "cancel", cuts));
     for (const name of ["values", Symbol.asyncIterator]) {

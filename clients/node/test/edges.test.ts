@@ -448,6 +448,16 @@ const ways: Record<string, Way> = {
     }),
   map: (body) => Readable.fromWeb(body).map((chunk) => chunk),
   filter: (body) => Readable.fromWeb(body).filter(() => true),
+  "pipeTo a stream with room"(body) {
+    const { readable, writable } = new TransformStream({}, {}, { highWaterMark: 8 });
+    void body.pipeTo(writable);
+    return readable;
+  },
+  "pipeTo a decoder before a Readable"(body) {
+    const { readable, writable } = new TextDecoderStream();
+    void body.pipeTo(writable);
+    return Readable.fromWeb(readable, { objectMode: true });
+  },
   "Duplex.from": (body) => Duplex.from(body),
   "Readable.from of a Readable": (body) => Readable.from(Readable.fromWeb(body)),
   "Readable.toWeb": (body) => Readable.toWeb(Readable.fromWeb(body)),
@@ -474,9 +484,9 @@ for (const [name, way] of Object.entries(ways)) {
 const unseenWays: Record<string, Way> = {
   "events.on of readline": (body) => on(createInterface(Readable.fromWeb(body)), "line"),
   "a buffer behind a pipeline's web transform": (body) => piped(body, new TextDecoderStream(), records()),
-  "pipeTo a stream with room"(body) {
+  "pipeTo a stream that stays open"(body) {
     const { readable, writable } = new TransformStream({}, {}, { highWaterMark: 8 });
-    void body.pipeTo(writable);
+    void body.pipeTo(writable, { preventClose: true });
     return readable;
   },
 };
@@ -516,6 +526,21 @@ const wholeReaders: typeof partReaders = {
     const composed = compose(body, pings).once("data", () => void (pings.push("ping"), pause()));
     await once(composed, "end");
   },
+  async "pipeTo a transform that gives nothing out"(body, pause) {
+    const first = [pause];
+    const { writable } = new TransformStream({ transform: () => void first.pop()?.() }, {}, { highWaterMark: 1 });
+    await body.pipeTo(writable);
+  },
+  async "pipeTo a transform that stays open"(body, pause) {
+    const { readable, writable } = new TransformStream();
+    void Readable.fromWeb(readable).once("data", pause);
+    await body.pipeTo(writable, { preventClose: true });
+  },
+  async "pipeTo a transform whose reader came first"(body, pause) {
+    const { readable, writable } = new TransformStream();
+    const read = once(Readable.fromWeb(readable).once("data", pause), "end");
+    await Promise.all([read, body.pipeTo(writable)]);
+  },
   async "a ring of pipes"(body, pause) {
     const [there, back] = [records(), new Transform({ transform: (_chunk, _encoding, done) => done() })];
     back.pipe(there, { end: false });
@@ -553,6 +578,11 @@ const markedWholeReaders: typeof partReaders = {
       if (text === "paid") break;
       await pause();
     }
+  },
+  async "has awaited pipeTo while the transform holds some of it"(body, pause) {
+    const { readable, writable } = new TransformStream({}, {}, { highWaterMark: 8 });
+    void readable.getReader().read().then(pause);
+    await body.pipeTo(writable);
   },
   async "destroys the writer that has taken it all"(body, pause) {
     const first = [pause];
