@@ -61,7 +61,18 @@ func (c *Client) Past(ctx context.Context) Token {
 
 // knownPast gives the doubt about streams that are still being read apart, since it may pass.
 func (c *Client) knownPast(f *flow) (t Token, doubt bool) {
-	t, doubt = withHanded(f.known(c.Narrow))
+	t, streams := f.known(c.Narrow)
+	return c.pastWith(f, t, streams)
+}
+
+// pastForCaller is knownPast for a handler's reply. Its caller needs no marks for what it has uploaded itself.
+func (c *Client) pastForCaller(f *flow) (t Token, doubt bool) {
+	t, streams := f.known(c.Narrow)
+	return c.pastWith(f, t, slices.DeleteFunc(slices.Clone(streams), heldStream.isReadAhead))
+}
+
+func (c *Client) pastWith(f *flow, t Token, streams []heldStream) (_ Token, doubt bool) {
+	t, doubt = withHanded(t, streams)
 	if c == nil {
 		return t, doubt
 	}

@@ -61,7 +61,7 @@ func (s heldStream) hearing() hearing {
 	switch m := s.messages; {
 	case s.sure:
 		return surelyHeard
-	case m == nil:
+	case m == nil, m.readAhead:
 		return maybeHeard
 	case m.reader.Load() == uint64(thisGoroutine()):
 		return surelyHeard

@@ -89,7 +89,7 @@ func (r *reply) begin(header http.Header) {
 
 // stampHeader adds the flow and what else is known.
 func (r *reply) stampHeader(header http.Header, open bool, more Token) {
-	past, doubt := r.client.knownPast(r.flow)
+	past, doubt := r.client.pastForCaller(r.flow)
 	doubt = doubt || open && r.bypassed && header.Get(doubtHeader) != ""
 	r.open, r.sent = open, lostIf(past, doubt && !open)
 	token := r.client.withTokens(r.sent.Join(more), header.Values(HeaderName))
@@ -132,7 +132,7 @@ func (r *reply) takeTrailer(changes http.Header) Token {
 
 // awaitsTrailer reports whether the handler may yet get the trailer of a stream that it has read or relayed.
 func (r *reply) awaitsTrailer() bool {
-	_, doubt := r.client.knownPast(r.flow)
+	_, doubt := r.client.pastForCaller(r.flow)
 	return doubt || r.bypassed
 }
 
@@ -151,7 +151,7 @@ func (r *reply) stampTrailer(trailer http.Header, more Token) {
 	if r.open {
 		trailer[http.TrailerPrefix+streamHeader] = []string{"end"}
 	}
-	late := lostIf(r.client.knownPast(r.flow)).Since(r.sent).Join(more)
+	late := lostIf(r.client.pastForCaller(r.flow)).Since(r.sent).Join(more)
 	// net/http reads a whole trailer within 4 KiB, whatever HeaderBytes says.
 	room := max(replyHeaderBytes-headerSize(trailer), minReplyTokenBytes)
 	if text := r.client.text(late, r.caller(), min(room, r.client.headerBytes(room))); text != "" {

@@ -26,6 +26,8 @@ type messageNews struct {
 	shared atomic.Bool // another flow holds the stream
 	heard  atomic.Pointer[Token]
 
+	readAhead bool // nobody knows which of them a flow has got
+
 	unclaimed atomic.Pointer[unclaimed] // written under mu
 
 	reader  atomic.Uint64 // the goroutine that got the first message, or the latest token
@@ -99,11 +101,16 @@ func (s *Stream) absorb(t Token) {
 	if m.shared.Load() {
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		if earlier := m.heard.Load(); earlier != nil {
-			t = earlier.Join(t)
-		}
-		m.heard.Store(&t)
+		m.addHeard(t)
 	}
+}
+
+// addHeard needs mu.
+func (m *messageNews) addHeard(t Token) {
+	if earlier := m.heard.Load(); earlier != nil {
+		t = earlier.Join(t)
+	}
+	m.heard.Store(&t)
 }
 
 func (m *messageNews) noteReader() {

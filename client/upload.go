@@ -16,11 +16,8 @@ import (
 // frameHeadBytes is the flag for compression and the length that come before each message of gRPC.
 const frameHeadBytes = 5
 
-// relays read a request's body for somebody else, who takes its tokens: grpc-go's server, or a proxy's transport.
-var relays = []string{
-	"google.golang.org/grpc/internal/transport.", "golang.org/x/net/http2.(*clientStream).",
-	"net/http.(*http2clientStream).", "net/http.(*transferWriter).",
-}
+// relays are the transports of proxies. They read a request's body for somebody else, who takes its tokens.
+var relays = []string{"golang.org/x/net/http2.(*clientStream).", "net/http.(*http2clientStream).", "net/http.(*transferWriter)."}
 
 var errUnreadableMessage = errors.New("a message of a gRPC upload is not protobuf, is compressed with other than gzip, or is over 64 MiB, " +
 	"so the middleware cannot read its token")
@@ -34,13 +31,14 @@ var halfCloses halfclose.Table
 type upload struct {
 	io.ReadCloser
 	stream            *Stream
+	ahead             *readAhead // takes the place of stream if grpc-go's server reads it
 	protobuf, gzipped bool
 
 	last     *halfclose.News
 	promised bool // its caller is sure to send that
 
-	begun, ignored bool
-	direct         atomic.Bool // the handler itself reads it
+	begun, ignored, byGRPC bool
+	direct                 atomic.Bool // no proxy reads it
 
 	serving context.Context // ends with the handler
 	head    []byte          // what has been read of the next message's
@@ -66,12 +64,17 @@ func (c *Client) watchUpload(r *http.Request, w *responseWriter) (end func()) {
 	u := &upload{ReadCloser: r.Body, stream: c.OpenStream(r.Context()), last: last, promised: slices.Contains(r.Header.Values(halfclose.PromiseKey), name),
 		protobuf: kind == "application/grpc" || kind == "application/grpc+proto", gzipped: r.Header.Get("Grpc-Encoding") == "gzip"}
 	serving, stop := context.WithCancel(context.Background())
-	r.Body, u.serving = u, serving
+	r.Body, u.serving, u.ahead = u, serving, newReadAhead(flowOf(r.Context()))
+	*r = *r.WithContext(halfclose.WithTakeOver(r.Context(), u.ahead.takeOver))
 	return func() {
 		defer release()
 		stop()
 		u.stream.Close()
-		if _, written := w.progress(); written > 0 && u.direct.Load() && last.Text.Load() != nil { // an answer with no message may have no trailer
+		_, written := w.progress()
+		if u.ahead.end() && written > 0 { // or else an earlier interceptor may have refused it
+			c.forgot(errNoInterceptors)
+		}
+		if written > 0 && u.direct.Load() && !u.ahead.taken.Load() && last.Text.Load() != nil { // an answer with no message may have no trailer
 			w.Header().Set(http.TrailerPrefix+halfclose.ClosedKey, "1")
 		}
 	}
@@ -81,10 +84,12 @@ func (c *Client) watchUpload(r *http.Request, w *responseWriter) (end func()) {
 func takeHalfClose(name string, r *http.Request, w *responseWriter) (end func()) {
 	last, release := halfCloses.Use(name)
 	last.Text.Store(new(r.Header.Get(HeaderName)))
+	body := &grpcWatch{ReadCloser: r.Body}
+	r.Body = body
 	return func() {
 		defer release()
-		// A gRPC server, here or behind a proxy, has done that itself.
-		if status, _ := w.progress(); status != http.StatusOK || !strings.HasPrefix(w.Header().Get("Content-Type"), "application/grpc") {
+		// A gRPC server behind a proxy has done that itself. One that is here may have no interceptors.
+		if status, _ := w.progress(); body.seen.Load() || status != http.StatusOK || !strings.HasPrefix(w.Header().Get("Content-Type"), "application/grpc") {
 			last.AwaitStream(r.Context())
 		}
 	}
@@ -92,22 +97,46 @@ func takeHalfClose(name string, r *http.Request, w *responseWriter) (end func())
 
 func (u *upload) Read(p []byte) (int, error) {
 	if !u.begun {
-		u.begun, u.ignored = true, calledBy(relays)
+		u.begun, u.ignored, u.byGRPC = true, calledBy(relays), calledBy(grpcServer)
 		u.direct.Store(!u.ignored)
 	}
 	n, err := u.ReadCloser.Read(p)
+	u.ignored = u.ignored || u.byGRPC && u.ahead.taken.Load()
 	for data := p[:n]; len(data) > 0 && !u.ignored; {
 		data = u.take(data)
 	}
 	if errors.Is(err, io.EOF) && !u.ignored {
 		u.ignored = true
-		if text := u.last.Text.Load(); text != nil {
-			u.stream.Absorb(*text)
-		} else if u.promised {
-			u.stream.Lose(errNoHalfClose)
-		}
+		u.takeLast()
 	}
 	return n, err
+}
+
+func (u *upload) takeLast() {
+	switch text := u.last.Text.Load(); {
+	case text != nil && u.byGRPC:
+		u.receive(*text)
+	case text != nil:
+		u.stream.Absorb(*text)
+	case u.promised:
+		u.lose(errNoHalfClose)
+	}
+}
+
+func (u *upload) receive(texts ...string) {
+	if u.byGRPC {
+		u.ahead.note(u.stream.client.parse(strings.Join(texts, ",")))
+	} else {
+		u.stream.Receive(texts...)
+	}
+}
+
+func (u *upload) lose(cause error) {
+	if u.byGRPC {
+		u.ahead.note(lostToken)
+	} else {
+		u.stream.Lose(cause)
+	}
 }
 
 // take passes the bytes of a head or of a message on, and returns those that follow it.
@@ -129,7 +158,7 @@ func (u *upload) take(data []byte) (rest []byte) {
 	u.search.write(data[:size])
 	if u.left -= size; u.left == 0 {
 		if texts, err := u.search.end(); err == nil {
-			u.stream.Receive(texts...)
+			u.receive(texts...)
 		} else {
 			u.giveUp()
 		}
@@ -140,6 +169,6 @@ func (u *upload) take(data []byte) (rest []byte) {
 
 func (u *upload) giveUp() {
 	u.ignored = true
-	u.stream.Lose(errUnreadableMessage)
-	u.stream.Receive()
+	u.lose(errUnreadableMessage)
+	u.receive()
 }

@@ -22,7 +22,7 @@ A tester of that fix tried 40 ways to read, on 7 kinds of body. None that read e
 
 Five more were a `pipeline` that is given the body itself, `compose`, `map` and its like, `Duplex.from` and `Readable.toWeb`. The client now wraps `toWeb` and the operators, whose hidden queue counts as empty at their stream's end. Wrapping `pipeline` would miss every program that has destructured it. So the client traces a source's first chunk to the `write` or `push` that Node's own code gives it to (`handover.ts`). A first version also traced a chunk that the program's own generator had passed on, which would have marked a generator that emits after its loop. All 15 tests "a stream through ..." failed without the fix. On real processes, with Node.js 20 and 26, those five ways were inconclusive after a part, and all 560 readers of a whole body were satisfied.
 
-A web transform's writable end does not show its readable one, so a buffer behind `pipeTo` hid the race too. The client now pairs the two as the writable end is handed out (`transforms.ts`), and `pipeTo` then counts as `pipeThrough` does. Two tests "a stream through pipeTo ..." failed without that. The price is that code which has awaited `pipeTo` is marked while the transform holds some of the body.
+A web transform's writable end does not show its readable one, so a buffer behind `pipeTo` hid the race too. The client now pairs the two as the writable end is handed out (`transforms.ts`), and `pipeTo` then counts as `pipeThrough` does. Two tests "a stream through pipeTo ..." failed without that. The price is that code which has awaited `pipeTo` is marked while the transform holds some of the body. On real processes 10 of 10 such races were satisfied before and none after, and the readers of a whole body in 8 ways kept their verdicts.
 
 **Still open.** `events.on` keeps its queue in a closure and shows the emitter nothing when it is read, and `once` drops the later lines. A buffer behind a web transform is not seen if `pipeline` writes to it, or `pipeTo` leaves it open. Neither is a transform whose end was taken before the process's first stream, nor a `DecompressionStream`, which is no `TransformStream`. Three tests "known bug: ..." in `clients/node/test/edges.test.ts` show the first three. Marking them all would mark their correct readers for good.
 

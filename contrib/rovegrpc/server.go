@@ -58,6 +58,7 @@ func StreamServer(rove *client.Client) grpc.StreamServerInterceptor {
 		if info.FullMethod == closingMethod { // a handler of unknown services must not see it
 			return nil
 		}
+		halfclose.TakeOver(stream.Context())
 		s := &serverStream{ServerStream: stream, served: serve(stream.Context(), rove), info: info}
 		request, _ := metadata.FromIncomingContext(s.ctx)
 		s.messages = messages{rove: rove, flows: rove.OpenStream(s.ctx), to: s.caller}

@@ -21,7 +21,9 @@ import (
 	"google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"rove.example/rove/client"
 	"rove.example/rove/contrib/rovegrpc"
+	"rove.example/rove/internal/model/halfclose"
 	"rove.example/rove/internal/verify/known"
 )
 
@@ -154,19 +156,68 @@ func TestAHandlerUnderTheMiddlewareFollowsTheHalfCloseThatARetryRepeats(t *testi
 	}
 }
 
-func TestAnUploadCarriesOrderToAServerWithNoInterceptors(t *testing.T) {
-	c := converse(t, nil)
-	c.underMiddleware(grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
-		must(0, errors.Join(stream.RecvMsg(&wrapperspb.StringValue{}), stream.RecvMsg(&wrapperspb.StringValue{})))
-		c.callee.Emit(stream.Context(), "parcel", "P1", "released")
-		return stream.SendMsg(wrapperspb.String(""))
-	})))
-	c.sendTwo(1)
-	var broken error
-	if c.pastOfRelease() == "" {
-		broken = errors.New("the release neither follows the payment nor is marked")
+// grpcServer reads so many messages, or all if that is 0, and then emits an event.
+func (c *conversation) grpcServer(messages int, event string, options ...grpc.ServerOption) *grpc.Server {
+	server := grpc.NewServer(options...)
+	server.RegisterService(&grpc.ServiceDesc{ServiceName: "Parcels", Streams: []grpc.StreamDesc{{StreamName: "Upload", ClientStreams: true,
+		Handler: func(_ any, stream grpc.ServerStream) error {
+			for read := 0; (messages == 0 || read < messages) && stream.RecvMsg(&wrapperspb.StringValue{}) == nil; {
+				read++
+			}
+			if event != "" {
+				c.callee.Emit(client.Fork(stream.Context()), "parcel", "P1", event)
+			}
+			for stream.RecvMsg(&wrapperspb.StringValue{}) == nil { //nolint:revive // it only drains
+			}
+			return stream.SendMsg(wrapperspb.String(""))
+		}}}}, nil)
+	return server
+}
+
+func TestAnUploadMarksAServerWithNoInterceptors(t *testing.T) {
+	for _, test := range []struct {
+		messages, paysAfter int
+		compressor, past    string
+	}{{2, 1, "", "missing"}, {2, 1, gzip.Name, "missing"}, {2, 1, "foreign", "missing"}, {0, 2, "", "missing"}, {0, 0, "", ""}} {
+		c := converse(t, nil)
+		c.underMiddleware(c.grpcServer(test.messages, "released"))
+		c.sendTwo(test.paysAfter, grpc.UseCompressor(test.compressor))
+		if past := c.pastOfRelease(); past != test.past {
+			t.Errorf("with %+v, the release follows %q", test, past)
+		}
 	}
-	known.Bug(t, broken)
+}
+
+func TestAServerWithNoInterceptorsDoesNotMarkItsCaller(t *testing.T) {
+	c := converse(t, nil)
+	c.underMiddleware(c.grpcServer(0, ""))
+	c.sendTwo(1)
+	c.caller.Emit(c.ctx, "parcel", "P1", "released")
+	c.wantReleaseAfter("paid")
+}
+
+func TestInterceptorsUnderTheMiddlewareTakeAnUploadOver(t *testing.T) {
+	late := grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+		time.Sleep(50 * time.Millisecond) // the server reads ahead
+		return handler(service, stream)
+	})
+	for messages, want := range map[int]string{1: "", 2: "paid"} {
+		c := converse(t, nil)
+		c.underMiddleware(c.grpcServer(messages, "released", append(rovegrpc.ServerOptions(c.callee), late)...))
+		c.sendTwo(1, grpc.UseCompressor(gzip.Name))
+		c.wantReleaseAfter(want)
+	}
+}
+
+func TestAHalfCloseFindsItsServerAmongSomeWithNoInterceptors(t *testing.T) {
+	c := converse(t, nil)
+	server, start := c.callee.Middleware(c.grpcServer(0, "")), time.Now()
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, halfclose.Method, strings.NewReader(""))
+	request.ProtoMajor, request.Header = 2, http.Header{"Rove-Messages": {"1"}, "Rove-Stream-Id": {"elsewhere"}, "Content-Type": {"application/grpc"}}
+	server.ServeHTTP(httptest.NewRecorder(), request)
+	if time.Since(start) < halfclose.SearchTime {
+		t.Error("a server that lacks the stream has refused the call at once, so its caller tries no other")
+	}
 }
 
 // refusedUpload returns a stream that its server has refused with no gRPC status, and a count of the other calls that reach that server.
