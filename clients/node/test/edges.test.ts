@@ -484,6 +484,11 @@ for (const [name, way] of Object.entries(ways)) {
 const unseenWays: Record<string, Way> = {
   "events.on of readline": (body) => on(createInterface(Readable.fromWeb(body)), "line"),
   "a buffer behind a pipeline's web transform": (body) => piped(body, new TextDecoderStream(), records()),
+  "pipeTo a pair of streams that is no TransformStream"(body) {
+    const { readable, writable } = Duplex.toWeb(records());
+    void body.pipeTo(writable);
+    return readable;
+  },
   "pipeTo a stream that stays open"(body) {
     const { readable, writable } = new TransformStream({}, {}, { highWaterMark: 8 });
     void body.pipeTo(writable, { preventClose: true });
