@@ -24,6 +24,9 @@ None of 2,400 was overdue afterwards.
 In the simulator, one link showed it at delays of 140 to 200 ms. From 240 ms on it got a detour.
 `TestADeadlineWaitsForTheFirstWordOverOneSlowLink` and `TestADeadlineWaitsForTheFirstWordOverAVerySlowLink` are expected to fail. A fix needs every node to time its link to every home, and was not tried.
 
+A tester with recorded runs showed the same on a link that has just been cut: the request is lost until the detour stands, and 7 to 27 of 400 answers that came 50 to 200 ms early were overdue.
+`TestADeadlineWaitsForTheFirstWordOverALinkThatHasJustBeenCut` is expected to fail. No fix was tried. The home can't know of such an event, unless the host also tells it through a third node.
+
 **Tests.** `TestADeadlineWaitsForAnEventThatReachedADistantNodeInTime` and `TestADeadlineWaitsForAHopThatBeganInTimeOverOneSlowLink` fail without the fix.
 `TestADeadlineWaitsForAFrameThatIsHeldBack` and `TestADeadlineWaitsForADistantNodeThatHasJustBeenDeclaredDown` fail with the first one.
 

@@ -2,6 +2,7 @@ package control
 
 import (
 	"iter"
+	"time"
 
 	"rove.example/rove/internal/model/cluster"
 )
@@ -20,5 +21,17 @@ func (c *Control) Owing() iter.Seq[cluster.NodeID] {
 				return
 			}
 		}
+	}
+}
+
+// longestDetourWait bounds AwaitDetour, counted from the first ping that was not answered.
+const longestDetourWait = 3 * time.Second
+
+// AwaitDetour says that a node that is [Control.Owing] has answered through a third node, some time ago.
+// Its silence counts from then, since a detour takes several round trips to set up.
+func (c *Control) AwaitDetour(node cluster.NodeID, ago time.Duration) {
+	l := c.leader
+	if p, at := l.peers[node], l.now-ago; at > p.askedAt && !p.silent {
+		p.deadline = max(p.deadline, min(at+silence, p.askedAt+longestDetourWait))
 	}
 }

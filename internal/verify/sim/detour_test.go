@@ -9,6 +9,7 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/verify/known"
 )
 
 // followers returns two nodes that the control group keeps hearing when the link between them is cut.
@@ -233,4 +234,41 @@ func TestADetourToADistantNodeEndsWithItsCause(t *testing.T) {
 			}
 		})
 	}
+}
+
+// declaredDownBesideACut cuts one link of the leader among three nodes that are a delay apart.
+func declaredDownBesideACut(t *testing.T, delay time.Duration) error {
+	t.Helper()
+	for _, ways := range [][2]bool{{true, true}, {true, false}, {false, true}} {
+		s := newStage(t, 3, 12)
+		s.Net.Delay = delay
+		s.Run(10 * time.Second)
+		n, _ := s.followers()
+		leader, view := s.Node(n.Core.Control().Leader()), s.View().Index
+		s.Net.Blocked = func(from, to *Node, _ []byte) bool {
+			return ways[0] && from == n && to == leader || ways[1] && from == leader && to == n
+		}
+		s.Run(5 * time.Second)
+		if s.View().Index != view {
+			return fmt.Errorf("with the cut %v, the view has changed", ways)
+		}
+	}
+	return nil
+}
+
+func TestADistantNodeCutOffFromTheControlLeaderStaysUp(t *testing.T) {
+	for _, delay := range []time.Duration{25 * ms, 40 * ms, 60 * ms} {
+		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
+			if err := declaredDownBesideACut(t, delay); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+// The first answer through the third node comes after the leader has given up.
+func TestAVeryDistantNodeCutOffFromTheControlLeaderStaysUp(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, declaredDownBesideACut(t, 85*ms))
 }

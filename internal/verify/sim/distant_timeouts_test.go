@@ -196,6 +196,18 @@ func TestADeadlineWaitsForTheFirstWordOverAVerySlowLink(t *testing.T) {
 	known.Bug(t, answerFromAfar(t, 1400*ms, 10*ms, false, false))
 }
 
+// The request is lost, and its repeat waits for the detour.
+func TestADeadlineWaitsForTheFirstWordOverALinkThatHasJustBeenCut(t *testing.T) {
+	s := heldStage(t, 0)
+	far := s.followingSpare()
+	due := s.Now + 3*time.Second
+	s.ack(s.home, askEvent)
+	s.Run(due - 10*ms - s.Now)
+	s.Net.Blocked = func(from, to *Node, _ []byte) bool { return from == far && to == s.home || from == s.home && to == far }
+	s.ack(far, answerEvent)
+	known.Bug(t, s.noneOverdue(t))
+}
+
 // The link is too slow for a deadline's usual slack, and too quick to get a detour.
 func TestADeadlineWaitsForTheFirstWordOverOneSlowLink(t *testing.T) {
 	known.Bug(t, answerFromAfar(t, 160*ms, 10*ms, false, true))
