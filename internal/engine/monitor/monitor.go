@@ -46,6 +46,8 @@ type Summary struct {
 	Open bool
 	// Marked says that the monitor has its "*" verdict.
 	Marked bool
+	// Forgetful says that it knows that it may lack events which it cannot name.
+	Forgetful bool
 	// Deadline is the earliest time at which Expire has work, or 0.
 	Deadline time.Duration
 }
@@ -206,11 +208,12 @@ func (m *Monitor) Summary() Summary {
 		deadline = m.nextTimer().at
 	}
 	return Summary{
-		Events:   m.events,
-		Ended:    m.flags&ended != 0,
-		Waiting:  m.waiting.count > 0,
-		Open:     m.waiting.triggers > 0 || m.instances.count > 0 || len(m.owed) > 0,
-		Marked:   m.flags&marked != 0,
-		Deadline: deadline,
+		Events:    m.events,
+		Ended:     m.flags&ended != 0,
+		Waiting:   m.waiting.count > 0,
+		Open:      m.waiting.triggers > 0 || m.instances.count > 0 || len(m.owed) > 0,
+		Marked:    m.flags&marked != 0,
+		Forgetful: m.flags&forgetful != 0,
+		Deadline:  deadline,
 	}
 }

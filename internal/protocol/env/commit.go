@@ -36,6 +36,9 @@ func Describe(c *peerproto.Commit, m *monitor.Monitor) {
 	if s.Marked {
 		c.Flags |= peerproto.Marked
 	}
+	if s.Forgetful {
+		c.Flags |= peerproto.Forgetful
+	}
 	if m.HasPieces() {
 		c.Flags |= peerproto.Pieced
 	}

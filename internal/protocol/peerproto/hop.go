@@ -124,13 +124,14 @@ type Flags uint8
 
 // The flags. Their values are stored.
 const (
-	Ended   Flags = 1 << iota
-	Open          // an instance has no verdict yet, or an event is not ready
-	Marked        // it has its "*" verdict
-	Reborn        // it lost a state, so it may not know all of its own verdicts
-	Expired       // an earlier monitor of its key has expired, so its home publishes none of its verdicts
-	Pieced        // its state names pieces
-	Intact        // it is Reborn only by a reset that left it its state, so it does know them
+	Ended     Flags = 1 << iota
+	Open            // an instance has no verdict yet, or an event is not ready
+	Marked          // it has its "*" verdict
+	Reborn          // it lost a state, so it may not know all of its own verdicts
+	Expired         // an earlier monitor of its key has expired, so its home publishes none of its verdicts
+	Pieced          // its state names pieces
+	Intact          // it is Reborn only by a reset that left it its state, so it does know them
+	Forgetful       // its state says that it may lack events. Earlier releases did not set this
 )
 
 // Commit asks the home to replace version Base of a monitor with Version. A

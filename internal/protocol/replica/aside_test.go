@@ -10,6 +10,7 @@ import (
 	"rove.example/rove/internal/base/disk"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/replication"
+	"rove.example/rove/internal/verify/known"
 )
 
 // mapDisk has as much of a disk as setting tables aside needs.
@@ -76,4 +77,28 @@ func TestMoreResetsThanPlacesLoseNoVerdictThatIsAside(t *testing.T) {
 			t.Fatalf("the tables aside have %q of %q", offered, given)
 		}
 	}
+}
+
+// Setting tables aside is one step of the node's only thread, so its work must not grow with them.
+func TestASixthResetBeforeAnyHandoverCopiesNothingInOneStep(t *testing.T) {
+	const monitors = 2000
+	values := map[disk.Key][]byte{}
+	r := New(&Disk{Disk: mapDisk{values: values}}, 0)
+	r.Log = &replication.Group{}
+	for range placeCount - 1 {
+		r.Wants = cluster.Keys
+		r.setAside(r.disk.placesOf(r.shard).nextRecord())
+	}
+	r.Wants = cluster.Keys
+	for i := range monitors {
+		r.disk.Put(r.monitors, fmt.Sprint(i), appendValue(nil, nil, (&Header{Version: 1}).Append(nil)))
+	}
+	before := maps.Clone(values)
+	r.setAside(r.disk.placesOf(r.shard).nextRecord())
+	maps.DeleteFunc(values, func(key disk.Key, _ []byte) bool { return before[key] != nil })
+	var broken error
+	if len(values) >= monitors {
+		broken = fmt.Errorf("one step wrote %d rows", len(values))
+	}
+	known.Bug(t, broken)
 }

@@ -58,9 +58,9 @@ func (s *Set) serveCrowds() {
 	s.crowds = s.crowds[:0]
 }
 
-// mayFold reports whether a monitor is fit to take events at its home.
+// mayFold reports whether a monitor is fit to take events at its home. One that a host might yet mark for a reset is not.
 func (h *home) mayFold(t *waitQueue, rec *replica.Record) bool {
-	whole := len(rec.State) > 0 && rec.Flags&peerproto.Pieced == 0 && !h.env.Leaders()[h.Shard].WasReset
+	whole := !h.lost(rec) && rec.Flags&peerproto.Pieced == 0 && !h.trustsItsPast(rec.Flags)
 	return whole && len(rec.State) <= maxCrowdedState && !t.costly && !h.set.lacksRules()
 }
 

@@ -22,9 +22,14 @@ func (h *home) forgetful(rec *replica.Record) bool {
 		rec.Flags&peerproto.Marked == 0 && h.placement.ResetEpoch != 0 && h.env.View.MarksNewKeys(h.placement, h.env.Now)
 }
 
-// overlooksReset reports whether a commit gives birth to a monitor that needs a mark, and has none. Its host folded it before it knew of the reset.
+// overlooksReset reports whether a commit gives birth to a monitor that may lack events, and does not know it. Its host folded it before it knew of the reset.
 func (h *home) overlooksReset(c *peerproto.Commit) bool {
-	return c.Base == 0 && c.Flags&peerproto.Marked == 0 && h.marksNewKeys()
+	return c.Base == 0 && h.trustsItsPast(c.Flags)
+}
+
+// trustsItsPast reports whether a monitor with these flags takes its past for whole, while the shard marks new keys.
+func (h *home) trustsItsPast(flags peerproto.Flags) bool {
+	return flags&peerproto.Forgetful == 0 && h.marksNewKeys()
 }
 
 // marksNewKeys reports whether a key with no monitor may be one that the shard has lost.

@@ -33,6 +33,28 @@ func TestHomeFoldsForACrowdAndNotForOneHost(t *testing.T) {
 	}
 }
 
+func TestHomeFoldsForACrowdAfterARestore(t *testing.T) {
+	t.Parallel()
+	for _, marking := range []bool{true, false} {
+		c := newCrowd(t, 20, 1)
+		c.restoreInPlace()
+		c.await(time.Minute, "the cluster is whole", c.Healthy)
+		if !marking {
+			(&Workload{world: c.World}).stopMarking()
+		}
+		c.Net.Delay = 10 * ms
+		for _, w := range c.writers {
+			c.After(c.Between(0, 40*ms), func() { c.write(w) })
+		}
+		c.Run(time.Second)
+		for _, w := range c.writers {
+			w.longest = 0
+		}
+		c.Run(time.Second)
+		c.wantServed(c.writers, 7*c.Net.Delay, 0.75)
+	}
+}
+
 // Every verdict is a portion, and in half of the runs every value is a piece.
 func TestRandomFaultsWithCrowdsOnLargeKeys(t *testing.T) {
 	t.Parallel()

@@ -175,11 +175,5 @@ func TestALookupOfADroppedKeyAfterARestoreLeavesItsPastInDoubt(t *testing.T) {
 	s.addDrops("k")
 	s.Run(3 * time.Second)
 	s.wantMonitor(s.home, "k", request.Inconclusive, 0)
-	s.JumpClocks(s.Retain + time.Minute)
-	s.Run(5 * time.Second)
-	resumed := ev("k", "c", "process#1", 1)
-	resumed.Resumes = true
-	s.ack(s.home, resumed)
-	s.Run(s.Pending + markWithin)
-	s.wantVerdicts("k * inconclusive state_lost", "k in-order inconclusive missing_event", "k enough inconclusive missing_event")
+	s.wantPastInDoubt("k")
 }

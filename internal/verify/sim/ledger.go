@@ -118,7 +118,7 @@ func isPair(view *cluster.View, besides string) bool {
 	return up < cluster.FullQuorum
 }
 
-// noteView is due before each input of a node.
+// noteView is due before each input of a node, and as its iteration ends.
 func (l *ledger) noteView(view *cluster.View) {
 	if isPair(view, "") {
 		l.pairAt = l.world.Now

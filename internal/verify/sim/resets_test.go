@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
@@ -201,6 +202,33 @@ func TestKeyThatIsBornAcrossAResetIsMarked(t *testing.T) {
 	s.Net.Dropped = nil
 	s.expect(a, request.Acked)
 	s.wantVerdicts("k * inconclusive state_lost")
+}
+
+// The notice gives the monitor a mark, but not one that says that it may lack earlier events.
+func TestKeyThatIsBornWithADropAcrossAResetHasItsPastInDoubt(t *testing.T) {
+	t.Parallel()
+	s := stageOfNine(t)
+	host := s.outsider()
+	s.drop(func(from, _ *Node, kind peerproto.Kind) bool { return from == host && kind == peerproto.KindCommit })
+	a := s.submit(host, event.Event{Entity: Entity, Key: "k", ID: event.ID{Source: "t", Seq: 1}, Dropped: true})
+	s.Run(10 * ms)
+	s.home.Do(func(c *core.Core) { c.Control().DeclareRestore(c.Control().LastRestore(), func(error) {}) })
+	s.awaitReset()
+	s.Net.Dropped = nil
+	s.expect(a, request.Acked)
+	s.wantPastInDoubt("k")
+}
+
+// wantPastInDoubt sends an event that resumes a source, later than a retention after a reset, and requires that it is not judged.
+func (s *stage) wantPastInDoubt(key string) {
+	s.t.Helper()
+	s.JumpClocks(s.Retain + time.Minute)
+	s.Run(5 * time.Second)
+	resumed := ev(key, "c", "process#1", 1)
+	resumed.Resumes = true
+	s.ack(s.home, resumed)
+	s.Run(s.Pending + markWithin)
+	s.wantVerdicts(key+" * inconclusive state_lost", key+" in-order inconclusive missing_event", key+" enough inconclusive missing_event")
 }
 
 // Cluster time goes on from the last that was saved, which is before the last commits.
