@@ -142,18 +142,23 @@ func TestSlownessCausesNoDetour(t *testing.T) {
 	}
 }
 
+// cutChangesTheView cuts a follower's link to the leader, and the way back, as ways says.
+func (s *stage) cutChangesTheView(ways [2]bool) bool {
+	n, _ := s.followers()
+	leader, view := s.Node(n.Core.Control().Leader()), s.View().Index
+	s.Net.Blocked = func(from, to *Node, _ []byte) bool {
+		return ways[0] && from == n && to == leader || ways[1] && from == leader && to == n
+	}
+	s.Run(5 * time.Second)
+	return s.View().Index != view
+}
+
 // Were the node declared down, the other two would publish verdicts with two copies.
 func TestNodeCutOffFromTheControlLeaderStaysUp(t *testing.T) {
 	t.Parallel()
 	for _, ways := range [][2]bool{{true, true}, {true, false}, {false, true}} {
 		s := newStage(t, 3, 12)
-		n, _ := s.followers()
-		leader, view := s.Node(n.Core.Control().Leader()), s.View().Index
-		s.Net.Blocked = func(from, to *Node, _ []byte) bool {
-			return ways[0] && from == n && to == leader || ways[1] && from == leader && to == n
-		}
-		s.Run(5 * time.Second)
-		if s.View().Index != view {
+		if s.cutChangesTheView(ways) {
 			t.Errorf("with the cut %v, the view has changed", ways)
 		}
 		if took := s.decideEverywhere(s.Nodes...); took > 30*ms {
@@ -243,13 +248,7 @@ func declaredDownBesideACut(t *testing.T, delay time.Duration) error {
 		s := newStage(t, 3, 12)
 		s.Net.Delay = delay
 		s.Run(10 * time.Second)
-		n, _ := s.followers()
-		leader, view := s.Node(n.Core.Control().Leader()), s.View().Index
-		s.Net.Blocked = func(from, to *Node, _ []byte) bool {
-			return ways[0] && from == n && to == leader || ways[1] && from == leader && to == n
-		}
-		s.Run(5 * time.Second)
-		if s.View().Index != view {
+		if s.cutChangesTheView(ways) {
 			return fmt.Errorf("with the cut %v, the view has changed", ways)
 		}
 	}
