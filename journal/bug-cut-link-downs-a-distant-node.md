@@ -13,5 +13,9 @@ The other two published verdicts from two disks meanwhile. When the tester then 
 
 **Rerun.** On real nodes none was declared down in three cuts, and none of 248 verdicts was lost.
 
-**Still open.** At 85 ms each way, the first answer through the third comes after the 420 ms. `TestAVeryDistantNodeCutOffFromTheControlLeaderStaysUp` is expected to fail.
+**Still open.** The tester ran the fix on busy cores. Nodes still went down in 1 of 12 cuts at 25 ms, 1 of 3 at 40 ms and 4 of 6 at 50 ms, often at a repeated cut, and at 60 ms 77 of 261 verdicts were lost.
+With no delay, a link that healed and was cut again within a second downed a node in 1 of 60 cuts, since a node ignores word of a cut for a second after its detour has ended.
+`TestANodeStaysUpWhileItsLinkToTheLeaderFlaps` is expected to fail, and no fix was tried for that.
+
+In the simulator, at 85 ms each way, the first answer through the third comes after the 420 ms. `TestAVeryDistantNodeCutOffFromTheControlLeaderStaysUp` is expected to fail.
 A silence that grows with the node's distance might mend that, and would slow each failover of such a node. It was not tried.

@@ -188,6 +188,17 @@ func TestAnUploadMarksAServerWithNoInterceptors(t *testing.T) {
 	}
 }
 
+func TestAnUnknownCompressorMarksNothingIfTheCallerEmitsNothingWhileItUploads(t *testing.T) {
+	c := converse(t, nil)
+	c.underMiddleware(c.grpcServer(2, "released"))
+	c.sendTwo(0, grpc.UseCompressor("foreign"))
+	var broken error
+	if c.pastOfRelease() == "missing" {
+		broken = errors.New("the handler is marked")
+	}
+	known.Bug(t, broken)
+}
+
 func TestAServerWithNoInterceptorsDoesNotMarkItsCaller(t *testing.T) {
 	c := converse(t, nil)
 	c.underMiddleware(c.grpcServer(0, ""))

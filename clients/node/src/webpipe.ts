@@ -102,8 +102,13 @@ export class WebPipe implements Outlet {
       if (!ahead) traceResult(next, due, (target, by) => this.leadTo(outletAt(target, by)));
       ahead = due.then(read);
       ahead.catch(() => {}); // the next call gives the error
-      const result = await due;
-      return result.done ? end() : result;
+      try {
+        const result = await due;
+        return result.done ? end() : result;
+      } catch (error) {
+        end();
+        throw error;
+      }
     };
     return {
       next,

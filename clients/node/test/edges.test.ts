@@ -631,6 +631,26 @@ test("known bug: a stage that has read a whole stream is marked while later buff
   assert.equal(await hops.pastOf("released"), "missing", "the bug is gone, so expect order and update the README");
 });
 
+test("known bug: a transform's flush after a whole stream is marked", async (t) => {
+  const hops = await Hops.start(t);
+  const url = await hops.service(({ response, pay }) => [response.flushHeaders(), pay(), response.end("paid")]);
+  await fork(async () => {
+    const { body } = await hops.call(url);
+    const transform = new TransformStream({ flush: () => void hops.caller.emit("parcel", "P1", "released") });
+    await Promise.all([Readable.from(transform.readable).toArray(), body!.pipeTo(transform.writable)]);
+  });
+  assert.equal(await hops.pastOf("released"), "missing", "the bug is gone, so expect order and update the README");
+});
+
+test("a loop that a stream's error ends unlocks the stream", async () => {
+  const body = new ReadableStream({ pull: () => Promise.reject(new Error("cut")) });
+  WebPipe.of(body);
+  await assert.rejects(async () => {
+    for await (const chunk of body) assert.fail(String(chunk));
+  }, /cut/);
+  assert.equal(body.locked, false);
+});
+
 test("a listener of readline is marked while its chunk has more lines", async (t) => {
   const hops = await Hops.start(t);
   const url = await hops.service(({ response, pay }) => [response.flushHeaders(), pay(), response.end("a\npaid\n")]);

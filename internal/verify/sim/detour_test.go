@@ -271,3 +271,20 @@ func TestAVeryDistantNodeCutOffFromTheControlLeaderStaysUp(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, declaredDownBesideACut(t, 85*ms))
 }
+
+// A node ignores word of a cut for a second after its own detour has ended.
+func TestANodeStaysUpWhileItsLinkToTheLeaderFlaps(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 12)
+	view := s.View().Index
+	var broken error
+	for i := 0; i < 20 && broken == nil; i++ {
+		s.cutChangesTheView([2]bool{true, true})
+		s.Run(time.Duration(i) * 37 * ms)
+		s.Net.Blocked = nil
+		if s.Run(200 * ms); s.View().Index != view {
+			broken = fmt.Errorf("cut %d has changed the view", i+1)
+		}
+	}
+	known.Bug(t, broken)
+}

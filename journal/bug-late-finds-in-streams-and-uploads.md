@@ -1,0 +1,17 @@
+# A failed loop left a stream locked, and two correct uses are marked
+
+**Found** by a tester of the fixes for `pipeTo` and for gRPC servers with no interceptors.
+
+**How it showed.** In Node.js, a `for await` over a transform behind `pipeTo` threw the stream's error, and the stream then stayed locked, which it does not without rove.
+
+**Cause.** The iterator that reads one chunk ahead released its reader only at the end, or on `return`, and a loop calls neither after an error.
+
+**Fix.** It also releases the reader when a read fails. That has no cost.
+
+**Test.** "a loop that a stream's error ends unlocks the stream" in `clients/node/test/edges.test.ts` failed without the fix.
+
+**Still open.** No fix was tried for these, and each has a test that is expected to fail.
+
+- An emit in a transform's `flush` is `inconclusive`, although the whole body has been read. It was satisfied before `pipeTo` was followed into transforms.
+- The middleware can't read the tokens of an upload with a compressor other than gzip, and marks the handler. That also happens if the caller has emitted nothing meanwhile.
+  If an interceptor ahead of rove's makes a call, that call takes the mark along and brings it back for good. The test shows the first case.
