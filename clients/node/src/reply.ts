@@ -46,6 +46,8 @@ export class Reply {
   #streaming: boolean | undefined;
   /** What the header carried, once it has left. */
   #sent: Token | undefined;
+  /** The token that the handler has copied from an origin's response. */
+  #relayed = Token.empty;
   /** The header told the caller to wait for the trailer. */
   #open = false;
   /** It relays a stream whose trailer does not come to the flow, so the handler has to copy that too. */
@@ -116,6 +118,7 @@ export class Reply {
     // Compression middleware adds `flush`, which must find the writes that came before it.
     for (const name of ["flushHeaders", "flush"].filter((method) => method in response)) {
       this.#wrap(name, (flush, args) => {
+        this.#restamp();
         this.#release(!this.#isWhole());
         return flush(...args);
       });
@@ -127,6 +130,7 @@ export class Reply {
     this.#wrap("end", (end, args) => {
       if (this.#ending) return end(...args);
       this.#ending = true;
+      this.#restamp();
       this.#release(false);
       clearTimeout(this.#timer);
       const written = this.#written + (bytesOf(args) ?? 0);
@@ -221,10 +225,10 @@ export class Reply {
 
   #stamp(): void {
     const { rove, flow, request, response } = this;
-    let relayed = rove.receive(response.getHeader(HEADER) as string | string[] | undefined);
+    this.#relayed = rove.receive(response.getHeader(HEADER) as string | string[] | undefined);
     this.#bypassed =
       response.getHeader(STREAM_HEADER) === "open" && !flow.takes(String(response.getHeader(TAKEN_HEADER)));
-    if (this.#ending) relayed = relayed.join(this.#copiedTrailer());
+    if (this.#ending) this.#relayed = this.#relayed.join(this.#copiedTrailer());
     this.#open = !this.#ending && (!!this.#streaming || this.#bypassed);
     this.#bypassed &&= this.#open;
     const doubt = flow.inDoubt || (this.#bypassed && response.hasHeader(DOUBT_HEADER));
@@ -236,7 +240,12 @@ export class Reply {
       if (doubt) response.setHeader(DOUBT_HEADER, "1");
       this.#moveLength();
     } else if (request.headers[STREAM_HEADER]) response.setHeader(STREAM_HEADER, "whole");
-    const past = relayed.join(this.#sent);
+    this.#setToken(this.#sent);
+  }
+
+  #setToken(own: Token): void {
+    const { rove, request, response } = this;
+    const past = this.#relayed.join(own);
     // A cache would give what the caller has sent to others. A lossy token may stand for more.
     const text = rove.replyHeader(
       putsBack(request) && !this.received.lossy ? past.since(this.received) : past,
@@ -244,6 +253,21 @@ export class Reply {
       sizeOf(Object.entries(response.getHeaders())),
     );
     if (text) response.setHeader(HEADER, text);
+  }
+
+  /** Node fixes a header's text at the first write, but keeps it back if there is no body. So it can get a later token. */
+  #restamp(): void {
+    const { rove, flow } = this;
+    const response = this.response as ServerResponse & { _header?: string | null; _headerSent?: boolean };
+    const stored = response["_header"];
+    if (!stored || response["_headerSent"] !== false || !this.#sent || this.#open) return;
+    const past = flows.run(flow, () => rove.past());
+    response["_header"] = null; // or no field could be set
+    response.removeHeader(HEADER);
+    this.#setToken(past);
+    const lines = stored.split("\r\n").filter((line) => !line.toLowerCase().startsWith(`${HEADER}:`));
+    if (response.hasHeader(HEADER)) lines.splice(1, 0, `${HEADER}: ${response.getHeader(HEADER)}`);
+    response["_header"] = lines.join("\r\n");
   }
 
   /**

@@ -5,7 +5,7 @@ import { pipeline } from "node:stream/promises";
 import { test } from "node:test";
 import { setImmediate as turn, setTimeout as sleep } from "node:timers/promises";
 import { gzipSync } from "node:zlib";
-import { fork, handler } from "../src/index.js";
+import { currentToken, fork, handler } from "../src/index.js";
 import { serve } from "./fake.js";
 import { Hops } from "./hops.js";
 
@@ -103,14 +103,37 @@ test("a response with a moved length keeps a status that no new Response may hav
   });
 });
 
-// Node sends the answer to a HEAD only at end.
-test("known bug: a HEAD's caller does not follow what its handler emits after a write", async (t) => {
+// Node sends an answer that has no body only at end, or at flushHeaders.
+const bodiless: Record<string, [string, number]> = { "a HEAD": ["HEAD", 200], "a 204": ["GET", 204] };
+for (const [name, [method, status]] of Object.entries(bodiless)) {
+  for (const send of ["end", "flushHeaders"] as const) {
+    test(`the caller of ${name} follows what its handler emits between a write and ${send}`, async (t) => {
+      const hops = await Hops.start(t);
+      const url = await hops.service(async ({ rove, response, pay }) => {
+        rove.emit("parcel", "P2", "weighed");
+        response.writeHead(status, { "x-note": "rove-context: $&" });
+        await new Promise((resolve) => response.write("label", resolve));
+        assert.throws(() => response.setHeader("x-late", "1"), { code: "ERR_HTTP_HEADERS_SENT" });
+        pay();
+        response[send]();
+      });
+      await fork(async () => {
+        const response = await hops.call(url, { method });
+        assert.deepEqual([response.status, response.headers.get("x-note")], [status, "rove-context: $&"]);
+        assert.equal(currentToken().clock("parcel", "P2").latest.length, 1);
+        assert.equal(await hops.release(), "paid");
+      });
+    });
+  }
+}
+
+test("a HEAD's caller does not follow what its handler emits after flushHeaders", async (t) => {
   const hops = await Hops.start(t);
   const url = await hops.service(({ response, pay }) => {
     response.write("label");
+    response.flushHeaders();
     pay();
     response.end();
   });
-  const past = await fork(() => hops.call(url, { method: "HEAD" }).then(() => hops.release()));
-  assert.equal(past, "", "the bug is gone, so expect the payment and update the README");
+  assert.equal(await fork(() => hops.call(url, { method: "HEAD" }).then(() => hops.release())), "");
 });
