@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"rove.example/rove/client"
@@ -165,29 +166,153 @@ func TestAnOuterLimitDecidesHowLargeAFormMayBe(t *testing.T) {
 	}
 }
 
-// With no middleware, neither answer is complete before its handler has ended.
+// rows writes a body of a stated length in parts of these sizes, and then pays.
+func rows(sizes ...int) func(served) {
+	return func(s served) {
+		length := 0
+		for _, size := range sizes {
+			length += size
+		}
+		s.Header().Set("Content-Length", strconv.Itoa(length))
+		for _, size := range sizes {
+			write(s, size)
+		}
+		s.pay()
+	}
+}
+
+// With no middleware, none of these answers is complete before its handler has ended.
 func TestACallerFollowsAHandlerWhoseAnswerNetHTTPKeepsBack(t *testing.T) {
-	for _, method := range []string{http.MethodHead, http.MethodGet} {
-		t.Run(method, func(t *testing.T) {
+	timed := func(next http.Handler) http.Handler { return http.TimeoutHandler(next, time.Hour, "") }
+	file := func(size int) func(served) { return func(s served) { serveZeros(s, size); s.pay() } }
+	for name, c := range map[string]struct {
+		method string
+		answer func(served)
+		outer  func(http.Handler) http.Handler
+		tls    bool
+	}{
+		"HEAD":                     {method: http.MethodHead, answer: rows(medium, 100)},
+		"a huge HEAD":              {method: http.MethodHead, answer: rows(huge, huge), outer: logged},
+		"GET":                      {answer: rows(medium, 100)},
+		"a huge GET":               {answer: rows(huge, 100)},
+		"a file over TLS":          {answer: file(medium + 100), tls: true},
+		"a huge file over TLS":     {answer: file(huge + 100), tls: true},
+		"one write under gzip":     {answer: rows(medium), outer: compressedEarly},
+		"one write under a buffer": {answer: rows(medium), outer: timed},
+	} {
+		t.Run(name, func(t *testing.T) {
 			h, ctx := newHops(t), client.Fork(t.Context())
-			request, _ := http.NewRequestWithContext(ctx, method, h.service(func(s served) {
-				s.Header().Set("Content-Length", strconv.Itoa(medium+100))
-				write(s, medium)
-				write(s, 100)
-				s.pay()
-			}), nil)
-			response, err := h.caller.Transport(nil).RoundTrip(request)
+			handler := h.handler(c.answer)
+			if c.outer != nil {
+				handler = c.outer(handler)
+			}
+			server := httptest.NewUnstartedServer(handler)
+			defer server.Close()
+			if c.tls {
+				server.StartTLS()
+			} else {
+				server.Start()
+			}
+			request, _ := http.NewRequestWithContext(ctx, c.method, server.URL, nil)
+			response, err := h.caller.Transport(server.Client().Transport).RoundTrip(request)
 			if err != nil {
 				t.Fatal(err)
 			}
 			h.drain(response)
-			h.caller.Emit(ctx, "parcel", "P1", "released")
-			flush(h.clients...)
-			var broken error
-			if len(h.node.Past("P1", "released")) == 0 {
-				broken = errors.New("the release neither follows the payment nor is marked")
-			}
-			known.Bug(t, broken)
+			h.release(ctx, "paid")
+		})
+	}
+}
+
+// The middleware has sent the header and the bulk by the time of the payment.
+func TestACallerFollowsASlowHandlerWhoseLastWriteIsKeptBack(t *testing.T) {
+	for _, size := range []int{medium, huge} {
+		t.Run(strconv.Itoa(size), func(t *testing.T) {
+			t.Parallel()
+			h, ctx := newHops(t), client.Fork(t.Context())
+			h.drain(h.get(ctx, h.service(func(s served) {
+				s.Header().Set("Content-Length", strconv.Itoa(size+100))
+				write(s, size)
+				write(s, 100)
+				time.Sleep(2500 * time.Millisecond)
+				s.pay()
+			})))
+			h.release(ctx, "paid")
+		})
+	}
+}
+
+// The file's header has to leave before its end, and a mark would hit every caller of such a file.
+func TestACallerBehindAProxyFollowsAHandlerWhoseFileNetHTTPKeepsBack(t *testing.T) {
+	h, ctx := newHops(t), client.Fork(t.Context())
+	h.drain(h.get(ctx, h.proxy(h.plain(logged(h.handler(func(s served) { serveZeros(s, huge+100); s.pay() }))), nil)))
+	h.caller.Emit(ctx, "parcel", "P1", "released")
+	flush(h.clients...)
+	var broken error
+	if len(h.node.Past("P1", "released")) == 0 {
+		broken = errors.New("the release neither follows the payment nor is marked")
+	}
+	known.Bug(t, broken)
+}
+
+// With no middleware, the caller has all of these while the handler goes on.
+func TestACallerDoesNotWaitForAnEndThatNetHTTPHasSent(t *testing.T) {
+	for name, answer := range map[string]func(s served, size int){
+		"a long last write":  func(s served, size int) { write(s, 100); write(s, size-100) },
+		"a flush":            func(s served, size int) { write(s, size-100); write(s, 100); s.flush() },
+		"a copy's last part": func(s served, size int) { _, _ = copyZeros(s.ResponseWriter, size) },
+	} {
+		for _, size := range []int{medium + 600, huge + 600} {
+			t.Run(name+" "+strconv.Itoa(size), func(t *testing.T) {
+				t.Parallel()
+				h := newHops(t)
+				ctx, cancel := context.WithTimeout(client.Fork(t.Context()), patience)
+				defer cancel()
+				h.drain(h.get(ctx, h.service(func(s served) {
+					s.Header().Set("Content-Length", strconv.Itoa(size))
+					answer(s, size)
+					<-t.Context().Done()
+				})))
+			})
+		}
+	}
+}
+
+func TestAHandlerKeepsItsDeadlineAfterAMovedLength(t *testing.T) {
+	h, tooSlow := newHops(t), errors.New("too slow")
+	for name, c := range map[string]struct {
+		written        int
+		timeout, after time.Duration
+		closes         bool
+		err, cause     error
+	}{
+		"it has written a part":    {huge, time.Minute, time.Minute, false, context.DeadlineExceeded, tooSlow},
+		"it has written it all":    {2 * huge, time.Minute, time.Minute, false, context.DeadlineExceeded, tooSlow},
+		"its caller leaves sooner": {huge, time.Minute, 0, true, context.Canceled, context.Canceled},
+		"its caller leaves after":  {2 * huge, time.Minute, 0, true, context.Canceled, context.Canceled},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			start := time.Now()
+			ctx, cancel := context.WithTimeoutCause(t.Context(), c.timeout, tooSlow)
+			defer cancel()
+			request := httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil)
+			request.Header = http.Header{"Rove-Stream": {"call"}, "Te": {"trailers"}}
+			h.caller.Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				child, stop := context.WithCancel(r.Context())
+				defer stop()
+				w.Header().Set("Content-Length", strconv.Itoa(2*huge))
+				write(w, c.written/2)
+				write(w, c.written/2)
+				if c.closes {
+					cancel()
+				}
+				<-child.Done()
+				deadline, _ := child.Deadline()
+				if deadline.Sub(start) != c.timeout || time.Since(start) != c.after || !errors.Is(child.Err(), c.err) || !errors.Is(context.Cause(child), c.cause) {
+					t.Errorf("if %s, the context ends after %v of %v with %v, because of %v", name, time.Since(start), deadline.Sub(start), child.Err(), context.Cause(child))
+				}
+				write(w, 2*huge-c.written)
+			})).ServeHTTP(httptest.NewRecorder(), request)
 		})
 	}
 }

@@ -57,6 +57,14 @@ func asLength(text string) int64 {
 	return max(0, length)
 }
 
+// statedLength returns -1 if a header has none.
+func statedLength(header http.Header) int64 {
+	if text := header.Get("Content-Length"); text == "0" || asLength(text) > 0 {
+		return asLength(text)
+	}
+	return -1
+}
+
 func moveLength(header http.Header) {
 	header.Set(lengthHeader, lengthPrefix+header.Get("Content-Length")+";"+header.Get("Content-Encoding"))
 	header.Del("Content-Length")

@@ -21,7 +21,7 @@ func (c *Client) Middleware(next http.Handler) http.Handler {
 		ctx := importToken(context.WithValue(r.Context(), servedKey{}, true), received)
 		answer.flow = flowOf(ctx)
 		inner, endUpload := r.WithContext(ctx), func() {}
-		if r.Context().Value(servedKey{}) == nil { // or else the outer middleware's flow follows this one
+		if !answer.nested() { // or else the outer middleware's flow follows this one
 			stamped.timeout = guardTimeout(w, stamped.reply)
 			endUpload = c.watchUpload(inner, stamped)
 		}
@@ -31,7 +31,7 @@ func (c *Client) Middleware(next http.Handler) http.Handler {
 			stamped.timeout.end()
 			stamped.finish()
 		}()
-		next.ServeHTTP(stamped, inner)
+		next.ServeHTTP(stamped.forHandler(), inner)
 	})
 }
 
@@ -75,11 +75,14 @@ func (r *reply) caller() Audience {
 	return AudienceBehind(r.request.RemoteAddr, r.request.Header.Values)
 }
 
+// nested reports whether the request has passed another Middleware.
+func (r *reply) nested() bool { return r.request.Context().Value(servedKey{}) != nil }
+
 // takesLength reports whether the next hop can give a moved length back, or at least pass the trailer on.
 func (r *reply) takesLength() bool {
 	q := r.request
 	return q.Proto == "HTTP/1.1" && strings.HasPrefix(q.Header.Get(streamHeader), "call") &&
-		strings.Contains(q.Header.Get("Te"), "trailers") && q.Context().Value(servedKey{}) == nil && !r.copiedBlindly
+		strings.Contains(q.Header.Get("Te"), "trailers") && !r.nested() && !r.copiedBlindly
 }
 
 // begin notes what the handler relays, once its header is fixed.
@@ -103,7 +106,10 @@ func (r *reply) stampHeader(header http.Header, open bool, more Token) {
 	takeLength(header)
 	if open {
 		header.Set(streamHeader, "open")
-		header[http.TrailerPrefix+streamHeader] = nil // or else net/http may state the length of a compressed body
+		// Without this, net/http may state the length of a compressed body. Over HTTP/2 that does no harm, and a trailer that stays empty would never end.
+		if r.request.ProtoMajor == 1 {
+			header[http.TrailerPrefix+streamHeader] = nil
+		}
 		if doubt {
 			header.Set(doubtHeader, "1")
 		}
@@ -140,21 +146,22 @@ func (r *reply) awaitsTrailer() bool {
 // node-fetch 3 would then take one for a body that was cut short.
 func (r *reply) refusesTrailer() bool {
 	q := r.request
-	return q.Close && q.ProtoMajor == 1 && q.Header.Get("Te")+q.Header.Get(streamHeader) == "" && q.Context().Value(servedKey{}) == nil
+	return q.Close && q.ProtoMajor == 1 && q.Header.Get("Te")+q.Header.Get(streamHeader) == "" && !r.nested()
 }
 
-// stampTrailer adds what the header lacked.
-func (r *reply) stampTrailer(trailer http.Header, more Token) {
+// stampTrailer adds what the header lacked, and returns that.
+func (r *reply) stampTrailer(trailer http.Header, more Token) (late Token) {
+	late = lostIf(r.client.pastForCaller(r.flow)).Since(r.sent).Join(more)
 	if r.refusesTrailer() {
-		return
+		return late
 	}
 	if r.open {
 		trailer[http.TrailerPrefix+streamHeader] = []string{"end"}
 	}
-	late := lostIf(r.client.pastForCaller(r.flow)).Since(r.sent).Join(more)
 	// net/http reads a whole trailer within 4 KiB, whatever HeaderBytes says.
 	room := max(replyHeaderBytes-headerSize(trailer), minReplyTokenBytes)
 	if text := r.client.text(late, r.caller(), min(room, r.client.headerBytes(room))); text != "" {
 		trailer[http.TrailerPrefix+HeaderName] = []string{text}
 	}
+	return late
 }

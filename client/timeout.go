@@ -102,6 +102,8 @@ func (g *timeoutGuard) put(t Token) {
 func (g *timeoutGuard) beforeWrite() {
 	for ; g != nil; g = g.outer {
 		g.yield()
+		g.mu.Lock()
+		g.mu.Unlock() //nolint:staticcheck // it only waits for the guard to let go
 	}
 }
 

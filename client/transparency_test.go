@@ -1,8 +1,10 @@
+//nolint:bodyclose // the servers close every connection at the end of a test
 package client_test
 
 import (
 	"bytes"
 	"compress/gzip"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +12,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -22,64 +25,81 @@ type download struct {
 	outer   func(http.Handler) http.Handler // nil if no layer is outside the middleware
 	handler http.HandlerFunc
 	http2   bool
+	tls     bool
 
 	// These are what the caller reads with no middleware.
 	size int64
 	err  error
 }
 
-// difference says what the middleware changes for the caller, and is nil if it changes nothing.
-func (d download) difference(t *testing.T) error {
+// check fails if the middleware changes anything for the caller, whether or not that has a client library.
+func (d download) check(t *testing.T) {
 	t.Helper()
-	if size, err := d.read(t, d.handler); size != d.size || !errors.Is(err, d.err) {
+	h := newHops(t)
+	plain := func(base http.RoundTripper) http.RoundTripper { return base }
+	if size, err := d.read(t, d.handler, plain); size != d.size || !errors.Is(err, d.err) {
 		t.Fatalf("with no middleware, the caller read %d bytes: %v", size, err)
 	}
-	if size, err := d.read(t, newHops(t).caller.Middleware(d.handler)); size != d.size || !errors.Is(err, d.err) {
-		return errors.Join(fmt.Errorf("the middleware changed the download, which had %d bytes", size), err)
+	for name, transport := range map[string]func(http.RoundTripper) http.RoundTripper{"a plain caller": plain, "a client": h.caller.Transport} {
+		if size, err := d.read(t, h.caller.Middleware(d.handler), transport); size != d.size || !errors.Is(err, d.err) {
+			t.Errorf("under the middleware, %s read %d bytes: %v", name, size, err)
+		}
 	}
-	return nil
 }
 
-func (d download) read(t *testing.T, handler http.Handler) (int64, error) {
+func (d download) read(t *testing.T, handler http.Handler, transport func(http.RoundTripper) http.RoundTripper) (int64, error) {
 	if d.outer != nil {
 		handler = d.outer(handler)
 	}
 	server := httptest.NewUnstartedServer(handler)
 	defer server.Close()
-	if server.EnableHTTP2 = d.http2; d.http2 {
+	if server.EnableHTTP2 = d.http2; d.http2 || d.tls {
 		server.StartTLS()
 	} else {
 		server.Start()
 	}
-	response := fetch(t.Context(), server.Client().Transport, server.URL, nil)
+	ctx, cancel := context.WithTimeout(client.Fork(t.Context()), patience)
+	defer cancel()
+	response := fetch(ctx, transport(server.Client().Transport), server.URL, nil)
 	defer response.Body.Close()
 	return io.Copy(io.Discard, response.Body)
 }
 
 // copyZeros hides its source's WriteTo, so that it uses the writer's ReadFrom if there is one.
-func copyZeros(w io.Writer, size int) {
-	_, _ = io.Copy(w, struct{ io.Reader }{bytes.NewReader(make([]byte, size))})
+func copyZeros(w io.Writer, size int) (int64, error) {
+	return io.Copy(w, struct{ io.Reader }{bytes.NewReader(make([]byte, size))})
 }
 
 // A file that grows while it is sent does this. Over plain HTTP/1.1, net/http's ReadFrom does not hold it to the length.
 func TestACopyPastTheStatedLengthFillsIt(t *testing.T) {
-	known.Bug(t, download{size: 1_200_000, handler: func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Content-Length", "1200000")
-		copyZeros(w, 1_200_100)
-	}}.difference(t))
+	for _, length := range []int{1000, 100_000, 1_200_000} {
+		download{size: int64(length), handler: func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Length", strconv.Itoa(length))
+			if n, err := copyZeros(w, length+100); errors.Is(err, http.ErrContentLength) || int(n) < length { // the caller may leave after that
+				t.Errorf("the handler copied %d bytes: %v", n, err)
+			}
+		}}.check(t)
+	}
+}
+
+func TestACopyPastTheStatedLengthFailsOverTLS(t *testing.T) {
+	download{tls: true, err: io.ErrUnexpectedEOF, handler: func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Length", "1000")
+		_, _ = copyZeros(w, 1100)
+	}}.check(t)
 }
 
 // http.Error deletes the length, which still counts under a layer that sends the header at the end.
 func TestAnErrorAfterAWriteDropsTheLengthUnderALayerThatBuffers(t *testing.T) {
-	known.Bug(t, download{
+	download{
 		outer: func(next http.Handler) http.Handler { return http.TimeoutHandler(next, time.Hour, "") },
 		handler: func(w http.ResponseWriter, _ *http.Request) {
 			w.Header().Set("Content-Length", "1000")
-			copyZeros(w, 500)
+			_, _ = copyZeros(w, 500)
 			http.Error(w, "failed", http.StatusInternalServerError)
 		},
 		size: int64(500 + len("failed\n")),
-	}.difference(t))
+	}.check(t)
 }
 
 // flushingRewriter is like chi's compression, which deletes the length at WriteHeader or Write, but not at a flush.
@@ -88,7 +108,7 @@ type flushingRewriter struct{ rewriter }
 func (w flushingRewriter) Flush() { w.ResponseWriter.(http.Flusher).Flush() }
 
 func TestADownloadThatIsOnlyFlushedFailsUnderCompression(t *testing.T) {
-	known.Bug(t, download{
+	download{
 		outer: func(next http.Handler) http.Handler {
 			return layered(next, func(w http.ResponseWriter) http.ResponseWriter { return flushingRewriter{rewriter{w, w}} })
 		},
@@ -97,7 +117,7 @@ func TestADownloadThatIsOnlyFlushedFailsUnderCompression(t *testing.T) {
 			w.(http.Flusher).Flush()
 		},
 		err: io.ErrUnexpectedEOF,
-	}.difference(t))
+	}.check(t)
 }
 
 // copyingRewriter is like gorilla's compression, whose ReadFrom leaves the length. It has one only if the next writer does.
@@ -105,18 +125,82 @@ type copyingRewriter struct{ rewriter }
 
 func (w copyingRewriter) ReadFrom(from io.Reader) (int64, error) { return io.Copy(w.to, from) }
 
+func compressesACopy(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Content-Encoding", "gzip")
+	zipped := gzip.NewWriter(w)
+	defer zipped.Close()
+	var layer http.ResponseWriter = rewriter{w, zipped}
+	if _, copies := w.(io.ReaderFrom); copies {
+		layer = copyingRewriter{rewriter{w, zipped}}
+	}
+	layer.Header().Set("Content-Length", "1000")
+	_, _ = copyZeros(layer, 1000)
+}
+
 func TestALayerInsideTheMiddlewareMayCompressACopyOverHTTP2(t *testing.T) {
-	known.Bug(t, download{http2: true, size: 1000, handler: func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Content-Encoding", "gzip")
-		zipped := gzip.NewWriter(w)
-		defer zipped.Close()
-		var layer http.ResponseWriter = rewriter{w, zipped}
-		if _, copies := w.(io.ReaderFrom); copies {
-			layer = copyingRewriter{rewriter{w, zipped}}
+	download{http2: true, size: 1000, handler: compressesACopy}.check(t)
+}
+
+func TestALayerInsideTheMiddlewareMayCompressACopyUnderAnother(t *testing.T) {
+	download{outer: logged, size: 1000, handler: compressesACopy}.check(t)
+}
+
+// Such a caller gets ReadFrom in any case, or else each long file would mark it.
+func TestALayerMayCompressACopyForACallerThatTakesNoTrailer(t *testing.T) {
+	h := newHops(t)
+	response := fetch(t.Context(), http.DefaultTransport, h.plain(logged(h.caller.Middleware(http.HandlerFunc(compressesACopy)))), http.Header{"Rove-Stream": {"call"}})
+	defer response.Body.Close()
+	_, err := io.Copy(io.Discard, response.Body)
+	known.Bug(t, err)
+}
+
+func TestAFileKeepsItsOrderUnderALayerBehindAProxy(t *testing.T) {
+	h, ctx := newHops(t), client.Fork(t.Context())
+	h.drain(h.get(ctx, h.proxy(h.plain(logged(h.handler(func(s served) { s.pay(); serveZeros(s, huge+100) }))), nil)))
+	h.release(ctx, "paid")
+}
+
+func serveZeros(s served, size int) {
+	http.ServeContent(s.ResponseWriter, s.request, "zeros.txt", time.Time{}, bytes.NewReader(make([]byte, size)))
+}
+
+// callLog is a layer that notes each call, and the fields that it could act on.
+type callLog struct {
+	http.ResponseWriter
+	calls *[]string
+}
+
+func (w callLog) note(call string, value int) {
+	*w.calls = append(*w.calls, fmt.Sprint(call, value, w.Header()["Content-Length"], w.Header()["Content-Type"]))
+}
+
+func (w callLog) WriteHeader(status int)      { w.note("WriteHeader", status) }
+func (w callLog) Write(b []byte) (int, error) { w.note("Write", len(b)); return len(b), nil }
+func (w callLog) Flush()                      { w.note("Flush", 0) }
+
+func TestALayerGetsTheHandlersOwnCalls(t *testing.T) {
+	h := newHops(t)
+	for name, handler := range map[string]func(served){
+		"an empty write":      func(s served) { write(s, 0) },
+		"a short first write": func(s served) { write(s, 1); write(s, 1000); write(s, 1000) },
+		"a flush":             func(s served) { s.flush(); write(s, 1) },
+		"a second status":     func(s served) { s.WriteHeader(http.StatusOK); s.WriteHeader(http.StatusConflict); write(s, 1) },
+		"a late length":       func(s served) { s.WriteHeader(http.StatusOK); s.Header().Set("Content-Length", "1"); write(s, 1) },
+		"a late error": func(s served) {
+			s.Header().Set("Content-Length", "1000")
+			write(s, 500)
+			http.Error(s, "failed", http.StatusInternalServerError)
+		},
+	} {
+		var want, got []string
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)
+		plain := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { handler(served{w, nil, r}) })
+		plain.ServeHTTP(callLog{httptest.NewRecorder(), &want}, request)
+		h.caller.Middleware(plain).ServeHTTP(callLog{httptest.NewRecorder(), &got}, request)
+		if !slices.Equal(got, want) {
+			t.Errorf("for %s the layer got %q, want %q", name, got, want)
 		}
-		layer.Header().Set("Content-Length", "1000")
-		copyZeros(layer, 1000)
-	}}.difference(t))
+	}
 }
 
 // ownHeader is a layer that streams, and copies its header to the next writer before each write.
@@ -132,6 +216,17 @@ func (w ownHeader) Write(b []byte) (int, error) {
 	return w.ResponseWriter.Write(b)
 }
 
+func TestAStreamEndsOverHTTP2UnderALayerWithItsOwnHeader(t *testing.T) {
+	download{
+		outer: func(next http.Handler) http.Handler {
+			return layered(next, func(w http.ResponseWriter) http.ResponseWriter { return ownHeader{w, http.Header{}} })
+		},
+		handler: func(w http.ResponseWriter, _ *http.Request) { write(w, huge); write(w, huge) },
+		http2:   true,
+		size:    2 * huge,
+	}.check(t)
+}
+
 // enclosed is a layer that keeps the next writer in no field.
 type enclosed func() http.ResponseWriter
 
@@ -145,21 +240,18 @@ func TestADownloadKeepsItsOrderUnderALayerThatHidesNetHTTP(t *testing.T) {
 		"with a closure": func(w http.ResponseWriter) http.ResponseWriter {
 			return enclosed(func() http.ResponseWriter { return w })
 		},
+		"with both": func(w http.ResponseWriter) http.ResponseWriter {
+			return ownHeader{enclosed(func() http.ResponseWriter { return w }), http.Header{}}
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h, ctx := newHops(t), client.Fork(t.Context())
 			response := h.get(ctx, h.plain(layered(h.handler(longDownload), wrap)))
 			defer response.Body.Close()
-			h.drain(response)
-			h.caller.Emit(ctx, "parcel", "P1", "released")
-			flush(h.clients...)
-			var broken error
-			if past := h.node.Past("P1", "released"); slices.Equal(past, []string{"missing"}) {
-				broken = errors.New("the release is marked, and does not follow the payment")
-			} else {
-				wantPast(t, h.node, "P1", "released", "paid")
+			if h.drain(response); response.ContentLength != 2*huge {
+				t.Errorf("the length is %d", response.ContentLength)
 			}
-			known.Bug(t, broken)
+			h.release(ctx, "paid")
 		})
 	}
 }

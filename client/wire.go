@@ -8,18 +8,18 @@ import (
 	"math"
 	"net"
 	"net/http"
-	"reflect"
 	"strings"
 	"sync/atomic"
 )
 
 // wire is net/http's own side of a response over HTTP/1.1, below every outer layer. It moves a stated length there, so
 // that those layers still see it, and it ends the body while the handler goes on, as that length would have done.
-// Only unexported fields lead to either.
 type wire struct {
 	response http.Flusher
 	conn     net.Conn
-	chunks   io.Writer // sends the header with its first bytes
+	trailer  http.Header
+	buffers  [2]*bufio.Writer // the response's and the connection's
+	chunks   io.Writer        // sends the header with its first bytes
 
 	header            *http.Header // as it is to leave; nil until it is fixed
 	left, chunking    *bool
@@ -28,17 +28,15 @@ type wire struct {
 	moved  atomic.Int64 // the length, once it has moved
 	sent   int64        // the bytes that have become chunks
 	primed bool         // the buffer starts with a byte that is not the body's
-	short  bool         // the handler has ended without filling the length
+	short  bool         // the handler has ended before net/http had a response that fills the length
 }
 
-// tapWire has the length moved as the header leaves. It returns nil unless w leads to net/http's
-// writer and shares its header, as no layer does that runs its handler on another goroutine.
-func tapWire(w http.ResponseWriter) *wire {
-	response := netResponse(w)
-	shared, done := fieldOf[http.Header](response, "handlerHeader"), fieldOf[atomic.Bool](response, "handlerDone")
-	if shared == nil || done == nil || done.Load() || reflect.ValueOf(*shared).Pointer() != reflect.ValueOf(w.Header()).Pointer() {
+// tapWire has the length moved as the header leaves. It returns nil if that is too late, or net/http has changed.
+func tapWire(below *netResponse) *wire {
+	if below == nil {
 		return nil
 	}
+	response := below.whole
 	chunks := partOf(response, "cw")
 	t := &wire{
 		header: fieldOf[http.Header](chunks, "header"), left: fieldOf[bool](chunks, "wroteHeader"), chunking: fieldOf[bool](chunks, "chunking"),
@@ -46,43 +44,16 @@ func tapWire(w http.ResponseWriter) *wire {
 	}
 	t.response, _ = response.(http.Flusher)
 	t.chunks, _ = chunks.(io.Writer)
-	buffer, conn := fieldOf[*bufio.Writer](response, "w"), fieldOf[net.Conn](partOf(response, "conn"), "rwc")
+	t.conn, t.trailer = below.conn(), below.header
+	buffer, connBuffer := fieldOf[*bufio.Writer](response, "w"), below.connBuffer()
 	if t.response == nil || t.chunks == nil || t.header == nil || t.left == nil || t.chunking == nil || t.written == nil || t.expected == nil ||
-		buffer == nil || conn == nil || *buffer == nil || (*buffer).Buffered() > 0 {
+		buffer == nil || t.conn == nil || connBuffer == nil || *buffer == nil || (*buffer).Buffered() > 0 || t.hasHeader() {
 		return nil
 	}
-	t.conn = *conn
+	t.buffers = [...]*bufio.Writer{*buffer, connBuffer}
 	(*buffer).Reset(t)
 	t.primed = (*buffer).WriteByte(0) == nil // a flush passes an empty buffer by, and would send the header unseen
 	return t
-}
-
-// maxLayers bounds the search for net/http's writer, since layers may point at each other.
-const maxLayers = 32
-
-// netResponse follows the fields that hold a writer, since many layers have no Unwrap. It returns nil if it finds none of net/http's.
-func netResponse(w http.ResponseWriter) any {
-	layer, writer := reflect.ValueOf(w), reflect.TypeFor[http.ResponseWriter]()
-	for range maxLayers {
-		for layer.Kind() == reflect.Interface || layer.Kind() == reflect.Pointer {
-			layer = layer.Elem()
-		}
-		if layer.Kind() != reflect.Struct {
-			return nil
-		}
-		if kind := layer.Type(); kind.PkgPath() == "net/http" && kind.Name() == "response" {
-			return pointerTo(layer)
-		}
-		var inner reflect.Value
-		for field, value := range layer.Fields() {
-			if (field.Type.Implements(writer) || reflect.PointerTo(field.Type).Implements(writer)) && !value.IsZero() {
-				inner = value
-				break
-			}
-		}
-		layer = inner
-	}
-	return nil
 }
 
 // Write takes what net/http has buffered of the body.
@@ -116,6 +87,24 @@ func (t *wire) hasMoved() bool { return t != nil && t.moved.Load() > 0 }
 
 // hasHeader reports whether the layers have handed the header over.
 func (t *wire) hasHeader() bool { return t != nil && *t.header != nil }
+
+// keepsSome reports whether bytes of a body whose length has moved have yet to be sent.
+func (t *wire) keepsSome() bool {
+	return t.hasMoved() && (t.buffers[0].Buffered() > 0 || t.buffers[1].Buffered() > len("\r\n"))
+}
+
+// finish runs when the handler has ended. It hands rove's trailer over itself, since a layer with a header of its own may not.
+func (t *wire) finish(filled bool, trailer http.Header) {
+	if !filled || !t.hasHeader() {
+		t.cut()
+		return
+	}
+	for _, name := range [...]string{http.TrailerPrefix + streamHeader, http.TrailerPrefix + HeaderName} {
+		if values := trailer[name]; values != nil {
+			t.trailer[name] = values
+		}
+	}
+}
 
 // cut has net/http close the connection in place of ending the body, as it does when a stated length is not filled.
 func (t *wire) cut() {

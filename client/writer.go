@@ -2,11 +2,8 @@ package client
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"maps"
 	"net"
 	"net/http"
@@ -39,15 +36,17 @@ type responseWriter struct {
 
 	header  http.Header // the handler's own, so that the timer never reads what the handler may be changing
 	applied http.Header // as it was when its changes last went to the inner one
-	late    http.Header // its changes between WriteHeader and the body, which count under some layers; nil until the body begins
+	onConn  bool        // the middleware runs on the goroutine of net/http's connection
 
 	mu        sync.Mutex
 	status    int   // 0 until the handler has begun its answer
-	stated    bool  // the handler has called WriteHeader, which an outer layer may tell from a first write
+	settled   bool  // its body has begun, so that only its end or a WriteHeader reads the header again
 	length    int64 // as stated; -1 if it is not
+	unsure    bool  // it was stated after the status, which counts only under some layers
 	relaysAll bool  // it relays a response that its origin had finished
 	written   int64
-	body      []byte
+	held      heldCalls
+	buffers   *netBuffers // nil unless a long body has a stated length
 	timer     *time.Timer
 	flushOwed bool
 	left      bool  // the header has left
@@ -58,8 +57,17 @@ type responseWriter struct {
 
 func newResponseWriter(inner http.ResponseWriter, reply *reply) *responseWriter {
 	w := &responseWriter{inner: inner, reply: reply, header: http.Header{}, applied: inner.Header().Clone(), length: -1}
+	if w.applied == nil {
+		w.applied = http.Header{}
+	}
 	maps.Copy(w.header, w.applied.Clone())
+	w.onConn = reply.request.ProtoMajor == 1 && !reply.nested() && onConnGoroutine()
 	return w
+}
+
+// below returns nil if net/http's own writer is out of reach.
+func (w *responseWriter) below() *netResponse {
+	return findNetResponse(w.inner, w.reply.request, w.onConn)
 }
 
 // Header stamps a hijacked connection's header again, since a proxy copies its origin's fields there and then writes it.
@@ -82,67 +90,60 @@ func (w *responseWriter) stampHijacked() {
 	w.stamped = slices.Clone(w.header[HeaderName])
 }
 
-// changes returns the fields that the handler has set since the last call. It passes on those that were deleted.
-func (w *responseWriter) changes() http.Header {
-	now, changed := w.header.Clone(), w.unapplied()
-	for name := range w.applied {
-		if _, kept := now[name]; !kept && w.status == 0 {
-			delete(w.inner.Header(), name)
-		}
-	}
-	w.applied = now
-	return changed
-}
-
-func (w *responseWriter) unapplied() http.Header {
-	changed := http.Header{}
-	for name, values := range w.header {
-		if before, had := w.applied[name]; !had || !slices.Equal(before, values) {
-			changed[name] = slices.Clone(values)
-		}
-	}
-	return changed
-}
-
 func (w *responseWriter) WriteHeader(status int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	switch {
-	case w.left:
-		w.inner.WriteHeader(status)
-	case w.status == 0 && (status < http.StatusOK && status != http.StatusSwitchingProtocols || status > 999):
-		maps.Copy(w.inner.Header(), w.changes())
+	if w.status == 0 && !w.left && (status < http.StatusOK && status != http.StatusSwitchingProtocols || status > 999) {
+		takeChanges(w.header, w.applied, anyField).apply(w.inner.Header())
 		w.timeout.beforeWrite()
 		w.inner.WriteHeader(status)
-	default:
-		w.stated = w.stated || w.status == 0
-		w.begin(status)
+		return
+	}
+	if w.begin(status); w.left {
+		w.inner.WriteHeader(status)
+	} else {
+		w.held.writeHeader(status)
 	}
 }
 
-// begin fixes the status and the header, unless they are fixed.
+// begin fixes the status and rove's fields. If they are fixed, it passes on the changes to other fields, which count under some layers.
 func (w *responseWriter) begin(status int) {
-	if w.status != 0 || w.left {
+	if w.finished.Load() || w.hijacked.Load() {
+		return
+	}
+	if w.status != 0 {
+		w.passChanges()
 		return
 	}
 	header := w.inner.Header()
-	maps.Copy(header, w.changes())
-	w.status, w.relaysAll = status, header.Get(streamHeader) == "whole"
+	takeChanges(w.header, w.applied, anyField).apply(header)
+	w.status, w.relaysAll, w.length = status, header.Get(streamHeader) == "whole", statedLength(header)
 	w.reply.begin(header)
-	if text := header.Get("Content-Length"); text == "0" || asLength(text) > 0 {
-		w.length = asLength(text)
+	if w.length > shortBytes && !w.bodiless() {
+		w.buffers = newNetBuffers(header)
 	}
 }
 
-// beginBody leaves out of the late fields those that frame the response or are rove's, since those are fixed.
-func (w *responseWriter) beginBody() {
-	if w.stated && !w.left && w.late == nil {
-		w.late = w.unapplied()
-		maps.DeleteFunc(w.late, func(name string, _ []string) bool {
-			return name == "Content-Length" || name == lengthHeader || strings.HasPrefix(name, "Rove-") || strings.HasPrefix(name, http.TrailerPrefix)
-		})
+func (w *responseWriter) passChanges() {
+	late := takeChanges(w.header, w.applied, isPlainField)
+	switch {
+	case w.left:
+		late.apply(w.inner.Header())
+		return
+	case w.settled || !late.has("Content-Length"):
+	case w.length < 0 && !w.unsure:
+		w.length, w.unsure = statedLength(w.header), true
+	default:
+		w.length, w.unsure = -1, true
 	}
-	w.begin(http.StatusOK)
+	w.held.change(late)
+}
+
+func (w *responseWriter) beginBody() {
+	if !w.settled {
+		w.begin(http.StatusOK)
+	}
+	w.settled = true
 }
 
 // progress returns the status, or 0 if there is none yet, and the bytes that the handler has written.
@@ -152,26 +153,43 @@ func (w *responseWriter) progress() (status int, written int64) {
 	return w.status, w.written
 }
 
-// whole reports whether the response can have no more bytes.
-func (w *responseWriter) whole() bool {
-	return w.length >= 0 && w.written >= w.length || w.reply.request.Method == http.MethodHead ||
-		w.status == http.StatusNoContent || w.status == http.StatusNotModified
+func (w *responseWriter) bodiless() bool {
+	return w.reply.request.Method == http.MethodHead || w.status == http.StatusNoContent || w.status == http.StatusNotModified
 }
 
-func (w *responseWriter) Write(b []byte) (int, error) {
+// whole reports whether the response can have no more bytes.
+func (w *responseWriter) whole() bool {
+	return w.length >= 0 && w.written >= w.length && !w.unsure || w.bodiless()
+}
+
+// keptBack reports whether net/http would keep the end of a whole body until a flush, or until the handler has ended.
+func (w *responseWriter) keptBack() bool {
+	return w.written == w.length && w.buffers.keepSome() && !w.flushOwed
+}
+
+// unfinished reports whether the caller would still be waiting with no middleware, and so follows what the handler does next.
+func (w *responseWriter) unfinished() bool { return !w.whole() || w.keptBack() }
+
+func (w *responseWriter) Write(b []byte) (int, error) { return w.write(b, false) }
+
+// write takes bytes that net/http would put in its buffers, or would send at once.
+func (w *responseWriter) write(b []byte, atOnce bool) (int, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.beginBody()
 	w.written += int64(len(b))
+	if w.buffers.write(b); atOnce {
+		w.buffers.flush()
+	}
 	excess := w.length >= 0 && w.written > w.length
 	if !w.left && !excess && w.holds() {
-		w.body = append(w.body, b...)
+		w.held.write(b)
 		if w.written > shortBytes {
 			w.releaseLater()
 		}
 		return len(b), nil
 	}
-	if err := w.release(!w.whole(), true); err != nil {
+	if err := w.release(w.unfinished(), true); err != nil {
 		return 0, err
 	}
 	if excess && w.wire.hasMoved() {
@@ -180,7 +198,7 @@ func (w *responseWriter) Write(b []byte) (int, error) {
 	n, err := w.inner.Write(b)
 	if err == nil && w.wire != nil && w.written == w.length {
 		w.filled = true
-		w.later(w.endBody)
+		w.endBodyLater()
 	}
 	if err == nil && w.flushOwed {
 		err = w.payFlush()
@@ -193,63 +211,18 @@ func (w *responseWriter) holds() bool {
 	switch {
 	case w.status == http.StatusNoContent || w.status == http.StatusNotModified:
 		return false // the write fails
-	case w.whole():
+	case !w.unfinished():
 		return w.written <= shortBytes && !w.flushOwed
-	case len(w.body) == 0 && w.length < 0:
+	case len(w.held.body) == 0 && w.length < 0:
 		return w.written <= heldWriteBytes
 	}
 	return max(w.written, w.length) <= heldBytes
 }
 
-// ReadFrom knows that a stored file which fills the stated length tells of no later event.
-func (w *responseWriter) ReadFrom(from io.Reader) (int64, error) {
-	if size := storedSize(from); w.endsWith(size) {
-		return io.Copy(w.inner, from)
-	}
-	return io.Copy(struct{ io.Writer }{w}, from)
-}
-
-// endsWith lets the header leave if so many bytes complete a long response.
-func (w *responseWriter) endsWith(size int64) bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if size <= shortBytes || w.left {
-		return false
-	}
-	w.beginBody()
-	if w.written+size != w.length {
-		return false
-	}
-	w.written += size
-	return w.release(false, false) == nil
-}
-
-// storedSize returns the bytes that are left in a file or in memory, and 0 for any other reader.
-func storedSize(from io.Reader) int64 {
-	switch r := from.(type) {
-	case *io.LimitedReader:
-		return min(r.N, storedSize(r.R))
-	case *bytes.Reader:
-		return int64(r.Len())
-	case *strings.Reader:
-		return int64(r.Len())
-	case interface {
-		fs.File
-		io.Seeker
-	}:
-		if info, err := r.Stat(); err == nil && info.Mode().IsRegular() {
-			if at, err := r.Seek(0, io.SeekCurrent); err == nil {
-				return info.Size() - at
-			}
-		}
-	}
-	return 0
-}
-
 // releaseLater bounds the wait, since the handler may be waiting for its caller to act on what it has written.
 func (w *responseWriter) releaseLater() {
 	w.later(func() {
-		if !w.left && w.release(!w.whole(), true) == nil && w.flushOwed {
+		if !w.left && w.release(w.unfinished(), true) == nil && w.flushOwed {
 			w.err = w.payFlush()
 		}
 	})
@@ -279,6 +252,14 @@ func (w *responseWriter) stopTimer() {
 	}
 }
 
+func (w *responseWriter) endBodyLater() {
+	w.later(func() {
+		if !w.finished.Load() && (!w.keptBack() || !w.wire.keepsSome()) {
+			w.endBody()
+		}
+	})
+}
+
 // endBody sends the trailer after a moved length, since the caller must not wait for a handler that goes on working.
 func (w *responseWriter) endBody() {
 	if w.finished.Load() || !w.wire.hasMoved() || w.payFlush() != nil || !w.wire.filled() {
@@ -296,10 +277,15 @@ func (w *responseWriter) release(open, mayMoveLength bool) error {
 	}
 	// The trailer of a stream that passes by the flow is still to come, even after its last byte.
 	w.reply.stampHeader(w.inner.Header(), open || w.reply.bypassed, Token{})
-	if mayMoveLength && !w.whole() && w.wantsRoom() {
-		w.wire = tapWire(w.inner)
+	if mayMoveLength && w.unfinished() && w.wantsRoom() {
+		w.wire = tapWire(w.below())
 	}
-	return w.leave()
+	fills := int64(len(w.held.body)) == w.length
+	if w.leave() == nil && w.wire != nil && fills {
+		w.filled = true
+		w.endBodyLater()
+	}
+	return w.err
 }
 
 // wantsRoom reports whether a stated length keeps out a trailer that the caller could take.
@@ -311,16 +297,7 @@ func (w *responseWriter) leave() error {
 	w.left = true
 	w.timeout.beforeWrite()
 	w.stopTimer()
-	if w.stated || w.status != 0 && w.written == 0 {
-		w.inner.WriteHeader(w.status)
-	}
-	if len(w.late) > 0 {
-		maps.Copy(w.inner.Header(), w.late)
-	}
-	if len(w.body) > 0 {
-		_, w.err = w.inner.Write(w.body)
-	}
-	w.body = nil
+	w.err = w.held.replay(w.inner)
 	return w.err
 }
 
@@ -330,12 +307,14 @@ func (w *responseWriter) finish() {
 	defer w.mu.Unlock()
 	header := w.inner.Header()
 	if w.status == 0 && !w.left {
-		maps.Copy(header, w.changes())
+		takeChanges(w.header, w.applied, anyField).apply(header)
 		w.reply.begin(header)
 	}
-	trailer := w.changes()
+	last := takeChanges(w.header, w.applied, anyField)
+	last.deleted = slices.DeleteFunc(last.deleted, isRoves)
+	trailer := last.set
 	for name, values := range header {
-		if _, changed := trailer[name]; !changed && strings.HasPrefix(name, http.TrailerPrefix) {
+		if !last.has(name) && strings.HasPrefix(name, http.TrailerPrefix) {
 			trailer[name] = values
 		}
 	}
@@ -343,9 +322,11 @@ func (w *responseWriter) finish() {
 	copied := w.reply.takeTrailer(trailer)
 	if w.left {
 		w.stopTimer()
-		w.reply.stampTrailer(trailer, copied)
+		late := w.reply.stampTrailer(trailer, copied)
 		if !w.wire.hasHeader() && w.wantsRoom() { // a layer that buffers all, as a TimeoutHandler does, still has the header
 			w.reply.stampHeader(header, false, copied)
+		} else if !w.reply.open && !late.empty() && !w.hijacked.Load() {
+			w.amend(late)
 		}
 	} else {
 		delete(header, http.TrailerPrefix+streamHeader)
@@ -354,10 +335,25 @@ func (w *responseWriter) finish() {
 			_ = w.flush() // a proxy asks for it so that trailers can follow; it fails only if the caller is gone
 		}
 	}
-	maps.Copy(header, trailer)
+	last.apply(header)
 	w.finished.Store(true)
-	if w.wire != nil && !w.filled {
-		w.wire.cut()
+	if w.wire != nil {
+		w.wire.finish(w.filled, trailer)
+	}
+}
+
+// amend adds what came after the header of a whole response had left, wherever that header has got to short of the network.
+// A layer may buffer it, and net/http keeps it for a HEAD, or for a body that compresses to very little.
+func (w *responseWriter) amend(late Token) {
+	w.reply.stampHeader(w.inner.Header(), false, late)
+	below := w.below()
+	if below == nil {
+		return
+	}
+	if kept := below.keptHeader(); kept != nil {
+		w.reply.stampHeader(kept, false, late)
+	} else if w.reply.request.Method == http.MethodHead {
+		below.addToHead(HeaderName, w.reply.client.ReplyHeader(late, w.reply.caller(), headerSize(w.inner.Header())))
 	}
 }
 
@@ -366,7 +362,9 @@ func (w *responseWriter) Flush() { _ = w.FlushError() }
 func (w *responseWriter) FlushError() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	settled := w.settled
 	w.beginBody()
+	w.buffers.flush()
 	if !w.left && w.relaysAll && !w.whole() && w.length <= heldBytes { // a proxy flushes whatever it copies
 		w.flushOwed = true
 		w.releaseLater()
@@ -378,7 +376,14 @@ func (w *responseWriter) FlushError() error {
 		return err
 	}
 	err := w.flush()
-	if err == nil && w.wire != nil && w.whole() && !w.reply.awaitsTrailer() {
+	switch {
+	case errors.Is(err, http.ErrNotSupported):
+		w.settled = settled // the next writer has heard nothing
+	case err != nil || w.wire == nil || !w.whole():
+	case w.reply.awaitsTrailer():
+		w.stopTimer()
+		w.endBodyLater()
+	default:
 		w.endBody()
 	}
 	return err
@@ -386,6 +391,7 @@ func (w *responseWriter) FlushError() error {
 
 func (w *responseWriter) flush() error {
 	w.flushOwed = false
+	w.buffers.flush()
 	return http.NewResponseController(w.inner).Flush()
 }
 

@@ -14,4 +14,5 @@ Found by the author of [the shield for later work](bug-moved-length-and-later-wo
 
 **Rerun.** The work finished.
 
-The shield and its test of deadlines have [since been removed](bug-moved-length-and-later-work.md), and with them that cost. A handler has its request's own context again.
+The shield has [since been removed](bug-moved-length-and-later-work.md), and with them that cost. A handler has its request's own context again.
+The test of deadlines was deleted with it, and is now back. Its two cases that expected the shield's delay are replaced by one that expects none.

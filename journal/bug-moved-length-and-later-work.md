@@ -12,7 +12,7 @@ Found by testers of the clients, and by the authors of the earlier fixes.
 
 **Other ways.** These were weighed on paper. Never moving a length would mark every long download that is written in parts, which `160ee38` carried between Go clients. `Hijack` could end the body, but `Shutdown` would then not wait for the handler. A second request for the token would pass through the program's own layers, and might reach another server.
 
-**Cost.** This needs unexported fields of net/http, and `_storeHeader` in Node.js. If a later version lacks one, the length stays and the caller is marked. So it is under a Go layer that streams with a header map of its own, or that keeps the next writer in no field. A caller's last read still waits up to 1 s for a handler that works on without a flush.
+**Cost.** This needs unexported fields of net/http, and `_storeHeader` in Node.js. If a later version lacks one, the length stays and the caller is marked. So it was, until [a later fix](bug-middleware-changes-odd-downloads.md), under a Go layer that streams with a header map of its own, or that keeps the next writer in no field. A caller's last read still waits up to 1 s for a handler that works on without a flush.
 
 **Test.** These failed without the fix: `TestALayerMayShortenADownload`, `TestANodeCallerDoesNotWaitForAHandlerThatWorksOn`, the first four tests of `client/afterwork_test.go`, and the three of `clients/node/test/afterwork.test.ts` on a layer, a server's view and a corked body. `TestADownloadKeepsItsLengthAndOrderUnderALayer` checks that five kinds of layer lose nothing.
 

@@ -14,4 +14,4 @@ Found by a tester of the fixes to the clients, who compared 840 downloads with t
 
 **Rerun.** On real processes, all four downloads ended as they do with no middleware.
 
-**Still open.** net/http may keep a HEAD's answer, or a body's short last write, until the handler ends. The middleware takes both for sent (`TestACallerFollowsAHandlerWhoseAnswerNetHTTPKeepsBack`). [Node.js had the same bug](bug-node-head-loses-later-events.md). No fix was run. For the last write, one that guessed wrongly what net/http keeps would make callers wait for handlers that work on.
+**Later.** The middleware also took an answer for sent that net/http [keeps back](bug-answer-that-net-http-keeps-back.md).
