@@ -20,7 +20,7 @@ type bug struct {
 	name, file, old, with string
 	tests                 []string // each must fail
 	scenario              string   // of the audit, which must fail too
-	given                 string   // another patch, which the audit runs with and without the bug
+	given                 string   // other patches, which the audit runs with and without the bug
 }
 
 var bugs = []bug{
@@ -55,7 +55,7 @@ var bugs = []bug{
 			for a.index = g.commit - min(g.commit, 8); a.index < g.commit+8; a.index++ { g.node.send(from, a.append(g.begin(KindAck, ballot))) }
 		} else { g.reject(from, 0) }
 		`,
-		tests: []string{"TestRandomFaults", "TestDeposedHomeAnswersNothing", "TestOvertakenHomeAnswersNothing"}, scenario: "pause", given: "late-news",
+		tests: []string{"TestRandomFaults", "TestDeposedHomeAnswersNothing", "TestOvertakenHomeAnswersNothing"}, scenario: "pause", given: "late-news lost-challenge",
 	},
 	{
 		// Not a bug, since views may be late. The audit's faults can't delay them alone, so a home would hear that it is deposed before it met the fence.
@@ -66,6 +66,12 @@ var bugs = []bug{
 			}
 			if plantedUntil != 0 && c.now < plantedUntil { return }
 			c.env.View, c.env.Out.Cluster, c.env.Out.Self =`,
+	},
+	{
+		// Not a bug either, since messages may be lost. A home that wakes would else read its successor's entries, and step down before it met the fence.
+		name: "lost-challenge", file: "protocol/replication/follower.go",
+		old:  "\tif ballot.After(g.promised) {\n",
+		with: "if PLANTED && g.leader != nil { return false }; if ballot.After(g.promised) {\n",
 	},
 	{
 		name: "home-goes-on-alone", file: "protocol/replication/leader.go", // the fence is there, and the home walks round it
