@@ -1,11 +1,15 @@
-# A verdict was published from two disks just as a third holder returned
+# A verdict seemed to be published from two disks just as a third holder returned
 
-**Found** by the simulator's random plots, in seed 9804224. It has not been seen on real nodes.
+**Found** by the simulator's random plots, in seed 9804224. The checker was wrong, and the system kept its promise.
 
-**How it showed.** One of three holders was down for half a second. A verdict was first synced 1 ms after the last node had learnt that it was up again. All nodes then lost power, and the verdict was published while two disks had it.
+**How it showed.** One of three holders, a spare, was down for half a second. All nodes lost power while it caught up, and after their start the ledger said that verdicts were published from two disks.
 
-**Likely cause.** The entry was proposed while two disks were enough, and keeps that quorum. We read this from the times, and did not confirm it. The checker counts from the first sync, so it may also be too strict.
+**Cause.** The spare had written entries 181 to 282 and not yet synced them, and the power cut left them on its disk, as it may. So the verdicts were on three disks.
+When a process started, the ledger entered its tables and the entries that it had yet to apply. A spare has no tables, so the verdicts in its applied entries were left out.
+A real node syncs the log that it replays, before it answers for it.
 
-**Open.** No fix was tried. `TestAVerdictFromJustAsAThirdHolderReturnsIsOnThreeDisks` is expected to fail. It names a seed, so a change of the protocol's timing can hide the bug from it.
+**Wrong guess.** The first of those verdicts was synced 1 ms after the spare was up again, so we thought that an entry had kept the quorum of a pair. But verdicts from 0.3 s later failed too, and the home had rightly withheld them all.
 
-Seed 9804268 of the same search reported different copies of a shard: the members had catalog records that their home had not. With the check 50 ms later they agree, so we take it that the check fell within a commit, and left it as it is.
+**Fix.** The ledger also enters the verdicts in the applied entries of the log that a process starts with. What it asks of a published verdict is unchanged.
+
+**Tests.** `TestTheLedgerCountsTheLogThatASpareStartsWith` is scripted, and `TestAVerdictFromJustAsAThirdHolderReturnsIsOnThreeDisks` has the seed. Both failed before.

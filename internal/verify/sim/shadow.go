@@ -44,6 +44,7 @@ func (n *Node) startShadow() {
 	s.loaded = true
 	for _, shard := range s.shards {
 		shard.enterAll()
+		shard.enterLog()
 	}
 	n.disk.onDurable = s.replay
 
@@ -178,5 +179,13 @@ func (s *shadowShard) enterAll() {
 	}
 	for position := range s.TailLen() {
 		s.enterTail(position)
+	}
+}
+
+// enterLog enters the verdicts of the applied entries that a process starts with. A spare has them nowhere else.
+func (s *shadowShard) enterLog() {
+	for _, encoded := range s.Log.Entries(s.Log.Base(), s.Applied()) {
+		e := replica.Decode(encoded)
+		s.shadow.node.world.ledger.enterVerdicts(s.shadow.node, e.Key, e.Verdicts)
 	}
 }
