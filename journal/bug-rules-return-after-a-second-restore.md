@@ -1,10 +1,18 @@
-# Rules came back after a second restore
+# Rules came back after a restore
 
-**Found** by the simulator's random disasters, in seed 9806015. It has not been tried on real nodes.
+**Found** by the simulator's random disasters, in seed 9806015.
 
-**How it showed.** A backup of three nodes was restored for the second time, in a cluster that had grown to six and had got a second version of its rules. One restored node and the three others started, and lost power 1.6 s later.
-Then all six started. The restore was declared, but the cluster had both versions of the rules, and no node was refused.
+**How it showed.** A backup of three nodes was restored, in a cluster that had grown to six and had got a second version of its rules. The restore was declared, but the cluster had both versions, and no node was refused.
 
-**Likely cause.** The restored nodes compared disks with five voters, where the backup has three. So they seem to have taken the control group's state from the nodes outside the backup. We did not confirm that, or which of the steps it needs.
+**Cause.** A node from a backup joins a living cluster, since the operator has then put only some disks back. It took any node that heard a leader as proof of one.
+In the seed, a node outside the backup started in time for the last ping of a leader that had lost power. A node that wakes from a pause reads such pings too.
+A node that gave up its history for that of a restored cluster trusted the same word.
 
-**Open.** No fix was tried. `TestASecondRestoreThatLosesPowerBringsNoLaterRulesBack` is expected to fail. It names a seed, so a change of the protocol's timing can hide the bug from it.
+**Wrong guesses.** It needs neither a second restore nor a power cut, and the word does not come from a saved view.
+
+**Fix.** A node that hears a leader answers a fetch from another line only once most voters have confirmed that leader, after the fetch came. Only such an answer shows a living cluster.
+
+**Cost.** A round of heartbeats for each such fetch, and one more field in format 3.
+
+**Tests.** `TestANodeThatSleptThroughARestoreBringsNoLaterRulesBack` is scripted, and `TestASecondRestoreThatLosesPowerBringsNoLaterRulesBack` has the seed. Both failed before.
+On four real nodes, with the outsider paused through the restore, the bug did not show in six runs without the fix, nor in three with it.

@@ -70,7 +70,7 @@ func (c *Control) refuseGivenUp(s *state.State) bool {
 func (c *Control) screen(m *message) error {
 	switch m.Kind {
 	case kindFetch:
-		c.sendChanges([]state.Change{c.state.Whole()}, m.From)
+		c.showState(m.From)
 	case kindChanges:
 		if examined, err := c.examine(m); examined || err != nil {
 			return err
@@ -101,6 +101,28 @@ func (c *Control) screen(m *message) error {
 	return nil
 }
 
+// shownState is a changeList for a node of another line.
+type shownState struct {
+	Changes []state.Change `proto:"1"`
+	// Living means that most voters of the state have answered their leader since the node asked for it.
+	Living bool `proto:"2"`
+}
+
+// showState answers a fetch from another line. That this node hears a leader does not show that its cluster
+// lives: it may have been paused, or have got a ping that was under way when the others were stopped for a restore.
+func (c *Control) showState(addr string) {
+	show := func(living bool) { c.send(kindChanges, shownState{[]state.Change{c.state.Whole()}, living}, addr) }
+	if !c.led() {
+		show(false)
+		return
+	}
+	c.Confirm(func(err error) {
+		if err == nil {
+			show(true)
+		}
+	})
+}
+
 // wasSpared reports whether a message is from a machine of the backup that still has its newer shards. The operator has then
 // put only some disks back, and the newer view says where the rest are.
 func (c *Control) wasSpared(m *message) bool {
@@ -124,7 +146,7 @@ func (c *Control) mayFollow(m *message) bool {
 
 // examine takes a whole state of another line, if the message has one, and it is this node's to take.
 func (c *Control) examine(m *message) (examined bool, err error) {
-	list, err := protostruct.Read[changeList](m.Body)
+	list, err := protostruct.Read[shownState](m.Body)
 	if err != nil || len(list.Changes) != 1 || !c.mayFollow(m) {
 		return false, err
 	}
@@ -140,25 +162,25 @@ func (c *Control) examine(m *message) (examined bool, err error) {
 		return true, err
 	}
 	if c.restore.Apart {
-		c.examineFromBackup(m, s)
+		c.examineFromBackup(m, s, list.Living)
 	} else {
-		c.examineRestored(m, s)
+		c.examineRestored(m, s, list.Living)
 	}
 	return true, nil
 }
 
 // examineFromBackup lets a node from a backup join a living cluster or one that was only partly put back, or follow a declaration that its own log has.
-func (c *Control) examineFromBackup(m *message, s *state.State) {
+func (c *Control) examineFromBackup(m *message, s *state.State, living bool) {
 	declared := s.LastRestore() != c.restore.Known
 	logged := func(later *state.State) bool { return later.LastRestore() == s.LastRestore() }
-	if !m.Led && !c.wasSpared(m) && !slices.ContainsFunc(statesAlong(c.state, c.ownLog()), logged) {
+	if !living && !c.wasSpared(m) && !slices.ContainsFunc(statesAlong(c.state, c.ownLog()), logged) {
 		return
 	}
 	me := s.Named(c.cfg.Name)
 	moved := me != nil && me.Addr != c.cfg.Addr
 	stranger := me == nil && !slices.ContainsFunc(s.Nodes, func(n cluster.Node) bool { return slices.Contains(c.cfg.Seeds, n.Addr) })
 	switch {
-	case m.Led && !declared && (me == nil || moved), m.Led && stranger, moved && !slices.Contains(c.lineage, me.Incarnation):
+	case living && !declared && (me == nil || moved), living && stranger, moved && !slices.Contains(c.lineage, me.Incarnation):
 		c.fail(fmt.Errorf("this data directory is from a backup, but its cluster is still running, at %s. To try a backup out, give the copies another cluster key. "+
 			"To restore it, stop every node of that cluster first. To add this node to it, use an empty data directory", m.From))
 	case s.Index > c.state.Index:
@@ -173,12 +195,12 @@ func (c *Control) examineFromBackup(m *message, s *state.State) {
 }
 
 // examineRestored takes a state that has a restore which this node has not heard of.
-func (c *Control) examineRestored(m *message, s *state.State) {
+func (c *Control) examineRestored(m *message, s *state.State, living bool) {
 	me := s.Named(c.cfg.Name)
 	switch {
 	case s.Continues(&c.state.View) && (c.self == 0 || me != nil && me.Incarnation == c.incarnation):
 		c.follow(m, s)
-	case m.Led && !c.led():
+	case living && !c.led():
 		c.giveUpHistory(m, s)
 	}
 }

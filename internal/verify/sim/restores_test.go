@@ -228,3 +228,31 @@ func TestANodeOutsideABackupShowsARestoreThatNobodyDeclared(t *testing.T) {
 	s.await(time.Minute, "the cluster is whole", s.Healthy)
 	s.wantVerdicts("k * inconclusive state_lost")
 }
+
+// A node that wakes from a pause reads the pings of a leader that is long gone, and answers them.
+func TestANodeThatSleptThroughARestoreBringsNoLaterRulesBack(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 4)
+	backup := s.backUpStopped()
+	outsider := s.AddNode(false)
+	s.Run(10 * time.Second)
+	if err := s.PutRules(edition(1)); err != nil {
+		t.Fatal(err)
+	}
+	s.Run(time.Second)
+	outsider.Pause(true)
+	s.Run(200 * ms)
+	all := s.Nodes
+	s.Nodes = all[:3]
+	s.putBackDeclared(backup)
+	s.Nodes = all
+	s.Run(300 * ms)
+	outsider.Pause(false)
+	s.Run(10 * time.Second)
+	s.await(time.Minute, "the cluster is whole", s.Healthy)
+	for _, n := range s.Nodes {
+		if rules := n.Core.View().Rules; !slices.Equal(rules, []string{Rules}) {
+			t.Errorf("%s has %d versions of the rules", n.Name, len(rules))
+		}
+	}
+}
