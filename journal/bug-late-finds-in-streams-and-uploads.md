@@ -10,8 +10,9 @@
 
 **Test.** "a loop that a stream's error ends unlocks the stream" in `clients/node/test/edges.test.ts` failed without the fix.
 
-**Still open.** No fix was tried for these, and each has a test that is expected to fail.
+An emit in a transform's `flush` was marked too, which [has been fixed](bug-node-whole-readers-marked.md).
 
-- An emit in a transform's `flush` is `inconclusive`, although the whole body has been read. It was satisfied before `pipeTo` was followed into transforms.
+**Still open.** No fix was tried for this, and it has a test that is expected to fail.
+
 - The middleware can't read the tokens of an upload with a compressor other than gzip, and marks the handler. That also happens if the caller has emitted nothing meanwhile.
   If an interceptor ahead of rove's makes a call, that call takes the mark along and brings it back for good. The test shows the first case.

@@ -24,7 +24,7 @@ Five more were a `pipeline` that is given the body itself, `compose`, `map` and 
 
 A web transform's writable end does not show its readable one, so a buffer behind `pipeTo` hid the race too. The client now pairs the two as the writable end is handed out (`transforms.ts`), and `pipeTo` then counts as `pipeThrough` does. Two tests "a stream through pipeTo ..." failed without that. The price is that code which has awaited `pipeTo` is marked while the transform holds some of the body. On real processes 10 of 10 such races were satisfied before and none after, and the readers of a whole body in 8 ways kept their verdicts.
 
-**Still open.** `events.on` keeps its queue in a closure and shows the emitter nothing when it is read, and `once` drops the later lines. A buffer behind a web transform is not seen if `pipeline` writes to it, or `pipeTo` leaves it open. Neither is a transform whose end was taken before the process's first stream, nor a pair of streams that is no `TransformStream`, such as a `DecompressionStream`. Four tests "known bug: ..." in `clients/node/test/edges.test.ts` show these. Marking them all would mark their correct readers for good.
+That left `events.on`, `once` and several buffers behind web streams, which [a later fix](bug-node-buffers-behind-web-streams.md) took up. Two attempts failed before it.
 
 We tried wrapping `events.on` to count the lines that its loop takes. A program that imports `on` by name did not get the wrapper. `syncBuiltinESMExports` mended that, and the test was marked, but it also gave the program another library's patch of `fs`, so we took it back.
 For `pipeline` we took the transform whose end had been handed out last in that turn. That marked the test too, but it is a guess: a stage that is no `TransformStream` would get an earlier stage's transform, and change how the program iterates that. So we took it back.

@@ -14,5 +14,4 @@
 
 **Rerun.** The composed stream was satisfied on real processes, the feed kept 0.6 MiB, and the interfaces took 0.4 s.
 
-**Still open.** A stage that emits in its `flush`, or after its loop, has heard the whole stream, but is marked while later buffers hold some of it. It shares its flow with the reader of those buffers. Telling the two apart by their async contexts was not tried. A test "known bug: a stage ..." shows it.
-Two more show that a reader is marked which leaves `map`'s stream at its last item, or destroys a writer that it has not ended. No fix was tried for those.
+The same tester found [whole readers that were marked](bug-node-whole-readers-marked.md).

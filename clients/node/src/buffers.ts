@@ -1,13 +1,19 @@
 import { WriteStream } from "node:fs";
 import { Interface } from "node:readline";
 import { Duplex, Readable, Transform, Writable } from "node:stream";
+import { flushing } from "./flush.js";
 import { type Method, traceData } from "./handover.js";
 import { intercept } from "./intercept.js";
 import { Lines } from "./lines.js";
+import { watchTransforms, webSink } from "./transforms.js";
 import { WebPipe } from "./webpipe.js";
+import { streamOf } from "./webstate.js";
 
 /** The methods of a `Readable` that return another, behind a queue that nobody is shown. */
 const OPERATORS = ["map", "filter", "flatMap", "drop", "take"];
+
+/** The web writable that `fromWeb` was given. */
+const webBehind = new WeakMap<object, WritableStream>();
 
 /** Something of Node's that reads a body ahead of the program. */
 export interface Outlet {
@@ -29,6 +35,8 @@ export class Pipe implements Outlet {
   readonly #piped = new Map<object, Outlet | undefined>();
   /** `empty` is being worked out, which pipes that form a ring ask for again. */
   #asked = false;
+  /** How many chunks it has given out. */
+  #given = 0;
 
   static of(readable: Readable): Pipe {
     return Pipe.#of.get(readable) ?? new Pipe(readable);
@@ -42,10 +50,11 @@ export class Pipe implements Outlet {
       this.#notePipe(next as object);
       return pipe();
     });
-    let begun = false;
+    if (readable instanceof Transform && typeof readable["_flush"] === "function") {
+      intercept(readable, "_flush", (flush) => flushing.run(this, flush));
+    }
     intercept(readable, "emit", (emit, [name, chunk]) => {
-      if (name === "data" && !begun) traceData(chunk, (next, by) => this.#lead(chunk, next, by));
-      begun ||= name === "data";
+      if (name === "data" && this.#given++ === 0) traceData(chunk, (next, by) => this.#lead(chunk, next, by));
       return emit();
     });
   }
@@ -67,38 +76,83 @@ export class Pipe implements Outlet {
     return !!outlet;
   }
 
+  static #mayCarry(source: object): boolean {
+    return Pipe.#of.has(source) || Pipe.#waiting.has(source) || passesOn(source);
+  }
+
+  /** Notes that a body may come to flow into a stream, and gives the outlets that wait for that. */
+  static #expect(stream: object): Set<() => Outlet> {
+    const outlets = Pipe.#waiting.get(stream) ?? new Set();
+    Pipe.#waiting.set(stream, outlets);
+    return outlets;
+  }
+
   static #attach(source: object, make: () => Outlet): void {
     const pipe = Pipe.#of.get(source);
     if (pipe) pipe.#outlets.push(make());
-    else if (source instanceof Duplex) Pipe.#waiting.set(source, (Pipe.#waiting.get(source) ?? new Set()).add(make));
+    else Pipe.#expect(source).add(make);
+  }
+
+  /** Notes a `Readable` that is filled from a stream of either kind. */
+  static #follow(source: object, next: Readable, make: () => Outlet = () => Pipe.of(next)): void {
+    const web = WebPipe.at(source);
+    if (!web && !Pipe.#mayCarry(source)) return;
+    Pipe.#expect(next);
+    if (web) web.leadTo(make);
+    else Pipe.#attach(source, make);
   }
 
   /** Wraps, for the whole process, what puts a buffer behind a stream and does not show it to that stream. */
   static watch(): void {
     if (Pipe.#watching) return;
     Pipe.#watching = true;
+    watchTransforms();
     for (const name of ["from", "fromWeb"]) {
       intercept(Readable, name, (adapt, [source]) => {
         const outlet = adapt() as Readable;
-        WebPipe.at(source)?.leadTo(Pipe.of(outlet));
-        Pipe.#attach(source as object, () => Pipe.of(outlet));
+        Pipe.#follow(source as object, outlet);
         return outlet;
       });
     }
-    intercept(Readable, "toWeb", (adapt, [source]) => {
-      const outlet = adapt() as ReadableStream;
-      Pipe.#attach(source as object, () => WebPipe.of(outlet));
-      return outlet;
-    });
+    for (const kind of [Writable, Duplex]) {
+      intercept(kind, "fromWeb", (adapt, [web]) => {
+        const stream = adapt();
+        const { readable, writable } = (kind === Duplex ? web : { writable: web }) as TransformStream;
+        webBehind.set(stream, writable);
+        if (kind === Duplex) Pipe.#follow(readable, stream as Duplex);
+        return stream;
+      });
+    }
+    for (const kind of [Readable, Duplex]) {
+      intercept(kind, "toWeb", (adapt, [source]) => {
+        const web = adapt();
+        if (!Pipe.#mayCarry(source as object)) return web;
+        const next = WebPipe.expecting(kind === Duplex ? (web as TransformStream).readable : (web as ReadableStream));
+        Pipe.#attach(source as object, () => next.asOutlet(true));
+        return web;
+      });
+    }
     for (const name of OPERATORS) {
       const operate = Reflect.get(Readable.prototype, name) as (...args: unknown[]) => Readable;
       Reflect.set(Readable.prototype, name, function (this: Readable, ...args: unknown[]) {
         const outlet = operate.apply(this, args);
-        Pipe.#attach(this, () => behindQueue(outlet));
+        Pipe.#follow(this, outlet, () => (name === "map" ? Pipe.of(this).#mappedTo(outlet) : behindQueue(outlet)));
         return outlet;
       });
     }
     Pipe.#watchLines();
+  }
+
+  /** `map` gives one item for each, so counting shows whether its hidden queue is empty. */
+  #mappedTo(mapped: Readable): Outlet {
+    const [next, atEnd] = [Pipe.of(mapped), behindQueue(mapped)];
+    if (this.readable.readableDidRead) return atEnd;
+    const isEmpty = (): boolean => (next.#given === this.#given ? next.empty : atEnd.empty);
+    return {
+      get empty() {
+        return isEmpty();
+      },
+    };
   }
 
   /** A new interface shows itself only by setting its prompt, just before it listens to its input. */
@@ -107,12 +161,12 @@ export class Pipe implements Outlet {
     const { setPrompt } = shared;
     const seen = new WeakSet<Interface>();
     shared.setPrompt = function (this: Interface & { input: Readable }, prompt) {
-      if (!seen.has(this) && (Pipe.#of.has(this.input) || passesOn(this.input))) {
+      if (!seen.has(this) && Pipe.#mayCarry(this.input)) {
         const { input } = this;
-        const lines = new Lines(this, input);
         const start = (): Outlet => lines.start();
-        Pipe.#attach(input, start);
         this.once("close", () => Pipe.#waiting.get(input)?.delete(start));
+        const lines = new Lines(this, input);
+        Pipe.#attach(input, start);
       }
       seen.add(this);
       return setPrompt.call(this, prompt);
@@ -125,6 +179,7 @@ export class Pipe implements Outlet {
 
   get empty(): boolean {
     const { readable } = this;
+    if (flushing.getStore() === this) return true;
     if (readable instanceof Transform) {
       if (!readable.readableDidRead) return true; // it is the end of the way, as a hash is
       if (readable.writableLength > 0) return false;
@@ -152,36 +207,47 @@ function isDuplexify(stream: object | undefined): stream is Duplex {
   return stream instanceof Duplex && stream.constructor.name === "Duplexify";
 }
 
-/** The outlet that a stream is for the chunks that it is given. There is none if they may yet go on to another. */
+/** Whether the chunks that a stream is given may yet go on to another, as those of a composed one do. */
+export function mayGoOn(target: object, by: Method): boolean {
+  return by === "write" && target.constructor === Duplex && !webBehind.has(target);
+}
+
+/** The outlet that a stream is for the chunks that it is given, unless they may go on. */
 export function outletAt(target: object, by: Method): Outlet | undefined {
+  if (mayGoOn(target, by)) return undefined;
   if (by === "push" || target instanceof Transform) return Pipe.of(target as Readable);
-  if (target instanceof WritableStreamDefaultWriter) return webWriter(target);
+  if (target instanceof WritableStreamDefaultWriter) {
+    const writable = streamOf(target);
+    return writable ? webSink(writable, false) : { empty: false };
+  }
+  const web = webBehind.get(target);
+  if (web) return writer(target as Writable, webSink(web, false));
   if (isDuplexify(target)) return target.readable ? behindQueue(target) : writer(target);
-  if (target.constructor === Duplex) return undefined;
   // A file, a socket or a response is the end of the way.
   const own = target instanceof Writable && !(target instanceof Duplex || target instanceof WriteStream);
   return own ? writer(target) : { empty: true };
 }
 
-/** A `Writable` of the program's own takes one chunk at a time. */
-function writer(target: Writable & { writableBuffer?: unknown[] }): Outlet {
-  return {
-    get empty() {
-      return !target.writableBuffer?.length && (!target.destroyed || target.writableFinished);
-    },
-  };
+/** The outlet that a stream is for chunks that can't be traced. */
+export function outletBehind(target: Writable): Outlet {
+  return outletAt(target, "write") ?? behindQueue(target as Duplex);
 }
 
-/** A web transform ends a write only once its reader has asked for more. */
-function webWriter(target: WritableStreamDefaultWriter): Outlet {
-  let unfinished = 0;
-  intercept(target, "write", (write) => {
-    unfinished++;
-    return (write() as Promise<void>).then(() => void unfinished--);
-  });
+/** Whether each writer has let go of a chunk that it never wrote. */
+const spills = new WeakMap<Writable, { any: boolean }>();
+
+/** A `Writable` of the program's own takes one chunk at a time. So does one that writes to `next`. */
+function writer(target: Writable & { writableBuffer?: unknown[] }, next?: Outlet): Outlet {
+  const spilled = spills.get(target) ?? { any: target.destroyed };
+  if (!spills.has(target)) {
+    spills.set(target, spilled);
+    intercept(target, "destroy", (destroy) => ((spilled.any ||= !!target.writableBuffer?.length), destroy()));
+    intercept(target, "write", (write) => ((spilled.any ||= target.destroyed), write()));
+  }
   return {
     get empty() {
-      return unfinished === 0;
+      const whole = target.writableFinished || !(spilled.any || target.errored || target.writableBuffer?.length);
+      return whole && (next?.empty ?? true);
     },
   };
 }

@@ -151,9 +151,9 @@ function watched(response: Response, stream: Stream, headers: Headers): Response
 function watchCancel(response: Response, stream: Stream): void {
   const { body } = response;
   if (!body?.cancel) return; // another fetch's body may be a stream of Node's own
-  WebPipe.of(body, () => {
+  WebPipe.of(body).onCancel = () => {
     if (!response.bodyUsed) stream.responses.delete(response);
-  });
+  };
 }
 
 /** Gives back the length that made room for a trailer, unless an outer layer has encoded the body since. */

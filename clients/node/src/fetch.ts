@@ -1,4 +1,5 @@
 import { type Audience, audienceAt, forwardedHosts } from "./audience.js";
+import { Pipe } from "./buffers.js";
 import type { Client } from "./client.js";
 import { Exchange } from "./exchange.js";
 import { HEADER, STREAM_HEADER } from "./fields.js";
@@ -18,6 +19,7 @@ const INIT_MEMBERS = `body cache credentials dispatcher duplex headers integrity
  * to another host.
  */
 export function fetcher(rove: Client, base: typeof fetch = fetch): typeof fetch {
+  Pipe.watch(); // a program may set its streams up before it has a body for them
   return async (input, given) => {
     const original = isRequest(input) ? input : undefined;
     const init = plainInit(given);

@@ -8,7 +8,7 @@ export type Method = "write" | "push";
 type Callee = (...args: never[]) => unknown;
 
 /** Is told of a stream that a chunk has gone to, and says whether that settles where its source goes. */
-type Found = (target: object, by: Method) => boolean;
+export type Found = (target: object, by: Method) => boolean;
 
 const FROM_LOOP = /node:internal\/streams\/(pipeline|compose):/;
 const FROM_READABLE = /node:internal\/streams\/(compose|duplexify):|pumpToWeb \(node:/;

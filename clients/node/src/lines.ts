@@ -1,6 +1,7 @@
 import type { Interface } from "node:readline";
 import type { Readable } from "node:stream";
 import { StringDecoder } from "node:string_decoder";
+import { promiseHooks } from "node:v8";
 import type { Outlet } from "./buffers.js";
 import { intercept } from "./intercept.js";
 
@@ -9,26 +10,71 @@ export class Lines implements Outlet {
   /** Counts characters other than white space, so that it need not know how lines end. */
   #held = 0;
   #counting = false;
+  /** What became of the latest line. `events.on` has a queue that does not show when it is read. */
+  #latest: "heard" | "queued" | "dropped" = "heard";
+  #loop: object | undefined;
+  /** The listeners for `close` that are Node's own or this library's. */
+  readonly #internal: Set<unknown>;
 
-  constructor(lines: Interface, input: Readable) {
+  constructor(
+    private readonly lines: Interface,
+    private readonly input: Readable,
+  ) {
     const decoder = new StringDecoder();
     const add = (chunk: Buffer | string): void => {
       if (this.#counting) this.#held += weight(decoder.write(chunk));
     };
-    const take = (line: string): void => {
-      if (this.#counting) this.#held -= weight(line);
-    };
     input.on("data", add);
-    lines.on("line", take).once("close", () => input.off("data", add));
-    let loop: object | undefined;
+    lines.once("close", () => input.off("data", add));
+    this.#internal = new Set(lines.listeners("close"));
+    intercept(lines, "emit", (emit, [name, line]) => {
+      if (!this.#counting || this.#loop) return emit();
+      if (name === "line" && typeof line === "string") return this.#give(line, emit);
+      return name === "close" ? this.#close(emit) : emit();
+    });
     intercept(lines, Symbol.asyncIterator, (iterate) => {
-      lines.off("line", take);
-      return (loop ??= intercept(iterate(), "next", async (next) => {
+      return (this.#loop ??= intercept(iterate(), "next", async (next) => {
         const result = (await next()) as IteratorResult<string>;
-        if (!result.done) take(result.value);
+        if (!result.done && this.#counting) this.#held -= weight(result.value);
+        if (!result.done) this.#latest = "heard";
         return result;
       }));
     });
+  }
+
+  #give<T>(line: string, emit: () => T): T {
+    const size = weight(line);
+    this.#held -= size;
+    const listeners = this.lines.listeners("line");
+    if (!listeners.every(isQueue)) this.#latest = "heard";
+    else if (size > 0) this.#latest = listeners.length > 0 ? "queued" : "dropped";
+    return listeners.length > 0 && this.#latest === "queued" && this.#held <= 0 ? this.#offer(emit) : emit();
+  }
+
+  /** The input's end says as much as its last line. */
+  #close<T>(emit: () => T): T {
+    if (this.#latest === "heard" || !this.input.readableEnded) return emit();
+    const listeners = this.lines.listeners("close").filter((one) => !this.#internal.has(one) && !isNodes(one));
+    const queues = listeners.filter(({ name }) => name === "closeHandler").length;
+    if (this.#latest === "queued") return queues > 0 && queues === listeners.length ? this.#offer(emit) : emit();
+    if (listeners.length > 0) this.#latest = "heard";
+    return emit();
+  }
+
+  /** Emits to the queues of `events.on`. One settles an earlier promise only if its loop has taken all, and waits. */
+  #offer<T>(emit: () => T): T {
+    const fresh = new Set<unknown>();
+    const stop = promiseHooks.createHook({
+      init: (promise) => void fresh.add(promise),
+      settled: (promise) => {
+        if (!fresh.has(promise)) this.#latest = "heard";
+      },
+    });
+    try {
+      return emit();
+    } finally {
+      stop();
+    }
   }
 
   /** Begins to count, once a body is known to flow into the input. */
@@ -38,8 +84,18 @@ export class Lines implements Outlet {
   }
 
   get empty(): boolean {
-    return this.#held <= 0;
+    return this.#held <= 0 && this.#latest === "heard";
   }
+}
+
+/** Whether a listener is that of `events.on`. */
+function isQueue(listener: { name: string }): boolean {
+  return !listener.name && /^function\(\.\.\.args\) \{\s+return eventHandler\(args\);/.test(String(listener));
+}
+
+/** Whether a listener for `close` is one that an interface adds to itself. */
+function isNodes({ name }: { name: string }): boolean {
+  return name.startsWith("onSelfClose") || name === "[Symbol.dispose]" || name === "[nodejs.dispose]";
 }
 
 function weight(text: string): number {

@@ -1,11 +1,19 @@
 import { isErrored, isReadable, type Readable } from "node:stream";
-import { type Outlet, outletAt, Pipe } from "./buffers.js";
-import { traceResult } from "./handover.js";
+import { WritableStream } from "node:stream/web";
+import { mayGoOn, type Outlet, outletAt, Pipe } from "./buffers.js";
+import { flushing } from "./flush.js";
+import { type Found, traceResult } from "./handover.js";
 import { intercept } from "./intercept.js";
-import { readableBehind, watchTransforms } from "./transforms.js";
+import { webSink } from "./transforms.js";
+import { interceptClose, queued } from "./webstate.js";
+
+interface PipeOptions {
+  readonly preventClose?: boolean;
+  readonly preventCancel?: boolean;
+}
 
 /**
- * A body, or a web stream that one flows into, with those behind it. It looks drained once it is cancelled, or once
+ * A body, or a web stream that one may flow into, with those behind it. It looks drained once it is cancelled, or once
  * the pipes behind it have room for the rest, so both are watched.
  */
 export class WebPipe implements Outlet {
@@ -13,70 +21,172 @@ export class WebPipe implements Outlet {
 
   /** The same stream, for the calls of Node's that also take a web stream. */
   readonly #state: Readable;
+  /** A body flows into it. Until then it only notes where it leads, in `#makeOutlet`. */
+  #fed = false;
+  #makeOutlet: (() => Outlet | undefined) | undefined;
   #outlet: Outlet | undefined;
+  /** It ends when its source does, so a loop may look for the end. */
+  #ends = false;
   /** It was cancelled after a part, or a loop has yet to finish it. */
   #cutShort = false;
   #cancelled = false;
+  /** It was cancelled while it held something. */
+  #dropped = false;
+  /** The running code has just awaited its `pipeTo`, and so has heard its end. */
+  #awaited = false;
+  /** Its outlet is being asked, which pipes that form a ring would do again. */
+  #asking = false;
+  onCancel: (() => void) | undefined;
 
   static at(source: unknown): WebPipe | undefined {
     return WebPipe.#of.get(source as object);
   }
 
-  static of(body: ReadableStream, onCancel?: () => void): WebPipe {
-    return WebPipe.at(body) ?? new WebPipe(body, onCancel);
+  /** Of a body, or of a stream that ends with one. */
+  static of(body: ReadableStream): WebPipe {
+    const pipe = WebPipe.expecting(body);
+    pipe.#feed(true);
+    return pipe;
+  }
+
+  /** Of a stream that a body may come to flow into. Its reader may come first. `input` is a `TransformStream`'s other end. */
+  static expecting(stream: ReadableStream, input?: WritableStream): WebPipe {
+    return WebPipe.at(stream) ?? new WebPipe(stream, input);
   }
 
   private constructor(
     private readonly body: ReadableStream,
-    onCancel?: () => void,
+    private readonly input: WritableStream | undefined,
   ) {
     WebPipe.#of.set(body, this);
     Pipe.watch();
-    watchTransforms();
     this.#state = body as unknown as Readable;
     const cuts = (end: () => object): object => {
       if (isReadable(this.#state)) this.#cutShort = true;
       if (this.#cutShort) this.#cancelled = true;
+      this.#dropped ||= this.#holds;
       return end();
     };
     intercept(body, "cancel", (cancel) => {
       if (body.locked) return cancel(); // it fails
-      onCancel?.();
+      this.onCancel?.();
       return cuts(cancel);
     });
-    intercept(body, "pipeThrough", (pipeThrough) => {
-      const outlet = pipeThrough() as ReadableStream;
-      this.leadTo(WebPipe.of(outlet));
-      return outlet;
+    intercept(body, "pipeThrough", (pipeThrough, [, options]) => {
+      const next = WebPipe.expecting(pipeThrough() as ReadableStream);
+      this.leadTo(() => next.asOutlet(this.#closes(options)));
+      return next.body;
     });
     intercept(body, "pipeTo", (pipeTo, [writable, options]) => {
-      const outlet = readableBehind(writable);
-      // Only its end shows that a web stream is empty.
-      const keepsOpen = (options as { preventClose?: boolean } | undefined)?.preventClose;
-      if (outlet && !keepsOpen && !body.locked && !(writable as WritableStream).locked) this.leadTo(WebPipe.of(outlet));
-      return pipeTo();
+      if (body.locked || !(writable instanceof WritableStream) || writable.locked) return pipeTo(); // it fails
+      return this.#pipeTo(pipeTo as () => Promise<void>, writable, (options ?? {}) as PipeOptions);
     });
-    intercept(body, "getReader", (getReader) => intercept(getReader(), "cancel", cuts));
+    intercept(body, "tee", (tee) => {
+      const branches = tee() as ReadableStream[];
+      const pipes = branches.map((branch) => WebPipe.expecting(branch));
+      this.leadTo(() => anyOf(pipes.map((pipe) => pipe.asOutlet(true))));
+      return branches;
+    });
+    intercept(body, "getReader", (getReader) => this.#traced(intercept(getReader(), "cancel", cuts), "read"));
     for (const name of ["values", Symbol.asyncIterator]) {
       intercept(body, name, (values, [options]) => {
-        const keepsOpen = (options as { preventCancel?: boolean } | undefined)?.preventCancel;
-        return keepsOpen ? values() : this.#readAhead();
+        if ((options as PipeOptions | undefined)?.preventCancel) return values();
+        return this.#ends ? this.#readAhead() : this.#traced(intercept(values(), "return", cuts), "next");
       });
     }
   }
 
-  /** Returns whether there was an outlet to lead to. */
-  leadTo(outlet: Outlet | undefined): boolean {
-    this.#outlet = outlet;
-    return !!outlet;
+  #pipeTo(pipeTo: () => Promise<void>, writable: WritableStream, options: PipeOptions): Promise<void> {
+    const piped = pipeTo();
+    if (!this.body.locked) return piped; // it has failed
+    this.leadTo(() => webSink(writable, this.#closes(options)));
+    if (!this.#fed) return piped;
+    return new Promise((resolve, reject) => {
+      const done = (): void => {
+        queueMicrotask(() => (this.#awaited = true));
+        resolve();
+        queueMicrotask(() => (this.#awaited = false));
+      };
+      piped.then(done, (error: unknown) => {
+        if (options.preventCancel) this.#outlet = undefined;
+        else this.#cutShort = this.#cancelled = this.#dropped = true;
+        reject(error);
+      });
+    });
+  }
+
+  /** Finds where a pipeline takes the first result of a method. */
+  #traced(reader: object, method: string): object {
+    let begun = false;
+    return intercept(reader, method, (read) => {
+      const result = read() as Promise<IteratorResult<unknown>>;
+      if (!begun) traceResult(Reflect.get(reader, method) as () => unknown, result, this.#found);
+      begun = true;
+      return result;
+    });
+  }
+
+  readonly #found: Found = (target, by) => {
+    if (mayGoOn(target, by)) return false;
+    this.leadTo(() => outletAt(target, by));
+    return true;
+  };
+
+  leadTo(makeOutlet: () => Outlet | undefined): void {
+    if (this.#fed) this.#outlet = makeOutlet();
+    else this.#makeOutlet = makeOutlet;
+  }
+
+  /** Whether the end of a body closes the stream that this one is piped to. */
+  #closes(options: unknown): boolean {
+    return this.#ends && !(options as PipeOptions | undefined)?.preventClose;
+  }
+
+  #feed(ends: boolean): void {
+    this.#ends ||= ends;
+    if (this.#fed) return;
+    this.#fed = true;
+    this.#outlet = this.#makeOutlet?.();
+    if (this.input) interceptClose(this.input, (close) => flushing.run(this, close));
+  }
+
+  /** Its end is the surest sign that it is empty. If its source may leave it open, a transform's queues have to do. */
+  asOutlet(closes: boolean): Outlet {
+    this.#feed(closes || !this.input);
+    if (this.#ends) return this;
+    const isEmpty = (): boolean =>
+      flushing.getStore() === this ||
+      (this.#ends ? this.empty : !this.#holds && !this.#dropped && !isErrored(this.#state) && this.#isEmptyBehind);
+    return {
+      get empty() {
+        return isEmpty();
+      },
+    };
+  }
+
+  get #holds(): boolean {
+    return !!this.input && queued(this.input) + queued(this.body) > 0;
   }
 
   get left(): boolean {
-    return this.#cancelled || isErrored(this.#state) || !!this.#outlet?.left;
+    return this.#cancelled || isErrored(this.#state) || !!this.#ask("left");
   }
 
   get empty(): boolean {
-    return !isReadable(this.#state) && !isErrored(this.#state) && !this.#cutShort && (this.#outlet?.empty ?? true);
+    if (flushing.getStore() === this) return true;
+    return !isReadable(this.#state) && !isErrored(this.#state) && !this.#cutShort && this.#isEmptyBehind;
+  }
+
+  get #isEmptyBehind(): boolean {
+    return this.#awaited || (this.#ask("empty") ?? true);
+  }
+
+  #ask(question: keyof Outlet): boolean | undefined {
+    if (this.#asking) return undefined;
+    this.#asking = true;
+    const answer = this.#outlet?.[question];
+    this.#asking = false;
+    return answer;
   }
 
   /** Iterates a body one chunk ahead, since only a further read shows that a chunk was the last. */
@@ -99,7 +209,7 @@ export class WebPipe implements Outlet {
     const next = async (): Promise<IteratorResult<unknown>> => {
       if (ended) return end();
       const due = ahead ?? read();
-      if (!ahead) traceResult(next, due, (target, by) => this.leadTo(outletAt(target, by)));
+      if (!ahead) traceResult(next, due, this.#found);
       ahead = due.then(read);
       ahead.catch(() => {}); // the next call gives the error
       try {
@@ -123,4 +233,16 @@ export class WebPipe implements Outlet {
       },
     };
   }
+}
+
+/** Either branch of a `tee` tells the program all. */
+function anyOf(branches: Outlet[]): Outlet {
+  return {
+    get empty() {
+      return branches.some(({ empty }) => empty);
+    },
+    get left() {
+      return branches.every(({ left }) => left);
+    },
+  };
 }

@@ -342,6 +342,14 @@ async function readOnce(readable: Readable, pause: () => Promise<void>): Promise
   await sleep(20); // its buffer takes the rest
 }
 
+async function drained(body: ReadableStream): Promise<void> {
+  while (isReadable(body as unknown as Readable)) await turn();
+}
+
+/** These are taken before the client has wrapped anything. */
+const { toWeb: unwrappedToWeb } = Duplex;
+const early = (({ readable, writable }) => ({ readable, writable }))(new TransformStream({}, {}, { highWaterMark: 8 }));
+
 const partReaders: Record<string, (body: ReadableStream<Uint8Array>, pause: () => Promise<void>) => Promise<void>> = {
   "is left open": (body, pause) => body.getReader().read().then(pause),
   async "is cancelled"(body, pause) {
@@ -350,8 +358,7 @@ const partReaders: Record<string, (body: ReadableStream<Uint8Array>, pause: () =
     await reader.cancel();
   },
   async "waits in its pipes"(body, pause) {
-    const roomy = new TransformStream({}, {}, { highWaterMark: 8 });
-    await body.pipeThrough(new TextDecoderStream()).pipeThrough(roomy).getReader().read().then(pause);
+    await body.pipeThrough(new TextDecoderStream()).pipeThrough(roomy()).getReader().read().then(pause);
     await sleep(20); // the pipes take the rest
   },
   "waits in Readable.fromWeb": (body, pause) => readOnce(Readable.fromWeb(body), pause),
@@ -368,6 +375,42 @@ const partReaders: Record<string, (body: ReadableStream<Uint8Array>, pause: () =
     const source = Readable.fromWeb(body);
     source.pipe(stuck);
     await once(source, "end");
+  },
+  async "is given to nobody by readline"(body, pause) {
+    const source = Readable.fromWeb(body);
+    await Promise.all([once(source, "end"), once(createInterface(source), "line").then(pause)]);
+  },
+  async "waits in a stream that pipeTo has left open"(body, pause) {
+    const { readable, writable } = roomy();
+    await Promise.all([body.pipeTo(writable, { preventClose: true }), readable.getReader().read().then(pause)]);
+  },
+  async "is cancelled behind a stream that pipeTo has left open"(body, pause) {
+    const { readable, writable } = roomy();
+    const reader = readable.getReader();
+    await Promise.all([body.pipeTo(writable, { preventClose: true }), reader.read().then(pause)]);
+    await reader.cancel();
+  },
+  async "waits in a CompressionStream"(body, pause) {
+    const { readable, writable } = new CompressionStream("gzip");
+    await Promise.all([body.pipeTo(writable), readable.getReader().read().then(pause)]);
+  },
+  async "waits in a transform that was taken apart before any fetcher"(body, pause) {
+    await Promise.all([body.pipeTo(early.writable), early.readable.getReader().read().then(pause)]);
+  },
+  async "waits for a web writer"(body, pause) {
+    const stuck = new WritableStream({ write: () => pause().then(() => new Promise(() => {})) }, { highWaterMark: 8 });
+    void body.pipeTo(stuck);
+    await drained(body);
+  },
+  async "is cancelled by a web writer that fails"(body, pause) {
+    const write = (): Promise<never> => pause().then(() => Promise.reject(new Error("full")));
+    await assert.rejects(body.pipeTo(new WritableStream({ write })), /full/);
+  },
+  async "waits for a writer that is destroyed"(body, pause) {
+    const stuck = new Writable({ objectMode: true, write: () => void pause() });
+    await pipeline(body, stuck, { end: false });
+    stuck.destroy();
+    await once(stuck, "close");
   },
   async "is left by its loop"(body, pause) {
     for await (const _ of body) return await pause();
@@ -413,6 +456,8 @@ function piped(...stages: unknown[]): AsyncIterable<unknown> {
 
 const { compose } = streams as unknown as { compose: (...stages: unknown[]) => Duplex };
 const records = (): PassThrough => new PassThrough({ objectMode: true });
+const roomy = (): TransformStream => new TransformStream({}, {}, { highWaterMark: 8 });
+const untilClose: object = { close: ["close"] };
 const ways: Record<string, Way> = {
   "a pipeline": (body) => piped(body, records()),
   "a pipeline of two transforms": (body) => piped(body, records(), records()),
@@ -461,6 +506,34 @@ const ways: Record<string, Way> = {
   "Duplex.from": (body) => Duplex.from(body),
   "Readable.from of a Readable": (body) => Readable.from(Readable.fromWeb(body)),
   "Readable.toWeb": (body) => Readable.toWeb(Readable.fromWeb(body)),
+  "events.on of readline": (body) => on(createInterface(Readable.fromWeb(body)), "line", untilClose),
+  "a buffer behind a pipeline's web transform": (body) => piped(body, new TextDecoderStream(), records()),
+  "a pipeline's web transform with room": (body) => piped(body, roomy()),
+  "a pipeline of two web transforms": (body) => piped(body, new TransformStream(), roomy()),
+  "a composed web transform": (body) => compose(body, new TextDecoderStream()),
+  "pipeTo a pair of streams that is no TransformStream"(body) {
+    const { readable, writable } = Duplex.toWeb(records());
+    void body.pipeTo(writable);
+    return readable;
+  },
+  "pipeTo Writable.toWeb"(body) {
+    const buffer = records();
+    void body.pipeTo(Writable.toWeb(buffer));
+    return buffer;
+  },
+  "pipeTo a stream that stays open"(body) {
+    const { readable, writable } = roomy();
+    void body.pipeTo(writable, { preventClose: true }).then(() => writable.close());
+    return readable;
+  },
+  "pipeTo a transform whose buffers came first"(body) {
+    const { readable, writable } = new TransformStream();
+    const lines = createInterface(Readable.fromWeb(readable.pipeThrough(new TransformStream())));
+    void body.pipeTo(writable);
+    return lines;
+  },
+  "Duplex.fromWeb": (body) => Readable.fromWeb(body).pipe(Duplex.fromWeb(roomy(), { objectMode: true })),
+  tee: (body) => body.tee()[0].pipeThrough(roomy()),
 };
 
 function firstOf(way: Way): (typeof partReaders)[string] {
@@ -481,30 +554,13 @@ for (const [name, way] of Object.entries(ways)) {
   });
 }
 
-const unseenWays: Record<string, Way> = {
-  "events.on of readline": (body) => on(createInterface(Readable.fromWeb(body)), "line"),
-  "a buffer behind a pipeline's web transform": (body) => piped(body, new TextDecoderStream(), records()),
-  "pipeTo a pair of streams that is no TransformStream"(body) {
-    const { readable, writable } = Duplex.toWeb(records());
-    void body.pipeTo(writable);
-    return readable;
-  },
-  "pipeTo a stream that stays open"(body) {
-    const { readable, writable } = new TransformStream({}, {}, { highWaterMark: 8 });
-    void body.pipeTo(writable, { preventClose: true });
-    return readable;
-  },
-};
-for (const [name, way] of Object.entries(unseenWays)) {
-  test(`known bug: ${name} hides that only a part of a stream was taken`, async (t) => {
-    const past = await pastAfterAPart(t, async (body, pause) => {
-      await firstOf(way)(body, pause);
-      while (isReadable(body as unknown as Readable)) await turn();
-      await sleep(20);
-    });
-    assert.equal(past, "paid", "the bug is gone, so expect a mark and update the README");
+test("known bug: a pair of streams from before any fetcher hides that only a part of a stream was taken", async (t) => {
+  const past = await pastAfterAPart(t, async (body, pause) => {
+    const { readable, writable } = unwrappedToWeb(records());
+    await Promise.all([body.pipeTo(writable), readable.getReader().read().then(pause)]);
   });
-}
+  assert.equal(past, "paid", "the bug is gone, so expect a mark and update the README");
+});
 
 /** Passes each chunk on to a reader that takes only the first. */
 async function relayAll(source: AsyncIterable<unknown>, pause: () => Promise<void>): Promise<void> {
@@ -563,6 +619,35 @@ const wholeReaders: typeof partReaders = {
   async "a listener of readline"(body, pause) {
     await once(createInterface(Readable.fromWeb(body).pipe(new PassThrough())).once("line", pause), "close");
   },
+  async "a loop of events.on, up to the last line"(body, pause) {
+    for await (const [line] of on(createInterface(Readable.fromWeb(body)), "line")) {
+      if (line === "paid") break;
+      void pause();
+    }
+  },
+  async "a reader that leaves map's stream at its last item"(body, pause) {
+    for await (const text of Readable.fromWeb(body).map(String)) {
+      if (text === "paid") return await drained(body);
+      await pause();
+    }
+  },
+  async "a program that destroys the writer that has taken it all"(body, pause) {
+    const first = [pause];
+    const writer = new Writable({ write: (_chunk, _encoding, done) => void (first.pop()?.(), done()) });
+    await pipeline(body, writer, { end: false });
+    writer.destroy();
+  },
+  async "a web writer"(body, pause) {
+    const first = [pause];
+    await body.pipeTo(new WritableStream({ write: () => first.pop()?.() }));
+  },
+  async "the reader of all behind a stream that stays open"(body, pause) {
+    const { readable, writable } = new TransformStream();
+    const loop = readable.pipeThrough(new TextDecoderStream()).values();
+    await Promise.all([body.pipeTo(writable, { preventClose: true }), loop.next().then(pause), loop.next()]);
+    await turn();
+    await loop.return!();
+  },
   async "a pipe that ends in a hash"(body, pause) {
     await once(Readable.fromWeb(body).once("data", pause).pipe(createHash("sha256")), "finish");
     await turn();
@@ -578,22 +663,18 @@ for (const [name, read] of Object.entries(wholeReaders)) {
 }
 
 const markedWholeReaders: typeof partReaders = {
-  async "leaves map's stream at its last item"(body, pause) {
-    for await (const text of Readable.fromWeb(body).map(String)) {
-      if (text === "paid") break;
-      await pause();
-    }
-  },
-  async "has awaited pipeTo while the transform holds some of it"(body, pause) {
-    const { readable, writable } = new TransformStream({}, {}, { highWaterMark: 8 });
+  async "has awaited more after pipeTo while the transform holds some of it"(body, pause) {
+    const { readable, writable } = roomy();
     void readable.getReader().read().then(pause);
     await body.pipeTo(writable);
+    await turn();
   },
-  async "destroys the writer that has taken it all"(body, pause) {
-    const first = [pause];
-    const writer = new Writable({ write: (_chunk, _encoding, done) => void (first.pop()?.(), done()) });
-    await pipeline(body, writer, { end: false });
-    writer.destroy();
+  async "took its last line from the queue of events.on"(body, pause) {
+    const source = Readable.fromWeb(body);
+    const [ended, lines] = [once(source, "end"), on(createInterface(source), "line")];
+    await lines.next().then(pause);
+    await ended;
+    assert.deepEqual((await lines.next()).value, ["paid"]);
   },
 };
 for (const [name, read] of Object.entries(markedWholeReaders)) {
@@ -631,15 +712,45 @@ test("known bug: a stage that has read a whole stream is marked while later buff
   assert.equal(await hops.pastOf("released"), "missing", "the bug is gone, so expect order and update the README");
 });
 
-test("known bug: a transform's flush after a whole stream is marked", async (t) => {
-  const hops = await Hops.start(t);
-  const url = await hops.service(({ response, pay }) => [response.flushHeaders(), pay(), response.end("paid")]);
-  await fork(async () => {
-    const { body } = await hops.call(url);
-    const transform = new TransformStream({ flush: () => void hops.caller.emit("parcel", "P1", "released") });
-    await Promise.all([Readable.from(transform.readable).toArray(), body!.pipeTo(transform.writable)]);
+/** Each calls `act` for the body's end, while a buffer that nobody has finished holds some of the body. */
+const endHearers: Record<string, (body: ReadableStream<Uint8Array>, act: () => void) => unknown> = {
+  "the flush of a transform behind pipeTo": (body, flush) =>
+    body.pipeTo(new TransformStream({ flush }, {}, { highWaterMark: 8 }).writable),
+  "an async flush behind pipeThrough": (body, act) =>
+    body.pipeThrough(new TransformStream({ flush: () => turn().then(act) }, {}, { highWaterMark: 8 })),
+  "the flush of a pipeline's web transform": (body, flush) =>
+    (pipeline as (...all: unknown[]) => unknown)(body, new TransformStream({ flush }, {}, { highWaterMark: 8 })),
+  "the flush of a Transform"(body, act) {
+    const held = new PassThrough({ flush: (done) => (act(), done()) });
+    held.unshift("first");
+    held.read(1);
+    Readable.fromWeb(body).pipe(held);
+  },
+  async "code that has just awaited pipeTo"(body, act) {
+    await body.pipeTo(roomy().writable);
+    act();
+  },
+};
+for (const [name, read] of Object.entries(endHearers)) {
+  test(`a stream carries order to ${name}, and not to the rest of its flow`, async (t) => {
+    const hops = await Hops.start(t);
+    const url = await hops.service(({ response, pay }) => [response.flushHeaders(), pay(), response.end("paid")]);
+    await fork(async () => {
+      const { body } = await hops.call(url);
+      await new Promise((resolve) => read(body!, () => resolve(hops.caller.emit("parcel", "P1", "released"))));
+      await turn();
+      assert.equal(currentToken().lossy, true);
+    });
+    assert.equal(await hops.pastOf("released"), "paid");
   });
-  assert.equal(await hops.pastOf("released"), "missing", "the bug is gone, so expect order and update the README");
+}
+
+test("a ring of web pipes is walked once", async () => {
+  const [body, there, back] = [textsOf(), new TransformStream(), new TransformStream()];
+  await body.pipeTo(there.writable, { preventClose: true });
+  void there.readable.pipeTo(back.writable);
+  void back.readable.pipeTo(there.writable);
+  assert.deepEqual([WebPipe.of(body).empty, WebPipe.of(body).left], [true, false]);
 });
 
 test("a loop that a stream's error ends unlocks the stream", async () => {
