@@ -12,6 +12,8 @@ const (
 	slabCost = 32 << 10
 	// busyBytes is how much must be in use before slabs are worth their memory.
 	busyBytes = 16 << 10
+	// maxSpareSlabs bounds the unused slabs of each shape in a process.
+	maxSpareSlabs = 32
 	// maxItemBytes leaves the largest event room for a generous guess at its size.
 	maxItemBytes = 8 * event.MaxBytes
 )
@@ -19,11 +21,11 @@ const (
 // slabShapes divide a slab between items and their data, so that items of up to the given size fill most of it.
 var slabShapes = [...]struct {
 	size, items, bytes int
-	spare              sync.Pool
+	spare              spares[slab] // for all clients
 }{
-	{size: 128, items: 200, bytes: 16 << 10},
-	{size: 384, items: 100, bytes: 24 << 10},
-	{size: 3 << 10, items: 56, bytes: 26 << 10},
+	{size: 128, items: 200, bytes: 16 << 10, spare: make(spares[slab], maxSpareSlabs)},
+	{size: 384, items: 100, bytes: 24 << 10, spare: make(spares[slab], maxSpareSlabs)},
+	{size: 3 << 10, items: 56, bytes: 26 << 10, spare: make(spares[slab], maxSpareSlabs)},
 }
 
 // slab is memory for a run of items. It is used again once they are all finished.
@@ -131,7 +133,7 @@ func (a *arena) startSlab(size int) bool {
 	for size > slabShapes[shape].size {
 		shape++
 	}
-	s, _ := slabShapes[shape].spare.Get().(*slab)
+	s := slabShapes[shape].spare.take()
 	if s == nil {
 		s = &slab{shape: shape, items: make([]item, slabShapes[shape].items), bytes: make([]byte, slabShapes[shape].bytes)}
 	}
@@ -152,6 +154,6 @@ func (a *arena) leaveSlab() {
 func (a *arena) release(s *slab, uses int) {
 	if s.users.Add(-int32(uses)) == 0 {
 		a.slabs.Add(-1)
-		slabShapes[s.shape].spare.Put(s)
+		slabShapes[s.shape].spare.give(s)
 	}
 }

@@ -106,7 +106,7 @@ func New(options Options) (*Client, error) {
 		stopped: make(chan struct{}),
 	}
 	c.awaitsSecret.Store(options.Token != "")
-	c.keys = newKeyStripes(c.process, options.Keys)
+	c.keys = newKeyStripes(c.process, options.Keys, options.BufferBytes/minItemCost+options.DropBytes/minItemCost)
 	c.intake.events.limit, c.intake.notices.limit = int64(options.BufferBytes), int64(options.DropBytes)
 	go newSender(c, nodes).run(ctx)
 	return c, nil

@@ -15,7 +15,7 @@ func BenchmarkColdKeys(b *testing.B) {
 	for i := range clients {
 		clients[i] = &Client{timer: time.NewTimer(time.Hour)}
 		clients[i].intake.events.limit = 32 << 20
-		clients[i].keys = newKeyStripes("p", 8000)
+		clients[i].keys = newKeyStripes("p", 8000, 0)
 	}
 	attrs, random := Object([]byte(`{"note":"`+strings.Repeat("x", 450)+`"}`)), rand.New(rand.NewPCG(1, 1))
 	step := func(n int) {

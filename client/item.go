@@ -2,7 +2,6 @@ package client
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"rove.example/rove/internal/base/codec"
@@ -37,10 +36,17 @@ const (
 const (
 	itemOverhead = 80 // the size of an item without its data
 	sizeStep     = 64
+	minItemCost  = itemOverhead + sizeStep
 )
 
 // itemPools holds spare items by size, for all clients, so that an idle client keeps none.
-var itemPools [64]sync.Pool
+// Each has room for twice what a client takes before it turns to slabs.
+var itemPools = func() (pools [64]spares[item]) {
+	for class := range pools {
+		pools[class] = make(spares[item], 2*busyBytes/(itemOverhead+class*sizeStep))
+	}
+	return pools
+}()
 
 func stepsFor(size int) int { return (size + sizeStep - 1) / sizeStep }
 
@@ -48,7 +54,7 @@ func stepsFor(size int) int { return (size + sizeStep - 1) / sizeStep }
 func pooledItem(size int) *item {
 	class := stepsFor(size)
 	if class < len(itemPools) {
-		if it, ok := itemPools[class].Get().(*item); ok {
+		if it := itemPools[class].take(); it != nil {
 			return it
 		}
 	}
@@ -59,7 +65,7 @@ func pooledItem(size int) *item {
 func (it *item) recycle() {
 	if class := cap(it.data) / sizeStep; class < len(itemPools) {
 		*it = item{data: it.data[:0]}
-		itemPools[class].Put(it)
+		itemPools[class].give(it)
 	}
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"hash/maphash"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"rove.example/rove/internal/model/clientproto"
@@ -21,21 +22,29 @@ func hashKey(entity, key string) keyHash {
 
 // keyState is this process's place in one key's order.
 type keyState struct {
-	key      keyHash
-	source   string
+	key   keyHash
+	holds atomic.Int32 // unfinished items; it rises under the bucket's lock, and falls under the ring's
+
+	// Under the bucket's lock:
+	followed uint32 // a hash of the other sources' events that the latest event followed
+	next     *keyState
+	source   *source
 	seq      uint64
 	at       time.Duration // of the latest event
-	followed uint32        // a hash of the other sources' events that the latest event followed
-	holds    uint32        // unfinished items
-	usedAt   uint32        // the table's count of listings at the last release
-	listed   bool          // it is in the ring
+
+	// Under the ring's lock:
+	usedAt uint32 // the table's count of listings at the last release
+	listed bool   // it is in the ring
+}
+
+// source is the writer of the keys that a table has taken in during one generation.
+type source struct {
+	generation uint64
+	name       string // PROCESS#GENERATION
 }
 
 // maxSpared bounds the keys that one eviction passes over, since Emit may be waiting.
 const maxSpared = 16
-
-// maxSpare bounds the evicted states that a table keeps for new keys. Answers evict many at once.
-const maxSpare = 256
 
 // keyTable numbers each key's events, in bounded memory.
 //
@@ -45,22 +54,40 @@ const maxSpare = 256
 // A key that returns after its eviction gets a source of a later generation, whose
 // first event asks the monitor to put it after the earlier generations.
 type keyTable struct {
-	states     map[keyHash]*keyState
-	ring       []*keyState
-	spare      []*keyState // evicted lately; an allocation could make Emit assist the garbage collector
-	hand       int         // the oldest place in a full ring
-	limit      int
-	listings   uint32
-	process    string
-	generation uint64
-	source     string // PROCESS#GENERATION
-	evicted    uint64
-	retired    retiredKeys
-	greeting   clientproto.Greeting // says how long the cluster keeps a key, at least
+	process  string
+	buckets  int
+	index    atomic.Pointer[keyIndex] // nil until the first key, so that an idle client has none
+	source   atomic.Pointer[source]
+	greeting atomic.Pointer[clientproto.Greeting] // says how long the cluster keeps a key, at least
+	retired  retiredKeys
+	evicted  atomic.Uint64
+
+	// mu is the ring's lock, and comes before a bucket's. Emit takes it only for an event that it can't queue.
+	mu       spinMutex
+	ring     []*keyState
+	hand     int // the oldest place in a full ring
+	limit    int
+	listings uint32
 }
 
-func (t *keyTable) init(process string, limit int) {
-	*t = keyTable{states: map[keyHash]*keyState{}, limit: limit, process: process, source: process + "#0"}
+func (t *keyTable) init(process string, limit, buckets int) {
+	t.process, t.limit, t.buckets = process, limit, buckets
+	t.source.Store(t.sourceOf(0))
+	t.greeting.Store(new(clientproto.Greeting))
+}
+
+func (t *keyTable) sourceOf(generation uint64) *source {
+	return &source{generation, t.process + "#" + strconv.FormatUint(generation, 10)}
+}
+
+// lockBucket returns a key's bucket, which the caller must unlock.
+func (t *keyTable) lockBucket(key keyHash) *bucket {
+	if t.index.Load() == nil {
+		t.index.CompareAndSwap(nil, newKeyIndex(t.buckets))
+	}
+	b := t.index.Load().bucketOf(key)
+	b.mu.Lock()
+	return b
 }
 
 // place is where an event stands in its key's order.
@@ -73,21 +100,24 @@ type place struct {
 
 // next numbers a key's next event, and holds the key in the table until release.
 func (t *keyTable) next(entity string, key keyHash, past []ID, now time.Duration) place {
-	k := t.states[key]
+	b := t.lockBucket(key)
+	defer b.mu.Unlock()
+	link := b.find(key)
+	k := *link
 	if k == nil {
 		k = t.newState(key)
-		t.states[key] = k
-	} else if retain := t.greeting.RetainOf(entity); retain > 0 && now-k.at > retain && k.holds == 0 {
+		*link = k
+	} else if retain := t.greeting.Load().RetainOf(entity); retain > 0 && now-k.at > retain && k.holds.Load() == 0 {
 		// The cluster may have forgotten the key, and would then wait for this source's earlier events.
 		t.retire(k)
-		k.source, k.seq = t.source, 0
+		k.source, k.seq = t.source.Load(), 0
 	}
 	k.at = now
 	k.seq++
-	k.holds++
+	k.holds.Add(1)
 	var followed uint32
 	for _, id := range past {
-		if id.Source != k.source {
+		if id.Source != k.source.name {
 			followed += uint32(maphash.String(hashSeed, id.Source) * (2*id.Seq + 1))
 		}
 	}
@@ -95,23 +125,24 @@ func (t *keyTable) next(entity string, key keyHash, past []ID, now time.Duration
 	if !stale {
 		k.followed = followed
 	}
-	return place{ID{Source: k.source, Seq: k.seq}, k, k.seq == 1 && t.retired.mayHave(key), stale}
+	return place{ID{Source: k.source.name, Seq: k.seq}, k, k.seq == 1 && t.retired.mayHave(key), stale}
 }
 
 func (t *keyTable) newState(key keyHash) *keyState {
-	if len(t.spare) == 0 {
-		return &keyState{key: key, source: t.source}
+	k := t.index.Load().spare.take()
+	if k == nil {
+		k = new(keyState)
 	}
-	k := t.spare[len(t.spare)-1]
-	t.spare, *k = t.spare[:len(t.spare)-1], keyState{key: key, source: t.source}
+	*k = keyState{key: key, source: t.source.Load()}
 	return k
 }
 
 // release ends one hold.
 func (t *keyTable) release(k *keyState) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	k.usedAt = t.listings
-	k.holds--
-	if k.holds == 0 && !k.listed {
+	if k.holds.Add(-1) == 0 && !k.listed {
 		k.listed = true
 		t.list(k)
 	}
@@ -122,38 +153,42 @@ func (t *keyTable) list(k *keyState) {
 	t.listings++
 	if len(t.ring) < t.limit {
 		t.ring = append(t.ring, k)
+		t.index.Load().spare.give(new(keyState)) // as an eviction would
 		return
 	}
 	for spared := 0; ; spared++ {
 		oldest := &t.ring[t.hand]
 		t.hand = (t.hand + 1) % len(t.ring)
-		switch old := *oldest; {
-		case old.holds > 0: // its release lists it again
-			old.listed = false
-		case int(t.listings-old.usedAt) <= t.limit/2 && spared < maxSpared:
+		old := *oldest
+		if old.holds.Load() == 0 && int(t.listings-old.usedAt) <= t.limit/2 && spared < maxSpared {
 			continue
-		default:
-			t.evict(old)
 		}
-		*oldest = k
+		old.listed, *oldest = false, k
+		if old.holds.Load() == 0 && t.evict(old) { // or else its release lists it again
+			t.evicted.Add(1)
+			t.index.Load().spare.give(old)
+		}
 		return
 	}
 }
 
-func (t *keyTable) evict(k *keyState) {
-	delete(t.states, k.key)
-	t.evicted++
-	if len(t.spare) < maxSpare {
-		t.spare = append(t.spare, k)
+// evict returns false if the key has just been taken hold of.
+func (t *keyTable) evict(k *keyState) bool {
+	b := t.lockBucket(k.key)
+	defer b.mu.Unlock()
+	if k.holds.Load() > 0 {
+		return false
 	}
+	*b.find(k.key), k.next = k.next, nil
 	t.retire(k)
+	return true
 }
 
 // retire sees to it that no key starts under a key's source again, and that its next source resumes it.
+// The caller holds the lock of the key's bucket.
 func (t *keyTable) retire(k *keyState) {
 	t.retired.add(k.key)
-	if k.source == t.source {
-		t.generation++
-		t.source = t.process + "#" + strconv.FormatUint(t.generation, 10)
+	if k.source == t.source.Load() {
+		t.source.CompareAndSwap(k.source, t.sourceOf(k.source.generation+1))
 	}
 }

@@ -24,7 +24,7 @@ func followsLostContext(c *Client, key string) bool {
 
 // A monitor lives for as long as anybody sends it events.
 func TestAnUnnamedDropIsRememberedForGood(t *testing.T) {
-	c := &Client{started: time.Now(), keys: newKeyStripes("p", 1)}
+	c := &Client{started: time.Now(), keys: newKeyStripes("p", 1, 0)}
 	followsLostContext(c, "dropped")
 	c.filter(&event.Event{Entity: "parcel", Key: "dropped"})
 	followsLostContext(c, "whole")
@@ -37,7 +37,7 @@ func TestAnUnnamedDropIsRememberedForGood(t *testing.T) {
 
 func TestANewKeyIsJudgedLongAfterMillionsOfDrops(t *testing.T) {
 	const drops = 4_000_000
-	c := &Client{started: time.Now(), keys: newKeyStripes("p", stripeKeys)}
+	c := &Client{started: time.Now(), keys: newKeyStripes("p", stripeKeys, 0)}
 	for key := range drops / maxStripes { // one stripe's share
 		followsLostContext(c, strconv.Itoa(key))
 	}

@@ -1,8 +1,14 @@
 package client
 
 import (
+	"math/rand/v2"
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/clientproto"
 )
 
 func TestAKeyThatReturnsToItsStripeNeverRepeatsAnID(t *testing.T) {
@@ -11,7 +17,7 @@ func TestAKeyThatReturnsToItsStripeNeverRepeatsAnID(t *testing.T) {
 		key int
 		ID
 	}
-	stripes, seen := newKeyStripes("p", remembered), map[named]bool{}
+	stripes, seen := newKeyStripes("p", remembered, 0), map[named]bool{}
 	for round := range 3 {
 		for key := range keys {
 			hash := hashKey("parcel", strconv.Itoa(key))
@@ -30,7 +36,7 @@ func TestAKeyThatReturnsToItsStripeNeverRepeatsAnID(t *testing.T) {
 
 // Answers come in batches, and each evicts many keys.
 func TestNewKeysTakeTheStatesOfEvictedOnes(t *testing.T) {
-	stripes, batch, key := newKeyStripes("p", stripeKeys), make([]*keyState, 100), keyHash(0)
+	stripes, batch, key := newKeyStripes("p", stripeKeys, 0), make([]*keyState, 100), keyHash(0)
 	round := func() {
 		for i := range batch {
 			key++
@@ -45,5 +51,54 @@ func TestNewKeysTakeTheStatesOfEvictedOnes(t *testing.T) {
 	}
 	if mean := testing.AllocsPerRun(100, round); mean > 1 {
 		t.Errorf("%d new keys allocate %v times", len(batch), mean)
+	}
+}
+
+// Evictions, and the ends of sources by age, race with the keys' next events.
+func TestKeysThatAreEvictedAsTheyReturnKeepTheirOrder(t *testing.T) {
+	const writers, each, keys = 8, 20_000, 24
+	stripes := newKeyStripes("p", 4, 0)
+	stripes.setRetain(&clientproto.Greeting{Retain: 50})
+	var (
+		clock  atomic.Int64
+		latest [keys]struct {
+			sync.Mutex
+			place
+			generation int
+			held       atomic.Int32
+		}
+		wg sync.WaitGroup
+	)
+	for writer := range writers {
+		wg.Go(func() {
+			random := rand.New(rand.NewPCG(uint64(writer), 0))
+			for range each {
+				key := random.IntN(1 + random.IntN(keys))
+				last := &latest[key]
+				last.Lock()
+				p := stripes.next("", keyHash(key), nil, time.Duration(clock.Add(1)))
+				generation, _ := strconv.Atoi(p.Source[len("p#"):])
+				held := last.held.Add(1) > 1
+				goesOn := p.Source == last.Source && p.Seq == last.Seq+1
+				startsAnew := p.Seq == 1 && !held && (last.Seq == 0 || p.resumes && generation > last.generation)
+				if !goesOn && !startsAnew {
+					t.Errorf("key %d got %+v after %+v", key, p, last.place)
+				}
+				last.place, last.generation = p, generation
+				last.Unlock()
+				last.held.Add(-1)
+				stripes.release(p.state)
+			}
+		})
+	}
+	wg.Wait()
+	kept := 0
+	for i := range stripes[0].buckets {
+		for k := stripes[0].index.Load().buckets[i].first; k != nil; k = k.next {
+			kept++
+		}
+	}
+	if kept != 4 {
+		t.Errorf("%d keys are kept, with room for 4", kept)
 	}
 }
