@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/model/halfclose"
 )
 
 const (
@@ -18,6 +19,14 @@ const (
 	// searchBytes bounds the buffer of that search.
 	searchBytes = 32 << 10
 )
+
+// unpackerFor returns nil for an encoding that the middleware can't read.
+func unpackerFor(encoding string) halfclose.Unpacker {
+	if encoding == "gzip" {
+		return func(from io.Reader) (io.Reader, error) { return gzip.NewReader(from) }
+	}
+	return halfclose.FindUnpacker(encoding)
+}
 
 // tokenSearch finds the tokens of a gRPC message as its bytes pass. It keeps no others, since the handler may be discarding a message that is too large.
 type tokenSearch struct {
@@ -28,8 +37,8 @@ type tokenSearch struct {
 	err   error
 }
 
-// newTokenSearch begins a search that lasts until end is called or ctx ends.
-func newTokenSearch(ctx context.Context, size int64, gzipped bool) *tokenSearch {
+// newTokenSearch begins a search that lasts until end is called or ctx ends. unpack is nil for a plain message.
+func newTokenSearch(ctx context.Context, size int64, unpack halfclose.Unpacker) *tokenSearch {
 	from, to := io.Pipe()
 	s := &tokenSearch{pipe: to, done: make(chan struct{})}
 	go func() {
@@ -37,9 +46,13 @@ func newTokenSearch(ctx context.Context, size int64, gzipped bool) *tokenSearch 
 		defer from.Close()
 		defer context.AfterFunc(ctx, func() { from.Close() })()
 		var message io.Reader = from
-		if gzipped {
-			if message, s.err = gzip.NewReader(from); s.err != nil {
+		if unpack != nil {
+			if message, s.err = unpack(from); s.err != nil {
 				return
+			}
+			if closer, ok := message.(io.Closer); ok {
+				defer closer.Close()
+				defer from.Close() // first, since a decoder may wait for a read of its own
 			}
 			size = searchBytes
 		}

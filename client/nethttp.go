@@ -11,6 +11,8 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+
+	"rove.example/rove/internal/base/unexported"
 )
 
 // These are the sizes that net/http's server works with.
@@ -53,11 +55,11 @@ type netResponse struct {
 // findNetResponse returns nil unless it finds the writer, and no other goroutine can be using it. That is so if the middleware
 // runs on the connection's goroutine, or if w shares the writer's header, as no layer does that answers while its handler runs.
 func findNetResponse(w http.ResponseWriter, r *http.Request, onConn bool) *netResponse {
-	response := followLayers(w)
+	response := unexported.Wrapped(w, "net/http", "response") // many layers have no Unwrap
 	if response == nil && onConn {
 		response = searchServer(r.Context())
 	}
-	header, done := fieldOf[http.Header](response, "handlerHeader"), fieldOf[atomic.Bool](response, "handlerDone")
+	header, done := unexported.Field[http.Header](response, "handlerHeader"), unexported.Field[atomic.Bool](response, "handlerDone")
 	if header == nil || done == nil || done.Load() || !onConn && !sameMap(*header, w.Header()) {
 		return nil
 	}
@@ -81,34 +83,6 @@ func onConnGoroutine() bool {
 	}
 }
 
-// maxLayers bounds the search for net/http's writer, since layers may point at each other.
-const maxLayers = 32
-
-// followLayers follows the fields that hold a writer, since many layers have no Unwrap. It returns nil if it finds none of net/http's.
-func followLayers(w http.ResponseWriter) any {
-	layer, writer := reflect.ValueOf(w), reflect.TypeFor[http.ResponseWriter]()
-	for range maxLayers {
-		for layer.Kind() == reflect.Interface || layer.Kind() == reflect.Pointer {
-			layer = layer.Elem()
-		}
-		if layer.Kind() != reflect.Struct {
-			return nil
-		}
-		if kind := layer.Type(); kind.PkgPath() == "net/http" && kind.Name() == "response" {
-			return pointerTo(layer)
-		}
-		var inner reflect.Value
-		for field, value := range layer.Fields() {
-			if (field.Type.Implements(writer) || reflect.PointerTo(field.Type).Implements(writer)) && !value.IsZero() {
-				inner = value
-				break
-			}
-		}
-		layer = inner
-	}
-	return nil
-}
-
 // searchServer returns the writer of a request's connection, or nil. It knows that by its local address, which is a value of its own.
 func searchServer(ctx context.Context) (found any) {
 	local := ctx.Value(http.LocalAddrContextKey)
@@ -116,15 +90,15 @@ func searchServer(ctx context.Context) (found any) {
 		return nil
 	}
 	for _, each := range connsOf(ctx.Value(http.ServerContextKey)) {
-		current := namedField(each, "curReq")
+		current := unexported.Named(each, "curReq")
 		if !current.IsValid() {
 			return nil
 		}
-		load := reflect.ValueOf(pointerTo(current)).MethodByName("Load")
+		load := reflect.ValueOf(unexported.PointerTo(current)).MethodByName("Load")
 		if !load.IsValid() {
 			return nil
 		}
-		response, conn := load.Call(nil)[0], fieldOf[net.Conn](each, "rwc")
+		response, conn := load.Call(nil)[0], unexported.Field[net.Conn](each, "rwc")
 		if response.IsZero() || conn == nil || (*conn).LocalAddr() != local {
 			continue
 		}
@@ -137,20 +111,20 @@ func searchServer(ctx context.Context) (found any) {
 }
 
 func connsOf(server any) (all []any) {
-	mu, conns := fieldOf[sync.Mutex](server, "mu"), namedField(server, "activeConn")
+	mu, conns := unexported.Field[sync.Mutex](server, "mu"), unexported.Named(server, "activeConn")
 	if mu == nil || conns.Kind() != reflect.Map || conns.Type().Key().Kind() != reflect.Pointer {
 		return nil
 	}
 	mu.Lock()
 	defer mu.Unlock()
 	for each := conns.MapRange(); each.Next(); {
-		all = append(all, pointerTo(each.Key().Elem()))
+		all = append(all, unexported.PointerTo(each.Key().Elem()))
 	}
 	return all
 }
 
 func (n *netResponse) conn() net.Conn {
-	if conn := fieldOf[net.Conn](partOf(n.whole, "conn"), "rwc"); conn != nil {
+	if conn := unexported.Field[net.Conn](unexported.Part(n.whole, "conn"), "rwc"); conn != nil {
 		return *conn
 	}
 	return nil
@@ -158,8 +132,8 @@ func (n *netResponse) conn() net.Conn {
 
 // connBuffer returns nil once the connection is hijacked.
 func (n *netResponse) connBuffer() *bufio.Writer {
-	conn := partOf(n.whole, "conn")
-	buffer, hijacked := fieldOf[*bufio.Writer](conn, "bufw"), fieldOf[bool](conn, "hijackedv")
+	conn := unexported.Part(n.whole, "conn")
+	buffer, hijacked := unexported.Field[*bufio.Writer](conn, "bufw"), unexported.Field[bool](conn, "hijackedv")
 	if buffer == nil || hijacked == nil || *hijacked {
 		return nil
 	}
@@ -168,8 +142,8 @@ func (n *netResponse) connBuffer() *bufio.Writer {
 
 // keptHeader returns the header if it is fixed and has yet to be written, and nil if not.
 func (n *netResponse) keptHeader() http.Header {
-	chunks := partOf(n.whole, "cw")
-	header, left := fieldOf[http.Header](chunks, "header"), fieldOf[bool](chunks, "wroteHeader")
+	chunks := unexported.Part(n.whole, "cw")
+	header, left := unexported.Field[http.Header](chunks, "header"), unexported.Field[bool](chunks, "wroteHeader")
 	if header == nil || left == nil || *left {
 		return nil
 	}
@@ -179,7 +153,7 @@ func (n *netResponse) keptHeader() http.Header {
 // addToHead adds a field to the answer for a HEAD, if that has been written and has yet to be sent.
 func (n *netResponse) addToHead(name, value string) {
 	buffer := n.connBuffer()
-	data, size := fieldOf[[]byte](buffer, "buf"), fieldOf[int](buffer, "n")
+	data, size := unexported.Field[[]byte](buffer, "buf"), unexported.Field[int](buffer, "n")
 	if data == nil || size == nil {
 		return
 	}

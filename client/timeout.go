@@ -5,6 +5,8 @@ import (
 	"reflect"
 	"sync"
 	"time"
+
+	"rove.example/rove/internal/base/unexported"
 )
 
 // timeoutLead is how long before a deadline the guard takes its place. If it is late, the caller is marked.
@@ -35,8 +37,8 @@ func guardAround(inner *http.Request, w http.ResponseWriter, r *reply) *timeoutG
 		return nil
 	}
 	//nolint:bodyclose // a ResponseWriter has no body
-	g := &timeoutGuard{reply: r, mu: fieldOf[sync.Mutex](w, "mu"), answer: fieldOf[http.ResponseWriter](w, "w"), answered: fieldOf[error](w, "err")}
-	request := fieldOf[*http.Request](w, "req")
+	g := &timeoutGuard{reply: r, mu: unexported.Field[sync.Mutex](w, "mu"), answer: unexported.Field[http.ResponseWriter](w, "w"), answered: unexported.Field[error](w, "err")}
+	request := unexported.Field[*http.Request](w, "req")
 	if g.mu == nil || g.answer == nil || g.answered == nil || request == nil {
 		return nil
 	}

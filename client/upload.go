@@ -19,7 +19,7 @@ const frameHeadBytes = 5
 // relays are the transports of proxies. They read a request's body for somebody else, who takes its tokens.
 var relays = []string{"golang.org/x/net/http2.(*clientStream).", "net/http.(*http2clientStream).", "net/http.(*transferWriter)."}
 
-var errUnreadableMessage = errors.New("a message of a gRPC upload is not protobuf, is compressed with other than gzip, or is over 64 MiB, " +
+var errUnreadableMessage = errors.New("a message of a gRPC upload is not protobuf, has an unknown compressor, or is over 64 MiB, " +
 	"so the middleware cannot read its token")
 
 var errNoHalfClose = errors.New("the call that a gRPC upload's caller makes ahead of CloseSend did not come, so the handler may lack its last events")
@@ -30,9 +30,10 @@ var halfCloses halfclose.Table
 // upload is the body of a gRPC stream from a client library. It takes each message's token as the handler reads that message's end.
 type upload struct {
 	io.ReadCloser
-	stream            *Stream
-	ahead             *readAhead // takes the place of stream if grpc-go's server reads it
-	protobuf, gzipped bool
+	stream   *Stream
+	ahead    *readAhead // takes the place of stream if grpc-go's server reads it
+	protobuf bool
+	unpack   halfclose.Unpacker // nil unless its compressor is known
 
 	last     *halfclose.News
 	promised bool // its caller is sure to send that
@@ -62,7 +63,7 @@ func (c *Client) watchUpload(r *http.Request, w *responseWriter) (end func()) {
 	}
 	kind := r.Header.Get("Content-Type")
 	u := &upload{ReadCloser: r.Body, stream: c.OpenStream(r.Context()), last: last, promised: slices.Contains(r.Header.Values(halfclose.PromiseKey), name),
-		protobuf: kind == "application/grpc" || kind == "application/grpc+proto", gzipped: r.Header.Get("Grpc-Encoding") == "gzip"}
+		protobuf: kind == "application/grpc" || kind == "application/grpc+proto", unpack: unpackerFor(r.Header.Get("Grpc-Encoding"))}
 	serving, stop := context.WithCancel(context.Background())
 	r.Body, u.serving, u.ahead = u, serving, newReadAhead(flowOf(r.Context()))
 	*r = *r.WithContext(halfclose.WithTakeOver(r.Context(), u.ahead.takeOver))
@@ -146,13 +147,16 @@ func (u *upload) take(data []byte) (rest []byte) {
 		if u.head, data = append(u.head, data[:size]...), data[size:]; len(u.head) < frameHeadBytes {
 			return nil
 		}
+		var unpack halfclose.Unpacker
 		compressed := u.head[0] != 0
-		if !u.protobuf || compressed && !u.gzipped {
+		if u.left, u.head = int64(binary.BigEndian.Uint32(u.head[1:])), u.head[:0]; compressed {
+			unpack = u.unpack
+		}
+		if !u.protobuf || compressed && (unpack == nil || u.left > maxMessageBytes) {
 			u.giveUp()
 			return nil
 		}
-		u.left, u.head = int64(binary.BigEndian.Uint32(u.head[1:])), u.head[:0]
-		u.search = newTokenSearch(u.serving, u.left, compressed)
+		u.search = newTokenSearch(u.serving, u.left, unpack)
 	}
 	size := min(u.left, int64(len(data)))
 	u.search.write(data[:size])

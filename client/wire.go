@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"strings"
 	"sync/atomic"
+
+	"rove.example/rove/internal/base/unexported"
 )
 
 // wire is net/http's own side of a response over HTTP/1.1, below every outer layer. It moves a stated length there, so
@@ -37,15 +39,15 @@ func tapWire(below *netResponse) *wire {
 		return nil
 	}
 	response := below.whole
-	chunks := partOf(response, "cw")
+	chunks := unexported.Part(response, "cw")
 	t := &wire{
-		header: fieldOf[http.Header](chunks, "header"), left: fieldOf[bool](chunks, "wroteHeader"), chunking: fieldOf[bool](chunks, "chunking"),
-		written: fieldOf[int64](response, "written"), expected: fieldOf[int64](response, "contentLength"),
+		header: unexported.Field[http.Header](chunks, "header"), left: unexported.Field[bool](chunks, "wroteHeader"), chunking: unexported.Field[bool](chunks, "chunking"),
+		written: unexported.Field[int64](response, "written"), expected: unexported.Field[int64](response, "contentLength"),
 	}
 	t.response, _ = response.(http.Flusher)
 	t.chunks, _ = chunks.(io.Writer)
 	t.conn, t.trailer = below.conn(), below.header
-	buffer, connBuffer := fieldOf[*bufio.Writer](response, "w"), below.connBuffer()
+	buffer, connBuffer := unexported.Field[*bufio.Writer](response, "w"), below.connBuffer()
 	if t.response == nil || t.chunks == nil || t.header == nil || t.left == nil || t.chunking == nil || t.written == nil || t.expected == nil ||
 		buffer == nil || t.conn == nil || connBuffer == nil || *buffer == nil || (*buffer).Buffered() > 0 || t.hasHeader() {
 		return nil

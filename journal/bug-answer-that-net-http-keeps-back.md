@@ -12,6 +12,6 @@ Found by the author of [the fix for hidden cuts](bug-moved-length-hides-a-cut.md
 
 **Cost.** A body of over 32 KiB with a stated length takes 6 KiB more. If its last write is short and its handler works on for over 1 s, a caller behind a proxy that takes no trailers is marked. This needs more unexported fields of net/http and `bufio`, and without them the order is lost as before.
 
-**Test.** `TestACallerFollowsASlowHandlerWhoseLastWriteIsKeptBack`, and seven of the eight cases of `TestACallerFollowsAHandlerWhoseAnswerNetHTTPKeepsBack`, failed without the fix. `TestACallerDoesNotWaitForAnEndThatNetHTTPHasSent` guards the other side. It showed that the last part of an `io.Copy` had been kept back, which net/http sends at once.
+**Test.** `TestACallerFollowsASlowHandlerWhoseLastWriteIsKeptBack`, and six of the eight cases of `TestACallerFollowsAHandlerWhoseAnswerNetHTTPKeepsBack`, failed without the fix. `TestACallerDoesNotWaitForAnEndThatNetHTTPHasSent` guards the other side. It showed that the last part of an `io.Copy` had been kept back, which net/http sends at once.
 
 **Still open.** Over TLS or under a layer, net/http keeps back the last part of one file in eight. If that file is over 1 MiB and its caller can get no trailer, an event after the copy is still lost (`TestACallerBehindAProxyFollowsAHandlerWhoseFileNetHTTPKeepsBack`). The header has to leave first, and a mark would hit all who fetch that file, whether or not its handler emits.

@@ -16,7 +16,7 @@ A caller that has news at `CloseSend` first sends it in a call to a method that 
 
 Such a server can't be told of news afterwards, so it is now told beforehand. Once a call has brought news for a method, the caller promises one in the metadata of each stream of that method, and makes it with news or without. A handler that comes to the half-close with no call is marked. Programs that never emit so late, and those behind a proxy that withholds the call, promise nothing and are never marked.
 
-**Still open** is the first late event of a method, as `TestAHalfCloseCarriesOrderToAServerThatTakesNoMoreCalls`. Up to its last message, that program has made the calls of one that never emits late, and the server gets no other byte until the half-close. So the server can only mark both. We ran both ways round that. A promise on every stream marked the case, but made a call for each correct upload (`TestAHalfCloseWithNoNewsMakesNoCall`), and marked it behind a proxy that routes only known methods. One more message, sent when the call fails, reached a handler with no interceptor as data (`TestAHalfCloseFindsItsServer`).
+**The first late event** of a method stayed open, and is now [marked in most cases](bug-grpc-first-late-half-close.md). Up to its last message, that program has made the calls of one that never emits late, and the server gets no other byte until the half-close. So the server can only mark both. We ran both ways round that. A promise on every stream marked the case, but made a call for each correct upload (`TestAHalfCloseWithNoNewsMakesNoCall`), and marked it behind a proxy that routes only known methods. One more message, sent when the call fails, reached a handler with no interceptor as data (`TestAHalfCloseFindsItsServer`).
 
 **Other ways.** These were weighed on paper. An extra message would reach a handler with no interceptor as data, and the caller can't know of one before the header, which [must not be sent early](bug-grpc-stream-retries-disabled.md). Holding each message back changes the program's timing, and misses a slow emit. Marking at every half-close makes all correct client streams inconclusive. A handler of unknown services or a tap could answer the call, but a server has only one of each, and it may be the program's.
 

@@ -12,7 +12,4 @@
 
 An emit in a transform's `flush` was marked too, which [has been fixed](bug-node-whole-readers-marked.md).
 
-**Still open.** No fix was tried for this, and it has a test that is expected to fail.
-
-- The middleware can't read the tokens of an upload with a compressor other than gzip, and marks the handler. That also happens if the caller has emitted nothing meanwhile.
-  If an interceptor ahead of rove's makes a call, that call takes the mark along and brings it back for good. The test shows the first case.
+So was the handler of an upload with a compressor other than gzip, which [has been fixed in part](bug-unknown-compressor-marks-an-upload.md).

@@ -14,4 +14,6 @@ Found by a tester of the fixes to the clients, with a connect-go server and a gr
 
 **Rerun.** The server peaked at 31 MiB, and the idle streams kept 2 MiB. That test passed 2,000 times.
 
-**Still open.** A caller whose sends have not failed still searches (`TestAnUploadThatWasRefusedUnnoticedClosesAtOnce`). Two fixes were weighed and not run. A server that answers for a stream that has ended would stop the search for its retry. A caller that asks gRPC for the header would take a trailer's token before its program has read it.
+**A later fix.** A caller whose sends had not failed still searched for 1 s, with 117 calls. Two fixes were weighed and not run. A server that answers for a stream that has ended would stop the search for its retry. A caller that asks gRPC for the header would take a trailer's token before its program has read it, and miss a reset after the header.
+
+The caller now looks at gRPC's own state of the attempt, before the search and between its waves. That needs unexported fields, and a later interceptor that keeps the stream in a field. Without them it searches as before. `TestAnUploadThatWasRefusedUnnoticedClosesAtOnce` counted 117 calls without the fix, after a 401 and after a reset before or after the header, and counts none with it.

@@ -94,6 +94,7 @@ func (quiet) HandleConn(context.Context, stats.ConnStats)                       
 // TagRPC gives a retry the token of the half-close, since gRPC does not repeat the call that brought it.
 func (attempts) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context {
 	if call, ours := ctx.Value(repliesKey{}).(*replies); ours {
+		call.server.Store("") // this attempt may reach none
 		if value := call.closedWith.Load(); value != nil {
 			return metadata.AppendToOutgoingContext(ctx, retriedKey, (*value)())
 		}
@@ -203,7 +204,7 @@ func StreamClient(rove *client.Client) grpc.StreamClientInterceptor {
 			flows.Close()
 			return nil, err
 		}
-		s.closer, s.stopWatching = closer{ctx, conn, open}, context.AfterFunc(ctx, flows.Close)
+		s.closer, s.stopWatching = closer{ctx, conn, open, s.ClientStream, s.promised}, context.AfterFunc(ctx, flows.Close)
 		return s, nil
 	}
 }

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/stats"
+	"google.golang.org/grpc/status"
 
 	"rove.example/rove/internal/model/halfclose"
 )
@@ -38,11 +40,17 @@ type closer struct {
 	ctx  context.Context // has the stream's metadata, by which a balancer may choose its server
 	conn *grpc.ClientConn
 	open grpc.Streamer
+
+	stream   grpc.ClientStream
+	promised bool // its server expects the call, and marks the handler if none comes
 }
 
 // send returns once the stream's server has the text. Other servers hold the call, so while there is
 // no answer it calls again, in the hope that a balancer chooses the right one.
 func (c closer) send(text string, stream *replies) {
+	if c.ended(stream) {
+		return
+	}
 	request, _ := metadata.FromOutgoingContext(c.ctx)
 	request.Set(MetadataKey, text)
 	search, end := context.WithTimeout(metadata.NewOutgoingContext(c.ctx, request), closingTime)
@@ -53,7 +61,7 @@ func (c closer) send(text string, stream *replies) {
 		}
 	}
 	go call(search)
-	for width, length := 0, firstWave; search.Err() == nil && !stream.trailed.Load(); length *= 2 {
+	for width, length := 0, firstWave; search.Err() == nil && !c.ended(stream); length *= 2 {
 		wave, endWave := context.WithCancel(search) // a server would answer at a deadline
 		for range width {
 			go call(wave)
@@ -67,12 +75,20 @@ func (c closer) send(text string, stream *replies) {
 	}
 }
 
+// ended reports whether the stream's attempt needs no news. A retry has them in its request.
+func (c closer) ended(stream *replies) bool {
+	if ended, known := attemptEnded(c.stream); known {
+		return ended
+	}
+	return stream.trailed.Load()
+}
+
 // call reports whether the stream's server has answered, as far as the caller can tell.
 func (c closer) call(ctx context.Context, stream *replies) bool {
 	call := &replies{take: func(string) {}}
 	s, err := c.open(context.WithValue(ctx, repliesKey{}, call), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, c.conn, closingMethod)
-	if err != nil {
-		return ctx.Err() == nil
+	if err != nil { // a server that is stopping knows of a search only by the time that it takes
+		return ctx.Err() == nil && (c.promised || status.Code(err) != codes.Unavailable)
 	}
 	_ = s.CloseSend()
 	_ = s.RecvMsg(&encoded{}) // any answer shows that the server has seen the call
@@ -107,9 +123,23 @@ func claimClosing(ctx context.Context) (_ *halfclose.News, release func()) {
 	return t.table.Claim(name)
 }
 
+func (*closings) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context {
+	return context.WithValue(ctx, roomKey{}, &room{opened: time.Now()})
+}
+
+func (*closings) HandleRPC(ctx context.Context, event stats.RPCStats) {
+	switch event.(type) {
+	case *stats.Begin:
+		countCall(ctx, 1)
+	case *stats.End:
+		countCall(ctx, -1)
+	}
+}
+
 // TagRPC holds a call to closingMethod unless its stream is here. A stats handler has no other way to say no.
 func (t *closings) TagRPC(ctx context.Context, info *stats.RPCTagInfo) context.Context {
 	if info.FullMethodName != closingMethod {
+		halfclose.TakeOver(ctx) // before an earlier interceptor can pass a mark on
 		return context.WithValue(ctx, closingsKey{}, t)
 	}
 	if texts := metadata.ValueFromIncomingContext(ctx, MetadataKey); len(texts) > 0 {

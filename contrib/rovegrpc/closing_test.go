@@ -10,11 +10,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/resolver"
 	"google.golang.org/grpc/resolver/manual"
@@ -258,12 +260,83 @@ func TestAServerThatTakesNoMoreCallsMarksItsHandler(t *testing.T) {
 	}
 }
 
-// A server that is stopping refuses the call ahead of the half-close in the same way.
+// readWatch tells of each read of a handler as it begins.
+type readWatch struct {
+	grpc.ServerStream
+	reads func()
+}
+
+func (w readWatch) RecvMsg(message any) error {
+	w.reads()
+	return w.ServerStream.RecvMsg(message)
+}
+
+// waitingDepot calls reads before each read, below rove's interceptor.
+func (c *conversation) waitingDepot(reads func(), options ...grpc.ServerOption) (*grpc.Server, *grpc.ClientConn) {
+	watch := grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+		return handler(service, readWatch{stream, reads})
+	})
+	server, address := c.depotServer(append(rovegrpc.ServerOptions(c.callee), append(options, watch)...)...)
+	return server, c.dial(rovegrpc.DialOptions(c.caller), address)
+}
+
+// The method has never had such news, so its stream has promised no call.
 func TestAHalfCloseCarriesOrderToAServerThatTakesNoMoreCalls(t *testing.T) {
-	c := converse(t, nil)
-	conn := c.dial(rovegrpc.DialOptions(c.caller), c.depot(append(rovegrpc.ServerOptions(c.callee), grpc.MaxConcurrentStreams(1))...))
+	for _, stops := range []bool{false, true} {
+		t.Run(fmt.Sprint("it stops: ", stops), func(t *testing.T) {
+			t.Parallel()
+			c, reads, limit := converse(t, nil), make(chan struct{}, 2), uint32(1)
+			if stops {
+				limit = 100
+			}
+			server, conn := c.waitingDepot(func() { reads <- struct{}{} }, grpc.MaxConcurrentStreams(limit))
+			past := c.uploadAnd(conn, "P1", func(ctx context.Context, key string) {
+				<-reads
+				if <-reads; stops {
+					go server.GracefulStop()
+					conn.WaitForStateChange(ctx, connectivity.Ready)
+				}
+				c.caller.Emit(ctx, "parcel", key, "paid")
+			})
+			if past != "missing" {
+				t.Errorf("the release follows %q", past)
+			}
+		})
+	}
+}
+
+func TestAPauseBeforeAHalfCloseMarksNothingWhereThereIsRoom(t *testing.T) {
+	for name, option := range map[string]grpc.ServerOption{
+		"below the limit":      grpc.MaxConcurrentStreams(2),
+		"on an old connection": grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionAge: 300 * time.Millisecond}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := converse(t, nil)
+			_, conn := c.waitingDepot(func() {}, option)
+			if past := c.uploadAnd(conn, "P1", func(context.Context, string) { time.Sleep(time.Second) }); past != "" {
+				t.Errorf("the release follows %q", past)
+			}
+		})
+	}
+}
+
+// Its handler finds the half-close right behind the last message, as if the caller had made no search.
+func TestAFirstHalfCloseMarksAHandlerThatIsBehindOnAFullServer(t *testing.T) {
+	c, closed := converse(t, nil), make(chan struct{})
+	waits := grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+		<-closed
+		return handler(service, stream)
+	})
+	conn := c.dial(rovegrpc.DialOptions(c.caller), c.depot(append(rovegrpc.ServerOptions(c.callee), grpc.MaxConcurrentStreams(1), waits)...))
+	stream := must(conn.NewStream(c.ctx, &grpc.StreamDesc{ClientStreams: true}, "/Parcels/Upload"))
+	must(0, stream.SendMsg(wrapperspb.String("P1")))
+	c.caller.Emit(c.ctx, "parcel", "P1", "paid")
+	must(0, stream.CloseSend())
+	close(closed)
+	must(0, stream.RecvMsg(new(wrapperspb.StringValue)))
 	var broken error
-	if c.upload(conn, "P1") == "" {
+	if c.pastOfRelease() == "" {
 		broken = errors.New("the release neither follows the payment nor is marked")
 	}
 	known.Bug(t, broken)

@@ -10,8 +10,10 @@ package rovegrpc
 
 import (
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
 
 	"rove.example/rove/client"
+	"rove.example/rove/internal/model/halfclose"
 )
 
 const (
@@ -25,6 +27,15 @@ const (
 	// messagesKey says that its sender puts tokens in a stream's messages, and takes them out.
 	messagesKey = "rove-messages"
 )
+
+func init() {
+	halfclose.FindUnpacker = func(name string) halfclose.Unpacker {
+		if compressor := encoding.GetCompressor(name); compressor != nil {
+			return compressor.Decompress
+		}
+		return nil
+	}
+}
 
 // ServerOptions installs both server interceptors, and a handler for the token that goes ahead of a half-close.
 func ServerOptions(rove *client.Client) []grpc.ServerOption {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
@@ -68,6 +69,9 @@ func StreamServer(rove *client.Client) grpc.StreamServerInterceptor {
 			s.closing, release = claimClosing(s.ctx)
 			defer release()
 			s.retried = retriedNews(s.ctx)
+			if s.closing != nil {
+				s.room = roomFor(s.ctx)
+			}
 			s.promised = slices.Contains(metadata.ValueFromIncomingContext(s.ctx, promiseKey), streamName(s.ctx))
 		}
 		s.inMessages, s.protobuf = len(request[messagesKey]) > 0, isProtobuf(request)
@@ -91,6 +95,7 @@ type serverStream struct {
 	closing    *halfclose.News // nil unless the caller may send news with its half-close
 	retried    *string         // that news, if it came with the request
 	promised   bool            // the caller is sure to, and the half-close has not come
+	room       *room           // nil unless news may come
 }
 
 // lastNews returns nil unless a token has come ahead of the half-close.
@@ -147,6 +152,7 @@ func (s *serverStream) SendMsg(message any) error {
 }
 
 func (s *serverStream) RecvMsg(message any) error {
+	start := time.Now()
 	err := s.ServerStream.RecvMsg(message)
 	if err == nil && s.inMessages && s.info.IsClientStream {
 		s.messages.take(message, s.protobuf, true)
@@ -155,6 +161,8 @@ func (s *serverStream) RecvMsg(message any) error {
 	} else if s.promised && errors.Is(err, io.EOF) {
 		s.promised = false
 		s.messages.flows.Lose(errNoClosing)
+	} else if errors.Is(err, io.EOF) && s.protobuf && s.room.mayHaveShutOut(s.ctx, start) {
+		s.messages.flows.Lose(errNoRoom)
 	}
 	return err
 }

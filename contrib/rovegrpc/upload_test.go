@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -24,10 +25,9 @@ import (
 	"rove.example/rove/client"
 	"rove.example/rove/contrib/rovegrpc"
 	"rove.example/rove/internal/model/halfclose"
-	"rove.example/rove/internal/verify/known"
 )
 
-// foreign is a compressor that the middleware does not know.
+// foreign is a compressor that the middleware knows only from gRPC.
 type foreign struct{ encoding.Compressor }
 
 func (foreign) Name() string { return "foreign" }
@@ -90,7 +90,7 @@ func TestAHandlerUnderTheMiddlewareFollowsTheMessagesThatItHasRead(t *testing.T)
 	for _, test := range []struct {
 		messages         int
 		compressor, past string
-	}{{2, "", "paid"}, {1, "", ""}, {2, gzip.Name, "paid"}, {1, gzip.Name, ""}, {2, "foreign", "missing"}} {
+	}{{2, "", "paid"}, {1, "", ""}, {2, gzip.Name, "paid"}, {1, gzip.Name, ""}, {2, "foreign", "paid"}, {1, "foreign", ""}} {
 		c := converse(t, nil)
 		c.underMiddleware(c.releasesAfter(test.messages))
 		c.sendTwo(1, grpc.UseCompressor(test.compressor))
@@ -192,11 +192,48 @@ func TestAnUnknownCompressorMarksNothingIfTheCallerEmitsNothingWhileItUploads(t 
 	c := converse(t, nil)
 	c.underMiddleware(c.grpcServer(2, "released"))
 	c.sendTwo(0, grpc.UseCompressor("foreign"))
-	var broken error
-	if c.pastOfRelease() == "missing" {
-		broken = errors.New("the handler is marked")
+	c.wantReleaseAfter("")
+}
+
+func TestAnEarlierInterceptorsCallMarksNobody(t *testing.T) {
+	for _, compressor := range []string{"", "foreign"} {
+		c := converse(t, nil)
+		guard := httptest.NewServer(c.callee.Middleware(http.NotFoundHandler()))
+		defer guard.Close()
+		read := make(chan struct{})
+		asks := grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+			<-read
+			request := must(http.NewRequestWithContext(stream.Context(), http.MethodGet, guard.URL, nil))
+			must(c.callee.Transport(nil).RoundTrip(request)).Body.Close() //nolint:bodyclose // it is closed here
+			return handler(service, stream)
+		})
+		server := c.grpcServer(0, "", append(rovegrpc.ServerOptions(c.callee), asks)...)
+		c.underMiddleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			r.Body = endWatch{r.Body, sync.OnceFunc(func() { close(read) })}
+			server.ServeHTTP(w, r)
+		}))
+		c.sendTwo(1, grpc.UseCompressor(compressor))
+		c.caller.Emit(c.ctx, "parcel", "P1", "released")
+		c.wantReleaseAfter("paid")
+		c.caller.Emit(c.ctx, "parcel", "P2", "released")
+		if must(0, c.caller.Flush(c.ctx)); len(c.node.Past("P2", "released")) > 0 {
+			t.Errorf("with the compressor %q, the caller is marked for another key", compressor)
+		}
 	}
-	known.Bug(t, broken)
+}
+
+// endWatch tells when a body has been read to its end.
+type endWatch struct {
+	io.ReadCloser
+	ended func()
+}
+
+func (w endWatch) Read(p []byte) (int, error) {
+	n, err := w.ReadCloser.Read(p)
+	if err != nil {
+		w.ended()
+	}
+	return n, err
 }
 
 func TestAServerWithNoInterceptorsDoesNotMarkItsCaller(t *testing.T) {
@@ -258,14 +295,38 @@ func TestAnUploadWhoseSendHasFailedClosesAtOnce(t *testing.T) {
 	}
 }
 
-func TestAnUploadThatWasRefusedUnnoticedClosesAtOnce(t *testing.T) {
+// closesAfter ends an upload in some way once it has begun, and returns how many calls its CloseSend makes.
+func closesAfter(t *testing.T, end func(http.ResponseWriter)) int32 {
 	c := converse(t, nil)
-	stream, _ := c.refusedUpload()
-	c.caller.Emit(c.ctx, "parcel", "P1", "paid")
-	start := time.Now()
-	var broken error
-	if must(0, stream.CloseSend()); time.Since(start) >= time.Second {
-		broken = errors.New("CloseSend searched for a stream that had ended")
+	var calls atomic.Int32
+	c.underMiddleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/Parcels/Upload" {
+			end(w)
+		} else {
+			calls.Add(1)
+		}
+	}))
+	stream := must(c.conn.NewStream(c.ctx, &grpc.StreamDesc{ClientStreams: true}, "/Parcels/Upload"))
+	for deadline := time.Now().Add(time.Minute); !rovegrpc.HasEnded(stream) && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
 	}
-	known.Bug(t, broken)
+	c.caller.Emit(c.ctx, "parcel", "P1", "paid")
+	must(0, stream.CloseSend())
+	return calls.Load()
+}
+
+func TestAnUploadThatWasRefusedUnnoticedClosesAtOnce(t *testing.T) {
+	for name, end := range map[string]func(http.ResponseWriter){
+		"a plain 401": func(w http.ResponseWriter) { w.WriteHeader(http.StatusUnauthorized) },
+		"a reset":     func(http.ResponseWriter) { panic(http.ErrAbortHandler) },
+		"a reset after the header": func(w http.ResponseWriter) {
+			w.Header().Set("Content-Type", "application/grpc")
+			w.(http.Flusher).Flush()
+			panic(http.ErrAbortHandler)
+		},
+	} {
+		if calls := closesAfter(t, end); calls > 0 {
+			t.Errorf("after %s, CloseSend made %d calls", name, calls)
+		}
+	}
 }
