@@ -1,6 +1,7 @@
 import { asName, type Attrs, toJSON } from "./attrs.js";
 import type { Audience } from "./audience.js";
 import { type Clock, forget, joinClocks } from "./clock.js";
+import { flushAtExit, type Leaver, skipAtExit } from "./exit.js";
 import { Flow, flows, MAX_FLOW_KEYS } from "./flow.js";
 import { JOIN_TYPE, CLOSED, Ledger, type Receipt, type Stats } from "./ledger.js";
 import { complete, type Options, RoveError, type Settings } from "./options.js";
@@ -31,18 +32,8 @@ const EXIT_TIMEOUT_MS = 10_000;
 
 /** One process's writer of events. It keeps the process alive only to flush, which it does by itself at the end. */
 export class Client {
-  /** The clients that have emitted since the event loop last ran dry. */
-  static readonly #unflushed = new Set<Client>();
-
   /** Spares a process the search for unopened tokens until it has had one. A token belongs to no client. */
   static #anyUnopened = false;
-
-  static {
-    process.on("beforeExit", () => {
-      for (const client of Client.#unflushed) client.#flushAtExit();
-      Client.#unflushed.clear();
-    });
-  }
 
   readonly #settings: Settings;
   readonly #ledger: Ledger;
@@ -50,6 +41,7 @@ export class Client {
   readonly #strays = new Strays((clock) => this.#ledger.isLatest(clock));
   /** A flush at exit has failed, so another would only hold the process again. */
   #stranded = false;
+  readonly #leaver: Leaver = { flush: () => this.#flushAtExit(), warn: (cause) => this.#warnUnsent(cause) };
 
   /** Works whether or not a node is up, and throws only at bad options. */
   constructor(options: Options = {}) {
@@ -123,7 +115,7 @@ export class Client {
   /** Schedules the sending of an event, and returns the clock in which it stands for its past. */
   #after(past: Clock, { source, seq }: Receipt, type = JOIN_TYPE): Clock {
     this.#sender.sendSoon(type);
-    if (!this.#ledger.closed && !this.#stranded) Client.#unflushed.add(this);
+    if (!this.#ledger.closed && !this.#stranded) flushAtExit(this.#leaver);
     return { entity: past.entity, key: past.key, latest: [{ source, seq }], hint: this.#ledger.node };
   }
 
@@ -284,12 +276,16 @@ export class Client {
     });
   }
 
-  #flushAtExit(): void {
-    this.flush(Math.max(0, EXIT_TIMEOUT_MS - this.#sender.heldProcessMs)).catch((error: Error) => {
+  #flushAtExit(): Promise<void> {
+    return this.flush(EXIT_TIMEOUT_MS - this.#sender.heldProcessMs).catch((error: Error) => {
       this.#stranded = true;
       this.#sender.abortDials();
-      this.#settings.onError(new RoveError("dropped", `the process ends with events unsent (${error.message})`));
+      this.#warnUnsent(error.message);
     });
+  }
+
+  #warnUnsent(cause: string): void {
+    this.#settings.onError(new RoveError("dropped", `the process ends with events unsent (${cause})`));
   }
 
   /**
@@ -302,7 +298,7 @@ export class Client {
     } finally {
       this.#sender.stop();
       this.#ledger.close();
-      Client.#unflushed.delete(this);
+      skipAtExit(this.#leaver);
     }
     const { dropped, refused } = this.#ledger.counts;
     if (dropped > 0)

@@ -1,5 +1,6 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { Connection } from "./connection.js";
+import { idleMs, isEcho } from "./exit.js";
 import { AnswerTimes } from "./lateness.js";
 import type { Ledger } from "./ledger.js";
 import { ANSWER_LIMIT_MS, Link, MIN_TIMEOUT_MS, SILENT } from "./link.js";
@@ -31,7 +32,7 @@ export class Sender {
   /** The stream that takes the place of the link. */
   #successor: Stream | undefined;
   #dials = new AbortController();
-  /** How long the dial took that has just failed. Unlike an open stream, a dial keeps the process alive. */
+  /** How long the process idled for the dial that has just failed. Unlike an open stream, a dial keeps the process alive. */
   heldProcessMs = 0;
 
   constructor(
@@ -43,7 +44,7 @@ export class Sender {
 
   /** An event that can decide a verdict goes when the running code yields, but only once in a linger. */
   sendSoon(type: string): void {
-    if (this.#link?.decides(type) && performance.now() >= this.#nextRush) {
+    if (this.#link?.decides(type) && !isEcho() && performance.now() >= this.#nextRush) {
       this.#nextRush = performance.now() + this.settings.lingerMs;
       queueMicrotask(() => this.send());
     } else {
@@ -147,14 +148,14 @@ export class Sender {
   }
 
   async #dial(index: number, timeoutMs: number, signal = this.#dials.signal): Promise<Connection | Error> {
-    const began = performance.now();
+    const [began, idleBefore] = [performance.now(), idleMs()];
     try {
       return await Connection.open(this.settings.nodes[index]!, this.settings, timeoutMs, signal);
     } catch (error) {
       const tookMs = performance.now() - began;
       if (signal.aborted || tookMs > MIN_PAUSE_MS) {
         // A process that has nothing else to do notices that here.
-        this.heldProcessMs = tookMs;
+        this.heldProcessMs = Math.min(idleMs() - idleBefore, timeoutMs);
         await sleep(MIN_PAUSE_MS, undefined, { ref: false });
         this.heldProcessMs = 0;
       }

@@ -9,12 +9,50 @@ import { Result } from "../src/frames.js";
 import { FakeNode } from "./fake.js";
 
 /** Runs a program that emits one event with default options and never closes its client. It returns standard error. */
-async function emitAndEnd(...urls: string[]): Promise<string> {
+function emitAndEnd(...urls: string[]): Promise<string> {
+  return runAndEnd(`emit("paid");`, urls);
+}
+
+async function runAndEnd(work: string, urls: string[]): Promise<string> {
   const program = `
     import { Client } from ${JSON.stringify(new URL("../src/index.js", import.meta.url))};
-    new Client({ nodes: ${JSON.stringify(urls)} }).emit("parcel", "P1", "paid");`;
+    const rove = new Client({ nodes: ${JSON.stringify(urls)} });
+    const emit = (type) => rove.emit("parcel", "P1", type);
+    ${work}`;
   return (await promisify(execFile)(process.execPath, ["--input-type=module", "--eval", program])).stderr;
 }
+
+const endings: Record<string, string> = {
+  "blocks for over 10 s while it dials": `
+    emit("paid");
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 10_100);
+    emit("released");`,
+  "emits only in a listener for beforeExit": `process.once("beforeExit", () => [emit("paid"), emit("released")]);`,
+  "emits in an async listener for beforeExit": `
+    process.once("beforeExit", async () => {
+      for (const type of ["paid", "released"]) await emit(await type);
+    });`,
+  "works on after beforeExit, and emits at the next": `
+    process.once("beforeExit", async () => {
+      emit("paid");
+      await rove.flush();
+      for (let i = 0; i < 20; i++) await new Promise((resolve) => setTimeout(resolve, 20));
+      process.once("beforeExit", () => emit("released"));
+    });`,
+};
+for (const [name, work] of Object.entries(endings)) {
+  test(`a program that ${name} loses no event`, async (t) => {
+    const node = await FakeNode.start(t);
+    assert.doesNotMatch(await runAndEnd(work, [node.url]), /unsent/);
+    assert.deepEqual([...new Set(node.events.map((e) => e.type))], ["paid", "released"]);
+  });
+}
+
+test("a program that emits at every beforeExit ends", { timeout: 60_000 }, async (t) => {
+  const node = await FakeNode.start(t);
+  assert.match(await runAndEnd(`process.on("beforeExit", () => emit("paid"));`, [node.url]), /process\.once/);
+  assert.equal(node.events[0]?.type, "paid");
+});
 
 test("a program that just ends loses no event", async (t) => {
   const node = await FakeNode.start(t);
