@@ -103,6 +103,10 @@ func (c CSV) readCases(t *table, to *Sink) error {
 		return err
 	}
 	log.zoneAdvice = joinColumns
+	parts := new(unnamedParts)
+	if len(c.Time) == 0 {
+		parts = newUnnamedParts(columns)
+	}
 	var buffer attrs
 	err = t.each([]int{key, activity}, func(r row) (err error) {
 		s := step{line: r.line, key: r.cell(key), activity: r.cell(activity)}
@@ -114,6 +118,7 @@ func (c CSV) readCases(t *table, to *Sink) error {
 		if err != nil {
 			return err
 		}
+		parts.add(r, s)
 		buffer, err = columns.add(buffer[:0], r)
 		if err != nil {
 			return err
@@ -121,7 +126,7 @@ func (c CSV) readCases(t *table, to *Sink) error {
 		s.attrs = buffer
 		return log.add(s)
 	})
-	if err := cmp.Or(err, clock.rival, log.times.checkOffsets(clock.zones)); err != nil {
+	if err := cmp.Or(err, clock.rival, parts.check(), log.times.checkOffsets(clock.zones)); err != nil {
 		return err
 	}
 	return cmp.Or(log.finish(), columns.finish(to))

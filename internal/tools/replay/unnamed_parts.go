@@ -1,0 +1,118 @@
+package replay
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+const (
+	// partSample is how many rows are searched for a part of the time under an unknown name.
+	partSample = 10_000
+	// A column counts as hours after so many leaps within a day, and so many falls overnight. Amounts do neither in order by chance.
+	hourLeaps, hourFalls = 12, 3
+)
+
+// unnamedParts finds, by their values alone, the columns that hold the hour that bare dates lack, or AM and PM.
+type unnamedParts struct {
+	rows       int
+	candidates []*partColumn
+}
+
+type partColumn struct {
+	*column
+	hours  *hourColumn   // nil once it is ruled out
+	halves *halvesColumn // likewise
+}
+
+func newUnnamedParts(others columns) *unnamedParts {
+	p := new(unnamedParts)
+	for _, c := range others {
+		hours := &hourColumn{latest: map[string]datedHour{}, byActivity: map[string]int{}}
+		p.candidates = append(p.candidates, &partColumn{column: c, hours: hours, halves: new(halvesColumn)})
+	}
+	return p
+}
+
+func (p *unnamedParts) add(r row, s step) {
+	if p.rows++; p.rows > partSample || len(p.candidates) == 0 {
+		return
+	}
+	written, ok := splitTime(s.time)
+	if !ok {
+		return
+	}
+	midnight := isMidnight(s.time)
+	for _, c := range p.candidates {
+		cell := r.cell(c.index)
+		if c.hours == nil && c.halves == nil || noValue.MatchString(cell) {
+			continue
+		}
+		if c.hours != nil && (!midnight || !c.hours.add(s, cell)) {
+			c.hours = nil
+		}
+		if c.halves != nil && (written.half != "" || !c.halves.add(digits(written.hour), s.time, columnKey(cell))) {
+			c.halves = nil
+		}
+	}
+}
+
+func (p *unnamedParts) check() error {
+	for _, c := range p.candidates {
+		if c.hours != nil && c.hours.varies && c.hours.leaps >= hourLeaps && c.hours.falls >= hourFalls {
+			return fmt.Errorf("column %q runs like the hour of the day, and every deadline hangs on that: "+
+				"write it as in 09:00 and name both columns with --time, or name only the date's if it is no hour", c.name)
+		}
+		if c.halves != nil && c.halves.am && c.halves.pm && c.halves.matters {
+			return fmt.Errorf("column %q has only AM and PM, beside times of a clock of 12 hours: "+
+				"name the events' time with --time, once for each column that it takes", c.name)
+		}
+	}
+	return nil
+}
+
+// hourColumn weighs whether numbers run as hours do. Within a case they never fall on one day, as amounts would.
+// Unlike a counter they leap and fall overnight, and unlike a stage's number they differ for one activity.
+type hourColumn struct {
+	latest       map[string]datedHour
+	byActivity   map[string]int
+	leaps, falls int
+	varies       bool
+}
+
+type datedHour struct {
+	date string
+	hour int
+}
+
+// add reports whether the column may still hold hours.
+func (h *hourColumn) add(s step, cell string) bool {
+	hour, err := strconv.Atoi(cell)
+	if err != nil || hour < 0 || hour > 24 {
+		return false
+	}
+	before, seen := h.latest[s.key]
+	switch sameDay := before.date == s.time; {
+	case sameDay && hour < before.hour:
+		return false
+	case sameDay && hour > before.hour+1:
+		h.leaps++
+	case seen && hour < before.hour:
+		h.falls++
+	}
+	usual, seen := h.byActivity[s.activity]
+	h.varies = h.varies || seen && usual != hour
+	h.latest[strings.Clone(s.key)] = datedHour{strings.Clone(s.time), hour}
+	h.byActivity[strings.Clone(s.activity)] = hour
+	return true
+}
+
+// halvesColumn weighs whether a column says AM or PM for times that don't.
+type halvesColumn struct{ am, pm, matters bool }
+
+// add reports whether the column may still do so.
+func (h *halvesColumn) add(hour int, text, half string) bool {
+	h.am, h.pm = h.am || half == "am", h.pm || half == "pm"
+	h.matters = h.matters || changesHour(half, text)
+	return (half == "am" || half == "pm") && hour >= 1 && hour <= 12
+}

@@ -1,0 +1,63 @@
+package replay
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+)
+
+// datedLog has 30 cases of six events, three on each of two days, with a number in the column stunde.
+func datedLog(number func(c, step int) int) string {
+	var log strings.Builder
+	log.WriteString("case,activity,date,stunde\n")
+	for c := range 30 {
+		for step := range 6 {
+			fmt.Fprintf(&log, "%d,a%d,2026-01-%d,%d\n", c, step, 20+step/3, number(c, step))
+		}
+	}
+	return log.String()
+}
+
+func TestAColumnThatRunsLikeHoursIsRefusedUnderAnyName(t *testing.T) {
+	log := datedLog(func(c, step int) int { return 7 + c%3 + 4*(step%3) })
+	if _, err := read(CSV{}, log, ""); err == nil || !strings.Contains(err.Error(), `"stunde"`) {
+		t.Errorf("the hours gave %v", err)
+	}
+	if _, err := read(CSV{Time: []string{"date"}}, log, ""); err != nil {
+		t.Errorf("with --time: %v", err)
+	}
+}
+
+func TestOtherSmallNumbersBesideBareDatesAreRead(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for name, number := range map[string]func(c, step int) int{
+		"amounts":             func(int, int) int { return random.IntN(20) },
+		"a case's priority":   func(c, _ int) int { return c % 5 },
+		"a counter":           func(_, step int) int { return step },
+		"a counter of a day":  func(c, step int) int { return c%2 + step%3 },
+		"a running total":     func(c, step int) int { return c%3 + 3*step },
+		"an activity's code":  func(_, step int) int { return 5 * (step % 3) },
+		"a larger day's load": func(c, step int) int { return c + 4*(step%3) },
+	} {
+		if _, err := read(CSV{}, datedLog(number), ""); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestAColumnOfAMAndPMIsRefusedUnderAnyName(t *testing.T) {
+	for rows, refused := range map[string]bool{
+		"09:30,AM 09:45,PM":          true,
+		"09:30,a.m. 11:00, 11:45,pm": true,
+		"09:30,AM 09:45,PM 10:00,QA": false,
+		"09:30,PM 09:45,PM":          false,
+		"09:30,AM 12:15,PM":          false,
+		"09:30,AM 11:30,PM 14:00,PM": false,
+	} {
+		log := "case,activity,date,time,tageszeit\n1,a,2026-01-31," + strings.ReplaceAll(rows, " ", "\n1,b,2026-01-31,")
+		if _, err := read(CSV{}, log, ""); (err != nil) != refused || refused && !strings.Contains(err.Error(), "tageszeit") {
+			t.Errorf("%s: got %v", rows, err)
+		}
+	}
+}
