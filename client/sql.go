@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"database/sql"
+	"sync/atomic"
 )
 
 // Querier is a [sql.DB], a [sql.Conn] or a [sql.Tx].
@@ -17,6 +18,9 @@ func SQL(db Querier) Query { return QueryOf(db.QueryRowContext) }
 type Tx struct {
 	*sql.Tx
 	*TxEvents
+
+	// closeRows ends the latest query, which is the only one that can still hold the connection.
+	closeRows atomic.Pointer[func()]
 }
 
 // Begin is [sql.DB.BeginTx] for a transaction that writes events. Like Emit, it
@@ -27,7 +31,7 @@ func (c *Client) Begin(ctx context.Context, db *sql.DB, options *sql.TxOptions) 
 		return ctx, nil, err
 	}
 	ctx, events := c.Attach(ctx, SQL(tx), SQL(db))
-	return ctx, &Tx{tx, events}, nil
+	return ctx, &Tx{Tx: tx, TxEvents: events}, nil
 }
 
 // ExecContext is that of [sql.Tx], with [TxEvents.Include].
@@ -39,17 +43,38 @@ func (tx *Tx) ExecContext(ctx context.Context, query string, args ...any) (sql.R
 // QueryContext is that of [sql.Tx], with [TxEvents.Include].
 func (tx *Tx) QueryContext(ctx context.Context, query string, args ...any) (*sql.Rows, error) {
 	tx.Include(ctx)
-	return tx.Tx.QueryContext(ctx, query, args...)
+	rows, err := tx.Tx.QueryContext(ctx, query, args...)
+	if err == nil {
+		tx.closeRows.Store(new(func() { _ = rows.Close() }))
+	}
+	return rows, err
+}
+
+// Query is that of [sql.Tx].
+func (tx *Tx) Query(query string, args ...any) (*sql.Rows, error) {
+	return tx.QueryContext(context.Background(), query, args...)
 }
 
 // QueryRowContext is that of [sql.Tx], with [TxEvents.Include].
 func (tx *Tx) QueryRowContext(ctx context.Context, query string, args ...any) *sql.Row {
 	tx.Include(ctx)
-	return tx.Tx.QueryRowContext(ctx, query, args...)
+	row := tx.Tx.QueryRowContext(ctx, query, args...)
+	if row.Err() == nil {
+		tx.closeRows.Store(new(func() { _ = row.Scan() })) // which closes it, whatever else it finds
+	}
+	return row
 }
 
-// Commit ends the transaction, as [TxEvents.Commit] describes.
+// QueryRow is that of [sql.Tx].
+func (tx *Tx) QueryRow(query string, args ...any) *sql.Row {
+	return tx.QueryRowContext(context.Background(), query, args...)
+}
+
+// Commit ends the transaction, as [TxEvents.Commit] describes. It first closes the rows that a query of tx has left open.
 func (tx *Tx) Commit() error {
+	if closeRows := tx.closeRows.Swap(nil); closeRows != nil {
+		(*closeRows)()
+	}
 	err := tx.TxEvents.Commit(tx.Tx.Commit)
 	if err != nil {
 		_ = tx.Rollback() // does nothing if the commit was tried

@@ -18,7 +18,7 @@ Found by a tester of the clients (clients-24, R35).
 
 **Found by** a rerun of that script, which failed in five of six runs on an idle machine.
 
-**Cause.** In three execution traces, 19 to 24 of the 152 to 214 late calls were the library's own doing. About two thirds of those slept on a key table's lock, which the reader of answers takes for each event.
+**Cause.** In three execution traces, 20 to 25 of the 152 to 214 late calls were the library's own doing. About two thirds of those slept on a key table's lock, which the reader of answers takes for each event.
 The rest worked for the garbage collector. They allocated key states, grew a map, or made a slab after two collections had emptied its `sync.Pool`.
 
 **Fix.** Keys lie in fixed buckets with a lock each, and a release takes only the lock of the ring and of the key that it evicts (`client/buckets.go`). Spare slabs, items and states wait in bounded channels, which outlast collections (`client/spares.go`).

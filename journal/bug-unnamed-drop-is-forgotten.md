@@ -14,6 +14,7 @@ The key had its `dropped` mark in both cases. Both libraries did this against th
 **Cost.** Until the process restarts, a key that is in both its filter of drops and its filter of evicted keys gets `missing_event`, also once the cluster has forgotten the key.
 After four million such drops, that is 2% of new keys (`TestANewKeyIsJudgedLongAfterMillionsOfDrops`). It used to end after 30 days, and we prefer it to a false violation.
 A monitor could decide instead, by whether a filter has marked it. That takes new fields in the stream and in the state, and was not tried.
+Better filters can't meet that test: one stranger in 1,000 takes 10 bits a key, which is 5 MB for four million, and the two filters have 4 MiB. More memory would only move the limit.
 
 **Tests.** `TestAnUnnamedDropIsRememberedForGood` and its twin in `clients/node/test/sender.test.ts` failed without the fix.
 
