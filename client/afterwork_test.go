@@ -316,3 +316,30 @@ func TestAHandlerKeepsItsDeadlineAfterAMovedLength(t *testing.T) {
 		})
 	}
 }
+
+// The outer answer's chunk ends with a line break too.
+func TestAHeadInsideAnotherRequestLeavesThatAnswerAlone(t *testing.T) {
+	h := newHops(t)
+	inner := h.handler(rows(medium, 100))
+	response := h.get(client.Fork(t.Context()), h.plain(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		write(w, 3000)
+		inner.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(r.Context(), http.MethodHead, "/", nil))
+	})))
+	if body, err := io.ReadAll(response.Body); err != nil || len(body) != 3000 {
+		t.Errorf("read %d bytes: %v", len(body), err)
+	}
+}
+
+func TestACallerFollowsWhatCameBeforeAndAfterTheWritesOfAHead(t *testing.T) {
+	h, ctx := newHops(t), client.Fork(t.Context())
+	request, _ := http.NewRequestWithContext(ctx, http.MethodHead, h.service(func(s served) {
+		s.rove.Emit(s.request.Context(), "parcel", "P2", "paid")
+		rows(huge)(s)
+	}), nil)
+	if _, err := h.caller.Transport(nil).RoundTrip(request); err != nil {
+		t.Fatal(err)
+	}
+	h.caller.Emit(ctx, "parcel", "P2", "released")
+	h.release(ctx, "paid")
+	wantPast(t, h.node, "P2", "released", "paid")
+}

@@ -150,6 +150,12 @@ func (n *netResponse) keptHeader() http.Header {
 	return *header
 }
 
+// isHead asks net/http's own request, since the middleware's may be one that a handler has made up.
+func (n *netResponse) isHead() bool {
+	request := unexported.Field[*http.Request](n.whole, "req")
+	return request != nil && (*request).Method == http.MethodHead
+}
+
 // addToHead adds a field to the answer for a HEAD, if that has been written and has yet to be sent.
 func (n *netResponse) addToHead(name, value string) {
 	buffer := n.connBuffer()

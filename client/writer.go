@@ -352,7 +352,7 @@ func (w *responseWriter) amend(late Token) {
 	}
 	if kept := below.keptHeader(); kept != nil {
 		w.reply.stampHeader(kept, false, late)
-	} else if w.reply.request.Method == http.MethodHead {
+	} else if below.isHead() {
 		below.addToHead(HeaderName, w.reply.client.ReplyHeader(late, w.reply.caller(), headerSize(w.inner.Header())))
 	}
 }

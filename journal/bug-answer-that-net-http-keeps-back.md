@@ -14,4 +14,8 @@ Found by the author of [the fix for hidden cuts](bug-moved-length-hides-a-cut.md
 
 **Test.** `TestACallerFollowsASlowHandlerWhoseLastWriteIsKeptBack`, and six of the eight cases of `TestACallerFollowsAHandlerWhoseAnswerNetHTTPKeepsBack`, failed without the fix. `TestACallerDoesNotWaitForAnEndThatNetHTTPHasSent` guards the other side. It showed that the last part of an `io.Copy` had been kept back, which net/http sends at once.
 
+**A mistake in the fix.** It took the method from the middleware's request. A HEAD that a handler had made up and served in its own process then put the field into the body of the real answer (`TestAHeadInsideAnotherRequestLeavesThatAnswerAlone`).
+
+**Rerun.** On real processes, 30 of 30 such parcels were violated before the fix, and all were satisfied after it.
+
 **Still open.** Over TLS or under a layer, net/http keeps back the last part of one file in eight. If that file is over 1 MiB and its caller can get no trailer, an event after the copy is still lost (`TestACallerBehindAProxyFollowsAHandlerWhoseFileNetHTTPKeepsBack`). The header has to leave first, and a mark would hit all who fetch that file, whether or not its handler emits.

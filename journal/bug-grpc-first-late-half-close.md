@@ -14,4 +14,6 @@ Found by a tester of the fixes to the clients.
 
 **Test.** Both cases of `TestAHalfCloseCarriesOrderToAServerThatTakesNoMoreCalls` had no mark without the fix. `TestAPauseBeforeAHalfCloseMarksNothingWhereThereIsRoom` guards the other side.
 
+**Rerun.** On real processes, ten uploads at once to a full server and ten to a stopping one were all inconclusive in place of violated. Ten that paid earlier filled the server too, and stayed satisfied.
+
 **Still open.** A handler that is behind with its messages finds the half-close at once, so it sees no wait (`TestAFirstHalfCloseMarksAHandlerThatIsBehindOnAFullServer`). Nothing was tried for a handler that net/http serves, whose server does not tell it of its limit.
