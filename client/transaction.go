@@ -153,6 +153,7 @@ type pendingEvents struct {
 	Transaction string        `json:"transaction"`
 	Events      []storedEvent `json:"events"`
 	Deleted     bool          `json:"deleted"` // only for passing back
+	Again       bool          `json:"again"`   // the function has only lifted the statement timeout
 }
 
 // pending asks which events stand, since only the database knows of savepoints and triggers. The caller holds mu.
@@ -163,7 +164,11 @@ func (t *TxEvents) pending(ctx context.Context, function string) (pendingEvents,
 	case t.client == nil:
 		return pendingEvents{}, nil
 	}
-	return call[pendingEvents](ctx, t.inside, function, t.transaction)
+	pending, err := call[pendingEvents](ctx, t.inside, function, t.transaction)
+	if pending.Again {
+		return call[pendingEvents](ctx, t.inside, function, t.transaction)
+	}
+	return pending, err
 }
 
 // Export is [Client.Export] with this transaction's events so far. Store the text

@@ -1,10 +1,12 @@
 package clients_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"rove.example/rove/client"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/pgtest"
 	"rove.example/rove/internal/verify/streamtest"
 )
@@ -40,6 +42,69 @@ func TestEventsOfDeferredTriggersAreLinkedToTheFlow(t *testing.T) {
 			}
 		}
 		s.want(paidAndShipped("deferred", "constraints")...)
+	})
+}
+
+// PostgreSQL does not count a commit's deferred triggers towards statement_timeout.
+func TestDeferredTriggersOutlastTheStatementTimeout(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		s.Exec(deferredSchema + `
+CREATE FUNCTION dawdle() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_sleep(3); RETURN NULL; END $$;
+CREATE CONSTRAINT TRIGGER dawdle AFTER INSERT ON payments INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION dawdle();`)
+		s.Relay(s.cluster.URLs()...)
+		slow := transaction(query("INSERT INTO payments VALUES ('O1')"), query("SET LOCAL statement_timeout = '2s'"))
+		s.do(s.till(s.URL), emit("placed", order("O1")), slow, emit("shipped", order("O1")))
+		s.want(paidAndShipped("O1")...)
+	})
+}
+
+// invoiced has one deferred trigger fire another, which must wait for all that were queued before it. It returns how the outcome differs from a plain commit's.
+func invoiced(s shop) error {
+	s.Exec(`
+CREATE TABLE totals (cents int);
+CREATE TABLE lines (cents int);
+CREATE TABLE invoices (id int PRIMARY KEY, cents int);
+INSERT INTO totals VALUES (0);
+CREATE FUNCTION add() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE totals SET cents = cents + NEW.cents; RETURN NULL; END $$;
+CREATE FUNCTION bill() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO invoices SELECT 1, cents FROM totals ON CONFLICT DO NOTHING; RETURN NULL; END $$;
+CREATE CONSTRAINT TRIGGER add AFTER INSERT ON lines INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION add();
+CREATE CONSTRAINT TRIGGER bill AFTER UPDATE ON totals INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION bill();`)
+	s.do(s.till(s.URL), transaction(write("paid", order("O1")), query("INSERT INTO lines VALUES (10), (20), (30)")))
+	var cents int
+	if err := s.DB.QueryRowContext(s.Context(), "SELECT cents FROM invoices").Scan(&cents); err != nil {
+		s.Fatal(err)
+	}
+	if cents != 60 {
+		return fmt.Errorf("the invoice is for %d, where a plain commit gives 60", cents)
+	}
+	return nil
+}
+
+func TestDeferredTriggersThatCannotEmitWaitForTheCommit(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		if err := invoiced(s); err != nil {
+			s.Error(err)
+		}
+	})
+}
+
+func TestDeferredTriggersKeepTheirOrderWhereSQLEmits(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		s.Exec(deferredSchema)
+		known.Bug(s, invoiced(s))
+	})
+}
+
+func TestADeferredTriggerThatHidesItsEventFailsTheCommit(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		s.Exec(`
+CREATE TABLE statements (text text);
+CREATE FUNCTION run() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN EXECUTE NEW.text; RETURN NULL; END $$;
+CREATE CONSTRAINT TRIGGER run AFTER INSERT ON statements INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION run();`)
+		hidden := transaction(query("INSERT INTO statements VALUES ($$SELECT rove.emit('order', 'O1', 'paid')$$)"))
+		if err := post(s.Context(), s.caller, s.till(s.URL), hidden); err == nil || !strings.Contains(err.Error(), "no function names rove.emit") {
+			s.Errorf("got %v", err)
+		}
 	})
 }
 

@@ -30,6 +30,11 @@ interface Pending {
   readonly events: StoredEvent[];
 }
 
+/** The answer of a `finish` that has only lifted the statement timeout. */
+interface Again {
+  readonly again: true;
+}
+
 /** Runs one of the outbox's functions, which take and return JSON. */
 async function call<T>(db: Queryable, name: string, argument: unknown): Promise<T> {
   const { rows } = await db.query(`SELECT rove.${name}($1) AS result`, [JSON.stringify(argument)]);
@@ -109,7 +114,9 @@ export class TxEvents {
 
   /** Asks which events stand: only the database knows of savepoints and triggers. `finish` runs the deferred ones. */
   async #pending(name: "pending" | "finish"): Promise<Pending> {
-    return call(this.inside, name, (await this.#transaction) ?? "");
+    const transaction = (await this.#transaction) ?? "";
+    const answer = await call<Pending | Again>(this.inside, name, transaction);
+    return "again" in answer ? call(this.inside, name, transaction) : answer;
   }
 
   /**

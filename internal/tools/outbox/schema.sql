@@ -248,12 +248,31 @@ BEGIN
         'deleted', current_setting('rove.deleted', true) IS NOT DISTINCT FROM 'true')::text);
 END $$;
 
--- rove.pending for a transaction whose next statement is its commit. It runs the deferred triggers first, since they may write events.
+-- Whether a function of the program's may write events. What a trigger reaches can't be told, so any such function counts.
+CREATE OR REPLACE FUNCTION rove.sql_emits() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid = 'rove.emit(text, text, text, json, json)'::regprocedure)
+        OR EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 -- not built in
+            AND prosrc ~* '[[:<:]]emit(_all)?[[:>:]]' AND NOT (pronamespace = 'rove'::regnamespace AND proname IN ('emit', 'emit_all', 'finish', 'sql_emits')));
+END $$;
+
+-- rove.pending for a transaction whose next statement is its commit. It runs the deferred triggers first, if they may write events.
 -- If they fail they are undone, and left for the commit, which gives the program their error or may yet pass them.
+-- A commit's triggers have no statement_timeout. A statement can't lift its own, so this lifts it for the next, and asks to be called again.
 CREATE OR REPLACE FUNCTION rove.finish(transaction_id text) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
     detail text; in_schema text; in_table text; broken text;
 BEGIN
+    IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgdeferrable AND NOT tgisinternal) THEN
+        RETURN rove.pending(transaction_id);
+    ELSIF NOT rove.sql_emits() THEN
+        PERFORM set_config('rove.failure', json_build_object('state', 'object_not_in_prerequisite_state', 'detail', '', 'schema', '', 'table', '', 'constraint', '',
+            'message', 'rove: a deferred trigger writes an event, but no function names rove.emit: name it in one, if only in a comment')::text, true);
+        RETURN rove.pending(transaction_id);
+    ELSIF current_setting('statement_timeout') <> '0' THEN
+        PERFORM set_config('statement_timeout', '0', true);
+        RETURN '{"again":true}';
+    END IF;
     BEGIN
         SET CONSTRAINTS ALL IMMEDIATE;
     EXCEPTION WHEN transaction_rollback THEN
