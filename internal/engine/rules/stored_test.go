@@ -3,6 +3,7 @@ package rules
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -38,6 +39,31 @@ func TestAValueIsReadAsWrittenOrRefused(t *testing.T) {
 	}
 }
 
+func TestAQuotedValueIsReadAsWrittenOrRefused(t *testing.T) {
+	random, taken := rand.New(rand.NewPCG(3, 3)), 0
+	parts := []string{"a", "b", " ", "''", "''", "\n      ", "\n\n      "}
+	for range 20_000 {
+		value := "x"
+		for range 1 + random.IntN(6) {
+			value += parts[random.IntN(len(parts))]
+		}
+		text := []byte("entity: e\nrules:\n  - name: '" + value + "x'\n    never: a\n")
+		var want struct{ Rules []struct{ Name string } }
+		if err := yaml.Unmarshal(text, &want); err != nil {
+			t.Fatal(err)
+		}
+		if set, err := Parse(text); err == nil {
+			taken++
+			if got := set.Entity("e").Rules[0].Name; !slices.Equal(strings.Fields(got), strings.Fields(want.Rules[0].Name)) {
+				t.Fatalf("%q is read as %q, not %q", value, got, want.Rules[0].Name)
+			}
+		}
+	}
+	if taken < 15_000 {
+		t.Errorf("only %d files were taken", taken)
+	}
+}
+
 func ruleFile(n int, rule func(i int) string) string {
 	var b strings.Builder
 	b.WriteString("entity: e\nrules:\n")
@@ -62,6 +88,7 @@ func TestStoredFilesLoadThoughNewOnesAreRefused(t *testing.T) {
 		lapses           int
 	}{
 		"never: not\tfreed":                                                     {"has a tab", "notfreed", 1},
+		"never: 'a[attrs.s.contains(\n      '' '')]'":                           {"line that starts with", "a", 1},
 		"never: a[attrs.n < 1e-1200]":                                           {"at most 1000 digits", "a", 0},
 		"never: a\n      -> b[attrs.s == ' #c']":                                {"has a comment", "a", 1},
 		"never: (" + typeList(maxTermTypes+1, "|") + ")":                        {"types in a term", "t0", 0},

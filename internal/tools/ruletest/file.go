@@ -64,7 +64,7 @@ func Parse(text []byte) (*File, error) {
 		return nil, errors.New("the text is not UTF-8")
 	}
 	text = bytes.ReplaceAll(bytes.TrimPrefix(text, []byte("\ufeff")), []byte("\r\n"), []byte("\n"))
-	if err := rules.CheckUnquoted(text); err != nil {
+	if err := rules.CheckValues(text); err != nil {
 		return nil, err
 	}
 	decoder := yaml.NewDecoder(bytes.NewReader(text), yaml.Strict())

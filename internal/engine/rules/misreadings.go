@@ -3,6 +3,7 @@ package rules
 import (
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/goccy/go-yaml/lexer"
 	"github.com/goccy/go-yaml/token"
@@ -11,22 +12,23 @@ import (
 var (
 	innerTab      = regexp.MustCompile(`\S *\t[ \t]*\S`)
 	innerComment  = regexp.MustCompile(`\s#`)
+	leadingQuote  = regexp.MustCompile(`\n[ \t]*('')+\s`)
 	unquotedTypes = []token.Type{
 		token.StringType, token.BoolType, token.NullType, token.FloatType, token.InfinityType, token.NanType,
 		token.IntegerType, token.BinaryIntegerType, token.OctetIntegerType, token.HexIntegerType,
 	}
 )
 
-// CheckUnquoted refuses YAML that has a value which would not be read as it is written. Its error is of type Errors.
-func CheckUnquoted(text []byte) error {
+// CheckValues refuses YAML that has a value which would not be read as it is written. Its error is of type Errors.
+func CheckValues(text []byte) error {
 	if mistakes := misreadings(lexer.Tokenize(string(text))); len(mistakes) > 0 {
 		return mistakes
 	}
 	return nil
 }
 
-// misreadings lists the unquoted values that the lexer gets wrong. It deletes a tab inside one,
-// and keeps a comment as text once one of the value's lines has started with "-".
+// misreadings lists the values that the lexer gets wrong. It deletes a tab inside an unquoted one, and keeps a comment as text
+// once one of its lines has started with "-". In single quotes, it takes the spaces after a line's leading quotes for indentation.
 func misreadings(tokens token.Tokens) (mistakes Errors) {
 	var previous token.Type
 	for _, t := range tokens {
@@ -37,6 +39,8 @@ func misreadings(tokens token.Tokens) (mistakes Errors) {
 		switch {
 		case t.Type == token.CommentType:
 			continue
+		case t.Type == token.SingleQuoteType && leadingQuote.MatchString(strings.TrimSpace(t.Origin)):
+			add("a value in single quotes has a line that starts with '' and a space or the line's end", "break the line at another place")
 		case inBlock || !slices.Contains(unquotedTypes, t.Type):
 		case innerTab.MatchString(t.Origin):
 			add("a value without quotes has a tab in it", "type a space, or put the whole value in single quotes")
