@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"rove.example/rove/internal/protocol/control"
 )
 
 // The node that returns has seen a later term, but its time stood still while it was down.
@@ -88,5 +90,29 @@ func TestALeaderThatIsPausedAsItStartsTakesTheOthersTime(t *testing.T) {
 		if lost := w.now - since - (w.leader().clock - before); lost > 500*ms {
 			t.Errorf("seed %d: cluster time has lost %v", seed, lost)
 		}
+	}
+}
+
+// It learns that its time is ahead only by a round trip, which can end after it has been admitted.
+func TestAProcessThatIsAdmittedWhileItChecksItsTimeDoesNotStartAgain(t *testing.T) {
+	w := running(t, 1, 4, 16)
+	w.lenient = true
+	m := w.nodes[slices.IndexFunc(w.nodes, func(m *machine) bool { return !slices.Contains(w.voters(), m) })]
+	kill(m) // it misses a term, so nobody takes its time
+	w.leader().start()
+	w.run(10 * time.Second)
+	m.clock += time.Minute
+	start(w.nodes...) // a leader that is only starting raises no doubt
+	process := m.Control
+	w.tap = func(msg []byte) {
+		if control.IsClockCheck(msg) {
+			clear(msg)
+		}
+	}
+	w.run(1500 * ms)
+	w.tap = nil
+	w.run(time.Second)
+	if w.settle(); m.Control != process {
+		t.Error("the process has started again")
 	}
 }

@@ -170,6 +170,9 @@ func (c *Control) advance(now time.Duration) {
 // settle does what follows from the last input.
 func (c *Control) settle() {
 	if c.fatal == nil {
+		if c.view == nil && c.admitted {
+			c.showView()
+		}
 		c.settleVoter()
 		c.flushDisk()
 	}

@@ -4,3 +4,9 @@ import "rove.example/rove/internal/model/cluster"
 
 // Suspect hints that a node is slow to answer, so that it is probed at once.
 func (c *Control) Suspect(id cluster.NodeID) { c.suspect(id, false) }
+
+// IsClockCheck reports whether a message asks for a node's time, or answers that.
+func IsClockCheck(msg []byte) bool {
+	m, err := openMessage(msg)
+	return err == nil && m.Kind == kindClock
+}

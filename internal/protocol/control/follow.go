@@ -287,13 +287,18 @@ func (c *Control) adopt(next *state.State, change state.Change) {
 			c.noteTimeouts(next.Timeouts)
 		}
 		c.self = me.ID
-		if len(next.Shards[0].Members) > 0 {
-			c.view = &next.View
-		}
+		c.showView()
 	case c.admitted && me != nil && !broken(old.Mark.Term, next.Mark.Term):
 		c.fail(fmt.Errorf("a newer process named %q has joined the cluster, at %s", me.Name, me.Addr))
 	}
 	c.admitted = admitted
+}
+
+// showView lets an admitted process work under its state. Its time can't go back from then on, so it first waits for any doubt about that to end.
+func (c *Control) showView() {
+	if len(c.state.Shards[0].Members) > 0 && (c.view != nil || !c.DoubtsTime()) {
+		c.view = &c.state.View
+	}
 }
 
 func (f *follower) remember(change state.Change) {
