@@ -5,17 +5,28 @@ The other two published verdicts from two disks meanwhile. When the tester then 
 
 **Cause.** A detour takes about ten round trips to set up. The leader gave up after a fixed 420 ms, although the node had already answered through the third.
 
-**Fix.** The leader counts the silence from the node's last answer through a third node, for up to 3 s (`control/owing.go`).
+**A first fix that was not enough.** The leader counted the silence from the node's last answer to the router's probe through a third node, for up to 3 s.
+The tester ran that on busy cores. Nodes still went down in 1 of 12 cuts at 25 ms, 1 of 3 at 40 ms and 4 of 6 at 50 ms, and at 60 ms 77 of 261 verdicts were lost. With no delay, a link that flapped downed a node in 1 of 60 cuts.
+The router's probes are made to spare an overloaded peer: they rest after a slow answer, slow down to 500 ms, and ignore word of a cut for a second after a detour has ended. Each of those is longer than the leader's patience.
+A link that refused connections left only 120 ms, and the allowed silence did not grow with distance.
 
-**Cost.** Keys wait for the detour and not for a failover, which took 1.0 s here against 1.1. A node that answers through a third but never gets a detour is declared down up to 3 s later.
+**Fix** (`control/third.go`). The leader no longer depends on the router. It repeats an unanswered ping through another voter, the answer comes back that way, and that counts as life for as long as the cut lasts.
+It gives up only once that answer is overdue too, judged by its round trips to both nodes. The first fix is gone.
 
-**Test.** `TestADistantNodeCutOffFromTheControlLeaderStaysUp` failed at 25, 40 and 60 ms without the fix.
+**Cost.** A node that loses power is replaced as soon as before, in the simulator at round trips of up to 200 ms. A killed process, whose connections break, is replaced later among distant nodes, but no later than one that loses power.
+The longest wait of a key rose from 0.79 to 0.84 s at round trips of 100 ms, from 0.98 to 1.11 s at 150 ms, and from 1.32 to 1.56 s at 200 ms. Above 110 ms, each ping takes four more frames. Pings and errands have one more field each, within format 3.
 
-**Rerun.** On real nodes none was declared down in three cuts, and none of 248 verdicts was lost.
+**What was wrong at first.**
 
-**Still open.** The tester ran the fix on busy cores. Nodes still went down in 1 of 12 cuts at 25 ms, 1 of 3 at 40 ms and 4 of 6 at 50 ms, often at a repeated cut, and at 60 ms 77 of 261 verdicts were lost.
-With no delay, a link that healed and was cut again within a second downed a node in 1 of 60 cuts, since a node ignores word of a cut for a second after its detour has ended.
-`TestANodeStaysUpWhileItsLinkToTheLeaderFlaps` is expected to fail, and no fix was tried for that.
+- A ping that set out through the third only after 50 ms made every failover 0.3 s slower at round trips of 200 ms. Distant nodes therefore get every ping both ways.
+- The late copies of a dead leader's pings put its replacement off. A node now answers a copy, but does not count it as news of the leader.
+- A process that was starting took such a ping for an offer to pass on all its messages, which would have doubled the load of a large start.
 
-In the simulator, at 85 ms each way, the first answer through the third comes after the 420 ms. `TestAVeryDistantNodeCutOffFromTheControlLeaderStaysUp` is expected to fail.
-A silence that grows with the node's distance might mend that, and would slow each failover of such a node. It was not tried.
+**Still possible.** The leader can't time the link between the other two, and takes it for no longer than the longer of its own. A new leader knows no distances for its first three round trips.
+If the way is much longer than it assumes, and also than the usual silence, the node is down until it has a detour.
+
+**Tests.** `TestAVeryDistantNodeCutOffFromTheControlLeaderStaysUp`, `TestANodeStaysUpWhileItsLinkToTheLeaderFlaps`, `TestANodeStaysUpWhileItsLinkToTheLeaderIsRefused` and `TestANodeStaysUpWhileTheOnlyWayToItIsLong` fail with the first fix.
+`TestADistantNodeCutOffFromTheControlLeaderStaysUp` failed before it.
+
+**Rerun.** Three real nodes ran under load in network namespaces, behind a proxy that delayed and cut their links, and each cut came 0.1 to 1.1 s after the last had healed.
+At 60 ms each way a node went down in 5 of 6 cuts before, and in none of 10 after. At 100 ms it was none of 8. With connections reset, at 40 ms, it was 6 of 8 before and none of 8 after.

@@ -20,6 +20,8 @@ type ping struct {
 	Allowed  time.Duration `proto:"5"`
 
 	Distances distances `proto:"6"`
+	// Through is the third node that has passed this ping on, and takes the answer back, or "".
+	Through string `proto:"7"`
 }
 
 // status is what a process says of itself.

@@ -25,6 +25,7 @@ type peer struct {
 	silent, stuck bool          // the leader has given up on it, for either cause
 	patience      time.Duration // that it has asked for, unless a connection to it has broken since
 
+	third     thirdPings
 	waits     waits
 	roundTrip time.Duration // the longest of a ping in this round
 	trips     trips
@@ -69,8 +70,10 @@ func (l *leader) peer(n *cluster.Node) *peer {
 	return p
 }
 
-func (l *leader) ping(addr string) {
-	l.send(kindPing, ping{l.appointment().Node, l.term, l.stamp(), l.strain.patience(), l.strain.allowed, l.distances}, addr)
+func (l *leader) ping(addr string) { l.send(kindPing, l.newPing(""), addr) }
+
+func (l *leader) newPing(through string) ping {
+	return ping{l.appointment().Node, l.term, l.stamp(), l.strain.patience(), l.strain.allowed, l.distances, through}
 }
 
 // stamp is the time that a ping carries, and is never 0.
@@ -103,7 +106,7 @@ func (l *leader) tickPeers() {
 	hears := l.hasMajority(l.state.Voters, 2*beat)
 	for i := range l.state.Nodes {
 		p := l.peers[l.state.Nodes[i].ID]
-		if hears && p.deadline != 0 && l.now >= p.deadline+max(extra, min(p.patience, l.strain.allowed)) {
+		if hears && p.deadline != 0 && l.now >= max(p.deadline, p.third.due())+max(extra, min(p.patience, l.strain.allowed)) {
 			p.silent, p.wellFrom = true, 0
 		}
 		p.stuck = p.stuckAt != 0 && l.now >= p.stuckAt+stalledWait+extra // it has had its patience before saying so
@@ -114,6 +117,7 @@ func (l *leader) tickPeers() {
 
 func (l *leader) pingPeer(n *cluster.Node, p *peer) {
 	l.ping(n.Addr)
+	l.pingThroughAThird(n, p, p.deadline != 0)
 	if p.deadline == 0 {
 		p.deadline, p.askedAt = l.now+silence, l.now
 	}
@@ -136,6 +140,9 @@ func (l *leader) probe(id cluster.NodeID, timeout time.Duration) {
 	if p.deadline == 0 {
 		l.pingPeer(n, p)
 	}
+	if p.third.tried == 0 {
+		l.pingThroughAThird(n, p, true)
+	}
 	p.deadline = min(p.deadline, l.now+timeout)
 	if timeout == refusedTimeout {
 		p.patience = 0
@@ -147,6 +154,7 @@ func (l *leader) excuse(gap time.Duration) {
 	for _, p := range l.peers {
 		if p.deadline != 0 {
 			p.deadline = max(p.deadline+gap, l.now+probeTimeout)
+			p.third.excuse(gap)
 		}
 	}
 	for id, heard := range l.voterHeard {
@@ -174,7 +182,7 @@ func (l *leader) onStatus(s status) {
 		return
 	}
 	p := l.peer(n)
-	if sent < p.answered {
+	if sent <= p.answered {
 		return
 	}
 	p.trips.add(l.now - sent)
@@ -182,6 +190,7 @@ func (l *leader) onStatus(s status) {
 		p.roundTrip = max(p.roundTrip, l.now-p.askedAt)
 	}
 	p.answered, p.deadline, p.silent, p.leaving = sent, 0, false, s.Leaving
+	p.third.noteAnswer(sent)
 	l.changed = l.changed || p.restarting != s.Restarting
 	p.restarting, p.waits, p.copyTime, p.patience = s.Restarting, s.Waits, s.Node.CopyTime, min(s.Patience, mostPatience)
 	p.pingAt = sent + beat

@@ -16,6 +16,8 @@ const (
 type errand struct {
 	To      string `proto:"1"`
 	Message []byte `proto:"2"`
+	// Once means that later messages need not go this way.
+	Once bool `proto:"3"`
 }
 
 // courier is a node that passes messages on to some address.
@@ -50,8 +52,14 @@ func (c *Control) tickCouriers() {
 
 func (c *Control) sendByCourier(to string, msg []byte) {
 	if k, has := c.follower.couriers[to]; has {
-		c.send(kindErrand, errand{to, msg}, k.addr)
+		c.send(kindErrand, errand{To: to, Message: msg}, k.addr)
 	}
+}
+
+// sendThrough sends a message only by way of a third node.
+func (c *Control) sendThrough(third string, k kind, body any, to string) {
+	m := c.newMessage(k, body)
+	c.send(kindErrand, errand{To: to, Message: seal(&m), Once: true}, third)
 }
 
 func (c *Control) onErrand(m *message, e errand) error {
@@ -69,7 +77,7 @@ func (c *Control) onErrand(m *message, e errand) error {
 	if err != nil {
 		return err
 	}
-	if c.view == nil || inner.Standing == starting {
+	if !e.Once && (c.view == nil || inner.Standing == starting) {
 		c.useCourier(inner.From, m.From)
 	}
 	return c.Receive(c.now, e.Message)

@@ -28,6 +28,7 @@ type follower struct {
 	leaderAddr    string
 	term          uint64
 	heard         time.Duration // from the leader; or when the wait for one began
+	pinged        time.Duration // the stamp of its last ping
 	patience      time.Duration // that the leader gets
 	doubted       time.Duration // when the leader's connection broke, or 0
 	lost          bool          // the leader is known to be gone
@@ -100,12 +101,19 @@ func (c *Control) onRefer(_ *message, r referral) error {
 }
 
 func (c *Control) onPing(m *message, p ping) error {
-	if p.Term >= c.state.Mark.Term && (p.Term >= c.follower.term || !c.led()) {
+	// The copy of a ping that has come directly would put a dead leader's replacement off.
+	repeated := p.Through != "" && p.Term == c.follower.term && p.Stamp <= c.follower.pinged
+	if !repeated && p.Term >= c.state.Mark.Term && (p.Term >= c.follower.term || !c.led()) {
 		c.hearLeader(p.Leader, m.From, p.Term)
+		c.follower.pinged = p.Stamp
 		c.follower.patience, c.strain.allowed = min(p.Patience, mostPatience), min(p.Allowed, mostPatience)
 		c.distances = p.Distances
 	}
-	c.sendStatus(p.Term, p.Stamp, m.From)
+	if p.Through != "" {
+		c.sendThrough(p.Through, kindStatus, c.status(p.Term, p.Stamp), m.From)
+	} else {
+		c.sendStatus(p.Term, p.Stamp, m.From)
+	}
 	return nil
 }
 

@@ -100,8 +100,8 @@ func openMessage(msg []byte) (message, error) {
 	return m, err
 }
 
-// send takes the body that the kind's handler does, or nil.
-func (c *Control) send(k kind, body any, addrs ...string) {
+// newMessage takes the body that the kind's handler does, or nil.
+func (c *Control) newMessage(k kind, body any) message {
 	m := message{Kind: k, Cluster: c.cluster, Index: c.state.Index, Time: c.agreedTime(c.now), Standing: c.standing(), Stranded: c.stranded(), From: c.cfg.Addr}
 	m.Line, m.Led, m.Ruled, m.Keeps, m.Term = c.line(), c.led(), len(c.state.Rules) > 0, c.cfg.Keeps, c.clock.term
 	if k == kindRefer || k == kindForeign { // no others pass between twins
@@ -110,6 +110,11 @@ func (c *Control) send(k kind, body any, addrs ...string) {
 	if body != nil {
 		m.Body = protostruct.Append(nil, body)
 	}
+	return m
+}
+
+func (c *Control) send(k kind, body any, addrs ...string) {
+	m := c.newMessage(k, body)
 	if addrs = c.bulk.admit(m.Body, addrs, c.now); len(addrs) == 0 {
 		return
 	}

@@ -156,9 +156,6 @@ func (c *Core) Tick() {
 		c.env.WatchBulk()
 		for node := range c.control.Owing() {
 			c.router.Missed(node)
-			if ago, ok := c.router.AnsweredThroughAThird(node); ok {
-				c.control.AwaitDetour(node, ago)
-			}
 		}
 		c.router.SetLeader(c.control.Leader())
 		c.router.Tick()

@@ -65,12 +65,6 @@ func (r *Router) Missed(peer cluster.NodeID) {
 	}
 }
 
-// AnsweredThroughAThird reports how long ago a peer that is being probed last did so.
-func (r *Router) AnsweredThroughAThird(peer cluster.NodeID) (ago time.Duration, ok bool) {
-	at := r.link(peer).probe.indirectAt
-	return r.env.Now - at, at != 0
-}
-
 func (r *Router) list(l *link) {
 	if !l.listed {
 		l.listed, r.watched = true, append(r.watched, l)

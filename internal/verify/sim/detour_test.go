@@ -9,7 +9,6 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
-	"rove.example/rove/internal/verify/known"
 )
 
 // followers returns two nodes that the control group keeps hearing when the link between them is cut.
@@ -266,25 +265,91 @@ func TestADistantNodeCutOffFromTheControlLeaderStaysUp(t *testing.T) {
 	}
 }
 
-// The first answer through the third node comes after the leader has given up.
+// The way through the third node takes most of the usual silence, or more.
 func TestAVeryDistantNodeCutOffFromTheControlLeaderStaysUp(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, declaredDownBesideACut(t, 85*ms))
+	for _, delay := range []time.Duration{85 * ms, 120 * ms, 150 * ms} {
+		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
+			if err := declaredDownBesideACut(t, delay); err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }
 
 // A node ignores word of a cut for a second after its own detour has ended.
 func TestANodeStaysUpWhileItsLinkToTheLeaderFlaps(t *testing.T) {
+	for _, delay := range []time.Duration{0, 25 * ms, 50 * ms, 100 * ms} {
+		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
+			s := newStage(t, 3, 12)
+			s.Net.Delay += delay
+			s.Run(10 * time.Second)
+			view := s.View().Index
+			for i := range 20 {
+				s.cutChangesTheView([2]bool{true, true})
+				s.Run(time.Duration(i) * 37 * ms)
+				s.Net.Blocked = nil
+				if s.Run(200 * ms); s.View().Index != view {
+					t.Fatalf("cut %d has changed the view", i+1)
+				}
+			}
+		})
+	}
+}
+
+// A firewall that rejects frames looks like a process that has died, which gets the shortest wait.
+func TestANodeStaysUpWhileItsLinkToTheLeaderIsRefused(t *testing.T) {
+	for _, delay := range []time.Duration{0, 25 * ms, 50 * ms, 100 * ms} {
+		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
+			s := newStage(t, 3, 12)
+			s.Net.Delay += delay
+			s.Run(10 * time.Second)
+			n, _ := s.followers()
+			leader, view := s.Node(n.Core.Control().Leader()), s.View().Index
+			refuse := func(from, to *Node, _ []byte) bool {
+				cut := from == n && to == leader || from == leader && to == n
+				if cut {
+					s.After(delay, func() { from.input(func() { from.Core.Control().Unreachable(to.addr) }) })
+				}
+				return cut
+			}
+			for i := range 10 {
+				s.Net.Blocked = refuse
+				s.Run(5 * time.Second)
+				s.Net.Blocked = nil
+				if s.Run(time.Duration(i+1) * 170 * ms); s.View().Index != view {
+					t.Fatalf("cut %d has changed the view", i+1)
+				}
+			}
+		})
+	}
+}
+
+// The two ends of the link are near each other, so only the third node's distance says how long the way round takes.
+func TestANodeStaysUpWhileTheOnlyWayToItIsLong(t *testing.T) {
 	t.Parallel()
 	s := newStage(t, 3, 12)
-	view := s.View().Index
-	var broken error
-	for i := 0; i < 20 && broken == nil; i++ {
-		s.cutChangesTheView([2]bool{true, true})
-		s.Run(time.Duration(i) * 37 * ms)
-		s.Net.Blocked = nil
-		if s.Run(200 * ms); s.View().Index != view {
-			broken = fmt.Errorf("cut %d has changed the view", i+1)
+	_, third := s.followers()
+	var late time.Duration
+	cut := false
+	s.Net.Blocked = func(from, to *Node, frame []byte) bool {
+		if from != third && to != third {
+			return cut
+		}
+		frame = slices.Clone(frame)
+		s.After(late, func() { to.input(func() { _ = to.Core.Receive(frame) }) })
+		return true
+	}
+	for ; late < 120*ms; late += 10 * ms {
+		s.Run(100 * ms)
+	}
+	s.Run(2 * time.Second)
+	cut = true
+	for range 500 {
+		if s.Run(10 * ms); slices.ContainsFunc(s.View().Nodes, func(n cluster.Node) bool { return !n.Working() }) {
+			t.Fatal("a node is down")
 		}
 	}
-	known.Bug(t, broken)
 }
