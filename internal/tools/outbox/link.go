@@ -91,7 +91,7 @@ func (l *link) count(r row, sign int) {
 }
 
 // send writes a batch, with a drop notice for each row that holds no valid event.
-func (l *link) send(rows []row) error {
+func (l *link) send(rows []row, readAt time.Time) error {
 	var parser event.Parser
 	frame := clientproto.Begin(nil, clientproto.Events)
 	for _, r := range rows {
@@ -107,12 +107,26 @@ func (l *link) send(rows []row) error {
 		l.sent++
 	}
 	clientproto.End(frame)
+	if err := l.checkFresh(rows, readAt); err != nil {
+		return err
+	}
 	if l.waitingSince.IsZero() {
 		l.waitingSince = time.Now()
 	}
 	_ = l.conn.SetWriteDeadline(time.Now().Add(nodeTimeout)) // Write fails too
 	_, err := l.conn.Write(frame)
 	return err
+}
+
+// checkFresh fails if another relay may have sent the rows so long ago that a repeat would meet an expired key.
+func (l *link) checkFresh(rows []row, readAt time.Time) error {
+	age := max(time.Since(readAt), time.Since(readAt.Round(0))) // only the wall clock runs while a machine is suspended
+	for _, r := range rows {
+		if retain := l.conn.RetainOf(r.Entity); retain > 0 && age > retain/2 {
+			return fmt.Errorf("the rows were read %v ago, which is over half the retention of %q, so they are read again", age, r.Entity)
+		}
+	}
+	return nil
 }
 
 // receive returns the answers that have come, and waits a while for the first.

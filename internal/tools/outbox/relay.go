@@ -87,11 +87,12 @@ func newRelay(config Config) (*relay, error) {
 
 // step sends a batch, and acts on the answers that have come.
 func (r *relay) step(ctx context.Context) error {
+	readAt := time.Now()
 	rows, err := r.nextBatch(ctx)
 	if err != nil {
 		return err
 	}
-	answers, err := r.exchange(ctx, rows)
+	answers, err := r.exchange(ctx, rows, readAt)
 	unsettled := r.settle(ctx, answers)
 	if err != nil {
 		r.leaveNode() // its unanswered rows go to the next
@@ -119,14 +120,14 @@ func (r *relay) nextBatch(ctx context.Context) (rows []row, err error) {
 	return append(rows, probes...), err
 }
 
-func (r *relay) exchange(ctx context.Context, rows []row) (answers []answer, err error) {
+func (r *relay) exchange(ctx context.Context, rows []row, readAt time.Time) (answers []answer, err error) {
 	if r.link == nil {
 		node := r.nodes[r.dials%len(r.nodes)]
 		r.dials++
 		r.link, err = dial(ctx, node, r.Cluster.Token, r.secure)
 	}
 	if err == nil && len(rows) > 0 {
-		err = r.link.send(rows)
+		err = r.link.send(rows, readAt)
 	}
 	if err != nil {
 		return nil, err

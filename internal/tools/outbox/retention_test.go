@@ -2,7 +2,12 @@ package outbox_test
 
 import (
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync"
 	"testing"
+	"time"
 
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/apiclient"
@@ -38,5 +43,33 @@ func TestARowThatIsRepeatedAfterItsKeyExpired(t *testing.T) {
 		if err != nil || len(m.Verdicts) != 1 || m.Verdicts[0].Rule != verdict.Monitor || m.Verdicts[0].Reason != verdict.Expired {
 			t.Errorf("%s has %+v, %v, and should have only the mark", key, m, err)
 		}
+	}
+}
+
+// A relay stands still between its query and its send. Meanwhile another has sent the row, whose key may expire.
+func TestARelayDoesNotSendWhatItReadLongAgo(t *testing.T) {
+	t.Parallel()
+	const retain = 3 * time.Second
+	db := pgtest.Start(t, "SELECT rove.emit('parcel', 'sent', 'released')")
+	node := localtest.Start(t, rules, "--retain", retain.String(), "--shards", "4").Nodes[0]
+	target, err := url.Parse(node.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	standStill := sync.OnceFunc(func() {
+		if _, err := db.DB.Exec("DELETE FROM rove.outbox; SELECT rove.emit('parcel', 'later', 'released')"); err != nil {
+			t.Error(err)
+		}
+		time.Sleep(retain/2 + time.Millisecond)
+	})
+	slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		standStill()
+		httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+	}))
+	t.Cleanup(slow.Close)
+	startRelay(t, db.URL, slow.URL)
+	db.Await("rove.outbox", 0)
+	if m, err := node.Client().Monitor(t.Context(), "parcel", "sent"); apiclient.StatusOf(err) != http.StatusNotFound {
+		t.Errorf("the row was sent again: %+v, %v", m, err)
 	}
 }
