@@ -19,19 +19,23 @@ type Survey struct {
 	Census bool          // asks only for the counts of monitors
 	// Unless Newest is 0, those include ended monitors, and the answer promises no birth under an older version of the rules.
 	Newest uint64
+
+	Receipt bool          // asks for an answer with no shards at once, since the real one waits for a barrier
+	Linger  time.Duration // how long the home may go on reading for a list, to spare a distant node further rounds
 }
 
 // Append encodes the message.
 func (m *Survey) Append(b []byte, to Route) []byte {
 	b = codec.Bytes(codec.Bytes(codec.Uint(to.Append(b, KindSurvey), m.ID), m.Filter.Entity), m.Filter.Rule)
 	b = codec.Bool(AppendTime(codec.Uint(codec.Uint(append(b, byte(m.Filter.Outcomes)), m.Limit), m.Before), m.Since), m.Census)
-	return codec.Uint(b, m.Newest)
+	return AppendTime(codec.Bool(codec.Uint(b, m.Newest), m.Receipt), m.Linger)
 }
 
 // Read decodes the fields.
 func (m *Survey) Read(r *codec.Reader) {
 	m.ID, m.Filter = r.Uint(), request.Filter{Entity: r.View(), Rule: r.View(), Outcomes: verdict.Outcomes(r.Byte())}
 	m.Limit, m.Before, m.Since, m.Census, m.Newest = r.Below(maxLength), r.Uint(), ReadTime(r), r.Bool(), r.Uint()
+	m.Receipt, m.Linger = r.Bool(), ReadTime(r)
 }
 
 // Surveyed answers a Survey, for one shard or with the sum of the counts of several.

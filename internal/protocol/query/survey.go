@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
@@ -14,6 +15,7 @@ import (
 
 const (
 	// surveyTimeout is how long a survey waits for a shard, before it goes on without it.
+	// The round trip to a receipt, and the time that a home may linger, come on top.
 	surveyTimeout = time.Second
 	// shardsPerRound keeps short the iterations in which homes read for an ordinary list.
 	shardsPerRound = 16
@@ -30,6 +32,7 @@ type survey struct {
 	done   func(request.Survey)
 
 	roundAt, endAt time.Duration
+	distance       time.Duration // the longest wait for a receipt
 
 	shards []surveyShard
 	open   int // questions of this round
@@ -79,13 +82,16 @@ func (c *Calls) beginSurvey(question *peerproto.Survey, limit int, timeout time.
 	}
 	s.open = len(s.shards)
 	c.surveys = append(c.surveys, s)
-	c.sendSurvey(s)
+	c.sendSurvey(s, !question.Census)
 }
 
-func (c *Calls) sendSurvey(s *survey) {
+// sendSurvey sends the open questions, and may ask each node for one receipt.
+func (c *Calls) sendSurvey(s *survey, receipts bool) {
+	asked := map[cluster.NodeID]bool{}
 	for i := range s.shards {
 		if question := s.shards[i].question; question != nil {
 			home, route := c.env.Route(i)
+			question.Receipt, asked[home] = receipts && !asked[home], true
 			c.env.Out.Send(home, question.Append(c.env.Out.Scratch(), route))
 		}
 	}
@@ -98,6 +104,11 @@ func (c *Calls) surveyed(m *peerproto.Surveyed) {
 		return
 	}
 	s := c.surveys[i]
+	if len(m.Shards) == 0 { // a receipt
+		s.distance = min(c.env.Now-s.roundAt, surveyTimeout)
+		s.giveUp = s.roundAt + s.distance + surveyTimeout
+		return
+	}
 	for _, count := range m.Counts {
 		s.result.Counts[count.RuleOutcome] += count.N
 	}
@@ -120,7 +131,7 @@ func (c *Calls) surveyed(m *peerproto.Surveyed) {
 
 // awaits reports whether none of some shards has answered. A sum that has one which has is of no use, and the others are asked again.
 func (s *survey) awaits(shards []peerproto.Rest) bool {
-	return len(shards) > 0 && !slices.ContainsFunc(shards, func(r peerproto.Rest) bool {
+	return !slices.ContainsFunc(shards, func(r peerproto.Rest) bool {
 		return r.Shard >= len(s.shards) || s.shards[r.Shard].question == nil
 	})
 }
@@ -129,7 +140,7 @@ func (s *survey) awaits(shards []peerproto.Rest) bool {
 func (c *Calls) tickSurvey(s *survey) bool {
 	if c.env.Now < s.giveUp {
 		if c.env.Now >= s.sendAt {
-			c.sendSurvey(s)
+			c.sendSurvey(s, false)
 		}
 		return false
 	}
@@ -159,8 +170,10 @@ func (c *Calls) nextRound(s *survey) bool {
 	if len(s.found) == s.limit {
 		since = s.found[s.limit-1].at
 	}
-	s.call = c.newCall(min(surveyTimeout, s.endAt-c.env.Now))
-	hurried := s.endAt-c.env.Now < usualRounds*(c.env.Now-s.roundAt)
+	left := s.endAt - c.env.Now
+	linger := max(0, min(s.distance, (left-s.distance)/2))
+	s.call = c.newCall(min(surveyTimeout+linger, left))
+	hurried := left < usualRounds*(c.env.Now-s.roundAt)
 	share, width := max(1, s.limit/len(wanted)), max(shardsPerRound, s.limit/8)
 	if hurried {
 		width = s.limit
@@ -170,10 +183,10 @@ func (c *Calls) nextRound(s *survey) bool {
 		if hurried {
 			share = min(s.limit, 2*s.limit/(rank+1))
 		}
-		s.shards[i].question = &peerproto.Survey{ID: s.id, Filter: s.filter, Limit: share, Before: s.shards[i].before, Since: since}
+		s.shards[i].question = &peerproto.Survey{ID: s.id, Filter: s.filter, Limit: share, Before: s.shards[i].before, Since: since, Linger: linger}
 	}
 	s.open, s.roundAt = len(wanted), c.env.Now
-	c.sendSurvey(s)
+	c.sendSurvey(s, false)
 	return true
 }
 

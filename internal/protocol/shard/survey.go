@@ -6,14 +6,19 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
-// One answer to a survey reads at most surveySpans spans, and ends once it has surveyBytes.
-const surveySpans, surveyBytes = 8, 256 << 10
+// An answer to a survey reads surveySpans spans at first, and lingerSpans in each tick that it may linger. It ends once it has surveyBytes.
+const surveySpans, lingerSpans, surveyBytes = 8, 32, 256 << 10
 
 // takeSurvey spares a list's later rounds the barrier. They ask only for what was committed at the first, and any home that has that will do.
 func (h *home) takeSurvey(from cluster.NodeID, m *peerproto.Survey) {
+	if m.Receipt {
+		receipt := peerproto.Surveyed{ID: m.ID}
+		h.env.Out.Send(from, receipt.Append(h.env.Out.Scratch()))
+	}
 	if m.Limit > 0 && m.Before <= h.replica.LastVerdict+1 {
 		h.survey(from, m)
 		return
@@ -31,29 +36,53 @@ func (h *home) survey(from cluster.NodeID, m *peerproto.Survey) {
 		h.askCensus(asker{from, m.ID})
 		return
 	}
-	h.set.surveys.ask(question{asker{from, m.ID}, h, m, h.env.Now + surveyPatience})
+	h.set.surveys.ask(question{asker: asker{from, m.ID}, home: h, survey: m, askedAt: h.env.Now})
 }
 
-func (h *home) answerSurvey(a asker, m *peerproto.Survey) {
-	if !h.mayShow(h.replica.LastVerdict) || !h.catalogIsCurrent() {
+func (h *home) maySurvey() bool { return h.mayShow(h.replica.LastVerdict) && h.catalogIsCurrent() }
+
+func (h *home) answerSurvey(q question) {
+	if q.list != nil {
+		h.sendList(q, h.maySurvey() && h.listNewest(q.list, q.survey, lingerSpans))
 		return
 	}
+	if !h.maySurvey() {
+		return
+	}
+	m := q.survey
 	counts, rest := h.tallies(m.Filter), peerproto.Rest{Shard: h.Shard}
 	for i := range counts {
 		rest.Before, rest.Newest = h.replica.LastVerdict+1, max(rest.Newest, counts[i].newest)
 	}
-	answer := peerproto.Surveyed{ID: m.ID}
 	switch {
 	case m.Limit > 0:
-		answer.Batches = h.listNewest(&rest, kindsOf(counts, m.Filter), m)
+		rest.Before = m.Before
+		q.list = &newestList{rest: rest, kinds: kindsOf(counts, m.Filter)}
+		h.sendList(q, h.listNewest(q.list, m, surveySpans))
 	case len(counts) > fewCounts:
-		h.set.surveys.addToSum(a, rest, counts)
-		return
+		h.set.surveys.addToSum(q.asker, rest, counts)
 	default:
-		answer.Counts = counts.counts()
+		answer := peerproto.Surveyed{ID: m.ID, Shards: []peerproto.Rest{rest}, Counts: counts.counts()}
+		h.env.Out.Send(q.node, answer.Append(h.env.Out.Scratch()))
 	}
-	answer.Shards = []peerproto.Rest{rest}
-	h.env.Out.Send(a.node, answer.Append(h.env.Out.Scratch()))
+}
+
+// newestList is a shard's part of a list, as far as it has been read.
+type newestList struct {
+	kinds        []request.RuleOutcome
+	rest         peerproto.Rest
+	batches      []peerproto.Listed
+	found, bytes int
+}
+
+// sendList sends a list, unless it wants more and has time for another tick.
+func (h *home) sendList(q question, wantsMore bool) {
+	if wantsMore && h.env.Now+env.TickEvery <= q.askedAt+q.survey.Linger {
+		h.set.surveys.putOff(q)
+		return
+	}
+	answer := peerproto.Surveyed{ID: q.id, Shards: []peerproto.Rest{q.list.rest}, Batches: q.list.batches}
+	h.env.Out.Send(q.node, answer.Append(h.env.Out.Scratch()))
 }
 
 // kindsOf names the lists of spans that have the verdicts of some counts.
@@ -70,28 +99,27 @@ func kindsOf(counts tallies, f request.Filter) (kinds []request.RuleOutcome) {
 	return kinds
 }
 
-// listNewest goes back through the spans that match, and leaves in rest what remains.
-func (h *home) listNewest(rest *peerproto.Rest, kinds []request.RuleOutcome, m *peerproto.Survey) (batches []peerproto.Listed) {
-	rest.Before = m.Before
-	found, bytes := 0, 0
-	for range surveySpans {
-		s := h.spanBefore(max(rest.Before, 1), m.Filter, kinds)
+// listNewest goes back through so many of the spans that match, and reports whether the list wants more.
+func (h *home) listNewest(l *newestList, m *peerproto.Survey, spans int) (wantsMore bool) {
+	rest := &l.rest
+	for range spans {
+		s := h.spanBefore(max(rest.Before, 1), m.Filter, l.kinds)
 		if s.first == 0 {
 			rest.Before = 0
-			return batches
+			return false
 		}
 		for _, b := range slices.Backward(h.matchesIn(s, m.Filter)) {
 			b.At = min(rest.Newest, h.notAfterRestarts(b.index, h.timeOf(b.Key, b.Verdicts)))
 			rest.Newest = b.At
-			if b.At < m.Since || found >= m.Limit || bytes >= surveyBytes {
-				return batches
+			if b.At < m.Since || l.found >= m.Limit || l.bytes >= surveyBytes {
+				return false
 			}
-			batches, rest.Before = append(batches, b.Listed), b.index
-			found, bytes = found+b.count, bytes+len(b.Verdicts)
+			l.batches, rest.Before = append(l.batches, b.Listed), b.index
+			l.found, l.bytes = l.found+b.count, l.bytes+len(b.Verdicts)
 		}
 		rest.Before = s.first
 	}
-	return batches
+	return true
 }
 
 // match is the verdicts of one batch that a filter lets through.

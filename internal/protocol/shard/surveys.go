@@ -32,9 +32,10 @@ type questionID struct {
 
 type question struct {
 	asker
-	home   *home
-	survey *peerproto.Survey
-	until  time.Duration
+	home    *home
+	survey  *peerproto.Survey
+	askedAt time.Duration
+	list    *newestList // what has been read for it, if it lingers
 }
 
 // sum is the counts of several shards. It is sent at the next tick.
@@ -46,14 +47,18 @@ type sum struct {
 
 // ask answers a question now, or else when a tick has room for it.
 func (ss *surveys) ask(q question) {
-	switch id := (questionID{q.asker, q.home.Shard}); {
-	case ss.open[id]:
+	switch {
+	case ss.open[questionID{q.asker, q.home.Shard}]:
 	case ss.spent < surveyPerTick:
-		q.home.answerSurvey(q.asker, q.survey)
+		q.home.answerSurvey(q)
 	default:
-		ss.keepOpen(id)
-		ss.waiting = append(ss.waiting, q)
+		ss.putOff(q)
 	}
+}
+
+func (ss *surveys) putOff(q question) {
+	ss.keepOpen(questionID{q.asker, q.home.Shard})
+	ss.waiting = append(ss.waiting, q)
 }
 
 func (ss *surveys) keepOpen(id questionID) {
@@ -76,12 +81,13 @@ func (ss *surveys) addToSum(a asker, rest peerproto.Rest, counts tallies) {
 // tickSurveys goes on with the questions that wait, and sends the sums.
 func (s *Set) tickSurveys() {
 	ss, out := &s.surveys, &s.env.Out
-	for ss.spent = 0; len(ss.waiting) > 0 && ss.spent < surveyPerTick; ss.waiting = ss.waiting[1:] {
+	ss.spent = 0
+	for turns := len(ss.waiting); turns > 0 && ss.spent < surveyPerTick; turns-- {
 		q := ss.waiting[0]
-		ss.waiting[0] = question{}
+		ss.waiting[0], ss.waiting = question{}, ss.waiting[1:]
 		delete(ss.open, questionID{q.asker, q.home.Shard})
-		if stillHome := q.home.home == q.home; stillHome && s.env.Now < q.until {
-			q.home.answerSurvey(q.asker, q.survey)
+		if stillHome := q.home.home == q.home; stillHome && s.env.Now < q.askedAt+q.survey.Linger+surveyPatience {
+			q.home.answerSurvey(q)
 		}
 	}
 	for _, sum := range ss.sums {

@@ -8,7 +8,6 @@ import (
 
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
-	"rove.example/rove/internal/verify/known"
 )
 
 func TestTheNewestVerdictsAreAllListedAmongDistantNodes(t *testing.T) {
@@ -67,5 +66,25 @@ func TestAListsLaterRoundsTakeOneRoundTripEach(t *testing.T) {
 
 func TestAShardThatAnswersEveryRoundIsNotMissing(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, listRareFromAfar(t, 100))
+	if err := listRareFromAfar(t, 100); err != nil {
+		t.Error(err)
+	}
+}
+
+// A shard's counts take two round trips, which are over the second that a shard may be silent for.
+func TestVeryDistantShardsAreNotMissing(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 64)
+	for i := range 200 {
+		s.ack(s.AnyReady(), ev(fmt.Sprint(i), "c", "s", 1))
+	}
+	s.Run(time.Second)
+	filter := request.Filter{Outcomes: violations}
+	near := s.survey(filter, 100)
+	s.Net.Delay = 300 * ms
+	s.Run(20 * time.Second)
+	got := s.survey(filter, 100)
+	if got.Missing != 0 || len(got.Newest) != 100 || !slices.Equal(got.Newest, near.Newest) || total(got) != total(near) {
+		t.Errorf("%d verdicts are listed and %d of %d counted, and %d shards are missing", len(got.Newest), total(got), total(near), got.Missing)
+	}
 }
