@@ -19,7 +19,15 @@ There, a round came close to the second that the manual gives a shard to answer.
 Every round waited for a barrier, though only the first needs one. A later round asks for verdicts that were committed by then, so a home that has them now answers at once (`shard/survey.go`).
 `TestAListsLaterRoundsTakeOneRoundTripEach` listed 21 of 28 verdicts without that. On real nodes at 400 ms, seven of eight lists were then whole, after 1.2 or 1.7 s.
 
-**What remains.** The first round still takes two round trips. A shard that needs over a second for it is missing, as the manual says. That was so in the eighth list, and at 600 ms it is so for all shards of other nodes.
+**Third fix.** Two cases were left. The first round takes two round trips, so at 600 ms all shards of other nodes passed their second and were missing.
+And an answer read only eight spans of its shard, so verdicts that are rare there took more rounds than fit in 3 s.
 
-One case is **still open**. An answer reads only eight spans of its shard, so verdicts that are rare there take many rounds. After 3 s the shard counts as missing, though it has answered each in time.
-`TestAShardThatAnswersEveryRoundIsNotMissing` lists 50 of 100 at 400 ms, and is expected to fail. We have not tried larger answers, which would hold up a home's commits for longer.
+Each node now sends a receipt for the first question at once, and the second counts from then. The wait for that receipt also tells the distance.
+In later rounds a home may read on for as long, 32 spans in each tick, before it answers (`shard/survey.go`). We did not try one larger read, which would hold up a home's commits for longer.
+
+That costs one small message for each node and list, and two fields in the question. Among distant nodes, a silent shard holds a round up for one round trip longer.
+
+Without it, `TestVeryDistantShardsAreNotMissing` had 51 of 64 shards missing, and `TestAShardThatAnswersEveryRoundIsNotMissing` listed 50 of 100.
+On three real nodes at 600 ms, six lists had about 680 of 1,024 shards missing before, and were whole after 1.8 s with it. At 400 ms, 62 of 100 rare verdicts in 3 s became all in 1.3 s.
+
+**Still open.** The 3 s hold only one round after the first if a round trip takes almost a second. A shard with more to give than that round can read counts as missing (`TestAShardAlmostASecondAwayIsNotMissing`).

@@ -8,6 +8,7 @@ import (
 
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/verify/known"
 )
 
 func TestTheNewestVerdictsAreAllListedAmongDistantNodes(t *testing.T) {
@@ -35,9 +36,9 @@ func TestTheNewestVerdictsAreAllListedAmongDistantNodes(t *testing.T) {
 	}
 }
 
-// listRareFromAfar lists verdicts that lie far apart in one shard, so that a round finds only a few. A round trip takes 400 ms.
+// listRareFromAfar lists verdicts that lie far apart in one shard, so that a round finds only a few. A message takes the delay.
 // The error says how the list falls short.
-func listRareFromAfar(t *testing.T, limit int) error {
+func listRareFromAfar(t *testing.T, limit int, delay time.Duration) error {
 	t.Helper()
 	s := newStage(t, 5, 1)
 	for rare := range limit {
@@ -48,7 +49,7 @@ func listRareFromAfar(t *testing.T, limit int) error {
 		}
 		s.expect(last, request.Acked)
 	}
-	s.Net.Delay = 200 * ms
+	s.Net.Delay = delay
 	s.Run(5 * time.Second)
 	got := s.surveyAt(s.spares[0], request.Filter{Rule: "in-order", Outcomes: violations}, limit)
 	if len(got.Newest) != limit || got.Missing != 0 {
@@ -59,14 +60,14 @@ func listRareFromAfar(t *testing.T, limit int) error {
 
 func TestAListsLaterRoundsTakeOneRoundTripEach(t *testing.T) {
 	t.Parallel()
-	if err := listRareFromAfar(t, 28); err != nil {
+	if err := listRareFromAfar(t, 28, 200*ms); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestAShardThatAnswersEveryRoundIsNotMissing(t *testing.T) {
 	t.Parallel()
-	if err := listRareFromAfar(t, 100); err != nil {
+	if err := listRareFromAfar(t, 100, 200*ms); err != nil {
 		t.Error(err)
 	}
 }
@@ -87,4 +88,10 @@ func TestVeryDistantShardsAreNotMissing(t *testing.T) {
 	if got.Missing != 0 || len(got.Newest) != 100 || !slices.Equal(got.Newest, near.Newest) || total(got) != total(near) {
 		t.Errorf("%d verdicts are listed and %d of %d counted, and %d shards are missing", len(got.Newest), total(got), total(near), got.Missing)
 	}
+}
+
+// The counts and one more round use up the list's time.
+func TestAShardAlmostASecondAwayIsNotMissing(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, listRareFromAfar(t, 100, 490*ms))
 }
