@@ -27,11 +27,24 @@ func (w *World) CheckCopies() {
 		home := w.Node(placement.Home())
 		home.checkPieces(shard)
 		for _, m := range placement.Members[1:] {
-			if n := w.Node(m.Node); m.Trusted() && !slices.Equal(home.contents(shard, m.Has), n.contents(shard, m.Has)) {
+			if n := w.Node(m.Node); m.Trusted() && !w.agree(home, n, shard, m.Has) {
 				w.Failf("%s and %s have different copies of shard %d", home.Name, n.Name, shard)
 			}
 		}
 	}
+}
+
+// agree compares two copies of a shard. A home's chores can commit at any time, so a member that has yet to apply an entry gets a second for that.
+func (w *World) agree(home, member *Node, shard int, level cluster.Level) bool {
+	same := func() bool { return slices.Equal(home.contents(shard, level), member.contents(shard, level)) }
+	return same() || w.RunUntil(time.Second, func() bool { return home.applied(shard) == member.applied(shard) }) && same()
+}
+
+func (n *Node) applied(shard int) uint64 {
+	if replicas, _ := n.replicas(); replicas[shard] != nil {
+		return replicas[shard].Applied()
+	}
+	return 0
 }
 
 // checkPieces requires that every piece has a monitor to expire with.

@@ -15,3 +15,11 @@ func TestSeedsOfStateRecovery(t *testing.T) {
 		})
 	}
 }
+
+// In this seed a home prunes its catalog just before the copies are compared, and its members have yet to apply that.
+func TestCopiesAreComparedAtOneIndex(t *testing.T) {
+	t.Parallel()
+	if err := RunSeed(9804268, nil); err != nil {
+		t.Error(err)
+	}
+}
