@@ -34,8 +34,13 @@ type raftHost struct{ *Control }
 
 func (h raftHost) Persist(changed bool) uint64 { return h.persist(changed) }
 
+// SendRaft also tries the state's address. The other may be that of a process which answered once more after it was replaced.
 func (h raftHost) SendRaft(to uint64, msg []byte) {
-	h.send(kindRaft, raftMessage{msg}, h.voterAddr(to))
+	addrs := []string{h.voterAddr(to)}
+	if n := h.voterNode(to); n != nil && n.Addr != addrs[0] {
+		addrs = append(addrs, n.Addr)
+	}
+	h.send(kindRaft, raftMessage{msg}, addrs...)
 }
 
 func (h raftHost) Commit(payload []byte) error {
