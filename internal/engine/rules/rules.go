@@ -88,6 +88,14 @@ func (e *Entity) Type(name string) *Type {
 	return nil
 }
 
+// LongestWithin is the most time that any of the entity's rules allows, or 0.
+func (e *Entity) LongestWithin() (longest time.Duration) {
+	for _, r := range e.Rules {
+		longest = max(longest, r.Within)
+	}
+	return longest
+}
+
 // NamedTypes is Types without the one that stands for all others.
 func (e *Entity) NamedTypes() []*Type {
 	if e.unnamed != nil {

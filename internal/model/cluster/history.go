@@ -85,8 +85,13 @@ func (v *View) OwesReset(s *Shard) bool {
 
 // AwaitsReset reports whether a shard is yet to be reset for a restore that was declared, or a loss that was accepted.
 func (v *View) AwaitsReset() bool {
-	return slices.ContainsFunc(v.Shards, func(s Shard) bool { return s.Mode == Force || s.Comparing() && v.OwesReset(&s) })
+	return slices.ContainsFunc(v.Shards, func(s Shard) bool {
+		return s.Mode == Force || s.Comparing() && v.OwesReset(&s) || v.StartsWithReset(&s)
+	})
 }
+
+// StartsWithReset reports whether a shard that has yet to start may have done so, and taken events, in a history that was given up.
+func (v *View) StartsWithReset(s *Shard) bool { return s.Mode == Fresh && v.OwesReset(s) }
 
 // Comparing reports whether the shard has yet to go on from disks that may be old: a quorum has restarted, or an operator has accepted a loss.
 func (s *Shard) Comparing() bool {
@@ -112,7 +117,8 @@ func (v *View) MarksNewKeys(s *Shard, now time.Duration) bool {
 // mayRemember reports whether a key whose last event came at some time can still have its monitor, or the tombstone that follows it.
 func (v *View) mayRemember(last, now time.Duration) bool {
 	t := v.LongestTimeouts()
-	return max(0, now-last)-max(t.Retain, t.RetainIdle) < t.RetainIdle // a sum could overflow
+	quiet := max(0, max(0, now-last)-v.LongestWait())
+	return quiet-max(t.Retain, t.RetainIdle) < t.RetainIdle // a sum could overflow
 }
 
 // LapsedReset is the time of the last reset, once no key is marked for it any more, and otherwise 0.

@@ -13,12 +13,15 @@ type Retention struct {
 	RetainIdle time.Duration `proto:"3"`
 	// Removed says that the newest rules lack the entity. Its monitors are kept as it last said.
 	Removed bool `proto:"4"`
+	// Within is the longest among the entity's rules.
+	Within time.Duration `proto:"5"`
 }
 
 // SetRetentions gives a draft the retentions of all entities in its newest rules.
 func (s *Settings) SetRetentions(all []Retention) {
 	var list []Retention
 	for _, r := range all {
+		s.NoteWithin(r.Within)
 		if r.Retain != 0 || r.RetainIdle != 0 {
 			list = append(list, r)
 		}
@@ -32,6 +35,14 @@ func (s *Settings) SetRetentions(all []Retention) {
 	s.Retentions = list
 	s.BoundRetentions()
 }
+
+// NoteWithin tells a draft that some rule allows so much time.
+func (s *Settings) NoteWithin(within time.Duration) {
+	s.LongestWithin = max(s.LongestWithin, min(within, MaxTimeout))
+}
+
+// LongestWait is how long after a monitor's last event a deadline can still give it a verdict. Its retention counts from then.
+func (s *Settings) LongestWait() time.Duration { return s.Timeouts.Pending + s.LongestWithin }
 
 // BoundRetentions cuts a draft's retentions to MaxTimeout. A view that an earlier release stored may have longer ones.
 func (s *Settings) BoundRetentions() {

@@ -15,6 +15,8 @@ type Settings struct {
 	Gaps        []Gap        `proto:"12"`
 	Withdrawals []Withdrawal `proto:"20"`
 	Retentions  []Retention  `proto:"21"`
+	// LongestWithin is among all versions of the rules, since monitors keep theirs.
+	LongestWithin time.Duration `proto:"22"`
 	// MarkingStoppedAt is when an operator last said that new keys need not be marked for the resets so far, or the last reset that has lapsed.
 	MarkingStoppedAt time.Duration `proto:"9"`
 	// ContextSecret is drawn at random. Clients seal their tokens for outsiders with it, unless they have one of their own.

@@ -86,6 +86,11 @@ func (c *Core) noticeRules() {
 		if !compiling {
 			c.rules, c.rulesVersion = set, newest
 		}
+		if set != nil {
+			for _, e := range set.Entities() {
+				c.control.NoteWithin(e.LongestWithin())
+			}
+		}
 	}
 	waiters := c.afterRules
 	c.afterRules = nil

@@ -13,6 +13,7 @@ type Stray struct {
 	RulesDigest    uint32
 	Flags          Flags
 	Touched        time.Duration
+	Deadline       time.Duration
 	Batches        [][]byte // as they were stored, the oldest first
 }
 
@@ -27,7 +28,7 @@ func (m *Strays) Append(b []byte, to Route) []byte {
 	return codec.AppendList(codec.Fixed64(to.Append(b, KindStrays), m.ID), m.Monitors, func(b []byte, s Stray) []byte {
 		b = codec.Fixed64(codec.Bytes(b, s.Key), s.Version)
 		b = AppendTime(append(codec.Uint(codec.Uint(b, s.Rules), s.RulesDigest), byte(s.Flags)), s.Touched)
-		return codec.AppendList(b, s.Batches, codec.Bytes)
+		return codec.AppendList(AppendTime(b, s.Deadline), s.Batches, codec.Bytes)
 	})
 }
 
@@ -35,6 +36,6 @@ func (m *Strays) Append(b []byte, to Route) []byte {
 func (m *Strays) Read(r *codec.Reader) {
 	m.ID = r.Fixed64()
 	m.Monitors = codec.ReadList(r, func(r *codec.Reader) Stray {
-		return Stray{r.View(), r.Fixed64(), r.Uint(), uint32(r.Uint()), Flags(r.Byte()), ReadTime(r), codec.ReadList(r, (*codec.Reader).Bytes)}
+		return Stray{r.View(), r.Fixed64(), r.Uint(), uint32(r.Uint()), Flags(r.Byte()), ReadTime(r), ReadTime(r), codec.ReadList(r, (*codec.Reader).Bytes)}
 	})
 }

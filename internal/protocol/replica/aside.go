@@ -151,7 +151,7 @@ func (a *Aside) merge(newer *Aside) {
 				rec.Version ^= old.Version // one that no leader has, if there are two
 			}
 			rec.Flags |= old.Flags & peerproto.Marked
-			rec.Touched, rec.LastVerdict = max(rec.Touched, old.Touched), old.LastVerdict
+			rec.Touched, rec.Deadline, rec.LastVerdict = max(rec.Touched, old.Touched), max(rec.Deadline, old.Deadline), old.LastVerdict
 			for _, verdicts := range slices.Backward(chain) {
 				last++
 				d.Put(r.batches, batchKey(&d.batchKey, last), append(codec.Uint(codec.Bytes(nil, key), rec.LastVerdict), verdicts...))

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"time"
+
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/env"
@@ -29,7 +31,7 @@ func (h *home) adopt(s *peerproto.Stray) (ok bool) {
 	stray := replica.Record{Header: replica.Header{
 		Version: s.Version, Rules: s.Rules, RulesDigest: s.RulesDigest, Flags: s.Flags & peerproto.Ended, Touched: s.Touched,
 	}}
-	if h.replica.Latest(s.Key).Version == s.Version || h.hasExpired(s.Key, &stray) {
+	if h.replica.Latest(s.Key).Version == s.Version || h.hasExpired(s.Key, stray, s.Deadline) {
 		return true
 	}
 	rec, ok := h.current(s.Key)
@@ -51,9 +53,15 @@ func (h *home) adopt(s *peerproto.Stray) (ok bool) {
 }
 
 // hasExpired reports whether a stray is past its retention, or may be an earlier version of a monitor that has ended and expired here.
-func (h *home) hasExpired(key string, stray *replica.Record) bool {
-	return h.pastRetention(key, stray) ||
-		h.env.Now-stray.Touched > h.env.View.TimeoutsOfKey(key).Retain && h.replica.Latest(key).Version == 0 && h.replica.Tombstone(key).Until > h.env.Now
+// The retention of one with a deadline counts from the last verdict that it could have had.
+func (h *home) hasExpired(key string, stray replica.Record, deadline time.Duration) bool {
+	if h.env.Now-stray.Touched > h.env.View.TimeoutsOfKey(key).Retain && h.replica.Latest(key).Version == 0 && h.replica.Tombstone(key).Until > h.env.Now {
+		return true
+	}
+	if deadline != 0 {
+		stray.Touched = max(deadline, stray.Touched+h.env.View.LongestWait())
+	}
+	return h.pastRetention(key, &stray)
 }
 
 // adoptMark logs a monitor that the shard lacks with the "*" verdict that it has had, if the offer has that. A new one would take its place.

@@ -113,7 +113,7 @@ func (o *handover) read() (m peerproto.Strays, batches, size int) {
 	monitors, more := o.tables.Monitors(o.at.key, straysPerOffer)
 	for !monitors.Empty() {
 		key, rec := monitors.Pop()
-		stray := peerproto.Stray{Key: key, Version: rec.Version, Rules: rec.Rules, RulesDigest: rec.RulesDigest, Flags: rec.Flags, Touched: rec.Touched}
+		stray := peerproto.Stray{Key: key, Version: rec.Version, Rules: rec.Rules, RulesDigest: rec.RulesDigest, Flags: rec.Flags, Touched: rec.Touched, Deadline: rec.Deadline}
 		index := rec.LastVerdict
 		if key == o.at.key && o.at.batch != 0 {
 			index = o.at.batch

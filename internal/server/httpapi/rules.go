@@ -48,7 +48,7 @@ func (s *Server) makeRoom(ctx context.Context, text []byte) error {
 
 func retentionsOf(set *rules.Set) (list []cluster.Retention) {
 	for _, e := range set.Entities() {
-		list = append(list, cluster.Retention{Entity: e.Name, Retain: e.Retain, RetainIdle: e.RetainIdle})
+		list = append(list, cluster.Retention{Entity: e.Name, Retain: e.Retain, RetainIdle: e.RetainIdle, Within: e.LongestWithin()})
 	}
 	return list
 }

@@ -273,7 +273,7 @@ func TestALongerRetentionMarksNothingForAResetThatHasLapsed(t *testing.T) {
 	s := newStage(t, 5, 1)
 	s.putRules(Rules+"# short\n", cluster.Retention{Entity: Entity, Retain: 20 * time.Second, RetainIdle: 20 * time.Second})
 	s.restoreInPlace()
-	s.Run(max(s.Retain, s.RetainIdle) + s.RetainIdle + 5*time.Second)
+	s.Run(s.Pending + within + max(s.Retain, s.RetainIdle) + s.RetainIdle + 5*time.Second)
 	s.ack(s.home, ev("k", "a", "s", 1))
 	s.putRules(Rules+"# long\n", cluster.Retention{Entity: Entity, RetainIdle: 1000 * time.Hour})
 	s.ack(s.home, ev("k", "b", "s", 2), ev("new", "a", "s", 1))

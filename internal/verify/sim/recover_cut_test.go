@@ -500,3 +500,21 @@ func TestVerdictsOutliveASecondRecoverBeforeTheFirstHandover(t *testing.T) {
 		s.wantHandedOver(second)
 	}
 }
+
+// The key has ended, and only its open instance keeps its monitor.
+func TestAMonitorWithADeadlineIsHandedOverPastItsRetention(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 1)
+	if err := s.PutRules(longWithin); err != nil {
+		t.Fatal(err)
+	}
+	s.cutOff(s.witness, s.spares[0])
+	s.ack(s.home, ev("k", "held", "s", 1), ev("k", "closed", "s", 2))
+	given := s.verdictsAt(s.home)
+	s.recoverAt(s.witness)
+	s.rejoin(withoutOffers)
+	s.JumpClocks(s.RetainIdle + time.Minute)
+	s.Run(time.Minute)
+	s.rejoin(nil)
+	s.wantHandedOver(given)
+}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
 )
@@ -254,5 +255,46 @@ func TestANodeThatSleptThroughARestoreBringsNoLaterRulesBack(t *testing.T) {
 		if rules := n.Core.View().Rules; !slices.Equal(rules, []string{Rules}) {
 			t.Errorf("%s has %d versions of the rules", n.Name, len(rules))
 		}
+	}
+}
+
+// longWithin keeps a monitor for far longer than any retention.
+const longWithin = `entity: job
+ends: [closed]
+rules:
+  - {name: answered, when: held, expect: released, within: 10h}
+  - {name: order, when: closed, require: paid}
+`
+
+func TestNewKeysAreMarkedForAsLongAsADeadlineWouldHaveKeptALostOne(t *testing.T) {
+	t.Parallel()
+	for _, rules := range []string{"stored by an earlier release", "replaced since"} {
+		t.Run(rules, func(t *testing.T) {
+			s := newStage(t, 3, 1)
+			err := s.PutRules(longWithin)
+			if rules == "replaced since" {
+				s.home.Do(func(c *core.Core) {
+					c.PutRules(longWithin, func(uint64, error) {}, cluster.Retention{Entity: Entity, Within: 10 * time.Hour})
+				})
+				s.Run(time.Second)
+				err = s.PutRules(strings.Replace(longWithin, "10h", "1s", 1))
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			backup := s.backUpStopped()
+			s.ack(s.home, ev("lost", "paid", "s", 1), ev("lost", "held", "s", 2))
+			s.putBackDeclared(backup)
+			s.Run(markWithin)
+			s.JumpClocks(10 * time.Hour)
+			s.Run(time.Minute)
+			s.ack(s.home, ev("lost", "paid", "t", 1))
+			s.wantVerdicts("lost * inconclusive state_lost")
+
+			s.JumpClocks(3 * s.RetainIdle)
+			s.Run(time.Minute)
+			s.ack(s.home, ev("new", "paid", "t", 1))
+			s.wantMonitor(s.home, "new", request.Live, 1)
+		})
 	}
 }

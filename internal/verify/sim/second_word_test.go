@@ -129,7 +129,7 @@ func TestNewKeysAreMarkedAsLongAsALostOneWouldBeRemembered(t *testing.T) {
 	s := newStage(t, 3, 1)
 	s.restoreInPlace()
 	s.await(time.Minute, "the cluster is whole", s.Healthy)
-	s.JumpClocks(2*s.RetainIdle - time.Minute)
+	s.JumpClocks(s.Pending + within + 2*s.RetainIdle - time.Minute)
 	s.Run(5 * time.Second)
 	s.ack(s.home, ev("k", "a", "s", 1))
 	s.wantMonitor(s.home, "k", request.Inconclusive, 1)
