@@ -23,21 +23,26 @@ type Header struct {
 	RulesDigest uint32
 	// Term is the control group's, and none of the monitor's deadlines is by the time of a later one. It is stored only with a Deadline.
 	Term uint64
+	// ResetEpoch was its shard's when the monitor was born.
+	ResetEpoch uint64
 }
 
 // MaxHeaderBytes is room for any encoded header.
-const MaxHeaderBytes = 80
+const MaxHeaderBytes = 96
 
 // Append encodes the header.
 func (h *Header) Append(b []byte) []byte {
 	b = codec.Uint(codec.Uint(codec.Uint(codec.Fixed64(b, h.Version), h.Rules), h.Host), h.Hops)
 	b = peerproto.AppendTime(peerproto.AppendTime(append(b, byte(h.Flags)), h.Deadline), h.Touched)
 	b = codec.Uint(b, h.LastVerdict)
-	if h.RulesDigest != 0 || h.Deadline != 0 {
+	if h.RulesDigest != 0 || h.Deadline != 0 || h.ResetEpoch != 0 {
 		b = codec.Uint(b, h.RulesDigest)
 	}
 	if h.Deadline != 0 {
 		b = codec.Uint(b, h.Term)
+	}
+	if h.ResetEpoch != 0 {
+		b = codec.Uint(b, h.ResetEpoch)
 	}
 	return b
 }
@@ -80,8 +85,11 @@ func readHeader(encoded []byte) (h Header) {
 	if r.Len() > 0 {
 		h.RulesDigest = uint32(r.Uint())
 	}
-	if r.Len() > 0 {
+	if r.Len() > 0 && h.Deadline != 0 {
 		h.Term = r.Uint()
+	}
+	if r.Len() > 0 {
+		h.ResetEpoch = r.Uint()
 	}
 	return h
 }

@@ -102,7 +102,7 @@ func (h *home) write(c *peerproto.Commit, old *replica.Record, header replica.He
 	header.Version, header.Deadline = c.Version, c.Deadline
 	header.Term = max(header.Term, c.HostTerm, h.env.Clock.ViewTerm, h.env.Clock.CheckedTerm)
 	if old.Version == 0 {
-		header.RulesDigest = h.env.RulesDigest(header.Rules)
+		header.RulesDigest, header.ResetEpoch = h.env.RulesDigest(header.Rules), h.placement.ResetEpoch
 	}
 	header.Flags = flagsAfter(c, old)
 	e := replica.Entry{Op: replica.Write, Key: c.Key, Keep: c.Keep, Data: c.Data, Verdicts: c.Verdicts, Previous: old.LastVerdict}

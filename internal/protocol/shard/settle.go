@@ -12,14 +12,12 @@ import (
 )
 
 // forgetful reports whether the record may be older than a commit that an operator gave up. Its time can be later than the reset's,
-// if cluster time has gone back. But while new keys are marked, a record that has no mark must be from before.
-// That does not hold for a reset by an earlier release, which has no epoch: it may have let keys be born with no mark.
+// if cluster time has gone back. Only a reset by an earlier release has no epoch to go by.
 func (h *home) forgetful(rec *replica.Record) bool {
 	if !h.env.Leaders()[h.Shard].WasReset || rec.Flags&peerproto.Reborn != 0 {
 		return false
 	}
-	return rec.Touched <= h.placement.ResetAt ||
-		rec.Flags&peerproto.Marked == 0 && h.placement.ResetEpoch != 0 && h.env.View.MarksNewKeys(h.placement, h.env.Now)
+	return rec.Touched <= h.placement.ResetAt || rec.ResetEpoch != h.placement.ResetEpoch
 }
 
 // overlooksReset reports whether a commit gives birth to a monitor that may lack events, and does not know it. Its host folded it before it knew of the reset.
