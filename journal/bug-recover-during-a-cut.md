@@ -32,7 +32,9 @@ If both judge one instance, one of two published verdicts has to go. The recover
 **A second recover lost verdicts.** A node had room for one set of tables aside for each shard, so a second reset before the first handover had ended gave up the second set as before.
 `TestVerdictsOutliveASecondRecoverBeforeTheFirstHandover` showed it in the simulator, by holding back all offers from one recover to the next. On five real nodes, three recovers in a row lost 1,558 verdicts of the later two. With the fix, three, four and eight recovers lost none.
 A shard now has a ring of six places, which is all that the tables' numbers have room for, and offers the oldest first. When five sets are aside, a further one is copied into the newest (`TestMoreResetsThanPlacesLoseNoVerdictThatIsAside`).
-That copy holds the node up, and is in memory until the next checkpoint, which is why it is not the only way. That stall is a known issue (`TestASixthResetBeforeAnyHandoverCopiesNothingInOneStep`), and no fix was tried. To refuse to start over until there is room was rejected on paper, since the shard may need that member to take any offer.
+That copy holds the node up, and is in memory until the next checkpoint, which is why it is not the only way. That stall is a known issue (`TestASixthResetBeforeAnyHandoverCopiesNothingInOneStep`). To refuse to start over until there is room was rejected on paper, since the shard may need that member to take any offer.
+We tried wider numbers of tables, with 120 places. The checkpoint's marker lies just past the last number, so it had to move, and a node then refused a disk of `160ee38` as damaged. The copy also stayed, for the 120th reset. That was left out.
+To merge two older sets in the background was rejected on paper: a replay takes the oldest set for handed over once its place is reused, so each step would need a record, and quick resets would still outrun it.
 
 **Cost.** Format 3 has two more records, two more messages and five more ranges of tables. A returning node keeps its old tables beside the new ones until it has offered them, at up to 25,000 monitors and verdicts a second.
 A reader that had those verdicts from the other side gets 410 as before, and then gets them again.

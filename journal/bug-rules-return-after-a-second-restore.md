@@ -15,4 +15,4 @@ A node that gave up its history for that of a restored cluster trusted the same 
 **Cost.** A round of heartbeats for each such fetch, and one more field in format 3.
 
 **Tests.** `TestANodeThatSleptThroughARestoreBringsNoLaterRulesBack` is scripted, and `TestASecondRestoreThatLosesPowerBringsNoLaterRulesBack` has the seed. Both failed before.
-On four real nodes, with the outsider paused through the restore, the bug did not show in six runs without the fix, nor in three with it.
+On five real nodes, with a leader outside the backup that was paused through the restore, the later rules came back in two runs of two, and in none of two with the fix. With a paused follower, it did not show in six.
