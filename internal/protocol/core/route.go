@@ -14,7 +14,8 @@ func (c *Core) receiveMessage(from cluster.NodeID, message []byte) error {
 	case peerproto.KindAcquire, peerproto.KindCommit, peerproto.KindAskPieces, peerproto.KindHeld,
 		peerproto.KindLookup, peerproto.KindBarrier, peerproto.KindRead, peerproto.KindSurvey,
 		peerproto.KindReplication, peerproto.KindAppeal, peerproto.KindWatching, peerproto.KindChunk, peerproto.KindCopied,
-		peerproto.KindProbe, peerproto.KindPosition, peerproto.KindFetch, peerproto.KindStates, peerproto.KindStrays, peerproto.KindAdopted:
+		peerproto.KindProbe, peerproto.KindPosition, peerproto.KindFetch, peerproto.KindStates, peerproto.KindStrays, peerproto.KindAdopted,
+		peerproto.KindWaiting:
 		return c.shards.Receive(from, message)
 	case peerproto.KindRedirect:
 		var m peerproto.Redirect
@@ -27,6 +28,8 @@ func (c *Core) receiveMessage(from cluster.NodeID, message []byte) error {
 	case peerproto.KindHurry:
 		c.shards.Hurry()
 		return nil
+	case peerproto.KindRollCall:
+		return c.host.AnswerRollCall(from, message[1:])
 	case peerproto.KindGrant, peerproto.KindMoved, peerproto.KindDone, peerproto.KindPieces:
 		return c.host.Receive(message)
 	case peerproto.KindFound, peerproto.KindBarrierReply, peerproto.KindPage, peerproto.KindSurveyed:

@@ -16,3 +16,6 @@ const (
 func (e *Env) ReminderGap() time.Duration {
 	return min(reminderCost*time.Duration(max(0, len(e.View.Nodes)-fewPeers)), longestReminderGap)
 }
+
+// FewPeers reports whether any machine bears a message from every node several times a second.
+func (e *Env) FewPeers() bool { return len(e.View.Nodes) <= fewPeers }

@@ -61,6 +61,8 @@ const (
 	KindRedirect
 	KindWatching
 	KindHurry // has no fields: a leader's deferrable commits are awaited after all
+	KindRollCall
+	KindWaiting
 )
 
 // KindReplication begins the messages of package replication, and its records too, so the number is stored.

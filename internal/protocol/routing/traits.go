@@ -73,9 +73,9 @@ func messageTraits(message []byte, wantUrgent bool) traits {
 		return 0
 	case peerproto.KindAppeal, peerproto.KindRedirect:
 		return pinned
-	case peerproto.KindChunk, peerproto.KindProbe, peerproto.KindFetch:
+	case peerproto.KindChunk, peerproto.KindProbe, peerproto.KindFetch, peerproto.KindRollCall:
 		return pinned | asks
-	case peerproto.KindCopied, peerproto.KindPosition, peerproto.KindStates:
+	case peerproto.KindCopied, peerproto.KindPosition, peerproto.KindStates, peerproto.KindWaiting:
 		return pinned | answers
 	case peerproto.KindAskPieces, peerproto.KindLookup, peerproto.KindBarrier, peerproto.KindRead, peerproto.KindSurvey:
 		return asks | urgent

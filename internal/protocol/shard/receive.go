@@ -62,6 +62,8 @@ func (s *Set) Receive(from cluster.NodeID, message []byte) error {
 		return s.receiveReplication(from, message)
 	case peerproto.KindHeld:
 		return s.heardHeld(&r)
+	case peerproto.KindWaiting:
+		return s.heardWaiting(from, &r)
 	case peerproto.KindWatching:
 		var m peerproto.Watching
 		m.Read(&r)

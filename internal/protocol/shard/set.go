@@ -40,6 +40,7 @@ type Set struct {
 	handovers []*handover
 	watching  watching
 	surveys   surveys
+	rollCall  rollCall
 	// parkedBytes is the size of the requests that wait in all seats.
 	parkedBytes int
 
@@ -157,6 +158,7 @@ func (s *Set) Tick() {
 			st.tick()
 		}
 	}
+	s.callTheRoll()
 	s.offerStrays()
 	if slices.ContainsFunc(s.homes, (*home).seeksMarks) {
 		s.indexBudget += s.arrears(sweepPerTick)

@@ -24,8 +24,9 @@ const (
 // timers is what a home must do to monitors with no event or query to prompt it.
 // A holder that has led keeps it up to date while it follows, since it may soon lead again. A sweep rebuilds it.
 type timers struct {
-	due  map[string]time.Duration
-	next time.Duration // nothing is due before this
+	due      map[string]time.Duration
+	earliest time.Duration // nothing is due before this
+	next     time.Duration // of the next look
 
 	grace, expiryGrace grace
 	held               held
@@ -120,13 +121,13 @@ func (st *seat) scheduleAt(key string, at time.Duration) {
 		return
 	}
 	if len(t.due) == 0 {
-		t.next = at
+		t.earliest, t.next = at, at
 	}
 	if t.due == nil {
 		t.due = map[string]time.Duration{}
 	}
 	if t.due[key] != at {
-		t.due[own(key)], t.next = at, min(t.next, at)
+		t.due[own(key)], t.earliest, t.next = at, min(t.earliest, at), min(t.next, at)
 	}
 }
 
@@ -142,18 +143,23 @@ func (h *home) fireTimers() {
 	// Word from afar may wait a round trip for TCP's window before it sets out.
 	slack = max(slack, min(3*h.env.Clock.Farthest/2+limits.Tick, maxDistantSlack))
 	through := min(t.grace.serve(now), now-h.env.Clock.Lead-slack)
+	if len(t.due) > 0 && now >= t.earliest {
+		h.set.rollCall.wanted = true
+	}
 	if len(t.due) == 0 || now < t.next || h.set.settleBudget <= 0 || through <= 0 {
 		return
 	}
 	var keys []string
-	t.next = now + time.Hour
+	through = h.set.answeredThrough(through)
+	bound := func(key string) time.Duration { return h.set.unawaitedThrough(key, t.held.bound(key, through, now)) }
+	t.earliest = now + time.Hour
 	for key, at := range maps.All(t.due) {
-		if at <= through && at <= t.held.bound(key, through, now) {
+		if at <= through && at <= bound(key) {
 			keys = append(keys, key)
 		}
-		t.next = min(t.next, at)
+		t.earliest = min(t.earliest, at)
 	}
-	t.next = max(t.next+slack, now+timerSpacing)
+	t.next = max(t.earliest+slack, now+timerSpacing)
 	slices.Sort(keys)
 	keys = keys[:min(len(keys), settlesPerLook)]
 	h.set.settleBudget -= len(keys)
@@ -164,7 +170,7 @@ func (h *home) fireTimers() {
 			delete(t.due, key)
 		case h.full():
 		case !h.waitQueue(key).active() || now > t.due[key]+graceAfterStart: // hosts in the queue go first
-			h.settleInTurn(key, &rec, t.held.bound(key, through, now))
+			h.settleInTurn(key, &rec, bound(key))
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
@@ -193,22 +194,79 @@ func TestADeadlineWaitsForAHopThatBeganInTimeOverOneSlowLink(t *testing.T) {
 }
 
 func TestADeadlineWaitsForTheFirstWordOverAVerySlowLink(t *testing.T) {
-	known.Bug(t, answerFromAfar(t, 1400*ms, 10*ms, false, false))
+	if err := answerFromAfar(t, 1400*ms, 10*ms, false, false); err != nil {
+		t.Error(err)
+	}
 }
 
-// The request is lost, and its repeat waits for the detour.
-func TestADeadlineWaitsForTheFirstWordOverALinkThatHasJustBeenCut(t *testing.T) {
-	s := heldStage(t, 0)
-	far := s.followingSpare()
+// answerBesideACut sends an answer, a little before its deadline, to a node whose link to the home is cut just then.
+func (s *stage) answerBesideACut(t *testing.T, far *Node, early time.Duration, ways [2]bool) error {
+	t.Helper()
 	due := s.Now + 3*time.Second
 	s.ack(s.home, askEvent)
-	s.Run(due - 10*ms - s.Now)
-	s.Net.Blocked = func(from, to *Node, _ []byte) bool { return from == far && to == s.home || from == s.home && to == far }
+	s.Run(due - early - s.Now)
+	s.Net.Blocked = func(from, to *Node, _ []byte) bool {
+		return ways[0] && from == far && to == s.home || ways[1] && from == s.home && to == far
+	}
 	s.ack(far, answerEvent)
-	known.Bug(t, s.noneOverdue(t))
+	return s.noneOverdue(t)
+}
+
+// The request or its grant is lost, and the repeat waits for the detour.
+func TestADeadlineWaitsForTheFirstWordOverALinkThatHasJustBeenCut(t *testing.T) {
+	for _, ways := range [][2]bool{{true, true}, {true, false}, {false, true}} {
+		for _, delay := range []time.Duration{0, 25 * ms, 60 * ms} {
+			for _, early := range []time.Duration{10 * ms, 200 * ms} {
+				t.Run(fmt.Sprint(ways, " ", delay, " ", early), func(t *testing.T) {
+					s := heldStage(t, 0)
+					s.Net.Delay += delay
+					s.Run(2 * time.Second)
+					if err := s.answerBesideACut(t, s.followingSpare(), early, ways); err != nil {
+						t.Error(err)
+					}
+				})
+			}
+		}
+	}
 }
 
 // The link is too slow for a deadline's usual slack, and too quick to get a detour.
 func TestADeadlineWaitsForTheFirstWordOverOneSlowLink(t *testing.T) {
-	known.Bug(t, answerFromAfar(t, 160*ms, 10*ms, false, true))
+	if err := answerFromAfar(t, 160*ms, 10*ms, false, true); err != nil {
+		t.Error(err)
+	}
+}
+
+// The homes of a large cluster call no roll.
+func TestADeadlineWaitsForTheFirstWordInALargeCluster(t *testing.T) {
+	s := heldStage(t, 0)
+	far := s.followingSpare()
+	for len(s.Nodes) <= 32 {
+		s.AddNode(false)
+	}
+	s.Run(10 * time.Second)
+	known.Bug(t, s.answerBesideACut(t, far, 10*ms, [2]bool{true, true}))
+}
+
+// A node that is up and answers no roll call would otherwise stop every timeout.
+func TestADeadlineFiresAlthoughANodeAnswersNoRollCall(t *testing.T) {
+	s := heldStage(t, 0)
+	reader := s.follow(s.home)
+	s.drop(func(from, _ *Node, kind peerproto.Kind) bool {
+		return from == s.others[0] && kind == peerproto.KindWaiting
+	})
+	s.ack(s.home, askEvent)
+	s.await(3*time.Second+limits.HostGiveUp+200*ms, "the deadline fires", func() bool { return len(reader.Verdicts) > 0 })
+}
+
+func TestAnotherKeysWaitingEventHoldsNoDeadlineBack(t *testing.T) {
+	s := heldStage(t, 0)
+	reader := s.follow(s.home)
+	s.ack(s.home, askEvent)
+	s.Run(2900 * ms)
+	s.drop(func(from, _ *Node, kind peerproto.Kind) bool {
+		return from == s.others[0] && kind == peerproto.KindCommit
+	})
+	s.submit(s.others[0], ev("other", "x", "s", 1))
+	s.await(300*ms, "the deadline fires", func() bool { return len(reader.Verdicts) > 0 })
 }
