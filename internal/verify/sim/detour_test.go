@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/verify/known"
 )
 
 // followers returns two nodes that the control group keeps hearing when the link between them is cut.
@@ -352,4 +354,23 @@ func TestANodeStaysUpWhileTheOnlyWayToItIsLong(t *testing.T) {
 			t.Fatal("a node is down")
 		}
 	}
+}
+
+// The leader is near both other nodes, and does not know how slow the link between them is.
+func TestANodeStaysUpWhileTheWayRoundIsSlowerThanTheLeaderKnows(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 12)
+	n, third := s.followers()
+	s.Net.Blocked = func(from, to *Node, frame []byte) bool {
+		if from == n && to == third || from == third && to == n {
+			frame = slices.Clone(frame)
+			s.After(250*ms, func() { to.input(func() { _ = to.Core.Receive(frame) }) })
+		}
+		return from == n || to == n
+	}
+	var down error
+	if s.RunUntil(5*time.Second, func() bool { return !s.View().Node(n.Core.Control().Self()).Working() }) {
+		down = errors.New("a node that answers through a third is down")
+	}
+	known.Bug(t, down)
 }
