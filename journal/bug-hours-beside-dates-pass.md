@@ -27,9 +27,10 @@ A tester of the clients then showed that a finer time with no colon, such as `20
 A tester of that fix saw that hourly times in `date` were still refused beside their `hour` if they began at midnight, which `160ee38` read rightly. An hour of 0 now agrees with a time of 0:00, and such rows don't count among the first 1,000.
 A row of `TestATimeInSeveralColumnsIsReadWholeOrRefused` failed without that. The same tester found that an `offset` of pages, such as 0, 100 and 200, needs `--time-zone`. That stays, since those are also the offsets of zones.
 
-**Unknown names.** An hour under a name such as `stunde`, and PM under any unknown name, were still ignored. Now the first 10,000 rows decide (`unnamed_parts.go`). Numbers up to 24 are hours if within a case they never fall on one day, leap 12 times, fall overnight 3 times, and differ for some activity.
+**Unknown names.** An hour under a name such as `stunde`, and PM under any unknown name, were still ignored. Now the first 10,000 rows decide (`unnamed_parts.go`). Numbers up to 24 are hours if within a case they never fall on one day, leap 12 times, fall overnight 3 times, take six values, and differ for three in four activities.
+A first version asked that of only one activity, and a tester of it saw four ordinary logs refused, such as one with a fee that is 0 where it does not apply. That row of the test of ordinary columns failed before.
 A column says AM or PM if it has both and nothing else, beside hours of 1 to 12. Such files need `--time`, also if the column is something else, such as a total that starts again each day.
-`TestAColumnThatRunsLikeHoursIsRefusedUnderAnyName` and `TestAColumnOfAMAndPMIsRefusedUnderAnyName` failed without that, and `TestOtherSmallNumbersBesideBareDatesAreRead` guards seven ordinary columns. The program refuses one file of each kind, which it read before.
+`TestAColumnThatRunsLikeHoursIsRefusedUnderAnyName` and `TestAColumnOfAMAndPMIsRefusedUnderAnyName` failed without that, and `TestOtherSmallNumbersBesideBareDatesAreRead` guards eight ordinary columns. The program refuses one file of each kind, which it read before.
 
 **Still open.** In a short log, or one whose cases never pass a night, hours are the same numbers as amounts, as `TestAnHourUnderAnUnknownNameIsNotIgnored` shows. A lone PM may be a role. A real date under an unknown name is missed too, as is a placeholder that is the day of the export, and nothing was tried for those two.
 Two rules with no guess were weighed, and not tried. Refusing every log of bare dates breaks logs that both releases read rightly. Giving a time its precision changes the events, so a log that is sent again gives conflicts, and it does not reach a `where` that compares times.

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"fmt"
+	"math/bits"
 	"strconv"
 	"strings"
 )
@@ -28,7 +29,7 @@ type partColumn struct {
 func newUnnamedParts(others columns) *unnamedParts {
 	p := new(unnamedParts)
 	for _, c := range others {
-		hours := &hourColumn{latest: map[string]datedHour{}, byActivity: map[string]int{}}
+		hours := &hourColumn{latest: map[string]datedHour{}, byActivity: map[string]uint32{}}
 		p.candidates = append(p.candidates, &partColumn{column: c, hours: hours, halves: new(halvesColumn)})
 	}
 	return p
@@ -59,9 +60,9 @@ func (p *unnamedParts) add(r row, s step) {
 
 func (p *unnamedParts) check() error {
 	for _, c := range p.candidates {
-		if c.hours != nil && c.hours.varies && c.hours.leaps >= hourLeaps && c.hours.falls >= hourFalls {
+		if c.hours != nil && c.hours.varies() && c.hours.leaps >= hourLeaps && c.hours.falls >= hourFalls {
 			return fmt.Errorf("column %q runs like the hour of the day, and every deadline hangs on that: "+
-				"write it as in 09:00 and name both columns with --time, or name only the date's if it is no hour", c.name)
+				"write it as in 09:00 and name both columns with --time, or pass --time with only the date's column if it is no hour", c.name)
 		}
 		if c.halves != nil && c.halves.am && c.halves.pm && c.halves.matters {
 			return fmt.Errorf("column %q has only AM and PM, beside times of a clock of 12 hours: "+
@@ -72,12 +73,11 @@ func (p *unnamedParts) check() error {
 }
 
 // hourColumn weighs whether numbers run as hours do. Within a case they never fall on one day, as amounts would.
-// Unlike a counter they leap and fall overnight, and unlike a stage's number they differ for one activity.
+// Unlike a counter they leap and fall overnight, and unlike a fee or a stage's number they differ for nearly every activity.
 type hourColumn struct {
 	latest       map[string]datedHour
-	byActivity   map[string]int
+	byActivity   map[string]uint32 // a bit for each hour
 	leaps, falls int
-	varies       bool
 }
 
 type datedHour struct {
@@ -100,11 +100,22 @@ func (h *hourColumn) add(s step, cell string) bool {
 	case seen && hour < before.hour:
 		h.falls++
 	}
-	usual, seen := h.byActivity[s.activity]
-	h.varies = h.varies || seen && usual != hour
 	h.latest[strings.Clone(s.key)] = datedHour{strings.Clone(s.time), hour}
-	h.byActivity[strings.Clone(s.activity)] = hour
+	h.byActivity[strings.Clone(s.activity)] |= 1 << hour
 	return true
+}
+
+// varies reports whether there are six different hours, and three in four activities have more than one.
+func (h *hourColumn) varies() bool {
+	var all uint32
+	varied := 0
+	for _, hours := range h.byActivity {
+		all |= hours
+		if bits.OnesCount32(hours) > 1 {
+			varied++
+		}
+	}
+	return bits.OnesCount32(all) >= 6 && 4*varied >= 3*len(h.byActivity)
 }
 
 // halvesColumn weighs whether a column says AM or PM for times that don't.

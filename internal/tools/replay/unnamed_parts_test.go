@@ -34,6 +34,7 @@ func TestOtherSmallNumbersBesideBareDatesAreRead(t *testing.T) {
 	for name, number := range map[string]func(c, step int) int{
 		"amounts":             func(int, int) int { return random.IntN(20) },
 		"a case's priority":   func(c, _ int) int { return c % 5 },
+		"a fee of one step":   func(c, step int) int { return (5 + c%9) * (step % 3 / 2) },
 		"a counter":           func(_, step int) int { return step },
 		"a counter of a day":  func(c, step int) int { return c%2 + step%3 },
 		"a running total":     func(c, step int) int { return c%3 + 3*step },
