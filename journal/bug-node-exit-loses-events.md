@@ -12,8 +12,11 @@ The client's listener for `beforeExit` ran before the program's, and nothing tha
 That flush leads to another `beforeExit`, so a listener that emits each time would never let the process end. A round that comes straight after such a flush therefore gets a warning in place of one.
 A first version still rushed that round's event out, so a real cluster got it twice. It now waits for a timer, which a process that ends does not run.
 
+**Two regressions.** A tester of this fix saw a shutdown in two phases lose its second event, since the program's own `setImmediate` left the loop no idle time. A round now counts as the flush's doing only if the listeners before it started no work.
+The client also threw under fake timers, which replace the global `performance`, so it takes its function at import. The tests "... shuts down in two phases ..." and "... has replaced the global performance ..." failed before.
+
 **Cost.** A listener that was added with `process.on` runs twice, as it already did whenever events were unsent.
 
 **Test.** In `clients/node/test/exit.test.ts`, four tests "a program that ... loses no event" and "a program that emits at every beforeExit ends" failed without the fix.
 
-**Rerun.** None of the tester's 10 programs lost an event, on Node.js 20 and 26.
+**Rerun.** None of the tester's 10 programs lost an event, on Node.js 20 and 26. Nor did the 10 that shut down in phases, and a suite with fake timers passed.

@@ -1,3 +1,5 @@
+import { performance } from "node:perf_hooks";
+
 /** A client, as the end of its process sees it. */
 export interface Leaver {
   /** Keeps the process alive until the events are acknowledged, or for a limited time. It never rejects. */
@@ -5,25 +7,32 @@ export interface Leaver {
   warn(cause: string): void;
 }
 
+/** It is taken now, since a test's fake timers replace it. */
+const utilization = performance.eventLoopUtilization.bind(performance);
+
 /** The clients that have emitted since their last flush at exit. */
 const unflushed = new Set<Leaver>();
-const warned = new WeakSet<Leaver>();
-/** The event loop has run dry, and has not turned since. No `beforeExit` follows what is emitted now. */
+/** The event loop has run dry, and has not turned since. No `beforeExit` may follow what is emitted now. */
 let dry = false;
 /** It has run dry again only because a flush had revived it. One more flush might do that for ever. */
 let echo = false;
-/** The loop's idle time when such a flush last ended. */
+/** The program's own listeners have revived it since it last ran dry. */
+let revived = false;
+/** What kept the loop alive before those listeners ran. */
+let workBefore = 0;
+/** The loop's idle time when a flush at exit last ended. */
 let flushedAt: number | undefined;
 
 process.prependListener("beforeExit", () => {
-  [dry, echo] = [true, idleMs() === flushedAt];
+  [dry, echo, revived] = [true, !revived && idleMs() === flushedAt, false];
   setImmediate(() => (dry = false)).unref();
   flushAll();
+  afterListeners();
 });
 
 /** How long the event loop has waited with nothing to run. */
 export function idleMs(): number {
-  return performance.eventLoopUtilization().idle;
+  return utilization().idle;
 }
 
 /** Whether the running code is a listener for a `beforeExit` that only a flush has caused. */
@@ -31,21 +40,34 @@ export function isEcho(): boolean {
   return dry && echo;
 }
 
+/** Counts what keeps the loop alive, but for writes, which may be a client's own. */
+function pendingWork(): number {
+  return process.getActiveResourcesInfo().filter((name) => !name.includes("Write")).length;
+}
+
 function flushAll(): void {
   for (const client of unflushed) void client.flush().then(() => (flushedAt = idleMs()));
   unflushed.clear();
+  workBefore = pendingWork();
+}
+
+/** Sees to what the program's listeners emit, once they and their microtasks have run. */
+function afterListeners(): void {
+  const check = (): void => {
+    revived ||= pendingWork() > workBefore;
+    if (revived || !echo) return flushAll();
+    for (const client of unflushed)
+      client.warn("a listener for beforeExit has emitted again; add it with process.once");
+    unflushed.clear();
+  };
+  queueMicrotask(() => process.nextTick(check));
 }
 
 /** Has a client that has just emitted flush before its process ends. */
 export function flushAtExit(client: Leaver): void {
   if (unflushed.has(client)) return;
-  if (!isEcho()) {
-    unflushed.add(client);
-    if (dry) queueMicrotask(flushAll);
-  } else if (!warned.has(client)) {
-    warned.add(client);
-    queueMicrotask(() => client.warn("a listener for beforeExit has emitted again; add it with process.once"));
-  }
+  unflushed.add(client);
+  if (dry) afterListeners();
 }
 
 export function skipAtExit(client: Leaver): void {

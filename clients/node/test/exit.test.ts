@@ -32,6 +32,17 @@ const endings: Record<string, string> = {
     process.once("beforeExit", async () => {
       for (const type of ["paid", "released"]) await emit(await type);
     });`,
+  "first prints in a listener for beforeExit": `
+    process.once("beforeExit", () => [console.log("done"), emit("paid"), emit("released")]);`,
+  "shuts down in two phases": `
+    process.once("beforeExit", () => {
+      emit("paid");
+      setImmediate(() => process.once("beforeExit", () => emit("released")));
+    });`,
+  "has replaced the global performance, as fake timers do": `
+    globalThis.performance = { now: Date.now, eventLoopUtilization() {} };
+    emit("paid");
+    emit("released");`,
   "works on after beforeExit, and emits at the next": `
     process.once("beforeExit", async () => {
       emit("paid");
