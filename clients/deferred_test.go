@@ -58,6 +58,16 @@ CREATE CONSTRAINT TRIGGER dawdle AFTER INSERT ON payments INITIALLY DEFERRED FOR
 	})
 }
 
+func TestACommitOutsideItsTransactionFailsUnderAStatementTimeout(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		s.Exec(deferredSchema)
+		ended := transaction(write("paid", order("O1")), query("ROLLBACK"), query("SET statement_timeout = '1min'"))
+		if err := post(s.Context(), s.caller, s.till(s.URL), ended); err == nil || !strings.Contains(err.Error(), "another transaction") {
+			s.Errorf("got %v", err)
+		}
+	})
+}
+
 // invoiced has one deferred trigger fire another, which must wait for all that were queued before it. It returns how the outcome differs from a plain commit's.
 func invoiced(s shop) error {
 	s.Exec(`
@@ -82,6 +92,7 @@ CREATE CONSTRAINT TRIGGER bill AFTER UPDATE ON totals INITIALLY DEFERRED FOR EAC
 
 func TestDeferredTriggersThatCannotEmitWaitForTheCommit(t *testing.T) {
 	inEachLanguage(t, "10m", func(s shop) {
+		s.Exec("CREATE FUNCTION unrelated() RETURNS int LANGUAGE sql AS 'SELECT 1 /* emit a notification */'")
 		if err := invoiced(s); err != nil {
 			s.Error(err)
 		}

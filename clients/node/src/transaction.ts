@@ -28,11 +28,8 @@ interface StoredEvent extends EventID {
 interface Pending {
   readonly transaction: string;
   readonly events: StoredEvent[];
-}
-
-/** The answer of a `finish` that has only lifted the statement timeout. */
-interface Again {
-  readonly again: true;
+  /** The function has only lifted the statement timeout. */
+  readonly again?: boolean;
 }
 
 /** Runs one of the outbox's functions, which take and return JSON. */
@@ -115,8 +112,8 @@ export class TxEvents {
   /** Asks which events stand: only the database knows of savepoints and triggers. `finish` runs the deferred ones. */
   async #pending(name: "pending" | "finish"): Promise<Pending> {
     const transaction = (await this.#transaction) ?? "";
-    const answer = await call<Pending | Again>(this.inside, name, transaction);
-    return "again" in answer ? call(this.inside, name, transaction) : answer;
+    const answer = await call<Pending>(this.inside, name, transaction);
+    return answer.again ? call(this.inside, name, transaction) : answer;
   }
 
   /**

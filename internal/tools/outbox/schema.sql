@@ -253,7 +253,8 @@ CREATE OR REPLACE FUNCTION rove.sql_emits() RETURNS boolean LANGUAGE plpgsql STA
 BEGIN
     RETURN EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid = 'rove.emit(text, text, text, json, json)'::regprocedure)
         OR EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 -- not built in
-            AND prosrc ~* '[[:<:]]emit(_all)?[[:>:]]' AND NOT (pronamespace = 'rove'::regnamespace AND proname IN ('emit', 'emit_all', 'finish', 'sql_emits')));
+            AND prosrc ~* 'rove"?[.]"?emit|[[:<:]]emit(_all)?"?[[:space:]]*[(]'
+            AND NOT (pronamespace = 'rove'::regnamespace AND proname IN ('emit', 'emit_all', 'finish', 'sql_emits')));
 END $$;
 
 -- rove.pending for a transaction whose next statement is its commit. It runs the deferred triggers first, if they may write events.
@@ -271,7 +272,7 @@ BEGIN
         RETURN rove.pending(transaction_id);
     ELSIF current_setting('statement_timeout') <> '0' THEN
         PERFORM set_config('statement_timeout', '0', true);
-        RETURN '{"again":true}';
+        RETURN rove.pending(transaction_id)::jsonb || '{"again":true}';
     END IF;
     BEGIN
         SET CONSTRAINTS ALL IMMEDIATE;
