@@ -13,15 +13,16 @@ func VotersFor(nodes int) int {
 	return MinVoters
 }
 
-// VotersWanted is the size that the group should have.
+// VotersWanted is the size that the group should have. A node that is down counts for as long as it has its vote,
+// since three voters of which one is down would not outlive another, and five would.
 func (s *State) VotersWanted() int {
-	up := 0
+	nodes := 0
 	for i := range s.Nodes {
-		if s.Nodes[i].State == cluster.Up {
-			up++
+		if n := &s.Nodes[i]; n.State == cluster.Up || n.State == cluster.Down && n.Voter {
+			nodes++
 		}
 	}
-	return VotersFor(up)
+	return VotersFor(nodes)
 }
 
 // VotersPerZone is how many voters a group of the wanted size can lose.
