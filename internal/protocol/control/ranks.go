@@ -1,6 +1,8 @@
 package control
 
 import (
+	"slices"
+
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/control/state"
 )
@@ -29,19 +31,24 @@ func rank(s *state.State, n *cluster.Node, without cluster.NodeID) int {
 
 // candidate returns the best node to give a vote to, or nil. Of those with one rank,
 // prompt ones come first, and then the nodes that have been in the cluster longest.
+// A group of three with one down can't do without its next voter, so it takes the node that has been well for longest.
 func (l *leader) candidate(s *state.State, without cluster.NodeID) (best *cluster.Node) {
-	var least int
+	var least int64
+	fragile := len(s.Voters) == minVoters && slices.ContainsFunc(s.Voters, func(v state.Voter) bool { return s.Node(v.Node).State == cluster.Down })
 	for i := range s.Nodes {
 		n := &s.Nodes[i]
 		if n.Voter || n.State != cluster.Up || n.Restarting {
 			continue
 		}
-		order := 2 * rank(s, n, without)
+		order := 2 * int64(rank(s, n, without))
 		if !n.Prompt() {
 			order++
 		}
 		p := l.peers[n.ID]
 		answers := p != nil && p.incarnation == n.Incarnation && p.wellFrom != 0 && (p.deadline == 0 || p.deadline-l.now > silence-beat)
+		if answers && fragile {
+			order = int64(p.wellFrom)
+		}
 		if answers && (best == nil || order < least) {
 			best, least = n, order
 		}

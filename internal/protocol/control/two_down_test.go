@@ -9,7 +9,7 @@ import (
 	"rove.example/rove/internal/model/cluster"
 )
 
-// bringBack ends a node's pause or starts it again, and runs until it has been up for a heartbeat.
+// bringBack ends a node's pause or starts it again, and runs until it is up.
 func (w *world) bringBack(m *machine) {
 	w.t.Helper()
 	if m.paused {
@@ -20,7 +20,6 @@ func (w *world) bringBack(m *machine) {
 	w.until("return of "+m.name, 10*time.Second, func() bool {
 		return m.Why() == "" && w.process(w.newest, m.Self()) == m && w.newest.Node(m.Self()).State == cluster.Up
 	})
-	w.run(100 * ms)
 }
 
 // Nodes fail and return in any order, and stay away for less or more than a voter's grace.
@@ -34,6 +33,7 @@ func TestTheGroupGoesOnWhileAtMostTwoNodesAreDown(t *testing.T) {
 				if len(down) == 2 || len(down) == 1 && w.rand.IntN(4) == 0 {
 					i := w.rand.IntN(len(down))
 					w.bringBack(down[i])
+					w.run(300 * ms) // two new voters need a heartbeat each
 					up, down = append(up, down[i]), slices.Delete(down, i, i+1)
 				} else {
 					i := w.rand.IntN(len(up))
@@ -49,5 +49,25 @@ func TestTheGroupGoesOnWhileAtMostTwoNodesAreDown(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The group has four voters for a moment, and needs the three that are up.
+func TestANodeThatReturnsOnlyBrieflyDoesNotStopAShortGroup(t *testing.T) {
+	for seed := range uint64(40) {
+		w := running(t, seed, 5, 8)
+		brief := w.voters()[1+seed%4]
+		brief.paused = true
+		w.run(8 * time.Second)
+		voters := w.voters()
+		kill(voters[1])
+		w.run(500*ms + w.upTo(100*ms))
+		w.bringBack(brief)
+		w.run(w.upTo(100 * ms))
+		brief.paused = true
+		w.run(5 * time.Second)
+		if _, err := w.putRules(voters[0], "text"); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
 	}
 }
