@@ -20,6 +20,23 @@ func TestANodeThatWasAwayHelpsTheGroupOutliveTwoFailures(t *testing.T) {
 	w.run(500 * ms)
 	kill(voters[2])
 	w.run(30 * time.Second)
+	if _, err := w.putRules(voters[0], "text"); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The second voter dies before the node that was away has its vote again.
+func TestANodeThatHasOnlyJustReturnedHelpsTheGroupOutliveTwoFailures(t *testing.T) {
+	w := running(t, 1, 5, 16)
+	away := w.voters()[4]
+	away.paused = true
+	w.run(8 * time.Second)
+	voters := w.voters()
+	kill(voters[1])
+	w.run(500 * ms)
+	away.resume()
+	kill(voters[2])
+	w.run(30 * time.Second)
 	_, err := w.putRules(voters[0], "text")
 	known.Bug(t, err)
 }
