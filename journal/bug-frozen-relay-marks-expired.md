@@ -9,7 +9,7 @@
 **Fix.** Just before it writes a batch, the relay checks that its query began under half a retention ago, as the client libraries do for a repeat. Otherwise it leaves the node, and reads the rows again.
 A freeze that falls between that check and the write's end can still repeat a row, which marks its key and gives no second verdict.
 
-**Cost.** Such a batch waits half a second more. An outbox whose every query takes over half a retention is not relayed, and the relay's log says why.
+**Cost.** Such a batch waits half a second more. The first version also [stalled a slow relay](bug-slow-relay-sends-nothing.md).
 
 **Test.** `TestARelayDoesNotSendWhatItReadLongAgo` failed without the fix.
 

@@ -90,8 +90,8 @@ func (l *link) count(r row, sign int) {
 	total.bytes += sign * r.size
 }
 
-// send writes a batch, with a drop notice for each row that holds no valid event.
-func (l *link) send(rows []row, readAt time.Time) error {
+// send writes a batch, with a drop notice for each row that holds no valid event. It asks mayWrite at the last moment.
+func (l *link) send(rows []row, mayWrite func() error) error {
 	var parser event.Parser
 	frame := clientproto.Begin(nil, clientproto.Events)
 	for _, r := range rows {
@@ -107,7 +107,7 @@ func (l *link) send(rows []row, readAt time.Time) error {
 		l.sent++
 	}
 	clientproto.End(frame)
-	if err := l.checkFresh(rows, readAt); err != nil {
+	if err := mayWrite(); err != nil {
 		return err
 	}
 	if l.waitingSince.IsZero() {

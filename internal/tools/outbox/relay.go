@@ -39,6 +39,8 @@ type relay struct {
 	// refusals counts the latest failures in a row that waiting won't mend.
 	refusals int
 	link     *link // nil between two nodes
+	// wasOld says that the latest batch had grown old before it could be written.
+	wasOld bool
 
 	stalled  stalls
 	ruleless stalls // the entities that a node has refused
@@ -126,16 +128,29 @@ func (r *relay) exchange(ctx context.Context, rows []row, readAt time.Time) (ans
 		r.dials++
 		r.link, err = dial(ctx, node, r.Cluster.Token, r.secure)
 	}
-	if err == nil && len(rows) > 0 {
-		err = r.link.send(rows, readAt)
-	}
 	if err != nil {
+		return nil, err
+	}
+	if len(rows) == 0 {
+		r.wasOld = false
+	} else if err := r.link.send(rows, func() error { return r.checkAge(rows, readAt) }); err != nil {
 		return nil, err
 	}
 	if len(rows) >= batchRows {
 		return r.link.receive(0)
 	}
 	return r.link.receive(pollInterval)
+}
+
+// checkAge refuses a batch that has grown old, unless the one before had too. Then the way is slow, and no younger one is to be had.
+func (r *relay) checkAge(rows []row, readAt time.Time) error {
+	err := r.link.checkFresh(rows, readAt)
+	again := r.wasOld
+	r.wasOld = err != nil
+	if again {
+		return nil
+	}
+	return err
 }
 
 func (r *relay) leaveNode() {

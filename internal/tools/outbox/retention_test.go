@@ -52,24 +52,43 @@ func TestARelayDoesNotSendWhatItReadLongAgo(t *testing.T) {
 	const retain = 3 * time.Second
 	db := pgtest.Start(t, "SELECT rove.emit('parcel', 'sent', 'released')")
 	node := localtest.Start(t, rules, "--retain", retain.String(), "--shards", "4").Nodes[0]
-	target, err := url.Parse(node.URL)
-	if err != nil {
-		t.Fatal(err)
-	}
 	standStill := sync.OnceFunc(func() {
 		if _, err := db.DB.Exec("DELETE FROM rove.outbox; SELECT rove.emit('parcel', 'later', 'released')"); err != nil {
 			t.Error(err)
 		}
 		time.Sleep(retain/2 + time.Millisecond)
 	})
-	slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		standStill()
-		httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
-	}))
-	t.Cleanup(slow.Close)
-	startRelay(t, db.URL, slow.URL)
+	startRelay(t, db.URL, delayed(t, node.URL, standStill))
 	db.Await("rove.outbox", 0)
 	if m, err := node.Client().Monitor(t.Context(), "parcel", "sent"); apiclient.StatusOf(err) != http.StatusNotFound {
 		t.Errorf("the row was sent again: %+v, %v", m, err)
 	}
+}
+
+// Reading the rows again helps after a freeze, but not where every try is slow.
+func TestARelayThatIsSlowToConnectSendsItsRows(t *testing.T) {
+	t.Parallel()
+	const retain = 3 * time.Second
+	db := pgtest.Start(t, "SELECT rove.emit('parcel', 'P', 'released')")
+	node := localtest.Start(t, rules, "--retain", retain.String(), "--shards", "4").Nodes[0]
+	startRelay(t, db.URL, delayed(t, node.URL, func() {
+		_, _ = db.DB.Exec("SELECT rove.emit('parcel', random()::text, 'released')") // the program goes on, perhaps as the test ends
+		time.Sleep(retain/2 + time.Millisecond)
+	}))
+	db.Await("rove.outbox", 0)
+}
+
+// delayed returns the URL of a proxy that calls wait before it passes a request on to the node.
+func delayed(t *testing.T, node string, wait func()) string {
+	t.Helper()
+	target, err := url.Parse(node)
+	if err != nil {
+		t.Fatal(err)
+	}
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		wait()
+		httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+	}))
+	t.Cleanup(proxy.Close)
+	return proxy.URL
 }
