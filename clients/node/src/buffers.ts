@@ -37,6 +37,11 @@ export class Pipe implements Outlet {
   #asked = false;
   /** How many chunks it has given out. */
   #given = 0;
+  /** Who got its latest chunk. It is `nobody` only if somebody got an earlier one. */
+  #taker: "reader" | "readline" | "nobody" | undefined;
+  /** It has let go of a chunk that the program never heard of. */
+  #spilled = false;
+  #flushed = false;
 
   static of(readable: Readable): Pipe {
     return Pipe.#of.get(readable) ?? new Pipe(readable);
@@ -51,12 +56,31 @@ export class Pipe implements Outlet {
       return pipe();
     });
     if (readable instanceof Transform && typeof readable["_flush"] === "function") {
-      intercept(readable, "_flush", (flush) => flushing.run(this, flush));
+      intercept(readable, "_flush", (flush) => ((this.#flushed = true), flushing.run(this, flush)));
+    }
+    if (readable instanceof Transform) {
+      intercept(readable, "destroy", (destroy) => ((this.#spilled ||= this.#losesWrites(readable)), destroy()));
     }
     intercept(readable, "emit", (emit, [name, chunk]) => {
       if (name === "data" && this.#given++ === 0) traceData(chunk, (next, by) => this.#lead(chunk, next, by));
+      if (name === "data") this.#noteTaker();
+      if (name === "end" && this.#taker === "nobody") this.#spilled ||= countListeners(readable, "end", "close") === 0;
       return emit();
     });
+  }
+
+  #noteTaker(): void {
+    const { readable } = this;
+    const listeners = countListeners(readable, "data", "readable");
+    const ofLines = this.#outlets.reduce((sum, outlet) => sum + (outlet instanceof Lines ? outlet.listeners : 0), 0);
+    if (listeners > ofLines || (!readable.readableFlowing && listeners === 0)) this.#taker = "reader";
+    else if (listeners > 0) this.#taker = "readline";
+    else if (this.#taker && !(readable instanceof Duplex)) this.#taker = "nobody"; // a transform may have heard it
+  }
+
+  /** A write that fails has emptied the queue by the time that it destroys its stream. */
+  #losesWrites(transform: Transform): boolean {
+    return !transform.destroyed && (hasQueue(transform) || (!!transform.errored && !this.#flushed));
   }
 
   /** Also lets go of the streams that have been unpiped, as a feed's subscribers are. */
@@ -180,18 +204,29 @@ export class Pipe implements Outlet {
   get empty(): boolean {
     const { readable } = this;
     if (flushing.getStore() === this) return true;
+    if (this.#spilled) return false;
     if (readable instanceof Transform) {
-      if (!readable.readableDidRead) return true; // it is the end of the way, as a hash is
+      if (!readable.readableDidRead) return !hasQueue(readable); // it is the end of the way, as a hash is
       if (readable.writableLength > 0) return false;
     }
     if (readable.readableLength > 0) return false;
     const outlets = [...this.#outlets, ...this.#piped.values()].filter((outlet) => !!outlet);
     if (outlets.length === 0 || this.#asked) return true;
+    if (this.#taker === "reader" && outlets.every((outlet) => outlet instanceof Lines && outlet.unheard)) return true;
     this.#asked = true;
     const empty = outlets.some((outlet) => outlet.empty);
     this.#asked = false;
     return empty;
   }
+}
+
+function countListeners(readable: Readable, ...names: string[]): number {
+  return names.reduce((sum, name) => sum + readable.listenerCount(name), 0);
+}
+
+/** Whether chunks wait behind the one that is being written, whose place in the buffer is null meanwhile. */
+function hasQueue(target: Writable & { writableBuffer?: unknown[] }): boolean {
+  return !!target.writableBuffer?.some(Boolean);
 }
 
 function pipesOf(readable: Readable): object[] {

@@ -12,6 +12,7 @@ export class Lines implements Outlet {
   #counting = false;
   /** What became of the latest line. `events.on` has a queue that does not show when it is read. */
   #latest: "heard" | "queued" | "dropped" = "heard";
+  #open = true;
   #loop: object | undefined;
   /** The listeners for `close` that are Node's own or this library's. */
   readonly #internal: Set<unknown>;
@@ -25,7 +26,10 @@ export class Lines implements Outlet {
       if (this.#counting) this.#held += weight(decoder.write(chunk));
     };
     input.on("data", add);
-    lines.once("close", () => input.off("data", add));
+    lines.once("close", () => {
+      this.#open = false;
+      input.off("data", add);
+    });
     this.#internal = new Set(lines.listeners("close"));
     intercept(lines, "emit", (emit, [name, line]) => {
       if (!this.#counting || this.#loop) return emit();
@@ -81,6 +85,16 @@ export class Lines implements Outlet {
   start(): this {
     this.#counting = true;
     return this;
+  }
+
+  /** How many of the input's listeners for `data` are the interface's and this one's. */
+  get listeners(): number {
+    return this.#open ? 2 : 0;
+  }
+
+  /** Its latest line went to nobody. */
+  get unheard(): boolean {
+    return this.#latest === "dropped" && !this.#loop;
   }
 
   get empty(): boolean {

@@ -5,7 +5,7 @@ import { flushing } from "./flush.js";
 import { type Found, traceResult } from "./handover.js";
 import { intercept } from "./intercept.js";
 import { webSink } from "./transforms.js";
-import { interceptClose, queued } from "./webstate.js";
+import { beforeCancel, hasFailed, interceptClose, queued } from "./webstate.js";
 
 interface PipeOptions {
   readonly preventClose?: boolean;
@@ -21,6 +21,8 @@ export class WebPipe implements Outlet {
 
   /** The same stream, for the calls of Node's that also take a web stream. */
   readonly #state: Readable;
+  /** The writable that `pipeThrough` was given with it, which need not be a transform's. */
+  #entry: WritableStream | undefined;
   /** A body flows into it. Until then it only notes where it leads, in `#makeOutlet`. */
   #fed = false;
   #makeOutlet: (() => Outlet | undefined) | undefined;
@@ -32,6 +34,8 @@ export class WebPipe implements Outlet {
   #cancelled = false;
   /** It was cancelled while it held something. */
   #dropped = false;
+  /** Its outlet is a pipe that may let go of it, and counts only until somebody reads on. */
+  #lent = false;
   /** The running code has just awaited its `pipeTo`, and so has heard its end. */
   #awaited = false;
   /** Its outlet is being asked, which pipes that form a ring would do again. */
@@ -62,9 +66,7 @@ export class WebPipe implements Outlet {
     Pipe.watch();
     this.#state = body as unknown as Readable;
     const cuts = (end: () => object): object => {
-      if (isReadable(this.#state)) this.#cutShort = true;
-      if (this.#cutShort) this.#cancelled = true;
-      this.#dropped ||= this.#holds;
+      if (isReadable(this.#state) || this.#cutShort) this.#cut();
       return end();
     };
     intercept(body, "cancel", (cancel) => {
@@ -72,9 +74,10 @@ export class WebPipe implements Outlet {
       this.onCancel?.();
       return cuts(cancel);
     });
-    intercept(body, "pipeThrough", (pipeThrough, [, options]) => {
+    intercept(body, "pipeThrough", (pipeThrough, [pair, options]) => {
       const next = WebPipe.expecting(pipeThrough() as ReadableStream);
-      this.leadTo(() => next.asOutlet(this.#closes(options)));
+      next.#entry = (pair as TransformStream).writable;
+      this.leadTo(() => next.asOutlet(this.#closes(options)), (options as PipeOptions | undefined)?.preventCancel);
       return next.body;
     });
     intercept(body, "pipeTo", (pipeTo, [writable, options]) => {
@@ -88,18 +91,28 @@ export class WebPipe implements Outlet {
       return branches;
     });
     intercept(body, "getReader", (getReader) => this.#traced(intercept(getReader(), "cancel", cuts), "read"));
+    const iterate = (values: () => object, options: PipeOptions | undefined): object => {
+      if (options?.preventCancel) return this.#traced(values(), "next");
+      return this.#ends ? this.#readAhead() : this.#traced(intercept(values(), "return", cuts), "next");
+    };
     for (const name of ["values", Symbol.asyncIterator]) {
       intercept(body, name, (values, [options]) => {
-        if ((options as PipeOptions | undefined)?.preventCancel) return values();
-        return this.#ends ? this.#readAhead() : this.#traced(intercept(values(), "return", cuts), "next");
+        const iterator = iterate(values, options as PipeOptions | undefined);
+        WebPipe.#of.set(iterator, this); // `Readable.from` takes either
+        return iterator;
       });
     }
+  }
+
+  #cut(): void {
+    this.#cutShort = this.#cancelled = true;
+    this.#dropped ||= this.#holds;
   }
 
   #pipeTo(pipeTo: () => Promise<void>, writable: WritableStream, options: PipeOptions): Promise<void> {
     const piped = pipeTo();
     if (!this.body.locked) return piped; // it has failed
-    this.leadTo(() => webSink(writable, this.#closes(options)));
+    this.leadTo(() => webSink(writable, this.#closes(options)), options.preventCancel);
     if (!this.#fed) return piped;
     return new Promise((resolve, reject) => {
       const done = (): void => {
@@ -108,7 +121,7 @@ export class WebPipe implements Outlet {
         queueMicrotask(() => (this.#awaited = false));
       };
       piped.then(done, (error: unknown) => {
-        if (options.preventCancel) this.#outlet = undefined;
+        if (options.preventCancel) this.leadTo(() => ({ empty: false }), true);
         else this.#cutShort = this.#cancelled = this.#dropped = true;
         reject(error);
       });
@@ -120,11 +133,16 @@ export class WebPipe implements Outlet {
     let begun = false;
     return intercept(reader, method, (read) => {
       const result = read() as Promise<IteratorResult<unknown>>;
+      if (this.#lent) result.then(this.#readOn, () => {}); // the reader gets the error
       if (!begun) traceResult(Reflect.get(reader, method) as () => unknown, result, this.#found);
       begun = true;
       return result;
     });
   }
+
+  readonly #readOn = (): void => {
+    if (this.#lent) this.leadTo(() => undefined);
+  };
 
   readonly #found: Found = (target, by) => {
     if (mayGoOn(target, by)) return false;
@@ -132,7 +150,8 @@ export class WebPipe implements Outlet {
     return true;
   };
 
-  leadTo(makeOutlet: () => Outlet | undefined): void {
+  leadTo(makeOutlet: () => Outlet | undefined, lent = false): void {
+    this.#lent = lent;
     if (this.#fed) this.#outlet = makeOutlet();
     else this.#makeOutlet = makeOutlet;
   }
@@ -147,6 +166,7 @@ export class WebPipe implements Outlet {
     if (this.#fed) return;
     this.#fed = true;
     this.#outlet = this.#makeOutlet?.();
+    beforeCancel(this.body, () => this.#cut());
     if (this.input) interceptClose(this.input, (close) => flushing.run(this, close));
   }
 
@@ -156,7 +176,7 @@ export class WebPipe implements Outlet {
     if (this.#ends) return this;
     const isEmpty = (): boolean =>
       flushing.getStore() === this ||
-      (this.#ends ? this.empty : !this.#holds && !this.#dropped && !isErrored(this.#state) && this.#isEmptyBehind);
+      (this.#ends ? this.empty : !this.#holds && !this.#dropped && !this.#broken && this.#isEmptyBehind);
     return {
       get empty() {
         return isEmpty();
@@ -168,13 +188,18 @@ export class WebPipe implements Outlet {
     return !!this.input && queued(this.input) + queued(this.body) > 0;
   }
 
+  /** It has failed, or its transformer has ended it early. A cancel fails its input too, but may have dropped nothing. */
+  get #broken(): boolean {
+    return isErrored(this.#state) || (!this.#cancelled && [this.input, this.#entry].some(hasFailed));
+  }
+
   get left(): boolean {
-    return this.#cancelled || isErrored(this.#state) || !!this.#ask("left");
+    return this.#cancelled || this.#broken || (!this.#lent && !!this.#ask("left"));
   }
 
   get empty(): boolean {
     if (flushing.getStore() === this) return true;
-    return !isReadable(this.#state) && !isErrored(this.#state) && !this.#cutShort && this.#isEmptyBehind;
+    return !isReadable(this.#state) && !this.#broken && !this.#cutShort && this.#isEmptyBehind;
   }
 
   get #isEmptyBehind(): boolean {
@@ -197,7 +222,7 @@ export class WebPipe implements Outlet {
     const read = async (): Promise<IteratorResult<unknown>> => {
       const result = await reader.read();
       if (!result.done) return result;
-      if (!ended) this.#cutShort = false;
+      if (!ended) this.#cutShort = this.#cancelled;
       return { done: true, value: undefined };
     };
     const end = (): IteratorResult<unknown> => {

@@ -346,6 +346,21 @@ async function drained(body: ReadableStream): Promise<void> {
   while (isReadable(body as unknown as Readable)) await turn();
 }
 
+/** Passes its first chunk on and ends, once `wait` has. */
+function terminating(wait: () => Promise<void>, highWaterMark = 1): TransformStream {
+  const transform = async (chunk: unknown, controller: TransformStreamDefaultController): Promise<void> => {
+    await wait();
+    controller.enqueue(chunk);
+    controller.terminate();
+  };
+  return new TransformStream({ transform }, { highWaterMark });
+}
+
+/** Fails at its first chunk, once `wait` has ended. */
+function failing(wait: () => Promise<void>, highWaterMark = 1): WritableStream {
+  return new WritableStream({ write: () => wait().then(() => Promise.reject(new Error("full"))) }, { highWaterMark });
+}
+
 /** These are taken before the client has wrapped anything. */
 const { toWeb: unwrappedToWeb } = Duplex;
 const early = (({ readable, writable }) => ({ readable, writable }))(new TransformStream({}, {}, { highWaterMark: 8 }));
@@ -380,6 +395,17 @@ const partReaders: Record<string, (body: ReadableStream<Uint8Array>, pause: () =
     const source = Readable.fromWeb(body);
     await Promise.all([once(source, "end"), once(createInterface(source), "line").then(pause)]);
   },
+  async "is given to nobody by readlines beside a stuck writer"(body, pause) {
+    const source = Readable.fromWeb(body);
+    source.pipe(new Writable({ write() {} }));
+    createInterface(source);
+    await Promise.all([once(source, "end"), once(createInterface(source), "line").then(pause)]);
+  },
+  async "is given to nobody by two readlines"(body, pause) {
+    const source = Readable.fromWeb(body);
+    createInterface(source);
+    await Promise.all([once(source, "end"), once(createInterface(source), "line").then(pause)]);
+  },
   async "waits in a stream that pipeTo has left open"(body, pause) {
     const { readable, writable } = roomy();
     await Promise.all([body.pipeTo(writable, { preventClose: true }), readable.getReader().read().then(pause)]);
@@ -403,8 +429,72 @@ const partReaders: Record<string, (body: ReadableStream<Uint8Array>, pause: () =
     await drained(body);
   },
   async "is cancelled by a web writer that fails"(body, pause) {
-    const write = (): Promise<never> => pause().then(() => Promise.reject(new Error("full")));
-    await assert.rejects(body.pipeTo(new WritableStream({ write })), /full/);
+    await assert.rejects(body.pipeTo(failing(pause)), /full/);
+  },
+  async "is ended by a transformer"(body, pause) {
+    for await (const _ of body.pipeThrough(terminating(pause)));
+  },
+  async "is ended by a transformer that holds the rest"(body, pause) {
+    for await (const _ of body.pipeThrough(terminating(() => pause().then(() => drained(body)), 8)));
+  },
+  async "is ended by a transformer behind a decoder"(body, pause) {
+    for await (const _ of body.pipeThrough(new TextDecoderStream()).pipeThrough(terminating(pause)));
+  },
+  async "is ended by a pipeline's transformer"(body, pause) {
+    const first = terminating(() => pause().then(() => drained(body)), 8);
+    const piping = (pipeline as (...all: unknown[]) => Promise<void>)(body, first);
+    await Promise.allSettled([piping, first.readable.getReader().read()]);
+  },
+  async "is ended by a pair of streams that holds the rest"(body, pause) {
+    const { readable, writable: out } = new TransformStream();
+    const writable = failing(() => pause().then(() => drained(body)), 8);
+    body.pipeThrough({ readable, writable });
+    while (body.locked) await turn();
+    await out.close();
+  },
+  async "is let go by a web writer that fails"(body, pause) {
+    const writable = failing(() => pause().then(() => drained(body)), 8);
+    await assert.rejects(body.pipeTo(writable, { preventCancel: true }), /full/);
+  },
+  async "is cancelled by the signal of a pipe whose transform stays open"(body, pause) {
+    const stop = new AbortController();
+    const transform = new TransformStream(
+      { transform: () => pause().then(() => stop.abort()) },
+      {},
+      { highWaterMark: 1 },
+    );
+    body.pipeThrough(transform, { signal: stop.signal, preventAbort: true, preventClose: true });
+    await drained(body);
+  },
+  async "is dropped by a Transform that fails"(body, pause) {
+    const transform = (_chunk: unknown, _encoding: unknown, done: (error: Error) => void): void =>
+      void pause()
+        .then(() => ended)
+        .then(() => done(new Error("full")));
+    const source = Readable.fromWeb(body);
+    const ended = once(source, "end");
+    await assert.rejects(pipeline(source, new Transform({ transform }), records().resume()), /full/);
+  },
+  async "waits for a Transform that has given nothing out"(body, pause) {
+    const source = Readable.fromWeb(body);
+    source.pipe(new Transform({ transform: () => void pause() }));
+    await once(source, "end");
+  },
+  async "is ended by take"(body, pause) {
+    const source = Readable.fromWeb(body, { objectMode: true });
+    await once(source, "readable").then(pause);
+    await drained(body);
+    await source.take(1).toArray();
+  },
+  async "is left by one loop, and found closed by the next,"(body, pause) {
+    for await (const _ of body) if (await pause().then(() => true)) break;
+    for await (const chunk of body) assert.fail(String(chunk));
+  },
+  "waits in Readable.from of its iterator": (body, pause) => readOnce(Readable.from(body.values()), pause),
+  async "is given to nobody by a Readable"(body, pause) {
+    const source = Readable.fromWeb(body);
+    await once(source, "data").then(pause);
+    while (!source.readableEnded) await turn();
   },
   async "waits for a writer that is destroyed"(body, pause) {
     const stuck = new Writable({ objectMode: true, write: () => void pause() });
@@ -562,6 +652,15 @@ test("known bug: a pair of streams from before any fetcher hides that only a par
   assert.equal(past, "paid", "the bug is gone, so expect a mark and update the README");
 });
 
+test("known bug: events.on of a Readable's data hides that only a part of a stream was taken", async (t) => {
+  const past = await pastAfterAPart(t, async (body, pause) => {
+    const source = Readable.fromWeb(body);
+    await on(source, "data").next().then(pause);
+    while (!source.readableEnded) await turn();
+  });
+  assert.equal(past, "paid", "the bug is gone, so expect a mark and update the README");
+});
+
 /** Passes each chunk on to a reader that takes only the first. */
 async function relayAll(source: AsyncIterable<unknown>, pause: () => Promise<void>): Promise<void> {
   const buffer = records().once("data", () => void (buffer.pause(), pause()));
@@ -648,6 +747,34 @@ const wholeReaders: typeof partReaders = {
     await turn();
     await loop.return!();
   },
+  async "a loop that reads on after a web writer has failed"(body, pause) {
+    await assert.rejects(body.pipeTo(failing(pause), { preventCancel: true }), /full/);
+    for await (const _ of body.values({ preventCancel: true }));
+  },
+  async "a loop that reads on after a transformer has ended"(body, pause) {
+    for await (const _ of body.pipeThrough(terminating(pause), { preventCancel: true }));
+    while (body.locked) await turn();
+    for await (const _ of body);
+  },
+  async "the reader of a transformer that ends in its flush"(body, pause) {
+    const transform = new TransformStream({ flush: (controller) => controller.terminate() });
+    await once(Readable.fromWeb(body.pipeThrough(transform)).once("data", pause), "end");
+  },
+  async "a web writer that was transferred"(body, pause) {
+    const first = [pause];
+    const writable = new WritableStream({ write: () => first.pop()?.() });
+    await body.pipeTo(structuredClone(writable, { transfer: [writable as never] }));
+    await turn();
+  },
+  async "a listener for data beside a readline that gives one line"(body, pause) {
+    const source = Readable.fromWeb(body).on("data", () => {});
+    await Promise.all([once(source, "end"), once(createInterface(source), "line").then(pause)]);
+  },
+  async "a loop beside a readline that gives one line"(body, pause) {
+    const source = Readable.fromWeb(body);
+    createInterface(source).once("line", pause);
+    for await (const _ of source);
+  },
   async "a pipe that ends in a hash"(body, pause) {
     await once(Readable.fromWeb(body).once("data", pause).pipe(createHash("sha256")), "finish");
     await turn();
@@ -668,6 +795,11 @@ const markedWholeReaders: typeof partReaders = {
     void readable.getReader().read().then(pause);
     await body.pipeTo(writable);
     await turn();
+  },
+  async "has ended its transformer at the last item"(body, pause) {
+    const transform = (chunk: Uint8Array, controller: TransformStreamDefaultController): Promise<void> | void =>
+      Buffer.from(chunk).toString() === "paid" ? controller.terminate() : pause();
+    for await (const _ of body.pipeThrough(new TransformStream({ transform })));
   },
   async "took its last line from the queue of events.on"(body, pause) {
     const source = Readable.fromWeb(body);
