@@ -246,7 +246,9 @@ func (s *clientStream) CloseSend() error {
 		if text := s.messages.rove.RequestHeader(news, s.messages.to); text != "" || s.promised {
 			s.owesNews.Store(text != "")
 			s.replies.closedWith.Store(new(func() string { return s.forRetry(news) }))
-			s.closer.send(cmp.Or(text, noNews), &s.replies)
+			if s.closer.send(cmp.Or(text, noNews), &s.replies) {
+				habits.add(s.habit)
+			}
 		}
 	}
 	return s.ClientStream.CloseSend()
