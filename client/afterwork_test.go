@@ -246,10 +246,8 @@ func TestACallerFollowsASlowHandlerWhoseLastWriteIsKeptBack(t *testing.T) {
 func TestACallerBehindAProxyFollowsAHandlerWhoseFileNetHTTPKeepsBack(t *testing.T) {
 	h, ctx := newHops(t), client.Fork(t.Context())
 	h.drain(h.get(ctx, h.proxy(h.plain(logged(h.handler(func(s served) { serveZeros(s, huge+100); s.pay() }))), nil)))
-	h.caller.Emit(ctx, "parcel", "P1", "released")
-	flush(h.clients...)
 	var broken error
-	if len(h.node.Past("P1", "released")) == 0 {
+	if len(h.pastOfRelease(ctx)) == 0 {
 		broken = errors.New("the release neither follows the payment nor is marked")
 	}
 	known.Bug(t, broken)

@@ -15,12 +15,15 @@ type copyingWriter struct{ *responseWriter }
 // forHandler has ReadFrom if the next writer has, since layers choose their way by that. It also has it for a caller that
 // can't get a trailer, who would be marked for a long file if that came as writes.
 func (w *responseWriter) forHandler() http.ResponseWriter {
-	r := w.reply.request
-	needed := r.ProtoMajor == 1 && r.Header.Get(streamHeader) != "" && !w.reply.takesLength() && !w.reply.nested()
-	if _, copies := w.inner.(io.ReaderFrom); copies || needed {
+	if w.offersCopy() {
 		return copyingWriter{w}
 	}
 	return w
+}
+
+func (w *responseWriter) offersCopy() bool {
+	_, copies := w.inner.(io.ReaderFrom)
+	return copies || w.reply.needsWholeHeader()
 }
 
 // ReadFrom knows that a stored file which fills the stated length tells of no later event.
@@ -75,7 +78,7 @@ func (s sentAtOnce) Write(b []byte) (int, error) { return s.w.write(b, true) }
 // copyRaw fills the stated length, and leaves any more to the next writer.
 func (w *responseWriter) copyRaw(from io.Reader, room int64) (int64, error) {
 	n, err := io.Copy(sentAtOnce{w}, io.LimitReader(from, room))
-	if err != nil || n < room {
+	if w.endCopy(); err != nil || n < room {
 		return n, err
 	}
 	if err := w.sendCopy(false); err != nil {
@@ -92,6 +95,19 @@ func (w *responseWriter) copyRaw(from io.Reader, room int64) (int64, error) {
 	}
 	excess, err := io.Copy(w.inner, struct{ io.Reader }{io.MultiReader(bytes.NewReader(next), from)})
 	return n + excess, err
+}
+
+// endCopy has the bytes of a raw copy sent as soon as they leave, since net/http drops its buffer if the handler panics.
+func (w *responseWriter) endCopy() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch below := w.below(); {
+	case below == nil:
+	case w.left:
+		below.endCopy()
+	default:
+		w.held.endCopy(below)
+	}
 }
 
 // sendCopy leaves nothing of a raw copy in net/http's buffers. Before bytes past the length, it also ends the response.
@@ -123,13 +139,35 @@ func (w *responseWriter) endsWith(size int64) bool {
 	if w.unsure || w.written+size != w.length {
 		return false
 	}
-	// net/http keeps a short last part back. Where later events can reach the caller at all, the copy then goes as writes.
-	if last := size % netCopyBytes; last > 0 && last <= netConnBytes && (w.length <= heldBytes || w.reply.takesLength()) && !w.copiesRaw() {
+	// Where later events can reach a caller that waits for the last part, the copy goes as writes.
+	if endsShort(size) && (w.length <= heldBytes || w.reply.takesLength()) && !w.copiesRaw() {
+		return false
+	}
+	if w.length <= heldBytes && w.needsGate() {
 		return false
 	}
 	w.written += size
 	w.buffers.flush()
 	return w.release(false, false) == nil
+}
+
+// endsShort reports whether net/http keeps the last part of a copy back, if that comes as writes.
+func endsShort(size int64) bool {
+	last := size % netCopyBytes
+	return last > 0 && last <= netConnBytes
+}
+
+var fileServers = []string{"net/http.serveFile"}
+
+// beginsFile is endsWith for a writer with no ReadFrom. It knows only the first write of net/http's own file servers.
+func (w *responseWriter) beginsFile() bool {
+	if w.left || w.written > 0 || w.length <= heldBytes || w.unsure || w.offersCopy() {
+		return false
+	}
+	if endsShort(w.length) && (w.reply.takesLength() || w.reply.request.ProtoMajor > 1) {
+		return false
+	}
+	return calledBy(fileServers)
 }
 
 // storedSize returns the bytes that are left in a file or in memory, and 0 for any other reader.

@@ -12,9 +12,10 @@ type heldCalls struct {
 	body  []byte
 }
 
-// heldCall is a change to the header, a WriteHeader or a Write.
+// heldCall is a change to the header, a WriteHeader, a Write, or the flush that ends a raw copy.
 type heldCall struct {
 	changes *changes
+	flushes *netResponse
 	writes  bool
 	value   int // the size or the status
 }
@@ -26,6 +27,8 @@ func (h *heldCalls) change(c *changes) {
 }
 
 func (h *heldCalls) writeHeader(status int) { h.calls = append(h.calls, heldCall{value: status}) }
+
+func (h *heldCalls) endCopy(below *netResponse) { h.calls = append(h.calls, heldCall{flushes: below}) }
 
 func (h *heldCalls) write(b []byte) {
 	h.body = append(h.body, b...)
@@ -44,6 +47,8 @@ func (h *heldCalls) replay(to http.ResponseWriter) error {
 		switch {
 		case call.changes != nil:
 			call.changes.apply(to.Header())
+		case call.flushes != nil:
+			call.flushes.endCopy()
 		case call.writes:
 			if _, err := to.Write(body[:call.value]); err != nil {
 				return err

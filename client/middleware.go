@@ -85,6 +85,11 @@ func (r *reply) takesLength() bool {
 		strings.Contains(q.Header.Get("Te"), "trailers") && !r.nested() && !r.copiedBlindly
 }
 
+// needsWholeHeader reports whether the caller has a client library, and can get no trailer over HTTP/1.
+func (r *reply) needsWholeHeader() bool {
+	return r.request.ProtoMajor == 1 && r.request.Header.Get(streamHeader) != "" && !r.takesLength() && !r.nested()
+}
+
 // begin notes what the handler relays, once its header is fixed.
 func (r *reply) begin(header http.Header) {
 	r.bypassed = header.Get(streamHeader) == "open" && !slices.Contains(r.flow.takenNames(), header.Get(takenHeader))

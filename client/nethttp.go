@@ -130,6 +130,14 @@ func (n *netResponse) conn() net.Conn {
 	return nil
 }
 
+// endCopy sends what net/http has of a body with a stated length, as its ReadFrom would have. A layer may have kept that from it.
+func (n *netResponse) endCopy() {
+	written, length := unexported.Field[int64](n.whole, "written"), unexported.Field[int64](n.whole, "contentLength")
+	if flusher, ok := n.whole.(http.Flusher); ok && written != nil && length != nil && *written > 0 && *length > 0 && n.connBuffer() != nil {
+		flusher.Flush()
+	}
+}
+
 // connBuffer returns nil once the connection is hijacked.
 func (n *netResponse) connBuffer() *bufio.Writer {
 	conn := unexported.Part(n.whole, "conn")

@@ -51,6 +51,7 @@ type responseWriter struct {
 	flushOwed bool
 	left      bool  // the header has left
 	wire      *wire // nil unless its Content-Length is to move
+	gate      *gate // nil unless it has left whole, for a layer that may remove its length
 	filled    bool  // the inner writer has taken all of that length
 	err       error
 }
@@ -176,7 +177,11 @@ func (w *responseWriter) Write(b []byte) (int, error) { return w.write(b, false)
 func (w *responseWriter) write(b []byte, atOnce bool) (int, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.beginBody()
+	if w.beginBody(); w.beginsFile() {
+		if err := w.release(false, false); err != nil {
+			return 0, err
+		}
+	}
 	w.written += int64(len(b))
 	if w.buffers.write(b); atOnce {
 		w.buffers.flush()
@@ -188,6 +193,11 @@ func (w *responseWriter) write(b []byte, atOnce bool) (int, error) {
 			w.releaseLater()
 		}
 		return len(b), nil
+	}
+	if !w.left && !w.unfinished() && !w.bodiless() && w.needsGate() {
+		if w.gate = newGate(w.below()); w.gate != nil {
+			defer w.openGateLater()
+		}
 	}
 	if err := w.release(w.unfinished(), true); err != nil {
 		return 0, err
@@ -225,6 +235,27 @@ func (w *responseWriter) releaseLater() {
 		if !w.left && w.release(w.unfinished(), true) == nil && w.flushOwed {
 			w.err = w.payFlush()
 		}
+	})
+}
+
+// needsGate reports whether a layer could remove the length, so that a caller who gets no trailer waits for the handler's end.
+func (w *responseWriter) needsGate() bool {
+	if !w.reply.needsWholeHeader() {
+		return false
+	}
+	below := w.below()
+	return below != nil && below.whole != any(w.inner)
+}
+
+// openGateLater is releaseLater for the gate, whose response then becomes a stream.
+func (w *responseWriter) openGateLater() {
+	w.gate.followFlush()
+	w.later(func() {
+		w.gate.open(func() {
+			if below := w.below(); below != nil && below.keptHeader() != nil {
+				w.reply.stampHeader(below.keptHeader(), true, Token{})
+			}
+		})
 	})
 }
 
@@ -335,6 +366,7 @@ func (w *responseWriter) finish() {
 			_ = w.flush() // a proxy asks for it so that trailers can follow; it fails only if the caller is gone
 		}
 	}
+	w.gate.open(nil)
 	last.apply(header)
 	w.finished.Store(true)
 	if w.wire != nil {
@@ -391,6 +423,7 @@ func (w *responseWriter) FlushError() error {
 
 func (w *responseWriter) flush() error {
 	w.flushOwed = false
+	w.gate.open(nil)
 	w.buffers.flush()
 	return http.NewResponseController(w.inner).Flush()
 }
@@ -414,6 +447,7 @@ func (w *responseWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	if w.filled {
 		w.endBody()
 	}
+	w.gate.open(nil)
 	conn, buffered, err := http.NewResponseController(w.inner).Hijack()
 	if err == nil {
 		conn, w.wire = w.wire.hijack(conn, buffered), nil

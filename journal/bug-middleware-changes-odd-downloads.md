@@ -17,7 +17,7 @@ Found by a tester of the clients, who compared downloads with those of a program
 
 **Other ways.** These were weighed on paper. To move the length above the layers, as `160ee38` did, breaks those that change the body. To guess from the stack that a write comes from a layer's `ReadFrom` misses a compressor that writes only when it is closed.
 
-**Cost.** Each request over HTTP/1 reads its stack once. Under a layer that hides the next writer, a long download goes through the server's connections once. Over HTTP/2, or under a layer with no `ReadFrom`, a file of over 1 MiB is a stream, as in `160ee38`, so a caller that reads only a part of it is marked.
+**Cost.** Each request over HTTP/1 reads its stack once. Under a layer that hides the next writer, a long download goes through the server's connections once. Over HTTP/2, or under a layer with no `ReadFrom`, a file of over 1 MiB is a stream, as in `160ee38`, so a caller that reads only a part of it is marked. That has since been [fixed for `ServeFile`](bug-served-file-becomes-a-stream.md).
 
 **Test.** In `client/transparency_test.go`, these failed without the fix: `TestACopyPastTheStatedLengthFillsIt`, `TestAnErrorAfterAWriteDropsTheLengthUnderALayerThatBuffers`, `TestADownloadThatIsOnlyFlushedFailsUnderCompression`, `TestALayerInsideTheMiddlewareMayCompressACopyOverHTTP2`, `TestALayerInsideTheMiddlewareMayCompressACopyUnderAnother`, `TestALayerGetsTheHandlersOwnCalls`, `TestAStreamEndsOverHTTP2UnderALayerWithItsOwnHeader` and `TestADownloadKeepsItsOrderUnderALayerThatHidesNetHTTP`.
 

@@ -1,0 +1,201 @@
+//nolint:bodyclose // the servers close every connection at the end of a test
+package client_test
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"testing"
+	"testing/fstest"
+
+	"rove.example/rove/client"
+	"rove.example/rove/internal/verify/known"
+)
+
+// noise returns bytes that do not compress.
+func noise(size int) []byte {
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	return data
+}
+
+func serveNoise(s served, size int) {
+	http.ServeFileFS(s.ResponseWriter, s.request, fstest.MapFS{"noise.txt": {Data: noise(size)}}, "noise.txt")
+}
+
+func writeNoise(s served, size int) {
+	s.Header().Set("Content-Length", strconv.Itoa(size))
+	_, _ = s.Write(noise(size))
+}
+
+func TestACopyArrivesThoughItsHandlerPanics(t *testing.T) {
+	for _, size := range []int{512, 1000, 2500, 3500, 4500, 20_000, 33_000} {
+		download{size: int64(size), handler: func(w http.ResponseWriter, r *http.Request) {
+			serveNoise(served{w, nil, r}, size)
+			panic(http.ErrAbortHandler)
+		}}.check(t)
+		download{size: int64(size), err: io.ErrUnexpectedEOF, handler: func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Length", strconv.Itoa(size+1))
+			_, _ = copyZeros(w, size)
+			panic(http.ErrAbortHandler)
+		}}.check(t)
+	}
+}
+
+// getWithNoReadFrom calls a handler whose next writer has no ReadFrom.
+func (h *hops) getWithNoReadFrom(ctx context.Context, http2 bool, handle func(served)) *http.Response {
+	if !http2 {
+		return h.get(ctx, h.plain(logged(h.handler(handle))))
+	}
+	server := httptest.NewUnstartedServer(h.handler(handle))
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	h.t.Cleanup(server.Close)
+	return fetch(ctx, h.caller.Transport(server.Client().Transport), server.URL, nil)
+}
+
+func (h *hops) readSome(response *http.Response) {
+	h.t.Helper()
+	if _, err := io.CopyN(io.Discard, response.Body, 1000); err != nil {
+		h.t.Error(err)
+	}
+}
+
+func TestALongFileIsNoStreamWithoutReadFrom(t *testing.T) {
+	for _, http2 := range []bool{false, true} {
+		h, ctx := newHops(t), client.Fork(t.Context())
+		response := h.getWithNoReadFrom(ctx, http2, func(s served) { s.pay(); serveNoise(s, huge) })
+		h.readSome(response)
+		response.Body.Close()
+		h.release(ctx, "paid")
+	}
+}
+
+func TestACallerThatWaitsForTheEndOfALongFileFollowsItsHandler(t *testing.T) {
+	for _, c := range []struct {
+		http2 bool
+		size  int
+	}{{false, huge + 100}, {true, huge + 100}, {true, huge}} {
+		h, ctx := newHops(t), client.Fork(t.Context())
+		h.drain(h.getWithNoReadFrom(ctx, c.http2, func(s served) { serveNoise(s, c.size); s.pay() }))
+		h.release(ctx, "paid")
+	}
+}
+
+// The middleware sees only writes, and their source might be a reader that emits.
+func TestLongStoredContentIsNoStreamWithoutReadFrom(t *testing.T) {
+	h, ctx := newHops(t), client.Fork(t.Context())
+	response := h.getWithNoReadFrom(ctx, true, func(s served) { serveZeros(s, huge) })
+	h.readSome(response)
+	response.Body.Close()
+	var broken error
+	if len(h.pastOfRelease(ctx)) > 0 {
+		broken = errors.New("the caller is marked")
+	}
+	known.Bug(t, broken)
+}
+
+func (h *hops) pastOfRelease(ctx context.Context) []string {
+	h.caller.Emit(ctx, "parcel", "P1", "released")
+	flush(h.clients...)
+	return h.node.Past("P1", "released")
+}
+
+// lateCompressor names its encoding only once the answer begins, as chi's does.
+type lateCompressor struct{ rewriter }
+
+func (c lateCompressor) WriteHeader(status int) {
+	c.Header().Set("Content-Encoding", "gzip")
+	c.rewriter.WriteHeader(status)
+}
+
+func (c lateCompressor) Write(b []byte) (int, error) {
+	c.Header().Set("Content-Encoding", "gzip")
+	return c.rewriter.Write(b)
+}
+
+func compressedOnWrite(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		zipped := gzip.NewWriter(w)
+		defer zipped.Close()
+		next.ServeHTTP(lateCompressor{rewriter{w, zipped}}, r)
+	})
+}
+
+// With its length gone, such a response ends only with its handler.
+func TestACallerBehindAProxyFollowsAHandlerWhoseLengthALayerRemoves(t *testing.T) {
+	for name, c := range map[string]struct {
+		outer  func(http.Handler) http.Handler
+		answer func(served, int)
+		size   int
+	}{
+		"a write":         {compressedEarly, writeNoise, 220_000},
+		"a huge write":    {compressedEarly, writeNoise, huge},
+		"a file":          {compressedOnWrite, serveNoise, 220_000},
+		"a late encoding": {compressedOnWrite, writeNoise, 220_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, ctx := newHops(t), client.Fork(t.Context())
+			response := h.get(ctx, h.proxy(h.plain(c.outer(h.handler(func(s served) { c.answer(s, c.size); s.pay() }))), nil))
+			if body, err := io.ReadAll(response.Body); err != nil || !bytes.Equal(body, noise(c.size)) {
+				t.Errorf("the caller read %d other bytes: %v", len(body), err)
+			}
+			h.release(ctx, "paid")
+		})
+	}
+}
+
+func TestAHandlerUnderALayerMayWaitForACallerThatTakesNoTrailer(t *testing.T) {
+	for kind, outer := range map[string]func(http.Handler) http.Handler{"open": compressedEarly, "whole": logged} {
+		h := newHops(t)
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		read := make(chan struct{})
+		url := h.plain(outer(h.handler(func(s served) { writeNoise(s, 220_000); <-read })))
+		response := fetch(ctx, http.DefaultTransport, url, http.Header{"Rove-Stream": {"call"}})
+		h.readSome(response)
+		close(read)
+		if h.drain(response); response.Header.Get("Rove-Stream") != kind {
+			t.Errorf("the response is %q, want %q", response.Header.Get("Rove-Stream"), kind)
+		}
+	}
+}
+
+// flushedWrites flushes after each write.
+type flushedWrites struct{ http.ResponseWriter }
+
+func (w flushedWrites) Write(b []byte) (int, error) {
+	defer w.ResponseWriter.(http.Flusher).Flush()
+	return w.ResponseWriter.Write(b)
+}
+
+func TestALayerThatRemovesTheLengthMayFlush(t *testing.T) {
+	h, read := newHops(t), make(chan struct{})
+	defer close(read)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	url := h.plain(layered(h.handler(func(s served) { writeNoise(s, 220_000); <-read }),
+		func(w http.ResponseWriter) http.ResponseWriter { return rewriter{w, flushedWrites{w}} }))
+	response := fetch(ctx, http.DefaultTransport, url, http.Header{"Rove-Stream": {"call"}})
+	if body, err := io.ReadAll(io.LimitReader(response.Body, 220_000)); err != nil || !bytes.Equal(body, noise(220_000)) {
+		t.Errorf("the caller read %d other bytes: %v", len(body), err)
+	}
+}
+
+// The header has to leave at the flush, and a mark would hit the callers of all handlers that end with one.
+func TestACallerBehindAProxyFollowsAHandlerThatFlushesUnderCompression(t *testing.T) {
+	h, ctx := newHops(t), client.Fork(t.Context())
+	handler := h.handler(func(s served) { writeNoise(s, 220_000); s.flush(); s.pay() })
+	h.drain(h.get(ctx, h.proxy(h.plain(compressedEarly(handler)), nil)))
+	var broken error
+	if len(h.pastOfRelease(ctx)) == 0 {
+		broken = errors.New("the release neither follows the payment nor is marked")
+	}
+	known.Bug(t, broken)
+}
