@@ -29,6 +29,8 @@ const MIN_REPLY_TOKEN_BYTES = 192;
 
 /** How long a process that has nothing else to do waits for its last events. */
 const EXIT_TIMEOUT_MS = 10_000;
+/** A flush's timer keeps the process alive, which a test's fake one would not. */
+const { setTimeout, clearTimeout } = globalThis;
 
 /** One process's writer of events. It keeps the process alive only to flush, which it does by itself at the end. */
 export class Client {

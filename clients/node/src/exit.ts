@@ -14,7 +14,7 @@ const utilization = performance.eventLoopUtilization.bind(performance);
 const unflushed = new Set<Leaver>();
 /** The event loop has run dry, and has not turned since. No `beforeExit` may follow what is emitted now. */
 let dry = false;
-/** It has run dry again only because a flush had revived it. One more flush might do that for ever. */
+/** It has run dry again only because of a flush, and no listener is new. One more flush might do that for ever. */
 let echo = false;
 /** The program's own listeners have revived it since it last ran dry. */
 let revived = false;
@@ -22,9 +22,14 @@ let revived = false;
 let workBefore = 0;
 /** The loop's idle time when a flush at exit last ended. */
 let flushedAt: number | undefined;
+/** The source texts of the listeners so far. A program has only so many, although it may make closures for ever. */
+const listened = new Set<string>();
 
-process.prependListener("beforeExit", () => {
-  [dry, echo, revived] = [true, !revived && idleMs() === flushedAt, false];
+process.prependListener("beforeExit", function onDry() {
+  process.off("beforeExit", onDry).prependListener("beforeExit", onDry); // the program may have prepended one since
+  const known = listened.size;
+  for (const listener of process.listeners("beforeExit")) listened.add(String(listener));
+  [dry, echo, revived] = [true, !revived && listened.size === known && idleMs() === flushedAt, false];
   setImmediate(() => (dry = false)).unref();
   flushAll();
   afterListeners();

@@ -39,8 +39,24 @@ const endings: Record<string, string> = {
       emit("paid");
       setImmediate(() => process.once("beforeExit", () => emit("released")));
     });`,
+  "starts the second phase of its shutdown some ticks later": `
+    process.once("beforeExit", async () => {
+      emit("paid");
+      for (let i = 0; i < 3; i++) await new Promise(process.nextTick);
+      setImmediate(() => process.once("beforeExit", () => emit("released")));
+    });`,
+  "compresses between two phases of its shutdown": `
+    const { gzip } = await import("node:zlib");
+    process.once("beforeExit", () => {
+      emit("paid");
+      gzip("log", () => process.once("beforeExit", () => emit("released")));
+    });`,
   "has replaced the global performance, as fake timers do": `
     globalThis.performance = { now: Date.now, eventLoopUtilization() {} };
+    emit("paid");
+    emit("released");`,
+  "ends with fake timers in place": `
+    globalThis.setTimeout = () => ({ unref() {} });
     emit("paid");
     emit("released");`,
   "works on after beforeExit, and emits at the next": `
@@ -59,10 +75,32 @@ for (const [name, work] of Object.entries(endings)) {
   });
 }
 
-test("a program that emits at every beforeExit ends", { timeout: 60_000 }, async (t) => {
-  const node = await FakeNode.start(t);
-  assert.match(await runAndEnd(`process.on("beforeExit", () => emit("paid"));`, [node.url]), /process\.once/);
-  assert.equal(node.events[0]?.type, "paid");
+const repeaters: Record<string, string> = {
+  "at every beforeExit": `process.on("beforeExit", () => emit("paid"));`,
+  "first at every beforeExit": `process.prependListener("beforeExit", () => emit("paid"));`,
+  "in ever new listeners for beforeExit": `
+    const listen = () => process.once("beforeExit", () => [emit("paid"), listen()]);
+    listen();`,
+};
+for (const [name, work] of Object.entries(repeaters)) {
+  test(`a program that emits ${name} ends`, { timeout: 60_000 }, async (t) => {
+    const node = await FakeNode.start(t);
+    assert.match(await runAndEnd(work, [node.url]), /process\.once/);
+    assert.equal(node.events[0]?.type, "paid");
+  });
+}
+
+test("known bug: a listener for beforeExit that runs again after unseen work is not flushed", async (t) => {
+  const work = `
+    let left = 50;
+    process.on("beforeExit", async () => {
+      if (left === 0) return;
+      emit("paid");
+      for (let i = 0; i < 3; i++) await new Promise(process.nextTick);
+      if (--left > 0) setImmediate(() => {});
+    });`;
+  const warnings = (await runAndEnd(work, [(await FakeNode.start(t)).url])).match(/unsent/g) ?? [];
+  assert.ok(warnings.length > 0, "the bug is gone, so expect no warning and update the README");
 });
 
 test("a program that just ends loses no event", async (t) => {
