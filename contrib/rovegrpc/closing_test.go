@@ -232,15 +232,21 @@ func TestAHalfCloseSeeksNoStreamThatHasEnded(t *testing.T) {
 	}
 }
 
+// beginStop returns once the caller knows that the server is stopping. gRPC can serve calls before it says that it is ready.
+func (c *conversation) beginStop(server *grpc.Server, conn *grpc.ClientConn) {
+	for state := conn.GetState(); state != connectivity.Ready; state = conn.GetState() {
+		conn.WaitForStateChange(c.ctx, state)
+	}
+	go server.GracefulStop()
+	conn.WaitForStateChange(c.ctx, connectivity.Ready)
+}
+
 func TestAServerThatTakesNoMoreCallsMarksItsHandler(t *testing.T) {
 	for name, shut := range map[string]func(*conversation, *grpc.Server, *grpc.ClientConn){
 		"it is full": func(c *conversation, _ *grpc.Server, conn *grpc.ClientConn) {
 			must(conn.NewStream(c.ctx, &grpc.StreamDesc{ClientStreams: true}, "/Parcels/Upload"))
 		},
-		"it is stopping": func(c *conversation, server *grpc.Server, conn *grpc.ClientConn) {
-			go server.GracefulStop()
-			conn.WaitForStateChange(c.ctx, connectivity.Ready)
-		},
+		"it is stopping": (*conversation).beginStop,
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := converse(t, nil)
@@ -293,8 +299,7 @@ func TestAHalfCloseCarriesOrderToAServerThatTakesNoMoreCalls(t *testing.T) {
 			past := c.uploadAnd(conn, "P1", func(ctx context.Context, key string) {
 				<-reads
 				if <-reads; stops {
-					go server.GracefulStop()
-					conn.WaitForStateChange(ctx, connectivity.Ready)
+					c.beginStop(server, conn)
 				}
 				c.caller.Emit(ctx, "parcel", key, "paid")
 			})
