@@ -28,7 +28,7 @@ A tester of that fix saw that hourly times in `date` were still refused beside t
 A row of `TestATimeInSeveralColumnsIsReadWholeOrRefused` failed without that. The same tester found that an `offset` of pages, such as 0, 100 and 200, needs `--time-zone`. That stays, since those are also the offsets of zones.
 
 **Unknown names.** An hour under a name such as `stunde`, and PM under any unknown name, were still ignored. Now the first 10,000 rows decide (`unnamed_parts.go`). Numbers up to 24 are hours if within a case they never fall on one day, leap 12 times, fall overnight 3 times, take six values, and differ for three in four activities.
-A first version asked that of only one activity, and a tester of it saw four ordinary logs refused, such as one with a fee that is 0 where it does not apply. That row of the test of ordinary columns failed before.
+A first version asked that of only one activity, and a tester of it saw four ordinary logs refused, such as one with a fee that is 0 where it does not apply. That row of the test of ordinary columns failed before. The ratio [was a mistake too](bug-rare-activities-hide-hours.md).
 A column says AM or PM if it has both and nothing else, beside hours of 1 to 12. Such files need `--time`, also if the column is something else, such as a total that starts again each day.
 `TestAColumnThatRunsLikeHoursIsRefusedUnderAnyName` and `TestAColumnOfAMAndPMIsRefusedUnderAnyName` failed without that, and `TestOtherSmallNumbersBesideBareDatesAreRead` guards eight ordinary columns. The program refuses one file of each kind, which it read before.
 

@@ -3,7 +3,7 @@ package replay
 import (
 	"fmt"
 	"math/bits"
-	"strconv"
+	"regexp"
 	"strings"
 )
 
@@ -73,12 +73,15 @@ func (p *unnamedParts) check() error {
 }
 
 // hourColumn weighs whether numbers run as hours do. Within a case they never fall on one day, as amounts would.
-// Unlike a counter they leap and fall overnight, and unlike a fee or a stage's number they differ for nearly every activity.
+// Unlike a counter they leap and fall overnight, unlike a fee they leap from other numbers than 0, and unlike a stage's number they differ for one activity.
 type hourColumn struct {
 	latest       map[string]datedHour
 	byActivity   map[string]uint32 // a bit for each hour
 	leaps, falls int
 }
+
+// hourWithNoColon matches 9, 930, 093000, 9h30 and 9.30.
+var hourWithNoColon = regexp.MustCompile(`^([01]?\d|2[0-4])(?:[.h]?[0-5]\d){0,2}$`)
 
 type datedHour struct {
 	date string
@@ -87,15 +90,16 @@ type datedHour struct {
 
 // add reports whether the column may still hold hours.
 func (h *hourColumn) add(s step, cell string) bool {
-	hour, err := strconv.Atoi(cell)
-	if err != nil || hour < 0 || hour > 24 {
+	written := hourWithNoColon.FindStringSubmatch(cell)
+	if written == nil {
 		return false
 	}
+	hour := digits(written[1])
 	before, seen := h.latest[s.key]
 	switch sameDay := before.date == s.time; {
 	case sameDay && hour < before.hour:
 		return false
-	case sameDay && hour > before.hour+1:
+	case sameDay && before.hour > 0 && hour > before.hour+1:
 		h.leaps++
 	case seen && hour < before.hour:
 		h.falls++
@@ -105,17 +109,15 @@ func (h *hourColumn) add(s step, cell string) bool {
 	return true
 }
 
-// varies reports whether there are six different hours, and three in four activities have more than one.
+// varies reports whether there are six different hours, and some activity has more than one.
 func (h *hourColumn) varies() bool {
 	var all uint32
-	varied := 0
+	varied := false
 	for _, hours := range h.byActivity {
 		all |= hours
-		if bits.OnesCount32(hours) > 1 {
-			varied++
-		}
+		varied = varied || bits.OnesCount32(hours) > 1
 	}
-	return bits.OnesCount32(all) >= 6 && 4*varied >= 3*len(h.byActivity)
+	return bits.OnesCount32(all) >= 6 && varied
 }
 
 // halvesColumn weighs whether a column says AM or PM for times that don't.
