@@ -325,7 +325,8 @@ END $$;
 -- Which of the events that rove.pending gave exist, after a commit that got no answer. It is null while the transaction is open.
 CREATE OR REPLACE FUNCTION rove.outcome(pending text) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
-    id xid8 := pending::json ->> 'transaction';
+    id      xid8 := pending::json ->> 'transaction';
+    deleted boolean := pending::json ->> 'deleted';
 BEGIN
     -- A crash can lose an id, and give it out again. So the id alone proves nothing.
     IF id >= pg_current_xact_id() THEN
@@ -334,12 +335,14 @@ BEGIN
         RETURN 'null';
     ELSIF pg_xact_status(id) = 'aborted' THEN
         RETURN '[]';
-    ELSIF pending::json ->> 'deleted' = 'true' THEN -- it may have left no row to tell by
-        RETURN pending::json -> 'events';
     END IF;
     RETURN (
-        SELECT coalesce(json_agg(e), '[]') FROM json_to_recordset(pending::json -> 'events') AS e(entity text, key text, source text, seq bigint)
-        WHERE EXISTS (
-            SELECT FROM rove.keys k, jsonb_to_recordset(k.ended || jsonb_build_object('source', k.source, 'seq', k.seq)) AS last(source text, seq bigint)
-            WHERE k.entity = rove.indexed(e.entity) AND k.key = rove.indexed(e.key) AND last.source = e.source AND last.seq >= e.seq));
+        WITH events AS (
+            SELECT e, e.seq <= (
+                SELECT max(last.seq) FROM rove.keys k, jsonb_to_recordset(k.ended || jsonb_build_object('source', k.source, 'seq', k.seq)) AS last(source text, seq bigint)
+                WHERE k.entity = rove.indexed(e.entity) AND k.key = rove.indexed(e.key) AND last.source = e.source) AS numbered -- null if no row has its source
+            FROM json_to_recordset(pending::json -> 'events') AS e(entity text, key text, source text, seq bigint))
+        SELECT coalesce(json_agg(e), '[]') FROM events
+        -- A transaction that deleted keys may have left no row to tell by. But a source that stops short of one of its events shows that it was lost.
+        WHERE numbered OR deleted AND NOT EXISTS (SELECT FROM events WHERE NOT numbered));
 END $$;

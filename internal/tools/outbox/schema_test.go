@@ -111,3 +111,15 @@ func createDatabase(t *testing.T, server *pgtest.Server, encoding string) (db *s
 	}
 	return db, url
 }
+
+func TestTheOutcomeOfALostTransactionThatDeletedAKey(t *testing.T) {
+	t.Parallel()
+	db := pgtest.Start(t, "SELECT rove.emit('parcel', 'P1', 'paid')")
+	// Its id now belongs to a transaction that committed. One key's number tells for the new key too.
+	const lost = `json_build_object('transaction', xmin::text, 'deleted', true, 'events', json_build_array(
+		json_build_object('entity', entity, 'key', 'new', 'source', 'db.new', 'seq', 1),
+		json_build_object('entity', entity, 'key', key, 'source', source, 'seq', seq + 1)))::text`
+	if db.Count("rove.keys WHERE rove.outcome("+lost+") = '[]'") != 1 {
+		t.Error("the events are not known to be gone")
+	}
+}
