@@ -22,10 +22,12 @@ The longest wait of a key rose from 0.79 to 0.84 s at round trips of 100 ms, fro
 - The late copies of a dead leader's pings put its replacement off. A node now answers a copy, but does not count it as news of the leader.
 - A process that was starting took such a ping for an offer to pass on all its messages, which would have doubled the load of a large start.
 
-**Still open.** The leader can't time the link between the other two, and takes it for no longer than the longer of its own. A new leader knows no distances for its first three round trips.
+**Still open.** The leader can't time the link between the other two, and takes it for no longer than the longer of its own. A new leader knew no distances at first, which is [fixed](bug-new-leader-knows-no-distances.md).
 If the way is much longer than it assumes, and also than the usual silence, the node is down until it has a detour.
 That takes a way round of over about 350 ms, or over 120 ms if the link refuses connections. `TestANodeStaysUpWhileTheWayRoundIsSlowerThanTheLeaderKnows` is expected to fail.
 The leader could time the way round in advance, at the price of a slower failover wherever that is long. That was not tried.
+At round trips of 200 ms, the 1.56 s after a follower's death are 1.16 s more than usual, so `TestKeysWaitUnderASecondMoreForADistantFollower` is expected to fail.
+We tried the wait without its margin of a quarter, and still got 1.46 s. Less than that leaves a living node no time to answer by the way round, which is the worse bug.
 
 **Tests.** `TestAVeryDistantNodeCutOffFromTheControlLeaderStaysUp`, `TestANodeStaysUpWhileItsLinkToTheLeaderFlaps`, `TestANodeStaysUpWhileItsLinkToTheLeaderIsRefused` and `TestANodeStaysUpWhileTheOnlyWayToItIsLong` fail with the first fix.
 `TestADistantNodeCutOffFromTheControlLeaderStaysUp` failed before it.

@@ -8,7 +8,7 @@
 A view from an earlier release lacks it, so while new keys are marked the control group's leader also adds that of the newest rules that it has compiled.
 
 **What is left.** A longer `within` is not known if only rules that the restore took away had it, until they are stored again, or if only a version that an earlier release had already replaced did.
-Drop filters still last for `--retain-idle`, as the promises say.
+Drop filters still lasted for `--retain-idle`. We then fixed [the first](bug-marking-ignores-lost-and-earlier-rules.md) and [the second](bug-drop-filter-ends-before-a-long-within.md).
 
 **Cost.** New keys are marked for longer, unless an operator stops that. A `within` counts even once no monitor has it. Format 3 has two more fields.
 

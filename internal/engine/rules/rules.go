@@ -42,6 +42,16 @@ func (s *Set) Entities() []*Entity {
 	return s.entities
 }
 
+// LongestWithins has the LongestWithin of each entity, and under "" that of all. s may be nil.
+func (s *Set) LongestWithins() map[string]time.Duration {
+	longest := map[string]time.Duration{}
+	for _, e := range s.Entities() {
+		longest[e.Name] = e.LongestWithin()
+		longest[""] = max(longest[""], longest[e.Name])
+	}
+	return longest
+}
+
 // Entity is one YAML document: the rules for one kind of thing.
 type Entity struct {
 	Name string

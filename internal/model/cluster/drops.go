@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -31,7 +32,7 @@ func (v *View) Suspects(name string) bool {
 	return false
 }
 
-// dropRetention is how long an entity's filters are kept: as long as any monitor that a dropped event would have started.
+// dropRetention is how long a filter is kept after its Wait: as long as any monitor that a dropped event would have started.
 func (v *View) dropRetention(entity string) time.Duration {
 	t := v.TimeoutsOf(entity)
 	if entity == "" {
@@ -47,12 +48,14 @@ func (v *View) ExpireDrops(now time.Duration) {
 
 // HasOutlived reports whether the time for which a filter is kept is over.
 func (v *View) HasOutlived(d Drops, now time.Duration) bool {
-	return now-d.Latest > v.dropRetention(d.Entity)
+	return now-d.Latest-v.waitOf(d) > v.dropRetention(d.Entity)
 }
+
+func (v *View) waitOf(d Drops) time.Duration { return cmp.Or(d.Wait, v.LongestWait()) }
 
 // AddDrops adds a filter to a draft. Its ID is at least the one given.
 func (v *View) AddDrops(d Drops, now time.Duration) {
-	step := max(1, v.dropRetention(d.Entity)/dropSteps)
+	step := max(1, d.Wait/dropSteps+v.dropRetention(d.Entity)/dropSteps)
 	d.Latest = now.Truncate(step) + step
 	for _, old := range v.Drops {
 		d.ID = max(d.ID, old.ID+1)
@@ -61,7 +64,7 @@ func (v *View) AddDrops(d Drops, now time.Duration) {
 		d.Entity = "" // the filter's hashes still tell entities apart
 	}
 	v.absorb(&d, func(old Drops) bool {
-		return old.Latest == d.Latest && len(old.Filter) < max(alwaysMergeBytes, mergeFactor*len(d.Filter))
+		return old.Latest == d.Latest && old.Wait == d.Wait && len(old.Filter) < max(alwaysMergeBytes, mergeFactor*len(d.Filter))
 	})
 	if len(v.Drops) >= maxDrops || v.DropBytes()+len(d.Filter) > maxDropBytes {
 		v.absorb(&d, func(Drops) bool { return true })
@@ -81,6 +84,9 @@ func (v *View) absorb(d *Drops, wanted func(old Drops) bool) {
 	for i := len(v.Drops) - 1; i >= 0; i-- {
 		if old := v.Drops[i]; d.joins(old) && wanted(old) {
 			d.Filter, d.Latest = dropfilter.Union(old.Filter, d.Filter), max(old.Latest, d.Latest)
+			if old.Wait != d.Wait {
+				d.Wait = max(v.waitOf(old), v.waitOf(*d))
+			}
 			v.Drops = slices.Delete(v.Drops, i, i+1)
 		}
 	}

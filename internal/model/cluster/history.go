@@ -111,14 +111,26 @@ func (s *Shard) Comparing() bool {
 
 // MarksNewKeys reports whether a key that the shard doesn't know may be one that it lost in a reset.
 func (v *View) MarksNewKeys(s *Shard, now time.Duration) bool {
-	return s.Resets > 0 && s.ResetAt > v.MarkingStoppedAt && v.mayRemember(s.ResetAt, now)
+	if s.Resets == 0 || s.ResetAt <= v.MarkingStoppedAt {
+		return false
+	}
+	unsure := !v.KnowsWithins && s.ResetEpoch != 0 // a reset by an earlier release may be years old
+	return s.ResetAt > v.LapsedResetAt && (unsure || now-s.ResetAt < v.Memory()) ||
+		slices.ContainsFunc(v.Gaps, func(g Gap) bool { return v.MarkingStoppedAt < g.At && g.At <= s.ResetAt && max(0, now-g.At) < g.Memory })
 }
 
-// mayRemember reports whether a key whose last event came at some time can still have its monitor, or the tombstone that follows it.
-func (v *View) mayRemember(last, now time.Duration) bool {
-	t := v.LongestTimeouts()
-	quiet := max(0, max(0, now-last)-v.LongestWait())
-	return quiet-max(t.Retain, t.RetainIdle) < t.RetainIdle // a sum could overflow
+// LacksMemory reports whether the view has this gap with a shorter Memory.
+func (v *View) LacksMemory(gap Gap) bool {
+	known, found := v.GapAt(gap.Before - 1)
+	return found && known.Memory < gap.Memory
+}
+
+// NoteMemory gives one of a draft's gaps its Memory.
+func (v *View) NoteMemory(gap Gap) {
+	if known, found := v.GapAt(gap.Before - 1); found {
+		v.Gaps = slices.Clone(v.Gaps)
+		v.Gaps[slices.Index(v.Gaps, known)].Memory = max(known.Memory, gap.Memory)
+	}
 }
 
 // LapsedReset is the time of the last reset, once no key is marked for it any more, and otherwise 0.
@@ -127,7 +139,7 @@ func (v *View) LapsedReset(now time.Duration) (last time.Duration) {
 	for i := range v.Shards {
 		last = max(last, v.Shards[i].ResetAt)
 	}
-	if v.Timeouts.RetainIdle == 0 || v.mayRemember(last, now) { // a view of format 1 has no retentions
+	if v.Timeouts.RetainIdle == 0 || now-last < v.Memory() || v.Marking(now) > 0 { // a view of format 1 has no retentions
 		return 0
 	}
 	return last

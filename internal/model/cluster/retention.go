@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -43,6 +44,15 @@ func (s *Settings) NoteWithin(within time.Duration) {
 
 // LongestWait is how long after a monitor's last event a deadline can still give it a verdict. Its retention counts from then.
 func (s *Settings) LongestWait() time.Duration { return s.Timeouts.Pending + s.LongestWithin }
+
+// Memory is how long after its last event a key can still have its monitor, or the tombstone that follows it.
+func (s *Settings) Memory() (sum time.Duration) {
+	t := s.LongestTimeouts()
+	for _, part := range [...]time.Duration{s.LongestWait(), max(t.Retain, t.RetainIdle), t.RetainIdle} {
+		sum += min(part, math.MaxInt64-sum)
+	}
+	return sum
+}
 
 // BoundRetentions cuts a draft's retentions to MaxTimeout. A view that an earlier release stored may have longer ones.
 func (s *Settings) BoundRetentions() {

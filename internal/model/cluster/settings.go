@@ -17,8 +17,12 @@ type Settings struct {
 	Retentions  []Retention  `proto:"21"`
 	// LongestWithin is among all versions of the rules, since monitors keep theirs.
 	LongestWithin time.Duration `proto:"22"`
-	// MarkingStoppedAt is when an operator last said that new keys need not be marked for the resets so far, or the last reset that has lapsed.
+	// KnowsWithins says that LongestWithin also counts any versions that an earlier release stored.
+	KnowsWithins bool `proto:"23"`
+	// MarkingStoppedAt is when an operator last said that new keys need not be marked for the resets so far.
 	MarkingStoppedAt time.Duration `proto:"9"`
+	// LapsedResetAt is the last time that LapsedReset has given.
+	LapsedResetAt time.Duration `proto:"24"`
 	// ContextSecret is drawn at random. Clients seal their tokens for outsiders with it, unless they have one of their own.
 	ContextSecret string `proto:"30"`
 	// Seeds is a digest of the last list of seeds that were all members.
@@ -48,4 +52,10 @@ type Gap struct {
 	After  uint64        `proto:"1"`
 	Before uint64        `proto:"2"`
 	At     time.Duration `proto:"3"` // cluster time
+	Format uint64        `proto:"4"` // of the view that the group went on from
+	// Memory is that of the lost views, if a node has returned with one that remembered keys for longer than the cluster does.
+	Memory time.Duration `proto:"5"`
 }
+
+// MayHideWithins reports whether rules that were lost in the gap may have been stored by a release that kept no LongestWithin.
+func (g *Gap) MayHideWithins() bool { return g.Format < 3 }

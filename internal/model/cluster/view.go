@@ -21,6 +21,8 @@ type Drops struct {
 	Filter dropfilter.Filter `proto:"2"`
 	Latest time.Duration     `proto:"3"` // a cluster time that none of its reports came after
 	Entity string            `proto:"4"` // whose keys it has; "" for any, as in the first release
+	// Wait is how long a deadline could have kept a monitor that began with a report, or 0 until a leader has compiled the rules.
+	Wait time.Duration `proto:"5"`
 }
 
 // View is one version of the control group's state. It is never changed once

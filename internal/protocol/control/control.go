@@ -94,6 +94,7 @@ type Control struct {
 	distances distances
 	bulk      bulk
 	filters   heldFilters
+	withins   withins
 	caller    caller
 	voter     voter
 	leader    *leader   // nil unless this node leads

@@ -15,14 +15,17 @@ var ErrStartAgain = errors.New("start it again")
 
 // losesRules reports whether this process has had rules that a state lacks. Their numbers come again, and it keeps what it has made of them by number.
 func (c *Control) losesRules(next *state.State) bool {
-	had := c.state.Rules
-	return c.view != nil && broken(c.state.Mark.Term, next.Mark.Term) && (len(had) > len(next.Rules) || !slices.Equal(had, next.Rules[:len(had)]))
+	return c.view != nil && broken(c.state.Mark.Term, next.Mark.Term) && lacksRules(next, c.state.Rules)
+}
+
+func lacksRules(s *state.State, had []string) bool {
+	return len(had) > len(s.Rules) || !slices.Equal(had, s.Rules[:len(had)])
 }
 
 // noteMissed looks whether the group has gone on without the state that this node had. That takes
 // several old disks, or an operator's word. The shards that changed since may have commits that no member knows of.
 func (c *Control) noteMissed(old, next *state.State) {
-	c.noteMissedFilters(old, next)
+	c.noteMissedKeys(old, next)
 	gap, missed := next.GapAt(old.Index)
 	if !missed {
 		return
@@ -37,17 +40,27 @@ func (c *Control) noteMissed(old, next *state.State) {
 		"shards", len(c.missed.Shards), "rules_version_here", len(old.Rules), "rules_version", len(next.Rules))
 }
 
-// noteMissedFilters keeps the drop filters that came in a gap. Their keys may be in any shard.
-// A voter that has restarted may have an acknowledged one only in its log.
-func (c *Control) noteMissedFilters(old, next *state.State) {
+// noteMissedKeys keeps the drop filters that came in a gap, and how long keys were remembered there. Those keys may be in any shard.
+// A voter that has restarted may have an acknowledged change only in its log.
+func (c *Control) noteMissedKeys(old, next *state.State) {
 	if !slices.ContainsFunc(next.Gaps, func(g cluster.Gap) bool { return old.Index < g.Before }) {
 		return
 	}
 	states := statesAlong(old, c.ownLog())
 	last := states[len(states)-1]
 	gap, missed := next.GapAt(last.Index)
+	if !missed {
+		return
+	}
+	gap.Memory = last.Memory()
+	if gap.MayHideWithins() && lacksRules(next, last.Rules) {
+		gap.Memory = cluster.MaxTimeout
+	}
+	if gap.Memory > next.Memory() {
+		c.missed.Gaps = append(c.missed.Gaps, gap)
+	}
 	for _, d := range last.Drops {
-		if missed && d.ID >= firstDropsID(gap.After+1) {
+		if d.ID >= firstDropsID(gap.After+1) {
 			c.missed.Drops = append(c.missed.Drops, d)
 		}
 	}
@@ -79,13 +92,14 @@ func (c *Control) reportMissedFilters() {
 	})
 }
 
-// reportMissed tells the leader until the view shows that each of those shards has been reset.
+// reportMissed tells the leader until the view shows that each of those shards has been reset, and has the Memory of those gaps.
 func (c *Control) reportMissed() {
 	c.reportMissedFilters()
 	m := &c.missed
 	m.Shards = slices.DeleteFunc(m.Shards, func(i uint16) bool { return !m.concerns(&c.state.View, i) })
-	if len(m.Shards) > 0 && c.led() && c.missedTimer.due(c.now, callRetry) {
-		c.call(request{Op: opMissed, Missed: missed{Since: m.Since, Shards: slices.Clone(m.Shards)}}, func(uint64, error) {})
+	m.Gaps = slices.DeleteFunc(m.Gaps, func(g cluster.Gap) bool { return !c.state.LacksMemory(g) })
+	if len(m.Shards)+len(m.Gaps) > 0 && c.led() && c.missedTimer.due(c.now, callRetry) {
+		c.call(request{Op: opMissed, Missed: missed{Since: m.Since, Shards: slices.Clone(m.Shards), Gaps: slices.Clone(m.Gaps)}}, func(uint64, error) {})
 	}
 }
 
@@ -94,6 +108,7 @@ type missed struct {
 	Since  time.Duration   `proto:"1"`
 	Shards []uint16        `proto:"2"`
 	Drops  []cluster.Drops `proto:"3"`
+	Gaps   []cluster.Gap   `proto:"4"` // each with the Memory of this node's view in it
 }
 
 func (m missed) concerns(v *cluster.View, shard uint16) bool {
@@ -101,6 +116,9 @@ func (m missed) concerns(v *cluster.View, shard uint16) bool {
 }
 
 func (m missed) force(v *cluster.View) {
+	for _, gap := range m.Gaps {
+		v.NoteMemory(gap)
+	}
 	for _, shard := range m.Shards {
 		if m.concerns(v, shard) {
 			placement.Lose(v, int(shard))

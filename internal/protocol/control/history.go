@@ -23,9 +23,6 @@ func (c *Control) StopMarking(done func(error)) {
 	c.call(request{Op: opStopMarking}, func(_ uint64, err error) { done(err) })
 }
 
-// NoteWithin gives the longest "within" of an entity in the newest rules. The view lacks it if an earlier release stored those, and needs it while new keys are marked.
-func (c *Control) NoteWithin(within time.Duration) { c.restore.within = max(c.restore.within, within) }
-
 // ClockLag is how far the cluster time that a node has saved may be behind its last commit.
 const ClockLag = 2500 * ms
 
@@ -43,10 +40,8 @@ func endsComparison(r cluster.Report) bool {
 // updateHistories takes the declared restores into a draft, and moves the shards that have ended a comparison to a new history.
 func (l *leader) updateHistories(old, next *cluster.View, now time.Duration) {
 	next.Histories = slices.Clone(next.Histories)
-	if old.Marking(now) > 0 {
-		next.NoteWithin(l.restore.within)
-	}
-	next.MarkingStoppedAt = max(next.MarkingStoppedAt, old.LapsedReset(now))
+	l.updateLongestWithin(next)
+	next.LapsedResetAt = max(next.LapsedResetAt, old.LapsedReset(now))
 	for _, r := range l.reports {
 		if !endsComparison(r) || !placement.Current(old, r) {
 			continue

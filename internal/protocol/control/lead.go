@@ -34,8 +34,11 @@ type leader struct {
 	peers      map[cluster.NodeID]*peer
 	joiners    []joiner
 
+	ousted    cluster.NodeID // the leader before, if most voters had stopped hearing it
 	lastDeath time.Duration
 	handsOver bool // it has asked another voter to take its place
+
+	wantsLongestWithin bool
 
 	reports  []cluster.Report
 	requests []request // not yet in a proposal
@@ -59,6 +62,9 @@ func (c *Control) becomeLeader() {
 	l := &leader{
 		Control: c, term: g.Term(), group: g, elected: c.now, urgent: true, lastDeath: c.now - rebalanceHold,
 		voterHeard: map[uint64]time.Duration{}, peers: map[cluster.NodeID]*peer{},
+	}
+	if !c.led() && c.voter.abdicated != f.term {
+		l.ousted = f.leader
 	}
 	c.leader = l
 	starting := !c.admitted || f.leader == 0
@@ -189,9 +195,9 @@ func (l *leader) propose(mark consensus.Mark) {
 	l.updateSlow(next)
 	updateSettings(&old.View, &next.View)
 	next.ContextSecret = cmp.Or(next.ContextSecret, l.secret)
-	next.ExpireDrops(now)
+	l.withins.expireDrops(&next.View, now)
 	for _, r := range l.requests {
-		serve(next, r, now)
+		l.serve(next, r, now)
 	}
 	l.updateHistories(&old.View, &next.View, now)
 	l.planner.Plan(&next.View, now, l.now-l.lastDeath >= rebalanceHold)
@@ -204,7 +210,7 @@ func (l *leader) propose(mark consensus.Mark) {
 	}
 }
 
-func serve(s *state.State, r request, now time.Duration) {
+func (l *leader) serve(s *state.State, r request, now time.Duration) {
 	switch r.Op {
 	case opRules, opWithdraw:
 		if lastChange(s) != r.After { // so also for a repeat
@@ -213,6 +219,7 @@ func serve(s *state.State, r request, now time.Duration) {
 		if r.Op == opWithdraw {
 			s.Withdraw(r.Entity, string(r.Data))
 		} else {
+			s.KnowsWithins = s.KnowsWithins || len(s.Rules) == 0 && len(r.Retentions) > 0
 			s.AddRules(r.Data)
 			s.SetRetentions(r.Retentions)
 		}
@@ -220,7 +227,7 @@ func serve(s *state.State, r request, now time.Duration) {
 	case opFreeRules:
 		s.FreeRules(r.Unused)
 	case opDrops:
-		s.AddDrops(cluster.Drops{ID: firstDropsID(s.Index), Entity: r.Entity, Filter: r.Data}, now)
+		s.AddDrops(cluster.Drops{ID: firstDropsID(s.Index), Entity: r.Entity, Filter: r.Data, Wait: l.withins.wait(&s.View, r.Entity)}, now)
 	case opSeen:
 		s.AddSeen(s.Unseen(r.Names))
 	case opStopMarking:

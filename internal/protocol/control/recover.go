@@ -104,11 +104,11 @@ func (c *Control) refound(r *recovery) {
 		}
 	}
 	me := admit(s, c.node())
-	updateSettings(&c.state.View, &s.View)
 	// Should two nodes recover at once, the higher index wins.
 	rank := uint64(me) % consensus.Era
 	s.Index = (s.Index/recoveryIndexes+1)*recoveryIndexes + rank*recoveryIndexes/consensus.Era
 	s.AddGap(last.Index, c.Now(c.now))
+	updateSettings(&c.state.View, &s.View)
 	s.Mark = consensus.Mark{Term: (log.Term/recoveryTerms+1)*recoveryTerms + rank*consensus.Era, Index: log.Last().Index + 1}
 	s.SetVoters([]state.Voter{{ID: s.Index, Node: me, Incarnation: c.incarnation}})
 	placement.Distrust(&s.View)

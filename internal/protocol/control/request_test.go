@@ -64,6 +64,9 @@ func TestDropsMergeAndExpireAndSeenIsASet(t *testing.T) {
 	}
 	start(w.nodes...)
 	w.settle()
+	for _, n := range w.nodes {
+		n.NoteWithins(1, nil)
+	}
 	v := m.View()
 	for i := range 7 {
 		if len(v.Drops) != 2 || v.Drops[i/4].Entity != entities[i/4] || !v.Drops[i/4].Filter.Has(entities[i/4], fmt.Sprint(i)) {

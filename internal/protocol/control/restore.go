@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"rove.example/rove/internal/base/protostruct"
 	"rove.example/rove/internal/model/cluster"
@@ -31,7 +30,6 @@ type savedRestore struct {
 type restore struct {
 	savedRestore
 	asking bool
-	within time.Duration // see NoteWithin
 	// These pace the fetches from other lines. Nodes that have no leader must not crowd out those that have one.
 	ledTimer, unledTimer timer
 }

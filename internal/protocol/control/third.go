@@ -55,6 +55,9 @@ func (l *leader) pingThroughAThird(n *cluster.Node, p *peer, owes bool) {
 	distance := func(n *cluster.Node) time.Duration { return l.peer(n).trips.distance() }
 	slices.SortStableFunc(thirds, func(a, b *cluster.Node) int { return cmp.Compare(distance(a), distance(b)) })
 	third := thirds[p.third.tried%len(thirds)]
+	if n.ID != l.ousted {
+		distance = l.likelyDistance
+	}
 	way := distance(third) + max(distance(third), distance(n)) // the leader can't time the second link
 	wait := way + way/4 + retry
 	if owes || wait > silence-2*retry {

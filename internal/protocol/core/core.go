@@ -83,6 +83,7 @@ type Core struct {
 	rules        *rules.Set // the newest that are compiled
 	rulesVersion uint64
 	afterRules   []rulesWaiter
+	readsWithins bool // this process has begun to read those of all versions
 
 	messages [64][]byte // those of a frame whose memory is prefetched together
 }

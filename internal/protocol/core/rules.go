@@ -85,12 +85,12 @@ func (c *Core) noticeRules() {
 		compiling = c.env.Compiling(newest)
 		if !compiling {
 			c.rules, c.rulesVersion = set, newest
+			c.control.NoteWithins(newest, set.LongestWithins())
 		}
-		if set != nil {
-			for _, e := range set.Entities() {
-				c.control.NoteWithin(e.LongestWithin())
-			}
-		}
+	}
+	if c.env.View != nil && !c.readsWithins && c.control.WantsLongestWithin() {
+		c.readsWithins = true
+		c.env.FindLongestWithin(c.control.NoteLongestWithin)
 	}
 	waiters := c.afterRules
 	c.afterRules = nil

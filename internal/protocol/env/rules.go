@@ -95,7 +95,37 @@ func (e *Env) compile(version uint64) *compiledRules {
 	c := &compiledRules{compiling: true}
 	e.compiled[version] = c
 
-	view, parse := e.View, e.Compile
+	e.compileAside(e.View, version, func(set *rules.Set, err error) {
+		c.set, c.compiling = set, false
+		if err != nil {
+			e.Log.Error("stored rules do not compile", "version", version, "error", err)
+		} else if len(set.Lapses) > 0 {
+			e.Log.Warn("stored rules are not read as they were written: put a corrected file", "version", version, "error", set.Lapses)
+		}
+	})
+	return c
+}
+
+// FindLongestWithin compiles each version of the rules in turn, keeps none, and gives the longest "within" among them.
+func (e *Env) FindLongestWithin(done func(time.Duration)) {
+	e.findLongestWithin(e.View, e.NewestRules(), 0, done)
+}
+
+func (e *Env) findLongestWithin(view *cluster.View, version uint64, longest time.Duration, done func(time.Duration)) {
+	for view.RulesFreed(version) {
+		version--
+	}
+	if version == 0 {
+		done(longest)
+		return
+	}
+	e.compileAside(view, version, func(set *rules.Set, _ error) {
+		e.findLongestWithin(view, version-1, max(longest, set.LongestWithins()[""]), done)
+	})
+}
+
+func (e *Env) compileAside(view *cluster.View, version uint64, compiled func(*rules.Set, error)) {
+	parse := e.Compile
 	var set *rules.Set
 	var err error
 	work := func() {
@@ -104,14 +134,7 @@ func (e *Env) compile(version uint64) *compiledRules {
 			set, err = parse(text)
 		}
 	}
-	done := func() {
-		c.set, c.compiling = set, false
-		if err != nil {
-			e.Log.Error("stored rules do not compile", "version", version, "error", err)
-		} else if len(set.Lapses) > 0 {
-			e.Log.Warn("stored rules are not read as they were written: put a corrected file", "version", version, "error", set.Lapses)
-		}
-	}
+	done := func() { compiled(set, err) }
 	switch {
 	case e.Aside == nil:
 		work()
@@ -122,7 +145,6 @@ func (e *Env) compile(version uint64) *compiledRules {
 		e.oldCompiles.waiting = append(e.oldCompiles.waiting, compileJob{work, done})
 		e.startOldCompile()
 	}
-	return c
 }
 
 func (e *Env) startOldCompile() {

@@ -106,7 +106,8 @@ func (h *Host) mayHaveForgotten(s *resident) bool {
 	}
 	shard := &h.env.View.Shards[s.shard]
 	return s.version == 0 && h.env.View.MarksNewKeys(shard, h.env.Now) ||
-		shard.ResetAt > h.env.View.MarkingStoppedAt && h.env.Now < shard.ResetAt+h.env.View.TimeoutsOfKey(s.key()).Retain && slices.ContainsFunc(s.events, func(w waiting) bool { return w.event().Resumes })
+		shard.ResetAt > max(h.env.View.MarkingStoppedAt, h.env.View.LapsedResetAt) &&
+			h.env.Now < shard.ResetAt+h.env.View.TimeoutsOfKey(s.key()).Retain && slices.ContainsFunc(s.events, func(w waiting) bool { return w.event().Resumes })
 }
 
 func resultOf(r monitor.Result) request.Result {

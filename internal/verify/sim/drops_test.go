@@ -45,13 +45,14 @@ func TestDropsMarkMonitorsWhoseEntityHasLostItsRules(t *testing.T) {
 func TestADropIsRememberedAsLongAsItsMonitorWouldBe(t *testing.T) {
 	s := newStage(t, 3, 2)
 	s.addDrops("k", "afresh")
-	s.JumpClocks(s.RetainIdle - time.Minute)
+	kept := s.Pending + within + s.RetainIdle
+	s.JumpClocks(kept - time.Minute)
 	s.Run(5 * time.Second)
 	s.ack(s.home, ev("k", "a", "t", 1))
 	s.Run(time.Second)
 	s.wantVerdicts("k * inconclusive dropped")
 
-	s.JumpClocks(s.RetainIdle/4 + time.Minute)
+	s.JumpClocks(kept/4 + time.Minute)
 	s.Run(5 * time.Second)
 	s.ack(s.home, ev("afresh", "a", "t", 1))
 	s.Run(time.Second)

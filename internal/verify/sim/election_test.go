@@ -26,13 +26,13 @@ func TestLeaderIsReplacedOnASlowNetwork(t *testing.T) {
 	}
 }
 
-// killDistantLeader returns the longest wait of events that are sent meanwhile, among nodes whose round trips take 200 ms. An event usually takes two.
-func killDistantLeader(t *testing.T, seed uint64) (longest time.Duration) {
+// killDistant kills the leader or a follower. It returns the longest wait of events that are sent meanwhile, among nodes whose round trips take 200 ms. An event usually takes two.
+func killDistant(t *testing.T, seed uint64, pick func(*stage) *Node) (longest time.Duration) {
 	t.Helper()
 	s := stageOn(t, New(Options{Seed: seed, Nodes: 5, Shards: 32, Timeouts: Timeouts}))
 	s.Net.Delay = 100 * ms
 	s.Run(15 * time.Second)
-	lost := s.Node(s.Nodes[0].Core.Control().Leader())
+	lost := pick(s)
 	well := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { return n == lost })
 	s.After(3*time.Second, lost.Kill)
 	for i := range 400 {
@@ -46,6 +46,11 @@ func killDistantLeader(t *testing.T, seed uint64) (longest time.Duration) {
 	}
 	s.Run(clientTimeout)
 	return longest
+}
+
+func killDistantLeader(t *testing.T, seed uint64) time.Duration {
+	t.Helper()
+	return killDistant(t, seed, func(s *stage) *Node { return s.Node(s.Nodes[0].Core.Control().Leader()) })
 }
 
 func TestDistantVotersLetEachOthersElectionsEnd(t *testing.T) {
@@ -84,6 +89,22 @@ func TestKeysWaitUnderASecondMoreForADistantLeader(t *testing.T) {
 	var late error
 	if longest := killDistantLeader(t, 1); longest > 1400*ms {
 		late = fmt.Errorf("an event waited %v", longest)
+	}
+	known.Bug(t, late)
+}
+
+func TestKeysWaitUnderASecondMoreForADistantFollower(t *testing.T) {
+	t.Parallel()
+	follower := func(s *stage) *Node {
+		n, _ := s.followers()
+		return n
+	}
+	var late error
+	for seed := range uint64(4) {
+		longest := killDistant(t, seed+1, follower)
+		if longest > 1400*ms {
+			late = fmt.Errorf("an event waited %v", longest)
+		}
 	}
 	known.Bug(t, late)
 }

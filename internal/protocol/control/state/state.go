@@ -57,7 +57,7 @@ func (s *State) Draft() *State {
 func (s *State) Same(o *State) bool {
 	return slices.Equal(s.Nodes, o.Nodes) && slices.Equal(s.Voters, o.Voters) && slices.Equal(s.Puts, o.Puts) &&
 		slices.Equal(s.Rules, o.Rules) && len(s.Seen) == len(o.Seen) &&
-		slices.EqualFunc(s.Drops, o.Drops, func(a, b cluster.Drops) bool { return a.ID == b.ID && a.Latest == b.Latest }) &&
+		slices.EqualFunc(s.Drops, o.Drops, func(a, b cluster.Drops) bool { return a.ID == b.ID && a.Latest == b.Latest && a.Wait == b.Wait }) &&
 		reflect.DeepEqual(s.Settings, o.Settings) && len(changedShards(s, o)) == 0
 }
 
@@ -136,7 +136,7 @@ const maxGaps = 32
 
 // AddGap notes that a draft's index has jumped, from that of the last state known.
 func (s *State) AddGap(after uint64, now time.Duration) {
-	s.Gaps = append(slices.Clone(s.Gaps[max(0, len(s.Gaps)+1-maxGaps):]), cluster.Gap{After: after, Before: s.Index, At: now})
+	s.Gaps = append(slices.Clone(s.Gaps[max(0, len(s.Gaps)+1-maxGaps):]), cluster.Gap{After: after, Before: s.Index, At: now, Format: s.Format})
 }
 
 // AddSeen adds names to a draft's Seen.
