@@ -796,6 +796,11 @@ const markedWholeReaders: typeof partReaders = {
     await body.pipeTo(writable);
     await turn();
   },
+  async "has awaited a function that awaited pipeTo, while the transform holds some of it"(body, pause) {
+    const { readable, writable } = roomy();
+    void readable.getReader().read().then(pause);
+    await body.pipeTo(writable);
+  },
   async "has ended its transformer at the last item"(body, pause) {
     const transform = (chunk: Uint8Array, controller: TransformStreamDefaultController): Promise<void> | void =>
       Buffer.from(chunk).toString() === "paid" ? controller.terminate() : pause();
