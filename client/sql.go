@@ -75,7 +75,7 @@ func (tx *Tx) Commit() error {
 	if closeRows := tx.closeRows.Swap(nil); closeRows != nil {
 		(*closeRows)()
 	}
-	err := tx.TxEvents.Commit(tx.Tx.Commit)
+	err := tx.commit("finish", tx.Tx.Commit)
 	if err != nil {
 		_ = tx.Rollback() // does nothing if the commit was tried
 	}

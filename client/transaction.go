@@ -112,6 +112,10 @@ func (t *TxEvents) after(k Key, flows ...*flow) map[string]uint64 {
 	for _, f := range flows[1:] {
 		clock = clock.Join(t.client.clockIn(f, k))
 	}
+	return afterOf(clock)
+}
+
+func afterOf(clock causal.Clock) map[string]uint64 {
 	after := map[string]uint64{}
 	for _, id := range clock.Latest {
 		after[id.Source] = id.Seq
@@ -153,7 +157,7 @@ type pendingEvents struct {
 	Transaction string        `json:"transaction"`
 	Events      []storedEvent `json:"events"`
 	Deleted     bool          `json:"deleted"` // only for passing back
-	Again       bool          `json:"again"`   // the function has only lifted the statement timeout
+	Late        bool          `json:"late"`    // triggers may write more during the commit
 }
 
 // pending asks which events stand, since only the database knows of savepoints and triggers. The caller holds mu.
@@ -164,11 +168,7 @@ func (t *TxEvents) pending(ctx context.Context, function string) (pendingEvents,
 	case t.client == nil:
 		return pendingEvents{}, nil
 	}
-	pending, err := call[pendingEvents](ctx, t.inside, function, t.transaction)
-	if pending.Again {
-		return call[pendingEvents](ctx, t.inside, function, t.transaction)
-	}
-	return pending, err
+	return call[pendingEvents](ctx, t.inside, function, t.transaction)
 }
 
 // Export is [Client.Export] with this transaction's events so far. Store the text
@@ -186,30 +186,51 @@ func (t *TxEvents) Export(ctx context.Context) (string, error) {
 
 // Commit calls commit, which must commit the transaction and give its connection back, and then adds
 // the events to the flow. If it fails before that call, the transaction is left for the caller to roll back.
+// commit may first run statements whose triggers write events, as an ORM does.
 //
 // A commit that fails may still have taken effect, so Commit then asks the database. If it gets no
 // answer in 5 s, the flow's later events for these keys are inconclusive. It returns commit's error either way.
-func (t *TxEvents) Commit(commit func() error) error {
+func (t *TxEvents) Commit(commit func() error) error { return t.commit("hand_over", commit) }
+
+// commit is Commit with the outbox's function that lists the events: finish will do if commit runs nothing but COMMIT.
+func (t *TxEvents) commit(function string, commit func() error) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	pending, err := t.pending(t.ctx, "finish") // which runs the deferred triggers
+	pending, err := t.pending(t.ctx, function)
 	if err == nil {
 		err = t.link(pending.Events)
+	}
+	var expected ticket
+	if err == nil && pending.Late {
+		expected, err = t.expect()
 	}
 	if err != nil {
 		return err
 	}
 	t.ended = true
-	events := pending.Events
 	err = commit()
-	if err != nil && len(events) > 0 {
-		events = t.outcome(pending)
-	}
-	committed := tokenAfter(events)
+	committed := t.committed(pending, expected, err != nil)
 	for _, f := range t.flows {
 		f.join(committed)
 	}
 	return err
+}
+
+// committed returns what a flow must follow after a commit.
+func (t *TxEvents) committed(pending pendingEvents, expected ticket, failed bool) Token {
+	var late []storedEvent
+	if pending.Late {
+		var err error
+		if late, err = t.lateEvents(expected, failed); err != nil {
+			t.client.forgot(err)
+			return lostToken
+		}
+	}
+	events := pending.Events
+	if failed && len(events) > 0 {
+		events = t.outcome(pending)
+	}
+	return tokenAfter(append(events, late...))
 }
 
 // outcome returns what a flow must follow after a failed commit.

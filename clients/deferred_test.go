@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/pgtest"
 	"rove.example/rove/internal/verify/streamtest"
 )
@@ -26,22 +25,23 @@ func TestEventsOfDeferredTriggersAreLinkedToTheFlow(t *testing.T) {
 		s.Exec(deferredSchema)
 		s.Relay(s.cluster.URLs()...)
 		till := s.till(s.URL)
-		pay := func(key string) step { return query("INSERT INTO payments VALUES ('%s')", key) }
 		shuffle := query("INSERT INTO shuffles VALUES (1)")
-		s.do(till, emit("placed", order("deferred")), transaction(pay("deferred")), emit("shipped", order("deferred")))
+		s.do(till, emit("placed", order("deferred")), transaction(payment("deferred")), emit("shipped", order("deferred")))
 
 		// The program's constraints stay deferred past an export, and within its own deferred triggers.
 		o := order("constraints")
 		s.do(till, transaction(write("placed", o), query("INSERT INTO checked_at_commit VALUES (1), (1)"), export("INSERT INTO messages VALUES ($1)"),
 			query("DELETE FROM checked_at_commit"), shuffle, write("paid", o)), emit("shipped", o))
 
-		// No event is committed that the flow could not hear of.
-		for _, bad := range []step{query("INSERT INTO checked_at_commit VALUES (1), (1)"), shuffle} {
-			if err := post(s.Context(), s.caller, till, transaction(pay("failed"), bad)); err == nil || !strings.Contains(err.Error(), "checked_at_commit_id_key") {
-				s.Errorf("%s: got %v", bad.SQL, err)
-			}
+		s.do(till, emit("placed", order("both")), transaction(payment("both"), shuffle), emit("shipped", order("both")))
+
+		// A commit that is refused gives its own error, and the flow follows nothing of it.
+		refused, ctx := transaction(payment("failed"), query("INSERT INTO checked_at_commit VALUES (1), (1)")), client.Fork(s.Context())
+		if err := post(ctx, s.caller, till, refused); err == nil || !strings.Contains(err.Error(), "checked_at_commit_id_key") {
+			s.Errorf("got %v", err)
 		}
-		s.want(paidAndShipped("deferred", "constraints")...)
+		s.caller.Emit(ctx, "order", "failed", "shipped")
+		s.want(append(paidAndShipped("deferred", "constraints", "both"), "failed paid-first violated")...)
 	})
 }
 
@@ -92,7 +92,7 @@ CREATE CONSTRAINT TRIGGER bill AFTER UPDATE ON totals INITIALLY DEFERRED FOR EAC
 
 func TestDeferredTriggersThatCannotEmitWaitForTheCommit(t *testing.T) {
 	inEachLanguage(t, "10m", func(s shop) {
-		s.Exec("CREATE FUNCTION unrelated() RETURNS int LANGUAGE sql AS 'SELECT 1 /* emit a notification */'")
+		s.Exec("CREATE FUNCTION unrelated() RETURNS int LANGUAGE sql AS 'SELECT 1 /* emit (or skip) a notice, as audit.emit() does */'")
 		if err := invoiced(s); err != nil {
 			s.Error(err)
 		}
@@ -102,7 +102,9 @@ func TestDeferredTriggersThatCannotEmitWaitForTheCommit(t *testing.T) {
 func TestDeferredTriggersKeepTheirOrderWhereSQLEmits(t *testing.T) {
 	inEachLanguage(t, "10m", func(s shop) {
 		s.Exec(deferredSchema)
-		known.Bug(s, invoiced(s))
+		if err := invoiced(s); err != nil {
+			s.Error(err)
+		}
 	})
 }
 

@@ -41,6 +41,9 @@ func query(format string, args ...any) step {
 }
 func transaction(steps ...step) step { return step{Do: "transaction", Steps: steps} }
 
+// flushed is a transaction of another driver, whose function for the commit first runs the steps, as an ORM's does.
+func flushed(steps ...step) step { return step{Do: "flushed", Steps: steps} }
+
 // export runs SQL with the transaction's token as its parameter.
 func export(sql string) step { return step{Do: "export", SQL: sql} }
 
@@ -168,6 +171,8 @@ func (g goTill) step(ctx context.Context, s step) (err error) {
 		}
 	case s.Do == "transaction":
 		err = g.transaction(ctx, s.Steps)
+	case s.Do == "flushed":
+		err = g.flushed(ctx, s.Steps)
 	case s.Do == "import":
 		err = g.run(g.rove.Import(client.Fork(ctx), s.Attrs), s.Steps)
 	case s.Do == "try":
@@ -185,6 +190,26 @@ func (g goTill) step(ctx context.Context, s step) (err error) {
 		err = errors.New(s.Do)
 	}
 	return err
+}
+
+func (g goTill) flushed(ctx context.Context, steps []step) error {
+	tx, err := g.db.BeginTx(ctx, nil)
+	if err != nil {
+		return err
+	}
+	defer tx.Rollback() //nolint:errcheck // does nothing after Commit
+	ctx, events := g.rove.Attach(ctx, client.SQL(tx), client.SQL(g.db))
+	return events.Commit(func() error {
+		for _, s := range steps {
+			if s.Do != "sql" {
+				return errors.New(s.Do)
+			}
+			if _, err := tx.ExecContext(ctx, s.SQL); err != nil {
+				return err
+			}
+		}
+		return tx.Commit()
+	})
 }
 
 func (g goTill) transaction(ctx context.Context, steps []step) (err error) {

@@ -49,16 +49,22 @@ func inEachLanguage(t *testing.T, pendingTimeout string, test func(s shop)) {
 	t.Parallel()
 	for name, program := range map[string]func(*testing.T) []string{
 		"Go":      func(*testing.T) []string { return []string{os.Args[0], "till"} },
-		"Node.js": func(t *testing.T) []string { return []string{"node", buildNodeService(t, "till")} },
+		"Node.js": nodeTill,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := shop{T: t, program: program(t), Server: pgtest.Start(t, shopSchema)}
-			s.cluster = localtest.Start(t, shopRules, "--pending-timeout", pendingTimeout)
-			s.caller = connect(t, s.cluster.Nodes[0])
-			test(s)
+			test(openShop(t, pendingTimeout, program(t)))
 		})
 	}
+}
+
+func nodeTill(t *testing.T) []string { return []string{"node", buildNodeService(t, "till")} }
+
+func openShop(t *testing.T, pendingTimeout string, program []string) shop {
+	s := shop{T: t, program: program, Server: pgtest.Start(t, shopSchema)}
+	s.cluster = localtest.Start(t, shopRules, "--pending-timeout", pendingTimeout)
+	s.caller = connect(t, s.cluster.Nodes[0])
+	return s
 }
 
 // till starts a process that uses the given database.

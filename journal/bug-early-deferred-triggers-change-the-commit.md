@@ -14,7 +14,7 @@ It also makes a deferred trigger that is fired meanwhile run at once, where a co
 If a trigger then writes an event all the same, as through SQL from a table, the transaction fails with the cause, since no flow could hear of that event.
 Where the triggers do run early, a first call lifts the timeout for the rest of the transaction and asks to be called again, since a statement can't lift its own.
 
-**Still open.** Where some function does name it, form 2 remains. These ways to close it were worked out on paper, and not built:
+**Left open,** until [the early run was removed](bug-any-emit-runs-deferred-triggers-early.md). Where some function does name it, form 2 remained. These ways to close it were worked out on paper, and not built:
 
 - Run the triggers early as a trial, and undo that if they wrote no event. Every deferred trigger would run twice, also one that calls a web service or takes a number from a sequence. That harms more programs than it helps.
 - Set the constraints back to deferred from a trigger that fires first. The queue is in order of arrival, so that trigger would need a write at the start of each transaction, and `Attach` can come later.
@@ -33,6 +33,6 @@ With both and a timeout, it takes one more round trip.
 A first deferred trigger that is created after a repeatable-read transaction's snapshot is not seen by that transaction, whose event then follows no flow, as in `160ee38`.
 
 **Tests.** `TestDeferredTriggersOutlastTheStatementTimeout`, `TestDeferredTriggersThatCannotEmitWaitForTheCommit` and `TestADeferredTriggerThatHidesItsEventFailsTheCommit` each failed in both languages without the fix.
-`TestDeferredTriggersKeepTheirOrderWhereSQLEmits` is expected to fail.
+`TestDeferredTriggersKeepTheirOrderWhereSQLEmits` was expected to fail.
 
 **Rerun.** Both of the tester's scripts hold.

@@ -12,4 +12,5 @@ export { type Options, RoveError } from "./options.js";
 export { type Connection, type Pool, transaction } from "./pg.js";
 export type { Key } from "./several.js";
 export { Token } from "./token.js";
-export { follow, type Queryable, TxEvents } from "./transaction.js";
+export type { Queryable } from "./outbox.js";
+export { follow, TxEvents } from "./transaction.js";

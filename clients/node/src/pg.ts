@@ -1,5 +1,6 @@
 import type { Client } from "./client.js";
-import { type Queryable, TxEvents } from "./transaction.js";
+import type { Queryable } from "./outbox.js";
+import { TxEvents } from "./transaction.js";
 
 /** What `transaction` needs of a connection from a `pg.Pool`. */
 export interface Connection extends Queryable {
@@ -30,11 +31,24 @@ function connect<C extends Connection>(pool: Pool<C>): Promise<C> {
   });
 }
 
-/** The connection, but each of its queries includes the caller's flow in the transaction. */
+/** Whether the arguments of `query` ask for a COMMIT alone, and for a promise. */
+function isCommit(args: readonly unknown[]): boolean {
+  const query = (typeof args[0] === "string" ? { text: args[0] } : (args[0] ?? {})) as Record<string, unknown>;
+  const promised = ![...args, query.callback, query.submit].some((part) => typeof part === "function");
+  return promised && /^\s*(commit|end)(\s+(work|transaction))?[\s;]*$/i.test(String(query.text));
+}
+
+/**
+ * The connection, but each of its queries includes the caller's flow in the transaction. An ORM's own transaction on it
+ * ends the real one, so its COMMIT is linked to the flows as the last one is.
+ */
 function including<C extends Connection>(db: C, events: TxEvents): C {
   const query = (...args: Parameters<C["query"]>): unknown => {
     events.include();
-    return Reflect.apply(db.query, db, args);
+    const run = (): unknown => Reflect.apply(db.query, db, args);
+    if (!isCommit(args)) return run();
+    let result: unknown;
+    return TxEvents.commitStatement(events, false, async () => (result = await run())).then(() => result);
   };
   return new Proxy(db, { get: (_, name) => (name === "query" ? query : Reflect.get(db, name)) });
 }
@@ -49,29 +63,41 @@ export async function transaction<C extends Connection, T>(
   work: (db: C, events: TxEvents) => Promise<T>,
 ): Promise<T> {
   const db = await connect(pool);
-  const events = new TxEvents(rove, db, pool);
+  let held = true;
   let open = true;
-  const finish = async (statement: string): Promise<void> => {
-    let broken = true;
-    open = false;
+  // After a commit that passed, a question need not wait in the pool's queue.
+  const events = new TxEvents(rove, db, {
+    query: (sql, parameters) => (held ? direct(sql, parameters) : pool.query(sql, parameters)),
+  });
+  const release = (broken: boolean): void => {
+    if (!held) return;
+    held = false;
+    db.release(broken);
+    if (!broken) db.off("error", ignore);
+  };
+  const direct: Queryable["query"] = async (...args) => {
     try {
-      const result = await db.query(statement);
-      broken = false;
-      // PostgreSQL answers so, and with no error, if a statement has failed.
-      if ("command" in result && result.command !== statement) throw new Error("rove: the transaction was rolled back");
-    } finally {
-      db.release(broken);
-      if (!broken) db.off("error", ignore);
+      return await db.query(...args);
+    } catch (error) {
+      release(true);
+      throw error;
     }
+  };
+  const finish = async (statement: string): Promise<void> => {
+    open = false;
+    const result = await direct(statement);
+    // PostgreSQL answers so, and with no error, if a statement has failed.
+    if ("command" in result && result.command !== statement) throw new Error("rove: the transaction was rolled back");
   };
   try {
     await db.query("BEGIN");
     const result = await work(including(db, events), events);
-    await events.commit(() => finish("COMMIT"));
+    await TxEvents.commitStatement(events, true, () => finish("COMMIT"));
     return result;
   } finally {
     events.end();
     if (open) await finish("ROLLBACK").catch(ignore);
+    release(false);
   }
 }
 

@@ -36,6 +36,13 @@ export function surplus(summaries: readonly Clock[], most: number): Clock[] {
     .filter(({ key }) => (digests += (key.length - PREFIX.length) / DIGEST_LENGTH) > most);
 }
 
+/** The digests of all the summaries, one after another. */
+export function summarized(summaries: readonly Clock[]): string {
+  return summaries
+    .map(({ key }) => key.slice(PREFIX.length, key.length - ((key.length - PREFIX.length) % DIGEST_LENGTH)))
+    .join("");
+}
+
 export function summarizes(summaries: readonly Clock[], entity: string, key: string): boolean {
   if (entity === "" || summaries.length === 0) return false;
   const digest = digestOf(entity, key);

@@ -1,41 +1,19 @@
-import { setTimeout as sleep } from "node:timers/promises";
 import { asName, type Attrs, toJSON } from "./attrs.js";
 import type { Client } from "./client.js";
-import { type EventID, forget, LOST } from "./clock.js";
+import { forget, LOST } from "./clock.js";
 import { type Flow, flows, inFlow } from "./flow.js";
+import { expect, lateEvents } from "./late.js";
+import { askUntilAnswered, call, type Queryable, type StoredEvent } from "./outbox.js";
 import { distinct, type Key, nameEachOther } from "./several.js";
 import { Token } from "./token.js";
 import { UNOPENED_NAME } from "./unopened.js";
-
-/** How long a failed commit asks the database whether it took effect. */
-const OUTCOME_PATIENCE_MS = 5000;
-const OUTCOME_INTERVAL_MS = 50;
-
-/** All that the client needs of a PostgreSQL driver. The pools and clients of the package `pg` are such. */
-export interface Queryable {
-  query(sql: string, parameters?: string[]): PromiseLike<{ rows: Record<string, unknown>[] }>;
-}
-
-/** Names an event that was written in a transaction. */
-interface StoredEvent extends EventID {
-  readonly entity: string;
-  readonly key: string;
-  /** Its row's place, if SQL wrote it with no past. */
-  readonly unlinked?: string;
-}
 
 /** The events that a transaction would commit. */
 interface Pending {
   readonly transaction: string;
   readonly events: StoredEvent[];
-  /** The function has only lifted the statement timeout. */
-  readonly again?: boolean;
-}
-
-/** Runs one of the outbox's functions, which take and return JSON. */
-async function call<T>(db: Queryable, name: string, argument: unknown): Promise<T> {
-  const { rows } = await db.query(`SELECT rove.${name}($1) AS result`, [JSON.stringify(argument)]);
-  return JSON.parse(String(rows[0]?.result)) as T;
+  /** Triggers may write more during the commit. */
+  readonly late?: boolean;
 }
 
 function tokenAfter(events: readonly StoredEvent[]): Token {
@@ -109,11 +87,9 @@ export class TxEvents {
     return written;
   }
 
-  /** Asks which events stand: only the database knows of savepoints and triggers. `finish` runs the deferred ones. */
-  async #pending(name: "pending" | "finish"): Promise<Pending> {
-    const transaction = (await this.#transaction) ?? "";
-    const answer = await call<Pending>(this.inside, name, transaction);
-    return answer.again ? call(this.inside, name, transaction) : answer;
+  /** Asks which events stand: only the database knows of savepoints and triggers. */
+  async #pending(name: "pending" | "finish" | "hand_over"): Promise<Pending> {
+    return call(this.inside, name, (await this.#transaction) ?? "");
   }
 
   /**
@@ -129,7 +105,8 @@ export class TxEvents {
 
   /**
    * Calls `commit`, which must commit the transaction and give its connection back, and then adds the events to the
-   * flow. If it fails before that call, the transaction is left for the caller to roll back.
+   * flow. If it fails before that call, the transaction is left for the caller to roll back. `commit` may first run
+   * statements whose triggers write events, as an ORM does.
    *
    * A commit that fails may still have taken effect, so this then asks the database. If it gets no answer in 5 s, the
    * flow's later events for these keys are inconclusive. It throws the commit's error either way.
@@ -137,21 +114,44 @@ export class TxEvents {
   async commit(commit: () => PromiseLike<unknown>): Promise<void> {
     this.#mustBeOpen();
     this.end();
-    const pending = await this.#pending("finish");
+    await this.#commit("hand_over", commit);
+  }
+
+  /** `commit` for `transaction` alone, whose function runs nothing but COMMIT. Unless it is the last, more may come. */
+  static async commitStatement(events: TxEvents, last: boolean, commit: () => PromiseLike<unknown>): Promise<void> {
+    events.#mustBeOpen();
+    if (last) events.end();
+    await events.#commit("finish", commit);
+  }
+
+  async #commit(name: "finish" | "hand_over", commit: () => PromiseLike<unknown>): Promise<void> {
+    const pending = await this.#pending(name);
     await this.#link(pending.events.filter((event) => event.unlinked));
+    const ticket = pending.late && (await expect(this.inside, this.#past()));
+    let failed = true;
     try {
       await commit();
-    } catch (error) {
-      if (pending.events.length > 0) this.#absorb(await this.#outcome(pending));
-      throw error;
+      failed = false;
+    } finally {
+      const late = ticket ? await lateEvents(this.inside, this.outside, ticket, failed) : [];
+      if (late) {
+        const events = failed && pending.events.length > 0 ? await this.#outcome(pending) : pending.events;
+        this.#absorb([...events, ...late]);
+      } else {
+        const cause = `the database's table rove.late has not said which events transaction ${pending.transaction} committed`;
+        for (const flow of this.#flows) inFlow(flow, () => this.rove.lose(cause));
+      }
     }
-    this.#absorb(pending.events);
+  }
+
+  #past(): Token {
+    return Token.empty.join(...Array.from(this.#flows, (flow) => inFlow(flow, () => this.rove.past())));
   }
 
   /** Makes the events that SQL wrote, as in a trigger, follow the flows. */
   async #link(events: readonly StoredEvent[]): Promise<void> {
     if (events.length === 0) return;
-    const past = Token.empty.join(...Array.from(this.#flows, (flow) => inFlow(flow, () => this.rove.past())));
+    const past = this.#past();
     const links = events
       .map(({ entity, key, unlinked }) => ({ place: unlinked, after: afterOf(past, entity, key) }))
       .filter(({ after }) => Object.keys(after).length > 0);
@@ -174,18 +174,8 @@ export class TxEvents {
 
   /** What a flow must follow after a failed commit. */
   async #outcome(pending: Pending): Promise<StoredEvent[]> {
-    const deadline = performance.now() + OUTCOME_PATIENCE_MS;
-    const asking = new AbortController();
-    const late = sleep(OUTCOME_PATIENCE_MS, null, { signal: asking.signal }).catch(() => null);
-    while (performance.now() < deadline) {
-      const answer = call<StoredEvent[] | null>(this.outside, "outcome", pending).catch(() => null);
-      const committed = await Promise.race([answer, late]);
-      if (committed) {
-        asking.abort();
-        return committed;
-      }
-      await sleep(OUTCOME_INTERVAL_MS);
-    }
+    const committed = await askUntilAnswered(() => call<StoredEvent[] | null>(this.outside, "outcome", pending));
+    if (committed) return committed;
     const lost = pending.events.map((event) => ({ ...event, ...LOST }));
     this.rove.lose(`the database has not said whether transaction ${pending.transaction} committed`, tokenAfter(lost));
     return lost;

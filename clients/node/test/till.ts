@@ -3,7 +3,7 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { json } from "node:stream/consumers";
 import pg from "pg";
-import { Client, follow, fork, handler, type Key, transaction, type TxEvents } from "../src/index.js";
+import { Client, follow, fork, handler, type Key, transaction, TxEvents } from "../src/index.js";
 
 interface Step {
   do: string;
@@ -18,7 +18,7 @@ const rove = new Client({ name: "till", onError: console.error });
 const pool = new pg.Pool({ connectionString: process.argv[2], max: 16 });
 pool.on("error", () => {}); // an idle connection broke
 
-async function run(steps: Step[], db: pg.Pool | pg.PoolClient, events?: TxEvents): Promise<void> {
+async function run(steps: Step[], db: pg.Pool | pg.ClientBase, events?: TxEvents): Promise<void> {
   for (const step of steps) {
     const keys = (step.keys ?? []).map(({ entity, key }): Key => [entity, key]);
     const writer = step.do === "write" ? events! : rove;
@@ -40,6 +40,9 @@ async function run(steps: Step[], db: pg.Pool | pg.PoolClient, events?: TxEvents
       case "transaction":
         await transaction(rove, pool, (inner, written) => run(step.steps, inner, written));
         break;
+      case "flushed":
+        await flushed(step.steps);
+        break;
       case "import":
         await fork(() => rove.import(step.attrs, () => run(step.steps, db, events)));
         break;
@@ -55,6 +58,18 @@ async function run(steps: Step[], db: pg.Pool | pg.PoolClient, events?: TxEvents
       default:
         throw new Error(step.do);
     }
+  }
+}
+
+async function flushed(steps: Step[]): Promise<void> {
+  const db = new pg.Client({ connectionString: process.argv[2] });
+  db.on("error", () => {});
+  await db.connect();
+  try {
+    await db.query("BEGIN");
+    await new TxEvents(rove, db, pool).commit(() => run(steps, db).then(() => db.query("COMMIT")));
+  } finally {
+    await db.end();
   }
 }
 

@@ -64,6 +64,7 @@ func TestTheEarlierPrivilegesSufficeAfterTheMigration(t *testing.T) {
 		GRANT SELECT, INSERT, UPDATE ON rove.keys TO "a service"; GRANT INSERT ON rove.outbox TO "a service"`)
 	db.Exec(outbox.Schema)
 	db.Exec(`SET LOCAL ROLE "a service"; SELECT rove.emit('parcel', 'P1', 'paid');` + linkLast)
+	db.Exec(`SET LOCAL ROLE "a service";` + writeLate + "; SELECT count(*) FROM rove.late")
 	db.Await("rove.outbox WHERE event::json -> 'after' ->> 'bank' = '1'", 1)
 }
 

@@ -17,6 +17,8 @@ const (
 	pollInterval = 20 * time.Millisecond
 	// retryInterval is the rest after a failure, and how long a key or an entity that a node did not take is passed over.
 	retryInterval = 500 * time.Millisecond
+	// forgetInterval is how often old rows of rove.late are deleted.
+	forgetInterval = 5 * time.Second
 	// warnInterval is how often one kind of trouble is logged.
 	warnInterval = time.Minute
 )
@@ -41,6 +43,8 @@ type relay struct {
 	link     *link // nil between two nodes
 	// wasOld says that the latest batch had grown old before it could be written.
 	wasOld bool
+	// forgotAt is when old rows of rove.late were last deleted.
+	forgotAt time.Time
 
 	stalled  stalls
 	ruleless stalls // the entities that a node has refused
@@ -64,6 +68,7 @@ func Relay(ctx context.Context, config Config) error {
 		err := r.step(ctx)
 		if err == nil || ctx.Err() != nil {
 			r.refusals = 0
+			r.forgetLate(ctx)
 			continue
 		}
 		if r.isFinal(err) {
@@ -100,6 +105,17 @@ func (r *relay) step(ctx context.Context) error {
 		r.leaveNode() // its unanswered rows go to the next
 	}
 	return errors.Join(unsettled, err)
+}
+
+// forgetLate keeps rove.late small. A failure stops no event.
+func (r *relay) forgetLate(ctx context.Context) {
+	if time.Since(r.forgotAt) < forgetInterval {
+		return
+	}
+	if err := r.table.forgetLate(ctx); err != nil && ctx.Err() == nil {
+		r.warn("old rows stay in rove.late", "cause", err)
+	}
+	r.forgotAt = time.Now()
 }
 
 // nextBatch returns the oldest rows that are neither under way, stalled nor refused, and the probes that are due.

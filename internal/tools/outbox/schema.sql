@@ -105,6 +105,32 @@ BEGIN
     END LOOP;
 END $$;
 
+-- The late events of the last minutes: those written during a client library's commit, which it can ask for only afterwards. A relay deletes older ones.
+DO $$
+DECLARE
+    held record;
+BEGIN
+    IF to_regclass('rove.late') IS NOT NULL THEN
+        RETURN;
+    END IF;
+    CREATE TABLE rove.late (
+        since  timestamptz NOT NULL, -- when the commit began
+        ticket uuid NOT NULL,        -- names the commit, since a crash can give a transaction's id out again
+        place  int NOT NULL,
+        entity text NOT NULL,
+        key    text NOT NULL,
+        source text NOT NULL,
+        seq    bigint NOT NULL,
+        PRIMARY KEY (since, ticket, place)
+    );
+    FOR held IN SELECT DISTINCT grantee, privilege_type FROM pg_class, aclexplode(relacl)
+        WHERE oid = 'rove.outbox'::regclass AND privilege_type IN ('INSERT', 'DELETE')
+    LOOP
+        EXECUTE format('GRANT SELECT, %s ON rove.late TO %s', held.privilege_type, CASE held.grantee WHEN 0 THEN 'PUBLIC' ELSE held.grantee::regrole::text END);
+    END LOOP;
+    EXECUTE format('GRANT ALL ON rove.late TO %s', (SELECT relowner::regrole FROM pg_class WHERE oid = 'rove.outbox'::regclass));
+END $$;
+
 -- Takes a key's next number, and its lock.
 --
 -- A row that has come through a restart, a failover or a restore may be behind numbers that were given out. Its
@@ -141,6 +167,42 @@ BEGIN
         ) latest);
 END $$;
 
+-- When a ticket of rove.expect was given.
+CREATE OR REPLACE FUNCTION rove.since(ticket json) RETURNS timestamptz LANGUAGE sql STABLE AS $$
+    SELECT (ticket ->> 'since')::timestamptz
+$$;
+
+-- What stands for a key in a token's summary: 30 bits of the CRC-32 of its name.
+CREATE OR REPLACE FUNCTION rove.summary_digest(name bytea) RETURNS text LANGUAGE plpgsql IMMUTABLE AS $$
+DECLARE
+    crc    bigint := 4294967295;
+    digest bytea := decode('00000000', 'hex');
+BEGIN
+    FOR n IN 0 .. 8 * length(name) - 1 LOOP
+        crc := (crc >> 1) # (3988292384 * ((crc & 1) # get_bit(name, n)));
+    END LOOP;
+    FOR n IN 0 .. 3 LOOP
+        digest := set_byte(digest, n, 255 - ((crc >> (8 * n)) & 255)::int);
+    END LOOP;
+    RETURN left(translate(encode(digest, 'base64'), '+/', '-_'), 5);
+END $$;
+
+-- What a late event for a key follows in the past that rove.expect was given.
+CREATE OR REPLACE FUNCTION rove.expected(entity text, key text) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+    name   bytea := convert_to(entity, 'UTF8') || decode('00', 'hex') || convert_to(key, 'UTF8');
+    hash   text := encode(sha256(name), 'hex');
+    listed text := nullif(current_setting('rove.past_' || left(hash, 2), true), '')::json ->> hash;
+    marks  text := current_setting('rove.marks');
+BEGIN
+    IF listed IS NOT NULL THEN
+        RETURN convert_from(decode(listed, 'base64'), 'UTF8');
+    ELSIF marks = '' THEN
+        RETURN NULL;
+    END IF;
+    RETURN CASE WHEN marks = '*' OR marks ~ ('^(.....)*' || rove.summary_digest(name)) THEN '{"lost-context": 1}' END;
+END $$;
+
 -- Writes one event, which follows the key's earlier ones here and those in `after`.
 -- A bad event fails the transaction, so that none commits without its event.
 CREATE OR REPLACE FUNCTION rove.emit(entity text, key text, type text, attrs json DEFAULT NULL, after json DEFAULT NULL)
@@ -151,14 +213,13 @@ DECLARE
     place   tid;
     linked  boolean := after IS NOT NULL;
     entry   jsonb;
-    failure json := nullif(current_setting('rove.failure', true), '');
+    late    json := nullif(current_setting('rove.ticket', true), '');
     earlier int := coalesce(nullif(current_setting('rove.written', true), ''), '0');
     page    text := 'rove.written_' || earlier / 100;
 BEGIN
-    IF failure IS NOT NULL THEN -- no flow could hear of this event: see rove.finish
-        RAISE USING ERRCODE = failure ->> 'state', MESSAGE = failure ->> 'message', DETAIL = failure ->> 'detail',
-            SCHEMA = failure ->> 'schema', TABLE = failure ->> 'table', CONSTRAINT = failure ->> 'constraint',
-            HINT = 'rove: a deferred trigger writes an event, so the transaction must pass SET CONSTRAINTS ALL IMMEDIATE at its end';
+    IF current_setting('rove.closed', true) = 'true' THEN -- see rove.ending
+        RAISE object_not_in_prerequisite_state USING MESSAGE = 'rove: no flow could hear of an event that is written during this commit: '
+            'write it earlier or, if a trigger writes it and no function names rove.emit, name that in one, if only in a comment';
     END IF;
     IF (entity <> '' AND key <> '' AND type <> '') IS NOT TRUE THEN
         RAISE invalid_parameter_value USING MESSAGE = 'rove: an event needs an entity, a key and a type';
@@ -172,6 +233,13 @@ BEGIN
     IF latest.seq = 1 AND latest.ended <> '[]' THEN
         entry := entry || jsonb_build_object('previous', latest.ended -> -1); -- for rove.latest
         after := rove.joined(after, jsonb_build_object(latest.ended -> -1 ->> 'source', latest.ended -> -1 -> 'seq'));
+    END IF;
+
+    IF late IS NOT NULL THEN
+        INSERT INTO rove.late VALUES (rove.since(late), (late ->> 'ticket')::uuid, earlier, emit.entity, emit.key, latest.source, latest.seq);
+        IF NOT linked THEN
+            after := rove.joined(after, rove.expected(entity, key));
+        END IF;
     END IF;
 
     line := json_build_object('entity', entity, 'key', key, 'type', type, 'source', latest.source, 'seq', latest.seq,
@@ -227,6 +295,7 @@ CREATE OR REPLACE FUNCTION rove.emit_all(events text) RETURNS text LANGUAGE plpg
 DECLARE
     e record;
 BEGIN
+    PERFORM set_config('rove.closed', '', true); -- the last commit was only of a savepoint, as under a test's transaction
     FOR e IN
         SELECT * FROM json_to_recordset(rove.utf8(events)::json) AS list(entity text, key text, type text, attrs text, after json)
         ORDER BY list.entity COLLATE "C", list.key COLLATE "C"
@@ -254,36 +323,47 @@ BEGIN
     RETURN EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid = 'rove.emit(text, text, text, json, json)'::regprocedure)
         OR EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 -- not built in
             AND prosrc ~* 'rove"?[.]"?emit|[[:<:]]emit(_all)?"?[[:space:]]*[(]'
-            AND NOT (pronamespace = 'rove'::regnamespace AND proname IN ('emit', 'emit_all', 'finish', 'sql_emits')));
+            AND NOT (pronamespace = 'rove'::regnamespace AND proname IN ('emit', 'emit_all', 'sql_emits')));
 END $$;
 
--- rove.pending for a transaction whose next statement is its commit. It runs the deferred triggers first, if they may write events.
--- If they fail they are undone, and left for the commit, which gives the program their error or may yet pass them.
--- A commit's triggers have no statement_timeout. A statement can't lift its own, so this lifts it for the next, and asks to be called again.
-CREATE OR REPLACE FUNCTION rove.finish(transaction_id text) RETURNS text LANGUAGE plpgsql AS $$
+-- rove.pending for a transaction that is about to commit, perhaps after more statements. With `late`, triggers may yet write events, and
+-- the client library must call rove.expect. That has a cost, so it is asked for only where a function may write events. Elsewhere they are refused.
+CREATE OR REPLACE FUNCTION rove.ending(transaction_id text, more boolean) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
-    detail text; in_schema text; in_table text; broken text;
+    triggers boolean := EXISTS (SELECT FROM pg_trigger WHERE (tgdeferrable OR more) AND NOT tgisinternal AND tgrelid <> 'rove.keys'::regclass);
 BEGIN
-    IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgdeferrable AND NOT tgisinternal) THEN
+    IF NOT (more OR triggers AND pg_current_xact_id_if_assigned() IS NOT NULL) OR current_setting('transaction_read_only')::boolean THEN
         RETURN rove.pending(transaction_id);
-    ELSIF NOT rove.sql_emits() THEN
-        PERFORM set_config('rove.failure', json_build_object('state', 'object_not_in_prerequisite_state', 'detail', '', 'schema', '', 'table', '', 'constraint', '',
-            'message', 'rove: a deferred trigger writes an event, but no function names rove.emit: name it in one, if only in a comment')::text, true);
-        RETURN rove.pending(transaction_id);
-    ELSIF current_setting('statement_timeout') <> '0' THEN
-        PERFORM set_config('statement_timeout', '0', true);
-        RETURN rove.pending(transaction_id)::jsonb || '{"again":true}';
     END IF;
-    BEGIN
-        SET CONSTRAINTS ALL IMMEDIATE;
-    EXCEPTION WHEN transaction_rollback THEN
-        RAISE;
-    WHEN OTHERS THEN
-        GET STACKED DIAGNOSTICS detail = PG_EXCEPTION_DETAIL, in_schema = SCHEMA_NAME, in_table = TABLE_NAME, broken = CONSTRAINT_NAME;
-        PERFORM set_config('rove.failure', json_build_object('state', SQLSTATE, 'message', SQLERRM,
-            'detail', detail, 'schema', in_schema, 'table', in_table, 'constraint', broken)::text, true);
-    END;
+    PERFORM set_config('rove.deleted', 'true', true); -- as it may yet be
+    IF triggers THEN
+        IF rove.sql_emits() THEN
+            PERFORM pg_current_xact_id();
+            RETURN rove.pending(transaction_id)::jsonb || '{"late": true}';
+        END IF;
+    END IF;
+    PERFORM set_config('rove.closed', 'true', true);
     RETURN rove.pending(transaction_id);
+END $$;
+
+-- rove.ending where the next statement is COMMIT, which runs only the deferred triggers.
+CREATE OR REPLACE FUNCTION rove.finish(transaction_id text) RETURNS text LANGUAGE sql AS $$
+    SELECT rove.ending(transaction_id, false)
+$$;
+
+-- rove.ending where a function of the program's commits. An ORM's first sends the changes that it has kept back.
+CREATE OR REPLACE FUNCTION rove.hand_over(transaction_id text) RETURNS text LANGUAGE sql AS $$
+    SELECT rove.ending(transaction_id, true)
+$$;
+
+-- Takes the past that late events follow, and returns a ticket for rove.late_events. The past may have names that the database's encoding lacks.
+-- So `clocks` has each key's `after` in base64, under a hash. `marks` has the digests of the other keys whose context is lost, or * for all.
+CREATE OR REPLACE FUNCTION rove.expect(past text) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+    -- It is cut into pages, since each event reads one.
+    PERFORM set_config('rove.past_' || left(key, 2), json_object_agg(key, value)::text, true) FROM json_each(past::json -> 'clocks') GROUP BY left(key, 2);
+    PERFORM set_config('rove.marks', past::json ->> 'marks', true);
+    RETURN set_config('rove.ticket', json_build_object('since', clock_timestamp(), 'ticket', gen_random_uuid(), 'transaction', pg_current_xact_id()::text)::text, true);
 END $$;
 
 -- Gives an `after` to events of this transaction that SQL wrote with none, and returns how many.
@@ -345,4 +425,19 @@ BEGIN
         SELECT coalesce(json_agg(e), '[]') FROM events
         -- A transaction that deleted keys may have left no row to tell by. But a source that stops short of one of its events shows that it was lost.
         WHERE numbered OR deleted AND NOT EXISTS (SELECT FROM events WHERE NOT numbered));
+END $$;
+
+-- The late events that a transaction has committed. It is null while the transaction is open.
+CREATE OR REPLACE FUNCTION rove.late_events(given text) RETURNS text LANGUAGE plpgsql SET enable_seqscan = off AS $$
+BEGIN
+    IF rove.since(given::json) < clock_timestamp() - interval '5 minutes' THEN -- half the time for which a relay leaves them
+        RAISE object_not_in_prerequisite_state USING MESSAGE = 'rove: the late events of so old a commit may be deleted';
+    ELSIF NOT pg_visible_in_snapshot((given::json ->> 'transaction')::xid8, pg_current_snapshot()) THEN
+        IF rove.outcome(given) = 'null' THEN
+            RETURN 'null';
+        END IF;
+    END IF;
+    RETURN rove.utf8((
+        SELECT coalesce(json_agg(json_build_object('entity', entity, 'key', key, 'source', source, 'seq', seq) ORDER BY place), '[]')::text
+        FROM rove.late WHERE since = rove.since(given::json) AND ticket = (given::json ->> 'ticket')::uuid));
 END $$;

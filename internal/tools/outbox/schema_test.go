@@ -15,6 +15,9 @@ import (
 // linkLast gives a past to the transaction's last event.
 const linkLast = `SELECT rove.link(json_build_array(json_build_object('place', rove.uncommitted() -> -1 -> 'unlinked', 'after', '{"bank": 1}'::json))::text)`
 
+// writeLate writes an event as a trigger does during a client library's commit.
+const writeLate = `SELECT rove.expect('{"clocks": {}, "marks": ""}'); SELECT rove.emit('parcel', 'late', 'paid')`
+
 func TestLinkingFailsNoSerializableTransaction(t *testing.T) {
 	t.Parallel()
 	db := pgtest.Start(t, "")
@@ -52,7 +55,10 @@ func TestTheDocumentedPrivilegesSuffice(t *testing.T) {
 		SELECT rove.pending(rove.emit_all('[{"entity": "parcel", "key": "P1", "type": "paid"}]'));
 		SELECT rove.emit('parcel', 'P1', 'released'), rove.latest('[{"entity": "parcel", "key": "P1"}]');` + linkLast)
 	db.Await("rove.outbox", 2)
+	db.Exec("SET LOCAL ROLE service;" + writeLate + "; SELECT count(*) FROM rove.late")
+	db.Exec("UPDATE rove.late SET since = since - interval '1 hour'")
 	startRelay(t, db.URL+"&user=relay", streamtest.Start(t, 1).URL)
+	db.Await("rove.late", 0)
 	db.Await("rove.outbox", 0)
 }
 
@@ -121,5 +127,21 @@ func TestTheOutcomeOfALostTransactionThatDeletedAKey(t *testing.T) {
 		json_build_object('entity', entity, 'key', key, 'source', source, 'seq', seq + 1)))::text`
 	if db.Count("rove.keys WHERE rove.outcome("+lost+") = '[]'") != 1 {
 		t.Error("the events are not known to be gone")
+	}
+}
+
+func TestARelayDeletesOnlyOldNotesOfLateEvents(t *testing.T) {
+	t.Parallel()
+	db := pgtest.Start(t, "")
+	db.Exec(writeLate + "; UPDATE rove.late SET since = since - interval '11 minutes'")
+	db.Exec(writeLate)
+	startRelay(t, db.URL, streamtest.Start(t, 1).URL)
+	db.Await("rove.late WHERE seq = 1", 0)
+	if db.Count("rove.late") != 1 {
+		t.Error("the new note is gone")
+	}
+	const old = `SELECT rove.late_events(json_build_object('since', now() - interval '11 minutes', 'ticket', gen_random_uuid(), 'transaction', '3')::text)`
+	if _, err := db.DB.Exec(old); err == nil {
+		t.Error("a client that was paused is told that it has no late events")
 	}
 }

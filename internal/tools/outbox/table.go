@@ -25,6 +25,8 @@ const (
 	// A batch ends at batchRows, or with the event that takes it past batchBytes.
 	batchRows  = 2000
 	batchBytes = 1 << 20
+	// forgetRows bounds one deletion from rove.late, for which the events wait.
+	forgetRows = 100_000
 	// queryTimeout ends the wait for a database that has vanished.
 	queryTimeout = 20 * time.Second
 )
@@ -98,6 +100,14 @@ func (t *table) remove(ctx context.Context, rows []row) error {
 		DELETE FROM rove.outbox WHERE id = ANY(ARRAY(
 			SELECT id FROM rove.outbox
 			WHERE id = ANY($1::bigint[]) AND sha256(convert_to(event, 'UTF8')) = ANY($2::bytea[]) FOR UPDATE SKIP LOCKED))`, ids, digests)
+	return err
+}
+
+// forgetLate deletes the notes of late events for which no client library can still ask.
+func (t *table) forgetLate(ctx context.Context) error {
+	_, err := t.query(ctx, `
+		DELETE FROM rove.late WHERE ctid = ANY(ARRAY(
+			SELECT ctid FROM rove.late WHERE since < now() - interval '10 minutes' LIMIT $1))`, forgetRows)
 	return err
 }
 
