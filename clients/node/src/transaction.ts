@@ -168,8 +168,14 @@ export class TxEvents {
   }
 
   #absorb(events: readonly StoredEvent[]): void {
-    const text = tokenAfter(events).toString();
-    for (const flow of this.#flows) inFlow(flow, () => this.rove.absorb(text));
+    const token = tokenAfter(events);
+    if (token.isEmpty) return;
+    for (const flow of this.#flows) {
+      if (flow) {
+        flow.absorb(token); // as text it could pass a token's limit
+        flow.client = this.rove;
+      } else inFlow(flow, () => this.rove.absorb(token.toString()));
+    }
   }
 
   /** What a flow must follow after a failed commit. */
