@@ -2,6 +2,7 @@ package local
 
 import (
 	"context"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -67,4 +68,15 @@ func StartTest(tb TB, o Options) *Cluster {
 		}
 	})
 	return c
+}
+
+// Port reserves a port of 127.0.0.1 until the test ends. No connection takes it while the test's server is down.
+func Port(tb TB) int {
+	tb.Helper()
+	p, err := reserveAny()
+	if err != nil {
+		tb.Fatalf("reserving a port: %v", err)
+	}
+	tb.Cleanup(p.release)
+	return int(netip.MustParseAddrPort(p.addr).Port())
 }

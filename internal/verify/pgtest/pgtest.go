@@ -4,7 +4,6 @@ package pgtest
 import (
 	"database/sql"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"os/user"
@@ -63,10 +62,7 @@ func start(t testing.TB, program string, args ...string) *Server {
 	if err != nil {
 		t.Fatalf("%s: %v: %s", program, err, out)
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	s.check(err)
-	s.port = listener.Addr().(*net.TCPAddr).Port
-	s.check(listener.Close())
+	s.port = local.Port(t)
 	s.URL = fmt.Sprintf("postgres://rove@127.0.0.1:%d/postgres?sslmode=disable", s.port)
 	s.DB, err = sql.Open("pgx", s.URL)
 	s.check(err)
