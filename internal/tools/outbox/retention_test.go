@@ -1,6 +1,7 @@
 package outbox_test
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -11,6 +12,7 @@ import (
 
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/apiclient"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/localtest"
 	"rove.example/rove/internal/verify/pgtest"
 )
@@ -91,4 +93,25 @@ func delayed(t *testing.T, node string, wait func()) string {
 	}))
 	t.Cleanup(proxy.Close)
 	return proxy.URL
+}
+
+// The deleted row stands for one that was relayed so long ago that the cluster has no trace of it.
+func TestAnOutboxKeyPastTheLastHorizonCountsAsNew(t *testing.T) {
+	t.Parallel()
+	db := pgtest.Start(t, "SELECT rove.emit('parcel', 'P1', 'opened'); DELETE FROM rove.outbox")
+	node := localtest.Start(t, rules, "--pending-timeout", "2s", "--shards", "4").Nodes[0].Client()
+	db.Exec("SELECT rove.emit('parcel', 'P1', 'released')")
+	startRelay(t, db.URL, node.URL())
+	var broken error
+	await(t, "a verdict", func() bool {
+		m, err := node.Monitor(t.Context(), "parcel", "P1")
+		if err != nil || len(m.Verdicts) == 0 {
+			return false
+		}
+		if v := m.Verdicts[0]; v.Outcome != verdict.Violated {
+			broken = fmt.Errorf("an unpaid release gave %v, %v", v.Outcome, v.Reason)
+		}
+		return true
+	})
+	known.Bug(t, broken)
 }
