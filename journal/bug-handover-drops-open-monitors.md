@@ -5,6 +5,7 @@
 **Cause.** The leader took an offered monitor for expired by the time of its last event alone. The sweep spares one that has a deadline, but an offer did not carry that.
 
 **Fix.** An offer has the deadline. Such a monitor's retention counts from the last verdict that it could have had, by its own deadline and by [the longest `within`](bug-marking-ends-before-a-long-within.md).
+That was [too wide](bug-handover-counts-other-entities-withins.md) and [incomplete](bug-handover-stops-at-a-tombstone.md).
 
 **Rejected on paper.** To take every monitor with a deadline would bring verdicts back long after they had expired.
 

@@ -31,12 +31,15 @@ func (h *home) adopt(s *peerproto.Stray) (ok bool) {
 	stray := replica.Record{Header: replica.Header{
 		Version: s.Version, Rules: s.Rules, RulesDigest: s.RulesDigest, Flags: s.Flags & peerproto.Ended, Touched: s.Touched,
 	}}
-	if h.replica.Latest(s.Key).Version == s.Version || h.hasExpired(s.Key, stray, s.Deadline) {
+	if h.replica.Latest(s.Key).Version == s.Version {
 		return true
 	}
-	rec, ok := h.current(s.Key)
-	if !ok || rec.Flags&peerproto.Expired != 0 {
+	if expired, ok := h.hasExpired(s.Key, stray, s.Deadline); expired || !ok {
 		return ok
+	}
+	rec, ok := h.current(s.Key)
+	if !ok {
+		return false
 	}
 	if rec.Version == 0 {
 		rec = stray
@@ -46,22 +49,43 @@ func (h *home) adopt(s *peerproto.Stray) (ok bool) {
 			}
 		}
 	}
-	if rec.Flags&peerproto.Reborn == 0 && !h.markStray(s.Key, &rec) {
+	if rec.Flags&(peerproto.Reborn|peerproto.Expired) == 0 && !h.markStray(s.Key, &rec) {
 		return false
 	}
 	return len(s.Batches) == 0 || h.adoptVerdicts(s.Key, s.Batches)
 }
 
 // hasExpired reports whether a stray is past its retention, or may be an earlier version of a monitor that has ended and expired here.
-// The retention of one with a deadline counts from the last verdict that it could have had.
-func (h *home) hasExpired(key string, stray replica.Record, deadline time.Duration) bool {
-	if h.env.Now-stray.Touched > h.env.View.TimeoutsOfKey(key).Retain && h.replica.Latest(key).Version == 0 && h.replica.Tombstone(key).Until > h.env.Now {
-		return true
-	}
+// The retention of one with a deadline counts from the last verdict that it could have had. It fails while the stray's rules compile.
+func (h *home) hasExpired(key string, stray replica.Record, deadline time.Duration) (expired, ok bool) {
 	if deadline != 0 {
-		stray.Touched = max(deadline, stray.Touched+h.env.View.LongestWait())
+		wait, ok := h.longestWait(key, &stray)
+		if !ok {
+			return false, false
+		}
+		stray.Touched = max(deadline, stray.Touched+wait)
 	}
-	return h.pastRetention(key, &stray)
+	return h.pastRetention(key, &stray) || h.env.Now-stray.Touched > h.env.View.TimeoutsOfKey(key).Retain && h.remembersExpiry(key), true
+}
+
+// longestWait is how long after a stray's last event a deadline can still give it a verdict. It fails while its rules compile.
+func (h *home) longestWait(key string, stray *replica.Record) (wait time.Duration, ok bool) {
+	if h.rulesGone(stray) {
+		return h.env.View.LongestWait(), true
+	}
+	entity, _ := cluster.SplitKey(key)
+	if rules := h.env.Rules(stray.Rules).Entity(entity); rules != nil {
+		return h.env.View.Timeouts.Pending + min(rules.LongestWithin(), cluster.MaxTimeout), true
+	}
+	return h.env.View.LongestWait(), !h.env.Compiling(stray.Rules)
+}
+
+// remembersExpiry reports whether a key has a tombstone, or the monitor that has taken its place.
+func (h *home) remembersExpiry(key string) bool {
+	if rec := h.replica.Latest(key); rec.Version != 0 {
+		return rec.Flags&peerproto.Expired != 0
+	}
+	return h.replica.Tombstone(key).Until > h.env.Now
 }
 
 // adoptMark logs a monitor that the shard lacks with the "*" verdict that it has had, if the offer has that. A new one would take its place.

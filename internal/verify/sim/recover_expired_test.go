@@ -1,0 +1,128 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/core"
+	"rove.example/rove/internal/verify/known"
+)
+
+// These tests have machines return after a recover, with keys that have expired on the others meanwhile.
+
+var withinMinutes = strings.Replace(longWithin, "10h", "5m", 1)
+
+// loseThree stops three nodes of five, and recovers the two others.
+func (s *stage) loseThree() {
+	for _, n := range []*Node{s.home, s.backup, s.spares[1]} {
+		n.PowerOff()
+	}
+	s.Run(3 * time.Second)
+	s.recoverAt(s.witness)
+}
+
+func (s *stage) bringAllBack() {
+	s.t.Helper()
+	s.Net.Blocked = nil
+	s.startAllBut()
+	s.rejoin(nil)
+	s.Run(markWithin)
+}
+
+// outlast passes a retention, and the sweep that follows it.
+func (s *stage) outlast(retention time.Duration) {
+	s.JumpClocks(retention + 3*time.Minute)
+	s.Run(time.Minute)
+}
+
+// reuseAKey loses three nodes that have a deadline of "k". They return once its tombstone has lapsed and it has been used afresh.
+func reuseAKey(t *testing.T, rules string, entities ...cluster.Retention) *stage {
+	t.Helper()
+	s := newStage(t, 5, 1)
+	s.putRules(rules, entities...)
+	s.ack(s.home, ev("k", "held", "s", 1), ev("k", "closed", "s", 2))
+	s.loseThree()
+	for range 3 { // the deadline, the monitor and the tombstone
+		s.outlast(s.RetainIdle)
+	}
+	s.witness.Do(func(c *core.Core) { c.Control().StopMarking(func(error) {}) })
+	s.Run(time.Second)
+	s.ack(s.witness, ev("k", "paid", "t", 1))
+	s.wantMonitor(s.witness, "k", request.Live, 1)
+	s.wantVerdicts()
+	s.bringAllBack()
+	return s
+}
+
+func TestAnotherEntitysWithinBringsNoExpiredVerdictBack(t *testing.T) {
+	t.Parallel()
+	other := strings.Replace(longWithin, Entity, "other", 1)
+	s := reuseAKey(t, withinMinutes+"---\n"+other, cluster.Retention{Entity: "other", Within: 10 * time.Hour})
+	s.wantVerdicts()
+	s.wantMonitor(s.witness, "k", request.Live, 1)
+}
+
+func TestAMonitorWithADeadlineIsHandedOverAfterItsEarlierVersionHasExpired(t *testing.T) {
+	t.Parallel()
+	for _, left := range []string{"a tombstone", "a late event"} {
+		t.Run(left, func(t *testing.T) {
+			s := newStage(t, 5, 1)
+			s.putRules(longWithin)
+			s.ack(s.home, ev("k", "closed", "s", 1))
+			s.cutOff(s.witness, s.spares[0])
+			s.ack(s.home, ev("k", "closed", "s", 2), ev("k", "held", "s", 3))
+			given := s.verdictsAt(s.home)
+			s.loseThree()
+			s.outlast(s.RetainIdle)
+			if left == "a late event" {
+				s.ack(s.witness, ev("k", "paid", "t", 1))
+			}
+			s.wantVerdicts()
+			s.bringAllBack()
+			s.ack(s.home, ev("k", "closed", "t", 2)) // the key has expired, so this is not judged
+			if all, err := s.ReadAll(); err != nil || !slices.Equal(all, given) {
+				t.Errorf("%+v were given, and now there are %+v (%v)", given, all, err)
+			}
+		})
+	}
+}
+
+// endAKey loses three nodes that have a deadline of "k". They return once it has been met, and the key has ended and left a tombstone.
+func endAKey(t *testing.T, rules string) *stage {
+	t.Helper()
+	s := newStage(t, 5, 1)
+	s.putRules(rules, cluster.Retention{Entity: Entity, RetainIdle: 10 * time.Hour})
+	s.ack(s.home, ev("k", "held", "s", 1), ev("k", "released", "s", 2), ev("k", "held", "s", 3))
+	s.loseThree()
+	s.ack(s.witness, ev("k", "released", "s", 4), ev("k", "closed", "t", 1))
+	s.outlast(s.Retain)
+	s.outlast(s.Retain)
+	s.wantVerdicts()
+	s.bringAllBack()
+	return s
+}
+
+func TestAnEarlierVersionWithAPastDeadlineBringsNoExpiredVerdictBack(t *testing.T) {
+	t.Parallel()
+	endAKey(t, withinMinutes).wantVerdicts()
+}
+
+func TestAKeysOwnLongWithinBringsNoExpiredVerdictBack(t *testing.T) {
+	t.Parallel()
+	unused := "  - {name: slow, when: lent, expect: returned, within: 10h}\n"
+	for _, s := range []*stage{endAKey(t, longWithin), reuseAKey(t, withinMinutes+unused)} {
+		all, err := s.ReadAll()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if len(all) > 0 {
+			err = fmt.Errorf("%d verdicts are listed", len(all))
+		}
+		known.Bug(t, err)
+	}
+}
