@@ -17,7 +17,7 @@ There, a round came close to the second that the manual gives a shard to answer.
 
 **Second fix.** A tester of the first fix saw four of eight lists at 400 ms with shards missing. One was empty, and counted 1,015 shards as missing.
 Every round waited for a barrier, though only the first needs one. A later round asks for verdicts that were committed by then, so a home that has them now answers at once (`shard/survey.go`).
-`TestAListsLaterRoundsTakeOneRoundTripEach` listed 21 of 28 verdicts without that. On real nodes at 400 ms, seven of eight lists were then whole, after 1.2 or 1.7 s.
+Without that, the list in `TestAListsLaterRoundsTakeOneRoundTripEach` takes four round trips and not three. On real nodes at 400 ms, seven of eight lists were then whole, after 1.2 or 1.7 s.
 
 **Third fix.** Two cases were left. The first round takes two round trips, so at 600 ms all shards of other nodes passed their second and were missing.
 And an answer read only eight spans of its shard, so verdicts that are rare there took more rounds than fit in 3 s.

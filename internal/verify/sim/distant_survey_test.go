@@ -58,17 +58,27 @@ func listRareFromAfar(t *testing.T, limit int, delay time.Duration) error {
 	return nil
 }
 
+// The counts take two round trips, one of them for the home's barrier, and the verdicts take a third.
 func TestAListsLaterRoundsTakeOneRoundTripEach(t *testing.T) {
 	t.Parallel()
-	if err := listRareFromAfar(t, 28, 200*ms); err != nil {
-		t.Error(err)
+	const roundTrip = 400 * ms
+	s := newStage(t, 5, 1)
+	s.ack(s.home, ev("k", "c", "s", 1))
+	s.Net.Delay = roundTrip / 2
+	s.Run(5 * time.Second)
+	began := s.Now
+	got := s.surveyAt(s.spares[0], request.Filter{Outcomes: violations}, 1)
+	if took := s.Now - began; len(got.Newest) != 1 || got.Missing != 0 || took > 3*roundTrip+roundTrip/2 {
+		t.Errorf("%d verdicts are listed after %v, and %d shards are missing", len(got.Newest), took, got.Missing)
 	}
 }
 
 func TestAShardThatAnswersEveryRoundIsNotMissing(t *testing.T) {
 	t.Parallel()
-	if err := listRareFromAfar(t, 100, 200*ms); err != nil {
-		t.Error(err)
+	for _, limit := range []int{28, 100} {
+		if err := listRareFromAfar(t, limit, 200*ms); err != nil {
+			t.Error(err)
+		}
 	}
 }
 
