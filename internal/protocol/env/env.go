@@ -56,7 +56,8 @@ type Env struct {
 
 	bulkSends []bulkSend
 
-	leaders leaders
+	leaders   leaders
+	headcount headcount
 
 	compiled    map[uint64]*compiledRules
 	oldCompiles oldCompiles

@@ -14,8 +14,8 @@ const (
 // ReminderGap is the least time between two probes, appeals or repeats that one late answer causes. A node that is late
 // is late for all its peers at once, and their reminders must not be what keeps it late. See journal/crowds-of-waiting-hosts.md.
 func (e *Env) ReminderGap() time.Duration {
-	return min(reminderCost*time.Duration(max(0, len(e.View.Nodes)-fewPeers)), longestReminderGap)
+	return min(reminderCost*time.Duration(max(0, e.countNodes().present-fewPeers)), longestReminderGap)
 }
 
-// FewPeers reports whether any machine bears a message from every node several times a second.
-func (e *Env) FewPeers() bool { return len(e.View.Nodes) <= fewPeers }
+// FewPeers reports whether any machine bears a message from every working node several times a second.
+func (e *Env) FewPeers() bool { return e.countNodes().working <= fewPeers }

@@ -1,0 +1,37 @@
+package env
+
+import (
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+)
+
+// presentFor is how long a node that is down may be only overloaded, and still send reminders.
+const presentFor = 30 * time.Second
+
+// headcount is the size of the cluster. A view lists more nodes than that, since it keeps departed ones for an hour.
+type headcount struct {
+	view    *cluster.View
+	at      time.Duration
+	working int
+	present int // those, and the ones that went down within presentFor
+}
+
+// countNodes counts anew for each view, and once a second.
+func (e *Env) countNodes() *headcount {
+	c := &e.headcount
+	if c.view == e.View && e.Now-c.at < time.Second {
+		return c
+	}
+	*c = headcount{view: e.View, at: e.Now}
+	for i := range e.View.Nodes {
+		switch n := &e.View.Nodes[i]; {
+		case n.Working():
+			c.working++
+			c.present++
+		case n.State == cluster.Down && e.Now-n.GoneAt < presentFor:
+			c.present++
+		}
+	}
+	return c
+}
