@@ -15,6 +15,7 @@ It gives up only once that answer is overdue too, judged by its round trips to b
 
 **Cost.** A node that loses power is replaced as soon as before, in the simulator at round trips of up to 200 ms. A killed process, whose connections break, is replaced later among distant nodes, but no later than one that loses power.
 The longest wait of a key rose from 0.79 to 0.84 s at round trips of 100 ms, from 0.98 to 1.11 s at 150 ms, and from 1.32 to 1.56 s at 200 ms. Above 110 ms, each ping takes four more frames. Pings and errands have one more field each, within format 3.
+With no failover, a cluster of three [waits for the detour](bug-cut-link-stalls-distant-nodes.md) at every node, which takes seconds if they are distant.
 
 **What was wrong at first.**
 

@@ -15,6 +15,8 @@ const (
 	// A link is cut once a direct ping has waited cutFactor times as long as one through a third node took, and at least minCut.
 	minCut    = 80 * time.Millisecond
 	cutFactor = 4
+	// mostMargin bounds what cutFactor adds, since among distant nodes that would use up the time that an event has.
+	mostMargin = 200 * time.Millisecond
 	// A peer that answered a probe is left alone for restFactor times as long as it took.
 	restFactor = 8
 	// missedFor is how long a peer that is down has to come back, once it answers through a third node.
@@ -169,7 +171,7 @@ func (r *Router) receivePong(l *link, via cluster.NodeID, m pong) {
 			l.bypass(now)
 			r.post(l.id, kindBypass, l.id, nil)
 		}
-		l.askedAt, l.detour, l.probe, l.restUntil = 0, 0, probe{}, now+restFactor*min(took, slowestRound)
+		l.askedAt, l.detour, l.probe, l.restUntil = 0, 0, probe{}, now+r.restAfter(took)
 	case l.detour != 0:
 		l.detour, p.third, p.reached, p.indirectAt, p.indirectTook = via, via, true, now, took
 	default:
@@ -177,20 +179,34 @@ func (r *Router) receivePong(l *link, via cluster.NodeID, m pong) {
 		if !r.seemsCut(l, m) {
 			p.cutAt = 0
 		} else if p.cutAt == 0 {
-			p.cutAt = now + max(minCut, cutFactor*took)
+			p.cutAt = now + cutAfter(took)
 		}
 	}
 }
 
+// restAfter is how long a peer that has answered is left alone. A distant one always answers slowly, and
+// no cut is noticed during its rest. So only a cluster that is large enough to space its reminders rests long.
+func (r *Router) restAfter(took time.Duration) time.Duration {
+	if r.env.ReminderGap() == 0 {
+		return min(restFactor*took, slowestRound)
+	}
+	return restFactor * min(took, slowestRound)
+}
+
+// cutAfter is how long a direct answer is waited for, given how long one through a third node took.
+func cutAfter(indirect time.Duration) time.Duration {
+	return max(minCut, min(cutFactor*indirect, indirect+mostMargin))
+}
+
 // beats reports whether the way through a third node works, and is so much quicker than a direct answer that the link still counts as cut.
 func (p *probe) beats(direct, now time.Duration) bool {
-	return p.indirectAt != 0 && now-p.indirectAt < 2*slowestRound && direct > max(minCut, cutFactor*p.indirectTook)
+	return p.indirectAt != 0 && now-p.indirectAt < 2*slowestRound && direct > cutAfter(p.indirectTook)
 }
 
 // hasEvidence reports whether a detour rests on this node's own pings. The peer's word may be
 // out of date, and two distant nodes that passed it back and forth would never stay direct.
 func (p *probe) hasEvidence(now time.Duration) bool {
-	return !p.told || p.indirectAt != 0 && now-p.began >= slowestRound+max(minCut, cutFactor*p.indirectTook)
+	return !p.told || p.indirectAt != 0 && now-p.began >= slowestRound+cutAfter(p.indirectTook)
 }
 
 // seemsCut reports whether, during the probe, one of the two nodes has had no direct frame from the other.

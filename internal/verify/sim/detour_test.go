@@ -374,3 +374,38 @@ func TestANodeStaysUpWhileTheWayRoundIsSlowerThanTheLeaderKnows(t *testing.T) {
 	}
 	known.Bug(t, down)
 }
+
+// The cut causes no failover, so the detour must stand well within the time that an event has.
+func TestACutAmongDistantNodesGetsNoEventRefused(t *testing.T) {
+	for _, delay := range []time.Duration{80 * ms, 100 * ms, 120 * ms} {
+		for link := range 3 {
+			t.Run(fmt.Sprint(delay, " ", link), func(t *testing.T) {
+				if err := refusedBesideACut(t, delay, link); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+	}
+}
+
+// refusedBesideACut cuts one of the links among three nodes that are a delay apart, and sends events to each for two seconds.
+func refusedBesideACut(t *testing.T, delay time.Duration, link int) error {
+	t.Helper()
+	t.Parallel()
+	s := newStage(t, 3, 12)
+	s.Net.Delay = delay
+	s.Run(10 * time.Second)
+	s.decideEverywhere(s.Nodes...)
+	a, b := s.Nodes[link], s.Nodes[(link+1)%3]
+	s.Net.Blocked = func(from, to *Node, _ []byte) bool { return from == a && to == b || from == b && to == a }
+	var answers []*answer
+	for i := range 120 {
+		answers = append(answers, s.submit(s.Nodes[i%3], ev(fmt.Sprint("k", i), "c", "s", 1)))
+		s.Run(time.Second / 60)
+	}
+	s.Run(5 * time.Second)
+	if refused := slices.DeleteFunc(answers, func(a *answer) bool { return a.given && a.result == request.Acked }); len(refused) > 0 {
+		return fmt.Errorf("%d of 120 events are refused", len(refused))
+	}
+	return nil
+}
