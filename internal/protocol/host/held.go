@@ -14,6 +14,9 @@ import (
 // More would feed an overload, so one report to each home then stands for all keys.
 const maxReports = 16
 
+// maxRefusalReports is the same for keys whose events are refused in a stall, while none queue for a place. Unnamed, they lose their first time.
+const maxRefusalReports = 1024
+
 // queuedFor is how long events wait for a place before that is reported. The report still comes within a deadline's slack.
 const queuedFor = limits.DeadlineSlack - 2*limits.Tick
 
@@ -23,7 +26,9 @@ type reports struct {
 	queueAt   time.Duration                    // when the events that wait for a place were last reported
 	rulesAt   time.Duration                    // and those that wait for their entity's rules
 	named     int                              // since the last renewal
+	refused   int                              // likewise, the keys that were named for refusals
 	unnamed   map[cluster.NodeID]time.Duration // by home, when the oldest event arrived that no report has named
+	refusals  map[int]refusal                  // by shard
 }
 
 // ReportHeld tells the homes of the events that have waited here for long, so that no deadline
@@ -54,7 +59,8 @@ func (h *Host) ReportHeld() {
 	}
 	if now-r.queueAt >= limits.HeldRenewal && h.coverQueue() || now-r.renewedAt >= limits.HeldRenewal {
 		h.reportUnnamed()
-		r.renewedAt, r.named, r.unnamed = now, 0, nil
+		h.reportRefusals()
+		r.renewedAt, r.named, r.refused, r.unnamed = now, 0, 0, nil
 	}
 }
 
@@ -75,8 +81,17 @@ func (h *Host) ReportUncompiled(since time.Duration) {
 
 // report names a key if there is room for that.
 func (h *Host) report(m peerproto.Held) {
-	switch r, shard := &h.reminders.reports, h.env.View.ShardOf(m.Key); {
+	r, shard := &h.reminders.reports, h.env.View.ShardOf(m.Key)
+	stall := h.stalls.of(shard)
+	refusedInStall := len(m.Refused) > 0 && (!h.serving(shard) || stall.stalled || stall.since > m.Since)
+	if refusedInStall {
+		r.noteRefusal(shard, refusal{at: h.env.Now, digest: m.Refused[0]})
+	}
+	switch {
 	case !h.serving(shard): // it will begin with a grace
+	case refusedInStall && r.refused < maxRefusalReports && h.env.Now-r.queueAt >= limits.HeldLease:
+		r.refused++
+		h.tellHolders(m)
 	case r.named < maxReports:
 		r.named++
 		h.tellHolders(m)

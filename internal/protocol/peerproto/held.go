@@ -10,6 +10,7 @@ import (
 )
 
 // Held tells a home that a host has events of a key that are not committed yet. They may meet a deadline.
+// One with Refused and no Key is about the whole shard of its route, and Since is then the time of the latest refusal.
 type Held struct {
 	Key   string        // or "" for any key that the receiver leads, whatever the route says
 	Since time.Duration // when the oldest arrived

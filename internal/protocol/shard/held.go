@@ -33,18 +33,29 @@ func (s *Set) heardHeld(r *codec.Reader) error {
 	m.Read(r)
 	switch {
 	case r.Err() != nil:
-	case m.Key == "":
+	case m.Key == "" && len(m.Refused) == 0:
 		for _, h := range s.homes {
 			h.timers.held.note(m, s.env.Now)
 		}
 	case shard < len(s.seats) && s.seats[shard] != nil && s.seats[shard].timers != nil:
 		t := s.seats[shard].timers
+		if m.Key == "" {
+			t.awaitRefused(m.Since, s.env.Now)
+			break
+		}
 		if m.Since <= t.grace.until { // they may have been refused while this home could not hear of it
 			m.Since = 0
 		}
 		t.held.note(m, s.env.Now)
 	}
 	return r.Err()
+}
+
+// awaitRefused draws out a grace, or one that is to come, until events that were refused at a time have had theirs to come back.
+func (t *timers) awaitRefused(at, now time.Duration) {
+	if g := &t.grace; now < g.until || now-g.countedAt >= standstill {
+		t.refused.add(heldReport{g.cleared, min(at, now) + limits.RefusedLease}, now)
+	}
 }
 
 // awaitHop holds a key's near deadlines back for a request that was slow to come. Its host's next message, with the commit

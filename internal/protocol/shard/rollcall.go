@@ -81,12 +81,12 @@ func (s *Set) answeredThrough(through time.Duration) time.Duration {
 	return through
 }
 
-// unawaitedThrough lowers it further, for a key that an answer names.
+// unawaitedThrough lowers it further, for a key that an answer names. The report of a refusal since that call may still be on its way.
 func (s *Set) unawaitedThrough(key string, through time.Duration) time.Duration {
 	digest := peerproto.KeyDigest(key)
 	for id, a := range s.rollCall.answers {
 		if since, named := a.since[digest]; named && s.env.View.Node(id).Working() {
-			through = min(through, max(since, s.env.Now-rollCallWait))
+			through = min(through, max(since, a.at-rollCallWait))
 		}
 	}
 	return through

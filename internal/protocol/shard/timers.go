@@ -24,13 +24,15 @@ const (
 // timers is what a home must do to monitors with no event or query to prompt it.
 // A holder that has led keeps it up to date while it follows, since it may soon lead again. A sweep rebuilds it.
 type timers struct {
-	due      map[string]time.Duration
+	due      map[string]timer
 	earliest time.Duration // nothing is due before this
 	next     time.Duration // of the next look
 
 	grace, expiryGrace grace
-	held               held
-	lead               shardLead
+	// refused holds all deadlines back for the events that were refused while the shard stood still.
+	refused heldKey
+	held    held
+	lead    shardLead
 
 	sweepAt     time.Duration // when the next sweep begins, or the present one was due
 	sweepCursor string
@@ -60,6 +62,11 @@ type timers struct {
 	expired  bool // since the last empty Prune entry
 	// No monitor has expired after expiredAt.
 	expiredAt time.Duration
+}
+
+type timer struct {
+	at     time.Duration
+	atOnce bool // it was set for a mark or the like, and not for a deadline
 }
 
 // resumeTimers readies the timers for a new home. Without a recent sweep, distant deadlines may be missing from them.
@@ -124,10 +131,10 @@ func (st *seat) scheduleAt(key string, at time.Duration) {
 		t.earliest, t.next = at, at
 	}
 	if t.due == nil {
-		t.due = map[string]time.Duration{}
+		t.due = map[string]timer{}
 	}
-	if t.due[key] != at {
-		t.due[own(key)], t.earliest, t.next = at, min(t.earliest, at), min(t.next, at)
+	if t.due[key].at != at {
+		t.due[own(key)], t.earliest, t.next = timer{at, at == st.set.env.Now}, min(t.earliest, at), min(t.next, at)
 	}
 }
 
@@ -153,11 +160,12 @@ func (h *home) fireTimers() {
 	through = h.set.answeredThrough(through)
 	bound := func(key string) time.Duration { return h.set.unawaitedThrough(key, t.held.bound(key, through, now)) }
 	t.earliest = now + time.Hour
-	for key, at := range maps.All(t.due) {
-		if at <= through && at <= bound(key) {
+	deadlines := t.refused.bound(through, now)
+	for key, due := range maps.All(t.due) {
+		if (due.at <= deadlines || due.atOnce && due.at <= through) && due.at <= bound(key) {
 			keys = append(keys, key)
 		}
-		t.earliest = min(t.earliest, at)
+		t.earliest = min(t.earliest, due.at)
 	}
 	t.next = max(t.earliest+slack, now+timerSpacing)
 	slices.Sort(keys)
@@ -169,8 +177,8 @@ func (h *home) fireTimers() {
 		case rec.Version == 0, h.lost(&rec) && !h.inDoubt(key, &rec): // the index may overstate
 			delete(t.due, key)
 		case h.full():
-		case !h.waitQueue(key).active() || now > t.due[key]+graceAfterStart: // hosts in the queue go first
-			h.settleInTurn(key, &rec, bound(key))
+		case !h.waitQueue(key).active() || now > t.due[key].at+graceAfterStart: // hosts in the queue go first
+			h.settleInTurn(key, &rec, min(bound(key), deadlines))
 		}
 	}
 }

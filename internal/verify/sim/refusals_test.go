@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/verify/known"
+)
+
+// askAndAnswer opens a deadline on many keys. The function that it returns sends their answers, and again a pause after each refusal.
+func (s *stage) askAndAnswer(keys int, host *Node, pause time.Duration) (answer func()) {
+	open := 0
+	var send func(key int, kind string, seq uint64)
+	send = func(key int, kind string, seq uint64) {
+		host.Submit(ev(fmt.Sprint("k", key), kind, "asker", seq), func(r request.Result) {
+			if r == request.Acked {
+				open--
+			} else {
+				s.After(pause, func() { send(key, kind, seq) })
+			}
+		})
+	}
+	sendAll := func(kind string, seq uint64) {
+		open = keys
+		for key := range keys {
+			send(key, kind, seq)
+		}
+		s.await(time.Minute, "all is acknowledged", func() bool { return open == 0 })
+	}
+	sendAll("ask", 1)
+	return func() { sendAll("answer", 2) }
+}
+
+func TestADeadlineWaitsForEventsThatWereRefusedInAnOutage(t *testing.T) {
+	for name, victims := range map[string]func(*stage) []*Node{
+		"all members":      func(s *stage) []*Node { return []*Node{s.home, s.backup, s.witness} },
+		"both holders":     func(s *stage) []*Node { return []*Node{s.home, s.backup} },
+		"all but the home": func(s *stage) []*Node { return []*Node{s.backup, s.witness} },
+	} {
+		for outage := 10 * time.Second; outage < 19*time.Second; outage += time.Second {
+			t.Run(fmt.Sprint(name, " ", outage), func(t *testing.T) {
+				s := heldStage(t, 0)
+				answer := s.askAndAnswer(400, s.spares[0], limits.RefusedLease-time.Second)
+				for _, n := range victims(s) {
+					n.PowerOff()
+					s.After(outage, n.Start)
+				}
+				answer()
+				if err := s.noneOverdue(t); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+	}
+}
+
+// refuseOnce has timely answers on many keys refused together, at a home that never stands still.
+func refuseOnce(t *testing.T, keys int) error {
+	t.Helper()
+	s := heldStage(t, 0)
+	answer := s.askAndAnswer(keys, s.spares[0], limits.RefusedLease-time.Second)
+	s.Run(2500 * ms)
+	lossEnds := s.Now + limits.HostGiveUp + time.Second
+	s.drop(func(_, _ *Node, kind peerproto.Kind) bool { return kind == peerproto.KindCommit && s.Now < lossEnds })
+	answer()
+	return s.noneOverdue(t)
+}
+
+func TestADeadlineWaitsForEachOfManyRefusedKeys(t *testing.T) {
+	if err := refuseOnce(t, 200); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestADeadlineWaitsForEachOfThousandsOfRefusedKeys(t *testing.T) {
+	known.Bug(t, refuseOnce(t, 3000))
+}
+
+// The roll call has named the key, and the wait for that ends as the event is refused.
+func TestADeadlineWaitsForADistantNodesReportOfARefusal(t *testing.T) {
+	s := heldStage(t, 0)
+	far := s.followingSpare()
+	s.Net.Delay += 100 * ms
+	s.Run(2 * time.Second)
+	answer := s.askAndAnswer(1, far, time.Second)
+	s.Run(2550 * ms)
+	lossEnds := s.Now + limits.HostGiveUp - 50*ms
+	s.drop(func(from, _ *Node, kind peerproto.Kind) bool {
+		return from == far && (kind == peerproto.KindHeld && s.Now < lossEnds || kind == peerproto.KindCommit && s.Now < lossEnds+time.Second)
+	})
+	answer()
+	if err := s.noneOverdue(t); err != nil {
+		t.Error(err)
+	}
+}
+
+// A detour between distant nodes can take this long.
+func TestADeadlineWaitsForANodeThatIsUpAndUnheardForSeconds(t *testing.T) {
+	s := heldStage(t, 0)
+	far := s.followingSpare()
+	answer := s.askAndAnswer(1, far, time.Second)
+	s.Run(2900 * ms)
+	lossEnds := s.Now + limits.HostGiveUp + time.Second
+	s.drop(func(from, _ *Node, _ peerproto.Kind) bool { return from == far && s.Now < lossEnds })
+	answer()
+	known.Bug(t, s.noneOverdue(t))
+}

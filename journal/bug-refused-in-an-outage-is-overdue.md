@@ -1,0 +1,21 @@
+# Events that were refused during an outage came back too late
+
+**Found by** a tester of the operator's tools, who followed up a single `missing_event` that an earlier tester could not explain. `160ee38` has it too.
+
+**How it showed.** Three of five nodes were killed for 22 s. Senders tried again 4.5 s after each 503, within the promised 6 s. Of 200 keys, 20 got `missing_event` and 19 got `overdue`.
+
+**Cause.** A home that is away hears of no refusal. It began with a grace of 2 s, which is less than a sender may take.
+
+**Fix.** A host keeps the time of its latest refusal for each stalled shard, and tells the leader of it for 6 s. A home that is new or has stood still holds its deadlines back until then.
+
+**Mistakes on the way.**
+- We first told each leader once. The tester's case still failed on a busy machine, presumably because a home that has yet to take office ignores the message.
+- The hold also delayed the marks after a restore, which two tests of old disks noticed. Now it applies to deadlines only.
+- Reporting every refusal slowed an overloaded cluster. Now only those of a stalled shard count.
+
+**Cost.** After such an outage, a shard's timeouts fire up to 4 s later than before. The start of a flood looks like a stall, so the simulated flood of `TestOverloadedClusterRunsAtItsCapacity` takes 7% longer on five nodes.
+A node that restarts forgets its refusals.
+
+**Test.** Three cases of `TestADeadlineWaitsForEventsThatWereRefusedInAnOutage` failed without the fix.
+
+**Rerun.** The tester's script held in three of three runs on a busy machine.
