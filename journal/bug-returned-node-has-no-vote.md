@@ -26,3 +26,4 @@ Random histories showed it in 2 of 1,200 seeds. The node that has been well for 
 **Open.** A node is up after 250 ms of answers, and each of the two new voters may need a heartbeat of 100 ms. Until then the node counts as failed, so one more failure stops the group.
 Only a group that never shrinks has no such moment. We weighed shrinking only after two voters have been down for 3 s, and did not build it, since it keeps a dead voter as the attempt above did.
 `TestANodeThatHasOnlyJustReturnedHelpsTheGroupOutliveTwoFailures` and `TestANodeThatWasAwayHelpsTheGroupOutliveOneOfThree` are expected to fail.
+For a while the random histories waited 300 ms after a return. A reviewer found that weaker, so they wait 100 ms again. Beyond the test's 60 seeds, 213 and 214 then fail, and 213 shows this open case.

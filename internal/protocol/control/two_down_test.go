@@ -33,7 +33,7 @@ func TestTheGroupGoesOnWhileAtMostTwoNodesAreDown(t *testing.T) {
 				if len(down) == 2 || len(down) == 1 && w.rand.IntN(4) == 0 {
 					i := w.rand.IntN(len(down))
 					w.bringBack(down[i])
-					w.run(300 * ms) // two new voters need a heartbeat each
+					w.run(100 * ms)
 					up, down = append(up, down[i]), slices.Delete(down, i, i+1)
 				} else {
 					i := w.rand.IntN(len(up))
