@@ -1,12 +1,17 @@
 package outbox_test
 
 import (
+	"database/sql"
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"rove.example/rove/internal/tools/outbox"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/pgtest"
 	"rove.example/rove/internal/verify/streamtest"
 )
@@ -131,4 +136,124 @@ func TestALongKeysEventFromDuringTheMigrationCanBeFollowed(t *testing.T) {
 	if past := fmt.Sprint(node.Past(fresh, "released")); past != "[cleared loaded paid]" {
 		t.Errorf("the past is %s", past)
 	}
+}
+
+// statements cuts the schema into what psql commits one by one.
+func statements() []string {
+	return strings.Split(regexp.MustCompile(`(?m)^(CREATE|DO) `).ReplaceAllString(outbox.Schema, "\x00$0"), "\x00")[1:]
+}
+
+// ask returns the one text that a query gives.
+func ask(t *testing.T, db interface{ QueryRow(string, ...any) *sql.Row }, query string, args ...any) (text string) {
+	t.Helper()
+	if err := db.QueryRow(query, args...).Scan(&text); err != nil {
+		t.Fatal(err)
+	}
+	return text
+}
+
+const (
+	emitPaid = `SELECT rove.emit('parcel', $1, 'paid')::text`
+	// The two below name an event in the same way.
+	lastWritten = `SELECT concat(e ->> 'source', '#', e ->> 'seq') FROM (SELECT rove.uncommitted() -> -1 AS e) last`
+	latestOfKey = `SELECT concat(e ->> 'source', '#', e ->> 'seq')
+		FROM (SELECT rove.latest(json_build_array(json_build_object('entity', 'parcel', 'key', $1::text))::text)::json -> 0 AS e) latest`
+)
+
+func TestAProgramWorksAfterEachStatementOfTheMigration(t *testing.T) {
+	t.Parallel()
+	db := pgtest.StartBare(t)
+	db.Exec(firstSchema(t) + `CREATE ROLE service; GRANT USAGE ON SCHEMA rove TO service;
+		GRANT SELECT, INSERT, UPDATE ON rove.keys TO service; GRANT INSERT ON rove.outbox TO service`)
+	latest, pending := map[string]string{}, map[string]string{}
+	for i, statement := range statements() {
+		db.Exec(statement)
+		for _, key := range []string{"P1", strings.Repeat("x", 1200), strings.Repeat("y", 1200+i)} {
+			check := func(what, got, want string) {
+				if got != want {
+					t.Errorf("after %.50q, for a key of %d bytes, %s is %s, not %s", statement, len(key), what, got, want)
+				}
+			}
+			tx, err := db.DB.Begin()
+			if err != nil {
+				t.Fatal(err)
+			}
+			ask(t, tx, `SELECT set_config('role', 'service', true)`)
+			ask(t, tx, emitPaid, key)
+			if want, ok := latest[key]; ok {
+				check("the latest event that its writer reads", ask(t, tx, latestOfKey, key), want)
+			}
+			earlier := pending[key]
+			latest[key], pending[key] = ask(t, tx, lastWritten), ask(t, tx, `SELECT rove.pending('""')`)
+			if err := tx.Commit(); err != nil {
+				t.Fatal(err)
+			}
+			check("the latest event", ask(t, db.DB, latestOfKey, key), latest[key])
+			for _, commit := range []string{earlier, pending[key]} {
+				if commit != "" {
+					check("the count of a commit's events", ask(t, db.DB, `SELECT json_array_length(rove.outcome($1)::json)::text`, commit), "1")
+				}
+			}
+		}
+	}
+}
+
+// followAcross migrates by the given steps and writes an event of a long key, while a transaction is open that has no lock.
+// That reads the key once the event is written or the migration waits. The error says that it has missed the event.
+func followAcross(t *testing.T, steps ...string) error {
+	t.Helper()
+	db, key := pgtest.StartBare(t), strings.Repeat("x", 1200)
+	db.Exec(firstSchema(t))
+	db.Exec(emitPaid, key)
+	conn, err := db.DB.Conn(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	read := func(meanwhile func()) string {
+		tx, err := conn.BeginTx(t.Context(), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer func() { _ = tx.Rollback() }()
+		meanwhile()
+		return ask(t, tx, latestOfKey, key)
+	}
+	before := read(func() {})
+	read(func() {}) // the connection has now cached all that the call needs
+
+	var written atomic.Bool
+	var migration sync.WaitGroup
+	defer migration.Wait()
+	var due bool
+	got := read(func() {
+		migration.Go(func() {
+			defer written.Store(true)
+			for _, step := range append(steps, "SELECT rove.emit('parcel', '"+key+"', 'paid')") {
+				if _, err := db.DB.Exec(step); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+		await(t, "the event, or a wait", func() bool {
+			due = written.Load()
+			return due || db.Count("pg_stat_activity WHERE wait_event = 'PgSleep'") > 0
+		})
+	})
+	if due && got == before {
+		return fmt.Errorf("the latest event is still %s", got)
+	}
+	return nil
+}
+
+func TestATransactionThatSpansTheMigrationFollowsALongKey(t *testing.T) {
+	t.Parallel()
+	if err := followAcross(t, statements()...); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestATransactionThatSpansAnAtomicMigrationFollowsALongKey(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, followAcross(t, outbox.Schema))
 }

@@ -105,6 +105,91 @@ BEGIN
     END LOOP;
 END $$;
 
+-- The events of this transaction that no savepoint has taken back.
+CREATE OR REPLACE FUNCTION rove.uncommitted() RETURNS json LANGUAGE plpgsql AS $$
+DECLARE
+    written int := coalesce(nullif(current_setting('rove.written', true), ''), '0');
+    list    text := '';
+BEGIN
+    FOR page IN 0 .. (written + 99) / 100 - 1 LOOP
+        list := list || current_setting('rove.written_' || page);
+    END LOOP;
+    RETURN '[' || substr(list, 2) || ']';
+END $$;
+
+-- Passes text from or to a client library, which speaks UTF-8 whatever its connection says.
+CREATE OR REPLACE FUNCTION rove.utf8(message text) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+    IF pg_client_encoding() NOT IN ('UTF8', 'SQL_ASCII') AND getdatabaseencoding() <> 'SQL_ASCII' AND message ~ '[^[:ascii:]]' THEN
+        RAISE character_not_in_repertoire USING
+            MESSAGE = format('rove: text that is not ASCII needs a connection with client_encoding=UTF8, and this one has %s', pg_client_encoding());
+    END IF;
+    RETURN message;
+END $$;
+
+-- The client libraries call the next two functions. They come before rove.emit, since a program may run between any two statements
+-- of this file: they read what either release's rove.emit writes, which the first release's do not.
+
+-- The latest committed event of each of some keys.
+CREATE OR REPLACE FUNCTION rove.latest(wanted text) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN (
+        SELECT coalesce(json_agg(committed), '[]') FROM (
+            SELECT w.entity, w.key, coalesce(own.previous ->> 'source', own.source, k.source) AS source,
+                coalesce((own.previous ->> 'seq')::bigint, own.seq - 1, k.seq) AS seq
+            FROM json_to_recordset(rove.utf8(wanted)::json) AS w(entity text, key text)
+            CROSS JOIN LATERAL (SELECT * FROM rove.keys WHERE entity = rove.indexed(w.entity) AND key = rove.indexed(w.key) LIMIT 1) k
+            LEFT JOIN (
+                SELECT DISTINCT ON (entity, key) *
+                FROM ROWS FROM (json_to_recordset(rove.uncommitted()) AS (entity text, key text, source text, seq bigint, previous json)) WITH ORDINALITY
+                ORDER BY entity, key, ordinality
+            ) own ON own.entity = w.entity AND own.key = w.key
+        ) committed WHERE seq > 0);
+END $$;
+
+-- Which of the events that rove.pending gave exist, after a commit that got no answer. It is null while the transaction is open.
+CREATE OR REPLACE FUNCTION rove.outcome(pending text) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+    id      xid8 := pending::json ->> 'transaction';
+    deleted boolean := pending::json ->> 'deleted';
+BEGIN
+    -- A crash can lose an id, and give it out again. So the id alone proves nothing.
+    IF id >= pg_current_xact_id() THEN
+        RETURN '[]';
+    ELSIF NOT pg_visible_in_snapshot(id, pg_current_snapshot()) THEN
+        RETURN 'null';
+    ELSIF pg_xact_status(id) = 'aborted' THEN
+        RETURN '[]';
+    END IF;
+    RETURN (
+        WITH events AS (
+            SELECT e, e.seq <= (
+                SELECT max(last.seq) FROM rove.keys k, jsonb_to_recordset(k.ended || jsonb_build_object('source', k.source, 'seq', k.seq)) AS last(source text, seq bigint)
+                WHERE k.entity = rove.indexed(e.entity) AND k.key = rove.indexed(e.key) AND last.source = e.source) AS numbered -- null if no row has its source
+            FROM json_to_recordset(pending::json -> 'events') AS e(entity text, key text, source text, seq bigint))
+        SELECT coalesce(json_agg(e), '[]') FROM events
+        -- A transaction that deleted keys may have left no row to tell by. But a source that stops short of one of its events shows that it was lost.
+        WHERE numbered OR deleted AND NOT EXISTS (SELECT FROM events WHERE NOT numbered));
+END $$;
+
+-- A transaction that is open may yet call the first release's rove.latest, which would miss the new events of long names.
+-- So an upgrade waits for those, unless it is one transaction. Two upgrades would wait for each other, hence the limit.
+DO $$
+DECLARE
+    earlier text[];
+BEGIN
+    IF to_regproc('rove.next_number') IS NOT NULL OR pg_current_xact_id_if_assigned() IS NOT NULL THEN
+        RETURN;
+    ELSIF NOT EXISTS (SELECT FROM rove.keys WHERE writer = '0') THEN
+        RETURN;
+    END IF;
+    earlier := ARRAY(SELECT virtualxid FROM pg_locks JOIN pg_stat_activity USING (pid)
+        WHERE virtualxid = virtualtransaction AND datname = current_database() AND usesysid IS NOT NULL AND pid <> pg_backend_pid());
+    WHILE clock_timestamp() < statement_timestamp() + interval '1 minute' AND EXISTS (SELECT FROM pg_locks WHERE virtualxid = ANY (earlier)) LOOP
+        PERFORM pg_sleep(0.05);
+    END LOOP;
+END $$;
+
 -- The late events of the last minutes: those written during a client library's commit, which it can ask for only afterwards. A relay deletes older ones.
 DO $$
 DECLARE
@@ -266,29 +351,7 @@ BEGIN
     END IF;
 END $$;
 
--- The events of this transaction that no savepoint has taken back.
-CREATE OR REPLACE FUNCTION rove.uncommitted() RETURNS json LANGUAGE plpgsql AS $$
-DECLARE
-    written int := coalesce(nullif(current_setting('rove.written', true), ''), '0');
-    list    text := '';
-BEGIN
-    FOR page IN 0 .. (written + 99) / 100 - 1 LOOP
-        list := list || current_setting('rove.written_' || page);
-    END LOOP;
-    RETURN '[' || substr(list, 2) || ']';
-END $$;
-
 -- The client libraries call the functions below. Each takes and returns JSON as text, which every driver can pass.
-
--- Passes text from or to a client library, which speaks UTF-8 whatever its connection says.
-CREATE OR REPLACE FUNCTION rove.utf8(message text) RETURNS text LANGUAGE plpgsql AS $$
-BEGIN
-    IF pg_client_encoding() NOT IN ('UTF8', 'SQL_ASCII') AND getdatabaseencoding() <> 'SQL_ASCII' AND message ~ '[^[:ascii:]]' THEN
-        RAISE character_not_in_repertoire USING
-            MESSAGE = format('rove: text that is not ASCII needs a connection with client_encoding=UTF8, and this one has %s', pg_client_encoding());
-    END IF;
-    RETURN message;
-END $$;
 
 -- Writes events, locking their keys in a fixed order. It returns the transaction's id.
 CREATE OR REPLACE FUNCTION rove.emit_all(events text) RETURNS text LANGUAGE plpgsql AS $$
@@ -383,48 +446,6 @@ BEGIN
         END IF;
     END LOOP;
     RETURN json_array_length(links::json);
-END $$;
-
--- The latest committed event of each of some keys.
-CREATE OR REPLACE FUNCTION rove.latest(wanted text) RETURNS text LANGUAGE plpgsql AS $$
-BEGIN
-    RETURN (
-        SELECT coalesce(json_agg(committed), '[]') FROM (
-            SELECT w.entity, w.key, coalesce(own.previous ->> 'source', own.source, k.source) AS source,
-                coalesce((own.previous ->> 'seq')::bigint, own.seq - 1, k.seq) AS seq
-            FROM json_to_recordset(rove.utf8(wanted)::json) AS w(entity text, key text)
-            CROSS JOIN LATERAL (SELECT * FROM rove.keys WHERE entity = rove.indexed(w.entity) AND key = rove.indexed(w.key) LIMIT 1) k
-            LEFT JOIN (
-                SELECT DISTINCT ON (entity, key) *
-                FROM ROWS FROM (json_to_recordset(rove.uncommitted()) AS (entity text, key text, source text, seq bigint, previous json)) WITH ORDINALITY
-                ORDER BY entity, key, ordinality
-            ) own ON own.entity = w.entity AND own.key = w.key
-        ) committed WHERE seq > 0);
-END $$;
-
--- Which of the events that rove.pending gave exist, after a commit that got no answer. It is null while the transaction is open.
-CREATE OR REPLACE FUNCTION rove.outcome(pending text) RETURNS text LANGUAGE plpgsql AS $$
-DECLARE
-    id      xid8 := pending::json ->> 'transaction';
-    deleted boolean := pending::json ->> 'deleted';
-BEGIN
-    -- A crash can lose an id, and give it out again. So the id alone proves nothing.
-    IF id >= pg_current_xact_id() THEN
-        RETURN '[]';
-    ELSIF NOT pg_visible_in_snapshot(id, pg_current_snapshot()) THEN
-        RETURN 'null';
-    ELSIF pg_xact_status(id) = 'aborted' THEN
-        RETURN '[]';
-    END IF;
-    RETURN (
-        WITH events AS (
-            SELECT e, e.seq <= (
-                SELECT max(last.seq) FROM rove.keys k, jsonb_to_recordset(k.ended || jsonb_build_object('source', k.source, 'seq', k.seq)) AS last(source text, seq bigint)
-                WHERE k.entity = rove.indexed(e.entity) AND k.key = rove.indexed(e.key) AND last.source = e.source) AS numbered -- null if no row has its source
-            FROM json_to_recordset(pending::json -> 'events') AS e(entity text, key text, source text, seq bigint))
-        SELECT coalesce(json_agg(e), '[]') FROM events
-        -- A transaction that deleted keys may have left no row to tell by. But a source that stops short of one of its events shows that it was lost.
-        WHERE numbered OR deleted AND NOT EXISTS (SELECT FROM events WHERE NOT numbered));
 END $$;
 
 -- The late events that a transaction has committed. It is null while the transaction is open.
