@@ -1,6 +1,7 @@
 import { WriteStream } from "node:fs";
 import { Interface } from "node:readline";
 import { Duplex, Readable, Transform, Writable } from "node:stream";
+import { closesQueue, EventQueue, isQueue } from "./eventqueue.js";
 import { flushing } from "./flush.js";
 import { type Method, traceData } from "./handover.js";
 import { intercept } from "./intercept.js";
@@ -38,7 +39,7 @@ export class Pipe implements Outlet {
   /** How many chunks it has given out. */
   #given = 0;
   /** Who got its latest chunk. It is `nobody` only if somebody got an earlier one. */
-  #taker: "reader" | "readline" | "nobody" | undefined;
+  #taker: "reader" | "readline" | "nobody" | EventQueue | undefined;
   /** It has let go of a chunk that the program never heard of. */
   #spilled = false;
   #flushed = false;
@@ -65,7 +66,9 @@ export class Pipe implements Outlet {
       if (name === "data" && this.#given++ === 0) traceData(chunk, (next, by) => this.#lead(chunk, next, by));
       if (name === "data") this.#noteTaker();
       if (name === "end" && this.#taker === "nobody") this.#spilled ||= countListeners(readable, "end", "close") === 0;
-      return emit();
+      if (!(this.#taker instanceof EventQueue)) return emit();
+      if (name === "data") return this.#taker.give(chunk, emit);
+      return readable.listeners(name as string).some(closesQueue) ? this.#taker.offer(emit) : emit();
     });
   }
 
@@ -73,7 +76,9 @@ export class Pipe implements Outlet {
     const { readable } = this;
     const listeners = countListeners(readable, "data", "readable");
     const ofLines = this.#outlets.reduce((sum, outlet) => sum + (outlet instanceof Lines ? outlet.listeners : 0), 0);
-    if (listeners > ofLines || (!readable.readableFlowing && listeners === 0)) this.#taker = "reader";
+    if (listeners > 0 && readable.listeners("data").filter(isQueue).length === listeners) {
+      if (!(this.#taker instanceof EventQueue)) this.#taker = new EventQueue();
+    } else if (listeners > ofLines || (!readable.readableFlowing && listeners === 0)) this.#taker = "reader";
     else if (listeners > 0) this.#taker = "readline";
     else if (this.#taker && !(readable instanceof Duplex)) this.#taker = "nobody"; // a transform may have heard it
   }
@@ -204,7 +209,7 @@ export class Pipe implements Outlet {
   get empty(): boolean {
     const { readable } = this;
     if (flushing.getStore() === this) return true;
-    if (this.#spilled) return false;
+    if (this.#spilled || (this.#taker instanceof EventQueue && !this.#taker.empty)) return false;
     if (readable instanceof Transform) {
       if (!readable.readableDidRead) return !hasQueue(readable); // it is the end of the way, as a hash is
       if (readable.writableLength > 0) return false;

@@ -1,8 +1,8 @@
 import type { Interface } from "node:readline";
 import type { Readable } from "node:stream";
 import { StringDecoder } from "node:string_decoder";
-import { promiseHooks } from "node:v8";
 import type { Outlet } from "./buffers.js";
+import { closesQueue, isQueue, offer } from "./eventqueue.js";
 import { intercept } from "./intercept.js";
 
 /** What `readline` has read, but has yet to give to a listener or, once there is a loop, to that. */
@@ -59,26 +59,14 @@ export class Lines implements Outlet {
   #close<T>(emit: () => T): T {
     if (this.#latest === "heard" || !this.input.readableEnded) return emit();
     const listeners = this.lines.listeners("close").filter((one) => !this.#internal.has(one) && !isNodes(one));
-    const queues = listeners.filter(({ name }) => name === "closeHandler").length;
+    const queues = listeners.filter(closesQueue).length;
     if (this.#latest === "queued") return queues > 0 && queues === listeners.length ? this.#offer(emit) : emit();
     if (listeners.length > 0) this.#latest = "heard";
     return emit();
   }
 
-  /** Emits to the queues of `events.on`. One settles an earlier promise only if its loop has taken all, and waits. */
   #offer<T>(emit: () => T): T {
-    const fresh = new Set<unknown>();
-    const stop = promiseHooks.createHook({
-      init: (promise) => void fresh.add(promise),
-      settled: (promise) => {
-        if (!fresh.has(promise)) this.#latest = "heard";
-      },
-    });
-    try {
-      return emit();
-    } finally {
-      stop();
-    }
+    return offer(emit, () => (this.#latest = "heard"));
   }
 
   /** Begins to count, once a body is known to flow into the input. */
@@ -100,11 +88,6 @@ export class Lines implements Outlet {
   get empty(): boolean {
     return this.#held <= 0 && this.#latest === "heard";
   }
-}
-
-/** Whether a listener is that of `events.on`. */
-function isQueue(listener: { name: string }): boolean {
-  return !listener.name && /^function\(\.\.\.args\) \{\s+return eventHandler\(args\);/.test(String(listener));
 }
 
 /** Whether a listener for `close` is one that an interface adds to itself. */

@@ -548,6 +548,7 @@ const { compose } = streams as unknown as { compose: (...stages: unknown[]) => D
 const records = (): PassThrough => new PassThrough({ objectMode: true });
 const roomy = (): TransformStream => new TransformStream({}, {}, { highWaterMark: 8 });
 const untilClose: object = { close: ["close"] };
+const untilEnd: object = { close: ["end"] };
 const ways: Record<string, Way> = {
   "a pipeline": (body) => piped(body, records()),
   "a pipeline of two transforms": (body) => piped(body, records(), records()),
@@ -597,6 +598,8 @@ const ways: Record<string, Way> = {
   "Readable.from of a Readable": (body) => Readable.from(Readable.fromWeb(body)),
   "Readable.toWeb": (body) => Readable.toWeb(Readable.fromWeb(body)),
   "events.on of readline": (body) => on(createInterface(Readable.fromWeb(body)), "line", untilClose),
+  "events.on of a Readable": (body) => on(Readable.fromWeb(body), "data", untilEnd),
+  "events.on of a Readable of text": (body) => on(Readable.fromWeb(body).setEncoding("utf8"), "data", untilEnd),
   "a buffer behind a pipeline's web transform": (body) => piped(body, new TextDecoderStream(), records()),
   "a pipeline's web transform with room": (body) => piped(body, roomy()),
   "a pipeline of two web transforms": (body) => piped(body, new TransformStream(), roomy()),
@@ -652,13 +655,35 @@ test("known bug: a pair of streams from before any fetcher hides that only a par
   assert.equal(past, "paid", "the bug is gone, so expect a mark and update the README");
 });
 
-test("known bug: events.on of a Readable's data hides that only a part of a stream was taken", async (t) => {
+/** Takes the first chunk from `events.on`, and lets the last one into its queue. */
+async function lagging(source: Readable, pause: () => Promise<void>): Promise<AsyncIterableIterator<unknown>> {
+  const chunks = on(source, "data", untilEnd);
+  await chunks.next().then(pause);
+  while (!source.readableEnded) await turn();
+  return chunks;
+}
+
+test("a loop over events.on is marked until it takes the last chunk from the queue", async (t) => {
   const past = await pastAfterAPart(t, async (body, pause) => {
-    const source = Readable.fromWeb(body);
-    await on(source, "data").next().then(pause);
-    while (!source.readableEnded) await turn();
+    const chunks = await lagging(Readable.fromWeb(body), pause);
+    const other = new EventEmitter();
+    const others = on(other, "data");
+    other.emit("data", Buffer.from("paid"));
+    await others.next();
+    assert.equal(currentToken().lossy, true);
+    await chunks.next();
   });
-  assert.equal(past, "paid", "the bug is gone, so expect a mark and update the README");
+  assert.equal(past, "paid");
+});
+
+test("a loop that leaves events.on of a transform after a part is marked", async (t) => {
+  const past = await pastAfterAPart(t, async (body, pause) => {
+    const source = Readable.fromWeb(body).pipe(records());
+    for await (const _ of on(source, "data")) break;
+    await pause();
+    while (!source.writableFinished) await turn();
+  });
+  assert.equal(past, "missing");
 });
 
 /** Passes each chunk on to a reader that takes only the first. */
@@ -805,6 +830,9 @@ const markedWholeReaders: typeof partReaders = {
     const transform = (chunk: Uint8Array, controller: TransformStreamDefaultController): Promise<void> | void =>
       Buffer.from(chunk).toString() === "paid" ? controller.terminate() : pause();
     for await (const _ of body.pipeThrough(new TransformStream({ transform })));
+  },
+  async "took its last text from the queue of events.on"(body, pause) {
+    for await (const _ of await lagging(Readable.fromWeb(body).setEncoding("utf8"), pause));
   },
   async "took its last line from the queue of events.on"(body, pause) {
     const source = Readable.fromWeb(body);
