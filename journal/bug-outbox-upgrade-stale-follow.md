@@ -15,5 +15,7 @@ Besides, PostgreSQL lets an open transaction call a function's old text until it
 
 **Test.** `TestAProgramWorksAfterEachStatementOfTheMigration` failed without the new order, and `TestATransactionThatSpansTheMigrationFollowsALongKey` without the wait.
 
+**Rerun.** With a pause of 0.3 s, real processes gave 61 false violations before. After the fix they gave none, with pauses of 0.3 s, 20 ms and 5 ms, with no pause, and in one transaction.
+
 **Still open.** An upgrade that is one transaction can't wait, since its functions all appear at once (`TestATransactionThatSpansAnAtomicMigrationFollowsALongKey`). The wait also misses a transaction that outlasts it, and a database's first long key.
 Having the new `rove.emit` keep the spare rows current was not tried, since a key that is new has no spare row.
