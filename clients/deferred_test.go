@@ -1,11 +1,14 @@
 package clients_test
 
 import (
+	"database/sql"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"rove.example/rove/client"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/pgtest"
 	"rove.example/rove/internal/verify/streamtest"
 )
@@ -168,4 +171,26 @@ func TestTextThatIsNotUTF8FailsItsTransaction(t *testing.T) {
 	if _, err := rove.Follow(t.Context(), client.SQL(db.DB), order(bad)); err == nil {
 		t.Error("another key was followed")
 	}
+}
+
+func TestADeferredTriggerThatIsNewerThanTheSnapshotIsLinkedToTheFlow(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	ctx, tx, err := s.caller.Begin(t.Context(), s.DB, &sql.TxOptions{Isolation: sql.LevelRepeatableRead})
+	if err == nil {
+		_, err = tx.ExecContext(ctx, "SELECT 1")
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Exec(deferredSchema)
+	if _, err := tx.ExecContext(ctx, payment("O1").SQL); err != nil {
+		t.Fatal(err)
+	}
+	err = tx.Commit()
+	var broken error
+	if past := client.TokenOf(ctx); err == nil && s.Count("rove.outbox") == 1 && len(past.Latest("order", "O1")) == 0 {
+		broken = errors.New("the flow does not follow the trigger's event, and got no error and no mark")
+	}
+	known.Bug(t, broken)
 }

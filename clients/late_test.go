@@ -1,10 +1,12 @@
 package clients_test
 
 import (
+	"errors"
 	"testing"
 
 	"rove.example/rove/client"
 	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/pgtest"
 )
 
@@ -85,4 +87,21 @@ func TestAnORMsOwnCommitIsLinkedToTheFlow(t *testing.T) {
 	s.do(s.till(s.URL), emit("placed", order("O1")), emit("placed", order("O2")),
 		transaction(begin, payment("O1"), commit, begin, payment("O2"), commit), emit("shipped", order("O1")), emit("shipped", order("O2")))
 	s.want(paidAndShipped("O1", "O2")...)
+}
+
+func TestACommitAmongOtherStatementsIsLinkedToTheFlow(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		s.Exec(triggerSchema)
+		ctx := client.Fork(s.Context())
+		err := post(ctx, s.caller, s.till(s.URL), transaction(payment("plain")), transaction(query("%s; COMMIT", payment("O1").SQL)))
+		past := client.TokenOf(ctx)
+		if len(past.Latest("order", "plain")) != 1 {
+			s.Fatalf("the flow does not follow a plain commit: %v", err)
+		}
+		var broken error
+		if err == nil && s.Count("rove.outbox WHERE key = 'O1'") == 1 && len(past.Latest("order", "O1")) == 0 {
+			broken = errors.New("the flow does not follow the committed event, and got no error and no mark")
+		}
+		known.Bug(s.T, broken)
+	})
 }

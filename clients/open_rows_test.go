@@ -1,6 +1,7 @@
 package clients_test
 
 import (
+	"database/sql"
 	"errors"
 	"fmt"
 	"testing"
@@ -71,4 +72,21 @@ func TestACommitClosesTheRowsOfTheInnerTransaction(t *testing.T) {
 			return errorOf(statement.QueryContext(t.Context()))
 		},
 	}))
+}
+
+func TestRowsThatACommitCutsShortGiveAnError(t *testing.T) {
+	t.Parallel()
+	var rows *sql.Rows
+	if err := commitWithOpenRows(t, map[string]func(*client.Tx) error{"Query": func(tx *client.Tx) (err error) {
+		rows, err = tx.Query(insertTwo)
+		return err
+	}}); err != nil {
+		t.Fatal(err)
+	}
+	defer rows.Close()
+	var broken error
+	if !rows.Next() && rows.Err() == nil {
+		broken = errors.New("two unread rows look like none")
+	}
+	known.Bug(t, broken)
 }

@@ -3,6 +3,7 @@ package roveotel_test
 import (
 	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -17,6 +18,7 @@ import (
 	"rove.example/rove/contrib/roveotel"
 	"rove.example/rove/internal/model/causal"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/localtest"
 	"rove.example/rove/internal/verify/streamtest"
 )
@@ -199,4 +201,21 @@ func TestAFlowWithNoPastMarksWhatItsCarrierHadLast(t *testing.T) {
 	if got := injected(rove.Emit(t.Context(), "parcel", "P2", "paid"), rove, carrier).Latest("parcel", "P1"); len(got) > 0 {
 		t.Errorf("the third message follows %v", got)
 	}
+}
+
+func TestCopiedFieldsOfAnEarlierMessageOrderNothing(t *testing.T) {
+	rove, fields := newClient(t), propagation.MapCarrier{}
+	paid := injected(rove.Emit(t.Context(), "parcel", "P1", "paid"), rove, fields).Latest("parcel", "P1")
+	sendCopy := func(ctx context.Context) error {
+		if slices.Equal(injected(ctx, rove, maps.Clone(fields)).Latest("parcel", "P1"), paid) {
+			return errors.New("the second message follows the first one's payment")
+		}
+		return nil
+	}
+	known.Bug(t, sendCopy(t.Context()))
+	ctx := rove.Emit(t.Context(), "parcel", "P2", "cleared")
+	for range 40_000 {
+		roveotel.PlainPropagator(rove).Inject(ctx, propagation.MapCarrier{})
+	}
+	known.Bug(t, sendCopy(ctx))
 }

@@ -2,12 +2,14 @@ package outbox_test
 
 import (
 	"database/sql"
+	"errors"
 	"os"
 	"regexp"
 	"strings"
 	"testing"
 
 	"rove.example/rove/internal/tools/outbox"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/pgtest"
 	"rove.example/rove/internal/verify/streamtest"
 )
@@ -144,4 +146,24 @@ func TestARelayDeletesOnlyOldNotesOfLateEvents(t *testing.T) {
 	if _, err := db.DB.Exec(old); err == nil {
 		t.Error("a client that was paused is told that it has no late events")
 	}
+}
+
+// A crash that the postmaster survives changes no key's source, and can give a lost transaction's id out again.
+func TestTheOutcomeOfALostTransactionWhoseIDAndNumberAreUsedAgain(t *testing.T) {
+	t.Parallel()
+	db := pgtest.Start(t, "SELECT rove.emit('parcel', 'P1', 'cleared')")
+	var lost string
+	tx, err := db.DB.Begin()
+	if err == nil {
+		err = errors.Join(tx.QueryRow(`SELECT rove.pending(rove.emit_all('[{"entity": "parcel", "key": "P1", "type": "reserved"}]'))`).Scan(&lost), tx.Rollback())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	db.Exec("SELECT rove.emit('parcel', 'P1', 'paid')")
+	var broken error
+	if ask(t, db.DB, "SELECT rove.outcome(($1::jsonb || jsonb_build_object('transaction', xmin::text))::text) FROM rove.keys", lost) != "[]" {
+		broken = errors.New("another transaction's payment is taken for the lost event")
+	}
+	known.Bug(t, broken)
 }

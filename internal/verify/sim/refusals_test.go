@@ -109,3 +109,36 @@ func TestADeadlineWaitsForANodeThatIsUpAndUnheardForSeconds(t *testing.T) {
 	answer()
 	known.Bug(t, s.noneOverdue(t))
 }
+
+// The node restarts between its last refusal and the sender's next try, just before the shard returns.
+func TestADeadlineWaitsForARefusalAtANodeThatHasRestarted(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint(restarts), func(t *testing.T) {
+			s := heldStage(t, 0)
+			host, members := s.spares[0], []*Node{s.home, s.backup, s.witness}
+			s.ack(host, askEvent)
+			s.Run(2500 * ms)
+			for _, n := range members {
+				n.PowerOff()
+			}
+			refused := false
+			host.Submit(answerEvent, func(r request.Result) { refused = r != request.Acked })
+			s.await(time.Minute, "the answer is refused", func() bool { return refused })
+			retry := s.Now + limits.RefusedLease - 500*ms
+			if restarts {
+				host.PowerOff()
+				host.Start()
+			}
+			for _, n := range members {
+				n.Start()
+			}
+			s.Run(retry - s.Now)
+			s.ack(host, answerEvent)
+			if err := s.noneOverdue(t); restarts {
+				known.Bug(t, err)
+			} else if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
