@@ -8,7 +8,7 @@
 
 **Fix.** A `Tx` remembers its latest query, which is the only one that can hold the connection, and closes it first (`client/sql.go`). That covers `Query`, `QueryRow` and their forms with a context.
 
-**Cost.** Two small allocations for each query. Rows that are read after the commit seem to have ended, where `database/sql` gives an error.
+**Cost.** Two small allocations for each query. Rows that are read after the commit seem to have ended, where `database/sql` gives an error (`TestRowsThatACommitCutsShortGiveAnError`).
 
 **Test.** `TestACommitClosesTheRowsThatAreStillOpen` failed in four cases without the fix.
 

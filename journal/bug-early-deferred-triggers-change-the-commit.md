@@ -30,7 +30,7 @@ Where the triggers do run early, a first call lifts the timeout for the rest of 
 
 **Cost.** Each commit scans `pg_trigger`, and the text of the program's functions too if there is a deferred trigger. The tester measured 6.6 ms for 500 functions of 1.4 KB that name no `rove.emit`, and 70 ms for 3,000. A plain search ahead of the pattern saved little, and was left out.
 With both and a timeout, it takes one more round trip.
-A first deferred trigger that is created after a repeatable-read transaction's snapshot is not seen by that transaction, whose event then follows no flow, as in `160ee38`.
+A first deferred trigger that is created after a repeatable-read transaction's snapshot is not seen by that transaction, whose event then follows no flow, as in `160ee38` (`TestADeferredTriggerThatIsNewerThanTheSnapshotIsLinkedToTheFlow`).
 
 **Tests.** `TestDeferredTriggersOutlastTheStatementTimeout`, `TestDeferredTriggersThatCannotEmitWaitForTheCommit` and `TestADeferredTriggerThatHidesItsEventFailsTheCommit` each failed in both languages without the fix.
 `TestDeferredTriggersKeepTheirOrderWhereSQLEmits` was expected to fail.

@@ -1,6 +1,6 @@
 # A held answer waited for a handler that went on working
 
-Found by a tester of the clients in the last round.
+Found by a tester of the clients.
 
 **How it showed.** A Go gateway relayed a short answer and flushed, and 5 of 5 callers waited the 2 s that it went on working.
 

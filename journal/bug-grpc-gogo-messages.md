@@ -1,6 +1,6 @@
 # The interceptors broke streams of gogo's messages
 
-Found by a tester of the clients in the last round.
+Found by a tester of the clients.
 
 **How it showed.** A server died on a message with a custom type, and a caller got an empty message with no error.
 

@@ -32,5 +32,5 @@ A first version asked that of only one activity, and a tester of it saw four ord
 A column says AM or PM if it has both and nothing else, beside hours of 1 to 12. Such files need `--time`, also if the column is something else, such as a total that starts again each day.
 `TestAColumnThatRunsLikeHoursIsRefusedUnderAnyName` and `TestAColumnOfAMAndPMIsRefusedUnderAnyName` failed without that, and `TestOtherSmallNumbersBesideBareDatesAreRead` guards eight ordinary columns. The program refuses one file of each kind, which it read before.
 
-**Still open.** In a short log, or one whose cases never pass a night, hours are the same numbers as amounts, as `TestAnHourUnderAnUnknownNameIsNotIgnored` shows. A lone PM may be a role. A real date under an unknown name is missed too, as is a placeholder that is the day of the export, and nothing was tried for those two.
+**Still open.** In a short log, or one whose cases never pass a night, hours are the same numbers as amounts, as `TestAnHourUnderAnUnknownNameIsNotIgnored` shows. A lone PM may be a role. A real date under an unknown name is missed too, as is a placeholder that is the day of the export (`TestTheDayOfAnExportIsNotTakenForTheDate`), and nothing was tried for those two.
 Two rules with no guess were weighed, and not tried. Refusing every log of bare dates breaks logs that both releases read rightly. Giving a time its precision changes the events, so a log that is sent again gives conflicts, and it does not reach a `where` that compares times.

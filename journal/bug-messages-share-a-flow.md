@@ -1,6 +1,6 @@
 # Messages with the request's token shared one flow
 
-Found by a tester of the clients in the last round (a lead of the clients' list).
+Found by a tester of the clients, as a lead.
 
 **How it showed.** Two messages with empty tokens raced in one handler, and 20 of 20 were satisfied.
 

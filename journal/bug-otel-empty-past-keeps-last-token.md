@@ -13,3 +13,5 @@
 **Test.** `TestAFlowWithNoPastMarksWhatItsCarrierHadLast` found the first message's event without the fix.
 
 **Rerun.** None of the 10 was satisfied.
+
+**Still open.** Such a copy may be left over too, as may one whose text the table has forgotten, and then it hides a race (`TestCopiedFieldsOfAnEarlierMessageOrderNothing`). A stored message makes the same calls, so only a mark is safe for both. That was not tried, and the test above demands the stored message's order.

@@ -6,7 +6,7 @@
 
 **Cause.** The relay did not set `client_encoding`.
 
-**Fix.** It does, since before this round. That left two holes. A row that the first schema had taken and that is not UTF-8 failed the relay's every query, so
+**Fix.** It already did. That left two holes. A row that the first schema had taken and that is not UTF-8 failed the relay's every query, so
 the migration escapes its bytes, and it marks its monitor. A client library on a LATIN1 connection stored its UTF-8 as other characters, under a key that no
 flow knows, so its calls now fail for such text and name the setting.
 

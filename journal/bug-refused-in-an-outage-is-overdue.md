@@ -14,7 +14,7 @@
 - Reporting every refusal slowed an overloaded cluster. Now only those of a stalled shard count.
 
 **Cost.** After such an outage, a shard's timeouts fire up to 4 s later than before. The start of a flood looks like a stall, so the simulated flood of `TestOverloadedClusterRunsAtItsCapacity` takes 7% longer on five nodes.
-A node that restarts forgets its refusals.
+A node that restarts forgets its refusals (`TestADeadlineWaitsForARefusalAtANodeThatHasRestarted`). No fix was tried.
 
 **Test.** Three cases of `TestADeadlineWaitsForEventsThatWereRefusedInAnOutage` failed without the fix.
 

@@ -1,6 +1,6 @@
 # A key that was used afresh was never judged
 
-Found by a tester of the clients in the last round.
+Found by a tester of the clients.
 
 **How it showed.** After the cluster had forgotten a key, the same process emitted on it again, and got `missing_event`.
 

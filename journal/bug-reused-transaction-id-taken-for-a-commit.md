@@ -9,7 +9,7 @@ The flow followed the lost event, whose identity then went to a later `paid`, so
 
 **Fix.** If any event's source is still in its key's row, and stops short of that event, the whole transaction counts as lost.
 If all its sources were new, no row can tell. They are random and never used again, so the flow is then inconclusive.
-The case in which [the number too goes to another transaction](bug-outbox-reuses-identity.md) before the client asks stays undetected.
+The case in which [the number too goes to another transaction](bug-outbox-reuses-identity.md) before the client asks stays undetected (`TestTheOutcomeOfALostTransactionWhoseIDAndNumberAreUsedAgain`). No fix was tried.
 
 **Cost.** None.
 

@@ -23,7 +23,7 @@ It is done only where no trigger or no function that names `rove.emit` exists, s
 - The question is a read, so where serializable is the default it can add serialization failures, as `Follow` can.
 - Services and relays need privileges on the table. The schema copies them from the outbox's.
 
-**Not covered.** Statements after a program's own `COMMIT`, and before any `BEGIN`, are in no transaction. A `COMMIT` among other statements in one query, or with a callback, is not seen.
+**Not covered.** Statements after a program's own `COMMIT`, and before any `BEGIN`, are in no transaction. A `COMMIT` among other statements in one query, or with a callback, is not seen, nor is any in Go (`TestACommitAmongOtherStatementsIsLinkedToTheFlow`). No fix was tried.
 
 **Tests.** These failed without the fix, all but the last in both languages: `TestEventsOfAFlushInsideTheCommitAreLinkedToTheFlow`, `TestAFlushWhoseCommitGetsNoAnswer`,
 `TestAnEventOfAFlushHasTheMarksOfItsFlow`, `TestAFlushCommitsNoEventThatTheFlowCannotHearOf` and `TestAnORMsOwnCommitIsLinkedToTheFlow`.
