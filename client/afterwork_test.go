@@ -246,11 +246,7 @@ func TestACallerFollowsASlowHandlerWhoseLastWriteIsKeptBack(t *testing.T) {
 func TestACallerBehindAProxyFollowsAHandlerWhoseFileNetHTTPKeepsBack(t *testing.T) {
 	h, ctx := newHops(t), client.Fork(t.Context())
 	h.drain(h.get(ctx, h.proxy(h.plain(logged(h.handler(func(s served) { serveZeros(s, huge+100); s.pay() }))), nil)))
-	var broken error
-	if len(h.pastOfRelease(ctx)) == 0 {
-		broken = errors.New("the release neither follows the payment nor is marked")
-	}
-	known.Bug(t, broken)
+	known.Bug(t, h.lostOrder(ctx))
 }
 
 // With no middleware, the caller has all of these while the handler goes on.

@@ -6,6 +6,8 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"reflect"
+	"slices"
 	"strings"
 )
 
@@ -157,7 +159,10 @@ func endsShort(size int64) bool {
 	return last > 0 && last <= netConnBytes
 }
 
-var fileServers = []string{"net/http.serveFile"}
+var (
+	fileServers  = []string{"net/http.serveFile"}
+	http2Writers = []string{"*http.http2responseWriter", "*http2.responseWriter"}
+)
 
 // beginsFile is endsWith for a writer with no ReadFrom. It knows only the first write of net/http's own file servers.
 func (w *responseWriter) beginsFile() bool {
@@ -165,6 +170,13 @@ func (w *responseWriter) beginsFile() bool {
 		return false
 	}
 	if endsShort(w.length) && (w.reply.takesLength() || w.reply.request.ProtoMajor > 1) {
+		return false
+	}
+	if strings.HasPrefix(w.header.Get("Content-Type"), "multipart/byteranges") { // it ends with a short boundary
+		return false
+	}
+	// A layer may remove the length, and over HTTP/2 nothing tells whether a proxy will drop the trailer.
+	if w.reply.request.ProtoMajor > 1 && !slices.Contains(http2Writers, reflect.TypeOf(w.inner).String()) {
 		return false
 	}
 	return calledBy(fileServers)

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -53,11 +54,16 @@ func (h *hops) getWithNoReadFrom(ctx context.Context, http2 bool, handle func(se
 	if !http2 {
 		return h.get(ctx, h.plain(logged(h.handler(handle))))
 	}
-	server := httptest.NewUnstartedServer(h.handler(handle))
+	server := h.serveHTTP2(h.handler(handle))
+	return fetch(ctx, h.caller.Transport(server.Client().Transport), server.URL, nil)
+}
+
+func (h *hops) serveHTTP2(handler http.Handler) *httptest.Server {
+	server := httptest.NewUnstartedServer(handler)
 	server.EnableHTTP2 = true
 	server.StartTLS()
 	h.t.Cleanup(server.Close)
-	return fetch(ctx, h.caller.Transport(server.Client().Transport), server.URL, nil)
+	return server
 }
 
 func (h *hops) readSome(response *http.Response) {
@@ -86,6 +92,46 @@ func TestACallerThatWaitsForTheEndOfALongFileFollowsItsHandler(t *testing.T) {
 		h.drain(h.getWithNoReadFrom(ctx, c.http2, func(s served) { serveNoise(s, c.size); s.pay() }))
 		h.release(ctx, "paid")
 	}
+}
+
+// The last write is a short boundary, which net/http keeps back.
+func TestACallerOfSeveralRangesFollowsItsHandler(t *testing.T) {
+	h, ctx := newHops(t), client.Fork(t.Context())
+	url := h.plain(logged(h.handler(func(s served) { serveNoise(s, 2_000_000); s.pay() })))
+	h.drain(fetch(ctx, h.caller.Transport(http.DefaultTransport), url, http.Header{"Range": {"bytes=0-700000,1000000-1700000"}}))
+	h.release(ctx, "paid")
+}
+
+func TestALongCompressedFileMarksItsCallerIfAProxyDropsTheTrailerOfHTTP2(t *testing.T) {
+	h, ctx := newHops(t), client.Fork(t.Context())
+	origin := h.serveHTTP2(compressedOnWrite(h.handler(func(s served) { serveNoise(s, huge); s.pay() })))
+	h.drain(h.get(ctx, h.dropTrailers(origin.Client().Transport, origin.URL, func() {})))
+	h.release(ctx, "missing")
+}
+
+// The gate exists only for HTTP/1.
+func TestACallerFollowsACompressedAnswerIfAProxyDropsTheTrailerOfHTTP2(t *testing.T) {
+	h, ctx := newHops(t), client.Fork(t.Context())
+	origin := h.serveHTTP2(compressedOnWrite(h.handler(func(s served) { writeNoise(s, 220_000); s.pay() })))
+	h.drain(h.get(ctx, h.dropTrailers(origin.Client().Transport, origin.URL, func() {})))
+	known.Bug(t, h.lostOrder(ctx))
+}
+
+func (h *hops) lostOrder(ctx context.Context) error {
+	if len(h.pastOfRelease(ctx)) == 0 {
+		return errors.New("the release neither follows the payment nor is marked")
+	}
+	return nil
+}
+
+// dropTrailers starts a proxy that asks for no trailer, and passes none on.
+func (h *hops) dropTrailers(transport http.RoundTripper, origin string, gotHeader func()) string {
+	return h.plain(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		response := fetch(r.Context(), transport, origin, http.Header{"Rove-Stream": r.Header["Rove-Stream"]})
+		gotHeader()
+		maps.Copy(w.Header(), response.Header)
+		_, _ = io.Copy(w, response.Body)
+	}))
 }
 
 // The middleware sees only writes, and their source might be a reader that emits.
@@ -152,7 +198,7 @@ func TestACallerBehindAProxyFollowsAHandlerWhoseLengthALayerRemoves(t *testing.T
 }
 
 func TestAHandlerUnderALayerMayWaitForACallerThatTakesNoTrailer(t *testing.T) {
-	for kind, outer := range map[string]func(http.Handler) http.Handler{"open": compressedEarly, "whole": logged} {
+	for _, outer := range []func(http.Handler) http.Handler{compressedEarly, logged} {
 		h := newHops(t)
 		ctx, cancel := context.WithTimeout(t.Context(), patience)
 		defer cancel()
@@ -161,16 +207,17 @@ func TestAHandlerUnderALayerMayWaitForACallerThatTakesNoTrailer(t *testing.T) {
 		response := fetch(ctx, http.DefaultTransport, url, http.Header{"Rove-Stream": {"call"}})
 		h.readSome(response)
 		close(read)
-		if h.drain(response); response.Header.Get("Rove-Stream") != kind {
-			t.Errorf("the response is %q, want %q", response.Header.Get("Rove-Stream"), kind)
+		if h.drain(response); response.Header.Get("Rove-Stream") != "whole" {
+			t.Errorf("the response is %q, want whole", response.Header.Get("Rove-Stream"))
 		}
 	}
 }
 
-// flushedWrites flushes after each write.
+// flushedWrites removes the length, and flushes after each write.
 type flushedWrites struct{ http.ResponseWriter }
 
 func (w flushedWrites) Write(b []byte) (int, error) {
+	w.Header().Del("Content-Length")
 	defer w.ResponseWriter.(http.Flusher).Flush()
 	return w.ResponseWriter.Write(b)
 }
@@ -181,21 +228,48 @@ func TestALayerThatRemovesTheLengthMayFlush(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	url := h.plain(layered(h.handler(func(s served) { writeNoise(s, 220_000); <-read }),
-		func(w http.ResponseWriter) http.ResponseWriter { return rewriter{w, flushedWrites{w}} }))
+		func(w http.ResponseWriter) http.ResponseWriter { return flushedWrites{w} }))
 	response := fetch(ctx, http.DefaultTransport, url, http.Header{"Rove-Stream": {"call"}})
 	if body, err := io.ReadAll(io.LimitReader(response.Body, 220_000)); err != nil || !bytes.Equal(body, noise(220_000)) {
 		t.Errorf("the caller read %d other bytes: %v", len(body), err)
 	}
+	if got, want := response.Header.Get("Content-Type"), http.DetectContentType(noise(220_000)); got != want {
+		t.Errorf("the type is %q, want %q", got, want)
+	}
 }
 
-// The header has to leave at the flush, and a mark would hit the callers of all handlers that end with one.
-func TestACallerBehindAProxyFollowsAHandlerThatFlushesUnderCompression(t *testing.T) {
-	h, ctx := newHops(t), client.Fork(t.Context())
-	handler := h.handler(func(s served) { writeNoise(s, 220_000); s.flush(); s.pay() })
-	h.drain(h.get(ctx, h.proxy(h.plain(compressedEarly(handler)), nil)))
-	var broken error
-	if len(h.pastOfRelease(ctx)) == 0 {
-		broken = errors.New("the release neither follows the payment nor is marked")
+// stalledWrites returns from no write until it is told to.
+type stalledWrites struct {
+	io.Writer
+	until <-chan struct{}
+}
+
+func (w stalledWrites) Write(b []byte) (int, error) {
+	defer func() { <-w.until }()
+	return w.Writer.Write(b)
+}
+
+func TestAVeryLongWriteIsNotHeldBelowALayerThatRemovesItsLength(t *testing.T) {
+	h := newHops(t)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	url := h.plain(layered(h.handler(func(s served) { writeNoise(s, 5_000_000) }),
+		func(w http.ResponseWriter) http.ResponseWriter { return rewriter{w, stalledWrites{w, ctx.Done()}} }))
+	h.readSome(fetch(ctx, http.DefaultTransport, url, http.Header{"Rove-Stream": {"call"}}))
+}
+
+// The header has to leave by then, and a mark would hit the callers of all such handlers that emit nothing more.
+func TestACallerBehindAProxyFollowsAHandlerWhoseCompressedBodyHasLeft(t *testing.T) {
+	for name, answer := range map[string]func(s served, left <-chan struct{}){
+		"a flush":           func(s served, _ <-chan struct{}) { writeNoise(s, 220_000); s.flush() },
+		"a very long write": func(s served, _ <-chan struct{}) { writeNoise(s, 5_000_000) },
+		"long work":         func(s served, left <-chan struct{}) { writeNoise(s, 220_000); <-left },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, ctx, left := newHops(t), client.Fork(t.Context()), make(chan struct{})
+			origin := h.plain(compressedEarly(h.handler(func(s served) { answer(s, left); s.pay() })))
+			h.drain(h.get(ctx, h.dropTrailers(http.DefaultTransport, origin, func() { close(left) })))
+			known.Bug(t, h.lostOrder(ctx))
+		})
 	}
-	known.Bug(t, broken)
 }

@@ -3,14 +3,19 @@ package client
 import (
 	"bufio"
 	"io"
+	"net/http"
 	"sync"
 
 	"rove.example/rove/internal/base/unexported"
 )
 
+// gatedBytes is the longest stated length that gets a gate.
+const gatedBytes = 4 << 20
+
 // gate holds a body back below every outer layer, if one of them has removed its stated length. Such a response
 // ends only with its handler, and its header stays where the handler's later events can be added to it.
 type gate struct {
+	below    *netResponse
 	chunks   io.Writer // sends the header with its first bytes
 	conn     *bufio.Writer
 	left     *bool
@@ -27,7 +32,7 @@ func newGate(below *netResponse) *gate {
 		return nil
 	}
 	chunks, buffer := unexported.Part(below.whole, "cw"), unexported.Field[*bufio.Writer](below.whole, "w")
-	g := &gate{conn: below.connBuffer(), left: unexported.Field[bool](chunks, "wroteHeader"), expected: unexported.Field[int64](below.whole, "contentLength")}
+	g := &gate{below: below, conn: below.connBuffer(), left: unexported.Field[bool](chunks, "wroteHeader"), expected: unexported.Field[int64](below.whole, "contentLength")}
 	g.chunks, _ = chunks.(io.Writer)
 	if g.chunks == nil || g.conn == nil || g.left == nil || g.expected == nil || buffer == nil || *buffer == nil || (*buffer).Buffered() > 0 {
 		return nil
@@ -41,11 +46,22 @@ func (g *gate) Write(b []byte) (int, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if !g.opened && !*g.left && *g.expected < 0 && len(g.body)+len(b) <= heldWriteBytes {
+		if len(g.body) == 0 {
+			nameType(g.below.keptHeader(), b)
+		}
 		g.body = append(g.body, b...)
 		return len(b), nil
 	}
 	g.pass()
 	return g.chunks.Write(b)
+}
+
+// nameType does what net/http would do with a body's start, since a layer's flush may send the header without that.
+func nameType(header http.Header, start []byte) {
+	_, named := header["Content-Type"]
+	if header != nil && !named && header.Get("Content-Encoding")+header.Get("Transfer-Encoding") == "" {
+		header.Set("Content-Type", http.DetectContentType(start))
+	}
 }
 
 // open lets the body go. If some of it has been held, first runs before that, unless it is nil.

@@ -239,21 +239,22 @@ func (w *responseWriter) releaseLater() {
 }
 
 // needsGate reports whether a layer could remove the length, so that a caller who gets no trailer waits for the handler's end.
+// A body that is too long to hold gets no gate.
 func (w *responseWriter) needsGate() bool {
-	if !w.reply.needsWholeHeader() {
+	if !w.reply.needsWholeHeader() || w.length > gatedBytes {
 		return false
 	}
 	below := w.below()
 	return below != nil && below.whole != any(w.inner)
 }
 
-// openGateLater is releaseLater for the gate, whose response then becomes a stream.
+// openGateLater is releaseLater for the gate, whose header then has the events so far.
 func (w *responseWriter) openGateLater() {
 	w.gate.followFlush()
 	w.later(func() {
 		w.gate.open(func() {
 			if below := w.below(); below != nil && below.keptHeader() != nil {
-				w.reply.stampHeader(below.keptHeader(), true, Token{})
+				w.reply.stampHeader(below.keptHeader(), w.reply.open, Token{})
 			}
 		})
 	})

@@ -1,6 +1,6 @@
 # The search ahead of a gRPC half-close used up the stream's deadline
 
-Found by a tester of the fixes to the Go client.
+Found by a tester of the fixes to the Go client. The fix below was [undone](bug-short-search-misses-a-healthy-server.md) with its two tests, so the bug is open.
 
 **How it showed.** An upload with a short deadline failed with `DeadlineExceeded` at a server in `GracefulStop`, if its process emitted for the first time between the last message and `CloseSend`. That came with [the mark for a first late event](bug-grpc-first-late-half-close.md). At a full server it had failed before too.
 

@@ -1,6 +1,6 @@
 # An event after the last write was lost under compression behind nginx
 
-Found by a tester of the fixes to the Go client.
+Found by a tester of the fixes to the Go client. The fix below has since been [narrowed](bug-gate-holds-long-bodies.md).
 
 **How it showed.** Under an outer gzip layer, a handler filled a stated length of 220 KB and then emitted. Its caller behind nginx did not follow the event, which gives a false violation.
 
@@ -14,4 +14,4 @@ Found by a tester of the fixes to the Go client.
 
 **Test.** All cases of `TestACallerBehindAProxyFollowsAHandlerWhoseLengthALayerRemoves`, and `TestAHandlerUnderALayerMayWaitForACallerThatTakesNoTrailer`, failed without the fix. `TestALayerThatRemovesTheLengthMayFlush` guards the other side.
 
-**Still open.** An event after a flush of the last byte, or after the copy of a file of over 1 MiB, is still lost. The header has to leave by then, and a mark would hit handlers that emit nothing more. `TestACallerBehindAProxyFollowsAHandlerThatFlushesUnderCompression` shows the first. Nothing was tried for a proxy that speaks HTTP/2 to the handler and drops trailers.
+**Still open.** An event after a flush of the last byte, or after the copy of a file of over 1 MiB, is still lost. The header has to leave by then, and a mark would hit handlers that emit nothing more. `TestACallerBehindAProxyFollowsAHandlerWhoseCompressedBodyHasLeft` shows the first. Nothing was tried for a proxy that speaks HTTP/2 to the handler and drops trailers.

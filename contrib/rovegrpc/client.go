@@ -246,9 +246,7 @@ func (s *clientStream) CloseSend() error {
 		if text := s.messages.rove.RequestHeader(news, s.messages.to); text != "" || s.promised {
 			s.owesNews.Store(text != "")
 			s.replies.closedWith.Store(new(func() string { return s.forRetry(news) }))
-			if s.closer.send(cmp.Or(text, noNews), &s.replies) {
-				habits.add(s.habit)
-			}
+			s.closer.send(cmp.Or(text, noNews), &s.replies)
 		}
 	}
 	return s.ClientStream.CloseSend()

@@ -3,7 +3,6 @@ package rovegrpc
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -30,8 +29,6 @@ const (
 	firstWave = 20 * time.Millisecond
 	// widestWave leaves most of a connection's streams to the program.
 	widestWave = 32
-	// A search takes only one of deadlineParts of the time that its stream has left.
-	deadlineParts = 8
 )
 
 var errHalfClose = errors.New("a stream's handler did not get the events that its caller emitted between its last message and CloseSend")
@@ -49,34 +46,23 @@ type closer struct {
 }
 
 // send returns once the stream's server has the text. Other servers hold the call, so while there is
-// no answer it calls again, in the hope that a balancer chooses the right one. It reports whether it gave up.
-func (c closer) send(text string, stream *replies) (gaveUp bool) {
+// no answer it calls again, in the hope that a balancer chooses the right one.
+func (c closer) send(text string, stream *replies) {
 	if c.ended(stream) {
-		return false
+		return
 	}
-	limit := closingTime
-	if deadline, has := c.ctx.Deadline(); has {
-		limit = min(limit, time.Until(deadline)/deadlineParts)
-	}
-	// With no promise, a server that is stopping knows of a search only by the time that it takes.
-	lingers := !c.promised && limit > searchedTime
 	request, _ := metadata.FromOutgoingContext(c.ctx)
 	request.Set(MetadataKey, text)
-	search, end := context.WithCancel(metadata.NewOutgoingContext(c.ctx, request))
+	search, end := context.WithTimeout(metadata.NewOutgoingContext(c.ctx, request), closingTime)
 	defer end()
-	defer time.AfterFunc(limit, end).Stop() // a server would answer at a deadline
-	var found atomic.Bool
 	call := func(ctx context.Context) {
-		if answered, err := c.call(ctx, stream); answered {
-			found.Store(true)
-			end()
-		} else if status.Code(err) == codes.Unavailable && !lingers {
+		if c.call(ctx, stream) {
 			end()
 		}
 	}
 	go call(search)
 	for width, length := 0, firstWave; search.Err() == nil && !c.ended(stream); length *= 2 {
-		wave, endWave := context.WithCancel(search)
+		wave, endWave := context.WithCancel(search) // a server would answer at a deadline
 		for range width {
 			go call(wave)
 		}
@@ -87,7 +73,6 @@ func (c closer) send(text string, stream *replies) (gaveUp bool) {
 		endWave()
 		width = min(4*max(width, 1), widestWave)
 	}
-	return !found.Load() && c.ctx.Err() == nil && !c.ended(stream)
 }
 
 // ended reports whether the stream's attempt needs no news. A retry has them in its request.
@@ -98,16 +83,16 @@ func (c closer) ended(stream *replies) bool {
 	return stream.trailed.Load()
 }
 
-// call reports whether the stream's server has answered, as far as the caller can tell. With an error, no call has left.
-func (c closer) call(ctx context.Context, stream *replies) (answered bool, _ error) {
+// call reports whether the stream's server has answered, as far as the caller can tell.
+func (c closer) call(ctx context.Context, stream *replies) bool {
 	call := &replies{take: func(string) {}}
 	s, err := c.open(context.WithValue(ctx, repliesKey{}, call), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, c.conn, closingMethod)
-	if err != nil {
-		return ctx.Err() == nil && status.Code(err) != codes.Unavailable, err
+	if err != nil { // a server that is stopping knows of a search only by the time that it takes
+		return ctx.Err() == nil && (c.promised || status.Code(err) != codes.Unavailable)
 	}
 	_ = s.CloseSend()
 	_ = s.RecvMsg(&encoded{}) // any answer shows that the server has seen the call
-	return ctx.Err() == nil && call.server.Load() == stream.server.Load(), nil
+	return ctx.Err() == nil && call.server.Load() == stream.server.Load()
 }
 
 // closings has the last news of the streams that one server serves, by their names. It is the stats

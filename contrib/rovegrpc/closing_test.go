@@ -358,3 +358,30 @@ func forwarded(ctx context.Context) context.Context {
 	request, _ := metadata.FromIncomingContext(ctx)
 	return metadata.NewOutgoingContext(ctx, request)
 }
+
+// The server can't tell the pause from a search.
+func TestAPauseBeforeAHalfCloseMarksNothingOnAFullServer(t *testing.T) {
+	c, reads := converse(t, nil), make(chan struct{}, 2)
+	_, conn := c.waitingDepot(func() { reads <- struct{}{} }, grpc.MaxConcurrentStreams(1))
+	var broken error
+	if c.uploadAnd(conn, "P1", func(context.Context, string) { <-reads; <-reads; time.Sleep(time.Second) }) != "" {
+		broken = errors.New("the handler is marked")
+	}
+	known.Bug(t, broken)
+}
+
+// The interceptor stands for a proxy that refuses what it has no route for.
+func TestAHalfCloseMarksAHandlerBehindAProxyThatRoutesOnlyItsService(t *testing.T) {
+	c := converse(t, nil)
+	routes := grpc.WithChainStreamInterceptor(func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+		if !strings.HasPrefix(method, "/Parcels/") {
+			return nil, errors.New("no route")
+		}
+		return open(ctx, desc, conn, method, options...)
+	})
+	var broken error
+	if c.upload(c.dial(append(rovegrpc.DialOptions(c.caller), routes), c.depot(rovegrpc.ServerOptions(c.callee)...)), "P1") == "" {
+		broken = errors.New("the release neither follows the payment nor is marked")
+	}
+	known.Bug(t, broken)
+}

@@ -11,7 +11,7 @@ import (
 const maxHabits = 4096
 
 // A server that is stopping or full takes no call ahead of a half-close, and can't be told afterwards that it has missed news.
-// So once such a call has brought news for a method, or has been shut out, that method's streams promise one, and a handler that gets none is marked.
+// So once such a call has brought news for a method, that method's streams promise one, and a handler that gets none is marked.
 var habits habitTable
 
 // habit names a method whose caller emits between its last message and CloseSend.
