@@ -9,6 +9,7 @@ import { Sender } from "./sender.js";
 import { distinct, type Key, nameEachOther } from "./several.js";
 import { NO_ORIGIN, Strays } from "./strays.js";
 import { encode, type Fitted, isPlain, KEY_BUDGET } from "./text.js";
+import { holdProcess } from "./timers.js";
 import { Token } from "./token.js";
 import { noteEvent, openReplies } from "./trail.js";
 import { isUnopened, keepUnopened, MAX_UNOPENED_BYTES, UNOPENED_KEY, unopenedTexts } from "./unopened.js";
@@ -29,8 +30,6 @@ const MIN_REPLY_TOKEN_BYTES = 192;
 
 /** How long a process that has nothing else to do waits for its last events. */
 const EXIT_TIMEOUT_MS = 10_000;
-/** A flush's timer keeps the process alive, which a test's fake one would not. */
-const { setTimeout, clearTimeout } = globalThis;
 
 /** One process's writer of events. It keeps the process alive only to flush, which it does by itself at the end. */
 export class Client {
@@ -265,14 +264,14 @@ export class Client {
     if (this.#ledger.closed) return Promise.reject(new Error(CLOSED));
     return new Promise((resolve, reject) => {
       const flush = this.#ledger.awaitAll((error) => {
-        clearTimeout(timer);
+        release();
         this.#ledger.flushes.delete(flush);
         if (error) reject(error);
         else resolve();
       });
       const late = (): void =>
         flush.done(new Error(`rove: ${flush.open} events or drop notices are not acknowledged after ${timeoutMs} ms`));
-      const timer = setTimeout(late, Math.min(timeoutMs, 2 ** 31 - 1));
+      const release = holdProcess(timeoutMs, late);
       this.#sender.send();
       this.#ledger.endFlushes();
     });

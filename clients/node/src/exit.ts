@@ -22,18 +22,35 @@ let revived = false;
 let workBefore = 0;
 /** The loop's idle time when a flush at exit last ended. */
 let flushedAt: number | undefined;
-/** The source texts of the listeners so far. A program has only so many, although it may make closures for ever. */
+/** The names and texts of the listeners so far. A program has only so many, although it may make closures for ever. */
 const listened = new Set<string>();
+/** The listeners that the last round left. Any other was added by later work. */
+let leftListening: unknown[] = [];
+/** How many more rounds such a listener makes new. Mere ticks may have added it, and could do that for ever. */
+let spareRounds = 16;
 
 process.prependListener("beforeExit", function onDry() {
   process.off("beforeExit", onDry).prependListener("beforeExit", onDry); // the program may have prepended one since
-  const known = listened.size;
-  for (const listener of process.listeners("beforeExit")) listened.add(String(listener));
-  [dry, echo, revived] = [true, !revived && listened.size === known && idleMs() === flushedAt, false];
+  const fresh = noteListeners();
+  [dry, echo, revived] = [true, !revived && !fresh && idleMs() === flushedAt, fresh && hasEarlyWork()];
   setImmediate(() => (dry = false)).unref();
   flushAll();
-  afterListeners();
+  afterListeners(flushOrWarn);
+  afterListeners(() => (leftListening = process.listeners("beforeExit")));
 });
+
+/** Notes this round's listeners, and tells whether one is new. */
+function noteListeners(): boolean {
+  const [known, listeners] = [listened.size, process.listeners("beforeExit")];
+  for (const listener of listeners) listened.add(`${listener.name} ${String(listener)}`);
+  if (listened.size > known) return true;
+  return listeners.some((listener) => !leftListening.includes(listener)) && spareRounds-- > 0;
+}
+
+/** Whether a listener that ran ahead of the client's has begun work. A dry loop has none of these kinds. */
+function hasEarlyWork(): boolean {
+  return process.getActiveResourcesInfo().some((name) => /^(Immediate|Timeout)$|Req/.test(name));
+}
 
 /** How long the event loop has waited with nothing to run. */
 export function idleMs(): number {
@@ -56,23 +73,24 @@ function flushAll(): void {
   workBefore = pendingWork();
 }
 
-/** Sees to what the program's listeners emit, once they and their microtasks have run. */
-function afterListeners(): void {
-  const check = (): void => {
-    revived ||= pendingWork() > workBefore;
-    if (revived || !echo) return flushAll();
-    for (const client of unflushed)
-      client.warn("a listener for beforeExit has emitted again; add it with process.once");
-    unflushed.clear();
-  };
-  queueMicrotask(() => process.nextTick(check));
+/** Sees to what the program's listeners have emitted. */
+function flushOrWarn(): void {
+  revived ||= pendingWork() > workBefore;
+  if (revived || !echo) return flushAll();
+  for (const client of unflushed) client.warn("a listener for beforeExit has emitted again; add it with process.once");
+  unflushed.clear();
+}
+
+/** Runs `work` once the program's listeners and their microtasks have run. */
+function afterListeners(work: () => void): void {
+  queueMicrotask(() => process.nextTick(work));
 }
 
 /** Has a client that has just emitted flush before its process ends. */
 export function flushAtExit(client: Leaver): void {
   if (unflushed.has(client)) return;
   unflushed.add(client);
-  if (dry) afterListeners();
+  if (dry) afterListeners(flushOrWarn);
 }
 
 export function skipAtExit(client: Leaver): void {

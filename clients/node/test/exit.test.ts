@@ -13,9 +13,10 @@ function emitAndEnd(...urls: string[]): Promise<string> {
   return runAndEnd(`emit("paid");`, urls);
 }
 
-async function runAndEnd(work: string, urls: string[]): Promise<string> {
+async function runAndEnd(work: string, urls: string[], beforeImport = ""): Promise<string> {
   const program = `
-    import { Client } from ${JSON.stringify(new URL("../src/index.js", import.meta.url))};
+    ${beforeImport}
+    const { Client } = await import(${JSON.stringify(new URL("../src/index.js", import.meta.url))});
     const rove = new Client({ nodes: ${JSON.stringify(urls)} });
     const emit = (type) => rove.emit("parcel", "P1", type);
     ${work}`;
@@ -51,6 +52,30 @@ const endings: Record<string, string> = {
       emit("paid");
       gzip("log", () => process.once("beforeExit", () => emit("released")));
     });`,
+  "compresses between two phases that are bound methods": `
+    const { gzip } = await import("node:zlib");
+    const till = {
+      pay() {
+        emit("paid");
+        gzip("log", () => {});
+        process.once("beforeExit", this.release.bind(this));
+      },
+      release: () => emit("released"),
+    };
+    process.once("beforeExit", till.pay.bind(till));`,
+  "compresses between two phases that bind the same method": `
+    const { gzip } = await import("node:zlib");
+    function stop(type, next) {
+      emit(type);
+      if (next) gzip("log", () => process.once("beforeExit", stop.bind(null, next)));
+    }
+    process.once("beforeExit", stop.bind(null, "paid", "released"));`,
+  "runs two phases in one prepended listener": `
+    const types = ["paid", "released"];
+    process.prependListener("beforeExit", () => {
+      if (types.length > 0) emit(types.shift());
+      if (types.length > 0) setImmediate(() => {});
+    });`,
   "has replaced the global performance, as fake timers do": `
     globalThis.performance = { now: Date.now, eventLoopUtilization() {} };
     emit("paid");
@@ -75,11 +100,37 @@ for (const [name, work] of Object.entries(endings)) {
   });
 }
 
+const FAKE_TIMERS = `
+  const realTimers = { setTimeout, clearTimeout };
+  Object.assign(globalThis, { setTimeout: () => ({ unref() {} }), clearTimeout() {} });`;
+
+for (const [name, ending] of Object.entries({ ends: "", closes: "await rove.close();" })) {
+  test(`a program that imported the client under fake timers ${name} with no loss`, async (t) => {
+    const node = await FakeNode.start(t);
+    await runAndEnd(`Object.assign(globalThis, realTimers); emit("paid"); ${ending}`, [node.url], FAKE_TIMERS);
+    assert.equal(node.events[0]?.type, "paid");
+  });
+}
+
+test("known bug: a program with fake timers from before the import to its end does not wait", async (t) => {
+  const node = await FakeNode.start(t);
+  node.policy = () => undefined;
+  const warnings = await runAndEnd(`emit("paid");`, [node.url], FAKE_TIMERS);
+  assert.doesNotMatch(warnings, /unsent/, "the bug is gone, so expect the warning and update the README");
+});
+
 const repeaters: Record<string, string> = {
   "at every beforeExit": `process.on("beforeExit", () => emit("paid"));`,
   "first at every beforeExit": `process.prependListener("beforeExit", () => emit("paid"));`,
   "in ever new listeners for beforeExit": `
     const listen = () => process.once("beforeExit", () => [emit("paid"), listen()]);
+    listen();`,
+  "in ever new listeners that it adds some ticks later": `
+    const listen = () => process.once("beforeExit", async () => {
+      emit("paid");
+      for (let i = 0; i < 3; i++) await new Promise(process.nextTick);
+      listen();
+    });
     listen();`,
 };
 for (const [name, work] of Object.entries(repeaters)) {
