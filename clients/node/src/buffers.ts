@@ -13,6 +13,9 @@ import { streamOf } from "./webstate.js";
 /** The methods of a `Readable` that return another, behind a queue that nobody is shown. */
 const OPERATORS = ["map", "filter", "flatMap", "drop", "take"];
 
+/** The events that tell a listener that all of a stream has come. */
+const ENDINGS = ["end", "close", "finish"];
+
 /** The web writable that `fromWeb` was given. */
 const webBehind = new WeakMap<object, WritableStream>();
 
@@ -42,6 +45,14 @@ export class Pipe implements Outlet {
   #taker: "reader" | "readline" | "nobody" | EventQueue | undefined;
   /** It has let go of a chunk that the program never heard of. */
   #spilled = false;
+  /** It gave its last chunks to nobody, and nobody listened for its end. */
+  #unheard = false;
+  /** The program has been told that all its input has come. */
+  #finishHeard = false;
+  /** Node's own listeners for its end, as of its first chunk. Later ones are those of a program that awaits the rest. */
+  #plumbing: unknown[] | undefined;
+  /** Its latest chunk went to a reader that is neither a pipe nor `readline`. */
+  #readBesidePipes = false;
   #flushed = false;
 
   static of(readable: Readable): Pipe {
@@ -65,7 +76,9 @@ export class Pipe implements Outlet {
     intercept(readable, "emit", (emit, [name, chunk]) => {
       if (name === "data" && this.#given++ === 0) traceData(chunk, (next, by) => this.#lead(chunk, next, by));
       if (name === "data") this.#noteTaker();
-      if (name === "end" && this.#taker === "nobody") this.#spilled ||= countListeners(readable, "end", "close") === 0;
+      if ((name === "data" || name === "finish") && readable instanceof Duplex) this.#plumbing ??= plumbingOf(readable);
+      if (name === "finish") this.#finishHeard = this.#isAwaited(["finish"]);
+      if (name === "end" && this.#taker === "nobody") this.#unheard = !this.#finishHeard && !this.#isAwaited(ENDINGS);
       if (!(this.#taker instanceof EventQueue)) return emit();
       if (name === "data") return this.#taker.give(chunk, emit);
       return readable.listeners(name as string).some(closesQueue) ? this.#taker.offer(emit) : emit();
@@ -80,7 +93,12 @@ export class Pipe implements Outlet {
       if (!(this.#taker instanceof EventQueue)) this.#taker = new EventQueue();
     } else if (listeners > ofLines || (!readable.readableFlowing && listeners === 0)) this.#taker = "reader";
     else if (listeners > 0) this.#taker = "readline";
-    else if (this.#taker && !(readable instanceof Duplex)) this.#taker = "nobody"; // a transform may have heard it
+    else if (this.#taker) this.#taker = "nobody";
+    this.#readBesidePipes = listeners > ofLines + pipesOf(readable).length;
+  }
+
+  #isAwaited(events: string[]): boolean {
+    return events.some((event) => this.readable.listeners(event).some((one) => !this.#plumbing?.includes(one)));
   }
 
   /** A write that fails has emptied the queue by the time that it destroys its stream. */
@@ -202,6 +220,10 @@ export class Pipe implements Outlet {
     };
   }
 
+  #isUnheardPipe(outlet: Outlet): boolean {
+    return outlet instanceof Pipe && outlet.#unheard && this.#piped.has(outlet.readable);
+  }
+
   get left(): boolean {
     return this.readable.destroyed && !this.readable.readableEnded;
   }
@@ -210,6 +232,7 @@ export class Pipe implements Outlet {
     const { readable } = this;
     if (flushing.getStore() === this) return true;
     if (this.#spilled || (this.#taker instanceof EventQueue && !this.#taker.empty)) return false;
+    if (this.#unheard) return false;
     if (readable instanceof Transform) {
       if (!readable.readableDidRead) return !hasQueue(readable); // it is the end of the way, as a hash is
       if (readable.writableLength > 0) return false;
@@ -218,6 +241,7 @@ export class Pipe implements Outlet {
     const outlets = [...this.#outlets, ...this.#piped.values()].filter((outlet) => !!outlet);
     if (outlets.length === 0 || this.#asked) return true;
     if (this.#taker === "reader" && outlets.every((outlet) => outlet instanceof Lines && outlet.unheard)) return true;
+    if (this.#readBesidePipes && outlets.every((outlet) => this.#isUnheardPipe(outlet))) return true;
     this.#asked = true;
     const empty = outlets.some((outlet) => outlet.empty);
     this.#asked = false;
@@ -227,6 +251,14 @@ export class Pipe implements Outlet {
 
 function countListeners(readable: Readable, ...names: string[]): number {
   return names.reduce((sum, name) => sum + readable.listenerCount(name), 0);
+}
+
+/** The listeners by which `pipe` and `pipeline` watch their target. `finished` adds the same. */
+function plumbingOf(target: Duplex): unknown[] {
+  const inPipeline = target.listeners("end").some(({ name }) => name === "onend"); // some of its listeners have no name
+  return ENDINGS.flatMap((event) =>
+    target.listeners(event).filter((one) => one.name === `on${event}` || (inPipeline && event === "close")),
+  );
 }
 
 /** Whether chunks wait behind the one that is being written, whose place in the buffer is null meanwhile. */

@@ -8,7 +8,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import streams, { Duplex, isReadable, PassThrough, Readable, Transform, Writable } from "node:stream";
-import { pipeline } from "node:stream/promises";
+import { finished, pipeline } from "node:stream/promises";
 import { test, type TestContext } from "node:test";
 import { setImmediate as turn, setTimeout as sleep } from "node:timers/promises";
 import { createGzip, gzipSync } from "node:zlib";
@@ -342,6 +342,16 @@ async function readOnce(readable: Readable, pause: () => Promise<void>): Promise
   await sleep(20); // its buffer takes the rest
 }
 
+/** Takes the first chunk, and lets the rest flow to nobody. */
+async function hearOnce(readable: Readable, pause: () => Promise<void>): Promise<void> {
+  await once(readable, "data").then(pause);
+  while (!readable.readableEnded) await turn();
+}
+
+function copying(): Transform {
+  return new Transform({ transform: (chunk, _encoding, done) => done(null, Buffer.from(chunk)) });
+}
+
 async function drained(body: ReadableStream): Promise<void> {
   while (isReadable(body as unknown as Readable)) await turn();
 }
@@ -491,11 +501,14 @@ const partReaders: Record<string, (body: ReadableStream<Uint8Array>, pause: () =
     for await (const chunk of body) assert.fail(String(chunk));
   },
   "waits in Readable.from of its iterator": (body, pause) => readOnce(Readable.from(body.values()), pause),
-  async "is given to nobody by a Readable"(body, pause) {
-    const source = Readable.fromWeb(body);
-    await once(source, "data").then(pause);
-    while (!source.readableEnded) await turn();
-  },
+  "is given to nobody by a Readable": (body, pause) => hearOnce(Readable.fromWeb(body), pause),
+  "is given to nobody by a PassThrough": (body, pause) => hearOnce(Readable.fromWeb(body).pipe(records()), pause),
+  "is given to nobody by a Transform": (body, pause) => hearOnce(Readable.fromWeb(body).pipe(copying()), pause),
+  "is given to nobody by a pipeline": (body, pause) =>
+    hearOnce(
+      streams.pipeline(Readable.fromWeb(body), records(), () => {}),
+      pause,
+    ),
   async "waits for a writer that is destroyed"(body, pause) {
     const stuck = new Writable({ objectMode: true, write: () => void pause() });
     await pipeline(body, stuck, { end: false });
@@ -804,6 +817,19 @@ const wholeReaders: typeof partReaders = {
     await once(Readable.fromWeb(body).once("data", pause).pipe(createHash("sha256")), "finish");
     await turn();
   },
+  async "a program that awaits the finish of a Transform whose first chunk it took"(body, pause) {
+    const copy = Readable.fromWeb(body).pipe(copying());
+    await Promise.all([once(copy, "finish"), hearOnce(copy, pause)]);
+  },
+  async "a listener for data beside a pipe that gives one chunk"(body, pause) {
+    const source = Readable.fromWeb(body).on("data", () => {});
+    await hearOnce(source.pipe(records()), pause);
+  },
+  async "a program that takes a pipeline's first chunk, and then awaits its end"(body, pause) {
+    const last = streams.pipeline(Readable.fromWeb(body), records(), () => {});
+    await once(last, "data");
+    await Promise.all([finished(last), pause()]);
+  },
   async "a buffer of the program's own, which has then heard it all"(body, pause) {
     await once(Readable.fromWeb(body).once("data", pause), "end");
   },
@@ -826,6 +852,15 @@ const markedWholeReaders: typeof partReaders = {
     void readable.getReader().read().then(pause);
     await body.pipeTo(writable);
   },
+  async "is a Transform that fails at the last chunk"(body, pause) {
+    const source = Readable.fromWeb(body).once("data", pause);
+    const ended = once(source, "end");
+    const transform = (chunk: Buffer, _encoding: unknown, done: (error?: Error) => void): void =>
+      chunk.includes("paid") ? void ended.then(() => done(new Error("bad"))) : done();
+    await assert.rejects(pipeline(source, new Transform({ transform })), /bad/);
+  },
+  "has awaited a pipeline whose last stage lost its listener for data": (body, pause) =>
+    pipeline(Readable.fromWeb(body), copying().once("data", pause)).then(() => turn()),
   async "has ended its transformer at the last item"(body, pause) {
     const transform = (chunk: Uint8Array, controller: TransformStreamDefaultController): Promise<void> | void =>
       Buffer.from(chunk).toString() === "paid" ? controller.terminate() : pause();
