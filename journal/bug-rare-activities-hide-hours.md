@@ -13,3 +13,6 @@ The tester proposed to count only activities that are always 0 against the ratio
 **Cost.** A column of other numbers that leap within a day, never fall on it and start again overnight needs `--time`. We prefer that refusal to a silent pass.
 
 **Test.** All six rows of `TestHoursAreFoundBesideOtherActivitiesAndWithTheirMinutes` failed without the fix. The tester's logs are now refused.
+
+**A mistake in the fix.** A tester of it saw cases that open at hour 0 pass. Leaps from 0 now count if three in four activities vary, so every log that was refused before still is. The row "opened at midnight" failed without that.
+Hours written as 9.0, 9.75 or 9h are still ignored, as is 930 in a log with times just after midnight. Each further form refuses more columns of amounts, so we stopped there.

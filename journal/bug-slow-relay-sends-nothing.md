@@ -13,3 +13,6 @@ Dialling before the query would have mended only this case, and not a slow datab
 
 **Test.** `TestARelayThatIsSlowToConnectSendsItsRows` runs the case on a real node and database, and failed without the fix.
 Its first version passed without the fix: a lone row gets through as a probe, so the stall needs new rows to keep coming.
+
+**A mistake in the fix.** A tester of it showed that a slow database with a quiet outbox still stalled. The refused rows come back as probes, and an empty batch before those made the relay forget the refusal.
+It now remembers while any key is stalled. `TestARelayWithASlowDatabaseSendsItsRows` failed without that, and the tester's script holds.

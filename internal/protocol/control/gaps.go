@@ -56,7 +56,7 @@ func (c *Control) noteMissedKeys(old, next *state.State) {
 	if gap.MayHideWithins() && lacksRules(next, last.Rules) {
 		gap.Memory = cluster.MaxTimeout
 	}
-	if gap.Memory > next.Memory() {
+	if gap.Memory > next.Memory() || next.LapsedResetAt >= gap.At {
 		c.missed.Gaps = append(c.missed.Gaps, gap)
 	}
 	for _, d := range last.Drops {

@@ -148,7 +148,7 @@ func (r *relay) exchange(ctx context.Context, rows []row, readAt time.Time) (ans
 		return nil, err
 	}
 	if len(rows) == 0 {
-		r.wasOld = false
+		r.wasOld = r.wasOld && len(r.stalled.all) > 0 // its rows come back as probes
 	} else if err := r.link.send(rows, func() error { return r.checkAge(rows, readAt) }); err != nil {
 		return nil, err
 	}

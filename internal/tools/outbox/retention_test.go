@@ -80,6 +80,17 @@ func TestARelayThatIsSlowToConnectSendsItsRows(t *testing.T) {
 	db.Await("rove.outbox", 0)
 }
 
+func TestARelayWithASlowDatabaseSendsItsRows(t *testing.T) {
+	t.Parallel()
+	const retain = time.Second
+	db := pgtest.Start(t, "SELECT rove.emit('parcel', 'P', 'released')")
+	node := localtest.Start(t, rules, "--retain", retain.String(), "--shards", "4").Nodes[0]
+	proxy := db.Proxy()
+	proxy.Delay(retain/2 + time.Millisecond)
+	startRelay(t, proxy.URL, node.URL)
+	db.Await("rove.outbox", 0)
+}
+
 // delayed returns the URL of a proxy that calls wait before it passes a request on to the node.
 func delayed(t *testing.T, node string, wait func()) string {
 	t.Helper()

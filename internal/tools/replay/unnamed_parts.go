@@ -60,7 +60,7 @@ func (p *unnamedParts) add(r row, s step) {
 
 func (p *unnamedParts) check() error {
 	for _, c := range p.candidates {
-		if c.hours != nil && c.hours.varies() && c.hours.leaps >= hourLeaps && c.hours.falls >= hourFalls {
+		if c.hours != nil && c.hours.runsLikeHours() {
 			return fmt.Errorf("column %q runs like the hour of the day, and every deadline hangs on that: "+
 				"write it as in 09:00 and name both columns with --time, or pass --time with only the date's column if it is no hour", c.name)
 		}
@@ -73,11 +73,13 @@ func (p *unnamedParts) check() error {
 }
 
 // hourColumn weighs whether numbers run as hours do. Within a case they never fall on one day, as amounts would.
-// Unlike a counter they leap and fall overnight, unlike a fee they leap from other numbers than 0, and unlike a stage's number they differ for one activity.
+// Unlike a counter they leap and fall overnight, unlike a fee they leap from other numbers than 0 or differ for most activities,
+// and unlike a stage's number they differ for one activity.
 type hourColumn struct {
-	latest       map[string]datedHour
-	byActivity   map[string]uint32 // a bit for each hour
-	leaps, falls int
+	latest        map[string]datedHour
+	byActivity    map[string]uint32 // a bit for each hour
+	leaps, falls  int
+	leapsFromZero int
 }
 
 // hourWithNoColon matches 9, 930, 093000, 9h30 and 9.30.
@@ -99,7 +101,9 @@ func (h *hourColumn) add(s step, cell string) bool {
 	switch sameDay := before.date == s.time; {
 	case sameDay && hour < before.hour:
 		return false
-	case sameDay && before.hour > 0 && hour > before.hour+1:
+	case sameDay && before.hour == 0 && hour > 1:
+		h.leapsFromZero++
+	case sameDay && hour > before.hour+1:
 		h.leaps++
 	case seen && hour < before.hour:
 		h.falls++
@@ -109,15 +113,19 @@ func (h *hourColumn) add(s step, cell string) bool {
 	return true
 }
 
-// varies reports whether there are six different hours, and some activity has more than one.
-func (h *hourColumn) varies() bool {
+func (h *hourColumn) runsLikeHours() bool {
 	var all uint32
-	varied := false
+	varied, leaps := 0, h.leaps
 	for _, hours := range h.byActivity {
 		all |= hours
-		varied = varied || bits.OnesCount32(hours) > 1
+		if bits.OnesCount32(hours) > 1 {
+			varied++
+		}
 	}
-	return bits.OnesCount32(all) >= 6 && varied
+	if 4*varied >= 3*len(h.byActivity) {
+		leaps += h.leapsFromZero
+	}
+	return bits.OnesCount32(all) >= 6 && varied > 0 && leaps >= hourLeaps && h.falls >= hourFalls
 }
 
 // halvesColumn weighs whether a column says AM or PM for times that don't.

@@ -34,12 +34,13 @@ func TestHoursAreFoundBesideOtherActivitiesAndWithTheirMinutes(t *testing.T) {
 	header, rows, _ := strings.Cut(log, "\n")
 	withMinutes := func(minutes string) string { return header + "\n" + strings.ReplaceAll(rows, "\n", minutes+"\n") }
 	for name, log := range map[string]string{
-		"rare activities":  log + "x,b1,2026-01-20,3\ny,b2,2026-01-20,4\nz,b3,2026-01-20,5\n",
-		"jobs at midnight": log + "x,b1,2026-01-20,0\ny,b2,2026-01-20,0\nz,b3,2026-01-20,0\n",
-		"930":              withMinutes("30"),
-		"93000":            withMinutes("3000"),
-		"9h30":             withMinutes("h30"),
-		"9.30":             withMinutes(".30"),
+		"rare activities":    log + "x,b1,2026-01-20,3\ny,b2,2026-01-20,4\nz,b3,2026-01-20,5\n",
+		"jobs at midnight":   log + "x,b1,2026-01-20,0\ny,b2,2026-01-20,0\nz,b3,2026-01-20,0\n",
+		"opened at midnight": datedLog(func(c, step int) int { return min(step, 1) * (16 + c%7 - 9*(step/3)) }),
+		"930":                withMinutes("30"),
+		"93000":              withMinutes("3000"),
+		"9h30":               withMinutes("h30"),
+		"9.30":               withMinutes(".30"),
 	} {
 		if _, err := read(CSV{}, log, ""); err == nil || !strings.Contains(err.Error(), `"stunde"`) {
 			t.Errorf("%s gave %v", name, err)

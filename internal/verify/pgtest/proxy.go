@@ -26,6 +26,7 @@ type Proxy struct {
 	URL  string
 	next atomic.Int32
 	down atomic.Bool
+	late atomic.Int64
 }
 
 // Proxy starts a proxy that ends with the test.
@@ -53,6 +54,9 @@ func (p *Proxy) CutNext(cut Cut) {
 	p.next.Store(int32(cut))
 }
 
+// Delay makes every request late.
+func (p *Proxy) Delay(by time.Duration) { p.late.Store(int64(by)) }
+
 func (p *Proxy) serve(client net.Conn, address string) {
 	defer client.Close()
 	server, err := net.Dial("tcp", address)
@@ -70,6 +74,7 @@ func (p *Proxy) serve(client net.Conn, address string) {
 		if err != nil || p.down.Load() {
 			return
 		}
+		time.Sleep(time.Duration(p.late.Load()))
 		cut := CutNone
 		if bytes.EqualFold(buffer[:n], []byte("Q\x00\x00\x00\x0bcommit\x00")) {
 			cut = Cut(p.next.Swap(int32(CutNone)))

@@ -111,3 +111,16 @@ func TestLostRulesDoNotBeginAMarkingThatAnOperatorHasStopped(t *testing.T) {
 	s.rejoin(nil)
 	s.wantNewKeyAfter(0, "new", request.Live)
 }
+
+func TestReturningMachinesBeginALapsedMarkingAlthoughTheirRulesWereStoredAgain(t *testing.T) {
+	t.Parallel()
+	times := cluster.Retention{Entity: Entity, Within: 10 * time.Hour}
+	s := recoverWithout(t, longWithin, times)
+	s.JumpClocks(2 * time.Hour)
+	s.Run(20 * time.Second)
+	s.witness.Do(func(c *core.Core) { c.PutRules(longWithin, func(uint64, error) {}, times) })
+	s.Run(time.Second)
+	s.rejoin(nil)
+	s.wantNewKeyAfter(7*time.Hour, "lost", request.Inconclusive)
+	s.wantNewKeyAfter(2*time.Hour, "new", request.Live)
+}
