@@ -41,9 +41,9 @@ func (v *View) dropRetention(entity string) time.Duration {
 	return max(t.Retain, t.RetainIdle)
 }
 
-// ExpireDrops takes old filters out of a draft. Like monitors, they go by the retention that holds now.
-func (v *View) ExpireDrops(now time.Duration) {
-	v.Drops = slices.DeleteFunc(v.Drops, func(d Drops) bool { return v.HasOutlived(d, now) })
+// ExpireDrops takes the old filters out of a draft that every shard has cleared. Like monitors, they go by the retention that holds now.
+func (v *View) ExpireDrops(now time.Duration, cleared func(id uint64) bool) {
+	v.Drops = slices.DeleteFunc(v.Drops, func(d Drops) bool { return v.HasOutlived(d, now) && cleared(d.ID) })
 }
 
 // HasOutlived reports whether the time for which a filter is kept is over.

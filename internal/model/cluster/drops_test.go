@@ -75,7 +75,7 @@ func TestFiltersFollowTheRetentionInForce(t *testing.T) {
 		now           time.Duration
 		order, parcel bool
 	}{{4 * time.Hour, true, true}, {6 * time.Hour, false, true}, {40 * time.Hour, false, true}, {42 * time.Hour, false, false}} {
-		v.ExpireDrops(step.now)
+		v.ExpireDrops(step.now, func(uint64) bool { return true })
 		if v.suspects("order", "k") != step.order || v.suspects("parcel", "k") != step.parcel || v.suspects("parcel", "any") != step.parcel {
 			t.Errorf("the filters at %v are %+v", step.now, v.Drops)
 		}

@@ -109,10 +109,13 @@ func (s *Shard) Comparing() bool {
 	return s.Mode == Force
 }
 
-// MarksNewKeys reports whether a key that the shard doesn't know may be one that it lost in a reset.
+// MarksNewKeys reports whether a key that the shard doesn't know may be one that it lost in a reset. That does not end during an outage.
 func (v *View) MarksNewKeys(s *Shard, now time.Duration) bool {
 	if s.Resets == 0 || s.ResetAt <= v.MarkingStoppedAt {
 		return false
+	}
+	if s.ResetEpoch != 0 {
+		now = min(now, s.ServedThrough)
 	}
 	unsure := !v.KnowsWithins && s.ResetEpoch != 0 // a reset by an earlier release may be years old
 	return s.ResetAt > v.LapsedResetAt && (unsure || now-s.ResetAt < v.Memory()) ||

@@ -1,5 +1,7 @@
 package cluster
 
+import "time"
+
 // ReportKind is what a shard's member tells the control group.
 type ReportKind uint8
 
@@ -28,15 +30,21 @@ const (
 	Outpaced
 	// Whole: every keeper has all commits of earlier epochs, so no former member has a copy that counts.
 	Whole
+	// Cleared: the drop filters with the IDs in Drops are past their time, and the shard has marked all its monitors in them.
+	Cleared
+	// Served: the shard's ServedThrough can become At, which ends its marking of new keys.
+	Served
 )
 
 // Report is repeated until the view shows its effect. It counts only in the epoch that it names.
 type Report struct {
-	Kind  ReportKind `proto:"1"`
-	Shard int        `proto:"2"`
-	Epoch uint64     `proto:"3"`
-	Node  NodeID     `proto:"4"`
-	Has   Level      `proto:"5"`
-	End   uint64     `proto:"9"`
-	Log   LogEnd     `proto:"10"`
+	Kind  ReportKind    `proto:"1"`
+	Shard int           `proto:"2"`
+	Epoch uint64        `proto:"3"`
+	Node  NodeID        `proto:"4"`
+	Has   Level         `proto:"5"`
+	End   uint64        `proto:"9"`
+	Log   LogEnd        `proto:"10"`
+	Drops []uint64      `proto:"11"`
+	At    time.Duration `proto:"12"`
 }

@@ -119,6 +119,15 @@ func (s *Settings) shortest(withRemoved bool) time.Duration {
 	return shortest
 }
 
+// ShortestRetainIdle is how long every tombstone is kept.
+func (s *Settings) ShortestRetainIdle() time.Duration {
+	shortest := s.Timeouts.RetainIdle
+	for i := range s.Retentions {
+		shortest = min(shortest, s.Retentions[i].over(s.Timeouts).RetainIdle)
+	}
+	return shortest
+}
+
 // LongestTimeouts has the longest of each among all entities.
 func (s *Settings) LongestTimeouts() Timeouts {
 	t := s.Timeouts

@@ -72,6 +72,8 @@ type Shard struct {
 	Seal Seal `proto:"18"`
 	// Interim means that a holder has a successor only for the huge keys that are written during its grace. Nothing else is copied.
 	Interim bool `proto:"19"`
+	// ServedThrough is a time since which the shard has served for so long that the senders which it had refused have tried again.
+	ServedThrough time.Duration `proto:"20"`
 }
 
 // Seal says that nothing more can commit in the first so many past epochs, and that a log which reaches End has all that did.

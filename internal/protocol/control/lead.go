@@ -41,8 +41,9 @@ type leader struct {
 	wantsLongestWithin bool
 
 	reports  []cluster.Report
-	requests []request // not yet in a proposal
-	proposed []request // in the proposal under way
+	cleared  map[int][]uint64 // the filters in each shard's last Cleared report
+	requests []request        // not yet in a proposal
+	proposed []request        // in the proposal under way
 	reads    []read
 	round    uint64
 	history  uint64 // the ID of the last one that this leader began
@@ -61,7 +62,7 @@ func (c *Control) becomeLeader() {
 	g, f := c.voter.group, &c.follower
 	l := &leader{
 		Control: c, term: g.Term(), group: g, elected: c.now, urgent: true, lastDeath: c.now - rebalanceHold,
-		voterHeard: map[uint64]time.Duration{}, peers: map[cluster.NodeID]*peer{},
+		voterHeard: map[uint64]time.Duration{}, peers: map[cluster.NodeID]*peer{}, cleared: map[int][]uint64{},
 	}
 	if !c.led() && c.voter.abdicated != f.term {
 		l.ousted = f.leader
@@ -195,7 +196,7 @@ func (l *leader) propose(mark consensus.Mark) {
 	l.updateSlow(next)
 	updateSettings(&old.View, &next.View)
 	next.ContextSecret = cmp.Or(next.ContextSecret, l.secret)
-	l.withins.expireDrops(&next.View, now)
+	l.withins.expireDrops(&next.View, now, l.allHaveCleared)
 	for _, r := range l.requests {
 		l.serve(next, r, now)
 	}

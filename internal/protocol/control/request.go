@@ -225,7 +225,7 @@ func (c *Control) tickCaller() {
 }
 
 func (c *Control) onReports(_ *message, list reportList) error {
-	invalid := func(r cluster.Report) bool { return r.Kind > cluster.Whole || r.Shard < 0 || r.Has > cluster.States }
+	invalid := func(r cluster.Report) bool { return r.Kind > cluster.Served || r.Shard < 0 || r.Has > cluster.States }
 	if slices.ContainsFunc(list.Reports, invalid) {
 		return codec.ErrMalformed
 	}

@@ -50,7 +50,7 @@ func (w *withins) wait(v *cluster.View, entity string) time.Duration {
 func (w *withins) areOf(v *cluster.View) bool { return w.version == uint64(len(v.Rules)) }
 
 // expireDrops first gives a Wait to the filters that came while the rules compiled, or under an earlier release.
-func (w *withins) expireDrops(next *cluster.View, now time.Duration) {
+func (w *withins) expireDrops(next *cluster.View, now time.Duration, cleared func(id uint64) bool) {
 	if !w.areOf(next) {
 		return
 	}
@@ -59,5 +59,5 @@ func (w *withins) expireDrops(next *cluster.View, now time.Duration) {
 			next.Drops[i].Wait = w.wait(next, d.Entity)
 		}
 	}
-	next.ExpireDrops(now)
+	next.ExpireDrops(now, cleared)
 }

@@ -20,12 +20,13 @@ func TestAFilterOfAnEarlierReleaseWaitsForTheRulesToCompile(t *testing.T) {
 	v := &earlierState("first").View
 	v.AddDrops(cluster.Drops{Entity: "parcel", Filter: dropfilter.Everything}, 0)
 	var w withins
-	w.expireDrops(v, time.Hour)
+	cleared := func(uint64) bool { return true }
+	w.expireDrops(v, time.Hour, cleared)
 	w = withins{version: 1, newest: map[string]time.Duration{"parcel": 2 * time.Hour}}
-	if w.expireDrops(v, time.Hour); len(v.Drops) != 1 {
+	if w.expireDrops(v, time.Hour, cleared); len(v.Drops) != 1 {
 		t.Fatal("the filter has lapsed before the deadline")
 	}
-	if w.expireDrops(v, 3*time.Hour); len(v.Drops) != 0 {
+	if w.expireDrops(v, 3*time.Hour, cleared); len(v.Drops) != 0 {
 		t.Error("the filter does not lapse")
 	}
 }

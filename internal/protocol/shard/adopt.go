@@ -85,7 +85,7 @@ func (h *home) remembersExpiry(key string) bool {
 	if rec := h.replica.Latest(key); rec.Version != 0 {
 		return rec.Flags&peerproto.Expired != 0
 	}
-	return h.replica.Tombstone(key).Until > h.env.Now
+	return h.replica.Tombstone(key).Until > h.servedThrough()
 }
 
 // adoptMark logs a monitor that the shard lacks with the "*" verdict that it has had, if the offer has that. A new one would take its place.

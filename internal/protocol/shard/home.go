@@ -43,6 +43,7 @@ type home struct {
 	pieceCheck *pieceCheck // from a state recovery until it has ended
 
 	serviceProbe serviceProbe
+	lapses       lapses
 }
 
 func (st *seat) openHome() {
@@ -98,4 +99,5 @@ func (h *home) tick() {
 	h.goOnExpiring()
 	h.fireTimers()
 	h.logService()
+	h.reportLapses()
 }

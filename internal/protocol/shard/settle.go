@@ -75,7 +75,7 @@ func (h *home) resolveDoubt(key string) (ok bool) {
 	rec := h.replica.Latest(key)
 	if rec.Version == 0 && h.env.View.Suspects(key) {
 		switch tombstone := h.replica.Tombstone(key); {
-		case tombstone.Until <= h.env.Now:
+		case tombstone.Until <= h.servedThrough():
 			rec.Rules, rec.Touched = h.env.NewestRules(), h.env.Now
 			h.settle(key, &rec, 0)
 		case !tombstone.Marked:
@@ -160,7 +160,7 @@ func (h *home) run(key string, rec *replica.Record, deadlines time.Duration) boo
 		c.Flags = peerproto.Reborn | peerproto.Intact
 	case rec.Version == 0 && h.marksNewKeys():
 		m.Mark(verdict.StateLost, env.ForgottenMessage)
-	case rec.Flags&peerproto.Marked == 0 && h.env.View.Suspects(key):
+	case h.unmarkedSuspect(key, &rec.Header):
 		m.Mark(verdict.Dropped, "a client's buffer overflowed, and may have dropped an event of this key")
 	case !withdrawn && lead == 0 && (rec.Deadline == 0 || rec.Deadline > deadlines):
 		if !h.replica.InTail(replica.HashKey(key)) {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replica"
 )
 
 // Clients that overflow bring new filters all the time, and endless walks would take from an overloaded node the time that it
@@ -55,16 +57,26 @@ func (h *home) walkSuspects() {
 	if len(w.entities) == 0 || w.cursor == "" && h.replica.Applied() < w.after || h.env.Now < w.restUntil || !h.mayWalk() {
 		return
 	}
-	prefix := ""
-	if w.entities[0] != "" {
-		prefix = string(cluster.AppendKey(nil, w.entities[0], ""))
-	}
+	prefix := entityPrefix(w.entities[0])
 	began := h.env.Wall()
 	w.cursor = h.walk(max(prefix, w.cursor), prefix, 1)
 	w.took += max(0, h.env.Wall().Sub(began))
 	if w.cursor == "" {
 		w.endWalk(len(h.set.homes), h.env.Now)
 	}
+}
+
+// entityPrefix is what the names of the monitors in a filter of an entity begin with.
+func entityPrefix(entity string) string {
+	if entity == "" {
+		return ""
+	}
+	return string(cluster.AppendKey(nil, entity, ""))
+}
+
+// unmarkedSuspect reports whether a filter owes a monitor its mark.
+func (st *seat) unmarkedSuspect(key string, header *replica.Header) bool {
+	return header.Flags&peerproto.Marked == 0 && st.set.env.View.Suspects(key)
 }
 
 func (w *suspects) endWalk(homes int, now time.Duration) {

@@ -33,12 +33,13 @@ func (s *Set) sweepPeriod() time.Duration {
 	return max(time.Second, min(s.env.View.ShortestRetention()/4, longestSweepPeriod))
 }
 
-// followRetention brings the next sweeps forward if the shortest retention has fallen.
+// followRetention brings the next sweeps and prunings forward if the shortest retention has fallen.
 func (s *Set) followRetention() {
-	latest := s.env.Now + s.sweepPeriod()
+	sweepBy, pruneBy := s.env.Now+s.sweepPeriod(), s.env.Now+s.prunePeriod()
 	for _, st := range s.seats {
 		if st != nil && st.timers != nil {
-			st.timers.sweepAt = min(st.timers.sweepAt, latest)
+			st.timers.sweepAt = min(st.timers.sweepAt, sweepBy)
+			st.timers.pruning.at = min(st.timers.pruning.at, pruneBy)
 		}
 	}
 }
@@ -78,6 +79,20 @@ func (h *home) mayWalk() bool { return h.log.AppliedInherited() && !h.full() && 
 func (h *home) walk(from, prefix string, look int) (next string) {
 	var expired []expiry
 	var ended []string
+	enough := func() bool { return len(expired) == expiriesPerWalk || len(ended) == marksPerWalk }
+	next = h.scan(from, prefix, look, enough, func(key string, rec replica.Record) {
+		expired = h.attend(key, &rec, &h.set.sweepBudget, expired)
+		if rec.Version != 0 && rec.Standing() == replica.Finished && h.forgetful(&rec) {
+			ended = append(ended, own(key))
+		}
+	})
+	h.expireAll(expired)
+	h.markEnded(ended)
+	return next
+}
+
+// scan is the part of a walk that reads. It also stops once visit has found enough. visit must not change the replica.
+func (h *home) scan(from, prefix string, look int, enough func() bool, visit func(string, replica.Record)) (next string) {
 	budget, steps := &h.set.sweepBudget, 0
 	*budget -= sweepOverhead
 	for key, rec := range h.replica.Monitors(from) {
@@ -86,18 +101,12 @@ func (h *home) walk(from, prefix string, look int) (next string) {
 		}
 		*budget -= look
 		steps++
-		if *budget < overdraft || len(expired) == expiriesPerWalk || len(ended) == marksPerWalk || steps%stepsPerCheck == 0 && h.set.sliceOver() {
-			next = own(key)
-			break
+		if *budget < overdraft || enough() || steps%stepsPerCheck == 0 && h.set.sliceOver() {
+			return own(key)
 		}
-		expired = h.attend(key, &rec, budget, expired)
-		if rec.Version != 0 && rec.Standing() == replica.Finished && h.forgetful(&rec) {
-			ended = append(ended, own(key))
-		}
+		visit(key, rec)
 	}
-	h.expireAll(expired)
-	h.markEnded(ended)
-	return next
+	return ""
 }
 
 // markEnded marks monitors ahead of their timers, so that a sweep finds no more than the shard can commit.
@@ -141,7 +150,7 @@ func (h *home) inDoubt(key string, rec *replica.Record) bool {
 	if h.forgetful(rec) || h.lost(rec) && rec.Standing() != replica.Finished {
 		return true
 	}
-	return rec.Flags&peerproto.Marked == 0 && h.env.View.Suspects(key)
+	return h.unmarkedSuspect(key, &rec.Header)
 }
 
 func (h *home) pastRetention(key string, rec *replica.Record) bool {

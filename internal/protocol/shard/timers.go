@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/limits"
-	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
 )
 
@@ -112,8 +111,11 @@ func (h *home) sweepSoon() {
 // schedule sets or clears a monitor's timer, as of its committed header. Distant ones are left to a later sweep.
 func (st *seat) schedule(key string, header *replica.Header) {
 	at := header.Deadline
-	if header.Flags&peerproto.Marked == 0 && st.set.env.View.Suspects(key) || st.leadOf(header) > 0 {
+	if st.unmarkedSuspect(key, header) || st.leadOf(header) > 0 {
 		at = st.set.env.Now
+		if due := st.timers.due[key]; due.atOnce { // or each commit of a busy key would put it off
+			at = min(at, due.at)
+		}
 	}
 	st.scheduleAt(key, at)
 }

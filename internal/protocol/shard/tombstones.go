@@ -24,6 +24,8 @@ const (
 type pruning struct {
 	at   time.Duration // when the next walk begins
 	from replica.Fingerprint
+	// spared says that this walk has passed an old tombstone during a grace, so the next follows when that ends.
+	spared bool
 }
 
 // tombstoneFor returns the tombstone of a monitor that expires now. It lasts at least RetainIdle from its commit.
@@ -61,14 +63,14 @@ func (h *home) mayHaveOutwaited(key string, since time.Duration) bool {
 	} else { // the retention was longer then
 		soonest = max(soonest, limits.HostGiveUp)
 	}
-	return tombstone.Until > h.env.Now && expiredBy-since >= soonest
+	return tombstone.Until > h.servedThrough() && expiredBy-since >= soonest
 }
 
 // revive gives a key with no monitor an Expired one, if a tombstone shows that it has had events before.
 // It fails while the rules are still on their way.
 func (h *home) revive(key string) (ok bool) {
 	tombstone := h.replica.Tombstone(key)
-	if tombstone.Until <= h.env.Now {
+	if tombstone.Until <= h.servedThrough() {
 		return true
 	}
 	rec := replica.Record{Header: replica.Header{Rules: h.env.NewestRules(), Touched: h.env.Now}}
@@ -99,8 +101,10 @@ func (h *home) prune() {
 			break
 		}
 		looked++
-		if tombstone.Until <= h.env.Now {
+		if tombstone.Until <= h.servedThrough() {
 			lapsed = append(lapsed, fingerprint[:]...)
+		} else if tombstone.Until <= h.env.Now {
+			p.spared = true
 		}
 	}
 	h.set.pruneBudget -= sweepOverhead + looked
@@ -109,6 +113,14 @@ func (h *home) prune() {
 	}
 	p.from = next
 	if next == (replica.Fingerprint{}) {
-		p.at = h.env.Now + max(time.Second, h.env.RetainIdle/prunesPerRetention)
+		p.at = h.env.Now + h.set.prunePeriod()
+		if p.spared {
+			p.spared, p.at = false, min(p.at, h.timers.expiryGrace.until)
+		}
 	}
+}
+
+// prunePeriod goes by the shortest retention, since a tombstone that is left past its time counts again during a grace.
+func (s *Set) prunePeriod() time.Duration {
+	return max(time.Second, s.env.View.ShortestRetainIdle()/prunesPerRetention)
 }
