@@ -11,14 +11,19 @@ import (
 // A late event is one that a trigger writes during a commit, when the client can no longer run a statement in the
 // transaction. So the database gets the flows' past beforehand, and notes such events for the client to read afterwards.
 
-// poolTimeout is how long the question after a commit that passed may wait, as for a connection of a busy pool.
-const poolTimeout = time.Minute
+// lateEventsInRole calls rove.late_events in the role that the transaction had, since the login may have no privileges.
+// They are checked as a statement is parsed, which query_to_xml puts off until the role is set.
+const lateEventsInRole = `SELECT convert_from(decode(substring(query_to_xml(
+	format('SELECT encode(convert_to(rove.late_events(%L), ''UTF8''), ''hex'')', $1::text), false, false, ''
+)::text FROM '<encode>(.*)</encode>'), 'hex'), 'UTF8') AS result
+FROM set_config('role', $1::text::json ->> 'role', true)`
 
 // ticket names a commit's late events.
 type ticket struct {
 	Since       string `json:"since"`
 	Ticket      string `json:"ticket"`
 	Transaction string `json:"transaction"`
+	Role        string `json:"role"` // if it is not the login
 }
 
 // expect tells the database what late events follow. The caller holds mu.
@@ -45,18 +50,27 @@ func (t *TxEvents) expect() (ticket, error) {
 	return call[ticket](t.ctx, t.inside, "expect", map[string]any{"clocks": clocks, "marks": marks})
 }
 
-// lateEvents asks which late events were committed.
-func (t *TxEvents) lateEvents(expected ticket, failed bool) ([]storedEvent, error) {
-	timeout := poolTimeout
-	if failed {
-		timeout = outcomeTimeout
+// events asks which late events were committed. It gives nil while the transaction is open.
+func (k ticket) events(ctx context.Context, query Query) ([]storedEvent, error) {
+	if k.Role != "" {
+		return callBy[[]storedEvent](ctx, query, lateEventsInRole, "late_events", k)
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(t.ctx), timeout)
+	return call[[]storedEvent](ctx, query, "late_events", k)
+}
+
+// lateEvents asks for a commit's late events until the database answers.
+func (t *TxEvents) lateEvents(expected ticket, failed bool) ([]storedEvent, error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(t.ctx), outcomeTimeout)
 	defer cancel()
-	for start := time.Now(); time.Since(start) < outcomeTimeout; time.Sleep(outcomeInterval) {
-		events, err := call[[]storedEvent](ctx, t.outside, "late_events", expected)
-		if err == nil && (events != nil || t.isStillIn(ctx, expected.Transaction)) {
+	for ; ctx.Err() == nil; time.Sleep(outcomeInterval) {
+		switch events, err := expected.events(ctx, t.outside); {
+		case err != nil:
+		case events != nil:
 			return events, nil
+		case !failed:
+			return nil, fmt.Errorf("only a savepoint of transaction %s was committed, so its deferred triggers have yet to run", expected.Transaction)
+		case t.isStillIn(ctx, expected.Transaction):
+			return nil, nil
 		}
 	}
 	return nil, fmt.Errorf("the database's table rove.late has not said which events transaction %s committed", expected.Transaction)

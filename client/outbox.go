@@ -22,12 +22,17 @@ func QueryOf[Row interface{ Scan(...any) error }](queryRow func(context.Context,
 }
 
 // call runs one of the outbox's functions, which take and return JSON.
-func call[T any](ctx context.Context, query Query, function string, argument any) (result T, err error) {
+func call[T any](ctx context.Context, query Query, function string, argument any) (T, error) {
+	return callBy[T](ctx, query, "SELECT rove."+function+"($1)", function, argument)
+}
+
+// callBy is call with the statement that runs the function.
+func callBy[T any](ctx context.Context, query Query, statement, function string, argument any) (result T, err error) {
 	parameter, err := json.Marshal(argument)
 	if err != nil {
 		return result, err
 	}
-	text, err := query(ctx, "SELECT rove."+function+"($1)", string(parameter))
+	text, err := query(ctx, statement, string(parameter))
 	if err == nil {
 		err = json.Unmarshal([]byte(text), &result)
 	}

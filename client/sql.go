@@ -21,6 +21,8 @@ type Tx struct {
 
 	// closeRows ends the latest query, which is the only one that can still hold the connection.
 	closeRows atomic.Pointer[func()]
+	// chained says that the commit has passed, and an empty transaction holds the connection.
+	chained atomic.Bool
 }
 
 // Begin is [sql.DB.BeginTx] for a transaction that writes events. Like Emit, it
@@ -30,8 +32,9 @@ func (c *Client) Begin(ctx context.Context, db *sql.DB, options *sql.TxOptions) 
 	if err != nil {
 		return ctx, nil, err
 	}
-	ctx, events := c.Attach(ctx, SQL(tx), SQL(db))
-	return ctx, &Tx{Tx: tx, TxEvents: events}, nil
+	wrapped := &Tx{Tx: tx}
+	ctx, wrapped.TxEvents = c.Attach(ctx, SQL(tx), wrapped.afterCommit(db))
+	return ctx, wrapped, nil
 }
 
 // ExecContext is that of [sql.Tx], with [TxEvents.Include].
@@ -75,9 +78,37 @@ func (tx *Tx) Commit() error {
 	if closeRows := tx.closeRows.Swap(nil); closeRows != nil {
 		(*closeRows)()
 	}
-	err := tx.commit("finish", tx.Tx.Commit)
+	err := tx.commit("finish", tx.sendCommit)
 	if err != nil {
 		_ = tx.Rollback() // does nothing if the commit was tried
 	}
 	return err
+}
+
+// sendCommit keeps the connection if a question will follow, since the pool's others may all be waiting for this commit.
+func (tx *Tx) sendCommit(late bool) error {
+	if !late {
+		return tx.Tx.Commit()
+	}
+	if _, err := tx.Tx.ExecContext(tx.ctx, "COMMIT AND CHAIN"); err != nil {
+		_ = tx.Rollback() // which gives the connection back
+		return err
+	}
+	tx.chained.Store(true)
+	return nil
+}
+
+// afterCommit returns the Query that runs once on a connection that sendCommit has kept, and otherwise on db.
+func (tx *Tx) afterCommit(db *sql.DB) Query {
+	return func(ctx context.Context, statement, parameter string) (string, error) {
+		if !tx.chained.Swap(false) {
+			return SQL(db)(ctx, statement, parameter)
+		}
+		defer tx.Tx.Commit() //nolint:errcheck // it has written nothing
+		// A serializable read could fail other transactions.
+		if _, err := tx.Tx.ExecContext(ctx, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED"); err != nil {
+			return "", err
+		}
+		return tx.inside(ctx, statement, parameter)
+	}
 }

@@ -186,14 +186,17 @@ func (t *TxEvents) Export(ctx context.Context) (string, error) {
 
 // Commit calls commit, which must commit the transaction and give its connection back, and then adds
 // the events to the flow. If it fails before that call, the transaction is left for the caller to roll back.
-// commit may first run statements whose triggers write events, as an ORM does.
+// Flush an ORM first: a statement that commit runs can fail the transaction if it writes an event, as through a trigger.
 //
 // A commit that fails may still have taken effect, so Commit then asks the database. If it gets no
 // answer in 5 s, the flow's later events for these keys are inconclusive. It returns commit's error either way.
-func (t *TxEvents) Commit(commit func() error) error { return t.commit("hand_over", commit) }
+func (t *TxEvents) Commit(commit func() error) error {
+	return t.commit("hand_over", func(bool) error { return commit() })
+}
 
 // commit is Commit with the outbox's function that lists the events: finish will do if commit runs nothing but COMMIT.
-func (t *TxEvents) commit(function string, commit func() error) error {
+// commit is told whether a question about late events will follow.
+func (t *TxEvents) commit(function string, commit func(late bool) error) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	pending, err := t.pending(t.ctx, function)
@@ -208,7 +211,7 @@ func (t *TxEvents) commit(function string, commit func() error) error {
 		return err
 	}
 	t.ended = true
-	err = commit()
+	err = commit(pending.Late)
 	committed := t.committed(pending, expected, err != nil)
 	for _, f := range t.flows {
 		f.join(committed)

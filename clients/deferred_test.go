@@ -94,12 +94,17 @@ CREATE CONSTRAINT TRIGGER bill AFTER UPDATE ON totals INITIALLY DEFERRED FOR EAC
 }
 
 func TestDeferredTriggersThatCannotEmitWaitForTheCommit(t *testing.T) {
-	inEachLanguage(t, "10m", func(s shop) {
-		s.Exec("CREATE FUNCTION unrelated() RETURNS int LANGUAGE sql AS 'SELECT 1 /* emit (or skip) a notice, as audit.emit() does */'")
-		if err := invoiced(s); err != nil {
-			s.Error(err)
-		}
-	})
+	t.Parallel()
+	for name, comment := range map[string]string{"a word": "emit a notification", "like a call": "emit (or skip) a notice, as audit.emit() does"} {
+		t.Run(name, func(t *testing.T) {
+			inEachLanguage(t, "10m", func(s shop) {
+				s.Exec("CREATE FUNCTION unrelated() RETURNS int LANGUAGE sql AS 'SELECT 1 /* " + comment + " */'")
+				if err := invoiced(s); err != nil {
+					s.Error(err)
+				}
+			})
+		})
+	}
 }
 
 func TestDeferredTriggersKeepTheirOrderWhereSQLEmits(t *testing.T) {

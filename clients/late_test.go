@@ -18,15 +18,25 @@ CREATE TRIGGER paid AFTER INSERT ON payments FOR EACH ROW EXECUTE FUNCTION paid(
 
 func payment(key string) step { return query("INSERT INTO payments VALUES ('%s')", key) }
 
+// idleTrigger is a deferred one that does nothing.
+const idleTrigger = `
+CREATE FUNCTION idle() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RETURN NULL; END $$;
+CREATE CONSTRAINT TRIGGER idle AFTER INSERT ON messages INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION idle();`
+
+// flushedLate first queues idleTrigger, so that the client expects late events.
+func flushedLate(steps ...step) step {
+	return flushed(steps...).after("INSERT INTO messages VALUES ('')")
+}
+
 func TestEventsOfAFlushInsideTheCommitAreLinkedToTheFlow(t *testing.T) {
 	inEachLanguage(t, "10m", func(s shop) {
-		s.Exec(triggerSchema)
+		s.Exec(triggerSchema + idleTrigger)
 		s.Relay(s.cluster.URLs()...)
 		till := s.till(s.URL)
-		s.do(till, emit("placed", order("Zürich")), flushed(payment("Zürich"), payment("unplaced")), emit("shipped", order("Zürich")))
-		s.do(till, flushed(query("SAVEPOINT s"), payment("undone"), query("ROLLBACK TO s")), emit("shipped", order("undone")))
-		s.do(till, try(flushed(payment("left open"), fail)), emit("shipped", order("left open")))
-		s.do(till, try(flushed(payment("aborted"), query("SELECT 1/0"))), emit("shipped", order("aborted")))
+		s.do(till, emit("placed", order("Zürich")), flushedLate(payment("Zürich"), payment("unplaced")), emit("shipped", order("Zürich")))
+		s.do(till, flushedLate(query("SAVEPOINT s"), payment("undone"), query("ROLLBACK TO s")), emit("shipped", order("undone")))
+		s.do(till, try(flushedLate(payment("left open"), fail)), emit("shipped", order("left open")))
+		s.do(till, try(flushedLate(payment("aborted"), query("SELECT 1/0"))), emit("shipped", order("aborted")))
 		s.want(append(paidAndShipped("Zürich"), "unplaced placed-first violated",
 			"undone paid-first violated", "left open paid-first violated", "aborted paid-first violated")...)
 	})
@@ -34,7 +44,7 @@ func TestEventsOfAFlushInsideTheCommitAreLinkedToTheFlow(t *testing.T) {
 
 func TestAFlushWhoseCommitGetsNoAnswer(t *testing.T) {
 	inEachLanguage(t, "5s", func(s shop) {
-		s.Exec(triggerSchema)
+		s.Exec(triggerSchema + idleTrigger)
 		s.Relay(s.cluster.URLs()...)
 		proxy := s.Proxy()
 		till := s.till(proxy.URL)
@@ -44,7 +54,7 @@ func TestAFlushWhoseCommitGetsNoAnswer(t *testing.T) {
 		}{{"rolled back", pgtest.CutRequest}, {"committed", pgtest.CutAnswer}, {"unknown", pgtest.CutServer}} {
 			ctx := client.Fork(s.Context())
 			proxy.CutNext(c.cut)
-			if err := post(ctx, s.caller, till, flushed(query("SELECT rove.emit('order', '%s', 'placed')", c.key), payment(c.key))); err == nil {
+			if err := post(ctx, s.caller, till, flushedLate(query("SELECT rove.emit('order', '%s', 'placed')", c.key), payment(c.key))); err == nil {
 				s.Errorf("%s: the commit did not fail", c.key)
 			}
 			s.Await("rove.outbox", 0)
@@ -57,11 +67,11 @@ func TestAFlushWhoseCommitGetsNoAnswer(t *testing.T) {
 
 func TestAnEventOfAFlushHasTheMarksOfItsFlow(t *testing.T) {
 	inEachLanguage(t, "10m", func(s shop) {
-		s.Exec(triggerSchema)
+		s.Exec(triggerSchema + idleTrigger)
 		till := s.till(s.URL)
 		summary := causal.Token{Clocks: []causal.Clock{causal.Summary([]string{causal.Digest("order", "other"), causal.Digest("order", "Zürich")})}}
-		s.do(till, imported(summary.String(), flushed(payment("Zürich"), payment("clear"))))
-		s.do(till, imported(causal.Token{Lossy: true}.String(), flushed(payment("lossy"))))
+		s.do(till, imported(summary.String(), flushedLate(payment("Zürich"), payment("clear"))))
+		s.do(till, imported(causal.Token{Lossy: true}.String(), flushedLate(payment("lossy"))))
 		if right := s.Count("rove.outbox WHERE (event LIKE '%lost-context%') = (key <> 'clear')"); right != 3 {
 			s.Errorf("%d of 3 events are marked as they should be", right)
 		}

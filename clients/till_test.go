@@ -44,6 +44,12 @@ func transaction(steps ...step) step { return step{Do: "transaction", Steps: ste
 // flushed is a transaction of another driver, whose function for the commit first runs the steps, as an ORM's does.
 func flushed(steps ...step) step { return step{Do: "flushed", Steps: steps} }
 
+// after makes a flushed transaction run a statement before its commit begins.
+func (s step) after(statement string) step {
+	s.SQL = statement
+	return s
+}
+
 // export runs SQL with the transaction's token as its parameter.
 func export(sql string) step { return step{Do: "export", SQL: sql} }
 
@@ -172,7 +178,7 @@ func (g goTill) step(ctx context.Context, s step) (err error) {
 	case s.Do == "transaction":
 		err = g.transaction(ctx, s.Steps)
 	case s.Do == "flushed":
-		err = g.flushed(ctx, s.Steps)
+		err = g.flushed(ctx, s.SQL, s.Steps)
 	case s.Do == "import":
 		err = g.run(g.rove.Import(client.Fork(ctx), s.Attrs), s.Steps)
 	case s.Do == "try":
@@ -192,12 +198,15 @@ func (g goTill) step(ctx context.Context, s step) (err error) {
 	return err
 }
 
-func (g goTill) flushed(ctx context.Context, steps []step) error {
+func (g goTill) flushed(ctx context.Context, first string, steps []step) error {
 	tx, err := g.db.BeginTx(ctx, nil)
 	if err != nil {
 		return err
 	}
 	defer tx.Rollback() //nolint:errcheck // does nothing after Commit
+	if _, err := tx.ExecContext(ctx, first); err != nil {
+		return err
+	}
 	ctx, events := g.rove.Attach(ctx, client.SQL(tx), client.SQL(g.db))
 	return events.Commit(func() error {
 		for _, s := range steps {

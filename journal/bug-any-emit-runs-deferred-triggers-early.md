@@ -13,7 +13,7 @@ That also closes the known issue for databases whose functions do call `rove.emi
 
 **Cost.** That of late events, now also for deferred triggers.
 
-**Tests.** `TestDeferredTriggersThatCannotEmitWaitForTheCommit` now has such a comment, and `TestDeferredTriggersKeepTheirOrderWhereSQLEmits` is an ordinary test. Both failed in both languages without the fix.
+**Tests.** `TestDeferredTriggersThatCannotEmitWaitForTheCommit` now has such a comment as a second case, and `TestDeferredTriggersKeepTheirOrderWhereSQLEmits` is an ordinary test. Both failed in both languages without the fix.
 `TestEventsOfDeferredTriggersAreLinkedToTheFlow` wanted a failure from a valid transaction whose triggers both write an event and rely on deferral. It now wants that commit to pass, with the right verdicts.
 
 **Rerun.** The tester's script gave 60 from both clients, in both forms.

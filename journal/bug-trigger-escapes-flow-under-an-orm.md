@@ -13,6 +13,8 @@
 and is noted in the new table `rove.late`, which the client reads after the commit. Relays delete notes after ten minutes, and a client that asks after five gets no answer.
 For the second form, the `db` of `transaction` links a `COMMIT` query as it does its own.
 
+For the first form this made commits hang, and was [narrowed to an error with advice](bug-commit-waits-for-a-second-connection.md).
+
 **Other ways.** The tester suggested failing the transaction. That would stop programs whose verdicts are right today, such as those whose events all come from triggers.
 It is done only where no trigger or no function that names `rove.emit` exists, so that such databases need no question after each commit.
 

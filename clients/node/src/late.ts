@@ -5,12 +5,20 @@ import { askUntilAnswered, call, type Queryable, type StoredEvent } from "./outb
 import { summarized } from "./summary.js";
 import { Token } from "./token.js";
 
-/** How long the question after a commit that passed may wait, as for a connection of a busy pool. */
-const POOL_PATIENCE_MS = 60_000;
+/**
+ * Calls rove.late_events in the role that the transaction had, since the login may have no privileges. They are checked
+ * as a statement is parsed, which query_to_xml puts off until the role is set.
+ */
+const LATE_EVENTS_IN_ROLE = `SELECT convert_from(decode(substring(query_to_xml(
+  format('SELECT encode(convert_to(rove.late_events(%L), ''UTF8''), ''hex'')', $1::text), false, false, ''
+)::text FROM '<encode>(.*)</encode>'), 'hex'), 'UTF8') AS result
+FROM set_config('role', $1::text::json ->> 'role', true)`;
 
 /** Names a commit's late events. Its other members are only for passing back. */
 interface Ticket {
   readonly transaction: string;
+  /** The transaction's role, if it is not the login. */
+  readonly role: string | null;
 }
 
 /** Tells the database what late events follow. */
@@ -32,11 +40,13 @@ export async function lateEvents(
   ticket: Ticket,
   failed: boolean,
 ): Promise<StoredEvent[] | null> {
-  const ask = async (): Promise<StoredEvent[] | null> => {
-    const events = await call<StoredEvent[] | null>(outside, "late_events", ticket);
-    if (events) return events;
+  const statement = ticket.role ? LATE_EVENTS_IN_ROLE : undefined;
+  const answer = await askUntilAnswered(async () => {
+    const events = await call<StoredEvent[] | null>(outside, "late_events", ticket, statement);
+    // If a commit has passed and left the transaction open, it was a savepoint's, and the triggers have yet to run.
+    if (events || !failed) return { events };
     // No COMMIT may have been sent, as when an ORM has refused its own changes.
-    return (await call<Ticket>(inside, "pending", "")).transaction === ticket.transaction ? [] : null;
-  };
-  return askUntilAnswered(ask, failed ? undefined : POOL_PATIENCE_MS);
+    return (await call<Ticket>(inside, "pending", "")).transaction === ticket.transaction ? { events: [] } : null;
+  });
+  return answer?.events ?? null;
 }

@@ -19,19 +19,21 @@ export interface StoredEvent extends EventID {
 }
 
 /** Runs one of the outbox's functions, which take and return JSON. */
-export async function call<T>(db: Queryable, name: string, argument: unknown): Promise<T> {
-  const { rows } = await db.query(`SELECT rove.${name}($1) AS result`, [JSON.stringify(argument)]);
+export async function call<T>(
+  db: Queryable,
+  name: string,
+  argument: unknown,
+  statement = `SELECT rove.${name}($1) AS result`,
+): Promise<T> {
+  const { rows } = await db.query(statement, [JSON.stringify(argument)]);
   return JSON.parse(String(rows[0]?.result)) as T;
 }
 
-/** Repeats a question about a commit while it fails or gives null. An open one is waited for until `patience` ends. */
-export async function askUntilAnswered<T>(
-  ask: () => Promise<T | null>,
-  patience = OUTCOME_PATIENCE_MS,
-): Promise<T | null> {
+/** Repeats a question about a commit while it fails or gives null, for at most 5 s. */
+export async function askUntilAnswered<T>(ask: () => Promise<T | null>): Promise<T | null> {
   const deadline = performance.now() + OUTCOME_PATIENCE_MS;
   const asking = new AbortController();
-  const timeout = sleep(patience, null, { signal: asking.signal }).catch(() => null);
+  const timeout = sleep(OUTCOME_PATIENCE_MS, null, { signal: asking.signal }).catch(() => null);
   try {
     while (performance.now() < deadline) {
       const answer = await Promise.race([ask().catch(() => null), timeout]);

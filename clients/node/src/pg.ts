@@ -1,6 +1,10 @@
 import type { Client } from "./client.js";
 import type { Queryable } from "./outbox.js";
 import { TxEvents } from "./transaction.js";
+import { Turns } from "./turns.js";
+
+/** PostgreSQL's code for a statement in a transaction that has already failed. */
+const IN_FAILED_TRANSACTION = "25P02";
 
 /** What `transaction` needs of a connection from a `pg.Pool`. */
 export interface Connection extends Queryable {
@@ -31,9 +35,14 @@ function connect<C extends Connection>(pool: Pool<C>): Promise<C> {
   });
 }
 
+/** The members of the first argument of `query`. */
+function configOf(args: readonly unknown[]): Record<string, unknown> {
+  return (typeof args[0] === "string" ? { text: args[0] } : (args[0] ?? {})) as Record<string, unknown>;
+}
+
 /** Whether the arguments of `query` ask for a COMMIT alone, and for a promise. */
 function isCommit(args: readonly unknown[]): boolean {
-  const query = (typeof args[0] === "string" ? { text: args[0] } : (args[0] ?? {})) as Record<string, unknown>;
+  const query = configOf(args);
   const promised = ![...args, query.callback, query.submit].some((part) => typeof part === "function");
   return promised && /^\s*(commit|end)(\s+(work|transaction))?[\s;]*$/i.test(String(query.text));
 }
@@ -42,13 +51,27 @@ function isCommit(args: readonly unknown[]): boolean {
  * The connection, but each of its queries includes the caller's flow in the transaction. An ORM's own transaction on it
  * ends the real one, so its COMMIT is linked to the flows as the last one is.
  */
-function including<C extends Connection>(db: C, events: TxEvents): C {
+function including<C extends Connection>(db: C, events: TxEvents, turns: Turns): C {
+  const linked = async (run: () => unknown): Promise<unknown> => {
+    const commit = TxEvents.committer(events, false, db);
+    return turns.hold(async () => {
+      let result: unknown;
+      try {
+        await commit(async () => (result = await run()));
+        return result;
+      } catch (error) {
+        if ((error as { code?: unknown } | null)?.code !== IN_FAILED_TRANSACTION) throw error;
+        return run(); // which rolls back with no error, as it does without rove
+      }
+    });
+  };
   const query = (...args: Parameters<C["query"]>): unknown => {
     events.include();
     const run = (): unknown => Reflect.apply(db.query, db, args);
-    if (!isCommit(args)) return run();
-    let result: unknown;
-    return TxEvents.commitStatement(events, false, async () => (result = await run())).then(() => result);
+    if (isCommit(args)) return linked(run);
+    if (!turns.held) return run();
+    const result = turns.wait(run);
+    return typeof configOf(args).submit === "function" ? args[0] : result; // pg returns a cursor itself
   };
   return new Proxy(db, { get: (_, name) => (name === "query" ? query : Reflect.get(db, name)) });
 }
@@ -65,8 +88,10 @@ export async function transaction<C extends Connection, T>(
   const db = await connect(pool);
   let held = true;
   let open = true;
+  const turns = new Turns();
+  const inside: Queryable = { query: (...args) => turns.wait(() => db.query(...args)) };
   // After a commit that passed, a question need not wait in the pool's queue.
-  const events = new TxEvents(rove, db, {
+  const events = new TxEvents(rove, inside, {
     query: (sql, parameters) => (held ? direct(sql, parameters) : pool.query(sql, parameters)),
   });
   const release = (broken: boolean): void => {
@@ -91,12 +116,13 @@ export async function transaction<C extends Connection, T>(
   };
   try {
     await db.query("BEGIN");
-    const result = await work(including(db, events), events);
-    await TxEvents.commitStatement(events, true, () => finish("COMMIT"));
+    const result = await work(including(db, events, turns), events);
+    const commit = TxEvents.committer(events, true, db);
+    await turns.hold(() => commit(() => finish("COMMIT")));
     return result;
   } finally {
     events.end();
-    if (open) await finish("ROLLBACK").catch(ignore);
+    if (open) await turns.hold(() => finish("ROLLBACK")).catch(ignore);
     release(false);
   }
 }

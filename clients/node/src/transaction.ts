@@ -87,26 +87,21 @@ export class TxEvents {
     return written;
   }
 
-  /** Asks which events stand: only the database knows of savepoints and triggers. */
-  async #pending(name: "pending" | "finish" | "hand_over"): Promise<Pending> {
-    return call(this.inside, name, (await this.#transaction) ?? "");
-  }
-
   /**
    * `Client.export` with this transaction's events so far. Store the text only in the same transaction, such as with
    * a message in an outbox of your own.
    */
   async export(): Promise<string> {
     this.#mustBeOpen();
-    const own = tokenAfter((await this.#pending("pending")).events);
+    const own = tokenAfter((await call<Pending>(this.inside, "pending", (await this.#transaction) ?? "")).events);
     // The events are added after narrowing, since a join event must not follow what may yet be rolled back.
     return this.rove.past().join(own).toString();
   }
 
   /**
    * Calls `commit`, which must commit the transaction and give its connection back, and then adds the events to the
-   * flow. If it fails before that call, the transaction is left for the caller to roll back. `commit` may first run
-   * statements whose triggers write events, as an ORM does.
+   * flow. If it fails before that call, the transaction is left for the caller to roll back. Flush an ORM first: a
+   * statement that `commit` runs can fail the transaction if it writes an event, as through a trigger.
    *
    * A commit that fails may still have taken effect, so this then asks the database. If it gets no answer in 5 s, the
    * flow's later events for these keys are inconclusive. It throws the commit's error either way.
@@ -114,26 +109,37 @@ export class TxEvents {
   async commit(commit: () => PromiseLike<unknown>): Promise<void> {
     this.#mustBeOpen();
     this.end();
-    await this.#commit("hand_over", commit);
+    const pending = await call<Pending>(this.inside, "hand_over", (await this.#transaction) ?? "");
+    await this.#commit(this.inside, pending, commit);
   }
 
-  /** `commit` for `transaction` alone, whose function runs nothing but COMMIT. Unless it is the last, more may come. */
-  static async commitStatement(events: TxEvents, last: boolean, commit: () => PromiseLike<unknown>): Promise<void> {
+  /**
+   * Gives `commit` for `transaction` alone, whose function runs nothing but COMMIT. Unless it is the last, more may
+   * come. It runs on `db`, and waits for no write that is asked for later, since such a write waits for it.
+   */
+  static committer(
+    events: TxEvents,
+    last: boolean,
+    db: Queryable,
+  ): (commit: () => PromiseLike<unknown>) => Promise<void> {
     events.#mustBeOpen();
     if (last) events.end();
-    await events.#commit("finish", commit);
+    const transaction = events.#transaction;
+    return async (commit) => events.#commit(db, await call(db, "finish", (await transaction) ?? ""), commit);
   }
 
-  async #commit(name: "finish" | "hand_over", commit: () => PromiseLike<unknown>): Promise<void> {
-    const pending = await this.#pending(name);
-    await this.#link(pending.events.filter((event) => event.unlinked));
-    const ticket = pending.late && (await expect(this.inside, this.#past()));
+  async #commit(inside: Queryable, pending: Pending, commit: () => PromiseLike<unknown>): Promise<void> {
+    await this.#link(
+      inside,
+      pending.events.filter((event) => event.unlinked),
+    );
+    const ticket = pending.late && (await expect(inside, this.#past()));
     let failed = true;
     try {
       await commit();
       failed = false;
     } finally {
-      const late = ticket ? await lateEvents(this.inside, this.outside, ticket, failed) : [];
+      const late = ticket ? await lateEvents(inside, this.outside, ticket, failed) : [];
       if (late) {
         const events = failed && pending.events.length > 0 ? await this.#outcome(pending) : pending.events;
         this.#absorb([...events, ...late]);
@@ -149,13 +155,13 @@ export class TxEvents {
   }
 
   /** Makes the events that SQL wrote, as in a trigger, follow the flows. */
-  async #link(events: readonly StoredEvent[]): Promise<void> {
+  async #link(inside: Queryable, events: readonly StoredEvent[]): Promise<void> {
     if (events.length === 0) return;
     const past = this.#past();
     const links = events
       .map(({ entity, key, unlinked }) => ({ place: unlinked, after: afterOf(past, entity, key) }))
       .filter(({ after }) => Object.keys(after).length > 0);
-    if (links.length > 0) await call(this.inside, "link", links);
+    if (links.length > 0) await call(inside, "link", links);
   }
 
   /** Refuses further events. Call it at a rollback, if the connection then goes back to a pool. */

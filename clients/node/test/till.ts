@@ -41,7 +41,7 @@ async function run(steps: Step[], db: pg.Pool | pg.ClientBase, events?: TxEvents
         await transaction(rove, pool, (inner, written) => run(step.steps, inner, written));
         break;
       case "flushed":
-        await flushed(step.steps);
+        await flushed(step.sql, step.steps);
         break;
       case "import":
         await fork(() => rove.import(step.attrs, () => run(step.steps, db, events)));
@@ -61,12 +61,12 @@ async function run(steps: Step[], db: pg.Pool | pg.ClientBase, events?: TxEvents
   }
 }
 
-async function flushed(steps: Step[]): Promise<void> {
+async function flushed(first: string, steps: Step[]): Promise<void> {
   const db = new pg.Client({ connectionString: process.argv[2] });
   db.on("error", () => {});
   await db.connect();
   try {
-    await db.query("BEGIN");
+    await db.query(`BEGIN; ${first}`);
     await new TxEvents(rove, db, pool).commit(() => run(steps, db).then(() => db.query("COMMIT")));
   } finally {
     await db.end();

@@ -35,7 +35,15 @@ CREATE TABLE IF NOT EXISTS rove.outbox (
 ) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000);
 
 CREATE OR REPLACE FUNCTION rove.note_deletion() RETURNS trigger LANGUAGE plpgsql AS $$
+DECLARE
+    late json := nullif(current_setting('rove.ticket', true), '');
 BEGIN
+    -- During the commit it is too late to tell rove.outcome, so the transaction's events are noted as late ones.
+    IF late IS NOT NULL AND current_setting('rove.deleted', true) IS DISTINCT FROM 'true' THEN
+        INSERT INTO rove.late SELECT rove.since(late), (late ->> 'ticket')::uuid, ordinality - 1, entity, key, source, seq
+        FROM ROWS FROM (json_to_recordset(rove.uncommitted()) AS (entity text, key text, source text, seq bigint)) WITH ORDINALITY
+        ON CONFLICT DO NOTHING;
+    END IF;
     PERFORM set_config('rove.deleted', 'true', true); -- for rove.outcome
     RETURN NULL;
 END $$;
@@ -234,6 +242,7 @@ BEGIN
     RETURNING k AS latest, k.writer = k.xmin AS stamped INTO taken;
     IF NOT taken.stamped THEN -- a savepoint has an id of its own, which shows only in a row that it wrote
         INSERT INTO rove.keys AS k SELECT (taken.latest).* ON CONFLICT ON CONSTRAINT keys_pkey DO UPDATE SET writer = k.xmin;
+        PERFORM set_config('rove.nested', 'true', true); -- for rove.hand_over
     END IF;
     RETURN taken.latest;
 END $$;
@@ -288,6 +297,23 @@ BEGIN
     RETURN CASE WHEN marks = '*' OR marks ~ ('^(.....)*' || rove.summary_digest(name)) THEN '{"lost-context": 1}' END;
 END $$;
 
+-- Whether a commit is under way whose events no flow could hear of. The setting is `true`, or the id of the transaction or savepoint
+-- that is being committed. That id's lock ends with a savepoint, where a setting outlasts it.
+CREATE OR REPLACE FUNCTION rove.is_closed() RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+    closed text := coalesce(current_setting('rove.closed', true), '');
+BEGIN
+    IF closed IN ('', 'true') THEN
+        RETURN closed = 'true';
+    ELSIF EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND transactionid::text = closed) THEN
+        RETURN true;
+    ELSIF current_query() ~* '^[[:space:]]*(commit|end)[^;]*[;[:space:]]*$' THEN -- which ends open savepoints before it runs the deferred triggers
+        RETURN true;
+    END IF;
+    PERFORM set_config('rove.closed', '', true);
+    RETURN false;
+END $$;
+
 -- Writes one event, which follows the key's earlier ones here and those in `after`.
 -- A bad event fails the transaction, so that none commits without its event.
 CREATE OR REPLACE FUNCTION rove.emit(entity text, key text, type text, attrs json DEFAULT NULL, after json DEFAULT NULL)
@@ -302,9 +328,9 @@ DECLARE
     earlier int := coalesce(nullif(current_setting('rove.written', true), ''), '0');
     page    text := 'rove.written_' || earlier / 100;
 BEGIN
-    IF current_setting('rove.closed', true) = 'true' THEN -- see rove.ending
+    IF rove.is_closed() THEN
         RAISE object_not_in_prerequisite_state USING MESSAGE = 'rove: no flow could hear of an event that is written during this commit: '
-            'write it earlier or, if a trigger writes it and no function names rove.emit, name that in one, if only in a comment';
+            'write it earlier, as by flushing an ORM first, or, if a deferred trigger writes it and no function names rove.emit, name that in one, if only in a comment';
     END IF;
     IF (entity <> '' AND key <> '' AND type <> '') IS NOT TRUE THEN
         RAISE invalid_parameter_value USING MESSAGE = 'rove: an event needs an entity, a key and a type';
@@ -389,35 +415,52 @@ BEGIN
             AND NOT (pronamespace = 'rove'::regnamespace AND proname IN ('emit', 'emit_all', 'sql_emits')));
 END $$;
 
--- rove.pending for a transaction that is about to commit, perhaps after more statements. With `late`, triggers may yet write events, and
--- the client library must call rove.expect. That has a cost, so it is asked for only where a function may write events. Elsewhere they are refused.
-CREATE OR REPLACE FUNCTION rove.ending(transaction_id text, more boolean) RETURNS text LANGUAGE plpgsql AS $$
+-- Whether this transaction has written to a table that has a deferrable trigger of the program's.
+CREATE OR REPLACE FUNCTION rove.may_defer() RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
-    triggers boolean := EXISTS (SELECT FROM pg_trigger WHERE (tgdeferrable OR more) AND NOT tgisinternal AND tgrelid <> 'rove.keys'::regclass);
+    tables oid[] := ARRAY(SELECT tgrelid FROM pg_trigger WHERE tgdeferrable AND tgfoid >= 16384); -- not built in
 BEGIN
-    IF NOT (more OR triggers AND pg_current_xact_id_if_assigned() IS NOT NULL) OR current_setting('transaction_read_only')::boolean THEN
-        RETURN rove.pending(transaction_id);
+    IF tables = '{}' OR pg_current_xact_id_if_assigned() IS NULL THEN
+        RETURN false;
     END IF;
-    PERFORM set_config('rove.deleted', 'true', true); -- as it may yet be
-    IF triggers THEN
-        IF rove.sql_emits() THEN
-            PERFORM pg_current_xact_id();
-            RETURN rove.pending(transaction_id)::jsonb || '{"late": true}';
-        END IF;
+    RETURN EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock' AND relation = ANY (tables));
+END $$;
+
+-- rove.pending for a transaction whose next statement is COMMIT. With `late`, deferred triggers may yet write events, and the client
+-- library must call rove.expect. That has a cost, so it is asked for only where a function may write events. Elsewhere they are refused.
+CREATE OR REPLACE FUNCTION rove.finish(transaction_id text) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+    IF current_setting('transaction_read_only')::boolean OR NOT rove.may_defer() THEN
+        RETURN rove.pending(transaction_id);
+    ELSIF rove.sql_emits() THEN
+        PERFORM set_config('rove.closed', '', true);
+        RETURN rove.pending(transaction_id)::jsonb || '{"late": true}';
     END IF;
     PERFORM set_config('rove.closed', 'true', true);
     RETURN rove.pending(transaction_id);
 END $$;
 
--- rove.ending where the next statement is COMMIT, which runs only the deferred triggers.
-CREATE OR REPLACE FUNCTION rove.finish(transaction_id text) RETURNS text LANGUAGE sql AS $$
-    SELECT rove.ending(transaction_id, false)
-$$;
-
--- rove.ending where a function of the program's commits. An ORM's first sends the changes that it has kept back.
-CREATE OR REPLACE FUNCTION rove.hand_over(transaction_id text) RETURNS text LANGUAGE sql AS $$
-    SELECT rove.ending(transaction_id, true)
-$$;
+-- rove.finish where a function of the program's commits. It may first run statements, as an ORM does, whose events are refused
+-- unless late ones are expected anyway. Or it may only release a savepoint, after which events are welcome again.
+CREATE OR REPLACE FUNCTION rove.hand_over(transaction_id text) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+    pending text := rove.finish(transaction_id);
+    closed  text := 'true';
+    reopens boolean := current_setting('rove.nested', true) IS NOT DISTINCT FROM 'true';
+BEGIN
+    IF pending::json -> 'late' IS NOT NULL OR current_setting('transaction_read_only')::boolean THEN
+        RETURN pending;
+    END IF;
+    -- A savepoint's id shows only in a row that it wrote. That is spared if neither a savepoint nor a trigger is known to write events.
+    IF NOT reopens AND EXISTS (SELECT FROM pg_trigger WHERE NOT tgisinternal AND tgrelid <> 'rove.keys'::regclass) THEN
+        reopens := rove.sql_emits();
+    END IF;
+    IF reopens AND has_table_privilege('rove.late', 'INSERT') THEN
+        INSERT INTO rove.late VALUES (clock_timestamp(), gen_random_uuid(), 0, '', '', '', 0) RETURNING xmin INTO closed;
+    END IF;
+    PERFORM set_config('rove.closed', closed, true);
+    RETURN pending;
+END $$;
 
 -- Takes the past that late events follow, and returns a ticket for rove.late_events. The past may have names that the database's encoding lacks.
 -- So `clocks` has each key's `after` in base64, under a hash. `marks` has the digests of the other keys whose context is lost, or * for all.
@@ -426,7 +469,8 @@ BEGIN
     -- It is cut into pages, since each event reads one.
     PERFORM set_config('rove.past_' || left(key, 2), json_object_agg(key, value)::text, true) FROM json_each(past::json -> 'clocks') GROUP BY left(key, 2);
     PERFORM set_config('rove.marks', past::json ->> 'marks', true);
-    RETURN set_config('rove.ticket', json_build_object('since', clock_timestamp(), 'ticket', gen_random_uuid(), 'transaction', pg_current_xact_id()::text)::text, true);
+    RETURN set_config('rove.ticket', json_build_object('since', clock_timestamp(), 'ticket', gen_random_uuid(), 'transaction', pg_current_xact_id()::text,
+        'role', nullif(current_user, session_user))::text, true);
 END $$;
 
 -- Gives an `after` to events of this transaction that SQL wrote with none, and returns how many.
