@@ -74,19 +74,26 @@ func TestACommitClosesTheRowsOfTheInnerTransaction(t *testing.T) {
 	}))
 }
 
+// database/sql watches rows from a goroutine. If that first runs after the commit, it may give the error by chance. So this makes many commits.
 func TestRowsThatACommitCutsShortGiveAnError(t *testing.T) {
 	t.Parallel()
-	var rows *sql.Rows
-	if err := commitWithOpenRows(t, map[string]func(*client.Tx) error{"Query": func(tx *client.Tx) (err error) {
-		rows, err = tx.Query(insertTwo)
-		return err
-	}}); err != nil {
+	var opened []*sql.Rows
+	queries := map[string]func(*client.Tx) error{}
+	for n := range 40 {
+		queries[fmt.Sprint("O", n)] = func(tx *client.Tx) error {
+			rows, err := tx.Query(insertTwo)
+			opened = append(opened, rows)
+			return err
+		}
+	}
+	if err := commitWithOpenRows(t, queries); err != nil {
 		t.Fatal(err)
 	}
-	defer rows.Close()
 	var broken error
-	if !rows.Next() && rows.Err() == nil {
-		broken = errors.New("two unread rows look like none")
+	for _, rows := range opened {
+		if !rows.Next() && rows.Err() == nil {
+			broken = errors.New("two unread rows look like none")
+		}
 	}
 	known.Bug(t, broken)
 }
