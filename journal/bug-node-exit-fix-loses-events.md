@@ -7,7 +7,7 @@ A prepended listener for `beforeExit` that called `setImmediate` lost what it em
 
 **Cause.** The flush kept the fake timer that it took at import. A prepended listener's first run comes before the client's, so its work counted as having been there already. All bound functions have the same source text.
 
-**Fix.** A flush sets both the timer of the import and the present one. A round with a new listener looks for timers and requests that exist as it begins, since a dry loop has none.
+**Fix.** A flush sets both the timer of the import and the present one, which was [narrowed later](bug-node-flush-sets-a-fake-timer.md). A round with a new listener looks for timers and requests that exist as it begins, since a dry loop has none.
 A listener is known by its name as well as its text, and is also new if work after the last round has added it. That counts 16 times, since mere ticks can add one for ever.
 
 **Cost.** A listener that emits, and adds a successor some ticks later for ever, is flushed up to 16 more times before the warning.

@@ -84,6 +84,16 @@ const endings: Record<string, string> = {
     globalThis.setTimeout = () => ({ unref() {} });
     emit("paid");
     emit("released");`,
+  "runs out its fake timers during a flush": `
+    const [real, timers] = [setTimeout, []];
+    emit("paid");
+    await rove.flush();
+    emit("released");
+    globalThis.setTimeout = (work) => (timers.push(work), { unref() {} });
+    const flushed = rove.flush();
+    globalThis.setTimeout = real;
+    for (const work of timers) work();
+    await flushed;`,
   "works on after beforeExit, and emits at the next": `
     process.once("beforeExit", async () => {
       emit("paid");
