@@ -2,7 +2,7 @@
 // So only the promises that it settles tell what its loop has taken.
 import { promiseHooks } from "node:v8";
 
-/** How long queues are watched after one has last moved. That slows every promise, and a loop may have left. */
+/** How long a queue is watched after it has last moved. That slows every promise, and a loop may have left. */
 const PATIENCE_MS = 10_000;
 
 /** Whether a listener is that of `events.on`. */
@@ -34,8 +34,9 @@ export function offer<T>(emit: () => T, heard: () => void): T {
 /** The chunks that a stream has given to `events.on`. */
 export class EventQueue {
   static readonly #ofChunk = new WeakMap<object, EventQueue>();
-  static readonly #watched = new Set<EventQueue>();
-  static #watch: { stop: () => void; timer: NodeJS.Timeout } | undefined;
+  /** The queues that are watched, each with the timer that ends that. */
+  static readonly #watched = new Map<EventQueue, NodeJS.Timeout>();
+  static #stopHook: (() => void) | undefined;
 
   /** The latest chunk, until a loop takes it. */
   #waiting: { chunk: unknown } | undefined;
@@ -50,12 +51,7 @@ export class EventQueue {
     const listened = this.offer(emit);
     if (listened && this.#waiting && typeof chunk === "object" && chunk) {
       EventQueue.#ofChunk.set(chunk, this);
-      EventQueue.#watched.add(this);
-      EventQueue.#watch ??= {
-        stop: watchTaking(EventQueue.#taken),
-        timer: setTimeout(EventQueue.#unwatch, PATIENCE_MS).unref(),
-      };
-      EventQueue.#watch.timer.refresh();
+      this.#watch();
     }
     return listened;
   }
@@ -66,21 +62,27 @@ export class EventQueue {
 
   #clear(): void {
     this.#waiting = undefined;
-    if (EventQueue.#watched.delete(this) && EventQueue.#watched.size === 0) EventQueue.#unwatch();
+    this.#unwatch();
   }
 
   static #taken(chunk: unknown): void {
     const queue = EventQueue.#ofChunk.get(chunk as object);
-    if (!queue) return;
-    EventQueue.#watch?.timer.refresh();
-    if (queue.#waiting?.chunk === chunk) queue.#clear();
+    if (!queue || !queue.#waiting) return;
+    if (queue.#waiting.chunk === chunk) queue.#clear();
+    else queue.#watch();
   }
 
-  static #unwatch(): void {
-    EventQueue.#watch?.stop();
-    clearTimeout(EventQueue.#watch?.timer);
-    EventQueue.#watch = undefined;
-    EventQueue.#watched.clear();
+  #watch(): void {
+    clearTimeout(EventQueue.#watched.get(this));
+    EventQueue.#watched.set(this, setTimeout(() => this.#unwatch(), PATIENCE_MS).unref());
+    EventQueue.#stopHook ??= watchTaking(EventQueue.#taken);
+  }
+
+  #unwatch(): void {
+    clearTimeout(EventQueue.#watched.get(this));
+    if (!EventQueue.#watched.delete(this) || EventQueue.#watched.size > 0) return;
+    EventQueue.#stopHook?.();
+    EventQueue.#stopHook = undefined;
   }
 }
 
