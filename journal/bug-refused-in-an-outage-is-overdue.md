@@ -19,3 +19,6 @@ A node that restarts forgets its refusals (`TestADeadlineWaitsForARefusalAtANode
 **Test.** Three cases of `TestADeadlineWaitsForEventsThatWereRefusedInAnOutage` failed without the fix.
 
 **Rerun.** The tester's script held in three of three runs on a busy machine.
+
+**More cost.** A tester of the fix saw that the hold also begins when one node returns from a cut. With one of three cut off for 6 s, the latest timeout fired 8.1 s late, where it was 2.6 s.
+With one of five flapping, 33% of the answers that were 2.5 s late passed, where 11% did. Kills and floods were no slower.
