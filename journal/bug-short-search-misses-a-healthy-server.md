@@ -12,6 +12,6 @@ Found by a tester of the fixes to the Go client.
 
 **Cost.** The earlier bug is back.
 
-**Test.** All cases of `TestAHalfCloseWithAShortDeadlineIsCarriedOrMarked` failed without the fix. It is left out under `-race`, where the detector itself crashed on 30 servers under the fake clock.
+**Test.** All cases of `TestAHalfCloseWithAShortDeadlineIsCarriedOrMarked` failed without the fix. At first it [crashed the race detector](bug-fake-clock-crashes-the-race-detector.md).
 
 **Still open.** At a stopping or full server, an upload with under 1 s to spare can fail (`TestAHalfCloseLeavesAnUploadSomeOfItsTime`). A proxy that does not route the call loses the event as before, and nothing was tried for that (`TestAHalfCloseMarksAHandlerBehindAProxyThatRoutesOnlyItsService`).

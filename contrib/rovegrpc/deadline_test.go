@@ -1,7 +1,3 @@
-// The race detector itself crashes at times on a wide search under the fake clock.
-
-//go:build !race
-
 package rovegrpc_test
 
 import (
@@ -11,6 +7,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -53,8 +50,12 @@ func (u timedUpload) run(t *testing.T) (token string, err error) {
 			go func(server *grpc.Server) { _ = server.Serve(listener) }(server)
 			defer server.GracefulStop()
 		}
+		// A dial starts timers that are due at once, and Go's race detector crashes if the fake clock runs two of those together.
+		var dialing sync.Mutex
 		c.t = t // the connection must be closed under the fake clock
 		conn := c.dial(append(rovegrpc.DialOptions(c.caller), grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			dialing.Lock()
+			defer dialing.Unlock()
 			return listeners[address].DialContext(ctx)
 		})), slices.Collect(maps.Keys(listeners))...)
 		conn.Connect()
