@@ -273,3 +273,16 @@ func TestACallerBehindAProxyFollowsAHandlerWhoseCompressedBodyHasLeft(t *testing
 		})
 	}
 }
+
+// Node.js 26.10's fetch drops what it has not yet read of a body when a trailer comes over HTTP/2.
+// This looks only for the trailer, so that it does not depend on the version of Node.js.
+func TestACallerOverHTTP2GetsNoTrailerUnlessItAsks(t *testing.T) {
+	h := newHops(t)
+	server := h.serveHTTP2(h.handler(paysMidStream))
+	response := fetch(t.Context(), server.Client().Transport, server.URL, nil)
+	var broken error
+	if h.drain(response); len(response.Trailer) > 0 {
+		broken = errors.New("the response has a trailer")
+	}
+	known.Bug(t, broken)
+}
