@@ -108,6 +108,9 @@ func (t *table) forgetLate(ctx context.Context) error {
 	_, err := t.query(ctx, `
 		DELETE FROM rove.late WHERE ctid = ANY(ARRAY(
 			SELECT ctid FROM rove.late WHERE since < now() - interval '10 minutes' LIMIT $1))`, forgetRows)
+	if failure, ok := errors.AsType[databaseError](err); ok && failure.state() == undefinedTable {
+		return nil // the schema is an earlier release's
+	}
 	return err
 }
 
