@@ -91,6 +91,8 @@ func (tx *Tx) sendCommit(late bool) error {
 		return tx.Tx.Commit()
 	}
 	if _, err := tx.Tx.ExecContext(tx.ctx, "COMMIT AND CHAIN"); err != nil {
+		// A refused commit chains nothing, and lib/pq closes a connection that has no transaction to roll back.
+		_, _ = tx.Tx.ExecContext(tx.ctx, "BEGIN")
 		_ = tx.Rollback() // which gives the connection back
 		return err
 	}

@@ -9,6 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/stdlib"
+
 	"rove.example/rove/client"
 	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/pgtest"
@@ -96,6 +100,33 @@ func TestBeginFollowsADeferredTriggerWhileThePoolIsFull(t *testing.T) {
 	}
 	if err := errors.Join(tx.Commit(), followsPayment(ctx, "O1"), <-taken); err != nil {
 		t.Error(err)
+	}
+}
+
+// lib/pq closes a connection on which it is asked to roll back no transaction. With pgx, the database warns of it.
+func TestARefusedCommitLeavesTheDriverATransactionToEnd(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	s.Exec(triggerSchema + idleTrigger)
+	config, err := pgx.ParseConfig(s.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) { t.Error(notice.Message) }
+	db := stdlib.OpenDB(*config)
+	defer db.Close()
+	ctx, tx, err := s.caller.Begin(t.Context(), db, nil)
+	if err == nil {
+		_, err = tx.ExecContext(ctx, "INSERT INTO messages VALUES (''); INSERT INTO checked_at_commit VALUES (1), (1)")
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := tx.Commit(); err == nil || !strings.Contains(err.Error(), "23505") {
+		t.Errorf("got %v, want a unique violation", err)
+	}
+	if db.Stats().InUse > 0 || s.Count("messages") > 0 {
+		t.Error("the transaction was not rolled back")
 	}
 }
 
