@@ -37,6 +37,9 @@ func (h *home) adopt(s *peerproto.Stray) (ok bool) {
 	if expired, ok := h.hasExpired(s.Key, stray, s.Deadline); expired || !ok {
 		return ok
 	}
+	if len(s.Batches) == 0 && h.remembersExpiry(s.Key) && h.replica.Tombstone(s.Key).Marked {
+		return true // it has nothing to add, and would only have the key remembered for longer
+	}
 	rec, ok := h.current(s.Key)
 	if !ok {
 		return false
@@ -52,7 +55,20 @@ func (h *home) adopt(s *peerproto.Stray) (ok bool) {
 	if rec.Flags&(peerproto.Reborn|peerproto.Expired) == 0 && !h.markStray(s.Key, &rec) {
 		return false
 	}
-	return len(s.Batches) == 0 || h.adoptVerdicts(s.Key, s.Batches)
+	if len(s.Batches) == 0 {
+		return true
+	}
+	return h.adoptVerdicts(s.Key, s.Batches) && (rec.Flags&peerproto.Expired == 0 || h.showExpiry(s.Key, rec.Rules))
+}
+
+// showExpiry lists a mark for an expired key, unless one is still listed. The verdicts that it has adopted keep it unjudged for longer.
+func (h *home) showExpiry(key string, rules uint64) (ok bool) {
+	rec, ok := h.loadExpired(key, rules)
+	if !ok {
+		return false
+	}
+	stamp := peerproto.Stamp{Rules: rec.Rules, At: h.env.Now, Wall: h.env.Wall().UnixMilli()}
+	return h.adoptVerdicts(key, [][]byte{env.AppendVerdicts(stamp.Append(nil), &h.set.monitor)})
 }
 
 // hasExpired reports whether a stray is past its retention, or may be an earlier version of a monitor that has ended and expired here.

@@ -73,18 +73,27 @@ func (h *home) revive(key string) (ok bool) {
 	if tombstone.Until <= h.servedThrough() {
 		return true
 	}
-	rec := replica.Record{Header: replica.Header{Rules: h.env.NewestRules(), Touched: h.env.Now}}
-	if !h.load(key, &rec) {
+	rec, ok := h.loadExpired(key, h.env.NewestRules())
+	if !ok {
 		return false
 	}
 	m, c := &h.set.monitor, peerproto.Commit{Key: key, Version: h.env.NewVersion(), Flags: peerproto.Expired}
-	m.Mark(verdict.Expired, "an event came after this key's monitor had expired, so the key's events are no longer judged")
 	if !tombstone.Marked {
 		c.Verdicts = env.AppendVerdicts(nil, m)
 	}
 	env.Describe(&c, m)
 	h.write(&c, &rec, rec.Header)
 	return true
+}
+
+// loadExpired puts a new monitor in the set's, and marks it as expired. It fails while the rules are still on their way.
+func (h *home) loadExpired(key string, rules uint64) (rec replica.Record, ok bool) {
+	rec.Rules, rec.Touched = rules, h.env.Now
+	if !h.load(key, &rec) {
+		return rec, false
+	}
+	h.set.monitor.Mark(verdict.Expired, "an event came after this key's monitor had expired, so the key's events are no longer judged")
+	return rec, true
 }
 
 // prune takes the walk a little further.

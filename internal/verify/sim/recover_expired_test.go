@@ -9,6 +9,7 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/verify/known"
 )
@@ -85,8 +86,8 @@ func TestAMonitorWithADeadlineIsHandedOverAfterItsEarlierVersionHasExpired(t *te
 			s.wantVerdicts()
 			s.bringAllBack()
 			s.ack(s.home, ev("k", "closed", "t", 2)) // the key has expired, so this is not judged
-			if all, err := s.ReadAll(); err != nil || !slices.Equal(all, given) {
-				t.Errorf("%+v were given, and now there are %+v (%v)", given, all, err)
+			if all := s.withoutTheMark(); !slices.Equal(all, given) {
+				t.Errorf("%+v were given, and now there are %+v", given, all)
 			}
 		})
 	}
@@ -125,4 +126,42 @@ func TestAKeysOwnLongWithinBringsNoExpiredVerdictBack(t *testing.T) {
 		}
 		known.Bug(t, err)
 	}
+}
+
+func TestAHandoverLeavesNoReusedKeyUnjudgedAndUnmarked(t *testing.T) {
+	t.Parallel()
+	for _, offersVerdict := range []bool{false, true} {
+		t.Run(fmt.Sprint(offersVerdict), func(t *testing.T) {
+			s := newStage(t, 5, 1)
+			s.putRules(longWithin)
+			s.ack(s.home, ev("k", "held", "s", 1))
+			if offersVerdict {
+				s.ack(s.home, ev("k", "closed", "t", 1))
+			}
+			s.loseThree()
+			s.ack(s.witness, ev("k", "released", "s", 2))
+			s.witness.Do(func(c *core.Core) { c.Control().StopMarking(func(error) {}) })
+			s.outlast(s.RetainIdle)
+			s.wantVerdicts()
+			s.bringAllBack()
+			if offersVerdict {
+				s.withoutTheMark()
+				return
+			}
+			s.outlast(s.RetainIdle + s.RetainIdle/4)
+			s.ack(s.witness, ev("k", "paid", "u", 1))
+			s.wantMonitor(s.witness, "k", request.Live, 1)
+		})
+	}
+}
+
+// withoutTheMark requires that exactly one mark is listed, and returns the other verdicts.
+func (s *stage) withoutTheMark() []verdict.Verdict {
+	s.t.Helper()
+	all, err := s.ReadAll()
+	others := slices.DeleteFunc(slices.Clone(all), func(v verdict.Verdict) bool { return v.Rule == verdict.Monitor })
+	if err != nil || len(others) != len(all)-1 {
+		s.t.Errorf("want one mark among %+v (%v)", all, err)
+	}
+	return others
 }
