@@ -197,6 +197,9 @@ func (c *Core) Submit(b request.Batch) {
 // Refuse tells the sender of some events to try again. It needs a view.
 func (c *Core) Refuse(b request.Batch) { c.host.Refuse(b) }
 
+// NoteUnready is due while this node refuses events unread. It needs a view.
+func (c *Core) NoteUnready() { c.host.NoteUnready() }
+
 // RefuseOld does that for the events that have waited too long, before the next tick would. It needs a view.
 func (c *Core) RefuseOld() { c.host.Tick() }
 

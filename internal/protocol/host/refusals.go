@@ -23,6 +23,13 @@ func (r *reports) noteRefusal(shard int, latest refusal) {
 	r.refusals[shard] = latest
 }
 
+// NoteUnready is due while this node refuses events unread, so they may be of any shard. It needs a view.
+func (h *Host) NoteUnready() {
+	for shard := range h.env.View.Shards {
+		h.reminders.reports.noteRefusal(shard, refusal{at: h.env.Now})
+	}
+}
+
 // reportRefusals tells each leader of its shard's latest refusal for as long as the event may come back, since one that has yet to take office ignores that.
 func (h *Host) reportRefusals() {
 	refusals := h.reminders.reports.refusals

@@ -7,6 +7,7 @@ import (
 
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/verify/known"
 )
@@ -140,5 +141,23 @@ func TestADeadlineWaitsForARefusalAtANodeThatHasRestarted(t *testing.T) {
 				t.Error(err)
 			}
 		})
+	}
+}
+
+func TestADeadlineWaitsForEventsThatWereRefusedUnread(t *testing.T) {
+	s := heldStage(t, 0)
+	host := s.spares[0]
+	s.ack(host, askEvent)
+	const outage = 8 * time.Second
+	for _, n := range []*Node{s.home, s.backup, s.witness} {
+		n.PowerOff()
+		s.After(outage, n.Start)
+	}
+	s.Run(outage)
+	host.Do((*core.Core).NoteUnready)
+	s.Run(limits.RefusedLease - 500*ms)
+	s.ack(host, answerEvent)
+	if err := s.noneOverdue(t); err != nil {
+		t.Error(err)
 	}
 }
