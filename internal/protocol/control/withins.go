@@ -49,15 +49,13 @@ func (w *withins) wait(v *cluster.View, entity string) time.Duration {
 
 func (w *withins) areOf(v *cluster.View) bool { return w.version == uint64(len(v.Rules)) }
 
-// expireDrops first gives a Wait to the filters that came while the rules compiled, or under an earlier release.
+// expireDrops first raises each filter's Wait to that of the newest rules, which may have come or compiled after it.
 func (w *withins) expireDrops(next *cluster.View, now time.Duration, cleared func(id uint64) bool) {
 	if !w.areOf(next) {
 		return
 	}
 	for i, d := range next.Drops {
-		if d.Wait == 0 {
-			next.Drops[i].Wait = w.wait(next, d.Entity)
-		}
+		next.Drops[i].Wait = max(d.Wait, w.wait(next, d.Entity))
 	}
 	next.ExpireDrops(now, cleared)
 }

@@ -124,3 +124,14 @@ func TestReturningMachinesBeginALapsedMarkingAlthoughTheirRulesWereStoredAgain(t
 	s.wantNewKeyAfter(7*time.Hour, "lost", request.Inconclusive)
 	s.wantNewKeyAfter(2*time.Hour, "new", request.Live)
 }
+
+func TestADropBeforeItsEntityHasRulesIsRememberedForTheirWithin(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 1)
+	s.putAsAnEarlierRelease(strings.Replace(shortWithin, Entity, "other", 1))
+	s.Run(time.Second)
+	s.addDrops("k")
+	s.putAsAnEarlierRelease(longWithin)
+	s.Run(time.Second)
+	s.wantNewKeyAfter(10*time.Hour, "k", request.Inconclusive)
+}
