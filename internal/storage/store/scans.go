@@ -50,7 +50,7 @@ func (c *coldTables) scan(space disk.Space, from string, visit func(key string, 
 			return
 		}
 	}
-	c.check(it.Close())
+	c.closeScan(it)
 }
 
 // iterator returns a paused one of the space, or else a new one.
@@ -71,14 +71,14 @@ func (c *coldTables) iterator(space disk.Space) (*pebble.Iterator, error) {
 // pause keeps an iterator, unless it stands at a large value, whose memory it would hold.
 func (c *coldTables) pause(space disk.Space, it *pebble.Iterator, valueBytes int) {
 	if valueBytes > blockBytes {
-		c.check(it.Close())
+		c.closeScan(it)
 		return
 	}
 	switch len(c.paused) {
 	case 0:
 		c.since = time.Now()
 	case maxPaused:
-		c.check(c.paused[0].it.Close())
+		c.closeScan(c.paused[0].it)
 		c.paused = slices.Delete(c.paused, 0, 1)
 	}
 	c.paused = append(c.paused, pausedScan{space, it})
@@ -92,7 +92,16 @@ func (c *coldTables) closeOldScans() {
 
 func (c *coldTables) closeScans() {
 	for _, p := range c.paused {
-		c.check(p.it.Close())
+		c.check(c.health.guard(p.it.Close))
 	}
 	c.paused = nil
+}
+
+// closeScan may need Pebble's lock, which Pebble keeps if it gives up.
+func (c *coldTables) closeScan(it *pebble.Iterator) {
+	if c.health.err() == nil {
+		c.check(it.Close())
+	} else {
+		c.check(c.health.guard(it.Close))
+	}
 }

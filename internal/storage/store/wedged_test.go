@@ -1,0 +1,50 @@
+package store
+
+import (
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// Pebble gives up while it holds its lock, which the last iterator over an old set of tables needs to close.
+func TestAPausedScanHoldsNobodyUpOncePebbleHasGivenUp(t *testing.T) {
+	w := newWorkload(t, 1)
+	var doomed atomic.Bool
+	w.open("data", tiny(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if doomed.Load() && op.Kind == errorfs.OpFileSync && strings.Contains(op.Path, "MANIFEST") {
+			return syscall.EIO
+		}
+		return nil
+	}))))
+	s := w.store
+	it, err := s.cold.iterator(0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.cold.pause(0, it, 0)
+	ingest := func() error { return s.cold.ingest(nil, nil, s.last) }
+	if err := ingest(); err != nil {
+		t.Fatal(err)
+	}
+	doomed.Store(true)
+	if err := s.health.guard(ingest); err == nil {
+		t.Fatal("the manifest was written")
+	}
+
+	adopted := make(chan struct{})
+	go func() {
+		s.adopt(saved{})
+		close(adopted)
+	}()
+	select {
+	case <-adopted:
+		_ = s.Close() // it reports the failure
+	case <-time.After(30 * time.Second):
+		t.Error("the store's caller is stuck")
+	}
+}
