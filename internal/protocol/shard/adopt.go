@@ -40,6 +40,9 @@ func (h *home) adopt(s *peerproto.Stray) (ok bool) {
 	if len(s.Batches) == 0 && h.remembersExpiry(s.Key) && h.replica.Tombstone(s.Key).Marked {
 		return true // it has nothing to add, and would only have the key remembered for longer
 	}
+	if h.replica.Latest(s.Key).Version == 0 && !h.revive(s.Key) && !h.reviveUnder(s.Key, s.Rules) { // the newest may lack its entity
+		return false
+	}
 	rec, ok := h.current(s.Key)
 	if !ok {
 		return false

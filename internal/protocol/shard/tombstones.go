@@ -68,12 +68,14 @@ func (h *home) mayHaveOutwaited(key string, since time.Duration) bool {
 
 // revive gives a key with no monitor an Expired one, if a tombstone shows that it has had events before.
 // It fails while the rules are still on their way.
-func (h *home) revive(key string) (ok bool) {
+func (h *home) revive(key string) (ok bool) { return h.reviveUnder(key, h.env.NewestRules()) }
+
+func (h *home) reviveUnder(key string, rules uint64) (ok bool) {
 	tombstone := h.replica.Tombstone(key)
 	if tombstone.Until <= h.servedThrough() {
 		return true
 	}
-	rec, ok := h.loadExpired(key, h.env.NewestRules())
+	rec, ok := h.loadExpired(key, rules)
 	if !ok {
 		return false
 	}

@@ -155,11 +155,32 @@ func TestAHandoverLeavesNoReusedKeyUnjudgedAndUnmarked(t *testing.T) {
 	}
 }
 
-// withoutTheMark requires that exactly one mark is listed, and returns the other verdicts.
+func TestAHandoverPassesATombstoneOfAnEntityThatHasLeftTheRules(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 1)
+	s.putRules(longWithin)
+	s.ack(s.home, ev("k", "closed", "s", 1))
+	s.cutOff(s.witness, s.spares[0])
+	s.ack(s.home, ev("k", "closed", "s", 2), ev("k", "held", "s", 3))
+	given := s.verdictsAt(s.home)
+	s.loseThree()
+	s.outlast(s.RetainIdle)
+	s.wantVerdicts()
+	s.witness.Do(func(c *core.Core) {
+		c.PutRules(strings.Replace(longWithin, Entity, "other", 1), func(uint64, error) {})
+	})
+	s.Run(time.Second)
+	s.bringAllBack()
+	if all := s.withoutTheMark(); !slices.Equal(all, given) {
+		t.Errorf("%+v were given, and now there are %+v", given, all)
+	}
+}
+
+// withoutTheMark requires that exactly one mark of an expiry is listed, and returns the other verdicts.
 func (s *stage) withoutTheMark() []verdict.Verdict {
 	s.t.Helper()
 	all, err := s.ReadAll()
-	others := slices.DeleteFunc(slices.Clone(all), func(v verdict.Verdict) bool { return v.Rule == verdict.Monitor })
+	others := slices.DeleteFunc(slices.Clone(all), func(v verdict.Verdict) bool { return v.Rule == verdict.Monitor && v.Reason == verdict.Expired })
 	if err != nil || len(others) != len(all)-1 {
 		s.t.Errorf("want one mark among %+v (%v)", all, err)
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/verify/known"
 )
 
 // followFirstCommit returns a follower at the moment when the home has published a commit to it.
@@ -100,4 +101,23 @@ func TestACursorFromAnUnknownHomeRepeatsOnlyTheUndecidedCommits(t *testing.T) {
 	if refusals != 1 || len(repeats) == 0 || slices.ContainsFunc(repeats, func(v verdict.Verdict) bool { return v.Key != "k" }) {
 		t.Errorf("the follower is refused %d times, and gets these twice: %+v", refusals, repeats)
 	}
+}
+
+// The witness has a commit from the follower's home, but has missed that home's next election.
+func TestACursorFromAHomeThatWasElectedAgainRepeatsNothing(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 1)
+	r := s.followFirstCommit()
+	s.cutOff(s.witness)
+	s.home.Campaign(0)
+	s.ack(s.home, ev("lost", "c", "s", 1))
+	s.Run(clientTimeout)
+	destroy(s.home, s.backup, s.spares[0], s.spares[1])
+	s.Net.Blocked = nil
+	s.home.Start()
+	var err error
+	if repeats, _ := s.recoverAndResume(r, false); len(repeats) > 0 {
+		err = fmt.Errorf("the follower gets %d verdicts twice", len(repeats))
+	}
+	known.Bug(t, err)
 }
