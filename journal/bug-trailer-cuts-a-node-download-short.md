@@ -6,6 +6,7 @@ Found by a tester of the fixes to the Go client. It is open, and release `160ee3
 
 **Cause.** In undici 8.10.2, `onTrailers` removes the stream's listener for data, although a paused stream still has some. A handler's own trailer does the same with no middleware. The middleware adds a trailer to each stream, so it brings the fault to programs that had none.
 
-**Other ways.** Nothing was tried. To send the trailer only to callers that ask for one would spare a plain `fetch`, but not `fetcher`, which needs it.
+**An unfinished attempt.** Over HTTP/2, both servers sent a stream's trailer only to callers that send `TE` or `Rove-Stream`. `fetcher`, which needs the trailer, held back its own requests' `trailers` event until the body was read.
+The Node.js part passed its tests against a stand-in for undici. Time ran out before the Go tests, a run with the real `fetch` and a tester, so it was left out. It would also mark the callers of a gateway that asks for no trailer.
 
 **Test.** `TestACallerOverHTTP2GetsNoTrailerUnlessItAsks` shows the trailer that a plain caller gets. No test shows the lost bytes, since those depend on the version of Node.js.
