@@ -4,7 +4,7 @@ import "time"
 
 // Format numbers all that nodes store and send to each other. It is in the view, in each
 // store's FORMAT file and in the peers' handshake. It only rises, and at most once in a release.
-const Format = 3
+const Format = 4
 
 // Settings is the part of a view that is small and seldom changes. A change carries it whole.
 type Settings struct {
