@@ -21,7 +21,7 @@ import (
 	"rove.example/rove/internal/model/event"
 )
 
-var update = flag.Bool("update", false, "rewrite testdata/vectors.json")
+var update = flag.Bool("update", false, "rewrite the vectors in testdata")
 
 type object = map[string]any
 
@@ -126,14 +126,18 @@ func filterVectors() (vectors []object) {
 	return vectors
 }
 
-// The file is also the record of version 1 of the formats: add to it, and change nothing.
+// The files are also the record of the formats: add to them, and change nothing.
 func TestVectors(t *testing.T) {
-	const path = "testdata/vectors.json"
 	plain, joins := tokenVectors(t)
-	got, err := json.MarshalIndent(object{
+	compareVectors(t, "testdata/vectors.json", object{
 		"tokens": plain, "joins": joins, "damaged": damagedVectors(t),
 		"hello": helloVector(), "events": eventVectors(), "answers": answerVector(), "entityFilters": filterVectors(),
-	}, "", " ")
+	})
+	compareVectors(t, "testdata/references.json", referenceVectors(t))
+}
+
+func compareVectors(t *testing.T, path string, vectors object) {
+	got, err := json.MarshalIndent(vectors, "", " ")
 	if got = append(got, '\n'); err == nil && *update {
 		err = os.WriteFile(path, got, 0o644)
 	}

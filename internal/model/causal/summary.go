@@ -72,7 +72,8 @@ func (t Token) withoutLongestSummary() Token {
 			longest = i
 		}
 	}
-	return Token{slices.Delete(slices.Clone(t.Clocks), longest, longest+1), t.Lossy}
+	t.Clocks = slices.Delete(slices.Clone(t.Clocks), longest, longest+1)
+	return t
 }
 
 // withoutCoveredSummaries deletes, in place, each summary with which a longer one begins. A process's summary only grows

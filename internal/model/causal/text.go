@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math"
+	"slices"
 	"strings"
 
 	"rove.example/rove/internal/base/codec"
@@ -19,8 +20,12 @@ const (
 	// MaxText is the length of the longest text that Parse reads.
 	MaxText = 4 << 20
 
-	prefix    = "r1."
+	prefix = "r1."
+	// refsPrefix takes its place if the token has Refs, so that a reader which knows of none takes it for lossy.
+	refsPrefix = "r2."
+
 	flagLossy = 1
+	flagRefs  = 2
 )
 
 var encoding = base64.RawURLEncoding.Strict()
@@ -40,24 +45,36 @@ func (t Token) String() string {
 }
 
 // Fit returns the token as text of at most budget bytes, which must be 10 or more.
-// If it has to leave keys out, it says how many, and the text is of a lossy token.
+// If it has to leave keys or references out, it says how many, and the text is of a lossy token.
 func (t Token) Fit(budget int) (text string, omitted int) {
 	if t.Empty() {
 		return "", 0
 	}
 	data, omitted := t.encode(budget, 0)
-	return toText(prefix, data), omitted
+	return toText(prefixFor(data), data), omitted
+}
+
+func prefixFor(data []byte) string {
+	if len(data) > 0 && data[0]&flagRefs != 0 {
+		return refsPrefix
+	}
+	return prefix
 }
 
 // encode returns the token's bytes, such that with so many more their text fits the budget.
 func (t Token) encode(budget, more int) (data []byte, omitted int) {
 	body, seen := make([]byte, 1, KeyBudget), names{}
-	for i, c := range t.Clocks {
-		longer := codec.Uint(codec.Uint(codec.Bytes(seen.append(body, c.Entity), c.Key), c.Hint), len(c.Latest))
-		for _, id := range c.Latest {
-			longer = codec.Uint(seen.append(longer, id.Source), id.Seq)
+	tooLong := func(b []byte) bool { return len(prefix)+encoding.EncodedLen(len(b)+crc32.Size+more) > budget }
+	if len(t.Refs) > 0 {
+		body[0] = flagRefs
+		if body = seen.appendIDs(body, t.Refs); tooLong(body) {
+			data, omitted = Token{Clocks: t.Clocks, Lossy: true}.encode(budget, more)
+			return data, omitted + len(t.Refs)
 		}
-		if len(prefix)+encoding.EncodedLen(len(longer)+crc32.Size+more) > budget {
+	}
+	for i, c := range t.Clocks {
+		longer := seen.appendIDs(codec.Uint(codec.Bytes(seen.append(body, c.Entity), c.Key), c.Hint), c.Latest)
+		if tooLong(longer) {
 			if t.HasSummary() { // it must not push out a key that the work has met
 				return t.withoutLongestSummary().encode(budget, more)
 			}
@@ -67,7 +84,7 @@ func (t Token) encode(budget, more int) (data []byte, omitted int) {
 		body = longer
 	}
 	if t.Lossy || omitted > 0 {
-		body[0] = flagLossy
+		body[0] |= flagLossy
 	}
 	return codec.Fixed32(body, crc32.ChecksumIEEE(body)), omitted
 }
@@ -87,6 +104,14 @@ func (seen names) append(b []byte, name string) []byte {
 	}
 	seen[name] = len(seen)
 	return append(codec.Uint(b, 2*len(name)), name...)
+}
+
+func (seen names) appendIDs(b []byte, ids []event.ID) []byte {
+	b = codec.Uint(b, len(ids))
+	for _, id := range ids {
+		b = codec.Uint(seen.append(b, id.Source), id.Seq)
+	}
+	return b
 }
 
 // Parse reads a token, or several with commas between, which it joins. With an
@@ -114,17 +139,19 @@ func (s *Sealer) Parse(text string) (Token, error) {
 }
 
 // IsPlain reports whether text starts as a token that is not sealed.
-func IsPlain(text string) bool { return strings.HasPrefix(text, prefix) }
+func IsPlain(text string) bool {
+	return strings.HasPrefix(text, prefix) || strings.HasPrefix(text, refsPrefix)
+}
 
 var errChanged = errors.New("it was cut short or changed on the way")
 
 func (s *Sealer) parseOne(text string) (Token, error) {
 	sealed := strings.HasPrefix(text, sealedPrefix)
-	if !sealed && !strings.HasPrefix(text, prefix) {
-		return Token{}, errors.New(`it does not start with "` + prefix + `"`)
+	if !sealed && !IsPlain(text) {
+		return Token{}, errors.New(`it does not start with "` + prefix + `" or "` + refsPrefix + `"`)
 	}
 	data, err := encoding.DecodeString(text[len(prefix):])
-	if err != nil {
+	if err != nil || !sealed && !strings.HasPrefix(text, prefixFor(data)) {
 		return Token{}, errChanged
 	}
 	if sealed {
@@ -146,7 +173,14 @@ func decode(data []byte) (Token, error) {
 		names [2]string
 	})
 	r := reader{Reader: codec.NewReader(data[:end]), names: usual.names[:0], ids: usual.ids[:0]}
-	t := Token{Lossy: r.Below(flagLossy+1) == flagLossy}
+	flags := r.Below(flagLossy | flagRefs + 1)
+	t := Token{Lossy: flags&flagLossy != 0}
+	if flags&flagRefs != 0 {
+		t.Refs = r.latest()
+		if slices.ContainsFunc(t.Refs, func(id event.ID) bool { return !event.IsReference(id.Source) }) {
+			r.Fail()
+		}
+	}
 	if r.Len() > 0 {
 		t.Clocks = usual.clock[:0]
 	}
@@ -167,11 +201,17 @@ type reader struct {
 }
 
 func (r *reader) clock() Clock {
-	c := Clock{Entity: r.name(), Key: r.View(), Latest: r.ids}
+	entity, key, hint := r.name(), r.View(), r.Uint()
+	if hint > math.MaxUint32 {
+		r.Fail()
+	}
+	return Clock{Entity: entity, Key: key, Latest: r.latest(), Hint: uint32(hint)}
+}
+
+func (r *reader) latest() []event.ID {
+	ids, count := r.ids, r.Count()
 	r.ids = nil
-	hint, count := r.Uint(), r.Count()
-	c.Hint = uint32(hint)
-	if hint > math.MaxUint32 || count == 0 {
+	if count == 0 {
 		r.Fail()
 	}
 	for previous := ""; count > 0 && r.Err() == nil; count-- {
@@ -179,9 +219,9 @@ func (r *reader) clock() Clock {
 		if id.Source <= previous || id.Seq == 0 {
 			r.Fail()
 		}
-		c.Latest, previous = append(c.Latest, id), id.Source
+		ids, previous = append(ids, id), id.Source
 	}
-	return c
+	return ids
 }
 
 func (r *reader) name() string {

@@ -3,22 +3,22 @@ package causal
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"strings"
 
 	"rove.example/rove/internal/model/event"
 )
 
-// Lost stands for edges that were forgotten. No process ever sends this event,
-// so whatever follows it ends as inconclusive instead of getting a wrong verdict.
-var Lost = event.ID{Source: "lost-context", Seq: 1}
+// Lost stands for edges that were forgotten. An event that follows it is unsure.
+var Lost = event.Lost
 
 var onlyLost = []event.ID{Lost}
 
 // Clock is what is known of one key.
 type Clock struct {
 	Entity, Key string
-	// Latest lists the events that the key's next one follows, sorted by source,
+	// Latest lists the events and references that the key's next event follows, sorted by source,
 	// one for each. It is never changed once clocks share it.
 	Latest []event.ID
 	// Hint is the node to which the latest event was sent, or 0.
@@ -31,7 +31,12 @@ type Token struct {
 	Clocks []Clock
 	// Lossy says that keys missing from Clocks may have had events that were forgotten.
 	Lossy bool
+	// Refs has the references of every key that is missing from Clocks, sorted by source. It is never changed once tokens share it.
+	Refs []event.ID
 }
+
+// Refer returns the token that has only some references. To join it adds them to every key.
+func Refer(refs ...event.ID) Token { return Token{Refs: event.JoinIDs(nil, refs)} }
 
 func (c *Clock) compare(entity, key string) int {
 	return cmp.Or(strings.Compare(c.Entity, entity), strings.Compare(c.Key, key))
@@ -40,18 +45,24 @@ func (c *Clock) compare(entity, key string) int {
 // Join returns the clock that follows both c and later, which are of one key.
 // If later brings news, its hint is taken to be the fresher.
 func (c Clock) Join(later Clock) Clock {
-	if slices.Equal(c.Latest, later.Latest) {
+	if len(later.Latest) == 0 || slices.Equal(c.Latest, later.Latest) {
 		return c
 	}
-	all := slices.Concat(c.Latest, later.Latest)
-	slices.SortFunc(all, func(a, b event.ID) int {
-		return cmp.Or(strings.Compare(a.Source, b.Source), cmp.Compare(b.Seq, a.Seq))
-	})
-	all = slices.CompactFunc(all, func(a, b event.ID) bool { return a.Source == b.Source })
-	if !slices.Equal(all, c.Latest) {
+	if all := event.JoinIDs(c.Latest, later.Latest); !slices.Equal(all, c.Latest) {
 		c.Latest, c.Hint = all, cmp.Or(later.Hint, c.Hint)
 	}
 	return c
+}
+
+// joinSorted may return either list itself.
+func joinSorted(a, b []event.ID) []event.ID {
+	switch {
+	case len(b) == 0 || slices.Equal(a, b):
+		return a
+	case len(a) == 0:
+		return b
+	}
+	return event.JoinIDs(a, b)
 }
 
 // Forget returns the clock with an unknown part added to its past.
@@ -90,8 +101,9 @@ func (t Token) Clock(entity, key string) Clock {
 // unlisted joins c with what t says of keys that it does not list.
 func (t Token) unlisted(c Clock) Clock {
 	if t.Lossy || t.summarizes(c.Entity, c.Key) {
-		return c.Forget()
+		c = c.Forget()
 	}
+	c.Latest = joinSorted(c.Latest, t.Refs)
 	return c
 }
 
@@ -127,29 +139,64 @@ func (t Token) WithAll(clocks []Clock) Token {
 		}
 		t.Clocks = t.Clocks[i:]
 	}
-	return Token{append(all, t.Clocks...), t.Lossy}
+	t.Clocks = append(all, t.Clocks...)
+	return t
 }
 
 // Since returns what a reader of an earlier token of the same flow still needs, in order to follow t.
+// That includes every unread reference, since the flow may have heard more from its call meanwhile.
 func (t Token) Since(earlier Token) Token {
 	if t.Lossy && !earlier.Lossy {
 		return t
 	}
-	var news Token
-	for _, c := range t.Clocks {
-		for len(earlier.Clocks) > 0 && earlier.Clocks[0].compare(c.Entity, c.Key) < 0 {
-			earlier.Clocks = earlier.Clocks[1:]
-		}
-		known := len(earlier.Clocks) > 0 && earlier.Clocks[0].compare(c.Entity, c.Key) == 0
-		if !known || !slices.Equal(earlier.Clocks[0].Latest, c.Latest) {
-			news.Clocks = append(news.Clocks, c)
+	news := Token{Refs: beyond(t.Refs, earlier.Refs)}
+	for now, before := range pairs(t, earlier) {
+		if now.Latest = beyond(now.Latest, before.Latest); len(now.Latest) > 0 && !slices.Equal(now.Latest, news.Refs) {
+			news.Clocks = append(news.Clocks, now)
 		}
 	}
 	return news
 }
 
+// beyond returns the unread references of ids, and the entries that known does not cover.
+func beyond(ids, known []event.ID) []event.ID {
+	old := func(id event.ID) bool {
+		return event.Covers(known, id) && (id.Seq != event.Unread || !event.IsReference(id.Source))
+	}
+	switch first := slices.IndexFunc(ids, func(id event.ID) bool { return !old(id) }); {
+	case first < 0:
+		return nil
+	case !slices.ContainsFunc(ids[first:], old):
+		return ids[first:]
+	}
+	return slices.DeleteFunc(slices.Clone(ids), old)
+}
+
+// Only returns a token that says of one key what t does, and nothing of any other.
+func (t Token) Only(entity, key string) Token {
+	if c := t.Clock(entity, key); len(c.Latest) > 0 {
+		return Token{Clocks: []Clock{c}}
+	}
+	return Token{}
+}
+
+// WithoutRefs returns the token with its Refs taken out of every clock, for a note that takes them over.
+func (t Token) WithoutRefs() Token {
+	rest := Token{Lossy: t.Lossy}
+	for _, c := range t.Clocks {
+		c.Latest = slices.DeleteFunc(slices.Clone(c.Latest), func(id event.ID) bool { return event.Covers(t.Refs, id) })
+		if len(c.Latest) > 0 {
+			rest.Clocks = append(rest.Clocks, c)
+		}
+	}
+	return rest
+}
+
 // Clone returns a token that the caller owns.
-func (t Token) Clone() Token { return Token{slices.Clone(t.Clocks), t.Lossy} }
+func (t Token) Clone() Token {
+	t.Clocks = slices.Clone(t.Clocks)
+	return t
+}
 
 // Join returns the token that follows all those given, oldest first. It may share their memory.
 func Join(tokens ...Token) Token {
@@ -171,22 +218,32 @@ func join(a, b Token) Token {
 		return a
 	}
 	clocks := make([]Clock, 0, max(len(a.Clocks), len(b.Clocks)))
-	for x, y := a.Clocks, b.Clocks; len(x)+len(y) > 0; {
-		order := len(y) - len(x) // once one side is used up, take from the other
-		if len(x) > 0 && len(y) > 0 {
-			order = x[0].compare(y[0].Entity, y[0].Key)
-		}
-		switch {
-		case order < 0:
-			clocks, x = append(clocks, b.unlisted(x[0])), x[1:]
-		case order > 0:
-			clocks, y = append(clocks, a.unlisted(y[0])), y[1:]
-		default:
-			clocks, x, y = append(clocks, x[0].Join(y[0])), x[1:], y[1:]
+	for x, y := range pairs(a, b) {
+		clocks = append(clocks, x.Join(y))
+	}
+	return Token{withoutCoveredSummaries(clocks), a.Lossy || b.Lossy, joinSorted(a.Refs, b.Refs)}
+}
+
+// pairs yields, in order, what each of two tokens knows of every key that either lists.
+func pairs(a, b Token) iter.Seq2[Clock, Clock] {
+	return func(yield func(Clock, Clock) bool) {
+		unlisted := func(t Token, c Clock) Clock { return t.unlisted(Clock{Entity: c.Entity, Key: c.Key, Hint: c.Hint}) }
+		for x, y, more := a.Clocks, b.Clocks, true; more && len(x)+len(y) > 0; {
+			order := len(y) - len(x) // once one side is used up, take from the other
+			if len(x) > 0 && len(y) > 0 {
+				order = x[0].compare(y[0].Entity, y[0].Key)
+			}
+			switch {
+			case order < 0:
+				more, x = yield(x[0], unlisted(b, x[0])), x[1:]
+			case order > 0:
+				more, y = yield(unlisted(a, y[0]), y[0]), y[1:]
+			default:
+				more, x, y = yield(x[0], y[0]), x[1:], y[1:]
+			}
 		}
 	}
-	return Token{withoutCoveredSummaries(clocks), a.Lossy || b.Lossy}
 }
 
 // Empty reports whether the token says nothing.
-func (t Token) Empty() bool { return len(t.Clocks) == 0 && !t.Lossy }
+func (t Token) Empty() bool { return len(t.Clocks) == 0 && !t.Lossy && len(t.Refs) == 0 }

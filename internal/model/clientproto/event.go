@@ -10,6 +10,7 @@ const (
 	flagResumes
 	flagTime
 	flagReplayed
+	flagUnsure
 	flagsKnown = 1<<iota - 1
 )
 
@@ -30,6 +31,9 @@ func AppendHead(b []byte, e *event.Event) []byte {
 	}
 	if e.Replayed {
 		flags |= flagReplayed
+	}
+	if e.Unsure {
+		flags |= flagUnsure
 	}
 	b = append(b, flags)
 	b = codec.Bytes(b, e.Entity)
@@ -71,7 +75,7 @@ func ReadHead(r *codec.Reader, e *event.Event, arena []event.ID) []event.ID {
 	if flags&^flagsKnown != 0 {
 		r.Fail()
 	}
-	*e = event.Event{Dropped: flags&flagDropped != 0, Resumes: flags&flagResumes != 0, Replayed: flags&flagReplayed != 0}
+	*e = event.Event{Dropped: flags&flagDropped != 0, Resumes: flags&flagResumes != 0, Replayed: flags&flagReplayed != 0, Unsure: flags&flagUnsure != 0}
 	e.Entity = r.View()
 	e.Key = r.View()
 	e.Source = r.View()

@@ -2,7 +2,7 @@
 //
 // A client asks for GET /v1/stream with "Upgrade: rove-stream/1". The node
 // answers 101 and sends a Hello. From then on the client sends items: each
-// event of an Events frame, each Filter frame and each Drops frame is one.
+// event of an Events frame, and each Filter, Drops and Notes frame is one.
 // Both ends number a connection's items 0, 1, 2 and so on, in the order sent.
 // The node answers each item once, in any order, within 4 s.
 package clientproto
@@ -52,11 +52,22 @@ const (
 	// Gap holds the milliseconds that a saturated node wants between the client's writes, and may leave between
 	// its own, or 0 as at the start. A node sends it when that changes, if the client has asked.
 	Gap
+	// Writer holds a name under which the client answers questions about its notes. It is not an item.
+	// It and the kinds below are used only if both ends have said so: see Greeting.Notes.
+	Writer
+	// Questions holds questions back to back: see AppendQuestion.
+	Questions
+	// Replies holds replies to those back to back: see AppendReply. It is not an item.
+	Replies
+	// Notes holds final notes, and is acknowledged once they are durable: see AppendNotes.
+	Notes
+	// Farewell is empty, and is the last frame of a client that ends its stream on purpose.
+	Farewell
 )
 
 // FromNode reports whether only a node sends frames of this kind.
 func (k Kind) FromNode() bool {
-	return k == Hello || k == Answers || k == Goodbye || k == Deciding || k == Gap
+	return k == Hello || k == Answers || k == Goodbye || k == Deciding || k == Gap || k == Questions
 }
 
 const (
@@ -98,7 +109,7 @@ func ReadNumber(payload []byte) (uint64, error) {
 // ParseHeader returns the kind and the payload's size of the frame that starts with these HeaderBytes.
 func ParseHeader(header []byte) (Kind, int, error) {
 	size, kind := binary.LittleEndian.Uint32(header), Kind(header[4])
-	if kind < Hello || kind > Gap {
+	if kind < Hello || kind > Farewell {
 		return 0, 0, fmt.Errorf("frame of unknown kind %d: %w", kind, codec.ErrMalformed)
 	}
 	if size > MaxPayload {

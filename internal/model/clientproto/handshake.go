@@ -38,6 +38,8 @@ type Greeting struct {
 	// Brief is optional. It has the entities with a short retention of their own, and all others then have the Usual one.
 	Brief map[string]time.Duration
 	Usual time.Duration
+	// Notes says that the client has asked for the frames from Writer on, and that the node knows them.
+	Notes bool
 }
 
 // RetainOf is Retain for one entity.
@@ -121,8 +123,11 @@ func Accept(w http.ResponseWriter, r *http.Request, g Greeting) (*Conn, error) {
 	if err != nil {
 		return nil, fmt.Errorf("take over the connection: %w", err)
 	}
-	head := "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + Protocol + "\r\n" + secretHeader + ": " + g.Secret + "\r\n\r\n"
-	if _, err := conn.Write(AppendHello([]byte(head), g)); err != nil {
+	head := "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + Protocol + "\r\n" + secretHeader + ": " + g.Secret + "\r\n"
+	if g.Notes {
+		head += notesHeader + ": 1\r\n"
+	}
+	if _, err := conn.Write(AppendHello([]byte(head+"\r\n"), g)); err != nil {
 		conn.Close()
 		return nil, fmt.Errorf("say hello: %w", err)
 	}
@@ -141,22 +146,27 @@ func (e *StatusError) Error() string {
 
 // Dial opens a stream to the node at an http or https URL. The token and config are optional.
 func Dial(ctx context.Context, node *url.URL, token string, config *tls.Config) (*Conn, error) {
-	return dial(ctx, node, token, config, false)
+	return dial(ctx, node, token, config)
 }
 
 // DialDeciding is Dial for a client that reads Deciding and Gap frames.
 func DialDeciding(ctx context.Context, node *url.URL, token string, config *tls.Config) (*Conn, error) {
-	return dial(ctx, node, token, config, true)
+	return dial(ctx, node, token, config, decidingHeader, gapHeader)
 }
 
-func dial(ctx context.Context, node *url.URL, token string, config *tls.Config, deciding bool) (*Conn, error) {
+// DialNotes is DialDeciding for a client that also says Farewell, and may write notes.
+func DialNotes(ctx context.Context, node *url.URL, token string, config *tls.Config) (*Conn, error) {
+	return dial(ctx, node, token, config, decidingHeader, gapHeader, notesHeader)
+}
+
+func dial(ctx context.Context, node *url.URL, token string, config *tls.Config, wishes ...string) (*Conn, error) {
 	conn, err := connect(ctx, node, config)
 	if err != nil {
 		return nil, err
 	}
 	stop := context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Unix(1, 0)) })
 	c := &Conn{Conn: conn, Reader: bufio.NewReaderSize(conn, 1024)}
-	err = c.upgrade(node, token, deciding)
+	err = c.upgrade(node, token, wishes)
 	if !stop() {
 		err = ctx.Err()
 	}
@@ -190,13 +200,12 @@ func connect(ctx context.Context, node *url.URL, config *tls.Config) (net.Conn, 
 	return secure, nil
 }
 
-func (c *Conn) upgrade(node *url.URL, token string, deciding bool) error {
+func (c *Conn) upgrade(node *url.URL, token string, wishes []string) error {
 	target := *node
 	target.Path = strings.TrimSuffix(node.Path, "/") + Path
 	request := &http.Request{Method: http.MethodGet, URL: &target, Header: http.Header{"Connection": {"Upgrade"}, "Upgrade": {Protocol}}}
-	if deciding {
-		request.Header.Set(decidingHeader, "1")
-		request.Header.Set(gapHeader, "1")
+	for _, header := range wishes {
+		request.Header.Set(header, "1")
 	}
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
@@ -213,6 +222,6 @@ func (c *Conn) upgrade(node *url.URL, token string, deciding bool) error {
 		return &StatusError{Status: response.StatusCode, Body: strings.TrimSpace(string(cause))}
 	}
 	c.Greeting, err = readHello(c.Reader)
-	c.Secret = response.Header.Get(secretHeader)
+	c.Secret, c.Notes = response.Header.Get(secretHeader), response.Header.Get(notesHeader) != ""
 	return err
 }

@@ -26,6 +26,7 @@ type Event struct {
 	Entity, Key, Type string
 	ID
 	// After lists direct predecessors, sorted by source, one entry for each.
+	// It may also have Lost and references, which name no event.
 	After []ID
 	// Attrs is a valid JSON object, or empty.
 	Attrs []byte
@@ -39,6 +40,8 @@ type Event struct {
 	// event also follows all the key's events from that process's earlier
 	// generations. The sender sets it only once those are acknowledged.
 	Resumes bool
+	// Unsure says that the event may have more past than is recorded. So does Lost in After.
+	Unsure bool
 	// Hint is the node where the sender believes that the monitor last ran, or 0.
 	Hint uint32
 	// Digest hashes the values of Type, After and Attrs, whatever their spelling.

@@ -213,7 +213,7 @@ func parseAttrs(b []byte, i int) (attrs []byte, hash uint64, next int, err error
 }
 
 // setOptional takes a field that most events lack, and ignores unknown ones.
-// Senders may have their own "resumes", "replayed" and "hint", so other values are ignored too.
+// Senders may have their own "resumes", "replayed", "unsure" and "hint", so other values are ignored too.
 func (e *Event) setOptional(field string, value []byte) error {
 	switch field {
 	case "time":
@@ -230,6 +230,8 @@ func (e *Event) setOptional(field string, value []byte) error {
 		e.Resumes = value[0] == 't'
 	case "replayed":
 		e.Replayed = value[0] == 't'
+	case "unsure":
+		e.Unsure = value[0] == 't'
 	case "hint":
 		if n, _ := scanNumber(value, 0); n.kind == seedNumber && n.bits <= math.MaxUint32 {
 			e.Hint = uint32(n.bits)

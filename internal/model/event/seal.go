@@ -80,6 +80,8 @@ func (e *Event) finish(attrs uint64) error {
 		return errors.New(`"key" is missing or empty`)
 	case e.Source == "":
 		return errors.New(`"source" is missing or empty`)
+	case IsReference(e.Source):
+		return errors.New(`"source" has the form ?WRITER?CALL, which is kept for references`)
 	case e.Type == "" && !e.Dropped:
 		return errors.New(`"type" is missing or empty`)
 	case !validSeq(e.Seq):

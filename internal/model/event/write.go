@@ -31,6 +31,9 @@ func AppendJSON(b []byte, e *Event) []byte {
 	if e.Replayed {
 		b = append(b, `,"replayed":true`...)
 	}
+	if e.Unsure {
+		b = append(b, `,"unsure":true`...)
+	}
 	if e.Hint != 0 {
 		b = strconv.AppendUint(append(b, `,"hint":`...), uint64(e.Hint), 10)
 	}
