@@ -1,7 +1,17 @@
 import { malformed, Reader, Writer } from "./bytes.js";
 import type { EventID } from "./clock.js";
 
-export const Kind = { hello: 1, events: 2, drops: 4, answers: 5, goodbye: 6, filter: 8, deciding: 9 } as const;
+export const Kind = {
+  hello: 1,
+  events: 2,
+  drops: 4,
+  answers: 5,
+  goodbye: 6,
+  deferral: 7,
+  filter: 8,
+  deciding: 9,
+  awaited: 10,
+} as const;
 export const Result = { acked: 0, conflict: 1, retry: 2, refused: 3 } as const;
 export const MAX_EVENT_BYTES = 256 << 10;
 const MAX_PAYLOAD = 4 << 20;

@@ -281,7 +281,7 @@ export class Ledger {
     this.#unbuffer(item);
     if (result === Result.acked) {
       if (!event.dropped) this.counts.acked++;
-      this.settings.onAck(event);
+      this.settings.onAck?.(event);
     } else if (event.dropped) {
       this.#filter(event); // its entity has no rules now, but the key may have a monitor or get one
     } else {
@@ -296,6 +296,12 @@ export class Ledger {
       if (result === Result.refused) return this.#drop(item);
     }
     this.#finish(item);
+  }
+
+  /** Whether anything waits for answers: a flush, a hook, further items or a buffer that is filling. */
+  get urgent(): boolean {
+    const filling = this.counts.bufferedBytes > this.settings.bufferBytes / RESERVED_SHARE;
+    return this.flushes.size > 0 || !!this.settings.onAck || this.unsent > 0 || filling;
   }
 
   /** Whether there is anything to send. */

@@ -23,6 +23,9 @@ const MAX_REPEATS = 2048;
 /** A new client may hand over fewer, so that its first burst is not doubled. */
 const [FIRST_REPEATS, HISTORY_SHARE] = [8, 8];
 
+/** A node may gather its answers while fewer items are unanswered. A well one then adds at most so long to each. */
+const [DEFERRABLE_ITEMS, GATHERING_MS] = [32, 200];
+
 /** What a sender's links share. */
 export interface Shared {
   readonly ledger: Ledger;
@@ -60,6 +63,10 @@ export class Link {
   #answeredUpTo = 0;
   #handedUpTo = 0;
   #timed: { number: number; sentAt: number } | undefined;
+  /** What the node was last told. */
+  #deferrable = false;
+  /** The numbers of the items that it was told to answer at once all the same. */
+  readonly #awaited = new Set<number>();
   #suspectedAt = 0;
   /** The node has answered nothing since items were handed over. */
   #silent = false;
@@ -169,8 +176,12 @@ export class Link {
 
   /** When the node will be late. An item that a later one has overtaken does not count, since only its key is slow. */
   get #lateAt(): number {
-    const first = this.#sent.get(Math.max(this.#answeredUpTo, this.#handedUpTo));
-    return Math.max(first?.sentAt ?? Infinity, this.#excusedUntil) + this.shared.answerTimes.limitMs;
+    const first = Math.max(this.#answeredUpTo, this.#handedUpTo);
+    const owed = (number: number): number => Math.max(this.#sent.get(number)?.sentAt ?? Infinity, this.#excusedUntil);
+    let since = owed(first) + (this.#deferrable ? GATHERING_MS : 0);
+    for (const number of this.#deferrable ? this.#awaited : [])
+      if (number >= first) since = Math.min(since, owed(number));
+    return since + this.shared.answerTimes.limitMs;
   }
 
   #setAlarm(afterMs: number): void {
@@ -201,11 +212,31 @@ export class Link {
       for (const stalled of [ledger.stalled, this.#later]) ledger.shed(stalled);
     }
     socket.cork();
+    const next = this.#next;
     while (this.#source) this.#sendBatch();
+    this.#tellPatience(this.#next > next);
     [this.#heard, this.#behind] = [false, ledger.queue.length > 0];
     socket.uncork();
     ledger.endFlushes();
     this.#keepWatch();
+  }
+
+  get #mayDefer(): boolean {
+    return !this.ledger.urgent && this.#sent.size < Math.min(DEFERRABLE_ITEMS, this.settings.window / 4);
+  }
+
+  /** Lets the cluster batch commits and answers while nothing waits for them. Saying so is not worth a write of its own. */
+  #tellPatience(writing: boolean): void {
+    const deferrable = this.#mayDefer;
+    if (deferrable === this.#deferrable || (deferrable && !writing)) return;
+    this.#deferrable = deferrable;
+    if (deferrable) this.#timed = undefined;
+    else this.#excusedUntil = Math.max(this.#excusedUntil, performance.now());
+    this.#write(Kind.deferral, [Buffer.of(Number(deferrable))]);
+  }
+
+  #write(kind: number, parts: Buffer[] = []): void {
+    this.connection.socket.write(encodeFrame(kind, parts));
   }
 
   /** The queue that the next item comes from, if there is one with room in the window. */
@@ -222,28 +253,41 @@ export class Link {
     if (this.#suspectedAt < lateAt) this.#setAlarm(Math.max(lateAt - performance.now(), 1)); // timers can fire early
   }
 
-  /** Writes a frame of events, and then any report that ended the run of them. */
+  /** Writes a run of items, with as many events in a frame as can share one. */
   #sendBatch(): void {
-    const [events, now] = [[] as Buffer[], performance.now()];
-    let report: Item | undefined;
-    for (let size = 0; !report && size < BATCH_BYTES;) {
+    const now = performance.now();
+    let [events, wasAwaited] = [[] as Buffer[], false];
+    const endFrame = (): void => {
+      if (events.length > 0 && wasAwaited) this.#write(Kind.awaited);
+      if (events.length > 0) this.#write(Kind.events, events);
+      events = [];
+    };
+    for (let size = 0; size < BATCH_BYTES;) {
       const source = this.#source;
       const item = source?.shift();
       if (!item) break;
       if (this.ledger.expire(item, now)) continue;
+      // Only a prompt answer shows that no second node is needed.
+      const awaited =
+        item.kind === Kind.events &&
+        this.settings.nodes.length > 1 &&
+        this.#sent.size < DEFERRABLE_ITEMS &&
+        this.decides(item.event.type);
+      if (awaited) this.#awaited.add(this.#next);
       if (source === this.ledger.stalled) this.#stalledItems.add(this.#next);
       item.sentAt ??= now;
-      this.#timed ??= { number: this.#next, sentAt: now };
+      if (awaited || !this.#deferrable) this.#timed ??= { number: this.#next, sentAt: now };
       this.#sent.set(this.#next++, item);
       size += item.data.length;
+      if (item.kind !== Kind.events || awaited !== wasAwaited) endFrame();
+      wasAwaited = awaited;
       if (item.kind === Kind.events) {
         events.push(item.data);
         // A later repeat might start a new monitor, and get a second verdict.
         item.expiry = Math.min(item.expiry, now + retainOf(this.connection.hello, item.event.entity) / 2);
-      } else report = item;
+      } else this.#write(item.kind, [item.data]);
     }
-    if (events.length > 0) this.connection.socket.write(encodeFrame(Kind.events, events));
-    if (report) this.connection.socket.write(encodeFrame(report.kind, [report.data]));
+    endFrame();
   }
 
   #queueDue(): void {
@@ -266,6 +310,7 @@ export class Link {
         const item = this.#sent.get(number);
         if (item === undefined) throw new Error(`it answered item ${number}, which is not awaited`);
         this.#sent.delete(number);
+        this.#awaited.delete(number);
         const wasStalled = this.#stalledItems.delete(number);
         this.#answeredUpTo = Math.max(this.#answeredUpTo, number + 1);
         if (item === null) {

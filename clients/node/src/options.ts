@@ -49,8 +49,11 @@ export interface Options {
   onAck?: (event: StampedEvent) => void;
 }
 
-export interface Settings extends Required<Omit<Options, "nodes" | "name" | "secret" | "extraSecret" | "headerBytes">> {
+export interface Settings extends Required<
+  Omit<Options, "nodes" | "name" | "secret" | "extraSecret" | "headerBytes" | "onAck">
+> {
   headerBytes: number | undefined;
+  onAck: Options["onAck"];
   sealer: Sealer;
   nodes: URL[];
   /** The name, and 48 random bits. */
@@ -89,7 +92,7 @@ export function complete(options: Options): Settings {
     giveUpMs: number("giveUpMs", 3_600_000),
     headerBytes: options.headerBytes === undefined ? undefined : number("headerBytes", 0, KEY_BUDGET),
     onError: deferred(options.onError ?? warner()),
-    onAck: deferred(options.onAck),
+    onAck: options.onAck && deferred(options.onAck),
   };
 }
 
@@ -104,8 +107,8 @@ function warner(): (error: RoveError) => void {
 }
 
 /** Runs a hook after the client's own step, so that it can neither throw into the client nor see it half changed. */
-function deferred<T>(hook?: (value: T) => void): (value: T) => void {
-  return hook ? (value) => queueMicrotask(() => hook(value)) : () => {};
+function deferred<T>(hook: (value: T) => void): (value: T) => void {
+  return (value) => queueMicrotask(() => hook(value));
 }
 
 function parseNode(text: string): URL {

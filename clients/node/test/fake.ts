@@ -9,6 +9,8 @@ import { filterBits } from "../src/filter.js";
 import { encodeFrame, type Frame, FrameReader, Kind, Result, type StampedEvent } from "../src/frames.js";
 import { Client, type Options, type RoveError } from "../src/index.js";
 
+const KIND_NAMES = new Map<number, string>(Object.entries(Kind).map(([name, kind]) => [kind, name]));
+
 export async function serve(t: TestContext, server: Server | RequestListener): Promise<string> {
   const listening = typeof server === "function" ? createServer(server) : server;
   await once(listening.listen(0, "127.0.0.1"), "listening");
@@ -26,6 +28,8 @@ export class FakeNode {
   readonly events: (StampedEvent & { attrs: string })[] = [];
   /** The bits of the sparse filters that have come, by entity. */
   readonly filters = new Map<string, Set<number>>();
+  /** The kinds of the frames that have come. */
+  readonly frames: string[] = [];
   dropped = 0;
   retainMs = 0;
   /** What follows in its hello. */
@@ -97,6 +101,8 @@ export class FakeNode {
 
   #take({ kind, payload }: Frame): (number | undefined)[] {
     const reader = new Reader(payload);
+    this.frames.push(kind === Kind.deferral ? `deferral ${payload[0]}` : KIND_NAMES.get(kind)!);
+    if (kind === Kind.deferral || kind === Kind.awaited) return [];
     if (kind === Kind.drops) this.dropped += reader.uint();
     if (kind === Kind.filter) this.#takeFilter(reader.text(), payload);
     if (kind !== Kind.events) return [Result.acked];

@@ -24,7 +24,7 @@ test("a second node takes what a frozen one is late with, and each event counts 
 
 test("a count of drops that waits at a frozen node goes to no other", async (t) => {
   const [own, second] = [await FakeNode.start(t, 1), await FakeNode.start(t, 2)];
-  const rove = connect(t, [own, second]);
+  const rove = connect(t, [own, second], { onAck: () => {} }); // so that no answer is gathered
   own.policy = (event) => {
     if (event.dropped) own.setFrozen(true); // the count follows this answer
     return 0;
